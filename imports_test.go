@@ -54,6 +54,19 @@ func TestImportsPointDown(t *testing.T) {
 	}
 }
 
+// An account knows nothing of gates, and long windows see the rest of the ledger only as a long.Deal.
+func TestAccountsAndLongWindowsLieBelowTheLedger(t *testing.T) {
+	deps := imports(t, ".Deps")
+	forbid(t, deps, []string{"internal/quota/account"}, "internal/quota")
+	deps["internal/quota/long"] = slices.DeleteFunc(deps["internal/quota/long"], func(dep string) bool { return dep == "internal/quota/account" })
+	forbid(t, deps, []string{"internal/quota/long"}, "internal/quota")
+	for path, code := range sources(t, "internal") {
+		if strings.Contains(code, "long.NewWriter") && filepath.Dir(path) != "internal/quota/ledger" {
+			t.Errorf("%s changes the record of long windows, which only the ledger may do", path)
+		}
+	}
+}
+
 func TestGateKnowsNeitherRaftNorPebble(t *testing.T) {
 	forbid(t, imports(t, ".Deps"), []string{"internal/gate"},
 		"go.etcd.io/raft", "github.com/cockroachdb/pebble", "internal/replog", "internal/keeper")

@@ -10,6 +10,7 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/config"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/wire/link"
 	"github.com/tollgate/tollgate/internal/wire/pki"
@@ -96,7 +97,7 @@ func (w world) reportAllAsSpentWith(stolen *pki.Credentials, region string, acco
 		if m.Ledger != nil {
 			long.Apply(m.Ledger)
 		}
-		for i := range ledger.MaxRegions {
+		for i := range account.MaxRegions {
 			if long.Region(i).GetName() == region {
 				row = long.Region(i)
 			}
@@ -105,7 +106,7 @@ func (w world) reportAllAsSpentWith(stolen *pki.Credentials, region string, acco
 
 	// The broker records a final report in the log for good, and gives the real gate a new spender.
 	spender := row.Spenders[slices.IndexFunc(row.Spenders, isStolen)].Number
-	forged := &nodev1.MarkRequest{Epoch: long.Deal.Epoch, Region: row.Region, Tenure: row.Tenure, Spender: spender, Sequence: 1, Complete: true, Final: true}
+	forged := &nodev1.MarkRequest{Epoch: long.Deal.Epoch(), Region: row.Region, Tenure: row.Tenure, Spender: spender, Sequence: 1, Complete: true, Final: true}
 	for a := range long.Accounts(0) {
 		forged.Marks = append(forged.Marks, &nodev1.Mark{Account: a.ID, End: int64(a.Period.At(long.Time).End), Spent: a.Limit})
 	}

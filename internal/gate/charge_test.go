@@ -8,9 +8,10 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/policy"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/holder"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/long"
 )
 
 // A gate applies an entry to its ledger first, and then to its policy, which can take a while if the edit has many rules.
@@ -20,7 +21,7 @@ func TestAnAnswerGivesTheLimitOfItsOwnVersion(t *testing.T) {
 		b.must(b.update(&nodev1.Update{
 			Version: 11, LimitAccounts: []uint32{1}, Changes: []*tollgatev1.Change{{Kind: &tollgatev1.Change_PutLimit{PutLimit: limit}}},
 		}))
-		table, at := b.quota.Table(), ledger.TimeOf(b.Now().Wall)
+		table, at := b.quota.Table(), account.TimeOf(b.Now().Wall)
 		raised := &nodev1.AccountRow{Id: 1, Epoch: 1, Seconds: 10, Limit: 5000, Cost: 1, Grain: 1}
 		table.Apply(&nodev1.LedgerUpdate{Epoch: &nodev1.EpochRow{Epoch: 1}, Accounts: []*nodev1.AccountRow{raised}})
 		table.SetHorizon(grant.Horizon{Epoch: 1, Deal: at.Add(time.Hour), Lease: at.Add(time.Hour)})
@@ -43,7 +44,7 @@ func TestALimitIsAShadowOnlyIfItIsAtTheAnswersVersion(t *testing.T) {
 			b.must(b.update(&nodev1.Update{
 				Version: 11, LimitAccounts: []uint32{1}, Changes: []*tollgatev1.Change{{Kind: &tollgatev1.Change_PutLimit{PutLimit: limit}}},
 			}))
-			table, at := b.quota.Table(), ledger.TimeOf(b.Now().Wall)
+			table, at := b.quota.Table(), account.TimeOf(b.Now().Wall)
 			edited := &nodev1.AccountRow{Id: 1, Epoch: 1, Seconds: 10, Cost: 1, Grain: 1, Shadow: !shadow}
 			table.Apply(&nodev1.LedgerUpdate{Epoch: &nodev1.EpochRow{Epoch: 1}, Accounts: []*nodev1.AccountRow{edited}})
 			table.SetHorizon(grant.Horizon{Epoch: 1, Deal: at.Add(time.Hour), Lease: at.Add(time.Hour)})
@@ -74,24 +75,24 @@ func TestTheWaitForALoanCountsTowardsACallsDeadline(t *testing.T) {
 }
 
 // withDailyLimit gives acme 100 calls a day at version 11, and has the table take the limit for the given one.
-func (b bench) withDailyLimit(inTable int64) ledger.Window {
+func (b bench) withDailyLimit(inTable int64) account.Window {
 	limit := &tollgatev1.Limit{Tenant: "acme", Name: "api", Limit: 100, WindowSeconds: 86400}
 	b.must(b.update(&nodev1.Update{
 		Version: 11, LimitAccounts: []uint32{1}, Changes: []*tollgatev1.Change{{Kind: &tollgatev1.Change_PutLimit{PutLimit: limit}}},
 	}))
 	time.Sleep(time.Second) // away from the window's edge
-	table, at := b.quota.Table(), ledger.TimeOf(b.Now().Wall)
+	table, at := b.quota.Table(), account.TimeOf(b.Now().Wall)
 	row := &nodev1.AccountRow{Id: 1, Epoch: 1, Seconds: 86400, Limit: inTable, Cost: 1, Grain: 1}
 	table.Apply(&nodev1.LedgerUpdate{Epoch: &nodev1.EpochRow{Epoch: 1}, Accounts: []*nodev1.AccountRow{row}})
 	table.SetLongUntil(at)
 	b.quota.AssumeDealt()
-	return ledger.Period(86400).At(at)
+	return account.Period(86400).At(at)
 }
 
 func TestAnAnswerShowsWhatAnOperatorHasGranted(t *testing.T) {
 	inVirtualTime(t, func(b bench) {
 		day, table := b.withDailyLimit(100), b.quota.Table()
-		table.Correct(1, day, ledger.Division{Granted: 20})
+		table.Correct(1, day, long.Division{Granted: 20})
 		table.Grant(1, day, grant.Answer{Epoch: 1, Limit: 100, Units: 1, Advice: grant.Advice{Reached: true}})
 		for _, want := range []struct {
 			reason    policy.Reason

@@ -9,9 +9,9 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/policy"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/holder"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
 )
 
 // hotPath is a call for each answer that a gate gives without waiting.
@@ -45,7 +45,7 @@ func newHotPath(b bench) *hotPath {
 		{Id: 1, Epoch: 1, Seconds: 1800, Limit: 1 << 40, Cost: 1, Grain: 1}, {Id: 2, Epoch: 1, Seconds: 1800, Cost: 1, Grain: 1},
 		{Id: 4, Epoch: 1, Seconds: 3600, Limit: 1 << 40, Cost: 1, Grain: 1},
 	}})
-	at := ledger.TimeOf(now.Wall)
+	at := account.TimeOf(now.Wall)
 	table.SetHorizon(grant.Horizon{Epoch: 1, Deal: at.Add(time.Hour), Lease: at.Add(time.Hour)})
 	table.Receive(1, table.Account(1).Period.At(at), 1<<30, 0, now)
 	table.SetLongUntil(at)

@@ -11,8 +11,8 @@ import (
 	"github.com/tollgate/tollgate/api/batch"
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/config"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/holder"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/wire/link"
 )
 
@@ -90,7 +90,7 @@ func TestAHolderThatHangsCostsOnlyLimitedCalls(t *testing.T) {
 	release()
 	eventually(t, "quota to catch up", b.quota.CaughtUp)
 	now, table := b.Now(), b.quota.Table()
-	table.Receive(1, table.Account(1).Period.At(ledger.TimeOf(now.Wall)), 1, 0, now) // the lowering has withheld the rest
+	table.Receive(1, table.Account(1).Period.At(account.TimeOf(now.Wall)), 1, 0, now) // the lowering has withheld the rest
 	if reason, _ := check("/ample"); reason == batch.QuotaUnavailable || b.quota.Table().Terms(1).Limit != 20 {
 		t.Errorf("after catching up a call got %v, and the limit is %d", reason, b.quota.Table().Terms(1).Limit)
 	}

@@ -16,7 +16,7 @@ import (
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/lease"
 	"github.com/tollgate/tollgate/internal/quota/broker"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/long"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/wire/brokerlink"
 	"github.com/tollgate/tollgate/internal/wire/pki"
@@ -64,14 +64,14 @@ func newLongWindows(q *quota) *longWindows {
 		func(n *broker.Node) float64 { return oneIf(n.IsBroker()) })
 	promauto.With(q.metrics.registry).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tollgate_quota_forfeited_limits", Help: "Limits whose open long window has lost over 3% to crashes, or was closed by a restore.",
-	}, func() float64 { return float64(ledger.CountForfeited(l.record)) })
+	}, func() float64 { return float64(long.CountForfeited(l.record)) })
 	gauge("silent_regions", "Regions that have fallen silent with units of open long windows, which no other region can use.",
 		func(n *broker.Node) float64 { return float64(len(n.Long().SilentHolders())) })
 	return l
 }
 
 // record runs f on the keeper's copy of the log's record, which may be a moment behind the store.
-func (l *longWindows) record(f func(*ledger.Long)) { l.Read(func(n *broker.Node) { f(n.Long()) }) }
+func (l *longWindows) record(f func(*long.Record)) { l.Read(func(n *broker.Node) { f(n.Long()) }) }
 
 // follow feeds the ledger's updates to the node until ctx ends. The node has a copy of its own, so that
 // a call which waits for a mark never waits for the store.

@@ -9,9 +9,9 @@ import (
 
 	"github.com/tollgate/tollgate/api/route"
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/affinity"
 	"github.com/tollgate/tollgate/internal/quota/grant"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/quota/tuning"
 )
 
@@ -39,9 +39,9 @@ func newRoutedWorld(tenants []tenant, gates int, end time.Duration) *routedWorld
 		})
 	}
 	w.runTo(time.Second)
-	var terms []ledger.Terms
+	var terms []account.Terms
 	for i, t := range tenants {
-		terms, w.calls = append(terms, ledger.Terms{Period: t.period, Limit: t.limit}), append(w.calls, t.calls(w.rand, i, 2*time.Second, end)...)
+		terms, w.calls = append(terms, account.Terms{Period: t.period, Limit: t.limit}), append(w.calls, t.calls(w.rand, i, 2*time.Second, end)...)
 	}
 	w.first = w.create(terms...)
 	slices.SortStableFunc(w.calls, func(a, b call) int { return cmp.Compare(a.at, b.at) })
@@ -49,9 +49,9 @@ func newRoutedWorld(tenants []tenant, gates int, end time.Duration) *routedWorld
 }
 
 // A proxy chooses the gate for a call to an account.
-type proxy func(*ledger.Account) int
+type proxy func(*account.Account) int
 
-func (w *routedWorld) anyGate(*ledger.Account) int { return w.rand.IntN(len(w.gates[0])) }
+func (w *routedWorld) anyGate(*account.Account) int { return w.rand.IntN(len(w.gates[0])) }
 
 // byShard routes as the Go client does, over gates whose addresses begin with the given text.
 func (w *routedWorld) byShard(addresses string) proxy {
@@ -60,7 +60,7 @@ func (w *routedWorld) byShard(addresses string) proxy {
 		all = append(all, fmt.Sprint(addresses, i))
 	}
 	router := route.NewRouter(all)
-	return func(a *ledger.Account) int { return router.Route(route.TagOf(fmt.Sprint("tenant-", a.ID)), 0)[0] }
+	return func(a *account.Account) int { return router.Route(route.TagOf(fmt.Sprint("tenant-", a.ID)), 0)[0] }
 }
 
 type routedResult struct {
@@ -148,10 +148,10 @@ func TestNoShardIsOwnedUnlessCallsAreRoutedByShard(t *testing.T) {
 		"slowly, at random": {slow, func(w *routedWorld) proxy { return w.anyGate }},
 		"in clumps":         {slices.Repeat([]tenant{{limit: 25, period: 1, rate: 1.5, place: clumps}}, 300), func(w *routedWorld) proxy { return w.anyGate }},
 		"four in five to one gate": {someOfPlans(100), func(w *routedWorld) proxy {
-			return func(*ledger.Account) int { return w.rand.IntN(5) / 4 }
+			return func(*account.Account) int { return w.rand.IntN(5) / 4 }
 		}},
 		"avoiding one gate for a while": {someOfPlans(100), func(w *routedWorld) proxy {
-			return func(a *ledger.Account) int {
+			return func(a *account.Account) int {
 				if w.now > 11*time.Second && w.now < 34*time.Second {
 					return 0
 				}
@@ -181,7 +181,7 @@ func TestAnAccountIsScatteredWhileItsCallsLandAnywhere(t *testing.T) {
 		}
 		return ids
 	}
-	w.playTo(t, 50*time.Second, func(a *ledger.Account) int {
+	w.playTo(t, 50*time.Second, func(a *account.Account) int {
 		if a.ID == stray {
 			return w.anyGate(a)
 		}

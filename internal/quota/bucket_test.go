@@ -12,8 +12,8 @@ import (
 	"time"
 
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/grant"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/quota/tuning"
 )
 
@@ -37,7 +37,7 @@ func (c *centralBucket) take(now time.Duration) bool {
 }
 
 func (b bucket) create(w *world) uint32 {
-	return w.create(ledger.TermsOf(&tollgatev1.Limit{Limit: uint64(b.limit), WindowSeconds: uint32(b.seconds), Burst: uint64(b.burst)}))
+	return w.create(account.TermsOf(&tollgatev1.Limit{Limit: uint64(b.limit), WindowSeconds: uint32(b.seconds), Burst: uint64(b.burst)}))
 }
 
 // percent returns how much of what a central bucket allows some tenants get. It panics if they get what that would refuse.

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/grant"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/quota/tuning"
 )
 
@@ -19,7 +19,7 @@ type merchant struct {
 
 // eachMerchant runs a story for every length of window, size of region and way of balancing calls.
 func eachMerchant(t *testing.T, limit int64, story func(*testing.T, merchant)) {
-	for _, period := range []ledger.Period{1, 10, 60, 3600, 86400} {
+	for _, period := range []account.Period{1, 10, 60, 3600, 86400} {
 		for _, gates := range []int{1, 2, 12} {
 			for _, sticky := range []bool{false, true} {
 				t.Run(fmt.Sprintf("%d in %ds, %d gates, sticky %v", limit, period, gates, sticky), func(t *testing.T) {
@@ -29,7 +29,7 @@ func eachMerchant(t *testing.T, limit int64, story func(*testing.T, merchant)) {
 						w.startBrokers()
 					}
 					w.runTo(time.Second)
-					m := merchant{w, w.create(ledger.Terms{Period: period, Limit: limit}), sticky}
+					m := merchant{w, w.create(account.Terms{Period: period, Limit: limit}), sticky}
 					m.runTo(1300 * time.Millisecond)
 					story(t, m)
 				})
@@ -179,9 +179,9 @@ func TestALimitWhoseCostIsRaisedAllowsAsMuchAsANewOne(t *testing.T) {
 	allowed := func(firstCost int64) int {
 		w := newWorld(2, &tuning.Default, 1)
 		w.runTo(time.Second)
-		m := merchant{world: w, account: w.create(ledger.Terms{Period: 1, Limit: 100, Cost: firstCost})}
+		m := merchant{world: w, account: w.create(account.Terms{Period: 1, Limit: 100, Cost: firstCost})}
 		for _, cost := range []int64{10, 25} { // the second edit comes while the first is not yet sealed
-			w.edit(m.account, ledger.Terms{Period: 1, Limit: 100, Cost: cost})
+			w.edit(m.account, account.Terms{Period: 1, Limit: 100, Cost: cost})
 		}
 		m.rest(5 * time.Second)
 		paid := 0
@@ -201,9 +201,9 @@ func TestAClientCanSpendTheOpenWindowAfterItsCostIsRaised(t *testing.T) {
 		for _, gates := range []int{1, 2, 12} {
 			w := newWorld(gates, &tuning.Default, 1)
 			w.runTo(time.Second)
-			m := merchant{w, w.create(ledger.Terms{Period: 600, Limit: 100}), true}
+			m := merchant{w, w.create(account.Terms{Period: 600, Limit: 100}), true}
 			m.rest(time.Second)
-			w.edit(m.account, ledger.Terms{Period: 600, Limit: 100, Cost: cost})
+			w.edit(m.account, account.Terms{Period: 600, Limit: 100, Cost: cost})
 			m.rest(time.Second)
 			allowed, reached := 0, 0
 			for reached == 0 && m.now < 30*time.Second {

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/grant"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/quota/tuning"
 )
 
@@ -37,7 +37,7 @@ func playReturn(seed uint64) float64 {
 	)
 	w := newWorld(2, &tuning.Default, seed)
 	w.runTo(time.Second)
-	account := w.create(ledger.Terms{Period: 1, Limit: 1000})
+	id := w.create(account.Terms{Period: 1, Limit: 1000})
 	w.after(dies*time.Second-w.now, func() { w.kill(dying) })
 	w.after(starts*time.Second+seconds(w.rand.Float64())-w.now, func() { w.revive(dying, 2) })
 
@@ -50,7 +50,7 @@ func playReturn(seed uint64) float64 {
 		}
 		second := at / time.Second
 		calls[second]++
-		w.gates[region][i].call(account, func(outcome grant.Outcome) {
+		w.gates[region][i].call(id, func(outcome grant.Outcome) {
 			if outcome == grant.Paid {
 				allowed[second]++
 			}

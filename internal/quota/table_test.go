@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/tuning"
 )
 
@@ -20,7 +20,7 @@ var update = flag.Bool("update", false, "rewrite testdata/table.txt")
 // A cell is one kind of tenant, and the percentage of a central counter's allows that it must get.
 type cell struct {
 	limit  int64
-	period ledger.Period
+	period account.Period
 	use    float64
 	place  place
 	bar    float64
@@ -38,7 +38,7 @@ func TestTenCallsASecondThatAreOverTheLimitEverywhereMeetTheirBar(t *testing.T) 
 func cells() (rows [][]cell) {
 	for _, l := range []struct {
 		limit          int64
-		period         ledger.Period
+		period         account.Period
 		spread         [3]float64
 		moving, clumps float64
 	}{

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/grant"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/quota/tuning"
 )
 
@@ -27,7 +27,7 @@ const (
 // A tenant has one limit, and random calls at a steady rate.
 type tenant struct {
 	limit  int64
-	period ledger.Period
+	period account.Period
 	rate   float64
 	place  place
 }
@@ -92,10 +92,10 @@ func (r result) percent() float64 { return 100 * r.allowed / r.central }
 func play(tenants []tenant, gates int, params *tuning.Params, warm, end time.Duration) result {
 	w := newWorld(gates, params, 1)
 	w.runTo(time.Second)
-	var terms []ledger.Terms
+	var terms []account.Terms
 	var calls []call
 	for i, t := range tenants {
-		terms, calls = append(terms, ledger.Terms{Period: t.period, Limit: t.limit}), append(calls, t.calls(w.rand, i, 2*time.Second, end)...)
+		terms, calls = append(terms, account.Terms{Period: t.period, Limit: t.limit}), append(calls, t.calls(w.rand, i, 2*time.Second, end)...)
 	}
 	first := w.create(terms...)
 	slices.SortStableFunc(calls, func(a, b call) int { return cmp.Compare(a.at, b.at) })

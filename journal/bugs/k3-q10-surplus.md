@@ -28,7 +28,7 @@ the refill is dealt in grains, and that overspends with no surplus at all. Gates
 **A deposit that was made in the four minutes after an edit was dropped too, and that is fixed.** A gate that starts knows only the log's time of the edit, which may lag. The log now counts a bucket's edits, and a hand-over
 names the count that its sender has gone by for 4 s. If the receiver has the same, there has been no edit since. `TestABucketThatIsEditedJustBeforeADeployKeepsItsUnits` shows it.
 
-**An edit destroyed every unit that was on the move, and that is fixed.** So did an edit that a gate missed during a cut. The log now keeps a toll for each bucket (`ledger/toll.go`): the sum of what edits have taken from its burst,
+**An edit destroyed every unit that was on the move, and that is fixed.** So did an edit that a gate missed during a cut. The log now keeps a toll for each bucket (`account/toll.go`): the sum of what edits have taken from its burst,
 with a few seconds' refill for the gates that hear late, and the sum of what they have taken from its rate. A surplus, a late message, a deposit and a gate that was out of touch each pay what the toll has gained since they set out.
 One payment brings the whole bucket within its new burst, so the rest can be kept. `grant/bucket.go` has the argument. The old rule remains for edits from format 7, and once a toll is full.
 `TestASlowBucketKeepsItsUnitsWhateverMovesAtAnEdit` and `TestABucketThatIsEditedWhileItsUnitsAreInTheLogKeepsThem` show it. The adversary has the new moves `squeeze` and `miss`, and edits through plans.

@@ -5,7 +5,7 @@
 **Found by** the outside readers of bea300c. That a raise misses the part of a killed gate (Q5) was already known, from our own runs of `spendable`.
 
 **Q5.** Each gate derives its own part of a raise, and a killed gate derives nothing. So after every gate had been killed once, 100 raised to 1,000 allowed no call.
-If any gate has gone since a window began, a raise now pins that window (`ledger/edits.go`). It is still dealt by the highest limit that a gate may have used for it, and the rest of the limit is in the reserve.
+If any gate has gone since a window began, a raise now pins that window (`account/edits.go`). It is still dealt by the highest limit that a gate may have used for it, and the rest of the limit is in the reserve.
 A plan's pin is kept in its slot, so it writes no row for each tenant. `TestARaiseCanBeSpentAfterGatesWereKilled` shows it, and the adversary's `seesaw` overspends if a pin is too low.
 
 **P4.** A lowering shrinks a gate's draws from the reserve. A gate that stopped passed on the debt and not the draws, so putting the limit back gave nobody those.

@@ -9,7 +9,7 @@ and a reopening was undone by the next change of broker (W11).
 
 **Cause.** The doubt was only in the broker's memory. Each new broker worked it out from the region's present share, which included all that it had been sent since.
 
-**Fix** (`ledger/doubt.go`, `broker/doubt.go`). No broker grants anything to a doubted spender, so a bound on its marks stays true. The bound goes with any request for units, and a sweep records it for all other
+**Fix** (`long/doubt.go`, `broker/doubt.go`). No broker grants anything to a doubted spender, so a bound on its marks stays true. The bound goes with any request for units, and a sweep records it for all other
 windows, so that a later raise is not lost either. We chose a bound over a provisional loss: nothing has to be undone when a hand-over comes late, and the answer stays `share_empty` while units may exist.
 `quota`, `status` and the metric count the doubt as forfeited, and a reopening makes up for it.
 

@@ -7,7 +7,7 @@ once the limit was enforced. The adversary's history 427476 found it, and it is 
 
 **Cause.** A gate hands over only under a spender's number, and this one never had any. Only a number let the log count a hand-over once, however often a disk is read.
 
-**Fix** (`broker/unlisted.go`, `ledger/unlisted.go`). Such a gate tells the log itself, under its name and incarnation. It waits for that at a stop as for any hand-over, and otherwise leaves the marks on its disk.
+**Fix** (`broker/unlisted.go`, `long/unlisted.go`). Such a gate tells the log itself, under its name and incarnation. It waits for that at a stop as for any hand-over, and otherwise leaves the marks on its disk.
 The ledger has a row for each report until all of its windows are over, and a repeat counts for nothing after that. So nothing is counted twice, which would give a false `limit_reached`.
 
 **Tests.** `TestAShadowLimitCountsTheCallsOfAGateThatStopsBeforeTheLogListsIt` failed first. `broker/unlisted_test.go` gives one disk to three gates, and an old disk to one.

@@ -10,7 +10,7 @@ A shadow limit missed its last calls too. And a later lowering excused the loss 
 
 **Cause.** The log recorded only the sum of a closing, so it had no use for the hand-over that the gate made on its return.
 
-**Fix** (`ledger/absentee.go`, `broker/absentee.go`). The broker still closes the gate after 3 s. To wait longer would risk the region's whole share, if the gate were dead and the broker died too.
+**Fix** (`long/absentee.go`, `broker/absentee.go`). The broker still closes the gate after 3 s. To wait longer would risk the region's whole share, if the gate were dead and the broker died too.
 But the log now lists the gate as an absentee, and keeps its part of each loss as a holding. The gate, or the next of its name with its disk, says what it really spent. Each holding is then taken back and deleted, so a repeat does nothing.
 While holdings could pay for a call, the answer is `share_empty`.
 

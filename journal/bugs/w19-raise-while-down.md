@@ -8,7 +8,7 @@
 
 **Cause.** A new broker assumed that the missing gates had the region's share of the highest limit. It had to, since a broker that the log cannot hear may still hear of a raise, and lend it.
 
-**Fix** (`ledger/raise.go`). If some region is past its horizon, the log records the time of a raise and the ceiling until then, for the account or for its plan.
+**Fix** (`long/raise.go`). If some region is past its horizon, the log records the time of a raise and the ceiling until then, for the account or for its plan.
 It keeps the first raise that each region has missed, and a tenant that leaves a plan takes that plan's with it.
 A broker lends nothing of such an account until its own horizon has passed that time, so the next one can go by the old ceiling.
 

@@ -1,6 +1,6 @@
 # A region lends a raise only once the log has its word
 
-**It stands, from format 9,** for windows of an hour or more (`ledger/lendingcap.go`, `broker/raise.go`).
+**It stands, from format 9,** for windows of an hour or more (`long/lendingcap.go`, `broker/raise.go`).
 
 **The problem.** A region lost power with 20 units of 100, and the limit was raised to 1,000 a second later. The tenant got 800 calls and not 980, since the region's broker might have heard of the raise and lent it ([W19](../bugs/w19-raise-while-down.md)).
 

@@ -82,5 +82,5 @@ what it has spent, so the last units of a day are counted within a round trip of
   with `share_empty` for 20 s. The request is now scaled by the part that will be held back.
 - A region kept whatever a burst had drawn, so a power cut 20 s later cost 6.5% of 20,000 where the bar is 3%. It now gives the excess back within seconds.
 - The broker counted units that it had granted to waiting calls as still in hand, until the gate's next report. With twelve gates it asked for more too late, and refused 8 of 60 calls.
-- A plan's edit writes no row for each tenant, so an account could not remember that its limit had been higher. The plan's slot remembers it (`ledger/lowering.go`).
+- A plan's edit writes no row for each tenant, so an account could not remember that its limit had been higher. The plan's slot remembers it (`long/lowering.go`).
 - We thought that a power loss needed the exact highest limit of a window. [Any higher figure does as well](../audits/long-windows-attacked.md#a-loss-is-recorded-with-the-limit-that-it-was-counted-under), if the loss is recorded with it.

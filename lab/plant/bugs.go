@@ -46,7 +46,7 @@ var Bugs = []Bug{
 	{
 		Name: "mint-a-share-twice", Promise: verify.Bounded, Scenario: "greedy",
 		About: "a gate that restarts opens the windows that were dealt to its last incarnation",
-		Edits: []Edit{{"internal/gate/limiter/limiter.go", "grant.New(ledger.IncarnationOf(host.Start),", "grant.New(1+uint64(ledger.ShardOf(cfg.Name))<<1,"}},
+		Edits: []Edit{{"internal/gate/limiter/limiter.go", "grant.New(ledger.IncarnationOf(host.Start),", "grant.New(ledger.IncarnationOf(uint64(account.ShardOf(cfg.Name))<<1),"}},
 	},
 	{
 		Name: "spend-what-was-given", Promise: verify.Bounded, Scenario: "greedy",
@@ -62,14 +62,14 @@ var Bugs = []Bug{
 		Name: "overdraw-the-reserve", Promise: verify.Bounded, Scenario: "greedy",
 		// To forget only the earlier draws would do nothing whenever the first took the whole reserve.
 		About: "the ledger remembers only half of each draw from a reserve",
-		Edits: []Edit{{"internal/quota/ledger/ledger.go", "drawn{w.End, before + units}", "drawn{w.End, before + (units+1)/2}"}},
+		Edits: []Edit{{"internal/quota/ledger/ledger.go", "SetDrawn(w, before+units)", "SetDrawn(w, before+(units+1)/2)"}},
 	},
 	{
 		Name: "skip-the-seal", Promise: verify.Bounded, Scenario: "restarts",
 		About: "new rosters and weights come into force at once, in windows that gates have opened",
 		Edits: []Edit{{
 			"internal/quota/ledger/ledger.go",
-			"max(after.From, l.time.Add(Lead), l.sealedHorizon+1), Unsealed: l.index}", "max(after.From, l.time.Add(-time.Second))}",
+			"max(after.From, l.time.Add(account.Lead), l.sealedHorizon+1), Unsealed: l.index}", "max(after.From, l.time.Add(-time.Second))}",
 		}},
 	},
 	{
@@ -108,7 +108,7 @@ var Bugs = []Bug{
 	{
 		Name: "grant-what-was-given", Promise: verify.Bounded, Scenario: "daily",
 		About: "the log gives one region units of a long window, and leaves them in the share that they came from",
-		Edits: []Edit{{"internal/quota/ledger/division.go", "+= s.Moved - lost", "+= max(s.Moved, 0) - lost"}},
+		Edits: []Edit{{"internal/quota/long/division.go", "+= s.Moved - lost", "+= max(s.Moved, 0) - lost"}},
 	},
 	{
 		Name: "forget-a-dead-gate", Promise: verify.Bounded, Scenario: "daily",

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 )
 
@@ -65,7 +66,7 @@ func (r Rows) Save(l *ledger.Ledger) {
 }
 
 // Load returns the ledger of a keeper that restarts. slots are the limits of the plans, and may be nil.
-func (r Rows) Load(slots ledger.Slots) *ledger.Ledger {
+func (r Rows) Load(slots account.Slots) *ledger.Ledger {
 	l := ledger.New()
 	for _, key := range slices.Sorted(maps.Keys(r)) {
 		must(l.Load(r[key]))
@@ -75,7 +76,7 @@ func (r Rows) Load(slots ledger.Slots) *ledger.Ledger {
 }
 
 // Snapshot returns what a keeper sends to a gate that is too far behind for updates.
-func (r Rows) Snapshot(slots ledger.Slots) *nodev1.LedgerUpdate {
+func (r Rows) Snapshot(slots account.Slots) *nodev1.LedgerUpdate {
 	snapshot := new(nodev1.LedgerUpdate)
 	for _, key := range slices.Sorted(maps.Keys(r)) {
 		must(ledger.AddToSnapshot(snapshot, r[key]))

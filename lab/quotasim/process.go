@@ -5,10 +5,10 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/lease"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/broker"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/holder"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/quota/tuning"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 )
@@ -100,7 +100,7 @@ func (p *Process) editSlots(edited []*nodev1.Slot, now clock.Instant) {
 	if len(edited) == 0 {
 		return
 	}
-	slots := ledger.SlotsOf(edited, p.Table.Deal().Epoch)
+	slots := account.SlotsOf(edited, p.Table.Deal().Epoch)
 	for next := p.Holder.EditSlots(slots, 0, now); next != 0; {
 		next = p.Holder.EditSlots(slots, next, now)
 	}
@@ -116,7 +116,7 @@ func (p *Process) dropHorizonUnlessIn(epoch uint64) {
 func (p *Process) FedTo(index uint64) { p.horizon.Apply(index) }
 
 // Prove takes in the horizon of a proof, which holds once the gate has been fed up to an index.
-func (p *Process) Prove(horizon ledger.Time, epoch, index uint64) {
+func (p *Process) Prove(horizon account.Time, epoch, index uint64) {
 	if epoch == p.Table.Deal().Epoch {
 		p.horizon.Prove(int64(horizon), index)
 	}
@@ -126,7 +126,7 @@ func (p *Process) Prove(horizon ledger.Time, epoch, index uint64) {
 // with the end of the gate's lease on its monotonic clock.
 func (p *Process) PublishHorizon(leasedUntil time.Duration) grant.Horizon {
 	now := p.Host.Now()
-	h := grant.Horizon{Epoch: p.Table.Deal().Epoch, Deal: ledger.Time(p.horizon.Time()), Lease: ledger.TimeOf(now.Wall).Add(leasedUntil - now.Mono)}
+	h := grant.Horizon{Epoch: p.Table.Deal().Epoch, Deal: account.Time(p.horizon.Time()), Lease: account.TimeOf(now.Wall).Add(leasedUntil - now.Mono)}
 	p.Table.SetHorizon(h)
 	return h
 }

@@ -9,8 +9,8 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/grant"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
 )
 
 // An audit judges the bound from the edits that the log took and the answers that gates gave.
@@ -30,8 +30,8 @@ type audit struct {
 	ledgers map[uint64]map[string][]byte
 	updates map[uint64]*nodev1.LedgerUpdate
 
-	horizons  map[uint64]ledger.Time // the highest of any gate that had applied up to each index
-	announced map[change]uint64      // the index of each change that waits for its seal
+	horizons  map[uint64]account.Time // the highest of any gate that had applied up to each index
+	announced map[change]uint64       // the index of each change that waits for its seal
 	sealed    []sealedChange
 }
 
@@ -60,14 +60,14 @@ type change struct {
 
 type sealedChange struct {
 	announced uint64
-	from      ledger.Time
+	from      account.Time
 }
 
 func newAudit() *audit {
 	return &audit{
 		calling: []int{0, 1}, busy: [regions]float64{1, 1, 1, 1, 1}, named: map[window]spending{}, timed: map[window]uint64{},
 		ledgers: map[uint64]map[string][]byte{}, updates: map[uint64]*nodev1.LedgerUpdate{},
-		horizons: map[uint64]ledger.Time{}, announced: map[change]uint64{},
+		horizons: map[uint64]account.Time{}, announced: map[change]uint64{},
 	}
 }
 
@@ -187,7 +187,7 @@ func (w *world) changed(what string, c change, unsealed uint64, from int64) {
 		return
 	}
 	w.note("sealed "+what, c, "from", time.Duration(from*int64(time.Millisecond)-epoch))
-	s := sealedChange{announced, ledger.Time(from)}
+	s := sealedChange{announced, account.Time(from)}
 	a.sealed = append(a.sealed, s)
 	for index := range announced {
 		w.staysShortOf(s, index, a.horizons[index])
@@ -206,7 +206,7 @@ func (w *world) mayOpen(g *gate, h grant.Horizon) {
 	}
 }
 
-func (w *world) staysShortOf(s sealedChange, applied uint64, horizon ledger.Time) {
+func (w *world) staysShortOf(s sealedChange, applied uint64, horizon account.Time) {
 	if applied < s.announced && horizon >= s.from {
 		w.fail("bounded: a gate at entry %d has a horizon %v past the start of the change in entry %d", applied, horizon.Sub(s.from), s.announced)
 	}

@@ -5,7 +5,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/lease"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/account"
 )
 
 // gate asks its own region's keeper and another for proofs, and decides whenever it holds a lease.
@@ -45,8 +45,8 @@ func (g *gate) ask(k *keeper) {
 				return
 			}
 			if g.lease.Prove(asked, version); g.quota != nil {
-				g.quota.Prove(ledger.Time(horizon), epoch, feedIndex)
-				g.quota.Prove(ledger.Time(confirmedHorizon), epoch, confirmed)
+				g.quota.Prove(account.Time(horizon), epoch, feedIndex)
+				g.quota.Prove(account.Time(confirmedHorizon), epoch, confirmed)
 				g.publishHorizon()
 			}
 		})

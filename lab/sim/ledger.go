@@ -12,6 +12,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/replog/replica"
 	"github.com/tollgate/tollgate/lab/quotasim"
@@ -98,7 +99,7 @@ func (k *keeper) applyToLedger(b *replica.Batch) {
 }
 
 func (k *keeper) applyEntry(e replica.Entry, history uint64) {
-	q, entry := k.quota, ledger.Entry{Index: e.Index, Time: ledger.Time(e.Time), Keeper: e.Member, Incarnation: e.Incarnation, Epoch: history + uint64(e.Era)}
+	q, entry := k.quota, ledger.Entry{Index: e.Index, Time: account.Time(e.Time), Keeper: e.Member, Incarnation: e.Incarnation, Epoch: history + uint64(e.Era)}
 	for _, span := range e.Used {
 		entry.Closed = append(entry.Closed, span.From, span.To)
 	}
@@ -126,7 +127,7 @@ func (k *keeper) applyEdit(index uint64, c *tollgatev1.Change) {
 		}
 		return
 	}
-	terms := ledger.Terms{Tenant: put.Tenant, Period: ledger.Period(put.WindowSeconds), Limit: int64(put.Limit), Cost: int64(put.Cost)}
+	terms := account.Terms{Tenant: put.Tenant, Period: account.Period(put.WindowSeconds), Limit: int64(put.Limit), Cost: int64(put.Cost)}
 	if l.Account(id) == nil {
 		l.Create(id, terms)
 	} else {

@@ -8,6 +8,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/config"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/holder"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
@@ -97,7 +98,7 @@ func (b bench) starveOfUnits() {
 	q.WithHolder(func(h *holder.Holder) { h.SetLink(neighbour, true, false) })
 	time.Sleep(time.Second) // away from the window's edge
 	b.lease(time.Hour)
-	far := ledger.TimeOf(b.Now().Wall).Add(time.Hour)
+	far := account.TimeOf(b.Now().Wall).Add(time.Hour)
 	q.table.SetHorizon(grant.Horizon{Epoch: 1, Deal: far, Lease: far})
 	for bill := new(grant.Bill); bill.Outcome == grant.Paid; {
 		q.table.Charge([]uint32{1}, b.Now(), false, bill)

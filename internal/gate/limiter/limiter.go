@@ -14,6 +14,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/config"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/broker"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/holder"
@@ -40,7 +41,7 @@ const (
 	// none, to be dealt units. That usually takes under 3 s, and meanwhile clients are better off at another gate.
 	dealtWithin = 4 * time.Second
 	// DealtInAfter is about how long after a gate asks to be dealt units that it has them.
-	DealtInAfter = ledger.Lead + 1500*time.Millisecond
+	DealtInAfter = account.Lead + 1500*time.Millisecond
 	// workAtOnce is how many accounts the loop looks at, before it lets a waiting call at the holder.
 	workAtOnce = 32
 	// maxQueuedCalls is how many calls may queue to ask the holder for units. So many take about 20 ms. Further
@@ -241,11 +242,11 @@ func (q *Limiter) Apply(u *nodev1.LedgerUpdate, withPolicy bool) {
 
 // editSlots edits the accounts of a plan's tenants in many steps, so that no call waits long for the holder.
 func (q *Limiter) editSlots(edited []*nodev1.Slot) {
-	var slots ledger.Slots
+	var slots account.Slots
 	var next uint32
 	q.enqueueStep(func(now clock.Instant) (more bool) {
 		if slots == nil {
-			slots = ledger.SlotsOf(edited, q.table.Deal().Epoch)
+			slots = account.SlotsOf(edited, q.table.Deal().Epoch)
 		}
 		next = q.holder.EditSlots(slots, next, now)
 		return next != 0
@@ -275,7 +276,7 @@ func (q *Limiter) SetHorizon(epoch uint64, horizon int64, leaseUntil time.Durati
 		q.wake()
 	}
 	now := q.clock.Now()
-	q.enqueueHorizon(grant.Horizon{Epoch: epoch, Deal: ledger.Time(horizon), Lease: ledger.TimeOf(now.Wall).Add(leaseUntil - now.Mono)})
+	q.enqueueHorizon(grant.Horizon{Epoch: epoch, Deal: account.Time(horizon), Lease: account.TimeOf(now.Wall).Add(leaseUntil - now.Mono)})
 }
 
 // receive passes frames to the holder one at a time. from is the neighbour that sent them, or empty if a keeper has checked that.

@@ -9,8 +9,8 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/config"
 	"github.com/tollgate/tollgate/internal/lease"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/grant"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/sys/socket"
 	"github.com/tollgate/tollgate/internal/wire/link"
@@ -25,7 +25,7 @@ func TestCallsThatQueueForUnitsAreBoundedAndDoNotHoldUpTheFeed(t *testing.T) {
 	q, asked := newBench(t, config.Gate{}).quota, make(chan bool)
 	q.callsTurn.Lock()
 	for range maxQueuedCalls + surplus {
-		go func() { asked <- q.Await(1, ledger.Window{}, nil) != nil }()
+		go func() { asked <- q.Await(1, account.Window{}, nil) != nil }()
 	}
 	for range surplus {
 		if <-asked {
@@ -115,12 +115,12 @@ func TestALastGateHandsOverAWindowThatBeginsAsItLeaves(t *testing.T) {
 			b.starveOfUnits()
 			q := b.quota
 			q.do(func(clock.Instant) { q.holder.SetLink(2, false, false) })
-			now := func() ledger.Time { return ledger.TimeOf(b.Now().Wall) }
-			next := ledger.Period(60).At(now().Add(time.Minute))
+			now := func() account.Time { return account.TimeOf(b.Now().Wall) }
+			next := account.Period(60).At(now().Add(time.Minute))
 			time.Sleep(next.Start.Sub(now()) - c.beginsIn)
 			prove := func() {
 				b.lease(lease.Length)
-				q.table.SetHorizon(grant.Horizon{Epoch: 1, Deal: now().Add(ledger.Lead), Lease: now().Add(ledger.Lead)})
+				q.table.SetHorizon(grant.Horizon{Epoch: 1, Deal: now().Add(account.Lead), Lease: now().Add(account.Lead)})
 			}
 			prove()
 			defer time.AfterFunc(500*time.Millisecond, prove).Stop()
@@ -144,7 +144,7 @@ func TestALastGateDrainsForLongerIfItsNeighbourHasJustGone(t *testing.T) {
 			b.quota.holder.SetLink(2, false, false)
 			b.quota.neighbours.lastGone = now.Mono
 		})
-		if delay := b.quota.DrainDelay(0); delay <= ledger.Lead {
+		if delay := b.quota.DrainDelay(0); delay <= account.Lead {
 			t.Errorf("it drains for %v, and so leaves the roster at once", delay)
 		}
 		time.Sleep(time.Minute)
@@ -163,7 +163,7 @@ func TestACallStopsWaitingForABusyHolder(t *testing.T) {
 		defer b.quota.mu.Unlock()
 		expired := make(chan time.Time, 1)
 		expired <- time.Now()
-		if b.quota.Await(1, ledger.Period(60).At(ledger.TimeOf(b.Now().Wall)), expired) != nil {
+		if b.quota.Await(1, account.Period(60).At(account.TimeOf(b.Now().Wall)), expired) != nil {
 			t.Error("the call reached a holder that was busy")
 		}
 	})

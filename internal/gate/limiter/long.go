@@ -17,8 +17,8 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/config"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/broker"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/sys/slowdisk"
 	"github.com/tollgate/tollgate/internal/wire/brokerlink"
@@ -69,9 +69,9 @@ func (q *Limiter) dialBroker(ctx context.Context, b *nodev1.Broker) (*link.Conn,
 }
 
 // awaitMark asks the broker for a call's units.
-func (q *Limiter) awaitMark(account uint32, w ledger.Window) (woken <-chan struct{}) {
+func (q *Limiter) awaitMark(id uint32, w account.Window) (woken <-chan struct{}) {
 	q.markWaits.Add(1)
-	q.long.Do(func(n *broker.Node, _ clock.Instant) { woken = n.Spender().Await(account, w) })
+	q.long.Do(func(n *broker.Node, _ clock.Instant) { woken = n.Spender().Await(id, w) })
 	return woken
 }
 

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/tuning"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 )
@@ -17,7 +17,7 @@ func (q *Limiter) DrainDelay(configured time.Duration) time.Duration {
 	const justGone, joinsWithin = 10 * time.Second, 1500 * time.Millisecond
 	q.do(func(now clock.Instant) {
 		if ns := &q.neighbours; ns.lastGone != 0 && now.Mono-ns.lastGone < justGone && !q.holder.HasSuccessor() && q.leased() {
-			configured = max(configured, ledger.Lead+joinsWithin)
+			configured = max(configured, account.Lead+joinsWithin)
 		}
 	})
 	return configured
@@ -28,7 +28,7 @@ func (q *Limiter) DrainDelay(configured time.Duration) time.Duration {
 // The gate's last call is about so long from now. It leaves the roster early enough to be dealt nothing after that.
 func (q *Limiter) AnnounceStop(lastCallIn time.Duration) {
 	q.do(func(now clock.Instant) {
-		q.stopping, q.servesUntil = true, now.Mono+lastCallIn-ledger.Lead
+		q.stopping, q.servesUntil = true, now.Mono+lastCallIn-account.Lead
 		q.greet(now)
 	})
 }
@@ -77,14 +77,14 @@ func (q *Limiter) HandOver() {
 // A gate that has only just asked to leave is still dealt windows that begin a little beyond its horizon.
 func (q *Limiter) awaitLastWindows(deadline time.Time) {
 	const leavesWithin = 2 * time.Second // the log's two entries for a change of roster
-	var edges []ledger.Time
+	var edges []account.Time
 	known := func(clock.Instant) bool {
 		edges = slices.DeleteFunc(edges, q.holder.KnowsItsPartAt)
 		return len(edges) == 0 || !q.leased()
 	}
 	var done bool
 	q.do(func(now clock.Instant) {
-		edges = q.holder.Edges(now, ledger.TimeOf(now.Wall).Add(ledger.Lead+leavesWithin))
+		edges = q.holder.Edges(now, account.TimeOf(now.Wall).Add(account.Lead+leavesWithin))
 		done = known(now)
 	})
 	if !done {

@@ -27,6 +27,7 @@ import (
 	"github.com/tollgate/tollgate/internal/lease"
 	"github.com/tollgate/tollgate/internal/policy/jwt"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/long"
 	"github.com/tollgate/tollgate/internal/replog"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 )
@@ -48,7 +49,7 @@ type Config struct {
 	// AskGates sends a survey to some gates, and returns the answers that come in time, by the gates' numbers.
 	AskGates func(context.Context, []*ledger.Gate, *nodev1.Survey) map[uint32]*nodev1.Survey
 	// Long runs a function on the log's record of long windows.
-	Long func(func(*ledger.Long))
+	Long func(func(*long.Record))
 	// FetchKeys fetches an issuer's key set.
 	FetchKeys func(ctx context.Context, url string) (jwt.KeySet, error)
 	Clock     *clock.Clock

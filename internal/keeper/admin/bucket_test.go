@@ -5,7 +5,7 @@ import (
 
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/keeper/store"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/account"
 )
 
 // The ledger gives a bucket of about one call more room, and a higher cost. Neither is the operator's business.
@@ -16,7 +16,7 @@ func TestABucketIsDescribedAsItWasPut(t *testing.T) {
 		{Limit: 10, WindowSeconds: 1, Burst: 21, Cost: 11},
 		{Limit: 10, WindowSeconds: 60, Burst: 20},
 	} {
-		terms, cost := ledger.TermsOf(l), int64(max(l.Cost, 1))
+		terms, cost := account.TermsOf(l), int64(max(l.Cost, 1))
 		a := &store.LimitAccount{Put: l}
 		a.Limit, a.Cost, a.Bucket = terms.Limit, terms.Cost, terms.Bucket
 		describe := func(held int64) *v1.QuotaWindow {

@@ -16,7 +16,8 @@ import (
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	rpc "github.com/tollgate/tollgate/api/tollgate/v1/tollgatev1connect"
 	"github.com/tollgate/tollgate/internal/keeper/store"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/account"
+	"github.com/tollgate/tollgate/internal/quota/long"
 	"github.com/tollgate/tollgate/internal/replog"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/wire/pki"
@@ -30,12 +31,12 @@ func (s *Service) Status(ctx context.Context, _ *connect.Request[v1.StatusReques
 	r.Format = s.Store.Format()
 	return respond(r, s.Store.View(func(v *store.View) error {
 		r.Totals = v.Totals()
-		r.ForfeitedLimits = uint64(ledger.CountForfeited(s.Long))
-		if from, until, ok := s.Store.Ledger().Deal.NextClosed(ledger.TimeOf(s.Clock.Now().Wall)); ok {
+		r.ForfeitedLimits = uint64(long.CountForfeited(s.Long))
+		if from, until, ok := s.Store.Ledger().Deal.NextClosed(account.TimeOf(s.Clock.Now().Wall)); ok {
 			r.ClosedFrom, r.ClosedUntil = timestamppb.New(time.UnixMilli(int64(from))), timestamppb.New(time.UnixMilli(int64(until)))
 		}
-		s.Long(func(long *ledger.Long) {
-			r.SilentQuotaRegions = long.SilentHolders()
+		s.Long(func(record *long.Record) {
+			r.SilentQuotaRegions = record.SilentHolders()
 		})
 		return nil
 	}))

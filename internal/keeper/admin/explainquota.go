@@ -7,7 +7,7 @@ import (
 
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/policy"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/account"
 )
 
 // explainQuota completes the explanation of a call that the rules allow, from how its limits stand at the gates.
@@ -75,4 +75,4 @@ func isSpent(w *v1.QuotaWindow, cost int64) bool {
 	return left < cost && (w.Limit-w.Spent < cost || refusing || isLong(w) && w.Forfeited > 0)
 }
 
-func isLong(w *v1.QuotaWindow) bool { return w.Burst == 0 && ledger.Period(w.WindowSeconds).Long() }
+func isLong(w *v1.QuotaWindow) bool { return w.Burst == 0 && account.Period(w.WindowSeconds).Long() }

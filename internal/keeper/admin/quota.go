@@ -11,7 +11,9 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/keeper/store"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/long"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/wire/pki"
 )
@@ -69,7 +71,7 @@ func (s *Service) quota(ctx context.Context, tenant string) (*v1.QuotaResponse, 
 	}
 
 	began := s.Clock.Now()
-	now, gates := ledger.TimeOf(began.Wall), deal.Latest().Gates
+	now, gates := account.TimeOf(began.Wall), deal.Latest().Gates
 	var lines []*nodev1.SurveyLine
 	for _, a := range accounts {
 		lines = append(lines, &nodev1.SurveyLine{Account: a.ID, End: int64(a.Period.At(now).End)})
@@ -83,7 +85,7 @@ func (s *Service) quota(ctx context.Context, tenant string) (*v1.QuotaResponse, 
 			}
 			return nil
 		})
-		s.Long(func(long *ledger.Long) { describeLong(w, long, a.ID, now) })
+		s.Long(func(record *long.Record) { describeLong(w, record, a.ID, now) })
 		r.Windows = append(r.Windows, w)
 	}
 	clock.Sleep(context.WithoutCancel(ctx), began.Mono+surveyEvery-s.Clock.Now().Mono) // even if the caller has hung up
@@ -91,7 +93,7 @@ func (s *Service) quota(ctx context.Context, tenant string) (*v1.QuotaResponse, 
 }
 
 // describeWindow adds up the gates' answers about an account. answer returns nil for a gate that gave none.
-func describeWindow(deal *ledger.Deal, a *store.LimitAccount, now ledger.Time, answer func(*ledger.Gate) *nodev1.SurveyLine) *v1.QuotaWindow {
+func describeWindow(deal *ledger.Deal, a *store.LimitAccount, now account.Time, answer func(*ledger.Gate) *nodev1.SurveyLine) *v1.QuotaWindow {
 	window := a.Period.At(now)
 	w := &v1.QuotaWindow{
 		Name: a.Name, Limit: a.Limit, WindowSeconds: uint32((window.End - window.Start) / 1000), Start: int64(window.Start / 1000),
@@ -128,8 +130,8 @@ func describeWindow(deal *ledger.Deal, a *store.LimitAccount, now ledger.Time, a
 
 // describeLong corrects the description of a window, if that is long. The log knows each region's share of it, and what
 // gates that have gone had spent. The gates that answered know only what they have spent themselves.
-func describeLong(w *v1.QuotaWindow, long *ledger.Long, id uint32, now ledger.Time) {
-	a := long.Account(id)
+func describeLong(w *v1.QuotaWindow, record *long.Record, id uint32, now account.Time) {
+	a := record.Account(id)
 	if a == nil {
 		if isLong(w) { // the limit is so new that this copy of the log lacks it
 			w.Forfeited = 0
@@ -137,13 +139,13 @@ func describeLong(w *v1.QuotaWindow, long *ledger.Long, id uint32, now ledger.Ti
 		return
 	}
 	window := a.Period.At(now)
-	division := long.Divide(a, window)
+	division := record.Divide(a, window)
 	w.Reserve, w.Spent = max(division.Reserve, 0), 0
 	w.Limit, w.Granted = w.Limit+division.Granted, division.Granted
 	left := division.Reserve
 	for region, units := range division.Shares {
-		units -= long.InDoubt(a, window, region) // nobody can spend those, unless a dead gate's marks turn up
-		name := long.Region(region).GetName()
+		units -= record.InDoubt(a, window, region) // nobody can spend those, unless a dead gate's marks turn up
+		name := record.Region(region).GetName()
 		i := slices.IndexFunc(w.Shares, func(s *v1.QuotaShare) bool { return s.Region == name })
 		if name == "" { // no gate has started there, so any region may have its share
 			w.Reserve += units
@@ -159,7 +161,7 @@ func describeLong(w *v1.QuotaWindow, long *ledger.Long, id uint32, now ledger.Ti
 		share.Share = max(units-share.Spent, 0)
 		w.Spent += share.Spent
 		left += units - share.Spent
-		share.Unreachable = share.Share > 0 && long.OutOfReach(a, window, region)
+		share.Unreachable = share.Share > 0 && record.OutOfReach(a, window, region)
 		if share.Unreachable {
 			w.Unreachable += share.Share
 		}

@@ -15,7 +15,7 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/keeper/store"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/long"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 )
 
@@ -140,7 +140,7 @@ func (s *Service) reopenNew(ctx context.Context, name *nodev1.Reopening) error {
 	_, err := s.commit(ctx, &nodev1.Command{Reopening: name, Kind: &nodev1.Command_Quota{Quota: &nodev1.QuotaCommand{ReopenNew: true}}})
 	for err == nil {
 		behind := false
-		s.Long(func(long *ledger.Long) { behind = s.Store.Ledger().Deal.Reopened() && !long.Deal.Reopened() })
+		s.Long(func(record *long.Record) { behind = s.Store.Ledger().Deal.Reopened() && !record.Deal.Reopened() })
 		if !behind {
 			break
 		}
@@ -152,8 +152,8 @@ func (s *Service) reopenNew(ctx context.Context, name *nodev1.Reopening) error {
 
 // longAccountsFrom returns as many accounts of long windows as one request takes. next is zero if there are no more.
 func (s *Service) longAccountsFrom(first uint32) (accounts []uint32, next uint32) {
-	s.Long(func(long *ledger.Long) {
-		for a := range long.Accounts(first) {
+	s.Long(func(record *long.Record) {
+		for a := range record.Accounts(first) {
 			if len(accounts) == accountsInRequest {
 				next = a.ID
 				break

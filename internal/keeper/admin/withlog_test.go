@@ -28,6 +28,7 @@ import (
 	"github.com/tollgate/tollgate/internal/config"
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/long"
 	"github.com/tollgate/tollgate/internal/replog"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/wire/pki"
@@ -109,7 +110,7 @@ func TestReopeningAllMissesNoLimitThatIsMadeMeanwhile(t *testing.T) {
 	makeLimit()
 	// The keeper's record lags behind its store, and somebody makes a limit after each look at it, for as long as that matters.
 	looks := 0
-	s.Long = func(look func(*ledger.Long)) {
+	s.Long = func(look func(*long.Record)) {
 		look(record)
 		if looks++; looks%3 == 0 {
 			catchUp()
@@ -255,7 +256,7 @@ func TestAReopeningFromZeroThatIsTooNewChangesNothing(t *testing.T) {
 	}
 	defer backup.Close()
 	s, _ := withLogFrom(t, backup)
-	s.Long = func(look func(*ledger.Long)) {
+	s.Long = func(look func(*long.Record)) {
 		record := ledger.NewLong()
 		_ = s.read(func(v *store.View) { // if it fails, so does the test
 			for part := range v.LedgerParts {

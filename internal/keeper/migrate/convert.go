@@ -15,6 +15,7 @@ import (
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/policy/rules"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/replog"
 )
@@ -162,10 +163,10 @@ func accountName(tenant, limit string, seconds uint64) string {
 // makeAccounts gives each limit an account in a new ledger, as if that had been done in the old history's last entry.
 func (s *state) makeAccounts(inForce []*tollgatev1.Limit) error {
 	at, l := s.head.Position, ledger.New()
-	l.Begin(ledger.Entry{Index: at.Index, Time: ledger.Time(at.Time), Epoch: replog.Epoch(at.History, at.GetTimekeeping().GetEra()), InFormat8: true})
+	l.Begin(ledger.Entry{Index: at.Index, Time: account.Time(at.Time), Epoch: replog.Epoch(at.History, at.GetTimekeeping().GetEra()), InFormat8: true})
 	for _, limit := range inForce {
 		id := l.NextID()
-		l.Create(id, ledger.TermsOf(limit))
+		l.Create(id, account.TermsOf(limit))
 		s.added[string(accountNames)+accountName(limit.GetTenant(), limit.GetName(), uint64(limit.GetWindowSeconds()))] = number(uint64(id))
 	}
 	l.End()

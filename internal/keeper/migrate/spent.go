@@ -8,6 +8,7 @@ import (
 
 	"github.com/tollgate/tollgate/internal/keeper/migrate/format4"
 	"github.com/tollgate/tollgate/internal/keeper/store"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/replog/logtime"
 )
@@ -24,7 +25,7 @@ func (s *state) spent() (c *store.Carried, closed int, err error) {
 		if span.To == math.MaxInt64 {
 			return nil, 0, errors.New("this state was restored or migrated, and has not run since: start it once with the old program, or restore the backup with this one")
 		}
-		c.AllListedAfter = max(c.AllListedAfter, ledger.Time(span.To).Add(stopMargin))
+		c.AllListedAfter = max(c.AllListedAfter, account.Time(span.To).Add(stopMargin))
 	}
 	switch s.head.Format {
 	case 3:
@@ -36,7 +37,7 @@ func (s *state) spent() (c *store.Carried, closed int, err error) {
 	default:
 		err = s.spentOfShares(c)
 	}
-	c.UnusedAfter = max(c.AllListedAfter, ledger.Time(s.head.Position.Time).Add(stopMargin))
+	c.UnusedAfter = max(c.AllListedAfter, account.Time(s.head.Position.Time).Add(stopMargin))
 	for _, spent := range c.Accounts {
 		if spent == unknown {
 			closed++
@@ -54,10 +55,10 @@ func (s *state) spentInFormat4(c *store.Carried) error {
 			return err
 		}
 	}
-	c.AllListedAfter = max(c.AllListedAfter, ledger.Time(l.VoidUntil()))
+	c.AllListedAfter = max(c.AllListedAfter, account.Time(l.VoidUntil()))
 	for w := range l.Spent() {
-		if ledger.Period(w.Seconds).Long() {
-			c.Accounts[accountName(w.Tenant, w.Name, uint64(w.Seconds))] = store.Spending{Start: ledger.Time(w.Start * 1000), Units: w.Units}
+		if account.Period(w.Seconds).Long() {
+			c.Accounts[accountName(w.Tenant, w.Name, uint64(w.Seconds))] = store.Spending{Start: account.Time(w.Start * 1000), Units: w.Units}
 		}
 	}
 	return nil
@@ -66,7 +67,7 @@ func (s *state) spentInFormat4(c *store.Carried) error {
 // spentInFormat5 can only list the accounts, since that format left it to gates to know what they had spent.
 func (s *state) spentInFormat5(c *store.Carried) {
 	for name := range s.accounts {
-		if len(name) >= 8 && ledger.Period(binary.BigEndian.Uint64([]byte(name[len(name)-8:]))).Long() {
+		if len(name) >= 8 && account.Period(binary.BigEndian.Uint64([]byte(name[len(name)-8:]))).Long() {
 			c.Accounts[name] = unknown
 		}
 	}
@@ -82,7 +83,7 @@ func (s *state) spentOfShares(c *store.Carried) error {
 		}
 	}
 	long, allRecorded := l.Long(), true
-	for region := range ledger.MaxRegions {
+	for region := range account.MaxRegions {
 		allRecorded = allRecorded && len(long.Region(region).GetSpenders()) == 0
 	}
 	for name, id := range s.accounts {
@@ -90,7 +91,7 @@ func (s *state) spentOfShares(c *store.Carried) error {
 		if a == nil {
 			continue
 		}
-		w := a.Period.At(ledger.Time(s.head.Position.Time))
+		w := a.Period.At(account.Time(s.head.Position.Time))
 		spent := store.Spending{Start: w.Start}
 		for _, share := range a.Shares(w) {
 			spent.Units += max(share.Used, share.Spent) + share.Lost

@@ -13,7 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/replog"
 	"github.com/tollgate/tollgate/internal/sys/release"
 )
@@ -114,11 +114,11 @@ func (r *rig) feedSince(index uint64) (all [][]byte) {
 }
 
 // savedAccounts reads the accounts as a gate would from a snapshot. Their rows may differ with the grouping of the log, but not their meaning.
-func (r *rig) savedAccounts() (all []ledger.Account) {
+func (r *rig) savedAccounts() (all []account.Account) {
 	r.view(func(v *View) {
 		for part := range v.LedgerParts {
 			for _, row := range part.Accounts {
-				all = append(all, ledger.AccountOf(row, r.Ledger().Deal.Epoch))
+				all = append(all, account.FromRow(row, r.Ledger().Deal.Epoch))
 			}
 		}
 	})

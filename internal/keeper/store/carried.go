@@ -6,7 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/sys/release"
 )
 
@@ -18,14 +18,14 @@ type Carried struct {
 	// Accounts has every account that may have spent, by its name in the table accountNames. That includes deleted limits.
 	Accounts map[string]Spending
 	// AllListedAfter is when the cluster last lost changes. An account that is not listed has spent nothing of a window that starts later.
-	AllListedAfter ledger.Time
+	AllListedAfter account.Time
 	// UnusedAfter is a little after the stop. No account has spent anything of a window that starts later.
-	UnusedAfter ledger.Time
+	UnusedAfter account.Time
 }
 
 // Spending is the most that an account has spent of the window that begins at Start. If that is not known, it is zero.
 type Spending struct {
-	Start ledger.Time
+	Start account.Time
 	Units int64
 }
 
@@ -33,7 +33,7 @@ type Spending struct {
 type carriedRecord struct {
 	history                     uint64
 	epoch                       uint64 // zero until the clocks have been read
-	allListedAfter, unusedAfter ledger.Time
+	allListedAfter, unusedAfter account.Time
 }
 
 func (t *txn) carriedRecord() (r carriedRecord, found bool) {
@@ -42,7 +42,7 @@ func (t *txn) carriedRecord() (r carriedRecord, found bool) {
 		n, value = numberIn(value), afterNumber(value)
 		return n
 	}
-	return carriedRecord{next(), next(), ledger.Time(next()), ledger.Time(next())}, found
+	return carriedRecord{next(), next(), account.Time(next()), account.Time(next())}, found
 }
 
 func (t *txn) putCarriedRecord(r carriedRecord) {
@@ -112,7 +112,7 @@ func (t *txn) openCarried(name []byte, id uint32) {
 	switch {
 	case w.Start > r.unusedAfter, !listed && w.Start > r.allListedAfter:
 		t.ledger.CarrySpent(id, w, 0)
-	case listed && ledger.Time(numberIn(spent)) == w.Start:
+	case listed && account.Time(numberIn(spent)) == w.Start:
 		t.ledger.CarrySpent(id, w, int64(numberIn(afterNumber(spent))))
 	default:
 		return

@@ -7,6 +7,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/replog"
 )
@@ -19,8 +20,8 @@ func (s *Store) Ledger() *ledger.Summary { return s.summary.Load() }
 // beginEntry tells the ledger of an entry, before the entry's command is applied.
 func (t *txn) beginEntry(history uint64) {
 	e := t.entry
-	t.ledgerEntry = ledger.Entry{Index: e.Index, Time: ledger.Time(e.Time), Keeper: e.Member, Incarnation: e.Incarnation, Epoch: replog.Epoch(history, e.Era)}
-	t.ledgerEntry.Settled, t.ledgerEntry.OpensNew = ledger.Time(e.Settled), e.Witnessed
+	t.ledgerEntry = ledger.Entry{Index: e.Index, Time: account.Time(e.Time), Keeper: e.Member, Incarnation: e.Incarnation, Epoch: replog.Epoch(history, e.Era)}
+	t.ledgerEntry.Settled, t.ledgerEntry.OpensNew = account.Time(e.Settled), e.Witnessed
 	t.ledgerEntry.InFormat8 = t.inFormat8()
 	for _, span := range e.Used {
 		t.ledgerEntry.Closed = append(t.ledgerEntry.Closed, span.From, span.To)
@@ -66,7 +67,7 @@ func windowKind(l *tollgatev1.Limit) uint64 {
 	if l.GetBurst() > 0 {
 		return bucket | uint64(l.WindowSeconds)
 	}
-	return uint64(ledger.PeriodOf(l))
+	return uint64(account.PeriodOf(l))
 }
 
 // shareAccount reports whether two limits would share an account, if one tenant had them in turn.
@@ -89,11 +90,11 @@ func (t *txn) putLimit(l *tollgatev1.Limit, u *nodev1.Update) {
 	if old := t.Limit(l.Tenant, l.Name); old != nil && !shareAccount(old, l) {
 		t.retireAccount(old)
 	}
-	u.LimitAccounts = append(u.LimitAccounts, t.putAccount(accountName(l.Tenant, l), ledger.TermsOf(l)))
+	u.LimitAccounts = append(u.LimitAccounts, t.putAccount(accountName(l.Tenant, l), account.TermsOf(l)))
 }
 
 // putAccount makes or edits a limit's account. One whose limit was deleted comes back with all that it had spent.
-func (t *txn) putAccount(name []byte, terms ledger.Terms) uint32 {
+func (t *txn) putAccount(name []byte, terms account.Terms) uint32 {
 	id, retires := t.accountNamed(name)
 	switch {
 	case id == 0:
@@ -136,11 +137,11 @@ func (t *txn) forgetRetirement(r retirement) {
 }
 
 func (t *txn) hasRetired(retires uint64) bool {
-	return retires != 0 && ledger.Time(retires) < t.trustedTime()
+	return retires != 0 && account.Time(retires) < t.trustedTime()
 }
 
 // trustedTime returns the time by which accounts lapse and retire.
-func (t *txn) trustedTime() ledger.Time { return t.ledger.Trusted(ledger.Time(t.entry.Settled)) }
+func (t *txn) trustedTime() account.Time { return t.ledger.Trusted(account.Time(t.entry.Settled)) }
 
 // unusedAccount returns the ID of an account that has retired, or else a new one.
 func (t *txn) unusedAccount() uint32 {
@@ -184,7 +185,7 @@ func (v *View) loadLedger() *ledger.Ledger {
 // LedgerParts yields the ledger for a snapshot.
 func (v *View) LedgerParts(yield func(*nodev1.LedgerUpdate) bool) {
 	var epoch uint64
-	var slots ledger.Slots
+	var slots account.Slots
 	v.savedLedgerParts(func(part *nodev1.LedgerUpdate) bool {
 		if part.Epoch != nil { // it comes before any account
 			epoch, slots = part.Epoch.Epoch, v.slots(part.Epoch.Epoch)
@@ -215,21 +216,21 @@ func (v *View) savedLedgerParts(yield func(*nodev1.LedgerUpdate) bool) {
 // A LimitAccount is a limit with its account.
 type LimitAccount struct {
 	Name string
-	ledger.Account
+	account.Account
 	Put *tollgatev1.Limit // as the operator wrote it
 }
 
 // Accounts returns the accounts of a tenant's limits, in order of name.
 func (v *View) Accounts(tenant string, epoch uint64) (accounts []LimitAccount) {
 	inForce := v.PlanLimits(tenant)
-	slots := ledger.SlotsOf(v.plan(v.Tenant(tenant).GetPlan()).GetSlots(), epoch)
+	slots := account.SlotsOf(v.plan(v.Tenant(tenant).GetPlan()).GetSlots(), epoch)
 	for _, value := range v.under(limits.named(tenant, "")) {
 		inForce = append(inForce, v.changeIn(value).GetPutLimit())
 	}
 	for _, l := range inForce {
 		row := new(nodev1.LedgerRow)
 		if id, _ := v.account(l); v.read(ledgerRows.row(ledger.AccountKey(id)), row) {
-			accounts = append(accounts, LimitAccount{l.Name, ledger.AccountOf(slots.Resolve(row.GetAccount(), epoch), epoch), l})
+			accounts = append(accounts, LimitAccount{l.Name, account.FromRow(slots.Resolve(row.GetAccount(), epoch), epoch), l})
 		}
 	}
 	slices.SortFunc(accounts, func(a, b LimitAccount) int { return strings.Compare(a.Name, b.Name) })

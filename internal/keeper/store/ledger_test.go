@@ -9,11 +9,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/account"
 )
 
 // putLimit puts a limit of the tenant t, and returns its account.
-func (r *rig) putLimit(name string, limit, windowSeconds int) ledger.Account {
+func (r *rig) putLimit(name string, limit, windowSeconds int) account.Account {
 	r.t.Helper()
 	r.saves(edit("", `{"putTenant":{"id":"t"}}, {"putLimit":{"tenant":"t","name":%q,"limit":%d,"windowSeconds":%d}}`, name, limit, windowSeconds))
 	accounts := r.accounts("t")
@@ -27,7 +27,7 @@ func (r *rig) deleteLimit(name string) {
 
 // seal does what a leader does a moment after each change.
 func (r *rig) seal() {
-	s := &nodev1.Seal{Epoch: r.Ledger().Deal.Epoch, Through: r.Ledger().LastUnsealed, Horizon: r.time + ledger.Lead.Milliseconds()}
+	s := &nodev1.Seal{Epoch: r.Ledger().Deal.Epoch, Through: r.Ledger().LastUnsealed, Horizon: r.time + account.Lead.Milliseconds()}
 	r.apply(r.entry(&nodev1.Command{Kind: &nodev1.Command_Quota{Quota: &nodev1.QuotaCommand{Seal: s}}}))
 }
 
@@ -37,7 +37,7 @@ func (r *rig) accounts(tenant string) (accounts []LimitAccount) {
 }
 
 // An account is known by its ID and the entry that made it. Gates keep what a window has spent for as long as those stay the same.
-func sameAccount(a, b ledger.Account) bool { return a.ID == b.ID && a.Created == b.Created }
+func sameAccount(a, b account.Account) bool { return a.ID == b.ID && a.Created == b.Created }
 
 func TestALimitKeepsItsAccountUntilItsLastWindowIsOver(t *testing.T) {
 	r := open(t, vfs.NewMem())
@@ -122,7 +122,7 @@ func TestStagingLeavesTheTermsOfAnAccountAlone(t *testing.T) {
 	r.apply(r.entry(stage(put)))
 	gate.catchUp()
 	must(t, r.load())
-	for _, a := range []ledger.Account{*r.ledger.Account(first.ID), gate.table.Account(first.ID), r.follower().table.Account(first.ID)} {
+	for _, a := range []account.Account{*r.ledger.Account(first.ID), gate.table.Account(first.ID), r.follower().table.Account(first.ID)} {
 		if a.Limit != 1000 || a.Slot == first.Slot || a.Closes <= staged {
 			t.Errorf("staging made %+v of %+v", a, first)
 		}

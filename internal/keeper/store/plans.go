@@ -9,7 +9,7 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/policy"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/account"
 )
 
 // Each limit of a plan is a slot (see nodev1.Slot), and each tenant on the plan has an account that follows
@@ -283,7 +283,7 @@ func (t *txn) addSlot(row *nodev1.PlanRow, l *tollgatev1.Limit, closes int64, u 
 
 // removeSlot closes a slot as Ledger.Delete does an account. It is never in force again.
 func (t *txn) removeSlot(plan string, s *nodev1.Slot) {
-	s.Closes = t.entry.Time + ledger.Lead.Milliseconds()
+	s.Closes = t.entry.Time + account.Lead.Milliseconds()
 	s.Epoch = t.ledger.Deal().Epoch
 	t.restartSweep(plan)
 }
@@ -308,7 +308,7 @@ func (t *txn) matchAccounts(tenant string, plan *nodev1.PlanRow, edited map[Thin
 		if i >= 0 && t.follows(had.Accounts[i], s.Number) {
 			id = had.Accounts[i]
 		} else {
-			terms := ledger.SlotTerms(s, t.ledger.Deal().Epoch)
+			terms := account.SlotTerms(s, t.ledger.Deal().Epoch)
 			terms.Tenant = tenant
 			id = t.putAccount(accountName(tenant, s.Limit), terms)
 		}
@@ -375,12 +375,12 @@ func (r *reader) LimitInForce(tenant, name string) *tollgatev1.Limit {
 }
 
 // slots returns the terms of every plan's slots.
-func (v *View) slots(epoch uint64) ledger.Slots {
+func (v *View) slots(epoch uint64) account.Slots {
 	var all nodev1.Update
 	for _, value := range v.under(plans.row()) {
 		v.addSlots(&all, nil, value)
 	}
-	return ledger.SlotsOf(all.Slots, epoch)
+	return account.SlotsOf(all.Slots, epoch)
 }
 
 func (v *View) addSlots(u *nodev1.Update, _, value []byte) {

@@ -16,10 +16,10 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/policy"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/broker"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/holder"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/quota/tuning"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/wire/snapcodec"
@@ -87,7 +87,7 @@ func (f *follower) catchUp() (took feeding) {
 			began, m := time.Now(), f.read(data)
 			if m.Ledger != nil {
 				step(func() { f.holder.Apply(m.Ledger, clock.Instant{}) })
-				slots := ledger.SlotsOf(m.Ledger.Slots, f.table.Deal().Epoch)
+				slots := account.SlotsOf(m.Ledger.Slots, f.table.Deal().Epoch)
 				for next, more := uint32(0), len(slots) > 0; more; more = next != 0 {
 					step(func() { next = f.holder.EditSlots(slots, next, clock.Instant{}) })
 				}
@@ -103,8 +103,8 @@ func (f *follower) catchUp() (took feeding) {
 }
 
 // charged returns the accounts that a GET with a key is charged to, by the names of their limits.
-func (f *follower) charged(key int) map[string]ledger.Account {
-	accounts := map[string]ledger.Account{}
+func (f *follower) charged(key int) map[string]account.Account {
+	accounts := map[string]account.Account{}
 	var names []string
 	for _, l := range decide(f.policy, id(key), nil, f.time).Limits {
 		names, accounts[string(l.Name)] = append(names, string(l.Name)), f.table.Account(l.Account)
@@ -215,7 +215,7 @@ func TestPlansGiveEachTenantItsLimitsAndKeepItsAccounts(t *testing.T) {
 			do(edit("", `{"putTenant":{"id":"t%[1]d","allowByDefault":true}}, {"putKey":{"id":%[2]q,"tenant":"t%[1]d"}}`, n, hexID(n)))
 		}
 		model, early := planModel{map[string]*tollgatev1.Plan{}, map[string]string{}, map[[2]string]*tollgatev1.Limit{}}, r.follower()
-		seen := map[string]ledger.Account{} // by the account's name, since time last passed
+		seen := map[string]account.Account{} // by the account's name, since time last passed
 		for range rapid.IntRange(1, 30).Draw(t, "steps") {
 			switch kind := rapid.IntRange(0, 9).Draw(t, "step"); kind {
 			case 0:
@@ -250,7 +250,7 @@ func TestPlansGiveEachTenantItsLimitsAndKeepItsAccounts(t *testing.T) {
 						t.Fatalf("%s is charged to %v, and has the limits %v", tenant, charged, limits)
 					}
 					for name, l := range limits {
-						a, want, key := charged[name], ledger.TermsOf(l), string(accountName(tenant, l))
+						a, want, key := charged[name], account.TermsOf(l), string(accountName(tenant, l))
 						if a.Period != want.Period || a.Limit != want.Limit || a.Cost != want.Cost || a.Bucket != want.Bucket || a.Closes != 0 || a != *r.ledger.Account(a.ID) {
 							t.Fatalf("%s has the limit %v. A gate has the account %+v, and the keeper %+v", tenant, l, a, r.ledger.Account(a.ID))
 						}

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/account"
 )
 
 // reopeningReceipt is a kind of receipt, as importReceipt is.
@@ -27,7 +27,7 @@ func (t *txn) reopen(c *nodev1.Command) Result {
 	}
 	if step := c.GetQuota(); step != nil {
 		step.Restart = slices.DeleteFunc(step.Restart, func(id uint32) bool { return t.countsFromZeroSince(id, receipt.Began) })
-		receipt.Granted = ledger.Bounded(receipt.Granted + t.ledger.Apply(t.ledgerEntry, step))
+		receipt.Granted = account.Bounded(receipt.Granted + t.ledger.Apply(t.ledgerEntry, step))
 	} else {
 		receipt.Version = t.addToAudit(c.Author, "", c.GetNote()).Version
 	}

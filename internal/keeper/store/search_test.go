@@ -18,7 +18,7 @@ import (
 	"github.com/tollgate/tollgate/internal/keeper/fair"
 	"github.com/tollgate/tollgate/internal/policy"
 	compiler "github.com/tollgate/tollgate/internal/policy/rules"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/sys/procs"
 	"github.com/tollgate/tollgate/internal/sys/release"
 	"github.com/tollgate/tollgate/internal/wire/link"
@@ -263,7 +263,7 @@ func (s *search) sealLate() {
 		quota(c)
 	}
 	for s.Ledger().LastUnsealed != 0 {
-		quota(&nodev1.QuotaCommand{Seal: &nodev1.Seal{Epoch: s.Ledger().Deal.Epoch, Through: s.Ledger().LastUnsealed, Horizon: s.time + ledger.Lead.Milliseconds()}})
+		quota(&nodev1.QuotaCommand{Seal: &nodev1.Seal{Epoch: s.Ledger().Deal.Epoch, Through: s.Ledger().LastUnsealed, Horizon: s.time + account.Lead.Milliseconds()}})
 	}
 }
 

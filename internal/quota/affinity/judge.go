@@ -6,6 +6,7 @@ import (
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 )
 
@@ -34,7 +35,7 @@ const (
 func (j *Judge) Hear(roster *ledger.Roster, incarnation uint64, tally *nodev1.Tally) []*nodev1.GateRow {
 	from := roster.Find(incarnation)
 	size := len(tally.Called)
-	wellFormed := size == len(tally.Busy) && (size == 0 || size == ledger.Shards)
+	wellFormed := size == len(tally.Busy) && (size == 0 || size == account.Shards)
 	if from == nil || !wellFormed {
 		return nil
 	}
@@ -138,7 +139,7 @@ func (j *Judge) decide(gates []*ledger.Gate) []*nodev1.GateRow {
 	for _, g := range gates {
 		tallies = append(tallies, j.tallies[g.Incarnation])
 	}
-	counts := make([]count, ledger.Shards)
+	counts := make([]count, account.Shards)
 	for shard := range counts {
 		counts[shard] = countShard(gates, tallies, uint16(shard))
 	}

@@ -14,7 +14,7 @@ import (
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/tuning"
 )
 
@@ -27,14 +27,14 @@ const busyCalls = 8
 // A Tally has 64 bits for each shard, and each account stands for one of its shard's bits.
 // Rounds begin at multiples of Round on the wall clock, so the tallies of a region cover the same time.
 type Tally struct {
-	round     int64                 // the wall time at which it began, divided by Round
-	called    [ledger.Shards]uint64 // the accounts that had a call in this round
-	busy      [ledger.Shards]uint64 // those of them that had busyCalls or more
-	anyCalled bool                  // some bit is set
+	round     int64                  // the wall time at which it began, divided by Round
+	called    [account.Shards]uint64 // the accounts that had a call in this round
+	busy      [account.Shards]uint64 // those of them that had busyCalls or more
+	anyCalled bool                   // some bit is set
 }
 
 // Note records the demand that a gate found when it reviewed an account.
-func (t *Tally) Note(a *ledger.Account, d tuning.Demand) {
+func (t *Tally) Note(a *account.Account, d tuning.Demand) {
 	const lately = float32(Round / time.Second)
 	if d.Idle > 1.1*lately { // a review comes a little late
 		return
@@ -47,7 +47,7 @@ func (t *Tally) Note(a *ledger.Account, d tuning.Demand) {
 }
 
 // Take returns the tally of a round that has just ended, and starts the next. At other times it returns nil.
-func (t *Tally) Take(now ledger.Time) *nodev1.Tally {
+func (t *Tally) Take(now account.Time) *nodev1.Tally {
 	round := int64(now.Sub(0) / Round)
 	if round == t.round {
 		return nil

@@ -5,11 +5,11 @@ import (
 	"slices"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/long"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 )
 
-// This file gives back the units of a spender that was closed while its gate was paused or cut off. See ledger/absentee.go.
+// This file gives back the units of a spender that was closed while its gate was paused or cut off. See long/absentee.go.
 
 // dropObsolete forgets the hand-overs of closed spenders, once the log no longer waits for those.
 func (s *Spender) dropObsolete() {
@@ -20,7 +20,7 @@ func (s *Spender) dropObsolete() {
 	}
 	s.handOvers = slices.DeleteFunc(s.handOvers, s.isObsolete)
 	s.returning = slices.DeleteFunc(s.returning, func(h *nodev1.MarkRequest) bool {
-		a := ledger.Absentee(s.row(), h.Spender)
+		a := long.Absentee(s.row(), h.Spender)
 		return h.Epoch != s.epoch || int(h.Region) != s.region || a == nil || a.Name != s.name
 	})
 }
@@ -32,13 +32,13 @@ func (s *Spender) nextReturn(now clock.Instant) *nodev1.BrokerCommand {
 		return nil
 	}
 	for _, a := range s.row().GetAbsentees() {
-		if a.Name != s.name || ledger.Spender(s.row(), a.Number) != nil {
+		if a.Name != s.name || long.Spender(s.row(), a.Number) != nil {
 			continue
 		}
 		use := &nodev1.UnlistedUse{Epoch: s.epoch, Absentee: a.Number}
 		if i := slices.IndexFunc(s.returning, func(h *nodev1.MarkRequest) bool { return h.Spender == a.Number }); i >= 0 {
 			use.Time, use.Marks = s.returning[i].Time, s.heldMarks(s.returning[i])
-		} else if s.inheriting || a.Incarnation != s.table.Incarnation() && s.long.Deal.Latest().Find(a.Incarnation) != nil {
+		} else if _, up := s.long.Deal.Find(a.Incarnation); s.inheriting || a.Incarnation != s.table.Incarnation() && up {
 			continue // the marks may be on the disk, or with another gate of this name that is back
 		}
 		s.returnedAt = now.Mono

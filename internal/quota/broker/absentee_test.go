@@ -8,7 +8,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/quota/grant"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/long"
 	"github.com/tollgate/tollgate/lab/quotasim"
 )
 
@@ -297,7 +297,7 @@ func TestASilenceOfAnyLengthOrOfManyGatesCostsNoUnit(t *testing.T) {
 	for name, story := range map[string]func(*testing.T) *world{
 		"over ten minutes": func(t *testing.T) *world {
 			w, _ := withAbsentee(t, 2)
-			w.leap(w.now().Add(ledger.AbsentFor))
+			w.leap(w.now().Add(long.AbsentFor))
 			w.run(time.Second)
 			w.reload()
 			w.leap(w.now().Add(10 * time.Hour))

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/lab/quotasim"
 )
 
@@ -114,7 +114,7 @@ func TestNoHistoryThatReopensFromZeroOverspendsOrStrands(t *testing.T) {
 }
 
 func playMoves(t quotasim.Tester, seed uint64, tell func(string), fromZero bool) {
-	period := []ledger.Period{3600, 86400, ledger.Month}[seed%3]
+	period := []account.Period{3600, 86400, account.Month}[seed%3]
 	a := &adversary{world: newWorld(t, seed, period, []int{2, 3, 3, 5}[seed/3%4], 1+int(seed/12%3)), tell: tell, down: map[string]bool{}}
 	a.piecemeal = seed/36%2 == 1
 	for plan := range uint32(plans) {
@@ -203,7 +203,7 @@ func (w *world) describe(tenant int) string {
 	}
 	window := a.Period.At(w.now())
 	d := long.Divide(a, window)
-	for region := range ledger.MaxRegions {
+	for region := range account.MaxRegions {
 		if row, s := long.Region(region), a.Share(window, region); row != nil {
 			fmt.Fprintf(&text, "%s: share %d, spent %d, recorded %d, lost %d; broker %s; spenders", row.Name, d.Shares[region], s.Spent, s.Used, s.Lost, row.Broker.GetName())
 			for _, s := range row.Spenders {

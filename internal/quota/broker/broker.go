@@ -4,7 +4,8 @@ import (
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/account"
+	"github.com/tollgate/tollgate/internal/quota/long"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 )
 
@@ -17,7 +18,7 @@ import (
 //
 // A lowering can break that, and then the broker grants nothing until it holds again.
 type Broker struct {
-	long   *ledger.Long // the node's copy of the log's record
+	long   *long.Record // the node's copy of the log's record
 	region int
 	epoch  uint64
 	tenure uint64 // the index of the entry that appointed this broker
@@ -28,7 +29,7 @@ type Broker struct {
 
 	// latestLogTime is the latest time of the log that an open spender's request has carried. A spender leaves out of its marks the windows
 	// that are over by that time, so a broker whose own record is behind must grant nothing more of those.
-	latestLogTime ledger.Time
+	latestLogTime account.Time
 
 	// spenders holds exactly the spenders that the log lists for the region, by number.
 	spenders map[uint32]*spenderState
@@ -56,7 +57,7 @@ type spenderState struct {
 	*nodev1.SpenderRow
 	sequence uint64        // of the latest request that was served, or zero before the first
 	heardAt  time.Duration // when that came, by closings.running
-	logTime  ledger.Time   // the latest that its requests have carried
+	logTime  account.Time  // the latest that its requests have carried
 
 	missing    bool // it is in Broker.missing
 	complete   bool // it has sent all of its marks, and before those any hand-overs from its gate's disk
@@ -73,7 +74,7 @@ type spenderState struct {
 
 // A windowState is what a broker knows of one window, beside the log's record.
 type windowState struct {
-	end     ledger.Time
+	end     account.Time
 	created uint64 // the account's Created, since its ID may be used again
 
 	// positions has one entry for each spender that has reported on the window, until the log has recorded that spender's use.
@@ -121,19 +122,19 @@ type position struct {
 // inHand returns the units that the spender is likely to have, and so could give back.
 func (p position) inHand() int64 { return p.mark - p.spent - p.promised }
 
-func newBroker(long *ledger.Long, region int, now clock.Instant) *Broker {
+func newBroker(record *long.Record, region int, now clock.Instant) *Broker {
 	return &Broker{
-		long:           long,
+		long:           record,
 		region:         region,
-		epoch:          long.Deal.Epoch,
-		tenure:         long.Region(region).Tenure,
-		earlierSpender: long.Region(region).EarlierSpender,
-		earlier:        long.Region(region).Earlier,
+		epoch:          record.Deal.Epoch(),
+		tenure:         record.Region(region).Tenure,
+		earlierSpender: record.Region(region).EarlierSpender,
+		earlier:        record.Region(region).Earlier,
 		began:          now.Mono,
 		spenders:       map[uint32]*spenderState{},
 		closings:       closings{runningAsOf: now.Mono, mostUses: usesInClosing},
 		trades:         newTrades(),
-		sweepLeft:      long.IDs(),
+		sweepLeft:      record.IDs(),
 	}
 }
 
@@ -142,7 +143,7 @@ func (b *Broker) row() *nodev1.RegionRow { return b.long.Region(b.region) }
 
 // isCurrent reports whether the log has appointed no later broker, as far as this process has heard.
 func (b *Broker) isCurrent() bool {
-	return b.long.Deal.Epoch == b.epoch && b.row().GetTenure() == b.tenure
+	return b.long.Deal.Epoch() == b.epoch && b.row().GetTenure() == b.tenure
 }
 
 // follow acts on updates that the record has taken in.
@@ -159,7 +160,7 @@ func (b *Broker) follow(updates []*nodev1.LedgerUpdate, now clock.Instant) {
 			b.sweepAgain()
 		}
 		for _, row := range u.Long.GetShares() {
-			a, w := find(b.long, key{row.Account, ledger.Time(row.End)})
+			a, w := find(b.long, key{row.Account, account.Time(row.End)})
 			if a == nil {
 				continue
 			}
@@ -194,7 +195,7 @@ func (b *Broker) sweep(now clock.Instant) {
 
 // window returns the state of a window, and makes it if need be. No command of this broker can have changed the region's
 // share before that, so all of the share that the log has no use for is then unclaimed.
-func (b *Broker) window(a *ledger.LongAccount, w ledger.Window) *windowState {
+func (b *Broker) window(a *long.Account, w account.Window) *windowState {
 	b.windows = growTo(b.windows, a.ID)
 	if ws := b.windows[a.ID][parity(a, w)]; ws != nil && ws.end == w.End && ws.created == a.Created {
 		return ws

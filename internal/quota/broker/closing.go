@@ -7,7 +7,8 @@ import (
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/account"
+	"github.com/tollgate/tollgate/internal/quota/long"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 )
 
@@ -42,7 +43,7 @@ type closings struct {
 func (b *Broker) followSpenders() {
 	row := b.row()
 	for number, s := range b.spenders {
-		listed := ledger.Spender(row, number)
+		listed := long.Spender(row, number)
 		if listed == nil {
 			b.forgetMarks(s, math.MaxUint32)
 			s.missing, s.closing = false, false
@@ -142,7 +143,7 @@ func (b *Broker) nextClosing() *nodev1.Closing {
 	}
 	spread, holdings := 0, 0
 	for a := range b.long.Accounts(from) {
-		if max(len(c.Uses), holdings) >= b.mostUses || spread+2 > ledger.MostSpread || a.ID-from > accountsInClosing {
+		if max(len(c.Uses), holdings) >= b.mostUses || spread+2 > long.MostSpread || a.ID-from > accountsInClosing {
 			c.Next = a.ID
 			break
 		}
@@ -164,7 +165,7 @@ func (b *Broker) nextClosing() *nodev1.Closing {
 }
 
 // finalUse adds up what the closing spenders have spent of a window, and may have spent. missing says that some of them are missing.
-func (b *Broker) finalUse(a *ledger.LongAccount, w ledger.Window, missing bool) *nodev1.FinalUse {
+func (b *Broker) finalUse(a *long.Account, w account.Window, missing bool) *nodev1.FinalUse {
 	ws := b.window(a, w)
 	use := &nodev1.FinalUse{Account: a.ID, End: int64(w.End)}
 	if missing {
@@ -196,7 +197,7 @@ func (b *Broker) finalUse(a *ledger.LongAccount, w ledger.Window, missing bool) 
 }
 
 // holdings returns the parts of a window of which some absentees may know more than the broker. A shadow limit spends without asking.
-func (b *Broker) holdings(a *ledger.LongAccount, w ledger.Window, absentees []uint32) (all []*nodev1.Holding) {
+func (b *Broker) holdings(a *long.Account, w account.Window, absentees []uint32) (all []*nodev1.Holding) {
 	ws := b.window(a, w)
 	for _, number := range absentees {
 		var p position
@@ -239,8 +240,8 @@ func (b *Broker) canPassOn() bool {
 // anyGate returns a gate of the region that could take over as the broker, or nil.
 func (b *Broker) anyGate(except uint64) *nodev1.Broker {
 	for _, listed := range b.row().Spenders {
-		g := b.long.Deal.Latest().Find(listed.Incarnation)
-		if s := b.spenders[listed.Number]; g != nil && g.Incarnation != except && s.complete && b.isResponsive(s) {
+		g, up := b.long.Deal.Find(listed.Incarnation)
+		if s := b.spenders[listed.Number]; up && g.Incarnation != except && s.complete && b.isResponsive(s) {
 			return &nodev1.Broker{Incarnation: g.Incarnation, Name: g.Name, Address: g.Address}
 		}
 	}

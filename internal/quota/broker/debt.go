@@ -5,7 +5,8 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/account"
+	"github.com/tollgate/tollgate/internal/quota/long"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 )
 
@@ -31,13 +32,13 @@ func (f fraction) times(units int64) int64 {
 
 // usablePart returns the part of every share, and of the reserve, that can be spent without the total going over the limit.
 // A region that has already spent more than that part counts for what it has spent.
-func usablePart(d ledger.Division, spent [ledger.MaxRegions]int64) fraction {
+func usablePart(d long.Division, spent [account.MaxRegions]int64) fraction {
 	part := fraction{d.Reserve, max(d.Reserve, 0)}
 	for _, share := range d.Shares {
 		part.numerator += share
 		part.denominator += max(share, 0)
 	}
-	var over [ledger.MaxRegions]bool
+	var over [account.MaxRegions]bool
 	for settled := false; !settled; { // each round but the last finds another region that is over
 		if part.numerator <= 0 || part.denominator <= 0 {
 			return fraction{0, 1}
@@ -66,16 +67,16 @@ func (v *view) withhold(usable fraction, share int64, idle bool) {
 	v.dilution = float64(usable.denominator) / float64(usable.numerator)
 	// The share must grow until its usable part covers what the region has spent.
 	lacking := float64(v.spent)*v.dilution - float64(max(share, v.spent))
-	v.arrears = int64(min(math.Ceil(max(lacking, 0)), ledger.MaxUnits))
+	v.arrears = int64(min(math.Ceil(max(lacking, 0)), account.MaxUnits))
 	v.arrears += max(-v.Reserve, 0) // gifts come by way of the reserve, and pay its debt first
 	// A gift shrinks the usable part of what stays, which must still cover what gates have in hand.
 	if !idle {
-		v.spare = min(v.spare, int64(min(float64(v.free)*v.dilution, ledger.MaxUnits)))
+		v.spare = min(v.spare, int64(min(float64(v.free)*v.dilution, account.MaxUnits)))
 	}
 }
 
 // settle does a broker's part in paying a window's debts, if it has any.
-func (b *Broker) settle(a *ledger.LongAccount, w ledger.Window, ws *windowState, v view, now clock.Instant) {
+func (b *Broker) settle(a *long.Account, w account.Window, ws *windowState, v view, now clock.Instant) {
 	if !v.inDebt || !b.hasBegun(w, now) || b.long.Closed(a, w) {
 		return
 	}
@@ -94,7 +95,7 @@ func (b *Broker) awaitsPayment(v view) bool { return v.inDebt && v.Reserve > 0 }
 
 // payment returns the region's part of a window's debts. It is zero while a region that should pay too is out of reach,
 // since the others would pay in its place, and be left with nothing.
-func (b *Broker) payment(a *ledger.LongAccount, w ledger.Window, v view) int64 {
+func (b *Broker) payment(a *long.Account, w account.Window, v view) int64 {
 	if v.owed == 0 || v.ownLeft <= 0 {
 		return 0
 	}
@@ -108,7 +109,7 @@ func (b *Broker) payment(a *ledger.LongAccount, w ledger.Window, v view) int64 {
 }
 
 // recallAll has every gate that can answer give back its units of a window, and say what it has spent.
-func (b *Broker) recallAll(a *ledger.LongAccount, ws *windowState, now clock.Instant) {
+func (b *Broker) recallAll(a *long.Account, ws *windowState, now clock.Instant) {
 	b.recall(a, ws, nil, now)
 	for i := range ws.positions {
 		if p := &ws.positions[i]; p.promised > 0 && !p.recalled && b.isResponsive(b.spenders[p.spender]) {
@@ -120,7 +121,7 @@ func (b *Broker) recallAll(a *ledger.LongAccount, ws *windowState, now clock.Ins
 }
 
 // followEdit looks at an account whose limit may have been edited.
-func (b *Broker) followEdit(a *ledger.LongAccount, now clock.Instant) {
+func (b *Broker) followEdit(a *long.Account, now clock.Instant) {
 	for w := range b.long.Windows(a) {
 		reported := int(a.ID) < len(b.windows) && b.windows[a.ID][parity(a, w)] != nil // perhaps more than the log knows
 		if !reported && (!a.InUse(w) || a.Share(w, b.region).Moved <= 0 && !hasDebts(b.long, a, w)) {
@@ -139,8 +140,8 @@ func (b *Broker) followEdit(a *ledger.LongAccount, now clock.Instant) {
 }
 
 // hasDebts reports whether the log's record of a window shows any.
-func hasDebts(long *ledger.Long, a *ledger.LongAccount, w ledger.Window) bool {
-	d := long.Divide(a, w)
+func hasDebts(record *long.Record, a *long.Account, w account.Window) bool {
+	d := record.Divide(a, w)
 	for region, s := range a.Shares(w) {
 		if d.Shares[region] < s.Spent {
 			return true

@@ -6,12 +6,13 @@ import (
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/account"
+	"github.com/tollgate/tollgate/internal/quota/long"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 )
 
 // This file keeps a change of broker from costing more than the crash did. A broker tells the log what it assumes of
-// the spenders that it lacks, and one that has been replaced closes those that only it knows. See ledger/doubt.go.
+// the spenders that it lacks, and one that has been replaced closes those that only it knows. See long/doubt.go.
 
 // doubts is the part of a Broker that tells the log of missing spenders.
 type doubts struct {
@@ -61,7 +62,7 @@ func (b *Broker) isFrozen(s *spenderState) bool {
 }
 
 // queueDoubts queues those of an account's windows whose doubt the log lacks.
-func (b *Broker) queueDoubts(a *ledger.LongAccount, now clock.Instant) {
+func (b *Broker) queueDoubts(a *long.Account, now clock.Instant) {
 	if !b.queuedAll || !slices.ContainsFunc(b.doubted, func(s *spenderState) bool { return s.missing && !s.closing }) {
 		return
 	}
@@ -73,7 +74,7 @@ func (b *Broker) queueDoubts(a *ledger.LongAccount, now clock.Instant) {
 }
 
 // newDoubt returns the most that the doubted spenders may have spent of a window, or nil if the log knows as much.
-func (b *Broker) newDoubt(a *ledger.LongAccount, w ledger.Window, ws *windowState) *nodev1.Doubt {
+func (b *Broker) newDoubt(a *long.Account, w account.Window, ws *windowState) *nodev1.Doubt {
 	if !slices.ContainsFunc(b.doubted, func(s *spenderState) bool { return s.missing && b.lacksMarkOf(s, a, w, ws) }) {
 		return nil
 	}
@@ -86,7 +87,7 @@ func (b *Broker) newDoubt(a *ledger.LongAccount, w ledger.Window, ws *windowStat
 		}
 	}
 	logged := a.Share(w, b.region).Doubt
-	covered := !slices.ContainsFunc(b.doubted, func(s *spenderState) bool { return !ledger.Covers(logged, s.SpenderRow) })
+	covered := !slices.ContainsFunc(b.doubted, func(s *spenderState) bool { return !long.Covers(logged, s.SpenderRow) })
 	if covered && logged.Mark <= d.Mark {
 		return nil
 	}
@@ -103,7 +104,7 @@ type witness struct {
 	steadySince, heardLogAt time.Duration
 	// latestTenure is the region's present one, which the witness first heard of at latestTenureAt.
 	latestTenure   uint64
-	latestTenureAt ledger.Time
+	latestTenureAt account.Time
 }
 
 // longestLogSilence is longer than the log is silent about long windows, while it has a leader.
@@ -116,7 +117,7 @@ func (b *Broker) isWitnessOf(s *spenderState) bool {
 
 // follow takes in a change to the record, and reports whether the witness may still be of use.
 func (w *witness) follow(now clock.Instant) bool {
-	if w.long.Deal.Epoch != w.epoch || w.row() == nil {
+	if w.long.Deal.Epoch() != w.epoch || w.row() == nil {
 		return false
 	}
 	if now.Mono-w.heardLogAt > longestLogSilence {
@@ -162,7 +163,7 @@ func (n *Node) nextExcuse(now clock.Instant) (c *nodev1.BrokerCommand) {
 		return nil
 	}
 	n.excusedAt = now.Mono
-	for region := range ledger.MaxRegions {
+	for region := range account.MaxRegions {
 		for _, listed := range n.long.Region(region).GetSpenders() {
 			tenure := listed.Witness.GetIndex()
 			if listed.Witness.GetBroker().GetIncarnation() != n.self.Incarnation || c != nil && c.Tenure != tenure {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/tollgate/tollgate/internal/quota/broker"
 	"github.com/tollgate/tollgate/internal/quota/grant"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/long"
 	"github.com/tollgate/tollgate/lab/quotasim"
 )
 
@@ -135,7 +135,7 @@ func TestUnitsInDoubtAreShownUntilALateHandOverSavesThem(t *testing.T) {
 	w.startKeeper("east/keeper")
 	w.run(10 * time.Second)
 	w.reload()
-	forfeited := func() int { return ledger.CountForfeited(func(count func(*ledger.Long)) { count(w.Ledger.Long()) }) }
+	forfeited := func() int { return long.CountForfeited(func(count func(*long.Record)) { count(w.Ledger.Long()) }) }
 	if long := w.Ledger.Long(); forfeited() != 1 || long.InDoubt(long.Account(1), day.At(w.now()), 0) != 20 {
 		t.Errorf("the log does not show that the region's 20 units are in doubt")
 	}

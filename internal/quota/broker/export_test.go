@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 )
 
@@ -41,8 +41,8 @@ func (n *Node) ClosesMissingSpender() bool {
 func (n *Node) HasSentClosing() bool { return n.broker.closingIn != 0 }
 
 // RecallAll has the broker ask every spender for its units of a window.
-func (n *Node) RecallAll(account uint32, w ledger.Window, now clock.Instant) {
-	a := n.long.Account(account)
+func (n *Node) RecallAll(id uint32, w account.Window, now clock.Instant) {
+	a := n.long.Account(id)
 	n.broker.recall(a, n.broker.window(a, w), nil, now)
 }
 

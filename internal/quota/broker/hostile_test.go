@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/sys/clock"
@@ -26,11 +27,11 @@ type theft struct {
 
 const honestGate, thievingGate, distantGate = 1, 2, 3
 
-var theftPeriods = []ledger.Period{3600, 86400, 3600}
+var theftPeriods = []account.Period{3600, 86400, 3600}
 
 func (w *theft) commit(apply func(ledger.Entry)) {
 	w.index++
-	e := ledger.Entry{Index: w.index, Time: ledger.TimeOf(w.now.Wall), Keeper: "a/keeper", Incarnation: 1, Epoch: 1}
+	e := ledger.Entry{Index: w.index, Time: account.TimeOf(w.now.Wall), Keeper: "a/keeper", Incarnation: 1, Epoch: 1}
 	w.ledger.Begin(e)
 	apply(e)
 	if u := w.ledger.End(); u != nil {
@@ -46,16 +47,16 @@ func (w *theft) command(c *nodev1.QuotaCommand) {
 }
 
 func (w *theft) number() int64 {
-	return []int64{0, 0, 1, -1, w.Int64N(1000), ledger.MaxUnits, math.MaxInt64, math.MinInt64}[w.IntN(8)]
+	return []int64{0, 0, 1, -1, w.Int64N(1000), account.MaxUnits, math.MaxInt64, math.MinInt64}[w.IntN(8)]
 }
 
 // window usually names one that is in use, since any other is turned away at once.
-func (w *theft) window() (account uint32, end int64) {
+func (w *theft) window() (id uint32, end int64) {
 	if w.IntN(10) == 0 {
 		return uint32(w.number()), w.number()
 	}
 	i := w.IntN(len(theftPeriods))
-	return uint32(i + 1), int64(theftPeriods[i].At(ledger.TimeOf(w.now.Wall) + ledger.Time(w.IntN(16_000)-6000)).End)
+	return uint32(i + 1), int64(theftPeriods[i].At(account.TimeOf(w.now.Wall) + account.Time(w.IntN(16_000)-6000)).End)
 }
 
 func (w *theft) marks() (marks []*nodev1.Mark) {
@@ -74,7 +75,7 @@ func (w *theft) brokerCommand(row *nodev1.RegionRow) *nodev1.BrokerCommand {
 			Account: m.Account, End: m.End, Spent: m.Spent, Give: m.Units, Want: m.Want, Urgent: m.Need > 0, Usual: m.Refused > 0,
 			Doubt: &nodev1.Doubt{Mark: w.number(), Spent: w.number(), Ceiling: w.number()},
 		})
-		c.Closing.Uses = append(c.Closing.Uses, &nodev1.FinalUse{Account: m.Account, End: m.End, Spent: w.number(), Lost: w.number(), Ceiling: ledger.MaxUnits,
+		c.Closing.Uses = append(c.Closing.Uses, &nodev1.FinalUse{Account: m.Account, End: m.End, Spent: w.number(), Lost: w.number(), Ceiling: account.MaxUnits,
 			InHand: w.number(), Held: w.number(), HeldUnder: w.number(),
 		})
 	}
@@ -150,7 +151,7 @@ func FuzzThief(f *testing.F) {
 		w.command(&nodev1.QuotaCommand{Votes: []*nodev1.BrokerVote{{Voter: distantGate, Nominee: w.nodes[2].Self()}}})
 		w.commit(func(ledger.Entry) {
 			for i, limit := range []int64{100, 1 << 49, 1_000_000} {
-				w.ledger.Create(uint32(i+1), ledger.Terms{Tenant: "t", Period: theftPeriods[i], Limit: limit, Cost: int64(i + 1)})
+				w.ledger.Create(uint32(i+1), account.Terms{Tenant: "t", Period: theftPeriods[i], Limit: limit, Cost: int64(i + 1)})
 			}
 		})
 		for range 1500 {
@@ -165,7 +166,7 @@ func FuzzThief(f *testing.F) {
 			if ids := []uint32{uint32(i + 1)}; w.IntN(50) == 0 { // an operator tries to repair it
 				w.command([]*nodev1.QuotaCommand{{Reopen: ids}, {Restart: ids}}[w.IntN(2)])
 			}
-			w.nodes[0].Spender().Await(uint32(i+1), theftPeriods[i].At(ledger.TimeOf(w.now.Wall)))
+			w.nodes[0].Spender().Await(uint32(i+1), theftPeriods[i].At(account.TimeOf(w.now.Wall)))
 			for _, n := range w.nodes {
 				n.Work(w.now)
 				out := n.Flush(w.now)

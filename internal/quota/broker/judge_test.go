@@ -5,8 +5,9 @@ import (
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/grant"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/long"
 )
 
 // A judge holds every call to the promises of docs/limits.md. A message that begins "overspent" is about the bound,
@@ -16,7 +17,7 @@ type judge struct {
 	// afterLowering has a cap for each lowering whose window may still be open.
 	afterLowering []*allowance
 	// The windows that start by restoredAt, or soon after, were closed in the entry restoredIn.
-	restoredAt ledger.Time
+	restoredAt account.Time
 	restoredIn int
 	// faultless is set if no node is lost, cut off or slow. A lowering must then hold exactly.
 	faultless bool
@@ -30,7 +31,7 @@ type judge struct {
 
 type tenantWindow struct {
 	tenant int
-	ledger.Window
+	account.Window
 }
 
 type windowRecord struct {
@@ -39,20 +40,20 @@ type windowRecord struct {
 	allowed, charged int64
 	shadowedAt       map[*process]int64
 	chargedAt        map[*process]int64
-	firstCall        ledger.Time
+	firstCall        account.Time
 	// lost is what the log has written off, for a reason that the judge accepted.
 	lost int64
 	// lostBlindly is the part of lost that is for gates whose marks nobody had. received is the most that
 	// transfers have added to a share, other than since the log bounded the doubt about those gates. Both are by region.
-	lostBlindly, received [ledger.MaxRegions]int64
+	lostBlindly, received [account.MaxRegions]int64
 	// booked is by how much the log has raised each region's Moved and Lost alike, to spread a loss. That is no transfer.
 	// shownLost is each region's Lost after the last entry.
-	booked, shownLost [ledger.MaxRegions]int64
+	booked, shownLost [account.MaxRegions]int64
 	// reopenedIn is the entry in which an operator last reopened it. givenBack is what had been lost when it last began afresh.
 	reopenedIn int
 	givenBack  int64
 	// grants are what operators have since added to the regions' shares.
-	grants [ledger.MaxRegions]*nodev1.Grant
+	grants [account.MaxRegions]*nodev1.Grant
 	// granted is the most by which the log has shown the window as raised in this epoch, and grantedEarlier the sum for earlier ones.
 	granted, grantedEarlier int64
 }
@@ -60,7 +61,7 @@ type windowRecord struct {
 // An allowance is how much more a window may allow from some time on.
 type allowance struct {
 	tenantWindow
-	from        ledger.Time
+	from        account.Time
 	most, spent int64
 }
 
@@ -75,7 +76,7 @@ const (
 	vanished
 )
 
-func (w *world) record(tenant int, window ledger.Window) *windowRecord {
+func (w *world) record(tenant int, window account.Window) *windowRecord {
 	k := tenantWindow{tenant, window}
 	if w.windows[k] == nil {
 		w.windows[k] = &windowRecord{firstCall: window.Start, chargedAt: map[*process]int64{}, shadowedAt: map[*process]int64{}}
@@ -96,7 +97,7 @@ func (w *world) charge(g *process, c *call, id uint32) {
 		r.charged += spent
 		r.shadowedAt[g] += spent
 	case c.bill.Outcome == grant.Paid:
-		for _, charged := range slices.Compact([]ledger.Window{w.period.At(at.Add(-tolerance)), w.period.At(at.Add(tolerance))}) {
+		for _, charged := range slices.Compact([]account.Window{w.period.At(at.Add(-tolerance)), w.period.At(at.Add(tolerance))}) {
 			w.record(c.tenant, charged).charged += l.cost
 		}
 		r.chargedAt[g] += l.cost
@@ -135,7 +136,7 @@ func (w *world) grantedUnder(k tenantWindow, limit int64) int64 {
 }
 
 // highest returns the highest limit that a tenant has had since the given time.
-func (w *world) highest(tenant int, since ledger.Time) (limit int64) {
+func (w *world) highest(tenant int, since account.Time) (limit int64) {
 	for _, p := range slices.Backward(w.policies) {
 		if limit = max(limit, p.limits[tenant].limit); p.since <= since {
 			break
@@ -265,20 +266,20 @@ func (w *world) beyondShares(k tenantWindow, limit int64) (units int64) {
 
 // noteShares is told of every entry.
 func (w *world) noteShares() {
-	long := w.Ledger.Long()
+	record := w.Ledger.Long()
 	for tenant, l := range w.policy().limits {
-		a := long.Account(max(l.account, l.deleted))
+		a := record.Account(max(l.account, l.deleted))
 		if a == nil {
 			continue
 		}
-		for window := range long.Windows(a) {
+		for window := range record.Windows(a) {
 			r := w.record(tenant, window)
-			if a.InUse(window) || a.ReopenedSince(window, 0) || a.RestartedSince(window.Start.Add(-ledger.NearEdge)) {
-				r.granted = max(r.granted, long.Divide(a, window).Granted)
+			if a.InUse(window) || a.ReopenedSince(window, 0) || a.RestartedSince(window.Start.Add(-long.NearEdge)) {
+				r.granted = max(r.granted, record.Divide(a, window).Granted)
 			}
 			r.noteSpreading(a, window, w.closingIn)
 			for region, s := range a.Shares(window) {
-				if !boundsDoubt(s.Doubt, long.Region(region)) {
+				if !boundsDoubt(s.Doubt, record.Region(region)) {
 					r.received[region] = max(r.received[region], s.Moved-r.booked[region])
 				}
 			}
@@ -287,7 +288,7 @@ func (w *world) noteShares() {
 }
 
 // noteSpreading takes any new loss of a region other than home for a part of home's.
-func (r *windowRecord) noteSpreading(a *ledger.LongAccount, window ledger.Window, home int) {
+func (r *windowRecord) noteSpreading(a *long.Account, window account.Window, home int) {
 	if a.Lost(window) == 0 { // the window may have begun afresh
 		clear(r.booked[:])
 		clear(r.shownLost[:])
@@ -304,7 +305,7 @@ func (r *windowRecord) noteSpreading(a *ledger.LongAccount, window ledger.Window
 // boundsDoubt reports whether a region has doubted spenders, and a record covers them all.
 func boundsDoubt(d *nodev1.Doubt, region *nodev1.RegionRow) (bounded bool) {
 	for _, s := range region.GetSpenders() {
-		if s.Doubted != 0 && !ledger.Covers(d, s) {
+		if s.Doubted != 0 && !long.Covers(d, s) {
 			return false
 		}
 		bounded = bounded || s.Doubted != 0
@@ -315,16 +316,16 @@ func boundsDoubt(d *nodev1.Doubt, region *nodev1.RegionRow) (bounded bool) {
 // watchClosing returns a function to call after a command has been applied. That fails if the log has
 // written off units with no fault to excuse it, or more than the fault does.
 func (w *world) watchClosing(c *nodev1.BrokerCommand, blind bool) (check func()) {
-	long, sender := w.Ledger.Long(), w.processes[c.GetSender()]
+	record, sender := w.Ledger.Long(), w.processes[c.GetSender()]
 	if c.GetUnlisted().GetAbsentee() != 0 {
 		return w.watchReturn(sender)
 	}
 	var gates []*process
 	var home int
-	for region := range ledger.MaxRegions {
+	for region := range account.MaxRegions {
 		for _, number := range c.GetClosing().GetSpenders() {
-			if row := long.Region(region); row.GetName() == sender.region && ledger.Spender(row, number) != nil {
-				gates, home = append(gates, w.processes[ledger.Spender(row, number).Incarnation]), region
+			if row := record.Region(region); row.GetName() == sender.region && long.Spender(row, number) != nil {
+				gates, home = append(gates, w.processes[long.Spender(row, number).Incarnation]), region
 			}
 		}
 	}
@@ -344,7 +345,7 @@ func (w *world) watchClosing(c *nodev1.BrokerCommand, blind bool) (check func())
 
 // watchReturn is like watchClosing, for a gate that gives back what was written off. Those units then excuse nothing.
 func (w *world) watchReturn(sender *process) (check func()) {
-	for region := range ledger.MaxRegions {
+	for region := range account.MaxRegions {
 		if w.Ledger.Long().Region(region).GetName() == sender.region {
 			w.closingIn = region
 		}
@@ -361,7 +362,7 @@ func (w *world) losses() map[tenantWindow]int64 {
 	long, losses := w.Ledger.Long(), map[tenantWindow]int64{}
 	for tenant, l := range w.policy().limits {
 		if a := long.Account(max(l.account, l.deleted)); a != nil {
-			for _, at := range []ledger.Time{w.now().Add(-time.Minute), w.now().Add(time.Minute)} {
+			for _, at := range []account.Time{w.now().Add(-time.Minute), w.now().Add(time.Minute)} {
 				losses[tenantWindow{tenant, w.period.At(at)}] = a.Lost(w.period.At(at))
 			}
 		}

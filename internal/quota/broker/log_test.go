@@ -8,6 +8,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/lab/quotasim"
 )
@@ -22,7 +23,7 @@ type terms struct {
 
 // A policy is what operators have set, as of one entry. It never changes.
 type policy struct {
-	since  ledger.Time
+	since  account.Time
 	plans  [plans + 1]terms // by slot; the first is not used
 	limits [tenants]tenantLimit
 	nextID uint32
@@ -34,7 +35,7 @@ type tenantLimit struct {
 	account uint32 // zero while the limit is deleted
 	// A deleted limit's account is kept until it retires.
 	deleted uint32
-	retires ledger.Time
+	retires account.Time
 }
 
 type entry struct {
@@ -45,7 +46,7 @@ type entry struct {
 // A replicatedLog is package quotasim's log, with the entries that it has had and the store's part in them.
 type replicatedLog struct {
 	quotasim.Log
-	period   ledger.Period
+	period   account.Period
 	entries  []entry
 	policies []*policy // all that there have been
 	// A process that has had no more than compacted entries needs a snapshot.
@@ -66,7 +67,7 @@ type replicatedLog struct {
 	twinUntil int
 }
 
-func newLog(period ledger.Period) replicatedLog {
+func newLog(period account.Period) replicatedLog {
 	first := &policy{nextID: 1}
 	return replicatedLog{Log: quotasim.NewLog(), period: period, entries: []entry{{policy: first}}, policies: []*policy{first}, epoch: 1, compacted: -1}
 }
@@ -137,7 +138,7 @@ func (w *world) sendPresence(k *process) {
 	}
 	c.Deaths = k.lifelines.Deaths(summary.Deal, w.mono)
 	if summary.LastUnsealed != 0 {
-		c.Seal = &nodev1.Seal{Epoch: w.epoch, Through: summary.LastUnsealed, Horizon: int64(w.now().Add(ledger.Lead))}
+		c.Seal = &nodev1.Seal{Epoch: w.epoch, Through: summary.LastUnsealed, Horizon: int64(w.now().Add(account.Lead))}
 	}
 	w.commit(k, quotasim.Applying(c))
 }
@@ -160,12 +161,12 @@ func (w *world) adopt(next policy) {
 
 func (w *world) slot(p *policy, number uint32) *nodev1.Slot {
 	t := p.plans[number]
-	limit := &tollgatev1.Limit{Limit: uint64(t.limit), Cost: uint32(t.cost), Shadow: t.shadow, WindowSeconds: uint32(w.period), CalendarMonth: w.period == ledger.Month}
+	limit := &tollgatev1.Limit{Limit: uint64(t.limit), Cost: uint32(t.cost), Shadow: t.shadow, WindowSeconds: uint32(w.period), CalendarMonth: w.period == account.Month}
 	return &nodev1.Slot{Number: number, Limit: limit}
 }
 
-func (w *world) slots(p *policy) ledger.Slots {
-	return ledger.SlotsOf([]*nodev1.Slot{w.slot(p, 1), w.slot(p, 2)}, w.epoch)
+func (w *world) slots(p *policy) account.Slots {
+	return account.SlotsOf([]*nodev1.Slot{w.slot(p, 1), w.slot(p, 2)}, w.epoch)
 }
 
 // put gives a tenant a limit of its own.
@@ -185,7 +186,7 @@ func (w *world) putAccount(tenant int, t terms, slot uint32) {
 	}
 	next.limits[tenant] = tenantLimit{terms: t, slot: slot, account: id}
 	w.operate(next, func(l *ledger.Ledger, _ ledger.Entry) {
-		if t := (ledger.Terms{Period: w.period, Limit: t.limit, Cost: t.cost, Shadow: t.shadow, Slot: slot}); create {
+		if t := (account.Terms{Period: w.period, Limit: t.limit, Cost: t.cost, Shadow: t.shadow, Slot: slot}); create {
 			l.Create(id, t)
 		} else {
 			l.Edit(id, t)

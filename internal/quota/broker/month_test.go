@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/account"
 )
 
 var months = flag.Uint64("months", 1, "how many months of each length of window TestAMonthOfDeploys plays")
@@ -16,7 +16,7 @@ var months = flag.Uint64("months", 1, "how many months of each length of window 
 // A daily limit must be spendable each evening, and a monthly one on the last. Nothing may grow with the days.
 func TestAMonthOfDeploys(t *testing.T) {
 	for seed := range 2 * *months {
-		period := []ledger.Period{day, ledger.Month}[seed%2]
+		period := []account.Period{day, account.Month}[seed%2]
 		t.Run(fmt.Sprint(period.Duration(), "/", seed), func(t *testing.T) {
 			a := &adversary{world: newWorld(t, seed, period, 3, 2), tell: func(string) {}, down: map[string]bool{}}
 			a.putPlan(1, terms{limit: 20000})
@@ -102,7 +102,7 @@ func (w *world) footprint() footprint {
 	for _, row := range w.Save() {
 		f["rows"], f["bytes in rows"] = f["rows"]+1, f["bytes in rows"]+len(row)
 	}
-	for region := range ledger.MaxRegions {
+	for region := range account.MaxRegions {
 		f["spenders in the log"] += len(w.Ledger.Long().Region(region).GetSpenders())
 	}
 	for _, p := range slices.Concat(w.gates, w.keepers) {

@@ -1,6 +1,6 @@
 // Package broker hands out the units of long windows: those of an hour or more. It does no I/O.
 //
-// Such a window outlives every process, so its units belong to regions, and the log says how many each has (ledger.Long).
+// Such a window outlives every process, so its units belong to regions, and the log says how many each has (long.Record).
 // One process in each region, the broker, lends them to the region's gates. That is the region's keeper, or one of the
 // gates while the region has no keeper. The time for which one process is the broker is its tenure.
 //
@@ -35,7 +35,7 @@
 //  3. A new broker assumes that the spenders it has not heard from have all that the others do not. It assumes that only
 //     of windows within their horizons, since no broker grants units of a later one. (Broker.unreportedUse)
 //     It may go by an earlier broker's figure for doubted spenders, since no broker grants those anything. (doubt.go)
-//  4. The log takes commands only from the present broker, or closings from a witness, and records each spender's use of each account once. (ledger/tenure.go)
+//  4. The log takes commands only from the present broker, or closings from a witness, and records each spender's use of each account once. (long/tenure.go)
 //
 // An old broker that has not heard of its successor does no harm. It can reach only spenders that the new one has not heard from.
 //
@@ -47,8 +47,10 @@ import (
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/long"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 )
 
@@ -56,7 +58,7 @@ import (
 // spender. It is not safe for concurrent use. Each method takes the present time, and Flush returns the messages that they have made.
 type Node struct {
 	self    *nodev1.Broker
-	long    *ledger.Long // the broker and the spender share it, so it is replaced only in place
+	long    *long.Record // the broker and the spender share it, so it is replaced only in place
 	broker  *Broker      // nil unless this process is the broker
 	spender *Spender     // nil in a keeper
 	// witnesses are the brokers that this process has been, while the log may have use for their marks.
@@ -83,7 +85,7 @@ func NewGate(name string, table *grant.Table, handOvers []*nodev1.MarkRequest) *
 func (n *Node) Self() *nodev1.Broker { return n.self }
 
 // Long returns the node's copy of the log's record. The caller must not change it.
-func (n *Node) Long() *ledger.Long { return n.long }
+func (n *Node) Long() *long.Record { return n.long }
 
 // Spender returns a gate's spender.
 func (n *Node) Spender() *Spender { return n.spender }
@@ -116,7 +118,7 @@ func (n *Node) follow(now clock.Instant, updates ...*nodev1.LedgerUpdate) {
 	if len(n.witnesses) > keptWitnesses && !n.witnesses[0].missesAGate() {
 		n.witnesses = slices.Delete(n.witnesses, 0, 1)
 	}
-	for region := 0; region < ledger.MaxRegions && n.broker == nil; region++ {
+	for region := 0; region < account.MaxRegions && n.broker == nil; region++ {
 		if n.long.Region(region).GetBroker().GetIncarnation() == n.self.Incarnation {
 			n.broker = newBroker(n.long, region, now)
 		}
@@ -142,8 +144,8 @@ func (n *Node) Serve(request *nodev1.MarkRequest, gate string, now clock.Instant
 
 // Early reports whether a request names a tenure or a spender that this node has yet to hear of.
 func (n *Node) Early(request *nodev1.MarkRequest) bool {
-	row := n.long.Region(int(request.Region % ledger.MaxRegions))
-	return request.Epoch != n.long.Deal.Epoch || request.Tenure > row.GetTenure() || request.Spender > row.GetLastSpender()
+	row := n.long.Region(int(request.Region % account.MaxRegions))
+	return request.Epoch != n.long.Deal.Epoch() || request.Tenure > row.GetTenure() || request.Spender > row.GetLastSpender()
 }
 
 // Lists reports whether this process is the broker of a spender that is open, and is the given gate's.
@@ -265,18 +267,18 @@ func (n *Node) successor() *nodev1.Broker {
 // A key names one window of one account.
 type key struct {
 	account uint32
-	end     ledger.Time
+	end     account.Time
 }
 
 // find returns the account and the window that a key names, or a nil account if that window is not in use.
-func find(long *ledger.Long, k key) (*ledger.LongAccount, ledger.Window) {
-	if a := long.Account(k.account); a != nil {
-		if w, ok := long.Window(a, k.end); ok {
+func find(record *long.Record, k key) (*long.Account, account.Window) {
+	if a := record.Account(k.account); a != nil {
+		if w, ok := record.Window(a, k.end); ok {
 			return a, w
 		}
 	}
-	return nil, ledger.Window{}
+	return nil, account.Window{}
 }
 
 // parity tells apart the two windows of an account that can be in use at once.
-func parity(a *ledger.LongAccount, w ledger.Window) uint32 { return a.Period.Number(w.Start) % 2 }
+func parity(a *long.Account, w account.Window) uint32 { return a.Period.Number(w.Start) % 2 }

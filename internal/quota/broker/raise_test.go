@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/long"
 	"github.com/tollgate/tollgate/lab/quotasim"
 )
 
@@ -107,7 +107,7 @@ func TestNoHistoryOfRaisesAmidLossesOverspends(t *testing.T) {
 		}
 		a.join(0, 1)
 		if seed/6%3 == 0 {
-			a.leap(day.At(a.now()).End.Add(-ledger.NearEdge - a.upTo(20*time.Second)))
+			a.leap(day.At(a.now()).End.Add(-long.NearEdge - a.upTo(20*time.Second)))
 		}
 		edit := func() {
 			limit, plan := terms{limit: one[int64](a, 50, 100, 300, 600, 1000, 1000)}, 1+a.Uint32N(plans)

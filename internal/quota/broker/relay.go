@@ -4,7 +4,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/long"
 )
 
 // Oversized reports whether a command holds more than a broker ever puts in one.
@@ -15,10 +15,10 @@ func Oversized(c *nodev1.BrokerCommand) bool {
 	for _, use := range c.Closing.GetUses() {
 		holdings += len(use.GetHoldings())
 	}
-	if holdings > usesInClosing+2*ledger.MaxSpenders || len(c.Closing.GetAbsentees()) > ledger.MaxSpenders {
+	if holdings > usesInClosing+2*long.MaxSpenders || len(c.Closing.GetAbsentees()) > long.MaxSpenders {
 		return true
 	}
-	return len(c.Unlisted.GetMarks()) > tableMarks || proto.Size(c.Earlier) > mostTenureBytes || max(len(c.Doubted), len(c.Unheard)) > ledger.MaxSpenders || len(c.Changes) > changesInCommand || len(c.Closing.GetUses()) > mostUses || len(c.Closing.GetSpenders()) > ledger.MaxSpenders
+	return len(c.Unlisted.GetMarks()) > tableMarks || proto.Size(c.Earlier) > mostTenureBytes || max(len(c.Doubted), len(c.Unheard)) > long.MaxSpenders || len(c.Changes) > changesInCommand || len(c.Closing.GetUses()) > mostUses || len(c.Closing.GetSpenders()) > long.MaxSpenders
 }
 
 // Relay returns what a keeper should put in the log for a gate that has sent it a vote, or a command as the broker.

@@ -5,8 +5,10 @@ import (
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/long"
 	"github.com/tollgate/tollgate/lab/knownbug"
 	"github.com/tollgate/tollgate/lab/quotasim"
 )
@@ -28,7 +30,7 @@ func (w *world) forge(thief *process, spender uint32, spent int64) {
 }
 
 // putBack begins an epoch at an earlier time, as `tollgate time confirm --put-back` does after a leap from there.
-func (w *world) putBack(leaptTo, to ledger.Time) {
+func (w *world) putBack(leaptTo, to account.Time) {
 	w.epoch, w.closed = w.epoch+1, []int64{0, int64(to), int64(leaptTo), int64(w.now())}
 	w.origin += to - w.now()
 	w.noteRestored()
@@ -158,7 +160,7 @@ func TestATenantThatSignsUpAfterARestoreHasItsMonth(t *testing.T) {
 	if knownbug.Shows(t, "K12", "allowed 0 more calls, and not 100") {
 		return
 	}
-	w := newWorld(t, 1, ledger.Month, 2, 1)
+	w := newWorld(t, 1, account.Month, 2, 1)
 	w.backUp()()
 	w.run(2 * time.Second)
 	w.put(0, terms{limit: 100})
@@ -186,11 +188,11 @@ func TestForfeitedLimitsAreCountedAFewThousandAtATime(t *testing.T) {
 	l := ledger.New()
 	l.Begin(ledger.Entry{Index: 1, Time: firstDay, Epoch: 1, Closed: []int64{0, int64(firstDay)}})
 	for id := range uint32(accounts) {
-		l.Create(id+1, ledger.Terms{Period: day, Limit: 100})
+		l.Create(id+1, account.Terms{Period: day, Limit: 100})
 	}
 	l.End()
 	turns := 0
-	got := ledger.CountForfeited(func(count func(*ledger.Long)) {
+	got := long.CountForfeited(func(count func(*long.Record)) {
 		turns++
 		count(l.Long())
 	})

@@ -4,8 +4,9 @@ import (
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/grant"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/long"
 	"github.com/tollgate/tollgate/internal/quota/tuning"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 )
@@ -26,13 +27,13 @@ type reviews struct {
 	// tracks is indexed by account. It has an entry for every window in which the gate may have a mark above zero.
 	tracks []*accountTrack
 	// editedAt is indexed by account, and holds the log's time when that was last edited or reopened.
-	editedAt []ledger.Time
+	editedAt []account.Time
 
 	due    []key                 // the windows to report on in the next routine request
 	queue  grant.Queue           // the accounts that calls have drawn attention to
 	timers [2]delayQueue[uint32] // the accounts to review soon, and later
 
-	preparedThrough ledger.Time // seats have been asked for in the windows that start by this time
+	preparedThrough account.Time // seats have been asked for in the windows that start by this time
 }
 
 // These index reviews.timers.
@@ -56,7 +57,7 @@ type accountTrack struct {
 
 // A windowTrack is the same for one window.
 type windowTrack struct {
-	end    ledger.Time
+	end    account.Time
 	sentIn uint64 // the sequence number of the last request that had its mark
 	queued bool   // it is in reviews.due
 
@@ -71,7 +72,7 @@ type windowTrack struct {
 }
 
 // tracked returns what the gate remembers of a window, or nil.
-func (s *Spender) tracked(a *ledger.LongAccount, w ledger.Window) *windowTrack {
+func (s *Spender) tracked(a *long.Account, w account.Window) *windowTrack {
 	if int(a.ID) < len(s.tracks) && s.tracks[a.ID] != nil && s.tracks[a.ID].windows[parity(a, w)].end == w.End {
 		return &s.tracks[a.ID].windows[parity(a, w)]
 	}
@@ -79,7 +80,7 @@ func (s *Spender) tracked(a *ledger.LongAccount, w ledger.Window) *windowTrack {
 }
 
 // track is like tracked, and begins to remember the window if need be.
-func (s *Spender) track(a *ledger.LongAccount, w ledger.Window) *windowTrack {
+func (s *Spender) track(a *long.Account, w account.Window) *windowTrack {
 	s.tracks = growTo(s.tracks, a.ID)
 	if s.tracks[a.ID] == nil {
 		s.tracks[a.ID] = new(accountTrack)
@@ -92,7 +93,7 @@ func (s *Spender) track(a *ledger.LongAccount, w ledger.Window) *windowTrack {
 }
 
 // report has a window's mark sent in the next routine request.
-func (s *Spender) report(a *ledger.LongAccount, w ledger.Window) {
+func (s *Spender) report(a *long.Account, w account.Window) {
 	if t := s.track(a, w); !t.queued {
 		t.queued = true
 		s.due = append(s.due, key{a.ID, w.End})
@@ -100,7 +101,7 @@ func (s *Spender) report(a *ledger.LongAccount, w ledger.Window) {
 }
 
 // schedule has a tracked account reviewed soon or later.
-func (s *Spender) schedule(timer int, a *ledger.LongAccount, now clock.Instant) {
+func (s *Spender) schedule(timer int, a *long.Account, now clock.Instant) {
 	if t := s.tracks[a.ID]; !t.timed[timer] {
 		t.timed[timer] = true
 		s.timers[timer].push(a.ID, now.Mono)
@@ -108,15 +109,15 @@ func (s *Spender) schedule(timer int, a *ledger.LongAccount, now clock.Instant) 
 }
 
 // seat returns how many units of a window the gate keeps in hand while it has no calls. That is zero unless the limit is large.
-func (s *Spender) seat(a *ledger.LongAccount, w ledger.Window) int64 {
+func (s *Spender) seat(a *long.Account, w account.Window) int64 {
 	if a.Shadow {
 		return 0
 	}
-	return tuning.Seat(a.Limit, a.Cost, a.Unreplaced(w), len(s.long.Deal.Latest().Gates))
+	return tuning.Seat(a.Limit, a.Cost, a.Unreplaced(w), s.long.Deal.Size())
 }
 
 // headroom counts a window's latest calls, and returns how much the gate should have in hand.
-func (s *Spender) headroom(a *ledger.LongAccount, w ledger.Window, spent int64, now clock.Instant) int64 {
+func (s *Spender) headroom(a *long.Account, w account.Window, spent int64, now clock.Instant) int64 {
 	t := s.track(a, w)
 	recent := s.tracks[a.ID].recent.Add(max(spent-t.counted, 0), now.Mono)
 	t.counted = spent
@@ -127,7 +128,7 @@ func (s *Spender) headroom(a *ledger.LongAccount, w ledger.Window, spent int64, 
 }
 
 // addWants completes a mark that is about to be sent.
-func (s *Spender) addWants(m *nodev1.Mark, a *ledger.LongAccount, w ledger.Window, p grant.Position, now clock.Instant) {
+func (s *Spender) addWants(m *nodev1.Mark, a *long.Account, w account.Window, p grant.Position, now clock.Instant) {
 	t := s.track(a, w)
 	if m.Need > 0 {
 		s.tracks[a.ID].recent.Resume(now.Mono)
@@ -141,7 +142,7 @@ func (s *Spender) addWants(m *nodev1.Mark, a *ledger.LongAccount, w ledger.Windo
 }
 
 // recordGrant remembers the units that the broker has granted in answer to a mark.
-func (s *Spender) recordGrant(a *ledger.LongAccount, w ledger.Window, m *nodev1.Mark, units int64, now clock.Instant) {
+func (s *Spender) recordGrant(a *long.Account, w account.Window, m *nodev1.Mark, units int64, now clock.Instant) {
 	t := s.track(a, w)
 	t.mark += units
 	t.promised = min(units, m.Need)
@@ -156,14 +157,14 @@ func (s *Spender) followShares(updates []*nodev1.LedgerUpdate) {
 		for _, row := range u.Accounts {
 			s.refreshAccount(row.Id)
 		}
-		for a := range s.long.Following(ledger.SlotsOf(u.Slots, s.epoch)) {
+		for a := range s.long.Following(account.SlotsOf(u.Slots, s.epoch)) {
 			s.refreshAccount(a.ID)
 		}
 		for _, row := range u.Long.GetTerms() {
 			s.refreshAccount(row.Account)
 		}
 		for _, row := range u.Long.GetShares() {
-			a, w := find(s.long, key{row.Account, ledger.Time(row.End)})
+			a, w := find(s.long, key{row.Account, account.Time(row.End)})
 			if a == nil {
 				continue
 			}
@@ -195,8 +196,8 @@ func (s *Spender) refreshAccount(id uint32) {
 }
 
 // correct tells the table how a window's units differ from its limit, so that RateLimit is true.
-func (s *Spender) correct(a *ledger.LongAccount, w ledger.Window) {
-	if a.InUse(w) || a.ReopenedSince(w, 0) || a.RestartedSince(w.Start.Add(-ledger.NearEdge)) || s.long.Deal.GrantedAgain(w) {
+func (s *Spender) correct(a *long.Account, w account.Window) {
+	if a.InUse(w) || a.ReopenedSince(w, 0) || a.RestartedSince(w.Start.Add(-long.NearEdge)) || s.long.Deal.GrantedAgain(w) {
 		d := s.long.Divide(a, w)
 		d.Lost -= s.long.Regainable(a, w) // since what remains may be given as too high, and never as too low
 		s.table.Correct(a.ID, w, d)
@@ -207,7 +208,7 @@ func (s *Spender) correct(a *ledger.LongAccount, w ledger.Window) {
 // Otherwise every tenant's first call of the hour would wait, at the same moment.
 func (s *Spender) prepareEdges() {
 	from := s.preparedThrough
-	to := ledger.Time(s.row().GetHorizon()).Add(-renewEvery) // by now the broker knows that horizon too
+	to := account.Time(s.row().GetHorizon()).Add(-renewEvery) // by now the broker knows that horizon too
 	s.preparedThrough = to
 	if from <= 0 || !s.complete {
 		return
@@ -257,7 +258,7 @@ func (s *Spender) handleAlert(id uint32, alarmed bool, now clock.Instant) {
 		s.table.Sleep(id)
 		return
 	}
-	w, inUse := s.long.Window(a, a.Period.At(ledger.TimeOf(now.Wall)).End)
+	w, inUse := s.long.Window(a, a.Period.At(account.TimeOf(now.Wall)).End)
 	if !inUse { // the clock may have stepped since the call, which must still be reported
 		w, alarmed = a.Period.At(s.long.Time), false
 	}
@@ -290,7 +291,7 @@ func (s *Spender) reviewAccount(id uint32, now clock.Instant) {
 	}
 }
 
-func (s *Spender) reviewWindow(a *ledger.LongAccount, w ledger.Window, t *windowTrack, now clock.Instant) {
+func (s *Spender) reviewWindow(a *long.Account, w account.Window, t *windowTrack, now clock.Instant) {
 	keep := s.headroom(a, w, s.table.Position(a.ID, w).Spent, now)
 	seat := s.seat(a, w)
 	if keep > seat {

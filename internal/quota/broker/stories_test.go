@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/broker"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
@@ -17,7 +18,7 @@ import (
 // Each of these histories once overspent or stranded a limit, or would without a rule that random histories seldom put to the test.
 // The judge watches every call of them.
 
-const day ledger.Period = 24 * 60 * 60
+const day account.Period = 24 * 60 * 60
 
 // allows sends a gate so many calls of tenant 0, one after another, and returns how many it allowed.
 func (g *process) allows(calls int) (allowed int) {
@@ -129,7 +130,7 @@ func TestABrokerThatHasNotHeardOfAReopeningCannotSayThatTheWindowIsSpent(t *test
 }
 
 func TestATenantLosesNothingForALoweringOfItsPlanBeforeItJoined(t *testing.T) {
-	w := newWorld(t, 1, ledger.Month, 2, 1)
+	w := newWorld(t, 1, account.Month, 2, 1)
 	w.putPlan(1, terms{limit: 1000})
 	w.join(1, 1)
 	w.putPlan(1, terms{limit: 100})
@@ -151,7 +152,7 @@ func TestARegionThatLosesPowerJustAfterALoweringTakesOnlyItsPartOfTheNewLimit(t 
 }
 
 func TestATenantLosesOnlyARegionsPartThoughItsPlanWasLoweredBeforeAndAfterItJoined(t *testing.T) {
-	w := newWorld(t, 1, ledger.Month, 2, 1)
+	w := newWorld(t, 1, account.Month, 2, 1)
 	w.putPlan(1, terms{limit: 1000})
 	w.join(1, 1)
 	w.putPlan(1, terms{limit: 200})
@@ -169,7 +170,7 @@ func TestATenantLosesOnlyARegionsPartThoughItsPlanWasLoweredBeforeAndAfterItJoin
 }
 
 func TestALimitThatATenantNeverHadExcusesNoLoss(t *testing.T) {
-	w := newWorld(t, 1, ledger.Month, 2, 1)
+	w := newWorld(t, 1, account.Month, 2, 1)
 	w.putPlan(1, terms{limit: 1000})
 	w.join(1, 1)
 	w.putPlan(1, terms{limit: 100})
@@ -194,14 +195,14 @@ func TestARaiseOfThePlanThatATenantLeavesInTheSameChangeExcusesNoLoss(t *testing
 	next.plans[1].limit, next.limits[0].slot = 1000, 0
 	w.operate(next, func(l *ledger.Ledger, _ ledger.Entry) {
 		l.EditSlots([]*nodev1.Slot{w.slot(&next, 1)})
-		l.Edit(next.limits[0].account, ledger.Terms{Period: day, Limit: 100})
+		l.Edit(next.limits[0].account, account.Terms{Period: day, Limit: 100})
 	})
 	w.run(time.Second)
 	w.named("east/gate-0").spends(50)
 }
 
 func TestAPlanThatATenantJoinsWhileGatesAreMissingExcusesNoLoss(t *testing.T) {
-	w := newWorld(t, 1, ledger.Month, 2, 1)
+	w := newWorld(t, 1, account.Month, 2, 1)
 	w.putPlan(1, terms{limit: 1000})
 	w.join(1, 1)
 	w.putPlan(1, terms{limit: 100})
@@ -453,7 +454,7 @@ func TestAGateThatHasHandedOverAllowsNothing(t *testing.T) {
 }
 
 func TestATenantThatSignsUpAfterARestoreAndAReopeningHasItsMonth(t *testing.T) {
-	w := newWorld(t, 1, ledger.Month, 2, 1)
+	w := newWorld(t, 1, account.Month, 2, 1)
 	w.backUp()()
 	w.run(2 * time.Second)
 	w.put(1, terms{limit: 100})
@@ -578,7 +579,7 @@ func TestACallIsCountedThoughItsGatesClockThenStepsBackOverAnEdge(t *testing.T) 
 
 func TestAThirteenthRegionTakesThePlaceOfOneThatIsGone(t *testing.T) {
 	w := newWorld(t, 1, day, 1, 1)
-	for region := range ledger.MaxRegions - 1 {
+	for region := range account.MaxRegions - 1 {
 		w.startGate(fmt.Sprintf("region-%d/gate-0", region))
 	}
 	w.run(3 * time.Second)

@@ -4,11 +4,12 @@ import (
 	"slices"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/account"
+	"github.com/tollgate/tollgate/internal/quota/long"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 )
 
-// This file reports what shadow limits counted at a gate that stopped with no spender's number. See ledger/unlisted.go.
+// This file reports what shadow limits counted at a gate that stopped with no spender's number. See long/unlisted.go.
 
 // keepUnlisted is Spender.handOverTable, for such a gate.
 func (s *Spender) keepUnlisted() {
@@ -26,7 +27,7 @@ func (s *Spender) isCounted(h *nodev1.MarkRequest) bool {
 		return s.lastNumber != 0
 	}
 	counted, _ := s.long.UnlistedCounted(s.name, h.Stopped)
-	inUse := func(m *nodev1.Mark) bool { return !ledger.Window{End: ledger.Time(m.End)}.OverBy(s.long.Time) }
+	inUse := func(m *nodev1.Mark) bool { return !long.OverBy(account.Time(m.End), s.long.Time) }
 	return counted >= len(h.Marks) || !slices.ContainsFunc(h.Marks[counted:], inUse)
 }
 

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/lab/quotasim"
 )
 
@@ -173,7 +173,7 @@ func TestAThiefsReportsFillOnlyItsOwnRoom(t *testing.T) {
 
 // A month's report must outlast the hour for which any is kept, and a later report then takes only the place of one that has lapsed.
 func TestAReportIsRememberedUntilItsWindowsAreOver(t *testing.T) {
-	w := newWorld(t, 1, ledger.Month, 2, 1)
+	w := newWorld(t, 1, account.Month, 2, 1)
 	w.put(0, terms{limit: 100, shadow: true})
 	w.stopUnlisted("east/gate-1", 30)
 	w.named("east/gate-0").forgeUnlisted(1)
@@ -186,7 +186,7 @@ func TestAReportIsRememberedUntilItsWindowsAreOver(t *testing.T) {
 		w.reload()
 		w.compact()
 	}
-	if got := w.Ledger.Long().Account(1).Spent(ledger.Month.At(w.now())); got != 30 {
+	if got := w.Ledger.Long().Account(1).Spent(account.Month.At(w.now())); got != 30 {
 		t.Errorf("the log has counted %d calls, and not 30", got)
 	}
 	if rows := len(w.snapshot().Long.Unlisted); rows != 2 {

@@ -4,7 +4,8 @@ import (
 	"slices"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/account"
+	"github.com/tollgate/tollgate/internal/quota/long"
 	"github.com/tollgate/tollgate/internal/quota/tuning"
 )
 
@@ -16,7 +17,7 @@ type view struct {
 	// They differ only after a lowering, when they can also be negative.
 	free, spare int64
 	// lendable is the part of free that may be granted at once. It is less only while unheard is set, which is
-	// from a lowering until the log has heard that the broker knows of it (ledger.Share.LentUnder).
+	// from a lowering until the log has heard that the broker knows of it (long.Share.LentUnder).
 	lendable int64
 	unheard  bool
 	// From a raise until the log has heard that the broker lends it, raiseTo is what the log must hear. Meanwhile
@@ -41,8 +42,8 @@ type view struct {
 }
 
 // viewOf works out how a window stands. The bound rests only on the first value that it gives to view.free, and after an edit on view.lendable.
-func (b *Broker) viewOf(a *ledger.LongAccount, w ledger.Window, ws *windowState) view {
-	var spent [ledger.MaxRegions]int64
+func (b *Broker) viewOf(a *long.Account, w account.Window, ws *windowState) view {
+	var spent [account.MaxRegions]int64
 	for region, s := range a.Shares(w) {
 		spent[region] = s.Spent
 	}
@@ -111,7 +112,7 @@ func (b *Broker) viewOf(a *ledger.LongAccount, w ledger.Window, ws *windowState)
 
 // unreportedUse returns the most that those of some spenders that are missing may have spent of a window, how much of that
 // they are known to have, and the limit under which it was worked out.
-func (b *Broker) unreportedUse(a *ledger.LongAccount, w ledger.Window, ws *windowState, among []*spenderState) (mark, spent, ceiling int64) {
+func (b *Broker) unreportedUse(a *long.Account, w account.Window, ws *windowState, among []*spenderState) (mark, spent, ceiling int64) {
 	lacking := func(s *spenderState) bool { return s.missing && b.lacksMarkOf(s, a, w, ws) }
 	if !slices.ContainsFunc(among, lacking) {
 		return 0, 0, 0
@@ -130,12 +131,12 @@ func (b *Broker) unreportedUse(a *ledger.LongAccount, w ledger.Window, ws *windo
 		}
 	}
 	for _, d := range [...]*nodev1.Doubt{ws.inherited, share.Doubt} {
-		if slices.ContainsFunc(among, func(s *spenderState) bool { return lacking(s) && !ledger.Covers(d, s.SpenderRow) }) {
+		if slices.ContainsFunc(among, func(s *spenderState) bool { return lacking(s) && !long.Covers(d, s.SpenderRow) }) {
 			continue
 		}
 		most := d.Mark
 		for _, p := range ws.positions {
-			if ledger.Covers(d, b.spenders[p.spender].SpenderRow) {
+			if long.Covers(d, b.spenders[p.spender].SpenderRow) {
 				most -= p.mark
 			}
 		}
@@ -151,13 +152,13 @@ func (b *Broker) unreportedUse(a *ledger.LongAccount, w ledger.Window, ws *windo
 }
 
 // lacksMarks reports whether any spender may have a mark of a window that this broker does not know.
-func (b *Broker) lacksMarks(a *ledger.LongAccount, w ledger.Window, ws *windowState) bool {
+func (b *Broker) lacksMarks(a *long.Account, w account.Window, ws *windowState) bool {
 	return slices.ContainsFunc(b.missing, func(s *spenderState) bool { return b.lacksMarkOf(s, a, w, ws) })
 }
 
 // lacksMarkOf reports whether a missing spender may have been granted units of a window, and has yet to say how many.
-func (b *Broker) lacksMarkOf(s *spenderState, a *ledger.LongAccount, w ledger.Window, ws *windowState) bool {
-	return ledger.MayHold(b.row(), s.SpenderRow, a, w) && ws.placeOf(s.Number) < 0
+func (b *Broker) lacksMarkOf(s *spenderState, a *long.Account, w account.Window, ws *windowState) bool {
+	return long.MayHold(b.row(), s.SpenderRow, a, w) && ws.placeOf(s.Number) < 0
 }
 
 // placeOf returns the index of a spender's position, or -1 if it has none.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/long"
 	"github.com/tollgate/tollgate/lab/quotasim"
 )
 
@@ -126,7 +126,7 @@ func TestAWitnessThatHeardPartOfAGatesMarksNamesNoEarlierOne(t *testing.T) {
 	dying.kill()
 	second.pausedUntil, second.harm = w.mono+4*time.Second, silenced
 	w.run(20 * time.Second)
-	if s := ledger.Spender(w.Ledger.Long().Region(0), dying.Spender().Number()); s == nil || s.Witness != nil {
+	if s := long.Spender(w.Ledger.Long().Region(0), dying.Spender().Number()); s == nil || s.Witness != nil {
 		t.Errorf("the dead gate was closed by a broker that may not know its marks, or still has a witness: %v", s)
 	}
 }
@@ -149,7 +149,7 @@ func TestAForgedExcuseDoesNotCrashAWitnessOfAnotherRegion(t *testing.T) {
 		w.run(50 * time.Millisecond)
 	}
 	numbers := []uint32{dying.Spender().Number()}
-	witness := func() *nodev1.Tenure { return ledger.Spender(w.Ledger.Long().Region(0), numbers[0]).GetWitness() }
+	witness := func() *nodev1.Tenure { return long.Spender(w.Ledger.Long().Region(0), numbers[0]).GetWitness() }
 	if !w.runUntil(5*time.Second, func() bool { return witness().GetBroker().GetName() == thief.name }) {
 		t.Fatalf("the witness is %v", witness())
 	}
@@ -176,7 +176,7 @@ func TestAKeeperThatWasAppointedManyTimesSoonClosesAGateThatItFirstKnew(t *testi
 	w.run(time.Minute)
 	keeper.deafUntil = 0
 	w.run(10 * time.Second)
-	if s := ledger.Spender(w.Ledger.Long().Region(0), dying.Spender().Number()); s != nil {
+	if s := long.Spender(w.Ledger.Long().Region(0), dying.Spender().Number()); s != nil {
 		t.Fatalf("the dead gate is still open: %v", s)
 	}
 	w.named("west/gate-0").spends(97)

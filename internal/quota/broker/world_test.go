@@ -10,6 +10,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/lease"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/broker"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/holder"
@@ -31,13 +32,13 @@ const (
 )
 
 // firstDay is the start of a month, and so of a window of every length.
-var firstDay = ledger.Time(time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC).UnixMilli())
+var firstDay = account.Time(time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC).UnixMilli())
 
 type world struct {
 	quotasim.Tester
 	*rand.Rand
 	mono   time.Duration
-	origin ledger.Time // the true time when mono was zero; leap moves it
+	origin account.Time // the true time when mono was zero; leap moves it
 	agenda quotasim.Agenda
 
 	keepers, gates []*process // those that are running, in the order in which they started
@@ -85,7 +86,7 @@ type process struct {
 }
 
 // newWorld starts a keeper and so many gates in each region, at noon, and lets them settle.
-func newWorld(t quotasim.Tester, seed uint64, period ledger.Period, regions, gates int) *world {
+func newWorld(t quotasim.Tester, seed uint64, period account.Period, regions, gates int) *world {
 	w := &world{
 		Tester: t, Rand: rand.New(rand.NewPCG(seed, 1)), mono: time.Minute, origin: firstDay.Add(12 * time.Hour),
 		processes: map[uint64]*process{}, disks: map[string][]*nodev1.MarkRequest{}, cut: map[string]bool{},
@@ -104,7 +105,7 @@ func newWorld(t quotasim.Tester, seed uint64, period ledger.Period, regions, gat
 
 var regionNames = []string{"east", "west", "north", "south", "centre", "island"}
 
-func (w *world) now() ledger.Time { return w.origin.Add(w.mono) }
+func (w *world) now() account.Time { return w.origin.Add(w.mono) }
 
 func (w *world) after(d time.Duration, do func()) { w.agenda.Add(w.mono+d, do) }
 
@@ -126,7 +127,7 @@ func (w *world) runUntil(timeout time.Duration, done func() bool) bool {
 }
 
 // leap skips a quiet time. It first lets every lease be renewed or run out, as it would have.
-func (w *world) leap(to ledger.Time) {
+func (w *world) leap(to account.Time) {
 	w.run(2 * time.Second)
 	w.origin += max(to-w.now(), 0)
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/quota/tuning"
 	"github.com/tollgate/tollgate/internal/sys/clock"
@@ -22,7 +23,7 @@ import (
 type Need struct {
 	Lender  uint64 // its incarnation
 	Account uint32
-	End     ledger.Time
+	End     account.Time
 	Units   int64
 	// Likely is what the gate's other calls are expected to need before the window ends.
 	Likely int64
@@ -37,11 +38,11 @@ func (n Need) Loan() *nodev1.Loan {
 const askAgainAfter = tuning.TickEvery
 
 // usesLoans reports whether a gate that lacks units of the account borrows them. The caller holds the account's lock.
-func (a *account) usesLoans() bool { return tuning.UsesLoans(&a.terms) }
+func (a *book) usesLoans() bool { return tuning.UsesLoans(&a.terms) }
 
 // lender returns the gate to borrow from, or nil. That is the account's holder.
 // The holder itself borrows from the next gate. only is set if no third gate can have units of the window.
-func (t *Table) lender(a *account, w ledger.Window) (lender *ledger.Gate, only bool) {
+func (t *Table) lender(a *book, w account.Window) (lender *ledger.Gate, only bool) {
 	deal := t.deal.Load()
 	rosters := deal.RostersAt(a.terms.DealtAt(w))
 	if len(rosters) == 0 {
@@ -74,11 +75,11 @@ func (t *Table) lender(a *account, w ledger.Window) (lender *ledger.Gate, only b
 
 // addNeed puts on the bill what a call lacks of a balance, and reports whether there is a lender to ask.
 func (t *Table) addNeed(d *debit, b *balance, now clock.Instant, bill *Bill) bool {
-	if !d.usesLoans() || now.Mono < d.skipLenderUntil || t.dealFor(d.account, d.period.Window(b.number)) == nil {
+	if !d.usesLoans() || now.Mono < d.skipLenderUntil || t.dealFor(d.book, d.period.Window(b.number)) == nil {
 		return false
 	}
 	w := d.period.Window(b.number)
-	lender, _ := t.lender(d.account, w)
+	lender, _ := t.lender(d.book, w)
 	if lender == nil {
 		return false
 	}
@@ -87,28 +88,28 @@ func (t *Table) addNeed(d *debit, b *balance, now clock.Instant, bill *Bill) boo
 }
 
 // expectedUnits returns the units that the gate's calls are expected to take of the rest of a window.
-func (a *account) expectedUnits(w ledger.Window, now clock.Instant) int64 {
-	left := max(w.End.Sub(max(ledger.TimeOf(now.Wall), w.Start)), 0)
+func (a *book) expectedUnits(w account.Window, now clock.Instant) int64 {
+	left := max(w.End.Sub(max(account.TimeOf(now.Wall), w.Start)), 0)
 	calls := a.meter.Likely(tuning.MomentOf(now.Mono), float32(left.Seconds()), a.period)
 	return min(int64(calls), a.limit/a.cost) * a.cost
 }
 
 // withLoanBalance calls use with the balance that a loan names, if there is one.
 // It trusts nothing in the loan, which may come from somebody who has stolen a gate's key.
-func (t *Table) withLoanBalance(epoch uint64, l *nodev1.Loan, now clock.Instant, use func(*debit, ledger.Window, *balance)) {
-	a := t.account(l.GetAccount())
+func (t *Table) withLoanBalance(epoch uint64, l *nodev1.Loan, now clock.Instant, use func(*debit, account.Window, *balance)) {
+	a := t.book(l.GetAccount())
 	if a == nil {
 		return
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	w, ok := a.period.Ending(ledger.Time(l.End))
+	w, ok := a.period.Ending(account.Time(l.End))
 	if !ok || !a.usesLoans() || a.terms.Predates(w) {
 		return
 	}
 	// A window further off would take the place of one that is in use.
 	number := a.period.Number(w.Start)
-	open := a.period.Number(ledger.TimeOf(now.Wall))
+	open := a.period.Number(account.TimeOf(now.Wall))
 	if deal := t.dealFor(a, w); deal == nil || deal.Epoch != epoch || number+1 < open || number > open+1 {
 		return
 	}
@@ -116,7 +117,7 @@ func (t *Table) withLoanBalance(epoch uint64, l *nodev1.Loan, now clock.Instant,
 		if !b.final {
 			t.open(a, b)
 		}
-		use(&debit{account: a, id: l.Account}, w, b)
+		use(&debit{book: a, id: l.Account}, w, b)
 	}
 }
 
@@ -133,13 +134,13 @@ func (t *Table) Give(loans *nodev1.Loans, now clock.Instant) {
 		l.Likely = 0
 		l.Spent = 0
 		l.Empty, l.Reached = true, false
-		t.withLoanBalance(loans.Epoch, l, now, func(d *debit, w ledger.Window, b *balance) {
+		t.withLoanBalance(loans.Epoch, l, now, func(d *debit, w account.Window, b *balance) {
 			given := max(min(needed, b.units), 0)
 			given += tuning.Advance(b.units-given, d.expectedUnits(w, now), likely, d.cost)
 			b.units -= given
 			l.Units, l.Spent = given, b.spent
 			l.Empty, l.Reached = b.units <= 0, b.reached
-			if given > 0 && !d.isThrottled(now) && t.isLow(d.account, b, w, now) {
+			if given > 0 && !d.isThrottled(now) && t.isLow(d.book, b, w, now) {
 				t.enqueue(d, true)
 			}
 		})
@@ -149,17 +150,17 @@ func (t *Table) Give(loans *nodev1.Loans, now clock.Instant) {
 // Take puts the units of a lender's answers into this gate's balances.
 func (t *Table) Take(loans *nodev1.Loans, now clock.Instant) {
 	for _, l := range loans.Loans {
-		t.withLoanBalance(loans.Epoch, l, now, func(d *debit, w ledger.Window, b *balance) {
+		t.withLoanBalance(loans.Epoch, l, now, func(d *debit, w account.Window, b *balance) {
 			b.elsewhere = max(b.elsewhere, min(l.Spent, d.limit))
 			if l.Units > 0 {
 				b.units = min(b.units+min(l.Units, mostUnits), mostUnits)
-				b.clearShortage(d.account)
+				b.clearShortage(d.book)
 				if b.units > d.cost {
 					t.enqueue(d, true) // or the holder would take the region to have less than it has
 				}
 			}
 			if l.Empty {
-				t.noteLenderEmpty(d.account, w, b, now)
+				t.noteLenderEmpty(d.book, w, b, now)
 				b.reached = b.reached || l.Reached
 			}
 		})
@@ -167,7 +168,7 @@ func (t *Table) Take(loans *nodev1.Loans, now clock.Instant) {
 }
 
 // noteLenderEmpty has calls that lack a window ask the holder for a while. If no third gate can have units, they are refused at once.
-func (t *Table) noteLenderEmpty(a *account, w ledger.Window, b *balance, now clock.Instant) {
+func (t *Table) noteLenderEmpty(a *book, w account.Window, b *balance, now clock.Instant) {
 	if _, only := t.lender(a, w); only {
 		b.dryUntil = max(b.dryUntil, now.Mono+askAgainAfter)
 	} else {
@@ -177,13 +178,13 @@ func (t *Table) noteLenderEmpty(a *account, w ledger.Window, b *balance, now clo
 
 // Unanswered is called instead of asking a lender that is behind with its answers. That lender is taken to have nothing.
 func (t *Table) Unanswered(n Need, now clock.Instant) {
-	t.withLoanBalance(t.deal.Load().Epoch, n.Loan(), now, func(d *debit, w ledger.Window, b *balance) { t.noteLenderEmpty(d.account, w, b, now) })
+	t.withLoanBalance(t.deal.Load().Epoch, n.Loan(), now, func(d *debit, w account.Window, b *balance) { t.noteLenderEmpty(d.book, w, b, now) })
 }
 
 // Unreachable is called instead of asking a lender to which there is no lane.
 // Calls then ask the holder for a while, since it may still reach that gate.
 func (t *Table) Unreachable(n Need, now clock.Instant) {
-	t.withLoanBalance(t.deal.Load().Epoch, n.Loan(), now, func(d *debit, _ ledger.Window, _ *balance) { d.skipLenderUntil = now.Mono + askAgainAfter })
+	t.withLoanBalance(t.deal.Load().Epoch, n.Loan(), now, func(d *debit, _ account.Window, _ *balance) { d.skipLenderUntil = now.Mono + askAgainAfter })
 }
 
 // LoanTimeout is the longest that a call waits for a lender. It is less than any round trip between regions.

@@ -4,7 +4,8 @@ import (
 	"math"
 	"time"
 
-	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/account"
+	"github.com/tollgate/tollgate/internal/quota/long"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 )
 
@@ -13,15 +14,15 @@ import (
 
 // SetLongUntil lets the gate keep balances of the long windows that start by the given time. That time comes
 // from the log, so a wrong clock cannot make a later window take the place of one whose mark still matters.
-func (t *Table) SetLongUntil(until ledger.Time) { t.longUntil.Store(int64(until)) }
+func (t *Table) SetLongUntil(until account.Time) { t.longUntil.Store(int64(until)) }
 
 // SetBroker says whether a call that finds no units of a long window has a broker to wait for.
 func (t *Table) SetBroker(answers bool) { t.brokerAnswers.Store(answers) }
 
 // longBalance is balance, for a long window.
-func (t *Table) longBalance(a *account, number uint32) *balance {
+func (t *Table) longBalance(a *book, number uint32) *balance {
 	b := &a.balances[number%keptWindows]
-	if b.number < number && a.period.Window(number).Start <= ledger.Time(t.longUntil.Load()) {
+	if b.number < number && a.period.Window(number).Start <= account.Time(t.longUntil.Load()) {
 		*b = balance{number: number}
 	}
 	if b.number != number {
@@ -33,7 +34,7 @@ func (t *Table) longBalance(a *account, number uint32) *balance {
 // longOutcome is windowOutcome, for a long window.
 func (t *Table) longOutcome(d *debit, b *balance, now clock.Instant, mayWait bool, bill *Bill) Outcome {
 	switch {
-	case b.covers(d.account) || b.units >= d.cost && b.spent+d.cost <= d.mostOf(b):
+	case b.covers(d.book) || b.units >= d.cost && b.spent+d.cost <= d.mostOf(b):
 		return Paid
 	case b.reached || b.spent+b.elsewhere+d.cost > d.mostOf(b):
 		return Reached
@@ -64,7 +65,7 @@ func (t *Table) alertSpender(d *debit, outcome Outcome) {
 
 // dropUnits gives up all that the gate has in hand of an account. It is called when the limit is lowered, because
 // what was granted under the old limit may add up to more than the new one.
-func (a *account) dropUnits() {
+func (a *book) dropUnits() {
 	for i := range a.balances {
 		a.balances[i].units = 0
 	}
@@ -80,8 +81,8 @@ type Position struct {
 }
 
 // withLong calls use with the balance of a long window, if the gate has one or may keep one.
-func (t *Table) withLong(id uint32, w ledger.Window, use func(*account, *balance)) {
-	a := t.account(id)
+func (t *Table) withLong(id uint32, w account.Window, use func(*book, *balance)) {
+	a := t.book(id)
 	if a == nil {
 		return
 	}
@@ -96,11 +97,11 @@ func (t *Table) withLong(id uint32, w ledger.Window, use func(*account, *balance
 }
 
 // Position returns how a long window stands at this gate.
-func (t *Table) Position(id uint32, w ledger.Window) Position { return t.Lower(id, w, math.MaxInt64) }
+func (t *Table) Position(id uint32, w account.Window) Position { return t.Lower(id, w, math.MaxInt64) }
 
 // Lower gives up the gate's units of a long window beyond so many, and returns its position after that.
-func (t *Table) Lower(id uint32, w ledger.Window, keep int64) (p Position) {
-	t.withLong(id, w, func(a *account, b *balance) {
+func (t *Table) Lower(id uint32, w account.Window, keep int64) (p Position) {
+	t.withLong(id, w, func(a *book, b *balance) {
 		b.units = min(b.units, keep)
 		p = Position{Spent: b.spent, Units: b.units, Refused: b.refusedEmpty, Created: a.terms.Created}
 	})
@@ -123,8 +124,8 @@ type Answer struct {
 
 // Grant takes in the broker's answer to the gate's latest request. It returns false, and adds nothing, if the
 // broker went by a higher limit than the gate does. One of the two is behind, and it may be the broker.
-func (t *Table) Grant(id uint32, w ledger.Window, answer Answer) (taken bool) {
-	t.withLong(id, w, func(a *account, b *balance) {
+func (t *Table) Grant(id uint32, w account.Window, answer Answer) (taken bool) {
+	t.withLong(id, w, func(a *book, b *balance) {
 		taken = answer.Limit <= a.limit && answer.Epoch == t.deal.Load().Epoch
 		if !taken {
 			return
@@ -141,8 +142,8 @@ func (t *Table) Grant(id uint32, w ledger.Window, answer Answer) (taken bool) {
 
 // Refresh takes in a change to the log's record of a long window, which may have brought the region units.
 // spent is what all gates together are known to have spent.
-func (t *Table) Refresh(id uint32, w ledger.Window, spent int64) {
-	t.withLong(id, w, func(_ *account, b *balance) {
+func (t *Table) Refresh(id uint32, w account.Window, spent int64) {
+	t.withLong(id, w, func(_ *book, b *balance) {
 		b.elsewhere = max(b.elsewhere, spent-b.spent)
 		b.dryUntil = 0
 		b.reached = false
@@ -157,7 +158,7 @@ type correction struct {
 }
 
 // correctionOf returns the correction of a window, which is zero if there is none.
-func (a *account) correctionOf(number uint32) correction {
+func (a *book) correctionOf(number uint32) correction {
 	if c := a.corrections[number%2]; c.number == number {
 		return c
 	}
@@ -165,7 +166,7 @@ func (a *account) correctionOf(number uint32) correction {
 }
 
 // mostOf returns the most that all gates together can be known to spend of a long window.
-func (a *account) mostOf(b *balance) int64 {
+func (a *book) mostOf(b *balance) int64 {
 	c := a.correctionOf(b.number)
 	return a.limit + max(c.granted-c.lost, 0)
 }
@@ -182,22 +183,22 @@ func (t *Table) showGrants(bill *Bill) {
 }
 
 // Correct takes in what the log says has been lost of a long window, and granted.
-func (t *Table) Correct(id uint32, w ledger.Window, d ledger.Division) {
-	t.withLong(id, w, func(a *account, b *balance) {
+func (t *Table) Correct(id uint32, w account.Window, d long.Division) {
+	t.withLong(id, w, func(a *book, b *balance) {
 		a.corrections[b.number%2] = correction{number: b.number, lost: d.Lost, granted: d.Granted}
 	})
 }
 
 // longLine returns the line of a call that a long window has paid for.
-func (a *account) longLine(d *debit, w ledger.Window) Line {
+func (a *book) longLine(d *debit, w account.Window) Line {
 	b, c := d.current, a.correctionOf(d.number)
 	return Line{Index: d.index, Window: w, Limit: a.limit + c.granted, Granted: c.granted, Remaining: max(a.limit+c.granted-c.lost-b.spent-b.elsewhere, 0)}
 }
 
 // Surrender returns the gate's position in a long window, and sets both its units and its spending to zero.
 // What it had spent counts from then on as spent elsewhere.
-func (t *Table) Surrender(id uint32, w ledger.Window) (p Position) {
-	t.withLong(id, w, func(a *account, b *balance) {
+func (t *Table) Surrender(id uint32, w account.Window) (p Position) {
+	t.withLong(id, w, func(a *book, b *balance) {
 		p = Position{Spent: b.spent, Units: b.units, Created: a.terms.Created}
 		*b = balance{number: b.number, elsewhere: b.elsewhere + b.spent}
 	})

@@ -3,6 +3,7 @@ package grant
 import (
 	"math"
 
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 )
 
@@ -10,10 +11,10 @@ import (
 type Horizon struct {
 	Epoch uint64
 	// Deal is the latest time whose roster and weights the gate knows. It comes with a proof.
-	Deal ledger.Time
+	Deal account.Time
 	// Lease is when the gate's lease ends. A lowered limit is promised only for windows that start 2 s
 	// after it was acknowledged, so the limit that the gate knows is good for any that starts by then.
-	Lease ledger.Time
+	Lease account.Time
 }
 
 // SetHorizon replaces the horizon. Every update that its proof covers must have been applied.
@@ -37,7 +38,7 @@ func (t *Table) Horizon() Horizon { return *t.horizon.Load() }
 
 // dealFor returns the deal, or nil if the horizon does not cover a window. The horizon is read first, so the deal
 // is at least as new as the horizon requires. So are the account's terms, whose lock is held.
-func (t *Table) dealFor(a *account, w ledger.Window) *ledger.Deal {
+func (t *Table) dealFor(a *book, w account.Window) *ledger.Deal {
 	h := t.horizon.Load()
 	deal := t.deal.Load()
 	if h.Epoch != deal.Epoch || w.Start > h.Lease || w.Start > h.Deal {
@@ -51,8 +52,8 @@ func (t *Table) dealFor(a *account, w ledger.Window) *ledger.Deal {
 }
 
 // AwaitsOpening reports whether a proof or a seal may yet give the gate units of a window.
-func (t *Table) AwaitsOpening(id uint32, w ledger.Window) bool {
-	a := t.account(id)
+func (t *Table) AwaitsOpening(id uint32, w account.Window) bool {
+	a := t.book(id)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	deal := t.dealFor(a, w)
@@ -66,7 +67,7 @@ func (t *Table) AwaitsOpening(id uint32, w ledger.Window) bool {
 // balance returns the balance of a window, and opens it if need be. It returns nil if the window is
 // beyond the horizon, or if a later one has taken its place. A window that was forgotten must stay
 // shut, or it would be opened a second time when a clock steps back. Nor does a window take the place of a bucket's units.
-func (t *Table) balance(a *account, number uint32) *balance {
+func (t *Table) balance(a *book, number uint32) *balance {
 	if a.period.Long() {
 		return t.longBalance(a, number)
 	}
@@ -88,7 +89,7 @@ func (t *Table) balance(a *account, number uint32) *balance {
 
 // open brings a balance into line with what the ledger now gives this gate. It adds only the
 // difference from what it has issued before, so it can be repeated, and an edit refunds nothing.
-func (t *Table) open(a *account, b *balance) {
+func (t *Table) open(a *book, b *balance) {
 	w := a.period.Window(b.number)
 	deal := t.dealFor(a, w)
 	if deal == nil || b.number <= a.resigned {
@@ -126,7 +127,7 @@ func (t *Table) open(a *account, b *balance) {
 }
 
 // opening returns the units that the deal gives this gate of a window. It keeps the account's usualOpening, since deriving one is slow.
-func (t *Table) opening(a *account, deal *ledger.Deal, w ledger.Window) (units int64, final bool) {
+func (t *Table) opening(a *book, deal *ledger.Deal, w account.Window) (units int64, final bool) {
 	if t.hasRenounced(a, w) {
 		return 0, true
 	}
@@ -144,7 +145,7 @@ func (t *Table) opening(a *account, deal *ledger.Deal, w ledger.Window) (units i
 
 // awarded returns what the gate may use of its draws from a window's reserve. If the limit has been
 // lowered so far that the reserve is overdrawn, every gate's draws shrink in proportion.
-func (a *account) awarded(deal *ledger.Deal, w ledger.Window, held award) int64 {
+func (a *book) awarded(deal *ledger.Deal, w account.Window, held award) int64 {
 	if held.units == 0 {
 		return 0
 	}

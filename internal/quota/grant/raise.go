@@ -3,7 +3,7 @@ package grant
 import (
 	"math"
 
-	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/account"
 )
 
 // A lowering to below what a window has spent leaves debts that no gate can pay. A raise that undoes only a part of it gives
@@ -20,14 +20,14 @@ func (t *Table) SetNew(isNew bool) { t.isNew = isNew }
 
 // NoteAsked records that a debtor has asked for units of a window.
 // Of the steps that CountUnclaimed has counted, no more than so many stand.
-func (t *Table) NoteAsked(id uint32, w ledger.Window, steps uint8) {
-	t.withAward(id, w, func(_ *account, held *award) { held.asked, held.unclaimed = true, min(held.unclaimed, steps) })
+func (t *Table) NoteAsked(id uint32, w account.Window, steps uint8) {
+	t.withAward(id, w, func(_ *book, held *award) { held.asked, held.unclaimed = true, min(held.unclaimed, steps) })
 }
 
 // CountUnclaimed is called at each step of settling. It returns for how many steps since a raise there have been units, withheld
 // here or in the reserve, that a debtor would have taken.
-func (t *Table) CountUnclaimed(id uint32, w ledger.Window) (steps uint8) {
-	t.withBalance(id, w, func(a *account, b *balance) {
+func (t *Table) CountUnclaimed(id uint32, w account.Window) (steps uint8) {
+	t.withBalance(id, w, func(a *book, b *balance) {
 		if !a.awardOf(b.number).raised {
 			return
 		}
@@ -41,13 +41,13 @@ func (t *Table) CountUnclaimed(id uint32, w ledger.Window) (steps uint8) {
 }
 
 // NotePaid records that no gate is in debt in a window, so that the next raise need not be held.
-func (t *Table) NotePaid(id uint32, w ledger.Window) {
-	t.withAward(id, w, func(_ *account, held *award) { held.asked = false })
+func (t *Table) NotePaid(id uint32, w account.Window) {
+	t.withAward(id, w, func(_ *book, held *award) { held.asked = false })
 }
 
 // AskedUnder returns the limit that a window was lowered from, if a debtor has asked for its units, and otherwise zero.
-func (t *Table) AskedUnder(id uint32, w ledger.Window) int64 {
-	a := t.account(id)
+func (t *Table) AskedUnder(id uint32, w account.Window) int64 {
+	a := t.book(id)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if held := a.awardOf(a.period.Number(w.Start)); held.asked || held.holdsGains {
@@ -57,8 +57,8 @@ func (t *Table) AskedUnder(id uint32, w ledger.Window) int64 {
 }
 
 // InheritAsked is called before a hand-over is taken from a gate that had been asked. A raise may have made its opening grow on the way.
-func (t *Table) InheritAsked(id uint32, w ledger.Window, under int64) {
-	t.withAward(id, w, func(a *account, held *award) {
+func (t *Table) InheritAsked(id uint32, w account.Window, under int64) {
+	t.withAward(id, w, func(a *book, held *award) {
 		if held.asked = true; a.limit < under {
 			t.holdGainsIfEmpty(a, w, under)
 		}
@@ -66,26 +66,26 @@ func (t *Table) InheritAsked(id uint32, w ledger.Window, under int64) {
 }
 
 // HoldsGains reports whether a draw from a window's reserve would be withheld.
-func (t *Table) HoldsGains(id uint32, w ledger.Window) bool {
-	a := t.account(id)
+func (t *Table) HoldsGains(id uint32, w account.Window) bool {
+	a := t.book(id)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return a.holdsGains(a.period.Number(w.Start))
 }
 
-func (a *account) holdsGains(number uint32) bool { return a.hasAwards && a.awardOf(number).holdsGains }
+func (a *book) holdsGains(number uint32) bool { return a.hasAwards && a.awardOf(number).holdsGains }
 
 // StopHoldingGains is called once the debtors have had their time. What is withheld stays so until Release.
-func (t *Table) StopHoldingGains(id uint32, w ledger.Window) {
-	t.withAward(id, w, func(_ *account, held *award) { held.holdsGains = false })
+func (t *Table) StopHoldingGains(id uint32, w account.Window) {
+	t.withAward(id, w, func(_ *book, held *award) { held.holdsGains = false })
 }
 
 // withAward calls use with the award of a window that is in use, even if the gate cannot open that window yet.
-func (t *Table) withAward(id uint32, w ledger.Window, use func(*account, *award)) {
-	a := t.account(id)
+func (t *Table) withAward(id uint32, w account.Window, use func(*book, *award)) {
+	a := t.book(id)
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	number, open := a.period.Number(w.Start), a.period.Number(ledger.TimeOf(t.holderTime.Wall))
+	number, open := a.period.Number(w.Start), a.period.Number(account.TimeOf(t.holderTime.Wall))
 	if t.settles(a) && number <= open+1 { // a window further ahead would take the place of one that is in use
 		if held := a.editAward(number); held != nil {
 			use(a, held)
@@ -94,19 +94,19 @@ func (t *Table) withAward(id uint32, w ledger.Window, use func(*account, *award)
 }
 
 // rememberCeiling is called when a short window is lowered, since the ledger does not remember from what.
-func (t *Table) rememberCeiling(a *account, before int64) {
-	if held := a.editAward(a.period.Number(ledger.TimeOf(t.holderTime.Wall))); held != nil {
+func (t *Table) rememberCeiling(a *book, before int64) {
+	if held := a.editAward(a.period.Number(account.TimeOf(t.holderTime.Wall))); held != nil {
 		held.withheldUnder = max(held.withheldUnder, before)
 	}
 }
 
 // prepareForRaise is called before an account takes terms with a higher limit.
-func (t *Table) prepareForRaise(a *account, next *ledger.Account) {
+func (t *Table) prepareForRaise(a *book, next *account.Account) {
 	if !t.settles(a) {
 		return
 	}
 	// The next window has spent nothing, so it has the units to pay all of its debts.
-	w := a.period.At(ledger.TimeOf(t.holderTime.Wall))
+	w := a.period.At(account.TimeOf(t.holderTime.Wall))
 	held := a.awardOf(a.period.Number(w.Start))
 	under := max(next.Ceiling(w), held.withheldUnder)
 	if next.Limit < under && (held.asked || t.isNew) {
@@ -114,7 +114,7 @@ func (t *Table) prepareForRaise(a *account, next *ledger.Account) {
 	}
 }
 
-func (t *Table) holdGainsIfEmpty(a *account, w ledger.Window, under int64) {
+func (t *Table) holdGainsIfEmpty(a *book, w account.Window, under int64) {
 	number := a.period.Number(w.Start)
 	if b := t.balance(a, number); b != nil && b.units > 0 || t.deal.Load().Drawable(&a.terms, w) > 0 {
 		return
@@ -128,7 +128,7 @@ func (t *Table) holdGainsIfEmpty(a *account, w ledger.Window, under int64) {
 }
 
 // withholdGain is called when open has added units to a balance. Those that have paid the gate's own debt are no longer there to take.
-func (a *account) withholdGain(b *balance, gain int64) {
+func (a *book) withholdGain(b *balance, gain int64) {
 	if b.units > 0 && a.holdsGains(b.number) {
 		units := min(gain, b.units)
 		b.units -= units

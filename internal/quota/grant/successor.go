@@ -1,6 +1,9 @@
 package grant
 
-import "github.com/tollgate/tollgate/internal/quota/ledger"
+import (
+	"github.com/tollgate/tollgate/internal/quota/account"
+	"github.com/tollgate/tollgate/internal/quota/ledger"
+)
 
 // An edit of a limit changes each gate's opening. So a gate that stops passes on, with its units, the right to derive
 // its opening again. The successor adds the opening to what it is due, and what had been issued of it to what it has
@@ -24,10 +27,10 @@ type Handoff struct {
 
 // Resign gives up the gate's own place in a window, and those that it has from others. The caller must put the result
 // in one message, or lose it. Call it after the gate's last charge, and for an account's windows in rising order.
-func (t *Table) Resign(id uint32, w ledger.Window) (h Handoff) {
-	t.withBalance(id, w, func(a *account, b *balance) {
+func (t *Table) Resign(id uint32, w account.Window) (h Handoff) {
+	t.withBalance(id, w, func(a *book, b *balance) {
 		deal := t.dealFor(a, w)
-		if deal == nil || b.number <= a.resigned || a.period <= ledger.ShortPeriod {
+		if deal == nil || b.number <= a.resigned || a.period <= account.ShortPeriod {
 			return
 		}
 		t.open(a, b) // a change may have been announced since, and no more must have been issued than the sums below find
@@ -65,8 +68,8 @@ func (t *Table) Resign(id uint32, w ledger.Window) (h Handoff) {
 
 // ResignUnopened follows Resign. It gives up what the gate has inherited and could not count, because its horizon never
 // reached the window. The caller must put each handoff in one message, or lose it.
-func (t *Table) ResignUnopened(id uint32, w ledger.Window) (all []Handoff) {
-	t.withBalance(id, w, func(a *account, b *balance) {
+func (t *Table) ResignUnopened(id uint32, w account.Window) (all []Handoff) {
+	t.withBalance(id, w, func(a *book, b *balance) {
 		for _, s := range t.farOf(a, b.number).strays {
 			all = append(all, Handoff{Places: s.places, Issued: s.issued})
 			t.editFar(a, b.number).strays = nil
@@ -88,13 +91,13 @@ func (t *Table) ResignUnopened(id uint32, w ledger.Window) (all []Handoff) {
 
 // Succeed takes what another gate has resigned. Call it after Receive has taken the same message's units.
 // It is always safe to drop a handoff: later edits then miss those places.
-func (t *Table) Succeed(id uint32, w ledger.Window, h Handoff) {
-	a := t.account(id)
+func (t *Table) Succeed(id uint32, w account.Window, h Handoff) {
+	a := t.book(id)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	number := a.period.Number(w.Start)
 	b := &a.balances[number%keptWindows]
-	if h == (Handoff{}) || a.period <= ledger.ShortPeriod || b.number != number || number <= a.resigned {
+	if h == (Handoff{}) || a.period <= account.ShortPeriod || b.number != number || number <= a.resigned {
 		return
 	}
 	held := a.editAward(number)
@@ -115,7 +118,7 @@ func (t *Table) Succeed(id uint32, w ledger.Window, h Handoff) {
 	b.opened = false
 }
 
-func (t *Table) asSeats(a *account, w ledger.Window, places ledger.Places) (s ledger.Seats, ok bool) {
+func (t *Table) asSeats(a *book, w account.Window, places ledger.Places) (s ledger.Seats, ok bool) {
 	if deal := t.dealFor(a, w); deal != nil && !places.Empty() {
 		return deal.AsSeats(&a.terms, w, places)
 	}
@@ -130,7 +133,7 @@ type stray struct {
 }
 
 // keepStray keeps one stray for each region.
-func (t *Table) keepStray(a *account, number uint32, s stray) {
+func (t *Table) keepStray(a *book, number uint32, s stray) {
 	if s.places.Empty() {
 		return
 	}
@@ -141,13 +144,13 @@ func (t *Table) keepStray(a *account, number uint32, s stray) {
 			return
 		}
 	}
-	if len(far.strays) < ledger.MaxRegions {
+	if len(far.strays) < account.MaxRegions {
 		far.strays = append(far.strays, s)
 	}
 }
 
 // seatStrays takes the strays of a balance as seats. It reports whether none is left waiting.
-func (t *Table) seatStrays(a *account, b *balance, deal *ledger.Deal, w ledger.Window) bool {
+func (t *Table) seatStrays(a *book, b *balance, deal *ledger.Deal, w account.Window) bool {
 	for _, s := range t.farOf(a, b.number).strays {
 		seats, ok := deal.AsSeats(&a.terms, w, s.places)
 		if !ok {
@@ -173,7 +176,7 @@ type farAward struct {
 type farSeats [keptAwards]farAward
 
 // farOf returns the far parts of a window's award, which are zero if there are none.
-func (t *Table) farOf(a *account, number uint32) farAward {
+func (t *Table) farOf(a *book, number uint32) farAward {
 	if a.hasFarSeats && a.awards[number%keptAwards].number == number {
 		all, _ := t.farSeats.Load(a)
 		if far := all.(*farSeats)[number%keptAwards]; far.number == number {
@@ -184,7 +187,7 @@ func (t *Table) farOf(a *account, number uint32) farAward {
 }
 
 // editFar is editAward for the far parts. That must have succeeded for the window.
-func (t *Table) editFar(a *account, number uint32) *farAward {
+func (t *Table) editFar(a *book, number uint32) *farAward {
 	if !a.hasFarSeats {
 		a.hasFarSeats = true
 		t.farSeats.Store(a, new(farSeats))
@@ -198,12 +201,12 @@ func (t *Table) editFar(a *account, number uint32) *farAward {
 }
 
 // seatsOf returns the seats that the gate has taken over in a window.
-func (t *Table) seatsOf(a *account, number uint32) ledger.Seats {
+func (t *Table) seatsOf(a *book, number uint32) ledger.Seats {
 	far := t.farOf(a, number)
 	return ledger.Seats{Near: a.awardOf(number).seats, Far: far.seats, Gates: far.gates}
 }
 
-func (t *Table) addSeats(a *account, held *award, more ledger.Seats) {
+func (t *Table) addSeats(a *book, held *award, more ledger.Seats) {
 	s := t.seatsOf(a, held.number).With(more)
 	if held.seats = s.Near; s.Far != "" || s.Gates != "" {
 		far := t.editFar(a, held.number)

@@ -1,6 +1,9 @@
 package grant
 
-import "github.com/tollgate/tollgate/internal/quota/ledger"
+import (
+	"github.com/tollgate/tollgate/internal/quota/account"
+	"github.com/tollgate/tollgate/internal/quota/ledger"
+)
 
 // A gate that stops while it is out of touch is dealt windows that it cannot open, and so cannot resign. It names them all at once
 // instead, by how far it could ever see, and one other gate derives its openings of those. Three rules keep the bound:
@@ -13,18 +16,18 @@ import "github.com/tollgate/tollgate/internal/quota/ledger"
 
 // A Reach bounds the windows of which a gate may have had an opening.
 type Reach struct {
-	Start   ledger.Time // none of them starts later
-	Dealt   ledger.Time // none is dealt later
-	Created uint64      // and none is of an account that was made by a later entry
+	Start   account.Time // none of them starts later
+	Dealt   account.Time // none is dealt later
+	Created uint64       // and none is of an account that was made by a later entry
 }
 
 // Excludes reports whether a window is beyond the reach, and is long enough to be passed on.
-func (r Reach) Excludes(a *ledger.Account, w ledger.Window) bool {
-	return a.Period > ledger.ShortPeriod && !a.Period.Long() && (w.Start > r.Start || a.DealtAt(w) > r.Dealt || a.Created > r.Created)
+func (r Reach) Excludes(a *account.Account, w account.Window) bool {
+	return a.Period > account.ShortPeriod && !a.Period.Long() && (w.Start > r.Start || a.DealtAt(w) > r.Dealt || a.Created > r.Created)
 }
 
 // excludesFill reports whether a bucket's first fill is beyond the reach. The gate that renounced it has no opening of that bucket.
-func (r Reach) excludesFill(deal *ledger.Deal, a *ledger.Account) bool {
+func (r Reach) excludesFill(deal *ledger.Deal, a *account.Account) bool {
 	if !a.FillPassesOn() {
 		return false
 	}
@@ -44,7 +47,7 @@ func (t *Table) Renounce() Reach {
 	return reach
 }
 
-func (t *Table) hasRenounced(a *account, w ledger.Window) bool {
+func (t *Table) hasRenounced(a *book, w account.Window) bool {
 	r := t.renounced.Load()
 	return r != nil && (r.Excludes(&a.terms, w) || r.excludesFill(t.Deal(), &a.terms))
 }
@@ -59,13 +62,13 @@ func (t *Table) RenounceAll() Reach {
 
 // Adopt takes over a stopped gate's opening of a window that it has renounced, and reports whether it had one.
 // The window's roster must be sealed and within this gate's horizon, or the opening is lost.
-func (t *Table) Adopt(id uint32, w ledger.Window, incarnation uint64) (some bool) {
+func (t *Table) Adopt(id uint32, w account.Window, incarnation uint64) (some bool) {
 	deal, terms := t.Deal(), t.Terms(id)
 	h := Handoff{Places: deal.Place(terms, w, incarnation), Seats: deal.Seats(terms, w, incarnation)}
 	if h == (Handoff{}) {
 		return false
 	}
-	t.withBalance(id, w, func(*account, *balance) { some = true }) // Succeed needs it to be open
+	t.withBalance(id, w, func(*book, *balance) { some = true }) // Succeed needs it to be open
 	if some {
 		t.Succeed(id, w, h)
 	}
@@ -82,5 +85,5 @@ func (t *Table) AdoptFill(id uint32, r Reach, incarnation uint64) Lot {
 	at, _ := deal.FirstFill(terms)
 	opening, _ := deal.Opening(terms, second.At(at), incarnation)
 	units := partOf(max(t.maxCarryBy(terms), 0), opening, terms.Limit)
-	return Lot{Window: second.At(min(at, ledger.TimeOf(t.holderTime.Wall))), Units: units, Paid: terms.Toll()}
+	return Lot{Window: second.At(min(at, account.TimeOf(t.holderTime.Wall))), Units: units, Paid: terms.Toll()}
 }

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/account"
 )
 
 // A region that returns is in the roster for over 2 s before its gates are dealt units and take calls. Until then its
@@ -20,7 +20,7 @@ const (
 
 // arriving reports whether a region of the latest roster was dealt nothing a given time ago, while others were.
 func (h *Holder) arriving(region int, within time.Duration) bool {
-	rosters := h.table.Deal().RostersAt(ledger.Period(1).At(h.time().Add(-within)).Start)
+	rosters := h.table.Deal().RostersAt(account.Period(1).At(h.time().Add(-within)).Start)
 	return len(rosters) > 0 && len(rosters[0].Gates) > 0 && len(rosters[0].Regions[region]) == 0
 }
 

@@ -1,7 +1,7 @@
 package holder
 
 import (
-	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/tuning"
 )
 
@@ -10,12 +10,12 @@ import (
 
 // A carryGuess estimates a later window of a bucket from the holder's newest view of it.
 type carryGuess struct {
-	terms   *ledger.Account
+	terms   *account.Account
 	place   int     // of that view
 	seconds float64 // from its window to the later one; zero if there is no such view
 }
 
-func (s *shareView) guessCarry(w ledger.Window) carryGuess {
+func (s *shareView) guessCarry(w account.Window) carryGuess {
 	g := carryGuess{terms: s.terms}
 	if s.terms.Bucket.Burst == 0 {
 		return g
@@ -56,7 +56,7 @@ func pool(hands []tuning.Hand) {
 
 // looksAhead reports whether it is worth moving the units of a window before it begins. What a gate has of a
 // bucket's next window leaves out all that it will carry over, and a deep bucket can wait to see.
-func looksAhead(terms *ledger.Account) bool {
+func looksAhead(terms *account.Account) bool {
 	return terms.Bucket.Burst < 3*terms.Limit || terms.Bucket.Burst == 0
 }
 
@@ -73,7 +73,7 @@ const (
 )
 
 // topUp is trade for a slow bucket. It asks the regions that seem to have most to spare, until it expects to be full.
-func (h *Holder) topUp(s *shareView, w ledger.Window, place int) {
+func (h *Holder) topUp(s *shareView, w account.Window, place int) {
 	cost, demand := s.terms.Cost, h.regionDemand(s)
 	has, spent := h.regionHolding(s, w, place)
 	has += h.askedFor(s, place)
@@ -105,7 +105,7 @@ func (h *Holder) topUp(s *shareView, w ledger.Window, place int) {
 }
 
 // spareFor returns what a region can spare of a slow bucket for another that asks.
-func spareFor(terms *ledger.Account, has int64, demand tuning.Demand, askerHas int64, asker tuning.Demand) int64 {
+func spareFor(terms *account.Account, has int64, demand tuning.Demand, askerHas int64, asker tuning.Demand) int64 {
 	quiet := float64(demand.Idle) > quietCalls*float64(terms.Cost)/float64(terms.Limit)
 	retrying := demand.Backlog > 0 && demand.Idle <= askWithin
 	switch {
@@ -118,6 +118,6 @@ func spareFor(terms *ledger.Account, has int64, demand tuning.Demand, askerHas i
 }
 
 // fullPart returns what a gate or a region holds of a full bucket, given its part of the refill.
-func fullPart(terms *ledger.Account, opening int64) int64 {
+func fullPart(terms *account.Account, opening int64) int64 {
 	return int64(float64(opening) * (float64(terms.Bucket.Burst)/float64(terms.Limit) - 1))
 }

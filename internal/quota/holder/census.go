@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/internal/lease"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/tuning"
 )
 
@@ -28,21 +28,21 @@ type census struct {
 	askedAt time.Duration // when the present round began; zero between rounds
 	nextAt  time.Duration // when another may begin
 
-	answered [ledger.MaxRegions]bool
+	answered [account.MaxRegions]bool
 	unsure   bool // some answer of this round did not rest on every gate's count
-	has      [ledger.MaxRegions]int64
-	gains    [ledger.MaxRegions]uint8 // see noteGain
+	has      [account.MaxRegions]int64
+	gains    [account.MaxRegions]uint8 // see noteGain
 
-	wasEmpty   bool                     // the last round found less than a call
-	lastGains  [ledger.MaxRegions]uint8 // of that round
-	emptyUntil time.Duration            // the bucket has no call until then
-	found      int64                    // what the census that showed this found, at foundAt
+	wasEmpty   bool                      // the last round found less than a call
+	lastGains  [account.MaxRegions]uint8 // of that round
+	emptyUntil time.Duration             // the bucket has no call until then
+	found      int64                     // what the census that showed this found, at foundAt
 	foundAt    time.Duration
 }
 
 // isCrumb reports whether a message brings no more of a bucket than a second's refill. While calls are refused, each gate's
 // refill is always on its way somewhere. A census that waited for those units too would never end.
-func isCrumb(terms *ledger.Account, m *message) bool {
+func isCrumb(terms *account.Account, m *message) bool {
 	return needsCensus(terms) && m.kind != handover && m.units <= terms.Limit
 }
 
@@ -84,7 +84,7 @@ func (h *Holder) countRegion(s *shareView) (units int64, sure bool) {
 
 // hidesFromCensus reports whether the gate may have more of a bucket than its balance of a window shows.
 // So it does for a while after it has sent a whole call away. Gates are not counted at one instant, and units could otherwise slip past them all.
-func (h *Holder) hidesFromCensus(terms *ledger.Account, w ledger.Window) bool {
+func (h *Holder) hidesFromCensus(terms *account.Account, w account.Window) bool {
 	present, _, inTouch := h.table.Surplus(terms.ID)
 	gaveAt := h.accounts[terms.ID].gaveAt
 	return !inTouch || present != w || gaveAt != 0 && h.moment().Since(gaveAt) < countLasts || h.parked[terms.ID].Units > 0
@@ -97,19 +97,19 @@ type censusBasis struct {
 }
 
 // needsCensus reports whether an account is a bucket that takes long enough to gain a call for a count to be of use.
-func needsCensus(terms *ledger.Account) bool {
+func needsCensus(terms *account.Account) bool {
 	const shortestWait = 5 // seconds
 	return terms.SlowBucket() && terms.Cost >= shortestWait*terms.Limit
 }
 
 // staysEmpty returns how long a bucket surely has no call, after a census that finds so many units. It may be negative.
-func staysEmpty(terms *ledger.Account, units int64) time.Duration {
+func staysEmpty(terms *account.Account, units int64) time.Duration {
 	const day = 24 * 60 * 60
 	return time.Duration(min((terms.Cost-units)/terms.Limit, day))*time.Second - censusAge
 }
 
 // emptyEverywhere is spentEverywhere for a bucket.
-func (h *Holder) emptyEverywhere(s *shareView, w ledger.Window) bool {
+func (h *Holder) emptyEverywhere(s *shareView, w account.Window) bool {
 	if h.table.Deal().MayHideFromBucket(s.terms, h.time()) {
 		return false
 	}
@@ -120,7 +120,7 @@ func (h *Holder) emptyEverywhere(s *shareView, w ledger.Window) bool {
 }
 
 // inBucket returns what a whole bucket is likely to have. Once it has been counted, Retry-After goes by this.
-func (h *Holder) inBucket(s *shareView, w ledger.Window) int64 {
+func (h *Holder) inBucket(s *shareView, w account.Window) int64 {
 	if c := s.census; c != nil && h.now.Mono < c.emptyUntil {
 		return c.found + s.terms.Limit*int64((h.now.Mono-c.foundAt)/time.Second)
 	}
@@ -143,7 +143,7 @@ func (c *census) note(region int, m *message) {
 }
 
 // countBucket moves a census on, if the region has no call to give and is refusing some.
-func (h *Holder) countBucket(s *shareView, w ledger.Window, place int) {
+func (h *Holder) countBucket(s *shareView, w account.Window, place int) {
 	total := h.knownInRegion(s, place)
 	if staysEmpty(s.terms, total) <= 0 || h.regionDemand(s).Backlog == 0 || h.table.Deal().MayHideFromBucket(s.terms, h.time()) {
 		return
@@ -161,7 +161,7 @@ func (h *Holder) countBucket(s *shareView, w ledger.Window, place int) {
 			return
 		}
 		own, sure := h.countRegion(s)
-		c.askedAt, c.answered, c.unsure = now, [ledger.MaxRegions]bool{}, !sure
+		c.askedAt, c.answered, c.unsure = now, [account.MaxRegions]bool{}, !sure
 		c.has[h.me.Region] = own
 		for _, region := range h.regions {
 			if region != h.me.Region {

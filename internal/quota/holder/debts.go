@@ -4,6 +4,7 @@ import (
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/quota/tuning"
@@ -49,13 +50,13 @@ func (h *Holder) keepSettling(id uint32) {
 }
 
 // settle takes one step.
-func (h *Holder) settle(terms *ledger.Account) {
-	account, doubt := h.accounts[terms.ID], h.doubtOf(terms)
+func (h *Holder) settle(terms *account.Account) {
+	state, doubt := h.accounts[terms.ID], h.doubtOf(terms)
 	if terms.ID < h.handedOver {
 		return
 	}
 	if !h.mustPledge(terms, doubt) && !h.table.Unsettled(terms.ID) {
-		if account.settled = 0; doubt != ledger.NoDoubt { // the next roster may give it a part to play
+		if state.settled = 0; doubt != ledger.NoDoubt { // the next roster may give it a part to play
 			h.schedule(settleTimer, terms.ID)
 		}
 		return
@@ -67,13 +68,13 @@ func (h *Holder) settle(terms *ledger.Account) {
 		h.schedule(settleTimer, terms.ID)
 		return
 	}
-	if account.settledIn != h.rosterNews { // a gate may have come back, with units or with a debt
-		account.settled, account.settledIn = 0, h.rosterNews
+	if state.settledIn != h.rosterNews { // a gate may have come back, with units or with a debt
+		state.settled, state.settledIn = 0, h.rosterNews
 	}
-	account.settled++
-	step, open := account.settled, terms.Period.At(h.time())
+	state.settled++
+	step, open := state.settled, terms.Period.At(h.time())
 	unleased := h.table.Horizon().Lease < h.time()
-	for _, w := range []ledger.Window{open, terms.Period.At(open.End)} {
+	for _, w := range []account.Window{open, terms.Period.At(open.End)} {
 		h.gatherDraws(terms, w)
 		lacking := h.pledge(terms, w)
 		unclaimed := h.isUnclaimed(terms, w) && !unleased
@@ -103,7 +104,7 @@ func (h *Holder) settle(terms *ledger.Account) {
 
 // isUnclaimed counts a step, and reports whether the debtors that are there have left a raise's units alone for as long as they are given.
 // They have then been paid. The steps of settle begin again at each edit and each roster, so those alone would hold a raise for a whole deploy.
-func (h *Holder) isUnclaimed(terms *ledger.Account, w ledger.Window) bool {
+func (h *Holder) isUnclaimed(terms *account.Account, w account.Window) bool {
 	return h.table.CountUnclaimed(terms.ID, w) >= settleSteps && h.now.Mono >= h.debtorsDueUntil
 }
 
@@ -119,7 +120,7 @@ func (h *Holder) expectDebtors(before *ledger.Roster, snapshot bool) {
 
 // release is called once the debtors that are there have had time to collect. The gate goes on withholding only what those that are missing
 // may owe. That is needed once and not at each gate, so if they are dead, one gate gathers it.
-func (h *Holder) release(terms *ledger.Account, w ledger.Window, holding grant.Holding) {
+func (h *Holder) release(terms *account.Account, w account.Window, holding grant.Holding) {
 	spare := h.spareOf(terms, w, holding.Withheld)
 	if !h.hasSilentDebtor(terms, w) {
 		spare = max(spare, holding.Pledged)
@@ -135,7 +136,7 @@ func (h *Holder) release(terms *ledger.Account, w ledger.Window, holding grant.H
 }
 
 // spareOf returns how many of some withheld units no missing gate can need.
-func (h *Holder) spareOf(terms *ledger.Account, w ledger.Window, withheld int64) int64 {
+func (h *Holder) spareOf(terms *account.Account, w account.Window, withheld int64) int64 {
 	if h.allHaveCollected(terms, w) {
 		return withheld
 	}
@@ -146,7 +147,7 @@ func (h *Holder) spareOf(terms *ledger.Account, w ledger.Window, withheld int64)
 }
 
 // gatherDraws passes the gate's draws to the one gate that gathers them, if a lowering has left them a fraction of a unit or a gate is missing.
-func (h *Holder) gatherDraws(terms *ledger.Account, w ledger.Window) {
+func (h *Holder) gatherDraws(terms *account.Account, w account.Window) {
 	to := h.gatherer(terms)
 	if to == nil || h.overdue(to) {
 		return
@@ -159,7 +160,7 @@ func (h *Holder) gatherDraws(terms *ledger.Account, w ledger.Window) {
 }
 
 // gatherer returns the gate that gathers an account's draws and withheld units, or nil if that is this one.
-func (h *Holder) gatherer(terms *ledger.Account) *ledger.Gate {
+func (h *Holder) gatherer(terms *account.Account) *ledger.Gate {
 	if len(h.regions) > 0 {
 		if g := h.roster.Holder(h.regions[int(terms.ID)%len(h.regions)], terms.Shard); g.Incarnation != h.me.Incarnation {
 			return g
@@ -169,19 +170,19 @@ func (h *Holder) gatherer(terms *ledger.Account) *ledger.Gate {
 }
 
 // allHaveCollected reports whether every gate that may be in debt in a window is there to collect.
-func (h *Holder) allHaveCollected(terms *ledger.Account, w ledger.Window) bool {
+func (h *Holder) allHaveCollected(terms *account.Account, w account.Window) bool {
 	missing, _ := h.table.Deal().Missing(terms, w)
 	return !missing && !h.table.Deal().MayHideUnits(terms, w)
 }
 
 // withholdsForGood reports whether a gate that may be in debt in a window is dead.
-func (h *Holder) withholdsForGood(terms *ledger.Account, w ledger.Window) bool {
+func (h *Holder) withholdsForGood(terms *account.Account, w account.Window) bool {
 	missing, mayReturn := h.table.Deal().Missing(terms, w)
 	return missing && !mayReturn
 }
 
 // collect asks for a debt. Gates that all paid the whole of it would leave themselves short, so at first each is asked for a part.
-func (h *Holder) collect(terms *ledger.Account, w ledger.Window, debt int64, step uint32) {
+func (h *Holder) collect(terms *account.Account, w account.Window, debt int64, step uint32) {
 	if reserve := min(h.reserve(terms, w), debt); reserve > 0 {
 		c := h.logCommand()
 		c.Draws = append(c.Draws, &nodev1.Draw{Account: terms.ID, End: int64(w.End), Units: reserve})
@@ -201,7 +202,7 @@ func (h *Holder) collect(terms *ledger.Account, w ledger.Window, debt int64, ste
 }
 
 // payDebt gives a debtor what it asks for, as far as this gate has it. debtor may be nil.
-func (h *Holder) payDebt(debtor *ledger.Gate, terms *ledger.Account, w ledger.Window, debt int64) {
+func (h *Holder) payDebt(debtor *ledger.Gate, terms *account.Account, w account.Window, debt int64) {
 	if debtor != nil && debt > 0 {
 		h.table.NoteAsked(terms.ID, w, askSteps)
 	}
@@ -216,7 +217,7 @@ func (h *Holder) payDebt(debtor *ledger.Gate, terms *ledger.Account, w ledger.Wi
 }
 
 // load takes up to so many units out of the gate's balance, for a message. A hand-over or a gift takes withheld units first.
-func (h *Holder) load(m *message, w ledger.Window, most int64) {
+func (h *Holder) load(m *message, w account.Window, most int64) {
 	terms := h.table.Terms(m.account)
 	if terms == nil || terms.Period <= 1 {
 		if terms != nil && terms.Bucket.Burst != 0 {
@@ -228,7 +229,7 @@ func (h *Holder) load(m *message, w ledger.Window, most int64) {
 	if m.kind == handover || m.kind == gift {
 		m.withheld, m.withheldUnder = h.table.WithdrawWithheld(m.account, w, most)
 	}
-	if m.units = m.withheld + h.table.Withdraw(m.account, w, most-m.withheld); m.units > 0 && terms.Period > ledger.ShortPeriod {
+	if m.units = m.withheld + h.table.Withdraw(m.account, w, most-m.withheld); m.units > 0 && terms.Period > account.ShortPeriod {
 		m.limit = terms.Limit
 	}
 	if m.kind == handover && m.units == 0 {
@@ -238,7 +239,7 @@ func (h *Holder) load(m *message, w ledger.Window, most int64) {
 
 // withholdReceived is called when a message's units are in the table. It withholds those that the sender did, and those
 // that it would have had to if it had heard of a lowering.
-func (h *Holder) withholdReceived(terms *ledger.Account, w ledger.Window, m *message) {
+func (h *Holder) withholdReceived(terms *account.Account, w account.Window, m *message) {
 	if terms.Bucket.Burst != 0 {
 		return
 	}
@@ -262,7 +263,7 @@ func (h *Holder) withholdReceived(terms *ledger.Account, w ledger.Window, m *mes
 }
 
 // takeGift is called when a gift's units are in the table.
-func (h *Holder) takeGift(terms *ledger.Account, w ledger.Window, m *message) {
+func (h *Holder) takeGift(terms *account.Account, w account.Window, m *message) {
 	if fillsSlowly(terms) && m.serial > 0 {
 		h.spill(terms, min(m.serial-1, h.hops()))
 	}
@@ -272,7 +273,7 @@ func (h *Holder) takeGift(terms *ledger.Account, w ledger.Window, m *message) {
 }
 
 // announceUnits tells the holder, and the calls that wait, of a change in the gate's balance that they did not ask for.
-func (h *Holder) announceUnits(terms *ledger.Account, w ledger.Window) {
+func (h *Holder) announceUnits(terms *account.Account, w account.Window) {
 	if holder := h.holderOf(terms); holder != h.neighbours[self] {
 		h.report(holder, terms, w, 0)
 	} else if h.accounts[terms.ID].share != nil {
@@ -282,7 +283,7 @@ func (h *Holder) announceUnits(terms *ledger.Account, w ledger.Window) {
 }
 
 // hidesUnits reports whether the gate has or awaits units of a window that no holder counts, and that may yet be spent.
-func (h *Holder) hidesUnits(terms *ledger.Account, w ledger.Window) bool {
+func (h *Holder) hidesUnits(terms *account.Account, w account.Window) bool {
 	if h.sending(terms.ID) || terms.SlowBucket() && h.hidesFromCensus(terms, w) {
 		return true
 	}

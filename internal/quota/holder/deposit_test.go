@@ -5,8 +5,8 @@ import (
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/grant"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/quota/tuning"
 )
 
@@ -24,9 +24,9 @@ func TestNoDepositIsTooLargeForAKeeper(t *testing.T) {
 	h.Apply(u, now)
 	h.table.SetHorizon(horizonAt(noon.Add(59500 * time.Millisecond)))
 	var held, deposited int64
-	open := ledger.Period(60).At(noon)
+	open := account.Period(60).At(noon)
 	for id := range uint32(accounts) {
-		for _, w := range []ledger.Window{open, ledger.Period(60).At(open.End)} {
+		for _, w := range []account.Window{open, account.Period(60).At(open.End)} {
 			h.table.Receive(id+1, w, units/4, units/4, now)
 			h.table.Succeed(id+1, w, grant.Handoff{Drawn: units / 4, Unplaced: units / 4})
 			held += h.table.Holding(id+1, w).Units >> 20
@@ -52,14 +52,14 @@ func TestNoDepositIsTooLargeForAKeeper(t *testing.T) {
 func TestAnHeirAdoptsOnlyWhatWasRenouncedThoughVersionsHaveSkipped(t *testing.T) {
 	const leaver, heir, skipped = 1<<63 | 5, 7, 1_886_561_729_067_308
 	gates := []*nodev1.GateRow{{Incarnation: leaver, Number: 1, Name: "a/gate"}, {Incarnation: heir, Number: 2, Name: "b/gate", Region: 1}}
-	account := func(id uint32, created uint64) []*nodev1.AccountRow {
+	row := func(id uint32, created uint64) []*nodev1.AccountRow {
 		return []*nodev1.AccountRow{{Id: id, Epoch: 1, Created: created, Seconds: 60, Limit: 100}}
 	}
 	start := func(incarnation uint64) *Holder {
 		h := New(grant.New(incarnation, 25*time.Millisecond), &tuning.Default)
 		h.Apply(&nodev1.LedgerUpdate{
 			Epoch: &nodev1.EpochRow{Epoch: 1}, Long: &nodev1.LongUpdate{Format: 8},
-			Rosters: []*nodev1.RosterRow{{Number: 1, LastGate: 2, Gates: gates}}, Accounts: account(1, skipped),
+			Rosters: []*nodev1.RosterRow{{Number: 1, LastGate: 2, Gates: gates}}, Accounts: row(1, skipped),
 		}, at(0))
 		h.table.SetHorizon(horizonAt(noon))
 		return h
@@ -69,7 +69,7 @@ func TestAnHeirAdoptsOnlyWhatWasRenouncedThoughVersionsHaveSkipped(t *testing.T)
 	from.Close(at(0))
 	deposits := from.Flush().Command.Deposits
 	to.Apply(&nodev1.LedgerUpdate{
-		Accounts:   account(2, skipped+1),
+		Accounts:   row(2, skipped+1),
 		Rosters:    []*nodev1.RosterRow{{Number: 2, From: int64(noon.Add(time.Second)), LastGate: 2, Gates: gates[1:]}},
 		Deliveries: []*nodev1.Deposit{{Gate: heir, Messages: deposits[0].Messages}, {Gate: heir, Messages: deposits[1].Messages}},
 	}, at(5*time.Second))
@@ -77,7 +77,7 @@ func TestAnHeirAdoptsOnlyWhatWasRenouncedThoughVersionsHaveSkipped(t *testing.T)
 	for to.Work(at(5*time.Second), 64) {
 	}
 	for id := uint32(1); id <= 2; id++ {
-		if units := to.table.Holding(id, ledger.Period(60).At(noon)).Units; units != 100 {
+		if units := to.table.Holding(id, account.Period(60).At(noon)).Units; units != 100 {
 			t.Errorf("the heir has %d units of account %d, whose limit is 100", units, id)
 		}
 	}

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/tuning"
 )
 
@@ -97,7 +97,7 @@ func FuzzHostilePeers(f *testing.F) {
 				elapsed += []time.Duration{0, 0, time.Millisecond, 30 * time.Millisecond, 300 * time.Millisecond}[r.IntN(5)]
 				now := at(elapsed)
 				h.table.SetHorizon(horizonAt(noon.Add(elapsed)))
-				m := hostileMessage(r, ledger.TimeOf(now.Wall))
+				m := hostileMessage(r, account.TimeOf(now.Wall))
 				if f := frame(1+r.Uint32N(4), sequence+1, m); r.IntN(20) == 0 {
 					h.Apply(&nodev1.LedgerUpdate{Deliveries: []*nodev1.Deposit{{Gate: 1, Messages: f.Messages}}}, now)
 				} else {
@@ -115,15 +115,15 @@ func FuzzHostilePeers(f *testing.F) {
 	})
 }
 
-func hostileMessage(r *rand.Rand, now ledger.Time) message {
+func hostileMessage(r *rand.Rand, now account.Time) message {
 	number := func() int64 { return []int64{0, 0, 1, r.Int64N(200), 1 << r.IntN(51), maxField}[r.IntN(6)] }
 	var fields [fieldCount]int64
 	for i := range fields {
 		fields[i] = number()
 	}
-	account := r.IntN(len(testPeriods))
-	period := testPeriods[account]
-	m := message{kind: kind(r.IntN(int(kinds))), account: uint32(account + 1), end: period.At(now).End}
+	id := r.IntN(len(testPeriods))
+	period := testPeriods[id]
+	m := message{kind: kind(r.IntN(int(kinds))), account: uint32(id + 1), end: period.At(now).End}
 	if r.IntN(4) == 0 {
 		m.end = period.Window(period.Number(now) + r.Uint32N(5) - 2).End
 	}

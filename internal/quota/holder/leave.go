@@ -7,6 +7,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/lease"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/sys/clock"
@@ -64,12 +65,12 @@ func (h *Holder) CanBorrow(now clock.Instant) bool {
 }
 
 // earliestSecond returns the start of the earliest second in which the true time may lie.
-func (h *Holder) earliestSecond(now clock.Instant) ledger.Time {
-	return ledger.Period(1).At(ledger.TimeOf(now.Wall).Add(-h.table.Tolerance())).Start
+func (h *Holder) earliestSecond(now clock.Instant) account.Time {
+	return account.Period(1).At(account.TimeOf(now.Wall).Add(-h.table.Tolerance())).Start
 }
 
 // dealtIn reports whether a gate is in any of the rosters that may be in force at t, or else in all of them.
-func (h *Holder) dealtIn(incarnation uint64, t ledger.Time, all bool) bool {
+func (h *Holder) dealtIn(incarnation uint64, t account.Time, all bool) bool {
 	rosters, found := h.table.Deal().RostersAt(t), 0
 	for _, r := range rosters {
 		if r.Find(incarnation) != nil {
@@ -80,12 +81,12 @@ func (h *Holder) dealtIn(incarnation uint64, t ledger.Time, all bool) bool {
 }
 
 // Edges returns the times from now until some other at which windows begin that HandOver would give away.
-func (h *Holder) Edges(now clock.Instant, until ledger.Time) (edges []ledger.Time) {
-	seen := map[ledger.Period]bool{1: true}
+func (h *Holder) Edges(now clock.Instant, until account.Time) (edges []account.Time) {
+	seen := map[account.Period]bool{1: true}
 	for id := uint32(1); id < h.table.Len(); id++ {
 		if terms := h.table.Terms(id); terms != nil && !terms.Period.Long() && !seen[terms.Period] {
 			seen[terms.Period] = true
-			for t := terms.Period.At(ledger.TimeOf(now.Wall)).End; t <= until; t = terms.Period.At(t).End {
+			for t := terms.Period.At(account.TimeOf(now.Wall)).End; t <= until; t = terms.Period.At(t).End {
 				edges = append(edges, t)
 			}
 		}
@@ -95,7 +96,7 @@ func (h *Holder) Edges(now clock.Instant, until ledger.Time) (edges []ledger.Tim
 }
 
 // KnowsItsPartAt reports whether this gate is dealt nothing of a window that begins at t, or can open all that it is dealt.
-func (h *Holder) KnowsItsPartAt(t ledger.Time) bool {
+func (h *Holder) KnowsItsPartAt(t account.Time) bool {
 	horizon := h.table.Horizon()
 	return !h.dealtIn(h.table.Incarnation(), t, false) || t <= min(horizon.Deal, horizon.Lease) && len(h.table.Deal().RostersAt(t)) == 1
 }
@@ -122,7 +123,7 @@ func (h *Holder) HandOver(from uint32, now clock.Instant) (next uint32) {
 			continue
 		}
 		open := terms.Period.At(h.time())
-		for _, w := range []ledger.Window{open, terms.Period.At(open.End)} {
+		for _, w := range []account.Window{open, terms.Period.At(open.End)} {
 			handoff := h.table.Resign(next, w)
 			if holding := h.table.Holding(next, w); holding.Units > 0 || holding.Withheld > 0 || holding.Spent != 0 || handoff != (grant.Handoff{}) {
 				h.leaveToSuccessor(terms, w, handoverOf(next, w, holding.Spent, handoff), &deposit)
@@ -138,7 +139,7 @@ func (h *Holder) HandOver(from uint32, now clock.Instant) (next uint32) {
 }
 
 // leaveToSuccessor sends a hand-over with all the gate's units of a window, or adds it to a deposit if no neighbour is staying.
-func (h *Holder) leaveToSuccessor(terms *ledger.Account, w ledger.Window, m message, deposit *encoder) {
+func (h *Holder) leaveToSuccessor(terms *account.Account, w account.Window, m message, deposit *encoder) {
 	if holder := h.holderOf(terms); holder != h.neighbours[self] {
 		h.send(holder.gate, m, w, math.MaxInt64)
 	} else {
@@ -155,10 +156,10 @@ func (h *Holder) addToDeposit(m *message, deposit *encoder) {
 }
 
 // passOn hands over the units of a message that has come after the gate's hand-over.
-func (h *Holder) passOn(terms *ledger.Account, w ledger.Window, m *message, deposit *encoder) {
+func (h *Holder) passOn(terms *account.Account, w account.Window, m *message, deposit *encoder) {
 	if fillsSlowly(terms) {
 		h.handOverBucket(terms, deposit)
-	} else if terms.Period > ledger.ShortPeriod {
+	} else if terms.Period > account.ShortPeriod {
 		next := handoverOf(terms.ID, w, 0, grant.Handoff{})
 		if m.kind == handover {
 			next = handoverOf(terms.ID, w, m.spent, m.handoff())
@@ -168,7 +169,7 @@ func (h *Holder) passOn(terms *ledger.Account, w ledger.Window, m *message, depo
 }
 
 // takeHandover brings the holder's view up to date with units that it has been left. from is nil unless a neighbour is stopping.
-func (h *Holder) takeHandover(from *neighbour, terms *ledger.Account, w ledger.Window) {
+func (h *Holder) takeHandover(from *neighbour, terms *account.Account, w account.Window) {
 	if h.tellLater(terms); from != nil {
 		h.inheritingUntil = h.now.Mono + followUp
 	}
@@ -192,7 +193,7 @@ func (h *Holder) forgetSpendingOfLeavers(s *shareView, place int) {
 }
 
 // hidesSpending reports whether what this gate has spent may be counted as another's too: its successor's, or that of a region which it is heir to.
-func (h *Holder) hidesSpending(terms *ledger.Account) bool {
+func (h *Holder) hidesSpending(terms *account.Account) bool {
 	return terms.ID < h.handedOver || h.now.Mono < h.heirUntil
 }
 

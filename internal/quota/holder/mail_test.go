@@ -8,20 +8,20 @@ import (
 	"pgregory.net/rapid"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/grant"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/quota/tuning"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 )
 
 const (
-	noon  = ledger.Time(1_800_014_400_000)
+	noon  = account.Time(1_800_014_400_000)
 	limit = 100
 )
 
 var (
 	gateNames   = []string{"a/gate-0", "a/gate-1", "b/gate-0", "c/gate-0"} // numbered from 1
-	testPeriods = []ledger.Period{1, 60, 1800}                             // of accounts 1 to 3
+	testPeriods = []account.Period{1, 60, 1800}                            // of accounts 1 to 3
 )
 
 func at(d time.Duration) clock.Instant {
@@ -45,8 +45,8 @@ func firstGate() *Holder {
 	return h
 }
 
-func horizonAt(now ledger.Time) grant.Horizon {
-	return grant.Horizon{Epoch: 1, Deal: now.Add(ledger.Lead), Lease: now.Add(ledger.Lead)}
+func horizonAt(now account.Time) grant.Horizon {
+	return grant.Horizon{Epoch: 1, Deal: now.Add(account.Lead), Lease: now.Add(account.Lead)}
 }
 
 func frame(from uint32, sequence uint64, messages ...message) *nodev1.Frame {

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"math"
 
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/quota/tuning"
@@ -64,11 +65,11 @@ type message struct {
 	kind    kind
 	flags   flags
 	account uint32
-	end     ledger.Time
+	end     account.Time
 
 	units  int64        // taken out of the sender's balance, for the receiver's
 	room   int64        // lent with them, if the account is a token bucket
-	paid   ledger.Toll  // for them, likewise
+	paid   account.Toll // for them, likewise
 	has    int64        // what the sender, or its region, has left after that; in an order, what a whole bucket is likely to have
 	spent  int64        // in an order, what other gates have spent
 	want   int64        // units asked for; each kind says of whom
@@ -82,8 +83,8 @@ type message struct {
 }
 
 // handoverOf returns the message, as yet without units, by which a gate that stops passes on a window.
-func handoverOf(account uint32, w ledger.Window, spent int64, h grant.Handoff) message {
-	return message{kind: handover, account: account, end: w.End, spent: spent, want: int64(h.Places), has: h.Issued, serial: h.Drawn, room: h.Unplaced, seats: h.Seats}
+func handoverOf(id uint32, w account.Window, spent int64, h grant.Handoff) message {
+	return message{kind: handover, account: id, end: w.End, spent: spent, want: int64(h.Places), has: h.Issued, serial: h.Drawn, room: h.Unplaced, seats: h.Seats}
 }
 
 // handoff reads what handoverOf wrote. Call it before clamp.
@@ -94,7 +95,7 @@ func (m *message) handoff() grant.Handoff {
 // clamp cuts a peer's figures down to what the account's limit allows, since the peer's key may have been stolen.
 // Call it after the units have been taken. Those may rightly exceed the limit, if the sender has already
 // heard that it was raised or has yet to hear that it was lowered.
-func (m *message) clamp(terms *ledger.Account) {
+func (m *message) clamp(terms *account.Account) {
 	most := max(terms.Most(), terms.Cost) // a request for one call is answered even if the limit is zero
 	for _, figure := range []*int64{&m.units, &m.has, &m.spent, &m.want} {
 		*figure = min(*figure, most)
@@ -196,7 +197,7 @@ func (m *message) setFields(f *[fieldCount]int64) {
 	m.want, m.stamp = f[wantField], ledger.Stamp(f[stampField])
 	m.limit, m.withheld, m.withheldUnder = f[limitField], f[withheldField], f[withheldUnderField]
 	m.seats.Near = [...]int64{f[firstSeatsField], f[secondSeatsField], f[thirdSeatsField]}
-	m.paid = ledger.Toll{Units: f[tollField], Slowing: f[slowingField], Shrink: f[shrinkField]}
+	m.paid = account.Toll{Units: f[tollField], Slowing: f[slowingField], Shrink: f[shrinkField]}
 	m.demand = tuning.Demand{
 		Steady:      unpack(f[steadyField], fine),
 		Mid:         unpack(f[midField], coarse),
@@ -257,7 +258,7 @@ func decode(run []byte) iter.Seq[*message] {
 		var m message
 		for base := int64(next()); len(rest) > 0; {
 			head := next()
-			account := next()
+			id := next()
 			zigzag := next()
 			var fields [fieldCount]int64
 			for i := range fields {
@@ -266,7 +267,7 @@ func decode(run []byte) iter.Seq[*message] {
 				}
 			}
 			seconds := base + (int64(zigzag>>1) ^ -int64(zigzag&1))
-			m = message{kind: kind(head % (1 << kindBits)), account: uint32(account), end: ledger.Time(seconds) * 1000}
+			m = message{kind: kind(head % (1 << kindBits)), account: uint32(id), end: account.Time(seconds) * 1000}
 			m.setFields(&fields)
 			if size := fields[farSeatsField]; size > int64(min(len(rest), ledger.MaxFarSeats)) {
 				return
@@ -278,7 +279,7 @@ func decode(run []byte) iter.Seq[*message] {
 			} else if size > 0 {
 				m.seats.Gates, rest = string(rest[:size]), rest[size:]
 			}
-			if damaged || m.kind >= kinds || account > math.MaxUint32 || !yield(&m) {
+			if damaged || m.kind >= kinds || id > math.MaxUint32 || !yield(&m) {
 				return
 			}
 		}

@@ -3,6 +3,7 @@ package holder
 import (
 	"math"
 
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 )
 
@@ -16,17 +17,17 @@ import (
 const enforcingSteps = askSteps + 1
 
 // doubtOf returns the greater doubt about an account's open window and its next.
-func (h *Holder) doubtOf(terms *ledger.Account) ledger.Doubt {
+func (h *Holder) doubtOf(terms *account.Account) ledger.Doubt {
 	deal, open := h.table.Deal(), terms.Period.At(h.time())
 	return max(deal.DoubtOf(terms, open, h.time()), deal.DoubtOf(terms, terms.Period.At(open.End), h.time()))
 }
 
-func (h *Holder) hasSilentDebtor(terms *ledger.Account, w ledger.Window) bool {
+func (h *Holder) hasSilentDebtor(terms *account.Account, w account.Window) bool {
 	return h.table.Deal().DoubtOf(terms, w, h.time()) == ledger.SilentDebtor
 }
 
 // mustPledge reports whether this gate has a part to play in some doubt.
-func (h *Holder) mustPledge(terms *ledger.Account, doubt ledger.Doubt) bool {
+func (h *Holder) mustPledge(terms *account.Account, doubt ledger.Doubt) bool {
 	return doubt != ledger.NoDoubt && h.isOutOfTouch() || doubt == ledger.SilentDebtor && h.me != nil && h.gatherer(terms) == nil
 }
 
@@ -36,7 +37,7 @@ func (h *Holder) isOutOfTouch() bool {
 }
 
 // pledge withholds what a window's doubt calls for, as far as the gate has it. It returns how much is left to collect.
-func (h *Holder) pledge(terms *ledger.Account, w ledger.Window) (lacking int64) {
+func (h *Holder) pledge(terms *account.Account, w account.Window) (lacking int64) {
 	deal := h.table.Deal()
 	if terms.ID < h.handedOver || !h.mustPledge(terms, deal.DoubtOf(terms, w, h.time())) {
 		return 0
@@ -57,14 +58,14 @@ func (h *Holder) pledge(terms *ledger.Account, w ledger.Window) (lacking int64) 
 	return lacking - h.table.Pledge(terms.ID, w, lacking, 0)
 }
 
-func (h *Holder) pledgeOutOfTouch(terms *ledger.Account, w ledger.Window) {
+func (h *Holder) pledgeOutOfTouch(terms *account.Account, w account.Window) {
 	h.table.Pledge(terms.ID, w, math.MaxInt64, 0)
 	h.returningUntil = h.now.Mono + settleSteps*settleEvery
 }
 
 // missedTheDebtors reports whether a message's units were out of their reach during a lowering. Either the sender stopped
 // without hearing of it, or it is repeating a frame that this gate missed while it was out of touch.
-func (h *Holder) missedTheDebtors(terms *ledger.Account, w ledger.Window, m *message) bool {
+func (h *Holder) missedTheDebtors(terms *account.Account, w account.Window, m *message) bool {
 	if m.kind == handover && m.limit > terms.Limit {
 		return true
 	}
@@ -95,6 +96,6 @@ type edit struct {
 	shadow  bool
 }
 
-func editOf(terms *ledger.Account) edit {
+func editOf(terms *account.Account) edit {
 	return edit{terms.ID, terms.Created, terms.Limit, terms.Shadow}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/quota/tuning"
 )
@@ -16,7 +17,7 @@ import (
 // So every such word carries a ledger.Stamp, and counts only while the gate that has it is at the same one.
 
 // stamp returns the gate's stamp of a window. It is zero for one that is too short to ask about.
-func (h *Holder) stamp(terms *ledger.Account, w ledger.Window) ledger.Stamp {
+func (h *Holder) stamp(terms *account.Account, w account.Window) ledger.Stamp {
 	if !tuning.Extended(terms.Period) {
 		return 0
 	}
@@ -36,7 +37,7 @@ func (s *shareView) noteGain() {
 
 // reportStrayUnits tells an account's holder of units that have come to this gate without its knowledge. A gate stands in for a holder
 // that is slow to answer, and so asks for units and deals them. The holder would go on believing that the gate has none. from may be nil.
-func (h *Holder) reportStrayUnits(from *neighbour, terms *ledger.Account, w ledger.Window, m *message) {
+func (h *Holder) reportStrayUnits(from *neighbour, terms *account.Account, w account.Window, m *message) {
 	if m.units <= 0 || m.kind >= handover || h.stamp(terms, w) == 0 || terms.Bucket.Burst != 0 || !h.neighbours[self].listed {
 		return
 	}
@@ -47,14 +48,14 @@ func (h *Holder) reportStrayUnits(from *neighbour, terms *ledger.Account, w ledg
 }
 
 // standsIn reports whether the roster makes another gate the holder of an account.
-func (h *Holder) standsIn(terms *ledger.Account) bool {
+func (h *Holder) standsIn(terms *account.Account) bool {
 	holder := h.roster.Holder(h.me.Region, terms.Shard)
 	return holder != nil && holder.Incarnation != h.me.Incarnation
 }
 
 // noteReturned is called when this gate has answered a neighbour's recall with units. If it is the holder, that one stood in for it.
 // The neighbour may pass them to a region that has already said twice that it is dry, so the regions must be asked again once it has none.
-func (h *Holder) noteReturned(to *neighbour, terms *ledger.Account, w ledger.Window, units int64) {
+func (h *Holder) noteReturned(to *neighbour, terms *account.Account, w account.Window, units int64) {
 	if units <= 0 || h.stamp(terms, w) == 0 || terms.Bucket.Burst != 0 || h.standsIn(terms) {
 		return
 	}
@@ -93,7 +94,7 @@ func (h *Holder) seemsEmpty(s *shareView, place int) bool {
 
 // askNeighbours recalls a call's worth from every neighbour that has not been heard lately, if
 // the region seems to have nothing and somebody wants units. The answers say what they really have.
-func (h *Holder) askNeighbours(s *shareView, w ledger.Window, place int) {
+func (h *Holder) askNeighbours(s *shareView, w account.Window, place int) {
 	if len(s.gates) == 1 || !h.seemsEmpty(s, place) || !h.wanted(s, w, place) {
 		return
 	}
@@ -112,7 +113,7 @@ func (h *Holder) askNeighbours(s *shareView, w ledger.Window, place int) {
 }
 
 // wanted reports whether a call of this region is waiting or has been refused, or another region waits for a reply.
-func (h *Holder) wanted(s *shareView, w ledger.Window, place int) bool {
+func (h *Holder) wanted(s *shareView, w account.Window, place int) bool {
 	for i := range s.gates {
 		if s.gates[i].windows[place].need > 0 {
 			return true
@@ -128,17 +129,17 @@ func (h *Holder) wanted(s *shareView, w ledger.Window, place int) bool {
 
 // mayCallDry reports whether this gate may tell anybody that its region is dry. One that stands in for the holder may not. It is not
 // told of the units that its neighbours pass to each other, so each of them may be dry just when it is asked.
-func (h *Holder) mayCallDry(s *shareView, w ledger.Window, place int) bool {
+func (h *Holder) mayCallDry(s *shareView, w account.Window, place int) bool {
 	return !h.standsIn(s.terms) && h.regionDry(s, w, place)
 }
 
 // regionDry reports whether every gate of this region has answered, and together they have less than a call.
-func (h *Holder) regionDry(s *shareView, w ledger.Window, place int) bool {
+func (h *Holder) regionDry(s *shareView, w account.Window, place int) bool {
 	return h.neighboursAreDry(s, w, place) && !h.hidesUnits(s.terms, w)
 }
 
 // neighboursAreDry is regionDry, but for the units that this gate hides.
-func (h *Holder) neighboursAreDry(s *shareView, w ledger.Window, place int) bool {
+func (h *Holder) neighboursAreDry(s *shareView, w account.Window, place int) bool {
 	stamp := h.stamp(s.terms, w)
 	for i := 1; i < len(s.gates); i++ {
 		if v := &s.gates[i].windows[place]; v.heardAt == 0 || v.stamp != stamp || v.recalled || v.unsettled || !h.responsive(h.neighbours[i]) {
@@ -149,7 +150,7 @@ func (h *Holder) neighboursAreDry(s *shareView, w ledger.Window, place int) bool
 }
 
 // spentEverywhere reports whether a window that this region seems to have nothing of should be called spent.
-func (h *Holder) spentEverywhere(s *shareView, w ledger.Window, place int) bool {
+func (h *Holder) spentEverywhere(s *shareView, w account.Window, place int) bool {
 	if h.reserve(s.terms, w) >= s.terms.Cost || h.now.Mono < s.drawUntil {
 		return false
 	}
@@ -164,7 +165,7 @@ func (h *Holder) spentEverywhere(s *shareView, w ledger.Window, place int) bool 
 }
 
 // dryEverywhere reports whether every other region has twice said that it is dry.
-func (h *Holder) dryEverywhere(s *shareView, w ledger.Window, place int) bool {
+func (h *Holder) dryEverywhere(s *shareView, w account.Window, place int) bool {
 	stamp := h.stamp(s.terms, w)
 	for _, region := range h.regions {
 		if v := &s.regions[region].windows[place]; region != h.me.Region && (v.has >= s.terms.Cost || !v.dry || v.stamp != stamp) {

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/account"
 )
 
 // These are rules for limit_reached that the weather of package safety hardly ever needs.
@@ -13,7 +13,7 @@ import (
 // A spentGate is the first gate, in format 8, once it has spent its part of a half hour. Gate 2 is its neighbour.
 type spentGate struct {
 	*Holder
-	w        ledger.Window
+	w        account.Window
 	sequence uint64
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 )
 
@@ -27,14 +28,14 @@ const (
 )
 
 // keepFor returns how long a frame with units of a window is kept. It is zero if those are not worth it.
-func (h *Holder) keepFor(terms *ledger.Account, w ledger.Window) time.Duration {
+func (h *Holder) keepFor(terms *account.Account, w account.Window) time.Duration {
 	switch {
 	case terms == nil:
 		return 0
 	case fillsSlowly(terms):
 		return min(terms.FillTime(), time.Hour)
-	case terms.Period > ledger.ShortPeriod:
-		return min(max(w.End.Sub(h.time()), 0), terms.Period.Duration()+ledger.Lead)
+	case terms.Period > account.ShortPeriod:
+		return min(max(w.End.Sub(h.time()), 0), terms.Period.Duration()+account.Lead)
 	}
 	return 0
 }
@@ -50,7 +51,7 @@ type keptFrame struct {
 }
 
 // keep adds the units of a message, if they are worth it, to what is kept of the frame that is being filled.
-func (h *Holder) keep(out *outbox, m *message, w ledger.Window) {
+func (h *Holder) keep(out *outbox, m *message, w account.Window) {
 	if m.units <= 0 && m.kind != handover {
 		return
 	}

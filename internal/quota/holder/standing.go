@@ -5,7 +5,7 @@ import (
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/tuning"
 )
 
@@ -68,7 +68,7 @@ func (h *Holder) considerWeights(s *shareView) {
 
 	m := h.marketOf(s, open, place, 0, demand)
 	if terms.SlowBucket() {
-		m.Period = ledger.ShortPeriod // as for a longer window, its weights say only whether there is a usual region
+		m.Period = account.ShortPeriod // as for a longer window, its weights say only whether there is a usual region
 	}
 	shares := h.roster.Shares(terms, terms.Latest())
 	for i, region := range h.regions {
@@ -102,7 +102,7 @@ func (h *Holder) considerWeights(s *shareView) {
 
 // poll asks the regions that have not been heard from lately for their demand. One that has
 // very little does not answer, so until it does it is taken to have none.
-func (h *Holder) poll(s *shareView, w ledger.Window, place int, demand tuning.Demand) {
+func (h *Holder) poll(s *shareView, w account.Window, place int, demand tuning.Demand) {
 	has, spent := h.regionHolding(s, w, place)
 	for _, region := range h.regions {
 		if r := &s.regions[region]; region != h.me.Region && (r.heardAt == 0 || h.moment().Since(r.heardAt) > 1) {
@@ -113,9 +113,9 @@ func (h *Holder) poll(s *shareView, w ledger.Window, place int, demand tuning.De
 }
 
 // proposeWeights asks the log for weights that give each of the regions its part.
-func (h *Holder) proposeWeights(s *shareView, parts [ledger.MaxRegions]float64) {
+func (h *Holder) proposeWeights(s *shareView, parts [account.MaxRegions]float64) {
 	used := parts[:len(h.regions)]
-	weights := make([]byte, ledger.MaxRegions)
+	weights := make([]byte, account.MaxRegions)
 	for region := range weights { // a region that has no gates now gets the least of any, when it has some again
 		weights[region] = tuning.Weigh(slices.Min(used), slices.Max(used))
 	}
@@ -128,7 +128,7 @@ func (h *Holder) proposeWeights(s *shareView, parts [ledger.MaxRegions]float64) 
 }
 
 // tellIfStopped tells the other regions when calls stop here, since they assume that an established rate goes on.
-func (h *Holder) tellIfStopped(s *shareView, w ledger.Window, place int, demand tuning.Demand) {
+func (h *Holder) tellIfStopped(s *shareView, w account.Window, place int, demand tuning.Demand) {
 	heard := slices.ContainsFunc(s.regions, func(r regionView) bool { return r.heardAt != 0 })
 	justStopped := heard && s.announced && !demand.Established
 	s.announced = heard && demand.Established

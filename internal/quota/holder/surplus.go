@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 )
@@ -21,7 +22,9 @@ const (
 )
 
 // fillsSlowly reports whether an account is a bucket whose units take longer to come back than a short window's.
-func fillsSlowly(terms *ledger.Account) bool { return terms.FillTime() > ledger.ShortPeriod.Duration() }
+func fillsSlowly(terms *account.Account) bool {
+	return terms.FillTime() > account.ShortPeriod.Duration()
+}
 
 // watchSurplus is called when a bucket may be about to have a surplus.
 func (h *Holder) watchSurplus(id uint32) {
@@ -52,7 +55,7 @@ func (h *Holder) sweep(most int) (more bool) {
 }
 
 // tendSurplus sends a surplus on its way, unless it is too soon to tell where there is room, or calls here may use it.
-func (h *Holder) tendSurplus(terms *ledger.Account) {
+func (h *Holder) tendSurplus(terms *account.Account) {
 	if !fillsSlowly(terms) || !h.keepsBooks(terms) || !h.neighbours[self].listed { // a gate that returns sweeps
 		return
 	}
@@ -73,7 +76,7 @@ func (h *Holder) tendSurplus(terms *ledger.Account) {
 func (h *Holder) hops() int64 { return int64(len(h.roster.Gates)) }
 
 // spill sends a bucket's surplus to the next gate that is dealt a part of it. It reports false if that gate may be dead.
-func (h *Holder) spill(terms *ledger.Account, hops int64) (done bool) {
+func (h *Holder) spill(terms *account.Account, hops int64) (done bool) {
 	w, surplus, _ := h.table.Surplus(terms.ID)
 	to := h.nextWithRoom(terms)
 	if worthless := surplus <= terms.Limit; worthless || to == nil { // it would be gone in a second
@@ -86,7 +89,7 @@ func (h *Holder) spill(terms *ledger.Account, hops int64) (done bool) {
 }
 
 // nextWithRoom returns the gate after this one, in a ring of those that are dealt a bucket. It may be nil.
-func (h *Holder) nextWithRoom(terms *ledger.Account) *ledger.Gate {
+func (h *Holder) nextWithRoom(terms *account.Account) *ledger.Gate {
 	home, next := h.roster.Regions[h.me.Region], (*ledger.Gate)(nil)
 	place := slices.IndexFunc(home, func(g *ledger.Gate) bool { return g.Incarnation == h.me.Incarnation })
 	if terms.Pooled {
@@ -94,8 +97,8 @@ func (h *Holder) nextWithRoom(terms *ledger.Account) *ledger.Gate {
 	} else if place+1 < len(home) {
 		next = home[place+1]
 	}
-	for i := 1; i <= ledger.MaxRegions && (next == nil || next.Incarnation == h.me.Incarnation); i++ {
-		region := (h.me.Region + i) % ledger.MaxRegions
+	for i := 1; i <= account.MaxRegions && (next == nil || next.Incarnation == h.me.Incarnation); i++ {
+		region := (h.me.Region + i) % account.MaxRegions
 		if next = h.roster.Holder(region, terms.Shard); next != nil && !terms.Pooled {
 			next = h.roster.Regions[region][0]
 		}
@@ -107,7 +110,7 @@ func (h *Holder) nextWithRoom(terms *ledger.Account) *ledger.Gate {
 }
 
 // handOverBucket gives up all that a gate which stops has of a bucket. The units count as a surplus until they find room.
-func (h *Holder) handOverBucket(terms *ledger.Account, deposit *encoder) {
+func (h *Holder) handOverBucket(terms *account.Account, deposit *encoder) {
 	h.unpark(terms)
 	w, _, ok := h.table.Surplus(terms.ID)
 	if ok && h.table.Holding(terms.ID, w).Units > terms.Limit {
@@ -124,12 +127,12 @@ func (h *Holder) handOverBucket(terms *ledger.Account, deposit *encoder) {
 }
 
 // keepsBooks reports whether gates account for a bucket now. They do unless its limit was deleted long ago.
-func (h *Holder) keepsBooks(terms *ledger.Account) bool {
+func (h *Holder) keepsBooks(terms *account.Account) bool {
 	return h.table.Deal().KeepsBooks(terms, terms.Period.At(h.time()))
 }
 
 // receiveLot takes in units of a bucket, with the room that was lent for them.
-func (h *Holder) receiveLot(terms *ledger.Account, l grant.Lot, room int64) {
+func (h *Holder) receiveLot(terms *account.Account, l grant.Lot, room int64) {
 	if h.table.ReceiveInBucket(terms.ID, l.Window, l.Units, room, l.Paid, h.now) {
 		h.park(terms, l)
 	}
@@ -137,14 +140,14 @@ func (h *Holder) receiveLot(terms *ledger.Account, l grant.Lot, room int64) {
 }
 
 // park keeps units that have come while the gate is out of touch, until it can count them or stops.
-func (h *Holder) park(terms *ledger.Account, l grant.Lot) {
+func (h *Holder) park(terms *account.Account, l grant.Lot) {
 	if fillsSlowly(terms) && h.keepsBooks(terms) {
 		h.parked[terms.ID] = l.With(h.takeParked(terms))
 	}
 }
 
 // takeParked removes the units that park has kept, and returns them unless the ID has since passed to another limit.
-func (h *Holder) takeParked(terms *ledger.Account) grant.Lot {
+func (h *Holder) takeParked(terms *account.Account) grant.Lot {
 	l := h.parked[terms.ID]
 	if delete(h.parked, terms.ID); l.Units == 0 || terms.Predates(l.Window) {
 		return grant.Lot{}
@@ -152,7 +155,7 @@ func (h *Holder) takeParked(terms *ledger.Account) grant.Lot {
 	return l
 }
 
-func (h *Holder) unpark(terms *ledger.Account) {
+func (h *Holder) unpark(terms *account.Account) {
 	if l := h.takeParked(terms); l.Units > 0 && h.table.ReceiveInBucket(terms.ID, l.Window, l.Units, 0, l.Paid, h.now) {
 		h.park(terms, l)
 	}

@@ -3,7 +3,7 @@ package holder
 import (
 	"time"
 
-	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/account"
 )
 
 // A gate hears what others have spent when units move. A tenant that is well within its limit moves none, so its RateLimit
@@ -14,15 +14,15 @@ import (
 const tellEvery = 20 * time.Second
 
 // tellLater is called when the gate knows of spending that others may not.
-func (h *Holder) tellLater(terms *ledger.Account) {
-	if terms.Period > ledger.MediumPeriod {
+func (h *Holder) tellLater(terms *account.Account) {
+	if terms.Period > account.MediumPeriod {
 		h.schedule(tellTimer, terms.ID)
 	}
 }
 
 // tellAgain is called when other gates may have forgotten what they were told, or may be new.
-func (h *Holder) tellAgain(terms *ledger.Account) {
-	if terms == nil || terms.Period <= ledger.MediumPeriod {
+func (h *Holder) tellAgain(terms *account.Account) {
+	if terms == nil || terms.Period <= account.MediumPeriod {
 		return
 	}
 	if s := h.accounts[terms.ID].share; s != nil {
@@ -33,7 +33,7 @@ func (h *Holder) tellAgain(terms *ledger.Account) {
 	}
 }
 
-func (h *Holder) tell(terms *ledger.Account) {
+func (h *Holder) tell(terms *account.Account) {
 	w := terms.Period.At(h.time())
 	if terms.ID < h.handedOver || !h.neighbours[self].listed { // a gate that returns sweeps
 		return

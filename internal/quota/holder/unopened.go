@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 )
@@ -28,7 +29,7 @@ type unopened struct {
 }
 
 // message sends the incarnation and the index in halves, since either can be above maxField.
-func (u *unopened) message(now ledger.Time) *message {
+func (u *unopened) message(now account.Time) *message {
 	return &message{
 		kind: handover, end: now, has: int64(u.reach.Start), withheld: int64(u.reach.Dealt), spent: int64(u.next),
 		want: int64(u.reach.Created >> 32), limit: int64(u.reach.Created & math.MaxUint32),
@@ -74,7 +75,7 @@ func (h *Holder) knowsAllDealtTo(incarnation uint64) bool {
 func (h *Holder) takeUnopened(m *message, deposit *encoder) {
 	u := &unopened{
 		gate: uint64(m.serial)<<32 | uint64(m.room), next: uint32(m.spent), until: h.now.Mono + adoptWithin,
-		reach: grant.Reach{Start: ledger.Time(m.has), Dealt: ledger.Time(m.withheld), Created: uint64(m.want)<<32 | uint64(m.limit)},
+		reach: grant.Reach{Start: account.Time(m.has), Dealt: account.Time(m.withheld), Created: uint64(m.want)<<32 | uint64(m.limit)},
 	}
 	if h.handedOver != 0 {
 		deposit.add(u.message(h.time()))
@@ -104,7 +105,7 @@ func (h *Holder) adoptUnopened(most int) (more bool) {
 			left -= othersForOne
 		}
 		open := terms.Period.At(h.time())
-		for _, w := range []ledger.Window{open, terms.Period.At(open.End)} {
+		for _, w := range []account.Window{open, terms.Period.At(open.End)} {
 			if u.reach.Excludes(terms, w) && h.table.Adopt(terms.ID, w, u.gate) {
 				h.accounts[terms.ID].share.noteGain()
 				h.takeHandover(nil, terms, w)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/account"
 )
 
 // A region that has no gates when a window is dealt may be back a moment later. If the others had been dealt
@@ -17,7 +18,7 @@ const longestAbsence = time.Hour
 // An absence is a region that has lately had gates, and has none in a roster.
 type absence struct {
 	region int
-	since  Time
+	since  account.Time
 	// successor is the incarnation of the region's first gate in any later roster, or zero until there is one.
 	successor uint64
 	// lastGate is the highest number that any gate had been given by then.
@@ -25,8 +26,8 @@ type absence struct {
 }
 
 func absencesOf(rows []*nodev1.AbsenceRow) (all []absence) {
-	for _, row := range rows[:min(len(rows), MaxRegions)] {
-		all = append(all, absence{int(row.Region % MaxRegions), Time(row.Since), row.Successor, row.LastGate})
+	for _, row := range rows[:min(len(rows), account.MaxRegions)] {
+		all = append(all, absence{int(row.Region % account.MaxRegions), account.Time(row.Since), row.Successor, row.LastGate})
 	}
 	return all
 }
@@ -55,11 +56,11 @@ func (r *Roster) awaits(region int) int {
 
 // MayHideUnits reports whether a gate that is missing, or a region that has no gates now, has been there since a window was dealt.
 // Nobody can ask it what it has left, and it may yet come back with that. A deposit that waits counts too.
-func (d *Deal) MayHideUnits(a *Account, w Window) bool {
+func (d *Deal) MayHideUnits(a *account.Account, w account.Window) bool {
 	if _, mayReturn := d.Missing(a, w); mayReturn {
 		return true
 	}
-	if at := d.Latest().deposited; at != 0 && at.Add(Lead) >= w.Start {
+	if at := d.Latest().deposited; at != 0 && at.Add(account.Lead) >= w.Start {
 		return true
 	}
 	rosters, _ := d.candidates(a, w)
@@ -67,10 +68,10 @@ func (d *Deal) MayHideUnits(a *Account, w Window) bool {
 }
 
 // MayHideFromBucket is MayHideUnits for a bucket. Units that have no room dwindle, so none last for longer than it takes to fill.
-func (d *Deal) MayHideFromBucket(a *Account, now Time) bool {
-	latest, since := d.Latest(), now.Add(-a.FillTime()-2*Lead)
+func (d *Deal) MayHideFromBucket(a *account.Account, now account.Time) bool {
+	latest, since := d.Latest(), now.Add(-a.FillTime()-2*account.Lead)
 	return latest.deposited != 0 && latest.deposited > since || slices.ContainsFunc(latest.missing, func(m *nodev1.MissingRow) bool {
-		return !m.HandedOver && !m.Replaced && Time(m.Since) > since
+		return !m.HandedOver && !m.Replaced && account.Time(m.Since) > since
 	})
 }
 
@@ -94,7 +95,7 @@ func (l *Ledger) awaitedTooOften(region int) bool {
 // absencesAmong returns the absences of a roster that follows the latest one, and lists the given gates.
 func (l *Ledger) absencesAmong(gates []*nodev1.GateRow) (all []absence) {
 	latest := l.deal.Latest()
-	for region := range MaxRegions {
+	for region := range account.MaxRegions {
 		switch before := latest.awaits(region); {
 		case firstIn(gates, region) != nil:
 		case len(latest.Regions[region]) > 0:
@@ -109,7 +110,7 @@ func (l *Ledger) absencesAmong(gates []*nodev1.GateRow) (all []absence) {
 // recordReturns names a successor in every roster that awaits the region of one of these gates. That is done
 // once for each absence, so a region that comes and goes is dealt its part of a window only once.
 func (l *Ledger) recordReturns(gates []*nodev1.GateRow) {
-	for region := range MaxRegions {
+	for region := range account.MaxRegions {
 		g := firstIn(gates, region)
 		if g == nil {
 			continue

@@ -7,14 +7,15 @@ import (
 	"pgregory.net/rapid"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/account"
 )
 
 // Whoever owns the shard, and even if several gates do, the parts must keep rule 3 of Deal.
 func TestOwnersPartsAddUpToTheShareAndNeverFall(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		a := &Account{
-			Period: rapid.SampledFrom([]Period{1, ShortPeriod, 60}).Draw(t, "period"),
-			Grain:  rapid.Int64Range(1, 5).Draw(t, "grain"), Shard: rapid.Uint16Range(0, Shards-1).Draw(t, "shard"),
+		a := &account.Account{
+			Period: rapid.SampledFrom([]account.Period{1, account.ShortPeriod, 60}).Draw(t, "period"),
+			Grain:  rapid.Int64Range(1, 5).Draw(t, "grain"), Shard: rapid.Uint16Range(0, account.Shards-1).Draw(t, "shard"),
 		}
 		var owns ShardSet
 		owns.Add(a.Shard)
@@ -26,7 +27,7 @@ func TestOwnersPartsAddUpToTheShareAndNeverFall(t *testing.T) {
 			}
 			row.Gates = append(row.Gates, g)
 		}
-		r, s := rosterOf(row), Standing{Scattered: rapid.Uint16Range(0, 1).Draw(t, "scattered")}
+		r, s := rosterOf(row), account.Standing{Scattered: rapid.Uint16Range(0, 1).Draw(t, "scattered")}
 		share, sum := rapid.Int64Range(0, 500).Draw(t, "share"), int64(0)
 		for _, g := range r.Gates {
 			part := r.Part(a, s, g, share)
@@ -38,7 +39,7 @@ func TestOwnersPartsAddUpToTheShareAndNeverFall(t *testing.T) {
 			t.Fatalf("the parts add up to %d", sum)
 		}
 		holder := r.Holder(0, a.Shard)
-		if part := r.Part(a, s, holder, share); holder.Owns.Has(a.Shard) && s.Scattered == 0 && a.Period <= ShortPeriod && part != share {
+		if part := r.Part(a, s, holder, share); holder.Owns.Has(a.Shard) && s.Scattered == 0 && a.Period <= account.ShortPeriod && part != share {
 			t.Fatalf("the owner has only %d", part)
 		}
 	})

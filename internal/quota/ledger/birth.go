@@ -3,6 +3,8 @@ package ledger
 import (
 	"slices"
 	"time"
+
+	"github.com/tollgate/tollgate/internal/quota/account"
 )
 
 // An account's first window, and a bucket's first fill, are dealt by the roster at its birth. That roster should list only gates that
@@ -18,25 +20,28 @@ const (
 )
 
 // Create makes an account. Any earlier account with that ID must have retired (see Delete).
-func (l *Ledger) Create(id uint32, t Terms) {
+func (l *Ledger) Create(id uint32, t account.Terms) {
 	for int(id) >= len(l.accounts) {
-		l.addAccount(Account{})
+		l.addAccount(account.Account{})
 	}
 	a := l.accounts[id]
-	*a = Account{ID: id, Created: l.index, Born: l.birth(t.Period), Period: t.Period, Grain: t.grain(), Shard: ShardOf(t.Tenant), count: 1}
-	a.Pooled = isSlow(t.Bucket, t.Limit, t.Cost)
-	if t.Bucket.Burst != 0 && !l.deal.InFormat8() {
-		a.firstEdition = (&Account{slotEdits: t.edits}).Edition()
-	}
-	t.aside = false // it has no other terms
+	*a = account.New(id, l.index, l.birth(t.Period), t, l.deal.InFormat8())
+	t.Aside = false // it has no other terms
 	l.Edit(id, t)
 	if l.reopenNew && l.deal.Closed(t.Period.At(l.time)) {
-		l.reopen(id)
+		l.long.Reopen(id)
 	}
 }
 
+// remake makes a long account anew, with the terms that it has.
+func (l *Ledger) remake(id uint32) {
+	a := l.accounts[id]
+	a.Created, a.Born = l.index, l.time.Add(birthAhead)
+	l.publish(a)
+}
+
 // birth returns when an account that is made now is born.
-func (l *Ledger) birth(p Period) Time {
+func (l *Ledger) birth(p account.Period) account.Time {
 	born, rosters := l.time.Add(birthAhead), l.deal.rosters
 	if l.deal.InFormat8() || p.Long() {
 		return born
@@ -53,9 +58,9 @@ func (l *Ledger) birth(p Period) Time {
 
 // FirstFill returns the time whose roster deals a new bucket's burst. That is its birth or, if no gate was running then,
 // the first second that any gate is dealt. It fails while that is not known.
-func (d *Deal) FirstFill(a *Account) (t Time, known bool) {
+func (d *Deal) FirstFill(a *account.Account) (t account.Time, known bool) {
 	isEmpty := func(r *Roster) bool { return len(r.Gates) == 0 }
-	for t = a.Born; a.firstEdition != 0; {
+	for t = a.Born; a.FillPassesOn(); {
 		rosters := d.RostersAt(t)
 		if !slices.ContainsFunc(rosters, isEmpty) {
 			break
@@ -68,15 +73,9 @@ func (d *Deal) FirstFill(a *Account) (t Time, known bool) {
 	return t, true
 }
 
-// FillPassesOn reports whether the account is a bucket whose first fill an heir may take in place of a gate that never heard of it.
-func (a *Account) FillPassesOn() bool { return a.firstEdition != 0 }
-
-// HasFirstTerms reports whether such a bucket still has the rate and the burst that it was made with.
-func (a *Account) HasFirstTerms() bool { return a.FillPassesOn() && a.Edition() == a.firstEdition }
-
 // keepsFirstFill reports whether some terms can stand as those that a bucket was made with, since no gate has been dealt any of it yet.
 // A higher burst cannot, because a raise adds no units.
-func (l *Ledger) keepsFirstFill(a *Account, t Terms) bool {
+func (l *Ledger) keepsFirstFill(a *account.Account, t account.Terms) bool {
 	latest := l.deal.Latest()
 	unfilled := a.FillPassesOn() && len(latest.Gates) == 0 && latest.Sealed() && latest.From <= a.Born
 	return unfilled && a.Slot == 0 && t.Slot == 0 && t.Bucket.Burst <= a.Bucket.Burst

@@ -3,79 +3,21 @@ package ledger
 import (
 	"slices"
 	"time"
+
+	"github.com/tollgate/tollgate/internal/quota/account"
 )
-
-// A Bucket makes an account a token bucket: windows of a second, whose unused units carry over
-// (see package grant). The zero value means that the account is not one.
-//
-// A second's refill can be a small part of a call, and each gate has only a part of that. So a bucket's
-// account counts in fine units. Its Limit is a second's refill in those, and its Cost is in them too.
-type Bucket struct {
-	// Burst is the most that may be spent at once, in fine units.
-	Burst int64
-	// Seconds is the operator's window: the time in which the bucket refills by the operator's limit.
-	Seconds uint32
-}
-
-// fineness is how many fine units a bucket gains each second, for each unit of the operator's limit.
-const fineness = 1000
-
-// Unit returns how many of an account's units make one of the operator's.
-func (b Bucket) Unit() int64 { return max(int64(b.Seconds)*fineness, 1) }
-
-// makeBucket turns the terms of a window into those of a bucket.
-func (t *Terms) makeBucket(burst int64, seconds uint32) {
-	t.Bucket.Seconds = max(seconds, 1)
-	t.Limit = max(t.Limit, 1) * fineness
-	t.Cost = t.Cost * t.Bucket.Unit()
-	t.Bucket.Burst = burst * t.Bucket.Unit()
-	// Gates keep up to two seconds' refill of the burst back, so a burst of a single call would never pass. Such
-	// a bucket gets more room, and each call pays for that: n calls then still take at least n-1 calls' refill.
-	if margin := 2 * t.Limit; t.Limit < t.Cost && t.Bucket.Burst < t.Cost+margin {
-		t.Cost += margin
-		t.Bucket.Burst = t.Cost + margin
-	}
-}
-
-// grain returns the size of the pieces in which an account is dealt. For a bucket it is the least part
-// of the refill that adds up to a whole call.
-func (t *Terms) grain() int64 {
-	cost := max(t.Cost, 1)
-	if t.Bucket.Burst == 0 {
-		return cost
-	}
-	const keptBack = 1.1 // seconds of refill, with the usual tolerance of clocks
-	seconds := t.Bucket.Burst*1000/t.Limit - keptBack*1000
-	return max(min(cost*1000/max(seconds, 1)+1, cost, t.Limit), 1)
-}
-
-// Most returns the most that one window of an account can hold.
-func (a *Account) Most() int64 { return max(a.Limit, a.Bucket.Burst) }
-
-// SlowBucket reports whether the account is a bucket that carries units over, and gains only a few calls a second.
-func (a *Account) SlowBucket() bool { return isSlow(a.Bucket, a.Limit, a.Cost) }
-
-func isSlow(b Bucket, refill, cost int64) bool {
-	return b.Burst > 0 && b.Burst >= 3*refill && refill < 3*cost
-}
-
-// FillTime returns how long an empty bucket takes to fill, up to a year. It is zero for any other account.
-func (a *Account) FillTime() time.Duration {
-	const year = 365 * 24 * 60 * 60
-	return time.Duration(min(a.Bucket.Burst/max(a.Limit, 1), year)) * time.Second
-}
 
 // RestPerSeated is how many times larger the rest of a bucket's window is than all the seats that newcomers can have of it.
 const RestPerSeated = (reserveSeats - maxNewcomers) / maxNewcomers
 
 // SecondsWithoutGates counts a bucket's windows, between two times, of which gates can have had only seats, and of the next window too.
 // Their roster lists no gate, and nothing was drawn from them. The caller's lease must reach the later time. In format 8 none counts.
-func (d *Deal) SecondsWithoutGates(a *Account, from, to Time) (seconds int64) {
+func (d *Deal) SecondsWithoutGates(a *account.Account, from, to account.Time) (seconds int64) {
 	if d.InFormat8() {
 		return 0
 	}
 	const unheard = 3 * time.Second // in which there may be draws that the caller has yet to hear of
-	from = max(from, a.Born.Add(time.Second), a.drawn[0].end, a.drawn[1].end)
+	from = max(from, a.Born.Add(time.Second), a.DrawnUntil())
 	for _, r := range slices.Backward(d.rosters) {
 		if r.Until == 0 { // an empty roster can be replaced at once, whatever the horizons are
 			continue
@@ -90,9 +32,9 @@ func (d *Deal) SecondsWithoutGates(a *Account, from, to Time) (seconds int64) {
 }
 
 // NextChange returns the first time after t from which an account's windows may be dealt differently.
-func (d *Deal) NextChange(a *Account, t Time) Time {
-	next := Time(1 << 62)
-	consider := func(at Time) {
+func (d *Deal) NextChange(a *account.Account, t account.Time) account.Time {
+	next := account.Time(1 << 62)
+	consider := func(at account.Time) {
 		if at > t {
 			next = min(next, at)
 		}
@@ -105,12 +47,12 @@ func (d *Deal) NextChange(a *Account, t Time) Time {
 			break
 		}
 	}
-	for _, s := range a.standings[:a.count] {
+	for _, s := range a.Standings() {
 		consider(s.From)
 	}
 	for i := 0; i+1 < len(d.closed); i += 2 { // see Closed
-		consider(Time(d.closed[i]).Add(-closedMargin - a.Period.Duration() + time.Millisecond))
-		consider(Time(d.closed[i+1]).Add(closedMargin + time.Millisecond))
+		consider(account.Time(d.closed[i]).Add(-closedMargin - a.Period.Duration() + time.Millisecond))
+		consider(account.Time(d.closed[i+1]).Add(closedMargin + time.Millisecond))
 	}
 	return next
 }

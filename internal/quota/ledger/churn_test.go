@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/account"
 )
 
 // Gates come and go in one region, while another is away and no seal comes.
@@ -16,7 +17,7 @@ func TestNeitherALateSealNorARegionsReturnSendsRostersWithoutBound(t *testing.T)
 	l, index := New(), uint64(0)
 	apply := func(what string, c *nodev1.QuotaCommand) {
 		index++
-		e := Entry{Index: index, Time: Time(1_000_000 + index), Keeper: "a/keeper", Incarnation: 1, Epoch: 1}
+		e := Entry{Index: index, Time: account.Time(1_000_000 + index), Keeper: "a/keeper", Incarnation: 1, Epoch: 1}
 		l.Begin(e)
 		l.Apply(e, c)
 		if size := proto.Size(l.End()); size > most {

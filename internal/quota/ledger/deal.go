@@ -7,6 +7,7 @@ import (
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/account"
 )
 
 // A Deal is the part of the ledger that all accounts share: the epoch, and the rosters of gates.
@@ -29,11 +30,11 @@ type Deal struct {
 	rosters []*Roster // by number, which is also the order of their times
 
 	// reopenedAfter is zero until an operator reopens every limit. Closed windows that start after it are then granted a second time.
-	reopenedAfter Time
+	reopenedAfter account.Time
 }
 
 // closedMargin is how far past the log's time an earlier epoch may have opened windows.
-const closedMargin = Lead + 3*time.Second
+const closedMargin = account.Lead + 3*time.Second
 
 // Update returns the deal that follows an update.
 func (d *Deal) Update(u *nodev1.LedgerUpdate) *Deal {
@@ -42,10 +43,10 @@ func (d *Deal) Update(u *nodev1.LedgerUpdate) *Deal {
 	}
 	next := &Deal{Epoch: d.Epoch, closed: d.closed, reopenedAfter: d.reopenedAfter, rosters: slices.Clone(d.rosters)}
 	if u.Epoch != nil {
-		next = &Deal{Epoch: u.Epoch.Epoch, closed: u.Epoch.Closed, reopenedAfter: Time(u.Epoch.ReopenedAfter)}
+		next = &Deal{Epoch: u.Epoch.Epoch, closed: u.Epoch.Closed, reopenedAfter: account.Time(u.Epoch.ReopenedAfter)}
 	}
 	next.format = cmp.Or(u.Long.GetFormat(), d.format)
-	next.reopenedAfter = max(next.reopenedAfter, Time(u.ReopenedAfter))
+	next.reopenedAfter = max(next.reopenedAfter, account.Time(u.ReopenedAfter))
 	next.rosters = slices.DeleteFunc(next.rosters, func(r *Roster) bool { return slices.Contains(u.DroppedRosters, r.Number) })
 	for _, row := range u.Rosters {
 		if i, found := next.find(row.Number); found {
@@ -87,30 +88,30 @@ func (d *Deal) Known(incarnation uint64) *Gate {
 }
 
 // Closed reports whether an earlier epoch may have used a window. Nobody knows what it spent, so nothing is dealt.
-func (d *Deal) Closed(w Window) bool { return d.UsedEarlier(w) && !d.isReopened(w) }
+func (d *Deal) Closed(w account.Window) bool { return d.UsedEarlier(w) && !d.isReopened(w) }
 
 // GrantedAgain reports whether a window would be closed, had an operator not granted it its whole limit a second time.
-func (d *Deal) GrantedAgain(w Window) bool { return d.isReopened(w) && d.UsedEarlier(w) }
+func (d *Deal) GrantedAgain(w account.Window) bool { return d.isReopened(w) && d.UsedEarlier(w) }
 
 // Reopened reports whether an operator has reopened every limit in this epoch.
 func (d *Deal) Reopened() bool { return d.reopenedAfter != 0 }
 
-func (d *Deal) isReopened(w Window) bool { return d.Reopened() && w.Start > d.reopenedAfter }
+func (d *Deal) isReopened(w account.Window) bool { return d.Reopened() && w.Start > d.reopenedAfter }
 
 // NextClosed returns the first span of time that ends after now and whose windows are closed. It fails if there is none.
-func (d *Deal) NextClosed(now Time) (from, until Time, ok bool) {
+func (d *Deal) NextClosed(now account.Time) (from, until account.Time, ok bool) {
 	for span := range slices.Chunk(d.closed, 2) {
-		if !d.Reopened() && span[0] != 0 && Time(span[len(span)-1]) > now {
-			return Time(span[0]), Time(span[len(span)-1]), true
+		if !d.Reopened() && span[0] != 0 && account.Time(span[len(span)-1]) > now {
+			return account.Time(span[0]), account.Time(span[len(span)-1]), true
 		}
 	}
 	return 0, 0, false
 }
 
 // UsedEarlier reports whether an earlier epoch may have used a window, whether or not it has been reopened.
-func (d *Deal) UsedEarlier(w Window) bool {
+func (d *Deal) UsedEarlier(w account.Window) bool {
 	for span := range slices.Chunk(d.closed, 2) {
-		if len(span) == 2 && Time(span[0]) < w.End.Add(closedMargin) && w.Start.Add(-closedMargin) <= Time(span[1]) {
+		if len(span) == 2 && account.Time(span[0]) < w.End.Add(closedMargin) && w.Start.Add(-closedMargin) <= account.Time(span[1]) {
 			return true
 		}
 	}
@@ -118,7 +119,7 @@ func (d *Deal) UsedEarlier(w Window) bool {
 }
 
 // StableFrom returns a time from which every window is dealt by the latest roster.
-func (d *Deal) StableFrom() Time {
+func (d *Deal) StableFrom() account.Time {
 	if latest := d.Latest(); latest.Sealed() {
 		return latest.From
 	}
@@ -126,8 +127,8 @@ func (d *Deal) StableFrom() Time {
 }
 
 // UnlistedFrom returns a time from which no roster that has been announced lists a gate. It is the end of time if it knows of none.
-func (d *Deal) UnlistedFrom(incarnation uint64) Time {
-	from, next := Time(math.MaxInt64), d.Latest().Number
+func (d *Deal) UnlistedFrom(incarnation uint64) account.Time {
+	from, next := account.Time(math.MaxInt64), d.Latest().Number
 	for _, r := range slices.Backward(d.rosters) {
 		if r.Find(incarnation) != nil || r.Number != next { // one that has been dropped may have listed it
 			break
@@ -140,7 +141,7 @@ func (d *Deal) UnlistedFrom(incarnation uint64) Time {
 }
 
 // RostersAt returns the roster in force at t. While a change is not sealed, it returns all that may turn out to be.
-func (d *Deal) RostersAt(t Time) []*Roster {
+func (d *Deal) RostersAt(t account.Time) []*Roster {
 	end := len(d.rosters)
 	for end > 0 && d.rosters[end-1].From > t {
 		end--
@@ -159,8 +160,8 @@ func (d *Deal) RostersAt(t Time) []*Roster {
 }
 
 // candidates returns the rosters and the standings that may deal a window, or none if it is not dealt at all.
-func (d *Deal) candidates(a *Account, w Window) ([]*Roster, []Standing) {
-	rosters, standings := d.RostersAt(a.DealtAt(w)), a.standingsAt(a.DealtAt(w))
+func (d *Deal) candidates(a *account.Account, w account.Window) ([]*Roster, []account.Standing) {
+	rosters, standings := d.RostersAt(a.DealtAt(w)), a.StandingsAt(a.DealtAt(w))
 	if d.Closed(w) || a.Predates(w) || w.End < a.PinnedEnd() || len(rosters) == 0 || len(standings) == 0 {
 		return nil, nil
 	}
@@ -169,12 +170,12 @@ func (d *Deal) candidates(a *Account, w Window) ([]*Roster, []Standing) {
 
 // Opening returns the units with which a gate opens a window. While a change is not sealed, the
 // opening is not final, and is the least that the gate may turn out to have.
-func (d *Deal) Opening(a *Account, w Window, incarnation uint64) (units int64, final bool) {
+func (d *Deal) Opening(a *account.Account, w account.Window, incarnation uint64) (units int64, final bool) {
 	rosters, standings := d.candidates(a, w)
 	if len(rosters) == 0 {
 		return 0, true
 	}
-	a = a.dealing(w)
+	a = a.Dealing(w)
 	if len(rosters) == 1 && rosters[0].Find(incarnation) == nil {
 		if g := d.Known(incarnation); g != nil {
 			return d.newcomersPart(a, w, rosters[0], g), g.Number > rosters[0].LastGate && rosters[0].Until != 0
@@ -195,13 +196,13 @@ func (d *Deal) Opening(a *Account, w Window, incarnation uint64) (units int64, f
 
 // Expected returns the roster by which a window will most likely be dealt, and each region's share.
 // It is for guessing what other gates have. The roster is never nil.
-func (d *Deal) Expected(a *Account, w Window) (*Roster, [MaxRegions]int64) {
+func (d *Deal) Expected(a *account.Account, w account.Window) (*Roster, [account.MaxRegions]int64) {
 	rosters, standings := d.candidates(a, w)
 	if len(rosters) == 0 {
-		return new(Roster), [MaxRegions]int64{}
+		return new(Roster), [account.MaxRegions]int64{}
 	}
 	r := rosters[len(rosters)-1]
-	return r, r.Shares(a.dealing(w), standings[len(standings)-1])
+	return r, r.Shares(a.Dealing(w), standings[len(standings)-1])
 }
 
 func (d *Deal) find(number uint64) (int, bool) {

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/account"
+	"github.com/tollgate/tollgate/internal/quota/long"
 )
 
 // A gate that stops gives its units to its neighbours. If it has none, it leaves them in the log for
@@ -78,8 +80,8 @@ func (l *Ledger) deliverToHeirs() {
 	}
 	latest, loaded := l.deal.Latest(), l.loadedGates()
 	for _, d := range slices.Clone(l.deposits) {
-		region, age := slices.Index(l.regionNames, d.Region), l.time.Sub(Time(d.Time))
-		urgent := l.indebtedAt != 0 && Time(d.Time).Sub(l.indebtedAt) < debtsLast
+		region, age := slices.Index(l.regionNames, d.Region), l.time.Sub(account.Time(d.Time))
+		urgent := l.indebtedAt != 0 && account.Time(d.Time).Sub(l.indebtedAt) < debtsLast
 		isHeir := func(g *Gate) bool {
 			if !loaded[g.Incarnation] || g.Incarnation == d.Gate || l.hasStopped(g.Incarnation, g.Name) {
 				return false
@@ -118,7 +120,7 @@ func (l *Ledger) makeRoom() {
 		}
 		gates, loaded := l.deal.Latest().Gates, l.loadedGates()
 		i := slices.IndexFunc(gates, func(g *Gate) bool {
-			return loaded[g.Incarnation] && regionName(g.Name) != d.Region && !l.hasStopped(g.Incarnation, g.Name)
+			return loaded[g.Incarnation] && long.RegionName(g.Name) != d.Region && !l.hasStopped(g.Incarnation, g.Name)
 		})
 		if i >= 0 {
 			l.deliverDeposits(gates[i].Incarnation, func(other *nodev1.Deposit) bool { return other == d })
@@ -129,9 +131,9 @@ func (l *Ledger) makeRoom() {
 // showDeposits has the latest roster say whether any deposit waits, since no gate may call a window spent whose units could be in one.
 // A delivery revises the roster too, and so changes every Stamp.
 func (l *Ledger) showDeposits() {
-	var newest Time
+	var newest account.Time
 	if n := len(l.deposits); n > 0 {
-		newest = Period(1).At(Time(l.deposits[n-1].Time)).End
+		newest = account.Period(1).At(account.Time(l.deposits[n-1].Time)).End
 	}
 	if latest := l.deal.Latest(); latest.deposited != newest || len(l.update.Deliveries) > 0 {
 		row := latest.row()

@@ -8,6 +8,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/account"
+	"github.com/tollgate/tollgate/internal/quota/long"
 )
 
 // A gate sends a deposit until it hears that the log has taken it, and leaves it on its disk for its next
@@ -73,7 +75,7 @@ func (l *Ledger) depositOnce(d *nodev1.Deposit) {
 // holdRenounced holds the messages of a gate's last deposit, unless it was dealt nothing that it had not heard of. It fails if there is no room.
 func (l *Ledger) holdRenounced(d *nodev1.Deposit, g *Gate) (done bool) {
 	unheard := slices.ContainsFunc(l.deal.rosters, func(r *Roster) bool { return r.Number > d.Roster && r.Find(d.Gate) != nil })
-	return len(d.Messages) == 0 || !unheard || l.holdDeposit(&nodev1.Deposit{Epoch: l.deal.Epoch, Region: regionName(g.Name), Messages: d.Messages, Gate: d.Gate})
+	return len(d.Messages) == 0 || !unheard || l.holdDeposit(&nodev1.Deposit{Epoch: l.deal.Epoch, Region: long.RegionName(g.Name), Messages: d.Messages, Gate: d.Gate})
 }
 
 func (l *Ledger) markStopped(gate uint64, name string) {
@@ -118,10 +120,10 @@ func (l *Ledger) forgetDepositors() (size int) {
 	crowded := len(l.depositors) >= maxDepositors
 	for _, gate := range slices.Collect(maps.Keys(l.depositors)) {
 		row := l.depositors[gate]
-		if (crowded || l.time.Sub(Time(row.Closed)) > keepStoppedFor) && l.deal.Known(gate) == nil {
+		if (crowded || l.time.Sub(account.Time(row.Closed)) > keepStoppedFor) && l.deal.Known(gate) == nil {
 			l.editDepositor(gate)
 			delete(l.depositors, gate)
-		} else if row.Receipts != nil && l.time.Sub(Time(row.Closed)) > keepFramesFor {
+		} else if row.Receipts != nil && l.time.Sub(account.Time(row.Closed)) > keepFramesFor {
 			l.editDepositor(gate).Receipts = nil
 		} else {
 			size += proto.Size(row.Receipts)
@@ -155,7 +157,7 @@ func (l *Ledger) deliverFrames() {
 	latest, loaded, size := l.deal.Latest(), l.loadedGates(), 0
 	var kept []*nodev1.Deposit
 	for _, d := range l.frames {
-		age, done, delivered := l.time.Sub(Time(d.Time)), false, d.Delivered
+		age, done, delivered := l.time.Sub(account.Time(d.Time)), false, d.Delivered
 		switch receipts := l.depositors[d.Receiver].GetReceipts(); {
 		case age > keepFramesFor || d.Delivered && age > keepDeliveredFor:
 			done = true

@@ -8,27 +8,23 @@ import nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 // InFormat8 reports whether the cluster may have nodes that know nothing of format 9. It is true until the ledger has been loaded.
 func (d *Deal) InFormat8() bool { return d.format < 9 }
 
-// InFormat8 is Deal.InFormat8.
-func (l *Long) InFormat8() bool { return l.Deal.InFormat8() }
-
 // followFormat is called at the start of each entry. It tells gates the format when that rises, and when an epoch begins.
 func (l *Ledger) followFormat(e Entry) {
 	format := uint32(9)
 	if e.InFormat8 {
 		format = 8
 	}
-	if l.long.format >= format {
+	if l.format >= format {
 		return
 	}
-	if newEpoch := l.long.format < 8; newEpoch && len(l.accounts) > 0 {
+	if newEpoch := l.format < 8; newEpoch && len(l.accounts) > 0 {
 		l.editsFrom = l.time
 	}
 	l.setFormat(format)
-	l.longUpdate().Format = format
+	l.long.Update().Format = format
 }
 
 func (l *Ledger) setFormat(format uint32) {
-	l.long.format = format
-	l.deal = l.deal.Update(&nodev1.LedgerUpdate{Long: &nodev1.LongUpdate{Format: format}})
-	l.long.setDeal(l.deal)
+	l.format = format
+	l.updateDeal(&nodev1.LedgerUpdate{Long: &nodev1.LongUpdate{Format: format}})
 }

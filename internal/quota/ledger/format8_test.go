@@ -14,6 +14,8 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/quota/account"
+	"github.com/tollgate/tollgate/internal/quota/long"
 )
 
 // Nodes of two releases follow one log during an upgrade. So in format 8 this ledger must make the very updates and rows that the
@@ -78,14 +80,14 @@ type frozenHistory struct {
 	up      map[uint64]bool   // by incarnation
 	serials map[uint64]uint64 // of each gate's last deposit
 
-	gate     *Long
-	accounts map[uint32]*Account // the gate's
+	gate     *long.Record
+	accounts map[uint32]*account.Account // the gate's
 }
 
 func newFrozenHistory(t *testing.T, seed uint64, digests map[string]hashing.Hash) *frozenHistory {
 	h := &frozenHistory{
 		Rand: rand.New(rand.NewPCG(seed, 8)), t: t, digests: digests, keeper: New(), gate: NewLong(),
-		rows: map[string][]byte{}, slots: map[uint32]*nodev1.Slot{}, up: map[uint64]bool{}, serials: map[uint64]uint64{}, accounts: map[uint32]*Account{},
+		rows: map[string][]byte{}, slots: map[uint32]*nodev1.Slot{}, up: map[uint64]bool{}, serials: map[uint64]uint64{}, accounts: map[uint32]*account.Account{},
 	}
 	h.entry = Entry{Time: 1_801_435_000_000, Keeper: "a/keeper", Incarnation: 1, Epoch: 1} // near the end of a month
 	h.entry.InFormat8 = true
@@ -94,7 +96,7 @@ func newFrozenHistory(t *testing.T, seed uint64, digests map[string]hashing.Hash
 	}
 	for i := range frozenLimits {
 		id := uint32(i + 1)
-		h.commit(func() { h.keeper.Create(id, TermsOf(h.limit(id))) })
+		h.commit(func() { h.keeper.Create(id, account.TermsOf(h.limit(id))) })
 		h.editSlot(id)
 	}
 	return h
@@ -154,7 +156,7 @@ func (h *frozenHistory) step() {
 }
 
 func (h *frozenHistory) leap() {
-	h.entry.Time = pick(h, []Period{60, 60, 900, 3600}).At(h.entry.Time).End.Add(-time.Duration(h.IntN(12)) * time.Second)
+	h.entry.Time = pick(h, []account.Period{60, 60, 900, 3600}).At(h.entry.Time).End.Add(-time.Duration(h.IntN(12)) * time.Second)
 	h.commit(func() {})
 }
 
@@ -171,7 +173,7 @@ func (h *frozenHistory) restartKeeper() {
 			h.t.Fatal(err)
 		}
 	}
-	h.keeper.ResolveSlots(SlotsOf(slices.Collect(maps.Values(h.slots)), h.keeper.Deal().Epoch))
+	h.keeper.ResolveSlots(account.SlotsOf(slices.Collect(maps.Values(h.slots)), h.keeper.Deal().Epoch))
 	h.entry.Incarnation += uint64(h.IntN(2))
 	h.sayWhoIsUp()
 }
@@ -223,7 +225,7 @@ func (h *frozenHistory) sayWhoIsUp() {
 func (h *frozenHistory) editSlot(number uint32) {
 	slot := &nodev1.Slot{Number: number, Limit: h.limit(number), Epoch: h.entry.Epoch, Edits: h.slots[number].GetEdits()}
 	if h.oneIn(8) {
-		slot.Closes = pick(h, []int64{1, int64(h.entry.Time.Add(Lead))}) // staged, or deleted
+		slot.Closes = pick(h, []int64{1, int64(h.entry.Time.Add(account.Lead))}) // staged, or deleted
 	}
 	h.slots[number] = slot
 	h.commit(func() { h.keeper.EditSlots([]*nodev1.Slot{slot}) })
@@ -233,16 +235,16 @@ func (h *frozenHistory) operate() {
 	id := h.account()
 	switch n := h.IntN(20); {
 	case n < 8:
-		h.commit(func() { h.keeper.Edit(id, TermsOf(h.limit(id))) })
+		h.commit(func() { h.keeper.Edit(id, account.TermsOf(h.limit(id))) })
 	case n < 11:
-		terms := SlotTerms(h.slots[id], h.entry.Epoch)
+		terms := account.SlotTerms(h.slots[id], h.entry.Epoch)
 		h.commit(func() { h.keeper.Edit(id, terms) })
 	case n < 15:
 		h.editSlot(id)
 	case n < 16:
 		h.commit(func() { h.note("updates", int64(h.keeper.Delete(id))) })
 	case n < 17 && h.oneIn(3):
-		h.commit(func() { h.keeper.Create(id, TermsOf(h.limit(id))) })
+		h.commit(func() { h.keeper.Create(id, account.TermsOf(h.limit(id))) })
 	case n < 19:
 		h.command(&nodev1.QuotaCommand{Reopen: []uint32{id}, ReopenNew: h.oneIn(6)})
 	default:
@@ -365,7 +367,7 @@ func (h *frozenHistory) commit(apply func()) {
 // follow gives the gate an update, and notes what it then derives for one account.
 func (h *frozenHistory) follow(u *nodev1.LedgerUpdate) {
 	h.gate.Apply(u)
-	slots := SlotsOf(u.Slots, h.gate.Deal.Epoch)
+	slots := account.SlotsOf(u.Slots, h.gate.Deal.(longDeal).Deal.Epoch)
 	for _, a := range h.accounts {
 		if u.Epoch != nil {
 			a.EnterEpoch()
@@ -375,7 +377,7 @@ func (h *frozenHistory) follow(u *nodev1.LedgerUpdate) {
 		}
 	}
 	for _, row := range u.Accounts {
-		h.accounts[row.Id] = new(AccountOf(row, h.gate.Deal.Epoch))
+		h.accounts[row.Id] = new(account.FromRow(row, h.gate.Deal.(longDeal).Deal.Epoch))
 	}
 	if a := h.accounts[h.account()]; a != nil && a.Period.Long() {
 		h.deriveLong(h.gate.Account(a.ID))
@@ -386,8 +388,8 @@ func (h *frozenHistory) follow(u *nodev1.LedgerUpdate) {
 	}
 }
 
-func (h *frozenHistory) deriveShort(a *Account, w Window) {
-	d := h.gate.Deal
+func (h *frozenHistory) deriveShort(a *account.Account, w account.Window) {
+	d := h.gate.Deal.(longDeal).Deal
 	_, shares := d.Expected(a, w)
 	h.note("openings of short windows", shares, d.Closed(w), a.ClosedFor(w), a.Predates(w), a.Most())
 	h.note("reserves of short windows", d.Reserve(a, w), d.Drawable(a, w))
@@ -408,7 +410,7 @@ func (h *frozenHistory) deriveShort(a *Account, w Window) {
 	}
 }
 
-func (h *frozenHistory) deriveLong(a *LongAccount) {
+func (h *frozenHistory) deriveLong(a *long.Account) {
 	for w := range h.gate.Windows(a) {
 		d := h.gate.Divide(a, w)
 		h.note("shares of long windows", d.Shares, d.Reserve, d.Lost, d.Granted, h.gate.Closed(a, w), a.Spent(w), a.GrainIn(w))

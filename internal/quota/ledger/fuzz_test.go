@@ -8,9 +8,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/account"
 )
 
-const noon = Time(1_800_014_400_000)
+const noon = account.Time(1_800_014_400_000)
 
 // A testLog applies commands to a ledger, a tenth of a second apart, and keeps its rows.
 type testLog struct {
@@ -21,7 +22,7 @@ type testLog struct {
 
 func (l *testLog) commit(t testing.TB, apply func(Entry)) *nodev1.LedgerUpdate {
 	l.index++
-	e := Entry{Index: l.index, Time: noon + Time(100*l.index), Keeper: "a/keeper", Incarnation: 1, Epoch: 1}
+	e := Entry{Index: l.index, Time: noon + account.Time(100*l.index), Keeper: "a/keeper", Incarnation: 1, Epoch: 1}
 	l.Begin(e)
 	apply(e)
 	u := l.End()
@@ -53,7 +54,7 @@ func everything() *nodev1.QuotaCommand {
 		Presence:  &nodev1.Presence{Gates: []*nodev1.GateRow{{Incarnation: 1, Name: "a/gate"}, {Incarnation: 3, Name: "c/gate"}}},
 		Seal:      &nodev1.Seal{Epoch: 1, Through: 9, Horizon: int64(noon + 3000)},
 		Standings: []*nodev1.StandingRequest{{Account: 1, Weights: []byte{1, 200}}},
-		Draws:     []*nodev1.Draw{{Gate: 1, Account: 2, End: int64(Period(86400).At(noon).End), Units: 500}},
+		Draws:     []*nodev1.Draw{{Gate: 1, Account: 2, End: int64(account.Period(86400).At(noon).End), Units: 500}},
 		Deposits:  []*nodev1.Deposit{{Epoch: 1, Region: "b", Messages: []byte{1}}},
 	}
 }
@@ -64,14 +65,14 @@ func inUse(t testing.TB) *testLog {
 	gates := []*nodev1.GateRow{{Incarnation: 1, Name: "a/gate"}, {Incarnation: 2, Name: "b/gate"}}
 	l.command(t, &nodev1.QuotaCommand{Presence: &nodev1.Presence{Gates: gates}})
 	l.commit(t, func(Entry) {
-		l.Create(1, Terms{Tenant: "t", Period: 1, Limit: 100})
-		l.Create(2, Terms{Tenant: "t", Period: 86400, Limit: 100_000, Cost: 3})
+		l.Create(1, account.Terms{Tenant: "t", Period: 1, Limit: 100})
+		l.Create(2, account.Terms{Tenant: "t", Period: 86400, Limit: 100_000, Cost: 3})
 	})
 	return l
 }
 
 // given returns all that a ledger has given out of a window, or could yet give.
-func given(l *Ledger, a *Account, w Window) int64 {
+func given(l *Ledger, a *account.Account, w account.Window) int64 {
 	units, _ := a.Drawn(w)
 	seen := map[uint64]bool{}
 	for _, r := range l.deal.rosters {
@@ -105,10 +106,10 @@ func FuzzCommands(f *testing.F) {
 			t.Fatalf("one keeper makes %v, and one that restarted makes %v", u, other)
 		}
 		for id := range uint32(2) {
-			for second := range Time(6) {
-				account := l.Account(id + 1)
-				if units := given(l.Ledger, account, account.Period.At(noon+second*1000)); units > account.Limit {
-					t.Fatalf("account %d gives out %d of %d", account.ID, units, account.Limit)
+			for second := range account.Time(6) {
+				terms := l.Account(id + 1)
+				if units := given(l.Ledger, terms, terms.Period.At(noon+second*1000)); units > terms.Limit {
+					t.Fatalf("account %d gives out %d of %d", terms.ID, units, terms.Limit)
 				}
 			}
 		}
@@ -135,7 +136,7 @@ func FuzzRows(f *testing.F) {
 		l.Summary()
 		deal := new(Deal).Update(snapshot)
 		for _, row := range snapshot.Accounts {
-			a := AccountOf(row, deal.Epoch)
+			a := account.FromRow(row, deal.Epoch)
 			deal.Opening(&a, a.Period.At(noon+5000), 1)
 		}
 	})

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/account"
+	"github.com/tollgate/tollgate/internal/quota/long"
 )
 
 // A gate that is cut off may stop, or need a snapshot, before it hears of an award or a delivery. So the ledger keeps a record of each for a
@@ -28,7 +30,7 @@ func (l *Ledger) giveAgain() {
 	}
 	latest := l.deal.Latest()
 	l.given = slices.DeleteFunc(l.given, func(d *nodev1.Deposit) (done bool) {
-		age, receipts := l.time.Sub(Time(d.Time)), l.depositors[d.Gate].GetReceipts()
+		age, receipts := l.time.Sub(account.Time(d.Time)), l.depositors[d.Gate].GetReceipts()
 		switch {
 		case age > keepFramesFor:
 			done = true
@@ -56,12 +58,7 @@ func (l *Ledger) mustHaveHeard(d *nodev1.Deposit, listed bool) bool {
 		}
 		l.dirty[rowKey{depositRow, d.Number}] = true
 	}
-	return listed && l.ticks.Sub(Time(d.ListedSince)) > heardWithin
-}
-
-// Honours reports whether an award in a record is still of use. The account's ID may since have gone to another limit. a may be nil.
-func (a *Account) Honours(award *nodev1.Draw, record *nodev1.Deposit, now Time) bool {
-	return a != nil && a.Created <= record.Index && Time(award.End) > now
+	return listed && l.ticks.Sub(account.Time(d.ListedSince)) > heardWithin
 }
 
 // awardAgain gives a record's awards to a gate that is running, if there is one. They count as drawn already.
@@ -101,7 +98,7 @@ func (l *Ledger) recordGiven() {
 	for _, delivery := range l.update.Deliveries {
 		if g := l.deal.Known(delivery.Gate); g != nil && delivery.Frame == nil { // a frame is kept as it is
 			d := record(delivery.Gate)
-			d.Region, d.Messages = regionName(g.Name), delivery.Messages
+			d.Region, d.Messages = long.RegionName(g.Name), delivery.Messages
 		}
 	}
 	l.trimGiven()

@@ -3,22 +3,21 @@ package ledger
 import (
 	"slices"
 	"time"
+
+	"github.com/tollgate/tollgate/internal/quota/account"
 )
 
-// The ledger dates a lowering or a deletion by the log's time, and takes every gate to have heard of it within heardBy. It then pins
+// The ledger dates a lowering or a deletion by the log's time, and takes every gate to have heard of it within HeardBy. It then pins
 // later windows at the lower limit, or gives the limit a new account. But an entry keeps its time however late it is committed,
 // and gates go on opening windows while the log stands still. So such an edit waits for a seal, like a Change.
-// That shows how far a gate that lacked it can have opened windows, and the ledger relies on no date that was further out than heardBy.
-
-// heardBy is how long after an edit, by the log's time, a gate that lacks it may still open windows.
-const heardBy = 2 * earliestUse
+// That shows how far a gate that lacked it can have opened windows, and the ledger relies on no date that was further out than HeardBy.
 
 // dating is the part of a Ledger that checks the dates of edits. It is empty in format 8.
 type dating struct {
 	// datedEdits wait for a seal. Each stands for the edits from its From on, up to the entry that is its Unsealed.
-	datedEdits []Change
+	datedEdits []account.Change
 	// An edit that is dated lateFrom or after was missed by gates that may have opened windows up to lateUntil.
-	lateFrom, lateUntil Time
+	lateFrom, lateUntil account.Time
 }
 
 // dateEdit is called when this entry makes an edit whose date the ledger will rely on.
@@ -29,13 +28,13 @@ func (l *Ledger) dateEdit() {
 	case n > 0 && (n == most || l.time.Sub(l.datedEdits[n-1].From) < together):
 		l.datedEdits[n-1].Unsealed = l.index
 	default:
-		l.datedEdits = append(l.datedEdits, Change{From: l.time, Unsealed: l.index})
+		l.datedEdits = append(l.datedEdits, account.Change{From: l.time, Unsealed: l.index})
 	}
 }
 
-func (l *Ledger) sealEdits(through uint64, horizon Time) {
-	l.datedEdits = slices.DeleteFunc(l.datedEdits, func(e Change) (sealed bool) {
-		if sealed = e.Unsealed <= through; sealed && horizon.Sub(e.From) > heardBy {
+func (l *Ledger) sealEdits(through uint64, horizon account.Time) {
+	l.datedEdits = slices.DeleteFunc(l.datedEdits, func(e account.Change) (sealed bool) {
+		if sealed = e.Unsealed <= through; sealed && horizon.Sub(e.From) > account.HeardBy {
 			if !l.awaitsLateWindows(e.From) {
 				l.lateFrom = e.From
 			}
@@ -46,20 +45,20 @@ func (l *Ledger) sealEdits(through uint64, horizon Time) {
 }
 
 // awaitsLateWindows reports whether a window that was opened without a late edit may still be in use.
-func (l *Ledger) awaitsLateWindows(now Time) bool {
-	return l.lateUntil != 0 && now <= l.lateUntil.Add(time.Hour+heardBy)
+func (l *Ledger) awaitsLateWindows(now account.Time) bool {
+	return l.lateUntil != 0 && now <= l.lateUntil.Add(time.Hour+account.HeardBy)
 }
 
 // remembersEditsOf reports whether Edits show every limit by which a gate may have dealt a window.
-func (l *Ledger) remembersEditsOf(w Window) bool {
-	since := w.Start.Add(-heardBy)
+func (l *Ledger) remembersEditsOf(w account.Window) bool {
+	since := w.Start.Add(-account.HeardBy)
 	kept := l.editsFrom == 0 || l.editsFrom < since
 	mayBeLate := len(l.datedEdits) > 0 && l.datedEdits[0].From < since
 	return kept && !mayBeLate && w.Start > l.lateUntil
 }
 
 // Trusted returns the time by which accounts lapse and retire. That is now, unless a deletion may have reached gates late.
-func (l *Ledger) Trusted(now Time) Time {
+func (l *Ledger) Trusted(now account.Time) account.Time {
 	if l.awaitsLateWindows(now) {
 		return min(now, l.lateFrom)
 	}

@@ -3,10 +3,11 @@ package ledger
 import (
 	"cmp"
 	"slices"
-	"strings"
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/account"
+	"github.com/tollgate/tollgate/internal/quota/long"
 )
 
 // The roster is the gates that some live keeper hears. A wrong guess here is safe and nearly free: a
@@ -20,7 +21,7 @@ const (
 	longestTick = 400 * time.Millisecond
 
 	// MaxGates bounds a roster.
-	MaxGates = 2048
+	MaxGates = long.MaxSpenders / 2
 	// rostersBeforePruning is how many rosters are made between looks for those that can be dropped.
 	// Each look reads every account. After a gate's crash loop, twice as many can take over 64 KB of a snapshot.
 	rostersBeforePruning, rostersBeforePruningInFormat8 = 64, 128
@@ -28,18 +29,18 @@ const (
 
 // membership is the part of a Ledger from which it makes rosters.
 type membership struct {
-	ticks          Time     // a clock that follows the log's time, but moves by at most longestTick at one entry
-	keepers        []keeper // those that hear any gate, sorted by name
-	keepersChanged bool     // keepers has changed since the latest roster was made
-	regionNames    []string // by index; see regionOf
-	lastGate       uint32   // the highest number that any gate has been given
+	ticks          account.Time // a clock that follows the log's time, but moves by at most longestTick at one entry
+	keepers        []keeper     // those that hear any gate, sorted by name
+	keepersChanged bool         // keepers has changed since the latest roster was made
+	regionNames    []string     // by index; see regionOf
+	lastGate       uint32       // the highest number that any gate has been given
 }
 
 // A keeper is what one keeper last told the log of the gates that it hears.
 type keeper struct {
 	name        string
-	incarnation uint64 // that said so; an entry from any other drops this keeper's list
-	heard       Time   // the value of ticks at its latest entry
+	incarnation uint64       // that said so; an entry from any other drops this keeper's list
+	heard       account.Time // the value of ticks at its latest entry
 	gates       []*nodev1.GateRow
 }
 
@@ -90,21 +91,21 @@ func (l *Ledger) updateRoster() {
 	change := l.announce(latest.Change)
 	if len(latest.Gates) == 0 && latest.Sealed() && latest.From <= l.time {
 		// No gate has been dealt the times from now on, or has drawn on them, so there is nobody to wait for.
-		change = Change{From: l.time}
+		change = account.Change{From: l.time}
 		l.closeRoster(latest, change.From)
 	}
 	l.addRoster(change, gates)
-	l.listSpenders(l.deal.Latest())
+	l.long.ListSpenders()
 }
 
-func (l *Ledger) addRoster(change Change, gates []*nodev1.GateRow) {
+func (l *Ledger) addRoster(change account.Change, gates []*nodev1.GateRow) {
 	number := l.deal.Latest().Number + 1
 	l.putRoster(&nodev1.RosterRow{
 		Number: number, From: int64(change.From), Unsealed: change.Unsealed, Gates: gates, LastGate: l.lastGate,
 		Absences: absenceRows(l.absencesAmong(gates)), Missing: l.missingAmong(gates), Deposited: int64(l.deal.Latest().deposited),
 	})
 	l.recordReturns(gates)
-	if number%rostersBeforePruningInFormat8 == 0 || number%rostersBeforePruning == 0 && !l.long.InFormat8() {
+	if number%rostersBeforePruningInFormat8 == 0 || number%rostersBeforePruning == 0 && !l.deal.InFormat8() {
 		l.dropUnusedRosters()
 	}
 }
@@ -119,7 +120,7 @@ func (l *Ledger) heardGates(latest *Roster) (gates, newcomers []*nodev1.GateRow)
 				continue
 			}
 			known := l.deal.Known(heard.Incarnation)
-			if known != nil && l.regionNames[known.Region] != regionName(known.Name) {
+			if known != nil && l.regionNames[known.Region] != long.RegionName(known.Name) {
 				continue // its region's index has gone to another, so it must restart
 			}
 			listed[heard.Incarnation] = true
@@ -148,8 +149,8 @@ func (l *Ledger) heardGates(latest *Roster) (gates, newcomers []*nodev1.GateRow)
 // regionOf returns the index of a gate's region. Once every index has been given out, a new region takes that of one
 // which is gone. It inherits that region's shares, with all that was spent of them or is in doubt. It fails if none is gone.
 func (l *Ledger) regionOf(gate string) (int, bool) {
-	name := regionName(gate)
-	if !slices.Contains(l.regionNames, name) && len(l.regionNames) < MaxRegions {
+	name := long.RegionName(gate)
+	if !slices.Contains(l.regionNames, name) && len(l.regionNames) < account.MaxRegions {
 		l.regionNames = append(l.regionNames, name)
 	}
 	if i := slices.Index(l.regionNames, name); i >= 0 {
@@ -159,16 +160,11 @@ func (l *Ledger) regionOf(gate string) (int, bool) {
 		if l.isGone(i) {
 			l.regionNames = slices.Clone(l.regionNames)
 			l.regionNames[i] = name
-			l.editRegion(i, func(r *nodev1.RegionRow) { r.Name = name })
+			l.long.RenameRegion(i, name)
 			return i, true
 		}
 	}
 	return -1, false
-}
-
-func regionName(gate string) string {
-	name, _, _ := strings.Cut(gate, "/")
-	return name
 }
 
 // isGone reports whether a region has no gates, and has been away for so long that no part of a window is kept for it.
@@ -177,18 +173,17 @@ func (l *Ledger) isGone(region int) bool {
 	if i := latest.awaits(region); len(latest.Regions[region]) > 0 || i >= 0 && !l.overdue(latest.absences[i]) {
 		return false
 	}
-	isOwn := func(g *nodev1.GateRow) bool { return regionName(g.Name) == l.regionNames[region] }
+	isOwn := func(g *nodev1.GateRow) bool { return long.RegionName(g.Name) == l.regionNames[region] }
 	return !slices.ContainsFunc(l.keepers, func(k keeper) bool { return slices.ContainsFunc(k.gates, isOwn) })
 }
 
 func (l *Ledger) putRoster(row *nodev1.RosterRow) {
-	l.deal = l.deal.Update(&nodev1.LedgerUpdate{Rosters: []*nodev1.RosterRow{row}})
-	l.long.setDeal(l.deal)
+	l.updateDeal(&nodev1.LedgerUpdate{Rosters: []*nodev1.RosterRow{row}})
 	l.update.Rosters = append(l.update.Rosters, row)
 	l.dirty[rowKey{rosterRow, row.Number}] = true
 }
 
-func (l *Ledger) closeRoster(r *Roster, until Time) {
+func (l *Ledger) closeRoster(r *Roster, until account.Time) {
 	row := r.row()
 	row.Until = int64(until)
 	l.putRoster(row)
@@ -196,7 +191,7 @@ func (l *Ledger) closeRoster(r *Roster, until Time) {
 
 func (l *Ledger) sealRosters(through uint64) {
 	for i := 1; i < len(l.deal.rosters); i++ {
-		if r := *l.deal.rosters[i]; r.seal(through, max(l.sealedHorizon, l.deal.rosters[i-1].From-1)) {
+		if r := *l.deal.rosters[i]; r.Seal(through, max(l.sealedHorizon, l.deal.rosters[i-1].From-1)) {
 			l.closeRoster(l.deal.rosters[i-1], r.From)
 			l.putRoster(r.row())
 		}
@@ -206,9 +201,9 @@ func (l *Ledger) sealRosters(through uint64) {
 // dropUnusedRosters drops the old rosters that deal no open window, so that gates which come and go
 // for days do not make the deal grow without end.
 func (l *Ledger) dropUnusedRosters() {
-	old := l.time.Add(-earliestUse)
-	used := map[uint64]bool{} // by the roster's number
-	looked := map[Time]bool{} // the times whose rosters have been found; most accounts share a few
+	old := l.time.Add(-account.EarliestUse)
+	used := map[uint64]bool{}         // by the roster's number
+	looked := map[account.Time]bool{} // the times whose rosters have been found; most accounts share a few
 	var fillTime time.Duration
 	for i := range l.accounts {
 		if a := l.accounts[i]; a.Period != 0 && !a.Period.Long() {
@@ -231,7 +226,7 @@ func (l *Ledger) dropUnusedRosters() {
 			l.dirty[rowKey{rosterRow, r.Number}] = true
 		}
 	}
-	l.deal = l.deal.Update(&nodev1.LedgerUpdate{DroppedRosters: dropped})
+	l.updateDeal(&nodev1.LedgerUpdate{DroppedRosters: dropped})
 	l.update.DroppedRosters = append(l.update.DroppedRosters, dropped...)
 	l.forgetDepositors()
 }

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/account"
 )
 
 // A gate that leaves the roster may be dead, or only paused or cut off, and then it comes back with its units. So the latest
@@ -17,19 +18,19 @@ import (
 const maxMissing = 256
 
 // Missing reports whether any gate that may have had units of a window has gone with them, and whether any such gate may yet return.
-func (d *Deal) Missing(a *Account, w Window) (missing, mayReturn bool) {
+func (d *Deal) Missing(a *account.Account, w account.Window) (missing, mayReturn bool) {
 	return d.missingBy(a, w, math.MaxInt64)
 }
 
 // missingBy is Missing, for the gates that had gone by some time.
-func (d *Deal) missingBy(a *Account, w Window, t Time) (missing, mayReturn bool) {
+func (d *Deal) missingBy(a *account.Account, w account.Window, t account.Time) (missing, mayReturn bool) {
 	rosters, _ := d.candidates(a, w)
 	if len(rosters) == 0 {
 		return false, false
 	}
 	for _, m := range d.Latest().missing {
-		hadUnits := Time(m.Since) > a.DealtAt(w) || rosters[0].Find(m.Incarnation) != nil
-		if hadUnits && !m.HandedOver && Time(m.Since) <= t {
+		hadUnits := account.Time(m.Since) > a.DealtAt(w) || rosters[0].Find(m.Incarnation) != nil
+		if hadUnits && !m.HandedOver && account.Time(m.Since) <= t {
 			missing, mayReturn = true, mayReturn || !m.Replaced
 		}
 	}
@@ -49,15 +50,16 @@ const (
 )
 
 // DoubtOf returns the doubt about a window.
-func (d *Deal) DoubtOf(a *Account, w Window, now Time) Doubt {
+func (d *Deal) DoubtOf(a *account.Account, w account.Window, now account.Time) Doubt {
 	if !a.LoweredIn(w) {
 		return NoDoubt
 	}
-	collected := max(a.edits.lowered, a.slotEdits.lowered).Add(debtsLast)
+	own, slot := a.Lowerings()
+	collected := max(own, slot).Add(debtsLast)
 	if _, mayReturn := d.missingBy(a, w, collected); mayReturn {
 		return SilentDebtor
 	}
-	if now < collected.Add(2*Lead) { // a gate's feed may be behind
+	if now < collected.Add(2*account.Lead) { // a gate's feed may be behind
 		return TooSoon
 	}
 	return NoDoubt
@@ -93,7 +95,7 @@ func (l *Ledger) missingAmong(gates []*nodev1.GateRow) (all []*nodev1.MissingRow
 		listed[g.Incarnation] = true
 	}
 	for _, m := range latest.missing {
-		if listed[m.Incarnation] == m.HandedOver && l.time.Sub(Time(m.Since)) <= longestAbsence {
+		if listed[m.Incarnation] == m.HandedOver && l.time.Sub(account.Time(m.Since)) <= longestAbsence {
 			all = append(all, m)
 		}
 	}

@@ -3,6 +3,8 @@ package ledger
 import (
 	"encoding/binary"
 	"slices"
+
+	"github.com/tollgate/tollgate/internal/quota/account"
 )
 
 // Places names some gates of one region, by their places in the roster that deals a window. A gate that stops passes
@@ -34,7 +36,7 @@ func (p Places) Join(other Places) (joined Places, ok bool) {
 }
 
 // Place returns a gate's own place in a window. It is zero if the gate is not dealt that window, or if that is not yet certain.
-func (d *Deal) Place(a *Account, w Window, incarnation uint64) Places {
+func (d *Deal) Place(a *account.Account, w account.Window, incarnation uint64) Places {
 	if rosters, _ := d.candidates(a, w); len(rosters) == 1 {
 		if g := rosters[0].Find(incarnation); g != nil {
 			return placeOf(g)
@@ -44,13 +46,13 @@ func (d *Deal) Place(a *Account, w Window, incarnation uint64) Places {
 }
 
 // Parts returns the sum of the openings of the gates at some places. While a change is not sealed, it is zero and not final.
-func (d *Deal) Parts(a *Account, w Window, places Places) (units int64, final bool) {
+func (d *Deal) Parts(a *account.Account, w account.Window, places Places) (units int64, final bool) {
 	rosters, standings := d.candidates(a, w)
-	if len(rosters) != 1 || len(standings) != 1 || places.region() >= MaxRegions {
+	if len(rosters) != 1 || len(standings) != 1 || places.region() >= account.MaxRegions {
 		return 0, false
 	}
 	r, s := rosters[0], standings[0]
-	share := r.Shares(a.dealing(w), s)[places.region()]
+	share := r.Shares(a.Dealing(w), s)[places.region()]
 	for _, g := range r.Regions[places.region()] {
 		if !(places & placeOf(g)).Empty() {
 			units += r.Part(a, s, g, share)
@@ -161,7 +163,7 @@ func (s Seats) With(other Seats) Seats {
 
 // AsSeats names some places in the way that can go with those of any other region.
 // The window must be within the gate's horizon, or it might go by another roster than the gate that had the places.
-func (d *Deal) AsSeats(a *Account, w Window, places Places) (s Seats, ok bool) {
+func (d *Deal) AsSeats(a *account.Account, w account.Window, places Places) (s Seats, ok bool) {
 	rosters, standings := d.candidates(a, w)
 	if len(rosters) != 1 || len(standings) != 1 {
 		return s, false
@@ -175,7 +177,7 @@ func (d *Deal) AsSeats(a *Account, w Window, places Places) (s Seats, ok bool) {
 }
 
 // Seats returns a gate's own seats in a window.
-func (d *Deal) Seats(a *Account, w Window, incarnation uint64) (s Seats) {
+func (d *Deal) Seats(a *account.Account, w account.Window, incarnation uint64) (s Seats) {
 	rosters, _ := d.candidates(a, w)
 	g := d.Known(incarnation)
 	if len(rosters) != 1 || g == nil {
@@ -188,7 +190,7 @@ func (d *Deal) Seats(a *Account, w Window, incarnation uint64) (s Seats) {
 		return s
 	}
 	if r := rosters[0]; g.Number > r.LastGate && g.Number-r.LastGate <= maxNewcomers {
-		s.add(MaxRegions + g.Number - r.LastGate - 1)
+		s.add(account.MaxRegions + g.Number - r.LastGate - 1)
 	}
 	for _, absent := range rosters[0].absences {
 		if absent.successor == incarnation {
@@ -199,7 +201,7 @@ func (d *Deal) Seats(a *Account, w Window, incarnation uint64) (s Seats) {
 }
 
 // Undecided returns a gate by its number, if a change that is not sealed leaves its place or its part of a window open.
-func (d *Deal) Undecided(a *Account, w Window, incarnation uint64) (s Seats, ok bool) {
+func (d *Deal) Undecided(a *account.Account, w account.Window, incarnation uint64) (s Seats, ok bool) {
 	rosters, standings := d.candidates(a, w)
 	if len(rosters) <= 1 && len(standings) <= 1 {
 		return s, false
@@ -211,7 +213,7 @@ func (d *Deal) Undecided(a *Account, w Window, incarnation uint64) (s Seats, ok 
 }
 
 // InSeats returns the units in some seats. One counts only once its gate is known to have joined, since the draws before that may have taken it.
-func (d *Deal) InSeats(a *Account, w Window, s Seats) (units int64, final bool) {
+func (d *Deal) InSeats(a *account.Account, w account.Window, s Seats) (units int64, final bool) {
 	units, final = d.inBits(a, w, Seats{Near: s.Near, Far: s.Far})
 	for _, number := range s.numbers() {
 		opening, known := int64(0), false
@@ -223,7 +225,7 @@ func (d *Deal) InSeats(a *Account, w Window, s Seats) (units int64, final bool) 
 	return units, final
 }
 
-func (d *Deal) inBits(a *Account, w Window, s Seats) (units int64, final bool) {
+func (d *Deal) inBits(a *account.Account, w account.Window, s Seats) (units int64, final bool) {
 	if s == (Seats{}) {
 		return 0, true
 	}
@@ -232,7 +234,7 @@ func (d *Deal) inBits(a *Account, w Window, s Seats) (units int64, final bool) {
 	if len(rosters) != 1 || mayHaveGates && len(standings) != 1 {
 		return 0, false
 	}
-	r, dealing, final := rosters[0], a.dealing(w), true
+	r, dealing, final := rosters[0], a.Dealing(w), true
 	if mayHaveGates {
 		shares := r.Shares(dealing, standings[0])
 		for i, g := range r.Gates {
@@ -241,8 +243,8 @@ func (d *Deal) inBits(a *Account, w Window, s Seats) (units int64, final bool) {
 			}
 		}
 	}
-	for bit := uint32(MaxRegions); bit < MaxRegions+maxNewcomers; bit++ {
-		if number := r.LastGate + 1 + bit - MaxRegions; s.has(bit) && number <= d.Latest().LastGate {
+	for bit := uint32(account.MaxRegions); bit < account.MaxRegions+maxNewcomers; bit++ {
+		if number := r.LastGate + 1 + bit - account.MaxRegions; s.has(bit) && number <= d.Latest().LastGate {
 			units += r.seat(dealing, w, number)
 		} else if s.has(bit) {
 			final = false

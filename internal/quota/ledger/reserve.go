@@ -1,6 +1,10 @@
 package ledger
 
-import "math"
+import (
+	"math"
+
+	"github.com/tollgate/tollgate/internal/quota/account"
+)
 
 // A window's reserve is what is dealt to nobody. It serves three purposes.
 //
@@ -24,10 +28,10 @@ const (
 
 // Reserve returns the part of a window that is dealt to nobody, before any draw.
 // While a roster is not sealed, it is the least that the reserve may turn out to be.
-func (d *Deal) Reserve(a *Account, w Window) int64 { return d.leastBeyond(a, w, 0) }
+func (d *Deal) Reserve(a *account.Account, w account.Window) int64 { return d.leastBeyond(a, w, 0) }
 
 // Drawable returns what can still be drawn from a window's reserve.
-func (d *Deal) Drawable(a *Account, w Window) int64 {
+func (d *Deal) Drawable(a *account.Account, w account.Window) int64 {
 	drawn, remembered := a.Drawn(w)
 	if !remembered {
 		return 0
@@ -36,12 +40,12 @@ func (d *Deal) Drawable(a *Account, w Window) int64 {
 }
 
 // leastBeyond returns how much of a window's reserve had not been given out before the gate with a given number joined.
-func (d *Deal) leastBeyond(a *Account, w Window, number uint32) int64 {
+func (d *Deal) leastBeyond(a *account.Account, w account.Window, number uint32) int64 {
 	rosters, _ := d.candidates(a, w)
 	if len(rosters) == 0 {
 		return 0
 	}
-	a = a.dealing(w)
+	a = a.Dealing(w)
 	least := int64(math.MaxInt64)
 	for _, r := range rosters {
 		least = min(least, r.beyond(a, max(number, 1)-1, r.returnsBefore(number)))
@@ -51,7 +55,7 @@ func (d *Deal) leastBeyond(a *Account, w Window, number uint32) int64 {
 
 // newcomersPart returns what a gate has of the reserve of a window that r dealt: its seat, and its region's part if it was the
 // first to return. Draws that were made before the gate joined may have taken some of that. Those made since leave it alone.
-func (d *Deal) newcomersPart(a *Account, w Window, r *Roster, g *Gate) (units int64) {
+func (d *Deal) newcomersPart(a *account.Account, w account.Window, r *Roster, g *Gate) (units int64) {
 	units = r.seat(a, w, g.Number)
 	for i, absent := range r.absences {
 		if absent.successor == g.Incarnation {
@@ -62,19 +66,19 @@ func (d *Deal) newcomersPart(a *Account, w Window, r *Roster, g *Gate) (units in
 }
 
 // seat returns the seat of the gate with a given number.
-func (r *Roster) seat(a *Account, w Window, number uint32) int64 {
+func (r *Roster) seat(a *account.Account, w account.Window, number uint32) int64 {
 	returns := r.returnsBefore(number)
 	return undrawn(a, w, r.beyond(a, number-1, returns), r.beyond(a, number, returns))
 }
 
 // returnersPart returns the part of the region of one of the roster's absences, which has returned.
-func (r *Roster) returnersPart(a *Account, w Window, i int) int64 {
+func (r *Roster) returnersPart(a *account.Account, w account.Window, i int) int64 {
 	lastGate := r.absences[i].lastGate
 	return undrawn(a, w, r.beyond(a, lastGate, i), r.beyond(a, lastGate, i+1))
 }
 
 // undrawn returns how much of a stretch of a window's reserve no draw has taken.
-func undrawn(a *Account, w Window, near, far int64) int64 {
+func undrawn(a *account.Account, w account.Window, near, far int64) int64 {
 	drawn, remembered := a.Drawn(w)
 	if !remembered {
 		return 0
@@ -84,24 +88,26 @@ func undrawn(a *Account, w Window, near, far int64) int64 {
 
 // beyond returns how much is left of the reserve of a window that r deals, once the gates up
 // to a number have had their seats, and so many of the absent regions their parts.
-func (r *Roster) beyond(a *Account, lastGate uint32, returns int) int64 {
-	shared := a.Limit - a.dealt()
+func (r *Roster) beyond(a *account.Account, lastGate uint32, returns int) int64 {
+	shared := a.Limit - a.Dealt()
 	if r.present == 0 && !r.keepsParts(a) {
 		shared = a.Limit // no gate was up
 	}
 	newcomers := min(max(lastGate, r.LastGate)-r.LastGate, maxNewcomers)
-	return beyondSeat(shared, reserveSeats, int(newcomers)) + r.keptFor(a, returns) + a.raised
+	return beyondSeat(shared, reserveSeats, int(newcomers)) + r.keptFor(a, returns) + a.Raised()
 }
 
 // keepsParts reports whether the roster keeps parts of an account's windows for absent regions. A short window has no reserve.
-func (r *Roster) keepsParts(a *Account) bool { return len(r.absences) > 0 && a.Period > ShortPeriod }
+func (r *Roster) keepsParts(a *account.Account) bool {
+	return len(r.absences) > 0 && a.Period > account.ShortPeriod
+}
 
 // keptFor returns the parts of the absent regions, but for the first few to return.
-func (r *Roster) keptFor(a *Account, returns int) int64 {
+func (r *Roster) keptFor(a *account.Account, returns int) int64 {
 	if !r.keepsParts(a) {
 		return 0
 	}
-	return beyondSeat(a.dealt(), r.present+len(r.absences), r.present+returns)
+	return beyondSeat(a.Dealt(), r.present+len(r.absences), r.present+returns)
 }
 
 // beyondSeat deals units round some seats, and returns how many lie in those after the first few.

@@ -7,15 +7,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/tollgate/tollgate/api/route"
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
-)
-
-const (
-	// MaxRegions is how many regions can have gates that are dealt units.
-	MaxRegions = 12
-	// Shards is how many groups tenants are hashed into. Each has one holder in each region.
-	Shards = route.Shards
+	"github.com/tollgate/tollgate/internal/quota/account"
 )
 
 // A Gate is one incarnation of a gate: one life of its process.
@@ -34,26 +27,26 @@ type Gate struct {
 // A Roster lists the gates that are dealt the windows of one stretch of time. It never changes.
 type Roster struct {
 	Number uint64
-	Change
+	account.Change
 	// Until is the From of the next roster, once that is sealed, and zero before.
-	Until Time
+	Until account.Time
 	// LastGate is the highest number that any gate had been given when the roster was made.
 	LastGate uint32
 
 	Gates   []*Gate
-	Regions [MaxRegions][]*Gate
+	Regions [account.MaxRegions][]*Gate
 
 	bytes    int                  // about the size of its row; keepers act on it, so it can change only with the format
 	present  int                  // how many regions have gates
 	absences []absence            // those that have returned come first, in the order in which they did
 	missing  []*nodev1.MissingRow // never edited
 
-	deposited Time   // about when the newest deposit that still waits was made; zero if none waits
-	revision  uint32 // how often missing or deposited has changed
+	deposited account.Time // about when the newest deposit that still waits was made; zero if none waits
+	revision  uint32       // how often missing or deposited has changed
 
 	byNumber      map[uint32]*Gate
 	byIncarnation map[uint64]*Gate
-	holders       [MaxRegions]func() *[Shards]*Gate // by shard; worked out when first needed
+	holders       [account.MaxRegions]func() *[account.Shards]*Gate // by shard; worked out when first needed
 }
 
 // gateRowBytes is about what a gate's numbers take in a roster's row.
@@ -61,15 +54,15 @@ const gateRowBytes = 24
 
 func rosterOf(row *nodev1.RosterRow) *Roster {
 	r := &Roster{
-		Number: row.Number, Change: Change{Time(row.From), row.Unsealed}, Until: Time(row.Until), LastGate: row.LastGate,
+		Number: row.Number, Change: account.Change{From: account.Time(row.From), Unsealed: row.Unsealed}, Until: account.Time(row.Until), LastGate: row.LastGate,
 		byNumber: map[uint32]*Gate{}, byIncarnation: map[uint64]*Gate{}, absences: absencesOf(row.Absences), missing: row.Missing,
-		deposited: Time(row.Deposited), revision: row.Revision,
+		deposited: account.Time(row.Deposited), revision: row.Revision,
 	}
 	for _, m := range row.Missing {
 		r.bytes += gateRowBytes + len(m.Name)
 	}
 	for _, listed := range row.Gates {
-		region := int(listed.Region % MaxRegions)
+		region := int(listed.Region % account.MaxRegions)
 		g := &Gate{
 			Incarnation: listed.Incarnation, Number: listed.Number, Region: region, Name: listed.Name, Address: listed.Address,
 			place: len(r.Regions[region]), seed: hash(listed.Name), Owns: shardSetOf(listed.Shards),
@@ -79,7 +72,7 @@ func rosterOf(row *nodev1.RosterRow) *Roster {
 		r.byNumber[g.Number], r.byIncarnation[g.Incarnation] = g, g
 	}
 	for region, gates := range r.Regions {
-		r.holders[region] = sync.OnceValue(func() *[Shards]*Gate { return holdersAmong(gates) })
+		r.holders[region] = sync.OnceValue(func() *[account.Shards]*Gate { return holdersAmong(gates) })
 		r.present += min(len(gates), 1)
 		seen := map[uint64]bool{}
 		for _, g := range gates {
@@ -121,9 +114,9 @@ func (r *Roster) After(g *Gate) *Gate {
 	return gates[(g.place+1)%len(gates)]
 }
 
-func holdersAmong(gates []*Gate) *[Shards]*Gate {
-	holders := new([Shards]*Gate)
-	for shard := range uint16(Shards) {
+func holdersAmong(gates []*Gate) *[account.Shards]*Gate {
+	holders := new([account.Shards]*Gate)
+	for shard := range uint16(account.Shards) {
 		holders[shard] = slices.MaxFunc(gates, func(a, b *Gate) int { return cmp.Compare(a.Rank(shard), b.Rank(shard)) })
 	}
 	return holders
@@ -139,9 +132,6 @@ func (g *Gate) Rank(shard uint16) uint64 {
 	return (x ^ x>>31) * 0x94d049bb133111eb
 }
 
-// ShardOf returns a tenant's shard.
-func ShardOf(tenant string) uint16 { return route.TagOf(tenant).Shard() }
-
 func hash(s string) uint64 {
 	h := fnv.New64a()
 	h.Write([]byte(s))
@@ -150,54 +140,15 @@ func hash(s string) uint64 {
 }
 
 // Shares divides what an account deals of a window among the regions that have gates.
-func (r *Roster) Shares(a *Account, s Standing) [MaxRegions]int64 {
-	var regions [MaxRegions]int
+func (r *Roster) Shares(a *account.Account, s account.Standing) [account.MaxRegions]int64 {
+	var regions [account.MaxRegions]int
 	live := regions[:0]
-	for region := range MaxRegions {
+	for region := range account.MaxRegions {
 		if len(r.Regions[region]) > 0 {
 			live = append(live, region)
 		}
 	}
-	return a.apportion(a.dealt()-r.keptFor(a, 0), a.GrainBy(s), live, s.Weights)
-}
-
-// apportion divides units among some regions. It uses Jefferson's method of apportionment. Unlike rounding,
-// that never takes a unit from a region when the total grows.
-func (a *Account) apportion(units, grain int64, live []int, weights Weights) (shares [MaxRegions]int64) {
-	if len(live) == 0 {
-		return shares
-	}
-	sum := int64(0)
-	for _, region := range live {
-		sum += int64(weights[region])
-	}
-	if sum == 0 {
-		for _, region := range live {
-			weights[region] = 1
-		}
-		sum = int64(len(live))
-	}
-	grains, left := units/grain, units
-	var whole [MaxRegions]int64
-	for _, region := range live {
-		whole[region] = grains * int64(weights[region]) / sum
-		shares[region] = whole[region] * grain
-		left -= shares[region]
-	}
-	// Ties go to a region that depends on the account, so that tiny limits do not all favour one.
-	first := int(a.ID % uint32(len(live)))
-	for ; left > 0; left -= grain {
-		best := live[first]
-		for i := range live {
-			region := live[(first+i)%len(live)]
-			if int64(weights[region])*(whole[best]+1) > int64(weights[best])*(whole[region]+1) {
-				best = region
-			}
-		}
-		whole[best]++
-		shares[best] += min(left, grain)
-	}
-	return shares
+	return a.Apportion(a.Dealt()-r.keptFor(a, 0), a.GrainBy(s), live, s.Weights)
 }
 
 // Part returns one gate's part of its region's share.
@@ -205,7 +156,7 @@ func (a *Account) apportion(units, grain int64, live []int, weights Weights) (sh
 // The share goes round the gates a grain at a time, like a pack of cards, beginning at the holder. Where
 // there are many gates the holder first takes a few for itself, since the others can reach those in one hop.
 // A holder that owns the shard takes most or all.
-func (r *Roster) Part(a *Account, s Standing, g *Gate, share int64) int64 {
+func (r *Roster) Part(a *account.Account, s account.Standing, g *Gate, share int64) int64 {
 	gates, holder := int64(len(r.Regions[g.Region])), r.Holder(g.Region, a.Shard)
 	turn := (int64(g.place-holder.place) + gates) % gates
 	cards := func(pack int64) int64 {

@@ -7,6 +7,7 @@ import (
 	"pgregory.net/rapid"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/account"
 )
 
 // highestLimit is policy.MaxUnits.
@@ -14,7 +15,7 @@ const highestLimit = 999_999_999_999_999
 
 func anyRoster(t *rapid.T) *Roster {
 	row := new(nodev1.RosterRow)
-	for i, region := range rapid.SliceOfN(rapid.Uint32Range(0, MaxRegions-1), 1, 60).Draw(t, "regions") {
+	for i, region := range rapid.SliceOfN(rapid.Uint32Range(0, account.MaxRegions-1), 1, 60).Draw(t, "regions") {
 		row.Gates = append(row.Gates, &nodev1.GateRow{Incarnation: uint64(i + 1), Number: uint32(i + 1), Region: region, Name: fmt.Sprint(i % 50)})
 	}
 	row.LastGate = uint32(len(row.Gates))
@@ -24,17 +25,17 @@ func anyRoster(t *rapid.T) *Roster {
 	return rosterOf(row)
 }
 
-func anyAccount(t *rapid.T) *Account {
-	return &Account{
-		ID: rapid.Uint32().Draw(t, "id"), Shard: rapid.Uint16Max(Shards-1).Draw(t, "shard"),
-		Period: rapid.SampledFrom([]Period{1, ShortPeriod, 60, MediumPeriod, 86400}).Draw(t, "period"),
+func anyAccount(t *rapid.T) *account.Account {
+	return &account.Account{
+		ID: rapid.Uint32().Draw(t, "id"), Shard: rapid.Uint16Max(account.Shards-1).Draw(t, "shard"),
+		Period: rapid.SampledFrom([]account.Period{1, account.ShortPeriod, 60, account.MediumPeriod, 86400}).Draw(t, "period"),
 		Grain:  rapid.OneOf(rapid.Int64Range(1, 5), rapid.Int64Range(1, 1<<32-1)).Draw(t, "grain"),
 		Limit:  rapid.OneOf(rapid.Int64Range(0, 50), rapid.Int64Range(0, 30000), rapid.Int64Range(0, highestLimit)).Draw(t, "limit"),
 	}
 }
 
 // pieces returns every piece into which a window is cut: each gate's opening, some newcomers' seats, the absent regions' parts, and what can be drawn.
-func pieces(r *Roster, a *Account, s Standing, newcomers uint32) (all []int64) {
+func pieces(r *Roster, a *account.Account, s account.Standing, newcomers uint32) (all []int64) {
 	shares, last := r.Shares(a, s), r.LastGate+newcomers
 	for _, g := range r.Gates {
 		all = append(all, r.Part(a, s, g, shares[g.Region]))
@@ -48,9 +49,9 @@ func pieces(r *Roster, a *Account, s Standing, newcomers uint32) (all []int64) {
 	return append(all, r.beyond(a, last, len(r.absences)))
 }
 
-func anyDivision(t *rapid.T) (*Roster, *Account, Standing, uint32) {
-	s := Standing{grain: rapid.Int64Range(0, 50).Draw(t, "grain of the standing")}
-	copy(s.Weights[:], rapid.SliceOfN(rapid.Byte(), 0, MaxRegions).Draw(t, "weights"))
+func anyDivision(t *rapid.T) (*Roster, *account.Account, account.Standing, uint32) {
+	s := account.Standing{Grain: rapid.Int64Range(0, 50).Draw(t, "grain of the standing")}
+	copy(s.Weights[:], rapid.SliceOfN(rapid.Byte(), 0, account.MaxRegions).Draw(t, "weights"))
 	return anyRoster(t), anyAccount(t), s, rapid.Uint32Max(maxNewcomers).Draw(t, "newcomers")
 }
 

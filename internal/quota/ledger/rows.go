@@ -10,6 +10,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/account"
+	"github.com/tollgate/tollgate/internal/quota/long"
 )
 
 // A rowKey names a saved row. The kinds sort in the order in which Load needs them.
@@ -32,14 +34,8 @@ const (
 	unlistedRow
 )
 
-// shareKey names the row of a region's share, in the even or the odd windows of an account.
-func shareKey(account, parity uint32, region int) rowKey {
-	return rowKey{shareRow, uint64(account)<<16 | uint64(parity)<<8 | uint64(region)}
-}
-
-// share undoes shareKey.
-func (k rowKey) share() (account, parity uint32, region int) {
-	return uint32(k.number >> 16), uint32(k.number >> 8 & 1), int(k.number & 0xff)
+var longKinds = [...]byte{
+	long.RegionRow: regionRow, long.TermsRow: longTermsRow, long.ShareRow: shareRow, long.SlotRow: slotTermsRow, long.UnlistedRow: unlistedRow,
 }
 
 func (k rowKey) bytes() []byte { return binary.BigEndian.AppendUint64([]byte{k.kind}, k.number) }
@@ -53,19 +49,23 @@ func (l *Ledger) Save(write func(key, value []byte)) error {
 	if l.deal.Epoch == 0 {
 		return nil // it has had no entry
 	}
+	var failed error
+	save := func(key rowKey, row *nodev1.LedgerRow) {
+		if row == nil {
+			write(key.bytes(), nil)
+		} else if value, err := (proto.MarshalOptions{Deterministic: true}).Marshal(row); err != nil {
+			failed = err
+		} else {
+			write(key.bytes(), value)
+		}
+	}
 	l.dirty[rowKey{kind: headRow}] = true
 	for key := range l.dirty {
-		var value []byte
-		if row := l.row(key); row != nil {
-			var err error
-			if value, err = (proto.MarshalOptions{Deterministic: true}).Marshal(row); err != nil {
-				return err
-			}
-		}
-		write(key.bytes(), value)
+		save(key, l.row(key))
 	}
 	l.dirty = map[rowKey]bool{} // clear would keep the size of the largest batch, and walk it each time
-	return nil
+	l.long.Save(func(key long.Key, row *nodev1.LedgerRow) { save(rowKey{longKinds[key.Kind], key.Number}, row) })
+	return failed
 }
 
 // row returns the present value of a saved row, or nil if it is to be deleted.
@@ -80,7 +80,7 @@ func (l *Ledger) row(key rowKey) *nodev1.LedgerRow {
 		head := &nodev1.LedgerHead{
 			Epoch: &nodev1.EpochRow{Epoch: l.deal.Epoch, Closed: l.deal.closed, ReopenedAfter: int64(l.deal.reopenedAfter)}, Time: int64(l.time), Ticks: int64(l.ticks),
 			SealedHorizon: int64(l.sealedHorizon), Regions: l.regionNames, LastGate: l.lastGate, LastDeposit: l.lastDeposit, ReopenNew: l.reopenNew,
-			Format: l.long.format, EditsFrom: int64(l.editsFrom), LeaptFrom: int64(l.leaptFrom),
+			Format: l.format, EditsFrom: int64(l.editsFrom), LeaptFrom: int64(l.long.LeaptFrom),
 			IndebtedAt: int64(l.indebtedAt), LateFrom: int64(l.lateFrom), LateUntil: int64(l.lateUntil),
 		}
 		for _, e := range l.datedEdits {
@@ -95,7 +95,7 @@ func (l *Ledger) row(key rowKey) *nodev1.LedgerRow {
 			return &nodev1.LedgerRow{Kind: &nodev1.LedgerRow_Roster{Roster: l.deal.rosters[i].row()}}
 		}
 	case accountRow:
-		return &nodev1.LedgerRow{Kind: &nodev1.LedgerRow_Account{Account: l.accounts[key.number].row(l.deal.Epoch)}}
+		return &nodev1.LedgerRow{Kind: &nodev1.LedgerRow_Account{Account: l.accounts[key.number].Row(l.deal.Epoch)}}
 	case depositRow:
 		for _, held := range [][]*nodev1.Deposit{l.deposits, l.frames, l.given} {
 			if i, found := slices.BinarySearchFunc(held, key.number, func(d *nodev1.Deposit, number uint64) int { return cmp.Compare(d.Number, number) }); found {
@@ -106,34 +106,8 @@ func (l *Ledger) row(key rowKey) *nodev1.LedgerRow {
 		if row := l.depositors[key.number]; row != nil {
 			return &nodev1.LedgerRow{Kind: &nodev1.LedgerRow_Depositor{Depositor: row}}
 		}
-	case regionRow:
-		if r := l.long.regions[key.number]; r != nil {
-			return &nodev1.LedgerRow{Kind: &nodev1.LedgerRow_Region{Region: r}}
-		}
-	case unlistedRow:
-		return &nodev1.LedgerRow{Kind: &nodev1.LedgerRow_Unlisted{Unlisted: l.long.unlisted[key.number/unlistedInRegion][key.number%unlistedInRegion]}}
-	case longTermsRow:
-		if a := l.long.Account(uint32(key.number)); a != nil {
-			return l.termsRow(a.terms)
-		}
-	case slotTermsRow:
-		return l.termsRow(l.long.slots[uint32(key.number)])
-	case shareRow:
-		account, parity, region := key.share()
-		if a := l.long.Account(account); a != nil && region < len(a.shares[parity]) && a.shares[parity][region].End != 0 {
-			return &nodev1.LedgerRow{Kind: &nodev1.LedgerRow_Share{Share: a.shares[parity][region].row(a.ID, region, l.deal.Epoch)}}
-		}
 	}
 	return nil
-}
-
-func (l *Ledger) termsRow(terms *nodev1.LongTermsRow) *nodev1.LedgerRow {
-	if terms == nil {
-		return nil
-	}
-	terms = proto.CloneOf(terms)
-	terms.Epoch = l.deal.Epoch
-	return &nodev1.LedgerRow{Kind: &nodev1.LedgerRow_LongTerms{LongTerms: terms}}
 }
 
 // Load reads one saved row into a new ledger. Rows must come in the order of their keys.
@@ -147,50 +121,48 @@ func (l *Ledger) Load(value []byte) error {
 		l.keepers = append(l.keepers, keeper{name: kind.Keeper.Name, incarnation: kind.Keeper.Incarnation, gates: kind.Keeper.Gates})
 	case *nodev1.LedgerRow_Head:
 		head := kind.Head
-		if len(head.Heard) != len(l.keepers) || head.Epoch == nil || len(head.Regions) > MaxRegions {
+		if len(head.Heard) != len(l.keepers) || head.Epoch == nil || len(head.Regions) > account.MaxRegions {
 			return errors.New("quota ledger: the head does not match the other rows")
 		}
-		l.deal = l.deal.Update(&nodev1.LedgerUpdate{Epoch: head.Epoch})
-		l.long.setDeal(l.deal)
-		l.long.Time = Time(head.Time)
+		l.updateDeal(&nodev1.LedgerUpdate{Epoch: head.Epoch})
+		l.long.Time = account.Time(head.Time)
 		l.setFormat(head.Format)
-		l.time = Time(head.Time)
-		l.ticks = Time(head.Ticks)
-		l.sealedHorizon = Time(head.SealedHorizon)
+		l.time = account.Time(head.Time)
+		l.ticks = account.Time(head.Ticks)
+		l.sealedHorizon = account.Time(head.SealedHorizon)
 		l.reopenNew = head.ReopenNew
-		l.editsFrom = Time(head.EditsFrom)
-		l.leaptFrom = Time(head.LeaptFrom)
-		l.indebtedAt = Time(head.IndebtedAt)
-		l.lateFrom, l.lateUntil = Time(head.LateFrom), Time(head.LateUntil)
+		l.editsFrom = account.Time(head.EditsFrom)
+		l.long.LeaptFrom = account.Time(head.LeaptFrom)
+		l.indebtedAt = account.Time(head.IndebtedAt)
+		l.lateFrom, l.lateUntil = account.Time(head.LateFrom), account.Time(head.LateUntil)
 		for _, e := range head.DatedEdits {
-			l.datedEdits = append(l.datedEdits, Change{From: Time(e.Time), Unsealed: e.Index})
+			l.datedEdits = append(l.datedEdits, account.Change{From: account.Time(e.Time), Unsealed: e.Index})
 		}
 		l.regionNames = head.Regions
 		l.lastGate = head.LastGate
 		l.lastDeposit = head.LastDeposit
 		for i, heard := range head.Heard {
-			l.keepers[i].heard = Time(heard)
+			l.keepers[i].heard = account.Time(heard)
 		}
 	case *nodev1.LedgerRow_Roster:
 		if slices.ContainsFunc(kind.Roster.Gates, func(g *nodev1.GateRow) bool { return int64(g.Region) >= int64(len(l.regionNames)) }) {
 			return fmt.Errorf("quota ledger: roster %d has a gate in an unknown region", kind.Roster.Number)
 		}
-		l.deal = l.deal.Update(&nodev1.LedgerUpdate{Rosters: []*nodev1.RosterRow{kind.Roster}})
-		l.long.setDeal(l.deal)
+		l.updateDeal(&nodev1.LedgerUpdate{Rosters: []*nodev1.RosterRow{kind.Roster}})
 	case *nodev1.LedgerRow_Account:
-		a := AccountOf(kind.Account, l.deal.Epoch)
+		a := account.FromRow(kind.Account, l.deal.Epoch)
 		if a.ID != l.NextID() || a.Period == 0 {
 			return fmt.Errorf("quota ledger: account %d is out of place", a.ID)
 		}
 		if len(l.accounts) == 0 {
-			l.addAccount(Account{})
+			l.addAccount(account.Account{})
 		}
 		l.addAccount(a)
 		l.followers.Set(a.ID, a.Slot)
 		if !a.Latest().Sealed() {
 			l.unsealed = append(l.unsealed, a.ID)
 		}
-		l.long.putAccount(a)
+		l.long.LoadAccount(a)
 	case *nodev1.LedgerRow_Deposit:
 		if kind.Deposit.Given {
 			l.given = append(l.given, kind.Deposit)
@@ -206,7 +178,7 @@ func (l *Ledger) Load(value []byte) error {
 		if !addLongRow(&u, &row) {
 			return errors.New("quota ledger: a row is of an unknown kind")
 		}
-		l.long.applyRows(&u)
+		l.long.LoadRows(&u)
 	}
 	return nil
 }

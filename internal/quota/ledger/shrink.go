@@ -5,11 +5,12 @@ import (
 	"slices"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/account"
 )
 
 // Shrink scales some units of a window, which a gate has from others, for a lowering of the limit from before. They may have come out of
 // any gate's opening, seat or draws, and a lowering shrinks each of those by another factor. So it takes the smallest factor.
-func (d *Deal) Shrink(a *Account, w Window, before, units int64) (kept int64) {
+func (d *Deal) Shrink(a *account.Account, w account.Window, before, units int64) (kept int64) {
 	rosters, standings := d.candidates(a, w)
 	if units <= 0 || len(rosters) == 0 {
 		return 0
@@ -25,7 +26,7 @@ func (d *Deal) Shrink(a *Account, w Window, before, units int64) (kept int64) {
 	earlier := *a
 	earlier.Limit = before
 	scale(a.Limit, before)
-	now, then := a.dealing(w), earlier.dealing(w)
+	now, then := a.Dealing(w), earlier.Dealing(w)
 	for _, r := range rosters {
 		for _, s := range standings {
 			shares, earlierShares := r.Shares(now, s), r.Shares(then, s)
@@ -52,10 +53,10 @@ func (d *Deal) Shrink(a *Account, w Window, before, units int64) (kept int64) {
 // MostOwed returns the most that the gates which are missing can be in debt in a window. That is all by which lowerings have shrunk
 // their sources, and those of the gates that may have handed over to them. It fails if that cannot be told, or a deposit may hold a debt.
 // ownDraws is the draws that the asker holds, which are therefore no missing gate's.
-func (d *Deal) MostOwed(a *Account, w Window, ownDraws int64) (units int64, ok bool) {
+func (d *Deal) MostOwed(a *account.Account, w account.Window, ownDraws int64) (units int64, ok bool) {
 	rosters, standings := d.candidates(a, w)
 	earlier, latest := *a, d.Latest()
-	earlier.Limit = max(a.edits.ceilingOf(w), a.slotEdits.ceilingOf(w))
+	earlier.Limit = a.Ceiling(w)
 	if len(rosters) != 1 || len(standings) != 1 || earlier.Limit == 0 || latest.deposited != 0 {
 		return 0, false
 	}
@@ -69,7 +70,7 @@ func (d *Deal) MostOwed(a *Account, w Window, ownDraws int64) (units int64, ok b
 			accounted[g.Number] = true
 		}
 	}
-	r, s, now, then := rosters[0], standings[0], a.dealing(w), earlier.dealing(w)
+	r, s, now, then := rosters[0], standings[0], a.Dealing(w), earlier.Dealing(w)
 	shares, earlierShares := r.Shares(now, s), r.Shares(then, s)
 	for _, g := range r.Gates {
 		if !accounted[g.Number] {

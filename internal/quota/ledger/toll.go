@@ -1,92 +1,15 @@
 package ledger
 
 import (
-	"math/bits"
 	"slices"
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/account"
+	"github.com/tollgate/tollgate/internal/quota/long"
 )
 
-// A Toll sums up what a bucket's edits have taken away. Units that are on the move remember the toll at which they set out,
-// and pay the difference when they arrive. So they need not know what the edits were. grant/bucket.go says why that keeps the bound.
-type Toll struct {
-	// Units is by how much edits have lowered what may be carried over, with what gates can gain before they have all heard.
-	Units int64
-	// Slowing is by how much they have lowered the rate. So no rate since an earlier toll was above the present one by more than the difference.
-	Slowing int64
-	// Shrink is the sum of the parts, of wholeShrink, that lowerings have taken from all of the bucket's units, wherever those were.
-	// Units leaves those lowerings out. Each lot must pay the whole of that, so it suits only a bucket whose units are at rest.
-	Shrink int64
-}
-
-const wholeShrink = 1 << 24
-
-// Shrunk returns what is left of some units, for a toll that is the difference of two. To add the parts takes more than to multiply them.
-func (t Toll) Shrunk(units int64) int64 {
-	if units <= 0 || t.Shrink <= 0 {
-		return units
-	}
-	hi, lo := bits.Mul64(uint64(units), uint64(max(wholeShrink-t.Shrink, 0)))
-	left, _ := bits.Div64(hi, lo, wholeShrink)
-	return int64(left)
-}
-
-// fullToll is more than a toll can count, and less than a message can carry.
-const fullToll = 1 << 49
-
-// Full reports whether the toll has stopped counting.
-func (t Toll) Full() bool { return max(t.Units, t.Shrink) >= fullToll }
-
-func (t Toll) plus(u Toll) Toll {
-	return Toll{t.Units + u.Units, t.Slowing + u.Slowing, t.Shrink + u.Shrink}
-}
-
-// Minus returns what has been added since an earlier toll.
-func (t Toll) Minus(u Toll) Toll {
-	return Toll{t.Units - u.Units, t.Slowing - u.Slowing, t.Shrink - u.Shrink}
-}
-
-// after returns the toll that follows an edit.
-func (t Toll) after(edit Toll) Toll {
-	if t.Full() {
-		return t
-	}
-	return t.plus(edit)
-}
-
-// Toll returns a bucket's toll. It never falls within an epoch.
-func (a *Account) Toll() Toll {
-	if a.slotEdits.toll.Full() {
-		return Toll{Units: fullToll}
-	}
-	return a.edits.toll.plus(a.slotEdits.toll)
-}
-
-// tollFor returns what an edit of a bucket to some rate and burst adds.
-//
-// A lowering that lots pay for can cost the part of the units that is moving. One that shrinks all units can cost the part that it takes
-// of the burst. So it takes the way that can cost less, as far as the weights say where the units are.
-func (l *Ledger) tollFor(a *Account, weights Weights, rate, burst int64) Toll {
-	if rate == a.Limit && burst >= a.Bucket.Burst {
-		return Toll{}
-	}
-	const (
-		keptBack = 3 // seconds of refill, at most, by which what is carried over is less than the burst
-		unheard  = 5 // windows in which some gates may still go by the old terms, with one to spare
-	)
-	toll := Toll{Units: keptBack*max(rate-a.Limit, 0) + unheard*max(rate, a.Limit), Slowing: max(a.Limit-rate, 0)}
-	lowered := max(a.Bucket.Burst-burst, 0)
-	hi, lo := bits.Mul64(uint64(lowered), wholeShrink)
-	part, rest := bits.Div64(hi, lo, uint64(a.Bucket.Burst))
-	if lowered == 0 || !l.mayBeMoving(a) || int64(part) > l.movingPart(weights) {
-		toll.Units += lowered
-		return toll
-	}
-	toll.Shrink = int64(part + min(rest, 1))
-	toll.Units += keptBack * a.Limit // what is kept back shrinks too
-	return toll
-}
+// This file guesses where a bucket's units are, so that an edit can choose the cheaper kind of account.Toll.
 
 const (
 	findRoomWithin = 10 * time.Second // of a new roster
@@ -94,24 +17,24 @@ const (
 )
 
 // mayBeMoving reports whether a deploy or a cut has left a bucket's units away from their room. The bound holds whatever it says.
-func (l *Ledger) mayBeMoving(a *Account) bool {
+func (l *Ledger) mayBeMoving(a *account.Account) bool {
 	latest := l.deal.Latest()
 	changed := !latest.Sealed() || a.Born < latest.From && l.time.Sub(latest.From) < findRoomWithin
 	gone := slices.ContainsFunc(latest.missing, func(m *nodev1.MissingRow) bool {
-		return !m.HandedOver && a.Born < Time(m.Since) && l.time.Sub(Time(m.Since)) < restartWithin
+		return !m.HandedOver && a.Born < account.Time(m.Since) && l.time.Sub(account.Time(m.Since)) < restartWithin
 	})
-	return a.FillTime() > ShortPeriod.Duration() && (changed || gone || l.deal.MayHideFromBucket(a, l.time))
+	return a.FillTime() > account.ShortPeriod.Duration() && (changed || gone || l.deal.MayHideFromBucket(a, l.time))
 }
 
-// movingPart returns the part, of wholeShrink, that some weights give to the regions whose units may be away from their room.
-func (l *Ledger) movingPart(weights Weights) int64 {
+// movingPart returns the part, of WholeShrink, that some weights give to the regions whose units may be away from their room.
+func (l *Ledger) movingPart(weights account.Weights) int64 {
 	if l.movingRegions == nil { // one entry may edit thousands of limits
 		l.movingRegions = l.findMovingRegions()
 	}
 	var moving, all int64
 	for region, isMoving := range l.movingRegions {
 		weight := int64(weights[region])
-		if weights == (Weights{}) {
+		if weights == (account.Weights{}) {
 			weight = 1
 		}
 		if isMoving {
@@ -121,14 +44,14 @@ func (l *Ledger) movingPart(weights Weights) int64 {
 			all += weight
 		}
 	}
-	return moving * wholeShrink / max(all, 1)
+	return moving * account.WholeShrink / max(all, 1)
 }
 
 // findMovingRegions marks those that have just lost a gate or gained their first, that have one missing, or for which a deposit waits.
-func (l *Ledger) findMovingRegions() *[MaxRegions]bool {
-	moving, latest := new([MaxRegions]bool), l.deal.Latest()
+func (l *Ledger) findMovingRegions() *[account.MaxRegions]bool {
+	moving, latest := new([account.MaxRegions]bool), l.deal.Latest()
 	mark := func(name string) {
-		if region := slices.Index(l.regionNames, name); region >= 0 && region < MaxRegions {
+		if region := slices.Index(l.regionNames, name); region >= 0 && region < account.MaxRegions {
 			moving[region] = true
 		}
 	}
@@ -144,20 +67,12 @@ func (l *Ledger) findMovingRegions() *[MaxRegions]bool {
 	}
 	for _, m := range latest.missing {
 		restarted := slices.ContainsFunc(latest.Gates, func(g *Gate) bool { return g.Name == m.Name })
-		if !m.HandedOver && (!m.Replaced || !restarted && l.time.Sub(Time(m.Since)) < restartWithin) {
-			mark(regionName(m.Name))
+		if !m.HandedOver && (!m.Replaced || !restarted && l.time.Sub(account.Time(m.Since)) < restartWithin) {
+			mark(long.RegionName(m.Name))
 		}
 	}
 	for _, d := range l.deposits {
 		mark(d.Region)
 	}
 	return moving
-}
-
-// TolledFrom is UneditedFrom for the edits that the toll may lack.
-func (a *Account) TolledFrom(editsFrom Time) Time {
-	if a.Toll().Full() {
-		return a.UneditedFrom(editsFrom)
-	}
-	return new(Account).UneditedFrom(editsFrom)
 }

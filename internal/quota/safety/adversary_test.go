@@ -11,8 +11,8 @@ import (
 	"pgregory.net/rapid"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/holder"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/lab/quotasim"
 )
 
@@ -97,7 +97,7 @@ func (a *adversary) gateName() string { return fmt.Sprintf("r%d/gate-%d", a.IntN
 // tick lets a little time pass, and often stops close to the edge of a second.
 func (a *adversary) tick() {
 	if a.pass(a.upTo(300 * time.Millisecond)); a.IntN(4) == 0 {
-		a.now = max(a.now, ledger.Period(1).At(a.now).End.Add(a.upTo(2*tolerance)-tolerance))
+		a.now = max(a.now, account.Period(1).At(a.now).End.Add(a.upTo(2*tolerance)-tolerance))
 	}
 }
 
@@ -573,7 +573,7 @@ func (a *adversary) blink() {
 // waver stops gates, and then their heirs, while changes that bear on the next window wait for their seals. Those may move them past it.
 func (a *adversary) waver() {
 	name := one(a, a.names)
-	a.now = max(a.now, periods[name].At(a.now).End.Add(-ledger.Lead-a.upTo(time.Second)))
+	a.now = max(a.now, periods[name].At(a.now).End.Add(-account.Lead-a.upTo(time.Second)))
 	a.settle()
 	lag := a.lag
 	a.lag = one(a, []time.Duration{0, 3 * time.Second})
@@ -652,7 +652,7 @@ func (a *adversary) join() {
 
 func (a *adversary) edit() {
 	name, units := one(a, a.names), one(a, []int64{0, 1, 7, 20, 21, 100})
-	if periods[name] > ledger.ShortPeriod && a.IntN(4) > 0 {
+	if periods[name] > account.ShortPeriod && a.IntN(4) > 0 {
 		units = one(a, []int64{1100, 2500, 4000}) // enough to have a reserve
 	}
 	a.put(name, limit{units: units, cost: one(a, []int64{1, 1, 1, 2, 3}), shadow: a.IntN(12) == 0})

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/lab/quotasim"
 )
 
@@ -26,7 +26,7 @@ func TestNoHistoryOfOwnersOverspends(t *testing.T) {
 func (a *adversary) assignOwners() {
 	c := new(nodev1.QuotaCommand)
 	for range 1 + a.IntN(3) {
-		shards := make([]byte, ledger.Shards/8)
+		shards := make([]byte, account.Shards/8)
 		for i := range shards {
 			shards[i] = byte(a.Uint32())
 		}

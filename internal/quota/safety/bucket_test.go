@@ -13,6 +13,7 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/lease"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/lab/quotasim"
@@ -31,31 +32,31 @@ type bucketCluster struct {
 }
 
 type bucketEdit struct {
-	at          ledger.Time
+	at          account.Time
 	burst, rate float64
 }
 
 type allows struct {
-	at       ledger.Time
+	at       account.Time
 	calls    int
 	refilled float64 // by then, in all
 }
 
 // A parcel is units on their way between two gates.
 type parcel struct {
-	window      ledger.Window
+	window      account.Window
 	units, room int64
 	epoch       uint64
-	paid        ledger.Toll
+	paid        account.Toll
 }
 
 func (c *bucketCluster) putBucket(limit, burst uint64) {
 	put := &tollgatev1.Limit{Tenant: "t", Limit: limit, WindowSeconds: c.seconds, Burst: burst}
-	terms, fresh := ledger.TermsOf(put), c.account == 0
+	terms, fresh := account.TermsOf(put), c.account == 0
 	var slot *nodev1.Slot
 	if c.plan != 0 {
 		slot = &nodev1.Slot{Number: uint32(c.plan), Edits: c.slots[c.plan].GetEdits(), Limit: put, Closes: c.closes}
-		c.slots[c.plan], terms = slot, ledger.SlotTerms(slot, c.Ledger.Deal().Epoch)
+		c.slots[c.plan], terms = slot, account.SlotTerms(slot, c.Ledger.Deal().Epoch)
 	}
 	if fresh {
 		c.account = c.Ledger.NextID()
@@ -101,10 +102,10 @@ func (c *bucketCluster) spendAll() (allowed int) {
 
 // refilled returns all that the bucket can have gained so far. While gates may go by either of two rates, the higher counts.
 func (c *bucketCluster) refilled() (calls float64) {
-	ends, times := make([]ledger.Time, len(c.edits)), []ledger.Time{c.now}
+	ends, times := make([]account.Time, len(c.edits)), []account.Time{c.now}
 	for i, e := range c.edits {
 		if ends[i] = c.now; i+1 < len(c.edits) {
-			ends[i] = min(ledger.Period(1).At(c.edits[i+1].at.Add(2*time.Second)-1).End.Add(tolerance), c.now)
+			ends[i] = min(account.Period(1).At(c.edits[i+1].at.Add(2*time.Second)-1).End.Add(tolerance), c.now)
 		}
 		times = append(times, e.at, ends[i])
 	}
@@ -127,7 +128,7 @@ func (c *bucketCluster) checkSpans() {
 	next, first := len(c.edits)-1, len(c.edits)-1 // the edits that may be in force as the span begins
 	spent, margin, most := 0, 0.0, c.edits[next]
 	for _, a := range slices.Backward(c.allows) {
-		for ; next > 0 && c.edits[next].at.Add(2*time.Second) > ledger.Period(1).At(a.at.Add(-tolerance)).Start; next-- {
+		for ; next > 0 && c.edits[next].at.Add(2*time.Second) > account.Period(1).At(a.at.Add(-tolerance)).Start; next-- {
 			earlier := c.edits[next-1]
 			most.burst, most.rate, margin = max(most.burst, earlier.burst), max(most.rate, earlier.rate), 2
 		}
@@ -160,7 +161,7 @@ func (c *bucketCluster) withdraw(g *gate, offset time.Duration, most int64) bool
 	if !c.knows(g) {
 		return false
 	}
-	w := ledger.Period(1).At(c.now.Add(offset))
+	w := account.Period(1).At(c.now.Add(offset))
 	paid := g.Table.TollPaid(c.account)
 	units := g.Table.Withdraw(c.account, w, most)
 	c.parcels = append(c.parcels, parcel{w, units, g.Table.LendRoom(c.account, w, units), g.Table.Deal().Epoch, paid})
@@ -176,7 +177,7 @@ func (c *bucketCluster) receive(g *gate, i int) {
 
 // giveWithoutRoom moves all of a gate's units, as a hand-over does.
 func (c *bucketCluster) giveWithoutRoom(from, to *gate) {
-	if w := ledger.Period(1).At(c.now); c.knows(from) {
+	if w := account.Period(1).At(c.now); c.knows(from) {
 		c.parcels = append(c.parcels, parcel{w, from.Table.Withdraw(c.account, w, everything), 0, from.Table.Deal().Epoch, from.Table.TollPaid(c.account)})
 		c.receive(to, len(c.parcels)-1)
 	}
@@ -286,7 +287,7 @@ func playBucket(t quotasim.Tester, scene, history uint64) {
 	// straddle drains at both sides of the next edges, as early and as late as clocks allow.
 	straddle := func() {
 		a.settle()
-		edge := ledger.Period(1).At(a.now.Add(tolerance)).End
+		edge := account.Period(1).At(a.now.Add(tolerance)).End
 		for _, step := range []struct{ at, skew time.Duration }{{23, -24}, {23, 0}, {977, 24}, {1977, 24}} {
 			a.now = edge.Add(step.at * time.Millisecond)
 			for _, g := range a.gates {
@@ -389,7 +390,7 @@ func playBucket(t quotasim.Tester, scene, history uint64) {
 				}
 			}
 		}
-		a.now = ledger.Period(1).At(a.now).End.Add(a.upTo(time.Second))
+		a.now = account.Period(1).At(a.now).End.Add(a.upTo(time.Second))
 		a.settle()
 		gather()
 		for range 1 + a.IntN(2) {
@@ -415,7 +416,7 @@ func playBucket(t quotasim.Tester, scene, history uint64) {
 			g.loading = false
 		}
 		c.spendAll()
-		a.now = ledger.Period(1).At(a.now).End
+		a.now = account.Period(1).At(a.now).End
 		c.spendAll()
 	}
 	// reshape edits the rate, the burst or both, and often undoes an earlier edit.
@@ -640,7 +641,7 @@ func playBucket(t quotasim.Tester, scene, history uint64) {
 		}
 		draw := func() {
 			for _, g := range a.gates {
-				end := ledger.Period(1).At(a.now.Add(someOffset())).End
+				end := account.Period(1).At(a.now.Add(someOffset())).End
 				a.command(&nodev1.QuotaCommand{Draws: []*nodev1.Draw{{Gate: g.Table.Incarnation(), Account: c.account, End: int64(end), Units: everything}}})
 				if !g.loading && a.IntN(3) > 0 {
 					g.catchUp()
@@ -809,7 +810,7 @@ func TestASurplusAndARateThatIsRaisedKeepTheBound(t *testing.T) {
 	for _, g := range others {
 		c.giveWithoutRoom(g, deaf)
 	}
-	c.now = ledger.Period(1).At(c.now).End.Add(900 * time.Millisecond)
+	c.now = account.Period(1).At(c.now).End.Add(900 * time.Millisecond)
 	for _, g := range c.gates {
 		g.catchUp()
 	}
@@ -842,7 +843,7 @@ func TestRoomThatARaiseMovesIsNotFilledTwice(t *testing.T) {
 	c.putBucket(7, 14) // so that it is dealt in whole calls
 	c.putBucket(1, 40)
 	deaf := c.gates[slices.IndexFunc(c.gates, func(g *gate) bool {
-		units, _ := c.Ledger.Deal().Opening(c.Ledger.Account(c.account), ledger.Period(1).At(c.now), g.Table.Incarnation())
+		units, _ := c.Ledger.Deal().Opening(c.Ledger.Account(c.account), account.Period(1).At(c.now), g.Table.Incarnation())
 		return units > 0
 	})]
 	deaf.loading = false
@@ -972,7 +973,7 @@ func TestAGateThatLoadsJustAfterALoweringBorrowsNoRoomOfTheOldBurst(t *testing.T
 	newcomer := c.start("c/gate")
 	newcomer.loading = true
 	c.run(time.Minute)
-	c.now = ledger.Period(8).At(c.now).End
+	c.now = account.Period(8).At(c.now).End
 	c.settle()
 	c.putBucket(3, 300)
 	c.gates[1].catchUp()
@@ -997,7 +998,7 @@ func TestAHandOverFromBeforeAnEditSettlesNothing(t *testing.T) {
 	deaf, heir := c.gates[0], c.gates[1]
 	c.putBucket(1, 1000)
 	c.run(10 * time.Second)
-	w := ledger.Period(1).At(c.now)
+	w := account.Period(1).At(c.now)
 	edition := deaf.Table.SettledEdition(c.account, w)
 	c.putBucket(1, 300)
 	for _, g := range c.gates[1:] {

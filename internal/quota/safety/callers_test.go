@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/holder"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
 )
 
 // callers is a cluster of five regions, with a tenant that makes single calls in several of them. Time passes in
@@ -24,7 +24,7 @@ type callers struct {
 
 type caller struct {
 	gate     *gate
-	calledAt ledger.Time
+	calledAt account.Time
 	woken    <-chan struct{} // nil unless its call is waiting
 }
 

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/grant"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
 )
 
 // A drought is a weather whose one limit is a bucket of 1,000 a day, which gains a call in 86 s.
@@ -15,8 +15,8 @@ type drought struct {
 	*weather
 	bucket   *bucketCluster
 	callers  map[*gate]bool
-	toldAt   ledger.Time // when a gate first said limit_reached
-	sinceSay int         // the calls that have been allowed since
+	toldAt   account.Time // when a gate first said limit_reached
+	sinceSay int          // the calls that have been allowed since
 }
 
 func newDrought(t *testing.T, seed uint64) *drought {
@@ -25,7 +25,7 @@ func newDrought(t *testing.T, seed uint64) *drought {
 	if r.IntN(5) == 0 {
 		names = []string{"r0/gate-0", "r0/gate-1", "r0/gate-2"}
 	}
-	w := &weather{cluster: newCluster(t, names...), Rand: r, cutUntil: map[string]ledger.Time{}, lives: map[*gate]*life{}}
+	w := &weather{cluster: newCluster(t, names...), Rand: r, cutUntil: map[string]account.Time{}, lives: map[*gate]*life{}}
 	w.noDeaths = true // a gate that is taken for dead, and starts late with units on its disk, is Q17
 	for _, g := range w.gates {
 		w.bear(g)

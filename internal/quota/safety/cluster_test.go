@@ -11,6 +11,7 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/lease"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/holder"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
@@ -21,7 +22,7 @@ import (
 
 const (
 	tolerance = quotasim.Tolerance
-	midnight  = ledger.Time(1_800_057_600_000)
+	midnight  = account.Time(1_800_057_600_000)
 )
 
 // The limits that a test can put, by the length of their windows.
@@ -33,7 +34,7 @@ const (
 	names
 )
 
-var periods = [names]ledger.Period{1, 10, 60, 1800}
+var periods = [names]account.Period{1, 10, 60, 1800}
 
 // Histories make much garbage and keep little.
 func init() { debug.SetGCPercent(2000) }
@@ -41,7 +42,7 @@ func init() { debug.SetGCPercent(2000) }
 // A cluster is package quotasim's log and some of its gates, between which nothing moves unless a test moves it.
 type cluster struct {
 	t   quotasim.Tester
-	now ledger.Time   // the true time
+	now account.Time  // the true time
 	lag time.Duration // of the log's time
 	// votersAhead is how far the clocks of most voters are ahead, which shows in their horizons.
 	votersAhead time.Duration
@@ -81,7 +82,7 @@ type backup struct {
 type state struct {
 	limits   [names]limit
 	accounts [names]uint32
-	retires  [names]ledger.Time  // of the accounts whose limits have been deleted
+	retires  [names]account.Time // of the accounts whose limits have been deleted
 	slots    [names]*nodev1.Slot // of a plan that has each limit; never edited
 	lapsed   []lapsedAccount     // never edited
 }
@@ -89,7 +90,7 @@ type state struct {
 // A lapsedAccount has no name, and has yet to retire.
 type lapsedAccount struct {
 	id      uint32
-	retires ledger.Time
+	retires account.Time
 }
 
 type limit struct {
@@ -99,17 +100,17 @@ type limit struct {
 }
 
 type entry struct {
-	at       ledger.Time
+	at       account.Time
 	version  uint64 // the index, as the ledger was told it
 	update   *nodev1.LedgerUpdate
 	limits   [names]limit
-	restored bool        // gates can get past it only by a snapshot
-	horizon  ledger.Time // the highest of any proof that was given while this was the last entry
+	restored bool         // gates can get past it only by a snapshot
+	horizon  account.Time // the highest of any proof that was given while this was the last entry
 }
 
 type window struct {
 	name  int
-	start ledger.Time
+	start account.Time
 }
 
 type gate struct {
@@ -190,15 +191,15 @@ func (c *cluster) beginEpoch() {
 // put makes or edits a limit.
 func (c *cluster) put(name int, l limit) {
 	l.cost = max(l.cost, 1)
-	terms := ledger.Terms{Tenant: fmt.Sprint(name), Period: periods[name], Limit: l.units, Cost: l.cost, Shadow: l.shadow}
+	terms := account.Terms{Tenant: fmt.Sprint(name), Period: periods[name], Limit: l.units, Cost: l.cost, Shadow: l.shadow}
 	c.limits[name] = l
 	c.putAccount(name, terms, &c.limits[name])
 }
 
 // putAccount chooses the account as package store does, and notes it in l.
-func (c *cluster) putAccount(name int, terms ledger.Terms, l *limit) {
+func (c *cluster) putAccount(name int, terms account.Terms, l *limit) {
 	now := c.Ledger.Trusted(c.now.Add(-c.lag))
-	retired := func(retires ledger.Time) bool { return retires != 0 && retires < now }
+	retired := func(retires account.Time) bool { return retires != 0 && retires < now }
 	if id := c.accounts[name]; id != 0 && !retired(c.retires[name]) && c.Ledger.Account(id).HasLapsed(now) {
 		c.lapsed = append(slices.Clip(c.lapsed), lapsedAccount{id, c.retires[name]})
 		c.accounts[name], c.retires[name] = 0, 0
@@ -222,22 +223,22 @@ func (c *cluster) putAccount(name int, terms ledger.Terms, l *limit) {
 	})
 }
 
-func (c *cluster) slotTerms() ledger.Slots {
+func (c *cluster) slotTerms() account.Slots {
 	epoch := c.Ledger.Deal().Epoch
-	return ledger.SlotsOf(slices.DeleteFunc(slices.Clone(c.slots[:]), func(s *nodev1.Slot) bool { return s == nil }), epoch)
+	return account.SlotsOf(slices.DeleteFunc(slices.Clone(c.slots[:]), func(s *nodev1.Slot) bool { return s == nil }), epoch)
 }
 
 // putInPlan edits a plan's limit, which the tenant has if it is on the plan. Otherwise the tenant then joins the plan.
 func (c *cluster) putInPlan(name int, units int64) {
-	account := c.limits[name].account
-	if account == 0 {
+	id := c.limits[name].account
+	if id == 0 {
 		return
 	}
 	slot := &nodev1.Slot{Number: uint32(name + 1), Edits: c.slots[name].GetEdits(), Limit: &tollgatev1.Limit{Limit: uint64(units), WindowSeconds: uint32(periods[name])}}
-	c.slots[name], c.limits[name] = slot, limit{account: account, units: units, cost: 1}
+	c.slots[name], c.limits[name] = slot, limit{account: id, units: units, cost: 1}
 	c.commit(func(l *ledger.Ledger, _ ledger.Entry) {
-		if l.Account(account).Slot == 0 {
-			l.Edit(account, ledger.SlotTerms(slot, l.Deal().Epoch))
+		if l.Account(id).Slot == 0 {
+			l.Edit(id, account.SlotTerms(slot, l.Deal().Epoch))
 		} else {
 			l.EditSlots([]*nodev1.Slot{slot})
 		}
@@ -399,7 +400,7 @@ func (g *gate) reach(index uint64) {
 
 // prove gives the gate a proof of the last entry, which takes effect once the gate has that entry.
 func (g *gate) prove() {
-	last, horizon := &g.log[g.last()], g.now.Add(g.votersAhead+ledger.Lead)
+	last, horizon := &g.log[g.last()], g.now.Add(g.votersAhead+account.Lead)
 	last.horizon = max(last.horizon, horizon)
 	g.lease.Prove(g.Now().Mono, g.last())
 	g.Prove(horizon, g.epoch, g.last())

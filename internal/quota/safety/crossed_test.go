@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/lab/quotasim"
 )
 
@@ -19,7 +19,7 @@ type crossing struct {
 
 func newCrossing(t *testing.T, seed uint64) *crossing {
 	r := rand.New(rand.NewPCG(seed, 23))
-	w := &weather{cluster: newCluster(t, drawGates(r)...), Rand: r, cutUntil: map[string]ledger.Time{}, lives: map[*gate]*life{}, noDeaths: true}
+	w := &weather{cluster: newCluster(t, drawGates(r)...), Rand: r, cutUntil: map[string]account.Time{}, lives: map[*gate]*life{}, noDeaths: true}
 	w.edge = periods[perMinute].At(w.now).End
 	w.now = w.edge.Add(-22 * time.Second)
 	for _, g := range w.gates {

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/holder"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
 )
 
 // A gate that is out of touch may open no window of the present second, and so can neither give nor take units in it.
@@ -132,7 +132,7 @@ func TestAGateThatHasAbandonedItsUnitsHandsThemOverNoMore(t *testing.T) {
 	c.run(8 * time.Second)
 	east.HandOver()
 	east.catchUp()
-	if left := east.Table.Holding(c.account, ledger.Period(1).At(c.now)).Units; left >= east.Table.Terms(c.account).Cost {
+	if left := east.Table.Holding(c.account, account.Period(1).At(c.now)).Units; left >= east.Table.Terms(c.account).Cost {
 		t.Errorf("it still has %d calls", left/east.Table.Terms(c.account).Cost)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/holder"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
@@ -266,7 +267,7 @@ func TestASlowBucketKeepsItsUnits(t *testing.T) {
 			for range 100 {
 				g.Table.Charge([]uint32{c.account}, g.Now(), false, new(grant.Bill))
 			}
-			return int(g.Table.Holding(c.account, ledger.Period(1).At(c.now)).Spent / g.Table.Account(c.account).Cost)
+			return int(g.Table.Holding(c.account, account.Period(1).At(c.now)).Spent / g.Table.Account(c.account).Cost)
 		},
 		"cuts": func(c *bucketCluster, _ *rand.Rand) int {
 			for _, g := range slices.Clone(c.gates) {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/account"
 )
 
 // A lot pays less for the windows that had no gate. These are the ways in which gates can gain units of those all the same.
@@ -89,7 +89,7 @@ func TestALotPaysInFullForTheWindowsThatWereDrawnOn(t *testing.T) {
 	drawn := int64(0)
 	for range 50 {
 		c.pass(time.Second)
-		end := ledger.Period(1).At(c.now).End
+		end := account.Period(1).At(c.now).End
 		c.command(&nodev1.QuotaCommand{Draws: []*nodev1.Draw{{Gate: g.Table.Incarnation(), Account: c.account, End: int64(end), Units: everything}}})
 		g.catchUp()
 		c.withdraw(g, 0, everything)
@@ -115,14 +115,14 @@ func TestALotPaysInFullForDrawsThatItsReceiverHasYetToHearOf(t *testing.T) {
 	unlisted := c.gates[0]
 	unlisted.leaving = true
 	c.settle()
-	firstEmpty := ledger.Period(1).At(c.Ledger.Deal().Latest().From - 1).End
+	firstEmpty := account.Period(1).At(c.Ledger.Deal().Latest().From - 1).End
 	c.votersAhead = time.Minute // as above
 	unlisted.catchUp()
 	g := c.start("b/gate")
 	c.settle()
 	drawAt := func(after time.Duration) {
 		c.pass(firstEmpty.Add(after).Sub(c.now))
-		end := ledger.Period(1).At(c.now).End
+		end := account.Period(1).At(c.now).End
 		c.command(&nodev1.QuotaCommand{Draws: []*nodev1.Draw{{Gate: g.Table.Incarnation(), Account: c.account, End: int64(end), Units: everything}}})
 		g.catchUp()
 		c.withdraw(g, 0, 0) // which opens the window

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
@@ -331,7 +331,7 @@ func raiseDuringDeploy(t *testing.T, least int) {
 }
 
 // lastStop returns when a gate last handed over.
-func (s *judgedWeather) lastStop() (at ledger.Time) {
+func (s *judgedWeather) lastStop() (at account.Time) {
 	for _, l := range s.lives {
 		at = max(at, l.handedOver)
 	}

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/grant"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/lab/quotasim"
 )
 
@@ -21,14 +21,14 @@ type squall struct {
 	stops        map[*gate]*stopping
 	lossIn       int // one in so many frames and commands is lost, late or repeated; none if it is zero
 	callsIn      int // each gate has a call at one in so many steps; zero has the tenant spend all that it can
-	stalledUntil ledger.Time
-	sealsFrom    ledger.Time
+	stalledUntil account.Time
+	sealsFrom    account.Time
 }
 
 // stopping is how far a gate has come with its stop.
 type stopping struct {
 	step             int
-	since, lendUntil ledger.Time
+	since, lendUntil account.Time
 }
 
 func newSquall(t *testing.T, seed uint64, units int64, gates ...string) *squall {
@@ -36,7 +36,7 @@ func newSquall(t *testing.T, seed uint64, units int64, gates ...string) *squall 
 	if len(gates) == 0 {
 		gates = drawGates(r)
 	}
-	w := &weather{cluster: newCluster(t, gates...), Rand: r, cutUntil: map[string]ledger.Time{}, lives: map[*gate]*life{}}
+	w := &weather{cluster: newCluster(t, gates...), Rand: r, cutUntil: map[string]account.Time{}, lives: map[*gate]*life{}}
 	w.put(perMinute, limit{units: units})
 	w.edge = periods[perMinute].At(w.now).End
 	w.now = w.edge.Add(-22 * time.Second)
@@ -163,7 +163,7 @@ func (s *squall) goOnStopping(g *gate, l *life) {
 	switch {
 	case at.step == 0 && hasLent:
 	case at.step == 1 && (!leased || waited > 2500*time.Millisecond || s.now >= at.lendUntil ||
-		len(slices.DeleteFunc(h.Edges(now, at.since.Add(ledger.Lead+2*time.Second)), h.KnowsItsPartAt)) == 0):
+		len(slices.DeleteFunc(h.Edges(now, at.since.Add(account.Lead+2*time.Second)), h.KnowsItsPartAt)) == 0):
 		s.note("%s hands over", g.name)
 		for next := uint32(1); next != 0; g.SendFrames() {
 			next = h.HandOver(next, now)

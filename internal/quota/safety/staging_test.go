@@ -9,6 +9,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 )
 
@@ -18,7 +19,7 @@ import (
 func (c *cluster) stage(name int, units int64) {
 	if c.limits[name].account == 0 && !c.isStaged(name) {
 		c.slots[name] = &nodev1.Slot{Number: uint32(name + 1), Closes: 1, Aside: !c.inFormat8, Limit: &tollgatev1.Limit{Limit: uint64(units), WindowSeconds: uint32(periods[name])}}
-		terms := ledger.SlotTerms(c.slots[name], c.epoch)
+		terms := account.SlotTerms(c.slots[name], c.epoch)
 		terms.Tenant = fmt.Sprint(name)
 		c.putAccount(name, terms, new(limit))
 	}

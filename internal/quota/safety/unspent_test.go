@@ -5,8 +5,8 @@ import (
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/holder"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
@@ -311,7 +311,7 @@ func TestAGateThatStopsBeforeASealPassesOnWhatItTurnsOutToBeDealt(t *testing.T) 
 			west := c.gates[1]
 			c.put(perHalfHour, limit{units: 600})
 			c.settle()
-			c.now = periods[perHalfHour].At(c.now).End.Add(-ledger.Lead - 200*time.Millisecond)
+			c.now = periods[perHalfHour].At(c.now).End.Add(-account.Lead - 200*time.Millisecond)
 			c.command(change(c))
 			announced := c.last()
 			c.pass(300 * time.Millisecond)

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/holder"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/lab/quotasim"
 )
 
@@ -28,12 +28,12 @@ type weather struct {
 	*cluster
 	*rand.Rand
 	flights  []flight
-	cutUntil map[string]ledger.Time // by region
+	cutUntil map[string]account.Time // by region
 	lives    map[*gate]*life
 	inPlan   bool
 	noDeaths bool // no gate is taken for dead before another starts under its name
 	// edge is when the window that is judged begins, or zero if it is the one that the history begins in.
-	edge ledger.Time
+	edge account.Time
 	// sealsAfter is how long a change waits for its seal.
 	sealsAfter time.Duration
 
@@ -46,7 +46,7 @@ type weather struct {
 
 // A flight is a frame or a command on its way.
 type flight struct {
-	due     ledger.Time
+	due     account.Time
 	from    string // a region
 	parcel  holder.Parcel
 	command *nodev1.QuotaCommand
@@ -55,12 +55,12 @@ type flight struct {
 
 type life struct {
 	lag                 time.Duration // of its feed
-	heard               ledger.Time   // by the log
-	pausedUntil         ledger.Time
-	stopsAt, handedOver ledger.Time
+	heard               account.Time  // by the log
+	pausedUntil         account.Time
+	stopsAt, handedOver account.Time
 	busy                bool
-	deafUntil           ledger.Time // until then it is heard, and hears nothing of the log
-	needsSnapshot       bool        // its keeper no longer has the entries that it lacks
+	deafUntil           account.Time // until then it is heard, and hears nothing of the log
+	needsSnapshot       bool         // its keeper no longer has the entries that it lacks
 }
 
 const weatherStep = 50 * time.Millisecond
@@ -72,7 +72,7 @@ func regionOf(name string) string {
 
 func newWeather(t *testing.T, seed uint64) *weather {
 	r := rand.New(rand.NewPCG(seed, 7))
-	w := &weather{cluster: newCluster(t, drawGates(r)...), Rand: r, cutUntil: map[string]ledger.Time{}, lives: map[*gate]*life{}, inPlan: r.IntN(2) == 0}
+	w := &weather{cluster: newCluster(t, drawGates(r)...), Rand: r, cutUntil: map[string]account.Time{}, lives: map[*gate]*life{}, inPlan: r.IntN(2) == 0}
 	for _, g := range w.gates {
 		w.bear(g)
 	}
@@ -89,7 +89,7 @@ func (w *weather) bear(g *gate) {
 
 func (w *weather) isCut(region string) bool { return w.now < w.cutUntil[region] }
 
-func (w *weather) after(most time.Duration) ledger.Time {
+func (w *weather) after(most time.Duration) account.Time {
 	return w.now.Add(time.Duration(w.Int64N(int64(most))))
 }
 
@@ -281,7 +281,7 @@ func (w *weather) step() {
 
 // tendLog lists the gates that have been heard lately, and reports those that have died.
 func (w *weather) tendLog() {
-	if w.now/ledger.Time(weatherStep/time.Millisecond)%3 != 0 {
+	if w.now/account.Time(weatherStep/time.Millisecond)%3 != 0 {
 		return
 	}
 	c := presence(slices.DeleteFunc(slices.Clone(w.gates), func(g *gate) bool { return g.leaving || w.now.Sub(w.lives[g].heard) > time.Second })...)

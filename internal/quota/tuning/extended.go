@@ -3,7 +3,7 @@ package tuning
 import (
 	"math"
 
-	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/account"
 )
 
 // Most of an extended window passes with no calls, and what matters then is the burst that each region could allow.
@@ -11,7 +11,7 @@ import (
 
 // Extended reports whether a short window lasts long enough for several trades, and so is traded by the rules in this file.
 // Long windows, of an hour or more, are not the holders' concern: marks.go has their rules.
-func Extended(p ledger.Period) bool { return p >= 5 }
+func Extended(p account.Period) bool { return p >= 5 }
 
 const (
 	// UsualPart is the resting part of a tenant's usual region. The promise is half, and a crash must not forfeit over 60%.
@@ -25,7 +25,7 @@ const (
 )
 
 // Claims returns how many calls' worth to ask of each region, to bring this one back to its resting part.
-func (p *Params) Claims(m *Market) (wants [ledger.MaxRegions]float64) {
+func (p *Params) Claims(m *Market) (wants [account.MaxRegions]float64) {
 	p.forecast(m, m.Here)
 	total := 0.0
 	for i := range m.Regions {
@@ -40,7 +40,7 @@ func (p *Params) Claims(m *Market) (wants [ledger.MaxRegions]float64) {
 	if !m.Calm || total < leastClaim || m.Reserve >= 1 || here.Has >= min(low, burstCalls) || m.Left < 2 {
 		return wants
 	}
-	var spare [ledger.MaxRegions]float64
+	var spare [account.MaxRegions]float64
 	allSpare := 0.0
 	for i, r := range m.Regions {
 		if i != m.Here && !r.Busy {
@@ -88,7 +88,7 @@ func (p *Params) Draw(m *Market, opening float64) float64 {
 	}
 	// A crash forfeits what has been drawn, so a draw covers only a few seconds, or a small part of the limit.
 	size := m.Limit / 100
-	if m.Period <= ledger.MediumPeriod {
+	if m.Period <= account.MediumPeriod {
 		size = min(m.Limit/12, 1.5*rate*m.Left)
 	}
 	return math.Ceil(max(min(3, m.Left)*rate+backlog, size, ready*1.5-here.Has, 1))

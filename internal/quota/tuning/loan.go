@@ -1,15 +1,15 @@
 package tuning
 
-import "github.com/tollgate/tollgate/internal/quota/ledger"
+import "github.com/tollgate/tollgate/internal/quota/account"
 
 // UsesLoans reports whether a gate that lacks units of an account borrows them from a neighbour, without asking the holder.
 // The holder must follow longer windows closely, since it says when they are spent. A bucket's units need room to go with them.
-func UsesLoans(a *ledger.Account) bool {
+func UsesLoans(a *account.Account) bool {
 	return a.Period != 0 && !Extended(a.Period) && a.Bucket.Burst == 0
 }
 
 // Likely returns how many calls a gate should get in the coming seconds.
-func (m *Meter) Likely(now Moment, seconds float32, p ledger.Period) float32 {
+func (m *Meter) Likely(now Moment, seconds float32, p account.Period) float32 {
 	if m.observed == 0 {
 		return 0
 	}

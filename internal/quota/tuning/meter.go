@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/account"
 )
 
 // A Moment is a reading of a gate's monotonic clock, in milliseconds. It wraps after 49 days, so only
@@ -44,7 +44,7 @@ const fastSpan = 0.2
 const freshFor = 120
 
 // spans returns the lifetime of a call in the slow count and the middle one.
-func spans(p ledger.Period) (slow, mid float32) {
+func spans(p account.Period) (slow, mid float32) {
 	if p == 1 {
 		return 20, 0.6
 	}
@@ -58,7 +58,7 @@ func sqrt(x float32) float32 { return float32(math.Sqrt(float64(x))) }
 func decay(x float32) float32 { return 1 / (1 + x*(1+x*(0.5+x/6))) }
 
 // aged returns the meter as it stands after some seconds without a call.
-func (m Meter) aged(seconds float32, p ledger.Period) Meter {
+func (m Meter) aged(seconds float32, p account.Period) Meter {
 	slow, mid := spans(p)
 	kept := decay(seconds / slow)
 	m.slow *= kept
@@ -69,7 +69,7 @@ func (m Meter) aged(seconds float32, p ledger.Period) Meter {
 }
 
 // Add counts a call.
-func (m *Meter) Add(now Moment, p ledger.Period) {
+func (m *Meter) Add(now Moment, p account.Period) {
 	if m.observed == 0 {
 		m.last, m.observed = now, float32(min(2*p, 10))
 	} else if gap := now.Since(m.last); gap > 0 {
@@ -91,7 +91,7 @@ func (m *Meter) Add(now Moment, p ledger.Period) {
 }
 
 // Short reports whether a gate may run out before a short window ends. Call it just after Add.
-func (m *Meter) Short(calls, secondsLeft float32, p ledger.Period) bool {
+func (m *Meter) Short(calls, secondsLeft float32, p account.Period) bool {
 	_, mid := spans(p)
 	expected := max(m.slow/m.observed, (m.mid-1)/mid) * secondsLeft
 	spare, clump := calls-expected, clumpOf(m.excess)
@@ -111,7 +111,7 @@ func clumpOf(excess float32) float32 {
 }
 
 // Read returns the demand as it stands. If the calls have plainly changed pace, the steady rate starts afresh.
-func (m *Meter) Read(now Moment, p ledger.Period) Demand {
+func (m *Meter) Read(now Moment, p account.Period) Demand {
 	if m.observed == 0 {
 		return Demand{Idle: Forever}
 	}

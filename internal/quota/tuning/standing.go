@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/account"
 )
 
 // UsualAfter is how many calls in a row make a region a tenant's usual one. The promise is ten, and a
@@ -34,8 +34,8 @@ func Usual(m *Market, seconds float64) bool {
 // and age is for how many seconds it has.
 //
 // It is worth one only to a region that would gain, so that one region proposes and not all five.
-func (p *Params) Standing(m *Market, usual bool, age float64) (parts [ledger.MaxRegions]float64, worthwhile bool) {
-	var means [ledger.MaxRegions]float64
+func (p *Params) Standing(m *Market, usual bool, age float64) (parts [account.MaxRegions]float64, worthwhile bool) {
+	var means [account.MaxRegions]float64
 	var calls, excess, dealt float64
 	for i, r := range m.Regions {
 		means[i] = float64(r.Demand.Steady) * float64(m.Period)
@@ -82,7 +82,7 @@ func (p *Params) Standing(m *Market, usual bool, age float64) (parts [ledger.Max
 // divide adds to parts until they come to total, giving each piece to the region most likely to use it.
 func divide(parts, means []float64, clump, total float64) {
 	const pieces = 100
-	var scores [ledger.MaxRegions]float64
+	var scores [account.MaxRegions]float64
 	step, left := math.Ceil(total/pieces), total
 	for i := range parts {
 		if total >= 4*float64(len(parts)) {

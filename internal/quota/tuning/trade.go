@@ -4,12 +4,12 @@ import (
 	"math"
 	"slices"
 
-	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/account"
 )
 
 // A Market is one window of one account, as one region's holder sees it.
 type Market struct {
-	Period  ledger.Period
+	Period  account.Period
 	Wait    float64 // the seconds until the window starts; zero if it has
 	Left    float64 // the seconds that it has to run, from its start or from now
 	Reserve float64 // the calls that can still be drawn
@@ -20,7 +20,7 @@ type Market struct {
 	Regions []RegionView
 
 	// These are set by forecast, and are of no use before it.
-	outlooks [ledger.MaxRegions]outlook // parallel to Regions
+	outlooks [account.MaxRegions]outlook // parallel to Regions
 	clump    float64
 }
 
@@ -50,7 +50,7 @@ func (m *Market) span() float64 {
 	switch {
 	case m.Reserve >= 1:
 		return min(m.Left, drawTakes)
-	case m.Period > ledger.MediumPeriod:
+	case m.Period > account.MediumPeriod:
 		return min(m.Left, 3)
 	}
 	return min(m.Left, 60)
@@ -59,7 +59,7 @@ func (m *Market) span() float64 {
 // mostHeld returns how many calls one region may gather. Before a window begins, that is a usual region's part: the retries for which it
 // asks may never come, and its death would forfeit the whole window. One of a few seconds is over too soon for that to matter.
 func (m *Market) mostHeld() float64 {
-	if m.Wait == 0 || m.Period <= ledger.ShortPeriod {
+	if m.Wait == 0 || m.Period <= account.ShortPeriod {
 		return math.Inf(1)
 	}
 	return math.Ceil(UsualPart * m.Limit)
@@ -67,7 +67,7 @@ func (m *Market) mostHeld() float64 {
 
 // forecast works out every region's outlook. surging is the region that is asking.
 func (p *Params) forecast(m *Market, surging int) {
-	var rates [ledger.MaxRegions]float64
+	var rates [account.MaxRegions]float64
 	var total, excess float64
 	for i, r := range m.Regions {
 		rates[i] = p.rate(r.Demand, m.Period)
@@ -163,7 +163,7 @@ func (p *Params) value(m *Market, region int, n, delay float64) float64 {
 // loss is the value of a region's nth unit when it is asked to give that up. In a window of hours any
 // region may get a call, so it parts with its last few units only for a pressing need.
 func (p *Params) loss(m *Market, region int, n float64) float64 {
-	if m.Period > ledger.MediumPeriod {
+	if m.Period > account.MediumPeriod {
 		return p.value(m, region, n, 0) + p.Keep/n
 	}
 	return p.value(m, region, n, 0)
@@ -171,7 +171,7 @@ func (p *Params) loss(m *Market, region int, n float64) float64 {
 
 // AtRisk reports whether a region may be short by enough to be worth a request at the given price. It is
 // cheap, and spares most accounts the rest.
-func (p *Params) AtRisk(has float64, d Demand, period ledger.Period, left, price float64) bool {
+func (p *Params) AtRisk(has float64, d Demand, period account.Period, left, price float64) bool {
 	expected := p.rate(d, period)*left + float64(d.Backlog)
 	clump := float64(clumpOf(d.Excess))
 	const margin = 2.5 // standard deviations
@@ -185,7 +185,7 @@ func (p *Params) Tight(m *Market) bool {
 }
 
 // Requests returns how many calls' worth to ask of each region. A request must be expected to save price calls.
-func (p *Params) Requests(m *Market, price float64) (wants [ledger.MaxRegions]float64) {
+func (p *Params) Requests(m *Market, price float64) (wants [account.MaxRegions]float64) {
 	if float64(m.Regions[m.Here].Demand.Idle) > min(float64(m.Period), 30)+1 {
 		return wants // or regions that get no calls would pass the last units round among themselves
 	}
@@ -212,13 +212,13 @@ func (p *Params) Requests(m *Market, price float64) (wants [ledger.MaxRegions]fl
 const biddingSteps = 48
 
 // bid takes a step at a time from the region that would miss it least, for as long as it is worth more here.
-func (p *Params) bid(m *Market, step, price float64) (wants [ledger.MaxRegions]float64) {
+func (p *Params) bid(m *Market, step, price float64) (wants [account.MaxRegions]float64) {
 	has := m.outlooks[m.Here].has
 	if first := p.value(m, m.Here, has+1, 0); first <= p.Friction || first*step*biddingSteps < price {
 		return wants
 	}
 	// For each region, gains has the calls that all its steps so far would save, and costs what a unit of its next step is worth to it.
-	var gains, costs [ledger.MaxRegions]float64
+	var gains, costs [account.MaxRegions]float64
 	next := func(i int) float64 { return min(step, math.Floor(m.outlooks[i].has-wants[i]+0.5)) }
 	quote := func(i int) {
 		costs[i] = math.Inf(1)

@@ -1,11 +1,10 @@
-package ledger
+package account
 
 import (
 	"iter"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
-	"github.com/tollgate/tollgate/internal/sys/prefetch"
 )
 
 // Terms are what an operator sets of an account.
@@ -20,8 +19,8 @@ type Terms struct {
 	Slot   uint32
 	Closes Time
 	edits  Edits
-	// aside is set while the limit is only staged, if its window is under an hour. An account that follows it keeps the terms that it has.
-	aside bool
+	// Aside is set while the limit is only staged, if its window is under an hour. An account that follows it keeps the terms that it has.
+	Aside bool
 }
 
 // TermsOf returns the terms of a limit.
@@ -38,7 +37,7 @@ func SlotTerms(s *nodev1.Slot, epoch uint64) Terms {
 	t := TermsOf(s.Limit)
 	t.Slot, t.Closes = s.Number, Time(s.Closes)
 	t.edits = editsOf(s.Edits, epoch)
-	t.aside = s.Aside && !t.Period.Long() && t.Bucket.Burst == 0
+	t.Aside = s.Aside && !t.Period.Long() && t.Bucket.Burst == 0
 	if s.Epoch != epoch {
 		t.Closes = min(t.Closes, 1) // as in Account.EnterEpoch
 	}
@@ -47,8 +46,8 @@ func SlotTerms(s *nodev1.Slot, epoch uint64) Terms {
 
 // Take gives the account new terms. Its tenant and its period never change.
 func (a *Account) Take(t Terms) {
-	a.Slot, a.slotEdits, a.lapses = t.Slot, t.edits, 0
-	if t.aside {
+	a.Slot, a.slotEdits, a.Lapses = t.Slot, t.edits, 0
+	if t.Aside {
 		return
 	}
 	a.Limit = t.Limit
@@ -81,9 +80,9 @@ func (s Slots) Resolve(row *nodev1.AccountRow, epoch uint64) *nodev1.AccountRow 
 	if !ok {
 		return row
 	}
-	a := AccountOf(row, epoch)
+	a := FromRow(row, epoch)
 	a.Take(t)
-	return a.row(epoch)
+	return a.Row(epoch)
 }
 
 // Followers holds the slot that each account follows, by ID. Accounts are large, so to read millions of them for an edit
@@ -125,25 +124,3 @@ func (f Followers) Of(slots Slots, from, to uint32) iter.Seq2[uint32, *Terms] {
 
 // FetchAhead is how many IDs ahead a pass over accounts starts to bring them into the cache.
 const FetchAhead = 8
-
-// EditSlots is Edit for every account that follows one of some slots. It must come before any Edit
-// of the same entry that makes an account follow them. It sets the slots' Edits, which the caller must save with them.
-func (l *Ledger) EditSlots(slots []*nodev1.Slot) {
-	l.recordSlotEdits(slots)
-	if len(slots) == 0 {
-		return
-	}
-	terms := SlotsOf(slots, l.deal.Epoch)
-	l.rememberSlots(terms)
-	l.ResolveSlots(terms)
-	l.update.Slots = append(l.update.Slots, slots...)
-}
-
-// ResolveSlots gives the accounts that Load has read the present terms of their slots.
-func (l *Ledger) ResolveSlots(slots Slots) {
-	l.long.takeSlots(slots)
-	for id, t := range l.followers.Of(slots, 0, l.NextID()) {
-		prefetch.Value(l.accounts[min(int(id)+FetchAhead, len(l.accounts)-1)])
-		l.accounts[id].Take(*t)
-	}
-}

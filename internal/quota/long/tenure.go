@@ -1,4 +1,4 @@
-package ledger
+package long
 
 import (
 	"slices"
@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/account"
 )
 
 // For long windows, the log keeps two things about each region: which process is its broker, and which gates are
@@ -18,73 +19,66 @@ const (
 	// voteLasts is how long a gate's vote counts. A gate repeats it several times a second.
 	voteLasts = 2 * time.Second
 	// MaxSpenders bounds a region's list. It is reached only if gates come and go for long while no broker closes them.
-	MaxSpenders = 2 * MaxGates
+	MaxSpenders = 4096
 )
 
 // editRegion changes a region's row, and tells gates.
-func (l *Ledger) editRegion(region int, edit func(*nodev1.RegionRow)) {
+func (l *Writer) editRegion(region int, edit func(*nodev1.RegionRow)) {
 	l.editRegionQuietly(region, edit)
 	l.publishRegion(region)
 }
 
 // editRegionQuietly changes a region's row, and leaves gates to hear of that with its next change.
-func (l *Ledger) editRegionQuietly(region int, edit func(*nodev1.RegionRow)) {
-	row := &nodev1.RegionRow{Region: uint32(region), Name: l.regionNames[region], JoinedIndex: l.index, JoinedTime: int64(l.time)}
-	if old := l.long.regions[region]; old != nil {
+func (l *Writer) editRegionQuietly(region int, edit func(*nodev1.RegionRow)) {
+	row := &nodev1.RegionRow{Region: uint32(region), Name: l.regionNames()[region], JoinedIndex: l.index, JoinedTime: int64(l.Time)}
+	if old := l.regions[region]; old != nil {
 		row = proto.CloneOf(old)
 	}
 	edit(row)
-	l.long.regions[region] = row
-	l.dirty[rowKey{regionRow, uint64(region)}] = true
+	l.regions[region] = row
+	l.dirty[Key{RegionRow, uint64(region)}] = true
 }
 
-func (l *Ledger) publishRegion(region int) {
-	u := l.longUpdate()
+func (l *Writer) publishRegion(region int) {
+	u := l.Update()
 	u.Regions = slices.DeleteFunc(u.Regions, func(r *nodev1.RegionRow) bool { return int(r.Region) == region })
-	u.Regions = append(u.Regions, l.long.regions[region])
+	u.Regions = append(u.Regions, l.regions[region])
 }
 
-func (l *Ledger) publishRegions() {
-	l.longUpdate()
-	for region, r := range l.long.regions {
+func (l *Writer) publishRegions() {
+	l.Update()
+	for region, r := range l.regions {
 		if r != nil {
 			l.publishRegion(region)
 		}
 	}
 }
 
-// resetRegions begins an epoch with no brokers and no spenders.
-func (l *Ledger) resetRegions() {
-	for region := range l.regionNames {
-		l.editRegion(region, func(r *nodev1.RegionRow) { r.JoinedIndex, r.JoinedTime = 0, 0 })
-	}
-}
-
 // extendKeepersHorizon moves the horizon of the region whose broker wrote an entry. A keeper writes several a second in any case.
 // Gates are told only if some limit has long windows, so that an idle cluster stays quiet.
-func (l *Ledger) extendKeepersHorizon(e Entry) {
-	for region, r := range l.long.regions {
+func (l *Writer) extendKeepersHorizon(e Entry) {
+	for region, r := range l.regions {
 		b := r.GetBroker()
 		wroteEntry := b.GetKeeper() && b.LogIncarnation == e.Incarnation && b.Name == e.Keeper
-		if !wroteEntry || Time(r.Horizon) > l.time.Add(BrokerLead-renewEvery) {
+		if !wroteEntry || account.Time(r.Horizon) > l.Time.Add(BrokerLead-renewEvery) {
 			continue
 		}
 		l.editRegionQuietly(region, l.extendHorizon)
-		if !l.long.Empty() {
+		if !l.Empty() {
 			l.publishRegion(region)
 		}
 	}
 }
 
-func (l *Ledger) extendHorizon(r *nodev1.RegionRow) {
-	r.Horizon = max(r.Horizon, int64(l.time.Add(BrokerLead)))
+func (l *Writer) extendHorizon(r *nodev1.RegionRow) {
+	r.Horizon = max(r.Horizon, int64(l.Time.Add(BrokerLead)))
 }
 
-// listSpenders brings the regions' spenders into line with a new roster.
-func (l *Ledger) listSpenders(roster *Roster) {
-	for region := range l.regionNames {
-		if !l.spendersMatch(region, roster) {
-			l.editRegion(region, func(r *nodev1.RegionRow) { matchSpenders(r, roster) })
+// ListSpenders brings the regions' spenders into line with a new roster.
+func (l *Writer) ListSpenders() {
+	for region := range l.regionNames() {
+		if !l.spendersMatch(region) {
+			l.editRegion(region, l.matchSpenders)
 		}
 	}
 }
@@ -92,60 +86,66 @@ func (l *Ledger) listSpenders(roster *Roster) {
 // isLive reports whether the log takes a spender's gate to be spending. Such a spender has no horizon of its own.
 func isLive(s *nodev1.SpenderRow) bool { return s.Horizon == 0 }
 
-// shouldBeLive reports whether a spender's gate is in a roster, and the spender has not begun to close.
-func shouldBeLive(s *nodev1.SpenderRow, roster *Roster) bool {
-	return s.Recorded == 0 && roster.Find(s.Incarnation) != nil
+// shouldBeLive reports whether a spender's gate is in the roster, and the spender has not begun to close.
+func (l *Writer) shouldBeLive(s *nodev1.SpenderRow) bool {
+	_, up := l.Deal.Find(s.Incarnation)
+	return s.Recorded == 0 && up
 }
 
 // spendersMatch reports whether matchSpenders would change nothing.
-func (l *Ledger) spendersMatch(region int, roster *Roster) bool {
-	r, live := l.long.regions[region], 0
+func (l *Writer) spendersMatch(region int) bool {
+	r, live := l.regions[region], 0
 	for _, s := range r.GetSpenders() {
-		if isLive(s) != shouldBeLive(s, roster) {
+		if isLive(s) != l.shouldBeLive(s) {
 			return false
 		}
 		if isLive(s) {
 			live++
 		}
 	}
-	return r != nil && live == len(roster.Regions[region])
+	for g := range l.Deal.Gates() {
+		if g.Region == region {
+			live--
+		}
+	}
+	return r != nil && live == 0
 }
 
 // matchSpenders gives each gate of the roster a spender that has not begun to close, and fixes the horizons of all others.
-func matchSpenders(r *nodev1.RegionRow, roster *Roster) {
+func (l *Writer) matchSpenders(r *nodev1.RegionRow) {
 	listed := map[uint64]bool{}
 	for _, s := range r.Spenders {
-		if shouldBeLive(s, roster) {
+		if l.shouldBeLive(s) {
 			s.Horizon = 0
 			listed[s.Incarnation] = true
 		} else if isLive(s) {
 			s.Horizon = max(r.Horizon, 1) // zero would mean that it is live
 		}
 	}
-	for _, g := range roster.Regions[r.Region] {
-		if !listed[g.Incarnation] && len(r.Spenders) < MaxSpenders {
+	for g := range l.Deal.Gates() {
+		if g.Region == int(r.Region) && !listed[g.Incarnation] && len(r.Spenders) < MaxSpenders {
 			r.LastSpender++
 			r.Spenders = append(r.Spenders, &nodev1.SpenderRow{Number: r.LastSpender, Incarnation: g.Incarnation, Name: g.Name})
 		}
 	}
 }
 
-// vote appoints a new broker once most of the region's gates have asked for one. One gate that cannot
+// Vote appoints a new broker once most of the region's gates have asked for one. One gate that cannot
 // reach the broker is not enough, since it may be the gate that is cut off.
-func (l *Ledger) vote(e Entry, v *nodev1.BrokerVote) {
+func (l *Writer) Vote(e Entry, v *nodev1.BrokerVote) {
 	isVoter := func(s *nodev1.SpenderRow) bool { return s.Incarnation == v.Voter }
-	for region, r := range l.long.regions {
+	for region, r := range l.regions {
 		if !slices.ContainsFunc(r.GetSpenders(), isVoter) || v.Tenure != r.Tenure || v.Nominee == nil {
 			continue
 		}
 		l.editRegionQuietly(region, func(r *nodev1.RegionRow) {
 			for _, s := range r.Spenders {
 				if isVoter(s) {
-					s.Voted = int64(l.time)
+					s.Voted = int64(l.Time)
 				}
 			}
 		})
-		gates, votes := l.countVotes(l.long.regions[region])
+		gates, votes := l.countVotes(l.regions[region])
 		if r.Tenure == 0 || gates == 0 || 2*votes > gates {
 			l.appoint(e, region, v.Nominee)
 		}
@@ -153,13 +153,13 @@ func (l *Ledger) vote(e Entry, v *nodev1.BrokerVote) {
 }
 
 // countVotes returns how many of a region's spenders are in the roster, and how many of those have lately voted.
-func (l *Ledger) countVotes(r *nodev1.RegionRow) (gates, votes int) {
+func (l *Writer) countVotes(r *nodev1.RegionRow) (gates, votes int) {
 	for _, s := range r.Spenders {
 		if !isLive(s) {
 			continue
 		}
 		gates++
-		if s.Voted != 0 && l.time.Sub(Time(s.Voted)) <= voteLasts {
+		if s.Voted != 0 && l.Time.Sub(account.Time(s.Voted)) <= voteLasts {
 			votes++
 		}
 	}
@@ -167,7 +167,7 @@ func (l *Ledger) countVotes(r *nodev1.RegionRow) (gates, votes int) {
 }
 
 // appoint begins a tenure. From here on the log takes no command of the last broker.
-func (l *Ledger) appoint(e Entry, region int, b *nodev1.Broker) {
+func (l *Writer) appoint(e Entry, region int, b *nodev1.Broker) {
 	b = proto.CloneOf(b)
 	if b.Keeper {
 		b.LogIncarnation = e.Incarnation // a keeper nominates only itself
@@ -188,8 +188,8 @@ func (l *Ledger) appoint(e Entry, region int, b *nodev1.Broker) {
 	})
 }
 
-// applyBroker applies a command of a region's present broker, unless a later one has overtaken it.
-func (l *Ledger) applyBroker(e Entry, c *nodev1.BrokerCommand) {
+// ApplyBroker applies a command of a region's present broker, unless a later one has overtaken it.
+func (l *Writer) ApplyBroker(e Entry, c *nodev1.BrokerCommand) {
 	if c.Unlisted.GetAbsentee() != 0 {
 		l.takeBack(c.Unlisted)
 		return
@@ -202,7 +202,7 @@ func (l *Ledger) applyBroker(e Entry, c *nodev1.BrokerCommand) {
 		l.applyTestimony(c)
 		return
 	}
-	region := slices.IndexFunc(l.long.regions[:], func(r *nodev1.RegionRow) bool {
+	region := slices.IndexFunc(l.regions[:], func(r *nodev1.RegionRow) bool {
 		return r.GetBroker() != nil && r.Tenure == c.Tenure && r.Broker.Incarnation == c.Sender && r.Applied < c.Sequence
 	})
 	if region < 0 {
@@ -214,7 +214,7 @@ func (l *Ledger) applyBroker(e Entry, c *nodev1.BrokerCommand) {
 		l.extendHorizon(r)
 	})
 	for _, change := range c.Changes {
-		if a := l.long.Account(change.Account); a != nil && !a.RestartedSince(Time(c.Time)) {
+		if a := l.Account(change.Account); a != nil && !a.RestartedSince(account.Time(c.Time)) {
 			l.changeShare(region, change)
 		}
 	}
@@ -223,35 +223,35 @@ func (l *Ledger) applyBroker(e Entry, c *nodev1.BrokerCommand) {
 	}
 	if next := c.Successor; next.GetKeeper() && next.Name == e.Keeper {
 		l.appoint(e, region, next)
-	} else if g := l.deal.Latest().Find(next.GetIncarnation()); g != nil && g.Region == region {
+	} else if g, up := l.Deal.Find(next.GetIncarnation()); up && g.Region == region {
 		l.appoint(e, region, &nodev1.Broker{Incarnation: g.Incarnation, Name: g.Name, Address: g.Address})
 	}
 }
 
 // recordClosing records spenders' final use of a range of accounts, unless any of that has been recorded since the broker counted it.
-func (l *Ledger) recordClosing(region int, command *nodev1.BrokerCommand) {
+func (l *Writer) recordClosing(region int, command *nodev1.BrokerCommand) {
 	c := command.Closing
 	if len(c.Spenders) == 0 || len(c.Spenders) != len(c.Recorded) {
 		return
 	}
 	for i, number := range c.Spenders {
-		if s := Spender(l.long.regions[region], number); s == nil || s.Recorded != c.Recorded[i] {
+		if s := Spender(l.regions[region], number); s == nil || s.Recorded != c.Recorded[i] {
 			return
 		}
 	}
 	l.listAbsentees(region, c)
-	spread, heldUntil := 0, map[uint32]Time{}
+	spread, heldUntil := 0, map[uint32]account.Time{}
 	for _, use := range c.Uses {
-		a := l.long.Account(use.Account)
-		if a == nil || a.RestartedSince(Time(command.Time)) {
+		a := l.Account(use.Account)
+		if a == nil || a.RestartedSince(account.Time(command.Time)) {
 			continue
 		}
-		if w, ok := l.long.Window(a, Time(use.End)); ok {
+		if w, ok := l.Window(a, account.Time(use.End)); ok {
 			l.recordUse(a, w, region, use, command.Testimony)
 			for _, h := range use.Holdings {
 				heldUntil[h.GetSpender()] = max(heldUntil[h.GetSpender()], w.End)
 			}
-			if spread < MostSpread && l.long.MaySpread(a, w, region, use) {
+			if spread < MostSpread && l.MaySpread(a, w, region, use) {
 				spread++
 				l.spreadLoss(a, w, region, use)
 			}
@@ -266,33 +266,33 @@ func (l *Ledger) recordClosing(region int, command *nodev1.BrokerCommand) {
 		if c.Next == 0 {
 			r.Spenders = slices.DeleteFunc(r.Spenders, func(s *nodev1.SpenderRow) bool { return slices.Contains(c.Spenders, s.Number) })
 		}
-		matchSpenders(r, l.deal.Latest()) // a gate that was taken for dead needs a new spender
+		l.matchSpenders(r) // a gate that was taken for dead needs a new spender
 	})
 }
 
 // recordUse adds what some closing spenders have spent of a window, and may have spent, to their region's record.
-func (l *Ledger) recordUse(a *LongAccount, w Window, region int, use *nodev1.FinalUse, testimony bool) {
+func (l *Writer) recordUse(a *Account, w account.Window, region int, use *nodev1.FinalUse, testimony bool) {
 	s := a.Share(w, region)
 	if testimony {
-		s.Testified = Bounded(s.Testified + Bounded(use.Spent))
+		s.Testified = account.Bounded(s.Testified + account.Bounded(use.Spent))
 	}
-	s.Used = Bounded(s.Used + Bounded(use.Spent))
+	s.Used = account.Bounded(s.Used + account.Bounded(use.Spent))
 	s.Spent = max(s.Spent, s.Used)
-	inHand := Bounded(use.InHand)
+	inHand := account.Bounded(use.InHand)
 	// Units that a gate held before a lowering count as they would, had it been closed then. It dropped them if it heard of that.
-	if under := min(use.HeldUnder, l.long.ceiling(a, w)); under > a.Limit && use.Held > 0 {
+	if under := min(use.HeldUnder, l.ceiling(a, w)); under > a.Limit && use.Held > 0 {
 		if under > s.LostUnder {
-			s.LostLately = l.long.costOfLoss(a, w, region, s) // which excuses no earlier loss
+			s.LostLately = l.costOfLoss(a, w, region, s) // which excuses no earlier loss
 			s.LostUnder = under
 		}
 		inHand -= min(use.Held, inHand)
 	}
 	if use.Lost > 0 {
-		s.Lost = Bounded(s.Lost + Bounded(use.Lost))
+		s.Lost = account.Bounded(s.Lost + account.Bounded(use.Lost))
 		// The broker says which ceiling it went by, since the ceiling may have risen while it waited for the spenders.
-		s.LostUnder = max(s.LostUnder, a.Limit, min(use.Ceiling, l.long.ceiling(a, w)))
+		s.LostUnder = max(s.LostUnder, a.Limit, min(use.Ceiling, l.ceiling(a, w)))
 	}
-	s.Holdings = l.long.withHoldings(region, s, holdingsOf(use))
+	s.Holdings = l.withHoldings(region, s, holdingsOf(use))
 	if s.LostUnder > a.Limit {
 		s.LostLately = min(s.LostLately+inHand, s.Lost)
 	}
@@ -303,7 +303,7 @@ func (l *Ledger) recordUse(a *LongAccount, w Window, region int, use *nodev1.Fin
 const MostSpread = 2048
 
 // MaySpread reports whether a region's loss may include units that it had been sent.
-func (l *Long) MaySpread(a *LongAccount, w Window, region int, use *nodev1.FinalUse) bool {
+func (l *Record) MaySpread(a *Account, w account.Window, region int, use *nodev1.FinalUse) bool {
 	return use.Lost > use.InHand && a.Share(w, region).Moved > 0
 }
 
@@ -313,14 +313,14 @@ func (l *Long) MaySpread(a *LongAccount, w Window, region int, use *nodev1.Final
 //
 // The lowering may have come first. The loss is then booked under the limit that the region's broker last went by, since no gate was lent
 // more than the region's opening after that. The ceiling would not do, as the window may never have had that limit.
-func (l *Ledger) spreadLoss(a *LongAccount, w Window, region int, use *nodev1.FinalUse) {
-	s, regions := a.Share(w, region), l.long.regionsDealt(a, w)
-	if s.LostUnder < a.Limit || w.Start > l.time {
+func (l *Writer) spreadLoss(a *Account, w account.Window, region int, use *nodev1.FinalUse) {
+	s, regions := a.Share(w, region), l.regionsDealt(a, w)
+	if s.LostUnder < a.Limit || w.Start > l.Time {
 		return
 	}
-	var room [MaxRegions]int64 // what a lowering could still be set against
+	var room [account.MaxRegions]int64 // what a lowering could still be set against
 	var allRoom int64
-	lentUnder, lostBefore := l.long.doubtedUnder(a, w, region)
+	lentUnder, lostBefore := l.doubtedUnder(a, w, region)
 	under := max(a.Limit, min(lentUnder, s.LostUnder))
 	openings := a.openings(under, w, regions)
 	for other := range regions {
@@ -333,9 +333,9 @@ func (l *Ledger) spreadLoss(a *LongAccount, w Window, region int, use *nodev1.Fi
 	}
 	kept := a.openings(s.LostUnder, w, regions)[region] + s.Grant.GetUnits()
 	if lentUnder > s.LentUnder { // what the other spenders have lost meanwhile may have been spent under the lower limit
-		kept += max(s.Lost-lostBefore-Bounded(use.Lost-Bounded(use.InHand)), 0)
+		kept += max(s.Lost-lostBefore-account.Bounded(use.Lost-account.Bounded(use.InHand)), 0)
 	}
-	kept = max(kept, s.LostLately) + l.long.Returnable(s, region) // so that as much is left once absentees have returned
+	kept = max(kept, s.LostLately) + l.Returnable(s, region) // so that as much is left once absentees have returned
 	units := min(s.Moved, s.Lost-kept, allRoom)
 	if units <= 0 {
 		return

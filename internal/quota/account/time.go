@@ -1,4 +1,4 @@
-package ledger
+package account
 
 import (
 	"time"
@@ -94,3 +94,9 @@ func monthNumber(t Time) uint32 {
 	}
 	return number
 }
+
+// Long reports whether the period's windows are long: an hour or more.
+func (p Period) Long() bool { return p >= 3600 }
+
+// Long reports whether the window lasts an hour or more.
+func (w Window) Long() bool { return w.End.Sub(w.Start) >= time.Hour }

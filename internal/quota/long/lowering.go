@@ -1,9 +1,10 @@
-package ledger
+package long
 
 import (
 	"maps"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/account"
 )
 
 // A long window must remember that its limit was once higher, because gates that died with their broker may have spent
@@ -17,58 +18,58 @@ import (
 
 // ceiling returns a limit that is at least as high as any under which a broker may have granted units of a window.
 // It never falls while the window is in use.
-func (l *Long) ceiling(a *LongAccount, w Window) int64 {
+func (l *Record) ceiling(a *Account, w account.Window) int64 {
 	return max(a.Limit, ceilingOf(a.terms, w), ceilingOf(l.slots[a.Slot], w))
 }
 
 // ceilingOf returns the ceiling in a row, or zero if the row's lowering came before any broker could open the window.
-func ceilingOf(row *nodev1.LongTermsRow, w Window) int64 {
-	if Time(row.GetLowered()) < w.Start.Add(-BrokerLead) {
+func ceilingOf(row *nodev1.LongTermsRow, w account.Window) int64 {
+	if account.Time(row.GetLowered()) < w.Start.Add(-BrokerLead) {
 		return 0
 	}
 	return row.GetCeiling()
 }
 
 // oldestWindow returns the earlier of the account's windows that are in use. Its ceiling holds for the later one too.
-func (l *Long) oldestWindow(a *LongAccount) Window { return a.Period.At(l.Time.Add(-longMargin)) }
+func (l *Record) oldestWindow(a *Account) account.Window { return a.Period.At(l.Time.Add(-longMargin)) }
 
 // rememberCeiling is called before an account changes, and keeps the ceiling if its new terms would not show it.
-func (l *Ledger) rememberCeiling(a *LongAccount, next *Account) {
-	ceiling := l.long.ceiling(a, l.long.oldestWindow(a))
+func (l *Writer) rememberCeiling(a *Account, next *account.Account) {
+	ceiling := l.ceiling(a, l.oldestWindow(a))
 	l.rememberRaise(a, next, ceiling)
 	if next.Limit < a.Limit || next.Slot != a.Slot && next.Limit < ceiling {
-		l.editTerms(a, func(t *nodev1.LongTermsRow) { t.Lowered, t.Ceiling = int64(l.time), ceiling })
+		l.editTerms(a, func(t *nodev1.LongTermsRow) { t.Lowered, t.Ceiling = int64(l.Time), ceiling })
 	}
 }
 
-// rememberSlots is like rememberCeiling, for all the accounts that follow some slots.
-func (l *Ledger) rememberSlots(slots Slots) {
+// RememberSlots is like rememberCeiling, for all the accounts that follow some slots.
+func (l *Writer) RememberSlots(slots account.Slots) {
 	waiting := maps.Clone(slots)
-	maps.DeleteFunc(waiting, func(_ uint32, t Terms) bool { return !t.Period.Long() })
-	for a := range l.long.Following(waiting) {
+	maps.DeleteFunc(waiting, func(_ uint32, t account.Terms) bool { return !t.Period.Long() })
+	for a := range l.Following(waiting) {
 		next, first := waiting[a.Slot]
 		delete(waiting, a.Slot) // its accounts all have one limit
-		old := l.long.slots[a.Slot]
+		old := l.slots[a.Slot]
 		lowered, raised := first && next.Limit < a.Limit, first && next.Limit > a.Limit
 		missed, capped := raised && l.recordsRaiseAfter(old.GetRaises()), raised && l.capsSlot(a, old)
 		if !lowered && !missed && !capped {
 			continue
 		}
-		ceiling := max(a.Limit, ceilingOf(old, l.long.oldestWindow(a)))
+		ceiling := max(a.Limit, ceilingOf(old, l.oldestWindow(a)))
 		row := &nodev1.LongTermsRow{
 			Slot: a.Slot, Lowered: old.GetLowered(), Ceiling: old.GetCeiling(), Raises: old.GetRaises(), RaisedEnd: old.GetRaisedEnd(), RaisedFrom: old.GetRaisedFrom(),
 		}
 		switch {
 		case lowered:
-			row.Lowered, row.Ceiling = int64(l.time), ceiling
+			row.Lowered, row.Ceiling = int64(l.Time), ceiling
 		case missed:
-			row.Raises = l.long.neededOf(l.withRaise(row.Raises, ceiling))
+			row.Raises = l.neededOf(l.withRaise(row.Raises, ceiling))
 		case capped:
-			w := a.Period.At(l.time)
+			w := a.Period.At(l.Time)
 			row.RaisedEnd, row.RaisedFrom = int64(w.End), max(a.Limit, ceilingOf(old, w))
 		}
-		l.long.slots[a.Slot] = row
-		l.longUpdate().Terms = append(l.longUpdate().Terms, row)
-		l.dirty[rowKey{slotTermsRow, uint64(a.Slot)}] = true
+		l.slots[a.Slot] = row
+		l.Update().Terms = append(l.Update().Terms, row)
+		l.dirty[Key{SlotRow, uint64(a.Slot)}] = true
 	}
 }

@@ -1,10 +1,18 @@
-package ledger
+package account
 
-import "github.com/tollgate/tollgate/internal/lease"
+import (
+	"time"
+
+	"github.com/tollgate/tollgate/internal/lease"
+)
 
 // Lead is how far ahead of the time a gate may open windows. So it is also about how long a change to
 // the deal takes to come into force, and how long a dead gate is still dealt units.
 const Lead = lease.Lead
+
+// DrawAhead is how long before a window starts its reserve may be drawn. It is well within Lead, so no
+// roster can yet be announced for that window, and no edit that follows is promised to hold in it.
+const DrawAhead = time.Second
 
 // A Change says when a new roster, or an account's new weights, come into force.
 //
@@ -25,8 +33,8 @@ type Change struct {
 // Sealed reports whether From is final.
 func (c Change) Sealed() bool { return c.Unsealed == 0 }
 
-// seal makes From final, if the seal covers the change. It reports whether it did.
-func (c *Change) seal(through uint64, horizon Time) bool {
+// Seal makes From final, if the seal covers the change. It reports whether it did.
+func (c *Change) Seal(through uint64, horizon Time) bool {
 	if c.Sealed() || c.Unsealed > through {
 		return false
 	}

@@ -1,6 +1,10 @@
-package ledger
+package long
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/tollgate/tollgate/internal/quota/account"
+)
 
 // This file tells an operator which units of long windows a tenant cannot spend. Nothing in it bears on the bound.
 
@@ -11,7 +15,7 @@ const expectedLossPercent = 3
 // than expectedLossPercent. What is in doubt counts as taken, and what an operator has granted in its place does not.
 //
 // It looks at a few thousand accounts, beginning at from. next is where to go on, or zero after the last.
-func (l *Long) Forfeited(from uint32) (limits int, next uint32) {
+func (l *Record) Forfeited(from uint32) (limits int, next uint32) {
 	const accountsAtOnce = 2048
 	var inDoubt []int
 	for region, r := range l.regions {
@@ -40,9 +44,9 @@ func (l *Long) Forfeited(from uint32) (limits int, next uint32) {
 
 // CountForfeited adds up Forfeited for all accounts. read lends it the record for one part at a time,
 // so that no call waits long for the broker that shares it.
-func CountForfeited(read func(func(*Long))) (limits int) {
+func CountForfeited(read func(func(*Record))) (limits int) {
 	for from, more := uint32(0), true; more; more = from != 0 {
-		read(func(l *Long) {
+		read(func(l *Record) {
 			var found int
 			found, from = l.Forfeited(from)
 			limits += found
@@ -53,13 +57,13 @@ func CountForfeited(read func(func(*Long))) (limits int) {
 
 // OutOfReach reports whether no other region can get any of a region's share of a window. The region is silent, so it
 // cannot give the units, and its gates may have spent them, so the log cannot take them.
-func (l *Long) OutOfReach(a *LongAccount, w Window, region int) bool {
+func (l *Record) OutOfReach(a *Account, w account.Window, region int) bool {
 	return l.Silent(region) && !l.heldByNoGate(a, w, region)
 }
 
 // SilentHolders returns the names of the regions that are out of reach with units of any open window.
 // Those units are not forfeited, because the region may yet return and say what it spent.
-func (l *Long) SilentHolders() (names []string) {
+func (l *Record) SilentHolders() (names []string) {
 	for region, r := range l.regions {
 		if r != nil && l.Silent(region) && l.holdsUnitsOutOfReach(region) {
 			names = append(names, r.Name)
@@ -68,7 +72,7 @@ func (l *Long) SilentHolders() (names []string) {
 	return names
 }
 
-func (l *Long) holdsUnitsOutOfReach(region int) bool {
+func (l *Record) holdsUnitsOutOfReach(region int) bool {
 	for a := range l.Accounts(0) {
 		w := a.Period.At(l.Time)
 		if a.Closes == 0 && l.OutOfReach(a, w, region) && l.Divide(a, w).Shares[region] > a.Share(w, region).Spent {

@@ -1,10 +1,13 @@
-package ledger
+// Package account describes one limit: its terms, its windows, its weights, and what is remembered of its edits.
+// It knows nothing of gates or of the log. Package ledger keeps the accounts, and every gate has a copy of each.
+package account
 
 import (
 	"bytes"
 	"cmp"
 	"time"
 
+	"github.com/tollgate/tollgate/api/route"
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 )
 
@@ -19,10 +22,10 @@ type Account struct {
 	Created uint64
 	// Born is about when the account was made. A window that was already open then is dealt by the roster of this time.
 	Born Time
-	// Closes is zero unless the limit has been deleted, or is being staged. Then the windows that start at this time or later are closed (closed.go).
+	// Closes is zero unless the limit has been deleted, or is being staged. Then the windows that start at this time or later are closed (ledger/closed.go).
 	Closes Time
-	// lapses is zero unless the limit has been deleted. From this time on, the account does not come back.
-	lapses Time
+	// Lapses is zero unless the limit has been deleted. From this time on, the account does not come back.
+	Lapses Time
 
 	Period Period // zero if the account does not exist
 	Limit  int64
@@ -44,8 +47,28 @@ type Account struct {
 
 	edits, slotEdits Edits
 	firstEdition     int64 // of a bucket that was made in this epoch, and in format 9; otherwise zero
-	raised           int64 // only in the copy that dealing makes: what the limit has beyond the pin
+	raised           int64 // only in the copy that Dealing makes: what the limit has beyond the pin
 }
+
+const (
+	// MaxRegions is how many regions can have gates that are dealt units.
+	MaxRegions = 12
+	// Shards is how many groups tenants are hashed into. Each has one holder in each region.
+	Shards = route.Shards
+)
+
+// New returns an account that has yet to Take its terms.
+func New(id uint32, created uint64, born Time, t Terms, inFormat8 bool) Account {
+	a := Account{ID: id, Created: created, Born: born, Period: t.Period, Grain: t.grain(), Shard: ShardOf(t.Tenant), count: 1}
+	a.Pooled = isSlow(t.Bucket, t.Limit, t.Cost)
+	if t.Bucket.Burst != 0 && !inFormat8 {
+		a.firstEdition = (&Account{slotEdits: t.edits}).Edition()
+	}
+	return a
+}
+
+// ShardOf returns a tenant's shard.
+func ShardOf(tenant string) uint16 { return route.TagOf(tenant).Shard() }
 
 // Weights say how a window is divided among regions. If all are zero, it is divided evenly.
 type Weights [MaxRegions]uint8
@@ -54,41 +77,71 @@ type Weights [MaxRegions]uint8
 type Standing struct {
 	Change
 	Weights Weights
-	// Scattered has a bit for each region whose share is dealt round even if the shard has an owner (affinity.go).
+	// Scattered has a bit for each region whose share is dealt round even if the shard has an owner (ledger/affinity.go).
 	Scattered uint16
-	grain     int64 // zero stands for the account's
+	Grain     int64 // zero stands for the account's
 }
 
+// ScatteredIn reports whether a region's share is dealt round its gates even if the shard has an owner.
+func (s Standing) ScatteredIn(region int) bool { return s.Scattered>>region&1 != 0 }
+
 // GrainBy returns the size of the pieces in which a standing deals windows.
-func (a *Account) GrainBy(s Standing) int64 { return cmp.Or(s.grain, a.Grain) }
+func (a *Account) GrainBy(s Standing) int64 { return cmp.Or(s.Grain, a.Grain) }
 
 type drawn struct {
 	end   Time
 	units int64
 }
 
-// earliestUse is how long before an account's birth a window may end, and still be dealt.
-const earliestUse = 2 * time.Minute
+// EarliestUse is how long before an account's birth a window may end, and still be dealt.
+const EarliestUse = 2 * time.Minute
 
 // DealtAt returns the time whose roster and weights deal a window.
 func (a *Account) DealtAt(w Window) Time { return max(w.Start, a.Born) }
 
 // Predates reports whether a window ended so long before the account was born that it may belong to an earlier one.
-func (a *Account) Predates(w Window) bool { return w.End <= a.Born.Add(-earliestUse) }
+func (a *Account) Predates(w Window) bool { return w.End <= a.Born.Add(-EarliestUse) }
+
+// ClosedFor reports whether a window is closed.
+func (a *Account) ClosedFor(w Window) bool { return a.Closes != 0 && w.Start >= a.Closes }
+
+// HasLapsed reports whether a deleted account can no longer come back. now is as Ledger.Trusted returns it.
+func (a *Account) HasLapsed(now Time) bool { return a.Lapses != 0 && a.Lapses < now }
 
 // Latest returns the newest standing, which may not be in force yet.
 func (a *Account) Latest() Standing { return a.standings[a.count-1] }
 
+// Standings returns the standings that the account remembers, in order of time.
+func (a *Account) Standings() []Standing { return a.standings[:a.count] }
+
+// AddStanding appends a standing, and drops those that are of no use from the given time on. It fails if there is no room.
+func (a *Account) AddStanding(s Standing, from Time) bool {
+	next := *a
+	next.forgetStandings(from)
+	if next.count == len(next.standings) {
+		return false
+	}
+	next.standings[next.count] = s
+	next.count++
+	*a = next
+	return true
+}
+
+// Seal is Change.Seal for the newest standing.
+func (a *Account) Seal(through uint64, horizon Time) bool {
+	return a.standings[a.count-1].Seal(through, horizon)
+}
+
 // Expected returns the standing by which a window will most likely be dealt.
 func (a *Account) Expected(w Window) Standing {
-	if standings := a.standingsAt(a.DealtAt(w)); len(standings) > 0 {
+	if standings := a.StandingsAt(a.DealtAt(w)); len(standings) > 0 {
 		return standings[len(standings)-1]
 	}
 	return a.Latest()
 }
 
-// standingsAt is like Deal.RostersAt.
-func (a *Account) standingsAt(t Time) []Standing {
+// StandingsAt is like Deal.RostersAt.
+func (a *Account) StandingsAt(t Time) []Standing {
 	end := a.count
 	for end > 0 && a.standings[end-1].From > t {
 		end--
@@ -117,18 +170,19 @@ const (
 	leastDealt = 1050
 )
 
-// dealt returns how many units of a window are dealt to gates. Neither it nor the reserve
-// that it leaves falls when the limit rises.
-func (a *Account) dealt() int64 { return a.dealtOf(a.Limit) }
+// Dealt returns how many units of a window are dealt to gates.
+func (a *Account) Dealt() int64 { return a.Period.DealtOf(a.Limit, a.Grain) }
 
-func (a *Account) dealtOf(limit int64) int64 {
+// DealtOf returns how much of a limit is dealt when a window opens. Neither that nor the reserve
+// that it leaves falls when the limit rises.
+func (p Period) DealtOf(limit, grain int64) int64 {
 	switch {
-	case a.Period <= ShortPeriod:
+	case p <= ShortPeriod:
 		return limit
-	case a.Period <= MediumPeriod:
-		return min(limit, max(leastDealt*a.Grain, limit*mediumPercent/100))
+	case p <= MediumPeriod:
+		return min(limit, max(leastDealt*grain, limit*mediumPercent/100))
 	default:
-		return min(limit, max(leastDealt*a.Grain, limit*longPercent/100))
+		return min(limit, max(leastDealt*grain, limit*longPercent/100))
 	}
 }
 
@@ -141,17 +195,30 @@ func (a *Account) Drawn(w Window) (units int64, remembered bool) {
 	return 0, d.end < w.End
 }
 
-// AccountOf reads an account's row.
-func AccountOf(row *nodev1.AccountRow, epoch uint64) Account {
+// Honours reports whether an award in a record is still of use. The account's ID may since have gone to another limit. a may be nil.
+func (a *Account) Honours(award *nodev1.Draw, record *nodev1.Deposit, now Time) bool {
+	return a != nil && a.Created <= record.Index && Time(award.End) > now
+}
+
+// SetDrawn records what has been drawn from a window's reserve in all.
+func (a *Account) SetDrawn(w Window, units int64) {
+	a.drawn[a.Period.Number(w.Start)%2] = drawn{w.End, units}
+}
+
+// DrawnUntil returns the end of the latest window that has been drawn from, or zero.
+func (a *Account) DrawnUntil() Time { return max(a.drawn[0].end, a.drawn[1].end) }
+
+// FromRow reads an account's row.
+func FromRow(row *nodev1.AccountRow, epoch uint64) Account {
 	a := Account{
 		ID: row.Id, Created: row.Created, Born: Time(row.Born), Closes: Time(row.Closes), Period: Period(row.Seconds), Limit: max(row.Limit, 0),
 		Cost: max(row.Cost, 1), Grain: max(row.Grain, 1), Shadow: row.Shadow, Shard: uint16(row.Shard % Shards),
 		Slot: row.Slot, Bucket: Bucket{max(row.Burst, 0), row.BucketSeconds}, Pooled: row.Pooled,
-		edits: editsOf(row.Edits, epoch), slotEdits: editsOf(row.SlotEdits, epoch), lapses: Time(row.Lapses), firstEdition: row.FirstEdition,
+		edits: editsOf(row.Edits, epoch), slotEdits: editsOf(row.SlotEdits, epoch), Lapses: Time(row.Lapses), firstEdition: row.FirstEdition,
 	}
 	for i, s := range row.Standings[:min(len(row.Standings), len(a.standings))] {
 		a.standings[i].Change = Change{Time(s.From), s.Unsealed}
-		a.standings[i].Scattered, a.standings[i].grain = uint16(s.Scattered), max(s.Grain, 0)
+		a.standings[i].Scattered, a.standings[i].Grain = uint16(s.Scattered), max(s.Grain, 0)
 		copy(a.standings[i].Weights[:], s.Weights)
 	}
 	a.count = min(max(len(row.Standings), 1), len(a.standings))
@@ -178,16 +245,16 @@ func (a *Account) EnterEpoch() {
 	}
 }
 
-func (a *Account) row(epoch uint64) *nodev1.AccountRow {
+func (a *Account) Row(epoch uint64) *nodev1.AccountRow {
 	row := &nodev1.AccountRow{
 		Id: a.ID, Epoch: epoch, Created: a.Created, Born: int64(a.Born), Closes: int64(a.Closes), Seconds: uint32(a.Period), Limit: a.Limit,
 		Cost: a.Cost, Grain: a.Grain, Shadow: a.Shadow, Shard: uint32(a.Shard),
 		Slot: a.Slot, Burst: a.Bucket.Burst, BucketSeconds: a.Bucket.Seconds, Pooled: a.Pooled,
-		Edits: a.edits.row(epoch), SlotEdits: a.slotEdits.row(epoch), Lapses: int64(a.lapses), FirstEdition: a.firstEdition,
+		Edits: a.edits.Row(epoch), SlotEdits: a.slotEdits.Row(epoch), Lapses: int64(a.Lapses), FirstEdition: a.firstEdition,
 	}
 	for _, s := range a.standings[:a.count] {
 		weights := bytes.Clone(bytes.TrimRight(s.Weights[:], "\x00"))
-		row.Standings = append(row.Standings, &nodev1.StandingRow{From: int64(s.From), Unsealed: s.Unsealed, Weights: weights, Scattered: uint32(s.Scattered), Grain: s.grain})
+		row.Standings = append(row.Standings, &nodev1.StandingRow{From: int64(s.From), Unsealed: s.Unsealed, Weights: weights, Scattered: uint32(s.Scattered), Grain: s.Grain})
 	}
 	if a.drawn != [2]drawn{} {
 		for _, d := range a.drawn {

@@ -1,6 +1,10 @@
-package ledger
+package long
 
-import "cmp"
+import (
+	"cmp"
+
+	"github.com/tollgate/tollgate/internal/quota/account"
+)
 
 // This file works out each region's share of a long window. The log stores no share. It stores how each has changed (Share), and
 //
@@ -19,7 +23,7 @@ const (
 type Division struct {
 	// Shares is the most that each region may spend in all, by region. After a lowering it can be less than the region
 	// has spent, and Reserve can be negative too.
-	Shares  [MaxRegions]int64
+	Shares  [account.MaxRegions]int64
 	Reserve int64
 	// Lost is what crashes have taken from the shares.
 	Lost int64
@@ -31,7 +35,7 @@ type Division struct {
 
 // Divide works out where the units of a window are. No region's share is smaller under a higher limit, and nor is
 // the reserve. So whatever limits the regions know, they spend no more than the highest of those.
-func (l *Long) Divide(a *LongAccount, w Window) Division {
+func (l *Record) Divide(a *Account, w account.Window) Division {
 	d := Division{Regions: l.regionsDealt(a, w)}
 	if l.Closed(a, w) {
 		return d
@@ -58,7 +62,7 @@ func (l *Long) Divide(a *LongAccount, w Window) Division {
 
 // costOfLoss returns how much smaller a region's share of the present limit is for what it has lost. For example, a region
 // that lost 500 of an opening of 500, under a limit of 1,000, loses only its opening of 50 under a limit of 100.
-func (l *Long) costOfLoss(a *LongAccount, w Window, region int, s Share) int64 {
+func (l *Record) costOfLoss(a *Account, w account.Window, region int, s Share) int64 {
 	if s.LostUnder <= a.Limit {
 		return s.Lost
 	}
@@ -71,7 +75,7 @@ func (l *Long) costOfLoss(a *LongAccount, w Window, region int, s Share) int64 {
 }
 
 // CostOfLosing returns by how much a region's share would shrink, if it lost so many more units of an Exposure with that ceiling.
-func (l *Long) CostOfLosing(a *LongAccount, w Window, region int, units, ceiling int64) int64 {
+func (l *Record) CostOfLosing(a *Account, w account.Window, region int, units, ceiling int64) int64 {
 	before := a.Share(w, region)
 	after := before
 	after.Lost += units
@@ -81,11 +85,11 @@ func (l *Long) CostOfLosing(a *LongAccount, w Window, region int, units, ceiling
 
 // Exposure returns the most that a region's open spenders can have been granted of a window, under any limit that
 // its brokers may have gone by. It also returns the highest of those limits.
-func (l *Long) Exposure(a *LongAccount, w Window, region int) (units, ceiling int64) {
+func (l *Record) Exposure(a *Account, w account.Window, region int) (units, ceiling int64) {
 	return l.exposureUnder(l.lendingCap(a, w, region), a, w, region)
 }
 
-func (l *Long) exposureUnder(ceiling int64, a *LongAccount, w Window, region int) (units, under int64) {
+func (l *Record) exposureUnder(ceiling int64, a *Account, w account.Window, region int) (units, under int64) {
 	if l.Closed(a, w) {
 		return 0, 0
 	}
@@ -96,7 +100,7 @@ func (l *Long) exposureUnder(ceiling int64, a *LongAccount, w Window, region int
 		s.Lost -= l.Returnable(s, region)
 	}
 	units = max(opening+s.Grant.GetUnits()+s.Moved-s.Lost-s.Used, 0)
-	if !l.InFormat8() && ceiling < l.ceiling(a, w) { // a reopening may have taken a silent region's part of the raise too
+	if !l.Deal.InFormat8() && ceiling < l.ceiling(a, w) { // a reopening may have taken a silent region's part of the raise too
 		units = max(units, s.Spent-s.Used)
 	}
 	return units, ceiling
@@ -104,10 +108,10 @@ func (l *Long) exposureUnder(ceiling int64, a *LongAccount, w Window, region int
 
 // regionsDealt returns how many regions share a window. A region that joins does not change a window that a broker
 // may have opened. It asks the others for units until the next one.
-func (l *Long) regionsDealt(a *LongAccount, w Window) int {
+func (l *Record) regionsDealt(a *Account, w account.Window) int {
 	dealt := 0
 	for region, r := range l.regions {
-		if r != nil && (r.JoinedIndex < a.Created || Time(r.JoinedTime).Add(NearEdge) < w.Start) {
+		if r != nil && (r.JoinedIndex < a.Created || account.Time(r.JoinedTime).Add(NearEdge) < w.Start) {
 			dealt = region + 1
 		}
 	}
@@ -118,15 +122,15 @@ func (l *Long) regionsDealt(a *LongAccount, w Window) int {
 }
 
 // openings returns the shares with which the first so many regions open a window under some limit.
-func (a *LongAccount) openings(limit int64, w Window, regions int) [MaxRegions]int64 {
+func (a *Account) openings(limit int64, w account.Window, regions int) [account.MaxRegions]int64 {
 	usual := a.UsualRegion()
-	if w.Start < Time(a.terms.GetUsualFrom()) {
+	if w.Start < account.Time(a.terms.GetUsualFrom()) {
 		usual = int(a.terms.GetUsualBefore()) - 1
 	}
 	// The weights are in halves of a percent, which is as fine as fits in a byte.
 	const whole, usualWeight = 200, 2 * usualPercent
-	var all [MaxRegions]int
-	var weights Weights
+	var all [account.MaxRegions]int
+	var weights account.Weights
 	for region := range regions {
 		all[region] = region
 		weights[region] = uint8((whole - usualWeight) / max(regions-1, 1))
@@ -134,17 +138,17 @@ func (a *LongAccount) openings(limit int64, w Window, regions int) [MaxRegions]i
 	if usual >= 0 && usual < regions {
 		weights[usual] = usualWeight
 	}
-	return a.apportion(a.dealtIn(w, limit), a.GrainIn(w), all[:regions], weights)
+	return a.Apportion(a.dealtIn(w, limit), a.GrainIn(w), all[:regions], weights)
 }
 
 // dealtIn returns how much of a limit is dealt to regions when a window opens. The rest is its reserve.
-func (a *LongAccount) dealtIn(w Window, limit int64) int64 {
-	return min(limit, max(leastDealt*a.GrainIn(w), limit*longPercent/100))
+func (a *Account) dealtIn(w account.Window, limit int64) int64 {
+	return a.Period.DealtOf(limit, a.GrainIn(w))
 }
 
 // GrainIn returns the size of the pieces in which a window is dealt. It never changes once a broker may have opened the window.
-func (a *LongAccount) GrainIn(w Window) int64 {
-	if w.Start < Time(a.terms.GetGrainFrom()) {
+func (a *Account) GrainIn(w account.Window) int64 {
+	if w.Start < account.Time(a.terms.GetGrainFrom()) {
 		return cmp.Or(a.terms.GetGrainBefore(), a.Grain)
 	}
 	return cmp.Or(a.terms.GetGrain(), a.Grain)
@@ -154,7 +158,7 @@ func (a *LongAccount) GrainIn(w Window) int64 {
 // that its broker knows of a lowering. It is what a crash would cost the region in any case, which is its opening only once.
 // stating is the highest limit that the broker's commands on their way name, since one of those may yet become LentUnder.
 // ok is false if there is no such bound.
-func (l *Long) LendableUnheard(a *LongAccount, w Window, region int, stating int64) (units int64, ok bool) {
+func (l *Record) LendableUnheard(a *Account, w account.Window, region int, stating int64) (units int64, ok bool) {
 	s := a.Share(w, region)
 	if s.Moved <= 0 || max(s.LentUnder, stating) <= a.Limit {
 		return 0, false

@@ -1,41 +1,41 @@
-package ledger
+package long
 
 import (
 	"cmp"
 	"math/bits"
 	"sort"
-	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/account"
 )
 
 // Nobody can show that forfeited units were not spent, so they cannot be given back. An operator can grant as many new ones.
 // That raises the one window's limit, and Division.Granted says by how much.
 
-// reopen grants an account's open window as much as is neither known to be spent nor within reach: what crashes took, what is
+// Reopen grants an account's open window as much as is neither known to be spent nor within reach: what crashes took, what is
 // in doubt, what silent regions have, and what a restore closed. It returns the amount.
-func (l *Ledger) reopen(id uint32) (granted int64) {
-	a := l.long.Account(id)
+func (l *Writer) Reopen(id uint32) (granted int64) {
+	a := l.Account(id)
 	if a == nil {
 		return 0
 	}
-	w := a.Period.At(l.time)
-	before := l.long.Divide(a, w).Granted
-	if l.long.Closed(a, w) {
+	w := a.Period.At(l.Time)
+	before := l.Divide(a, w).Granted
+	if l.Closed(a, w) {
 		l.reopenClosed(a, w)
 	} else {
 		l.editTerms(a, func(*nodev1.LongTermsRow) {}) // so that gates no longer take the window for spent
-		for region := range MaxRegions {
+		for region := range account.MaxRegions {
 			l.replaceLosses(a, w, region)
 		}
 		l.payDebts(a, w)
 	}
-	return l.long.Divide(a, w).Granted - before
+	return l.Divide(a, w).Granted - before
 }
 
 // reopenClosed opens a window that an earlier epoch has used, less what that was known to have spent.
-func (l *Ledger) reopenClosed(a *LongAccount, w Window) {
-	if forgotten := a.terms.GetLeftSpent() - a.Spent(w); Time(a.terms.GetLeftEnd()) == w.End && forgotten > 0 {
+func (l *Writer) reopenClosed(a *Account, w account.Window) {
+	if forgotten := a.terms.GetLeftSpent() - a.Spent(w); account.Time(a.terms.GetLeftEnd()) == w.End && forgotten > 0 {
 		s := a.Share(w, 0)
 		s.Used, s.Spent = s.Used+forgotten, s.Spent+forgotten
 		l.putShare(a, 0, s)
@@ -49,30 +49,30 @@ func (l *Ledger) reopenClosed(a *LongAccount, w Window) {
 }
 
 // clearDoubts records that no doubted spender has any of a window that has just been opened afresh.
-func (l *Ledger) clearDoubts(a *LongAccount, w Window) {
-	for region := range MaxRegions {
-		if s := a.Share(w, region); l.long.doubt(a, w, region) != nil {
+func (l *Writer) clearDoubts(a *Account, w account.Window) {
+	for region := range account.MaxRegions {
+		if s := a.Share(w, region); l.doubt(a, w, region) != nil {
 			s.Doubt = &nodev1.Doubt{Ceiling: a.Limit, Index: l.index}
 			l.putShare(a, region, s)
 		}
 	}
 }
 
-// replaceLosses is reopen for one region.
-func (l *Ledger) replaceLosses(a *LongAccount, w Window, region int) {
-	s, doubt := a.Share(w, region), l.long.doubt(a, w, region)
-	lost, inDoubt := l.long.costOfLoss(a, w, region, s)-grantedUnder(s.Grant, a.Limit), l.long.InDoubt(a, w, region)
+// replaceLosses is Reopen for one region.
+func (l *Writer) replaceLosses(a *Account, w account.Window, region int) {
+	s, doubt := a.Share(w, region), l.doubt(a, w, region)
+	lost, inDoubt := l.costOfLoss(a, w, region, s)-grantedUnder(s.Grant, a.Limit), l.InDoubt(a, w, region)
 	units := max(lost+inDoubt, 0)
 	if units > 0 {
-		units = max(min(units, l.long.unreplaced(a, w)), 0)
+		units = max(min(units, l.unreplaced(a, w)), 0)
 	}
 
 	// A silent region's units are taken from it. That replaces those in doubt too, unless an earlier grant has.
 	var taken, takenFromDoubt int64
-	silent := l.long.OutOfReach(a, w, region)
+	silent := l.OutOfReach(a, w, region)
 	if silent {
 		takenFromDoubt = units - min(max(lost, 0), units)
-		taken = max(l.long.Divide(a, w).Shares[region]-s.Spent-(inDoubt-takenFromDoubt), 0)
+		taken = max(l.Divide(a, w).Shares[region]-s.Spent-(inDoubt-takenFromDoubt), 0)
 		takenFromDoubt = min(takenFromDoubt, taken)
 		units -= takenFromDoubt
 	}
@@ -82,14 +82,14 @@ func (l *Ledger) replaceLosses(a *LongAccount, w Window, region int) {
 	if doubt != nil { // it is recorded now, or a later broker would count the grant as in doubt too
 		mark := max(doubt.Mark-takenFromDoubt, doubt.Spent) // after a lowering, some stays in doubt under the higher limit
 		s.Doubt = &nodev1.Doubt{Mark: mark, Spent: doubt.Spent, Ceiling: doubt.Ceiling, Index: cmp.Or(doubt.Index, l.index)}
-		s.Doubt.LentUnder, s.Doubt.Lost = l.long.doubtedUnder(a, w, region)
+		s.Doubt.LentUnder, s.Doubt.Lost = l.doubtedUnder(a, w, region)
 	}
-	s.Grant = l.long.raiseGrant(a, w, region, s, doubt != nil, units)
-	if units > 0 && !l.long.InFormat8() { // the grant is in their place, so a tenant that spends it need not wait for them
+	s.Grant = l.raiseGrant(a, w, region, s, doubt != nil, units)
+	if units > 0 && !l.Deal.InFormat8() { // the grant is in their place, so a tenant that spends it need not wait for them
 		s.Holdings = nil
 	}
 	if silent {
-		s.Grant.Taken = Bounded(s.Grant.Taken + taken)
+		s.Grant.Taken = account.Bounded(s.Grant.Taken + taken)
 		s.Moved -= taken + units
 	}
 	l.putShare(a, region, s)
@@ -97,13 +97,13 @@ func (l *Ledger) replaceLosses(a *LongAccount, w Window, region int) {
 
 // raiseGrant returns a copy of a share's grant that leaves the region so many more units. After a lowering, the grant may have to rise by more,
 // since a loss is set against what the grant has shrunk by, and that becomes less. inDoubt says that the share's record of doubt counts.
-func (l *Long) raiseGrant(a *LongAccount, w Window, region int, s Share, inDoubt bool, units int64) *nodev1.Grant {
+func (l *Record) raiseGrant(a *Account, w account.Window, region int, s Share, inDoubt bool, units int64) *nodev1.Grant {
 	old := s.Grant
 	if d := s.Doubt; inDoubt && d.Mark > d.Spent {
 		s.Lost, s.LostUnder = s.Lost+d.Mark-d.Spent, max(s.LostUnder, d.Ceiling)
 	}
 	raise := func(by int64) (left int64) {
-		g := &nodev1.Grant{Units: Bounded(old.GetUnits() + by), Under: old.GetUnder(), Least: old.GetLeast(), Taken: old.GetTaken()}
+		g := &nodev1.Grant{Units: account.Bounded(old.GetUnits() + by), Under: old.GetUnder(), Least: old.GetLeast(), Taken: old.GetTaken()}
 		if by > 0 && g.Under > a.Limit {
 			g.Least = min(grantedUnder(old, a.Limit)+by, g.Units)
 		} else if by > 0 {
@@ -119,10 +119,10 @@ func (l *Long) raiseGrant(a *LongAccount, w Window, region int, s Share, inDoubt
 
 // unreplaced returns what a window has lost or has in doubt, less all of its grants. A grant for a doubt that came
 // to nothing counts against later losses, so that no reopening leaves more than the limit less what is known to be spent.
-func (l *Long) unreplaced(a *LongAccount, w Window) int64 {
+func (l *Record) unreplaced(a *Account, w account.Window) int64 {
 	d := l.Divide(a, w)
 	units := d.Lost - d.Granted
-	for region := range MaxRegions {
+	for region := range account.MaxRegions {
 		units += l.InDoubt(a, w, region)
 	}
 	return units
@@ -144,10 +144,10 @@ func mulDiv(units, part, whole int64) int64 {
 }
 
 // grantedAgain returns how many units of a window may be spent twice, because all of it was opened afresh.
-func (l *Long) grantedAgain(a *LongAccount, w Window) int64 {
-	restarted := Time(a.terms.GetRestarted())
+func (l *Record) grantedAgain(a *Account, w account.Window) int64 {
+	restarted := account.Time(a.terms.GetRestarted())
 	switch {
-	case a.terms.GetReopenedWhole() && Time(a.terms.ReopenedEnd) == w.End:
+	case a.terms.GetReopenedWhole() && account.Time(a.terms.ReopenedEnd) == w.End:
 		return max(a.Limit-a.terms.ReopenedLess, 0)
 	case l.Deal.GrantedAgain(w) || restarted != 0 && w.Start <= restarted.Add(NearEdge):
 		return a.Limit
@@ -155,75 +155,52 @@ func (l *Long) grantedAgain(a *LongAccount, w Window) int64 {
 	return 0
 }
 
-// reopenFuture reopens what no list of accounts can name: the accounts that are yet to be made, and the windows
-// that are yet to begin. Those are closed if the log passed through them before its time was put back.
-func (l *Ledger) reopenFuture() {
-	l.reopenNew = true
-	if l.deal.Reopened() {
-		return
-	}
-	l.update.ReopenedAfter = int64(l.time.Add(closedMargin))
-	l.deal = l.deal.Update(&nodev1.LedgerUpdate{ReopenedAfter: l.update.ReopenedAfter})
-	l.long.setDeal(l.deal)
-	l.longUpdate()
-}
-
-// restart has an account's open window count from zero, which is a grant of its whole limit. It is for a window of which a thief
-// has forged reports. The account is made anew under the same ID, so that every broker and gate forgets those too.
-func (l *Ledger) restart(id uint32) (granted int64) {
-	old := l.long.Account(id)
+// Restart has an account's open window count from zero, which is a grant of its whole limit. It is for a window of which a thief
+// has forged reports. remake must make the account anew under the same ID, so that every broker and gate forgets those too.
+func (l *Writer) Restart(id uint32, remake func(id uint32)) (granted int64) {
+	old := l.Account(id)
 	if old == nil || old.Closes != 0 {
 		return 0
 	}
-	w := old.Period.At(l.time)
+	w := old.Period.At(l.Time)
 	highest := *old // earlier grants may have been spent before a lowering shrank them
-	highest.Limit = l.long.ceiling(old, w)
-	before := l.long.Divide(&highest, w).Granted
-	account := l.accounts[id]
-	account.Created, account.Born = l.index, l.time.Add(birthAhead)
-	l.publish(account)
-	l.editTerms(l.long.Account(id), func(t *nodev1.LongTermsRow) {
+	highest.Limit = l.ceiling(old, w)
+	before := l.Divide(&highest, w).Granted
+	remake(id)
+	l.editTerms(l.Account(id), func(t *nodev1.LongTermsRow) {
 		t.ReopenedEnd, t.ReopenedIndex = int64(w.End), l.index
-		t.ReopenedWhole, t.ReopenedLess, t.Restarted = true, -Bounded(before), int64(l.time)
+		t.ReopenedWhole, t.ReopenedLess, t.Restarted = true, -account.Bounded(before), int64(l.Time)
 	})
-	l.clearDoubts(l.long.Account(id), w)
-	return account.Limit
+	l.clearDoubts(l.Account(id), w)
+	return old.Limit
 }
 
 // RestartedSince reports whether a node that knew this time of the log may not have heard that the account counts from zero.
-func (a *LongAccount) RestartedSince(t Time) bool {
-	return a.terms.GetRestarted() != 0 && t <= Time(a.terms.Restarted)
-}
-
-// noteLeap is called at the start of each entry, before the ledger takes its time.
-func (l *Ledger) noteLeap(e Entry) {
-	const leap = 30 * time.Minute // a shorter one cannot reach the window after next
-	if e.Time.Sub(l.time) > leap {
-		l.leaptFrom = min(l.time, cmp.Or(e.Settled, l.time))
-	}
+func (a *Account) RestartedSince(t account.Time) bool {
+	return a.terms.GetRestarted() != 0 && t <= account.Time(a.terms.Restarted)
 }
 
 // keepSpent is called before a share of the window with the given end is written. An account has room for only two windows.
 // If that share would replace one of the window that the log's time leapt out of, this keeps what was spent of that, in case the time is put back.
-func (l *Ledger) keepSpent(a *LongAccount, end Time) {
-	if l.leaptFrom == 0 {
+func (l *Writer) keepSpent(a *Account, end account.Time) {
+	if l.LeaptFrom == 0 {
 		return
 	}
-	left := a.Period.At(l.leaptFrom)
+	left := a.Period.At(l.LeaptFrom)
 	replaces := end > left.End && a.Period.Number(end-1)%2 == a.Period.Number(left.Start)%2
 	spent := a.Spent(left)
-	if replaces && spent > 0 && (Time(a.terms.GetLeftEnd()) != left.End || spent > a.terms.GetLeftSpent()) {
+	if replaces && spent > 0 && (account.Time(a.terms.GetLeftEnd()) != left.End || spent > a.terms.GetLeftSpent()) {
 		l.editTerms(a, func(t *nodev1.LongTermsRow) { t.LeftEnd, t.LeftSpent = int64(left.End), spent })
 	}
 }
 
 // coverDebts moves units to the regions that have spent more than their shares. No gate may have units of the window.
-func (l *Ledger) coverDebts(a *LongAccount, w Window) {
+func (l *Writer) coverDebts(a *Account, w account.Window) {
 	for region, s := range a.Shares(w) {
-		if debt := s.Spent - l.long.Divide(a, w).Shares[region]; debt > 0 {
+		if debt := s.Spent - l.Divide(a, w).Shares[region]; debt > 0 {
 			l.moveToReserve(a, w, debt, func(other int) bool { return other != region })
 			covered := a.Share(w, region)
-			covered.Moved += min(debt, max(l.long.Divide(a, w).Reserve, 0))
+			covered.Moved += min(debt, max(l.Divide(a, w).Reserve, 0))
 			l.putShare(a, region, covered)
 		}
 	}
@@ -231,13 +208,13 @@ func (l *Ledger) coverDebts(a *LongAccount, w Window) {
 
 // CarrySpent opens a long window of which an earlier format had spent, or may have spent, so many units. Call it between
 // Begin and End, while the window is closed, so that no gate of this epoch can have used it.
-func (l *Ledger) CarrySpent(id uint32, w Window, units int64) {
-	a := l.long.Account(id)
-	if a == nil || w != a.Period.At(w.Start) || w.End <= l.time {
+func (l *Writer) CarrySpent(id uint32, w account.Window, units int64) {
+	a := l.Account(id)
+	if a == nil || w != a.Period.At(w.Start) || w.End <= l.Time {
 		return
 	}
 	l.editTerms(a, func(t *nodev1.LongTermsRow) { t.ReopenedEnd, t.ReopenedIndex = int64(w.End), l.index })
-	s, unrecorded := a.Share(w, 0), Bounded(units-a.Spent(w)) // the shares keep what an earlier epoch knew to be spent
+	s, unrecorded := a.Share(w, 0), account.Bounded(units-a.Spent(w)) // the shares keep what an earlier epoch knew to be spent
 	s.Used, s.Spent = s.Used+unrecorded, s.Spent+unrecorded
 	l.putShare(a, 0, s)
 	l.coverDebts(a, w)

@@ -1,6 +1,9 @@
-package ledger
+package long
 
-import nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+import (
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/account"
+)
 
 // If a broker dies with its gates, the next must assume that they had the region's whole share. But a region that was down cannot have
 // spent its part of a raise. So a raise leaves each region's lending capped at the window's earlier ceiling, and a broker lends more only
@@ -9,18 +12,18 @@ import nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 // That is safe because a cap never falls while its window is in use. A plan's raise is recorded once, in the row of its slot.
 
 // lendingCap returns the limit under which a region's share of a window bounds all that its brokers have lent. It is at most the ceiling.
-func (l *Long) lendingCap(a *LongAccount, w Window, region int) int64 {
+func (l *Record) lendingCap(a *Account, w account.Window, region int) int64 {
 	return min(max(l.ceilingBeforeRaises(a, w), a.Share(w, region).RaisedTo), l.ceiling(a, w))
 }
 
 // ceilingBeforeRaises returns the cap of a region whose broker has said nothing.
-func (l *Long) ceilingBeforeRaises(a *LongAccount, w Window) int64 {
+func (l *Record) ceilingBeforeRaises(a *Account, w account.Window) int64 {
 	slot := l.slots[a.Slot]
 	switch {
 	case w.End <= l.Time: // only the open window's cap is kept when an account changes its slot
-	case Time(a.terms.GetRaisedEnd()) == w.End:
+	case account.Time(a.terms.GetRaisedEnd()) == w.End:
 		return a.terms.RaisedFrom
-	case Time(slot.GetRaisedEnd()) == w.End:
+	case account.Time(slot.GetRaisedEnd()) == w.End:
 		return max(slot.RaisedFrom, ceilingOf(a.terms, w)) // it may have had a higher limit before it joined
 	}
 	return l.ceiling(a, w)
@@ -28,7 +31,7 @@ func (l *Long) ceilingBeforeRaises(a *LongAccount, w Window) int64 {
 
 // LendableUnderCap returns the most that a region's open spenders may have in all, spent or in hand, until the log has heard
 // that its broker lends up to the given ceiling. capped is false if the log need not hear that.
-func (l *Long) LendableUnderCap(a *LongAccount, w Window, region int) (units, ceiling int64, capped bool) {
+func (l *Record) LendableUnderCap(a *Account, w account.Window, region int) (units, ceiling int64, capped bool) {
 	limit, ceiling := l.lendingCap(a, w, region), l.ceiling(a, w)
 	if limit == ceiling {
 		return 0, ceiling, false
@@ -38,13 +41,13 @@ func (l *Long) LendableUnderCap(a *LongAccount, w Window, region int) (units, ce
 }
 
 // keepCap is called when an account has changed. before is what ceilingBeforeRaises gave for its open window until then.
-func (l *Ledger) keepCap(a *LongAccount, before int64) {
-	if w := a.Period.At(l.time); !l.long.InFormat8() && l.long.ceilingBeforeRaises(a, w) != before {
+func (l *Writer) keepCap(a *Account, before int64) {
+	if w := a.Period.At(l.Time); !l.Deal.InFormat8() && l.ceilingBeforeRaises(a, w) != before {
 		l.editTerms(a, func(t *nodev1.LongTermsRow) { t.RaisedEnd, t.RaisedFrom = int64(w.End), before })
 	}
 }
 
 // capsSlot reports whether a plan's raise is the first of the open window, and so must be recorded. old is the slot's row, or nil.
-func (l *Ledger) capsSlot(a *LongAccount, old *nodev1.LongTermsRow) bool {
-	return !l.long.InFormat8() && Time(old.GetRaisedEnd()) != a.Period.At(l.time).End
+func (l *Writer) capsSlot(a *Account, old *nodev1.LongTermsRow) bool {
+	return !l.Deal.InFormat8() && account.Time(old.GetRaisedEnd()) != a.Period.At(l.Time).End
 }

@@ -1,9 +1,10 @@
-package ledger
+package long
 
 import (
 	"slices"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/account"
 )
 
 // A new broker that lacks a spender's marks must assume that it has all that the region holds. If only that broker knew the
@@ -25,13 +26,13 @@ func Covers(d *nodev1.Doubt, s *nodev1.SpenderRow) bool {
 }
 
 // MayHold reports whether an earlier broker may have granted a spender units of a window, which the log has yet to record.
-func MayHold(r *nodev1.RegionRow, s *nodev1.SpenderRow, a *LongAccount, w Window) bool {
+func MayHold(r *nodev1.RegionRow, s *nodev1.SpenderRow, a *Account, w account.Window) bool {
 	dealt := int64(a.DealtAt(w))
 	return dealt <= r.EarlierHorizon && (s.Horizon == 0 || dealt <= s.Horizon) && s.Recorded <= a.ID
 }
 
 // doubt returns what a region's doubted spenders may have spent of a window, or nil if there are none.
-func (l *Long) doubt(a *LongAccount, w Window, region int) *nodev1.Doubt {
+func (l *Record) doubt(a *Account, w account.Window, region int) *nodev1.Doubt {
 	r, share := l.regions[region], a.Share(w, region)
 	var d *nodev1.Doubt
 	for _, s := range r.GetSpenders() {
@@ -49,7 +50,7 @@ func (l *Long) doubt(a *LongAccount, w Window, region int) *nodev1.Doubt {
 
 // doubtedUnder returns the limit that a region's broker went by (Share.LentUnder) when its doubted spenders could last be lent
 // anything, and what the region had lost by then. The broker may since have lent the other spenders units under a lower one.
-func (l *Long) doubtedUnder(a *LongAccount, w Window, region int) (limit, lost int64) {
+func (l *Record) doubtedUnder(a *Account, w account.Window, region int) (limit, lost int64) {
 	s := a.Share(w, region)
 	if d := l.doubt(a, w, region); d.GetLentUnder() > s.LentUnder {
 		return d.LentUnder, d.Lost
@@ -58,7 +59,7 @@ func (l *Long) doubtedUnder(a *LongAccount, w Window, region int) (limit, lost i
 }
 
 // InDoubt returns how much of a region's share it will lose, if the marks of its doubted spenders never come.
-func (l *Long) InDoubt(a *LongAccount, w Window, region int) int64 {
+func (l *Record) InDoubt(a *Account, w account.Window, region int) int64 {
 	d := l.doubt(a, w, region)
 	if d.GetMark() <= d.GetSpent() {
 		return 0
@@ -67,7 +68,7 @@ func (l *Long) InDoubt(a *LongAccount, w Window, region int) int64 {
 }
 
 // setDoubted makes a region's doubted spenders those that its broker names.
-func (l *Ledger) setDoubted(r *nodev1.RegionRow, c *nodev1.BrokerCommand) {
+func (l *Writer) setDoubted(r *nodev1.RegionRow, c *nodev1.BrokerCommand) {
 	doubted, unheard := slices.Sorted(slices.Values(c.Doubted)), slices.Sorted(slices.Values(c.Unheard))
 	for _, s := range r.Spenders {
 		if _, named := slices.BinarySearch(doubted, s.Number); !named || s.Number > r.EarlierSpender {
@@ -84,12 +85,12 @@ func (l *Ledger) setDoubted(r *nodev1.RegionRow, c *nodev1.BrokerCommand) {
 }
 
 // dropEndedWitnesses forgets the witnesses that were earlier incarnations of the keeper that wrote an entry.
-func (l *Ledger) dropEndedWitnesses(e Entry) {
+func (l *Writer) dropEndedWitnesses(e Entry) {
 	ended := func(s *nodev1.SpenderRow) bool {
 		b := s.Witness.GetBroker()
 		return b.GetKeeper() && b.Name == e.Keeper && b.LogIncarnation != e.Incarnation
 	}
-	for region, r := range l.long.regions {
+	for region, r := range l.regions {
 		if !slices.ContainsFunc(r.GetSpenders(), ended) {
 			continue
 		}
@@ -104,8 +105,8 @@ func (l *Ledger) dropEndedWitnesses(e Entry) {
 }
 
 // applyTestimony records a closing by an earlier broker, if that is the witness of every spender in it.
-func (l *Ledger) applyTestimony(c *nodev1.BrokerCommand) {
-	for region, r := range l.long.regions {
+func (l *Writer) applyTestimony(c *nodev1.BrokerCommand) {
+	for region, r := range l.regions {
 		other := func(number uint32) bool {
 			witness := Spender(r, number).GetWitness()
 			return witness == nil || witness.Index != c.Tenure || witness.Broker.GetIncarnation() != c.Sender
@@ -120,7 +121,7 @@ func (l *Ledger) applyTestimony(c *nodev1.BrokerCommand) {
 
 // excuseWitness is for a witness that lacks the marks of some spenders. If it never heard one, it granted that one nothing,
 // so the broker before it is the witness. Otherwise there is none.
-func (l *Ledger) excuseWitness(region int, spenders []uint32, c *nodev1.BrokerCommand) {
+func (l *Writer) excuseWitness(region int, spenders []uint32, c *nodev1.BrokerCommand) {
 	unheard := slices.Sorted(slices.Values(c.Unheard))
 	l.editRegion(region, func(r *nodev1.RegionRow) {
 		for _, number := range spenders {
@@ -130,15 +131,5 @@ func (l *Ledger) excuseWitness(region int, spenders []uint32, c *nodev1.BrokerCo
 				s.Witness = c.Earlier
 			}
 		}
-	})
-}
-
-// IsWitness is like IsBroker, for a gate whose tenure is over and that may still close a spender.
-func (s *Summary) IsWitness(gate string, incarnation, tenure uint64) bool {
-	return slices.ContainsFunc(s.regions[:], func(r *nodev1.RegionRow) bool {
-		return slices.ContainsFunc(r.GetSpenders(), func(s *nodev1.SpenderRow) bool {
-			b := s.Witness.GetBroker()
-			return b != nil && s.Witness.Index == tenure && !b.Keeper && b.Name == gate && b.Incarnation == incarnation
-		})
 	})
 }

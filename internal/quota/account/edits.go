@@ -1,0 +1,213 @@
+package account
+
+import (
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+)
+
+// A raise reaches the open window because each gate derives its opening again. A gate that has gone does not, and its
+// part of the raise would be lost. So if any gate has gone since the window began, a raise pins the window: it goes on
+// being dealt by the pin, and whatever the limit has beyond that is in the reserve.
+//
+// The pin is at least as high as any limit by which a gate may have dealt that window. So gates that have not heard of it
+// derive no more than those that have, and rule 3 of ledger.Deal still holds.
+
+// Edits is what is remembered of the edits to a limit, so that its windows can be pinned. An account has its own, and
+// a copy of its slot's. So an edit of a plan writes no row for each tenant.
+type Edits struct {
+	lowered Time  // when the limit last fell or, for a bucket, changed at all
+	ceiling int64 // the highest that it may have been, in the window that was open then; for a bucket, a count of its edits
+
+	pinnedEnd Time // of the latest window to be pinned; zero if none has been
+	pin       int64
+
+	toll Toll // of a bucket; an account's own is what it has beyond its slot's, and may be negative
+}
+
+func editsOf(row *nodev1.LimitEdits, epoch uint64) Edits {
+	if row == nil || row.Epoch != epoch {
+		return Edits{}
+	}
+	return Edits{Time(row.Lowered), row.Ceiling, Time(row.PinnedEnd), max(row.Pin, 0), Toll{row.Toll, row.Slowing, row.Shrink}}
+}
+
+func (e Edits) Row(epoch uint64) *nodev1.LimitEdits {
+	if e == (Edits{}) {
+		return nil
+	}
+	return &nodev1.LimitEdits{
+		Epoch: epoch, Lowered: int64(e.lowered), Ceiling: e.ceiling, PinnedEnd: int64(e.pinnedEnd), Pin: e.pin,
+		Toll: e.toll.Units, Slowing: e.toll.Slowing, Shrink: e.toll.Shrink,
+	}
+}
+
+// HeardBy is how long after an edit, by the log's time, a gate that lacks it may still open windows.
+const HeardBy = 2 * EarliestUse
+
+// Lowerings returns when the account's own limit last fell, and when its slot's did.
+func (a *Account) Lowerings() (own, slot Time) { return a.edits.lowered, a.slotEdits.lowered }
+
+// ceilingOf returns the highest earlier limit by which a gate may have dealt a window, or zero.
+func (e Edits) ceilingOf(w Window) int64 {
+	if e.lowered < w.Start.Add(-HeardBy) {
+		return 0
+	}
+	return e.ceiling
+}
+
+// Ceiling returns the highest earlier limit by which a window may have been dealt, or zero. It is not kept for a short window.
+func (a *Account) Ceiling(w Window) int64 {
+	return max(a.edits.ceilingOf(w), a.slotEdits.ceilingOf(w))
+}
+
+// LoweredIn reports whether the limit is below one that a window may have had.
+func (a *Account) LoweredIn(w Window) bool { return a.Period > ShortPeriod && a.Limit < a.Ceiling(w) }
+
+// PinnedEnd returns the end of the latest window to be pinned, or zero. Earlier windows are dealt no more, since their pins are forgotten.
+func (a *Account) PinnedEnd() Time { return max(a.edits.pinnedEnd, a.slotEdits.pinnedEnd) }
+
+// pinOf returns a window's pin, which never changes once it has one.
+func (a *Account) pinOf(w Window) (pin int64, pinned bool) {
+	switch w.End {
+	case a.edits.pinnedEnd:
+		return a.edits.pin, true
+	case a.slotEdits.pinnedEnd:
+		return max(a.slotEdits.pin, a.edits.ceilingOf(w)), true // it may have had a higher limit before it joined the plan
+	}
+	return 0, false
+}
+
+// Dealing returns the account as it deals a window.
+func (a *Account) Dealing(w Window) *Account {
+	pin, pinned := a.pinOf(w)
+	if !pinned || a.Limit <= pin {
+		return a
+	}
+	dealing := *a
+	dealing.Limit, dealing.raised = pin, a.Limit-pin
+	return &dealing
+}
+
+// Raised returns what the limit has beyond the pin, for an account that Dealing has returned.
+func (a *Account) Raised() int64 { return a.raised }
+
+// UneditedFrom returns a time from which every gate has gone by a bucket's present terms, or zero if they always have.
+// editsFrom is as a snapshot gives it.
+func (a *Account) UneditedFrom(editsFrom Time) Time {
+	if last := max(a.edits.lowered, a.slotEdits.lowered, editsFrom); last != 0 {
+		return last.Add(HeardBy)
+	}
+	return 0
+}
+
+// Edition names a bucket's present terms. No later terms have the same, even if they undo an edit. It is zero if there have been too many to tell.
+func (a *Account) Edition() int64 {
+	const most = 1 << 24
+	if a.edits.ceiling >= most || a.slotEdits.ceiling >= most {
+		return 0
+	}
+	return a.edits.ceiling*most + a.slotEdits.ceiling + 1
+}
+
+// editsBucket reports whether some terms change the rate or the burst of an account that is a bucket.
+func (a *Account) editsBucket(t Terms) bool {
+	return a.Bucket.Burst != 0 && (a.Limit != t.Limit || a.Bucket != t.Bucket)
+}
+
+// KeepsEdits reports whether Edits are kept for a period's windows. Only a window of middling length has a reserve.
+func (p Period) KeepsEdits() bool { return p > ShortPeriod && !p.Long() }
+
+// A Log is what an edit needs of the entry that makes it.
+type Log interface {
+	Now() Time
+	Index() uint64
+	InFormat8() bool
+	// NoteDebts says that the edit may leave gates in debt.
+	NoteDebts()
+	// DateEdit says that the edit's date will be relied on.
+	DateEdit()
+	// ShouldPin reports whether a gate has gone since a window began, and Edits show every limit by which it may have been dealt.
+	ShouldPin(w Window) bool
+	// MayBeMoving reports whether so large a part, of WholeShrink, of a bucket's units may be away from their room.
+	MayBeMoving(a *Account, weights Weights, part int64) bool
+}
+
+// afterEdit returns e after an edit from one limit to another. ceiling is the highest by which w, the open window, may have been dealt.
+func (e Edits) afterEdit(l Log, w Window, ceiling, from, to int64) Edits {
+	if to != from && to < ceiling {
+		l.NoteDebts()
+	}
+	if to < from {
+		e = e.lowerFrom(l, ceiling)
+	} else if to > ceiling && e.pinnedEnd < w.End && l.ShouldPin(w) {
+		e.pinnedEnd, e.pin = w.End, ceiling
+	}
+	return e
+}
+
+// lowerFrom returns e with this entry as the limit's last fall.
+func (e Edits) lowerFrom(l Log, ceiling int64) Edits {
+	l.DateEdit()
+	e.lowered, e.ceiling = l.Now(), ceiling
+	return e
+}
+
+// RecordEdit is called before an account takes new terms.
+func (a *Account) RecordEdit(l Log, t Terms) {
+	if a.Bucket.Burst != 0 {
+		if a.edits.lowered = max(a.edits.lowered, a.slotEdits.lowered); a.editsBucket(t) {
+			a.edits.lowered = l.Now()
+		}
+		if a.editsBucket(t) || t.Slot != a.Slot || t.edits != a.slotEdits {
+			a.edits.ceiling++
+			a.edits.toll = a.Toll().after(a.tollFor(l, a.Latest().Weights, t.Limit, t.Bucket.Burst)).Minus(t.edits.toll)
+		}
+	}
+	if !a.Period.KeepsEdits() {
+		return
+	}
+	w := a.Period.At(l.Now())
+	if a.Created == l.Index() && a.Limit == 0 { // it is new, and no gate has dealt it by any limit
+		if t.edits.pinnedEnd == w.End {
+			a.edits.pinnedEnd, a.edits.pin = w.End, t.Limit
+		}
+		return
+	}
+	// It may be about to leave its slot, so it takes over what it needs of that one's edits.
+	if end := a.slotEdits.pinnedEnd; end > a.edits.pinnedEnd {
+		a.edits.pin, _ = a.pinOf(a.Period.At(end - 1))
+		a.edits.pinnedEnd = end
+	}
+	ceiling := max(a.Limit, a.edits.ceilingOf(w), a.slotEdits.ceilingOf(w))
+	if t.Slot != a.Slot || t.edits != a.slotEdits {
+		a.edits = a.edits.lowerFrom(l, ceiling)
+	}
+	if a.Shadow && !t.Shadow {
+		l.NoteDebts()
+	}
+	a.edits = a.edits.afterEdit(l, w, ceiling, a.Limit, t.Limit)
+}
+
+// SlotEditsAfter returns what the account's slot must remember, once that has new terms. The account still has the old ones.
+func (a *Account) SlotEditsAfter(l Log, t Terms) Edits {
+	e, w := a.slotEdits, a.Period.At(l.Now())
+	if a.editsBucket(t) {
+		e.lowered, e.ceiling = l.Now(), e.ceiling+1
+		e.toll = e.toll.after(a.tollFor(l, Weights{}, t.Limit, t.Bucket.Burst)) // a's weights say nothing of the slot's other accounts
+	} else if a.Period.KeepsEdits() && a.Closes != 0 && !l.InFormat8() {
+		// It was staged, so a's limit says nothing of the slot's other accounts. Each recorded its own ceiling and pin as it joined.
+		e = e.lowerFrom(l, e.ceilingOf(w))
+		l.NoteDebts()
+	} else if a.Period.KeepsEdits() {
+		if a.Shadow && !t.Shadow {
+			l.NoteDebts()
+		}
+		e = e.afterEdit(l, w, max(a.Limit, e.ceilingOf(w)), a.Limit, t.Limit)
+	}
+	return e
+}
+
+// FillPassesOn reports whether the account is a bucket whose first fill an heir may take in place of a gate that never heard of it.
+func (a *Account) FillPassesOn() bool { return a.firstEdition != 0 }
+
+// HasFirstTerms reports whether such a bucket still has the rate and the burst that it was made with.
+func (a *Account) HasFirstTerms() bool { return a.FillPassesOn() && a.Edition() == a.firstEdition }

@@ -1,0 +1,93 @@
+package account
+
+import (
+	"math/bits"
+)
+
+// A Toll sums up what a bucket's edits have taken away. Units that are on the move remember the toll at which they set out,
+// and pay the difference when they arrive. So they need not know what the edits were. grant/bucket.go says why that keeps the bound.
+type Toll struct {
+	// Units is by how much edits have lowered what may be carried over, with what gates can gain before they have all heard.
+	Units int64
+	// Slowing is by how much they have lowered the rate. So no rate since an earlier toll was above the present one by more than the difference.
+	Slowing int64
+	// Shrink is the sum of the parts, of WholeShrink, that lowerings have taken from all of the bucket's units, wherever those were.
+	// Units leaves those lowerings out. Each lot must pay the whole of that, so it suits only a bucket whose units are at rest.
+	Shrink int64
+}
+
+const WholeShrink = 1 << 24
+
+// Shrunk returns what is left of some units, for a toll that is the difference of two. To add the parts takes more than to multiply them.
+func (t Toll) Shrunk(units int64) int64 {
+	if units <= 0 || t.Shrink <= 0 {
+		return units
+	}
+	hi, lo := bits.Mul64(uint64(units), uint64(max(WholeShrink-t.Shrink, 0)))
+	left, _ := bits.Div64(hi, lo, WholeShrink)
+	return int64(left)
+}
+
+// fullToll is more than a toll can count, and less than a message can carry.
+const fullToll = 1 << 49
+
+// Full reports whether the toll has stopped counting.
+func (t Toll) Full() bool { return max(t.Units, t.Shrink) >= fullToll }
+
+func (t Toll) plus(u Toll) Toll {
+	return Toll{t.Units + u.Units, t.Slowing + u.Slowing, t.Shrink + u.Shrink}
+}
+
+// Minus returns what has been added since an earlier toll.
+func (t Toll) Minus(u Toll) Toll {
+	return Toll{t.Units - u.Units, t.Slowing - u.Slowing, t.Shrink - u.Shrink}
+}
+
+// after returns the toll that follows an edit.
+func (t Toll) after(edit Toll) Toll {
+	if t.Full() {
+		return t
+	}
+	return t.plus(edit)
+}
+
+// Toll returns a bucket's toll. It never falls within an epoch.
+func (a *Account) Toll() Toll {
+	if a.slotEdits.toll.Full() {
+		return Toll{Units: fullToll}
+	}
+	return a.edits.toll.plus(a.slotEdits.toll)
+}
+
+// tollFor returns what an edit of a bucket to some rate and burst adds.
+//
+// A lowering that lots pay for can cost the part of the units that is moving. One that shrinks all units can cost the part that it takes
+// of the burst. So it takes the way that can cost less, as far as the weights say where the units are.
+func (a *Account) tollFor(l Log, weights Weights, rate, burst int64) Toll {
+	if rate == a.Limit && burst >= a.Bucket.Burst {
+		return Toll{}
+	}
+	const (
+		keptBack = 3 // seconds of refill, at most, by which what is carried over is less than the burst
+		unheard  = 5 // windows in which some gates may still go by the old terms, with one to spare
+	)
+	toll := Toll{Units: keptBack*max(rate-a.Limit, 0) + unheard*max(rate, a.Limit), Slowing: max(a.Limit-rate, 0)}
+	lowered := max(a.Bucket.Burst-burst, 0)
+	hi, lo := bits.Mul64(uint64(lowered), WholeShrink)
+	part, rest := bits.Div64(hi, lo, uint64(a.Bucket.Burst))
+	if lowered == 0 || !l.MayBeMoving(a, weights, int64(part)) {
+		toll.Units += lowered
+		return toll
+	}
+	toll.Shrink = int64(part + min(rest, 1))
+	toll.Units += keptBack * a.Limit // what is kept back shrinks too
+	return toll
+}
+
+// TolledFrom is UneditedFrom for the edits that the toll may lack.
+func (a *Account) TolledFrom(editsFrom Time) Time {
+	if a.Toll().Full() {
+		return a.UneditedFrom(editsFrom)
+	}
+	return new(Account).UneditedFrom(editsFrom)
+}
