@@ -67,6 +67,13 @@ func TestAccountsAndLongWindowsLieBelowTheLedger(t *testing.T) {
 	}
 }
 
+// Whoever tunes quota must be unable to break its bound. A grant.Table moves units, and holder sees one only as custody.Balances.
+func TestOnlyCustodyMovesTheUnitsThatAHolderChooses(t *testing.T) {
+	choosers := []string{"internal/quota/holder", "internal/quota/tuning", "internal/quota/affinity"}
+	forbid(t, imports(t, ".Imports"), choosers, "internal/quota/grant")
+	forbid(t, imports(t, ".Deps"), []string{"internal/quota/custody"}, "internal/quota/holder")
+}
+
 func TestGateKnowsNeitherRaftNorPebble(t *testing.T) {
 	forbid(t, imports(t, ".Deps"), []string{"internal/gate"},
 		"go.etcd.io/raft", "github.com/cockroachdb/pebble", "internal/replog", "internal/keeper")

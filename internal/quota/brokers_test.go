@@ -5,7 +5,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/quota/broker"
-	"github.com/tollgate/tollgate/internal/quota/holder"
+	"github.com/tollgate/tollgate/internal/quota/custody"
 	"github.com/tollgate/tollgate/lab/quotasim"
 )
 
@@ -44,6 +44,6 @@ func (k *keeper) Send(to *quotasim.Process, m quotasim.Message) {
 	k.world.deliver(nearDelay, k.Process, to, m)
 }
 
-func (k *keeper) SendFrame(holder.Parcel, bool) { panic("a keeper has no holder") }
+func (k *keeper) SendFrame(custody.Parcel, bool) { panic("a keeper has no holder") }
 
 func (k *keeper) Submit(c *nodev1.QuotaCommand) { k.world.proposeAs(k.Self().Name, k.region, c) }

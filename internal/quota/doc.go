@@ -29,6 +29,6 @@
 //
 // # What bears on the bound
 //
-// Packages ledger and grant do, and so does holder/mail.go. The rest of holder, and all of packages
-// tuning and affinity, only choose how many units to move and when.
+// Packages account, ledger, grant and custody do, and for long windows long and broker. Packages holder, tuning and affinity only choose
+// how many units to move and when. They do not import grant, so they cannot reach a balance except through custody.
 package quota

@@ -91,8 +91,8 @@ var Bugs = []Bug{
 		About: "a relay repeats frames, and a gate does not notice",
 		Edits: []Edit{
 			{"internal/keeper/relay.go", "append(batchFor(out).Frames, f)", "append(batchFor(out).Frames, f, f)"},
-			{"internal/quota/holder/mail.go", "if sequence <= *slot ||", "if false &&"},
-			{"internal/quota/holder/resend.go", "if found || sequence < in.oldestKept {", "if found && false {"},
+			{"internal/quota/custody/mail.go", "if sequence <= *slot ||", "if false &&"},
+			{"internal/quota/custody/resend.go", "if found || sequence < in.oldestKept {", "if found && false {"},
 		},
 	},
 	{

@@ -8,8 +8,8 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/quota/broker"
+	"github.com/tollgate/tollgate/internal/quota/custody"
 	"github.com/tollgate/tollgate/internal/quota/grant"
-	"github.com/tollgate/tollgate/internal/quota/holder"
 )
 
 // A Message is a *nodev1.Frame, a *nodev1.MarkRequest, a *nodev1.MarkReply, a LoanRequest or a LoanAnswer.
@@ -88,7 +88,7 @@ func (p *Process) SendFrames() { p.post(p.Holder.Flush()) }
 // SendUrgentFrames sends the holder's frames to neighbours if a call is waiting on any, as a gate does at once.
 func (p *Process) SendUrgentFrames() { p.post(p.Holder.FlushUrgent()) }
 
-func (p *Process) post(out holder.Output) {
+func (p *Process) post(out custody.Output) {
 	for _, parcel := range out.Near {
 		p.Host.SendFrame(parcel, false)
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/tollgate/tollgate/internal/lease"
 	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/broker"
+	"github.com/tollgate/tollgate/internal/quota/custody"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/holder"
 	"github.com/tollgate/tollgate/internal/quota/tuning"
@@ -29,7 +30,7 @@ type Host interface {
 	// The host may repeat any message but a LoanRequest or a LoanAnswer.
 	Send(to *Process, m Message)
 	// SendFrame carries a holder's frame, which the host may also repeat. One that is far goes through a keeper.
-	SendFrame(p holder.Parcel, far bool)
+	SendFrame(p custody.Parcel, far bool)
 	// Submit carries a command towards the log.
 	Submit(c *nodev1.QuotaCommand)
 }
@@ -59,7 +60,7 @@ func NewGate(host Host, name string, incarnation uint64, params *tuning.Params, 
 	table := grant.New(incarnation, Tolerance)
 	p := &Process{
 		Node: broker.NewGate(name, table, handOvers), Host: host, Spenders: map[uint32]*Process{},
-		Table: table, Holder: holder.New(table, params),
+		Table: table, Holder: holder.New(custody.New(table), params),
 	}
 	p.Holder.SetName(name)
 	return p

@@ -5,7 +5,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/quota/broker"
-	"github.com/tollgate/tollgate/internal/quota/holder"
+	"github.com/tollgate/tollgate/internal/quota/custody"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/lab/quotasim"
@@ -76,7 +76,7 @@ func (n *node) Send(process *quotasim.Process, m quotasim.Message) {
 	w.net.send(n.process, to.process, false, arrive)
 }
 
-func (n *node) SendFrame(p holder.Parcel, far bool) {
+func (n *node) SendFrame(p custody.Parcel, far bool) {
 	w := n.process.w
 	if far {
 		k := n.gate.relayKeeper()

@@ -16,6 +16,7 @@ import (
 	"github.com/tollgate/tollgate/internal/config"
 	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/broker"
+	"github.com/tollgate/tollgate/internal/quota/custody"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/holder"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
@@ -127,7 +128,7 @@ func New(cfg config.Gate, host Host) *Limiter {
 	table := grant.New(ledger.IncarnationOf(host.Start), cfg.ClockTolerance)
 	q := &Limiter{
 		mirror: host.Mirror, choice: host.Keepers, clock: host.Clock, creds: host.Credentials,
-		cfg: cfg, log: host.Log, table: table, woken: make(chan struct{}, 1), holder: holder.New(table, &tuning.Default),
+		cfg: cfg, log: host.Log, table: table, woken: make(chan struct{}, 1), holder: holder.New(custody.New(table), &tuning.Default),
 		keepers: map[string]*outbox.Outbox{}, neighbours: newNeighbours(pki.Region(cfg.Name)), hello: new(nodev1.Hello),
 		ledgerQueue: ledgerQueue{places: make(chan struct{}, maxQueuedSteps)},
 		dialer:      link.NewDialer(host.Credentials),
@@ -185,7 +186,7 @@ func (q *Limiter) wake() {
 }
 
 // post passes the holder's output to the lanes. What has no lane now is dropped, and the holder sends again what is worth it.
-func (q *Limiter) post(out holder.Output) {
+func (q *Limiter) post(out custody.Output) {
 	for _, p := range out.Near {
 		q.neighbours.send(p.To.Incarnation, &nodev1.QuotaBatch{Frames: []*nodev1.Frame{p.Frame}})
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/broker"
+	"github.com/tollgate/tollgate/internal/quota/custody"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/holder"
 	"github.com/tollgate/tollgate/internal/quota/tuning"
@@ -39,7 +40,7 @@ type follower struct {
 func (r *rig) follower() *follower {
 	f := &follower{rig: r, policy: policy.New(policy.Sizes{}), table: grant.New(1, time.Millisecond)}
 	r.t.Cleanup(f.policy.Close)
-	f.holder, f.long = holder.New(f.table, &tuning.Default), broker.NewGate("a/gate", f.table, nil)
+	f.holder, f.long = holder.New(custody.New(f.table), &tuning.Default), broker.NewGate("a/gate", f.table, nil)
 	var parts []*nodev1.LedgerUpdate
 	r.view(func(v *View) {
 		f.at = v.FeedIndex()

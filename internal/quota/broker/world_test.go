@@ -12,8 +12,8 @@ import (
 	"github.com/tollgate/tollgate/internal/lease"
 	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/broker"
+	"github.com/tollgate/tollgate/internal/quota/custody"
 	"github.com/tollgate/tollgate/internal/quota/grant"
-	"github.com/tollgate/tollgate/internal/quota/holder"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/quota/tuning"
 	"github.com/tollgate/tollgate/internal/sys/clock"
@@ -273,8 +273,8 @@ func (p *process) Find(incarnation uint64) *quotasim.Process {
 }
 
 // The holders have no links and do no work, since every limit here has a long window.
-func (p *process) Linked(*quotasim.Process) bool { return false }
-func (p *process) SendFrame(holder.Parcel, bool) {}
+func (p *process) Linked(*quotasim.Process) bool  { return false }
+func (p *process) SendFrame(custody.Parcel, bool) {}
 
 // Send carries a message between a gate and a broker.
 func (p *process) Send(other *quotasim.Process, m quotasim.Message) {

@@ -26,5 +26,5 @@ func (h *Holder) arriving(region int, within time.Duration) bool {
 
 // anyArriving reports whether it is too soon after some region's return to tell where the calls are.
 func (h *Holder) anyArriving() bool {
-	return slices.ContainsFunc(h.regions, func(region int) bool { return h.arriving(region, demandShowsWithin) })
+	return slices.ContainsFunc(h.Regions(), func(region int) bool { return h.arriving(region, demandShowsWithin) })
 }

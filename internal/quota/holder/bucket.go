@@ -2,6 +2,7 @@ package holder
 
 import (
 	"github.com/tollgate/tollgate/internal/quota/account"
+	"github.com/tollgate/tollgate/internal/quota/custody"
 	"github.com/tollgate/tollgate/internal/quota/tuning"
 )
 
@@ -78,19 +79,19 @@ func (h *Holder) topUp(s *shareView, w account.Window, place int) {
 	has, spent := h.regionHolding(s, w, place)
 	has += h.askedFor(s, place)
 	_, shares := h.table.Deal().Expected(s.terms, w)
-	full := max(fullPart(s.terms, shares[h.me.Region]), cost)
+	full := max(fullPart(s.terms, shares[h.Me().Region]), cost)
 	refused := int64(demand.Backlog) * cost
 	if demand.Idle > askWithin || has >= max(min(full, lowCalls*cost), refused) {
 		return
 	}
-	for range h.regions {
+	for range h.Regions() {
 		best, most := 0, int64(0)
-		for _, region := range h.regions {
+		for _, region := range h.Regions() {
 			r := &s.regions[region]
 			v := &r.windows[place]
 			theirs := r.demand
 			theirs.Idle += h.moment().Since(r.heardAt)
-			if spare := spareFor(s.terms, v.has, theirs, has, demand); region != h.me.Region && !h.awaitingReply(v) && spare > most {
+			if spare := spareFor(s.terms, v.has, theirs, has, demand); region != h.Me().Region && !h.awaitingReply(v) && spare > most {
 				best, most = region, spare
 			}
 		}
@@ -98,7 +99,7 @@ func (h *Holder) topUp(s *shareView, w account.Window, place int) {
 		if want <= 0 || h.budget.Empty() {
 			return
 		}
-		h.request(s, best, w, place, message{has: has, spent: spent, want: want, demand: demand})
+		h.request(s, best, w, place, custody.Note{Has: has, Spent: spent, Want: want, Demand: demand})
 		h.schedule(followUpTimer, s.terms.ID)
 		has += want
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tollgate/tollgate/internal/lease"
 	"github.com/tollgate/tollgate/internal/quota/account"
+	"github.com/tollgate/tollgate/internal/quota/custody"
 	"github.com/tollgate/tollgate/internal/quota/tuning"
 )
 
@@ -18,8 +19,8 @@ const (
 	censusPause, censusTimeout = 500 * time.Millisecond, time.Second
 	// censusAge is how old the answers of a round can be.
 	censusAge = 2 * time.Second
-	// A gate is asked for its count again after recountAfter seconds, and the count is believed for countLasts.
-	recountAfter, countLasts = 0.25, 2.0
+	// A gate is asked for its count again after recountAfter seconds.
+	recountAfter = 0.25
 )
 
 // A census is a holder's count of a whole bucket.
@@ -40,12 +41,6 @@ type census struct {
 	foundAt    time.Duration
 }
 
-// isCrumb reports whether a message brings no more of a bucket than a second's refill. While calls are refused, each gate's
-// refill is always on its way somewhere. A census that waited for those units too would never end.
-func isCrumb(terms *account.Account, m *message) bool {
-	return needsCensus(terms) && m.kind != handover && m.units <= terms.Limit
-}
-
 // A gateCount is what a gate last said that it has of a bucket.
 type gateCount struct {
 	has     int64
@@ -54,8 +49,8 @@ type gateCount struct {
 	awaited bool // it has not reported since then
 }
 
-func (c *gateCount) take(m *message, now tuning.Moment) {
-	if c.has, c.at, c.awaited = m.has, now, false; m.flags&unsettled != 0 {
+func (c *gateCount) take(m *custody.Message, now tuning.Moment) {
+	if c.has, c.at, c.awaited = m.Has, now, false; m.Flags&custody.Unsettled != 0 {
 		c.at = 0
 	}
 }
@@ -64,42 +59,28 @@ func (c *gateCount) take(m *message, now tuning.Moment) {
 func (h *Holder) countRegion(s *shareView) (units int64, sure bool) {
 	w, now := s.terms.Period.At(h.time()), h.moment()
 	place, _ := h.placeOf(s, w)
-	units, sure = max(h.table.Holding(s.terms.ID, w).Units, 0), !h.hidesUnits(s.terms, w)
+	units, sure = max(h.table.Holding(s.terms.ID, w).Units, 0), !h.HidesUnits(s.terms, w)
 	for i := 1; i < len(s.gates); i++ {
 		c := &s.gates[i].count
 		due := c.askedAt == 0 || now.Since(c.askedAt) > recountAfter
 		if due && c.awaited { // or two rounds could go by one count
 			c.at = 0
 		}
-		units, sure = units+c.has, sure && c.at != 0 && now.Since(c.at) <= countLasts
+		units, sure = units+c.has, sure && c.at != 0 && now.Since(c.at) <= custody.CountLasts
 		if due {
 			c.askedAt, c.awaited = now, true
 		}
 		if due && h.neighbours[i].linked {
-			h.order(s, i, w, place, message{flags: watch}, 0) // which is answered at once
+			h.order(s, i, w, place, custody.Note{Flags: custody.Watch}, 0) // which is answered at once
 		}
 	}
 	return units, sure
-}
-
-// hidesFromCensus reports whether the gate may have more of a bucket than its balance of a window shows.
-// So it does for a while after it has sent a whole call away. Gates are not counted at one instant, and units could otherwise slip past them all.
-func (h *Holder) hidesFromCensus(terms *account.Account, w account.Window) bool {
-	present, _, inTouch := h.table.Surplus(terms.ID)
-	gaveAt := h.accounts[terms.ID].gaveAt
-	return !inTouch || present != w || gaveAt != 0 && h.moment().Since(gaveAt) < countLasts || h.parked[terms.ID].Units > 0
 }
 
 // A censusBasis is what must stay as it is for a census to count.
 type censusBasis struct {
 	rate, cost int64
 	rosterNews uint32
-}
-
-// needsCensus reports whether an account is a bucket that takes long enough to gain a call for a count to be of use.
-func needsCensus(terms *account.Account) bool {
-	const shortestWait = 5 // seconds
-	return terms.SlowBucket() && terms.Cost >= shortestWait*terms.Limit
 }
 
 // staysEmpty returns how long a bucket surely has no call, after a census that finds so many units. It may be negative.
@@ -113,16 +94,16 @@ func (h *Holder) emptyEverywhere(s *shareView, w account.Window) bool {
 	if h.table.Deal().MayHideFromBucket(s.terms, h.time()) {
 		return false
 	}
-	if len(h.roster.Gates) <= 1 && len(h.neighbours) == 1 {
-		return !h.hidesUnits(s.terms, w)
+	if len(h.Roster().Gates) <= 1 && len(h.neighbours) == 1 {
+		return !h.HidesUnits(s.terms, w)
 	}
-	return needsCensus(s.terms) && s.census != nil && h.now.Mono < h.censusOf(s).emptyUntil
+	return custody.NeedsCensus(s.terms) && s.census != nil && h.Now().Mono < h.censusOf(s).emptyUntil
 }
 
 // inBucket returns what a whole bucket is likely to have. Once it has been counted, Retry-After goes by this.
 func (h *Holder) inBucket(s *shareView, w account.Window) int64 {
-	if c := s.census; c != nil && h.now.Mono < c.emptyUntil {
-		return c.found + s.terms.Limit*int64((h.now.Mono-c.foundAt)/time.Second)
+	if c := s.census; c != nil && h.Now().Mono < c.emptyUntil {
+		return c.found + s.terms.Limit*int64((h.Now().Mono-c.foundAt)/time.Second)
 	}
 	return h.table.Estimate(s.terms.ID, w)
 }
@@ -135,10 +116,10 @@ func (h *Holder) censusOf(s *shareView) *census {
 }
 
 // note takes in another region's answer. c may be nil.
-func (c *census) note(region int, m *message) {
+func (c *census) note(region int, m *custody.Message) {
 	if c != nil {
-		c.answered[region], c.has[region], c.gains[region] = true, m.has, uint8(m.serial)
-		c.unsure = c.unsure || m.flags&dry == 0
+		c.answered[region], c.has[region], c.gains[region] = true, m.Has, uint8(m.Serial)
+		c.unsure = c.unsure || m.Flags&custody.Dry == 0
 	}
 }
 
@@ -148,7 +129,7 @@ func (h *Holder) countBucket(s *shareView, w account.Window, place int) {
 	if staysEmpty(s.terms, total) <= 0 || h.regionDemand(s).Backlog == 0 || h.table.Deal().MayHideFromBucket(s.terms, h.time()) {
 		return
 	}
-	c, now := h.censusOf(s), h.now.Mono
+	c, now := h.censusOf(s), h.Now().Mono
 	if now < c.emptyUntil {
 		return
 	}
@@ -162,23 +143,23 @@ func (h *Holder) countBucket(s *shareView, w account.Window, place int) {
 		}
 		own, sure := h.countRegion(s)
 		c.askedAt, c.answered, c.unsure = now, [account.MaxRegions]bool{}, !sure
-		c.has[h.me.Region] = own
-		for _, region := range h.regions {
-			if region != h.me.Region {
-				m := message{kind: request, account: s.terms.ID, has: total, demand: h.regionDemand(s)}
-				h.send(h.roster.Holder(region, s.terms.Shard), m, w, 0)
+		c.has[h.Me().Region] = own
+		for _, region := range h.Regions() {
+			if region != h.Me().Region {
+				m := custody.Note{Kind: custody.Request, Account: s.terms.ID, Has: total, Demand: h.regionDemand(s)}
+				h.Send(h.Roster().Holder(region, s.terms.Shard), m, w, 0)
 			}
 		}
 	}
-	total = max(total, c.has[h.me.Region])
-	for _, region := range h.regions {
-		if region == h.me.Region {
+	total = max(total, c.has[h.Me().Region])
+	for _, region := range h.Regions() {
+		if region == h.Me().Region {
 			c.gains[region] = s.gains
 		} else if total += c.has[region]; !c.answered[region] {
 			return
 		}
 	}
-	empty := total < s.terms.Cost && !c.unsure && !h.hidesUnits(s.terms, s.terms.Period.At(h.time()))
+	empty := total < s.terms.Cost && !c.unsure && !h.HidesUnits(s.terms, s.terms.Period.At(h.time()))
 	c.askedAt, c.nextAt = 0, now+censusPause
 	if lasts := staysEmpty(s.terms, total); empty && (lasts <= 0 || c.wasEmpty && c.gains == c.lastGains) {
 		c.emptyUntil, c.nextAt = now+lasts, max(c.nextAt, now+lasts+censusAge) // no count is of use until the next call has been gained

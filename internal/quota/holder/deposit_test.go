@@ -6,20 +6,20 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/quota/account"
+	"github.com/tollgate/tollgate/internal/quota/custody"
 	"github.com/tollgate/tollgate/internal/quota/grant"
-	"github.com/tollgate/tollgate/internal/quota/tuning"
 )
 
 // Limits of bytes are large numbers, and so make long messages. A keeper drops a deposit of over 256 KiB.
 func TestNoDepositIsTooLargeForAKeeper(t *testing.T) {
-	const accounts, units = 2 * accountsAtOnce, 1 << 46
+	const accounts, units = 8192, 1 << 46
 	gate := &nodev1.GateRow{Incarnation: 1, Number: 1, Name: "a/gate-0"}
 	u := &nodev1.LedgerUpdate{Epoch: &nodev1.EpochRow{Epoch: 1}, Rosters: []*nodev1.RosterRow{{Number: 1, LastGate: 1, Gates: []*nodev1.GateRow{gate}}}}
 	for id := range uint32(accounts) {
 		u.Accounts = append(u.Accounts, &nodev1.AccountRow{Id: id + 1, Epoch: 1, Created: 1, Seconds: 60, Limit: units})
 	}
 	u.Long = &nodev1.LongUpdate{Format: 8}
-	h := New(grant.New(1, 25*time.Millisecond), &tuning.Default)
+	h := newTestGate(1, 25*time.Millisecond)
 	now := at(59500 * time.Millisecond)
 	h.Apply(u, now)
 	h.table.SetHorizon(horizonAt(noon.Add(59500 * time.Millisecond)))
@@ -38,8 +38,8 @@ func TestNoDepositIsTooLargeForAKeeper(t *testing.T) {
 			if len(d.Messages) > 256<<10 {
 				t.Errorf("a deposit has %d bytes", len(d.Messages))
 			}
-			for m := range decode(d.Messages) {
-				deposited += m.units >> 20
+			for m := range custody.Decode(d.Messages) {
+				deposited += m.Units >> 20
 			}
 		}
 	}
@@ -55,8 +55,8 @@ func TestAnHeirAdoptsOnlyWhatWasRenouncedThoughVersionsHaveSkipped(t *testing.T)
 	row := func(id uint32, created uint64) []*nodev1.AccountRow {
 		return []*nodev1.AccountRow{{Id: id, Epoch: 1, Created: created, Seconds: 60, Limit: 100}}
 	}
-	start := func(incarnation uint64) *Holder {
-		h := New(grant.New(incarnation, 25*time.Millisecond), &tuning.Default)
+	start := func(incarnation uint64) *testGate {
+		h := newTestGate(incarnation, 25*time.Millisecond)
 		h.Apply(&nodev1.LedgerUpdate{
 			Epoch: &nodev1.EpochRow{Epoch: 1}, Long: &nodev1.LongUpdate{Format: 8},
 			Rosters: []*nodev1.RosterRow{{Number: 1, LastGate: 2, Gates: gates}}, Accounts: row(1, skipped),

@@ -5,14 +5,12 @@ import (
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
-	"github.com/tollgate/tollgate/internal/quota/grant"
-	"github.com/tollgate/tollgate/internal/quota/tuning"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 )
 
 // To move millions of them would hold up the feed, and every call that waits for the holder.
 func TestNewAccountsDoNotMoveTheOldOnes(t *testing.T) {
-	h := New(grant.New(1, time.Millisecond), &tuning.Default)
+	h := newTestGate(1, time.Millisecond)
 	add := func(id uint32) {
 		h.Apply(&nodev1.LedgerUpdate{Accounts: []*nodev1.AccountRow{{Id: id, Created: 1, Seconds: 1, Limit: 1}}}, clock.Instant{})
 	}

@@ -7,6 +7,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/quota/account"
+	"github.com/tollgate/tollgate/internal/quota/custody"
 	"github.com/tollgate/tollgate/internal/quota/tuning"
 )
 
@@ -29,15 +30,15 @@ func TestForgedBalancesDoNotHangTheHolder(t *testing.T) {
 	h, now := firstGate(), at(500*time.Millisecond)
 	mustEnd(t, func() {
 		for account, period := range testPeriods {
-			m := message{account: uint32(account + 1), end: period.At(noon).End, demand: tuning.Demand{Mid: 80, Fast: 200, Backlog: maxField}}
+			m := custody.Message{Note: custody.Note{Account: uint32(account + 1), Demand: tuning.Demand{Mid: 80, Fast: 200, Backlog: custody.MaxField}}, End: period.At(noon).End}
 			for i := range 132 {
-				if m.kind, m.units, m.want = reply, maxField, 0; i%12 == 11 {
-					m.kind, m.units, m.want = request, 0, maxField
+				if m.Kind, m.Units, m.Want = custody.Reply, custody.MaxField, 0; i%12 == 11 {
+					m.Kind, m.Units, m.Want = custody.Request, 0, custody.MaxField
 				}
 				h.Receive(frame(3, uint64(132*account+i+1), m), now)
 			}
-			allowed(h, m.account, now)
-			m.demand = tuning.Demand{Fast: 1e30}
+			allowed(h, m.Account, now)
+			m.Demand = tuning.Demand{Fast: 1e30}
 			h.Receive(frame(4, uint64(account+1), m), at(900*time.Millisecond))
 		}
 	})
@@ -47,28 +48,28 @@ func TestForgedBalancesDoNotHangTheHolder(t *testing.T) {
 func TestOnlySoManyMessagesOfAFrameAreRead(t *testing.T) {
 	h, now, halfHour := firstGate(), at(500*time.Millisecond), testPeriods[2].At(noon)
 	had := h.table.Holding(3, halfHour).Units
-	messages := make([]message, 10*maxFrameMessages)
+	messages := make([]custody.Message, 10*custody.MaxFrameMessages)
 	for i := range messages {
-		messages[i] = message{kind: order, account: 3, end: halfHour.End, units: 1}
+		messages[i] = custody.Message{Note: custody.Note{Kind: custody.Order, Account: 3}, End: halfHour.End, Units: 1}
 	}
 	h.Receive(frame(2, 1, messages...), now)
-	if read := h.table.Holding(3, halfHour).Units - had; read != maxFrameMessages {
+	if read := h.table.Holding(3, halfHour).Units - had; read != custody.MaxFrameMessages {
 		t.Errorf("%d messages were read", read)
 	}
 }
 
 func TestAnHonestGateSendsNoFrameThatIsTooLong(t *testing.T) {
-	const sent = 2*maxFrameMessages + 1
+	const sent = 2*custody.MaxFrameMessages + 1
 	h, read := firstGate(), 0
 	for range sent {
-		h.send(h.neighbours[1].gate, message{kind: order, account: 3}, testPeriods[2].At(noon), 0)
+		h.Send(h.neighbours[1].gate, custody.Note{Kind: custody.Order, Account: 3}, testPeriods[2].At(noon), 0)
 	}
 	for i, p := range h.Flush().Near {
 		count := 0
-		for range decode(p.Frame.Messages) {
+		for range custody.Decode(p.Frame.Messages) {
 			count++
 		}
-		if read += count; count > maxFrameMessages || p.Frame.Sequence != uint64(i+1) {
+		if read += count; count > custody.MaxFrameMessages || p.Frame.Sequence != uint64(i+1) {
 			t.Errorf("frame %d has %d messages, and the sequence number %d", i, count, p.Frame.Sequence)
 		}
 	}
@@ -104,7 +105,7 @@ func FuzzHostilePeers(f *testing.F) {
 					h.Receive(f, now)
 				}
 				if r.IntN(4) == 0 {
-					allowed(h, m.account, now)
+					allowed(h, m.Account, now)
 				}
 				for h.Work(now, 64) {
 				}
@@ -115,18 +116,18 @@ func FuzzHostilePeers(f *testing.F) {
 	})
 }
 
-func hostileMessage(r *rand.Rand, now account.Time) message {
-	number := func() int64 { return []int64{0, 0, 1, r.Int64N(200), 1 << r.IntN(51), maxField}[r.IntN(6)] }
-	var fields [fieldCount]int64
+func hostileMessage(r *rand.Rand, now account.Time) custody.Message {
+	number := func() int64 { return []int64{0, 0, 1, r.Int64N(200), 1 << r.IntN(51), custody.MaxField}[r.IntN(6)] }
+	var fields custody.Fields
 	for i := range fields {
 		fields[i] = number()
 	}
 	id := r.IntN(len(testPeriods))
 	period := testPeriods[id]
-	m := message{kind: kind(r.IntN(int(kinds))), account: uint32(id + 1), end: period.At(now).End}
+	m := custody.Message{Note: custody.Note{Kind: custody.Kind(r.IntN(int(custody.Kinds))), Account: uint32(id + 1)}, End: period.At(now).End}
 	if r.IntN(4) == 0 {
-		m.end = period.Window(period.Number(now) + r.Uint32N(5) - 2).End
+		m.End = period.Window(period.Number(now) + r.Uint32N(5) - 2).End
 	}
-	m.setFields(&fields)
+	m.SetFields(&fields)
 	return m
 }

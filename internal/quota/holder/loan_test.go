@@ -8,7 +8,6 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/quota/grant"
-	"github.com/tollgate/tollgate/internal/quota/tuning"
 )
 
 // Whatever a thief asks for, a gate gives no more than it has, and only of the open window of a second and those beside it.
@@ -67,7 +66,7 @@ func TestForgedAnswersStayWithinTheLimit(t *testing.T) {
 func TestAGateThatIsNotYetDealtBorrowsFromALender(t *testing.T) {
 	now, neighbour := at(500*time.Millisecond), &nodev1.GateRow{Incarnation: 1, Number: 1, Name: "a/old"}
 	joins := int64(noon.Add(2 * time.Second))
-	h := New(grant.New(2, 25*time.Millisecond), &tuning.Default)
+	h := newTestGate(2, 25*time.Millisecond)
 	h.Apply(&nodev1.LedgerUpdate{
 		Epoch: &nodev1.EpochRow{Epoch: 1},
 		Rosters: []*nodev1.RosterRow{

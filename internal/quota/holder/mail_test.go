@@ -5,10 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"pgregory.net/rapid"
-
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/quota/account"
+	"github.com/tollgate/tollgate/internal/quota/custody"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/tuning"
 	"github.com/tollgate/tollgate/internal/sys/clock"
@@ -28,8 +27,19 @@ func at(d time.Duration) clock.Instant {
 	return clock.Instant{Mono: time.Hour + d, Wall: int64(noon.Add(d)) * int64(time.Millisecond)}
 }
 
+// A testGate is a holder, with the whole of its table.
+type testGate struct {
+	*Holder
+	table *grant.Table
+}
+
+func newTestGate(incarnation uint64, tolerance time.Duration) *testGate {
+	table := grant.New(incarnation, tolerance)
+	return &testGate{New(custody.New(table), &tuning.Default), table}
+}
+
 // firstGate returns the holder of the first of gateNames, at noon.
-func firstGate() *Holder {
+func firstGate() *testGate {
 	u := &nodev1.LedgerUpdate{Epoch: &nodev1.EpochRow{Epoch: 1}, Rosters: []*nodev1.RosterRow{{Number: 1, LastGate: 4}}}
 	for i, name := range gateNames {
 		row := &nodev1.GateRow{Incarnation: uint64(i + 1), Number: uint32(i + 1), Name: name, Region: uint32(name[0] - 'a')}
@@ -38,7 +48,7 @@ func firstGate() *Holder {
 	for i, p := range testPeriods {
 		u.Accounts = append(u.Accounts, &nodev1.AccountRow{Id: uint32(i + 1), Epoch: 1, Created: 1, Seconds: uint32(p), Limit: limit, Shard: uint32(i)})
 	}
-	h := New(grant.New(1, 25*time.Millisecond), &tuning.Default)
+	h := newTestGate(1, 25*time.Millisecond)
 	h.Apply(u, at(0))
 	h.SetLink(2, true, false)
 	h.table.SetHorizon(horizonAt(noon))
@@ -49,40 +59,18 @@ func horizonAt(now account.Time) grant.Horizon {
 	return grant.Horizon{Epoch: 1, Deal: now.Add(account.Lead), Lease: now.Add(account.Lead)}
 }
 
-func frame(from uint32, sequence uint64, messages ...message) *nodev1.Frame {
-	var e encoder
-	for _, m := range messages {
-		e.add(&m)
-	}
-	return &nodev1.Frame{From: from, To: 1, Epoch: 1, Sequence: sequence, Messages: e.bytes}
+func frame(from uint32, sequence uint64, messages ...custody.Message) *nodev1.Frame {
+	return &nodev1.Frame{From: from, To: 1, Epoch: 1, Sequence: sequence, Messages: custody.Encode(messages...)}
 }
 
 // allowed floods an account, and returns how many calls the gate allows.
-func allowed(h *Holder, account uint32, now clock.Instant) (calls int) {
+func allowed(h *testGate, account uint32, now clock.Instant) (calls int) {
 	for bill := new(grant.Bill); calls <= limit; calls++ {
 		if h.table.Charge([]uint32{account}, now, false, bill); bill.Outcome != grant.Paid {
 			break
 		}
 	}
 	return calls
-}
-
-func TestAnInboxAdmitsEachFrameAtMostOnce(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		in, admitted, highest := new(inbox), map[uint64]bool{}, uint64(0)
-		for _, sequence := range rapid.SliceOfN(rapid.Uint64Range(1, 1000), 1, 500).Draw(t, "sequences") {
-			switch recent := sequence+uint64(len(in.seen)) > highest; {
-			case !in.admit(sequence):
-				if recent && !admitted[sequence] {
-					t.Fatalf("%d was dropped, though the highest is %d", sequence, highest)
-				}
-			case admitted[sequence]:
-				t.Fatalf("%d was admitted twice", sequence)
-			default:
-				admitted[sequence], highest = true, max(highest, sequence)
-			}
-		}
-	})
 }
 
 func TestAFrameMustNameItsOwnSender(t *testing.T) {
@@ -98,7 +86,7 @@ func TestAFrameMustNameItsOwnSender(t *testing.T) {
 func TestForgedUnitsTakeAGateNoFurtherThanTheLimit(t *testing.T) {
 	h, now := firstGate(), at(500*time.Millisecond)
 	for sequence := range uint64(10000) { // enough to overflow a balance
-		h.Receive(frame(2, sequence+1, message{kind: order, account: 3, end: testPeriods[2].At(noon).End, units: maxField}), now)
+		h.Receive(frame(2, sequence+1, custody.Message{Note: custody.Note{Kind: custody.Order, Account: 3}, End: testPeriods[2].At(noon).End, Units: custody.MaxField}), now)
 	}
 	if got := allowed(h, 3, now); got != limit {
 		t.Errorf("%d calls were allowed, on a limit of %d", got, limit)
@@ -107,13 +95,13 @@ func TestForgedUnitsTakeAGateNoFurtherThanTheLimit(t *testing.T) {
 
 // FuzzFrames sends a gate any messages, from any of the others. It must not panic, or allow more than the limit by itself.
 func FuzzFrames(f *testing.F) {
-	for k := range kinds {
-		var messages []message
+	for k := range custody.Kinds {
+		var messages []custody.Message
 		for i, p := range testPeriods {
 			demand := tuning.Demand{Steady: 50, Mid: 80, Fast: 200, Backlog: 3, Fresh: 12, FreshFor: 1, Established: true}
 			messages = append(messages,
-				message{kind: k, account: uint32(i + 1), end: p.At(noon).End, units: 5, has: 9, spent: 2, want: 30, demand: demand},
-				message{kind: k, flags: 0xff, account: uint32(i + 1), end: p.At(p.At(noon).End).End, units: maxField, has: maxField, want: maxField})
+				custody.Message{Note: custody.Note{Kind: k, Account: uint32(i + 1), Has: 9, Spent: 2, Want: 30, Demand: demand}, End: p.At(noon).End, Units: 5},
+				custody.Message{Note: custody.Note{Kind: k, Flags: 0xff, Account: uint32(i + 1), Has: custody.MaxField, Want: custody.MaxField}, End: p.At(p.At(noon).End).End, Units: custody.MaxField})
 		}
 		f.Add(uint8(2), frame(0, 0, messages...).Messages, uint8(3), frame(0, 0, messages...).Messages)
 	}

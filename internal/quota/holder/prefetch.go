@@ -1,6 +1,9 @@
 package holder
 
-import "github.com/tollgate/tollgate/internal/sys/prefetch"
+import (
+	"github.com/tollgate/tollgate/internal/quota/custody"
+	"github.com/tollgate/tollgate/internal/sys/prefetch"
+)
 
 // Looking at an account reads about thirty cache lines, and with 120,000 accounts most of them are
 // misses. So the holder fetches those of a whole batch before it begins, and the misses overlap.
@@ -9,8 +12,8 @@ import "github.com/tollgate/tollgate/internal/sys/prefetch"
 func (h *Holder) prefetch(messages []byte) {
 	const most = 64
 	ids := h.work[:0]
-	for m := range decode(messages) {
-		ids = append(ids, m.account)
+	for m := range custody.Decode(messages) {
+		ids = append(ids, m.Account)
 		if len(ids) == most {
 			break
 		}

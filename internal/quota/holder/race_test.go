@@ -7,6 +7,7 @@ import (
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/custody"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 )
 
@@ -39,8 +40,8 @@ func TestCallsAndTheHolderShareEachUnitExactly(t *testing.T) {
 
 		left := [2]int64{h.table.Holding(2, minute).Units, h.table.Holding(3, halfHour).Units}
 		for _, p := range h.Flush().Near {
-			for m := range decode(p.Frame.Messages) {
-				left[m.account-2] += m.units
+			for m := range custody.Decode(p.Frame.Messages) {
+				left[m.Account-2] += m.Units
 			}
 		}
 		if n := paid.Load(); n == 0 || had != [2]int64{left[0] + n, left[1] + n} {

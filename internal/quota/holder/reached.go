@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/internal/quota/account"
+	"github.com/tollgate/tollgate/internal/quota/custody"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/quota/tuning"
 )
@@ -37,11 +38,11 @@ func (s *shareView) noteGain() {
 
 // reportStrayUnits tells an account's holder of units that have come to this gate without its knowledge. A gate stands in for a holder
 // that is slow to answer, and so asks for units and deals them. The holder would go on believing that the gate has none. from may be nil.
-func (h *Holder) reportStrayUnits(from *neighbour, terms *account.Account, w account.Window, m *message) {
-	if m.units <= 0 || m.kind >= handover || h.stamp(terms, w) == 0 || terms.Bucket.Burst != 0 || !h.neighbours[self].listed {
+func (h *Holder) reportStrayUnits(from *neighbour, terms *account.Account, w account.Window, m *custody.Message) {
+	if m.Units <= 0 || h.stamp(terms, w) == 0 || terms.Bucket.Burst != 0 || !h.neighbours[self].listed {
 		return
 	}
-	holder := h.neighbour(h.roster.Holder(h.me.Region, terms.Shard).Incarnation)
+	holder := h.neighbour(h.Roster().Holder(h.Me().Region, terms.Shard).Incarnation)
 	if holder != nil && holder != h.neighbours[self] && holder != from && holder.linked {
 		h.report(holder, terms, w, 0)
 	}
@@ -49,8 +50,8 @@ func (h *Holder) reportStrayUnits(from *neighbour, terms *account.Account, w acc
 
 // standsIn reports whether the roster makes another gate the holder of an account.
 func (h *Holder) standsIn(terms *account.Account) bool {
-	holder := h.roster.Holder(h.me.Region, terms.Shard)
-	return holder != nil && holder.Incarnation != h.me.Incarnation
+	holder := h.Roster().Holder(h.Me().Region, terms.Shard)
+	return holder != nil && holder.Incarnation != h.Me().Incarnation
 }
 
 // noteReturned is called when this gate has answered a neighbour's recall with units. If it is the holder, that one stood in for it.
@@ -72,7 +73,7 @@ func (h *Holder) shouldAskAgain(s *shareView, saidAt tuning.Moment) bool {
 	const longest = 30 // seconds
 	belief := float32(doubtAfter)
 	if s.drySince != 0 { // it has been so for a while, and is likely to stay so
-		belief = max(belief, min(float32((h.now.Mono-s.drySince).Seconds())/2, longest))
+		belief = max(belief, min(float32((h.Now().Mono-s.drySince).Seconds())/2, longest))
 	}
 	return saidAt == 0 || h.moment().Since(saidAt) > belief
 }
@@ -104,7 +105,7 @@ func (h *Holder) askNeighbours(s *shareView, w account.Window, place int) {
 		justAsked := v.recalled && h.moment().Since(g.orderedAt) < float32(answerWithin.Seconds())
 		outdated := v.stamp != stamp && h.moment().Since(v.heardAt) > float32(followUp.Seconds())
 		if (v.recalled || outdated || h.shouldAskAgain(s, v.heardAt)) && !justAsked && h.responsive(h.neighbours[i]) {
-			h.order(s, i, w, place, message{want: s.terms.Cost}, 0)
+			h.order(s, i, w, place, custody.Note{Want: s.terms.Cost}, 0)
 			v.recalled = true
 			h.expectAnswer(h.neighbours[i])
 			h.schedule(soonTimer, s.terms.ID)
@@ -135,7 +136,7 @@ func (h *Holder) mayCallDry(s *shareView, w account.Window, place int) bool {
 
 // regionDry reports whether every gate of this region has answered, and together they have less than a call.
 func (h *Holder) regionDry(s *shareView, w account.Window, place int) bool {
-	return h.neighboursAreDry(s, w, place) && !h.hidesUnits(s.terms, w)
+	return h.neighboursAreDry(s, w, place) && !h.HidesUnits(s.terms, w)
 }
 
 // neighboursAreDry is regionDry, but for the units that this gate hides.
@@ -151,7 +152,7 @@ func (h *Holder) neighboursAreDry(s *shareView, w account.Window, place int) boo
 
 // spentEverywhere reports whether a window that this region seems to have nothing of should be called spent.
 func (h *Holder) spentEverywhere(s *shareView, w account.Window, place int) bool {
-	if h.reserve(s.terms, w) >= s.terms.Cost || h.now.Mono < s.drawUntil {
+	if h.Reserve(s.terms, w) >= s.terms.Cost || h.Now().Mono < s.drawUntil {
 		return false
 	}
 	if s.terms.Bucket.Burst != 0 {
@@ -167,25 +168,25 @@ func (h *Holder) spentEverywhere(s *shareView, w account.Window, place int) bool
 // dryEverywhere reports whether every other region has twice said that it is dry.
 func (h *Holder) dryEverywhere(s *shareView, w account.Window, place int) bool {
 	stamp := h.stamp(s.terms, w)
-	for _, region := range h.regions {
-		if v := &s.regions[region].windows[place]; region != h.me.Region && (v.has >= s.terms.Cost || !v.dry || v.stamp != stamp) {
+	for _, region := range h.Regions() {
+		if v := &s.regions[region].windows[place]; region != h.Me().Region && (v.has >= s.terms.Cost || !v.dry || v.stamp != stamp) {
 			s.drySince = 0
 			return false
 		}
 	}
 	// Units that this region withholds or has sent may reach another after it has said that it is dry.
-	if h.hidesUnits(s.terms, w) || slices.ContainsFunc(s.gates[1:], func(g gateView) bool { return g.windows[place].unsettled }) {
+	if h.HidesUnits(s.terms, w) || slices.ContainsFunc(s.gates[1:], func(g gateView) bool { return g.windows[place].unsettled }) {
 		s.drySince = 0
 		return false
 	}
 	// Units may be on their way between two regions that both say they have none. So the rest of an extended
 	// window is called forfeited only once every region has said so twice.
 	if s.drySince == 0 {
-		s.drySince = h.now.Mono
+		s.drySince = h.Now().Mono
 	}
 	secondRound := s.drySince + time.Duration(doubtAfter*float64(time.Second))/2
-	for _, region := range h.regions {
-		if region != h.me.Region && float64(h.moment().Since(s.regions[region].windows[place].repliedAt)) > (h.now.Mono-secondRound).Seconds() {
+	for _, region := range h.Regions() {
+		if region != h.Me().Region && float64(h.moment().Since(s.regions[region].windows[place].repliedAt)) > (h.Now().Mono-secondRound).Seconds() {
 			return false
 		}
 	}

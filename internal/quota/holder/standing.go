@@ -6,6 +6,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/quota/account"
+	"github.com/tollgate/tollgate/internal/quota/custody"
 	"github.com/tollgate/tollgate/internal/quota/tuning"
 )
 
@@ -52,8 +53,8 @@ func (s *weightsState) countCalls(d tuning.Demand, now tuning.Moment) {
 
 // considerWeights takes the next step towards new weights, if they seem worth having: it polls, waits for the answers, or asks the log.
 func (h *Holder) considerWeights(s *shareView) {
-	terms, now := s.terms, h.now.Mono
-	if len(h.regions) < 2 || !h.neighbours[self].listed {
+	terms, now := s.terms, h.Now().Mono
+	if len(h.Regions()) < 2 || !h.neighbours[self].listed {
 		return
 	}
 	open := terms.Period.At(h.time())
@@ -70,8 +71,8 @@ func (h *Holder) considerWeights(s *shareView) {
 	if terms.SlowBucket() {
 		m.Period = account.ShortPeriod // as for a longer window, its weights say only whether there is a usual region
 	}
-	shares := h.roster.Shares(terms, terms.Latest())
-	for i, region := range h.regions {
+	shares := h.Roster().Shares(terms, terms.Latest())
+	for i, region := range h.Regions() {
 		m.Regions[i].Has = float64(shares[region] / terms.Cost)
 	}
 	latest := s.recent[len(s.recent)-1]
@@ -104,27 +105,26 @@ func (h *Holder) considerWeights(s *shareView) {
 // very little does not answer, so until it does it is taken to have none.
 func (h *Holder) poll(s *shareView, w account.Window, place int, demand tuning.Demand) {
 	has, spent := h.regionHolding(s, w, place)
-	for _, region := range h.regions {
-		if r := &s.regions[region]; region != h.me.Region && (r.heardAt == 0 || h.moment().Since(r.heardAt) > 1) {
+	for _, region := range h.Regions() {
+		if r := &s.regions[region]; region != h.Me().Region && (r.heardAt == 0 || h.moment().Since(r.heardAt) > 1) {
 			r.demand, r.heardAt = tuning.Demand{Idle: tuning.Forever}, h.moment()
-			h.send(h.roster.Holder(region, s.terms.Shard), message{kind: poll, account: s.terms.ID, has: has, spent: spent, demand: demand}, w, 0)
+			h.Send(h.Roster().Holder(region, s.terms.Shard), custody.Note{Kind: custody.Poll, Account: s.terms.ID, Has: has, Spent: spent, Demand: demand}, w, 0)
 		}
 	}
 }
 
 // proposeWeights asks the log for weights that give each of the regions its part.
 func (h *Holder) proposeWeights(s *shareView, parts [account.MaxRegions]float64) {
-	used := parts[:len(h.regions)]
+	used := parts[:len(h.Regions())]
 	weights := make([]byte, account.MaxRegions)
 	for region := range weights { // a region that has no gates now gets the least of any, when it has some again
 		weights[region] = tuning.Weigh(slices.Min(used), slices.Max(used))
 	}
-	for i, region := range h.regions {
+	for i, region := range h.Regions() {
 		weights[region] = tuning.Weigh(parts[i], slices.Max(used))
 	}
-	c := h.logCommand()
-	c.Standings = append(c.Standings, &nodev1.StandingRequest{Account: s.terms.ID, Weights: weights})
-	s.proposedAt, s.pollEvery = h.now.Mono, 0
+	h.RequestStanding(&nodev1.StandingRequest{Account: s.terms.ID, Weights: weights})
+	s.proposedAt, s.pollEvery = h.Now().Mono, 0
 }
 
 // tellIfStopped tells the other regions when calls stop here, since they assume that an established rate goes on.
@@ -136,10 +136,10 @@ func (h *Holder) tellIfStopped(s *shareView, w account.Window, place int, demand
 		return
 	}
 	has, spent := h.regionHolding(s, w, place)
-	for _, region := range h.regions {
-		if region != h.me.Region && !h.budget.Empty() {
-			m := message{kind: reply, flags: stopped, account: s.terms.ID, has: has, spent: spent, demand: demand}
-			h.send(h.roster.Holder(region, s.terms.Shard), m, w, 0)
+	for _, region := range h.Regions() {
+		if region != h.Me().Region && !h.budget.Empty() {
+			m := custody.Note{Kind: custody.Reply, Flags: custody.Stopped, Account: s.terms.ID, Has: has, Spent: spent, Demand: demand}
+			h.Send(h.Roster().Holder(region, s.terms.Shard), m, w, 0)
 		}
 	}
 }

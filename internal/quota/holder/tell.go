@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/internal/quota/account"
+	"github.com/tollgate/tollgate/internal/quota/custody"
 )
 
 // A gate hears what others have spent when units move. A tenant that is well within its limit moves none, so its RateLimit
@@ -35,7 +36,7 @@ func (h *Holder) tellAgain(terms *account.Account) {
 
 func (h *Holder) tell(terms *account.Account) {
 	w := terms.Period.At(h.time())
-	if terms.ID < h.handedOver || !h.neighbours[self].listed { // a gate that returns sweeps
+	if h.HandedOver(terms.ID) || !h.neighbours[self].listed { // a gate that returns sweeps
 		return
 	}
 	if holder := h.holderOf(terms); holder != h.neighbours[self] {
@@ -52,16 +53,16 @@ func (h *Holder) tell(terms *account.Account) {
 	h.manage(s)
 	place, _ := h.placeOf(s, w)
 	has, spent := h.regionHolding(s, w, place)
-	for _, region := range h.regions {
-		if region != h.me.Region && spent > 0 && spent != s.toldAbroad {
-			h.send(h.roster.Holder(region, terms.Shard), message{kind: poll, account: terms.ID, has: has, spent: spent, demand: h.regionDemand(s)}, w, 0)
+	for _, region := range h.Regions() {
+		if region != h.Me().Region && spent > 0 && spent != s.toldAbroad {
+			h.Send(h.Roster().Holder(region, terms.Shard), custody.Note{Kind: custody.Poll, Account: terms.ID, Has: has, Spent: spent, Demand: h.regionDemand(s)}, w, 0)
 		}
 	}
 	all := spent + s.spentAbroad(place)
 	for i := 1; i < len(s.gates); i++ {
 		// A gate that is told that the region is dry asks again by itself.
 		if all != s.toldAtHome && h.neighbours[i].listed && h.responsive(h.neighbours[i]) && !s.gates[i].windows[place].dry {
-			h.order(s, i, w, place, message{}, 0)
+			h.order(s, i, w, place, custody.Note{}, 0)
 		}
 	}
 	s.toldAbroad, s.toldAtHome = spent, all

@@ -30,7 +30,7 @@ type timerEntry struct {
 func (h *Holder) schedule(kind timerKind, id uint32) {
 	if t := &h.timers[kind]; !h.accounts[id].timed[kind] {
 		h.accounts[id].timed[kind] = true
-		t.entries = append(t.entries, timerEntry{id, h.now.Mono + t.delay})
+		t.entries = append(t.entries, timerEntry{id, h.Now().Mono + t.delay})
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/quota/account"
-	"github.com/tollgate/tollgate/internal/quota/holder"
+	"github.com/tollgate/tollgate/internal/quota/custody"
 	"github.com/tollgate/tollgate/lab/quotasim"
 )
 
@@ -329,8 +329,8 @@ func (a *adversary) seesaw() {
 // stutter has a gate ask for units while frames are lost, so that they are sent again, and every frame comes once more afterwards.
 func (a *adversary) stutter() {
 	name, g := one(a, a.names), one(a, a.gates)
-	var seen []holder.Parcel
-	a.loses = func(p holder.Parcel) bool {
+	var seen []custody.Parcel
+	a.loses = func(p custody.Parcel) bool {
 		seen = append(seen, p)
 		return a.IntN(3) == 0
 	}
@@ -349,10 +349,10 @@ func (a *adversary) stutter() {
 // desert stops gates while frames are lost, or only their acknowledgements. Frames and deposits then come late, in any order, and again.
 func (a *adversary) desert() {
 	name := one(a, a.names)
-	var frames []holder.Parcel
+	var frames []custody.Parcel
 	var commands []*nodev1.QuotaCommand
 	deaf := one(a, a.gates).name
-	a.loses = func(p holder.Parcel) bool {
+	a.loses = func(p custody.Parcel) bool {
 		frames = append(frames, p)
 		return p.To.Name == deaf || a.IntN(3) == 0
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/internal/quota/account"
+	"github.com/tollgate/tollgate/internal/quota/custody"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/holder"
 )
@@ -143,7 +144,7 @@ func TestCallersInSeveralRegionsAreNotToldTooSoonThatAWindowIsSpent(t *testing.T
 		c.near = []time.Duration{10, 40, 100}[c.IntN(3)] * time.Millisecond
 		c.far = []time.Duration{150, 400, 1500}[c.IntN(3)] * time.Millisecond
 		lost := []float64{0, 0.02, 0.2}[c.IntN(3)]
-		c.loses = func(holder.Parcel) bool { return c.Float64() < lost }
+		c.loses = func(custody.Parcel) bool { return c.Float64() < lost }
 		told := ""
 		for lastPaid := c.now; c.now.Sub(lastPaid) < 12*time.Second; {
 			c.step(func(g *gate, outcome grant.Outcome) {

@@ -12,8 +12,8 @@ import (
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/lease"
 	"github.com/tollgate/tollgate/internal/quota/account"
+	"github.com/tollgate/tollgate/internal/quota/custody"
 	"github.com/tollgate/tollgate/internal/quota/grant"
-	"github.com/tollgate/tollgate/internal/quota/holder"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/quota/tuning"
 	"github.com/tollgate/tollgate/internal/sys/clock"
@@ -61,13 +61,13 @@ type cluster struct {
 	gates    []*gate
 	started  uint64
 	disks    map[string][]*nodev1.Deposit // by the gate's name; each start reads it again, as if from an old disk
-	frames   []holder.Parcel              // on their way between gates
+	frames   []custody.Parcel             // on their way between gates
 	commands []*nodev1.QuotaCommand       // on their way to the log
 
 	everStarted []*gate
 	lifelines   ledger.Lifelines // as the keepers have seen them end
 
-	loses func(holder.Parcel) bool // unless it is nil, says which frames the network drops
+	loses func(custody.Parcel) bool // unless it is nil, says which frames the network drops
 
 	named, timed map[window]int64 // what was allowed, by the window that gates named and by the true time
 }
@@ -299,7 +299,7 @@ func (c *cluster) deliverAll() {
 	}
 }
 
-func (c *cluster) deliver(p holder.Parcel) {
+func (c *cluster) deliver(p custody.Parcel) {
 	if g := c.find(p.To.Incarnation); g != nil && (c.loses == nil || !c.loses(p)) {
 		g.Receive(nil, p.Frame)
 		g.SendFrames()
@@ -363,7 +363,7 @@ func (g *gate) Linked(other *quotasim.Process) bool { return !other.Host.(*gate)
 // Send has a lender answer at once, by its own clock and its own copy of the ledger. lab/sim delays loans too.
 func (g *gate) Send(to *quotasim.Process, m quotasim.Message) { to.Receive(g.Process, m) }
 
-func (g *gate) SendFrame(p holder.Parcel, _ bool) { g.frames = append(g.frames, p) }
+func (g *gate) SendFrame(p custody.Parcel, _ bool) { g.frames = append(g.frames, p) }
 
 func (g *gate) Submit(c *nodev1.QuotaCommand) { g.commands = append(g.commands, c) }
 

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/internal/quota/account"
+	"github.com/tollgate/tollgate/internal/quota/custody"
 	"github.com/tollgate/tollgate/internal/quota/grant"
-	"github.com/tollgate/tollgate/internal/quota/holder"
 )
 
 // A gate that is out of touch may open no window of the present second, and so can neither give nor take units in it.
@@ -114,7 +114,7 @@ func TestAFastBucketIsNotCalledEmptyByAGuess(t *testing.T) {
 	c.run(6 * time.Second)
 	c.drainBucket(west, 10*time.Second)
 	c.drainBucket(east, 10*time.Second)
-	c.loses = func(holder.Parcel) bool { return true }
+	c.loses = func(custody.Parcel) bool { return true }
 	for range 200 {
 		if c.drainBucket(east, 150*time.Millisecond) && c.spend(west, 1) > 0 {
 			t.Fatal("the bucket was called empty, and then allowed a call in the same instant")
@@ -150,8 +150,8 @@ func TestASlowBucketKeepsItsUnitsThoughALateRequestFindsAGateOutOfTouch(t *testi
 
 		east.loading = true
 		c.run(time.Second)
-		var late []holder.Parcel
-		c.loses = func(p holder.Parcel) bool {
+		var late []custody.Parcel
+		c.loses = func(p custody.Parcel) bool {
 			late = append(late, p)
 			return true
 		}

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tollgate/tollgate/internal/quota/custody"
 	"github.com/tollgate/tollgate/internal/quota/grant"
-	"github.com/tollgate/tollgate/internal/quota/holder"
 )
 
 // lowerAfterAFinish has a window see edits and deploys in some format. It then raises the format, and lowers the limit.
@@ -245,7 +245,7 @@ func outlastsFaults(u *upgrade) string {
 	}
 	u.finish()
 	u.run(time.Second)
-	u.loses = func(holder.Parcel) bool { return u.IntN(5) == 0 }
+	u.loses = func(custody.Parcel) bool { return u.IntN(5) == 0 }
 	for range 1 + u.IntN(2) {
 		u.edit(1 + u.IntN(u.units))
 		u.run(time.Duration(u.IntN(3000)) * time.Millisecond)

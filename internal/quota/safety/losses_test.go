@@ -10,8 +10,8 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/quota/account"
+	"github.com/tollgate/tollgate/internal/quota/custody"
 	"github.com/tollgate/tollgate/internal/quota/grant"
-	"github.com/tollgate/tollgate/internal/quota/holder"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/lab/knownbug"
 )
@@ -168,7 +168,7 @@ func TestLostFramesCostNoUnitsAndBringNoFalseRefusal(t *testing.T) {
 	eachCluster(t, 40, func(c *cluster, r *rand.Rand, edit func(int)) string {
 		edit(200)
 		g, oneWay := c.gates[r.IntN(len(c.gates))], r.IntN(2) == 0
-		c.loses = func(p holder.Parcel) bool {
+		c.loses = func(p custody.Parcel) bool {
 			if oneWay {
 				return p.Frame.OldestKept != 0 && p.To.Name[:2] == g.name[:2]
 			}
@@ -321,7 +321,7 @@ func TestUnitsOnTheirWayBetweenOtherRegionsAreNotCalledSpent(t *testing.T) {
 	east, west, north := c.gates[0], c.gates[1], c.gates[2]
 	c.put(perHalfHour, limit{units: 90})
 	c.settle()
-	c.loses = func(p holder.Parcel) bool { return p.Frame.OldestKept != 0 && p.To.Name == west.name }
+	c.loses = func(p custody.Parcel) bool { return p.Frame.OldestKept != 0 && p.To.Name == west.name }
 	spent := west.call(perHalfHour, plenty)
 	c.run(time.Second)
 	spent += north.call(perHalfHour, plenty)
@@ -551,7 +551,7 @@ func TestALoweringReachesThePartsOfRegionsThatWereStoppedForOverAMinute(t *testi
 
 func TestUnitsOutlastASenderThatStopsDuringACut(t *testing.T) {
 	c, east, west := twoRegions(t, perHalfHour)
-	c.loses = func(p holder.Parcel) bool { return p.To.Name == east.name }
+	c.loses = func(p custody.Parcel) bool { return p.To.Name == east.name }
 	spent, _ := east.spend(perHalfHour, 3*time.Second)
 	west.restart()
 	c.loses = nil

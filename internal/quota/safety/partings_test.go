@@ -8,7 +8,7 @@ import (
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
-	"github.com/tollgate/tollgate/internal/quota/holder"
+	"github.com/tollgate/tollgate/internal/quota/custody"
 )
 
 // These are about gates that stop cleanly while they are out of touch.
@@ -21,7 +21,7 @@ func (c *cluster) cutAndStop(region string, after time.Duration, meanwhile func(
 			stopped, g.loading = append(stopped, g), true
 		}
 	}
-	c.loses = func(p holder.Parcel) bool { return regionOf(p.To.Name) == region }
+	c.loses = func(p custody.Parcel) bool { return regionOf(p.To.Name) == region }
 	c.pass(2 * time.Second)
 	meanwhile()
 	for _, g := range stopped {

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tollgate/tollgate/internal/quota/holder"
+	"github.com/tollgate/tollgate/internal/quota/custody"
 	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
@@ -33,7 +33,7 @@ func TestALoweringHoldsWhileItsDebtorsAreSilent(t *testing.T) {
 				g.loading, g.paused = true, true
 			}
 			live := c.gates
-			c.gates, c.loses = all, func(p holder.Parcel) bool { return regionOf(p.To.Name) == regionOf(debtor.name) }
+			c.gates, c.loses = all, func(p custody.Parcel) bool { return regionOf(p.To.Name) == regionOf(debtor.name) }
 			edit(limit)
 			c.run(2 * time.Second)
 			c.gates, c.loses = live, nil

@@ -6,7 +6,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/quota/account"
-	"github.com/tollgate/tollgate/internal/quota/holder"
+	"github.com/tollgate/tollgate/internal/quota/custody"
 	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
@@ -248,7 +248,7 @@ func TestAGateThatMadeADepositInAnEarlierEpochIsNotTakenForKilled(t *testing.T) 
 	deaf := c.start("west/deaf")
 	c.run(time.Second)
 	west.call(perHalfHour, 1)
-	c.loses = func(p holder.Parcel) bool { return p.To.Name == deaf.name }
+	c.loses = func(p custody.Parcel) bool { return p.To.Name == deaf.name }
 	deaf.call(perHalfHour, plenty)
 	c.run(time.Second)
 	deaf.stop()

@@ -12,8 +12,8 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/quota/account"
+	"github.com/tollgate/tollgate/internal/quota/custody"
 	"github.com/tollgate/tollgate/internal/quota/grant"
-	"github.com/tollgate/tollgate/internal/quota/holder"
 	"github.com/tollgate/tollgate/lab/quotasim"
 )
 
@@ -48,7 +48,7 @@ type weather struct {
 type flight struct {
 	due     account.Time
 	from    string // a region
-	parcel  holder.Parcel
+	parcel  custody.Parcel
 	command *nodev1.QuotaCommand
 	keeper  string // that writes the command, unless it is the usual one
 }

@@ -1,4 +1,4 @@
-package holder
+package custody
 
 import (
 	"maps"
@@ -36,46 +36,46 @@ type deposits struct {
 }
 
 // deposit sends some hand-overs to the log, if there are any.
-func (h *Holder) deposit(e *encoder) {
-	if len(e.bytes) > 0 && h.me != nil {
-		h.makeDeposit(&nodev1.Deposit{Messages: e.bytes})
+func (c *Custody) deposit(e *encoder) {
+	if len(e.bytes) > 0 && c.me != nil {
+		c.makeDeposit(&nodev1.Deposit{Messages: e.bytes})
 	}
 }
 
-func (h *Holder) makeDeposit(d *nodev1.Deposit) {
-	d.Epoch = h.table.Deal().Epoch
-	if h.me == nil {
-		d.Name = h.name
+func (c *Custody) makeDeposit(d *nodev1.Deposit) {
+	d.Epoch = c.table.Deal().Epoch
+	if c.me == nil {
+		d.Name = c.name
 	} else {
-		d.Region, _, _ = strings.Cut(h.me.Name, "/")
+		d.Region, _, _ = strings.Cut(c.me.Name, "/")
 	}
-	h.serial++
-	if d.Serial, d.Gate = h.serial, h.table.Incarnation(); h.me != nil {
-		d.GateNumber = h.me.Number
+	c.serial++
+	if d.Serial, d.Gate = c.serial, c.table.Incarnation(); c.me != nil {
+		d.GateNumber = c.me.Number
 	}
-	if h.untaken = append(h.untaken, d); h.redepositAt == 0 {
-		h.redepositAt = h.now.Mono + redepositEvery
+	if c.untaken = append(c.untaken, d); c.redepositAt == 0 {
+		c.redepositAt = c.now.Mono + redepositEvery
 	}
-	c := h.logCommand()
-	c.Deposits = append(c.Deposits, d)
+	command := c.logCommand()
+	command.Deposits = append(command.Deposits, d)
 }
 
-func (h *Holder) refuseGiven() {
-	h.refusesGiven = true
-	h.table.RefuseAwards()
+func (c *Custody) refuseGiven() {
+	c.refusesGiven = true
+	c.table.RefuseAwards()
 }
 
 // missedAmong returns an update with what the entries that a snapshot has skipped gave this gate. A frame is admitted once, however it comes.
-func (h *Holder) missedAmong(records []*nodev1.Deposit) *nodev1.LedgerUpdate {
-	u, me := &nodev1.LedgerUpdate{Given: h.given}, h.table.Incarnation()
+func (c *Custody) missedAmong(records []*nodev1.Deposit) *nodev1.LedgerUpdate {
+	u, me := &nodev1.LedgerUpdate{Given: c.given}, c.table.Incarnation()
 	for _, d := range records {
 		switch {
 		case d.Frame != nil && d.Receiver == me:
 			u.Deliveries = append(u.Deliveries, &nodev1.Deposit{Gate: me, Messages: d.Messages, Frame: d.Frame})
-		case d.Given && d.Gate == me && d.Number > h.given:
+		case d.Given && d.Gate == me && d.Number > c.given:
 			u.Given = max(u.Given, d.Number)
 			for _, award := range d.Awards {
-				if h.table.Terms(award.Account).Honours(award, d, h.time()) {
+				if c.table.Terms(award.Account).Honours(award, d, c.time()) {
 					u.Awards = append(u.Awards, award)
 				}
 			}
@@ -88,12 +88,12 @@ func (h *Holder) missedAmong(records []*nodev1.Deposit) *nodev1.LedgerUpdate {
 }
 
 // depositKept leaves to the log all the frames that are kept for a gate.
-func (h *Holder) depositKept(out *outbox) {
+func (c *Custody) depositKept(out *outbox) {
 	for _, k := range out.kept {
 		f := &nodev1.Frame{From: k.from, Sequence: k.sequence, OldestKept: out.kept[0].sequence}
-		h.makeDeposit(&nodev1.Deposit{Messages: k.bytes, Receiver: out.gate.Incarnation, Frame: f})
+		c.makeDeposit(&nodev1.Deposit{Messages: k.bytes, Receiver: out.gate.Incarnation, Frame: f})
 	}
-	h.forgetKept(out, func(*keptFrame) bool { return true })
+	c.forgetKept(out, func(*keptFrame) bool { return true })
 }
 
 // Close is the last step of a stop. The gate takes no more kept frames, awards or deliveries, and deposits its receipts and the frames that it
@@ -101,82 +101,82 @@ func (h *Holder) depositKept(out *outbox) {
 //
 // Even a gate with no limits makes that last deposit, since it is repeated until the log has it. Until then
 // a keeper's old list may name the gate again, and a limit that is made meanwhile is dealt to it.
-func (h *Holder) Close(now clock.Instant) {
-	h.now = now
-	if h.closed || h.last.Messages == nil { // it has not handed over, since no roster can come to list it
+func (c *Custody) Close(now clock.Instant) {
+	c.now = now
+	if c.closed || c.last.Messages == nil { // it has not handed over, since no roster can come to list it
 		return
 	}
-	h.closed = true
-	h.refuseGiven()
-	for _, number := range slices.Sorted(maps.Keys(h.outboxes)) {
-		h.depositKept(h.outboxes[number])
+	c.closed = true
+	c.refuseGiven()
+	for _, number := range slices.Sorted(maps.Keys(c.outboxes)) {
+		c.depositKept(c.outboxes[number])
 	}
-	receipts := &nodev1.Receipts{Given: h.given}
-	for _, from := range slices.Sorted(maps.Keys(h.inboxes)) {
-		if in := h.inboxes[from]; in.oldestKept != 0 {
+	receipts := &nodev1.Receipts{Given: c.given}
+	for _, from := range slices.Sorted(maps.Keys(c.inboxes)) {
+		if in := c.inboxes[from]; in.oldestKept != 0 {
 			receipts.Senders = append(receipts.Senders, &nodev1.FrameReceipt{From: from, OldestKept: in.oldestKept, Admitted: slices.Clone(in.kept)})
 		}
 	}
-	h.makeDeposit(&nodev1.Deposit{Receipts: receipts, Messages: h.last.Messages, Roster: h.last.Roster})
+	c.makeDeposit(&nodev1.Deposit{Receipts: receipts, Messages: c.last.Messages, Roster: c.last.Roster})
 }
 
 // Untaken returns the deposits that the log is not known to have taken. A gate that stops leaves them for its next incarnation.
-func (h *Holder) Untaken() []*nodev1.Deposit { return slices.Clone(h.untaken) }
+func (c *Custody) Untaken() []*nodev1.Deposit { return slices.Clone(c.untaken) }
 
 // Inherit has the gate send the deposits that an earlier incarnation has left.
-func (h *Holder) Inherit(left []*nodev1.Deposit, now clock.Instant) {
+func (c *Custody) Inherit(left []*nodev1.Deposit, now clock.Instant) {
 	for _, d := range left {
 		if d.Serial != 0 {
-			h.untaken, h.redepositAt = append(h.untaken, d), now.Mono
+			c.untaken, c.redepositAt = append(c.untaken, d), now.Mono
 		}
 	}
 }
 
 // forgetTaken forgets the deposits that the log has taken.
-func (h *Holder) forgetTaken(taken []*nodev1.Deposit) {
+func (c *Custody) forgetTaken(taken []*nodev1.Deposit) {
 	for _, t := range taken {
-		if i := slices.IndexFunc(h.untaken, func(d *nodev1.Deposit) bool { return d.Gate == t.Gate && d.Serial == t.Serial }); i >= 0 {
-			h.untaken, h.redepositAt = slices.Delete(h.untaken, i, i+1), h.now.Mono+redepositEvery
+		if i := slices.IndexFunc(c.untaken, func(d *nodev1.Deposit) bool { return d.Gate == t.Gate && d.Serial == t.Serial }); i >= 0 {
+			c.untaken, c.redepositAt = slices.Delete(c.untaken, i, i+1), c.now.Mono+redepositEvery
 		}
 	}
 }
 
-func (h *Holder) redeposit() {
-	if h.redepositAt == 0 || h.now.Mono < h.redepositAt {
+func (c *Custody) redeposit() {
+	if c.redepositAt == 0 || c.now.Mono < c.redepositAt {
 		return
 	}
-	if deal := h.table.Deal(); deal.Epoch != 0 {
-		h.untaken = slices.DeleteFunc(h.untaken, func(d *nodev1.Deposit) bool {
-			return d.Epoch != deal.Epoch && d.Epoch != 0 || h.isAnothers(d)
+	if deal := c.table.Deal(); deal.Epoch != 0 {
+		c.untaken = slices.DeleteFunc(c.untaken, func(d *nodev1.Deposit) bool {
+			return d.Epoch != deal.Epoch && d.Epoch != 0 || c.isAnothers(d)
 		})
-		h.emptyOldFrames()
-		if len(h.untaken) > 0 {
-			c := h.logCommand()
-			c.Deposits = append(c.Deposits, h.untaken[:min(len(h.untaken), redepositAtOnce)]...)
+		c.emptyOldFrames()
+		if len(c.untaken) > 0 {
+			command := c.logCommand()
+			command.Deposits = append(command.Deposits, c.untaken[:min(len(c.untaken), redepositAtOnce)]...)
 		}
 	}
-	if h.redepositAt = 0; len(h.untaken) > 0 {
-		h.redepositAt = h.now.Mono + redepositEvery
+	if c.redepositAt = 0; len(c.untaken) > 0 {
+		c.redepositAt = c.now.Mono + redepositEvery
 	}
 }
 
 // isAnothers reports whether a deposit was made under another name, as one from a copied folder is. No keeper would take it from this gate.
-func (h *Holder) isAnothers(d *nodev1.Deposit) bool {
-	maker := h.table.Deal().Known(d.Gate)
-	return maker != nil && h.me != nil && maker.Name != h.me.Name || d.Name != "" && d.Name != h.name
+func (c *Custody) isAnothers(d *nodev1.Deposit) bool {
+	maker := c.table.Deal().Known(d.Gate)
+	return maker != nil && c.me != nil && maker.Name != c.me.Name || d.Name != "" && d.Name != c.name
 }
 
 // emptyOldFrames takes the units out of the frames that are next to be sent, if their receivers could forget in time whether they had them.
 // The deposits are still made, since the log says a gate's farewell only once it has all of its serials.
-func (h *Holder) emptyOldFrames() {
-	for i, d := range h.untaken[:min(len(h.untaken), redepositAtOnce)] {
+func (c *Custody) emptyOldFrames() {
+	for i, d := range c.untaken[:min(len(c.untaken), redepositAtOnce)] {
 		if d.Frame == nil {
 			continue
 		}
-		for m := range decode(d.Messages) {
-			if h.time().Sub(m.end) > depositFramesFor {
-				h.untaken[i] = proto.CloneOf(d)
-				h.untaken[i].Messages = nil
+		for m := range Decode(d.Messages) {
+			if c.time().Sub(m.End) > depositFramesFor {
+				c.untaken[i] = proto.CloneOf(d)
+				c.untaken[i].Messages = nil
 				break
 			}
 		}
@@ -184,13 +184,13 @@ func (h *Holder) emptyOldFrames() {
 }
 
 // takeDelivery takes a deposit that the log has given this gate.
-func (h *Holder) takeDelivery(d *nodev1.Deposit) {
-	if h.refusesGiven && d.Frame == nil {
+func (c *Custody) takeDelivery(d *nodev1.Deposit) {
+	if c.refusesGiven && d.Frame == nil {
 		return // the log gives it to another gate
 	}
 	if f := d.Frame; f == nil {
-		h.receive(nil, d.Messages, maxDepositMessages)
+		c.receive(nil, d.Messages, maxDepositMessages)
 	} else {
-		h.Receive(&nodev1.Frame{From: f.From, Epoch: f.Epoch, Sequence: f.Sequence, OldestKept: f.OldestKept, Messages: d.Messages}, h.now)
+		c.Receive(&nodev1.Frame{From: f.From, Epoch: f.Epoch, Sequence: f.Sequence, OldestKept: f.OldestKept, Messages: d.Messages}, c.now)
 	}
 }

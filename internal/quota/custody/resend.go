@@ -1,4 +1,4 @@
-package holder
+package custody
 
 import (
 	"maps"
@@ -28,14 +28,14 @@ const (
 )
 
 // keepFor returns how long a frame with units of a window is kept. It is zero if those are not worth it.
-func (h *Holder) keepFor(terms *account.Account, w account.Window) time.Duration {
+func (c *Custody) keepFor(terms *account.Account, w account.Window) time.Duration {
 	switch {
 	case terms == nil:
 		return 0
-	case fillsSlowly(terms):
+	case FillsSlowly(terms):
 		return min(terms.FillTime(), time.Hour)
 	case terms.Period > account.ShortPeriod:
-		return min(max(w.End.Sub(h.time()), 0), terms.Period.Duration()+account.Lead)
+		return min(max(w.End.Sub(c.time()), 0), terms.Period.Duration()+account.Lead)
 	}
 	return 0
 }
@@ -51,83 +51,83 @@ type keptFrame struct {
 }
 
 // keep adds the units of a message, if they are worth it, to what is kept of the frame that is being filled.
-func (h *Holder) keep(out *outbox, m *message, w account.Window) {
-	if m.units <= 0 && m.kind != handover {
+func (c *Custody) keep(out *outbox, m *Message, w account.Window) {
+	if m.Units <= 0 && m.Kind != handover {
 		return
 	}
-	keepFor := h.keepFor(h.table.Terms(m.account), w)
+	keepFor := c.keepFor(c.table.Terms(m.Account), w)
 	if keepFor == 0 {
 		return
 	}
 	if out.keeping == nil {
-		out.keeping = &keptFrame{sentAt: h.now.Mono}
+		out.keeping = &keptFrame{sentAt: c.now.Mono}
 	}
 	k := out.keeping
-	if m.kind == handover || m.kind == gift {
+	if m.Kind == handover || m.Kind == gift {
 		k.add(m)
 	} else {
-		k.add(&message{kind: gift, account: m.account, end: m.end, units: m.units, limit: m.limit, paid: m.paid})
+		k.add(&Message{Note: Note{Kind: gift, Account: m.Account}, End: m.End, Units: m.Units, limit: m.limit, paid: m.paid})
 	}
-	if k.until = max(k.until, h.now.Mono+keepFor); !isCrumb(h.table.Terms(m.account), m) {
-		k.accounts = append(k.accounts, m.account)
-		h.accounts[m.account].kept++
+	if k.until = max(k.until, c.now.Mono+keepFor); !IsCrumb(c.table.Terms(m.Account), m) {
+		k.accounts = append(k.accounts, m.Account)
+		c.accounts[m.Account].kept++
 	}
-	if h.resendAt == 0 {
-		h.resendAt = h.now.Mono + resendEvery
+	if c.resendAt == 0 {
+		c.resendAt = c.now.Mono + resendEvery
 	}
 }
 
 // forgetKept drops the kept frames of an outbox that pass a test.
-func (h *Holder) forgetKept(out *outbox, done func(*keptFrame) bool) {
+func (c *Custody) forgetKept(out *outbox, done func(*keptFrame) bool) {
 	out.kept = slices.DeleteFunc(out.kept, func(k *keptFrame) bool {
 		if !done(k) {
 			return false
 		}
 		for _, id := range k.accounts {
-			h.accounts[id].kept--
+			c.accounts[id].kept--
 		}
 		return true
 	})
 }
 
 // resend has the next flush repeat the frames that have waited too long.
-func (h *Holder) resend() {
-	if h.resendAt == 0 || h.now.Mono < h.resendAt {
+func (c *Custody) resend() {
+	if c.resendAt == 0 || c.now.Mono < c.resendAt {
 		return
 	}
-	h.resendAt = 0
-	for _, number := range slices.Sorted(maps.Keys(h.outboxes)) { // in order, so that a simulation repeats
-		out := h.outboxes[number]
-		h.forgetKept(out, func(k *keptFrame) bool { return k.until < h.now.Mono })
-		if len(out.kept) > 0 && h.me != nil && h.table.Deal().Latest().HasStopped(out.gate.Incarnation) {
-			h.depositKept(out)
+	c.resendAt = 0
+	for _, number := range slices.Sorted(maps.Keys(c.outboxes)) { // in order, so that a simulation repeats
+		out := c.outboxes[number]
+		c.forgetKept(out, func(k *keptFrame) bool { return k.until < c.now.Mono })
+		if len(out.kept) > 0 && c.me != nil && c.table.Deal().Latest().HasStopped(out.gate.Incarnation) {
+			c.depositKept(out)
 		}
 		if len(out.kept) > 0 || out.queued {
-			h.resendAt = h.now.Mono + resendEvery/2
+			c.resendAt = c.now.Mono + resendEvery/2
 		}
-		reachable := h.table.Deal().Gate(number) != nil || h.neighbour(out.gate.Incarnation) != nil
-		if len(out.kept) > 0 && reachable && h.now.Mono >= max(out.kept[0].sentAt, out.resentAt)+resendEvery {
-			out.again, out.resentAt = true, h.now.Mono
-			h.queueOutbox(out)
+		reachable := c.table.Deal().Gate(number) != nil || c.holder.IsNeighbour(out.gate.Incarnation)
+		if len(out.kept) > 0 && reachable && c.now.Mono >= max(out.kept[0].sentAt, out.resentAt)+resendEvery {
+			out.again, out.resentAt = true, c.now.Mono
+			c.queueOutbox(out)
 		}
 	}
 }
 
-// overdue reports whether a gate has long owed an acknowledgement.
-func (h *Holder) overdue(g *ledger.Gate) bool {
-	out := h.outboxes[g.Number]
-	return out != nil && len(out.kept) > 0 && h.now.Mono-out.kept[0].sentAt > overdueAfter
+// Overdue reports whether a gate has long owed an acknowledgement.
+func (c *Custody) Overdue(g *ledger.Gate) bool {
+	out := c.outboxes[g.Number]
+	return out != nil && len(out.kept) > 0 && c.now.Mono-out.kept[0].sentAt > overdueAfter
 }
 
 // Unacknowledged reports whether any units may still be on their way to a gate of the roster.
-func (h *Holder) Unacknowledged() bool {
-	return h.awaitsAck(false, func(*keptFrame) bool { return true })
+func (c *Custody) Unacknowledged() bool {
+	return c.awaitsAck(false, func(*keptFrame) bool { return true })
 }
 
-func (h *Holder) awaitsAck(orStopped bool, match func(*keptFrame) bool) bool {
-	for _, out := range h.outboxes {
+func (c *Custody) awaitsAck(orStopped bool, match func(*keptFrame) bool) bool {
+	for _, out := range c.outboxes {
 		if slices.ContainsFunc(out.kept, match) || out.keeping != nil && match(out.keeping) {
-			if to := out.gate.Incarnation; h.roster.Find(to) != nil || orStopped && h.table.Deal().Latest().HasStopped(to) {
+			if to := out.gate.Incarnation; c.roster.Find(to) != nil || orStopped && c.table.Deal().Latest().HasStopped(to) {
 				return true
 			}
 		}
@@ -136,15 +136,15 @@ func (h *Holder) awaitsAck(orStopped bool, match func(*keptFrame) bool) bool {
 }
 
 // sending reports whether units of an account may still be on their way to a gate of the roster, to the log, or from a stopped gate to this one.
-func (h *Holder) sending(id uint32) bool {
-	return len(h.untaken)+len(h.unopened) > 0 || h.accounts[id].kept > 0 && h.awaitsAck(true, func(k *keptFrame) bool { return slices.Contains(k.accounts, id) })
+func (c *Custody) sending(id uint32) bool {
+	return len(c.untaken)+len(c.unopened) > 0 || c.accounts[id].kept > 0 && c.awaitsAck(true, func(k *keptFrame) bool { return slices.Contains(k.accounts, id) })
 }
 
 // takeAcks forgets the frames that another gate has had.
-func (h *Holder) takeAcks(f *nodev1.Frame) {
-	if out := h.outboxes[f.From]; out != nil && len(f.Acks) > 0 && len(out.kept) > 0 {
+func (c *Custody) takeAcks(f *nodev1.Frame) {
+	if out := c.outboxes[f.From]; out != nil && len(f.Acks) > 0 && len(out.kept) > 0 {
 		acks := slices.Sorted(slices.Values(f.Acks[:min(len(f.Acks), maxRemembered)]))
-		h.forgetKept(out, func(k *keptFrame) bool {
+		c.forgetKept(out, func(k *keptFrame) bool {
 			_, acked := slices.BinarySearch(acks, k.sequence)
 			return acked
 		})
@@ -152,23 +152,23 @@ func (h *Holder) takeAcks(f *nodev1.Frame) {
 }
 
 // admitKept acknowledges a kept frame, and reports whether it is new. If the gate cannot take the units yet, it waits for a repeat.
-func (h *Holder) admitKept(f *nodev1.Frame) bool {
-	if h.closed {
+func (c *Custody) admitKept(f *nodev1.Frame) bool {
+	if c.closed {
 		return false
 	}
-	in := h.inbox(f.From)
+	in := c.inbox(f.From)
 	if f.OldestKept > in.oldestKept {
 		in.oldestKept = f.OldestKept
 		first, _ := slices.BinarySearch(in.kept, in.oldestKept)
 		in.kept = in.kept[first:]
 	}
-	if len(in.kept) >= maxRemembered || h.me == nil || !h.canTake(f.Messages) {
+	if len(in.kept) >= maxRemembered || c.me == nil || !c.canTake(f.Messages) {
 		return false
 	}
-	if from := h.sender(f); from != nil {
-		out := h.outboxTo(from)
+	if from := c.sender(f); from != nil {
+		out := c.outboxTo(from)
 		out.acks = append(out.acks, f.Sequence)
-		h.queueOutbox(out)
+		c.queueOutbox(out)
 	}
 	return in.admitKept(f.Sequence)
 }
@@ -183,24 +183,38 @@ func (in *inbox) admitKept(sequence uint64) bool {
 }
 
 // canTake reports whether the gate has heard enough of the ledger to take the units of a frame.
-func (h *Holder) canTake(messages []byte) bool {
-	left := maxFrameMessages
-	for m := range decode(messages) {
+func (c *Custody) canTake(messages []byte) bool {
+	left := MaxFrameMessages
+	for m := range Decode(messages) {
 		if left--; left < 0 {
 			break
 		}
-		if m.units == 0 && m.kind != handover {
+		if m.Units == 0 && m.Kind != handover {
 			continue
 		}
-		terms := h.table.Terms(m.account)
-		if terms == nil && h.table.Account(m.account).Period == 0 {
+		terms := c.table.Terms(m.Account)
+		if terms == nil && c.table.Account(m.Account).Period == 0 {
 			return false
 		}
-		if terms != nil && fillsSlowly(terms) && h.keepsBooks(terms) {
-			if _, _, ok := h.table.Surplus(m.account); !ok {
+		if terms != nil && FillsSlowly(terms) && c.keepsBooks(terms) {
+			if _, _, ok := c.table.Surplus(m.Account); !ok {
 				return false
 			}
 		}
 	}
 	return true
+}
+
+// Repeat has the next flush send again the frames and the deposits that have gone unanswered for too long.
+func (c *Custody) Repeat() {
+	c.resend()
+	c.redeposit()
+}
+
+// NextRepeat returns when Repeat is next due, or zero if nothing awaits an answer.
+func (c *Custody) NextRepeat() time.Duration {
+	if c.resendAt == 0 || c.redepositAt == 0 {
+		return max(c.resendAt, c.redepositAt)
+	}
+	return min(c.resendAt, c.redepositAt)
 }

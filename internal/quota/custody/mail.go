@@ -1,4 +1,4 @@
-package holder
+package custody
 
 import (
 	"bytes"
@@ -19,7 +19,6 @@ type mail struct {
 
 	outboxes map[uint32]*outbox   // by the number of the gate
 	filled   []*outbox            // those that have something to send
-	urgent   bool                 // a call is waiting on one of those, to a neighbour
 	command  *nodev1.QuotaCommand // for the log; nil if there is nothing to send
 	inboxes  map[uint32]*inbox    // by the number of the sender
 	resendAt time.Duration        // when to look for frames to send again; zero if none is kept
@@ -30,9 +29,9 @@ func newMail() mail {
 	return mail{parked: map[uint32]grant.Lot{}, outboxes: map[uint32]*outbox{}, inboxes: map[uint32]*inbox{}}
 }
 
-// maxFrameMessages bounds the time for which one frame keeps a holder busy, whoever sent it. A message can
+// MaxFrameMessages bounds the time for which one frame keeps a holder busy, whoever sent it. A message can
 // take tens of microseconds. A gate reads no further in a frame, so a sender that has more begins another.
-const maxFrameMessages = 256
+const MaxFrameMessages = 256
 
 // An outbox holds the messages for one gate.
 type outbox struct {
@@ -82,56 +81,52 @@ func (in *inbox) admit(sequence uint64) bool {
 	return true
 }
 
+// Send queues a holder's note, with up to so many units from the gate's balance. It returns how many.
+func (c *Custody) Send(to *ledger.Gate, n Note, w account.Window, units int64) int64 {
+	if n.Kind >= handover {
+		panic("custody: a holder has sent a kind of message that is not its to send")
+	}
+	return c.send(to, Message{Note: n}, w, units)
+}
+
 // send queues a message, and puts in it up to so many units from the gate's balance. It returns how many.
-func (h *Holder) send(to *ledger.Gate, m message, w account.Window, units int64) int64 {
-	m.end = w.End
-	if units > 0 && (m.kind == handover || !h.overdue(to)) {
-		h.load(&m, w, units)
-		if terms := h.table.Terms(m.account); terms != nil && needsCensus(terms) && m.units >= terms.Cost {
-			h.accounts[m.account].gaveAt = h.moment()
+func (c *Custody) send(to *ledger.Gate, m Message, w account.Window, units int64) int64 {
+	m.End = w.End
+	if units > 0 && (m.Kind == handover || !c.Overdue(to)) {
+		c.load(&m, w, units)
+		if terms := c.table.Terms(m.Account); terms != nil && NeedsCensus(terms) && m.Units >= terms.Cost {
+			c.accounts[m.Account].gaveAt = c.moment()
 		}
-		if m.kind != handover && m.kind != gift {
-			m.room = h.table.LendRoom(m.account, w, m.units)
+		if m.Kind != handover && m.Kind != gift {
+			m.room = c.table.LendRoom(m.Account, w, m.Units)
 		}
 	}
-	out := h.outboxTo(to)
-	h.queueOutbox(out)
-	if out.count == maxFrameMessages {
+	out := c.outboxTo(to)
+	c.queueOutbox(out)
+	if out.count == MaxFrameMessages {
 		out.endFrame()
 	}
 	before := len(out.bytes)
 	out.add(&m)
-	h.keep(out, &m, w)
+	c.keep(out, &m, w)
 	out.count++
-	size := len(out.bytes) - before
-	if before == 0 { // the message begins a frame
-		size += int(h.params.FrameBytes)
-	}
-	if to.Region == h.me.Region {
-		h.stats.RegionRecords++
-		h.stats.RegionSize += uint64(size)
-	} else {
-		h.stats.WorldRecords++
-		h.stats.WorldSize += uint64(size)
-		if !m.isAnswer() && m.kind < handover { // the later kinds cannot be put off, and must not starve the rest
-			h.budget.Spend(size)
-		}
-	}
-	return m.units
+	optional := !m.IsAnswer() && m.Kind < handover // the later kinds cannot be put off, and must not starve the rest
+	c.holder.Sent(to, len(out.bytes)-before, before == 0, optional)
+	return m.Units
 }
 
-func (h *Holder) outboxTo(to *ledger.Gate) *outbox {
-	out := h.outboxes[to.Number]
+func (c *Custody) outboxTo(to *ledger.Gate) *outbox {
+	out := c.outboxes[to.Number]
 	if out == nil {
-		out = &outbox{gate: to, sequence: h.frames} // above any that a forgotten outbox used
-		h.outboxes[to.Number] = out
+		out = &outbox{gate: to, sequence: c.frames} // above any that a forgotten outbox used
+		c.outboxes[to.Number] = out
 	}
 	return out
 }
 
-func (h *Holder) queueOutbox(out *outbox) {
+func (c *Custody) queueOutbox(out *outbox) {
 	if !out.queued {
-		out.queued, h.filled = true, append(h.filled, out)
+		out.queued, c.filled = true, append(c.filled, out)
 	}
 }
 
@@ -149,34 +144,29 @@ type Output struct {
 }
 
 // Flush returns everything that is waiting to be sent.
-func (h *Holder) Flush() Output {
-	out := h.flush(true)
-	out.Command, h.command = h.command, nil
+func (c *Custody) Flush() Output {
+	out := c.flush(true)
+	out.Command, c.command = c.command, nil
 	return out
 }
 
-// FlushUrgent returns the messages to neighbours, if a call is waiting on any of them.
-func (h *Holder) FlushUrgent() Output {
-	if !h.urgent {
-		return Output{}
-	}
-	return h.flush(false)
-}
+// FlushNear returns the messages to neighbours.
+func (c *Custody) FlushNear() Output { return c.flush(false) }
 
 // Unsent reports whether Flush has anything to return.
-func (h *Holder) Unsent() bool { return len(h.filled) > 0 || h.command != nil }
+func (c *Custody) Unsent() bool { return len(c.filled) > 0 || c.command != nil }
 
 // flush turns the messages to neighbours into frames, and also those to other regions if far is set.
-func (h *Holder) flush(far bool) (out Output) {
-	kept := h.filled[:0]
-	for _, box := range h.filled {
-		near := box.gate.Region == h.me.Region
+func (c *Custody) flush(far bool) (out Output) {
+	kept := c.filled[:0]
+	for _, box := range c.filled {
+		near := box.gate.Region == c.me.Region
 		if !near && !far {
 			kept = append(kept, box)
 			continue
 		}
 		post := func(f *nodev1.Frame) {
-			f.To, f.Epoch = box.gate.Number, uint32(h.table.Deal().Epoch)
+			f.To, f.Epoch = box.gate.Number, uint32(c.table.Deal().Epoch)
 			if near {
 				out.Near = append(out.Near, Parcel{box.gate, f})
 			} else {
@@ -192,8 +182,8 @@ func (h *Holder) flush(far bool) (out Output) {
 		}
 		for _, full := range box.full {
 			box.sequence++
-			h.frames++
-			f := &nodev1.Frame{From: h.me.Number, Sequence: box.sequence, Messages: full.messages, Acks: box.acks}
+			c.frames++
+			f := &nodev1.Frame{From: c.me.Number, Sequence: box.sequence, Messages: full.messages, Acks: box.acks}
 			if k := full.kept; k != nil {
 				k.from, k.sequence = f.From, f.Sequence
 				box.kept = append(box.kept, k)
@@ -205,145 +195,147 @@ func (h *Holder) flush(far bool) (out Output) {
 		box.full = nil
 		box.queued, box.again = false, false
 	}
-	h.filled, h.urgent = kept, false
+	c.filled = kept
 	return out
 }
 
-func (h *Holder) logCommand() *nodev1.QuotaCommand {
-	if h.command == nil {
-		h.command = new(nodev1.QuotaCommand)
+// Draw asks the log for units from a window's reserve.
+func (c *Custody) Draw(id uint32, w account.Window, units int64) {
+	command := c.logCommand()
+	command.Draws = append(command.Draws, &nodev1.Draw{Account: id, End: int64(w.End), Units: units})
+}
+
+// RequestStanding asks the log for new weights.
+func (c *Custody) RequestStanding(r *nodev1.StandingRequest) {
+	command := c.logCommand()
+	command.Standings = append(command.Standings, r)
+}
+
+// RequestScatter asks the log to scatter or to gather an account.
+func (c *Custody) RequestScatter(r *nodev1.ScatterRequest) {
+	command := c.logCommand()
+	command.Scatters = append(command.Scatters, r)
+}
+
+func (c *Custody) logCommand() *nodev1.QuotaCommand {
+	if c.command == nil {
+		c.command = new(nodev1.QuotaCommand)
 	}
-	return h.command
+	return c.command
 }
 
 // IsFrom reports whether the sender that a frame names is a gate of the given name. Without that check, a stolen
 // key could use up another gate's sequence numbers, or make this one remember any number of senders.
-func (h *Holder) IsFrom(f *nodev1.Frame, name string) bool {
-	g := h.sender(f)
+func (c *Custody) IsFrom(f *nodev1.Frame, name string) bool {
+	g := c.sender(f)
 	return g != nil && g.Name == name
 }
 
-func (h *Holder) sender(f *nodev1.Frame) *ledger.Gate {
-	for _, n := range h.neighbours {
-		if n.gate.Number == f.From {
-			return n.gate
-		}
+func (c *Custody) sender(f *nodev1.Frame) *ledger.Gate {
+	if g := c.holder.NeighbourNumbered(f.From); g != nil {
+		return g
 	}
-	return h.table.Deal().Gate(f.From)
+	return c.table.Deal().Gate(f.From)
 }
 
 // Receive takes in a frame that was addressed to this gate. The caller, or a keeper, has checked who sent it.
-func (h *Holder) Receive(f *nodev1.Frame, now clock.Instant) {
-	h.now = now
-	if f.Epoch != uint32(h.table.Deal().Epoch) {
+func (c *Custody) Receive(f *nodev1.Frame, now clock.Instant) {
+	c.now = now
+	if f.Epoch != uint32(c.table.Deal().Epoch) {
 		return
 	}
-	h.takeAcks(f)
-	if f.OldestKept != 0 && !h.admitKept(f) || f.OldestKept == 0 && !h.inbox(f.From).admit(f.Sequence) {
+	c.takeAcks(f)
+	if f.OldestKept != 0 && !c.admitKept(f) || f.OldestKept == 0 && !c.inbox(f.From).admit(f.Sequence) {
 		return
 	}
-	h.budget.Refill(h.params, h.moment(), len(h.roster.Gates))
-	for _, n := range h.neighbours {
-		if n.gate.Number == f.From {
-			n.awaited, n.avoidUntil = 0, 0
-		}
-	}
-	h.receive(h.sender(f), f.Messages, maxFrameMessages)
+	c.holder.HeardFrom(f.From)
+	c.receive(c.sender(f), f.Messages, MaxFrameMessages)
 }
 
-func (h *Holder) inbox(from uint32) *inbox {
-	in := h.inboxes[from]
+func (c *Custody) inbox(from uint32) *inbox {
+	in := c.inboxes[from]
 	if in == nil {
-		h.forgetRoutes()
+		c.forgetRoutes()
 		in = new(inbox)
-		h.inboxes[from] = in
+		c.inboxes[from] = in
 	}
-	in.used = h.now.Mono
+	in.used = c.now.Mono
 	return in
 }
 
 // forgetRoutes drops what is remembered of gates that left long ago. No link holds a frame for so long.
-func (h *Holder) forgetRoutes() {
+func (c *Custody) forgetRoutes() {
 	const forgetAfter = 10 * time.Minute
-	deal := h.table.Deal()
-	maps.DeleteFunc(h.inboxes, func(from uint32, in *inbox) bool {
-		idle := h.now.Mono - in.used
+	deal := c.table.Deal()
+	maps.DeleteFunc(c.inboxes, func(from uint32, in *inbox) bool {
+		idle := c.now.Mono - in.used
 		return idle > forgetAfter && (in.oldestKept == 0 || idle > rememberKeptFor) && deal.Gate(from) == nil
 	})
-	maps.DeleteFunc(h.outboxes, func(number uint32, out *outbox) bool {
-		return !out.queued && len(out.kept) == 0 && deal.Gate(number) == nil && h.neighbour(out.gate.Incarnation) == nil
+	maps.DeleteFunc(c.outboxes, func(number uint32, out *outbox) bool {
+		return !out.queued && len(out.kept) == 0 && deal.Gate(number) == nil && !c.holder.IsNeighbour(out.gate.Incarnation)
 	})
 }
 
 // receive takes the units of up to so many messages, and acts on each. from is nil if the sender is unknown.
-func (h *Holder) receive(from *ledger.Gate, messages []byte, most int) {
-	h.prefetch(messages)
+func (c *Custody) receive(from *ledger.Gate, messages []byte, most int) {
+	c.holder.Prefetch(messages)
 	var deposit encoder
-	defer h.deposit(&deposit)
-	for m := range decode(messages) {
+	defer c.deposit(&deposit)
+	for m := range Decode(messages) {
 		if most == 0 {
 			return
 		}
 		most--
-		terms := h.table.Terms(m.account)
-		if m.kind == handover && m.account == 0 && from == nil {
-			h.takeUnopened(m, &deposit)
+		terms := c.table.Terms(m.Account)
+		if m.Kind == handover && m.Account == 0 && from == nil {
+			c.takeUnopened(m, &deposit)
 		}
 		if terms == nil {
 			continue
 		}
-		w, ok := terms.Period.Ending(m.end)
+		w, ok := terms.Period.Ending(m.End)
 		if !ok || terms.Predates(w) {
 			continue
 		}
-		if terms.Bucket.Burst != 0 && m.units > 0 {
-			if m.kind == handover {
-				h.table.NoteSettled(m.account, w, m.serial)
+		if terms.Bucket.Burst != 0 && m.Units > 0 {
+			if m.Kind == handover {
+				c.table.NoteSettled(m.Account, w, m.Serial)
 			}
-			h.receiveLot(terms, grant.Lot{Window: w, Units: m.units, Paid: m.paid}, m.room)
-		} else if m.kind == handover {
+			c.receiveLot(terms, grant.Lot{Window: w, Units: m.Units, Paid: m.paid}, m.room)
+		} else if m.Kind == handover {
 			if m.withheldUnder > 0 {
-				h.table.InheritAsked(m.account, w, m.withheldUnder)
+				c.table.InheritAsked(m.Account, w, m.withheldUnder)
 			}
-			h.table.Receive(m.account, w, m.units, m.spent, h.now)
-			if m.account >= h.handedOver { // otherwise passOn has it
-				h.table.Succeed(m.account, w, m.handoff())
+			c.table.Receive(m.Account, w, m.Units, m.Spent, c.now)
+			if m.Account >= c.handedOver { // otherwise passOn has it
+				c.table.Succeed(m.Account, w, m.handoff())
 			}
-		} else if m.units > 0 {
-			h.table.Receive(m.account, w, m.units, 0, h.now)
+		} else if m.Units > 0 {
+			c.table.Receive(m.Account, w, m.Units, 0, c.now)
 		}
-		if h.withholdReceived(terms, w, m); m.units > 0 && !isCrumb(terms, m) || m.kind == report && m.has >= terms.Cost {
-			h.accounts[m.account].share.noteGain()
+		if c.withholdReceived(terms, w, m); m.Units > 0 && !IsCrumb(terms, m) || m.Kind == Report && m.Has >= terms.Cost {
+			c.holder.Gained(m.Account)
 		}
-		if h.me == nil {
+		if c.me == nil {
 			continue
 		}
-		if m.account < h.handedOver && (m.units > 0 || m.kind == handover) {
-			h.passOn(terms, w, m, &deposit)
+		if m.Account < c.handedOver && (m.Units > 0 || m.Kind == handover) {
+			c.passOn(terms, w, m, &deposit)
 		}
-		if m.kind == collect { // a debt may be far above the limit
-			h.payDebt(from, terms, w, m.want)
+		if m.Kind == collect { // a debt may be far above the limit
+			c.payDebt(from, terms, w, m.Want)
 			continue
 		}
 		m.clamp(terms)
-		var n *neighbour
-		if from != nil {
-			n = h.neighbour(from.Incarnation)
-		}
-		h.reportStrayUnits(n, terms, w, m)
 		switch {
-		case m.kind == handover && m.flags&staying != 0:
-			h.takeHandover(nil, terms, w)
-		case m.kind == handover:
-			h.takeHandover(n, terms, w)
-		case m.kind == gift:
-			h.takeGift(terms, w, m)
-		case m.kind == report && n != nil:
-			h.takeReport(n, terms, w, m)
-		case m.kind == order && n != nil:
-			h.takeOrder(n, terms, w, m)
-		case m.kind != report && m.kind != order && from != nil && from.Region != h.me.Region:
-			h.takeFromOtherRegion(from, terms, w, m)
+		case m.Kind == handover && m.Flags&staying != 0:
+			c.holder.Inherited(nil, terms, w)
+		case m.Kind == handover:
+			c.holder.Inherited(from, terms, w)
+		case m.Kind == gift:
+			c.takeGift(terms, w, m)
+		default:
+			c.holder.Take(from, terms, w, m)
 		}
 	}
 }

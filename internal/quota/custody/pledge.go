@@ -1,4 +1,4 @@
-package holder
+package custody
 
 import (
 	"math"
@@ -17,36 +17,36 @@ import (
 const enforcingSteps = askSteps + 1
 
 // doubtOf returns the greater doubt about an account's open window and its next.
-func (h *Holder) doubtOf(terms *account.Account) ledger.Doubt {
-	deal, open := h.table.Deal(), terms.Period.At(h.time())
-	return max(deal.DoubtOf(terms, open, h.time()), deal.DoubtOf(terms, terms.Period.At(open.End), h.time()))
+func (c *Custody) doubtOf(terms *account.Account) ledger.Doubt {
+	deal, open := c.table.Deal(), terms.Period.At(c.time())
+	return max(deal.DoubtOf(terms, open, c.time()), deal.DoubtOf(terms, terms.Period.At(open.End), c.time()))
 }
 
-func (h *Holder) hasSilentDebtor(terms *account.Account, w account.Window) bool {
-	return h.table.Deal().DoubtOf(terms, w, h.time()) == ledger.SilentDebtor
+func (c *Custody) hasSilentDebtor(terms *account.Account, w account.Window) bool {
+	return c.table.Deal().DoubtOf(terms, w, c.time()) == ledger.SilentDebtor
 }
 
 // mustPledge reports whether this gate has a part to play in some doubt.
-func (h *Holder) mustPledge(terms *account.Account, doubt ledger.Doubt) bool {
-	return doubt != ledger.NoDoubt && h.isOutOfTouch() || doubt == ledger.SilentDebtor && h.me != nil && h.gatherer(terms) == nil
+func (c *Custody) mustPledge(terms *account.Account, doubt ledger.Doubt) bool {
+	return doubt != ledger.NoDoubt && c.isOutOfTouch() || doubt == ledger.SilentDebtor && c.me != nil && c.gatherer(terms) == nil
 }
 
 // isOutOfTouch reports whether the gate has lost its lease. One that has only just started has had none to lose.
-func (h *Holder) isOutOfTouch() bool {
-	return h.table.Horizon().Lease < h.time() && h.me != nil && !h.isNew()
+func (c *Custody) isOutOfTouch() bool {
+	return c.table.Horizon().Lease < c.time() && c.me != nil && !c.isNew()
 }
 
 // pledge withholds what a window's doubt calls for, as far as the gate has it. It returns how much is left to collect.
-func (h *Holder) pledge(terms *account.Account, w account.Window) (lacking int64) {
-	deal := h.table.Deal()
-	if terms.ID < h.handedOver || !h.mustPledge(terms, deal.DoubtOf(terms, w, h.time())) {
+func (c *Custody) pledge(terms *account.Account, w account.Window) (lacking int64) {
+	deal := c.table.Deal()
+	if terms.ID < c.handedOver || !c.mustPledge(terms, deal.DoubtOf(terms, w, c.time())) {
 		return 0
 	}
-	if h.isOutOfTouch() { // other gates may return with it, and be in debt
-		h.pledgeOutOfTouch(terms, w)
+	if c.isOutOfTouch() { // other gates may return with it, and be in debt
+		c.pledgeOutOfTouch(terms, w)
 		return 0
 	}
-	holding := h.table.Holding(terms.ID, w)
+	holding := c.table.Holding(terms.ID, w)
 	owed, known := deal.MostOwed(terms, w, holding.Drawn)
 	if !known {
 		owed = terms.Ceiling(w) - terms.Limit
@@ -54,37 +54,37 @@ func (h *Holder) pledge(terms *account.Account, w account.Window) (lacking int64
 	if lacking = owed - holding.Withheld; lacking <= 0 {
 		return 0
 	}
-	h.table.NoteAsked(terms.ID, w, askSteps) // so that it holds the gains of a raise, like the gates that it asks
-	return lacking - h.table.Pledge(terms.ID, w, lacking, 0)
+	c.table.NoteAsked(terms.ID, w, askSteps) // so that it holds the gains of a raise, like the gates that it asks
+	return lacking - c.table.Pledge(terms.ID, w, lacking, 0)
 }
 
-func (h *Holder) pledgeOutOfTouch(terms *account.Account, w account.Window) {
-	h.table.Pledge(terms.ID, w, math.MaxInt64, 0)
-	h.returningUntil = h.now.Mono + settleSteps*settleEvery
+func (c *Custody) pledgeOutOfTouch(terms *account.Account, w account.Window) {
+	c.table.Pledge(terms.ID, w, math.MaxInt64, 0)
+	c.returningUntil = c.now.Mono + settleSteps*SettleEvery
 }
 
 // missedTheDebtors reports whether a message's units were out of their reach during a lowering. Either the sender stopped
 // without hearing of it, or it is repeating a frame that this gate missed while it was out of touch.
-func (h *Holder) missedTheDebtors(terms *account.Account, w account.Window, m *message) bool {
-	if m.kind == handover && m.limit > terms.Limit {
+func (c *Custody) missedTheDebtors(terms *account.Account, w account.Window, m *Message) bool {
+	if m.Kind == handover && m.limit > terms.Limit {
 		return true
 	}
-	return m.kind >= handover && m.units > 0 && h.now.Mono < h.returningUntil && terms.LoweredIn(w)
+	return m.Kind >= handover && m.Units > 0 && c.now.Mono < c.returningUntil && terms.LoweredIn(w)
 }
 
 // followEdit is called when an account may have taken new terms.
-func (h *Holder) followEdit(before edit) {
-	terms := h.table.Terms(before.id)
+func (c *Custody) followEdit(before edit) {
+	terms := c.table.Terms(before.id)
 	if terms == nil || terms.Created != before.created {
 		return
 	}
-	w := terms.Period.At(h.time())
+	w := terms.Period.At(c.time())
 	switch {
-	case terms.Limit < before.limit && h.isOutOfTouch(): // a snapshot may have skipped the rosters that lacked it
-		h.pledgeOutOfTouch(terms, w)
-	case before.shadow && !terms.Shadow && h.reserve(terms, w) == 0:
+	case terms.Limit < before.limit && c.isOutOfTouch(): // a snapshot may have skipped the rosters that lacked it
+		c.pledgeOutOfTouch(terms, w)
+	case before.shadow && !terms.Shadow && c.Reserve(terms, w) == 0:
 		// A shadow needs no units, so any gate may be in debt. If there is a reserve, they take that first.
-		h.table.Pledge(terms.ID, w, math.MaxInt64, settleSteps-enforcingSteps)
+		c.table.Pledge(terms.ID, w, math.MaxInt64, settleSteps-enforcingSteps)
 	}
 }
 

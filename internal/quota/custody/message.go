@@ -1,4 +1,4 @@
-package holder
+package custody
 
 import (
 	"encoding/binary"
@@ -11,20 +11,20 @@ import (
 	"github.com/tollgate/tollgate/internal/quota/tuning"
 )
 
-// A kind says who sends a message, and why.
-type kind uint8
+// A Kind says who sends a message, and why.
+type Kind uint8
 
 const (
-	// report goes from a gate to its region's holder. It says how the gate stands, and want is for calls that are waiting.
-	report kind = iota
-	// order goes from a holder to a gate of its region. It may bring units, and want asks for some back.
-	order
-	// request goes from a holder to another region's. It says how the region stands, and want asks for a transfer.
-	request
-	// poll is a request for no units, but only for the other region's demand.
-	poll
-	// reply answers a request or a poll, or tells that a region's calls have stopped.
-	reply
+	// Report goes from a gate to its region's holder. It says how the gate stands, and want is for calls that are waiting.
+	Report Kind = iota
+	// Order goes from a holder to a gate of its region. It may bring units, and want asks for some back.
+	Order
+	// Request goes from a holder to another region's. It says how the region stands, and want asks for a transfer.
+	Request
+	// Poll is a request for no units, but only for the other region's demand.
+	Poll
+	// Reply answers a request or a poll, or tells that a region's calls have stopped.
+	Reply
 	// handover brings the units of a gate that is stopping. spent is what that gate has spent.
 	// want, has, serial, room and seats carry its grant.Handoff. For a bucket, serial is its grant.Table.SettledEdition.
 	// One for account zero is about the windows that a gate could not open (unopened.go).
@@ -35,72 +35,80 @@ const (
 	// For a bucket, serial is how many more times any that find no room may be passed on.
 	gift
 
-	kinds
+	// Kinds counts the kinds.
+	Kinds
 )
 
-type flags uint8
+// Flags qualify a message.
+type Flags uint8
 
 const (
-	// watch, in an order, has the gate report its calls for a while.
-	watch flags = 1 << iota
-	// dry, in an order, says that the region has no units. With reached, no other region has any.
+	// Watch, in an order, has the gate report its calls for a while.
+	Watch Flags = 1 << iota
+	// Dry, in an order, says that the region has no units. With reached, no other region has any.
 	// In a reply, it says that every gate of the region has been asked, and has none.
-	dry
-	// reached goes with dry, in an order.
-	reached
-	// claim, in a request, asks for the region's resting part, and not for calls that are expected.
-	claim
-	// stopped, in a reply, says that the region's calls have stopped.
-	stopped
+	Dry
+	// Reached goes with dry, in an order.
+	Reached
+	// Claim, in a request, asks for the region's resting part, and not for calls that are expected.
+	Claim
+	// Stopped, in a reply, says that the region's calls have stopped.
+	Stopped
 	// established stands for Demand.Established.
 	established
-	// unsettled, in a report, says that the gate has units that are withheld, or that it has sent and may not have arrived.
-	unsettled
+	// Unsettled, in a report, says that the gate has units that are withheld, or that it has sent and may not have arrived.
+	Unsettled
 	// staying, in a handover, says that it brings only draws, from a gate that is not stopping.
 	staying
 )
 
-// A message is about one window of one account. Only units, room, a toll and a handoff bear on the bound. The rest is advice.
-type message struct {
-	kind    kind
-	flags   flags
-	account uint32
-	end     account.Time
+// A Note is the part of a message that a holder writes. In the kinds that a holder sends, all of it is advice.
+type Note struct {
+	Kind    Kind
+	Flags   Flags
+	Account uint32
 
-	units  int64        // taken out of the sender's balance, for the receiver's
-	room   int64        // lent with them, if the account is a token bucket
-	paid   account.Toll // for them, likewise
-	has    int64        // what the sender, or its region, has left after that; in an order, what a whole bucket is likely to have
-	spent  int64        // in an order, what other gates have spent
-	want   int64        // units asked for; each kind says of whom
-	serial int64        // counts a holder's orders to a gate; a report names the last that the gate had; in a dry reply, see noteGain
-	seats  ledger.Seats // of a handover
+	Has    int64        // what the sender, or its region, has left; in an order, what a whole bucket is likely to have
+	Spent  int64        // in an order, what other gates have spent
+	Want   int64        // units asked for; each kind says of whom
+	Serial int64        // counts a holder's orders to a gate; a report names the last that the gate had; a dry reply counts the region's gains
+	Stamp  ledger.Stamp // of the sender's ledger, if the message says that a gate, a region or the window has no units
+	Demand tuning.Demand
+}
+
+// A Message is about one window of one account. Only units, room, a toll and a handoff bear on the bound.
+type Message struct {
+	Note
+	End account.Time
+
+	Units int64        // taken out of the sender's balance, for the receiver's
+	room  int64        // lent with them, if the account is a token bucket
+	paid  account.Toll // for them, likewise
+	seats ledger.Seats // of a handover
 	// withheld is how many of units the sender withheld, since a lowering from withheldUnder. limit is the one that it knew as it gave the units up.
 	// A hand-over with no units has withheldUnder if a debtor had asked its sender for some.
 	withheld, withheldUnder, limit int64
-	stamp                          ledger.Stamp // of the sender's ledger, if the message says that a gate, a region or the window has no units
-	demand                         tuning.Demand
 }
 
 // handoverOf returns the message, as yet without units, by which a gate that stops passes on a window.
-func handoverOf(id uint32, w account.Window, spent int64, h grant.Handoff) message {
-	return message{kind: handover, account: id, end: w.End, spent: spent, want: int64(h.Places), has: h.Issued, serial: h.Drawn, room: h.Unplaced, seats: h.Seats}
+func handoverOf(id uint32, w account.Window, spent int64, h grant.Handoff) Message {
+	return Message{Note: Note{Kind: handover, Account: id, Spent: spent, Want: int64(h.Places), Has: h.Issued, Serial: h.Drawn}, End: w.End, room: h.Unplaced, seats: h.Seats}
 }
 
 // handoff reads what handoverOf wrote. Call it before clamp.
-func (m *message) handoff() grant.Handoff {
-	return grant.Handoff{Places: ledger.Places(m.want), Issued: m.has, Drawn: m.serial, Unplaced: m.room, Seats: m.seats}
+func (m *Message) handoff() grant.Handoff {
+	return grant.Handoff{Places: ledger.Places(m.Want), Issued: m.Has, Drawn: m.Serial, Unplaced: m.room, Seats: m.seats}
 }
 
 // clamp cuts a peer's figures down to what the account's limit allows, since the peer's key may have been stolen.
 // Call it after the units have been taken. Those may rightly exceed the limit, if the sender has already
 // heard that it was raised or has yet to hear that it was lowered.
-func (m *message) clamp(terms *account.Account) {
+func (m *Message) clamp(terms *account.Account) {
 	most := max(terms.Most(), terms.Cost) // a request for one call is answered even if the limit is zero
-	for _, figure := range []*int64{&m.units, &m.has, &m.spent, &m.want} {
+	for _, figure := range []*int64{&m.Units, &m.Has, &m.Spent, &m.Want} {
 		*figure = min(*figure, most)
 	}
-	m.demand.Clamp(float32(most / terms.Cost))
+	m.Demand.Clamp(float32(most / terms.Cost))
 }
 
 // On the wire, a run of messages starts with a time in seconds. Each message is then these varints:
@@ -142,8 +150,8 @@ const (
 
 const (
 	kindBits = 3
-	// maxField is above any limit, and so far below the largest integer that sums cannot overflow.
-	maxField = 1 << 50
+	// MaxField is above any limit, and so far below the largest integer that sums cannot overflow.
+	MaxField = 1 << 50
 )
 
 // A rate or a time is sent as its square root, since that is how the noise in a count grows.
@@ -154,31 +162,34 @@ func pack(x, steps float32) int64 { return int64(float32(math.Sqrt(float64(max(x
 
 func unpack(n int64, steps float32) float32 { return float32(n) * float32(n) / (steps * steps) }
 
-func (m *message) fields() [fieldCount]int64 {
-	d, flags := m.demand, m.flags
+// Fields are a message's numbers, as they are sent.
+type Fields [fieldCount]int64
+
+func (m *Message) fields() Fields {
+	d, flags := m.Demand, m.Flags
 	if d.Established {
 		flags |= established
 	}
-	return [fieldCount]int64{
-		hasField:           m.has,
-		spentField:         m.spent,
+	return Fields{
+		hasField:           m.Has,
+		spentField:         m.Spent,
 		steadyField:        pack(d.Steady, fine),
 		midField:           pack(d.Mid, coarse),
 		fastField:          pack(d.Fast, coarse),
 		idleField:          pack(d.Idle, coarse),
 		flagsField:         int64(flags),
-		wantField:          m.want,
-		unitsField:         m.units,
+		wantField:          m.Want,
+		unitsField:         m.Units,
 		excessField:        pack(d.Excess, coarse),
 		backlogField:       int64(d.Backlog),
-		serialField:        m.serial,
+		serialField:        m.Serial,
 		freshField:         int64(d.Fresh),
 		freshForField:      pack(d.FreshFor, fine),
 		roomField:          m.room,
 		firstSeatsField:    m.seats.Near[0],
 		secondSeatsField:   m.seats.Near[1],
 		thirdSeatsField:    m.seats.Near[2],
-		stampField:         int64(m.stamp),
+		stampField:         int64(m.Stamp),
 		limitField:         m.limit,
 		withheldField:      m.withheld,
 		withheldUnderField: m.withheldUnder,
@@ -190,15 +201,16 @@ func (m *message) fields() [fieldCount]int64 {
 	}
 }
 
-func (m *message) setFields(f *[fieldCount]int64) {
-	m.flags, m.serial = flags(f[flagsField]), f[serialField]
-	m.units, m.room = f[unitsField], f[roomField]
-	m.has, m.spent = f[hasField], f[spentField]
-	m.want, m.stamp = f[wantField], ledger.Stamp(f[stampField])
+// SetFields sets all of a message but its kind, its account and its end.
+func (m *Message) SetFields(f *Fields) {
+	m.Flags, m.Serial = Flags(f[flagsField]), f[serialField]
+	m.Units, m.room = f[unitsField], f[roomField]
+	m.Has, m.Spent = f[hasField], f[spentField]
+	m.Want, m.Stamp = f[wantField], ledger.Stamp(f[stampField])
 	m.limit, m.withheld, m.withheldUnder = f[limitField], f[withheldField], f[withheldUnderField]
 	m.seats.Near = [...]int64{f[firstSeatsField], f[secondSeatsField], f[thirdSeatsField]}
 	m.paid = account.Toll{Units: f[tollField], Slowing: f[slowingField], Shrink: f[shrinkField]}
-	m.demand = tuning.Demand{
+	m.Demand = tuning.Demand{
 		Steady:      unpack(f[steadyField], fine),
 		Mid:         unpack(f[midField], coarse),
 		Fast:        unpack(f[fastField], coarse),
@@ -207,7 +219,7 @@ func (m *message) setFields(f *[fieldCount]int64) {
 		Backlog:     float32(f[backlogField]),
 		Fresh:       float32(f[freshField]),
 		FreshFor:    unpack(f[freshForField], fine),
-		Established: m.flags&established != 0,
+		Established: m.Flags&established != 0,
 	}
 }
 
@@ -218,57 +230,66 @@ type encoder struct {
 	added int   // how many messages it has been given
 }
 
-func (e *encoder) add(m *message) {
-	seconds := int64(m.end / 1000)
+func (e *encoder) add(m *Message) {
+	seconds := int64(m.End / 1000)
 	if len(e.bytes) == 0 {
 		e.base, e.bytes = seconds, binary.AppendUvarint(e.bytes, uint64(seconds))
 	}
 	e.added++
-	fields, head := m.fields(), uint64(m.kind)
+	fields, head := m.fields(), uint64(m.Kind)
 	for i, field := range fields {
 		if field > 0 {
 			head |= 1 << (kindBits + i)
 		}
 	}
 	e.bytes = binary.AppendUvarint(e.bytes, head)
-	e.bytes = binary.AppendUvarint(e.bytes, uint64(m.account))
+	e.bytes = binary.AppendUvarint(e.bytes, uint64(m.Account))
 	e.bytes = binary.AppendVarint(e.bytes, seconds-e.base)
 	for _, field := range fields {
 		if field > 0 {
-			e.bytes = binary.AppendUvarint(e.bytes, uint64(min(field, maxField)))
+			e.bytes = binary.AppendUvarint(e.bytes, uint64(min(field, MaxField)))
 		}
 	}
 	e.bytes = append(e.bytes, m.seats.Far...)
 	e.bytes = append(e.bytes, m.seats.Gates...)
 }
 
-// decode yields the messages of a run, up to the first that is damaged. Each is good until the next.
-func decode(run []byte) iter.Seq[*message] {
-	return func(yield func(*message) bool) {
+// Encode returns a run of messages, as another gate would send it.
+func Encode(messages ...Message) []byte {
+	var e encoder
+	for i := range messages {
+		e.add(&messages[i])
+	}
+	return e.bytes
+}
+
+// Decode yields the messages of a run, up to the first that is damaged. Each is good until the next.
+func Decode(run []byte) iter.Seq[*Message] {
+	return func(yield func(*Message) bool) {
 		rest, damaged := run, false
 		next := func() uint64 {
 			n, size := binary.Uvarint(rest)
-			if size <= 0 || n > maxField {
+			if size <= 0 || n > MaxField {
 				damaged = true
 				return 0
 			}
 			rest = rest[size:]
 			return n
 		}
-		var m message
+		var m Message
 		for base := int64(next()); len(rest) > 0; {
 			head := next()
 			id := next()
 			zigzag := next()
-			var fields [fieldCount]int64
+			var fields Fields
 			for i := range fields {
 				if head&(1<<(kindBits+i)) != 0 {
 					fields[i] = int64(next())
 				}
 			}
 			seconds := base + (int64(zigzag>>1) ^ -int64(zigzag&1))
-			m = message{kind: kind(head % (1 << kindBits)), account: uint32(id), end: account.Time(seconds) * 1000}
-			m.setFields(&fields)
+			m = Message{Note: Note{Kind: Kind(head % (1 << kindBits)), Account: uint32(id)}, End: account.Time(seconds) * 1000}
+			m.SetFields(&fields)
 			if size := fields[farSeatsField]; size > int64(min(len(rest), ledger.MaxFarSeats)) {
 				return
 			} else if size > 0 {
@@ -279,13 +300,13 @@ func decode(run []byte) iter.Seq[*message] {
 			} else if size > 0 {
 				m.seats.Gates, rest = string(rest[:size]), rest[size:]
 			}
-			if damaged || m.kind >= kinds || id > math.MaxUint32 || !yield(&m) {
+			if damaged || m.Kind >= Kinds || id > math.MaxUint32 || !yield(&m) {
 				return
 			}
 		}
 	}
 }
 
-// isAnswer reports whether a message to another region was asked for. Then it is the asker's budget that
+// IsAnswer reports whether a message to another region was asked for. Then it is the asker's budget that
 // pays. If the sender's did, a small region would spend all of its own on answering the large ones.
-func (m *message) isAnswer() bool { return m.kind == reply && m.flags&stopped == 0 }
+func (m *Message) IsAnswer() bool { return m.Kind == Reply && m.Flags&Stopped == 0 }
