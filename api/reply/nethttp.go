@@ -1,6 +1,7 @@
 package reply
 
 import (
+	"bytes"
 	"maps"
 	"net/http"
 	"slices"
@@ -73,15 +74,15 @@ func Identifies(name string) bool { return slices.Contains(Identity[:], name) }
 // ours, or make the upstream serve another method or path than the one that was decided.
 func Reserved(name string) bool {
 	if name == "" || name[0] < utf8.RuneSelf && name[0]|0x20 != 't' && name[0]|0x20 != 'x' {
-		return false // most are, and folding may allocate
+		return false
 	}
-	name = Fold(name)
-	switch name {
+	folded := appendFolded(make([]byte, 0, 64), name)
+	switch string(folded) {
 	case "x-http-method-override", "x-http-method", "x-method-override", "x-original-url", "x-original-uri", "x-rewrite-url",
 		"x-forwarded-method", "x-forwarded-uri", "x-forwarded-prefix":
 		return true
 	}
-	return strings.HasPrefix(name, "tollgate-")
+	return bytes.HasPrefix(folded, []byte("tollgate-"))
 }
 
 // DropClaims removes every header for which ClaimsAddress holds.
@@ -91,21 +92,25 @@ func DropClaims(h http.Header) {
 
 // ClaimsAddress reports whether an upstream could take a caller's header for a proxy's word on where the call came from.
 func ClaimsAddress(name string) bool {
-	name = Fold(name)
-	switch name {
+	folded := appendFolded(make([]byte, 0, 64), name)
+	switch string(folded) {
 	case "forwarded", "x-real-ip", "x-client-ip", "true-client-ip":
 		return true
 	}
-	return strings.HasPrefix(name, "x-forwarded-")
+	return bytes.HasPrefix(folded, []byte("x-forwarded-"))
 }
 
 // Fold spells a header's name as the most careless upstream would. CGI and its heirs cannot tell
 // Tollgate_Tenant from Tollgate-Tenant, and some take any other sign for a hyphen too.
-func Fold(name string) string {
-	return strings.Map(func(r rune) rune {
+func Fold(name string) string { return string(appendFolded(make([]byte, 0, 64), name)) }
+
+func appendFolded(b []byte, name string) []byte {
+	for _, r := range name {
 		if unicode.IsLetter(r) || unicode.IsDigit(r) {
-			return unicode.ToLower(r)
+			b = utf8.AppendRune(b, unicode.ToLower(r))
+		} else {
+			b = append(b, '-')
 		}
-		return '-'
-	}, name)
+	}
+	return b
 }

@@ -77,13 +77,10 @@ func (f *front) open() (endpoints []endpoint, err error) {
 		var upstream *url.URL
 		upstream, err = url.Parse(p.Upstream)
 		add("proxy", p.Listen, func() server {
-			s := newHTTP(proxy.New(f.gate, trust, upstream, f.log))
-			turns := newTurns()
-			port := proxy.NewPort(f.cfg.MaxConnections, turns.take)
-			served := overHTTP(s)
-			served.serve = func(l net.Listener) error { return port.Serve(s, l) }
+			port := proxy.NewPort(f.cfg.MaxConnections, proxy.NewTurns().Take)
 			// Not HTTP/2, in which each connection of a stranger's could keep 250 handlers waiting to send their refusals.
-			return f.guard(served, turns.wrap, port.MakeRoom, speaking(secure, "http/1.1"))
+			s := proxy.NewServer(proxy.New(f.gate, trust, upstream, f.log), port, speaking(secure, "http/1.1"))
+			return f.guard(server{s.Serve, s.Shutdown}, socket.Quiet, port.MakeRoom, nil)
 		})
 	}
 	if err != nil {

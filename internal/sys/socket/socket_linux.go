@@ -35,6 +35,17 @@ type conn struct {
 // NetConn returns the socket.
 func (c *conn) NetConn() net.Conn { return c.Conn }
 
+// Waited tells the reader of a Quiet connection, or of a wrapper of one, whether its latest read had to wait for the peer.
+func Waited(c net.Conn) bool {
+	switch c := c.(type) {
+	case *conn:
+		return c.in.tries > 1
+	case interface{ NetConn() net.Conn }:
+		return Waited(c.NetConn())
+	}
+	return false
+}
+
 // most bounds a call, during which the runtime cannot stop the world.
 const most = 256 << 10
 
@@ -68,17 +79,19 @@ type direction struct {
 	buf   []byte
 	moved int
 	errno syscall.Errno
+	tries int
 }
 
 func (d *direction) init(call uintptr, await func(func(uintptr) bool) error) {
 	d.await, d.try = await, func(fd uintptr) bool {
+		d.tries++
 		d.moved, d.errno = Transfer(call, fd, d.buf)
 		return d.errno != unix.EAGAIN
 	}
 }
 
 func (d *direction) move(b []byte) (int, error) {
-	d.buf = b[:min(len(b), most)]
+	d.buf, d.tries = b[:min(len(b), most)], 0
 	err := d.await(d.try)
 	d.buf = nil
 	if err != nil {

@@ -21,3 +21,12 @@ func AwaitFirstBytes(net.Listener) {}
 
 // HungUp cannot tell on this system.
 func HungUp(net.Conn) bool { return false }
+
+// Waited cannot tell on this system.
+func Waited(net.Conn) bool { return false }
+
+// Untouched cannot tell on this system.
+func Untouched(net.Conn) bool { return false }
+
+// Unacknowledged cannot tell on this system.
+func Unacknowledged(net.Conn) int { return 0 }

@@ -3,6 +3,7 @@ package socket
 import (
 	"net"
 	"syscall"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -31,6 +32,22 @@ func HungUp(c net.Conn) (gone bool) {
 		gone = err == nil && (info.State == unix.BPF_TCP_CLOSE_WAIT || info.State == unix.BPF_TCP_CLOSE)
 	})
 	return gone
+}
+
+// Untouched reports whether a connection is open, and its peer has sent nothing that is still unread.
+func Untouched(c net.Conn) (untouched bool) {
+	control(c, func(fd int) {
+		var b byte
+		_, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, uintptr(fd), uintptr(unsafe.Pointer(&b)), 1, unix.MSG_PEEK, 0, 0)
+		untouched = errno == unix.EAGAIN
+	})
+	return untouched
+}
+
+// Unacknowledged counts the bytes that were written, and that the peer's system has not said that it has.
+func Unacknowledged(c net.Conn) (bytes int) {
+	control(c, func(fd int) { bytes, _ = unix.IoctlGetInt(fd, unix.SIOCOUTQ) }) // zero if that fails
+	return bytes
 }
 
 // AwaitFirstBytes has the kernel keep each new connection until its peer has sent something, or for about a second.

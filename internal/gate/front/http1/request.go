@@ -13,6 +13,7 @@ const (
 // A Request is made of views, which are good until it has been answered.
 type Request struct {
 	Method, Path []byte // the path is undecoded, and has no query
+	Target       []byte // the path and the query
 	Headers      []Header
 	Body         []byte
 
@@ -30,6 +31,7 @@ type Header struct{ Name, Value []byte }
 
 // framing is what a head says about the bytes after it.
 type framing struct {
+	headSize       int // zero until the head is whole
 	length         int
 	sized, chunked bool
 	last           bool // on its connection
@@ -58,7 +60,7 @@ func (r *Request) parse(b []byte) (rest []byte, err error) {
 		r.expects = false
 		return nil, limit(err, len(b) >= maxHead)
 	}
-	b = b[n:]
+	r.headSize, b = n, b[n:]
 	n, err = r.body(b[:min(len(b), maxBody)])
 	return b[n:], limit(err, len(b) >= maxBody)
 }
@@ -105,7 +107,8 @@ func (r *Request) requestLine(line []byte) error {
 	}
 	r.Method, line = line[:n], line[n+1:]
 	n = span(line, visible)
-	r.Path, _, _ = bytes.Cut(line[:n], []byte("?"))
+	r.Target = line[:n]
+	r.Path, _, _ = bytes.Cut(r.Target, []byte("?"))
 	switch string(line[n:]) {
 	case " HTTP/1.1":
 	case " HTTP/1.0":
@@ -116,12 +119,19 @@ func (r *Request) requestLine(line []byte) error {
 	return nil
 }
 
-func (r *Request) header(line []byte) error {
+func cutHeader(line []byte) (name, value []byte, ok bool) {
 	n := span(line, token)
 	if n == 0 || n == len(line) || line[n] != ':' {
+		return nil, nil, false
+	}
+	return line[:n], trim(line[n+1:]), true
+}
+
+func (r *Request) header(line []byte) error {
+	name, value, ok := cutHeader(line)
+	if !ok {
 		return errHeader
 	}
-	name, value := line[:n], trim(line[n+1:])
 	r.Headers = append(r.Headers, Header{name, value})
 	switch {
 	case is(name, "host"):

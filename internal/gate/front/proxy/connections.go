@@ -1,35 +1,12 @@
 package proxy
 
 import (
-	"bytes"
 	"container/list"
-	"context"
-	"crypto/tls"
-	"errors"
-	"io"
 	"net"
-	"net/http"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/tollgate/tollgate/internal/wire/handshake"
-)
-
-const (
-	// maxHeaders bounds the lines of a call's head. Parsed, each takes about 100 bytes however short it is.
-	maxHeaders = 100
-
-	// net/http reads heads into a buffer of bufferSize. It gets bufferedRead at a time, which bounds the
-	// headers that it can parse before they are counted, and the calls that it can answer on one turn.
-	bufferSize   = 4 << 10
-	bufferedRead = 1 << 10
-
-	// A connection whose head is longer than largeHead is a stranger's until that call has been allowed.
-	largeHead = 8 << 10
-
-	// peerTimeout is how long a caller has for a handshake, and to finish a refused call and take the answer.
-	peerTimeout = 10 * time.Second
 )
 
 // A Port bounds what the callers of a proxy can take of the gate.
@@ -50,18 +27,6 @@ func NewPort(maxConnections int, takeTurn func()) *Port {
 	return &Port{takeTurn: takeTurn, reserve: maxConnections / 16, byTenant: map[string]*list.List{}}
 }
 
-// Serve has s serve the connections of l, which may be TLS.
-func (p *Port) Serve(s *http.Server, l net.Listener) error {
-	s.ConnContext = func(ctx context.Context, c net.Conn) context.Context {
-		return context.WithValue(ctx, connKey{}, c.(served).self())
-	}
-	s.ConnState = func(c net.Conn, state http.ConnState) {
-		c.(served).self().expectHead(state == http.StateNew || state == http.StateIdle)
-	}
-	s.DisableGeneralOptionsHandler = true // net/http would answer OPTIONS * itself, with no turn and no deadline
-	return s.Serve(listener{l, p})
-}
-
 // MakeRoom closes a connection for a newcomer's sake: a stranger's, or else one of the tenant that has the most.
 func (p *Port) MakeRoom() {
 	if p.strangers.Shed(p.reserve) {
@@ -78,38 +43,16 @@ func (p *Port) MakeRoom() {
 	if most != nil {
 		loser := most.Front().Value.(*conn)
 		loser.forget()
-		loser.socket.Close()
+		loser.Conn.Close()
 	}
 }
 
-type listener struct {
-	net.Listener
-	port *Port
-}
-
-func (l listener) Accept() (net.Conn, error) {
-	accepted, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	c := &conn{Conn: accepted, socket: accepted, port: l.port}
-	defer c.distrust()
-	if t, ok := accepted.(*tls.Conn); ok {
-		c.socket = t.NetConn()
-		return secureConn{c, t}, nil
-	}
-	return c, nil
-}
-
-// A conn lies over any TLS, since one record can hold hundreds of calls or thousands of headers.
+// A conn is a caller's socket, as its port counts it. It lies under any TLS.
 type conn struct {
 	net.Conn
-	socket net.Conn // can be closed without a wait
-	port   *Port
-
-	// net/http may be reading ahead on one goroutine while a handler runs on another.
-	inHead               atomic.Bool  // it is reading a call's head
-	headLines, headBytes atomic.Int64 // in the reads that it has made for that head
+	port    *Port
+	trusted atomic.Bool // it is in a tenant's list
+	rested  atomic.Bool // it is trusted, and has waited for its caller since it last asked for a turn
 
 	// port.mu guards these. A conn is in the limiter, in a tenant's list, or closed.
 	leaveLimiter func()
@@ -118,42 +61,11 @@ type conn struct {
 	closed       bool
 }
 
-// served is a conn as the server has it.
-type served interface{ self() *conn }
-
-func (c *conn) self() *conn { return c }
-
-type connKey struct{}
-
-func connOf(r *http.Request) *conn { return r.Context().Value(connKey{}).(*conn) }
-
-func (c *conn) expectHead(expect bool) {
-	c.inHead.Store(expect)
-	c.headLines.Store(0)
-	c.headBytes.Store(0)
-}
-
-// Read needs no parser to bound a head. If net/http wants more of one, then all that it has been given was part of it.
-func (c *conn) Read(p []byte) (int, error) {
-	if c.headLines.Load() > 1+maxHeaders {
-		clear(p) // a line with no end, which net/http soon answers with 431
-		return len(p), nil
-	}
-	if c.headBytes.Load() > largeHead {
-		c.distrust()
-	}
-	if len(p) <= bufferSize {
-		p = p[:min(len(p), bufferedRead)]
-	}
-	n, err := c.Conn.Read(p)
-	if c.inHead.Load() {
-		c.headLines.Add(int64(bytes.Count(p[:n], []byte("\n"))))
-		c.headBytes.Add(int64(n))
-	}
-	if n > 0 && c.Conn != c.socket { // the socket has taken a turn for its own read
-		c.port.takeTurn()
-	}
-	return n, err
+// admit counts a new connection, as a stranger's.
+func (p *Port) admit(socket net.Conn) *conn {
+	c := &conn{Conn: socket, port: p}
+	c.distrust()
+	return c
 }
 
 // trust makes the connection a tenant's.
@@ -169,12 +81,13 @@ func (c *conn) trust(name []byte) {
 		return
 	}
 	c.forget()
-	p.strangers.Remember(c.socket)
+	p.strangers.Remember(c.Conn)
 	tenant := string(name)
 	if p.byTenant[tenant] == nil {
 		p.byTenant[tenant] = list.New()
 	}
 	c.tenant, c.place = tenant, p.byTenant[tenant].PushBack(c)
+	c.trusted.Store(true)
 }
 
 // distrust makes the connection a stranger's.
@@ -183,7 +96,7 @@ func (c *conn) distrust() {
 	defer c.port.mu.Unlock()
 	if c.leaveLimiter == nil && !c.closed {
 		c.forget()
-		c.leaveLimiter = c.port.strangers.Enter(c.socket)
+		c.leaveLimiter = c.port.strangers.Enter(c.Conn)
 	}
 }
 
@@ -197,6 +110,7 @@ func (c *conn) forget() {
 		conns := c.port.byTenant[c.tenant]
 		conns.Remove(c.place)
 		c.place = nil
+		c.trusted.Store(false)
 		if conns.Len() == 0 {
 			delete(c.port.byTenant, c.tenant)
 		}
@@ -207,26 +121,6 @@ func (c *conn) Close() error {
 	c.port.mu.Lock()
 	c.forget()
 	c.closed = true
-	c.port.mu.Unlock() // closing TLS writes, and may wait
+	c.port.mu.Unlock()
 	return c.Conn.Close()
 }
-
-// A secureConn shows net/http the TLS that its conn hides.
-type secureConn struct {
-	*conn
-	tls *tls.Conn
-}
-
-// ConnectionState runs the handshake. net/http calls it once, before it reads.
-func (c secureConn) ConnectionState() tls.ConnectionState {
-	c.SetDeadline(time.Now().Add(peerTimeout))
-	defer c.SetDeadline(time.Time{})
-	if notTLS, ok := errors.AsType[tls.RecordHeaderError](c.tls.Handshake()); ok && notTLS.Conn != nil { // the first Read returns any other failure
-		io.WriteString(c.socket, "HTTP/1.0 400 Bad Request\r\n\r\nThis gate has public_tls: use https.\n")
-		c.socket.Close()
-	}
-	return c.tls.ConnectionState()
-}
-
-// CloseWrite lets net/http finish an answer to a call that it has not read to the end.
-func (c secureConn) CloseWrite() error { return c.tls.CloseWrite() }

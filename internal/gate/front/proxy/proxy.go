@@ -2,186 +2,157 @@
 //
 // Its callers are strangers, so it never believes their facts, and the upstream sees no header
 // of theirs that claims an identity or an address.
+//
+// A call takes one of two paths. The fast path (caller.go) takes one that is short, has come whole, and can be read
+// in only one way. It writes the call anew (outbound.go) to a connection of its own (links.go), and relays any answer
+// (relay.go). For every other call the connection is lent (loan.go) to net/http, which is the stock path (stock.go).
+// The choice is made before the call is decided. What both paths decide, withhold and add is in this file.
 package proxy
 
 import (
-	"io"
+	"bytes"
 	"log/slog"
-	"net"
 	"net/http"
-	"net/http/httputil"
 	"net/url"
-	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/tollgate/tollgate/api/apikey"
 	"github.com/tollgate/tollgate/api/batch"
 	"github.com/tollgate/tollgate/api/reply"
 	"github.com/tollgate/tollgate/internal/gate"
+	"github.com/tollgate/tollgate/internal/gate/front/http1"
 	"github.com/tollgate/tollgate/internal/gate/front/request"
 )
 
-// New returns a handler that passes allowed calls to upstream, and refuses the rest. A Port must serve it.
-func New(g *gate.Gate, trust request.Trust, upstream *url.URL, log *slog.Logger) http.Handler {
+const (
+	// maxHeaders bounds the lines of a call's head. Parsed, each takes about 100 bytes however short it is.
+	maxHeaders = 100
+	maxHead    = 32 << 10
+	// A connection whose head is longer than largeHead is a stranger's until that call has been allowed.
+	largeHead = 8 << 10
+
+	// peerTimeout is how long a caller has for a handshake, for a head, and to finish a refused call and take the answer.
+	peerTimeout = 10 * time.Second
+	idleTimeout = 2 * time.Minute
+
+	noAnswer = "The call was allowed, but the upstream did not answer."
+)
+
+// A Proxy passes allowed calls to an upstream, and refuses the rest. A Server brings it the calls.
+type Proxy struct {
+	decide    func(*request.Request, *gate.Answer)
+	trust     request.Trust
+	upstream  *url.URL
+	links     *links            // of the fast path
+	transport http.RoundTripper // of the stock path
+	log       *slog.Logger
+	seldom    rate.Sometimes
+}
+
+// New returns a proxy for an upstream, whose URL has no path.
+func New(g *gate.Gate, trust request.Trust, upstream *url.URL, log *slog.Logger) *Proxy {
 	trust.Facts = false
-	return &proxy{
-		gate: g, trust: trust, upstream: upstream, transport: newTransport(),
-		log: log, complain: rate.Sometimes{Interval: 10 * time.Second},
+	return &Proxy{
+		decide: func(r *request.Request, a *gate.Answer) { r.Decide(g, a) },
+		trust:  trust, upstream: upstream, links: newLinks(upstream), transport: newTransport(),
+		log: log, seldom: rate.Sometimes{Interval: 10 * time.Second},
 	}
 }
 
-type proxy struct {
-	gate      *gate.Gate
-	trust     request.Trust
-	upstream  *url.URL
-	transport http.RoundTripper
-	log       *slog.Logger
-	complain  rate.Sometimes
+// A call is a request's head, whichever path read it.
+type call struct {
+	method, host, target []byte
+	headers              []http1.Header
+	peer                 []byte // an address with no port
+	secure               bool   // it came over TLS
+	bare                 bool   // as reply.IsBare has it
 }
 
-// An exchange is the working space for one request.
+// An exchange is the working space for one call.
 type exchange struct {
+	call
 	request request.Request
 	answer  gate.Answer
 	public  batch.Answer
+
+	// Only the fast path uses these.
+	parsed    http1.Request
+	response  http1.ResponseHead
+	writer    reply.Writer
+	out       message
+	told      message // the gate's headers for the caller
+	toldNames []string
 }
 
 var exchanges = sync.Pool{New: func() any { return new(exchange) }}
 
-func (p *proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	c := connOf(r)
-	c.expectHead(false)
-	if countHeaders(r) > maxHeaders {
-		r.Trailer = nil // net/http keeps the call until its body ends
-		c.distrust()
-		w.Header().Set("Connection", "close")
-		hurry(w)
-		http.Error(w, "A call may have 100 headers and trailers at most.", http.StatusRequestHeaderFieldsTooLarge)
-		return
-	}
-	x := exchanges.Get().(*exchange)
-	defer exchanges.Put(x)
+// admit decides a call, counts its connection accordingly, and reports whether the call is allowed.
+func (p *Proxy) admit(c *conn, x *exchange) bool {
 	x.request.Reset(&p.trust)
-	for name, values := range r.Header {
-		for _, value := range values {
-			x.request.Add([]byte(name), []byte(value))
-		}
+	for _, h := range x.headers {
+		x.request.Add(h.Name, h.Value)
 	}
-	peer, _, _ := net.SplitHostPort(r.RemoteAddr)
-	x.request.Direct([]byte(r.Method), []byte(r.Host), []byte(r.RequestURI), []byte(peer))
-	x.request.Preflight = x.request.Preflight && reply.IsBare(r)
-	x.request.Decide(p.gate, &x.answer)
+	x.request.Direct(x.method, x.host, x.target, x.peer)
+	x.request.Preflight = x.request.Preflight && x.bare
+	p.decide(&x.request, &x.answer)
 	x.answer.Public(&x.public)
-	if len(x.public.Tenant) > 0 && x.public.Reason == batch.Allowed && !x.answer.IsAnonymous() { // a call that is allowed with no key is still a stranger's
+	allowed := x.public.Reason == batch.Allowed
+	if allowed && len(x.public.Tenant) > 0 && !x.answer.IsAnonymous() { // a call that is allowed with no key is still a stranger's
 		c.trust(x.public.Tenant)
 	} else if x.public.Reason.Status() == http.StatusUnauthorized {
 		c.distrust()
 	}
 	// A stranger can time a thousand waits to end together, with more calls already read behind each.
-	c.port.takeTurn()
-	if x.public.Reason != batch.Allowed {
-		hurry(w)
-		reply.Writer{ForPages: p.trust.Preflights}.Refuse(w, &x.public, x.answer.At.Wall/1e9, x.answer.Detail())
-		return
+	c.takeTurn()
+	return allowed
+}
+
+// withholds reports whether a caller's header must not reach the upstream. The name is in canonical form.
+func (p *Proxy) withholds(name string, value []byte) bool {
+	if name == "Authorization" {
+		return apikey.Ambiguous(value)
 	}
-	p.pass(w, r, x)
+	return reply.Reserved(name) || reply.ClaimsAddress(name) || reply.IsLookalike(name, p.trust.KeyHeader)
 }
 
-// countHeaders includes the trailers that a call announces. One line can name thousands, and net/http keeps each as it does a header.
-func countHeaders(r *http.Request) int {
-	n := len(r.Trailer)
-	for _, values := range r.Header {
-		n += len(values)
+var schemes = map[bool][]byte{false: []byte("http"), true: []byte("https")}
+
+// vouch sets the headers that are the gate's own word to the upstream.
+func (x *exchange) vouch(set func(name string, value []byte)) {
+	set("X-Forwarded-For", x.request.IP)
+	set("X-Forwarded-Host", x.host)
+	if scheme := x.relaysWord("x-forwarded-proto"); len(scheme) > 0 {
+		set("X-Forwarded-Proto", scheme)
+	} else {
+		set("X-Forwarded-Proto", schemes[x.secure])
 	}
-	return n
-}
-
-// hurry bounds the life of a refused call. net/http would keep it for as long as its caller sent no body, or took no answer.
-func hurry(w http.ResponseWriter) {
-	control, end := http.NewResponseController(w), time.Now().Add(peerTimeout)
-	_ = control.SetReadDeadline(end) // these fail only if the connection has
-	_ = control.SetWriteDeadline(end)
-}
-
-func (p *proxy) pass(w http.ResponseWriter, r *http.Request, x *exchange) {
-	tell := func(h http.Header) { reply.Tell(h, &x.public, x.answer.At.Wall/1e9) }
-	// net/http would throw away some of a body that is still on its way when the answer begins. Once it is told not to,
-	// it no longer makes sure that the body is over before it reads the next call, so such an answer ends the connection.
-	_ = http.NewResponseController(w).EnableFullDuplex() // HTTP/2 needs no telling
-	var body *upload
-	closeIfEarly := func() {
-		if r.ProtoMajor == 1 && r.ContentLength != 0 && (body == nil || !body.over.Load()) {
-			w.Header().Set("Connection", "close")
-		}
+	if port := x.relaysWord("x-forwarded-port"); len(port) > 0 {
+		set("X-Forwarded-Port", port)
 	}
-	(&httputil.ReverseProxy{
-		Transport: p.transport,
-		// Rewrite runs after the headers that Connection names are dropped, so a caller cannot
-		// have ours dropped.
-		Rewrite: func(r *httputil.ProxyRequest) {
-			r.Out.URL.RawQuery = r.In.URL.RawQuery // no rule sees it, so what Go cannot parse need not be dropped
-			r.SetURL(p.upstream)
-			reply.DropClaims(r.Out.Header)
-			r.SetXForwarded()
-			if x.request.Relayed {
-				keepRelaysWord(r)
-			}
-			r.Out.Header.Set("X-Forwarded-For", string(x.request.IP))
-			reply.SetIdentity(r.Out.Header, &x.public)
-			reply.DropLookalikes(r.Out.Header, p.trust.KeyHeader)
-			r.Out.Trailer = nil
-			if r.Out.Body != nil {
-				body = &upload{ReadCloser: r.Out.Body}
-				r.Out.Body = body
-			}
-			if !strings.EqualFold(r.Out.Header.Get("Upgrade"), "websocket") {
-				// An upgrade to h2c would carry further calls past the gate, unseen.
-				r.Out.Header.Del("Upgrade")
-				r.Out.Header.Del("Connection")
-			}
-		},
-		ModifyResponse: func(r *http.Response) error {
-			if r.StatusCode != http.StatusSwitchingProtocols {
-				closeIfEarly()
-			}
-			tell(r.Header)
-			return nil
-		},
-		ErrorHandler: func(w http.ResponseWriter, r *http.Request, err error) {
-			if r.Context().Err() == nil {
-				p.complain.Do(func() { p.log.Warn("the upstream failed", "upstream", p.upstream.Host, "error", err) })
-			}
-			closeIfEarly()
-			tell(w.Header())
-			http.Error(w, "The call was allowed, but the upstream did not answer.", http.StatusBadGateway)
-		},
-	}).ServeHTTP(w, r)
-}
-
-// keepRelaysWord passes on how a call reached a trusted proxy, which may have ended TLS. Of a list, only the last
-// is that proxy's own word. The host and the path are not among these, since the upstream must serve those that were decided.
-func keepRelaysWord(r *httputil.ProxyRequest) {
-	for _, name := range []string{"X-Forwarded-Proto", "X-Forwarded-Port"} {
-		list := strings.Join(r.In.Header[name], ",")
-		if last := strings.TrimSpace(list[strings.LastIndexByte(list, ',')+1:]); last != "" {
-			r.Out.Header.Set(name, last)
+	for i, value := range reply.IdentityOf(&x.public) {
+		if len(value) > 0 {
+			set(reply.Identity[i], value)
 		}
 	}
 }
 
-// An upload is a call's body, and knows whether it has been read to its end.
-type upload struct {
-	io.ReadCloser
-	over atomic.Bool
+// relaysWord returns how a call reached a trusted proxy, which may have ended TLS. Of a list, only the last is that
+// proxy's own word. It is never asked for the host or the path, since the upstream must serve those that were decided.
+func (x *exchange) relaysWord(name string) (last []byte) {
+	if !x.request.Relayed {
+		return nil
+	}
+	for _, h := range x.headers {
+		if h.Is(name) {
+			last = h.Value
+		}
+	}
+	return bytes.TrimSpace(last[bytes.LastIndexByte(last, ',')+1:])
 }
 
-func (u *upload) Read(p []byte) (int, error) {
-	n, err := u.ReadCloser.Read(p)
-	if err == io.EOF {
-		u.over.Store(true)
-	}
-	return n, err
+func (p *Proxy) complain(err error) {
+	p.seldom.Do(func() { p.log.Warn("the upstream failed", "upstream", p.upstream.Host, "error", err) })
 }

@@ -31,9 +31,10 @@ func TestEveryCallTakesATurnBeforeItIsAnswered(t *testing.T) {
 		t.Fatal(err)
 	}
 	var turns atomic.Int64
-	s := &http.Server{Handler: New(gatetest.Stale(t), request.Trust{}, new(url.URL), slog.New(slog.DiscardHandler))}
-	defer s.Close()
-	go NewPort(16, func() { turns.Add(1) }).Serve(s, l)
+	p := New(gatetest.Stale(t), request.Trust{}, new(url.URL), slog.New(slog.DiscardHandler))
+	s := NewServer(p, NewPort(16, func() { turns.Add(1) }), nil)
+	defer s.Shutdown(t.Context())
+	go s.Serve(l)
 
 	c, err := net.Dial("tcp", l.Addr().String())
 	if err != nil {
@@ -62,7 +63,7 @@ func TestTheUpstreamGetsNoOtherSpellingOfTheKeysHeader(t *testing.T) {
 	address, _ := url.Parse(upstream.URL)
 	r, w := httptest.NewRequest("GET", "/", nil), httptest.NewRecorder()
 	r.Header = http.Header{"X-Api-Key": {"own"}, "X_api_key": {"STOLEN"}}
-	New(nil, request.Trust{KeyHeader: "x-api-key"}, address, slog.New(slog.DiscardHandler)).(*proxy).pass(w, r, new(exchange))
+	New(nil, request.Trust{KeyHeader: "x-api-key"}, address, slog.New(slog.DiscardHandler)).pass(w, r, new(exchange))
 	if got := w.Body.String(); !strings.Contains(got, "X-Api-Key: own") || strings.Contains(got, "STOLEN") {
 		t.Errorf("the upstream got %q", got)
 	}
@@ -85,7 +86,7 @@ func TestACallIsNeitherRepeatedNorLostToAnIdleConnection(t *testing.T) {
 	upstream.Start()
 	defer upstream.Close()
 	address, _ := url.Parse(upstream.URL)
-	p := New(nil, request.Trust{}, address, slog.New(slog.DiscardHandler)).(*proxy)
+	p := New(nil, request.Trust{}, address, slog.New(slog.DiscardHandler))
 	send := func(method, path, body string, header http.Header) int {
 		r, w := httptest.NewRequest(method, path, strings.NewReader(body)), httptest.NewRecorder()
 		r.Header = header
@@ -122,22 +123,14 @@ func TestAConnectionForOneCallIsReset(t *testing.T) {
 	}))
 	defer upstream.Close()
 	address, _ := url.Parse(upstream.URL)
-	New(nil, request.Trust{}, address, slog.New(slog.DiscardHandler)).(*proxy).pass(httptest.NewRecorder(), httptest.NewRequest("GET", "/", nil), new(exchange))
+	New(nil, request.Trust{}, address, slog.New(slog.DiscardHandler)).pass(httptest.NewRecorder(), httptest.NewRequest("GET", "/", nil), new(exchange))
 	if err := <-ended; !errors.Is(err, syscall.ECONNRESET) {
 		t.Errorf("the connection ended with %v", err)
 	}
 }
 
 // gateBefore serves allowed calls as a gate would, and returns its address.
-func gateBefore(t *testing.T, api http.HandlerFunc) string {
-	upstream := httptest.NewServer(api)
-	t.Cleanup(upstream.Close)
-	address, _ := url.Parse(upstream.URL)
-	p := New(nil, request.Trust{}, address, slog.New(slog.DiscardHandler)).(*proxy)
-	gate := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { p.pass(w, r, new(exchange)) }))
-	t.Cleanup(gate.Close)
-	return gate.Listener.Addr().String()
-}
+func gateBefore(t *testing.T, api http.HandlerFunc) string { return newSite(t, false, api).address }
 
 // Unless it is told otherwise, net/http throws away some of a body when the answer begins.
 func TestAnUploadStaysWholeIfTheAnswerBeginsEarly(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"net/http"
 )
 
-// A transport sends each call to the upstream at most once.
+// A transport sends each call of the stock path to the upstream at most once.
 //
 // If a connection that was used before ends with no answer, net/http may send the call again, though the upstream may have
 // done the work. It cannot repeat a call that has a body, so only those share connections. Every other call gets a new one.

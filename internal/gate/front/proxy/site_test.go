@@ -1,0 +1,144 @@
+package proxy
+
+import (
+	"bufio"
+	"crypto/tls"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tollgate/tollgate/internal/gate"
+	"github.com/tollgate/tollgate/internal/gate/front/request"
+	"github.com/tollgate/tollgate/internal/policy"
+	"github.com/tollgate/tollgate/internal/sys/socket"
+)
+
+// A site is a proxy before an API. It allows every call as acme's, but for those to /refused.
+type site struct {
+	*testing.T
+	*Server
+	api     *httptest.Server
+	address string
+
+	decided, byStock, apiConnections atomic.Int64
+}
+
+func allowing(upstream string, trust request.Trust) *Proxy {
+	address, _ := url.Parse(upstream)
+	p := New(nil, trust, address, slog.New(slog.DiscardHandler))
+	p.decide = func(r *request.Request, a *gate.Answer) {
+		*a = gate.Answer{}
+		a.Reason, a.Tenant = policy.Allowed, "acme"
+		if strings.HasPrefix(string(r.URI), "/refused") {
+			a.Reason = policy.BadRequest
+		}
+	}
+	return p
+}
+
+type roundTripper func(*http.Request) (*http.Response, error)
+
+func (f roundTripper) RoundTrip(r *http.Request) (*http.Response, error) { return f(r) }
+
+// newSite has TLS on both sides of the proxy, or on neither.
+func newSite(t *testing.T, secure bool, api http.HandlerFunc) *site {
+	s := &site{T: t, api: httptest.NewUnstartedServer(api)}
+	s.api.Config.ConnState = func(_ net.Conn, state http.ConnState) {
+		if state == http.StateNew {
+			s.apiConnections.Add(1)
+		}
+	}
+	if secure {
+		s.api.StartTLS()
+	} else {
+		s.api.Start()
+	}
+	t.Cleanup(s.api.Close)
+	p := allowing(s.api.URL, request.Trust{})
+	p.log = slog.New(slog.NewTextHandler(failOnWrite{t}, &slog.HandlerOptions{Level: slog.LevelError}))
+	stock, decide := p.transport.(*transport), p.decide
+	if secure {
+		roots := s.api.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs
+		p.links.tls.RootCAs = roots
+		for _, each := range []*http.Transport{stock.shared, stock.single, stock.upgrades} {
+			each.TLSClientConfig.RootCAs = roots
+		}
+	}
+	p.transport = roundTripper(func(r *http.Request) (*http.Response, error) { s.byStock.Add(1); return stock.RoundTrip(r) })
+	p.decide = func(r *request.Request, a *gate.Answer) { s.decided.Add(1); decide(r, a) }
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	s.must(err)
+	s.Server, s.address = NewServer(p, NewPort(1000, NewTurns().Take), s.api.TLS), l.Addr().String()
+	go s.Serve(quietListener{l})
+	t.Cleanup(func() { s.Shutdown(t.Context()) })
+	return s
+}
+
+// failOnWrite hears of a panic, which the server survives.
+type failOnWrite struct{ *testing.T }
+
+func (f failOnWrite) Write(p []byte) (int, error) { f.Errorf("%s", p); return len(p), nil }
+
+type quietListener struct{ net.Listener }
+
+func (l quietListener) Accept() (net.Conn, error) {
+	c, err := l.Listener.Accept()
+	return socket.Quiet(c), err
+}
+
+func eachWay(t *testing.T, api http.HandlerFunc, test func(*site)) {
+	t.Run("plain", func(t *testing.T) { test(newSite(t, false, api)) })
+	t.Run("tls", func(t *testing.T) { test(newSite(t, true, api)) })
+}
+
+func (s *site) must(err error) {
+	if s.Helper(); err != nil {
+		s.Fatal(err)
+	}
+}
+
+// A client is one connection to a site.
+type client struct {
+	net.Conn
+	site *site
+	in   *bufio.Reader
+}
+
+func (s *site) dial() *client {
+	c, err := net.Dial("tcp", s.address)
+	s.must(err)
+	s.Cleanup(func() { c.Close() })
+	c.SetDeadline(time.Now().Add(2 * time.Minute))
+	if s.tls != nil {
+		secure := tls.Client(c, &tls.Config{InsecureSkipVerify: true})
+		return &client{secure, s, bufio.NewReader(secure)}
+	}
+	return &client{c, s, bufio.NewReader(c)}
+}
+
+func get(path string) string { return "GET " + path + " HTTP/1.1\r\nHost: g\r\n\r\n" }
+
+// begin sends some text, and returns the head of the next answer.
+func (c *client) begin(text string) *http.Response {
+	c.site.Helper()
+	io.WriteString(c, text)
+	method, _, _ := strings.Cut(text, " ")
+	answer, err := http.ReadResponse(c.in, &http.Request{Method: method})
+	c.site.must(err)
+	return answer
+}
+
+func (c *client) ask(text string) (status int, body string) {
+	c.site.Helper()
+	answer := c.begin(text)
+	got, err := io.ReadAll(answer.Body)
+	c.site.must(err)
+	return answer.StatusCode, string(got)
+}

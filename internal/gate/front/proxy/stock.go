@@ -1,0 +1,132 @@
+package proxy
+
+import (
+	"io"
+	"maps"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/tollgate/tollgate/api/reply"
+	"github.com/tollgate/tollgate/internal/gate/front/http1"
+)
+
+// serveStock serves a call that net/http has read.
+func (p *Proxy) serveStock(w http.ResponseWriter, r *http.Request) {
+	l := loanOf(r)
+	l.expectHead(false)
+	if countHeaders(r) > maxHeaders {
+		r.Trailer = nil // net/http keeps the call until its body ends
+		l.caller.socket.distrust()
+		w.Header().Set("Connection", "close")
+		hurry(w)
+		http.Error(w, "A call may have 100 headers and trailers at most.", http.StatusRequestHeaderFieldsTooLarge)
+		return
+	}
+	x := exchanges.Get().(*exchange)
+	defer exchanges.Put(x)
+	x.call = callOf(r)
+	if p.admit(l.caller.socket, x) {
+		p.pass(w, r, x)
+		return
+	}
+	hurry(w)
+	reply.Writer{ForPages: p.trust.Preflights}.Refuse(w, &x.public, x.answer.At.Wall/1e9, x.answer.Detail())
+}
+
+func callOf(r *http.Request) call {
+	peer, _, _ := net.SplitHostPort(r.RemoteAddr)
+	c := call{
+		method: []byte(r.Method), host: []byte(r.Host), target: []byte(r.RequestURI),
+		peer: []byte(peer), secure: r.TLS != nil, bare: reply.IsBare(r),
+	}
+	for name, values := range r.Header {
+		for _, value := range values {
+			c.headers = append(c.headers, http1.Header{Name: []byte(name), Value: []byte(value)})
+		}
+	}
+	return c
+}
+
+// countHeaders includes the trailers that a call announces. One line can name thousands, and net/http keeps each as it does a header.
+func countHeaders(r *http.Request) int {
+	n := len(r.Trailer)
+	for _, values := range r.Header {
+		n += len(values)
+	}
+	return n
+}
+
+// hurry bounds the life of a refused call. net/http would keep it for as long as its caller sent no body, or took no answer.
+func hurry(w http.ResponseWriter) {
+	control, end := http.NewResponseController(w), time.Now().Add(peerTimeout)
+	_ = control.SetReadDeadline(end) // these fail only if the connection has
+	_ = control.SetWriteDeadline(end)
+}
+
+func (p *Proxy) pass(w http.ResponseWriter, r *http.Request, x *exchange) {
+	tell := func(h http.Header) { reply.Tell(h, &x.public, x.answer.At.Wall/1e9) }
+	// net/http would throw away some of a body that is still on its way when the answer begins. Once it is told not to,
+	// it no longer makes sure that the body is over before it reads the next call, so such an answer ends the connection.
+	_ = http.NewResponseController(w).EnableFullDuplex() // HTTP/2 needs no telling
+	var body *upload
+	closeIfEarly := func() {
+		if r.ProtoMajor == 1 && r.ContentLength != 0 && (body == nil || !body.over.Load()) {
+			w.Header().Set("Connection", "close")
+		}
+	}
+	(&httputil.ReverseProxy{
+		Transport: p.transport,
+		// Rewrite runs after the headers that Connection names are dropped, so a caller cannot
+		// have ours dropped.
+		Rewrite: func(r *httputil.ProxyRequest) {
+			r.Out.URL.RawQuery = r.In.URL.RawQuery // no rule sees it, so what Go cannot parse need not be dropped
+			r.SetURL(p.upstream)
+			maps.DeleteFunc(r.Out.Header, func(name string, values []string) bool { return p.withholds(name, []byte(values[0])) })
+			x.vouch(func(name string, value []byte) { r.Out.Header.Set(name, string(value)) })
+			r.Out.Trailer = nil
+			if r.Out.Body != nil {
+				body = &upload{ReadCloser: r.Out.Body}
+				r.Out.Body = body
+			}
+			if !strings.EqualFold(r.Out.Header.Get("Upgrade"), "websocket") {
+				// An upgrade to h2c would carry further calls past the gate, unseen.
+				r.Out.Header.Del("Upgrade")
+				r.Out.Header.Del("Connection")
+			}
+		},
+		ModifyResponse: func(r *http.Response) error {
+			if r.StatusCode != http.StatusSwitchingProtocols {
+				closeIfEarly()
+			}
+			w.Header()["Content-Type"] = nil // if the upstream names none, net/http would guess one
+			tell(r.Header)
+			return nil
+		},
+		ErrorHandler: func(w http.ResponseWriter, r *http.Request, err error) {
+			if r.Context().Err() == nil {
+				p.complain(err)
+			}
+			closeIfEarly()
+			tell(w.Header())
+			http.Error(w, noAnswer, http.StatusBadGateway)
+		},
+	}).ServeHTTP(w, r)
+}
+
+// An upload is a call's body, and knows whether it has been read to its end.
+type upload struct {
+	io.ReadCloser
+	over atomic.Bool
+}
+
+func (u *upload) Read(p []byte) (int, error) {
+	n, err := u.ReadCloser.Read(p)
+	if err == io.EOF {
+		u.over.Store(true)
+	}
+	return n, err
+}
