@@ -192,7 +192,9 @@ type RegionRow struct {
 	// The tenure before this one.
 	Earlier *Tenure `protobuf:"bytes,95,opt,name=earlier,proto3" json:"earlier,omitempty"`
 	// The spenders that were closed for their silence, and whose gates may yet say what they spent. Oldest first.
-	Absentees     []*AbsenteeRow `protobuf:"bytes,260,rep,name=absentees,proto3" json:"absentees,omitempty"`
+	Absentees []*AbsenteeRow `protobuf:"bytes,260,rep,name=absentees,proto3" json:"absentees,omitempty"`
+	// The region has settled every lowering up to the entry with this index. Since format 9. See long/lowering.go.
+	Settled       uint64 `protobuf:"varint,261,opt,name=settled,proto3" json:"settled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -323,6 +325,13 @@ func (x *RegionRow) GetAbsentees() []*AbsenteeRow {
 		return x.Absentees
 	}
 	return nil
+}
+
+func (x *RegionRow) GetSettled() uint64 {
+	if x != nil {
+		return x.Settled
+	}
+	return 0
 }
 
 // AbsenteeRow is what the log remembers of such a spender.
@@ -743,8 +752,11 @@ type LongTermsRow struct {
 	// The raises that came after some region's horizon, oldest first.
 	Raises []*Raise `protobuf:"bytes,300,rep,name=raises,proto3" json:"raises,omitempty"`
 	// The latest window in which the limit was raised, and its ceiling before the first of those raises. Format 9 has these in place of `raises`.
-	RaisedEnd     int64 `protobuf:"varint,400,opt,name=raised_end,json=raisedEnd,proto3" json:"raised_end,omitempty"`
-	RaisedFrom    int64 `protobuf:"varint,401,opt,name=raised_from,json=raisedFrom,proto3" json:"raised_from,omitempty"`
+	RaisedEnd  int64 `protobuf:"varint,400,opt,name=raised_end,json=raisedEnd,proto3" json:"raised_end,omitempty"`
+	RaisedFrom int64 `protobuf:"varint,401,opt,name=raised_from,json=raisedFrom,proto3" json:"raised_from,omitempty"`
+	// The index of the entry at `lowered`, and the highest limit that any region may then still have gone by. Since format 9.
+	LoweredIn     uint64 `protobuf:"varint,402,opt,name=lowered_in,json=loweredIn,proto3" json:"lowered_in,omitempty"`
+	LoweredFrom   int64  `protobuf:"varint,403,opt,name=lowered_from,json=loweredFrom,proto3" json:"lowered_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -936,6 +948,20 @@ func (x *LongTermsRow) GetRaisedEnd() int64 {
 func (x *LongTermsRow) GetRaisedFrom() int64 {
 	if x != nil {
 		return x.RaisedFrom
+	}
+	return 0
+}
+
+func (x *LongTermsRow) GetLoweredIn() uint64 {
+	if x != nil {
+		return x.LoweredIn
+	}
+	return 0
+}
+
+func (x *LongTermsRow) GetLoweredFrom() int64 {
+	if x != nil {
+		return x.LoweredFrom
 	}
 	return 0
 }
@@ -1366,7 +1392,9 @@ type BrokerCommand struct {
 	// Any gate may send this, in a command that has nothing else.
 	Unlisted *UnlistedUse `protobuf:"bytes,161,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
 	// The log's time, as the broker knew it.
-	Time          int64 `protobuf:"varint,98,opt,name=time,proto3" json:"time,omitempty"`
+	Time int64 `protobuf:"varint,98,opt,name=time,proto3" json:"time,omitempty"`
+	// The region has settled every lowering up to the entry with this index. Since format 9.
+	Settled       uint64 `protobuf:"varint,162,opt,name=settled,proto3" json:"settled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1481,6 +1509,13 @@ func (x *BrokerCommand) GetUnlisted() *UnlistedUse {
 func (x *BrokerCommand) GetTime() int64 {
 	if x != nil {
 		return x.Time
+	}
+	return 0
+}
+
+func (x *BrokerCommand) GetSettled() uint64 {
+	if x != nil {
+		return x.Settled
 	}
 	return 0
 }
@@ -1618,7 +1653,9 @@ type Closing struct {
 	Next uint32      `protobuf:"varint,3,opt,name=next,proto3" json:"next,omitempty"`
 	Uses []*FinalUse `protobuf:"bytes,4,rep,name=uses,proto3" json:"uses,omitempty"`
 	// Those of the spenders whose marks the broker has, and whose gates may be alive.
-	Absentees     []uint32 `protobuf:"varint,260,rep,packed,name=absentees,proto3" json:"absentees,omitempty"`
+	Absentees []uint32 `protobuf:"varint,260,rep,packed,name=absentees,proto3" json:"absentees,omitempty"`
+	// The region has settled every lowering up to the entry with this index. Since format 9. See long/lowering.go.
+	Settled       uint64 `protobuf:"varint,261,opt,name=settled,proto3" json:"settled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1686,6 +1723,13 @@ func (x *Closing) GetAbsentees() []uint32 {
 		return x.Absentees
 	}
 	return nil
+}
+
+func (x *Closing) GetSettled() uint64 {
+	if x != nil {
+		return x.Settled
+	}
+	return 0
 }
 
 type FinalUse struct {
@@ -2540,7 +2584,7 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\x05terms\x18\x03 \x03(\v2\x1e.tollgate.node.v1.LongTermsRowR\x05terms\x122\n" +
 	"\x06shares\x18\x04 \x03(\v2\x1a.tollgate.node.v1.ShareRowR\x06shares\x12\x16\n" +
 	"\x06format\x18\x05 \x01(\rR\x06format\x12:\n" +
-	"\bunlisted\x18\x84\x02 \x03(\v2\x1d.tollgate.node.v1.UnlistedRowR\bunlisted\"\x9a\x04\n" +
+	"\bunlisted\x18\x84\x02 \x03(\v2\x1d.tollgate.node.v1.UnlistedRowR\bunlisted\"\xb5\x04\n" +
 	"\tRegionRow\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\rR\x06region\x12\x12\n" +
 	"\x04name\x18\f \x01(\tR\x04name\x12!\n" +
@@ -2557,7 +2601,8 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	" \x03(\v2\x1c.tollgate.node.v1.SpenderRowR\bspenders\x12!\n" +
 	"\flast_spender\x18\v \x01(\rR\vlastSpender\x122\n" +
 	"\aearlier\x18_ \x01(\v2\x18.tollgate.node.v1.TenureR\aearlier\x12<\n" +
-	"\tabsentees\x18\x84\x02 \x03(\v2\x1d.tollgate.node.v1.AbsenteeRowR\tabsentees\"\x93\x01\n" +
+	"\tabsentees\x18\x84\x02 \x03(\v2\x1d.tollgate.node.v1.AbsenteeRowR\tabsentees\x12\x19\n" +
+	"\asettled\x18\x85\x02 \x01(\x04R\asettled\"\x93\x01\n" +
 	"\vAbsenteeRow\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x12\n" +
@@ -2587,7 +2632,7 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\brecorded\x18\x05 \x01(\rR\brecorded\x12\x14\n" +
 	"\x05voted\x18\x06 \x01(\x03R\x05voted\x12\x18\n" +
 	"\adoubted\x18_ \x01(\x04R\adoubted\x122\n" +
-	"\awitness\x18` \x01(\v2\x18.tollgate.node.v1.TenureR\awitness\"\xc4\x05\n" +
+	"\awitness\x18` \x01(\v2\x18.tollgate.node.v1.TenureR\awitness\"\x88\x06\n" +
 	"\fLongTermsRow\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12\x18\n" +
@@ -2617,7 +2662,10 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\n" +
 	"raised_end\x18\x90\x03 \x01(\x03R\traisedEnd\x12 \n" +
 	"\vraised_from\x18\x91\x03 \x01(\x03R\n" +
-	"raisedFrom\"5\n" +
+	"raisedFrom\x12\x1e\n" +
+	"\n" +
+	"lowered_in\x18\x92\x03 \x01(\x04R\tloweredIn\x12\"\n" +
+	"\flowered_from\x18\x93\x03 \x01(\x03R\vloweredFrom\"5\n" +
 	"\x05Raise\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x18\n" +
 	"\aceiling\x18\x02 \x01(\x03R\aceiling\"\xac\x04\n" +
@@ -2657,7 +2705,7 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\x05units\x18\x01 \x01(\x03R\x05units\x12\x14\n" +
 	"\x05under\x18\x02 \x01(\x03R\x05under\x12\x14\n" +
 	"\x05least\x18\x03 \x01(\x03R\x05least\x12\x14\n" +
-	"\x05taken\x18\x04 \x01(\x03R\x05taken\"\xd8\x03\n" +
+	"\x05taken\x18\x04 \x01(\x03R\x05taken\"\xf3\x03\n" +
 	"\rBrokerCommand\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\x06R\x06sender\x12\x16\n" +
 	"\x06tenure\x18\x02 \x01(\x04R\x06tenure\x12\x1a\n" +
@@ -2670,7 +2718,8 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\ttestimony\x18a \x01(\bR\ttestimony\x123\n" +
 	"\aearlier\x18\xa0\x01 \x01(\v2\x18.tollgate.node.v1.TenureR\aearlier\x12:\n" +
 	"\bunlisted\x18\xa1\x01 \x01(\v2\x1d.tollgate.node.v1.UnlistedUseR\bunlisted\x12\x12\n" +
-	"\x04time\x18b \x01(\x03R\x04time\"\x92\x02\n" +
+	"\x04time\x18b \x01(\x03R\x04time\x12\x19\n" +
+	"\asettled\x18\xa2\x01 \x01(\x04R\asettled\"\x92\x02\n" +
 	"\vShareChange\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x14\n" +
@@ -2682,13 +2731,14 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\x05doubt\x18_ \x01(\v2\x17.tollgate.node.v1.DoubtR\x05doubt\x12 \n" +
 	"\vlends_under\x18\xa0\x01 \x01(\x03R\n" +
 	"lendsUnder\x12\x1a\n" +
-	"\braise_to\x18\x90\x03 \x01(\x03R\araiseTo\"\xa4\x01\n" +
+	"\braise_to\x18\x90\x03 \x01(\x03R\araiseTo\"\xbf\x01\n" +
 	"\aClosing\x12\x1a\n" +
 	"\bspenders\x18\x01 \x03(\rR\bspenders\x12\x1a\n" +
 	"\brecorded\x18\x02 \x03(\rR\brecorded\x12\x12\n" +
 	"\x04next\x18\x03 \x01(\rR\x04next\x12.\n" +
 	"\x04uses\x18\x04 \x03(\v2\x1a.tollgate.node.v1.FinalUseR\x04uses\x12\x1d\n" +
-	"\tabsentees\x18\x84\x02 \x03(\rR\tabsentees\"\xfe\x01\n" +
+	"\tabsentees\x18\x84\x02 \x03(\rR\tabsentees\x12\x19\n" +
+	"\asettled\x18\x85\x02 \x01(\x04R\asettled\"\xfe\x01\n" +
 	"\bFinalUse\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x14\n" +
