@@ -184,4 +184,4 @@ Each page says how a bug showed, what caused it, how it was fixed, which test sh
 - [A write-off of one hour gave up the counts of others](write-off-of-another-hour.md)
 - [An heir dropped the places of a second region](heir-dropped-places.md)
 - [A gate that stopped with no limits was dealt one later](stop-with-no-limits.md)
-- [A migration trusts a keeper that missed the last run](migrating-a-stale-keeper.md)
+- [A migration trusted a keeper that missed the last run](migrating-a-stale-keeper.md)

@@ -87,7 +87,7 @@ func TestDisksOpenWhole(t *testing.T) {
 				t.Errorf("the operator is told that %d windows stay closed", m.ClosedWindows)
 			}
 			for _, k := range w.keepers[1:] {
-				w.must(migrate.SetAside(k, m.Version))
+				w.must(migrate.SetAside(k, m.Mark))
 			}
 		} else if _, err := migrate.Disk(w.keepers[0]); !errors.Is(err, migrate.ErrNothingToMigrate) {
 			t.Fatalf("a migration that is not needed says %v", err)

@@ -35,6 +35,8 @@ var ErrNothingToMigrate = errors.New("the data folder holds nothing that is too 
 // Migrated says how a migration went.
 type Migrated struct {
 	keeper.Restored
+	// Mark is what the other keepers must give SetAside.
+	Mark Mark
 	// ClosedWindows counts the open windows of an hour or more that stay closed, since it is not known what they had spent.
 	ClosedWindows int
 }
@@ -92,6 +94,7 @@ func migrate(cfg config.Keeper, rows store.Rows, head *nodev1.Head, makeRoom fun
 	}
 	var carried *store.Carried
 	if carried, m.ClosedWindows, err = s.spent(); err == nil {
+		m.Mark = s.mark(carried)
 		m.Restored, err = s.found(cfg, carried, keeper.Founding{MakeRoom: makeRoom})
 	}
 	return m, err
@@ -167,21 +170,34 @@ func takeBackUnfinished(cfg config.Keeper) error {
 	return errors.Join(os.Remove(filepath.Join(cfg.Data, OldDataDir)), keeper.SyncDir(cfg.Data))
 }
 
-// SetAside empties the disk of a stopped keeper, so that it will copy the keeper that
-// was migrated. It fails if this disk has a version after that keeper's, which would be lost.
-func SetAside(cfg config.Keeper, migrated uint64) error {
-	old, head, err := openOld(cfg)
+// SetAside empties the disk of a stopped keeper, so that it will copy the keeper that was migrated.
+// It fails if this disk has a change that the other lacked, which would be lost, or spending, which could be repeated.
+func SetAside(cfg config.Keeper, migrated Mark) error {
+	own, err := markOf(cfg)
 	if err != nil {
 		return err
 	}
-	if err := old.Close(); err != nil {
+	if err := own.refuseToFollow(migrated); err != nil {
 		return err
 	}
-	if head.Version > migrated {
-		return fmt.Errorf("this keeper has version %d, and the one that was migrated only %d: "+
-			"put back what is in %s on each keeper that has that folder, and migrate this one instead", head.Version, migrated, OldDataDir)
-	}
 	return moveAside(cfg)
+}
+
+func markOf(cfg config.Keeper) (m Mark, err error) {
+	old, head, err := openOld(cfg)
+	if err != nil {
+		return m, err
+	}
+	defer func() { err = errors.Join(err, old.Close()) }()
+	s, err := convert(old.Rows, head)
+	if err != nil {
+		return m, err
+	}
+	carried, _, err := s.spent()
+	if err != nil {
+		return m, err
+	}
+	return s.mark(carried), nil
 }
 
 // openOld opens a state that is to be migrated.

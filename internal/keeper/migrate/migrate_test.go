@@ -18,7 +18,6 @@ import (
 	"github.com/tollgate/tollgate/internal/config"
 	"github.com/tollgate/tollgate/internal/keeper"
 	"github.com/tollgate/tollgate/internal/keeper/store"
-	"github.com/tollgate/tollgate/lab/knownbug"
 	"github.com/tollgate/tollgate/lab/saved"
 )
 
@@ -155,26 +154,49 @@ func TestAMigrationThatWasKilledGetsItsOldDataBack(t *testing.T) {
 	}
 }
 
-// A state with no shares stands for a keeper that went down before the gates started, and has missed no edit.
+// An earlier state with no shares stands for a keeper that went down before the gates started, and has missed no edit.
 func TestAKeeperDoesNotFollowOneThatMissedWhatWasSpent(t *testing.T) {
-	if knownbug.Shows(t, "stale migration", "has been set aside") {
-		return
-	}
 	current, _ := unpack(t, "7")
-	state, _, err := openOld(current)
+	state, head, err := openOld(current)
 	must(t, err)
+	head.Position.Index--
 	var stale bytes.Buffer
 	must(t, store.WriteDump(&stale, func(visit func(key, value []byte) error) error {
 		return state.Rows(func(key, value []byte) error {
 			if row := new(nodev1.LedgerRow); key[0] == ledgerRows && proto.Unmarshal(value, row) == nil && row.GetShare() != nil {
 				return nil
 			}
+			if key[0] == heads {
+				value, _ = proto.Marshal(head)
+			}
 			return visit(key, value)
 		})
 	}))
 	must(t, state.Close())
 	m, err := Backup(keeperAt(t.TempDir()), &stale)
-	if must(t, err); m.ClosedWindows == 0 && SetAside(current, m.Version) == nil {
+	if must(t, err); m.ClosedWindows == 0 && SetAside(current, m.Mark) == nil {
 		t.Error("the windows open whole, and the keeper that knew what they had spent has been set aside")
+	}
+}
+
+func TestAKeeperFollowsOnlyAMarkThatCoversWhatItKnows(t *testing.T) {
+	own := Mark{5120, 9007, "3fa85f64c1d2"}
+	for text, want := range map[string]string{
+		own.String():             "<nil>",
+		"5120-9000-3fa85f64c1d2": "<nil>", // it stopped a moment earlier
+		"5120-9500-000000000000": "<nil>",
+		"5120-9000-000000000000": "ran for longer",
+		"5119-9500-3fa85f64c1d2": "only 5119",
+		"5120":                   "the whole version",
+		"5120-9007-3fa8":         "not a version",
+		"0x10":                   "not a version",
+	} {
+		migrated, err := ParseMark(text)
+		if err == nil {
+			err = own.refuseToFollow(migrated)
+		}
+		if !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("%s: got %v, and not %q", text, err, want)
+		}
 	}
 }

@@ -67,10 +67,16 @@ func (s *state) spentInFormat4(c *store.Carried) error {
 // spentInFormat5 can only list the accounts, since that format left it to gates to know what they had spent.
 func (s *state) spentInFormat5(c *store.Carried) {
 	for name := range s.accounts {
-		if len(name) >= 8 && account.Period(binary.BigEndian.Uint64([]byte(name[len(name)-8:]))).Long() {
+		if periodIn(name).Long() {
 			c.Accounts[name] = unknown
 		}
 	}
+}
+
+// periodIn returns the period in an account's name, which ends with it.
+func periodIn(name string) account.Period {
+	padded := append(make([]byte, 4), name...)
+	return max(account.Period(binary.BigEndian.Uint32(padded[len(name):])), 1)
 }
 
 // spentOfShares is for formats 6 and 7. The log records what a gate has spent, or may have, once that gate has stopped or died.
