@@ -135,6 +135,7 @@ components:
     Version: {required: true, schema: {type: string, pattern: "^[0-9]+$"}, description: "The version of the policy that decided, which is also a token."}
     DecisionId: {required: true, schema: {type: string}, description: The method Why explains it.}
     RetryAfter: {required: true, schema: {type: integer}, description: Seconds.}
+    RetryAfterMs: {schema: {type: integer}, description: "With share_empty: the milliseconds after which units should have come."}
     RateLimit: {schema: {type: string}, description: "As in the IETF's draft, for a tenant with limits."}
   responses:
     BadRequest:
@@ -161,6 +162,7 @@ components:
         Tollgate-Version: {$ref: "#/components/headers/Version"}
         Tollgate-Decision-Id: {$ref: "#/components/headers/DecisionId"}
         Retry-After: {$ref: "#/components/headers/RetryAfter"}
+        Tollgate-Retry-After-Ms: {$ref: "#/components/headers/RetryAfterMs"}
         RateLimit: {$ref: "#/components/headers/RateLimit"}
         RateLimit-Policy: {$ref: "#/components/headers/RateLimit"}
       content: *problem

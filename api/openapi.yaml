@@ -23,6 +23,11 @@ components:
       required: true
       schema:
         type: integer
+    RetryAfterMs:
+      description: 'With share_empty: the milliseconds after which units should have
+        come.'
+      schema:
+        type: integer
     Version:
       description: The version of the policy that decided, which is also a token.
       required: true
@@ -98,6 +103,8 @@ components:
           $ref: '#/components/headers/DecisionId'
         Tollgate-Reason:
           $ref: '#/components/headers/Reason'
+        Tollgate-Retry-After-Ms:
+          $ref: '#/components/headers/RetryAfterMs'
         Tollgate-Version:
           $ref: '#/components/headers/Version'
     Retry:
@@ -1336,6 +1343,12 @@ components:
         refusedWithRoom:
           description: Calls that were refused with `share_empty`, while the window
             may have had units elsewhere.
+          format: int64
+          type: string
+        refusedWithRoomToday:
+          description: |-
+            Calls that were refused with `share_empty` since midnight in UTC, over all windows, apart from those that seem to have been over the limit.
+            It is an estimate, from the gates that answered, and a gate's count starts afresh when it restarts.
           format: int64
           type: string
         reserve:

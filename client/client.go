@@ -38,7 +38,8 @@ type Config struct {
 	// The default, 500 ms, covers a change made in another region. Negative means no wait.
 	MaxWait time.Duration
 
-	// Timeout is how long after that a silent gate is given up for the next. The default is 1 s.
+	// Timeout is how long after that a silent gate is given up for the next. The default is 1 s, or 1.25 s with no MaxWait.
+	// A gate is also silent while it holds a call, so the two together must be longer than any limit's waitMs.
 	Timeout time.Duration
 
 	// Affinity sends each tenant's calls to the same gate, where its quota then waits for them. The tenant
@@ -51,11 +52,9 @@ type Config struct {
 	Affinity bool
 
 	// RetryEmptyFor is how long Check may go on retrying a call that is told share_empty, each time after
-	// its RetryAfter. Units are then on their way from other regions. By default the refusal is returned at once.
-	// A burst then gets what the limit has left: of 60 calls at once on a new limit of 100 a day, 40 are refused, and all
-	// 40 pass a second later. The option's own gain was not measured. No reason for the default is recorded, but each
-	// retry holds the call for a second. Set it if your callers would rather wait than get a 429. No journal entry covers
-	// the option. The example is from docs/limits.md, and journal/audits/audit-7.md checked such retries (D29).
+	// its UnitsAfter. Units are then on their way from other regions, so a burst gets what the limit has left.
+	// It is off because each retry holds the call for up to a second. Set it if your callers would rather wait than get
+	// a 429, and you cannot give the limit a waitMs, which is quicker. See journal/decisions/held-calls.md.
 	RetryEmptyFor time.Duration
 
 	// KeyHeader names a header, such as X-Api-Key, in which Middleware also looks for the key.
@@ -101,7 +100,8 @@ func New(cfg Config) (*Client, error) {
 	if !slices.ContainsFunc(cfg.Gates, func(g Gate) bool { return !g.Backup }) {
 		return nil, errors.New("tollgate: Config.Gates lists no gate, or only backups")
 	}
-	cfg.MaxWait, cfg.Timeout = cmp.Or(cfg.MaxWait, 500*time.Millisecond), cmp.Or(cfg.Timeout, time.Second)
+	cfg.MaxWait = cmp.Or(cfg.MaxWait, 500*time.Millisecond)
+	cfg.Timeout = cmp.Or(cfg.Timeout, max(time.Second, longestHold-max(cfg.MaxWait, 0)))
 	ctx, stop := context.WithCancel(context.Background())
 	c := &Client{cfg: cfg, stop: stop}
 	for _, addresses := range cfg.Gates {
@@ -149,10 +149,11 @@ type Call struct {
 // Answer is a gate's decision.
 type Answer struct {
 	Reason     batch.Reason
-	Version    uint64 // zero for a bad request or a retry
-	Tenant     string // for an allow
-	SessionID  string // for an allow that had a session
-	RetryAfter time.Duration
+	Version    uint64         // zero for a bad request or a retry
+	Tenant     string         // for an allow
+	SessionID  string         // for an allow that had a session
+	RetryAfter time.Duration  // in whole seconds
+	UnitsAfter time.Duration  // for share_empty: when units should have come, which may be sooner
 	Windows    []batch.Window // for an allow, those charged; for a limit, those that refused
 	DecisionID string         // for a 401, a 403 or a 429: `tollgate why` explains it
 
@@ -182,7 +183,7 @@ func (c *Client) Observe(version uint64) {
 func (c *Client) Check(ctx context.Context, call Call) (Answer, error) {
 	for left := c.cfg.RetryEmptyFor; ; {
 		a, err := c.checkOnce(ctx, &call)
-		pause := max(a.RetryAfter, time.Second)
+		pause := cmp.Or(a.UnitsAfter, max(a.RetryAfter, time.Second))
 		left -= pause
 		if a.Reason != batch.ShareEmpty || left < 0 || !sleep(ctx, pause) {
 			return a, err

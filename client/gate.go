@@ -20,6 +20,8 @@ const (
 	redialPause = 200 * time.Millisecond
 	restFor     = 250 * time.Millisecond // after a gate has said that it is unfit
 	longestWait = 2 * time.Second        // no gate waits longer
+	// longestHold outlasts the highest waitMs that a limit can have.
+	longestHold = 1250 * time.Millisecond
 	// longestAside is how much longer a call may take while later ones are answered. Its rules
 	// may be costly, and one tenant's must not end the stream for the rest.
 	longestAside = 5 * time.Second
@@ -296,7 +298,7 @@ func (c *conn) deliver(msg []byte) (err error) {
 			c.answered = max(c.answered, a.ID)
 			answer := Answer{
 				Reason: a.Reason, Version: a.Version, Tenant: string(a.Tenant), SessionID: string(a.SessionID),
-				RetryAfter: time.Duration(a.RetryAfter) * time.Second, Windows: a.Windows,
+				RetryAfter: time.Duration(a.RetryAfter) * time.Second, UnitsAfter: time.Duration(a.RetryAfterMs) * time.Millisecond, Windows: a.Windows,
 				DecisionID: string(a.DecisionID), KeyID: string(a.KeyID), Scopes: reply.ParseScopes(string(a.Scopes)),
 			}
 			if p.action == batch.Decide {

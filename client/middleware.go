@@ -25,7 +25,7 @@ func (c *Client) Middleware(next http.Handler, describe func(*http.Request, *Cal
 		a, detail, relayed := c.decide(r, describe)
 		public := &batch.Answer{
 			Reason: a.Reason, Version: a.Version, Tenant: []byte(a.Tenant), SessionID: []byte(a.SessionID),
-			RetryAfter: uint32(a.RetryAfter / time.Second), Windows: a.Windows,
+			RetryAfter: uint32(a.RetryAfter / time.Second), RetryAfterMs: uint32(a.UnitsAfter.Milliseconds()), Windows: a.Windows,
 			DecisionID: []byte(a.DecisionID), KeyID: []byte(a.KeyID), Scopes: reply.AppendScopes(nil, a.Scopes),
 		}
 		if !a.Allowed() {

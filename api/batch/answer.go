@@ -19,6 +19,8 @@ type Answer struct {
 	Windows    []Window // for an allow, those charged; for a limit, those that refused
 	DecisionID []byte   // for a 401, a 403 or a 429
 
+	RetryAfterMs uint32 // for share_empty: when units should have come
+
 	// A gate tells these of an allow only if it is configured to.
 	KeyID  []byte
 	Scopes []byte // as the header Tollgate-Scopes spells them
@@ -66,6 +68,7 @@ func AppendAnswer(msg []byte, a *Answer) []byte {
 	msg = appendBytes(msg, 11, a.DecisionID)
 	msg = appendBytes(msg, 12, a.KeyID)
 	msg = appendBytes(msg, 13, a.Scopes)
+	msg = appendUint(msg, 14, uint64(a.RetryAfterMs))
 	return end(msg, answer)
 }
 
@@ -105,6 +108,8 @@ func NextAnswer(msg []byte, a *Answer) (rest []byte, err error) {
 			a.KeyID = bytesOf(b, value, at)
 		case 13<<3 | delimited:
 			a.Scopes = bytesOf(b, value, at)
+		case 14<<3 | varint:
+			a.RetryAfterMs = uint32(value)
 		}
 	}
 	if err != nil {

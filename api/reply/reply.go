@@ -56,6 +56,9 @@ func (w *Writer) Headers(a *batch.Answer, now int64, set func(name string, value
 	if a.RetryAfter > 0 {
 		put("Retry-After", strconv.AppendUint(w.buf, uint64(a.RetryAfter), 10))
 	}
+	if a.RetryAfterMs > 0 {
+		put("Tollgate-Retry-After-Ms", strconv.AppendUint(w.buf, uint64(a.RetryAfterMs), 10))
+	}
 	if a.Reason == batch.Allowed {
 		for i, value := range IdentityOf(a) {
 			if len(value) > 0 {

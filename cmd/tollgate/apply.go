@@ -32,7 +32,7 @@ func (c *cli) apply() *cobra.Command {
     big: forbid (principal, action, resource) when { context has amount && context.amount > 100000 };
   limits:
     api: {limit: 600, window: 1m}
-    refunds: {limit: 100, window: 1h, method: POST, path_prefix: /v1/refunds, cost: 1, shadow: false}
+    refunds: {limit: 100, window: 1h, method: POST, path_prefix: /v1/refunds, cost: 1, wait_ms: 0, shadow: false}
 
 or else some plans and issuers:
 

@@ -24,6 +24,7 @@ func (c *cli) limitPut() *cobra.Command {
 		Example: `  tollgate limit put acme api 600/1m
   tollgate limit put acme monthly 500000/month
   tollgate limit put acme steady 100/1s --burst 300
+  tollgate limit put acme payouts 100/1s --wait-ms 800
   tollgate limit put acme refunds 1000/1d --method POST --path-prefix /v1/refunds --cost 5
   tollgate limit put acme trial 10/1s --shadow`,
 		Args:              exactly(3),
@@ -46,6 +47,7 @@ func (c *cli) limitPut() *cobra.Command {
 	f.StringVar(&limit.Method, "method", "", "charge only calls with this method")
 	f.StringVar(&limit.PathPrefix, "path-prefix", "", "charge only calls whose path begins so")
 	f.Var(decimal[uint32]{&limit.Cost}, "cost", "units that one call spends (default 1)")
+	f.Var(decimal[uint32]{&limit.WaitMs}, "wait-ms", "hold a call for up to so many `milliseconds` while units come from other regions, in place of share_empty (at most 1000)")
 	f.BoolVar(&limit.Shadow, "shadow", false, "count and report, but never refuse")
 	return c.repeatable(cmd)
 }

@@ -53,6 +53,9 @@ func printWindow(w *tollgatev1.QuotaWindow) {
 		fmt.Printf("%d unreachable, until a silent region returns or an operator reopens the limit\n", w.Unreachable)
 	}
 	fmt.Printf("refused: %s over the limit, and %d while it had room\n", count(int(w.Refused), "call"), w.RefusedWithRoom)
+	if w.RefusedWithRoomToday > 0 {
+		fmt.Printf("refused today (UTC) while it had room: about %s\n", count(int(w.RefusedWithRoomToday), "call"))
+	}
 	if len(w.Shares) == 0 { // a tenant's token is not told of regions
 		return
 	}

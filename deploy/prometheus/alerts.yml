@@ -102,6 +102,14 @@ groups:
           summary: "The log's time has leapt. Unless an outage explains that, set the clocks right within 30 minutes"
           runbook: docs/runbook.md#log-time-has-leapt
 
+      - alert: TollgateRefusedWithRoom
+        expr: sum(rate(tollgate_gate_refused_with_room_total[10m])) / sum(rate(tollgate_gate_decisions_total[10m])) > 0.005
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of calls get 429 while their limit has room"
+          runbook: docs/runbook.md#calls-are-refused-while-their-limit-has-room
+
       - alert: TollgateQuotaForfeited
         expr: max(tollgate_quota_forfeited_limits) > 0
         labels: {severity: ticket}

@@ -247,3 +247,17 @@ tests:
         eval_time: 10m
         exp_samples:
           - {labels: '{alertname="TollgateUsageNotReported", instance="g1"}', value: 1}
+
+  - name: Bursts are refused with room, at first one call in a thousand and later one in fifty
+    interval: 1m
+    input_series:
+      - {series: 'tollgate_gate_decisions_total{instance="g1",decision="allow"}', values: 0+60000x70}
+      - {series: 'tollgate_gate_refused_with_room_total{instance="g1"}', values: 0+60x39 2400+1200x30}
+    promql_expr_test:
+      - expr: sum by (alertname) (ALERTS{alertstate="firing", alertname="TollgateRefusedWithRoom"})
+        eval_time: 39m
+        exp_samples: []
+      - expr: sum by (alertname) (ALERTS{alertstate="firing", alertname="TollgateRefusedWithRoom"})
+        eval_time: 65m
+        exp_samples:
+          - {labels: '{alertname="TollgateRefusedWithRoom"}', value: 1}

@@ -30,6 +30,7 @@ type tally struct {
 	latency  [len(usage.Histogram{})]atomic.Uint64
 	took     atomic.Uint64 // the sum of those latencies, in microseconds
 	shadowed atomic.Uint64 // the checks whose answer a shadow rule would have changed
+	withRoom atomic.Uint64 // the checks that were refused while their limit had room
 	_        [64]byte
 }
 
@@ -77,6 +78,9 @@ var (
 	decisionsMetric    = metric("decisions_total", "Checks answered.", "decision", "reason")
 	sessionsMetric     = metric("session_requests_total", "Requests to start or end a session that were answered.", "decision", "reason")
 	shadowMetric       = metric("quota_shadowed_total", "Checks that were allowed, and that a shadow limit would have refused.")
+	withRoomMetric     = metric("refused_with_room_total", "Checks that got share_empty, apart from those of tenants that seem to be over their limit.")
+	heldMetric         = metric("held_calls_total", "Checks that were held and not refused at once: for units, under a limit's waitMs, or for a window's edge to pass.", "until", "outcome")
+	crowdedOutMetric   = metric("holds_refused_total", "Checks that would have been held, but their tenant or the gate had too many calls waiting.")
 	shadowRuleMetric   = metric("rules_shadowed_total", "Checks whose answer a shadow rule would have changed.")
 	verifiedMetric     = metric("jwts_verified_total", "JWTs that were not in the cache and took a turn to be verified, forged ones included.")
 	snapshotsMetric    = metric("snapshots_total", "Snapshots loaded.")
@@ -121,10 +125,17 @@ func (g *Gate) Collect(out chan<- prometheus.Metric) {
 	}
 	g.quota.Collect(counter, gauge)
 	counter(shadowMetric, g.tallies.shadowLimited.Load())
-	var shadowed uint64
+	var shadowed, withRoom uint64
 	for i := range g.tallies.checks {
 		shadowed += g.tallies.checks[i].shadowed.Load()
+		withRoom += g.tallies.checks[i].withRoom.Load()
 	}
+	counter(withRoomMetric, withRoom)
+	counter(heldMetric, g.holds.forUnits.allowed.Load(), "units", "allowed")
+	counter(heldMetric, g.holds.forUnits.refused.Load(), "units", "refused")
+	counter(heldMetric, g.holds.atEdge.allowed.Load(), "edge", "allowed")
+	counter(heldMetric, g.holds.atEdge.refused.Load(), "edge", "refused")
+	counter(crowdedOutMetric, g.holds.crowdedOut.Load())
 	counter(shadowRuleMetric, shadowed)
 	counter(verifiedMetric, g.tallies.verified.Load())
 	counter(snapshotsMetric, g.tallies.snapshots.Load())

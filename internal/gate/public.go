@@ -1,10 +1,12 @@
 package gate
 
 import (
+	"cmp"
 	"encoding/hex"
 
 	"github.com/tollgate/tollgate/api/batch"
 	"github.com/tollgate/tollgate/api/reply"
+	"github.com/tollgate/tollgate/internal/gate/limiter"
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/wire/refusal"
 )
@@ -23,6 +25,7 @@ func (a *Answer) Public(p *batch.Answer) {
 	p.Reason = publicReasons[a.Reason]
 	p.Version = a.Version
 	p.RetryAfter = a.RetryAfter
+	p.RetryAfterMs = 0
 	p.Windows = a.Windows
 	p.Tenant = p.Tenant[:0]
 	p.SessionID = p.SessionID[:0]
@@ -42,6 +45,9 @@ func (a *Answer) Public(p *batch.Answer) {
 		}
 	default:
 		p.DecisionID = append(p.DecisionID, a.decisionID()...)
+		if a.Reason == policy.ShareEmpty { // with no time from the table, it is an edit that is on its way
+			p.RetryAfterMs = uint32(cmp.Or(a.bill.RetryIn, limiter.Timeout).Milliseconds())
+		}
 	}
 }
 

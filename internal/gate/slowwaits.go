@@ -56,7 +56,7 @@ func (g *Gate) mayWaitForVersion(c *Call, a *Answer) bool {
 // unitsDeadline returns when a call must stop waiting for units of a short window, given how long it usually may.
 func (g *Gate) unitsDeadline(a *Answer, usual time.Duration) time.Duration {
 	if g.unitWaits.many(a.At.Mono) {
-		return a.arrived + briefWait
+		return a.waitingSince() + briefWait
 	}
 	return a.At.Mono + usual
 }

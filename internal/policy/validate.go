@@ -28,6 +28,7 @@ const (
 	MaxHint          = 16  // too short to hold a key by mistake
 	MaxScopes        = 64
 	MaxScope         = 256
+	MaxWaitMs        = 1000
 	MaxUnits         = 999_999_999_999_999 // the largest integer that a RateLimit header can carry
 	MaxWindowSeconds = 24 * 60 * 60
 )
@@ -272,6 +273,8 @@ func validBound(l *tollgatev1.Limit) error {
 		return errors.New("calendarMonth: it takes the place of windowSeconds, so leave that out")
 	case !l.GetCalendarMonth() && (w < 1 || w > MaxWindowSeconds):
 		return fmt.Errorf("windowSeconds: is %d, and must be from 1 to %d (a day); for a month, set calendarMonth", w, MaxWindowSeconds)
+	case l.GetWaitMs() > MaxWaitMs:
+		return fmt.Errorf("waitMs: is %d, and must be at most %d (a second)", l.GetWaitMs(), MaxWaitMs)
 	case l.GetBurst() > 0:
 		return field("burst", validBurst(l))
 	}

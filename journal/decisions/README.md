@@ -77,6 +77,7 @@ Each page opens with its decision and whether that still stands.
 | [quota-minutes](quota-minutes.md) | Windows of under an hour: asking before `limit_reached`, an absent region's part, an edited cost, and an edit after a restart |
 | [closed-accounts](closed-accounts.md) | A deleted or staged limit keeps its books |
 | [births](births.md) | A limit that is made while gates stop |
+| [held-calls](held-calls.md) | Holding a call for its units, or for an edge to pass |
 | [pledges](pledges.md) | A lowering while its debtors are silent or stopped |
 | [late-edits](late-edits.md) | An edit that is committed minutes after its date |
 | [quota-safety](quota-safety.md) | The rules that keep the bound, and what overspends without each |

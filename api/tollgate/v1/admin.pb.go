@@ -5094,6 +5094,9 @@ type QuotaWindow struct {
 	Refused int64 `protobuf:"varint,9,opt,name=refused,proto3" json:"refused,omitempty"`
 	// Calls that were refused with `share_empty`, while the window may have had units elsewhere.
 	RefusedWithRoom int64 `protobuf:"varint,10,opt,name=refused_with_room,json=refusedWithRoom,proto3" json:"refused_with_room,omitempty"`
+	// Calls that were refused with `share_empty` since midnight in UTC, over all windows, apart from those that seem to have been over the limit.
+	// It is an estimate, from the gates that answered, and a gate's count starts afresh when it restarts.
+	RefusedWithRoomToday int64 `protobuf:"varint,30,opt,name=refused_with_room_today,json=refusedWithRoomToday,proto3" json:"refused_with_room_today,omitempty"`
 	// On a window of an hour or more, the part of the shares that is in silent regions. It comes back if they do.
 	Unreachable int64 `protobuf:"varint,11,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
 	// The part of `limit` that an operator has added to this one window, by reopening it.
@@ -5202,6 +5205,13 @@ func (x *QuotaWindow) GetRefused() int64 {
 func (x *QuotaWindow) GetRefusedWithRoom() int64 {
 	if x != nil {
 		return x.RefusedWithRoom
+	}
+	return 0
+}
+
+func (x *QuotaWindow) GetRefusedWithRoomToday() int64 {
+	if x != nil {
+		return x.RefusedWithRoomToday
 	}
 	return 0
 }
@@ -5708,7 +5718,7 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\fQuotaRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"C\n" +
 	"\rQuotaResponse\x122\n" +
-	"\awindows\x18\x01 \x03(\v2\x18.tollgate.v1.QuotaWindowR\awindows\"\xa8\x03\n" +
+	"\awindows\x18\x01 \x03(\v2\x18.tollgate.v1.QuotaWindowR\awindows\"\xdf\x03\n" +
 	"\vQuotaWindow\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x03R\x05limit\x12%\n" +
@@ -5720,7 +5730,8 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\tforfeited\x18\b \x01(\x03R\tforfeited\x12\x18\n" +
 	"\arefused\x18\t \x01(\x03R\arefused\x12*\n" +
 	"\x11refused_with_room\x18\n" +
-	" \x01(\x03R\x0frefusedWithRoom\x12 \n" +
+	" \x01(\x03R\x0frefusedWithRoom\x125\n" +
+	"\x17refused_with_room_today\x18\x1e \x01(\x03R\x14refusedWithRoomToday\x12 \n" +
 	"\vunreachable\x18\v \x01(\x03R\vunreachable\x12\x18\n" +
 	"\agranted\x18_ \x01(\x03R\agranted\x12\x14\n" +
 	"\x05burst\x18\x14 \x01(\x03R\x05burst\x12\x1b\n" +

@@ -498,6 +498,8 @@ type CheckAnswer struct {
 	SessionId string `protobuf:"bytes,5,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
 	// Set for a limit or a retry.
 	RetryAfterSeconds uint32 `protobuf:"varint,6,opt,name=retry_after_seconds,json=retryAfterSeconds,proto3" json:"retry_after_seconds,omitempty"`
+	// Set for `share_empty`: the milliseconds after which units should have come.
+	RetryAfterMs uint32 `protobuf:"varint,14,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	// For an allow, the windows that were charged. For a limit, those that refused.
 	Windows []*CheckWindow `protobuf:"bytes,7,rep,name=windows,proto3" json:"windows,omitempty"`
 	// Set for a session that was started: its secret token, and when it expires, in Unix milliseconds.
@@ -583,6 +585,13 @@ func (x *CheckAnswer) GetSessionId() string {
 func (x *CheckAnswer) GetRetryAfterSeconds() uint32 {
 	if x != nil {
 		return x.RetryAfterSeconds
+	}
+	return 0
+}
+
+func (x *CheckAnswer) GetRetryAfterMs() uint32 {
+	if x != nil {
+		return x.RetryAfterMs
 	}
 	return 0
 }
@@ -756,7 +765,7 @@ const file_tollgate_v1_check_proto_rawDesc = "" +
 	"\a_amount\"5\n" +
 	"\tCheckAttr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xbf\x03\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xe5\x03\n" +
 	"\vCheckAnswer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x120\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x18.tollgate.v1.CheckReasonR\x06reason\x12\x18\n" +
@@ -764,7 +773,8 @@ const file_tollgate_v1_check_proto_rawDesc = "" +
 	"\x06tenant\x18\x04 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x05 \x01(\tR\tsessionId\x12.\n" +
-	"\x13retry_after_seconds\x18\x06 \x01(\rR\x11retryAfterSeconds\x122\n" +
+	"\x13retry_after_seconds\x18\x06 \x01(\rR\x11retryAfterSeconds\x12$\n" +
+	"\x0eretry_after_ms\x18\x0e \x01(\rR\fretryAfterMs\x122\n" +
 	"\awindows\x18\a \x03(\v2\x18.tollgate.v1.CheckWindowR\awindows\x12#\n" +
 	"\rsession_token\x18\b \x01(\tR\fsessionToken\x12,\n" +
 	"\x12session_expires_ms\x18\t \x01(\x03R\x10sessionExpiresMs\x12\x16\n" +

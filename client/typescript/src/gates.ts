@@ -1,6 +1,7 @@
 import http from "node:http";
 import https from "node:https";
 import { text } from "node:stream/consumers";
+import { setTimeout as sleep } from "node:timers/promises";
 import type { SecureContextOptions } from "node:tls";
 
 export interface GatesOptions {
@@ -10,8 +11,14 @@ export interface GatesOptions {
   tls?: SecureContextOptions;
   /** How long a gate may wait for a version or a session that has not reached it. The default, 500, covers a change made in another region. */
   maxWaitMs?: number;
-  /** How long after that a silent gate is given up for the next. The default is 1,000. */
+  /** How long after that a silent gate is given up for the next. The default is 1,000, or 1,250 with no `maxWaitMs`. The two together must be longer than any limit's `waitMs`. */
   timeoutMs?: number;
+  /**
+   * How long `check` may go on retrying a call that is told `share_empty`, each time after its `retryAfterMs`, so that a burst gets what
+   * the limit has left. It is off because each retry holds the call for up to a second. Set it if your callers would rather wait than
+   * get a 429, and you cannot give the limit a `waitMs`, which is quicker. See journal/decisions/held-calls.md.
+   */
+  retryEmptyForMs?: number;
 }
 
 /** One API call to decide. */
@@ -55,6 +62,8 @@ export interface Answer {
   /** For a 401, a 403 or a 429. `tollgate why` explains it. */
   decisionId?: string;
   retryAfterSeconds?: number;
+  /** For `share_empty`: when units should have come. */
+  retryAfterMs?: number;
   /** The gate's own headers, and for a refusal its RFC 9457 body. */
   headers: http.IncomingHttpHeaders;
   body: string;
@@ -98,6 +107,8 @@ interface Request {
 }
 
 const probeEveryMs = 250;
+/** This outlasts the highest `waitMs` that a limit can have. */
+const longestHoldMs = 1250;
 /** A gate waits 5 s for a session to be saved. */
 const sessionWaitMs = 5000;
 /** A gate hangs up on more than 16 KiB of headers, which would look like its own failure. */
@@ -113,12 +124,14 @@ export class Gates {
   readonly #gates: Gate[];
   readonly #maxWaitMs: number;
   readonly #timeoutMs: number;
+  readonly #retryEmptyForMs: number;
   #version = 0n;
 
-  constructor({ urls, tls, maxWaitMs = 500, timeoutMs = 1000 }: GatesOptions) {
+  constructor({ urls, tls, maxWaitMs = 500, timeoutMs = Math.max(1000, longestHoldMs - maxWaitMs), retryEmptyForMs = 0 }: GatesOptions) {
     if (urls.length === 0) throw new TypeError("tollgate: urls lists no gate");
     this.#maxWaitMs = maxWaitMs;
     this.#timeoutMs = timeoutMs;
+    this.#retryEmptyForMs = retryEmptyForMs;
     this.#gates = urls.map((address) => {
       if (!/^https?:\/\//.test(address)) throw new TypeError(`tollgate: begin ${address} with http:// or https://`);
       const url = new URL(address);
@@ -167,7 +180,13 @@ export class Gates {
     for (const [name, value] of attrs) {
       headers[`tollgate-attr-${name}`] = Buffer.from(value).toString("latin1"); // so that Node writes it as UTF-8
     }
-    return this.#ask({ method: "GET", path: "/v1/check", headers, timeoutMs: this.#timeoutMs }, call.minVersion);
+    for (let leftMs = this.#retryEmptyForMs; ; ) {
+      const answer = await this.#ask({ method: "GET", path: "/v1/check", headers, timeoutMs: this.#timeoutMs }, call.minVersion);
+      const pauseMs = answer.retryAfterMs || 1000;
+      leftMs -= pauseMs;
+      if (answer.reason !== "share_empty" || !(leftMs >= 0)) return answer;
+      await sleep(pauseMs);
+    }
   }
 
   /** Starts a session, which every region honours. It throws a RefusedError or an UnreachableError. */
@@ -330,6 +349,7 @@ function readAnswer({ status, headers, body }: Response): Answer {
   const version = header("tollgate-version");
   const inUtf8 = (name: string) => header(name) && Buffer.from(header(name)!, "latin1").toString(); // Node reads a header as Latin-1, and a gate writes UTF-8
   const retryAfter = header("retry-after");
+  const retryAfterMs = header("tollgate-retry-after-ms");
   return {
     allowed: decision === "allow",
     decision,
@@ -342,6 +362,7 @@ function readAnswer({ status, headers, body }: Response): Answer {
     scopes: header("tollgate-scopes")?.split(" ").map(decodeURIComponent) ?? [],
     decisionId: header("tollgate-decision-id"),
     retryAfterSeconds: retryAfter === undefined ? undefined : Number(retryAfter),
+    retryAfterMs: retryAfterMs === undefined ? undefined : Number(retryAfterMs),
     headers,
     body,
   };

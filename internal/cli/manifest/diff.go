@@ -168,6 +168,9 @@ func DescribeLimit(l *tollgatev1.Limit) string {
 	if l.Cost > 1 {
 		text += fmt.Sprintf(", %d a call", l.Cost)
 	}
+	if l.WaitMs > 0 {
+		text += fmt.Sprintf(", waiting up to %d ms", l.WaitMs)
+	}
 	if l.Shadow {
 		text += ", in shadow"
 	}

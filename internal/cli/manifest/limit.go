@@ -22,6 +22,7 @@ type limit struct {
 	Method     string  `yaml:"method"`
 	PathPrefix string  `yaml:"path_prefix"`
 	Cost       *uint32 `yaml:"cost"`
+	WaitMs     uint32  `yaml:"wait_ms"`
 	Shadow     bool    `yaml:"shadow"`
 }
 
@@ -36,7 +37,7 @@ func limitsOf(tenant string, byName map[string]limit) (limits []*tollgatev1.Limi
 			return nil, fmt.Errorf("limit %s: give it a limit and a window, as in {limit: 600, window: 1m}", name)
 		}
 		limit := &tollgatev1.Limit{
-			Tenant: tenant, Name: name, Limit: *l.Limit, Burst: l.Burst, Key: l.Key, Method: l.Method, PathPrefix: l.PathPrefix, Shadow: l.Shadow,
+			Tenant: tenant, Name: name, Limit: *l.Limit, Burst: l.Burst, Key: l.Key, Method: l.Method, PathPrefix: l.PathPrefix, Shadow: l.Shadow, WaitMs: l.WaitMs,
 		}
 		if l.Cost != nil {
 			if limit.Cost = *l.Cost; limit.Cost == 0 {
@@ -108,6 +109,8 @@ func ParsePlanLimit(text string) (*tollgatev1.Limit, error) {
 			return nil, fmt.Errorf("limit %s: cost: %w", name, ErrFree)
 		case key == "cost" && notNumber == nil && number == uint64(uint32(number)):
 			l.Cost = uint32(number)
+		case key == "wait-ms" && notNumber == nil && number == uint64(uint32(number)):
+			l.WaitMs = uint32(number)
 		case key == "method" && value != "":
 			l.Method = value
 		case key == "path-prefix" && value != "":
@@ -115,7 +118,7 @@ func ParsePlanLimit(text string) (*tollgatev1.Limit, error) {
 		case option == "shadow":
 			l.Shadow = true
 		default:
-			return nil, fmt.Errorf("limit %s: %q is not burst=UNITS, cost=UNITS, method=METHOD, path-prefix=PATH or shadow", name, option)
+			return nil, fmt.Errorf("limit %s: %q is not burst=UNITS, cost=UNITS, wait-ms=MILLISECONDS, method=METHOD, path-prefix=PATH or shadow", name, option)
 		}
 	}
 	return l, nil

@@ -31,7 +31,7 @@ func (s *Service) explainQuota(ctx context.Context, r *v1.ExplainResponse) {
 			continue
 		}
 		reason, sentence := judgeWindow(w, int64(max(r.Limits[i].Cost, 1)))
-		r.Summary += sentence
+		r.Summary += sentence + describeRefusalsWithRoom(w)
 		if reason != policy.Allowed && r.Reason != policy.LimitReached.String() {
 			r.Decision = reason.Decision()
 			r.Reason = reason.String()
@@ -39,6 +39,13 @@ func (s *Service) explainQuota(ctx context.Context, r *v1.ExplainResponse) {
 		}
 	}
 	callerOf(ctx).hideRegions(r.Windows)
+}
+
+func describeRefusalsWithRoom(w *v1.QuotaWindow) string {
+	if w.RefusedWithRoomToday == 0 {
+		return ""
+	}
+	return fmt.Sprintf(" Today (UTC) the limit %q has refused calls while it had room (about %d).", w.Name, w.RefusedWithRoomToday)
 }
 
 // judgeWindow says what a limit would do to a call of some cost. A longer window's refusals may be from before

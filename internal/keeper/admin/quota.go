@@ -113,6 +113,7 @@ func describeWindow(deal *ledger.Deal, a *store.LimitAccount, now account.Time, 
 			share.Share += max(line.GetUnits(), 0)
 			share.Spent += line.GetSpent()
 			share.RefusedWithRoom += line.GetRefusedEmpty()
+			w.RefusedWithRoomToday += line.GetRefusedWithRoomToday()
 			w.Refused += line.GetRefusedReached()
 		}
 		w.Shares = append(w.Shares, share)

@@ -28,7 +28,8 @@ func (s *Service) Why(ctx context.Context, req *connect.Request[v1.WhyRequest]) 
 		return nil, err
 	}
 	r, who := new(v1.WhyResponse), callerOf(ctx)
-	return respond(r, s.scan(ctx, func(v *store.View) error {
+	var tenant string
+	err := s.scan(ctx, func(v *store.View) error {
 		id, err := s.idKey.of(v.Head.Position.GetHistory()).Open(strings.TrimSpace(req.Msg.Id))
 		if err != nil {
 			return invalid("id: %w", err)
@@ -44,11 +45,26 @@ func (s *Service) Why(ctx context.Context, req *connect.Request[v1.WhyRequest]) 
 			return failure(connect.CodeNotFound, "that call was not made with a key of tenant %q", who.tenant)
 		}
 		q.answer()
+		tenant = q.tenant
 		if who.role != roleTenant {
 			r.Gate = s.gateNamed(id.Gate)
 		}
 		return nil
-	}))
+	})
+	if err == nil && r.Reason == batch.ShareEmpty.String() {
+		s.addRefusalsWithRoom(ctx, tenant, r)
+	}
+	return respond(r, err)
+}
+
+// addRefusalsWithRoom says how often the same has happened today. If the gates cannot be asked, the rest of the answer stands.
+func (s *Service) addRefusalsWithRoom(ctx context.Context, tenant string, r *v1.WhyResponse) {
+	quota, _ := s.quota(ctx, tenant)
+	for _, w := range quota.GetWindows() {
+		if slices.ContainsFunc(r.Limits, func(l *v1.RefusingLimit) bool { return l.Limit.GetName() == w.Name }) {
+			r.Summary += describeRefusalsWithRoom(w)
+		}
+	}
 }
 
 // An idKey remembers the key of the present history, which takes a millisecond to derive.

@@ -29,6 +29,7 @@ type Balances interface {
 	Terms(id uint32) *account.Account
 	Holding(id uint32, w account.Window) grant.Holding
 	HasSpent(id uint32, w account.Window) bool
+	RefusedWithRoom(id uint32, now clock.Instant) int64
 	HoldsGains(id uint32, w account.Window) bool
 	Estimate(id uint32, w account.Window) int64
 	PrefetchWhole(id uint32)

@@ -143,3 +143,11 @@ func (m *Meter) Mark() { m.fresh = 0 }
 // NextAlarm returns the balance at which a gate should look at an account again, having just looked.
 // The steps shrink with the balance, so the last few units are followed one by one.
 func NextAlarm(units, cost int64) int64 { return units - max(cost, units/6) }
+
+// Sustains reports whether the steady calls alone come to about so many in each window, or more. One burst does not make them so.
+func (m *Meter) Sustains(calls float32, now Moment, p account.Period) bool {
+	const nearly = 0.9
+	span, _ := spans(p)
+	recent := m.aged(now.Since(m.last), p).slow
+	return recent >= establishedCalls && recent/span*float32(p) >= nearly*calls
+}

@@ -2856,15 +2856,16 @@ func (x *Survey) GetShadowRules() []*v1.ShadowRule {
 }
 
 type SurveyLine struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Account        uint32                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
-	End            int64                  `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
-	Units          int64                  `protobuf:"varint,3,opt,name=units,proto3" json:"units,omitempty"`
-	Spent          int64                  `protobuf:"varint,4,opt,name=spent,proto3" json:"spent,omitempty"`
-	RefusedEmpty   int64                  `protobuf:"varint,5,opt,name=refused_empty,json=refusedEmpty,proto3" json:"refused_empty,omitempty"`
-	RefusedReached int64                  `protobuf:"varint,6,opt,name=refused_reached,json=refusedReached,proto3" json:"refused_reached,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Account              uint32                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	End                  int64                  `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	Units                int64                  `protobuf:"varint,3,opt,name=units,proto3" json:"units,omitempty"`
+	Spent                int64                  `protobuf:"varint,4,opt,name=spent,proto3" json:"spent,omitempty"`
+	RefusedEmpty         int64                  `protobuf:"varint,5,opt,name=refused_empty,json=refusedEmpty,proto3" json:"refused_empty,omitempty"`
+	RefusedReached       int64                  `protobuf:"varint,6,opt,name=refused_reached,json=refusedReached,proto3" json:"refused_reached,omitempty"`
+	RefusedWithRoomToday int64                  `protobuf:"varint,7,opt,name=refused_with_room_today,json=refusedWithRoomToday,proto3" json:"refused_with_room_today,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *SurveyLine) Reset() {
@@ -2935,6 +2936,13 @@ func (x *SurveyLine) GetRefusedEmpty() int64 {
 func (x *SurveyLine) GetRefusedReached() int64 {
 	if x != nil {
 		return x.RefusedReached
+	}
+	return 0
+}
+
+func (x *SurveyLine) GetRefusedWithRoomToday() int64 {
+	if x != nil {
+		return x.RefusedWithRoomToday
 	}
 	return 0
 }
@@ -3196,7 +3204,7 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\banswered\x18\x04 \x01(\bR\banswered\x122\n" +
 	"\x05lines\x18\x05 \x03(\v2\x1c.tollgate.node.v1.SurveyLineR\x05lines\x129\n" +
 	"\ashadows\x18\x14 \x01(\v2\x1f.tollgate.v1.ShadowRulesRequestR\ashadows\x12:\n" +
-	"\fshadow_rules\x18\x15 \x03(\v2\x17.tollgate.v1.ShadowRuleR\vshadowRules\"\xb2\x01\n" +
+	"\fshadow_rules\x18\x15 \x03(\v2\x17.tollgate.v1.ShadowRuleR\vshadowRules\"\xe9\x01\n" +
 	"\n" +
 	"SurveyLine\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x10\n" +
@@ -3204,7 +3212,8 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\x05units\x18\x03 \x01(\x03R\x05units\x12\x14\n" +
 	"\x05spent\x18\x04 \x01(\x03R\x05spent\x12#\n" +
 	"\rrefused_empty\x18\x05 \x01(\x03R\frefusedEmpty\x12'\n" +
-	"\x0frefused_reached\x18\x06 \x01(\x03R\x0erefusedReachedB:Z8github.com/tollgate/tollgate/api/tollgate/node/v1;nodev1b\x06proto3"
+	"\x0frefused_reached\x18\x06 \x01(\x03R\x0erefusedReached\x125\n" +
+	"\x17refused_with_room_today\x18\a \x01(\x03R\x14refusedWithRoomTodayB:Z8github.com/tollgate/tollgate/api/tollgate/node/v1;nodev1b\x06proto3"
 
 var (
 	file_tollgate_node_v1_quota_proto_rawDescOnce sync.Once

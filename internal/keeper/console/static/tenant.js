@@ -51,19 +51,20 @@ function watchLimits(tenant) {
     const [{ limits }, { windows = [] }] = await Promise.all([
       call("ListLimits", { tenant, includePlan: true, pageSize: MOST }), call("Quota", { tenant }).catch(() => ({}))]);
     const row = (l) => limitRow(l, windows.find((w) => w.name === l.name));
-    show(panel, limits ? table(["Name", "Limit", "From", "", "Spent now"], limits.map(row)) : h("p.hint", "It has no limit."));
+    show(panel, limits ? table(["Name", "Limit", "From", "", "Spent now", "Refused with room today"], limits.map(row)) : h("p.hint", "It has no limit."));
   }, (error) => show(panel, failure(error)));
 }
 
 function limitRow(l, window) {
-  const only = [l.method, l.pathPrefix, l.key && (l.key.includes("/") ? l.key : `key ${l.key.slice(0, 8)}…`), l.shadow && "in shadow"].filter(Boolean);
+  const only = [l.method, l.pathPrefix, l.key && (l.key.includes("/") ? l.key : `key ${l.key.slice(0, 8)}…`), l.waitMs && `waits up to ${l.waitMs} ms`, l.shadow && "in shadow"].filter(Boolean);
   const known = window && !l.burst, spent = Number(window?.spent ?? 0); // a bucket has no window to spend
   return h("tr",
     h("td.name", l.name),
     h("td.wrap", terms(l), " ", h("span.detail", only.join(" "))),
     h("td.hint", l.plan ? `plan ${l.plan}` : "its own"),
     h("td", known && bar({ share: spent / l.limit })),
-    h("td", known ? number(spent) : "–"));
+    h("td", known ? number(spent) : "–"),
+    h("td", window ? number(Number(window.refusedWithRoomToday ?? 0)) : "–"));
 }
 
 // watchList shows the first page of one of a tenant's lists, and more on request.

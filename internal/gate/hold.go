@@ -1,0 +1,159 @@
+package gate
+
+import (
+	"container/list"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tollgate/tollgate/internal/policy"
+	"github.com/tollgate/tollgate/internal/quota/grant"
+)
+
+// This file holds calls that would be refused: for units from other regions if their limit has waitMs, or for the edge of a
+// window to pass. quota/grant/hold.go says which calls. Each keeps its place among the waiting calls, which bounds them by tenant.
+
+// lookEvery is how often the first of an account's held calls is decided again.
+const lookEvery = 5 * time.Millisecond
+
+func (a *Answer) held() bool { return a.bill.Outcome == grant.Hold }
+
+// patience is an Answer, as a grant.Patience.
+type patience Answer
+
+// MayHoldUntil counts from the call's arrival, so that its waits do not add up to more than a proxy allows.
+// A gate that is dealt nothing holds no call, since the proxy should try another gate.
+func (p *patience) MayHoldUntil(limit int) time.Duration {
+	if p.placeless || p.Limits[limit].WaitMs == 0 || !p.gate.quota.Dealt() {
+		return 0
+	}
+	return p.arrived + time.Duration(p.Limits[limit].WaitMs)*time.Millisecond
+}
+
+func (p *patience) MayHoldAtEdge() bool { return !p.placeless && p.released == 0 }
+
+// chargeAtOnce is charge, for a call that has found no place to wait in.
+func (g *Gate) chargeAtOnce(a *Answer) {
+	if a.held() {
+		g.holds.crowdedOut.Add(1)
+	}
+	a.placeless = true
+	g.charge(a, false)
+	a.placeless = false
+}
+
+// waitingSince returns when the call arrived or, if it has been held, when it was last let go.
+func (a *Answer) waitingSince() time.Duration { return max(a.arrived, a.released) }
+
+// hold keeps a call until it has an answer. Each try decides it from the start, under the present lease and policy.
+func (g *Gate) hold(c *Call, a *Answer) {
+	table := g.quota.Table()
+	var turn *heldTurn
+	for a.held() {
+		if len(a.bill.Awaited) > 0 {
+			table.Hold(&a.bill, a.At)
+			turn = g.holds.join(a.bill.Awaited[0], turn)
+			turn.await(a.bill.HoldUntil - g.clock.Now().Mono)
+		} else {
+			time.Sleep(a.bill.HoldUntil - g.clock.Now().Mono)
+		}
+		g.judgeAside(c, a)
+		a.released, a.lacked = a.At.Mono, 0
+		if g.charge(a, true); a.lacksUnits() {
+			g.awaitUnits(c, a)
+		}
+	}
+	table.EndHold(&a.bill)
+	a.released = 0
+	counts := &g.holds.atEdge
+	if turn != nil {
+		counts = &g.holds.forUnits
+		g.holds.leave(turn)
+	}
+	if a.Reason == policy.Allowed {
+		counts.allowed.Add(1)
+	} else {
+		counts.refused.Add(1)
+	}
+}
+
+// holds has a line of held calls for each account that has any, oldest first.
+//
+// Only the first call of a line looks for units, so a thousand held calls cost no more than one. Each call that leaves
+// wakes the next two. So when units come, the whole line is tried in a few steps, and when they run out, the tries stop.
+type holds struct {
+	forUnits, atEdge struct{ allowed, refused atomic.Uint64 }
+	crowdedOut       atomic.Uint64 // calls that would have been held, and found no place
+
+	mu    sync.Mutex // guards lines and all that is in them
+	lines map[uint32]*list.List
+}
+
+// A heldTurn is one call's place in a line.
+type heldTurn struct {
+	account uint32
+	element *list.Element
+	first   atomic.Bool
+	trying  atomic.Bool   // it has been woken, and has not gone back to waiting
+	woken   chan struct{} // has room for one value
+}
+
+// join puts a call at the end of an account's line, unless it is in that line already. was is its turn so far, or nil.
+func (h *holds) join(account uint32, was *heldTurn) *heldTurn {
+	if was != nil && was.account == account {
+		return was
+	} else if was != nil {
+		h.leave(was)
+	}
+	t := &heldTurn{account: account, woken: make(chan struct{}, 1)}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.lines == nil {
+		h.lines = map[uint32]*list.List{}
+	}
+	if h.lines[account] == nil {
+		h.lines[account] = list.New()
+		t.first.Store(true)
+	}
+	t.element = h.lines[account].PushBack(t)
+	return t
+}
+
+func (h *holds) leave(t *heldTurn) {
+	const mostTrying = 64 // of one line at once, which also bounds the time under the lock
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	line := h.lines[t.account]
+	if line.Remove(t.element); line.Len() == 0 {
+		delete(h.lines, t.account)
+		return
+	}
+	if first := line.Front().Value.(*heldTurn); !first.first.Swap(true) {
+		first.wake()
+	}
+	for e, seen, toWake := line.Front(), 0, 2; e != nil && seen < mostTrying && toWake > 0; e, seen = e.Next(), seen+1 {
+		if next := e.Value.(*heldTurn); !next.trying.Load() {
+			next.wake()
+			toWake--
+		}
+	}
+}
+
+func (t *heldTurn) wake() {
+	t.trying.Store(true)
+	select {
+	case t.woken <- struct{}{}:
+	default:
+	}
+}
+
+// await returns when the call should be tried again, and after so long at most.
+func (t *heldTurn) await(longest time.Duration) {
+	if t.trying.Store(false); t.first.Load() {
+		longest = min(longest, lookEvery)
+	}
+	select {
+	case <-t.woken:
+	case <-time.After(longest):
+	}
+}
