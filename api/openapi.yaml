@@ -1327,6 +1327,12 @@ components:
             window, by reopening it.
           format: int64
           type: string
+        home:
+          description: The region that is dealt most of the limit, if any is, and
+            whether an operator declared that. Otherwise it was learnt from calls.
+          type: string
+        homeDeclared:
+          type: boolean
         inBucket:
           format: int64
           type: string

@@ -24,6 +24,7 @@ func (c *cli) apply() *cobra.Command {
 
   tenant: acme                # or "*", for the rules that apply to every tenant
   plan: pro                   # if this is left out, the tenant's plan stays as it is
+  home: eu-west               # likewise; tenant put --help says what a home costs
   allow_by_default: true
   anonymous: false            # true for the one tenant that calls with no key are decided as
   rules:
@@ -38,6 +39,7 @@ or else some plans and issuers:
 
   plans:
     pro:
+      home: us-east           # for tenants that have none of their own
       limits:
         api: {limit: 100, window: 1s, burst: 300}
         monthly: {limit: 5000000, window: month}

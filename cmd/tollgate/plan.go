@@ -15,19 +15,20 @@ func (c *cli) plan() *cobra.Command {
 }
 
 func (c *cli) planPut() *cobra.Command {
-	return c.repeatable(&cobra.Command{
+	var home string
+	cmd := c.repeatable(&cobra.Command{
 		Use:   "put PLAN NAME=UNITS/WINDOW[,OPTION]...",
 		Short: "Create or replace a plan, for every tenant on it at once",
 		Long: `Create or replace a plan, for every tenant on it at once. Name all of its limits: any other is deleted.
 Each tenant on the plan has the limits for itself, unless it has its own limit of the same name.
 
 A window is from 1s to 1d, or month. The options are burst=UNITS, cost=UNITS, wait-ms=MILLISECONDS, method=METHOD, path-prefix=PATH and shadow.
-Put a tenant on the plan with ` + "`tollgate tenant put TENANT --plan PLAN`.",
+Put a tenant on the plan with ` + "`tollgate tenant put TENANT --plan PLAN`.\n\n" + aboutHomes,
 		Example: `  tollgate plan put pro api=100/1s,burst=300 monthly=5000000/month
   tollgate plan put free api=600/1m refunds=100/1d,method=POST,path-prefix=/v1/refunds`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			plan := &tollgatev1.Plan{Id: args[0]}
+			plan := &tollgatev1.Plan{Id: args[0], Home: home}
 			if strings.Contains(plan.Id, "=") {
 				return fmt.Errorf("usage: %s", cmd.UseLine())
 			}
@@ -41,6 +42,8 @@ Put a tenant on the plan with ` + "`tollgate tenant put TENANT --plan PLAN`.",
 			return c.change(cmd, "plan "+plan.Id+" has "+describePlan(plan), &tollgatev1.Change{Kind: &tollgatev1.Change_PutPlan{PutPlan: plan}})
 		},
 	})
+	cmd.Flags().StringVar(&home, "home", "", "the region where calls are expected, for tenants that have no home of their own")
+	return cmd
 }
 
 func describePlan(p *tollgatev1.Plan) string {

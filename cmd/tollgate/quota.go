@@ -46,6 +46,9 @@ func printWindow(w *tollgatev1.QuotaWindow) {
 		fmt.Printf("%s: %d units for the %s from %s\n", w.Name, w.Limit, length, start.Format(time.RFC3339))
 		fmt.Printf("%d spent, %s%d forfeited\n", w.Spent, pick(len(w.Shares) > 0 || w.Reserve > 0, fmt.Sprintf("%d in the reserve, ", w.Reserve), ""), w.Forfeited)
 	}
+	if w.Home != "" {
+		fmt.Printf("home: %s, %s\n", w.Home, pick(w.HomeDeclared, "as declared", "learnt from its calls"))
+	}
 	if w.Granted > 0 {
 		fmt.Printf("%d of the %d were granted by an operator, for this window only\n", w.Granted, w.Limit)
 	}

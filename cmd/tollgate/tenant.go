@@ -22,10 +22,11 @@ func (c *cli) tenant() *cobra.Command {
 func (c *cli) tenantPut() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "put TENANT",
-		Short: "Create a tenant, or change its default or its plan",
+		Short: "Create a tenant, or change its default, its plan or its home",
+		Long:  "Create a tenant, or change its default, its plan or its home. What you leave out stays as it is.\n\n" + aboutHomes,
 		Example: `  tollgate tenant put acme --allow-by-default
   tollgate tenant put acme --allow-by-default=false
-  tollgate tenant put acme --plan pro
+  tollgate tenant put acme --plan pro --home eu-west
   tollgate tenant put public --anonymous`,
 		Args:              exactly(1),
 		ValidArgsFunction: c.completeTenant,
@@ -37,7 +38,9 @@ func (c *cli) tenantPut() *cobra.Command {
 	// This opens public routes. It is off because any stranger can then spend the tenant's limits. Turn it on for one tenant that
 	// you keep for those routes. See journal/decisions/jwts.md.
 	anonymous := cmd.Flags().Bool("anonymous", false, "decide calls with no key as this tenant; only its own permits allow them")
+	home := cmd.Flags().String("home", "", "the region where its calls are expected, or with \"\" its plan's, or else the one that is learnt")
 	mayBeEmpty(cmd, "plan")
+	mayBeEmpty(cmd, "home")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		tenant := &tollgatev1.Tenant{Id: args[0], AllowByDefault: *allow}
 		if cmd.Flags().Changed("plan") {
@@ -45,6 +48,9 @@ func (c *cli) tenantPut() *cobra.Command {
 		}
 		if cmd.Flags().Changed("anonymous") {
 			tenant.Anonymous = anonymous
+		}
+		if cmd.Flags().Changed("home") {
+			tenant.Home = home
 		}
 		var old *tollgatev1.Tenant
 		var err error
@@ -56,7 +62,7 @@ func (c *cli) tenantPut() *cobra.Command {
 		version, err := c.saveTenant(cmd, tenant, old)
 		if err != nil {
 			return err
-		} else if old != nil && tenant.Plan == nil && tenant.Anonymous == nil {
+		} else if old != nil && setsOnlyDefault(tenant) {
 			return c.printSaved(version, "tenant "+old.Id+" exists, and is left as it is", nil)
 		}
 		now := tenant
@@ -70,9 +76,21 @@ func (c *cli) tenantPut() *cobra.Command {
 		if tenant.Anonymous != nil {
 			what += pick(*anonymous, ", and has the calls with no key", ", and is not anonymous")
 		}
+		if tenant.Home != nil {
+			what += pick(*home == "", ", and has no home of its own", ", and has its home in "+*home)
+		}
 		return c.printSaved(version, what, nil)
 	}
 	return c.repeatable(cmd)
+}
+
+const aboutHomes = `A home is dealt most of each limit, so that the first burst there passes whole. Without one, a home is learnt from calls.
+What a region can spend at once is also what its death forfeits. On a window of an hour or more, a home that loses power
+takes about 85% of what is left with it, up to 100,000 calls, until the window ends or you run ` + "`tollgate limit reopen`."
+
+// setsOnlyDefault reports whether a putTenant leaves every optional field as it is.
+func setsOnlyDefault(t *tollgatev1.Tenant) bool {
+	return t.Plan == nil && t.Anonymous == nil && t.Home == nil
 }
 
 // saveTenant puts a tenant. Until an upgrade is finished the log cannot keep its default, and that of old, which may be nil, must do.
@@ -81,7 +99,7 @@ func (c *cli) saveTenant(cmd *cobra.Command, tenant, old *tollgatev1.Tenant) (ui
 	version, err := c.save(cmd, put)
 	if !adminclient.IsTooNew(err) || adminclient.IsUnknown(err) {
 		return version, err
-	} else if old != nil && tenant.Plan == nil && tenant.Anonymous == nil {
+	} else if old != nil && setsOnlyDefault(tenant) {
 		return c.save(cmd)
 	}
 	tenant.KeepDefault, tenant.AllowByDefault = false, old.GetAllowByDefault()
@@ -113,8 +131,8 @@ func (c *cli) tenantList() *cobra.Command {
 		Args:              cobra.MaximumNArgs(1),
 		ValidArgsFunction: c.completeTenant,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return printList(c, c.admin.Tenants(cmd.Context(), optional(args)), 0, []any{"TENANT", "DEFAULT", "STATE", "PLAN"}, func(t *tollgatev1.Tenant) []any {
-				return []any{t.Id, pick(t.AllowByDefault, "allow", "deny"), pick(t.Suspended, "suspended", "active") + pick(t.GetAnonymous(), ", anonymous", ""), cmp.Or(t.GetPlan(), "-")}
+			return printList(c, c.admin.Tenants(cmd.Context(), optional(args)), 0, []any{"TENANT", "DEFAULT", "STATE", "PLAN", "HOME"}, func(t *tollgatev1.Tenant) []any {
+				return []any{t.Id, pick(t.AllowByDefault, "allow", "deny"), pick(t.Suspended, "suspended", "active") + pick(t.GetAnonymous(), ", anonymous", ""), cmp.Or(t.GetPlan(), "-"), cmp.Or(t.GetHome(), "-")}
 			})
 		},
 	}

@@ -73,7 +73,8 @@ func describeChange(change *tollgatev1.Change) string {
 	switch c := change.Kind.(type) {
 	case *tollgatev1.Change_PutTenant:
 		return fmt.Sprintf("put tenant %s: allow by default: %t, plan: %s", c.PutTenant.Id, c.PutTenant.AllowByDefault, cmp.Or(c.PutTenant.GetPlan(), "none")) +
-			pick(c.PutTenant.Anonymous == nil, "", fmt.Sprint(", anonymous: ", c.PutTenant.GetAnonymous()))
+			pick(c.PutTenant.Anonymous == nil, "", fmt.Sprint(", anonymous: ", c.PutTenant.GetAnonymous())) +
+			pick(c.PutTenant.Home == nil, "", ", home: "+cmp.Or(c.PutTenant.GetHome(), "none"))
 	case *tollgatev1.Change_PutIssuer:
 		return "put issuer " + c.PutIssuer.Id + "\n" + indent("    ", manifest.DescribeIssuer(c.PutIssuer))
 	case *tollgatev1.Change_DeleteIssuer:

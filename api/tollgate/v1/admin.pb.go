@@ -5103,8 +5103,11 @@ type QuotaWindow struct {
 	Granted int64 `protobuf:"varint,95,opt,name=granted,proto3" json:"granted,omitempty"`
 	// Set for a token bucket: its burst, and the whole units that are in it now, over all regions. `limit` and
 	// `window_seconds` are then its refill, shares are rounded down, and what was spent or refused is of this second alone.
-	Burst         int64 `protobuf:"varint,20,opt,name=burst,proto3" json:"burst,omitempty"`
-	InBucket      int64 `protobuf:"varint,21,opt,name=in_bucket,json=inBucket,proto3" json:"in_bucket,omitempty"`
+	Burst    int64 `protobuf:"varint,20,opt,name=burst,proto3" json:"burst,omitempty"`
+	InBucket int64 `protobuf:"varint,21,opt,name=in_bucket,json=inBucket,proto3" json:"in_bucket,omitempty"`
+	// The region that is dealt most of the limit, if any is, and whether an operator declared that. Otherwise it was learnt from calls.
+	Home          string `protobuf:"bytes,32,opt,name=home,proto3" json:"home,omitempty"`
+	HomeDeclared  bool   `protobuf:"varint,31,opt,name=home_declared,json=homeDeclared,proto3" json:"home_declared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5242,6 +5245,20 @@ func (x *QuotaWindow) GetInBucket() int64 {
 		return x.InBucket
 	}
 	return 0
+}
+
+func (x *QuotaWindow) GetHome() string {
+	if x != nil {
+		return x.Home
+	}
+	return ""
+}
+
+func (x *QuotaWindow) GetHomeDeclared() bool {
+	if x != nil {
+		return x.HomeDeclared
+	}
+	return false
 }
 
 // QuotaShare is what one region's gates have of a window.
@@ -5718,7 +5735,7 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\fQuotaRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"C\n" +
 	"\rQuotaResponse\x122\n" +
-	"\awindows\x18\x01 \x03(\v2\x18.tollgate.v1.QuotaWindowR\awindows\"\xdf\x03\n" +
+	"\awindows\x18\x01 \x03(\v2\x18.tollgate.v1.QuotaWindowR\awindows\"\x98\x04\n" +
 	"\vQuotaWindow\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x03R\x05limit\x12%\n" +
@@ -5735,7 +5752,9 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\vunreachable\x18\v \x01(\x03R\vunreachable\x12\x18\n" +
 	"\agranted\x18_ \x01(\x03R\agranted\x12\x14\n" +
 	"\x05burst\x18\x14 \x01(\x03R\x05burst\x12\x1b\n" +
-	"\tin_bucket\x18\x15 \x01(\x03R\binBucket\"\xe9\x01\n" +
+	"\tin_bucket\x18\x15 \x01(\x03R\binBucket\x12\x12\n" +
+	"\x04home\x18  \x01(\tR\x04home\x12#\n" +
+	"\rhome_declared\x18\x1f \x01(\bR\fhomeDeclared\"\xe9\x01\n" +
 	"\n" +
 	"QuotaShare\x12\x16\n" +
 	"\x06region\x18\x06 \x01(\tR\x06region\x12\x14\n" +

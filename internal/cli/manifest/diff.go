@@ -56,6 +56,10 @@ func Diff(have, want State) []Step {
 		have.Tenant = proto.CloneOf(have.Tenant)
 		have.Tenant.Plan = nil
 	}
+	if have.Tenant != nil && want.Tenant != nil && want.Tenant.Home == nil { // and so does its home
+		have.Tenant = proto.CloneOf(have.Tenant)
+		have.Tenant.Home = nil
+	}
 	if have.Tenant.GetAnonymous() && want.Tenant != nil && want.Tenant.Anonymous == nil { // a putTenant would leave it as it is
 		want.Tenant = proto.CloneOf(want.Tenant)
 		want.Tenant.Anonymous = new(false)
@@ -99,6 +103,9 @@ func (s State) tenant() map[string]thing {
 		text := fmt.Sprint("allow_by_default: ", t.AllowByDefault)
 		if t.GetPlan() != "" {
 			text += ", plan: " + t.GetPlan()
+		}
+		if t.GetHome() != "" {
+			text += ", home: " + t.GetHome()
 		}
 		if t.GetAnonymous() {
 			text += ", anonymous: true"

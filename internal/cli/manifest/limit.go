@@ -132,7 +132,10 @@ func DescribePlan(p *tollgatev1.Plan) string {
 	}
 	slices.Sort(lines)
 	if len(lines) == 0 {
-		return "no limits"
+		lines = append(lines, "no limits")
+	}
+	if p.GetHome() != "" {
+		lines = append(lines, "its home in "+p.Home)
 	}
 	return strings.Join(lines, "\n")
 }

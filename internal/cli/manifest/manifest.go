@@ -44,6 +44,7 @@ type Manifest struct {
 type file struct {
 	Tenant         string            `yaml:"tenant" null:"refuse"`
 	Plan           *string           `yaml:"plan" null:"refuse"`
+	Home           *string           `yaml:"home" null:"refuse"`
 	AllowByDefault bool              `yaml:"allow_by_default"`
 	Anonymous      bool              `yaml:"anonymous"`
 	Rules          map[string]string `yaml:"rules"`
@@ -52,6 +53,7 @@ type file struct {
 	Limits         map[string]limit  `yaml:"limits"`
 
 	Plans map[string]struct {
+		Home   string           `yaml:"home"`
 		Limits map[string]limit `yaml:"limits"`
 	} `yaml:"plans"`
 	Issuers map[string]issuer `yaml:"issuers"`
@@ -176,8 +178,15 @@ func readFile(path string) (m Manifest, err error) {
 	return m, nil
 }
 
+// hasMoreThanRules reports whether a file sets anything that only one tenant can have.
+func (f file) hasMoreThanRules() bool {
+	isPlaced := f.Plan != nil || f.Home != nil
+	hasSwitches := f.AllowByDefault || f.Anonymous
+	return isPlaced || hasSwitches || len(f.Limits) > 0
+}
+
 func (f file) plans() (plans []*tollgatev1.Plan, err error) {
-	if f.Tenant != "" || f.Plan != nil || f.AllowByDefault || f.Anonymous || len(f.Rules)+len(f.ShadowRules)+len(f.Tests)+len(f.Limits) > 0 {
+	if f.Tenant != "" || f.hasMoreThanRules() || len(f.Rules)+len(f.ShadowRules)+len(f.Tests) > 0 {
 		return nil, errors.New("a file describes either plans or one tenant: move the plans and the issuers to a file of their own")
 	}
 	for _, id := range slices.Sorted(maps.Keys(f.Plans)) {
@@ -185,7 +194,7 @@ func (f file) plans() (plans []*tollgatev1.Plan, err error) {
 		if err != nil {
 			return nil, fmt.Errorf("plan %s: %w", id, err)
 		}
-		plans = append(plans, &tollgatev1.Plan{Id: id, Limits: limits})
+		plans = append(plans, &tollgatev1.Plan{Id: id, Limits: limits, Home: f.Plans[id].Home})
 	}
 	return plans, nil
 }
@@ -195,11 +204,11 @@ func (f file) state() (s State, err error) {
 	case f.Tenant == "":
 		return s, fmt.Errorf("tenant is missing: name one, or write %q for rules that apply to all", Everyone)
 	case f.Tenant != Everyone:
-		s.ID, s.Tenant = f.Tenant, &tollgatev1.Tenant{Id: f.Tenant, AllowByDefault: f.AllowByDefault, Plan: f.Plan}
+		s.ID, s.Tenant = f.Tenant, &tollgatev1.Tenant{Id: f.Tenant, AllowByDefault: f.AllowByDefault, Plan: f.Plan, Home: f.Home}
 		if f.Anonymous {
 			s.Tenant.Anonymous = new(true)
 		}
-	case f.AllowByDefault || f.Anonymous || len(f.Limits) > 0 || f.Plan != nil:
+	case f.hasMoreThanRules():
 		return s, fmt.Errorf("the tenant %q can have only rules", Everyone)
 	}
 	for _, id := range slices.Sorted(maps.Keys(f.Rules)) {

@@ -54,6 +54,9 @@ func (s *Service) save(ctx context.Context, edit *nodev1.Edit) (*connect.Respons
 				return invalid("%w", err)
 			}
 		}
+		if err := s.vetHomes(changes); err != nil {
+			return err
+		}
 		return s.countRevocations(ctx, command)
 	}}
 	proven, err := s.giveWayToLog(ctx)
@@ -87,6 +90,7 @@ func (s *Service) save(ctx context.Context, edit *nodev1.Edit) (*connect.Respons
 	s.warnOfTwinIssuers(changes, found.Warn)
 	s.fetchFirstKeys(ctx, changes, found.Warn)
 	s.warnOfLimitNames(changes, found.Warn)
+	s.warnOfHomesPrice(changes, found.Warn)
 	found.WarnOfLimits(changes)
 	return respond(&v1.ApplyResponse{Version: r.Version, Warnings: found.Warnings}, nil)
 }

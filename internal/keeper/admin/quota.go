@@ -38,7 +38,7 @@ func (who caller) hideRegions(windows []*v1.QuotaWindow) {
 		return
 	}
 	for _, w := range windows {
-		w.Shares, w.Reserve = nil, 0
+		w.Shares, w.Reserve, w.Home, w.HomeDeclared = nil, 0, "", false
 	}
 }
 
@@ -86,6 +86,7 @@ func (s *Service) quota(ctx context.Context, tenant string) (*v1.QuotaResponse, 
 			return nil
 		})
 		s.Long(func(record *long.Record) { describeLong(w, record, a.ID, now) })
+		s.describeHome(w, &a)
 		r.Windows = append(r.Windows, w)
 	}
 	clock.Sleep(context.WithoutCancel(ctx), began.Mono+surveyEvery-s.Clock.Now().Mono) // even if the caller has hung up

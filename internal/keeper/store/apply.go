@@ -74,6 +74,7 @@ func (s *Store) Apply(entries []replog.Entry, at *nodev1.Position) ([]any, error
 			results[i] = t.apply()
 		}
 		t.tidyPlans()
+		t.followHomes()
 		t.trimOverfull()
 		t.endEntry()
 		if errors.Is(t.err, known.ErrUnknown) {
@@ -117,6 +118,7 @@ type txn struct {
 	absent      *absentRows      // likewise
 	ledgerEntry ledger.Entry     // the present entry, as the ledger takes it
 	published   *nodev1.Update   // by the present entry, if it has made a version
+	homes       *homeSources     // nil until the present entry needs them
 	lastFed     uint64           // the feed's index before the present entry
 	lastVersion uint64           // the version before it
 	raised      uint32           // the new format, if the present entry has raised it

@@ -71,6 +71,7 @@ func (t *txn) edit(author *nodev1.Author, e *nodev1.Edit) Result {
 	t.saveAdditions(added)
 	t.saveInheritances(inherited)
 	t.countUnknown(author, e.Revocations)
+	t.foreseeHomes(e.Changes)
 	u := new(nodev1.Update)
 	for _, c := range e.Changes {
 		t.writeChange(author.GetTenant(), withAuthor(c, author, e), u)
@@ -242,12 +243,13 @@ func (t *txn) writeChange(onlyTenant string, c *tollgatev1.Change, u *nodev1.Upd
 func afterPut(old, put *tollgatev1.Tenant) *tollgatev1.Tenant {
 	whole := &tollgatev1.Tenant{Id: put.Id, AllowByDefault: put.AllowByDefault}
 	if old != nil {
-		whole.Suspended, whole.Plan, whole.Anonymous = old.Suspended, old.Plan, old.Anonymous
+		whole.Suspended, whole.Plan, whole.Anonymous, whole.Home = old.Suspended, old.Plan, old.Anonymous, old.Home
 		if put.KeepDefault {
 			whole.AllowByDefault = old.AllowByDefault
 		}
 	}
 	whole.Plan, whole.Anonymous = replaced(whole.Plan, put.Plan), replaced(whole.Anonymous, put.Anonymous)
+	whole.Home = replaced(whole.Home, put.Home)
 	return whole
 }
 

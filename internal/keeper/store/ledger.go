@@ -96,6 +96,7 @@ func (t *txn) putLimit(l *tollgatev1.Limit, u *nodev1.Update) {
 // putAccount makes or edits a limit's account. One whose limit was deleted comes back with all that it had spent.
 func (t *txn) putAccount(name []byte, terms account.Terms) uint32 {
 	id, retires := t.accountNamed(name)
+	terms.Home = t.homeAfterEntry(terms.Tenant)
 	switch {
 	case id == 0:
 		id = t.unusedAccount()
@@ -108,6 +109,7 @@ func (t *txn) putAccount(name []byte, terms account.Terms) uint32 {
 		t.ledger.Create(id, terms)
 	default:
 		t.ledger.Edit(id, terms)
+		t.ledger.SetHome(id, terms.Home)
 	}
 	t.openCarried(name, id)
 	if retires != 0 {

@@ -111,6 +111,9 @@ func changesToRestore(put *tollgatev1.Change, touches []*tollgatev1.Change) (cha
 		if touched(func(c *tollgatev1.Change) bool { return c.GetPutTenant() != nil && c.GetPutTenant().Anonymous != nil }) {
 			tenant.Anonymous = new(tenant.GetAnonymous())
 		}
+		if touched(func(c *tollgatev1.Change) bool { return c.GetPutTenant() != nil && c.GetPutTenant().Home != nil }) {
+			tenant.Home = new(tenant.GetHome())
+		}
 		changes = append(changes, put)
 	}
 	return changes

@@ -41,6 +41,7 @@ type Account struct {
 	// it was made, since parts of so few calls would be of no use to anybody. Like Grain, it never changes.
 	Pooled bool
 
+	declared  uint8       // one more than the index of the declared home; zero if there is none
 	standings [3]Standing // in order of time; only the last can be unsealed, and the first never is
 	count     int         // how many of standings are in use; at least 1 if the account exists
 	drawn     [2]drawn    // what has been drawn from the latest two windows' reserves, at the window's number modulo 2
@@ -66,6 +67,12 @@ func New(id uint32, created uint64, born Time, t Terms, inFormat8 bool) Account 
 	}
 	return a
 }
+
+// DeclaredHome returns the region in which an operator expects the tenant's calls. If there is none, region is -1.
+func (a *Account) DeclaredHome() (region int, ok bool) { return int(a.declared) - 1, a.declared != 0 }
+
+// Declare sets what DeclaredHome returns. By itself that changes no deal.
+func (a *Account) Declare(region int) { a.declared = uint8(region + 1) }
 
 // ShardOf returns a tenant's shard.
 func ShardOf(tenant string) uint16 { return route.TagOf(tenant).Shard() }
@@ -215,6 +222,7 @@ func FromRow(row *nodev1.AccountRow, epoch uint64) Account {
 		Cost: max(row.Cost, 1), Grain: max(row.Grain, 1), Shadow: row.Shadow, Shard: uint16(row.Shard % Shards),
 		Slot: row.Slot, Bucket: Bucket{max(row.Burst, 0), row.BucketSeconds}, Pooled: row.Pooled,
 		edits: editsOf(row.Edits, epoch), slotEdits: editsOf(row.SlotEdits, epoch), Lapses: Time(row.Lapses), firstEdition: row.FirstEdition,
+		declared: uint8(row.Home % (MaxRegions + 1)),
 	}
 	for i, s := range row.Standings[:min(len(row.Standings), len(a.standings))] {
 		a.standings[i].Change = Change{Time(s.From), s.Unsealed}
@@ -251,6 +259,7 @@ func (a *Account) Row(epoch uint64) *nodev1.AccountRow {
 		Cost: a.Cost, Grain: a.Grain, Shadow: a.Shadow, Shard: uint32(a.Shard),
 		Slot: a.Slot, Burst: a.Bucket.Burst, BucketSeconds: a.Bucket.Seconds, Pooled: a.Pooled,
 		Edits: a.edits.Row(epoch), SlotEdits: a.slotEdits.Row(epoch), Lapses: int64(a.Lapses), FirstEdition: a.firstEdition,
+		Home: uint32(a.declared),
 	}
 	for _, s := range a.standings[:a.count] {
 		weights := bytes.Clone(bytes.TrimRight(s.Weights[:], "\x00"))

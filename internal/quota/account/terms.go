@@ -21,6 +21,8 @@ type Terms struct {
 	edits  Edits
 	// Aside is set while the limit is only staged, if its window is under an hour. An account that follows it keeps the terms that it has.
 	Aside bool
+	// Home is the region that a new account is declared to be at home in, if any. An edit ignores it.
+	Home string
 }
 
 // TermsOf returns the terms of a limit.

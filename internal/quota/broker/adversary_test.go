@@ -113,10 +113,13 @@ func TestNoHistoryThatReopensFromZeroOverspendsOrStrands(t *testing.T) {
 	playHistories(t, max(*histories/3, 1), func(t quotasim.Tester, seed uint64, tell func(string)) { playMoves(t, seed, tell, true) })
 }
 
-func playMoves(t quotasim.Tester, seed uint64, tell func(string), fromZero bool) {
+func playMoves(t quotasim.Tester, seed uint64, tell func(string), fromZero bool, more ...func(*adversary)) {
 	period := []account.Period{3600, 86400, account.Month}[seed%3]
 	a := &adversary{world: newWorld(t, seed, period, []int{2, 3, 3, 5}[seed/3%4], 1+int(seed/12%3)), tell: tell, down: map[string]bool{}}
 	a.piecemeal = seed/36%2 == 1
+	for _, move := range more {
+		move(a)
+	}
 	for plan := range uint32(plans) {
 		a.putPlan(plan+1, a.terms())
 	}
@@ -140,6 +143,9 @@ func playMoves(t quotasim.Tester, seed uint64, tell func(string), fromZero bool)
 	}
 	if a.fromZero = fromZero; fromZero {
 		moves = append(moves, a.reopenOne)
+	}
+	for _, move := range slices.Repeat(more, 3) {
+		moves = append(moves, func() { move(a) })
 	}
 	for range movesInHistory {
 		one(a, moves...)()

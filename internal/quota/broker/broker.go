@@ -154,6 +154,7 @@ func (b *Broker) follow(updates []*nodev1.LedgerUpdate, now clock.Instant) {
 		for _, row := range u.Accounts {
 			if a := b.long.Account(row.Id); a != nil {
 				b.followEdit(a, now)
+				b.claimHome(a, now)
 			}
 		}
 		if len(u.Slots) > 0 {

@@ -259,6 +259,10 @@ func (w *world) beyondShares(k tenantWindow, limit int64) (units int64) {
 		opening = max(opening, limit*58/100+(regions-1)*grain)
 	}
 	for region, lost := range r.lostBlindly {
+		opening := opening
+		if slices.Contains(w.homes, w.Ledger.Long().Region(region).GetName()) { // that is the price of declaring one
+			opening = max(opening, limit*85/100+limit*15/100/regions+(regions+1)*grain)
+		}
 		units += max(lost-opening-r.received[region]-r.grants[region].GetUnits(), 0)
 	}
 	return units

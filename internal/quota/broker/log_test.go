@@ -62,6 +62,9 @@ type replicatedLog struct {
 	skipsEvery int
 	// inFormat8 is the format of the entries to come (upgrade_test.go).
 	inFormat8 bool
+	// home is declared for the accounts that are made from now on (home_test.go). homes has all that ever were.
+	home  string
+	homes []string
 
 	// After a reload, the ledger that was not reloaded is kept as the twin until there are twinUntil entries.
 	twinUntil int
@@ -186,7 +189,7 @@ func (w *world) putAccount(tenant int, t terms, slot uint32) {
 	}
 	next.limits[tenant] = tenantLimit{terms: t, slot: slot, account: id}
 	w.operate(next, func(l *ledger.Ledger, _ ledger.Entry) {
-		if t := (account.Terms{Period: w.period, Limit: t.limit, Cost: t.cost, Shadow: t.shadow, Slot: slot}); create {
+		if t := (account.Terms{Period: w.period, Limit: t.limit, Cost: t.cost, Shadow: t.shadow, Slot: slot, Home: w.home}); create {
 			l.Create(id, t)
 		} else {
 			l.Edit(id, t)

@@ -72,7 +72,6 @@ func (b *Broker) viewOf(a *long.Account, w account.Window, ws *windowState) view
 	v.spent, v.promised = spent[b.region], promised
 	v.ShareState = tuning.ShareState{
 		Limit: a.Limit, Cost: a.Cost, Left: division.Reserve, Reserve: division.Reserve, Regions: division.Regions,
-		IsUsual: a.UsualRegion() == b.region, HasUsual: a.UsualRegion() >= 0,
 	}
 	debts := division.Reserve < 0
 	v.ownLeft = division.Shares[b.region] - v.spent
@@ -89,6 +88,7 @@ func (b *Broker) viewOf(a *long.Account, w account.Window, ws *windowState) view
 			v.Others += left
 		}
 	}
+	b.describeHome(a, &v.ShareState)
 	v.reached = v.Left < a.Cost && v.Left+b.long.Regainable(a, w) < a.Cost
 	v.inDebt, v.owed = debts, max(v.credit-v.Left, 0)
 	if debts {

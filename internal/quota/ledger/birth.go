@@ -26,6 +26,7 @@ func (l *Ledger) Create(id uint32, t account.Terms) {
 	}
 	a := l.accounts[id]
 	*a = account.New(id, l.index, l.birth(t.Period), t, l.deal.InFormat8())
+	a.Declare(l.homeNamed(t.Home))
 	t.Aside = false // it has no other terms
 	l.Edit(id, t)
 	if l.reopenNew && l.deal.Closed(t.Period.At(l.time)) {

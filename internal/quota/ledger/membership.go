@@ -150,10 +150,7 @@ func (l *Ledger) heardGates(latest *Roster) (gates, newcomers []*nodev1.GateRow)
 // which is gone. It inherits that region's shares, with all that was spent of them or is in doubt. It fails if none is gone.
 func (l *Ledger) regionOf(gate string) (int, bool) {
 	name := long.RegionName(gate)
-	if !slices.Contains(l.regionNames, name) && len(l.regionNames) < account.MaxRegions {
-		l.regionNames = append(l.regionNames, name)
-	}
-	if i := slices.Index(l.regionNames, name); i >= 0 {
+	if i := l.indexRegion(name); i >= 0 {
 		return i, true
 	}
 	for i := range l.regionNames {
@@ -165,6 +162,14 @@ func (l *Ledger) regionOf(gate string) (int, bool) {
 		}
 	}
 	return -1, false
+}
+
+// indexRegion returns a region's index, and gives it the next if it has none. It returns -1 once all have been given out.
+func (l *Ledger) indexRegion(name string) int {
+	if !slices.Contains(l.regionNames, name) && len(l.regionNames) < account.MaxRegions {
+		l.regionNames = append(l.regionNames, name)
+	}
+	return slices.Index(l.regionNames, name)
 }
 
 // isGone reports whether a region has no gates, and has been away for so long that no part of a window is kept for it.

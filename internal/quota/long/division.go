@@ -15,8 +15,6 @@ import (
 const (
 	// assumedRegions is how many regions a window is dealt to, if it is dealt before any gate has started.
 	assumedRegions = 5
-	// usualPercent is the usual region's part of a window. The promise is half, and its death must not forfeit over 60%.
-	usualPercent = 57
 )
 
 // A Division says where the units of a window are. Shares, Reserve and Lost add up to the limit and Granted.
@@ -123,10 +121,7 @@ func (l *Record) regionsDealt(a *Account, w account.Window) int {
 
 // openings returns the shares with which the first so many regions open a window under some limit.
 func (a *Account) openings(limit int64, w account.Window, regions int) [account.MaxRegions]int64 {
-	usual := a.UsualRegion()
-	if w.Start < account.Time(a.terms.GetUsualFrom()) {
-		usual = int(a.terms.GetUsualBefore()) - 1
-	}
+	h := a.homeIn(w)
 	// The weights are in halves of a percent, which is as fine as fits in a byte.
 	const whole, usualWeight = 200, 2 * usualPercent
 	var all [account.MaxRegions]int
@@ -135,15 +130,21 @@ func (a *Account) openings(limit int64, w account.Window, regions int) [account.
 		all[region] = region
 		weights[region] = uint8((whole - usualWeight) / max(regions-1, 1))
 	}
-	if usual >= 0 && usual < regions {
-		weights[usual] = usualWeight
+	if isUsual := h.region >= 0 && !h.declared; isUsual && h.region < regions {
+		weights[h.region] = usualWeight
 	}
-	return a.Apportion(a.dealtIn(w, limit), a.GrainIn(w), all[:regions], weights)
+	outright := a.outright(w, limit)
+	shares := a.Apportion(a.dealtIn(w, limit)-outright, a.GrainIn(w), all[:regions], weights)
+	if h.declared {
+		shares[h.region] += outright
+	}
+	return shares
 }
 
 // dealtIn returns how much of a limit is dealt to regions when a window opens. The rest is its reserve.
 func (a *Account) dealtIn(w account.Window, limit int64) int64 {
-	return a.Period.DealtOf(limit, a.GrainIn(w))
+	outright := a.outright(w, limit)
+	return outright + a.Period.DealtOf(limit-outright, a.GrainIn(w))
 }
 
 // GrainIn returns the size of the pieces in which a window is dealt. It never changes once a broker may have opened the window.

@@ -162,7 +162,7 @@ func termsInNewEpoch(t *nodev1.LongTermsRow) *nodev1.LongTermsRow {
 	if t == nil {
 		return nil
 	}
-	return &nodev1.LongTermsRow{Account: t.Account, Usual: t.Usual, Grain: t.Grain, LeftEnd: t.LeftEnd, LeftSpent: t.LeftSpent}
+	return &nodev1.LongTermsRow{Account: t.Account, Usual: t.Usual, Declared: t.Declared, Grain: t.Grain, LeftEnd: t.LeftEnd, LeftSpent: t.LeftSpent}
 }
 
 // putAccount takes in the row of any account, and keeps it if its windows are long.
@@ -353,9 +353,6 @@ func (a *Account) Unreplaced(w account.Window) (units int64) {
 	}
 	return units
 }
-
-// UsualRegion returns the region that last took ten of the tenant's calls in a row, or -1.
-func (a *Account) UsualRegion() int { return int(a.terms.GetUsual()) - 1 }
 
 // ReopenedSince reports whether an operator has reopened a window in an entry after the given one.
 func (a *Account) ReopenedSince(w account.Window, index uint64) bool {

@@ -68,6 +68,9 @@ func (l *Writer) Put(next *account.Account) {
 	}
 	if old != nil {
 		l.keepCap(a, capBefore)
+		l.followHome(a)
+	} else {
+		l.beginAtHome(a)
 	}
 	l.followCost(a)
 	l.Update() // so that gates hear the log's time
@@ -120,9 +123,10 @@ func (l *Writer) changeShare(region int, c *nodev1.ShareChange) {
 		}
 	}
 	l.putShare(a, region, s)
-	if c.Usual {
-		l.setUsual(a, region)
+	if _, declared := a.DeclaredHome(); c.Usual && !declared {
+		l.setHome(a, home{region: region})
 	}
+	l.followHome(a) // in case it was declared too near an edge
 	l.followCost(a) // an edit of a plan writes no row for each tenant
 	l.payDebts(a, w)
 	if c.Give > 0 || c.Want > 0 {
@@ -196,23 +200,7 @@ func (l *Writer) moveToReserve(a *Account, w account.Window, units int64, from f
 	}
 }
 
-// setUsual makes a region the usual one for the windows that no broker can have opened yet. The row has room for
-// one earlier deal, so nothing changes in the few seconds in which windows of two different deals are in use.
-func (l *Writer) setUsual(a *Account, region int) {
-	last := account.Time(a.terms.GetUsualFrom())
-	from, ok := l.nextDeal(a, last)
-	if a.UsualRegion() == region || !ok {
-		return
-	}
-	l.editTerms(a, func(t *nodev1.LongTermsRow) {
-		if last != from {
-			t.UsualBefore = t.Usual
-		}
-		t.Usual, t.UsualFrom = uint32(region+1), int64(from)
-	})
-}
-
-// followCost has later windows dealt in whole calls again, if an account's cost has been edited. It works as setUsual does.
+// followCost has later windows dealt in whole calls again, if an account's cost has been edited. It works as setHome does.
 func (l *Writer) followCost(a *Account) {
 	last := account.Time(a.terms.GetGrainFrom())
 	if cmp.Or(a.terms.GetGrain(), a.Grain) == a.Cost {

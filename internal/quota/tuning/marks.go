@@ -23,6 +23,8 @@ const (
 	usualCalls = 10
 	// usualLow is the part of what is left at which the usual region asks for more. The promise is half.
 	usualLow = 0.53
+	// homeLow is the part of what a declared home has outright, at which it asks for more. The promise is 80% of what is left.
+	homeLow = 0.96
 	// promisedBurst is the burst that a region keeps ready where the limit allows, with a few calls to spare.
 	promisedBurst = 203
 )
@@ -82,9 +84,20 @@ type ShareState struct {
 	Regions     int
 	// IsUsual is set if this is the tenant's usual region, and HasUsual if any is.
 	IsUsual, HasUsual bool
+	// Outright is what a declared home should have of Left, before the rest is divided. IsHome is set if this region is that one.
+	Outright int64
+	IsHome   bool
 }
 
-// resting returns the region's part of what is left, when no calls are in sight.
+// outright returns what this region should have as the declared home.
+func (s ShareState) outright() int64 {
+	if s.IsHome {
+		return s.Outright
+	}
+	return 0
+}
+
+// resting returns the region's part of what is left beyond Outright, when no calls are in sight.
 func (s ShareState) resting() int64 {
 	part := 1 / float64(s.Regions)
 	switch {
@@ -93,11 +106,13 @@ func (s ShareState) resting() int64 {
 	case s.HasUsual:
 		part = (1 - UsualPart) / float64(max(s.Regions-1, 1))
 	}
-	return int64(part * float64(s.Left))
+	return int64(part * float64(s.Left-s.Outright))
 }
 
 // ready returns what the region should hold for a burst. A crash forfeits it, so it is about two bursts, or a hundredth of a large limit.
-func (s ShareState) ready() int64 { return min(s.resting(), max(2*burstCalls*s.Cost, s.Limit/100)) }
+func (s ShareState) ready() int64 {
+	return s.outright() + min(s.resting(), max(2*burstCalls*s.Cost, s.Limit/100))
+}
 
 // Excess returns how much the region holds and has no use for, and whether it may have more to spare later.
 // A little over what it should hold is not worth an entry in the log.
@@ -116,7 +131,7 @@ func (s ShareState) Depleted() bool { return s.Reserve >= s.Cost && s.Held < s.r
 // Want returns how much to ask the log for, or zero. The request is pressing if calls will soon be refused without it.
 func (s ShareState) Want() (units int64, pressing bool) {
 	ready := s.ready()
-	low := ready / 2
+	low := max(ready/2, int64(float64(s.outright())*homeLow))
 	if s.IsUsual || s.Reserve > 0 {
 		low = max(low, min(int64(float64(ready)*usualLow/UsualPart), promisedBurst*s.Cost))
 	}
@@ -132,7 +147,7 @@ func (s ShareState) Want() (units int64, pressing bool) {
 // yields breaks the tie between two regions that each hold a part of one call.
 func (s ShareState) Gift(want int64, urgent, yields bool) int64 {
 	if !urgent {
-		return max(min(want, s.Held-max(min(s.resting(), burstCalls*s.Cost), s.Recent+s.Backlog)), 0)
+		return max(min(want, s.Held-max(s.outright()+min(s.resting(), burstCalls*s.Cost), s.Recent+s.Backlog)), 0)
 	}
 	spare := s.Held - s.Backlog - min(s.Recent/7, s.Held/2)/s.Cost*s.Cost // it keeps a second of its own calls
 	if yields && s.Held < s.Cost {
@@ -148,7 +163,8 @@ func (s ShareState) Gift(want int64, urgent, yields bool) int64 {
 // BecomesUsual reports whether a region that has spent so much, since any other last did, should become the usual one.
 // A larger limit needs none, since every region keeps a whole burst of it ready.
 func (s ShareState) BecomesUsual(streak int64) bool {
-	return !s.IsUsual && streak >= usualCalls*s.Cost && s.Limit <= 2*burstCalls*s.Cost*int64(s.Regions)
+	isOpen := !s.IsUsual && s.Outright == 0
+	return isOpen && streak >= usualCalls*s.Cost && s.Limit <= 2*burstCalls*s.Cost*int64(s.Regions)
 }
 
 // Small reports whether a limit is so small that other regions should hear of each call within seconds.

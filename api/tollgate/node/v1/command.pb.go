@@ -851,7 +851,11 @@ type Head struct {
 	// The term in which the latest chapter began.
 	ChapterTerm uint64 `protobuf:"varint,60,opt,name=chapter_term,json=chapterTerm,proto3" json:"chapter_term,omitempty"`
 	// The latest time of any record of the audit trail since format 9 began, in Unix milliseconds.
-	AuditLatest   int64 `protobuf:"varint,500,opt,name=audit_latest,json=auditLatest,proto3" json:"audit_latest,omitempty"`
+	AuditLatest int64 `protobuf:"varint,500,opt,name=audit_latest,json=auditLatest,proto3" json:"audit_latest,omitempty"`
+	// Whether any tenant or plan has ever named a home.
+	HasHomes bool `protobuf:"varint,70,opt,name=has_homes,json=hasHomes,proto3" json:"has_homes,omitempty"`
+	// The log's time at which more accounts are to follow their tenants' homes, or zero if all have.
+	HomesDue      int64 `protobuf:"varint,71,opt,name=homes_due,json=homesDue,proto3" json:"homes_due,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1022,6 +1026,20 @@ func (x *Head) GetChapterTerm() uint64 {
 func (x *Head) GetAuditLatest() int64 {
 	if x != nil {
 		return x.AuditLatest
+	}
+	return 0
+}
+
+func (x *Head) GetHasHomes() bool {
+	if x != nil {
+		return x.HasHomes
+	}
+	return false
+}
+
+func (x *Head) GetHomesDue() int64 {
+	if x != nil {
+		return x.HomesDue
 	}
 	return 0
 }
@@ -1440,7 +1458,7 @@ const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	"\x10_previous_digest\"H\n" +
 	"\bNewToken\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12(\n" +
-	"\x05token\x18\x02 \x01(\v2\x12.tollgate.v1.TokenR\x05token\"\xfc\x05\n" +
+	"\x05token\x18\x02 \x01(\v2\x12.tollgate.v1.TokenR\x05token\"\xb6\x06\n" +
 	"\x04Head\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x126\n" +
 	"\bposition\x18\x02 \x01(\v2\x1a.tollgate.node.v1.PositionR\bposition\x12\x18\n" +
@@ -1465,7 +1483,9 @@ const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	"\raudit_trimmed\x187 \x01(\x03R\fauditTrimmed\x12\x1c\n" +
 	"\tunsettled\x188 \x01(\x03R\tunsettled\x12!\n" +
 	"\fchapter_term\x18< \x01(\x04R\vchapterTerm\x12\"\n" +
-	"\faudit_latest\x18\xf4\x03 \x01(\x03R\vauditLatestJ\x04\b\n" +
+	"\faudit_latest\x18\xf4\x03 \x01(\x03R\vauditLatest\x12\x1b\n" +
+	"\thas_homes\x18F \x01(\bR\bhasHomes\x12\x1b\n" +
+	"\thomes_due\x18G \x01(\x03R\bhomesDueJ\x04\b\n" +
 	"\x10\vJ\x04\b\v\x10\f\"s\n" +
 	"\tHeldTurns\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12 \n" +

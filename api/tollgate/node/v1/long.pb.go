@@ -730,6 +730,9 @@ type LongTermsRow struct {
 	Usual       uint32 `protobuf:"varint,6,opt,name=usual,proto3" json:"usual,omitempty"`
 	UsualBefore uint32 `protobuf:"varint,7,opt,name=usual_before,json=usualBefore,proto3" json:"usual_before,omitempty"`
 	UsualFrom   int64  `protobuf:"varint,8,opt,name=usual_from,json=usualFrom,proto3" json:"usual_from,omitempty"`
+	// Whether each of those two regions is a declared home.
+	Declared       bool `protobuf:"varint,13,opt,name=declared,proto3" json:"declared,omitempty"`
+	DeclaredBefore bool `protobuf:"varint,14,opt,name=declared_before,json=declaredBefore,proto3" json:"declared_before,omitempty"`
 	// The window that an operator last reopened, and the index of that entry.
 	ReopenedEnd   int64  `protobuf:"varint,9,opt,name=reopened_end,json=reopenedEnd,proto3" json:"reopened_end,omitempty"`
 	ReopenedIndex uint64 `protobuf:"varint,10,opt,name=reopened_index,json=reopenedIndex,proto3" json:"reopened_index,omitempty"`
@@ -852,6 +855,20 @@ func (x *LongTermsRow) GetUsualFrom() int64 {
 		return x.UsualFrom
 	}
 	return 0
+}
+
+func (x *LongTermsRow) GetDeclared() bool {
+	if x != nil {
+		return x.Declared
+	}
+	return false
+}
+
+func (x *LongTermsRow) GetDeclaredBefore() bool {
+	if x != nil {
+		return x.DeclaredBefore
+	}
+	return false
 }
 
 func (x *LongTermsRow) GetReopenedEnd() int64 {
@@ -2632,7 +2649,7 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\brecorded\x18\x05 \x01(\rR\brecorded\x12\x14\n" +
 	"\x05voted\x18\x06 \x01(\x03R\x05voted\x12\x18\n" +
 	"\adoubted\x18_ \x01(\x04R\adoubted\x122\n" +
-	"\awitness\x18` \x01(\v2\x18.tollgate.node.v1.TenureR\awitness\"\x88\x06\n" +
+	"\awitness\x18` \x01(\v2\x18.tollgate.node.v1.TenureR\awitness\"\xcd\x06\n" +
 	"\fLongTermsRow\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12\x18\n" +
@@ -2643,7 +2660,9 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\x05usual\x18\x06 \x01(\rR\x05usual\x12!\n" +
 	"\fusual_before\x18\a \x01(\rR\vusualBefore\x12\x1d\n" +
 	"\n" +
-	"usual_from\x18\b \x01(\x03R\tusualFrom\x12!\n" +
+	"usual_from\x18\b \x01(\x03R\tusualFrom\x12\x1a\n" +
+	"\bdeclared\x18\r \x01(\bR\bdeclared\x12'\n" +
+	"\x0fdeclared_before\x18\x0e \x01(\bR\x0edeclaredBefore\x12!\n" +
 	"\freopened_end\x18\t \x01(\x03R\vreopenedEnd\x12%\n" +
 	"\x0ereopened_index\x18\n" +
 	" \x01(\x04R\rreopenedIndex\x12\x12\n" +

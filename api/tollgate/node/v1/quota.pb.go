@@ -1492,7 +1492,9 @@ type AccountRow struct {
 	// When a deleted limit's account can no longer come back. See ledger/closed.go.
 	Lapses int64 `protobuf:"varint,300,opt,name=lapses,proto3" json:"lapses,omitempty"`
 	// The edition that a bucket was made with. See ledger/birth.go.
-	FirstEdition  int64 `protobuf:"varint,301,opt,name=first_edition,json=firstEdition,proto3" json:"first_edition,omitempty"`
+	FirstEdition int64 `protobuf:"varint,301,opt,name=first_edition,json=firstEdition,proto3" json:"first_edition,omitempty"`
+	// One more than the index of the region that an operator has declared as the home, or zero if there is none.
+	Home          uint32 `protobuf:"varint,14,opt,name=home,proto3" json:"home,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1670,6 +1672,13 @@ func (x *AccountRow) GetLapses() int64 {
 func (x *AccountRow) GetFirstEdition() int64 {
 	if x != nil {
 		return x.FirstEdition
+	}
+	return 0
+}
+
+func (x *AccountRow) GetHome() uint32 {
+	if x != nil {
+		return x.Home
 	}
 	return 0
 }
@@ -3077,7 +3086,7 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\x06region\x18\x01 \x01(\rR\x06region\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x1c\n" +
 	"\tsuccessor\x18\x03 \x01(\x06R\tsuccessor\x12\x1b\n" +
-	"\tlast_gate\x18\x04 \x01(\rR\blastGate\"\x84\x05\n" +
+	"\tlast_gate\x18\x04 \x01(\rR\blastGate\"\x98\x05\n" +
 	"\n" +
 	"AccountRow\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
@@ -3102,7 +3111,8 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\n" +
 	"slot_edits\x18V \x01(\v2\x1c.tollgate.node.v1.LimitEditsR\tslotEdits\x12\x17\n" +
 	"\x06lapses\x18\xac\x02 \x01(\x03R\x06lapses\x12$\n" +
-	"\rfirst_edition\x18\xad\x02 \x01(\x03R\ffirstEdition\"\x8b\x01\n" +
+	"\rfirst_edition\x18\xad\x02 \x01(\x03R\ffirstEdition\x12\x12\n" +
+	"\x04home\x18\x0e \x01(\rR\x04home\"\x8b\x01\n" +
 	"\vStandingRow\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x1a\n" +
 	"\bunsealed\x18\x02 \x01(\x04R\bunsealed\x12\x18\n" +

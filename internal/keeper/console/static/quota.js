@@ -32,12 +32,13 @@ async function refresh() {
 }
 
 // tally adds a window's shares up, by region and in all.
-function tally({ name, limit, windowSeconds, start, reserve, spent, forfeited, shares = [] }) {
+function tally({ name, limit, windowSeconds, start, reserve, spent, forfeited, home, homeDeclared, shares = [] }) {
   const sum = (some, part) => some.reduce((total, s) => total + Number(s[part] ?? 0), 0);
   const held = (some) => ({ spent: sum(some, "spent"), share: sum(some, "share") });
   const regions = Map.groupBy(shares, (s) => s.region);
   return {
     name, limit: Number(limit ?? 0), seconds: windowSeconds, start: Number(start),
+    home: home ? ` · ${homeDeclared ? "declared" : "learnt"} home: ${home}` : "",
     whole: { ...held(shares), spent: Number(spent ?? 0), reserve: Number(reserve ?? 0), forfeited: Number(forfeited ?? 0) },
     regions: new Map(Array.from(regions, ([region, some]) => [region, held(some)])),
   };
@@ -56,7 +57,7 @@ function draw({ regions }) {
 
   return (w) => {
     const left = Math.max(0, (w.start + w.seconds) * 1000 - Date.now());
-    caption.textContent = `of ${number(w.limit)} · resets in ${span(Math.ceil(left / 1000) * 1000)}`;
+    caption.textContent = `of ${number(w.limit)} · resets in ${span(Math.ceil(left / 1000) * 1000)}${w.home}`;
     legend.replaceChildren(...Object.entries(PARTS).filter(([part]) => part !== "forfeited" || w.whole.forfeited)
       .map(([part, label]) => h(`li.${part}`, h("i.dot"), h("strong", number(w.whole[part])), label)));
     whole.update(w.whole, w.limit);

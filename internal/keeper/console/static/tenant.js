@@ -25,7 +25,7 @@ function watchHeading(id, maySuspend) {
     if (!confirming) draw(tenant);
   }
   function draw(tenant) {
-    const { plan, suspended, allowByDefault, anonymous } = tenant, button = (spec, text, onclick) => Object.assign(h(spec, text), { onclick });
+    const { plan, suspended, allowByDefault, anonymous, home } = tenant, button = (spec, text, onclick) => Object.assign(h(spec, text), { onclick });
     const ask = (on) => () => { confirming = on; draw(tenant); };
     const change = (kind) => async () => {
       confirming = false;
@@ -36,7 +36,7 @@ function watchHeading(id, maySuspend) {
       h("h2", id),
       h(`span.pill.${suspended ? "bad" : "good"}`, suspended ? "suspended" : "active"),
       h("p", plan ? ["On the plan ", h("strong", plan)] : "On no plan", allowByDefault ? " · allows what no rule forbids" : " · allows only what a rule permits",
-        anonymous && " · has the calls with no key"),
+        anonymous && " · has the calls with no key", home && ` · has its home in ${home}`),
       maySuspend && (suspended ? button("button", "Resume", change("resumeTenant"))
         : confirming ? [button("button.danger", "Deny all of its calls", change("suspendTenant")), button("button", "Cancel", ask(false))]
         : button("button", "Suspend", ask(true)))));

@@ -1,0 +1,106 @@
+package admin
+
+import (
+	"slices"
+	"strings"
+
+	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/keeper/store"
+	"github.com/tollgate/tollgate/internal/quota/account"
+	"github.com/tollgate/tollgate/internal/quota/long"
+	"github.com/tollgate/tollgate/internal/wire/pki"
+)
+
+// vetHomes refuses a home that is no region of the cluster. A region counts once it has a keeper, or has had a gate.
+func (s *Service) vetHomes(changes []*v1.Change) error {
+	var regions []string
+	for i, c := range changes {
+		home := store.NamedHome(c)
+		if home == "" {
+			continue
+		}
+		if regions == nil {
+			regions = s.regions()
+		}
+		if !slices.Contains(regions, home) {
+			return invalid("changes[%d]: home: there is no region %.64q: choose from %s", i, home, strings.Join(regions, ", "))
+		}
+	}
+	return nil
+}
+
+func (s *Service) regions() []string {
+	regions := slices.Clone(s.Store.Ledger().RegionNames)
+	for _, m := range s.Log.RecentStatus().Members {
+		regions = append(regions, pki.Region(m.Name))
+	}
+	slices.Sort(regions)
+	return slices.Compact(regions)
+}
+
+// warnOfHomesPrice says, once, what a home costs, if some changes give a tenant both a home and a window of an hour or more.
+func (s *Service) warnOfHomesPrice(changes []*v1.Change, warn func(format string, args ...any)) {
+	left := 20 // changes to look into, so that a large edit is not slowed
+	for i, c := range changes {
+		if !mayJoinHomeAndLongLimit(c) {
+			continue
+		}
+		var home string
+		var limits []*v1.Limit
+		_ = s.Store.View(func(v *store.View) error { // the edit is saved, whatever the disk says now
+			home, limits = homeAndLimits(v, c)
+			return nil
+		})
+		if at := slices.IndexFunc(limits, hasLongWindow); home != "" && at >= 0 {
+			warn("changes[%d]: as the home, %s holds about %d%% of what is left of %q, up to %d calls. If that region loses power, those units are forfeited until the window ends, or until you reopen the limit",
+				i, home, long.HomePercent, limits[at].Name, long.MostAtHome)
+			return
+		}
+		if left--; left == 0 {
+			return
+		}
+	}
+}
+
+func mayJoinHomeAndLongLimit(c *v1.Change) bool {
+	return store.NamedHome(c) != "" || c.GetPutTenant().GetPlan() != "" || hasLongWindow(c.GetPutLimit())
+}
+
+func hasLongWindow(l *v1.Limit) bool { return l != nil && account.TermsOf(l).Period.Long() }
+
+// homeAndLimits returns the limits that a change puts or moves, and their home.
+func homeAndLimits(v *store.View, c *v1.Change) (string, []*v1.Limit) {
+	if plan := c.GetPutPlan(); plan != nil {
+		return plan.Home, plan.Limits
+	}
+	if limit := c.GetPutLimit(); limit != nil {
+		return v.HomeOf(limit.Tenant), []*v1.Limit{limit}
+	}
+	const page = 1000
+	tenant := c.GetPutTenant().GetId()
+	own, _ := v.Limits(tenant, store.Page{Size: page})
+	return v.HomeOf(tenant), append(own, v.PlanLimits(tenant)...)
+}
+
+// describeHome adds an account's home to the description of its window.
+func (s *Service) describeHome(w *v1.QuotaWindow, a *store.LimitAccount) {
+	region, found := a.DeclaredHome()
+	if w.HomeDeclared = found; !found {
+		region, found = s.learntHome(a)
+	}
+	if names := s.Store.Ledger().RegionNames; found && region < len(names) {
+		w.Home = names[region]
+	}
+}
+
+func (s *Service) learntHome(a *store.LimitAccount) (region int, found bool) {
+	if !a.Period.Long() {
+		return a.DeclaredHome()
+	}
+	s.Long(func(record *long.Record) {
+		if a := record.Account(a.ID); a != nil {
+			region, found = a.UsualRegion(), a.UsualRegion() >= 0
+		}
+	})
+	return region, found
+}
