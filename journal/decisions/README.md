@@ -66,6 +66,7 @@ Each page opens with its decision and whether that still stands.
 | Quota | |
 |---|---|
 | [quota-second-design](quota-second-design.md) | Gates derive their own openings, and units travel as messages |
+| [declared-homes](declared-homes.md) | A declared home, and what it puts at risk on a long window |
 | [long-windows](long-windows.md) | Windows of an hour or more belong to regions, and a broker lends them to gates |
 | [lending-a-raise](lending-a-raise.md) | A region lends a raise only once the log has its word |
 | [proof-of-death](proof-of-death.md) | A gate is dead only on proof |
