@@ -86,7 +86,7 @@ func (c *bucketCluster) spend(g *gate, calls int) (allowed int) {
 			break
 		}
 	}
-	if allowed > 0 {
+	if g.checkBooks(); allowed > 0 {
 		c.allows = append(c.allows, allows{c.now, allowed, c.refilled()})
 		c.checkSpans()
 	}

@@ -303,6 +303,7 @@ func (c *cluster) deliver(p custody.Parcel) {
 	if g := c.find(p.To.Incarnation); g != nil && (c.loses == nil || !c.loses(p)) {
 		g.Receive(nil, p.Frame)
 		g.SendFrames()
+		g.checkBooks()
 	}
 }
 
@@ -395,6 +396,7 @@ func (g *gate) reach(index uint64) {
 	g.index = index
 	g.lease.Apply(index)
 	g.FedTo(index)
+	g.checkBooks()
 	g.PublishHorizon(g.lease.Until())
 }
 
@@ -411,6 +413,16 @@ func (g *gate) work() {
 	g.TendLinks()
 	g.WorkHolder()
 	g.SendFrames()
+	g.checkBooks()
+}
+
+// checkBooks fails the test if any of the gate's accounts breaks an invariant of package grant.
+func (g *gate) checkBooks() {
+	for id := uint32(1); id < min(g.Ledger.NextID(), 2*names); id++ {
+		if err := g.Table.Check(id); err != nil {
+			g.t.Fatalf("%s: %v", g.name, err)
+		}
+	}
 }
 
 // call makes up to so many calls on one limit, and returns how many were allowed. It fails the test if a window is overspent.
@@ -432,7 +444,7 @@ func (g *gate) call(name, calls int) (allowed int) {
 			break
 		}
 	}
-	if !l.shadow {
+	if g.checkBooks(); !l.shadow {
 		g.count("named", g.named, window{name, periods[name].At(g.now.Add(g.skew)).Start}, int64(allowed)*l.cost)
 	}
 	if !l.shadow && g.skew.Abs() < tolerance {
