@@ -242,7 +242,11 @@ func (r *row) play(merchants int, seed uint64) {
 			c.region = 0
 		}
 		r.within[c.column]++
-		w.gates[c.region][w.rand.IntN(r.gates)].callAcrossEdge(accounts[c.merchant], r.window(), func(o grant.Outcome) {
+		g := w.gates[c.region][w.rand.IntN(r.gates)]
+		g.callAcrossEdge(accounts[c.merchant], r.window(), func(o grant.Outcome) {
+			if err := g.Table.Check(accounts[c.merchant]); err != nil {
+				panic(err)
+			}
 			if o != grant.Paid {
 				return
 			}

@@ -49,6 +49,7 @@ type Account struct {
 	edits, slotEdits Edits
 	firstEdition     int64 // of a bucket that was made in this epoch, and in format 9; otherwise zero
 	raised           int64 // only in the copy that Dealing makes: what the limit has beyond the pin
+	whole            bool  // likewise: some standing that may deal the window deals it whole
 }
 
 const (
@@ -86,7 +87,9 @@ type Standing struct {
 	Weights Weights
 	// Scattered has a bit for each region whose share is dealt round even if the shard has an owner (ledger/affinity.go).
 	Scattered uint16
-	Grain     int64 // zero stands for the account's
+	// Bursts has a bit for each region in which the tenant bursts (home.go). If any is set, windows are dealt whole, with no reserve.
+	Bursts uint16
+	Grain  int64 // zero stands for the account's
 }
 
 // ScatteredIn reports whether a region's share is dealt round its gates even if the shard has an owner.
@@ -227,6 +230,7 @@ func FromRow(row *nodev1.AccountRow, epoch uint64) Account {
 	for i, s := range row.Standings[:min(len(row.Standings), len(a.standings))] {
 		a.standings[i].Change = Change{Time(s.From), s.Unsealed}
 		a.standings[i].Scattered, a.standings[i].Grain = uint16(s.Scattered), max(s.Grain, 0)
+		a.standings[i].Bursts = uint16(s.Bursts)
 		copy(a.standings[i].Weights[:], s.Weights)
 	}
 	a.count = min(max(len(row.Standings), 1), len(a.standings))
@@ -263,7 +267,7 @@ func (a *Account) Row(epoch uint64) *nodev1.AccountRow {
 	}
 	for _, s := range a.standings[:a.count] {
 		weights := bytes.Clone(bytes.TrimRight(s.Weights[:], "\x00"))
-		row.Standings = append(row.Standings, &nodev1.StandingRow{From: int64(s.From), Unsealed: s.Unsealed, Weights: weights, Scattered: uint32(s.Scattered), Grain: s.Grain})
+		row.Standings = append(row.Standings, &nodev1.StandingRow{From: int64(s.From), Unsealed: s.Unsealed, Weights: weights, Scattered: uint32(s.Scattered), Bursts: uint32(s.Bursts), Grain: s.Grain})
 	}
 	if a.drawn != [2]drawn{} {
 		for _, d := range a.drawn {

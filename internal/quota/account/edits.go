@@ -1,6 +1,8 @@
 package account
 
 import (
+	"slices"
+
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 )
 
@@ -80,10 +82,15 @@ func (a *Account) pinOf(w Window) (pin int64, pinned bool) {
 func (a *Account) Dealing(w Window) *Account {
 	pin, pinned := a.pinOf(w)
 	if !pinned || a.Limit <= pin {
+		pin = a.Limit
+	}
+	whole := a.Period > ShortPeriod && slices.ContainsFunc(a.StandingsAt(a.DealtAt(w)), Standing.Whole)
+	if pin == a.Limit && !whole {
 		return a
 	}
 	dealing := *a
 	dealing.Limit, dealing.raised = pin, a.Limit-pin
+	dealing.whole = whole
 	return &dealing
 }
 

@@ -178,7 +178,8 @@ func (d *Deal) Opening(a *account.Account, w account.Window, incarnation uint64)
 	a = a.Dealing(w)
 	if len(rosters) == 1 && rosters[0].Find(incarnation) == nil {
 		if g := d.Known(incarnation); g != nil {
-			return d.newcomersPart(a, w, rosters[0], g), g.Number > rosters[0].LastGate && rosters[0].Until != 0
+			reserveKnown := len(standings) == 1 || !a.MayBeWhole()
+			return d.newcomersPart(a, w, rosters[0], g), g.Number > rosters[0].LastGate && rosters[0].Until != 0 && reserveKnown
 		}
 	}
 	units, final = math.MaxInt64, len(rosters) == 1 && len(standings) == 1

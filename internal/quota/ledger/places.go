@@ -234,7 +234,7 @@ func (d *Deal) inBits(a *account.Account, w account.Window, s Seats) (units int6
 	if len(rosters) != 1 || mayHaveGates && len(standings) != 1 {
 		return 0, false
 	}
-	r, dealing, final := rosters[0], a.Dealing(w), true
+	r, dealing, final := rosters[0], a.Dealing(w), len(standings) == 1 || !a.Dealing(w).MayBeWhole()
 	if mayHaveGates {
 		shares := r.Shares(dealing, standings[0])
 		for i, g := range r.Gates {

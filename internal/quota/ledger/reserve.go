@@ -89,6 +89,9 @@ func undrawn(a *account.Account, w account.Window, near, far int64) int64 {
 // beyond returns how much is left of the reserve of a window that r deals, once the gates up
 // to a number have had their seats, and so many of the absent regions their parts.
 func (r *Roster) beyond(a *account.Account, lastGate uint32, returns int) int64 {
+	if a.MayBeWhole() && r.present > 0 {
+		return a.Raised()
+	}
 	shared := a.Limit - a.Dealt()
 	if r.present == 0 && !r.keepsParts(a) {
 		shared = a.Limit // no gate was up

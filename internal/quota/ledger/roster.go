@@ -148,6 +148,9 @@ func (r *Roster) Shares(a *account.Account, s account.Standing) [account.MaxRegi
 			live = append(live, region)
 		}
 	}
+	if s.Whole() {
+		return a.Apportion(a.Limit, a.GrainBy(s), live, s.Weights)
+	}
 	return a.Apportion(a.Dealt()-r.keptFor(a, 0), a.GrainBy(s), live, s.Weights)
 }
 

@@ -246,7 +246,8 @@ func (a *adversary) sealSome() { a.seal(a.last() - min(a.last(), a.Uint64N(3))) 
 func (a *adversary) stand() {
 	weights := []byte{byte(a.IntN(4)), byte(a.IntN(256)), byte(a.IntN(256))}
 	a.Shuffle(len(weights), func(i, j int) { weights[i], weights[j] = weights[j], weights[i] })
-	a.command(&nodev1.QuotaCommand{Standings: []*nodev1.StandingRequest{{Account: a.accounts[one(a, a.names)], Weights: weights}}})
+	bursts := uint32(weights[0] % 2) // so half of all standings deal their windows whole
+	a.command(&nodev1.QuotaCommand{Standings: []*nodev1.StandingRequest{{Account: a.accounts[one(a, a.names)], Weights: weights, Bursts: bursts}}})
 }
 
 func (a *adversary) draw() {

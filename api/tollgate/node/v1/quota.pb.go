@@ -288,7 +288,9 @@ type StandingRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Account uint32                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
 	// One byte for each region.
-	Weights       []byte `protobuf:"bytes,2,opt,name=weights,proto3" json:"weights,omitempty"`
+	Weights []byte `protobuf:"bytes,2,opt,name=weights,proto3" json:"weights,omitempty"`
+	// As in StandingRow. It is ignored in format 8.
+	Bursts        uint32 `protobuf:"varint,3,opt,name=bursts,proto3" json:"bursts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -335,6 +337,13 @@ func (x *StandingRequest) GetWeights() []byte {
 		return x.Weights
 	}
 	return nil
+}
+
+func (x *StandingRequest) GetBursts() uint32 {
+	if x != nil {
+		return x.Bursts
+	}
+	return 0
 }
 
 // ScatterRequest asks that a region's share of an account be dealt round its gates though the shard has an owner, or no longer.
@@ -1691,7 +1700,9 @@ type StandingRow struct {
 	// A bit for each region in which the account is scattered.
 	Scattered uint32 `protobuf:"varint,4,opt,name=scattered,proto3" json:"scattered,omitempty"`
 	// The size of the pieces in which windows are dealt. Zero stands for the account's.
-	Grain         int64 `protobuf:"varint,5,opt,name=grain,proto3" json:"grain,omitempty"`
+	Grain int64 `protobuf:"varint,5,opt,name=grain,proto3" json:"grain,omitempty"`
+	// A bit for each region in which the tenant bursts. If any is set, windows are dealt whole.
+	Bursts        uint32 `protobuf:"varint,6,opt,name=bursts,proto3" json:"bursts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1757,6 +1768,13 @@ func (x *StandingRow) GetScattered() uint32 {
 func (x *StandingRow) GetGrain() int64 {
 	if x != nil {
 		return x.Grain
+	}
+	return 0
+}
+
+func (x *StandingRow) GetBursts() uint32 {
+	if x != nil {
+		return x.Bursts
 	}
 	return 0
 }
@@ -2982,10 +3000,11 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\x04Seal\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x18\n" +
-	"\ahorizon\x18\x03 \x01(\x03R\ahorizon\"E\n" +
+	"\ahorizon\x18\x03 \x01(\x03R\ahorizon\"]\n" +
 	"\x0fStandingRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x18\n" +
-	"\aweights\x18\x02 \x01(\fR\aweights\"`\n" +
+	"\aweights\x18\x02 \x01(\fR\aweights\x12\x16\n" +
+	"\x06bursts\x18\x03 \x01(\rR\x06bursts\"`\n" +
 	"\x0eScatterRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\rR\x06region\x12\x1c\n" +
@@ -3112,13 +3131,14 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"slot_edits\x18V \x01(\v2\x1c.tollgate.node.v1.LimitEditsR\tslotEdits\x12\x17\n" +
 	"\x06lapses\x18\xac\x02 \x01(\x03R\x06lapses\x12$\n" +
 	"\rfirst_edition\x18\xad\x02 \x01(\x03R\ffirstEdition\x12\x12\n" +
-	"\x04home\x18\x0e \x01(\rR\x04home\"\x8b\x01\n" +
+	"\x04home\x18\x0e \x01(\rR\x04home\"\xa3\x01\n" +
 	"\vStandingRow\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x1a\n" +
 	"\bunsealed\x18\x02 \x01(\x04R\bunsealed\x12\x18\n" +
 	"\aweights\x18\x03 \x01(\fR\aweights\x12\x1c\n" +
 	"\tscattered\x18\x04 \x01(\rR\tscattered\x12\x14\n" +
-	"\x05grain\x18\x05 \x01(\x03R\x05grain\"\xd7\x04\n" +
+	"\x05grain\x18\x05 \x01(\x03R\x05grain\x12\x16\n" +
+	"\x06bursts\x18\x06 \x01(\rR\x06bursts\"\xd7\x04\n" +
 	"\tLedgerRow\x122\n" +
 	"\x04head\x18\x04 \x01(\v2\x1c.tollgate.node.v1.LedgerHeadH\x00R\x04head\x125\n" +
 	"\x06roster\x18\x05 \x01(\v2\x1b.tollgate.node.v1.RosterRowH\x00R\x06roster\x128\n" +
