@@ -101,6 +101,11 @@ func (g *gate) call(tenant int, mayWait bool) {
 	}
 	var bill grant.Bill
 	q.Table.Charge(ids, q.Now(), mayWait, &bill)
+	for _, id := range ids {
+		if err := q.Table.Check(id); err != nil {
+			g.w.fail("%s: %v", g.name, err)
+		}
+	}
 	switch bill.Outcome {
 	case grant.Paid:
 		g.w.allowed(g, limits, bill.Lines)
