@@ -34,6 +34,9 @@ func seeKeylessCallers(b tab, lab *cluster.Lab) {
 	b.click("#revoke-jwt .danger")
 	b.see("#revoke-jwt .result", "No gate can allow these tokens now")
 	b.see("#changes tr", "revoke 2 jwts alice")
+	b.fill("#revoke-jwt [name=value]", "bob\r") // a plain subject
+	b.click("#revoke-jwt .danger")
+	b.see("#changes tr", "revoke 1 jwt bob")
 	status, id := ask(lab.Gates()[0], token, "/")
 	for status == http.StatusServiceUnavailable && b.Context().Err() == nil {
 		status, id = ask(lab.Gates()[0], token, "/")
