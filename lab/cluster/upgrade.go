@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -98,6 +99,22 @@ func (l *Lab) finish(ctx context.Context) error {
 func (c *Cluster) putLockedTenant(ctx context.Context) error {
 	return c.apply(ctx, c.Keepers()[0], fmt.Sprintf(`{"putTenant": {"id": %q, "allowByDefault": true}}, {"putKey": {"id": %q, "tenant": %[1]q}}`,
 		lockedTenant, policy.HashKey([]byte(lockedKey))))
+}
+
+// FinishIfUpgraded raises the format, if the nodes are of this release and have started on the disks of an earlier one.
+func (l *Lab) FinishIfUpgraded(ctx context.Context) (finished bool, err error) {
+	k := l.Keepers()[0]
+	status, err := l.Admin(k).Status(ctx, connect.NewRequest(new(tollgatev1.StatusRequest)))
+	if err != nil {
+		return false, err
+	}
+	isOfThisRelease := func(s *tollgatev1.KeeperStatus) bool { return s.Release.GetFormat() == release.Format }
+	if status.Msg.Format >= release.Format || !slices.ContainsFunc(status.Msg.Keepers, isOfThisRelease) {
+		return false, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Minute)
+	defer cancel()
+	return true, l.raiseFormatOnceReady(ctx, k)
 }
 
 func (l *Lab) raiseFormatOnceReady(ctx context.Context, k Keeper) error {
