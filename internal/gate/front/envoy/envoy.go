@@ -6,12 +6,13 @@ package envoy
 
 import (
 	"bytes"
-	"cmp"
 	"sync"
+	"unicode/utf8"
 
 	authv3 "github.com/envoyproxy/go-control-plane/envoy/service/auth/v3"
 
 	"github.com/tollgate/tollgate/internal/gate"
+	"github.com/tollgate/tollgate/internal/gate/front/gather"
 	"github.com/tollgate/tollgate/internal/gate/front/request"
 	"github.com/tollgate/tollgate/internal/gate/front/rpc"
 	"github.com/tollgate/tollgate/internal/policy"
@@ -26,74 +27,54 @@ const places = 1000
 
 // Method returns the method that Envoy calls.
 func Method(g *gate.Gate, trust request.Trust) rpc.Method {
-	s := &service{gate: g, trust: trust, places: gate.NewPlaces(places)}
-	return rpc.Unary(s.check, s.shed)
+	port := gather.NewPort(g, places, func() gather.Codec { return newCodec(&trust) })
+	var mu sync.Mutex // guards the next two
+	var refusal gate.Answer
+	refuser := newCodec(&trust)
+	return rpc.Gathered(func(l rpc.Line) rpc.Gatherer { return gather.NewReader(port, l) }, func() []byte {
+		mu.Lock()
+		defer mu.Unlock()
+		g.Refuse(policy.Overloaded, nil, &refusal)
+		return bytes.Clone(refuser.Encode(&refusal, nil))
+	})
 }
 
-type service struct {
-	gate   *gate.Gate
-	trust  request.Trust
-	places *gate.Places
+// A codec is package gather's. A call's notes are the fields that remove some of its headers.
+type codec struct {
+	trust *request.Trust
+	response
 }
 
-// An exchange is the working space for one request.
-type exchange struct {
-	query    query
-	request  request.Request
-	answer   gate.Answer
-	response response
+func newCodec(trust *request.Trust) *codec {
+	c := &codec{trust: trust}
+	c.writer.ForPages = trust.Preflights
+	return c
 }
 
-var exchanges = sync.Pool{New: func() any { return new(exchange) }}
+func (c *codec) Credential(msg []byte) (credential []byte) {
+	new(query).read(msg, func(name, value []byte) {
+		if len(value) > 0 && c.trust.HoldsKey(name) {
+			credential = value
+		}
+	})
+	return credential
+}
 
-// check answers on the connection's reader. Only a call that must wait gets a goroutine.
-func (s *service) check(call *rpc.Call, msg []byte) {
-	x := exchanges.Get().(*exchange)
-	if !s.decide(x, msg) {
-		if call.Hold(len(msg)) == nil {
-			s.read(x, bytes.Clone(msg)) // once more, from memory that outlasts the message
-			go s.wait(call, x)
+func (c *codec) Read(msg []byte, r *request.Request, removals []byte) []byte {
+	var q query
+	r.Reset(c.trust)
+	q.read(msg, func(name, value []byte) {
+		if len(name) > 0 && name[0] == ':' { // the query has these in fields of their own
 			return
 		}
-		s.gate.Forgo(&x.answer)
+		r.Add(name, value)
+		if mustBeRemoved(name, c.trust.KeyHeader) {
+			q.malformed = q.malformed || !utf8.Valid(name) // it could not be sent back
+			removals = appendField(removals, okRemove, name)
+		}
+	})
+	if r.Direct(q.method, q.host, q.uri, q.peer); q.malformed {
+		r.Fault = errMalformed
 	}
-	call.Answer(x.response.encode(&x.answer))
-	exchanges.Put(x)
-}
-
-func (s *service) wait(call *rpc.Call, x *exchange) {
-	s.gate.Wait(&x.request.Call, &x.answer)
-	call.Answer(x.response.encode(&x.answer))
-	exchanges.Put(x)
-	call.FlushSoon()
-}
-
-// decide reports whether the answer is ready, as Gate.Check does.
-func (s *service) decide(x *exchange, msg []byte) (done bool) {
-	if s.read(x, msg); x.request.Fault != nil {
-		s.gate.Refuse(policy.BadRequest, x.request.Fault, &x.answer)
-		return true
-	}
-	return s.gate.Check(&x.request.Call, s.gate.Now(), &x.answer)
-}
-
-func (s *service) read(x *exchange, msg []byte) {
-	x.query.open(msg)
-	x.request.Reset(&s.trust)
-	x.response.reset(&s.trust)
-	for name, value := range x.query.headers() {
-		x.request.Add(name, value)
-		x.response.removeIfReserved(name, s.trust.KeyHeader)
-	}
-	x.request.Direct(x.query.method(), x.query.host(), x.query.uri(), x.query.peer)
-	x.request.Fault = cmp.Or(x.query.fault, x.request.Fault)
-	x.request.Places = s.places
-}
-
-func (s *service) shed() []byte {
-	x := exchanges.Get().(*exchange)
-	defer exchanges.Put(x)
-	x.response.reset(&s.trust)
-	s.gate.Refuse(policy.Overloaded, nil, &x.answer)
-	return bytes.Clone(x.response.encode(&x.answer))
+	return removals
 }

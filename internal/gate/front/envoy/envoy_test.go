@@ -3,11 +3,13 @@ package envoy
 import (
 	"slices"
 	"testing"
+	"time"
 
 	corev3 "github.com/envoyproxy/go-control-plane/envoy/config/core/v3"
 	authv3 "github.com/envoyproxy/go-control-plane/envoy/service/auth/v3"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tollgate/tollgate/internal/gate/front/gather"
 	"github.com/tollgate/tollgate/internal/gate/front/request"
 	"github.com/tollgate/tollgate/internal/gate/gatetest"
 )
@@ -38,15 +40,13 @@ func FuzzQuery(f *testing.F) {
 			return
 		}
 		var q query
-		q.open(msg)
-		got := []string{string(q.method()), string(q.uri()), string(q.peer)}
-		for name, value := range q.headers() {
-			got = append(got, string(name), string(value))
+		var got []string
+		q.read(msg, func(name, value []byte) { got = append(got, string(name), string(value)) })
+		got = append(got, string(q.method), string(q.uri), string(q.host), string(q.peer))
+		if want := []string{name, "joined", name, string(value), name, "", method, uri, "host", peer}; !slices.Equal(got, want) || q.malformed {
+			t.Fatalf("got %q, want %q; malformed: %v", got, want, q.malformed)
 		}
-		if want := []string{method, uri, peer, name, string(value), name, "", name, "joined"}; !slices.Equal(got, want) || q.fault != nil {
-			t.Fatalf("got %q, want %q: %v", got, want, q.fault)
-		}
-		if q.open(msg[:len(msg)-1]); q.fault == nil {
+		if q.read(msg[:len(msg)-1], func(_, _ []byte) {}); !q.malformed {
 			t.Fatal("a message that is cut short has no fault")
 		}
 	})
@@ -55,7 +55,7 @@ func FuzzQuery(f *testing.F) {
 // FuzzCheck asks a gate that has no lease. Whatever comes, Envoy must get a denial that can be
 // sent, for on an error it may let the call through.
 func FuzzCheck(f *testing.F) {
-	s := &service{gate: gatetest.Stale(f), trust: request.Trust{Facts: true}}
+	port := gather.NewPort(gatetest.Stale(f), places, func() gather.Codec { return newCodec(&request.Trust{Facts: true}) })
 	seed := func(method, uri, peer, name, value string) {
 		msg, _ := encode(method, uri, peer, nil, &corev3.HeaderValue{Key: name, RawValue: []byte(value)})
 		f.Add(msg)
@@ -66,10 +66,18 @@ func FuzzCheck(f *testing.F) {
 	seed("", "", "", "tollgate-min-version", "\xff")
 	f.Fuzz(func(t *testing.T, msg []byte) {
 		var answer authv3.CheckResponse
-		x := new(exchange)
-		done := s.decide(x, msg)
-		if err := proto.Unmarshal(x.response.encode(&x.answer), &answer); !done || err != nil || answer.GetDeniedResponse() == nil || answer.Status.GetCode() == 0 {
+		var line lastAnswer
+		r := gather.NewReader(port, &line)
+		r.Begin(time.Second) // so that the credential is looked for too
+		r.Add(0, msg)
+		r.End()
+		if err := proto.Unmarshal(line, &answer); err != nil || answer.GetDeniedResponse() == nil || answer.Status.GetCode() == 0 {
 			t.Fatalf("got %v, %v", &answer, err)
 		}
 	})
 }
+
+type lastAnswer []byte
+
+func (l *lastAnswer) Answer(_ int, answer []byte) { *l = slices.Clone(answer) }
+func (l *lastAnswer) Hold(int, int) func([]byte)  { panic("a gate with no lease holds no call") }

@@ -11,7 +11,6 @@ import (
 	"github.com/tollgate/tollgate/api/batch"
 	"github.com/tollgate/tollgate/api/reply"
 	"github.com/tollgate/tollgate/internal/gate"
-	"github.com/tollgate/tollgate/internal/gate/front/request"
 )
 
 // The fields that a response uses, by the message that they belong to.
@@ -31,38 +30,34 @@ type response struct {
 	public batch.Answer
 	writer reply.Writer
 
-	removals            []byte // fields of the OkHttpResponse
 	scratch, http, done []byte
 }
 
-func (r *response) reset(trust *request.Trust) {
-	r.removals, r.writer.ForPages = r.removals[:0], trust.Preflights
-}
-
-// removeIfReserved has an allow keep one of the caller's headers from the upstream, if it must be.
+// mustBeRemoved reports whether an allow is to keep one of the caller's headers from the upstream.
 // Envoy removes after it sets, so those that an allow may set are left to it.
-func (r *response) removeIfReserved(name []byte, keyHeader string) {
+func mustBeRemoved(name []byte, keyHeader string) bool {
+	if string(name) == "authorization" { // which is often the only one
+		return false
+	}
 	isIt := func(ours string) bool { return bytes.EqualFold(name, []byte(ours)) }
 	hasSign := bytes.ContainsAny(name, ".!#$%&'*+^`|~")                                      // Envoy looks after the addresses in headers, but not in those spelled so
 	isLookalike := len(name) == len(keyHeader) && reply.IsLookalike(string(name), keyHeader) // the length spares most names a copy
-	if isLookalike || reply.Reserved(string(name)) && !slices.ContainsFunc(reply.Identity[:], isIt) || hasSign && reply.ClaimsAddress(string(name)) {
-		r.removals = appendField(r.removals, okRemove, name)
-	}
+	return isLookalike || reply.Reserved(string(name)) && !slices.ContainsFunc(reply.Identity[:], isIt) || hasSign && reply.ClaimsAddress(string(name))
 }
 
-// encode returns bytes that are good until r is used again.
-func (r *response) encode(a *gate.Answer) []byte {
+// Encode returns bytes that are good until r is used again.
+func (r *response) Encode(a *gate.Answer, removals []byte) []byte {
 	a.Public(&r.public)
 	r.http = r.http[:0]
 	if r.public.Reason == batch.Allowed {
-		r.allow(a)
+		r.allow(a, removals)
 	} else {
 		r.refuse(a)
 	}
 	return r.done
 }
 
-func (r *response) allow(a *gate.Answer) {
+func (r *response) allow(a *gate.Answer, removals []byte) {
 	r.writer.Headers(&r.public, a.At.Wall/1e9, func(name string, value []byte) {
 		if reply.Identifies(name) {
 			r.overwrite(okToUpstream, name, value)
@@ -77,7 +72,7 @@ func (r *response) allow(a *gate.Answer) {
 			r.http = appendName(r.http, okRemove, reply.Identity[i])
 		}
 	}
-	r.http = append(r.http, r.removals...)
+	r.http = append(r.http, removals...)
 	r.done = appendField(r.done[:0], checkStatus, "") // its code is OK, which is zero
 	r.done = appendField(r.done, checkOK, r.http)
 }

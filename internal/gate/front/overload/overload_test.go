@@ -139,3 +139,24 @@ func BenchmarkSheds(b *testing.B) {
 		s.Sheds(key)
 	}
 }
+
+func TestArrivalsAgeWhatLayInTheSocket(t *testing.T) {
+	const chunk, step = 4 * askEvery, time.Millisecond
+	unread, quiet := 0, time.Duration(0)
+	a := Arrivals{unread: func() (int, time.Duration) { return unread, quiet }}
+	for i := range time.Duration(100) { // two chunks come for each that is read
+		unread += chunk
+		if got, want := a.Read(chunk, i*step), i/2*step; got != want {
+			t.Fatalf("chunk %d came at %v, and not at %v", i, want, got)
+		}
+	}
+	rest := unread
+	unread = 0
+	a.Read(rest, time.Second)
+	if got := a.Read(1, 2*time.Second); got != 2*time.Second {
+		t.Errorf("a byte that has just come is said to be from %v", got)
+	}
+	if quiet = time.Second; a.Read(chunk, 5*time.Second) != 4*time.Second {
+		t.Error("the time before the reader had its turn is not counted")
+	}
+}

@@ -321,7 +321,7 @@ func (c *Call) Err() error {
 	switch {
 	case c.gone:
 		return errGone
-	case c.conn.stopping.Err() != nil:
+	case c.conn.Stopping.Err() != nil:
 		return errStopping
 	}
 	return nil

@@ -32,6 +32,9 @@ type headers struct {
 	methods map[string]*Method
 	decoder *hpack.Decoder
 	size    int // of the block so far, as it was sent
+
+	unfinished bool   // more of the block is to come
+	repeatable []byte // the last block, if it would say the same again
 }
 
 func (h *headers) init(methods map[string]*Method) {
@@ -40,11 +43,53 @@ func (h *headers) init(methods map[string]*Method) {
 	h.decoder.SetMaxStringLength(maxHeaders)
 }
 
-func (h *headers) start(last bool) { h.head, h.size = head{last: last}, 0 }
+func (h *headers) start(last bool) {
+	h.head, h.size, h.repeatable = head{last: last}, 0, h.repeatable[:0]
+}
+
+// decodeWhole decodes a block that a message follows, unless it is the same as the last, as Envoy's usually is.
+func (h *headers) decodeWhole(block []byte) error {
+	if len(block) > 0 && bytes.Equal(block, h.repeatable) {
+		return nil
+	}
+	h.start(false)
+	err := h.decode(block, true)
+	if err == nil && leavesTable(block) {
+		h.repeatable = append(h.repeatable, block...)
+	}
+	return err
+}
+
+// leavesTable reports whether a well-formed block surely leaves the decoder's table as it was. It follows only short fields.
+func leavesTable(block []byte) bool {
+	const long = 0x7f // as an index or a length, it goes on in further bytes
+	for len(block) > 0 {
+		size, strings := 1, 1
+		switch first := block[0]; {
+		case first >= 0x80 && first&long != long: // a field of the table
+			strings = 0
+		case first >= 0x20: // a field that joins the table, or a new size for it
+			return false
+		case first&0x0f == 0: // a name and a value
+			strings = 2
+		case first&0x0f == 0x0f: // a value, for a name whose index takes a second byte
+			if size = 2; block[1] >= 0x80 {
+				return false
+			}
+		}
+		for block = block[size:]; strings > 0; strings-- {
+			if block[0]&long == long {
+				return false
+			}
+			block = block[1+block[0]&long:]
+		}
+	}
+	return true
+}
 
 func (h *headers) decode(fragment []byte, last bool) error {
-	const perFrame = 9 // so that empty frames count too
-	if h.size += perFrame + len(fragment); h.size > 2*maxHeaders {
+	h.unfinished = !last
+	if h.size += frameHeader + len(fragment); h.size > 2*maxHeaders { // empty frames count too
 		return http2.ConnectionError(http2.ErrCodeEnhanceYourCalm)
 	}
 	if _, err := h.decoder.Write(fragment); err != nil || last && h.decoder.Close() != nil {

@@ -37,6 +37,29 @@ type echo struct{ *Call }
 func (e echo) Message(msg []byte, _ bool) { e.Send(msg) }
 func (e echo) Finish(err error)           { e.End(err) }
 
+// echoes answers a run at its end, and holds each call that begins with "wait".
+type echoes struct {
+	Line
+	due []func()
+}
+
+func (e *echoes) Begin(time.Duration) { e.due = nil }
+func (e *echoes) Add(t Ticket, request []byte) {
+	if bytes.HasPrefix(request, []byte("wait")) {
+		if answer := e.Hold(t, len(request)); answer != nil {
+			go answer(bytes.Clone(request))
+			return
+		}
+	}
+	e.due = append(e.due, func() { e.Answer(t, request) })
+}
+
+func (e *echoes) End() {
+	for _, answer := range e.due {
+		answer()
+	}
+}
+
 // hoard keeps all that it is sent.
 type hoard struct{ *Call }
 
@@ -49,7 +72,7 @@ func (h hoard) Message(msg []byte, _ bool) {
 
 func newServer() *Server {
 	return New(map[string]Method{
-		"/t/Once":  Unary((*Call).Answer, func() []byte { return []byte("shed") }),
+		"/t/Once":  Gathered(func(l Line) Gatherer { return &echoes{Line: l} }, func() []byte { return []byte("shed") }),
 		"/t/Echo":  {Open: func(c *Call) (Handler, error) { return echo{c}, nil }, Stream: true},
 		"/t/Hoard": {Open: func(c *Call) (Handler, error) { return hoard{c}, nil }, Stream: true},
 	})
@@ -64,10 +87,11 @@ func up(t *testing.T) (*Server, string) {
 
 func upOn(t *testing.T, l net.Listener) *Server {
 	s := newServer()
-	go s.Serve(l)
+	var serving sync.WaitGroup
+	serving.Go(func() { s.Serve(l) })
 	t.Cleanup(func() {
-		s.kill()
-		<-s.served
+		s.Shutdown(t.Context()) // which has ended
+		serving.Wait()
 		wantEmpty(t, s)
 	})
 	return s
@@ -206,7 +230,7 @@ func TestShutdownEndsStreamsAndFinishesCalls(t *testing.T) {
 		t.Errorf("the stream ended with %v", err)
 	}
 	must(t, errors.Join(once.SendMsg(nth(1)), once.CloseSend(), once.RecvMsg(new(blob))))
-	<-s.served
+	s.Shutdown(t.Context()) // which waits for the connection to end
 }
 
 // A script is what a peer sends.
@@ -376,10 +400,9 @@ func FuzzFrames(f *testing.F) {
 	f.Add(s.call(7, "/t/Other", nil, false).Bytes())
 	f.Fuzz(func(t *testing.T, sent []byte) {
 		s := newServer()
-		defer s.kill()
 		pipe, _ := net.Pipe()
 		peer := &replay{Conn: pipe, in: bytes.NewReader(append([]byte(http2.ClientPreface), sent...))}
-		s.serve(peer)
+		s.serve(peer, peer)
 		wantEmpty(t, s)
 		peer.mu.Lock()
 		defer peer.mu.Unlock()

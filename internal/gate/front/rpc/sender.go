@@ -110,6 +110,12 @@ func (s *sender) open() []*Call {
 	return slices.Collect(maps.Values(s.calls))
 }
 
+func (s *sender) roomForCalls() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return maxConnCalls - len(s.calls)
+}
+
 // add returns how many calls are open with c. If that is too many, c is left out.
 func (s *sender) add(c *Call) (open int) {
 	s.mu.Lock()
@@ -194,15 +200,35 @@ func (s *sender) writeData(c *Call, first, second []byte) {
 		s.writeHeaders(c.id, false, responseHeaders)
 	}
 	size := len(first) + len(second)
-	var header [9]byte // three bytes of length, then a type and flags that are zero, then the stream
-	binary.BigEndian.PutUint32(header[:], uint32(size)<<8|uint32(http2.FrameData))
-	binary.BigEndian.PutUint32(header[5:], c.id)
-	s.queued.Write(header[:])
-	s.queued.Write(first)
-	s.queued.Write(second)
+	s.queued.Grow(frameHeader + size)
+	s.queued.Write(appendFrame(s.queued.AvailableBuffer(), http2.FrameData, 0, c.id, first, second))
 	c.window -= int64(size)
 	s.window -= int64(size)
 	c.moved = true
+}
+
+// answerAtOnce queues all of the response to a call that has no Call, if the peer's windows have room for it.
+func (s *sender) answerAtOnce(id uint32, msg []byte) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	size := int64(prefixSize + len(msg))
+	if size > min(maxFrame, s.callWindow, s.window) {
+		return false
+	}
+	s.window -= size
+	var prefix [prefixSize]byte
+	binary.BigEndian.PutUint32(prefix[1:], uint32(len(msg)))
+	s.queued.Grow(3*frameHeader + len(responseHeaders) + int(size) + len(okTrailers))
+	b := appendFrame(s.queued.AvailableBuffer(), http2.FrameHeaders, http2.FlagHeadersEndHeaders, id, responseHeaders, nil)
+	b = appendFrame(b, http2.FrameData, 0, id, prefix[:], msg)
+	s.queued.Write(appendFrame(b, http2.FrameHeaders, http2.FlagHeadersEndHeaders|http2.FlagHeadersEndStream, id, okTrailers, nil))
+	return true
+}
+
+func appendFrame(b []byte, kind http2.FrameType, flags http2.Flags, stream uint32, first, second []byte) []byte {
+	b = binary.BigEndian.AppendUint32(b, uint32(len(first)+len(second))<<8|uint32(kind))
+	b = binary.BigEndian.AppendUint32(append(b, byte(flags)), stream)
+	return append(append(b, first...), second...)
 }
 
 // conclude sends a call's status, and takes the call off the connection.

@@ -4,23 +4,19 @@
 // a thread, which costs more than deciding a dozen calls and may wait milliseconds for a core. Here
 // a handler is given a message in the reader's buffer, and may answer it on the spot.
 //
-// x/net reads the frames and the headers. What is ours is their order (conn.go), flow control
+// x/net reads the headers, and the frames but for those of whole calls (whole.go).
+// What is ours is their order (conn.go), flow control
 // (call.go) and bounds. There is no compression, and of a call's metadata only its deadline is read.
 package rpc
 
 import (
-	"context"
-	"errors"
-	"net"
 	"runtime"
-	"sync"
-	"syscall"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/tollgate/tollgate/internal/gate/front/accept"
 	"github.com/tollgate/tollgate/internal/wire/handshake"
 )
 
@@ -62,6 +58,8 @@ type Method struct {
 	Stream bool
 	// Shed, if there is one, answers a call that the server has no room for, in place of an error.
 	Shed func() []byte
+
+	gather func(Line) Gatherer // see Gathered
 }
 
 // A Handler takes what the peer sends on one call, from the connection's reader, which it must not
@@ -82,6 +80,7 @@ type Stopper interface {
 
 // A Server serves one listener.
 type Server struct {
+	*accept.Loop
 	methods   map[string]*Method
 	places    *semaphore.Weighted
 	room      *semaphore.Weighted
@@ -89,49 +88,15 @@ type Server struct {
 	// turns holds a value for each reader that is opening calls. Others wait here and not in the runtime's
 	// queues, so that the rest of the process is not queued behind thousands of connections.
 	turns chan struct{}
-
-	stopping, stopped context.Context
-	stop, kill        context.CancelFunc
-	served            chan struct{}
 }
 
 // New returns a server of some methods, by their full names.
 func New(methods map[string]Method) *Server {
-	s := &Server{methods: map[string]*Method{}, places: semaphore.NewWeighted(maxCalls), room: semaphore.NewWeighted(maxHeld), served: make(chan struct{})}
+	s := &Server{methods: map[string]*Method{}, places: semaphore.NewWeighted(maxCalls), room: semaphore.NewWeighted(maxHeld)}
 	for name, m := range methods {
 		s.methods[name] = &m
 	}
 	s.turns = make(chan struct{}, runtime.GOMAXPROCS(0))
-	s.stopped, s.kill = context.WithCancel(context.Background())
-	s.stopping, s.stop = context.WithCancel(s.stopped)
+	s.Loop = accept.New(s.serve)
 	return s
-}
-
-// Serve returns once the listener has failed or been shut down, and its connections have ended.
-func (s *Server) Serve(l net.Listener) error {
-	defer close(s.served)
-	var conns sync.WaitGroup
-	defer conns.Wait()
-	context.AfterFunc(s.stopping, func() { l.Close() })
-	for {
-		peer, err := l.Accept()
-		if errno := syscall.Errno(0); errors.As(err, &errno) { // out of files or of memory
-			time.Sleep(5 * time.Millisecond)
-		} else if err != nil {
-			s.stop()
-			return err
-		} else {
-			conns.Go(func() { s.serve(peer) })
-		}
-	}
-}
-
-// Shutdown stops listening, and lets calls finish until ctx ends.
-func (s *Server) Shutdown(ctx context.Context) {
-	defer s.kill()
-	s.stop()
-	select {
-	case <-s.served:
-	case <-ctx.Done():
-	}
 }

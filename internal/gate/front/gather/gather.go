@@ -1,0 +1,176 @@
+// Package gather decides the calls of one read together, for the dialects in which a connection carries many
+// calls that may be answered in any order: Envoy's and HAProxy's.
+//
+// The connection's reader decides them in batches, so that their cache misses overlap, and sheds those that have waited
+// too long. Only a call that must wait gets a goroutine, so it holds up no other.
+package gather
+
+import (
+	"bytes"
+	"sync"
+	"time"
+
+	"github.com/tollgate/tollgate/internal/gate"
+	"github.com/tollgate/tollgate/internal/gate/front/overload"
+	"github.com/tollgate/tollgate/internal/gate/front/request"
+	"github.com/tollgate/tollgate/internal/policy"
+)
+
+// refusalsPerDecision is low because a refusal still has to be read from the socket and written to it.
+const refusalsPerDecision = 3
+
+// A Codec reads a dialect's calls and writes its answers, for one goroutine at a time.
+type Codec interface {
+	// Credential finds the header that has a call's key, and reads as little else as it can.
+	Credential(msg []byte) []byte
+	// Read fills in r with views of msg. It appends to notes whatever Encode needs to know of the call.
+	Read(msg []byte, r *request.Request, notes []byte) []byte
+	// Encode returns bytes that are good until it is called again.
+	Encode(a *gate.Answer, notes []byte) []byte
+}
+
+// A Line takes the answers for one connection. A ticket says which call each is for.
+type Line[Ticket any] interface {
+	// Answer is lent an answer, on the reader.
+	Answer(t Ticket, answer []byte)
+	// Hold asks for room to keep a call of some bytes while it waits, and returns nil if there is none.
+	// The function is then lent the answer, on another goroutine.
+	Hold(t Ticket, bytes int) func(answer []byte)
+}
+
+// A Port is what the connections of one listener share.
+type Port struct {
+	gate    *gate.Gate
+	places  *gate.Places
+	tenants *overload.Tenants
+	desks   sync.Pool
+}
+
+// NewPort returns a port at which so many calls may wait.
+func NewPort(g *gate.Gate, places int, newCodec func() Codec) *Port {
+	p := &Port{gate: g, places: gate.NewPlaces(places), tenants: overload.NewTenants()}
+	p.desks.New = func() any { return &desk{codec: newCodec()} }
+	return p
+}
+
+// A desk is the working space for a batch. An idle connection has none.
+type desk struct {
+	codec     Codec
+	exchanges [gate.MaxBatch]*exchange // nil until needed
+	batch     gate.Batch               // the first so many of exchanges
+
+	refusal gate.Answer
+	refused []byte // the answer to a call that is shed, which is always the same
+}
+
+// An exchange is one call and its answer.
+type exchange struct {
+	gate.Check
+	request    request.Request
+	msg, notes []byte
+	credential []byte // set only under pressure
+}
+
+// A Reader belongs to the goroutine that reads a connection.
+type Reader[Ticket any] struct {
+	port    *Port
+	line    Line[Ticket]
+	shedder overload.Shedder
+
+	// From Begin to End.
+	desk    *desk
+	pressed bool
+	spare   bool     // the next call is the run's first
+	tickets []Ticket // of the batch
+}
+
+// NewReader returns the reader of a line.
+func NewReader[Ticket any](p *Port, line Line[Ticket]) *Reader[Ticket] {
+	return &Reader[Ticket]{port: p, line: line, shedder: overload.Shedder{Tenants: p.tenants, RefusalsPerDecision: refusalsPerDecision}}
+}
+
+// Begin starts a run of calls, which have waited so long.
+func (r *Reader[Ticket]) Begin(waited time.Duration) {
+	r.desk = r.port.desks.Get().(*desk)
+	r.desk.batch.Queued, r.spare = waited, true
+	r.pressed = r.shedder.Begin(waited, r.port.gate.Now().Mono)
+}
+
+// Add is lent a call until End.
+func (r *Reader[Ticket]) Add(t Ticket, msg []byte) {
+	d := r.desk
+	if d.exchanges[len(r.tickets)] == nil {
+		d.exchanges[len(r.tickets)] = new(exchange)
+	}
+	x := d.exchanges[len(r.tickets)]
+	if r.pressed {
+		// Reading a run and answering it cost more than one decision, so to shed a call that came alone would gain nothing.
+		if x.credential = d.codec.Credential(msg); !r.spare && r.shedder.Sheds(x.credential) {
+			r.shed(t)
+			return
+		}
+		r.spare = false
+	}
+	if r.read(x, msg); x.request.Fault != nil {
+		r.port.gate.Refuse(policy.BadRequest, x.request.Fault, &x.Answer)
+		r.line.Answer(t, d.codec.Encode(&x.Answer, x.notes))
+		return
+	}
+	r.tickets, d.batch.Checks = append(r.tickets, t), append(d.batch.Checks, &x.Check)
+	if len(r.tickets) == gate.MaxBatch {
+		r.decide()
+	}
+}
+
+// End answers every call of the run but those that must wait.
+func (r *Reader[Ticket]) End() {
+	if len(r.tickets) > 0 {
+		r.decide()
+	}
+	r.port.desks.Put(r.desk)
+	r.desk = nil
+}
+
+func (r *Reader[Ticket]) read(x *exchange, msg []byte) {
+	x.msg, x.notes = msg, r.desk.codec.Read(msg, &x.request, x.notes[:0])
+	x.Call = x.request.Call
+	x.Call.Places = r.port.places
+}
+
+func (r *Reader[Ticket]) shed(t Ticket) {
+	d := r.desk
+	r.port.gate.Refuse(policy.Overloaded, nil, &d.refusal)
+	if d.refused == nil {
+		d.refused = bytes.Clone(d.codec.Encode(&d.refusal, nil))
+	}
+	r.line.Answer(t, d.refused)
+}
+
+func (r *Reader[Ticket]) decide() {
+	d, g := r.desk, r.port.gate
+	g.CheckAll(&d.batch, g.Now())
+	for i, t := range r.tickets {
+		x := d.exchanges[i]
+		if r.pressed {
+			r.shedder.Learn(x.credential, &x.Answer.Verdict)
+		}
+		if !x.Done {
+			if answer := r.line.Hold(t, len(x.msg)); answer != nil {
+				r.read(x, bytes.Clone(x.msg)) // once more, from memory that outlasts the read
+				d.exchanges[i] = nil
+				go r.port.wait(x, answer)
+				continue
+			}
+			g.Forgo(&x.Answer)
+		}
+		r.line.Answer(t, d.codec.Encode(&x.Answer, x.notes))
+	}
+	r.tickets, d.batch.Checks = r.tickets[:0], d.batch.Checks[:0]
+}
+
+func (p *Port) wait(x *exchange, answer func([]byte)) {
+	p.gate.Wait(&x.Call, &x.Answer)
+	d := p.desks.Get().(*desk)
+	defer p.desks.Put(d)
+	answer(d.codec.Encode(&x.Answer, x.notes))
+}

@@ -1,0 +1,48 @@
+package overload
+
+import (
+	"net"
+	"time"
+
+	"github.com/tollgate/tollgate/internal/sys/socket"
+)
+
+// askEvery is how many bytes are read between two questions to the kernel, which cost about what a decision does.
+const askEvery = 8 << 10
+
+// Arrivals tells a connection's reader how long its calls lay in the socket, which is their queue. It errs on the short side.
+type Arrivals struct {
+	// unread says how many bytes are in the socket, and how long ago the last of all came.
+	unread func() (bytes int, quiet time.Duration)
+
+	read, asked int64  // bytes so far, and when unread was last called
+	marks       []mark // in order
+}
+
+// ArrivalsAt returns those of a connection.
+func ArrivalsAt(c net.Conn) Arrivals {
+	return Arrivals{unread: func() (int, time.Duration) { return socket.Unread(c) }}
+}
+
+// A mark says that all bytes before an offset had come by a time.
+type mark struct {
+	offset int64
+	by     time.Duration
+}
+
+// Read notes that some bytes have just been read, and returns a time by which the first had come.
+func (a *Arrivals) Read(bytes int, now time.Duration) (arrived time.Duration) {
+	passed := 0
+	for passed < len(a.marks) && a.marks[passed].offset <= a.read {
+		passed++
+	}
+	a.marks = a.marks[:copy(a.marks, a.marks[passed:])]
+	if a.read += int64(bytes); a.read-a.asked >= askEvery {
+		left, quiet := a.unread()
+		a.asked, a.marks = a.read, append(a.marks, mark{a.read + int64(left), now - quiet})
+	}
+	if len(a.marks) == 0 {
+		return now
+	}
+	return a.marks[0].by
+}
