@@ -37,7 +37,7 @@ func checkEveryValueHasAnEffect(t *testing.T, chart string) {
 	const base = `
 keeper: {service: {type: LoadBalancer}}
 gate:
-  config: {proxy: {listen: ":8080", upstream: "http://api"}}
+  config: {spoe: ":7482", proxy: {listen: ":8080", upstream: "http://api"}}
   autoscaling: {enabled: true}
   publicTLSSecret: public
   service: {type: LoadBalancer}
@@ -103,6 +103,7 @@ func checkIdleValuesAreRefused(t *testing.T, chart string) {
 		"keeper: {config: {admin_tls: {cert: a, key: b}}}":                               "keeper.env",
 		"gate: {config: {http: ':8000'}}":                                                "must end in :7480",
 		"gate: {config: {proxy: {listen: '127.0.0.1:8080'}}}":                            "every address",
+		"gate: {config: {spoe: ':9'}}":                                                   "must end in :7482",
 		"gate: {proxyService: {type: LoadBalancer}}":                                     "needs gate.config.proxy",
 		"gate: {podLabels: {app.kubernetes.io/name: mine}}":                              "the chart sets",
 		"gate: {storage: {enabled: false, className: fast}}":                             "needs gate.storage.enabled",

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bufio"
+	"cmp"
 	"crypto/rand"
 	"fmt"
 	"io"
@@ -19,20 +20,51 @@ import (
 	"time"
 )
 
-// haproxy does what the config's comments ask: it puts the script in place, and gives each gate a name.
-// The abstract socket gets another name too, since several of these run at once.
-func haproxy(_ world, dir, config string) *exec.Cmd { return haproxyWith(dir, config, "") }
+var haproxy program = haproxyWith{}.run
 
-func haproxyWith(dir, config, moreScript string) *exec.Cmd {
+// brokenScript keeps the script from asking any gate.
+const brokenScript = "FROM_CLIENT = nil\n"
+
+// haproxyWith says how an HAProxy differs from the one that is shipped.
+type haproxyWith struct {
+	folder     string // of the files that go with its config
+	moreScript string
+	spoe       string // in place of each gate's spoe listener
+}
+
+// run does what the config's comments ask: it puts the files in place, and lists each gate in both sections, with a name
+// of its own. The abstract socket gets another name too, since several of these run at once.
+func (h haproxyWith) run(w world, dir, config string) *exec.Cmd {
 	local := strings.NewReplacer("/etc/haproxy", dir, "abns@tollgate", "abns@"+rand.Text(), "\nglobal\n", "\nglobal\n    nbthread 2\n    maxconn 1000\n")
-	script, _ := os.ReadFile("../deploy/haproxy/tollgate.lua")
-	os.WriteFile(filepath.Join(dir, "tollgate.lua"), []byte(local.Replace(string(script))+moreScript), 0o644)
-	text, _ := os.ReadFile(config)
-	gates := 0
-	os.WriteFile(config, regexp.MustCompile(`server gate-0`).ReplaceAllFunc([]byte(local.Replace(string(text))), func([]byte) []byte {
-		gates++
-		return fmt.Append(nil, "server gate-", gates)
-	}), 0o644)
+	edit := func(path string, change func(string) string) {
+		text, err := os.ReadFile(path)
+		w.must(err)
+		w.must(os.WriteFile(filepath.Join(dir, filepath.Base(path)), []byte(change(local.Replace(string(text)))), 0o644))
+	}
+	folder := cmp.Or(h.folder, "../deploy/haproxy")
+	edit(folder+"/tollgate.lua", func(script string) string { return script + h.moreScript })
+	edit(config, func(text string) string {
+		edit("../deploy/haproxy/tollgate-spoe.conf", func(agent string) string {
+			if regexp.MustCompile(`timeout connect +60s`).MatchString(text) { // as withoutFailover leaves it
+				return regexp.MustCompile(` [13]s\b`).ReplaceAllString(agent, " 60s")
+			}
+			return agent
+		})
+		const spoeLine = "server gate-0 127.0.0.1:7482"
+		var agents []string
+		text = regexp.MustCompile(`server gate-0 \S+`).ReplaceAllStringFunc(text, func(line string) string {
+			if line == spoeLine {
+				return line
+			}
+			server, address, agent := fmt.Sprintf("server gate-%d ", len(agents)+1), strings.Fields(line)[2], h.spoe
+			if agent == "" {
+				agent = w.spoeOf(address)
+			}
+			agents = append(agents, server+agent)
+			return server + address
+		})
+		return strings.Replace(text, spoeLine, strings.Join(agents, "\n"), 1)
+	})
 	return exec.Command(installed("haproxy"), "-db", "-f", config)
 }
 
@@ -56,10 +88,11 @@ func TestHAProxyLetsOnlyAGatesAllowThrough(t *testing.T) {
 	stranger := httptest.NewServer(http.HandlerFunc(func(rw http.ResponseWriter, _ *http.Request) { rw.Header().Set("Tollgate-Tenant", "acme") }))
 	defer stranger.Close()
 	gate := strings.TrimPrefix(w.standIns(1, func(int) {})[0].HTTP, "http://")
-	broken := func(_ world, dir, config string) *exec.Cmd { return haproxyWith(dir, config, "FROM_CLIENT = nil\n") }
+	broken, misdirected := haproxyWith{moreScript: brokenScript, spoe: w.unusedAddress()}.run, haproxyWith{spoe: stranger.Listener.Addr().String()}.run
 	for name, p := range map[string]proxy{
-		"another server's 200": w.startProxy("haproxy/haproxy.cfg", haproxy, []string{stranger.Listener.Addr().String()}),
-		"a script that fails":  w.startProxy("haproxy/haproxy.cfg", broken, []string{gate}),
+		"another server's 200":   w.startProxy("haproxy/haproxy.cfg", haproxy, []string{stranger.Listener.Addr().String()}),
+		"SPOE to another server": w.startProxy("haproxy/haproxy.cfg", misdirected, []string{stranger.Listener.Addr().String()}),
+		"a script that fails":    w.startProxy("haproxy/haproxy.cfg", broken, []string{gate}),
 	} {
 		if a := p.raw("GET", "/", as(newKey()), ""); a.status != http.StatusBadGateway {
 			t.Errorf("after %s, the client got %v", name, a)
@@ -153,17 +186,11 @@ func TestHAProxyNeverShowsAClientAnOlderVersion(t *testing.T) {
 	var ahead, behind versioned
 	ahead.version.Store(1 << 40)
 	behind.version.Store(7)
-	start := func(edit string) proxy {
-		run := func(_ world, dir, config string) *exec.Cmd {
-			cmd := haproxy(w, dir, config)
-			script, err := os.ReadFile(dir + "/tollgate.lua")
-			w.must(err)
-			w.must(os.WriteFile(dir+"/tollgate.lua", []byte(strings.Replace(string(script), "VERSION_LASTS = 5", edit, 1)), 0o644))
-			return cmd
-		}
-		return w.startProxy("haproxy/haproxy.cfg", run, []string{w.standIn(ahead.serve), w.standIn(behind.serve)}, withoutFailover)
+	start := func(lasts string) proxy {
+		edit := strings.NewReplacer("version_lasts int(5)", "version_lasts int("+lasts+")").Replace
+		return w.startProxy("haproxy/haproxy.cfg", haproxy, []string{w.standIn(ahead.serve), w.standIn(behind.serve)}, withoutFailover, edit)
 	}
-	p := start("VERSION_LASTS = 3600") // so that a stall cannot end it
+	p := start("3600") // so that a stall cannot end it
 	at := func(version uint64) error {
 		if a := p.raw("GET", "/", as("key"), ""); a.status != http.StatusOK || a.version != version {
 			return fmt.Errorf("got %v, want version %d", a, version)
@@ -189,7 +216,7 @@ func TestHAProxyNeverShowsAClientAnOlderVersion(t *testing.T) {
 	w.want(p.raw("GET", "/", as("key").at(1<<40), ""), "version_lost")
 
 	// The cluster is made anew, and its versions will never reach the old ones.
-	p = start("VERSION_LASTS = 1")
+	p = start("1")
 	w.must(at(1 << 50))
 	behind.catchesUp.Store(false)
 	behind.lostBelow.Store(0)

@@ -43,6 +43,22 @@ func TestProxies(t *testing.T) {
 	testProxies(t, func(w world, gate cluster.Gate) map[string]proxy {
 		proxies := w.startProxies(gate)
 		maps.Copy(proxies, w.startRoutingProxies(gate))
+		w.step("haproxy-spoe-alone", func(w world) {
+			p := w.startProxy("haproxy/haproxy.cfg", haproxyWith{moreScript: brokenScript}.run, addressesOf([]cluster.Gate{gate}))
+			_, key := w.customer()
+			w.eventually(func() error {
+				if good, bad := p.raw("GET", "/", as(key), ""), p.raw("GET", "/", as(newKey()), ""); good.verdict != allow || bad.verdict != "key_unknown" {
+					return fmt.Errorf("got %v and %v", good, bad)
+				}
+				return nil
+			})
+		})
+		w.step("haproxy-0.1.0", func(w world) {
+			p := w.startProxy("../e2e/testdata/haproxy-0.1.0/haproxy.cfg", releasedHAProxy, addressesOf([]cluster.Gate{gate}))
+			p.allows()
+			p.refusals()
+			p.sessions()
+		})
 		return proxies
 	})
 }
@@ -88,17 +104,21 @@ func testProxies(t *testing.T, start func(world, cluster.Gate) map[string]proxy)
 	}})
 }
 
-// withSockets gives each gate an http_socket, in a folder whose path is short enough for one.
+// withSockets gives each gate a spoe listener, and an http_socket in a folder whose path is short enough for one.
 func withSockets(t *testing.T) cluster.Tuning {
 	dir, err := os.MkdirTemp("", "sockets")
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { os.RemoveAll(dir) })
-	return cluster.Tuning{Gate: func(g *config.Gate) { g.HTTPSocket = filepath.Join(dir, strings.ReplaceAll(g.Name, "/", ".")) }}
+	return cluster.Tuning{Gate: func(g *config.Gate) {
+		g.HTTPSocket = filepath.Join(dir, strings.ReplaceAll(g.Name, "/", "."))
+		world{T: t}.withSPOE(g)
+	}}
 }
 
 // startProxies starts each proxy twice: with all gates over TCP, and with the first through its socket.
+// The second HAProxy has no SPOE, so that its script is asked about every call.
 func (w world) startProxies(gates ...cluster.Gate) map[string]proxy {
 	addresses := addressesOf(gates)
 	first, err := config.LoadGate(gates[0].Config)
@@ -110,7 +130,7 @@ func (w world) startProxies(gates ...cluster.Gate) map[string]proxy {
 		"nginx-socket":   w.startProxy("nginx/tollgate.conf", nginx, beside("unix:")),
 		"caddy-socket":   w.startProxy("caddy/Caddyfile", caddy, beside("unix/")),
 		"haproxy":        w.startProxy("haproxy/haproxy.cfg", haproxy, addresses),
-		"haproxy-socket": w.startProxy("haproxy/haproxy.cfg", haproxy, beside("unix@")),
+		"haproxy-socket": w.startProxy("haproxy/haproxy.cfg", haproxyWith{spoe: w.unusedAddress()}.run, beside("unix@")),
 	}
 }
 

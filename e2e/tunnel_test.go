@@ -22,7 +22,7 @@ import (
 
 // The proxies and the gates are upgraded apart, so each must refuse a tunnel or an odd host without the other's help.
 func TestNoTunnelOrOddHostPassesAProxy(t *testing.T) {
-	w := up(t, cluster.Options{})
+	w := up(t, cluster.Options{Tune: withSockets(t)})
 	tenant, key := w.customer()
 	w.publish(putRule(tenant, "no-admin", `forbid (principal, action, resource) when { resource.host == "admin.example" };`))
 	gate := w.gate(proxiedRegion)

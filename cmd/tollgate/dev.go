@@ -55,7 +55,7 @@ func (c *cli) dev() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "dev",
 		Short:   "Run one keeper and one gate in one process, with no set-up",
-		Long:    "Run one keeper and one gate in one process, on loopback, with no set-up.\nIt takes the ports 7401, 7480, 7481 and, as a proxy, 8080 if they are free, and others if not.",
+		Long:    "Run one keeper and one gate in one process, on loopback, with no set-up.\nIt takes the ports 7401, 7480 to 7482 and, as a proxy, 8080 if they are free, and others if not.",
 		Example: "  tollgate dev\n  tollgate dev --data ~/.tollgate-dev --upstream http://127.0.0.1:9000",
 		Args:    cobra.NoArgs,
 	}
@@ -80,7 +80,7 @@ func (c *cli) dev() *cobra.Command {
 		defer d.close()
 		return unlessStopped(cmd.Context(), d.run(cmd.Context(), logger(), func() error {
 			admin, gate := "http://"+d.keeper.Admin, "http://"+d.gate.HTTP
-			about := object{"admin": admin, "token": d.token, "http": gate, "grpc": d.gate.GRPC}
+			about := object{"admin": admin, "token": d.token, "http": gate, "grpc": d.gate.GRPC, "spoe": d.gate.SPOE}
 			if proxy := d.gate.Proxy; proxy != nil {
 				about["proxy"] = "http://" + proxy.Listen
 				return c.print(about, welcomeAsProxy, admin, d.token, proxy.Upstream, about["proxy"])
@@ -111,7 +111,8 @@ func newDev(dir, upstream string, anyPorts bool) (*dev, error) {
 	k, err1 := config.LoadKeeper(filepath.Join(dir, "dev/keeper/keeper.yaml"))
 	g, err2 := config.LoadGate(filepath.Join(dir, "dev/gate/gate.yaml"))
 	token, err3 := setup.Token(written.TokenFile)
-	addresses := []*string{&k.Listen, &k.Admin, &g.HTTP, &g.GRPC}
+	g.SPOE = "127.0.0.1:7482"
+	addresses := []*string{&k.Listen, &k.Admin, &g.HTTP, &g.GRPC, &g.SPOE}
 	if upstream != "" {
 		g.Proxy = &config.Proxy{Listen: "127.0.0.1:8080", Upstream: upstream}
 		addresses = append(addresses, &g.Proxy.Listen)

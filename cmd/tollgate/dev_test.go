@@ -41,7 +41,7 @@ func TestDevHoldsItsPortsUntilItListens(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer d.close()
-	for _, address := range []string{d.keeper.Listen, d.keeper.Admin, d.gate.HTTP, d.gate.GRPC} {
+	for _, address := range []string{d.keeper.Listen, d.keeper.Admin, d.gate.HTTP, d.gate.GRPC, d.gate.SPOE} {
 		local, _ := net.ResolveTCPAddr("tcp", address)
 		if _, err := (&net.Dialer{LocalAddr: local}).Dial("tcp", "127.0.0.1:1"); !errors.Is(err, syscall.EADDRINUSE) {
 			t.Errorf("another program's connection could take %s: %v", address, err)

@@ -1,24 +1,21 @@
--- Asks a gate about each call, for haproxy.cfg. HAProxy has no such step of its own.
+-- Does for haproxy.cfg what SPOE cannot: it passes on refusals, tries one gate after another, and carries requests for sessions.
 
 -- The "listen" section of the gates, and the address that it binds.
 local GATES, ADDRESS = "tollgate", "abns@tollgate"
 
--- A gate gets these of the client's headers and no others, so a client cannot supply facts.
-local FROM_CLIENT = {
-  "authorization", "tollgate-session", "tollgate-min-version", "tollgate-max-wait",
-  "origin", "access-control-request-method", "traceparent", "tracestate",
-}
+-- A gate gets these of the client's headers, and those of ours that haproxy.cfg has left or set.
+local FROM_CLIENT = { "authorization", "origin", "access-control-request-method", "traceparent", "tracestate" }
 
 -- An allow leaves these headers of the gate's answer in variables.
 local VARIABLES = {
-  ["tollgate-tenant"] = "txn.tollgate_tenant",
-  ["tollgate-key-id"] = "txn.tollgate_key_id",
-  ["tollgate-scopes"] = "txn.tollgate_scopes",
-  ["tollgate-session-id"] = "txn.tollgate_session_id",
-  ["tollgate-version"] = "txn.tollgate_version",
-  ["tollgate-window"] = "txn.tollgate_window",
-  ["ratelimit"] = "txn.tollgate_ratelimit",
-  ["ratelimit-policy"] = "txn.tollgate_ratelimit_policy",
+  ["tollgate-tenant"] = "txn.tollgate.tenant",
+  ["tollgate-key-id"] = "txn.tollgate.key_id",
+  ["tollgate-scopes"] = "txn.tollgate.scopes",
+  ["tollgate-session-id"] = "txn.tollgate.session_id",
+  ["tollgate-version"] = "txn.tollgate.version",
+  ["tollgate-window"] = "txn.tollgate.window",
+  ["ratelimit"] = "txn.tollgate.ratelimit",
+  ["ratelimit-policy"] = "txn.tollgate.ratelimit_policy",
 }
 
 local NO_ANSWER = {
@@ -26,10 +23,6 @@ local NO_ANSWER = {
   headers = { ["content-type"] = "application/problem+json", ["access-control-allow-origin"] = "*" },
   body = '{"title":"Bad Gateway","status":502,"detail":"No gate answered."}',
 }
-
--- For this many seconds after a gate has answered at a version, other gates are asked for it too. By then each has it or has
--- lost its lease. And if the cluster was made anew, with lower versions, no call waits for the old ones for longer than this.
-local VERSION_LASTS = 5
 
 -- Lists the gates in the order in which to try them: those that are ready first. Among those, the order
 -- is random, or with affinity the same for every call of a shard (by rendezvous hashing).
@@ -44,6 +37,23 @@ local function gates_for(txn)
   return gates
 end
 
+local function parse_headers(lines)
+  local headers = {}
+  for header, value in lines:gmatch("([^:]+): ([^\r]*)\r\n") do
+    headers[header:lower()] = value
+  end
+  return headers
+end
+
+-- Returns the refusal that came through SPOE, unless another gate or a newer version might give a better answer.
+local function final_refusal(txn)
+  local status = tonumber(txn:get_var("txn.tollgate.status") or "")
+  if not status or status == 503 then return nil end
+  local headers = parse_headers(txn:get_var("txn.tollgate.headers"))
+  if headers["tollgate-reason"] == "version_lost" and txn:get_var("txn.tollgate_presented") then return nil end
+  return { status = status, headers = headers, body = txn:get_var("txn.tollgate.body") or "" }
+end
+
 -- Returns one gate's answer, or nil if it gave none.
 local function ask_gate(name, start_line, rest)
   local socket = core.tcp()
@@ -53,10 +63,7 @@ local function ask_gate(name, start_line, rest)
     and socket:receive("*a")
   socket:close()
   local status, head, body = (text or ""):match("^HTTP/1%.1 (%d+)[^\r]*\r\n(.-\r\n)\r\n(.*)$")
-  local headers = {}
-  for header, value in (head or ""):gmatch("([^:]+): ([^\r]*)\r\n") do
-    headers[header:lower()] = value
-  end
+  local headers = parse_headers(head or "")
   -- Without a decision, it is HAProxy's own error or some other server's page. A gate's 405 has none either.
   if headers["tollgate-decision"] or status == "405" then
     return { status = tonumber(status), headers = headers, body = body }
@@ -72,6 +79,9 @@ local function ask(txn, start_line, lines, body)
     end
   end
   for _, header in ipairs(FROM_CLIENT) do copy(header) end
+  for header in pairs(from_client) do
+    if header:find("^tollgate%-") then copy(header) end
+  end
   copy(txn:get_var("txn.tollgate_key_header"))
   lines[#lines + 1] = "content-length: " .. #body
   local rest, last, some_gate_lags = table.concat(lines, "\r\n") .. "\r\n\r\n" .. body, nil, false
@@ -86,7 +96,7 @@ end
 -- Returns the highest version that a gate has answered at, if one did so lately.
 local function highest_version(txn)
   local heard = txn:get_var("proc.tollgate_heard")
-  return heard and txn.f:date() - heard <= VERSION_LASTS and txn:get_var("proc.tollgate_highest")
+  return heard and txn.f:date() - heard <= txn:get_var("proc.tollgate_version_lasts") and txn:get_var("proc.tollgate_highest")
 end
 
 -- Asks about a call. Unless the client presents a version itself, this presents the highest, so that no client
@@ -153,12 +163,13 @@ core.register_service("tollgate_linger", "http", function(applet)
 end)
 
 core.register_action("tollgate_check", { "http-req" }, function(txn)
-  local answer = check(txn)
+  txn:unset_var("txn.tollgate.version") -- that of a refusal, which may not be the last word
+  local answer = final_refusal(txn) or check(txn)
   if answer and answer.status == 200 and answer.headers["tollgate-decision"] == "allow" then
     for header, variable in pairs(VARIABLES) do
       if answer.headers[header] then txn:set_var(variable, answer.headers[header]) end
     end
-    txn:set_var("txn.tollgate_decision", "allow")
+    txn:set_var("txn.tollgate.decision", "allow")
   else
     refuse(txn, answer or NO_ANSWER)
   end
@@ -175,15 +186,8 @@ Trailers.__index = Trailers
 
 function Trailers:new() return setmetatable({}, Trailers) end
 
--- A body whose length is given reaches the API with no trailers, unless it is gRPC's. So only the others are watched.
 function Trailers:http_headers(txn, message)
-  if message:is_resp() then return end
-  local headers = message:get_headers()
-  local is_grpc = txn.sf:req_fhdr("content-type", 1):find("^application/grpc")
-  local may_have_trailers = txn.sf:req_ver():sub(1, 1) ~= "1" and (is_grpc or not headers["content-length"])
-  if headers["transfer-encoding"] or may_have_trailers then
-    filter.register_data_filter(self, message.channel)
-  end
+  if not message:is_resp() then filter.register_data_filter(self, message.channel) end
 end
 
 function Trailers:http_payload(txn, message)

@@ -43,6 +43,11 @@ type Gate struct {
 	// journal/decisions/batch-stream.md.
 	GRPC string `yaml:"grpc,omitempty"`
 
+	// SPOE serves HAProxy in its own protocol, with which HAProxy and the gate take about a third of the CPU that they do
+	// over HTTP. It is off because no other proxy can use it; `tollgate dev` sets it. Set it if you run
+	// HAProxy. See journal/decisions/spoe.md.
+	SPOE string `yaml:"spoe,omitempty"`
+
 	// Proxy has the gate check calls and pass them to the API itself, so that no other proxy is needed. That gain was not
 	// measured. It is off because it needs the address of your API. Set it if you have no proxy to ask the gate. No
 	// journal entry covers the choice; see "The reverse proxy" in docs/checks.md, and journal/bugs/s3-s4-reverse-proxy.md
@@ -255,6 +260,7 @@ func (g *Gate) completeListeners(f *file) {
 	optional("listen", g.Listen)
 	optional("advertise", g.Advertise)
 	optional("grpc", g.GRPC)
+	optional("spoe", g.SPOE)
 	optional("debug", g.Debug)
 	if g.Proxy != nil {
 		f.address("proxy.listen", g.Proxy.Listen)

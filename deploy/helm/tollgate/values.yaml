@@ -76,7 +76,7 @@ gate:
     className: ""
   # A stopping gate drains for drain_delay, and then needs up to about 30 s to hand its quota back.
   terminationGracePeriodSeconds: 60
-  # A Secret of type kubernetes.io/tls, for the HTTP and gRPC ports. Without one they are plain.
+  # A Secret of type kubernetes.io/tls, for the HTTP, gRPC and SPOE ports. Without one they are plain.
   # With one, keys do not cross the network in the clear. Neither its gain nor its cost was measured. It is off
   # because you must supply the certificate. Set it if the pods' network is not yours alone. No journal entry covers
   # it; see SECURITY.md.

@@ -26,6 +26,7 @@ import (
 	"github.com/tollgate/tollgate/internal/gate/front/reflection"
 	"github.com/tollgate/tollgate/internal/gate/front/request"
 	"github.com/tollgate/tollgate/internal/gate/front/rpc"
+	"github.com/tollgate/tollgate/internal/gate/front/spoe"
 	"github.com/tollgate/tollgate/internal/gate/front/stream"
 	"github.com/tollgate/tollgate/internal/sys/socket"
 )
@@ -71,6 +72,10 @@ func (f *front) open() (endpoints []endpoint, err error) {
 		}
 		s := rpc.New(reflection.With(methods))
 		return f.guard(server{s.Serve, s.Shutdown}, pace.Conn, nil, speaking(secure, "h2"))
+	})
+	add("spoe", f.cfg.SPOE, func() server {
+		s := spoe.New(f.gate, trust, f.readiness)
+		return f.guard(server{s.Serve, s.Shutdown}, socket.Quiet, nil, speaking(secure))
 	})
 	add("debug", f.cfg.Debug, func() server { return f.guard(overHTTP(newHTTP(f.debug())), socket.Quiet, nil, nil) })
 	if p := f.cfg.Proxy; p != nil && err == nil {

@@ -39,7 +39,7 @@
   {{- end }}
 {{- end }}
 
-{{- range $role, $ports := dict "keeper" (dict "listen" ":7400" "admin" ":7401") "gate" (dict "listen" ":7410" "http" ":7480" "grpc" ":7481") }}
+{{- range $role, $ports := dict "keeper" (dict "listen" ":7400" "admin" ":7401") "gate" (dict "listen" ":7410" "http" ":7480" "grpc" ":7481" "spoe" ":7482") }}
   {{- range $setting, $port := $ports }}
     {{- if not (hasSuffix $port (toString (dig $setting $port (get $.Values $role).config))) }}
       {{- fail (printf "%s.config.%s must end in %s, which the Services and the probes use" $role $setting $port) }}

@@ -47,6 +47,9 @@ spec:
           ports:
             - {name: http, containerPort: 7480}
             - {name: grpc, containerPort: 7481}
+            {{- if $.Values.gate.config.spoe }}
+            - {name: spoe, containerPort: 7482}
+            {{- end }}
             - {name: neighbours, containerPort: 7410}
             {{- with $proxyPort }}
             - {name: proxy, containerPort: {{ . }}}
@@ -101,6 +104,9 @@ spec:
   ports:
     - {name: http, port: 7480, targetPort: http}
     - {name: grpc, port: 7481, targetPort: grpc}
+    {{- if $.Values.gate.config.spoe }}
+    - {name: spoe, port: 7482, targetPort: spoe}
+    {{- end }}
 {{- if $proxyPort }}
 ---
 # The proxy has a Service of its own, so that opening it to callers does not open the ports that believe what they are told of a call.
@@ -132,6 +138,9 @@ spec:
   ports:
     - {name: http, port: 7480, targetPort: http}
     - {name: grpc, port: 7481, targetPort: grpc}
+    {{- if $.Values.gate.config.spoe }}
+    - {name: spoe, port: 7482, targetPort: spoe}
+    {{- end }}
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget

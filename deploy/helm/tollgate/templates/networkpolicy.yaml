@@ -41,7 +41,7 @@ spec:
         - podSelector:
             matchLabels: {{- include "tollgate.selector" $gate | nindent 14 }}
     {{- with .Values.networkPolicy.clients }}
-    - ports: [{port: 7480}, {port: 7481}]
+    - ports: [{port: 7480}, {port: 7481}{{ if $.Values.gate.config.spoe }}, {port: 7482}{{ end }}]
       from: {{- toYaml . | nindent 8 }}
     {{- end }}
     {{- if and (include "tollgate.proxyPort" .) .Values.networkPolicy.callers }}
