@@ -28,8 +28,8 @@ const (
 // patience has, for each rank, how long a call may wait, and for how long waits must have been longer before any is shed.
 var patience = [ranks]struct{ wait, standing time.Duration }{
 	flooding: {10 * time.Millisecond, 20 * time.Millisecond},
-	heavy:    {20 * time.Millisecond, 60 * time.Millisecond},
-	ordinary: {30 * time.Millisecond, 100 * time.Millisecond},
+	heavy:    {20 * time.Millisecond, 40 * time.Millisecond},
+	ordinary: {30 * time.Millisecond, 70 * time.Millisecond},
 }
 
 const (
