@@ -29,3 +29,16 @@ func Slice[T any](s []T) {
 
 // String fetches the beginning of s.
 func String(s string) { read(unsafe.Pointer(unsafe.StringData(s)), min(uintptr(len(s)), line+1)) }
+
+// An Address is a place to fetch. It keeps nothing alive, and is never read.
+type Address uintptr
+
+// At returns the address of *p.
+func At[T any](p *T) Address { return Address(unsafe.Pointer(p)) }
+
+// In returns the address of s[i].
+func In(s string, i uint32) Address { return At(unsafe.StringData(s)) + Address(i) }
+
+// Each fetches so many cache lines from each address on. A core overlaps only the misses that it sees
+// close together, so this is several times as fast as a call for each, unless there is much to do between those.
+func Each(addresses []Address, lines uintptr) { each(addresses, lines*line) }

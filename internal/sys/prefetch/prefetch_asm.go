@@ -1,4 +1,4 @@
-//go:build amd64
+//go:build amd64 || arm64
 
 package prefetch
 
@@ -9,3 +9,6 @@ func read(p unsafe.Pointer, size uintptr)
 
 //go:noescape
 func write(p unsafe.Pointer, size uintptr)
+
+//go:noescape
+func each(addresses []Address, size uintptr)

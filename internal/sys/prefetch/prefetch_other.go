@@ -1,4 +1,4 @@
-//go:build !amd64
+//go:build !amd64 && !arm64
 
 package prefetch
 
@@ -6,3 +6,4 @@ import "unsafe"
 
 func read(unsafe.Pointer, uintptr)  {}
 func write(unsafe.Pointer, uintptr) {}
+func each([]Address, uintptr)       {}
