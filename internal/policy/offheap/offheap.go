@@ -8,6 +8,7 @@ package offheap
 import (
 	"fmt"
 	"runtime"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -17,14 +18,33 @@ type Mapping struct{ Bytes []byte }
 
 // Map returns a mapping of so many bytes.
 func Map(size int) *Mapping {
-	bytes, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	slack := 0 // never touched, so that the rest can begin at a huge page
+	if size >= hugePage {
+		slack = hugePage
+	}
+	bytes, err := unix.Mmap(-1, 0, size+slack, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
 	if err != nil {
 		panic(fmt.Sprintf("out of memory: cannot map %d bytes: %v", size, err))
 	}
-	m := &Mapping{bytes}
+	m := &Mapping{bytes[min(toHugePage(bytes), slack):][:size:size]}
 	runtime.AddCleanup(m, func(bytes []byte) { _ = unix.Munmap(bytes) }, bytes)
 	m.advise(adviseHugePages)
 	return m
+}
+
+// hugePage is the usual size of one.
+const hugePage = 2 << 20
+
+// toHugePage returns how many bytes there are before the first huge page that begins in b, or after it.
+func toHugePage(b []byte) int { return int(-uintptr(unsafe.Pointer(&b[0])) % hugePage) }
+
+// UseHugePages asks for huge pages under some of the heap's memory, which must be all zeros and not yet in use.
+func UseHugePages(zeros []byte) {
+	zeros = zeros[min(toHugePage(zeros), len(zeros)):]
+	if whole := (&Mapping{zeros[:len(zeros)/hugePage*hugePage]}); len(whole.Bytes) > 0 {
+		whole.advise(adviseHugePages)
+		whole.Release() // any small pages that it has already
+	}
 }
 
 // Populate takes all of the page faults now.
