@@ -12,6 +12,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"math/bits"
+	"slices"
 	"unicode"
 	"unicode/utf8"
 	"unsafe"
@@ -91,18 +92,42 @@ func Normalize(uri []byte, scratch *[]byte) (Path, error) {
 	return careful(uri, scratch)
 }
 
+// scanned is how many bytes of a URI plain looks at together.
+const scanned = 64
+
+// scan returns a bit for each slash, each dot and each unusual byte, among at most 64.
+func scan(head []byte) (slashes, dots, others uint64) {
+	const run = 16 // bytes, whose three sets of bits fit in one word
+	for from := 0; from < len(head); from += run {
+		var sets uint64
+		for _, b := range slices.Backward(head[from:min(from+run, len(head))]) {
+			sets = 2*sets + spreadClass[b]
+		}
+		slashes |= uint64(uint16(sets)) << from
+		dots |= uint64(uint16(sets>>run)) << from
+		others |= sets >> (2 * run) << from
+	}
+	return slashes, dots, others
+}
+
+// spreadClass has bit 0 set for a slash, bit 16 for a dot, and bit 32 for an unusual byte.
+var spreadClass = func() (spread [256]uint64) {
+	for b, c := range class {
+		spread[b] = uint64(c&slash) | uint64(c&dot/dot)<<16 | uint64(min(c&unusual, 1))<<32
+	}
+	return spread
+}()
+
 // plain reads, in one pass, a URI whose path is short and has nothing to decode or to refuse.
 func plain(uri []byte) (p Path, ok bool) {
-	var slashes, dots uint64
-	n := 0
-	for ; n < len(uri) && n < 64; n++ {
-		c := class[uri[n]]
-		if c&unusual != 0 {
-			break
-		}
-		slashes |= uint64(c&slash) << (n & 63)
-		dots |= uint64(c&dot/dot) << (n & 63)
+	var slashes, dots, others uint64
+	if head := uri[:min(len(uri), scanned)]; hasWide {
+		slashes, dots, others = scanWide(head)
+	} else {
+		slashes, dots, others = scan(head)
 	}
+	n, inPath := min(bits.TrailingZeros64(others), len(uri)), (others-1)&^others
+	slashes &= inPath
 	if n < len(uri) && (uri[n] != '?' || bytes.IndexByte(uri[n:], '#') >= 0) || slashes<<1&(slashes|dots) != 0 {
 		return p, false
 	}
