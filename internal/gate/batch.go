@@ -16,6 +16,7 @@ type Batch struct {
 	Checks []*Check      // at most MaxBatch
 	Queued time.Duration // how long the calls had waited for their turn, which counts as latency
 
+	space    policy.Workspace
 	calls    []*policy.Call
 	verdicts []*policy.Verdict
 	accounts []uint32
@@ -40,7 +41,7 @@ func (g *Gate) CheckAll(b *Batch, now clock.Instant) clock.Instant {
 	}
 	arrived, done := now.Mono-b.Queued, 0
 	view := g.mirror.view.Load() // in the order of judge
-	view.policy.DecideAll(b.calls, now.Wall, b.verdicts)
+	view.policy.DecideAll(b.calls, now.Wall, b.verdicts, &b.space)
 	now = g.clock.Now()
 	for _, v := range b.verdicts {
 		view.meter.Prefetch(v, now.Wall)

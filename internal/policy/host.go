@@ -14,6 +14,10 @@ var errHost = errors.New("the host is not one name or one address, with or witho
 // readHost gives rules the host in one spelling, so that API.example.com.:443 cannot slip past a rule
 // for api.example.com. An IPv6 address keeps its brackets.
 func (v *Verdict) readHost(host []byte) error {
+	if isLowerWord(borrow(host), maxHost) && host[len(host)-1] != '.' { // most are in that spelling already
+		v.facts.Host = borrow(host)
+		return nil
+	}
 	if colon := bytes.LastIndexByte(host, ':'); colon >= 0 && len(bytes.TrimLeft(host[colon+1:], "0123456789")) == 0 {
 		host = host[:colon]
 	}

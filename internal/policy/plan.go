@@ -24,10 +24,10 @@ func slotLimit(slot, account uint32, name string) limits {
 	return limits(binary.LittleEndian.AppendUint32(append(b, name...), slot))
 }
 
-func (l limits) isOfSlot() bool { return l.number(4) == 0 }
+func (l limits) isOfSlot() bool { return l.head().methods() == 0 }
 
 func (l limits) slot() uint32 {
-	return binary.LittleEndian.Uint32([]byte(l[limitHeader+l.number(6):][:4]))
+	return binary.LittleEndian.Uint32([]byte(l[limitHeader+l.head().nameSize():][:4]))
 }
 
 // A slot is a plan's limit as a view holds it.

@@ -236,9 +236,10 @@ func TestABatchGetsTheAnswersOfSingleCalls(t *testing.T) {
 			}
 			calls, verdicts = append(calls, &parsed), append(verdicts, new(Verdict))
 		}
-		p.DecideAll(calls, now, verdicts)
+		p.DecideAll(calls, now, verdicts, new(Workspace))
 		for i, c := range part {
-			if want := decide(p, c.call); !reflect.DeepEqual(verdicts[i], want) {
+			want := decide(p, c.call)
+			if want.alone = nil; !reflect.DeepEqual(verdicts[i], want) {
 				t.Errorf("%q %q: got %+v, want %+v", c.call.Key, c.call.URI, verdicts[i], want)
 			}
 		}

@@ -32,7 +32,7 @@ func (p *Policy) revocationOf(view *view, t *jwt.Token) (_ table.ID, revoked boo
 		if !view.revokedFilter.mayHold(id) {
 			continue
 		}
-		if iat, found := patched(view.patch.revokedJWTs, p.revokedJWTs, id).issuedThrough(); found && t.WasIssuedBy(iat) {
+		if iat, found := patched(view.patch.revokedJWTs, (*table.ID)(&id), p.revokedJWTs.Get(id)).issuedThrough(); found && t.WasIssuedBy(iat) {
 			return id, true
 		}
 	}

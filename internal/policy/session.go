@@ -74,8 +74,13 @@ func parseToken(token []byte, secret *[secretSize]byte) (version uint64, ok bool
 		return 0, false
 	}
 	var raw [tokenBytes]byte
-	if _, err := hex.Decode(raw[:], token[len(tokenPrefix):]); err != nil {
-		return 0, false
+	digits := (*[2 * tokenBytes]byte)(token[len(tokenPrefix):])
+	for i := 0; i < tokenBytes; i += 4 {
+		four, ok := fromHex(binary.LittleEndian.Uint64(digits[2*i:]))
+		if !ok {
+			return 0, false
+		}
+		binary.LittleEndian.PutUint32(raw[i:], four)
 	}
 	rest := raw[secretSize:]
 	if crc32.ChecksumIEEE(token[:tokenLength-2*crc32.Size]) != binary.BigEndian.Uint32(rest[8:]) {
@@ -83,4 +88,19 @@ func parseToken(token []byte, secret *[secretSize]byte) (version uint64, ok bool
 	}
 	*secret = [secretSize]byte(raw[:])
 	return binary.BigEndian.Uint64(rest), true
+}
+
+// fromHex is hex.Decode for eight digits at once. They and the bytes are both in little-endian order.
+func fromHex(digits uint64) (four uint32, ok bool) {
+	const each = 0x0101010101010101
+	// For a byte that is ASCII, this sets the top bit if it is in a range.
+	within := func(word, from, to uint64) uint64 {
+		return (word + each*(0x80-from)) &^ (word + each*(0x7f-to)) & (each * 0x80)
+	}
+	letters := within(digits|each*('a'-'A'), 'a', 'f')
+	ok = (within(digits, '0', '9')|letters)&^digits == each*0x80
+	n := digits&(each*0x0f) + letters>>7*9
+	n = (n<<4 | n>>8) & 0x00ff00ff_00ff00ff
+	n = (n | n>>8) & 0x0000ffff_0000ffff
+	return uint32(n | n>>16), ok
 }

@@ -63,7 +63,6 @@ func BenchmarkHostile(b *testing.B) {
 		})
 		set := setOf(Compile("r", text))
 		search := set.search(f, ample)
-		search.Judge()
 		if steps := ample - search.budget; steps > 100 {
 			b.Run(name+"/run", func(b *testing.B) {
 				for b.Loop() {

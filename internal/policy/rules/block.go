@@ -69,7 +69,7 @@ func newBlock(records []record) Block {
 	if len(records) == 0 {
 		return ""
 	}
-	var used shapes
+	var used shapeSet
 	guards := 0
 	for _, r := range records {
 		guards += r.guardCount()
@@ -99,6 +99,16 @@ func newBlock(records []record) Block {
 }
 
 func (b Block) number(at int) int { return int(read32(string(b[at:]))) }
+
+// word reads four bytes at an offset that the block's own header or index gave, and so checks no bounds.
+func (b Block) word(at uint32) uint32 {
+	return binary.LittleEndian.Uint32((*[4]byte)(unsafe.Add(unsafe.Pointer(unsafe.StringData(string(b))), at))[:])
+}
+
+// entriesOf returns where the entries begin and end, of the bucket by guard that is at an offset.
+func (b Block) entriesOf(bucket uint32) (at, end uint32) {
+	return uint32(blockHeader) + b.word(bucket+4)*cellSize, uint32(blockHeader) + b.word(bucket+cellSize+4)*cellSize
+}
 
 func (b Block) byGuard() index {
 	return index{string(b[blockHeader:]), bucketsFor(b.number(entriesAt))}
@@ -163,5 +173,5 @@ func (s *Segment) find(id string) (offset uint32, ok bool) {
 	return 0, false
 }
 
-// Prefetch starts to fetch the segment's header.
-func (s *Segment) Prefetch() { prefetch.String(string(s.block)) }
+// Header returns the first place that a search of the segment reads.
+func (s *Segment) Header() prefetch.Address { return prefetch.In(string(s.block), 0) }

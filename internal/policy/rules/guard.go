@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"strings"
+	"unsafe"
 )
 
 // A guard is a fact that a call may have, such as "its path begins with /v1/". It is kept only as
@@ -44,16 +45,16 @@ const (
 	maxChoices = 16               // of a segment to file one pattern under
 )
 
-// shapes are the ways to derive guards from a call that a block needs. So judging costs a probe
+// A shapeSet is the ways to derive guards from a call that a block needs. So judging costs a probe
 // or a few for each shape, however many rules there are.
-type shapes struct {
+type shapeSet struct {
 	sizes [sizedKinds]uint64 // for each kind, a set of sizes
 	kinds uint32             // a set of the others
 }
 
 const shapesSize = 8*int(sizedKinds) + 4
 
-func (s *shapes) add(g guard) {
+func (s *shapeSet) add(g guard) {
 	if k := kind(g >> 8); k < sizedKinds {
 		s.sizes[k] |= 1 << uint8(g)
 	} else {
@@ -61,16 +62,21 @@ func (s *shapes) add(g guard) {
 	}
 }
 
-func (s *shapes) append(b []byte) []byte {
+func (s *shapeSet) append(b []byte) []byte {
 	for _, sizes := range s.sizes {
 		b = binary.LittleEndian.AppendUint64(b, sizes)
 	}
 	return binary.LittleEndian.AppendUint32(b, s.kinds)
 }
 
-func shapesOf(b Block) shapes {
-	s := string(b[:shapesSize])
-	return shapes{[sizedKinds]uint64{read64(s), read64(s[8:]), read64(s[16:]), read64(s[24:])}, read32(s[32:])}
+// shapes are a shapeSet as append writes it.
+type shapes [shapesSize]byte
+
+func (s *shapes) sizes(k kind) uint64 { return binary.LittleEndian.Uint64(s[8*k:]) }
+func (s *shapes) kinds() uint32       { return binary.LittleEndian.Uint32(s[8*sizedKinds:]) }
+
+func (b Block) shapes() *shapes {
+	return (*shapes)(unsafe.Pointer(unsafe.StringData(string(b[:shapesSize]))))
 }
 
 // Rules may be written to collide, so hashes are seeded. A call takes a dozen of
@@ -136,17 +142,21 @@ func (a address) first(n uint) address {
 	return address{a.high &^ (ones >> n), a.low & (ones << (128 - n))}
 }
 
-func (a address) guard(size, firstSize int) guard {
-	network := a.first(uint(size-firstSize) * rangeStep)
+// guard4 is for an IPv4 address, and guard6 for any other.
+func (a address) guard4(size int) guard {
+	return guardOf(byRange, size, mix(a.high>>32>>((32-size*rangeStep)&63), 0))
+}
+
+func (a address) guard6(size int) guard {
+	network := a.first(uint(size-firstIPv6) * rangeStep)
 	return guardOf(byRange, size, mix(network.high, network.low))
 }
 
 func rangeGuard(p netip.Prefix) guard {
-	firstSize := firstIPv6
 	if p.Addr().Is4() {
-		firstSize = 0
+		return addressOf(p.Addr()).guard4(p.Bits() / rangeStep)
 	}
-	return addressOf(p.Addr()).guard(firstSize+p.Bits()/rangeStep, firstSize)
+	return addressOf(p.Addr()).guard6(firstIPv6 + p.Bits()/rangeStep)
 }
 
 // pathGuards returns guards that are each true of every path that matches a pattern.
@@ -184,71 +194,76 @@ func appendSegments(guards []guard, literal string) []guard {
 	return guards
 }
 
-// probeAll probes for each guard of some shapes that is true of the call.
-func (s *Search) probeAll(used shapes) {
-	f, path := s.facts, s.facts.Path
-	fits := uint64(2)<<min(len(path), maxAffix) - 1
-	for sizes := used.sizes[byFolder] & f.folders; sizes != 0; sizes &= sizes - 1 {
+// deriveGuards sets w.guards to those of some shapes that are true of a call, and returns the steps that it takes to look for them.
+func (w *Sweep) deriveGuards(used *shapes, f *Facts) (steps int) {
+	w.guards = w.guards[:0]
+	path := f.Path
+	for sizes := used.sizes(byFolder) & f.folders; sizes != 0; sizes &= sizes - 1 {
 		n := lowest(sizes)
-		s.probe(newGuard(byFolder, n, path[:n]))
+		w.guards = append(w.guards, guardOf(byFolder, n, hashOf(path[:n])))
 	}
-	for sizes := used.sizes[byPrefix] & fits; sizes != 0; sizes &= sizes - 1 {
-		n := lowest(sizes)
-		s.probe(newGuard(byPrefix, n, path[:n]))
-	}
-	for sizes := used.sizes[bySuffix] & fits; sizes != 0; sizes &= sizes - 1 {
-		n := lowest(sizes)
-		s.probe(newGuard(bySuffix, n, path[len(path)-n:]))
-	}
-	sizes, firstSize := used.sizes[byRange]&^ipv4Sizes, firstIPv6
 	if f.IP.Is4() {
-		sizes, firstSize = used.sizes[byRange]&ipv4Sizes, 0
+		for sizes := used.sizes(byRange) & ipv4Sizes; sizes != 0; sizes &= sizes - 1 {
+			w.guards = append(w.guards, f.address.guard4(lowest(sizes)))
+		}
+	} else {
+		for sizes := used.sizes(byRange) &^ ipv4Sizes; sizes != 0; sizes &= sizes - 1 {
+			w.guards = append(w.guards, f.address.guard6(lowest(sizes)))
+		}
 	}
-	for ; sizes != 0; sizes &= sizes - 1 {
-		s.probe(f.address.guard(lowest(sizes), firstSize))
+	fits := uint64(2)<<min(uint(len(path)), maxAffix) - 1
+	for sizes := used.sizes(byPrefix) & fits; sizes != 0; sizes &= sizes - 1 {
+		n := lowest(sizes)
+		w.guards = append(w.guards, guardOf(byPrefix, n, hashOf(path[:n])))
 	}
-	for kinds := uint64(used.kinds); kinds != 0 && s.budget >= 0; kinds &= kinds - 1 {
-		s.probeKind(kind(lowest(kinds)))
+	for sizes := used.sizes(bySuffix) & fits; sizes != 0; sizes &= sizes - 1 {
+		n := lowest(sizes)
+		w.guards = append(w.guards, guardOf(bySuffix, n, hashOf(path[len(path)-n:])))
 	}
+	for kinds := uint64(used.kinds()); kinds != 0; kinds &= kinds - 1 {
+		steps += w.deriveKind(kind(lowest(kinds)), f)
+	}
+	return steps + probeSteps*len(w.guards)
 }
 
-// probeKind probes for each guard that is true of the call, of a kind that has no size.
-func (s *Search) probeKind(k kind) {
-	probe := func(text string) {
-		s.budget -= len(text) / bytesPerStep
-		s.probe(newGuard(k, 0, text))
+// deriveKind adds each guard that is true of a call, of a kind that has no size. It returns the steps that hashing took.
+func (w *Sweep) deriveKind(k kind, f *Facts) (steps int) {
+	add := func(text string) {
+		steps += len(text) / bytesPerStep
+		w.guards = append(w.guards, newGuard(k, 0, text))
 	}
-	switch f := s.facts; k {
+	switch k {
 	case byNothing:
-		s.probe(unguarded)
+		w.guards = append(w.guards, unguarded)
 	case byKey:
-		probe(string(f.Key[:]))
+		add(unsafe.String(&f.Key[0], len(f.Key)))
 		for rest := f.FormerKeys; len(rest) >= len(f.Key); rest = rest[len(f.Key):] {
-			probe(rest[:len(f.Key)])
+			add(rest[:len(f.Key)])
 		}
 	case byTenant:
-		probe(f.Tenant)
+		add(f.Tenant)
 	case byPlan:
-		probe(f.Plan)
+		add(f.Plan)
 	case byScope:
 		for _, scope := range f.Scopes {
-			probe(scope)
+			add(scope)
 		}
 	case byTag:
-		s.budget -= len(f.Host) / bytesPerStep
-		s.probe(tagGuard(Tag{hostTag, f.Host}))
+		steps += len(f.Host) / bytesPerStep
+		w.guards = append(w.guards, tagGuard(Tag{hostTag, f.Host}))
 		for _, t := range f.Tags {
-			s.budget -= (len(t.Name) + len(t.Value)) / bytesPerStep
-			s.probe(tagGuard(t))
+			steps += (len(t.Name) + len(t.Value)) / bytesPerStep
+			w.guards = append(w.guards, tagGuard(t))
 		}
 	case byPath:
-		probe(f.Path)
+		add(f.Path)
 	case bySegment:
 		segment, rest, more := strings.Cut(f.Path[1:], "/")
 		for ; more; segment, rest, more = strings.Cut(rest, "/") {
-			probe(segment)
+			add(segment)
 		}
 	}
+	return steps
 }
 
 // noCover is the crowd of a condition that no guards cover.

@@ -31,15 +31,24 @@ func bucketsFor(entries int) uint32 { return uint32(entries/entriesPerBucket + 1
 func indexSize(entries int) int     { return (int(bucketsFor(entries)) + 1 + entries) * cellSize }
 
 func (g guard) bucket(of uint32) int { return int(uint64(g) >> 32 * uint64(of) >> 32) }
-func (g guard) check() uint32        { return uint32(g >> 16) }
-func (g guard) filter() uint32       { return 1<<(g>>16&31) | 1<<(g>>21&31) | 1<<(g>>26&31) }
+func (g guard) check() check         { return check(g >> 16) }
+
+// A check is the part of a guard that an entry holds.
+type check uint32
+
+func (c check) filter() uint32 { return 1<<(c&31) | 1<<(c>>5&31) | 1<<(c>>10&31) }
+
+// passes is false for nearly every guard that a bucket with this filter does not hold.
+func (c check) passes(filter uint32) bool {
+	return filter>>(c&31)&(filter>>(c>>5&31))&(filter>>(c>>10&31))&1 != 0
+}
 
 // writeIndex fills indexSize bytes, which must be zero.
 func writeIndex(to []byte, entries []entry) {
 	le, buckets := binary.LittleEndian, bucketsFor(len(entries))
 	for _, e := range entries { // first each bucket holds its count,
 		cell := to[e.guard.bucket(buckets)*cellSize:]
-		le.PutUint32(cell, le.Uint32(cell)|e.guard.filter())
+		le.PutUint32(cell, le.Uint32(cell)|e.guard.check().filter())
 		le.PutUint32(cell[4:], le.Uint32(cell[4:])+1)
 	}
 	end := buckets + 1
@@ -58,7 +67,7 @@ func writeIndex(to []byte, entries []entry) {
 
 // mayHold is false for nearly every guard that the index does not hold.
 func (x *index) mayHold(g guard) bool {
-	return g.filter()&^read32(x.bytes[g.bucket(x.buckets)*cellSize:]) == 0
+	return g.check().passes(read32(x.bytes[g.bucket(x.buckets)*cellSize:]))
 }
 
 // bucket returns the entries among which a guard's are.
@@ -71,7 +80,7 @@ func (x *index) bucket(g guard) string {
 func (x *index) offsets(g guard) func(yield func(uint32) bool) {
 	return func(yield func(uint32) bool) {
 		for entries := x.bucket(g); entries != ""; entries = entries[cellSize:] {
-			if read32(entries) == g.check() && !yield(read32(entries[4:])) {
+			if check(read32(entries)) == g.check() && !yield(read32(entries[4:])) {
 				return
 			}
 		}

@@ -1,6 +1,8 @@
 package rules
 
 import (
+	"slices"
+
 	"github.com/tollgate/tollgate/internal/sys/prefetch"
 )
 
@@ -14,142 +16,155 @@ type Judgement struct {
 // What it costs, in steps, to look for a guard, and to fetch a rule, which is seldom in the cache if there are many.
 const probeSteps, ruleSteps = 2, 4
 
-// A Search judges one call by one set. Reuse one, and it allocates nothing.
+// A Sweep is many searches, each of which judges one call by one set. Reuse one, and it allocates nothing.
 //
-// In a large set the way to a rule is three cache misses: a bucket, an entry and the rule. So a
-// search goes in stages, each of which starts to fetch what the next will read. A caller with many
-// calls takes all of them through Begin, then through Narrow and Fetch, and only then through Judge.
-// The two stages in the middle change no answer, and may be left out.
+// In a large set the way to a rule is three cache misses: a bucket, an entry and the rule. So the guards of all
+// searches go in one list, and each pass over it drops those that lead nowhere, and fetches what the next will read.
+type Sweep struct {
+	searches []Search
+	blocks   []sweptBlock
+	probes   []probe
+	guards   []guard            // of the call, for the block that Add has come to
+	wanted   []prefetch.Address // what the next pass will read
+}
+
+// A Search is one call's way through one set.
 type Search struct {
-	set    Set
-	facts  *Facts
-	budget int
-	probes []probe
-
-	allowed int            // the budget at Begin
-	held    map[guard]bool // if set, probe only collects guards in it
-
-	// These describe the block that Begin has come to.
-	block   int
-	byGuard index
+	Judgement // once the sweep has run
+	facts     *Facts
+	budget    int
 }
 
-// A probe is a guard of the call that a block may hold.
+// GaveUp reports whether the budget ran out. A forbid that had been found by then holds, but one with a lesser id may too.
+func (s *Search) GaveUp() bool { return s.budget < 0 }
+
+// A sweptBlock is a block that a search has probes in.
+type sweptBlock struct {
+	Segment
+	search int
+}
+
+// A probe is a guard of a call that a block may hold.
 type probe struct {
-	guard guard
-	block int // a place in the set's Older, or newest
+	block   uint32 // in Sweep.blocks
+	check   check
+	at, end uint32 // in the block: first where the guard's bucket is, and after narrow where its entries are
 }
 
-const newest = -1
-
-// Begin finds where the set's rules for a call would be. The search gives up after a budget of
-// steps, each at most some 10 ns: valid rules can add up to seconds for one call.
-func (s *Search) Begin(set *Set, f *Facts, budget int) {
-	s.set = *set
-	s.facts = f
-	s.budget, s.allowed = budget, budget
-	s.probes = s.probes[:0]
-	for s.block = newest; s.block < len(set.Older) && s.budget >= 0; s.block++ {
-		if b := s.blockAt(s.block); b != "" {
-			s.byGuard = b.byGuard()
-			s.probeAll(shapesOf(b))
-		}
-	}
+// Reset forgets all searches, and their sets, whose memory need not outlast them.
+func (w *Sweep) Reset() {
+	clear(w.searches)
+	clear(w.blocks)
+	w.searches, w.blocks, w.probes, w.wanted = w.searches[:0], w.blocks[:0], w.probes[:0], w.wanted[:0]
 }
 
-// End forgets the set, whose memory need not outlast the search.
-func (s *Search) End() { s.set, s.byGuard = Set{}, index{} }
-
-func (s *Search) blockAt(i int) Block {
-	if i == newest {
-		return s.set.Newest
+// Add begins a search, which gives up after a budget of steps, each at most some 10 ns: valid rules can add up to seconds for one call.
+func (w *Sweep) Add(set *Set, f *Facts, budget int) {
+	if set.Newest != "" {
+		budget -= w.probe(set.Newest, "", f)
 	}
-	return s.set.Older[i].block
+	for i := 0; i < len(set.Older) && budget >= 0; i++ {
+		budget -= w.probe(set.Older[i].block, set.Older[i].deleted, f)
+	}
+	w.searches = append(w.searches, Search{})
+	s := &w.searches[len(w.searches)-1]
+	s.facts, s.budget = f, budget
 }
 
 // nearBuckets is how many buckets come into the cache with a block's header.
-const nearBuckets = 12
+const nearBuckets = 8
 
-// probe notes one of the call's guards.
-func (s *Search) probe(g guard) {
-	if s.held != nil {
-		s.held[g] = true
-		return
-	}
-	s.budget -= probeSteps
-	if s.byGuard.buckets > nearBuckets {
-		prefetch.Byte(s.byGuard.bytes, g.bucket(s.byGuard.buckets)*cellSize)
-	} else if !s.byGuard.mayHold(g) {
-		return
-	}
-	s.probes = append(s.probes, probe{g, s.block})
-}
-
-// Narrow drops the guards that the filters rule out.
-func (s *Search) Narrow() {
-	kept := s.probes[:0]
-	for _, p := range s.probes {
-		if byGuard := s.blockAt(p.block).byGuard(); byGuard.mayHold(p.guard) {
-			prefetch.Byte(byGuard.bucket(p.guard), 0)
-			kept = append(kept, p)
-		}
-	}
-	s.probes = s.probes[:len(kept)]
-}
-
-// Fetch starts to fetch the first few rules under each guard.
-func (s *Search) Fetch() {
-	const few = 4
-	for _, p := range s.probes {
-		b := s.blockAt(p.block)
-		byGuard := b.byGuard()
-		entries := byGuard.bucket(p.guard)
-		for entries = entries[:min(len(entries), few*cellSize)]; entries != ""; entries = entries[cellSize:] {
-			if read32(entries) != p.guard.check() {
-				continue
-			}
-			offset := read32(entries[4:])
-			prefetch.String(string(b[offset:]))
-			if p.block != newest {
-				s.set.Older[p.block].prefetchDeleted(offset)
-			}
-		}
-	}
-}
-
-// Judge forbids if any rule does, and otherwise permits if any rule does.
-func (s *Search) Judge() (j Judgement) {
-	for _, p := range s.probes {
-		b := s.blockAt(p.block)
-		byGuard := b.byGuard()
-		if !byGuard.mayHold(p.guard) {
+// probe notes the call's guards that a block may hold, for the search that is being added.
+func (w *Sweep) probe(b Block, deleted string, f *Facts) (steps int) {
+	steps = w.deriveGuards(b.shapes(), f)
+	had, block, buckets := len(w.probes), uint32(len(w.blocks)), bucketsFor(int(b.word(uint32(entriesAt))))
+	for _, g := range w.guards {
+		at := uint32(blockHeader + g.bucket(buckets)*cellSize)
+		if buckets > nearBuckets {
+			w.wanted = append(w.wanted, prefetch.In(string(b), at))
+		} else if !g.check().passes(b.word(at)) {
 			continue
 		}
-		for entries := byGuard.bucket(p.guard); entries != "" && s.budget >= 0; entries = entries[cellSize:] {
+		w.probes = append(w.probes, probe{block: block, check: g.check(), at: at})
+	}
+	if len(w.probes) > had {
+		w.blocks = append(w.blocks, sweptBlock{})
+		swept := &w.blocks[block]
+		swept.block, swept.deleted, swept.search = b, deleted, len(w.searches)
+	}
+	return steps
+}
+
+// Run ends the searches, and returns them in the order in which they were added. They are good until Reset.
+// Each forbids if any rule does, and otherwise permits if any rule does.
+func (w *Sweep) Run() []Search {
+	w.narrow()
+	w.fetchRules()
+	for _, p := range w.probes {
+		b := &w.blocks[p.block]
+		s := &w.searches[b.search]
+		for at := p.at; at < p.end && s.budget >= 0; at += cellSize {
 			s.budget--
-			offset := read32(entries[4:])
-			if read32(entries) == p.guard.check() && (p.block == newest || !s.set.Older[p.block].isDeleted(offset)) {
-				s.hear(record(b[offset:]).program(), &j)
+			if offset := b.block.word(at + 4); check(b.block.word(at)) == p.check && !b.isDeleted(offset) {
+				s.hear(record(b.block[offset:]).program())
 			}
 		}
 	}
-	if s.budget < 0 && j.Effect != Forbid {
-		return Judgement{Effect: Unjudged}
+	for i := range w.searches {
+		if s := &w.searches[i]; s.GaveUp() && s.Effect != Forbid {
+			s.Judgement = Judgement{Effect: Unjudged}
+		}
 	}
-	return j
+	return w.searches
 }
 
-// GaveUp reports whether the budget ran out in Judge. A forbid that it had found by then holds, but one with a lesser id may too.
-func (s *Search) GaveUp() bool { return s.budget < 0 }
+// narrow drops the guards that the filters rule out, and takes the rest from their buckets to their entries.
+func (w *Sweep) narrow() {
+	prefetch.Each(w.wanted, 1)
+	probes, wanted, kept := w.probes, slices.Grow(w.wanted[:0], len(w.probes))[:len(w.probes)], 0
+	for _, p := range probes { // every probe is written, and then kept or not, so that there is no branch to guess
+		b := w.blocks[p.block].block
+		passes := p.check.passes(b.word(p.at))
+		p.at, p.end = b.entriesOf(p.at)
+		probes[kept], wanted[kept] = p, prefetch.In(string(b), p.at)
+		kept += oneIf(passes)
+	}
+	w.probes, w.wanted = probes[:kept], wanted[:kept]
+}
+
+func oneIf(b bool) (n int) {
+	if b {
+		n = 1
+	}
+	return n
+}
+
+// fetchRules fetches the first few rules under each guard.
+func (w *Sweep) fetchRules() {
+	const few, linesOfRule = 4, 2
+	prefetch.Each(w.wanted, 1)
+	w.wanted = w.wanted[:0]
+	for _, p := range w.probes {
+		b := &w.blocks[p.block]
+		for at := p.at; at < min(p.end, p.at+few*cellSize); at += cellSize {
+			if check(b.block.word(at)) == p.check {
+				offset := b.block.word(at + 4)
+				w.wanted = append(w.wanted, prefetch.In(string(b.block), offset))
+				b.prefetchDeleted(offset)
+			}
+		}
+	}
+	prefetch.Each(w.wanted, linesOfRule)
+}
 
 // hear runs a rule, unless it could not change the judgement.
-func (s *Search) hear(p program, j *Judgement) {
+func (s *Search) hear(p program) {
 	s.budget -= ruleSteps
 	effect := p.effect()
-	if effect < j.Effect || effect == j.Effect && p.id() >= j.Rule {
+	if effect < s.Effect || effect == s.Effect && p.id() >= s.Rule {
 		return
 	}
 	if p.matches(s.facts, &s.budget) {
-		j.Effect, j.Rule = effect, p.id()
+		s.Effect, s.Rule = effect, p.id()
 	}
 }

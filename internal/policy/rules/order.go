@@ -9,58 +9,64 @@ import (
 )
 
 // Gates that have the same rules seldom have the same set. Each has its own order of rules, and files a rule under
-// whichever of its guards was least crowded when it came. So Judge takes more steps at one gate than at another.
+// whichever of its guards was least crowded when it came. So a Sweep takes more steps at one gate than at another.
 // This file counts steps in a way that depends only on the rules and the call, so that all gates give up on the same calls.
 
 // maxInOrder is the most rules that JudgeInOrder sorts without first trying to do without, which takes about 3 ms.
 const maxInOrder = 1 << 14
 
-// JudgeInOrder is Judge for a call's last try. It tries the forbids and then the permits, each by id, and leaves out
+// JudgeInOrder is a search for a call's last try. It tries the forbids and then the permits, each by id, and leaves out
 // those that any index could have ruled out. Only their steps count, so its judgement is the same however the set was built.
 // The rest of its work is bounded by the set's weight.
-func (s *Search) JudgeInOrder() Judgement {
+func (s *Set) JudgeInOrder(f *Facts, budget int) Judgement {
+	var w Sweep
+	defer w.Reset()
+	w.Add(s, f, budget)
 	most := 0
-	for _, p := range s.probes {
-		byGuard := s.blockAt(p.block).byGuard()
-		most += len(byGuard.bucket(p.guard)) / cellSize
+	for _, p := range w.probes {
+		at, end := w.blocks[p.block].block.entriesOf(p.at)
+		most += int(end-at) / cellSize
 	}
 	if most > maxInOrder {
-		// If Judge ends, it has paid for every rule that the loop below would try.
-		if j := s.Judge(); !s.GaveUp() {
-			return j
+		// If the sweep ends, it has paid for every rule that the loop below would try.
+		if quick := w.Run()[0]; !quick.GaveUp() {
+			return quick.Judgement
 		}
 	}
-	programs := s.applicable(most)
+	programs := s.applicable(f, most)
 	slices.SortFunc(programs, func(a, b program) int {
 		if c := cmp.Compare(b.effect(), a.effect()); c != 0 {
 			return c
 		}
 		return strings.Compare(a.id(), b.id())
 	})
-	s.budget = s.allowed
 	for _, p := range programs {
-		s.budget -= 1 + ruleSteps
-		if s.GaveUp() {
+		budget -= 1 + ruleSteps
+		if budget < 0 {
 			break
-		} else if p.matches(s.facts, &s.budget) {
+		} else if p.matches(f, &budget) {
 			return Judgement{Effect: p.effect(), Rule: p.id()}
 		}
 	}
-	if s.GaveUp() {
+	if budget < 0 {
 		return Judgement{Effect: Unjudged}
 	}
 	return Judgement{}
 }
 
 // applicable returns, once each, the rules that the call would find under whichever guards they were filed.
-func (s *Search) applicable(about int) (programs []program) {
-	if s.set.Newest == "" && len(s.set.Older) == 0 {
+func (s *Set) applicable(f *Facts, about int) (programs []program) {
+	if s.Newest == "" && len(s.Older) == 0 {
 		return nil
 	}
 	programs = make([]program, 0, min(about, maxInOrder))
-	held := s.guardsOfCall()
-	for i := newest; i < len(s.set.Older); i++ {
-		b := s.blockAt(i)
+	held := guardsOf(f)
+	for i := -1; i < len(s.Older); i++ {
+		segment := Segment{block: s.Newest}
+		if i >= 0 {
+			segment = s.Older[i]
+		}
+		b := segment.block
 		if b == "" {
 			continue
 		}
@@ -72,7 +78,7 @@ func (s *Search) applicable(about int) (programs []program) {
 					seen = make([]byte, len(b)/leastRecord/8+1)
 				}
 				bit := offset / leastRecord
-				if seen[bit/8]>>(bit%8)&1 != 0 || i != newest && s.set.Older[i].isDeleted(offset) {
+				if seen[bit/8]>>(bit%8)&1 != 0 || segment.isDeleted(offset) {
 					continue
 				}
 				seen[bit/8] |= 1 << (bit % 8)
@@ -85,16 +91,20 @@ func (s *Search) applicable(about int) (programs []program) {
 	return programs
 }
 
-var everyShape = shapes{
+var everyShape = (*shapes)((&shapeSet{
 	sizes: [sizedKinds]uint64{math.MaxUint64, math.MaxUint64, math.MaxUint64, 1<<(firstIPv6+128/rangeStep+1) - 1},
 	kinds: 1<<byID - 1<<byNothing,
-}
+}).append(nil))
 
-// guardsOfCall returns every guard that is true of the call.
-func (s *Search) guardsOfCall() map[guard]bool {
-	all := Search{facts: s.facts, budget: math.MaxInt, held: map[guard]bool{}}
-	all.probeAll(everyShape)
-	return all.held
+// guardsOf returns every guard that is true of a call.
+func guardsOf(f *Facts) map[guard]bool {
+	var w Sweep
+	w.deriveGuards(everyShape, f)
+	held := make(map[guard]bool, len(w.guards))
+	for _, g := range w.guards {
+		held[g] = true
+	}
+	return held
 }
 
 // appliesTo reports whether a call with some guards would find the rule, however it was filed.

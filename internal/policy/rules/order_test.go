@@ -21,7 +21,7 @@ func TestACostlyRuleGivesOneAnswerHoweverItWasFiled(t *testing.T) {
 	for ip, want := range map[string]Effect{"192.0.2.1": Silent, "10.0.0.1": Unjudged} {
 		f := call("/v1/"+strings.Repeat("a", 8000), ip)
 		for _, deleted := range []string{byPath, byAddress} {
-			if j := after(deleted).search(f, 1000).JudgeInOrder(); j.Effect != want {
+			if j := after(deleted).JudgeInOrder(f, 1000); j.Effect != want {
 				t.Errorf("a call from %s, after a rule on %s: %v; want %v", ip, deleted, j.Effect, want)
 			}
 		}
@@ -49,12 +49,12 @@ func TestSetsOfTheSameRulesGiveUpOnTheSameCalls(t *testing.T) {
 		}
 		f := g.facts()
 		for budget := 0; budget < 1<<12; budget += 1 + budget/32 {
-			j := one.search(f, budget).JudgeInOrder()
-			if k := other.search(f, budget).JudgeInOrder(); j != k {
+			j := one.JudgeInOrder(f, budget)
+			if k := other.JudgeInOrder(f, budget); j != k {
 				t.Fatalf("%+v: with a budget of %d, one set says %v and the other %v", f, budget, j, k)
 			}
 			quick := other.search(f, budget)
-			if k := quick.Judge(); !quick.GaveUp() && j != k {
+			if k := quick.Judgement; !quick.GaveUp() && j != k {
 				t.Fatalf("%+v: with a budget of %d, Judge says %v and JudgeInOrder %v", f, budget, k, j)
 			}
 		}

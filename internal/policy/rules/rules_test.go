@@ -48,14 +48,12 @@ func oracle(policies cedar.PolicyMap, f *Facts) Effect {
 func setOf(r *Rule) *Set { return edited(Set{}, func(e *Editor) { e.Put(r) }) }
 
 // Judge takes a search through all of its stages.
-func (s *Set) Judge(f *Facts, budget int) Judgement { return s.search(f, budget).Judge() }
+func (s *Set) Judge(f *Facts, budget int) Judgement { return s.search(f, budget).Judgement }
 
 func (s *Set) search(f *Facts, budget int) *Search {
-	search := new(Search)
-	search.Begin(s, f, budget)
-	search.Narrow()
-	search.Fetch()
-	return search
+	var w Sweep
+	w.Add(s, f, budget)
+	return &w.Run()[0]
 }
 
 func edited(s Set, change func(*Editor)) *Set {
@@ -267,7 +265,7 @@ func TestABudgetNeverChangesAnAnswer(t *testing.T) {
 			} else if got != want {
 				t.Fatalf("%+v: %d with a budget of %d; want %d", f, got, budget, want)
 			}
-			if got, want := s.search(f, budget).JudgeInOrder(), s.Judge(f, ample); got != want && (got.Effect != Unjudged || budget > 1<<15) {
+			if got, want := s.JudgeInOrder(f, budget), s.Judge(f, ample); got != want && (got.Effect != Unjudged || budget > 1<<15) {
 				t.Fatalf("%+v: in order, %v with a budget of %d; want %v", f, got, budget, want)
 			}
 		}

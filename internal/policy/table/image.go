@@ -84,7 +84,7 @@ func (t *Table[R]) Restore(piece []byte) error {
 	}
 	for ; len(rows) > 0; rows = rows[size:] {
 		next := (*slot[R])(unsafe.Pointer(&rows[0]))
-		at, old := s.find(t.hash(next.id), next.id)
+		at, old := s.find(t.hash(&next.id), &next.id)
 		*at = *next
 		if old[0] == 0 {
 			t.used[i]++

@@ -20,9 +20,9 @@ func marksOf[R Row](row R) uint64 {
 
 // Mark replaces the marks of an id's row, if it has one.
 func (t *Table[R]) Mark(id ID, marks uint64) {
-	h := t.hash(id)
+	h := t.hash(&id)
 	if s := t.shards[h%shardCount].Load(); s != nil {
-		if at, row := s.find(h, id); row[0] != 0 {
+		if at, row := s.find(h, &id); row[0] != 0 {
 			atomic.CompareAndSwapUint64(&at.row[0], row[0], row[0]&^Marks|marks)
 		}
 		runtime.KeepAlive(s)

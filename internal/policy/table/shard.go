@@ -32,7 +32,7 @@ func (s *shard[R]) home(hash uint64) int {
 }
 
 // find returns the slot of an id and its row, or the empty slot where it would go and the zero row.
-func (s *shard[R]) find(hash uint64, id ID) (at *slot[R], row R) {
+func (s *shard[R]) find(hash uint64, id *ID) (at *slot[R], row R) {
 	for i := s.home(hash); ; i++ {
 		if i == len(s.slots) {
 			i = 0
@@ -41,7 +41,7 @@ func (s *shard[R]) find(hash uint64, id ID) (at *slot[R], row R) {
 		if atomic.LoadUint64(&at.row[0]) == 0 {
 			return at, row
 		}
-		if at.id == id {
+		if at.id == *id {
 			for w := range len(row) {
 				row[w] = atomic.LoadUint64(&at.row[w])
 			}

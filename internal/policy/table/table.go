@@ -23,7 +23,6 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
-	"unsafe"
 
 	"github.com/tollgate/tollgate/internal/sys/prefetch"
 )
@@ -38,7 +37,7 @@ type Row interface{ ~[1]uint64 | ~[3]uint64 }
 
 const shardCount = 64
 
-// A Table is a map from ID to R. Only Get, Prefetch and the methods for marks may be called beside the writer.
+// A Table is a map from ID to R. Only Get, Locate, Prefetch, Find and the methods for marks may be called beside the writer.
 type Table[R Row] struct {
 	seed   [3]uint64 // ids may be chosen to collide
 	shards [shardCount]atomic.Pointer[shard[R]]
@@ -78,7 +77,7 @@ func capacity(shard, rows int) int {
 	return int(float64(rows)/(0.72+0.12*float64(shard)/shardCount)) + 64
 }
 
-func (t *Table[R]) hash(id ID) uint64 {
+func (t *Table[R]) hash(id *ID) uint64 {
 	high, low := bits.Mul64(binary.LittleEndian.Uint64(id[:])^t.seed[0], binary.LittleEndian.Uint64(id[8:])^t.seed[1])
 	high, low = bits.Mul64(high^low, t.seed[2])
 	return high ^ low
@@ -86,8 +85,32 @@ func (t *Table[R]) hash(id ID) uint64 {
 
 // Get returns the row of an id, or the zero row. A row of several words that is
 // being overwritten at that moment may come back mixed.
-func (t *Table[R]) Get(id ID) (row R) {
-	h := t.hash(id)
+func (t *Table[R]) Get(id ID) R { return t.Find(Hash(t.hash(&id)), &id) }
+
+// A Hash says where an id belongs in one table.
+type Hash uint64
+
+// Locate returns an id's hash, and where Find will begin to read. In a large table, fetching that is nearly all of the cost.
+func (t *Table[R]) Locate(id *ID) (Hash, prefetch.Address) {
+	hash := t.hash(id)
+	if s := t.shards[hash%shardCount].Load(); s != nil {
+		return Hash(hash), prefetch.At(&s.slots[s.home(hash)])
+	}
+	return Hash(hash), 0
+}
+
+// ProbeLines is how many cache lines from there hold the slots among which most rows are found.
+const ProbeLines = 3
+
+// Prefetch starts to fetch an id's slot.
+func (t *Table[R]) Prefetch(id ID) {
+	_, home := t.Locate(&id)
+	prefetch.Each([]prefetch.Address{home}, ProbeLines)
+}
+
+// Find is Get, after Locate.
+func (t *Table[R]) Find(hash Hash, id *ID) (row R) {
+	h := uint64(hash)
 	at := &t.shards[h%shardCount]
 	for {
 		s := at.Load()
@@ -102,23 +125,9 @@ func (t *Table[R]) Get(id ID) (row R) {
 	}
 }
 
-// Prefetch starts to fetch an id's slot. In a large table that is nearly all of
-// the cost of a Get, and the caller can do something else meanwhile.
-func (t *Table[R]) Prefetch(id ID) { t.prefetch(t.hash(id)) }
-
-// probeBytes covers the slots among which most rows are found.
-const probeBytes = 128
-
-func (t *Table[R]) prefetch(hash uint64) {
-	if s := t.shards[hash%shardCount].Load(); s != nil {
-		prefetch.Bytes(unsafe.Pointer(&s.slots[s.home(hash)]), probeBytes)
-		runtime.KeepAlive(s)
-	}
-}
-
 // Put sets the row of an id. The row's first word must not be zero.
 func (t *Table[R]) Put(id ID, row R) {
-	t.update(t.hash(id), id, func(R) R { return row })
+	t.update(t.hash(&id), id, func(R) R { return row })
 }
 
 // update replaces a row, unless change returns the zero row.
@@ -128,7 +137,7 @@ func (t *Table[R]) update(hash uint64, id ID, change func(old R) R) {
 		t.rebuild(i, t.living(s))
 	}
 	s := t.shards[i].Load()
-	at, old := s.find(hash, id)
+	at, old := s.find(hash, &id)
 	if row := change(old); row[0] != 0 {
 		if old[0] == 0 {
 			at.id = id
@@ -159,15 +168,16 @@ func (t *Table[R]) updatePart(part, parts int, ids []byte, change func(i int, ol
 		i    int
 		hash uint64
 	}
+	var homes [len(batch)]prefetch.Address
 	for i := 0; i < len(ids)/idSize; {
 		n := 0
 		for ; n < len(batch) && i < len(ids)/idSize; i++ {
-			if h := t.hash(ID(ids[i*idSize:])); int(h%shardCount)*parts/shardCount == part {
-				t.prefetch(h)
-				batch[n].i, batch[n].hash = i, h
+			if h, home := t.Locate((*ID)(ids[i*idSize:])); int(h%shardCount)*parts/shardCount == part {
+				batch[n].i, batch[n].hash, homes[n] = i, uint64(h), home
 				n++
 			}
 		}
+		prefetch.Each(homes[:n], ProbeLines)
 		for _, b := range batch[:n] {
 			t.update(b.hash, ID(ids[b.i*idSize:]), func(old R) R { return change(b.i, old) })
 		}
@@ -203,7 +213,7 @@ func (t *Table[R]) rebuild(i, living int) {
 	fresh := newShard[R](capacity(i, living))
 	for id, row := range t.shards[i].Load().all {
 		if !t.dead(row) {
-			at, _ := fresh.find(t.hash(id), id)
+			at, _ := fresh.find(t.hash(&id), &id)
 			*at = slot[R]{row, id}
 		}
 	}
