@@ -19,7 +19,6 @@ type Batch struct {
 	space    policy.Workspace
 	calls    []*policy.Call
 	verdicts []*policy.Verdict
-	accounts []uint32
 }
 
 // A Check is a call and its answer.
@@ -33,7 +32,6 @@ type Check struct {
 func (g *Gate) CheckAll(b *Batch, now clock.Instant) clock.Instant {
 	b.calls = b.calls[:0]
 	b.verdicts = b.verdicts[:0]
-	b.accounts = b.accounts[:0]
 	for _, c := range b.Checks {
 		c.Answer.begin(&c.Call, now)
 		b.calls = append(b.calls, &c.Call.Call)
@@ -43,14 +41,11 @@ func (g *Gate) CheckAll(b *Batch, now clock.Instant) clock.Instant {
 	view := g.mirror.view.Load() // in the order of judge
 	view.policy.DecideAll(b.calls, now.Wall, b.verdicts, &b.space)
 	now = g.clock.Now()
-	for _, v := range b.verdicts {
-		view.meter.Prefetch(v, now.Wall)
-		for _, l := range v.Limits {
-			b.accounts = append(b.accounts, l.Account)
-		}
+	for i := -2 * fetchAhead; i < 0; i++ {
+		g.fetchAfter(b.verdicts, i, now)
 	}
-	g.quota.Table().Prefetch(b.accounts)
-	for _, c := range b.Checks {
+	for i, c := range b.Checks {
+		g.fetchAfter(b.verdicts, i, now)
 		if tally := g.tallies.of(&b.Checks[0].Answer); c.Answer.tally != tally {
 			c.Answer.tally = tally
 		}
@@ -65,4 +60,25 @@ func (g *Gate) CheckAll(b *Batch, now clock.Instant) clock.Instant {
 		b.Checks[0].Answer.tally.observe(g.clock.Now().Mono-arrived, done)
 	}
 	return now
+}
+
+// fetchAhead is how many calls are charged in the time that a cache miss takes.
+const fetchAhead = 3
+
+// fetchAfter starts to fetch what charging and counting will touch, for the calls that come a little after the one at i.
+func (g *Gate) fetchAfter(verdicts []*policy.Verdict, i int, now clock.Instant) {
+	table := g.quota.Table()
+	if far := i + 2*fetchAhead; far < len(verdicts) {
+		v := verdicts[far]
+		for l := range v.Limits {
+			table.PrefetchHead(v.Limits[l].Account)
+		}
+		g.mirror.view.Load().meter.Prefetch(v, now.Wall)
+	}
+	if near := i + fetchAhead; 0 <= near && near < len(verdicts) {
+		v := verdicts[near]
+		for l := range v.Limits {
+			table.PrefetchBalance(v.Limits[l].Account, now)
+		}
+	}
 }

@@ -125,7 +125,7 @@ func (t *Table) withLoanBalance(epoch uint64, l *nodev1.Loan, now clock.Instant,
 // The caller must send them once, or lose them.
 func (t *Table) Give(loans *nodev1.Loans, now clock.Instant) {
 	for _, l := range loans.Loans {
-		t.prefetch(l.Account)
+		t.prefetchAllBalances(l.Account)
 	}
 	for _, l := range loans.Loans {
 		needed, likely := max(l.Units, 0), max(l.Likely, 0)

@@ -159,8 +159,8 @@ type correction struct {
 
 // correctionOf returns the correction of a window, which is zero if there is none.
 func (a *book) correctionOf(number uint32) correction {
-	if c := a.corrections[number%2]; c.number == number {
-		return c
+	if c := &a.corrections[number%2]; a.hasCorrections && c.number == number {
+		return *c
 	}
 	return correction{}
 }
@@ -186,6 +186,7 @@ func (t *Table) showGrants(bill *Bill) {
 func (t *Table) Correct(id uint32, w account.Window, d long.Division) {
 	t.withLong(id, w, func(a *book, b *balance) {
 		a.corrections[b.number%2] = correction{number: b.number, lost: d.Lost, granted: d.Granted}
+		a.hasCorrections = a.hasCorrections || d.Lost != 0 || d.Granted != 0
 	})
 }
 

@@ -111,7 +111,7 @@ func (t *Table) open(a *book, b *balance) {
 			final = final && sealed
 		}
 	}
-	closed := a.terms.ClosedFor(w) && !a.isBucket // a bucket fills all the same
+	closed := a.closing && a.terms.ClosedFor(w) && !a.isBucket // a bucket fills all the same
 	if closed {
 		due, final = min(due, b.issued), false
 	}
