@@ -29,7 +29,7 @@ const (
 var patience = [ranks]struct{ wait, standing time.Duration }{
 	flooding: {10 * time.Millisecond, 20 * time.Millisecond},
 	heavy:    {20 * time.Millisecond, 40 * time.Millisecond},
-	ordinary: {30 * time.Millisecond, 70 * time.Millisecond},
+	ordinary: {30 * time.Millisecond, 80 * time.Millisecond},
 }
 
 const (
@@ -85,12 +85,14 @@ func (s *Shedder) Begin(waited, now time.Duration) (pressed bool) {
 // Sheds reports whether to refuse a call. Its credential may be in any form, such as a whole Authorization header,
 // as long as Learn is given the same.
 func (s *Shedder) Sheds(credential []byte) bool {
-	tenant := s.Tenants.of(credential)
 	if s.unranked--; s.unranked < 0 {
 		s.unranked = rand.IntN(2*sampleEvery - 1) // a fixed stride could keep missing a tenant
-		s.Tenants.sample(tenant)
+		s.Tenants.sample(s.Tenants.of(credential))
 	}
-	r, price := s.busiest.rankOf(tenant), s.RefusalsPerDecision
+	r, price := ordinary, s.RefusalsPerDecision
+	if len(*s.busiest) > 0 { // to look a credential up can cost a cache miss
+		r = s.busiest.rankOf(s.Tenants.of(credential))
+	}
 	if r != ordinary {
 		price *= keptForOrdinary
 	}

@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	refusalsPerDecision = 8    // which cost about the same
+	refusalsPerDecision = 5    // which cost about the same
 	maxShed             = 1024 // calls, between two readings of the clock
 )
 
