@@ -225,7 +225,6 @@ func TestNoHistoryOfAbsenteesAndLossesOverspends(t *testing.T) {
 func TestALoweringCountsWhatAGateSpentJustBeforeAPause(t *testing.T) {
 	w, _ := withAbsentee(t, 2)
 	w.run(time.Minute)
-	w.faultless = true
 	w.put(0, terms{limit: 700})
 	w.run(5 * time.Second)
 	w.named("east/gate-0").spends(640)
@@ -257,11 +256,11 @@ func TestRateLimitCountsWhatAPausedGateMayGiveBack(t *testing.T) {
 	}
 }
 
-// The lowering has excused the dead gate's loss, so its return could give the tenant nothing.
+// The window is so far above its new limit that the dead gate's return could give the tenant nothing.
 func TestATenantDoesNotWaitForAnAbsenteeThatHasNothingToGiveBack(t *testing.T) {
 	w, g := withAbsentee(t, 1)
 	g.vanish()
-	w.put(0, terms{limit: 500})
+	w.put(0, terms{limit: 30})
 	w.run(5 * time.Second)
 	w.killRegion("east") // so that no gate can tell by itself that the window is spent
 	w.named("east/gate-0").spendAll(0)

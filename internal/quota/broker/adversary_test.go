@@ -43,7 +43,6 @@ func TestNoHistoryWithoutFaultsPassesALoweredLimit(t *testing.T) {
 
 func playLowerings(t quotasim.Tester, seed uint64, tell func(string)) {
 	a := &adversary{world: newWorld(t, seed, day, []int{2, 3, 5, 5}[seed%4], 1+int(seed/4%2)), tell: tell}
-	a.faultless = true
 	limit, cost := one[int64](a, 300, 1000, 2500, 20000, 1_000_000), one[int64](a, 1, 1, largestCost)
 	a.putPlan(1, terms{limit: limit, cost: cost})
 	a.join(0, 1)

@@ -49,6 +49,7 @@ type Broker struct {
 
 	doubts
 	closings
+	settling
 	trades
 }
 
@@ -95,9 +96,8 @@ type windowState struct {
 
 	// giving is the sum of the gifts in commands that the log has neither applied nor passed over.
 	giving int64
-	// stated is the highest limit that such commands say the broker lends under. statedIn is the sequence number of the last of them.
-	stated   int64
-	statedIn uint64
+	// toReport is what the log must know the region to have spent, before it may hear that a lowering is settled (settling.go).
+	toReport int64
 
 	// The rest has no bearing on the bound.
 
@@ -111,8 +111,6 @@ type windowState struct {
 type position struct {
 	spender     uint32
 	spent, mark int64
-	// limit is the account's limit when the spender last reported.
-	limit int64
 	// promised is the part of the mark that was granted to calls which were waiting. It has most likely been spent by now.
 	promised int64
 	// recalled is set once the spender has been asked to give back its units, until it next reports.
@@ -157,7 +155,7 @@ func (b *Broker) follow(updates []*nodev1.LedgerUpdate, now clock.Instant) {
 				b.claimHome(a, now)
 			}
 		}
-		if len(u.Slots) > 0 {
+		if len(u.Slots) > 0 || u.Long.GetFormat() != 0 {
 			b.sweepAgain()
 		}
 		for _, row := range u.Long.GetShares() {

@@ -186,13 +186,6 @@ func (b *Broker) finalUse(a *long.Account, w account.Window, missing bool) *node
 			use.InHand += p.mark - p.spent
 		}
 	}
-	if use.InHand > 0 {
-		// Even the present limit is named, since it may be lowered while the command is on its way.
-		use.Held, use.HeldUnder = b.heldUnder(ws, a.Limit+1)
-		if use.Held == 0 {
-			use.Held, use.HeldUnder = b.heldUnder(ws, a.Limit)
-		}
-	}
 	return use
 }
 
@@ -209,16 +202,6 @@ func (b *Broker) holdings(a *long.Account, w account.Window, absentees []uint32)
 		}
 	}
 	return all
-}
-
-// heldUnder returns what the closing spenders had in hand when they last reported under a limit of at least so much, and the lowest of those limits.
-func (b *Broker) heldUnder(ws *windowState, least int64) (units, limit int64) {
-	for _, p := range ws.positions {
-		if s := b.spenders[p.spender]; s.closing && !s.handedOver && p.mark > p.spent && p.limit >= least {
-			units, limit = units+p.mark-p.spent, min(cmp.Or(limit, p.limit), p.limit)
-		}
-	}
-	return units, limit
 }
 
 // hasSpenders reports whether any spender that this broker has heard from is still open.

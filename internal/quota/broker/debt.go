@@ -18,7 +18,7 @@ import (
 // which leaves 40 for the other two. Each of them then uses two thirds of its share.
 //
 // That holds only while regions know of each other's debts, and a transfer can upset it. So brokers also settle the debts at once:
-// each reports what it has spent and gives up the part that it may not use, and the log pays the debtors (Ledger.payDebts).
+// each reports what it has spent and gives up the part that it may not use, and the log pays the debtors (long/transfer.go).
 
 // A fraction is between zero and one.
 type fraction struct{ numerator, denominator int64 }
@@ -57,6 +57,21 @@ func usablePart(d long.Division, spent [account.MaxRegions]int64) fraction {
 	return part
 }
 
+// assumeTheWorst raises what the other regions have spent of a lowered window to the most that they may have.
+// It reports whether any of them is then in debt.
+func (b *Broker) assumeTheWorst(a *long.Account, w account.Window, d long.Division, spent *[account.MaxRegions]int64) (debts bool) {
+	if !b.long.Lowered(a, w) {
+		return false
+	}
+	for region, share := range d.Shares {
+		if region != b.region && b.long.Region(region) != nil {
+			spent[region] = b.long.MostSpent(a, w, region, share)
+			debts = debts || spent[region] > share
+		}
+	}
+	return debts
+}
+
 // withhold cuts a view down to the usable part of the region's share. idle says that no units are in gates' hands or on their way.
 func (v *view) withhold(usable fraction, share int64, idle bool) {
 	mayUse := max(usable.times(share), v.spent)
@@ -77,7 +92,10 @@ func (v *view) withhold(usable fraction, share int64, idle bool) {
 
 // settle does a broker's part in paying a window's debts, if it has any.
 func (b *Broker) settle(a *long.Account, w account.Window, ws *windowState, v view, now clock.Instant) {
-	if !v.inDebt || !b.hasBegun(w, now) || b.long.Closed(a, w) {
+	if !v.settled && (v.inDebt || len(ws.positions) > 0) { // to look again, when the other regions have settled or are late
+		b.enqueue(unsettled, a, ws, now)
+	}
+	if !v.holdsBack && v.free >= 0 || !b.hasBegun(w, now) || b.long.Closed(a, w) {
 		return
 	}
 	// What was granted before this broker knew of the debts may be too much, and may have been spent since.
@@ -91,12 +109,12 @@ func (b *Broker) settle(a *long.Account, w account.Window, ws *windowState, v vi
 }
 
 // awaitsPayment reports whether the reserve has units while some region has debts. The log pays those at any change to the window.
-func (b *Broker) awaitsPayment(v view) bool { return v.inDebt && v.Reserve > 0 }
+func (b *Broker) awaitsPayment(v view) bool { return v.inDebt && v.settled && v.Reserve > 0 }
 
 // payment returns the region's part of a window's debts. It is zero while a region that should pay too is out of reach,
 // since the others would pay in its place, and be left with nothing.
 func (b *Broker) payment(a *long.Account, w account.Window, v view) int64 {
-	if v.owed == 0 || v.ownLeft <= 0 {
+	if v.owed == 0 || v.ownLeft <= 0 || !v.settled {
 		return 0
 	}
 	for region, share := range b.long.Divide(a, w).Shares {
@@ -129,9 +147,8 @@ func (b *Broker) followEdit(a *long.Account, now clock.Instant) {
 		}
 		ws := b.window(a, w)
 		v := b.viewOf(a, w, ws)
-		if b.settle(a, w, ws, v, now); v.unheard {
-			b.enqueue(routine, a, ws, now)
-		}
+		b.settle(a, w, ws, v, now)
+		b.awaitReport(a, w, ws, now)
 		b.queueRaise(a, w, ws, v, now)
 		if a.Share(w, b.region).Moved > 0 {
 			b.enqueue(afterRequest, a, ws, now) // what it was sent may now be most of the limit

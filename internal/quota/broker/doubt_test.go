@@ -220,7 +220,7 @@ func TestOnlyTheLastBrokerToHearAGateCanCloseIt(t *testing.T) {
 	w.named("west/gate-0").spends(50)
 }
 
-func TestADeadGatesSeatCountsAgainstTheLimitThatItWasGrantedUnder(t *testing.T) {
+func TestADeadGatesSeatCountsInFullAgainstALowerLimit(t *testing.T) {
 	for _, after := range []time.Duration{0, time.Second, 3 * time.Second, 3100 * time.Millisecond, 10 * time.Second} {
 		w := newWorld(t, 1, day, 5, 2)
 		w.put(0, terms{limit: 1_000_000})
@@ -229,7 +229,7 @@ func TestADeadGatesSeatCountsAgainstTheLimitThatItWasGrantedUnder(t *testing.T) 
 		w.run(5 * time.Second) // every gate takes a seat of 500
 		w.named("west/gate-0").kill()
 		w.run(after)
-		w.put(0, terms{limit: 400})
+		w.put(0, terms{limit: 900})
 		w.run(10 * time.Second)
 		w.gates[0].spends(399)
 	}

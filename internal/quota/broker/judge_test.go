@@ -63,6 +63,7 @@ type allowance struct {
 	tenantWindow
 	from        account.Time
 	most, spent int64
+	exact       bool // no call may take the window above most, whatever has failed; format 8 does not promise that
 }
 
 // A harm is what has befallen a gate, and so what its region may lose by it.
@@ -118,7 +119,7 @@ func (w *world) checkBound(k tenantWindow, r *windowRecord, cost int64) {
 				w.Fatalf("overspent: tenant %d was allowed %d more units, from 5 s after its limit was lowered to %d, with a grant of %d", k.tenant, a.spent, a.most, w.grantedUnder(k, a.most))
 			}
 		} else if a.tenantWindow == k && w.now() >= a.from && r.granted+r.grantedEarlier == 0 {
-			if w.faultless && r.allowed > a.most {
+			if a.exact && r.allowed > a.most {
 				w.Fatalf("overspent: a call took tenant %d to %d units, over 5 s after its limit was lowered to %d\n%s", k.tenant, r.allowed, a.most, w.describe(k.tenant))
 			}
 			if a.spent += cost; a.spent > a.most {
@@ -152,7 +153,7 @@ func (w *world) noteEdit(old, next *policy) {
 	}
 	for tenant, l := range next.limits {
 		if l.account != 0 && (l.limit < old.limits[tenant].limit || old.limits[tenant].account == 0) {
-			w.afterLowering = append(w.afterLowering, &allowance{tenantWindow{tenant, w.period.At(w.now())}, w.now().Add(5 * time.Second), l.limit, 0})
+			w.afterLowering = append(w.afterLowering, &allowance{tenantWindow{tenant, w.period.At(w.now())}, w.now().Add(5 * time.Second), l.limit, 0, !w.inFormat8})
 		}
 	}
 }
@@ -254,6 +255,9 @@ func (w *world) beyondShares(k tenantWindow, limit int64) (units int64) {
 	// Openings are whole grains, and the usual region can get the part of a grain that each of the others is short of.
 	regions := int64(w.Ledger.Long().Divide(a, k.Window).Regions)
 	grain := a.GrainIn(k.Window)
+	if !w.inFormat8 { // the units may have been spent before a lowering
+		limit = w.highest(k.tenant, k.Start.Add(-long.NearEdge))
+	}
 	opening := limit/regions + grain
 	if a.UsualRegion() >= 0 {
 		opening = max(opening, limit*58/100+(regions-1)*grain)

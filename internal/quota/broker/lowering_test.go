@@ -176,10 +176,10 @@ func TestALoweringAfterAPowerLossLeavesWhatTheUsualRegionDidNotHold(t *testing.T
 	w.named("west/gate-0").allows(12)
 	w.run(15 * time.Second)
 	w.killRegion("west")
-	w.put(0, terms{limit: 100})
+	w.put(0, terms{limit: 800})
 	w.run(5 * time.Second)
-	if got := w.named("east/gate-0").spendAll(0); got < 88*43/100 {
-		t.Errorf("the tenant got %d of the 88 units that were left\n%s", got, w.describe(0))
+	if got := w.named("east/gate-0").spendAll(0); got < 800-570 {
+		t.Errorf("the tenant got %d of 800, though the region held at most 570\n%s", got, w.describe(0))
 	}
 }
 
@@ -193,19 +193,18 @@ func TestALoweringWhileTheUsualRegionIsDownLeavesWhatThatDidNotHold(t *testing.T
 	w.named("west/gate-0").kill()
 	w.named("west/keeper").kill()
 	w.run(10 * time.Second)
-	w.put(0, terms{limit: 100})
+	w.put(0, terms{limit: 800})
 	w.run(5 * time.Second)
 	w.startKeeper("west/keeper")
 	w.startGate("west/gate-0")
 	w.run(10 * time.Second)
-	if got := w.named("east/gate-0").spendAll(0); got < 88*43/100 {
-		t.Errorf("the tenant got %d of the 88 units that were left\n%s", got, w.describe(0))
+	if got := w.named("east/gate-0").spendAll(0); got < 800-570 {
+		t.Errorf("the tenant got %d of 800, though the region held at most 570\n%s", got, w.describe(0))
 	}
 }
 
 func TestABrokerThatHearsOfALoweringAfterItsGateReportsWhatWasSpent(t *testing.T) {
 	w := newWorld(t, 1, day, 3, 1)
-	w.faultless = true
 	w.put(0, terms{limit: 1_000_000})
 	w.run(time.Second)
 	for range 30 { // the log hears of a large limit's calls only after a minute
@@ -386,7 +385,7 @@ func TestALossIsNotSpreadUnderALimitThatThePlanHadBeforeTheTenantJoined(t *testi
 	w.named("east/gate-0").spendAll(0)
 }
 
-// The broker's word that it lends under 1,000 reaches the log after a lowering and a raise. The broker has heard only of the lowering.
+// The broker hears of a lowering, and of neither the raise nor the lowering that follow it.
 func TestWhatALaggingBrokerLentAmidEditsIsNotLentAgainAfterItsPowerLoss(t *testing.T) {
 	w := newWorld(t, 1, day, 5, 1)
 	g, keeper := w.named("west/gate-0"), w.named("west/keeper")
@@ -400,9 +399,7 @@ func TestWhatALaggingBrokerLentAmidEditsIsNotLentAgainAfterItsPowerLoss(t *testi
 	w.put(0, terms{limit: 1000})
 	w.run(20 * time.Millisecond)
 	g.allows(1)
-	if !w.runUntil(10*time.Second, func() bool { return keeper.IsStatingLimit(1000) }) {
-		t.Fatal("the broker never told the log of the raise")
-	}
+	w.run(2 * time.Second)
 	w.put(0, terms{limit: 200})
 	w.run(20 * time.Millisecond)
 	keeper.deafUntil = w.mono + time.Hour
@@ -525,8 +522,8 @@ func TestNoHistoryOfEditsAndRepeatedLossesOverspends(t *testing.T) {
 	})
 }
 
-// loseAroundALowering plays a story in which the west loses power, and 1,000 is lowered to 500. The other regions' part must be left.
-func loseAroundALowering(t *testing.T, story func(*world)) {
+// loseAroundALowering plays a story in which the west loses power, and 1,000 is lowered to 500. The tenant must get so many calls in all.
+func loseAroundALowering(t *testing.T, least int64, story func(*world)) {
 	w := newWorld(t, 1, day, 5, 1)
 	w.put(0, terms{limit: 1000})
 	w.run(time.Second)
@@ -536,10 +533,13 @@ func loseAroundALowering(t *testing.T, story func(*world)) {
 	w.startGate("west/gate-0")
 	w.run(10 * time.Second)
 	w.named("east/gate-0").spendAll(0)
-	if got := w.record(0, day.At(w.now())).allowed; got < 500*43/100 {
+	if got := w.record(0, day.At(w.now())).allowed; got < least {
 		t.Errorf("the tenant got %d calls in all, of a limit of 500\n%s", got, w.describe(0))
 	}
 }
+
+// heldByWest is the share of 1,000 that makeWestUsual leaves the west with.
+const heldByWest = 431
 
 func (w *world) makeWestUsual() {
 	w.named("west/gate-0").allows(12)
@@ -552,8 +552,8 @@ func (w *world) killWest() {
 }
 
 // This is the control of the three tests below.
-func TestALossJustBeforeALoweringLeavesTheOtherRegionsPart(t *testing.T) {
-	loseAroundALowering(t, func(w *world) {
+func TestALossJustBeforeALoweringLeavesWhatTheRegionDidNotHold(t *testing.T) {
+	loseAroundALowering(t, 500-heldByWest, func(w *world) {
 		w.makeWestUsual()
 		w.killWest()
 		w.put(0, terms{limit: 500})
@@ -561,16 +561,16 @@ func TestALossJustBeforeALoweringLeavesTheOtherRegionsPart(t *testing.T) {
 }
 
 func TestALossJustAfterAConfirmedLoweringLeavesTheOtherRegionsPart(t *testing.T) {
-	loseAroundALowering(t, func(w *world) {
+	loseAroundALowering(t, 500*43/100, func(w *world) {
 		w.makeWestUsual()
 		w.put(0, terms{limit: 500})
-		w.runUntil(time.Second, func() bool { return w.Ledger.Long().Account(1).Share(day.At(w.now()), 1).LentUnder == 500 })
+		w.runUntil(time.Second, func() bool { return w.Ledger.Long().Region(1).Settled != 0 })
 		w.killWest()
 	})
 }
 
-func TestALossWithASurvivingGateAndALoweringLeavesTheOtherRegionsPart(t *testing.T) {
-	loseAroundALowering(t, func(w *world) {
+func TestALossWithASurvivingGateAndALoweringLeavesWhatTheRegionDidNotHold(t *testing.T) {
+	loseAroundALowering(t, 500-heldByWest, func(w *world) {
 		survivor := w.startGate("west/gate-1")
 		w.makeWestUsual()
 		w.killWest()
@@ -583,8 +583,8 @@ func TestALossWithASurvivingGateAndALoweringLeavesTheOtherRegionsPart(t *testing
 	})
 }
 
-func TestALossWithAGrantAndALoweringLeavesTheOtherRegionsPart(t *testing.T) {
-	loseAroundALowering(t, func(w *world) {
+func TestALossWithAGrantAndALoweringLeavesWhatTheRegionDidNotHold(t *testing.T) {
+	loseAroundALowering(t, 500-heldByWest, func(w *world) {
 		w.killRegion("west")
 		w.reopen(0)
 		w.run(time.Second)

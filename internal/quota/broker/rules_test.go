@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/tollgate/tollgate/lab/plant/overlay"
@@ -20,7 +21,7 @@ var takeOut = flag.Bool("rules", false, "take each rule out in turn, and expect 
 // A rule is a piece of the product's code, and what to put in its place to do without it.
 type rule struct{ name, file, with, without string }
 
-// The numbers are those of the package comment.
+// The numbers are those of the package comment. The rules that only format 8 has are held by the digest of its ledger.
 var rules = []rule{
 	{"1: only the answer to the latest request raises a mark", "broker/spender.go", " || reply.Sequence != r.Sequence", ""},
 	{"1: a request that was overtaken lowers none", "broker/serve.go", "request.Sequence <= s.sequence:", "false:"},
@@ -29,11 +30,11 @@ var rules = []rule{
 	{"2: marks count against the share", "broker/view.go", " - used - marks", " - used - known"},
 	{"2: so does what closed spenders used", "broker/view.go", " - used - marks", " - marks"},
 	{"2: and what is being given", "broker/view.go", "used - marks - ws.giving", "used - marks"},
-	{"2: regions make up for debts after a lowering", "broker/view.go", "if debts {", "if debts && false {"},
-	{"2: and settle them", "broker/debt.go", "if !v.inDebt ||", "if true ||"},
-	{"2: a region lends only its opening until the log knows that it has heard of one", "broker/view.go", "min(v.free, most-used-marks)", "max(v.free, min(most, 0))"},
-	{"2: even if its word of a higher limit is still on its way", "long/division.go", "max(s.LentUnder, stating)", "s.LentUnder"},
-	{"2: and less what it has lost already", "long/division.go", " - l.costOfLoss(a, w, region, s), true", ", true"},
+	{"2: regions make up for debts after a lowering", "broker/view.go", "if v.holdsBack {", "if false {"},
+	{"2: and settle them", "broker/debt.go", "if !v.holdsBack && v.free >= 0 ||", "if true ||"},
+	{"2: a region that has yet to settle one counts as having spent its old share", "long/settling.go", "share+l.beyondShare(a, w, region)", "share"},
+	{"2: it settles only once the log knows what it has spent", "broker/settling.go", "return ws.toReport == 0", "return true"},
+	{"2: and its broker has every mark", "broker/settling.go", " || len(b.missing) > 0", ""},
 	{"2: a spender that is closing is granted nothing", "broker/serve.go", "s != nil && !s.closing && (", "s != nil && ("},
 	{"2: a deleted account has no later windows", "broker/serve.go", " || a.ClosedFor(w)", ""},
 	{"2: nor does one that counts from zero", "broker/serve.go", "m.Created > a.Created", "false"},
@@ -55,15 +56,16 @@ var rules = []rule{
 	{"4: the log takes no command of an earlier broker", "long/tenure.go", "r.Tenure == c.Tenure && r.Broker.Incarnation == c.Sender", "r.Tenure >= c.Tenure && e.Keeper == r.Name+\"/keeper\""},
 	{"4: or one that it has applied or passed over", "long/tenure.go", " && r.Applied < c.Sequence", ""},
 	{"4: it records what a dead gate may have spent", "long/tenure.go", "account.Bounded(s.Lost + account.Bounded(use.Lost))", "s.Lost"},
-	{"4: and sets that against the limit that it was spent under", "long/division.go", "shrinkage, s.LostLately)", "shrinkage, 0)"},
-	{"4: but not against a limit that the broker did not go by", "long/tenure.go", "min(use.Ceiling, l.ceiling(a, w))", "l.ceiling(a, w)"},
-	{"4: it spreads a loss only under a limit that the broker went by", "long/tenure.go", "min(lentUnder, s.LostUnder)", "max(s.LostUnder, lentUnder)"},
-	{"4: and goes by a doubt's limit only for the spenders that it covers", "long/doubt.go", "d := l.doubt(a, w, region); d.GetLentUnder()", "d := s.Doubt; d.GetLentUnder()"},
-	{"4: and not what other gates lost under a lower one", "long/tenure.go", "if lentUnder > s.LentUnder {", "if false {"},
+	{"4: a lowering excuses none of that", "long/division.go", "if l.Deal.InFormat8() {", "if true {"},
+	{"format 8: the log sets a loss against the limit that it was spent under", "long/division.go", ", s.LostLately)", ", 0)"},
+	{"format 8: but not against a limit that the broker did not go by", "long/tenure.go", "min(use.Ceiling, l.ceiling(a, w))", "l.ceiling(a, w)"},
+	{"format 8: it spreads a loss only under a limit that the broker went by", "long/format8.go", "min(lentUnder, s.LostUnder)", "max(s.LostUnder, lentUnder)"},
+	{"format 8: and goes by a doubt's limit only for the spenders that it covers", "long/format8.go", "d := l.doubt(a, w, region); d.GetLentUnder()", "d := s.Doubt; d.GetLentUnder()"},
+	{"format 8: and not what other gates lost under a lower one", "long/format8.go", "if lentUnder > s.LentUnder {", "if false {"},
 	{"4: an absentee gives back only what it did not spend", "long/absentee.go", "account.Bounded(s.Used+more), account.Bounded(s.Spent+more)", "s.Used, account.Bounded(s.Spent+0*more)"},
-	{"4: and not out of a later loss, if a lowering had excused its own", "long/division.go", "s.Lost -= l.Returnable(s, region)", "s.Lost -= 0"},
-	{"4: or out of one that was spread", "long/tenure.go", " + l.Returnable(s, region)", ""},
-	{"4: and its return hides no later loss", "long/absentee.go", "max(s.Doubt.Lost-h.Units, 0)", "s.Doubt.Lost + 0"},
+	{"format 8: and not out of a later loss, if a lowering had excused its own", "long/division.go", "s.Lost -= l.Returnable(s, region)", "s.Lost -= 0"},
+	{"format 8: or out of one that was spread", "long/format8.go", " + l.Returnable(s, region)", ""},
+	{"format 8: and its return hides no later loss", "long/absentee.go", "max(s.Doubt.Lost-h.Units, 0)", "s.Doubt.Lost + 0"},
 	{"4: a gate that is partly recorded spends no more as that spender", "broker/spender.go", "(listed == nil || listed.Recorded != 0)", "(listed == nil)"},
 	{"4: the log takes a share only if no gate can have any of it", "long/transfer.go", "account.Time(r.GetHorizon()) < a.DealtAt(w) ||", "l.Silent(region) ||"},
 	{"4: a restore closes the windows in use", "long/record.go", "return l.Deal.Closed(w) && ", "return false && "},
@@ -79,8 +81,15 @@ func TestEveryRuleIsNeeded(t *testing.T) {
 				return
 			}
 			var out []byte
-			for _, tests := range []string{"-skip=TestEveryRule|TestTranscripts|TestAMonth|TestNoHistory|Fuzz" + expectedFailures(t), "-run=TestNoHistory"} { // the stories are quicker
-				out, _ = exec.CommandContext(t.Context(), "go", "test", "-overlay", without, "-vet=off", "-timeout=50m", tests, ".", "-histories=3000", "-failures=1").CombinedOutput()
+			for _, tests := range [][]string{ // the quickest first
+				{"-run=AsItWasReleased", "../ledger", "../long"},
+				{"-skip=TestEveryRule|TestTranscripts|TestAMonth|TestNoHistory|Fuzz" + expectedFailures(t), ".", "-histories=3000", "-failures=1"},
+				{"-run=TestNoHistory", ".", "-histories=3000", "-failures=1"},
+			} {
+				if isDigest := tests[1] != "."; isDigest != strings.HasPrefix(r.name, "format 8:") {
+					continue
+				}
+				out, _ = exec.CommandContext(t.Context(), "go", append([]string{"test", "-overlay", without, "-vet=off", "-timeout=50m"}, tests...)...).CombinedOutput()
 				if caught := regexp.MustCompile(`FAIL: Test\w+.*\n.*`).Find(out); caught != nil {
 					t.Logf("%s", caught)
 					return

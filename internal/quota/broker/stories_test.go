@@ -166,7 +166,7 @@ func TestATenantLosesOnlyARegionsPartThoughItsPlanWasLoweredBeforeAndAfterItJoin
 
 	w.putPlan(1, terms{limit: 1000})
 	w.run(time.Second)
-	east.spends(500 - 50)
+	east.spends(1000 - 50 - 50)
 }
 
 func TestALimitThatATenantNeverHadExcusesNoLoss(t *testing.T) {
@@ -180,7 +180,7 @@ func TestALimitThatATenantNeverHadExcusesNoLoss(t *testing.T) {
 	w.killRegion("west")
 	w.putPlan(1, terms{limit: 98})
 	w.run(time.Second)
-	w.named("east/gate-0").spends(49)
+	w.named("east/gate-0").spends(98 - 50)
 }
 
 func TestARaiseOfThePlanThatATenantLeavesInTheSameChangeExcusesNoLoss(t *testing.T) {
@@ -224,6 +224,7 @@ func TestAPlanThatATenantJoinsWhileGatesAreMissingExcusesNoLoss(t *testing.T) {
 func TestALoweringJustAfterAnEdgeKeepsTheCeilingOfTheLastWindow(t *testing.T) {
 	w := newWorld(t, 1, day, 2, 1)
 	w.put(0, terms{limit: 1000})
+	w.cut["east"] = true // so that it settles nothing
 	w.put(0, terms{limit: 100})
 	last := day.At(w.now())
 	w.leap(last.End.Add(time.Second))

@@ -16,12 +16,10 @@ type view struct {
 	// free is what the broker may grant, and spare what it may give to another region.
 	// They differ only after a lowering, when they can also be negative.
 	free, spare int64
-	// lendable is the part of free that may be granted at once. It is less only while unheard is set, which is
-	// from a lowering until the log has heard that the broker knows of it (long.Share.LentUnder).
+	// lendable is the part of free that may be granted at once.
 	lendable int64
-	unheard  bool
 	// From a raise until the log has heard that the broker lends it, raiseTo is what the log must hear. Meanwhile
-	// lendable is also at most underCap, and so is any gift. Otherwise both are zero.
+	// lendable is at most underCap, and so is any gift. Otherwise both are zero.
 	raiseTo, underCap int64
 
 	spent         int64 // what this region is known to have spent
@@ -37,11 +35,13 @@ type view struct {
 	// ownLeft is what this one has, and owed is how much of the credit must be given up before the debts are paid.
 	inDebt                bool
 	credit, ownLeft, owed int64
+	// holdsBack is set while there are debts, or may be. They are paid only once settled is set too (long.Record.Settled).
+	holdsBack, settled bool
 
 	tuning.ShareState
 }
 
-// viewOf works out how a window stands. The bound rests only on the first value that it gives to view.free, and after an edit on view.lendable.
+// viewOf works out how a window stands. The bound rests only on the first value that it gives to view.free, and after a raise on view.lendable.
 func (b *Broker) viewOf(a *long.Account, w account.Window, ws *windowState) view {
 	var spent [account.MaxRegions]int64
 	for region, s := range a.Shares(w) {
@@ -91,7 +91,8 @@ func (b *Broker) viewOf(a *long.Account, w account.Window, ws *windowState) view
 	b.describeHome(a, &v.ShareState)
 	v.reached = v.Left < a.Cost && v.Left+b.long.Regainable(a, w) < a.Cost
 	v.inDebt, v.owed = debts, max(v.credit-v.Left, 0)
-	if debts {
+	v.holdsBack, v.settled = b.assumeTheWorst(a, w, division, &spent) || debts, b.long.Settled(a, w)
+	if v.holdsBack {
 		v.withhold(usablePart(division, spent), division.Shares[b.region], inHand+promised+ws.giving == 0)
 	}
 	if a.RestartedSince(b.long.Time) { // the log would pass over a gift
@@ -99,9 +100,6 @@ func (b *Broker) viewOf(a *long.Account, w account.Window, ws *windowState) view
 	}
 	v.Held = v.free + inHand
 	v.lendable = v.free
-	if most, ok := b.long.LendableUnheard(a, w, b.region, b.stating(ws)); ok {
-		v.lendable, v.unheard = min(v.free, most-used-marks), true
-	}
 	if most, ceiling, capped := b.long.LendableUnderCap(a, w, b.region); capped {
 		v.raiseTo, v.underCap = ceiling, most-marks-excused-ws.giving
 		v.lendable = min(v.lendable, v.underCap)

@@ -58,17 +58,17 @@ func (l *Record) Divide(a *Account, w account.Window) Division {
 	return d
 }
 
-// costOfLoss returns how much smaller a region's share of the present limit is for what it has lost. For example, a region
-// that lost 500 of an opening of 500, under a limit of 1,000, loses only its opening of 50 under a limit of 100.
+// costOfLoss returns how much smaller a region's share is for what it has lost. Lost units may have been spent, so they count in full
+// against a lower limit too. Only those that an operator has replaced shrink, together with the grant.
 func (l *Record) costOfLoss(a *Account, w account.Window, region int, s Share) int64 {
 	if s.LostUnder <= a.Limit {
 		return s.Lost
 	}
-	regions := l.regionsDealt(a, w)
-	shrinkage := a.openings(s.LostUnder, w, regions)[region] - a.openings(a.Limit, w, regions)[region]
 	granted := grantedUnder(s.Grant, a.Limit)
-	shrinkage += grantedUnder(s.Grant, s.LostUnder) - granted
-	cost := max(s.Lost-shrinkage, s.LostLately)
+	cost := s.Lost - (grantedUnder(s.Grant, s.LostUnder) - granted)
+	if l.Deal.InFormat8() {
+		cost = max(cost-l.shrinkage(a, w, region, s.LostUnder), s.LostLately)
+	}
 	return max(cost, min(granted, s.Lost)) // or a grant would outlast the loss that it made up for
 }
 
@@ -91,9 +91,10 @@ func (l *Record) exposureUnder(ceiling int64, a *Account, w account.Window, regi
 	if l.Closed(a, w) {
 		return 0, 0
 	}
-	s := a.Share(w, region)
+	s, highest := a.Share(w, region), l.ceilingIn(a, w, region)
+	ceiling = min(ceiling, highest)
 	opening := a.openings(ceiling, w, l.regionsDealt(a, w))[region]
-	if ceilingOf(a.terms, w) > 0 || ceilingOf(l.slots[a.Slot], w) > 0 {
+	if l.inFormat8For(a.terms, w, region) || l.inFormat8For(l.slots[a.Slot], w, region) {
 		// A lowering may have excused the absentees' loss, and a broker may then have lent as if there were none.
 		s.Lost -= l.Returnable(s, region)
 	}
@@ -153,16 +154,4 @@ func (a *Account) GrainIn(w account.Window) int64 {
 		return cmp.Or(a.terms.GetGrainBefore(), a.Grain)
 	}
 	return cmp.Or(a.terms.GetGrain(), a.Grain)
-}
-
-// LendableUnheard returns the most that a region's spenders may have in all, spent or in hand, while the log has yet to hear
-// that its broker knows of a lowering. It is what a crash would cost the region in any case, which is its opening only once.
-// stating is the highest limit that the broker's commands on their way name, since one of those may yet become LentUnder.
-// ok is false if there is no such bound.
-func (l *Record) LendableUnheard(a *Account, w account.Window, region int, stating int64) (units int64, ok bool) {
-	s := a.Share(w, region)
-	if s.Moved <= 0 || max(s.LentUnder, stating) <= a.Limit {
-		return 0, false
-	}
-	return s.Spent + a.openings(a.Limit, w, l.regionsDealt(a, w))[region] - l.costOfLoss(a, w, region, s), true
 }

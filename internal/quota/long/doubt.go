@@ -48,16 +48,6 @@ func (l *Record) doubt(a *Account, w account.Window, region int) *nodev1.Doubt {
 	return d
 }
 
-// doubtedUnder returns the limit that a region's broker went by (Share.LentUnder) when its doubted spenders could last be lent
-// anything, and what the region had lost by then. The broker may since have lent the other spenders units under a lower one.
-func (l *Record) doubtedUnder(a *Account, w account.Window, region int) (limit, lost int64) {
-	s := a.Share(w, region)
-	if d := l.doubt(a, w, region); d.GetLentUnder() > s.LentUnder {
-		return d.LentUnder, d.Lost
-	}
-	return s.LentUnder, s.Lost
-}
-
 // InDoubt returns how much of a region's share it will lose, if the marks of its doubted spenders never come.
 func (l *Record) InDoubt(a *Account, w account.Window, region int) int64 {
 	d := l.doubt(a, w, region)

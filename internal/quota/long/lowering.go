@@ -1,7 +1,10 @@
 package long
 
 import (
+	"cmp"
 	"maps"
+
+	"google.golang.org/protobuf/proto"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/quota/account"
@@ -10,9 +13,7 @@ import (
 // A long window must remember that its limit was once higher, because gates that died with their broker may have spent
 // their region's share of that higher limit. What it remembers is a ceiling: a limit that no gate's has been above.
 //
-// The ceiling must never be too low, but it may be too high. For example, it counts a plan's lowering from before the
-// tenant joined the plan. That does no harm, because a loss is recorded together with the limit that it was worked out under
-// (Share.LostUnder). However high that is, the region loses its share of the present limit and no more.
+// The ceiling must never be too low. It stops counting against a region once that has settled the lowering (settling.go).
 //
 // A plan's lowering is remembered once, in a row for its slot, so that it writes no row for each tenant.
 
@@ -38,7 +39,7 @@ func (l *Writer) rememberCeiling(a *Account, next *account.Account) {
 	ceiling := l.ceiling(a, l.oldestWindow(a))
 	l.rememberRaise(a, next, ceiling)
 	if next.Limit < a.Limit || next.Slot != a.Slot && next.Limit < ceiling {
-		l.editTerms(a, func(t *nodev1.LongTermsRow) { t.Lowered, t.Ceiling = int64(l.Time), ceiling })
+		l.editTerms(a, func(t *nodev1.LongTermsRow) { l.noteLowering(t, ceiling, l.highestInUse(a, a.terms, l.slots[a.Slot])) })
 	}
 }
 
@@ -56,12 +57,11 @@ func (l *Writer) RememberSlots(slots account.Slots) {
 			continue
 		}
 		ceiling := max(a.Limit, ceilingOf(old, l.oldestWindow(a)))
-		row := &nodev1.LongTermsRow{
-			Slot: a.Slot, Lowered: old.GetLowered(), Ceiling: old.GetCeiling(), Raises: old.GetRaises(), RaisedEnd: old.GetRaisedEnd(), RaisedFrom: old.GetRaisedFrom(),
-		}
+		row := proto.CloneOf(cmp.Or(old, &nodev1.LongTermsRow{Slot: a.Slot}))
+		row.Epoch = 0
 		switch {
 		case lowered:
-			row.Lowered, row.Ceiling = int64(l.Time), ceiling
+			l.noteLowering(row, ceiling, l.highestInUse(a, old))
 		case missed:
 			row.Raises = l.neededOf(l.withRaise(row.Raises, ceiling))
 		case capped:
@@ -71,5 +71,13 @@ func (l *Writer) RememberSlots(slots account.Slots) {
 		l.slots[a.Slot] = row
 		l.Update().Terms = append(l.Update().Terms, row)
 		l.dirty[Key{SlotRow, uint64(a.Slot)}] = true
+	}
+}
+
+// noteLowering records in a row that this entry has lowered its limit.
+func (l *Writer) noteLowering(row *nodev1.LongTermsRow, ceiling, from int64) {
+	row.Lowered, row.Ceiling = int64(l.Time), ceiling
+	if !l.Deal.InFormat8() {
+		row.LoweredIn, row.LoweredFrom = l.index, from
 	}
 }

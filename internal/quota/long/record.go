@@ -41,6 +41,8 @@ type Record struct {
 	followers account.Followers
 	// slots holds the last lowering of each plan's limit, by the number of its slot (lowering.go).
 	slots map[uint32]*nodev1.LongTermsRow
+	// lastLowering is the highest loweredIn of the rows that Apply has taken in.
+	lastLowering uint64
 	// unlisted is indexed by region, and then by place (unlisted.go). A row is replaced and never edited.
 	unlisted [account.MaxRegions][]*nodev1.UnlistedRow
 	// periods holds every long period that any account has had.
@@ -69,15 +71,10 @@ type Share struct {
 	Moved int64
 	// Used is what the region's closed spenders have spent. Lost is what they may have spent beyond that.
 	Used, Lost int64
-	// LostUnder is the highest limit under which any of Lost was counted. If the limit is now lower, the region's
-	// opening has shrunk already, and the loss counts first against that shrinkage.
+	// LostUnder is the highest limit under which any of Lost was counted.
 	LostUnder int64
-	// LostLately is the part of Lost that gates had in hand while the limit was below LostUnder. They may have spent it
-	// under the lower limit, so it always counts in full.
-	LostLately int64
-	// LentUnder is a limit that the window has had, and that the region's broker last said it went by. Under a lower one, a broker lends
-	// no more than LendableUnheard until it has said so. That is how the log knows that a loss is from before a lowering (spreadLoss).
-	LentUnder int64
+	// LostLately and LentUnder count only in format 8 (format8.go).
+	LostLately, LentUnder int64
 	// RaisedTo is the highest ceiling up to which the region's broker has said that it lends a raise (lendingcap.go).
 	RaisedTo int64
 
@@ -142,7 +139,7 @@ func (l *Record) setDeal(d Deal) {
 
 // enterEpoch keeps only what an operator will need to reopen a window: what was known to be spent.
 func (l *Record) enterEpoch() {
-	l.Time = 0
+	l.Time, l.lastLowering = 0, 0
 	clear(l.regions[:])
 	clear(l.slots)
 	for a := range l.Accounts(0) {
@@ -201,6 +198,7 @@ func (l *Record) applyRows(u *nodev1.LongUpdate) {
 		if row.Epoch != 0 && row.Epoch != l.Deal.Epoch() {
 			row = termsInNewEpoch(row)
 		}
+		l.lastLowering = max(l.lastLowering, loweredIn(row))
 		if row.Slot != 0 {
 			l.slots[row.Slot] = row
 		} else if l.Account(row.Account) != nil {

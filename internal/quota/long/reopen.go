@@ -72,7 +72,7 @@ func (l *Writer) replaceLosses(a *Account, w account.Window, region int) {
 	silent := l.OutOfReach(a, w, region)
 	if silent {
 		takenFromDoubt = units - min(max(lost, 0), units)
-		taken = max(l.Divide(a, w).Shares[region]-s.Spent-(inDoubt-takenFromDoubt), 0)
+		taken = max(l.Divide(a, w).Shares[region]+l.beyondShare(a, w, region)-s.Spent-(inDoubt-takenFromDoubt), 0)
 		takenFromDoubt = min(takenFromDoubt, taken)
 		units -= takenFromDoubt
 	}

@@ -137,7 +137,7 @@ func (l *Writer) changeShare(region int, c *nodev1.ShareChange) {
 // payDebts moves units from the reserve to the regions that a lowering has left with less than they have spent.
 // Until that is done, other regions' shares show units that do not exist, and a crash would forfeit all that do.
 func (l *Writer) payDebts(a *Account, w account.Window) {
-	if l.Closed(a, w) {
+	if l.Closed(a, w) || !l.Settled(a, w) {
 		return
 	}
 	d := l.Divide(a, w)
