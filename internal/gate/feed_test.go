@@ -141,3 +141,5 @@ func TestACallWhoseRulesArePostponedIsToldToRetry(t *testing.T) {
 		b.want(callWith(0, 0), batch.Overloaded, 0)
 	})
 }
+
+func (f *follower) take(m *nodev1.Feed) error { return f.takeArrival(arrival{Feed: m}) }

@@ -11,7 +11,6 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/lease"
@@ -88,16 +87,13 @@ func (j *journal) append(m *nodev1.Feed) {
 // onlySessions reports whether a message does nothing but start and end sessions.
 func onlySessions(m *nodev1.Feed) bool {
 	u := m.GetUpdate()
-	only := u != nil && m.Ledger == nil && m.Chapter == nil
-	u.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, _ protoreflect.Value) bool {
-		name := field.Name()
-		only = only && (name == "version" || name == "log_time" || name == "started" || name == "ended")
-		return only
-	})
-	return only
+	if u == nil || m.Ledger != nil || m.Chapter != nil {
+		return false
+	}
+	return proto.Size(u) == proto.Size(&nodev1.Update{Version: u.Version, LogTime: u.LogTime, Started: u.Started, Ended: u.Ended})
 }
 
-// merge joins a message to the sessions before it. Each gate of a cluster causes up to 50 such messages a
+// merge joins a message to the sessions before it. Each keeper of a cluster causes 20 or more such messages a
 // second, and one by one they would take far longer to replay than their sessions do.
 func (j *journal) merge(m *nodev1.Feed) {
 	u := m.GetUpdate()

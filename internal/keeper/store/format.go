@@ -39,6 +39,9 @@ func (s *Store) Check(payload []byte) error {
 	if c.GetRaiseFormat() > release.Format {
 		return fmt.Errorf("format %d is %w", c.GetRaiseFormat(), known.ErrUnknown)
 	}
+	if s.Format() == release.Format {
+		return known.CheckDecoded(payload, c)
+	}
 	return known.CheckIn(s.Format(), c)
 }
 

@@ -75,7 +75,7 @@ func (r *Replica) decide(m *pb.Message) {
 		if proto.Unmarshal(e.Data, p) != nil {
 			continue // no leader appends such an entry
 		}
-		if err := known.Check(p); err != nil {
+		if err := known.CheckDecoded(e.Data, p); err != nil {
 			r.outdated = true
 			r.fail("entry %d, from %s: %w; %s", at.Index, p.Member, err, UpgradeAdvice)
 			return
