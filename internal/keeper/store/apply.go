@@ -116,6 +116,7 @@ type txn struct {
 	ledger      *ledger.Ledger   // the store's own, changed in place; that is safe since a failed txn stops the keeper
 	retiring    *retirementQueue // likewise
 	absent      *absentRows      // likewise
+	seen        *seenSessions    // likewise
 	ledgerEntry ledger.Entry     // the present entry, as the ledger takes it
 	published   *nodev1.Update   // by the present entry, if it has made a version
 	homes       *homeSources     // nil until the present entry needs them
@@ -125,7 +126,7 @@ type txn struct {
 }
 
 func (s *Store) begin() *txn {
-	t := &txn{batch: s.db.NewIndexedBatch(), head: proto.CloneOf(s.head.Load()), ledger: s.ledger, retiring: s.retiring, absent: &s.absent, meter: s.meter}
+	t := &txn{batch: s.db.NewIndexedBatch(), head: proto.CloneOf(s.head.Load()), ledger: s.ledger, retiring: s.retiring, absent: &s.absent, seen: s.seen, meter: s.meter}
 	t.allWeight = s.allWeight.Load()
 	t.lookup = func(key []byte) ([]byte, bool, error) {
 		if t.absent.has(key) {

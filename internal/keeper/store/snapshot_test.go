@@ -120,8 +120,12 @@ func TestACorruptDiskStopsTheStoreAndReachesNobody(t *testing.T) {
 	must(t, filled(t, disk, 5000).Sync())
 	disk = disk.CrashClone(vfs.CrashCloneCfg{})
 	names, _ := disk.List("state")
-	table, err := disk.UnsafeGetFileDataBuffer("state/" + names[slices.IndexFunc(names, func(n string) bool { return strings.HasSuffix(n, ".sst") })])
-	must(t, err)
+	var table []byte // the largest, which has the keys
+	for _, name := range names {
+		if data, _ := disk.UnsafeGetFileDataBuffer("state/" + name); len(data) > len(table) {
+			table = data
+		}
+	}
 	table[len(table)/2] ^= 1
 
 	r := open(t, disk)
