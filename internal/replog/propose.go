@@ -25,6 +25,15 @@ var (
 	ErrRefused = errors.New("refused")
 )
 
+// Haste says how long the leader may hold a proposal, to append it together with others (replica/gather.go).
+type Haste = replica.Haste
+
+const (
+	Ordinary = replica.Ordinary
+	Urgent   = replica.Urgent
+	Bulk     = replica.Bulk
+)
+
 // Outcome is what became of a saved proposal.
 type Outcome struct {
 	Index uint64
@@ -34,14 +43,21 @@ type Outcome struct {
 // Pending is a proposal on its way.
 type Pending struct {
 	log     *Log
-	seq     uint64        // its place in this incarnation
+	seq     uint64        // its place in this incarnation, which the log's lock guards
 	done    chan struct{} // closed once outcome and err are final; until then the log's lock guards them
 	outcome Outcome
 	err     error
 }
 
 // Submit queues a payload without waiting. Payloads take effect in that order, and at most once.
-func (l *Log) Submit(payload []byte) (*Pending, error) {
+func (l *Log) Submit(payload []byte) (*Pending, error) { return l.SubmitWith(Ordinary, payload) }
+
+// SubmitWith is Submit for a payload that may wait less than others to be appended, or longer.
+// While the log is clogged, an urgent one may take effect before earlier ones that are not.
+func (l *Log) SubmitWith(haste Haste, payload []byte) (*Pending, error) {
+	if haste == Bulk && l.InFormat8 != nil && l.InFormat8() {
+		haste = Ordinary // an older keeper's revocations pass for ordinary, and would wait as long as bulk does
+	}
 	if len(payload) > MaxPayload {
 		return nil, fmt.Errorf("%d bytes is more than the log takes in one entry (%d); split it", len(payload), MaxPayload)
 	}
@@ -50,16 +66,16 @@ func (l *Log) Submit(payload []byte) (*Pending, error) {
 			return nil, err
 		}
 	}
-	return l.submit(&nodev1.Proposal{Kind: &nodev1.Proposal_Payload{Payload: payload}})
+	return l.submit(haste, &nodev1.Proposal{Kind: &nodev1.Proposal_Payload{Payload: payload}})
 }
 
-func (l *Log) submit(proposal *nodev1.Proposal) (p *Pending, err error) {
+func (l *Log) submit(haste Haste, proposal *nodev1.Proposal) (p *Pending, err error) {
 	p = &Pending{log: l, done: make(chan struct{})}
 	l.do(func(r *replica.Replica) {
 		if l.proposals.stopped || len(l.proposals.queue) == maxPending {
 			err = ErrBusy
-		} else if p.seq, err = r.Submit(proposal); err == nil {
-			l.proposals.queue = append(l.proposals.queue, p)
+		} else if p.seq, err = r.SubmitWith(haste, proposal); err == nil {
+			l.proposals.insert(p)
 		}
 	})
 	if err != nil {
@@ -154,7 +170,7 @@ func (l *Log) Witness(ctx context.Context, gate string, version uint64) error {
 
 // change makes a proposal that the log itself carries out.
 func (l *Log) change(ctx context.Context, proposal *nodev1.Proposal) error {
-	p, err := l.submit(proposal)
+	p, err := l.submit(Ordinary, proposal)
 	if err == nil {
 		_, err = p.Wait(ctx)
 	}
@@ -170,6 +186,15 @@ type proposals struct {
 	queue       []*Pending // at most maxPending, none of them done
 	unconfirmed int        // queue[:unconfirmed] have their outcomes, and queue[unconfirmed:] are not yet applied
 	stopped     bool       // the log has stopped, so the queue is empty and takes no more
+}
+
+// insert puts a new proposal in its place, and moves back those that it has overtaken.
+func (ps *proposals) insert(p *Pending) {
+	i := len(ps.queue)
+	for ; i > 0 && ps.queue[i-1].seq >= p.seq; i-- {
+		ps.queue[i-1].seq++
+	}
+	ps.queue = slices.Insert(ps.queue, i, p)
 }
 
 func (ps *proposals) applied(b *replica.Batch, values []any, nonce uint64) {

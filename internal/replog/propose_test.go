@@ -29,3 +29,23 @@ func TestASnapshotEndsTheWaitForTheProposalsThatItCovers(t *testing.T) {
 		t.Error("a proposal that the snapshot does not cover is no longer awaited")
 	}
 }
+
+func TestAProposalThatIsOvertakenGetsItsOwnOutcome(t *testing.T) {
+	var ps proposals
+	add := func(seq uint64) *Pending {
+		p := &Pending{seq: seq, done: make(chan struct{})}
+		ps.insert(p)
+		return p
+	}
+	sent, held, heldToo, urgent := add(1), add(2), add(4), add(2) // the third place was a mark's
+	b := &replica.Batch{Position: new(nodev1.Position)}
+	for seq := range uint64(5) {
+		b.Entries = append(b.Entries, Entry{Index: 10 + seq, Seq: 1 + seq, Mine: true})
+	}
+	ps.applied(b, []any{"sent", "urgent", "held", nil, "held too"}, 7)
+	for want, p := range map[string]*Pending{"sent": sent, "urgent": urgent, "held": held, "held too": heldToo} {
+		if p.outcome.Value != want || p.err != nil {
+			t.Errorf("%q came to %v, %v", want, p.outcome.Value, p.err)
+		}
+	}
+}

@@ -52,8 +52,8 @@ type keeper struct {
 	state, staged  state
 	writer, reader line
 	proven         time.Duration
-	unconfirmed    []uint64 // indexes of its own changes
-	awaited        []uint64 // the places of its proposals that are neither applied nor abandoned, in order
+	unconfirmed    []uint64  // indexes of its own changes
+	awaited        []*uint64 // the places of its proposals that are neither applied nor abandoned, in order
 	asks           []ask
 	lastSaved      time.Duration
 	quota          *keeperQuota
@@ -110,24 +110,37 @@ func (k *keeper) tick() {
 // change proposes a payload that no other proposal shares, and sometimes gives up on it.
 func (k *keeper) change() {
 	k.w.serial++
-	seq := k.submit(&nodev1.Proposal{Kind: &nodev1.Proposal_Payload{Payload: fmt.Append(nil, k.w.serial)}})
+	hastes := []replica.Haste{replica.Ordinary, replica.Urgent, replica.Bulk}
+	seq := k.submitWith(hastes[int(k.w.serial)%len(hastes)], &nodev1.Proposal{Kind: &nodev1.Proposal_Payload{Payload: fmt.Append(nil, k.w.serial)}})
 	if k.w.chance(0.1) {
 		k.after(k.w.between(0, time.Second), func() { k.abandon(seq) })
 	}
 }
 
-func (k *keeper) submit(p *nodev1.Proposal) (seq uint64) {
+func (k *keeper) submit(p *nodev1.Proposal) (seq *uint64) { return k.submitWith(replica.Ordinary, p) }
+
+// submitWith returns a proposal's place, which changes if it is overtaken, or nil if it was not taken.
+func (k *keeper) submitWith(haste replica.Haste, p *nodev1.Proposal) (seq *uint64) {
 	k.do(func(r *replica.Replica) {
-		if seq, _ = r.Submit(p); seq != 0 {
-			k.awaited = append(k.awaited, seq)
+		place, err := r.SubmitWith(haste, p)
+		if err != nil {
+			return
 		}
+		i := len(k.awaited)
+		for ; i > 0 && *k.awaited[i-1] >= place; i-- {
+			*k.awaited[i-1]++
+			k.w.tally["a proposal is overtaken"]++
+		}
+		seq, k.awaited = &place, slices.Insert(k.awaited, i, &place)
 	})
 	return seq
 }
 
-func (k *keeper) abandon(seq uint64) {
-	k.awaited = slices.DeleteFunc(k.awaited, func(other uint64) bool { return other == seq })
-	k.do(func(r *replica.Replica) { r.Abandon(seq) })
+func (k *keeper) abandon(seq *uint64) {
+	if seq != nil {
+		k.awaited = slices.DeleteFunc(k.awaited, func(other *uint64) bool { return other == seq })
+		k.do(func(r *replica.Replica) { r.Abandon(*seq) })
+	}
 }
 
 func (k *keeper) do(f func(*replica.Replica)) {
@@ -221,9 +234,9 @@ func (k *keeper) apply(b *replica.Batch) {
 	k.w.reached(b.Position)
 	for _, e := range b.Entries {
 		k.state.digest = k.w.applied(k, e)
-		if e.Mine && len(k.awaited) > 0 && k.awaited[0] < e.Seq {
-			k.w.fail("saved: the log has passed over proposal %d of %s, which was not abandoned", k.awaited[0], k.name)
-		} else if e.Mine && len(k.awaited) > 0 && k.awaited[0] == e.Seq {
+		if e.Mine && len(k.awaited) > 0 && *k.awaited[0] < e.Seq {
+			k.w.fail("saved: the log has passed over proposal %d of %s, which was not abandoned", *k.awaited[0], k.name)
+		} else if e.Mine && len(k.awaited) > 0 && *k.awaited[0] == e.Seq {
 			k.awaited = k.awaited[1:]
 		}
 		if e.Mine && len(e.Payload) > 0 {

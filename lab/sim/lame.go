@@ -6,6 +6,7 @@ import (
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/replog/replica"
 )
 
 // The plots here have faults that do not heal until the run has been judged, and that leave every keeper alive.
@@ -23,7 +24,7 @@ func (w *world) revoke(k *keeper, size int) revocation {
 	w.serial++
 	payload := fmt.Appendf(nil, "%d ", w.serial)
 	payload = append(payload, make([]byte, max(size-len(payload), 0))...)
-	if k.submit(&nodev1.Proposal{Kind: &nodev1.Proposal_Payload{Payload: payload}}) == 0 {
+	if k.submitWith(replica.Urgent, &nodev1.Proposal{Kind: &nodev1.Proposal_Payload{Payload: payload}}) == nil {
 		w.fail("%s takes no more changes", k.name)
 	}
 	return revocation{k, string(payload), w.now}

@@ -40,7 +40,7 @@ type keeperQuota struct {
 
 	// presenceSeq and sealSeq are the places of its latest presence and seal among its proposals. It sends
 	// no other until it has applied that one.
-	presenceSeq, sealSeq uint64
+	presenceSeq, sealSeq *uint64
 }
 
 type heardGate struct {
@@ -49,7 +49,7 @@ type heardGate struct {
 	at    time.Duration
 }
 
-func (k *keeper) submitTagged(tag string, m proto.Message) (seq uint64) {
+func (k *keeper) submitTagged(tag string, m proto.Message) (seq *uint64) {
 	k.w.serial++
 	payload, err := proto.MarshalOptions{}.MarshalAppend(fmt.Appendf(nil, "%d%s", k.w.serial, tag), m)
 	must(err)
@@ -176,9 +176,9 @@ func (k *keeper) tendQuota() {
 
 // inFlight reports whether the keeper has yet to get past one of its proposals. Like package replog, it goes
 // by the position, because a snapshot can take a keeper past its own entry without showing it.
-func (k *keeper) inFlight(seq uint64) bool {
-	passed := func(m *nodev1.Member) bool { return m.Nonce == k.replica.Nonce && m.Seq >= seq }
-	return seq != 0 && !slices.ContainsFunc(k.state.at.GetMembers(), passed)
+func (k *keeper) inFlight(seq *uint64) bool {
+	passed := func(m *nodev1.Member) bool { return m.Nonce == k.replica.Nonce && m.Seq >= *seq }
+	return seq != nil && !slices.ContainsFunc(k.state.at.GetMembers(), passed)
 }
 
 func (k *keeper) horizon() (horizon int64, epoch uint64) {

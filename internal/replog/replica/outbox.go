@@ -22,6 +22,9 @@ const (
 	clogCount, clogAge = 64, 4 * time.Second
 	// After a clog, a state that is clogLag behind is enough to close the window again.
 	clogLag = time.Second
+	// restFor is how long a clogged outbox sends only what is urgent, once a full window has been applied. A keeper
+	// that was cut off is no quicker than the others, so it catches up only while they are idle.
+	restFor = 750 * time.Millisecond
 )
 
 // outbox holds this incarnation's proposals until the log has taken them. The log takes only an incarnation's next
@@ -35,11 +38,14 @@ type outbox struct {
 	began   []moment           // when each of those was submitted, or else the first that it passes
 	bytes   int                // of the payloads in queue
 	lastSeq uint64
+	fixed   uint64        // no proposal up to this one may change its place; it covers all that are urgent, or have ever been sent
 	lastAt  time.Duration // of the last Submit
 	// unapplied are the proposals, marks aside, that are neither passed nor applied here, in order. The first may be decided.
 	unapplied []submission
 	window    int           // how many of those may be sent, if not zero; it grows by one for each that is applied
 	clogged   time.Duration // when the way to the log last was, by the watch's clock
+	restAfter uint64        // the last proposal of the latest full window
+	restUntil time.Duration // the end of the rest that follows it, which is put off until that proposal is applied
 
 	// sent[i] is the lane's number for the message that took queue[i], or zero if we lead. The rest of the queue is unsent.
 	sent     []uint64
@@ -50,6 +56,7 @@ type outbox struct {
 type submission struct {
 	seq       uint64
 	at        time.Duration // by the monotonic clock, since callers give up and try again while this keeper is stalled too
+	haste     Haste
 	abandoned bool
 }
 
@@ -62,6 +69,14 @@ type route struct {
 // Submit queues a proposal, of which only the kind need be set, and returns its place in this incarnation.
 // Proposals take effect in that order, and at most once.
 func (r *Replica) Submit(p *nodev1.Proposal) (seq uint64, err error) {
+	return r.SubmitWith(Ordinary, p)
+}
+
+// SubmitWith is Submit for a proposal that may wait less than others, or longer.
+//
+// While the way to the log is clogged, an urgent proposal goes ahead of others that are held back. So every
+// earlier proposal whose place was seq or later has now moved back by one, and the caller must note that.
+func (r *Replica) SubmitWith(haste Haste, p *nodev1.Proposal) (seq uint64, err error) {
 	o := &r.outbox
 	if len(o.queue) == maxQueued {
 		r.passAbandoned()
@@ -72,22 +87,62 @@ func (r *Replica) Submit(p *nodev1.Proposal) (seq uint64, err error) {
 	if len(o.queue) == 0 {
 		o.progress = r.now.Mono
 	}
-	o.lastSeq++
-	p.Member, p.Seq = r.Name, o.lastSeq
-	o.queue, o.began = append(o.queue, p), append(o.began, r.watch.moment)
+	at := len(o.queue)
+	if haste == Urgent && o.window > 0 {
+		at = o.firstToOvertake(r.now.Mono)
+	}
+	p.Member = r.Name
+	o.insert(at, p, r.watch.moment)
 	o.bytes += len(p.GetPayload())
 	o.lastAt = r.now.Mono
 	if p.Kind != nil {
-		o.unapplied = append(o.unapplied, submission{seq: p.Seq, at: r.now.Mono})
+		i, _ := o.findUnapplied(p.Seq)
+		o.unapplied = slices.Insert(o.unapplied, i, submission{seq: p.Seq, at: r.now.Mono, haste: haste})
+	}
+	if haste == Urgent {
+		o.fixed = p.Seq
 	}
 	return p.Seq, nil
+}
+
+// firstToOvertake returns the position in the queue from which proposals may yet be moved back.
+// One that has waited for clogAge keeps its place, or a flood of urgent ones would shut out all others.
+func (o *outbox) firstToOvertake(now time.Duration) int {
+	for i, _ := o.findUnapplied(o.fixed + 1); i < len(o.unapplied) && now-o.unapplied[i].at >= clogAge; i++ {
+		o.fixed = o.unapplied[i].seq
+	}
+	i, _ := o.findQueued(o.fixed + 1)
+	return i
+}
+
+// insert gives p the place of queue[at], if there is one, and moves back by one all from there on.
+func (o *outbox) insert(at int, p *nodev1.Proposal, began moment) {
+	o.lastSeq++
+	p.Seq = o.lastSeq
+	if at < len(o.queue) {
+		displaced := o.queue[at]
+		p.Seq, p.Passes, began = displaced.Seq, displaced.Passes, o.began[at]
+		displaced.Passes = 0
+	}
+	for _, later := range o.queue[at:] {
+		later.Seq++
+	}
+	for i, _ := o.findUnapplied(p.Seq); i < len(o.unapplied); i++ {
+		o.unapplied[i].seq++
+	}
+	o.queue, o.began = slices.Insert(o.queue, at, p), slices.Insert(o.began, at, began)
+}
+
+// findQueued returns the position of the first that is not before seq.
+func (o *outbox) findQueued(seq uint64) (i int, found bool) {
+	return slices.BinarySearchFunc(o.queue, seq, func(p *nodev1.Proposal, seq uint64) int { return cmp.Compare(p.Seq, seq) })
 }
 
 // Abandon stops a proposal from being sent again, so that it cannot land long after its caller has
 // given up. It becomes a mark of time.
 func (r *Replica) Abandon(seq uint64) {
 	o := &r.outbox
-	if i, found := slices.BinarySearchFunc(o.queue, seq, func(p *nodev1.Proposal, seq uint64) int { return cmp.Compare(p.Seq, seq) }); found {
+	if i, found := o.findQueued(seq); found {
 		o.bytes -= len(o.queue[i].GetPayload())
 		o.queue[i].Kind = nil
 	}
@@ -154,7 +209,16 @@ func (o *outbox) onTheirWay() []submission {
 // maySendNext reports whether there is an unsent proposal, and room for it.
 func (r *Replica) maySendNext() bool {
 	o := &r.outbox
-	return len(o.sent) < len(o.queue) && (o.window == 0 || len(o.onTheirWay()) < o.window)
+	switch {
+	case len(o.sent) >= len(o.queue):
+		return false
+	case o.window == 0:
+		return true
+	case r.now.Mono < o.restUntil && o.queue[len(o.sent)].Seq > o.fixed:
+		return false
+	default:
+		return len(o.onTheirWay()) < o.window
+	}
 }
 
 // considerClog closes the window if the log is working for callers who have gone. What is sent cannot be
@@ -170,6 +234,22 @@ func (r *Replica) considerClog() {
 		o.window, o.clogged = clogCount, r.watch.clock
 	} else if !r.lately(o.clogged) {
 		o.window = 0
+	}
+	r.considerRest()
+}
+
+// considerRest begins a rest if the window has just been closed and is full, and prolongs one until that window is applied.
+func (r *Replica) considerRest() {
+	o := &r.outbox
+	sent := o.onTheirWay()
+	if full := o.clogged == r.watch.clock && len(sent) >= clogCount; full && r.now.Mono >= o.restUntil {
+		o.restAfter = sent[len(sent)-1].seq
+	}
+	if len(sent) > 0 && sent[0].seq <= o.restAfter {
+		o.restUntil = r.now.Mono + restFor
+	}
+	for i := len(o.sent); r.now.Mono < o.restUntil && i < len(o.began); i++ {
+		o.began[i] = r.watch.moment // the leader is not to blame for this wait
 	}
 }
 
@@ -228,10 +308,19 @@ func (r *Replica) flushOutbox() {
 	}
 	for len(o.sent) < len(queue) && (r.incarnation == 0 || r.maySendNext()) {
 		p := queue[len(o.sent)]
-		p.Incarnation = me.Incarnation
+		p.Incarnation, o.fixed = me.Incarnation, max(o.fixed, p.Seq)
 		p.Time, p.Term = r.now.Wall/int64(time.Millisecond), r.term()
-		o.sent = append(o.sent, r.forwardVia(via, &nodev1.Forward{Proposal: marshal(p)}))
+		o.sent = append(o.sent, r.forwardVia(via, o.wrap(p)))
 	}
+}
+
+// wrap returns the message that takes one of the queue to the leader.
+func (o *outbox) wrap(p *nodev1.Proposal) *nodev1.Forward {
+	f := &nodev1.Forward{Proposal: marshal(p)}
+	if i, found := o.findUnapplied(p.Seq); found && !o.unapplied[i].abandoned {
+		f.Haste = o.unapplied[i].haste
+	}
+	return f
 }
 
 // leaderHasOldest reports whether the present leader has appended our oldest proposal. A copy would only add to its work.
@@ -297,16 +386,16 @@ func (r *Replica) leads(p *peer) bool {
 // forward takes a peer's proposal to the leader. It is passed on only once, so it goes straight there or nowhere.
 func (r *Replica) forward(from *peer, f *nodev1.Forward) {
 	if r.leading() {
-		r.propose(f.Proposal)
+		r.propose(f)
 	} else if leader := r.nearest(r.leads); leader != nil && !f.Relayed {
 		r.observeRelayed(from, f.Proposal)
-		r.forwardVia(leader, &nodev1.Forward{Proposal: f.Proposal, Relayed: true})
+		r.forwardVia(leader, &nodev1.Forward{Proposal: f.Proposal, Relayed: true, Haste: f.Haste})
 	}
 }
 
 func (r *Replica) forwardVia(via *peer, f *nodev1.Forward) (number uint64) {
 	if via == nil {
-		r.propose(f.Proposal)
+		r.propose(f)
 		return 0
 	}
 	return r.sendBulk(via, &nodev1.PeerMessage{Kind: &nodev1.PeerMessage_Forward{Forward: f}})

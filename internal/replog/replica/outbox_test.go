@@ -144,3 +144,59 @@ func TestCallersWhoHangUpDoNotClogALogThatIsOnlySlow(t *testing.T) {
 		}
 	}
 }
+
+func TestACloggedOutboxRestsButNotForUrgentProposals(t *testing.T) {
+	w, voters := startSlowWorld(t, false)
+	n := w.node(voters[1])
+	n.slow = true
+	stuck := n.submit(t, clogCount)
+	w.run(2 * clogAge)
+	n.abandon(stuck)
+	w.run(TickEvery)
+	w.do("propose", []string{n.name, "ordinary"})
+	_, err := n.SubmitWith(Urgent, &nodev1.Proposal{Kind: &nodev1.Proposal_Payload{Payload: []byte("urgent")}})
+	w.check(err)
+	n.slow = false
+	for _, want := range [][]string{{"urgent"}, {"urgent", "ordinary"}} {
+		if w.run(restFor); !slices.Equal(n.disk.payloads[clogCount:], want) {
+			t.Fatalf("the log has %q, want %q", n.disk.payloads[clogCount:], want)
+		}
+	}
+}
+
+func TestUrgentProposalsOvertakeOnlyThoseThatWereNeverSent(t *testing.T) {
+	w, voters := startSlowWorld(t, false)
+	n := w.node(voters[1])
+	submit := func(haste Haste, payload string) uint64 {
+		seq, err := n.SubmitWith(haste, &nodev1.Proposal{Kind: &nodev1.Proposal_Payload{Payload: []byte(payload)}})
+		w.check(err)
+		w.drive(n)
+		return seq
+	}
+	n.slow = true
+	stuck := n.submit(t, clogCount)
+	w.run(2 * clogAge)
+
+	// The leader appends this one. But its keeper is not told, and will send it again under the same number.
+	w.lose(func(_ string, s Send) bool { return s.To == n.name })
+	submit(Ordinary, "sent")
+	n.abandon(stuck)
+	w.run(TickEvery)
+	n.outbox.sent = nil
+
+	first := submit(Ordinary, "held")
+	gone := submit(Ordinary, "abandoned")
+	submit(Bulk, "held too")
+	if one, two := submit(Urgent, "urgent"), submit(Urgent, "urgent too"); one != first || two != first+1 {
+		t.Fatalf("they took places %d and %d, and the first that was held had %d", one, two, first)
+	}
+	n.Abandon(gone + 2)
+	w.lose(func(string, Send) bool { return false })
+	w.run(clogAge)
+	submit(Urgent, "too late")
+	n.slow = false
+	w.run(3 * time.Second)
+	if got := n.disk.payloads[clogCount:]; !slices.Equal(got, []string{"sent", "urgent", "urgent too", "held", "held too", "too late"}) {
+		t.Errorf("the log has %q", got)
+	}
+}

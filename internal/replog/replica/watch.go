@@ -380,7 +380,7 @@ func (r *Replica) hedge() {
 	r.watch.hedged = oldest.Seq
 	for p := range r.others() {
 		if p != o.route.via && r.inTouch(p) && r.decided.votes(p.id) && p.report.Service == direct {
-			r.forwardVia(p, &nodev1.Forward{Proposal: marshal(oldest)})
+			r.forwardVia(p, o.wrap(oldest))
 		}
 	}
 }

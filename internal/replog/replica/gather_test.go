@@ -1,0 +1,89 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+)
+
+// A gatherer is a leader to which b/k sends changes.
+type gatherer struct {
+	*solo
+	seq uint64
+}
+
+// offer sends a change, and returns how many entries the leader appends at once.
+func (g *gatherer) offer(haste Haste) uint64 {
+	g.seq++
+	p := &nodev1.Proposal{Member: "b/k", Incarnation: 2, Seq: g.seq, Kind: &nodev1.Proposal_Payload{Payload: []byte("x")}}
+	forward := &nodev1.Forward{Proposal: marshal(p), Haste: haste}
+	g.Receive(p.Member, &nodev1.PeerMessage{History: history, Kind: &nodev1.PeerMessage_Forward{Forward: forward}})
+	return g.wait(0)
+}
+
+// wait passes time with no tick, and returns how many entries the leader then appends.
+func (g *gatherer) wait(d time.Duration) uint64 {
+	before := g.log.last.Index
+	g.At(Now{Mono: g.now.Mono + d})
+	g.work()
+	return g.log.last.Index - before
+}
+
+func TestChangesGoWithBulkOnlyWhileThatKeepsComing(t *testing.T) {
+	g := &gatherer{solo: elected(t)}
+	if g.wait(gatherBulkFor); g.offer(Bulk) != 1 {
+		t.Fatal("an idle leader kept bulk waiting")
+	}
+	if g.offer(Bulk)+g.offer(Ordinary)+g.wait(gatherBulkFor-1) != 0 || g.wait(1) != 2 {
+		t.Fatal("bulk and a change were not appended together")
+	}
+	if g.offer(Ordinary) != 0 || g.wait(gatherFor) != 1 {
+		t.Error("a change waited for bulk that had stopped")
+	}
+}
+
+func TestAnUrgentProposalWaitsForNoOther(t *testing.T) {
+	g := &gatherer{solo: elected(t)}
+	g.offer(Urgent)
+	for i := range 3 * urgentBurst {
+		if g.offer(Bulk)+g.offer(Ordinary) != 0 || g.offer(Urgent) != 3 || g.offer(Urgent) != 1 {
+			t.Fatalf("pair %d did not go at once, and take the others along", i)
+		}
+		g.wait(2 * gatherFor)
+	}
+}
+
+func TestAFloodOfUrgentProposalsIsGathered(t *testing.T) {
+	const flood = 600 * time.Millisecond
+	g := &gatherer{solo: elected(t)}
+	appends, longest := 0, uint64(0)
+	for range flood / time.Millisecond {
+		for _, n := range []uint64{g.offer(Urgent), g.wait(time.Millisecond)} {
+			appends, longest = appends+int(min(n, 1)), max(longest, n)
+		}
+	}
+	if most := urgentBurst + int(flood/gatherFor); appends > most {
+		t.Errorf("%d appends, want at most %d", appends, most)
+	}
+	if waited := time.Duration(longest) * time.Millisecond; waited > gatherFor {
+		t.Errorf("one waited %v", waited)
+	}
+}
+
+func TestARelayPassesOnAProposalsHaste(t *testing.T) {
+	w, voters := startSlowWorld(t, false)
+	leader, n := voters[0], w.node(voters[1])
+	relayed := false
+	w.lose(func(from string, s Send) bool {
+		f := s.Message.GetForward()
+		relayed = relayed || f.GetRelayed() && f.Haste == Urgent
+		return from == n.name && s.To == leader || from == leader && s.To == n.name
+	})
+	w.run(3 * time.Second)
+	_, err := n.SubmitWith(Urgent, &nodev1.Proposal{Kind: &nodev1.Proposal_Payload{Payload: []byte("revoke")}})
+	w.check(err)
+	if w.run(time.Second); !relayed {
+		t.Error("the leader was not told that it is urgent")
+	}
+}
