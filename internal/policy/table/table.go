@@ -211,6 +211,7 @@ func (t *Table[R]) living(s *shard[R]) (n int) {
 
 func (t *Table[R]) rebuild(i, living int) {
 	fresh := newShard[R](capacity(i, living))
+	fresh.memory.Populate() // a page that is read and then written faults twice, and the second time interrupts every thread
 	for id, row := range t.shards[i].Load().all {
 		if !t.dead(row) {
 			at, _ := fresh.find(t.hash(&id), &id)

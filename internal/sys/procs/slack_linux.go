@@ -2,6 +2,8 @@ package procs
 
 import (
 	"os"
+	"runtime"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -27,4 +29,25 @@ func SlackenTimers() {
 	if unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(time.Millisecond), 0, 0, 0) == nil {
 		_ = unix.Exec(self, os.Args, append(os.Environ(), slackened+"=1"))
 	}
+}
+
+// SlackenMonitor is SlackenTimers for Go's monitor thread alone, so that no goroutine is woken late.
+func SlackenMonitor() {
+	const usualSlack = 50 * time.Microsecond
+	SlackenTimers()
+	// More goroutines than there are threads each hold one at once. So they meet all that can run a goroutine, which the monitor cannot.
+	threads, _ := runtime.ThreadCreateProfile(nil)
+	var tightened sync.WaitGroup
+	tighten := func() {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(usualSlack), 0, 0, 0) // if this fails, so did the slackening
+		tightened.Done()
+		tightened.Wait()
+	}
+	tightened.Add(threads + 1)
+	for range threads {
+		go tighten()
+	}
+	tighten()
 }
