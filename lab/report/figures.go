@@ -30,7 +30,7 @@ var (
 		"machine_paused": percent, "machine_pauses": Count, "longest_machine_pause": duration,
 		"allows_after_revocation": Count, "allows_after_100ms": Count, "calls_after_revocation": Count,
 		"first_time_up": percent, "stale": Count, "stale_up": Count, "stale_elsewhere": Count, "pause": duration, "recovery": duration,
-		"change_p99": duration, "session_p99": duration, "sessions_per_second": Count,
+		"change_p99": duration, "revocation_p99": duration, "session_p99": duration, "sessions_per_second": Count,
 		"revocation_saved": duration, "revocation_applied": duration, "revocation_enforced": duration,
 		"gate_memory": size, "keeper_memory": size, "wan_bytes_per_second": size,
 		"moves": Count, "log_records_per_second": Count, "region_records_per_second": Count, "world_records_per_second": Count,
@@ -305,6 +305,9 @@ func (r *run) measureChanges(f figures) {
 	}
 	if r.changes.TotalCount() > 0 {
 		f["change_p99"], f["pause"] = r.changes.at(99), v.LongestPause.Seconds()
+	}
+	if r.revocations.TotalCount() > 0 {
+		f["revocation_p99"] = r.revocations.at(99)
 	}
 	if n := r.visit.TotalCount(); n > 0 {
 		f["session_p99"], f["sessions_per_second"] = r.visit.at(99), float64(n)/r.Seconds

@@ -138,10 +138,10 @@ func Homes(d *data.Set) map[string]string {
 type run struct {
 	Input
 	*Report
-	start          int64
-	calls, floor   *tally
-	events         *record.Events
-	changes, visit *latencies // how long an acknowledgement took
+	start                       int64
+	calls, floor                *tally
+	events                      *record.Events
+	changes, revocations, visit *latencies // how long an acknowledgement took
 }
 
 // Build reads the record and judges the run.
@@ -196,7 +196,7 @@ func (r *run) read() error {
 
 // timeAcknowledgements times the run's changes and sessions. One that was never acknowledged is late.
 func (r *run) timeAcknowledgements() {
-	r.changes, r.visit = newLatencies(), newLatencies()
+	r.changes, r.revocations, r.visit = newLatencies(), newLatencies(), newLatencies()
 	add := func(to *latencies, first, last record.Attempt) {
 		if t := r.seconds(first.Sent); t >= 0 && t < r.Seconds && last.Outcome != record.Rejected {
 			to.add(last.Answered-first.Sent, last.Outcome != record.Saved)
@@ -204,6 +204,9 @@ func (r *run) timeAcknowledgements() {
 	}
 	for _, c := range r.events.Changes {
 		add(r.changes, c.Attempts[0], c.Attempts[len(c.Attempts)-1])
+		if len(c.Edits) > 0 && c.Edits[0].GetRevokeKey() != nil {
+			add(r.revocations, c.Attempts[0], c.Attempts[len(c.Attempts)-1])
+		}
 	}
 	for _, s := range r.events.Sessions {
 		if !s.Forged {

@@ -66,7 +66,7 @@ func (r *Report) Print(w io.Writer) {
 		r.Text("region_records_per_second"), r.Text("log_records_per_second"), r.Text("world_records_per_second"), r.Text("quota_wan_bytes_per_second"))
 	fmt.Fprintf(table, "quota: %s of what one central counter allows; %s of decisions waited, and the busiest holder served %s its part\n",
 		r.Text("of_central"), r.Text("waited"), r.Text("busiest_holder"))
-	fmt.Fprintf(table, "acknowledged, p99: a change in %s, a session in %s\n\n", r.Text("change_p99"), r.Text("session_p99"))
+	fmt.Fprintf(table, "acknowledged, p99: a change in %s, a revocation in %s, a session in %s\n\n", r.Text("change_p99"), r.Text("revocation_p99"), r.Text("session_p99"))
 	printBars(table, r.Bars)
 	table.Flush()
 	for _, warning := range r.Warnings {
