@@ -134,7 +134,7 @@ func TestACorruptDiskStopsTheStoreAndReachesNobody(t *testing.T) {
 		t.Error("a keeper was sent a snapshot that looks whole")
 	}
 	var last nodev1.Feed
-	err = r.View(func(v *View) error { return v.Feed(func(m []byte) error { return proto.Unmarshal(m, &last) }) })
+	err := r.View(func(v *View) error { return v.Feed(func(m []byte) error { return proto.Unmarshal(m, &last) }) })
 	if err == nil || last.GetSnapshotEnd() != nil {
 		t.Error("a gate was sent a snapshot that looks whole")
 	}
