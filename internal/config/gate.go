@@ -43,7 +43,7 @@ type Gate struct {
 	// journal/decisions/batch-stream.md.
 	GRPC string `yaml:"grpc,omitempty"`
 
-	// SPOE serves HAProxy in its own protocol, with which HAProxy and the gate take about a third of the CPU that they do
+	// SPOE serves HAProxy in its own protocol, with which HAProxy and the gate take a third to half of the CPU that they do
 	// over HTTP. It is off because no other proxy can use it; `tollgate dev` sets it. Set it if you run
 	// HAProxy. See journal/decisions/spoe.md.
 	SPOE string `yaml:"spoe,omitempty"`

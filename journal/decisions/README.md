@@ -55,6 +55,9 @@ Each page opens with its decision and whether that still stands.
 | [proxy-configs](proxy-configs.md) | One config for each proxy, for its old and its current version |
 | [proxy-failover](proxy-failover.md) | Losing no call when one of a proxy's gates fails |
 | [haproxy](haproxy.md) | A script that picks the gate, and a section that keeps the connections |
+| [spoe](spoe.md) | HAProxy asks in its own protocol first, on our own codec |
+| [envoy-speed](envoy-speed.md) | Envoy's whole calls are answered from the reader's buffer, together |
+| [shedding](shedding.md) | Queues are bounded by time, and a tenant's flood may wait least |
 | [a-proxy-presents-a-version](a-proxy-presents-a-version.md) | HAProxy presents the highest version that its gates have answered |
 
 | Shipping | |

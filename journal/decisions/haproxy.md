@@ -1,7 +1,7 @@
 # HAProxy
 
 **Decision.** A Lua script of about 100 lines asks the gates, through a `listen` section of the same HAProxy. The script chooses the gate, and the section
-keeps the connections and the health checks. This stands. It passes the same tests as nginx and Caddy, with and without affinity.
+keeps the connections and the health checks. This stands for second tries and for affinity, and other calls now go [through SPOE](spoe.md). It passes the same tests as nginx and Caddy, with and without affinity.
 
 **The problem.** HAProxy has nothing like `auth_request`. Only the last option below was built, so the reasons against the others are not measurements.
 

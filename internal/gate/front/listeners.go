@@ -75,7 +75,7 @@ func (f *front) open() (endpoints []endpoint, err error) {
 	})
 	add("spoe", f.cfg.SPOE, func() server {
 		s := spoe.New(f.gate, trust, f.readiness)
-		return f.guard(server{s.Serve, s.Shutdown}, socket.Quiet, nil, speaking(secure))
+		return f.guard(server{s.Serve, s.Shutdown}, pace.Conn, nil, speaking(secure))
 	})
 	add("debug", f.cfg.Debug, func() server { return f.guard(overHTTP(newHTTP(f.debug())), socket.Quiet, nil, nil) })
 	if p := f.cfg.Proxy; p != nil && err == nil {

@@ -10,12 +10,16 @@ import (
 // askEvery is how many bytes are read between two questions to the kernel, which cost about what a decision does.
 const askEvery = 8 << 10
 
+// rest is a time between two reads that shows a reader to be keeping up, unless the second is large.
+const rest = 500 * time.Microsecond
+
 // Arrivals tells a connection's reader how long its calls lay in the socket, which is their queue. It errs on the short side.
 type Arrivals struct {
 	// unread says how many bytes are in the socket, and how long ago the last of all came.
 	unread func() (bytes int, quiet time.Duration)
 
-	read, asked int64  // bytes so far, and when unread was last called
+	read, asked int64 // bytes so far, and when unread was last called or the reader rested
+	lastRead    time.Duration
 	marks       []mark // in order
 }
 
@@ -37,6 +41,10 @@ func (a *Arrivals) Read(bytes int, now time.Duration) (arrived time.Duration) {
 		passed++
 	}
 	a.marks = a.marks[:copy(a.marks, a.marks[passed:])]
+	if now-a.lastRead > rest {
+		a.asked = a.read
+	}
+	a.lastRead = now
 	if a.read += int64(bytes); a.read-a.asked >= askEvery {
 		left, quiet := a.unread()
 		a.asked, a.marks = a.read, append(a.marks, mark{a.read + int64(left), now - quiet})

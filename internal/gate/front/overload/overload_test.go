@@ -150,9 +150,9 @@ func TestArrivalsAgeWhatLayInTheSocket(t *testing.T) {
 			t.Fatalf("chunk %d came at %v, and not at %v", i, want, got)
 		}
 	}
-	rest := unread
+	left := unread
 	unread = 0
-	a.Read(rest, time.Second)
+	a.Read(left, time.Second)
 	if got := a.Read(1, 2*time.Second); got != 2*time.Second {
 		t.Errorf("a byte that has just come is said to be from %v", got)
 	}
