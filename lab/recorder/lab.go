@@ -61,6 +61,12 @@ func serve() {
 		must(err)
 		context.AfterFunc(ctx, listen.Release)
 		g.Proxy = &config.Proxy{Listen: listen.Address(), Upstream: *apiURL}
+		if opts.Next == "" { // an earlier release does not know the setting
+			spoe, err := port.Reserve("")
+			must(err)
+			context.AfterFunc(ctx, spoe.Release)
+			g.SPOE = spoe.Address()
+		}
 		g.DecisionLog = &config.DecisionLog{Path: "decisions", Sample: 1}
 		if g.SessionsPerSecond = sessionsPerSecond; *profile == "crowds" {
 			g.MaxSessions = fewSessions
@@ -119,6 +125,12 @@ func open(dir string) *cluster {
 		c.keepers, c.gates = append(c.keepers, r.Keepers...), append(c.gates, r.Gates...)
 	}
 	return c
+}
+
+func spoeAddress(g node) string {
+	cfg, err := config.LoadGate(g.Config)
+	must(err)
+	return cfg.SPOE
 }
 
 func proxyAddress(g node) string {

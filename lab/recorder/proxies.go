@@ -80,9 +80,12 @@ func (c *cluster) startProxy(name string, gates []node) (address string, stop fu
 	for _, file := range shipped {
 		text, err := os.ReadFile(file)
 		must(err)
-		listed := regexp.MustCompile(`.*127\.0\.0\.1:7480.*\n`).ReplaceAllStringFunc(string(text), func(line string) (lines string) {
+		listed := regexp.MustCompile(`.*127\.0\.0\.1:748[02].*\n`).ReplaceAllStringFunc(string(text), func(line string) (lines string) {
 			for i, g := range gates {
-				lines += strings.NewReplacer("127.0.0.1:7480", strings.TrimPrefix(g.HTTP, "http://"), "gate-0", fmt.Sprint("gate-", i)).Replace(line)
+				if strings.Contains(line, ":7482") && spoeAddress(g) == "" {
+					continue
+				}
+				lines += strings.NewReplacer("127.0.0.1:7482", spoeAddress(g), "127.0.0.1:7480", strings.TrimPrefix(g.HTTP, "http://"), "gate-0", fmt.Sprint("gate-", i)).Replace(line)
 			}
 			return lines
 		})
