@@ -17,7 +17,7 @@ import (
 )
 
 // refusalsPerDecision is low because a refusal still has to be read from the socket and written to it.
-const refusalsPerDecision = 3
+const refusalsPerDecision = 2
 
 // A Codec reads a dialect's calls and writes its answers, for one goroutine at a time.
 type Codec interface {

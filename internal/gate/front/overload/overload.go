@@ -10,6 +10,7 @@ package overload
 
 import (
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/tollgate/tollgate/internal/policy"
@@ -33,7 +34,7 @@ var patience = [ranks]struct{ wait, standing time.Duration }{
 }
 
 const (
-	// longestStep is the most that the time between two turns counts for, so that a stall is not taken for a standing queue.
+	// longestStep is the most that the time between two of a listener's turns counts for, so that a stall is not taken for a standing queue.
 	longestStep = 10 * time.Millisecond
 	// sampleEvery is the mean number of calls for each that is counted towards its tenant's rank.
 	sampleEvery = 8
@@ -54,7 +55,7 @@ type Shedder struct {
 	// however late: under any flood half of the time goes to deciding, and flow control holds back the rest.
 	RefusalsPerDecision int
 
-	began    time.Duration        // the last turn
+	began    time.Duration        // the last turn under pressure, on the listener's workClock
 	stood    [ranks]time.Duration // for how long waits have been too long
 	late     [ranks]bool          // this turn's calls are to be shed
 	busiest  *busiest             // as this turn began
@@ -64,8 +65,16 @@ type Shedder struct {
 
 // Begin starts a turn, whose calls have waited so long. If it returns false, the turn needs neither Sheds nor Learn.
 func (s *Shedder) Begin(waited, now time.Duration) (pressed bool) {
-	step := min(now-s.began, longestStep)
-	s.began = now
+	calm := s.stood[flooding] == 0
+	if calm && waited < patience[flooding].wait/2 {
+		s.stood, s.earned = [ranks]time.Duration{}, 0
+		return false
+	}
+	worked := s.Tenants.work.advance(now)
+	step := worked - s.began
+	if s.began = worked; calm {
+		step = min(step, longestStep)
+	}
 	for r, p := range patience {
 		if waited > p.wait {
 			s.stood[r] += step
@@ -73,10 +82,6 @@ func (s *Shedder) Begin(waited, now time.Duration) (pressed bool) {
 			s.stood[r] = max(min(s.stood[r], 2*p.standing)-step, 0) // shedding keeps waits near the bound, so one short wait does not end it
 		}
 		s.late[r] = waited > p.wait && s.stood[r] > p.standing
-	}
-	if waited < patience[flooding].wait/2 && s.stood[flooding] == 0 {
-		s.stood, s.earned = [ranks]time.Duration{}, 0
-		return false
 	}
 	s.busiest = s.Tenants.busiest.Load()
 	return true
@@ -106,3 +111,12 @@ func (s *Shedder) Sheds(credential []byte) bool {
 
 // Learn notes whose credential a call that was decided had.
 func (s *Shedder) Learn(credential []byte, v *policy.Verdict) { s.Tenants.learn(credential, v) }
+
+// A workClock runs while any of a listener's queues is taking turns under pressure. So it leaves out a stall,
+// but not the time that one connection waits while hundreds of others have their turns.
+type workClock struct{ lastTurn, worked atomic.Int64 }
+
+func (c *workClock) advance(now time.Duration) (worked time.Duration) {
+	gap := now - time.Duration(c.lastTurn.Swap(int64(now)))
+	return time.Duration(c.worked.Add(int64(min(max(gap, 0), longestStep))))
+}

@@ -131,6 +131,18 @@ func TestABurstOrAStallIsNotOverload(t *testing.T) {
 	}
 }
 
+func TestManyQueuesThatTakeTurnsAreNotTakenForStalled(t *testing.T) {
+	const turn = 4 * time.Millisecond
+	queues, now := slices.Repeat([]Shedder{{Tenants: NewTenants(), RefusalsPerDecision: 3}}, 64), time.Duration(0)
+	for _, want := range []bool{false, true} {
+		for i := range queues {
+			if now += turn; (queues[i].Begin(64*turn, now) && queues[i].Sheds(nil)) != want {
+				t.Fatalf("at %v, queue %d sheds: %v", now, i, !want)
+			}
+		}
+	}
+}
+
 func BenchmarkSheds(b *testing.B) {
 	s, key := Shedder{Tenants: NewTenants(), RefusalsPerDecision: 8}, []byte("tg_18ccf483_0123456789abcdef0123456789abcdef")
 	s.Learn(key, &policy.Verdict{Reason: policy.Allowed, Tenant: "a"})

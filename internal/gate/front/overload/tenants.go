@@ -28,6 +28,7 @@ type Tenants struct {
 	seed    maphash.Seed
 	owners  [remembered]atomic.Uint64 // the high half of a credential's hash, and its tenant
 	busiest atomic.Pointer[busiest]
+	work    workClock
 
 	mu     sync.Mutex // guards recent
 	recent []tenant   // of the calls sampled since the last ranking
