@@ -3,7 +3,6 @@ package batch
 import (
 	"encoding/binary"
 	"errors"
-	"math/bits"
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -17,20 +16,8 @@ const (
 	delimited = uint64(protowire.BytesType)
 )
 
-// appendPresent writes a number of under 50 bits with one store, and with no branch that depends on its size.
 func appendPresent(b []byte, field byte, v uint64) []byte {
-	n := len(b)
-	if v >= 1<<49 || cap(b)-n < 8 {
-		return binary.AppendUvarint(append(b, field<<3|byte(varint)), v)
-	}
-	more := uint(bits.Len64(v>>1)) * 37 >> 8 // bytes after the first; 37/256 is about a seventh
-	// Each step moves the upper half of every group of bits up, until each seven have a byte.
-	v += v &^ 0x0fffffff * 15
-	v += v & 0x0fffc000_0fffc000 * 3
-	v += v & 0x3f803f80_3f803f80
-	v |= 0x80808080_808080 >> ((56 - 8*more) & 63)
-	binary.LittleEndian.PutUint64(b[n:n+8], v<<8|uint64(field<<3)|varint)
-	return b[:n+2+int(more)]
+	return binary.AppendUvarint(append(b, field<<3|byte(varint)), v)
 }
 
 func appendUint(b []byte, field byte, v uint64) []byte {
@@ -59,12 +46,6 @@ func end(b []byte, start int) []byte {
 		b[start-1] = byte(n)
 		return b
 	}
-	if n < 1<<14 {
-		b = append(b, 0)
-		copy(b[start+1:], b[start:])
-		b[start-1], b[start] = byte(n)|0x80, byte(n>>7)
-		return b
-	}
 	var length [binary.MaxVarintLen64]byte
 	return slices.Replace(b, start-1, start, length[:binary.PutUvarint(length[:], uint64(n))]...)
 }
@@ -77,17 +58,6 @@ func nextRecord(msg []byte) (record, rest []byte, err error) {
 		}
 	}
 	return nil, nil, ErrMalformed
-}
-
-// takeShort reads the field at an offset if it has the given number and under 128 bytes, and returns where the next begins.
-func takeShort(b []byte, at int, field byte, to *[]byte) int {
-	if from := at + 2; from <= len(b) && b[at] == field<<3|byte(delimited) {
-		if end := from + int(int8(b[at+1])); from <= end && end <= len(b) {
-			*to = b[from:end:end]
-			return end
-		}
-	}
-	return at
 }
 
 // broken is the tag of what is not a field. No field has the number zero.
