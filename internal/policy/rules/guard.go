@@ -75,8 +75,9 @@ type shapes [shapesSize]byte
 func (s *shapes) sizes(k kind) uint64 { return binary.LittleEndian.Uint64(s[8*k:]) }
 func (s *shapes) kinds() uint32       { return binary.LittleEndian.Uint32(s[8*sizedKinds:]) }
 
+// shapes is for a block that is not empty.
 func (b Block) shapes() *shapes {
-	return (*shapes)(unsafe.Pointer(unsafe.StringData(string(b[:shapesSize]))))
+	return (*shapes)(unsafe.Pointer(unsafe.StringData(string(b))))
 }
 
 // Rules may be written to collide, so hashes are seeded. A call takes a dozen of
@@ -211,6 +212,15 @@ func (w *Sweep) deriveGuards(used *shapes, f *Facts) (steps int) {
 			w.guards = append(w.guards, f.address.guard6(lowest(sizes)))
 		}
 	}
+	if used.sizes(byPrefix)|used.sizes(bySuffix)|uint64(used.kinds()) != 0 {
+		steps = w.deriveRarer(used, f)
+	}
+	return steps + probeSteps*len(w.guards)
+}
+
+// deriveRarer adds the guards of the shapes that most blocks lack. It returns the steps that hashing took.
+func (w *Sweep) deriveRarer(used *shapes, f *Facts) (steps int) {
+	path := f.Path
 	fits := uint64(2)<<min(uint(len(path)), maxAffix) - 1
 	for sizes := used.sizes(byPrefix) & fits; sizes != 0; sizes &= sizes - 1 {
 		n := lowest(sizes)
@@ -223,7 +233,7 @@ func (w *Sweep) deriveGuards(used *shapes, f *Facts) (steps int) {
 	for kinds := uint64(used.kinds()); kinds != 0; kinds &= kinds - 1 {
 		steps += w.deriveKind(kind(lowest(kinds)), f)
 	}
-	return steps + probeSteps*len(w.guards)
+	return steps
 }
 
 // deriveKind adds each guard that is true of a call, of a kind that has no size. It returns the steps that hashing took.

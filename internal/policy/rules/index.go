@@ -36,12 +36,19 @@ func (g guard) check() check         { return check(g >> 16) }
 // A check is the part of a guard that an entry holds.
 type check uint32
 
-func (c check) filter() uint32 { return 1<<(c&31) | 1<<(c>>5&31) | 1<<(c>>10&31) }
+func (c check) filter() uint32 { return filters[uint8(c)] }
+
+// filters are the sets of three bits that a guard may have in its bucket's filter. No two are the same.
+var filters = func() (all [256]uint32) {
+	for i := range all {
+		gap := 1 + i/32
+		all[i] = bits.RotateLeft32(1|1<<gap|1<<(2*gap+7), i)
+	}
+	return all
+}()
 
 // passes is false for nearly every guard that a bucket with this filter does not hold.
-func (c check) passes(filter uint32) bool {
-	return filter>>(c&31)&(filter>>(c>>5&31))&(filter>>(c>>10&31))&1 != 0
-}
+func (c check) passes(filter uint32) bool { return c.filter()&^filter == 0 }
 
 // writeIndex fills indexSize bytes, which must be zero.
 func writeIndex(to []byte, entries []entry) {

@@ -66,9 +66,9 @@ func (w *Sweep) Add(set *Set, f *Facts, budget int) {
 	for i := 0; i < len(set.Older) && budget >= 0; i++ {
 		budget -= w.probe(set.Older[i].block, set.Older[i].deleted, f)
 	}
-	w.searches = append(w.searches, Search{})
-	s := &w.searches[len(w.searches)-1]
-	s.facts, s.budget = f, budget
+	n := len(w.searches)
+	w.searches = slices.Grow(w.searches, 1)[:n+1] // Reset has left it zero
+	w.searches[n].facts, w.searches[n].budget = f, budget
 }
 
 // nearBuckets is how many buckets come into the cache with a block's header.
@@ -77,18 +77,23 @@ const nearBuckets = 8
 // probe notes the call's guards that a block may hold, for the search that is being added.
 func (w *Sweep) probe(b Block, deleted string, f *Facts) (steps int) {
 	steps = w.deriveGuards(b.shapes(), f)
-	had, block, buckets := len(w.probes), uint32(len(w.blocks)), bucketsFor(int(b.word(uint32(entriesAt))))
+	if len(w.guards) == 0 {
+		return steps
+	}
+	had, block, buckets := len(w.probes), len(w.blocks), bucketsFor(int(b.word(uint32(entriesAt))))
+	w.probes = slices.Grow(w.probes, len(w.guards))
+	fresh, n := w.probes[had:had+len(w.guards)], 0
 	for _, g := range w.guards {
 		at := uint32(blockHeader + g.bucket(buckets)*cellSize)
+		fresh[n] = probe{block: uint32(block), check: g.check(), at: at}
 		if buckets > nearBuckets {
-			w.wanted = append(w.wanted, prefetch.In(string(b), at))
-		} else if !g.check().passes(b.word(at)) {
-			continue
+			n++
+		} else {
+			n += oneIf(g.check().passes(b.word(at)))
 		}
-		w.probes = append(w.probes, probe{block: block, check: g.check(), at: at})
 	}
-	if len(w.probes) > had {
-		w.blocks = append(w.blocks, sweptBlock{})
+	if n > 0 {
+		w.probes, w.blocks = w.probes[:had+n], slices.Grow(w.blocks, 1)[:block+1]
 		swept := &w.blocks[block]
 		swept.block, swept.deleted, swept.search = b, deleted, len(w.searches)
 	}
@@ -120,14 +125,20 @@ func (w *Sweep) Run() []Search {
 
 // narrow drops the guards that the filters rule out, and takes the rest from their buckets to their entries.
 func (w *Sweep) narrow() {
-	prefetch.Each(w.wanted, 1)
-	probes, wanted, kept := w.probes, slices.Grow(w.wanted[:0], len(w.probes))[:len(w.probes)], 0
+	probes, blocks, wanted, kept := w.probes, w.blocks, slices.Grow(w.wanted[:0], len(w.probes))[:len(w.probes)], 0
+	for i := range probes {
+		wanted[i] = prefetch.In(string(blocks[probes[i].block].block), probes[i].at)
+	}
+	prefetch.Each(wanted, 1)
 	for _, p := range probes { // every probe is written, and then kept or not, so that there is no branch to guess
-		b := w.blocks[p.block].block
-		passes := p.check.passes(b.word(p.at))
+		probes[kept] = p
+		kept += oneIf(p.check.passes(blocks[p.block].block.word(p.at)))
+	}
+	for i := range probes[:kept] {
+		p := &probes[i]
+		b := blocks[p.block].block
 		p.at, p.end = b.entriesOf(p.at)
-		probes[kept], wanted[kept] = p, prefetch.In(string(b), p.at)
-		kept += oneIf(passes)
+		wanted[i] = prefetch.In(string(b), p.at)
 	}
 	w.probes, w.wanted = probes[:kept], wanted[:kept]
 }

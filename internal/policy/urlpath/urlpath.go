@@ -12,7 +12,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"math/bits"
-	"slices"
 	"unicode"
 	"unicode/utf8"
 	"unsafe"
@@ -97,23 +96,27 @@ const scanned = 64
 
 // scan returns a bit for each slash, each dot and each unusual byte, among at most 64.
 func scan(head []byte) (slashes, dots, others uint64) {
-	const run = 16 // bytes, whose three sets of bits fit in one word
-	for from := 0; from < len(head); from += run {
-		var sets uint64
-		for _, b := range slices.Backward(head[from:min(from+run, len(head))]) {
-			sets = 2*sets + spreadClass[b]
-		}
-		slashes |= uint64(uint16(sets)) << from
-		dots |= uint64(uint16(sets>>run)) << from
-		others |= sets >> (2 * run) << from
+	const run = 8 // bytes, whose three sets of bits are gathered in one word
+	if len(head) < run {
+		padded := [run]byte{'a', 'a', 'a', 'a', 'a', 'a', 'a', 'a'}
+		copy(padded[:], head)
+		head = padded[:]
+	}
+	for next := 0; next < len(head); next += run {
+		from := min(next, len(head)-run) & 63 // the last run may overlap the one before
+		b, c := (*[run]byte)(head[from:]), &spreadClass
+		sets := c[b[0]] + 2*c[b[1]] + 4*c[b[2]] + 8*c[b[3]] + 16*(c[b[4]]+2*c[b[5]]+4*c[b[6]]+8*c[b[7]])
+		slashes |= uint64(uint8(sets)) << from
+		dots |= uint64(uint8(sets>>run)) << from
+		others |= uint64(sets>>(2*run)) << from
 	}
 	return slashes, dots, others
 }
 
-// spreadClass has bit 0 set for a slash, bit 16 for a dot, and bit 32 for an unusual byte.
-var spreadClass = func() (spread [256]uint64) {
+// spreadClass has bit 0 set for a slash, bit 8 for a dot, and bit 16 for an unusual byte.
+var spreadClass = func() (spread [256]uint32) {
 	for b, c := range class {
-		spread[b] = uint64(c&slash) | uint64(c&dot/dot)<<16 | uint64(min(c&unusual, 1))<<32
+		spread[b] = uint32(c&slash) | uint32(c&dot/dot)<<8 | uint32(min(c&unusual, 1))<<16
 	}
 	return spread
 }()
