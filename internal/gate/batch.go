@@ -17,8 +17,9 @@ type Batch struct {
 	Queued time.Duration // how long the calls had waited for their turn, which counts as latency
 
 	space    policy.Workspace
-	calls    []*policy.Call
-	verdicts []*policy.Verdict
+	calls    [MaxBatch]*policy.Call
+	verdicts [MaxBatch]*policy.Verdict
+	accounts []uint32
 }
 
 // A Check is a call and its answer.
@@ -30,22 +31,17 @@ type Check struct {
 
 // CheckAll is Check for each call of a batch. It returns when they were decided.
 func (g *Gate) CheckAll(b *Batch, now clock.Instant) clock.Instant {
-	b.calls = b.calls[:0]
-	b.verdicts = b.verdicts[:0]
-	for _, c := range b.Checks {
+	calls, verdicts := b.calls[:len(b.Checks)], b.verdicts[:len(b.Checks)]
+	for i, c := range b.Checks {
 		c.Answer.begin(&c.Call, now)
-		b.calls = append(b.calls, &c.Call.Call)
-		b.verdicts = append(b.verdicts, &c.Answer.Verdict)
+		calls[i], verdicts[i] = &c.Call.Call, &c.Answer.Verdict
 	}
 	arrived, done := now.Mono-b.Queued, 0
 	view := g.mirror.view.Load() // in the order of judge
-	view.policy.DecideAll(b.calls, now.Wall, b.verdicts, &b.space)
+	view.policy.DecideAll(calls, now.Wall, verdicts, &b.space)
 	now = g.clock.Now()
-	for i := -2 * fetchAhead; i < 0; i++ {
-		g.fetchAfter(b.verdicts, i, now)
-	}
-	for i, c := range b.Checks {
-		g.fetchAfter(b.verdicts, i, now)
+	g.fetch(b, view, now)
+	for _, c := range b.Checks {
 		if tally := g.tallies.of(&b.Checks[0].Answer); c.Answer.tally != tally {
 			c.Answer.tally = tally
 		}
@@ -62,23 +58,15 @@ func (g *Gate) CheckAll(b *Batch, now clock.Instant) clock.Instant {
 	return now
 }
 
-// fetchAhead is how many calls are charged in the time that a cache miss takes.
-const fetchAhead = 3
-
-// fetchAfter starts to fetch what charging and counting will touch, for the calls that come a little after the one at i.
-func (g *Gate) fetchAfter(verdicts []*policy.Verdict, i int, now clock.Instant) {
-	table := g.quota.Table()
-	if far := i + 2*fetchAhead; far < len(verdicts) {
-		v := verdicts[far]
-		for l := range v.Limits {
-			table.PrefetchHead(v.Limits[l].Account)
-		}
-		g.mirror.view.Load().meter.Prefetch(v, now.Wall)
-	}
-	if near := i + fetchAhead; 0 <= near && near < len(verdicts) {
-		v := verdicts[near]
-		for l := range v.Limits {
-			table.PrefetchBalance(v.Limits[l].Account, now)
+// fetch starts to fetch what charging and counting a batch will touch.
+func (g *Gate) fetch(b *Batch, view *view, now clock.Instant) {
+	verdicts, accounts := b.verdicts[:len(b.Checks)], b.accounts[:0]
+	for _, v := range verdicts {
+		for i := range v.Limits {
+			accounts = append(accounts, v.Limits[i].Account)
 		}
 	}
+	b.accounts = accounts
+	g.quota.Table().Prefetch(accounts, now)
+	view.meter.Prefetch(verdicts, now.Wall)
 }

@@ -85,11 +85,16 @@ func (m *Meter) Prepare(tenantNumbers int) {
 	}
 }
 
-// Prefetch starts to fetch what Count will write, for a call that is decided at about a wall time.
-func (m *Meter) Prefetch(v *policy.Verdict, wall clock.UnixNanos) {
-	if c := m.chunks[v.TenantNumber/chunkTenants%maxChunks].Load(); c != nil {
-		prefetch.ToWrite(&c.lines[HourOf(wall)&1][v.TenantNumber%chunkTenants])
+// Prefetch starts to fetch what Count will write, for a batch that is decided at about a wall time.
+func (m *Meter) Prefetch(verdicts []*policy.Verdict, wall clock.UnixNanos) {
+	var lines [policy.MaxBatch]prefetch.Address
+	parity := HourOf(wall) & 1
+	for i, v := range verdicts {
+		if c := m.chunks[v.TenantNumber/chunkTenants%maxChunks].Load(); c != nil {
+			lines[i] = prefetch.At(&c.lines[parity][v.TenantNumber%chunkTenants])
+		}
 	}
+	prefetch.EachToWrite(lines[:len(verdicts)], 1)
 }
 
 // Count counts a final answer, if it is usage. It allocates only for a tenant that Prepare has yet to cover.

@@ -98,7 +98,7 @@ func BenchmarkCount(b *testing.B) {
 				for j := range batch {
 					n = n*1664525 + 1013904223
 					batch[j].Reason, batch[j].Tenant, batch[j].TenantNumber = policy.Allowed, "acme", n>>8%120_000
-					m.Prefetch(&batch[j], 0)
+					m.Prefetch([]*policy.Verdict{&batch[j]}, 0)
 				}
 			}
 			m.Count(&batch[i%len(batch)], 0)

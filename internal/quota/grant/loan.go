@@ -124,9 +124,11 @@ func (t *Table) withLoanBalance(epoch uint64, l *nodev1.Loan, now clock.Instant,
 // Give turns a neighbour's requests into their answers, and takes the units that they grant out of this gate's balances.
 // The caller must send them once, or lose them.
 func (t *Table) Give(loans *nodev1.Loans, now clock.Instant) {
+	ids := make([]uint32, 0, fetchedTogether)
 	for _, l := range loans.Loans {
-		t.prefetchAllBalances(l.Account)
+		ids = append(ids, l.Account)
 	}
+	t.Prefetch(ids, now)
 	for _, l := range loans.Loans {
 		needed, likely := max(l.Units, 0), max(l.Likely, 0)
 		// This is the answer if the gate has no such balance.

@@ -45,11 +45,6 @@ func (t *Table) grow() {
 	t.chunks.Store(&chunks)
 }
 
-// PrefetchHead starts to fetch what any charge of an account reads.
-func (t *Table) PrefetchHead(id uint32) {
-	prefetch.ToWrite((*[headSize]byte)(unsafe.Pointer(t.book(id))))
-}
-
 // bucketShape is the shape of a bucket's book. That of any other is its period.
 const bucketShape = 1 << 31
 
@@ -61,27 +56,44 @@ func (a *book) noteShape() {
 	}
 }
 
-// PrefetchBalance starts to fetch the rest of what a charge will read. Only the head says what that is, so give it time to arrive.
-func (t *Table) PrefetchBalance(id uint32, now clock.Instant) {
-	a := t.book(id)
-	if a == nil {
-		return
+// Prefetch starts to fetch what charging some accounts will read, so that their cache misses overlap.
+func (t *Table) Prefetch(ids []uint32, now clock.Instant) {
+	for len(ids) > 0 {
+		n := min(len(ids), fetchedTogether)
+		t.prefetchSome(ids[:n], account.TimeOf(now.Wall))
+		ids = ids[n:]
 	}
-	switch shape := a.shape.Load(); shape {
-	case 0:
-	case bucketShape: // the first call of a second carries units over, by the terms
-		prefetch.ToWrite(&a.balances[secondOf(now)%keptWindows])
-		prefetch.Value(&a.balances[(secondOf(now)-1)%keptWindows])
-		prefetch.Bytes(unsafe.Pointer(&a.bucket), unsafe.Sizeof(a.bucket)+unsafe.Sizeof(a.terms))
-	default:
-		prefetch.ToWrite(&a.balances[account.Period(shape).Number(account.TimeOf(now.Wall))%keptWindows])
+}
+
+const fetchedTogether = 32
+
+func (t *Table) prefetchSome(ids []uint32, at account.Time) {
+	var books [fetchedTogether]*book
+	var wanted, buckets, carried [fetchedTogether]prefetch.Address
+	for i, id := range ids {
+		books[i] = t.book(id)
+		wanted[i] = prefetch.At(books[i])
 	}
+	prefetch.EachToWrite(wanted[:len(ids)], headSize/cacheLine)
+	// Only its head says what else of a book will be read.
+	now, n := second.Number(at), 0
+	for i, a := range books[:len(ids)] {
+		if a == nil {
+			continue
+		}
+		number := now
+		if shape := a.shape.Load(); shape == bucketShape { // the first call of a second carries units over, by the terms
+			buckets[n], carried[n] = prefetch.At(&a.bucket), prefetch.At(&a.balances[(now-1)%keptWindows])
+			n++
+		} else if period := account.Period(shape); period > second {
+			number = period.Number(at)
+		}
+		wanted[i] = prefetch.At(&a.balances[number%keptWindows])
+	}
+	prefetch.EachToWrite(wanted[:len(ids)], 1)
+	prefetch.Each(carried[:n], 1)
+	prefetch.Each(buckets[:n], (unsafe.Sizeof(bucket{})+unsafe.Sizeof(account.Account{}))/cacheLine+1)
 }
 
 // PrefetchWhole starts to fetch all of an account, for the holder.
 func (t *Table) PrefetchWhole(id uint32) { prefetch.Value(t.book(id)) }
-
-// prefetchAllBalances starts to fetch an account's head and every balance, for a caller that has nothing to do between two steps.
-func (t *Table) prefetchAllBalances(id uint32) {
-	prefetch.ToWrite((*[headSize + unsafe.Sizeof(book{}.balances)]byte)(unsafe.Pointer(t.book(id))))
-}

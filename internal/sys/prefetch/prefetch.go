@@ -18,9 +18,6 @@ func Byte(s string, i int) { read(unsafe.Add(unsafe.Pointer(unsafe.StringData(s)
 // Bytes fetches n bytes from p on.
 func Bytes(p unsafe.Pointer, n uintptr) { read(p, n) }
 
-// ToWrite fetches all of *p, and takes it from the caches of other cores.
-func ToWrite[T any](p *T) { write(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
-
 // Slice fetches the beginning of s.
 func Slice[T any](s []T) {
 	p := unsafe.SliceData(s)
@@ -42,3 +39,6 @@ func In(s string, i uint32) Address { return At(unsafe.StringData(s)) + Address(
 // Each fetches so many cache lines from each address on. A core overlaps only the misses that it sees
 // close together, so this is several times as fast as a call for each, unless there is much to do between those.
 func Each(addresses []Address, lines uintptr) { each(addresses, lines*line) }
+
+// EachToWrite is Each, and also takes the lines from the caches of other cores.
+func EachToWrite(addresses []Address, lines uintptr) { eachToWrite(addresses, lines*line) }

@@ -8,7 +8,7 @@ import "unsafe"
 func read(p unsafe.Pointer, size uintptr)
 
 //go:noescape
-func write(p unsafe.Pointer, size uintptr)
+func eachToWrite(addresses []Address, size uintptr)
 
 //go:noescape
 func each(addresses []Address, size uintptr)

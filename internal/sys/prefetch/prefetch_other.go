@@ -4,6 +4,6 @@ package prefetch
 
 import "unsafe"
 
-func read(unsafe.Pointer, uintptr)  {}
-func write(unsafe.Pointer, uintptr) {}
-func each([]Address, uintptr)       {}
+func read(unsafe.Pointer, uintptr)   {}
+func eachToWrite([]Address, uintptr) {}
+func each([]Address, uintptr)        {}
