@@ -190,10 +190,11 @@ func (t *Table) Correct(id uint32, w account.Window, d long.Division) {
 	})
 }
 
-// longLine returns the line of a call that a long window has paid for.
-func (a *book) longLine(d *debit, w account.Window) Line {
+// showLong completes the line of a call that a long window has paid for.
+func (a *book) showLong(d *debit, line *Line) {
 	b, c := d.current, a.correctionOf(d.number)
-	return Line{Index: d.index, Window: w, Limit: a.limit + c.granted, Granted: c.granted, Remaining: max(a.limit+c.granted-c.lost-b.spent-b.elsewhere, 0)}
+	line.Limit, line.Granted = a.limit+c.granted, c.granted
+	line.Remaining = max(line.Limit-c.lost-b.spent-b.elsewhere, 0)
 }
 
 // Surrender returns the gate's position in a long window, and sets both its units and its spending to zero.

@@ -59,13 +59,17 @@ func decay(x float32) float32 { return 1 / (1 + x*(1+x*(0.5+x/6))) }
 
 // aged returns the meter as it stands after some seconds without a call.
 func (m Meter) aged(seconds float32, p account.Period) Meter {
+	m.age(seconds, p)
+	return m
+}
+
+func (m *Meter) age(seconds float32, p account.Period) {
 	slow, mid := spans(p)
 	kept := decay(seconds / slow)
 	m.slow *= kept
 	m.observed = m.observed*kept + slow*(1-kept)
 	m.mid *= decay(seconds / mid)
 	m.fast *= decay(seconds / fastSpan)
-	return m
 }
 
 // Add counts a call.
@@ -73,7 +77,7 @@ func (m *Meter) Add(now Moment, p account.Period) {
 	if m.observed == 0 {
 		m.last, m.observed = now, float32(min(2*p, 10))
 	} else if gap := now.Since(m.last); gap > 0 {
-		*m = m.aged(gap, p)
+		m.age(gap, p)
 		m.last = now
 		if gap > freshFor {
 			m.fresh = 0
