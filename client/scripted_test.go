@@ -146,3 +146,17 @@ func TestASessionThatOneGateLacksIsTakenToTheNext(t *testing.T) {
 		}
 	})
 }
+
+func TestShareEmptyIsRetriedWhenItsUnitsShouldHaveCome(t *testing.T) {
+	for patience, want := range map[time.Duration]time.Duration{0: 0, 700 * time.Millisecond: 600 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			empty := scripted(t, func(*batch.Call) batch.Answer {
+				return batch.Answer{Reason: batch.ShareEmpty, RetryAfter: 1, RetryAfterMs: 300}
+			})
+			c, began := &Client{cfg: Config{RetryEmptyFor: patience}, gates: []*gate{empty}}, time.Now()
+			if a, err := c.Check(t.Context(), Call{Key: "key"}); err != nil || a.Reason != batch.ShareEmpty || time.Since(began) != want {
+				t.Errorf("with %v to spare, the call got %q (%v) after %v", patience, a.Reason, err, time.Since(began))
+			}
+		})
+	}
+}

@@ -88,7 +88,7 @@ func testProxies(t *testing.T, start func(world, cluster.Gate) map[string]proxy)
 		"allows": proxy.allows, "refusals": proxy.refusals, "sessions": proxy.sessions,
 		"spoofing": proxy.spoofing, "bypasses": proxy.bypasses, "many limits": proxy.manyLimits,
 		"keys": proxy.keys, "hosts": proxy.hosts, "preflights": proxy.preflights,
-		"pages": proxy.pages, "large headers": proxy.largeHeaders,
+		"pages": proxy.pages, "large headers": proxy.largeHeaders, "held calls": proxy.heldCalls,
 	})
 	w.callersThrough(proxies)
 

@@ -184,6 +184,8 @@ func (l *longWindows) submit(c *nodev1.QuotaCommand) {
 	records, weight := brokerRecords(c.Broker), int64(brokerWeight(c.Broker))
 	if l.weight.Add(weight) > maxBrokerWeight || !l.quota.submit(c, max(records, 1), func(error) { l.weight.Add(-weight) }) {
 		l.weight.Add(-weight)
+	} else if wanted := broker.WantedForHeld(c.Broker); len(wanted) > 0 {
+		go l.quota.tellKeepers(&nodev1.QuotaBatch{Wanted: wanted}) // the caller may hold the lock of quota
 	}
 }
 

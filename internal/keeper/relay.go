@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/broker"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/replog/replica"
 	"github.com/tollgate/tollgate/internal/sys/clock"
@@ -96,6 +97,20 @@ func (q *quota) serveKeeper(_ context.Context, conn *link.Conn) {
 		q.mu.Lock()
 		q.forward(b, nil)
 		q.mu.Unlock()
+		if len(b.Wanted) > 0 {
+			q.long.Do(func(n *broker.Node, now clock.Instant) { n.Foresee(b.Wanted, now) })
+		}
+	}
+}
+
+// tellKeepers sends a batch to every other keeper that is in touch.
+func (q *quota) tellKeepers(b *nodev1.QuotaBatch) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for _, p := range q.peers {
+		if p.out != nil && p.inTouch {
+			p.out.Put(b)
+		}
 	}
 }
 

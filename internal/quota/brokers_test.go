@@ -46,4 +46,12 @@ func (k *keeper) Send(to *quotasim.Process, m quotasim.Message) {
 
 func (k *keeper) SendFrame(custody.Parcel, bool) { panic("a keeper has no holder") }
 
-func (k *keeper) Submit(c *nodev1.QuotaCommand) { k.world.proposeAs(k.Self().Name, k.region, c) }
+func (k *keeper) Submit(c *nodev1.QuotaCommand) {
+	k.world.proposeAs(k.Self().Name, k.region, c)
+	wanted := broker.WantedForHeld(c.GetBroker())
+	for region, other := range k.world.keepers {
+		if other != k && len(wanted) > 0 {
+			k.world.after(oneWay(k.region, region)+k.world.slowness, func() { other.do(func() { other.Foresee(wanted, other.world.instant()) }) })
+		}
+	}
+}

@@ -16,7 +16,6 @@ import (
 
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/tuning"
-	"github.com/tollgate/tollgate/lab/quotasim"
 )
 
 // This file plays merchants who burst and never retry. It counts the calls that one central limiter would allow.
@@ -243,7 +242,7 @@ func (r *row) play(merchants int, seed uint64) {
 		}
 		r.within[c.column]++
 		g := w.gates[c.region][w.rand.IntN(r.gates)]
-		g.callAcrossEdge(accounts[c.merchant], r.window(), func(o grant.Outcome) {
+		g.call(accounts[c.merchant], func(o grant.Outcome) {
 			if err := g.Table.Check(accounts[c.merchant]); err != nil {
 				panic(err)
 			}
@@ -257,17 +256,6 @@ func (r *row) play(merchants int, seed uint64) {
 	}
 	w.runTo(w.now + time.Second)
 	r.counts = w.counts()
-}
-
-// callAcrossEdge is call, but holds a call that would be refused near a window's edge until that has passed, as a gate does.
-func (g *gate) callAcrossEdge(account uint32, window time.Duration, done func(grant.Outcome)) {
-	g.call(account, func(o grant.Outcome) {
-		if into := (g.world.now + quotasim.Tolerance) % window; o != grant.Paid && into < 2*quotasim.Tolerance {
-			g.world.after(2*quotasim.Tolerance-into, func() { g.call(account, done) })
-		} else {
-			done(o)
-		}
-	})
 }
 
 // playMerchants plays the rows whose names match a pattern.

@@ -193,6 +193,7 @@ func (d *Set) Limits() (all record.Edits) {
 func NamedLimit(tenant string, l scenario.Limit) *tollgatev1.Limit {
 	return &tollgatev1.Limit{
 		Tenant: tenant, Name: l.Name, Limit: uint64(l.Limit.Int()), WindowSeconds: uint32(l.Window.Seconds()), CalendarMonth: l.Month, Burst: uint64(l.Burst.Int()),
+		WaitMs: uint32(l.Wait.Milliseconds()),
 	}
 }
 

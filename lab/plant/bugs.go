@@ -34,6 +34,16 @@ var Bugs = []Bug{
 		Edits: []Edit{{"internal/policy/decide.go", "case minVersion > v.Version:", "case false:"}},
 	},
 	{
+		Name: "charge-an-old-verdict", Promise: verify.Forward, Scenario: "held",
+		About: "a held call is only charged again, so a key that is revoked meanwhile passes late",
+		Edits: []Edit{{"internal/gate/hold.go", "g.judgeAside(c, a)", "a.At = g.clock.Now()"}},
+	},
+	{
+		Name: "hold-and-let-through", Promise: verify.Bounded, Scenario: "held",
+		About: "a call that has been held spends nothing",
+		Edits: []Edit{{"internal/quota/grant/charge.go", "isNew := !bill.isHeldBy(d.id)\n", "isNew := !bill.isHeldBy(d.id)\n\tif !isNew {\n\t\tb.spend(-a.cost)\n\t}\n"}},
+	},
+	{
 		Name: "skip-the-lease", Promise: verify.Revoked, Scenario: "cut",
 		About: "a gate that once had a lease never looks at it again",
 		Edits: []Edit{{"internal/gate/check.go", "a.At.Mono >= view.until", "view.until == 0"}},

@@ -216,6 +216,7 @@ type Limit struct {
 	Window time.Duration `yaml:"window"`
 	Month  bool          `yaml:"month"` // in place of a window
 	Burst  Number        `yaml:"burst"` // makes it a token bucket
+	Wait   time.Duration `yaml:"wait"`  // its waitMs
 }
 
 // The kinds of change that operators make to the crowd.

@@ -34,6 +34,16 @@ tenants:
   - {name: moved/ten-seconds, count: 30, keys: 2, sizes_up_to: 40, shape: {moves_at: 1m}, limits: *ten-seconds, bursts: *fan-out}
   - {name: moved/minute, count: 30, keys: 2, sizes_up_to: 40, shape: {moves_at: 1m}, limits: *minute, bursts: *fan-out}
 
+  # Newcomers whose limits have a wait. Each sends one burst, of up to a whole window or nine tenths of a bucket.
+  - {name: waiting/second, count: 30, keys: 2, sizes_up_to: 10, limits: [{limit: 100, window: 1s, wait: 800ms}], bursts: &whole [{at: 1s, within: 200s, least: 60, calls: 100, over: 100ms}]}
+  - {name: waiting/bucket, count: 30, keys: 2, sizes_up_to: 10, limits: [{limit: 35, window: 1s, burst: 112, wait: 800ms}], bursts: *whole}
+  - {name: waiting/slow-bucket, count: 30, keys: 2, sizes_up_to: 10, limits: [{limit: 300, window: 1m, burst: 112, wait: 800ms}], bursts: *whole}
+  - {name: waiting/ten-seconds, count: 30, keys: 2, sizes_up_to: 40, limits: [{limit: 100, window: 10s, wait: 800ms}], bursts: *whole}
+  - {name: waiting/minute, count: 30, keys: 2, sizes_up_to: 40, limits: [{limit: 100, window: 1m, wait: 800ms}], bursts: *whole}
+  - {name: waiting/ten-minutes, count: 30, keys: 2, sizes_up_to: 40, limits: [{limit: 100, window: 10m, wait: 800ms}], bursts: *whole}
+  - {name: waiting/hour, count: 30, keys: 2, sizes_up_to: 40, limits: [{limit: 100, window: 1h, wait: 800ms}], bursts: *whole}
+  - {name: waiting/day, count: 30, keys: 2, sizes_up_to: 40, limits: [{limit: 100, window: 24h, wait: 800ms}], bursts: *whole}
+
   # Jobs that all start on the minute.
   - {name: cron/second, count: 4, keys: 2, sizes_up_to: 10, declares_home: true, limits: *second, bursts: &cron [{at: 0s, every: 1m, within: 10ms, least: 30, calls: 80, over: 50ms}]}
   - {name: cron/bucket, count: 4, keys: 2, sizes_up_to: 10, declares_home: true, limits: *bucket, bursts: *cron}
@@ -78,6 +88,14 @@ bars:
   - moved/slow-bucket.of_central@180s.. >= 99.99%
   - moved/ten-seconds.of_central@180s.. >= 99.99%
   - moved/minute.of_central@180s.. >= 99.99%
+  - waiting/second.of_central >= 99.99%
+  - waiting/bucket.of_central >= 99.99%
+  - waiting/slow-bucket.of_central >= 99.99%
+  - waiting/ten-seconds.of_central >= 99.99%
+  - waiting/minute.of_central >= 99.99%
+  - waiting/ten-minutes.of_central >= 99.99%
+  - waiting/hour.of_central >= 99.99%
+  - waiting/day.of_central >= 99.99%
   - cron/second.of_central >= 99.99%
   - cron/bucket.of_central >= 99.99%
   - cron/ten-seconds.of_central >= 99.99%

@@ -79,7 +79,8 @@ type watcher struct {
 	pace     paces
 }
 
-func (w *watcher) note(c *record.Call, decided bool) {
+// note takes in a call, which was decided no sooner than from.
+func (w *watcher) note(c *record.Call, decided bool, from int64) {
 	if c.Sent/tick != w.tick {
 		w.flushMoment()
 		w.tick = c.Sent / tick
@@ -89,14 +90,13 @@ func (w *watcher) note(c *record.Call, decided bool) {
 	}
 	if decided {
 		w.moment.decided++
-		w.saw(c, c.Version, false)
+		w.saw(c, from, c.Version, false)
 	} else if c.Reason == record.Stale {
 		w.moment.stale++
 	}
-	w.notePace(c, decided)
 }
 
-func (w *watcher) saw(c *record.Call, version uint64, refusal bool) {
+func (w *watcher) saw(c *record.Call, from int64, version uint64, refusal bool) {
 	run, _ := slices.BinarySearch(w.starts, c.Sent)
 	if run < len(w.starts) && w.starts[run] <= c.Answered {
 		return // either run may have answered
@@ -105,7 +105,7 @@ func (w *watcher) saw(c *record.Call, version uint64, refusal bool) {
 		w.flushSighting()
 		w.sighting = sighting{key, w.gate, never, 0}
 	}
-	w.sighting.widen(c.Answered, c.Sent)
+	w.sighting.widen(c.Answered, from)
 }
 
 func (s *sighting) widen(answered, sent int64) {
@@ -205,7 +205,7 @@ func (v *verifier) tellBackward(higher, s *sighting) {
 	v.broke(promise, headline, func() []string {
 		return []string{
 			fmt.Sprintf("%s %s answered at version %d", clock(higher.firstAnswered), s.gate.name, higher.version),
-			fmt.Sprintf("%s a call was sent to it, %v later, and %s", clock(s.lastSent), span(higher.firstAnswered, s.lastSent), answer),
+			fmt.Sprintf("%s a call was sent to it or still held there, %v later, and %s", clock(s.lastSent), span(higher.firstAnswered, s.lastSent), answer),
 		}
 	})
 }

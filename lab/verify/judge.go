@@ -31,11 +31,17 @@ type judge struct {
 	err                               error
 	tally                             Report
 	withSession, withToken, restarted int64
+	firstSkew                         int64 // when a clock was first set wrong, or never
 }
 
 func newJudge(v *verifier) *judge {
-	j := &judge{verifier: v, oracle: newOracle(v.model), lacked: v.changes.firstAbove(0)}
+	j := &judge{verifier: v, oracle: newOracle(v.model), lacked: v.changes.firstAbove(0), firstSkew: never}
 	for _, g := range v.gates {
+		for _, o := range g.outages {
+			if o.verb == "skew" {
+				j.firstSkew = min(j.firstSkew, o.from)
+			}
+		}
 		j.watchers = append(j.watchers, watcher{gate: g})
 	}
 	return j
@@ -51,7 +57,12 @@ func (j *judge) call(c *record.Call) {
 		return
 	}
 	decided := c.Status != 0 && c.Status != 400 && c.Status != 503
-	j.watchers[c.Gate].note(c, decided)
+	if w := &j.watchers[c.Gate]; j.model.mayBeHeld(c) {
+		w.note(c, decided, j.decidedFrom(c))
+	} else {
+		w.note(c, decided, c.Sent)
+		w.notePace(c, decided)
+	}
 	j.checkRevocation(c)
 	switch malformed := j.model.malformed(c); {
 	case c.Status != 0 && (c.Status != c.Reason.Status() || decided && c.Version == 0):
@@ -252,9 +263,9 @@ func (j *judge) checkRetry(c *record.Call, s *session) {
 		j.countWrong(c)
 		j.refute(SameAnswer, "A call was told to wait for a token or a session that it did not present.", c)
 	case c.Reason == record.VersionAhead:
-		j.watchers[c.Gate].saw(c, c.Token-1, true)
+		j.watchers[c.Gate].saw(c, c.Sent, c.Token-1, true)
 	case c.Reason == record.SessionAhead && !s.Forged:
-		j.watchers[c.Gate].saw(c, s.Version-1, true)
+		j.watchers[c.Gate].saw(c, c.Sent, s.Version-1, true)
 	}
 	version := max(j.setup.Version, j.changes.latest(c.Sent))
 	if needs > version && j.changes.firstAbove(needs-1) == nil {

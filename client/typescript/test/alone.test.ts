@@ -320,3 +320,19 @@ test("a page can read the middleware's own refusals", async (t) => {
     for (const line of [`^HTTP/1.1 ${status}`, "allow-origin: \\*", "expose-headers: \\*"]) assert.match(got, new RegExp(line));
   }
 });
+
+test("share_empty is retried after its milliseconds, for as long as the option allows", async (t) => {
+  let asked = 0;
+  const empty = { "tollgate-decision": "limit", "tollgate-reason": "share_empty", "retry-after": "1", "tollgate-retry-after-ms": "20" };
+  const port = await listen(t, (_, response) => {
+    asked++;
+    response.writeHead(429, empty).end();
+  });
+  for (const [retryEmptyForMs, tries] of [[undefined, 1], [50, 3]]) {
+    const gates = new Gates({ urls: [`http://127.0.0.1:${port}`], timeoutMs: 60_000, retryEmptyForMs });
+    t.after(() => gates.close());
+    asked = 0;
+    assert.equal((await gates.check(get)).retryAfterMs, 20);
+    assert.equal(asked, tries);
+  }
+});

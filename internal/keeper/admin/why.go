@@ -57,12 +57,16 @@ func (s *Service) Why(ctx context.Context, req *connect.Request[v1.WhyRequest]) 
 	return respond(r, err)
 }
 
-// addRefusalsWithRoom says how often the same has happened today. If the gates cannot be asked, the rest of the answer stands.
+// addRefusalsWithRoom says how often the same has happened today, and where the home is. If the gates cannot be asked, the rest of the answer stands.
 func (s *Service) addRefusalsWithRoom(ctx context.Context, tenant string, r *v1.WhyResponse) {
 	quota, _ := s.quota(ctx, tenant)
+	callerOf(ctx).hideRegions(quota.GetWindows())
 	for _, w := range quota.GetWindows() {
 		if slices.ContainsFunc(r.Limits, func(l *v1.RefusingLimit) bool { return l.Limit.GetName() == w.Name }) {
 			r.Summary += describeRefusalsWithRoom(w)
+			if w.Home != "" {
+				r.Summary += fmt.Sprintf(" The home of the limit %q is now %s.", w.Name, w.Home)
+			}
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/long"
+	"github.com/tollgate/tollgate/internal/quota/tuning"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 )
 
@@ -113,6 +114,9 @@ type position struct {
 	spent, mark int64
 	// promised is the part of the mark that was granted to calls which were waiting. It has most likely been spent by now.
 	promised int64
+	// held is the calls that the spender was holding when it last reported, at heldAt.
+	held   uint32
+	heldAt tuning.Moment
 	// recalled is set once the spender has been asked to give back its units, until it next reports.
 	recalled bool
 }

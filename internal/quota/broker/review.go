@@ -135,6 +135,9 @@ func (s *Spender) addWants(m *nodev1.Mark, a *long.Account, w account.Window, p 
 	}
 	m.Want = max(s.headroom(a, w, p.Spent, now)-p.Units, 0)
 	m.Refused = int64(p.Refused - min(t.refused, p.Refused))
+	if p.Held > 0 && w == a.Period.At(account.TimeOf(now.Wall)) {
+		m.Held = int64(p.Held)
+	}
 	t.spent = p.Spent
 	t.mark = p.Spent + p.Units
 	t.refused = p.Refused

@@ -25,6 +25,7 @@ type view struct {
 	spent         int64 // what this region is known to have spent
 	spentByOthers int64 // and the other regions
 	promised      int64 // the sum of position.promised
+	forHeld       int64 // what the calls that gates are holding need beyond that; set by addDemand
 	reached       bool  // too little is left for a call, in all regions together
 
 	// After a lowering, the region holds back a part of whatever it is given (debt.go). To be free to grant

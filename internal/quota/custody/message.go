@@ -144,6 +144,7 @@ const (
 	slowingField
 	shrinkField
 	seatGatesField // is a length, and so many bytes follow the far seats
+	heldField      // is zero until format 9, in which a limit can first have a wait
 
 	fieldCount
 )
@@ -182,6 +183,7 @@ func (m *Message) fields() Fields {
 		unitsField:         m.Units,
 		excessField:        pack(d.Excess, coarse),
 		backlogField:       int64(d.Backlog),
+		heldField:          int64(d.Held),
 		serialField:        m.Serial,
 		freshField:         int64(d.Fresh),
 		freshForField:      pack(d.FreshFor, fine),
@@ -217,6 +219,7 @@ func (m *Message) SetFields(f *Fields) {
 		Idle:        unpack(f[idleField], coarse),
 		Excess:      unpack(f[excessField], coarse),
 		Backlog:     float32(f[backlogField]),
+		Held:        float32(f[heldField]),
 		Fresh:       float32(f[freshField]),
 		FreshFor:    unpack(f[freshForField], fine),
 		Established: m.Flags&established != 0,

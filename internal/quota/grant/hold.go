@@ -84,7 +84,6 @@ func (t *Table) Hold(bill *Bill, now clock.Instant) {
 		a := t.book(id)
 		a.mu.Lock()
 		a.held++
-		a.everHeld++
 		a.meter.Add(tuning.MomentOf(now.Mono), max(a.period, 1)) // the limit may just have been deleted
 		t.enqueue(&debit{book: a, id: id}, true)
 		a.mu.Unlock()

@@ -76,6 +76,8 @@ type Position struct {
 	Spent, Units int64
 	// Refused counts the calls that were refused while the region was out of units.
 	Refused uint32
+	// Held counts the calls that are being held for the account's units.
+	Held uint32
 	// Created is that of the account which the table has under this ID.
 	Created uint64
 }
@@ -103,7 +105,7 @@ func (t *Table) Position(id uint32, w account.Window) Position { return t.Lower(
 func (t *Table) Lower(id uint32, w account.Window, keep int64) (p Position) {
 	t.withLong(id, w, func(a *book, b *balance) {
 		b.units = min(b.units, keep)
-		p = Position{Spent: b.spent, Units: b.units, Refused: b.refusedEmpty, Created: a.terms.Created}
+		p = Position{Spent: b.spent, Units: b.units, Refused: b.refusedEmpty, Held: a.held, Created: a.terms.Created}
 	})
 	return p
 }

@@ -93,9 +93,10 @@ type Share struct {
 	Testified int64
 	// Want is what the region has yet to get of its last request, which it made at the time Asked.
 	// Urgent says that the region was then refusing calls.
-	Want   int64
-	Asked  account.Time
-	Urgent bool
+	Want    int64
+	Asked   account.Time
+	Urgent  bool
+	ForHeld bool // its gates are holding calls until the units come
 }
 
 // NewRecord returns the record of an empty log.
@@ -208,7 +209,7 @@ func (l *Record) applyRows(u *nodev1.LongUpdate) {
 	for _, row := range u.GetShares() {
 		s := Share{
 			End: account.Time(row.End), Moved: row.Moved, Used: row.Used, Lost: row.Lost, LostUnder: row.LostUnder, LostLately: row.LostLately,
-			Spent: row.Spent, Want: row.Want, Asked: account.Time(row.Asked), Urgent: row.Urgent, Doubt: row.Doubt, Grant: row.Grant, Testified: row.Testified,
+			Spent: row.Spent, Want: row.Want, Asked: account.Time(row.Asked), Urgent: row.Urgent, ForHeld: row.ForHeld, Doubt: row.Doubt, Grant: row.Grant, Testified: row.Testified,
 			LentUnder: row.LentUnder, Holdings: row.Holdings, RaisedTo: row.RaisedTo,
 		}
 		if row.Epoch != 0 && row.Epoch != l.Deal.Epoch() {

@@ -29,7 +29,7 @@ func (s Share) row(account uint32, region int, epoch uint64) *nodev1.ShareRow {
 	return &nodev1.ShareRow{
 		Account: account, Epoch: epoch, End: int64(s.End), Region: uint32(region),
 		Moved: s.Moved, Used: s.Used, Lost: s.Lost, LostUnder: s.LostUnder, LostLately: s.LostLately,
-		Spent: s.Spent, Want: s.Want, Asked: int64(s.Asked), Urgent: s.Urgent, Doubt: s.Doubt, Grant: s.Grant, Testified: s.Testified,
+		Spent: s.Spent, Want: s.Want, Asked: int64(s.Asked), Urgent: s.Urgent, ForHeld: s.ForHeld, Doubt: s.Doubt, Grant: s.Grant, Testified: s.Testified,
 		LentUnder: s.LentUnder, Holdings: s.Holdings, RaisedTo: s.RaisedTo,
 	}
 }
@@ -116,7 +116,10 @@ func (l *Writer) changeShare(region int, c *nodev1.ShareChange) {
 	}
 	if c.Want > 0 {
 		s.Want = account.Bounded(c.Want)
-		s.Urgent = c.Urgent
+		if c.WantSinceMoved != nil {
+			s.Want = max(s.Want-account.Bounded(s.Moved-*c.WantSinceMoved), 0)
+		}
+		s.Urgent, s.ForHeld = c.Urgent, c.WantSinceMoved != nil
 		s.Asked = l.Time
 		for _, other := range a.Shares(w) {
 			s.Asked = max(s.Asked, other.Asked+1) // so that a broker can tell which requests are new

@@ -1041,24 +1041,26 @@ type ShareRow struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Account uint32                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
 	// In a saved row, the epoch in which it was written.
-	Epoch         uint64     `protobuf:"fixed64,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	End           int64      `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
-	Region        uint32     `protobuf:"varint,4,opt,name=region,proto3" json:"region,omitempty"`
-	Moved         int64      `protobuf:"zigzag64,5,opt,name=moved,proto3" json:"moved,omitempty"`
-	Used          int64      `protobuf:"varint,6,opt,name=used,proto3" json:"used,omitempty"`
-	Lost          int64      `protobuf:"varint,7,opt,name=lost,proto3" json:"lost,omitempty"`
-	Spent         int64      `protobuf:"varint,8,opt,name=spent,proto3" json:"spent,omitempty"`
-	Want          int64      `protobuf:"varint,9,opt,name=want,proto3" json:"want,omitempty"`
-	Asked         int64      `protobuf:"varint,10,opt,name=asked,proto3" json:"asked,omitempty"`
-	Urgent        bool       `protobuf:"varint,11,opt,name=urgent,proto3" json:"urgent,omitempty"`
-	LostLately    int64      `protobuf:"varint,12,opt,name=lost_lately,json=lostLately,proto3" json:"lost_lately,omitempty"`
-	LostUnder     int64      `protobuf:"varint,13,opt,name=lost_under,json=lostUnder,proto3" json:"lost_under,omitempty"`
-	Doubt         *Doubt     `protobuf:"bytes,95,opt,name=doubt,proto3" json:"doubt,omitempty"`
-	Grant         *Grant     `protobuf:"bytes,96,opt,name=grant,proto3" json:"grant,omitempty"`
-	Testified     int64      `protobuf:"varint,97,opt,name=testified,proto3" json:"testified,omitempty"`
-	LentUnder     int64      `protobuf:"varint,160,opt,name=lent_under,json=lentUnder,proto3" json:"lent_under,omitempty"`
-	Holdings      []*Holding `protobuf:"bytes,260,rep,name=holdings,proto3" json:"holdings,omitempty"`
-	RaisedTo      int64      `protobuf:"varint,400,opt,name=raised_to,json=raisedTo,proto3" json:"raised_to,omitempty"`
+	Epoch      uint64     `protobuf:"fixed64,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	End        int64      `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
+	Region     uint32     `protobuf:"varint,4,opt,name=region,proto3" json:"region,omitempty"`
+	Moved      int64      `protobuf:"zigzag64,5,opt,name=moved,proto3" json:"moved,omitempty"`
+	Used       int64      `protobuf:"varint,6,opt,name=used,proto3" json:"used,omitempty"`
+	Lost       int64      `protobuf:"varint,7,opt,name=lost,proto3" json:"lost,omitempty"`
+	Spent      int64      `protobuf:"varint,8,opt,name=spent,proto3" json:"spent,omitempty"`
+	Want       int64      `protobuf:"varint,9,opt,name=want,proto3" json:"want,omitempty"`
+	Asked      int64      `protobuf:"varint,10,opt,name=asked,proto3" json:"asked,omitempty"`
+	Urgent     bool       `protobuf:"varint,11,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	LostLately int64      `protobuf:"varint,12,opt,name=lost_lately,json=lostLately,proto3" json:"lost_lately,omitempty"`
+	LostUnder  int64      `protobuf:"varint,13,opt,name=lost_under,json=lostUnder,proto3" json:"lost_under,omitempty"`
+	Doubt      *Doubt     `protobuf:"bytes,95,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	Grant      *Grant     `protobuf:"bytes,96,opt,name=grant,proto3" json:"grant,omitempty"`
+	Testified  int64      `protobuf:"varint,97,opt,name=testified,proto3" json:"testified,omitempty"`
+	LentUnder  int64      `protobuf:"varint,160,opt,name=lent_under,json=lentUnder,proto3" json:"lent_under,omitempty"`
+	Holdings   []*Holding `protobuf:"bytes,260,rep,name=holdings,proto3" json:"holdings,omitempty"`
+	RaisedTo   int64      `protobuf:"varint,400,opt,name=raised_to,json=raisedTo,proto3" json:"raised_to,omitempty"`
+	// The request is for calls that gates are holding. From format 9.
+	ForHeld       bool `protobuf:"varint,30,opt,name=for_held,json=forHeld,proto3" json:"for_held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1224,6 +1226,13 @@ func (x *ShareRow) GetRaisedTo() int64 {
 		return x.RaisedTo
 	}
 	return 0
+}
+
+func (x *ShareRow) GetForHeld() bool {
+	if x != nil {
+		return x.ForHeld
+	}
+	return false
 }
 
 // Doubt bounds what a region's doubted spenders may have spent of one window.
@@ -1555,9 +1564,12 @@ type ShareChange struct {
 	// The limit under which the broker lends the units that the region is sent, or zero if it has nothing new to say.
 	LendsUnder int64 `protobuf:"varint,160,opt,name=lends_under,json=lendsUnder,proto3" json:"lends_under,omitempty"`
 	// The ceiling up to which the broker is to lend a limit that has been raised, or zero if it has nothing new to say.
-	RaiseTo       int64 `protobuf:"varint,400,opt,name=raise_to,json=raiseTo,proto3" json:"raise_to,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RaiseTo int64 `protobuf:"varint,400,opt,name=raise_to,json=raiseTo,proto3" json:"raise_to,omitempty"`
+	// If set, `want` is less whatever the region has gained since its ShareRow.moved was this. Such a request may be repeated
+	// while others are on their way, and is filled only once. From format 9.
+	WantSinceMoved *int64 `protobuf:"zigzag64,30,opt,name=want_since_moved,json=wantSinceMoved,proto3,oneof" json:"want_since_moved,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ShareChange) Reset() {
@@ -1656,6 +1668,13 @@ func (x *ShareChange) GetLendsUnder() int64 {
 func (x *ShareChange) GetRaiseTo() int64 {
 	if x != nil {
 		return x.RaiseTo
+	}
+	return 0
+}
+
+func (x *ShareChange) GetWantSinceMoved() int64 {
+	if x != nil && x.WantSinceMoved != nil {
+		return *x.WantSinceMoved
 	}
 	return 0
 }
@@ -2155,6 +2174,8 @@ type Mark struct {
 	Want int64 `protobuf:"varint,6,opt,name=want,proto3" json:"want,omitempty"`
 	// Calls that were refused since the last report.
 	Refused int64 `protobuf:"varint,7,opt,name=refused,proto3" json:"refused,omitempty"`
+	// Calls that the gate is holding until units come.
+	Held int64 `protobuf:"varint,8,opt,name=held,proto3" json:"held,omitempty"`
 	// The index of the entry that made the account, if it has been made anew under the same ID.
 	Created       uint64 `protobuf:"varint,95,opt,name=created,proto3" json:"created,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2236,6 +2257,13 @@ func (x *Mark) GetWant() int64 {
 func (x *Mark) GetRefused() int64 {
 	if x != nil {
 		return x.Refused
+	}
+	return 0
+}
+
+func (x *Mark) GetHeld() int64 {
+	if x != nil {
+		return x.Held
 	}
 	return 0
 }
@@ -2687,7 +2715,7 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\flowered_from\x18\x93\x03 \x01(\x03R\vloweredFrom\"5\n" +
 	"\x05Raise\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x18\n" +
-	"\aceiling\x18\x02 \x01(\x03R\aceiling\"\xac\x04\n" +
+	"\aceiling\x18\x02 \x01(\x03R\aceiling\"\xc7\x04\n" +
 	"\bShareRow\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12\x10\n" +
@@ -2711,7 +2739,8 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\n" +
 	"lent_under\x18\xa0\x01 \x01(\x03R\tlentUnder\x126\n" +
 	"\bholdings\x18\x84\x02 \x03(\v2\x19.tollgate.node.v1.HoldingR\bholdings\x12\x1c\n" +
-	"\traised_to\x18\x90\x03 \x01(\x03R\braisedTo\"\x96\x01\n" +
+	"\traised_to\x18\x90\x03 \x01(\x03R\braisedTo\x12\x19\n" +
+	"\bfor_held\x18\x1e \x01(\bR\aforHeld\"\x96\x01\n" +
 	"\x05Doubt\x12\x12\n" +
 	"\x04mark\x18\x01 \x01(\x03R\x04mark\x12\x14\n" +
 	"\x05spent\x18\x02 \x01(\x03R\x05spent\x12\x18\n" +
@@ -2738,7 +2767,7 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\aearlier\x18\xa0\x01 \x01(\v2\x18.tollgate.node.v1.TenureR\aearlier\x12:\n" +
 	"\bunlisted\x18\xa1\x01 \x01(\v2\x1d.tollgate.node.v1.UnlistedUseR\bunlisted\x12\x12\n" +
 	"\x04time\x18b \x01(\x03R\x04time\x12\x19\n" +
-	"\asettled\x18\xa2\x01 \x01(\x04R\asettled\"\x92\x02\n" +
+	"\asettled\x18\xa2\x01 \x01(\x04R\asettled\"\xd6\x02\n" +
 	"\vShareChange\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x14\n" +
@@ -2750,7 +2779,9 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\x05doubt\x18_ \x01(\v2\x17.tollgate.node.v1.DoubtR\x05doubt\x12 \n" +
 	"\vlends_under\x18\xa0\x01 \x01(\x03R\n" +
 	"lendsUnder\x12\x1a\n" +
-	"\braise_to\x18\x90\x03 \x01(\x03R\araiseTo\"\xbf\x01\n" +
+	"\braise_to\x18\x90\x03 \x01(\x03R\araiseTo\x12-\n" +
+	"\x10want_since_moved\x18\x1e \x01(\x12H\x00R\x0ewantSinceMoved\x88\x01\x01B\x13\n" +
+	"\x11_want_since_moved\"\xbf\x01\n" +
 	"\aClosing\x12\x1a\n" +
 	"\bspenders\x18\x01 \x03(\rR\bspenders\x12\x1a\n" +
 	"\brecorded\x18\x02 \x03(\rR\brecorded\x12\x12\n" +
@@ -2795,7 +2826,7 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\ahistory\x18< \x01(\x06R\ahistory\x12\x18\n" +
 	"\achapter\x18= \x01(\x06R\achapter\x12\x14\n" +
 	"\x05index\x18> \x01(\x04R\x05index\x12\x1b\n" +
-	"\bdeposits\x18\x8c\x01 \x03(\fR\bdeposits\"\xba\x01\n" +
+	"\bdeposits\x18\x8c\x01 \x03(\fR\bdeposits\"\xce\x01\n" +
 	"\x04Mark\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x14\n" +
@@ -2803,7 +2834,8 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\x05units\x18\x04 \x01(\x03R\x05units\x12\x12\n" +
 	"\x04need\x18\x05 \x01(\x03R\x04need\x12\x12\n" +
 	"\x04want\x18\x06 \x01(\x03R\x04want\x12\x18\n" +
-	"\arefused\x18\a \x01(\x03R\arefused\x12\x18\n" +
+	"\arefused\x18\a \x01(\x03R\arefused\x12\x12\n" +
+	"\x04held\x18\b \x01(\x03R\x04held\x12\x18\n" +
 	"\acreated\x18_ \x01(\x04R\acreated\"\xba\x01\n" +
 	"\tMarkReply\x12\x16\n" +
 	"\x06tenure\x18\x01 \x01(\x04R\x06tenure\x12\x1a\n" +
@@ -2922,6 +2954,7 @@ func file_tollgate_node_v1_long_proto_init() {
 	if File_tollgate_node_v1_long_proto != nil {
 		return
 	}
+	file_tollgate_node_v1_long_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -2289,8 +2289,10 @@ type QuotaBatch struct {
 	// From a gate to its keepers, once a round.
 	Tally *Tally `protobuf:"bytes,6,opt,name=tally,proto3" json:"tally,omitempty"`
 	// On the lane between a gate and its region's broker.
-	Request       *MarkRequest `protobuf:"bytes,20,opt,name=request,proto3" json:"request,omitempty"`
-	Reply         *MarkReply   `protobuf:"bytes,21,opt,name=reply,proto3" json:"reply,omitempty"`
+	Request *MarkRequest `protobuf:"bytes,20,opt,name=request,proto3" json:"request,omitempty"`
+	Reply   *MarkReply   `protobuf:"bytes,21,opt,name=reply,proto3" json:"reply,omitempty"`
+	// Between keepers: requests for held calls that are on their way into the log, so that other brokers can give units meanwhile.
+	Wanted        []*ShareChange `protobuf:"bytes,22,rep,name=wanted,proto3" json:"wanted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2377,6 +2379,13 @@ func (x *QuotaBatch) GetRequest() *MarkRequest {
 func (x *QuotaBatch) GetReply() *MarkReply {
 	if x != nil {
 		return x.Reply
+	}
+	return nil
+}
+
+func (x *QuotaBatch) GetWanted() []*ShareChange {
+	if x != nil {
+		return x.Wanted
 	}
 	return nil
 }
@@ -3183,7 +3192,7 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\tKeeperRow\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12/\n" +
-	"\x05gates\x18\x03 \x03(\v2\x19.tollgate.node.v1.GateRowR\x05gates\"\x93\x03\n" +
+	"\x05gates\x18\x03 \x03(\v2\x19.tollgate.node.v1.GateRowR\x05gates\"\xca\x03\n" +
 	"\n" +
 	"QuotaBatch\x12-\n" +
 	"\x05hello\x18\x01 \x01(\v2\x17.tollgate.node.v1.HelloR\x05hello\x12/\n" +
@@ -3193,7 +3202,8 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\asurveys\x18\x05 \x03(\v2\x18.tollgate.node.v1.SurveyR\asurveys\x12-\n" +
 	"\x05tally\x18\x06 \x01(\v2\x17.tollgate.node.v1.TallyR\x05tally\x127\n" +
 	"\arequest\x18\x14 \x01(\v2\x1d.tollgate.node.v1.MarkRequestR\arequest\x121\n" +
-	"\x05reply\x18\x15 \x01(\v2\x1b.tollgate.node.v1.MarkReplyR\x05reply\"I\n" +
+	"\x05reply\x18\x15 \x01(\v2\x1b.tollgate.node.v1.MarkReplyR\x05reply\x125\n" +
+	"\x06wanted\x18\x16 \x03(\v2\x1d.tollgate.node.v1.ShareChangeR\x06wanted\"I\n" +
 	"\x05Tally\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x03R\x05round\x12\x16\n" +
 	"\x06called\x18\x02 \x03(\x06R\x06called\x12\x12\n" +
@@ -3300,8 +3310,9 @@ var file_tollgate_node_v1_quota_proto_goTypes = []any{
 	(*UnlistedRow)(nil),           // 38: tollgate.node.v1.UnlistedRow
 	(*MarkRequest)(nil),           // 39: tollgate.node.v1.MarkRequest
 	(*MarkReply)(nil),             // 40: tollgate.node.v1.MarkReply
-	(*v1.ShadowRulesRequest)(nil), // 41: tollgate.v1.ShadowRulesRequest
-	(*v1.ShadowRule)(nil),         // 42: tollgate.v1.ShadowRule
+	(*ShareChange)(nil),           // 41: tollgate.node.v1.ShareChange
+	(*v1.ShadowRulesRequest)(nil), // 42: tollgate.v1.ShadowRulesRequest
+	(*v1.ShadowRule)(nil),         // 43: tollgate.v1.ShadowRule
 }
 var file_tollgate_node_v1_quota_proto_depIdxs = []int32{
 	1,  // 0: tollgate.node.v1.QuotaCommand.presence:type_name -> tollgate.node.v1.Presence
@@ -3355,15 +3366,16 @@ var file_tollgate_node_v1_quota_proto_depIdxs = []int32{
 	23, // 48: tollgate.node.v1.QuotaBatch.tally:type_name -> tollgate.node.v1.Tally
 	39, // 49: tollgate.node.v1.QuotaBatch.request:type_name -> tollgate.node.v1.MarkRequest
 	40, // 50: tollgate.node.v1.QuotaBatch.reply:type_name -> tollgate.node.v1.MarkReply
-	27, // 51: tollgate.node.v1.Loans.loans:type_name -> tollgate.node.v1.Loan
-	29, // 52: tollgate.node.v1.Survey.lines:type_name -> tollgate.node.v1.SurveyLine
-	41, // 53: tollgate.node.v1.Survey.shadows:type_name -> tollgate.v1.ShadowRulesRequest
-	42, // 54: tollgate.node.v1.Survey.shadow_rules:type_name -> tollgate.v1.ShadowRule
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	41, // 51: tollgate.node.v1.QuotaBatch.wanted:type_name -> tollgate.node.v1.ShareChange
+	27, // 52: tollgate.node.v1.Loans.loans:type_name -> tollgate.node.v1.Loan
+	29, // 53: tollgate.node.v1.Survey.lines:type_name -> tollgate.node.v1.SurveyLine
+	42, // 54: tollgate.node.v1.Survey.shadows:type_name -> tollgate.v1.ShadowRulesRequest
+	43, // 55: tollgate.node.v1.Survey.shadow_rules:type_name -> tollgate.v1.ShadowRule
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_quota_proto_init() }
