@@ -11,7 +11,7 @@ import (
 
 // BeginJoining makes the gate unready until it has units. It returns the timer that lets it decide calls before that.
 func (q *Limiter) BeginJoining() *time.Timer {
-	q.joining.Store(true)
+	q.life.arrive(loading)
 	q.mirror.Withhold(true)
 	return time.AfterFunc(withholdFor, func() { q.mirror.Withhold(false) })
 }
@@ -28,7 +28,8 @@ func (q *Limiter) ExpectLease(soon bool) {
 // starting reports whether the gate expects its first lease soon. If that is long overdue, it no longer does.
 func (q *Limiter) starting(now time.Duration) bool {
 	since := time.Duration(q.leaseExpected.Load())
-	return since != 0 && now-since < 2*DealtInAfter+time.Second && q.firstLeased == 0 && !q.leaving
+	isNew := q.life.arrival() < joining && q.life.departure < leaving
+	return since != 0 && now-since < 2*DealtInAfter+time.Second && isNew
 }
 
 func (q *Limiter) leased() bool { return int64(q.clock.Now().Mono) < q.leasedUntil.Load() }
@@ -36,26 +37,35 @@ func (q *Limiter) leased() bool { return int64(q.clock.Now().Mono) < q.leasedUnt
 // greet tells the keepers whether this gate wants to be dealt units, when that changes and as a heartbeat.
 func (q *Limiter) greet(now clock.Instant) {
 	if q.leased() {
-		if q.lastLeased = now.Mono; q.firstLeased == 0 {
-			q.firstLeased = now.Mono
-		}
+		q.life.noteLease(now.Mono)
 	}
 	dealt := q.holder.Dealt(now)
-	if q.dealt.Store(dealt); !q.joined && q.firstLeased != 0 && (q.hasUnits(dealt, now) || now.Mono-q.firstLeased > dealtWithin) {
-		q.joined = true
-		q.joining.Store(false)
+	q.dealt.Store(dealt)
+	if q.life.arrival() == joining && (q.hasUnits(dealt, now) || now.Mono-q.life.firstLeased > dealtWithin) {
+		q.life.arrive(joined)
 		q.mirror.Withhold(false)
 	}
-	serving := !q.leaving && (!q.stopping || now.Mono < q.servesUntil) && q.firstLeased != 0 && now.Mono-q.lastLeased < servesWithoutLease && q.neighbours.opened
-	starting := q.neighbours.opened && q.starting(now.Mono)
-	q.applied = q.applied || serving || starting
-	if serving == q.hello.Serving && starting == q.hello.Starting && q.stopping == q.hello.Stopping && q.leaving == q.hello.Leaving && now.Mono < q.helloDue {
+	s := stance{stopping: q.life.departure >= draining, leaving: q.life.departure == leaving}
+	if q.neighbours.opened {
+		s.serving, s.starting = q.life.serves(now.Mono), q.starting(now.Mono)
+	}
+	if s.serving || s.starting {
+		q.life.mayBeListed = true
+	}
+	if s == q.told && now.Mono < q.helloDue {
 		return
 	}
-	q.hello = &nodev1.Hello{Incarnation: q.table.Incarnation(), Address: q.neighbours.address, Serving: serving, Starting: starting, Leaving: q.leaving, Stopping: q.stopping}
+	q.told = s
 	q.helloDue = now.Mono + clock.UntilBeat(helloEvery)
 	for _, out := range q.keepers {
-		out.Put(&nodev1.QuotaBatch{Hello: q.hello})
+		out.Put(&nodev1.QuotaBatch{Hello: q.hello()})
+	}
+}
+
+func (q *Limiter) hello() *nodev1.Hello {
+	return &nodev1.Hello{
+		Incarnation: q.table.Incarnation(), Address: q.neighbours.address,
+		Serving: q.told.serving, Starting: q.told.starting, Stopping: q.told.stopping, Leaving: q.told.leaving,
 	}
 }
 
@@ -78,4 +88,7 @@ func (q *Limiter) keepHeard(ctx context.Context, out *outbox.Outbox) {
 }
 
 // Joining reports whether the gate has just started, and has neither units nor a lender.
-func (q *Limiter) Joining() bool { return q.joining.Load() }
+func (q *Limiter) Joining() bool {
+	at := q.life.arrival()
+	return at == loading || at == joining
+}

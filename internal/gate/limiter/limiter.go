@@ -85,7 +85,6 @@ type Limiter struct {
 	round       clock.Stopwatch // of the loop, which takes mu and so shows when anybody keeps that
 
 	leasedUntil   atomic.Int64 // in monotonic time, though the lease be withheld
-	joining       atomic.Bool  // it has just started, and has neither units nor a lender
 	dealt         atomic.Bool  // the gate is dealt the present windows
 	waits         atomic.Uint64
 	leaseExpected atomic.Int64 // since when the gate has expected a lease within DealtInAfter; zero if it does not
@@ -98,19 +97,13 @@ type Limiter struct {
 	crowdedUntil             atomic.Int64 // see await
 
 	// mu guards the rest. Nothing that holds it blocks, and a call that finds units never takes it.
-	mu          sync.Mutex
-	holder      *holder.Holder
-	keepers     map[string]*outbox.Outbox
-	neighbours  neighbours
-	hello       *nodev1.Hello // as last sent
-	helloDue    time.Duration
-	firstLeased time.Duration
-	lastLeased  time.Duration
-	joined      bool
-	applied     bool          // it has at some time asked to be dealt units
-	stopping    bool          // it has been told to stop, and may still be deciding
-	servesUntil time.Duration // once it is stopping
-	leaving     bool          // it has had its last call
+	mu         sync.Mutex
+	holder     *holder.Holder
+	keepers    map[string]*outbox.Outbox
+	neighbours neighbours
+	told       stance // as last sent
+	helloDue   time.Duration
+	life       life
 }
 
 // A Host is what a Limiter has of its gate.
@@ -129,7 +122,7 @@ func New(cfg config.Gate, host Host) *Limiter {
 	q := &Limiter{
 		mirror: host.Mirror, choice: host.Keepers, clock: host.Clock, creds: host.Credentials,
 		cfg: cfg, log: host.Log, table: table, woken: make(chan struct{}, 1), holder: holder.New(custody.New(table), &tuning.Default),
-		keepers: map[string]*outbox.Outbox{}, neighbours: newNeighbours(pki.Region(cfg.Name)), hello: new(nodev1.Hello),
+		keepers: map[string]*outbox.Outbox{}, neighbours: newNeighbours(pki.Region(cfg.Name)),
 		ledgerQueue: ledgerQueue{places: make(chan struct{}, maxQueuedSteps)},
 		dialer:      link.NewDialer(host.Credentials),
 		lending:     link.NewPace(lendingShare * float64(runtime.GOMAXPROCS(0))),

@@ -137,7 +137,7 @@ func (q *Limiter) tendNeighbours(ctx context.Context, running *sync.WaitGroup) {
 	}
 	gates := q.holder.Neighbours()
 	for _, g := range gates {
-		ns.greet(g.Incarnation, q.leaving)
+		ns.greet(g.Incarnation, q.life.departure == leaving)
 		if ns.diallers[g.Incarnation] == nil {
 			dialling, stop := context.WithCancel(ctx)
 			ns.diallers[g.Incarnation] = stop

@@ -28,7 +28,7 @@ func (q *Limiter) DrainDelay(configured time.Duration) time.Duration {
 // The gate's last call is about so long from now. It leaves the roster early enough to be dealt nothing after that.
 func (q *Limiter) AnnounceStop(lastCallIn time.Duration) {
 	q.do(func(now clock.Instant) {
-		q.stopping, q.servesUntil = true, now.Mono+lastCallIn-account.Lead
+		q.life.drain(now.Mono + lastCallIn)
 		q.greet(now)
 	})
 }
@@ -38,9 +38,9 @@ func (q *Limiter) AnnounceStop(lastCallIn time.Duration) {
 // Call it after the last check, and before Run ends. It takes a few seconds.
 func (q *Limiter) HandOver() {
 	q.do(func(now clock.Instant) {
-		q.leaving = true
+		q.life.departure = leaving
 		q.greet(now)
-		q.neighbours.sendAll(&nodev1.QuotaBatch{Hello: q.hello})
+		q.neighbours.sendAll(&nodev1.QuotaBatch{Hello: q.hello()})
 	})
 	var marks sync.WaitGroup
 	defer marks.Wait()
@@ -51,7 +51,7 @@ func (q *Limiter) HandOver() {
 	q.awaitLastWindows(lendUntil)
 	for next := uint32(1); next != 0; {
 		q.do(func(now clock.Instant) {
-			if !q.applied && q.table.Deal().Known(q.table.Incarnation()) == nil { // no roster can come to list it
+			if !q.life.mayBeListed && q.table.Deal().Known(q.table.Incarnation()) == nil { // no roster can come to list it
 				next = 0
 				return
 			}
