@@ -32,6 +32,8 @@ func (p *patience) MayHoldUntil(limit int) time.Duration {
 
 func (p *patience) MayHoldAtEdge() bool { return !p.placeless && p.released == 0 }
 
+func (p *patience) HasWaited() bool { return p.place.of != nil }
+
 // chargeAtOnce is charge, for a call that has found no place to wait in.
 func (g *Gate) chargeAtOnce(a *Answer) {
 	if a.held() {

@@ -196,3 +196,18 @@ func TestATenantThatUsesUpItsWindowsIsNotHeldAtTheirEdges(t *testing.T) {
 		b.wantAfter("/a", 0, batch.ShareEmpty, 0)
 	})
 }
+
+func TestAHeldCallOutlastsABrokerThatIsSlowToAnswer(t *testing.T) {
+	inVirtualTime(t, func(b bench) {
+		day, table := b.withDailyLimit(100), b.quota.Table()
+		limit := &tollgatev1.Limit{Tenant: "acme", Name: "api", Limit: 100, WindowSeconds: 86400, WaitMs: 800}
+		b.must(b.update(&nodev1.Update{
+			Version: 12, LimitAccounts: []uint32{1}, Changes: []*tollgatev1.Change{{Kind: &tollgatev1.Change_PutLimit{PutLimit: limit}}},
+		}))
+		b.wantAfter("/a", 0, batch.QuotaUnavailable, 0)
+
+		table.Grant(1, day, grant.Answer{Epoch: 1, Limit: 100, Advice: grant.Advice{DryUntil: b.Now().Mono + grant.DryFor}})
+		time.AfterFunc(299*ms, func() { table.Grant(1, day, grant.Answer{Epoch: 1, Limit: 100, Units: 1}) })
+		b.wantAfter("/a", 0, batch.Allowed, 300*ms)
+	})
+}

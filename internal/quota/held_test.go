@@ -25,6 +25,7 @@ var (
 
 func (c *waitingCall) MayHoldUntil(int) time.Duration { return c.holdUntil }
 func (c *waitingCall) MayHoldAtEdge() bool            { return !c.wasHeld }
+func (c *waitingCall) HasWaited() bool                { return c.wasHeld || c.rounds > 1 }
 
 // hold keeps a call as a real gate does: the first of an account's line looks for units, and each call that leaves wakes two more.
 func (g *gate) hold(c *waitingCall) {

@@ -25,11 +25,13 @@ type Patience interface {
 	MayHoldUntil(limit int) time.Duration
 	// MayHoldAtEdge reports whether it may wait for an edge to pass.
 	MayHoldAtEdge() bool
+	// HasWaited reports whether it has already waited for units, if only inside its region.
+	HasWaited() bool
 }
 
 // considerHold turns a refusal into Hold, if the call may wait for every limit that refuses it.
 func (t *Table) considerHold(now clock.Instant, mayWait bool, bill *Bill) {
-	if bill.Outcome != Empty && !slices.ContainsFunc(bill.debits, func(d debit) bool { return d.nearEdge }) {
+	if bill.Outcome == Reached && !slices.ContainsFunc(bill.debits, func(d debit) bool { return d.nearEdge }) {
 		return
 	}
 	bill.Awaited = bill.Awaited[:0]
@@ -46,7 +48,7 @@ func (t *Table) considerHold(now clock.Instant, mayWait bool, bill *Bill) {
 		}
 		if wait := t.edgeWait(d, now, bill); wait > 0 && wait <= longestEdgeHold && !d.runsOut(now) && bill.Patience.MayHoldAtEdge() {
 			soonest = min(soonest, now.Mono+wait)
-		} else if until := bill.Patience.MayHoldUntil(d.index); outcome == Empty && now.Mono < until {
+		} else if until := bill.Patience.MayHoldUntil(d.index); d.mayYetPay(outcome, bill) && now.Mono < until {
 			soonest, bill.Awaited = min(soonest, until), append(bill.Awaited, d.id)
 		} else {
 			return
@@ -55,6 +57,15 @@ func (t *Table) considerHold(now clock.Instant, mayWait bool, bill *Bill) {
 	if soonest < never { // otherwise it is refused for an account that the table lacks
 		bill.Outcome, bill.HoldUntil = Hold, soonest
 	}
+}
+
+// mayYetPay reports whether units may come for a call that an account refuses. A large burst can keep a broker from
+// answering in time, so the calls that were waiting for it stay. Later ones are sent to another gate at once.
+func (d *debit) mayYetPay(outcome Outcome, bill *Bill) bool {
+	if outcome == Unavailable && d.period.Long() && d.current != nil {
+		return bill.Patience.HasWaited()
+	}
+	return outcome == Empty
 }
 
 // edgeWait returns how long it is until an edge has passed, if a call lacks only the earlier of its two windows. Otherwise it returns zero.
