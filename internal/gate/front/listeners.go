@@ -58,7 +58,6 @@ func (f *front) open() (endpoints []endpoint, err error) {
 	trust := request.Trust{Facts: f.cfg.TrustFacts, Proxies: f.cfg.TrustedProxies, KeyHeader: strings.ToLower(f.cfg.KeyHeader), Preflights: f.cfg.AllowPreflights}
 	checks := func(secure *tls.Config) server {
 		s := http1.New(forward.New(f.gate, trust, f.metrics(), f.readiness), f.cfg.MaxConnections, secure)
-		s.Pace = pace.Interval
 		return server{s.Serve, s.Shutdown}
 	}
 	add("http", f.cfg.HTTP, func() server { return checks(speaking(secure, "http/1.1")) })

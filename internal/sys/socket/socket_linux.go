@@ -35,6 +35,9 @@ type conn struct {
 // NetConn returns the socket.
 func (c *conn) NetConn() net.Conn { return c.Conn }
 
+// CloseWrite is the socket's.
+func (c *conn) CloseWrite() error { return c.Conn.(*net.TCPConn).CloseWrite() }
+
 // Waited tells the reader of a Quiet connection, or of a wrapper of one, whether its latest read had to wait for the peer.
 func Waited(c net.Conn) bool {
 	switch c := c.(type) {

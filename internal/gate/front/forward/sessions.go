@@ -63,7 +63,8 @@ func original(r *http1.Request) (method, body []byte) {
 	return method, body
 }
 
-func (h *handler) sessions(r *http1.Request, w *http1.Response) (later func(done func())) {
+func (h *handler) sessions(e *http1.Exchange) {
+	r, w := &e.Request, &e.Response
 	method, body := original(r)
 	start, end := string(method) == http.MethodPost, string(method) == http.MethodDelete
 	h.read(r)
@@ -72,19 +73,18 @@ func (h *handler) sessions(r *http1.Request, w *http1.Response) (later func(done
 		w.Status(http.StatusMethodNotAllowed)
 		w.Header("Allow", []byte("POST, DELETE"))
 		w.End(plainText, []byte("POST starts a session, and DELETE ends one.\n"))
-	case r.Shed:
-		h.refuse(w, policy.Overloaded, nil)
+	case h.shed(e):
 	case h.request.Fault != nil:
 		h.refuse(w, policy.BadRequest, h.request.Fault)
 	case end:
-		return h.changeSession(w, true, 0)
+		e.Later = h.changeSession(w, true, 0)
 	default:
 		if ttl, ok := readTTL(body); ok {
-			return h.changeSession(w, false, ttl)
+			e.Later = h.changeSession(w, false, ttl)
+		} else {
+			h.refuse(w, policy.BadRequest, errBody)
 		}
-		h.refuse(w, policy.BadRequest, errBody)
 	}
-	return nil
 }
 
 // A sessionRequest is a request to start or end a session, while it waits for the keepers.

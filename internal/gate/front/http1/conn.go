@@ -28,7 +28,6 @@ type conn struct {
 	behind  bool   // in has what came behind a request that waited, and has not been looked at
 	invited bool   // to send the body of the request that in begins
 	ended   bool   // its last request has been answered
-	spared  bool   // its latest request was not shed
 
 	socket // if the loops serve it
 }
@@ -47,6 +46,7 @@ type scratch struct {
 func (s *Server) newScratch() any {
 	d := new(scratch)
 	d.Response = Response{to: &d.Request, server: s}
+	d.Backlog = s.backlog
 	return d
 }
 
@@ -63,10 +63,10 @@ func (d *scratch) attach(c *conn, n int) {
 // answer answers the whole requests on some scratches, each up to one that must wait: the first of
 // every scratch together, then the second. Call a scratch's Wait or Later if it is set, and then detach.
 func (s *Server) answer(scratches []*scratch, together []*Exchange) {
-	for overloaded := s.backlog.overloaded.Load(); ; {
+	for {
 		together = together[:0]
 		for _, d := range scratches {
-			if d.next(overloaded) {
+			if d.next() {
 				together = append(together, &d.Exchange)
 			}
 		}
@@ -85,7 +85,7 @@ func (s *Server) answer(scratches []*scratch, together []*Exchange) {
 }
 
 // next reads the scratch's next request, if it has one that can be answered now.
-func (d *scratch) next(overloaded bool) bool {
+func (d *scratch) next() bool {
 	c, r, w := d.conn, &d.Request, &d.Response
 	if d.short {
 		return false
@@ -100,9 +100,8 @@ func (d *scratch) next(overloaded bool) bool {
 		}
 		return false
 	}
-	// A refusal costs nearly what a decision does. To shed all would only be to decide none.
-	r.Fault, r.Shed, r.last = err, overloaded && c.spared, r.last || err != nil
-	d.rest, d.answered, c.invited, c.spared = rest, true, false, !r.Shed
+	r.Fault, r.last = err, r.last || err != nil
+	d.rest, d.answered, c.invited = rest, true, false
 	if !c.heard.Load() && err == nil {
 		c.heard.Store(true)
 	}

@@ -4,13 +4,15 @@ import (
 	"crypto/tls"
 	"net"
 	"runtime"
+
+	sockets "github.com/tollgate/tollgate/internal/sys/socket"
 )
 
 // spawn serves a connection on a goroutine of its own.
 func (s *Server) spawn(raw net.Conn) {
-	c, peer := &conn{hangUp: func() { raw.Close() }}, raw
+	c, peer := &conn{hangUp: func() { raw.Close() }}, sockets.Quiet(raw)
 	if s.tls != nil {
-		peer = tls.Server(raw, s.tls)
+		peer = tls.Server(peer, s.tls)
 	}
 	s.admit(c)
 	go func() {
@@ -31,6 +33,7 @@ func (s *Server) converse(c *conn, d *scratch, together []*Exchange, peer net.Co
 			return err
 		}
 	}
+	s.probe.Count()
 	s.awaitTurn()
 	d.attach(c, n)
 	s.answer([]*scratch{d}, together)
@@ -71,12 +74,8 @@ func (d *scratch) send(peer net.Conn) (err error) {
 func (s *Server) awaitTurn() {
 	select {
 	case s.turns <- struct{}{}:
-		s.backlog.clear()
 	default:
-		asked := s.now()
 		s.turns <- struct{}{}
 		runtime.Gosched()
-		now := s.now()
-		s.backlog.observe(now-asked, now)
 	}
 }

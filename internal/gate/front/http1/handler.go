@@ -1,5 +1,7 @@
 package http1
 
+import "github.com/tollgate/tollgate/internal/gate/front/backlog"
+
 // A Handler answers requests that arrived together, each on a different connection, so that it can
 // overlap their work. It must not block, and is called from several goroutines.
 type Handler func([]*Exchange)
@@ -8,6 +10,8 @@ type Handler func([]*Exchange)
 type Exchange struct {
 	Request  Request
 	Response Response
+	// Backlog is the server's, and says which requests to refuse when it is past its capacity.
+	Backlog *backlog.Backlog
 	// Wait is set by a handler that cannot answer at once, to a function that will, and that may
 	// block. Later requests on the connection wait for it.
 	Wait func()

@@ -10,9 +10,6 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/tollgate/tollgate/internal/gate/front/pace"
-	"github.com/tollgate/tollgate/internal/sys/clock"
 )
 
 const (
@@ -40,8 +37,7 @@ const (
 type loops struct {
 	*Server
 	epoll  int
-	marker int          // an eventfd, which is always ready; its id is zero
-	marked atomic.Int64 // when it was queued, or zero
+	marker int // an eventfd, which is always ready; its id is zero
 
 	help    chan struct{}
 	done    atomic.Bool
@@ -96,29 +92,23 @@ func (l *loops) requeue(fd int, id int32) {
 
 func (l *loops) lead() {
 	var yielded, began time.Duration
-	pacer := pace.Pacer{Interval: l.Pace}
-	swept := 0 // connections, since the queue was last empty
+	sweeping := false // the last round was full, and so has every one since began
 	for events, together := make([]unix.EpollEvent, round), make([]*Exchange, round); !l.done.Load(); {
 		var n int
-		if swept > 0 {
+		if sweeping {
 			n = l.poll(events, 0)
 		} else {
 			n = l.await(events)
 		}
 		now := l.now()
-		if swept == 0 {
+		if !sweeping {
 			began = now
 		}
-		swept += max(n, 0)
+		sweeping = n == round
 		l.serve(events[:max(n, 0)], together, now-began >= alone)
 		if now-yielded > yieldEvery {
 			yielded = now
 			runtime.Gosched()
-		}
-		if n < round {
-			// A nap is safe here, unlike in package pace: this loop is not woken by the runtime's poller, so another thread stays in that.
-			clock.Nap(pacer.Pause(began, l.now(), swept))
-			swept = 0
 		}
 	}
 }
@@ -158,9 +148,13 @@ func (l *loops) assist() {
 // serve gives a round of connections a turn each: all their reads, then their answers, then their writes.
 func (l *loops) serve(events []unix.EpollEvent, together []*Exchange, late bool) {
 	if len(events) < round {
-		l.backlog.clear()
+		l.backlog.Clear()
 	} else if late {
 		l.fallBehind()
+	}
+	size := turnSize
+	if l.backlog.Waited() >= longQueue {
+		size = shortTurn
 	}
 	var conns [round]*conn
 	l.mu.RLock()
@@ -171,11 +165,11 @@ func (l *loops) serve(events []unix.EpollEvent, together []*Exchange, late bool)
 	scratches := make([]*scratch, 0, round)
 	for i, e := range events {
 		if c := conns[i]; c != nil && c.tryAcquire() {
-			if d := l.open(c, e.Events&unix.EPOLLRDHUP != 0); d != nil {
+			if d := l.open(c, size, e.Events&unix.EPOLLRDHUP != 0); d != nil {
 				scratches = append(scratches, d)
 			}
 		} else if e.Fd == 0 {
-			l.timeMarker()
+			l.backlog.Arrived()
 		}
 	}
 	l.answer(scratches, together)
@@ -187,21 +181,12 @@ func (l *loops) serve(events []unix.EpollEvent, together []*Exchange, late bool)
 // fallBehind calls for help. If there is none, every core has a loop, and they must make way for
 // the rest of the process.
 func (l *loops) fallBehind() {
-	marked, now := time.Duration(l.marked.Load()), l.now()
-	if marked == 0 && l.marked.CompareAndSwap(0, int64(now)) {
+	if l.backlog.Mark() {
 		l.requeue(l.marker, 0)
-	} else if marked != 0 && now-marked >= tooLong { // it is late already, however long it has to go
-		l.backlog.observe(now-marked, now)
 	}
 	select {
 	case l.help <- struct{}{}:
 	default:
 		runtime.Gosched()
-	}
-}
-
-func (l *loops) timeMarker() {
-	if marked, now := time.Duration(l.marked.Swap(0)), l.now(); marked != 0 {
-		l.backlog.observe(now-marked, now)
 	}
 }

@@ -19,8 +19,6 @@ type Request struct {
 
 	// Fault says why the bytes are no request. Nothing else is then to be believed.
 	Fault error
-	// Shed asks the handler to refuse, since the server is past its capacity.
-	Shed bool
 
 	framing
 	chunks []byte // room for a chunked body

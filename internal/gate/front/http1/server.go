@@ -5,7 +5,7 @@
 // few event loops give the turns (loops_linux.go). With TLS, or where they cannot, each connection
 // has a goroutine that queues for them (goroutine.go). Either way no more turns run at once than
 // there are cores, so no flood keeps the rest of the process waiting, and the queue's length in
-// time is known (backlog.go).
+// time is known (package backlog).
 package http1
 
 import (
@@ -20,13 +20,12 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/tollgate/tollgate/internal/gate/front/backlog"
 )
 
 // A Server serves one listener.
 type Server struct {
-	// Pace, if set before Serve, is how far apart the sweeps of busy connections may be (package pace).
-	Pace time.Duration
-
 	handle Handler
 	most   int
 	tls    *tls.Config
@@ -40,7 +39,8 @@ type Server struct {
 
 	scratches sync.Pool
 	turns     chan struct{} // for goroutines
-	backlog   backlog
+	backlog   *backlog.Backlog
+	probe     *backlog.Probe // for goroutines
 
 	mu     sync.RWMutex
 	conns  map[int32]*conn
@@ -51,7 +51,8 @@ type Server struct {
 func New(handle Handler, connections int, secure *tls.Config) *Server {
 	s := &Server{
 		handle: handle, most: connections, tls: secure, began: time.Now(), conns: map[int32]*conn{},
-		stop: make(chan context.Context), stopped: make(chan struct{}), turns: make(chan struct{}, runtime.GOMAXPROCS(0)),
+		backlog: backlog.New(1),
+		stop:    make(chan context.Context), stopped: make(chan struct{}), turns: make(chan struct{}, runtime.GOMAXPROCS(0)),
 	}
 	s.scratches.New = s.newScratch
 	s.tick()
@@ -67,6 +68,10 @@ func (s *Server) Serve(l net.Listener) error {
 		return err
 	}
 	defer loops.stop()
+	if s.probe, err = s.backlog.NewProbe(func() { s.awaitTurn(); <-s.turns }); err != nil {
+		return err
+	}
+	defer s.probe.Close()
 	defer s.hangUp(func(*conn) bool { return true })
 	failed := make(chan error, 1)
 	go func() { failed <- s.accept(l, loops) }()

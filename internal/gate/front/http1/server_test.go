@@ -256,15 +256,3 @@ func TestAShutdownAnswersWhatHasBegun(t *testing.T) {
 		held.expectEnd()
 	})
 }
-
-func TestAStallIsNoOverload(t *testing.T) {
-	var b backlog
-	for i, step := range []struct {
-		wait, now  time.Duration
-		overloaded bool
-	}{{500, 1000, false}, {1, 1001, false}, {50, 2000, false}, {50, 2050, false}, {50, 2100, true}, {1, 2101, false}} {
-		if b.observe(step.wait*time.Millisecond, step.now*time.Millisecond); b.overloaded.Load() != step.overloaded {
-			t.Errorf("step %d", i)
-		}
-	}
-}

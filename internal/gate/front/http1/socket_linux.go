@@ -5,6 +5,7 @@ import (
 	"net"
 	"sync/atomic"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -78,19 +79,19 @@ func (l *loops) yield(c *conn, more bool) {
 
 // shortTurn is what is read in one turn past capacity: about one request. A peer with one to ask
 // waits a turn of every other, and behind thousands who pipeline, whole turns add up to seconds.
-const shortTurn = 512
+const (
+	shortTurn = 512
+	longQueue = 10 * time.Millisecond // from which turns are short
+)
 
 // open begins the turn of a connection that it holds, unless its last answers are still stuck. A
 // read that does not fill the buffer has left nothing behind, but for the end if the peer has finished.
-func (l *loops) open(c *conn, finished bool) *scratch {
+func (l *loops) open(c *conn, size int, finished bool) *scratch {
 	if len(c.unsent) > 0 && !c.flush() {
 		l.yield(c, false)
 		return nil
 	}
-	d, n, size := l.scratches.Get().(*scratch), 0, turnSize
-	if l.backlog.overloaded.Load() {
-		size = shortTurn
-	}
+	d, n := l.scratches.Get().(*scratch), 0
 	if !c.behind {
 		n = c.receive(d.fresh[:size])
 	}

@@ -121,6 +121,7 @@ func (c *caller) send(m *message) error {
 
 // serveCall serves the call that has begun, and reports whether another may follow.
 func (c *caller) serveCall() (more bool) {
+	c.server.probe.Count()
 	x := exchanges.Get().(*exchange)
 	size, whole, err := c.frame(x)
 	if err != nil {

@@ -35,8 +35,8 @@ const (
 // links are the fast path's connections to the upstream.
 //
 // A call is sent again only if the upstream cannot have seen it (link.missed). So one that arrives just as the
-// upstream closes an idle connection is lost. Calls with a body run that risk, as they do on the stock path. Those with none,
-// which there have a connection each, share only links that are warm, and only while the upstream closes no such link.
+// upstream closes an idle connection is lost. To keep that rare, no link is shared while the upstream closes warm ones.
+// And a call with no body, which on the stock path runs no such risk, takes only a link that is warm.
 // See journal/decisions/fast-proxy.md.
 type links struct {
 	address string
@@ -96,7 +96,7 @@ func (ls *links) pop(hasBody bool) (l *link, fit bool) {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
 	last := len(ls.idle) - 1
-	if last < 0 || !hasBody && ls.wary() {
+	if last < 0 || ls.wary() {
 		return nil, false
 	}
 	l = ls.idle[last]
@@ -122,7 +122,7 @@ func (ls *links) lose(l *link) {
 func (ls *links) put(l *link) {
 	spent := l.hasUnread()
 	ls.mu.Lock()
-	unwanted := ls.closed || len(ls.idle) == maxIdleLinks || !l.hadBody && ls.wary()
+	unwanted := ls.closed || len(ls.idle) == maxIdleLinks || ls.wary()
 	if spent || unwanted {
 		ls.mu.Unlock()
 		l.socket.Close()

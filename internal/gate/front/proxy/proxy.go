@@ -23,8 +23,10 @@ import (
 	"github.com/tollgate/tollgate/api/batch"
 	"github.com/tollgate/tollgate/api/reply"
 	"github.com/tollgate/tollgate/internal/gate"
+	"github.com/tollgate/tollgate/internal/gate/front/backlog"
 	"github.com/tollgate/tollgate/internal/gate/front/http1"
 	"github.com/tollgate/tollgate/internal/gate/front/request"
+	"github.com/tollgate/tollgate/internal/policy"
 )
 
 const (
@@ -43,7 +45,8 @@ const (
 
 // A Proxy passes allowed calls to an upstream, and refuses the rest. A Server brings it the calls.
 type Proxy struct {
-	decide    func(*request.Request, *gate.Answer)
+	gate      request.Decider
+	backlog   *backlog.Backlog
 	trust     request.Trust
 	upstream  *url.URL
 	links     *links            // of the fast path
@@ -53,11 +56,11 @@ type Proxy struct {
 }
 
 // New returns a proxy for an upstream, whose URL has no path.
-func New(g *gate.Gate, trust request.Trust, upstream *url.URL, log *slog.Logger) *Proxy {
+func New(g request.Decider, trust request.Trust, upstream *url.URL, log *slog.Logger) *Proxy {
 	trust.Facts = false
 	return &Proxy{
-		decide: func(r *request.Request, a *gate.Answer) { r.Decide(g, a) },
-		trust:  trust, upstream: upstream, links: newLinks(upstream), transport: newTransport(),
+		gate: g, backlog: backlog.New(2), // a call queues, and then its answer does
+		trust: trust, upstream: upstream, links: newLinks(upstream), transport: newTransport(),
 		log: log, seldom: rate.Sometimes{Interval: 10 * time.Second},
 	}
 }
@@ -108,6 +111,22 @@ func (p *Proxy) admit(c *conn, x *exchange) bool {
 	// A stranger can time a thousand waits to end together, with more calls already read behind each.
 	c.takeTurn()
 	return allowed
+}
+
+// decide has the gate decide a call, unless it has no time to.
+func (p *Proxy) decide(r *request.Request, a *gate.Answer) {
+	pressed := p.backlog.Pressed()
+	if pressed && p.backlog.Sheds(r.Key) {
+		due := make(chan struct{})
+		p.backlog.Defer(func() { close(due) })
+		<-due
+		p.gate.Refuse(policy.Overloaded, nil, a)
+		return
+	}
+	r.Decide(p.gate, a)
+	if pressed {
+		p.backlog.Decided(r.Key, &a.Verdict)
+	}
 }
 
 // withholds reports whether a caller's header must not reach the upstream. The name is in canonical form.

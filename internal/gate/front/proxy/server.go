@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/tollgate/tollgate/internal/gate/front/backlog"
 )
 
 // A Server serves a proxy's listener.
@@ -19,6 +21,7 @@ type Server struct {
 	port   *Port
 	tls    *tls.Config
 	lender *lender
+	probe  *backlog.Probe
 
 	stopping atomic.Bool
 	mu       sync.Mutex // guards the rest
@@ -32,8 +35,12 @@ func NewServer(p *Proxy, port *Port, secure *tls.Config) *Server {
 }
 
 // Serve returns once Shutdown has begun, or if it cannot go on. It closes the listener.
-func (s *Server) Serve(l net.Listener) error {
+func (s *Server) Serve(l net.Listener) (err error) {
 	defer l.Close()
+	if s.probe, err = s.backlog.NewProbe(s.port.takeTurn); err != nil {
+		return err
+	}
+	defer s.probe.Close()
 	s.mu.Lock()
 	s.listener = l
 	s.mu.Unlock()

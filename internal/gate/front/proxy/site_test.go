@@ -27,20 +27,29 @@ type site struct {
 	api     *httptest.Server
 	address string
 
-	decided, byStock, apiConnections atomic.Int64
+	*lenientGate
+	byStock, apiConnections atomic.Int64
 }
 
 func allowing(upstream string, trust request.Trust) *Proxy {
 	address, _ := url.Parse(upstream)
-	p := New(nil, trust, address, slog.New(slog.DiscardHandler))
-	p.decide = func(r *request.Request, a *gate.Answer) {
-		*a = gate.Answer{}
-		a.Reason, a.Tenant = policy.Allowed, "acme"
-		if strings.HasPrefix(string(r.URI), "/refused") {
-			a.Reason = policy.BadRequest
-		}
+	return New(new(lenientGate), trust, address, slog.New(slog.DiscardHandler))
+}
+
+type lenientGate struct{ decided atomic.Int64 }
+
+func (g *lenientGate) Decide(c *gate.Call, a *gate.Answer) {
+	g.decided.Add(1)
+	*a = gate.Answer{}
+	a.Reason, a.Tenant = policy.Allowed, "acme"
+	if strings.HasPrefix(string(c.URI), "/refused") {
+		a.Reason = policy.BadRequest
 	}
-	return p
+}
+
+func (*lenientGate) Refuse(reason policy.Reason, _ error, a *gate.Answer) {
+	*a = gate.Answer{}
+	a.Reason = reason
 }
 
 type roundTripper func(*http.Request) (*http.Response, error)
@@ -63,7 +72,8 @@ func newSite(t *testing.T, secure bool, api http.HandlerFunc) *site {
 	t.Cleanup(s.api.Close)
 	p := allowing(s.api.URL, request.Trust{})
 	p.log = slog.New(slog.NewTextHandler(failOnWrite{t}, &slog.HandlerOptions{Level: slog.LevelError}))
-	stock, decide := p.transport.(*transport), p.decide
+	s.lenientGate = p.gate.(*lenientGate)
+	stock := p.transport.(*transport)
 	if secure {
 		roots := s.api.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs
 		p.links.tls.RootCAs = roots
@@ -72,7 +82,6 @@ func newSite(t *testing.T, secure bool, api http.HandlerFunc) *site {
 		}
 	}
 	p.transport = roundTripper(func(r *http.Request) (*http.Response, error) { s.byStock.Add(1); return stock.RoundTrip(r) })
-	p.decide = func(r *request.Request, a *gate.Answer) { s.decided.Add(1); decide(r, a) }
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	s.must(err)
 	s.Server, s.address = NewServer(p, NewPort(1000, NewTurns().Take), s.api.TLS), l.Addr().String()

@@ -18,6 +18,7 @@ import (
 func (p *Proxy) serveStock(w http.ResponseWriter, r *http.Request) {
 	l := loanOf(r)
 	l.expectHead(false)
+	l.caller.server.probe.Count()
 	if countHeaders(r) > maxHeaders {
 		r.Trailer = nil // net/http keeps the call until its body ends
 		l.caller.socket.distrust()
