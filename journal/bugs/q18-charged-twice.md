@@ -1,6 +1,7 @@
 # Q18: a call at the edge of a window is charged to both windows
 
-**Open, and no fix is possible that keeps the other promises.** It is [how limits are documented to work](../../docs/limits.md), but it makes `limit_reached` come a few calls early.
+**Its worst effect is fixed, and the double charge remains.** A call that lacks only the earlier window is now [held until the edge has passed](../decisions/held-calls.md#the-edge), so a job may start on the minute.
+A call that both windows can pay for is still charged to both, so `limit_reached` can come a few calls early.
 
 **Found by** [the sixth audit](../audits/audit-6.md).
 
