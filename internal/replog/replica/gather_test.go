@@ -87,3 +87,26 @@ func TestARelayPassesOnAProposalsHaste(t *testing.T) {
 		t.Error("the leader was not told that it is urgent")
 	}
 }
+
+func TestVotersThatAreAllBehindAreSentFewAppends(t *testing.T) {
+	w, voters := startSlowWorld(t, false)
+	leader := w.node(voters[0])
+	appendsInASecond := func() (appends int) {
+		for end := w.now + time.Second; w.now < end; w.run(1) {
+			_, err := leader.SubmitWith(Urgent, &nodev1.Proposal{Kind: &nodev1.Proposal_Payload{Payload: []byte("x")}})
+			w.check(err)
+			if w.drive(leader); leader.gathering.appended == leader.now.Mono {
+				appends++
+			}
+		}
+		return appends
+	}
+	const few = int(time.Second / strainedLag)
+	for i, name := range voters[1:4] {
+		w.node(name).slow = true
+		w.run(time.Second)
+		if got, most := appendsInASecond(), i == 2; got <= few != most {
+			t.Errorf("with %d voters behind, there were %d appends in a second", i+1, got)
+		}
+	}
+}

@@ -160,6 +160,7 @@ func (r *Replica) Tick() {
 	r.forgetStrangers()
 	r.considerRestart()
 	r.measureLag()
+	r.gathering.lag = r.CommonLag()
 	r.considerGap()
 	r.considerClog()
 	r.judgeRoute()
