@@ -58,6 +58,9 @@ func (k *keeper) serveProofs(ctx context.Context, conn *link.Conn) {
 			k.prove(conn, leases, a)
 			waiting = waiting[covered:]
 		}
+		if len(waiting) == 0 {
+			changed = nil // only an ask is worth waking for
+		}
 		select {
 		case a := <-asks:
 			waiting = append(waiting[max(len(waiting)+1-maxAsks, 0):], a)

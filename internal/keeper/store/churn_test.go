@@ -88,7 +88,7 @@ func (c churner) cost(work func()) (cpu time.Duration, written uint64) {
 	return cpu - cpuBefore, written - writtenBefore
 }
 
-func TestNoFileHoldsBothKeysAndSessions(t *testing.T) {
+func TestSessionsHaveFilesOfTheirOwnByHowLongTheyLast(t *testing.T) {
 	c := churner{open(t, vfs.NewMem()), rand.NewChaCha8([32]byte{})}
 	c.fill(1)
 	c.churn(time.Second)
@@ -105,8 +105,8 @@ func TestNoFileHoldsBothKeysAndSessions(t *testing.T) {
 				}
 			}
 		}
-		if withSessions == 0 {
-			t.Error("no file has the sessions")
+		if withSessions != 2 {
+			t.Errorf("sessions of two seconds and of fifteen minutes are in %d files", withSessions)
 		}
 	}
 }

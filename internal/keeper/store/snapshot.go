@@ -22,6 +22,9 @@ import (
 // stagedBytes is the size of each file of a staged snapshot.
 const stagedBytes = 32 << 20
 
+// stagedCategory marks those files, which are never written slowly (pace.go).
+const stagedCategory vfs.DiskWriteCategory = "staged"
+
 // WriteSnapshot writes the whole state as it is now.
 func (s *Store) WriteSnapshot(w io.Writer) error {
 	return s.View(func(v *View) error { return v.Dump(w) })
@@ -140,7 +143,7 @@ func (w *stager) add(key, value []byte) error {
 	s := w.store
 	if w.file == nil {
 		path := s.opts.FS.PathJoin(s.stagingDir(), fmt.Sprintf("%d.sst", len(s.staged)))
-		f, err := s.opts.FS.Create(path, vfs.WriteCategoryUnspecified)
+		f, err := s.opts.FS.Create(path, stagedCategory)
 		if err != nil {
 			return s.fail(err)
 		}
