@@ -14,6 +14,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/tuning"
 )
@@ -24,6 +26,7 @@ var (
 	merchantRows  = flag.String("merchants", "", "play the rows of TestMerchants that match this, such as 'cron/100:1s/2$'")
 	merchantSeed  = flag.Uint64("merchant-seed", 1, "the seed of their sizes, periods and regions")
 	merchantCount = flag.Int("merchant-count", 20, "how many merchants each row has")
+	merchantTrace = flag.Bool("merchant-refusals", false, "print the account, time and region of each refusal")
 )
 
 // A product is a limit as it is sold. It is a window if its burst is zero.
@@ -168,6 +171,7 @@ var habits = []habit{
 	{"batch", func(s *script, _ uint64) {
 		s.besideSteadyCalls(s.between(0.02, 0.2), []int{s.away(), s.away(), s.away(), s.away()}[s.IntN(4):]...)
 	}},
+	{"batch-amid", func(s *script, _ uint64) { s.besideSteadyCalls(0.1, s.Perm(regions)...) }},
 	{"busy-home", func(s *script, _ uint64) { s.besideSteadyCalls(s.between(0.02, 0.3), s.home) }},
 	{"mover", func(s *script, _ uint64) {
 		moves, next := 2+s.IntN(3), s.away()
@@ -189,6 +193,15 @@ var habits = []habit{
 		among := s.Perm(regions)[:min(2+s.IntN(2*regions), regions)]
 		for i, at := range s.times() {
 			s.send(i, at, s.between(0.3, 0.8), 0.5, among...)
+		}
+	}},
+	{"declared", func(s *script, _ uint64) { // has steady calls elsewhere, which must not take its home's part
+		times := s.times()
+		for i, at := range times {
+			s.send(i, at, s.between(0.6, 0.8), 0.5, s.home)
+		}
+		if s.IntN(2) == 0 {
+			s.trickle(s.between(0.02, 0.1), times[1], times[burstsEach-1], s.away(), s.away())
 		}
 	}},
 	{"orphan", func(s *script, seed uint64) { // is steady, and counts from 10 s after its region dies
@@ -230,7 +243,11 @@ func (r *row) play(merchants int, seed uint64) {
 			}
 			calls = append(calls, c)
 		}
-		accounts, audits = append(accounts, bucket(r.product).create(w)), append(audits, r.central())
+		terms := account.TermsOf(&tollgatev1.Limit{Limit: uint64(r.limit), WindowSeconds: uint32(r.seconds), Burst: uint64(r.burst)})
+		if r.name == "declared" {
+			terms.Home = fmt.Sprint("r", s.home)
+		}
+		accounts, audits = append(accounts, w.create(terms)), append(audits, r.central())
 	}
 	if r.name == "orphan" {
 		w.after(r.diesAt(seed)-w.now, func() { w.kill(dyingRegion) })
@@ -247,6 +264,9 @@ func (r *row) play(merchants int, seed uint64) {
 				panic(err)
 			}
 			if o != grant.Paid {
+				if *merchantTrace {
+					fmt.Printf("%d %.3f r%d is refused in column %d\n", accounts[c.merchant], w.now.Seconds(), c.region, c.column)
+				}
 				return
 			}
 			if r.allowed[c.column]++; !audits[c.merchant](w.now) {

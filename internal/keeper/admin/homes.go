@@ -95,7 +95,7 @@ func (s *Service) describeHome(w *v1.QuotaWindow, a *store.LimitAccount) {
 
 func (s *Service) learntHome(a *store.LimitAccount) (region int, found bool) {
 	if !a.Period.Long() {
-		return a.DeclaredHome()
+		return a.Home()
 	}
 	s.Long(func(record *long.Record) {
 		if a := record.Account(a.ID); a != nil {

@@ -74,6 +74,7 @@ type Note struct {
 	Serial int64        // counts a holder's orders to a gate; a report names the last that the gate had; a dry reply counts the region's gains
 	Stamp  ledger.Stamp // of the sender's ledger, if the message says that a gate, a region or the window has no units
 	Demand tuning.Demand
+	Burst  tuning.Burst // of the sender's region, in a poll that asks for the receiver's, and in the reply; otherwise its Age is zero
 }
 
 // A Message is about one window of one account. Only units, room, a toll and a handoff bear on the bound.
@@ -143,8 +144,12 @@ const (
 	tollField
 	slowingField
 	shrinkField
-	seatGatesField // is a length, and so many bytes follow the far seats
-	heldField      // is zero until format 9, in which a limit can first have a wait
+	seatGatesField  // is a length, and so many bytes follow the far seats
+	heldField       // is zero until format 9, in which a limit can first have a wait
+	burstCallsField // this and the next three are sent only in format 9
+	burstAgeField
+	burstSteadyField
+	burstsInARowField
 
 	fieldCount
 )
@@ -200,6 +205,10 @@ func (m *Message) fields() Fields {
 		tollField:          m.paid.Units,
 		slowingField:       m.paid.Slowing,
 		shrinkField:        m.paid.Shrink,
+		burstCallsField:    int64(m.Burst.Calls + 0.5),
+		burstAgeField:      pack(m.Burst.Age, fine),
+		burstSteadyField:   pack(m.Burst.Steady, fine),
+		burstsInARowField:  int64(m.Burst.InARow),
 	}
 }
 
@@ -212,6 +221,8 @@ func (m *Message) SetFields(f *Fields) {
 	m.limit, m.withheld, m.withheldUnder = f[limitField], f[withheldField], f[withheldUnderField]
 	m.seats.Near = [...]int64{f[firstSeatsField], f[secondSeatsField], f[thirdSeatsField]}
 	m.paid = account.Toll{Units: f[tollField], Slowing: f[slowingField], Shrink: f[shrinkField]}
+	m.Burst = tuning.Burst{Calls: float32(f[burstCallsField]), Age: unpack(f[burstAgeField], fine), InARow: uint8(f[burstsInARowField])}
+	m.Burst.Steady = unpack(f[burstSteadyField], fine)
 	m.Demand = tuning.Demand{
 		Steady:      unpack(f[steadyField], fine),
 		Mid:         unpack(f[midField], coarse),

@@ -45,6 +45,11 @@ func (h listener) AfterUpdate(u *nodev1.LedgerUpdate) {
 	if len(u.Rosters) > 0 {
 		h.rosterNews, h.rosterNewsAt = h.rosterNews+1, h.Now().Mono
 	}
+	for _, row := range u.Accounts {
+		if row.Home != 0 {
+			h.furnishHome(row.Id)
+		}
+	}
 }
 
 func (h listener) Awarded(id uint32) {

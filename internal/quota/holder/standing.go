@@ -19,6 +19,10 @@ type weightsState struct {
 	recent  [tuning.UsualAfter]tuning.Moment
 	checked tuning.Moment // the latest of them, when the region was last found not to be the usual one
 
+	bursts         tuning.BurstFinder
+	burstsPolledAt tuning.Moment // when other regions were last asked for theirs
+	hadBurst       bool          // the weights have yet to be considered for the last one
+
 	polledAt   time.Duration // zero if the other regions have not been polled
 	pollEvery  time.Duration // grows while polls lead to nothing
 	proposedAt time.Duration // when the log was last asked for new weights; zero if never
@@ -33,8 +37,21 @@ const (
 	longestPoll  = 10 * time.Minute
 )
 
-// countCalls adds a gate's fresh calls to the latest, as if they had come at an even pace.
-func (s *weightsState) countCalls(d tuning.Demand, now tuning.Moment) {
+// countCalls takes in what a gate has told of its fresh calls.
+func (h *Holder) countCalls(s *shareView, d tuning.Demand) {
+	if d.Fresh == 0 {
+		return
+	}
+	s.noteRecent(d, h.moment())
+	if h.learnsHome(s.terms) {
+		if s.bursts.Count(d, h.moment(), s.terms); s.bursts.Rising() {
+			h.schedule(followUpTimer, s.terms.ID)
+		}
+	}
+}
+
+// noteRecent adds a gate's fresh calls to the latest, as if they had come at an even pace.
+func (s *weightsState) noteRecent(d tuning.Demand, now tuning.Moment) {
 	gap := (d.FreshFor - d.Idle) / max(d.Fresh-1, 1)
 	for i := range min(int(d.Fresh), len(s.recent)) {
 		age := d.Idle + gap*float32(i)
@@ -61,35 +78,43 @@ func (h *Holder) considerWeights(s *shareView) {
 	place, _ := h.placeOf(s, open)
 	demand := h.regionDemand(s)
 	h.tellIfStopped(s, open, place, demand)
+	h.gatherBucket(s, open, place)
+	if s.bursts.Judge(demand, h.moment(), terms) && h.learnsFromBurst(terms) {
+		s.hadBurst, s.polledAt = true, 0
+	}
+	if s.hadBurst || s.bursts.Rising() {
+		h.schedule(followUpTimer, terms.ID)
+	}
 	const longIdle = 60 // seconds
 	changeUnderWay := !terms.Latest().Sealed() || s.proposedAt != 0 && now-s.proposedAt < proposeEvery
-	if changeUnderWay || demand.Idle > longIdle || h.anyArriving() {
+	mayBeBurst := s.bursts.Rising() && !s.hadBurst && (terms.Latest().Bursts != 0 || tuning.Extended(terms.Period) || terms.SlowBucket() || demand.Idle > 0.25) // so its rate says nothing
+	if changeUnderWay || mayBeBurst || h.followDeclaredHome(s) || demand.Idle > longIdle && !s.hadBurst || h.anyArriving() {
 		return
 	}
 
 	m := h.marketOf(s, open, place, 0, demand)
-	if terms.SlowBucket() {
-		m.Period = account.ShortPeriod // as for a longer window, its weights say only whether there is a usual region
-	}
-	shares := h.Roster().Shares(terms, terms.Latest())
-	for i, region := range h.Regions() {
-		m.Regions[i].Has = float64(shares[region] / terms.Cost)
-	}
 	latest := s.recent[len(s.recent)-1]
 	usual := s.recent[0] != 0 && latest != s.checked && tuning.Usual(m, float64(h.moment().Since(s.recent[0])))
-	parts, worthwhile := h.params.Standing(m, usual, max(h.time().Sub(terms.Latest().From).Seconds(), 0))
+	promote := false // that takes a fresh run of calls each time, so it needs no back-off
+	parts, worthwhile, bursts := h.partsForBursts(s, m)
+	if bursts|h.liveBursts(terms) == 0 {
+		parts, worthwhile = h.partsForSteadyCalls(terms, m, usual)
+		promote = usual && m.Regions[m.Here].Resting <= 0.5
+	}
+	worthwhile = worthwhile || bursts != h.liveBursts(terms)
+	mayHaveLapsed := bursts != 0 && h.ageOfWeights(terms) > tuning.BurstLasts
 
-	promote := usual && m.Regions[m.Here].Resting <= 0.5 // that takes a fresh run of calls each time, so it needs no back-off
 	switch sincePoll := now - s.polledAt; {
 	case s.polledAt != 0 && sincePoll < followUp-tuning.TickEvery: // the answers are on their way
 		h.schedule(followUpTimer, terms.ID)
 	case s.polledAt != 0 && sincePoll < pollFresh: // they have come
-		if worthwhile {
-			h.proposeWeights(s, parts)
+		// Another region's request may reach the log first, so a new home asks until it has its place.
+		if s.hadBurst = s.hadBurst && bursts&^terms.Latest().Bursts&(1<<h.Me().Region) != 0; worthwhile {
+			h.proposeWeights(s, parts, bursts)
 		} else if !usual {
 			s.checked = latest
 		}
-	case worthwhile && (s.polledAt == 0 || sincePoll >= s.pollEvery || promote):
+	case (worthwhile || mayHaveLapsed) && (s.polledAt == 0 || sincePoll >= s.pollEvery || promote):
 		if h.budget.Empty() {
 			h.schedule(followUpTimer, terms.ID)
 			return
@@ -98,32 +123,64 @@ func (h *Holder) considerWeights(s *shareView) {
 		s.pollEvery = min(max(2*s.pollEvery, pollFresh), longestPoll)
 		h.poll(s, open, place, demand)
 		h.schedule(followUpTimer, terms.ID)
+	default:
+		s.hadBurst = false
 	}
+}
+
+func (h *Holder) partsForSteadyCalls(terms *account.Account, m *tuning.Market, usual bool) (parts [account.MaxRegions]float64, worthwhile bool) {
+	if terms.SlowBucket() {
+		m.Period = account.ShortPeriod // as for a longer window, its weights say only whether there is a usual region
+	}
+	shares := h.Roster().Shares(terms, terms.Latest())
+	for i, region := range h.Regions() {
+		m.Regions[i].Has = float64(shares[region] / terms.Cost)
+	}
+	return h.params.Standing(m, usual, h.ageOfWeights(terms))
+}
+
+// ageOfWeights is in seconds.
+func (h *Holder) ageOfWeights(terms *account.Account) float64 {
+	return max(h.time().Sub(terms.Latest().From).Seconds(), 0)
 }
 
 // poll asks the regions that have not been heard from lately for their demand. One that has
 // very little does not answer, so until it does it is taken to have none.
 func (h *Holder) poll(s *shareView, w account.Window, place int, demand tuning.Demand) {
 	has, spent := h.regionHolding(s, w, place)
+	m := custody.Note{Kind: custody.Poll, Account: s.terms.ID, Has: has, Spent: spent, Demand: demand}
+	forBursts := s.hadBurst || s.terms.Latest().Bursts != 0
+	if forBursts {
+		m.Burst, s.burstsPolledAt = s.bursts.Burst(h.moment(), s.terms), h.moment()
+	}
 	for _, region := range h.Regions() {
-		if r := &s.regions[region]; region != h.Me().Region && (r.heardAt == 0 || h.moment().Since(r.heardAt) > 1) {
+		if r := &s.regions[region]; region != h.Me().Region && (forBursts || r.heardAt == 0 || h.moment().Since(r.heardAt) > 1) {
 			r.demand, r.heardAt = tuning.Demand{Idle: tuning.Forever}, h.moment()
-			h.Send(h.Roster().Holder(region, s.terms.Shard), custody.Note{Kind: custody.Poll, Account: s.terms.ID, Has: has, Spent: spent, Demand: demand}, w, 0)
+			r.burst = tuning.Burst{}
+			h.Send(h.Roster().Holder(region, s.terms.Shard), m, w, 0)
 		}
 	}
 }
 
 // proposeWeights asks the log for weights that give each of the regions its part.
-func (h *Holder) proposeWeights(s *shareView, parts [account.MaxRegions]float64) {
+func (h *Holder) proposeWeights(s *shareView, parts [account.MaxRegions]float64, bursts uint16) {
+	if bursts != 0 && s.terms.Bucket.Burst != 0 { // Weigh rounds for whole calls, and a bucket is dealt in parts of them
+		for i := range parts {
+			parts[i] *= 100
+		}
+	}
 	used := parts[:len(h.Regions())]
-	weights := make([]byte, account.MaxRegions)
+	var weights account.Weights
 	for region := range weights { // a region that has no gates now gets the least of any, when it has some again
 		weights[region] = tuning.Weigh(slices.Min(used), slices.Max(used))
 	}
 	for i, region := range h.Regions() {
 		weights[region] = tuning.Weigh(parts[i], slices.Max(used))
 	}
-	h.RequestStanding(&nodev1.StandingRequest{Account: s.terms.ID, Weights: weights})
+	if bursts != 0 && !h.wouldGain(s.terms, weights, bursts) {
+		return
+	}
+	h.RequestStanding(&nodev1.StandingRequest{Account: s.terms.ID, Weights: weights[:], Bursts: uint32(bursts)})
 	s.proposedAt, s.pollEvery = h.Now().Mono, 0
 }
 

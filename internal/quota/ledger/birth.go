@@ -28,6 +28,11 @@ func (l *Ledger) Create(id uint32, t account.Terms) {
 	*a = account.New(id, l.index, l.birth(t.Period), t, l.deal.InFormat8())
 	a.Declare(l.homeNamed(t.Home))
 	t.Aside = false // it has no other terms
+	sized := *a
+	sized.Take(t)
+	if home, declared := a.DeclaredHome(); declared && !a.Period.Long() {
+		a.BeginWith(sized.AtHome(home, l.expectedRegions()))
+	}
 	l.Edit(id, t)
 	if l.reopenNew && l.deal.Closed(t.Period.At(l.time)) {
 		l.long.Reopen(id)

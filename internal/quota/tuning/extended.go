@@ -24,6 +24,9 @@ const (
 	leastClaim = 5
 )
 
+// isHome reports whether a region keeps all of its resting part ready, and not just burstCalls.
+func (r *RegionView) isHome() bool { return r.Bursts && r.Resting > 0.5 }
+
 // Claims returns how many calls' worth to ask of each region, to bring this one back to its resting part.
 func (p *Params) Claims(m *Market) (wants [account.MaxRegions]float64) {
 	p.forecast(m, m.Here)
@@ -37,7 +40,11 @@ func (p *Params) Claims(m *Market) (wants [account.MaxRegions]float64) {
 	if here.Resting > 0.5 {
 		low = total * (0.5 + UsualPart) / 2
 	}
-	if !m.Calm || total < leastClaim || m.Reserve >= 1 || here.Has >= min(low, burstCalls) || m.Left < 2 {
+	ready := float64(burstCalls)
+	if here.isHome() {
+		low, ready = total*here.Resting*0.98, total
+	}
+	if !m.Calm || total < leastClaim || m.Reserve >= 1 || here.Has >= min(low, ready) || m.Left < 2 {
 		return wants
 	}
 	var spare [account.MaxRegions]float64
@@ -48,7 +55,7 @@ func (p *Params) Claims(m *Market) (wants [account.MaxRegions]float64) {
 			allSpare += spare[i]
 		}
 	}
-	lacking := min(math.Floor(min(here.Resting*total, 2*burstCalls)-here.Has), allSpare)
+	lacking := min(math.Floor(min(here.Resting*total, 2*ready)-here.Has), allSpare)
 	for i := range m.Regions {
 		if spare[i] > 0 {
 			wants[i] = math.Round(lacking * spare[i] / allSpare)
@@ -79,6 +86,8 @@ func (p *Params) Draw(m *Market, opening float64) float64 {
 	ready := min(max(opening/4, 1), burstCalls) // what the region should have in hand for a burst
 	if !m.Calm {
 		ready = 0
+	} else if here.isHome() {
+		ready = here.Resting * m.Limit
 	} else if here.Resting > 0.5 {
 		ready = burstCalls
 	}

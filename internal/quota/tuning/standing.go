@@ -62,16 +62,19 @@ func (p *Params) Standing(m *Market, usual bool, age float64) (parts [account.Ma
 	clump := float64(clumpOf(float32(excess / (calls + 1e-9))))
 	// New weights must save this many calls a window. It is higher while the present ones are young, so that weights do not flap.
 	threshold := p.StandingGain*calls + p.StandingNoise*math.Sqrt((calls+1)*clump)*(1+30/(age+5))
-	if !promote && shortfall(here.Has, means[m.Here], clump) < threshold {
+	// Just after one clump of calls, a rate that is not established may be ten times too high.
+	doubtful := !here.Demand.Established && here.Has >= 1
+	if !promote && (doubtful || shortfall(here.Has, means[m.Here], clump) < threshold) {
 		return parts, false
 	}
 	for i := range m.Regions {
 		means[i] = max(means[i], p.StandingFloor*calls, 1e-3)
+		parts[i] = leastPart(dealt, len(m.Regions))
 	}
 	if usual || here.Resting > 0.5 && means[m.Here] > 0.6*calls {
 		parts[m.Here] = min(math.Ceil(0.52*(dealt+regions/2)-0.5), dealt) // so that its weight, too, is over half
 	}
-	divide(parts[:len(m.Regions)], means[:], clump, dealt)
+	divide(parts[:len(m.Regions)], dealt, func(i int, n float64) float64 { return score(n, means[i], clump) })
 	gain := 0.0
 	for i, r := range m.Regions {
 		gain += shortfall(r.Has, means[i], clump) - shortfall(parts[i], means[i], clump)
@@ -79,23 +82,25 @@ func (p *Params) Standing(m *Market, usual bool, age float64) (parts [account.Ma
 	return parts, (promote || gain > threshold) && parts[m.Here] > here.Has
 }
 
+// leastPart returns the one call of a window that every region keeps, unless there are too few.
+func leastPart(calls float64, regions int) float64 {
+	return min(math.Floor(calls/4/float64(regions)), 1)
+}
+
 // divide adds to parts until they come to total, giving each piece to the region most likely to use it.
-func divide(parts, means []float64, clump, total float64) {
+func divide(parts []float64, total float64, scoreOf func(region int, nth float64) float64) {
 	const pieces = 100
 	var scores [account.MaxRegions]float64
 	step, left := math.Ceil(total/pieces), total
 	for i := range parts {
-		if total >= 4*float64(len(parts)) {
-			parts[i] = max(parts[i], 1) // every region keeps a little
-		}
 		left -= parts[i]
-		scores[i] = score(parts[i]+(step+1)/2, means[i], clump)
+		scores[i] = scoreOf(i, parts[i]+(step+1)/2)
 	}
 	for piece := 0; piece < pieces && left > 0; piece++ {
 		i := max(slices.Index(scores[:], slices.Max(scores[:len(parts)])), 0) // Index finds no NaN
 		parts[i] += min(step, left)
 		left -= step
-		scores[i] = score(parts[i]+(step+1)/2, means[i], clump)
+		scores[i] = scoreOf(i, parts[i]+(step+1)/2)
 	}
 }
 

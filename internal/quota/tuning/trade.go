@@ -32,6 +32,9 @@ type RegionView struct {
 	RoundTrip float64 // in seconds
 	Resting   float64 // its part of the standing weights
 	Busy      bool    // it is not to be asked: it has not answered the last request, or it has only just returned
+
+	Bursts, Declared bool  // the tenant is expected to burst there, and an operator has said so
+	Burst            Burst // set only to choose weights
 }
 
 // retryAfter is how long after a refusal its retry comes, at the soonest.
@@ -166,6 +169,9 @@ func (p *Params) loss(m *Market, region int, n float64) float64 {
 	if m.Period > account.MediumPeriod {
 		return p.value(m, region, n, 0) + p.Keep/n
 	}
+	if m.Regions[region].isHome() && !Extended(m.Period) {
+		return max(p.value(m, region, n, 0), keptForBurst)
+	}
 	return p.value(m, region, n, 0)
 }
 
@@ -266,7 +272,7 @@ func (p *Params) Gift(m *Market, asker int, want float64) float64 {
 	if p.moved(m, asker) {
 		want = mine // the asker cannot know yet how much it will need
 	}
-	low, high := 0.0, math.Floor(min(want, mine, max(m.mostHeld()-theirs, 0)))
+	low, high := 0.0, math.Floor(min(want, mine-m.keptFromBurst(asker), max(m.mostHeld()-theirs, 0)))
 	const mostHalvings = 64 // above 2^52 a float64 cannot count by ones, and the two ends might never meet
 	for i := 0; i < mostHalvings && low < high; i++ {
 		n := math.Ceil((low + high) / 2)

@@ -1,0 +1,159 @@
+package tuning
+
+import (
+	"math"
+
+	"github.com/tollgate/tollgate/internal/quota/account"
+)
+
+// This file divides the limit of a tenant who bursts. Each region gets the highest demand that it has
+// lately seen, steady or not, and the regions where the tenant bursts share what is left.
+
+// BurstLasts is for how many seconds a home outlasts its last burst, while the tenant has steady calls. A daily job keeps its home.
+const BurstLasts = 25 * 60 * 60
+
+// Bursts that are no larger than so many spans of their region's steady calls are as good as clumps of those.
+const clumpSpans = 5
+
+// steadyRates returns each region's calls a second, leaving out its bursts, and their sum and clump.
+func steadyRates(m *Market, a *account.Account) (rates [account.MaxRegions]float64, sum, clump float64) {
+	span := burstSpan(a)
+	for i, r := range m.Regions {
+		rate := r.Demand.Steady
+		showsBurst := r.Burst.InARow > 0 && (r.Burst.Age < steadySpans*span || r.Demand.Idle > r.Burst.Age-span)
+		if r.Burst.Age > 0 && (showsBurst || !r.Demand.Established) {
+			rate = min(rate, r.Burst.Steady*decay(r.Demand.Idle/steadySpans/span))
+		}
+		// A region's Excess would show its bursts too, so this goes by peaks that independent calls would not reach.
+		const deviations, ofClumps = 4, 6
+		if calls := r.Burst.Calls; calls > strayCalls+deviations*sqrt(rate*span) && calls < largeClump && r.Demand.Idle < freshFor && (r.Burst.InARow == 0 || calls < clumpSpans*span*rate) {
+			clump = ofClumps
+		}
+		rates[i], sum = float64(rate), sum+float64(rate)
+	}
+	return rates, sum, max(clump, 1)
+}
+
+// BurstsMatter reports whether a tenant's bursts should have a say in its weights.
+// They do not if its steady calls take most of the limit, or if they are only the larger of the clumps in which all of its calls come.
+func BurstsMatter(m *Market, a *account.Account) bool {
+	_, steady, clump := steadyRates(m, a)
+	var calls float32
+	for _, r := range m.Regions {
+		if r.Burst.InARow > 0 {
+			calls = max(calls, r.Burst.Calls)
+		}
+	}
+	return steady*Recovery(a) < 0.55*float64(a.Most()/a.Cost) && (clump == 1 || calls >= 1.5*largeClump)
+}
+
+// NoteBurst sets which regions the tenant bursts in, after a burst in this one.
+// It reports false if chance could explain that burst, given the tenant's calls in all regions.
+func NoteBurst(m *Market, a *account.Account) bool {
+	here := &m.Regions[m.Here]
+	mine, span := here.Burst, burstSpan(a)
+	isPart := func(b Burst) bool { return b.InARow > 0 && b.Age < mine.Age+span+1 }
+	previous := Burst{Age: Forever, InARow: settledAfter} // the tenant's last burst elsewhere
+	var calls, ripple float32
+	rates, steady, _ := steadyRates(m, a)
+	for i, r := range m.Regions {
+		if isPart(r.Burst) {
+			calls += r.Burst.Calls
+			continue
+		}
+		ripple = max(ripple, min(r.Burst.Calls, deviationsOfClumps*sqrt(float32(rates[i])*span)))
+		if r.Burst.InARow > 0 && r.Burst.Age < previous.Age {
+			previous = r.Burst
+		}
+	}
+	const deviations = 4
+	if float64(calls) < max(1.5*float64(ripple), deviations*math.Sqrt(steady*float64(span))) {
+		return false
+	}
+	const roamsFor = 3600 // seconds
+	roams := previous.InARow < settledAfter && mine.InARow < settledAfter
+	wasShort := float64(mine.Calls) > 0.9*here.Has
+	moved := !roams && (!here.Bursts || mine.InARow >= settledAfter && wasShort || mine.InARow >= 2*settledAfter)
+	for i := range m.Regions {
+		r := &m.Regions[i]
+		r.Bursts = i == m.Here || isPart(r.Burst) || r.Bursts && !moved || roams && r.Burst.InARow > 0 && r.Burst.Age < roamsFor
+	}
+	return true
+}
+
+// These are normal deviates of the chance that a window's unit is used, as score returns for steady calls.
+const (
+	seenBurst      = -1.7 // by a burst no larger than the region has had
+	largerBurst    = -2.6 // by one of up to burstPart of the limit
+	returningBurst = -3.2 // by one in a region that the tenant has just left
+	anyBurst       = -3.7
+	burstMargin    = 1.2 // a BurstFinder has forgotten some of a burst by its end
+	burstPart      = 0.83
+)
+
+// BurstStanding is Standing for a tenant who bursts in some region. Each region's Has is its part of the largest burst.
+func (p *Params) BurstStanding(m *Market, a *account.Account) (parts [account.MaxRegions]float64, worthwhile bool) {
+	var peaks [account.MaxRegions]float64
+	means, calls, clump := steadyRates(m, a)
+	calls *= Recovery(a)
+	var allPeaks, away float64
+	total, justMoved := float64(a.Most()/a.Cost), false
+	for i, r := range m.Regions {
+		if r.Bursts {
+			if peaks[i] = burstMargin * float64(r.Burst.Calls); r.Burst.InARow == 0 { // its holder has restarted
+				peaks[i] = r.Has/2 + 1
+			}
+			justMoved = justMoved || r.Burst.InARow == 1
+			allPeaks += peaks[i]
+		} else {
+			away += means[i] * Recovery(a)
+		}
+	}
+	for i, r := range m.Regions {
+		means[i] = max(means[i]*Recovery(a), min(p.StandingFloor*calls, away), 1e-3)
+		switch {
+		case r.Declared:
+			parts[i] = math.Ceil(total * burstPart)
+		case a.Bucket.Burst != 0: // parts of a call add up
+			parts[i] = total * account.AwayPart
+		default:
+			parts[i] = max(math.Floor(total*account.AwayPart), leastPart(total, len(m.Regions)))
+		}
+	}
+	divide(parts[:len(m.Regions)], total, func(i int, n float64) float64 {
+		steady, ofBursts := score(n, means[i], clump), total*peaks[i]/allPeaks
+		switch {
+		case !m.Regions[i].Bursts && Extended(m.Period) && n > UsualPart*total: // it has time to ask for more
+			return math.Inf(-1)
+		case !m.Regions[i].Bursts && justMoved && n <= float64(m.Regions[i].Burst.Calls):
+			return max(steady, returningBurst-n/total)
+		case !m.Regions[i].Bursts:
+			return steady
+		case n <= peaks[i]+means[i]:
+			return max(steady, seenBurst-n/ofBursts/10)
+		case n <= burstPart*ofBursts:
+			return max(steady, largerBurst-n/ofBursts/10)
+		}
+		return max(steady, anyBurst-n/ofBursts/10)
+	})
+	here, gain := m.Regions[m.Here], 0.0
+	for i, r := range m.Regions {
+		gain += shortfall(r.Has, means[i], clump) - shortfall(parts[i], means[i], clump)
+	}
+	return parts, gain > p.StandingGain*calls+p.StandingNoise*math.Sqrt((calls+1)*clump) || here.Bursts && parts[m.Here] > 1.05*here.Has+1
+}
+
+// keptForBurst is the least that a unit of a window of seconds is worth at a home, where a burst may come at any time.
+const keptForBurst = 0.1
+
+// keptFromBurst returns how many calls a region with steady ones keeps, when it is asked for units where the tenant bursts.
+// A burst's rate makes it seem to need everything, though it will most likely end within what it has.
+func (m *Market) keptFromBurst(asker int) float64 {
+	here, theirs := m.Regions[m.Here], m.Regions[asker]
+	if here.Bursts || !theirs.Bursts || theirs.Demand.Backlog > 0 && Extended(m.Period) {
+		return 0
+	}
+	const seconds, deviations = 10, 3
+	expected := float64(min(here.Demand.Steady, establishedCalls/here.Demand.Idle)) * min(m.Left, seconds)
+	return math.Round(expected + deviations*math.Sqrt(expected))
+}
