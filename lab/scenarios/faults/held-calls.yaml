@@ -7,8 +7,8 @@ traffic: [{rate: 500, sessions: 10}]
 tenants:
   - {name: second, count: 6, limits: [{limit: 100, window: 1s, wait: 800ms}], bursts: &bursts [{at: 1s, every: 5s, within: 4s, least: 50, calls: 100, over: 100ms}]}
   - {name: bucket, count: 6, plan: true, limits: [{limit: 30, window: 1s, burst: 120, wait: 800ms}], bursts: *bursts}
-  - {name: minute, count: 6, limits: [{limit: 600, window: 1m, wait: 1s}], shape: {moves_every: 5s}, bursts: *bursts}
-  - {name: day, count: 6, limits: [{limit: 900, window: 24h, wait: 1s}], shape: {moves_every: 5s}, bursts: *bursts}
+  - {name: minute, count: 6, limits: [{limit: 600, window: 1m, wait: 1s}], shape: {home: 100%, moves_every: 5s}, bursts: *bursts}
+  - {name: day, count: 6, limits: [{limit: 900, window: 24h, wait: 1s}], shape: {home: 100%, moves_every: 5s}, bursts: *bursts}
   - {name: over, count: 3, limits: [{limit: 40, window: 1s, wait: 1s}, {name: hour, limit: 2500, window: 1h, wait: 300ms}], traffic: [{rate: 70}]}
   - {name: leaked, count: 2, limits: [{limit: 40, window: 1s, wait: 1s}], traffic: [{rate: 70}]}
 changes:
