@@ -30,15 +30,15 @@ type Patience interface {
 }
 
 // considerHold turns a refusal into Hold, if the call may wait for every limit that refuses it.
-func (t *Table) considerHold(now clock.Instant, mayWait bool, bill *Bill) {
-	if bill.Outcome == Reached && !slices.ContainsFunc(bill.debits, func(d debit) bool { return d.nearEdge }) {
+func (t *Table) considerHold(debits []debit, now clock.Instant, mayWait bool, bill *Bill) {
+	if bill.Outcome == Reached && !slices.ContainsFunc(debits, func(d debit) bool { return d.nearEdge }) {
 		return
 	}
 	bill.Awaited = bill.Awaited[:0]
 	const never = time.Duration(math.MaxInt64)
 	soonest := never
-	for i := range bill.debits {
-		d := &bill.debits[i]
+	for i := range debits {
+		d := &debits[i]
 		if d.shadow {
 			continue
 		}
