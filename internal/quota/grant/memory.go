@@ -45,12 +45,12 @@ func (t *Table) grow() {
 	t.chunks.Store(&chunks)
 }
 
-// bucketShape is the shape of a bucket's book. That of any other is its period.
+// bucketShape is set in the shape of a bucket's book, whose other bits are those of bucket.at. Any other's shape is its period.
 const bucketShape = 1 << 31
 
 func (a *book) noteShape() {
 	if a.isBucket {
-		a.shape.Store(bucketShape)
+		a.shape.Store(bucketShape | a.bucket.at)
 	} else {
 		a.shape.Store(uint32(a.period))
 	}
@@ -65,34 +65,46 @@ func (t *Table) Prefetch(ids []uint32, now clock.Instant) {
 	}
 }
 
-const fetchedTogether = 32
+const (
+	fetchedTogether = 32
+	// How many cache lines there are from a book's bucket to the end of the terms that every charge of it reads, and to the end of all.
+	bucketLines = (termsAt+unsafe.Offsetof(account.Account{}.Bucket)+unsafe.Sizeof(account.Bucket{})-1)/cacheLine - bucketLine + 1
+	refillLines = (termsAt+unsafe.Sizeof(account.Account{})-1)/cacheLine - bucketLine + 1
+	termsAt     = unsafe.Offsetof(book{}.terms)
+	bucketLine  = unsafe.Offsetof(book{}.bucket) / cacheLine
+)
 
 func (t *Table) prefetchSome(ids []uint32, at account.Time) {
 	var books [fetchedTogether]*book
-	var wanted, buckets, carried [fetchedTogether]prefetch.Address
+	var wanted, buckets, carried, terms [fetchedTogether]prefetch.Address
 	for i, id := range ids {
 		books[i] = t.book(id)
 		wanted[i] = prefetch.At(books[i])
 	}
 	prefetch.EachToWrite(wanted[:len(ids)], headSize/cacheLine)
 	// Only its head says what else of a book will be read.
-	now, n := second.Number(at), 0
+	now, nBuckets, nRefills := second.Number(at), 0, 0
 	for i, a := range books[:len(ids)] {
 		if a == nil {
 			continue
 		}
 		number := now
-		if shape := a.shape.Load(); shape == bucketShape { // the first call of a second carries units over, by the terms
-			buckets[n], carried[n] = prefetch.At(&a.bucket), prefetch.At(&a.balances[(now-1)%keptWindows])
-			n++
+		if shape := a.shape.Load(); shape >= bucketShape {
+			buckets[nBuckets] = prefetch.At(&a.bucket)
+			nBuckets++
+			if shape != bucketShape|now { // the first call of a second carries units over, and reads all of the terms
+				carried[nRefills], terms[nRefills] = prefetch.At(&a.balances[(now-1)%keptWindows]), prefetch.At(&a.bucket)+prefetch.Address(bucketLines*cacheLine)
+				nRefills++
+			}
 		} else if period := account.Period(shape); period > second {
 			number = period.Number(at)
 		}
 		wanted[i] = prefetch.At(&a.balances[number%keptWindows])
 	}
 	prefetch.EachToWrite(wanted[:len(ids)], 1)
-	prefetch.Each(carried[:n], 1)
-	prefetch.Each(buckets[:n], (unsafe.Sizeof(bucket{})+unsafe.Sizeof(account.Account{}))/cacheLine+1)
+	prefetch.Each(buckets[:nBuckets], bucketLines)
+	prefetch.Each(carried[:nRefills], 1)
+	prefetch.Each(terms[:nRefills], refillLines-bucketLines)
 }
 
 // PrefetchWhole starts to fetch all of an account, for the holder.
