@@ -153,6 +153,9 @@ func (c *Call) finishGone(err error) {
 	}
 }
 
+// Waited is the least time since the bytes that the reader has in hand reached the machine. Only a handler's own methods may call it.
+func (c *Call) Waited() time.Duration { return c.conn.waited() }
+
 // OnGone has the reader call f if the peer abandons the call, or its deadline passes. It is for a
 // handler that goes on sending after Finish, and only the handler's own methods may call it.
 func (c *Call) OnGone(f func()) { c.onGone = f }

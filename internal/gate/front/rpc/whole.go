@@ -81,7 +81,7 @@ func (c *conn) beginRun(m *Method) Gatherer {
 	if c.gatherer == nil {
 		c.gatherer = m.gather(Line{c, m})
 	}
-	c.gatherer.Begin(time.Since(c.opened) - c.arrived)
+	c.gatherer.Begin(c.waited())
 	return c.gatherer
 }
 
