@@ -10,13 +10,14 @@ import (
 func (m *model) mayBeHeld(c *record.Call) bool {
 	k := m.keys[c.Key]
 	if k == nil {
-		return false
+		return m.initial(c.Key).tenant.waits()
 	}
-	waits := func(w write[profile]) bool {
-		t := w.value.tenant
-		return t != nil && slices.ContainsFunc(t.limits, func(l *namedLimit) bool { return l.waits })
-	}
+	waits := func(w write[profile]) bool { return w.value.tenant.waits() }
 	return slices.ContainsFunc(k.profile.saved, waits) || slices.ContainsFunc(k.profile.doubtful, waits)
+}
+
+func (t *tenant) waits() bool {
+	return t != nil && slices.ContainsFunc(t.limits, func(l *namedLimit) bool { return l.waits })
 }
 
 // decidedFrom returns the earliest time at which a call that may have been held can have been decided for the last time.
