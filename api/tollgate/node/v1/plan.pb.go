@@ -121,10 +121,12 @@ type LimitEdits struct {
 	Ceiling   int64                  `protobuf:"varint,3,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
 	PinnedEnd int64                  `protobuf:"varint,4,opt,name=pinned_end,json=pinnedEnd,proto3" json:"pinned_end,omitempty"`
 	Pin       int64                  `protobuf:"varint,5,opt,name=pin,proto3" json:"pin,omitempty"`
-	// For a bucket: see ledger.Toll.
-	Toll          int64 `protobuf:"zigzag64,150,opt,name=toll,proto3" json:"toll,omitempty"`
-	Slowing       int64 `protobuf:"zigzag64,151,opt,name=slowing,proto3" json:"slowing,omitempty"`
-	Shrink        int64 `protobuf:"zigzag64,250,opt,name=shrink,proto3" json:"shrink,omitempty"`
+	// For a bucket: see account.Toll.
+	Toll    int64 `protobuf:"zigzag64,150,opt,name=toll,proto3" json:"toll,omitempty"`
+	Slowing int64 `protobuf:"zigzag64,151,opt,name=slowing,proto3" json:"slowing,omitempty"`
+	Shrink  int64 `protobuf:"zigzag64,250,opt,name=shrink,proto3" json:"shrink,omitempty"`
+	// When the limit last ceased to be a shadow. Since format 9.
+	Enforced      int64 `protobuf:"varint,251,opt,name=enforced,proto3" json:"enforced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -211,6 +213,13 @@ func (x *LimitEdits) GetSlowing() int64 {
 func (x *LimitEdits) GetShrink() int64 {
 	if x != nil {
 		return x.Shrink
+	}
+	return 0
+}
+
+func (x *LimitEdits) GetEnforced() int64 {
+	if x != nil {
+		return x.Enforced
 	}
 	return 0
 }
@@ -440,7 +449,7 @@ const file_tollgate_node_v1_plan_proto_rawDesc = "" +
 	"\x06closes\x18\x03 \x01(\x03R\x06closes\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x06R\x05epoch\x122\n" +
 	"\x05edits\x18U \x01(\v2\x1c.tollgate.node.v1.LimitEditsR\x05edits\x12\x15\n" +
-	"\x05aside\x18\xac\x02 \x01(\bR\x05aside\"\xd0\x01\n" +
+	"\x05aside\x18\xac\x02 \x01(\bR\x05aside\"\xed\x01\n" +
 	"\n" +
 	"LimitEdits\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x18\n" +
@@ -451,7 +460,8 @@ const file_tollgate_node_v1_plan_proto_rawDesc = "" +
 	"\x03pin\x18\x05 \x01(\x03R\x03pin\x12\x13\n" +
 	"\x04toll\x18\x96\x01 \x01(\x12R\x04toll\x12\x19\n" +
 	"\aslowing\x18\x97\x01 \x01(\x12R\aslowing\x12\x17\n" +
-	"\x06shrink\x18\xfa\x01 \x01(\x12R\x06shrink\"n\n" +
+	"\x06shrink\x18\xfa\x01 \x01(\x12R\x06shrink\x12\x1b\n" +
+	"\benforced\x18\xfb\x01 \x01(\x03R\benforced\"n\n" +
 	"\fPlanAccounts\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05slots\x18\x02 \x03(\rR\x05slots\x12\x1a\n" +
