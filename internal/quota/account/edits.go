@@ -19,6 +19,8 @@ type Edits struct {
 	lowered Time  // when the limit last fell or, for a bucket, changed at all
 	ceiling int64 // the highest that it may have been, in the window that was open then; for a bucket, a count of its edits
 
+	enforced Time // when it last ceased to be a shadow
+
 	pinnedEnd Time // of the latest window to be pinned; zero if none has been
 	pin       int64
 
@@ -29,7 +31,7 @@ func editsOf(row *nodev1.LimitEdits, epoch uint64) Edits {
 	if row == nil || row.Epoch != epoch {
 		return Edits{}
 	}
-	return Edits{Time(row.Lowered), row.Ceiling, Time(row.PinnedEnd), max(row.Pin, 0), Toll{row.Toll, row.Slowing, row.Shrink}}
+	return Edits{Time(row.Lowered), row.Ceiling, Time(row.Enforced), Time(row.PinnedEnd), max(row.Pin, 0), Toll{row.Toll, row.Slowing, row.Shrink}}
 }
 
 func (e Edits) Row(epoch uint64) *nodev1.LimitEdits {
@@ -38,7 +40,7 @@ func (e Edits) Row(epoch uint64) *nodev1.LimitEdits {
 	}
 	return &nodev1.LimitEdits{
 		Epoch: epoch, Lowered: int64(e.lowered), Ceiling: e.ceiling, PinnedEnd: int64(e.pinnedEnd), Pin: e.pin,
-		Toll: e.toll.Units, Slowing: e.toll.Slowing, Shrink: e.toll.Shrink,
+		Toll: e.toll.Units, Slowing: e.toll.Slowing, Shrink: e.toll.Shrink, Enforced: int64(e.enforced),
 	}
 }
 
@@ -56,13 +58,27 @@ func (e Edits) ceilingOf(w Window) int64 {
 	return e.ceiling
 }
 
-// Ceiling returns the highest earlier limit by which a window may have been dealt, or zero. It is not kept for a short window.
+// Ceiling returns the highest earlier limit by which a window may have been dealt, or zero. It is kept only if the period Settles.
 func (a *Account) Ceiling(w Window) int64 {
 	return max(a.edits.ceilingOf(w), a.slotEdits.ceilingOf(w))
 }
 
 // LoweredIn reports whether the limit is below one that a window may have had.
-func (a *Account) LoweredIn(w Window) bool { return a.Period > ShortPeriod && a.Limit < a.Ceiling(w) }
+func (a *Account) LoweredIn(w Window) bool { return a.Period.Settles() && a.Limit < a.Ceiling(w) }
+
+// EnforcedIn reports whether the limit is enforced, and may have been a shadow earlier in a window.
+func (a *Account) EnforcedIn(w Window) bool {
+	return !a.Shadow && max(a.edits.enforced, a.slotEdits.enforced) >= max(w.Start.Add(-Lead), 1)
+}
+
+// Collects reports whether gates collect their debts in a window. A shadow is often in debt, since it needs
+// no units. But a lowering must hold by the time that it is enforced.
+func (a *Account) Collects(w Window) bool { return !a.Shadow || a.LoweredIn(w) }
+
+// IndebtedAt returns when an edit last may have left gates in debt.
+func (a *Account) IndebtedAt() Time {
+	return max(a.edits.lowered, a.slotEdits.lowered, a.edits.enforced, a.slotEdits.enforced)
+}
 
 // PinnedEnd returns the end of the latest window to be pinned, or zero. Earlier windows are dealt no more, since their pins are forgotten.
 func (a *Account) PinnedEnd() Time { return max(a.edits.pinnedEnd, a.slotEdits.pinnedEnd) }
@@ -120,8 +136,13 @@ func (a *Account) editsBucket(t Terms) bool {
 	return a.Bucket.Burst != 0 && (a.Limit != t.Limit || a.Bucket != t.Bucket)
 }
 
-// KeepsEdits reports whether Edits are kept for a period's windows. Only a window of middling length has a reserve.
-func (p Period) KeepsEdits() bool { return p > ShortPeriod && !p.Long() }
+// Settles reports whether gates set debts against each other's units in a period's windows. The shortest end before they could.
+func (p Period) Settles() bool { return p >= 5 && !p.Long() }
+
+// KeepsEdits reports whether Edits are kept for a period's windows.
+func (p Period) KeepsEdits(inFormat8 bool) bool {
+	return p.Settles() && (p > ShortPeriod || !inFormat8)
+}
 
 // A Log is what an edit needs of the entry that makes it.
 type Log interface {
@@ -138,14 +159,19 @@ type Log interface {
 	MayBeMoving(a *Account, weights Weights, part int64) bool
 }
 
-// afterEdit returns e after an edit from one limit to another. ceiling is the highest by which w, the open window, may have been dealt.
-func (e Edits) afterEdit(l Log, w Window, ceiling, from, to int64) Edits {
-	if to != from && to < ceiling {
+// afterEdit returns e after an account has taken new terms. ceiling is the highest limit by which the open window may have been dealt.
+func (e Edits) afterEdit(l Log, a *Account, t Terms, ceiling int64) Edits {
+	w, enforces := a.Period.At(l.Now()), a.Shadow && !t.Shadow
+	if enforces || t.Limit != a.Limit && t.Limit < ceiling {
 		l.NoteDebts()
 	}
-	if to < from {
+	if enforces && !l.InFormat8() {
+		e.enforced = l.Now()
+	}
+	mayPin := a.Period > ShortPeriod && e.pinnedEnd < w.End // a shorter window has no reserve
+	if t.Limit < a.Limit {
 		e = e.lowerFrom(l, ceiling)
-	} else if to > ceiling && e.pinnedEnd < w.End && l.ShouldPin(w) {
+	} else if t.Limit > ceiling && mayPin && l.ShouldPin(w) {
 		e.pinnedEnd, e.pin = w.End, ceiling
 	}
 	return e
@@ -169,7 +195,7 @@ func (a *Account) RecordEdit(l Log, t Terms) {
 			a.edits.toll = a.Toll().after(a.tollFor(l, a.Latest().Weights, t.Limit, t.Bucket.Burst)).Minus(t.edits.toll)
 		}
 	}
-	if !a.Period.KeepsEdits() {
+	if !a.Period.KeepsEdits(l.InFormat8()) {
 		return
 	}
 	w := a.Period.At(l.Now())
@@ -188,10 +214,8 @@ func (a *Account) RecordEdit(l Log, t Terms) {
 	if t.Slot != a.Slot || t.edits != a.slotEdits {
 		a.edits = a.edits.lowerFrom(l, ceiling)
 	}
-	if a.Shadow && !t.Shadow {
-		l.NoteDebts()
-	}
-	a.edits = a.edits.afterEdit(l, w, ceiling, a.Limit, t.Limit)
+	a.edits.enforced = max(a.edits.enforced, a.slotEdits.enforced)
+	a.edits = a.edits.afterEdit(l, a, t, ceiling)
 }
 
 // SlotEditsAfter returns what the account's slot must remember, once that has new terms. The account still has the old ones.
@@ -200,15 +224,12 @@ func (a *Account) SlotEditsAfter(l Log, t Terms) Edits {
 	if a.editsBucket(t) {
 		e.lowered, e.ceiling = l.Now(), e.ceiling+1
 		e.toll = e.toll.after(a.tollFor(l, Weights{}, t.Limit, t.Bucket.Burst)) // a's weights say nothing of the slot's other accounts
-	} else if a.Period.KeepsEdits() && a.Closes != 0 && !l.InFormat8() {
+	} else if a.Period.KeepsEdits(l.InFormat8()) && a.Closes != 0 && !l.InFormat8() {
 		// It was staged, so a's limit says nothing of the slot's other accounts. Each recorded its own ceiling and pin as it joined.
 		e = e.lowerFrom(l, e.ceilingOf(w))
 		l.NoteDebts()
-	} else if a.Period.KeepsEdits() {
-		if a.Shadow && !t.Shadow {
-			l.NoteDebts()
-		}
-		e = e.afterEdit(l, w, max(a.Limit, e.ceilingOf(w)), a.Limit, t.Limit)
+	} else if a.Period.KeepsEdits(l.InFormat8()) {
+		e = e.afterEdit(l, a, t, max(a.Limit, e.ceilingOf(w)))
 	}
 	return e
 }

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/internal/quota/account"
-	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/quota/tuning"
 )
@@ -78,7 +77,7 @@ func (c *Custody) Settle(terms *account.Account) {
 		lacking := c.pledge(terms, w)
 		unclaimed := c.isUnclaimed(terms, w) && !unleased
 		// A gate with no lease can spend nothing, and debtors may be unable to reach it. So it goes on holding its gains and its pledge.
-		awaitsDebtors := unleased && (c.table.HoldsGains(terms.ID, w) || c.table.Holding(terms.ID, w).Pledged > 0)
+		awaitsDebtors := unleased && (c.table.HoldsGains(terms.ID, w) || c.table.Holding(terms.ID, w).Withheld > 0)
 		timeIsUp := step >= settleSteps && !awaitsDebtors
 		paid := unclaimed && c.allHaveCollected(terms, w)
 		if paid {
@@ -91,11 +90,11 @@ func (c *Custody) Settle(terms *account.Account) {
 		holding := c.table.Holding(terms.ID, w)
 		asks := step%2 == 1 && step <= settleSteps || step > settleSteps && step&(step-1) == 0
 		asks = asks || step%(askSteps+1) == 0 && unleased // it may not have heard of a raise
-		if debt := lacking + max(-holding.Units, 0); debt > 0 && asks && c.table.Collects(terms.ID, w) {
+		if debt := lacking + max(-holding.Units, 0); debt > 0 && asks && terms.Collects(w) {
 			c.collect(terms, w, debt, step)
 		}
 		if holding.Withheld > 0 && (timeIsUp || unclaimed) {
-			c.release(terms, w, holding)
+			c.release(terms, w, holding.Withheld)
 		}
 	}
 	c.holder.Schedule(Settling, terms.ID)
@@ -115,34 +114,6 @@ func (c *Custody) expectDebtors(before *ledger.Roster, snapshot bool) {
 	} else if stopped { // it could collect until it handed over, and its successor asks at once for whatever is left
 		c.debtorsDueUntil = max(c.debtorsDueUntil, c.now.Mono+(askSteps+1)*SettleEvery)
 	}
-}
-
-// release is called once the debtors that are there have had time to collect. The gate goes on withholding only what those that are missing
-// may owe. That is needed once and not at each gate, so if they are dead, one gate gathers it.
-func (c *Custody) release(terms *account.Account, w account.Window, holding grant.Holding) {
-	spare := c.spareOf(terms, w, holding.Withheld)
-	if !c.hasSilentDebtor(terms, w) {
-		spare = max(spare, holding.Pledged)
-	}
-	if spare > 0 {
-		c.table.Release(terms.ID, w, spare)
-		c.holder.Changed(terms, w)
-	} else if to := c.gatherer(terms); to != nil && c.withholdsForGood(terms, w) {
-		if !c.Overdue(to) {
-			c.send(to, Message{Note: Note{Kind: gift, Account: terms.ID}}, w, holding.Withheld)
-		}
-	}
-}
-
-// spareOf returns how many of some withheld units no missing gate can need.
-func (c *Custody) spareOf(terms *account.Account, w account.Window, withheld int64) int64 {
-	if c.allHaveCollected(terms, w) {
-		return withheld
-	}
-	if owed, ok := c.table.Deal().MostOwed(terms, w, c.table.Holding(terms.ID, w).Drawn); ok {
-		return withheld - owed
-	}
-	return 0
 }
 
 // gatherDraws passes the gate's draws to the one gate that gathers them, if a lowering has left them a fraction of a unit or a gate is missing.
@@ -172,12 +143,6 @@ func (c *Custody) gatherer(terms *account.Account) *ledger.Gate {
 func (c *Custody) allHaveCollected(terms *account.Account, w account.Window) bool {
 	missing, _ := c.table.Deal().Missing(terms, w)
 	return !missing && !c.table.Deal().MayHideUnits(terms, w)
-}
-
-// withholdsForGood reports whether a gate that may be in debt in a window is dead.
-func (c *Custody) withholdsForGood(terms *account.Account, w account.Window) bool {
-	missing, mayReturn := c.table.Deal().Missing(terms, w)
-	return missing && !mayReturn
 }
 
 // collect asks for a debt. Gates that all paid the whole of it would leave themselves short, so at first each is asked for a part.
@@ -225,9 +190,11 @@ func (c *Custody) load(m *Message, w account.Window, most int64) {
 		return
 	}
 	if m.Kind == handover || m.Kind == gift {
-		m.withheld, m.withheldUnder = c.table.WithdrawWithheld(m.Account, w, most)
+		if m.withheld = c.table.WithdrawWithheld(m.Account, w, most); m.withheld > 0 {
+			m.withheldUnder = terms.Ceiling(w)
+		}
 	}
-	if m.Units = m.withheld + c.table.Withdraw(m.Account, w, most-m.withheld); m.Units > 0 && terms.Period > account.ShortPeriod {
+	if m.Units = m.withheld + c.table.Withdraw(m.Account, w, most-m.withheld); m.Units > 0 && terms.Period.Settles() {
 		m.limit = terms.Limit
 	}
 	if m.Kind == handover && m.Units == 0 {
@@ -235,24 +202,18 @@ func (c *Custody) load(m *Message, w account.Window, most int64) {
 	}
 }
 
-// withholdReceived is called when a message's units are in the table. It withholds those that the sender did, and those
-// that it would have had to if it had heard of a lowering.
+// withholdReceived is called when a message's units are in the table. It withholds those that the sender did, and any that debtors could not reach.
 func (c *Custody) withholdReceived(terms *account.Account, w account.Window, m *Message) {
 	if terms.Bucket.Burst != 0 {
 		return
 	}
-	most, under := min(m.withheld, m.Units), m.withheldUnder
-	if m.limit > terms.Limit {
-		received := m.Units
-		if m.Kind == handover { // its own opening shrinks here
-			received = max(m.Units+m.Spent-m.handoff().Issued, most)
-		}
-		most, under = min(received, m.Units), max(under, m.limit)
-	}
-	withheld := most > 0 && c.table.Withhold(terms.ID, w, most, under)
+	most := min(m.withheld, m.Units)
 	if c.missedTheDebtors(terms, w, m) {
-		withheld = c.table.Pledge(terms.ID, w, m.Units-most, 0) > 0 || withheld
+		most = m.Units
+	} else if undone := m.withheldUnder > 0 && terms.Limit >= m.withheldUnder; undone && !terms.EnforcedIn(w) {
+		most = 0
 	}
+	withheld := most > 0 && c.table.Withhold(terms.ID, w, most, 0) > 0
 	if withheld || m.Kind == handover {
 		c.beginSettling(terms.ID)
 	} else if m.Units > 0 && c.holder.Scheduled(Settling, terms.ID) {

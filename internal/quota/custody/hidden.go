@@ -21,12 +21,11 @@ func (c *Custody) HidesUnits(terms *account.Account, w account.Window) bool {
 	if !c.holder.Scheduled(Settling, terms.ID) {
 		return false
 	}
-	holding := c.table.Holding(terms.ID, w)
-	withheld := holding.Withheld
-	if c.gatherer(terms) != nil || holding.Pledged > 0 {
+	withheld := c.table.Holding(terms.ID, w).Withheld
+	if c.gatherer(terms) != nil {
 		return withheld > 0 || c.table.HasFraction(terms.ID, w)
 	}
-	return withheld > 0 && (!c.withholdsForGood(terms, w) || c.spareOf(terms, w, withheld) > 0)
+	return withheld > 0 && !c.withholdsForGood(terms, w, withheld)
 }
 
 // hidesFromCensus reports whether the gate may have more of a bucket than its balance of a window shows.

@@ -7,9 +7,9 @@ import (
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 )
 
-// A debtor that is silent collects nothing, and the others would spend units that it has spent already. So one gate, the gatherer, collects in
+// A debtor that is silent or dead collects nothing, and the others would spend units that it has spent already. So one gate, the gatherer, collects in
 // its place the most that it can owe, and withholds that as a pledge. A debtor that returns is paid from the pledge, and the rest is released.
-// So is all of it if the debtor turns out to be dead. Nobody will ever know what that one spent, and a crash must cost no more than its own part.
+// The pledge for a dead one stays until the window ends, since nobody will ever know what it spent.
 //
 // A gate also pledges all that it has, for a moment, if there may be debtors that have had no chance to ask it.
 
@@ -22,13 +22,9 @@ func (c *Custody) doubtOf(terms *account.Account) ledger.Doubt {
 	return max(deal.DoubtOf(terms, open, c.time()), deal.DoubtOf(terms, terms.Period.At(open.End), c.time()))
 }
 
-func (c *Custody) hasSilentDebtor(terms *account.Account, w account.Window) bool {
-	return c.table.Deal().DoubtOf(terms, w, c.time()) == ledger.SilentDebtor
-}
-
 // mustPledge reports whether this gate has a part to play in some doubt.
 func (c *Custody) mustPledge(terms *account.Account, doubt ledger.Doubt) bool {
-	return doubt != ledger.NoDoubt && c.isOutOfTouch() || doubt == ledger.SilentDebtor && c.me != nil && c.gatherer(terms) == nil
+	return doubt != ledger.NoDoubt && c.isOutOfTouch() || doubt == ledger.MissingDebtor && c.me != nil && c.gatherer(terms) == nil
 }
 
 // isOutOfTouch reports whether the gate has lost its lease. One that has only just started has had none to lose.
@@ -46,20 +42,47 @@ func (c *Custody) pledge(terms *account.Account, w account.Window) (lacking int6
 		c.pledgeOutOfTouch(terms, w)
 		return 0
 	}
-	holding := c.table.Holding(terms.ID, w)
-	owed, known := deal.MostOwed(terms, w, holding.Drawn)
-	if !known {
-		owed = terms.Ceiling(w) - terms.Limit
-	}
-	if lacking = owed - holding.Withheld; lacking <= 0 {
+	if lacking = c.mostOwed(terms, w) - c.table.Holding(terms.ID, w).Withheld; lacking <= 0 {
 		return 0
 	}
 	c.table.NoteAsked(terms.ID, w, askSteps) // so that it holds the gains of a raise, like the gates that it asks
-	return lacking - c.table.Pledge(terms.ID, w, lacking, 0)
+	return lacking - c.table.Withhold(terms.ID, w, lacking, 0)
+}
+
+// mostOwed returns the most that the gates which are not there to collect can owe of a window.
+func (c *Custody) mostOwed(terms *account.Account, w account.Window) int64 {
+	deal := c.table.Deal()
+	if c.allHaveCollected(terms, w) {
+		return 0
+	}
+	if terms.EnforcedIn(w) && deal.DoubtOf(terms, w, c.time()) == ledger.MissingDebtor {
+		return max(terms.Limit, terms.Ceiling(w)) // a shadow may have counted any number of calls
+	}
+	if owed, known := deal.MostOwed(terms, w, c.table.Holding(terms.ID, w).Drawn); known {
+		return owed
+	}
+	return max(terms.Ceiling(w)-terms.Limit, 0)
+}
+
+// release is called once the debtors that are there have had time to collect. The gate goes on withholding only
+// what the others may owe. That is needed once and not at each gate, so it goes to the gatherer.
+func (c *Custody) release(terms *account.Account, w account.Window, withheld int64) {
+	if spare := withheld - c.mostOwed(terms, w); spare > 0 {
+		c.table.Release(terms.ID, w, spare)
+		c.holder.Changed(terms, w)
+	} else if to := c.gatherer(terms); to != nil && !c.Overdue(to) {
+		c.send(to, Message{Note: Note{Kind: gift, Account: terms.ID}}, w, withheld)
+	}
+}
+
+// withholdsForGood reports whether so many withheld units are all for dead gates, and so will never be spent.
+func (c *Custody) withholdsForGood(terms *account.Account, w account.Window, withheld int64) bool {
+	missing, mayReturn := c.table.Deal().Missing(terms, w)
+	return missing && !mayReturn && withheld <= c.mostOwed(terms, w)
 }
 
 func (c *Custody) pledgeOutOfTouch(terms *account.Account, w account.Window) {
-	c.table.Pledge(terms.ID, w, math.MaxInt64, 0)
+	c.table.Withhold(terms.ID, w, math.MaxInt64, 0)
 	c.returningUntil = c.now.Mono + settleSteps*SettleEvery
 }
 
@@ -84,7 +107,7 @@ func (c *Custody) followEdit(before edit) {
 		c.pledgeOutOfTouch(terms, w)
 	case before.shadow && !terms.Shadow && c.Reserve(terms, w) == 0:
 		// A shadow needs no units, so any gate may be in debt. If there is a reserve, they take that first.
-		c.table.Pledge(terms.ID, w, math.MaxInt64, settleSteps-enforcingSteps)
+		c.table.Withhold(terms.ID, w, math.MaxInt64, settleSteps-enforcingSteps)
 	}
 }
 

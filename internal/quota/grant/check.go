@@ -23,7 +23,7 @@ func (t *Table) Check(id uint32) error {
 		expect(b.issued >= 0 && b.spent >= 0, "nothing negative has been issued or spent")
 	}
 	for _, held := range a.awards {
-		expect(held.units >= 0 && held.withheld >= 0 && held.pledged >= 0, "nothing negative has been awarded or withheld")
+		expect(held.units >= 0 && held.withheld >= 0, "nothing negative has been awarded or withheld")
 	}
 	k := &a.bucket
 	expect(k.overflow >= 0 && k.early >= 0 && k.late >= 0, "no part of a pace is negative")

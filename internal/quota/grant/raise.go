@@ -24,14 +24,14 @@ func (t *Table) NoteAsked(id uint32, w account.Window, steps uint8) {
 	t.withAward(id, w, func(_ *book, held *award) { held.asked, held.unclaimed = true, min(held.unclaimed, steps) })
 }
 
-// CountUnclaimed is called at each step of settling. It returns for how many steps since a raise there have been units, withheld
+// CountUnclaimed is called at each step of settling. It returns for how many steps there have been units, withheld
 // here or in the reserve, that a debtor would have taken.
 func (t *Table) CountUnclaimed(id uint32, w account.Window) (steps uint8) {
 	t.withBalance(id, w, func(a *book, b *balance) {
-		if !a.awardOf(b.number).raised {
+		held := a.editAward(b.number)
+		if held == nil {
 			return
 		}
-		held := a.editAward(b.number)
 		if b.units >= 0 && (held.withheld > 0 || held.holdsGains && t.deal.Load().Drawable(&a.terms, w) > 0) {
 			steps = min(held.unclaimed, math.MaxUint8-1) + 1
 		}
@@ -51,7 +51,7 @@ func (t *Table) AskedUnder(id uint32, w account.Window) int64 {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if held := a.awardOf(a.period.Number(w.Start)); held.asked || held.holdsGains {
-		return max(held.withheldUnder, a.terms.Ceiling(w))
+		return a.terms.Ceiling(w)
 	}
 	return 0
 }
@@ -60,7 +60,7 @@ func (t *Table) AskedUnder(id uint32, w account.Window) int64 {
 func (t *Table) InheritAsked(id uint32, w account.Window, under int64) {
 	t.withAward(id, w, func(a *book, held *award) {
 		if held.asked = true; a.limit < under {
-			t.holdGainsIfEmpty(a, w, under)
+			t.holdGainsIfEmpty(a, w)
 		}
 	})
 }
@@ -86,35 +86,27 @@ func (t *Table) withAward(id uint32, w account.Window, use func(*book, *award)) 
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	number, open := a.period.Number(w.Start), a.period.Number(account.TimeOf(t.holderTime.Wall))
-	if t.settles(a) && number <= open+1 { // a window further ahead would take the place of one that is in use
+	if a.period.Settles() && number <= open+1 { // a window further ahead would take the place of one that is in use
 		if held := a.editAward(number); held != nil {
 			use(a, held)
 		}
 	}
 }
 
-// rememberCeiling is called when a short window is lowered, since the ledger does not remember from what.
-func (t *Table) rememberCeiling(a *book, before int64) {
-	if held := a.editAward(a.period.Number(account.TimeOf(t.holderTime.Wall))); held != nil {
-		held.withheldUnder = max(held.withheldUnder, before)
-	}
-}
-
 // prepareForRaise is called before an account takes terms with a higher limit.
 func (t *Table) prepareForRaise(a *book, next *account.Account) {
-	if !t.settles(a) {
+	if !a.period.Settles() {
 		return
 	}
 	// The next window has spent nothing, so it has the units to pay all of its debts.
 	w := a.period.At(account.TimeOf(t.holderTime.Wall))
 	held := a.awardOf(a.period.Number(w.Start))
-	under := max(next.Ceiling(w), held.withheldUnder)
-	if next.Limit < under && (held.asked || t.isNew) {
-		t.holdGainsIfEmpty(a, w, under)
+	if next.LoweredIn(w) && (held.asked || t.isNew) {
+		t.holdGainsIfEmpty(a, w)
 	}
 }
 
-func (t *Table) holdGainsIfEmpty(a *book, w account.Window, under int64) {
+func (t *Table) holdGainsIfEmpty(a *book, w account.Window) {
 	number := a.period.Number(w.Start)
 	if b := t.balance(a, number); b != nil && b.units > 0 || t.deal.Load().Drawable(&a.terms, w) > 0 {
 		return
@@ -123,7 +115,7 @@ func (t *Table) holdGainsIfEmpty(a *book, w account.Window, under int64) {
 		if held.withheld == 0 {
 			held.unclaimed = 0
 		}
-		held.holdsGains, held.raised, held.withheldUnder = true, true, max(held.withheldUnder, under)
+		held.holdsGains = true
 	}
 }
 

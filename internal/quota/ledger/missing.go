@@ -37,34 +37,6 @@ func (d *Deal) missingBy(a *account.Account, w account.Window, t account.Time) (
 	return missing, mayReturn
 }
 
-// A Doubt says whether a lowering may have left a window with debts that are out of reach for now.
-type Doubt uint8
-
-const (
-	// NoDoubt means that every gate has had time to collect its debts, or is dead.
-	NoDoubt Doubt = iota
-	// TooSoon means that the log may have yet to notice that a debtor is silent.
-	TooSoon
-	// SilentDebtor means that a gate which may return left the roster before it had had that time.
-	SilentDebtor
-)
-
-// DoubtOf returns the doubt about a window.
-func (d *Deal) DoubtOf(a *account.Account, w account.Window, now account.Time) Doubt {
-	if !a.LoweredIn(w) {
-		return NoDoubt
-	}
-	own, slot := a.Lowerings()
-	collected := max(own, slot).Add(debtsLast)
-	if _, mayReturn := d.missingBy(a, w, collected); mayReturn {
-		return SilentDebtor
-	}
-	if now < collected.Add(2*account.Lead) { // a gate's feed may be behind
-		return TooSoon
-	}
-	return NoDoubt
-}
-
 // HasStopped reports whether a gate has said its farewell, or has been missing for so long that it is forgotten.
 func (r *Roster) HasStopped(incarnation uint64) bool {
 	listed := r.Find(incarnation) != nil || slices.ContainsFunc(r.missing, func(m *nodev1.MissingRow) bool { return m.Incarnation == incarnation })

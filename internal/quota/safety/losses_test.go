@@ -513,9 +513,6 @@ func TestAWindowIsCalledSpentOnceAMissingGateIsKnownToBeDead(t *testing.T) {
 }
 
 func TestALoweringHoldsAfterAGateThatHadSpentItsPartWasKilled(t *testing.T) {
-	if knownbug.Shows(t, "Q1", "the window ended at") {
-		return
-	}
 	c, east, west := twoRegions(t, perHalfHour)
 	spent := west.call(perHalfHour, 40)
 	west.kill()

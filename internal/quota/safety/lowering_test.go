@@ -11,13 +11,14 @@ import (
 )
 
 // Units are drawn and moved in any way at all. Gates die, fall silent or stop before and after each of several lowerings.
-func TestNoLoweringAllowsMoreThanTheNewLimitMore(t *testing.T) {
+func TestALoweringHoldsThoughGatesDie(t *testing.T) {
 	eachCluster(t, 2**forecasts, func(c *cluster, r *rand.Rand, edit func(int)) string {
 		limit, story := []int{100, 1000, 2000, 4000}[r.IntN(4)], ""
 		edit(limit)
 		w := periods[perHalfHour].At(c.now)
 		var silent []*gate
 		var stopped []string
+		spent := 0
 		some := func() *gate { return c.gates[r.IntN(len(c.gates))] }
 		loseGates := func() {
 			for range r.IntN(3) {
@@ -28,15 +29,18 @@ func TestNoLoweringAllowsMoreThanTheNewLimitMore(t *testing.T) {
 				if r.IntN(3) > 0 {
 					to.Table.Receive(1, w, g.Table.Withdraw(1, w, plenty), 0, to.Now())
 				}
+				spent += g.call(perHalfHour, int(g.Table.Holding(1, w).Units))
 				switch r.IntN(4) {
 				case 0:
 					g.leave()
 					stopped = append(stopped, g.name)
 				case 1:
 					silent = append(silent, g)
-					fallthrough
+					g.kill()
 				default:
 					g.kill()
+					c.settle()
+					c.command(&nodev1.QuotaCommand{Deaths: []uint64{g.Table.Incarnation()}})
 				}
 				c.settle()
 			}
@@ -70,8 +74,8 @@ func TestNoLoweringAllowsMoreThanTheNewLimitMore(t *testing.T) {
 		allowed := c.spendEverywhere(3 * time.Second)
 		c.gates = append(c.gates, silent...)
 		c.settle()
-		if allowed += c.spendEverywhere(8 * time.Second); allowed > limit {
-			return fmt.Sprintf("the limit went from %s%d, and %d calls were then allowed", story, limit, allowed)
+		if allowed += c.spendEverywhere(8 * time.Second); allowed > max(limit-spent, 0) {
+			return fmt.Sprintf("the limit went from %s%d, and %d calls were allowed after %d", story, limit, allowed, spent)
 		}
 		return ""
 	})

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/internal/quota/custody"
-	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // A region that has spent much of a window falls silent, before a lowering or just as it comes. The others may never have opened the window.
@@ -102,9 +101,6 @@ func TestAShadowThatIsEnforcedHoldsCallsBackOnlyForAMoment(t *testing.T) {
 
 // A shadow's gate can be in debt by any amount, so there is no most that it can owe.
 func TestAShadowThatIsEnforcedWhileItsDebtorIsSilentHolds(t *testing.T) {
-	if knownbug.Shows(t, "T10", `ended at \d+ of 200`) {
-		return
-	}
 	c, east, west := twoRegions(t, perHalfHour)
 	c.put(perHalfHour, limit{units: 200, shadow: true})
 	c.run(6 * time.Second)
@@ -164,6 +160,22 @@ func (s *judgedWeather) idle(d time.Duration) {
 	for end := s.now.Add(d); s.now < end; s.step() {
 		for _, l := range s.lives {
 			l.busy = false
+		}
+	}
+}
+
+func TestALoweringOfAWindowOfTenSecondsHoldsThoughItsDebtorHasGone(t *testing.T) {
+	for _, dead := range []bool{false, true} {
+		c, east, west := twoRegions(t, perTenSeconds)
+		c.run(periods[perTenSeconds].At(c.now).End.Sub(c.now) + 10*time.Second + 200*time.Millisecond)
+		spent := west.call(perTenSeconds, 50)
+		if west.kill(); dead {
+			c.start(west.name)
+		}
+		c.put(perTenSeconds, limit{units: 70})
+		c.run(loweringHoldsAfter)
+		if allowed, _ := east.spend(perTenSeconds, 3*time.Second); spent+allowed != 70 {
+			t.Errorf("100 was lowered to 70 after %d calls, and the window ended at %d", spent, spent+allowed)
 		}
 	}
 }

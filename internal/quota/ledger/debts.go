@@ -8,46 +8,31 @@ import (
 	"github.com/tollgate/tollgate/internal/quota/account"
 )
 
-// Shrink scales some units of a window, which a gate has from others, for a lowering of the limit from before. They may have come out of
-// any gate's opening, seat or draws, and a lowering shrinks each of those by another factor. So it takes the smallest factor.
-func (d *Deal) Shrink(a *account.Account, w account.Window, before, units int64) (kept int64) {
-	rosters, standings := d.candidates(a, w)
-	if units <= 0 || len(rosters) == 0 {
-		return 0
+// A Doubt says whether an edit may have left a window with debts that nobody is there to collect.
+type Doubt uint8
+
+const (
+	// NoDoubt means that every gate has had time to collect its debts.
+	NoDoubt Doubt = iota
+	// TooSoon means that the log may have yet to notice that a debtor has gone.
+	TooSoon
+	// MissingDebtor means that a gate died or fell silent before it had had that time.
+	MissingDebtor
+)
+
+// DoubtOf returns the doubt about a window.
+func (d *Deal) DoubtOf(a *account.Account, w account.Window, now account.Time) Doubt {
+	if !a.LoweredIn(w) && !a.EnforcedIn(w) {
+		return NoDoubt
 	}
-	kept = units
-	scale := func(now, then int64) {
-		if now < then {
-			hi, lo := bits.Mul64(uint64(units), uint64(max(now, 0)))
-			scaled, _ := bits.Div64(hi, lo, uint64(then))
-			kept = min(kept, int64(scaled))
-		}
+	collected := a.IndebtedAt().Add(debtsLast)
+	if missing, _ := d.missingBy(a, w, collected); missing {
+		return MissingDebtor
 	}
-	earlier := *a
-	earlier.Limit = before
-	scale(a.Limit, before)
-	now, then := a.Dealing(w), earlier.Dealing(w)
-	for _, r := range rosters {
-		for _, s := range standings {
-			shares, earlierShares := r.Shares(now, s), r.Shares(then, s)
-			for _, g := range r.Gates {
-				scale(r.Part(a, s, g, shares[g.Region]), r.Part(a, s, g, earlierShares[g.Region]))
-			}
-		}
-		for number := r.LastGate + 1; number <= min(d.Latest().LastGate, r.LastGate+maxNewcomers); number++ {
-			scale(r.seat(now, w, number), r.seat(then, w, number))
-		}
-		for i, absent := range r.absences {
-			if absent.successor != 0 {
-				scale(r.returnersPart(now, w, i), r.returnersPart(then, w, i))
-			}
-		}
+	if now < collected.Add(2*account.Lead) { // a gate's feed may be behind
+		return TooSoon
 	}
-	if drawn, _ := a.Drawn(w); drawn > d.Reserve(a, w) {
-		scale(d.Reserve(a, w), min(drawn, d.Reserve(&earlier, w)))
-		kept -= int64(d.Latest().LastGate-rosters[0].LastGate) + int64(len(rosters[0].Gates)) // each gate rounds its own draws down
-	}
-	return max(kept, 0)
+	return NoDoubt
 }
 
 // MostOwed returns the most that the gates which are missing can be in debt in a window. That is all by which lowerings have shrunk
