@@ -90,7 +90,7 @@ func TestAHolderThatHangsCostsOnlyLimitedCalls(t *testing.T) {
 	release()
 	eventually(t, "quota to catch up", b.quota.CaughtUp)
 	now, table := b.Now(), b.quota.Table()
-	table.Receive(1, table.Account(1).Period.At(account.TimeOf(now.Wall)), 1, 0, now) // the lowering has withheld the rest
+	table.Receive(1, table.Account(1).Period.At(account.TimeOf(now.Wall)), 1, 0, now)
 	if reason, _ := check("/ample"); reason == batch.QuotaUnavailable || b.quota.Table().Terms(1).Limit != 20 {
 		t.Errorf("after catching up a call got %v, and the limit is %d", reason, b.quota.Table().Terms(1).Limit)
 	}

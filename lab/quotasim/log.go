@@ -23,7 +23,7 @@ type Log struct {
 // NewLog returns a log with an empty ledger, and no twin.
 func NewLog() Log { return Log{Ledger: ledger.New(), Rows: Rows{}} }
 
-// Commit applies one entry, and returns the update that it makes for gates, or nil. It fails if the twin makes another.
+// Commit applies one entry, and returns the update that it makes for gates, or nil. It fails if the twin makes another, or the ledger fails its check.
 func (l *Log) Commit(e ledger.Entry, apply func(*ledger.Ledger, ledger.Entry)) (*nodev1.LedgerUpdate, error) {
 	step := func(on *ledger.Ledger) *nodev1.LedgerUpdate {
 		on.Begin(e)
@@ -31,8 +31,8 @@ func (l *Log) Commit(e ledger.Entry, apply func(*ledger.Ledger, ledger.Entry)) (
 		return on.End()
 	}
 	u := step(l.Ledger)
-	if l.Twin == nil {
-		return u, nil
+	if err := l.Ledger.Check(u); err != nil || l.Twin == nil {
+		return u, err
 	}
 	if other := step(l.Twin); !proto.Equal(u, other) {
 		return nil, fmt.Errorf("keepers diverge: one that has restarted makes\n%v\nof entry %d, and one that has not makes\n%v", u, e.Index, other)

@@ -110,6 +110,7 @@ func (p *Process) post(out custody.Output) {
 
 // SendMarks sends all that the node has to send about long windows.
 func (p *Process) SendMarks() {
+	must(p.Node.Check())
 	out := p.Flush(p.Host.Now())
 	if out.Request != nil {
 		if to := p.Host.Find(p.Spender().Broker().GetIncarnation()); to != nil {

@@ -110,6 +110,9 @@ func (k *keeper) applyEntry(e replica.Entry, history uint64) {
 		k.applyEdit(e.Index, c)
 	}
 	u := q.ledger.End()
+	if err := q.ledger.Check(u); err != nil {
+		k.w.fail("%s: %v", k.name, err)
+	}
 	if u != nil {
 		k.state.feedIndex = e.Index
 		q.node.Feed(u)

@@ -21,8 +21,13 @@ func (s *Spender) dropObsolete() {
 	s.handOvers = slices.DeleteFunc(s.handOvers, s.isObsolete)
 	s.returning = slices.DeleteFunc(s.returning, func(h *nodev1.MarkRequest) bool {
 		a := long.Absentee(s.row(), h.Spender)
-		return h.Epoch != s.epoch || int(h.Region) != s.region || a == nil || a.Name != s.name
+		return !s.isFromHere(h) || a == nil || a.Name != s.name
 	})
+}
+
+// isFromHere reports whether a hand-over is of this epoch and this region.
+func (s *Spender) isFromHere(h *nodev1.MarkRequest) bool {
+	return h.Epoch == s.epoch && int(h.Region) == s.region
 }
 
 // nextReturn returns a command about an absentee of this gate's name, if one is due. It has no marks once the log has had them all,

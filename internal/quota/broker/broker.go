@@ -196,6 +196,15 @@ func (b *Broker) sweep(now clock.Instant) {
 	}
 }
 
+// hasWindowsOf reports whether the broker has the state of any window of an account, and hasWindow that of a given one, or of an earlier one in its place.
+func (b *Broker) hasWindowsOf(a *long.Account) bool {
+	return int(a.ID) < len(b.windows) && b.windows[a.ID] != [2]*windowState{}
+}
+
+func (b *Broker) hasWindow(a *long.Account, w account.Window) bool {
+	return int(a.ID) < len(b.windows) && b.windows[a.ID][parity(a, w)] != nil
+}
+
 // window returns the state of a window, and makes it if need be. No command of this broker can have changed the region's
 // share before that, so all of the share that the log has no use for is then unclaimed.
 func (b *Broker) window(a *long.Account, w account.Window) *windowState {

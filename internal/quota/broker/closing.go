@@ -58,7 +58,7 @@ func (b *Broker) followSpenders() {
 	for _, listed := range row.Spenders {
 		s := b.spenders[listed.Number]
 		if s == nil {
-			s = &spenderState{heardAt: b.running, missing: listed.Number <= b.earlierSpender, doubted: listed.Doubted != 0}
+			s = &spenderState{heardAt: b.running, missing: listed.Number <= b.earlierSpender, doubted: long.IsDoubted(listed)}
 			b.spenders[listed.Number] = s
 			if s.missing {
 				b.missing = append(b.missing, s)
@@ -95,10 +95,24 @@ func (b *Broker) chooseClosing() {
 	}
 	// Nobody knows how the unclaimed units are divided among the missing spenders, so those close all together or not at all.
 	giveUp := !slices.ContainsFunc(b.missing, func(s *spenderState) bool { return !b.isHopeless(s) })
+	b.setClosing(func(s *spenderState) bool {
+		if s.missing {
+			return giveUp
+		}
+		return b.hasEnded(s)
+	})
+}
+
+// hasEnded reports whether a spender's gate has stopped, or is taken for dead.
+func (b *Broker) hasEnded(s *spenderState) bool {
+	return !s.inRoster() && (s.handedOver || b.silenceOf(s) >= deadAfter)
+}
+
+// setClosing replaces the spenders that are being closed.
+func (b *Broker) setClosing(closes func(*spenderState) bool) {
+	b.closing = nil
 	for _, s := range b.spenders {
-		gone := !s.inRoster() && (s.handedOver || b.silenceOf(s) >= deadAfter)
-		if s.missing && giveUp || !s.missing && gone {
-			s.closing = true
+		if s.closing = closes(s); s.closing {
 			b.closing = append(b.closing, s)
 		}
 	}
@@ -113,14 +127,15 @@ func (b *Broker) isHopeless(missing *spenderState) bool {
 		return false
 	}
 	witness := missing.Witness.GetBroker() // a broker that was only paused or cut off will send the marks itself
-	noWitness := missing.Doubted != 0 && (witness == nil || b.hasReplaced(witness.Name, witness.Incarnation))
+	noWitness := long.IsDoubted(missing.SpenderRow) && (witness == nil || b.hasReplaced(witness.Name, witness.Incarnation))
 	return noWitness && b.hasReplaced(missing.Name, 0) || b.silenceOf(missing) >= missingFor
 }
 
 // hasReplaced reports whether a gate of some name, other than the given incarnation, has reported to this broker and is spending.
 func (b *Broker) hasReplaced(name string, incarnation uint64) bool {
 	for _, s := range b.spenders {
-		if s.Name == name && s.Incarnation != incarnation && s.complete && !s.final && !s.inheriting {
+		spending := s.complete && !s.final && !s.inheriting
+		if spending && s.Name == name && s.Incarnation != incarnation {
 			return true
 		}
 	}
@@ -147,7 +162,7 @@ func (b *Broker) nextClosing() *nodev1.Closing {
 			c.Next = a.ID
 			break
 		}
-		if unasked := a.Shadow && len(c.Absentees) > 0; !missing && !unasked && (int(a.ID) >= len(b.windows) || b.windows[a.ID] == [2]*windowState{}) {
+		if unasked := a.Shadow && len(c.Absentees) > 0; !missing && !unasked && !b.hasWindowsOf(a) {
 			continue // no spender has reported on this account
 		}
 		for w := range b.long.Windows(a) {
@@ -213,7 +228,8 @@ func (b *Broker) canPassOn() bool {
 	for _, s := range b.spenders {
 		// One that is still in the roster so long after it fell silent is alive, and cannot reach this broker.
 		outOfReach := s.inRoster() && b.silenceOf(s) >= 2*deadAfter
-		if s.closing || !s.missing && !b.isResponsive(s) && !outOfReach {
+		mayBeDead := !s.missing && !b.isResponsive(s) && !outOfReach
+		if s.closing || mayBeDead {
 			return false
 		}
 	}

@@ -95,7 +95,8 @@ func (b *Broker) settle(a *long.Account, w account.Window, ws *windowState, v vi
 	if !v.settled && (v.inDebt || len(ws.positions) > 0) { // to look again, when the other regions have settled or are late
 		b.enqueue(unsettled, a, ws, now)
 	}
-	if !v.holdsBack && v.free >= 0 || !b.hasBegun(w, now) || b.long.Closed(a, w) {
+	overdrawn := v.holdsBack || v.free < 0
+	if !overdrawn || !b.hasBegun(w, now) || b.long.Closed(a, w) {
 		return
 	}
 	// What was granted before this broker knew of the debts may be too much, and may have been spent since.
@@ -103,7 +104,8 @@ func (b *Broker) settle(a *long.Account, w account.Window, ws *windowState, v vi
 	if unreported && (v.free < 0 || b.payment(a, w, v) > max(v.spare, 0)) {
 		b.recallAll(a, ws, now)
 	}
-	if v.spent > a.Share(w, b.region).Spent || ws.giving == 0 && min(b.payment(a, w, v), v.spare) > 0 || b.awaitsPayment(v) {
+	canPay := ws.giving == 0 && min(b.payment(a, w, v), v.spare) > 0
+	if v.spent > a.Share(w, b.region).Spent || canPay || b.awaitsPayment(v) {
 		b.enqueue(pressing, a, ws, now)
 	}
 }
@@ -141,8 +143,8 @@ func (b *Broker) recallAll(a *long.Account, ws *windowState, now clock.Instant) 
 // followEdit looks at an account whose limit may have been edited.
 func (b *Broker) followEdit(a *long.Account, now clock.Instant) {
 	for w := range b.long.Windows(a) {
-		reported := int(a.ID) < len(b.windows) && b.windows[a.ID][parity(a, w)] != nil // perhaps more than the log knows
-		if !reported && (!a.InUse(w) || a.Share(w, b.region).Moved <= 0 && !hasDebts(b.long, a, w)) {
+		uneven := a.InUse(w) && (a.Share(w, b.region).Moved > 0 || hasDebts(b.long, a, w))
+		if !uneven && !b.hasWindow(a, w) { // gates may have reported more than the log knows
 			continue
 		}
 		ws := b.window(a, w)

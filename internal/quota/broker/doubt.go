@@ -28,13 +28,15 @@ func (b *Broker) chooseDoubted() (differs bool) {
 	b.doubted = b.doubted[:0]
 	for _, listed := range b.row().Spenders {
 		s := b.spenders[listed.Number]
-		if s.missing && !s.doubted && (b.silenceOf(s) >= gatesArriveWithin || !s.inRoster() && s.sequence == 0) {
+		unexpected := b.silenceOf(s) >= gatesArriveWithin || !s.inRoster() && s.sequence == 0
+		if s.missing && !s.doubted && unexpected {
 			s.doubted, b.queuedAll = true, false
 		}
 		if s.doubted {
 			b.doubted = append(b.doubted, s)
 		}
-		differs = differs || s.doubted != (s.Doubted != 0) || s.Witness != nil && s.sequence != 0
+		staleWitness := s.Witness != nil && s.sequence != 0
+		differs = differs || s.doubted != long.IsDoubted(s.SpenderRow) || staleWitness
 	}
 	b.queuedAll = b.queuedAll && len(b.doubted) == before
 	awaited := slices.ContainsFunc(b.missing, func(s *spenderState) bool { return !s.doubted }) // their marks will lower the doubt
@@ -58,7 +60,7 @@ func (b *Broker) nameDoubted(c *nodev1.BrokerCommand) {
 
 // isFrozen reports whether the log has, or may come to have, a bound on a spender's marks. They must not rise then.
 func (b *Broker) isFrozen(s *spenderState) bool {
-	return s.doubted || s.Doubted != 0 || s.doubtedIn > b.row().Applied
+	return s.doubted || long.IsDoubted(s.SpenderRow) || s.doubtedIn > b.row().Applied
 }
 
 // queueDoubts queues those of an account's windows whose doubt the log lacks.
@@ -153,7 +155,7 @@ func (w *witness) isNeeded() bool {
 const keptWitnesses = 4
 
 func (w *witness) missesAGate() bool {
-	return slices.ContainsFunc(w.row().Spenders, func(s *nodev1.SpenderRow) bool { return s.Horizon != 0 || s.Doubted != 0 })
+	return slices.ContainsFunc(w.row().Spenders, func(s *nodev1.SpenderRow) bool { return !long.IsLive(s) || long.IsDoubted(s) })
 }
 
 // nextExcuse returns a command that says which spenders' marks this process lacks, though the log takes it for their witness.
@@ -210,16 +212,10 @@ func (w *witness) nextTestimony(now clock.Instant) *nodev1.BrokerCommand {
 	if now.Mono-w.testifiedAt < 2*Heartbeat || !informed {
 		return nil
 	}
-	w.testifiedAt, w.closing = now.Mono, nil
-	for _, s := range w.spenders {
-		s.closing = w.isWitnessOf(s) && !s.inRoster() && (s.handedOver || w.silenceOf(s) >= deadAfter)
-		if s.closing {
-			w.closing = append(w.closing, s)
-		}
-	}
+	w.testifiedAt = now.Mono
+	w.setClosing(func(s *spenderState) bool { return w.isWitnessOf(s) && w.hasEnded(s) })
 	if len(w.closing) == 0 {
 		return nil
 	}
-	slices.SortFunc(w.closing, func(x, y *spenderState) int { return cmp.Compare(x.Number, y.Number) })
 	return &nodev1.BrokerCommand{Tenure: w.tenure, Testimony: true, Time: int64(w.long.Time), Closing: w.nextClosing()}
 }

@@ -19,8 +19,6 @@ type judge struct {
 	// The windows that start by restoredAt, or soon after, were closed in the entry restoredIn.
 	restoredAt account.Time
 	restoredIn int
-	// faultless is set if no node is lost, cut off or slow. A lowering must then hold exactly.
-	faultless bool
 	// lossless is set if no gate ends. No loss then excuses limit_reached, since every gate comes back.
 	lossless bool
 	// judgesGrants is set if no window is opened afresh. A lowering must then hold in a window with grants too, but for those.

@@ -170,8 +170,13 @@ func (n *Node) SetKeeperAtHome(atHome bool) { n.keeperAtHome = atHome }
 // Needed reports whether the process should stay up: because its hand-over has not been recorded, or because it is
 // the broker or a witness, and some spender that it knows of is still open.
 func (n *Node) Needed() bool {
-	handingOver := n.spender != nil && (n.spender.row() != nil && len(n.spender.handOvers)+len(n.spender.returning) > 0 || n.spender.hasUnlisted())
-	return handingOver || n.broker != nil && n.broker.hasSpenders() || slices.ContainsFunc(n.witnesses, (*witness).isNeeded)
+	handingOver := n.spender != nil && n.spender.isHandingOver()
+	lending := n.broker != nil && n.broker.hasSpenders()
+	return handingOver || lending || slices.ContainsFunc(n.witnesses, (*witness).isNeeded)
+}
+
+func (s *Spender) isHandingOver() bool {
+	return s.row() != nil && len(s.handOvers)+len(s.returning) > 0 || s.hasUnlisted()
 }
 
 // Work does a bounded part of the work that is due. Call it, and then Flush, by the time that NextWork returns.

@@ -15,10 +15,10 @@ func Oversized(c *nodev1.BrokerCommand) bool {
 	for _, use := range c.Closing.GetUses() {
 		holdings += len(use.GetHoldings())
 	}
-	if holdings > usesInClosing+2*long.MaxSpenders || len(c.Closing.GetAbsentees()) > long.MaxSpenders {
-		return true
-	}
-	return len(c.Unlisted.GetMarks()) > tableMarks || proto.Size(c.Earlier) > mostTenureBytes || max(len(c.Doubted), len(c.Unheard)) > long.MaxSpenders || len(c.Changes) > changesInCommand || len(c.Closing.GetUses()) > mostUses || len(c.Closing.GetSpenders()) > long.MaxSpenders
+	spenders := max(len(c.Doubted), len(c.Unheard), len(c.Closing.GetSpenders()), len(c.Closing.GetAbsentees()))
+	largeClosing := len(c.Closing.GetUses()) > mostUses || holdings > usesInClosing+2*long.MaxSpenders
+	longLists := spenders > long.MaxSpenders || len(c.Changes) > changesInCommand || len(c.Unlisted.GetMarks()) > tableMarks
+	return largeClosing || longLists || proto.Size(c.Earlier) > mostTenureBytes
 }
 
 // Relay returns what a keeper should put in the log for a gate that has sent it a vote, or a command as the broker.

@@ -70,8 +70,8 @@ func (d *Deal) MayHideUnits(a *account.Account, w account.Window) bool {
 // MayHideFromBucket is MayHideUnits for a bucket. Units that have no room dwindle, so none last for longer than it takes to fill.
 func (d *Deal) MayHideFromBucket(a *account.Account, now account.Time) bool {
 	latest, since := d.Latest(), now.Add(-a.FillTime()-2*account.Lead)
-	return latest.deposited != 0 && latest.deposited > since || slices.ContainsFunc(latest.missing, func(m *nodev1.MissingRow) bool {
-		return !m.HandedOver && !m.Replaced && account.Time(m.Since) > since
+	return latest.deposited != 0 && latest.deposited > since || slices.ContainsFunc(latest.departures, func(m departure) bool {
+		return m.fate == Silent && m.since > since
 	})
 }
 

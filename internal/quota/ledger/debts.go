@@ -4,7 +4,6 @@ import (
 	"math/bits"
 	"slices"
 
-	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/quota/account"
 )
 
@@ -42,13 +41,14 @@ func (d *Deal) MostOwed(a *account.Account, w account.Window, ownDraws int64) (u
 	rosters, standings := d.candidates(a, w)
 	earlier, latest := *a, d.Latest()
 	earlier.Limit = a.Ceiling(w)
-	if len(rosters) != 1 || len(standings) != 1 || earlier.Limit == 0 || latest.deposited != 0 {
+	decided := len(rosters) == 1 && len(standings) == 1
+	if !decided || earlier.Limit == 0 || latest.deposited != 0 {
 		return 0, false
 	}
 	// A gate that was listed after all of the missing ones is alive, or has handed over to one that is.
 	accounted := map[uint32]bool{}
 	for _, r := range slices.Backward(d.rosters) {
-		if slices.ContainsFunc(latest.missing, func(m *nodev1.MissingRow) bool { return !m.HandedOver && r.Find(m.Incarnation) != nil }) {
+		if slices.ContainsFunc(latest.departures, func(m departure) bool { return m.fate.isMissing() && r.Find(m.incarnation) != nil }) {
 			break
 		}
 		for _, g := range r.Gates {
@@ -76,7 +76,7 @@ func (d *Deal) MostOwed(a *account.Account, w account.Window, ownDraws int64) (u
 		reserve, others := max(d.Reserve(a, w), 0), drawn-ownDraws
 		hi, lo := bits.Mul64(uint64(others), uint64(reserve))
 		left, _ := bits.Div64(hi, lo, uint64(max(drawn, 1)))
-		units += max(min(min(drawn, d.Reserve(&earlier, w))-reserve, others-int64(left)), 0) + int64(len(latest.missing))
+		units += max(min(min(drawn, d.Reserve(&earlier, w))-reserve, others-int64(left)), 0) + int64(len(latest.departures))
 	}
 	return units, true
 }

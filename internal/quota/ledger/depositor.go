@@ -42,7 +42,8 @@ const (
 func (l *Ledger) depositOnce(d *nodev1.Deposit) {
 	g := l.deal.Known(d.Gate)
 	unlisted := d.Name != "" && d.GateNumber == 0 && d.Receipts != nil
-	if g != nil && d.Epoch != l.deal.Epoch && !(unlisted && d.Epoch == 0) {
+	ofThisEpoch := d.Epoch == l.deal.Epoch || unlisted && d.Epoch == 0
+	if g != nil && !ofThisEpoch {
 		return
 	}
 	if unlisted && g == nil && l.depositors[d.Gate] == nil { // a list that names it may be on its way
@@ -52,7 +53,8 @@ func (l *Ledger) depositOnce(d *nodev1.Deposit) {
 	}
 	row := l.depositors[d.Gate]
 	isNew := d.Serial > row.GetThrough() && !slices.Contains(row.GetBeyond(), d.Serial)
-	if isNew && g != nil && (g.Number == d.GateNumber || unlisted && g.Name == d.Name) {
+	isSender := func(g *Gate) bool { return g.Number == d.GateNumber || unlisted && g.Name == d.Name }
+	if isNew && g != nil && isSender(g) {
 		if len(row.GetBeyond()) >= maxOutOfTurn && d.Serial != row.Through+1 {
 			return
 		}
@@ -138,7 +140,8 @@ func (l *Ledger) holdFrame(d *nodev1.Deposit, from *Gate) {
 	for _, held := range l.frames {
 		size += len(held.Messages)
 	}
-	if len(l.frames) >= maxFrames || size > maxFramesBytes || d.Frame.From != from.Number || d.Frame.OldestKept == 0 {
+	full := len(l.frames) >= maxFrames || size > maxFramesBytes
+	if full || d.Frame.From != from.Number || d.Frame.OldestKept == 0 {
 		return
 	}
 	l.lastDeposit++

@@ -41,10 +41,9 @@ func (l *Lifelines) Deaths(d *Deal, now time.Duration) (incarnations []uint64) {
 			delete(l.ended, gate)
 		}
 	}
-	for _, m := range d.Latest().missing {
-		awaited := !m.HandedOver && !m.Replaced
-		if awaited && slices.ContainsFunc(l.ended[m.Name], func(e lifelineEnd) bool { return e.incarnation == m.Incarnation }) {
-			incarnations = append(incarnations, m.Incarnation)
+	for _, m := range d.Latest().departures {
+		if m.fate == Silent && slices.ContainsFunc(l.ended[m.name], func(e lifelineEnd) bool { return e.incarnation == m.incarnation }) {
+			incarnations = append(incarnations, m.incarnation)
 		}
 	}
 	return incarnations

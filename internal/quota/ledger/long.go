@@ -3,7 +3,6 @@ package ledger
 import (
 	"cmp"
 	"iter"
-	"slices"
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
@@ -56,9 +55,7 @@ func (d longDeal) Find(incarnation uint64) (long.Gate, bool) {
 	return long.Gate{}, false
 }
 
-func (d longDeal) IsDead(incarnation uint64) bool {
-	return slices.ContainsFunc(d.Latest().missing, func(m *nodev1.MissingRow) bool { return m.Incarnation == incarnation && m.Replaced })
-}
+func (d longDeal) IsDead(incarnation uint64) bool { return d.Latest().FateOf(incarnation) == Dead }
 
 func (g *Gate) long() long.Gate {
 	return long.Gate{Incarnation: g.Incarnation, Region: g.Region, Name: g.Name, Address: g.Address}

@@ -102,7 +102,7 @@ func (l *Ledger) addRoster(change account.Change, gates []*nodev1.GateRow) {
 	number := l.deal.Latest().Number + 1
 	l.putRoster(&nodev1.RosterRow{
 		Number: number, From: int64(change.From), Unsealed: change.Unsealed, Gates: gates, LastGate: l.lastGate,
-		Absences: absenceRows(l.absencesAmong(gates)), Missing: l.missingAmong(gates), Deposited: int64(l.deal.Latest().deposited),
+		Absences: absenceRows(l.absencesAmong(gates)), Missing: departureRows(l.departuresAmong(gates)), Deposited: int64(l.deal.Latest().deposited),
 	})
 	l.recordReturns(gates)
 	if number%rostersBeforePruningInFormat8 == 0 || number%rostersBeforePruning == 0 && !l.deal.InFormat8() {
@@ -116,7 +116,8 @@ func (l *Ledger) heardGates(latest *Roster) (gates, newcomers []*nodev1.GateRow)
 	for _, k := range l.keepers {
 		for _, heard := range k.gates {
 			region, ok := l.regionOf(heard.Name)
-			if !ok || listed[heard.Incarnation] || len(gates) == MaxGates || l.hasStopped(heard.Incarnation, heard.Name) {
+			hasRoom := ok && len(gates) < MaxGates
+			if !hasRoom || listed[heard.Incarnation] || l.hasStopped(heard.Incarnation, heard.Name) {
 				continue
 			}
 			known := l.deal.Known(heard.Incarnation)
@@ -226,7 +227,8 @@ func (l *Ledger) dropUnusedRosters() {
 	var dropped []uint64
 	for _, r := range l.deal.rosters {
 		fills := r.Until > old.Add(-fillTime) && r.Number+mostForBuckets > l.deal.Latest().Number
-		if r.Until != 0 && r.Until <= old && !used[r.Number] && !fills {
+		over := r.Until != 0 && r.Until <= old
+		if over && !used[r.Number] && !fills {
 			dropped = append(dropped, r.Number)
 			l.dirty[rowKey{rosterRow, r.Number}] = true
 		}

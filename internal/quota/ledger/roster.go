@@ -36,13 +36,13 @@ type Roster struct {
 	Gates   []*Gate
 	Regions [account.MaxRegions][]*Gate
 
-	bytes    int                  // about the size of its row; keepers act on it, so it can change only with the format
-	present  int                  // how many regions have gates
-	absences []absence            // those that have returned come first, in the order in which they did
-	missing  []*nodev1.MissingRow // never edited
+	bytes      int         // about the size of its row; keepers act on it, so it can change only with the format
+	present    int         // how many regions have gates
+	absences   []absence   // those that have returned come first, in the order in which they did
+	departures []departure // oldest first (fate.go)
 
 	deposited account.Time // about when the newest deposit that still waits was made; zero if none waits
-	revision  uint32       // how often missing or deposited has changed
+	revision  uint32       // how often departures or deposited has changed
 
 	byNumber      map[uint32]*Gate
 	byIncarnation map[uint64]*Gate
@@ -55,11 +55,12 @@ const gateRowBytes = 24
 func rosterOf(row *nodev1.RosterRow) *Roster {
 	r := &Roster{
 		Number: row.Number, Change: account.Change{From: account.Time(row.From), Unsealed: row.Unsealed}, Until: account.Time(row.Until), LastGate: row.LastGate,
-		byNumber: map[uint32]*Gate{}, byIncarnation: map[uint64]*Gate{}, absences: absencesOf(row.Absences), missing: row.Missing,
+		byNumber: map[uint32]*Gate{}, byIncarnation: map[uint64]*Gate{}, absences: absencesOf(row.Absences),
 		deposited: account.Time(row.Deposited), revision: row.Revision,
 	}
 	for _, m := range row.Missing {
 		r.bytes += gateRowBytes + len(m.Name)
+		r.departures = append(r.departures, departureOf(m))
 	}
 	for _, listed := range row.Gates {
 		region := int(listed.Region % account.MaxRegions)
@@ -87,7 +88,7 @@ func rosterOf(row *nodev1.RosterRow) *Roster {
 
 func (r *Roster) row() *nodev1.RosterRow {
 	row := &nodev1.RosterRow{Number: r.Number, From: int64(r.From), Until: int64(r.Until), Unsealed: r.Unsealed, LastGate: r.LastGate}
-	row.Absences, row.Missing = absenceRows(r.absences), slices.Clone(r.missing)
+	row.Absences, row.Missing = absenceRows(r.absences), departureRows(r.departures)
 	row.Deposited, row.Revision = int64(r.deposited), r.revision
 	for _, g := range r.Gates {
 		row.Gates = append(row.Gates, &nodev1.GateRow{

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/long"
 )
@@ -20,8 +19,8 @@ const (
 func (l *Ledger) mayBeMoving(a *account.Account) bool {
 	latest := l.deal.Latest()
 	changed := !latest.Sealed() || a.Born < latest.From && l.time.Sub(latest.From) < findRoomWithin
-	gone := slices.ContainsFunc(latest.missing, func(m *nodev1.MissingRow) bool {
-		return !m.HandedOver && a.Born < account.Time(m.Since) && l.time.Sub(account.Time(m.Since)) < restartWithin
+	gone := slices.ContainsFunc(latest.departures, func(m departure) bool {
+		return m.fate.isMissing() && a.Born < m.since && l.time.Sub(m.since) < restartWithin
 	})
 	return a.FillTime() > account.ShortPeriod.Duration() && (changed || gone || l.deal.MayHideFromBucket(a, l.time))
 }
@@ -62,13 +61,15 @@ func (l *Ledger) findMovingRegions() *[account.MaxRegions]bool {
 		}
 		for region, gates := range before.Regions {
 			left := slices.ContainsFunc(gates, func(g *Gate) bool { return r.Find(g.Incarnation) == nil })
-			moving[region] = moving[region] || left || len(gates) == 0 && len(r.Regions[region]) > 0
+			returned := len(gates) == 0 && len(r.Regions[region]) > 0
+			moving[region] = moving[region] || left || returned
 		}
 	}
-	for _, m := range latest.missing {
-		restarted := slices.ContainsFunc(latest.Gates, func(g *Gate) bool { return g.Name == m.Name })
-		if !m.HandedOver && (!m.Replaced || !restarted && l.time.Sub(account.Time(m.Since)) < restartWithin) {
-			mark(long.RegionName(m.Name))
+	for _, m := range latest.departures {
+		restarted := slices.ContainsFunc(latest.Gates, func(g *Gate) bool { return g.Name == m.name })
+		mayRestart := m.fate == Dead && !restarted && l.time.Sub(m.since) < restartWithin
+		if m.fate == Silent || mayRestart {
+			mark(long.RegionName(m.name))
 		}
 	}
 	for _, d := range l.deposits {

@@ -44,16 +44,6 @@ func (l *Writer) awaitUntil(region int, ends map[uint32]account.Time) {
 	})
 }
 
-// Absentee finds an absentee in a region's row, or returns nil.
-func Absentee(r *nodev1.RegionRow, number uint32) *nodev1.AbsenteeRow {
-	for _, a := range r.GetAbsentees() {
-		if a.Number == number {
-			return a
-		}
-	}
-	return nil
-}
-
 // MayReturn reports whether a silent spender's gate may be alive, or may have left its marks to a later gate of its name.
 func (l *Record) MayReturn(s *nodev1.SpenderRow) bool {
 	return !l.Deal.IsDead(s.Incarnation) || l.listsName(s.Name)
@@ -151,8 +141,8 @@ func (l *Writer) listAbsentees(region int, c *nodev1.Closing) {
 	r := l.regions[region]
 	var added []*nodev1.AbsenteeRow
 	for _, s := range r.Spenders {
-		named := slices.Contains(c.Absentees, s.Number) && slices.Contains(c.Spenders, s.Number)
-		if named && s.Recorded == 0 && len(r.Absentees)+len(added) < mostAbsentees && l.MayReturn(s) {
+		named := slices.Contains(c.Absentees, s.Number) && slices.Contains(c.Spenders, s.Number) && !IsClosing(s)
+		if named && len(r.Absentees)+len(added) < mostAbsentees && l.MayReturn(s) {
 			added = append(added, &nodev1.AbsenteeRow{Number: s.Number, Incarnation: s.Incarnation, Name: s.Name, Since: int64(l.Time)})
 		}
 	}

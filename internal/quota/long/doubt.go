@@ -18,17 +18,15 @@ import (
 // The broker before may be alive, and have the spender's marks. It is then the spender's witness, and may close it.
 // If it lacked them too, it says so, and the part passes to the broker before that one.
 
-func isDoubted(s *nodev1.SpenderRow) bool { return s.Doubted != 0 }
-
 // Covers reports whether a record of doubt, which may be nil, includes a spender's mark.
 func Covers(d *nodev1.Doubt, s *nodev1.SpenderRow) bool {
-	return isDoubted(s) && s.Doubted <= d.GetIndex()
+	return IsDoubted(s) && s.Doubted <= d.GetIndex()
 }
 
 // MayHold reports whether an earlier broker may have granted a spender units of a window, which the log has yet to record.
 func MayHold(r *nodev1.RegionRow, s *nodev1.SpenderRow, a *Account, w account.Window) bool {
 	dealt := int64(a.DealtAt(w))
-	return dealt <= r.EarlierHorizon && (s.Horizon == 0 || dealt <= s.Horizon) && s.Recorded <= a.ID
+	return dealt <= r.EarlierHorizon && WithinHorizon(s, dealt) && s.Recorded <= a.ID
 }
 
 // doubt returns what a region's doubted spenders may have spent of a window, or nil if there are none.
@@ -37,7 +35,7 @@ func (l *Record) doubt(a *Account, w account.Window, region int) *nodev1.Doubt {
 	var d *nodev1.Doubt
 	for _, s := range r.GetSpenders() {
 		switch {
-		case !isDoubted(s) || !MayHold(r, s, a, w):
+		case !IsDoubted(s) || !MayHold(r, s, a, w):
 		case Covers(share.Doubt, s):
 			d = share.Doubt
 		default:
@@ -65,7 +63,7 @@ func (l *Writer) setDoubted(r *nodev1.RegionRow, c *nodev1.BrokerCommand) {
 			s.Doubted, s.Witness = 0, nil
 			continue
 		}
-		if !isDoubted(s) {
+		if !IsDoubted(s) {
 			s.Doubted, s.Witness = l.index, r.Earlier
 		}
 		if _, named := slices.BinarySearch(unheard, s.Number); !named {

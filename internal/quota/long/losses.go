@@ -19,7 +19,7 @@ func (l *Record) Forfeited(from uint32) (limits int, next uint32) {
 	const accountsAtOnce = 2048
 	var inDoubt []int
 	for region, r := range l.regions {
-		if slices.ContainsFunc(r.GetSpenders(), isDoubted) {
+		if slices.ContainsFunc(r.GetSpenders(), IsDoubted) {
 			inDoubt = append(inDoubt, region)
 		}
 	}

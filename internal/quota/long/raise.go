@@ -32,7 +32,8 @@ func firstAfter(raises []*nodev1.Raise, horizon int64) *nodev1.Raise {
 // recordsRaiseAfter reports whether a raise should be added to some others: if a region is past its horizon, and has missed none of those.
 func (l *Writer) recordsRaiseAfter(raises []*nodev1.Raise) bool {
 	return l.Deal.InFormat8() && slices.ContainsFunc(l.regions[:], func(r *nodev1.RegionRow) bool {
-		return r.GetTenure() != 0 && len(r.Spenders) > 0 && account.Time(r.Horizon) < l.Time && account.Time(r.Horizon) >= lastRaise(raises)
+		lends, horizon := r.GetTenure() != 0 && len(r.Spenders) > 0, account.Time(r.GetHorizon())
+		return lends && horizon < l.Time && horizon >= lastRaise(raises)
 	})
 }
 

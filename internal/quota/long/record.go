@@ -262,15 +262,6 @@ func (l *Record) Silent(region int) bool {
 	return lastHeard < l.Time.Add(-silence)
 }
 
-// Spender finds a spender in a region's row, or returns nil.
-func Spender(r *nodev1.RegionRow, number uint32) *nodev1.SpenderRow {
-	i, found := slices.BinarySearchFunc(r.GetSpenders(), number, func(s *nodev1.SpenderRow, number uint32) int { return int(s.Number) - int(number) })
-	if !found {
-		return nil
-	}
-	return r.Spenders[i]
-}
-
 // Window returns the account's window that ends at the given time, if it is in use or is about to be.
 // At most two are, and their numbers are consecutive.
 func (l *Record) Window(a *Account, end account.Time) (account.Window, bool) {

@@ -189,7 +189,8 @@ func (l *Writer) keepSpent(a *Account, end account.Time) {
 	left := a.Period.At(l.LeaptFrom)
 	replaces := end > left.End && a.Period.Number(end-1)%2 == a.Period.Number(left.Start)%2
 	spent := a.Spent(left)
-	if replaces && spent > 0 && (account.Time(a.terms.GetLeftEnd()) != left.End || spent > a.terms.GetLeftSpent()) {
+	kept := account.Time(a.terms.GetLeftEnd()) == left.End && spent <= a.terms.GetLeftSpent()
+	if replaces && spent > 0 && !kept {
 		l.editTerms(a, func(t *nodev1.LongTermsRow) { t.LeftEnd, t.LeftSpent = int64(left.End), spent })
 	}
 }

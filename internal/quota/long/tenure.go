@@ -74,62 +74,6 @@ func (l *Writer) extendHorizon(r *nodev1.RegionRow) {
 	r.Horizon = max(r.Horizon, int64(l.Time.Add(BrokerLead)))
 }
 
-// ListSpenders brings the regions' spenders into line with a new roster.
-func (l *Writer) ListSpenders() {
-	for region := range l.regionNames() {
-		if !l.spendersMatch(region) {
-			l.editRegion(region, l.matchSpenders)
-		}
-	}
-}
-
-// isLive reports whether the log takes a spender's gate to be spending. Such a spender has no horizon of its own.
-func isLive(s *nodev1.SpenderRow) bool { return s.Horizon == 0 }
-
-// shouldBeLive reports whether a spender's gate is in the roster, and the spender has not begun to close.
-func (l *Writer) shouldBeLive(s *nodev1.SpenderRow) bool {
-	_, up := l.Deal.Find(s.Incarnation)
-	return s.Recorded == 0 && up
-}
-
-// spendersMatch reports whether matchSpenders would change nothing.
-func (l *Writer) spendersMatch(region int) bool {
-	r, live := l.regions[region], 0
-	for _, s := range r.GetSpenders() {
-		if isLive(s) != l.shouldBeLive(s) {
-			return false
-		}
-		if isLive(s) {
-			live++
-		}
-	}
-	for g := range l.Deal.Gates() {
-		if g.Region == region {
-			live--
-		}
-	}
-	return r != nil && live == 0
-}
-
-// matchSpenders gives each gate of the roster a spender that has not begun to close, and fixes the horizons of all others.
-func (l *Writer) matchSpenders(r *nodev1.RegionRow) {
-	listed := map[uint64]bool{}
-	for _, s := range r.Spenders {
-		if l.shouldBeLive(s) {
-			s.Horizon = 0
-			listed[s.Incarnation] = true
-		} else if isLive(s) {
-			s.Horizon = max(r.Horizon, 1) // zero would mean that it is live
-		}
-	}
-	for g := range l.Deal.Gates() {
-		if g.Region == int(r.Region) && !listed[g.Incarnation] && len(r.Spenders) < MaxSpenders {
-			r.LastSpender++
-			r.Spenders = append(r.Spenders, &nodev1.SpenderRow{Number: r.LastSpender, Incarnation: g.Incarnation, Name: g.Name})
-		}
-	}
-}
-
 // Vote appoints a new broker once most of the region's gates have asked for one. One gate that cannot
 // reach the broker is not enough, since it may be the gate that is cut off.
 func (l *Writer) Vote(e Entry, v *nodev1.BrokerVote) {
@@ -155,7 +99,7 @@ func (l *Writer) Vote(e Entry, v *nodev1.BrokerVote) {
 // countVotes returns how many of a region's spenders are in the roster, and how many of those have lately voted.
 func (l *Writer) countVotes(r *nodev1.RegionRow) (gates, votes int) {
 	for _, s := range r.Spenders {
-		if !isLive(s) {
+		if !IsLive(s) {
 			continue
 		}
 		gates++

@@ -143,7 +143,7 @@ func TestADeletedLimitIsNotDealt(t *testing.T) {
 
 	// If the gate opened this window by the old limit, it would hand over 50 units.
 	c.gates[0].leave()
-	c.deliverAll()
+	c.settle() // until the log has its farewell, it counts as a silent debtor
 	c.put(perTenSeconds, limit{units: 10})
 	c.gates[0].catchUp()
 	c.gates[0].allows(perTenSeconds, 5, "that is its half of the new limit")
