@@ -155,6 +155,8 @@ type Log interface {
 	DateEdit()
 	// ShouldPin reports whether a gate has gone since a window began, and Edits show every limit by which it may have been dealt.
 	ShouldPin(w Window) bool
+	// LostADebtor reports whether a gate has died or fallen silent since a window began. It is false in format 8.
+	LostADebtor(w Window) bool
 	// MayBeMoving reports whether so large a part, of WholeShrink, of a bucket's units may be away from their room.
 	MayBeMoving(a *Account, weights Weights, part int64) bool
 }
@@ -169,7 +171,8 @@ func (e Edits) afterEdit(l Log, a *Account, t Terms, ceiling int64) Edits {
 		e.enforced = l.Now()
 	}
 	mayPin := a.Period > ShortPeriod && e.pinnedEnd < w.End // a shorter window has no reserve
-	if t.Limit < a.Limit {
+	undoesAPart := a.Limit < t.Limit && t.Limit < ceiling   // debts that nobody could pay must be collected from the new units
+	if t.Limit < a.Limit || undoesAPart && l.LostADebtor(w) {
 		e = e.lowerFrom(l, ceiling)
 	} else if t.Limit > ceiling && mayPin && l.ShouldPin(w) {
 		e.pinnedEnd, e.pin = w.End, ceiling

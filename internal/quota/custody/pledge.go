@@ -65,12 +65,12 @@ func (c *Custody) mostOwed(terms *account.Account, w account.Window) int64 {
 }
 
 // release is called once the debtors that are there have had time to collect. The gate goes on withholding only
-// what the others may owe. That is needed once and not at each gate, so it goes to the gatherer.
+// what the others may owe. That is needed once and not at each gate, so it goes to the gatherer once they are dead.
 func (c *Custody) release(terms *account.Account, w account.Window, withheld int64) {
 	if spare := withheld - c.mostOwed(terms, w); spare > 0 {
 		c.table.Release(terms.ID, w, spare)
 		c.holder.Changed(terms, w)
-	} else if to := c.gatherer(terms); to != nil && !c.Overdue(to) {
+	} else if to := c.gatherer(terms); to != nil && !c.Overdue(to) && c.withholdsForGood(terms, w, withheld) {
 		c.send(to, Message{Note: Note{Kind: gift, Account: terms.ID}}, w, withheld)
 	}
 }
@@ -86,13 +86,18 @@ func (c *Custody) pledgeOutOfTouch(terms *account.Account, w account.Window) {
 	c.returningUntil = c.now.Mono + settleSteps*SettleEvery
 }
 
-// missedTheDebtors reports whether a message's units were out of their reach during a lowering. Either the sender stopped
-// without hearing of it, or it is repeating a frame that this gate missed while it was out of touch.
+// missedTheDebtors reports whether a message's units were out of their reach during a lowering.
 func (c *Custody) missedTheDebtors(terms *account.Account, w account.Window, m *Message) bool {
-	if m.Kind == handover && m.limit > terms.Limit {
+	switch {
+	case m.limit > terms.Limit: // the sender had not heard of it
+		return true
+	case m.Kind < handover || m.Units == 0:
+		return false
+	case c.now.Mono < c.returningUntil && terms.LoweredIn(w): // this gate missed the frame while it was out of touch
 		return true
 	}
-	return m.Kind >= handover && m.Units > 0 && c.now.Mono < c.returningUntil && terms.LoweredIn(w)
+	// A gate that is stopping has left the roster, so nobody asks it.
+	return m.Kind == handover && c.table.Deal().DoubtOf(terms, w, c.time()) != ledger.NoDoubt
 }
 
 // followEdit is called when an account may have taken new terms.

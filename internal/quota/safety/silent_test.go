@@ -116,7 +116,7 @@ func TestAShadowThatIsEnforcedWhileItsDebtorIsSilentHolds(t *testing.T) {
 // No gate dies, so every call is held to the highest limit of the last 5 s, and the window must end at its last limit.
 func TestNoCallPassesALoweredLimitThroughCutsPausesAndStops(t *testing.T) {
 	t.Parallel()
-	seeds := []uint64{3662} // in this one, frames reach a gate just after its return
+	seeds := []uint64{3662, 90103, 90318} // in these, units miss the debtors in each of the three ways
 	for i := range *forecasts {
 		seeds = append(seeds, *firstForecast+i)
 	}
@@ -177,5 +177,52 @@ func TestALoweringOfAWindowOfTenSecondsHoldsThoughItsDebtorHasGone(t *testing.T)
 		if allowed, _ := east.spend(perTenSeconds, 3*time.Second); spent+allowed != 70 {
 			t.Errorf("100 was lowered to 70 after %d calls, and the window ended at %d", spent, spent+allowed)
 		}
+	}
+}
+
+// A gate may also die long after a lowering, with a debt that nobody could pay, and before a raise that undoes a part of it.
+func TestNoCallPassesALoweredLimitThoughGatesCrash(t *testing.T) {
+	t.Parallel()
+	for seed := *firstForecast; seed < *firstForecast+*forecasts; seed++ {
+		s := usedWeather(t, seed, func(s *judgedWeather) { s.change([]int64{400, 1000, 4000}[s.IntN(3)]) })
+		busy, most := s.gates[s.IntN(len(s.gates))], s.IntN(int(s.limits[perHalfHour].units)*3/4)
+		for end := s.now.Add(5 * time.Second); s.spent < most && s.now < end; s.step() {
+			s.callAt(busy, 50)
+		}
+		for range 2 + s.IntN(2) {
+			if s.IntN(2) == 0 {
+				s.crash()
+				s.idle(time.Duration(s.IntN(4000)) * time.Millisecond)
+			}
+			s.change(s.Int64N(int64(s.spent) * 3 / 2))
+			if s.IntN(4) == 0 {
+				s.idle(time.Duration(s.IntN(1000)) * time.Millisecond)
+				s.crash()
+			}
+			s.idle(loweringHoldsAfter)
+			s.floodAlone(3 * time.Second)
+			s.idle(time.Duration(s.IntN(2)) * 15 * time.Second)
+		}
+		if s.floodAlone(6 * time.Second); s.wrong != "" {
+			t.Errorf("seed %d: %s%s", seed, s.wrong, s.story)
+		}
+	}
+}
+
+// The lowering leaves a debt that nobody can pay, and its gate dies long afterwards. Most of the raise is in the reserve.
+func TestAPartialRaiseCountsTheDebtOfAGateThatHasSinceDied(t *testing.T) {
+	c, east, west := twoRegions(t, perHalfHour)
+	c.put(perHalfHour, limit{units: 100_000})
+	c.run(time.Second)
+	spent := west.call(perHalfHour, 2500)
+	c.put(perHalfHour, limit{units: 100})
+	c.run(30 * time.Second)
+	west.kill()
+	c.start(west.name)
+	c.run(5 * time.Second)
+	c.put(perHalfHour, limit{units: 3000})
+	c.run(loweringHoldsAfter)
+	if allowed, _ := east.spend(perHalfHour, 20*time.Second); spent+allowed > 3000 || allowed == 0 {
+		t.Errorf("%d calls were allowed after %d, of 3000", allowed, spent)
 	}
 }
