@@ -83,6 +83,8 @@ Each page opens with its decision and whether that still stands.
 | [births](births.md) | A limit that is made while gates stop |
 | [held-calls](held-calls.md) | Holding a call for its units, or for an edge to pass |
 | [pledges](pledges.md) | A lowering while its debtors are silent or stopped |
+| [lowerings-hold](lowerings-hold.md) | A lowering counts all that a dead or silent gate may have spent |
+| [fates](fates.md) | The states of a gate that has gone, and the checks of invariants |
 | [late-edits](late-edits.md) | An edit that is committed minutes after its date |
 | [quota-safety](quota-safety.md) | The rules that keep the bound, and what overspends without each |
 | [plans](plans.md) | Editing 120,000 tenants' limits with one small message, and `apply` at that size |

@@ -1,6 +1,6 @@
 # A lowering holds while its debtors are silent
 
-**Decision: one gate collects the most that silent gates can owe, and withholds it until they return or are known to be dead. A deposit that may hold a debt is delivered at once. This stands** (`holder/pledge.go`, `ledger/deposit.go`).
+**Decision: one gate collects the most that silent gates can owe, and withholds it until they return or are known to be dead. A deposit that may hold a debt is delivered at once. This stands, but a pledge is [no longer released at a death](lowerings-hold.md)** (`holder/pledge.go`, `ledger/deposit.go`).
 
 ## The problem
 

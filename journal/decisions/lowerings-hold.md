@@ -1,0 +1,52 @@
+# A lowering counts all that a lost gate may have spent
+
+**Decision: from 5 s after a lowering no call passes the new limit, whether gates are silent or dead. The tenant pays for that with refusals. This stands** (`long/settling.go`, `broker/settling.go`, `custody/pledge.go`).
+
+## The problem
+
+[Q1](../bugs/q1-lowering.md) proves that "never above the new limit" and "a crash costs only the dead gate's part of the new limit" exclude each other. We had kept the second. But an allowed call cannot be taken back.
+
+| Story | Ended at | Now |
+|---|---|---|
+| A day's 1,000 is lowered to 500, while a region that spent 150 is cut off | over 500 | 450, and 500 once it is back |
+| The same, after a region that spent 200 has lost power | over 500 | 500 |
+| Half an hour's 100 is lowered to 40, after a gate that spent 40 was killed | 60 | 40 |
+| Ten seconds' 100 is lowered to 70, after a gate that spent 50 has gone | 85 | 70 |
+| A shadow of 200 is enforced, while a gate that counted 150 is silent | 250 | at most 200 |
+| **The price:** a day's 1,000 is lowered to 500, after the usual region lost power with 419 unspent | at least 215 | 81 |
+| The same, lowered to 100 | at least 49 | the 12 that were spent |
+
+## Long windows
+
+| Option | Result |
+|---|---|
+| Count every loss in full, and change nothing else | Not built. The log charges a crash by the window's highest limit, so a power loss a week after a lowering would take all of the new limit ([W4](../bugs/w4-w9-w10-debts.md)). |
+| Hold back for a region while it is silent, by a timer | Not built. A keeper's first entry ends the silence before its broker has reported. |
+| Each region confirms each window | Not built. A plan's lowering would write a row for each tenant in each region. |
+| Each region confirms the last lowering that it has settled, with one number for all accounts | Chosen. |
+
+It replaces the broker's word of the limit that it lends under, the bound on what it lends unheard, and the spreading of losses. Keepers still apply those to format 8's entries (`long/format8.go`). A lowering costs one more entry for each region.
+
+The judge of every history of package broker now holds each call to the new limit, which it used to do only with no faults. Each adversary passed that with `-from 500000 -histories 1200`.
+
+## Short windows
+
+The [pledge](pledges.md) now covers dead gates, windows of 5 to 10 s, and enforced shadows. That left no use for withholding a part of all received units at each lowering, so that is gone, with three of an account's fields.
+Calls can therefore spend a little more in the first second, before debtors have collected.
+
+- **Our first version overspent in 6 of 500 fresh histories,** though it passed the usual 100. The withholding had also caught units from a sender that had not heard of the lowering. All of those are now withheld.
+- **The code from before failed 1 of those 500.** A gate that is stopping is asked by no debtor, so its hand-over is now withheld too.
+- **To send withheld units to the gatherer while a gate is only silent** held a raise for too long in 3 of 125 deploys, since each move begins the wait again.
+- **To treat every partial raise as a lowering** held one through a whole deploy, because a stopping gate looks silent. It now counts only if a gate is dead, or has been silent for 5 s.
+
+We did not build one mechanism for all edits, in which units name the terms that issued them. Pins, tolls and caps decide how shares are derived, and format 8 still needs the first two.
+
+## What is left
+
+The first four come from reading.
+
+- A partial raise within 5 s of its debtor falling silent can free the reserve.
+- A long shadow's calls at a dead or silent gate are not counted when it is enforced.
+- Windows of under 5 s collect no debts. Nearly all of them end before the promise begins.
+- Until `upgrade finish`, a lowered window with a dead gate may be held only to its old limit.
+- In 2 of 400 seeds of `TestALoweringAfterAKillCostsNoMoreThanTheDeadGateWasDealt` (334 and 353), the tenant spends all before the pledge is collected, and then gets `share_empty` for 30 s in place of `limit_reached`. We have not found why.
