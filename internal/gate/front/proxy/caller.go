@@ -143,7 +143,7 @@ func (c *caller) serveCall() (more bool) {
 	defer exchanges.Put(x)
 	c.unread = c.unread[size:]
 	x.call = c.callOf(r)
-	relay := relay{caller: c, exchange: x, headOnly: string(r.Method) == http.MethodHead, last: r.Last()}
+	relay := relay{caller: c, exchange: x, read: time.Now(), headOnly: string(r.Method) == http.MethodHead, last: r.Last()}
 	if c.server.admit(c.socket, x) {
 		err = relay.pass()
 	} else {

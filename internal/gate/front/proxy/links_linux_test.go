@@ -126,3 +126,34 @@ func TestNoCallGetsWhatWasLeftOfAnother(t *testing.T) {
 		}
 	})
 }
+
+func TestAHeldCallHoldsUpNoOtherAndIsDroppedIfItsCallerGoes(t *testing.T) {
+	eachWay(t, func(_ http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/held" {
+			t.Error("the API got a call that had been given up")
+		}
+	}, func(s *site) {
+		await := func(holds func() bool) {
+			for done := false; !done; time.Sleep(time.Millisecond) {
+				s.mu.Lock()
+				done = holds()
+				s.mu.Unlock()
+			}
+		}
+		impatient := s.dial()
+		io.WriteString(impatient, get("/held"))
+		<-s.hold
+		var held *caller
+		await(func() bool {
+			for held = range s.callers {
+			}
+			return held != nil
+		})
+		s.warmLink(s.dial())
+		impatient.Close()
+		await(func() bool { return socket.HungUp(held.socket.Conn) })
+		time.Sleep(patience)
+		s.hold <- struct{}{}
+		await(func() bool { return len(s.callers) == 1 })
+	})
+}

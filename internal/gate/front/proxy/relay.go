@@ -35,9 +35,10 @@ var (
 type relay struct {
 	*exchange
 	caller   *caller
-	headOnly bool // the method is HEAD
-	last     bool // on its connection
-	begun    bool // the upstream's final head has been read, so a failure can only be told by hanging up
+	read     time.Time // when the call was whole
+	headOnly bool      // the method is HEAD
+	last     bool      // on its connection
+	begun    bool      // the upstream's final head has been read, so a failure can only be told by hanging up
 }
 
 // pass sends an allowed call to the upstream, and its answer to the caller. If it fails, the caller's connection is spoilt.
@@ -50,7 +51,7 @@ func (r *relay) pass() error {
 	}
 	if err == errMissed {
 		var l *link
-		if l, err = r.dial(); err == nil {
+		if l, err = p.links.dial(); err == nil {
 			err = r.passOver(l, hasBody)
 		}
 	}
@@ -66,19 +67,13 @@ func (r *relay) pass() error {
 	return r.conclude("text/plain; charset=utf-8", []byte(noAnswer+"\n"))
 }
 
-func (r *relay) dial() (*link, error) {
-	began := time.Now()
-	l, err := r.caller.server.links.dial()
-	if err == nil && time.Since(began) > watchAfter && socket.HungUp(r.caller.socket.Conn) {
-		l.socket.Close()
-		return nil, errCallerLeft
-	}
-	return l, err
-}
-
 // passOver is pass over one link, which it then closes or puts back.
 func (r *relay) passOver(l *link, hasBody bool) error {
 	links := r.caller.server.links
+	if waited := time.Since(r.read) > patience; waited && socket.HungUp(r.caller.socket.Conn) { // for its decision, or for a dial
+		l.socket.Close()
+		return errCallerLeft
+	}
 	l.hadBody = l.hadBody || hasBody
 	l.watch.begin(r.caller)
 	// A call this short fits the socket's buffer, so it can all be written before an early answer is read.

@@ -33,13 +33,20 @@ type site struct {
 
 func allowing(upstream string, trust request.Trust) *Proxy {
 	address, _ := url.Parse(upstream)
-	return New(new(lenientGate), trust, address, slog.New(slog.DiscardHandler))
+	return New(&lenientGate{hold: make(chan struct{})}, trust, address, slog.New(slog.DiscardHandler))
 }
 
-type lenientGate struct{ decided atomic.Int64 }
+type lenientGate struct {
+	decided atomic.Int64
+	hold    chan struct{} // a call to /held sends on it, and then waits for it
+}
 
 func (g *lenientGate) Decide(c *gate.Call, a *gate.Answer) {
 	g.decided.Add(1)
+	if string(c.URI) == "/held" {
+		g.hold <- struct{}{}
+		<-g.hold
+	}
 	*a = gate.Answer{}
 	a.Reason, a.Tenant = policy.Allowed, "acme"
 	if strings.HasPrefix(string(c.URI), "/refused") {
