@@ -10,7 +10,9 @@ const (
 	// longestDeferral is as long as a held call may take, so proxies allow for it.
 	longestDeferral = time.Second
 
-	// In each tick with no queue, spareRefusals are sent. That is all of the default max_connections in 0.7 s.
+	// While there is no queue, each tick sends more refusals, up to spareRefusals after rampUp. That is all of the default
+	// max_connections in 0.8 s. Any faster, and they would make a long queue before a marker could tell.
+	rampUp        = 250 * time.Millisecond
 	tick          = 5 * time.Millisecond
 	spareRefusals = 128
 )
@@ -70,8 +72,8 @@ func (b *Backlog) sendDue() {
 	b.mu.Lock()
 	now := b.now()
 	wanted := int(time.Duration(len(b.deferred))*(now-b.ticked)/longestDeferral) - b.popped
-	if now-b.queued >= tick {
-		wanted = max(wanted, spareRefusals)
+	if calm := now - b.queued; calm >= tick {
+		wanted = max(wanted, int(spareRefusals*min(calm, rampUp)/rampUp))
 	}
 	for len(b.deferred) > 0 && (len(due) < wanted || b.deferred[0].due <= now) {
 		due = append(due, b.pop())
