@@ -1,6 +1,7 @@
 # T3: nginx, Caddy and the gate's proxy gave the API one allowed call many times
 
 **Fixed,** in the gate and in the shipped configs. A copy of a config that was made earlier needs the same change.
+The gate now [shares connections where it can do so without repeating a call](../decisions/fast-proxy.md#sharing-connections-and-each-call-once).
 
 **Found by** a tester, with the shipped configs in front of real gates.
 

@@ -50,6 +50,8 @@ Each page opens with its decision and whether that still stands.
 | [tail](tail.md) | Four causes of stalls, and a gRPC server of our own |
 | [full-port](full-port.md) | What Envoy and streams get when the gRPC port has no room |
 | [http-server](http-server.md) | Plain HTTP from event loops |
+| [fast-proxy](fast-proxy.md) | The gate's proxy passes plain calls itself, and lends the rest to `net/http` |
+| [http-overload](http-overload.md) | A shed HTTP connection waits for its refusal |
 | [pacing](pacing.md) | Fewer wake-ups, a Unix socket, overload, and our own servers against the stock ones |
 | [proxies](proxies.md) | Getting an answer through nginx and Caddy |
 | [proxy-configs](proxy-configs.md) | One config for each proxy, for its old and its current version |

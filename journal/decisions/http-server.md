@@ -1,7 +1,7 @@
 # The HTTP server: a goroutine a connection, or event loops
 
 **Decision, which stands.** A gate serves plain HTTP from a few event loops, with a parser of our own, in place of fasthttp and a goroutine for each connection. That costs less CPU, and keeps the lease under a flood.
-The pause between rounds that is tried below has been replaced by [pacing](pacing.md).
+The pause between rounds that is tried below is [gone](pacing.md#http-is-not-paced), and overload is now [handled otherwise](http-overload.md).
 
 **The problem.** With one call a request the kernel is over half of the cost, and part of that is only sleeping and
 waking. And fasthttp (last in c5f411e) had no answer to overload: see [batch-stream.md](batch-stream.md).

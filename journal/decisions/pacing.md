@@ -1,6 +1,6 @@
 # Busy readers read once a millisecond
 
-**Decision, which stands.** Once calls reach a gRPC connection or an HTTP listener more than 1,500 times a second, its reader
+**Decision, which stands, but [no longer for HTTP](#http-is-not-paced).** Once calls reach a gRPC connection more than 1,500 times a second, its reader
 takes them once a millisecond, and answers all that it read with one write. It stops if the caller's rate then falls. The reader
 decides the calls itself, Envoy's too, and hands off only those that must wait. Our gRPC server and package `socket` stay.
 
@@ -115,3 +115,21 @@ cheaper sessions, and quota has moved from keepers to gates.
 In that one pair of runs at 150,000, gates took more than before. We did not find out how much of it is quota and how much is noise.
 
 So plain HTTP is not yet at nginx's figure, nor at half of its old cost at a low rate. Reading and spelling HTTP is about an eighth of a gate, so no faster parser would close either gap.
+
+## HTTP is not paced
+
+A pause on a stream saves reads and writes. Over HTTP each call has its own, so it saves only wake-ups, and a loop that is busy has none. It added 0.7 ms to every call behind nginx.
+A scratch build paused for a time that it reread as it ran. These are µs of a gate for each check, and the median in ms, with calls at random times, on a busy virtual Xeon:
+
+| A second | No pause | 0.125 ms | 0.25 ms | 0.5 ms | 1 ms | Cores that 1 ms saves |
+|---|---|---|---|---|---|---|
+| 1,000 | 149, 0.22 | 159, 0.23 | 150, 0.22 | 124, 0.24 | 122, 0.51 | 0.03 |
+| 6,000 | 42, 0.11 | 53, 0.17 | 47, 0.26 | 36, 0.42 | 33, 0.72 | 0.05 |
+| 20,000 | 26, 0.10 | 27, 0.22 | 24, 0.31 | 21, 0.50 | 21, 0.88 | 0.10 |
+| 50,000 | 17, 0.09 | 17, 0.26 | 17, 0.39 | 17, 0.62 | 17, 0.89 | None |
+
+Five gates at 160,000 a second took 4.06 cores with no pause, and 4.17 with 1 ms, as medians of 11 turns.
+Behind nginx the pause saves nginx some wake-ups too: at 6,000 a second the two took 105 µs a call with it and 130 without, and the median was 1.15 ms against 0.50.
+
+So the pause saved up to a fifth of the CPU, but never over a sixth of a core, and only while the gate had most of a core to spare. It added no capacity, and we removed it.
+*Wrong guess:* that a short pause would keep most of the saving. It saved nothing.

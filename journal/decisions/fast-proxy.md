@@ -1,0 +1,74 @@
+# The gate's proxy: a fast path, and net/http for the rest
+
+**Decision, which stands.** A call that is short, has come whole and can be read in only one way is passed on by our own code, over a shared connection. For any other call the caller's connection is lent to `net/http`.
+At 6,000 `GET`s a second that takes 0.43 of c367350c's CPU, so **the bar of 0.4 is narrowly missed there.** It takes 0.35 for `POST`s, and 0.26 flat out.
+
+**The problem.** The proxy took over four times nginx's CPU. `net/http` hands each call among four goroutines, and a call with no body had [a connection of its own](../bugs/t3-one-call-many-times.md).
+The least that a proxy can do is two reads, two writes and, at a low rate, two wake-ups. nginx does about that, so it stands for the roofline.
+
+## Figures
+
+These are µs of CPU for each call, before an API that does nothing, with calls at random times on 64 connections. The gate is `tollgate dev` on four cores, so its figure includes an idle keeper and the decision.
+nginx has one worker, keeps its connections, and checks nothing. The virtual Xeon was very busy, and nginx took twice what it does on a quiet one, so read the ratios. TLS was tested but not timed.
+
+| A second | nginx | c367350c | Now | Ratio |
+|---|---|---|---|---|
+| 1,000 `GET`s | 164 | 683 | 250 | 0.37 |
+| 6,000, three times in turn | 77, 80, 80 | 315, 338, 320 | 137, 150, 132 | **0.43** |
+| 6,000, on 2,000 connections | 82 | 310 | 151 | 0.49 |
+| About 3,000, on 4 connections | 99 | 385 | 168 | 0.44 |
+| 6,000 `POST`s of 600 bytes | 82 | 327 | 116 | 0.35 |
+| 20,000 offered, of which c367350c passed 6,900 and the new proxy 17,600 | 54 | 287 | 77 | 0.27 |
+| Flat out on two cores: 7,600 and 29,000 | | 249 | 64 | 0.26 |
+
+`POST`s shared connections before, so that row is the gain from leaving `net/http`, by itself. *Wrong guess:* we took the dial for much of the old cost, but an old `POST` cost as much as a `GET`. We did not time the skipped turns alone.
+
+Bodies of 300 MiB arrived with the right SHA-256 each way. These are ms of the gate's CPU, in two runs. Uploads still go through `net/http`, and gain only because a tenant may now read 64 KiB on a turn, where it was 4.
+
+| | c367350c | Now |
+|---|---|---|
+| An upload, with a length and in chunks | 940 to 1,160, and 730 to 760 | 390 to 410, and 480 to 500 |
+| A download, likewise | 570 to 650, and 510 to 580 | 460 to 490, and 430 |
+
+What is left at 6,000 a second: the two writes are 29%, Go's scheduler and monitor 26%, reads 7% and deciding 6%. About half of the scheduler's part is waking a second thread when two sockets are ready at once.
+
+## Goroutines, or the event loops
+
+The loops of `http1` would save at most that quarter. But they cannot serve TLS, which a port for strangers nearly always has, so we did not build that. It is the next thing to try for plain HTTP.
+
+## Where a call ends
+
+- The fast path uses `http1`'s parser, and takes no call with `Expect`, `Upgrade`, `TE`, `Trailer`, an unusual `Connection` or path, gRPC's type, over 8 KiB of head or over 16 KiB of body. It waits 20 ms for the rest of a call.
+- It copies no framing. It writes a new `Content-Length`, counted from the bytes that it sends.
+- The path is chosen before the call is decided, so none is charged twice. Both paths call the same `admit`, `withholds` and `vouch`.
+- To give `net/http` a connection for good would leave all of a balancer's slow after one upload each. So if a call's size is certain, `net/http` gets exactly those bytes, and the connection comes back. Otherwise it stays.
+- An answer with anything but one plain `Content-Length` is read by `http.ReadResponse`.
+- A connection to the API is closed if it has bytes left over, or after `HEAD`, or a 204 or 304 that speaks of a body. Otherwise the next caller could get them as its answer.
+
+`FuzzCallsAgainstNetHTTP` and `FuzzAnswersAgainstNetHTTP` compare the two paths, and have found no difference.
+
+## Sharing connections, and each call once
+
+If a shared connection ends with no answer, the API may have dropped the call, or closed the connection as idle.
+
+| Option | |
+|---|---|
+| Send the call again, as `net/http` does | It breaks the promise that the API gets each call once. |
+| A connection for each call with no body | It loses none of those. It costs a dial, and over `https` a handshake. |
+| **Send it again only with proof, and share only where the race is unlikely** | Chosen. |
+
+The proof is TCP's: if the API's FIN acknowledged none of the call, it had closed before the call came. A call that comes just before the API closes has no such proof, and gets 502.
+So a call with no body takes only a connection that was used in the last half second, and if the API is found to have closed such a one, nothing is shared for 10 s.
+
+These are the calls that failed before a Go server that closes connections after 2 ms, at 500 a second:
+
+| | `GET` | `POST` |
+|---|---|---|
+| c367350c | 0 of 11,000 | 449 of 11,000 |
+| The proof, with `POST`s always shared | 0 of 11,000 | 124 of 11,000 |
+| And nothing shared for 10 s | 0 of 16,000 | 1 of 16,000 |
+
+**The cost.** A call with no body can now be lost in that way, as when the API stops and closes its idle connections. An API that drops a call costs every call a dial for 10 s. Only Linux gives the proof, so elsewhere nothing is shared.
+An `https` API now gets plain calls by HTTP/1.1, even if it offers HTTP/2.
+
+**A fault in the first version.** It passed on a call whose caller had hung up while the call was held. `net/http` drops those, and now so does the fast path.
