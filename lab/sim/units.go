@@ -25,8 +25,10 @@ func (g *gate) startQuota() {
 	g.every(broker.Heartbeat, broker.Heartbeat, func() { q.SetKeeperAtHome(g.relayKeeper().region == g.region) })
 	g.every(helloEvery, helloEvery, g.greet)
 	g.every(tuning.TickEvery, 3*tuning.TickEvery, func() {
+		g.checkHolder()
 		q.WorkHolder()
 		q.SendFrames()
+		g.checkHolder()
 	})
 	g.every(0, 2*callEvery, func() {
 		for _, tenant := range g.w.quota.calling {
@@ -35,6 +37,14 @@ func (g *gate) startQuota() {
 			}
 		}
 	})
+}
+
+// checkHolder fails the run if the gate's holder, or its custody, has broken an invariant.
+func (g *gate) checkHolder() {
+	const accounts = 32
+	if err := g.quota.Holder.Check(accounts); err != nil {
+		g.w.fail("%s: %v", g.name, err)
+	}
 }
 
 // follow applies what a keeper had when it sent its feed: the updates that the gate lacks, or else a snapshot.

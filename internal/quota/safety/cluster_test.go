@@ -416,8 +416,11 @@ func (g *gate) work() {
 	g.checkBooks()
 }
 
-// checkBooks fails the test if any of the gate's accounts breaks an invariant of package grant.
+// checkBooks fails the test if the gate breaks an invariant of packages holder, custody or grant.
 func (g *gate) checkBooks() {
+	if err := g.Holder.Check(2 * names); err != nil {
+		g.t.Fatalf("%s: %v", g.name, err)
+	}
 	for id := uint32(1); id < min(g.Ledger.NextID(), 2*names); id++ {
 		if err := g.Table.Check(id); err != nil {
 			g.t.Fatalf("%s: %v", g.name, err)
