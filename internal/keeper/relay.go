@@ -24,8 +24,8 @@ import (
 
 const (
 	relayLane link.Lane = "relay"
-	// relayPause gathers the frames of many gates into one write.
-	relayPause    = 2 * time.Millisecond
+	// relayGather is how long a frame waits for those of the region's other gates, which send on the same beat.
+	relayGather   = time.Millisecond
 	maxQuotaBatch = 4 << 20
 	// surveyWithin covers a round trip to the furthest gate, on a slow network.
 	surveyWithin = time.Second
@@ -88,7 +88,7 @@ func (q *quota) sendTo(ctx context.Context, p *relayPeer, conn *link.Conn) {
 	set(out)
 	defer set(nil)
 	go conn.Drain()
-	out.Send(ctx, conn, relayPause)
+	out.Send(ctx, conn, relayGather)
 }
 
 // serveKeeper takes what another keeper relays.
