@@ -89,8 +89,8 @@ func crowd(params tuning.Params, where place, gates int) string {
 	tenants, busiest := plans(oneIn, where)
 	r := play(tenants, gates, &params, 30*time.Second, 60*time.Second)
 	scale := oneIn / r.seconds
-	return fmt.Sprintf("%-10s%6d%9.3f%9.2f%9.0f%9.0f%9.2f%9.0f\n", where, gates, 100*(r.allowed*scale+busiest)/(r.central*scale+busiest),
-		100*r.waits*scale/calls, float64(r.regionRecords)*scale, float64(r.worldRecords)*scale, (float64(r.worldBytes)*scale+frameBytes)/1e6, float64(r.logRecords)*scale)
+	return fmt.Sprintf("%-10s%6d%9.3f%9.2f%9.0f%9.0f%9.0f%9.2f%9.0f\n", where, gates, 100*(r.allowed*scale+busiest)/(r.central*scale+busiest),
+		100*r.waits*scale/calls, float64(r.looks)*scale, float64(r.regionRecords)*scale, float64(r.worldRecords)*scale, (float64(r.worldBytes)*scale+frameBytes)/1e6, float64(r.logRecords)*scale)
 }
 
 // table returns the figures for some parameters, and the bars that they miss.
@@ -107,6 +107,8 @@ func table(params *tuning.Params) (text string, misses []string) {
 	running.Go(func() { crowds[1] = crowd(*params, home, 2) })
 	running.Go(func() { crowds[2] = crowd(*params, home, 4) })
 	running.Go(func() { crowds[3] = crowd(*params, clumps, 2) })
+	var overAll, overQuiet float64
+	running.Go(func() { overAll, overQuiet = exceeded(*params, 2) })
 	running.Wait()
 
 	var b strings.Builder
@@ -122,9 +124,11 @@ func table(params *tuning.Params) (text string, misses []string) {
 		}
 		b.WriteString("\n")
 	}
-	b.WriteString("\nThe benchmark plans at full size: percent allowed, percent that waited, and records a second.\n\n")
-	fmt.Fprintf(&b, "%-10s%6s%9s%9s%9s%9s%9s%9s\n", "calls", "gates", "allowed", "waited", "region", "world", "MB/s", "log")
-	return b.String() + strings.Join(crowds, ""), misses
+	b.WriteString("\nThe benchmark plans at full size: percent allowed, percent that waited, and holders' looks and records a second.\n\n")
+	fmt.Fprintf(&b, "%-10s%6s%9s%9s%9s%9s%9s%9s%9s\n", "calls", "gates", "allowed", "waited", "looks", "region", "world", "MB/s", "log")
+	b.WriteString(strings.Join(crowds, ""))
+	fmt.Fprintf(&b, "\nWith its spikes, tenants over their limit get %.2f%% of it, and those who are usually quiet get %.1f%%.\n", overAll, overQuiet)
+	return b.String(), misses
 }
 
 // The table is a golden file, so that whatever a change does to precision or to cost shows in review.

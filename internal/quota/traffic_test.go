@@ -30,6 +30,7 @@ type tenant struct {
 	period account.Period
 	rate   float64
 	place  place
+	spiky  bool // it also gets the calls that the benchmark aims at changes (spikes_test.go)
 }
 
 type call struct {
@@ -58,7 +59,7 @@ func (t tenant) calls(r *rand.Rand, index int, from, to time.Duration) (calls []
 		case t.place == even:
 			region = r.IntN(regions)
 		case t.place == skewed:
-			region = []int{0, 0, 0, 0, 1, 1, 2, 2, 3, 4}[r.IntN(10)]
+			region = skewedRegion(r)
 		case t.place != moving && r.IntN(10) == 0:
 			region = (here + 1 + r.IntN(regions-1)) % regions
 		}
@@ -67,6 +68,9 @@ func (t tenant) calls(r *rand.Rand, index int, from, to time.Duration) (calls []
 				break
 			}
 		}
+	}
+	if t.spiky {
+		calls = append(calls, t.spikeCalls(r, index, from, to)...)
 	}
 	slices.SortFunc(calls, func(a, b call) int { return cmp.Compare(a.at, b.at) })
 	window, spent := time.Duration(-1), int64(0)
@@ -134,7 +138,7 @@ func play(tenants []tenant, gates int, params *tuning.Params, warm, end time.Dur
 	w.runTo(end + time.Second/5)
 	after := w.counts()
 	r.counts = counts{
-		regionRecords: after.regionRecords - before.regionRecords, worldRecords: after.worldRecords - before.worldRecords,
+		looks: after.looks - before.looks, regionRecords: after.regionRecords - before.regionRecords, worldRecords: after.worldRecords - before.worldRecords,
 		worldBytes: after.worldBytes - before.worldBytes, logRecords: after.logRecords - before.logRecords,
 	}
 	return r

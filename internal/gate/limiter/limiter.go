@@ -286,7 +286,7 @@ func (q *Limiter) receive(frames []*nodev1.Frame, from string) {
 	}
 }
 
-// Run is the loop. It sleeps while there is nothing to do, and otherwise works once a tick, so that messages go in batches.
+// Run is the loop. It sleeps while there is nothing to do, and otherwise works once a turn, so that messages go in batches.
 func (q *Limiter) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
@@ -296,15 +296,12 @@ func (q *Limiter) Run(ctx context.Context) {
 	running.Go(func() { q.awaitInheritance(ctx) })
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	for worked, behind := (time.Time{}), false; ; worked = time.Now() {
+	for behind := false; ; {
 		select {
 		case <-q.table.Pending():
 		case <-q.woken:
 		case <-timer.C:
 		case <-ctx.Done():
-			return
-		}
-		if rest := tuning.TickEvery - time.Since(worked); rest > 0 && !behind && !clock.Sleep(ctx, rest) {
 			return
 		}
 		q.round.Start(q.clock.Now().Mono)
@@ -323,14 +320,17 @@ func (q *Limiter) Run(ctx context.Context) {
 		if at := q.holder.NextWork(); at != 0 {
 			next = min(next, at)
 		}
-		out := q.holder.Flush()
-		q.post(out)
+		q.post(q.holder.Flush())
+		rest := q.holder.UntilTurn(now)
 		q.mu.Unlock()
 		q.round.Stop()
 
-		if timer.Reset(max(next-now.Mono, tuning.TickEvery)); behind {
+		if behind {
 			q.wake()
+		} else if !clock.Sleep(ctx, rest) { // whatever asks for a turn meanwhile wakes nobody
+			return
 		}
+		timer.Reset(next - q.clock.Now().Mono)
 	}
 }
 

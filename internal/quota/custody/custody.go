@@ -33,13 +33,13 @@ type Balances interface {
 	HoldsGains(id uint32, w account.Window) bool
 	Estimate(id uint32, w account.Window) int64
 	PrefetchWhole(id uint32)
+	PrefetchDemand(id uint32)
 
 	Demand(id uint32, now clock.Instant) tuning.Demand
 	TakeDemand(id uint32, now clock.Instant) tuning.Demand
 	TakeQueue() Queue
 	Watch(id uint32, until time.Duration)
 	Sleep(id uint32)
-	SetThrottle(time.Duration)
 	SetNeighbours(linked bool)
 	Advise(id uint32, w account.Window, advice Advice)
 }
@@ -71,7 +71,7 @@ type Holder interface {
 
 	// HeardFrom is called for each new frame, and Prefetch before a run of messages is taken.
 	HeardFrom(gate uint32)
-	Prefetch(messages []byte)
+	Prefetch([]Message)
 	// Take is given another holder's message, once its units are in the table. from is nil if the sender is unknown.
 	Take(from *ledger.Gate, terms *account.Account, w account.Window, m *Message)
 	// Sent is told of each message, and of the bytes that it adds to its frame.
@@ -122,6 +122,8 @@ type Custody struct {
 
 	mail
 	deposits
+
+	ahead [32]Message // for readAhead
 }
 
 // An accountState is what custody remembers of one account beside its units.

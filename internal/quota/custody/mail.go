@@ -2,6 +2,7 @@ package custody
 
 import (
 	"bytes"
+	"iter"
 	"maps"
 	"time"
 
@@ -278,14 +279,9 @@ func (c *Custody) forgetRoutes() {
 
 // receive takes the units of up to so many messages, and acts on each. from is nil if the sender is unknown.
 func (c *Custody) receive(from *ledger.Gate, messages []byte, most int) {
-	c.holder.Prefetch(messages)
 	var deposit encoder
 	defer c.deposit(&deposit)
-	for m := range Decode(messages) {
-		if most == 0 {
-			return
-		}
-		most--
+	for m := range c.readAhead(messages, most) {
 		terms := c.table.Terms(m.Account)
 		if m.Kind == handover && m.Account == 0 && from == nil {
 			c.takeUnopened(m, &deposit)
@@ -337,5 +333,31 @@ func (c *Custody) receive(from *ledger.Gate, messages []byte, most int) {
 		default:
 			c.holder.Take(from, terms, w, m)
 		}
+	}
+}
+
+// readAhead yields up to so many messages of a run. It has the holder fetch each one's account some time before.
+func (c *Custody) readAhead(messages []byte, most int) iter.Seq[*Message] {
+	return func(yield func(*Message) bool) {
+		batch := c.ahead[:0]
+		yieldBatch := func() bool {
+			c.holder.Prefetch(batch)
+			for i := range batch {
+				if !yield(&batch[i]) {
+					return false
+				}
+			}
+			batch = batch[:0]
+			return true
+		}
+		for m := range Decode(messages) {
+			if most--; most < 0 {
+				break
+			}
+			if batch = append(batch, *m); len(batch) == len(c.ahead) && !yieldBatch() {
+				return
+			}
+		}
+		yieldBatch()
 	}
 }

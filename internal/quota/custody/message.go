@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"math"
+	"math/bits"
 
 	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/grant"
@@ -259,10 +260,8 @@ func (e *encoder) add(m *Message) {
 	e.bytes = binary.AppendUvarint(e.bytes, head)
 	e.bytes = binary.AppendUvarint(e.bytes, uint64(m.Account))
 	e.bytes = binary.AppendVarint(e.bytes, seconds-e.base)
-	for _, field := range fields {
-		if field > 0 {
-			e.bytes = binary.AppendUvarint(e.bytes, uint64(min(field, MaxField)))
-		}
+	for present := head >> kindBits; present != 0; present &= present - 1 {
+		e.bytes = binary.AppendUvarint(e.bytes, uint64(min(fields[bits.TrailingZeros64(present)], MaxField)))
 	}
 	e.bytes = append(e.bytes, m.seats.Far...)
 	e.bytes = append(e.bytes, m.seats.Gates...)
@@ -296,10 +295,8 @@ func Decode(run []byte) iter.Seq[*Message] {
 			id := next()
 			zigzag := next()
 			var fields Fields
-			for i := range fields {
-				if head&(1<<(kindBits+i)) != 0 {
-					fields[i] = int64(next())
-				}
+			for present := head >> kindBits & (1<<fieldCount - 1); present != 0; present &= present - 1 {
+				fields[bits.TrailingZeros64(present)] = int64(next())
 			}
 			seconds := base + (int64(zigzag>>1) ^ -int64(zigzag&1))
 			m = Message{Note: Note{Kind: Kind(head % (1 << kindBits)), Account: uint32(id)}, End: account.Time(seconds) * 1000}

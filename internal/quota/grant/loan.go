@@ -142,7 +142,7 @@ func (t *Table) Give(loans *nodev1.Loans, now clock.Instant) {
 			b.units -= given
 			l.Units, l.Spent = given, b.spent
 			l.Empty, l.Reached = b.units <= 0, b.reached
-			if given > 0 && !d.isThrottled(now) && t.isLow(d.book, b, w, now) {
+			if given > 0 && t.isLow(d.book, b, w, now) {
 				t.enqueue(d, true)
 			}
 		})

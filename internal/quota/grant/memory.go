@@ -109,3 +109,11 @@ func (t *Table) prefetchSome(ids []uint32, at account.Time) {
 
 // PrefetchWhole starts to fetch all of an account, for the holder.
 func (t *Table) PrefetchWhole(id uint32) { prefetch.Value(t.book(id)) }
+
+// PrefetchDemand starts to fetch what Terms and Demand read.
+func (t *Table) PrefetchDemand(id uint32) {
+	a := t.book(id)
+	prefetch.Value((*[headSize]byte)(unsafe.Pointer(a)))
+	prefetch.Value(&a.terms)
+	prefetch.Value(&a.held)
+}

@@ -17,7 +17,7 @@ func (h *Holder) learnsHome(terms *account.Account) bool {
 // learnsFromBurst reports whether a burst in this region could change an account's weights.
 func (h *Holder) learnsFromBurst(terms *account.Account) bool {
 	const nearlyAll = 0.9
-	return terms.Latest().Bursts != 1<<h.Me().Region || h.restingPart(terms, h.Me().Region) < nearlyAll
+	return terms.Latest().Bursts != 1<<h.Me().Region || h.restingParts(terms)[h.Me().Region] < nearlyAll
 }
 
 // hearBurst takes in what another region's message says of its bursts.

@@ -8,15 +8,11 @@ import (
 // Looking at an account reads about thirty cache lines, and with 120,000 accounts most of them are
 // misses. So the holder fetches those of a whole batch before it begins, and the misses overlap.
 
-// prefetch fetches the accounts that the first messages of a run are about.
-func (h *Holder) prefetch(messages []byte) {
-	const most = 64
+// prefetch fetches the accounts that some messages are about.
+func (h *Holder) prefetch(messages []custody.Message) {
 	ids := h.work[:0]
-	for m := range custody.Decode(messages) {
-		ids = append(ids, m.Account)
-		if len(ids) == most {
-			break
-		}
+	for i := range messages {
+		ids = append(ids, messages[i].Account)
 	}
 	h.work = ids
 	h.prefetchAccounts(ids)
@@ -46,5 +42,13 @@ func (h *Holder) prefetchAccounts(ids []uint32) {
 		for i := range min(len(s.gates), 4) {
 			prefetch.Value(&s.gates[i])
 		}
+	}
+}
+
+// prefetchMeters fetches only what a review needs of an account that rests.
+func (h *Holder) prefetchMeters(ids []uint32) {
+	for _, id := range ids {
+		prefetch.Value(h.accounts[id])
+		h.table.PrefetchDemand(id)
 	}
 }

@@ -95,16 +95,24 @@ func (m *Meter) Add(now Moment, p account.Period) {
 }
 
 // Short reports whether a gate may run out before a short window ends. Call it just after Add.
-func (m *Meter) Short(calls, secondsLeft float32, p account.Period) bool {
+// A routine account is short only once that may happen before units could come, since most shortages that are further off never do.
+func (m *Meter) Short(calls, secondsLeft float32, p account.Period, routine bool) bool {
 	_, mid := spans(p)
-	expected := max(m.slow/m.observed, (m.mid-1)/mid) * secondsLeft
-	spare, clump := calls-expected, clumpOf(m.excess)
+	rate, clump := max(m.slow/m.observed, (m.mid-1)/mid), clumpOf(m.excess)
 	// A stray call, far from the tenant's home, is most unlikely to be followed by another.
 	const strayCalls, strayClump = 0.15, 2
-	if expected < strayCalls && clump < strayClump {
+	if rate*secondsLeft < strayCalls && clump < strayClump {
 		return false
 	}
-	const margin = 1.1 // standard deviations
+	const (
+		ahead  = 0.3 // seconds: a report, a trade with the furthest region, and the turns that those wait for
+		margin = 1.1 // standard deviations
+	)
+	if routine {
+		secondsLeft = min(secondsLeft, ahead)
+	}
+	expected := rate * secondsLeft
+	spare := calls - expected
 	return spare < 0.5 || spare*spare < margin*margin*expected*clump
 }
 
@@ -131,6 +139,7 @@ func (m *Meter) Read(now Moment, p account.Period) Demand {
 	switch gap := sqrt(aged.mid) - sqrt(steady*mid); {
 	case steady*idle > stopped*clump:
 		m.slow, m.observed = 0, mid
+	case m.slow == 0: // it has stopped, and what is left of the middle count must not start it again
 	case gap*gap > changed*changed*clump:
 		m.slow, m.observed = aged.mid, mid
 	}

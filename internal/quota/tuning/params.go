@@ -54,7 +54,7 @@ type Params struct {
 
 	// BytesPerSecond is what up to ten gates together may send between regions, and FrameBytes what a frame takes beside its messages.
 	BytesPerSecond, FrameBytes float64
-	// LooksPerSecond is how many windows one gate can afford to look at. A look takes a few microseconds.
+	// LooksPerSecond is how many accounts that are low one gate can afford to look at. With the messages that follow, each takes about 5 µs.
 	LooksPerSecond float64
 }
 
@@ -69,8 +69,8 @@ var Default = Params{
 }
 
 const (
-	// TickEvery is how often a busy gate looks at the accounts that need it, and sends to other regions.
-	TickEvery = 10 * time.Millisecond
+	// TickEvery is how often a gate looks at the accounts that need it, and sends to other regions. BusyTickEvery is the same if it has thousands.
+	TickEvery, BusyTickEvery = 10 * time.Millisecond, 20 * time.Millisecond
 	// ReviewEvery is how often a gate considers the steady demand of an account that is getting calls.
 	ReviewEvery = 5 * time.Second
 	// WatchFor is how long gates report an account's calls to its holder, after it was last traded.

@@ -14,6 +14,7 @@ type Market struct {
 	Left    float64 // the seconds that it has to run, from its start or from now
 	Reserve float64 // the calls that can still be drawn
 	Limit   float64 // in calls
+	Routine bool    // see Routine
 	Calm    bool    // no other region has needed units lately
 
 	Here    int // the holder's own place in Regions
@@ -92,6 +93,11 @@ func (p *Params) forecast(m *Market, surging int) {
 	}
 	for i, r := range m.Regions {
 		rate := rates[i]
+		// A rate that rests on a few stray calls is off by a third, and the floor is then the better guess.
+		const nearFloor, strayRate = 3, 1.5
+		if m.Routine && rate < min(nearFloor*floor, strayRate) {
+			rate = floor
+		}
 		spent := max(rate*r.Age-p.Optimism*math.Sqrt(rate*r.Age*m.clump), 0)
 		o := outlook{has: max(r.Has-spent, min(r.Has, 1)), soonRate: max(rate, floor)}
 		o.laterRate = o.soonRate
@@ -175,13 +181,35 @@ func (p *Params) loss(m *Market, region int, n float64) float64 {
 	return p.value(m, region, n, 0)
 }
 
-// AtRisk reports whether a region may be short by enough to be worth a request at the given price. It is
+// Routine reports whether an account is of the kind that a cluster has by the hundred thousand: its units are worth
+// little a few seconds later, and its tenant does not burst. A holder looks at those only when cheap tests say that it may help.
+func Routine(a *account.Account) bool {
+	return !Extended(a.Period) && !a.SlowBucket() && a.Latest().Bursts == 0
+}
+
+// AtRisk reports whether a region may be short of a routine account by enough to be worth a request at the given price. It is
 // cheap, and spares most accounts the rest.
 func (p *Params) AtRisk(has float64, d Demand, period account.Period, left, price float64) bool {
-	expected := p.rate(d, period)*left + float64(d.Backlog)
-	clump := float64(clumpOf(d.Excess))
-	const margin = 2.5 // standard deviations
-	return Extended(period) || expected > price/4 && has < expected+margin*math.Sqrt(expected*clump)+clump
+	rate, clump := p.rate(d, period), float64(clumpOf(d.Excess))
+	lacks := func(seconds, deviations float64) bool {
+		expected := rate*seconds + float64(d.Backlog)
+		return has < expected+deviations*math.Sqrt(expected*clump)+clump-1
+	}
+	const (
+		tooLate = 0.06 // seconds; no transfer is so fast
+		// A shortage later in the window can be left until it is likely. One that may come soon cannot.
+		laterMargin, soonMargin = 0.5, 2.3
+	)
+	if left < tooLate || rate*left+float64(d.Backlog) <= price/4 {
+		return false
+	}
+	return lacks(left, laterMargin) || lacks(min(left, p.Soon), soonMargin)
+}
+
+// OpensShort reports whether a region's opening may be gone before units that it asks for in the window itself could come.
+func (p *Params) OpensShort(opening float64, d Demand, period account.Period) bool {
+	const ahead = 0.7 // seconds
+	return opening < p.rate(d, period)*ahead+float64(d.Backlog)
 }
 
 // Tight reports whether a region is near enough to running out that its holder should follow every call.
