@@ -1,6 +1,6 @@
 # Queues are bounded by time, and a flood may wait least
 
-**This stands.** `front/overload` chooses the calls to refuse, before they are decoded. It protects other tenants from one tenant's flood. It misses the goal of keeping 80% of a gate's rate at five times its capacity.
+**This stands.** `front/overload` chooses the calls to refuse, before they are decoded. It protects other tenants from one tenant's flood. **When all tenants together overload a gate, it misses the goals** of keeping 80% of the rate and a p99 of 50 ms.
 
 **The problem.** A stream at twice its gate's capacity gave no answer within 500 ms, since shedding had a twentieth of the time. Envoy's calls were never shed for waiting. Nothing told one tenant from another.
 
@@ -18,8 +18,28 @@ The queue then settles at the bound of the largest sender that has to be shed, w
 
 For Envoy and SPOE the queue is the socket. Reading it all into memory would show its age, at up to half a megabyte a connection. Instead a busy reader asks the kernel how many bytes wait and when the last came.
 
+## Figures
+
+These are single runs of `lab/scenarios/overload`, with a tenth of the keys and rates fitted to an overloaded host. No answer was wrong. **All were made when shedding began after 20 to 100 ms.** It now begins after 150, or for ordinary calls beside a flood after 400, which lengthens the first waits.
+
+| | Offered | Rate kept | p99 | Unanswered |
+|---|---|---|---|---|
+| Stream, with a window of 1 MiB | 2.1 times | 77%, 78% | 237, 285 ms | 0 |
+| | 5.2 times | 61%, 74% | 1.3, 1.7 s | 6%, 23% |
+| Stream, with 8 MiB; the generator was late for 27% of calls | 2.5 times | 58% | 199 ms | 0 |
+| | 6.2 times | 48% | 2.8 s | 59% |
+| Envoy | 2.7 times | 97% | 1.3 s | 0 |
+| Envoy at c367350c, at half of those rates | 2.1 times | all | 2.8 s | 0 |
+
+Beside one tenant's flood, c367350c was late for 15% of other tenants' calls. Now none was, in two runs, with a p99 of 40 and 55 ms.
+
+**Why the goals are missed.** To keep 80% at five times, a refusal must cost a twentieth of a decision. On the stream it costs about a fifth, and for Envoy about half, since it is still read and answered.
+The lab's Envoy also queues on its own side once a connection has 1,024 calls, and a gate cannot shed what it has not been sent.
+
 ## What failed
 
-- With 70 ms in place of 80 before shedding begins, calls just behind a burst of 100 ms were shed.
+- A flood was first shed after 20 ms. That refused 323 calls of a merchant's burst of a few thousand, which was within its limit. A burst cannot be told from the start of a flood, and a refused payment is worse than a slow one.
+- With a window of 1 MiB, one stream at 1.2M calls a second had a median of 1.2 s. Its reader ran only every 10 to 20 ms, so the queue formed at the client. With 8 MiB the median was 45 ms, and counting the wait in the socket made it 37.
+- With 70 ms before ordinary calls are shed, calls just behind a burst of 100 ms were shed.
 - Looking up every credential took 16% of a flooded gate, for the cache miss. It is now done only while some tenant stands out.
 - A quiet connection's lone call was shed while others flooded the port, since it too had waited for its turn. To refuse it saved nothing, so the first call of a read is now always decided.

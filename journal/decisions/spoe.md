@@ -21,6 +21,8 @@ The host was a virtual EPYC whose other cores were overloaded, and a wake-up was
 | The filter only on calls that can have trailers | 259, 298, 306 in all | 155 + 55 | 85 + 22 | 0.4 ms |
 | **That, [paced](pacing.md)** | 251, 308 in all | **128 + 38** | **79 + 14** | 1.0 ms |
 
+At 3,500 a second, three alternate runs gave 255, 256 and 280 against c367350c's 696, 692 and 691. But the old config was past its capacity there too, and failed half of its calls.
+
 The floor is HAProxy's own share. At 2,500 a second, 73% of the gate's is the kernel and the scheduler, 8% deciding and 5% the codec.
 
 **Both libraries cost twice what a whole gate does,** before deciding anything. Each hands every frame to another goroutine, so calls cannot be decided together.

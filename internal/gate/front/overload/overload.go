@@ -26,12 +26,15 @@ const (
 	ranks
 )
 
-// patience has, for each rank, how long a call may wait, and for how long waits must have been longer before any is shed.
-var patience = [ranks]struct{ wait, standing time.Duration }{
-	flooding: {10 * time.Millisecond, 20 * time.Millisecond},
-	heavy:    {20 * time.Millisecond, 40 * time.Millisecond},
-	ordinary: {30 * time.Millisecond, 80 * time.Millisecond},
-}
+// patience is how long a call of each rank may wait.
+var patience = [ranks]time.Duration{flooding: 10 * time.Millisecond, heavy: 20 * time.Millisecond, ordinary: 30 * time.Millisecond}
+
+// For how long waits must have been too long.
+const (
+	standing     = 150 * time.Millisecond // before any call is shed: a merchant's burst looks like the start of a flood
+	behindFlood  = 400 * time.Millisecond // before an ordinary one is, beside a flood whose queue can be worked off
+	longestStood = 600 * time.Millisecond // the most that is remembered once a wait is short
+)
 
 const (
 	// longestStep is the most that the time between two of a listener's turns counts for, so that a stall is not taken for a standing queue.
@@ -66,7 +69,7 @@ type Shedder struct {
 // Begin starts a turn, whose calls have waited so long. If it returns false, the turn needs neither Sheds nor Learn.
 func (s *Shedder) Begin(waited, now time.Duration) (pressed bool) {
 	calm := s.stood[flooding] == 0
-	if calm && waited < patience[flooding].wait/2 {
+	if calm && waited < patience[flooding]/2 {
 		s.stood, s.earned = [ranks]time.Duration{}, 0
 		return false
 	}
@@ -75,15 +78,18 @@ func (s *Shedder) Begin(waited, now time.Duration) (pressed bool) {
 	if s.began = worked; calm {
 		step = min(step, longestStep)
 	}
-	for r, p := range patience {
-		if waited > p.wait {
+	s.busiest = s.Tenants.busiest.Load()
+	for r, longest := range patience {
+		if waited > longest {
 			s.stood[r] += step
 		} else {
-			s.stood[r] = max(min(s.stood[r], 2*p.standing)-step, 0) // shedding keeps waits near the bound, so one short wait does not end it
+			s.stood[r] = max(min(s.stood[r], longestStood)-step, 0) // shedding keeps waits near the bound, so one short wait does not end it
 		}
-		s.late[r] = waited > p.wait && s.stood[r] > p.standing
+		s.late[r] = waited > longest && s.stood[r] > standing
 	}
-	s.busiest = s.Tenants.busiest.Load()
+	if len(*s.busiest) > 0 && s.stood[ordinary] <= behindFlood {
+		s.late[ordinary] = false
+	}
 	return true
 }
 

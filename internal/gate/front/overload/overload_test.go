@@ -106,7 +106,7 @@ func TestFloodsAreShedBeforeOtherTenantsCalls(t *testing.T) {
 		"three tenants": {oneTenant(capacity, 9, "a", policy.Allowed), oneTenant(capacity, 9, "b", policy.Allowed), oneTenant(capacity, 9, "c", policy.Allowed)},
 	} {
 		others, victim := crowd(capacity/4), oneTenant(capacity/20, 1, "victim", policy.Allowed)
-		newQueue(10).play(time.Second, append(floods, others, victim)...)
+		newQueue(10).play(3*time.Second, append(floods, others, victim)...)
 		if others.shed+victim.shed > 0 || floods[0].shed == 0 || others.wait(0.8) > 25*time.Millisecond {
 			t.Errorf("%s: the flood lost %d calls, and others %d and %d, with a p80 of %v", name, floods[0].shed, others.shed, victim.shed, others.wait(0.8))
 		}
@@ -128,6 +128,17 @@ func TestABurstOrAStallIsNotOverload(t *testing.T) {
 	q.now += 2500 * time.Millisecond
 	if q.play(5*time.Second, calm); burst.shed+calm.shed > 0 {
 		t.Errorf("%d calls of a burst were shed, and %d around a stall", burst.shed, calm.shed)
+	}
+}
+
+func TestOneTenantsBurstIsNotAFlood(t *testing.T) {
+	q, merchant := newQueue(10), oneTenant(7*capacity, 1, "a", policy.Allowed)
+	for range 3 {
+		q.play(20*time.Millisecond, merchant)
+		q.play(time.Second, crowd(capacity/100))
+	}
+	if merchant.shed > 0 {
+		t.Errorf("%d of its calls were shed", merchant.shed)
 	}
 }
 
