@@ -13,6 +13,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/sys/procs"
 )
 
 // Each kind takes a number, and the two bytes of an address made from it.
@@ -230,4 +231,27 @@ func BenchmarkFullSize(b *testing.B) {
 	b.Run("import-10M-more", func(b *testing.B) {
 		timeUpdates(b, p, 1000, func(i int) *nodev1.Update { return &nodev1.Update{Keys: keysFrom(fullKeys+i*10_000, 10_000)} })
 	})
+}
+
+// BenchmarkSessionChurn times what a gate does for one session of the whole platform's, rebuilds of the table included.
+// Give it -benchtime 5000000x, which is one turnover of the table.
+func BenchmarkSessionChurn(b *testing.B) {
+	const each, everyMillis, life = 275, 50, 900_000
+	p, at, random := New(Sizes{Sessions: fullSessions}), int64(nowMillis), rand.NewChaCha8([32]byte{})
+	defer p.Close()
+	started := randomSessions(each, at, 1)
+	churn := func(n int, apply func(*nodev1.Update) error) {
+		for ; n > 0; n -= each {
+			at += everyMillis
+			random.Read(started.Ids)
+			for i := range started.Expiries {
+				started.Expiries[i] = at + life
+			}
+			if err := apply(&nodev1.Update{LogTime: at, Started: started}); err != nil {
+				b.Fatal(err)
+			}
+		}
+	}
+	churn(fullSessions, p.Load)
+	b.ReportMetric(float64(procs.TimeOf(func() { churn(b.N, p.Apply) }))/float64(b.N), "cpu-ns/op")
 }

@@ -384,7 +384,7 @@ func TestSessionsEndAtOnceWhenTheLogsTimeIsPutBack(t *testing.T) {
 func TestSessionsEndWithTheVersionThatPutsTheTimeBack(t *testing.T) {
 	p, look := sample(t), func() {}
 	p.sessions.Clear()
-	p.sessions = table.New(0, func(s sessionRow) bool { look(); return p.isOver(s) }) // it is asked in the midst of the update
+	p.sessions = table.New[sessionRow](0, func(expiry uint64) bool { look(); return p.isOver(expiry) }) // it is asked in the midst of the update
 	var secrets []SessionSecret
 	for range 20 {
 		secrets = append(secrets, NewSessionSecret())

@@ -47,7 +47,7 @@ func (t *Table[R]) AppendPiece(b []byte, c *Cursor[R]) ([]byte, bool) {
 	}
 	b = append(b, bytesOf(&header)...)
 	for end := min(c.slot+pieceSlots, len(s.slots)); c.slot < end; c.slot++ {
-		if at := &s.slots[c.slot]; at.row[0] != 0 && !t.dead(at.row) {
+		if at := &s.slots[c.slot]; at.row[0] != 0 && !t.dead(at.row[0]) {
 			unmarked := *at
 			unmarked.row[0] ^= marksOf(unmarked.row)
 			b = append(b, bytesOf(&unmarked)...)

@@ -50,19 +50,30 @@ func (s *shard[R]) find(hash uint64, id *ID) (at *slot[R], row R) {
 	}
 }
 
+// firstEmpty is find for an id that the shard does not have, while the shard has no readers.
+func (s *shard[R]) firstEmpty(hash uint64) *slot[R] {
+	i := s.home(hash)
+	for s.slots[i].row[0] != 0 {
+		if i++; i == len(s.slots) {
+			i = 0
+		}
+	}
+	return &s.slots[i]
+}
+
 func (s *slot[R]) publish(row R) {
 	for w := len(row) - 1; w >= 0; w-- {
 		atomic.StoreUint64(&s.row[w], row[w])
 	}
 }
 
-// all yields every row to the writer. A nil shard has none.
-func (s *shard[R]) all(yield func(ID, R) bool) {
+// all yields every slot that has a row to the writer. A nil shard has none.
+func (s *shard[R]) all(yield func(*slot[R]) bool) {
 	if s == nil {
 		return
 	}
 	for i := range s.slots {
-		if at := &s.slots[i]; at.row[0] != 0 && !yield(at.id, at.row) {
+		if at := &s.slots[i]; at.row[0] != 0 && !yield(at) {
 			return
 		}
 	}

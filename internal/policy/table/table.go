@@ -44,12 +44,12 @@ type Table[R Row] struct {
 
 	_     [64]byte // keeps the writer's fields off the readers' cache lines
 	used  [shardCount]int
-	dead  func(R) bool
+	dead  func(first uint64) bool
 	swept int
 }
 
-// New returns a table with room for about n rows. It may forget any row for which dead is true.
-func New[R Row](n int, dead func(R) bool) *Table[R] {
+// New returns a table with room for about n rows. It may forget any row of whose first word dead is true.
+func New[R Row](n int, dead func(first uint64) bool) *Table[R] {
 	t := &Table[R]{seed: [3]uint64{rand.Uint64(), rand.Uint64(), rand.Uint64() | 1}, dead: dead}
 	if n > 0 {
 		for i := range t.shards {
@@ -201,10 +201,15 @@ func (t *Table[R]) Purge() {
 }
 
 func (t *Table[R]) living(s *shard[R]) (n int) {
-	for _, row := range s.all {
-		if !t.dead(row) {
-			n++
+	if s == nil {
+		return 0
+	}
+	for i := range s.slots { // it asks even of an empty slot, since a branch that cannot be guessed would cost more
+		first := atomic.LoadUint64(&s.slots[i].row[0])
+		if t.dead(first) {
+			first = 0
 		}
+		n += int(min(first, 1))
 	}
 	return n
 }
@@ -212,10 +217,9 @@ func (t *Table[R]) living(s *shard[R]) (n int) {
 func (t *Table[R]) rebuild(i, living int) {
 	fresh := newShard[R](capacity(i, living))
 	fresh.memory.Populate() // a page that is read and then written faults twice, and the second time interrupts every thread
-	for id, row := range t.shards[i].Load().all {
-		if !t.dead(row) {
-			at, _ := fresh.find(t.hash(&id), &id)
-			*at = slot[R]{row, id}
+	for old := range t.shards[i].Load().all {
+		if !t.dead(old.row[0]) {
+			*fresh.firstEmpty(t.hash(&old.id)) = *old
 		}
 	}
 	t.replace(i, fresh, living)

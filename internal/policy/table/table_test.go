@@ -17,10 +17,10 @@ func id(n uint64) (id ID) {
 	return id
 }
 
-func never(wide) bool { return false }
+func never(uint64) bool { return false }
 
 func TestAgreesWithAMap(t *testing.T) {
-	table, twin := New(0, never), map[ID]wide{}
+	table, twin := New[wide](0, never), map[ID]wide{}
 	for range 100_000 {
 		key, row := id(rand.Uint64N(50_000)), wide{1 + rand.Uint64N(9), rand.Uint64(), rand.Uint64()}
 		if got := table.Get(key); got != twin[key] {
@@ -41,7 +41,7 @@ func TestUpdateKeepsTheOrderOfEachID(t *testing.T) {
 		key := id(i % distinct)
 		ids = append(ids, key[:]...)
 	}
-	table := New(distinct/2, never)
+	table := New[wide](distinct/2, never)
 	table.Update(ids, func(i int, old wide) wide {
 		if i%2 == 1 {
 			return wide{}
@@ -56,7 +56,7 @@ func TestUpdateKeepsTheOrderOfEachID(t *testing.T) {
 }
 
 func TestReadersNeverMissARowWhileShardsAreSwapped(t *testing.T) {
-	table := New(0, never)
+	table := New[wide](0, never)
 	var written atomic.Uint64
 	var readers sync.WaitGroup
 	const rows = 200_000
@@ -83,7 +83,7 @@ func TestReadersNeverMissARowWhileShardsAreSwapped(t *testing.T) {
 func TestMemoryFollowsTheLivingRows(t *testing.T) {
 	const living = 20_000
 	var now uint64
-	table := New(0, func(r wide) bool { return r[0]+living <= now })
+	table := New[wide](0, func(first uint64) bool { return first+living <= now })
 	for now = 1; now < 20*living; now++ {
 		table.Put(id(now), wide{now})
 		if table.Bytes() > 3*living*40 {
