@@ -102,10 +102,19 @@ func (t *Table[R]) Locate(id *ID) (Hash, prefetch.Address) {
 // ProbeLines is how many cache lines from there hold the slots among which most rows are found.
 const ProbeLines = 3
 
-// Prefetch starts to fetch an id's slot.
-func (t *Table[R]) Prefetch(id ID) {
-	_, home := t.Locate(&id)
-	prefetch.Each([]prefetch.Address{home}, ProbeLines)
+// FetchedTogether is how many ids' cache misses are made to overlap.
+const FetchedTogether = 32
+
+// Prefetch starts to fetch the slots of the first FetchedTogether of some packed ids. It is for ids that are
+// mostly new, and the way to an empty slot is longer than that to a row.
+func (t *Table[R]) Prefetch(ids []byte) {
+	const linesToEmpty = 8
+	homes := make([]prefetch.Address, 0, FetchedTogether)
+	for ; len(homes) < cap(homes) && len(ids) >= idSize; ids = ids[idSize:] {
+		_, home := t.Locate((*ID)(ids))
+		homes = append(homes, home)
+	}
+	prefetch.Each(homes, linesToEmpty)
 }
 
 // Find is Get, after Locate.
@@ -164,7 +173,7 @@ func (t *Table[R]) Update(ids []byte, change func(i int, old R) R) {
 
 // updatePart works in batches, so that the cache misses of a batch overlap.
 func (t *Table[R]) updatePart(part, parts int, ids []byte, change func(i int, old R) R) {
-	var batch [32]struct {
+	var batch [FetchedTogether]struct {
 		i    int
 		hash uint64
 	}
