@@ -18,15 +18,11 @@ type Mapping struct{ Bytes []byte }
 
 // Map returns a mapping of so many bytes.
 func Map(size int) *Mapping {
-	slack := 0 // never touched, so that the rest can begin at a huge page
-	if size >= hugePage {
-		slack = hugePage
-	}
-	bytes, err := unix.Mmap(-1, 0, size+slack, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	bytes, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
 	if err != nil {
 		panic(fmt.Sprintf("out of memory: cannot map %d bytes: %v", size, err))
 	}
-	m := &Mapping{bytes[min(toHugePage(bytes), slack):][:size:size]}
+	m := &Mapping{bytes}
 	runtime.AddCleanup(m, func(bytes []byte) { _ = unix.Munmap(bytes) }, bytes)
 	m.advise(adviseHugePages)
 	return m
