@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/grant"
@@ -265,7 +266,7 @@ func (r *row) play(merchants int, seed uint64) {
 			}
 			if o != grant.Paid {
 				if *merchantTrace {
-					fmt.Printf("%d %.3f r%d is refused in column %d\n", accounts[c.merchant], w.now.Seconds(), c.region, c.column)
+					fmt.Printf("%d %.3f r%d is refused in column %d, and the regions have %.1f\n", accounts[c.merchant], w.now.Seconds(), c.region, c.column, w.callsInHand(accounts[c.merchant]))
 				}
 				return
 			}
@@ -276,6 +277,18 @@ func (r *row) play(merchants int, seed uint64) {
 	}
 	w.runTo(w.now + time.Second)
 	r.counts = w.counts()
+}
+
+// callsInHand returns what each region's gates have of an account's open window.
+func (w *world) callsInHand(id uint32) (calls [regions]float64) {
+	terms := w.Ledger.Account(id)
+	for region, gates := range w.gates {
+		for _, g := range gates {
+			g.Holder.Answer(new(nodev1.Survey), g.Now()) // which tells the table the time
+			calls[region] += float64(g.Table.Holding(id, terms.Period.At(w.time())).Units) / float64(terms.Cost)
+		}
+	}
+	return calls
 }
 
 // playMerchants plays the rows whose names match a pattern.
