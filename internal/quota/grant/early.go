@@ -24,6 +24,8 @@ type pace struct {
 	overflow int64 // what the gate had no room for, as the window began
 	early    int64 // what it has taken from the next window
 	late     int64 // what it has set aside of this one
+	// full is set if that overflow was half of the gate's opening or more, and wasFull if the last window's was. They do not bear on the bound.
+	full, wasFull bool
 }
 
 const millisInSecond = 1000
@@ -59,8 +61,8 @@ func (t *Table) earlyUnits(a *book, b *balance, at account.Time) (units int64, n
 		return 0, nil
 	}
 	// A bucket that is kept low would gain nothing by spending early, and each of its windows would open with no units to trade.
-	wasLow := k.overflow < max(b.issued/2, lateOf(b.issued, t.lag(a)))
-	if wasLow || k.at <= k.edited || t.deal.Load().InFormat8() {
+	keptLow := !k.full && !k.wasFull
+	if keptLow || k.overflow <= lateOf(b.issued, t.lag(a)) || k.at <= k.edited || t.deal.Load().InFormat8() {
 		return 0, nil
 	}
 	if next = t.balance(a, b.number+1); next == nil {

@@ -20,9 +20,11 @@ func steadyRates(m *Market, a *account.Account) (rates [account.MaxRegions]float
 	span := burstSpan(a)
 	for i, r := range m.Regions {
 		rate := r.Demand.Steady
-		showsBurst := r.Burst.InARow > 0 && (r.Burst.Age < steadySpans*span || r.Demand.Idle > r.Burst.Age-span)
-		if r.Burst.Age > 0 && (showsBurst || !r.Demand.Established) {
-			rate = min(rate, r.Burst.Steady*decay(r.Demand.Idle/steadySpans/span))
+		switch counted := r.Burst.Steady * decay(r.Demand.Idle/steadySpans/span); {
+		case r.Burst.InARow > 0:
+			rate = min(rate, counted)
+		case !r.Demand.Established:
+			rate = counted
 		}
 		// A region's Excess would show its bursts too, so this goes by peaks that independent calls would not reach.
 		const deviations, ofClumps = 4, 6
@@ -156,4 +158,28 @@ func (m *Market) keptFromBurst(asker int) float64 {
 	const seconds, deviations = 10, 3
 	expected := float64(min(here.Demand.Steady, establishedCalls/here.Demand.Idle)) * min(m.Left, seconds)
 	return math.Round(expected + deviations*math.Sqrt(expected))
+}
+
+// LevelAtHome is Level for a region where the tenant bursts. If the calls land on any gate, their rates differ only by chance, and
+// to follow those would keep units on the move when calls need them. A bucket's would also end at gates that have no room for them.
+// So only the gates at which calls wait are sent any.
+func LevelAtHome(hands []Hand, cost int64, left float64) (uneven bool) {
+	var all, highest float32
+	for _, h := range hands {
+		all, highest = all+h.Rate, max(highest, h.Rate)
+	}
+	const nearlyAll, clearRate = 0.9, 10
+	if highest > max(nearlyAll*all, clearRate) {
+		return Level(hands, cost, left)
+	}
+	for i := range hands {
+		hands[i].Rate = 0
+	}
+	uneven = Level(hands, cost, left)
+	for i := 1; i < len(hands); i++ {
+		if h := &hands[i]; h.Need == 0 {
+			h.Target = min(h.Target, h.Has)
+		}
+	}
+	return uneven
 }
