@@ -98,6 +98,9 @@ func (p *Params) BurstStanding(m *Market, a *account.Account) (parts [account.Ma
 	var peaks [account.MaxRegions]float64
 	means, calls, clump := steadyRates(m, a)
 	calls *= Recovery(a)
+	if a.Bucket.Burst != 0 { // the last second of its refill is spent early, and so evens out few steady calls
+		clump *= Recovery(a) / max(Recovery(a)-1, 1)
+	}
 	var allPeaks, away float64
 	total, justMoved := float64(a.Most()/a.Cost), false
 	for i, r := range m.Regions {
