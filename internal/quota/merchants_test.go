@@ -173,6 +173,16 @@ var habits = []habit{
 		s.besideSteadyCalls(s.between(0.02, 0.2), []int{s.away(), s.away(), s.away(), s.away()}[s.IntN(4):]...)
 	}},
 	{"batch-amid", func(s *script, _ uint64) { s.besideSteadyCalls(0.1, s.Perm(regions)...) }},
+	{"long-batch", func(s *script, _ uint64) { // runs at up to 70% of the rate for up to 20 s, beside steady calls
+		times := s.times()
+		for i, at := range times {
+			at += time.Duration(i) * 20 * time.Second
+			for end, gap := at+seconds(s.between(2, 20)), seconds(1/s.between(0.4, 0.7)/bucket(s.product).rate()); at < end; at += gap {
+				s.calls = append(s.calls, scriptedCall{at: at, region: s.home, column: min(column(i), laterBursts)})
+			}
+		}
+		s.trickle(0.1, times[2], s.calls[len(s.calls)-1].at, s.away(), s.away())
+	}},
 	{"busy-home", func(s *script, _ uint64) { s.besideSteadyCalls(s.between(0.02, 0.3), s.home) }},
 	{"mover", func(s *script, _ uint64) {
 		moves, next := 2+s.IntN(3), s.away()

@@ -70,6 +70,9 @@ func (h *Holder) partsForBursts(s *shareView, m *tuning.Market) (parts [account.
 	if bursts|h.liveBursts(terms) != 0 {
 		parts, worthwhile = h.params.BurstStanding(m, terms)
 	}
+	for i := range parts { // a bucket is dealt in smaller pieces than calls, and it is those that the weights must round to
+		parts[i] *= float64(terms.Limit/terms.GrainBy(terms.Latest())) / float64(max(terms.Most()/terms.Cost, 1))
+	}
 	return parts, worthwhile, bursts
 }
 

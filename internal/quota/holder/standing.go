@@ -164,11 +164,6 @@ func (h *Holder) poll(s *shareView, w account.Window, place int, demand tuning.D
 
 // proposeWeights asks the log for weights that give each of the regions its part.
 func (h *Holder) proposeWeights(s *shareView, parts [account.MaxRegions]float64, bursts uint16) {
-	if bursts != 0 && s.terms.Bucket.Burst != 0 { // Weigh rounds for whole calls, and a bucket is dealt in parts of them
-		for i := range parts {
-			parts[i] *= 100
-		}
-	}
 	used := parts[:len(h.Regions())]
 	var weights account.Weights
 	for region := range weights { // a region that has no gates now gets the least of any, when it has some again

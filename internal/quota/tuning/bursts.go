@@ -38,13 +38,22 @@ type BurstFinder struct {
 	peak, base     float32 // the highest that lately has been just now, and how much of that was steady
 	ripple         float32 // the largest peak lately that was no burst
 	peakAt, roseAt Moment  // the second is when it became high enough for a burst; zero if it has not, or has been judged
+	job            job
 
-	last    Burst
-	lastAt  Moment // zero if there has been no burst
-	askedAt Moment // when Burst was first called. An earlier holder may have known of a burst just before.
-	alone   bool   // no other region is known to have had a burst since
-	rivals  bool   // or ever
+	last   Burst
+	lastAt Moment // zero if there has been no burst
+	began  Moment // when it was first used. An earlier holder may have known of a burst just before.
+	alone  bool   // no other region is known to have had a burst since
+	rivals bool   // or ever
 }
+
+// A job is a peak that has lasted too long for a burst. On a limit that recovers in seconds, it counts as one all the same if it ends within longestJob seconds.
+type job struct {
+	at         Moment // when it began; zero if there is none
+	peak, base float32
+}
+
+const longestJob = 120
 
 // burstSpan returns for how many seconds calls count as one burst. Steady calls within the limit come to an eighth of it at most in that time.
 func burstSpan(a *account.Account) float32 {
@@ -65,6 +74,7 @@ func Recovery(a *account.Account) float64 {
 // Count takes in a gate's fresh calls, as if they had come at an even pace. Gates may tell of their calls in any order.
 func (f *BurstFinder) Count(d Demand, now Moment, a *account.Account) {
 	span, at := burstSpan(a), now-Moment(min(d.Idle, freshFor)*1000)
+	f.began = cmp.Or(f.began, at)
 	lasted, later, earlier := max(d.FreshFor-d.Idle, 0), float32(0), float32(0)
 	if now.Since(at) < now.Since(f.at) || f.at == 0 {
 		later, f.at = at.Since(f.at), at
@@ -77,6 +87,9 @@ func (f *BurstFinder) Count(d Demand, now Moment, a *account.Account) {
 	f.lately, f.ever = counted(f.lately, span), counted(f.ever, steadySpans*span)
 
 	if f.Rising() && f.at.Since(f.roseAt) > longestBurst*span && f.lately-f.base > (f.peak-f.base)/2 { // the steady rate has risen
+		if f.lately-f.base >= largeClump && Recovery(a) <= float64(account.ShortPeriod) && !Extended(a.Period) {
+			f.job = job{f.roseAt, f.lately, f.base}
+		}
 		f.roseAt, f.ever, f.peak = 0, f.lately*steadySpans, 0
 	}
 	rising := f.Rising()
@@ -120,10 +133,12 @@ func (f *BurstFinder) Judge(d Demand, now Moment, a *account.Account) bool {
 	if a.Period == 1 { // the middle rate of a longer window falls too slowly
 		rate = max(rate, d.Mid)
 	}
-	if f.roseAt == 0 || now.Since(f.peakAt) < subsidesIn || rate*span-f.base > calls/3 {
+	if j := f.job; j.at != 0 && now.Since(j.at) < longestJob && rate*span-j.base < (j.peak-j.base)/5 {
+		f.peak, f.base, f.peakAt = j.peak, j.base, f.at
+	} else if f.roseAt == 0 || now.Since(f.peakAt) < subsidesIn || rate*span-f.base > calls/3 {
 		return false
 	}
-	f.roseAt = 0
+	f.roseAt, f.job = 0, job{}
 	f.remember(a)
 	return true
 }
@@ -170,11 +185,13 @@ func (f *BurstFinder) Hear(b Burst, now Moment, a *account.Account) {
 // Burst returns what to tell other regions.
 func (f *BurstFinder) Burst(now Moment, a *account.Account) Burst {
 	b := f.last
-	b.Steady = f.steady() / burstSpan(a)
+	f.began = cmp.Or(f.began, now)
+	span := burstSpan(a)
+	observed := max(1-decay(now.Since(f.began)/span/steadySpans), 0.3) // the part of steadySpans, or enough that a few calls are not a high rate
+	b.Steady = f.steady() / span / observed
 	if f.lastAt == 0 {
 		b.Calls = f.ripple
 	}
-	f.askedAt = cmp.Or(f.askedAt, now)
-	b.Age = max(now.Since(cmp.Or(f.lastAt, f.askedAt)), 0.01)
+	b.Age = max(now.Since(cmp.Or(f.lastAt, f.began)), 0.01)
 	return b
 }

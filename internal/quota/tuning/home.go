@@ -86,6 +86,8 @@ func NoteBurst(m *Market, a *account.Account) bool {
 // These are normal deviates of the chance that a window's unit is used, as score returns for steady calls.
 const (
 	seenBurst      = -1.7 // by a burst no larger than the region has had
+	likelyBurst    = -2.0 // by one that comes to burstPart of the limit, with the steady calls
+	strayCall      = -2.4 // by a first call in any other region
 	largerBurst    = -2.6 // by one of up to burstPart of the limit
 	returningBurst = -3.2 // by one in a region that the tenant has just left
 	anyBurst       = -3.7
@@ -116,13 +118,8 @@ func (p *Params) BurstStanding(m *Market, a *account.Account) (parts [account.Ma
 	}
 	for i, r := range m.Regions {
 		means[i] = max(means[i]*Recovery(a), min(p.StandingFloor*calls, away), 1e-3)
-		switch {
-		case r.Declared:
+		if parts[i] = math.Floor(total * account.AwayPart); r.Declared {
 			parts[i] = math.Ceil(total * burstPart)
-		case a.Bucket.Burst != 0: // parts of a call add up
-			parts[i] = total * account.AwayPart
-		default:
-			parts[i] = max(math.Floor(total*account.AwayPart), leastPart(total, len(m.Regions)))
 		}
 	}
 	divide(parts[:len(m.Regions)], total, func(i int, n float64) float64 {
@@ -130,12 +127,16 @@ func (p *Params) BurstStanding(m *Market, a *account.Account) (parts [account.Ma
 		switch {
 		case !m.Regions[i].Bursts && Extended(m.Period) && n > UsualPart*total: // it has time to ask for more
 			return math.Inf(-1)
+		case !m.Regions[i].Bursts && n <= 1 && a.Bucket.Burst == 0:
+			return max(steady, strayCall)
 		case !m.Regions[i].Bursts && justMoved && n <= float64(m.Regions[i].Burst.Calls):
 			return max(steady, returningBurst-n/total)
 		case !m.Regions[i].Bursts:
 			return steady
 		case n <= peaks[i]+means[i]:
 			return max(steady, seenBurst-n/ofBursts/10)
+		case n <= burstPart*ofBursts-away:
+			return max(steady, likelyBurst-n/ofBursts/10)
 		case n <= burstPart*ofBursts:
 			return max(steady, largerBurst-n/ofBursts/10)
 		}
@@ -145,21 +146,26 @@ func (p *Params) BurstStanding(m *Market, a *account.Account) (parts [account.Ma
 	for i, r := range m.Regions {
 		gain += shortfall(r.Has, means[i], clump) - shortfall(parts[i], means[i], clump)
 	}
-	return parts, gain > p.StandingGain*calls+p.StandingNoise*math.Sqrt((calls+1)*clump) || here.Bursts && parts[m.Here] > 1.05*here.Has+1
+	own := means[m.Here]
+	return parts, gain > p.StandingGain*own+p.StandingNoise*math.Sqrt((own+1)*clump) || here.Bursts && parts[m.Here] > 1.05*here.Has+1
 }
 
 // keptForBurst is the least that a unit of a window of seconds is worth at a home, where a burst may come at any time.
 const keptForBurst = 0.1
 
-// keptFromBurst returns how many calls a region with steady ones keeps, when it is asked for units where the tenant bursts.
-// A burst's rate makes it seem to need everything, though it will most likely end within what it has.
-func (m *Market) keptFromBurst(asker int) float64 {
-	here, theirs := m.Regions[m.Here], m.Regions[asker]
-	if here.Bursts || !theirs.Bursts || theirs.Demand.Backlog > 0 && Extended(m.Period) {
+// keptBesideHome returns how many calls' worth a region keeps for its steady calls, whoever asks, if the tenant bursts elsewhere. Its share
+// is only just enough. A burst's rate makes it seem to need everything, though it will most likely end within what its own region has.
+func (m *Market) keptBesideHome(region, asker int) float64 {
+	d := &m.Regions[region].Demand
+	willRetry := m.Regions[asker].Demand.Backlog > 0 && Extended(m.Period)
+	if !m.Bursts || m.Regions[region].Bursts || willRetry {
 		return 0
 	}
 	const seconds, deviations = 10, 3
-	expected := float64(min(here.Demand.Steady, establishedCalls/here.Demand.Idle)) * min(m.Left, seconds)
+	expected := float64(min(d.Steady, establishedCalls/d.Idle)) * min(m.Left, seconds)
+	if Extended(m.Period) && d.Idle < freshFor {
+		expected = max(expected, 0.5) // a low rate is soon taken to have stopped
+	}
 	return math.Round(expected + deviations*math.Sqrt(expected))
 }
 

@@ -16,6 +16,7 @@ type Market struct {
 	Limit   float64 // in calls
 	Routine bool    // see Routine
 	Calm    bool    // no other region has needed units lately
+	Bursts  bool    // the tenant bursts in some region
 
 	Here    int // the holder's own place in Regions
 	Regions []RegionView
@@ -253,7 +254,9 @@ func (p *Params) bid(m *Market, step, price float64) (wants [account.MaxRegions]
 	}
 	// For each region, gains has the calls that all its steps so far would save, and costs what a unit of its next step is worth to it.
 	var gains, costs [account.MaxRegions]float64
-	next := func(i int) float64 { return min(step, math.Floor(m.outlooks[i].has-wants[i]+0.5)) }
+	next := func(i int) float64 {
+		return min(step, math.Floor(m.outlooks[i].has-m.keptBesideHome(i, m.Here)-wants[i]+0.5))
+	}
 	quote := func(i int) {
 		costs[i] = math.Inf(1)
 		if i != m.Here && !m.Regions[i].Busy && next(i) >= 1 {
@@ -300,7 +303,7 @@ func (p *Params) Gift(m *Market, asker int, want float64) float64 {
 	if p.moved(m, asker) {
 		want = mine // the asker cannot know yet how much it will need
 	}
-	low, high := 0.0, math.Floor(min(want, mine-m.keptFromBurst(asker), max(m.mostHeld()-theirs, 0)))
+	low, high := 0.0, math.Floor(min(want, mine-m.keptBesideHome(m.Here, asker), max(m.mostHeld()-theirs, 0)))
 	const mostHalvings = 64 // above 2^52 a float64 cannot count by ones, and the two ends might never meet
 	for i := 0; i < mostHalvings && low < high; i++ {
 		n := math.Ceil((low + high) / 2)
