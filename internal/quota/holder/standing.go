@@ -88,7 +88,12 @@ func (h *Holder) considerWeights(s *shareView) {
 	const longIdle = 60 // seconds
 	changeUnderWay := !terms.Latest().Sealed() || s.proposedAt != 0 && now-s.proposedAt < proposeEvery
 	mayBeBurst := s.bursts.Rising() && !s.hadBurst && (terms.Latest().Bursts != 0 || tuning.Extended(terms.Period) || terms.SlowBucket() || demand.Idle > 0.25) // so its rate says nothing
-	if changeUnderWay || mayBeBurst || h.followDeclaredHome(s) || demand.Idle > longIdle && !s.hadBurst || h.anyArriving() {
+	standsIn := terms.Latest().Bursts != 0 && h.Roster().Holder(h.Me().Region, terms.Shard) != h.Me()                                                           // so it knows nothing of earlier bursts
+	if changeUnderWay || mayBeBurst || standsIn {
+		s.hadBurst = s.hadBurst && !standsIn
+		return
+	}
+	if h.followDeclaredHome(s) || demand.Idle > longIdle && !s.hadBurst || h.anyArriving() {
 		return
 	}
 

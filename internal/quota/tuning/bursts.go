@@ -125,17 +125,23 @@ func (f *BurstFinder) Rising() bool { return f.roseAt != 0 }
 func (f *BurstFinder) Judge(d Demand, now Moment, a *account.Account) bool {
 	const subsidesIn = 0.6 // seconds
 	span, calls := burstSpan(a), f.peak-f.base
-	// A gate whose rate was established may not tell that it has stopped until its next review.
-	if now.Since(f.peakAt) > 2*float32(ReviewEvery.Seconds()) {
-		f.roseAt = 0
-	}
 	rate := d.Fast
 	if a.Period == 1 { // the middle rate of a longer window falls too slowly
 		rate = max(rate, d.Mid)
 	}
-	if j := f.job; j.at != 0 && now.Since(j.at) < longestJob && rate*span-j.base < (j.peak-j.base)/5 {
+	// A gate whose rate was established may not tell that it has stopped until its next review.
+	overdue := now.Since(f.peakAt) > 2*float32(ReviewEvery.Seconds())
+	beyondRate := Extended(a.Period) && calls > 2*leastBurst(a)
+	switch j := f.job; {
+	case j.at != 0 && now.Since(j.at) < longestJob && rate*span-j.base < (j.peak-j.base)/5:
 		f.peak, f.base, f.peakAt = j.peak, j.base, f.at
-	} else if f.roseAt == 0 || now.Since(f.peakAt) < subsidesIn || rate*span-f.base > calls/3 {
+	case !f.Rising() || now.Since(f.peakAt) < subsidesIn:
+		return false
+	case rate*span-f.base <= calls/3, overdue && beyondRate:
+	case overdue:
+		f.roseAt = 0
+		return false
+	default:
 		return false
 	}
 	f.roseAt, f.job = 0, job{}

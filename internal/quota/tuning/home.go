@@ -20,15 +20,19 @@ func steadyRates(m *Market, a *account.Account) (rates [account.MaxRegions]float
 	span := burstSpan(a)
 	for i, r := range m.Regions {
 		rate := r.Demand.Steady
-		switch counted := r.Burst.Steady * decay(r.Demand.Idle/steadySpans/span); {
+		counted := r.Burst.Steady * decay(r.Demand.Idle/steadySpans/span)
+		switch {
 		case r.Burst.InARow > 0:
 			rate = min(rate, counted)
 		case !r.Demand.Established:
 			rate = counted
 		}
 		// A region's Excess would show its bursts too, so this goes by peaks that independent calls would not reach.
-		const deviations, ofClumps = 4, 6
-		if calls := r.Burst.Calls; calls > strayCalls+deviations*sqrt(rate*span) && calls < largeClump && r.Demand.Idle < freshFor && (r.Burst.InARow == 0 || calls < clumpSpans*span*rate) {
+		const deviations, ofClumps = 4.5, 6
+		calls := r.Burst.Calls
+		beyondChance := calls > strayCalls+deviations*sqrt(max(rate, counted)*span)
+		ordinary := calls < largeClump && (r.Burst.InARow == 0 || calls < clumpSpans*span*rate)
+		if beyondChance && ordinary && r.Demand.Idle < freshFor {
 			clump = ofClumps
 		}
 		rates[i], sum = float64(rate), sum+float64(rate)
@@ -54,7 +58,9 @@ func BurstsMatter(m *Market, a *account.Account) bool {
 func NoteBurst(m *Market, a *account.Account) bool {
 	here := &m.Regions[m.Here]
 	mine, span := here.Burst, burstSpan(a)
-	isPart := func(b Burst) bool { return b.InARow > 0 && b.Age < mine.Age+span+1 }
+	isPart := func(b Burst) bool {
+		return b.InARow > 0 && b.Age < mine.Age+span+1 && (b == mine || b.Calls > 3*b.Steady*span)
+	}
 	previous := Burst{Age: Forever, InARow: settledAfter} // the tenant's last burst elsewhere
 	var calls, ripple float32
 	rates, steady, _ := steadyRates(m, a)
