@@ -26,6 +26,8 @@ const (
 	deviationsOfClumps = 16
 	// largeClump is more calls than one page makes.
 	largeClump = 24
+	// judgedWithin is how many seconds a peak has to subside. A gate may not tell that its calls have stopped until its next review.
+	judgedWithin = 10
 	// strayCalls are not even a part of a burst.
 	strayCalls = 2
 )
@@ -104,7 +106,7 @@ func (f *BurstFinder) Count(d Demand, now Moment, a *account.Account) {
 		return
 	}
 	f.base = f.steady()
-	if f.peak-f.base >= leastBurst(a)+f.byChance() {
+	if f.peak-f.base >= leastBurst(a)+f.byChance() && now.Since(f.at) < judgedWithin { // a gate may tell of the last calls of a burst long after
 		f.roseAt = f.at
 	}
 }
@@ -129,8 +131,7 @@ func (f *BurstFinder) Judge(d Demand, now Moment, a *account.Account) bool {
 	if a.Period == 1 { // the middle rate of a longer window falls too slowly
 		rate = max(rate, d.Mid)
 	}
-	// A gate whose rate was established may not tell that it has stopped until its next review.
-	overdue := now.Since(f.peakAt) > 2*float32(ReviewEvery.Seconds())
+	overdue := now.Since(f.peakAt) > judgedWithin
 	beyondRate := Extended(a.Period) && calls > 2*leastBurst(a)
 	switch j := f.job; {
 	case j.at != 0 && now.Since(j.at) < longestJob && rate*span-j.base < (j.peak-j.base)/5:

@@ -31,7 +31,7 @@ func steadyRates(m *Market, a *account.Account) (rates [account.MaxRegions]float
 		const deviations, ofClumps = 4.5, 6
 		calls := r.Burst.Calls
 		beyondChance := calls > strayCalls+deviations*sqrt(max(rate, counted)*span)
-		ordinary := calls < largeClump && (r.Burst.InARow == 0 || calls < clumpSpans*span*rate)
+		ordinary := calls < largeClump && (r.Burst.InARow == 0 || calls < clumpSpans*span*rate && r.Burst.Age < freshFor/4)
 		if beyondChance && ordinary && r.Demand.Idle < freshFor {
 			clump = ofClumps
 		}
