@@ -111,6 +111,11 @@ var Bugs = []Bug{
 		Edits: []Edit{{"internal/quota/grant/table.go", "edited.Take(terms)", "_ = terms"}},
 	},
 	{
+		Name: "refund-an-early-refill", Promise: verify.Bounded, Scenario: "sold",
+		About: "what a full bucket spends early is added to its next second, and not taken from it",
+		Edits: []Edit{{"internal/quota/grant/early.go", "next.units -= units", "next.units += 2 * units"}},
+	},
+	{
 		Name: "overfill-a-bucket", Promise: verify.Bounded, Scenario: "sold",
 		About: "a gate carries over twice its room of a token bucket",
 		Edits: []Edit{{"internal/quota/grant/bucket.go", "room := t.room(a, opening)", "room := 2 * t.room(a, opening)"}},
