@@ -81,3 +81,36 @@ func TestAReopeningMakesUpForWhatALoweringHoldsBack(t *testing.T) {
 		})
 	}
 }
+
+// The broker hears of the lowering, and dies before it has recorded the marks of a dead gate.
+func TestALoweringIsNotSettledWhileAGateMayHaveSpentMore(t *testing.T) {
+	eachLowering(t, func(t *testing.T, w *world, edit func(int64)) {
+		w.spendUnheard(200)
+		w.named("west/gate-0").kill()
+		w.stalledUntil = 0
+		w.after(1500*time.Millisecond, w.named("west/keeper").kill)
+		edit(500)
+		w.startKeeper("west/keeper")
+		w.startGate("west/gate-0")
+		w.run(10 * time.Second)
+		lost := w.Ledger.Long().Account(1).Lost(day.At(w.now())) // with what the region was sent meanwhile
+		w.spendInTheEast(t, min(200+500-lost, 500))
+	})
+}
+
+// One broker lacks the marks of a dead gate as the limit is lowered, and the next records its loss.
+func TestALoweringIsNotSettledWhileMarksAreMissing(t *testing.T) {
+	eachLowering(t, func(t *testing.T, w *world, edit func(int64)) {
+		w.startGate("west/gate-1")
+		w.run(time.Second)
+		w.spendUnheard(200)
+		w.killWest()
+		w.startKeeper("west/keeper")
+		w.run(10 * time.Second)
+		edit(500)
+		w.named("west/keeper").kill()
+		w.startKeeper("west/keeper")
+		w.startGate("west/gate-0")
+		w.spendInTheEast(t, 500)
+	})
+}
