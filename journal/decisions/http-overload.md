@@ -38,7 +38,11 @@ A later run of the proxy, on a busier host, kept 40 to 61% with a p99 of 75 to 1
 
 That a flood costs another tenant nothing, and that all is answered within a second of its end, is shown only on a model listener, by `TestAFloodCostsLittleAndOnlyItsOwnCalls`.
 
-A queue that is in the caller, behind a small pool, no gate can see. `overload/http.yaml` has such a queue, and times each call from when it was due.
+A queue that is in the caller, behind a small pool, no gate can see. `overload/http.yaml` has such a queue, and times each call from when it was due. **It fails,** for c367350c too: at a scale of 0.35, decisions had a p99 of 5 s.
+That host paused for 5 to 13% of each run. The new gate also shed 11% of calls in the seconds after each peak, while the generator's queue emptied.
+
+**On one core this costs decisions.** There c367350c never noticed its queue, and shed nothing. With 1,500 connections it decided 34,800 a second with a median of 43 ms. The new gate decides 25,000 to 27,600, with 33 ms.
+Refusals explain a tenth, and the profile shows no single cause for the rest.
 
 ## What failed
 

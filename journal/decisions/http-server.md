@@ -142,7 +142,19 @@ One run at full size of `make compare SCALE=1 FLAGS='--rate 350000'`, with saved
 The tail is mended, and the ratio is not. Keepers fell from 2.89 cores to 2.24, but nginx and the floor got as much cheaper, with the machine or the generator. The gates'
 5.78 cores are nginx's. So to match it at this rate, the log, the sessions and the escrow of five regions would have to be free.
 
-Before that work:
+**Again with no pacing, and a cheaper decision. The bar of 1.0 is still missed.** These are single runs of `compare --scale 0.02 --rate 7.5e6 --duration 10s`, which is 150,000 calls a second,
+on 11 cores of a very busy virtual Xeon. Tollgate's median was 36 to 300 ms, so they compare only CPU.
+
+| Cores | The floor | nginx | Gates | Keepers | Ratio |
+|---|---|---|---|---|---|
+| c367350c | 2.48 | 3.62 | 4.08 | 1.47 | 0.66 |
+| 49ae2d2c | 2.54 | 3.48 | 4.17 | 1.11 | 0.66 |
+| With later work on other parts, and another seed | 2.70 | 3.54 | 3.98 | 1.09 | 0.70 |
+
+In the second, writes took 1.9 cores, reads and polls 0.55, reading and spelling HTTP 0.56, and deciding 0.52. The keepers and the gates' upkeep took about 1.7, which is twice the room between the floor and nginx.
+A parser that cost nothing would make the ratio 0.74, so we left it alone.
+
+Before the work on the keepers' time:
 
 | At a hundredth of the data, 100,000 a second, eight busy shared cores | Decisions a CPU-second |
 |---|---|
