@@ -56,7 +56,10 @@ So the asker's keeper now sends the request straight to the other brokers, whose
 So a burst of the whole limit over several regions can still lose its last few calls. With at most 90%, each kind of limit passed 99.99%.
 
 On real processes that were short of CPU, hours and days still got only 87 and 93%. Thousands of calls kept the broker's answer past its 80 ms, and all then got 503.
-A call that is already waiting now stays held through that.
+A call that is already waiting now stays held through that. The stream also shed part of a burst of thousands as a flood, until shedding was made to wait 150 ms.
+
+After both, we played 320 newcomers' bursts of up to the whole limit on real processes: eight kinds of limit from a second to a day, to one region and to all five.
+Every call passed, in one run with 2 gates a region and one with 12. An earlier run had lost 10 calls of one burst to all regions, on a window of ten minutes.
 
 ## The edge
 
@@ -73,8 +76,11 @@ These are simulated, with two gates a region. Each cell has the percentage allow
 | 150% of 100 a second | 99.98; 0 | 99.96; 4.5 | 99.98; 0 |
 | 150% of 1,000 a second | 100; 0 | 100; 4.5 | 100; 0 |
 
+On real processes, `plans` at a hundredth of its size held 201 of 820,258 calls at an edge, and allowed 200 of those. That is 0.025%, or a quarter of what p99.9 allows.
+Jobs with a declared home that start on the second, or on every tenth, got 100%.
+
 ## Refusals with room
 
 `share_empty` alone would keep an alert firing, since a tenant that is over a limit by the second mostly gets that. A gate leaves out a refusal if it knows the window to be too full, or if the tenant's steady calls alone take that gate's part.
-In the simulated `plans`, gates counted 419 refusals where a central counter allowed 341 more calls. Of tenants at 150% of their limits, they wrongly counted 4% of `share_empty` at 1,000 a second, 5% at 100, and 38% at 25.
+In the simulated `plans`, gates counted 419 refusals where a central counter allowed 341 more calls. On real processes they counted 1,129 of 1,144 `share_empty`. Of tenants at 150% of their limits, they wrongly counted 4% of `share_empty` at 1,000 a second, 5% at 100, and 38% at 25.
 An exact count would need every gate's spending of every second in one place.
