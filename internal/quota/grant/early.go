@@ -16,7 +16,7 @@ import "github.com/tollgate/tollgate/internal/quota/account"
 // The smallest bursts make K negative. Nothing is then carried over, and the refill must lag by -K/r of a second, which is at most 2d:
 //
 //  3. The lag comes off f. While that leaves f negative, a gate sets aside that part of all the units that it has had
-//     of the window, less what overflowed. They are late, and it neither spends them nor gives them away.
+//     of the window, less what overflowed and has not been spent early. They are late, and it neither spends them nor gives them away.
 //  4. Units that were spent early cannot be late. So none are spent early, unless as much overflowed as would have been late.
 
 // A pace is how far a gate is ahead of a bucket's refill in the open window, or behind it.
@@ -80,7 +80,7 @@ func (t *Table) keepPace(a *book, b *balance, at account.Time, want int64) {
 		t.open(a, b)
 	}
 	if b.number == k.at && (k.late > 0 || t.maxCarry(a) < 0) {
-		late := min(max(-t.allowance(a, b, at), 0), k.late+max(b.units, 0))
+		late := min(max(k.early-t.allowance(a, b, at), 0), k.late+max(b.units, 0))
 		b.units, k.late = b.units+k.late-late, late
 	}
 	if b.units >= want {

@@ -67,6 +67,7 @@ var rules = []rule{
 	{"and each unit of that is spent early once", "grant/early.go", "next.issued) - k.early", "next.issued)"},
 	{"a shallow bucket sets aside what is late", "grant/early.go", "k.late > 0 || t.maxCarry(a) < 0", "false"},
 	{"even of the units that it was sent", "grant/early.go", "b.units+b.spent+k.late-k.early", "b.issued"},
+	{"and even if its overflow has been spent early", "grant/early.go", "k.early-t.allowance", "-t.allowance"},
 	{"a surplus pays for the whole bucket's refill", "grant/bucket.go", "level-a.terms.Limit", "level"},
 	{"a lot pays for the seats of a roster with no gates", "grant/bucket.go", "units-idle*price", "units"},
 	{"and pays so little only for such a roster", "ledger/bucket.go", "len(r.Gates) == 0", "true"},
