@@ -38,6 +38,7 @@ Each page opens with its decision and whether that still stands.
 | [shadow-rules](shadow-rules.md) | Rules that are counted and not enforced |
 | [jwts](jwts.md) | JWTs are verified once, aside, and tested against the policy at every call |
 | [flat-policy](flat-policy.md) | Tenants and rules outside the heap, and half the time for a decision |
+| [flat-passes](flat-passes.md) | One path from a read's bytes to the answers' bytes, and why there is no second |
 | [gate-failover](gate-failover.md) | Changing keeper without going stale |
 | [opentelemetry](opentelemetry.md) | Spans that an unsampled call does not pay for |
 | [hostile-peers](hostile-peers.md) | A forged message may spoil quota, and may not stop a gate |
