@@ -22,6 +22,9 @@ func AwaitFirstBytes(net.Listener) {}
 // HungUp cannot tell on this system.
 func HungUp(net.Conn) bool { return false }
 
+// WasReset cannot tell on this system.
+func WasReset(net.Conn) bool { return false }
+
 // Waited cannot tell on this system.
 func Waited(net.Conn) bool { return false }
 

@@ -26,12 +26,22 @@ func StageOf(c net.Conn) (stage Stage) {
 }
 
 // HungUp reports whether the peer has closed or reset the connection, even if what it sent first is still unread. It looks under wrappers too.
-func HungUp(c net.Conn) (gone bool) {
+func HungUp(c net.Conn) bool {
+	state := stateOf(c)
+	return state == unix.BPF_TCP_CLOSE_WAIT || state == unix.BPF_TCP_CLOSE
+}
+
+// WasReset reports whether a connection has ended both ways, though this side has not closed it.
+func WasReset(c net.Conn) bool { return stateOf(c) == unix.BPF_TCP_CLOSE }
+
+// stateOf returns TCP's state, or zero.
+func stateOf(c net.Conn) (state uint8) {
 	control(c, func(fd int) {
-		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
-		gone = err == nil && (info.State == unix.BPF_TCP_CLOSE_WAIT || info.State == unix.BPF_TCP_CLOSE)
+		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			state = info.State
+		}
 	})
-	return gone
+	return state
 }
 
 // Untouched reports whether a connection is open, and its peer has sent nothing that is still unread.

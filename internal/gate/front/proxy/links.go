@@ -30,6 +30,8 @@ const (
 	waryFor = 10 * time.Second
 	// keptFor is how long a link waits for another call with a body.
 	keptFor = 90 * time.Second
+	// resetWithin is about how long an upstream that has closed a link gets to reject the call that crossed its close.
+	resetWithin = time.Second
 )
 
 // links are the fast path's connections to the upstream.
@@ -201,7 +203,20 @@ func (l *link) hasUnread() bool {
 }
 
 // missed reports whether the upstream had closed a link before any of a call reached it, given the error that came in place
-// of an answer. The packet that closes a connection acknowledges all that had come by then. A reset shows nothing.
+// of an answer. The packet that closes a connection acknowledges all that had come by then. A reset alone shows nothing.
+// But one must follow, or the upstream may have closed only its own half, and still be reading.
 func (l *link) missed(size int, err error) bool {
-	return !l.idleSince.IsZero() && err == io.EOF && socket.Unacknowledged(l.socket) >= size
+	if l.idleSince.IsZero() || err != io.EOF {
+		return false
+	}
+	for pause := 100 * time.Microsecond; pause < resetWithin; pause *= 2 {
+		reset := socket.WasReset(l.socket) // first, since nothing is acknowledged after it
+		if socket.Unacknowledged(l.socket) < size {
+			return false
+		} else if reset {
+			return true
+		}
+		time.Sleep(pause)
+	}
+	return false
 }

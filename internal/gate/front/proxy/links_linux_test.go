@@ -157,3 +157,62 @@ func TestAHeldCallHoldsUpNoOtherAndIsDroppedIfItsCallerGoes(t *testing.T) {
 		await(func() bool { return len(s.callers) == 1 })
 	})
 }
+
+// Some servers end an idle connection by closing only their own half, and still serve what comes on the other.
+func TestACallIsNotRepeatedToAnAPIThatOnlyStoppedWriting(t *testing.T) {
+	var runs atomic.Int32
+	var latest atomic.Pointer[net.TCPConn]
+	s := newSite(t, false, func(w http.ResponseWriter, r *http.Request) {
+		c, buffered, _ := http.NewResponseController(w).Hijack()
+		defer c.Close()
+		latest.Store(c.(*net.TCPConn))
+		for err := error(nil); err == nil; r, err = http.ReadRequest(buffered.Reader) {
+			if r.URL.Path == "/pay" {
+				runs.Add(1)
+			}
+			io.WriteString(c, "HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n")
+		}
+	})
+	c := s.dial()
+	l := s.warmLink(c)
+	s.links.mu.Lock()
+	l.Conn = beforeWrite{l.Conn, func() {
+		for latest.Load().CloseWrite(); !socket.HungUp(l.socket); {
+			time.Sleep(time.Millisecond)
+		}
+	}}
+	s.links.mu.Unlock()
+	if status, _ := c.ask("POST /pay HTTP/1.1\r\nHost: g\r\n\r\n"); status != http.StatusBadGateway || runs.Load() > 1 {
+		t.Errorf("the call ran %d times, and got %d", runs.Load(), status)
+	}
+}
+
+// An API that reads no body with a GET takes it for another call, and answers that too. So does one seem to that gives a 103 a body.
+func TestNoCallGetsASecondAnswerToAnother(t *testing.T) {
+	const first, second = "HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n", "HTTP/1.1 200 OK\r\nContent-Length: 6\r\n\r\nsecond"
+	eachWay(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/" {
+			return
+		}
+		io.Copy(io.Discard, r.Body)
+		c, buffered, _ := http.NewResponseController(w).Hijack()
+		defer c.Close()
+		if r.URL.Path == "/hints" {
+			fmt.Fprintf(c, "HTTP/1.1 103 X\r\nContent-Length: %d\r\n\r\n", len(first))
+		}
+		io.WriteString(c, first)
+		http.ReadRequest(buffered.Reader)
+		io.WriteString(c, second)
+	}, func(s *site) {
+		c := s.dial()
+		for _, text := range []string{"GET /body HTTP/1.1\r\nHost: g\r\nContent-Length: 1\r\n\r\nx", get("/hints")} {
+			if status, _ := c.ask(text); status == http.StatusEarlyHints {
+				c.ask("")
+			}
+			if status, body := c.ask(get("/")); status != http.StatusOK || body != "" {
+				s.Errorf("after %q, a call got %d %q", text, status, body)
+			}
+			s.warmLink(c)
+		}
+	})
+}

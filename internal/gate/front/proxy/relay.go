@@ -39,11 +39,13 @@ type relay struct {
 	headOnly bool      // the method is HEAD
 	last     bool      // on its connection
 	begun    bool      // the upstream's final head has been read, so a failure can only be told by hanging up
+	muddled  bool      // the upstream may not agree where the call or its answer ends, so the link is not used again
 }
 
 // pass sends an allowed call to the upstream, and its answer to the caller. If it fails, the caller's connection is spoilt.
 func (r *relay) pass() error {
 	p, hasBody := r.caller.server.Proxy, len(r.parsed.Body) > 0
+	r.muddled = hasBody && !expectsBody(view(r.parsed.Method))
 	p.spell(r.exchange)
 	err := errMissed
 	if l := p.links.take(hasBody); l != nil {
@@ -92,7 +94,7 @@ func (r *relay) passOver(l *link, hasBody bool) error {
 			err = errMissed
 		}
 		links.lose(l)
-	case err != nil || r.response.Last:
+	case err != nil || r.response.Last || r.muddled:
 		l.socket.Close()
 	default:
 		links.put(l)
@@ -152,6 +154,7 @@ func (r *relay) readStock(l *link) (*http.Response, error) {
 			adopt(&r.response, answer)
 			return answer, nil
 		}
+		r.muddled = r.muddled || omitsBody(answer)
 		maps.DeleteFunc(answer.Header, func(name string, _ []string) bool { return isFraming(name) })
 		r.out.status(answer.StatusCode)
 		if err := r.endWith(answer.Header); err != nil {
@@ -160,11 +163,15 @@ func (r *relay) readStock(l *link) (*http.Response, error) {
 	}
 }
 
+// omitsBody reports whether an answer speaks of a body that it may not have.
+func omitsBody(answer *http.Response) bool {
+	speaksOfBody := answer.TransferEncoding != nil || strings.Trim(answer.Header.Get("Content-Length"), "0") != ""
+	return speaksOfBody && answer.Body == http.NoBody
+}
+
 // adopt copies a head that net/http has read, but for the headers that its Connection names.
 func adopt(head *http1.ResponseHead, answer *http.Response) {
-	*head = http1.ResponseHead{Status: answer.StatusCode, Length: answer.ContentLength, Last: answer.Close, Headers: head.Headers[:0]}
-	speaksOfBody := answer.TransferEncoding != nil || strings.Trim(answer.Header.Get("Content-Length"), "0") != ""
-	head.Last = head.Last || answer.Body == http.NoBody && speaksOfBody
+	*head = http1.ResponseHead{Status: answer.StatusCode, Length: answer.ContentLength, Last: answer.Close || omitsBody(answer), Headers: head.Headers[:0]}
 	for name, values := range answer.Header {
 		if httpguts.ValidHeaderFieldName(name) && !httpguts.HeaderValuesContainsToken(answer.Header["Connection"], name) {
 			for _, value := range values {

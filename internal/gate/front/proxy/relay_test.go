@@ -231,3 +231,27 @@ func TestAShutdownAnswersWhatHasBegun(t *testing.T) {
 		}
 	})
 }
+
+func TestAnAnswerThatIsCutAtAnyByteNeverLooksWhole(t *testing.T) {
+	answers := map[string]string{
+		"/sized":   "HTTP/1.1 200 OK\r\nContent-Length: 5\r\n\r\nwhole",
+		"/chunked": "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nwh\r\n3\r\nole\r\n0\r\n\r\n",
+	}
+	s := newSite(t, false, func(w http.ResponseWriter, r *http.Request) {
+		c, _, _ := http.NewResponseController(w).Hijack()
+		defer c.Close()
+		cut, _ := strconv.Atoi(r.URL.RawQuery)
+		io.WriteString(c, answers[r.URL.Path][:cut])
+	})
+	for path, text := range answers {
+		for cut := range len(text) {
+			c := s.dial()
+			io.WriteString(c, get(fmt.Sprint(path, "?", cut)))
+			answer, err := http.ReadResponse(c.in, nil)
+			s.must(err)
+			if body, err := io.ReadAll(answer.Body); err == nil && answer.StatusCode != http.StatusBadGateway {
+				t.Errorf("%q became %d %q", text[:cut], answer.StatusCode, body)
+			}
+		}
+	}
+}
