@@ -6,6 +6,7 @@
 // And a refusal costs nearly as much as a decision, since most of either is the write. To refuse all of the excess at
 // once would leave no time for deciding. But a connection asks nothing more until it is answered. So refusals get
 // a small share of the time and any that is spare, and the excess waits for those, out of the way (refusals.go).
+// Even so, shedding costs decisions. So a call is spared unless its refusal buys something (Sheds).
 //
 // journal/decisions/http-overload.md has the figures.
 package backlog
@@ -28,13 +29,19 @@ const (
 	// it may wait longer by leeway, which is as long as anybody may.
 	aloneAfter = time.Second
 	leeway     = 20 * time.Millisecond
+
+	// longestWait is how long a call may queue if shedding it would only shorten the wait of others like it.
+	longestWait = 250 * time.Millisecond
+	// A queue may be one burst until so many of its calls have been decided. It has ended once it has been gone for goneFor.
+	largestBurst = 10_000
+	goneFor      = 500 * time.Millisecond
 )
 
 // A Backlog is shared by all of a listener's goroutines.
 //
 //	pressed := b.Pressed()
 //	for each call:
-//		if pressed && b.Sheds(key) { b.Defer(send the refusal); continue }
+//		if pressed && b.Sheds(key, pipelined) { b.Defer(send the refusal); continue }
 //		decide it
 //		if pressed { b.Decided(key, verdict) }
 type Backlog struct {
@@ -48,6 +55,9 @@ type Backlog struct {
 	heeded  bool          // what its latest Begin returned
 	tenant  string        // of the latest decision
 	company time.Duration // when that last changed
+	alone   bool          // that is aloneAfter ago
+	waited  time.Duration // by the latest turn's calls
+	decided int           // since the queue began
 	refusals
 }
 
@@ -71,11 +81,14 @@ func (b *Backlog) Pressed() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	now := b.now()
-	if waited >= noticeable {
+	if now-b.queued > goneFor {
+		b.decided = 0
+	}
+	if b.waited = waited; waited >= noticeable {
 		b.queued = now
 	}
 	counted := waited
-	if now-b.company >= aloneAfter {
+	if b.alone = now-b.company >= aloneAfter; b.alone {
 		counted -= leeway
 	}
 	b.heeded = b.shedder.Begin(counted, now)
@@ -84,16 +97,22 @@ func (b *Backlog) Pressed() bool {
 	return pressed
 }
 
-// Sheds reports whether to refuse a call.
-func (b *Backlog) Sheds(key []byte) bool {
+// Sheds reports whether to refuse a call. It is pipelined if its connection has more behind it, which a refusal holds back too.
+func (b *Backlog) Sheds(key []byte, pipelined bool) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.heeded && b.shedder.Sheds(key)
+	if !b.heeded || !b.shedder.Sheds(key) {
+		return false
+	}
+	delaysOthers := !b.alone && b.shedder.IsBusy(key)
+	worthIt := delaysOthers || b.waited > longestWait
+	return pipelined || worthIt && b.decided >= largestBurst
 }
 
 // Decided notes a call that was not shed. It may send a refusal.
 func (b *Backlog) Decided(key []byte, v *policy.Verdict) {
 	b.mu.Lock()
+	b.decided++
 	b.shedder.Learn(key, v)
 	if v.Tenant != b.tenant {
 		if b.tenant != "" {

@@ -1,6 +1,7 @@
 package backlog
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -68,7 +69,7 @@ func serve(connections map[string]int) (got map[string]*tally, recovery time.Dur
 		}
 		time.Sleep(reading)
 		pressed := b.Pressed()
-		if pressed && b.Sheds([]byte(c.tenant)) {
+		if pressed && b.Sheds([]byte(c.tenant), false) {
 			b.Defer(func() { due <- c })
 			continue
 		}
@@ -96,10 +97,56 @@ func TestAFloodCostsLittleAndOnlyItsOwnCalls(t *testing.T) {
 	})
 }
 
+// A pool of connections bounds the queue by itself, and to shed from it would only leave fewer calls decided.
+func TestAQueueIsShedOnlyIfItIsVeryLong(t *testing.T) {
+	for _, c := range []struct {
+		tenants, each int
+		sheds         bool
+	}{{1, 1500, false}, {1500, 1, false}, {100, 80, true}} {
+		synctest.Test(t, func(t *testing.T) {
+			connections, refusals := map[string]int{}, 0
+			for i := range c.tenants {
+				connections[fmt.Sprint(i)] = c.each
+			}
+			got, _ := serve(connections)
+			for _, tally := range got {
+				refusals += tally.refusals
+			}
+			if refusals > 0 != c.sheds {
+				t.Errorf("%+v had %d refusals", c, refusals)
+			}
+		})
+	}
+}
+
+func TestBurstsOfThousandsAreNotShedHoweverSlowTheListener(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := New(2)
+		for burst := range 3 {
+			b.Mark()
+			for i := range 8000 {
+				v := policy.Verdict{Reason: policy.Allowed}
+				if v.Tenant = "merchant"; i%20 == 0 {
+					v.Tenant = "another"
+				}
+				if time.Sleep(100 * time.Microsecond); !b.Pressed() {
+					continue
+				} else if b.Sheds([]byte(v.Tenant), false) {
+					t.Fatalf("call %d of burst %d was shed", i, burst)
+				}
+				b.Decided([]byte(v.Tenant), &v)
+			}
+			b.Arrived()
+			b.Clear()
+			time.Sleep(time.Second)
+		}
+	})
+}
+
 func TestAStallIsNoOverload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := New(1)
-		sheds := func() bool { return b.Pressed() && b.Sheds(nil) }
+		sheds := func() bool { return b.Pressed() && b.Sheds(nil, true) }
 		b.Mark()
 		if time.Sleep(500 * time.Millisecond); sheds() {
 			t.Error("a call was shed after a stall")
@@ -132,7 +179,7 @@ func TestATenantThatIsAloneWaitsAsLongAsAnybody(t *testing.T) {
 			time.Sleep(wait)
 			b.Arrived()
 			for range 100 {
-				if b.Pressed() && b.Sheds(nil) {
+				if b.Pressed() && b.Sheds(nil, true) {
 					t.Fatalf("a call was shed after %v", wait)
 				}
 				b.Decided(nil, &v)

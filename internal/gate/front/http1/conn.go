@@ -102,6 +102,7 @@ func (d *scratch) next() bool {
 	}
 	r.Fault, r.last = err, r.last || err != nil
 	d.rest, d.answered, c.invited = rest, true, false
+	d.Pipelined = len(rest) > 0
 	if !c.heard.Load() && err == nil {
 		c.heard.Store(true)
 	}

@@ -12,6 +12,8 @@ type Exchange struct {
 	Response Response
 	// Backlog is the server's, and says which requests to refuse when it is past its capacity.
 	Backlog *backlog.Backlog
+	// Pipelined says that more of its connection has been read than this request.
+	Pipelined bool
 	// Wait is set by a handler that cannot answer at once, to a function that will, and that may
 	// block. Later requests on the connection wait for it.
 	Wait func()

@@ -59,6 +59,7 @@ type Shedder struct {
 	RefusalsPerDecision int
 
 	began    time.Duration        // the last turn under pressure, on the listener's workClock
+	lastTurn time.Duration        // the same, on the real clock
 	stood    [ranks]time.Duration // for how long waits have been too long
 	late     [ranks]bool          // this turn's calls are to be shed
 	busiest  *busiest             // as this turn began
@@ -78,8 +79,11 @@ func (s *Shedder) Begin(waited, now time.Duration) (pressed bool) {
 	if s.began = worked; calm {
 		step = min(step, longestStep)
 	}
-	s.busiest = s.Tenants.busiest.Load()
+	// The workClock leaves out a silence as it does a stall. But no call has waited through a silence.
+	silence := max(now-s.lastTurn-step-max(waited, 0), 0)
+	s.lastTurn, s.busiest = now, s.Tenants.busiest.Load()
 	for r, longest := range patience {
+		s.stood[r] = max(s.stood[r]-silence, 0)
 		if waited > longest {
 			s.stood[r] += step
 		} else {
@@ -100,10 +104,7 @@ func (s *Shedder) Sheds(credential []byte) bool {
 		s.unranked = rand.IntN(2*sampleEvery - 1) // a fixed stride could keep missing a tenant
 		s.Tenants.sample(s.Tenants.of(credential))
 	}
-	r, price := ordinary, s.RefusalsPerDecision
-	if len(*s.busiest) > 0 { // to look a credential up can cost a cache miss
-		r = s.busiest.rankOf(s.Tenants.of(credential))
-	}
+	r, price := s.rankOf(credential), s.RefusalsPerDecision
 	if r != ordinary {
 		price *= keptForOrdinary
 	}
@@ -113,6 +114,18 @@ func (s *Shedder) Sheds(credential []byte) bool {
 	}
 	s.earned = max(s.earned-s.RefusalsPerDecision, 0)
 	return false
+}
+
+// IsBusy reports whether a call's tenant sends a large part of all calls.
+func (s *Shedder) IsBusy(credential []byte) bool {
+	return s.rankOf(credential) != ordinary
+}
+
+func (s *Shedder) rankOf(credential []byte) rank {
+	if len(*s.busiest) == 0 { // to look a credential up can cost a cache miss
+		return ordinary
+	}
+	return s.busiest.rankOf(s.Tenants.of(credential))
 }
 
 // Learn notes whose credential a call that was decided had.

@@ -142,6 +142,17 @@ func TestOneTenantsBurstIsNotAFlood(t *testing.T) {
 	}
 }
 
+func TestBurstsWithSilenceBetweenThemDoNotAddUp(t *testing.T) {
+	q, merchant := newQueue(10), oneTenant(5*capacity, 1, "a", policy.Allowed)
+	for range 4 {
+		q.play(20*time.Millisecond, merchant)
+		q.arrived += time.Second
+	}
+	if merchant.shed > 0 {
+		t.Errorf("%d of its calls were shed", merchant.shed)
+	}
+}
+
 func TestManyQueuesThatTakeTurnsAreNotTakenForStalled(t *testing.T) {
 	const turn = 4 * time.Millisecond
 	queues, now := slices.Repeat([]Shedder{{Tenants: NewTenants(), RefusalsPerDecision: 3}}, 64), time.Duration(0)

@@ -11,7 +11,7 @@ import (
 
 // A Port bounds what the callers of a proxy can take of the gate.
 //
-// A connection is a stranger's until a key is allowed on it, and again once it shows a key that is no good.
+// A connection is a stranger's until a key is allowed on it or lacks only units, and again once it shows a key that is no good.
 // Strangers' connections are in a limiter, and the others count as their tenant's.
 type Port struct {
 	takeTurn  func()

@@ -27,6 +27,7 @@ import (
 	"github.com/tollgate/tollgate/internal/gate/front/http1"
 	"github.com/tollgate/tollgate/internal/gate/front/request"
 	"github.com/tollgate/tollgate/internal/policy"
+	"github.com/tollgate/tollgate/internal/sys/clock"
 )
 
 const (
@@ -43,9 +44,17 @@ const (
 	noAnswer = "The call was allowed, but the upstream did not answer."
 )
 
+// A Decider is a gate.
+type Decider interface {
+	Now() clock.Instant
+	Check(*gate.Call, clock.Instant, *gate.Answer) (done bool)
+	Wait(*gate.Call, *gate.Answer)
+	Refuse(policy.Reason, error, *gate.Answer)
+}
+
 // A Proxy passes allowed calls to an upstream, and refuses the rest. A Server brings it the calls.
 type Proxy struct {
-	gate      request.Decider
+	gate      Decider
 	backlog   *backlog.Backlog
 	trust     request.Trust
 	upstream  *url.URL
@@ -56,7 +65,7 @@ type Proxy struct {
 }
 
 // New returns a proxy for an upstream, whose URL has no path.
-func New(g request.Decider, trust request.Trust, upstream *url.URL, log *slog.Logger) *Proxy {
+func New(g Decider, trust request.Trust, upstream *url.URL, log *slog.Logger) *Proxy {
 	trust.Facts = false
 	return &Proxy{
 		gate: g, backlog: backlog.New(2), // a call queues, and then its answer does
@@ -100,7 +109,7 @@ func (p *Proxy) admit(c *conn, x *exchange) bool {
 	}
 	x.request.Direct(x.method, x.host, x.target, x.peer)
 	x.request.Preflight = x.request.Preflight && x.bare
-	p.decide(&x.request, &x.answer)
+	p.decide(c, &x.request, &x.answer)
 	x.answer.Public(&x.public)
 	allowed := x.public.Reason == batch.Allowed
 	if allowed && len(x.public.Tenant) > 0 && !x.answer.IsAnonymous() { // a call that is allowed with no key is still a stranger's
@@ -114,16 +123,24 @@ func (p *Proxy) admit(c *conn, x *exchange) bool {
 }
 
 // decide has the gate decide a call, unless it has no time to.
-func (p *Proxy) decide(r *request.Request, a *gate.Answer) {
+func (p *Proxy) decide(c *conn, r *request.Request, a *gate.Answer) {
 	pressed := p.backlog.Pressed()
-	if pressed && p.backlog.Sheds(r.Key) {
+	if pressed && p.backlog.Sheds(r.Key, false) {
 		due := make(chan struct{})
 		p.backlog.Defer(func() { close(due) })
 		<-due
 		p.gate.Refuse(policy.Overloaded, nil, a)
 		return
 	}
-	r.Decide(p.gate, a)
+	if r.Fault != nil {
+		p.gate.Refuse(policy.BadRequest, r.Fault, a)
+	} else if !p.gate.Check(&r.Call, p.gate.Now(), a) {
+		// A held burst can have more connections than strangers may.
+		if lacksOnlyUnits := a.Reason == policy.Allowed; lacksOnlyUnits && !a.IsAnonymous() {
+			c.trust([]byte(a.Tenant))
+		}
+		p.gate.Wait(&r.Call, a)
+	}
 	if pressed {
 		p.backlog.Decided(r.Key, &a.Verdict)
 	}

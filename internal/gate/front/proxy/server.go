@@ -15,6 +15,10 @@ import (
 	"github.com/tollgate/tollgate/internal/gate/front/backlog"
 )
 
+// acceptsPerTurn is well under the number of strangers' connections that a port keeps. The rest of a burst
+// waits in the kernel, where it cannot push out those that are in line to show their keys.
+const acceptsPerTurn = 128
+
 // A Server serves a proxy's listener.
 type Server struct {
 	*Proxy
@@ -45,7 +49,10 @@ func (s *Server) Serve(l net.Listener) (err error) {
 	s.listener = l
 	s.mu.Unlock()
 	go s.lender.serve()
-	for !s.stopping.Load() {
+	for accepts := 1; !s.stopping.Load(); accepts++ {
+		if accepts%acceptsPerTurn == 0 {
+			s.port.takeTurn()
+		}
 		socket, err := l.Accept()
 		if err == nil {
 			s.start(socket)

@@ -17,6 +17,7 @@ import (
 	"github.com/tollgate/tollgate/internal/gate"
 	"github.com/tollgate/tollgate/internal/gate/front/request"
 	"github.com/tollgate/tollgate/internal/policy"
+	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/sys/socket"
 )
 
@@ -41,17 +42,21 @@ type lenientGate struct {
 	hold    chan struct{} // a call to /held sends on it, and then waits for it
 }
 
-func (g *lenientGate) Decide(c *gate.Call, a *gate.Answer) {
+func (*lenientGate) Now() clock.Instant { return clock.Instant{} }
+
+func (g *lenientGate) Wait(*gate.Call, *gate.Answer) {
+	g.hold <- struct{}{}
+	<-g.hold
+}
+
+func (g *lenientGate) Check(c *gate.Call, _ clock.Instant, a *gate.Answer) bool {
 	g.decided.Add(1)
-	if string(c.URI) == "/held" {
-		g.hold <- struct{}{}
-		<-g.hold
-	}
 	*a = gate.Answer{}
 	a.Reason, a.Tenant = policy.Allowed, "acme"
 	if strings.HasPrefix(string(c.URI), "/refused") {
 		a.Reason = policy.BadRequest
 	}
+	return string(c.URI) != "/held"
 }
 
 func (*lenientGate) Refuse(reason policy.Reason, _ error, a *gate.Answer) {

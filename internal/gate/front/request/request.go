@@ -223,21 +223,6 @@ func (r *Request) Direct(method, host, uri, peer []byte) {
 	}
 }
 
-// A Decider is a gate.
-type Decider interface {
-	Decide(*gate.Call, *gate.Answer)
-	Refuse(policy.Reason, error, *gate.Answer)
-}
-
-// Decide has g decide the call, waiting if need be, or refuse it if it has a fault.
-func (r *Request) Decide(g Decider, a *gate.Answer) {
-	if r.Fault != nil {
-		g.Refuse(policy.BadRequest, r.Fault, a)
-		return
-	}
-	g.Decide(&r.Call, a)
-}
-
 func (r *Request) require(ok bool, fault error) {
 	if !ok && r.Fault == nil {
 		r.Fault = fault
