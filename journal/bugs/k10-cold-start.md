@@ -52,6 +52,9 @@ It would also delay the end of a cut behind a proxy that swallows bytes, so we l
   `TestAGateCanUseASparesProofOfAVersionThatItsOwnKeeperHasApplied` shows that, and is expected to fail. A gate could pass on the spare's word, for its own feed alone. To see the most that this could gain, we had keepers send without waiting.
   The 450 ms were gone, and two runs still had 15,721 and 41,951 `stale` answers. So we did not build it.
 
+Keepers have since become [about 40% cheaper](../decisions/log-beat.md) under sessions, and [append less often when starved](../decisions/session-window.md#starved-keepers). We have not shown that this ends it:
+in our one try, on a machine that was overloaded, neither that build nor c367350c had started its 50 nodes within 150 s.
+
 We keep the fixes that cost this, since the bugs that they end were wrong answers and lost data.
 
 ## The feed and the heartbeat waited for quota

@@ -134,7 +134,29 @@ A run passes only if every keeper answers repeats after the last repair, and the
 In the second row the logs show a leader. The lab takes only one that also has a proof under 2 s old, and its message now says so.
 
 **What is left.** The third row had under 2.7 cores for a cluster that takes 3.7 with its lab. We did not see what held the descriptors, or whether those keepers would have recovered with more cores.
-Nothing bounds how many handshakes a node begins at once as it dials again, which is what we would try next.
 
-**Four seeds of the simulation miss their bar.** Of 20,000 fresh seeds, from 70000000, all passed but four of the plot `retries`: 70003233, 70010403, 70014468 and 70018803. In each a revocation that was sent just after the flood took
-11 or 12 s, against 10. The log was not stuck. In the one that we read, the keeper was still applying 445 committed entries. We left the bar alone and tried no fix. `TestARevocationIsSavedSoonAfterAnyFloodOfRetries` is expected to fail on them.
+We saw it again with one such cluster on three shared cores. For four minutes after the last repair, about 560 lanes timed out on every handshake, which is some 350 hellos a second, and the lab ran out of descriptors.
+So we let a lane wait longer for a handshake, the longer it had been down (9e317a51, reverted). With ordinary keepers held to 5% of a core, links came back within 25 s of a cut with or without it.
+Under the race detector, both builds lost their links again when the repeats began. The machine was too busy to tell more, and the wait would delay a healed region behind a proxy, so we took it back.
+We did not bound the handshakes that are under way, since a few silent peers would then hold every place.
+
+## A keeper that was cut off never caught up
+
+**Fixed, in format 9.** In four seeds of the plot `retries` (70003233, 70010403, 70014468 and 70018803), a revocation just after the flood took 11 or 12 s, against a bar of 10.
+
+**Cause.** The window kept every state fully busy. A keeper that had been cut off was no quicker than the others, so it stayed behind them by the sum of its cuts, which was 5 to 6 s in each seed. It cannot answer until it has applied.
+
+**Fix** (`replica/outbox.go`). A clogged outbox rests for 750 ms after each full window. A revocation does not rest, and goes ahead of proposals that were never sent, unless they have waited for 4 s.
+
+| 30 other seeds: revocations that took over | 3 s | 5 s | Of about |
+|---|---|---|---|
+| Before | 99 | 19 | 395 |
+| The window closes as soon as most voters are 1 s behind | 159 | 51 | 372 |
+| Revocations go ahead | 133 | 20 | 363 |
+| Both | 155 | 29 | 351 |
+| Both, and the rest. It deposed 25 leaders. | 14 | 2 | 345 |
+| **Revocations go ahead, and the rest** | 20 | 0 | 370 |
+
+So our first two guesses were wrong by themselves. **The cost** is that a log which is clogged with ordinary changes is idle for about a third of the time. A flood of revocations gets no rest.
+
+**Tests.** Those seeds pass, though they now play differently. `TestACloggedOutboxRestsButNotForUrgentProposals` and `TestUrgentProposalsOvertakeOnlyThoseThatWereNeverSent` hold the rules.

@@ -22,6 +22,8 @@ Each page opens with its decision and whether that still stands.
 | [booking](booking.md) | No edit may stall its readers, and what a tenant's token can add |
 | [joining](joining.md) | Snapshots that arrive in time, and in fewer bytes |
 | [keepers-waking](keepers-waking.md) | Fewer wake-ups, and one thread until a keeper is busy |
+| [log-beat](log-beat.md) | Sessions every 50 ms, and revocations at once |
+| [churn](churn.md) | Keeping sessions and changes from rewriting 40M keys |
 | [operator](operator.md) | A command and a console that say no more than is known |
 | [audit-trail](audit-trail.md) | An audit trail that holds every change, and imports that finish |
 | [why-and-undo](why-and-undo.md) | Ids that describe a refusal, and the past of the policy |

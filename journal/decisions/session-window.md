@@ -32,6 +32,22 @@ An earlier study saw 17 s in the first row, on slower cores. The last row misses
 | That, and 100 ms between rounds under strain | 5.9 s. Not kept. |
 | The round trip, or the slowest keeper's lag, as the signal | Not built. A slow link, or one sick keeper, would refuse sessions everywhere. |
 
+## Starved keepers
+
+On a slower machine the window was not enough. There a keeper's fixed costs alone were over a fifth of a core, and the worst seconds came when the store flushed. Two rules were added:
+
+- While most voters are over 100 ms behind, the leader leaves up to 100 ms between appends, even for revocations (`replica/gather.go`).
+- While they are strained, flushes and compactions write 512 KiB a second, unless too much is waiting (`store/pace.go`).
+
+| `overload/keepers.yaml`, one run each | A revocation's p99 | The slowest | Sessions saved |
+|---|---|---|---|
+| e50cd542 | 2.57 s | 3.7 s | 432,000 |
+| With [haste](log-beat.md) and [fingerprints](churn.md), twice | 2.54 s, 2.34 s | 2.9 s, 2.4 s | 423,000, 466,000 |
+| And fewer appends | 1.69 s | 1.9 s | 445,000 |
+| And slow flushes | 1.56 s | 1.8 s | 335,000 |
+
+The last run was also being profiled. In the second of the flush, revocations took 2.0 s on average, then 1.5, and then 0.6. We had expected that appending a revocation at once would mend this, and it changed nothing.
+
 ## What is left
 
 A batch is shed whole, with the ends of sessions in it, and with no regard to tenants. A keeper that is slower than most is not protected, and its gates move to another as they did before.

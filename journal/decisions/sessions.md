@@ -21,7 +21,7 @@ A call with an action has no method or path. A gate from before this change ther
 
 Over HTTP a handler can now leave a request open and finish it from another goroutine (`Exchange.Later`). What remains there is the kernel's read and write for each request.
 
-A gate sends a batch every 20 ms at most, where it sent one every 10. That halves the entries that every keeper and gate must apply, and a session's p99 went from 305 to
+A gate then sent a batch every 20 ms at most, in place of every 10, and [now does every 50](log-beat.md). That halves the entries that every keeper and gate must apply, and a session's p99 went from 305 to
 313 ms. At 40 ms we estimate 15 µs less for each session. But that p99 has been 386 ms on separate machines, against a bar of 400.
 
 ## What it costs now
