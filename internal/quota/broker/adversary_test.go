@@ -38,11 +38,12 @@ func TestNoHistoryOverspendsOrStrands(t *testing.T) { playHistories(t, *historie
 // TestNoHistoryWithoutFaultsPassesALoweredLimit plays histories of nothing but calls and edits. From 5 s after a lowering,
 // no call may take its window above the new limit.
 func TestNoHistoryWithoutFaultsPassesALoweredLimit(t *testing.T) {
-	playHistories(t, *histories, playLowerings)
+	withEachFormat(t, func(t *testing.T, newWorld worldMaker) { playHistories(t, *histories, newWorld.playLowerings) })
 }
 
-func playLowerings(t quotasim.Tester, seed uint64, tell func(string)) {
+func (newWorld worldMaker) playLowerings(t quotasim.Tester, seed uint64, tell func(string)) {
 	a := &adversary{world: newWorld(t, seed, day, []int{2, 3, 5, 5}[seed%4], 1+int(seed/4%2)), tell: tell}
+	a.faultless = true
 	limit, cost := one[int64](a, 300, 1000, 2500, 20000, 1_000_000), one[int64](a, 1, 1, largestCost)
 	a.putPlan(1, terms{limit: limit, cost: cost})
 	a.join(0, 1)

@@ -99,6 +99,8 @@ type windowState struct {
 	giving int64
 	// toReport is what the log must know the region to have spent, before it may hear that a lowering is settled (settling.go).
 	toReport int64
+	// stated is set only in format 8 (format8.go).
+	stated *statement
 
 	// The rest has no bearing on the bound.
 
@@ -112,6 +114,8 @@ type windowState struct {
 type position struct {
 	spender     uint32
 	spent, mark int64
+	// limit is the account's limit when the spender last reported. Only format 8 needs it.
+	limit int64
 	// promised is the part of the mark that was granted to calls which were waiting. It has most likely been spent by now.
 	promised int64
 	// held is the calls that the spender was holding when it last reported, at heldAt.

@@ -201,6 +201,7 @@ func (b *Broker) finalUse(a *long.Account, w account.Window, missing bool) *node
 			use.InHand += p.mark - p.spent
 		}
 	}
+	b.nameHeld(use, a, ws)
 	return use
 }
 

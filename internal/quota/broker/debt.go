@@ -151,6 +151,9 @@ func (b *Broker) followEdit(a *long.Account, now clock.Instant) {
 		v := b.viewOf(a, w, ws)
 		b.settle(a, w, ws, v, now)
 		b.awaitReport(a, w, ws, now)
+		if v.unheard {
+			b.enqueue(routine, a, ws, now)
+		}
 		b.queueRaise(a, w, ws, v, now)
 		if a.Share(w, b.region).Moved > 0 {
 			b.enqueue(afterRequest, a, ws, now) // what it was sent may now be most of the limit

@@ -220,19 +220,21 @@ func TestOnlyTheLastBrokerToHearAGateCanCloseIt(t *testing.T) {
 	w.named("west/gate-0").spends(50)
 }
 
-func TestADeadGatesSeatCountsInFullAgainstALowerLimit(t *testing.T) {
-	for _, after := range []time.Duration{0, time.Second, 3 * time.Second, 3100 * time.Millisecond, 10 * time.Second} {
-		w := newWorld(t, 1, day, 5, 2)
-		w.put(0, terms{limit: 1_000_000})
-		w.run(time.Second)
-		w.gates[0].allows(1)
-		w.run(5 * time.Second) // every gate takes a seat of 500
-		w.named("west/gate-0").kill()
-		w.run(after)
-		w.put(0, terms{limit: 900})
-		w.run(10 * time.Second)
-		w.gates[0].spends(399)
-	}
+func TestADeadGatesSeatCountsAgainstALowerLimitOnlyInFormat9(t *testing.T) {
+	withEachFormat(t, func(t *testing.T, newWorld worldMaker) {
+		for _, after := range []time.Duration{0, time.Second, 3 * time.Second, 3100 * time.Millisecond, 10 * time.Second} {
+			w := newWorld(t, 1, day, 5, 2)
+			w.put(0, terms{limit: 1_000_000})
+			w.run(time.Second)
+			w.gates[0].allows(1)
+			w.run(5 * time.Second) // every gate takes a seat of 500
+			w.named("west/gate-0").kill()
+			w.run(after)
+			w.put(0, terms{limit: byFormat[int64](w, 400, 900)})
+			w.run(10 * time.Second)
+			w.gates[0].spends(399)
+		}
+	})
 }
 
 func TestAGateCannotReportForAnother(t *testing.T) {

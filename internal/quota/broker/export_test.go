@@ -3,6 +3,7 @@ package broker
 import (
 	"slices"
 
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 )
@@ -68,3 +69,10 @@ func (n *Node) AddFootprint(f map[string]int) {
 
 func (s *Spender) Number() uint32  { return s.number }
 func (s *Spender) HasUrgent() bool { return len(s.urgent) > 0 }
+
+// IsStatingLimit reports whether a command is on its way in which the broker says that it lends under some limit.
+func (n *Node) IsStatingLimit(limit int64) bool {
+	return slices.ContainsFunc(n.broker.inFlight, func(c sentCommand) bool {
+		return slices.ContainsFunc(c.changes, func(c *nodev1.ShareChange) bool { return c.LendsUnder == limit })
+	})
+}

@@ -19,6 +19,8 @@ type judge struct {
 	// The windows that start by restoredAt, or soon after, were closed in the entry restoredIn.
 	restoredAt account.Time
 	restoredIn int
+	// faultless is set if no node is lost, cut off or slow. A lowering must then hold exactly in format 8 too.
+	faultless bool
 	// lossless is set if no gate ends. No loss then excuses limit_reached, since every gate comes back.
 	lossless bool
 	// judgesGrants is set if no window is opened afresh. A lowering must then hold in a window with grants too, but for those.
@@ -61,7 +63,7 @@ type allowance struct {
 	tenantWindow
 	from        account.Time
 	most, spent int64
-	exact       bool // no call may take the window above most, whatever has failed; format 8 does not promise that
+	exact       bool // no call may take the window above most
 }
 
 // A harm is what has befallen a gate, and so what its region may lose by it.
@@ -151,7 +153,7 @@ func (w *world) noteEdit(old, next *policy) {
 	}
 	for tenant, l := range next.limits {
 		if l.account != 0 && (l.limit < old.limits[tenant].limit || old.limits[tenant].account == 0) {
-			w.afterLowering = append(w.afterLowering, &allowance{tenantWindow{tenant, w.period.At(w.now())}, w.now().Add(5 * time.Second), l.limit, 0, !w.inFormat8})
+			w.afterLowering = append(w.afterLowering, &allowance{tenantWindow{tenant, w.period.At(w.now())}, w.now().Add(5 * time.Second), l.limit, 0, w.faultless || !w.inFormat8})
 		}
 	}
 }

@@ -170,52 +170,57 @@ func TestAPlansNewCostDealsTheWindowsAfterTheTenantsNextCall(t *testing.T) {
 
 // The region had been sent over half of the old limit.
 func TestALoweringAfterAPowerLossLeavesWhatTheUsualRegionDidNotHold(t *testing.T) {
-	w := newWorld(t, 1, day, 5, 1)
-	w.put(0, terms{limit: 1000})
-	w.run(time.Second)
-	w.named("west/gate-0").allows(12)
-	w.run(15 * time.Second)
-	w.killRegion("west")
-	w.put(0, terms{limit: 800})
-	w.run(5 * time.Second)
-	if got := w.named("east/gate-0").spendAll(0); got < 800-570 {
-		t.Errorf("the tenant got %d of 800, though the region held at most 570\n%s", got, w.describe(0))
-	}
+	inEachFormat(t, func(t *testing.T, w *world) {
+		w.put(0, terms{limit: 1000})
+		w.run(time.Second)
+		w.named("west/gate-0").allows(12)
+		w.run(15 * time.Second)
+		w.killRegion("west")
+		w.put(0, terms{limit: byFormat[int64](w, 100, 800)})
+		w.run(5 * time.Second)
+		if got := w.named("east/gate-0").spendAll(0); got < byFormat(w, 88*43/100, 800-heldByWest) {
+			t.Errorf("the tenant got only %d calls\n%s", got, w.describe(0))
+		}
+	})
 }
 
 // The log records the loss only after the lowering.
 func TestALoweringWhileTheUsualRegionIsDownLeavesWhatThatDidNotHold(t *testing.T) {
-	w := newWorld(t, 1, day, 5, 1)
-	w.put(0, terms{limit: 1000})
-	w.run(time.Second)
-	w.named("west/gate-0").allows(12)
-	w.run(15 * time.Second)
-	w.named("west/gate-0").kill()
-	w.named("west/keeper").kill()
-	w.run(10 * time.Second)
-	w.put(0, terms{limit: 800})
-	w.run(5 * time.Second)
-	w.startKeeper("west/keeper")
-	w.startGate("west/gate-0")
-	w.run(10 * time.Second)
-	if got := w.named("east/gate-0").spendAll(0); got < 800-570 {
-		t.Errorf("the tenant got %d of 800, though the region held at most 570\n%s", got, w.describe(0))
-	}
+	inEachFormat(t, func(t *testing.T, w *world) {
+		w.put(0, terms{limit: 1000})
+		w.run(time.Second)
+		w.named("west/gate-0").allows(12)
+		w.run(15 * time.Second)
+		w.named("west/gate-0").kill()
+		w.named("west/keeper").kill()
+		w.run(10 * time.Second)
+		w.put(0, terms{limit: byFormat[int64](w, 100, 800)})
+		w.run(5 * time.Second)
+		w.startKeeper("west/keeper")
+		w.startGate("west/gate-0")
+		w.run(10 * time.Second)
+		if got := w.named("east/gate-0").spendAll(0); got < byFormat(w, 88*43/100, 800-heldByWest) {
+			t.Errorf("the tenant got only %d calls\n%s", got, w.describe(0))
+		}
+	})
 }
 
 func TestABrokerThatHearsOfALoweringAfterItsGateReportsWhatWasSpent(t *testing.T) {
-	w := newWorld(t, 1, day, 3, 1)
-	w.put(0, terms{limit: 1_000_000})
-	w.run(time.Second)
-	for range 30 { // the log hears of a large limit's calls only after a minute
-		w.named("west/gate-0").allows(100)
-		w.run(200 * time.Millisecond)
-	}
-	w.run(20 * time.Second)
-	w.named("west/keeper").deafUntil = w.mono + 300*time.Millisecond
-	w.put(0, terms{limit: 1900})
-	w.run(5 * time.Second)
-	w.named("east/gate-0").spends(0)
+	withEachFormat(t, func(t *testing.T, newWorld worldMaker) {
+		w := newWorld(t, 1, day, 3, 1)
+		w.faultless = true
+		w.put(0, terms{limit: 1_000_000})
+		w.run(time.Second)
+		for range 30 { // the log hears of a large limit's calls only after a minute
+			w.named("west/gate-0").allows(100)
+			w.run(200 * time.Millisecond)
+		}
+		w.run(20 * time.Second)
+		w.named("west/keeper").deafUntil = w.mono + 300*time.Millisecond
+		w.put(0, terms{limit: 1900})
+		w.run(5 * time.Second)
+		w.named("east/gate-0").spends(0)
+	})
 }
 
 func TestAShadowLimitCountsTheCallsOfAGateThatStopsBeforeTheLogListsIt(t *testing.T) {
@@ -255,287 +260,303 @@ func TestRegionsHoldBackTheirPartsOfADebtThatCannotBePaid(t *testing.T) {
 // TestNoHistoryOverspendsALossThatWasSpread has regions lose power just after they have spent what they were sent,
 // between lowerings, raises and moves to a plan that once had a higher limit.
 func TestNoHistoryOverspendsALossThatWasSpread(t *testing.T) {
-	playHistories(t, max(*histories/6, 1), func(t quotasim.Tester, seed uint64, tell func(string)) {
-		a := &adversary{world: newWorld(t, seed, day, []int{2, 3, 5}[seed%3], 1), tell: tell, down: map[string]bool{}}
-		highest := one[int64](a, 100, 1000)
-		a.putPlan(1, terms{limit: 10 * highest})
-		a.join(1, 1)
-		a.putPlan(1, terms{limit: highest})
-		a.put(0, terms{limit: highest})
-		for range 6 {
-			a.run(time.Second + a.upTo(6*time.Second))
-			switch g, limit := a.gate(), highest/one[int64](a, 1, 2, 10); a.IntN(8) {
-			case 0, 1, 2:
-				a.say("limit %d", limit)
-				a.put(0, terms{limit: limit})
-			case 3:
-				one(a, func() { a.say("joins the plan"); a.join(0, 1) }, func() { a.say("reopened"); a.reopen(0) })()
-			default:
-				a.say("%s spends and loses power", g.region)
-				g.allows(12)
-				a.run(8 * time.Second)
-				g.calls(0, int(highest)/one(a, 2, 100))
-				a.run(20 * time.Millisecond)
-				a.world.killRegion(g.region)
+	withEachFormat(t, func(t *testing.T, newWorld worldMaker) {
+		playHistories(t, max(*histories/6, 1), func(t quotasim.Tester, seed uint64, tell func(string)) {
+			a := &adversary{world: newWorld(t, seed, day, []int{2, 3, 5}[seed%3], 1), tell: tell, down: map[string]bool{}}
+			highest := one[int64](a, 100, 1000)
+			a.putPlan(1, terms{limit: 10 * highest})
+			a.join(1, 1)
+			a.putPlan(1, terms{limit: highest})
+			a.put(0, terms{limit: highest})
+			for range 6 {
+				a.run(time.Second + a.upTo(6*time.Second))
+				switch g, limit := a.gate(), highest/one[int64](a, 1, 2, 10); a.IntN(8) {
+				case 0, 1, 2:
+					a.say("limit %d", limit)
+					a.put(0, terms{limit: limit})
+				case 3:
+					one(a, func() { a.say("joins the plan"); a.join(0, 1) }, func() { a.say("reopened"); a.reopen(0) })()
+				default:
+					a.say("%s spends and loses power", g.region)
+					g.allows(12)
+					a.run(8 * time.Second)
+					g.calls(0, int(highest)/one(a, 2, 100))
+					a.run(20 * time.Millisecond)
+					a.world.killRegion(g.region)
+				}
 			}
-		}
-		a.run(6 * time.Second)
-		a.spendEverything()
-		a.put(0, terms{limit: highest})
-		a.run(time.Second)
-		a.gate().spendAll(0)
+			a.run(6 * time.Second)
+			a.spendEverything()
+			a.put(0, terms{limit: highest})
+			a.run(time.Second)
+			a.gate().spendAll(0)
+		})
 	})
 }
 
 // TestNoHistoryOverspendsALossAroundALowering has a region that was sent units lose power just before or after a lowering.
 // Its broker may know of that and be unable to tell the log, and its gates may go on spending.
 func TestNoHistoryOverspendsALossAroundALowering(t *testing.T) {
-	playHistories(t, max(*histories/3, 1), func(t quotasim.Tester, seed uint64, tell func(string)) {
-		a := &adversary{world: newWorld(t, seed, day, []int{2, 3, 5, 5}[seed%4], 1+int(seed/4%2)), tell: tell, down: map[string]bool{}}
-		highest := one[int64](a, 300, 1000, 1900)
-		a.putPlan(1, terms{limit: one(a, highest, 10*highest)})
-		a.putPlan(1, terms{limit: highest})
-		a.join(0, 1)
-		a.run(time.Second)
-		for range 1 + a.IntN(2) {
-			g := a.gate()
-			if other := a.gate().region; other != g.region && a.IntN(2) == 0 {
-				a.cut[other] = true // so no debt is paid, and the region keeps what it was sent
-				a.run(4 * time.Second)
-			}
-			g.allows(12)
-			a.run(one(a, 8*time.Second, 15*time.Second))
-			edit := func() {
-				limit := highest / one[int64](a, 1, 2, 4, 10, 10)
-				a.say("limit %d", limit)
-				one(a, func() { a.put(0, terms{limit: limit}) }, func() { a.putPlan(1, terms{limit: limit}) })()
-			}
-			spend := func() {
-				a.say("calls in %s", g.region)
-				for _, other := range slices.Clone(a.gates) {
-					if other.region == g.region {
-						other.calls(0, int(highest)/one(a, 2, 10, 50))
+	withEachFormat(t, func(t *testing.T, newWorld worldMaker) {
+		playHistories(t, max(*histories/3, 1), func(t quotasim.Tester, seed uint64, tell func(string)) {
+			a := &adversary{world: newWorld(t, seed, day, []int{2, 3, 5, 5}[seed%4], 1+int(seed/4%2)), tell: tell, down: map[string]bool{}}
+			highest := one[int64](a, 300, 1000, 1900)
+			a.putPlan(1, terms{limit: one(a, highest, 10*highest)})
+			a.putPlan(1, terms{limit: highest})
+			a.join(0, 1)
+			a.run(time.Second)
+			for range 1 + a.IntN(2) {
+				g := a.gate()
+				if other := a.gate().region; other != g.region && a.IntN(2) == 0 {
+					a.cut[other] = true // so no debt is paid, and the region keeps what it was sent
+					a.run(4 * time.Second)
+				}
+				g.allows(12)
+				a.run(one(a, 8*time.Second, 15*time.Second))
+				edit := func() {
+					limit := highest / one[int64](a, 1, 2, 4, 10, 10)
+					a.say("limit %d", limit)
+					one(a, func() { a.put(0, terms{limit: limit}) }, func() { a.putPlan(1, terms{limit: limit}) })()
+				}
+				spend := func() {
+					a.say("calls in %s", g.region)
+					for _, other := range slices.Clone(a.gates) {
+						if other.region == g.region {
+							other.calls(0, int(highest)/one(a, 2, 10, 50))
+						}
 					}
 				}
-			}
-			muteLog := func() { // the feed of the last entry still arrives
-				a.stalledUntil = a.mono + a.upTo(12*time.Second)
-				a.say("no leader for %v", a.stalledUntil-a.mono)
-			}
-			for range a.IntN(3) {
-				edit()
-				one(a, muteLog, muteLog, a.deafen, a.killKeeper, func() {})()
-				for range a.IntN(one(a, 2, 16, 16)) {
-					g.calls(0, int(seed/8%3))
-					a.run(500 * time.Millisecond)
+				muteLog := func() { // the feed of the last entry still arrives
+					a.stalledUntil = a.mono + a.upTo(12*time.Second)
+					a.say("no leader for %v", a.stalledUntil-a.mono)
 				}
-				spend()
-				a.run(a.upTo(one(a, 20*time.Millisecond, time.Second)))
-			}
-			a.say("%s loses power", g.region)
-			for _, p := range slices.Concat(a.gates, a.keepers) {
-				if p.region == g.region && (p == g || !p.IsGate() || a.IntN(3) > 0) {
-					a.kill(p)
+				for range a.IntN(3) {
+					edit()
+					one(a, muteLog, muteLog, a.deafen, a.killKeeper, func() {})()
+					for range a.IntN(one(a, 2, 16, 16)) {
+						g.calls(0, int(seed/8%3))
+						a.run(500 * time.Millisecond)
+					}
+					spend()
+					a.run(a.upTo(one(a, 20*time.Millisecond, time.Second)))
 				}
+				a.say("%s loses power", g.region)
+				for _, p := range slices.Concat(a.gates, a.keepers) {
+					if p.region == g.region && (p == g || !p.IsGate() || a.IntN(3) > 0) {
+						a.kill(p)
+					}
+				}
+				for range 6 {
+					one(a, edit, spend, a.wait, a.startOne, a.startOne, a.reload)()
+					a.run(a.upTo(time.Second))
+				}
+				a.calm()
 			}
-			for range 6 {
-				one(a, edit, spend, a.wait, a.startOne, a.startOne, a.reload)()
-				a.run(a.upTo(time.Second))
-			}
-			a.calm()
-		}
-		a.spendEverything()
-		a.put(0, terms{limit: highest})
-		a.run(time.Second)
-		a.gate().spendAll(0)
+			a.spendEverything()
+			a.put(0, terms{limit: highest})
+			a.run(time.Second)
+			a.gate().spendAll(0)
+		})
 	})
 }
 
 // The region's gate spends all that it can under the new limit, and the log hears nothing of that before the power fails.
 func TestWhatARegionLentAfterALoweringIsNotLentAgainAfterItsPowerLoss(t *testing.T) {
-	w := newWorld(t, 1, day, 5, 1)
-	w.put(0, terms{limit: 1000})
-	w.cut["north"] = true // so no debt is paid, and the region keeps what it was sent
-	w.run(5 * time.Second)
-	w.named("west/gate-0").allows(12)
-	w.run(15 * time.Second)
-	w.named("west/keeper").deafUntil = w.mono + 5*time.Second // nor has it time to give that back
-	w.put(0, terms{limit: 100})
-	w.stalledUntil = w.mono + 7*time.Second
-	w.run(5500 * time.Millisecond)
-	w.named("west/gate-0").allows(100)
-	clear(w.cut)
-	w.killRegion("west")
-	w.named("east/gate-0").spendAll(0)
+	inEachFormat(t, func(t *testing.T, w *world) {
+		w.put(0, terms{limit: 1000})
+		w.cut["north"] = true // so no debt is paid, and the region keeps what it was sent
+		w.run(5 * time.Second)
+		w.named("west/gate-0").allows(12)
+		w.run(15 * time.Second)
+		w.named("west/keeper").deafUntil = w.mono + 5*time.Second // nor has it time to give that back
+		w.put(0, terms{limit: 100})
+		w.stalledUntil = w.mono + 7*time.Second
+		w.run(5500 * time.Millisecond)
+		w.named("west/gate-0").allows(100)
+		clear(w.cut)
+		w.killRegion("west")
+		w.named("east/gate-0").spendAll(0)
+	})
 }
 
 // The window's ceiling is the plan's old limit, which this tenant never had.
 func TestALossIsNotSpreadUnderALimitThatThePlanHadBeforeTheTenantJoined(t *testing.T) {
-	w := newWorld(t, 1, day, 5, 1)
-	w.putPlan(1, terms{limit: 1000})
-	w.join(1, 1)
-	w.putPlan(1, terms{limit: 100})
-	w.join(0, 1)
-	w.run(time.Second)
-	w.named("west/gate-0").allows(12)
-	w.run(15 * time.Second)
-	w.named("west/gate-0").calls(0, 40)
-	w.run(20 * time.Millisecond)
-	w.killRegion("west")
-	w.named("east/gate-0").spendAll(0)
+	inEachFormat(t, func(t *testing.T, w *world) {
+		w.putPlan(1, terms{limit: 1000})
+		w.join(1, 1)
+		w.putPlan(1, terms{limit: 100})
+		w.join(0, 1)
+		w.run(time.Second)
+		w.named("west/gate-0").allows(12)
+		w.run(15 * time.Second)
+		w.named("west/gate-0").calls(0, 40)
+		w.run(20 * time.Millisecond)
+		w.killRegion("west")
+		w.named("east/gate-0").spendAll(0)
+	})
 }
 
 // The broker hears of a lowering, and of neither the raise nor the lowering that follow it.
 func TestWhatALaggingBrokerLentAmidEditsIsNotLentAgainAfterItsPowerLoss(t *testing.T) {
-	w := newWorld(t, 1, day, 5, 1)
-	g, keeper := w.named("west/gate-0"), w.named("west/keeper")
-	w.put(0, terms{limit: 1000})
-	w.cut["north"] = true // so no debt is paid, and the region keeps what it was sent
-	w.run(5 * time.Second)
-	g.allows(12)
-	w.run(15 * time.Second)
-	w.put(0, terms{limit: 200})
-	w.run(500 * time.Millisecond)
-	w.put(0, terms{limit: 1000})
-	w.run(20 * time.Millisecond)
-	g.allows(1)
-	w.run(2 * time.Second)
-	w.put(0, terms{limit: 200})
-	w.run(20 * time.Millisecond)
-	keeper.deafUntil = w.mono + time.Hour
-	w.put(0, terms{limit: 1000})
-	w.run(commitDelay)
-	w.put(0, terms{limit: 200})
-	w.stalledUntil = w.mono + 7*time.Second
-	w.run(5500 * time.Millisecond)
-	g.allows(200)
-	clear(w.cut)
-	w.killRegion("west")
-	w.named("east/gate-0").spendAll(0)
+	inEachFormat(t, func(t *testing.T, w *world) {
+		g, keeper := w.named("west/gate-0"), w.named("west/keeper")
+		w.put(0, terms{limit: 1000})
+		w.cut["north"] = true // so no debt is paid, and the region keeps what it was sent
+		w.run(5 * time.Second)
+		g.allows(12)
+		w.run(15 * time.Second)
+		w.put(0, terms{limit: 200})
+		w.run(500 * time.Millisecond)
+		w.put(0, terms{limit: 1000})
+		w.run(20 * time.Millisecond)
+		g.allows(1)
+		if !w.inFormat8 {
+			w.run(2 * time.Second)
+		} else if !w.runUntil(10*time.Second, func() bool { return keeper.IsStatingLimit(1000) }) {
+			t.Fatal("the broker never told the log of the raise")
+		}
+		w.put(0, terms{limit: 200})
+		w.run(20 * time.Millisecond)
+		keeper.deafUntil = w.mono + time.Hour
+		w.put(0, terms{limit: 1000})
+		w.run(commitDelay)
+		w.put(0, terms{limit: 200})
+		w.stalledUntil = w.mono + 7*time.Second
+		w.run(5500 * time.Millisecond)
+		g.allows(200)
+		clear(w.cut)
+		w.killRegion("west")
+		w.named("east/gate-0").spendAll(0)
+	})
 }
 
 // The region spends its opening before each of two losses of power, and the log never hears that a broker knows of the lowering.
 func TestARegionThatHasLostItsOpeningDoesNotLendItAgainUnheard(t *testing.T) {
-	w := newWorld(t, 1, day, 5, 1)
-	first := w.named("west/gate-0")
-	w.put(0, terms{limit: 1000})
-	w.run(time.Second)
-	first.allows(12)
-	w.run(15 * time.Second)
-	w.put(0, terms{limit: 500})
-	w.stalledUntil = w.mono + 7*time.Second
-	w.run(5500 * time.Millisecond)
-	first.allows(200)
-	first.kill()
-	w.named("west/keeper").kill()
+	inEachFormat(t, func(t *testing.T, w *world) {
+		first := w.named("west/gate-0")
+		w.put(0, terms{limit: 1000})
+		w.run(time.Second)
+		first.allows(12)
+		w.run(15 * time.Second)
+		w.put(0, terms{limit: 500})
+		w.stalledUntil = w.mono + 7*time.Second
+		w.run(5500 * time.Millisecond)
+		first.allows(200)
+		first.kill()
+		w.named("west/keeper").kill()
 
-	w.startKeeper("west/keeper")
-	second := w.startGate("west/gate-1")
-	w.run(10 * time.Second)
-	second.calls(0, 100) // these are refused, and the other regions send units
-	w.run(time.Second)
-	w.startGate(first.name)
-	if !w.runUntil(5*time.Second, func() bool { return w.record(0, day.At(w.now())).lost > 0 }) {
-		t.Fatal("the first gate was never written off")
-	}
-	w.stalledUntil = w.mono + 3*time.Second
-	w.run(50 * time.Millisecond)
-	second.allows(200)
-	second.kill()
-	w.killRegion("west")
-	w.startGate(second.name)
-	w.run(8 * time.Second)
-	w.named("east/gate-0").spendAll(0)
+		w.startKeeper("west/keeper")
+		second := w.startGate("west/gate-1")
+		w.run(10 * time.Second)
+		second.calls(0, 100) // these are refused, and the other regions send units
+		w.run(time.Second)
+		w.startGate(first.name)
+		if !w.runUntil(5*time.Second, func() bool { return w.record(0, day.At(w.now())).lost > 0 }) {
+			t.Fatal("the first gate was never written off")
+		}
+		w.stalledUntil = w.mono + 3*time.Second
+		w.run(50 * time.Millisecond)
+		second.allows(200)
+		second.kill()
+		w.killRegion("west")
+		w.startGate(second.name)
+		w.run(8 * time.Second)
+		w.named("east/gate-0").spendAll(0)
+	})
 }
 
 // TestNoHistoryOfEditsAndRepeatedLossesOverspends has one region lose power again and again. Each time, it first spends
 // all that it can while the log hears nothing from it, after edits that come quicker than its broker's commands.
 func TestNoHistoryOfEditsAndRepeatedLossesOverspends(t *testing.T) {
-	playHistories(t, max(*histories/6, 1), func(t quotasim.Tester, seed uint64, tell func(string)) {
-		a := &adversary{world: newWorld(t, seed, day, []int{3, 5, 5, 5}[seed%4], 1+int(seed/4%2)), tell: tell, down: map[string]bool{}}
-		a.putPlan(1, terms{limit: 1000})
-		a.join(0, 1)
-		a.cut["north"] = a.IntN(2) == 0
-		a.run(5 * time.Second)
-		a.named("west/gate-0").allows(12)
-		a.run(15 * time.Second)
-		low := one[int64](a, 100, 200, 500)
-		edit := func(limit int64) {
-			a.say("limit %d", limit)
-			one(a, func() { a.put(0, terms{limit: limit}) }, func() { a.putPlan(1, terms{limit: limit}); a.join(0, 1) })()
-		}
-		inWest := func() []*process {
-			return slices.DeleteFunc(slices.Concat(a.gates, a.keepers), func(p *process) bool { return p.region != "west" })
-		}
-		spend := func(calls int) {
-			for _, p := range inWest() {
-				if p.IsGate() {
-					a.say("%d calls at %s", calls, p.name)
-					p.calls(0, calls)
-				}
+	withEachFormat(t, func(t *testing.T, newWorld worldMaker) {
+		playHistories(t, max(*histories/6, 1), func(t quotasim.Tester, seed uint64, tell func(string)) {
+			a := &adversary{world: newWorld(t, seed, day, []int{3, 5, 5, 5}[seed%4], 1+int(seed/4%2)), tell: tell, down: map[string]bool{}}
+			a.putPlan(1, terms{limit: 1000})
+			a.join(0, 1)
+			a.cut["north"] = a.IntN(2) == 0
+			a.run(5 * time.Second)
+			a.named("west/gate-0").allows(12)
+			a.run(15 * time.Second)
+			low := one[int64](a, 100, 200, 500)
+			edit := func(limit int64) {
+				a.say("limit %d", limit)
+				one(a, func() { a.put(0, terms{limit: limit}) }, func() { a.putPlan(1, terms{limit: limit}); a.join(0, 1) })()
 			}
-		}
-		for turn := range 1 + a.IntN(3) {
-			if turn == 0 || a.IntN(3) == 0 {
-				for range one(a, 0, 2, 6) {
-					edit(one(a, low, low, 700, 1000, 1000))
-					spend(one(a, 0, 1, 150))
-					a.run(a.upTo(one(a, 40*time.Millisecond, 2*commitDelay)))
-					if keeper := a.named("west/keeper"); keeper != nil && a.IntN(5) == 0 {
-						a.say("no feed to %s", keeper.name)
-						keeper.deafUntil = a.mono + time.Hour
+			inWest := func() []*process {
+				return slices.DeleteFunc(slices.Concat(a.gates, a.keepers), func(p *process) bool { return p.region != "west" })
+			}
+			spend := func(calls int) {
+				for _, p := range inWest() {
+					if p.IsGate() {
+						a.say("%d calls at %s", calls, p.name)
+						p.calls(0, calls)
 					}
 				}
-				edit(low)
-				a.stalledUntil = a.mono + 7*time.Second
-				a.run(5200 * time.Millisecond)
 			}
-			a.stalledUntil = max(a.stalledUntil, a.mono+time.Second)
-			a.run(50 * time.Millisecond)
-			for range 3 {
-				spend(int(low) / one(a, 3, 10))
-				a.run(120 * time.Millisecond)
-			}
-			for _, p := range inWest() {
-				if p.IsGate() && a.IntN(4) > 0 || !p.IsGate() && a.IntN(8) > 0 {
-					a.kill(p)
+			for turn := range 1 + a.IntN(3) {
+				if turn == 0 || a.IntN(3) == 0 {
+					for range one(a, 0, 2, 6) {
+						edit(one(a, low, low, 700, 1000, 1000))
+						spend(one(a, 0, 1, 150))
+						a.run(a.upTo(one(a, 40*time.Millisecond, 2*commitDelay)))
+						if keeper := a.named("west/keeper"); keeper != nil && a.IntN(5) == 0 {
+							a.say("no feed to %s", keeper.name)
+							keeper.deafUntil = a.mono + time.Hour
+						}
+					}
+					edit(low)
+					a.stalledUntil = a.mono + 7*time.Second
+					a.run(5200 * time.Millisecond)
 				}
+				a.stalledUntil = max(a.stalledUntil, a.mono+time.Second)
+				a.run(50 * time.Millisecond)
+				for range 3 {
+					spend(int(low) / one(a, 3, 10))
+					a.run(120 * time.Millisecond)
+				}
+				for _, p := range inWest() {
+					if p.IsGate() && a.IntN(4) > 0 || !p.IsGate() && a.IntN(8) > 0 {
+						a.kill(p)
+					}
+				}
+				for _, name := range []string{"west/keeper", fmt.Sprint("west/gate-", 2+turn)} {
+					delete(a.down, name)
+					a.startNamed(name)
+				}
+				a.run(10 * time.Second)
+				spend(one(a, 0, 100, 100))
+				a.run(a.upTo(2 * time.Second))
+				lost := a.record(0, day.At(a.now())).lost
+				for len(a.down) > 0 {
+					a.startOne()
+				}
+				a.runUntil(5*time.Second, func() bool { return a.record(0, day.At(a.now())).lost > lost })
 			}
-			for _, name := range []string{"west/keeper", fmt.Sprint("west/gate-", 2+turn)} {
-				delete(a.down, name)
-				a.startNamed(name)
-			}
-			a.run(10 * time.Second)
-			spend(one(a, 0, 100, 100))
-			a.run(a.upTo(2 * time.Second))
-			lost := a.record(0, day.At(a.now())).lost
-			for len(a.down) > 0 {
-				a.startOne()
-			}
-			a.runUntil(5*time.Second, func() bool { return a.record(0, day.At(a.now())).lost > lost })
-		}
-		a.calm()
-		a.spendEverything()
-		edit(1000)
-		a.run(time.Second)
-		a.spendEverything()
+			a.calm()
+			a.spendEverything()
+			edit(1000)
+			a.run(time.Second)
+			a.spendEverything()
+		})
 	})
 }
 
-// loseAroundALowering plays a story in which the west loses power, and 1,000 is lowered to 500. The tenant must get so many calls in all.
+// loseAroundALowering plays a story in which the west loses power, and 1,000 is lowered to 500. The tenant must get so many calls in all,
+// or in format 8 the other regions' part.
 func loseAroundALowering(t *testing.T, least int64, story func(*world)) {
-	w := newWorld(t, 1, day, 5, 1)
-	w.put(0, terms{limit: 1000})
-	w.run(time.Second)
-	story(w)
-	w.run(5 * time.Second)
-	w.startKeeper("west/keeper")
-	w.startGate("west/gate-0")
-	w.run(10 * time.Second)
-	w.named("east/gate-0").spendAll(0)
-	if got := w.record(0, day.At(w.now())).allowed; got < least {
-		t.Errorf("the tenant got %d calls in all, of a limit of 500\n%s", got, w.describe(0))
-	}
+	inEachFormat(t, func(t *testing.T, w *world) {
+		w.put(0, terms{limit: 1000})
+		w.run(time.Second)
+		story(w)
+		w.run(5 * time.Second)
+		w.startKeeper("west/keeper")
+		w.startGate("west/gate-0")
+		w.run(10 * time.Second)
+		w.named("east/gate-0").spendAll(0)
+		if got := w.record(0, day.At(w.now())).allowed; got < byFormat(w, 500*43/100, least) {
+			t.Errorf("the tenant got %d calls in all, of a limit of 500\n%s", got, w.describe(0))
+		}
+	})
 }
 
 // heldByWest is the share of 1,000 that makeWestUsual leaves the west with.
@@ -564,7 +585,10 @@ func TestALossJustAfterAConfirmedLoweringLeavesTheOtherRegionsPart(t *testing.T)
 	loseAroundALowering(t, 500*43/100, func(w *world) {
 		w.makeWestUsual()
 		w.put(0, terms{limit: 500})
-		w.runUntil(time.Second, func() bool { return w.Ledger.Long().Region(1).Settled != 0 })
+		w.runUntil(time.Second, func() bool {
+			record := w.Ledger.Long()
+			return byFormat(w, record.Account(1).Share(day.At(w.now()), 1).LentUnder == 500, record.Region(1).Settled != 0)
+		})
 		w.killWest()
 	})
 }
@@ -596,89 +620,92 @@ func TestALossWithAGrantAndALoweringLeavesWhatTheRegionDidNotHold(t *testing.T) 
 
 // The first gate spends the region's opening unheard, and the survivor then dies with units that it was lent under the new limit.
 func TestWhatASurvivorLostUnderALoweredLimitIsNotSpreadWithAnEarlierDoubt(t *testing.T) {
-	w := newWorld(t, 1, day, 5, 1)
-	w.put(0, terms{limit: 1000})
-	survivor := w.startGate("west/gate-1")
-	w.run(time.Second)
-	w.makeWestUsual()
-	w.put(0, terms{limit: 500})
-	w.stalledUntil = w.mono + 7*time.Second
-	w.run(5500 * time.Millisecond)
-	w.named("west/gate-0").allows(200)
-	w.killWest()
-	w.startKeeper("west/keeper")
-	w.run(10 * time.Second)
-	for range 3 { // the first are refused, and the other regions send units
-		w.run(700 * time.Millisecond)
-		survivor.calls(0, 20)
-	}
-	w.run(nearDelay * 5 / 2)
-	survivor.kill()
-	w.run(5 * time.Second)
-	w.startGate(survivor.name)
-	w.startGate("west/gate-0")
-	w.run(10 * time.Second)
-	w.named("east/gate-0").spendAll(0)
+	inEachFormat(t, func(t *testing.T, w *world) {
+		w.put(0, terms{limit: 1000})
+		survivor := w.startGate("west/gate-1")
+		w.run(time.Second)
+		w.makeWestUsual()
+		w.put(0, terms{limit: 500})
+		w.stalledUntil = w.mono + 7*time.Second
+		w.run(5500 * time.Millisecond)
+		w.named("west/gate-0").allows(200)
+		w.killWest()
+		w.startKeeper("west/keeper")
+		w.run(10 * time.Second)
+		for range 3 { // the first are refused, and the other regions send units
+			w.run(700 * time.Millisecond)
+			survivor.calls(0, 20)
+		}
+		w.run(nearDelay * 5 / 2)
+		survivor.kill()
+		w.run(5 * time.Second)
+		w.startGate(survivor.name)
+		w.startGate("west/gate-0")
+		w.run(10 * time.Second)
+		w.named("east/gate-0").spendAll(0)
+	})
 }
 
 // TestNoHistoryOfDoubtsAndGrantsOverspendsALoweredLimit has a region's gates die one by one, with or without their broker, just after
 // they have spent all that they can. The survivors are lent units while the earlier losses are in doubt, and an operator may make up for those.
 func TestNoHistoryOfDoubtsAndGrantsOverspendsALoweredLimit(t *testing.T) {
-	playHistories(t, max(*histories/6, 1), func(t quotasim.Tester, seed uint64, tell func(string)) {
-		a := &adversary{world: newWorld(t, seed, day, []int{3, 5, 5}[seed%3], 1), tell: tell, down: map[string]bool{}}
-		a.judgesGrants = true
-		a.put(0, terms{limit: 1000})
-		for _, region := range regionNames[:3] {
-			if seed%2 == 1 && a.IntN(2) == 0 {
-				a.world.killRegion(region)
-				a.reopen(0)
-			}
-		}
-		for i := range 3 {
-			a.startGate(fmt.Sprint("west/gate-", i+1))
-		}
-		a.cut["north"] = a.IntN(4) == 0
-		a.run(5 * time.Second)
-		a.makeWestUsual()
-		low := one[int64](a, 200, 500, 500)
-		edit := func(limit int64) {
-			a.say("limit %d", limit)
-			a.put(0, terms{limit: limit})
-		}
-		for turn := range 2 + a.IntN(3) {
-			if turn == 0 && a.IntN(4) > 0 || a.IntN(5) == 0 {
-				edit(one(a, low, low, low, low, 1000))
-				a.stalledUntil = a.mono + one(a, 0, 7*time.Second, 7*time.Second)
-				a.run(5200 * time.Millisecond)
-			}
-			west := slices.DeleteFunc(slices.Clone(a.gates), func(g *process) bool { return g.region != "west" })
-			g, calls := one(a, west...), int(low)/one(a, 3, 5, 25)
-			a.say("%d calls at %s, a few times", calls, g.name)
-			for range a.IntN(3) {
-				g.calls(0, calls)
-				a.run(one(a, 120*time.Millisecond, 700*time.Millisecond))
-			}
-			g.calls(0, calls)
-			a.run(nearDelay * 5 / 2)
-			one(a, a.kill, a.kill, a.pause)(g)
-			if keeper := a.named("west/keeper"); keeper != nil && (turn == 0 || a.IntN(3) == 0) {
-				keeper.kill()
-				a.run(a.upTo(2 * time.Second))
-				a.startKeeper(keeper.name)
-			}
-			a.run(one(a, a.upTo(3*time.Second), 8*time.Second))
-			one(a, a.startOne, a.reload, func() {}, func() {
-				if seed%2 == 1 {
-					a.say("reopened")
+	withEachFormat(t, func(t *testing.T, newWorld worldMaker) {
+		playHistories(t, max(*histories/6, 1), func(t quotasim.Tester, seed uint64, tell func(string)) {
+			a := &adversary{world: newWorld(t, seed, day, []int{3, 5, 5}[seed%3], 1), tell: tell, down: map[string]bool{}}
+			a.judgesGrants = true
+			a.put(0, terms{limit: 1000})
+			for _, region := range regionNames[:3] {
+				if seed%2 == 1 && a.IntN(2) == 0 {
+					a.world.killRegion(region)
 					a.reopen(0)
 				}
-			})()
-		}
-		a.calm()
-		a.spendEverything()
-		edit(1000)
-		a.run(time.Second)
-		a.spendEverything()
+			}
+			for i := range 3 {
+				a.startGate(fmt.Sprint("west/gate-", i+1))
+			}
+			a.cut["north"] = a.IntN(4) == 0
+			a.run(5 * time.Second)
+			a.makeWestUsual()
+			low := one[int64](a, 200, 500, 500)
+			edit := func(limit int64) {
+				a.say("limit %d", limit)
+				a.put(0, terms{limit: limit})
+			}
+			for turn := range 2 + a.IntN(3) {
+				if turn == 0 && a.IntN(4) > 0 || a.IntN(5) == 0 {
+					edit(one(a, low, low, low, low, 1000))
+					a.stalledUntil = a.mono + one(a, 0, 7*time.Second, 7*time.Second)
+					a.run(5200 * time.Millisecond)
+				}
+				west := slices.DeleteFunc(slices.Clone(a.gates), func(g *process) bool { return g.region != "west" })
+				g, calls := one(a, west...), int(low)/one(a, 3, 5, 25)
+				a.say("%d calls at %s, a few times", calls, g.name)
+				for range a.IntN(3) {
+					g.calls(0, calls)
+					a.run(one(a, 120*time.Millisecond, 700*time.Millisecond))
+				}
+				g.calls(0, calls)
+				a.run(nearDelay * 5 / 2)
+				one(a, a.kill, a.kill, a.pause)(g)
+				if keeper := a.named("west/keeper"); keeper != nil && (turn == 0 || a.IntN(3) == 0) {
+					keeper.kill()
+					a.run(a.upTo(2 * time.Second))
+					a.startKeeper(keeper.name)
+				}
+				a.run(one(a, a.upTo(3*time.Second), 8*time.Second))
+				one(a, a.startOne, a.reload, func() {}, func() {
+					if seed%2 == 1 {
+						a.say("reopened")
+						a.reopen(0)
+					}
+				})()
+			}
+			a.calm()
+			a.spendEverything()
+			edit(1000)
+			a.run(time.Second)
+			a.spendEverything()
+		})
 	})
 }
 

@@ -21,7 +21,7 @@ var takeOut = flag.Bool("rules", false, "take each rule out in turn, and expect 
 // A rule is a piece of the product's code, and what to put in its place to do without it.
 type rule struct{ name, file, with, without string }
 
-// The numbers are those of the package comment. The rules that only format 8 has are held by the digest of its ledger.
+// The numbers are those of the package comment. The log's rules that only format 8 has are held by the digest of its ledger.
 var rules = []rule{
 	{"1: only the answer to the latest request raises a mark", "broker/spender.go", " || reply.Sequence != r.Sequence", ""},
 	{"1: a request that was overtaken lowers none", "broker/serve.go", "request.Sequence <= s.sequence:", "false:"},
@@ -35,6 +35,9 @@ var rules = []rule{
 	{"2: a region that has yet to settle one counts as having spent its old share", "long/settling.go", "share+l.beyondShare(a, w, region)", "share"},
 	{"2: it settles only once the log knows what it has spent", "broker/settling.go", "return ws.toReport == 0", "return true"},
 	{"2: and its broker has every mark", "broker/settling.go", " || len(b.missing) > 0", ""},
+	{"2: in format 8, a region lends only its opening until the log knows that it has heard of one", "broker/view.go", "min(v.free, most-used-marks)", "max(v.free, min(most, 0))"},
+	{"2: even if its word of a higher limit is still on its way", "long/format8.go", "max(s.LentUnder, stating)", "s.LentUnder"},
+	{"2: and less what it has lost already", "long/format8.go", " - l.costOfLoss(a, w, region, s), true", ", true"},
 	{"2: a spender that is closing is granted nothing", "broker/serve.go", "s != nil && !s.closing && (", "s != nil && ("},
 	{"2: a deleted account has no later windows", "broker/serve.go", " || a.ClosedFor(w)", ""},
 	{"2: nor does one that counts from zero", "broker/serve.go", "m.Created > a.Created", "false"},

@@ -152,73 +152,81 @@ func TestARegionThatLosesPowerJustAfterALoweringTakesOnlyItsPartOfTheNewLimit(t 
 }
 
 func TestATenantLosesOnlyARegionsPartThoughItsPlanWasLoweredBeforeAndAfterItJoined(t *testing.T) {
-	w := newWorld(t, 1, account.Month, 2, 1)
-	w.putPlan(1, terms{limit: 1000})
-	w.join(1, 1)
-	w.putPlan(1, terms{limit: 200})
-	w.join(0, 1)
-	w.putPlan(1, terms{limit: 100})
-	w.reload()
-	w.run(time.Second)
-	w.killRegion("west")
-	east := w.named("east/gate-0")
-	east.spends(50)
+	withEachFormat(t, func(t *testing.T, newWorld worldMaker) {
+		w := newWorld(t, 1, account.Month, 2, 1)
+		w.putPlan(1, terms{limit: 1000})
+		w.join(1, 1)
+		w.putPlan(1, terms{limit: 200})
+		w.join(0, 1)
+		w.putPlan(1, terms{limit: 100})
+		w.reload()
+		w.run(time.Second)
+		w.killRegion("west")
+		east := w.named("east/gate-0")
+		east.spends(50)
 
-	w.putPlan(1, terms{limit: 1000})
-	w.run(time.Second)
-	east.spends(1000 - 50 - 50)
+		w.putPlan(1, terms{limit: 1000})
+		w.run(time.Second)
+		east.spends(byFormat(w, 500-50, 1000-50-50))
+	})
 }
 
 func TestALimitThatATenantNeverHadExcusesNoLoss(t *testing.T) {
-	w := newWorld(t, 1, account.Month, 2, 1)
-	w.putPlan(1, terms{limit: 1000})
-	w.join(1, 1)
-	w.putPlan(1, terms{limit: 100})
-	w.join(0, 1)
-	w.run(time.Second)
-	w.named("west/gate-0").allows(9)
-	w.killRegion("west")
-	w.putPlan(1, terms{limit: 98})
-	w.run(time.Second)
-	w.named("east/gate-0").spends(98 - 50)
+	withEachFormat(t, func(t *testing.T, newWorld worldMaker) {
+		w := newWorld(t, 1, account.Month, 2, 1)
+		w.putPlan(1, terms{limit: 1000})
+		w.join(1, 1)
+		w.putPlan(1, terms{limit: 100})
+		w.join(0, 1)
+		w.run(time.Second)
+		w.named("west/gate-0").allows(9)
+		w.killRegion("west")
+		w.putPlan(1, terms{limit: 98})
+		w.run(time.Second)
+		w.named("east/gate-0").spends(byFormat(w, 49, 98-50))
+	})
 }
 
 func TestARaiseOfThePlanThatATenantLeavesInTheSameChangeExcusesNoLoss(t *testing.T) {
-	w := newWorld(t, 1, day, 2, 1)
-	w.putPlan(1, terms{limit: 100})
-	w.join(0, 1)
-	w.run(time.Second)
-	w.named("west/gate-0").allows(9)
-	w.killRegion("west")
+	withEachFormat(t, func(t *testing.T, newWorld worldMaker) {
+		w := newWorld(t, 1, day, 2, 1)
+		w.putPlan(1, terms{limit: 100})
+		w.join(0, 1)
+		w.run(time.Second)
+		w.named("west/gate-0").allows(9)
+		w.killRegion("west")
 
-	next := *w.policy()
-	next.plans[1].limit, next.limits[0].slot = 1000, 0
-	w.operate(next, func(l *ledger.Ledger, _ ledger.Entry) {
-		l.EditSlots([]*nodev1.Slot{w.slot(&next, 1)})
-		l.Edit(next.limits[0].account, account.Terms{Period: day, Limit: 100})
+		next := *w.policy()
+		next.plans[1].limit, next.limits[0].slot = 1000, 0
+		w.operate(next, func(l *ledger.Ledger, _ ledger.Entry) {
+			l.EditSlots([]*nodev1.Slot{w.slot(&next, 1)})
+			l.Edit(next.limits[0].account, account.Terms{Period: day, Limit: 100})
+		})
+		w.run(time.Second)
+		w.named("east/gate-0").spends(50)
 	})
-	w.run(time.Second)
-	w.named("east/gate-0").spends(50)
 }
 
 func TestAPlanThatATenantJoinsWhileGatesAreMissingExcusesNoLoss(t *testing.T) {
-	w := newWorld(t, 1, account.Month, 2, 1)
-	w.putPlan(1, terms{limit: 1000})
-	w.join(1, 1)
-	w.putPlan(1, terms{limit: 100})
-	w.put(0, terms{limit: 100})
-	w.run(time.Second)
-	w.named("west/gate-0").allows(9)
-	w.named("west/gate-0").kill()
-	w.named("west/keeper").kill()
-	w.startKeeper("west/keeper")
-	g := w.startGate("west/gate-1") // a new name, so the broker still hopes for the marks of the old one
-	w.run(8 * time.Second)
-	g.allows(1)
-	w.join(0, 1)
-	w.startGate("west/gate-0")
-	w.run(8 * time.Second)
-	g.spendAll(0)
+	withEachFormat(t, func(t *testing.T, newWorld worldMaker) {
+		w := newWorld(t, 1, account.Month, 2, 1)
+		w.putPlan(1, terms{limit: 1000})
+		w.join(1, 1)
+		w.putPlan(1, terms{limit: 100})
+		w.put(0, terms{limit: 100})
+		w.run(time.Second)
+		w.named("west/gate-0").allows(9)
+		w.named("west/gate-0").kill()
+		w.named("west/keeper").kill()
+		w.startKeeper("west/keeper")
+		g := w.startGate("west/gate-1") // a new name, so the broker still hopes for the marks of the old one
+		w.run(8 * time.Second)
+		g.allows(1)
+		w.join(0, 1)
+		w.startGate("west/gate-0")
+		w.run(8 * time.Second)
+		g.spendAll(0)
+	})
 }
 
 func TestALoweringJustAfterAnEdgeKeepsTheCeilingOfTheLastWindow(t *testing.T) {

@@ -1,11 +1,13 @@
 package broker_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/wire/known"
 	"github.com/tollgate/tollgate/lab/quotasim"
 )
@@ -18,14 +20,30 @@ func (w *world) goBackToFormat8() {
 	w.run(2 * time.Second)
 }
 
-// inEachFormat runs a test on five regions, for what each format does in a way of its own.
+// A worldMaker is newWorld, for some format.
+type worldMaker func(t quotasim.Tester, seed uint64, period account.Period, regions, gates int) *world
+
+// withEachFormat runs a test of what each format does in a way of its own.
+func withEachFormat(t *testing.T, test func(*testing.T, worldMaker)) {
+	for _, format := range []int{9, 8} {
+		t.Run(fmt.Sprint("format ", format), func(t *testing.T) {
+			test(t, func(t quotasim.Tester, seed uint64, period account.Period, regions, gates int) *world {
+				return newWorldIn(format, t, seed, period, regions, gates)
+			})
+		})
+	}
+}
+
+// inEachFormat is withEachFormat, on five regions.
 func inEachFormat(t *testing.T, test func(*testing.T, *world)) {
-	t.Run("format 9", func(t *testing.T) { test(t, newWorld(t, 1, day, 5, 1)) })
-	t.Run("format 8", func(t *testing.T) {
-		w := newWorld(t, 1, day, 5, 1)
-		w.goBackToFormat8()
-		test(t, w)
-	})
+	withEachFormat(t, func(t *testing.T, newWorld worldMaker) { test(t, newWorld(t, 1, day, 5, 1)) })
+}
+
+func byFormat[T any](w *world, in8, in9 T) T {
+	if w.inFormat8 {
+		return in8
+	}
+	return in9
 }
 
 // playInEachFormat plays each history of raises in format 9, in format 8, and across an upgrade. The history calls mayFinish between its moves.

@@ -18,6 +18,8 @@ type view struct {
 	free, spare int64
 	// lendable is the part of free that may be granted at once.
 	lendable int64
+	// unheard is set in format 8, from a lowering until the log has heard that the broker knows of it.
+	unheard bool
 	// From a raise until the log has heard that the broker lends it, raiseTo is what the log must hear. Meanwhile
 	// lendable is at most underCap, and so is any gift. Otherwise both are zero.
 	raiseTo, underCap int64
@@ -42,7 +44,7 @@ type view struct {
 	tuning.ShareState
 }
 
-// viewOf works out how a window stands. The bound rests only on the first value that it gives to view.free, and after a raise on view.lendable.
+// viewOf works out how a window stands. The bound rests only on the first value that it gives to view.free, and after an edit on view.lendable.
 func (b *Broker) viewOf(a *long.Account, w account.Window, ws *windowState) view {
 	var spent [account.MaxRegions]int64
 	for region, s := range a.Shares(w) {
@@ -101,6 +103,9 @@ func (b *Broker) viewOf(a *long.Account, w account.Window, ws *windowState) view
 	}
 	v.Held = v.free + inHand
 	v.lendable = v.free
+	if most, ok := b.long.LendableUnheard(a, w, b.region, b.stating(ws)); ok {
+		v.lendable, v.unheard = min(v.free, most-used-marks), true
+	}
 	if most, ceiling, capped := b.long.LendableUnderCap(a, w, b.region); capped {
 		v.raiseTo, v.underCap = ceiling, most-marks-excused-ws.giving
 		v.lendable = min(v.lendable, v.underCap)

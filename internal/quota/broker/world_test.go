@@ -87,11 +87,16 @@ type process struct {
 
 // newWorld starts a keeper and so many gates in each region, at noon, and lets them settle.
 func newWorld(t quotasim.Tester, seed uint64, period account.Period, regions, gates int) *world {
+	return newWorldIn(9, t, seed, period, regions, gates)
+}
+
+func newWorldIn(format int, t quotasim.Tester, seed uint64, period account.Period, regions, gates int) *world {
 	w := &world{
 		Tester: t, Rand: rand.New(rand.NewPCG(seed, 1)), mono: time.Minute, origin: firstDay.Add(12 * time.Hour),
 		processes: map[uint64]*process{}, disks: map[string][]*nodev1.MarkRequest{}, cut: map[string]bool{},
 		replicatedLog: newLog(period), judge: judge{windows: map[tenantWindow]*windowRecord{}},
 	}
+	w.inFormat8 = format == 8
 	w.skipsEvery = []int{0, 101, 0, 7, 503}[seed%5]
 	for region := range regions {
 		w.startKeeper(regionNames[region] + "/keeper")

@@ -77,3 +77,18 @@ func (l *Record) doubtedUnder(a *Account, w account.Window, region int) (limit, 
 	}
 	return s.LentUnder, s.Lost
 }
+
+// LendableUnheard returns the most that a region's spenders may have in all, spent or in hand, while the log has yet to hear
+// that its broker knows of a lowering. It is what a crash would cost the region in any case, which is its opening only once.
+// stating is the highest limit that the broker's commands on their way name, since one of those may yet become LentUnder.
+// ok is false if there is no such bound.
+func (l *Record) LendableUnheard(a *Account, w account.Window, region int, stating int64) (units int64, ok bool) {
+	if !l.Deal.InFormat8() {
+		return 0, false
+	}
+	s := a.Share(w, region)
+	if s.Moved <= 0 || max(s.LentUnder, stating) <= a.Limit {
+		return 0, false
+	}
+	return s.Spent + a.openings(a.Limit, w, l.regionsDealt(a, w))[region] - l.costOfLoss(a, w, region, s), true
+}
