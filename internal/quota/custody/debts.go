@@ -191,7 +191,7 @@ func (c *Custody) load(m *Message, w account.Window, most int64) {
 	}
 	if m.Kind == handover || m.Kind == gift {
 		if m.withheld = c.table.WithdrawWithheld(m.Account, w, most); m.withheld > 0 {
-			m.withheldUnder = terms.Ceiling(w)
+			m.withheldUnder = c.table.Ceiling(m.Account, w)
 		}
 	}
 	if m.Units = m.withheld + c.table.Withdraw(m.Account, w, most-m.withheld); m.Units > 0 && terms.Period.Settles() {
@@ -214,6 +214,9 @@ func (c *Custody) withholdReceived(terms *account.Account, w account.Window, m *
 		most = 0
 	}
 	withheld := most > 0 && c.table.Withhold(terms.ID, w, most, 0) > 0
+	if withheld {
+		c.table.NoteCeiling(terms.ID, w, max(m.withheldUnder, m.limit))
+	}
 	if withheld || m.Kind == handover {
 		c.beginSettling(terms.ID)
 	} else if m.Units > 0 && c.holder.Scheduled(Settling, terms.ID) {

@@ -61,7 +61,7 @@ func (c *Custody) mostOwed(terms *account.Account, w account.Window) int64 {
 	if owed, known := deal.MostOwed(terms, w, c.table.Holding(terms.ID, w).Drawn); known {
 		return owed
 	}
-	return max(terms.Ceiling(w)-terms.Limit, 0)
+	return max(c.table.Ceiling(terms.ID, w)-terms.Limit, 0)
 }
 
 // release is called once the debtors that are there have had time to collect. The gate goes on withholding only

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/custody"
 )
 
 // Units are drawn and moved in any way at all. Gates die, fall silent or stop before and after each of several lowerings.
@@ -131,4 +132,30 @@ func TestALoweringAfterAKillDoesNotChargeTheDeadGateWithOthersDraws(t *testing.T
 		}
 		return ""
 	})
+}
+
+// In format 8 the gatherer may run a release that pledges nothing, and the log forgets the edits of a window of 10 s.
+// So each gate must withhold its part unasked, and keep it for as long as the debtors are missing.
+func TestALoweringInFormat8AllowsAtMostTheNewLimitMore(t *testing.T) {
+	for _, name := range []int{perTenSeconds, perHalfHour} {
+		for _, limits := range [][]int64{{20}, {10, 20}, {60, 20}} {
+			c := newClusterIn(t, 8, "east/gate", "west/gate", "north/gate", "south/gate")
+			c.put(name, limit{units: 200})
+			c.run(periods[perTenSeconds].At(c.now).End.Sub(c.now) + 10*time.Second + 200*time.Millisecond)
+			w, all := periods[name].At(c.now), slices.Clone(c.gates)
+			for i, debtor := range all[2:] {
+				all[i].Table.Receive(1, w, debtor.Table.Withdraw(1, w, plenty), 0, debtor.Now())
+				debtor.kill()
+			}
+			c.loses = func(custody.Parcel) bool { return true }
+			for _, units := range limits {
+				c.put(name, limit{units: units})
+				c.settle()
+			}
+			c.run(loweringHoldsAfter + 2*time.Second)
+			if allowed := all[0].call(name, plenty) + all[1].call(name, plenty); allowed > 20 || allowed == 0 {
+				t.Errorf("%d s: 200 became %v, and %d more calls were allowed", periods[name], limits, allowed)
+			}
+		}
+	}
 }

@@ -6,7 +6,8 @@ import (
 	"github.com/tollgate/tollgate/internal/quota/account"
 )
 
-// Shrink is how format 8's release scaled units at a lowering. Gates no longer do, but the digest of that release covers what it derives.
+// Shrink scales some units of a window, which a gate has from others, for a lowering in format 8. They may have come out of
+// any gate's opening, seat or draws, and a lowering shrinks each of those by another factor. So it takes the smallest factor.
 func (d *Deal) Shrink(a *account.Account, w account.Window, before, units int64) (kept int64) {
 	rosters, standings := d.candidates(a, w)
 	if units <= 0 || len(rosters) == 0 {
