@@ -21,11 +21,7 @@ func (g *gate) spend(name int, within time.Duration) (allowed int, reached bool)
 		if g.Table.Charge([]uint32{g.limits[name].account}, g.Now(), false, &bill); bill.Outcome == grant.Reached {
 			return allowed, true
 		}
-		// A frame that waited out the pause would make its receiver seem silent.
 		g.settle()
-		for rounds := 0; rounds < 3 && len(g.frames) > 0; rounds++ {
-			g.settle()
-		}
 		g.pass(250 * time.Millisecond)
 	}
 	return allowed, false
