@@ -46,6 +46,8 @@ type windowRecord struct {
 	// lostBlindly is the part of lost that is for gates whose marks nobody had. received is the most that
 	// transfers have added to a share, other than since the log bounded the doubt about those gates. Both are by region.
 	lostBlindly, received [account.MaxRegions]int64
+	// lostUnder is the highest limit since the last lowering that a region had settled, when it lost those units. Format 9 goes by that.
+	lostUnder [account.MaxRegions]int64
 	// booked is by how much the log has raised each region's Moved and Lost alike, to spread a loss. That is no transfer.
 	// shownLost is each region's Lost after the last entry.
 	booked, shownLost [account.MaxRegions]int64
@@ -255,17 +257,15 @@ func (w *world) beyondShares(k tenantWindow, limit int64) (units int64) {
 	// Openings are whole grains, and the usual region can get the part of a grain that each of the others is short of.
 	regions := int64(w.Ledger.Long().Divide(a, k.Window).Regions)
 	grain := a.GrainIn(k.Window)
-	if !w.inFormat8 { // the units may have been spent before a lowering
-		limit = w.highest(k.tenant, k.Start.Add(-long.NearEdge))
-	}
-	opening := limit/regions + grain
-	if a.UsualRegion() >= 0 {
-		opening = max(opening, limit*58/100+(regions-1)*grain)
-	}
 	for region, lost := range r.lostBlindly {
-		opening := opening
+		limit := byFormat(w, limit, max(limit, r.lostUnder[region]))
+		opening := limit/regions + grain
+		if a.UsualRegion() >= 0 {
+			opening = max(opening, limit*58/100+(regions-1)*grain)
+		}
 		if slices.Contains(w.homes, w.Ledger.Long().Region(region).GetName()) { // that is the price of declaring one
-			opening = max(opening, limit*85/100+limit*15/100/regions+(regions+1)*grain)
+			outright := min(limit*85/100, 100_000*grain)
+			opening = max(opening, outright+(limit-outright)/regions+(regions+1)*grain)
 		}
 		units += max(lost-opening-r.received[region]-r.grants[region].GetUnits(), 0)
 	}
@@ -341,14 +341,27 @@ func (w *world) watchClosing(c *nodev1.BrokerCommand, blind bool) (check func())
 		return func() {}
 	}
 	w.closingIn = home
-	before := w.losses()
+	before, settledAt := w.losses(), w.settledAt(home)
 	return func() {
 		for k, lost := range w.losses() {
 			if lost -= before[k]; lost > 0 {
 				w.checkLoss(k, lost, gates, home, blind)
+				if r := w.record(k.tenant, k.Window); blind {
+					r.lostUnder[home] = max(r.lostUnder[home], w.highest(k.tenant, max(settledAt, k.Start.Add(-long.NearEdge))))
+				}
 			}
 		}
 	}
+}
+
+// settledAt returns the time of the last edit that a region has settled.
+func (w *world) settledAt(region int) (at account.Time) {
+	for _, p := range w.policies {
+		if p.index <= w.Ledger.Long().Region(region).GetSettled() {
+			at = p.since
+		}
+	}
+	return at
 }
 
 // watchReturn is like watchClosing, for a gate that gives back what was written off. Those units then excuse nothing.

@@ -24,6 +24,7 @@ type terms struct {
 // A policy is what operators have set, as of one entry. It never changes.
 type policy struct {
 	since  account.Time
+	index  uint64           // no higher than its entry's
 	plans  [plans + 1]terms // by slot; the first is not used
 	limits [tenants]tenantLimit
 	nextID uint32
@@ -157,7 +158,7 @@ func (w *world) operate(next policy, apply func(*ledger.Ledger, ledger.Entry)) b
 }
 
 func (w *world) adopt(next policy) {
-	next.since = w.now()
+	next.since, next.index = w.now(), uint64(len(w.entries))+w.skipped
 	w.noteEdit(w.policy(), &next)
 	w.policies = append(w.policies, &next)
 }

@@ -92,7 +92,7 @@ func TestEveryRuleIsNeeded(t *testing.T) {
 				if isDigest := tests[1] != "."; isDigest != strings.HasPrefix(r.name, "format 8:") {
 					continue
 				}
-				out, _ = exec.CommandContext(t.Context(), "go", append([]string{"test", "-overlay", without, "-vet=off", "-timeout=50m"}, tests...)...).CombinedOutput()
+				out, _ = exec.CommandContext(t.Context(), "go", append([]string{"test", "-overlay", without, "-vet=off", "-failfast", "-timeout=50m"}, tests...)...).CombinedOutput()
 				if caught := regexp.MustCompile(`FAIL: Test\w+.*\n.*`).Find(out); caught != nil {
 					t.Logf("%s", caught)
 					return

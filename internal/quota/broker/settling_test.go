@@ -114,3 +114,21 @@ func TestALoweringIsNotSettledWhileMarksAreMissing(t *testing.T) {
 		w.spendInTheEast(t, 500)
 	})
 }
+
+// Had the broker said that the lowering was settled, its crash would forfeit only the west's new share of 200.
+func TestALoweringIsNotSettledWhileTheLogLacksADeadGatesSeat(t *testing.T) {
+	w := newWorld(t, 1, day, 5, 1)
+	w.put(0, terms{limit: 1_000_000})
+	w.run(time.Second)
+	w.named("east/gate-0").allows(1)
+	w.run(5 * time.Second) // every gate takes a seat of 500
+	w.named("west/gate-0").calls(0, 450)
+	w.named("west/gate-0").kill()
+	w.put(0, terms{limit: 1000})
+	w.run(time.Second)
+	w.named("west/keeper").kill()
+	w.startKeeper("west/keeper")
+	w.startGate("west/gate-0")
+	w.run(10 * time.Second)
+	w.spendInTheEast(t, 451)
+}
