@@ -96,7 +96,7 @@ func describeChange(change *tollgatev1.Change) string {
 	case *tollgatev1.Change_DeleteLimit:
 		return "delete limit " + c.DeleteLimit.Tenant + "/" + c.DeleteLimit.Name
 	case *tollgatev1.Change_PutPlan:
-		text := "put plan " + c.PutPlan.Id
+		text := "put plan " + c.PutPlan.Id + pick(c.PutPlan.Home == "", "", ", with its home in "+c.PutPlan.Home)
 		for _, l := range c.PutPlan.Limits {
 			text += "\n    limit " + l.Name + ": " + manifest.DescribeLimit(l)
 		}
