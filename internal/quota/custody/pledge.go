@@ -18,8 +18,19 @@ const enforcingSteps = askSteps + 1
 
 // doubtOf returns the greater doubt about an account's open window and its next.
 func (c *Custody) doubtOf(terms *account.Account) ledger.Doubt {
-	deal, open := c.table.Deal(), terms.Period.At(c.time())
-	return max(deal.DoubtOf(terms, open, c.time()), deal.DoubtOf(terms, terms.Period.At(open.End), c.time()))
+	open := terms.Period.At(c.time())
+	return max(c.doubtIn(terms, open), c.doubtIn(terms, terms.Period.At(open.End)))
+}
+
+// doubtIn returns the doubt about one window. A gate that holds its gains knows of a debt that a raise has yet to pay, which the log may not.
+func (c *Custody) doubtIn(terms *account.Account, w account.Window) ledger.Doubt {
+	deal := c.table.Deal()
+	if terms.LoweredIn(w) && c.table.HoldsGains(terms.ID, w) && c.Reserve(terms, w) > 0 {
+		if missing, _ := deal.Missing(terms, w); missing {
+			return ledger.MissingDebtor
+		}
+	}
+	return deal.DoubtOf(terms, w, c.time())
 }
 
 // mustPledge reports whether this gate has a part to play in some doubt.
@@ -34,8 +45,7 @@ func (c *Custody) isOutOfTouch() bool {
 
 // pledge withholds what a window's doubt calls for, as far as the gate has it. It returns how much is left to collect.
 func (c *Custody) pledge(terms *account.Account, w account.Window) (lacking int64) {
-	deal := c.table.Deal()
-	if terms.ID < c.handedOver || !c.mustPledge(terms, deal.DoubtOf(terms, w, c.time())) {
+	if terms.ID < c.handedOver || !c.mustPledge(terms, c.doubtIn(terms, w)) {
 		return 0
 	}
 	if c.isOutOfTouch() { // other gates may return with it, and be in debt

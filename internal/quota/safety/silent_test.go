@@ -226,3 +226,37 @@ func TestAPartialRaiseCountsTheDebtOfAGateThatHasSinceDied(t *testing.T) {
 		t.Errorf("%d calls were allowed after %d, of 3000", allowed, spent)
 	}
 }
+
+// The same debtor goes just before the raise or just after it, so that the log cannot tell it from a gate that is stopping.
+func TestAPartialRaiseCountsTheDebtOfAGateThatGoesAsItComes(t *testing.T) {
+	for _, before := range []time.Duration{-2 * time.Second, 0, time.Second, 4 * time.Second} {
+		for debtor := range 3 { // one of them gathers
+			c := newCluster(t, "east/gate", "west/gate", "north/gate")
+			c.put(perHalfHour, limit{units: 200_000})
+			c.run(time.Second)
+			gone := c.gates[debtor]
+			spent := gone.call(perHalfHour, 2500)
+			c.put(perHalfHour, limit{units: 100})
+			c.run(18 * time.Second) // before the others are told what it has spent
+			if before >= 0 {
+				gone.kill()
+				c.run(before)
+			}
+			c.put(perHalfHour, limit{units: 3000})
+			gone.loading, c.loses = true, func(p custody.Parcel) bool { return p.To.Name == gone.name }
+			c.run(-before) // it is silent, and still in the roster
+			gone.kill()
+			c.run(loweringHoldsAfter)
+			if allowed := c.spendEverywhere(20 * time.Second); spent+allowed > 3000 {
+				t.Errorf("%s went %v before the raise: %d calls were allowed after %d, of 3000", gone.name, before, allowed, spent)
+				continue
+			}
+			gone.loading, c.loses, c.gates = false, nil, append(c.gates, gone)
+			c.run(10 * time.Second)
+			c.spendEverywhere(20 * time.Second)
+			if all := c.named[window{perHalfHour, periods[perHalfHour].At(c.now).Start}]; all != 3000 {
+				t.Errorf("%s went %v before the raise, and came back: the window ended at %d of 3000", gone.name, before, all)
+			}
+		}
+	}
+}
