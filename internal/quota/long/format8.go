@@ -6,7 +6,7 @@ import (
 )
 
 // Format 8 has no settling. Instead a lowering excuses a region's loss by as much as its opening has shrunk, so a window can pass
-// its new limit. This file and raise.go are needed only so that keepers apply format 8's entries as its release does.
+// its new limit. This file and raise.go are needed only so that keepers and brokers do as that format's release does.
 //
 // Share.LostLately is the part of a loss that gates had in hand under the lower limit, which is never excused.
 // Share.LentUnder is the limit that the region's broker last said it went by.
