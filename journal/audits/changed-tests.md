@@ -82,3 +82,30 @@ The reader of these wrote none of them. Every verdict is by reading: no test was
 **Mended after that reading.** The test of a drain excuses each `stale` by itself. A starved run is void only if "local" is its one failure, and by the floor's time from the send. The script of shadow rules waits only for a count that is whole.
 That showed that a tenant was not told when a count lacked a gate, and it now is. A keeper that takes no change is never excused. The saved failure of the inbox's test passes, with 100,000 more draws, so we take it for a planted bug's, and deleted it.
 **Not mended:** `decided` still retries any 503, the console's test no longer tries a plain subject, and `quotasim` still sends a farewell.
+
+## Lowerings that hold, and declared homes
+
+**Most changes were forced by [the new promise](../decisions/lowerings-hold.md), but only for format 9. One hid a bug in the product, and one check was looser than the docs.** All are mended.
+
+| Change | Verdict |
+|---|---|
+| The two `TestALowering…UsualRegion…` lower to 800 and not 100; three `TestALoss…` ask for 69 and not 215; `TestADeadGatesSeat…` lowers to 900 and not 400; `TestALimitThatATenantNeverHad…` asks for 48 and not 49 | Forced in format 9. **Format 8 still promises the old figures, and five of these failed there.** All now run in both formats, each with its own bar. The first two asked for 230 in format 9, and now ask for 369. |
+| `TestALossJustAfterAConfirmedLowering…` waits for `Settled` | As strict. It failed in format 8 too, and runs in both. |
+| `TestWhatALaggingBrokerLent…` waits for 2 s | The race that it aimed at exists only in format 8, where the old wait is back. |
+| `faultless` is gone from the judge | Stricter in format 9, and **nothing held format 8 to the exact bound.** It is back for that. |
+| Three planted bugs went with `LendableUnheard` | **Restored,** with that code. |
+| Eight planted bugs are judged by format 8's digest | That shows any change, but not that a rule is needed. Most of their stories and histories now run in format 8 as well. |
+| `beyondShares` goes by the window's highest limit | **Too loose, and mended.** It excused a power loss a week after a lowering, which is [W4](../bugs/w4-w9-w10-debts.md). It now goes by the highest limit since the region last settled. |
+| `beyondShares` allows a declared home 85% | Sound: that is the stated price, and no earlier test declares a home. It now has the bound of 100,000 calls too. It still excuses a region that was ever any tenant's home. |
+| `spend` delivers frames before it pauses | **It hid a bug, and is as it was again.** See below. |
+| `TestATenantLosesOnlyARegionsPart…` asks for 900 and not 450 | Stricter. |
+| `TestATenantDoesNotWaitForAnAbsentee…` lowers to 30 and not 500 | Forced. Under 500 the absentee now has something to give back. |
+| `TestALoweringJustAfterAnEdge…` cuts the region off | Forced, with the same assertion. A region that has settled rightly has a lower exposure. |
+| `TestALoweringHoldsThoughGatesDie` | Stricter, in format 9. Format 8 has a test of its own now. |
+| `TestADeletedLimitIsNotDealt` commits the farewell first | Forced, since windows of 10 s now pledge. The assertion is the same. |
+| The stale keeper of a migration has an earlier index | Sound. Two keepers at one index have the same rows. |
+
+**The bug behind `spend`.** A gate that had once stood in for a slow holder kept its view of the account. Its timer then told its own table that the window was only dry, over the holder's word that it was spent. So `limit_reached` was taken back.
+With the old helper, 17 of 400 seeds of `TestALoweringAfterAKillCostsNoMoreThanTheDeadGateWasDealt` failed. The changed helper left 2. With the old helper and the fix in `holder/level.go`, none does.
+
+**A planted bug that no story caught:** "it settles only once the log knows what it has spent". `TestALoweringIsNotSettledWhileTheLogLacksADeadGatesSeat` now overspends without that rule.

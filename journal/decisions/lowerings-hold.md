@@ -25,28 +25,37 @@
 | Each region confirms each window | Not built. A plan's lowering would write a row for each tenant in each region. |
 | Each region confirms the last lowering that it has settled, with one number for all accounts | Chosen. |
 
-It replaces the broker's word of the limit that it lends under, the bound on what it lends unheard, and the spreading of losses. Keepers still apply those to format 8's entries (`long/format8.go`). A lowering costs one more entry for each region.
+It replaces the broker's word of the limit that it lends under, the bound on what it lends unheard, and the spreading of losses. Format 8 keeps all three (`long/format8.go`, `broker/format8.go`). A lowering costs one more entry for each region.
 
 The judge of every history of package broker now holds each call to the new limit, which it used to do only with no faults. Each adversary passed that with `-from 500000 -histories 1200`.
 
 ## Short windows
 
-The [pledge](pledges.md) now covers dead gates, windows of 5 to 10 s, and enforced shadows. That left no use for withholding a part of all received units at each lowering, so that is gone, with three of an account's fields.
+The [pledge](pledges.md) now covers dead gates, windows of 5 to 10 s, and enforced shadows. That left no use for withholding a part of all received units at each lowering, so only format 8 keeps that (`grant/format8.go`).
 Calls can therefore spend a little more in the first second, before debtors have collected.
 
 - **Our first version overspent in 6 of 500 fresh histories,** though it passed the usual 100. The withholding had also caught units from a sender that had not heard of the lowering. All of those are now withheld.
 - **The code from before failed 1 of those 500.** A gate that is stopping is asked by no debtor, so its hand-over is now withheld too.
 - **To send withheld units to the gatherer while a gate is only silent** held a raise for too long in 3 of 125 deploys, since each move begins the wait again.
 - **To treat every partial raise as a lowering** held one through a whole deploy, because a stopping gate looks silent. It now counts only if a gate is dead, or has been silent for 5 s.
+- **That missed a debtor which goes within 5 s before the raise, or just after it.** A window that had spent 2,500 ended at 4,450 of 3,000, in all 12 cases of the test. A gatherer that holds its gains knows of the debt without the log, so it now pledges while a gate is missing and the reserve has units.
 
 We did not build one mechanism for all edits, in which units name the terms that issued them. Pins, tolls and caps decide how shares are derived, and format 8 still needs the first two.
 
+## Until the upgrade is finished
+
+We first kept only the log's half of format 8's rules. That broke two of its release's promises, in a cluster whose nodes were all new:
+
+| Story, in format 8 | Its release promises | With only the log's half | Now |
+|---|---|---|---|
+| Ten seconds' 200 is lowered to 20, with two of four gates gone | At most 20 more | 40 | Kept |
+| A day's 1,000 is lowered to 100 while the usual region is down | At least 37 more | 0 | Kept |
+| 1,000,000 is lowered to 400 as a gate dies with a seat of 500 | 399 more | 0 | Kept |
+
+No test had noticed, because those stories ran only in format 9. The gates' and brokers' halves are back, in about 170 lines that go when format 8 does.
+A new gatherer pledges for a dead gate in format 8 too, so the price of a short window's lowering applies from the first new gate.
+
 ## What is left
 
-The first four come from reading.
-
-- A partial raise within 5 s of its debtor falling silent can free the reserve.
-- A long shadow's calls at a dead or silent gate are not counted when it is enforced.
-- Windows of under 5 s collect no debts. Nearly all of them end before the promise begins.
-- Until `upgrade finish`, a lowered window with a dead gate may be held only to its old limit.
-- In 2 of 400 seeds of `TestALoweringAfterAKillCostsNoMoreThanTheDeadGateWasDealt` (334 and 353), the tenant spends all before the pledge is collected, and then gets `share_empty` for 30 s in place of `limit_reached`. We have not found why.
+- A long shadow's calls at a dead or silent gate are not counted when it is enforced. `TestALongShadowThatIsEnforcedWhileARegionIsSilentHolds` shows that. To hold back everything, as a short window does, would cost the rest of a month after any crash.
+- Windows of under 5 s collect no debts. Nearly all of them end before the promise begins. That comes from reading.
