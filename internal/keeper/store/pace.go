@@ -19,8 +19,14 @@ const (
 )
 
 type easing struct {
-	until atomic.Pointer[time.Time] // nil until Ease is first called
-	syncs atomic.Int32              // calls of Sync that are waiting
+	until   atomic.Pointer[time.Time] // nil until Ease is first called
+	waiters atomic.Int32              // callers that are waiting for a flush
+}
+
+// suspend is for whoever is about to wait for a flush.
+func (e *easing) suspend() (resume func()) {
+	e.waiters.Add(1)
+	return func() { e.waiters.Add(-1) }
 }
 
 // Ease slows flushes and compactions for a while, as far as they can wait.
@@ -28,7 +34,7 @@ func (s *Store) Ease(d time.Duration) { s.easing.until.Store(new(time.Now().Add(
 
 // pauseFor returns how long to wait before writing so many bytes of a table.
 func (s *Store) pauseFor(bytes int) time.Duration {
-	if until := s.easing.until.Load(); until == nil || time.Now().After(*until) || s.easing.syncs.Load() > 0 {
+	if until := s.easing.until.Load(); until == nil || time.Now().After(*until) || s.easing.waiters.Load() > 0 {
 		return 0
 	}
 	if m := s.db.Metrics(); m.MemTable.Size > easedMemory || backlogged(m) {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -33,6 +34,11 @@ func TestAnEasedFlushIsSlowUnlessSomebodyWaitsForIt(t *testing.T) {
 	}
 	if took := timed("awaited", func() { must(t, r.Sync()) }); took > 0 {
 		t.Errorf("Sync paused for %v", took)
+	}
+	_, err := r.StageSnapshot(bytes.NewReader(r.dump()))
+	must(t, err)
+	if took := timed("replaced", func() { must(t, r.InstallSnapshot()) }); took > 0 {
+		t.Errorf("InstallSnapshot paused for %v", took)
 	}
 	time.Sleep(time.Minute)
 	if took := timed("later", inBackground); took > 0 {

@@ -44,6 +44,7 @@ func (s *Store) InstallSnapshot() error {
 	if len(s.staged) == 0 {
 		return errors.New("no snapshot is staged")
 	}
+	defer s.easing.suspend()() // Pebble first flushes all that is to be replaced
 	all := pebble.KeyRange{Start: heads.row(), End: endOfTables.row()}
 	if _, err := s.db.IngestAndExcise(context.Background(), s.staged, nil, nil, all); err != nil {
 		return s.fail(err)
