@@ -17,9 +17,6 @@ func cpuTime() time.Duration {
 // SlackenTimers does nothing here.
 func SlackenTimers() {}
 
-// SlackenMonitor does nothing here.
-func SlackenMonitor() {}
-
 // TimeOf runs f, and returns how long it took. Only on Linux is that the processor time alone.
 func TimeOf(f func()) time.Duration {
 	began := time.Now()

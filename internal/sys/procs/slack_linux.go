@@ -2,8 +2,6 @@ package procs
 
 import (
 	"os"
-	"runtime"
-	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -19,35 +17,16 @@ const slackened = "TOLLGATE_TIMERS_SLACKENED"
 // monitor starts before main does. So the process sets the slack and then executes itself again, under
 // the same process id. If that fails it returns, which costs only speed.
 //
+// The slack cannot be kept to the monitor, since that starts threads too. So it is not for a gate.
+//
 // Call it from an init function. Only the first thread carries the signal that a supervisor may have asked
 // for at its own death, so a process that executes from another thread would outlive its supervisor.
 func SlackenTimers() {
 	self, err := os.Executable()
-	if err != nil || os.Getenv(slackened) != "" {
+	if _, already := os.LookupEnv(slackened); already || err != nil {
 		return
 	}
 	if unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(time.Millisecond), 0, 0, 0) == nil {
 		_ = unix.Exec(self, os.Args, append(os.Environ(), slackened+"=1"))
 	}
-}
-
-// SlackenMonitor is SlackenTimers for Go's monitor thread alone, so that no goroutine is woken late.
-func SlackenMonitor() {
-	const usualSlack = 50 * time.Microsecond
-	SlackenTimers()
-	// More goroutines than there are threads each hold one at once. So they meet all that can run a goroutine, which the monitor cannot.
-	threads, _ := runtime.ThreadCreateProfile(nil)
-	var tightened sync.WaitGroup
-	tighten := func() {
-		runtime.LockOSThread()
-		defer runtime.UnlockOSThread()
-		_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(usualSlack), 0, 0, 0) // if this fails, so did the slackening
-		tightened.Done()
-		tightened.Wait()
-	}
-	tightened.Add(threads + 1)
-	for range threads {
-		go tighten()
-	}
-	tighten()
 }
