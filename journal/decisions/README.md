@@ -74,6 +74,8 @@ Each page opens with its decision and whether that still stands.
 | Quota | |
 |---|---|
 | [quota-second-design](quota-second-design.md) | Gates derive their own openings, and units travel as messages |
+| [learnt-homes](learnt-homes.md) | A home is learnt from one burst, and gets what other regions do not need |
+| [early-refill](early-refill.md) | A full bucket spends its next second early, and so passes its whole burst |
 | [declared-homes](declared-homes.md) | A declared home, and what it puts at risk on a long window |
 | [long-windows](long-windows.md) | Windows of an hour or more belong to regions, and a broker lends them to gates |
 | [lending-a-raise](lending-a-raise.md) | A region lends a raise only once the log has its word |

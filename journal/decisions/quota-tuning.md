@@ -3,7 +3,7 @@
 **Decision.** A region that expects to run short *asks* the regions that seem to have most to spare, and each of those gives the
 units that are worth more to the asker than to itself. Weights move through the log only after a poll of the other regions. Everything
 is driven by calls, so an account that gets none costs nothing. This stands. The constants are in `quota/tuning/params.go`, and
-`quota/testdata/table.txt` shows what they achieve. The value of a transfer and the budget were [changed later](over-the-limit.md).
+`quota/testdata/table.txt` shows what they achieve. The value of a transfer and the budget were [changed later](over-the-limit.md), and tenants who burst now have [homes](learnt-homes.md).
 
 ## The problem
 

@@ -2,7 +2,7 @@
 
 **Decision.** A bucket is an account with windows of a second, whose unused units carry over. What a gate may carry is its *room*, and
 all rooms add up to the burst less a little over two seconds' refill. Room can be lent with units for up to 8 s. It stands.
-`internal/quota/grant/bucket.go` has the argument for the bound.
+`internal/quota/grant/bucket.go` has the argument for the bound. A full bucket now [spends its next second early](early-refill.md).
 
 ## The problem
 
