@@ -50,7 +50,9 @@ func BurstsMatter(m *Market, a *account.Account) bool {
 			calls = max(calls, r.Burst.Calls)
 		}
 	}
-	return steady*Recovery(a) < 0.55*float64(a.Most()/a.Cost) && (clump == 1 || calls >= 1.5*largeClump)
+	mostlySteady := steady*Recovery(a) >= 0.55*float64(a.Most()/a.Cost)
+	onlyClumps := clump > 1 && calls < 1.5*largeClump
+	return !mostlySteady && !onlyClumps
 }
 
 // NoteBurst sets which regions the tenant bursts in, after a burst in this one.
@@ -81,10 +83,12 @@ func NoteBurst(m *Market, a *account.Account) bool {
 	const roamsFor = 3600 // seconds
 	roams := previous.InARow < settledAfter && mine.InARow < settledAfter
 	wasShort := float64(mine.Calls) > 0.9*here.Has
-	moved := !roams && (!here.Bursts || mine.InARow >= settledAfter && wasShort || mine.InARow >= 2*settledAfter)
+	settled := mine.InARow >= settledAfter && wasShort || mine.InARow >= 2*settledAfter
+	moved := !roams && (!here.Bursts || settled)
 	for i := range m.Regions {
 		r := &m.Regions[i]
-		r.Bursts = i == m.Here || isPart(r.Burst) || r.Bursts && !moved || roams && r.Burst.InARow > 0 && r.Burst.Age < roamsFor
+		visited := roams && r.Burst.InARow > 0 && r.Burst.Age < roamsFor
+		r.Bursts = i == m.Here || isPart(r.Burst) || visited || r.Bursts && !moved
 	}
 	return true
 }
@@ -97,8 +101,11 @@ const (
 	largerBurst    = -2.6 // by one of up to burstPart of the limit
 	returningBurst = -3.2 // by one in a region that the tenant has just left
 	anyBurst       = -3.7
-	burstMargin    = 1.2 // a BurstFinder has forgotten some of a burst by its end
-	burstPart      = 0.83
+)
+
+const (
+	burstMargin = 1.2  // a BurstFinder has forgotten some of a burst by its end
+	burstPart   = 0.83 // which passes a burst of 80%, even of a bucket
 )
 
 // BurstStanding is Standing for a tenant who bursts in some region. Each region's Has is its part of the largest burst.
@@ -153,11 +160,18 @@ func (p *Params) BurstStanding(m *Market, a *account.Account) (parts [account.Ma
 		gain += shortfall(r.Has, means[i], clump) - shortfall(parts[i], means[i], clump)
 	}
 	own := means[m.Here]
-	return parts, gain > p.StandingGain*own+p.StandingNoise*math.Sqrt((own+1)*clump) || here.Bursts && parts[m.Here] > 1.05*here.Has+1
+	savesSteadyCalls := gain > p.StandingGain*own+p.StandingNoise*math.Sqrt((own+1)*clump)
+	passesLargerBursts := here.Bursts && parts[m.Here] > 1.05*here.Has+1
+	return parts, savesSteadyCalls || passesLargerBursts
 }
 
-// keptForBurst is the least that a unit of a window of seconds is worth at a home, where a burst may come at any time.
-const keptForBurst = 0.1
+// keptForBurst is the least that a unit is worth at a home, where a burst may come at any time.
+func keptForBurst(p account.Period) float64 {
+	if Extended(p) {
+		return 0.2 // more than any need that is not soon, since there is time to ask again
+	}
+	return 0.1
+}
 
 // keptBesideHome returns how many calls' worth a region keeps for its steady calls, whoever asks, if the tenant bursts elsewhere. Its share
 // is only just enough. A burst's rate makes it seem to need everything, though it will most likely end within what its own region has.

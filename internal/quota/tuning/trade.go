@@ -176,8 +176,8 @@ func (p *Params) loss(m *Market, region int, n float64) float64 {
 	if m.Period > account.MediumPeriod {
 		return p.value(m, region, n, 0) + p.Keep/n
 	}
-	if m.Regions[region].isHome() && !Extended(m.Period) {
-		return max(p.value(m, region, n, 0), keptForBurst)
+	if m.Regions[region].isHome() {
+		return max(p.value(m, region, n, 0), keptForBurst(m.Period))
 	}
 	return p.value(m, region, n, 0)
 }
