@@ -10,6 +10,7 @@ import (
 	"github.com/tollgate/tollgate/api/reply"
 	"github.com/tollgate/tollgate/internal/policy/jwt"
 	"github.com/tollgate/tollgate/internal/policy/jwt/jwttest"
+	"github.com/tollgate/tollgate/lab/cluster/clustertest"
 )
 
 // callersThrough sends calls with JWTs and with no credential through each proxy. Nothing else may run meanwhile, since it makes a tenant anonymous.
@@ -29,14 +30,21 @@ func (w world) callersThrough(proxies map[string]proxy) {
 	w.publish(putAnonymous("public", false))
 }
 
-// decided asks again while the gate has no time to verify a new token, as on a busy host.
+// decided asks again while the gate has no time to verify a new token, as on a busy host, or if a stall forced its refusal.
 func (p proxy) decided(method, target string, c call) (a answer) {
 	p.Helper()
+	hasJWT := slices.ContainsFunc(slices.Concat(c["Authorization"], c["X-Api-Key"]), func(value string) bool {
+		return strings.HasPrefix(strings.TrimPrefix(value, "Bearer "), "eyJ")
+	})
 	p.eventually(func() error {
-		if a = p.raw(method, target, c, ""); a.status == http.StatusServiceUnavailable {
-			return fmt.Errorf("got %v", a)
+		switch a = p.raw(method, target, c, ""); {
+		case hasJWT && a.verdict == "overloaded":
+		case a.status == http.StatusServiceUnavailable && clustertest.Forced(p)(a.refusal()):
+			clustertest.Excuse(p, "a stall forced %s, so the call was sent again", a.verdict)
+		default:
+			return nil
 		}
-		return nil
+		return fmt.Errorf("got %v", a)
 	})
 	return a
 }

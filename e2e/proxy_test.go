@@ -52,6 +52,7 @@ func TestProxies(t *testing.T) {
 				}
 				return nil
 			})
+			w.burstsWait(func(key string) (bool, string) { return p.raw("GET", "/", as(key), "").allowedOrWhen() })
 		})
 		w.step("haproxy-0.1.0", func(w world) {
 			p := w.startProxy("../e2e/testdata/haproxy-0.1.0/haproxy.cfg", releasedHAProxy, addressesOf([]cluster.Gate{gate}))
@@ -88,8 +89,9 @@ func testProxies(t *testing.T, start func(world, cluster.Gate) map[string]proxy)
 		"allows": proxy.allows, "refusals": proxy.refusals, "sessions": proxy.sessions,
 		"spoofing": proxy.spoofing, "bypasses": proxy.bypasses, "many limits": proxy.manyLimits,
 		"keys": proxy.keys, "hosts": proxy.hosts, "preflights": proxy.preflights,
-		"pages": proxy.pages, "large headers": proxy.largeHeaders, "held calls": proxy.heldCalls,
+		"pages": proxy.pages, "large headers": proxy.largeHeaders,
 	})
+	throughEach(map[string]func(proxy){"held calls": proxy.heldCalls}) // apart, so that its bursts keep no other call from its units
 	w.callersThrough(proxies)
 
 	_, key := w.customer()
