@@ -3,7 +3,7 @@
 **Decision, which stands.** A call that is short, has come whole and can be read in only one way is passed on by our own code, over a shared connection. For any other call the caller's connection is lent to `net/http`.
 At 6,000 `GET`s a second that takes 0.43 of c367350c's CPU, so **the bar of 0.4 is narrowly missed there.** It takes 0.35 for `POST`s, and 0.26 flat out.
 
-**The problem.** The proxy took over four times nginx's CPU. `net/http` hands each call among four goroutines, and a call with no body had [a connection of its own](../bugs/t3-one-call-many-times.md).
+**The problem.** The proxy took over four times nginx's CPU. `net/http` hands each call among four goroutines. And since c367350c, a call with no body had been given [a connection of its own](../bugs/t3-one-call-many-times.md).
 The least that a proxy can do is two reads, two writes and, at a low rate, two wake-ups. nginx does about that, so it stands for the roofline.
 
 ## Figures
@@ -21,7 +21,7 @@ nginx has one worker, keeps its connections, and checks nothing. The virtual Xeo
 | 20,000 offered, of which c367350c passed 6,900 and the new proxy 17,600 | 54 | 287 | 77 | 0.27 |
 | Flat out on two cores: 7,600 and 29,000 | | 249 | 64 | 0.26 |
 
-`POST`s shared connections before, so that row is the gain from leaving `net/http`, by itself. *Wrong guess:* we took the dial for much of the old cost, but an old `POST` cost as much as a `GET`. We did not time the skipped turns alone.
+c367350c shared connections too, so these rows are the gain from leaving `net/http`. *Wrong guess:* we thought that it dialled for each `GET`, and took that for much of its cost. We did not time the skipped turns alone.
 
 Bodies of 300 MiB arrived with the right SHA-256 each way. These are ms of the gate's CPU, in two runs. Uploads still go through `net/http`, and gain only because a tenant may now read 64 KiB on a turn, where it was 4.
 
@@ -43,7 +43,7 @@ The loops of `http1` would save at most that quarter. But they cannot serve TLS,
 - The path is chosen before the call is decided, so none is charged twice. Both paths call the same `admit`, `withholds` and `vouch`.
 - To give `net/http` a connection for good would leave all of a balancer's slow after one upload each. So if a call's size is certain, `net/http` gets exactly those bytes, and the connection comes back. Otherwise it stays.
 - An answer with anything but one plain `Content-Length` is read by `http.ReadResponse`.
-- A connection to the API is closed if it has bytes left over, or after `HEAD`, or a 204 or 304 that speaks of a body. Otherwise the next caller could get them as its answer.
+- A connection to the API is closed if it has bytes left over, or after `HEAD`, a body with a method that seldom has one, or a 1xx, 204 or 304 that speaks of a body. Otherwise the next caller could get them as its answer.
 
 `FuzzCallsAgainstNetHTTP` and `FuzzAnswersAgainstNetHTTP` compare the two paths, and have found no difference.
 
@@ -57,7 +57,7 @@ If a shared connection ends with no answer, the API may have dropped the call, o
 | A connection for each call with no body | It loses none of those. It costs a dial, and over `https` a handshake. |
 | **Send it again only with proof, and share only where the race is unlikely** | Chosen. |
 
-The proof is TCP's: if the API's FIN acknowledged none of the call, it had closed before the call came. A call that comes just before the API closes has no such proof, and gets 502.
+The proof is TCP's: if the API's FIN acknowledged none of the call, it had closed before the call came. A reset must follow, to show that it no longer reads. A call that comes just before the API closes has no such proof, and gets 502.
 So a call with no body takes only a connection that was used in the last half second, and if the API is found to have closed such a one, nothing is shared for 10 s.
 
 These are the calls that failed before a Go server that closes connections after 2 ms, at 500 a second:
@@ -71,4 +71,24 @@ These are the calls that failed before a Go server that closes connections after
 **The cost.** A call with no body can now be lost in that way, as when the API stops and closes its idle connections. An API that drops a call costs every call a dial for 10 s. Only Linux gives the proof, so elsewhere nothing is shared.
 An `https` API now gets plain calls by HTTP/1.1, even if it offers HTTP/2.
 
-**A fault in the first version.** It passed on a call whose caller had hung up while the call was held. `net/http` drops those, and now so does the fast path.
+**Faults in the first version.** It took the FIN alone for proof. But an API that closes only its own half still serves the call, which then ran twice.
+It also passed on a call whose caller had hung up while the call was held. `net/http` drops those, and now so does the fast path.
+
+### Ordinary servers
+
+c367350c loses no `GET` only because it sends it again, even if the API has run it. Its documents promise nothing about that for this proxy. These are the calls that got 502, in one run each on loopback.
+The servers closed connections after 1 s of idleness, and 100 callers paused for just that long, which is the worst case.
+
+| | `GET`, c367350c | Now | `POST`, c367350c | Now |
+|---|---|---|---|---|
+| nginx, of 800 | 0 | 0 | 0 | 1 |
+| Node, of 800 | 0 | 0 | 28 | 33 |
+| Go, of 800 | 0 | 0 | 4 | 14 |
+| nginx, reloaded three times under steady calls | 0 of 5,337 | **2 of 8,750** | 22 of 5,842 | 0 of 8,713 |
+
+So an idle timeout costs no `GET`, and a reload can. That stays, since the only cures are to repeat calls or to dial for each.
+
+## A burst on new connections
+
+The port keeps 1,024 connections of strangers, and accepted faster than calls got their turns. Of 3,000 good calls at once, c367350c closed 569 unanswered, and the first fast path 1,361.
+The listener now waits for a turn after each 128 connections, and none was closed in five such bursts. A connection whose call is held for units also counts as its tenant's.

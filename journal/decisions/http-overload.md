@@ -1,7 +1,8 @@
 # Overload over HTTP: a shed connection waits for its refusal
 
 **Decision, which stands.** The HTTP listener and the proxy choose what to shed [as the other listeners do](shedding.md). But they send only one refusal for ten decisions, and more when there is time to spare, so a refusal can take up to a second.
-**The bars are only partly met.** Checks keep a p99 under 50 ms and 75% of their best rate, where the bar is 80%. The proxy misses both. Neither refuses at once.
+They also [spare most calls](#whom-to-spare): those of a burst, and those that have queued for under 250 ms and are no flood beside other tenants.
+**So the rate is kept, and the bar of a p99 under 50 ms is missed** once there are thousands of connections. Neither refuses at once.
 
 **The problem.** Past its capacity the listener refused every second call, and so made half as many decisions. The proxy refused nothing, and its calls took up to a second.
 
@@ -16,7 +17,7 @@
 
 ## Figures
 
-A gate on two cores of a busy virtual Xeon, with one tenant. Callers sent on any idle connection, and dropped a call if they had none. Each row is one run of 3 or 4 s, after a second that is left out.
+These are of the first version, which shed every call that had queued for 30 ms. It had a gate on two cores of a busy virtual Xeon, with one tenant. Callers sent on any idle connection, and dropped a call if they had none. Each row is one run of 3 or 4 s, after a second that is left out.
 
 | | Offered | Connections | Decided a second | Of the best | Their p99, ms | Refusals' median, ms |
 |---|---|---|---|---|---|---|
@@ -41,8 +42,22 @@ That a flood costs another tenant nothing, and that all is answered within a sec
 A queue that is in the caller, behind a small pool, no gate can see. `overload/http.yaml` has such a queue, and times each call from when it was due. **It fails,** for c367350c too: at a scale of 0.35, decisions had a p99 of 5 s.
 That host paused for 5 to 13% of each run. The new gate also shed 11% of calls in the seconds after each peak, while the generator's queue emptied.
 
-**On one core this costs decisions.** There c367350c never noticed its queue, and shed nothing. With 1,500 connections it decided 34,800 a second with a median of 43 ms. The new gate decides 25,000 to 27,600, with 33 ms.
+**On one core that cost decisions.** There c367350c never noticed its queue, and shed nothing. With 1,500 connections it decided 34,800 a second with a median of 43 ms. The new gate decides 25,000 to 27,600, with 33 ms.
 Refusals explain a tenth, and the profile shows no single cause for the rest.
+
+## Whom to spare
+
+To shed one of many like calls only trades decisions for a shorter wait, and a refused payment is worse than a slow one. A pool of 512 connections to one slow core already has a queue of 30 ms, which is why the scenario was shed after its peaks.
+So a call is now shed only if its tenant's flood delays others, or it has queued for 250 ms, and in both cases only once 10,000 calls of that queue have been decided. A pipelined call is shed as before, since its refusal holds back all that is behind it.
+
+These are for one tenant whose connections each ask again at once, in runs of 2 s. The host was very busy, and much more so in the last column's second and third rows.
+
+| Decided a second, their median, and the part refused | c367350c | Shed at 30 ms | Now |
+|---|---|---|---|
+| One core, 1,500 connections, twice in turn | 34,500 and 31,500; 44 ms | 29,700 and 26,200; 36 ms; 9% | 32,400 and 32,400; 45 ms |
+| One core, 6,000 | 32,700; 181 ms | 21,100; 34 ms; 20% | 28,100; 209 ms; 0.6% |
+| Two cores, 8,000 | 49,800; 93 ms; 37% | 56,200; 43 ms; 11% | 46,800; 177 ms |
+| Calls refused, of one burst of 3,000 at the proxy | 0 | 327 | 0 |
 
 ## What failed
 

@@ -43,3 +43,4 @@ The lab's Envoy also queues on its own side once a connection has 1,024 calls, a
 - With 70 ms before ordinary calls are shed, calls just behind a burst of 100 ms were shed.
 - Looking up every credential took 16% of a flooded gate, for the cache miss. It is now done only while some tenant stands out.
 - A quiet connection's lone call was shed while others flooded the port, since it too had waited for its turn. To refuse it saved nothing, so the first call of a read is now always decided.
+- A silence was left out of the time, as a stall is. So on a quiet listener, bursts of 100 ms that came a second apart added up to a standing queue, and the later ones were shed.
