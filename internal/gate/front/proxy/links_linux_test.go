@@ -1,11 +1,13 @@
 package proxy
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -215,4 +217,20 @@ func TestNoCallGetsASecondAnswerToAnother(t *testing.T) {
 			s.warmLink(c)
 		}
 	})
+}
+
+// One that was closed in the usual way would hold its port for a minute.
+func TestALinkIsResetWhenItIsClosed(t *testing.T) {
+	ended := make(chan error, 1)
+	s := newSite(t, false, func(w http.ResponseWriter, _ *http.Request) {
+		c, _, _ := http.NewResponseController(w).Hijack()
+		defer c.Close()
+		io.WriteString(c, "HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n")
+		_, err := c.Read(make([]byte, 1))
+		ended <- err
+	})
+	s.dial().ask(get("/"))
+	if err := <-ended; !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("the connection ended with %v", err)
+	}
 }
