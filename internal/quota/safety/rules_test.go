@@ -16,7 +16,8 @@ import (
 )
 
 var (
-	histories = flag.Int("histories", 200, "how many histories TestCountOverspentHistories plays")
+	histories    = flag.Int("histories", 200, "how many histories TestCountOverspentHistories plays")
+	firstHistory = flag.Uint64("first-history", 0, "the seed of the first of those")
 
 	// takeOut shows that each rule is needed: without the first in the journal's table, 935 of 1,000 histories overspent.
 	// No reason for the default is recorded, but it builds and plays the histories again for each rule. Turn it on after
@@ -105,6 +106,9 @@ var rules = []rule{
 	{"a draw leaves the newcomers' seats", "ledger/reserve.go", "d.leastBeyond(a, w, d.Latest().LastGate+1)", "d.leastBeyond(a, w, 0)"},
 	{"a draw leaves the parts of regions that have returned", "ledger/reserve.go", "r.returnsBefore(number))", "0)"},
 	{"a window that is dealt whole has no reserve", "ledger/reserve.go", "a.MayBeWhole() && r.present > 0", "false"},
+	{"nor has one that a seal may yet leave whole", "account/edits.go", "a.StandingsAt(a.DealtAt(w)), Standing.Whole", "[]Standing{a.Expected(w)}, Standing.Whole"},
+	{"or make whole", "account/edits.go", "Standing.Whole)", "func(s Standing) bool { return s.Whole() && s.Sealed() })"},
+	{"and what is beyond its pin is not dealt", "ledger/roster.go", "a.Apportion(a.Limit,", "a.Apportion(a.Limit+a.Raised(),"},
 	{"an absent region's part is dealt to nobody else", "ledger/roster.go", "-r.keptFor(a, 0)", ""},
 	{"only the first gate to return has that part", "ledger/reserve.go", "absent.successor == g.Incarnation", "absent.region == g.Region"},
 	{"an unsealed roster gives the lower reserve", "ledger/reserve.go", "range rosters {", "range rosters[len(rosters)-1:] {"},
@@ -218,7 +222,7 @@ func countOverspent(t *testing.T, moves int, more ...func(*adversary)) {
 
 func countOverspentFrom(t *testing.T, format, moves int, more ...func(*adversary)) {
 	overspent := 0
-	for scene := range uint64(*histories) {
+	for scene := *firstHistory; scene < *firstHistory+uint64(*histories); scene++ {
 		random, seeds := rand.New(rand.NewPCG(scene, 1)), make([]uint64, moves)
 		for i := range seeds {
 			seeds[i] = random.Uint64()
