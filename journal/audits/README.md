@@ -26,3 +26,4 @@ Each checks the promises against a record of real processes, or tries to break t
 | [callers](callers.md) | JWTs and anonymous callers, through real proxies, an upgrade and a flood; and the tests that they changed |
 | [first-reader](first-reader.md) | Deploying from the docs alone, and what misled the reader |
 | [bounds-on-attackers](bounds-on-attackers.md) | The exact bounds on the thief of a gate's key, and on floods |
+| [bursts-attack](bursts-attack.md) | Buckets that spend early, homes, held calls and batches; and the tests and tables that they changed |
