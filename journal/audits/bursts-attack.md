@@ -44,6 +44,7 @@ With early spending turned off 37 fail, so that is not the cause. Holding the ol
 | Held calls | Read: a hold charges nothing, and each try takes the lease, the policy and the clock again. The stream and `front/gather` copy a call before it waits. | Nothing |
 | Batches | Read every change to `policy`, `rules`, `urlpath` and `gate/wire.go`. With a marker in `Verdict`, `go vet` showed that `gate` and `policy` never copy one, which would share its lists. `TestBatchesThatAreReusedChargeEachTenantItsOwnLimitsExactly` is new. | Nothing |
 | Real processes | `faults/homes.yaml`, which is new, once on a busy machine | 116,116 calls, and no wrongful allow |
+| Beside c367350c | `faults/upgrade.yaml`, and then the same with 15 more tenants who burst past shallow buckets and windows | 249,285 and 341,727 calls, and no wrongful allow |
 
 **One rule had no test.** While a change of weights is not sealed, a window has no reserve if *either* standing deals it whole. With the sealed one alone counted, or the newest alone,
 none of 600 histories overspent. `TestNothingIsDrawnOfAWindowThatMayYetBeDealtWhole` then allows 6,354 calls of 4,000. Both ways are now in `rules_test.go`.

@@ -72,7 +72,7 @@ func (a *adversary) rehome() {
 	}
 	a.lag = lag
 	a.seal(a.last())
-	hear() // before any gate that the seal has left in debt can collect it
+	hear()                    // before any gate that the seal has left in debt can collect it
 	for range 1 + a.IntN(3) { // a raise now pins the window, if a gate has gone
 		a.run(3 * time.Second)
 		a.drawAll(name)
