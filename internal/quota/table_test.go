@@ -128,6 +128,9 @@ func table(params *tuning.Params) (text string, misses []string) {
 	fmt.Fprintf(&b, "%-10s%6s%9s%9s%9s%9s%9s%9s%9s\n", "calls", "gates", "allowed", "waited", "looks", "region", "world", "MB/s", "log")
 	b.WriteString(strings.Join(crowds, ""))
 	fmt.Fprintf(&b, "\nWith its spikes, tenants over their limit get %.2f%% of it, and those who are usually quiet get %.1f%%.\n", overAll, overQuiet)
+	if overAll < 96 {
+		misses = append(misses, fmt.Sprintf("tenants over their limit got %.2f%% of it", overAll))
+	}
 	return b.String(), misses
 }
 

@@ -3,6 +3,7 @@
 **Decision, which stands.** A call that lacks a unit of a window of under five seconds asks one neighbour, its lender, over a lane of its own.
 Neither gate takes the holder's lock. No call sleeps at a window's edge, and a busy holder does less for each account. The batch stream was also no longer paced, but [that has been undone](../measurements/where-the-cpu-went.md).
 This cut the tail of `plans` at 2M calls a second, from 107 ms to 24 for a whole run, in one run of each. **It did not save CPU,** and most runs still miss the bar on the tail by 0.1 to 4 ms warm.
+An [allowance for each turn](cheaper-trading.md) has replaced the wait between looks that is described below.
 
 ## The problem
 

@@ -4,6 +4,7 @@
 The constants were then tuned again, on traffic with spikes. Above ten gates, the budget for messages between regions grows with the cluster.
 In virtual time this takes the share of an exceeded limit on `plans` from 94.8% to 95.5%, with a third fewer messages between regions.
 [At full size](../measurements/performance-until-c367350c.md#at-full-size) the benchmark then measured 95.17 to 95.22%, so its runs count, with little to spare. On 48 gates the share went from 92.4% to 95.9% or more.
+The constants have [since been tuned again](cheaper-trading.md).
 
 ## The problem
 

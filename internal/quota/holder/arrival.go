@@ -26,5 +26,8 @@ func (h *Holder) arriving(region int, within time.Duration) bool {
 
 // anyArriving reports whether it is too soon after some region's return to tell where the calls are.
 func (h *Holder) anyArriving() bool {
+	if h.time().Add(-demandShowsWithin-time.Second) >= h.table.Deal().StableFrom() {
+		return false
+	}
 	return slices.ContainsFunc(h.Regions(), func(region int) bool { return h.arriving(region, demandShowsWithin) })
 }

@@ -23,6 +23,11 @@ type Params struct {
 	RateFloor float64
 	// ExtendedRateFloor is the same for extended windows, where there is time to fetch back what is not used.
 	ExtendedRateFloor float64
+	// Most surges of a routine account are over within a trade's length, and many reach all regions at once.
+	// SurgeLasts is the part of one that is expected to go on, and SurgeSpreads the part of that which is expected in any other region.
+	SurgeLasts, SurgeSpreads float64
+	// Overtime is how much longer a routine account's window is taken to be. Without it, regions stop asking while a transfer could still save a call.
+	Overtime float64
 
 	// Soon is how far ahead a region must be able to get by without help: about one trade's length.
 	Soon float64
@@ -60,10 +65,11 @@ type Params struct {
 
 // Default is what gates run with.
 var Default = Params{
-	Surprise: 3.5, FirstSurprise: 2.6, RateFloor: 0.025, ExtendedRateFloor: 0.1,
-	Soon: 0.25, SoonWeight: 0.85, Keep: 1, Worth: 0.06, Friction: 0.01, TightRisk: 0.15, Lookahead: 0.25,
+	Surprise: 3.5, FirstSurprise: 2.6, RateFloor: 0.02, ExtendedRateFloor: 0.1,
+	SurgeLasts: 0.45, SurgeSpreads: 0.2, Overtime: 0.05,
+	Soon: 0.3, SoonWeight: 0.85, Keep: 1, Worth: 0.08, Friction: 0.01, TightRisk: 0.15, Lookahead: 0.25,
 	Arrival: 1.4, Silence: 2.2, Optimism: 2.2,
-	StandingGain: 0.002, StandingNoise: 0.03, StandingFloor: 0.03,
+	StandingGain: 0.002, StandingNoise: 0.03, StandingFloor: 0.036,
 	BytesPerSecond: 1_700_000, FrameBytes: 18, // which leaves room in 2 MB for what links add
 	LooksPerSecond: 40_000,
 }

@@ -14,7 +14,7 @@ type Market struct {
 	Left    float64 // the seconds that it has to run, from its start or from now
 	Reserve float64 // the calls that can still be drawn
 	Limit   float64 // in calls
-	Routine bool    // see Routine
+	Routine bool    // see Routine; never just after a region has returned, since that surge will last
 	Calm    bool    // no other region has needed units lately
 	Bursts  bool    // the tenant bursts in some region
 
@@ -73,9 +73,13 @@ func (m *Market) mostHeld() float64 {
 // forecast works out every region's outlook. surging is the region that is asking.
 func (p *Params) forecast(m *Market, surging int) {
 	var rates [account.MaxRegions]float64
-	var total, excess float64
+	var total, excess, surge float64
 	for i, r := range m.Regions {
 		rates[i] = p.rate(r.Demand, m.Period)
+		if steady := float64(r.Demand.Steady); m.Routine && m.Wait == 0 && rates[i] > steady {
+			lasting := p.SurgeLasts * (rates[i] - steady)
+			rates[i], surge = steady+lasting, surge+lasting
+		}
 		total = total + rates[i]
 		excess = excess + rates[i]*float64(r.Demand.Excess)
 	}
@@ -86,9 +90,9 @@ func (p *Params) forecast(m *Market, surging int) {
 	}
 	if surging != m.Here && p.moved(m, surging) {
 		rates[surging] = max(rates[surging], float64(m.Regions[m.Here].Demand.Mid))
-		rates[m.Here] = 0
+		rates[m.Here], surge = 0, 0
 	}
-	floor := p.RateFloor * total
+	floor := p.RateFloor*total + p.SurgeSpreads*surge
 	if Extended(m.Period) {
 		floor = p.ExtendedRateFloor * min(total, m.Limit/float64(min(m.Period, 60)))
 	}
