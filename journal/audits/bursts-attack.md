@@ -17,7 +17,7 @@ It was found by reading the proof in `grant/early.go`, which takes rule 2 to hol
 `keepPace` now counts what has been spent early. The table of buckets did not change.
 
 The adversary that came with the rule makes two moves at each instant, and this takes three. `TestNoTightSpanOverspendsABucket` plays only the spans that have no slack,
-with up to eight. 31 of its first 1,500 histories overspent, and now none of 5,000 does. `TestAGateThatHasSpentEarlySetsAsideWhatItIsSent` is the story.
+with up to eight. 31 of its first 1,500 histories overspent, and now none of 9,000 does. `TestAGateThatHasSpentEarlySetsAsideWhatItIsSent` is the story.
 
 ### In format 8, a draw on a staged limit can overspend (stands)
 
@@ -49,7 +49,7 @@ With early spending turned off 37 fail, so that is not the cause. Holding the ol
 **One rule had no test.** While a change of weights is not sealed, a window has no reserve if *either* standing deals it whole. With the sealed one alone counted, or the newest alone,
 none of 600 histories overspent. `TestNothingIsDrawnOfAWindowThatMayYetBeDealtWhole` then allows 6,354 calls of 4,000. Both ways are now in `rules_test.go`.
 
-`lab/sim` declares no home and holds no call. Those are tested in `internal/quota`, in `internal/gate` and on real processes.
+300 fresh seeds of `lab/sim` passed, but it declares no home and holds no call. Those are tested in `internal/quota`, in `internal/gate` and on real processes.
 
 ## The tests that changed
 
@@ -58,20 +58,21 @@ none of 600 histories overspent. `TestNothingIsDrawnOfAWindowThatMayYetBeDealtWh
 | `safety`'s move `stand` | Half of its standings deal windows whole | As strict. It draws no new random number. |
 | `safety`'s gates | They check the books of grant, custody and the holder at each step | Stricter |
 | `holder`'s tests | New names. The test of an inbox moved to `custody`. | The same. `deposit_test.go` has 8,192 in place of twice `accountsAtOnce`, and so would not follow that constant. |
-| `quota`'s world | It holds calls at edges and turns on the holder's beat, as a gate does. It panics if the ledger's check fails. | As strict. No floor in `table_test.go` changed. |
+| `quota`'s world | It holds calls at edges and turns on the holder's beat, as a gate does. It panics if the ledger's check fails. | As strict. No floor in `table_test.go` changed, and one is new. |
 | `policy`, `rules`, `table`, `usage` | New signatures | The same. The comparison of a batch with single calls leaves out one private pointer, which holds no result. |
 
 ## The golden tables
 
-Most cells rose or stayed. These fell most, against e50cd542.
+**Some tenants are a little worse off than at e50cd542.** No window's cell fell by more than 0.4 of a point, and no bucket's percentage by more than 0.6. These fell most, as of 88776759.
 
 | Cell | Then | Now | Verdict |
 |---|---|---|---|
-| 10 a second, skewed, at 150% | 91.57% | 91.39% | The largest fall in the table of windows |
-| `plans` in clumps: allowed | 97.773% | 97.728% | 2% more refusals |
-| `plans` in clumps: records inside regions | 246,736 | 260,651 | 6% more, where steady traffic has a third fewer |
-| A bucket of 10 a second and 20, even, at 150% | 88.2% | 87.5% | The largest fall among buckets' percentages |
-| A bucket of 100 a second and 1,000, after three tries | 941 | 921 | Chance: that column has 20 tenants. With 200, it is 912 and 926. |
-| The same with a burst of 300 | 223 | 204 | Mostly chance: with 200 tenants, 207 and 206. But after five tries it is 300 and 274, so the last calls take a second longer. |
+| 100 a second, moving, at 80% | 97.93% | 97.54% | A fifth more refusals. Moving tenants lost at all four limits of a second. |
+| 10 a second, skewed, at 150% | 91.57% | 91.37% | Small |
+| `plans` in clumps: allowed | 97.773% | 97.696% | 3% more refusals |
+| `plans` in clumps: records inside regions | 246,736 | 261,117 | 6% more, where steady traffic has a third fewer |
+| A bucket of 10 a second and 50, moving | 95.3% | 94.7% | An eighth more refusals |
+| A bucket of 100 a second and 1,000, after three tries | 941 | 901 | Partly chance: that column has 20 tenants. With 200, it is 912 and 898. The first try rose from 179 to 199. |
+| The same with a burst of 300 | 223 | 210 | Chance: with 200 tenants, 207 and 217. But after five tries it is 300 and 279, so the last calls take a second longer. |
 
-Holding calls at edges came in between, and hides a part of what homes and cheaper trading cost. 10 a second, skewed, at 80% went from 88.41% to 88.88% with holds, and is now 88.38%.
+Holding calls at edges came in between, and hides a part of what homes and cheaper trading cost. 10 a second, skewed, at 80% went from 88.41% to 88.88% with holds, and is now 88.47%.
