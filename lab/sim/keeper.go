@@ -53,7 +53,7 @@ type keeper struct {
 	writer, reader line
 	proven         time.Duration
 	unconfirmed    []uint64  // indexes of its own changes
-	awaited        []*uint64 // the places of its proposals that are neither applied nor abandoned, in order
+	awaited        []awaited // its proposals that are neither applied nor abandoned, in order
 	asks           []ask
 	lastSaved      time.Duration
 	quota          *keeperQuota
@@ -107,6 +107,11 @@ func (k *keeper) tick() {
 	}
 }
 
+type awaited struct {
+	seq     *uint64
+	payload []byte
+}
+
 // change proposes a payload that no other proposal shares, and sometimes gives up on it.
 func (k *keeper) change() {
 	k.w.serial++
@@ -127,18 +132,18 @@ func (k *keeper) submitWith(haste replica.Haste, p *nodev1.Proposal) (seq *uint6
 			return
 		}
 		i := len(k.awaited)
-		for ; i > 0 && *k.awaited[i-1] >= place; i-- {
-			*k.awaited[i-1]++
+		for ; i > 0 && *k.awaited[i-1].seq >= place; i-- {
+			*k.awaited[i-1].seq++
 			k.w.tally["a proposal is overtaken"]++
 		}
-		seq, k.awaited = &place, slices.Insert(k.awaited, i, &place)
+		seq, k.awaited = &place, slices.Insert(k.awaited, i, awaited{&place, p.GetPayload()})
 	})
 	return seq
 }
 
 func (k *keeper) abandon(seq *uint64) {
 	if seq != nil {
-		k.awaited = slices.DeleteFunc(k.awaited, func(other *uint64) bool { return other == seq })
+		k.awaited = slices.DeleteFunc(k.awaited, func(a awaited) bool { return a.seq == seq })
 		k.do(func(r *replica.Replica) { r.Abandon(*seq) })
 	}
 }
@@ -224,20 +229,33 @@ func (k *keeper) write(w *replica.Write) {
 	k.do(func(r *replica.Replica) { r.Written(w) })
 }
 
+// answer checks one of the keeper's own entries against the oldest proposal that a caller awaits.
+func (k *keeper) answer(e replica.Entry) {
+	switch a := k.awaited[0]; {
+	case *a.seq > e.Seq: // a mark, or one that was abandoned
+	case *a.seq < e.Seq:
+		k.w.fail("saved: the log has passed over proposal %d of %s, which was not abandoned", *a.seq, k.name)
+	case !slices.Equal(a.payload, e.Payload):
+		k.w.fail("saved: proposal %d of %s is answered with the outcome of another", *a.seq, k.name)
+	default:
+		k.awaited = k.awaited[1:]
+	}
+}
+
 func (k *keeper) apply(b *replica.Batch) {
 	if b.Install {
 		k.state, k.disk.state = k.staged, k.staged
-		k.awaited = nil // the snapshot may hold any of them
 		k.w.moment = moment{installs, k}
 	}
 	k.state.at = b.Position
+	if b.Install {
+		k.awaited = slices.DeleteFunc(k.awaited, func(a awaited) bool { return !k.inFlight(a.seq) })
+	}
 	k.w.reached(b.Position)
 	for _, e := range b.Entries {
 		k.state.digest = k.w.applied(k, e)
-		if e.Mine && len(k.awaited) > 0 && *k.awaited[0] < e.Seq {
-			k.w.fail("saved: the log has passed over proposal %d of %s, which was not abandoned", *k.awaited[0], k.name)
-		} else if e.Mine && len(k.awaited) > 0 && *k.awaited[0] == e.Seq {
-			k.awaited = k.awaited[1:]
+		if e.Mine && len(k.awaited) > 0 {
+			k.answer(e)
 		}
 		if e.Mine && len(e.Payload) > 0 {
 			k.unconfirmed = append(k.unconfirmed, e.Index)

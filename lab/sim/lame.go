@@ -30,6 +30,8 @@ func (w *world) revoke(k *keeper, size int) revocation {
 	return revocation{k, string(payload), w.now}
 }
 
+const savedIn = "a revocation is saved in %d s"
+
 // pending drops the revocations that are saved, and checks that none of the rest has waited too long.
 func (w *world) pending(all []revocation, limit time.Duration) []revocation {
 	return slices.DeleteFunc(all, func(r revocation) bool {
@@ -39,7 +41,7 @@ func (w *world) pending(all []revocation, limit time.Duration) []revocation {
 		index, ok := w.judge.payloads[r.payload]
 		saved := ok && index <= r.to.replica.Confirmed()
 		if saved {
-			w.tally[fmt.Sprintf("a revocation is saved in %d s", (w.now-r.sent)/time.Second+1)]++
+			w.tally[fmt.Sprintf(savedIn, (w.now-r.sent)/time.Second+1)]++
 		}
 		return saved
 	})

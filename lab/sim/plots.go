@@ -42,7 +42,7 @@ var Plots = []Plot{
 	{"lame-minority", []string{"a disk stalls", "links slow down", "lanes are lost", deposition}, (*world).playLameMinority},
 	{"slow-everywhere", []string{"every link is slow"}, (*world).playSlowEverywhere},
 	{"boots", []string{"power cut", "reboot", "full window"}, (*world).playBoots},
-	{"retries", []string{"a caller gives up"}, (*world).playRetries},
+	{"retries", []string{"a caller gives up", "a proposal is overtaken"}, (*world).playRetries},
 }
 
 func (w *world) playStorm() { w.rage(stormTime) }
