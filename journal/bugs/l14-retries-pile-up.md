@@ -159,4 +159,4 @@ We did not bound the handshakes that are under way, since a few silent peers wou
 
 So our first two guesses were wrong by themselves. **The cost** is that a log which is clogged with ordinary changes is idle for about a third of the time. A flood of revocations gets no rest.
 
-**Tests.** Those seeds pass, though they now play differently. `TestACloggedOutboxRestsButNotForUrgentProposals` and `TestUrgentProposalsOvertakeOnlyThoseThatWereNeverSent` hold the rules.
+**Tests.** Those seeds now play differently, and [pass even without the fix](../audits/log-batching-attack.md#the-tests-that-were-changed). `TestFewRevocationsAreSlowAfterAFloodOfRetries` does not. `TestACloggedOutboxRestsButNotForUrgentProposals` and `TestUrgentProposalsOvertakeOnlyThoseThatWereNeverSent` hold the rules.

@@ -18,7 +18,7 @@ So an append is about 10 ms of CPU, and the 17 revocations a second cost 0.17 of
 - **Two cases in which a revocation still waits.** After 16 appends in a burst, revocations cause one in 15 ms, as they always did. And while most voters are over 100 ms behind, appends are [up to 100 ms apart](session-window.md#starved-keepers).
 - **One beat for gates.** A busy gate sends its sessions at each multiple of 50 ms on the wall clock, and a keeper waits 3 ms for its other gates. So a region makes 20 entries a second however many gates it has. If clocks disagree, there are only more entries.
 - **Unknown fields are found in the bytes** (`known.Plainly`), by a table of tags. It can only say that all is known. Anything else goes to the old check, so the two cannot disagree about what stops a node.
-- **A gate populates a shard before it rebuilds it,** since a page that was read and then written faulted twice. It also gives Go's monitor thread the timer slack that keepers have, and no other thread.
+- **A gate populates a shard before it rebuilds it,** since a page that was read and then written faulted twice. In the runs below it also gave Go's monitor thread the timer slack that keepers have. That [spread to other threads](../audits/log-batching-attack.md#mended), and was taken back.
 
 ## Figures
 
