@@ -108,4 +108,5 @@ That showed that a tenant was not told when a count lacked a gate, and it now is
 **The bug behind `spend`.** A gate that had once stood in for a slow holder kept its view of the account. Its timer then told its own table that the window was only dry, over the holder's word that it was spent. So `limit_reached` was taken back.
 With the old helper, 17 of 400 seeds of `TestALoweringAfterAKillCostsNoMoreThanTheDeadGateWasDealt` failed. The changed helper left 2. With the old helper and the fix in `holder/level.go`, none does.
 
-**A planted bug that no story caught:** "it settles only once the log knows what it has spent". `TestALoweringIsNotSettledWhileTheLogLacksADeadGatesSeat` now overspends without that rule.
+**Two planted bugs that no story caught** were "it settles only once the log knows what it has spent" and "or of a limit that was raised beyond it". Nor had the histories caught them when we stopped those, after over five minutes.
+`TestALoweringIsNotSettledWhileTheLogLacksADeadGatesSeat` and `TestARegionThatIsPastItsHorizonLendsNoneOfARaise` now overspend without those rules, so all 49 of the broker's are caught.

@@ -141,3 +141,19 @@ func TestNoHistoryOfRaisesAmidLossesOverspends(t *testing.T) {
 		a.spendEverything()
 	})
 }
+
+// The west's broker hears of the raise, though the log has long heard nothing from it.
+func TestARegionThatIsPastItsHorizonLendsNoneOfARaise(t *testing.T) {
+	inEachFormat(t, func(t *testing.T, w *world) {
+		w.put(0, terms{limit: 100})
+		w.run(time.Second)
+		w.unheard = "west"
+		w.run(20 * time.Second)
+		w.put(0, terms{limit: 1000})
+		w.run(time.Second)
+		w.named("west/gate-0").allows(200)
+		w.unheard = ""
+		w.killRegion("west")
+		w.named("east/gate-0").spendAll(0)
+	})
+}
