@@ -52,7 +52,7 @@ We first kept only the log's half of format 8's rules. That broke two of its rel
 | A day's 1,000 is lowered to 100 while the usual region is down | At least 37 more | 0 | Kept |
 | 1,000,000 is lowered to 400 as a gate dies with a seat of 500 | 399 more | 0 | Kept |
 
-No test had noticed, because those stories ran only in format 9. The gates' and brokers' halves are back, in about 170 lines that go when format 8 does.
+No test had noticed, because those stories ran only in format 9. The gates' and brokers' halves are back, in about 200 lines that go when format 8 does.
 A new gatherer pledges for a dead gate in format 8 too, so the price of a short window's lowering applies from the first new gate.
 
 ## What is left
