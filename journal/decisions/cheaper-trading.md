@@ -3,8 +3,8 @@
 **Decision, which stands.** Holders keep their views and their market, and use them far less often. A *routine* account, whose window is under 5 s and whose tenant does not burst,
 is looked at only when a cheap test says that a trade may help. Busy gates send on a shared beat of 20 ms, and each turn has an allowance. No message changed, so format 8 needs nothing.
 
-In simulation, `plans` takes 40% fewer looks, and a tenant over its limit gets 0.4 of a point more of it. On real processes the holder takes about a third less CPU, and the relay 40% less.
-**The aims were higher:** a third of the holder's CPU, cheaper loans, 96% of an exceeded limit on real processes, and 98.5% in clumps. None of those was shown.
+In simulation, `plans` takes 40% fewer looks, and a tenant over its limit gets 0.4 of a point more of it. On real processes the holder and the relay take about a third less CPU.
+**The aims were higher:** a third of the holder's CPU, cheaper loans, 96% of an exceeded limit at full size, and 98.5% in clumps. None of those was shown.
 
 ## The problem
 
@@ -59,7 +59,22 @@ A beat of 10 ms would give up to 0.1 more, and one of 2 ms 0.2, for twice and te
 
 ## On real processes
 
-With 24,000 tenants and 400,000 calls a second, on a busy host, holders took 0.77 cores against 1.20, and the relay 0.27 against 0.46.
+These are **single runs** of 36 s, on eleven cores of a host so busy that the floor's p99.9 was 8 to 28 ms. So they say nothing of the tail, and their cores compare only within a pair. Each cell is before, then after.
+The first pair has several times the spikes of full size, and is from before the last tuning. The others have fewer, and their second build has some later changes to other parts too.
+
+| | `plans`, 400,000 a second | `plans`, 200,000 | `plans-buckets`, 200,000 |
+|---|---|---|---|
+| Holders, in cores | 1.20, 0.77 | 0.76, 0.48 | 0.42, 0.31 |
+| The relay | 0.46, 0.27 | 0.38, 0.25 | 0.18, 0.12 |
+| Loans | 0.34, 0.36 | 0.16, 0.17 | 0.02, 0.02 |
+| The gates' scheduler | 0.88, 0.82 | 0.70, 0.62 | 0.66, 0.66 |
+| Deciding, for scale | 1.57, 1.60 | 1.07, 1.04 | 1.27, 1.27 |
+| First time, warm | 99.934, 99.933 | 99.943, 99.937 | 99.992, 99.991 |
+| First time, from cold | 99.889, 99.802 | 99.900, 99.859 | 99.852, 99.692 |
+| Of an exceeded limit, warm | 92.6, 91.9 | 96.9, 97.3 | None was |
+
+**A cold start refused more calls in all three.** The simulator does not show that, and we did not find why. With twelve gates a region, both builds overloaded those cores.
+In simulation, twelve gates took 623,000 looks a second before the last tuning, where they had taken 855,000.
 
 ## What failed
 
