@@ -1,6 +1,6 @@
 # A record under faults, half way through format 9
 
-**No revoked key passed late, no limit was exceeded, and no saved change or billed call was lost.** Of 156 checks, 143 held. This was one run, on an overloaded machine, and it covers none of the new promises.
+**No revoked key passed late, no limit was exceeded, and no saved change or billed call was lost.** Of 157 checks, 143 held. This was one run, on an overloaded machine, and it covers none of the new promises.
 
 The run was `lab/recorder -faults mixed -seed 4101`, just after homes, held calls, the log's beat and SPOE had landed. It had 47 faults in four minutes, and 734,069 checks. The machine's load passed 400 in its last minute.
 
