@@ -30,7 +30,9 @@ func (s *Scenario) Shrink(x float64) {
 	for i := range s.Tenants {
 		t := &s.Tenants[i]
 		if t.Count > 1 {
+			wanted := t.Count * Number(x)
 			shrink(&t.Count, 2)
+			t.SizesUpTo = max(t.SizesUpTo*wanted/t.Count, 1) // once they cannot be fewer, the large ones go
 			continue
 		}
 		shrink(&t.Keys, 10)
