@@ -140,6 +140,18 @@ So we let a lane wait longer for a handshake, the longer it had been down (9e317
 Under the race detector, both builds lost their links again when the repeats began. The machine was too busy to tell more, and the wait would delay a healed region behind a proxy, so we took it back.
 We did not bound the handshakes that are under way, since a few silent peers would then hold every place.
 
+### One lane scouts
+
+The test failed in that way once more, on a busy machine: handshakes on every kind of lane timed out for minutes. A bound for each peer has no such flaw. So once eight of a lane's handshakes have timed out,
+only one lane to that peer tries at a time, and the others follow when it opens (`link/scout.go`). In virtual time, six lanes then send at most 40 hellos a minute, where they sent 223.
+
+| The harsh mix under the race detector, on four cores that other work also used | Runs | Found no proven leader at 45 s | Passed |
+|---|---|---|---|
+| Before | 4 | 2 | 2, in 163 and 221 s |
+| With a scout | 5 | 3 | 2, in 144 and 146 s |
+
+No run stayed stuck, with or without it, **so this does not show that the stuck cluster is mended.** The failure at 45 s is as common as before.
+
 ## A keeper that was cut off never caught up
 
 **Fixed, in format 9.** In four seeds of the plot `retries` (70003233, 70010403, 70014468 and 70018803), a revocation just after the flood took 11 or 12 s, against a bar of 10.
