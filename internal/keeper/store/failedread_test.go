@@ -190,9 +190,9 @@ func TestAValueThatCannotBeReadIsNotTakenForAnEmptyOne(t *testing.T) {
 	must(t, db.Flush())
 	root, err := db.NewIter(nil)
 	must(t, err)
-	defer root.Close()
 	failing.Store(true)
 	v := newView(root, new(nodev1.Head))
+	defer v.close()
 	if value, found := v.get([]byte("row")); found || v.err == nil {
 		t.Errorf("got %q, %v, and the error %v", value, found, v.err)
 	}

@@ -120,7 +120,7 @@ func (v *View) sendParts(sources []source, send func([]byte) error) error {
 	})
 	err := work.Wait()
 	for _, fork := range forks {
-		v.check(errors.Join(fork.err, fork.root.Close()))
+		v.check(errors.Join(fork.err, fork.close()))
 	}
 	return errors.Join(err, v.err)
 }

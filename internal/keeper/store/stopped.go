@@ -29,7 +29,8 @@ func (s *Stopped) Rows(visit func(key, value []byte) error) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(newView(root, nil).rows(visit), root.Close())
+	v := newView(root, nil)
+	return errors.Join(v.rows(visit), v.close())
 }
 
 // Close lets go of the disk.

@@ -27,7 +27,9 @@ import (
 type View struct {
 	reader
 	Head *nodev1.Head     // as of the same moment; its Position is nil if the store is empty
-	root *pebble.Iterator // serves look-ups, and each walk uses a clone of it
+	root *pebble.Iterator // each walk uses a clone of it
+	// seekers has a clone for each table's look-ups. Tables lie in different files, and one iterator would reopen a file at every turn.
+	seekers map[table]*pebble.Iterator
 
 	accounts int // about how many the ledger holds
 
@@ -60,7 +62,7 @@ func (s *Store) View(use func(*View) error) error {
 	} else if err == nil && v.err == nil {
 		err = use(v)
 	}
-	v.check(root.Close())
+	v.check(v.close())
 	if v.err != nil {
 		return s.fail(v.err)
 	}
@@ -68,15 +70,35 @@ func (s *Store) View(use func(*View) error) error {
 }
 
 func newView(root *pebble.Iterator, head *nodev1.Head) *View {
-	v := &View{root: root, Head: head}
+	v := &View{root: root, Head: head, seekers: map[table]*pebble.Iterator{}}
 	v.lookup = func(key []byte) ([]byte, bool, error) {
-		if !seekExactly(root, key) {
-			return nil, false, root.Error()
+		it, err := v.seekerOf(table(key[0]))
+		if err != nil {
+			return nil, false, err
+		} else if !seekExactly(it, key) {
+			return nil, false, it.Error()
 		}
-		value, err := root.ValueAndErr()
+		value, err := it.ValueAndErr()
 		return slices.Clone(value), err == nil, err
 	}
 	return v
+}
+
+func (v *View) seekerOf(t table) (it *pebble.Iterator, err error) {
+	if it = v.seekers[t]; it != nil {
+		return it, nil
+	}
+	if it, err = v.root.Clone(pebble.CloneOptions{}); err == nil {
+		v.seekers[t] = it
+	}
+	return it, err
+}
+
+func (v *View) close() (err error) {
+	for _, it := range v.seekers {
+		err = errors.Join(err, it.Close())
+	}
+	return errors.Join(err, v.root.Close())
 }
 
 // seekExactly moves to a row, and reports whether there is one. A plain seek would go on through every deleted row that follows.
