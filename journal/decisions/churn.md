@@ -37,3 +37,8 @@ So if lifetimes are spread over days, a restarted keeper pays the old cost for d
 |---|---|
 | A second store, or packed rows, for sessions | It could save about 0.1 of a core more. Two stores must agree after a crash, and ending a session would need an index. |
 | Count a repeated session twice | A stolen gate key could then fill `max_sessions` with sessions that nobody can end. |
+
+## What parting the files broke
+
+A view served all of its look-ups from one iterator. To tell a key's state it seeks among the revocations and then among the keys, which now lie in different files, so it reopened a file at every seek.
+The test that revokes 250,000 unknown ids failed once, and had used 430 CPU-seconds without ending, where it had needed 210 to 240. A view now keeps an iterator for each table, and the test takes 155.
