@@ -36,6 +36,7 @@ paths:
         - {name: X-Forwarded-For, in: header, required: true, schema: {type: string}, description: "Its address. Of a list, the last counts that is not a trusted proxy."}
         - {name: X-Forwarded-Host, in: header, schema: {type: string}, description: Its host.}
         - {name: Tollgate-Session, in: header, schema: {type: string}, description: A session's token.}
+        - {name: Tollgate-Cost, in: header, schema: {type: integer, minimum: 1, maximum: 2147483647}, description: "What the call spends of limits with costFromCall, and adds to usage's units, if the gate has trust_facts."}
         - {name: Tollgate-Amount, in: header, schema: {type: integer, format: int64}, description: "A fact for rules, if the gate has trust_facts."}
         - $ref: "#/components/parameters/MinVersion"
         - $ref: "#/components/parameters/MaxWait"

@@ -407,6 +407,10 @@ components:
           additionalProperties:
             type: string
           type: object
+        cost:
+          description: As in `Tollgate-Cost`.
+          format: int64
+          type: string
         host:
           type: string
         ip:
@@ -873,6 +877,10 @@ components:
           description: Units that one call spends. Zero means one.
           format: int64
           type: integer
+        costFromCall:
+          description: A call spends the number in its `Tollgate-Cost`. If it has
+            none, it spends `cost`.
+          type: boolean
         key:
           description: If set, only calls with this key id are charged. For the subject
             of a JWT, write ISSUER-ID/SUB.
@@ -883,14 +891,34 @@ components:
         method:
           description: If set, only calls with this method are charged.
           type: string
+        methods:
+          description: 'In place of `method`: only calls with one of these methods
+            are charged.'
+          items:
+            type: string
+          type: array
         name:
+          type: string
+        path:
+          description: |-
+            In place of `path_prefix`: only calls whose whole normalised path fits this pattern are charged.
+            `*` is one segment, and a last `**` is any number. A slash at the end of a call's path is ignored.
           type: string
         pathPrefix:
           description: If set, only calls whose normalised path begins so are charged.
           type: string
+        per:
+          description: |-
+            If set, each subject has the limit for itself: each "key" (for a JWT, its subject), each "ip" (a /64 in IPv6), or each
+            value of "attr:NAME". Calls that lack the attribute share one count. It needs the scope "region".
+          type: string
         plan:
           description: Set by the keeper, in an answer, if the tenant has the limit
             from this plan.
+          type: string
+        scope:
+          description: 'Where the limit is counted. Empty means over all regions together.
+            With `per` it must be "region": each region counts by itself.'
           type: string
         shadow:
           description: Counted and reported, never enforced.
@@ -1933,6 +1961,11 @@ components:
           type: string
         tenant:
           type: string
+        units:
+          description: The sum of the allowed calls' costs. A call counts as one unless
+            it had a `Tollgate-Cost` that the gate believed.
+          format: uint64
+          type: string
       type: object
     UsagePeriod:
       default: USAGE_PERIOD_UNSPECIFIED
@@ -2877,6 +2910,14 @@ paths:
         name: Tollgate-Session
         schema:
           type: string
+      - description: What the call spends of limits with costFromCall, and adds to
+          usage's units, if the gate has trust_facts.
+        in: header
+        name: Tollgate-Cost
+        schema:
+          maximum: 2147483647
+          minimum: 1
+          type: integer
       - description: A fact for rules, if the gate has trust_facts.
         in: header
         name: Tollgate-Amount

@@ -810,6 +810,8 @@ type ExplainRequest struct {
 	Amount    *int64            `protobuf:"varint,6,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
 	Attrs     map[string]string `protobuf:"bytes,7,rep,name=attrs,proto3" json:"attrs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Host      string            `protobuf:"bytes,8,opt,name=host,proto3" json:"host,omitempty"`
+	// As in `Tollgate-Cost`.
+	Cost *int64 `protobuf:"varint,9,opt,name=cost,proto3,oneof" json:"cost,omitempty"`
 	// In place of `key_id`: the call has no credential.
 	Anonymous     bool `protobuf:"varint,800,opt,name=anonymous,proto3" json:"anonymous,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -900,6 +902,13 @@ func (x *ExplainRequest) GetHost() string {
 		return x.Host
 	}
 	return ""
+}
+
+func (x *ExplainRequest) GetCost() int64 {
+	if x != nil && x.Cost != nil {
+		return *x.Cost
+	}
+	return 0
 }
 
 func (x *ExplainRequest) GetAnonymous() bool {
@@ -5412,7 +5421,7 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\x0fGateEnforcement\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\bR\aapplied\x12\x19\n" +
-	"\bafter_ms\x18\x03 \x01(\rR\aafterMs\"\xd3\x02\n" +
+	"\bafter_ms\x18\x03 \x01(\rR\aafterMs\"\xf5\x02\n" +
 	"\x0eExplainRequest\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\tR\x05keyId\x12\x16\n" +
 	"\x06method\x18\x02 \x01(\tR\x06method\x12\x10\n" +
@@ -5422,13 +5431,15 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"session_id\x18\x05 \x01(\tR\tsessionId\x12\x1b\n" +
 	"\x06amount\x18\x06 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12<\n" +
 	"\x05attrs\x18\a \x03(\v2&.tollgate.v1.ExplainRequest.AttrsEntryR\x05attrs\x12\x12\n" +
-	"\x04host\x18\b \x01(\tR\x04host\x12\x1d\n" +
+	"\x04host\x18\b \x01(\tR\x04host\x12\x17\n" +
+	"\x04cost\x18\t \x01(\x03H\x01R\x04cost\x88\x01\x01\x12\x1d\n" +
 	"\tanonymous\x18\xa0\x06 \x01(\bR\tanonymous\x1a8\n" +
 	"\n" +
 	"AttrsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\t\n" +
-	"\a_amount\"\xa3\x03\n" +
+	"\a_amountB\a\n" +
+	"\x05_cost\"\xa3\x03\n" +
 	"\x0fExplainResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1a\n" +
 	"\bdecision\x18\x02 \x01(\tR\bdecision\x12\x16\n" +

@@ -952,7 +952,19 @@ type Limit struct {
 	// Set by the keeper, in an answer, if the tenant has the limit from this plan.
 	Plan string `protobuf:"bytes,12,opt,name=plan,proto3" json:"plan,omitempty"`
 	// How long a call that would get `share_empty` is held while units come from other regions: at most 1000. With zero, no call waits for another region.
-	WaitMs        uint32 `protobuf:"varint,13,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	WaitMs uint32 `protobuf:"varint,13,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// If set, each subject has the limit for itself: each "key" (for a JWT, its subject), each "ip" (a /64 in IPv6), or each
+	// value of "attr:NAME". Calls that lack the attribute share one count. It needs the scope "region".
+	Per string `protobuf:"bytes,14,opt,name=per,proto3" json:"per,omitempty"`
+	// Where the limit is counted. Empty means over all regions together. With `per` it must be "region": each region counts by itself.
+	Scope string `protobuf:"bytes,15,opt,name=scope,proto3" json:"scope,omitempty"`
+	// In place of `path_prefix`: only calls whose whole normalised path fits this pattern are charged.
+	// `*` is one segment, and a last `**` is any number. A slash at the end of a call's path is ignored.
+	Path string `protobuf:"bytes,16,opt,name=path,proto3" json:"path,omitempty"`
+	// In place of `method`: only calls with one of these methods are charged.
+	Methods []string `protobuf:"bytes,17,rep,name=methods,proto3" json:"methods,omitempty"`
+	// A call spends the number in its `Tollgate-Cost`. If it has none, it spends `cost`.
+	CostFromCall  bool `protobuf:"varint,18,opt,name=cost_from_call,json=costFromCall,proto3" json:"cost_from_call,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1076,6 +1088,41 @@ func (x *Limit) GetWaitMs() uint32 {
 		return x.WaitMs
 	}
 	return 0
+}
+
+func (x *Limit) GetPer() string {
+	if x != nil {
+		return x.Per
+	}
+	return ""
+}
+
+func (x *Limit) GetScope() string {
+	if x != nil {
+		return x.Scope
+	}
+	return ""
+}
+
+func (x *Limit) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *Limit) GetMethods() []string {
+	if x != nil {
+		return x.Methods
+	}
+	return nil
+}
+
+func (x *Limit) GetCostFromCall() bool {
+	if x != nil {
+		return x.CostFromCall
+	}
+	return false
 }
 
 type LimitRef struct {
@@ -1532,7 +1579,7 @@ const file_tollgate_v1_change_proto_rawDesc = "" +
 	"reads_plan\x18\xa0\x06 \x01(\bR\treadsPlan\"1\n" +
 	"\aRuleRef\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\xd1\x02\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\xcd\x03\n" +
 	"\x05Limit\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -1548,7 +1595,12 @@ const file_tollgate_v1_change_proto_rawDesc = "" +
 	" \x01(\x04R\x05burst\x12%\n" +
 	"\x0ecalendar_month\x18\v \x01(\bR\rcalendarMonth\x12\x12\n" +
 	"\x04plan\x18\f \x01(\tR\x04plan\x12\x17\n" +
-	"\await_ms\x18\r \x01(\rR\x06waitMs\"6\n" +
+	"\await_ms\x18\r \x01(\rR\x06waitMs\x12\x10\n" +
+	"\x03per\x18\x0e \x01(\tR\x03per\x12\x14\n" +
+	"\x05scope\x18\x0f \x01(\tR\x05scope\x12\x12\n" +
+	"\x04path\x18\x10 \x01(\tR\x04path\x12\x18\n" +
+	"\amethods\x18\x11 \x03(\tR\amethods\x12$\n" +
+	"\x0ecost_from_call\x18\x12 \x01(\bR\fcostFromCall\"6\n" +
 	"\bLimitRef\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"V\n" +

@@ -294,7 +294,10 @@ type CheckCall struct {
 	// The answer is then an unknown key. A call with neither this nor `key` is the anonymous tenant's, if there is one.
 	BadCredential bool `protobuf:"varint,14,opt,name=bad_credential,json=badCredential,proto3" json:"bad_credential,omitempty"`
 	// The W3C traceparent of the caller's span. If it is sampled, a gate that is configured to adds a span to the trace.
-	Traceparent   []byte `protobuf:"bytes,15,opt,name=traceparent,proto3" json:"traceparent,omitempty"`
+	Traceparent []byte `protobuf:"bytes,15,opt,name=traceparent,proto3" json:"traceparent,omitempty"`
+	// What the call spends of each limit with `cost_from_call`, and adds to usage's `units`: from 1 to 2,147,483,647.
+	// It is a fact, like `amount`.
+	Cost          *int64 `protobuf:"varint,16,opt,name=cost,proto3,oneof" json:"cost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -432,6 +435,13 @@ func (x *CheckCall) GetTraceparent() []byte {
 		return x.Traceparent
 	}
 	return nil
+}
+
+func (x *CheckCall) GetCost() int64 {
+	if x != nil && x.Cost != nil {
+		return *x.Cost
+	}
+	return 0
 }
 
 type CheckAttr struct {
@@ -741,7 +751,7 @@ const file_tollgate_v1_check_proto_rawDesc = "" +
 	"\fCheckRequest\x12,\n" +
 	"\x05calls\x18\x01 \x03(\v2\x16.tollgate.v1.CheckCallR\x05calls\"C\n" +
 	"\rCheckResponse\x122\n" +
-	"\aanswers\x18\x01 \x03(\v2\x18.tollgate.v1.CheckAnswerR\aanswers\"\xdd\x03\n" +
+	"\aanswers\x18\x01 \x03(\v2\x18.tollgate.v1.CheckAnswerR\aanswers\"\xff\x03\n" +
 	"\tCheckCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x16\n" +
@@ -760,9 +770,11 @@ const file_tollgate_v1_check_proto_rawDesc = "" +
 	"ttlSeconds\x12\x12\n" +
 	"\x04host\x18\r \x01(\fR\x04host\x12%\n" +
 	"\x0ebad_credential\x18\x0e \x01(\bR\rbadCredential\x12 \n" +
-	"\vtraceparent\x18\x0f \x01(\fR\vtraceparentB\x0e\n" +
+	"\vtraceparent\x18\x0f \x01(\fR\vtraceparent\x12\x17\n" +
+	"\x04cost\x18\x10 \x01(\x03H\x02R\x04cost\x88\x01\x01B\x0e\n" +
 	"\f_max_wait_msB\t\n" +
-	"\a_amount\"5\n" +
+	"\a_amountB\a\n" +
+	"\x05_cost\"5\n" +
 	"\tCheckAttr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"\xe5\x03\n" +

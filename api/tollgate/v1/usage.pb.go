@@ -346,7 +346,9 @@ type Usage struct {
 	// Answered 401 or 403.
 	Denied uint64 `protobuf:"varint,5,opt,name=denied,proto3" json:"denied,omitempty"`
 	// Answered 429.
-	Limited       uint64 `protobuf:"varint,6,opt,name=limited,proto3" json:"limited,omitempty"`
+	Limited uint64 `protobuf:"varint,6,opt,name=limited,proto3" json:"limited,omitempty"`
+	// The sum of the allowed calls' costs. A call counts as one unless it had a `Tollgate-Cost` that the gate believed.
+	Units         uint64 `protobuf:"varint,7,opt,name=units,proto3" json:"units,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -419,6 +421,13 @@ func (x *Usage) GetDenied() uint64 {
 func (x *Usage) GetLimited() uint64 {
 	if x != nil {
 		return x.Limited
+	}
+	return 0
+}
+
+func (x *Usage) GetUnits() uint64 {
+	if x != nil {
+		return x.Units
 	}
 	return 0
 }
@@ -670,14 +679,15 @@ const file_tollgate_v1_usage_proto_rawDesc = "" +
 	"\x02to\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\"8\n" +
 	"\x15WriteOffUsageResponse\x12\x1f\n" +
 	"\vwritten_off\x18\x01 \x03(\tR\n" +
-	"writtenOff\"\xcb\x01\n" +
+	"writtenOff\"\xe1\x01\n" +
 	"\x05Usage\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x120\n" +
 	"\x05start\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12,\n" +
 	"\x03end\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x03end\x12\x18\n" +
 	"\aallowed\x18\x04 \x01(\x04R\aallowed\x12\x16\n" +
 	"\x06denied\x18\x05 \x01(\x04R\x06denied\x12\x18\n" +
-	"\alimited\x18\x06 \x01(\x04R\alimited\"\x10\n" +
+	"\alimited\x18\x06 \x01(\x04R\alimited\x12\x14\n" +
+	"\x05units\x18\a \x01(\x04R\x05units\"\x10\n" +
 	"\x0eTrafficRequest\"\x86\x01\n" +
 	"\x0fTrafficResponse\x124\n" +
 	"\aregions\x18\x01 \x03(\v2\x1a.tollgate.v1.RegionTrafficR\aregions\x12=\n" +
