@@ -34,7 +34,7 @@ func (t *Table) longBalance(a *book, number uint32) *balance {
 // longOutcome is windowOutcome, for a long window.
 func (t *Table) longOutcome(d *debit, b *balance, now clock.Instant, mayWait bool, bill *Bill) Outcome {
 	switch {
-	case b.covers(d.book) || b.units >= d.cost && b.spent+d.cost <= d.mostOf(b):
+	case b.covers(d) || b.units >= d.cost && b.spent+d.cost <= d.mostOf(b):
 		return Paid
 	case b.reached || b.spent+b.elsewhere+d.cost > d.mostOf(b):
 		return Reached
