@@ -103,13 +103,16 @@ func (c *Client) Import(ctx context.Context, im *Import) (*tollgatev1.ImportResp
 	}
 }
 
-// locate adds the line, and what to do, to a keeper's refusal of a key that another tenant has.
+// locate adds the line to a keeper's refusal of a key, and says what to do if another tenant has that.
 func (im *Import) locate(err error) error {
 	if refusal, ok := errors.AsType[*connect.Error](err); ok && len(refusal.Details()) > 0 {
 		detail, _ := refusal.Details()[0].Value()
 		if ref, ok := detail.(*tollgatev1.KeyRef); ok {
 			id, _ := policy.ParseKeyID(ref.Id)
 			key, _ := im.recent.find(id)
+			if refusal.Code() != connect.CodeFailedPrecondition {
+				return fmt.Errorf("line %d: %w", key.line, err)
+			}
 			return fmt.Errorf("line %d: %w: delete the line, or to give the key to this line's tenant add --allow-moves", key.line, err)
 		}
 	}

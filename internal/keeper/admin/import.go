@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -60,7 +61,7 @@ func (s *Service) Import(ctx context.Context, stream *importStream) error {
 			err = stream.Send(answer)
 		}
 		if err != nil && failed == nil {
-			failed = err
+			failed = s.nameKeyWithoutTenant(err, w.command.GetImport())
 			cancel()
 			stopReading(ctx)
 		}
@@ -69,6 +70,30 @@ func (s *Service) Import(ctx context.Context, stream *importStream) error {
 		return failed
 	}
 	return <-read
+}
+
+// nameKeyWithoutTenant adds to the store's refusal of a batch the first key whose tenant is unknown, if there is one.
+func (s *Service) nameKeyWithoutTenant(err error, batch *nodev1.Import) error {
+	refusal, ok := errors.AsType[*connect.Error](err)
+	if !ok || refusal.Code() != connect.CodeInvalidArgument {
+		return err
+	}
+	_ = s.read(func(v *store.View) { // the refusal stands without it
+		fresh := slices.IndexFunc(batch.Fresh, func(p *v1.KeyProfile) bool { return v.Tenant(p.Tenant) == nil })
+		if i := slices.Index(batch.Keys.Profiles, batch.Known+uint32(fresh+1)); fresh >= 0 && i >= 0 {
+			err = refuseKey(refusal.Code(), refusal.Unwrap(), batch, i)
+		}
+	})
+	return err
+}
+
+// refuseKey returns a refusal that names one key of a batch, so that the sender can say where that came from.
+func refuseKey(code connect.Code, why error, batch *nodev1.Import, i int) error {
+	refusal := connect.NewError(code, why)
+	if detail, err := connect.NewErrorDetail(&v1.KeyRef{Id: policy.KeyID(batch.Keys.Ids[i*policy.IDSize:]).String()}); err == nil {
+		refusal.AddDetail(detail)
+	}
+	return refusal
 }
 
 // readImport starts a write for each batch of a stream, in order, and passes each on to be answered.
@@ -120,11 +145,7 @@ func (s *Service) compareBatch(batch *nodev1.Import) (c store.Comparison, _ erro
 		return c, err
 	}
 	id := policy.KeyID(batch.Keys.Ids[c.Moved*policy.IDSize:]).String()
-	refusal := connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("the key with the id %s belongs to tenant %q", id, c.Owner))
-	if detail, err := connect.NewErrorDetail(&v1.KeyRef{Id: id}); err == nil {
-		refusal.AddDetail(detail)
-	}
-	return c, refusal
+	return c, refuseKey(connect.CodeFailedPrecondition, fmt.Errorf("the key with the id %s belongs to tenant %q", id, c.Owner), batch, c.Moved)
 }
 
 // packBatch checks a batch, and replaces the profiles that the store knows by their numbers. That
@@ -166,7 +187,7 @@ func (s *Service) packBatch(req *v1.ImportRequest, known profileCache) (*nodev1.
 			}
 			if numbers[index] == 0 {
 				if err := validateProfile(p); err != nil {
-					return invalid("key %d: %s", req.Offset+uint64(i), err)
+					return refuseKey(connect.CodeInvalidArgument, fmt.Errorf("key %d: %w", req.Offset+uint64(i), err), batch, i)
 				}
 				batch.Fresh = append(batch.Fresh, p)
 				numbers[index] = batch.Known + uint32(len(batch.Fresh))
