@@ -139,8 +139,9 @@ type Call struct {
 	// It gets key_unknown. A call with neither this nor a Key is decided as the anonymous tenant, if there is one.
 	BadCredential bool
 
-	// Facts for rules, believed only by gates that are configured to.
+	// Facts for rules and limits, believed only by gates that are configured to.
 	Amount *int64
+	Cost   *int64 // what it spends of limits with costFromCall, and adds to usage's units: from 1 to 2³¹−1
 	Attrs  map[string]string
 
 	Traceparent string // of the caller's span, as in W3C Trace Context
@@ -298,6 +299,9 @@ func (call *Call) wire() *batch.Call {
 	}
 	if call.Amount != nil {
 		w.Amount, w.HasAmount = *call.Amount, true
+	}
+	if call.Cost != nil {
+		w.Cost, w.HasCost = *call.Cost, true
 	}
 	for name, value := range call.Attrs {
 		w.Attrs = append(w.Attrs, batch.Attr{Name: []byte(name), Value: []byte(value)})

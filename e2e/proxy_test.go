@@ -423,6 +423,9 @@ func (p proxy) spoofing() {
 		p.want(p.call("GET", "/shut", as(key).with(strings.ReplaceAll(name, "-", "_"), value)), "no_rule")
 	}
 	p.want(p.call("GET", "/mine", as(key).from("10.0.0.2")), allow)
+	free := as(key).to("GET", "/open").with("Tollgate-Cost", "0")
+	p.want(p.check(p.gate(proxiedRegion), free), "bad_request")
+	p.want(p.call("GET", "/open", free), allow) // so the gate did not get it
 
 	lies := as(key).forging()
 	for _, c := range []call{lies, lies.with("Connection", "upgrade, Tollgate-Tenant, X-Forwarded-For", "Tollgate-Tenant")} {

@@ -16,7 +16,7 @@ var (
 	call = batch.Call{
 		ID: 1 << 40, Key: []byte("tg_0123456789abcdef0123456789abcdef"), Method: []byte("GET"),
 		URI: bytes.Repeat([]byte("/long"), 30), IP: netip.MustParseAddr("192.0.2.1"), Session: []byte("s"),
-		MinVersion: 300, MaxWait: time.Second, HasAmount: true, Amount: -1,
+		MinVersion: 300, MaxWait: time.Second, HasAmount: true, Amount: -1, HasCost: true, Cost: 70_000,
 		Attrs: []batch.Attr{{Name: []byte("currency"), Value: []byte("eur")}},
 	}
 	answer = batch.Answer{
@@ -40,7 +40,7 @@ func agree(t *testing.T, msg, rewritten []byte, want, got proto.Message, tidy fu
 func FuzzCallsAgreeWithGeneratedCode(f *testing.F) {
 	seed, _ := proto.Marshal(&tollgatev1.CheckRequest{Calls: []*tollgatev1.CheckCall{{}, {
 		Id: 1, Key: []byte("k"), Method: []byte("m"), Uri: call.URI, Ip: make([]byte, 16), Session: []byte("s"), MinVersion: 2,
-		MaxWaitMs: new(uint32), Amount: new(int64), Attrs: []*tollgatev1.CheckAttr{{Name: []byte("n"), Value: []byte("v")}},
+		MaxWaitMs: new(uint32), Amount: new(int64), Cost: new(int64), Attrs: []*tollgatev1.CheckAttr{{Name: []byte("n"), Value: []byte("v")}},
 		Action: tollgatev1.CheckAction_CHECK_ACTION_START_SESSION, TtlSeconds: 900, Host: []byte("h"),
 	}}})
 	f.Add(seed)

@@ -34,6 +34,9 @@ func (c *cli) apply() *cobra.Command {
   limits:
     api: {limit: 600, window: 1m}
     refunds: {limit: 100, window: 1h, method: POST, path_prefix: /v1/refunds, cost: 1, wait_ms: 0, shadow: false}
+    captures: {limit: 10, window: 1s, methods: [POST, PUT], path: /v1/charges/*/capture}
+    each-key: {limit: 25, window: 1s, per: key, scope: region}
+    tokens: {limit: 1000000, window: month, cost_from_call: true}
 
 or else some plans and issuers:
 

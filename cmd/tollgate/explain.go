@@ -31,7 +31,8 @@ For a call that was refused in the past, use "tollgate why".`,
 	f.StringVar(&call.SessionId, "session", "", "a session's id or token")
 	call.Attrs = map[string]string{}
 	f.Var(attributes(call.Attrs), "attr", "a fact for rules, as `NAME=VALUE`; may be repeated")
-	amount := new(int64)
+	amount, cost := new(int64), new(int64)
+	f.Var((*signedDecimal)(cost), "cost", "the call's Tollgate-Cost")
 	f.Var((*signedDecimal)(amount), "amount", "the call's amount")
 	f.BoolVar(&call.Anonymous, "anonymous", false, "the call has no key")
 	cmd.Args = func(cmd *cobra.Command, args []string) error {
@@ -50,6 +51,9 @@ For a call that was refused in the past, use "tollgate why".`,
 		call.Method, call.Uri = strings.ToUpper(args[0]), args[1]
 		if f.Changed("amount") {
 			call.Amount = amount
+		}
+		if f.Changed("cost") {
+			call.Cost = cost
 		}
 		if id, _, ok := policy.ParseSessionToken([]byte(call.SessionId)); ok {
 			call.SessionId = id.String()

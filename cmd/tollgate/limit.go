@@ -19,13 +19,16 @@ func (c *cli) limitPut() *cobra.Command {
 	limit := new(tollgatev1.Limit)
 	cmd := &cobra.Command{
 		Use:   "put TENANT LIMIT UNITS/WINDOW",
-		Short: "Create or replace a limit, which holds over all regions together",
-		Long:  "Create or replace a limit, which holds over all regions together.\nA window is from 1s to 1d, or month for the calendar's, in UTC. Editing a limit never resets what was spent.",
+		Short: "Create or replace a limit",
+		Long:  "Create or replace a limit. It holds over all regions together, unless it has --per.\nA window is from 1s to 1d, or month for the calendar's, in UTC. Editing a limit never resets what was spent.",
 		Example: `  tollgate limit put acme api 600/1m
   tollgate limit put acme monthly 500000/month
   tollgate limit put acme steady 100/1s --burst 300
   tollgate limit put acme payouts 100/1s --wait-ms 800
   tollgate limit put acme refunds 1000/1d --method POST --path-prefix /v1/refunds --cost 5
+  tollgate limit put acme captures 10/1s --methods POST,PUT --path '/v1/charges/*/capture'
+  tollgate limit put acme each-key 25/1s --per key --scope region
+  tollgate limit put acme tokens 1000000/month --cost-from-call
   tollgate limit put acme trial 10/1s --shadow`,
 		Args:              exactly(3),
 		ValidArgsFunction: c.completeTenant,
@@ -33,6 +36,9 @@ func (c *cli) limitPut() *cobra.Command {
 			limit.Tenant, limit.Name = args[0], args[1]
 			if cmd.Flags().Changed("cost") && limit.Cost == 0 {
 				return fmt.Errorf("--cost: %w", manifest.ErrFree)
+			}
+			if cmd.Flags().Changed("methods") && len(limit.Methods) == 0 {
+				return fmt.Errorf("--methods: %w", errEmpty)
 			}
 			if err := manifest.SetRate(limit, args[2]); err != nil {
 				return err
@@ -48,6 +54,11 @@ func (c *cli) limitPut() *cobra.Command {
 	f.StringVar(&limit.PathPrefix, "path-prefix", "", "charge only calls whose path begins so")
 	f.Var(decimal[uint32]{&limit.Cost}, "cost", "units that one call spends (default 1)")
 	f.Var(decimal[uint32]{&limit.WaitMs}, "wait-ms", "hold a call for up to so many `milliseconds` while units come from other regions, in place of share_empty (at most 1000)")
+	f.StringSliceVar(&limit.Methods, "methods", nil, "charge only calls with one of these `methods`, with commas between")
+	f.StringVar(&limit.Path, "path", "", "charge only calls whose whole path fits this `pattern`: * is one segment, and a last ** is any number")
+	f.StringVar(&limit.Per, "per", "", "give each `subject` the limit for itself: key, ip or attr:NAME; it needs --scope region")
+	f.StringVar(&limit.Scope, "scope", "", "with --per: `region`, since each region counts such a limit by itself")
+	f.BoolVar(&limit.CostFromCall, "cost-from-call", false, "a call spends the number in its Tollgate-Cost, or else --cost")
 	f.BoolVar(&limit.Shadow, "shadow", false, "count and report, but never refuse")
 	return c.repeatable(cmd)
 }

@@ -22,10 +22,12 @@ func (c *cli) planPut() *cobra.Command {
 		Long: `Create or replace a plan, for every tenant on it at once. Name all of its limits: any other is deleted.
 Each tenant on the plan has the limits for itself, unless it has its own limit of the same name.
 
-A window is from 1s to 1d, or month. The options are burst=UNITS, cost=UNITS, wait-ms=MILLISECONDS, method=METHOD, path-prefix=PATH and shadow.
+A window is from 1s to 1d, or month. The options mean what the flags of ` + "`limit put`" + ` do. Each is one of
+` + manifest.PlanLimitOptions + `.
 Put a tenant on the plan with ` + "`tollgate tenant put TENANT --plan PLAN`.\n\n" + aboutHomes,
 		Example: `  tollgate plan put pro api=100/1s,burst=300 monthly=5000000/month
-  tollgate plan put free api=600/1m refunds=100/1d,method=POST,path-prefix=/v1/refunds`,
+  tollgate plan put free api=600/1m refunds=100/1d,method=POST,path-prefix=/v1/refunds
+  tollgate plan put team each-key=25/1s,per=key,scope=region 'captures=10/1s,methods=POST+PUT,path=/v1/charges/*/capture'`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			plan := &tollgatev1.Plan{Id: args[0], Home: home}

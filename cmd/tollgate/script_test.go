@@ -108,6 +108,10 @@ func check(ts *testscript.TestScript, _ bool, args []string) {
 	if args[0] == "-await-lease" {
 		args, end = args[1:], end.Add(10*time.Second)
 	}
+	var cost []string
+	if args[0] == "-cost" {
+		args, cost = args[2:], args[1:2]
+	}
 	said := regexp.MustCompile(`(?:saved at version |"version":")(\d+)`)
 	var latest uint64 // an undo's JSON names the version that it undid before its own
 	for _, m := range said.FindAllStringSubmatch(ts.ReadFile("stdout")+ts.ReadFile("stderr"), -1) {
@@ -120,7 +124,7 @@ func check(ts *testscript.TestScript, _ bool, args []string) {
 	ts.Check(err)
 	request.Header = http.Header{
 		"Authorization": {"Bearer " + args[0]}, "X-Forwarded-Method": {args[1]}, "X-Forwarded-Uri": {args[2]}, "X-Forwarded-For": {"10.0.0.1"},
-		"Tollgate-Min-Version": {ts.Getenv("VERSION")}, "Tollgate-Max-Wait": {"2000"},
+		"Tollgate-Min-Version": {ts.Getenv("VERSION")}, "Tollgate-Max-Wait": {"2000"}, "Tollgate-Cost": cost,
 	}
 	for ; ; time.Sleep(10 * time.Millisecond) {
 		response, err := http.DefaultClient.Do(request)

@@ -107,7 +107,7 @@ type Gate struct {
 	// entry covers it; see "CORS preflights" in docs/checks.md.
 	AllowPreflights bool `yaml:"allow_preflights,omitempty"`
 
-	// TrustFacts has the gate believe Tollgate-Amount and Tollgate-Attr-*, so that rules can test them. That gain was not
+	// TrustFacts has the gate believe Tollgate-Amount, Tollgate-Cost and Tollgate-Attr-*, for rules and limits. That gain was not
 	// measured. It is off because a client that can send those headers could choose its own facts. Set it when rules need
 	// facts, and clients cannot get those headers past your proxy. No journal entry covers the default; see
 	// docs/proxies.md, and journal/decisions/proxies.md for how nginx keeps them out.

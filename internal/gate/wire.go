@@ -26,8 +26,11 @@ func (c *Call) Take(w *batch.Call, trustFacts bool) {
 	c.MaxWait = w.MaxWait
 	c.Traceparent = Sampled(w.Traceparent)
 	c.ParsedAmount, c.HasParsedAmount = w.Amount, w.HasAmount && trustFacts
-	c.Attrs = c.Attrs[:0]
+	c.Attrs, c.Cost = c.Attrs[:0], 0
 	if trustFacts {
+		if w.HasCost {
+			c.Cost = policy.CostOf(w.Cost)
+		}
 		for _, a := range w.Attrs[:min(len(w.Attrs), policy.MaxAttrs+1)] {
 			c.Attrs = append(c.Attrs, policy.Attr(a))
 		}
@@ -59,7 +62,7 @@ func (c *Call) ReadUsual(msg []byte, trustFacts bool) (id uint64, size int) {
 		c.Addr, _ = netip.AddrFromSlice(ip)
 	}
 	c.Session, at = shortField(b, at, 6<<3|isBytes)
-	c.MinVersion, c.MaxWait, c.ParsedAmount, c.HasParsedAmount = 0, 0, 0, false
+	c.MinVersion, c.MaxWait, c.ParsedAmount, c.HasParsedAmount, c.Cost = 0, 0, 0, false, 0
 	c.Attrs, c.Host, c.Traceparent = c.Attrs[:0], nil, nil
 	if at < len(b) {
 		at = c.readOptional(b, at, trustFacts)
@@ -98,6 +101,11 @@ func (c *Call) readOptional(b []byte, at int, trustFacts bool) (next int) {
 	c.Host, at = shortField(b, at, 13<<3|isBytes)
 	traceparent, at := shortField(b, at, 15<<3|isBytes)
 	c.Traceparent = Sampled(traceparent)
+	if has(b, at, 16<<3|isNumber) && has(b, at+1, 1) { // the tag takes two bytes
+		if n, at = number(b, at+1); trustFacts {
+			c.Cost = policy.CostOf(n)
+		}
+	}
 	return at
 }
 

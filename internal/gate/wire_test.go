@@ -38,7 +38,7 @@ func readBothWays(t rapid.TB, msg []byte, trustFacts bool) (usual bool) {
 
 var fullCall = batch.Call{
 	ID: 1 << 40, Key: bytes.Repeat([]byte("jwt."), 200), Method: []byte("POST"), URI: []byte("/v1/charges"), Host: []byte("api.example.com"),
-	IP: netip.MustParseAddr("2001:db8::1"), Session: []byte("tgs_0"), MinVersion: 300, MaxWait: time.Second, Amount: 5, HasAmount: true,
+	IP: netip.MustParseAddr("2001:db8::1"), Session: []byte("tgs_0"), MinVersion: 300, MaxWait: time.Second, Amount: 5, HasAmount: true, Cost: 300, HasCost: true,
 	Attrs:       []batch.Attr{{Name: []byte("currency"), Value: []byte("usd")}, {Name: []byte("empty")}},
 	Traceparent: []byte("00-4bf92f3577b34da6a3ce929d0e0e4736-00f067aa0ba902b7-01"),
 }
@@ -65,7 +65,7 @@ func TestAUsualCallIsReadAsAnyOtherWhateverByteIsChanged(t *testing.T) {
 }
 
 func FuzzReadUsual(f *testing.F) {
-	for _, c := range []*batch.Call{&plainCall, &fullCall, {Action: batch.EndSession}, {BadCredential: true, Amount: -1, HasAmount: true, MaxWait: -1}} {
+	for _, c := range []*batch.Call{&plainCall, &fullCall, {Action: batch.EndSession}, {BadCredential: true, Amount: -1, HasAmount: true, MaxWait: -1}, {HasCost: true}, {HasCost: true, Cost: -1}, {HasCost: true, Cost: 1<<32 + 1}} {
 		f.Add(batch.AppendCall(nil, c), true)
 	}
 	f.Fuzz(func(t *testing.T, msg []byte, trustFacts bool) { readBothWays(t, msg, trustFacts) })

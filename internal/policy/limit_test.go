@@ -2,6 +2,7 @@ package policy
 
 import (
 	"fmt"
+	"reflect"
 	"runtime"
 	"strings"
 	"testing"
@@ -26,5 +27,112 @@ func TestAnUpdateCopiesATenantsLimitsOnce(t *testing.T) {
 	runtime.ReadMemStats(&after)
 	if copied := after.TotalAlloc - before.TotalAlloc; copied > 50<<20 {
 		t.Errorf("an update of 2 MB allocated %d MB", copied>>20)
+	}
+}
+
+// withLimits returns a policy in which the keys "a" and "b" have some limits, as their tenant's own or from its plan.
+func withLimits(t testing.TB, fromPlan bool, limits ...*tollgatev1.Limit) *Policy {
+	p := New(Sizes{})
+	t.Cleanup(p.Close)
+	accounts := &nodev1.PlanAccounts{Tenant: "acme"}
+	u := &nodev1.Update{
+		Changes:  changes{putTenant(&tollgatev1.Tenant{Id: "acme", AllowByDefault: true})},
+		Profiles: []*nodev1.Profile{{Number: 1, Tenant: "acme"}}, Keys: keys(1, "a", "b"), PlanAccounts: []*nodev1.PlanAccounts{accounts},
+	}
+	for i, l := range limits {
+		if l.Tenant = "acme"; fromPlan {
+			u.Slots = append(u.Slots, &nodev1.Slot{Number: uint32(i + 1), Limit: l})
+			accounts.Slots, accounts.Accounts = append(accounts.Slots, uint32(i+1)), append(accounts.Accounts, 0)
+		} else {
+			u.Changes = append(u.Changes, putLimit(l))
+		}
+	}
+	advance(t, p, u)
+	return p
+}
+
+func cost(n int64) func(*Call) { return func(c *Call) { c.Cost = CostOf(n) } }
+
+func TestALimitTakesAPatternSeveralMethodsAndTheCallsCost(t *testing.T) {
+	for _, fromPlan := range []bool{false, true} {
+		p, v := withLimits(t, fromPlan,
+			&tollgatev1.Limit{Name: "captures", Path: "/v1/*/capture", Methods: []string{"POST", "DELETE"}},
+			&tollgatev1.Limit{Name: "tokens", Path: "/v1/**", CostFromCall: true},
+		), new(Verdict)
+		for c, want := range map[*Call]string{
+			call("a", "/v1/1/capture", method("POST"), cost(7)): "captures=0 tokens=7 ",
+			call("a", "/v1/1/%63apture/?x", method("DELETE")):   "captures=0 tokens=0 ",
+			call("a", "/v1/1/capture", cost(MaxCost)):           "tokens=2147483647 ",
+			call("a", "/v1/1/capture/2", method("POST")):        "tokens=0 ",
+			call("a", "/v10"):                 "",
+			call("a", "/v10", cost(0)):        "bad_request",
+			call("a", "/v1", cost(MaxCost+1)): "bad_request",
+		} {
+			p.Decide(c, now, v)
+			got := v.Reason.String()
+			for _, l := range v.Limits {
+				got += fmt.Sprintf("%s=%d ", l.Name, l.Cost)
+			}
+			if got != want {
+				t.Errorf("%s %s at a cost of %d: got %q, want %q", c.Method, c.URI, c.Cost, got, want)
+			}
+		}
+	}
+}
+
+func TestALimitWithPerComesWithTheCallsSubject(t *testing.T) {
+	for _, fromPlan := range []bool{false, true} {
+		p, v := withLimits(t, fromPlan,
+			&tollgatev1.Limit{Name: "attr", Per: "attr:User", Limit: 1, WindowSeconds: 2, Burst: 3, Cost: 2, CostFromCall: true},
+			&tollgatev1.Limit{Name: "ip", Per: "ip", Limit: 4, WindowSeconds: 60, Shadow: true},
+			&tollgatev1.Limit{Name: "key", Per: "key", Limit: MaxUnits, WindowSeconds: 1, Cost: 5, Path: "/**"},
+		), new(Verdict)
+		for _, test := range []struct {
+			call     *Call
+			user, ip string
+			cost     uint32
+		}{
+			{call("a", "/", attr("USER", "Ann"), cost(9)), "Ann", "\x0a\x01\x02\x03", 9},
+			{call("b", "/", attr("users", "Ann"), address("::ffff:10.1.2.3")), "", "\x0a\x01\x02\x03", 2},
+			{call("a", "/", address("2001:db8:1:2:3::4")), "", "\x20\x01\x0d\xb8\x00\x01\x00\x02", 2},
+		} {
+			want := []SubjectLimit{
+				{Name: []byte("attr"), Per: []byte("attr:user"), Subject: []byte(test.user), Units: 1, Seconds: 2, Burst: 3, Cost: test.cost},
+				{Name: []byte("ip"), Per: []byte("ip"), Subject: []byte(test.ip), Units: 4, Seconds: 60, Cost: 1, Shadow: true},
+				{Name: []byte("key"), Per: []byte("key"), Subject: ids(string(test.call.Key)), Units: MaxUnits, Seconds: 1, Cost: 5},
+			}
+			if allocations := testing.AllocsPerRun(5, func() { p.Decide(test.call, now, v) }); allocations > 0 {
+				t.Errorf("a decision allocates %v times", allocations)
+			}
+			if len(v.Limits) > 0 || !reflect.DeepEqual(v.SubjectLimits, want) {
+				t.Errorf("got %v and %v, want %v", v.Limits, v.SubjectLimits, want)
+			}
+		}
+	}
+}
+
+// BenchmarkLimits decides a call that just one of its tenant's limits charges.
+func BenchmarkLimits(b *testing.B) {
+	for _, kind := range []string{"plain", "per", "prefix", "pattern"} {
+		for _, count := range []int{1, 32, 250} {
+			var limits []*tollgatev1.Limit
+			for i := range count {
+				limits = append(limits, map[string]*tollgatev1.Limit{
+					"plain": {}, "per": {Per: "key"}, "prefix": {PathPrefix: fmt.Sprintf("/v1/things%03d/", i)}, "pattern": {Path: fmt.Sprintf("/v1/things%03d/*/capture", i)},
+				}[kind])
+				limits[i].Name = fmt.Sprint("l", i)
+			}
+			if count > 1 && limits[0].Path+limits[0].PathPrefix == "" {
+				continue
+			}
+			b.Run(fmt.Sprintf("%s/%d", kind, count), func(b *testing.B) {
+				p, c, v := withLimits(b, false, limits...), call("a", "/v1/things000/ch_3MtwBwLkdIwHu7ix28a3tqPa/capture"), new(Verdict)
+				for b.Loop() {
+					if p.Decide(c, now, v); len(v.Limits)+len(v.SubjectLimits) != 1 {
+						b.Fatal(v.Limits)
+					}
+				}
+			})
+		}
 	}
 }

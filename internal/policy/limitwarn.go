@@ -30,18 +30,23 @@ func (f *Findings) WarnOfLimits(changes []*tollgatev1.Change) {
 var routeSyntax = regexp.MustCompile(`[*{<[(]|/:|\$$`)
 
 func doubtLimit(l *tollgatev1.Limit) (doubts []string) {
-	switch l.GetMethod() {
-	case "GET":
+	switch methods := MethodsOf(l); {
+	case slices.Contains(methods, "GET") && !slices.Contains(methods, "HEAD"):
 		doubts = append(doubts, "it charges GET and not HEAD, and most servers run the same handler for both: limit HEAD too")
-	case "CONNECT":
+	case slices.Equal(methods, []string{"CONNECT"}):
 		doubts = append(doubts, "it charges no call, since CONNECT is always refused")
 	}
 	if prefix := l.GetPathPrefix(); routeSyntax.MatchString(prefix) {
-		doubts = append(doubts, fmt.Sprintf("a path prefix is not a pattern, so it charges only paths that begin with the very text %q: end it before the part that varies", prefix))
+		doubts = append(doubts, fmt.Sprintf("a path prefix is not a pattern, so it charges only paths that begin with the very text %q: end it before the part that varies, or write a path in its place", prefix))
 	} else if strings.HasSuffix(prefix, " ") {
 		doubts = append(doubts, "its path prefix ends in a space, so it charges only paths that have one there")
 	}
-	if isWindow := l.GetBurst() == 0; isWindow && l.GetLimit() > 0 && uint64(l.GetCost()) > l.GetLimit() {
+	if path := l.GetPath(); routeSyntax.MatchString(strings.ReplaceAll(path, "*", "")) {
+		doubts = append(doubts, fmt.Sprintf("only * and ** vary in a path, so the rest of %q is taken as it is written: put * for each segment that varies", path))
+	} else if strings.HasSuffix(path, " ") {
+		doubts = append(doubts, "its path ends in a space, so it charges only paths that have one there")
+	}
+	if isWindow := l.GetBurst() == 0; isWindow && !l.GetCostFromCall() && l.GetLimit() > 0 && uint64(l.GetCost()) > l.GetLimit() {
 		doubts = append(doubts, fmt.Sprintf("it refuses every call, since one costs %d and a window has %d", l.GetCost(), l.GetLimit()))
 	}
 	return doubts

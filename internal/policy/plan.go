@@ -20,7 +20,7 @@ func slotLimit(slot, account uint32, name string) limits {
 	b := make([]byte, limitHeader, limitHeader+len(name)+4)
 	binary.LittleEndian.PutUint32(b, account)
 	binary.LittleEndian.PutUint16(b[6:], uint16(len(name)))
-	binary.LittleEndian.PutUint16(b[8:], 4)
+	b[8] = 4
 	return limits(binary.LittleEndian.AppendUint32(append(b, name...), slot))
 }
 
@@ -94,7 +94,7 @@ func validPlan(p *tollgatev1.Plan) error {
 		return fmt.Errorf("limits: there are %d, and a plan has at most %d", len(p.Limits), MaxPlanLimits)
 	}
 	for i, l := range p.GetLimits() {
-		err := first(validLimitName(l.GetName()), validBound(l), validNarrowing(l))
+		err := first(validLimitName(l.GetName()), validSubject(l), validBound(l), validNarrowing(l))
 		switch {
 		case l.GetTenant() != "":
 			err = errors.New("tenant: leave it out, since each tenant on the plan has the limit for itself")

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -165,7 +166,7 @@ func validate(c *tollgatev1.Change) (kind string, err error) {
 		return ".deleteRule", validRuleName(c.DeleteRule.GetTenant(), c.DeleteRule.GetId())
 	case *tollgatev1.Change_PutLimit:
 		l := c.PutLimit
-		return ".putLimit", first(validName("tenant", l.GetTenant()), validLimitName(l.GetName()), validBound(l), validNarrowing(l))
+		return ".putLimit", first(validName("tenant", l.GetTenant()), validLimitName(l.GetName()), validSubject(l), validBound(l), validNarrowing(l))
 	case *tollgatev1.Change_DeleteLimit:
 		return ".deleteLimit", first(validName("tenant", c.DeleteLimit.GetTenant()), validLimitName(c.DeleteLimit.GetName()))
 	}
@@ -310,13 +311,38 @@ func validNarrowing(l *tollgatev1.Limit) error {
 			return fmt.Errorf("key: %w; for the subject of a JWT, write ISSUER-ID/SUB", err)
 		}
 	}
-	if _, ok := rules.ParseMethod(l.GetMethod()); !ok && l.GetMethod() != "" {
-		return fmt.Errorf("method: %.40q is not one of %s", l.GetMethod(), strings.Join(rules.Methods, ", "))
+	return first(validMethods(l), validPath(l))
+}
+
+func validMethods(l *tollgatev1.Limit) error {
+	if l.GetMethod() != "" && len(l.Methods) > 0 {
+		return errors.New("methods: it takes the place of method, so leave that out")
 	}
-	if prefix := l.GetPathPrefix(); prefix != "" {
-		longer := prefix + "x"
-		path, err := urlpath.Normalize([]byte(strings.ReplaceAll(longer, " ", "%20")), new([]byte))
-		if err != nil || path.Text != longer {
+	for i, name := range MethodsOf(l) {
+		field := "method"
+		if l.Method == "" {
+			field = fmt.Sprintf("methods[%d]", i)
+		}
+		if _, ok := rules.ParseMethod(name); !ok {
+			return fmt.Errorf("%s: %.40q is not one of %s", field, name, strings.Join(rules.Methods, ", "))
+		}
+		if slices.Contains(l.Methods[:i], name) {
+			return fmt.Errorf("%s: %s is given twice", field, name)
+		}
+	}
+	return nil
+}
+
+func validPath(l *tollgatev1.Limit) error {
+	switch prefix := l.GetPathPrefix(); {
+	case l.GetPath() != "" && prefix != "":
+		return errors.New("path: it takes the place of pathPrefix, so leave that out")
+	case l.GetPath() != "":
+		if _, err := urlpath.ParsePattern(l.Path); err != nil {
+			return fmt.Errorf("path: %.80q: %w", l.Path, err)
+		}
+	case prefix != "":
+		if _, ok := urlpath.Literal(prefix + "x"); !ok {
 			return fmt.Errorf("pathPrefix: no normalised path begins with %.80q; write it decoded and with no query, as in /v1/charges", prefix)
 		}
 	}

@@ -38,6 +38,8 @@ export interface Call {
   minVersion?: bigint;
   /** Facts for rules, believed only by gates with `trust_facts`. */
   amount?: number | bigint;
+  /** What the call spends of limits with `costFromCall`, and adds to usage's `units`. Anything but a whole number from 1 to 2³¹−1 gets `bad_request`. */
+  cost?: number | bigint;
   /** A value with a space at either end gets `bad_request`, and so do two names that differ only in case. */
   attrs?: Record<string, string>;
   /** The caller's headers of these names, for a CORS preflight or a trace. */
@@ -176,6 +178,7 @@ export class Gates {
       "x-forwarded-for": call.ip,
       "tollgate-session": call.session,
       "tollgate-amount": call.amount?.toString(),
+      "tollgate-cost": call.cost?.toString(),
     };
     for (const [name, value] of attrs) {
       headers[`tollgate-attr-${name}`] = Buffer.from(value).toString("latin1"); // so that Node writes it as UTF-8

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/policy/jwt"
 )
 
@@ -161,18 +162,30 @@ func DescribeLimit(l *tollgatev1.Limit) string {
 	if l.Burst > 0 {
 		text += fmt.Sprintf(", with a burst of %d", l.Burst)
 	}
+	if l.Per != "" {
+		text += ", per " + strings.ToLower(l.Per)
+	}
+	if l.Scope != "" {
+		text += " in each " + l.Scope
+	}
 	if jwt.IsPrincipal(l.Key) {
 		text += ", subject " + l.Key
 	} else if l.Key != "" {
 		text += ", key " + strings.ToLower(l.Key)
 	}
-	if l.Method != "" {
-		text += ", " + l.Method + " only"
+	if methods := policy.MethodsOf(l); len(methods) > 0 {
+		text += ", " + strings.Join(slices.Sorted(slices.Values(methods)), " or ") + " only"
+	}
+	if l.Path != "" {
+		text += fmt.Sprintf(", at %q", l.Path)
 	}
 	if l.PathPrefix != "" {
 		text += fmt.Sprintf(", under %q", l.PathPrefix)
 	}
-	if l.Cost > 1 {
+	switch {
+	case l.CostFromCall:
+		text += fmt.Sprintf(", each call's own cost or else %d", max(l.Cost, 1))
+	case l.Cost > 1:
 		text += fmt.Sprintf(", %d a call", l.Cost)
 	}
 	if l.WaitMs > 0 {

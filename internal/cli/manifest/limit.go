@@ -24,6 +24,12 @@ type limit struct {
 	Cost       *uint32 `yaml:"cost"`
 	WaitMs     uint32  `yaml:"wait_ms"`
 	Shadow     bool    `yaml:"shadow"`
+
+	Per          string   `yaml:"per"`
+	Scope        string   `yaml:"scope"`
+	Path         string   `yaml:"path"`
+	Methods      []string `yaml:"methods"`
+	CostFromCall bool     `yaml:"cost_from_call"`
 }
 
 // ErrFree refuses a cost of 0, which the API cannot tell from none, and so would take for 1.
@@ -38,6 +44,7 @@ func limitsOf(tenant string, byName map[string]limit) (limits []*tollgatev1.Limi
 		}
 		limit := &tollgatev1.Limit{
 			Tenant: tenant, Name: name, Limit: *l.Limit, Burst: l.Burst, Key: l.Key, Method: l.Method, PathPrefix: l.PathPrefix, Shadow: l.Shadow, WaitMs: l.WaitMs,
+			Per: l.Per, Scope: l.Scope, Path: l.Path, Methods: l.Methods, CostFromCall: l.CostFromCall,
 		}
 		if l.Cost != nil {
 			if limit.Cost = *l.Cost; limit.Cost == 0 {
@@ -83,6 +90,10 @@ func setWindow(l *tollgatev1.Limit, window string) error {
 	return nil
 }
 
+// PlanLimitOptions lists the options that ParsePlanLimit takes.
+const PlanLimitOptions = "burst=UNITS, cost=UNITS, cost-from-call, wait-ms=MILLISECONDS, method=METHOD, methods=METHOD+METHOD, " +
+	"path=PATTERN, path-prefix=PATH, per=SUBJECT, scope=region or shadow"
+
 // ParsePlanLimit reads one limit of a plan from a command line: NAME=UNITS/WINDOW, and then any options, with commas between.
 func ParsePlanLimit(text string) (*tollgatev1.Limit, error) {
 	parts := strings.Split(text, ",")
@@ -115,10 +126,20 @@ func ParsePlanLimit(text string) (*tollgatev1.Limit, error) {
 			l.Method = value
 		case key == "path-prefix" && value != "":
 			l.PathPrefix = value
+		case key == "methods" && value != "":
+			l.Methods = strings.Split(value, "+")
+		case key == "path" && value != "":
+			l.Path = value
+		case key == "per" && value != "":
+			l.Per = value
+		case key == "scope" && value != "":
+			l.Scope = value
+		case option == "cost-from-call":
+			l.CostFromCall = true
 		case option == "shadow":
 			l.Shadow = true
 		default:
-			return nil, fmt.Errorf("limit %s: %q is not burst=UNITS, cost=UNITS, wait-ms=MILLISECONDS, method=METHOD, path-prefix=PATH or shadow", name, option)
+			return nil, fmt.Errorf("limit %s: %q is not %s", name, option, PlanLimitOptions)
 		}
 	}
 	return l, nil

@@ -15,7 +15,11 @@ func TestEveryFieldOfALimitMakesADifference(t *testing.T) {
 	values := map[protoreflect.Kind]any{protoreflect.StringKind: "x", protoreflect.BoolKind: true, protoreflect.Uint32Kind: uint32(7), protoreflect.Uint64Kind: uint64(7)}
 	for i := range fields.Len() {
 		field, changed := fields.Get(i), new(tollgatev1.Limit)
-		changed.ProtoReflect().Set(field, protoreflect.ValueOf(values[field.Kind()]))
+		if value := protoreflect.ValueOf(values[field.Kind()]); field.IsList() {
+			changed.ProtoReflect().Mutable(field).List().Append(value)
+		} else {
+			changed.ProtoReflect().Set(field, value)
+		}
 		if len(Diff(State{Limits: []*tollgatev1.Limit{{}}}, State{Limits: []*tollgatev1.Limit{changed}})) == 0 {
 			t.Errorf("a change of %s goes unnoticed", field.Name())
 		}

@@ -111,6 +111,7 @@ func TestSPOEGivesEachCallItsOwnAnswer(t *testing.T) {
 		add("allow", spoeCheck("/", "x-forwarded-for", "198.51.100.1"))
 		add("403", spoeCheck("/", "tollgate-amount", "101"))
 		add("400", spoeCheck("/", "authorization", "Bearer another"))
+		add("400", spoeCheck("/", "tollgate-cost", "0"))
 	}
 	for i, got := range upWithSPOE(t).askSPOE(1<<20, messages...) {
 		if got != want[i] {

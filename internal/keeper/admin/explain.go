@@ -55,7 +55,7 @@ func (s *Service) Explain(ctx context.Context, req *connect.Request[v1.ExplainRe
 		return nil
 	})
 	if err == nil {
-		s.explainQuota(ctx, r)
+		s.explainQuota(ctx, req.Msg.GetCost(), r)
 	}
 	return respond(r, err)
 }
@@ -64,6 +64,9 @@ func callOf(req *v1.ExplainRequest) *policy.Call {
 	call := &policy.Call{Method: []byte(req.Method), Host: []byte(req.Host), URI: []byte(req.Uri), IP: []byte(req.Ip)}
 	if req.Amount != nil {
 		call.Amount = strconv.AppendInt(nil, *req.Amount, 10)
+	}
+	if req.Cost != nil {
+		call.Cost = policy.CostOf(*req.Cost)
 	}
 	for name, value := range req.Attrs {
 		call.Attrs = append(call.Attrs, policy.Attr{Name: []byte(name), Value: []byte(value)})
@@ -116,6 +119,9 @@ func describeVerdict(r *v1.ExplainResponse, v *store.View, verdict *policy.Verdi
 	r.Tenant = v.Tenant(verdict.Tenant)
 	r.Summary = reason.Title()
 	for _, l := range verdict.Limits {
+		r.Limits = append(r.Limits, v.LimitInForce(verdict.Tenant, string(l.Name)))
+	}
+	for _, l := range verdict.SubjectLimits {
 		r.Limits = append(r.Limits, v.LimitInForce(verdict.Tenant, string(l.Name)))
 	}
 	owner := verdict.Tenant

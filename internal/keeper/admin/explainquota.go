@@ -12,9 +12,12 @@ import (
 
 // explainQuota completes the explanation of a call that the rules allow, from how its limits stand at the gates.
 // If the gates cannot be asked it says so, because the rest of the explanation is still worth having.
-func (s *Service) explainQuota(ctx context.Context, r *v1.ExplainResponse) {
+func (s *Service) explainQuota(ctx context.Context, ownCost int64, r *v1.ExplainResponse) {
 	if r.Decision != policy.Allowed.Decision() || len(r.Limits) == 0 {
 		return
+	}
+	if slices.ContainsFunc(r.Limits, func(l *v1.Limit) bool { return l.GetPer() != "" && !l.Shadow }) {
+		r.Summary += " Limits with per were not tested, because only gates know what each subject has spent."
 	}
 	quota, err := s.quota(ctx, r.Tenant.GetId())
 	if err != nil {
@@ -30,7 +33,11 @@ func (s *Service) explainQuota(ctx context.Context, r *v1.ExplainResponse) {
 		if r.Limits[i].Shadow {
 			continue
 		}
-		reason, sentence := judgeWindow(w, int64(max(r.Limits[i].Cost, 1)))
+		cost := int64(max(r.Limits[i].Cost, 1))
+		if r.Limits[i].CostFromCall && ownCost != 0 {
+			cost = ownCost
+		}
+		reason, sentence := judgeWindow(w, cost)
 		r.Summary += sentence + describeRefusalsWithRoom(w)
 		if reason != policy.Allowed && r.Reason != policy.LimitReached.String() {
 			r.Decision = reason.Decision()
@@ -55,6 +62,8 @@ func judgeWindow(w *v1.QuotaWindow, cost int64) (_ policy.Reason, sentence strin
 	case isSpent(w, cost) && isLong(w) && w.Forfeited >= cost:
 		return policy.LimitReached, fmt.Sprintf(" But the limit %q has nothing left, because %d of its %d units were forfeited in a crash or a restore.",
 			w.Name, w.Forfeited, w.Limit)
+	case isSpent(w, cost) && !isSpent(w, 1):
+		return policy.LimitReached, fmt.Sprintf(" But the limit %q has less left than the %d units that the call costs.", w.Name, cost)
 	case isSpent(w, cost):
 		return policy.LimitReached, fmt.Sprintf(" But the limit %q is spent.", w.Name)
 	case w.Unreachable > 0 && w.Limit-w.Spent-w.Forfeited-w.Unreachable < cost:

@@ -66,7 +66,9 @@ func mayJoinHomeAndLongLimit(c *v1.Change) bool {
 	return store.NamedHome(c) != "" || c.GetPutTenant().GetPlan() != "" || hasLongWindow(c.GetPutLimit())
 }
 
-func hasLongWindow(l *v1.Limit) bool { return l != nil && account.TermsOf(l).Period.Long() }
+func hasLongWindow(l *v1.Limit) bool {
+	return l != nil && l.Per == "" && account.TermsOf(l).Period.Long()
+}
 
 // homeAndLimits returns the limits that a change puts or moves, and their home.
 func homeAndLimits(v *store.View, c *v1.Change) (string, []*v1.Limit) {

@@ -264,6 +264,23 @@ func (q *inquiry) explainLimits() {
 	if q.id.Reason == batch.ShareEmpty {
 		q.Summary = fmt.Sprintf("Tenant %q had spent this region's share of %s. Other regions may still have had some.", q.tenant, which)
 	}
+	if isWhole := func(l *v1.RefusingLimit) bool { return l.Limit.Per == "" }; len(q.Limits) > 0 && !slices.ContainsFunc(q.Limits, isWhole) {
+		q.Summary = fmt.Sprintf("This caller of tenant %q had nothing left of %s. Its units were spent, or else a gate's crash had lost their count.", q.tenant, which)
+	}
+	for _, l := range q.Limits {
+		q.Summary += describeCounting(l.Limit)
+	}
+}
+
+// describeCounting says what is unusual in how a limit counts, if anything.
+func describeCounting(l *v1.Limit) (sentences string) {
+	if l.Per != "" {
+		sentences += fmt.Sprintf(" The limit %q is counted per %s, in each region.", l.Name, l.Per)
+	}
+	if l.CostFromCall {
+		sentences += fmt.Sprintf(" The limit %q takes each call's own cost, so a cheaper call may have passed.", l.Name)
+	}
+	return sentences
 }
 
 // findLimit returns the limit that had a name at the time, and notes its causes.

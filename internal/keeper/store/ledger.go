@@ -61,9 +61,15 @@ func accountSuffix(l *tollgatev1.Limit) []byte {
 	return append([]byte(l.GetName()+"\x00"), number(windowKind(l))...)
 }
 
+// hasAccount is false for a limit that each subject has for itself. Gates count those apart from the ledger, and the feed gives them account zero.
+func hasAccount(l *tollgatev1.Limit) bool { return l.GetPer() == "" }
+
 // windowKind tells apart the limits of one name that count in different accounts.
 func windowKind(l *tollgatev1.Limit) uint64 {
-	const bucket = 1 << 32
+	const bucket, none = 1 << 32, 1 << 33
+	if !hasAccount(l) {
+		return none
+	}
 	if l.GetBurst() > 0 {
 		return bucket | uint64(l.WindowSeconds)
 	}
@@ -90,7 +96,11 @@ func (t *txn) putLimit(l *tollgatev1.Limit, u *nodev1.Update) {
 	if old := t.Limit(l.Tenant, l.Name); old != nil && !shareAccount(old, l) {
 		t.retireAccount(old)
 	}
-	u.LimitAccounts = append(u.LimitAccounts, t.putAccount(accountName(l.Tenant, l), account.TermsOf(l)))
+	var id uint32
+	if hasAccount(l) {
+		id = t.putAccount(accountName(l.Tenant, l), account.TermsOf(l))
+	}
+	u.LimitAccounts = append(u.LimitAccounts, id)
 }
 
 // putAccount makes or edits a limit's account. One whose limit was deleted comes back with all that it had spent.
@@ -231,7 +241,7 @@ func (v *View) Accounts(tenant string, epoch uint64) (accounts []LimitAccount) {
 	}
 	for _, l := range inForce {
 		row := new(nodev1.LedgerRow)
-		if id, _ := v.account(l); v.read(ledgerRows.row(ledger.AccountKey(id)), row) {
+		if id, _ := v.account(l); hasAccount(l) && v.read(ledgerRows.row(ledger.AccountKey(id)), row) {
 			accounts = append(accounts, LimitAccount{l.Name, account.FromRow(slots.Resolve(row.GetAccount(), epoch), epoch), l})
 		}
 	}

@@ -18,7 +18,7 @@ import (
 
 // Trust says what a listener believes.
 type Trust struct {
-	Facts   bool           // Tollgate-Amount and Tollgate-Attr-*; otherwise they are ignored
+	Facts   bool           // Tollgate-Amount, Tollgate-Cost and Tollgate-Attr-*; otherwise they are ignored
 	Proxies []netip.Prefix // whose word on the address before them counts
 
 	KeyHeader  string // in lower case: a header that may hold the key, in place of Authorization
@@ -51,6 +51,7 @@ const (
 	minVersion
 	maxWait
 	amount
+	cost
 	host
 	origin
 	requestMethod
@@ -65,6 +66,7 @@ var names = [...]string{
 	minVersion:    "tollgate-min-version",
 	maxWait:       "tollgate-max-wait",
 	amount:        "tollgate-amount",
+	cost:          "tollgate-cost",
 	host:          "x-forwarded-host",
 	origin:        "origin",
 	requestMethod: "access-control-request-method",
@@ -114,7 +116,7 @@ func (r *Request) Add(name, value []byte) {
 }
 
 func (r *Request) add(h header, value []byte) {
-	if h == amount && !r.trust.Facts {
+	if (h == amount || h == cost) && !r.trust.Facts {
 		return
 	}
 	if r.seen&(1<<h) != 0 {
@@ -148,6 +150,9 @@ func (r *Request) add(h header, value []byte) {
 	case amount:
 		r.Amount = value
 		r.require(len(value) > 0, errAmount)
+	case cost:
+		n, _, _ := decimal(value) // what is no number gives zero, which is no cost
+		r.Cost = policy.CostOf(n)
 	}
 }
 

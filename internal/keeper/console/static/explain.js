@@ -6,12 +6,12 @@ export function setUpExplain() {
   const form = $("#explain");
   form.onsubmit = async (event) => {
     event.preventDefault();
-    const { key, method, uri, ip, amount, attrs, session } = Object.fromEntries(new FormData(form));
+    const { key, method, uri, ip, amount, cost, attrs, session } = Object.fromEntries(new FormData(form));
     try {
       const { id = "" } = key.trim() ? await findKey(key) : {};
       form.elements.key.value = id; // so that a key is not left on the screen
       show(form, verdict(await call("Explain", {
-        keyId: id, anonymous: !id, method, uri, ip, sessionId: session, amount: amount || undefined,
+        keyId: id, anonymous: !id, method, uri, ip, sessionId: session, amount: amount || undefined, cost: cost || undefined,
         attrs: Object.fromEntries(Array.from(attrs.matchAll(/([^\s=]+)=(\S*)/g), (match) => match.slice(1))),
       })));
     } catch (error) {

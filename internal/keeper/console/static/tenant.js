@@ -56,7 +56,9 @@ function watchLimits(tenant) {
 }
 
 function limitRow(l, window) {
-  const only = [l.method, l.pathPrefix, l.key && (l.key.includes("/") ? l.key : `key ${l.key.slice(0, 8)}…`), l.waitMs && `waits up to ${l.waitMs} ms`, l.shadow && "in shadow"].filter(Boolean);
+  const only = [l.per && `per ${l.per} in each ${l.scope}`, l.method, ...(l.methods ?? []), l.pathPrefix, l.path,
+    l.key && (l.key.includes("/") ? l.key : `key ${l.key.slice(0, 8)}…`), l.costFromCall && "by each call's cost",
+    l.waitMs && `waits up to ${l.waitMs} ms`, l.shadow && "in shadow"].filter(Boolean);
   const known = window && !l.burst, spent = Number(window?.spent ?? 0); // a bucket has no window to spend
   return h("tr",
     h("td.name", l.name),

@@ -1,0 +1,66 @@
+package urlpath
+
+import (
+	"errors"
+	"strings"
+)
+
+// A Pattern stands for some whole paths. It is a byte with its depth and perhaps anyDeeper, and then its text
+// without a last "/**" or "/". It is a string so that it can be stored within another.
+type Pattern string
+
+const anyDeeper = 0x80
+
+var (
+	errPattern = errors.New("no normalised path fits it; write it decoded and with no query, as in /v1/charges/*/capture")
+	errStar    = errors.New("a * must be a whole segment, and only the last segment may be **, as in /v1/charges/*/refunds/**")
+)
+
+// ParsePattern reads a path in which a segment * stands for any one segment, and a last ** for any number, even none.
+func ParsePattern(text string) (Pattern, error) {
+	path, ok := Literal(text)
+	if !ok {
+		return "", errPattern
+	}
+	depth := byte(path.Depth)
+	text, isOpen := strings.CutSuffix(strings.TrimSuffix(text, "/"), "/**")
+	if isOpen {
+		depth = (depth - 1) | anyDeeper
+	}
+	for segment := range strings.SplitSeq(text, "/") {
+		if segment != "*" && strings.Contains(segment, "*") {
+			return "", errStar
+		}
+	}
+	return Pattern(string([]byte{depth}) + text), nil
+}
+
+// Literal returns the normalised path that is written just so, if there is one.
+func Literal(text string) (Path, bool) {
+	path, err := Normalize([]byte(strings.ReplaceAll(text, " ", "%20")), new([]byte))
+	return path, err == nil && path.Text == text
+}
+
+// Matches reports whether a normalised path of some depth fits the pattern. It reads each byte of the two at most once.
+// It ignores a slash at the end of the path, since many servers do, and a caller could escape a limit by adding one.
+func (p Pattern) Matches(path string, depth int) bool {
+	if want := int(p[0] &^ anyDeeper); depth < want || depth > want && p[0]&anyDeeper == 0 {
+		return false
+	}
+	at := 0
+	for i := 1; i < len(p); i++ {
+		switch {
+		case p[i] == '*':
+			n := strings.IndexByte(path[at:], '/')
+			if n < 0 {
+				n = len(path) - at
+			}
+			at += n
+		case at < len(path) && path[at] == p[i]:
+			at++
+		default:
+			return false
+		}
+	}
+	return at == len(path) || path[at] == '/'
+}
