@@ -33,6 +33,7 @@ func (c *cli) usage() *cobra.Command {
 		Use:   "usage TENANT",
 		Short: "Count a tenant's allowed, denied and limited calls, or export every tenant's",
 		Long: `Count a tenant's allowed, denied and limited calls in all regions, or with --all every tenant's.
+Its units are what the allowed calls cost: the Tollgate-Cost of each, or else one.
 
 Periods follow the calendar in UTC. Hours are kept for two days, and days for 400. A call shows within
 a minute or so. --from and --to take a month, a day or an hour, as in 2027-01, 2027-01-31 or
@@ -77,8 +78,8 @@ Bills for that time then succeed without them, and those for other hours go on w
 			if asCSV || c.json {
 				err = exportUsage(list, asCSV)
 			} else {
-				err = printList(c, list, 0, []any{strings.ToUpper(by), "TENANT", "ALLOWED", "DENIED", "LIMITED"}, func(u *tollgatev1.Usage) []any {
-					return []any{u.Start.AsTime().Format(periodLayouts[by]), graphic(u.Tenant), u.Allowed, u.Denied, u.Limited}
+				err = printList(c, list, 0, []any{strings.ToUpper(by), "TENANT", "ALLOWED", "DENIED", "LIMITED", "UNITS"}, func(u *tollgatev1.Usage) []any {
+					return []any{u.Start.AsTime().Format(periodLayouts[by]), graphic(u.Tenant), u.Allowed, u.Denied, u.Limited, u.Units}
 				})
 			}
 			if e, ok := errors.AsType[*connect.Error](err); ok && !allowPartial && strings.Contains(e.Message(), "partial answer") {
@@ -125,15 +126,15 @@ func parsePeriod(flag, text string) (start, end *timestamppb.Timestamp, err erro
 func exportUsage(list adminclient.List[*tollgatev1.Usage], asCSV bool) error {
 	table := csv.NewWriter(os.Stdout)
 	if asCSV {
-		table.Write([]string{"tenant", "start", "end", "allowed", "denied", "limited"})
+		table.Write([]string{"tenant", "start", "end", "allowed", "denied", "limited", "units"})
 	}
 	for u, err := range list {
 		if err != nil {
 			return err
 		} else if asCSV {
-			err = table.Write([]string{textCell(u.Tenant), when(u.Start), when(u.End), fmt.Sprint(u.Allowed), fmt.Sprint(u.Denied), fmt.Sprint(u.Limited)})
+			err = table.Write([]string{textCell(u.Tenant), when(u.Start), when(u.End), fmt.Sprint(u.Allowed), fmt.Sprint(u.Denied), fmt.Sprint(u.Limited), fmt.Sprint(u.Units)})
 		} else {
-			err = printJSON(object{"tenant": u.Tenant, "start": when(u.Start), "end": when(u.End), "allowed": u.Allowed, "denied": u.Denied, "limited": u.Limited})
+			err = printJSON(object{"tenant": u.Tenant, "start": when(u.Start), "end": when(u.End), "allowed": u.Allowed, "denied": u.Denied, "limited": u.Limited, "units": u.Units})
 		}
 		if err != nil {
 			return err

@@ -69,7 +69,10 @@ func newChunk() *chunk {
 // A line fills one cache line. Its counts cannot overflow between two drains.
 type line struct {
 	calls [len(counted)]atomic.Uint32
-	_     [15 - len(counted)]uint32
+	// extra is as in Counts. A call adds to it before it adds itself, and a drain takes it only after taking some allowed call.
+	// So none is left behind, and counts that have changed always have more calls, by which cumulative parts are numbered.
+	extra atomic.Uint64
+	_     [13 - len(counted)]uint32
 	seen  atomic.Bool // a call has been here before, so there is no need to look at naming
 }
 
@@ -113,6 +116,9 @@ func (m *Meter) Count(v *policy.Verdict, wall clock.UnixNanos) {
 		m.hours[hour&1].CompareAndSwap(0, int64(hour))
 	}
 	l := &c.lines[hour&1][i]
+	if v.Cost > 1 && v.Reason == policy.Allowed {
+		l.extra.Add(uint64(v.Cost - 1))
+	}
 	l.calls[column].Add(1)
 	if !l.seen.Load() && !l.seen.Swap(true) && c.naming[i].CompareAndSwap(unnamed, beingNamed) {
 		c.names[i] = v.Tenant
@@ -122,12 +128,15 @@ func (m *Meter) Count(v *policy.Verdict, wall clock.UnixNanos) {
 }
 
 // A Tally is one tenant's calls by their reasons.
-type Tally [len(counted)]uint32
+type Tally struct {
+	calls [len(counted)]uint32
+	extra uint64
+}
 
 // Counts adds the tally up by decision.
 func (t *Tally) Counts() Counts {
-	c := Counts{Allowed: uint64(t[0]), Limited: uint64(t[1]) + uint64(t[2])}
-	for _, n := range t[3:] {
+	c := Counts{Allowed: uint64(t.calls[0]), Limited: uint64(t.calls[1]) + uint64(t.calls[2]), Extra: t.extra}
+	for _, n := range t.calls[3:] {
 		c.Denied += uint64(n)
 	}
 	return c
@@ -136,7 +145,7 @@ func (t *Tally) Counts() Counts {
 // Refusals returns the calls that were not allowed, by the names of their reasons.
 func (t *Tally) Refusals() map[string]uint64 {
 	reasons := map[string]uint64{}
-	for i, n := range t {
+	for i, n := range t.calls {
 		if n > 0 && counted[i] != policy.Allowed {
 			reasons[counted[i].String()] = uint64(n)
 		}
@@ -213,11 +222,14 @@ func (ms *Meters) Drain(now clock.Instant, visit func(hour Hour, tenant string, 
 }
 
 func (l *line) take(t *Tally) (any bool) {
+	*t = Tally{}
 	for i := range l.calls {
-		t[i] = 0
 		if l.calls[i].Load() != 0 {
-			t[i], any = l.calls[i].Swap(0), true
+			t.calls[i], any = l.calls[i].Swap(0), true
 		}
+	}
+	if t.calls[0] != 0 && l.extra.Load() != 0 {
+		t.extra = l.extra.Swap(0)
 	}
 	return any
 }

@@ -26,7 +26,7 @@ func TestEveryCallIsDrainedOnceInTheHourOfItsDecision(t *testing.T) {
 	for range writers {
 		counting.Go(func() {
 			for i := range tenants * rounds {
-				v := &policy.Verdict{Tenant: fmt.Sprint(i % tenants), TenantNumber: uint32(i % tenants)}
+				v := &policy.Verdict{Tenant: fmt.Sprint(i % tenants), TenantNumber: uint32(i % tenants), Cost: uint32(i%2) * policy.MaxCost}
 				for v.Reason = range policy.Reason(policy.Reasons) {
 					m.Count(v, edge-1)
 				}
@@ -58,7 +58,8 @@ func TestEveryCallIsDrainedOnceInTheHourOfItsDecision(t *testing.T) {
 		}
 	}
 	for i := range tenants {
-		if before, after := got[fmt.Sprint(i, "@499999")], got[fmt.Sprint(i, "@500000")]; before != want || after != (Counts{Allowed: want.Allowed}) {
+		want.Extra = uint64(i%2) * want.Allowed * (policy.MaxCost - 1)
+		if before, after := got[fmt.Sprint(i, "@499999")], got[fmt.Sprint(i, "@500000")]; before != want || after != (Counts{Allowed: want.Allowed, Extra: want.Extra}) {
 			t.Fatalf("tenant %d has %+v and then %+v; want %+v first", i, before, after, want)
 		}
 	}
@@ -67,7 +68,7 @@ func TestEveryCallIsDrainedOnceInTheHourOfItsDecision(t *testing.T) {
 func TestARankingKeepsTheMostRefused(t *testing.T) {
 	var r Ranking
 	for i := range 101 {
-		r.Offer(fmt.Sprint(i*37%101), &Tally{1000, uint32(i * 37 % 101)})
+		r.Offer(fmt.Sprint(i*37%101), &Tally{calls: [len(counted)]uint32{1000, uint32(i * 37 % 101)}})
 	}
 	list := MostRefused(r.List())
 	for i, tenant := range list {
@@ -78,7 +79,7 @@ func TestARankingKeepsTheMostRefused(t *testing.T) {
 }
 
 func FuzzReadRows(f *testing.F) {
-	f.Add(AppendRow(AppendRow(nil, "acme", Counts{1, 2, 1 << 40}), "globex", Counts{}))
+	f.Add(AppendRow(AppendRow(nil, "acme", Counts{1, 2, 1 << 40, 3}), "globex", Counts{}))
 	f.Add([]byte{0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 1})
 	f.Fuzz(func(t *testing.T, rows []byte) {
 		var again []byte

@@ -8,6 +8,7 @@ package usage
 import (
 	"encoding/binary"
 	"errors"
+	"math"
 	"time"
 	"unicode/utf8"
 
@@ -29,13 +30,24 @@ const CrashLoss = 15 * time.Second
 const KeepHours, KeepDays = 48 * time.Hour, (400 + 30) * 24 * time.Hour
 
 // Counts are one tenant's calls in some period.
-type Counts struct{ Allowed, Denied, Limited uint64 }
+type Counts struct {
+	Allowed, Denied, Limited uint64
+	// Extra is what the allowed calls cost beyond one unit each. It is zero in all that was counted in format 8.
+	Extra uint64
+}
+
+// Units returns what the allowed calls cost.
+func (c Counts) Units() uint64 { return addCapped(c.Allowed, c.Extra) }
+
+// addCapped stops at the largest number, which ten billion of the dearest calls would pass.
+func addCapped(a, b uint64) uint64 { return a + min(b, math.MaxUint64-a) }
 
 // Add adds more to c.
 func (c *Counts) Add(more Counts) {
 	c.Allowed += more.Allowed
 	c.Denied += more.Denied
 	c.Limited += more.Limited
+	c.Extra = addCapped(c.Extra, more.Extra)
 }
 
 // An Hour is counted from the Unix epoch.
@@ -56,8 +68,13 @@ func (h Hour) Start() time.Time { return time.Unix(int64(h)*3600, 0).UTC() }
 // Start returns when the day begins.
 func (d Day) Start() time.Time { return (Hour(d) * 24).Start() }
 
-// AppendRow appends a tenant's counts to rows. Reports and keepers' files both hold rows.
+// AppendRow appends a tenant's counts to rows. Reports and keepers' files both hold rows. Each number is a varint:
+//
+//	row = [0, extra], the tenant's length, tenant, allowed, denied, limited
 func AppendRow(rows []byte, tenant string, c Counts) []byte {
+	if c.Extra != 0 {
+		rows = binary.AppendUvarint(append(rows, 0), c.Extra)
+	}
 	rows = append(binary.AppendUvarint(rows, uint64(len(tenant))), tenant...)
 	for _, n := range [...]uint64{c.Allowed, c.Denied, c.Limited} {
 		rows = binary.AppendUvarint(rows, n)
@@ -77,13 +94,16 @@ func ReadRows(rows []byte, visit func(tenant []byte, c Counts)) error {
 		return v
 	}
 	for len(rows) > 0 {
-		size := next()
+		size, extra := next(), uint64(0)
+		if size == 0 {
+			extra, size = next(), next()
+		}
 		if size == 0 || size > policy.MaxName || size > uint64(len(rows)) {
 			return errRows
 		}
 		tenant := rows[:size]
 		rows = rows[size:]
-		c := Counts{Allowed: next(), Denied: next(), Limited: next()}
+		c := Counts{Allowed: next(), Denied: next(), Limited: next(), Extra: extra}
 		if malformed || !utf8.Valid(tenant) {
 			return errRows
 		}

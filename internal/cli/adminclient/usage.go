@@ -3,6 +3,7 @@ package adminclient
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
@@ -10,10 +11,10 @@ import (
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 )
 
-// Usage lists usage, oldest first. If a page may lack counts, partial is called first, with the silent keepers if the caller may know them.
+// Usage lists usage, oldest first and then by tenant. If a page may lack counts, partial is called first, with the silent keepers if the caller may know them.
 // Unless the query allows that, the list fails instead. An older keeper does not refuse such a page itself.
 func (c *Client) Usage(ctx context.Context, query *tollgatev1.ListUsageRequest, partial func(silent []string)) List[*tollgatev1.Usage] {
-	return pages((*tollgatev1.ListUsageResponse).GetUsage, func(token string) (*tollgatev1.ListUsageResponse, error) {
+	return byTenant(pages((*tollgatev1.ListUsageResponse).GetUsage, func(token string) (*tollgatev1.ListUsageResponse, error) {
 		request := proto.CloneOf(query)
 		request.PageToken = token
 		page, err := Call(ctx, c, API.ListUsage, request)
@@ -24,5 +25,33 @@ func (c *Client) Usage(ctx context.Context, query *tollgatev1.ListUsageRequest, 
 			partial(page.SilentKeepers)
 		}
 		return page, err
-	})
+	}))
+}
+
+// byTenant sorts the rows of each period. A keeper gives them in the order of its files, and a period may span pages.
+func byTenant(list List[*tollgatev1.Usage]) List[*tollgatev1.Usage] {
+	return func(yield func(*tollgatev1.Usage, error) bool) {
+		var period []*tollgatev1.Usage
+		flush := func() bool {
+			slices.SortFunc(period, func(a, b *tollgatev1.Usage) int { return strings.Compare(a.Tenant, b.Tenant) })
+			for _, u := range period {
+				if !yield(u, nil) {
+					return false
+				}
+			}
+			period = period[:0]
+			return true
+		}
+		for u, err := range list {
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			if len(period) > 0 && !proto.Equal(period[0].Start, u.Start) && !flush() {
+				return
+			}
+			period = append(period, u)
+		}
+		flush()
+	}
 }

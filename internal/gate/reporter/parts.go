@@ -38,7 +38,7 @@ const (
 	// maxBacklogBytes, with partOverhead for each part, is a day of parts if few tenants call.
 	maxBacklogBytes, partOverhead = 64 << 20, 1 << 10
 	// countsBytes is the most that a row takes besides its tenant's name, however far its counts rise.
-	countsBytes = 32
+	countsBytes = 43
 	// streamsInReport is less than a keeper takes. A gate has a stream for each start since it last reached one.
 	streamsInReport = 512
 

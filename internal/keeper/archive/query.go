@@ -121,7 +121,7 @@ func (a *Archive) sum(s *span, shard int, only string) (rows []*v1.Usage, err er
 	start, end := timestamppb.New(s.start), timestamppb.New(s.end)
 	for _, tenant := range slices.Sorted(maps.Keys(sums)) {
 		c := sums[tenant]
-		rows = append(rows, &v1.Usage{Tenant: tenant, Start: start, End: end, Allowed: c.Allowed, Denied: c.Denied, Limited: c.Limited})
+		rows = append(rows, &v1.Usage{Tenant: tenant, Start: start, End: end, Allowed: c.Allowed, Denied: c.Denied, Limited: c.Limited, Units: c.Units()})
 	}
 	return rows, nil
 }

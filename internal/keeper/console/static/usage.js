@@ -42,7 +42,7 @@ function chart(columns, period, partial) {
     h("div.title",
       h("ul.legend", Object.entries(PARTS).map(([part, tone]) =>
         h(`li.${tone}`, h("i.dot"), h("strong", number(columns.reduce((sum, c) => sum + calls(c, part), 0))), part))),
-      h("p.hint", `${number(peak)} in the busiest ${period}`)),
+      h("p.hint", `${number(columns.reduce((sum, c) => sum + calls(c, "units"), 0))} units · ${number(peak)} calls in the busiest ${period}`)),
     svg("svg.columns", { viewBox: `0 0 ${columns.length} ${HEIGHT}`, preserveAspectRatio: "none", role: "img", "aria-label": `Calls by ${period}` },
       columns.map((c, x) => column(c, x, peak || 1))),
     h("p.axis.hint", h("span", columns[0].label), h("span", partial ? "This is partial: some counts may be missing." : "A call shows within a minute."), h("span", `${columns.at(-1).label} UTC`)),
@@ -52,7 +52,7 @@ function chart(columns, period, partial) {
 function column(c, x, peak) {
   let y = HEIGHT;
   return svg("g",
-    svg("title", `${c.label}: ${Object.keys(PARTS).map((part) => `${number(c[part])} ${part}`).join(", ")}`),
+    svg("title", `${c.label}: ${Object.keys(PARTS).map((part) => `${number(c[part])} ${part}`).join(", ")}, ${number(c.units)} units`),
     svg("rect.slot", { x, width: 1, height: HEIGHT }),
     Object.entries(PARTS).map(([part, tone]) => {
       const height = (HEIGHT * calls(c, part)) / peak;
