@@ -117,7 +117,7 @@ func (t *Table) withLoanBalance(epoch uint64, l *nodev1.Loan, now clock.Instant,
 		if !b.final {
 			t.open(a, b)
 		}
-		use(&debit{book: a, id: l.Account}, w, b)
+		use(&debit{book: a, id: l.Account, cost: a.cost}, w, b)
 	}
 }
 
