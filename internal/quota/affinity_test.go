@@ -80,7 +80,8 @@ func (w *routedWorld) playTo(t *testing.T, end time.Duration, choose proxy) rout
 		if calls++; c.central {
 			central++
 		}
-		g := w.gates[c.region][choose(a)]
+		asked := w.gates[c.region][choose(a)]
+		g := asked.OwnerOf(a.ID, a.Shard).Host.(*gate)
 		waiting := len(g.waiting)
 		g.call(a.ID, func(outcome grant.Outcome) {
 			if window := [2]uint32{a.ID, a.Period.Number(w.time())}; outcome == grant.Paid {
@@ -89,7 +90,7 @@ func (w *routedWorld) playTo(t *testing.T, end time.Duration, choose proxy) rout
 				}
 			}
 		})
-		if len(g.waiting) > waiting {
+		if len(g.waiting) > waiting || g != asked {
 			waited++
 		}
 	}

@@ -189,3 +189,23 @@ func (p *Process) HandOver() {
 		p.Host.Submit(&nodev1.QuotaCommand{Farewells: []uint64{self}})
 	}
 }
+
+// OwnerOf returns the gate that should charge a client's call to an account of a shard. It is p itself if no other should, or none can be reached.
+func (p *Process) OwnerOf(id uint32, shard uint16) *Process {
+	now := account.TimeOf(p.Host.Now().Wall)
+	roster, region := p.Table.OwnedRegion(now)
+	if roster == nil {
+		return p
+	}
+	if p.Holder.NoteCall(shard, id); !p.Table.IsForOwner(id, roster, region) {
+		return p
+	}
+	for g := range p.Table.Deal().Owners(region, shard, now) {
+		if g.Incarnation == p.Table.Incarnation() {
+			break
+		} else if owner := p.linkTo(g.Incarnation); owner != nil && !owner.Leaving {
+			return owner
+		}
+	}
+	return p
+}

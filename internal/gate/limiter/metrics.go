@@ -12,7 +12,7 @@ var (
 	bytesMetric     = quotaMetric("bytes_total", "The size of those messages, apart from loans.", "scope")
 	dealtMetric     = quotaMetric("dealt", "1 while this gate is dealt a part of each window.")
 	unlinkedMetric  = quotaMetric("unlinked_neighbours", "Gates of the region that this one cannot reach, to pass units.")
-	ownedMetric     = quotaMetric("owned_shards", "Shards whose calls are routed to this gate, so that their units are dealt to it.")
+	ownedMetric     = quotaMetric("owned_shards", "Shards of tenants whose units are dealt to this gate: in a large region, or because their calls are routed to it.")
 )
 
 func quotaMetric(name, help string, labels ...string) *prometheus.Desc {

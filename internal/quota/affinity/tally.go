@@ -11,6 +11,7 @@
 package affinity
 
 import (
+	"sync/atomic"
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
@@ -27,11 +28,31 @@ const busyCalls = 8
 // A Tally has 64 bits for each shard, and each account stands for one of its shard's bits.
 // Rounds begin at multiples of Round on the wall clock, so the tallies of a region cover the same time.
 type Tally struct {
-	round     int64                  // the wall time at which it began, divided by Round
-	called    [account.Shards]uint64 // the accounts that had a call in this round
-	busy      [account.Shards]uint64 // those of them that had busyCalls or more
-	anyCalled bool                   // some bit is set
+	round  int64                  // the wall time at which it began, divided by Round
+	called [account.Shards]uint64 // the accounts that had a call in this round
+	busy   [account.Shards]uint64 // those of them that had busyCalls or more
+
+	// calls is what NoteCall has seen. The nth word of a shard has the accounts that had more than n calls.
+	calls [account.Shards][busyCalls]atomic.Uint64
 }
+
+// NoteCall records a call from a client. It takes the place of Note in an owned region, where a gate's demand
+// shows which calls it charged, and not which it was sent by proxies. It may be called from any goroutine.
+func (t *Tally) NoteCall(shard uint16, id uint32) {
+	words, bit := &t.calls[shard], bitOf(id)
+	if words[busyCalls-1].Load()&bit != 0 {
+		return
+	}
+	for i := range words {
+		if words[i].Load()&bit == 0 {
+			words[i].Or(bit)
+			return
+		}
+	}
+}
+
+// bitOf chooses an account's bit by Fibonacci hashing.
+func bitOf(id uint32) uint64 { return 1 << (id * 0x9e3779b9 >> 26) }
 
 // Note records the demand that a gate found when it reviewed an account.
 func (t *Tally) Note(a *account.Account, d tuning.Demand) {
@@ -39,8 +60,8 @@ func (t *Tally) Note(a *account.Account, d tuning.Demand) {
 	if d.Idle > 1.1*lately { // a review comes a little late
 		return
 	}
-	bit := uint64(1) << (a.ID * 0x9e3779b9 >> 26) // Fibonacci hashing, to six bits
-	t.called[a.Shard], t.anyCalled = t.called[a.Shard]|bit, true
+	bit := bitOf(a.ID)
+	t.called[a.Shard] |= bit
 	if d.Established && d.Steady*lately >= busyCalls {
 		t.busy[a.Shard] |= bit
 	}
@@ -52,10 +73,21 @@ func (t *Tally) Take(now account.Time) *nodev1.Tally {
 	if round == t.round {
 		return nil
 	}
-	ended, taken := *t, &nodev1.Tally{Round: t.round}
-	if ended.anyCalled {
-		taken.Called, taken.Busy = ended.called[:], ended.busy[:]
+	called, busy, taken := t.called, t.busy, &nodev1.Tally{Round: t.round}
+	for shard := range t.calls {
+		if words := &t.calls[shard]; words[0].Load() != 0 {
+			called[shard] |= words[0].Load()
+			busy[shard] |= words[busyCalls-1].Load()
+			for i := range words {
+				words[i].Store(0)
+			}
+		}
 	}
-	*t = Tally{round: round}
+	if called != [account.Shards]uint64{} {
+		taken.Called, taken.Busy = called[:], busy[:]
+	}
+	t.round = round
+	clear(t.called[:])
+	clear(t.busy[:])
 	return taken
 }

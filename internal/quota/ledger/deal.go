@@ -25,9 +25,10 @@ type Deal struct {
 	// Epoch changes when the cluster is restored or its time is put back. Units do not outlive it.
 	Epoch uint64
 
-	format  uint32    // the cluster's (format.go)
-	closed  []int64   // the first and last time of each span that an earlier epoch may have used
-	rosters []*Roster // by number, which is also the order of their times
+	format    uint32    // the cluster's (format.go)
+	closed    []int64   // the first and last time of each span that an earlier epoch may have used
+	rosters   []*Roster // by number, which is also the order of their times
+	hasOwners bool      // some region of some roster is owned
 
 	// reopenedAfter is zero until an operator reopens every limit. Closed windows that start after it are then granted a second time.
 	reopenedAfter account.Time
@@ -55,8 +56,12 @@ func (d *Deal) Update(u *nodev1.LedgerUpdate) *Deal {
 			next.rosters = slices.Insert(next.rosters, i, rosterOf(row))
 		}
 	}
+	next.hasOwners = slices.ContainsFunc(next.rosters, func(r *Roster) bool { return slices.Contains(r.owned[:], true) })
 	return next
 }
+
+// HasOwners reports whether any roster has an owned region.
+func (d *Deal) HasOwners() bool { return d.hasOwners }
 
 // Latest returns the newest roster, which may not be in force yet. It says who is up now.
 func (d *Deal) Latest() *Roster {

@@ -21,6 +21,7 @@ func (l *Ledger) followFormat(e Entry) {
 		l.editsFrom = l.time
 	}
 	l.setFormat(format)
+	l.keepersChanged = l.keepersChanged || !e.InFormat8 // a large region can now have owners
 	l.long.Update().Format = format
 }
 

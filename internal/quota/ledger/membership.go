@@ -33,6 +33,7 @@ type membership struct {
 	keepers        []keeper     // those that hear any gate, sorted by name
 	keepersChanged bool         // keepers has changed since the latest roster was made
 	regionNames    []string     // by index; see regionOf
+	ownedFrom      int          // the gates at which a region becomes owned, for this entry
 	lastGate       uint32       // the highest number that any gate has been given
 }
 
@@ -85,7 +86,8 @@ func (l *Ledger) updateRoster() {
 	}
 	l.keepersChanged = false
 	gates, newcomers := l.heardGates(latest)
-	if len(newcomers) == 0 && len(gates) == len(latest.Gates) && !overdue {
+	sameGates, newOwners := len(newcomers) == 0 && len(gates) == len(latest.Gates), l.numberOwners(gates)
+	if sameGates && !newOwners && !overdue {
 		return
 	}
 	change := l.announce(latest.Change)

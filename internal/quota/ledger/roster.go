@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"fmt"
 	"hash/fnv"
 	"math"
 	"slices"
@@ -19,9 +20,11 @@ type Gate struct {
 	Name        string
 	Address     string
 	Owns        ShardSet // the shards whose calls are routed to it (affinity.go)
+	Owner       uint32   // its number among the owners of an owned region (owners.go); zero if it is none
 
 	place int    // among its region's gates
-	seed  uint64 // for choosing holders; from the name, so that it survives a restart
+	seed  uint64 // for choosing holders; from its name or its Owner number, so that it survives a restart
+	spare bool   // its region is owned, and it is no owner
 }
 
 // A Roster lists the gates that are dealt the windows of one stretch of time. It never changes.
@@ -36,10 +39,11 @@ type Roster struct {
 	Gates   []*Gate
 	Regions [account.MaxRegions][]*Gate
 
-	bytes      int         // about the size of its row; keepers act on it, so it can change only with the format
-	present    int         // how many regions have gates
-	absences   []absence   // those that have returned come first, in the order in which they did
-	departures []departure // oldest first (fate.go)
+	bytes      int                      // about the size of its row; keepers act on it, so it can change only with the format
+	present    int                      // how many regions have gates
+	owned      [account.MaxRegions]bool // some gate of the region has an Owner number
+	absences   []absence                // those that have returned come first, in the order in which they did
+	departures []departure              // oldest first (fate.go)
 
 	deposited account.Time // about when the newest deposit that still waits was made; zero if none waits
 	revision  uint32       // how often departures or deposited has changed
@@ -66,8 +70,9 @@ func rosterOf(row *nodev1.RosterRow) *Roster {
 		region := int(listed.Region % account.MaxRegions)
 		g := &Gate{
 			Incarnation: listed.Incarnation, Number: listed.Number, Region: region, Name: listed.Name, Address: listed.Address,
-			place: len(r.Regions[region]), seed: hash(listed.Name), Owns: shardSetOf(listed.Shards),
+			place: len(r.Regions[region]), seed: hash(listed.Name), Owns: shardSetOf(listed.Shards), Owner: listed.Owner,
 		}
+		r.owned[region] = r.owned[region] || g.Owner != 0
 		r.bytes += gateRowBytes + len(listed.Name) + len(listed.Address) + len(g.Owns.Bytes())
 		r.Gates, r.Regions[region] = append(r.Gates, g), append(r.Regions[region], g)
 		r.byNumber[g.Number], r.byIncarnation[g.Incarnation] = g, g
@@ -81,6 +86,9 @@ func rosterOf(row *nodev1.RosterRow) *Roster {
 				g.seed = g.Incarnation
 			}
 			seen[g.seed] = true
+			if g.spare = r.owned[region] && g.Owner == 0; g.Owner != 0 {
+				g.seed = hash(fmt.Sprint(g.Owner, " among the owners"))
+			}
 		}
 	}
 	return r
@@ -92,7 +100,7 @@ func (r *Roster) row() *nodev1.RosterRow {
 	row.Deposited, row.Revision = int64(r.deposited), r.revision
 	for _, g := range r.Gates {
 		row.Gates = append(row.Gates, &nodev1.GateRow{
-			Incarnation: g.Incarnation, Name: g.Name, Address: g.Address, Number: g.Number, Region: uint32(g.Region), Shards: g.Owns.Bytes(),
+			Incarnation: g.Incarnation, Name: g.Name, Address: g.Address, Number: g.Number, Region: uint32(g.Region), Shards: g.Owns.Bytes(), Owner: g.Owner,
 		})
 	}
 	return row
@@ -123,14 +131,25 @@ func holdersAmong(gates []*Gate) *[account.Shards]*Gate {
 	return holders
 }
 
-// Rank orders the gates that could hold a shard, highest first. Its owner comes first. The rest is
-// rendezvous hashing, so a gate that comes or goes changes only its own shards.
+// Rank orders the gates that could hold a shard, highest first. The one that its calls are routed to comes first,
+// and owners before other gates. The rest is rendezvous hashing, so a gate that comes or goes changes only its own shards.
 func (g *Gate) Rank(shard uint16) uint64 {
 	if g.Owns.Has(shard) {
 		return math.MaxUint64
 	}
+	return g.hashedRank(shard)
+}
+
+func (g *Gate) hashedRank(shard uint16) uint64 {
 	x := (g.seed ^ uint64(shard)*0x9e3779b97f4a7c15) * 0xbf58476d1ce4e5b9
-	return (x ^ x>>31) * 0x94d049bb133111eb
+	x = (x ^ x>>31) * 0x94d049bb133111eb
+	switch {
+	case g.Owner != 0:
+		return 1<<63 | x>>2
+	case g.spare:
+		return x >> 1
+	}
+	return x
 }
 
 func hash(s string) uint64 {
@@ -159,12 +178,12 @@ func (r *Roster) Shares(a *account.Account, s account.Standing) [account.MaxRegi
 //
 // The share goes round the gates a grain at a time, like a pack of cards, beginning at the holder. Where
 // there are many gates the holder first takes a few for itself, since the others can reach those in one hop.
-// A holder that owns the shard takes most or all.
+// A holder that owns the shard takes more (owners.go).
 func (r *Roster) Part(a *account.Account, s account.Standing, g *Gate, share int64) int64 {
 	gates, holder := int64(len(r.Regions[g.Region])), r.Holder(g.Region, a.Shard)
 	turn := (int64(g.place-holder.place) + gates) % gates
 	cards := func(pack int64) int64 {
-		kept := keptByHolder(a, s, holder, gates, pack)
+		kept := r.keptByHolder(a, s, holder, pack)
 		dealt := (pack - kept + gates - 1 - turn) / gates
 		if g == holder {
 			return kept + dealt

@@ -11,12 +11,28 @@ import (
 
 // These histories also give shards to owners and scatter accounts, far more often than keepers would.
 func TestNoHistoryOfOwnersOverspends(t *testing.T) {
-	for scene := range uint64(*histories) {
+	playWithOwners(t, *histories, (*adversary).assignOwners, (*adversary).scatter)
+}
+
+// In these, regions also become owned and cease to be, as gates come and go.
+func TestNoHistoryOfOwnedRegionsOverspends(t *testing.T) {
+	t.Parallel()
+	playWithOwners(t, *histories/4, (*adversary).ownSmallRegions, (*adversary).replace, (*adversary).scatter)
+}
+
+func (a *adversary) ownSmallRegions() {
+	if a.ownedFrom = 2 + a.IntN(3); a.IntN(8) == 0 {
+		a.assignOwners()
+	}
+}
+
+func playWithOwners(t *testing.T, histories int, moves ...func(*adversary)) {
+	for scene := range uint64(histories) {
 		random, seeds := rand.New(rand.NewPCG(scene, 2)), make([]uint64, movesInHistory)
 		for i := range seeds {
 			seeds[i] = random.Uint64()
 		}
-		if failure := quotasim.FailureOf(func(t quotasim.Tester) { play(t, scene, seeds, (*adversary).assignOwners, (*adversary).scatter) }); failure != "" {
+		if failure := quotasim.FailureOf(func(t quotasim.Tester) { play(t, scene, seeds, moves...) }); failure != "" {
 			t.Fatalf("history %d: %s", scene, failure)
 		}
 	}

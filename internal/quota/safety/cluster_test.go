@@ -47,6 +47,7 @@ type cluster struct {
 	// votersAhead is how far the clocks of most voters are ahead, which shows in their horizons.
 	votersAhead time.Duration
 	// inFormat8 is set until the cluster is raised to format 9.
+	ownedFrom int // as in ledger.Entry
 	inFormat8 bool
 	// finishAt is the index of the entry that raises it, unless it is zero.
 	finishAt uint64
@@ -156,7 +157,7 @@ func (c *cluster) commit(apply func(*ledger.Ledger, ledger.Entry)) { c.commitBy(
 
 func (c *cluster) commitBy(keeper string, apply func(*ledger.Ledger, ledger.Entry)) {
 	c.inFormat8 = c.inFormat8 && c.last()+1 != c.finishAt
-	e := ledger.Entry{Index: c.last() + 1 + c.skipped, Time: c.now.Add(-c.lag), Keeper: keeper, Incarnation: 1, Epoch: c.epoch, Closed: c.closed, InFormat8: c.inFormat8}
+	e := ledger.Entry{Index: c.last() + 1 + c.skipped, Time: c.now.Add(-c.lag), Keeper: keeper, Incarnation: 1, Epoch: c.epoch, Closed: c.closed, InFormat8: c.inFormat8, OwnedFrom: c.ownedFrom}
 	update, err := c.Commit(e, apply)
 	if err != nil {
 		c.t.Fatalf("%v", err)

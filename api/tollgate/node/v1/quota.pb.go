@@ -1120,6 +1120,8 @@ type GateRow struct {
 	Region uint32 `protobuf:"varint,5,opt,name=region,proto3" json:"region,omitempty"`
 	// A bit for each shard that it owns.
 	Shards []byte `protobuf:"bytes,6,opt,name=shards,proto3" json:"shards,omitempty"`
+	// Its number among the owners of a large region, or zero. It is always zero in format 8.
+	Owner uint32 `protobuf:"varint,7,opt,name=owner,proto3" json:"owner,omitempty"`
 	// Only in a Presence: it is still loading the policy, and so cannot yet be given a deposit.
 	Loading       bool `protobuf:"varint,85,opt,name=loading,proto3" json:"loading,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1196,6 +1198,13 @@ func (x *GateRow) GetShards() []byte {
 		return x.Shards
 	}
 	return nil
+}
+
+func (x *GateRow) GetOwner() uint32 {
+	if x != nil {
+		return x.Owner
+	}
+	return 0
 }
 
 func (x *GateRow) GetLoading() bool {
@@ -3081,14 +3090,15 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\bEpochRow\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x16\n" +
 	"\x06closed\x18\x02 \x03(\x03R\x06closed\x12%\n" +
-	"\x0ereopened_after\x18_ \x01(\x03R\rreopenedAfter\"\xbb\x01\n" +
+	"\x0ereopened_after\x18_ \x01(\x03R\rreopenedAfter\"\xd1\x01\n" +
 	"\aGateRow\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06number\x18\x04 \x01(\rR\x06number\x12\x16\n" +
 	"\x06region\x18\x05 \x01(\rR\x06region\x12\x16\n" +
-	"\x06shards\x18\x06 \x01(\fR\x06shards\x12\x18\n" +
+	"\x06shards\x18\x06 \x01(\fR\x06shards\x12\x14\n" +
+	"\x05owner\x18\a \x01(\rR\x05owner\x12\x18\n" +
 	"\aloading\x18U \x01(\bR\aloading\"\xe5\x02\n" +
 	"\tRosterRow\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
