@@ -61,7 +61,8 @@ func (k *keeper) serveFeed(ctx context.Context, conn *link.Conn) {
 				return
 			}
 			began = true
-			history, index, err = k.join(ctx, conn, index)
+			history, index, err = k.join(ctx, conn, index, follow.Resume)
+			follow.Resume = nil
 		case len(feed) > 0:
 			began = true
 			index, err = reached, conn.SendBytes(feed...)
@@ -138,7 +139,7 @@ func (k *keeper) sendOutline(ctx context.Context, conn *link.Conn, history, inde
 }
 
 // join sends a snapshot, and then the updates that came meanwhile. It returns where they lead.
-func (k *keeper) join(ctx context.Context, conn *link.Conn, after uint64) (history, index uint64, err error) {
+func (k *keeper) join(ctx context.Context, conn *link.Conn, after uint64, resume *nodev1.Resume) (history, index uint64, err error) {
 	release, err := k.snapshots.Acquire(ctx, conn.Peer().Name)
 	if err != nil {
 		return 0, 0, err
@@ -148,7 +149,7 @@ func (k *keeper) join(ctx context.Context, conn *link.Conn, after uint64) (histo
 	hold := k.store.Tail().Hold()
 	defer hold.Release()
 
-	history, index, err = k.sendSnapshot(ctx, conn, hold, after)
+	history, index, err = k.sendSnapshot(ctx, conn, hold, after, resume)
 	for err == nil {
 		feed, reached, _, _ := k.store.Tail().SinceConfirmed(history, index)
 		if len(feed) == 0 { // it has caught up, or has fallen off even so
@@ -161,15 +162,24 @@ func (k *keeper) join(ctx context.Context, conn *link.Conn, after uint64) (histo
 }
 
 // sendSnapshot sends a snapshot that other gates may share or, if the disk has no room for that, one for this gate alone.
-func (k *keeper) sendSnapshot(ctx context.Context, conn *link.Conn, hold *store.Hold, after uint64) (history, index uint64, err error) {
+// If the gate has a part of one that is still here, it sends only the rest.
+func (k *keeper) sendSnapshot(ctx context.Context, conn *link.Conn, hold *store.Hold, after uint64, resume *nodev1.Resume) (history, index uint64, err error) {
 	start, size := time.Now(), 0
 	send := func(part []byte) error { size += len(part); return conn.SendBytes(part) }
-	if s, release, unshared := k.spools.open(after); unshared == nil {
-		defer release()
+	s, release := k.spools.reopen(resume.GetSnapshot())
+	if s == nil {
+		resume = nil
+		s, release, _ = k.spools.open(after)
+	}
+	if k.spools.forget(conn.Peer().Name); s != nil {
+		defer k.spools.keepFor(conn.Peer().Name, s, release)
 		history, index = s.history, s.index
 		hold.Reach(index)
-		if err = k.awaitConfirmed(ctx, s.version); err == nil {
-			err = s.feed(ctx, send)
+		if err = k.awaitConfirmed(ctx, s.version); err == nil && resume != nil {
+			err = conn.Send(&nodev1.Feed{Kind: &nodev1.Feed_Resume{Resume: resume}})
+		}
+		if err == nil {
+			err = s.feed(ctx, resume.GetMessages(), send)
 		}
 	} else {
 		err = k.store.View(func(v *store.View) error {

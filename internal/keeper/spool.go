@@ -5,9 +5,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,6 +21,8 @@ import (
 const (
 	// shareFor is for how long after a snapshot was begun that a gate is still given that one.
 	shareFor = 30 * time.Second
+	// resumableFor is how long a snapshot is kept after it has been sent, or has failed to be, in case the gate lacks its end.
+	resumableFor = 15 * time.Second
 	// spareDisk is what a spool must leave free, beside twice the size of the state. A full disk stops a keeper.
 	spareDisk = 256 << 20
 
@@ -30,12 +34,14 @@ const (
 // Making a snapshot takes ten times the CPU of sending it. So it is made once, and each gate reads
 // the file at its own pace, even while that is still being written. The file has no name, and goes with its last reader.
 type spool struct {
+	id             uint64 // by which a gate asks for the rest
 	history, index uint64 // of the last entry in the snapshot
 	version        uint64 // of its policy
 	began          time.Time
 	file           *os.File
-	readers        int    // spools.mu guards it
-	end            func() // stops the writer and frees the file; the last reader calls it
+	readers        int          // spools.mu guards it
+	standIns       atomic.Int32 // how many of those only keep it for a gate that may ask again
+	end            func()       // stops the writer and frees the file; the last reader calls it
 
 	mu    sync.Mutex    // guards the rest
 	size  int64         // of the messages written, each after its length and its checksum
@@ -48,8 +54,16 @@ type spools struct {
 	store *store.Store
 	dir   string
 
-	mu     sync.Mutex // guards latest, and every spool's readers; taken before a spool's own lock
-	latest *spool     // nil, or one that has a reader
+	mu       sync.Mutex          // guards the rest, and every spool's readers; taken before a spool's own lock
+	latest   *spool              // nil, or one that has a reader
+	byID     map[uint64]*spool   // all that have a reader
+	standIns map[string]*standIn // by the gate's name
+}
+
+// A standIn is a reader that stands in for a gate, until that asks for the rest of its snapshot.
+type standIn struct {
+	release func() // may be called more than once
+	expiry  *time.Timer
 }
 
 var errNoRoom = errors.New("the disk has no room to spare")
@@ -59,20 +73,73 @@ func (ss *spools) open(after uint64) (s *spool, release func(), err error) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
 	s = ss.latest
-	if s == nil || !ss.store.Tail().Reaches(s.history, s.index) || s.index < min(after, ss.store.Tail().Index()) || time.Since(s.began) > shareFor || s.failed() {
+	beingSent := s != nil && s.readers > int(s.standIns.Load())
+	if !beingSent || !ss.store.Tail().Reaches(s.history, s.index) || s.index < min(after, ss.store.Tail().Index()) || time.Since(s.began) > shareFor || s.failed() {
 		if s, err = ss.begin(); err != nil {
 			return nil, nil, err
 		}
 	}
-	ss.latest = s
+	if ss.byID == nil {
+		ss.byID, ss.standIns = map[uint64]*spool{}, map[string]*standIn{}
+	}
+	ss.latest, ss.byID[s.id] = s, s
 	s.readers++
 	return s, func() { ss.release(s) }, nil
+}
+
+// reopen is open for the snapshot with an id. It returns nil if that has gone, or if the tail no longer follows on from it.
+func (ss *spools) reopen(id uint64) (s *spool, release func()) {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	if s = ss.byID[id]; s == nil || s.failed() || !ss.store.Tail().Reaches(s.history, s.index) {
+		return nil, nil
+	}
+	s.readers++
+	return s, func() { ss.release(s) }
+}
+
+// keepFor calls release only once a gate has had time to ask again. Each gate can have one snapshot kept so.
+func (ss *spools) keepFor(gate string, s *spool, release func()) {
+	s.standIns.Add(1)
+	b := &standIn{release: sync.OnceFunc(func() { release(); s.standIns.Add(-1) })}
+	b.expiry = time.AfterFunc(resumableFor, b.release)
+	ss.mu.Lock()
+	earlier := ss.standIns[gate]
+	ss.standIns[gate] = b
+	ss.mu.Unlock()
+	earlier.end()
+}
+
+// forget releases any snapshot that is kept for a gate.
+func (ss *spools) forget(gate string) {
+	ss.mu.Lock()
+	b := ss.standIns[gate]
+	delete(ss.standIns, gate)
+	ss.mu.Unlock()
+	b.end()
+}
+
+func (b *standIn) end() {
+	if b != nil {
+		b.expiry.Stop()
+		b.release()
+	}
+}
+
+// close releases the snapshots that are kept for gates. No feed may be running.
+func (ss *spools) close() {
+	for gate := range ss.standIns {
+		ss.forget(gate)
+	}
 }
 
 func (ss *spools) release(s *spool) {
 	ss.mu.Lock()
 	s.readers--
 	last := s.readers == 0
+	if last {
+		delete(ss.byID, s.id)
+	}
 	if last && ss.latest == s {
 		ss.latest = nil
 	}
@@ -91,7 +158,7 @@ func (ss *spools) begin() (*spool, error) {
 		return nil, err
 	}
 	os.Remove(file.Name())
-	s := &spool{began: time.Now(), file: file, grown: make(chan struct{})}
+	s := &spool{id: rand.Uint64() | 1, began: time.Now(), file: file, grown: make(chan struct{})}
 	hold := ss.store.Tail().Hold()
 	ctx, cancel := context.WithCancel(context.Background())
 	viewed, written := make(chan struct{}), make(chan struct{})
@@ -106,7 +173,7 @@ func (ss *spools) begin() (*spool, error) {
 		s.finish(ss.store.View(func(v *store.View) error {
 			s.history, s.index, s.version = v.Head.Position.GetHistory(), v.FeedIndex(), v.Head.Version
 			close(viewed)
-			return v.Feed(func(message []byte) error { return errors.Join(ctx.Err(), s.write(message)) })
+			return v.FeedAs(s.id, func(message []byte) error { return errors.Join(ctx.Err(), s.write(message)) })
 		}))
 	}()
 	select {
@@ -148,8 +215,8 @@ func (s *spool) failed() bool {
 	return err != nil
 }
 
-// feed sends the snapshot's messages, as store.View.Feed does.
-func (s *spool) feed(ctx context.Context, send func([]byte) error) error {
+// feed sends the snapshot's messages, as store.View.Feed does, after skipping some.
+func (s *spool) feed(ctx context.Context, skip uint64, send func([]byte) error) error {
 	var message []byte
 	for at := int64(0); ; {
 		size, grown, err := s.state()
@@ -159,6 +226,8 @@ func (s *spool) feed(ctx context.Context, send func([]byte) error) error {
 		for ; at < size; at += spoolHead + int64(len(message)) {
 			if message, err = s.read(message, at); err != nil {
 				return err
+			} else if skip > 0 {
+				skip--
 			} else if err := send(message); err != nil {
 				return err
 			}

@@ -40,24 +40,27 @@ func wholeTable(t table, most int, add func(*View, *nodev1.Update, []byte, []byt
 //
 // Rules are few bytes and much work for a gate, and keys the reverse. So rules go between keys, and the
 // link is busy while they are compiled. Keys are most of the work here, so each quarter is a source of its own.
-func (v *View) Feed(send func([]byte) error) error {
+func (v *View) Feed(send func([]byte) error) error { return v.FeedAs(0, send) }
+
+// FeedAs is Feed for a snapshot that a gate can ask for again, by the given id.
+func (v *View) FeedAs(id uint64, send func([]byte) error) error {
 	quarter := func(from, to []byte) source { return source{from, to, partBytes, (*View).addKey} }
 	first := keys.row([]byte{0x40})
 	second := keys.row([]byte{0x80})
 	third := keys.row([]byte{0xc0})
-	return v.feed(send,
+	return v.feed(id, send,
 		quarter(keys.row(), first), quarter(first, second), quarter(second, third), quarter(third, prefixEnd(keys.row())),
 		wholeTable(revocations, partBytes, (*View).addRevocation), wholeTable(sessions, partBytes, (*View).addSession))
 }
 
 // Outline is Feed without the keys and sessions, for a gate that has those already.
-func (v *View) Outline(send func([]byte) error) error { return v.feed(send) }
+func (v *View) Outline(send func([]byte) error) error { return v.feed(0, send) }
 
 // FeedIndex returns the place in the feed to which the snapshot takes a gate.
 func (v *View) FeedIndex() uint64 { return feedIndex(v.Head) }
 
 // feed sends a snapshot with the given rows. Each stage is sent whole before the next, whose rows refer to it.
-func (v *View) feed(send func([]byte) error, rows ...source) (err error) {
+func (v *View) feed(id uint64, send func([]byte) error, rows ...source) (err error) {
 	write := func(m *nodev1.Feed) {
 		if err = errors.Join(err, v.err); err != nil { // a gate must not take a part for the whole
 			return
@@ -67,10 +70,13 @@ func (v *View) feed(send func([]byte) error, rows ...source) (err error) {
 			err = send(data)
 		}
 	}
+	if v.Head.Format < 9 {
+		id = 0
+	}
 	totals := v.Totals()
 	write(&nodev1.Feed{Index: v.FeedIndex(), Time: v.Head.FeedTime, Format: v.Head.Format, Kind: &nodev1.Feed_SnapshotStart{SnapshotStart: &nodev1.SnapshotStart{
 		History: v.Head.Position.GetHistory(), Version: v.Head.Version, Lost: v.lost(), Chapters: v.past(),
-		Keys: totals.Keys, Sessions: totals.Sessions,
+		Keys: totals.Keys, Sessions: totals.Sessions, Id: id,
 	}}})
 	for part := range v.LedgerParts {
 		write(&nodev1.Feed{Ledger: part})

@@ -306,6 +306,8 @@ type Follow struct {
 	CopyTime *int64 `protobuf:"varint,3,opt,name=copy_time,json=copyTime,proto3,oneof" json:"copy_time,omitempty"`
 	// Asks only for an outline: a snapshot at `after` or later, without its keys and sessions.
 	Outline bool `protobuf:"varint,4,opt,name=outline,proto3" json:"outline,omitempty"`
+	// Asks for the rest of a snapshot. If the keeper no longer has that, it answers as if this were not set.
+	Resume *Resume `protobuf:"bytes,5,opt,name=resume,proto3" json:"resume,omitempty"`
 	// The chapter of the entry at `after`. If the keeper's past does not have that entry, it sends a snapshot.
 	Chapter       *uint64 `protobuf:"fixed64,60,opt,name=chapter,proto3,oneof" json:"chapter,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -370,9 +372,71 @@ func (x *Follow) GetOutline() bool {
 	return false
 }
 
+func (x *Follow) GetResume() *Resume {
+	if x != nil {
+		return x.Resume
+	}
+	return nil
+}
+
 func (x *Follow) GetChapter() uint64 {
 	if x != nil && x.Chapter != nil {
 		return *x.Chapter
+	}
+	return 0
+}
+
+// Resume is a place in a snapshot.
+type Resume struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in SnapshotStart.
+	Snapshot uint64 `protobuf:"fixed64,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// How many of its messages the gate has, with the start.
+	Messages      uint64 `protobuf:"varint,2,opt,name=messages,proto3" json:"messages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Resume) Reset() {
+	*x = Resume{}
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Resume) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Resume) ProtoMessage() {}
+
+func (x *Resume) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Resume.ProtoReflect.Descriptor instead.
+func (*Resume) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Resume) GetSnapshot() uint64 {
+	if x != nil {
+		return x.Snapshot
+	}
+	return 0
+}
+
+func (x *Resume) GetMessages() uint64 {
+	if x != nil {
+		return x.Messages
 	}
 	return 0
 }
@@ -386,6 +450,7 @@ type Feed struct {
 	//	*Feed_SnapshotEnd
 	//	*Feed_Update
 	//	*Feed_Part
+	//	*Feed_Resume
 	Kind isFeed_Kind `protobuf_oneof:"kind"`
 	// What the entry changed in the quota ledger, or a part of the ledger in a snapshot. It may come alone.
 	Ledger *LedgerUpdate `protobuf:"bytes,5,opt,name=ledger,proto3" json:"ledger,omitempty"`
@@ -403,7 +468,7 @@ type Feed struct {
 
 func (x *Feed) Reset() {
 	*x = Feed{}
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[3]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -415,7 +480,7 @@ func (x *Feed) String() string {
 func (*Feed) ProtoMessage() {}
 
 func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[3]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -428,7 +493,7 @@ func (x *Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feed.ProtoReflect.Descriptor instead.
 func (*Feed) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{3}
+	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Feed) GetKind() isFeed_Kind {
@@ -469,6 +534,15 @@ func (x *Feed) GetPart() *Part {
 	if x != nil {
 		if x, ok := x.Kind.(*Feed_Part); ok {
 			return x.Part
+		}
+	}
+	return nil
+}
+
+func (x *Feed) GetResume() *Resume {
+	if x != nil {
+		if x, ok := x.Kind.(*Feed_Resume); ok {
+			return x.Resume
 		}
 	}
 	return nil
@@ -530,6 +604,11 @@ type Feed_Part struct {
 	Part *Part `protobuf:"bytes,4,opt,name=part,proto3,oneof"`
 }
 
+type Feed_Resume struct {
+	// Only as the first message: the rest of the snapshot that the gate asked for follows.
+	Resume *Resume `protobuf:"bytes,8,opt,name=resume,proto3,oneof"`
+}
+
 func (*Feed_SnapshotStart) isFeed_Kind() {}
 
 func (*Feed_SnapshotEnd) isFeed_Kind() {}
@@ -537,6 +616,8 @@ func (*Feed_SnapshotEnd) isFeed_Kind() {}
 func (*Feed_Update) isFeed_Kind() {}
 
 func (*Feed_Part) isFeed_Kind() {}
+
+func (*Feed_Resume) isFeed_Kind() {}
 
 // Chapter is a stretch of the log in which no keeper started and the leader did not change. See lease.Past.
 type Chapter struct {
@@ -554,7 +635,7 @@ type Chapter struct {
 
 func (x *Chapter) Reset() {
 	*x = Chapter{}
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[4]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -566,7 +647,7 @@ func (x *Chapter) String() string {
 func (*Chapter) ProtoMessage() {}
 
 func (x *Chapter) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[4]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -579,7 +660,7 @@ func (x *Chapter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chapter.ProtoReflect.Descriptor instead.
 func (*Chapter) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{4}
+	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Chapter) GetId() uint64 {
@@ -624,7 +705,7 @@ type Chapters struct {
 
 func (x *Chapters) Reset() {
 	*x = Chapters{}
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[5]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -636,7 +717,7 @@ func (x *Chapters) String() string {
 func (*Chapters) ProtoMessage() {}
 
 func (x *Chapters) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[5]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -649,7 +730,7 @@ func (x *Chapters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chapters.ProtoReflect.Descriptor instead.
 func (*Chapters) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{5}
+	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Chapters) GetChapters() []*Chapter {
@@ -683,7 +764,7 @@ type LedgerFeed struct {
 
 func (x *LedgerFeed) Reset() {
 	*x = LedgerFeed{}
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[6]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +776,7 @@ func (x *LedgerFeed) String() string {
 func (*LedgerFeed) ProtoMessage() {}
 
 func (x *LedgerFeed) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[6]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +789,7 @@ func (x *LedgerFeed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerFeed.ProtoReflect.Descriptor instead.
 func (*LedgerFeed) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{6}
+	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LedgerFeed) GetLedger() *LedgerUpdate {
@@ -740,7 +821,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[7]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +833,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[7]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +846,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{7}
+	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Part) GetRest() []byte {
@@ -835,7 +916,7 @@ type Column struct {
 
 func (x *Column) Reset() {
 	*x = Column{}
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[8]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +928,7 @@ func (x *Column) String() string {
 func (*Column) ProtoMessage() {}
 
 func (x *Column) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[8]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +941,7 @@ func (x *Column) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Column.ProtoReflect.Descriptor instead.
 func (*Column) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{8}
+	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Column) GetPlanes() [][]byte {
@@ -879,6 +960,8 @@ type SnapshotStart struct {
 	Sessions uint64 `protobuf:"varint,4,opt,name=sessions,proto3" json:"sessions,omitempty"`
 	// Versions that restores have lost.
 	Lost []*VersionRange `protobuf:"bytes,5,rep,name=lost,proto3" json:"lost,omitempty"`
+	// A random name by which the gate can ask this keeper for the rest. It is zero if it cannot, as in format 8.
+	Id uint64 `protobuf:"fixed64,6,opt,name=id,proto3" json:"id,omitempty"`
 	// The latest chapters, oldest first.
 	Chapters      []*Chapter `protobuf:"bytes,60,rep,name=chapters,proto3" json:"chapters,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -887,7 +970,7 @@ type SnapshotStart struct {
 
 func (x *SnapshotStart) Reset() {
 	*x = SnapshotStart{}
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[9]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +982,7 @@ func (x *SnapshotStart) String() string {
 func (*SnapshotStart) ProtoMessage() {}
 
 func (x *SnapshotStart) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[9]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +995,7 @@ func (x *SnapshotStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotStart.ProtoReflect.Descriptor instead.
 func (*SnapshotStart) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{9}
+	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotStart) GetHistory() uint64 {
@@ -950,6 +1033,13 @@ func (x *SnapshotStart) GetLost() []*VersionRange {
 	return nil
 }
 
+func (x *SnapshotStart) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
 func (x *SnapshotStart) GetChapters() []*Chapter {
 	if x != nil {
 		return x.Chapters
@@ -965,7 +1055,7 @@ type SnapshotEnd struct {
 
 func (x *SnapshotEnd) Reset() {
 	*x = SnapshotEnd{}
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[10]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -977,7 +1067,7 @@ func (x *SnapshotEnd) String() string {
 func (*SnapshotEnd) ProtoMessage() {}
 
 func (x *SnapshotEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[10]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -990,7 +1080,7 @@ func (x *SnapshotEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotEnd.ProtoReflect.Descriptor instead.
 func (*SnapshotEnd) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{10}
+	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{11}
 }
 
 // VersionRange holds the versions above `after` and below `before`.
@@ -1004,7 +1094,7 @@ type VersionRange struct {
 
 func (x *VersionRange) Reset() {
 	*x = VersionRange{}
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[11]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +1106,7 @@ func (x *VersionRange) String() string {
 func (*VersionRange) ProtoMessage() {}
 
 func (x *VersionRange) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[11]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +1119,7 @@ func (x *VersionRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionRange.ProtoReflect.Descriptor instead.
 func (*VersionRange) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{11}
+	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *VersionRange) GetAfter() uint64 {
@@ -1058,7 +1148,7 @@ type SavedTail struct {
 
 func (x *SavedTail) Reset() {
 	*x = SavedTail{}
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[12]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1160,7 @@ func (x *SavedTail) String() string {
 func (*SavedTail) ProtoMessage() {}
 
 func (x *SavedTail) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[12]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1173,7 @@ func (x *SavedTail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedTail.ProtoReflect.Descriptor instead.
 func (*SavedTail) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{12}
+	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SavedTail) GetHistory() uint64 {
@@ -1114,7 +1204,7 @@ type CopyHeader struct {
 
 func (x *CopyHeader) Reset() {
 	*x = CopyHeader{}
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[13]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1216,7 @@ func (x *CopyHeader) String() string {
 func (*CopyHeader) ProtoMessage() {}
 
 func (x *CopyHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[13]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1229,7 @@ func (x *CopyHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyHeader.ProtoReflect.Descriptor instead.
 func (*CopyHeader) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{13}
+	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CopyHeader) GetFormat() uint32 {
@@ -1175,7 +1265,7 @@ type SessionBatch struct {
 
 func (x *SessionBatch) Reset() {
 	*x = SessionBatch{}
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[14]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1277,7 @@ func (x *SessionBatch) String() string {
 func (*SessionBatch) ProtoMessage() {}
 
 func (x *SessionBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[14]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1290,7 @@ func (x *SessionBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionBatch.ProtoReflect.Descriptor instead.
 func (*SessionBatch) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{14}
+	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SessionBatch) GetId() uint64 {
@@ -1240,7 +1330,7 @@ type SessionResult struct {
 
 func (x *SessionResult) Reset() {
 	*x = SessionResult{}
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[15]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1342,7 @@ func (x *SessionResult) String() string {
 func (*SessionResult) ProtoMessage() {}
 
 func (x *SessionResult) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[15]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1355,7 @@ func (x *SessionResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionResult.ProtoReflect.Descriptor instead.
 func (*SessionResult) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{15}
+	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SessionResult) GetId() uint64 {
@@ -1309,7 +1399,7 @@ type SavedTail_Entry struct {
 
 func (x *SavedTail_Entry) Reset() {
 	*x = SavedTail_Entry{}
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[16]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1321,7 +1411,7 @@ func (x *SavedTail_Entry) String() string {
 func (*SavedTail_Entry) ProtoMessage() {}
 
 func (x *SavedTail_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[16]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1334,7 +1424,7 @@ func (x *SavedTail_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedTail_Entry.ProtoReflect.Descriptor instead.
 func (*SavedTail_Entry) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{12, 0}
+	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *SavedTail_Entry) GetIndex() uint64 {
@@ -1404,22 +1494,27 @@ const file_tollgate_node_v1_feed_proto_rawDesc = "" +
 	"\ahorizon\x18\f \x01(\x03R\ahorizon\x12\x18\n" +
 	"\achapter\x18< \x01(\x06R\achapter\x12(\n" +
 	"\x0fconfirmed_index\x18\xfa\x01 \x01(\x04R\x0econfirmedIndex\x12,\n" +
-	"\x11confirmed_horizon\x18\xfb\x01 \x01(\x03R\x10confirmedHorizon\"\xad\x01\n" +
+	"\x11confirmed_horizon\x18\xfb\x01 \x01(\x03R\x10confirmedHorizon\"\xdf\x01\n" +
 	"\x06Follow\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12 \n" +
 	"\tcopy_time\x18\x03 \x01(\x03H\x00R\bcopyTime\x88\x01\x01\x12\x18\n" +
-	"\aoutline\x18\x04 \x01(\bR\aoutline\x12\x1d\n" +
+	"\aoutline\x18\x04 \x01(\bR\aoutline\x120\n" +
+	"\x06resume\x18\x05 \x01(\v2\x18.tollgate.node.v1.ResumeR\x06resume\x12\x1d\n" +
 	"\achapter\x18< \x01(\x06H\x01R\achapter\x88\x01\x01B\f\n" +
 	"\n" +
 	"_copy_timeB\n" +
 	"\n" +
-	"\b_chapter\"\xad\x03\n" +
+	"\b_chapter\"@\n" +
+	"\x06Resume\x12\x1a\n" +
+	"\bsnapshot\x18\x01 \x01(\x06R\bsnapshot\x12\x1a\n" +
+	"\bmessages\x18\x02 \x01(\x04R\bmessages\"\xe1\x03\n" +
 	"\x04Feed\x12H\n" +
 	"\x0esnapshot_start\x18\x01 \x01(\v2\x1f.tollgate.node.v1.SnapshotStartH\x00R\rsnapshotStart\x12B\n" +
 	"\fsnapshot_end\x18\x02 \x01(\v2\x1d.tollgate.node.v1.SnapshotEndH\x00R\vsnapshotEnd\x122\n" +
 	"\x06update\x18\x03 \x01(\v2\x18.tollgate.node.v1.UpdateH\x00R\x06update\x12,\n" +
-	"\x04part\x18\x04 \x01(\v2\x16.tollgate.node.v1.PartH\x00R\x04part\x126\n" +
+	"\x04part\x18\x04 \x01(\v2\x16.tollgate.node.v1.PartH\x00R\x04part\x122\n" +
+	"\x06resume\x18\b \x01(\v2\x18.tollgate.node.v1.ResumeH\x00R\x06resume\x126\n" +
 	"\x06ledger\x18\x05 \x01(\v2\x1e.tollgate.node.v1.LedgerUpdateR\x06ledger\x12\x14\n" +
 	"\x05index\x18\x06 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04time\x18\a \x01(\x03R\x04time\x12\x16\n" +
@@ -1449,13 +1544,14 @@ const file_tollgate_node_v1_feed_proto_rawDesc = "" +
 	"\fsession_keys\x18\a \x01(\fR\vsessionKeys\x12;\n" +
 	"\fsession_gaps\x18\b \x01(\v2\x18.tollgate.node.v1.ColumnR\vsessionGaps\" \n" +
 	"\x06Column\x12\x16\n" +
-	"\x06planes\x18\x01 \x03(\fR\x06planes\"\xde\x01\n" +
+	"\x06planes\x18\x01 \x03(\fR\x06planes\"\xee\x01\n" +
 	"\rSnapshotStart\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04keys\x18\x03 \x01(\x04R\x04keys\x12\x1a\n" +
 	"\bsessions\x18\x04 \x01(\x04R\bsessions\x122\n" +
-	"\x04lost\x18\x05 \x03(\v2\x1e.tollgate.node.v1.VersionRangeR\x04lost\x125\n" +
+	"\x04lost\x18\x05 \x03(\v2\x1e.tollgate.node.v1.VersionRangeR\x04lost\x12\x0e\n" +
+	"\x02id\x18\x06 \x01(\x06R\x02id\x125\n" +
 	"\bchapters\x18< \x03(\v2\x19.tollgate.node.v1.ChapterR\bchapters\"\r\n" +
 	"\vSnapshotEnd\"<\n" +
 	"\fVersionRange\x12\x14\n" +
@@ -1496,56 +1592,59 @@ func file_tollgate_node_v1_feed_proto_rawDescGZIP() []byte {
 	return file_tollgate_node_v1_feed_proto_rawDescData
 }
 
-var file_tollgate_node_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_tollgate_node_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_tollgate_node_v1_feed_proto_goTypes = []any{
 	(*Ask)(nil),             // 0: tollgate.node.v1.Ask
 	(*Proof)(nil),           // 1: tollgate.node.v1.Proof
 	(*Follow)(nil),          // 2: tollgate.node.v1.Follow
-	(*Feed)(nil),            // 3: tollgate.node.v1.Feed
-	(*Chapter)(nil),         // 4: tollgate.node.v1.Chapter
-	(*Chapters)(nil),        // 5: tollgate.node.v1.Chapters
-	(*LedgerFeed)(nil),      // 6: tollgate.node.v1.LedgerFeed
-	(*Part)(nil),            // 7: tollgate.node.v1.Part
-	(*Column)(nil),          // 8: tollgate.node.v1.Column
-	(*SnapshotStart)(nil),   // 9: tollgate.node.v1.SnapshotStart
-	(*SnapshotEnd)(nil),     // 10: tollgate.node.v1.SnapshotEnd
-	(*VersionRange)(nil),    // 11: tollgate.node.v1.VersionRange
-	(*SavedTail)(nil),       // 12: tollgate.node.v1.SavedTail
-	(*CopyHeader)(nil),      // 13: tollgate.node.v1.CopyHeader
-	(*SessionBatch)(nil),    // 14: tollgate.node.v1.SessionBatch
-	(*SessionResult)(nil),   // 15: tollgate.node.v1.SessionResult
-	(*SavedTail_Entry)(nil), // 16: tollgate.node.v1.SavedTail.Entry
-	(*Update)(nil),          // 17: tollgate.node.v1.Update
-	(*LedgerUpdate)(nil),    // 18: tollgate.node.v1.LedgerUpdate
-	(*Sessions)(nil),        // 19: tollgate.node.v1.Sessions
+	(*Resume)(nil),          // 3: tollgate.node.v1.Resume
+	(*Feed)(nil),            // 4: tollgate.node.v1.Feed
+	(*Chapter)(nil),         // 5: tollgate.node.v1.Chapter
+	(*Chapters)(nil),        // 6: tollgate.node.v1.Chapters
+	(*LedgerFeed)(nil),      // 7: tollgate.node.v1.LedgerFeed
+	(*Part)(nil),            // 8: tollgate.node.v1.Part
+	(*Column)(nil),          // 9: tollgate.node.v1.Column
+	(*SnapshotStart)(nil),   // 10: tollgate.node.v1.SnapshotStart
+	(*SnapshotEnd)(nil),     // 11: tollgate.node.v1.SnapshotEnd
+	(*VersionRange)(nil),    // 12: tollgate.node.v1.VersionRange
+	(*SavedTail)(nil),       // 13: tollgate.node.v1.SavedTail
+	(*CopyHeader)(nil),      // 14: tollgate.node.v1.CopyHeader
+	(*SessionBatch)(nil),    // 15: tollgate.node.v1.SessionBatch
+	(*SessionResult)(nil),   // 16: tollgate.node.v1.SessionResult
+	(*SavedTail_Entry)(nil), // 17: tollgate.node.v1.SavedTail.Entry
+	(*Update)(nil),          // 18: tollgate.node.v1.Update
+	(*LedgerUpdate)(nil),    // 19: tollgate.node.v1.LedgerUpdate
+	(*Sessions)(nil),        // 20: tollgate.node.v1.Sessions
 }
 var file_tollgate_node_v1_feed_proto_depIdxs = []int32{
-	9,  // 0: tollgate.node.v1.Feed.snapshot_start:type_name -> tollgate.node.v1.SnapshotStart
-	10, // 1: tollgate.node.v1.Feed.snapshot_end:type_name -> tollgate.node.v1.SnapshotEnd
-	17, // 2: tollgate.node.v1.Feed.update:type_name -> tollgate.node.v1.Update
-	7,  // 3: tollgate.node.v1.Feed.part:type_name -> tollgate.node.v1.Part
-	18, // 4: tollgate.node.v1.Feed.ledger:type_name -> tollgate.node.v1.LedgerUpdate
-	4,  // 5: tollgate.node.v1.Feed.chapter:type_name -> tollgate.node.v1.Chapter
-	11, // 6: tollgate.node.v1.Chapter.lost:type_name -> tollgate.node.v1.VersionRange
-	11, // 7: tollgate.node.v1.Chapter.gaps:type_name -> tollgate.node.v1.VersionRange
-	4,  // 8: tollgate.node.v1.Chapters.chapters:type_name -> tollgate.node.v1.Chapter
-	11, // 9: tollgate.node.v1.Chapters.lost:type_name -> tollgate.node.v1.VersionRange
-	11, // 10: tollgate.node.v1.Chapters.gaps:type_name -> tollgate.node.v1.VersionRange
-	18, // 11: tollgate.node.v1.LedgerFeed.ledger:type_name -> tollgate.node.v1.LedgerUpdate
-	8,  // 12: tollgate.node.v1.Part.key_gaps:type_name -> tollgate.node.v1.Column
-	8,  // 13: tollgate.node.v1.Part.key_profiles:type_name -> tollgate.node.v1.Column
-	8,  // 14: tollgate.node.v1.Part.key_expiries:type_name -> tollgate.node.v1.Column
-	8,  // 15: tollgate.node.v1.Part.session_gaps:type_name -> tollgate.node.v1.Column
-	11, // 16: tollgate.node.v1.SnapshotStart.lost:type_name -> tollgate.node.v1.VersionRange
-	4,  // 17: tollgate.node.v1.SnapshotStart.chapters:type_name -> tollgate.node.v1.Chapter
-	16, // 18: tollgate.node.v1.SavedTail.entries:type_name -> tollgate.node.v1.SavedTail.Entry
-	19, // 19: tollgate.node.v1.SessionBatch.start:type_name -> tollgate.node.v1.Sessions
-	19, // 20: tollgate.node.v1.SessionBatch.end:type_name -> tollgate.node.v1.Sessions
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	3,  // 0: tollgate.node.v1.Follow.resume:type_name -> tollgate.node.v1.Resume
+	10, // 1: tollgate.node.v1.Feed.snapshot_start:type_name -> tollgate.node.v1.SnapshotStart
+	11, // 2: tollgate.node.v1.Feed.snapshot_end:type_name -> tollgate.node.v1.SnapshotEnd
+	18, // 3: tollgate.node.v1.Feed.update:type_name -> tollgate.node.v1.Update
+	8,  // 4: tollgate.node.v1.Feed.part:type_name -> tollgate.node.v1.Part
+	3,  // 5: tollgate.node.v1.Feed.resume:type_name -> tollgate.node.v1.Resume
+	19, // 6: tollgate.node.v1.Feed.ledger:type_name -> tollgate.node.v1.LedgerUpdate
+	5,  // 7: tollgate.node.v1.Feed.chapter:type_name -> tollgate.node.v1.Chapter
+	12, // 8: tollgate.node.v1.Chapter.lost:type_name -> tollgate.node.v1.VersionRange
+	12, // 9: tollgate.node.v1.Chapter.gaps:type_name -> tollgate.node.v1.VersionRange
+	5,  // 10: tollgate.node.v1.Chapters.chapters:type_name -> tollgate.node.v1.Chapter
+	12, // 11: tollgate.node.v1.Chapters.lost:type_name -> tollgate.node.v1.VersionRange
+	12, // 12: tollgate.node.v1.Chapters.gaps:type_name -> tollgate.node.v1.VersionRange
+	19, // 13: tollgate.node.v1.LedgerFeed.ledger:type_name -> tollgate.node.v1.LedgerUpdate
+	9,  // 14: tollgate.node.v1.Part.key_gaps:type_name -> tollgate.node.v1.Column
+	9,  // 15: tollgate.node.v1.Part.key_profiles:type_name -> tollgate.node.v1.Column
+	9,  // 16: tollgate.node.v1.Part.key_expiries:type_name -> tollgate.node.v1.Column
+	9,  // 17: tollgate.node.v1.Part.session_gaps:type_name -> tollgate.node.v1.Column
+	12, // 18: tollgate.node.v1.SnapshotStart.lost:type_name -> tollgate.node.v1.VersionRange
+	5,  // 19: tollgate.node.v1.SnapshotStart.chapters:type_name -> tollgate.node.v1.Chapter
+	17, // 20: tollgate.node.v1.SavedTail.entries:type_name -> tollgate.node.v1.SavedTail.Entry
+	20, // 21: tollgate.node.v1.SessionBatch.start:type_name -> tollgate.node.v1.Sessions
+	20, // 22: tollgate.node.v1.SessionBatch.end:type_name -> tollgate.node.v1.Sessions
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_feed_proto_init() }
@@ -1557,11 +1656,12 @@ func file_tollgate_node_v1_feed_proto_init() {
 	file_tollgate_node_v1_update_proto_init()
 	file_tollgate_node_v1_feed_proto_msgTypes[0].OneofWrappers = []any{}
 	file_tollgate_node_v1_feed_proto_msgTypes[2].OneofWrappers = []any{}
-	file_tollgate_node_v1_feed_proto_msgTypes[3].OneofWrappers = []any{
+	file_tollgate_node_v1_feed_proto_msgTypes[4].OneofWrappers = []any{
 		(*Feed_SnapshotStart)(nil),
 		(*Feed_SnapshotEnd)(nil),
 		(*Feed_Update)(nil),
 		(*Feed_Part)(nil),
+		(*Feed_Resume)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1569,7 +1669,7 @@ func file_tollgate_node_v1_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_node_v1_feed_proto_rawDesc), len(file_tollgate_node_v1_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
