@@ -3,7 +3,7 @@ version: v2
 inputs:
   - directory: .
     paths: [api/tollgate/v1]
-    exclude_paths: [api/tollgate/v1/check.proto]
+    exclude_paths: [api/tollgate/v1/check.proto, api/tollgate/v1/owners.proto]
 plugins:
   - local: bin/protoc-gen-openapiv2
     out: out/swagger

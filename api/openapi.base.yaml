@@ -108,6 +108,27 @@ paths:
         "403": {$ref: "#/components/responses/Denied"}
         "429": {$ref: "#/components/responses/Limited"}
         "503": {$ref: "#/components/responses/Retry"}
+  /v1/owners:
+    servers: *gates
+    get:
+      operationId: Owners
+      tags: [gate]
+      summary: Owners
+      description: Says which gate of this region has the quota of each shard of tenants. A region of under nine gates has no owners.
+      security: []
+      responses:
+        "200":
+          description: The region's owners.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [edition, self, owners, shards]
+                properties:
+                  edition: {type: string, description: Gates that give the same edition have the same owners.}
+                  self: {type: integer, description: "The number of the gate that answers, or 0 if it is no owner."}
+                  owners: {type: array, items: {type: object, properties: {number: {type: integer}, gate: {type: string}}}}
+                  shards: {type: array, items: {type: integer}, description: "The number of the owner of each of the 1,024 shards."}
   /readyz:
     servers: *gates
     get:

@@ -2983,6 +2983,55 @@ paths:
         gate:
           default: http://127.0.0.1:7480
           description: A gate's http address.
+  /v1/owners:
+    get:
+      description: Says which gate of this region has the quota of each shard of tenants.
+        A region of under nine gates has no owners.
+      operationId: Owners
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                properties:
+                  edition:
+                    description: Gates that give the same edition have the same owners.
+                    type: string
+                  owners:
+                    items:
+                      properties:
+                        gate:
+                          type: string
+                        number:
+                          type: integer
+                      type: object
+                    type: array
+                  self:
+                    description: The number of the gate that answers, or 0 if it is
+                      no owner.
+                    type: integer
+                  shards:
+                    description: The number of the owner of each of the 1,024 shards.
+                    items:
+                      type: integer
+                    type: array
+                required:
+                - edition
+                - self
+                - owners
+                - shards
+                type: object
+          description: The region's owners.
+      security: []
+      summary: Owners
+      tags:
+      - gate
+    servers:
+    - url: '{gate}'
+      variables:
+        gate:
+          default: http://127.0.0.1:7480
+          description: A gate's http address.
   /v1/sessions:
     delete:
       operationId: EndSession

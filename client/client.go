@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/api/batch"
+	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 )
 
 // Config describes a Client.
@@ -44,6 +45,7 @@ type Config struct {
 
 	// Affinity sends each tenant's calls to the same gate, where its quota then waits for them. The tenant
 	// is told by the tag in a generated key. Other keys, and the busiest tenants, are spread over the gates.
+	// In a region of nine gates or more, that is the tenant's owner, which the client reads from the gates.
 	// List every gate of the region, by the same addresses in every client, and mark any other as a Backup.
 	// With four gates a region, at a twentieth of full size, 0.033% of calls then waited for units, against 1.454%, and
 	// gates exchanged 485 records a second, against 57,000. It is left for the operator to choose, and has costs: a
@@ -115,6 +117,8 @@ func New(cfg Config) (*Client, error) {
 	}
 	if cfg.Affinity {
 		c.affinity = newAffinity(c.gates)
+		ask := func(gate int) *tollgatev1.OwnersResponse { return c.gates[gate].owners(cfg.Timeout) }
+		c.running.Go(func() { c.affinity.followOwners(ctx, len(c.gates), ask) })
 	}
 	return c, nil
 }

@@ -14,10 +14,15 @@ import (
 	"google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/mem"
+
+	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 )
 
 // Method is the stream's full gRPC name.
 const Method = "/tollgate.v1.CheckService/Check"
+
+// OwnersMethod is the full gRPC name of the method that Stream.Owners calls.
+const OwnersMethod = "/tollgate.v1.OwnersService/Owners"
 
 // Stream is a connection to one gate. One goroutine may send while another receives.
 type Stream struct {
@@ -61,6 +66,15 @@ func (s *Stream) Send(msg []byte) error {
 func (s *Stream) Recv() ([]byte, error) {
 	err := s.stream.RecvMsg(&s.in)
 	return s.in, err
+}
+
+// Owners asks the gate which gates own its region's shards, over the stream's connection. Any goroutine may call it.
+func (s *Stream) Owners(ctx context.Context) (*tollgatev1.OwnersResponse, error) {
+	response := new(tollgatev1.OwnersResponse)
+	if err := s.conn.Invoke(ctx, OwnersMethod, new(tollgatev1.OwnersRequest), response); err != nil {
+		return nil, err
+	}
+	return response, nil
 }
 
 // Close ends the stream, and with it any Send or Recv.

@@ -15,7 +15,8 @@ import (
 // A tenant that would be a large part of one gate's load is spread over all of them instead. Such a
 // tenant has a large limit, and that is easy to divide.
 type Router struct {
-	orders [Shards][]int
+	hashed [Shards][]int
+	orders [Shards][]int // the same, with any owner first
 
 	since time.Duration // when the counts began
 	calls int
@@ -52,7 +53,20 @@ func NewRouter(addresses []string) *Router {
 			return cmp.Compare(mix(seeds[a]^shard), mix(seeds[b]^shard))
 		})
 	}
+	r.hashed = r.orders
 	return r
+}
+
+// SetOwners puts a gate first for each of some shards, by the index of its address. It undoes any earlier call.
+func (r *Router) SetOwners(owners map[uint16]int) {
+	for shard, hashed := range &r.hashed {
+		owner, isOwned := owners[uint16(shard)]
+		if !isOwned {
+			r.orders[shard] = hashed
+		} else if i := slices.Index(hashed, owner); i >= 0 && r.orders[shard][0] != owner {
+			r.orders[shard] = slices.Concat([]int{owner}, hashed[:i], hashed[i+1:])
+		}
+	}
 }
 
 // mix is the last step of SplitMix64.

@@ -91,6 +91,7 @@ type signs struct {
 	fed          time.Duration // since when
 	at           uint64        // the index that its feed has reached
 	brokenOff    int           // how many of its feeds have failed before the gate had a whole policy from them
+	resumeBy     time.Duration // until then it may send the rest of a snapshot that was broken off (resume.go)
 
 	sessionsDown bool // the session lane is being dialled
 	unsaving     bool // it failed to save a batch of sessions in time, and has saved no empty one since
@@ -285,7 +286,8 @@ func (k *keeper) steady(now time.Duration) bool { return now-k.unhealthyAt >= st
 // and then any whose lanes are up is better than none.
 func (ks *keepers) choose(now time.Duration, current *keeper, c condition) *keeper {
 	up := func(k *keeper) bool { s := k.seen(); return s.proofs && s.feed }
-	works := current != nil && (current.healthy || c.loading && current.seen().feed && now >= current.shunnedUntil)
+	maySend := func(k *keeper) bool { s := k.seen(); return (s.feed || now < s.resumeBy) && now >= k.shunnedUntil }
+	works := current != nil && (current.healthy || c.loading && maySend(current))
 	catchingUp := c.needsSnapshot() || c.owed && !c.leased
 	for _, k := range ks.all {
 		nearer := c.loading && !c.leased && k.home && k.healthy // a distant snapshot takes far longer

@@ -3,6 +3,7 @@ import https from "node:https";
 import { text } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { SecureContextOptions } from "node:tls";
+import { Owners } from "./owners.js";
 
 export interface GatesOptions {
   /** The gates' `http` listeners, such as `http://10.0.0.5:7480`, in order of preference: the nearest first. */
@@ -19,6 +20,12 @@ export interface GatesOptions {
    * get a 429, and you cannot give the limit a `waitMs`, which is quicker. See journal/decisions/held-calls.md.
    */
   retryEmptyForMs?: number;
+  /**
+   * Sends a generated key's calls to the gate that owns its tenant, and spreads other calls over all gates. That saves a hop between gates.
+   * It is off because `urls` is then no order of preference. Turn it on in a region of nine gates or more, and list
+   * all of that region's gates and no others. See journal/decisions/owners.md.
+   */
+  affinity?: boolean;
 }
 
 /** One API call to decide. */
@@ -127,9 +134,10 @@ export class Gates {
   readonly #maxWaitMs: number;
   readonly #timeoutMs: number;
   readonly #retryEmptyForMs: number;
+  readonly #owners?: Owners<Gate>;
   #version = 0n;
 
-  constructor({ urls, tls, maxWaitMs = 500, timeoutMs = Math.max(1000, longestHoldMs - maxWaitMs), retryEmptyForMs = 0 }: GatesOptions) {
+  constructor({ urls, tls, maxWaitMs = 500, timeoutMs = Math.max(1000, longestHoldMs - maxWaitMs), retryEmptyForMs = 0, affinity }: GatesOptions) {
     if (urls.length === 0) throw new TypeError("tollgate: urls lists no gate");
     this.#maxWaitMs = maxWaitMs;
     this.#timeoutMs = timeoutMs;
@@ -141,6 +149,8 @@ export class Gates {
       const agent = url.protocol === "https:" ? new https.Agent({ ...tls, ...options }) : new http.Agent(options);
       return { url, agent, unfit: false, probeAt: 0 };
     });
+    const askOwners = async (gate: Gate) => JSON.parse((await exchange(gate, { method: "GET", path: "/v1/owners", headers: {}, timeoutMs })).body);
+    if (affinity) this.#owners = new Owners(this.#gates, askOwners);
   }
 
   /** The highest version that this client has been told: its token. */
@@ -229,7 +239,9 @@ export class Gates {
     let last: Answer | undefined;
     const unfit = this.#gates.filter((gate) => gate.unfit);
     for (const gate of unfit) void this.#probe(gate);
-    for (const gate of [...this.#gates.filter((gate) => !gate.unfit), ...unfit]) {
+    const first = Math.max(this.#gates.indexOf(this.#owners?.choose(request.headers.authorization)!), 0);
+    const inOrder = [...this.#gates.slice(first), ...this.#gates.slice(0, first)];
+    for (const gate of [...inOrder.filter((gate) => !gate.unfit), ...unfit]) {
       const ownToken = this.#version >= callersToken;
       try {
         last = await this.#askWith(gate, request, callersToken, this.#version);

@@ -64,10 +64,11 @@ func (f *front) open() (endpoints []endpoint, err error) {
 	add("http_socket", f.cfg.HTTPSocket, func() server { return checks(nil) })
 	add("grpc", f.cfg.GRPC, func() server {
 		methods := map[string]rpc.Method{
-			batch.Method:     stream.Method(f.gate, trust.Facts),
-			envoy.Name:       envoy.Method(f.gate, trust),
-			health.CheckName: f.readiness.Check(),
-			health.WatchName: f.readiness.Watch(),
+			batch.Method:       stream.Method(f.gate, trust.Facts),
+			batch.OwnersMethod: rpc.Unary(func(c *rpc.Call, _ []byte) { c.Answer(f.gate.Owners().Proto) }, nil),
+			envoy.Name:         envoy.Method(f.gate, trust),
+			health.CheckName:   f.readiness.Check(),
+			health.WatchName:   f.readiness.Watch(),
 		}
 		s := rpc.New(reflection.With(methods))
 		return f.guard(server{s.Serve, s.Shutdown}, pace.Conn, nil, speaking(secure, "h2"))

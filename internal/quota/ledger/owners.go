@@ -68,6 +68,16 @@ func (r *Roster) RegionNamed(name string) (region int, ok bool) {
 	return region, region >= 0
 }
 
+// OwnerNumbers returns the number of the owner that ranks highest for each shard of an owned region. It is for clients, and so
+// leaves out where calls have been seen to go. Otherwise clients and the roster would follow each other, and no shard would ever move.
+func (r *Roster) OwnerNumbers(region int) (numbers []uint32) {
+	for shard := range uint16(account.Shards) {
+		first := slices.MaxFunc(r.Regions[region], func(a, b *Gate) int { return cmp.Compare(a.hashedRank(shard), b.hashedRank(shard)) })
+		numbers = append(numbers, first.Owner)
+	}
+	return numbers
+}
+
 // InForce returns the roster that deals the present second, and so says where its units are. It is never nil.
 func (d *Deal) InForce(now account.Time) *Roster {
 	if rosters := d.RostersAt(account.Period(1).At(now).Start); len(rosters) > 0 {
