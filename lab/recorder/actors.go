@@ -302,6 +302,11 @@ func (p *player) revokeKeys(ctx context.Context) {
 			e := &Event{Kind: "enforce", Min: v}
 			p.admin(e, pick(p.keepers), p.Token, "Enforce", object{"version": v}, nil, 10*time.Second)
 			record(e)
+			time.Sleep(2 * time.Second)
+			g := pick(p.gates)
+			e = &Event{Kind: "late-start", Key: key, Node: g.Name}
+			exchange(e, "POST", g.HTTP+"/v1/sessions", map[string]string{"Authorization": "Bearer " + key}, nil, 2*time.Second)
+			record(e)
 		})
 		sleep(ctx, pick([]time.Duration{ms(100, 400), ms(100, 400), ms(2000, 2500)}))
 	}
@@ -443,7 +448,7 @@ func (p *player) probe(ctx context.Context, who string, gates []node, roams, kee
 }
 
 func startSession(who string, g node, ttl int) (s client.Session, ok bool) {
-	e := &Event{Kind: "start", Key: sessionKey, Who: who, Node: g.Name}
+	e := &Event{Kind: "start", Key: sessionKey, Who: who, Node: g.Name, Limit: int64(ttl)}
 	_, body := exchange(e, "POST", g.HTTP+"/v1/sessions", map[string]string{"Authorization": "Bearer " + sessionKey}, object{"ttl_seconds": ttl}, 8*time.Second)
 	if e.Status == 201 {
 		must(json.Unmarshal(body, &s))

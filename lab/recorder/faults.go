@@ -21,7 +21,7 @@ func (c *cluster) fault(verb string, targets ...string) {
 	for _, t := range targets {
 		all.Go(func() {
 			e := &Event{Kind: "fault", Reason: verb, Node: t, Sent: now()}
-			if out, err := exec.Command("bin/tollgate-lab", append([]string{"fault", "--dir", c.dir, verb}, strings.Fields(t)...)...).CombinedOutput(); err != nil {
+			if out, err := exec.Command(program+"-lab", append([]string{"fault", "--dir", c.dir, verb}, strings.Fields(t)...)...).CombinedOutput(); err != nil {
 				e.Text = string(out)
 			}
 			e.Got = now()

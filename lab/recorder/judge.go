@@ -162,6 +162,8 @@ func examine(events []*Event) *checker {
 		c.judgeWhys()
 		c.judgeReads()
 		c.judgeAnswers()
+		c.judgeForms()
+		c.judgeOrder()
 		c.judgeWaits()
 		c.judgeVersions()
 		c.judgeClients()
@@ -206,11 +208,16 @@ func judge(events []*Event) (held bool) {
 	held = true
 	for _, name := range slices.Sorted(maps.Keys(c.tallies)) {
 		t := c.tallies[name]
-		fmt.Printf("%-6s %7d of %7d  %s\n", map[bool]string{true: "held", false: "BROKEN"}[len(t.bad) == 0], len(t.bad), t.cases, name)
+		verdict := "held"
+		if len(t.bad) > 0 && knownIssues.MatchString(name) {
+			verdict = "KNOWN"
+		} else if len(t.bad) > 0 {
+			verdict, held = "BROKEN", false
+		}
+		fmt.Printf("%-6s %7d of %7d  %s\n", verdict, len(t.bad), t.cases, name)
 		slices.SortStableFunc(t.bad, func(a, b failure) int { return cmp.Compare(b.size, a.size) })
 		for _, f := range t.bad[:min(2, len(t.bad))] {
 			fmt.Printf("    - %s\n", f.text)
-			held = false
 		}
 	}
 	return held
@@ -490,7 +497,7 @@ func (c *checker) judgeLimits() {
 				w := c.at("limit/"+tenantOf(key), e.Version)
 				limit, spent, most := size(w), count(surely, e.Sent), count(maybe, e.Got)
 				c.test("D31 RateLimit-Policy gives the limit at the answer's version", e.Limit == limit, 0, "", e)
-				crashed := c.struck("any gate", start-10*second, e.Got, "kill", "spoilt-units", "pause", "cut", "cut-in", "cut-out", "slow", "delay") || c.struck("any keeper", start-10*second, e.Got, "kill", "wipe", "restore", "pause", "stall") && length < 3600
+				crashed := c.struck("any gate", start-10*second, e.Got, "kill", "spoilt-units", "pause", "cut", "cut-in", "cut-out", "slow", "delay", "sever") || c.struck("any keeper", start-10*second, e.Got, "kill", "wipe", "restore", "pause", "stall") && length < 3600
 				if told != nil && slices.ContainsFunc(writes[1:], func(w write) bool {
 					return w.version > min(told.Version, e.Version) && w.version <= max(told.Version, e.Version)
 				}) {

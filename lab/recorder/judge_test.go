@@ -23,6 +23,7 @@ func TestADoctoredRecordFailsItsCheck(t *testing.T) {
 		return events
 	}
 	steady := Event{Kind: "check", Node: gate, Key: steadyKey, Status: 200}
+	shown := Event{Kind: "check", Node: gate, Sent: at, Got: at, Status: 200, Version: 7}
 	stale := func(e *Event) { e.Status, e.Reason = 503, "stale" }
 	giant := Event{Kind: "check", Who: "giant", Key: "giant-0:0", Status: 200, Version: 2, Names: []string{`"day";q=30;w=86400`, "day=0"}}
 	spentGiant := giant
@@ -56,6 +57,13 @@ func TestADoctoredRecordFailsItsCheck(t *testing.T) {
 		{"D4 D49 a read shows", "none", unacknowledged(Event{Kind: "cedar-read", Version: 5, Values: map[string]string{"cedar/limit": "7"}}), func(e *Event) { e.Version = 4 }},
 		{"D4 D49 a read shows", "none", unacknowledged(Event{Kind: "cedar-read", Version: 5, Values: map[string]string{"cedar/limit": "7"}}), func(e *Event) { e.Values["cedar/limit"] = "" }},
 		{"D5 D50 an edit that was saved and never", "none", unacknowledged(Event{Kind: "trail", Values: map[string]string{"e": "5"}}), func(e *Event) { e.Values["e"] = "9 5" }},
+		{"D47 an answer has the headers", "none", one(steady), func(e *Event) { e.Flaw = "any" }},
+		{"D4 an edit's version is above all that gates", "none", append(one(shown), one(Event{Kind: "apply", ID: "e", Status: 200, Version: 8})...), func(e *Event) { e.Version = 7 }},
+		{"D8 D33 a gate asks to wait", "none", append(one(shown), one(Event{Kind: "check", Node: gate, Status: 503, Reason: "version_ahead", Min: 8})...), func(e *Event) { e.Min = 7 }},
+		{"B8 D41 a gate that returns", "none", slices.Concat(one(Event{Kind: "apply", ID: "e", Sent: at, Got: at, Status: 200, Version: 7}), one(Event{Kind: "fault", Reason: "kill", Node: gate, Sent: at + 1, Got: at + 1}),
+			one(Event{Kind: "check", Node: gate, Status: 200, Version: 7})), func(e *Event) { e.Version = 6 }},
+		{"B4 a revoked key starts", "none", append(one(Event{Kind: "apply", ID: "e", Sent: at, Got: at, Status: 200, Version: 7, Values: map[string]string{"key/k": "revoked"}}),
+			one(Event{Kind: "late-start", Key: "k", Status: 401})...), func(e *Event) { e.Status = 201 }},
 		{"D67 a thief costs no other gate", "thief", one(steady), stale},
 		{"D70 no gate is stale over round trips", "far", append(one(Event{Kind: "far", Sent: at, Got: at + 60*second}), one(steady)...), stale},
 		{"D24 an answer's limits", "none", giants(), func(e *Event) { e.Names = []string{`"a";q=30;w=60, "day";q=30;w=86400`, "a=0,day=0"} }},

@@ -21,14 +21,15 @@ import (
 )
 
 const (
-	program           = "bin/tollgate"
 	sessionsPerSecond = 60
 	fewSessions       = 2000 // max_sessions, in the profile crowds
 )
 
+var program string // the path of tollgate
+
 var (
 	gateCount   = flag.Int("gates", 2, "in each region")
-	keeperCount = flag.Int("keepers", 1, "in each region; the profile members needs 2")
+	keeperCount = flag.Int("keepers", 1, "in each region; the profiles members, renewals and severs need 2")
 	network     = flag.String("wan", "normal", "normal or harsh")
 	oldProgram  = flag.String("old", "", "the `program` of the release before, which the profile upgrade starts with")
 
@@ -72,6 +73,8 @@ func serve() {
 			g.MaxSessions = fewSessions
 		} else if *profile == "details" {
 			tuneForDetails(g)
+		} else if *profile == "brief" {
+			g.DrainDelay = 0
 		}
 	}
 	l, err := lab.Up(ctx, opts)

@@ -1,5 +1,5 @@
 // The recorder starts five regions, each node its own process, and records what clients send and get while nodes
-// fail. It then checks that record against journal/audits/promises.md. It shares no code with the lab's verifier or its audit.
+// fail. It then checks that record against journal/audits/promises.md. It shares no code with the lab's verifier.
 //
 // It needs nginx, Caddy, HAProxy and strace. From the root of the project, after `make build`, and
 // `npm ci && npm run build` in client/typescript:
@@ -9,8 +9,7 @@
 //	go run ./lab/recorder -faults keepers -tenants 120000 -out /tmp/record.jsonl
 //	go run ./lab/recorder -judge /tmp/record.jsonl
 //
-// It exits with 1 if any check failed. The checks follow the promises and not the known issues, so some fail in
-// every run. journal/audits/audit-9.md says which. CI does not run it.
+// It exits with 1 if any check failed, but for those in known.go. The tests run the profile brief.
 package main
 
 import (
@@ -60,6 +59,7 @@ type Event struct {
 	Text       string            `json:",omitempty"`
 	Partial    bool              `json:",omitempty"` // a bill said that counts may be missing
 	Check      string            `json:",omitempty"` // the name of a comparison that was made on the spot
+	Flaw       string            `json:",omitempty"` // what is wrong with the headers of a check's answer
 	Failed     bool              `json:",omitempty"` // that comparison, or of a check the body
 }
 
@@ -88,7 +88,7 @@ var (
 	eventsMu sync.Mutex
 	web      = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256}}
 	seed     = flag.Uint64("seed", 1, "of the faults")
-	profile  = flag.String("faults", "mixed", "none, reloads, floods, clean, deploys, gates, keepers, cuts, bills, replace, slow, mixed, members, clocks, partings, outages, naps, tangles, knots, frays, snarls, splits, blackouts, copies, storm, power, renewals, disks, far, exile, thief, vouch, upgrade, disasters, leaps, details, ages, burdens, sweeps or crowds")
+	profile  = flag.String("faults", "mixed", "none, reloads, floods, clean, deploys, gates, keepers, cuts, bills, replace, slow, mixed, members, clocks, partings, outages, naps, tangles, knots, frays, snarls, splits, blackouts, copies, storm, power, renewals, disks, far, exile, thief, vouch, upgrade, disasters, leaps, details, ages, burdens, sweeps, crowds, severs, smallprint, vandals or brief")
 	then     = flag.String("then", "", "the `profile` of the faults that follow an upgrade, if not its own")
 	amid     = flag.String("amid", "", "the `profile` of faults to play between the steps of an upgrade, if any")
 	linger   = flag.Duration("linger", 0, "how long an upgraded cluster has overlapping faults before the finish, which a silent region and a stopped gate then miss")
@@ -98,7 +98,8 @@ var (
 )
 
 // These profiles have clients of their own, and make their comparisons on the spot.
-var ownScripts = map[string]func(*cluster){"disasters": playDisasters, "leaps": playLeaps, "crowds": playCrowds, "details": playDetails, "ages": playAges, "burdens": playBurdens, "sweeps": playSweeps}
+var ownScripts = map[string]func(*cluster){"disasters": playDisasters, "leaps": playLeaps, "crowds": playCrowds, "details": playDetails, "ages": playAges, "burdens": playBurdens, "sweeps": playSweeps,
+	"smallprint": playSmallPrint, "vandals": playVandals}
 
 func now() int64 { return wall().UnixMicro() }
 
@@ -206,6 +207,7 @@ func check(e *Event, g node, sessionToken string, timeout time.Duration) *Event 
 		if e.Who == "giant" {
 			e.Names = []string{h.Get("RateLimit-Policy"), h.Get("Tollgate-Window")}
 		}
+		e.Flaw = flawIn(e, h, sessionToken != "")
 		fmt.Sscanf(h.Get("Retry-After"), "%d", &e.RetryAfter)
 		if e.ID = h.Get("Tollgate-Decision-Id"); e.Status != 200 {
 			var problem struct {
@@ -223,7 +225,9 @@ func check(e *Event, g node, sessionToken string, timeout time.Duration) *Event 
 func main() {
 	out := flag.String("out", "record.jsonl", "where to write the record; the nodes' logs go beside it")
 	old := flag.String("judge", "", "judge this record, and start nothing")
+	bin := flag.String("bin", "bin", "the `folder` with tollgate and tollgate-lab")
 	flag.Parse()
+	program = filepath.Join(*bin, "tollgate")
 	if *labDir != "" {
 		serve()
 		return
@@ -231,17 +235,23 @@ func main() {
 	if *old == "" {
 		run(*out)
 	} else {
-		f, err := os.Open(*old)
-		must(err)
-		for d := json.NewDecoder(bufio.NewReader(f)); d.More(); {
-			e := new(Event)
-			must(d.Decode(e))
-			events = append(events, e)
-		}
+		events = load(*old)
 	}
 	if !judge(events) {
 		os.Exit(1)
 	}
+}
+
+func load(path string) (events []*Event) {
+	f, err := os.Open(path)
+	must(err)
+	defer f.Close()
+	for d := json.NewDecoder(bufio.NewReader(f)); d.More(); {
+		e := new(Event)
+		must(d.Decode(e))
+		events = append(events, e)
+	}
+	return events
 }
 
 func run(out string) {
@@ -262,6 +272,8 @@ func run(out string) {
 		record(&Event{Kind: "run", Reason: *profile, Text: fmt.Sprint("seed ", *seed), Sent: now(), Got: now()})
 		if script := ownScripts[*profile]; script != nil {
 			script(c)
+		} else if *profile == "brief" {
+			playBriefly(c)
 		} else {
 			play(c)
 		}

@@ -113,7 +113,7 @@ func (p *player) editAndUndo(ctx context.Context) {
 		}
 		switch n := rand.IntN(8); {
 		case n == 0:
-			e := &Event{Kind: "invalid"}
+			e := &Event{Kind: "invalid", ID: fmt.Sprintf("changes[%d]", len(changes))}
 			p.admin(e, pick(p.keepers), p.Token, "Apply", object{"changes": append(changes, putKey("no-such-tenant:k"))}, nil, 5*time.Second)
 			record(e)
 		case n < 4 && len(mine) > 0:
@@ -268,7 +268,7 @@ func (c *checker) judgeUndos() {
 		c.test("D49 an undo is refused only after a later change to the same things, or if there is nothing to undo", e.Status == 400 && excused, 0, fmt.Sprint(touched[e.Min]), e)
 	}
 	for _, e := range where(c.by["invalid"], decided) {
-		c.test("D4 an edit whose last change is invalid is rejected", e.Status == 400, 0, "", e)
+		c.test("D4 an edit whose last change is invalid is rejected, with its position", e.Status == 400 && strings.Contains(e.Text, e.ID), 0, "", e)
 	}
 	for _, e := range c.by["cedar-read"] {
 		for register, value := range e.Values {

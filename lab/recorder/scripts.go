@@ -25,6 +25,8 @@ func (p *player) harm(ctx context.Context) {
 		p.split(ctx)
 	case "blackouts":
 		p.blackout(ctx)
+	case "severs":
+		p.estrange(ctx)
 	case "storm":
 		p.storm(ctx)
 	case "upgrade":

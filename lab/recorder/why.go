@@ -33,11 +33,13 @@ func (p *player) askWhy(ctx context.Context) {
 			return
 		}
 		var got struct {
-			Reason string
-			Key    struct{ ID string }
-			Rule   struct{ ID, Cedar string }
-			Limits []struct{ Limit struct{ Limit string } }
-			Causes []struct{ Version string }
+			Reason        string
+			Key           struct{ ID string }
+			Rule          struct{ ID, Cedar string }
+			Limits        []struct{ Limit struct{ Limit string } }
+			Causes, Since []struct {
+				Version uint64 `json:",string"`
+			}
 		}
 		e := &Event{Kind: "why", ID: refusal.ID}
 		if rand.IntN(8) == 0 {
@@ -52,7 +54,11 @@ func (p *player) askWhy(ctx context.Context) {
 				e.Values["limit"] += l.Limit.Limit
 			}
 			for _, cause := range got.Causes {
-				e.Names = append(e.Names, cause.Version)
+				e.Names = append(e.Names, fmt.Sprint(cause.Version))
+				e.Failed = e.Failed || cause.Version > e.Version
+			}
+			for _, later := range got.Since {
+				e.Failed = e.Failed || later.Version <= e.Version
 			}
 		}
 		record(e)
@@ -79,6 +85,7 @@ func (c *checker) judgeWhys() {
 	for _, e := range where(c.by["why"], decided) {
 		call, register, shown := refusals[e.ID], "", ""
 		c.test("D48 any keeper gives a refusal's version, reason and key", e.Status == 200 && e.Version == call.Version && e.Reason == call.Reason && e.Values["key"] == keyID(call.Key), 0, "", call, e)
+		c.test("D48 causes come before the call, and later changes after it", !e.Failed, 0, "", call, e)
 		switch tenant := tenantOf(call.Key); {
 		case e.Status != 200:
 			continue
@@ -136,6 +143,9 @@ func (p *player) pry(ctx context.Context) {
 		}
 		if other := anyRefusal(); other != nil {
 			questions["Why"] = append(questions["Why"], object{"id": other.ID})
+			if e := new(Event); tenantOf(other.Key) != "nosy" && rand.IntN(10) == 0 {
+				expect("D48 D64 a tenant's token is not told why another's call was refused", !p.admin(e, pick(p.keepers), token, "Why", object{"id": other.ID}, nil, 5*time.Second), e)
+			}
 		}
 		for method, requests := range questions { // a random one
 			k, request := pick(p.keepers), pick(requests)
@@ -150,6 +160,9 @@ func (p *player) pry(ctx context.Context) {
 				e.Text = string(body) + string(page)
 				e.Names = slices.DeleteFunc(notForTenants.FindAllString(e.Text, -1), func(name string) bool { return strings.Contains(e.ID, name) })
 				expect("D64 a tenant's token is told of no other tenant, key, region or node", len(e.Names) == 0, e)
+				if method == "Why" && request["id"] == own.ID && own.ID != "" && own.Status != 401 && decided(e) {
+					expect("D48 D64 a tenant's token is told why its own call was refused, and no operator's name", e.Status == 200 && !strings.Contains(e.Text, `"root"`), e)
+				}
 				if request["pageToken"] = got.NextPageToken; got.NextPageToken == "" {
 					break
 				}
