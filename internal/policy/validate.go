@@ -285,6 +285,9 @@ func validBound(l *tollgatev1.Limit) error {
 // maxBurstSeconds bounds a bucket's burst times its window, so that its account can count in fine units.
 const maxBurstSeconds = 1_000_000_000_000
 
+// leastBurstWithCosts holds a unit and two seconds of any slow refill. The account of a smaller bucket adds a margin to every call's cost.
+const leastBurstWithCosts = 3
+
 func validBurst(l *tollgatev1.Limit) error {
 	if l.CalendarMonth {
 		return errors.New("a bucket refills at a steady rate, and months differ in length: write windowSeconds in place of calendarMonth")
@@ -298,6 +301,8 @@ func validBurst(l *tollgatev1.Limit) error {
 		return fmt.Errorf("must be at most %d, with this window", maxBurstSeconds/seconds)
 	case l.Burst < uint64(l.Cost):
 		return fmt.Errorf("is %d, which is less than the cost of one call: write %d or more", l.Burst, max(uint64(l.Cost), least))
+	case l.CostFromCall && l.Burst < leastBurstWithCosts:
+		return fmt.Errorf("is %d, which leaves no room for calls of different costs: write %d or more", l.Burst, max(leastBurstWithCosts, least))
 	case l.Burst < least:
 		return fmt.Errorf("is %d, and a bucket must hold two seconds' refill: write %d or more, or leave the burst out for a fixed window", l.Burst, least)
 	}

@@ -159,9 +159,9 @@ func (p *Process) WorkHolder() {
 // next SendUrgentFrames or SendMarks. The channel is closed when the call should be charged again.
 func (p *Process) Await(bill *grant.Bill) <-chan struct{} {
 	if bill.LackingWindow.Long() {
-		return p.Spender().Await(bill.Lacking, bill.LackingWindow)
+		return p.Spender().Await(bill.Lacking, bill.LackingWindow, bill.LackingCost)
 	}
-	return p.Holder.Await(bill.Lacking, bill.LackingWindow, p.Host.Now())
+	return p.Holder.Await(bill.Lacking, bill.LackingWindow, bill.LackingCost, p.Host.Now())
 }
 
 // Leave is the first step of a gate's clean stop, after its last call. It returns the final marks of long windows, for the disk.

@@ -14,11 +14,11 @@ const Timeout = holder.Timeout
 
 // Await asks the holder, or the spender, for a call's units. It returns nil if too many calls are queued to do the same,
 // or have been for too long, or if expired receives first. The call itself never waits for a lock.
-func (q *Limiter) Await(id uint32, w account.Window, expired <-chan time.Time) <-chan struct{} {
+func (q *Limiter) Await(id uint32, w account.Window, cost int64, expired <-chan time.Time) <-chan struct{} {
 	if w.Long() {
-		return askAside(&q.queuedMarks, maxQueuedMarks, expired, func() <-chan struct{} { return q.awaitMark(id, w) })
+		return askAside(&q.queuedMarks, maxQueuedMarks, expired, func() <-chan struct{} { return q.awaitMark(id, w, cost) })
 	}
-	if woken := q.awaitIfIdle(id, w); woken != nil {
+	if woken := q.awaitIfIdle(id, w, cost); woken != nil {
 		return woken
 	}
 	queued := q.clock.Now().Mono
@@ -29,7 +29,7 @@ func (q *Limiter) Await(id uint32, w account.Window, expired <-chan time.Time) <
 		q.callsTurn.Lock()
 		defer q.callsTurn.Unlock()
 		q.do(func(now clock.Instant) {
-			if woken = q.holder.Await(id, w, now); now.Mono-queued > longestQueueing {
+			if woken = q.holder.Await(id, w, cost, now); now.Mono-queued > longestQueueing {
 				q.crowdedUntil.Store(int64(now.Mono + longestQueueing))
 			}
 		})
@@ -38,14 +38,14 @@ func (q *Limiter) Await(id uint32, w account.Window, expired <-chan time.Time) <
 }
 
 // awaitIfIdle asks the holder if nobody else is at it, and otherwise returns nil.
-func (q *Limiter) awaitIfIdle(id uint32, w account.Window) (woken <-chan struct{}) {
+func (q *Limiter) awaitIfIdle(id uint32, w account.Window, cost int64) (woken <-chan struct{}) {
 	if !q.callsTurn.TryLock() {
 		return nil
 	}
 	defer q.callsTurn.Unlock()
 	if q.mu.TryLock() {
 		defer q.mu.Unlock()
-		q.doLocked(func(now clock.Instant) { woken = q.holder.Await(id, w, now) })
+		q.doLocked(func(now clock.Instant) { woken = q.holder.Await(id, w, cost, now) })
 	}
 	return woken
 }

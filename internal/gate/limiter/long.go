@@ -69,9 +69,9 @@ func (q *Limiter) dialBroker(ctx context.Context, b *nodev1.Broker) (*link.Conn,
 }
 
 // awaitMark asks the broker for a call's units.
-func (q *Limiter) awaitMark(id uint32, w account.Window) (woken <-chan struct{}) {
+func (q *Limiter) awaitMark(id uint32, w account.Window, cost int64) (woken <-chan struct{}) {
 	q.markWaits.Add(1)
-	q.long.Do(func(n *broker.Node, _ clock.Instant) { woken = n.Spender().Await(id, w) })
+	q.long.Do(func(n *broker.Node, _ clock.Instant) { woken = n.Spender().Await(id, w, cost) })
 	return woken
 }
 

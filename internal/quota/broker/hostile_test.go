@@ -166,7 +166,7 @@ func FuzzThief(f *testing.F) {
 			if ids := []uint32{uint32(i + 1)}; w.IntN(50) == 0 { // an operator tries to repair it
 				w.command([]*nodev1.QuotaCommand{{Reopen: ids}, {Restart: ids}}[w.IntN(2)])
 			}
-			w.nodes[0].Spender().Await(uint32(i+1), theftPeriods[i].At(account.TimeOf(w.now.Wall)))
+			w.nodes[0].Spender().Await(uint32(i+1), theftPeriods[i].At(account.TimeOf(w.now.Wall)), 1)
 			for _, n := range w.nodes {
 				n.Work(w.now)
 				out := n.Flush(w.now)

@@ -63,7 +63,7 @@ type windowTrack struct {
 
 	// What the broker was last told, and when. The mark includes what the broker granted in answer.
 	spent, mark int64
-	refused     uint32
+	refused     int64
 	reportedAt  time.Duration
 
 	// promised is what the last answer granted to waiting calls. They have been woken, and may not have run yet.
@@ -134,9 +134,9 @@ func (s *Spender) addWants(m *nodev1.Mark, a *long.Account, w account.Window, p 
 		s.tracks[a.ID].recent.Resume(now.Mono)
 	}
 	m.Want = max(s.headroom(a, w, p.Spent, now)-p.Units, 0)
-	m.Refused = int64(p.Refused - min(t.refused, p.Refused))
+	m.Refused = p.Refused - min(t.refused, p.Refused)
 	if p.Held > 0 && w == a.Period.At(account.TimeOf(now.Wall)) {
-		m.Held = int64(p.Held)
+		m.Held = p.Held
 	}
 	t.spent = p.Spent
 	t.mark = p.Spent + p.Units

@@ -642,7 +642,7 @@ func TestALateAnswerToAnEarlierRequestRaisesNoMark(t *testing.T) {
 	w.run(10 * time.Millisecond)
 	askFor50 := func() *nodev1.MarkRequest {
 		for range 50 {
-			slow.Spender().Await(1, day.At(w.now()))
+			slow.Spender().Await(1, day.At(w.now()), 1)
 		}
 		return slow.Flush(slow.Now()).Request
 	}

@@ -72,6 +72,7 @@ type Note struct {
 	Has    int64        // what the sender, or its region, has left; in an order, what a whole bucket is likely to have
 	Spent  int64        // in an order, what other gates have spent
 	Want   int64        // units asked for; each kind says of whom
+	Dear   int64        // if above the usual cost: in a report, what the cheapest waiting call costs; in an order, the least that cannot be had
 	Serial int64        // counts a holder's orders to a gate; a report names the last that the gate had; a dry reply counts the region's gains
 	Stamp  ledger.Stamp // of the sender's ledger, if the message says that a gate, a region or the window has no units
 	Demand tuning.Demand
@@ -107,7 +108,7 @@ func (m *Message) handoff() grant.Handoff {
 // heard that it was raised or has yet to hear that it was lowered.
 func (m *Message) clamp(terms *account.Account) {
 	most := max(terms.Most(), terms.Cost) // a request for one call is answered even if the limit is zero
-	for _, figure := range []*int64{&m.Units, &m.Has, &m.Spent, &m.Want} {
+	for _, figure := range []*int64{&m.Units, &m.Has, &m.Spent, &m.Want, &m.Dear} {
 		*figure = min(*figure, most)
 	}
 	m.Demand.Clamp(float32(most / terms.Cost))
@@ -151,6 +152,7 @@ const (
 	burstAgeField
 	burstSteadyField
 	burstsInARowField
+	dearField // is zero until format 9, in which a call can first have its own cost
 
 	fieldCount
 )
@@ -210,6 +212,7 @@ func (m *Message) fields() Fields {
 		burstAgeField:      pack(m.Burst.Age, fine),
 		burstSteadyField:   pack(m.Burst.Steady, fine),
 		burstsInARowField:  int64(m.Burst.InARow),
+		dearField:          m.Dear,
 	}
 }
 
@@ -217,7 +220,7 @@ func (m *Message) fields() Fields {
 func (m *Message) SetFields(f *Fields) {
 	m.Flags, m.Serial = Flags(f[flagsField]), f[serialField]
 	m.Units, m.room = f[unitsField], f[roomField]
-	m.Has, m.Spent = f[hasField], f[spentField]
+	m.Has, m.Spent, m.Dear = f[hasField], f[spentField], f[dearField]
 	m.Want, m.Stamp = f[wantField], ledger.Stamp(f[stampField])
 	m.limit, m.withheld, m.withheldUnder = f[limitField], f[withheldField], f[withheldUnderField]
 	m.seats.Near = [...]int64{f[firstSeatsField], f[secondSeatsField], f[thirdSeatsField]}

@@ -34,7 +34,7 @@ func (t *Table) considerHold(debits []debit, now clock.Instant, mayWait bool, bi
 	if bill.Outcome == Reached && !slices.ContainsFunc(debits, func(d debit) bool { return d.nearEdge }) {
 		return
 	}
-	bill.Awaited = bill.Awaited[:0]
+	bill.Awaited, bill.awaited = bill.Awaited[:0], bill.awaited[:0]
 	const never = time.Duration(math.MaxInt64)
 	soonest := never
 	for i := range debits {
@@ -50,6 +50,7 @@ func (t *Table) considerHold(debits []debit, now clock.Instant, mayWait bool, bi
 			soonest = min(soonest, now.Mono+wait)
 		} else if until := bill.Patience.MayHoldUntil(d.index); d.mayYetPay(outcome, bill) && now.Mono < until {
 			soonest, bill.Awaited = min(soonest, until), append(bill.Awaited, d.id)
+			bill.awaited = append(bill.awaited, claim{d.id, d.calls()})
 		} else {
 			return
 		}
@@ -87,15 +88,16 @@ func (t *Table) edgeWait(d *debit, now clock.Instant, bill *Bill) time.Duration 
 // Hold counts a call among the demand for the accounts that it awaits, so that their units are fetched. Call it each time that
 // the outcome is Hold and the call is held, and call EndHold once it has its answer. Each account counts the call only once.
 func (t *Table) Hold(bill *Bill, now clock.Instant) {
-	for _, id := range bill.Awaited {
+	for _, c := range bill.awaited {
+		id := c.account
 		if bill.isHeldBy(id) {
 			continue
 		}
-		bill.heldBy = append(bill.heldBy, id)
+		bill.heldBy = append(bill.heldBy, c)
 		a := t.book(id)
 		a.mu.Lock()
-		a.held++
-		a.meter.Add(tuning.MomentOf(now.Mono), max(a.period, 1)) // the limit may just have been deleted
+		a.held += c.calls
+		a.meter.Add(tuning.MomentOf(now.Mono), max(a.period, 1), c.calls) // the limit may just have been deleted
 		t.enqueue(&debit{book: a, id: id}, true)
 		a.mu.Unlock()
 	}
@@ -103,14 +105,28 @@ func (t *Table) Hold(bill *Bill, now clock.Instant) {
 
 // EndHold undoes Hold.
 func (t *Table) EndHold(bill *Bill) {
-	for _, id := range bill.heldBy {
+	for _, c := range bill.heldBy {
+		id := c.account
 		a := t.book(id)
 		a.mu.Lock()
-		a.held--
+		a.held -= c.calls
 		t.enqueue(&debit{book: a, id: id}, true) // or the holder would go on fetching for it
 		a.mu.Unlock()
 	}
 	bill.heldBy = bill.heldBy[:0]
 }
 
-func (b *Bill) isHeldBy(id uint32) bool { return slices.Contains(b.heldBy, id) }
+// A claim is what a held call adds to one account's demand.
+type claim struct {
+	account uint32
+	calls   int64
+}
+
+func (b *Bill) isHeldBy(id uint32) bool {
+	for i := range b.heldBy {
+		if b.heldBy[i].account == id {
+			return true
+		}
+	}
+	return false
+}

@@ -23,7 +23,7 @@ func (t *Table) SetBroker(answers bool) { t.brokerAnswers.Store(answers) }
 func (t *Table) longBalance(a *book, number uint32) *balance {
 	b := &a.balances[number%keptWindows]
 	if b.number < number && a.period.Window(number).Start <= account.Time(t.longUntil.Load()) {
-		*b = balance{number: number}
+		*b, a.refusedCalls[number%2] = balance{number: number}, 0
 	}
 	if b.number != number {
 		return nil
@@ -43,7 +43,7 @@ func (t *Table) longOutcome(d *debit, b *balance, now clock.Instant, mayWait boo
 	case now.Mono < b.dryUntil:
 		return Empty
 	case mayWait && t.brokerAnswers.Load():
-		bill.Lacking, bill.LackingWindow = d.id, d.period.Window(b.number)
+		bill.Lacking, bill.LackingWindow, bill.LackingCost = d.id, d.period.Window(b.number), d.cost
 		return Wait
 	}
 	return Unavailable
@@ -75,9 +75,9 @@ func (a *book) dropUnits() {
 type Position struct {
 	Spent, Units int64
 	// Refused counts the calls that were refused while the region was out of units.
-	Refused uint32
+	Refused int64
 	// Held counts the calls that are being held for the account's units.
-	Held uint32
+	Held int64
 	// Created is that of the account which the table has under this ID.
 	Created uint64
 }
@@ -105,7 +105,7 @@ func (t *Table) Position(id uint32, w account.Window) Position { return t.Lower(
 func (t *Table) Lower(id uint32, w account.Window, keep int64) (p Position) {
 	t.withLong(id, w, func(a *book, b *balance) {
 		b.units = min(b.units, keep)
-		p = Position{Spent: b.spent, Units: b.units, Refused: b.refusedEmpty, Held: a.held, Created: a.terms.Created}
+		p = Position{Spent: b.spent, Units: b.units, Refused: a.refusedCalls[b.number%2], Held: a.held, Created: a.terms.Created}
 	})
 	return p
 }
@@ -204,7 +204,7 @@ func (a *book) showLong(d *debit, line *Line) {
 func (t *Table) Surrender(id uint32, w account.Window) (p Position) {
 	t.withLong(id, w, func(a *book, b *balance) {
 		p = Position{Spent: b.spent, Units: b.units, Created: a.terms.Created}
-		*b = balance{number: b.number, elsewhere: b.elsewhere + b.spent}
+		*b, a.refusedCalls[b.number%2] = balance{number: b.number, elsewhere: b.elsewhere + b.spent}, 0
 	})
 	return p
 }

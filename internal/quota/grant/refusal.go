@@ -36,6 +36,7 @@ func (t *Table) noteRefusal(d *debit, outcome Outcome, w account.Window, now clo
 		d.withRoom++
 		bill.HadRoom = true
 	}
+	d.expectRetry(now)
 }
 
 // runsOut reports whether the account's windows have lately been used up. If they are, every call just after an edge lacks the
@@ -52,7 +53,7 @@ func (t *Table) unitsComeIn(d *debit, left time.Duration, now clock.Instant, bil
 		return min(longTransferTakes, nextWindow)
 	case d.period > 1:
 		return min(transferTakes, nextWindow)
-	case d.terms.SlowBucket():
+	case d.terms.SlowBucket(), d.isLarge():
 		return transferTakes
 	}
 	return max(nextWindow, transferTakes) // the holder fetches units for retries into the next second
@@ -65,7 +66,7 @@ func (d *debit) hasRoom(now clock.Instant) bool {
 	if b == nil || int64(b.refusedEmpty) > (d.limit-b.spent-b.elsewhere)/d.cost {
 		return false
 	}
-	return tuning.Extended(d.period) || !d.meter.Sustains(float32(b.issued)/float32(d.cost), tuning.MomentOf(now.Mono), d.period)
+	return tuning.Extended(d.period) || !d.meter.Sustains(float32(b.issued)/float32(d.book.cost), tuning.MomentOf(now.Mono), d.period)
 }
 
 // RefusedWithRoom returns how many of an account's calls the gate has refused today, in UTC, while the limit had room.

@@ -135,7 +135,7 @@ func TestAGateThatNamesAnyOtherOrderIsAskedAgainAndThenTakenForDry(t *testing.T)
 		now += 2 * answerWithin
 		g.hear(2, custody.Message{Note: custody.Note{Kind: custody.Report, Serial: named}}, now)
 		now += 2 * followUp
-		g.Await(halfHourly, g.w, at(now))
+		g.Await(halfHourly, g.w, 1, at(now))
 		for _, p := range g.Flush().Near {
 			for m := range custody.Decode(p.Frame.Messages) {
 				if m.Kind == custody.Order && m.Want > 0 {

@@ -72,8 +72,8 @@ func (m *Meter) age(seconds float32, p account.Period) {
 	m.fast *= decay(seconds / fastSpan)
 }
 
-// Add counts a call.
-func (m *Meter) Add(now Moment, p account.Period) {
+// Add counts a call, which costs as much as so many usual ones.
+func (m *Meter) Add(now Moment, p account.Period, calls int64) {
 	if m.observed == 0 {
 		m.last, m.observed = now, float32(min(2*p, 10))
 	} else if gap := now.Since(m.last); gap > 0 {
@@ -85,13 +85,14 @@ func (m *Meter) Add(now Moment, p account.Period) {
 	}
 	const leastSample = 16 // calls, so that one pair does not make a tenant look clumped
 	m.excess += (m.fast - m.slow/m.observed*fastSpan - m.excess) / max(m.slow, leastSample)
-	m.slow++
-	m.mid++
-	m.fast++
-	m.fresh++
-	if m.fresh == 1 {
+	n := float32(calls)
+	m.slow += n
+	m.mid += n
+	m.fast += n
+	if m.fresh == 0 {
 		m.first = now
 	}
+	m.fresh = uint32(min(int64(m.fresh)+calls, math.MaxUint32))
 }
 
 // Short reports whether a gate may run out before a short window ends. Call it just after Add.

@@ -14,7 +14,7 @@ func TestARateStopsOnlyOnceAfterABurst(t *testing.T) {
 			var m Meter
 			now := Moment(1000)
 			for i := range calls {
-				m.Add(now+Moment(i*100/calls), period)
+				m.Add(now+Moment(i*100/calls), period, 1)
 			}
 			stops, was := 0, true
 			for now += 100; now < 60_000; now += 10 {

@@ -1,0 +1,50 @@
+package grant
+
+import (
+	"time"
+
+	"github.com/tollgate/tollgate/internal/sys/clock"
+)
+
+// A dear call is one whose own cost is above its account's. Nothing here changes a balance. See journal/decisions/own-costs.md.
+
+// dearCalls is what an account remembers of the dear calls that it could not pay for.
+type dearCalls struct {
+	// Until tooDearUntil, the region is taken to have less than tooDear of one window, so such a call is refused without waiting.
+	tooDear      int64
+	tooDearIn    uint32
+	tooDearUntil time.Duration
+	// Until expectedUntil, a large call that was refused counts as so many held ones.
+	expected      int64
+	expectedUntil time.Duration
+}
+
+// calls returns for how many of the account's usual calls the debit counts in its demand, which is measured in those.
+// A call that could never be paid counts as one, or it would draw all the units to its region for nothing.
+func (d *debit) calls() int64 {
+	if d.cost <= d.book.cost || d.cost > d.limit {
+		return 1
+	}
+	return (d.cost-1)/d.book.cost + 1
+}
+
+func (c *dearCalls) noteTooDear(cost int64, b *balance, now clock.Instant) {
+	const believedFor = 25 * time.Millisecond // it is short, because the holder does not say when units come
+	c.tooDear, c.tooDearIn, c.tooDearUntil = cost, b.number, now.Mono+believedFor
+}
+
+func (d *debit) isTooDear(b *balance, now clock.Instant) bool {
+	return now.Mono < d.dear.tooDearUntil && b.number == d.dear.tooDearIn && d.cost >= d.dear.tooDear
+}
+
+// isLarge reports whether a dear call costs about as much as a region is dealt, or more.
+func (d *debit) isLarge() bool { return d.calls() > 1 && d.cost >= d.limit/8 }
+
+// expectRetry has the units of a large call that was refused fetched as if it were held. Trade brings most of
+// what a backlog needs, which serves most of its calls. But one call gets nothing until it has all.
+func (d *debit) expectRetry(now clock.Instant) {
+	const retriedWithin = 1500 * time.Millisecond
+	if d.isLarge() {
+		d.dear.expected, d.dear.expectedUntil = d.calls(), now.Mono+retriedWithin
+	}
+}
