@@ -78,7 +78,9 @@ func (t *costlyTurns) take(tenant string, run func()) {
 
 // judgeAside is judge for a caller that may block.
 func (g *Gate) judgeAside(c *Call, a *Answer) {
-	if !a.costly() {
+	if a.isGuest() {
+		g.admit(a, g.mirror.view.Load(), g.clock.Now())
+	} else if !a.costly() {
 		g.judge((*policy.Policy).Decide, c, g.clock.Now(), a)
 	}
 	if a.unverified() {

@@ -1,12 +1,14 @@
 package gate
 
 import (
+	"context"
 	"slices"
 	"time"
 
 	"github.com/tollgate/tollgate/internal/gate/reporter"
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/usage"
+	"github.com/tollgate/tollgate/internal/wire/link"
 )
 
 // A host shows the gate to its limiter and its reporter.
@@ -56,3 +58,7 @@ func (h host) Keepers() (all []reporter.Keeper) {
 	}
 	return all
 }
+
+func (h host) ServeCharges(ctx context.Context, conn *link.Conn) { h.g.serveCharges(ctx, conn) }
+
+func (h host) Reaches(incarnation uint64) bool { return h.g.courier.Reaches(incarnation) }

@@ -165,7 +165,7 @@ var Bugs = []Bug{
 		About: "a call with a session waits for a proof of its own",
 		Edits: []Edit{
 			{"internal/gate/check.go", "a.ahead() && g.mayWaitForVersion(c, a)", "(a.ahead() || a.HasSession) && g.mayWaitForVersion(c, a)"},
-			{"internal/gate/check.go", "Wait(c *Call, a *Answer) {\n\tif a.ahead() {", `Wait(c *Call, a *Answer) {
+			{"internal/gate/check.go", "await(c *Call, a *Answer) {\n\tif a.ahead() {", `await(c *Call, a *Answer) {
 	for asked := g.clock.Now().Mono; g.Ready() && g.mirror.view.Load().until < asked+1900*time.Millisecond; {
 		time.Sleep(time.Millisecond)
 	}

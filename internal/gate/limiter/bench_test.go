@@ -1,6 +1,7 @@
 package limiter
 
 import (
+	"context"
 	"log/slog"
 	"testing"
 	"testing/synctest"
@@ -13,6 +14,7 @@ import (
 	"github.com/tollgate/tollgate/internal/quota/holder"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/sys/clock"
+	"github.com/tollgate/tollgate/internal/wire/link"
 	"github.com/tollgate/tollgate/internal/wire/pki"
 )
 
@@ -48,6 +50,9 @@ func (g *fakeGate) Ranked() []string         { return g.keepers }
 func (g *fakeGate) Chosen() string           { return "" }
 func (g *fakeGate) Proving(string) bool      { return false }
 
+func (g *fakeGate) ServeCharges(context.Context, *link.Conn) {}
+func (g *fakeGate) Reaches(uint64) bool                      { return true }
+
 func newBench(t testing.TB, cfg config.Gate) bench {
 	cfg.Name = "home/gate"
 	cfg = cfg.WithDefaults()
@@ -57,7 +62,7 @@ func newBench(t testing.TB, cfg config.Gate) bench {
 	b.creds, err = ca.Issue(pki.Identity{Name: cfg.Name, Role: pki.Gate})
 	b.must(err)
 	b.quota = New(cfg, Host{
-		Start: 1001, Clock: clock.NewWary(cfg.ClockTolerance), Credentials: b.creds, Log: slog.New(slog.DiscardHandler), Mirror: b.gate, Keepers: b.gate,
+		Start: 1001, Clock: clock.NewWary(cfg.ClockTolerance), Credentials: b.creds, Log: slog.New(slog.DiscardHandler), Mirror: b.gate, Keepers: b.gate, Charges: b.gate,
 	})
 	return b
 }

@@ -1,6 +1,11 @@
 package limiter
 
-import "time"
+import (
+	"context"
+	"time"
+
+	"github.com/tollgate/tollgate/internal/wire/link"
+)
 
 // A Mirror is the gate's copy of the policy, as far as quota needs it.
 type Mirror interface {
@@ -22,6 +27,14 @@ type Keepers interface {
 	Chosen() string
 	// Proving reports whether a keeper's proofs are fresh.
 	Proving(name string) bool
+}
+
+// Charges is the gate's part in charging calls at their owners.
+type Charges interface {
+	// ServeCharges answers a lane on which another gate sends charges.
+	ServeCharges(context.Context, *link.Conn)
+	// Reaches reports whether this gate has a lane on which to send charges to another.
+	Reaches(incarnation uint64) bool
 }
 
 // askMirrorEvery is how often a gate that has started looks whether it can take up what its last stop left.

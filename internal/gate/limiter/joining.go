@@ -71,7 +71,10 @@ func (q *Limiter) hello() *nodev1.Hello {
 
 // hasUnits reports whether a gate that has just started can pay for calls: with units that it is dealt, or else with its neighbours'.
 func (q *Limiter) hasUnits(dealt bool, now clock.Instant) bool {
-	return (dealt || q.holder.CanBorrow(now) && q.neighbours.greetedByAll()) && q.holder.Linked(q.neighbours.linked) && q.attached()
+	linked := func(incarnation uint64) bool {
+		return q.neighbours.linked(incarnation) && (q.charges.Reaches(incarnation) || q.table.Deal().InFormat8())
+	}
+	return (dealt || q.holder.CanBorrow(now) && q.neighbours.greetedByAll()) && q.holder.Linked(linked) && q.attached()
 }
 
 // busyFor is how long quota's loop may be held up, before the gate lets itself be dropped from the roster.

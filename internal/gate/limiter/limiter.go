@@ -60,14 +60,15 @@ const (
 
 // A Limiter keeps one gate supplied with units.
 type Limiter struct {
-	mirror Mirror
-	choice Keepers
-	clock  *clock.Clock
-	creds  *pki.Credentials
-	cfg    config.Gate
-	log    *slog.Logger
-	table  *grant.Table
-	woken  chan struct{} // the loop has something to do
+	mirror  Mirror
+	choice  Keepers
+	charges Charges
+	clock   *clock.Clock
+	creds   *pki.Credentials
+	cfg     config.Gate
+	log     *slog.Logger
+	table   *grant.Table
+	woken   chan struct{} // the loop has something to do
 
 	long        *brokerlink.Driver // long.go; its lock may be taken while mu is held, and never the other way round
 	homeBroker  homeBroker         // homebroker.go
@@ -114,13 +115,14 @@ type Host struct {
 	Log         *slog.Logger
 	Mirror      Mirror
 	Keepers     Keepers
+	Charges     Charges
 }
 
 // New prepares a limiter, and begins to read what the gate's last stop left on its disk.
 func New(cfg config.Gate, host Host) *Limiter {
 	table := grant.New(ledger.IncarnationOf(host.Start), cfg.ClockTolerance)
 	q := &Limiter{
-		mirror: host.Mirror, choice: host.Keepers, clock: host.Clock, creds: host.Credentials,
+		mirror: host.Mirror, choice: host.Keepers, charges: host.Charges, clock: host.Clock, creds: host.Credentials,
 		cfg: cfg, log: host.Log, table: table, woken: make(chan struct{}, 1), holder: holder.New(custody.New(table), &tuning.Default),
 		keepers: map[string]*outbox.Outbox{}, neighbours: newNeighbours(pki.Region(cfg.Name)),
 		ledgerQueue: ledgerQueue{places: make(chan struct{}, maxQueuedSteps)},

@@ -180,6 +180,7 @@ func (q *Limiter) listen(ctx context.Context, running *sync.WaitGroup) {
 	server.Handle(link.Neighbour, pki.Gate, func(ctx context.Context, conn *link.Conn) { q.serveNeighbour(ctx, conn, 0) })
 	server.Handle(link.NeighbourMarks, pki.Gate, q.long.Serve)
 	server.Handle(link.NeighbourLoans, pki.Gate, q.lend)
+	server.Handle(link.NeighbourCharges, pki.Gate, q.charges.ServeCharges)
 	running.Go(func() { server.Serve(ctx, listener) })
 }
 

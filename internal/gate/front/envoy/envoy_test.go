@@ -80,4 +80,6 @@ func FuzzCheck(f *testing.F) {
 type lastAnswer []byte
 
 func (l *lastAnswer) Answer(_ int, answer []byte) { *l = slices.Clone(answer) }
-func (l *lastAnswer) Hold(int, int) func([]byte)  { panic("a gate with no lease holds no call") }
+func (l *lastAnswer) Hold(int, int) (int, bool)   { panic("a gate with no lease holds no call") }
+func (l *lastAnswer) AnswerHeld(int, []byte)      {}
+func (l *lastAnswer) Flush()                      {}

@@ -2,11 +2,12 @@
 // calls that may be answered in any order: Envoy's and HAProxy's.
 //
 // The connection's reader decides them in batches, so that their cache misses overlap, and sheds those that have waited
-// too long. Only a call that must wait gets a goroutine, so it holds up no other.
+// too long. A call that must wait holds up no other.
 package gather
 
 import (
 	"bytes"
+	"runtime"
 	"sync"
 	"time"
 
@@ -33,9 +34,11 @@ type Codec interface {
 type Line[Ticket any] interface {
 	// Answer is lent an answer, on the reader.
 	Answer(t Ticket, answer []byte)
-	// Hold asks for room to keep a call of some bytes while it waits, and returns nil if there is none.
-	// The function is then lent the answer, on another goroutine.
-	Hold(t Ticket, bytes int) func(answer []byte)
+	// Hold asks for room to keep a call of some bytes while it waits. It returns the ticket for AnswerHeld.
+	Hold(t Ticket, bytes int) (held Ticket, ok bool)
+	// AnswerHeld is lent such a call's answer, on another goroutine. The answer leaves with the next Flush.
+	AnswerHeld(held Ticket, answer []byte)
+	Flush()
 }
 
 // A Port is what the connections of one listener share.
@@ -43,13 +46,15 @@ type Port struct {
 	gate    *gate.Gate
 	places  *gate.Places
 	tenants *overload.Tenants
-	desks   sync.Pool
+
+	desks, parties, exchanges sync.Pool
 }
 
 // NewPort returns a port at which so many calls may wait.
 func NewPort(g *gate.Gate, places int, newCodec func() Codec) *Port {
 	p := &Port{gate: g, places: gate.NewPlaces(places), tenants: overload.NewTenants()}
 	p.desks.New = func() any { return &desk{codec: newCodec()} }
+	p.exchanges.New = func() any { return new(exchange) }
 	return p
 }
 
@@ -68,6 +73,7 @@ type exchange struct {
 	gate.Check
 	request    request.Request
 	msg, notes []byte
+	kept       []byte // behind msg, if the call has had to wait
 	credential []byte // set only under pressure
 }
 
@@ -80,8 +86,9 @@ type Reader[Ticket any] struct {
 	// From Begin to End.
 	desk    *desk
 	pressed bool
-	spare   bool     // the next call is the run's first
-	tickets []Ticket // of the batch
+	spare   bool           // the next call is the run's first
+	tickets []Ticket       // of the batch
+	party   *party[Ticket] // nil until a call waits for a neighbour
 }
 
 // NewReader returns the reader of a line.
@@ -100,7 +107,7 @@ func (r *Reader[Ticket]) Begin(waited time.Duration) {
 func (r *Reader[Ticket]) Add(t Ticket, msg []byte) {
 	d := r.desk
 	if d.exchanges[len(r.tickets)] == nil {
-		d.exchanges[len(r.tickets)] = new(exchange)
+		d.exchanges[len(r.tickets)] = r.port.exchanges.Get().(*exchange)
 	}
 	x := d.exchanges[len(r.tickets)]
 	if r.pressed {
@@ -126,6 +133,10 @@ func (r *Reader[Ticket]) Add(t Ticket, msg []byte) {
 func (r *Reader[Ticket]) End() {
 	if len(r.tickets) > 0 {
 		r.decide()
+	}
+	if p := r.party; p != nil {
+		r.party = nil
+		r.port.gate.Borrow(&p.needs, p.answered)
 	}
 	r.port.desks.Put(r.desk)
 	r.desk = nil
@@ -155,10 +166,9 @@ func (r *Reader[Ticket]) decide() {
 			r.shedder.Learn(x.credential, &x.Answer.Verdict)
 		}
 		if !x.Done {
-			if answer := r.line.Hold(t, len(x.msg)); answer != nil {
-				r.read(x, bytes.Clone(x.msg)) // once more, from memory that outlasts the read
+			if held, ok := r.line.Hold(t, len(x.msg)); ok {
 				d.exchanges[i] = nil
-				go r.port.wait(x, answer)
+				r.handOff(held, x)
 				continue
 			}
 			g.Forgo(&x.Answer)
@@ -168,9 +178,27 @@ func (r *Reader[Ticket]) decide() {
 	r.tickets, d.batch.Checks = r.tickets[:0], d.batch.Checks[:0]
 }
 
-func (p *Port) wait(x *exchange, answer func([]byte)) {
-	p.gate.Wait(&x.Call, &x.Answer)
-	d := p.desks.Get().(*desk)
-	defer p.desks.Put(d)
-	answer(d.codec.Encode(&x.Answer, x.notes))
+// handOff lets a call that is held wait elsewhere.
+func (r *Reader[Ticket]) handOff(held Ticket, x *exchange) {
+	x.kept = append(x.kept[:0], x.msg...)
+	r.read(x, x.kept) // once more, from memory that outlasts the read
+	if x.Answer.Borrows() {
+		r.borrow(held, x)
+	} else {
+		go r.wait(held, x)
+	}
+}
+
+func (r *Reader[Ticket]) wait(held Ticket, x *exchange) {
+	r.port.gate.Wait(&x.Call, &x.Answer)
+	d := r.port.desks.Get().(*desk)
+	r.answerHeld(held, x, d)
+	r.port.desks.Put(d)
+	runtime.Gosched() // so that others may add to the write
+	r.line.Flush()
+}
+
+func (r *Reader[Ticket]) answerHeld(held Ticket, x *exchange, d *desk) {
+	r.line.AnswerHeld(held, d.codec.Encode(&x.Answer, x.notes))
+	r.port.exchanges.Put(x)
 }

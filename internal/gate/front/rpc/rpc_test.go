@@ -46,8 +46,12 @@ type echoes struct {
 func (e *echoes) Begin(time.Duration) { e.due = nil }
 func (e *echoes) Add(t Ticket, request []byte) {
 	if bytes.HasPrefix(request, []byte("wait")) {
-		if answer := e.Hold(t, len(request)); answer != nil {
-			go answer(bytes.Clone(request))
+		if held, ok := e.Hold(t, len(request)); ok {
+			request = bytes.Clone(request)
+			go func() {
+				e.AnswerHeld(held, request)
+				e.Flush()
+			}()
 			return
 		}
 	}

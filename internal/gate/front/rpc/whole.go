@@ -53,21 +53,24 @@ func (l Line) Answer(t Ticket, response []byte) {
 	}
 }
 
-// Hold accounts for a call that keeps some bytes while it waits, and returns what answers it. It returns nil if there is no room.
-func (l Line) Hold(t Ticket, bytes int) func(response []byte) {
+// Hold accounts for a call that keeps some bytes while it waits, and returns its ticket for AnswerHeld. It fails if there is no room.
+func (l Line) Hold(t Ticket, bytes int) (held Ticket, ok bool) {
 	call := l.callOf(t)
 	if call.Hold(bytes) != nil {
 		if t.call == nil {
 			call.abandon() // and the peer hears nothing, until the ticket is answered
 			call.End(errGone)
 		}
-		return nil
+		return Ticket{}, false
 	}
-	return func(response []byte) {
-		call.Answer(response)
-		call.FlushSoon()
-	}
+	return Ticket{call: call}, true
 }
+
+// AnswerHeld ends a call that is held, from any goroutine. The answer leaves with the next Flush.
+func (l Line) AnswerHeld(held Ticket, response []byte) { held.call.Answer(response) }
+
+// Flush is Call.Flush.
+func (l Line) Flush() { l.conn.flush() }
 
 func (l Line) callOf(t Ticket) *Call {
 	if t.call != nil {

@@ -53,6 +53,10 @@ type conn struct {
 
 	held    atomic.Int32 // calls that wait, until their answers are written
 	writing sync.Mutex
+
+	queueing    sync.Mutex // guards the next two
+	late        []byte     // answers to calls that were held, which have yet to be written
+	lateAnswers int32
 }
 
 func (c *conn) serve() {
@@ -185,11 +189,26 @@ func (c *conn) setDeadlines() {
 func (c *conn) Answer(id spop.ID, actions []byte) { c.out = c.appendAck(c.out, id, actions) }
 
 // Hold always has room, since the port's places bound the calls that wait.
-func (c *conn) Hold(id spop.ID, _ int) func([]byte) {
+func (c *conn) Hold(id spop.ID, _ int) (spop.ID, bool) {
 	c.held.Add(1)
-	return func(actions []byte) {
-		c.write(c.appendAck(nil, id, actions))
-		c.held.Add(-1)
+	return id, true
+}
+
+// AnswerHeld queues an answer until Flush.
+func (c *conn) AnswerHeld(id spop.ID, actions []byte) {
+	c.queueing.Lock()
+	defer c.queueing.Unlock()
+	c.late, c.lateAnswers = c.appendAck(c.late, id, actions), c.lateAnswers+1
+}
+
+// Flush writes the answers to calls that were held.
+func (c *conn) Flush() {
+	c.queueing.Lock()
+	defer c.queueing.Unlock()
+	if c.lateAnswers > 0 {
+		c.write(c.late)
+		c.held.Add(-c.lateAnswers)
+		c.late, c.lateAnswers = c.late[:0], 0
 	}
 }
 

@@ -1,0 +1,139 @@
+package gate
+
+import (
+	"context"
+	"strconv"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tollgate/tollgate/internal/gate/courier"
+	"github.com/tollgate/tollgate/internal/hop"
+	"github.com/tollgate/tollgate/internal/policy"
+	"github.com/tollgate/tollgate/internal/quota/grant"
+	"github.com/tollgate/tollgate/internal/sys/clock"
+	"github.com/tollgate/tollgate/internal/wire/link"
+)
+
+// This file charges the calls that other gates have decided. Each becomes an Answer with only its limits filled in,
+// and so is charged, waits and is held by the same code as the gate's own calls. The sender counts it for usage.
+
+// A guest is another gate's call.
+type guest struct {
+	Answer
+	charge hop.Charge // without its items
+}
+
+var spareGuests = sync.Pool{New: func() any { return new(guest) }}
+
+func (a *Answer) isGuest() bool { return a.visit != nil }
+
+// take puts a charge into the gate's terms.
+func (v *guest) take(g *Gate, c *hop.Charge, now clock.Instant) {
+	if v.gate != g {
+		v.gate, v.visit = g, &v.charge
+	}
+	v.charge.ID, v.charge.Epoch, v.charge.Edited = c.ID, c.Epoch, c.Edited
+	v.Version, v.Needs, v.arrived, v.lacked, v.Limits = c.Version, c.Edited, now.Mono-c.Waited, 0, v.Limits[:0]
+	for i := range c.Items {
+		item := &c.Items[i]
+		v.Limits = append(v.Limits, policy.Limit{Account: item.Account, Slot: item.Slot, Shadow: item.Shadow, WaitMs: item.WaitMs})
+	}
+	v.items = v.items[:0]
+	for i := range c.Items {
+		v.items = append(v.items, c.Items[i].Item)
+	}
+}
+
+// admit is judge, for a guest. It lets one be charged while this gate has a lease, and every edit of its limits that the sender had.
+func (g *Gate) admit(a *Answer, view *view, now clock.Instant) {
+	switch a.At, a.RetryAfter = now, 0; {
+	case !a.visit.Admissible(g.quota.Table(), view.until, now.Mono) || g.guests.closed.Load():
+		a.Reason = policy.Stale
+	case view.policy.Version() < a.visit.Edited:
+		a.Reason = policy.VersionAhead
+	default:
+		a.Reason = policy.Allowed
+	}
+}
+
+func (v *guest) answer(d *courier.Desk) {
+	result := hop.Billed
+	if reachedTable := v.Reason == policy.Allowed || v.bill.Outcome != grant.Paid; !reachedTable {
+		result = hop.Declined
+	}
+	d.Answer(v.charge.ID, result, &v.bill)
+}
+
+// guests lets a gate that stops make sure that no guest spends what it hands over.
+type guests struct {
+	call Call // what every guest that waits is taken to have asked for
+
+	closed  atomic.Bool
+	door    sync.RWMutex   // read-locked while charges are answered, and so while waiting is added to
+	waiting sync.WaitGroup // the guests that wait, until their last charge
+}
+
+// close returns once no guest can be charged any more.
+func (gs *guests) close() {
+	gs.door.Lock()
+	gs.closed.Store(true)
+	gs.door.Unlock()
+	gs.waiting.Wait()
+}
+
+// serveCharges answers another gate's charges.
+func (g *Gate) serveCharges(_ context.Context, conn *link.Conn) {
+	var accounts []uint32
+	g.courier.Serve(conn, func(d *courier.Desk, charges []hop.Charge) {
+		accounts = accounts[:0]
+		for i := range charges {
+			for j := range charges[i].Items {
+				accounts = append(accounts, charges[i].Items[j].Account)
+			}
+		}
+		g.guests.door.RLock()
+		defer g.guests.door.RUnlock()
+		view, now, v := g.mirror.view.Load(), g.clock.Now(), spareGuests.Get().(*guest)
+		g.quota.Table().Prefetch(accounts, now)
+		for i := range charges {
+			v.take(g, &charges[i], now)
+			if g.admit(&v.Answer, view, now); g.receive(v, d) {
+				v = spareGuests.Get().(*guest)
+			}
+		}
+		spareGuests.Put(v)
+	})
+}
+
+// receive charges a guest and gives it a receipt. It reports whether the guest stays, to wait for another.
+func (g *Gate) receive(v *guest, d *courier.Desk) (stays bool) {
+	a, c := &v.Answer, &g.guests.call
+	if g.charge(a, true); a.ahead() || a.lacksUnits() || a.held() {
+		if stays = g.takeGuestsPlace(a); !stays {
+			g.chargeAtOnce(a)
+		}
+	}
+	if !stays {
+		v.answer(d)
+		return false
+	}
+	d.Answer(v.charge.ID, hop.Later, nil)
+	g.guests.waiting.Add(1)
+	go func() {
+		g.await(c, a)
+		g.leavePlace(a)
+		g.guests.waiting.Done()
+		v.answer(d)
+		spareGuests.Put(v)
+		d.Flush()
+	}()
+	return true
+}
+
+// takeGuestsPlace is takePlace for a guest, whose first account stands for its tenant.
+func (g *Gate) takeGuestsPlace(a *Answer) (ok bool) {
+	if a.place, ok = g.guests.call.Places.take(strconv.Itoa(int(a.Limits[0].Account))); ok {
+		g.waiting.Add(1)
+	}
+	return ok
+}
