@@ -56,6 +56,7 @@ compare: build
 plant: build
 	@bin/tollgate-lab plant
 	go test ./internal/quota/broker -run TestEveryRuleIsNeeded -rules -timeout 60m
+	go test ./lab/sim -run TestEveryRuleOfTheHopIsNeeded -rules
 
 # Every scenario of faults but the half-hour mix, one at a time: about 20 minutes. WAN=harsh for the other network.
 WAN ?= normal

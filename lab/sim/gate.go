@@ -18,6 +18,10 @@ type gate struct {
 	quota         *node
 	handOvers     []*nodev1.MarkRequest // on its disk
 	unlinkedUntil time.Duration         // it has no link to its neighbours until then
+
+	front        bool          // it is in no roster, and only sends charges
+	stalledUntil time.Duration // the charges and receipts that it sends arrive no sooner
+	deafUntil    time.Duration // it asks for no proof and takes no update until then
 }
 
 func (g *gate) start() {
@@ -35,6 +39,9 @@ func (g *gate) start() {
 
 // ask has the proof and the feed come back by different lanes, so either may be first.
 func (g *gate) ask(k *keeper) {
+	if g.w.now < g.deafUntil {
+		return
+	}
 	net, asked, life := &g.w.net, g.mono(), g.life
 	answer := func(version uint64) {
 		horizon, epoch := k.horizon()

@@ -17,6 +17,7 @@ type node struct {
 	process *process
 	gate    *gate   // nil in a keeper
 	keeper  *keeper // nil in a gate
+	lanes   []*chargeLane
 }
 
 // run has the node work on long windows for as long as it lives.

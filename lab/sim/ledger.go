@@ -120,7 +120,7 @@ func (k *keeper) applyEntry(e replica.Entry, history uint64) {
 	k.w.published(k, e.Index, u)
 }
 
-// applyEdit never retires the account of a deleted limit, so a limit that returns finds what it had spent.
+// applyEdit retires the account of a deleted limit only for passAnIDOn, so a limit that returns finds what it had spent.
 func (k *keeper) applyEdit(index uint64, c *tollgatev1.Change) {
 	l := k.quota.ledger
 	id, put := k.w.edited(index, c, l.NextID()), c.GetPutLimit()
@@ -131,7 +131,7 @@ func (k *keeper) applyEdit(index uint64, c *tollgatev1.Change) {
 		return
 	}
 	terms := account.Terms{Tenant: put.Tenant, Period: account.Period(put.WindowSeconds), Limit: int64(put.Limit), Cost: int64(put.Cost)}
-	if l.Account(id) == nil {
+	if a := l.Account(id); a == nil || a.Shard != account.ShardOf(put.Tenant) {
 		l.Create(id, terms)
 	} else {
 		l.Edit(id, terms)

@@ -43,6 +43,7 @@ var Plots = []Plot{
 	{"slow-everywhere", []string{"every link is slow"}, (*world).playSlowEverywhere},
 	{"boots", []string{"power cut", "reboot", "full window"}, (*world).playBoots},
 	{"retries", []string{"a caller gives up", "a proposal is overtaken"}, (*world).playRetries},
+	{"hop", []string{"a receipt allows a call", "a charge waits", "a charge is declined", "a charge is lost", "an ID is used again"}, (*world).playHop},
 }
 
 func (w *world) playStorm() { w.rage(stormTime) }

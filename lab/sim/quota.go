@@ -24,7 +24,7 @@ const (
 )
 
 // accounts are the limits that operators edit. The second tenant pays two at once, the third calls only in
-// playHeirs and playLongWindow, and the fourth only in playRestarts.
+// playHeirs and playLongWindow, the fourth only in playRestarts, and the last two only in playHop.
 var accounts = [...]struct {
 	tenant  int
 	seconds uint32
@@ -35,6 +35,8 @@ var accounts = [...]struct {
 	{1, 30, []uint64{100, 1000, 1500, 5000}},
 	{2, 3600, []uint64{100, 700, 1500}},
 	{3, 1800, []uint64{100, 700, 1500}},
+	retiring:   {4, 1, nil},
+	inheriting: {5, 1, nil},
 }
 
 const stormAccounts = 3

@@ -46,6 +46,7 @@ type world struct {
 	calm     bool
 	calmAt   time.Duration
 
+	hops      bool          // gates send their charges to owners
 	boots     bool          // a power cut boots the machines, though the plot has limits
 	powerLost time.Duration // when one last did
 }

@@ -21,7 +21,25 @@ const (
 func (g *gate) startQuota() {
 	q := &node{process: &g.process, gate: g}
 	g.quota = q
-	q.run(quotasim.NewGate(q, g.name, g.w.rand.Uint64()|1, &tuning.Default, g.handOvers))
+	q.Process = quotasim.NewGate(q, g.name, g.w.rand.Uint64()|1, &tuning.Default, g.handOvers)
+	if !g.front {
+		g.holdUnits()
+	}
+	if g.w.hops {
+		g.every(callEvery, callEvery, g.expireCharges)
+	}
+	g.every(0, 2*callEvery, func() {
+		for _, tenant := range g.w.quota.calling {
+			if g.w.chance(g.w.quota.busy[g.region]) {
+				g.call(tenant, true)
+			}
+		}
+	})
+}
+
+func (g *gate) holdUnits() {
+	q := g.quota
+	q.run(q.Process)
 	g.every(broker.Heartbeat, broker.Heartbeat, func() { q.SetKeeperAtHome(g.relayKeeper().region == g.region) })
 	g.every(helloEvery, helloEvery, g.greet)
 	g.every(tuning.TickEvery, 3*tuning.TickEvery, func() {
@@ -29,13 +47,6 @@ func (g *gate) startQuota() {
 		q.WorkHolder()
 		q.SendFrames()
 		g.checkHolder()
-	})
-	g.every(0, 2*callEvery, func() {
-		for _, tenant := range g.w.quota.calling {
-			if g.w.chance(g.w.quota.busy[g.region]) {
-				g.call(tenant, true)
-			}
-		}
 	})
 }
 
@@ -50,7 +61,7 @@ func (g *gate) checkHolder() {
 // follow applies what a keeper had when it sent its feed: the updates that the gate lacks, or else a snapshot.
 func (g *gate) follow(s state, tailFrom uint64) {
 	index := s.at.GetIndex()
-	if index <= g.version {
+	if index <= g.version || g.w.now < g.deafUntil {
 		return
 	}
 	if g.version == 0 || g.version < tailFrom {
@@ -105,6 +116,9 @@ func (g *gate) call(tenant int, mayWait bool) {
 	if q.Leaving || g.mono() >= g.lease.Until() || len(limits) == 0 {
 		return
 	}
+	if sent := g.w.hops && mayWait && g.sendCharge(tenant, limits); sent || g.front {
+		return
+	}
 	var ids []uint32
 	for _, l := range limits {
 		ids = append(ids, g.w.quota.ids[l.account])
@@ -116,23 +130,35 @@ func (g *gate) call(tenant int, mayWait bool) {
 			g.w.fail("%s: %v", g.name, err)
 		}
 	}
-	switch bill.Outcome {
-	case grant.Paid:
+	switch {
+	case bill.Outcome == grant.Paid:
 		g.w.allowed(g, limits, bill.Lines)
+	case g.askForUnits(&bill):
+		g.after(retryAfter, func() { g.call(tenant, false) })
+	default:
+		g.w.tally["refusal"]++
+	}
+}
+
+// retryAfter is how long a call waits for the units that it has asked for.
+const retryAfter = 15 * time.Millisecond
+
+// askForUnits asks for what a bill lacks, and reports whether its call should be charged again.
+func (g *gate) askForUnits(bill *grant.Bill) bool {
+	switch q := g.quota; bill.Outcome {
 	case grant.Borrow:
 		q.Borrow(bill.Needs[:1], func() {})
-		g.after(15*time.Millisecond, func() { g.call(tenant, false) })
 	case grant.Wait:
-		q.Await(&bill)
+		q.Await(bill)
 		if bill.LackingWindow.Long() {
 			q.SendMarks()
 		} else {
 			q.SendUrgentFrames()
 		}
-		g.after(15*time.Millisecond, func() { g.call(tenant, false) })
 	default:
-		g.w.tally["refusal"]++
+		return false
 	}
+	return true
 }
 
 // stop shuts the gate down as Gate.HandOver does, and starts it again after a while.
