@@ -504,6 +504,10 @@ components:
       type: object
     GateStatus:
       properties:
+        front:
+          description: 'It is a front: it holds no quota, and has other gates charge
+            its calls.'
+          type: boolean
         heardMs:
           description: How long ago it was heard.
           format: int64

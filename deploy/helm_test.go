@@ -57,6 +57,7 @@ gate:
   service: {annotations: {g: h}}
   config: {proxy: {listen: ":8080", upstream: "http://api:3000"}}
   proxyService: {type: LoadBalancer, port: 443, externalTrafficPolicy: Local}
+front: {enabled: true}
 serviceAccount: {create: true}
 networkPolicy: {clients: [], callers: [], operators: [], otherRegions: []}
 `

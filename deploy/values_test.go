@@ -43,11 +43,13 @@ gate:
   service: {type: LoadBalancer}
   proxyService: {type: LoadBalancer}
 keepers: [{name: us-east/keeper-0, address: "b:7400"}, {name: us-west/keeper-0, address: "a:7400"}]
+front: {enabled: true, autoscaling: {enabled: true}}
 serviceAccount: {create: true}
 podMonitor: {enabled: true, gateTLSConfig: {serverName: gates}}
 `
 	special := map[string]string{
 		"global": "", "gate.replicas": "", // Helm's own, and one that gives way to autoscaling
+		"front.replicas": "", "front.enabled": "", // likewise, and one that autoscaling needs
 		"region":                                `"us-west"`,
 		"keepers":                               `[{"name": "us-east/keeper-0"}]`,
 		"gate.config":                           `{"tell_key": true, "proxy": {"listen": ":8080", "upstream": "http://api"}}`,
@@ -107,6 +109,7 @@ func checkIdleValuesAreRefused(t *testing.T, chart string) {
 		"gate: {proxyService: {type: LoadBalancer}}":                                     "needs gate.config.proxy",
 		"gate: {podLabels: {app.kubernetes.io/name: mine}}":                              "the chart sets",
 		"gate: {storage: {enabled: false, className: fast}}":                             "needs gate.storage.enabled",
+		"front: {autoscaling: {enabled: true}}":                                          "needs front.enabled",
 		"serviceAccount: {annotations: {a: b}}":                                          "needs serviceAccount.create",
 		"{podMonitor: {enabled: true}, gate: {publicTLSSecret: public}}":                 "gateTLSConfig",
 	} {

@@ -24,7 +24,8 @@ cluster.json to point the lab at it. Nothing is started: copy the folder to the
 machines, and run the commands that are printed.
 
 A SITE gives the hosts of one region: HOST for a keeper and a gate on one machine,
-or KEEPER,KEEPER+GATE,GATE with a host for each node. Checks and the admin API are
+or KEEPER,KEEPER+GATE,GATE with a host for each node, and then +FRONT,FRONT
+if it has gates that hold no quota. Checks and the admin API are
 served without TLS, so use a private network.`,
 		Example: `  tollgate-lab configure --dir far 10.0.1.1 10.0.2.1 10.0.3.1 10.0.4.1 10.0.5.1
   tollgate-lab configure --dir far a1+a2,a3 b1+b2,b3 c1+c2 d1+d2 e1+e2`,
@@ -46,7 +47,7 @@ served without TLS, so use a private network.`,
 					fmt.Fprintf(cmd.OutOrStdout(), "%s\ttollgate keeper --config %s\n", sites[i].Keepers[j], k.Config)
 				}
 				for j, g := range r.Gates {
-					fmt.Fprintf(cmd.OutOrStdout(), "%s\ttollgate gate --config %s\n", sites[i].Gates[j], g.Config)
+					fmt.Fprintf(cmd.OutOrStdout(), "%s\ttollgate gate --config %s\n", slices.Concat(sites[i].Gates, sites[i].Fronts)[j], g.Config)
 				}
 			}
 			return nil
@@ -65,8 +66,12 @@ func parseSites(args []string) (sites []cluster.Site, err error) {
 		if !apart {
 			gates = keepers
 		}
+		gates, fronts, hasFronts := strings.Cut(gates, "+")
 		site := cluster.Site{Keepers: strings.Split(keepers, ","), Gates: strings.Split(gates, ",")}
-		if slices.Contains(site.Keepers, "") || slices.Contains(site.Gates, "") {
+		if hasFronts {
+			site.Fronts = strings.Split(fronts, ",")
+		}
+		if slices.Contains(slices.Concat(site.Keepers, site.Gates, site.Fronts), "") {
 			return nil, fmt.Errorf("%q lacks a host: write HOST, or KEEPER,KEEPER+GATE,GATE", arg)
 		}
 		sites = append(sites, site)

@@ -66,6 +66,7 @@ once every gate is ready, says where the nodes are.`,
 	flags.StringVar(&opts.Next, "next", "", "with --upgrades and an earlier release as --binary, this release's `program` to upgrade to, in place of an invented one")
 	flags.BoolVar(&opts.Clocks, "clocks", false, "allow the fault skew; builds a copy of tollgate for that, and so needs Go and the source")
 	flags.IntVar(&opts.Gates, "gates", 1, "gates in each region")
+	flags.IntVar(&opts.Fronts, "fronts", 0, "fronts in each region, beside its gates")
 	flags.IntVar(&opts.Keepers, "keepers", 1, "keepers in each region; all but the first stand by")
 	flags.StringVar((*string)(&opts.WAN), "wan", string(wan.Normal), "normal (round trips of 60 to 150 ms) or harsh (twice that)")
 	return cmd

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -15,7 +16,7 @@ import (
 )
 
 func (c *cli) initialize() *cobra.Command {
-	var keepers, gates []string
+	var keepers, gates, fronts []string
 	var data string
 	cmd := &cobra.Command{
 		Use:   "init DIR",
@@ -28,7 +29,8 @@ reach it: on port 7400 for nodes, and 7401 for the admin API. Gates listen on lo
 on their machine. Each prefers its own region's keepers; put the rest nearest first in its config.
 
 --gate 'REGION/*' writes one folder, REGION/gates, for any number of gates. Each takes the name of
-its machine, or the one in TOLLGATE_GATE_NAME.
+its machine, or the one in TOLLGATE_GATE_NAME. --front 'REGION/*' does the same in REGION/fronts,
+for gates that hold no quota, which an autoscaler can add and kill freely.
 
 To add nodes later, run it again with every keeper and the new gates. What exists is kept.`,
 		Example: `  tollgate init cluster \
@@ -37,7 +39,7 @@ To add nodes later, run it again with every keeper and the new gates. What exist
     --keeper eu-west/keeper-0=10.3.0.10 --gate eu-west/gate-0`,
 		Args: exactly(1),
 		RunE: func(_ *cobra.Command, args []string) error {
-			plan, err := planDeployment(keepers, gates)
+			plan, err := planDeployment(keepers, gates, fronts)
 			if err != nil {
 				return err
 			}
@@ -61,12 +63,13 @@ Then, from here:
 	cmd.Flags().StringVar(&data, "data", "", "the `folder` of each keeper's log and state, on its machine (default: data, beside its config)")
 	cmd.Flags().StringArrayVar(&keepers, "keeper", nil, "a keeper, as `REGION/NAME=HOST`, or HOST:PORT to use PORT and the one after; may be repeated")
 	cmd.Flags().StringArrayVar(&gates, "gate", nil, "a gate, as `REGION/NAME`, or NAME=PORT to use PORT and the one after for 7480 and 7481; may be repeated")
+	cmd.Flags().StringArrayVar(&fronts, "front", nil, "a gate that holds no quota, as `REGION/NAME` or as for --gate; may be repeated")
 	return cmd
 }
 
 var hostName = regexp.MustCompile(`^[\w.-]+$`)
 
-func planDeployment(keepers, gates []string) (plan setup.Plan, err error) {
+func planDeployment(keepers, gates, fronts []string) (plan setup.Plan, err error) {
 	if len(keepers) == 0 {
 		return plan, errors.New("name at least one --keeper; see `tollgate init --help`")
 	}
@@ -83,13 +86,13 @@ func planDeployment(keepers, gates []string) (plan setup.Plan, err error) {
 		}
 		plan.Keepers = append(plan.Keepers, setup.Keeper{Name: name, Host: host, Port: listen, AdminPort: admin})
 	}
-	for _, arg := range gates {
+	for i, arg := range slices.Concat(gates, fronts) {
 		name, port, _ := strings.Cut(arg, "=")
 		http, grpc, ok := twoPorts(cmp.Or(port, "7480"))
 		if !ok {
 			return plan, fmt.Errorf("%q is not REGION/NAME or REGION/NAME=PORT", arg)
 		}
-		plan.Gates = append(plan.Gates, setup.Gate{Name: name, HTTP: "127.0.0.1:" + http, GRPC: "127.0.0.1:" + grpc, DrainDelay: setup.DrainDelay})
+		plan.Gates = append(plan.Gates, setup.Gate{Name: name, HTTP: "127.0.0.1:" + http, GRPC: "127.0.0.1:" + grpc, DrainDelay: setup.DrainDelay, Front: i >= len(gates)})
 	}
 	return plan, nil
 }

@@ -86,7 +86,7 @@ func printStatus(s *tollgatev1.StatusResponse) error {
 		if g.LeaseMs == 0 && g.HeardMs > 1000 {
 			g.LagMs, lease = -1, "silent, last heard "+millis(g.HeardMs)+" ago"
 		}
-		t.row(g.Name, cmp.Or(g.Keeper, "-"), cmp.Or(g.Release.GetName(), "-"), g.Version, millis(g.LagMs), lease)
+		t.row(g.Name+pick(g.Front, " (front)", ""), cmp.Or(g.Keeper, "-"), cmp.Or(g.Release.GetName(), "-"), g.Version, millis(g.LagMs), lease)
 	}
 	return t.Flush()
 }

@@ -26,14 +26,15 @@ type TLS struct {
 }
 
 // Load reads the credentials, and checks that they are those of the given node.
-func (t TLS) Load(name string, role pki.Role) (*pki.Credentials, error) {
+func (t TLS) Load(want pki.Identity) (*pki.Credentials, error) {
 	creds, err := pki.Load(t.CA, t.Cert, t.Key)
 	if err != nil {
 		return nil, err
 	}
-	want := pki.Identity{Name: name, Role: role}
 	named, ok := creds.As(want)
-	if !ok {
+	if has := creds.Identity(); has.Role == want.Role && has.Front != want.Front {
+		return nil, fmt.Errorf("%s belongs to %s, but this node is %s: a front needs both the setting front and a certificate from `tollgate init --front`", t.Cert, has, want)
+	} else if !ok {
 		return nil, fmt.Errorf("%s belongs to %s, but this node is %s: give each node its own certificate", t.Cert, creds.Identity(), want)
 	}
 	return named, nil

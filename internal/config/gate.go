@@ -24,6 +24,11 @@ type Gate struct {
 	// init`, the systemd unit and the Helm chart do. See journal/decisions/gate-copy.md.
 	Data string `yaml:"data,omitempty"`
 
+	// Front makes this a gate that holds no quota, and has its region's other gates charge its calls. It can then be added and killed at no cost
+	// in units. It is off because every limited call takes a hop, and the region needs other gates. Turn it on, with a certificate
+	// from `tollgate init --front`, for gates that an autoscaler runs. See journal/decisions/hop.md.
+	Front bool `yaml:"front,omitempty"`
+
 	// Where the other gates of its region reach it, to pass quota. By default it picks an address itself.
 	Listen    string `yaml:"listen,omitempty"`
 	Advertise string `yaml:"advertise,omitempty"` // if they must dial something other than Listen
@@ -195,7 +200,9 @@ func (g Gate) WithDefaults() Gate {
 }
 
 // Credentials loads the gate's credentials.
-func (g Gate) Credentials() (*pki.Credentials, error) { return g.TLS.Load(g.Name, pki.Gate) }
+func (g Gate) Credentials() (*pki.Credentials, error) {
+	return g.TLS.Load(pki.Identity{Name: g.Name, Role: pki.Gate, Front: g.Front})
+}
 
 // Save writes g to a file.
 func (g Gate) Save(path string) error { return save(path, g) }

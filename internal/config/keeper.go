@@ -67,7 +67,9 @@ func (k Keeper) WithDefaults() Keeper {
 }
 
 // Credentials loads the keeper's credentials.
-func (k Keeper) Credentials() (*pki.Credentials, error) { return k.TLS.Load(k.Name, pki.Keeper) }
+func (k Keeper) Credentials() (*pki.Credentials, error) {
+	return k.TLS.Load(pki.Identity{Name: k.Name, Role: pki.Keeper})
+}
 
 // Save writes k to a file.
 func (k Keeper) Save(path string) error { return save(path, k) }

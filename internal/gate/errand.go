@@ -62,6 +62,9 @@ func (a *Answer) endTrip() {
 
 // ownerOf returns the gate that should charge a call, or nil if this one should. only is set if no other gate may stand in.
 func (g *Gate) ownerOf(a *Answer) (to *ledger.Gate, only bool) {
+	if g.front != nil {
+		return g.ownerForFront(a), false
+	}
 	to, _ = g.quota.OwnerOf(&a.Verdict, a.At)
 	return to, false
 }

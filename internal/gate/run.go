@@ -89,7 +89,7 @@ func runOnce(ctx context.Context, cfg config.Gate, log *slog.Logger, listen func
 	closeFront()
 
 	// 3. No call can spend quota any more, so hand over what is left.
-	if !g.mirror.isDisowned() {
+	if !g.mirror.isDisowned() && !cfg.Front {
 		g.HandOver()
 	}
 	return err

@@ -37,6 +37,7 @@ func (k *keeper) serveProofs(ctx context.Context, conn *link.Conn) {
 	conn.LimitMessages(maxRequestBytes)
 	leases := k.cluster.Open(conn.Peer().Name)
 	defer leases.Close()
+	leases.SetFront(conn.Peer().Front)
 	asks := make(chan ask)
 	var reader sync.WaitGroup
 	defer reader.Wait()

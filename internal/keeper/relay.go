@@ -39,6 +39,7 @@ type relay struct {
 	peers      []*relayPeer
 	surveys    map[uint64]chan *nodev1.Survey
 	lastSurvey uint64
+	fronts     map[string]*outbox.Outbox // by name (fronts.go)
 }
 
 type relayPeer struct {
@@ -48,7 +49,9 @@ type relayPeer struct {
 	hangUp        context.CancelFunc
 }
 
-func newRelay() relay { return relay{surveys: map[uint64]chan *nodev1.Survey{}} }
+func newRelay() relay {
+	return relay{surveys: map[uint64]chan *nodev1.Survey{}, fronts: map[string]*outbox.Outbox{}}
+}
 
 // tendRelays keeps a link to every other keeper.
 func (q *quota) tendRelays(ctx context.Context, running *sync.WaitGroup, members []replica.MemberStatus) {
@@ -139,6 +142,8 @@ func (q *quota) forward(b *nodev1.QuotaBatch, from *attachedGate) {
 	for _, s := range b.Surveys {
 		var out *outbox.Outbox
 		switch {
+		case !s.Answered && from == nil && s.Front != "":
+			out = q.fronts[s.Front]
 		case !s.Answered && from == nil:
 			out = q.route(summary, s.Gate, false)
 		case !s.Answered || !isSender(s.Gate) || oversized(s):
@@ -213,16 +218,31 @@ func (q *quota) toKeeper(tests ...func(*relayPeer) bool) *outbox.Outbox {
 
 // askGates sends a survey to some gates, and returns the answers that come in time.
 func (q *quota) askGates(ctx context.Context, gates []*ledger.Gate, question *nodev1.Survey) map[uint32]*nodev1.Survey {
-	answered := make(chan *nodev1.Survey, len(gates))
+	answers := map[uint32]*nodev1.Survey{}
+	q.survey(ctx, len(gates), func(id uint64) {
+		summary := q.store.Ledger()
+		for _, g := range gates {
+			if out := q.route(summary, g.Number, true); out != nil {
+				out.Put(&nodev1.QuotaBatch{Surveys: []*nodev1.Survey{{Keeper: q.cfg.Name, Id: id, Gate: g.Number, Lines: question.Lines, Shadows: question.Shadows}}})
+			}
+		}
+	}, func(s *nodev1.Survey) int {
+		if len(s.Lines) == len(question.Lines) {
+			answers[s.Gate] = s
+		}
+		return len(answers)
+	})
+	return answers
+}
+
+// survey calls ask under the lock, and then gives answers to take, until that has as many as are wanted or the time is up.
+func (q *quota) survey(ctx context.Context, wanted int, ask func(id uint64), take func(*nodev1.Survey) (has int)) {
+	answered := make(chan *nodev1.Survey, wanted)
 	q.mu.Lock()
 	q.lastSurvey++
-	id, summary := q.lastSurvey, q.store.Ledger()
+	id := q.lastSurvey
 	q.surveys[id] = answered
-	for _, g := range gates {
-		if out := q.route(summary, g.Number, true); out != nil {
-			out.Put(&nodev1.QuotaBatch{Surveys: []*nodev1.Survey{{Keeper: q.cfg.Name, Id: id, Gate: g.Number, Lines: question.Lines, Shadows: question.Shadows}}})
-		}
-	}
+	ask(id)
 	q.mu.Unlock()
 	defer func() {
 		q.mu.Lock()
@@ -232,15 +252,11 @@ func (q *quota) askGates(ctx context.Context, gates []*ledger.Gate, question *no
 
 	ctx, cancel := clock.WithTimeoutAwake(ctx, surveyWithin)
 	defer cancel()
-	answers := map[uint32]*nodev1.Survey{}
-	for len(answers) < len(gates) && ctx.Err() == nil {
+	for has := 0; has < wanted && ctx.Err() == nil; {
 		select {
 		case s := <-answered:
-			if len(s.Lines) == len(question.Lines) {
-				answers[s.Gate] = s
-			}
+			has = take(s)
 		case <-ctx.Done():
 		}
 	}
-	return answers
 }

@@ -59,8 +59,9 @@ type Keeper struct {
 // A Gate's HTTP is a URL, and its GRPC a host:port.
 type Gate struct {
 	Node
-	HTTP string `json:"http"`
-	GRPC string `json:"grpc"`
+	HTTP  string `json:"http"`
+	GRPC  string `json:"grpc"`
+	Front bool   `json:"front,omitempty"` // it holds no quota; a region's fronts come after its other gates
 }
 
 // Open reads the description of the cluster in dir.

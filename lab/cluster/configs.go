@@ -57,10 +57,10 @@ func (c *Cluster) writeConfigs(dir string, tune Tuning, reach func(region string
 			return err
 		}
 		for _, k := range r.Keepers {
-			errs = append(errs, k.certify(ca, pki.Keeper), c.keeperConfig(k, book, tune).Save(k.Config))
+			errs = append(errs, k.certify(ca, pki.Identity{Name: k.Name, Role: pki.Keeper}), c.keeperConfig(k, book, tune).Save(k.Config))
 		}
 		for _, g := range r.Gates {
-			errs = append(errs, g.certify(ca, pki.Gate), c.gateConfig(g, book, tune).Save(g.Config))
+			errs = append(errs, g.certify(ca, pki.Identity{Name: g.Name, Role: pki.Gate, Front: g.Front}), c.gateConfig(g, book, tune).Save(g.Config))
 		}
 	}
 	return errors.Join(errs...)
@@ -99,7 +99,7 @@ func (c *Cluster) gateConfig(g Gate, book []config.Peer, tune Tuning) config.Gat
 		return cmp.Compare(distance(a), distance(b))
 	})
 	cfg := config.Gate{
-		Name: g.Name, Data: dataFolder, HTTP: strings.TrimPrefix(g.HTTP, "http://"), GRPC: g.GRPC,
+		Name: g.Name, Front: g.Front, Data: dataFolder, HTTP: strings.TrimPrefix(g.HTTP, "http://"), GRPC: g.GRPC,
 		TLS: tlsFiles, Keepers: nearestFirst, TrustFacts: true, Plaintext: true, DrainDelay: setup.DrainDelay,
 	}
 	if tune.Gate != nil {
@@ -108,8 +108,8 @@ func (c *Cluster) gateConfig(g Gate, book []config.Peer, tune Tuning) config.Gat
 	return cfg
 }
 
-func (n Node) certify(ca *pki.Authority, role pki.Role) error {
-	creds, err := ca.Issue(pki.Identity{Name: n.Name, Role: role})
+func (n Node) certify(ca *pki.Authority, id pki.Identity) error {
+	creds, err := ca.Issue(id)
 	if err != nil {
 		return err
 	}

@@ -29,10 +29,13 @@ type Options struct {
 	Dir            string // data found here is reused
 	Binary         string // by default, the tollgate beside this program
 	Keepers, Gates int    // in each region; 1 by default
-	WAN            wan.Profile
-	Tune           Tuning
-	Cores          Cores
-	Env            []string // added to each node's environment
+	Fronts         int    // in each region, beside its gates
+	// Large, unless it is zero, is how many regions have so many gates and fronts. The later ones then have one gate each.
+	Large int
+	WAN   wan.Profile
+	Tune  Tuning
+	Cores Cores
+	Env   []string // added to each node's environment
 	// Carrier, if set, is a build of lab/wan/carrier. The network between the regions then runs there, and not in this process.
 	// A test's process with the race detector stood still for over 100 ms 20 times, and its network with it, and one
 	// without never did. It is off here because it needs that build, and clustertest.Up always sets it. Set it when this
@@ -145,7 +148,7 @@ func (l *Lab) Crashes() error {
 
 func (o *Options) settle() (err error) {
 	o.Keepers, o.Gates, o.WAN = cmp.Or(o.Keepers, 1), cmp.Or(o.Gates, 1), cmp.Or(o.WAN, wan.Normal)
-	if o.Dir == "" || o.Keepers < 1 || o.Gates < 1 {
+	if o.Dir == "" || o.Keepers < 1 || o.Gates < 1 || o.Fronts < 0 {
 		return errors.New("a cluster needs a folder, and a keeper and a gate in each region")
 	}
 	if o.Dir, err = filepath.Abs(o.Dir); err != nil {
@@ -197,8 +200,12 @@ func (l *Lab) configure() error {
 		json.Unmarshal(b, &addresses) // without them, any ports will do
 	}
 	var failed error
-	site := Site{Keepers: make([]string, l.opts.Keepers), Gates: make([]string, l.opts.Gates)}
-	l.Cluster = layOut(l.opts.Dir, slices.Repeat([]Site{site}, len(wan.Regions)), func(_, listener string) string {
+	site := Site{Keepers: make([]string, l.opts.Keepers), Gates: make([]string, l.opts.Gates), Fronts: make([]string, l.opts.Fronts)}
+	sites := slices.Repeat([]Site{site}, len(wan.Regions))
+	for i := l.opts.Large; l.opts.Large > 0 && i < len(sites); i++ {
+		sites[i].Gates, sites[i].Fronts = site.Gates[:1], nil
+	}
+	l.Cluster = layOut(l.opts.Dir, sites, func(_, listener string) string {
 		p, err := port.Reserve(addresses[listener])
 		if err != nil {
 			failed = err

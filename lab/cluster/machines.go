@@ -4,13 +4,14 @@ import (
 	"fmt"
 	"net"
 	"path/filepath"
+	"slices"
 	"strconv"
 
 	"github.com/tollgate/tollgate/lab/wan"
 )
 
 // A Site names the host of each node of one region. A host may appear often.
-type Site struct{ Keepers, Gates []string }
+type Site struct{ Keepers, Gates, Fronts []string }
 
 // layOut names the nodes of five sites, and asks address for each listener.
 func layOut(dir string, sites []Site, address func(host, listener string) string) *Cluster {
@@ -22,10 +23,13 @@ func layOut(dir string, sites []Site, address func(host, listener string) string
 			listen, admin := address(host, n.Name+" listen"), address(host, n.Name+" admin")
 			r.Keepers = append(r.Keepers, Keeper{Node: n, Listen: listen, Admin: "http://" + admin, Data: n.file(dataFolder)})
 		}
-		for j, host := range site.Gates {
-			n := newNode(dir, fmt.Sprintf("%s/gate-%d", r.Name, j))
+		for j, host := range slices.Concat(site.Gates, site.Fronts) {
+			n, front := newNode(dir, fmt.Sprintf("%s/gate-%d", r.Name, j)), j >= len(site.Gates)
+			if front {
+				n = newNode(dir, fmt.Sprintf("%s/front-%d", r.Name, j-len(site.Gates)))
+			}
 			web, grpc := address(host, n.Name+" http"), address(host, n.Name+" grpc")
-			r.Gates = append(r.Gates, Gate{Node: n, HTTP: "http://" + web, GRPC: grpc})
+			r.Gates = append(r.Gates, Gate{Node: n, HTTP: "http://" + web, GRPC: grpc, Front: front})
 		}
 		c.Regions = append(c.Regions, r)
 	}

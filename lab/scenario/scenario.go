@@ -68,6 +68,10 @@ type Cluster struct {
 	Gates   int         `yaml:"gates"`
 	Keepers int         `yaml:"keepers"`
 	WAN     wan.Profile `yaml:"wan"`
+	// Fronts are in each region beside its gates, and clients call both alike.
+	Fronts int `yaml:"fronts"`
+	// Large, unless it is zero, is how many regions have so many gates and fronts. The others have one gate.
+	Large int `yaml:"large"`
 	// LogRetain is the bytes of log that keepers keep. With few, one that was away needs a snapshot.
 	LogRetain Number `yaml:"log_retain"`
 	// Cores is the most that each node uses, so that a flood fills it on any machine. Zero means no limit.

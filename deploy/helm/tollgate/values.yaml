@@ -19,6 +19,7 @@ image:
 secrets:
   keeperPrefix: tollgate-keeper- # and then the keeper's number
   gates: tollgate-gates # from `tollgate init --gate 'REGION/*'`
+  fronts: tollgate-fronts # from `tollgate init --front 'REGION/*'`; needed only with front.enabled
   admin: tollgate-admin # has token-sha256, the hash of the root token
 
 # Keeps each keeper off the machines of the gates and of the other keepers. A gate that dies together with
@@ -107,6 +108,18 @@ gate:
   nodeSelector: {}
   tolerations: []
   priorityClassName: ""
+
+# Fronts are gates that hold no quota, so they can be added and killed at no cost in units. They have all of gate's values but these, and
+# Services of their own, with "front" in their names. They are off because every limited call at a front takes a hop to a gate, which
+# costs CPU. Turn them on to autoscale quickly, or to use machines that may vanish. See journal/decisions/hop.md.
+front:
+  enabled: false
+  replicas: 2 # unless autoscaling is on
+  autoscaling:
+    enabled: false # as for gates
+    minReplicas: 2
+    maxReplicas: 64 # at most 128
+    cpuPercent: 50
 
 # With neither create nor a name, pods have the namespace's default account. No node calls the Kubernetes API, so one of their own
 # gains nothing unless a mesh or an admission policy knows pods by it: turn it on then. See journal/bugs/chart-dropped-values.md.

@@ -34,6 +34,7 @@ type Keeper struct{ Name, Host, Port, AdminPort string }
 type Gate struct {
 	Name, HTTP, GRPC string
 	DrainDelay       time.Duration
+	Front            bool
 }
 
 // DrainDelay is what the gates of a deployment are given. It is ten health checks of the sample
@@ -51,8 +52,20 @@ type Written struct {
 // Paths in a config start from its own folder, so the folder can be copied anywhere.
 var files = config.TLS{CA: "ca.pem", Cert: "cert.pem", Key: "key.pem"}
 
-// sharedFolder holds the certificate and the config that all of a region's gates may share.
-const sharedFolder = "gates"
+// folderOf names a node's folder. All of a region's gates may share one, and so may all of its fronts.
+func folderOf(id pki.Identity) string {
+	switch {
+	case !id.Shared():
+		return id.Name
+	case id.Front:
+		return id.Region() + "/fronts"
+	}
+	return id.Region() + "/gates"
+}
+
+func (g Gate) identity() pki.Identity {
+	return pki.Identity{Name: g.Name, Role: pki.Gate, Front: g.Front}
+}
 
 // Write writes what the plan needs under dir. It replaces nothing, so that it can add nodes later.
 func (p Plan) Write(dir string) (Written, error) {
@@ -69,7 +82,7 @@ func (p Plan) Write(dir string) (Written, error) {
 		return w, err
 	}
 	node := func(id pki.Identity, save func(string) error, hosts ...string) {
-		folder := filepath.Join(dir, strings.Replace(id.Name, pki.AnyGate, sharedFolder, 1))
+		folder := filepath.Join(dir, folderOf(id))
 		path := filepath.Join(folder, string(id.Role)+".yaml")
 		if err1 != nil || exists(path) {
 			return
@@ -86,7 +99,7 @@ func (p Plan) Write(dir string) (Written, error) {
 		w.Admin = append(w.Admin, "https://"+net.JoinHostPort(k.Host, k.AdminPort))
 	}
 	for _, g := range p.Gates {
-		node(pki.Identity{Name: g.Name, Role: pki.Gate}, p.gate(g).Save)
+		node(g.identity(), p.gate(g).Save)
 	}
 	return w, err1
 }
@@ -97,10 +110,7 @@ func (p Plan) check() error {
 		names = append(names, k.Name)
 	}
 	for _, g := range p.Gates {
-		if (pki.Identity{Name: g.Name, Role: pki.Gate}).Shared() {
-			g.Name = pki.Region(g.Name) + "/" + sharedFolder
-		}
-		names = append(names, g.Name)
+		names = append(names, folderOf(g.identity()))
 	}
 	for i, name := range names {
 		if err := pki.CheckName(name); err != nil {
@@ -137,7 +147,7 @@ func (p Plan) gate(g Gate) config.Gate {
 	far := func(k config.Peer) bool { return pki.Region(k.Name) != pki.Region(g.Name) }
 	near := func(k config.Peer) bool { return !far(k) }
 	keepers := append(slices.DeleteFunc(p.peers(), far), slices.DeleteFunc(p.peers(), near)...)
-	return config.Gate{Name: g.Name, Data: "data", HTTP: g.HTTP, GRPC: g.GRPC, DrainDelay: g.DrainDelay, TLS: files, Keepers: keepers}
+	return config.Gate{Name: g.Name, Front: g.Front, Data: "data", HTTP: g.HTTP, GRPC: g.GRPC, DrainDelay: g.DrainDelay, TLS: files, Keepers: keepers}
 }
 
 // Token returns the root token that is kept in a file, making one if there is none.

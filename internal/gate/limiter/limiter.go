@@ -133,7 +133,9 @@ func New(cfg config.Gate, host Host) *Limiter {
 	q.depositFile.mayOutlive, q.depositFile.dropLifelines = context.WithCancel(context.Background())
 	q.holder.SetName(cfg.Name)
 	q.long = q.newLong()
-	go q.readInheritance()
+	if !cfg.Front {
+		go q.readInheritance()
+	}
 	return q
 }
 

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/api/tollgate/v1/tollgatev1connect"
 	"github.com/tollgate/tollgate/internal/config"
 	"github.com/tollgate/tollgate/internal/keeper/archive"
@@ -48,6 +49,8 @@ type Config struct {
 	Archive *archive.Archive
 	// AskGates sends a survey to some gates, and returns the answers that come in time, by the gates' numbers.
 	AskGates func(context.Context, []*ledger.Gate, *nodev1.Survey) map[uint32]*nodev1.Survey
+	// AskFronts does the same for fronts, by their names. They know only of shadow rules.
+	AskFronts func(context.Context, []*v1.GateStatus, *v1.ShadowRulesRequest) map[string]*nodev1.Survey
 	// Long runs a function on the log's record of long windows.
 	Long func(func(*long.Record))
 	// FetchKeys fetches an issuer's key set.

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -56,14 +57,18 @@ func (s *Service) ShadowRules(ctx context.Context, req *connect.Request[v1.Shado
 	next := time.Now().Add(max(surveyEvery, time.Duration(len(r.Rules))*surveyPerRule))
 	defer func() { clock.Sleep(context.WithoutCancel(ctx), time.Until(next)) }() // even if the caller has hung up
 
-	gates := s.Store.Ledger().Deal.Latest().Gates
-	answers := s.AskGates(ctx, gates, &nodev1.Survey{Shadows: &v1.ShadowRulesRequest{Tenant: tenant, Id: id}})
+	gates, question := s.Store.Ledger().Deal.Latest().Gates, &v1.ShadowRulesRequest{Tenant: tenant, Id: id}
+	var answers map[uint32]*nodev1.Survey
+	var asking sync.WaitGroup
+	asking.Go(func() { answers = s.AskGates(ctx, gates, &nodev1.Survey{Shadows: question}) })
+	fronts := slices.DeleteFunc(s.Cluster.Status(ctx).Gates, func(g *v1.GateStatus) bool { return !g.Front || g.Keeper == "" })
+	ofFronts := s.AskFronts(ctx, fronts, question)
+	asking.Wait()
 	for _, g := range gates {
-		if answer := answers[g.Number]; answer != nil {
-			addShadowCounts(r, g.Name, answer.ShadowRules)
-		} else {
-			r.SilentGates = append(r.SilentGates, g.Name)
-		}
+		addShadowAnswer(r, g.Name, answers[g.Number])
+	}
+	for _, f := range fronts {
+		addShadowAnswer(r, f.Name, ofFronts[f.Name])
 	}
 	if who.role == roleTenant {
 		hideGates(r)
@@ -82,6 +87,14 @@ func hideGates(r *v1.ShadowRulesResponse) {
 		}
 	}
 	r.Gates, r.SilentGates = 0, nil
+}
+
+func addShadowAnswer(r *v1.ShadowRulesResponse, gate string, answer *nodev1.Survey) {
+	if answer != nil {
+		addShadowCounts(r, gate, answer.ShadowRules)
+	} else {
+		r.SilentGates = append(r.SilentGates, gate)
+	}
 }
 
 // addShadowCounts adds one gate's answer to the totals.

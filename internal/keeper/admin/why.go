@@ -88,10 +88,15 @@ func (k *idKey) of(history uint64) *refusal.Key {
 	return last.key
 }
 
-// gateNamed returns the name of the gate that a decision id abbreviates, or "" if it has left the roster.
+// gateNamed returns the name of the gate that a decision id abbreviates, or "" if it has gone.
 func (s *Service) gateNamed(short uint32) string {
 	for _, g := range s.Store.Ledger().Deal.Latest().Gates {
 		if refusal.GateName(g.Name) == short {
+			return g.Name
+		}
+	}
+	for _, g := range s.Cluster.LastHeard() {
+		if g.Front && refusal.GateName(g.Name) == short {
 			return g.Name
 		}
 	}

@@ -20,6 +20,7 @@ const (
 type GateLeases struct {
 	tracker *Tracker
 	gate    string
+	front   bool
 	ask     *nodev1.Ask // the latest
 	heard   time.Duration
 	proofs  []proof // in order
@@ -43,6 +44,13 @@ func (c *Tracker) Open(gate string) *GateLeases {
 	t := &GateLeases{tracker: c, gate: gate, heard: now}
 	c.leases = append(c.leases, t)
 	return t
+}
+
+// SetFront says whether the gate is a front. Call it before Heard.
+func (t *GateLeases) SetFront(front bool) {
+	t.tracker.mu.Lock()
+	defer t.tracker.mu.Unlock()
+	t.front = front
 }
 
 // Heard records an ask, and returns the time of its arrival.
@@ -127,7 +135,7 @@ func (c *Tracker) View() *nodev1.KeeperView {
 	for name, t := range newest {
 		a.Gates = append(a.Gates, &nodev1.GateView{
 			Name: name, Version: t.ask.Version, LeaseNanos: t.ask.LeaseNanos, HeardNanos: int64(now - t.heard), Fed: c.fed[name] > 0,
-			Release: releaseOf(t.ask), Chapter: t.ask.Chapter,
+			Release: releaseOf(t.ask), Chapter: t.ask.Chapter, Front: t.front,
 		})
 	}
 	return a

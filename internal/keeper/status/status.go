@@ -55,6 +55,12 @@ func (c *Tracker) AllActivity(ctx context.Context) []*nodev1.RegionActivity {
 	return all
 }
 
+// LastHeard describes every gate, as the keepers last told of it. It does not wait for them.
+func (c *Tracker) LastHeard() []*tollgatev1.GateStatus {
+	views, _ := c.survey(0)
+	return c.gates(views)
+}
+
 // Gates describes the gates that ask this keeper for proofs.
 func (c *Tracker) Gates() []*tollgatev1.GateStatus {
 	return c.gates(map[string]*nodev1.KeeperView{c.name: c.View()})
@@ -81,7 +87,7 @@ func (c *Tracker) gates(views map[string]*nodev1.KeeperView) []*tollgatev1.GateS
 			age := c.now() - time.Duration(a.Asked) + time.Duration(g.HeardNanos)
 			s := &tollgatev1.GateStatus{
 				Name: g.Name, Region: pki.Region(g.Name), Version: g.Version,
-				HeardMs: age.Milliseconds(), LagMs: c.lagMs(g.Version, age), Release: g.Release,
+				HeardMs: age.Milliseconds(), LagMs: c.lagMs(g.Version, age), Release: g.Release, Front: g.Front,
 			}
 			if lease := time.Duration(g.LeaseNanos); lease > age {
 				s.LeaseMs = lease.Milliseconds()

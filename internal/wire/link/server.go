@@ -32,8 +32,9 @@ type Server struct {
 }
 
 type route struct {
-	role    pki.Role
-	handler func(context.Context, *Conn)
+	role      pki.Role
+	forFronts bool
+	handler   func(context.Context, *Conn)
 }
 
 // NewServer returns a server with no lanes.
@@ -44,7 +45,7 @@ func NewServer(creds *pki.Credentials) *Server {
 // Handle opens a lane to nodes of one role. Call it before Serve. The handler's
 // context ends when its Conn does, and the Conn is closed when it returns.
 func (s *Server) Handle(lane Lane, role pki.Role, handler func(context.Context, *Conn)) {
-	s.routes[lane.protocol()] = route{role, handler}
+	s.routes[lane.protocol()] = route{role, slices.Contains(frontLanes, lane), handler}
 }
 
 // Serve accepts links until ctx ends. Then it closes the listener and every
@@ -119,7 +120,7 @@ func (s *Server) admit(state tls.ConnectionState) error {
 	if err != nil {
 		return err
 	}
-	if route, ok := s.routes[state.NegotiatedProtocol]; !ok || route.role != peer.Role {
+	if route, ok := s.routes[state.NegotiatedProtocol]; !ok || route.role != peer.Role || peer.Front && !route.forFronts {
 		return fmt.Errorf("%s may not use the lane %q", peer, state.NegotiatedProtocol)
 	}
 	return nil

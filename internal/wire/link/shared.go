@@ -45,7 +45,7 @@ func hearName(ctx context.Context, t *tls.Conn, certificate pki.Identity) (pki.I
 	if _, err := io.ReadFull(t, name); err != nil {
 		return pki.Identity{}, err
 	}
-	gate := pki.Identity{Name: string(name), Role: pki.Gate}
+	gate := pki.Identity{Name: string(name), Role: pki.Gate, Front: certificate.Front}
 	if !certificate.Covers(gate) {
 		return pki.Identity{}, fmt.Errorf("the certificate %s does not cover the name %q", certificate.Name, name)
 	}

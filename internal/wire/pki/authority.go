@@ -80,7 +80,7 @@ func (a *Authority) Issue(id Identity, hosts ...string) (*Credentials, error) {
 		return nil, err
 	}
 	cert := &x509.Certificate{
-		Subject:     pkix.Name{CommonName: id.Name, OrganizationalUnit: []string{string(id.Role)}},
+		Subject:     pkix.Name{CommonName: id.Name, OrganizationalUnit: []string{id.title()}},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}

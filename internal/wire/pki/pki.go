@@ -26,12 +26,24 @@ const KeeperHost = "keeper.tollgate.invalid"
 type Identity struct {
 	Name string // "region/name"
 	Role Role
+	// Front is set for a gate that holds no quota. It is trusted with less than other gates: it cannot join the roster, or move units.
+	Front bool
+}
+
+// frontTitle stands for the role in a front's certificate, so that a node which knows no fronts refuses it.
+const frontTitle = "front"
+
+func (id Identity) title() string {
+	if id.Front {
+		return frontTitle
+	}
+	return string(id.Role)
 }
 
 // Region returns the part of the name before the slash.
 func (id Identity) Region() string { return Region(id.Name) }
 
-func (id Identity) String() string { return string(id.Role) + " " + id.Name }
+func (id Identity) String() string { return id.title() + " " + id.Name }
 
 // AnyGate stands after the slash in the name of a certificate that a region's gates share, as in "us-east/*".
 const AnyGate = "*"
@@ -42,7 +54,7 @@ func (id Identity) Shared() bool { return id.Role == Gate && id.Name == id.Regio
 // Covers reports whether the holder of a certificate with this identity may act as node.
 func (id Identity) Covers(node Identity) bool {
 	if id.Shared() {
-		return node.Role == Gate && node.Region() == id.Region() && CheckName(node.Name) == nil
+		return node.Role == Gate && node.Front == id.Front && node.Region() == id.Region() && CheckName(node.Name) == nil
 	}
 	return node == id
 }
@@ -66,6 +78,9 @@ func CheckName(name string) error {
 // IdentityOf reads the identity in a certificate, which the caller has verified.
 func IdentityOf(cert *x509.Certificate) (Identity, error) {
 	id := Identity{Name: cert.Subject.CommonName, Role: Role(strings.Join(cert.Subject.OrganizationalUnit, ","))}
+	if id.Role == frontTitle {
+		id.Role, id.Front = Gate, true
+	}
 	if err := id.check(); err != nil {
 		return Identity{}, fmt.Errorf("not a node's certificate: %w", err)
 	}

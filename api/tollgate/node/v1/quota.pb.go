@@ -2815,8 +2815,10 @@ type Survey struct {
 	Answered bool          `protobuf:"varint,4,opt,name=answered,proto3" json:"answered,omitempty"`
 	Lines    []*SurveyLine `protobuf:"bytes,5,rep,name=lines,proto3" json:"lines,omitempty"`
 	// In place of lines: whose shadow rules to report, and what the gate has counted of them.
-	Shadows       *v1.ShadowRulesRequest `protobuf:"bytes,20,opt,name=shadows,proto3" json:"shadows,omitempty"`
-	ShadowRules   []*v1.ShadowRule       `protobuf:"bytes,21,rep,name=shadow_rules,json=shadowRules,proto3" json:"shadow_rules,omitempty"`
+	Shadows     *v1.ShadowRulesRequest `protobuf:"bytes,20,opt,name=shadows,proto3" json:"shadows,omitempty"`
+	ShadowRules []*v1.ShadowRule       `protobuf:"bytes,21,rep,name=shadow_rules,json=shadowRules,proto3" json:"shadow_rules,omitempty"`
+	// In place of gate, which a front has no number for.
+	Front         string `protobuf:"bytes,22,opt,name=front,proto3" json:"front,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2898,6 +2900,13 @@ func (x *Survey) GetShadowRules() []*v1.ShadowRule {
 		return x.ShadowRules
 	}
 	return nil
+}
+
+func (x *Survey) GetFront() string {
+	if x != nil {
+		return x.Front
+	}
+	return ""
 }
 
 type SurveyLine struct {
@@ -3246,7 +3255,7 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\x06likely\x18\x04 \x01(\x03R\x06likely\x12\x14\n" +
 	"\x05spent\x18\x05 \x01(\x03R\x05spent\x12\x14\n" +
 	"\x05empty\x18\x06 \x01(\bR\x05empty\x12\x18\n" +
-	"\areached\x18\a \x01(\bR\areached\"\x8b\x02\n" +
+	"\areached\x18\a \x01(\bR\areached\"\xa1\x02\n" +
 	"\x06Survey\x12\x16\n" +
 	"\x06keeper\x18\x01 \x01(\tR\x06keeper\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -3254,7 +3263,8 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\banswered\x18\x04 \x01(\bR\banswered\x122\n" +
 	"\x05lines\x18\x05 \x03(\v2\x1c.tollgate.node.v1.SurveyLineR\x05lines\x129\n" +
 	"\ashadows\x18\x14 \x01(\v2\x1f.tollgate.v1.ShadowRulesRequestR\ashadows\x12:\n" +
-	"\fshadow_rules\x18\x15 \x03(\v2\x17.tollgate.v1.ShadowRuleR\vshadowRules\"\xe9\x01\n" +
+	"\fshadow_rules\x18\x15 \x03(\v2\x17.tollgate.v1.ShadowRuleR\vshadowRules\x12\x14\n" +
+	"\x05front\x18\x16 \x01(\tR\x05front\"\xe9\x01\n" +
 	"\n" +
 	"SurveyLine\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x10\n" +

@@ -165,6 +165,7 @@ type GateView struct {
 	// Whether this keeper feeds it.
 	Fed     bool        `protobuf:"varint,5,opt,name=fed,proto3" json:"fed,omitempty"`
 	Release *v1.Release `protobuf:"bytes,6,opt,name=release,proto3" json:"release,omitempty"`
+	Front   bool        `protobuf:"varint,7,opt,name=front,proto3" json:"front,omitempty"`
 	// The chapter that it had come to.
 	Chapter       *uint64 `protobuf:"fixed64,60,opt,name=chapter,proto3,oneof" json:"chapter,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -243,6 +244,13 @@ func (x *GateView) GetRelease() *v1.Release {
 	return nil
 }
 
+func (x *GateView) GetFront() bool {
+	if x != nil {
+		return x.Front
+	}
+	return false
+}
+
 func (x *GateView) GetChapter() uint64 {
 	if x != nil && x.Chapter != nil {
 		return *x.Chapter
@@ -265,7 +273,7 @@ const file_tollgate_node_v1_status_proto_rawDesc = "" +
 	"\x05asked\x18\x04 \x01(\x03R\x05asked\x12<\n" +
 	"\bactivity\x18\n" +
 	" \x03(\v2 .tollgate.node.v1.RegionActivityR\bactivity\x12\x1a\n" +
-	"\bstrained\x187 \x01(\bR\bstrained\"\xe7\x01\n" +
+	"\bstrained\x187 \x01(\bR\bstrained\"\xfd\x01\n" +
 	"\bGateView\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1f\n" +
@@ -274,7 +282,8 @@ const file_tollgate_node_v1_status_proto_rawDesc = "" +
 	"\vheard_nanos\x18\x04 \x01(\x03R\n" +
 	"heardNanos\x12\x10\n" +
 	"\x03fed\x18\x05 \x01(\bR\x03fed\x12.\n" +
-	"\arelease\x18\x06 \x01(\v2\x14.tollgate.v1.ReleaseR\arelease\x12\x1d\n" +
+	"\arelease\x18\x06 \x01(\v2\x14.tollgate.v1.ReleaseR\arelease\x12\x14\n" +
+	"\x05front\x18\a \x01(\bR\x05front\x12\x1d\n" +
 	"\achapter\x18< \x01(\x06H\x00R\achapter\x88\x01\x01B\n" +
 	"\n" +
 	"\b_chapterB:Z8github.com/tollgate/tollgate/api/tollgate/node/v1;nodev1b\x06proto3"

@@ -3,7 +3,7 @@
 {{- ternary .Release.Name (printf "%s-tollgate" .Release.Name) (contains "tollgate" .Release.Name) | trunc 40 | trimSuffix "-" -}}
 {{- end -}}
 
-{{/* These take a list of the chart's context and a role: "keeper" or "gate". */}}
+{{/* These take a list of the chart's context and a role: "keeper", "gate" or "front". A front has a gate's values. */}}
 {{- define "tollgate.selector" -}}
 app.kubernetes.io/name: tollgate
 app.kubernetes.io/instance: {{ (first .).Release.Name | quote }}
@@ -54,20 +54,23 @@ tollgate/region: {{ (first .).Values.region | quote }}
 {{- else -}}
   {{- $config = merge $config (dict "listen" ":7410" "http" ":7480" "grpc" ":7481") -}}
   {{- $_ := set $config "tls" (dict "ca" "/etc/tollgate/tls/ca.pem" "cert" "/etc/tollgate/tls/cert.pem" "key" "/etc/tollgate/tls/key.pem") -}}
+  {{- if eq $role "front" -}}
+    {{- $_ := set $config "front" true -}}
+  {{- end -}}
   {{- if $.Values.gate.publicTLSSecret -}}
     {{- $_ := set $config "public_tls" (dict "cert" "/etc/tollgate/public/tls.crt" "key" "/etc/tollgate/public/tls.key") -}}
   {{- else -}}
     {{- $_ := set $config "plaintext" true -}}
   {{- end -}}
 {{- end -}}
-{{- toYaml (mergeOverwrite $config (get $.Values $role).config) -}}
+{{- toYaml (mergeOverwrite $config (get $.Values (replace "front" "gate" $role)).config) -}}
 {{- end -}}
 
 {{/* What the pods of both roles have in common, up to the start of their container. */}}
 {{- define "tollgate.pod" -}}
 {{- $ := first . -}}
 {{- $role := last . -}}
-{{- $values := get $.Values $role -}}
+{{- $values := get $.Values (replace "front" "gate" $role) -}}
 metadata:
   labels:
     {{- include "tollgate.labels" . | nindent 4 }}
@@ -126,8 +129,8 @@ spec:
 name: {{ $role }}
 image: {{ printf "%s:%v" $.Values.image.repository (ternary $tag (int64 $tag) (kindIs "string" $tag)) | quote }}
 imagePullPolicy: {{ $.Values.image.pullPolicy }}
-args: [{{ $role }}, --json, --config, /etc/tollgate/config/{{ $role }}.yaml]
-resources: {{- toYaml (get $.Values $role).resources | nindent 2 }}
+args: [{{ replace "front" "gate" $role }}, --json, --config, /etc/tollgate/config/{{ $role }}.yaml]
+resources: {{- toYaml (get $.Values (replace "front" "gate" $role)).resources | nindent 2 }}
 securityContext:
   allowPrivilegeEscalation: false
   readOnlyRootFilesystem: true

@@ -58,6 +58,9 @@
 {{- if and $gate.storage.className (not $gate.storage.enabled) }}
   {{- fail "gate.storage.className needs gate.storage.enabled" }}
 {{- end }}
+{{- if and .Values.front.autoscaling.enabled (not .Values.front.enabled) }}
+  {{- fail "front.autoscaling needs front.enabled" }}
+{{- end }}
 {{- if and .Values.serviceAccount.annotations (not .Values.serviceAccount.create) }}
   {{- fail "serviceAccount.annotations needs serviceAccount.create" }}
 {{- end }}

@@ -1,14 +1,19 @@
-{{- $name := printf "%s-gate" (include "tollgate.name" .) }}
-{{- $role := list . "gate" }}
+{{- /* Fronts have the same objects as gates, and all of their values but how many there are. */}}
+{{- range $kind := ternary (list "gate" "front") (list "gate") .Values.front.enabled }}
+{{- with $ }}
+{{- $name := printf "%s-%s" (include "tollgate.name" .) $kind }}
+{{- $role := list . $kind }}
+{{- $own := get .Values $kind }}
 {{- $scheme := include "tollgate.gateScheme" . }}
 {{- $proxyPort := include "tollgate.proxyPort" . }}
+---
 apiVersion: v1
 kind: ConfigMap
 metadata:
   name: {{ $name }}
   labels: {{- include "tollgate.labels" $role | nindent 4 }}
 data:
-  gate.yaml: | {{- include "tollgate.config" $role | nindent 4 }}
+  {{ $kind }}.yaml: | {{- include "tollgate.config" $role | nindent 4 }}
 ---
 # Not a Deployment: a gate that comes back finds its volume, with any quota that it could not hand back.
 apiVersion: apps/v1
@@ -18,12 +23,12 @@ metadata:
   labels: {{- include "tollgate.labels" $role | nindent 4 }}
 spec:
   serviceName: {{ $name }}s
-  {{- if not .Values.gate.autoscaling.enabled }}
-  replicas: {{ .Values.gate.replicas }}
+  {{- if not $own.autoscaling.enabled }}
+  replicas: {{ $own.replicas }}
   {{- else }}
   {{- with lookup "apps/v1" "StatefulSet" .Release.Namespace $name }}
   # As many as run now. If an upgrade left this out, Kubernetes would go back to one.
-  replicas: {{ max .spec.replicas $.Values.gate.autoscaling.minReplicas }}
+  replicas: {{ max .spec.replicas $own.autoscaling.minReplicas }}
   {{- end }}
   {{- end }}
   podManagementPolicy: Parallel
@@ -42,7 +47,7 @@ spec:
             - name: POD_INDEX
               valueFrom:
                 fieldRef: {fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']"}
-            - {name: TOLLGATE_GATE_NAME, value: "{{ .Values.region }}/gate-$(POD_INDEX)"}
+            - {name: TOLLGATE_GATE_NAME, value: "{{ .Values.region }}/{{ $kind }}-$(POD_INDEX)"}
             {{- with .Values.gate.env }}{{ toYaml . | nindent 12 }}{{ end }}
           ports:
             - {name: http, containerPort: 7480}
@@ -79,7 +84,7 @@ spec:
         - name: config
           configMap: {name: {{ $name }}}
         - name: tls
-          secret: {secretName: {{ .Values.secrets.gates }}, defaultMode: 288} # 0440
+          secret: {secretName: {{ get .Values.secrets (print $kind "s") }}, defaultMode: 288} # 0440
         {{- with .Values.gate.publicTLSSecret }}
         - name: public
           secret: {secretName: {{ . }}, defaultMode: 288}
@@ -113,7 +118,7 @@ spec:
 apiVersion: v1
 kind: Service
 metadata:
-  name: {{ include "tollgate.name" . }}-proxy
+  name: {{ include "tollgate.name" . }}{{ if eq $kind "front" }}-front{{ end }}-proxy
   labels: {{- include "tollgate.labels" $role | nindent 4 }}
   {{- with .Values.gate.proxyService.annotations }}
   annotations: {{- toYaml . | nindent 4 }}
@@ -153,7 +158,7 @@ spec:
   unhealthyPodEvictionPolicy: AlwaysAllow
   selector:
     matchLabels: {{- include "tollgate.selector" $role | nindent 6 }}
-{{- with .Values.gate.autoscaling }}
+{{- with $own.autoscaling }}
 {{- if .enabled }}
 ---
 apiVersion: autoscaling/v2
@@ -170,10 +175,14 @@ spec:
       resource:
         name: cpu
         target: {type: Utilization, averageUtilization: {{ .cpuPercent }}}
+  {{- if eq $kind "gate" }}
   behavior:
     # One at a time, so that a gate's quota goes to a neighbour that is staying.
     scaleDown:
       policies:
         - {type: Pods, value: 1, periodSeconds: 60}
+  {{- end }}
+{{- end }}
+{{- end }}
 {{- end }}
 {{- end }}

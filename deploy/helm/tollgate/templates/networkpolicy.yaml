@@ -17,6 +17,10 @@ spec:
             matchLabels: {{- include "tollgate.selector" $keeper | nindent 14 }}
         - podSelector:
             matchLabels: {{- include "tollgate.selector" $gate | nindent 14 }}
+        {{- if .Values.front.enabled }}
+        - podSelector:
+            matchLabels: {{- include "tollgate.selector" (list . "front") | nindent 14 }}
+        {{- end }}
         {{- if (include "tollgate.keepers" . | fromJson).elsewhere }}
         {{- with .Values.networkPolicy.otherRegions }}{{ toYaml . | nindent 8 }}{{ end }}
         {{- end }}
@@ -25,21 +29,27 @@ spec:
     - ports: [{port: 7401}]
       from: {{- toYaml . | nindent 8 }}
     {{- end }}
+{{- range $kind := ternary (list "gate" "front") (list "gate") .Values.front.enabled }}
+{{- with $ }}
 ---
 apiVersion: networking.k8s.io/v1
 kind: NetworkPolicy
 metadata:
-  name: {{ include "tollgate.name" . }}-gate
-  labels: {{- include "tollgate.labels" $gate | nindent 4 }}
+  name: {{ include "tollgate.name" . }}-{{ $kind }}
+  labels: {{- include "tollgate.labels" (list . $kind) | nindent 4 }}
 spec:
   podSelector:
-    matchLabels: {{- include "tollgate.selector" $gate | nindent 6 }}
+    matchLabels: {{- include "tollgate.selector" (list . $kind) | nindent 6 }}
   policyTypes: [Ingress]
   ingress:
     - ports: [{port: 7410}]
       from:
         - podSelector:
             matchLabels: {{- include "tollgate.selector" $gate | nindent 14 }}
+        {{- if .Values.front.enabled }}
+        - podSelector:
+            matchLabels: {{- include "tollgate.selector" (list . "front") | nindent 14 }}
+        {{- end }}
     {{- with .Values.networkPolicy.clients }}
     - ports: [{port: 7480}, {port: 7481}{{ if $.Values.gate.config.spoe }}, {port: 7482}{{ end }}]
       from: {{- toYaml . | nindent 8 }}
@@ -48,4 +58,6 @@ spec:
     - ports: [{port: {{ include "tollgate.proxyPort" . }}}]
       from: {{- toYaml .Values.networkPolicy.callers | nindent 8 }}
     {{- end }}
+{{- end }}
+{{- end }}
 {{- end }}

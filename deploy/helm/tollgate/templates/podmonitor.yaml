@@ -1,5 +1,5 @@
 {{- if .Values.podMonitor.enabled }}
-{{- range $role := list "keeper" "gate" }}
+{{- range $role := ternary (list "keeper" "gate" "front") (list "keeper" "gate") .Values.front.enabled }}
 ---
 apiVersion: monitoring.coreos.com/v1
 kind: PodMonitor
@@ -28,7 +28,7 @@ spec:
       {{- end }}
       # The alerts and the dashboard rely on these two labels.
       relabelings:
-        - {action: replace, targetLabel: job, replacement: tollgate-{{ $role }}}
+        - {action: replace, targetLabel: job, replacement: tollgate-{{ replace "front" "gate" $role }}}
         - {action: replace, targetLabel: region, replacement: {{ quote $.Values.region }}}
 {{- end }}
 {{- end }}
