@@ -77,7 +77,10 @@ func TestCallsAreHeldHoweverAGateIsAsked(t *testing.T) {
 			g.Proxy = &config.Proxy{Listen: proxyPort.Address(), Upstream: api.URL}
 		}
 	}}})
-	gate := w.gate(proxiedRegion)
+	w.heldHoweverAsked(w.gate(proxiedRegion), proxyPort.Address())
+}
+
+func (w world) heldHoweverAsked(gate cluster.Gate, proxyAddress string) {
 	conn, err := grpc.NewClient(gate.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()))
 	w.must(err)
 	defer conn.Close()
@@ -87,7 +90,7 @@ func TestCallsAreHeldHoweverAGateIsAsked(t *testing.T) {
 	for name, ask := range map[string]asker{
 		"http": func(key string) (bool, string) { return w.check(gate, as(key)).allowedOrWhen() },
 		"reverse proxy": func(key string) (bool, string) {
-			return send("GET", "http://"+proxyPort.Address()+"/", as(key), "").allowedOrWhen()
+			return send("GET", "http://"+proxyAddress+"/", as(key), "").allowedOrWhen()
 		},
 		"stream": func(key string) (bool, string) {
 			a, _ := stream.Check(w.Context(), callWith(key))

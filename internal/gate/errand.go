@@ -182,6 +182,7 @@ func (g *Gate) takeLateReceipt(c *Call, a *Answer) {
 		a.trip = atHome
 		g.charge(a, true)
 	default:
+		g.courier.CountLost()
 		g.chargeAgain(a)
 	}
 }

@@ -1,7 +1,6 @@
 package gate
 
 import (
-	"context"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -11,7 +10,6 @@ import (
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/sys/clock"
-	"github.com/tollgate/tollgate/internal/wire/link"
 )
 
 // This file charges the calls that other gates have decided. Each becomes an Answer with only its limits filled in,
@@ -81,10 +79,10 @@ func (gs *guests) close() {
 	gs.waiting.Wait()
 }
 
-// serveCharges answers another gate's charges.
-func (g *Gate) serveCharges(_ context.Context, conn *link.Conn) {
+// newReception returns what answers the charges of one lane.
+func (g *Gate) newReception() func(*courier.Desk, []hop.Charge) {
 	var accounts []uint32
-	g.courier.Serve(conn, func(d *courier.Desk, charges []hop.Charge) {
+	return func(d *courier.Desk, charges []hop.Charge) {
 		accounts = accounts[:0]
 		for i := range charges {
 			for j := range charges[i].Items {
@@ -102,7 +100,7 @@ func (g *Gate) serveCharges(_ context.Context, conn *link.Conn) {
 			}
 		}
 		spareGuests.Put(v)
-	})
+	}
 }
 
 // receive charges a guest and gives it a receipt. It reports whether the guest stays, to wait for another.

@@ -59,6 +59,8 @@ func (h host) Keepers() (all []reporter.Keeper) {
 	return all
 }
 
-func (h host) ServeCharges(ctx context.Context, conn *link.Conn) { h.g.serveCharges(ctx, conn) }
+func (h host) ServeCharges(_ context.Context, conn *link.Conn) {
+	h.g.courier.Serve(conn, h.g.newReception())
+}
 
 func (h host) Reaches(incarnation uint64) bool { return h.g.courier.Reaches(incarnation) }

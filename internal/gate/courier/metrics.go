@@ -13,7 +13,7 @@ type counts struct{ sent, messages, answered, lost atomic.Uint64 }
 var (
 	sentMetric     = metric("charges_sent_total", "Charges that this gate has sent to another of its region.")
 	messagesMetric = metric("messages_sent_total", "Messages that carried those charges.")
-	lostMetric     = metric("charges_lost_total", "Charges that got no receipt in time. Their calls got quota_unavailable, and their units may have been spent.")
+	lostMetric     = metric("charges_lost_total", "Charges whose receipts did not come, or came too late to be used. Their units may have been spent.")
 	answeredMetric = metric("charges_answered_total", "Charges that this gate has been sent.")
 	unlinkedMetric = metric("unlinked_owners", "Gates of the region to which this one cannot send charges.")
 )

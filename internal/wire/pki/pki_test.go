@@ -24,7 +24,7 @@ func TestSaveAndLoad(t *testing.T) {
 	check(t, first.Save("ca.pem", "ca.key"))
 	again, err := LoadAuthority("ca.pem", "ca.key")
 	check(t, err)
-	id := Identity{"eu-west/keeper-0", Keeper}
+	id := Identity{Name: "eu-west/keeper-0", Role: Keeper}
 	issued, err := again.Issue(id, "keeper.example.com", "10.0.0.1")
 	check(t, err)
 	check(t, issued.Save("node/ca.pem", "node/cert.pem", "node/key.pem"))
@@ -58,7 +58,7 @@ func TestSaveAndLoad(t *testing.T) {
 func TestBadIdentities(t *testing.T) {
 	a, err := NewAuthority()
 	check(t, err)
-	for _, id := range []Identity{{"a/b", "admin"}, {"a/b", ""}, {"a", Gate}, {"a/b/c", Gate}, {"../b", Gate}, {"a/" + strings.Repeat("b", 64), Gate}} {
+	for _, id := range []Identity{{"a/b", "admin", false}, {"a/b", "", false}, {"a", Gate, false}, {"a/b/c", Gate, false}, {"../b", Gate, false}, {"a/" + strings.Repeat("b", 64), Gate, false}} {
 		if _, err := a.Issue(id); err == nil {
 			t.Errorf("issued %q", id)
 		}

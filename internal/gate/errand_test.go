@@ -1,0 +1,250 @@
+package gate
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/config"
+	"github.com/tollgate/tollgate/internal/gate/courier"
+	"github.com/tollgate/tollgate/internal/hop"
+	"github.com/tollgate/tollgate/internal/policy"
+	"github.com/tollgate/tollgate/internal/quota/account"
+	"github.com/tollgate/tollgate/internal/quota/grant"
+	"github.com/tollgate/tollgate/internal/sys/socket"
+	"github.com/tollgate/tollgate/internal/wire/link"
+	"github.com/tollgate/tollgate/internal/wire/pki"
+	"github.com/tollgate/tollgate/lab/virtual"
+)
+
+// A region is a front and two gates, with lanes between them and no keeper. All are at version 11, where acme has one limit.
+// No gate is dealt any of that, so the test says which has units.
+type region struct {
+	front, owner, second bench
+	// stalls holds up the owner's answer to the next message, for the time that is put in it.
+	stalls chan time.Duration
+}
+
+func newRegion(t *testing.T, limit *tollgatev1.Limit) *region {
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	r := &region{stalls: make(chan time.Duration, 1)}
+	ca, err := pki.NewAuthority()
+	bench{TB: t}.must(err)
+	all := []bench{newNamedBench(t, ca, "home/a", false), newNamedBench(t, ca, "home/b", false), newNamedBench(t, ca, "home/front", true)}
+	roster := &nodev1.RosterRow{Number: 1, Gates: []*nodev1.GateRow{{Incarnation: 1, Number: 9, Name: "away/gate", Region: 1}}}
+	for i, b := range all[:2] {
+		listener, err := socket.Listen("127.0.0.1:0")
+		b.must(err)
+		server := link.NewServer(b.creds)
+		server.Handle(link.NeighbourCharges, pki.Gate, func(_ context.Context, conn *link.Conn) { b.courier.Serve(conn, r.stalling(b.newReception())) })
+		running.Go(func() { server.Serve(t.Context(), listener) })
+		roster.Gates = append(roster.Gates, &nodev1.GateRow{
+			Incarnation: b.quota.Table().Incarnation(), Number: uint32(i + 1), Name: b.creds.Identity().Name, Address: listener.Addr().String(),
+		})
+	}
+	limit.Tenant, limit.Name, limit.Limit, limit.WindowSeconds = "acme", "api", 1e9, 1800
+	for _, b := range all {
+		b.load(1, 10)
+		b.must(b.update(&nodev1.Update{Version: 11, LimitAccounts: []uint32{1}, Changes: []*tollgatev1.Change{{Kind: &tollgatev1.Change_PutLimit{PutLimit: limit}}}}))
+		table, at := b.quota.Table(), account.TimeOf(b.Now().Wall)
+		b.quota.Apply(&nodev1.LedgerUpdate{
+			Epoch: &nodev1.EpochRow{Epoch: 1}, Rosters: []*nodev1.RosterRow{roster}, Accounts: []*nodev1.AccountRow{dealtAway(1e9)}, Long: &nodev1.LongUpdate{Format: 9},
+		}, false)
+		b.awaitHolder()
+		table.SetHorizon(grant.Horizon{Epoch: 1, Deal: at.Add(time.Hour), Lease: at.Add(time.Hour)})
+		table.Holding(1, table.Account(1).Period.At(at)) // which opens the window
+		b.quota.AssumeDealt()
+		b.courier.Tend(t.Context(), table.Deal(), &running)
+	}
+	r.owner, r.second, r.front = all[0], all[1], all[2]
+	if r.front.quota.Table().Deal().Latest().Holder(0, account.ShardOf("acme")).Name != "home/a" {
+		r.owner, r.second = r.second, r.owner
+	}
+	for r.front.tendFront(); !r.front.front.ready.Load(); r.front.tendFront() {
+		time.Sleep(time.Millisecond)
+	}
+	for _, b := range all {
+		b.prove(1, 11, 0)
+	}
+	return r
+}
+
+// dealtAway is acme's account, with all of its weight in another region.
+func dealtAway(limit int64) *nodev1.AccountRow {
+	return &nodev1.AccountRow{Id: 1, Epoch: 1, Seconds: 1800, Limit: limit, Cost: 1, Grain: 1, Standings: []*nodev1.StandingRow{{Weights: []byte{0, 255}}}}
+}
+
+func newNamedBench(t testing.TB, ca *pki.Authority, name string, front bool) bench {
+	b, dir := bench{TB: t}, t.TempDir()
+	cfg := config.Gate{Name: name, Front: front, TLS: config.TLS{CA: filepath.Join(dir, "ca"), Cert: filepath.Join(dir, "cert"), Key: filepath.Join(dir, "key")}}
+	creds, err := ca.Issue(pki.Identity{Name: name, Role: pki.Gate, Front: front})
+	b.must(err)
+	b.must(creds.Save(cfg.TLS.CA, cfg.TLS.Cert, cfg.TLS.Key))
+	g, err := New(cfg, slog.New(slog.DiscardHandler))
+	b.must(err)
+	t.Cleanup(g.mirror.drop)
+	b.follower = &follower{Gate: g}
+	return b
+}
+
+func (r *region) stalling(answer func(*courier.Desk, []hop.Charge)) func(*courier.Desk, []hop.Charge) {
+	return func(d *courier.Desk, charges []hop.Charge) {
+		answer(d, charges)
+		select {
+		case stall := <-r.stalls:
+			time.Sleep(stall)
+		default:
+		}
+	}
+}
+
+func (b bench) openWindow() account.Window { return account.Period(1800).At(account.TimeOf(b.Now().Wall)) }
+
+func (b bench) gain(units int64) { b.quota.Table().Receive(1, b.openWindow(), units, 0, b.Now()) }
+
+// wantSpent checks what the owner and the second gate have spent.
+func (r *region) wantSpent(byOwner, bySecond int64) {
+	r.front.Helper()
+	spent := func(b bench) int64 { return b.quota.Table().Holding(1, b.openWindow()).Spent }
+	if spent(r.owner) != byOwner || spent(r.second) != bySecond {
+		r.front.Errorf("the owner has spent %d and the second %d; want %d and %d", spent(r.owner), spent(r.second), byOwner, bySecond)
+	}
+}
+
+// call asks the front.
+func (r *region) call(want policy.Reason, from, to time.Duration) *Answer {
+	r.front.Helper()
+	const roundTrips = time.Millisecond
+	a, began := new(Answer), time.Now()
+	r.front.Decide(callWith(0, 0), a)
+	if took := time.Since(began); a.Reason != want || took < from || took > to+roundTrips {
+		r.front.Errorf("got %q after %v; want %q after %v to %v", a.Reason, took, want, from, to)
+	}
+	return a
+}
+
+func TestAFrontHasItsCallsChargedByAnotherGate(t *testing.T) {
+	const moment = 10 * time.Millisecond
+	revoke := func(b bench) {
+		id := policy.HashKey([]byte(testKey))
+		b.must(b.update(&nodev1.Update{Version: 12, Revoked: id[:]}))
+	}
+	lower := func(b bench) {
+		b.must(b.take(&nodev1.Feed{Kind: &nodev1.Feed_Update{Update: &nodev1.Update{Version: 12}}, Ledger: &nodev1.LedgerUpdate{Accounts: []*nodev1.AccountRow{dealtAway(0)}}}))
+	}
+	for name, test := range map[string]struct {
+		limit *tollgatev1.Limit
+		play  func(*region)
+	}{
+		"the owner pays and the front counts": {new(tollgatev1.Limit), func(r *region) {
+			r.owner.gain(1)
+			if w := r.call(policy.Allowed, 0, 0).Windows; len(w) != 1 || string(w[0].Name) != "api" || w[0].Remaining != 1e9-1 || w[0].Seconds != 1800 {
+				r.front.Errorf("the windows are %+v", w)
+			}
+			r.call(policy.ShareEmpty, 0, 0)
+			r.wantSpent(1, 0)
+			if counted := fmt.Sprint(r.front.tallies.totals().ByReason[policy.Allowed], r.owner.tallies.totals().ByReason[policy.Allowed]); counted != "1 0" {
+				r.front.Errorf("the front and the owner have counted %s", counted)
+			}
+		}},
+		"a silent owner costs one timeout": {new(tollgatev1.Limit), func(r *region) {
+			r.owner.gain(5)
+			r.second.gain(5)
+			r.stalls <- 5 * hop.Timeout
+			r.call(policy.QuotaUnavailable, hop.Timeout, hop.Timeout)
+			r.call(policy.Allowed, 0, 0)
+			r.wantSpent(1, 1)
+			time.Sleep(5 * hop.Timeout)
+			r.call(policy.Allowed, 0, 0)
+			r.wantSpent(2, 1)
+		}},
+		"and no refusal by a shadow": {&tollgatev1.Limit{Shadow: true}, func(r *region) {
+			r.stalls <- 5 * hop.Timeout
+			r.call(policy.Allowed, hop.Timeout, hop.Timeout)
+		}},
+		"gates with no lease or that stop decline": {new(tollgatev1.Limit), func(r *region) {
+			r.owner.gain(5)
+			r.second.gain(5)
+			time.Sleep(2 * time.Second)
+			r.front.prove(1, 11, 0)
+			r.second.prove(1, 11, 0)
+			r.call(policy.Allowed, 0, 0)
+			r.second.guests.close()
+			r.call(policy.QuotaUnavailable, 0, 0)
+			r.wantSpent(0, 1)
+		}},
+		"a receipt does not outlast the lease": {new(tollgatev1.Limit), func(r *region) {
+			r.owner.gain(5)
+			time.Sleep(r.front.LeaseLeft() - moment)
+			r.stalls <- 2 * moment
+			r.call(policy.Stale, 2*moment, 2*moment)
+		}},
+		"but one under a new lease needs no second charge": {new(tollgatev1.Limit), func(r *region) {
+			r.owner.gain(5)
+			time.Sleep(r.front.LeaseLeft() - moment)
+			r.stalls <- 2 * moment
+			time.AfterFunc(moment/2, func() { r.front.prove(1, 11, 0) })
+			r.call(policy.Allowed, 2*moment, 2*moment)
+			r.wantSpent(1, 0)
+		}},
+		"the owner holds a call until units come": {&tollgatev1.Limit{WaitMs: 800}, func(r *region) {
+			time.AfterFunc(50*moment, func() { r.owner.gain(1) })
+			r.call(policy.Allowed, 50*moment, 51*moment)
+			r.call(policy.ShareEmpty, 80*moment, 81*moment)
+			r.wantSpent(1, 0)
+		}},
+		"a held call is decided again": {&tollgatev1.Limit{WaitMs: 800}, func(r *region) {
+			time.AfterFunc(20*moment, func() { revoke(r.front); r.owner.gain(1) })
+			r.call(policy.KeyRevoked, 20*moment, 21*moment)
+		}},
+		"the owner waits for an edit that the front has": {new(tollgatev1.Limit), func(r *region) {
+			r.owner.gain(5)
+			lower(r.front)
+			time.AfterFunc(2*moment, func() { lower(r.owner) })
+			r.call(policy.ShareEmpty, 2*moment, 2*moment) // not limit_reached, since only the ledger was edited
+			r.wantSpent(0, 0)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) { virtual.Test(t, func(t *testing.T) { test.play(newRegion(t, test.limit)) }) })
+	}
+}
+
+func TestATurnsChargesShareAMessageAndAllocateNothingEach(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		r := newRegion(t, new(tollgatev1.Limit))
+		r.owner.gain(1e6)
+		var b Batch
+		for range MaxBatch {
+			b.Checks = append(b.Checks, &Check{Call: *callWith(0, 0)})
+		}
+		var needs Needs
+		all, answered := b.Checks, make(chan struct{}, 1)
+		then := func() { answered <- struct{}{} }
+		turn := func() {
+			r.front.CheckAll(&b, r.front.Now())
+			for _, c := range b.Checks {
+				needs.Add(&c.Answer)
+			}
+			r.front.Borrow(&needs, then)
+			<-answered
+			for _, c := range b.Checks {
+				if !r.front.Resume(&c.Call, &c.Answer) || c.Answer.Reason != policy.Allowed {
+					t.Fatalf("got %q", c.Answer.Reason)
+				}
+			}
+		}
+		// The network in memory allocates for each message, and with the race detector a pool drops things now and then.
+		many := testing.AllocsPerRun(100, turn)
+		b.Checks = all[:1]
+		if one := testing.AllocsPerRun(100, turn); many > one+MaxBatch/4 {
+			t.Errorf("%d calls make %v allocations, and one makes %v", MaxBatch, many, one)
+		}
+	})
+}
