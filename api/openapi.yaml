@@ -1297,6 +1297,31 @@ components:
       type: object
     PromoteMemberResponse:
       type: object
+    PutRegionRequest:
+      properties:
+        name:
+          type: string
+        reuseName:
+          description: Starts a new region under the name of one that is retired.
+          type: boolean
+        weight:
+          description: Without this, the weight stays as it is.
+          format: int64
+          type: integer
+      type: object
+    PutRegionResponse:
+      properties:
+        region:
+          $ref: '#/components/schemas/Region'
+        version:
+          format: uint64
+          type: string
+        warnings:
+          description: As in an ApplyResponse.
+          items:
+            type: string
+          type: array
+      type: object
     QuotaRequest:
       properties:
         tenant:
@@ -1477,6 +1502,40 @@ components:
             own.
           type: string
       type: object
+    Region:
+      description: Region is a place that has gates, keepers or both. Its name is
+        the first part of theirs.
+      properties:
+        missingUsage:
+          description: In words, the counts of usage that it had not reported when
+            it was retired. Bills do not wait for them.
+          items:
+            type: string
+          type: array
+        name:
+          type: string
+        retiredAt:
+          description: When its retirement began.
+          format: date-time
+          type: string
+        state:
+          $ref: '#/components/schemas/RegionState'
+        weight:
+          description: A new limit is dealt to regions in proportion to their weights.
+            It is from 0 to 100, and 1 until it is set.
+          format: int64
+          type: integer
+      type: object
+    RegionState:
+      default: REGION_STATE_UNSPECIFIED
+      description: ' - REGION_STATE_RETIRING: It has no vote, and its gates have been
+        told to stop. Send RetireRegion again to go on.'
+      enum:
+      - REGION_STATE_UNSPECIFIED
+      - REGION_STATE_ACTIVE
+      - REGION_STATE_RETIRING
+      - REGION_STATE_RETIRED
+      type: string
     RegionTraffic:
       description: RegionTraffic is what the gates of one region are deciding.
       properties:
@@ -1563,6 +1622,33 @@ components:
             set in the last answer.
           format: uint64
           type: string
+      type: object
+    RetireRegionRequest:
+      properties:
+        dryRun:
+          description: Only check that the region can be retired, and say what that
+            would cost.
+          type: boolean
+        name:
+          type: string
+      type: object
+    RetireRegionResponse:
+      properties:
+        forfeitedQuota:
+          description: Some of its gates never said what they had spent. So its part
+            of the open windows of an hour or more is forfeited.
+          type: boolean
+        region:
+          $ref: '#/components/schemas/Region'
+        waitingFor:
+          description: In words, what the retirement is waiting for. Send the request
+            again until this is empty.
+          type: string
+        warnings:
+          description: 'For a dry run: what would be lost.'
+          items:
+            type: string
+          type: array
       type: object
     RevokeTokenRequest:
       properties:
@@ -1786,6 +1872,11 @@ components:
         name:
           description: The keeper that answers.
           type: string
+        regions:
+          description: In order of name, with those that are retired.
+          items:
+            $ref: '#/components/schemas/Region'
+          type: array
         silentQuotaRegions:
           description: The regions that have fallen silent with units of such windows.
             No other region can use those units.
@@ -2579,6 +2670,28 @@ paths:
       summary: PromoteMember
       tags:
       - admin
+  /tollgate.v1.AdminService/PutRegion:
+    post:
+      description: PutRegion sets how much of a new limit a region is dealt.
+      operationId: PutRegion
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/PutRegionRequest'
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/PutRegionResponse'
+          description: A successful response.
+        default:
+          $ref: '#/components/responses/AdminError'
+      summary: PutRegion
+      tags:
+      - admin
   /tollgate.v1.AdminService/Quota:
     post:
       description: |-
@@ -2671,6 +2784,30 @@ paths:
         default:
           $ref: '#/components/responses/AdminError'
       summary: ReopenLimits
+      tags:
+      - admin
+  /tollgate.v1.AdminService/RetireRegion:
+    post:
+      description: |-
+        RetireRegion takes the next steps in taking a region out for good: its vote, its shares and the wait for its usage.
+        Send it again until it waits for nothing. It fails with `failed_precondition` if fewer than three voters would be left.
+      operationId: RetireRegion
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/RetireRegionRequest'
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/RetireRegionResponse'
+          description: A successful response.
+        default:
+          $ref: '#/components/responses/AdminError'
+      summary: RetireRegion
       tags:
       - admin
   /tollgate.v1.AdminService/RevokeToken:

@@ -85,7 +85,11 @@ func checkChart(t *testing.T, chart string) {
 		cmd.Stdin = bytes.NewReader(objects)
 		return cmd.CombinedOutput()
 	}
-	for _, values := range []string{"", everything} {
+	const gatesOnly = `{region: edge, gatesOnly: true, keepers: [{name: us-east/keeper-0, address: "a:7400"}]}`
+	if objects := string(render(t, chart, "default", gatesOnly)); strings.Contains(objects, "tollgate-keeper") || !strings.Contains(objects, "address: a:7400") {
+		t.Errorf("a place with only gates has %s", objects)
+	}
+	for _, values := range []string{"", everything, gatesOnly} {
 		run(t, helm, "lint", "--strict", chart, "--values", write(t, "values.yaml", values))
 		objects := render(t, chart, "default", values)
 		if out, err := validate(objects); err != nil {
@@ -102,6 +106,7 @@ func checkChart(t *testing.T, chart string) {
 		"keepers: []":                         "list us-east/keeper-0",
 		"keepers: [{name: us-east/keeper-1}]": "must be called us-east/keeper-0",
 		"keepers: [{name: eu-west/keeper-0}]": "needs an address",
+		"gatesOnly: true":                     "none of us-east",
 		"gate: {replica: 3}":                  "replica",
 	} {
 		out, err := exec.Command(helm, "template", chart, "--values", write(t, "values.yaml", values)).CombinedOutput()

@@ -50,6 +50,7 @@ podMonitor: {enabled: true, gateTLSConfig: {serverName: gates}}
 	special := map[string]string{
 		"global": "", "gate.replicas": "", // Helm's own, and one that gives way to autoscaling
 		"front.replicas": "", "front.enabled": "", // likewise, and one that autoscaling needs
+		"gatesOnly":                             "", // it needs other keepers, and checkChart tries it
 		"region":                                `"us-west"`,
 		"keepers":                               `[{"name": "us-east/keeper-0"}]`,
 		"gate.config":                           `{"tell_key": true, "proxy": {"listen": ":8080", "upstream": "http://api"}}`,

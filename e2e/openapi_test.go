@@ -111,6 +111,8 @@ func (c conformance) keepers(key, refusal string) {
 	c.admin("RevokeToken", 200, object{"name": "reader"})
 	c.admin("AddMember", 200, object{"name": "us-east/keeper-9", "address": "127.0.0.1:1"})
 	c.admin("RemoveMember", 200, object{"name": "us-east/keeper-9"})
+	c.admin("PutRegion", 200, object{"name": "edge", "weight": 0})
+	c.admin("RetireRegion", 200, object{"name": "edge"})
 	c.admin("GetKey", 404, object{"id": keyID("nobody's")})
 	c.admin("Apply", 400, object{"changes": []object{putKey("nobody", key, "read")}})
 	c.admin("Apply", 409, object{"id": "openapi"})

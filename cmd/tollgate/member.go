@@ -52,14 +52,17 @@ Gates are not members. They come and go freely.`
 	return cmd
 }
 
+// currentStatus is Status from a keeper that is up to date. Status itself waits for no proof, and any other read does.
+func (c *cli) currentStatus(ctx context.Context) (*tollgatev1.StatusResponse, error) {
+	if _, err := adminclient.Call(ctx, c.admin, adminclient.API.ListReservedScopes, &tollgatev1.ListReservedScopesRequest{}); err != nil {
+		return nil, err
+	}
+	return c.admin.Status(ctx)
+}
+
 // mustBeMember is mustExist for a keeper.
 func (c *cli) mustBeMember(ctx context.Context, name string) error {
-	// Status waits for no proof. Any other read brings the keeper up to date first.
-	_, err := adminclient.Call(ctx, c.admin, adminclient.API.ListReservedScopes, &tollgatev1.ListReservedScopesRequest{})
-	var status *tollgatev1.StatusResponse
-	if err == nil {
-		status, err = c.admin.Status(ctx)
-	}
+	status, err := c.currentStatus(ctx)
 	if err == nil && !slices.ContainsFunc(status.Keepers, func(k *tollgatev1.KeeperStatus) bool { return k.Name == name }) {
 		err = errors.New("there is no keeper " + name + ": `tollgate status` lists them")
 	}

@@ -59,6 +59,11 @@ func printStatus(s *tollgatev1.StatusResponse) error {
 	for _, region := range s.SilentQuotaRegions {
 		fmt.Printf("%s is silent, and has units of hourly or longer limits that no other region can use. See `tollgate quota TENANT`.\n", region)
 	}
+	for _, r := range s.Regions {
+		if r.State == tollgatev1.RegionState_REGION_STATE_RETIRING {
+			fmt.Printf("%s is being retired. If that was interrupted, run `tollgate region retire %[1]s` again.\n", r.Name)
+		}
+	}
 	if !s.Current {
 		fmt.Printf("%s cannot prove that it is current. It may be the one that is cut off: ask another keeper.\n", s.Name)
 	}

@@ -69,6 +69,8 @@ func runOnce(ctx context.Context, cfg config.Gate, log *slog.Logger, listen func
 	case <-serving.Done():
 		err = context.Cause(serving)
 	case <-ctx.Done():
+	case <-g.retired:
+		log.Warn("this region is retired, so the gate hands over its units and its usage, and stops")
 	case <-g.mirror.disowned:
 		log.Error("the keepers have lost changes that this gate had applied, so it drops all that it holds and starts afresh", "version", g.mirror.version())
 		g.copy.Disown()
@@ -93,4 +95,14 @@ func runOnce(ctx context.Context, cfg config.Gate, log *slog.Logger, listen func
 		g.HandOver()
 	}
 	return err
+}
+
+// retire has the gate stop as it would on SIGTERM. One that has just started first loads the policy, so that it can hand over what its disk holds.
+func (g *Gate) retire() {
+	if g.mirror.view.Load().until > g.clock.Now().Mono {
+		select {
+		case g.retired <- struct{}{}:
+		default:
+		}
+	}
 }

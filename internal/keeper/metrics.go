@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"net/http"
+	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -28,7 +29,8 @@ func newMetrics(k *keeper) *metrics {
 	r.MustRegister(k.certs, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	r.MustRegister(prometheus.CollectorFunc(func(out chan<- prometheus.Metric) {
 		k.measureSelf(out)
-		measureGates(out, k.cluster.Gates())
+		isRetired := func(g *tollgatev1.GateStatus) bool { return k.store.Ledger().Settings.Retires(g.Region) }
+		measureGates(out, slices.DeleteFunc(k.cluster.Gates(), isRetired))
 	}))
 	return &metrics{
 		registry: r,

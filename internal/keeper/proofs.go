@@ -10,6 +10,7 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/keeper/status"
 	"github.com/tollgate/tollgate/internal/wire/link"
+	"github.com/tollgate/tollgate/internal/wire/pki"
 )
 
 // maxAsks bounds the asks that wait on one connection. At ten a second, one that is
@@ -104,6 +105,7 @@ func (k *keeper) prove(conn *link.Conn, leases *status.GateLeases, a ask) {
 	proof := &nodev1.Proof{
 		Asked: a.asked, Version: version, History: history, Wall: now.Wall, HeldNanos: int64(held), Sessions: k.store.Sessions(),
 		Chapter: past.Chapter(), FeedIndex: index, Epoch: horizons.Epoch, Horizon: horizons.Applied,
+		Retired: k.store.Ledger().Settings.Retires(pki.Region(conn.Peer().Name)),
 	}
 	if confirmed := k.store.Tail().IndexThrough(horizons.ConfirmedIndex); confirmed < index {
 		proof.ConfirmedIndex, proof.ConfirmedHorizon = confirmed, horizons.Confirmed

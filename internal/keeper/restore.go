@@ -15,6 +15,7 @@ import (
 	"github.com/tollgate/tollgate/internal/config"
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/replog"
+	"github.com/tollgate/tollgate/internal/wire/pki"
 )
 
 // Restored says where a restored cluster goes on from. Versions between the two are lost.
@@ -79,7 +80,15 @@ func Found(cfg config.Keeper, backup io.Reader, steps Founding) (Restored, error
 	if err != nil {
 		return Restored{}, err
 	}
-	lost, err := s.Restore(backup, func(at *nodev1.Position) *nodev1.Position { return replog.Refound(at, steps.Above, peers(cfg)) })
+	var retired []string // regions that the config may still list
+	isRetired := func(p replog.Peer) bool { return slices.Contains(retired, pki.Region(p.Name)) }
+	lost, err := s.Restore(backup, func(head *nodev1.Head) *nodev1.Position {
+		retired = head.RetiredRegions
+		return replog.Refound(head.Position, steps.Above, slices.DeleteFunc(peers(cfg), isRetired))
+	})
+	if err == nil && isRetired(replog.Peer{Name: cfg.Name}) {
+		err = fmt.Errorf("%s was retired before this backup was taken: choose a keeper of another region", pki.Region(cfg.Name))
+	}
 	if err == nil && steps.Amend != nil {
 		err = steps.Amend(s)
 	}

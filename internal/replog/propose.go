@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
@@ -130,8 +131,46 @@ func (l *Log) Promote(ctx context.Context, name string) error {
 	if err := l.change(ctx, &nodev1.Proposal{Kind: &nodev1.Proposal_Promote{Promote: name}}); err != nil {
 		return err
 	}
+	return l.awaitVoter(ctx, pki.Region(name), name)
+}
+
+// MayDemote says why a region cannot give up its vote now, if it cannot.
+func (l *Log) MayDemote(region string) error {
+	var staying, down []string
+	votes := false
+	for _, m := range l.Status().Members {
+		switch {
+		case !m.Voter:
+		case pki.Region(m.Name) == region:
+			votes = true
+		default:
+			if staying = append(staying, m.Name); !m.InTouch || m.Standing != nodev1.Standing_STANDING_CURRENT {
+				down = append(down, m.Name)
+			}
+		}
+	}
+	needed := (len(staying)+1)/2 + 1 // a majority of the old voters, all of which stay (Replica.considerReconfiguring)
+	switch {
+	case votes && len(staying) < replica.LeastVoters:
+		return fmt.Errorf("%w: %w", ErrRefused, replica.ErrTooFewVoters)
+	case votes && len(staying)-len(down) < needed:
+		return fmt.Errorf("%w: the voters that are up would be no majority; bring back or retire %s first", ErrRefused, strings.Join(down, " or "))
+	}
+	return nil
+}
+
+// Demote takes away a region's vote. Its keepers become standbys.
+func (l *Log) Demote(ctx context.Context, region string) error {
+	if err := l.change(ctx, &nodev1.Proposal{Kind: &nodev1.Proposal_DemoteRegion{DemoteRegion: region}}); err != nil {
+		return err
+	}
+	return l.awaitVoter(ctx, region, "")
+}
+
+// awaitVoter waits until Raft's configuration has no voter in a region but the named one.
+func (l *Log) awaitVoter(ctx context.Context, region, name string) error {
 	amiss := func(m replica.MemberStatus) bool {
-		return pki.Region(m.Name) == pki.Region(name) && m.Voter != (m.Name == name)
+		return pki.Region(m.Name) == region && m.Voter != (m.Name == name)
 	}
 	for slices.ContainsFunc(l.Status().Members, amiss) {
 		if !clock.Sleep(ctx, 20*time.Millisecond) {

@@ -24,6 +24,8 @@ type Fault struct {
 	Peer string `json:"peer,omitempty"`
 	// By is the size of a skew or of a delay.
 	By time.Duration `json:"by,omitempty"`
+	// Weight is what Weigh gives its region.
+	Weight uint32 `json:"weight,omitempty"`
 }
 
 // Targets that are not names.
@@ -67,6 +69,9 @@ const (
 	Remove  Verb = "remove"  // take a standby out of the cluster
 	Add     Verb = "add"     // make a keeper a standby
 
+	Weigh  Verb = "weigh"  // give a region a weight
+	Retire Verb = "retire" // take a region out for good; its nodes may then end by themselves
+
 	// These four need Options.Upgrades. The next release is that of package next.
 	Upgrade   Verb = "upgrade"   // stop a node; Start then runs the next release
 	Downgrade Verb = "downgrade" // stop a node; Start then runs this release
@@ -96,12 +101,14 @@ var onLinks = map[Verb]func(network, Fault){
 }
 
 // Verbs lists every verb.
-var Verbs = []Verb{Kill, Stop, Start, Pause, Resume, Starve, Throttle, Stall, Cut, CutOut, CutIn, Slow, Delay, Heal, Skew, Wipe, Save, Restore, Damage, Promote, Remove, Add, Upgrade, Downgrade, Rush, Finish}
+var Verbs = []Verb{Kill, Stop, Start, Pause, Resume, Starve, Throttle, Stall, Cut, CutOut, CutIn, Slow, Delay, Heal, Skew, Wipe, Save, Restore, Damage, Promote, Remove, Add, Weigh, Retire, Upgrade, Downgrade, Rush, Finish}
 
 func (f Fault) String() string {
 	text := strings.TrimSpace(fmt.Sprint(f.Verb, " ", f.Target, " ", f.Peer))
 	if f.Verb.Sized() {
 		text += " " + f.By.String()
+	} else if f.Verb == Weigh {
+		text += fmt.Sprint(" ", f.Weight)
 	}
 	return text
 }
@@ -162,6 +169,9 @@ func (l *Lab) inject(ctx context.Context, f Fault) (Fault, error) {
 	}
 	if f.Verb == Promote || f.Verb == Remove || f.Verb == Add {
 		return f, l.changeMember(ctx, f)
+	}
+	if f.Verb == Weigh || f.Verb == Retire {
+		return f, l.changeRegion(ctx, f)
 	}
 	return f, l.injectOnNodes(f)
 }

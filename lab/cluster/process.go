@@ -85,7 +85,7 @@ func (p *process) watch(r *run, started chan<- error) {
 	p.latest.Store(r)
 	started <- nil
 	r.Wait()
-	if !r.doomed.Load() {
+	if !r.doomed.Load() && !p.leftAsTold(r) {
 		p.crashed(fmt.Errorf("%s ended by itself (%s); %s ends:\n%s", p.Name, r.ProcessState, p.Log, p.Tail(tailLines)))
 	}
 	close(r.exited)

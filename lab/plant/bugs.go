@@ -64,6 +64,25 @@ var Bugs = []Bug{
 		Edits: []Edit{{"internal/quota/grant/table.go", "b.units -= units\n", "b.units -= 0\n"}},
 	},
 	{
+		Name: "take-back-a-retired-share", Promise: verify.Bounded, Scenario: "retired",
+		About: "the gates of a retired region are taken to have spent only what the log knows of",
+		Edits: []Edit{{"internal/quota/long/regions.go", "l.setDoubted(r, &nodev1.BrokerCommand{Doubted: all, Unheard: all})", "r.Spenders = r.Spenders[len(all):]"}},
+	},
+	{
+		Name: "reweigh-open-windows", Promise: verify.Bounded, Scenario: "weights",
+		About: "new weights also deal the windows that are open",
+		Edits: []Edit{{"internal/quota/ledger/regions.go", "\tl.dirty[rowKey{kind: settingsRow}] = true\n", `	l.dirty[rowKey{kind: settingsRow}] = true
+	for _, old := range l.deal.rosters {
+		row := old.row()
+		row.RegionWeights = weightsRow(l.regionWeights())
+		l.putRoster(row)
+	}
+	for _, a := range l.accounts[1:] {
+		l.publish(a)
+	}
+`}},
+	},
+	{
 		Name: "issue-again", Promise: verify.Bounded, Scenario: "greedy",
 		About: "a gate takes its opening again whenever the ledger changes the account",
 		Edits: []Edit{{"internal/quota/grant/open.go", "change := due - b.issued", "change := due"}},

@@ -35,7 +35,7 @@ func (b *saboteur) run(ctx context.Context) error {
 		all.Go(func() (err error) {
 			for i := 0; i < max(1, f.Times) && err == nil; i++ {
 				if at := b.start + int64(f.At+2*f.For*time.Duration(i)); at < b.end() && load.SleepUntil(ctx, at) == nil {
-					err = b.harm(ctx, cluster.Fault{Verb: f.Do, Target: f.Target, Peer: f.Peer, By: f.By}, f.For)
+					err = b.harm(ctx, cluster.Fault{Verb: f.Do, Target: f.Target, Peer: f.Peer, By: f.By, Weight: f.Weight}, f.For)
 				}
 			}
 			return err

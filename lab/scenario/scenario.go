@@ -257,9 +257,10 @@ type Fault struct {
 	Do     cluster.Verb  `yaml:"do"`
 	Target string        `yaml:"target"`
 	Peer   string        `yaml:"peer"`
-	By     time.Duration `yaml:"by"`    // the size of a skew, a delay or a throttle
-	For    time.Duration `yaml:"for"`   // then it is repaired; zero means after the run
-	Times  int           `yaml:"times"` // with as long again between them
+	By     time.Duration `yaml:"by"`     // the size of a skew, a delay or a throttle
+	Weight uint32        `yaml:"weight"` // that a weigh gives its region
+	For    time.Duration `yaml:"for"`    // then it is repaired; zero means after the run
+	Times  int           `yaml:"times"`  // with as long again between them
 }
 
 // Chaos is a seeded series of rounds of harm, each repaired before the next.

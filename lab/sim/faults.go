@@ -10,6 +10,13 @@ import (
 // maxLost is how many disks may be empty or old at once, and how many clocks wrong: a minority.
 const maxLost = 2
 
+func (w *world) minority() int {
+	if w.fewVoters {
+		return 1
+	}
+	return maxLost
+}
+
 // storm injects faults, and the plot's own, until the calm. Each seed draws its own subset of kinds and its own pace,
 // since faults that all happen at once mostly hide each other.
 func (w *world) storm(own ...func()) {
@@ -113,7 +120,7 @@ func (w *world) copyDisk() {
 func (w *world) loseDisk() { w.loseDiskOf(w.victim()) }
 
 func (w *world) loseDiskOf(k *keeper) {
-	if count(w.keepers, func(other *keeper) bool { return other.lost && other != k }) >= maxLost {
+	if count(w.keepers, func(other *keeper) bool { return other.lost && other != k }) >= w.minority() {
 		return
 	}
 	w.kill(k)
@@ -144,7 +151,7 @@ func (w *world) slowDisk() {
 
 // stepClock gives a keeper a wrong time, and lets it believe it.
 func (w *world) stepClock() {
-	if k := w.victim(); count(w.keepers, func(k *keeper) bool { return k.skew.Abs() > 10*time.Millisecond }) < maxLost {
+	if k := w.victim(); count(w.keepers, func(k *keeper) bool { return k.skew.Abs() > 10*time.Millisecond }) < w.minority() {
 		k.skew = w.between(-time.Hour, time.Hour)
 		w.note("clock step", k.name, k.skew)
 	}

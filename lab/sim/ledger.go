@@ -22,8 +22,9 @@ import (
 
 // In a payload, these stand between the serial number and a message.
 const (
-	quotaTag = "q"
-	editTag  = "e"
+	quotaTag  = "q"
+	editTag   = "e"
+	regionTag = "r"
 )
 
 const (
@@ -108,6 +109,8 @@ func (k *keeper) applyEntry(e replica.Entry, history uint64) {
 		q.ledger.Apply(entry, c)
 	} else if c := new(tollgatev1.Change); untag(e.Payload, editTag, c) {
 		k.applyEdit(e.Index, c)
+	} else if r := new(tollgatev1.Region); untag(e.Payload, regionTag, r) {
+		q.ledger.SetRegion(r)
 	}
 	u := q.ledger.End()
 	if err := q.ledger.Check(u); err != nil {

@@ -42,6 +42,8 @@ var Plots = []Plot{
 	{"lame-minority", []string{"a disk stalls", "links slow down", "lanes are lost", deposition}, (*world).playLameMinority},
 	{"slow-everywhere", []string{"every link is slow"}, (*world).playSlowEverywhere},
 	{"boots", []string{"power cut", "reboot", "full window"}, (*world).playBoots},
+	{"fewer-voters", []string{"three voters are left", "remove"}, (*world).playFewerVoters},
+	{"weights", []string{"set region", "full window"}, (*world).playWeights},
 	{"retries", []string{"a caller gives up", "a proposal is overtaken"}, (*world).playRetries},
 	{"hop", []string{"a receipt allows a call", "a charge waits", "a charge is declined", "a charge is lost", "an ID is used again"}, (*world).playHop},
 }

@@ -47,6 +47,7 @@ type world struct {
 	calmAt   time.Duration
 
 	hops      bool          // gates send their charges to owners
+	fewVoters bool          // there may be only three, so only one disk may be lost at once
 	boots     bool          // a power cut boots the machines, though the plot has limits
 	powerLost time.Duration // when one last did
 }

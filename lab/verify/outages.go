@@ -22,7 +22,7 @@ type outage struct {
 
 // undo gives the repair of each harm. Any other verb is over once it is done.
 var undo = map[string]string{
-	"kill": "start", "stop": "start", "wipe": "start", "restore": "start", "damage": "start", "upgrade": "start", "downgrade": "start",
+	"kill": "start", "stop": "start", "wipe": "start", "restore": "start", "damage": "start", "upgrade": "start", "downgrade": "start", "retire": "start",
 	"pause": "resume", "starve": "resume", "throttle": "resume", "stall": "resume",
 	"cut": "heal", "cut-in": "heal", "cut-out": "heal", "slow": "heal", "delay": "heal",
 }
@@ -61,7 +61,7 @@ func (g *gate) suffer(f record.Fault, target string) {
 			}
 		}
 		return
-	case "rush", "finish":
+	case "rush", "finish", "weigh":
 		return // they harm nothing, so they excuse nothing
 	case "wipe", "save", "restore", "stall":
 		mine = false // only keepers have disks

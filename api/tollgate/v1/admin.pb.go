@@ -1417,8 +1417,10 @@ type StatusResponse struct {
 	// The regions that have fallen silent with units of such windows. No other region can use those units.
 	SilentQuotaRegions []string `protobuf:"bytes,31,rep,name=silent_quota_regions,json=silentQuotaRegions,proto3" json:"silent_quota_regions,omitempty"`
 	// The next span of time that the log passed through before its time was put back, unless it has been reopened. Its windows allow nothing.
-	ClosedFrom    *timestamppb.Timestamp `protobuf:"bytes,95,opt,name=closed_from,json=closedFrom,proto3" json:"closed_from,omitempty"`
-	ClosedUntil   *timestamppb.Timestamp `protobuf:"bytes,96,opt,name=closed_until,json=closedUntil,proto3" json:"closed_until,omitempty"`
+	ClosedFrom  *timestamppb.Timestamp `protobuf:"bytes,95,opt,name=closed_from,json=closedFrom,proto3" json:"closed_from,omitempty"`
+	ClosedUntil *timestamppb.Timestamp `protobuf:"bytes,96,opt,name=closed_until,json=closedUntil,proto3" json:"closed_until,omitempty"`
+	// In order of name, with those that are retired.
+	Regions       []*Region `protobuf:"bytes,97,rep,name=regions,proto3" json:"regions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1540,6 +1542,13 @@ func (x *StatusResponse) GetClosedFrom() *timestamppb.Timestamp {
 func (x *StatusResponse) GetClosedUntil() *timestamppb.Timestamp {
 	if x != nil {
 		return x.ClosedUntil
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetRegions() []*Region {
+	if x != nil {
+		return x.Regions
 	}
 	return nil
 }
@@ -5379,7 +5388,7 @@ var File_tollgate_v1_admin_proto protoreflect.FileDescriptor
 
 const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x17tollgate/v1/admin.proto\x12\vtollgate.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18tollgate/v1/change.proto\x1a\x18tollgate/v1/shadow.proto\x1a\x17tollgate/v1/usage.proto\"M\n" +
+	"\x17tollgate/v1/admin.proto\x12\vtollgate.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18tollgate/v1/change.proto\x1a\x18tollgate/v1/region.proto\x1a\x18tollgate/v1/shadow.proto\x1a\x17tollgate/v1/usage.proto\"M\n" +
 	"\fApplyRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12-\n" +
 	"\achanges\x18\x02 \x03(\v2\x13.tollgate.v1.ChangeR\achanges\"E\n" +
@@ -5487,7 +5496,7 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12.\n" +
 	"\x04time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x14\n" +
 	"\x05actor\x18\x04 \x01(\tR\x05actor\"\x0f\n" +
-	"\rStatusRequest\"\x9c\x04\n" +
+	"\rStatusRequest\"\xcb\x04\n" +
 	"\x0eStatusResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x18\n" +
@@ -5502,7 +5511,8 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\x14silent_quota_regions\x18\x1f \x03(\tR\x12silentQuotaRegions\x12;\n" +
 	"\vclosed_from\x18_ \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"closedFrom\x12=\n" +
-	"\fclosed_until\x18` \x01(\v2\x1a.google.protobuf.TimestampR\vclosedUntil\"5\n" +
+	"\fclosed_until\x18` \x01(\v2\x1a.google.protobuf.TimestampR\vclosedUntil\x12-\n" +
+	"\aregions\x18a \x03(\v2\x13.tollgate.v1.RegionR\aregions\"5\n" +
 	"\aRelease\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06format\x18\x02 \x01(\rR\x06format\"\xa3\x02\n" +
@@ -5793,7 +5803,7 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\vROLE_TENANT\x10\x03\x12\x0e\n" +
 	"\n" +
 	"ROLE_ADMIN\x10\x04\x12\x10\n" +
-	"\fROLE_ON_CALL\x10\x052\x81\x15\n" +
+	"\fROLE_ON_CALL\x10\x052\xa2\x16\n" +
 	"\fAdminService\x12>\n" +
 	"\x05Apply\x12\x19.tollgate.v1.ApplyRequest\x1a\x1a.tollgate.v1.ApplyResponse\x12E\n" +
 	"\x06Import\x12\x1a.tollgate.v1.ImportRequest\x1a\x1b.tollgate.v1.ImportResponse(\x010\x01\x12D\n" +
@@ -5827,7 +5837,9 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\x06WhoAmI\x12\x1a.tollgate.v1.WhoAmIRequest\x1a\x1b.tollgate.v1.WhoAmIResponse\x12J\n" +
 	"\tAddMember\x12\x1d.tollgate.v1.AddMemberRequest\x1a\x1e.tollgate.v1.AddMemberResponse\x12V\n" +
 	"\rPromoteMember\x12!.tollgate.v1.PromoteMemberRequest\x1a\".tollgate.v1.PromoteMemberResponse\x12S\n" +
-	"\fRemoveMember\x12 .tollgate.v1.RemoveMemberRequest\x1a!.tollgate.v1.RemoveMemberResponse\x12>\n" +
+	"\fRemoveMember\x12 .tollgate.v1.RemoveMemberRequest\x1a!.tollgate.v1.RemoveMemberResponse\x12J\n" +
+	"\tPutRegion\x12\x1d.tollgate.v1.PutRegionRequest\x1a\x1e.tollgate.v1.PutRegionResponse\x12S\n" +
+	"\fRetireRegion\x12 .tollgate.v1.RetireRegionRequest\x1a!.tollgate.v1.RetireRegionResponse\x12>\n" +
 	"\x05Vouch\x12\x19.tollgate.v1.VouchRequest\x1a\x1a.tollgate.v1.VouchResponse\x12P\n" +
 	"\vConfirmTime\x12\x1f.tollgate.v1.ConfirmTimeRequest\x1a .tollgate.v1.ConfirmTimeResponse\x12P\n" +
 	"\vRaiseFormat\x12\x1f.tollgate.v1.RaiseFormatRequest\x1a .tollgate.v1.RaiseFormatResponse\x12C\n" +
@@ -5935,154 +5947,164 @@ var file_tollgate_v1_admin_proto_goTypes = []any{
 	(*Limit)(nil),                      // 84: tollgate.v1.Limit
 	(*timestamppb.Timestamp)(nil),      // 85: google.protobuf.Timestamp
 	(*Key)(nil),                        // 86: tollgate.v1.Key
-	(*durationpb.Duration)(nil),        // 87: google.protobuf.Duration
-	(*Plan)(nil),                       // 88: tollgate.v1.Plan
-	(*Issuer)(nil),                     // 89: tollgate.v1.Issuer
-	(*ListUsageRequest)(nil),           // 90: tollgate.v1.ListUsageRequest
-	(*WriteOffUsageRequest)(nil),       // 91: tollgate.v1.WriteOffUsageRequest
-	(*TrafficRequest)(nil),             // 92: tollgate.v1.TrafficRequest
-	(*ShadowRulesRequest)(nil),         // 93: tollgate.v1.ShadowRulesRequest
-	(*ListUsageResponse)(nil),          // 94: tollgate.v1.ListUsageResponse
-	(*WriteOffUsageResponse)(nil),      // 95: tollgate.v1.WriteOffUsageResponse
-	(*TrafficResponse)(nil),            // 96: tollgate.v1.TrafficResponse
-	(*ShadowRulesResponse)(nil),        // 97: tollgate.v1.ShadowRulesResponse
+	(*Region)(nil),                     // 87: tollgate.v1.Region
+	(*durationpb.Duration)(nil),        // 88: google.protobuf.Duration
+	(*Plan)(nil),                       // 89: tollgate.v1.Plan
+	(*Issuer)(nil),                     // 90: tollgate.v1.Issuer
+	(*ListUsageRequest)(nil),           // 91: tollgate.v1.ListUsageRequest
+	(*WriteOffUsageRequest)(nil),       // 92: tollgate.v1.WriteOffUsageRequest
+	(*TrafficRequest)(nil),             // 93: tollgate.v1.TrafficRequest
+	(*ShadowRulesRequest)(nil),         // 94: tollgate.v1.ShadowRulesRequest
+	(*PutRegionRequest)(nil),           // 95: tollgate.v1.PutRegionRequest
+	(*RetireRegionRequest)(nil),        // 96: tollgate.v1.RetireRegionRequest
+	(*ListUsageResponse)(nil),          // 97: tollgate.v1.ListUsageResponse
+	(*WriteOffUsageResponse)(nil),      // 98: tollgate.v1.WriteOffUsageResponse
+	(*TrafficResponse)(nil),            // 99: tollgate.v1.TrafficResponse
+	(*ShadowRulesResponse)(nil),        // 100: tollgate.v1.ShadowRulesResponse
+	(*PutRegionResponse)(nil),          // 101: tollgate.v1.PutRegionResponse
+	(*RetireRegionResponse)(nil),       // 102: tollgate.v1.RetireRegionResponse
 }
 var file_tollgate_v1_admin_proto_depIdxs = []int32{
-	81, // 0: tollgate.v1.ApplyRequest.changes:type_name -> tollgate.v1.Change
-	81, // 1: tollgate.v1.UndoResponse.changes:type_name -> tollgate.v1.Change
-	50, // 2: tollgate.v1.UndoResponse.undone:type_name -> tollgate.v1.AuditRecord
-	6,  // 3: tollgate.v1.ImportRequest.profiles:type_name -> tollgate.v1.KeyProfile
-	10, // 4: tollgate.v1.EnforceResponse.gates:type_name -> tollgate.v1.GateEnforcement
-	80, // 5: tollgate.v1.ExplainRequest.attrs:type_name -> tollgate.v1.ExplainRequest.AttrsEntry
-	28, // 6: tollgate.v1.ExplainResponse.key:type_name -> tollgate.v1.KeyInfo
-	82, // 7: tollgate.v1.ExplainResponse.tenant:type_name -> tollgate.v1.Tenant
-	83, // 8: tollgate.v1.ExplainResponse.rule:type_name -> tollgate.v1.Rule
-	84, // 9: tollgate.v1.ExplainResponse.limits:type_name -> tollgate.v1.Limit
-	78, // 10: tollgate.v1.ExplainResponse.windows:type_name -> tollgate.v1.QuotaWindow
-	83, // 11: tollgate.v1.ExplainResponse.shadow_rules:type_name -> tollgate.v1.Rule
-	85, // 12: tollgate.v1.WhyResponse.time:type_name -> google.protobuf.Timestamp
-	86, // 13: tollgate.v1.WhyResponse.key:type_name -> tollgate.v1.Key
-	83, // 14: tollgate.v1.WhyResponse.rule:type_name -> tollgate.v1.Rule
-	15, // 15: tollgate.v1.WhyResponse.limits:type_name -> tollgate.v1.RefusingLimit
-	16, // 16: tollgate.v1.WhyResponse.causes:type_name -> tollgate.v1.Cause
-	16, // 17: tollgate.v1.WhyResponse.since:type_name -> tollgate.v1.Cause
-	84, // 18: tollgate.v1.RefusingLimit.limit:type_name -> tollgate.v1.Limit
-	85, // 19: tollgate.v1.Cause.time:type_name -> google.protobuf.Timestamp
-	21, // 20: tollgate.v1.StatusResponse.keepers:type_name -> tollgate.v1.KeeperStatus
-	22, // 21: tollgate.v1.StatusResponse.gates:type_name -> tollgate.v1.GateStatus
-	23, // 22: tollgate.v1.StatusResponse.totals:type_name -> tollgate.v1.Totals
-	20, // 23: tollgate.v1.StatusResponse.time:type_name -> tollgate.v1.LogTime
-	85, // 24: tollgate.v1.StatusResponse.closed_from:type_name -> google.protobuf.Timestamp
-	85, // 25: tollgate.v1.StatusResponse.closed_until:type_name -> google.protobuf.Timestamp
-	85, // 26: tollgate.v1.LogTime.log:type_name -> google.protobuf.Timestamp
-	85, // 27: tollgate.v1.LogTime.clocks:type_name -> google.protobuf.Timestamp
-	87, // 28: tollgate.v1.LogTime.ahead:type_name -> google.protobuf.Duration
-	87, // 29: tollgate.v1.LogTime.unsettled:type_name -> google.protobuf.Duration
-	87, // 30: tollgate.v1.LogTime.settles_in:type_name -> google.protobuf.Duration
-	19, // 31: tollgate.v1.KeeperStatus.release:type_name -> tollgate.v1.Release
-	19, // 32: tollgate.v1.GateStatus.release:type_name -> tollgate.v1.Release
-	82, // 33: tollgate.v1.ListTenantsResponse.tenants:type_name -> tollgate.v1.Tenant
-	28, // 34: tollgate.v1.ListKeysResponse.keys:type_name -> tollgate.v1.KeyInfo
-	85, // 35: tollgate.v1.KeyInfo.last_used:type_name -> google.protobuf.Timestamp
-	86, // 36: tollgate.v1.KeyInfo.key:type_name -> tollgate.v1.Key
-	85, // 37: tollgate.v1.KeyInfo.created_at:type_name -> google.protobuf.Timestamp
-	28, // 38: tollgate.v1.GetKeyResponse.key:type_name -> tollgate.v1.KeyInfo
-	83, // 39: tollgate.v1.ListRulesResponse.rules:type_name -> tollgate.v1.Rule
-	84, // 40: tollgate.v1.ListLimitsResponse.limits:type_name -> tollgate.v1.Limit
-	39, // 41: tollgate.v1.ListPlansResponse.plans:type_name -> tollgate.v1.PlanInfo
-	88, // 42: tollgate.v1.PlanInfo.plan:type_name -> tollgate.v1.Plan
-	42, // 43: tollgate.v1.ListIssuersResponse.issuers:type_name -> tollgate.v1.IssuerInfo
-	89, // 44: tollgate.v1.IssuerInfo.issuer:type_name -> tollgate.v1.Issuer
-	47, // 45: tollgate.v1.ListSessionsResponse.sessions:type_name -> tollgate.v1.SessionInfo
-	85, // 46: tollgate.v1.SessionInfo.expires_at:type_name -> google.protobuf.Timestamp
-	50, // 47: tollgate.v1.ListAuditResponse.records:type_name -> tollgate.v1.AuditRecord
-	85, // 48: tollgate.v1.AuditRecord.time:type_name -> google.protobuf.Timestamp
-	81, // 49: tollgate.v1.AuditRecord.changes:type_name -> tollgate.v1.Change
-	85, // 50: tollgate.v1.AuditRecord.latest_time:type_name -> google.protobuf.Timestamp
-	0,  // 51: tollgate.v1.Token.role:type_name -> tollgate.v1.Role
-	85, // 52: tollgate.v1.Token.expires_at:type_name -> google.protobuf.Timestamp
-	51, // 53: tollgate.v1.CreateTokenRequest.token:type_name -> tollgate.v1.Token
-	51, // 54: tollgate.v1.ListTokensResponse.tokens:type_name -> tollgate.v1.Token
-	0,  // 55: tollgate.v1.WhoAmIResponse.role:type_name -> tollgate.v1.Role
-	85, // 56: tollgate.v1.ConfirmTimeRequest.now:type_name -> google.protobuf.Timestamp
-	20, // 57: tollgate.v1.ConfirmTimeResponse.time:type_name -> tollgate.v1.LogTime
-	78, // 58: tollgate.v1.QuotaResponse.windows:type_name -> tollgate.v1.QuotaWindow
-	79, // 59: tollgate.v1.QuotaWindow.shares:type_name -> tollgate.v1.QuotaShare
-	1,  // 60: tollgate.v1.AdminService.Apply:input_type -> tollgate.v1.ApplyRequest
-	5,  // 61: tollgate.v1.AdminService.Import:input_type -> tollgate.v1.ImportRequest
-	8,  // 62: tollgate.v1.AdminService.Enforce:input_type -> tollgate.v1.EnforceRequest
-	3,  // 63: tollgate.v1.AdminService.Undo:input_type -> tollgate.v1.UndoRequest
-	11, // 64: tollgate.v1.AdminService.Explain:input_type -> tollgate.v1.ExplainRequest
-	13, // 65: tollgate.v1.AdminService.Why:input_type -> tollgate.v1.WhyRequest
-	17, // 66: tollgate.v1.AdminService.Status:input_type -> tollgate.v1.StatusRequest
-	24, // 67: tollgate.v1.AdminService.ListTenants:input_type -> tollgate.v1.ListTenantsRequest
-	26, // 68: tollgate.v1.AdminService.ListKeys:input_type -> tollgate.v1.ListKeysRequest
-	29, // 69: tollgate.v1.AdminService.GetKey:input_type -> tollgate.v1.GetKeyRequest
-	31, // 70: tollgate.v1.AdminService.FindUnknownKeys:input_type -> tollgate.v1.FindUnknownKeysRequest
-	33, // 71: tollgate.v1.AdminService.ListRules:input_type -> tollgate.v1.ListRulesRequest
-	35, // 72: tollgate.v1.AdminService.ListLimits:input_type -> tollgate.v1.ListLimitsRequest
-	37, // 73: tollgate.v1.AdminService.ListPlans:input_type -> tollgate.v1.ListPlansRequest
-	40, // 74: tollgate.v1.AdminService.ListIssuers:input_type -> tollgate.v1.ListIssuersRequest
-	43, // 75: tollgate.v1.AdminService.ListReservedScopes:input_type -> tollgate.v1.ListReservedScopesRequest
-	45, // 76: tollgate.v1.AdminService.ListSessions:input_type -> tollgate.v1.ListSessionsRequest
-	76, // 77: tollgate.v1.AdminService.Quota:input_type -> tollgate.v1.QuotaRequest
-	90, // 78: tollgate.v1.AdminService.ListUsage:input_type -> tollgate.v1.ListUsageRequest
-	91, // 79: tollgate.v1.AdminService.WriteOffUsage:input_type -> tollgate.v1.WriteOffUsageRequest
-	92, // 80: tollgate.v1.AdminService.Traffic:input_type -> tollgate.v1.TrafficRequest
-	93, // 81: tollgate.v1.AdminService.ShadowRules:input_type -> tollgate.v1.ShadowRulesRequest
-	74, // 82: tollgate.v1.AdminService.ReopenLimits:input_type -> tollgate.v1.ReopenLimitsRequest
-	48, // 83: tollgate.v1.AdminService.ListAudit:input_type -> tollgate.v1.ListAuditRequest
-	52, // 84: tollgate.v1.AdminService.CreateToken:input_type -> tollgate.v1.CreateTokenRequest
-	54, // 85: tollgate.v1.AdminService.RevokeToken:input_type -> tollgate.v1.RevokeTokenRequest
-	56, // 86: tollgate.v1.AdminService.ListTokens:input_type -> tollgate.v1.ListTokensRequest
-	58, // 87: tollgate.v1.AdminService.WhoAmI:input_type -> tollgate.v1.WhoAmIRequest
-	60, // 88: tollgate.v1.AdminService.AddMember:input_type -> tollgate.v1.AddMemberRequest
-	62, // 89: tollgate.v1.AdminService.PromoteMember:input_type -> tollgate.v1.PromoteMemberRequest
-	64, // 90: tollgate.v1.AdminService.RemoveMember:input_type -> tollgate.v1.RemoveMemberRequest
-	66, // 91: tollgate.v1.AdminService.Vouch:input_type -> tollgate.v1.VouchRequest
-	68, // 92: tollgate.v1.AdminService.ConfirmTime:input_type -> tollgate.v1.ConfirmTimeRequest
-	70, // 93: tollgate.v1.AdminService.RaiseFormat:input_type -> tollgate.v1.RaiseFormatRequest
-	72, // 94: tollgate.v1.AdminService.Backup:input_type -> tollgate.v1.BackupRequest
-	2,  // 95: tollgate.v1.AdminService.Apply:output_type -> tollgate.v1.ApplyResponse
-	7,  // 96: tollgate.v1.AdminService.Import:output_type -> tollgate.v1.ImportResponse
-	9,  // 97: tollgate.v1.AdminService.Enforce:output_type -> tollgate.v1.EnforceResponse
-	4,  // 98: tollgate.v1.AdminService.Undo:output_type -> tollgate.v1.UndoResponse
-	12, // 99: tollgate.v1.AdminService.Explain:output_type -> tollgate.v1.ExplainResponse
-	14, // 100: tollgate.v1.AdminService.Why:output_type -> tollgate.v1.WhyResponse
-	18, // 101: tollgate.v1.AdminService.Status:output_type -> tollgate.v1.StatusResponse
-	25, // 102: tollgate.v1.AdminService.ListTenants:output_type -> tollgate.v1.ListTenantsResponse
-	27, // 103: tollgate.v1.AdminService.ListKeys:output_type -> tollgate.v1.ListKeysResponse
-	30, // 104: tollgate.v1.AdminService.GetKey:output_type -> tollgate.v1.GetKeyResponse
-	32, // 105: tollgate.v1.AdminService.FindUnknownKeys:output_type -> tollgate.v1.FindUnknownKeysResponse
-	34, // 106: tollgate.v1.AdminService.ListRules:output_type -> tollgate.v1.ListRulesResponse
-	36, // 107: tollgate.v1.AdminService.ListLimits:output_type -> tollgate.v1.ListLimitsResponse
-	38, // 108: tollgate.v1.AdminService.ListPlans:output_type -> tollgate.v1.ListPlansResponse
-	41, // 109: tollgate.v1.AdminService.ListIssuers:output_type -> tollgate.v1.ListIssuersResponse
-	44, // 110: tollgate.v1.AdminService.ListReservedScopes:output_type -> tollgate.v1.ListReservedScopesResponse
-	46, // 111: tollgate.v1.AdminService.ListSessions:output_type -> tollgate.v1.ListSessionsResponse
-	77, // 112: tollgate.v1.AdminService.Quota:output_type -> tollgate.v1.QuotaResponse
-	94, // 113: tollgate.v1.AdminService.ListUsage:output_type -> tollgate.v1.ListUsageResponse
-	95, // 114: tollgate.v1.AdminService.WriteOffUsage:output_type -> tollgate.v1.WriteOffUsageResponse
-	96, // 115: tollgate.v1.AdminService.Traffic:output_type -> tollgate.v1.TrafficResponse
-	97, // 116: tollgate.v1.AdminService.ShadowRules:output_type -> tollgate.v1.ShadowRulesResponse
-	75, // 117: tollgate.v1.AdminService.ReopenLimits:output_type -> tollgate.v1.ReopenLimitsResponse
-	49, // 118: tollgate.v1.AdminService.ListAudit:output_type -> tollgate.v1.ListAuditResponse
-	53, // 119: tollgate.v1.AdminService.CreateToken:output_type -> tollgate.v1.CreateTokenResponse
-	55, // 120: tollgate.v1.AdminService.RevokeToken:output_type -> tollgate.v1.RevokeTokenResponse
-	57, // 121: tollgate.v1.AdminService.ListTokens:output_type -> tollgate.v1.ListTokensResponse
-	59, // 122: tollgate.v1.AdminService.WhoAmI:output_type -> tollgate.v1.WhoAmIResponse
-	61, // 123: tollgate.v1.AdminService.AddMember:output_type -> tollgate.v1.AddMemberResponse
-	63, // 124: tollgate.v1.AdminService.PromoteMember:output_type -> tollgate.v1.PromoteMemberResponse
-	65, // 125: tollgate.v1.AdminService.RemoveMember:output_type -> tollgate.v1.RemoveMemberResponse
-	67, // 126: tollgate.v1.AdminService.Vouch:output_type -> tollgate.v1.VouchResponse
-	69, // 127: tollgate.v1.AdminService.ConfirmTime:output_type -> tollgate.v1.ConfirmTimeResponse
-	71, // 128: tollgate.v1.AdminService.RaiseFormat:output_type -> tollgate.v1.RaiseFormatResponse
-	73, // 129: tollgate.v1.AdminService.Backup:output_type -> tollgate.v1.BackupResponse
-	95, // [95:130] is the sub-list for method output_type
-	60, // [60:95] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	81,  // 0: tollgate.v1.ApplyRequest.changes:type_name -> tollgate.v1.Change
+	81,  // 1: tollgate.v1.UndoResponse.changes:type_name -> tollgate.v1.Change
+	50,  // 2: tollgate.v1.UndoResponse.undone:type_name -> tollgate.v1.AuditRecord
+	6,   // 3: tollgate.v1.ImportRequest.profiles:type_name -> tollgate.v1.KeyProfile
+	10,  // 4: tollgate.v1.EnforceResponse.gates:type_name -> tollgate.v1.GateEnforcement
+	80,  // 5: tollgate.v1.ExplainRequest.attrs:type_name -> tollgate.v1.ExplainRequest.AttrsEntry
+	28,  // 6: tollgate.v1.ExplainResponse.key:type_name -> tollgate.v1.KeyInfo
+	82,  // 7: tollgate.v1.ExplainResponse.tenant:type_name -> tollgate.v1.Tenant
+	83,  // 8: tollgate.v1.ExplainResponse.rule:type_name -> tollgate.v1.Rule
+	84,  // 9: tollgate.v1.ExplainResponse.limits:type_name -> tollgate.v1.Limit
+	78,  // 10: tollgate.v1.ExplainResponse.windows:type_name -> tollgate.v1.QuotaWindow
+	83,  // 11: tollgate.v1.ExplainResponse.shadow_rules:type_name -> tollgate.v1.Rule
+	85,  // 12: tollgate.v1.WhyResponse.time:type_name -> google.protobuf.Timestamp
+	86,  // 13: tollgate.v1.WhyResponse.key:type_name -> tollgate.v1.Key
+	83,  // 14: tollgate.v1.WhyResponse.rule:type_name -> tollgate.v1.Rule
+	15,  // 15: tollgate.v1.WhyResponse.limits:type_name -> tollgate.v1.RefusingLimit
+	16,  // 16: tollgate.v1.WhyResponse.causes:type_name -> tollgate.v1.Cause
+	16,  // 17: tollgate.v1.WhyResponse.since:type_name -> tollgate.v1.Cause
+	84,  // 18: tollgate.v1.RefusingLimit.limit:type_name -> tollgate.v1.Limit
+	85,  // 19: tollgate.v1.Cause.time:type_name -> google.protobuf.Timestamp
+	21,  // 20: tollgate.v1.StatusResponse.keepers:type_name -> tollgate.v1.KeeperStatus
+	22,  // 21: tollgate.v1.StatusResponse.gates:type_name -> tollgate.v1.GateStatus
+	23,  // 22: tollgate.v1.StatusResponse.totals:type_name -> tollgate.v1.Totals
+	20,  // 23: tollgate.v1.StatusResponse.time:type_name -> tollgate.v1.LogTime
+	85,  // 24: tollgate.v1.StatusResponse.closed_from:type_name -> google.protobuf.Timestamp
+	85,  // 25: tollgate.v1.StatusResponse.closed_until:type_name -> google.protobuf.Timestamp
+	87,  // 26: tollgate.v1.StatusResponse.regions:type_name -> tollgate.v1.Region
+	85,  // 27: tollgate.v1.LogTime.log:type_name -> google.protobuf.Timestamp
+	85,  // 28: tollgate.v1.LogTime.clocks:type_name -> google.protobuf.Timestamp
+	88,  // 29: tollgate.v1.LogTime.ahead:type_name -> google.protobuf.Duration
+	88,  // 30: tollgate.v1.LogTime.unsettled:type_name -> google.protobuf.Duration
+	88,  // 31: tollgate.v1.LogTime.settles_in:type_name -> google.protobuf.Duration
+	19,  // 32: tollgate.v1.KeeperStatus.release:type_name -> tollgate.v1.Release
+	19,  // 33: tollgate.v1.GateStatus.release:type_name -> tollgate.v1.Release
+	82,  // 34: tollgate.v1.ListTenantsResponse.tenants:type_name -> tollgate.v1.Tenant
+	28,  // 35: tollgate.v1.ListKeysResponse.keys:type_name -> tollgate.v1.KeyInfo
+	85,  // 36: tollgate.v1.KeyInfo.last_used:type_name -> google.protobuf.Timestamp
+	86,  // 37: tollgate.v1.KeyInfo.key:type_name -> tollgate.v1.Key
+	85,  // 38: tollgate.v1.KeyInfo.created_at:type_name -> google.protobuf.Timestamp
+	28,  // 39: tollgate.v1.GetKeyResponse.key:type_name -> tollgate.v1.KeyInfo
+	83,  // 40: tollgate.v1.ListRulesResponse.rules:type_name -> tollgate.v1.Rule
+	84,  // 41: tollgate.v1.ListLimitsResponse.limits:type_name -> tollgate.v1.Limit
+	39,  // 42: tollgate.v1.ListPlansResponse.plans:type_name -> tollgate.v1.PlanInfo
+	89,  // 43: tollgate.v1.PlanInfo.plan:type_name -> tollgate.v1.Plan
+	42,  // 44: tollgate.v1.ListIssuersResponse.issuers:type_name -> tollgate.v1.IssuerInfo
+	90,  // 45: tollgate.v1.IssuerInfo.issuer:type_name -> tollgate.v1.Issuer
+	47,  // 46: tollgate.v1.ListSessionsResponse.sessions:type_name -> tollgate.v1.SessionInfo
+	85,  // 47: tollgate.v1.SessionInfo.expires_at:type_name -> google.protobuf.Timestamp
+	50,  // 48: tollgate.v1.ListAuditResponse.records:type_name -> tollgate.v1.AuditRecord
+	85,  // 49: tollgate.v1.AuditRecord.time:type_name -> google.protobuf.Timestamp
+	81,  // 50: tollgate.v1.AuditRecord.changes:type_name -> tollgate.v1.Change
+	85,  // 51: tollgate.v1.AuditRecord.latest_time:type_name -> google.protobuf.Timestamp
+	0,   // 52: tollgate.v1.Token.role:type_name -> tollgate.v1.Role
+	85,  // 53: tollgate.v1.Token.expires_at:type_name -> google.protobuf.Timestamp
+	51,  // 54: tollgate.v1.CreateTokenRequest.token:type_name -> tollgate.v1.Token
+	51,  // 55: tollgate.v1.ListTokensResponse.tokens:type_name -> tollgate.v1.Token
+	0,   // 56: tollgate.v1.WhoAmIResponse.role:type_name -> tollgate.v1.Role
+	85,  // 57: tollgate.v1.ConfirmTimeRequest.now:type_name -> google.protobuf.Timestamp
+	20,  // 58: tollgate.v1.ConfirmTimeResponse.time:type_name -> tollgate.v1.LogTime
+	78,  // 59: tollgate.v1.QuotaResponse.windows:type_name -> tollgate.v1.QuotaWindow
+	79,  // 60: tollgate.v1.QuotaWindow.shares:type_name -> tollgate.v1.QuotaShare
+	1,   // 61: tollgate.v1.AdminService.Apply:input_type -> tollgate.v1.ApplyRequest
+	5,   // 62: tollgate.v1.AdminService.Import:input_type -> tollgate.v1.ImportRequest
+	8,   // 63: tollgate.v1.AdminService.Enforce:input_type -> tollgate.v1.EnforceRequest
+	3,   // 64: tollgate.v1.AdminService.Undo:input_type -> tollgate.v1.UndoRequest
+	11,  // 65: tollgate.v1.AdminService.Explain:input_type -> tollgate.v1.ExplainRequest
+	13,  // 66: tollgate.v1.AdminService.Why:input_type -> tollgate.v1.WhyRequest
+	17,  // 67: tollgate.v1.AdminService.Status:input_type -> tollgate.v1.StatusRequest
+	24,  // 68: tollgate.v1.AdminService.ListTenants:input_type -> tollgate.v1.ListTenantsRequest
+	26,  // 69: tollgate.v1.AdminService.ListKeys:input_type -> tollgate.v1.ListKeysRequest
+	29,  // 70: tollgate.v1.AdminService.GetKey:input_type -> tollgate.v1.GetKeyRequest
+	31,  // 71: tollgate.v1.AdminService.FindUnknownKeys:input_type -> tollgate.v1.FindUnknownKeysRequest
+	33,  // 72: tollgate.v1.AdminService.ListRules:input_type -> tollgate.v1.ListRulesRequest
+	35,  // 73: tollgate.v1.AdminService.ListLimits:input_type -> tollgate.v1.ListLimitsRequest
+	37,  // 74: tollgate.v1.AdminService.ListPlans:input_type -> tollgate.v1.ListPlansRequest
+	40,  // 75: tollgate.v1.AdminService.ListIssuers:input_type -> tollgate.v1.ListIssuersRequest
+	43,  // 76: tollgate.v1.AdminService.ListReservedScopes:input_type -> tollgate.v1.ListReservedScopesRequest
+	45,  // 77: tollgate.v1.AdminService.ListSessions:input_type -> tollgate.v1.ListSessionsRequest
+	76,  // 78: tollgate.v1.AdminService.Quota:input_type -> tollgate.v1.QuotaRequest
+	91,  // 79: tollgate.v1.AdminService.ListUsage:input_type -> tollgate.v1.ListUsageRequest
+	92,  // 80: tollgate.v1.AdminService.WriteOffUsage:input_type -> tollgate.v1.WriteOffUsageRequest
+	93,  // 81: tollgate.v1.AdminService.Traffic:input_type -> tollgate.v1.TrafficRequest
+	94,  // 82: tollgate.v1.AdminService.ShadowRules:input_type -> tollgate.v1.ShadowRulesRequest
+	74,  // 83: tollgate.v1.AdminService.ReopenLimits:input_type -> tollgate.v1.ReopenLimitsRequest
+	48,  // 84: tollgate.v1.AdminService.ListAudit:input_type -> tollgate.v1.ListAuditRequest
+	52,  // 85: tollgate.v1.AdminService.CreateToken:input_type -> tollgate.v1.CreateTokenRequest
+	54,  // 86: tollgate.v1.AdminService.RevokeToken:input_type -> tollgate.v1.RevokeTokenRequest
+	56,  // 87: tollgate.v1.AdminService.ListTokens:input_type -> tollgate.v1.ListTokensRequest
+	58,  // 88: tollgate.v1.AdminService.WhoAmI:input_type -> tollgate.v1.WhoAmIRequest
+	60,  // 89: tollgate.v1.AdminService.AddMember:input_type -> tollgate.v1.AddMemberRequest
+	62,  // 90: tollgate.v1.AdminService.PromoteMember:input_type -> tollgate.v1.PromoteMemberRequest
+	64,  // 91: tollgate.v1.AdminService.RemoveMember:input_type -> tollgate.v1.RemoveMemberRequest
+	95,  // 92: tollgate.v1.AdminService.PutRegion:input_type -> tollgate.v1.PutRegionRequest
+	96,  // 93: tollgate.v1.AdminService.RetireRegion:input_type -> tollgate.v1.RetireRegionRequest
+	66,  // 94: tollgate.v1.AdminService.Vouch:input_type -> tollgate.v1.VouchRequest
+	68,  // 95: tollgate.v1.AdminService.ConfirmTime:input_type -> tollgate.v1.ConfirmTimeRequest
+	70,  // 96: tollgate.v1.AdminService.RaiseFormat:input_type -> tollgate.v1.RaiseFormatRequest
+	72,  // 97: tollgate.v1.AdminService.Backup:input_type -> tollgate.v1.BackupRequest
+	2,   // 98: tollgate.v1.AdminService.Apply:output_type -> tollgate.v1.ApplyResponse
+	7,   // 99: tollgate.v1.AdminService.Import:output_type -> tollgate.v1.ImportResponse
+	9,   // 100: tollgate.v1.AdminService.Enforce:output_type -> tollgate.v1.EnforceResponse
+	4,   // 101: tollgate.v1.AdminService.Undo:output_type -> tollgate.v1.UndoResponse
+	12,  // 102: tollgate.v1.AdminService.Explain:output_type -> tollgate.v1.ExplainResponse
+	14,  // 103: tollgate.v1.AdminService.Why:output_type -> tollgate.v1.WhyResponse
+	18,  // 104: tollgate.v1.AdminService.Status:output_type -> tollgate.v1.StatusResponse
+	25,  // 105: tollgate.v1.AdminService.ListTenants:output_type -> tollgate.v1.ListTenantsResponse
+	27,  // 106: tollgate.v1.AdminService.ListKeys:output_type -> tollgate.v1.ListKeysResponse
+	30,  // 107: tollgate.v1.AdminService.GetKey:output_type -> tollgate.v1.GetKeyResponse
+	32,  // 108: tollgate.v1.AdminService.FindUnknownKeys:output_type -> tollgate.v1.FindUnknownKeysResponse
+	34,  // 109: tollgate.v1.AdminService.ListRules:output_type -> tollgate.v1.ListRulesResponse
+	36,  // 110: tollgate.v1.AdminService.ListLimits:output_type -> tollgate.v1.ListLimitsResponse
+	38,  // 111: tollgate.v1.AdminService.ListPlans:output_type -> tollgate.v1.ListPlansResponse
+	41,  // 112: tollgate.v1.AdminService.ListIssuers:output_type -> tollgate.v1.ListIssuersResponse
+	44,  // 113: tollgate.v1.AdminService.ListReservedScopes:output_type -> tollgate.v1.ListReservedScopesResponse
+	46,  // 114: tollgate.v1.AdminService.ListSessions:output_type -> tollgate.v1.ListSessionsResponse
+	77,  // 115: tollgate.v1.AdminService.Quota:output_type -> tollgate.v1.QuotaResponse
+	97,  // 116: tollgate.v1.AdminService.ListUsage:output_type -> tollgate.v1.ListUsageResponse
+	98,  // 117: tollgate.v1.AdminService.WriteOffUsage:output_type -> tollgate.v1.WriteOffUsageResponse
+	99,  // 118: tollgate.v1.AdminService.Traffic:output_type -> tollgate.v1.TrafficResponse
+	100, // 119: tollgate.v1.AdminService.ShadowRules:output_type -> tollgate.v1.ShadowRulesResponse
+	75,  // 120: tollgate.v1.AdminService.ReopenLimits:output_type -> tollgate.v1.ReopenLimitsResponse
+	49,  // 121: tollgate.v1.AdminService.ListAudit:output_type -> tollgate.v1.ListAuditResponse
+	53,  // 122: tollgate.v1.AdminService.CreateToken:output_type -> tollgate.v1.CreateTokenResponse
+	55,  // 123: tollgate.v1.AdminService.RevokeToken:output_type -> tollgate.v1.RevokeTokenResponse
+	57,  // 124: tollgate.v1.AdminService.ListTokens:output_type -> tollgate.v1.ListTokensResponse
+	59,  // 125: tollgate.v1.AdminService.WhoAmI:output_type -> tollgate.v1.WhoAmIResponse
+	61,  // 126: tollgate.v1.AdminService.AddMember:output_type -> tollgate.v1.AddMemberResponse
+	63,  // 127: tollgate.v1.AdminService.PromoteMember:output_type -> tollgate.v1.PromoteMemberResponse
+	65,  // 128: tollgate.v1.AdminService.RemoveMember:output_type -> tollgate.v1.RemoveMemberResponse
+	101, // 129: tollgate.v1.AdminService.PutRegion:output_type -> tollgate.v1.PutRegionResponse
+	102, // 130: tollgate.v1.AdminService.RetireRegion:output_type -> tollgate.v1.RetireRegionResponse
+	67,  // 131: tollgate.v1.AdminService.Vouch:output_type -> tollgate.v1.VouchResponse
+	69,  // 132: tollgate.v1.AdminService.ConfirmTime:output_type -> tollgate.v1.ConfirmTimeResponse
+	71,  // 133: tollgate.v1.AdminService.RaiseFormat:output_type -> tollgate.v1.RaiseFormatResponse
+	73,  // 134: tollgate.v1.AdminService.Backup:output_type -> tollgate.v1.BackupResponse
+	98,  // [98:135] is the sub-list for method output_type
+	61,  // [61:98] is the sub-list for method input_type
+	61,  // [61:61] is the sub-list for extension type_name
+	61,  // [61:61] is the sub-list for extension extendee
+	0,   // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_v1_admin_proto_init() }
@@ -6091,6 +6113,7 @@ func file_tollgate_v1_admin_proto_init() {
 		return
 	}
 	file_tollgate_v1_change_proto_init()
+	file_tollgate_v1_region_proto_init()
 	file_tollgate_v1_shadow_proto_init()
 	file_tollgate_v1_usage_proto_init()
 	file_tollgate_v1_admin_proto_msgTypes[4].OneofWrappers = []any{}

@@ -9,6 +9,10 @@ keepers:
   - name: us-east/keeper-0
   # - {name: us-west/keeper-0, address: "10.2.0.10:7400"}
 
+# A place that has gates and no keeper. It has no vote, and its gates follow the keepers of other regions.
+# Run `tollgate region put NAME --weight 0` first, unless it takes about as many calls as the others.
+gatesOnly: false
+
 image:
   repository: tollgate # where you pushed the image from `make release`
   tag: "" # the chart's appVersion, if empty

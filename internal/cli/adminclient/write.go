@@ -63,7 +63,8 @@ func mayRepeat(request any) bool {
 	case *tollgatev1.CreateTokenRequest, *tollgatev1.RevokeTokenRequest:
 		return true // the second is refused, by the token's name
 	case *tollgatev1.AddMemberRequest, *tollgatev1.PromoteMemberRequest, *tollgatev1.RemoveMemberRequest, *tollgatev1.VouchRequest,
-		*tollgatev1.ConfirmTimeRequest, *tollgatev1.RaiseFormatRequest, *tollgatev1.WriteOffUsageRequest:
+		*tollgatev1.ConfirmTimeRequest, *tollgatev1.RaiseFormatRequest, *tollgatev1.WriteOffUsageRequest,
+		*tollgatev1.PutRegionRequest, *tollgatev1.RetireRegionRequest:
 		return true // each names a state to reach, and not an amount to add
 	}
 	return false

@@ -29,6 +29,7 @@ func (s *Service) Status(ctx context.Context, _ *connect.Request[v1.StatusReques
 	r.Current = s.isCurrent()
 	r.Time = DescribeTime(s.Store.Position())
 	r.Format = s.Store.Format()
+	s.describeRegions(r)
 	return respond(r, s.Store.View(func(v *store.View) error {
 		r.Totals = v.Totals()
 		r.ForfeitedLimits = uint64(long.CountForfeited(s.Long))
@@ -49,6 +50,9 @@ func (s *Service) AddMember(ctx context.Context, req *connect.Request[v1.AddMemb
 	if _, _, err := net.SplitHostPort(address); err != nil || len(address) > longestAddress {
 		return nil, invalid("address: write host:port, as in 10.0.0.1:7400")
 	}
+	if err := s.refuseIfRetired(ctx, name); err != nil {
+		return nil, err
+	}
 	return respond(new(v1.AddMemberResponse), s.changeMember(ctx, name, fmt.Sprintf("add keeper %s at %s", name, address),
 		func(ctx context.Context) error { return s.Log.Add(ctx, name, address) }))
 }
@@ -56,6 +60,9 @@ func (s *Service) AddMember(ctx context.Context, req *connect.Request[v1.AddMemb
 // PromoteMember gives a standby its region's vote.
 func (s *Service) PromoteMember(ctx context.Context, req *connect.Request[v1.PromoteMemberRequest]) (*connect.Response[v1.PromoteMemberResponse], error) {
 	name := req.Msg.Name
+	if err := s.refuseIfRetired(ctx, name); err != nil {
+		return nil, err
+	}
 	if err := s.awaitCurrentStandby(ctx, name); err != nil {
 		return nil, err
 	}

@@ -8,10 +8,9 @@ import (
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/long"
-	"github.com/tollgate/tollgate/internal/wire/pki"
 )
 
-// vetHomes refuses a home that is no region of the cluster. A region counts once it has a keeper, or has had a gate.
+// vetHomes refuses a home that is no region of the cluster, or is retired.
 func (s *Service) vetHomes(changes []*v1.Change) error {
 	var regions []string
 	for i, c := range changes {
@@ -20,22 +19,13 @@ func (s *Service) vetHomes(changes []*v1.Change) error {
 			continue
 		}
 		if regions == nil {
-			regions = s.regions()
+			regions = s.activeRegions()
 		}
 		if !slices.Contains(regions, home) {
 			return invalid("changes[%d]: home: there is no region %.64q: choose from %s", i, home, strings.Join(regions, ", "))
 		}
 	}
 	return nil
-}
-
-func (s *Service) regions() []string {
-	regions := slices.Clone(s.Store.Ledger().RegionNames)
-	for _, m := range s.Log.RecentStatus().Members {
-		regions = append(regions, pki.Region(m.Name))
-	}
-	slices.Sort(regions)
-	return slices.Compact(regions)
 }
 
 // warnOfHomesPrice says, once, what a home costs, if some changes give a tenant both a home and a window of an hour or more.

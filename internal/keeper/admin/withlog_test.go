@@ -69,7 +69,7 @@ func withIdleLog(t *testing.T, backup io.Reader) (_ *Service, run func()) {
 	check(err)
 	keepers := []replog.Peer{{Name: name, Address: "127.0.0.1:1"}}
 	if backup != nil {
-		_, err := state.Restore(backup, func(old *nodev1.Position) *nodev1.Position { return replog.Refound(old, 0, keepers) })
+		_, err := state.Restore(backup, func(old *nodev1.Head) *nodev1.Position { return replog.Refound(old.Position, 0, keepers) })
 		check(err)
 	}
 	log, err := replog.Open(replog.Config{

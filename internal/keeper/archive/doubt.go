@@ -88,19 +88,14 @@ func (a *Archive) awaitedAt(v *store.View, q Query, silent []string, present clo
 	for _, gate := range v.UsageGates() {
 		if store.UpTo(gate, now) >= need {
 			reported[pki.Region(gate.Name)] = true
-		} else if !v.IsOver(gate, now) && q.needs(v, gate, need) {
+		} else if isRetired := slices.Contains(v.Head.RetiredRegions, pki.Region(gate.Name)); !isRetired && !v.IsOver(gate, now) && q.needs(v, gate, need) {
 			gates = append(gates, gate)
 		}
 	}
 
 	// A keeper that is out of reach has no count that a gate lacks, once the log has adopted its files. But its region may be cut
 	// off with it, and have gates of which the log has not heard. One that is in reach is silent because it has more to copy.
-	inReach := map[string]bool{}
-	a.copier.update(func() {
-		for s := range a.copier.sources {
-			inReach[s.keeper] = true
-		}
-	})
+	inReach := a.inReach()
 	return slices.DeleteFunc(silent, func(name string) bool {
 		row := v.UsageKeeper(name)
 		if inReach[name] || row == nil {
@@ -109,6 +104,17 @@ func (a *Archive) awaitedAt(v *store.View, q Query, silent []string, present clo
 		hasReported := row.Done || reported[pki.Region(name)] || over && store.UpTo(row, now) >= need
 		return row.History == v.Head.Position.History && hasReported || !q.needs(v, row, need)
 	}), gates
+}
+
+// inReach returns the keepers whose files this one is copying.
+func (a *Archive) inReach() map[string]bool {
+	inReach := map[string]bool{}
+	a.copier.update(func() {
+		for s := range a.copier.sources {
+			inReach[s.keeper] = true
+		}
+	})
+	return inReach
 }
 
 // isEnding reports whether a query's time is still going on by the log, though its caller may take it to be over, and so expect every call.

@@ -57,7 +57,7 @@ func newRigInFormat8(t *testing.T) *rig {
 	backup, err := os.ReadFile("testdata/empty-in-format-8.backup")
 	check(t, err)
 	r.position.Index += 1000
-	_, err = r.Store.Restore(bytes.NewReader(backup), func(*nodev1.Position) *nodev1.Position { return proto.CloneOf(&r.position) })
+	_, err = r.Store.Restore(bytes.NewReader(backup), func(*nodev1.Head) *nodev1.Position { return proto.CloneOf(&r.position) })
 	if check(t, err); !r.Store.InFormat8() {
 		t.Fatal("the restore has raised the format")
 	}

@@ -491,7 +491,7 @@ func (r *rig) restore() {
 	check(r.t, r.Store.WriteSnapshot(&backup))
 	r.position.History++
 	r.position.Index += 1000
-	_, err := r.Store.Restore(&backup, func(*nodev1.Position) *nodev1.Position { return proto.CloneOf(&r.position) })
+	_, err := r.Store.Restore(&backup, func(*nodev1.Head) *nodev1.Position { return proto.CloneOf(&r.position) })
 	check(r.t, err)
 }
 

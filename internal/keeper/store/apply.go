@@ -198,6 +198,10 @@ func (t *txn) carryOut(c *nodev1.Command) Result {
 		return Result{Version: t.head.Version, Granted: t.ledger.Apply(t.ledgerEntry, kind.Quota)}
 	case *nodev1.Command_RaiseFormat:
 		return t.raiseFormat(c.Author, kind.RaiseFormat)
+	case *nodev1.Command_PutRegion:
+		return t.putRegion(c.Author, kind.PutRegion)
+	case *nodev1.Command_RetireRegion:
+		return t.retireRegion(c.Author, kind.RetireRegion)
 	case *nodev1.Command_Usage:
 		return t.usage(c.Author, kind.Usage)
 	case nil: // it only confirms the commands before it

@@ -124,7 +124,8 @@ func TestOneWrongClockMisplacesNoRestoreThoughNobodyWasElectedSinceTheFormatWasR
 	_, err := r.Apply([]replog.Entry{r.entry(nil)}, &nodev1.Position{History: history, Index: r.index, Term: 3, Time: r.time})
 	must(t, err)
 	restored := open(t, vfs.NewMem())
-	lost, err := restored.Restore(bytes.NewReader(r.dump()), func(at *nodev1.Position) *nodev1.Position {
+	lost, err := restored.Restore(bytes.NewReader(r.dump()), func(head *nodev1.Head) *nodev1.Position {
+		at := head.Position
 		return replica.Refound(history+1, at, 0, nil)
 	})
 	must(t, err)

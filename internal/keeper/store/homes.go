@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
@@ -14,8 +15,8 @@ import (
 // homesInStep is about how many tenants and accounts one entry visits.
 const homesInStep = 400
 
-// The two kinds of row in homesDue. Tenants sort first, so that none waits for a large plan.
-var dueTenant, duePlan = []byte{'a'}, []byte{'p'}
+// The kinds of row in homesDue. Tenants sort first, so that none waits for a large plan. Everybody is due when a region comes or goes.
+var dueTenant, duePlan, dueEverybody = []byte{'a'}, []byte{'p'}, []byte{'z'}
 
 // homeSources holds the tenants and plans that an entry has read or put, as that entry leaves them.
 type homeSources struct {
@@ -111,9 +112,13 @@ func (t *txn) followHomes() {
 	for _, d := range dues {
 		key, id := []byte(d.key), d.key[len(homesDue.row(duePlan)):]
 		t.delete(key)
+		listed := planTenants.named(id, "")
+		if key[1] == dueEverybody[0] {
+			listed = tenants.row()
+		}
 		if key[1] == dueTenant[0] {
 			left -= t.moveHome(id)
-		} else if last, visited := t.movePlansHomes(id, d.after, left); visited < left {
+		} else if last, visited := t.moveHomes(listed, d.after, left); visited < left {
 			left -= max(visited, 1)
 		} else {
 			t.set(key, []byte(last))
@@ -127,11 +132,10 @@ func (t *txn) followHomes() {
 	t.head.HomesDue = 0
 }
 
-// movePlansHomes calls moveHome for a plan's tenants after the given one, until it has visited about so much.
-func (t *txn) movePlansHomes(plan, after string, most int) (last string, visited int) {
-	prefix := planTenants.named(plan, "")
+// moveHomes calls moveHome for the tenants that are listed under a prefix, after the given one, until it has visited about so much.
+func (t *txn) moveHomes(prefix []byte, after string, most int) (last string, visited int) {
 	var tenants []string
-	t.scan(planTenants.named(plan, after+"\x00"), prefixEnd(prefix), func(key, _ []byte) bool {
+	t.scan(slices.Concat(prefix, []byte(after+"\x00")), prefixEnd(prefix), func(key, _ []byte) bool {
 		tenants = append(tenants, string(key[len(prefix):]))
 		return len(tenants) < most
 	})

@@ -31,7 +31,7 @@ const (
 	ledgerRows     table = 'g' // as package ledger has it
 	accountNames   table = 'G' // tenant, 0, name, 0, kind of window → account, and when it retires if its limit is deleted
 	retirements    table = 'h' // time, account → its key in accountNames
-	homesDue       table = 'H' // 'a', tenant → nothing; or 'p', plan → the last tenant that has followed its home
+	homesDue       table = 'H' // 'a', tenant → nothing; or 'p', plan or 'z' → the last tenant that has followed its home
 	formerIDs      table = 'f' // key id → the ids of keys that it replaced, as in its profile; only if there are any
 	fetchedKeys    table = 'F' // issuer → version, the key set that was fetched from its address
 	issuers        table = 'I' // id → version, Change

@@ -54,9 +54,9 @@ func (s *Store) InstallSnapshot() error {
 
 // Restore replaces the state with a backup. refound gives it a position in a new history,
 // whose index becomes the version; the versions in between are lost.
-func (s *Store) Restore(backup io.Reader, refound func(*nodev1.Position) *nodev1.Position) (lost *nodev1.VersionRange, err error) {
+func (s *Store) Restore(backup io.Reader, refound func(*nodev1.Head) *nodev1.Position) (lost *nodev1.VersionRange, err error) {
 	_, err = s.stage(backup, func(head *nodev1.Head) {
-		head.Position = refound(head.Position)
+		head.Position = refound(head)
 		if k := head.Position.GetTimekeeping(); k != nil {
 			k.Attests = true
 		}

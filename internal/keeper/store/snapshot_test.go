@@ -70,7 +70,7 @@ func TestARestoreTellsGatesOfEveryLostRange(t *testing.T) {
 	for _, index := range []uint64{1000, 5000} {
 		backup := r.dump()
 		r = open(t, vfs.NewMem())
-		_, err := r.Restore(bytes.NewReader(backup), func(*nodev1.Position) *nodev1.Position { return &nodev1.Position{History: index, Index: index} })
+		_, err := r.Restore(bytes.NewReader(backup), func(*nodev1.Head) *nodev1.Position { return &nodev1.Position{History: index, Index: index} })
 		must(t, err)
 	}
 	if _, _, _, err := r.Tail().Since(history, 9000); !errors.Is(err, ErrBehind) {

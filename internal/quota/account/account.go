@@ -78,8 +78,11 @@ func (a *Account) Declare(region int) { a.declared = uint8(region + 1) }
 // ShardOf returns a tenant's shard.
 func ShardOf(tenant string) uint16 { return route.TagOf(tenant).Shard() }
 
-// Weights say how a window is divided among regions. If all are zero, it is divided evenly.
+// Weights say how a window is divided among regions. If a standing's are all zero, it goes by the regions' own.
 type Weights [MaxRegions]uint8
+
+// EvenWeights returns the regions' own weights, as they are until an operator sets one.
+func EvenWeights() Weights { return Weights{1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1} }
 
 // A Standing is the weights by which an account's windows are dealt, from some time on.
 type Standing struct {

@@ -35,6 +35,10 @@ type tenantWindow struct {
 }
 
 type windowRecord struct {
+	// abandoned is the most that retired regions have had in doubt, and abandonedIn the last entry in which they had any.
+	abandoned   int64
+	abandonedIn int
+
 	// allowed is the cost of the calls that were allowed in this window's name. charged also has those
 	// of a shadow limit, and those that came so near an edge that they were charged to both sides.
 	allowed, charged int64
@@ -226,6 +230,9 @@ func (w *world) checkReached(g *process, k tenantWindow, r *windowRecord) {
 	if w.lossless {
 		lost = 0
 	}
+	if g.applied <= r.abandonedIn+1 {
+		lost += r.abandoned
+	}
 	// The log remembers one reopening of an account, so that of the next window closes this one again for its last seconds.
 	open := knowsOfReopening && r.reopenedIn >= w.restoredIn && w.record(k.tenant, w.period.At(k.End)).reopenedIn == 0
 	if w.restoredIn != 0 && k.Start <= w.restoredAt.Add(5*time.Second) && !open {
@@ -260,6 +267,9 @@ func (w *world) beyondShares(k tenantWindow, limit int64) (units int64) {
 	for region, lost := range r.lostBlindly {
 		limit := byFormat(w, limit, max(limit, r.lostUnder[region]))
 		opening := limit/regions + grain
+		if len(w.heaviest) > 0 {
+			opening = w.mostByWeight(w.Ledger.Long().Region(region).GetName(), limit, regions) + regions*grain
+		}
 		if a.UsualRegion() >= 0 {
 			opening = max(opening, limit*58/100+(regions-1)*grain)
 		}
@@ -284,6 +294,9 @@ func (w *world) noteShares() {
 			r := w.record(tenant, window)
 			if a.InUse(window) || a.ReopenedSince(window, 0) || a.RestartedSince(window.Start.Add(-long.NearEdge)) {
 				r.granted = max(r.granted, record.Divide(a, window).Granted)
+			}
+			if units := record.Abandoned(a, window); units > 0 {
+				r.abandoned, r.abandonedIn = max(r.abandoned, units), len(w.entries)
 			}
 			r.noteSpreading(a, window, w.closingIn)
 			for region, s := range a.Shares(window) {

@@ -66,6 +66,8 @@ type replicatedLog struct {
 	// home is declared for the accounts that are made from now on (home_test.go). homes has all that ever were.
 	home  string
 	homes []string
+	// heaviest has the highest weight that each region has been given (regions_test.go).
+	heaviest map[string]uint32
 
 	// After a reload, the ledger that was not reloaded is kept as the twin until there are twinUntil entries.
 	twinUntil int
@@ -73,7 +75,7 @@ type replicatedLog struct {
 
 func newLog(period account.Period) replicatedLog {
 	first := &policy{nextID: 1}
-	return replicatedLog{Log: quotasim.NewLog(), period: period, entries: []entry{{policy: first}}, policies: []*policy{first}, epoch: 1, compacted: -1}
+	return replicatedLog{Log: quotasim.NewLog(), period: period, entries: []entry{{policy: first}}, policies: []*policy{first}, epoch: 1, compacted: -1, heaviest: map[string]uint32{}}
 }
 
 func regionOf(name string) string {

@@ -156,6 +156,12 @@ func (s *Spender) recordGrant(a *long.Account, w account.Window, m *nodev1.Mark,
 
 // followShares acts on the accounts and the shares that have changed in the log.
 func (s *Spender) followShares(updates []*nodev1.LedgerUpdate) {
+	before := s.abandoned
+	if s.abandoned = s.long.AbandonedRegions(); before&^s.abandoned != 0 { // a window that was spent without that region's units may not be
+		for a := range s.long.Accounts(0) {
+			s.refreshAccount(a.ID)
+		}
+	}
 	for _, u := range updates {
 		for _, row := range u.Accounts {
 			s.refreshAccount(row.Id)

@@ -41,6 +41,8 @@ var rules = []rule{
 	{"2: a spender that is closing is granted nothing", "broker/serve.go", "s != nil && !s.closing && (", "s != nil && ("},
 	{"2: a deleted account has no later windows", "broker/serve.go", " || a.ClosedFor(w)", ""},
 	{"2: nor does one that counts from zero", "broker/serve.go", "m.Created > a.Created", "false"},
+	{"2: new weights deal no window that a broker may have opened", "long/regions.go", "l.weighings[:heard]", "l.weighings[:max(heard, len(l.weighings))]"},
+	{"3: a retired region's gates may have spent all that it held", "long/regions.go", "l.setDoubted(r, &nodev1.BrokerCommand{Doubted: all, Unheard: all})", "r.Spenders = r.Spenders[len(all):]"},
 	{"3: a missing spender may have all the rest", "broker/view.go", "mark = max(ws.unclaimed, 0)", "mark = 0"},
 	{"3: under the highest limit that the window has had", "long/lowering.go", "max(a.Limit, ceilingOf(a.terms, w), ceilingOf(l.slots[a.Slot], w))", "a.Limit"},
 	{"3: no broker grants units beyond its horizon", "broker/serve.go", "dealt > b.row().Horizon || !long.WithinHorizon(s.SpenderRow, dealt)", "dealt < 0"},

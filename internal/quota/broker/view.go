@@ -92,7 +92,8 @@ func (b *Broker) viewOf(a *long.Account, w account.Window, ws *windowState) view
 		}
 	}
 	b.describeHome(a, &v.ShareState)
-	v.reached = v.Left < a.Cost && v.Left+b.long.Regainable(a, w) < a.Cost
+	inReach := v.Left - b.long.Abandoned(a, w)
+	v.reached = inReach < a.Cost && inReach+b.long.Regainable(a, w) < a.Cost
 	v.inDebt, v.owed = debts, max(v.credit-v.Left, 0)
 	v.holdsBack, v.settled = b.assumeTheWorst(a, w, division, &spent) || debts, b.long.Settled(a, w)
 	if v.holdsBack {

@@ -177,6 +177,12 @@ func (h *Holder) proposeWeights(s *shareView, parts [account.MaxRegions]float64,
 	for i, region := range h.Regions() {
 		weights[region] = tuning.Weigh(parts[i], slices.Max(used))
 	}
+	for region, weight := range h.Roster().RegionWeights {
+		hasCalls := region == h.Me().Region || region < len(s.regions) && s.regions[region].demand.Steady > 0
+		if weight == 0 && !hasCalls && bursts>>region&1 == 0 {
+			weights[region] = 0 // it has not asked
+		}
+	}
 	if bursts != 0 && !h.wouldGain(s.terms, weights, bursts) {
 		return
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 // A region that has no gates when a window is dealt may be back a moment later. If the others had been dealt
-// everything, it would then refuse every tenant's first call. So an even part of the window waits for it in the reserve.
+// everything, it would then refuse every tenant's first call. So its part of the window, by its weight, waits for it in the reserve.
 // Until it returns, anybody may draw that part. The first gate to return then derives what is left of it (reserve.go).
 
 // longestAbsence is how long parts are kept for a region. One that has been away for longer may be gone for good.
@@ -75,7 +75,9 @@ func (d *Deal) MayHideFromBucket(a *account.Account, now account.Time) bool {
 	})
 }
 
-func (l *Ledger) overdue(a absence) bool { return l.time.Sub(a.since) > longestAbsence }
+func (l *Ledger) overdue(a absence) bool {
+	return l.time.Sub(a.since) > longestAbsence || l.retires(a.region)
+}
 
 // maxAwaitingBytes bounds the rosters that await one region, since its return sends them all again in one update.
 // That is some 300 changes among 100 gates within minutes, which a gate with a stolen key can make.
@@ -97,7 +99,7 @@ func (l *Ledger) absencesAmong(gates []*nodev1.GateRow) (all []absence) {
 	latest := l.deal.Latest()
 	for region := range account.MaxRegions {
 		switch before := latest.awaits(region); {
-		case firstIn(gates, region) != nil:
+		case firstIn(gates, region) != nil, region < len(l.regionNames) && l.retires(region):
 		case len(latest.Regions[region]) > 0:
 			all = append(all, absence{region: region, since: l.time})
 		case before >= 0 && !l.overdue(latest.absences[before]) && !l.awaitedTooOften(region):

@@ -31,7 +31,7 @@ func (l *Ledger) Create(id uint32, t account.Terms) {
 	sized := *a
 	sized.Take(t)
 	if home, declared := a.DeclaredHome(); declared && !a.Period.Long() {
-		a.BeginWith(sized.AtHome(home, l.expectedRegions()))
+		a.BeginWith(l.atHome(&sized, home))
 	}
 	l.Edit(id, t)
 	if l.reopenNew && l.deal.Closed(t.Period.At(l.time)) {

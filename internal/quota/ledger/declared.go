@@ -9,25 +9,36 @@ func (l *Ledger) SetHome(id uint32, name string) {
 		a.Declare(region)
 		l.publish(a)
 		if region >= 0 {
-			l.changeStanding(a, a.AtHome(region, l.expectedRegions()))
+			l.changeStanding(a, l.atHome(a, region))
 		}
 	}
 }
 
 // followHome announces the weights of a declared home, if another change was under way when it was declared.
 func (l *Ledger) followHome(a *account.Account) {
-	if regions := l.expectedRegions(); a.KeepingHome(a.Latest(), regions) != a.Latest() {
+	if a.KeepingHome(a.Latest(), l.expectedRegions()) != a.Latest() {
 		home, _ := a.DeclaredHome()
-		l.changeStanding(a, a.AtHome(home, regions))
+		l.changeStanding(a, l.atHome(a, home))
 	}
+}
+
+// atHome is Account.AtHome, with nothing for the other regions of weight 0.
+func (l *Ledger) atHome(a *account.Account, home int) account.Standing {
+	s := a.AtHome(home, l.expectedRegions())
+	for region, weight := range l.regionWeights() {
+		if weight == 0 && region != home {
+			s.Weights[region] = 0
+		}
+	}
+	return s
 }
 
 // expectedRegions is how many regions a home shares its tenant's limits with, itself included. Some of a new cluster's may have yet to start.
 func (l *Ledger) expectedRegions() int { return max(len(l.regionNames), 5) }
 
-// homeNamed returns the index of a region, which need not have had a gate yet. It is -1 for "", or if no index is free.
+// homeNamed returns the index of a region, which need not have had a gate yet. It is -1 for "", for a retired region, or if no index is free.
 func (l *Ledger) homeNamed(name string) int {
-	if name == "" {
+	if name == "" || l.settings.Retires(name) {
 		return -1
 	}
 	return l.indexRegion(name)

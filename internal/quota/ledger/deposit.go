@@ -82,8 +82,12 @@ func (l *Ledger) deliverToHeirs() {
 	for _, d := range slices.Clone(l.deposits) {
 		region, age := slices.Index(l.regionNames, d.Region), l.time.Sub(account.Time(d.Time))
 		urgent := l.indebtedAt != 0 && account.Time(d.Time).Sub(l.indebtedAt) < debtsLast
+		if l.settings.Retires(d.Region) {
+			age = depositWait // no gate of its own will come
+		}
 		isHeir := func(g *Gate) bool {
-			if !loaded[g.Incarnation] || g.Incarnation == d.Gate || l.hasStopped(g.Incarnation, g.Name) {
+			stays := !l.hasStopped(g.Incarnation, g.Name) && !l.retires(g.Region)
+			if !loaded[g.Incarnation] || g.Incarnation == d.Gate || !stays {
 				return false
 			}
 			if g.Region == region {
@@ -92,7 +96,7 @@ func (l *Ledger) deliverToHeirs() {
 			return urgent || age >= depositWait
 		}
 		var heirs []*Gate
-		if region >= 0 {
+		if region >= 0 && !l.retires(region) {
 			heirs = latest.Regions[region]
 		}
 		abroad := len(heirs) == 0 && age >= depositWait

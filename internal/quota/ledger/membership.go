@@ -33,8 +33,9 @@ type membership struct {
 	keepers        []keeper     // those that hear any gate, sorted by name
 	keepersChanged bool         // keepers has changed since the latest roster was made
 	regionNames    []string     // by index; see regionOf
-	ownedFrom      int          // the gates at which a region becomes owned, for this entry
-	lastGate       uint32       // the highest number that any gate has been given
+	settings       RegionSettings
+	ownedFrom      int    // the gates at which a region becomes owned, for this entry
+	lastGate       uint32 // the highest number that any gate has been given
 }
 
 // A keeper is what one keeper last told the log of the gates that it hears.
@@ -80,14 +81,14 @@ func (l *Ledger) setPresence(name string, incarnation uint64, gates []*nodev1.Ga
 // updateRoster announces a new roster, if the gates that are heard are not those of the latest one.
 func (l *Ledger) updateRoster() {
 	latest := l.deal.Latest()
-	overdue := slices.ContainsFunc(latest.absences, l.overdue)
-	if !l.keepersChanged && !overdue {
+	outdated := slices.ContainsFunc(latest.absences, l.overdue) || len(latest.Gates) > 0 && latest.RegionWeights != l.regionWeights()
+	if !l.keepersChanged && !outdated {
 		return
 	}
 	l.keepersChanged = false
 	gates, newcomers := l.heardGates(latest)
 	sameGates, newOwners := len(newcomers) == 0 && len(gates) == len(latest.Gates), l.numberOwners(gates)
-	if sameGates && !newOwners && !overdue {
+	if sameGates && !newOwners && !outdated {
 		return
 	}
 	change := l.announce(latest.Change)
@@ -103,7 +104,7 @@ func (l *Ledger) updateRoster() {
 func (l *Ledger) addRoster(change account.Change, gates []*nodev1.GateRow) {
 	number := l.deal.Latest().Number + 1
 	l.putRoster(&nodev1.RosterRow{
-		Number: number, From: int64(change.From), Unsealed: change.Unsealed, Gates: gates, LastGate: l.lastGate,
+		Number: number, From: int64(change.From), Unsealed: change.Unsealed, Gates: gates, LastGate: l.lastGate, RegionWeights: weightsRow(l.regionWeights()),
 		Absences: absenceRows(l.absencesAmong(gates)), Missing: departureRows(l.departuresAmong(gates)), Deposited: int64(l.deal.Latest().deposited),
 	})
 	l.recordReturns(gates)
@@ -117,6 +118,9 @@ func (l *Ledger) heardGates(latest *Roster) (gates, newcomers []*nodev1.GateRow)
 	listed := map[uint64]bool{}
 	for _, k := range l.keepers {
 		for _, heard := range k.gates {
+			if l.settings.Retires(long.RegionName(heard.Name)) && latest.Find(heard.Incarnation) == nil {
+				continue // it is about to stop, so whatever it was dealt would be wasted
+			}
 			region, ok := l.regionOf(heard.Name)
 			hasRoom := ok && len(gates) < MaxGates
 			if !hasRoom || listed[heard.Incarnation] || l.hasStopped(heard.Incarnation, heard.Name) {
@@ -182,7 +186,7 @@ func (l *Ledger) isGone(region int) bool {
 		return false
 	}
 	isOwn := func(g *nodev1.GateRow) bool { return long.RegionName(g.Name) == l.regionNames[region] }
-	return !slices.ContainsFunc(l.keepers, func(k keeper) bool { return slices.ContainsFunc(k.gates, isOwn) })
+	return l.retires(region) || !slices.ContainsFunc(l.keepers, func(k keeper) bool { return slices.ContainsFunc(k.gates, isOwn) })
 }
 
 func (l *Ledger) putRoster(row *nodev1.RosterRow) {

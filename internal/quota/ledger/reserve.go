@@ -110,7 +110,20 @@ func (r *Roster) keptFor(a *account.Account, returns int) int64 {
 	if !r.keepsParts(a) {
 		return 0
 	}
-	return beyondSeat(a.Dealt(), r.present+len(r.absences), r.present+returns)
+	var seats, taken int // a region has as many as its weight
+	for region, gates := range r.Regions {
+		taken += min(len(gates), 1) * int(r.RegionWeights[region])
+	}
+	seats = taken
+	for i, absent := range r.absences {
+		if seats += int(r.RegionWeights[absent.region]); i < returns {
+			taken = seats
+		}
+	}
+	if seats == 0 {
+		seats, taken = r.present+len(r.absences), r.present+returns
+	}
+	return beyondSeat(a.Dealt(), seats, taken)
 }
 
 // beyondSeat deals units round some seats, and returns how many lie in those after the first few.

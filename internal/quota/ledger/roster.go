@@ -38,6 +38,8 @@ type Roster struct {
 
 	Gates   []*Gate
 	Regions [account.MaxRegions][]*Gate
+	// RegionWeights are those that an operator has given the regions (regions.go).
+	RegionWeights account.Weights
 
 	bytes      int                      // about the size of its row; keepers act on it, so it can change only with the format
 	present    int                      // how many regions have gates
@@ -62,6 +64,8 @@ func rosterOf(row *nodev1.RosterRow) *Roster {
 		byNumber: map[uint32]*Gate{}, byIncarnation: map[uint64]*Gate{}, absences: absencesOf(row.Absences),
 		deposited: account.Time(row.Deposited), revision: row.Revision,
 	}
+	r.RegionWeights = account.EvenWeights()
+	copy(r.RegionWeights[:], row.RegionWeights)
 	for _, m := range row.Missing {
 		r.bytes += gateRowBytes + len(m.Name)
 		r.departures = append(r.departures, departureOf(m))
@@ -97,6 +101,7 @@ func rosterOf(row *nodev1.RosterRow) *Roster {
 func (r *Roster) row() *nodev1.RosterRow {
 	row := &nodev1.RosterRow{Number: r.Number, From: int64(r.From), Until: int64(r.Until), Unsealed: r.Unsealed, LastGate: r.LastGate}
 	row.Absences, row.Missing = absenceRows(r.absences), departureRows(r.departures)
+	row.RegionWeights = weightsRow(r.RegionWeights)
 	row.Deposited, row.Revision = int64(r.deposited), r.revision
 	for _, g := range r.Gates {
 		row.Gates = append(row.Gates, &nodev1.GateRow{
@@ -169,9 +174,9 @@ func (r *Roster) Shares(a *account.Account, s account.Standing) [account.MaxRegi
 		}
 	}
 	if s.Whole() {
-		return a.Apportion(a.Limit, a.GrainBy(s), live, s.Weights)
+		return a.Apportion(a.Limit, a.GrainBy(s), live, r.WeightsBy(s))
 	}
-	return a.Apportion(a.Dealt()-r.keptFor(a, 0), a.GrainBy(s), live, s.Weights)
+	return a.Apportion(a.Dealt()-r.keptFor(a, 0), a.GrainBy(s), live, r.WeightsBy(s))
 }
 
 // Part returns one gate's part of its region's share.

@@ -32,10 +32,13 @@ const (
 	slotTermsRow
 	depositorRow
 	unlistedRow
+	settingsRow
+	weighingsRow
 )
 
 var longKinds = [...]byte{
 	long.RegionRow: regionRow, long.TermsRow: longTermsRow, long.ShareRow: shareRow, long.SlotRow: slotTermsRow, long.UnlistedRow: unlistedRow,
+	long.WeighingsRow: weighingsRow,
 }
 
 func (k rowKey) bytes() []byte { return binary.BigEndian.AppendUint64([]byte{k.kind}, k.number) }
@@ -102,6 +105,8 @@ func (l *Ledger) row(key rowKey) *nodev1.LedgerRow {
 				return &nodev1.LedgerRow{Kind: &nodev1.LedgerRow_Deposit{Deposit: held[i]}}
 			}
 		}
+	case settingsRow:
+		return &nodev1.LedgerRow{Kind: &nodev1.LedgerRow_RegionSettings{RegionSettings: &nodev1.RegionSettings{Regions: l.settings}}}
 	case depositorRow:
 		if row := l.depositors[key.number]; row != nil {
 			return &nodev1.LedgerRow{Kind: &nodev1.LedgerRow_Depositor{Depositor: row}}
@@ -171,6 +176,8 @@ func (l *Ledger) Load(value []byte) error {
 		} else {
 			l.deposits = append(l.deposits, kind.Deposit)
 		}
+	case *nodev1.LedgerRow_RegionSettings:
+		l.settings = kind.RegionSettings.Regions
 	case *nodev1.LedgerRow_Depositor:
 		l.depositors[kind.Depositor.Gate] = kind.Depositor
 	default:
@@ -192,6 +199,8 @@ func addLongRow(u *nodev1.LongUpdate, row *nodev1.LedgerRow) bool {
 		u.Terms = append(u.Terms, kind.LongTerms)
 	case *nodev1.LedgerRow_Unlisted:
 		u.Unlisted = append(u.Unlisted, kind.Unlisted)
+	case *nodev1.LedgerRow_Weighings:
+		u.Weighings = kind.Weighings
 	case *nodev1.LedgerRow_Share:
 		u.Shares = append(u.Shares, kind.Share)
 	default:

@@ -34,7 +34,7 @@ func (l *Ledger) movingPart(weights account.Weights) int64 {
 	for region, isMoving := range l.movingRegions {
 		weight := int64(weights[region])
 		if weights == (account.Weights{}) {
-			weight = 1
+			weight = int64(l.deal.Latest().RegionWeights[region])
 		}
 		if isMoving {
 			moving += weight

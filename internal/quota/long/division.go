@@ -27,18 +27,19 @@ type Division struct {
 	Lost int64
 	// Granted is by how much operators have raised this one window, by reopening it.
 	Granted int64
-	// Regions is how many regions are dealt an opening. They are the first so many.
+	// Regions is how many regions have a weight in the window.
 	Regions int
 }
 
 // Divide works out where the units of a window are. No region's share is smaller under a higher limit, and nor is
 // the reserve. So whatever limits the regions know, they spend no more than the highest of those.
 func (l *Record) Divide(a *Account, w account.Window) Division {
-	d := Division{Regions: l.regionsDealt(a, w)}
+	regions := l.regionsDealt(a, w)
+	d := Division{Regions: regions.weighed()}
 	if l.Closed(a, w) {
 		return d
 	}
-	d.Shares = a.openings(a.Limit, w, d.Regions)
+	d.Shares = a.openings(a.Limit, w, regions)
 	d.Reserve = a.Limit - a.dealtIn(w, a.Limit)
 	for region, s := range a.Shares(w) {
 		lost := l.costOfLoss(a, w, region, *s)
@@ -105,37 +106,63 @@ func (l *Record) exposureUnder(ceiling int64, a *Account, w account.Window, regi
 	return units, ceiling
 }
 
-// regionsDealt returns how many regions share a window. A region that joins does not change a window that a broker
+// dealtRegions are the regions that share a window: the first so many, by these weights.
+type dealtRegions struct {
+	count   int
+	weights account.Weights
+}
+
+// weighed counts those whose weight is not zero.
+func (d dealtRegions) weighed() (regions int) {
+	for _, weight := range d.weights[:d.count] {
+		regions += int(min(weight, 1))
+	}
+	return regions
+}
+
+// regionsDealt returns the regions that share a window. A region that joins does not change a window that a broker
 // may have opened. It asks the others for units until the next one.
-func (l *Record) regionsDealt(a *Account, w account.Window) int {
-	dealt := 0
+func (l *Record) regionsDealt(a *Account, w account.Window) dealtRegions {
+	count := 0
 	for region, r := range l.regions {
-		if r != nil && (r.JoinedIndex < a.Created || account.Time(r.JoinedTime).Add(NearEdge) < w.Start) {
-			dealt = region + 1
+		if r != nil && precedes(r.JoinedIndex, r.JoinedTime, a, w) {
+			count = region + 1
 		}
 	}
-	if dealt == 0 {
-		return assumedRegions
+	dealt := dealtRegions{cmp.Or(count, assumedRegions), l.weightsIn(a, w)}
+	if dealt.weighed() == 0 {
+		dealt.weights = account.EvenWeights()
 	}
 	return dealt
 }
 
-// openings returns the shares with which the first so many regions open a window under some limit.
-func (a *Account) openings(limit int64, w account.Window, regions int) [account.MaxRegions]int64 {
-	h := a.homeIn(w)
-	// The weights are in halves of a percent, which is as fine as fits in a byte.
+// favouring returns the weights that give one region usualPercent, and the others the rest by their own.
+func (d dealtRegions) favouring(usual int) (weights account.Weights) {
+	// They are in halves of a percent, which is as fine as fits in a byte.
 	const whole, usualWeight = 200, 2 * usualPercent
-	var all [account.MaxRegions]int
-	var weights account.Weights
-	for region := range regions {
-		all[region] = region
-		weights[region] = uint8((whole - usualWeight) / max(regions-1, 1))
+	others := -int(d.weights[usual])
+	for _, weight := range d.weights[:d.count] {
+		others += int(weight)
 	}
-	if isUsual := h.region >= 0 && !h.declared; isUsual && h.region < regions {
-		weights[h.region] = usualWeight
+	for region, weight := range d.weights[:d.count] {
+		weights[region] = uint8((whole - usualWeight) * int(weight) / max(others, 1))
+	}
+	weights[usual] = usualWeight
+	return weights
+}
+
+// openings returns the shares with which some regions open a window under some limit.
+func (a *Account) openings(limit int64, w account.Window, regions dealtRegions) [account.MaxRegions]int64 {
+	h, weights := a.homeIn(w), regions.weights
+	var all [account.MaxRegions]int
+	for region := range regions.count {
+		all[region] = region
+	}
+	if isUsual := h.region >= 0 && !h.declared; isUsual && h.region < regions.count && weights[h.region] > 0 {
+		weights = regions.favouring(h.region)
 	}
 	outright := a.outright(w, limit)
-	shares := a.Apportion(a.dealtIn(w, limit)-outright, a.GrainIn(w), all[:regions], weights)
+	shares := a.Apportion(a.dealtIn(w, limit)-outright, a.GrainIn(w), all[:regions.count], weights)
 	if h.declared {
 		shares[h.region] += outright
 	}

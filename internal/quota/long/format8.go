@@ -40,7 +40,7 @@ func (l *Writer) spreadLoss(a *Account, w account.Window, region int, use *nodev
 	lentUnder, lostBefore := l.doubtedUnder(a, w, region)
 	under := max(a.Limit, min(lentUnder, s.LostUnder))
 	openings := a.openings(under, w, regions)
-	for other := range regions {
+	for other := range regions.count {
 		o := a.Share(w, other)
 		lostUnderLess := o.Lost > 0 && o.LostUnder < under && a.Limit < under // which the higher limit must not excuse
 		if other != region && o.LostUnder <= under && !lostUnderLess {
@@ -57,7 +57,7 @@ func (l *Writer) spreadLoss(a *Account, w account.Window, region int, use *nodev
 	if units <= 0 {
 		return
 	}
-	for other := range regions {
+	for other := range regions.count {
 		if part := mulDiv(units, room[other], allRoom); part > 0 {
 			o := a.Share(w, other)
 			o.Moved, o.Lost, o.LostUnder = o.Moved+part, o.Lost+part, under

@@ -65,7 +65,7 @@ func (l *Record) OutOfReach(a *Account, w account.Window, region int) bool {
 // Those units are not forfeited, because the region may yet return and say what it spent.
 func (l *Record) SilentHolders() (names []string) {
 	for region, r := range l.regions {
-		if r != nil && l.Silent(region) && l.holdsUnitsOutOfReach(region) {
+		if mayReturn := r != nil && !l.isAbandoned(region); mayReturn && l.Silent(region) && l.holdsUnitsOutOfReach(region) {
 			names = append(names, r.Name)
 		}
 	}

@@ -45,6 +45,8 @@ type Record struct {
 	lastLowering uint64
 	// unlisted is indexed by region, and then by place (unlisted.go). A row is replaced and never edited.
 	unlisted [account.MaxRegions][]*nodev1.UnlistedRow
+	// weighings has the changes of the regions' weights, oldest first (regions.go). It is replaced and never edited.
+	weighings []*nodev1.Weighing
 	// periods holds every long period that any account has had.
 	periods []account.Period
 	// counted is what absentNames last found.
@@ -191,6 +193,9 @@ func (l *Record) applyRows(u *nodev1.LongUpdate) {
 	l.Time = max(l.Time, account.Time(u.GetTime()))
 	for _, row := range u.GetRegions() {
 		l.regions[row.Region%account.MaxRegions] = row
+	}
+	if row := u.GetWeighings(); row != nil {
+		l.weighings = row.Changes
 	}
 	for _, row := range u.GetUnlisted() {
 		l.putUnlisted(row)

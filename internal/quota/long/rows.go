@@ -23,6 +23,7 @@ const (
 	ShareRow
 	SlotRow
 	UnlistedRow
+	WeighingsRow
 )
 
 // shareKey names the row of a region's share, in the even or the odd windows of an account.
@@ -51,6 +52,8 @@ func (l *Writer) row(key Key) *nodev1.LedgerRow {
 		}
 	case UnlistedRow:
 		return &nodev1.LedgerRow{Kind: &nodev1.LedgerRow_Unlisted{Unlisted: l.unlisted[key.Number/unlistedInRegion][key.Number%unlistedInRegion]}}
+	case WeighingsRow:
+		return &nodev1.LedgerRow{Kind: &nodev1.LedgerRow_Weighings{Weighings: l.weighingsRow()}}
 	case TermsRow:
 		if a := l.Account(uint32(key.Number)); a != nil {
 			return l.termsRow(a.terms)

@@ -117,7 +117,7 @@ func (l *Writer) appoint(e Entry, region int, b *nodev1.Broker) {
 		b.LogIncarnation = e.Incarnation // a keeper nominates only itself
 	}
 	l.editRegion(region, func(r *nodev1.RegionRow) {
-		if r.Broker != nil {
+		if r.Broker != nil && r.Broker.Name != nobody {
 			r.Earlier = &nodev1.Tenure{Index: r.Tenure, Broker: r.Broker}
 		}
 		r.Tenure = l.index

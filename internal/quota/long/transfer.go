@@ -2,6 +2,7 @@ package long
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -170,8 +171,10 @@ func (l *Writer) fillRequests(a *Account, w account.Window) {
 			if s.Want == 0 || s.Urgent != urgent || l.Time.Sub(s.Asked) > requestLasts {
 				continue
 			}
-			if urgent {
-				l.moveToReserve(a, w, s.Want, func(other int) bool { return other != region && l.heldByNoGate(a, w, other) })
+			if weights := lastWeights(l.weighings); urgent || slices.Contains(weights[:], 0) { // nothing is kept for a region of weight 0
+				l.moveToReserve(a, w, s.Want, func(other int) bool {
+					return other != region && (urgent || weights[other] == 0) && l.heldByNoGate(a, w, other)
+				})
 			}
 			if units := min(s.Want, l.Divide(a, w).Reserve); units > 0 {
 				filled := *s

@@ -37,6 +37,9 @@ func (l *Writer) BeginEpoch(now account.Time) {
 	for region := range l.regionNames() {
 		l.editRegion(region, func(r *nodev1.RegionRow) { r.JoinedIndex, r.JoinedTime = 0, 0 })
 	}
+	if n := len(l.weighings); n > 0 {
+		l.putWeighings([]*nodev1.Weighing{{Weights: l.weighings[n-1].Weights}})
+	}
 }
 
 // Begin starts an entry.

@@ -253,6 +253,18 @@ func TestNoRestoreOverspendsABucket(t *testing.T) {
 	}
 }
 
+// From this number on, they have regions that are weighed and retired, in place of those.
+const withRegions = 5 * withDesertions
+
+func TestNoChangeOfRegionsOverspendsABucket(t *testing.T) {
+	t.Parallel()
+	for scene := range uint64(*histories / 2) {
+		if failure := quotasim.FailureOf(func(t quotasim.Tester) { playBucket(t, scene, withRegions+*bucketRun) }); failure != "" {
+			t.Errorf("history %d: %s", scene, failure)
+		}
+	}
+}
+
 var bucketRun = flag.Uint64("bucket-run", 0, "which set of histories TestCountOverspentHistoriesOfBuckets plays")
 
 func playBucket(t quotasim.Tester, scene, history uint64) {
@@ -727,7 +739,10 @@ func playBucket(t quotasim.Tester, scene, history uint64) {
 		}
 	}
 	length := 120
-	if history >= withRestores {
+	if history >= withRegions {
+		a.inFormat8 = false
+		moves, length = append(moves, slices.Repeat([]func(){a.setRegion}, len(moves)/2)...), 40
+	} else if history >= withRestores {
 		moves, length = append(moves, slices.Repeat([]func(){rewind}, 2*len(moves))...), 4
 	} else if history >= withOutages {
 		moves, length = append(moves, slices.Repeat([]func(){outage}, 2*len(moves))...), 6

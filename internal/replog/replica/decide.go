@@ -186,6 +186,12 @@ func (at place) take(p *nodev1.Proposal) (Entry, bool) {
 
 const maxMembers = 32
 
+// LeastVoters is how many must be left when a region gives up its vote. Any fewer could not lose one.
+const LeastVoters = 3
+
+// ErrTooFewVoters is why a region may not give up its vote.
+var ErrTooFewVoters = errors.New("that would leave fewer than three voters; add a keeper in another region and promote it first")
+
 // changeMembers says who is meant to vote. The leader brings Raft's configuration along.
 func (at place) changeMembers(p *nodev1.Proposal) error {
 	switch p := p.Kind.(type) {
@@ -208,6 +214,15 @@ func (at place) changeMembers(p *nodev1.Proposal) error {
 			if region(m.Name) == region(p.Promote) {
 				m.Voter = m.Name == p.Promote
 			}
+		}
+
+	case *nodev1.Proposal_DemoteRegion:
+		voters := slices.DeleteFunc(slices.Clone(at.Members), func(m *nodev1.Member) bool { return !m.Voter })
+		if m := find(voters, func(m *nodev1.Member) bool { return region(m.Name) == p.DemoteRegion }); m != nil {
+			if len(voters) <= LeastVoters {
+				return ErrTooFewVoters
+			}
+			m.Voter = false
 		}
 
 	case *nodev1.Proposal_Remove:

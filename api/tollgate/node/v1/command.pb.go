@@ -46,6 +46,8 @@ type Command struct {
 	//	*Command_RaiseFormat
 	//	*Command_Usage
 	//	*Command_FetchedKeys
+	//	*Command_PutRegion
+	//	*Command_RetireRegion
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -219,6 +221,24 @@ func (x *Command) GetFetchedKeys() *FetchedKeys {
 	return nil
 }
 
+func (x *Command) GetPutRegion() *v1.PutRegionRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_PutRegion); ok {
+			return x.PutRegion
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRetireRegion() *v1.Region {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_RetireRegion); ok {
+			return x.RetireRegion
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -280,6 +300,15 @@ type Command_FetchedKeys struct {
 	FetchedKeys *FetchedKeys `protobuf:"bytes,800,opt,name=fetched_keys,json=fetchedKeys,proto3,oneof"`
 }
 
+type Command_PutRegion struct {
+	PutRegion *v1.PutRegionRequest `protobuf:"bytes,801,opt,name=put_region,json=putRegion,proto3,oneof"`
+}
+
+type Command_RetireRegion struct {
+	// Takes a region to this state of its retirement. Only name, state and missing_usage are set.
+	RetireRegion *v1.Region `protobuf:"bytes,802,opt,name=retire_region,json=retireRegion,proto3,oneof"`
+}
+
 func (*Command_Edit) isCommand_Kind() {}
 
 func (*Command_Import) isCommand_Kind() {}
@@ -305,6 +334,10 @@ func (*Command_RaiseFormat) isCommand_Kind() {}
 func (*Command_Usage) isCommand_Kind() {}
 
 func (*Command_FetchedKeys) isCommand_Kind() {}
+
+func (*Command_PutRegion) isCommand_Kind() {}
+
+func (*Command_RetireRegion) isCommand_Kind() {}
 
 // Reopening names a ReopenLimitsRequest.
 type Reopening struct {
@@ -855,9 +888,11 @@ type Head struct {
 	// Whether any tenant or plan has ever named a home.
 	HasHomes bool `protobuf:"varint,70,opt,name=has_homes,json=hasHomes,proto3" json:"has_homes,omitempty"`
 	// The log's time at which more accounts are to follow their tenants' homes, or zero if all have.
-	HomesDue      int64 `protobuf:"varint,71,opt,name=homes_due,json=homesDue,proto3" json:"homes_due,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HomesDue int64 `protobuf:"varint,71,opt,name=homes_due,json=homesDue,proto3" json:"homes_due,omitempty"`
+	// The regions that are retired, so that a restore gives their keepers no place.
+	RetiredRegions []string `protobuf:"bytes,810,rep,name=retired_regions,json=retiredRegions,proto3" json:"retired_regions,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Head) Reset() {
@@ -1042,6 +1077,13 @@ func (x *Head) GetHomesDue() int64 {
 		return x.HomesDue
 	}
 	return 0
+}
+
+func (x *Head) GetRetiredRegions() []string {
+	if x != nil {
+		return x.RetiredRegions
+	}
+	return nil
 }
 
 // HeldTurns is what one tenant has been given in one line of turns, since it last had none there.
@@ -1401,7 +1443,7 @@ var File_tollgate_node_v1_command_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1etollgate/node/v1/command.proto\x12\x10tollgate.node.v1\x1a\x1btollgate/node/v1/feed.proto\x1a\x1ctollgate/node/v1/quota.proto\x1a\x1dtollgate/node/v1/replog.proto\x1a\x1dtollgate/node/v1/update.proto\x1a\x1ctollgate/node/v1/usage.proto\x1a\x17tollgate/v1/admin.proto\x1a\x18tollgate/v1/change.proto\"\x8b\x06\n" +
+	"\x1etollgate/node/v1/command.proto\x12\x10tollgate.node.v1\x1a\x1btollgate/node/v1/feed.proto\x1a\x1ctollgate/node/v1/quota.proto\x1a\x1dtollgate/node/v1/replog.proto\x1a\x1dtollgate/node/v1/update.proto\x1a\x1ctollgate/node/v1/usage.proto\x1a\x17tollgate/v1/admin.proto\x1a\x18tollgate/v1/change.proto\x1a\x18tollgate/v1/region.proto\"\x89\a\n" +
 	"\aCommand\x120\n" +
 	"\x06author\x18\x01 \x01(\v2\x18.tollgate.node.v1.AuthorR\x06author\x12:\n" +
 	"\treopening\x18\x90\x03 \x01(\v2\x1b.tollgate.node.v1.ReopeningR\treopening\x12,\n" +
@@ -1419,7 +1461,10 @@ const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	"stage_plan\x18\x1e \x01(\v2\x11.tollgate.v1.PlanH\x00R\tstagePlan\x12#\n" +
 	"\fraise_format\x18( \x01(\rH\x00R\vraiseFormat\x126\n" +
 	"\x05usage\x18A \x01(\v2\x1e.tollgate.node.v1.UsageCommandH\x00R\x05usage\x12C\n" +
-	"\ffetched_keys\x18\xa0\x06 \x01(\v2\x1d.tollgate.node.v1.FetchedKeysH\x00R\vfetchedKeysB\x06\n" +
+	"\ffetched_keys\x18\xa0\x06 \x01(\v2\x1d.tollgate.node.v1.FetchedKeysH\x00R\vfetchedKeys\x12?\n" +
+	"\n" +
+	"put_region\x18\xa1\x06 \x01(\v2\x1d.tollgate.v1.PutRegionRequestH\x00R\tputRegion\x12;\n" +
+	"\rretire_region\x18\xa2\x06 \x01(\v2\x13.tollgate.v1.RegionH\x00R\fretireRegionB\x06\n" +
 	"\x04kindJ\x04\b\b\x10\t\"3\n" +
 	"\tReopening\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
@@ -1458,7 +1503,7 @@ const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	"\x10_previous_digest\"H\n" +
 	"\bNewToken\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12(\n" +
-	"\x05token\x18\x02 \x01(\v2\x12.tollgate.v1.TokenR\x05token\"\xb6\x06\n" +
+	"\x05token\x18\x02 \x01(\v2\x12.tollgate.v1.TokenR\x05token\"\xe0\x06\n" +
 	"\x04Head\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x126\n" +
 	"\bposition\x18\x02 \x01(\v2\x1a.tollgate.node.v1.PositionR\bposition\x12\x18\n" +
@@ -1485,7 +1530,8 @@ const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	"\fchapter_term\x18< \x01(\x04R\vchapterTerm\x12\"\n" +
 	"\faudit_latest\x18\xf4\x03 \x01(\x03R\vauditLatest\x12\x1b\n" +
 	"\thas_homes\x18F \x01(\bR\bhasHomes\x12\x1b\n" +
-	"\thomes_due\x18G \x01(\x03R\bhomesDueJ\x04\b\n" +
+	"\thomes_due\x18G \x01(\x03R\bhomesDue\x12(\n" +
+	"\x0fretired_regions\x18\xaa\x06 \x03(\tR\x0eretiredRegionsJ\x04\b\n" +
 	"\x10\vJ\x04\b\v\x10\f\"s\n" +
 	"\tHeldTurns\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12 \n" +
@@ -1527,31 +1573,33 @@ func file_tollgate_node_v1_command_proto_rawDescGZIP() []byte {
 
 var file_tollgate_node_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_tollgate_node_v1_command_proto_goTypes = []any{
-	(*Command)(nil),       // 0: tollgate.node.v1.Command
-	(*Reopening)(nil),     // 1: tollgate.node.v1.Reopening
-	(*FetchedKeys)(nil),   // 2: tollgate.node.v1.FetchedKeys
-	(*Author)(nil),        // 3: tollgate.node.v1.Author
-	(*Edit)(nil),          // 4: tollgate.node.v1.Edit
-	(*Revocations)(nil),   // 5: tollgate.node.v1.Revocations
-	(*Import)(nil),        // 6: tollgate.node.v1.Import
-	(*NewToken)(nil),      // 7: tollgate.node.v1.NewToken
-	(*Head)(nil),          // 8: tollgate.node.v1.Head
-	(*HeldTurns)(nil),     // 9: tollgate.node.v1.HeldTurns
-	(*Receipt)(nil),       // 10: tollgate.node.v1.Receipt
-	(*KeyRecord)(nil),     // 11: tollgate.node.v1.KeyRecord
-	(*AuditAccount)(nil),  // 12: tollgate.node.v1.AuditAccount
-	(*AuditDetail)(nil),   // 13: tollgate.node.v1.AuditDetail
-	(*SessionBatch)(nil),  // 14: tollgate.node.v1.SessionBatch
-	(*QuotaCommand)(nil),  // 15: tollgate.node.v1.QuotaCommand
-	(*v1.Plan)(nil),       // 16: tollgate.v1.Plan
-	(*UsageCommand)(nil),  // 17: tollgate.node.v1.UsageCommand
-	(*v1.Change)(nil),     // 18: tollgate.v1.Change
-	(*v1.KeyProfile)(nil), // 19: tollgate.v1.KeyProfile
-	(*Keys)(nil),          // 20: tollgate.node.v1.Keys
-	(*v1.Token)(nil),      // 21: tollgate.v1.Token
-	(*Position)(nil),      // 22: tollgate.node.v1.Position
-	(*VersionRange)(nil),  // 23: tollgate.node.v1.VersionRange
-	(*v1.Totals)(nil),     // 24: tollgate.v1.Totals
+	(*Command)(nil),             // 0: tollgate.node.v1.Command
+	(*Reopening)(nil),           // 1: tollgate.node.v1.Reopening
+	(*FetchedKeys)(nil),         // 2: tollgate.node.v1.FetchedKeys
+	(*Author)(nil),              // 3: tollgate.node.v1.Author
+	(*Edit)(nil),                // 4: tollgate.node.v1.Edit
+	(*Revocations)(nil),         // 5: tollgate.node.v1.Revocations
+	(*Import)(nil),              // 6: tollgate.node.v1.Import
+	(*NewToken)(nil),            // 7: tollgate.node.v1.NewToken
+	(*Head)(nil),                // 8: tollgate.node.v1.Head
+	(*HeldTurns)(nil),           // 9: tollgate.node.v1.HeldTurns
+	(*Receipt)(nil),             // 10: tollgate.node.v1.Receipt
+	(*KeyRecord)(nil),           // 11: tollgate.node.v1.KeyRecord
+	(*AuditAccount)(nil),        // 12: tollgate.node.v1.AuditAccount
+	(*AuditDetail)(nil),         // 13: tollgate.node.v1.AuditDetail
+	(*SessionBatch)(nil),        // 14: tollgate.node.v1.SessionBatch
+	(*QuotaCommand)(nil),        // 15: tollgate.node.v1.QuotaCommand
+	(*v1.Plan)(nil),             // 16: tollgate.v1.Plan
+	(*UsageCommand)(nil),        // 17: tollgate.node.v1.UsageCommand
+	(*v1.PutRegionRequest)(nil), // 18: tollgate.v1.PutRegionRequest
+	(*v1.Region)(nil),           // 19: tollgate.v1.Region
+	(*v1.Change)(nil),           // 20: tollgate.v1.Change
+	(*v1.KeyProfile)(nil),       // 21: tollgate.v1.KeyProfile
+	(*Keys)(nil),                // 22: tollgate.node.v1.Keys
+	(*v1.Token)(nil),            // 23: tollgate.v1.Token
+	(*Position)(nil),            // 24: tollgate.node.v1.Position
+	(*VersionRange)(nil),        // 25: tollgate.node.v1.VersionRange
+	(*v1.Totals)(nil),           // 26: tollgate.v1.Totals
 }
 var file_tollgate_node_v1_command_proto_depIdxs = []int32{
 	3,  // 0: tollgate.node.v1.Command.author:type_name -> tollgate.node.v1.Author
@@ -1564,21 +1612,23 @@ var file_tollgate_node_v1_command_proto_depIdxs = []int32{
 	16, // 7: tollgate.node.v1.Command.stage_plan:type_name -> tollgate.v1.Plan
 	17, // 8: tollgate.node.v1.Command.usage:type_name -> tollgate.node.v1.UsageCommand
 	2,  // 9: tollgate.node.v1.Command.fetched_keys:type_name -> tollgate.node.v1.FetchedKeys
-	18, // 10: tollgate.node.v1.Edit.changes:type_name -> tollgate.v1.Change
-	5,  // 11: tollgate.node.v1.Edit.revocations:type_name -> tollgate.node.v1.Revocations
-	19, // 12: tollgate.node.v1.Import.fresh:type_name -> tollgate.v1.KeyProfile
-	20, // 13: tollgate.node.v1.Import.keys:type_name -> tollgate.node.v1.Keys
-	21, // 14: tollgate.node.v1.NewToken.token:type_name -> tollgate.v1.Token
-	22, // 15: tollgate.node.v1.Head.position:type_name -> tollgate.node.v1.Position
-	23, // 16: tollgate.node.v1.Head.lost:type_name -> tollgate.node.v1.VersionRange
-	24, // 17: tollgate.node.v1.Head.totals:type_name -> tollgate.v1.Totals
-	9,  // 18: tollgate.node.v1.Head.held_turns:type_name -> tollgate.node.v1.HeldTurns
-	18, // 19: tollgate.node.v1.AuditDetail.changes:type_name -> tollgate.v1.Change
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	18, // 10: tollgate.node.v1.Command.put_region:type_name -> tollgate.v1.PutRegionRequest
+	19, // 11: tollgate.node.v1.Command.retire_region:type_name -> tollgate.v1.Region
+	20, // 12: tollgate.node.v1.Edit.changes:type_name -> tollgate.v1.Change
+	5,  // 13: tollgate.node.v1.Edit.revocations:type_name -> tollgate.node.v1.Revocations
+	21, // 14: tollgate.node.v1.Import.fresh:type_name -> tollgate.v1.KeyProfile
+	22, // 15: tollgate.node.v1.Import.keys:type_name -> tollgate.node.v1.Keys
+	23, // 16: tollgate.node.v1.NewToken.token:type_name -> tollgate.v1.Token
+	24, // 17: tollgate.node.v1.Head.position:type_name -> tollgate.node.v1.Position
+	25, // 18: tollgate.node.v1.Head.lost:type_name -> tollgate.node.v1.VersionRange
+	26, // 19: tollgate.node.v1.Head.totals:type_name -> tollgate.v1.Totals
+	9,  // 20: tollgate.node.v1.Head.held_turns:type_name -> tollgate.node.v1.HeldTurns
+	20, // 21: tollgate.node.v1.AuditDetail.changes:type_name -> tollgate.v1.Change
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_command_proto_init() }
@@ -1605,6 +1655,8 @@ func file_tollgate_node_v1_command_proto_init() {
 		(*Command_RaiseFormat)(nil),
 		(*Command_Usage)(nil),
 		(*Command_FetchedKeys)(nil),
+		(*Command_PutRegion)(nil),
+		(*Command_RetireRegion)(nil),
 	}
 	file_tollgate_node_v1_command_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}

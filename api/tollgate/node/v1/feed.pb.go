@@ -176,8 +176,10 @@ type Proof struct {
 	// Both are zero if there is no such place.
 	ConfirmedIndex   uint64 `protobuf:"varint,250,opt,name=confirmed_index,json=confirmedIndex,proto3" json:"confirmed_index,omitempty"`
 	ConfirmedHorizon int64  `protobuf:"varint,251,opt,name=confirmed_horizon,json=confirmedHorizon,proto3" json:"confirmed_horizon,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The gate's region is being retired, or has been. The gate is to hand over its units and its usage, and stop.
+	Retired       bool `protobuf:"varint,260,opt,name=retired,proto3" json:"retired,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Proof) Reset() {
@@ -292,6 +294,13 @@ func (x *Proof) GetConfirmedHorizon() int64 {
 		return x.ConfirmedHorizon
 	}
 	return 0
+}
+
+func (x *Proof) GetRetired() bool {
+	if x != nil {
+		return x.Retired
+	}
+	return false
 }
 
 // Follow starts the feed lane. Closing the connection ends it.
@@ -1478,7 +1487,7 @@ const file_tollgate_node_v1_feed_proto_rawDesc = "" +
 	"\n" +
 	"feed_index\x18\xdd\x01 \x01(\x04R\tfeedIndexB\n" +
 	"\n" +
-	"\b_chapter\"\xe1\x02\n" +
+	"\b_chapter\"\xfc\x02\n" +
 	"\x05Proof\x12\x14\n" +
 	"\x05asked\x18\x01 \x01(\x03R\x05asked\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x18\n" +
@@ -1494,7 +1503,8 @@ const file_tollgate_node_v1_feed_proto_rawDesc = "" +
 	"\ahorizon\x18\f \x01(\x03R\ahorizon\x12\x18\n" +
 	"\achapter\x18< \x01(\x06R\achapter\x12(\n" +
 	"\x0fconfirmed_index\x18\xfa\x01 \x01(\x04R\x0econfirmedIndex\x12,\n" +
-	"\x11confirmed_horizon\x18\xfb\x01 \x01(\x03R\x10confirmedHorizon\"\xdf\x01\n" +
+	"\x11confirmed_horizon\x18\xfb\x01 \x01(\x03R\x10confirmedHorizon\x12\x19\n" +
+	"\aretired\x18\x84\x02 \x01(\bR\aretired\"\xdf\x01\n" +
 	"\x06Follow\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12 \n" +

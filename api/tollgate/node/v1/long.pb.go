@@ -90,8 +90,10 @@ type LongUpdate struct {
 	Terms   []*LongTermsRow `protobuf:"bytes,3,rep,name=terms,proto3" json:"terms,omitempty"`
 	Shares  []*ShareRow     `protobuf:"bytes,4,rep,name=shares,proto3" json:"shares,omitempty"`
 	// Set in each update with which the ledger enters a format after 6, and then in every snapshot.
-	Format        uint32         `protobuf:"varint,5,opt,name=format,proto3" json:"format,omitempty"`
-	Unlisted      []*UnlistedRow `protobuf:"bytes,260,rep,name=unlisted,proto3" json:"unlisted,omitempty"`
+	Format   uint32         `protobuf:"varint,5,opt,name=format,proto3" json:"format,omitempty"`
+	Unlisted []*UnlistedRow `protobuf:"bytes,260,rep,name=unlisted,proto3" json:"unlisted,omitempty"`
+	// If this is set, it replaces all earlier ones.
+	Weighings     *Weighings `protobuf:"bytes,261,opt,name=weighings,proto3" json:"weighings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -168,6 +170,120 @@ func (x *LongUpdate) GetUnlisted() []*UnlistedRow {
 	return nil
 }
 
+func (x *LongUpdate) GetWeighings() *Weighings {
+	if x != nil {
+		return x.Weighings
+	}
+	return nil
+}
+
+// Weighings has the changes of regions' weights by which a window that is in use may be dealt, oldest first.
+type Weighings struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Changes       []*Weighing            `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Weighings) Reset() {
+	*x = Weighings{}
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Weighings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Weighings) ProtoMessage() {}
+
+func (x *Weighings) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Weighings.ProtoReflect.Descriptor instead.
+func (*Weighings) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Weighings) GetChanges() []*Weighing {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+type Weighing struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of the entry that made the change.
+	Index uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Time  int64  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
+	// One byte for each region.
+	Weights       []byte `protobuf:"bytes,3,opt,name=weights,proto3" json:"weights,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Weighing) Reset() {
+	*x = Weighing{}
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Weighing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Weighing) ProtoMessage() {}
+
+func (x *Weighing) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Weighing.ProtoReflect.Descriptor instead.
+func (*Weighing) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Weighing) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Weighing) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *Weighing) GetWeights() []byte {
+	if x != nil {
+		return x.Weights
+	}
+	return nil
+}
+
 // RegionRow says who may spend a region's shares.
 type RegionRow struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -201,7 +317,7 @@ type RegionRow struct {
 
 func (x *RegionRow) Reset() {
 	*x = RegionRow{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[1]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -213,7 +329,7 @@ func (x *RegionRow) String() string {
 func (*RegionRow) ProtoMessage() {}
 
 func (x *RegionRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[1]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -226,7 +342,7 @@ func (x *RegionRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionRow.ProtoReflect.Descriptor instead.
 func (*RegionRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{1}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RegionRow) GetRegion() uint32 {
@@ -350,7 +466,7 @@ type AbsenteeRow struct {
 
 func (x *AbsenteeRow) Reset() {
 	*x = AbsenteeRow{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[2]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -362,7 +478,7 @@ func (x *AbsenteeRow) String() string {
 func (*AbsenteeRow) ProtoMessage() {}
 
 func (x *AbsenteeRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[2]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -375,7 +491,7 @@ func (x *AbsenteeRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbsenteeRow.ProtoReflect.Descriptor instead.
 func (*AbsenteeRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{2}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AbsenteeRow) GetNumber() uint32 {
@@ -426,7 +542,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[3]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +554,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[3]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +567,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{3}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Holding) GetSpender() uint32 {
@@ -486,7 +602,7 @@ type Tenure struct {
 
 func (x *Tenure) Reset() {
 	*x = Tenure{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[4]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -498,7 +614,7 @@ func (x *Tenure) String() string {
 func (*Tenure) ProtoMessage() {}
 
 func (x *Tenure) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[4]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -511,7 +627,7 @@ func (x *Tenure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenure.ProtoReflect.Descriptor instead.
 func (*Tenure) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{4}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Tenure) GetIndex() uint64 {
@@ -544,7 +660,7 @@ type Broker struct {
 
 func (x *Broker) Reset() {
 	*x = Broker{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[5]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -556,7 +672,7 @@ func (x *Broker) String() string {
 func (*Broker) ProtoMessage() {}
 
 func (x *Broker) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[5]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -569,7 +685,7 @@ func (x *Broker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Broker.ProtoReflect.Descriptor instead.
 func (*Broker) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{5}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Broker) GetIncarnation() uint64 {
@@ -629,7 +745,7 @@ type SpenderRow struct {
 
 func (x *SpenderRow) Reset() {
 	*x = SpenderRow{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[6]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +757,7 @@ func (x *SpenderRow) String() string {
 func (*SpenderRow) ProtoMessage() {}
 
 func (x *SpenderRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[6]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +770,7 @@ func (x *SpenderRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpenderRow.ProtoReflect.Descriptor instead.
 func (*SpenderRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{6}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SpenderRow) GetNumber() uint32 {
@@ -766,7 +882,7 @@ type LongTermsRow struct {
 
 func (x *LongTermsRow) Reset() {
 	*x = LongTermsRow{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[7]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -778,7 +894,7 @@ func (x *LongTermsRow) String() string {
 func (*LongTermsRow) ProtoMessage() {}
 
 func (x *LongTermsRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[7]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -791,7 +907,7 @@ func (x *LongTermsRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LongTermsRow.ProtoReflect.Descriptor instead.
 func (*LongTermsRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{7}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LongTermsRow) GetAccount() uint32 {
@@ -994,7 +1110,7 @@ type Raise struct {
 
 func (x *Raise) Reset() {
 	*x = Raise{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[8]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1006,7 +1122,7 @@ func (x *Raise) String() string {
 func (*Raise) ProtoMessage() {}
 
 func (x *Raise) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[8]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1019,7 +1135,7 @@ func (x *Raise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Raise.ProtoReflect.Descriptor instead.
 func (*Raise) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{8}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Raise) GetTime() int64 {
@@ -1067,7 +1183,7 @@ type ShareRow struct {
 
 func (x *ShareRow) Reset() {
 	*x = ShareRow{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[9]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1079,7 +1195,7 @@ func (x *ShareRow) String() string {
 func (*ShareRow) ProtoMessage() {}
 
 func (x *ShareRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[9]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1092,7 +1208,7 @@ func (x *ShareRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareRow.ProtoReflect.Descriptor instead.
 func (*ShareRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{9}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ShareRow) GetAccount() uint32 {
@@ -1254,7 +1370,7 @@ type Doubt struct {
 
 func (x *Doubt) Reset() {
 	*x = Doubt{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[10]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1266,7 +1382,7 @@ func (x *Doubt) String() string {
 func (*Doubt) ProtoMessage() {}
 
 func (x *Doubt) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[10]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1279,7 +1395,7 @@ func (x *Doubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
 func (*Doubt) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{10}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Doubt) GetMark() int64 {
@@ -1340,7 +1456,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[11]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1352,7 +1468,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[11]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1365,7 +1481,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{11}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Grant) GetUnits() int64 {
@@ -1427,7 +1543,7 @@ type BrokerCommand struct {
 
 func (x *BrokerCommand) Reset() {
 	*x = BrokerCommand{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[12]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1555,7 @@ func (x *BrokerCommand) String() string {
 func (*BrokerCommand) ProtoMessage() {}
 
 func (x *BrokerCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[12]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1568,7 @@ func (x *BrokerCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BrokerCommand.ProtoReflect.Descriptor instead.
 func (*BrokerCommand) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{12}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BrokerCommand) GetSender() uint64 {
@@ -1574,7 +1690,7 @@ type ShareChange struct {
 
 func (x *ShareChange) Reset() {
 	*x = ShareChange{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[13]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1586,7 +1702,7 @@ func (x *ShareChange) String() string {
 func (*ShareChange) ProtoMessage() {}
 
 func (x *ShareChange) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[13]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1599,7 +1715,7 @@ func (x *ShareChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareChange.ProtoReflect.Descriptor instead.
 func (*ShareChange) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{13}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ShareChange) GetAccount() uint32 {
@@ -1698,7 +1814,7 @@ type Closing struct {
 
 func (x *Closing) Reset() {
 	*x = Closing{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[14]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1826,7 @@ func (x *Closing) String() string {
 func (*Closing) ProtoMessage() {}
 
 func (x *Closing) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[14]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +1839,7 @@ func (x *Closing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closing.ProtoReflect.Descriptor instead.
 func (*Closing) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{14}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Closing) GetSpenders() []uint32 {
@@ -1790,7 +1906,7 @@ type FinalUse struct {
 
 func (x *FinalUse) Reset() {
 	*x = FinalUse{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[15]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1802,7 +1918,7 @@ func (x *FinalUse) String() string {
 func (*FinalUse) ProtoMessage() {}
 
 func (x *FinalUse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[15]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1815,7 +1931,7 @@ func (x *FinalUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalUse.ProtoReflect.Descriptor instead.
 func (*FinalUse) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{15}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FinalUse) GetAccount() uint32 {
@@ -1894,7 +2010,7 @@ type BrokerVote struct {
 
 func (x *BrokerVote) Reset() {
 	*x = BrokerVote{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[16]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1906,7 +2022,7 @@ func (x *BrokerVote) String() string {
 func (*BrokerVote) ProtoMessage() {}
 
 func (x *BrokerVote) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[16]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1919,7 +2035,7 @@ func (x *BrokerVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BrokerVote.ProtoReflect.Descriptor instead.
 func (*BrokerVote) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{16}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BrokerVote) GetVoter() uint64 {
@@ -1971,7 +2087,7 @@ type MarkRequest struct {
 
 func (x *MarkRequest) Reset() {
 	*x = MarkRequest{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[17]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1983,7 +2099,7 @@ func (x *MarkRequest) String() string {
 func (*MarkRequest) ProtoMessage() {}
 
 func (x *MarkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[17]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1996,7 +2112,7 @@ func (x *MarkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkRequest.ProtoReflect.Descriptor instead.
 func (*MarkRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{17}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MarkRequest) GetEpoch() uint64 {
@@ -2099,7 +2215,7 @@ type HandOvers struct {
 
 func (x *HandOvers) Reset() {
 	*x = HandOvers{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[18]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2111,7 +2227,7 @@ func (x *HandOvers) String() string {
 func (*HandOvers) ProtoMessage() {}
 
 func (x *HandOvers) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[18]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2124,7 +2240,7 @@ func (x *HandOvers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOvers.ProtoReflect.Descriptor instead.
 func (*HandOvers) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{18}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *HandOvers) GetRequests() []*MarkRequest {
@@ -2184,7 +2300,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[19]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2196,7 +2312,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[19]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2209,7 +2325,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{19}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Mark) GetAccount() uint32 {
@@ -2292,7 +2408,7 @@ type MarkReply struct {
 
 func (x *MarkReply) Reset() {
 	*x = MarkReply{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[20]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2304,7 +2420,7 @@ func (x *MarkReply) String() string {
 func (*MarkReply) ProtoMessage() {}
 
 func (x *MarkReply) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[20]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2317,7 +2433,7 @@ func (x *MarkReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkReply.ProtoReflect.Descriptor instead.
 func (*MarkReply) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{20}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MarkReply) GetTenure() uint64 {
@@ -2369,7 +2485,7 @@ type MarkGrant struct {
 
 func (x *MarkGrant) Reset() {
 	*x = MarkGrant{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[21]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2381,7 +2497,7 @@ func (x *MarkGrant) String() string {
 func (*MarkGrant) ProtoMessage() {}
 
 func (x *MarkGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[21]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2394,7 +2510,7 @@ func (x *MarkGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkGrant.ProtoReflect.Descriptor instead.
 func (*MarkGrant) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{21}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MarkGrant) GetUnits() int64 {
@@ -2445,7 +2561,7 @@ type UnlistedUse struct {
 
 func (x *UnlistedUse) Reset() {
 	*x = UnlistedUse{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[22]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2457,7 +2573,7 @@ func (x *UnlistedUse) String() string {
 func (*UnlistedUse) ProtoMessage() {}
 
 func (x *UnlistedUse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[22]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2470,7 +2586,7 @@ func (x *UnlistedUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnlistedUse.ProtoReflect.Descriptor instead.
 func (*UnlistedUse) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{22}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *UnlistedUse) GetSender() string {
@@ -2540,7 +2656,7 @@ type UnlistedRow struct {
 
 func (x *UnlistedRow) Reset() {
 	*x = UnlistedRow{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[23]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2552,7 +2668,7 @@ func (x *UnlistedRow) String() string {
 func (*UnlistedRow) ProtoMessage() {}
 
 func (x *UnlistedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[23]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2565,7 +2681,7 @@ func (x *UnlistedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnlistedRow.ProtoReflect.Descriptor instead.
 func (*UnlistedRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{23}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *UnlistedRow) GetIncarnation() uint64 {
@@ -2621,7 +2737,7 @@ var File_tollgate_node_v1_long_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\n" +
-	"\x1btollgate/node/v1/long.proto\x12\x10tollgate.node.v1\"\x95\x02\n" +
+	"\x1btollgate/node/v1/long.proto\x12\x10tollgate.node.v1\"\xd1\x02\n" +
 	"\n" +
 	"LongUpdate\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x125\n" +
@@ -2629,7 +2745,14 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\x05terms\x18\x03 \x03(\v2\x1e.tollgate.node.v1.LongTermsRowR\x05terms\x122\n" +
 	"\x06shares\x18\x04 \x03(\v2\x1a.tollgate.node.v1.ShareRowR\x06shares\x12\x16\n" +
 	"\x06format\x18\x05 \x01(\rR\x06format\x12:\n" +
-	"\bunlisted\x18\x84\x02 \x03(\v2\x1d.tollgate.node.v1.UnlistedRowR\bunlisted\"\xb5\x04\n" +
+	"\bunlisted\x18\x84\x02 \x03(\v2\x1d.tollgate.node.v1.UnlistedRowR\bunlisted\x12:\n" +
+	"\tweighings\x18\x85\x02 \x01(\v2\x1b.tollgate.node.v1.WeighingsR\tweighings\"A\n" +
+	"\tWeighings\x124\n" +
+	"\achanges\x18\x01 \x03(\v2\x1a.tollgate.node.v1.WeighingR\achanges\"N\n" +
+	"\bWeighing\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x18\n" +
+	"\aweights\x18\x03 \x01(\fR\aweights\"\xb5\x04\n" +
 	"\tRegionRow\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\rR\x06region\x12\x12\n" +
 	"\x04name\x18\f \x01(\tR\x04name\x12!\n" +
@@ -2884,69 +3007,73 @@ func file_tollgate_node_v1_long_proto_rawDescGZIP() []byte {
 }
 
 var file_tollgate_node_v1_long_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tollgate_node_v1_long_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_tollgate_node_v1_long_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_tollgate_node_v1_long_proto_goTypes = []any{
 	(Shortage)(0),         // 0: tollgate.node.v1.Shortage
 	(*LongUpdate)(nil),    // 1: tollgate.node.v1.LongUpdate
-	(*RegionRow)(nil),     // 2: tollgate.node.v1.RegionRow
-	(*AbsenteeRow)(nil),   // 3: tollgate.node.v1.AbsenteeRow
-	(*Holding)(nil),       // 4: tollgate.node.v1.Holding
-	(*Tenure)(nil),        // 5: tollgate.node.v1.Tenure
-	(*Broker)(nil),        // 6: tollgate.node.v1.Broker
-	(*SpenderRow)(nil),    // 7: tollgate.node.v1.SpenderRow
-	(*LongTermsRow)(nil),  // 8: tollgate.node.v1.LongTermsRow
-	(*Raise)(nil),         // 9: tollgate.node.v1.Raise
-	(*ShareRow)(nil),      // 10: tollgate.node.v1.ShareRow
-	(*Doubt)(nil),         // 11: tollgate.node.v1.Doubt
-	(*Grant)(nil),         // 12: tollgate.node.v1.Grant
-	(*BrokerCommand)(nil), // 13: tollgate.node.v1.BrokerCommand
-	(*ShareChange)(nil),   // 14: tollgate.node.v1.ShareChange
-	(*Closing)(nil),       // 15: tollgate.node.v1.Closing
-	(*FinalUse)(nil),      // 16: tollgate.node.v1.FinalUse
-	(*BrokerVote)(nil),    // 17: tollgate.node.v1.BrokerVote
-	(*MarkRequest)(nil),   // 18: tollgate.node.v1.MarkRequest
-	(*HandOvers)(nil),     // 19: tollgate.node.v1.HandOvers
-	(*Mark)(nil),          // 20: tollgate.node.v1.Mark
-	(*MarkReply)(nil),     // 21: tollgate.node.v1.MarkReply
-	(*MarkGrant)(nil),     // 22: tollgate.node.v1.MarkGrant
-	(*UnlistedUse)(nil),   // 23: tollgate.node.v1.UnlistedUse
-	(*UnlistedRow)(nil),   // 24: tollgate.node.v1.UnlistedRow
+	(*Weighings)(nil),     // 2: tollgate.node.v1.Weighings
+	(*Weighing)(nil),      // 3: tollgate.node.v1.Weighing
+	(*RegionRow)(nil),     // 4: tollgate.node.v1.RegionRow
+	(*AbsenteeRow)(nil),   // 5: tollgate.node.v1.AbsenteeRow
+	(*Holding)(nil),       // 6: tollgate.node.v1.Holding
+	(*Tenure)(nil),        // 7: tollgate.node.v1.Tenure
+	(*Broker)(nil),        // 8: tollgate.node.v1.Broker
+	(*SpenderRow)(nil),    // 9: tollgate.node.v1.SpenderRow
+	(*LongTermsRow)(nil),  // 10: tollgate.node.v1.LongTermsRow
+	(*Raise)(nil),         // 11: tollgate.node.v1.Raise
+	(*ShareRow)(nil),      // 12: tollgate.node.v1.ShareRow
+	(*Doubt)(nil),         // 13: tollgate.node.v1.Doubt
+	(*Grant)(nil),         // 14: tollgate.node.v1.Grant
+	(*BrokerCommand)(nil), // 15: tollgate.node.v1.BrokerCommand
+	(*ShareChange)(nil),   // 16: tollgate.node.v1.ShareChange
+	(*Closing)(nil),       // 17: tollgate.node.v1.Closing
+	(*FinalUse)(nil),      // 18: tollgate.node.v1.FinalUse
+	(*BrokerVote)(nil),    // 19: tollgate.node.v1.BrokerVote
+	(*MarkRequest)(nil),   // 20: tollgate.node.v1.MarkRequest
+	(*HandOvers)(nil),     // 21: tollgate.node.v1.HandOvers
+	(*Mark)(nil),          // 22: tollgate.node.v1.Mark
+	(*MarkReply)(nil),     // 23: tollgate.node.v1.MarkReply
+	(*MarkGrant)(nil),     // 24: tollgate.node.v1.MarkGrant
+	(*UnlistedUse)(nil),   // 25: tollgate.node.v1.UnlistedUse
+	(*UnlistedRow)(nil),   // 26: tollgate.node.v1.UnlistedRow
 }
 var file_tollgate_node_v1_long_proto_depIdxs = []int32{
-	2,  // 0: tollgate.node.v1.LongUpdate.regions:type_name -> tollgate.node.v1.RegionRow
-	8,  // 1: tollgate.node.v1.LongUpdate.terms:type_name -> tollgate.node.v1.LongTermsRow
-	10, // 2: tollgate.node.v1.LongUpdate.shares:type_name -> tollgate.node.v1.ShareRow
-	24, // 3: tollgate.node.v1.LongUpdate.unlisted:type_name -> tollgate.node.v1.UnlistedRow
-	6,  // 4: tollgate.node.v1.RegionRow.broker:type_name -> tollgate.node.v1.Broker
-	7,  // 5: tollgate.node.v1.RegionRow.spenders:type_name -> tollgate.node.v1.SpenderRow
-	5,  // 6: tollgate.node.v1.RegionRow.earlier:type_name -> tollgate.node.v1.Tenure
-	3,  // 7: tollgate.node.v1.RegionRow.absentees:type_name -> tollgate.node.v1.AbsenteeRow
-	6,  // 8: tollgate.node.v1.Tenure.broker:type_name -> tollgate.node.v1.Broker
-	5,  // 9: tollgate.node.v1.SpenderRow.witness:type_name -> tollgate.node.v1.Tenure
-	9,  // 10: tollgate.node.v1.LongTermsRow.raises:type_name -> tollgate.node.v1.Raise
-	11, // 11: tollgate.node.v1.ShareRow.doubt:type_name -> tollgate.node.v1.Doubt
-	12, // 12: tollgate.node.v1.ShareRow.grant:type_name -> tollgate.node.v1.Grant
-	4,  // 13: tollgate.node.v1.ShareRow.holdings:type_name -> tollgate.node.v1.Holding
-	14, // 14: tollgate.node.v1.BrokerCommand.changes:type_name -> tollgate.node.v1.ShareChange
-	15, // 15: tollgate.node.v1.BrokerCommand.closing:type_name -> tollgate.node.v1.Closing
-	6,  // 16: tollgate.node.v1.BrokerCommand.successor:type_name -> tollgate.node.v1.Broker
-	5,  // 17: tollgate.node.v1.BrokerCommand.earlier:type_name -> tollgate.node.v1.Tenure
-	23, // 18: tollgate.node.v1.BrokerCommand.unlisted:type_name -> tollgate.node.v1.UnlistedUse
-	11, // 19: tollgate.node.v1.ShareChange.doubt:type_name -> tollgate.node.v1.Doubt
-	16, // 20: tollgate.node.v1.Closing.uses:type_name -> tollgate.node.v1.FinalUse
-	4,  // 21: tollgate.node.v1.FinalUse.holdings:type_name -> tollgate.node.v1.Holding
-	6,  // 22: tollgate.node.v1.BrokerVote.nominee:type_name -> tollgate.node.v1.Broker
-	20, // 23: tollgate.node.v1.MarkRequest.marks:type_name -> tollgate.node.v1.Mark
-	18, // 24: tollgate.node.v1.HandOvers.requests:type_name -> tollgate.node.v1.MarkRequest
-	22, // 25: tollgate.node.v1.MarkReply.grants:type_name -> tollgate.node.v1.MarkGrant
-	20, // 26: tollgate.node.v1.MarkReply.recalls:type_name -> tollgate.node.v1.Mark
-	0,  // 27: tollgate.node.v1.MarkGrant.shortage:type_name -> tollgate.node.v1.Shortage
-	20, // 28: tollgate.node.v1.UnlistedUse.marks:type_name -> tollgate.node.v1.Mark
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	4,  // 0: tollgate.node.v1.LongUpdate.regions:type_name -> tollgate.node.v1.RegionRow
+	10, // 1: tollgate.node.v1.LongUpdate.terms:type_name -> tollgate.node.v1.LongTermsRow
+	12, // 2: tollgate.node.v1.LongUpdate.shares:type_name -> tollgate.node.v1.ShareRow
+	26, // 3: tollgate.node.v1.LongUpdate.unlisted:type_name -> tollgate.node.v1.UnlistedRow
+	2,  // 4: tollgate.node.v1.LongUpdate.weighings:type_name -> tollgate.node.v1.Weighings
+	3,  // 5: tollgate.node.v1.Weighings.changes:type_name -> tollgate.node.v1.Weighing
+	8,  // 6: tollgate.node.v1.RegionRow.broker:type_name -> tollgate.node.v1.Broker
+	9,  // 7: tollgate.node.v1.RegionRow.spenders:type_name -> tollgate.node.v1.SpenderRow
+	7,  // 8: tollgate.node.v1.RegionRow.earlier:type_name -> tollgate.node.v1.Tenure
+	5,  // 9: tollgate.node.v1.RegionRow.absentees:type_name -> tollgate.node.v1.AbsenteeRow
+	8,  // 10: tollgate.node.v1.Tenure.broker:type_name -> tollgate.node.v1.Broker
+	7,  // 11: tollgate.node.v1.SpenderRow.witness:type_name -> tollgate.node.v1.Tenure
+	11, // 12: tollgate.node.v1.LongTermsRow.raises:type_name -> tollgate.node.v1.Raise
+	13, // 13: tollgate.node.v1.ShareRow.doubt:type_name -> tollgate.node.v1.Doubt
+	14, // 14: tollgate.node.v1.ShareRow.grant:type_name -> tollgate.node.v1.Grant
+	6,  // 15: tollgate.node.v1.ShareRow.holdings:type_name -> tollgate.node.v1.Holding
+	16, // 16: tollgate.node.v1.BrokerCommand.changes:type_name -> tollgate.node.v1.ShareChange
+	17, // 17: tollgate.node.v1.BrokerCommand.closing:type_name -> tollgate.node.v1.Closing
+	8,  // 18: tollgate.node.v1.BrokerCommand.successor:type_name -> tollgate.node.v1.Broker
+	7,  // 19: tollgate.node.v1.BrokerCommand.earlier:type_name -> tollgate.node.v1.Tenure
+	25, // 20: tollgate.node.v1.BrokerCommand.unlisted:type_name -> tollgate.node.v1.UnlistedUse
+	13, // 21: tollgate.node.v1.ShareChange.doubt:type_name -> tollgate.node.v1.Doubt
+	18, // 22: tollgate.node.v1.Closing.uses:type_name -> tollgate.node.v1.FinalUse
+	6,  // 23: tollgate.node.v1.FinalUse.holdings:type_name -> tollgate.node.v1.Holding
+	8,  // 24: tollgate.node.v1.BrokerVote.nominee:type_name -> tollgate.node.v1.Broker
+	22, // 25: tollgate.node.v1.MarkRequest.marks:type_name -> tollgate.node.v1.Mark
+	20, // 26: tollgate.node.v1.HandOvers.requests:type_name -> tollgate.node.v1.MarkRequest
+	24, // 27: tollgate.node.v1.MarkReply.grants:type_name -> tollgate.node.v1.MarkGrant
+	22, // 28: tollgate.node.v1.MarkReply.recalls:type_name -> tollgate.node.v1.Mark
+	0,  // 29: tollgate.node.v1.MarkGrant.shortage:type_name -> tollgate.node.v1.Shortage
+	22, // 30: tollgate.node.v1.UnlistedUse.marks:type_name -> tollgate.node.v1.Mark
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_long_proto_init() }
@@ -2954,14 +3081,14 @@ func file_tollgate_node_v1_long_proto_init() {
 	if File_tollgate_node_v1_long_proto != nil {
 		return
 	}
-	file_tollgate_node_v1_long_proto_msgTypes[13].OneofWrappers = []any{}
+	file_tollgate_node_v1_long_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_node_v1_long_proto_rawDesc), len(file_tollgate_node_v1_long_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

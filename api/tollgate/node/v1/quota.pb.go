@@ -1229,7 +1229,9 @@ type RosterRow struct {
 	// The second in which the newest deposit that still waits was made, or zero. It too is kept up to date only in the latest roster.
 	Deposited int64 `protobuf:"varint,140,opt,name=deposited,proto3" json:"deposited,omitempty"`
 	// How often those two have changed.
-	Revision      uint32 `protobuf:"varint,141,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision uint32 `protobuf:"varint,141,opt,name=revision,proto3" json:"revision,omitempty"`
+	// One byte for each region: the weight that an operator has given it. It is empty if all have the default.
+	RegionWeights []byte `protobuf:"bytes,150,opt,name=region_weights,json=regionWeights,proto3" json:"region_weights,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1332,6 +1334,13 @@ func (x *RosterRow) GetRevision() uint32 {
 		return x.Revision
 	}
 	return 0
+}
+
+func (x *RosterRow) GetRegionWeights() []byte {
+	if x != nil {
+		return x.RegionWeights
+	}
+	return nil
 }
 
 // MissingRow is a gate that has left the roster, and has not said that it handed over its units.
@@ -1803,6 +1812,8 @@ type LedgerRow struct {
 	//	*LedgerRow_Share
 	//	*LedgerRow_Depositor
 	//	*LedgerRow_Unlisted
+	//	*LedgerRow_RegionSettings
+	//	*LedgerRow_Weighings
 	Kind          isLedgerRow_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1935,6 +1946,24 @@ func (x *LedgerRow) GetUnlisted() *UnlistedRow {
 	return nil
 }
 
+func (x *LedgerRow) GetRegionSettings() *RegionSettings {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerRow_RegionSettings); ok {
+			return x.RegionSettings
+		}
+	}
+	return nil
+}
+
+func (x *LedgerRow) GetWeighings() *Weighings {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerRow_Weighings); ok {
+			return x.Weighings
+		}
+	}
+	return nil
+}
+
 type isLedgerRow_Kind interface {
 	isLedgerRow_Kind()
 }
@@ -1979,6 +2008,14 @@ type LedgerRow_Unlisted struct {
 	Unlisted *UnlistedRow `protobuf:"bytes,260,opt,name=unlisted,proto3,oneof"`
 }
 
+type LedgerRow_RegionSettings struct {
+	RegionSettings *RegionSettings `protobuf:"bytes,261,opt,name=region_settings,json=regionSettings,proto3,oneof"`
+}
+
+type LedgerRow_Weighings struct {
+	Weighings *Weighings `protobuf:"bytes,262,opt,name=weighings,proto3,oneof"`
+}
+
 func (*LedgerRow_Head) isLedgerRow_Kind() {}
 
 func (*LedgerRow_Roster) isLedgerRow_Kind() {}
@@ -1998,6 +2035,55 @@ func (*LedgerRow_Share) isLedgerRow_Kind() {}
 func (*LedgerRow_Depositor) isLedgerRow_Kind() {}
 
 func (*LedgerRow_Unlisted) isLedgerRow_Kind() {}
+
+func (*LedgerRow_RegionSettings) isLedgerRow_Kind() {}
+
+func (*LedgerRow_Weighings) isLedgerRow_Kind() {}
+
+// RegionSettings has the regions that an operator has weighed or retired, in order of name.
+type RegionSettings struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Regions       []*v1.Region           `protobuf:"bytes,1,rep,name=regions,proto3" json:"regions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RegionSettings) Reset() {
+	*x = RegionSettings{}
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegionSettings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegionSettings) ProtoMessage() {}
+
+func (x *RegionSettings) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegionSettings.ProtoReflect.Descriptor instead.
+func (*RegionSettings) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *RegionSettings) GetRegions() []*v1.Region {
+	if x != nil {
+		return x.Regions
+	}
+	return nil
+}
 
 type LedgerHead struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2030,7 +2116,7 @@ type LedgerHead struct {
 
 func (x *LedgerHead) Reset() {
 	*x = LedgerHead{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[19]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2042,7 +2128,7 @@ func (x *LedgerHead) String() string {
 func (*LedgerHead) ProtoMessage() {}
 
 func (x *LedgerHead) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[19]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2055,7 +2141,7 @@ func (x *LedgerHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerHead.ProtoReflect.Descriptor instead.
 func (*LedgerHead) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{19}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LedgerHead) GetEpoch() *EpochRow {
@@ -2181,7 +2267,7 @@ type DatedEdit struct {
 
 func (x *DatedEdit) Reset() {
 	*x = DatedEdit{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[20]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2193,7 +2279,7 @@ func (x *DatedEdit) String() string {
 func (*DatedEdit) ProtoMessage() {}
 
 func (x *DatedEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[20]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2206,7 +2292,7 @@ func (x *DatedEdit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DatedEdit.ProtoReflect.Descriptor instead.
 func (*DatedEdit) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{20}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DatedEdit) GetTime() int64 {
@@ -2234,7 +2320,7 @@ type KeeperRow struct {
 
 func (x *KeeperRow) Reset() {
 	*x = KeeperRow{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[21]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2246,7 +2332,7 @@ func (x *KeeperRow) String() string {
 func (*KeeperRow) ProtoMessage() {}
 
 func (x *KeeperRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[21]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2259,7 +2345,7 @@ func (x *KeeperRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeeperRow.ProtoReflect.Descriptor instead.
 func (*KeeperRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{21}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *KeeperRow) GetName() string {
@@ -2308,7 +2394,7 @@ type QuotaBatch struct {
 
 func (x *QuotaBatch) Reset() {
 	*x = QuotaBatch{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[22]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2320,7 +2406,7 @@ func (x *QuotaBatch) String() string {
 func (*QuotaBatch) ProtoMessage() {}
 
 func (x *QuotaBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[22]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2333,7 +2419,7 @@ func (x *QuotaBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaBatch.ProtoReflect.Descriptor instead.
 func (*QuotaBatch) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{22}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *QuotaBatch) GetHello() *Hello {
@@ -2411,7 +2497,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[23]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2423,7 +2509,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[23]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2436,7 +2522,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{23}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Tally) GetRound() int64 {
@@ -2480,7 +2566,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[24]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2492,7 +2578,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[24]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2505,7 +2591,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{24}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Hello) GetIncarnation() uint64 {
@@ -2579,7 +2665,7 @@ type Frame struct {
 
 func (x *Frame) Reset() {
 	*x = Frame{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[25]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2591,7 +2677,7 @@ func (x *Frame) String() string {
 func (*Frame) ProtoMessage() {}
 
 func (x *Frame) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[25]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2604,7 +2690,7 @@ func (x *Frame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frame.ProtoReflect.Descriptor instead.
 func (*Frame) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{25}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Frame) GetFrom() uint32 {
@@ -2667,7 +2753,7 @@ type Loans struct {
 
 func (x *Loans) Reset() {
 	*x = Loans{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[26]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2679,7 +2765,7 @@ func (x *Loans) String() string {
 func (*Loans) ProtoMessage() {}
 
 func (x *Loans) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[26]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2692,7 +2778,7 @@ func (x *Loans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loans.ProtoReflect.Descriptor instead.
 func (*Loans) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{26}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Loans) GetEpoch() uint64 {
@@ -2728,7 +2814,7 @@ type Loan struct {
 
 func (x *Loan) Reset() {
 	*x = Loan{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[27]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2740,7 +2826,7 @@ func (x *Loan) String() string {
 func (*Loan) ProtoMessage() {}
 
 func (x *Loan) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[27]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2753,7 +2839,7 @@ func (x *Loan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loan.ProtoReflect.Descriptor instead.
 func (*Loan) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{27}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Loan) GetAccount() uint32 {
@@ -2825,7 +2911,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[28]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2837,7 +2923,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[28]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2850,7 +2936,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{28}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Survey) GetKeeper() string {
@@ -2924,7 +3010,7 @@ type SurveyLine struct {
 
 func (x *SurveyLine) Reset() {
 	*x = SurveyLine{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[29]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2936,7 +3022,7 @@ func (x *SurveyLine) String() string {
 func (*SurveyLine) ProtoMessage() {}
 
 func (x *SurveyLine) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[29]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2949,7 +3035,7 @@ func (x *SurveyLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyLine.ProtoReflect.Descriptor instead.
 func (*SurveyLine) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{29}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SurveyLine) GetAccount() uint32 {
@@ -3005,7 +3091,7 @@ var File_tollgate_node_v1_quota_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctollgate/node/v1/quota.proto\x12\x10tollgate.node.v1\x1a\x1btollgate/node/v1/long.proto\x1a\x1btollgate/node/v1/plan.proto\x1a\x18tollgate/v1/shadow.proto\"\xfd\x04\n" +
+	"\x1ctollgate/node/v1/quota.proto\x12\x10tollgate.node.v1\x1a\x1btollgate/node/v1/long.proto\x1a\x1btollgate/node/v1/plan.proto\x1a\x18tollgate/v1/region.proto\x1a\x18tollgate/v1/shadow.proto\"\xfd\x04\n" +
 	"\fQuotaCommand\x126\n" +
 	"\bpresence\x18\x01 \x01(\v2\x1a.tollgate.node.v1.PresenceR\bpresence\x12*\n" +
 	"\x04seal\x18\x02 \x01(\v2\x16.tollgate.node.v1.SealR\x04seal\x12?\n" +
@@ -3108,7 +3194,7 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\x06region\x18\x05 \x01(\rR\x06region\x12\x16\n" +
 	"\x06shards\x18\x06 \x01(\fR\x06shards\x12\x14\n" +
 	"\x05owner\x18\a \x01(\rR\x05owner\x12\x18\n" +
-	"\aloading\x18U \x01(\bR\aloading\"\xe5\x02\n" +
+	"\aloading\x18U \x01(\bR\aloading\"\x8d\x03\n" +
 	"\tRosterRow\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x14\n" +
@@ -3119,7 +3205,8 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\babsences\x18\a \x03(\v2\x1c.tollgate.node.v1.AbsenceRowR\babsences\x126\n" +
 	"\amissing\x18U \x03(\v2\x1c.tollgate.node.v1.MissingRowR\amissing\x12\x1d\n" +
 	"\tdeposited\x18\x8c\x01 \x01(\x03R\tdeposited\x12\x1b\n" +
-	"\brevision\x18\x8d\x01 \x01(\rR\brevision\"\x95\x01\n" +
+	"\brevision\x18\x8d\x01 \x01(\rR\brevision\x12&\n" +
+	"\x0eregion_weights\x18\x96\x01 \x01(\fR\rregionWeights\"\x95\x01\n" +
 	"\n" +
 	"MissingRow\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x12\n" +
@@ -3166,7 +3253,7 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\aweights\x18\x03 \x01(\fR\aweights\x12\x1c\n" +
 	"\tscattered\x18\x04 \x01(\rR\tscattered\x12\x14\n" +
 	"\x05grain\x18\x05 \x01(\x03R\x05grain\x12\x16\n" +
-	"\x06bursts\x18\x06 \x01(\rR\x06bursts\"\xd7\x04\n" +
+	"\x06bursts\x18\x06 \x01(\rR\x06bursts\"\xe3\x05\n" +
 	"\tLedgerRow\x122\n" +
 	"\x04head\x18\x04 \x01(\v2\x1c.tollgate.node.v1.LedgerHeadH\x00R\x04head\x125\n" +
 	"\x06roster\x18\x05 \x01(\v2\x1b.tollgate.node.v1.RosterRowH\x00R\x06roster\x128\n" +
@@ -3178,8 +3265,12 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"long_terms\x18\x15 \x01(\v2\x1e.tollgate.node.v1.LongTermsRowH\x00R\tlongTerms\x122\n" +
 	"\x05share\x18\x16 \x01(\v2\x1a.tollgate.node.v1.ShareRowH\x00R\x05share\x12?\n" +
 	"\tdepositor\x18\x8c\x01 \x01(\v2\x1e.tollgate.node.v1.DepositorRowH\x00R\tdepositor\x12<\n" +
-	"\bunlisted\x18\x84\x02 \x01(\v2\x1d.tollgate.node.v1.UnlistedRowH\x00R\bunlistedB\x06\n" +
-	"\x04kindJ\x04\b\x01\x10\x04\"\x93\x04\n" +
+	"\bunlisted\x18\x84\x02 \x01(\v2\x1d.tollgate.node.v1.UnlistedRowH\x00R\bunlisted\x12L\n" +
+	"\x0fregion_settings\x18\x85\x02 \x01(\v2 .tollgate.node.v1.RegionSettingsH\x00R\x0eregionSettings\x12<\n" +
+	"\tweighings\x18\x86\x02 \x01(\v2\x1b.tollgate.node.v1.WeighingsH\x00R\tweighingsB\x06\n" +
+	"\x04kindJ\x04\b\x01\x10\x04\"?\n" +
+	"\x0eRegionSettings\x12-\n" +
+	"\aregions\x18\x01 \x03(\v2\x13.tollgate.v1.RegionR\aregions\"\x93\x04\n" +
 	"\n" +
 	"LedgerHead\x120\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x1a.tollgate.node.v1.EpochRowR\x05epoch\x12\x12\n" +
@@ -3287,7 +3378,7 @@ func file_tollgate_node_v1_quota_proto_rawDescGZIP() []byte {
 	return file_tollgate_node_v1_quota_proto_rawDescData
 }
 
-var file_tollgate_node_v1_quota_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_tollgate_node_v1_quota_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_tollgate_node_v1_quota_proto_goTypes = []any{
 	(*QuotaCommand)(nil),          // 0: tollgate.node.v1.QuotaCommand
 	(*Presence)(nil),              // 1: tollgate.node.v1.Presence
@@ -3308,31 +3399,34 @@ var file_tollgate_node_v1_quota_proto_goTypes = []any{
 	(*AccountRow)(nil),            // 16: tollgate.node.v1.AccountRow
 	(*StandingRow)(nil),           // 17: tollgate.node.v1.StandingRow
 	(*LedgerRow)(nil),             // 18: tollgate.node.v1.LedgerRow
-	(*LedgerHead)(nil),            // 19: tollgate.node.v1.LedgerHead
-	(*DatedEdit)(nil),             // 20: tollgate.node.v1.DatedEdit
-	(*KeeperRow)(nil),             // 21: tollgate.node.v1.KeeperRow
-	(*QuotaBatch)(nil),            // 22: tollgate.node.v1.QuotaBatch
-	(*Tally)(nil),                 // 23: tollgate.node.v1.Tally
-	(*Hello)(nil),                 // 24: tollgate.node.v1.Hello
-	(*Frame)(nil),                 // 25: tollgate.node.v1.Frame
-	(*Loans)(nil),                 // 26: tollgate.node.v1.Loans
-	(*Loan)(nil),                  // 27: tollgate.node.v1.Loan
-	(*Survey)(nil),                // 28: tollgate.node.v1.Survey
-	(*SurveyLine)(nil),            // 29: tollgate.node.v1.SurveyLine
-	(*BrokerCommand)(nil),         // 30: tollgate.node.v1.BrokerCommand
-	(*BrokerVote)(nil),            // 31: tollgate.node.v1.BrokerVote
-	(*Slot)(nil),                  // 32: tollgate.node.v1.Slot
-	(*LongUpdate)(nil),            // 33: tollgate.node.v1.LongUpdate
-	(*LimitEdits)(nil),            // 34: tollgate.node.v1.LimitEdits
-	(*RegionRow)(nil),             // 35: tollgate.node.v1.RegionRow
-	(*LongTermsRow)(nil),          // 36: tollgate.node.v1.LongTermsRow
-	(*ShareRow)(nil),              // 37: tollgate.node.v1.ShareRow
-	(*UnlistedRow)(nil),           // 38: tollgate.node.v1.UnlistedRow
-	(*MarkRequest)(nil),           // 39: tollgate.node.v1.MarkRequest
-	(*MarkReply)(nil),             // 40: tollgate.node.v1.MarkReply
-	(*ShareChange)(nil),           // 41: tollgate.node.v1.ShareChange
-	(*v1.ShadowRulesRequest)(nil), // 42: tollgate.v1.ShadowRulesRequest
-	(*v1.ShadowRule)(nil),         // 43: tollgate.v1.ShadowRule
+	(*RegionSettings)(nil),        // 19: tollgate.node.v1.RegionSettings
+	(*LedgerHead)(nil),            // 20: tollgate.node.v1.LedgerHead
+	(*DatedEdit)(nil),             // 21: tollgate.node.v1.DatedEdit
+	(*KeeperRow)(nil),             // 22: tollgate.node.v1.KeeperRow
+	(*QuotaBatch)(nil),            // 23: tollgate.node.v1.QuotaBatch
+	(*Tally)(nil),                 // 24: tollgate.node.v1.Tally
+	(*Hello)(nil),                 // 25: tollgate.node.v1.Hello
+	(*Frame)(nil),                 // 26: tollgate.node.v1.Frame
+	(*Loans)(nil),                 // 27: tollgate.node.v1.Loans
+	(*Loan)(nil),                  // 28: tollgate.node.v1.Loan
+	(*Survey)(nil),                // 29: tollgate.node.v1.Survey
+	(*SurveyLine)(nil),            // 30: tollgate.node.v1.SurveyLine
+	(*BrokerCommand)(nil),         // 31: tollgate.node.v1.BrokerCommand
+	(*BrokerVote)(nil),            // 32: tollgate.node.v1.BrokerVote
+	(*Slot)(nil),                  // 33: tollgate.node.v1.Slot
+	(*LongUpdate)(nil),            // 34: tollgate.node.v1.LongUpdate
+	(*LimitEdits)(nil),            // 35: tollgate.node.v1.LimitEdits
+	(*RegionRow)(nil),             // 36: tollgate.node.v1.RegionRow
+	(*LongTermsRow)(nil),          // 37: tollgate.node.v1.LongTermsRow
+	(*ShareRow)(nil),              // 38: tollgate.node.v1.ShareRow
+	(*UnlistedRow)(nil),           // 39: tollgate.node.v1.UnlistedRow
+	(*Weighings)(nil),             // 40: tollgate.node.v1.Weighings
+	(*v1.Region)(nil),             // 41: tollgate.v1.Region
+	(*MarkRequest)(nil),           // 42: tollgate.node.v1.MarkRequest
+	(*MarkReply)(nil),             // 43: tollgate.node.v1.MarkReply
+	(*ShareChange)(nil),           // 44: tollgate.node.v1.ShareChange
+	(*v1.ShadowRulesRequest)(nil), // 45: tollgate.v1.ShadowRulesRequest
+	(*v1.ShadowRule)(nil),         // 46: tollgate.v1.ShadowRule
 }
 var file_tollgate_node_v1_quota_proto_depIdxs = []int32{
 	1,  // 0: tollgate.node.v1.QuotaCommand.presence:type_name -> tollgate.node.v1.Presence
@@ -3342,10 +3436,10 @@ var file_tollgate_node_v1_quota_proto_depIdxs = []int32{
 	6,  // 4: tollgate.node.v1.QuotaCommand.deposits:type_name -> tollgate.node.v1.Deposit
 	12, // 5: tollgate.node.v1.QuotaCommand.owners:type_name -> tollgate.node.v1.GateRow
 	4,  // 6: tollgate.node.v1.QuotaCommand.scatters:type_name -> tollgate.node.v1.ScatterRequest
-	30, // 7: tollgate.node.v1.QuotaCommand.broker:type_name -> tollgate.node.v1.BrokerCommand
-	31, // 8: tollgate.node.v1.QuotaCommand.votes:type_name -> tollgate.node.v1.BrokerVote
+	31, // 7: tollgate.node.v1.QuotaCommand.broker:type_name -> tollgate.node.v1.BrokerCommand
+	32, // 8: tollgate.node.v1.QuotaCommand.votes:type_name -> tollgate.node.v1.BrokerVote
 	12, // 9: tollgate.node.v1.Presence.gates:type_name -> tollgate.node.v1.GateRow
-	25, // 10: tollgate.node.v1.Deposit.frame:type_name -> tollgate.node.v1.Frame
+	26, // 10: tollgate.node.v1.Deposit.frame:type_name -> tollgate.node.v1.Frame
 	7,  // 11: tollgate.node.v1.Deposit.receipts:type_name -> tollgate.node.v1.Receipts
 	5,  // 12: tollgate.node.v1.Deposit.awards:type_name -> tollgate.node.v1.Draw
 	8,  // 13: tollgate.node.v1.Receipts.senders:type_name -> tollgate.node.v1.FrameReceipt
@@ -3355,8 +3449,8 @@ var file_tollgate_node_v1_quota_proto_depIdxs = []int32{
 	16, // 17: tollgate.node.v1.LedgerUpdate.accounts:type_name -> tollgate.node.v1.AccountRow
 	5,  // 18: tollgate.node.v1.LedgerUpdate.awards:type_name -> tollgate.node.v1.Draw
 	6,  // 19: tollgate.node.v1.LedgerUpdate.deliveries:type_name -> tollgate.node.v1.Deposit
-	32, // 20: tollgate.node.v1.LedgerUpdate.slots:type_name -> tollgate.node.v1.Slot
-	33, // 21: tollgate.node.v1.LedgerUpdate.long:type_name -> tollgate.node.v1.LongUpdate
+	33, // 20: tollgate.node.v1.LedgerUpdate.slots:type_name -> tollgate.node.v1.Slot
+	34, // 21: tollgate.node.v1.LedgerUpdate.long:type_name -> tollgate.node.v1.LongUpdate
 	6,  // 22: tollgate.node.v1.LedgerUpdate.taken:type_name -> tollgate.node.v1.Deposit
 	6,  // 23: tollgate.node.v1.LedgerUpdate.records:type_name -> tollgate.node.v1.Deposit
 	12, // 24: tollgate.node.v1.RosterRow.gates:type_name -> tollgate.node.v1.GateRow
@@ -3364,38 +3458,41 @@ var file_tollgate_node_v1_quota_proto_depIdxs = []int32{
 	14, // 26: tollgate.node.v1.RosterRow.missing:type_name -> tollgate.node.v1.MissingRow
 	17, // 27: tollgate.node.v1.AccountRow.standings:type_name -> tollgate.node.v1.StandingRow
 	5,  // 28: tollgate.node.v1.AccountRow.drawn:type_name -> tollgate.node.v1.Draw
-	34, // 29: tollgate.node.v1.AccountRow.edits:type_name -> tollgate.node.v1.LimitEdits
-	34, // 30: tollgate.node.v1.AccountRow.slot_edits:type_name -> tollgate.node.v1.LimitEdits
-	19, // 31: tollgate.node.v1.LedgerRow.head:type_name -> tollgate.node.v1.LedgerHead
+	35, // 29: tollgate.node.v1.AccountRow.edits:type_name -> tollgate.node.v1.LimitEdits
+	35, // 30: tollgate.node.v1.AccountRow.slot_edits:type_name -> tollgate.node.v1.LimitEdits
+	20, // 31: tollgate.node.v1.LedgerRow.head:type_name -> tollgate.node.v1.LedgerHead
 	13, // 32: tollgate.node.v1.LedgerRow.roster:type_name -> tollgate.node.v1.RosterRow
 	16, // 33: tollgate.node.v1.LedgerRow.account:type_name -> tollgate.node.v1.AccountRow
-	21, // 34: tollgate.node.v1.LedgerRow.keeper:type_name -> tollgate.node.v1.KeeperRow
+	22, // 34: tollgate.node.v1.LedgerRow.keeper:type_name -> tollgate.node.v1.KeeperRow
 	6,  // 35: tollgate.node.v1.LedgerRow.deposit:type_name -> tollgate.node.v1.Deposit
-	35, // 36: tollgate.node.v1.LedgerRow.region:type_name -> tollgate.node.v1.RegionRow
-	36, // 37: tollgate.node.v1.LedgerRow.long_terms:type_name -> tollgate.node.v1.LongTermsRow
-	37, // 38: tollgate.node.v1.LedgerRow.share:type_name -> tollgate.node.v1.ShareRow
+	36, // 36: tollgate.node.v1.LedgerRow.region:type_name -> tollgate.node.v1.RegionRow
+	37, // 37: tollgate.node.v1.LedgerRow.long_terms:type_name -> tollgate.node.v1.LongTermsRow
+	38, // 38: tollgate.node.v1.LedgerRow.share:type_name -> tollgate.node.v1.ShareRow
 	9,  // 39: tollgate.node.v1.LedgerRow.depositor:type_name -> tollgate.node.v1.DepositorRow
-	38, // 40: tollgate.node.v1.LedgerRow.unlisted:type_name -> tollgate.node.v1.UnlistedRow
-	11, // 41: tollgate.node.v1.LedgerHead.epoch:type_name -> tollgate.node.v1.EpochRow
-	20, // 42: tollgate.node.v1.LedgerHead.dated_edits:type_name -> tollgate.node.v1.DatedEdit
-	12, // 43: tollgate.node.v1.KeeperRow.gates:type_name -> tollgate.node.v1.GateRow
-	24, // 44: tollgate.node.v1.QuotaBatch.hello:type_name -> tollgate.node.v1.Hello
-	25, // 45: tollgate.node.v1.QuotaBatch.frames:type_name -> tollgate.node.v1.Frame
-	0,  // 46: tollgate.node.v1.QuotaBatch.command:type_name -> tollgate.node.v1.QuotaCommand
-	28, // 47: tollgate.node.v1.QuotaBatch.surveys:type_name -> tollgate.node.v1.Survey
-	23, // 48: tollgate.node.v1.QuotaBatch.tally:type_name -> tollgate.node.v1.Tally
-	39, // 49: tollgate.node.v1.QuotaBatch.request:type_name -> tollgate.node.v1.MarkRequest
-	40, // 50: tollgate.node.v1.QuotaBatch.reply:type_name -> tollgate.node.v1.MarkReply
-	41, // 51: tollgate.node.v1.QuotaBatch.wanted:type_name -> tollgate.node.v1.ShareChange
-	27, // 52: tollgate.node.v1.Loans.loans:type_name -> tollgate.node.v1.Loan
-	29, // 53: tollgate.node.v1.Survey.lines:type_name -> tollgate.node.v1.SurveyLine
-	42, // 54: tollgate.node.v1.Survey.shadows:type_name -> tollgate.v1.ShadowRulesRequest
-	43, // 55: tollgate.node.v1.Survey.shadow_rules:type_name -> tollgate.v1.ShadowRule
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	39, // 40: tollgate.node.v1.LedgerRow.unlisted:type_name -> tollgate.node.v1.UnlistedRow
+	19, // 41: tollgate.node.v1.LedgerRow.region_settings:type_name -> tollgate.node.v1.RegionSettings
+	40, // 42: tollgate.node.v1.LedgerRow.weighings:type_name -> tollgate.node.v1.Weighings
+	41, // 43: tollgate.node.v1.RegionSettings.regions:type_name -> tollgate.v1.Region
+	11, // 44: tollgate.node.v1.LedgerHead.epoch:type_name -> tollgate.node.v1.EpochRow
+	21, // 45: tollgate.node.v1.LedgerHead.dated_edits:type_name -> tollgate.node.v1.DatedEdit
+	12, // 46: tollgate.node.v1.KeeperRow.gates:type_name -> tollgate.node.v1.GateRow
+	25, // 47: tollgate.node.v1.QuotaBatch.hello:type_name -> tollgate.node.v1.Hello
+	26, // 48: tollgate.node.v1.QuotaBatch.frames:type_name -> tollgate.node.v1.Frame
+	0,  // 49: tollgate.node.v1.QuotaBatch.command:type_name -> tollgate.node.v1.QuotaCommand
+	29, // 50: tollgate.node.v1.QuotaBatch.surveys:type_name -> tollgate.node.v1.Survey
+	24, // 51: tollgate.node.v1.QuotaBatch.tally:type_name -> tollgate.node.v1.Tally
+	42, // 52: tollgate.node.v1.QuotaBatch.request:type_name -> tollgate.node.v1.MarkRequest
+	43, // 53: tollgate.node.v1.QuotaBatch.reply:type_name -> tollgate.node.v1.MarkReply
+	44, // 54: tollgate.node.v1.QuotaBatch.wanted:type_name -> tollgate.node.v1.ShareChange
+	28, // 55: tollgate.node.v1.Loans.loans:type_name -> tollgate.node.v1.Loan
+	30, // 56: tollgate.node.v1.Survey.lines:type_name -> tollgate.node.v1.SurveyLine
+	45, // 57: tollgate.node.v1.Survey.shadows:type_name -> tollgate.v1.ShadowRulesRequest
+	46, // 58: tollgate.node.v1.Survey.shadow_rules:type_name -> tollgate.v1.ShadowRule
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_quota_proto_init() }
@@ -3416,6 +3513,8 @@ func file_tollgate_node_v1_quota_proto_init() {
 		(*LedgerRow_Share)(nil),
 		(*LedgerRow_Depositor)(nil),
 		(*LedgerRow_Unlisted)(nil),
+		(*LedgerRow_RegionSettings)(nil),
+		(*LedgerRow_Weighings)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3423,7 +3522,7 @@ func file_tollgate_node_v1_quota_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_node_v1_quota_proto_rawDesc), len(file_tollgate_node_v1_quota_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -790,6 +790,7 @@ type Proposal struct {
 	//	*Proposal_Remove
 	//	*Proposal_ConfirmTime
 	//	*Proposal_Witness
+	//	*Proposal_DemoteRegion
 	Kind          isProposal_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -958,6 +959,15 @@ func (x *Proposal) GetWitness() uint64 {
 	return 0
 }
 
+func (x *Proposal) GetDemoteRegion() string {
+	if x != nil {
+		if x, ok := x.Kind.(*Proposal_DemoteRegion); ok {
+			return x.DemoteRegion
+		}
+	}
+	return ""
+}
+
 type isProposal_Kind interface {
 	isProposal_Kind()
 }
@@ -995,6 +1005,11 @@ type Proposal_Witness struct {
 	Witness uint64 `protobuf:"varint,220,opt,name=witness,proto3,oneof"`
 }
 
+type Proposal_DemoteRegion struct {
+	// Makes every keeper of this region a standby. Since format 9.
+	DemoteRegion string `protobuf:"bytes,601,opt,name=demote_region,json=demoteRegion,proto3,oneof"`
+}
+
 func (*Proposal_Payload) isProposal_Kind() {}
 
 func (*Proposal_Begin) isProposal_Kind() {}
@@ -1008,6 +1023,8 @@ func (*Proposal_Remove) isProposal_Kind() {}
 func (*Proposal_ConfirmTime) isProposal_Kind() {}
 
 func (*Proposal_Witness) isProposal_Kind() {}
+
+func (*Proposal_DemoteRegion) isProposal_Kind() {}
 
 // Recovery says that most voters have restarted, so that the entries before it may not be all that there were.
 type Recovery struct {
@@ -1743,7 +1760,7 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\x03seq\x18\x06 \x01(\x04R\x03seq\x12\x12\n" +
 	"\x04time\x18\a \x01(\x03R\x04time\x12\x12\n" +
 	"\x04term\x18\b \x01(\x04R\x04term\x12\x14\n" +
-	"\x05moved\x182 \x01(\bR\x05moved\"\x8b\x04\n" +
+	"\x05moved\x182 \x01(\bR\x05moved\"\xb3\x04\n" +
 	"\bProposal\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x10\n" +
@@ -1762,7 +1779,8 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\x06remove\x18\t \x01(\tH\x00R\x06remove\x12G\n" +
 	"\fconfirm_time\x18\n" +
 	" \x01(\v2\".tollgate.node.v1.TimeConfirmationH\x00R\vconfirmTime\x12\x1b\n" +
-	"\awitness\x18\xdc\x01 \x01(\x04H\x00R\awitnessB\x06\n" +
+	"\awitness\x18\xdc\x01 \x01(\x04H\x00R\awitness\x12&\n" +
+	"\rdemote_region\x18\xd9\x04 \x01(\tH\x00R\fdemoteRegionB\x06\n" +
 	"\x04kind\"6\n" +
 	"\bRecovery\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x16\n" +
@@ -1903,6 +1921,7 @@ func file_tollgate_node_v1_replog_proto_init() {
 		(*Proposal_Remove)(nil),
 		(*Proposal_ConfirmTime)(nil),
 		(*Proposal_Witness)(nil),
+		(*Proposal_DemoteRegion)(nil),
 	}
 	file_tollgate_node_v1_replog_proto_msgTypes[8].OneofWrappers = []any{
 		(*PeerMessage_Raft)(nil),

@@ -107,6 +107,11 @@ const (
 	// AdminServiceRemoveMemberProcedure is the fully-qualified name of the AdminService's RemoveMember
 	// RPC.
 	AdminServiceRemoveMemberProcedure = "/tollgate.v1.AdminService/RemoveMember"
+	// AdminServicePutRegionProcedure is the fully-qualified name of the AdminService's PutRegion RPC.
+	AdminServicePutRegionProcedure = "/tollgate.v1.AdminService/PutRegion"
+	// AdminServiceRetireRegionProcedure is the fully-qualified name of the AdminService's RetireRegion
+	// RPC.
+	AdminServiceRetireRegionProcedure = "/tollgate.v1.AdminService/RetireRegion"
 	// AdminServiceVouchProcedure is the fully-qualified name of the AdminService's Vouch RPC.
 	AdminServiceVouchProcedure = "/tollgate.v1.AdminService/Vouch"
 	// AdminServiceConfirmTimeProcedure is the fully-qualified name of the AdminService's ConfirmTime
@@ -176,6 +181,11 @@ type AdminServiceClient interface {
 	PromoteMember(context.Context, *connect.Request[v1.PromoteMemberRequest]) (*connect.Response[v1.PromoteMemberResponse], error)
 	// RemoveMember removes a standby.
 	RemoveMember(context.Context, *connect.Request[v1.RemoveMemberRequest]) (*connect.Response[v1.RemoveMemberResponse], error)
+	// PutRegion sets how much of a new limit a region is dealt.
+	PutRegion(context.Context, *connect.Request[v1.PutRegionRequest]) (*connect.Response[v1.PutRegionResponse], error)
+	// RetireRegion takes the next steps in taking a region out for good: its vote, its shares and the wait for its usage.
+	// Send it again until it waits for nothing. It fails with `failed_precondition` if fewer than three voters would be left.
+	RetireRegion(context.Context, *connect.Request[v1.RetireRegionRequest]) (*connect.Response[v1.RetireRegionResponse], error)
 	// Vouch tells this keeper that its disk is neither old nor emptied, so that it stops waiting
 	// for voters that will not return. Vouching for a bad disk can lose saved changes.
 	Vouch(context.Context, *connect.Request[v1.VouchRequest]) (*connect.Response[v1.VouchResponse], error)
@@ -385,6 +395,18 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("RemoveMember")),
 			connect.WithClientOptions(opts...),
 		),
+		putRegion: connect.NewClient[v1.PutRegionRequest, v1.PutRegionResponse](
+			httpClient,
+			baseURL+AdminServicePutRegionProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("PutRegion")),
+			connect.WithClientOptions(opts...),
+		),
+		retireRegion: connect.NewClient[v1.RetireRegionRequest, v1.RetireRegionResponse](
+			httpClient,
+			baseURL+AdminServiceRetireRegionProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("RetireRegion")),
+			connect.WithClientOptions(opts...),
+		),
 		vouch: connect.NewClient[v1.VouchRequest, v1.VouchResponse](
 			httpClient,
 			baseURL+AdminServiceVouchProcedure,
@@ -445,6 +467,8 @@ type adminServiceClient struct {
 	addMember          *connect.Client[v1.AddMemberRequest, v1.AddMemberResponse]
 	promoteMember      *connect.Client[v1.PromoteMemberRequest, v1.PromoteMemberResponse]
 	removeMember       *connect.Client[v1.RemoveMemberRequest, v1.RemoveMemberResponse]
+	putRegion          *connect.Client[v1.PutRegionRequest, v1.PutRegionResponse]
+	retireRegion       *connect.Client[v1.RetireRegionRequest, v1.RetireRegionResponse]
 	vouch              *connect.Client[v1.VouchRequest, v1.VouchResponse]
 	confirmTime        *connect.Client[v1.ConfirmTimeRequest, v1.ConfirmTimeResponse]
 	raiseFormat        *connect.Client[v1.RaiseFormatRequest, v1.RaiseFormatResponse]
@@ -606,6 +630,16 @@ func (c *adminServiceClient) RemoveMember(ctx context.Context, req *connect.Requ
 	return c.removeMember.CallUnary(ctx, req)
 }
 
+// PutRegion calls tollgate.v1.AdminService.PutRegion.
+func (c *adminServiceClient) PutRegion(ctx context.Context, req *connect.Request[v1.PutRegionRequest]) (*connect.Response[v1.PutRegionResponse], error) {
+	return c.putRegion.CallUnary(ctx, req)
+}
+
+// RetireRegion calls tollgate.v1.AdminService.RetireRegion.
+func (c *adminServiceClient) RetireRegion(ctx context.Context, req *connect.Request[v1.RetireRegionRequest]) (*connect.Response[v1.RetireRegionResponse], error) {
+	return c.retireRegion.CallUnary(ctx, req)
+}
+
 // Vouch calls tollgate.v1.AdminService.Vouch.
 func (c *adminServiceClient) Vouch(ctx context.Context, req *connect.Request[v1.VouchRequest]) (*connect.Response[v1.VouchResponse], error) {
 	return c.vouch.CallUnary(ctx, req)
@@ -683,6 +717,11 @@ type AdminServiceHandler interface {
 	PromoteMember(context.Context, *connect.Request[v1.PromoteMemberRequest]) (*connect.Response[v1.PromoteMemberResponse], error)
 	// RemoveMember removes a standby.
 	RemoveMember(context.Context, *connect.Request[v1.RemoveMemberRequest]) (*connect.Response[v1.RemoveMemberResponse], error)
+	// PutRegion sets how much of a new limit a region is dealt.
+	PutRegion(context.Context, *connect.Request[v1.PutRegionRequest]) (*connect.Response[v1.PutRegionResponse], error)
+	// RetireRegion takes the next steps in taking a region out for good: its vote, its shares and the wait for its usage.
+	// Send it again until it waits for nothing. It fails with `failed_precondition` if fewer than three voters would be left.
+	RetireRegion(context.Context, *connect.Request[v1.RetireRegionRequest]) (*connect.Response[v1.RetireRegionResponse], error)
 	// Vouch tells this keeper that its disk is neither old nor emptied, so that it stops waiting
 	// for voters that will not return. Vouching for a bad disk can lose saved changes.
 	Vouch(context.Context, *connect.Request[v1.VouchRequest]) (*connect.Response[v1.VouchResponse], error)
@@ -888,6 +927,18 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("RemoveMember")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServicePutRegionHandler := connect.NewUnaryHandler(
+		AdminServicePutRegionProcedure,
+		svc.PutRegion,
+		connect.WithSchema(adminServiceMethods.ByName("PutRegion")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceRetireRegionHandler := connect.NewUnaryHandler(
+		AdminServiceRetireRegionProcedure,
+		svc.RetireRegion,
+		connect.WithSchema(adminServiceMethods.ByName("RetireRegion")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceVouchHandler := connect.NewUnaryHandler(
 		AdminServiceVouchProcedure,
 		svc.Vouch,
@@ -976,6 +1027,10 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServicePromoteMemberHandler.ServeHTTP(w, r)
 		case AdminServiceRemoveMemberProcedure:
 			adminServiceRemoveMemberHandler.ServeHTTP(w, r)
+		case AdminServicePutRegionProcedure:
+			adminServicePutRegionHandler.ServeHTTP(w, r)
+		case AdminServiceRetireRegionProcedure:
+			adminServiceRetireRegionHandler.ServeHTTP(w, r)
 		case AdminServiceVouchProcedure:
 			adminServiceVouchHandler.ServeHTTP(w, r)
 		case AdminServiceConfirmTimeProcedure:
@@ -1115,6 +1170,14 @@ func (UnimplementedAdminServiceHandler) PromoteMember(context.Context, *connect.
 
 func (UnimplementedAdminServiceHandler) RemoveMember(context.Context, *connect.Request[v1.RemoveMemberRequest]) (*connect.Response[v1.RemoveMemberResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tollgate.v1.AdminService.RemoveMember is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) PutRegion(context.Context, *connect.Request[v1.PutRegionRequest]) (*connect.Response[v1.PutRegionResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tollgate.v1.AdminService.PutRegion is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) RetireRegion(context.Context, *connect.Request[v1.RetireRegionRequest]) (*connect.Response[v1.RetireRegionResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tollgate.v1.AdminService.RetireRegion is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) Vouch(context.Context, *connect.Request[v1.VouchRequest]) (*connect.Response[v1.VouchResponse], error) {

@@ -37,8 +37,10 @@ tollgate/region: {{ (first .).Values.region | quote }}
     {{- $elsewhere = append $elsewhere $entry -}}
   {{- end -}}
 {{- end -}}
-{{- if not $here -}}
-  {{- fail (printf "keepers: list %s/keeper-0 too" .Values.region) -}}
+{{- if and .Values.gatesOnly (or $here (not $elsewhere)) -}}
+  {{- fail (printf "keepers: with gatesOnly, list the keepers of the other regions, and none of %s" .Values.region) -}}
+{{- else if not (or $here .Values.gatesOnly) -}}
+  {{- fail (printf "keepers: list %s/keeper-0 too, or set gatesOnly" .Values.region) -}}
 {{- end -}}
 {{- toJson (dict "here" $here "elsewhere" $elsewhere) -}}
 {{- end -}}

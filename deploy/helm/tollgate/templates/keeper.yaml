@@ -1,3 +1,4 @@
+{{- if not .Values.gatesOnly }}
 {{- $name := printf "%s-keeper" (include "tollgate.name" .) }}
 {{- $role := list . "keeper" }}
 {{- $keepers := (include "tollgate.keepers" . | fromJson).here }}
@@ -128,3 +129,4 @@ spec:
   maxUnavailable: 1
   selector:
     matchLabels: {{- include "tollgate.selector" $role | nindent 6 }}
+{{- end }}

@@ -1,6 +1,7 @@
 {{- if .Values.networkPolicy.enabled }}
 {{- $keeper := list . "keeper" }}
 {{- $gate := list . "gate" }}
+{{- if not .Values.gatesOnly }}
 apiVersion: networking.k8s.io/v1
 kind: NetworkPolicy
 metadata:
@@ -32,6 +33,7 @@ spec:
 {{- range $kind := ternary (list "gate" "front") (list "gate") .Values.front.enabled }}
 {{- with $ }}
 ---
+{{- end }}
 apiVersion: networking.k8s.io/v1
 kind: NetworkPolicy
 metadata:

@@ -1,5 +1,5 @@
 {{- if .Values.podMonitor.enabled }}
-{{- range $role := ternary (list "keeper" "gate" "front") (list "keeper" "gate") .Values.front.enabled }}
+{{- range $role := without (list "keeper" "gate" "front") (ternary "keeper" "" .Values.gatesOnly) (ternary "" "front" .Values.front.enabled) }}
 ---
 apiVersion: monitoring.coreos.com/v1
 kind: PodMonitor

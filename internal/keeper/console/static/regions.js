@@ -17,10 +17,13 @@ export function watchRegions() {
   });
 }
 
-function group({ keepers = [], gates = [] }) {
+function group({ keepers = [], gates = [], regions: settings = [] }) {
   return [...new Set([...keepers, ...gates].map((node) => node.region))].sort().map((name) => {
     const region = { name, keepers: keepers.filter((k) => k.region === name), gates: gates.filter((g) => g.region === name) };
     region.gates.sort((a, b) => lease(a) - lease(b) || a.name.localeCompare(b.name));
+    const set = settings.find((r) => r.name === name);
+    region.weight = set ? set.weight ?? 0 : 1;
+    region.retiring = Boolean(set?.retiredAt);
     region.lease = lease(region.gates[0] ?? {});
     const history = [...(histories.get(name) ?? []), region.lease].slice(-SAMPLES), recent = history.slice(-10);
     histories.set(name, history);
@@ -31,7 +34,8 @@ function group({ keepers = [], gates = [] }) {
 const lease = (gate) => Number(gate.leaseMs ?? 0);
 const silent = (gate) => gate.heardMs > SHORT_LEASE;
 
-function judge({ keepers, gates, lease: least }) {
+function judge({ keepers, gates, lease: least, retiring }) {
+  if (retiring) return { harm: 3, tone: "warn", state: "retiring" };
   const leased = gates.filter(lease).length, ailing = keepers.find((k) => k.standing !== "current");
   const heard = gates.some((g) => !silent(g)); // one that is not may be deciding still, behind a partial cut
   if (!leased) return { harm: 3, tone: "bad", state: heard ? "refusing" : "out of touch" };
@@ -69,6 +73,7 @@ function card(region, status, weakest) {
     chart(region.history),
     trafficOf(region.name, !region.gates.every(silent)),
     h("ul",
+      region.weight !== 1 && h("li.hint", `weight ${region.weight}`),
       region.keepers.map((k) => keeperLine(k, k.name === status.leader)),
       region.gates.slice(0, NODES_SHOWN).toSorted((a, b) => a.name.localeCompare(b.name)).map(gateLine),
       more > 0 && h("li.hint", `and ${count(more, "stronger gate")}`)));
