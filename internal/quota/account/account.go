@@ -40,6 +40,8 @@ type Account struct {
 	// Pooled is set if each region's whole share is dealt to its holder. It is for a bucket that was slow when
 	// it was made, since parts of so few calls would be of no use to anybody. Like Grain, it never changes.
 	Pooled bool
+	// PerSubject is set if each subject has the limit for itself. The account then only holds its terms. It never changes.
+	PerSubject bool
 
 	declared  uint8       // one more than the index of the declared home; zero if there is none
 	standings [3]Standing // in order of time; only the last can be unsealed, and the first never is
@@ -62,7 +64,7 @@ const (
 // New returns an account that has yet to Take its terms.
 func New(id uint32, created uint64, born Time, t Terms, inFormat8 bool) Account {
 	a := Account{ID: id, Created: created, Born: born, Period: t.Period, Grain: t.grain(), Shard: ShardOf(t.Tenant), count: 1}
-	a.Pooled = isSlow(t.Bucket, t.Limit, t.Cost)
+	a.Pooled, a.PerSubject = isSlow(t.Bucket, t.Limit, t.Cost), t.PerSubject
 	if t.Bucket.Burst != 0 && !inFormat8 {
 		a.firstEdition = (&Account{slotEdits: t.edits}).Edition()
 	}
@@ -226,7 +228,7 @@ func FromRow(row *nodev1.AccountRow, epoch uint64) Account {
 	a := Account{
 		ID: row.Id, Created: row.Created, Born: Time(row.Born), Closes: Time(row.Closes), Period: Period(row.Seconds), Limit: max(row.Limit, 0),
 		Cost: max(row.Cost, 1), Grain: max(row.Grain, 1), Shadow: row.Shadow, Shard: uint16(row.Shard % Shards),
-		Slot: row.Slot, Bucket: Bucket{max(row.Burst, 0), row.BucketSeconds}, Pooled: row.Pooled,
+		Slot: row.Slot, Bucket: Bucket{max(row.Burst, 0), row.BucketSeconds}, Pooled: row.Pooled, PerSubject: row.PerSubject,
 		edits: editsOf(row.Edits, epoch), slotEdits: editsOf(row.SlotEdits, epoch), Lapses: Time(row.Lapses), firstEdition: row.FirstEdition,
 		declared: uint8(row.Home % (MaxRegions + 1)),
 	}
@@ -264,7 +266,7 @@ func (a *Account) Row(epoch uint64) *nodev1.AccountRow {
 	row := &nodev1.AccountRow{
 		Id: a.ID, Epoch: epoch, Created: a.Created, Born: int64(a.Born), Closes: int64(a.Closes), Seconds: uint32(a.Period), Limit: a.Limit,
 		Cost: a.Cost, Grain: a.Grain, Shadow: a.Shadow, Shard: uint32(a.Shard),
-		Slot: a.Slot, Burst: a.Bucket.Burst, BucketSeconds: a.Bucket.Seconds, Pooled: a.Pooled,
+		Slot: a.Slot, Burst: a.Bucket.Burst, BucketSeconds: a.Bucket.Seconds, Pooled: a.Pooled, PerSubject: a.PerSubject,
 		Edits: a.edits.Row(epoch), SlotEdits: a.slotEdits.Row(epoch), Lapses: int64(a.Lapses), FirstEdition: a.firstEdition,
 		Home: uint32(a.declared),
 	}

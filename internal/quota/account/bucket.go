@@ -30,7 +30,7 @@ func (t *Terms) makeBucket(burst int64, seconds uint32) {
 	t.Bucket.Burst = burst * t.Bucket.Unit()
 	// Gates keep up to two seconds' refill of the burst back, so a burst of a single call would never pass. Such
 	// a bucket gets more room, and each call pays for that: n calls then still take at least n-1 calls' refill.
-	if margin := 2 * t.Limit; t.Limit < t.Cost && t.Bucket.Burst < t.Cost+margin {
+	if margin := 2 * t.Limit; t.Limit < t.Cost && t.Bucket.Burst < t.Cost+margin && !t.PerSubject {
 		t.Cost += margin
 		t.Bucket.Burst = t.Cost + margin
 	}

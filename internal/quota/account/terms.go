@@ -15,6 +15,8 @@ type Terms struct {
 	Cost   int64
 	Shadow bool
 	Bucket Bucket
+	// PerSubject is as in Account. An edit ignores it.
+	PerSubject bool
 	// Slot and Closes are set only if the terms are those of a plan's limit.
 	Slot   uint32
 	Closes Time
@@ -28,7 +30,7 @@ type Terms struct {
 // TermsOf returns the terms of a limit.
 func TermsOf(l *tollgatev1.Limit) Terms {
 	t := Terms{Tenant: l.GetTenant(), Period: PeriodOf(l), Limit: int64(l.GetLimit()), Cost: max(int64(l.GetCost()), 1), Shadow: l.GetShadow()}
-	if l.GetBurst() > 0 {
+	if t.PerSubject = l.GetPer() != ""; l.GetBurst() > 0 {
 		t.makeBucket(int64(l.Burst), l.WindowSeconds)
 	}
 	return t

@@ -71,6 +71,9 @@ func (d *Deal) Latest() *Roster {
 	return d.rosters[len(d.rosters)-1]
 }
 
+// Rosters returns all that have not been dropped, oldest first. The caller must not change the list.
+func (d *Deal) Rosters() []*Roster { return d.rosters }
+
 // Gate finds a gate by its number, in the latest rosters. One that has just left may still have units on their way to it.
 func (d *Deal) Gate(number uint32) *Gate {
 	const recent = 8
@@ -121,6 +124,19 @@ func (d *Deal) UsedEarlier(w account.Window) bool {
 		}
 	}
 	return false
+}
+
+// ClosedUntil returns the end of the closed time that includes t, or else of the last before it, or zero.
+func (d *Deal) ClosedUntil(t account.Time) (until account.Time) {
+	for span := range slices.Chunk(d.closed, 2) {
+		if len(span) == 2 && account.Time(span[0]) <= t.Add(closedMargin) {
+			until = max(until, account.Time(span[1]).Add(closedMargin))
+		}
+	}
+	if d.Reopened() {
+		return min(until, d.reopenedAfter)
+	}
+	return until
 }
 
 // StableFrom returns a time from which every window is dealt by the latest roster.

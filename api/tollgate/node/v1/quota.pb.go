@@ -1521,7 +1521,9 @@ type AccountRow struct {
 	// The edition that a bucket was made with. See ledger/birth.go.
 	FirstEdition int64 `protobuf:"varint,301,opt,name=first_edition,json=firstEdition,proto3" json:"first_edition,omitempty"`
 	// One more than the index of the region that an operator has declared as the home, or zero if there is none.
-	Home          uint32 `protobuf:"varint,14,opt,name=home,proto3" json:"home,omitempty"`
+	Home uint32 `protobuf:"varint,14,opt,name=home,proto3" json:"home,omitempty"`
+	// Each subject has the limit for itself.
+	PerSubject    bool `protobuf:"varint,15,opt,name=per_subject,json=perSubject,proto3" json:"per_subject,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1708,6 +1710,13 @@ func (x *AccountRow) GetHome() uint32 {
 		return x.Home
 	}
 	return 0
+}
+
+func (x *AccountRow) GetPerSubject() bool {
+	if x != nil {
+		return x.PerSubject
+	}
+	return false
 }
 
 type StandingRow struct {
@@ -3004,8 +3013,10 @@ type SurveyLine struct {
 	RefusedEmpty         int64                  `protobuf:"varint,5,opt,name=refused_empty,json=refusedEmpty,proto3" json:"refused_empty,omitempty"`
 	RefusedReached       int64                  `protobuf:"varint,6,opt,name=refused_reached,json=refusedReached,proto3" json:"refused_reached,omitempty"`
 	RefusedWithRoomToday int64                  `protobuf:"varint,7,opt,name=refused_with_room_today,json=refusedWithRoomToday,proto3" json:"refused_with_room_today,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// For a limit that each subject has for itself. Only the gate that counts the subject leaves this set in its answer.
+	Subject       *uint64 `protobuf:"fixed64,8,opt,name=subject,proto3,oneof" json:"subject,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SurveyLine) Reset() {
@@ -3083,6 +3094,13 @@ func (x *SurveyLine) GetRefusedReached() int64 {
 func (x *SurveyLine) GetRefusedWithRoomToday() int64 {
 	if x != nil {
 		return x.RefusedWithRoomToday
+	}
+	return 0
+}
+
+func (x *SurveyLine) GetSubject() uint64 {
+	if x != nil && x.Subject != nil {
+		return *x.Subject
 	}
 	return 0
 }
@@ -3220,7 +3238,7 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\x06region\x18\x01 \x01(\rR\x06region\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x1c\n" +
 	"\tsuccessor\x18\x03 \x01(\x06R\tsuccessor\x12\x1b\n" +
-	"\tlast_gate\x18\x04 \x01(\rR\blastGate\"\x98\x05\n" +
+	"\tlast_gate\x18\x04 \x01(\rR\blastGate\"\xb9\x05\n" +
 	"\n" +
 	"AccountRow\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
@@ -3246,7 +3264,9 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"slot_edits\x18V \x01(\v2\x1c.tollgate.node.v1.LimitEditsR\tslotEdits\x12\x17\n" +
 	"\x06lapses\x18\xac\x02 \x01(\x03R\x06lapses\x12$\n" +
 	"\rfirst_edition\x18\xad\x02 \x01(\x03R\ffirstEdition\x12\x12\n" +
-	"\x04home\x18\x0e \x01(\rR\x04home\"\xa3\x01\n" +
+	"\x04home\x18\x0e \x01(\rR\x04home\x12\x1f\n" +
+	"\vper_subject\x18\x0f \x01(\bR\n" +
+	"perSubject\"\xa3\x01\n" +
 	"\vStandingRow\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x1a\n" +
 	"\bunsealed\x18\x02 \x01(\x04R\bunsealed\x12\x18\n" +
@@ -3355,7 +3375,7 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\x05lines\x18\x05 \x03(\v2\x1c.tollgate.node.v1.SurveyLineR\x05lines\x129\n" +
 	"\ashadows\x18\x14 \x01(\v2\x1f.tollgate.v1.ShadowRulesRequestR\ashadows\x12:\n" +
 	"\fshadow_rules\x18\x15 \x03(\v2\x17.tollgate.v1.ShadowRuleR\vshadowRules\x12\x14\n" +
-	"\x05front\x18\x16 \x01(\tR\x05front\"\xe9\x01\n" +
+	"\x05front\x18\x16 \x01(\tR\x05front\"\x94\x02\n" +
 	"\n" +
 	"SurveyLine\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x10\n" +
@@ -3364,7 +3384,10 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\x05spent\x18\x04 \x01(\x03R\x05spent\x12#\n" +
 	"\rrefused_empty\x18\x05 \x01(\x03R\frefusedEmpty\x12'\n" +
 	"\x0frefused_reached\x18\x06 \x01(\x03R\x0erefusedReached\x125\n" +
-	"\x17refused_with_room_today\x18\a \x01(\x03R\x14refusedWithRoomTodayB:Z8github.com/tollgate/tollgate/api/tollgate/node/v1;nodev1b\x06proto3"
+	"\x17refused_with_room_today\x18\a \x01(\x03R\x14refusedWithRoomToday\x12\x1d\n" +
+	"\asubject\x18\b \x01(\x06H\x00R\asubject\x88\x01\x01B\n" +
+	"\n" +
+	"\b_subjectB:Z8github.com/tollgate/tollgate/api/tollgate/node/v1;nodev1b\x06proto3"
 
 var (
 	file_tollgate_node_v1_quota_proto_rawDescOnce sync.Once
@@ -3516,6 +3539,7 @@ func file_tollgate_node_v1_quota_proto_init() {
 		(*LedgerRow_RegionSettings)(nil),
 		(*LedgerRow_Weighings)(nil),
 	}
+	file_tollgate_node_v1_quota_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

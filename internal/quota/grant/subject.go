@@ -1,0 +1,34 @@
+package grant
+
+import "github.com/tollgate/tollgate/internal/quota/account"
+
+// A limit that each subject has for itself has an account, so that it is made, edited and retired like any other.
+// Nothing is ever charged to that. Package subject reads its terms, and keeps the counts.
+
+// SubjectTerms are an account's terms for one call.
+type SubjectTerms struct {
+	ID          uint32
+	Shard       uint16
+	Created     uint64
+	Born        account.Time
+	Period      account.Period
+	Limit, Cost int64
+	Bucket      account.Bucket
+}
+
+// SubjectTerms reads the terms of an item's account. It fails if there is no such account.
+func (t *Table) SubjectTerms(item *Item, into *SubjectTerms) bool {
+	a := t.book(item.Account)
+	if a == nil {
+		return false
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	terms := &a.terms
+	into.ID, into.Shard, into.Created, into.Born = terms.ID, terms.Shard, terms.Created, terms.Born
+	into.Period, into.Limit, into.Cost, into.Bucket = terms.Period, terms.Limit, max(a.costOf(item), 1), terms.Bucket
+	return terms.PerSubject && terms.Period != 0 && (!item.Quoted || item.Created == terms.Created)
+}
+
+// HasSubjects reports whether the table has ever had such an account.
+func (t *Table) HasSubjects() bool { return t.hasSubjects.Load() }

@@ -1,0 +1,277 @@
+package subject
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/sys/clock"
+)
+
+// A gate hears some seconds ahead that its turn will end. It copies its rows to the heir while it goes on counting, and then sends
+// those that change. So when the turn ends there is next to nothing left to send, however large the tables are.
+
+const (
+	// parcelRows is about the most rows in one parcel.
+	parcelRows = 1 << 15
+	// maxChanges is how far a shard's copy may fall behind before it is given up.
+	maxChanges = 1 << 18
+	// followEvery is how often the rows that have changed are sent.
+	followEvery = 20 * time.Millisecond
+)
+
+// heirOf returns the gate that should be told what this one knows of a shard, or nil.
+func (c *Counter) heirOf(s *shard) *ledger.Gate {
+	r, _ := c.view()
+	self, counts := c.accounts.Incarnation(), s.clock < s.countsUntil
+	if !counts && s.told == s.learnt {
+		return nil
+	}
+	for m := s.clock; m != never; {
+		turn := r.at(s.number, m)
+		if turn.gate != nil && !turn.of(self) && !turn.of(c.predecessor.Load()) {
+			return turn.gate
+		}
+		m = turn.until
+	}
+	return nil
+}
+
+// Settled reports whether Heirs would return none. It costs next to nothing.
+func (c *Counter) Settled() bool { return c.settled.Load() == c.accounts.Deal() }
+
+// Heirs returns the gates for which this one should run a HandOver. Only one goroutine may call it.
+func (c *Counter) Heirs(now clock.Instant) (heirs []*ledger.Gate) {
+	if c.Settled() {
+		return nil
+	}
+	r, _ := c.view()
+	c.settled.Store(r.deal) // first, so that a parcel which comes meanwhile undoes it
+	for i := range c.shards {
+		s := &c.shards[i]
+		s.mu.Lock()
+		c.advance(s, momentOf(now), now.Mono)
+		heir := c.heirOf(s)
+		if heir != nil || s.clock < r.lastChange() {
+			c.settled.Store(nil)
+		}
+		s.mu.Unlock()
+		if heir != nil && !slices.ContainsFunc(heirs, func(g *ledger.Gate) bool { return g.Incarnation == heir.Incarnation }) {
+			heirs = append(heirs, heir)
+		}
+	}
+	return heirs
+}
+
+// Relieved reports whether the gate has no turn left, and has handed over all that it knows.
+func (c *Counter) Relieved(now clock.Instant) bool {
+	unlisted := c.accounts.Deal().UnlistedFrom(c.accounts.Incarnation())
+	for i := range c.shards {
+		s := &c.shards[i]
+		s.mu.Lock()
+		c.advance(s, momentOf(now), now.Mono)
+		relieved := s.clock.time() >= unlisted && s.told == s.learnt
+		s.mu.Unlock()
+		if !relieved {
+			return false
+		}
+	}
+	return true
+}
+
+// A HandOver makes the parcels for one heir. It is for one goroutine, and one attempt: if a parcel may not have been taken, Close it.
+type HandOver struct {
+	counter *Counter
+	epoch   uint64
+	to      uint64       // zero for the disk
+	copies  []*shardCopy // those that are not finished
+
+	// As they were when copies was last added to.
+	deal    *ledger.Deal
+	lessons uint64
+}
+
+// A shardCopy is one shard's part in a hand-over. The shard's lock guards it.
+type shardCopy struct {
+	of      *HandOver
+	shard   *shard
+	tables  []*table // that have yet to be copied
+	segment int      // the next one of the first of those
+	changes []change // since the copy began, less those that have been sent
+	whole   bool     // its last parcel has been made
+	learnt  uint64   // the shard's, at that moment
+}
+
+type change struct {
+	table   *table
+	subject uint64
+}
+
+// noteChange must follow every rise of a debt.
+func (s *shard) noteChange(t *table, subject uint64) {
+	if c := s.copying; c != nil {
+		if c.changes = append(c.changes, change{t, subject}); len(c.changes) > maxChanges {
+			s.copying = nil
+		}
+	}
+}
+
+// HandOver begins to hand a gate the shards that it is the heir of.
+func (c *Counter) HandOver(to uint64) *HandOver {
+	return &HandOver{counter: c, epoch: c.accounts.Deal().Epoch, to: to}
+}
+
+// enlist begins a copy of each shard that is wanted and has none, if anything has happened that could add one.
+func (h *HandOver) enlist() {
+	c := h.counter
+	deal, lessons := c.accounts.Deal(), c.lessons.Load()
+	if h.deal != nil && (h.to == 0 || deal == h.deal && lessons == h.lessons) {
+		return
+	}
+	h.deal, h.lessons = deal, lessons
+	for i := range c.shards {
+		s := &c.shards[i]
+		s.mu.Lock()
+		if isCopied := s.copying != nil && s.copying.of == h; !isCopied && h.wants(s) {
+			s.copying = &shardCopy{of: h, shard: s, tables: s.list()}
+			h.copies = append(h.copies, s.copying)
+		}
+		s.mu.Unlock()
+	}
+}
+
+func (h *HandOver) wants(s *shard) bool {
+	if h.counter.stopped.Load() { // nothing may take the place of the copy for the disk
+		return s.epoch == h.epoch && h.to == 0
+	}
+	return s.epoch == h.epoch && incarnationOf(h.counter.heirOf(s)) == h.to
+}
+
+// Next returns the next parcel, and must not be called until the last has been taken.
+// If there is none it returns how long to wait, which is zero once the hand-over has ended.
+func (h *HandOver) Next(now clock.Instant) (p *nodev1.SubjectParcel, wait time.Duration) {
+	c := h.counter
+	p, wait = &nodev1.SubjectParcel{Epoch: h.epoch, To: h.to, Region: c.region}, followEvery
+	h.enlist()
+	room := parcelRows
+	var served, waiting []*shardCopy
+	for _, sc := range h.copies {
+		s := sc.shard
+		s.mu.Lock()
+		counts := c.advance(s, momentOf(now), now.Mono)
+		switch {
+		case sc.whole:
+			s.told = max(s.told, sc.learnt)
+		case s.copying != sc:
+		case !h.wants(s):
+			s.copying = nil
+		case room <= 0:
+			waiting = append(waiting, sc)
+		default:
+			served = append(served, sc)
+			part := &nodev1.SubjectShard{Number: uint32(s.number), Clock: int64(s.clock)}
+			room -= sc.fill(part, room)
+			if len(sc.tables)+len(sc.changes) == 0 && h.isDue(s) {
+				sc.finish(part)
+			}
+			if sc.whole || len(part.Rows) > 0 {
+				p.Shards = append(p.Shards, part)
+			}
+			if counts {
+				wait = min(wait, time.Duration(s.countsUntil-s.clock)*time.Microsecond)
+			}
+		}
+		s.mu.Unlock()
+	}
+	switch h.copies = append(waiting, served...); { // so a large shard does not hold up the rest
+	case len(p.Shards) > 0:
+		return p, 0
+	case len(h.copies) == 0:
+		return nil, 0
+	case room <= 0: // it has only looked through rows that are free
+		return h.Next(now)
+	}
+	return nil, wait
+}
+
+// isDue reports whether the heir's turn has come, so that this gate will count nothing more before it.
+func (h *HandOver) isDue(s *shard) bool {
+	r, _ := h.counter.view()
+	return h.to == 0 || r.at(s.number, s.clock).of(h.to)
+}
+
+// fill adds rows to a parcel, and returns how many it has looked at, which is not much above room.
+func (sc *shardCopy) fill(part *nodev1.SubjectShard, room int) (seen int) {
+	begin := func(t *table) *nodev1.SubjectRows {
+		part.Rows = append(part.Rows, &nodev1.SubjectRows{
+			Account: uint32(t.id.account), Created: t.id.created, Seconds: uint32(t.window / second), Refill: t.refill, At: int64(t.at), Seed: t.rows.seed,
+		})
+		return part.Rows[len(part.Rows)-1]
+	}
+	add := func(list *nodev1.SubjectRows, subject uint64, debt int64) {
+		if debt > 0 {
+			list.Subjects, list.Debts = append(list.Subjects, subject), append(list.Debts, debt)
+		}
+	}
+	for lists := (map[*table]*nodev1.SubjectRows{}); len(sc.changes) > 0 && seen < room; sc.changes, seen = sc.changes[1:], seen+1 {
+		t, subject := sc.changes[0].table, sc.changes[0].subject
+		if lists[t] == nil {
+			lists[t] = begin(t)
+		}
+		_, debt := t.rows.find(subject)
+		add(lists[t], subject, debt)
+	}
+	for len(sc.tables) > 0 && seen < room {
+		t := sc.tables[0]
+		s, list := &t.rows.segments[sc.segment], begin(t)
+		list.Subjects, list.Debts = slices.Grow(list.Subjects, int(s.used)), slices.Grow(list.Debts, int(s.used))
+		for i := range s.rows {
+			add(list, s.rows[i].subject, t.rows.debtOf(&s.rows[i]))
+		}
+		seen += len(s.rows)
+		if sc.segment++; sc.segment == len(t.rows.segments) {
+			sc.tables, sc.segment = sc.tables[1:], 0
+		}
+	}
+	part.Rows = slices.DeleteFunc(part.Rows, func(list *nodev1.SubjectRows) bool { return len(list.Subjects) == 0 })
+	return seen
+}
+
+// finish says what the heir knows, now that it has been sent every row.
+func (sc *shardCopy) finish(part *nodev1.SubjectShard) {
+	s := sc.shard
+	for _, known := range s.known {
+		part.Known = append(part.Known, int64(known.from), int64(known.until))
+	}
+	sc.whole, sc.learnt, s.copying = true, s.learnt, nil
+}
+
+// Close ends a hand-over, whether or not it is finished.
+func (h *HandOver) Close() {
+	for _, sc := range h.copies {
+		sc.shard.mu.Lock()
+		if sc.shard.copying == sc {
+			sc.shard.copying = nil
+		}
+		sc.shard.mu.Unlock()
+	}
+	h.copies = nil
+}
+
+// Bequeath stops the counter, and passes write all that it knows, for the gate's next incarnation to Take.
+func (c *Counter) Bequeath(now clock.Instant, write func(*nodev1.SubjectParcel) error) error {
+	c.Stop()
+	h := c.HandOver(0)
+	defer h.Close()
+	for p, _ := h.Next(now); p != nil; p, _ = h.Next(now) {
+		if err := write(p); err != nil {
+			return err
+		}
+	}
+	if c.accounts.Deal().Epoch != h.epoch {
+		return errors.New("the cluster has begun another epoch")
+	}
+	return write(&nodev1.SubjectParcel{Epoch: h.epoch, Region: c.region, Stopped: c.accounts.Incarnation()})
+}

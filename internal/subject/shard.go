@@ -1,0 +1,175 @@
+package subject
+
+import (
+	"cmp"
+	"maps"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+)
+
+// A shard is what one gate knows of the subjects of a group of tenants. All the limits of one call are in one shard.
+type shard struct {
+	number uint16
+
+	// mu guards the rest, and the tables. An account's lock may be taken while it is held.
+	mu    sync.Mutex
+	epoch uint64
+	// clock is the time of every charge. It never falls in an epoch, so a window that has passed stays shut. It stays within the
+	// horizon, and passes no moment whose turn is undecided.
+	clock moment
+	// skipped is how far clock has jumped ahead in all, by a correction or to follow another gate's. That time refills no bucket.
+	skipped moment
+	mono    time.Duration // the latest that the shard has been told
+	offset  moment        // of clock from mono
+	// countsUntil is a time until which it is known to be this gate's turn, if it is after clock.
+	countsUntil moment
+	known       spans // the times before clock whose every charge is in tables
+	tables      map[limitID]*table
+
+	// learnt rises whenever known gains something that the next gate may lack. That gate has taken all up to told.
+	learnt, told uint64
+	copying      *shardCopy // the hand-over that is under way, or nil
+}
+
+// A limitID names an account for good. Its ID alone can pass to another limit.
+type limitID struct{ account, created uint64 }
+
+// advance moves a shard's clock towards a moment, as far as the gate knows the rota. It reports whether the clock is there or later,
+// and it is this gate's turn.
+func (c *Counter) advance(s *shard, to moment, mono time.Duration) (counts bool) {
+	counts, s.mono = c.followRota(s, to), max(s.mono, mono)
+	const rounding = 1
+	offset := s.clock - moment(s.mono/time.Microsecond)
+	if offset > s.offset+rounding {
+		s.skipped, s.offset = s.skipped+offset-s.offset, offset
+	} else if offset < s.offset-rounding && s.clock >= to { // a clock that waits for the log does not jump when it catches up
+		s.offset = offset
+	}
+	return counts
+}
+
+func (c *Counter) followRota(s *shard, to moment) (counts bool) {
+	r, horizon := c.view() // under the shard's lock, so that it never goes back to an earlier epoch
+	if s.epoch != r.deal.Epoch {
+		s.enter(r.deal.Epoch)
+	}
+	if to = max(to, s.clock); to < s.countsUntil {
+		s.countThrough(to)
+		return true
+	}
+	for s.clock < horizon {
+		turn := r.at(s.number, s.clock)
+		end := min(turn.until, horizon)
+		switch {
+		case turn.certainty == undecided:
+			return false
+		case turn.of(c.accounts.Incarnation()):
+			s.countsUntil = end
+			s.countThrough(min(to, end))
+		case turn.vacant():
+			s.known.add(span{s.clock, min(to, end)})
+		case turn.of(c.predecessor.Load()):
+			s.learn(span{s.clock, min(to, end)})
+		}
+		if s.clock = min(to, end); to < end {
+			break
+		}
+	}
+	return to < s.countsUntil
+}
+
+// countThrough moves the clock within the gate's own turn.
+func (s *shard) countThrough(to moment) {
+	if last := len(s.known) - 1; last >= 0 && s.known[last].until == s.clock {
+		s.known[last].until = to
+	} else {
+		s.known.add(span{s.clock, to})
+	}
+	s.clock = to
+	s.learnt++
+}
+
+func (s *shard) learn(known span) {
+	if s.known.add(known) {
+		s.learnt++
+	}
+}
+
+// doubtUntil returns the moment before which there may have been charges that the gate knows nothing of.
+func (s *shard) doubtUntil() moment {
+	if last := len(s.known) - 1; last >= 0 && s.known[last].until == s.clock {
+		return s.known[last].from
+	}
+	return s.clock
+}
+
+// enter starts afresh in an epoch, which may begin earlier than the last one ended. The deal closes the times that others have used.
+func (s *shard) enter(epoch uint64) {
+	for _, t := range s.tables {
+		t.rows.free()
+	}
+	s.epoch, s.clock, s.countsUntil = epoch, 0, 0
+	s.known, s.tables, s.copying = nil, nil, nil
+	s.told = s.learnt
+}
+
+// list returns the tables, in an order that does not depend on chance.
+func (s *shard) list() []*table {
+	return slices.SortedFunc(maps.Values(s.tables), func(a, b *table) int {
+		return cmp.Or(cmp.Compare(a.id.account, b.id.account), cmp.Compare(a.id.created, b.id.created))
+	})
+}
+
+// add puts in a table that the shard lacks.
+func (s *shard) add(t *table) {
+	if s.tables == nil {
+		s.tables = map[limitID]*table{}
+	}
+	s.tables[t.id], t.at, t.skipped = t, s.clock, s.skipped
+}
+
+// tidy drops a table that has no debts, and shrinks any other. It lets go of the shard's lock between segments.
+func (s *shard) tidy(t *table) {
+	for i := 0; s.tables[t.id] == t && i < len(t.rows.segments); i++ {
+		if t.follow(s); t.rows.highest() == 0 {
+			t.rows.free()
+			delete(s.tables, t.id)
+			return
+		}
+		t.rows.shrink(&t.rows.segments[i])
+		s.mu.Unlock()
+		if i > 0 {
+			runtime.Gosched() // or a call that waits would not get the lock
+		}
+		s.mu.Lock()
+	}
+}
+
+// A span of time includes from and excludes until.
+type span struct{ from, until moment }
+
+// spans are in order, and no two touch.
+type spans []span
+
+// maxSpans bounds what a shard remembers. To forget the oldest costs refusals at worst.
+const maxSpans = 8
+
+// add reports whether any of the span was new.
+func (all *spans) add(s span) bool {
+	if s.from >= s.until || slices.ContainsFunc(*all, func(old span) bool { return old.from <= s.from && s.until <= old.until }) {
+		return false
+	}
+	rest := slices.DeleteFunc(*all, func(old span) bool {
+		touches := old.from <= s.until && s.from <= old.until
+		if touches {
+			s = span{min(s.from, old.from), max(s.until, old.until)}
+		}
+		return touches
+	})
+	i, _ := slices.BinarySearchFunc(rest, s, func(a, b span) int { return cmp.Compare(a.from, b.from) })
+	rest = slices.Insert(rest, i, s)
+	*all = slices.Delete(rest, 0, max(len(rest)-maxSpans, 0))
+	return true
+}

@@ -1,0 +1,129 @@
+package subject
+
+import (
+	"errors"
+	"slices"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/account"
+	"github.com/tollgate/tollgate/internal/sys/clock"
+)
+
+// ErrEarly says that a parcel is of a time that the gate has yet to hear of from the log. It may be offered again.
+var ErrEarly = errors.New("the counts are of a time that this gate has not reached")
+
+var (
+	errMisdirected = errors.New("the counts are for another gate, region or epoch")
+	errMalformed   = errors.New("the counts make no sense")
+	errStopped     = errors.New("this gate has stopped")
+	errNoMemory    = errors.New("this gate has no memory left for subjects")
+)
+
+// SetInheriting says whether parcels are being read from the gate's disk. Meanwhile a call in doubt is asked to come again.
+func (c *Counter) SetInheriting(inheriting bool) { c.inheriting.Store(inheriting) }
+
+// Take adds a parcel to what the gate knows. If it fails, no later parcel of that hand-over may be taken before this one is.
+func (c *Counter) Take(p *nodev1.SubjectParcel, now clock.Instant) error {
+	if p.Region != c.region || p.To != 0 && p.To != c.accounts.Incarnation() {
+		return errMisdirected
+	}
+	defer c.settled.Store(nil)
+	for _, part := range p.Shards {
+		if part.Number >= account.Shards {
+			return errMalformed
+		}
+		if err := c.takeShard(&c.shards[part.Number], part, p.Epoch, now); err != nil {
+			return err
+		}
+	}
+	if p.Stopped != 0 {
+		return c.succeed(p.Stopped, p.Epoch)
+	}
+	return nil
+}
+
+func (c *Counter) takeShard(s *shard, part *nodev1.SubjectShard, epoch uint64, now clock.Instant) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case c.stopped.Load():
+		return errStopped
+	case !isSound(part):
+		return errMalformed
+	case len(part.Rows) > 0 && c.memory.used.Load() > 2*c.memory.most:
+		return errNoMemory
+	case c.accounts.Deal().Epoch != epoch:
+		return errMisdirected
+	}
+	if c.advance(s, max(momentOf(now), moment(part.Clock)), now.Mono); s.clock < moment(part.Clock) || s.epoch != epoch {
+		return ErrEarly
+	}
+	for _, list := range part.Rows {
+		c.takeRows(s, list)
+	}
+	for known := range slices.Chunk(part.Known, 2) {
+		s.learn(span{moment(known[0]), moment(known[1])})
+		c.lessons.Add(1)
+	}
+	return nil
+}
+
+func isSound(part *nodev1.SubjectShard) bool {
+	isAstray := func(t int64) bool { return t < 0 || t > part.Clock }
+	isMalformed := func(list *nodev1.SubjectRows) bool {
+		isOneKind := list.Seconds == 0 && list.Refill > 0 || list.Seconds > 0 && list.Refill == 0
+		return !isOneKind || isAstray(list.At) || len(list.Subjects) != len(list.Debts)
+	}
+	return len(part.Known)%2 == 0 && !slices.ContainsFunc(part.Known, isAstray) && !slices.ContainsFunc(part.Rows, isMalformed)
+}
+
+// takeRows gives each subject the higher of two debts. Each charge was added to a debt that was no less than the subject's true one,
+// so the row of its latest charge covers all the earlier ones.
+func (c *Counter) takeRows(s *shard, list *nodev1.SubjectRows) {
+	id := limitID{uint64(list.Account), list.Created}
+	t := s.tables[id]
+	if t == nil {
+		t = &table{id: id, window: moment(list.Seconds) * second, rows: newRows(&c.memory, list.Seed)}
+		s.add(t)
+	}
+	if t.follow(s); t.rows.highest() == 0 || list.Refill < t.refill {
+		t.refill = list.Refill
+	}
+	at := moment(list.At)
+	if t.window == 0 {
+		at += c.skew() // this gate's clock may be so far ahead of the sender's
+	}
+	paid := t.paidBetween(at, t.at)
+	t.rows.expect(list.Subjects)
+	for i, subject := range list.Subjects {
+		p, debt := t.rows.find(subject)
+		if theirs := min(min(max(list.Debts[i], 0), mostDebt)-paid, mostDebt); theirs > debt {
+			p, _ = t.rows.makeRoom(p, subject, true)
+			t.rows.set(p, subject, theirs)
+			s.noteChange(t, subject)
+		}
+	}
+}
+
+// succeed has the gate know all the turns of one that has stopped, whose rows it has taken. Some of those turns may be yet to come.
+func (c *Counter) succeed(stopped, epoch uint64) error {
+	r, _ := c.view()
+	if r.deal.Epoch != epoch {
+		return errMisdirected
+	}
+	c.predecessor.Store(stopped)
+	for i := range c.shards {
+		s := &c.shards[i]
+		s.mu.Lock()
+		r, _ = c.view() // as new as the shard's clock
+		for m := moment(0); m < s.clock && s.epoch == r.deal.Epoch; {
+			turn := r.at(s.number, m)
+			if turn.of(stopped) {
+				s.learn(span{m, min(turn.until, s.clock)})
+			}
+			m = turn.until
+		}
+		s.mu.Unlock()
+	}
+	return nil
+}
