@@ -22,9 +22,10 @@ import (
 
 // In a payload, these stand between the serial number and a message.
 const (
-	quotaTag  = "q"
-	editTag   = "e"
-	regionTag = "r"
+	quotaTag    = "q"
+	editTag     = "e"
+	regionTag   = "r"
+	subjectsTag = "u"
 )
 
 const (
@@ -111,6 +112,8 @@ func (k *keeper) applyEntry(e replica.Entry, history uint64) {
 		k.applyEdit(e.Index, c)
 	} else if r := new(tollgatev1.Region); untag(e.Payload, regionTag, r) {
 		q.ledger.SetRegion(r)
+	} else if untag(e.Payload, subjectsTag, c) {
+		k.createSubjectLimits()
 	}
 	u := q.ledger.End()
 	if err := q.ledger.Check(u); err != nil {

@@ -46,6 +46,9 @@ var Plots = []Plot{
 	{"weights", []string{"set region", "full window"}, (*world).playWeights},
 	{"retries", []string{"a caller gives up", "a proposal is overtaken"}, (*world).playRetries},
 	{"hop", []string{"a receipt allows a call", "a charge waits", "a charge is declined", "a charge is lost", "an ID is used again"}, (*world).playHop},
+	{"subjects", []string{
+		"restarts cost no subject a call", "a parcel of counts is taken", "counts are read from a disk", "a subject is in doubt",
+	}, (*world).playSubjects},
 }
 
 func (w *world) playStorm() { w.rage(stormTime) }
