@@ -1324,6 +1324,10 @@ components:
       type: object
     QuotaRequest:
       properties:
+        subject:
+          description: 'Whose count to show of the limits with `per`: a key''s id,
+            `ISSUER-ID/SUB`, an address or an attribute''s value.'
+          type: string
         tenant:
           type: string
       type: object
@@ -1398,6 +1402,11 @@ components:
           type: string
         name:
           type: string
+        per:
+          description: |-
+            Set if each subject has the limit for itself. Beside its terms there are then only `shares`, with what the request's subject has spent
+            and has left in each region, and `spent`, their sum. With no subject of this kind there are neither, and `subject` is not set.
+          type: string
         refused:
           description: Calls that were refused because the window was spent, or in
             shadow would have been.
@@ -1430,6 +1439,8 @@ components:
         start:
           description: Unix seconds.
           format: int64
+          type: string
+        subject:
           type: string
         unreachable:
           description: On a window of an hour or more, the part of the shares that

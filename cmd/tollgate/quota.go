@@ -11,14 +11,19 @@ import (
 )
 
 func (c *cli) quota() *cobra.Command {
-	return &cobra.Command{
+	var subject string
+	cmd := &cobra.Command{
 		Use:               "quota TENANT",
 		Short:             "Show where the units of a tenant's current windows are",
-		Example:           "  tollgate quota acme",
+		Example:           "  tollgate quota acme\n  tollgate quota public --subject 203.0.113.7",
 		Args:              exactly(1),
 		ValidArgsFunction: c.completeTenant,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			q, err := adminclient.Call(cmd.Context(), c.admin, adminclient.API.Quota, &tollgatev1.QuotaRequest{Tenant: args[0]})
+			request := &tollgatev1.QuotaRequest{Tenant: args[0]}
+			if cmd.Flags().Changed("subject") {
+				request.Subject = &subject
+			}
+			q, err := adminclient.Call(cmd.Context(), c.admin, adminclient.API.Quota, request)
 			if err != nil {
 				return err
 			} else if c.json {
@@ -28,10 +33,36 @@ func (c *cli) quota() *cobra.Command {
 			}
 			for i, w := range q.Windows {
 				fmt.Print(pick(i > 0, "\n", ""))
-				printWindow(w)
+				if w.Per == "" {
+					printWindow(w)
+				} else {
+					printSubject(w)
+				}
 			}
 			return nil
 		},
+	}
+	cmd.Flags().StringVar(&subject, "subject", "", "whose count to show of the limits with per: a key's id, ISSUER-ID/SUB, an address or an attribute's value")
+	return cmd
+}
+
+func printSubject(w *tollgatev1.QuotaWindow) {
+	fmt.Printf("%s: %d units every %d s%s, per %s in each region\n", w.Name, w.Limit, w.WindowSeconds, pick(w.Burst > 0, fmt.Sprint(" with a burst of ", w.Burst), ""), w.Per)
+	switch {
+	case w.Subject == nil:
+		fmt.Println("name one with --subject to see its count")
+	case len(w.Shares) == 0: // a tenant's token is not told of regions
+		fmt.Printf("%d spent, in all regions together\n", w.Spent)
+	default:
+		t := newTable("REGION", "SPENT", "LEFT")
+		for _, s := range w.Shares {
+			if s.SilentGates > 0 {
+				t.row(s.Region, "unknown", "unknown")
+			} else {
+				t.row(s.Region, s.Spent, s.Share)
+			}
+		}
+		t.Flush()
 	}
 }
 

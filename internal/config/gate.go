@@ -127,6 +127,7 @@ type Gate struct {
 	SessionsPerSecond int           `yaml:"sessions_per_second,omitempty"` // for each tenant
 	MaxSessions       int           `yaml:"max_sessions,omitempty"`        // of all tenants, in the whole cluster
 	CachedJWTs        int           `yaml:"cached_jwts,omitempty"`         // each takes about 300 bytes
+	SubjectMemoryMiB  int           `yaml:"subject_memory_mib,omitempty"`  // for the counts of limits with per
 	ClockTolerance    time.Duration `yaml:"clock_tolerance,omitempty"`
 }
 
@@ -175,6 +176,8 @@ const (
 	defaultSessionsPerSecond = 1000
 	defaultCachedJWTs        = 1_000_000
 	maxCachedJWTs            = 100_000_000
+	defaultSubjectMemoryMiB  = 1024
+	maxSubjectMemoryMiB      = 4096 // a segment of the largest table must fit in a message
 	defaultMaxSessions       = 20_000_000
 	defaultMaxConnections    = 16384
 )
@@ -190,6 +193,7 @@ func LoadGate(path string) (Gate, error) {
 func (g Gate) WithDefaults() Gate {
 	g.SessionsPerSecond = cmp.Or(g.SessionsPerSecond, defaultSessionsPerSecond)
 	g.CachedJWTs = cmp.Or(g.CachedJWTs, defaultCachedJWTs)
+	g.SubjectMemoryMiB = cmp.Or(g.SubjectMemoryMiB, defaultSubjectMemoryMiB)
 	g.MaxSessions = cmp.Or(g.MaxSessions, defaultMaxSessions)
 	g.MaxConnections = cmp.Or(g.MaxConnections, defaultMaxConnections)
 	if g.OTLP != nil {
@@ -230,6 +234,7 @@ func (g *Gate) complete(f *file) {
 	f.require(g.KeyHeader == "" || isKeyHeader(g.KeyHeader), "key_header", "name a header that means nothing else to a gate, as in X-Api-Key")
 	f.require(g.SessionsPerSecond > 0, "sessions_per_second", "write a positive number")
 	f.require(0 < g.CachedJWTs && g.CachedJWTs <= maxCachedJWTs, "cached_jwts", "write a number from 1 to 100000000")
+	f.require(0 < g.SubjectMemoryMiB && g.SubjectMemoryMiB <= maxSubjectMemoryMiB, "subject_memory_mib", "write a number from 1 to 4096")
 	f.require(g.MaxSessions > 0, "max_sessions", "write a positive number")
 	f.clockTolerance(g.ClockTolerance)
 	if o := g.OTLP; o != nil {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/internal/policy"
+	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 )
 
@@ -20,6 +21,7 @@ type Batch struct {
 	calls    [MaxBatch]*policy.Call
 	verdicts [MaxBatch]*policy.Verdict
 	accounts []uint32
+	subjects []grant.Item
 }
 
 // A Check is a call and its answer.
@@ -68,5 +70,8 @@ func (g *Gate) fetch(b *Batch, view *view, now clock.Instant) {
 	}
 	b.accounts = accounts
 	g.quota.Table().Prefetch(accounts, now)
+	if g.quota.Subjects().IsLarge() {
+		g.fetchSubjects(b)
+	}
 	view.meter.Prefetch(verdicts, now.Wall)
 }

@@ -62,6 +62,11 @@ func (a *Answer) endTrip() {
 
 // ownerOf returns the gate that should charge a call, or nil if this one should. only is set if no other gate may stand in.
 func (g *Gate) ownerOf(a *Answer) (to *ledger.Gate, only bool) {
+	if some, enforced := a.subjectLimits(); some {
+		if to = g.counterOf(a); to != nil || g.front == nil {
+			return to, enforced
+		}
+	}
 	if g.front != nil {
 		return g.ownerForFront(a), false
 	}
@@ -200,6 +205,10 @@ func (g *Gate) goWithoutBill(a *Answer) {
 		return
 	}
 	g.courier.CountLost()
+	if some, enforced := a.subjectLimits(); some && !enforced { // it was sent there only for a shadow, which must not change its answer
+		g.chargeAgain(a)
+		return
+	}
 	a.trip = atHome
 	g.chargeNowhere(a)
 }

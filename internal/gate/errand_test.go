@@ -105,7 +105,9 @@ func (r *region) stalling(answer func(*courier.Desk, []hop.Charge)) func(*courie
 	}
 }
 
-func (b bench) openWindow() account.Window { return account.Period(1800).At(account.TimeOf(b.Now().Wall)) }
+func (b bench) openWindow() account.Window {
+	return account.Period(1800).At(account.TimeOf(b.Now().Wall))
+}
 
 func (b bench) gain(units int64) { b.quota.Table().Receive(1, b.openWindow(), units, 0, b.Now()) }
 

@@ -82,17 +82,24 @@ func (gs *guests) close() {
 // newReception returns what answers the charges of one lane.
 func (g *Gate) newReception() func(*courier.Desk, []hop.Charge) {
 	var accounts []uint32
+	var subjects []grant.Item
 	return func(d *courier.Desk, charges []hop.Charge) {
-		accounts = accounts[:0]
+		accounts, subjects = accounts[:0], subjects[:0]
 		for i := range charges {
 			for j := range charges[i].Items {
-				accounts = append(accounts, charges[i].Items[j].Account)
+				item := &charges[i].Items[j].Item
+				if accounts = append(accounts, item.Account); item.PerSubject {
+					subjects = append(subjects, *item)
+				}
 			}
 		}
 		g.guests.door.RLock()
 		defer g.guests.door.RUnlock()
 		view, now, v := g.mirror.view.Load(), g.clock.Now(), spareGuests.Get().(*guest)
 		g.quota.Table().Prefetch(accounts, now)
+		if g.quota.Subjects().IsLarge() {
+			g.quota.Subjects().Prefetch(subjects)
+		}
 		for i := range charges {
 			v.take(g, &charges[i], now)
 			if g.admit(&v.Answer, view, now); g.receive(v, d) {

@@ -39,9 +39,6 @@ type Item struct {
 	grant.Item
 	Slot   uint32 // of the plan whose limit it is, or zero
 	WaitMs uint16
-	// PerSubject is set if each key, address or attribute has the limit for itself. Subject is then the hash of the call's.
-	PerSubject bool
-	Subject    uint64
 }
 
 // Begin empties a charge, for a gate with the given table.

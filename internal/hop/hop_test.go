@@ -13,7 +13,7 @@ import (
 var (
 	aCharge = Charge{Epoch: 1 << 63, Version: 900, Edited: 17, Waited: 3 * time.Millisecond, Items: []Item{
 		{Item: grant.Item{Account: 70000, Cost: 3, Quoted: true, Created: 12}, Slot: 4, WaitMs: 400},
-		{Item: grant.Item{Account: 2, Shadow: true, OwnCost: true, Cost: 1<<31 - 1}, PerSubject: true, Subject: 1<<64 - 1},
+		{Item: grant.Item{Account: 2, Shadow: true, OwnCost: true, Cost: 1<<31 - 1, PerSubject: true, Subject: 1<<64 - 1}},
 	}}
 	aBill = grant.Bill{Outcome: grant.Empty, RetryAfter: 2, RetryIn: 450 * time.Millisecond, HadRoom: true, Lines: []grant.Line{
 		{Index: 1, Window: account.Window{Start: 1.8e12, End: 1.8e12 + 1000}, Limit: 120, Granted: 20, Remaining: 7, RefillSeconds: 60, NextRefill: 5},

@@ -87,26 +87,38 @@ func TestALimitWithPerComesWithTheCallsSubject(t *testing.T) {
 			&tollgatev1.Limit{Name: "ip", Per: "ip", Limit: 4, WindowSeconds: 60, Shadow: true},
 			&tollgatev1.Limit{Name: "key", Per: "key", Limit: MaxUnits, WindowSeconds: 1, Cost: 5, Path: "/**"},
 		), new(Verdict)
+		seen := map[uint64]bool{}
 		for _, test := range []struct {
 			call     *Call
 			user, ip string
 			cost     uint32
 		}{
-			{call("a", "/", attr("USER", "Ann"), cost(9)), "Ann", "\x0a\x01\x02\x03", 9},
-			{call("b", "/", attr("users", "Ann"), address("::ffff:10.1.2.3")), "", "\x0a\x01\x02\x03", 2},
-			{call("a", "/", address("2001:db8:1:2:3::4")), "", "\x20\x01\x0d\xb8\x00\x01\x00\x02", 2},
+			{call("a", "/", attr("USER", "Ann"), cost(9)), "Ann", "10.1.2.3", 9},
+			{call("b", "/", attr("users", "Ann"), address("::ffff:10.1.2.3")), "", "10.1.2.3", 0},
+			{call("a", "/", address("2001:db8:1:2:3::4")), "", "2001:db8:1:2::", 0},
 		} {
-			want := []SubjectLimit{
-				{Name: []byte("attr"), Per: []byte("attr:user"), Subject: []byte(test.user), Units: 1, Seconds: 2, Burst: 3, Cost: test.cost},
-				{Name: []byte("ip"), Per: []byte("ip"), Subject: []byte(test.ip), Units: 4, Seconds: 60, Cost: 1, Shadow: true},
-				{Name: []byte("key"), Per: []byte("key"), Subject: ids(string(test.call.Key)), Units: MaxUnits, Seconds: 1, Cost: 5},
+			subject := func(per, text string) uint64 {
+				number, _ := ParseSubject(&tollgatev1.Limit{Per: per}, text)
+				seen[number] = true
+				return number
+			}
+			want := []Limit{
+				{Name: []byte("attr"), PerSubject: true, Subject: subject("attr:user", test.user), Units: 1, Cost: test.cost},
+				{Name: []byte("ip"), PerSubject: true, Subject: subject("ip", test.ip), Units: 4, Shadow: true},
+				{Name: []byte("key"), PerSubject: true, Subject: subject("key", fmt.Sprintf("%x", ids(string(test.call.Key)))), Units: MaxUnits},
 			}
 			if allocations := testing.AllocsPerRun(5, func() { p.Decide(test.call, now, v) }); allocations > 0 {
 				t.Errorf("a decision allocates %v times", allocations)
 			}
-			if len(v.Limits) > 0 || !reflect.DeepEqual(v.SubjectLimits, want) {
-				t.Errorf("got %v and %v, want %v", v.Limits, v.SubjectLimits, want)
+			for i := range v.Limits {
+				v.Limits[i].Account, v.Limits[i].Slot = 0, 0
 			}
+			if !reflect.DeepEqual(v.Limits, want) {
+				t.Errorf("got %v, want %v", v.Limits, want)
+			}
+		}
+		if len(seen) != 6 {
+			t.Errorf("two values, two addresses and two keys are %d subjects", len(seen))
 		}
 	}
 }
@@ -128,7 +140,7 @@ func BenchmarkLimits(b *testing.B) {
 			b.Run(fmt.Sprintf("%s/%d", kind, count), func(b *testing.B) {
 				p, c, v := withLimits(b, false, limits...), call("a", "/v1/things000/ch_3MtwBwLkdIwHu7ix28a3tqPa/capture"), new(Verdict)
 				for b.Loop() {
-					if p.Decide(c, now, v); len(v.Limits)+len(v.SubjectLimits) != 1 {
+					if p.Decide(c, now, v); len(v.Limits) != 1 {
 						b.Fatal(v.Limits)
 					}
 				}

@@ -49,6 +49,9 @@ func doubtLimit(l *tollgatev1.Limit) (doubts []string) {
 	if isWindow := l.GetBurst() == 0; isWindow && !l.GetCostFromCall() && l.GetLimit() > 0 && uint64(l.GetCost()) > l.GetLimit() {
 		doubts = append(doubts, fmt.Sprintf("it refuses every call, since one costs %d and a window has %d", l.GetCost(), l.GetLimit()))
 	}
+	if l.GetPer() != "" && l.GetBurst() == 0 && l.GetWindowSeconds() > 60 && !l.GetShadow() {
+		doubts = append(doubts, "a gate's crash can refuse all of its subjects until the window ends: a bucket would go on refilling, so consider a burst")
+	}
 	return doubts
 }
 

@@ -5013,8 +5013,10 @@ func (x *ReopenLimitsResponse) GetNext() uint32 {
 }
 
 type QuotaRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// Whose count to show of the limits with `per`: a key's id, `ISSUER-ID/SUB`, an address or an attribute's value.
+	Subject       *string `protobuf:"bytes,2,opt,name=subject,proto3,oneof" json:"subject,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5052,6 +5054,13 @@ func (*QuotaRequest) Descriptor() ([]byte, []int) {
 func (x *QuotaRequest) GetTenant() string {
 	if x != nil {
 		return x.Tenant
+	}
+	return ""
+}
+
+func (x *QuotaRequest) GetSubject() string {
+	if x != nil && x.Subject != nil {
+		return *x.Subject
 	}
 	return ""
 }
@@ -5133,8 +5142,12 @@ type QuotaWindow struct {
 	Burst    int64 `protobuf:"varint,20,opt,name=burst,proto3" json:"burst,omitempty"`
 	InBucket int64 `protobuf:"varint,21,opt,name=in_bucket,json=inBucket,proto3" json:"in_bucket,omitempty"`
 	// The region that is dealt most of the limit, if any is, and whether an operator declared that. Otherwise it was learnt from calls.
-	Home          string `protobuf:"bytes,32,opt,name=home,proto3" json:"home,omitempty"`
-	HomeDeclared  bool   `protobuf:"varint,31,opt,name=home_declared,json=homeDeclared,proto3" json:"home_declared,omitempty"`
+	Home         string `protobuf:"bytes,32,opt,name=home,proto3" json:"home,omitempty"`
+	HomeDeclared bool   `protobuf:"varint,31,opt,name=home_declared,json=homeDeclared,proto3" json:"home_declared,omitempty"`
+	// Set if each subject has the limit for itself. Beside its terms there are then only `shares`, with what the request's subject has spent
+	// and has left in each region, and `spent`, their sum. With no subject of this kind there are neither, and `subject` is not set.
+	Per           string  `protobuf:"bytes,33,opt,name=per,proto3" json:"per,omitempty"`
+	Subject       *string `protobuf:"bytes,34,opt,name=subject,proto3,oneof" json:"subject,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5286,6 +5299,20 @@ func (x *QuotaWindow) GetHomeDeclared() bool {
 		return x.HomeDeclared
 	}
 	return false
+}
+
+func (x *QuotaWindow) GetPer() string {
+	if x != nil {
+		return x.Per
+	}
+	return ""
+}
+
+func (x *QuotaWindow) GetSubject() string {
+	if x != nil && x.Subject != nil {
+		return *x.Subject
+	}
+	return ""
 }
 
 // QuotaShare is what one region's gates have of a window.
@@ -5762,11 +5789,14 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\agranted\x18_ \x01(\x03R\agranted\x12\x16\n" +
 	"\x06limits\x18\x01 \x01(\x04R\x06limits\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
-	"\x04next\x18\x03 \x01(\rR\x04next\"&\n" +
+	"\x04next\x18\x03 \x01(\rR\x04next\"Q\n" +
 	"\fQuotaRequest\x12\x16\n" +
-	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"C\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
+	"\asubject\x18\x02 \x01(\tH\x00R\asubject\x88\x01\x01B\n" +
+	"\n" +
+	"\b_subject\"C\n" +
 	"\rQuotaResponse\x122\n" +
-	"\awindows\x18\x01 \x03(\v2\x18.tollgate.v1.QuotaWindowR\awindows\"\x98\x04\n" +
+	"\awindows\x18\x01 \x03(\v2\x18.tollgate.v1.QuotaWindowR\awindows\"\xd5\x04\n" +
 	"\vQuotaWindow\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x03R\x05limit\x12%\n" +
@@ -5785,7 +5815,11 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\x05burst\x18\x14 \x01(\x03R\x05burst\x12\x1b\n" +
 	"\tin_bucket\x18\x15 \x01(\x03R\binBucket\x12\x12\n" +
 	"\x04home\x18  \x01(\tR\x04home\x12#\n" +
-	"\rhome_declared\x18\x1f \x01(\bR\fhomeDeclared\"\xe9\x01\n" +
+	"\rhome_declared\x18\x1f \x01(\bR\fhomeDeclared\x12\x10\n" +
+	"\x03per\x18! \x01(\tR\x03per\x12\x1d\n" +
+	"\asubject\x18\" \x01(\tH\x00R\asubject\x88\x01\x01B\n" +
+	"\n" +
+	"\b_subject\"\xe9\x01\n" +
 	"\n" +
 	"QuotaShare\x12\x16\n" +
 	"\x06region\x18\x06 \x01(\tR\x06region\x12\x14\n" +
@@ -6119,6 +6153,8 @@ func file_tollgate_v1_admin_proto_init() {
 	file_tollgate_v1_admin_proto_msgTypes[4].OneofWrappers = []any{}
 	file_tollgate_v1_admin_proto_msgTypes[10].OneofWrappers = []any{}
 	file_tollgate_v1_admin_proto_msgTypes[32].OneofWrappers = []any{}
+	file_tollgate_v1_admin_proto_msgTypes[75].OneofWrappers = []any{}
+	file_tollgate_v1_admin_proto_msgTypes[77].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -7,6 +7,7 @@ package limiter
 import (
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -21,6 +22,7 @@ import (
 	"github.com/tollgate/tollgate/internal/quota/holder"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/quota/tuning"
+	"github.com/tollgate/tollgate/internal/subject"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/wire/brokerlink"
 	"github.com/tollgate/tollgate/internal/wire/link"
@@ -81,6 +83,10 @@ type Limiter struct {
 	lending           link.Pace     // of all the lanes on which this gate lends
 	loanRecords, lent atomic.Uint64 // the loans that this gate has asked for, and those that it has answered
 
+	subjects    *subject.Counter // subjects.go
+	subjectsDue chan struct{}
+	tidyDue     atomic.Int64 // a monotonic time
+
 	ledgerQueue ledgerQueue
 	edits       Edits
 	round       clock.Stopwatch // of the loop, which takes mu and so shows when anybody keeps that
@@ -131,6 +137,7 @@ func New(cfg config.Gate, host Host) *Limiter {
 	}
 	q.homeBroker.changed, q.inheritance.read = make(chan struct{}, 1), make(chan struct{})
 	q.depositFile.mayOutlive, q.depositFile.dropLifelines = context.WithCancel(context.Background())
+	q.subjects, q.subjectsDue = subject.New(table, pki.Region(cfg.Name), int64(cfg.SubjectMemoryMiB)<<20, rand.Uint64()), make(chan struct{}, 1)
 	q.holder.SetName(cfg.Name)
 	q.long = q.newLong()
 	if !cfg.Front {
@@ -298,6 +305,7 @@ func (q *Limiter) Run(ctx context.Context) {
 	running.Go(func() { q.inheritDeposits(ctx) })
 	running.Go(func() { q.tendBroker(ctx) })
 	running.Go(func() { q.awaitInheritance(ctx) })
+	running.Go(func() { q.tendSubjects(ctx) })
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for behind := false; ; {
@@ -320,6 +328,7 @@ func (q *Limiter) Run(ctx context.Context) {
 		q.tendNeighbours(ctx, &running)
 		q.greet(now)
 		q.sendTally(now)
+		q.nudgeSubjects(now.Mono)
 		next := q.helloDue
 		if at := q.holder.NextWork(); at != 0 {
 			next = min(next, at)
@@ -384,6 +393,7 @@ func (q *Limiter) KeeperLane(ctx context.Context, k string, conn *link.Conn, ans
 		q.do(func(now clock.Instant) {
 			for _, s := range b.Surveys {
 				q.holder.Answer(s, now)
+				q.answerSubjects(s, now)
 			}
 			if len(b.Surveys) > 0 {
 				out.Put(&nodev1.QuotaBatch{Surveys: b.Surveys})

@@ -13,6 +13,9 @@ var (
 	dealtMetric     = quotaMetric("dealt", "1 while this gate is dealt a part of each window.")
 	unlinkedMetric  = quotaMetric("unlinked_neighbours", "Gates of the region that this one cannot reach, to pass units.")
 	ownedMetric     = quotaMetric("owned_shards", "Shards of tenants whose units are dealt to this gate: in a large region, or because their calls are routed to it.")
+
+	subjectBytesMetric    = quotaMetric("subject_bytes", "The memory that the counts of subjects take.")
+	subjectRefusalsMetric = quotaMetric("subject_refusals_total", "Calls that were refused though their subject may have had room.", "cause")
 )
 
 func quotaMetric(name, help string, labels ...string) *prometheus.Desc {
@@ -36,6 +39,10 @@ func (q *Limiter) Collect(counter func(*prometheus.Desc, uint64, ...string), gau
 	counter(recordsMetric, stats.WorldRecords, "world")
 	counter(bytesMetric, stats.RegionSize, "region")
 	counter(bytesMetric, stats.WorldSize, "world")
+	subjects := q.subjects.Stats()
+	counter(subjectRefusalsMetric, subjects.InDoubt, "counts_lost")
+	counter(subjectRefusalsMetric, subjects.CrowdedOut, "table_full")
+	gauge(subjectBytesMetric, float64(subjects.Bytes))
 	gauge(dealtMetric, oneIf(q.dealt.Load()))
 	gauge(ownedMetric, float64(q.table.Deal().Latest().OwnedBy(q.table.Incarnation())))
 	gauge(unlinkedMetric, float64(missing))

@@ -181,6 +181,7 @@ func (q *Limiter) listen(ctx context.Context, running *sync.WaitGroup) {
 	server.Handle(link.NeighbourMarks, pki.Gate, q.long.Serve)
 	server.Handle(link.NeighbourLoans, pki.Gate, q.lend)
 	server.Handle(link.NeighbourCharges, pki.Gate, q.charges.ServeCharges)
+	server.Handle(link.NeighbourSubjects, pki.Gate, q.takeSubjects)
 	running.Go(func() { server.Serve(ctx, listener) })
 }
 

@@ -121,9 +121,6 @@ func describeVerdict(r *v1.ExplainResponse, v *store.View, verdict *policy.Verdi
 	for _, l := range verdict.Limits {
 		r.Limits = append(r.Limits, v.LimitInForce(verdict.Tenant, string(l.Name)))
 	}
-	for _, l := range verdict.SubjectLimits {
-		r.Limits = append(r.Limits, v.LimitInForce(verdict.Tenant, string(l.Name)))
-	}
 	owner := verdict.Tenant
 	whose := fmt.Sprintf("of tenant %q", verdict.Tenant)
 	if verdict.RuleForAll {

@@ -17,16 +17,16 @@ func (s *Service) explainQuota(ctx context.Context, ownCost int64, r *v1.Explain
 		return
 	}
 	if slices.ContainsFunc(r.Limits, func(l *v1.Limit) bool { return l.GetPer() != "" && !l.Shadow }) {
-		r.Summary += " Limits with per were not tested, because only gates know what each subject has spent."
+		r.Summary += " Limits with per were not tested: `tollgate quota --subject` shows what a subject has left."
 	}
-	quota, err := s.quota(ctx, r.Tenant.GetId())
+	quota, err := s.quota(ctx, r.Tenant.GetId(), nil)
 	if err != nil {
 		r.Summary += " Its limits were not tested, because this keeper could not ask the gates."
 		return
 	}
 	for _, w := range quota.Windows {
 		i := slices.IndexFunc(r.Limits, func(l *v1.Limit) bool { return l.GetName() == w.Name })
-		if i < 0 {
+		if i < 0 || w.Per != "" {
 			continue
 		}
 		r.Windows = append(r.Windows, w)

@@ -11,6 +11,7 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/keeper/store"
+	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/quota/long"
@@ -27,7 +28,7 @@ const (
 
 // Quota tells where the units of a tenant's current windows are. It asks every gate.
 func (s *Service) Quota(ctx context.Context, req *connect.Request[v1.QuotaRequest]) (*connect.Response[v1.QuotaResponse], error) {
-	r, err := s.quota(ctx, req.Msg.Tenant)
+	r, err := s.quota(ctx, req.Msg.Tenant, req.Msg.Subject)
 	callerOf(ctx).hideRegions(r.GetWindows())
 	return respond(r, err)
 }
@@ -42,7 +43,7 @@ func (who caller) hideRegions(windows []*v1.QuotaWindow) {
 	}
 }
 
-func (s *Service) quota(ctx context.Context, tenant string) (*v1.QuotaResponse, error) {
+func (s *Service) quota(ctx context.Context, tenant string, subject *string) (*v1.QuotaResponse, error) {
 	who := callerOf(ctx)
 	tenant, err := who.tenantToRead(tenant)
 	if err != nil {
@@ -74,17 +75,29 @@ func (s *Service) quota(ctx context.Context, tenant string) (*v1.QuotaResponse, 
 	now, gates := account.TimeOf(began.Wall), deal.Latest().Gates
 	var lines []*nodev1.SurveyLine
 	for _, a := range accounts {
-		lines = append(lines, &nodev1.SurveyLine{Account: a.ID, End: int64(a.Period.At(now).End)})
+		lines = append(lines, &nodev1.SurveyLine{Account: a.ID, End: int64(a.Period.At(now).End), Subject: subjectFor(a.Put, subject)})
 	}
 	answers := s.AskGates(ctx, gates, &nodev1.Survey{Lines: lines})
 	r := new(v1.QuotaResponse)
 	for i, a := range accounts {
-		w := describeWindow(deal, &a, now, func(g *ledger.Gate) *nodev1.SurveyLine {
+		answer := func(g *ledger.Gate) *nodev1.SurveyLine {
 			if lines := answers[g.Number].GetLines(); lines != nil {
 				return lines[i]
 			}
 			return nil
-		})
+		}
+		if a.PerSubject {
+			w := &v1.QuotaWindow{
+				Name: a.Name, Per: a.Put.Per, Limit: int64(a.Put.Limit), WindowSeconds: a.Put.WindowSeconds, Burst: int64(a.Put.Burst),
+				Start: int64(a.Period.At(now).Start / 1000),
+			}
+			if r.Windows = append(r.Windows, w); lines[i].Subject != nil {
+				w.Subject = subject
+				describeSubject(w, deal, answer)
+			}
+			continue
+		}
+		w := describeWindow(deal, &a, now, answer)
 		s.Long(func(record *long.Record) { describeLong(w, record, a.ID, now) })
 		s.describeHome(w, &a)
 		r.Windows = append(r.Windows, w)
@@ -92,6 +105,35 @@ func (s *Service) quota(ctx context.Context, tenant string) (*v1.QuotaResponse, 
 	clock.Sleep(context.WithoutCancel(ctx), began.Mono+surveyEvery-s.Clock.Now().Mono) // even if the caller has hung up
 	return r, nil
 }
+
+// subjectFor returns the number that stands for a subject, or nil unless that is of the kind that a limit is counted by.
+func subjectFor(l *v1.Limit, text *string) *uint64 {
+	if text != nil {
+		if subject, ok := policy.ParseSubject(l, *text); ok {
+			return &subject
+		}
+	}
+	return nil
+}
+
+// describeSubject adds the answer of the one gate in each region that counts a subject. If there is none, that gate is silent.
+func describeSubject(w *v1.QuotaWindow, deal *ledger.Deal, answer func(*ledger.Gate) *nodev1.SurveyLine) {
+	for _, gates := range deal.Latest().Regions {
+		if len(gates) == 0 {
+			continue
+		}
+		share := &v1.QuotaShare{Region: pki.Region(gates[0].Name), Gates: uint32(len(gates)), SilentGates: 1}
+		for _, g := range gates {
+			if line := answer(g); line != nil && line.Subject != nil {
+				share.SilentGates, share.Spent, share.Share = 0, line.Spent, line.Units
+			}
+		}
+		w.Shares, w.Spent = append(w.Shares, share), w.Spent+share.Spent
+	}
+	slices.SortFunc(w.Shares, byRegion)
+}
+
+func byRegion(a, b *v1.QuotaShare) int { return cmp.Compare(a.Region, b.Region) }
 
 // describeWindow adds up the gates' answers about an account. answer returns nil for a gate that gave none.
 func describeWindow(deal *ledger.Deal, a *store.LimitAccount, now account.Time, answer func(*ledger.Gate) *nodev1.SurveyLine) *v1.QuotaWindow {
@@ -122,7 +164,7 @@ func describeWindow(deal *ledger.Deal, a *store.LimitAccount, now account.Time, 
 		w.RefusedWithRoom += share.RefusedWithRoom
 		held += share.Share
 	}
-	slices.SortFunc(w.Shares, func(a, b *v1.QuotaShare) int { return cmp.Compare(a.Region, b.Region) })
+	slices.SortFunc(w.Shares, byRegion)
 	if a.Bucket.Burst != 0 {
 		return describeBucket(w, a, held)
 	}
@@ -168,7 +210,7 @@ func describeLong(w *v1.QuotaWindow, record *long.Record, id uint32, now account
 			w.Unreachable += share.Share
 		}
 	}
-	slices.SortFunc(w.Shares, func(a, b *v1.QuotaShare) int { return cmp.Compare(a.Region, b.Region) })
+	slices.SortFunc(w.Shares, byRegion)
 	w.Forfeited = max(w.Limit-w.Spent-max(left, 0), 0)
 	w.Unreachable = min(w.Unreachable, max(left, 0)) // after a lowering, the shares can show more than is left
 }

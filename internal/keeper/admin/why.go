@@ -59,7 +59,7 @@ func (s *Service) Why(ctx context.Context, req *connect.Request[v1.WhyRequest]) 
 
 // addRefusalsWithRoom says how often the same has happened today, and where the home is. If the gates cannot be asked, the rest of the answer stands.
 func (s *Service) addRefusalsWithRoom(ctx context.Context, tenant string, r *v1.WhyResponse) {
-	quota, _ := s.quota(ctx, tenant)
+	quota, _ := s.quota(ctx, tenant, nil)
 	callerOf(ctx).hideRegions(quota.GetWindows())
 	for _, w := range quota.GetWindows() {
 		if slices.ContainsFunc(r.Limits, func(l *v1.RefusingLimit) bool { return l.Limit.GetName() == w.Name }) {
@@ -270,7 +270,11 @@ func (q *inquiry) explainLimits() {
 		q.Summary = fmt.Sprintf("Tenant %q had spent this region's share of %s. Other regions may still have had some.", q.tenant, which)
 	}
 	if isWhole := func(l *v1.RefusingLimit) bool { return l.Limit.Per == "" }; len(q.Limits) > 0 && !slices.ContainsFunc(q.Limits, isWhole) {
-		q.Summary = fmt.Sprintf("This caller of tenant %q had nothing left of %s. Its units were spent, or else a gate's crash had lost their count.", q.tenant, which)
+		q.Summary = fmt.Sprintf("This caller of tenant %q had nothing left of %s. `tollgate quota %s --subject` shows what one has left now.", q.tenant, which, q.tenant)
+		if q.id.Reason == batch.ShareEmpty {
+			q.Summary = fmt.Sprintf("Nobody knew what this caller of tenant %q had left of %s. A gate's crash or a restore had lost the counts, "+
+				"or else the limit had no memory for another subject.", q.tenant, which)
+		}
 	}
 	for _, l := range q.Limits {
 		q.Summary += describeCounting(l.Limit)

@@ -7,6 +7,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/replog"
@@ -58,18 +59,12 @@ func accountName(tenant string, l *tollgatev1.Limit) []byte {
 }
 
 func accountSuffix(l *tollgatev1.Limit) []byte {
-	return append([]byte(l.GetName()+"\x00"), number(windowKind(l))...)
+	return slices.Concat([]byte(l.GetName()+"\x00"), number(windowKind(l)), []byte(policy.PerOf(l)))
 }
-
-// hasAccount is false for a limit that each subject has for itself. Gates count those apart from the ledger, and the feed gives them account zero.
-func hasAccount(l *tollgatev1.Limit) bool { return l.GetPer() == "" }
 
 // windowKind tells apart the limits of one name that count in different accounts.
 func windowKind(l *tollgatev1.Limit) uint64 {
-	const bucket, none = 1 << 32, 1 << 33
-	if !hasAccount(l) {
-		return none
-	}
+	const bucket = 1 << 32
 	if l.GetBurst() > 0 {
 		return bucket | uint64(l.WindowSeconds)
 	}
@@ -78,7 +73,7 @@ func windowKind(l *tollgatev1.Limit) uint64 {
 
 // shareAccount reports whether two limits would share an account, if one tenant had them in turn.
 func shareAccount(a, b *tollgatev1.Limit) bool {
-	return a.GetName() == b.GetName() && windowKind(a) == windowKind(b)
+	return a.GetName() == b.GetName() && windowKind(a) == windowKind(b) && policy.PerOf(a) == policy.PerOf(b)
 }
 
 // account returns a limit's account or zero, and when that retires if the limit has been deleted.
@@ -96,11 +91,7 @@ func (t *txn) putLimit(l *tollgatev1.Limit, u *nodev1.Update) {
 	if old := t.Limit(l.Tenant, l.Name); old != nil && !shareAccount(old, l) {
 		t.retireAccount(old)
 	}
-	var id uint32
-	if hasAccount(l) {
-		id = t.putAccount(accountName(l.Tenant, l), account.TermsOf(l))
-	}
-	u.LimitAccounts = append(u.LimitAccounts, id)
+	u.LimitAccounts = append(u.LimitAccounts, t.putAccount(accountName(l.Tenant, l), account.TermsOf(l)))
 }
 
 // putAccount makes or edits a limit's account. One whose limit was deleted comes back with all that it had spent.
@@ -241,7 +232,7 @@ func (v *View) Accounts(tenant string, epoch uint64) (accounts []LimitAccount) {
 	}
 	for _, l := range inForce {
 		row := new(nodev1.LedgerRow)
-		if id, _ := v.account(l); hasAccount(l) && v.read(ledgerRows.row(ledger.AccountKey(id)), row) {
+		if id, _ := v.account(l); v.read(ledgerRows.row(ledger.AccountKey(id)), row) {
 			accounts = append(accounts, LimitAccount{l.Name, account.FromRow(slots.Resolve(row.GetAccount(), epoch), epoch), l})
 		}
 	}

@@ -183,7 +183,7 @@ func (t *txn) editPlans(e planEdit, u *nodev1.Update) {
 			rows.rows[id], edited = t.putPlan(rows.get(id), p, u, edited)
 		}
 	}
-	t.editSlots(edited)
+	t.ledger.EditSlots(edited)
 
 	// Tenants leave before the sweeps and join after them, so a sweep visits only those that stay.
 	for tenant, m := range e.moves {
@@ -219,11 +219,6 @@ func (t *txn) editPlans(e planEdit, u *nodev1.Update) {
 		rows.get(id) // so that one which is only deleted is among them
 	}
 	t.savePlans(e, rows)
-}
-
-// editSlots gives the accounts that follow some slots their new terms. It overwrites the slice.
-func (t *txn) editSlots(slots []*nodev1.Slot) {
-	t.ledger.EditSlots(slices.DeleteFunc(slots, func(s *nodev1.Slot) bool { return !hasAccount(s.Limit) }))
 }
 
 // savePlans writes the rows that an edit has read, and deletes those of the plans that it deletes.
@@ -310,11 +305,9 @@ func (t *txn) matchAccounts(tenant string, plan *nodev1.PlanRow, edited map[Thin
 			continue
 		}
 		var id uint32
-		switch {
-		case !hasAccount(s.Limit): // the entry only tells gates that the tenant has the limit
-		case i >= 0 && t.follows(had.Accounts[i], s.Number):
+		if i >= 0 && t.follows(had.Accounts[i], s.Number) {
 			id = had.Accounts[i]
-		default:
+		} else {
 			terms := account.SlotTerms(s, t.ledger.Deal().Epoch)
 			terms.Tenant = tenant
 			id = t.putAccount(accountName(tenant, s.Limit), terms)

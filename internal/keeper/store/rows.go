@@ -29,7 +29,7 @@ const (
 	auditDetails   table = 'd' // version → AuditDetail, compressed
 	carried        table = 'e' // → what carried.go says of a migrated cluster; and an account's name → a window's start, what it had spent
 	ledgerRows     table = 'g' // as package ledger has it
-	accountNames   table = 'G' // tenant, 0, name, 0, kind of window → account, and when it retires if its limit is deleted
+	accountNames   table = 'G' // tenant, 0, name, 0, kind of window, per → account, and when it retires if its limit is deleted
 	retirements    table = 'h' // time, account → its key in accountNames
 	homesDue       table = 'H' // 'a', tenant → nothing; or 'p', plan or 'z' → the last tenant that has followed its home
 	formerIDs      table = 'f' // key id → the ids of keys that it replaced, as in its profile; only if there are any

@@ -3539,7 +3539,7 @@ func file_tollgate_node_v1_quota_proto_init() {
 		(*LedgerRow_RegionSettings)(nil),
 		(*LedgerRow_Weighings)(nil),
 	}
-	file_tollgate_node_v1_quota_proto_msgTypes[29].OneofWrappers = []any{}
+	file_tollgate_node_v1_quota_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -50,7 +50,7 @@ function watchLimits(tenant) {
     // The limits are worth showing even if the gates cannot say what is spent.
     const [{ limits }, { windows = [] }] = await Promise.all([
       call("ListLimits", { tenant, includePlan: true, pageSize: MOST }), call("Quota", { tenant }).catch(() => ({}))]);
-    const row = (l) => limitRow(l, windows.find((w) => w.name === l.name));
+    const row = (l) => limitRow(l, windows.find((w) => w.name === l.name && !w.per));
     show(panel, limits ? table(["Name", "Limit", "From", "", "Spent now", "Refused with room today"], limits.map(row)) : h("p.hint", "It has no limit."));
   }, (error) => show(panel, failure(error)));
 }

@@ -1,0 +1,141 @@
+package limiter
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/subject"
+	"github.com/tollgate/tollgate/internal/sys/clock"
+	"github.com/tollgate/tollgate/internal/wire/link"
+	"github.com/tollgate/tollgate/internal/wire/pki"
+)
+
+// This file carries the counts of subjects to the gate that counts them next (see package subject). A lane is
+// dialled for each hand-over, so there is none while the roster stays as it is.
+
+// Subjects returns the gate's counts of the limits that each subject has for itself.
+func (q *Limiter) Subjects() *subject.Counter { return q.subjects }
+
+// nudgeSubjects is called on each round of the loop, and wakes tendSubjects if that has anything to do.
+func (q *Limiter) nudgeSubjects(now time.Duration) {
+	isTidyDue := now >= time.Duration(q.tidyDue.Load()) && q.subjects.Stats().Bytes > 0
+	if isTidyDue || !q.subjects.Settled() && !q.table.Deal().InFormat8() {
+		select {
+		case q.subjectsDue <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// tendSubjects keeps one hand-over running for each heir, and frees memory now and then.
+func (q *Limiter) tendSubjects(ctx context.Context) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	running.Go(func() { q.inheritSubjects(ctx) })
+	var underWay sync.Map // the incarnations of the heirs
+	for {
+		select {
+		case <-q.subjectsDue:
+		case <-ctx.Done():
+			return
+		}
+		now := q.clock.Now()
+		for _, heir := range q.subjects.Heirs(now) {
+			if _, began := underWay.LoadOrStore(heir.Incarnation, true); !began {
+				running.Go(func() {
+					defer underWay.Delete(heir.Incarnation)
+					_ = q.dialer.Use(ctx, heir.Name, heir.Address, link.NeighbourSubjects, func(_ context.Context, conn *link.Conn) {
+						q.handSubjectsTo(conn, heir.Incarnation)
+					}) // it stays an heir until it has everything
+				})
+			}
+		}
+		if now.Mono >= time.Duration(q.tidyDue.Load()) {
+			q.tidyDue.Store(int64(now.Mono + subject.TidyEvery))
+			q.subjects.Tidy(now)
+		}
+		clock.Sleep(ctx, redialEvery/2)
+	}
+}
+
+func (q *Limiter) handSubjectsTo(conn *link.Conn, heir uint64) {
+	taken := make(chan struct{}, 1)
+	go func() {
+		defer close(taken)
+		for conn.Recv(new(nodev1.SubjectParcel)) == nil && len(taken) == 0 {
+			taken <- struct{}{}
+		}
+	}()
+	h := q.subjects.HandOver(heir)
+	defer h.Close()
+	for {
+		parcel, wait := h.Next(q.clock.Now())
+		switch {
+		case parcel != nil:
+			if conn.Send(parcel) != nil {
+				return
+			} else if _, ok := <-taken; !ok {
+				return
+			}
+		case wait == 0:
+			return
+		default:
+			select {
+			case <-time.After(wait):
+			case <-conn.Done():
+				return
+			}
+		}
+	}
+}
+
+// takeSubjects takes one hand-over from a neighbour.
+func (q *Limiter) takeSubjects(_ context.Context, conn *link.Conn) {
+	if conn.Peer().Region() != q.neighbours.region {
+		return
+	}
+	conn.LimitMessages(maxNeighbourBatch)
+	for p := new(nodev1.SubjectParcel); conn.Recv(p) == nil && p.Stopped == 0; {
+		if q.subjects.Take(p, q.clock.Now()) != nil || conn.Send(new(nodev1.SubjectParcel)) != nil {
+			return
+		}
+	}
+}
+
+// HandOverSubjects goes on counting subjects until the region's other gates have taken over, which takes up to 3 s from
+// when this one asked to leave the roster. What it cannot give to those, it leaves on its disk.
+func (q *Limiter) HandOverSubjects() {
+	if deal := q.table.Deal(); deal.InFormat8() || deal.Known(q.table.Incarnation()) == nil && !q.leased() {
+		return
+	}
+	q.do(q.greet) // it no longer serves
+	relieved := func() bool { return q.subjects.Relieved(q.clock.Now()) }
+	for deadline := q.clock.Awake() + dealtOutWithin; !relieved() && q.hasHeir() && q.clock.Awake() < deadline; {
+		time.Sleep(10 * time.Millisecond)
+	}
+	if q.subjects.Stop(); !relieved() {
+		q.bequeathSubjects()
+	}
+}
+
+// hasHeir reports whether the gate is in touch with the log, and that lists another gate of its region.
+func (q *Limiter) hasHeir() bool {
+	return q.leased() && slices.ContainsFunc(q.table.Deal().Latest().Gates, func(g *ledger.Gate) bool {
+		return g.Incarnation != q.table.Incarnation() && pki.Region(g.Name) == q.neighbours.region
+	})
+}
+
+// answerSubjects fills in the lines of a survey that ask about a subject.
+func (q *Limiter) answerSubjects(s *nodev1.Survey, now clock.Instant) {
+	for _, line := range s.Lines {
+		if counts := false; line.Subject != nil {
+			if line.Spent, line.Units, counts = q.subjects.Look(line.Account, *line.Subject, now); !counts {
+				line.Subject = nil
+			}
+		}
+	}
+}

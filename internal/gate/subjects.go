@@ -1,0 +1,65 @@
+package gate
+
+import (
+	"sync"
+
+	"github.com/tollgate/tollgate/internal/quota/account"
+	"github.com/tollgate/tollgate/internal/quota/grant"
+	"github.com/tollgate/tollgate/internal/quota/ledger"
+)
+
+// A call with a limit for each subject is charged, to all of its limits, by the gate that counts its tenant's subjects (see package subject).
+
+// subjectLimits reports whether a call has any limit for each subject, and whether one of those is no shadow.
+func (a *Answer) subjectLimits() (some, enforced bool) {
+	for i := range a.Limits {
+		if l := &a.Limits[i]; l.PerSubject {
+			some, enforced = true, enforced || !l.Shadow
+		}
+	}
+	return some, enforced
+}
+
+// counterOf returns the gate that counts the subjects of a call's tenant, or nil if that is this one, or none.
+func (g *Gate) counterOf(a *Answer) *ledger.Gate {
+	if to := g.quota.Subjects().Owner(account.ShardOf(a.Tenant), a.At); to != nil && to.Incarnation != g.quota.Table().Incarnation() {
+		return to
+	}
+	return nil
+}
+
+// noAccount is what a bill is Lacking if it waits for subjects to pass from one gate to another.
+const noAccount = 0
+
+// awaitsCounts has a call of this gate's wait as it would for units, if its subjects are on the move. A guest's sender does that for it.
+func (a *Answer) awaitsCounts() {
+	if b := &a.bill; isMoving(b) && !a.isGuest() && a.trip != staying {
+		b.Outcome, b.Lacking, b.LackingWindow = grant.Wait, noAccount, account.Window{}
+	}
+}
+
+// fetchSubjects starts to fetch the rows of a batch's subjects.
+func (g *Gate) fetchSubjects(b *Batch) {
+	b.subjects = b.subjects[:0]
+	for _, v := range b.verdicts[:len(b.Checks)] {
+		for i := range v.Limits {
+			if v.Limits[i].PerSubject {
+				b.subjects = append(b.subjects, itemOf(&v.Limits[i]))
+			}
+		}
+	}
+	g.quota.Subjects().Prefetch(b.subjects)
+}
+
+// handOverSubjects returns once other gates no longer need this one to count subjects. Where there is no such limit that is
+// at once. The next gate must still learn that nothing was counted, and finish waits for that.
+func (g *Gate) handOverSubjects() (finish func()) {
+	var handing sync.WaitGroup
+	if g.front == nil {
+		handing.Go(g.quota.HandOverSubjects)
+	}
+	if g.quota.Table().HasSubjects() {
+		handing.Wait()
+	}
+	return handing.Wait
+}
