@@ -124,6 +124,7 @@ func (g *Gate) Collect(out chan<- prometheus.Metric) {
 		counter(sessionsMetric, g.tallies.sessions.byReason[r].Load(), r.Decision(), reason)
 	}
 	g.quota.Collect(counter, gauge)
+	g.courier.Collect(g.quota.Table().Deal(), counter, gauge)
 	counter(shadowMetric, g.tallies.shadowLimited.Load())
 	var shadowed, withRoom uint64
 	for i := range g.tallies.checks {

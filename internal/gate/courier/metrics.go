@@ -25,12 +25,13 @@ func metric(name, help string) *prometheus.Desc {
 // CountLost counts a charge that got no receipt.
 func (c *Courier) CountLost() { c.counts.lost.Add(1) }
 
-// Collect reports the courier's metrics, given the latest roster.
-func (c *Courier) Collect(r *ledger.Roster, counter func(*prometheus.Desc, uint64, ...string), gauge func(*prometheus.Desc, float64, ...string)) {
+// Collect reports the courier's metrics.
+func (c *Courier) Collect(deal *ledger.Deal, counter func(*prometheus.Desc, uint64, ...string), gauge func(*prometheus.Desc, float64, ...string)) {
 	counter(sentMetric, c.counts.sent.Load())
 	counter(messagesMetric, c.counts.messages.Load())
 	counter(lostMetric, c.counts.lost.Load())
 	counter(answeredMetric, c.counts.answered.Load())
-	linked, listed := c.Reach(r)
-	gauge(unlinkedMetric, float64(listed-linked))
+	if linked, listed := c.Reach(deal.Latest()); !deal.InFormat8() {
+		gauge(unlinkedMetric, float64(listed-linked))
+	}
 }
