@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
+	"time"
 
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/wire/pki"
@@ -32,10 +33,12 @@ func (l *Lab) changeRegion(ctx context.Context, f Fault) error {
 	return nil
 }
 
-// ActiveKeepers returns the keepers of the regions that have not been retired.
-func (c *Cluster) ActiveKeepers(ctx context.Context) ([]Keeper, error) {
-	_, status, err := c.anyCurrent(ctx)
-	return slices.DeleteFunc(c.Keepers(), func(k Keeper) bool { return isRetired(status, k.Name) }), err
+// ActiveKeepers returns every keeper, but for those whose regions are known to have been retired.
+func (c *Cluster) ActiveKeepers(ctx context.Context) []Keeper {
+	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+	defer cancel()
+	_, status, _ := c.anyCurrent(ctx) // with no answer, none is known to be
+	return slices.DeleteFunc(c.Keepers(), func(k Keeper) bool { return isRetired(status, k.Name) })
 }
 
 func isRetired(status *tollgatev1.StatusResponse, node string) bool {

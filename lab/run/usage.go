@@ -63,13 +63,7 @@ func (o Options) recordUsage(ctx context.Context, bills func() []record.Bill) er
 
 func (o Options) askUsage(ctx context.Context) (record.Usage, error) {
 	all := record.Usage{}
-	asking, cancel := context.WithTimeout(ctx, usageQuiet)
-	defer cancel()
-	keepers, err := o.Cluster.ActiveKeepers(asking)
-	if err != nil {
-		return nil, err
-	}
-	for _, k := range keepers {
+	for _, k := range o.Cluster.ActiveKeepers(ctx) {
 		for by, period := range map[string]tollgatev1.UsagePeriod{"hour": tollgatev1.UsagePeriod_USAGE_PERIOD_HOUR, "day": tollgatev1.UsagePeriod_USAGE_PERIOD_DAY} {
 			sums, err := o.export(ctx, k, period)
 			if err != nil {

@@ -100,6 +100,7 @@ func (s *Service) quota(ctx context.Context, tenant string, subject *string) (*v
 		w := describeWindow(deal, &a, now, answer)
 		s.Long(func(record *long.Record) { describeLong(w, record, a.ID, now) })
 		s.describeHome(w, &a)
+		w.Shares = slices.DeleteFunc(w.Shares, s.isRetiredAndEmpty)
 		r.Windows = append(r.Windows, w)
 	}
 	clock.Sleep(context.WithoutCancel(ctx), began.Mono+surveyEvery-s.Clock.Now().Mono) // even if the caller has hung up

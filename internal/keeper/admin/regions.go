@@ -81,6 +81,10 @@ func (s *Service) describeRegions(r *v1.StatusResponse) {
 	})
 }
 
+func (s *Service) isRetiredAndEmpty(share *v1.QuotaShare) bool {
+	return share.Share+share.Spent == 0 && share.Gates == 0 && s.Store.Ledger().Settings.Retires(share.Region)
+}
+
 // refuseIfRetired fails if a keeper would join a region that is retired.
 func (s *Service) refuseIfRetired(ctx context.Context, keeper string) error {
 	region := pki.Region(keeper)
