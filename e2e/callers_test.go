@@ -91,6 +91,7 @@ func TestCallersWithoutKeys(t *testing.T) {
 	}})
 	w.together(map[string]func(world){
 		"every way to ask": func(w world) { w.everyWayToAsk("http://" + proxyPort.Address()) },
+		"costs":            func(w world) { w.costsAreChargedAndBilled("http://" + proxyPort.Address()) },
 		"a provider":       func(w world) { w.followsProvider(idp) },
 		"a subject":        aSubjectIsLikeAKey,
 		"the plan":         aRuleSeesThePlan,
@@ -347,14 +348,7 @@ func TestCallersRecipes(t *testing.T) {
 	w, signer := world{T: t}, jwttest.NewKey("RS256", "one")
 	page, err := os.ReadFile("../docs/callers.md")
 	w.must(err)
-	script := ""
-	for lines := w.terminal("tollgate dev --any-ports"); !strings.Contains(script, "export") && lines.Scan(); {
-		if line := strings.TrimSpace(lines.Text()); strings.HasPrefix(line, "export") {
-			script += line + "\n"
-		} else if address, ok := strings.CutPrefix(line, "checks   "); ok {
-			script += "CHECKS=" + address + "\n"
-		}
-	}
+	script := w.dev()
 	script += fmt.Sprintf("echo '%s' >keys.json; JWT=%s\n", jwttest.Set(signer), signer.Sign(claims("https://login.example", "acme", "alice")))
 	w.follow(script, string(page))
 }

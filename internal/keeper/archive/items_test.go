@@ -125,7 +125,7 @@ func TestOnlyAPartFromBeforeABreakInTouchMakesFilesOfItsOwn(t *testing.T) {
 func TestTheLatestOfACumulativeStreamCounts(t *testing.T) {
 	hour := int64(usage.HourOf(time.Now().UnixNano()))
 	sum := func(calls uint64) *nodev1.UsagePart {
-		return &nodev1.UsagePart{Stream: 1, Number: calls, Hour: hour, Cumulative: true, Rows: usage.AppendRow(nil, "acme", usage.Counts{Allowed: calls})}
+		return &nodev1.UsagePart{Stream: 1, Number: calls, Hour: hour, Cumulative: true, Rows: usage.AppendRow(nil, "acme", usage.Counts{Allowed: calls, Extra: 9 * calls})}
 	}
 	r := newRig(t)
 	r.enter(false, sum(1))
@@ -133,6 +133,9 @@ func TestTheLatestOfACumulativeStreamCounts(t *testing.T) {
 	r.enter(false, sum(111))
 	r.enter(false, sum(11))
 	r.expectBills("with the gate's own, and another copy's", 111)
+	if rows, _, err := r.Usage(t.Context(), Query{To: time.Now().Add(time.Hour)}, Cursor{}); err != nil || len(rows) != 1 || rows[0].Units != 1110 {
+		t.Errorf("the bill is %v, and not 1110 units: %v", rows, err)
+	}
 }
 
 // As from a gate's disk that has lain for years. If the store dropped the stream's row at once, the gate would send it for ever.
