@@ -69,9 +69,9 @@ func (p *Policy) Verify(call *Call, wall clock.UnixNanos, cacheTokens int, v *Ve
 }
 
 // readKeyless finds the tenants of the callers that have no key. Their keys have been looked up already.
-func (p *Policy) readKeyless(view *view, calls []*Call, verdicts []*Verdict) {
+func (p *Policy) readKeyless(view *view, calls []*Call, verdicts []*Verdict, w *Workspace) {
 	var room [MaxBatch]*Verdict
-	bearers, tokens := room[:0], p.tokens.Load()
+	bearers := room[:0]
 	for i, v := range verdicts {
 		switch c := &v.caller; {
 		case v.Fault != nil:
@@ -81,24 +81,31 @@ func (p *Policy) readKeyless(view *view, calls []*Call, verdicts []*Verdict) {
 			c.kind, c.key, c.profile = byToken, keyRow{}, profile{}
 			c.token, c.flaw, c.revoked = nil, jwt.Sound, false
 			c.fingerprint.Take(calls[i].Key)
-			if tokens != nil {
-				tokens.PrefetchSlot(&c.fingerprint)
-			}
 			bearers = append(bearers, v)
 		}
 	}
-	if tokens != nil { // in stages, as in DecideAll
-		for _, v := range bearers {
-			tokens.PrefetchToken(&v.caller.fingerprint)
-		}
-		for _, v := range bearers {
-			if v.caller.token = tokens.Get(&v.caller.fingerprint); v.caller.token != nil && view.revokedFilter != nil {
-				view.revokedFilter.prefetch(v.caller.token.RevocationIDs())
-			}
-		}
+	if tokens := p.tokens.Load(); tokens != nil && len(bearers) > 0 {
+		view.findTokens(tokens, bearers, w)
 	}
 	for _, v := range bearers {
 		p.readToken(view, v)
+	}
+}
+
+// findTokens looks some callers' fingerprints up in the cache. It goes in stages, as DecideAll does.
+func (view *view) findTokens(tokens *jwt.Cache, bearers []*Verdict, w *Workspace) {
+	for _, v := range bearers {
+		w.want(tokens.SlotAddress(&v.caller.fingerprint))
+	}
+	w.fetch(2)
+	for _, v := range bearers {
+		w.want(tokens.TokenAddress(&v.caller.fingerprint))
+	}
+	w.fetch(jwt.TokenLines)
+	for _, v := range bearers {
+		if v.caller.token = tokens.Get(&v.caller.fingerprint); v.caller.token != nil && view.revokedFilter != nil {
+			view.revokedFilter.prefetch(v.caller.token.RevocationIDs())
+		}
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"unsafe"
 
+	"github.com/tollgate/tollgate/internal/policy/offheap"
 	"github.com/tollgate/tollgate/internal/sys/prefetch"
 )
 
@@ -77,7 +78,11 @@ func NewCache(tokens int) *Cache {
 	return c
 }
 
-func slotsFor(tokens int) *slots { return new(make(slots, 2*tokens+reach)) }
+func slotsFor(tokens int) *slots {
+	all := make(slots, 2*tokens+reach)
+	offheap.UseHugePages(unsafe.Slice((*byte)(unsafe.Pointer(&all[0])), len(all)*int(unsafe.Sizeof(slot{}))))
+	return &all
+}
 
 func (all slots) capacity() int { return (len(all) - reach) / 2 }
 
@@ -86,14 +91,20 @@ func (all slots) near(f *Fingerprint) slots {
 	return all[home:][:reach]
 }
 
-// PrefetchSlot and then PrefetchToken start to fetch what Get will read.
-func (c *Cache) PrefetchSlot(f *Fingerprint) { prefetch.Line(&c.table.Load().near(f)[0]) }
-
-func (c *Cache) PrefetchToken(f *Fingerprint) {
-	if s := c.table.Load().find(f); s != nil {
-		prefetch.Bytes(unsafe.Pointer(s.token.Load()), unsafe.Sizeof(Token{}))
-	}
+// SlotAddress and then TokenAddress say what Get will read, so that a batch can fetch it ahead.
+func (c *Cache) SlotAddress(f *Fingerprint) prefetch.Address {
+	return prefetch.At(&c.table.Load().near(f)[0])
 }
+
+func (c *Cache) TokenAddress(f *Fingerprint) prefetch.Address {
+	if s := c.table.Load().find(f); s != nil {
+		return prefetch.At(s.token.Load())
+	}
+	return 0
+}
+
+// TokenLines is how many cache lines a token takes.
+const TokenLines = (unsafe.Sizeof(Token{}) + 63) / 64
 
 func (all slots) find(f *Fingerprint) *slot {
 	near, wanted := all.near(f), f.tag()
