@@ -57,13 +57,14 @@ func TestALimitTakesAPatternSeveralMethodsAndTheCallsCost(t *testing.T) {
 	for _, fromPlan := range []bool{false, true} {
 		p, v := withLimits(t, fromPlan,
 			&tollgatev1.Limit{Name: "captures", Path: "/v1/*/capture", Methods: []string{"POST", "DELETE"}},
-			&tollgatev1.Limit{Name: "tokens", Path: "/v1/**", CostFromCall: true},
+			&tollgatev1.Limit{Name: "tokens", Path: "/v1/**", CostFromCall: true, Cost: 30},
+			&tollgatev1.Limit{Name: "unused", Method: "PUT"},
 		), new(Verdict)
 		for c, want := range map[*Call]string{
 			call("a", "/v1/1/capture", method("POST"), cost(7)): "captures=0 tokens=7 ",
-			call("a", "/v1/1/%63apture/?x", method("DELETE")):   "captures=0 tokens=0 ",
+			call("a", "/v1/1/%63apture/?x", method("DELETE")):   "captures=0 tokens=30 ",
 			call("a", "/v1/1/capture", cost(MaxCost)):           "tokens=2147483647 ",
-			call("a", "/v1/1/capture/2", method("POST")):        "tokens=0 ",
+			call("a", "/v1/1/capture/2", method("POST")):        "tokens=30 ",
 			call("a", "/v10"):                 "",
 			call("a", "/v10", cost(0)):        "bad_request",
 			call("a", "/v1", cost(MaxCost+1)): "bad_request",

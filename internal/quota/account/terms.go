@@ -30,6 +30,9 @@ type Terms struct {
 // TermsOf returns the terms of a limit.
 func TermsOf(l *tollgatev1.Limit) Terms {
 	t := Terms{Tenant: l.GetTenant(), Period: PeriodOf(l), Limit: int64(l.GetLimit()), Cost: max(int64(l.GetCost()), 1), Shadow: l.GetShadow()}
+	if l.GetCostFromCall() {
+		t.Cost = 1 // each charge says what it spends, and less than the account's cost would be neither granted nor counted as left
+	}
 	if t.PerSubject = l.GetPer() != ""; l.GetBurst() > 0 {
 		t.makeBucket(int64(l.Burst), l.WindowSeconds)
 	}
