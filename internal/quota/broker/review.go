@@ -116,6 +116,13 @@ func (s *Spender) seat(a *long.Account, w account.Window) int64 {
 	return tuning.Seat(a.Limit, a.Cost, a.Unreplaced(w), s.long.Deal.Size())
 }
 
+// expectsCalls reports whether the gate should take a seat in a window before it has had a call. It need not if another gate is sent those.
+func (s *Spender) expectsCalls(a *long.Account, w account.Window) bool {
+	r, region := s.table.OwnedRegion(s.long.Time)
+	goesToOwner := r != nil && r.IsSmall(region, uint64(a.Limit), uint64(a.Cost), uint32(a.Period))
+	return s.seat(a, w) > 0 && (!goesToOwner || r.Holder(region, a.Shard).Incarnation == s.table.Incarnation())
+}
+
 // headroom counts a window's latest calls, and returns how much the gate should have in hand.
 func (s *Spender) headroom(a *long.Account, w account.Window, spent int64, now clock.Instant) int64 {
 	t := s.track(a, w)
@@ -179,7 +186,7 @@ func (s *Spender) followShares(updates []*nodev1.LedgerUpdate) {
 			}
 			s.table.Refresh(a.ID, w, a.Spent(w))
 			s.correct(a, w)
-			if s.complete && s.tracked(a, w) == nil && s.seat(a, w) > 0 {
+			if s.complete && s.tracked(a, w) == nil && s.expectsCalls(a, w) {
 				s.report(a, w) // somebody uses the window, so this gate takes its seat
 			}
 		}
@@ -228,7 +235,7 @@ func (s *Spender) prepareEdges() {
 			continue
 		}
 		for a := range s.long.Accounts(0) {
-			if a.Period == period && a.InUse(period.At(next.Start-1)) && s.seat(a, next) > 0 {
+			if a.Period == period && a.InUse(period.At(next.Start-1)) && s.expectsCalls(a, next) {
 				s.report(a, next)
 			}
 		}

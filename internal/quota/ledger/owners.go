@@ -11,7 +11,7 @@ import (
 )
 
 // A small limit cannot usefully be dealt round many gates. So a large region is owned: the roster numbers some of its
-// gates as owners, and each shard is held by the owner whose number ranks highest for it. That gate is dealt all
+// gates as owners, and each shard is held by the owner whose number ranks highest for it. That gate is dealt most or all
 // of the shard's small limits, and other gates send it their charges for those. Large limits still go round.
 //
 // Owners are part of a roster, so all gates agree on them for each window, and they add no rule to Deal's three.
@@ -23,15 +23,18 @@ const (
 	// mostOwners bounds the gates that each gate of a region sends charges to. Any others wait to take an owner's place.
 	mostOwners = 64
 	// keptForEachGate is how many calls a second an owner is dealt, for each gate of its region, before the rest goes round.
-	keptForEachGate = 8
+	keptForEachGate = 4
+	// smallForEachGate is the same for the largest limit whose calls are sent to the owner.
+	smallForEachGate = 12
 )
 
 // Owned reports whether a region's charges to small limits should be sent to the holders of their shards.
 func (r *Roster) Owned(region int) bool { return r.owned[region] }
 
-// KeepsWhole reports whether a limit of so many units in so many seconds is one that a region's owners do not deal round.
-func (r *Roster) KeepsWhole(region int, units, cost uint64, seconds uint32) bool {
-	return r.owned[region] && units/max(cost, 1) <= uint64(r.keptCalls(region, account.Period(seconds)))
+// IsSmall reports whether a limit of so many units in so many seconds is so small that its calls should be charged at
+// their owner. That is dealt most or all of the region's share, and recalls the rest if it needs to.
+func (r *Roster) IsSmall(region int, units, cost uint64, seconds uint32) bool {
+	return r.owned[region] && units/max(cost, 1) <= smallForEachGate*uint64(len(r.Regions[region]))*uint64(seconds)
 }
 
 // keptCalls returns how many calls of a window an owner is dealt before the rest goes round.

@@ -108,7 +108,7 @@ func TestPartsInAnOwnedRegionAddUpToTheShareAndNeverFall(t *testing.T) {
 				t.Fatalf("%s has %d, and less of a larger share", g.Name, part)
 			}
 		}
-		whole := a.Bucket.Burst == 0 && a.Period <= account.ShortPeriod && r.KeepsWhole(0, uint64(share+a.Grain), uint64(a.Grain), uint32(a.Period))
+		whole := a.Bucket.Burst == 0 && a.Period <= account.ShortPeriod && share <= a.Grain*r.keptCalls(0, a.Period)
 		if kept := r.Part(a, s, r.Holder(0, a.Shard), share); sum != share || whole && kept != share {
 			t.Fatalf("the parts add up to %d, and the owner has %d", sum, kept)
 		}
