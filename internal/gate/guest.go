@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"runtime"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -81,6 +82,7 @@ func (gs *guests) close() {
 
 // newReception returns what answers the charges of one lane.
 func (g *Gate) newReception() func(*courier.Desk, []hop.Charge) {
+	var needs Needs
 	var accounts []uint32
 	var subjects []grant.Item
 	return func(d *courier.Desk, charges []hop.Charge) {
@@ -100,45 +102,84 @@ func (g *Gate) newReception() func(*courier.Desk, []hop.Charge) {
 		if g.quota.Subjects().IsLarge() {
 			g.quota.Subjects().Prefetch(subjects)
 		}
+		var borrowers []*guest
 		for i := range charges {
 			v.take(g, &charges[i], now)
-			if g.admit(&v.Answer, view, now); g.receive(v, d) {
-				v = spareGuests.Get().(*guest)
+			if g.admit(&v.Answer, view, now); !g.receive(v, d) {
+				continue
 			}
+			if v.Borrows() {
+				d.Answer(v.charge.ID, hop.Soon, nil)
+				needs.Add(&v.Answer)
+				borrowers = append(borrowers, v)
+			} else {
+				g.keep(v, d)
+			}
+			v = spareGuests.Get().(*guest)
 		}
-		spareGuests.Put(v)
+		if spareGuests.Put(v); len(borrowers) > 0 {
+			g.borrowFor(borrowers, &needs, d)
+		}
 	}
 }
 
-// receive charges a guest and gives it a receipt. It reports whether the guest stays, to wait for another.
+// receive charges a guest. It gives it its receipt, or else a place in which it stays to wait.
 func (g *Gate) receive(v *guest, d *courier.Desk) (stays bool) {
-	a, c := &v.Answer, &g.guests.call
-	if g.charge(a, true); a.ahead() || a.lacksUnits() || a.held() {
+	a := &v.Answer
+	if g.charge(a, true); v.waits() {
 		if stays = g.takeGuestsPlace(a); !stays {
 			g.chargeAtOnce(a)
 		}
 	}
 	if !stays {
 		v.answer(d)
-		return false
 	}
+	return stays
+}
+
+func (v *guest) waits() bool { return v.ahead() || v.lacksUnits() || v.held() }
+
+// borrowFor has some guests wait together for loans.
+func (g *Gate) borrowFor(borrowers []*guest, needs *Needs, d *courier.Desk) {
+	resume := func() {
+		for _, v := range borrowers {
+			deadline := g.unitsDeadline(&v.Answer, grant.LoanTimeout)
+			g.admit(&v.Answer, g.mirror.view.Load(), g.clock.Now())
+			if g.charge(&v.Answer, v.At.Mono < deadline); v.waits() {
+				g.keep(v, d)
+			} else {
+				g.seeOff(v, d)
+			}
+		}
+		d.Flush()
+	}
+	g.Borrow(needs, func() { go resume() })
+}
+
+// keep has a guest wait by itself.
+func (g *Gate) keep(v *guest, d *courier.Desk) {
 	d.Answer(v.charge.ID, hop.Later, nil)
-	g.guests.waiting.Add(1)
 	go func() {
-		g.await(c, a)
-		g.leavePlace(a)
-		g.guests.waiting.Done()
-		v.answer(d)
-		spareGuests.Put(v)
+		g.await(&g.guests.call, &v.Answer)
+		g.seeOff(v, d)
+		runtime.Gosched() // so that others may add to the write
 		d.Flush()
 	}()
-	return true
+}
+
+// seeOff answers a guest that has waited.
+func (g *Gate) seeOff(v *guest, d *courier.Desk) {
+	g.leavePlace(&v.Answer)
+	g.guests.waiting.Done()
+	v.answer(d)
+	spareGuests.Put(v)
 }
 
 // takeGuestsPlace is takePlace for a guest, whose first account stands for its tenant.
 func (g *Gate) takeGuestsPlace(a *Answer) (ok bool) {
 	if a.place, ok = g.guests.call.Places.take(strconv.Itoa(int(a.Limits[0].Account))); ok {
 		g.waiting.Add(1)
+		g.guests.waiting.Add(1)
 	}
 	return ok
 }

@@ -77,7 +77,9 @@ type Result uint8
 const (
 	// Billed means that the owner has paid or refused, as the bill says.
 	Billed Result = iota
-	// Later means that the owner is waiting for units, and that another receipt will follow.
+	// Soon means that the owner is borrowing units from a neighbour. Another receipt will follow, and until then the errand is not woken.
+	Soon
+	// Later means that the owner may have to wait longer for units, and that one more receipt will follow.
 	Later
 	// Declined means that nothing was charged, and that another gate may be asked.
 	Declined
@@ -95,7 +97,7 @@ type Errand struct {
 	Wake func()
 
 	Result   Result
-	Deferred bool // the first receipt said Later
+	Deferred bool // a receipt has said Later
 
 	sentAt time.Duration
 }

@@ -77,13 +77,15 @@ func TestASilentOwnerIsAvoidedUntilItHasCaughtUp(t *testing.T) {
 func TestAChargeThatIsHeldHoldsUpNoOther(t *testing.T) {
 	s, errands := sent(3)
 	receive(t, s, 0, Later, errands[0])
+	receive(t, s, 1, Soon)
+	receive(t, s, 2, Soon)
 	receive(t, s, 1, Later, errands[1])
 	receive(t, s, 2, Billed, errands[2])
 	if len(s.Expire(400*time.Millisecond, nil)) != 0 {
 		t.Fatal("a charge was given up within its waitMs")
 	}
 	receive(t, s, 1, Billed, errands[1])
-	if len(s.Expire(time.Second, nil)) != 1 || errands[0].Result != Lost || s.Due(time.Second) != 0 {
+	if len(s.Expire(time.Second, nil)) != 1 || errands[0].Result != Lost || s.Due() != 0 {
 		t.Error("a charge whose last receipt never came is still waited for")
 	}
 }
@@ -122,6 +124,7 @@ func TestForgedReceiptsAreRefused(t *testing.T) {
 func FuzzMessages(f *testing.F) {
 	f.Add(aCharge.Append(nil))
 	f.Add(AppendReceipt(AppendReceipt(nil, 0, Later, nil), 0, Billed, &aBill))
+	f.Add(AppendReceipt(AppendReceipt(nil, 0, Soon, nil), 0, Later, nil))
 	f.Fuzz(func(t *testing.T, message []byte) {
 		var c, again Charge
 		if _, err := c.Read(message); err == nil {

@@ -1,6 +1,7 @@
 package hop
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -28,7 +29,7 @@ type Sender struct {
 	// waiting has the errands with the IDs just below nextID that have had no receipt, from first on.
 	waiting  []*Errand
 	first    int
-	deferred map[uint64]*Errand
+	deferred map[uint64]*Errand // those that have been told Soon or Later
 
 	unsent     []message
 	unanswered []message // only their IDs and sizes
@@ -119,12 +120,14 @@ func (s *Sender) Receive(receipts []byte, now time.Duration, woken []*Errand) ([
 		} else if result == Billed {
 			r.bill(&s.unwanted, mostItems)
 		}
-		if r.failed || result == Later && e != nil && !isFirst {
+		if outOfTurn := e != nil && (result == Soon && !isFirst || result == Later && e.Deferred); r.failed || outOfTurn {
 			return woken, ErrMalformed
 		}
 		s.noteAnswer(id, result, now)
 		if e != nil {
 			s.settle(e, result, isFirst)
+		}
+		if e != nil && result != Soon {
 			woken = append(woken, e)
 		}
 	}
@@ -144,37 +147,45 @@ func (s *Sender) noteAnswer(id uint64, result Result, now time.Duration) {
 }
 
 func (s *Sender) settle(e *Errand, result Result, isFirst bool) {
-	if e.Result = result; !isFirst {
-		delete(s.deferred, e.ID)
-		return
+	if e.Result = result; isFirst {
+		s.waiting[s.first] = nil
+		s.first++
 	}
-	s.waiting[s.first] = nil
-	s.first++
-	if result == Later {
+	switch {
+	case result == Soon || result == Later:
 		if s.deferred == nil {
 			s.deferred = map[uint64]*Errand{}
 		}
-		e.Deferred, s.deferred[e.ID] = true, e
+		e.Deferred, s.deferred[e.ID] = result == Later, e
+	case !isFirst:
+		delete(s.deferred, e.ID)
 	}
 }
 
 // Due returns when Expire should next be called, or zero if no errand is out.
-func (s *Sender) Due(now time.Duration) time.Duration {
-	switch {
-	case s.first < len(s.waiting):
-		return s.waiting[s.first].sentAt + Timeout
-	case len(s.deferred) > 0:
-		return now + Timeout
+func (s *Sender) Due() (due time.Duration) {
+	if s.first < len(s.waiting) {
+		due = s.waiting[s.first].deadline()
 	}
-	return 0
+	for _, e := range s.deferred {
+		due = min(cmp.Or(due, e.deadline()), e.deadline())
+	}
+	return due
+}
+
+func (e *Errand) deadline() time.Duration {
+	if e.Deferred {
+		return e.sentAt + e.longestWait()
+	}
+	return e.sentAt + Timeout
 }
 
 // Expire gives up the errands that are overdue. If the owner has fallen silent, that is all of them.
 func (s *Sender) Expire(now time.Duration, woken []*Errand) []*Errand {
-	if s.first < len(s.waiting) && now >= s.Due(now) {
+	if s.first < len(s.waiting) && now >= s.waiting[s.first].deadline() {
 		return s.GiveUp(woken)
 	}
-	return s.giveUpDeferred(func(e *Errand) bool { return now >= e.sentAt+e.longestWait() }, woken)
+	return s.giveUpDeferred(func(e *Errand) bool { return now >= e.deadline() }, woken)
 }
 
 // GiveUp gives up every errand. Call it when the connection has ended.

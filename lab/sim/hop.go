@@ -221,7 +221,7 @@ func (l *chargeLane) answer(receipts []byte, charge *hop.Charge, c *sentCall, ma
 		return hop.AppendReceipt(receipts, charge.ID, hop.Billed, &bill)
 	}
 	g.after(pick(g.w, []time.Duration{retryAfter, retryAfter, 5 * hop.Timeout}), func() { l.reply(l.answer(nil, charge, c, false)) })
-	return hop.AppendReceipt(receipts, charge.ID, hop.Later, nil)
+	return hop.AppendReceipt(receipts, charge.ID, pick(g.w, []hop.Result{hop.Soon, hop.Later}), nil)
 }
 
 func (g *gate) spentOn(items []grant.Item) (spent []int64) {

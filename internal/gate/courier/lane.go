@@ -38,7 +38,7 @@ func (l *lane) add(e *hop.Errand, now time.Duration) bool {
 	if l.ended || !l.sender.Add(e, now) {
 		return false
 	}
-	if l.timerDue == 0 {
+	if l.timerDue == 0 || l.timerDue > now+hop.Timeout {
 		l.setTimer(now+hop.Timeout, now)
 	}
 	return true
@@ -112,7 +112,7 @@ func (l *lane) overdue() (woken []*hop.Errand) {
 		return nil
 	}
 	woken = l.sender.Expire(now, nil)
-	due := l.sender.Due(now)
+	due := l.sender.Due()
 	if l.writingSince != 0 && now-l.writingSince >= hop.Timeout {
 		l.conn.Close() // the owner does not read, and the writer has calls of its own to get back to
 	} else if l.writingSince != 0 && due == 0 {
