@@ -86,6 +86,8 @@ func (w *world) edited(index uint64, c *tollgatev1.Change, nextID uint32) uint32
 		}
 		if a.ids[account] == 0 {
 			a.ids[account] = nextID
+		} else if len(edits) == 0 { // the ID was another account's, whose last change will never be sealed
+			delete(a.announced, change{account: a.ids[account]})
 		}
 	}
 	a.edits[account] = append(edits, e)

@@ -19,9 +19,10 @@ type gate struct {
 	handOvers     []*nodev1.MarkRequest // on its disk
 	unlinkedUntil time.Duration         // it has no link to its neighbours until then
 
-	front        bool          // it is in no roster, and only sends charges
-	stalledUntil time.Duration // the charges and receipts that it sends arrive no sooner
-	deafUntil    time.Duration // it asks for no proof and takes no update until then
+	front            bool          // it is in no roster, and only sends charges
+	stalledUntil     time.Duration // the charges and receipts that it sends arrive no sooner
+	pausesAfterWrite bool          // of its next charges
+	deafUntil        time.Duration // it asks for no proof and takes no update until then
 }
 
 func (g *gate) start() {

@@ -58,13 +58,15 @@ func (w *world) vex() {
 		w.upsetGate()
 	case 4:
 		w.editLimit()
+	case 5:
+		g.pausesAfterWrite = true
 	}
 	w.after(w.between(0, 500*time.Millisecond), w.vex)
 }
 
 // passAnIDOn holds up a tenant's charges until its account has retired, and another tenant's has the same ID.
 func (w *world) passAnIDOn() {
-	const retiresWithin = 4*account.HeardBy + 3*time.Second
+	const retiresWithin = 6 * time.Second // the store waits for minutes, which would take long to play
 	w.quota.calling = []int{accounts[retiring].tenant}
 	w.put(w.working(), retiring, 100, 1)
 	w.wait(5 * time.Second)
@@ -187,6 +189,11 @@ func (l *chargeLane) write() {
 			}
 			l.reply(receipts)
 		})
+		if g := l.from.gate; g.pausesAfterWrite && !g.w.calm {
+			g.w.note("pause with a charge out", g.name)
+			g.pausesAfterWrite, g.paused = false, true
+			g.w.after(g.w.between(0, 4*time.Second), g.resume)
+		}
 	}
 }
 

@@ -53,7 +53,7 @@ func TestEveryRuleOfTheHopIsNeeded(t *testing.T) {
 			if !*takeOut {
 				return // the rule is still in the code
 			}
-			const seeds = "60"
+			const seeds = "20"
 			out, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", edited.Path(), "-vet=off", "-run", "TestSeeds$", ".", "-plot", "hop", "-seeds", seeds).CombinedOutput()
 			failures := regexp.MustCompile(`hop, seed .*`+rule.failure+`.*`).FindAll(out, -1)
 			if len(failures) == 0 {

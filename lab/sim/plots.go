@@ -45,7 +45,7 @@ var Plots = []Plot{
 	{"fewer-voters", []string{"three voters are left", "remove"}, (*world).playFewerVoters},
 	{"weights", []string{"set region", "full window"}, (*world).playWeights},
 	{"retries", []string{"a caller gives up", "a proposal is overtaken"}, (*world).playRetries},
-	{"hop", []string{"a receipt allows a call", "a charge waits", "a charge is declined", "a charge is lost", "an ID is used again"}, (*world).playHop},
+	{"hop", []string{"a receipt allows a call", "a charge waits", "a charge is declined", "a charge is lost", "a receipt outlives its lease", "an ID is used again"}, (*world).playHop},
 	{"subjects", []string{
 		"restarts cost no subject a call", "a parcel of counts is taken", "counts are read from a disk", "a subject is in doubt",
 	}, (*world).playSubjects},
