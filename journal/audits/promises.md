@@ -177,3 +177,22 @@ this page, and not against the documents as they stand afterwards. A promise may
 | D76 | Every promise holds during a rolling upgrade or restart, and no call fails, except on slow buckets. Any node can go back until `upgrade finish`, and an older node then stops or refuses with its disk intact. Keys, sessions, tokens and what was spent all last. A cluster in format 6 upgrades one node at a time, and one in format 4 or 5 with one stop. | upgrades.md, guarantees.md, CHANGELOG.md | A call fails, or any row fails, during an upgrade. |
 | D77 | `tollgate apply` makes the cluster match its files, leaves keys and suspensions alone, and finishes the job when it is run again. Configs and JSON are strict: an unknown setting or field is refused. | cli.md, config.md, api.md | The result differs from the files, or an unknown field is ignored. |
 | D78 | No check waits for the decision log, a collector or usage. The log file counts every line that it drops, and loses none to a rotation. | opentelemetry.md, runbook.md, usage.md | A slow sink slows a decision, or a line is lost uncounted. |
+
+## Added with format 9
+
+These rows were written from the interface that was agreed for each feature, and not from its code. The last column names the recorder's profile for the parts that not every run checks.
+
+| Id | The promise | A record breaks it if | Profile |
+|---|---|---|---|
+| N1 | A tenant with a declared home can send 80% of its limit there at once, from its first burst. Putting the tenant again without a home leaves it. | With no fault, such a call is refused. Or a window is overspent. | `none` |
+| N2 | With `waitMs`, a call that would get `share_empty` is held for up to that long while units come, and is then decided again under a current lease. | With no fault, a burst within the limit is refused, or a call is held for longer. Or a held call breaks B4 or B5. | `none` |
+| N3 | Every row holds whether a gate owns a tenant's units, sends its charges to the owner, or is a front. Killing a front loses no unit. | Any row fails in a large region, or `limit_reached` comes early when only fronts have died. | `fronts` |
+| N4 | A limit with `per` holds for each key, address (a /64 in IPv6) or value of an attribute, in each region, however many gates that has. Calls that lack the attribute share one count. | One subject's allows in one region cost more than its window or its bucket has. | |
+| N5 | A subject is refused only once it has spent its limit. A call that one limit refuses is charged to none, though a charge that timed out may stay spent. A clean stop costs nothing. A crash may cost refusals until the window ends. | With no gate of its region harmed, a subject with room gets 429. With only clean stops, it gets 503 from a gate that has a lease. | `rolls` |
+| N6 | A call with no credential is decided as the anonymous tenant, by its own permits and by forbids for all tenants. A wrong, empty or malformed credential gets 401. | Any other call of a stranger is allowed. | |
+| N7 | A JWT is decided as the tenant that it names, if its issuer signed it for this audience and may name that tenant, and its times fit. | Another token is allowed, or the reason differs. | |
+| N8 | A token or a subject is refused everywhere within 2 s of its revocation, which survives `undo` and `deleteIssuer`. | It is allowed later. | |
+| N9 | A limit meets the calls that fit its pattern and its methods. With `costFromCall`, each spends its `Tollgate-Cost`, which must be a whole number from 1 to 2³¹−1. | Another call is charged, a window's costs exceed its limit, or a bad cost gets no 400. | |
+| N10 | A bill's `units` are the sum over allowed calls of `Tollgate-Cost`, or else of one. | They are more, or lack a call that no crash excuses. | |
+| N11 | A region can be retired, live or dead, but not if fewer than three voters would be left. That overspends nothing, and bills do not wait for it. A region of weight 0 gets units by asking. | A window is overspent, a later one is not whole, a retired gate allows a revoked key, or a bill is short or refused. | `retirements` |
+| N12 | An overloaded gate keeps its lease, tells the excess `overloaded`, sheds a tenant's flood before others' calls, and is back to normal within 1 s. | A call is unanswered or `stale`, a quiet tenant is shed, or B4 or B5 fails. | `shedding` |

@@ -40,6 +40,8 @@ type player struct {
 	ids   atomic.Int64
 	tries sync.WaitGroup
 
+	finished atomic.Bool // the upgrade, if there is one
+
 	mu      sync.Mutex
 	saved   []*edit
 	secrets []string // of admin tokens
@@ -179,6 +181,15 @@ func play(c *cluster) {
 		p.useCedar, p.askWhy, p.pry, p.liftRevocations, p.askAhead, p.spendTwoLimits, p.changeTerms} {
 		all.Go(func() { act(ctx) })
 	}
+	for _, act := range []func(context.Context){p.useJWTs, p.callAnonymously, p.limitSubjects, p.giveCosts, p.sendFirstBursts} {
+		all.Go(func() {
+			for *oldProgram != "" && !p.finished.Load() && sleep(ctx, 50*time.Millisecond) { // the release before lacks these
+			}
+			if ctx.Err() == nil {
+				act(ctx)
+			}
+		})
+	}
 	for _, k := range c.keepers {
 		all.Go(func() { every(ctx, 150*time.Millisecond, func() { p.read(k, pick([]string{c.Token, named})) }) })
 		billers.Go(func() { // as a job that bills on the hour would
@@ -265,6 +276,7 @@ func play(c *cluster) {
 				time.Sleep(time.Second)
 			}
 		}
+		p.billUnits(k)
 	}
 	p.searchDisks()
 	c.settle()

@@ -170,6 +170,7 @@ var profiles = map[string][]string{
 	"reloads": {"reload"},
 	"upgrade": {"roll", "stop-keeper", "stop-keeper", "cut"}, // once it is finished
 	"clean":   {"stop-gate", "stop-gate", "stop-gates", "stop-keeper", "roll", "damage"},
+	"rolls":   {"roll"},
 	"deploys": {"stop-gate", "stop-gates", "roll"},
 	"gates":   {"kill-gate", "kill-gate", "stop-gate", "stop-gates", "kill-gates", "pause-gate", "damage"},
 	"keepers": {"kill-keeper", "kill-keeper", "pause-keeper", "stop-keeper", "wipe", "restore", "cut", "cut-out", "cut-in"},

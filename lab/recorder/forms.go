@@ -53,7 +53,11 @@ func flawIn(e *Event, h http.Header, hadSession bool) string {
 }
 
 func (c *checker) judgeForms() {
-	for _, e := range where(c.by["check"], func(e *Event) bool { return e.Node != "" && e.Status != 0 }) {
+	others := slices.Concat(c.by["jwt"], c.by["stranger"], c.by["subject"], c.by["metered"], c.by["merchant"])
+	for _, e := range where(others, func(e *Event) bool { return e.Version > 0 }) {
+		c.judgeAge(e)
+	}
+	for _, e := range where(append(others, c.by["check"]...), func(e *Event) bool { return e.Node != "" && e.Status != 0 }) {
 		c.test("D47 an answer has the headers that go with its status", e.Flaw == "", 0, "", e)
 	}
 	for _, e := range where(c.by["apply"], func(e *Event) bool { return e.Status == 503 }) {

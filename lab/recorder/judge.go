@@ -164,6 +164,8 @@ func examine(events []*Event) *checker {
 		c.judgeAnswers()
 		c.judgeForms()
 		c.judgeOrder()
+		c.judgeJWTs()
+		c.judgeStrangers()
 		c.judgeWaits()
 		c.judgeVersions()
 		c.judgeClients()
@@ -181,6 +183,9 @@ func examine(events []*Event) *checker {
 		c.judgeTwoLimits(byKey["double:k"])
 		c.judgeTerms(byKey)
 		c.judgeRotations()
+		c.judgeSubjects()
+		c.judgeMetered()
+		c.judgeMerchants()
 		c.judgeGiants()
 		c.judgeBills()
 		c.judgeLastUse()
@@ -345,8 +350,7 @@ func (c *checker) judgeAnswers() {
 		if e.Node != "" && e.Got-e.Sent < 60e3 || e.Node != "" && !c.struck(e.Node, e.Sent-8*second, e.Got, "pause", "starve", "start") {
 			c.test("B12 no decision takes 60 ms, the shortest round trip (a busy machine also does this)", e.Got-e.Sent < 60e3, float64(e.Got-e.Sent), "", e)
 		}
-		old := c.acks.before(e.Sent - 2*second)
-		c.test("B4 D12 no decision lacks a change that was acknowledged 2 s before it was sent", e.Version >= old.Version, 0, "", old, e)
+		c.judgeAge(e)
 		if en := enforced.before(e.Sent); en.Min > 0 {
 			c.test("D14 no decision lacks a version that Enforce has returned for", e.Version >= en.Min, 0, "", en, e)
 		}
@@ -383,6 +387,11 @@ func (c *checker) judgeAnswers() {
 			c.test("B6 D33 the first try to end a live session is not refused", e.Status == 204, 0, "", starts[id][0], e)
 		}
 	}
+}
+
+func (c *checker) judgeAge(e *Event) {
+	old := c.acks.before(e.Sent - 2*second)
+	c.test("B4 D12 no decision lacks a change that was acknowledged 2 s before it was sent", e.Version >= old.Version, 0, "", old, e)
 }
 
 func (c *checker) judgeVersions() {

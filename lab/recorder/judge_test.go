@@ -47,6 +47,21 @@ func TestADoctoredRecordFailsItsCheck(t *testing.T) {
 		trail := Event{Kind: "trail", Status: 200, Values: map[string]string{"e": "5"}}
 		return slices.Concat(one(Event{Kind: "apply", ID: "e", Sent: at, Got: at, Values: map[string]string{"cedar/limit": "7"}}), one(trail), one(last))
 	}
+	after := func(register, value string, e Event) []*Event {
+		e.Version = 1
+		return append(one(Event{Kind: "apply", ID: "e", Sent: at, Got: at, Status: 200, Version: 1, Values: map[string]string{register: value}}), one(e)...)
+	}
+	subject := func(n int, limit string, statuses ...int) []*Event {
+		tenant := fmt.Sprint("each-", n)
+		record := after("limit/"+tenant, limit, Event{})[:1]
+		for i, status := range statuses {
+			sent := at + second + int64(i)*1000
+			record = append(record, &Event{Kind: "subject", Node: gate, Key: tenant + ":0", Sent: sent, Got: sent + 1, Status: status, Version: 1, Window: at / second, Cost: 1})
+		}
+		return record
+	}
+	merchant := Event{Kind: "merchant", Who: "home", Text: "first", Key: "m", Status: 200, Window: 1}
+	metered := Event{Kind: "metered", Key: "metered-1:k", Who: "POST", Path: "/v1/charges/7/capture", Status: 200, Window: 1, Cost: 30, Text: "30"}
 	allowIt := func(e *Event) { e.Status = 200 }
 	for _, test := range []struct {
 		check, profile string
@@ -64,6 +79,22 @@ func TestADoctoredRecordFailsItsCheck(t *testing.T) {
 			one(Event{Kind: "check", Node: gate, Status: 200, Version: 7})), func(e *Event) { e.Version = 6 }},
 		{"B4 a revoked key starts", "none", append(one(Event{Kind: "apply", ID: "e", Sent: at, Got: at, Status: 200, Version: 7, Values: map[string]string{"key/k": "revoked"}}),
 			one(Event{Kind: "late-start", Key: "k", Status: 401})...), func(e *Event) { e.Status = 201 }},
+		{"N1 no window", "none", append(many(merchantLimit, merchant), one(Event{Kind: "merchant", Who: "home", Key: "m", Window: 1})...), allowIt},
+		{"N1 with no fault", "none", one(merchant), stale},
+		{"N2 with no fault, a call is held", "none", one(Event{Kind: "merchant", Who: "wait", Key: "m"}), func(e *Event) { e.Got += second }},
+		{"N4 no subject's window", "none", subject(2, "2", 200, 200, 429), allowIt},
+		{"N4 no subject's allow", "none", subject(6, "1", 200, 429), allowIt},
+		{"N4 no subject's bucket", "none", subject(3, "30", 200, 200, 200, 200, 200, 429), allowIt},
+		{"N5 a subject is refused only once", "none", subject(2, "2", 200, 200, 429), func(e *Event) { e.Text = "another" }},
+		{"N5 a subject is refused only once", "none", subject(2, "2", 200, 200, 429), func(e *Event) { e.Node = "us-east/gate-0" }},
+		{"N5 a subject is refused only when", "none", subject(3, "30", 200, 200, 200, 200, 200, 429), func(e *Event) { e.Sent, e.Got = e.Sent+3*second, e.Got+3*second }},
+		{"N6 a bad credential", "none", one(Event{Kind: "stranger", Who: "a wrong key", Status: 401, Reason: "key_unknown"}), func(e *Event) { e.Reason = "no_rule" }},
+		{"N6 a call with no credential", "none", after("anonymous", "true", Event{Kind: "stranger", Who: "nothing", Status: 200, GotTenant: "public"}), func(e *Event) { e.Path = "/for-customers" }},
+		{"N7 a JWT", "none", after("issuer", "put", Event{Kind: "jwt", Status: 200, GotTenant: "bearers"}), func(e *Event) { e.Who = "forged" }},
+		{"N8 no JWT", "none", after("jwt/ann", "revoked", Event{Kind: "jwt", Key: "ann", Status: 401}), allowIt},
+		{"N9 no window", "none", one(metered), func(e *Event) { e.Cost++ }},
+		{"N9 a limit meets", "none", one(metered), func(e *Event) { e.Who = "GET" }},
+		{"N10 a bill's units", "none", append(one(metered), one(Event{Kind: "units", Key: metered.Key, Cost: 30})...), func(e *Event) { e.Cost = 1 }},
 		{"D67 a thief costs no other gate", "thief", one(steady), stale},
 		{"D70 no gate is stale over round trips", "far", append(one(Event{Kind: "far", Sent: at, Got: at + 60*second}), one(steady)...), stale},
 		{"D24 an answer's limits", "none", giants(), func(e *Event) { e.Names = []string{`"a";q=30;w=60, "day";q=30;w=86400`, "a=0,day=0"} }},

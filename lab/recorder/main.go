@@ -22,6 +22,7 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"os"
@@ -51,6 +52,7 @@ type Event struct {
 	Window     int64             `json:",omitempty"`
 	Limit      int64             `json:",omitempty"`
 	Left       int64             `json:",omitempty"`
+	Cost       int64             `json:",omitempty"`
 	RetryAfter int64             `json:",omitempty"`
 	ID         string            `json:",omitempty"`
 	Values     map[string]string `json:",omitempty"` // what an edit sets, or a read saw
@@ -88,7 +90,7 @@ var (
 	eventsMu sync.Mutex
 	web      = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256}}
 	seed     = flag.Uint64("seed", 1, "of the faults")
-	profile  = flag.String("faults", "mixed", "none, reloads, floods, clean, deploys, gates, keepers, cuts, bills, replace, slow, mixed, members, clocks, partings, outages, naps, tangles, knots, frays, snarls, splits, blackouts, copies, storm, power, renewals, disks, far, exile, thief, vouch, upgrade, disasters, leaps, details, ages, burdens, sweeps, crowds, severs, smallprint, vandals or brief")
+	profile  = flag.String("faults", "mixed", "none, reloads, floods, clean, deploys, gates, keepers, cuts, bills, replace, slow, mixed, members, clocks, partings, outages, naps, tangles, knots, frays, snarls, splits, blackouts, copies, storm, power, renewals, disks, far, exile, thief, vouch, upgrade, disasters, leaps, details, ages, burdens, sweeps, crowds, severs, smallprint, vandals, rolls, shedding, retirements or brief")
 	then     = flag.String("then", "", "the `profile` of the faults that follow an upgrade, if not its own")
 	amid     = flag.String("amid", "", "the `profile` of faults to play between the steps of an upgrade, if any")
 	linger   = flag.Duration("linger", 0, "how long an upgraded cluster has overlapping faults before the finish, which a silent region and a stopped gate then miss")
@@ -99,7 +101,7 @@ var (
 
 // These profiles have clients of their own, and make their comparisons on the spot.
 var ownScripts = map[string]func(*cluster){"disasters": playDisasters, "leaps": playLeaps, "crowds": playCrowds, "details": playDetails, "ages": playAges, "burdens": playBurdens, "sweeps": playSweeps,
-	"smallprint": playSmallPrint, "vandals": playVandals}
+	"smallprint": playSmallPrint, "vandals": playVandals, "shedding": playShedding, "retirements": playRetirements}
 
 func now() int64 { return wall().UnixMicro() }
 
@@ -117,6 +119,8 @@ func must(err error) {
 }
 
 func pick[T any](list []T) T { return list[rand.IntN(len(list))] }
+
+func either[T any](choices ...T) T { return pick(choices) }
 
 func sleep(ctx context.Context, d time.Duration) bool {
 	select {
@@ -187,14 +191,20 @@ func (c *cluster) admin(e *Event, k node, token, method string, body, into any, 
 	return e.Status == 200
 }
 
-// check asks a gate over HTTP. It uses POST, which net/http never repeats by itself.
+// check makes a call whose key the model follows.
 func check(e *Event, g node, sessionToken string, timeout time.Duration) *Event {
-	e.Kind, e.Node = "check", g.Name
-	if e.Path == "" {
+	e.Kind = "check"
+	return ask(e, g, map[string]string{"Tollgate-Session": sessionToken}, timeout)
+}
+
+// ask asks a gate over HTTP, with some headers added or replaced. It uses POST, which net/http never repeats by itself.
+func ask(e *Event, g node, more map[string]string, timeout time.Duration) *Event {
+	if e.Node = g.Name; e.Path == "" {
 		e.Path = "/"
 	}
 	headers := map[string]string{"Authorization": "Bearer " + e.Key, "X-Forwarded-Method": "POST", "X-Forwarded-Uri": e.Path,
-		"X-Forwarded-For": "203.0.113.7", "Tollgate-Session": sessionToken}
+		"X-Forwarded-For": "203.0.113.7"}
+	maps.Copy(headers, more)
 	if e.Min != 0 {
 		headers["Tollgate-Min-Version"] = fmt.Sprint(e.Min)
 	}
@@ -207,7 +217,7 @@ func check(e *Event, g node, sessionToken string, timeout time.Duration) *Event 
 		if e.Who == "giant" {
 			e.Names = []string{h.Get("RateLimit-Policy"), h.Get("Tollgate-Window")}
 		}
-		e.Flaw = flawIn(e, h, sessionToken != "")
+		e.Flaw = flawIn(e, h, more["Tollgate-Session"] != "")
 		fmt.Sscanf(h.Get("Retry-After"), "%d", &e.RetryAfter)
 		if e.ID = h.Get("Tollgate-Decision-Id"); e.Status != 200 {
 			var problem struct {

@@ -120,6 +120,7 @@ func (p *player) upgrade(ctx context.Context) {
 	}
 	expect("D76 an upgrade can be finished once every node is new", e.Limit == 0 && p.format() > before, e)
 	record(&Event{Kind: "finished", Sent: now(), Got: now()})
+	p.finished.Store(true)
 	repair()
 	p.useCommands(program)
 	if !*straight {

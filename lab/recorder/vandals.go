@@ -88,8 +88,6 @@ func streamed(calls int, session string) (message []byte) {
 
 func waiting(calls int) []byte { return streamed(calls, "") }
 
-func either[T any](choices ...T) T { return pick(choices) }
-
 // mischief is what a vandal does a hundred times on one connection.
 var mischief = []func(v *vandal){
 	func(v *vandal) { _ = v.WriteRSTStream(v.open(either(streamPath, envoyPath)), http2.ErrCodeCancel) },
