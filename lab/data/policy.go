@@ -191,10 +191,14 @@ func (d *Set) Limits() (all record.Edits) {
 
 // NamedLimit is a limit that the scenario spells out.
 func NamedLimit(tenant string, l scenario.Limit) *tollgatev1.Limit {
-	return &tollgatev1.Limit{
+	def := &tollgatev1.Limit{
 		Tenant: tenant, Name: l.Name, Limit: uint64(l.Limit.Int()), WindowSeconds: uint32(l.Window.Seconds()), CalendarMonth: l.Month, Burst: uint64(l.Burst.Int()),
-		WaitMs: uint32(l.Wait.Milliseconds()),
+		WaitMs: uint32(l.Wait.Milliseconds()), Path: l.Path, Methods: l.Methods, Cost: uint32(l.Cost.Int()), CostFromCall: l.CostFromCall,
 	}
+	if l.Per != "" {
+		def.Per, def.Scope = l.Per, "region"
+	}
+	return def
 }
 
 // PutLimit puts a limit.

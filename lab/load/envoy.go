@@ -106,6 +106,9 @@ func (e *envoyLine) send(p *pending) bool {
 // encode builds the call's message from the inside out.
 func (e *envoyLine) encode(p *pending) {
 	s := &e.shapes[p.Route].envoy
+	if p.varied() {
+		s = new(encodeForEnvoy(e.spellOut(p)))
+	}
 	var presents bool
 	e.value, presents = e.Data.AppendCredential(append(e.value[:0], "Bearer "...), p.Key)
 	if e.headers = e.headers[:0]; presents {

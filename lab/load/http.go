@@ -4,9 +4,11 @@ import (
 	"bufio"
 	"bytes"
 	"errors"
+	"fmt"
 	"strconv"
 	"strings"
 
+	"github.com/tollgate/tollgate/lab/data"
 	"github.com/tollgate/tollgate/lab/record"
 	"github.com/tollgate/tollgate/lab/scenario"
 )
@@ -28,13 +30,25 @@ func (c *client) appendRequest(b []byte, p *pending) []byte {
 	if with, presents := c.Data.AppendCredential(append(b, "Authorization: Bearer "...), p.Key); presents {
 		b = append(with, "\r\n"...)
 	}
-	b = append(b, c.shapes[p.Route].headers...)
+	if p.varied() {
+		b = append(b, encodeForHTTP(c.spellOut(p))...)
+	} else {
+		b = append(b, c.shapes[p.Route].headers...)
+	}
 	if p.Session != 0 {
 		b = append(append(append(b, "Tollgate-Session: "...), p.session...), "\r\n"...)
 	}
 	b = appendNumber(b, "Tollgate-Min-Version: ", p.Token)
 	b = appendNumber(b, "Tollgate-Max-Wait: ", uint64(p.MaxWait))
 	return append(b, "\r\n"...)
+}
+
+func encodeForHTTP(s data.Shape, facts [][2]string) []byte {
+	headers := fmt.Appendf(nil, "X-Forwarded-Method: %s\r\nX-Forwarded-Uri: %s\r\nX-Forwarded-For: %s\r\n", s.Method, s.URI, s.Address)
+	for _, fact := range facts {
+		headers = fmt.Appendf(headers, "%s: %s\r\n", fact[0], fact[1])
+	}
+	return headers
 }
 
 func appendNumber(b []byte, header string, n uint64) []byte {

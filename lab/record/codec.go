@@ -14,7 +14,7 @@ const (
 	hasSession
 	hasAmount
 	hasToken
-	hasWait
+	hasWait // or a cost, which shares its varint
 	hasVersion
 	hasGrant  // a tenant, a session id or windows
 	oddStatus // not the one that goes with the reason
@@ -33,7 +33,7 @@ func flag(set bool, bit byte) byte {
 func (k *codec) append(b []byte, c *Call) []byte {
 	flags := flag(c.Sent != 0, wasSent) | flag(c.Session != 0, hasSession) |
 		flag(c.HasAmount, hasAmount) | flag(c.Token != 0, hasToken) |
-		flag(c.MaxWait != 0, hasWait) | flag(c.Version != 0, hasVersion) |
+		flag(c.MaxWait|c.Cost != 0, hasWait) | flag(c.Version != 0, hasVersion) |
 		flag(c.Tenant != 0 || c.SessionID != 0 || len(c.Windows) > 0, hasGrant) |
 		flag(c.Status != c.Reason.Status(), oddStatus)
 	b = append(b, flags, byte(c.Reason)|flag(c.Retry, isRetry)|flag(c.Probe, isProbe)|flag(c.Unready, isUnready))
@@ -55,7 +55,7 @@ func (k *codec) append(b []byte, c *Call) []byte {
 		b = binary.AppendVarint(b, c.Amount)
 	}
 	if flags&hasWait != 0 {
-		b = binary.AppendUvarint(b, uint64(c.MaxWait))
+		b = binary.AppendUvarint(b, uint64(c.Cost)<<32|uint64(c.MaxWait))
 	}
 	if flags&oddStatus != 0 {
 		b = binary.AppendUvarint(b, uint64(c.Status))
@@ -109,7 +109,8 @@ func (d *decoder) next(c *Call) {
 		c.Amount, c.HasAmount = d.signed(), true
 	}
 	if flags&hasWait != 0 {
-		c.MaxWait = uint32(d.unsigned())
+		both := d.unsigned()
+		c.Cost, c.MaxWait = uint32(both>>32), uint32(both)
 	}
 	if c.Status = c.Reason.Status(); flags&oddStatus != 0 {
 		c.Status = uint16(d.unsigned())

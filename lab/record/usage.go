@@ -9,14 +9,17 @@ import (
 )
 
 // Usage is what the admin API said of usage after a run: for each way of asking, such as
-// "us-east/keeper-0 by hour", each tenant's allowed, denied and limited calls over all periods.
-type Usage map[string]map[string][3]uint64
+// "us-east/keeper-0 by hour", each tenant's counts over all periods.
+type Usage map[string]map[string]Counts
+
+// Counts are the calls that were allowed, denied and limited, and then the units of those allowed.
+type Counts [4]uint64
 
 // A Bill is each tenant's calls over all periods, as one keeper gave them during a run.
 type Bill struct {
 	Source    string
 	Sent, Got int64
-	Calls     map[string][3]uint64
+	Calls     map[string]Counts
 }
 
 // WriteUsage adds usage to a record, with the bills that succeeded before it settled, in order.

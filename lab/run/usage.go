@@ -75,8 +75,8 @@ func (o Options) askUsage(ctx context.Context) (record.Usage, error) {
 	return all, nil
 }
 
-func (o Options) export(ctx context.Context, k cluster.Keeper, period tollgatev1.UsagePeriod) (map[string][3]uint64, error) {
-	sums := map[string][3]uint64{}
+func (o Options) export(ctx context.Context, k cluster.Keeper, period tollgatev1.UsagePeriod) (map[string]record.Counts, error) {
+	sums := map[string]record.Counts{}
 	for token, more := "", true; more; more = token != "" {
 		page, err := o.Cluster.Admin(k).ListUsage(ctx, connect.NewRequest(&tollgatev1.ListUsageRequest{Period: period, PageToken: token}))
 		if err != nil {
@@ -84,7 +84,7 @@ func (o Options) export(ctx context.Context, k cluster.Keeper, period tollgatev1
 		}
 		for _, u := range page.Msg.Usage {
 			sum := sums[u.Tenant]
-			sums[u.Tenant] = [3]uint64{sum[0] + u.Allowed, sum[1] + u.Denied, sum[2] + u.Limited}
+			sums[u.Tenant] = record.Counts{sum[0] + u.Allowed, sum[1] + u.Denied, sum[2] + u.Limited, sum[3] + u.Units}
 		}
 		token = page.Msg.NextPageToken
 	}

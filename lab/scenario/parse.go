@@ -195,6 +195,7 @@ func (f *flaws) tenants(s *Scenario) {
 		f.require(t.SizesUpTo == 1 || !t.Plan, "tenant %s: tenants that share a plan cannot differ in size", t.Name)
 		names = append(names, t.Name)
 		f.shape(t.Shape)
+		f.variety(t.Name, t.Calls)
 		for _, b := range t.Bursts {
 			f.require(b.Calls >= 1 && b.Within >= 0 && b.Gap >= 0 && 0 <= b.At && b.At+b.Within < s.Duration,
 				"tenant %s: the burst at %v needs some calls, and a time within the run", t.Name, b.At)

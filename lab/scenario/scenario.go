@@ -206,6 +206,7 @@ type Tenant struct {
 	Traffic Phases  `yaml:"traffic"`
 	Shape   Shape   `yaml:"shape"`
 	Bursts  []Burst `yaml:"bursts"`
+	Calls   Variety `yaml:"calls"`
 
 	// SizesUpTo has each tenant draw a size from 1 to this, by which its limits, its traffic and its bursts are all multiplied.
 	SizesUpTo Number `yaml:"sizes_up_to"`
@@ -221,6 +222,12 @@ type Limit struct {
 	Month  bool          `yaml:"month"` // in place of a window
 	Burst  Number        `yaml:"burst"` // makes it a token bucket
 	Wait   time.Duration `yaml:"wait"`  // its waitMs
+
+	Per          string   `yaml:"per"`  // "key", "ip" or "attr:user", in each region
+	Path         string   `yaml:"path"` // a pattern
+	Methods      []string `yaml:"methods"`
+	Cost         Number   `yaml:"cost"`
+	CostFromCall bool     `yaml:"cost_from_call"`
 }
 
 // The kinds of change that operators make to the crowd.

@@ -1,7 +1,9 @@
 package scenarios
 
 import (
+	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -28,12 +30,6 @@ var (
 // It then shows how the log of each node ends.
 func lab(t *testing.T, args ...string) {
 	t.Helper()
-	labUnless(t, func() bool { return false }, args...)
-}
-
-// labUnless is lab for a run whose failure the caller may accept.
-func labUnless(t *testing.T, accepted func() bool, args ...string) {
-	t.Helper()
 	cmd := exec.Command(clustertest.Binary(t, "tollgate-lab"), args...)
 	cmd.Env = append(os.Environ(), "GORACE=halt_on_error=1 atexit_sleep_ms=0")
 	out, err := cmd.CombinedOutput()
@@ -41,7 +37,7 @@ func labUnless(t *testing.T, accepted func() bool, args ...string) {
 		clustertest.Excuse(t, "%s", void)
 		t.SkipNow()
 	}
-	if err != nil && !accepted() {
+	if err != nil {
 		t.Errorf("tollgate-lab %v: %v\n%s", args, err, out)
 		if i := slices.Index(args, "--out"); i >= 0 {
 			clustertest.ShowLogs(t, filepath.Join(args[i+1], "nodes"))
@@ -95,18 +91,18 @@ func TestEveryScenarioKeepsThePromises(t *testing.T) {
 	}
 }
 
-// A gate's refusals here come from a burst or two. Under the race detector one burst can queue for as long as a trip
-// to another region takes, so this run cannot judge the promise local. The benchmark itself does.
-func TestMerchantsKeepThePromisesThatDoNotGoBySpeed(t *testing.T) {
+// At this size a gate's 429s would all come from the tails of a burst or two, which queue under the race detector, and
+// would be taken for waits on another region. So a tenant that is steadily over its limit is added, as other scenarios have.
+func TestMerchantsKeepThePromises(t *testing.T) {
 	t.Parallel()
 	clustertest.ReserveForLoad(t)
-	out := t.TempDir()
-	onlySlow := func() bool {
-		var r report.Report
-		text, _ := os.ReadFile(filepath.Join(out, report.JSON))
-		return json.Unmarshal(text, &r) == nil && slices.Equal(r.Failures, []string{fmt.Sprintf("the promise %q was broken", verify.Local)})
+	const steady = "  - {name: steady, count: 2, keys: 2, limits: [{limit: 30, window: 1s}], traffic: [{rate: 150, regions: {us-east: 1, us-west: 1, eu-west: 1, ap-south: 1, ap-east: 1}}]}\n"
+	out, file := t.TempDir(), filepath.Join(t.TempDir(), "merchants.yaml")
+	text, err := os.ReadFile("merchants.yaml")
+	if err := errors.Join(err, os.WriteFile(file, bytes.Replace(text, []byte("\ntenants:\n"), []byte("\ntenants:\n"+steady), 1), 0o600)); err != nil {
+		t.Fatal(err)
 	}
-	labUnless(t, onlySlow, "run", "merchants", "--scale", "0.001", "--duration", "15s", "--promises-only", "--share-cores", "--out", out)
+	lab(t, "run", file, "--scale", "0.001", "--duration", "15s", "--promises-only", "--share-cores", "--out", out)
 	if r := tested(t, out, verify.CaughtUp, verify.Sessions); r.Figures["declared/day.of_central"].Value == 0 {
 		t.Errorf("no burst reached a declared home: %v", r.Figures)
 	}

@@ -21,7 +21,7 @@ type bucket struct {
 type allow struct{ sent, answered, cost int64 }
 
 // holds refills the central bucket up to a time, and reports whether it can pay for a call.
-func (l *limit) holds(now int64) bool {
+func (l charge) holds(now int64) bool {
 	l.lacks, l.lacksAt = max(l.lacks-l.rate()*float64(now-l.lacksAt), 0), now
 	return l.lacks+float64(l.cost) <= float64(l.Burst)
 }
@@ -43,14 +43,14 @@ func (v *verifier) bucketTerms(t *tenant, n *namedLimit, l *ledger, from, to int
 	return most
 }
 
-// checkBucket holds every span to the burst plus the refill. It checks each stretch between edits by the terms of
+// checkSpans holds every span to the burst plus the refill. It checks each stretch between edits by the terms of
 // that stretch, and then the whole run by the highest. A span with an edit in it may have two seconds' refill more.
-func (v *verifier) checkBucket(t *tenant, n *namedLimit, l *ledger) {
-	slices.SortFunc(l.allows, func(a, b allow) int { return cmp.Compare(a.sent, b.sent) })
+func (v *verifier) checkSpans(t *tenant, n *namedLimit, l *ledger, all []allow, whose func() string) {
+	slices.SortFunc(all, func(a, b allow) int { return cmp.Compare(a.sent, b.sent) })
 	var stretches [][]allow
 	var last bucketTerms
-	for i, a := range l.allows {
-		if i > 0 && a.sent/1e9 == l.allows[i-1].sent/1e9 {
+	for i, a := range all {
+		if i > 0 && a.sent/1e9 == all[i-1].sent/1e9 {
 			stretches[len(stretches)-1] = append(stretches[len(stretches)-1], a)
 		} else if terms := v.bucketTerms(t, n, l, a.sent, a.sent+1e9); i > 0 && terms == last {
 			stretches[len(stretches)-1] = append(stretches[len(stretches)-1], a)
@@ -59,7 +59,7 @@ func (v *verifier) checkBucket(t *tenant, n *namedLimit, l *ledger) {
 		}
 	}
 	if len(stretches) > 1 {
-		stretches = append(stretches, l.allows)
+		stretches = append(stretches, all)
 	}
 	for _, allows := range stretches {
 		end := slices.MaxFunc(allows, func(a, b allow) int { return cmp.Compare(a.answered, b.answered) }).answered
@@ -72,7 +72,7 @@ func (v *verifier) checkBucket(t *tenant, n *namedLimit, l *ledger) {
 		if excess, until := fullestSpan(allows, terms.rate); excess > most+rounding {
 			v.broke(Bounded, "A token bucket allowed more in some span than its burst and its refill.", func() []string {
 				return []string{
-					fmt.Sprintf("tenant %s, limit %q, with a burst of at most %g and %g a second", t.id, n.name, terms.burst, terms.rate*float64(time.Second)),
+					fmt.Sprintf("%s, with a burst of at most %g and %g a second", whose(), terms.burst, terms.rate*float64(time.Second)),
 					fmt.Sprintf("the allows that were sent and answered in a span until %s spent %.2f units more than its refill", clock(until), excess),
 				}
 			})

@@ -60,7 +60,7 @@ func span(from, to int64) time.Duration { return time.Duration(to - from).Round(
 func (v *verifier) tell(c *record.Call) string {
 	route := v.setup.Routes[c.Route]
 	s := fmt.Sprintf("%s client %d sent %s %s from %s with key %d (%s)", clock(c.Sent), c.Client,
-		route.Method, route.URI, v.setup.Addresses[c.Address], c.Key, record.KeyID(v.setup.Seed, c.Key))
+		route.Method, route.URI, v.model.address(c).Addr(), c.Key, record.KeyID(v.setup.Seed, c.Key))
 	if who := v.setup.Caller(c.Key); who != nil {
 		s += fmt.Sprintf(", which stands for %+v", *who)
 	}
@@ -72,6 +72,9 @@ func (v *verifier) tell(c *record.Call) string {
 	}
 	if attrs := v.model.attrs(c); len(attrs) > 0 {
 		s += fmt.Sprintf(", attributes %v", attrs)
+	}
+	if c.Cost != 0 {
+		s += fmt.Sprintf(", cost %d", c.Cost)
 	}
 	if c.Token != 0 {
 		s += fmt.Sprintf(", token %d", c.Token)

@@ -23,6 +23,7 @@ const (
 // gate is what clients saw of one gate.
 type gate struct {
 	name, region string
+	regionNumber int32    // that of the region's first gate
 	outages      []outage // of any node in its region
 	starts       []int64  // when it was told to start
 
@@ -51,9 +52,9 @@ type moment struct{ decided, stale, unready int64 }
 // paces counts, for each kind of call, how many took as long as a trip to another region.
 type paces [2 * kinds]struct{ calls, slow int64 }
 
-var kindNames = [...]string{"allows", "allows under a limit", "allows with a session", "denials", "429s", "calls with a token"}
+var kindNames = [...]string{"allows", "allows under a limit", "allows with a session", "denials", "429s", "calls with a token", "429s, beyond their limit's wait,"}
 
-const kinds = len(kindNames)
+const kinds, heldKind = len(kindNames), len(kindNames) - 1
 
 func kindOf(c *record.Call) int {
 	switch {
@@ -112,23 +113,32 @@ func (s *sighting) widen(answered, sent int64) {
 	s.firstAnswered, s.lastSent = min(s.firstAnswered, answered), max(s.lastSent, sent)
 }
 
-func (w *watcher) notePace(c *record.Call, decided bool) {
+// notePace takes in a call whose limits may hold it for some time.
+func (w *watcher) notePace(c *record.Call, decided bool, hold int64) {
 	if c.Sent-c.Scheduled > behind || c.MaxWait != 0 && (c.Token != 0 || c.Session != 0) {
 		return
 	}
-	kind := kindOf(c)
+	usual, took := kindOf(c), c.Answered-c.Sent
+	switch {
+	case hold == 0, c.Status == 401, c.Status == 403: // nearly every denial comes before any hold
+	case c.Status == 429:
+		usual, took = heldKind, took-hold
+	default:
+		return
+	}
+	kind := usual
 	for i := range w.outages {
 		switch o := &w.outages[i]; {
 		case c.Answered < o.from || c.Sent > o.repair.Done:
 		case o.undo == "heal":
-			kind = kindOf(c) + kinds
+			kind = usual + kinds
 		case o.mine:
 			return
 		}
 	}
 	// A gate that is cut off owes prompt refusals too. Elsewhere, they are slow when the machine is.
 	if decided || kind >= kinds {
-		if w.pace[kind].calls++; c.Answered-c.Sent >= trip {
+		if w.pace[kind].calls++; took >= trip {
 			w.pace[kind].slow++
 		}
 	}

@@ -31,17 +31,11 @@ type judge struct {
 	err                               error
 	tally                             Report
 	withSession, withToken, restarted int64
-	firstSkew                         int64 // when a clock was first set wrong, or never
 }
 
 func newJudge(v *verifier) *judge {
-	j := &judge{verifier: v, oracle: newOracle(v.model), lacked: v.changes.firstAbove(0), firstSkew: never}
+	j := &judge{verifier: v, oracle: newOracle(v.model), lacked: v.changes.firstAbove(0)}
 	for _, g := range v.gates {
-		for _, o := range g.outages {
-			if o.verb == "skew" {
-				j.firstSkew = min(j.firstSkew, o.from)
-			}
-		}
 		j.watchers = append(j.watchers, watcher{gate: g})
 	}
 	return j
@@ -49,7 +43,8 @@ func newJudge(v *verifier) *judge {
 
 func (j *judge) call(c *record.Call) {
 	s := j.model.sessions[c.Session]
-	if int(c.Gate) >= len(j.gates) || int(c.Route) >= len(j.setup.Routes) || int(c.Address) >= len(j.setup.Addresses) || c.Session != 0 && s == nil {
+	hasAddress := c.Address >= record.MadeUp || int(c.Address) < len(j.setup.Addresses)
+	if int(c.Gate) >= len(j.gates) || int(c.Route) >= len(j.setup.Routes) || !hasAddress || c.Session != 0 && s == nil {
 		j.err = fmt.Errorf("a call refers to a gate, route, address or session that the record lacks: %+v", *c)
 		return
 	}
@@ -57,12 +52,12 @@ func (j *judge) call(c *record.Call) {
 		return
 	}
 	decided := c.Status != 0 && c.Status != 400 && c.Status != 503
-	if w := &j.watchers[c.Gate]; j.model.mayBeHeld(c) {
-		w.note(c, decided, j.decidedFrom(c))
-	} else {
-		w.note(c, decided, c.Sent)
-		w.notePace(c, decided)
+	from, hold := c.Sent, j.model.longestHold(c)
+	if hold > 0 {
+		from = j.decidedFrom(c)
 	}
+	j.watchers[c.Gate].note(c, decided, from)
+	j.watchers[c.Gate].notePace(c, decided, hold)
 	j.checkRevocation(c)
 	switch malformed := j.model.malformed(c); {
 	case c.Status != 0 && (c.Status != c.Reason.Status() || decided && c.Version == 0):
@@ -189,7 +184,7 @@ func (j *judge) checkAnswer(c *record.Call, s *session) {
 		if right = append(right, w.claims); len(right) == 1 {
 			common, j.kept = r, append(j.kept[:0], r.limits...)
 		}
-		j.kept = cheapest(j.kept, r.limits)
+		j.kept = cheapest(c, j.kept, r.limits)
 	}
 	if len(right) == 0 {
 		j.explain(c, s)
@@ -207,11 +202,11 @@ func (j *judge) checkAnswer(c *record.Call, s *session) {
 }
 
 // cheapest returns the charges that two rulings both make.
-func cheapest(kept, other []*limit) []*limit {
+func cheapest(c *record.Call, kept, other []*limit) []*limit {
 	both := kept[:0]
 	for _, l := range kept {
 		if i := slices.IndexFunc(other, func(o *limit) bool { return o.ledger == l.ledger }); i >= 0 {
-			if other[i].Shadow || !l.Shadow && other[i].cost < l.cost {
+			if other[i].Shadow || !l.Shadow && other[i].costOf(c) < l.costOf(c) {
 				l = other[i]
 			}
 			both = append(both, l)

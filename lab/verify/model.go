@@ -3,6 +3,8 @@ package verify
 import (
 	"cmp"
 	"fmt"
+	"math"
+	"net/netip"
 	"runtime"
 	"slices"
 	"sort"
@@ -30,7 +32,8 @@ type model struct {
 	scopes   map[string]*scopes
 	keyless
 
-	seesPlans bool // some rule may depend on its tenant's plan
+	holdsCalls bool // some limit has had waitMs
+	seesPlans  bool // some rule may depend on its tenant's plan
 }
 
 type tenant struct {
@@ -125,6 +128,7 @@ func newModel(setup *record.Setup, cs *changes) (*model, error) {
 	}
 	for _, t := range m.tenants {
 		t.adoptPlans()
+		m.holdsCalls = m.holdsCalls || slices.ContainsFunc(t.limits, func(n *namedLimit) bool { return n.waiting != nil })
 	}
 	m.compile(runtime.GOMAXPROCS(0))
 	return m, nil
@@ -292,10 +296,21 @@ func (m *model) key(index uint32, w *world) keyState {
 }
 
 func (m *model) attrs(c *record.Call) map[string]string {
+	if c.Attrs >= record.MadeUp {
+		return map[string]string{record.UserAttr: string(record.AppendUser(nil, c.Attrs))}
+	}
 	if int(c.Attrs) >= len(m.setup.Attrs) {
 		return nil
 	}
 	return m.setup.Attrs[c.Attrs]
+}
+
+func (m *model) address(c *record.Call) types.IPAddr {
+	if c.Address < record.MadeUp {
+		return m.addresses[c.Address]
+	}
+	address := record.MadeUpAddress(c.Address)
+	return types.IPAddr(netip.PrefixFrom(address, address.BitLen()))
 }
 
 func (m *model) path(c *record.Call) string {
@@ -304,5 +319,5 @@ func (m *model) path(c *record.Call) string {
 }
 
 func (m *model) malformed(c *record.Call) bool {
-	return m.setup.Routes[c.Route].Malformed || !m.addresses[c.Address].Addr().IsValid()
+	return m.setup.Routes[c.Route].Malformed || !m.address(c).Addr().IsValid() || c.Cost > math.MaxInt32
 }

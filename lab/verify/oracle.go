@@ -63,7 +63,7 @@ func (o *oracle) judge(c *record.Call, p profile, allowByDefault bool, w *world)
 			}
 		}
 	}
-	path, address := o.model.path(c), o.model.addresses[c.Address].Addr()
+	path, address := o.model.path(c), o.model.address(c).Addr()
 	mayPermit = !allowByDefault && !p.tenant.anonymous.at(w) // only its own permits count for the anonymous tenant
 	o.model.global.candidates(path, address, visit)
 	mayPermit = !allowByDefault
@@ -141,7 +141,7 @@ type view struct {
 const maxViews = 1 << 13
 
 func (m *model) view(c *record.Call) view {
-	context := types.RecordMap{"ip": m.addresses[c.Address], "session": types.Boolean(c.Session != 0)}
+	context := types.RecordMap{"ip": m.address(c), "session": types.Boolean(c.Session != 0)}
 	if c.HasAmount {
 		context["amount"] = types.Long(c.Amount)
 	}

@@ -110,7 +110,7 @@ type suspect struct {
 
 // A suspectWindow is one that might have refused the call, with the most that was spent of it by then. A bucket has only its limit.
 type suspectWindow struct {
-	*limit
+	charge
 	start, spent int64
 }
 
@@ -140,7 +140,7 @@ func (k *counter) noteRefusals(v *verifier, d *demand) {
 		switch {
 		case c.refillSeconds > 0:
 			c.noteBucketCall(v, d)
-		case d.status == 0:
+		case d.status == 0, len(d.subjects) > 0 && d.outcome() == unsure:
 			c.lose(v, d)
 		case d.status == 200:
 			c.allow(v, d)
@@ -150,13 +150,19 @@ func (k *counter) noteRefusals(v *verifier, d *demand) {
 	}
 }
 
-func (c charge) lose(v *verifier, d *demand) {
-	lost := lostCalls{c.cost, max(d.sent, d.answered) + afterRepair}
+// decidedBy returns the latest time at which a call that got no decision may have been charged.
+func (v *verifier) decidedBy(sent, gaveUp int64) int64 {
+	until := max(sent, gaveUp) + afterRepair
 	for _, s := range v.spells { // a paused gate decides the call when it wakes
-		if s.from <= lost.until && d.sent <= s.to {
-			lost.until = max(lost.until, s.to)
+		if s.from <= until && sent <= s.to {
+			until = max(until, s.to)
 		}
 	}
+	return until
+}
+
+func (c charge) lose(v *verifier, d *demand) {
+	lost := lostCalls{c.cost, v.decidedBy(d.sent, d.answered)}
 	if n := len(c.unanswered); n > 0 {
 		lost = lostCalls{c.unanswered[n-1].units + lost.units, max(c.unanswered[n-1].until, lost.until)}
 	}
@@ -209,6 +215,10 @@ func (c charge) refuse(v *verifier, d *demand) {
 func (k *counter) weighRefusals(v *verifier, before int64) {
 	for ; len(k.refusals) > 0 && k.refusals[0].answered+v.skew < before; k.refusals = k.refusals[1:] {
 		d := &k.refusals[0]
+		if d.refusal != nil {
+			d.refusal.windows = d.windowsWithRoom(v)
+			continue
+		}
 		if d.sent/1e9 == d.tenant.suspectedAt {
 			continue
 		}
@@ -225,7 +235,7 @@ func (d *demand) windowsWithRoom(v *verifier) (windows []suspectWindow) {
 			if !c.surelyHolds(v, d) {
 				return nil
 			}
-			windows = append(windows, suspectWindow{limit: c.limit})
+			windows = append(windows, suspectWindow{charge: c})
 			continue
 		}
 		for start, last := c.starts(d, v.slack); start <= last; start = c.endOf(start) {
@@ -233,7 +243,7 @@ func (d *demand) windowsWithRoom(v *verifier) (windows []suspectWindow) {
 			if spent+c.cost > c.units {
 				return nil
 			}
-			windows = append(windows, suspectWindow{c.limit, start, spent})
+			windows = append(windows, suspectWindow{c, start, spent})
 		}
 	}
 	return windows
@@ -244,7 +254,7 @@ func (v *verifier) termsOf(t *tenant, l *limit, from, to int64) []write[*limit] 
 	n := t.limits[slices.IndexFunc(t.limits, func(n *namedLimit) bool { return n.name == l.Name })]
 	all := v.definitions(t, n, l.ledger, from, to)
 	if len(n.doubtful) > 0 || len(t.plan.doubtful) > 0 || slices.ContainsFunc(all, func(w write[*limit]) bool {
-		return w.value.Shadow || w.value.cost != l.cost || w.by != nil && w.by.doubt != nil
+		return w.value.Shadow || w.value.usualCost != l.usualCost || w.by != nil && w.by.doubt != nil
 	}) {
 		return nil
 	}
@@ -260,12 +270,18 @@ func (v *verifier) checkRefusals(r *Report) {
 		k := &v.counters[i]
 		k.weighRefusals(v, never)
 		for _, s := range k.suspects {
-			v.checkSuspect(s)
+			if story := v.accuse(s); story != nil {
+				v.broke(SameAnswer, story[0], func() []string { return story[1:] })
+			}
+		}
+		for _, r := range k.refusedSubjects {
+			v.checkRefusal(r)
 		}
 	}
 }
 
-func (v *verifier) checkSuspect(s suspect) {
+// accuse returns a headline and its details, or nil if a fault or an edit excuses the suspect.
+func (v *verifier) accuse(s suspect) []string {
 	headline, lines := "A call was told limit_reached with units left, and no fault that could have taken them.", []string{
 		fmt.Sprintf("%s tenant %s sent a call, and at %s %s answered limit_reached", clock(s.sent), s.tenant.id, clock(s.answered), v.setup.Gates[s.gate]),
 	}
@@ -277,7 +293,7 @@ func (v *verifier) checkSuspect(s suspect) {
 		// An edit reaches a gate's units before it reaches its answers, and a raise takes a moment to come round.
 		terms := v.termsOf(s.tenant, w.limit, w.start*1e9, s.answered)
 		if len(terms) == 0 {
-			return
+			return nil
 		}
 		lines = append(lines, fmt.Sprintf("limit %q, the %d s from %s: at most %d units of %d were spent", w.Name, w.seconds, clock(w.start*1e9), w.spent, w.units))
 		forfeited := v.mostForfeited(w, terms, s.answered)
@@ -290,11 +306,12 @@ func (v *verifier) checkSuspect(s suspect) {
 			continue
 		}
 		later := w.windows[w.start]
-		if later == nil || later.lastSent <= s.answered+v.skew || len(v.termsOf(s.tenant, w.limit, s.sent, later.lastAnswered)) != 1 {
-			return
+		onlyCheaper := w.CostFromCall && later != nil && later.named < w.spent+w.cost
+		if later == nil || onlyCheaper || later.lastSent <= s.answered+v.skew || len(v.termsOf(s.tenant, w.limit, s.sent, later.lastAnswered)) != 1 {
+			return nil
 		}
 		headline = "A call was told limit_reached, and a later one was allowed in the same window."
 		lines = append(lines, fmt.Sprintf("a call that was sent at %s was allowed in it, and it ended at %d", clock(later.lastSent), later.named))
 	}
-	v.broke(SameAnswer, headline, func() []string { return lines })
+	return append([]string{headline}, lines...)
 }

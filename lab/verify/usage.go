@@ -31,12 +31,16 @@ type UsageTotals struct {
 	Bills    int    `json:"bills"`    // that succeeded before usage settled
 }
 
-// A usageBounds is the least and the most that one tenant's allowed, denied and limited calls may be.
+// A usageBounds is the least and the most that one tenant's counts may be.
 type usageBounds struct {
-	least, answered [3]uint64
-	unsure          uint64            // may count as any of the three
-	dueBy           map[int][3]uint64 // the calls of least, by the first bill that must have them
+	least, answered record.Counts
+	unsure          uint64 // calls that may count as allowed, denied or limited
+	unsureUnits     uint64
+	dueBy           map[int]record.Counts // the calls of least, by the first bill that must have them
 }
+
+// The place of each status in record.Counts, and that of units.
+const unitsColumn = 3
 
 var usageColumns = map[uint16]int{200: 0, 401: 1, 403: 1, 429: 2}
 
@@ -57,15 +61,15 @@ func (v *verifier) checkUsage(dir string, blocks []record.Block, r *Report) erro
 		total := uint64(0)
 		for tenant, b := range bounds {
 			got, excess := reported[source][tenant], uint64(0)
-			short := false
-			for i := range got {
+			short := got[unitsColumn] < b.least[unitsColumn]
+			for i := range got[:unitsColumn] {
 				short, excess, total = short || got[i] < b.least[i], excess+got[i]-min(got[i], b.answered[i]), total+got[i]
 			}
-			if f.Checked++; !short && excess <= b.unsure {
+			if f.Checked++; !short && excess <= b.unsure && got[unitsColumn] <= b.answered[unitsColumn]+b.unsureUnits {
 				continue
 			}
 			if f.Violations++; len(f.Stories) < storiesOfAKind {
-				f.Stories = append(f.Stories, fmt.Sprintf("Usage differs from what clients saw.\n%s has %v allowed, denied and limited calls for %s.\n"+
+				f.Stories = append(f.Stories, fmt.Sprintf("Usage differs from what clients saw.\n%s has %v allowed, denied and limited calls and units for %s.\n"+
 					"Clients saw %v, of which no crash can have lost %v, and %d more may have counted.", source, got, tenant, b.answered, b.least, b.unsure))
 			}
 		}
@@ -80,15 +84,15 @@ func (v *verifier) checkUsage(dir string, blocks []record.Block, r *Report) erro
 
 // checkBills holds each bill of the run to the calls before it and to the bill before it, and the settled usage to the last.
 func checkBills(f *Finding, tenant string, b *usageBounds, bills []record.Bill, settled record.Usage) {
-	hold := func(source string, got, least [3]uint64, why string) {
-		if f.Checked++; got[0] >= least[0] && got[1] >= least[1] && got[2] >= least[2] {
+	hold := func(source string, got, least record.Counts, why string) {
+		if f.Checked++; got[0] >= least[0] && got[1] >= least[1] && got[2] >= least[2] && got[3] >= least[3] {
 			return
 		}
 		if f.Violations++; len(f.Stories) < storiesOfAKind {
-			f.Stories = append(f.Stories, fmt.Sprintf("A bill is short.\n%s has %v allowed, denied and limited calls for %s, but %s %v.", source, got, tenant, why, least))
+			f.Stories = append(f.Stories, fmt.Sprintf("A bill is short.\n%s has %v allowed, denied and limited calls and units for %s, but %s %v.", source, got, tenant, why, least))
 		}
 	}
-	var due, shown [3]uint64
+	var due, shown record.Counts
 	for i, bill := range bills {
 		for column, calls := range b.dueBy[i] {
 			due[column] += calls
@@ -108,7 +112,7 @@ func checkBills(f *Finding, tenant string, b *usageBounds, bills []record.Bill, 
 func (v *verifier) boundUsage(events *record.Events, blocks []record.Block, bills []record.Bill, totals *UsageTotals) (map[string]*usageBounds, error) {
 	bounds := map[string]*usageBounds{}
 	for id := range v.model.tenants {
-		bounds[id] = &usageBounds{dueBy: map[int][3]uint64{}}
+		bounds[id] = &usageBounds{dueBy: map[int]record.Counts{}}
 	}
 	put := v.tenantsPut(events)
 	var crashes [][]record.Fault // by gate
@@ -117,7 +121,10 @@ func (v *verifier) boundUsage(events *record.Events, blocks []record.Block, bill
 	}
 	visit := func(c *record.Call) {
 		column, final := usageColumns[c.Status]
-		tenants := put[c.Key]
+		tenants, units := put[c.Key], uint64(max(c.Cost, 1))
+		if final && c.Status != 200 {
+			units = 0
+		}
 		i := sort.Search(len(v.model.ranges), func(i int) bool { return v.model.ranges[i].last >= c.Key })
 		initial := i < len(v.model.ranges) && v.model.ranges[i].first <= c.Key
 		if initial && !slices.Contains(tenants, v.model.ranges[i].tenant.id) {
@@ -128,18 +135,22 @@ func (v *verifier) boundUsage(events *record.Events, blocks []record.Block, bill
 		case !final || len(tenants) != 1 || c.Reason == record.KeyRevoked && !initial: // it may have been revoked before it was put
 			for _, tenant := range tenants {
 				bounds[tenant].unsure++
+				bounds[tenant].unsureUnits += units
 				totals.Unsure++
 			}
 		default:
 			b := bounds[tenants[0]]
 			b.answered[column]++
+			b.answered[unitsColumn] += units
 			if totals.Answered++; slices.ContainsFunc(crashes[c.Gate], func(f record.Fault) bool { return v.mayLose(f, c) }) {
 				totals.AtRisk++
 			} else {
 				b.least[column]++
+				b.least[unitsColumn] += units
 				first := sort.Search(len(bills), func(i int) bool { return bills[i].Sent > c.Answered+showsWithin+v.skew })
 				due := b.dueBy[first]
 				due[column]++
+				due[unitsColumn] += units
 				b.dueBy[first] = due
 			}
 		}

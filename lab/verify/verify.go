@@ -11,6 +11,7 @@ import (
 	"errors"
 	"math"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -114,7 +115,9 @@ func prepare(dir string) (*verifier, error) {
 		slack:    int64(setup.ClockError) + tolerance,
 	}
 	for _, name := range setup.Gates {
-		v.gates = append(v.gates, newGate(name, events.Faults))
+		g := newGate(name, events.Faults)
+		g.regionNumber = int32(slices.IndexFunc(setup.Gates, func(other string) bool { return regionOf(other) == g.region }))
+		v.gates = append(v.gates, g)
 	}
 	v.spells, v.skewed = findSpells(v.gates)
 	v.changes = v.readChanges(events)

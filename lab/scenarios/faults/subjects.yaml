@@ -1,0 +1,51 @@
+about: Limits for each key, address and user are edited, while gates, keepers and regions are killed, paused and cut off.
+duration: 80s
+cluster: {gates: 3}
+clients: {stay: true}
+traffic: [{rate: 500, sessions: 5}]
+tenants:
+  # Subjects that send more than they may.
+  - {name: over/keys, count: 2, keys: 4, limits: [{limit: 40, window: 10s, per: key}], traffic: &busy [{rate: 150}]}
+  - {name: over/second, count: 2, keys: 2, limits: [{limit: 10, window: 1s, per: key}], traffic: *busy}
+  - {name: over/addresses, count: 2, plan: true, calls: {addresses: 5k, regulars: 70%}, limits: [{limit: 60, window: 1m, per: ip}], traffic: *busy}
+  - {name: over/users, count: 2, calls: {users: 200, regulars: 80%}, limits: [{limit: 2, window: 1s, burst: 10, per: "attr:user"}], traffic: *busy}
+  - {name: over/slow-bucket, count: 2, keys: 4, plan: true, limits: [{limit: 30, window: 1m, burst: 20, per: key}], traffic: *busy}
+  - {name: over/costs, count: 2, keys: 3, calls: {cost_up_to: 20}, limits: [{limit: 300, window: 10s, per: key, cost_from_call: true, cost: 2}], traffic: *busy}
+  # Each of these has several limits that refuse in turn, and a call that one refuses must spend none of the others.
+  - name: over/nested
+    count: 2
+    keys: 3
+    calls: {addresses: 8, users: 12}
+    limits:
+      - {name: key, limit: 100, window: 20s, per: key}
+      - {name: user, limit: 2, window: 5s, per: "attr:user", path: /v1/accounts/*/**}
+      - {name: writes, limit: 1, window: 2s, burst: 3, per: ip, methods: [POST, PUT, DELETE]}
+    traffic: *busy
+  - {name: over/tenant, count: 2, keys: 3, limits: [{limit: 100, window: 20s, per: key}, {name: reads, limit: 300, window: 20s, methods: [GET]}], traffic: *busy}
+  - {name: over/subject, count: 2, keys: 3, limits: [{limit: 2, window: 5s, per: key, methods: [GET]}, {name: hour, limit: 3k, window: 1h}], traffic: *busy}
+  # Subjects that keep within their limits.
+  - {name: within/keys, count: 4, keys: 20, limits: [{limit: 300, window: 1m, per: key}], traffic: &calm [{rate: 60}]}
+  - {name: within/users, count: 4, calls: {users: 50}, limits: [{limit: 5, window: 1s, burst: 30, per: "attr:user"}], traffic: *calm}
+changes:
+  rate: 5
+  events:
+    - {at: 12s, tenant: over/keys, limit: {limit: 15, window: 10s, per: key}}
+    - {at: 16s, tenant: over/addresses, plan: [{limit: 90, window: 1m, per: ip}]}
+    - {at: 22s, tenant: over/users, limit: {limit: 1, window: 1s, burst: 4, per: "attr:user"}}
+    - {at: 27s, tenant: over/second, limit: {limit: 60, window: 1s}}
+    - {at: 33s, tenant: over/keys, limit: {limit: 40, window: 10s, per: key}}
+    - {at: 37s, tenant: over/second, limit: {limit: 10, window: 1s, per: key}}
+    - {at: 42s, tenant: over/slow-bucket, plan: [{name: other, limit: 1k, window: 1s}]}
+    - {at: 44s, tenant: over/slow-bucket, plan: [{limit: 30, window: 1m, burst: 20, per: key}]}
+    - {at: 52s, tenant: over/users, limit: {limit: 4, window: 1s, burst: 12, per: "attr:user"}}
+faults:
+  - {at: 11.5s, do: kill, target: us-east/gate-0, for: 200ms}
+  - {at: 15s, do: pause, target: us-west/gate-1, for: 4s}
+  - {at: 21s, do: kill, target: ap-south/keeper-0, for: 3s}
+  - {at: 26s, do: cut, target: eu-west, for: 6s}
+  - {at: 36s, do: kill, target: leader, for: 4s}
+  - {at: 43s, do: stop, target: us-east/gate-1, for: 2s}
+  - {at: 43.9s, do: kill, target: us-east/gate-2, for: 6s}
+  - {at: 51s, do: pause, target: us-west, for: 3s}
+  - {at: 58s, do: kill, target: eu-west, for: 2s}
+  - {at: 66s, do: stop, target: us-west, for: 1s}
