@@ -110,3 +110,4 @@ Each page opens with its decision and whether that still stands.
 | [busy-tests](busy-tests.md) | Tests that pass on any machine, and why one failed only on a fast one |
 | [virtual-time](virtual-time.md) | Tests that a stalled machine cannot fail |
 | [scale-lab](scale-lab.md) | Measuring overload and scale |
+| [two-checkers](two-checkers.md) | What the recorder took over from the audit, and how the tests run it |

@@ -181,15 +181,7 @@ func play(c *cluster) {
 		p.useCedar, p.askWhy, p.pry, p.liftRevocations, p.askAhead, p.spendTwoLimits, p.changeTerms} {
 		all.Go(func() { act(ctx) })
 	}
-	for _, act := range []func(context.Context){p.useJWTs, p.callAnonymously, p.limitSubjects, p.giveCosts, p.sendFirstBursts} {
-		all.Go(func() {
-			for *oldProgram != "" && !p.finished.Load() && sleep(ctx, 50*time.Millisecond) { // the release before lacks these
-			}
-			if ctx.Err() == nil {
-				act(ctx)
-			}
-		})
-	}
+	all.Go(func() { p.useFormat9(ctx) })
 	for _, k := range c.keepers {
 		all.Go(func() { every(ctx, 150*time.Millisecond, func() { p.read(k, pick([]string{c.Token, named})) }) })
 		billers.Go(func() { // as a job that bills on the hour would

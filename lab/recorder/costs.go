@@ -76,7 +76,7 @@ func (c *checker) judgeMetered() {
 			if e.Window > 0 {
 				spent[e.Window] += e.Cost
 				c.test("N9 no window is overspent by calls' own costs", spent[e.Window] <= limit, float64(spent[e.Window]), fmt.Sprint(spent[e.Window], " of ", limit), e)
-			} else if e.Reason == "limit_reached" && (*profile == "none" || *profile == "rolls") {
+			} else if e.Reason == "limit_reached" && losesNoUnits() {
 				most := unitsOf(calls, func(a *Event) bool {
 					return matches(a) && mayHaveSpent(a) && a.Sent <= e.Got && spentBy(a) >= start-50e3
 				})

@@ -170,6 +170,7 @@ var profiles = map[string][]string{
 	"reloads": {"reload"},
 	"upgrade": {"roll", "stop-keeper", "stop-keeper", "cut"}, // once it is finished
 	"clean":   {"stop-gate", "stop-gate", "stop-gates", "stop-keeper", "roll", "damage"},
+	"fronts":  {"kill-fronts"},
 	"rolls":   {"roll"},
 	"deploys": {"stop-gate", "stop-gates", "roll"},
 	"gates":   {"kill-gate", "kill-gate", "stop-gate", "stop-gates", "kill-gates", "pause-gate", "damage"},
@@ -238,6 +239,11 @@ func (c *cluster) playRounds(ctx context.Context, r *rand.Rand, kinds []string) 
 		targets := map[string][]string{"gate": gate, "gates": gates, "keeper": keepers, "both": both, "region": regions, "all": {"all"}}
 		for _, k := range c.keepers {
 			targets["keepers"] = append(targets["keepers"], k.Name)
+		}
+		for _, g := range c.gates {
+			if g.Front && (targets["fronts"] == nil || r.IntN(2) == 0) {
+				targets["fronts"] = append(targets["fronts"], g.Name)
+			}
 		}
 		switch peer := c.Regions[order[4]].Name; kind {
 		case "nothing":

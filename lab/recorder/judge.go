@@ -136,7 +136,7 @@ func where(events []*Event, keep func(*Event) bool) []*Event {
 func (c *checker) struck(node string, from, to int64, verbs ...string) bool {
 	return slices.ContainsFunc(c.by["fault"], func(f *Event) bool {
 		named := f.Node == "all" || f.Node == node || f.Node == regionOf(node) ||
-			node == "any keeper" && !strings.Contains(f.Node, "gate") || node == "any gate" && !strings.Contains(f.Node, "keeper")
+			strings.HasPrefix(node, "any ") && (!strings.Contains(f.Node, "/") || strings.Contains(f.Node, "/"+node[len("any "):])) // a front is neither
 		return named && f.Got >= from && f.Sent <= to && slices.Contains(verbs, f.Reason)
 	})
 }

@@ -29,6 +29,8 @@ var program string // the path of tollgate
 
 var (
 	gateCount   = flag.Int("gates", 2, "in each region")
+	frontCount  = flag.Int("fronts", 0, "in each region; the profile fronts needs some")
+	largeCount  = flag.Int("large", 0, "if set, only so many regions have all those gates and fronts")
 	keeperCount = flag.Int("keepers", 1, "in each region; the profiles members, renewals and severs need 2")
 	network     = flag.String("wan", "normal", "normal or harsh")
 	oldProgram  = flag.String("old", "", "the `program` of the release before, which the profile upgrade starts with")
@@ -47,7 +49,7 @@ func serve() {
 	defer stop()
 	binary, err := filepath.Abs(program)
 	must(err)
-	opts := lab.Options{Dir: *labDir, Binary: binary, Keepers: *keeperCount, Gates: *gateCount, WAN: wan.Profile(*network), Crashed: func(err error) { fmt.Println(err) }}
+	opts := lab.Options{Dir: *labDir, Binary: binary, Keepers: *keeperCount, Gates: *gateCount, Fronts: *frontCount, Large: *largeCount, WAN: wan.Profile(*network), Crashed: func(err error) { fmt.Println(err) }}
 	if *oldProgram != "" {
 		opts.Binary, opts.Next, opts.Upgrades = *oldProgram, binary, true
 	}

@@ -98,11 +98,14 @@ func (c *checker) judgeSubjects() {
 		}
 	}
 	for _, e := range c.by["subject"] {
-		if (*profile == "none" || *profile == "rolls") && e.Status != 0 && e.Reason != "stale" {
-			c.test("N5 with no fault but clean stops, every call of a subject is decided", decided(e), 0, "", e)
+		if losesNoUnits() && e.Status != 0 && e.Reason != "stale" {
+			c.test("N3 N5 with no fault but clean stops and dead fronts, every call of a subject is decided", decided(e), 0, "", e)
 		}
 	}
 }
+
+// losesNoUnits reports whether the only faults are clean stops of one gate at a time, and deaths of fronts.
+func losesNoUnits() bool { return *profile == "none" || *profile == "rolls" || *profile == "fronts" }
 
 // lostCounts reports whether a gate of a call's region may have failed at some time since another.
 func (c *checker) lostCounts(e *Event, since int64) bool {
