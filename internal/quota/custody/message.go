@@ -152,7 +152,8 @@ const (
 	burstAgeField
 	burstSteadyField
 	burstsInARowField
-	dearField // is zero until format 9, in which a call can first have its own cost
+	dearField  // is zero until format 9, in which a call can first have its own cost
+	wholeField // likewise
 
 	fieldCount
 )
@@ -192,6 +193,7 @@ func (m *Message) fields() Fields {
 		excessField:        pack(d.Excess, coarse),
 		backlogField:       int64(d.Backlog),
 		heldField:          int64(d.Held),
+		wholeField:         int64(d.Whole),
 		serialField:        m.Serial,
 		freshField:         int64(d.Fresh),
 		freshForField:      pack(d.FreshFor, fine),
@@ -235,6 +237,7 @@ func (m *Message) SetFields(f *Fields) {
 		Excess:      unpack(f[excessField], coarse),
 		Backlog:     float32(f[backlogField]),
 		Held:        float32(f[heldField]),
+		Whole:       float32(f[wholeField]),
 		Fresh:       float32(f[freshField]),
 		FreshFor:    unpack(f[freshForField], fine),
 		Established: m.Flags&established != 0,

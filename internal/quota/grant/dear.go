@@ -17,6 +17,7 @@ type dearCalls struct {
 	// Until expectedUntil, a large call that was refused counts as so many held ones.
 	expected      int64
 	expectedUntil time.Duration
+	whole         int64 // as in tuning.Demand
 }
 
 // calls returns for how many of the account's usual calls the debit counts in its demand, which is measured in those.
@@ -39,6 +40,13 @@ func (d *debit) isTooDear(b *balance, now clock.Instant) bool {
 
 // isLarge reports whether a dear call costs about as much as a region is dealt, or more.
 func (d *debit) isLarge() bool { return d.calls() > 1 && d.cost >= d.limit/8 }
+
+// noteLack follows a charge that the account's balance did not cover.
+func (d *debit) noteLack() {
+	if d.dear.whole = 0; d.isLarge() {
+		d.dear.whole = d.calls()
+	}
+}
 
 // expectRetry has the units of a large call that was refused fetched as if it were held. Trade brings most of
 // what a backlog needs, which serves most of its calls. But one call gets nothing until it has all.

@@ -122,3 +122,23 @@ func spareFor(terms *account.Account, has int64, demand tuning.Demand, askerHas 
 func fullPart(terms *account.Account, opening int64) int64 {
 	return int64(float64(opening) * (float64(terms.Bucket.Burst)/float64(terms.Limit) - 1))
 }
+
+// awaitsRefill reports whether the region lacks units only for a large call, which the whole bucket seems to have too few for. Units are then
+// left where they are. Gathered in one place they would have no room, so the bucket would not fill for as long as the call was retried.
+func (h *Holder) awaitsRefill(s *shareView, w account.Window, place int) bool {
+	if s.terms.Bucket.Burst == 0 {
+		return false
+	}
+	demand := h.regionDemand(s)
+	if demand.Whole == 0 {
+		return false
+	}
+	all, _ := h.regionHolding(s, w, place)
+	for _, region := range h.Regions() {
+		if region != h.Me().Region {
+			all += s.regions[region].windows[place].has
+		}
+	}
+	nearlyFull := fullPart(s.terms, s.terms.Limit) / 100 * 99
+	return all < min(int64(demand.Whole)*s.terms.Cost, nearlyFull)
+}
