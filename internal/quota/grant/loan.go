@@ -75,9 +75,6 @@ func (t *Table) lender(a *book, w account.Window) (lender *ledger.Gate, only boo
 
 // addNeed puts on the bill what a call lacks of a balance, and reports whether there is a lender to ask.
 func (t *Table) addNeed(d *debit, b *balance, now clock.Instant, bill *Bill) bool {
-	if d.isBucket && d.isLarge() {
-		return false // a part of it would only dwindle here, so the holder is asked for all or none
-	}
 	if !d.usesLoans() || now.Mono < d.skipLenderUntil || t.dealFor(d.book, d.period.Window(b.number)) == nil {
 		return false
 	}

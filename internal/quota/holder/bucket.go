@@ -129,12 +129,8 @@ func (h *Holder) awaitsRefill(s *shareView, w account.Window, place int) bool {
 	if s.terms.Bucket.Burst == 0 {
 		return false
 	}
-	return h.bucketLacks(s, w, place, int64(h.regionDemand(s).Whole)*s.terms.Cost)
-}
-
-// bucketLacks reports whether an account is a bucket that is not full, and seems to have less than a call's cost in all regions together.
-func (h *Holder) bucketLacks(s *shareView, w account.Window, place int, cost int64) bool {
-	if cost == 0 || s.terms.Bucket.Burst == 0 {
+	demand := h.regionDemand(s)
+	if demand.Whole == 0 {
 		return false
 	}
 	all, _ := h.regionHolding(s, w, place)
@@ -144,5 +140,5 @@ func (h *Holder) bucketLacks(s *shareView, w account.Window, place int, cost int
 		}
 	}
 	nearlyFull := fullPart(s.terms, s.terms.Limit) / 100 * 99
-	return all < min(cost, nearlyFull)
+	return all < min(int64(demand.Whole)*s.terms.Cost, nearlyFull)
 }
