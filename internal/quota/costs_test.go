@@ -138,10 +138,24 @@ func TestWhatADearCallCannotUseIsLeftForACheaperOne(t *testing.T) {
 			return
 		}
 		m.rest(3 * time.Second)
-		if m.try(2, 0.3*p.most()) != grant.Paid && m.try(2, 0.3*p.most()) != grant.Paid {
+		if first := m.try(2, 0.3*p.most()); first != grant.Paid && m.try(2, 0.3*p.most()) != grant.Paid {
 			t.Error("the rest cannot be spent")
 		}
 	})
+}
+
+func TestABucketFillsWhileALargeCallIsRetried(t *testing.T) {
+	t.Parallel()
+	p := product{6000, 60, 6000}
+	m, paid := worldFor(p, 2).newcomer(p), 0
+	for m.now < 4*time.Minute {
+		if m.try(1, 0.7*p.most()) == grant.Paid {
+			paid++
+		}
+	}
+	if paid < 5 || paid > 7 {
+		t.Errorf("%d calls were paid, and a central bucket would pay 7", paid)
+	}
 }
 
 // unevenCalls plays steady calls of lognormal costs. It returns the units that were paid at the first try, as a percentage of
