@@ -1,12 +1,13 @@
 package urlpath
 
 import (
+	"encoding/binary"
 	"errors"
 	"strings"
 )
 
-// A Pattern stands for some whole paths. It is a byte with its depth and perhaps anyDeeper, and then its text
-// without a last "/**" or "/". It is a string so that it can be stored within another.
+// A Pattern stands for some whole paths. It is a byte with its depth and perhaps anyDeeper, and then the texts between its stars,
+// each after two bytes of length, without a last "/**" or "/". It is a string so that it can be stored within another.
 type Pattern string
 
 const anyDeeper = 0x80
@@ -32,7 +33,11 @@ func ParsePattern(text string) (Pattern, error) {
 			return "", errStar
 		}
 	}
-	return Pattern(string([]byte{depth}) + text), nil
+	packed := []byte{depth}
+	for piece := range strings.SplitSeq(text, "*") {
+		packed = append(binary.LittleEndian.AppendUint16(packed, uint16(len(piece))), piece...)
+	}
+	return Pattern(packed), nil
 }
 
 // Literal returns the normalised path that is written just so, if there is one.
@@ -47,20 +52,15 @@ func (p Pattern) Matches(path string, depth int) bool {
 	if want := int(p[0] &^ anyDeeper); depth < want || depth > want && p[0]&anyDeeper == 0 {
 		return false
 	}
-	at := 0
-	for i := 1; i < len(p); i++ {
-		switch {
-		case p[i] == '*':
-			n := strings.IndexByte(path[at:], '/')
-			if n < 0 {
-				n = len(path) - at
-			}
-			at += n
-		case at < len(path) && path[at] == p[i]:
-			at++
-		default:
-			return false
+	for rest := string(p[1:]); ; {
+		end := 2 + int(binary.LittleEndian.Uint16([]byte(rest[:2])))
+		after, found := strings.CutPrefix(path, rest[2:end])
+		if rest = rest[end:]; !found || rest == "" {
+			return found && (after == "" || after[0] == '/')
+		}
+		path = ""
+		if slash := strings.IndexByte(after, '/'); slash >= 0 { // a star takes all before it
+			path = after[slash:]
 		}
 	}
-	return at == len(path) || path[at] == '/'
 }
