@@ -62,6 +62,9 @@ func (e *Effort) Add(other Effort) {
 // KeptUp reports whether the generator was on time often enough for a p99.9 to speak of the cluster.
 func (e Effort) KeptUp() bool { return e.Behind <= e.Calls/1000 }
 
+// maxSettled is how many of the sessions that are made during a run are in use.
+const maxSettled = 1 << 16
+
 // A Driver runs a Job.
 type Driver struct {
 	Job
@@ -81,6 +84,9 @@ type Driver struct {
 	settled ring[Session] // a second old, or more
 	doomed  ring[Session] // forged, or about to end
 
+	// settledRanks has the tenant of each slot of settled. Most draws are turned down by it, and the session would be two cache misses away.
+	settledRanks [maxSettled]atomic.Int32
+
 	sharedStreams sync.Map // by the gate's name, the *sessionStream on its first client's stream
 
 	operator *operator
@@ -91,7 +97,7 @@ type Driver struct {
 func NewDriver(job Job) (d *Driver, err error) {
 	d = &Driver{
 		Job: job, gates: job.Cluster.Gates(), shapes: encodeShapes(job.Data.Shapes), end: job.Start + int64(job.Scenario.Duration),
-		changed: newRing[uint32](256), fresh: newRing[Session](1), settled: newRing[Session](1 << 16), doomed: newRing[Session](256),
+		changed: newRing[uint32](256), fresh: newRing[Session](1), settled: newRing[Session](maxSettled), doomed: newRing[Session](256),
 	}
 	for i, g := range d.gates {
 		if len(job.For) == 0 || slices.Contains(job.For, g.Name) || slices.Contains(job.For, pki.Region(g.Name)) {

@@ -17,17 +17,25 @@ func newRing[T any](size int) ring[T] {
 	return ring[T]{make([]atomic.Pointer[T], size), new(atomic.Int64)}
 }
 
-func (g ring[T]) add(v T) { g.slots[(g.added.Add(1)-1)%int64(len(g.slots))].Store(&v) }
+func (g ring[T]) add(v T) { g.slots[g.nextSlot()].Store(&v) }
+
+// nextSlot returns where a value is to be added.
+func (g ring[T]) nextSlot() int { return int((g.added.Add(1) - 1) % int64(len(g.slots))) }
 
 func (g ring[T]) len() int { return min(int(g.added.Load()), len(g.slots)) }
 
 // at returns the value with i newer ones after it, or nil if there is none yet.
 func (g ring[T]) at(i int) *T {
-	n := int(g.added.Load()) - 1 - i
-	if n < 0 {
-		return nil
+	if slot, ok := g.slotOf(i); ok {
+		return g.slots[slot].Load()
 	}
-	return g.slots[n%len(g.slots)].Load()
+	return nil
+}
+
+// slotOf returns where that value is.
+func (g ring[T]) slotOf(i int) (slot int, ok bool) {
+	n := int(g.added.Load()) - 1 - i
+	return n % len(g.slots), n >= 0
 }
 
 // recent draws a value, the newer the likelier.
