@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/internal/policy"
+	"github.com/tollgate/tollgate/internal/sys/procs"
 )
 
 // A call is costly if its rules take longer than a check may, which has others queued behind it.
@@ -40,7 +41,7 @@ type costlyLine struct {
 }
 
 func newCostlyTurns() *costlyTurns {
-	t := &costlyTurns{cores: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4)), seed: maphash.MakeSeed()}
+	t := &costlyTurns{cores: make(chan struct{}, max(1, procs.Most()/4)), seed: maphash.MakeSeed()}
 	for i := range t.lines {
 		t.lines[i].front = make(chan struct{}, 1)
 	}
@@ -87,6 +88,7 @@ func (g *Gate) judgeAside(c *Call, a *Answer) {
 		g.verify((*policy.Policy).Decide, c, a)
 	}
 	if a.costly() && !a.unverified() {
+		procs.Widen()
 		g.costlyTurns.take(a.Tenant, func() { g.judge((*policy.Policy).DecideSlowly, c, g.clock.Now(), a) })
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"context"
 	"encoding/binary"
 	"maps"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,6 +16,7 @@ import (
 	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/sys/clock"
+	"github.com/tollgate/tollgate/internal/sys/procs"
 	"github.com/tollgate/tollgate/internal/wire/link"
 	"github.com/tollgate/tollgate/internal/wire/pki"
 )
@@ -46,7 +46,7 @@ type Courier struct {
 func New(creds *pki.Credentials, incarnation uint64, clock *clock.Clock) *Courier {
 	c := &Courier{
 		clock: clock, dialer: link.NewDialer(creds), region: creds.Identity().Region(), incarnation: incarnation,
-		answering: link.NewPace(answeringShare * float64(runtime.GOMAXPROCS(0))), wanted: map[uint64]*atomic.Bool{},
+		answering: link.NewPace(answeringShare * float64(procs.Most())), wanted: map[uint64]*atomic.Bool{},
 	}
 	c.lanes.Store(&map[uint64]*lane{})
 	return c

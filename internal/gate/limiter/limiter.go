@@ -24,6 +24,7 @@ import (
 	"github.com/tollgate/tollgate/internal/quota/tuning"
 	"github.com/tollgate/tollgate/internal/subject"
 	"github.com/tollgate/tollgate/internal/sys/clock"
+	"github.com/tollgate/tollgate/internal/sys/procs"
 	"github.com/tollgate/tollgate/internal/wire/brokerlink"
 	"github.com/tollgate/tollgate/internal/wire/link"
 	"github.com/tollgate/tollgate/internal/wire/outbox"
@@ -133,7 +134,7 @@ func New(cfg config.Gate, host Host) *Limiter {
 		keepers: map[string]*outbox.Outbox{}, neighbours: newNeighbours(pki.Region(cfg.Name)),
 		ledgerQueue: ledgerQueue{places: make(chan struct{}, maxQueuedSteps)},
 		dialer:      link.NewDialer(host.Credentials),
-		lending:     link.NewPace(lendingShare * float64(runtime.GOMAXPROCS(0))),
+		lending:     link.NewPace(lendingShare * float64(procs.Most())),
 	}
 	q.homeBroker.changed, q.inheritance.read = make(chan struct{}, 1), make(chan struct{})
 	q.depositFile.mayOutlive, q.depositFile.dropLifelines = context.WithCancel(context.Background())

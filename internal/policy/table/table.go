@@ -25,6 +25,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tollgate/tollgate/internal/sys/prefetch"
+	"github.com/tollgate/tollgate/internal/sys/procs"
 )
 
 // An ID is the key of a row.
@@ -162,7 +163,7 @@ func (t *Table[R]) update(hash uint64, id ID, change func(old R) R) {
 // its position and its row, unless that is the zero row. Many ids are shared out
 // by shard among a few goroutines, so only the mentions of one id keep their order.
 func (t *Table[R]) Update(ids []byte, change func(i int, old R) R) {
-	parts := min(1+len(ids)/idSize/8192, runtime.GOMAXPROCS(0), 4)
+	parts := min(1+len(ids)/idSize/8192, procs.Most(), 4)
 	var others sync.WaitGroup
 	for part := 1; part < parts; part++ {
 		others.Go(func() { t.updatePart(part, parts, ids, change) })

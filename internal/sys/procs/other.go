@@ -23,3 +23,13 @@ func TimeOf(f func()) time.Duration {
 	f()
 	return time.Since(began)
 }
+
+// Pulse does nothing here.
+func Pulse() {}
+
+type standby struct{}
+
+var second standby
+
+func (standby) allow(bool)          {}
+func (standby) open() (shut func()) { return func() {} }

@@ -1,16 +1,18 @@
-// Package procs runs a lightly loaded process on one of Go's processors.
+// Package procs runs a process on as few of Go's processors as its load needs.
 //
-// A keeper's work is thousands of small steps a second, each handed from one goroutine to the next.
-// With several processors Go wakes another thread at nearly every step, and that costs more than the
+// A node's work is thousands of small steps a second, each handed from one goroutine to the next.
+// While any processor is idle Go wakes another thread at nearly every step, and that costs more than the
 // step does. With one, the same goroutines run in turn on the same thread, as in an event loop.
 //
-// One processor is not enough beside a compaction, a snapshot or an import, which would keep a proof
-// waiting. So the process takes all of them back as soon as it is busy, or is kept waiting.
+// One processor is not enough beside a compaction, a snapshot or a flood, which would keep a proof
+// waiting. So the process takes more as soon as it is busy, and all of them as soon as it is kept waiting.
+// A gate also has a second one standing by (standby_linux.go). journal/decisions/gates-waking.md has the figures.
 package procs
 
 import (
 	"context"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"github.com/tollgate/tollgate/internal/sys/clock"
@@ -18,48 +20,108 @@ import (
 
 const (
 	lookEvery = 50 * time.Millisecond
-	// A process is busy if it has used this much CPU time between two looks, or if a look comes this late.
-	// The second test also catches a machine so loaded that the process cannot get the CPU time that it needs.
-	busyCPU  = lookEvery * 7 / 10
+	// Processors are busy if each has used this much CPU time between two looks.
+	busyCPU = lookEvery * 7 / 10
+	// A process is kept waiting if a look comes this late. That also catches a machine so loaded that the process
+	// cannot get the CPU time that it needs.
 	busyLate = 8 * time.Millisecond
-	// calmFor is how long it must not have been busy to go back to one processor.
+	// calmFor is how long fewer processors must have been enough, before the rest are given up.
 	calmFor = time.Second
 )
 
-var most = runtime.GOMAXPROCS(0)
+var (
+	// governed is how many processors the process had when a governor began, and given how many that has left it. Both are zero without one.
+	governed, given atomic.Int32
+
+	widening atomic.Pointer[chan struct{}] // closed by whoever takes it; nil if somebody has since the last look
+)
 
 // Most returns how many processors the process has when it is busy.
-func Most() int { return most }
+func Most() int { return max(int(governed.Load()), runtime.GOMAXPROCS(0)) }
 
-// Economize adjusts the number of processors until ctx ends.
-func Economize(ctx context.Context) {
-	defer runtime.GOMAXPROCS(most)
-	var g governor
-	for used, have := cpuTime(), most; ; {
-		due := time.Now().Add(clock.UntilBeat(lookEvery))
-		if !clock.Sleep(ctx, time.Until(due)) {
-			return
-		}
-		before, late := used, time.Since(due)
-		used = cpuTime()
-		want := most
-		if g.look(used-before, late) {
-			want = 1
-		}
-		if want != have {
-			have = want
-			runtime.GOMAXPROCS(want)
-		}
+// HasAll reports whether the process has so many now.
+func HasAll() bool { return given.Load() == governed.Load() }
+
+// Widen says that work is waiting, or is about to take long. The process gets all of its processors, without waiting for the next look.
+func Widen() {
+	if pressed := widening.Load(); pressed != nil && widening.CompareAndSwap(pressed, nil) {
+		close(*pressed)
 	}
 }
 
-type governor struct{ calm time.Duration }
+// Economize runs a keeper on one processor or on all, until ctx ends.
+func Economize(ctx context.Context) {
+	govern(ctx, []int{1, Most()}, func(level int) int { return level })
+}
 
-// look takes the CPU time used since the last look, and reports whether one processor will do.
-func (g *governor) look(cpu, late time.Duration) (oneWillDo bool) {
-	g.calm += lookEvery
-	if cpu >= busyCPU || late >= busyLate {
-		g.calm = 0
+// Fit is Economize for a gate, whose load may need any number of processors, and whose calls cannot wait for a look.
+func Fit(ctx context.Context) {
+	most := Most()
+	if most == 1 {
+		return
 	}
-	return g.calm >= calmFor
+	var levels []int
+	for n := 1; n < most; n *= 2 {
+		levels = append(levels, n)
+	}
+	defer second.open()()
+	govern(ctx, append(levels, most), func(level int) int {
+		second.allow(level == 1)
+		return max(level, 2)
+	})
+}
+
+// govern moves among some levels, in rising order. It tells enter of each, which returns how many processors that takes.
+func govern(ctx context.Context, levels []int, enter func(level int) (processors int)) {
+	most := Most()
+	governed.Store(int32(most))
+	given.Store(int32(most))
+	defer func() {
+		runtime.GOMAXPROCS(most)
+		governed.Store(0)
+		given.Store(0)
+	}()
+	move := func(level int) {
+		if n := enter(level); given.Swap(int32(n)) != int32(n) {
+			runtime.GOMAXPROCS(n)
+		}
+	}
+	g := governor{levels: levels, level: most}
+	for used := cpuTime(); ctx.Err() == nil; {
+		due := time.Now().Add(clock.UntilBeat(lookEvery))
+		pressed := make(chan struct{})
+		widening.Store(&pressed)
+		select {
+		case <-ctx.Done():
+		case <-time.After(time.Until(due)):
+		case <-pressed:
+			move(most)
+			clock.Sleep(ctx, time.Until(due))
+		}
+		wasPressed := widening.Swap(nil) == nil
+		before, late := used, time.Since(due)
+		used = cpuTime()
+		move(g.look(used-before, wasPressed || late >= busyLate))
+	}
+}
+
+type governor struct {
+	levels []int
+	level  int
+	calm   time.Duration // for how long a lower level would have done
+	needed int           // the highest of those
+}
+
+// look takes the CPU time used since the last look, and returns the level to be at.
+func (g *governor) look(cpu time.Duration, keptWaiting bool) (level int) {
+	for _, level = range g.levels {
+		if !keptWaiting && cpu < time.Duration(level)*busyCPU {
+			break
+		}
+	}
+	g.calm, g.needed = g.calm+lookEvery, max(g.needed, level)
+	if g.needed >= g.level || g.calm >= calmFor {
+		g.level, g.calm, g.needed = g.needed, 0, 0
+	}
+	return g.level
 }

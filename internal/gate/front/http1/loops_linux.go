@@ -10,6 +10,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tollgate/tollgate/internal/sys/procs"
 )
 
 const (
@@ -53,7 +55,7 @@ func startLoops(s *Server) (*loops, error) {
 		return nil, os.NewSyscallError("epoll", err)
 	}
 	l.running.Go(l.lead)
-	for range runtime.GOMAXPROCS(0) - 1 {
+	for range procs.Most() - 1 {
 		l.running.Go(l.assist)
 	}
 	return l, nil
@@ -115,7 +117,7 @@ func (l *loops) lead() {
 
 // await sleeps until something is ready, or it is interrupted.
 func (l *loops) await(events []unix.EpollEvent) (n int) {
-	if cap(l.turns) > fewCores {
+	if cap(l.turns) > fewCores && procs.HasAll() {
 		n = l.poll(events, holdFor)
 	}
 	if n == 0 {
@@ -181,6 +183,7 @@ func (l *loops) serve(events []unix.EpollEvent, together []*Exchange, late bool)
 // fallBehind calls for help. If there is none, every core has a loop, and they must make way for
 // the rest of the process.
 func (l *loops) fallBehind() {
+	procs.Widen()
 	if l.backlog.Mark() {
 		l.requeue(l.marker, 0)
 	}

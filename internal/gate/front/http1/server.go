@@ -15,13 +15,13 @@ import (
 	"math"
 	"net"
 	"net/http"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/tollgate/tollgate/internal/gate/front/backlog"
+	"github.com/tollgate/tollgate/internal/sys/procs"
 )
 
 // A Server serves one listener.
@@ -52,7 +52,7 @@ func New(handle Handler, connections int, secure *tls.Config) *Server {
 	s := &Server{
 		handle: handle, most: connections, tls: secure, began: time.Now(), conns: map[int32]*conn{},
 		backlog: backlog.New(1),
-		stop:    make(chan context.Context), stopped: make(chan struct{}), turns: make(chan struct{}, runtime.GOMAXPROCS(0)),
+		stop:    make(chan context.Context), stopped: make(chan struct{}), turns: make(chan struct{}, procs.Most()),
 	}
 	s.scratches.New = s.newScratch
 	s.tick()

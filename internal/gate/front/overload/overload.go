@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/internal/policy"
+	"github.com/tollgate/tollgate/internal/sys/procs"
 )
 
 // A rank says how soon a tenant's calls are shed.
@@ -74,6 +75,7 @@ func (s *Shedder) Begin(waited, now time.Duration) (pressed bool) {
 		s.stood, s.earned = [ranks]time.Duration{}, 0
 		return false
 	}
+	procs.Widen()
 	worked := s.Tenants.work.advance(now)
 	step := worked - s.began
 	if s.began = worked; calm {

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/tollgate/tollgate/internal/sys/procs"
 	"github.com/tollgate/tollgate/internal/sys/socket"
 )
 
@@ -77,6 +78,7 @@ func (c *conn) Read(b []byte) (int, error) {
 }
 
 func (c *conn) pause(d time.Duration) {
+	procs.Pulse()
 	if !c.muted {
 		_ = c.raw.Control(func(fd uintptr) { c.mute(fd, true) }) // if it is closed, the read will say
 	}

@@ -3,6 +3,7 @@ package proxy
 import (
 	"runtime"
 
+	"github.com/tollgate/tollgate/internal/sys/procs"
 	"github.com/tollgate/tollgate/internal/sys/socket"
 )
 
@@ -20,7 +21,7 @@ const (
 type Turns chan struct{}
 
 // NewTurns returns a turn for each core.
-func NewTurns() Turns { return make(Turns, runtime.GOMAXPROCS(0)) }
+func NewTurns() Turns { return make(Turns, procs.Most()) }
 
 // Take returns when the goroutines that are ready have run.
 func (t Turns) Take() {

@@ -10,13 +10,12 @@
 package rpc
 
 import (
-	"runtime"
-
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/tollgate/tollgate/internal/gate/front/accept"
+	"github.com/tollgate/tollgate/internal/sys/procs"
 	"github.com/tollgate/tollgate/internal/wire/handshake"
 )
 
@@ -96,7 +95,7 @@ func New(methods map[string]Method) *Server {
 	for name, m := range methods {
 		s.methods[name] = &m
 	}
-	s.turns = make(chan struct{}, runtime.GOMAXPROCS(0))
+	s.turns = make(chan struct{}, procs.Most())
 	s.Loop = accept.New(s.serve)
 	return s
 }
