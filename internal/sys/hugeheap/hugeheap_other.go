@@ -1,0 +1,8 @@
+//go:build !linux
+
+package hugeheap
+
+import "context"
+
+// Keep does nothing here.
+func Keep(context.Context) {}
