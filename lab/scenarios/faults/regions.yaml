@@ -20,7 +20,7 @@ faults:
   - {at: 10s, do: weigh, target: ap-east, weight: 100}
   - {at: 13s, do: weigh, target: ap-east, weight: 2}
   - {at: 16s, do: retire, target: leader-region}
-  - {at: 30s, do: cut, target: ap-east, for: 23s}
+  - {at: 30s, do: cut, target: ap-east, for: 28s}
   - {at: 33s, do: retire, target: ap-east}
-  - {at: 62s, do: kill, target: leader, for: 5s}
+  - {at: 65s, do: kill, target: leader, for: 5s}
 bars: [stale_up = 0]
