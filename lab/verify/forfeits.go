@@ -66,7 +66,8 @@ func (g *gate) faultsIn(s spell, until int64) (f gateFaults) {
 			continue
 		}
 		crash, onKeeper := o.verb == "kill" || o.verb == "wipe" || o.verb == "restore", !isGate(o.target)
-		if o.mine && o.verb == "kill" {
+		wasOut := func(other outage) bool { return other.verb != "retire" && other.verb != "stop" && other.downs(o.from) }
+		if givenUp := o.verb == "retire" && slices.ContainsFunc(g.outages, wasOut); givenUp || o.mine && o.verb == "kill" {
 			f.kills++
 		}
 		f.harmed = f.harmed || o.mine

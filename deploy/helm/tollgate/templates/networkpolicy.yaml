@@ -30,10 +30,10 @@ spec:
     - ports: [{port: 7401}]
       from: {{- toYaml . | nindent 8 }}
     {{- end }}
+{{- end }}
 {{- range $kind := ternary (list "gate" "front") (list "gate") .Values.front.enabled }}
 {{- with $ }}
 ---
-{{- end }}
 apiVersion: networking.k8s.io/v1
 kind: NetworkPolicy
 metadata:
