@@ -164,6 +164,8 @@ func (s *Service) Enforce(ctx context.Context, req *connect.Request[v1.EnforceRe
 	r, err := s.Cluster.Enforce(ctx, version)
 	if err == nil && callerOf(ctx).role == roleTenant { // a tenant is told nothing of the cluster
 		r.Gates, r.Unaccounted = nil, nil
+	} else if err == nil {
+		r.Gates = slices.DeleteFunc(r.Gates, func(g *v1.GateEnforcement) bool { return !g.Applied && s.isRetired(g.Name) })
 	}
 	return respond(r, err)
 }

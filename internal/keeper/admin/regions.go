@@ -76,9 +76,12 @@ func (s *Service) describeRegions(r *v1.StatusResponse) {
 	for _, name := range s.regionNames() {
 		r.Regions = append(r.Regions, settings.Of(name))
 	}
-	r.Gates = slices.DeleteFunc(r.Gates, func(g *v1.GateStatus) bool {
-		return g.LeaseMs == 0 && settings.Of(g.Region).State == store.RegionRetired
-	})
+	r.Gates = slices.DeleteFunc(r.Gates, func(g *v1.GateStatus) bool { return g.LeaseMs == 0 && s.isRetired(g.Name) })
+}
+
+// isRetired reports whether a node's region has come to the end of its retirement.
+func (s *Service) isRetired(node string) bool {
+	return s.Store.Ledger().Settings.Of(pki.Region(node)).State == store.RegionRetired
 }
 
 func (s *Service) isRetiredAndEmpty(share *v1.QuotaShare) bool {

@@ -157,9 +157,9 @@ func (s *Service) RemoveRetiredKeepers(ctx context.Context) {
 	const pause = time.Second
 	for due := []string(nil); clock.AwaitBeat(ctx, pause); {
 		var retired []string
-		if status, settings := s.Log.RecentStatus(), s.Store.Ledger().Settings; status.Leader == s.Keeper.Name && len(settings) > 0 && s.isCurrent() {
+		if status := s.Log.RecentStatus(); status.Leader == s.Keeper.Name && s.isCurrent() {
 			for _, m := range status.Members {
-				if settings.Of(pki.Region(m.Name)).State == store.RegionRetired && !m.Voter {
+				if s.isRetired(m.Name) && !m.Voter {
 					retired = append(retired, m.Name)
 				}
 			}
