@@ -71,6 +71,9 @@ func (v *view) hasLost(token uint64) bool {
 }
 
 func (v *view) hasLostSession(token []byte) bool {
+	if len(v.lost) == 0 {
+		return false
+	}
 	_, savedAt, ok := policy.ParseSessionToken(token)
 	return ok && v.hasLost(savedAt)
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"hash/crc32"
+	"math"
 	"time"
 
 	"github.com/tollgate/tollgate/internal/policy/digest"
@@ -62,14 +63,14 @@ func (s SessionSecret) AppendToken(b []byte, version uint64) []byte {
 // ParseSessionToken returns a token's session and the version that saved it.
 func ParseSessionToken(token []byte) (id SessionID, version uint64, ok bool) {
 	var s SessionSecret
-	if version, ok = parseToken(token, &s.bits); ok {
+	if version, ok = parseToken(token, &s.bits, new(paddedToken)); ok {
 		id = s.ID()
 	}
 	return id, version, ok
 }
 
 // parseToken reads a token's secret, and returns the version that saved its session.
-func parseToken(token []byte, secret *[secretSize]byte) (version uint64, ok bool) {
+func parseToken(token []byte, secret *[secretSize]byte, room *paddedToken) (version uint64, ok bool) {
 	if len(token) != tokenLength || !bytes.HasPrefix(token, []byte(tokenPrefix)) {
 		return 0, false
 	}
@@ -83,11 +84,23 @@ func parseToken(token []byte, secret *[secretSize]byte) (version uint64, ok bool
 		binary.LittleEndian.PutUint32(raw[i:], four)
 	}
 	rest := raw[secretSize:]
-	if crc32.ChecksumIEEE(token[:tokenLength-2*crc32.Size]) != binary.BigEndian.Uint32(rest[8:]) {
+	if room.checksumOf(token) != binary.BigEndian.Uint32(rest[8:]) {
 		return 0, false
 	}
 	*secret = [secretSize]byte(raw[:])
 	return binary.BigEndian.Uint64(rest), true
+}
+
+// A paddedToken is room for the text of one, after some zeros. The library would move one that was on the stack to the heap.
+type paddedToken [64]byte
+
+// checksumOf is crc32.ChecksumIEEE of what comes before a token's checksum. For under 64 bytes the library reads 8 KiB of
+// tables, which are seldom in the cache. So this pads the text with zeros, and begins from the one sum that they leave as it is.
+func (padded *paddedToken) checksumOf(token []byte) uint32 {
+	text := padded[len(padded)-(tokenLength-2*crc32.Size):]
+	copy(text, token)
+	binary.LittleEndian.PutUint32(text, ^binary.LittleEndian.Uint32(text)) // as the usual first sum would have
+	return crc32.Update(math.MaxUint32, crc32.IEEETable, padded[:])
 }
 
 // fromHex is hex.Decode for eight digits at once. They and the bytes are both in little-endian order.

@@ -24,10 +24,12 @@ func newShard[R Row](slots int) *shard[R] {
 	return &shard[R]{unsafe.Slice((*slot[R])(unsafe.Pointer(&memory.Bytes[0])), slots), memory}
 }
 
-// home scales a hash to a slot. That suits any size, and keeps the order of rows
+func (s *shard[R]) home(hash uint64) int { return homeAmong(len(s.slots), hash) }
+
+// homeAmong scales a hash to a slot. That suits any size, and keeps the order of rows
 // from one size to the next, so a rebuild reads and writes memory in sequence.
-func (s *shard[R]) home(hash uint64) int {
-	i, _ := bits.Mul64(hash, uint64(len(s.slots)))
+func homeAmong(slots int, hash uint64) int {
+	i, _ := bits.Mul64(hash, uint64(slots))
 	return int(i)
 }
 

@@ -23,6 +23,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/tollgate/tollgate/internal/sys/prefetch"
 	"github.com/tollgate/tollgate/internal/sys/procs"
@@ -42,6 +43,8 @@ const shardCount = 64
 type Table[R Row] struct {
 	seed   [3]uint64 // ids may be chosen to collide
 	shards [shardCount]atomic.Pointer[shard[R]]
+	// extents repeats where each shard's slots lie, as a hint for Locate. The shards themselves are strewn over the heap, and each would be one more miss.
+	extents [shardCount]struct{ first, slots atomic.Uintptr }
 
 	_     [64]byte // keeps the writer's fields off the readers' cache lines
 	used  [shardCount]int
@@ -54,7 +57,7 @@ func New[R Row](n int, dead func(first uint64) bool) *Table[R] {
 	t := &Table[R]{seed: [3]uint64{rand.Uint64(), rand.Uint64(), rand.Uint64() | 1}, dead: dead}
 	if n > 0 {
 		for i := range t.shards {
-			t.shards[i].Store(newShard[R](capacity(i, n/shardCount)))
+			t.replace(i, newShard[R](capacity(i, n/shardCount)), 0)
 		}
 		go t.populate()
 	}
@@ -94,10 +97,9 @@ type Hash uint64
 // Locate returns an id's hash, and where Find will begin to read. In a large table, fetching that is nearly all of the cost.
 func (t *Table[R]) Locate(id *ID) (Hash, prefetch.Address) {
 	hash := t.hash(id)
-	if s := t.shards[hash%shardCount].Load(); s != nil {
-		return Hash(hash), prefetch.At(&s.slots[s.home(hash)])
-	}
-	return Hash(hash), 0
+	extent := &t.extents[hash%shardCount]
+	home := uintptr(homeAmong(int(extent.slots.Load()), hash))
+	return Hash(hash), prefetch.Address(extent.first.Load() + home*unsafe.Sizeof(slot[R]{}))
 }
 
 // ProbeLines is how many cache lines from there hold the slots among which most rows are found.
@@ -236,6 +238,10 @@ func (t *Table[R]) rebuild(i, living int) {
 }
 
 func (t *Table[R]) replace(i int, s *shard[R], used int) {
+	if s != nil {
+		t.extents[i].first.Store(uintptr(prefetch.At(&s.slots[0])))
+		t.extents[i].slots.Store(uintptr(len(s.slots)))
+	}
 	if old := t.shards[i].Swap(s); old != nil {
 		old.memory.Release()
 	}
