@@ -9,9 +9,6 @@ const line = 64
 // Value fetches all of *p.
 func Value[T any](p *T) { read(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
 
-// ValueToWrite is Value, and also takes the lines from the caches of other cores.
-func ValueToWrite[T any](p *T) { eachToWrite([]Address{At(p)}, unsafe.Sizeof(*p)) }
-
 // Line fetches the cache line in which *p begins.
 func Line[T any](p *T) { read(unsafe.Pointer(p), 1) }
 
