@@ -199,7 +199,7 @@ func unevenCalls(t *testing.T, p product, gates int, where place, use float64) (
 
 // With -v it prints the table of journal/decisions/own-costs.md.
 func TestSteadyCallsOfUnevenCosts(t *testing.T) {
-	for p, least := range map[product]float64{{50_000, 1, 0}: 88, {50_000, 1, 150_000}: 94, {300_000, 60, 0}: 98, {1_200_000, 3600, 0}: 97} {
+	for p, least := range map[product]float64{{50_000, 1, 0}: 90, {50_000, 1, 150_000}: 97.5, {300_000, 60, 0}: 98, {1_200_000, 3600, 0}: 97} {
 		for _, gates := range []int{2, 4} {
 			t.Run(fmt.Sprintf("%v/%d-gates", p, gates), func(t *testing.T) {
 				t.Parallel()

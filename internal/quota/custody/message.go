@@ -154,6 +154,7 @@ const (
 	burstsInARowField
 	dearField  // is zero until format 9, in which a call can first have its own cost
 	wholeField // likewise
+	sizeField
 
 	fieldCount
 )
@@ -193,6 +194,7 @@ func (m *Message) fields() Fields {
 		excessField:        pack(d.Excess, coarse),
 		backlogField:       int64(d.Backlog),
 		heldField:          int64(d.Held),
+		sizeField:          int64(d.Size),
 		wholeField:         int64(d.Whole),
 		serialField:        m.Serial,
 		freshField:         int64(d.Fresh),
@@ -237,6 +239,7 @@ func (m *Message) SetFields(f *Fields) {
 		Excess:      unpack(f[excessField], coarse),
 		Backlog:     float32(f[backlogField]),
 		Held:        float32(f[heldField]),
+		Size:        float32(f[sizeField]),
 		Whole:       float32(f[wholeField]),
 		Fresh:       float32(f[freshField]),
 		FreshFor:    unpack(f[freshForField], fine),

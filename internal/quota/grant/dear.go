@@ -18,6 +18,8 @@ type dearCalls struct {
 	expected      int64
 	expectedUntil time.Duration
 	whole         int64 // as in tuning.Demand
+	// These are moving means of what a paid call counts for, and of its square.
+	mean, meanSquare float32
 }
 
 // calls returns for how many of the account's usual calls the debit counts in its demand, which is measured in those.
@@ -40,6 +42,26 @@ func (d *debit) isTooDear(b *balance, now clock.Instant) bool {
 
 // isLarge reports whether a dear call costs about as much as a region is dealt, or more.
 func (d *debit) isLarge() bool { return d.calls() > 1 && d.cost >= d.limit/8 }
+
+// notePaid follows each paid call, from an account's first dear one on.
+func (d *debit) notePaid() {
+	const remembered = 64 // calls
+	c, calls := &d.dear, d.calls()
+	if calls >= c.expected {
+		c.expectedUntil = 0
+	}
+	c.mean += (float32(calls) - c.mean) / remembered
+	c.meanSquare += (float32(calls)*float32(calls) - c.meanSquare) / remembered
+	d.hasSize = true
+}
+
+// callSize returns the account's tuning.Demand.Size.
+func (a *book) callSize() float32 {
+	if !a.hasSize {
+		return 0
+	}
+	return a.dear.meanSquare / a.dear.mean
+}
 
 // noteLack follows a charge that the account's balance did not cover.
 func (d *debit) noteLack() {

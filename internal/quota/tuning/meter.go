@@ -124,7 +124,10 @@ func clumpOf(excess float32) float32 {
 }
 
 // Read returns the demand as it stands. If the calls have plainly changed pace, the steady rate starts afresh.
-func (m *Meter) Read(now Moment, p account.Period) Demand {
+func (m *Meter) Read(now Moment, p account.Period) Demand { return m.ReadSized(now, p, 0) }
+
+// ReadSized is Read, for calls of some Demand.Size.
+func (m *Meter) ReadSized(now Moment, p account.Period, size float32) Demand {
 	if m.observed == 0 {
 		return Demand{Idle: Forever}
 	}
@@ -134,7 +137,7 @@ func (m *Meter) Read(now Moment, p account.Period) Demand {
 		changed = 1.6 // the gap between the square roots of two counts; that is 3.2 standard deviations
 		stopped = 5   // how many calls must have failed to come
 	)
-	clump := clumpOf(m.excess)
+	clump := max(clumpOf(m.excess), size)
 	steady := m.slow / m.observed
 	aged := m.aged(idle, p)
 	switch gap := sqrt(aged.mid) - sqrt(steady*mid); {
@@ -146,7 +149,7 @@ func (m *Meter) Read(now Moment, p account.Period) Demand {
 	}
 	aged = m.aged(idle, p)
 	return Demand{
-		Steady: aged.slow / aged.observed, Mid: aged.mid / mid, Fast: aged.fast / fastSpan, Excess: max(m.excess, 0),
+		Steady: aged.slow / aged.observed, Mid: aged.mid / mid, Fast: aged.fast / fastSpan, Excess: max(m.excess, 0), Size: size,
 		Established: m.slow >= establishedCalls*clump, Idle: idle, Fresh: float32(m.fresh), FreshFor: now.Since(m.first) * float32(min(m.fresh, 1)),
 	}
 }

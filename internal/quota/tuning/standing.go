@@ -59,7 +59,7 @@ func (p *Params) Standing(m *Market, usual bool, age float64) (parts [account.Ma
 		return parts, promote || !usual && displaced && here.Resting <= 0.5 && here.Demand.Established
 	}
 
-	clump := float64(clumpOf(float32(excess / (calls + 1e-9))))
+	clump := float64(max(clumpOf(float32(excess/(calls+1e-9))), m.size()))
 	// New weights must save this many calls a window. It is higher while the present ones are young, so that weights do not flap.
 	threshold := p.StandingGain*calls + p.StandingNoise*math.Sqrt((calls+1)*clump)*(1+30/(age+5))
 	// Just after one clump of calls, a rate that is not established may be ten times too high.

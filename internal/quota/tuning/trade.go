@@ -70,6 +70,14 @@ func (m *Market) mostHeld() float64 {
 	return math.Ceil(UsualPart * m.Limit)
 }
 
+// size returns the largest Demand.Size of any region.
+func (m *Market) size() (size float32) {
+	for i := range m.Regions {
+		size = max(size, m.Regions[i].Demand.Size)
+	}
+	return size
+}
+
 // forecast works out every region's outlook. surging is the region that is asking.
 func (p *Params) forecast(m *Market, surging int) {
 	var rates [account.MaxRegions]float64
@@ -83,7 +91,7 @@ func (p *Params) forecast(m *Market, surging int) {
 		total = total + rates[i]
 		excess = excess + rates[i]*float64(r.Demand.Excess)
 	}
-	m.clump = float64(clumpOf(float32(excess / (total + 1e-9))))
+	m.clump = float64(max(clumpOf(float32(excess/(total+1e-9))), m.size()))
 
 	if !Extended(m.Period) {
 		m.smooth(rates[:len(m.Regions)], total)
@@ -195,7 +203,7 @@ func Routine(a *account.Account) bool {
 // AtRisk reports whether a region may be short of a routine account by enough to be worth a request at the given price. It is
 // cheap, and spares most accounts the rest.
 func (p *Params) AtRisk(has float64, d Demand, period account.Period, left, price float64) bool {
-	rate, clump := p.rate(d, period), float64(clumpOf(d.Excess))
+	rate, clump := p.rate(d, period), float64(d.clump())
 	lacks := func(seconds, deviations float64) bool {
 		expected := rate*seconds + float64(d.Backlog)
 		return has < expected+deviations*math.Sqrt(expected*clump)+clump-1
@@ -220,7 +228,7 @@ func (p *Params) OpensShort(opening float64, d Demand, period account.Period) bo
 // Tight reports whether a region is near enough to running out that its holder should follow every call.
 func (p *Params) Tight(m *Market) bool {
 	here := m.Regions[m.Here]
-	return chanceOfAtLeast(here.Has+1, p.rate(here.Demand, m.Period)*m.Left, float64(clumpOf(here.Demand.Excess))) > p.TightRisk
+	return chanceOfAtLeast(here.Has+1, p.rate(here.Demand, m.Period)*m.Left, float64(here.Demand.clump())) > p.TightRisk
 }
 
 // Requests returns how many calls' worth to ask of each region. A request must be expected to save price calls.
