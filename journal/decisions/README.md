@@ -92,6 +92,7 @@ Each page opens with its decision and whether that still stands.
 | [closed-accounts](closed-accounts.md) | A deleted or staged limit keeps its books |
 | [births](births.md) | A limit that is made while gates stop |
 | [held-calls](held-calls.md) | Holding a call for its units, or for an edge to pass |
+| [own-costs](own-costs.md) | Calls that name their own costs, and limits by pattern |
 | [pledges](pledges.md) | A lowering while its debtors are silent or stopped |
 | [lowerings-hold](lowerings-hold.md) | A lowering counts all that a dead or silent gate may have spent |
 | [fates](fates.md) | The states of a gate that has gone, and the checks of invariants |

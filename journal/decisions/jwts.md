@@ -53,6 +53,7 @@ The fingerprint reads every byte, so a token of several KB also costs more than 
 |---|---|
 | A Bloom filter before the table of revocations | With 1,000 tokens, from 717 ns to about 480. Four lookups that find nothing had cost as much as the rest. |
 | Fetching the filter's words a stage ahead | Over the stream, RS256 went from 1.9 times a key to 1.7. |
+| Fetching a batch's slots, and then its tokens, all at once, and putting the slots on huge pages | With two million, on a busy host, from 1,050 to 1,490 ns to 850 to 1,170, beside 520 to 590 for a key. That is about twice, and came after the table above. Page walks had been 45% of the time, and the fingerprint is now the largest part. These tokens were copied into the cache, and not signed one by one. |
 | A token in three cache lines, from four or five | Nothing that showed through the noise. |
 
 **A new or forged token** costs 66 µs with RS256, 99 with EdDSA and 108 with ES256, and 11 KB of garbage.
