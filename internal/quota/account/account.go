@@ -14,29 +14,20 @@ import (
 // An Account is where the units of one limit are counted. It stands for a tenant, a name and a length
 // of window, so what a window has spent outlives an edit or a deletion of the limit.
 //
-// An Account holds no pointers, because a gate keeps one for every limit.
+// An Account holds no pointers, because a gate keeps one for every limit. The fields that a gate reads most come first.
 type Account struct {
 	// ID is small and dense. It is used again once a deleted limit's last window is long over.
-	ID uint32
-	// Created is the index of the entry that made the account. It tells apart the uses of an ID.
-	Created uint64
+	ID     uint32
+	Period Period // zero if the account does not exist
+	Limit  int64
+	Cost   int64 // of one call
+	Bucket Bucket
 	// Born is about when the account was made. A window that was already open then is dealt by the roster of this time.
 	Born Time
 	// Closes is zero unless the limit has been deleted, or is being staged. Then the windows that start at this time or later are closed (ledger/closed.go).
 	Closes Time
-	// Lapses is zero unless the limit has been deleted. From this time on, the account does not come back.
-	Lapses Time
-
-	Period Period // zero if the account does not exist
-	Limit  int64
-	Cost   int64 // of one call
-	Shadow bool
 	Shard  uint16
-	Slot   uint32 // of a plan, whose terms it follows; zero if the limit is the tenant's own
-	Bucket Bucket
-	// Grain is the cost of a call when the account was made. It never changes, since gates that disagreed
-	// about it could deal more than the limit. A later cost takes its place only by way of a standing.
-	Grain int64
+	Shadow bool
 	// Pooled is set if each region's whole share is dealt to its holder. It is for a bucket that was slow when
 	// it was made, since parts of so few calls would be of no use to anybody. Like Grain, it never changes.
 	Pooled bool
@@ -44,14 +35,24 @@ type Account struct {
 	PerSubject bool
 
 	declared  uint8       // one more than the index of the declared home; zero if there is none
+	count     int8        // how many of standings are in use; at least 1 if the account exists
 	standings [3]Standing // in order of time; only the last can be unsealed, and the first never is
-	count     int         // how many of standings are in use; at least 1 if the account exists
-	drawn     [2]drawn    // what has been drawn from the latest two windows' reserves, at the window's number modulo 2
+	// Grain is the cost of a call when the account was made. It never changes, since gates that disagreed
+	// about it could deal more than the limit. A later cost takes its place only by way of a standing.
+	Grain int64
 
 	edits, slotEdits Edits
-	firstEdition     int64 // of a bucket that was made in this epoch, and in format 9; otherwise zero
-	raised           int64 // only in the copy that Dealing makes: what the limit has beyond the pin
-	whole            bool  // likewise: some standing that may deal the window deals it whole
+
+	// Created is the index of the entry that made the account. It tells apart the uses of an ID.
+	Created uint64
+	// Lapses is zero unless the limit has been deleted. From this time on, the account does not come back.
+	Lapses Time
+	Slot   uint32 // of a plan, whose terms it follows; zero if the limit is the tenant's own
+
+	whole        bool     // only in the copy that Dealing makes: some standing that may deal the window deals it whole
+	raised       int64    // likewise: what the limit has beyond the pin
+	firstEdition int64    // of a bucket that was made in this epoch, and in format 9; otherwise zero
+	drawn        [2]drawn // what has been drawn from the latest two windows' reserves, at the window's number modulo 2
 }
 
 const (
@@ -133,7 +134,7 @@ func (a *Account) Standings() []Standing { return a.standings[:a.count] }
 func (a *Account) AddStanding(s Standing, from Time) bool {
 	next := *a
 	next.forgetStandings(from)
-	if next.count == len(next.standings) {
+	if int(next.count) == len(next.standings) {
 		return false
 	}
 	next.standings[next.count] = s
@@ -238,7 +239,7 @@ func FromRow(row *nodev1.AccountRow, epoch uint64) Account {
 		a.standings[i].Bursts = uint16(s.Bursts)
 		copy(a.standings[i].Weights[:], s.Weights)
 	}
-	a.count = min(max(len(row.Standings), 1), len(a.standings))
+	a.count = int8(min(max(len(row.Standings), 1), len(a.standings)))
 	for i, d := range row.Drawn[:min(len(row.Drawn), len(a.drawn))] {
 		a.drawn[i] = drawn{Time(d.End), d.Units}
 	}
@@ -286,7 +287,7 @@ func (a *Account) Row(epoch uint64) *nodev1.AccountRow {
 func (a *Account) forgetStandings(now Time) {
 	oldest, kept := a.Period.At(now), 0
 	for i, s := range a.standings[:a.count] {
-		if i+1 < a.count && a.standings[i+1].Sealed() {
+		if i+1 < int(a.count) && a.standings[i+1].Sealed() {
 			first := a.DealtAt(oldest) // the first time from s.From on by which a window is dealt
 			if first < s.From {
 				first = a.Period.At(s.From - 1).End
@@ -298,5 +299,5 @@ func (a *Account) forgetStandings(now Time) {
 		a.standings[kept] = s
 		kept++
 	}
-	a.count = kept
+	a.count = int8(kept)
 }

@@ -32,8 +32,8 @@ type Balances interface {
 	RefusedWithRoom(id uint32, now clock.Instant) int64
 	HoldsGains(id uint32, w account.Window) bool
 	Estimate(id uint32, w account.Window) int64
-	PrefetchWhole(id uint32)
-	PrefetchDemand(id uint32)
+	Prefetch(ids []uint32, now clock.Instant)
+	PrefetchTerms(ids []uint32, dealing bool)
 
 	Demand(id uint32, now clock.Instant) tuning.Demand
 	TakeDemand(id uint32, now clock.Instant) tuning.Demand

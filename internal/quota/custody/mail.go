@@ -18,12 +18,13 @@ import (
 type mail struct {
 	parked map[uint32]grant.Lot // by account; see park
 
-	outboxes map[uint32]*outbox   // by the number of the gate
-	filled   []*outbox            // those that have something to send
-	command  *nodev1.QuotaCommand // for the log; nil if there is nothing to send
-	inboxes  map[uint32]*inbox    // by the number of the sender
-	resendAt time.Duration        // when to look for frames to send again; zero if none is kept
-	frames   uint64               // sent so far
+	outboxes  map[uint32]*outbox   // by the number of the gate
+	filled    []*outbox            // those that have something to send
+	command   *nodev1.QuotaCommand // for the log; nil if there is nothing to send
+	inboxes   map[uint32]*inbox    // by the number of the sender
+	resendAt  time.Duration        // when to look for frames to send again; zero if none is kept
+	keptInAll int                  // the sum of the accounts' kept, which spares most messages a cache miss
+	frames    uint64               // sent so far
 }
 
 func newMail() mail {

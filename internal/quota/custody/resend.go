@@ -71,6 +71,7 @@ func (c *Custody) keep(out *outbox, m *Message, w account.Window) {
 	if k.until = max(k.until, c.now.Mono+keepFor); !IsCrumb(c.table.Terms(m.Account), m) {
 		k.accounts = append(k.accounts, m.Account)
 		c.accounts[m.Account].kept++
+		c.keptInAll++
 	}
 	if c.resendAt == 0 {
 		c.resendAt = c.now.Mono + resendEvery
@@ -85,6 +86,7 @@ func (c *Custody) forgetKept(out *outbox, done func(*keptFrame) bool) {
 		}
 		for _, id := range k.accounts {
 			c.accounts[id].kept--
+			c.keptInAll--
 		}
 		return true
 	})
@@ -137,7 +139,8 @@ func (c *Custody) awaitsAck(orStopped bool, match func(*keptFrame) bool) bool {
 
 // sending reports whether units of an account may still be on their way to a gate of the roster, to the log, or from a stopped gate to this one.
 func (c *Custody) sending(id uint32) bool {
-	return len(c.untaken)+len(c.unopened) > 0 || c.accounts[id].kept > 0 && c.awaitsAck(true, func(k *keptFrame) bool { return slices.Contains(k.accounts, id) })
+	isKept := c.keptInAll > 0 && c.accounts[id].kept > 0
+	return len(c.untaken)+len(c.unopened) > 0 || isKept && c.awaitsAck(true, func(k *keptFrame) bool { return slices.Contains(k.accounts, id) })
 }
 
 // takeAcks forgets the frames that another gate has had.

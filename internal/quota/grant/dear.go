@@ -76,5 +76,6 @@ func (d *debit) expectRetry(now clock.Instant) {
 	const retriedWithin = 1500 * time.Millisecond
 	if d.isLarge() {
 		d.dear.expected, d.dear.expectedUntil = d.calls(), now.Mono+retriedWithin
+		d.hasHeld = true
 	}
 }

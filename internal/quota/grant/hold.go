@@ -97,7 +97,7 @@ func (t *Table) Hold(bill *Bill, now clock.Instant) {
 		bill.heldBy = append(bill.heldBy, c)
 		a := t.book(id)
 		a.mu.Lock()
-		a.held += c.calls
+		a.held, a.hasHeld = a.held+c.calls, true
 		a.meter.Add(tuning.MomentOf(now.Mono), max(a.period, 1), c.calls) // the limit may just have been deleted
 		t.enqueue(&debit{book: a, id: id}, true)
 		a.mu.Unlock()

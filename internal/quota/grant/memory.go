@@ -1,9 +1,9 @@
 package grant
 
 import (
+	"slices"
 	"unsafe"
 
-	"github.com/tollgate/tollgate/internal/policy/offheap"
 	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/sys/prefetch"
@@ -18,8 +18,11 @@ const (
 	headSize = unsafe.Offsetof(book{}.balances)
 )
 
-// A chunk is chunkSize books, each of which begins at a cache line.
-type chunk []struct {
+// A chunk is chunkSize books.
+type chunk []alignedBook
+
+// An alignedBook begins at a cache line.
+type alignedBook struct {
 	book
 	_ [cacheLine - unsafe.Sizeof(book{})%cacheLine]byte
 }
@@ -32,16 +35,9 @@ func (t *Table) book(id uint32) *book {
 	return nil
 }
 
-// grow adds a chunk. A large table takes memory for many at once, so that they can lie on huge pages:
-// on small ones, the walk of the page tables costs a charge more than its cache misses do.
+// grow adds a chunk.
 func (t *Table) grow() {
-	const mostSpare = 16 // chunks
-	chunks := *t.chunks.Load()
-	if len(t.spare) == 0 {
-		t.spare = make(chunk, chunkSize*min(1+len(chunks)/2, mostSpare))
-		offheap.UseHugePages(unsafe.Slice((*byte)(unsafe.Pointer(&t.spare[0])), uintptr(len(t.spare))*unsafe.Sizeof(t.spare[0])))
-	}
-	chunks, t.spare = append(chunks, t.spare[:chunkSize]), t.spare[chunkSize:] // readers of the old slice never look past its length
+	chunks := append(*t.chunks.Load(), t.memory.Take(chunkSize)) // readers of the old slice never look past its length
 	t.chunks.Store(&chunks)
 }
 
@@ -67,53 +63,68 @@ func (t *Table) Prefetch(ids []uint32, now clock.Instant) {
 
 const (
 	fetchedTogether = 32
-	// How many cache lines there are from a book's bucket to the end of the terms that every charge of it reads, and to the end of all.
-	bucketLines = (termsAt+unsafe.Offsetof(account.Account{}.Bucket)+unsafe.Sizeof(account.Bucket{})-1)/cacheLine - bucketLine + 1
-	refillLines = (termsAt+unsafe.Sizeof(account.Account{})-1)/cacheLine - bucketLine + 1
-	termsAt     = unsafe.Offsetof(book{}.terms)
-	bucketLine  = unsafe.Offsetof(book{}.bucket) / cacheLine
+	// standingLines is how many cache lines of an account's terms hold its limit and its weights. dealingLines also hold its edits.
+	standingLines, dealingLines = 3, 5
+	bucketLines                 = (unsafe.Offsetof(book{}.terms) - unsafe.Offsetof(book{}.bucket)) / cacheLine
 )
 
 func (t *Table) prefetchSome(ids []uint32, at account.Time) {
 	var books [fetchedTogether]*book
-	var wanted, buckets, carried, terms [fetchedTogether]prefetch.Address
+	var heads, buckets, refills [fetchedTogether]prefetch.Address
 	for i, id := range ids {
 		books[i] = t.book(id)
-		wanted[i] = prefetch.At(books[i])
+		heads[i] = prefetch.At(books[i])
 	}
-	prefetch.EachToWrite(wanted[:len(ids)], headSize/cacheLine)
-	// Only its head says what else of a book will be read.
+	prefetch.EachToWrite(heads[:len(ids)], 1)
+	// Only its first line says what else of a book will be read.
+	lines := make([]prefetch.Address, 0, 3*fetchedTogether)
 	now, nBuckets, nRefills := second.Number(at), 0, 0
-	for i, a := range books[:len(ids)] {
+	for _, a := range books[:len(ids)] {
 		if a == nil {
 			continue
 		}
-		number := now
-		if shape := a.shape.Load(); shape >= bucketShape {
-			buckets[nBuckets] = prefetch.At(&a.bucket)
+		number, shape := now, a.shape.Load()
+		period := account.Period(shape)
+		if shape >= bucketShape {
+			period, buckets[nBuckets] = second, prefetch.At(&a.bucket)
 			nBuckets++
-			if shape != bucketShape|now { // the first call of a second carries units over, and reads all of the terms
-				carried[nRefills], terms[nRefills] = prefetch.At(&a.balances[(now-1)%keptWindows]), prefetch.At(&a.bucket)+prefetch.Address(bucketLines*cacheLine)
+			if shape != bucketShape|now { // the first call of a second carries units over, and reads more of the terms
+				lines, refills[nRefills] = append(lines, prefetch.At(&a.balances[shape%keptWindows])), prefetch.At(&a.terms)+cacheLine
 				nRefills++
 			}
-		} else if period := account.Period(shape); period > second {
+		} else if period > second {
 			number = period.Number(at)
 		}
-		wanted[i] = prefetch.At(&a.balances[number%keptWindows])
+		if lines = append(lines, prefetch.At(&a.balances[number%keptWindows])); !period.Long() {
+			lines = append(lines, prefetch.At(&a.meter))
+		}
 	}
-	prefetch.EachToWrite(wanted[:len(ids)], 1)
-	prefetch.Each(buckets[:nBuckets], bucketLines)
-	prefetch.Each(carried[:nRefills], 1)
-	prefetch.Each(terms[:nRefills], refillLines-bucketLines)
+	prefetch.EachToWrite(lines, 1)
+	prefetch.EachToWrite(buckets[:nBuckets], bucketLines+1)
+	prefetch.Each(refills[:nRefills], dealingLines-1)
 }
 
-// PrefetchWhole starts to fetch all of an account, for the holder.
+// PrefetchTerms starts to fetch what Demand reads of some accounts, and their limits and weights.
+// With dealing, it also fetches the rest of what it takes to deal a window.
+func (t *Table) PrefetchTerms(ids []uint32, dealing bool) {
+	lines := uintptr(standingLines)
+	if dealing {
+		lines = dealingLines
+	}
+	var heads, terms [fetchedTogether]prefetch.Address
+	for some := range slices.Chunk(ids, fetchedTogether) {
+		n := 0
+		for _, id := range some {
+			if a := t.book(id); a != nil {
+				heads[n] = prefetch.At(a)
+				terms[n] = heads[n] + prefetch.Address(unsafe.Offsetof(a.terms))
+				n++
+			}
+		}
+		prefetch.EachToWrite(heads[:n], headSize/cacheLine)
+		prefetch.Each(terms[:n], lines)
+	}
+}
+
+// PrefetchWhole starts to fetch all of an account, for an edit.
 func (t *Table) PrefetchWhole(id uint32) { prefetch.Value(t.book(id)) }
-
-// PrefetchDemand starts to fetch what Terms and Demand read.
-func (t *Table) PrefetchDemand(id uint32) {
-	a := t.book(id)
-	prefetch.Value((*[headSize]byte)(unsafe.Pointer(a)))
-	prefetch.Value(&a.terms)
-	prefetch.Value(&a.held)
-}

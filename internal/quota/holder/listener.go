@@ -23,7 +23,7 @@ func (h listener) BeforeUpdate(u *nodev1.LedgerUpdate) {
 		switch s := h.accounts[row.Id].share; {
 		case s == nil:
 		case terms.Created != row.Created:
-			h.accounts[row.Id].share = nil
+			h.memory.drop(h.accounts[row.Id])
 		case terms.Limit != row.Limit || terms.Cost != max(row.Cost, 1):
 			s.ends = [viewedWindows]account.Time{} // what it knew of others' balances no longer holds
 		case s.proposedAt != 0 && h.Now().Mono-s.proposedAt < tuning.ReviewEvery && tuning.Extended(terms.Period):
