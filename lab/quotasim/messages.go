@@ -3,6 +3,7 @@ package quotasim
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -82,7 +83,14 @@ func (p *Process) Borrow(needs []grant.Need, then func()) {
 	}
 }
 
-// SendFrames sends all that the holder has to send, as a gate does once a tick.
+// EndTurn sends what a gate does at the end of a turn, and returns how long it then rests.
+func (p *Process) EndTurn() (rest time.Duration) {
+	out, rest := p.Holder.EndTurn(p.Host.Now())
+	p.post(out)
+	return rest
+}
+
+// SendFrames sends all that the holder has to send.
 func (p *Process) SendFrames() { p.post(p.Holder.Flush()) }
 
 // SendUrgentFrames sends the holder's frames to neighbours if a call is waiting on any, as a gate does at once.

@@ -334,8 +334,10 @@ func (q *Limiter) Run(ctx context.Context) {
 		if at := q.holder.NextWork(); at != 0 {
 			next = min(next, at)
 		}
-		q.post(q.holder.Flush())
-		rest := q.holder.UntilTurn(now)
+		out, rest := q.holder.EndTurn(now)
+		if q.post(out); q.holder.Unsent() {
+			q.wake()
+		}
 		q.mu.Unlock()
 		q.round.Stop()
 

@@ -20,6 +20,7 @@ func (h listener) BeforeUpdate(u *nodev1.LedgerUpdate) {
 		if terms.Limit != row.Limit || terms.Shadow != row.Shadow || u.Epoch != nil {
 			h.tellAgain(terms)
 		}
+		h.accounts[row.Id].rest.hasUsual = false // the weights may be new
 		switch s := h.accounts[row.Id].share; {
 		case s == nil:
 		case terms.Created != row.Created:

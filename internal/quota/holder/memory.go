@@ -41,6 +41,7 @@ func (m *viewMemory) newShare(terms *account.Account) (s *shareView) {
 func (m *viewMemory) drop(state *accountState) {
 	if state.share != nil {
 		m.dropped, state.share = append(m.dropped, state.share), nil
+		state.rest = rest{}
 	}
 }
 

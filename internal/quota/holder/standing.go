@@ -43,6 +43,7 @@ func (h *Holder) countCalls(s *shareView, d tuning.Demand) {
 		return
 	}
 	s.noteRecent(d, h.moment())
+	h.accounts[s.terms.ID].rest.count(d.Fresh)
 	if h.learnsHome(s.terms) {
 		if s.bursts.Count(d, h.moment(), s.terms); s.bursts.Rising() {
 			h.schedule(followUpTimer, s.terms.ID)

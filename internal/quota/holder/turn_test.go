@@ -33,7 +33,8 @@ func TestAFloodOfAlarmsIsSpreadOverTurns(t *testing.T) {
 		}
 		for h.Work(now, atOnce) {
 		}
-		for _, p := range h.Flush().Near {
+		out, rest := h.EndTurn(now)
+		for _, p := range out.Near {
 			for m := range custody.Decode(p.Frame.Messages) {
 				reported[m.Account] = true
 			}
@@ -41,10 +42,13 @@ func TestAFloodOfAlarmsIsSpreadOverTurns(t *testing.T) {
 		if n := len(reported) - before; n == 0 || n > most {
 			t.Fatalf("a turn attended to %d accounts, and may to %d", n, most)
 		}
-		elapsed += h.UntilTurn(now)
+		elapsed += rest
 	}
-	if wait := h.UntilTurn(at(time.Second + 3*time.Millisecond)); wait != tuning.BusyTickEvery-3*time.Millisecond {
+	if _, wait := h.EndTurn(at(time.Second + 3*time.Millisecond)); wait != tuning.BusyTickEvery-3*time.Millisecond {
 		t.Errorf("3 ms after a beat, a busy gate waits %v for its turn", wait)
+	}
+	if _, wait := h.EndTurn(at(time.Second)); wait != tuning.NeighboursFirst {
+		t.Errorf("on a beat, a busy gate waits %v for its neighbours' reports", wait)
 	}
 }
 

@@ -160,7 +160,7 @@ func (p *Params) BurstStanding(m *Market, a *account.Account) (parts [account.Ma
 		gain += shortfall(r.Has, means[i], clump) - shortfall(parts[i], means[i], clump)
 	}
 	own := means[m.Here]
-	savesSteadyCalls := gain > p.StandingGain*own+p.StandingNoise*math.Sqrt((own+1)*clump)
+	savesSteadyCalls := gain > p.StandingGain*own+p.BurstsNoise*math.Sqrt((own+1)*clump)
 	passesLargerBursts := here.Bursts && parts[m.Here] > 1.05*here.Has+1
 	return parts, savesSteadyCalls || passesLargerBursts
 }

@@ -8,6 +8,9 @@ func UsesLoans(a *account.Account) bool {
 	return a.Period != 0 && !Extended(a.Period) && a.Bucket.Burst == 0
 }
 
+// LikelyLoan is how many calls a gate that has no units must expect, before it is sent some to spare it a loan.
+const LikelyLoan = 0.45
+
 // Likely returns how many calls a gate should get in the coming seconds.
 func (m *Meter) Likely(now Moment, seconds float32, p account.Period) float32 {
 	if m.observed == 0 {

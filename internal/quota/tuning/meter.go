@@ -99,18 +99,20 @@ func (m *Meter) Add(now Moment, p account.Period, calls int64) {
 // A routine account is short only once that may happen before units could come, since most shortages that are further off never do.
 func (m *Meter) Short(calls, secondsLeft float32, p account.Period, routine bool) bool {
 	_, mid := spans(p)
-	rate, clump := max(m.slow/m.observed, (m.mid-1)/mid), clumpOf(m.excess)
+	steady, clump := m.slow/m.observed, clumpOf(m.excess)
+	rate, margin := max(steady, (m.mid-1)/mid), float32(1.1) // in standard deviations
+	if routine {
+		const byChance = 2.2 // standard deviations; a gate is low mostly when chance has just brought it many calls
+		rate = max(steady, rate-byChance*sqrt(steady/mid))
+	}
 	// A stray call, far from the tenant's home, is most unlikely to be followed by another.
-	const strayCalls, strayClump = 0.15, 2
+	const strayCalls, strayClump = 0.12, 2
 	if rate*secondsLeft < strayCalls && clump < strayClump {
 		return false
 	}
-	const (
-		ahead  = 0.3 // seconds: a report, a trade with the furthest region, and the turns that those wait for
-		margin = 1.1 // standard deviations
-	)
 	if routine {
-		secondsLeft = min(secondsLeft, ahead)
+		const ahead = 0.27 // seconds: a report, a trade with the furthest region, and the turns that those wait for
+		secondsLeft, margin = min(secondsLeft, ahead), 0.7
 	}
 	expected := rate * secondsLeft
 	spare := calls - expected

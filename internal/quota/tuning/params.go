@@ -53,7 +53,8 @@ type Params struct {
 	// StandingGain is the part of a tenant's calls that new weights must be expected to save.
 	StandingGain float64
 	// StandingNoise is how much more they must save, in standard deviations of a window's calls, since rates are only estimates.
-	StandingNoise float64
+	// It is low, since better weights also save trades. BurstsNoise is the same for a tenant who bursts, whose rates are far less certain.
+	StandingNoise, BurstsNoise float64
 	// StandingFloor is the part of a tenant's calls for which the weights provide in any region.
 	StandingFloor float64
 
@@ -65,11 +66,11 @@ type Params struct {
 
 // Default is what gates run with.
 var Default = Params{
-	Surprise: 3.5, FirstSurprise: 2.6, RateFloor: 0.02, ExtendedRateFloor: 0.1,
-	SurgeLasts: 0.45, SurgeSpreads: 0.2, Overtime: 0.05,
+	Surprise: 3.5, FirstSurprise: 2.4, RateFloor: 0.02, ExtendedRateFloor: 0.1,
+	SurgeLasts: 0.45, SurgeSpreads: 0.2, Overtime: 0.06,
 	Soon: 0.3, SoonWeight: 0.85, Keep: 1, Worth: 0.08, Friction: 0.01, TightRisk: 0.15, Lookahead: 0.25,
 	Arrival: 1.4, Silence: 2.2, Optimism: 2.2,
-	StandingGain: 0.002, StandingNoise: 0.03, StandingFloor: 0.036,
+	StandingGain: 0.002, StandingNoise: 0.005, BurstsNoise: 0.03, StandingFloor: 0.036,
 	BytesPerSecond: 1_700_000, FrameBytes: 18, // which leaves room in 2 MB for what links add
 	LooksPerSecond: 40_000,
 }
@@ -77,6 +78,8 @@ var Default = Params{
 const (
 	// TickEvery is how often a gate looks at the accounts that need it, and sends to other regions. BusyTickEvery is the same if it has thousands.
 	TickEvery, BusyTickEvery = 10 * time.Millisecond, 20 * time.Millisecond
+	// NeighboursFirst is how long a busy gate gives its neighbours to send their reports of the same beat.
+	NeighboursFirst = 2 * time.Millisecond
 	// ReviewEvery is how often a gate considers the steady demand of an account that is getting calls.
 	ReviewEvery = 5 * time.Second
 	// WatchFor is how long gates report an account's calls to its holder, after it was last traded.

@@ -107,7 +107,7 @@ func (p *Params) forecast(m *Market, surging int) {
 	for i, r := range m.Regions {
 		rate := rates[i]
 		// A rate that rests on a few stray calls is off by a third, and the floor is then the better guess.
-		const nearFloor, strayRate = 3, 1.5
+		const nearFloor, strayRate = 3.4, 1.5
 		if m.Routine && rate < min(nearFloor*floor, strayRate) {
 			rate = floor
 		}
@@ -211,7 +211,7 @@ func (p *Params) AtRisk(has float64, d Demand, period account.Period, left, pric
 	const (
 		tooLate = 0.06 // seconds; no transfer is so fast
 		// A shortage later in the window can be left until it is likely. One that may come soon cannot.
-		laterMargin, soonMargin = 0.5, 2.3
+		laterMargin, soonMargin = 0.2, 1.4
 	)
 	if left < tooLate || rate*left+float64(d.Backlog) <= price/4 {
 		return false
