@@ -96,6 +96,9 @@ func (s *Sender) Next() []byte {
 	return m.bytes
 }
 
+// HasUnsent reports whether any charge has yet to be written.
+func (s *Sender) HasUnsent() bool { return len(s.unsent) > 0 }
+
 // perMessage is about what a message takes of a socket's memory, beside its bytes.
 const perMessage = 1 << 10
 

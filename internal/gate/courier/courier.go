@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tollgate/tollgate/internal/gate/front/pace"
 	"github.com/tollgate/tollgate/internal/hop"
 	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
@@ -39,7 +40,8 @@ type Courier struct {
 	changing sync.Mutex
 	lanes    atomic.Pointer[map[uint64]*lane] // those that are up, by incarnation; replaced on each change, so that calls take no lock
 
-	counts counts
+	gathering gathering
+	counts    counts
 }
 
 // New returns the courier of a gate.
@@ -48,6 +50,7 @@ func New(creds *pki.Credentials, incarnation uint64, clock *clock.Clock) *Courie
 		clock: clock, dialer: link.NewDialer(creds), region: creds.Identity().Region(), incarnation: incarnation,
 		answering: link.NewPace(answeringShare * float64(procs.Most())), wanted: map[uint64]*atomic.Bool{},
 	}
+	c.gathering.pacer.Interval = pace.Interval
 	c.lanes.Store(&map[uint64]*lane{})
 	return c
 }
@@ -159,8 +162,10 @@ func (c *Courier) Add(b *Bag, owner uint64, e *hop.Errand, now time.Duration) bo
 // Send sends what has been added to a bag, and empties it. It does not wait for any owner.
 func (c *Courier) Send(b *Bag) {
 	c.counts.sent.Add(uint64(b.charges))
-	for _, l := range b.lanes {
-		l.write()
+	if b.charges > 0 && !c.gathers(b) {
+		for _, l := range b.lanes {
+			l.write()
+		}
 	}
 	clear(b.lanes)
 	b.lanes, b.charges = b.lanes[:0], 0

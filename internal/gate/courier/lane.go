@@ -2,6 +2,7 @@ package courier
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tollgate/tollgate/internal/hop"
@@ -14,8 +15,9 @@ import (
 // and goes on to write what others have added meanwhile.
 type lane struct {
 	*Courier
-	conn  *link.Conn
-	timer *time.Timer
+	conn   *link.Conn
+	timer  *time.Timer
+	isFull atomic.Bool // the last write left charges behind, since the owner had too many to answer
 
 	mu           sync.Mutex // guards the rest; it is not held through a write, nor while errands are woken
 	sender       hop.Sender
@@ -56,6 +58,7 @@ func (l *lane) write() {
 	for l.writingSince == 0 {
 		message := l.sender.Next()
 		if message == nil {
+			l.isFull.Store(l.sender.HasUnsent())
 			return
 		}
 		l.writingSince = max(l.clock.Now().Mono, 1)
@@ -79,7 +82,9 @@ func (l *lane) read() {
 		return err
 	}
 	for l.conn.RecvBytes(receive) == nil {
-		l.write() // what had to wait for these
+		if l.isFull.Load() {
+			l.write() // what had to wait for these
+		}
 		woken = l.wake(woken)
 	}
 	l.mu.Lock()

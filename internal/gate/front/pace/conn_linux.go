@@ -34,7 +34,7 @@ type conn struct {
 	raw    syscall.RawConn
 	pacer  Pacer
 	opened time.Time
-	timer  atomic.Pointer[timer] // nil until the first pause, since most connections never have one
+	timer  atomic.Pointer[Timer] // nil until the first pause, since most connections never have one
 
 	drained bool          // the last read left nothing behind
 	read    time.Duration // when the reads since the last pause began
@@ -83,14 +83,14 @@ func (c *conn) pause(d time.Duration) {
 		_ = c.raw.Control(func(fd uintptr) { c.mute(fd, true) }) // if it is closed, the read will say
 	}
 	if c.timer.Load() == nil {
-		c.timer.Store(newTimer())
+		c.timer.Store(NewTimer())
 	}
-	c.timer.Load().sleep(d)
+	c.timer.Load().Sleep(d)
 }
 
 // Close also closes the timer. If the reader makes one just afterwards, the collector closes that.
 func (c *conn) Close() error {
-	c.timer.Load().close()
+	c.timer.Load().Close()
 	return c.Conn.Close()
 }
 

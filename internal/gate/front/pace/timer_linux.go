@@ -9,13 +9,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A timer lets one goroutine sleep for less than a millisecond. Neither of the usual ways will do:
+// A Timer lets one goroutine sleep for less than a millisecond. Neither of the usual ways will do:
 //   - time.Sleep ends in Go's poller, which counts in whole milliseconds, so a pause could last twice its interval.
 //   - clock.Nap keeps its thread. That thread has usually just left the poller, and while it napped no other
 //     would poll, so the gate's other connections would go unheard for up to 10 ms.
 //
 // So this is a timer of the kernel's, which the poller watches as it does a socket.
-type timer struct {
+type Timer struct {
 	file *os.File
 	raw  syscall.RawConn
 
@@ -25,20 +25,20 @@ type timer struct {
 	armed bool
 }
 
-// newTimer returns nil if the process has no file descriptor to spare. A nil timer does not sleep.
-func newTimer() *timer {
+// NewTimer returns nil if the process has no file descriptor to spare. A nil Timer does not sleep.
+func NewTimer() *Timer {
 	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
 	if err != nil {
 		return nil
 	}
-	t := &timer{file: os.NewFile(uintptr(fd), "timer")}
+	t := &Timer{file: os.NewFile(uintptr(fd), "timer")}
 	t.raw, _ = t.file.SyscallConn() // it is open
 	t.step = t.arm
 	return t
 }
 
-// sleep returns after d, which must be positive, or when the timer is closed.
-func (t *timer) sleep(d time.Duration) {
+// Sleep returns after d, which must be positive, or when the timer is closed.
+func (t *Timer) Sleep(d time.Duration) {
 	if t != nil {
 		t.spec.Value, t.armed = unix.NsecToTimespec(int64(d)), false
 		_ = t.raw.Read(t.step)
@@ -46,7 +46,7 @@ func (t *timer) sleep(d time.Duration) {
 }
 
 // arm is called once before the wait and once after. Setting a timer clears its last expiry, so it never needs to be read.
-func (t *timer) arm(fd uintptr) (done bool) {
+func (t *Timer) arm(fd uintptr) (done bool) {
 	if t.armed {
 		return true
 	}
@@ -55,7 +55,8 @@ func (t *timer) arm(fd uintptr) (done bool) {
 	return errno != 0
 }
 
-func (t *timer) close() {
+// Close gives back the file descriptor.
+func (t *Timer) Close() {
 	if t != nil {
 		t.file.Close()
 	}
