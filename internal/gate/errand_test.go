@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -31,7 +33,7 @@ type region struct {
 	stalls chan time.Duration
 }
 
-func newRegion(t *testing.T, limit *tollgatev1.Limit) *region {
+func newRegion(t testing.TB, limit *tollgatev1.Limit) *region {
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	r := &region{stalls: make(chan time.Duration, 1)}
@@ -218,35 +220,70 @@ func TestAFrontHasItsCallsChargedByAnotherGate(t *testing.T) {
 	}
 }
 
+// turn returns what has a gate allow so many calls together, as a listener would.
+func (b bench) turn(calls int) func() {
+	var all []*Check
+	for range calls {
+		all = append(all, &Check{Call: *callWith(0, 0)})
+	}
+	var batch Batch
+	var needs Needs
+	answered := make(chan struct{}, 1)
+	then := func() { answered <- struct{}{} }
+	return func() {
+		for batch.Checks = range slices.Chunk(all, MaxBatch) {
+			b.CheckAll(&batch, b.Now())
+		}
+		for _, c := range all {
+			if !c.Done {
+				needs.Add(&c.Answer)
+			}
+		}
+		b.Borrow(&needs, then)
+		<-answered
+		for _, c := range all {
+			if !c.Done && !b.Resume(&c.Call, &c.Answer) || c.Answer.Reason != policy.Allowed {
+				b.Fatalf("got %q", c.Answer.Reason)
+			}
+		}
+	}
+}
+
 func TestATurnsChargesShareAMessageAndAllocateNothingEach(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		r := newRegion(t, new(tollgatev1.Limit))
 		r.owner.gain(1e6)
-		var b Batch
-		for range MaxBatch {
-			b.Checks = append(b.Checks, &Check{Call: *callWith(0, 0)})
-		}
-		var needs Needs
-		all, answered := b.Checks, make(chan struct{}, 1)
-		then := func() { answered <- struct{}{} }
-		turn := func() {
-			r.front.CheckAll(&b, r.front.Now())
-			for _, c := range b.Checks {
-				needs.Add(&c.Answer)
-			}
-			r.front.Borrow(&needs, then)
-			<-answered
-			for _, c := range b.Checks {
-				if !r.front.Resume(&c.Call, &c.Answer) || c.Answer.Reason != policy.Allowed {
-					t.Fatalf("got %q", c.Answer.Reason)
-				}
-			}
-		}
 		// The network in memory allocates for each message, and with the race detector a pool drops things now and then.
-		many := testing.AllocsPerRun(100, turn)
-		b.Checks = all[:1]
-		if one := testing.AllocsPerRun(100, turn); many > one+MaxBatch/4 {
+		if one, many := testing.AllocsPerRun(100, r.front.turn(1)), testing.AllocsPerRun(100, r.front.turn(MaxBatch)); many > one+MaxBatch/4 {
 			t.Errorf("%d calls make %v allocations, and one makes %v", MaxBatch, many, one)
 		}
 	})
+}
+
+// BenchmarkHop gives the time of a call at its owner, and at a front, over TLS on loopback. With -cpu 1 that is the work of both ends.
+func BenchmarkHop(b *testing.B) {
+	for _, at := range []string{"owner", "front"} {
+		for _, calls := range []int{1, 4, 16, 64} {
+			b.Run(fmt.Sprint(at, "/", calls), func(b *testing.B) {
+				r := newRegion(b, new(tollgatev1.Limit))
+				r.owner.gain(1e9)
+				r.owner.prove(1, 11, -time.Hour)
+				r.front.prove(1, 11, -time.Hour)
+				turn := map[string]bench{"owner": r.owner, "front": r.front}[at].turn(calls)
+				b.ReportAllocs()
+				b.ResetTimer()
+				before := processorTime()
+				for i := 0; i < b.N; i += calls {
+					turn()
+				}
+				b.ReportMetric(float64(processorTime()-before)/float64(b.N), "cpu-ns/op")
+			})
+		}
+	}
+}
+
+func processorTime() int64 {
+	var used syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &used)
+	return used.Utime.Nano() + used.Stime.Nano()
 }
