@@ -74,7 +74,7 @@ func (g *Gate) ownerOf(a *Answer) (to *ledger.Gate, only bool) {
 	return to, false
 }
 
-// leaveToOwner reports whether another gate is to charge a call, and if so makes its charge due.
+// leaveToOwner reports whether another gate is to charge a call, and if so makes its charge due, or repeats that gate's refusal.
 func (g *Gate) leaveToOwner(a *Answer) bool {
 	if a.isGuest() || a.trip == staying {
 		return false
@@ -92,7 +92,10 @@ func (g *Gate) leaveToOwner(a *Answer) bool {
 		e.firstDue = a.At.Mono
 	}
 	e.LeasedUntil = a.leasedUntil
-	g.describe(a, &e.Charge)
+	if g.describe(a, &e.Charge); g.floods.Refuses(&e.Errand, a.At, g.quota.Table().Tolerance()) {
+		a.endTrip()
+		g.readBill(a)
+	}
 	return true
 }
 
@@ -156,6 +159,7 @@ func (g *Gate) takeReceipt(c *Call, a *Answer) (taken bool) {
 		g.goWithoutBill(a)
 	case e.Stands(now.Mono) && !isMoving(&a.bill):
 		a.trip, a.At = atHome, now
+		g.floods.Note(&e.Errand)
 		g.readBill(a)
 	default:
 		return false

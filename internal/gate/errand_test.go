@@ -208,6 +208,18 @@ func TestAFrontHasItsCallsChargedByAnotherGate(t *testing.T) {
 			time.AfterFunc(20*moment, func() { revoke(r.front); r.owner.gain(1) })
 			r.call(policy.KeyRevoked, 20*moment, 21*moment)
 		}},
+		"a flood over its limit stays at the front": {new(tollgatev1.Limit), func(r *region) {
+			const turns = 400
+			table := r.owner.quota.Table()
+			table.Receive(1, r.owner.openWindow(), 0, 1e9, r.owner.Now())
+			for turn, i := r.front.turn(MaxBatch, policy.LimitReached), 0; i < turns; i++ {
+				turn()
+				time.Sleep(time.Millisecond)
+			}
+			if seen := table.Holding(1, r.owner.openWindow()).RefusedReached; seen < turns/4 || seen > turns {
+				r.front.Errorf("the owner has seen %d of %d calls", seen, turns*MaxBatch)
+			}
+		}},
 		"the owner waits for an edit that the front has": {new(tollgatev1.Limit), func(r *region) {
 			r.owner.gain(5)
 			lower(r.front)
@@ -220,8 +232,8 @@ func TestAFrontHasItsCallsChargedByAnotherGate(t *testing.T) {
 	}
 }
 
-// turn returns what has a gate allow so many calls together, as a listener would.
-func (b bench) turn(calls int) func() {
+// turn returns what has a gate answer so many calls together, as a listener would.
+func (b bench) turn(calls int, want policy.Reason) func() {
 	var all []*Check
 	for range calls {
 		all = append(all, &Check{Call: *callWith(0, 0)})
@@ -242,7 +254,7 @@ func (b bench) turn(calls int) func() {
 		b.Borrow(&needs, then)
 		<-answered
 		for _, c := range all {
-			if !c.Done && !b.Resume(&c.Call, &c.Answer) || c.Answer.Reason != policy.Allowed {
+			if !c.Done && !b.Resume(&c.Call, &c.Answer) || c.Answer.Reason != want {
 				b.Fatalf("got %q", c.Answer.Reason)
 			}
 		}
@@ -254,7 +266,8 @@ func TestATurnsChargesShareAMessageAndAllocateNothingEach(t *testing.T) {
 		r := newRegion(t, new(tollgatev1.Limit))
 		r.owner.gain(1e6)
 		// The network in memory allocates for each message, and with the race detector a pool drops things now and then.
-		if one, many := testing.AllocsPerRun(100, r.front.turn(1)), testing.AllocsPerRun(100, r.front.turn(MaxBatch)); many > one+MaxBatch/4 {
+		allocations := func(calls int) float64 { return testing.AllocsPerRun(100, r.front.turn(calls, policy.Allowed)) }
+		if one, many := allocations(1), allocations(MaxBatch); many > one+MaxBatch/4 {
 			t.Errorf("%d calls make %v allocations, and one makes %v", MaxBatch, many, one)
 		}
 	})
@@ -269,7 +282,7 @@ func BenchmarkHop(b *testing.B) {
 				r.owner.gain(1e9)
 				r.owner.prove(1, 11, -time.Hour)
 				r.front.prove(1, 11, -time.Hour)
-				turn := map[string]bench{"owner": r.owner, "front": r.front}[at].turn(calls)
+				turn := map[string]bench{"owner": r.owner, "front": r.front}[at].turn(calls, policy.Allowed)
 				b.ReportAllocs()
 				b.ResetTimer()
 				before := processorTime()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/grant"
+	"github.com/tollgate/tollgate/internal/sys/clock"
 )
 
 var (
@@ -117,6 +118,32 @@ func TestForgedReceiptsAreRefused(t *testing.T) {
 		s, _ := sent(1)
 		if woken, err := s.Receive(AppendReceipt(nil, 0, Billed, &bill), 0, nil); err == nil || len(woken) != 0 {
 			t.Errorf("%s is taken", name)
+		}
+	}
+}
+
+func TestAFloodsRefusalIsRepeatedOnlyWhileItIsTrue(t *testing.T) {
+	const tolerance = 25 * time.Millisecond
+	for name, change := range map[string]func(*Errand, *clock.Instant){
+		"nothing":          func(*Errand, *clock.Instant) {},
+		"the version":      func(e *Errand, _ *clock.Instant) { e.Version++ },
+		"the epoch":        func(e *Errand, _ *clock.Instant) { e.Epoch++ },
+		"the cost":         func(e *Errand, _ *clock.Instant) { e.Items[1].Cost-- },
+		"the subject":      func(e *Errand, _ *clock.Instant) { e.Items[1].Subject-- },
+		"the time":         func(_ *Errand, now *clock.Instant) { now.Mono = fresh },
+		"the window's end": func(_ *Errand, now *clock.Instant) { now.Wall = int64(time.Second - tolerance) },
+	} {
+		floods, e, now := new(Floods), newErrand(), clock.Instant{Mono: time.Millisecond}
+		e.Items, *e.Bill = slices.Clone(e.Items), grant.Bill{Outcome: grant.Reached, Lines: []grant.Line{{Window: account.Window{End: 1000}}}}
+		for range floodRefusals {
+			if floods.Refuses(e, now, tolerance) {
+				t.Fatal("a few refusals are taken for a flood")
+			}
+			floods.Note(e)
+		}
+		floods.Refuses(e, now, tolerance) // which is let through
+		if change(e, &now); floods.Refuses(e, now, tolerance) != (name == "nothing") {
+			t.Errorf("wrong after a change of %s", name)
 		}
 	}
 }
