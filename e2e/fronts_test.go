@@ -35,6 +35,9 @@ func TestFronts(t *testing.T) {
 	w.together(map[string]func(world){
 		"status and shadow rules know of them":    func(w world) { w.frontsAreSeen(region[gates:]) },
 		"calls are held however a front is asked": func(w world) { w.heldHoweverAsked(region[gates], proxy) },
+		"and through HAProxy": func(w world) {
+			w.startProxy("haproxy/haproxy.cfg", haproxy, addressesOf(region[gates:][:1])).heldCalls()
+		},
 	})
 	w.step("they come, go and die at no cost in units", func(w world) { w.frontsCostNoUnits(region[:gates], region[gates:]) })
 	w.step("one that is paused through a revocation allows nothing after it", func(w world) {

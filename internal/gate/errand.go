@@ -103,6 +103,7 @@ func (g *Gate) leaveToOwner(a *Answer) bool {
 func (g *Gate) describe(a *Answer, c *hop.Charge) {
 	table := g.quota.Table()
 	c.Begin(table)
+	c.Made = account.TimeOf(a.At.Wall)
 	c.Version, c.Edited, c.Waited = a.Version, min(g.quota.Edits().LastOf(a.Limits), a.Version), a.At.Mono-a.arrived
 	for i := range a.Limits {
 		l := &a.Limits[i]
@@ -205,6 +206,9 @@ func (g *Gate) hasLimitsOf(a *Answer, c *hop.Charge) bool {
 // goWithoutBill goes on with a call that has been decided again, after its charge was declined or lost.
 func (g *Gate) goWithoutBill(a *Answer) {
 	if a.errand.Result == hop.Declined {
+		if a.At.Mono-a.errand.firstDue > hop.Timeout/2 {
+			a.errand.declines = mostDeclines
+		}
 		g.chargeAgain(a)
 		return
 	}

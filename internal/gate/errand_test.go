@@ -169,6 +169,14 @@ func TestAFrontHasItsCallsChargedByAnotherGate(t *testing.T) {
 			r.call(policy.Allowed, 0, 0)
 			r.wantSpent(2, 1)
 		}},
+		"and pays for no charge that it finds after its stall": {new(tollgatev1.Limit), func(r *region) {
+			r.owner.gain(5)
+			r.stalls <- 5 * hop.Timeout
+			time.AfterFunc(moment, func() { r.call(policy.QuotaUnavailable, 0, hop.Timeout) })
+			r.call(policy.QuotaUnavailable, hop.Timeout, hop.Timeout)
+			time.Sleep(5 * hop.Timeout)
+			r.wantSpent(1, 0)
+		}},
 		"and no refusal by a shadow": {&tollgatev1.Limit{Shadow: true}, func(r *region) {
 			r.stalls <- 5 * hop.Timeout
 			r.call(policy.Allowed, hop.Timeout, hop.Timeout)

@@ -9,6 +9,7 @@ import (
 	"github.com/tollgate/tollgate/internal/gate/courier"
 	"github.com/tollgate/tollgate/internal/hop"
 	"github.com/tollgate/tollgate/internal/policy"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 )
@@ -104,6 +105,10 @@ func (g *Gate) newReception() func(*courier.Desk, []hop.Charge) {
 		}
 		var borrowers []*guest
 		for i := range charges {
+			if charges[i].Overdue(account.TimeOf(now.Wall), g.quota.Table().Tolerance()) {
+				d.Answer(charges[i].ID, hop.Declined, nil)
+				continue
+			}
 			v.take(g, &charges[i], now)
 			if g.admit(&v.Answer, view, now); !g.receive(v, d) {
 				continue

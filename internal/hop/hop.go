@@ -18,6 +18,7 @@ package hop
 import (
 	"time"
 
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 )
 
@@ -31,6 +32,7 @@ type Charge struct {
 	// Version is that of the policy which decided the call. Edited is no later, and includes every edit of the call's limits.
 	Version, Edited uint64
 	Waited          time.Duration // since the call arrived, in whole milliseconds
+	Made            account.Time  // by the sender's clock
 	Items           []Item
 }
 
@@ -59,6 +61,12 @@ func (c *Charge) Add(table *grant.Table, item Item) {
 // Admissible reports whether an owner may spend its units on a charge now. Ask again after any wait.
 func (c *Charge) Admissible(table *grant.Table, leasedUntil, now time.Duration) bool {
 	return now < leasedUntil && c.Epoch == table.Deal().Epoch
+}
+
+// Overdue reports whether a charge has arrived so late that its sender may have given up, as after a stall of the owner.
+// To pay it would only lose its units. tolerance is how far off each gate's clock may be.
+func (c *Charge) Overdue(now account.Time, tolerance time.Duration) bool {
+	return now.Sub(c.Made) > max(Timeout*9/10, 2*tolerance+Timeout/4)
 }
 
 // longestWait is how long after the charge was sent an owner that is well has answered it for good. That

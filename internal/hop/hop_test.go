@@ -12,7 +12,7 @@ import (
 )
 
 var (
-	aCharge = Charge{Epoch: 1 << 63, Version: 900, Edited: 17, Waited: 3 * time.Millisecond, Items: []Item{
+	aCharge = Charge{Epoch: 1 << 63, Version: 900, Edited: 17, Made: 1.8e12, Waited: 3 * time.Millisecond, Items: []Item{
 		{Item: grant.Item{Account: 70000, Cost: 3, Quoted: true, Created: 12}, Slot: 4, WaitMs: 400},
 		{Item: grant.Item{Account: 2, Shadow: true, OwnCost: true, Cost: 1<<31 - 1, PerSubject: true, Subject: 1<<64 - 1}},
 	}}

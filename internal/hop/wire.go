@@ -33,7 +33,8 @@ func (c *Charge) Fits() bool { return len(c.Items) <= mostItems/2 }
 
 // Append adds the charge to a message.
 func (c *Charge) Append(b []byte) []byte {
-	b = appendNumbers(b, c.ID, c.Epoch, c.Version, c.Edited, uint64(min(max(c.Waited.Milliseconds(), 0), mostWaitMs)), uint64(len(c.Items)))
+	b = appendNumbers(b, c.ID, c.Epoch, c.Version, uint64(c.Made))
+	b = appendNumbers(b, c.Edited, uint64(min(max(c.Waited.Milliseconds(), 0), mostWaitMs)), uint64(len(c.Items)))
 	for i := range c.Items {
 		item := &c.Items[i]
 		b = appendNumbers(b, uint64(item.Account), item.Created, flags(item.Shadow, item.OwnCost), uint64(item.Cost), uint64(item.Slot), uint64(item.WaitMs))
@@ -46,6 +47,7 @@ func (c *Charge) Append(b []byte) []byte {
 func (c *Charge) Read(message []byte) (rest []byte, err error) {
 	r := reader{rest: message}
 	c.ID, c.Epoch, c.Version = r.number(anyNumber), r.number(anyNumber), r.number(anyNumber)
+	c.Made = account.Time(r.number(anyNumber))
 	c.Edited, c.Waited = r.number(c.Version), time.Duration(r.number(mostWaitMs))*time.Millisecond
 	c.Items = resize(c.Items, r.number(uint64(min(mostItems, len(r.rest)))))
 	for i := range c.Items {

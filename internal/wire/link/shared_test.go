@@ -2,6 +2,8 @@ package link
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
@@ -183,5 +185,25 @@ func TestASharedCertificateWaitsForTurnsEvenIfNothingIsDecoded(t *testing.T) {
 	<-shared.turns
 	if err := <-drained; !errors.Is(err, io.EOF) {
 		t.Errorf("the flood was not read to its end: %v", err)
+	}
+}
+
+func TestAFrontOpensNoLaneThatMovesUnits(t *testing.T) {
+	front := pki.Identity{Name: "a/front", Role: pki.Gate, Front: true}
+	shared := must(authority.Issue(pki.Identity{Name: "a/*", Role: pki.Gate, Front: true}))
+	if _, ok := shared.As(pki.Identity{Name: front.Name, Role: pki.Gate}); ok {
+		t.Error("the fronts' certificate covers a gate")
+	}
+	for lane, opens := range map[Lane]bool{
+		Proof: true, Feed: true, NeighbourCharges: true, Quota: false, Marks: false, Neighbour: false, NeighbourMarks: false, NeighbourLoans: false,
+	} {
+		s := NewServer(gate)
+		s.Handle(lane, pki.Gate, sayWhoAsks)
+		for _, creds := range []*pki.Credentials{shared, must(authority.Issue(front))} {
+			err := s.admit(tls.ConnectionState{NegotiatedProtocol: lane.protocol(), PeerCertificates: []*x509.Certificate{creds.TLS().Certificates[0].Leaf}})
+			if (err == nil) != opens {
+				t.Errorf("%s on the lane %s: %v", creds, lane, err)
+			}
+		}
 	}
 }
