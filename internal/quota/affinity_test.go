@@ -81,9 +81,9 @@ func (w *routedWorld) playTo(t *testing.T, end time.Duration, choose proxy) rout
 			central++
 		}
 		asked := w.gates[c.region][choose(a)]
-		g := asked.OwnerOf(a.ID, a.Shard).Host.(*gate)
+		g := asked.ownerOf(a.ID)
 		waiting := len(g.waiting)
-		g.call(a.ID, func(outcome grant.Outcome) {
+		g.callHere(a.ID, func(outcome grant.Outcome) {
 			if window := [2]uint32{a.ID, a.Period.Number(w.time())}; outcome == grant.Paid {
 				if allowed, w.spent[window] = allowed+1, w.spent[window]+1; w.spent[window] > a.Limit {
 					t.Fatalf("account %d was overspent at %v", a.ID, w.now)

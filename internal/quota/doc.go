@@ -24,8 +24,8 @@
 //     draw from the reserve. No call waits for those.
 //  5. If the demand lasts, the holder asks the log to change the weights.
 //
-// If proxies route each tenant to one gate, that gate becomes its holder and is dealt the region's whole
-// share, so step 3 is not needed. (Package affinity.)
+// In a large region the holder is dealt the region's share of a small limit, and other gates send it their charges, so step 3
+// is seldom needed. (Package ledger.) If proxies route each tenant to one gate, that gate becomes its holder. (Package affinity.)
 //
 // # What bears on the bound
 //

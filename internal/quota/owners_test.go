@@ -55,11 +55,11 @@ func playOwned(t *testing.T, tenants []tenant, gates, spans int, fault func(*wor
 		if r.calls++; c.central {
 			r.central++
 		}
-		owner := g.OwnerOf(a.ID, a.Shard).Host.(*gate)
+		owner := g.ownerOf(a.ID)
 		if owner != g {
 			r.hopped++
 		}
-		owner.call(a.ID, func(outcome grant.Outcome) {
+		owner.callHere(a.ID, func(outcome grant.Outcome) {
 			if window := [2]uint32{a.ID, a.Period.Number(w.time())}; outcome == grant.Paid {
 				if r.allowed, spent[window] = r.allowed+1, spent[window]+1; spent[window] > a.Limit {
 					t.Fatalf("account %d was overspent at %v", a.ID, w.now)
@@ -168,7 +168,7 @@ func TestASmallLongLimitIsLentOnlyToItsOwners(t *testing.T) {
 	paid := 0
 	for range calls {
 		w.runTo(w.now + time.Second)
-		w.servingGate(0).OwnerOf(a.ID, a.Shard).Host.(*gate).call(a.ID, func(outcome grant.Outcome) {
+		w.servingGate(0).call(a.ID, func(outcome grant.Outcome) {
 			if outcome == grant.Paid {
 				paid++
 			}

@@ -27,6 +27,9 @@ func (t *Table) IsForOwner(id uint32, r *ledger.Roster, region int) bool {
 	}
 	a.mu.Lock()
 	limit, cost, period, shadow := a.limit, a.cost, a.period, a.shadow
+	if a.isBucket {
+		limit = a.terms.Limit // its refill, and not its burst
+	}
 	a.mu.Unlock()
 	return period != 0 && !shadow && r.IsSmall(region, uint64(limit), uint64(cost), uint32(period))
 }
