@@ -15,7 +15,7 @@ func TestALossIsSpreadAsItWasReleased(t *testing.T) {
 	l.regions[1] = new(nodev1.RegionRow)
 	a := l.Account(1)
 	w := a.Period.At(0)
-	a.setShare(0, Share{End: w.End, Moved: 300, Lost: 750, LostUnder: 1000, LentUnder: 500, Doubt: &nodev1.Doubt{Index: 2, LentUnder: 1000}})
+	l.setShare(a, 0, Share{End: w.End, Moved: 300, Lost: 750, LostUnder: 1000, LentUnder: 500, Doubt: &nodev1.Doubt{Index: 2, LentUnder: 1000}})
 	l.spreadLoss(a, w, 0, &nodev1.FinalUse{Lost: 700})
 	if spread := a.Share(w, 1).Lost; spread != 200 {
 		t.Errorf("%d units were spread", spread)

@@ -23,10 +23,15 @@ func (l *Record) Forfeited(from uint32) (limits int, next uint32) {
 			inDoubt = append(inDoubt, region)
 		}
 	}
-	for a := range l.Accounts(from) {
-		if a.ID-from >= accountsAtOnce {
-			return limits, a.ID
+	idleMayLose := len(inDoubt) > 0 || slices.ContainsFunc(l.periods, func(p account.Period) bool { return l.Deal.Closed(p.At(l.Time)) })
+	for id := from; id < l.IDs(); id++ {
+		if id-from >= accountsAtOnce {
+			return limits, id
 		}
+		if !l.used[id] && !idleMayLose || l.accounts[id] == nil {
+			continue
+		}
+		a := l.accounts[id]
 		w, lost := a.Period.At(l.Time), int64(0)
 		for _, region := range inDoubt {
 			lost += l.InDoubt(a, w, region)

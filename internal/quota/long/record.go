@@ -37,6 +37,8 @@ type Record struct {
 	// accounts is indexed by ID, and is nil where the windows are not long. count is how many are not nil.
 	accounts []*Account
 	count    int
+	// used is as long as accounts, and is set for any that has had a Share. So a pass need not read the idle ones.
+	used []bool
 	// followers is in step with the accounts that are not nil.
 	followers account.Followers
 	// slots holds the last lowering of each plan's limit, by the number of its slot (lowering.go).
@@ -176,6 +178,7 @@ func (l *Record) putAccount(a account.Account) {
 	}
 	if grown := int(a.ID) + 1 - len(l.accounts); grown > 0 {
 		l.accounts = append(l.accounts, make([]*Account, grown)...)
+		l.used = append(l.used, make([]bool, grown)...)
 	}
 	if l.accounts[a.ID] == nil {
 		l.accounts[a.ID] = new(Account)
@@ -221,7 +224,7 @@ func (l *Record) applyRows(u *nodev1.LongUpdate) {
 			s = s.inNewEpoch()
 		}
 		if a := l.Account(row.Account); a != nil {
-			a.setShare(int(row.Region%account.MaxRegions), s)
+			l.setShare(a, int(row.Region%account.MaxRegions), s)
 		}
 	}
 }
@@ -295,7 +298,8 @@ func (a *Account) Share(w account.Window, region int) Share {
 	return Share{End: w.End}
 }
 
-func (a *Account) setShare(region int, s Share) {
+func (l *Record) setShare(a *Account, region int, s Share) {
+	l.used[a.ID] = true
 	shares := &a.shares[a.Period.Number(s.End-1)%2]
 	if region >= len(*shares) {
 		grown := make([]Share, max(region+1, assumedRegions))

@@ -20,7 +20,7 @@ const requestLasts = 3 * time.Second
 // putShare replaces a region's record of a window, and tells gates.
 func (l *Writer) putShare(a *Account, region int, s Share) {
 	l.keepSpent(a, s.End)
-	a.setShare(region, s)
+	l.setShare(a, region, s)
 	u := l.Update()
 	u.Shares = append(u.Shares, s.row(a.ID, region, 0))
 	l.dirty[shareKey(a.ID, a.Period.Number(s.End-1)%2, region)] = true
