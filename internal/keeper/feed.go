@@ -20,7 +20,7 @@ const (
 	// snapshotTime is how long a gate may take over one, and over what came meanwhile.
 	snapshotTime = 3 * time.Minute
 
-	// Nobody waits for an outline, so only two are made at once. Each gate has outlineTime to take its own.
+	// Nobody waits for an outline, so only two are made at once. Each gate has outlineTime to take its own, beside the time that it takes to make.
 	maxOutlines, outlineTime = 2, 30 * time.Second
 
 	// catchUpTime is how long a keeper waits for an entry that a gate has had from another keeper.
@@ -126,10 +126,15 @@ func (k *keeper) sendOutline(ctx context.Context, conn *link.Conn, history, inde
 		return
 	}
 	defer release()
-	defer clock.AfterAwake(outlineTime, func() { conn.Close() }).Stop()
+	left, hangUp := outlineTime, func() { conn.Close() }
 	err = k.store.View(func(v *store.View) error {
-		return v.Outline(func(part []byte) error { return conn.SendBytes(part) })
+		return v.Outline(func(part []byte) error {
+			defer func(began time.Duration) { left -= k.clock.Awake() - began }(k.clock.Awake())
+			defer clock.AfterAwake(left, hangUp).Stop()
+			return conn.SendBytes(part)
+		})
 	})
+	defer clock.AfterAwake(left, hangUp).Stop()
 	release()
 	if err != nil {
 		k.logger.Warn("an outline did not reach its gate", "gate", conn.Peer().Name, "error", err)

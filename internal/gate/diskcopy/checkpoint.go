@@ -22,9 +22,11 @@ const (
 	//
 	// leastJournal is what a gate with 40M keys is allowed, and replays in about a second. A gate with few keys gets
 	// as much, because its checkpoints are small but not cheap: an outline of 120,000 tenants takes two CPU-seconds.
-	journalShare  = 12
-	leastJournal  = 96 << 20
-	messageWeight = 512
+	// An outline costs as much for idle tenants as for busy ones, so with more tenants it is fetched less often.
+	journalPerTenant = leastJournal / 120_000
+	journalShare     = 12
+	leastJournal     = 96 << 20
+	messageWeight    = 512
 	// leastGap is the least time between two checkpoints, which matters during an import.
 	leastGap = 30 * time.Second
 
@@ -43,6 +45,7 @@ const (
 // sizes say when a checkpoint is due.
 type sizes struct {
 	checkpoint, journal int
+	tenants             int    // at the checkpoint
 	due                 int    // the journal's weight at which the next checkpoint begins; zero until there is a first
 	index               uint64 // that the files reached, when they were loaded
 }
@@ -53,7 +56,7 @@ func (s *sizes) long() bool              { return s.due > 0 && s.journal > s.due
 // schedule picks a weight at random, from the second half of what the journal may weigh. All gates have the same
 // feed, so with a fixed weight they would all write their checkpoints, and ask their keeper for outlines, at once.
 func (s *sizes) schedule() {
-	latest := max(s.checkpoint/journalShare, leastJournal)
+	latest := max(s.checkpoint/journalShare, leastJournal, s.tenants*journalPerTenant)
 	earliest := min(max(s.journal, latest/2), latest)
 	s.due = earliest + rand.N(latest-earliest+1)
 }
@@ -116,7 +119,7 @@ func (c *Copy) checkpoint(ctx context.Context, j *journal) error {
 	if err := errors.Join(syncFolder(c.dir), c.removeAllBut(checkpointFile, journalFile(after))); err != nil {
 		return err
 	}
-	j.checkpointed(w.written, replaced)
+	j.checkpointed(w.written, j.policy.Stats().Tenants, replaced)
 	c.log.Info("saved a copy of the policy", "bytes", w.written, "took", time.Since(began).Round(time.Millisecond))
 	return nil
 }
@@ -202,11 +205,11 @@ func (j *journal) weight() int {
 	return j.sizes.journal
 }
 
-// checkpointed notes a new checkpoint of so many bytes, and the weight of the journal that it replaced.
-func (j *journal) checkpointed(bytes, replaced int) {
+// checkpointed notes a new checkpoint of so many bytes and tenants, and the weight of the journal that it replaced.
+func (j *journal) checkpointed(bytes, tenants, replaced int) {
 	j.writing.Lock()
 	defer j.writing.Unlock()
-	j.sizes.checkpoint, j.sizes.journal = bytes, j.sizes.journal-replaced
+	j.sizes.checkpoint, j.sizes.tenants, j.sizes.journal = bytes, tenants, j.sizes.journal-replaced
 	j.sizes.schedule()
 	j.current.Store(true)
 	select {

@@ -84,6 +84,7 @@ func (l *loader) loadOrDelete(ctx context.Context) *Contents {
 		// A file that the journal did not lead to must not be taken for the sequel of a later one.
 		if err = l.removeAllBut(l.files...); err == nil {
 			l.sizes.index, l.Start.Version = l.Index, l.Policy.Version()
+			l.sizes.tenants = l.Policy.Stats().Tenants
 			l.onDisk = &l.sizes
 			return &l.Contents
 		}

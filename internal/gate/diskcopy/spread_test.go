@@ -21,7 +21,7 @@ func TestGatesWithOneFeedWriteCheckpointsAtDifferentTimes(t *testing.T) {
 	for name, begin := range map[string]func() *journal{
 		"after a checkpoint": func() *journal {
 			j := newJournal(&Contents{Start: new(nodev1.SnapshotStart)})
-			j.checkpointed(checkpoint, 0)
+			j.checkpointed(checkpoint, 120_000, 0)
 			return j
 		},
 		"after a restart":                     func() *journal { return loaded(0) },
@@ -41,5 +41,13 @@ func TestGatesWithOneFeedWriteCheckpointsAtDifferentTimes(t *testing.T) {
 		if most := slices.Max(beginning[:]); most > gates/4 {
 			t.Errorf("%s, %d gates of %d began a checkpoint in the same second", name, most, gates)
 		}
+	}
+}
+
+func TestOutlinesOfMoreTenantsAreFetchedLessOften(t *testing.T) {
+	j := newJournal(&Contents{Start: new(nodev1.SnapshotStart)})
+	j.checkpointed(1200<<20, 1_000_000, 0)
+	if j.sizes.add(4*leastJournal, 0); j.sizes.long() {
+		t.Error("with eight times the tenants, a checkpoint is due after four times the journal")
 	}
 }
