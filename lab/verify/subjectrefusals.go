@@ -59,7 +59,7 @@ func (s subjectRecord) explainRefusals() {
 		if c.outcome != refused || c.refusal.explained {
 			continue
 		}
-		if left, since := floor(c); left < float64(c.cost) || s.mayHaveLostCounts(c.subject, since, c.answered) {
+		if left, since := floor(c); left < float64(c.cost) || s.lastLoss(c) >= since {
 			c.refusal.explained = true
 		} else {
 			c.refusal.room = append(c.refusal.room, fmt.Sprintf("%v: it had at least %.1f units left, and the call cost %d", s, left, c.cost))
@@ -122,28 +122,26 @@ func (s subjectRecord) bucketFloor(all []spending) floor {
 			left -= max(lacks[i-1]-rate*float64(at-all[i-1].until), 0)
 		}
 		// A bucket whose count was lost starts empty. That no longer shows once the refill has made up for the burst and for all that was spent.
-		since = s.lastLoss(c.subject, c.answered)
+		since = s.lastLoss(c)
 		return min(left, rate*float64(at-since)-float64(begun(c.answered+s.skew+1)-ended(since))), c.sent
 	}
 }
 
-// mayHaveLostCounts reports whether a gate of a subject's region may have been without its counts at some time between two others.
-func (v *verifier) mayHaveLostCounts(who subject, from, until int64) bool {
-	return v.lastLoss(who, until) >= from
-}
-
-// lastLoss returns until when a region may have been without a subject's count, for faults that began by some time. A clean stop
-// loses none while another gate is there to take them, and nor does anything that befalls a keeper.
-func (v *verifier) lastLoss(who subject, by int64) (until int64) {
+// lastLoss returns until when a refused call's region may have been without its subject's count. A clean stop loses none while
+// another gate is there to take them, and nor does anything that befalls a keeper. A window's lost count never excuses limit_reached.
+func (v *verifier) lastLoss(c visit) (until int64) {
 	if v.setup.Used {
 		until = v.began
 	}
-	region := slices.DeleteFunc(slices.Clone(v.gates), func(g *gate) bool { return g.regionNumber != who.region })
+	if c.refusal.reason == record.LimitReached && c.refillSeconds == 0 {
+		return until
+	}
+	region := slices.DeleteFunc(slices.Clone(v.gates), func(g *gate) bool { return g.regionNumber != c.subject.region })
 	for _, g := range region {
 		for _, o := range g.outages {
 			clean := o.verb == "stop" || o.verb == "upgrade" || o.verb == "downgrade" || o.verb == "damage"
 			hasHeir := slices.ContainsFunc(region, func(heir *gate) bool { return !heir.down(o.from) })
-			if o.mine && o.from <= by+v.skew && !(clean && hasHeir) {
+			if o.mine && o.from <= c.answered+v.skew && !(clean && hasHeir) {
 				until = max(until, o.repair.Done+afterRepair)
 			}
 		}

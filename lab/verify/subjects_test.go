@@ -99,6 +99,11 @@ var subjectTwins = map[Promise]map[string]func(h *hand, good bool){
 			h.fault(1000, pick(good, "kill", "stop"), h.Gates[eastsOther])
 			h.call(2000, 1).got(record.ShareEmpty)
 		},
+		"which is no reason to say limit_reached": func(h *hand, good bool) {
+			h.initially(putLimit("api", 1, 60, per("key")))
+			h.fault(1000, "kill", h.Gates[eastsOther])
+			h.call(2000, 1).got(pick(good, record.ShareEmpty, record.LimitReached))
+		},
 		"but only in its region": func(h *hand, good bool) {
 			h.initially(putLimit("api", 1, 60, per("key")))
 			h.fault(1000, "kill", h.Gates[pick(good, eastsOther, west)])
