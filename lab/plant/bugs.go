@@ -227,4 +227,76 @@ var Bugs = []Bug{
 		About: "the rules of a tenant on no plan see the plan of the call before",
 		Edits: []Edit{{"internal/policy/decide.go", "len(plan)+len(f.Plan) > 0", "len(plan) > 0"}},
 	},
+	{
+		Name: "count-at-every-gate", Promise: verify.Bounded, Scenario: "subjects",
+		About: "every gate counts subjects by itself, so each gives them the whole limit",
+		Edits: []Edit{
+			{"internal/gate/errand.go", "g.counterOf(a); to != nil", "nil; to != nil"},
+			{"internal/subject/charge.go", "; counts && c.read", "; (counts || true) && c.read"},
+			{"internal/subject/charge.go", "\tif d.shadow {\n\t\treturn 0", "\tif true {\n\t\treturn 0"},
+		},
+	},
+	{
+		Name: "forget-a-subjects-window", Promise: verify.Bounded, Scenario: "subjects",
+		About: "after a crash, every subject's window counts from zero",
+		Edits: []Edit{{"internal/subject/charge.go", "closed || until > startOf(w.Start)", "closed"}},
+	},
+	{
+		Name: "refill-a-subjects-bucket", Promise: verify.Bounded, Scenario: "subjects",
+		About: "after a crash, every subject's bucket is full",
+		Edits: []Edit{{"internal/subject/charge.go", "; until == 0 {", "; true {"}},
+	},
+	{
+		Name: "split-a-network", Promise: verify.Bounded, Scenario: "subjects",
+		About: "each address of one /64 has a count of its own",
+		Edits: []Edit{{"internal/policy/subject.go", "binary.BigEndian.Uint64(ip[:])", "binary.BigEndian.Uint64(ip[:]) ^ binary.BigEndian.Uint64(ip[8:])"}},
+	},
+	{
+		Name: "merge-users", Promise: verify.SameAnswer, Scenario: "subjects",
+		About: "all values of an attribute share one count",
+		Edits: []Edit{{"internal/policy/subject.go", "return subjectOfValue(tag.Value)", "break"}},
+	},
+	{
+		Name: "charge-a-refused-subject", Promise: verify.SameAnswer, Scenario: "subjects",
+		About: "a call that the tenant's limit refuses is still charged to its subject",
+		Edits: []Edit{{"internal/subject/charge.go", "bill.Outcome == grant.Paid {\n\t\tpay(", "true {\n\t\tpay("}},
+	},
+	{
+		Name: "charge-a-refused-tenant", Promise: verify.SameAnswer, Scenario: "subjects",
+		About: "a call that its subject's limit refuses is still charged to the tenant's",
+		Edits: []Edit{{"internal/subject/charge.go", "\t\trefuse(s, debits, bill)\n", "\t\tc.accounts.ChargeItems(items, now, false, new(grant.Bill))\n\t\trefuse(s, debits, bill)\n"}},
+	},
+	{
+		Name: "ignore-costs", Promise: verify.Bounded, Scenario: "costs",
+		About: "a call spends one unit of a tenant's limit, whatever it costs",
+		Edits: []Edit{{"internal/gate/charge.go", "OwnCost: l.Cost != 0", "OwnCost: l.Cost != 0 && l.PerSubject"}},
+	},
+	{
+		Name: "overdraw-a-subject", Promise: verify.Bounded, Scenario: "costs",
+		About: "a subject with one unit left may make a call of any cost",
+		Edits: []Edit{
+			{"internal/subject/charge.go", "d.debt+d.cost > d.most, ", "d.debt >= d.most, "},
+			{"internal/subject/charge.go", "case d.debt+d.cost > d.most:", "case d.debt >= d.most:"},
+		},
+	},
+	{
+		Name: "first-method-only", Promise: verify.Bounded, Scenario: "costs",
+		About: "a limit meets only the first of its methods",
+		Edits: []Edit{{"internal/policy/limit.go", "set |= 1 << m", "set = cmp.Or(set, 1<<m)"}},
+	},
+	{
+		Name: "ignore-patterns", Promise: verify.SameAnswer, Scenario: "costs",
+		About: "a limit with a pattern meets every path",
+		Edits: []Edit{{"internal/policy/limit.go", "return urlpath.Pattern(path)", "return true || urlpath.Pattern(path)"}},
+	},
+	{
+		Name: "bill-refused-costs", Promise: verify.Counted, Scenario: "units",
+		About: "the cost of a call that was refused is billed",
+		Edits: []Edit{{"internal/usage/meter.go", "v.Cost > 1 && v.Reason == policy.Allowed", "v.Cost > 1"}},
+	},
+	{
+		Name: "bill-no-costs", Promise: verify.Counted, Scenario: "units",
+		About: "each call is billed as one unit",
+		Edits: []Edit{{"internal/usage/meter.go", "uint64(v.Cost - 1)", "0"}},
+	},
 }
