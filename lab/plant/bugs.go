@@ -268,8 +268,8 @@ var Bugs = []Bug{
 	},
 	{
 		Name: "ignore-costs", Promise: verify.Bounded, Scenario: "costs",
-		About: "a call spends one unit of a tenant's limit, whatever it costs",
-		Edits: []Edit{{"internal/gate/charge.go", "OwnCost: l.Cost != 0", "OwnCost: l.Cost != 0 && l.PerSubject"}},
+		About: "a call spends one unit, whatever it costs",
+		Edits: []Edit{{"internal/gate/charge.go", "Cost: int64(l.Cost)", "Cost: min(int64(l.Cost), 1)"}},
 	},
 	{
 		Name: "overdraw-a-subject", Promise: verify.Bounded, Scenario: "costs",

@@ -33,7 +33,7 @@ func playShedding(c *cluster) {
 			return e
 		}
 	}
-	c.fault("throttle", g.Name+" 5ms")
+	c.fault("throttle", g.Name+" 15ms")
 	ctx, stop := context.WithTimeout(context.Background(), 20*time.Second)
 	defer stop()
 	var all sync.WaitGroup

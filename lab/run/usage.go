@@ -1,6 +1,7 @@
 package run
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"reflect"
@@ -83,8 +84,8 @@ func (o Options) export(ctx context.Context, k cluster.Keeper, period tollgatev1
 			return nil, err
 		}
 		for _, u := range page.Msg.Usage {
-			sum := sums[u.Tenant]
-			sums[u.Tenant] = record.Counts{sum[0] + u.Allowed, sum[1] + u.Denied, sum[2] + u.Limited, sum[3] + u.Units}
+			sum, units := sums[u.Tenant], cmp.Or(u.Units, u.Allowed) // a keeper of format 8 gives no units
+			sums[u.Tenant] = record.Counts{sum[0] + u.Allowed, sum[1] + u.Denied, sum[2] + u.Limited, sum[3] + units}
 		}
 		token = page.Msg.NextPageToken
 	}

@@ -62,7 +62,7 @@ type gateFaults struct {
 
 func (g *gate) faultsIn(s spell, until int64) (f gateFaults) {
 	for _, o := range g.outages {
-		if o.from < s.from || o.from > min(s.to, until) {
+		if isFront(g.name) || isFront(o.target) || o.from < s.from || o.from > min(s.to, until) {
 			continue
 		}
 		crash, onKeeper := o.verb == "kill" || o.verb == "wipe" || o.verb == "restore", !isGate(o.target)
@@ -79,6 +79,9 @@ func (g *gate) faultsIn(s spell, until int64) (f gateFaults) {
 
 // isGate reports whether a fault's target is one gate, and not a keeper or a whole region. The lab names gates so.
 func isGate(target string) bool { return strings.Contains(target, "/gate") }
+
+// isFront reports whether a node holds no quota, so that its death can lose none.
+func isFront(name string) bool { return strings.Contains(name, "/front") }
 
 func byUnits(a, b write[*limit]) int { return cmp.Compare(a.value.units, b.value.units) }
 

@@ -140,7 +140,7 @@ func (k *counter) noteRefusals(v *verifier, d *demand) {
 		switch {
 		case c.refillSeconds > 0:
 			c.noteBucketCall(v, d)
-		case d.status == 0, len(d.subjects) > 0 && d.outcome() == unsure:
+		case d.status == 0, (len(d.subjects) > 0 || v.gates[d.gate].forwards) && d.outcome() == unsure:
 			c.lose(v, d)
 		case d.status == 200:
 			c.allow(v, d)

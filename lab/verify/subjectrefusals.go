@@ -25,10 +25,10 @@ func (d *demand) outcome() outcome {
 		return allowed
 	case d.status == 429:
 		return refused
-	case d.reason == record.VersionAhead, d.reason == record.SessionAhead:
-		return undecided
+	case d.status == 0, d.reason == record.QuotaUnavailable, d.reason == record.Stale:
+		return unsure
 	}
-	return unsure
+	return undecided
 }
 
 // A spending is units that may have been spent at some time from one instant to another.
@@ -136,7 +136,7 @@ func (v *verifier) lastLoss(c visit) (until int64) {
 	if c.refusal.reason == record.LimitReached && c.refillSeconds == 0 {
 		return until
 	}
-	region := slices.DeleteFunc(slices.Clone(v.gates), func(g *gate) bool { return g.regionNumber != c.subject.region })
+	region := slices.DeleteFunc(slices.Clone(v.gates), func(g *gate) bool { return g.regionNumber != c.subject.region || isFront(g.name) })
 	for _, g := range region {
 		for _, o := range g.outages {
 			clean := o.verb == "stop" || o.verb == "upgrade" || o.verb == "downgrade" || o.verb == "damage"

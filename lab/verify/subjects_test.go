@@ -121,6 +121,18 @@ var subjectTwins = map[Promise]map[string]func(h *hand, good bool){
 			h.fault(2000, "start", h.Gates[eastsOther])
 			h.call(pick[int64](good, 21_000, 23_000), 1).got(record.ShareEmpty)
 		},
+		"a front's charge that timed out may stay spent": func(h *hand, good bool) {
+			h.Gates[eastsOther] = pick(good, "east/front-0", "east/gate-1")
+			h.initially(putLimit("api", 1, 60))
+			h.call(1000, 1).at(eastsOther).got(record.QuotaUnavailable)
+			h.call(2000, 1).got(record.LimitReached)
+		},
+		"but its death loses no unit": func(h *hand, good bool) {
+			h.Gates[eastsOther] = pick(good, "east/gate-1", "east/front-0")
+			h.initially(putLimit("api", 1, 60))
+			h.fault(1000, "kill", h.Gates[eastsOther])
+			h.call(2000, 1).got(record.LimitReached)
+		},
 		"a cost that is too high is a bad request": func(h *hand, good bool) {
 			h.call(1000, 1).costing(pick[uint32](good, math.MaxInt32, math.MaxInt32+1))
 		},
