@@ -52,7 +52,7 @@ func (c *Charge) Begin(table *grant.Table) {
 func (c *Charge) Add(table *grant.Table, item Item) {
 	quoted, _ := table.Quote(item.Account)
 	if !item.OwnCost {
-		item.Cost = quoted.Cost
+		item.Cost = max(item.Cost, quoted.Cost)
 	}
 	item.Quoted, item.Created = true, quoted.Created
 	c.Items = append(c.Items, item)

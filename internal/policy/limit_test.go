@@ -92,11 +92,11 @@ func TestALimitWithPerComesWithTheCallsSubject(t *testing.T) {
 		for _, test := range []struct {
 			call     *Call
 			user, ip string
-			cost     uint32
+			cost     int64
 		}{
 			{call("a", "/", attr("USER", "Ann"), cost(9)), "Ann", "10.1.2.3", 9},
-			{call("b", "/", attr("users", "Ann"), address("::ffff:10.1.2.3")), "", "10.1.2.3", 0},
-			{call("a", "/", address("2001:db8:1:2:3::4")), "", "2001:db8:1:2::", 0},
+			{call("b", "/", attr("users", "Ann"), address("::ffff:10.1.2.3")), "", "10.1.2.3", 2},
+			{call("a", "/", address("2001:db8:1:2:3::4")), "", "2001:db8:1:2::", 2},
 		} {
 			subject := func(per, text string) uint64 {
 				number, _ := ParseSubject(&tollgatev1.Limit{Per: per}, text)
@@ -104,9 +104,9 @@ func TestALimitWithPerComesWithTheCallsSubject(t *testing.T) {
 				return number
 			}
 			want := []Limit{
-				{Name: []byte("attr"), PerSubject: true, Subject: subject("attr:user", test.user), Units: 1, Cost: test.cost},
+				{Name: []byte("attr"), PerSubject: true, Subject: subject("attr:user", test.user), Units: 1, OwnCost: true, Cost: test.cost},
 				{Name: []byte("ip"), PerSubject: true, Subject: subject("ip", test.ip), Units: 4, Shadow: true},
-				{Name: []byte("key"), PerSubject: true, Subject: subject("key", fmt.Sprintf("%x", ids(string(test.call.Key)))), Units: MaxUnits},
+				{Name: []byte("key"), PerSubject: true, Subject: subject("key", fmt.Sprintf("%x", ids(string(test.call.Key)))), Units: MaxUnits, Cost: 5},
 			}
 			if allocations := testing.AllocsPerRun(5, func() { p.Decide(test.call, now, v) }); allocations > 0 {
 				t.Errorf("a decision allocates %v times", allocations)

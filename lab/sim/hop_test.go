@@ -24,7 +24,7 @@ var hopRules = []struct {
 }{
 	{"the sender's lease holds when the receipt comes", "with a receipt", []patch{{"hop/hop.go", "return now < e.LeasedUntil", "return true"}}},
 	{"the owner has a lease", "as an owner", []patch{{"hop/hop.go", "now < leasedUntil && ", ""}}},
-	{"the higher cost is taken", "for a call that costs", []patch{{"hop/hop.go", "item.Cost = quoted.Cost", "item.Cost = 0"}}},
+	{"the higher cost is taken", "for a call that costs", []patch{{"hop/hop.go", "item.Cost = max(item.Cost, quoted.Cost)", "item.Cost = 0"}}},
 	{"a charge names its account's birth", "to another tenant", []patch{{"hop/hop.go", "item.Created = true,", "item.Created = false,"}}},
 	{"an ID is used once", "no owner had paid", []patch{{"hop/sender.go", "\te.ID, e.Deferred,",
 		"\tif s.first == len(s.waiting) && len(s.deferred) == 0 {\n\t\ts.nextID = 0\n\t}\n\te.ID, e.Deferred,"}}},
