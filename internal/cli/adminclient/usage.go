@@ -24,6 +24,9 @@ func (c *Client) Usage(ctx context.Context, query *tollgatev1.ListUsageRequest, 
 			}
 			partial(page.SilentKeepers)
 		}
+		for _, u := range page.GetUsage() {
+			u.Units = max(u.Units, u.Allowed) // a keeper of format 8 gives none, and there each call is one
+		}
 		return page, err
 	}))
 }
