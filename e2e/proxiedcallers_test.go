@@ -22,6 +22,7 @@ func (w world) callersThrough(proxies map[string]proxy) {
 	all := map[string]func(world){}
 	for server, p := range proxies {
 		all[server+"/anonymous"] = func(w world) { proxy{w, p.address, p.log}.anonymous() }
+		all[server+"/subjects"] = func(w world) { proxy{w, p.address, p.log}.subjects() }
 		all[server+"/JWTs"] = func(w world) {
 			proxy{w, p.address, p.log}.jwts(claims("idp", tenant, "alice").With("jti", server), signers)
 		}

@@ -75,9 +75,9 @@ func TestLimitsForEachSubject(t *testing.T) {
 		"all or none":      subjectsBesideATenantsLimit,
 	})
 	w.together(map[string]func(world){
-		"clean restarts":   subjectsThroughCleanRestarts,
-		"a region stops":   subjectsThroughARegionsStop,
-		"a crash":          subjectsThroughACrash,
+		"clean restarts": subjectsThroughCleanRestarts,
+		"a region stops": subjectsThroughARegionsStop,
+		"a crash":        subjectsThroughACrash,
 	})
 }
 
@@ -269,5 +269,18 @@ func subjectsThroughACrash(w world) {
 	}
 	if verdicts[allow] > 0 {
 		w.Errorf("after the crash, keys that had spent everything got %v", verdicts)
+	}
+}
+
+// subjects shows that a client cannot get a fresh count by claiming another address.
+func (p proxy) subjects() {
+	tenant, key := p.customer()
+	second, n := newKey(), 0
+	p.publish(putKey(tenant, second), putFor(tenant, slowBucket("key", "key", 3)), putFor(tenant, slowBucket("address", "ip", 5)))
+	for i, key := range []string{key, second} {
+		p.exactly(3-i, "one address's keys", func() int { n++; return p.raw("GET", "/", as(key).from(fmt.Sprint("192.0.2.", n%256)), "").status })
+	}
+	if a := p.decided("GET", "/", as(second)); a.Get("Retry-After") == "" || !strings.HasPrefix(a.Get("RateLimit"), `"address";r=0;`) {
+		p.Errorf("the refusal is %v, with %v", a, a.Header)
 	}
 }

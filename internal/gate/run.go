@@ -82,6 +82,7 @@ func runOnce(ctx context.Context, cfg config.Gate, log *slog.Logger, listen func
 
 	// 1. Fail the health checks, and go on deciding while proxies notice.
 	front.Drain()
+	g.quota.CopySubjectsAhead()
 	delay := g.quota.DrainDelay(cfg.DrainDelay)
 	log.Info("draining", "delay", delay)
 	g.AnnounceStop(delay)

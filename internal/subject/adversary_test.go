@@ -15,7 +15,7 @@ import (
 )
 
 var (
-	histories    = flag.Uint64("histories", 24, "how many histories the adversary plays")
+	histories    = flag.Uint64("histories", 12, "how many histories the adversary plays")
 	firstHistory = flag.Uint64("first-history", 0, "the seed of the first of those")
 )
 

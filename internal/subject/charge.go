@@ -196,7 +196,7 @@ func (c *Counter) skew() moment { return moment(2 * c.accounts.Tolerance().Micro
 
 // expectsCounts reports whether a shard's doubt is likely to end in a moment.
 func (c *Counter) expectsCounts(s *shard) bool {
-	return s.clock < s.doubtUntil()+handOverWithin || c.inheriting.Load()
+	return s.clock < max(s.doubtUntil(), s.lastTaken)+handOverWithin || c.inheriting.Load()
 }
 
 func pay(s *shard, debits []debit, bill *grant.Bill) {
@@ -257,8 +257,8 @@ func (d *debit) secondsToGain(units int64) uint32 {
 	return secondsIn(moment((units + d.table.refill - 1) / d.table.refill))
 }
 
-// secondsIn rounds up, to a year at most.
+// secondsIn rounds up, to a month at most.
 func secondsIn(d moment) uint32 {
-	const year = 365 * 24 * 60 * 60 * second
-	return uint32((min(max(d, 0), year) + second - 1) / second)
+	const month = 31 * 24 * 60 * 60 * second
+	return uint32((min(max(d, 0), month) + second - 1) / second)
 }

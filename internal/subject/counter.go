@@ -30,6 +30,7 @@ type Counter struct {
 	rota        atomic.Pointer[rota] // of some deal that accounts has had
 	predecessor atomic.Uint64        // a stopped incarnation all of whose rows this gate has, or zero
 	inheriting  atomic.Bool          // see SetInheriting
+	leaving     atomic.Bool          // see PrepareToLeave
 	stopped     atomic.Bool
 	// settled is a deal under which the gate has nothing to hand over, and will have nothing. It saves Heirs a look at every shard.
 	settled atomic.Pointer[ledger.Deal]
@@ -83,6 +84,9 @@ func (c *Counter) Owner(shard uint16, now clock.Instant) *ledger.Gate {
 
 // Stop has the gate count no more calls, and take no more parcels.
 func (c *Counter) Stop() { c.stopped.Store(true) }
+
+// Stopped reports whether Stop has been called.
+func (c *Counter) Stopped() bool { return c.stopped.Load() }
 
 // Stats are for metrics.
 type Stats struct {

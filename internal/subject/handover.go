@@ -36,7 +36,33 @@ func (c *Counter) heirOf(s *shard) *ledger.Gate {
 		}
 		m = turn.until
 	}
+	if counts && len(s.tables) > 0 && c.leaving.Load() {
+		return r.likelyHeir(s.number, self)
+	}
 	return nil
+}
+
+// copiedInTime is how many rows can be copied in the notice that a roster gives, even on a busy machine.
+const copiedInTime = 1 << 20
+
+// PrepareToLeave is for a gate that is about to ask to leave the roster. If its tables are large, it has them copied
+// to their likely heirs first. It reports whether that is done, so call it until it is.
+func (c *Counter) PrepareToLeave() (ready bool) {
+	if c.memory.used.Load() <= copiedInTime {
+		return true
+	}
+	c.leaving.Store(true)
+	c.settled.Store(nil)
+	for i := range c.shards {
+		s := &c.shards[i]
+		s.mu.Lock()
+		ready = len(s.tables) == 0 || c.heirOf(s) == nil || s.copying != nil && len(s.copying.tables) == 0
+		s.mu.Unlock()
+		if !ready {
+			return false
+		}
+	}
+	return true
 }
 
 // Settled reports whether Heirs would return none. It costs next to nothing.
@@ -65,14 +91,18 @@ func (c *Counter) Heirs(now clock.Instant) (heirs []*ledger.Gate) {
 	return heirs
 }
 
+// hasLeft reports whether no roster lists the gate, from a shard's clock on.
+func (c *Counter) hasLeft(s *shard) bool {
+	return s.clock.time() >= c.accounts.Deal().UnlistedFrom(c.accounts.Incarnation())
+}
+
 // Relieved reports whether the gate has no turn left, and has handed over all that it knows.
 func (c *Counter) Relieved(now clock.Instant) bool {
-	unlisted := c.accounts.Deal().UnlistedFrom(c.accounts.Incarnation())
 	for i := range c.shards {
 		s := &c.shards[i]
 		s.mu.Lock()
 		c.advance(s, momentOf(now), now.Mono)
-		relieved := s.clock.time() >= unlisted && s.told == s.learnt
+		relieved := c.hasLeft(s) && s.told == s.learnt
 		s.mu.Unlock()
 		if !relieved {
 			return false

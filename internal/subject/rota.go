@@ -1,6 +1,7 @@
 package subject
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strings"
@@ -17,6 +18,7 @@ const apprenticeship account.Time = 5000
 // Within their horizons, any two gates that can name the gate for some moment name the same one (see ledger.Deal).
 type rota struct {
 	deal      *ledger.Deal
+	latest    crew
 	stretches []stretch // in order; the first is from the beginning of time
 }
 
@@ -56,7 +58,8 @@ func newRota(deal *ledger.Deal, region string) *rota {
 		return all
 	}
 	slices.Sort(changes)
-	r, latest := &rota{deal: deal}, deal.Latest()
+	latest := deal.Latest()
+	r := &rota{deal: deal, latest: cmp.Or(crews[latest], crew{latest, -1})}
 	for _, t := range slices.Compact(changes) {
 		r.stretches = append(r.stretches, stretch{startOf(t), crewsAt(t), crewsAt(max(t-apprenticeship, 0)), len(latest.Gates) == 0 && t >= latest.From})
 	}
@@ -121,6 +124,19 @@ func choose(now, earlier crew, shard uint16) *ledger.Gate {
 		return old
 	}
 	return holder
+}
+
+// likelyHeir returns the gate that should come to hold a shard if one leaves, or nil.
+func (r *rota) likelyHeir(shard uint16, leaver uint64) (heir *ledger.Gate) {
+	if r.latest.region < 0 {
+		return nil
+	}
+	for _, g := range r.latest.Regions[r.latest.region] {
+		if g.Incarnation != leaver && (heir == nil || g.Rank(shard) > heir.Rank(shard)) {
+			heir = g
+		}
+	}
+	return heir
 }
 
 func incarnationOf(g *ledger.Gate) uint64 {

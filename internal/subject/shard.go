@@ -30,6 +30,7 @@ type shard struct {
 
 	// learnt rises whenever known gains something that the next gate may lack. That gate has taken all up to told.
 	learnt, told uint64
+	lastTaken    moment     // when rows last came from another gate
 	copying      *shardCopy // the hand-over that is under way, or nil
 }
 
@@ -110,7 +111,7 @@ func (s *shard) enter(epoch uint64) {
 	for _, t := range s.tables {
 		t.rows.free()
 	}
-	s.epoch, s.clock, s.countsUntil = epoch, 0, 0
+	s.epoch, s.clock, s.countsUntil, s.lastTaken = epoch, 0, 0, 0
 	s.known, s.tables, s.copying = nil, nil, nil
 	s.told = s.learnt
 }

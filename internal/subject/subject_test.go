@@ -48,6 +48,19 @@ func TestABucketStartsFullAndRefillsSteadily(t *testing.T) {
 	r.mustSpend(20, grant.Reached, item(id, 1))
 }
 
+func TestAClockThatJumpsRefillsNothing(t *testing.T) {
+	r := newRegion(t, 1)
+	id, g := r.limit(perKey("acme", 100, 1, 6)), r.gates[0]
+	r.mustSpend(6, grant.Reached, item(id, 1))
+	g.skew = tolerance
+	r.mustSpend(0, grant.Reached, item(id, 1))
+	ahead := &nodev1.SubjectShard{Number: uint32(r.ledger.Account(id).Shard), Clock: (r.now + 2*tolerance).Microseconds()}
+	if err := g.Take(&nodev1.SubjectParcel{Epoch: 1, Region: "eu", Shards: []*nodev1.SubjectShard{ahead}}, g.clock()); err != nil {
+		t.Fatal(err)
+	}
+	r.mustSpend(0, grant.Reached, item(id, 1))
+}
+
 func TestTheLargestFiguresDoNotOverflow(t *testing.T) {
 	r := newRegion(t, 1)
 	costing := func(id uint32, cost int64) grant.Item {
@@ -158,6 +171,35 @@ func TestJoinsAndCleanStopsCostNothing(t *testing.T) {
 	r.check()
 }
 
+func TestCountsDoNotGoToAGateThatIsAboutToStop(t *testing.T) {
+	r := newRegion(t, 3)
+	ids, first, second := r.tenants(), r.gates[0], r.gates[1]
+	for _, g := range []*gate{first, second} {
+		g.listed = false
+		r.announce()
+		r.run(500 * time.Millisecond)
+	}
+	r.now += 1100 * time.Millisecond
+	first.catchUp()
+	for _, l := range first.lanes {
+		first.step(l) // its last parcels are made in the second gate's turn, and come after that
+	}
+	first.paused = true
+	r.run(time.Second)
+	if r.work(); !second.Relieved(second.clock()) {
+		t.Fatal("the second gate cannot stop")
+	}
+	first.paused = false
+	for _, l := range first.lanes {
+		first.step(l)
+	}
+	second.kill()
+	r.run(time.Millisecond)
+	for _, id := range ids {
+		r.mustPay(1, item(id, 1))
+	}
+}
+
 func TestARegionThatStopsWholeKeepsItsCountsOnItsDisks(t *testing.T) {
 	for _, inTouch := range []bool{true, false} {
 		r := newRegion(t, 2)
@@ -255,6 +297,33 @@ func TestALargeTableIsCopiedBeforeTheTurnEnds(t *testing.T) {
 		}
 	}
 	r.check()
+}
+
+func TestAGateWithMillionsCopiesThemBeforeItAsksToLeave(t *testing.T) {
+	for _, gates := range []int{2, 12} {
+		r := newRegion(t, gates)
+		id := r.limit(perKey("acme", 2, 60, 0))
+		old := r.owner(id)
+		for subject := range uint64(20_000) {
+			old.charge(item(id, subject))
+		}
+		old.memory.used.Add(copiedInTime) // as if it had more
+		if old.PrepareToLeave() {
+			t.Fatal("it is ready before it has copied anything")
+		} else if r.work(); !old.PrepareToLeave() {
+			t.Fatal("it is never ready")
+		}
+		old.listed = false
+		r.announce()
+		r.seal()
+		r.now += 3 * time.Second
+		old.catchUp()
+		if old.step(old.lanes[0]); old.lanes[0].to != r.owner(id).table.Incarnation() || proto.Size(old.lanes[0].parcel) > 50_000 {
+			t.Errorf("with %d gates, the rows are copied again", gates)
+		}
+		r.work()
+		r.mustSpend(1, grant.Reached, item(id, 5))
+	}
 }
 
 func TestARestoreClosesOpenWindowsUntilAnOperatorReopensThem(t *testing.T) {

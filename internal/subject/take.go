@@ -32,7 +32,7 @@ func (c *Counter) Take(p *nodev1.SubjectParcel, now clock.Instant) error {
 		if part.Number >= account.Shards {
 			return errMalformed
 		}
-		if err := c.takeShard(&c.shards[part.Number], part, p.Epoch, now); err != nil {
+		if err := c.takeShard(&c.shards[part.Number], part, p, now); err != nil {
 			return err
 		}
 	}
@@ -42,7 +42,7 @@ func (c *Counter) Take(p *nodev1.SubjectParcel, now clock.Instant) error {
 	return nil
 }
 
-func (c *Counter) takeShard(s *shard, part *nodev1.SubjectShard, epoch uint64, now clock.Instant) error {
+func (c *Counter) takeShard(s *shard, part *nodev1.SubjectShard, of *nodev1.SubjectParcel, now clock.Instant) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {
@@ -52,14 +52,18 @@ func (c *Counter) takeShard(s *shard, part *nodev1.SubjectShard, epoch uint64, n
 		return errMalformed
 	case len(part.Rows) > 0 && c.memory.used.Load() > 2*c.memory.most:
 		return errNoMemory
-	case c.accounts.Deal().Epoch != epoch:
+	case c.accounts.Deal().Epoch != of.Epoch:
 		return errMisdirected
 	}
-	if c.advance(s, max(momentOf(now), moment(part.Clock)), now.Mono); s.clock < moment(part.Clock) || s.epoch != epoch {
+	if c.advance(s, max(momentOf(now), moment(part.Clock)), now.Mono); s.clock < moment(part.Clock) || s.epoch != of.Epoch {
 		return ErrEarly
+	}
+	if of.To != 0 && c.hasLeft(s) { // it may stop at any moment, so the sender had better tell the next gate
+		return errStopped
 	}
 	for _, list := range part.Rows {
 		c.takeRows(s, list)
+		s.lastTaken = s.clock
 	}
 	for known := range slices.Chunk(part.Known, 2) {
 		s.learn(span{moment(known[0]), moment(known[1])})

@@ -84,9 +84,11 @@ type Limiter struct {
 	lending           link.Pace     // of all the lanes on which this gate lends
 	loanRecords, lent atomic.Uint64 // the loans that this gate has asked for, and those that it has answered
 
-	subjects    *subject.Counter // subjects.go
-	subjectsDue chan struct{}
-	tidyDue     atomic.Int64 // a monotonic time
+	subjects       *subject.Counter // subjects.go
+	subjectsDue    chan struct{}
+	inheritingPace link.Pace
+	subjectFile    sync.Mutex   // held while the file is changed
+	tidyDue        atomic.Int64 // a monotonic time
 
 	ledgerQueue ledgerQueue
 	edits       Edits
@@ -139,6 +141,7 @@ func New(cfg config.Gate, host Host) *Limiter {
 	q.homeBroker.changed, q.inheritance.read = make(chan struct{}, 1), make(chan struct{})
 	q.depositFile.mayOutlive, q.depositFile.dropLifelines = context.WithCancel(context.Background())
 	q.subjects, q.subjectsDue = subject.New(table, pki.Region(cfg.Name), int64(cfg.SubjectMemoryMiB)<<20, rand.Uint64()), make(chan struct{}, 1)
+	q.inheritingPace = link.NewPace(inheritingShare * float64(runtime.GOMAXPROCS(0)))
 	q.holder.SetName(cfg.Name)
 	q.long = q.newLong()
 	if !cfg.Front {

@@ -36,6 +36,8 @@ func (q *Limiter) bequeathSubjects() {
 }
 
 func (q *Limiter) writeSubjects() error {
+	q.subjectFile.Lock()
+	defer q.subjectFile.Unlock()
 	if err := os.MkdirAll(q.cfg.Data, 0o700); err != nil {
 		return err
 	}
@@ -81,13 +83,19 @@ func (q *Limiter) readSubjects(ctx context.Context) error {
 	const askEvery = 10 * time.Millisecond
 	for (!q.leased() || q.table.Horizon().Deal == 0) && clock.Sleep(ctx, askEvery) {
 	}
-	return readParcels(path, func(p *nodev1.SubjectParcel) error {
+	err := readParcels(path, func(p *nodev1.SubjectParcel) error {
 		for {
 			if err := q.subjects.Take(p, q.clock.Now()); !errors.Is(err, subject.ErrEarly) || !clock.Sleep(ctx, askEvery) {
 				return err
 			}
 		}
 	})
+	q.subjectFile.Lock()
+	defer q.subjectFile.Unlock()
+	if ctx.Err() != nil || q.subjects.Stopped() { // the file may be this gate's own by now
+		return nil
+	}
+	return errors.Join(err, os.Remove(path))
 }
 
 func readParcels(path string, take func(*nodev1.SubjectParcel) error) error {

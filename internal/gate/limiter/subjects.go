@@ -17,6 +17,9 @@ import (
 // This file carries the counts of subjects to the gate that counts them next (see package subject). A lane is
 // dialled for each hand-over, so there is none while the roster stays as it is.
 
+// inheritingShare is the most of its cores that a gate spends on taking counts, so that a stolen key cannot keep it from deciding.
+const inheritingShare = 0.5
+
 // Subjects returns the gate's counts of the limits that each subject has for itself.
 func (q *Limiter) Subjects() *subject.Counter { return q.subjects }
 
@@ -48,9 +51,7 @@ func (q *Limiter) tendSubjects(ctx context.Context) {
 			if _, began := underWay.LoadOrStore(heir.Incarnation, true); !began {
 				running.Go(func() {
 					defer underWay.Delete(heir.Incarnation)
-					_ = q.dialer.Use(ctx, heir.Name, heir.Address, link.NeighbourSubjects, func(_ context.Context, conn *link.Conn) {
-						q.handSubjectsTo(conn, heir.Incarnation)
-					}) // it stays an heir until it has everything
+					q.dialHeir(ctx, heir)
 				})
 			}
 		}
@@ -59,6 +60,14 @@ func (q *Limiter) tendSubjects(ctx context.Context) {
 			q.subjects.Tidy(now)
 		}
 		clock.Sleep(ctx, redialEvery/2)
+	}
+}
+
+// dialHeir makes one attempt at a hand-over. The gate stays an heir until it has everything.
+func (q *Limiter) dialHeir(ctx context.Context, heir *ledger.Gate) {
+	hand := func(_ context.Context, conn *link.Conn) { q.handSubjectsTo(conn, heir.Incarnation) }
+	if q.dialer.Use(ctx, heir.Name, heir.Address, link.NeighbourSubjects, hand) != nil {
+		clock.Sleep(ctx, dialBack)
 	}
 }
 
@@ -82,6 +91,7 @@ func (q *Limiter) handSubjectsTo(conn *link.Conn, heir uint64) {
 				return
 			}
 		case wait == 0:
+			q.wake() // that gate may meanwhile have become the heir of more
 			return
 		default:
 			select {
@@ -99,10 +109,25 @@ func (q *Limiter) takeSubjects(_ context.Context, conn *link.Conn) {
 		return
 	}
 	conn.LimitMessages(maxNeighbourBatch)
+	conn.ReadAt(q.inheritingPace)
 	for p := new(nodev1.SubjectParcel); conn.Recv(p) == nil && p.Stopped == 0; {
 		if q.subjects.Take(p, q.clock.Now()) != nil || conn.Send(new(nodev1.SubjectParcel)) != nil {
 			return
 		}
+	}
+}
+
+// CopySubjectsAhead returns once the gate's counts of subjects can be handed over in the time that it takes to leave the roster.
+// That is at once, unless it has millions.
+func (q *Limiter) CopySubjectsAhead() {
+	const longest = 15 * time.Second
+	q.awaitHeir(longest, q.subjects.PrepareToLeave)
+}
+
+// awaitHeir waits for something that needs an heir, while there is one.
+func (q *Limiter) awaitHeir(longest time.Duration, done func() bool) {
+	for deadline := q.clock.Awake() + longest; !done() && q.hasHeir() && q.clock.Awake() < deadline; {
+		time.Sleep(10 * time.Millisecond)
 	}
 }
 
@@ -114,9 +139,7 @@ func (q *Limiter) HandOverSubjects() {
 	}
 	q.do(q.greet) // it no longer serves
 	relieved := func() bool { return q.subjects.Relieved(q.clock.Now()) }
-	for deadline := q.clock.Awake() + dealtOutWithin; !relieved() && q.hasHeir() && q.clock.Awake() < deadline; {
-		time.Sleep(10 * time.Millisecond)
-	}
+	q.awaitHeir(dealtOutWithin, relieved)
 	if q.subjects.Stop(); !relieved() {
 		q.bequeathSubjects()
 	}
