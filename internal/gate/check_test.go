@@ -128,6 +128,7 @@ func inVirtualTime(t *testing.T, test func(bench)) {
 		b.load(1, 10)
 		b.want(callWith(0, 0), batch.Stale, 0)
 		b.prove(1, 10, 0)
+		synctest.Wait() // for quota's queue, whose horizon would otherwise replace one that the test sets
 		test(b)
 	})
 }

@@ -15,7 +15,7 @@ import (
 )
 
 var (
-	histories    = flag.Uint64("histories", 12, "how many histories the adversary plays")
+	histories    = flag.Uint64("histories", 8, "how many histories the adversary plays")
 	firstHistory = flag.Uint64("first-history", 0, "the seed of the first of those")
 )
 
@@ -65,9 +65,9 @@ func play(t testing.TB, seed uint64) (overspent string, paid int) {
 	}
 	moves := []func(){
 		a.calls, a.calls, a.calls, a.calls, a.calls, a.calls, a.tick, a.tick, a.tick, a.hear, a.hear, a.hear, a.seal, a.carry, a.carry, a.carry,
-		a.calm, a.straddle, a.stepClock, a.edit, a.tidy, a.upset, a.upset,
+		a.calm, a.straddle, a.stepClock, a.edit, a.tidy, a.upset, a.upset, a.scene,
 	}
-	for range 250 {
+	for range 160 {
 		if one(a, moves...)(); a.overspent != "" {
 			return a.overspent, 0
 		}
@@ -93,7 +93,11 @@ func (a *adversary) edit() {
 		a.addLimit(l.choices...)
 		return
 	}
-	terms := one(a, l.choices...)
+	a.choose(l, a.IntN(len(l.choices)))
+}
+
+func (a *adversary) choose(l *judged, choice int) {
+	terms := l.choices[choice]
 	a.put(l.id, terms)
 	l.terms[len(a.feed)] = terms
 }

@@ -235,6 +235,7 @@ func (h *HandOver) isDue(s *shard) bool {
 // fill adds rows to a parcel, and returns how many it has looked at, which is not much above room.
 func (sc *shardCopy) fill(part *nodev1.SubjectShard, room int) (seen int) {
 	begin := func(t *table) *nodev1.SubjectRows {
+		t.follow(sc.shard)
 		part.Rows = append(part.Rows, &nodev1.SubjectRows{
 			Account: uint32(t.id.account), Created: t.id.created, Seconds: uint32(t.window / second), Refill: t.refill, At: int64(t.at), Seed: t.rows.seed,
 		})

@@ -32,6 +32,8 @@ type region struct {
 	entry   ledger.Entry
 	feed    []*nodev1.LedgerUpdate
 	horizon account.Time // the highest that any gate has been given
+	// unaware is the highest that any had been given when the roster last changed. A seal need go no further.
+	unaware account.Time
 
 	gates  []*gate // that are running
 	starts uint64
@@ -79,6 +81,7 @@ func (r *region) commit(change func()) {
 // announce tells the log which gates are heard.
 func (r *region) announce() {
 	presence := new(nodev1.Presence)
+	r.unaware = r.horizon
 	for _, g := range r.gates {
 		if g.listed {
 			presence.Gates = append(presence.Gates, &nodev1.GateRow{Incarnation: g.table.Incarnation(), Name: g.name})
@@ -89,7 +92,7 @@ func (r *region) announce() {
 
 func (r *region) seal() {
 	if through := r.ledger.Summary().LastUnsealed; through != 0 {
-		seal := &nodev1.Seal{Epoch: r.entry.Epoch, Through: through, Horizon: int64(r.horizon)}
+		seal := &nodev1.Seal{Epoch: r.entry.Epoch, Through: through, Horizon: int64(r.unaware)}
 		r.commit(func() { r.ledger.Apply(r.entry, &nodev1.QuotaCommand{Seal: seal}) })
 	}
 }
@@ -310,7 +313,7 @@ func (r *region) check() {
 	r.Helper()
 	for _, g := range r.gates {
 		if err := g.Check(); err != nil {
-			r.Fatalf("%s: %v", g.name, err)
+			r.Errorf("%s: %v", g.name, err)
 		}
 	}
 }

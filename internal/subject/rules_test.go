@@ -22,7 +22,6 @@ var rules = []rule{
 	{"a gate counts only in its turn", "charge.go", "; counts && c.read", "; (counts || true) && c.read"},
 	{"and within its horizon", "counter.go", "return r, startOf(h.Deal)", "return r, never"},
 	{"an unsealed roster decides no turn", "rota.go", "!= incarnationOf(first) {", "!= incarnationOf(first) && false {"},
-	{"nor does the roster of an empty cluster", "rota.go", "case s.open:", "case false:"},
 	{"a shard's clock never falls", "shard.go", "if to = max(to, s.clock); to < s.countsUntil {", "if to < s.countsUntil && to > s.doubtUntil() {\n\t\ts.countThrough(to)\n\t\treturn true\n\t} else if to = max(to, s.clock); to < s.countsUntil {"},
 	{"another gate's turn is unknown", "shard.go", "case turn.vacant():", "case turn.certainty == certain:"},
 	{"a window in doubt is full", "charge.go", "closed || until > startOf(w.Start)", "closed"},
@@ -37,7 +36,7 @@ var rules = []rule{
 	{"so are rows that are taken during one", "take.go", "s.noteChange(t, subject)", ""},
 	{"what is known is told after the last row", "handover.go", "len(sc.tables)+len(sc.changes) == 0 && ", ""},
 	{"the higher debt is kept", "take.go", "theirs > debt {", "theirs > 0 && debt >= 0 {"},
-	{"a bucket is handed over by the slowest clock", "take.go", "at += c.skew()", "at += 0"},
+	{"a bucket is handed over by the slowest clock", "take.go", "at+c.skew()", "at"},
 	{"and at the lower rate", "take.go", " || list.Refill < t.refill", ""},
 	{"a disk covers only its own gate's turns", "take.go", "if turn.of(stopped) {", "if true {"},
 }

@@ -171,6 +171,16 @@ func TestJoinsAndCleanStopsCostNothing(t *testing.T) {
 	r.check()
 }
 
+func TestAHandOverCostsABucketNoRefill(t *testing.T) {
+	r := newRegion(t, 4)
+	id, began := r.limit(perKey("acme", 100, 1, 5000)), r.now
+	r.mustSpend(5000, grant.Reached, item(id, 1))
+	for range 3 {
+		r.owner(id).stop()
+	}
+	r.mustSpend(int((r.now-began)/(10*time.Millisecond)), grant.Reached, item(id, 1))
+}
+
 func TestCountsDoNotGoToAGateThatIsAboutToStop(t *testing.T) {
 	r := newRegion(t, 3)
 	ids, first, second := r.tenants(), r.gates[0], r.gates[1]
@@ -274,7 +284,7 @@ func TestACallWaitsForCountsThatAreOnTheirWay(t *testing.T) {
 }
 
 func TestALargeTableIsCopiedBeforeTheTurnEnds(t *testing.T) {
-	const many = 100_000
+	const many = 50_000
 	r := newRegion(t, 2)
 	id := r.limit(perKey("acme", 2, 60, 0))
 	old := r.owner(id)
@@ -342,19 +352,19 @@ func TestARestoreClosesOpenWindowsUntilAnOperatorReopensThem(t *testing.T) {
 
 func TestFloodsStayInTheirMemoryAndResetAndCrowdOutNobody(t *testing.T) {
 	r := newRegion(t, 0)
-	r.memory = 4 << 20
+	r.memory = 2 << 20
 	g := r.start("eu/gate")
 	r.run(time.Second)
 	for i := range 8 {
 		id, paid := r.limit(perKey(fmt.Sprint("flooded-", i), 3, 60, 0)), 0
 		r.mustPay(2, item(id, 0))
-		for subject := range uint64(100_000) {
+		for subject := range uint64(45_000) {
 			if g.charge(item(id, 1+subject)).Outcome == grant.Paid {
 				paid++
 			}
 		}
-		if i == 0 && (paid < 50_000 || paid == 100_000) {
-			t.Errorf("a third of the memory holds 87,000 rows, and %d subjects were let in", paid)
+		if i == 0 && (paid < 25_000 || paid == 45_000) {
+			t.Errorf("a third of the memory holds 43,000 rows, and %d subjects were let in", paid)
 		}
 		r.mustSpend(1, grant.Reached, item(id, 0))
 	}

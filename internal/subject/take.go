@@ -95,7 +95,7 @@ func (c *Counter) takeRows(s *shard, list *nodev1.SubjectRows) {
 	}
 	at := moment(list.At)
 	if t.window == 0 {
-		at += c.skew() // this gate's clock may be so far ahead of the sender's
+		at = min(at+c.skew(), t.at) // this gate's clock may be ahead of the sender's, but the rows were sent before now
 	}
 	paid := t.paidBetween(at, t.at)
 	t.rows.expect(list.Subjects)
