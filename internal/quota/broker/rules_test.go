@@ -56,7 +56,7 @@ var rules = []rule{
 	{"3: or of a window that a spender has forgotten", "broker/serve.go", " || long.OverBy(w.End, b.latestLogTime)", ""},
 	{"3: a doubted spender is granted nothing", "broker/serve.go", " || b.isFrozen(s)", ""},
 	{"3: a record of doubt covers only those that were doubted by then", "long/doubt.go", "IsDoubted(s) && s.Doubted <= d.GetIndex()", "d != nil"},
-	{"4: only the last broker to hear a spender is its witness", "long/tenure.go", "if r.Broker != nil {", "if r.Broker != nil && r.Earlier == nil {"},
+	{"4: only the last broker to hear a spender is its witness", "long/tenure.go", "r.Broker.Name != nobody {", "r.Broker.Name != nobody && r.Earlier == nil {"},
 	{"4: and it passes that on only if it never heard it", "broker/doubt.go", "i >= 0 && n.witnesses[i].spenders[listed.Number].sequence == 0", "i >= 0"},
 	{"4: the log takes no command of an earlier broker", "long/tenure.go", "r.Tenure == c.Tenure && r.Broker.Incarnation == c.Sender", "r.Tenure >= c.Tenure && e.Keeper == r.Name+\"/keeper\""},
 	{"4: or one that it has applied or passed over", "long/tenure.go", " && r.Applied < c.Sequence", ""},

@@ -114,7 +114,7 @@ var rules = []rule{
 	{"an unsealed roster gives the lower reserve", "ledger/reserve.go", "range rosters {", "range rosters[len(rosters)-1:] {"},
 	{"a seat leaves earlier draws", "ledger/reserve.go", "max(far, drawn)", "max(far, drawn*0)"},
 	{"a reserve is drawn only just ahead", "ledger/ledger.go", "w.Start > l.time.Add(account.DrawAhead) || ", ""},
-	{"a new epoch closes the windows in use", "ledger/deal.go", "len(span) == 2 &&", "false &&"},
+	{"a new epoch closes the windows in use", "ledger/deal.go", "len(span) == 2 && account.Time(span[0]) < w.End", "false && account.Time(span[0]) < w.End"},
 	{"a snapshot drops the accounts that it lacks", "custody/custody.go", "c.table.Account(id).Period != 0; id++", "false; id++"},
 	{"an account retires after its last window", "ledger/closed.go", "a.Period.At(t.Add(account.HeardBy)).End.Add(account.HeardBy)", "t"},
 	{"a new account is dealt no window long past", "account/account.go", "w.End <= a.Born.Add(-EarliestUse)", "false"},
