@@ -41,6 +41,7 @@ Each page opens with its decision and whether that still stands.
 | [weight](weight.md) | A tenant pays for what its rules compile to |
 | [shadow-rules](shadow-rules.md) | Rules that are counted and not enforced |
 | [jwts](jwts.md) | JWTs are verified once, aside, and tested against the policy at every call |
+| [subjects](subjects.md) | One gate counts a tenant's subjects at a time, and hands over only knowledge |
 | [flat-policy](flat-policy.md) | Tenants and rules outside the heap, and half the time for a decision |
 | [flat-passes](flat-passes.md) | One path from a read's bytes to the answers' bytes, and why there is no second |
 | [gate-failover](gate-failover.md) | Changing keeper without going stale |
