@@ -188,7 +188,7 @@ These rows were written from the interface that was agreed for each feature, and
 | N2 | With `waitMs`, a call that would get `share_empty` is held for up to that long while units come, and is then decided again under a current lease. | With no fault, a burst within the limit is refused, or a call is held for longer. Or a held call breaks B4 or B5. | `none` |
 | N3 | Every row holds whether a gate owns a tenant's units, sends its charges to the owner, or is a front. Killing a front loses no unit. | Any row fails in a large region, or `limit_reached` comes early when only fronts have died. | `fronts` |
 | N4 | A limit with `per` holds for each key, address (a /64 in IPv6) or value of an attribute, in each region, however many gates that has. Calls that lack the attribute share one count. | One subject's allows in one region cost more than its window or its bucket has. | |
-| N5 | A subject is refused only once it has spent its limit. A call that one limit refuses is charged to none, though a charge that timed out may stay spent. A clean stop costs nothing. A crash may cost refusals until the window ends. | With no gate of its region harmed, a subject with room gets 429. With only clean stops, it gets 503 from a gate that has a lease. | `rolls` |
+| N5 | A subject is refused only once it has spent its limit. A call that one limit refuses is charged to none, though a charge that timed out may stay spent. A clean stop costs nothing, but for 50 ms of a bucket's refill at each change of gates. A crash may cost refusals until the window ends. | With no gate of its region harmed, a subject with room gets 429. With only clean stops, it gets 503 from a gate that has a lease. | `rolls` |
 | N6 | A call with no credential is decided as the anonymous tenant, by its own permits and by forbids for all tenants. A wrong, empty or malformed credential gets 401. | Any other call of a stranger is allowed. | |
 | N7 | A JWT is decided as the tenant that it names, if its issuer signed it for this audience and may name that tenant, and its times fit. | Another token is allowed, or the reason differs. | |
 | N8 | A token or a subject is refused everywhere within 2 s of its revocation, which survives `undo` and `deleteIssuer`. | It is allowed later. | |

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 )
@@ -162,6 +163,8 @@ func (c *checker) judgeSubjectsBucket(l subjectLimit, e *Event, calls []*Event) 
 	if e.Status == 200 {
 		c.test("N4 no subject's bucket is overspent in a region", fullest <= float64(l.burst), fullest, note, e)
 	} else if !c.lostCounts(e, 0) {
+		changes := where(c.by["fault"], func(f *Event) bool { return strings.HasPrefix(f.Node, regionOf(e.Node)+"/gate") && f.Sent < e.Got })
+		fullest += refill(0, int64(len(changes))*50e3) // which a hand-over may miss
 		c.test("N5 a subject is refused only when its bucket is empty", fullest+float64(e.Cost) > float64(l.burst), -fullest, note, e)
 	}
 }

@@ -191,18 +191,25 @@ func (p *player) tryOddStreams() {
 		expectSame("D47 a stream ends with the stated status", try.what, grpcStatus(url, "", try.body), try.want)
 	}
 	const calls = 1000
-	var answers bytes.Buffer
 	var ids []uint64
-	status := callGRPC(url, "", bytes.NewReader(waiting(calls)), &answers)
-	for answers.Len() >= 5 {
-		var a batch.Answer
-		var err error
-		for message := answers.Next(int(binary.BigEndian.Uint32(answers.Next(5)[1:]))); len(message) > 0 && err == nil; ids = append(ids, a.ID) {
-			message, err = batch.NextAnswer(message, &a)
-		}
-	}
+	status := converse(p.gates[1], waiting(calls), func(a *batch.Answer) { ids = append(ids, a.ID) })
 	slices.Sort(ids)
 	expectSame("D47 a stream that ends well has answered each call once", "its status, answers and distinct ids", []any{status, len(ids), len(slices.Compact(ids))}, []any{0, calls, calls})
+}
+
+// converse sends some messages on a stream of their own, and returns its status.
+func converse(g node, messages []byte, heard func(*batch.Answer)) string {
+	var answers bytes.Buffer
+	status := callGRPC("http://"+g.GRPC+streamPath, "", bytes.NewReader(messages), &answers)
+	for a := new(batch.Answer); answers.Len() >= 5; {
+		var err error
+		for message := answers.Next(int(binary.BigEndian.Uint32(answers.Next(5)[1:]))); len(message) > 0; heard(a) {
+			if message, err = batch.NextAnswer(message, a); err != nil {
+				return err.Error()
+			}
+		}
+	}
+	return status
 }
 
 var h2c = func() *http.Client {

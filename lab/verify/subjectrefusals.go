@@ -117,14 +117,32 @@ func (s subjectRecord) bucketFloor(all []spending) floor {
 			}
 		}
 		at := c.sent - s.skew - 2*s.slack
+		missed := rate * float64(s.changesOfGates(c)*handOverMisses)
 		left = burst - float64(begun(c.answered+s.skew+1)-ended(at))
 		if i := sort.Search(len(all), func(i int) bool { return all[i].until >= at }); i > 0 {
 			left -= max(lacks[i-1]-rate*float64(at-all[i-1].until), 0)
 		}
 		// A bucket whose count was lost starts empty. That no longer shows once the refill has made up for the burst and for all that was spent.
 		since = s.lastLoss(c)
-		return min(left, rate*float64(at-since)-float64(begun(c.answered+s.skew+1)-ended(since))), c.sent
+		return min(left, rate*float64(at-since)-float64(begun(c.answered+s.skew+1)-ended(since))) - missed, c.sent
 	}
+}
+
+// handOverMisses is the most refill that a bucket misses while its count passes to another gate.
+const handOverMisses = 2 * tolerance
+
+// changesOfGates counts the times that a gate had left or joined a call's region before it was answered.
+func (v *verifier) changesOfGates(c visit) (changes int64) {
+	for _, g := range v.countingGates(c.subject) {
+		for _, o := range g.outages {
+			changes += count(o.mine && o.from <= c.answered) + count(o.mine && o.repair.Began <= c.answered)
+		}
+	}
+	return changes
+}
+
+func (v *verifier) countingGates(who subject) []*gate {
+	return slices.DeleteFunc(slices.Clone(v.gates), func(g *gate) bool { return g.regionNumber != who.region || isFront(g.name) })
 }
 
 // lastLoss returns until when a refused call's region may have been without its subject's count. A clean stop loses none while
@@ -136,7 +154,7 @@ func (v *verifier) lastLoss(c visit) (until int64) {
 	if c.refusal.reason == record.LimitReached && c.refillSeconds == 0 {
 		return until
 	}
-	region := slices.DeleteFunc(slices.Clone(v.gates), func(g *gate) bool { return g.regionNumber != c.subject.region || isFront(g.name) })
+	region := v.countingGates(c.subject)
 	for _, g := range region {
 		for _, o := range g.outages {
 			clean := o.verb == "stop" || o.verb == "upgrade" || o.verb == "downgrade" || o.verb == "damage"
