@@ -65,3 +65,7 @@ A tenant's limits are tried in turn, as they were for prefixes. A pattern first 
 | **A pattern, a piece at a time** | 21 |
 
 A whole decision took about 400 ns there with one plain limit, 1,350 with 32 patterns, and 5,800 with 250. A trie would flatten that. It was not built, since a plan has at most 32 limits, and each tenant would need its own.
+
+## Unused
+
+`BenchmarkCheck` had a median of 879 ns before patterns, costs and units, and 882 with them, over 169 alternating runs on a busy host. The least were 509 and 529. `Demand.Size` came later, and adds a test of one flag.
