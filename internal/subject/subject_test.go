@@ -234,6 +234,24 @@ func TestARegionThatStopsWholeKeepsItsCountsOnItsDisks(t *testing.T) {
 	}
 }
 
+func TestARegionKeepsItsCountsWhileTheLogDropsOldRosters(t *testing.T) {
+	r := newRegion(t, 1)
+	id := r.limit(perKey("acme", 100, 86400, 0))
+	r.mustPay(30, item(id, 7))
+	disk := r.gates[0].bequeath()
+	for range 70 { // another region's deploy
+		g := r.start("us/gate")
+		r.seal()
+		r.now += 5 * time.Second
+		g.kill()
+	}
+	if err := r.start("eu/again").inherit(disk); err != nil {
+		t.Fatal(err)
+	}
+	r.run(3 * time.Second)
+	r.mustSpend(70, grant.Reached, item(id, 7))
+}
+
 func TestACrashCostsTheRestOfTheWindowAndABucketsUnits(t *testing.T) {
 	r := newRegion(t, 2)
 	window, bucket := r.limit(perKey("acme", 5, 60, 0)), r.limit(perKey("acme", 6, 60, 5))

@@ -217,8 +217,9 @@ func (l *Ledger) dropUnusedRosters() {
 	used := map[uint64]bool{}         // by the roster's number
 	looked := map[account.Time]bool{} // the times whose rosters have been found; most accounts share a few
 	var fillTime time.Duration
-	for i := range l.accounts {
-		if a := l.accounts[i]; a.Period != 0 && !a.Period.Long() {
+	hasSubjects := false
+	for _, a := range l.accounts {
+		if hasSubjects = hasSubjects || a.PerSubject; a.Period != 0 && !a.Period.Long() {
 			fillTime = max(fillTime, a.FillTime())
 			if t := a.DealtAt(a.Period.At(old)); !looked[t] {
 				looked[t] = true
@@ -227,6 +228,9 @@ func (l *Ledger) dropUnusedRosters() {
 				}
 			}
 		}
+	}
+	if hasSubjects {
+		old = l.beforeStops(old)
 	}
 	// A gate credits an idle bucket only with the windows that it can still derive.
 	const mostForBuckets = 64
@@ -242,4 +246,21 @@ func (l *Ledger) dropUnusedRosters() {
 	l.updateDeal(&nodev1.LedgerUpdate{DroppedRosters: dropped})
 	l.update.DroppedRosters = append(l.update.DroppedRosters, dropped...)
 	l.forgetDepositors()
+}
+
+// beforeStops returns a time, no later than t, that is before the stop of any region or cluster that was still away at t. A gate that
+// comes back with counts of subjects needs every roster since then, to tell that no other gate has counted meanwhile.
+func (l *Ledger) beforeStops(t account.Time) account.Time {
+	const margin = 30 * time.Second // for a stop, and for the older roster that a gate's turn also depends on
+	earliest := t
+	for _, r := range l.deal.rosters {
+		if r.Until != 0 && r.Until <= t {
+			continue
+		}
+		earliest = min(earliest, r.From)
+		for _, a := range r.absences {
+			earliest = min(earliest, a.since)
+		}
+	}
+	return earliest.Add(-margin)
 }
