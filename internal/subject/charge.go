@@ -125,6 +125,9 @@ func firstUse(t *grant.SubjectTerms) moment { return startOf(t.Born) - beforeBir
 // finer is how many of a table's units make one of a bucket's account, whose refill is a whole number each millisecond.
 const finer = int64(millisecond)
 
+// refillOf returns what a bucket gains each microsecond, in its table's units.
+func refillOf(t *grant.SubjectTerms) int64 { return max(t.Limit*finer/int64(second), 1) }
+
 // read fills in a debit with its limit's terms and its subject's debt. It fails if the limit cannot be counted in this shard now.
 func (c *Counter) read(s *shard, item *grant.Item, d *debit) bool {
 	if !c.accounts.SubjectTerms(item, &d.terms) || d.terms.Shard != s.number || s.clock < firstUse(&d.terms) {
@@ -133,7 +136,7 @@ func (c *Counter) read(s *shard, item *grant.Item, d *debit) bool {
 	window, refill := moment(d.terms.Period)*second, int64(0)
 	d.subject, d.unit, d.most, d.cost = item.Subject, 1, d.terms.Limit, d.terms.Cost
 	if b := d.terms.Bucket; b.Burst != 0 {
-		window, refill = 0, max(d.terms.Limit*finer/int64(second), 1)
+		window, refill = 0, refillOf(&d.terms)
 		d.unit, d.most, d.cost = b.Unit()*finer, b.Burst*finer, min(d.cost, b.Burst+1)*finer
 	}
 	id := limitID{uint64(d.terms.ID), d.terms.Created}

@@ -47,7 +47,30 @@ func New(accounts *grant.Table, region string, bytes int64, seed uint64) *Counte
 	for i := range c.shards {
 		c.shards[i].number = uint16(i)
 	}
+	accounts.OnNewRate(c.changeRate)
 	return c
+}
+
+// changeRate has a bucket's debts fall at its new rate from now on. Its next call may be hours away.
+func (c *Counter) changeRate(account uint32, now clock.Instant) {
+	quoted, number := c.accounts.Quote(account)
+	s := &c.shards[number]
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if t := s.tables[limitID{uint64(account), quoted.Created}]; t != nil {
+		c.advance(s, momentOf(now), now.Mono)
+		t.follow(s)
+		t.refill = c.presentRefill(t)
+	}
+}
+
+// presentRefill returns a table's refill by the terms that the gate has. If it has none, that is the table's own.
+func (c *Counter) presentRefill(t *table) int64 {
+	var terms grant.SubjectTerms
+	if t.window != 0 || !c.accounts.SubjectTerms(&grant.Item{Account: uint32(t.id.account), Quoted: true, Created: t.id.created}, &terms) {
+		return t.refill
+	}
+	return refillOf(&terms)
 }
 
 // A moment is a time in Unix microseconds.

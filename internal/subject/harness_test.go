@@ -179,6 +179,8 @@ func (g *gate) clock() clock.Instant {
 }
 
 func (g *gate) apply(through int) {
+	now := g.clock()
+	g.table.UseClock(&now)
 	for ; g.applied < through; g.applied++ {
 		g.table.Apply(g.r.feed[g.applied])
 	}

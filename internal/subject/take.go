@@ -93,6 +93,7 @@ func (c *Counter) takeRows(s *shard, list *nodev1.SubjectRows) {
 	if t.follow(s); t.rows.highest() == 0 || list.Refill < t.refill {
 		t.refill = list.Refill
 	}
+	t.refill = min(t.refill, c.presentRefill(t)) // the rows may have lain on a disk through an edit
 	at := moment(list.At)
 	if t.window == 0 {
 		at = min(at+c.skew(), t.at) // this gate's clock may be ahead of the sender's, but the rows were sent before now

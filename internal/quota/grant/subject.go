@@ -1,6 +1,9 @@
 package grant
 
-import "github.com/tollgate/tollgate/internal/quota/account"
+import (
+	"github.com/tollgate/tollgate/internal/quota/account"
+	"github.com/tollgate/tollgate/internal/sys/clock"
+)
 
 // A limit that each subject has for itself has an account, so that it is made, edited and retired like any other.
 // Nothing is ever charged to that. Package subject reads its terms, and keeps the counts.
@@ -29,6 +32,9 @@ func (t *Table) SubjectTerms(item *Item, into *SubjectTerms) bool {
 	into.Period, into.Limit, into.Cost, into.Bucket = terms.Period, terms.Limit, max(a.costOf(item), 1), terms.Bucket
 	return terms.PerSubject && terms.Period != 0 && (!item.Quoted || item.Created == terms.Created)
 }
+
+// OnNewRate has the holder call f, with no account locked, each time that such a bucket has taken another rate.
+func (t *Table) OnNewRate(f func(id uint32, now clock.Instant)) { t.onNewRate = f }
 
 // HasSubjects reports whether the table has ever had such an account.
 func (t *Table) HasSubjects() bool { return t.hasSubjects.Load() }
