@@ -42,8 +42,9 @@ func (g *Gate) CheckAll(b *Batch, now clock.Instant) clock.Instant {
 	view := g.mirror.view.Load() // in the order of judge
 	view.policy.DecideAll(calls, now.Wall, verdicts, &b.space)
 	now = g.clock.Now()
-	g.fetch(b, view, now)
+	accounts := g.fetch(b, view, now)
 	for _, c := range b.Checks {
+		accounts.Reach(len(c.Answer.Limits))
 		if tally := g.tallies.of(&b.Checks[0].Answer); c.Answer.tally != tally {
 			c.Answer.tally = tally
 		}
@@ -61,7 +62,7 @@ func (g *Gate) CheckAll(b *Batch, now clock.Instant) clock.Instant {
 }
 
 // fetch starts to fetch what charging and counting a batch will touch.
-func (g *Gate) fetch(b *Batch, view *view, now clock.Instant) {
+func (g *Gate) fetch(b *Batch, view *view, now clock.Instant) grant.Fetcher {
 	verdicts, accounts := b.verdicts[:len(b.Checks)], b.accounts[:0]
 	for _, v := range verdicts {
 		for i := range v.Limits {
@@ -69,9 +70,10 @@ func (g *Gate) fetch(b *Batch, view *view, now clock.Instant) {
 		}
 	}
 	b.accounts = accounts
-	g.quota.Table().Prefetch(accounts, now)
+	fetcher := g.quota.Table().Fetch(accounts, now)
 	if g.quota.Subjects().IsLarge() {
 		g.fetchSubjects(b)
 	}
 	view.meter.Prefetch(verdicts, now.Wall)
+	return fetcher
 }

@@ -32,8 +32,9 @@ type Balances interface {
 	RefusedWithRoom(id uint32, now clock.Instant) int64
 	HoldsGains(id uint32, w account.Window) bool
 	Estimate(id uint32, w account.Window) int64
-	Prefetch(ids []uint32, now clock.Instant)
-	PrefetchTerms(ids []uint32, dealing bool)
+	PrefetchHeads(ids []uint32)
+	PrefetchTerms(id uint32, dealing bool)
+	PrefetchBalance(id uint32, now clock.Instant)
 
 	Demand(id uint32, now clock.Instant) tuning.Demand
 	TakeDemand(id uint32, now clock.Instant) tuning.Demand
@@ -69,9 +70,9 @@ type Holder interface {
 	// AfterSlotEdit is called when an account has taken new terms from its plan.
 	AfterSlotEdit(id uint32)
 
-	// HeardFrom is called for each new frame, and Prefetch before a run of messages is taken.
+	// HeardFrom is called for each new frame, and Prefetch before each message, with the accounts of some that are taken in a row.
 	HeardFrom(gate uint32)
-	Prefetch([]Message)
+	Prefetch(accounts []uint32, next int)
 	// Take is given another holder's message, once its units are in the table. from is nil if the sender is unknown.
 	Take(from *ledger.Gate, terms *account.Account, w account.Window, m *Message)
 	// Sent is told of each message, and of the bytes that it adds to its frame.
@@ -123,7 +124,9 @@ type Custody struct {
 	mail
 	deposits
 
-	ahead [32]Message // for readAhead
+	// These are for readAhead.
+	ahead         [32]Message
+	accountsAhead [32]uint32
 }
 
 // An accountState is what custody remembers of one account beside its units.

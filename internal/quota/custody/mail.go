@@ -342,8 +342,8 @@ func (c *Custody) readAhead(messages []byte, most int) iter.Seq[*Message] {
 	return func(yield func(*Message) bool) {
 		batch := c.ahead[:0]
 		yieldBatch := func() bool {
-			c.holder.Prefetch(batch)
 			for i := range batch {
+				c.holder.Prefetch(c.accountsAhead[:len(batch)], i)
 				if !yield(&batch[i]) {
 					return false
 				}
@@ -355,6 +355,7 @@ func (c *Custody) readAhead(messages []byte, most int) iter.Seq[*Message] {
 			if most--; most < 0 {
 				break
 			}
+			c.accountsAhead[len(batch)] = m.Account
 			if batch = append(batch, *m); len(batch) == len(c.ahead) && !yieldBatch() {
 				return
 			}

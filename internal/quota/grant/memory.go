@@ -52,15 +52,6 @@ func (a *book) noteShape() {
 	}
 }
 
-// Prefetch starts to fetch what charging some accounts will read, so that their cache misses overlap.
-func (t *Table) Prefetch(ids []uint32, now clock.Instant) {
-	for len(ids) > 0 {
-		n := min(len(ids), fetchedTogether)
-		t.prefetchSome(ids[:n], account.TimeOf(now.Wall))
-		ids = ids[n:]
-	}
-}
-
 const (
 	fetchedTogether = 32
 	// standingLines is how many cache lines of an account's terms hold its limit and its weights. dealingLines also hold its edits.
@@ -68,62 +59,88 @@ const (
 	bucketLines                 = (unsafe.Offsetof(book{}.terms) - unsafe.Offsetof(book{}.bucket)) / cacheLine
 )
 
-func (t *Table) prefetchSome(ids []uint32, at account.Time) {
-	var books [fetchedTogether]*book
-	var heads, buckets, refills [fetchedTogether]prefetch.Address
-	for i, id := range ids {
-		books[i] = t.book(id)
-		heads[i] = prefetch.At(books[i])
-	}
-	prefetch.EachToWrite(heads[:len(ids)], 1)
-	// Only its first line says what else of a book will be read.
-	lines := make([]prefetch.Address, 0, 3*fetchedTogether)
-	now, nBuckets, nRefills := second.Number(at), 0, 0
-	for _, a := range books[:len(ids)] {
-		if a == nil {
-			continue
-		}
-		number, shape := now, a.shape.Load()
-		period := account.Period(shape)
-		if shape >= bucketShape {
-			period, buckets[nBuckets] = second, prefetch.At(&a.bucket)
-			nBuckets++
-			if shape != bucketShape|now { // the first call of a second carries units over, and reads more of the terms
-				lines, refills[nRefills] = append(lines, prefetch.At(&a.balances[shape%keptWindows])), prefetch.At(&a.terms)+cacheLine
-				nRefills++
-			}
-		} else if period > second {
-			number = period.Number(at)
-		}
-		if lines = append(lines, prefetch.At(&a.balances[number%keptWindows])); !period.Long() {
-			lines = append(lines, prefetch.At(&a.meter))
-		}
-	}
-	prefetch.EachToWrite(lines, 1)
-	prefetch.EachToWrite(buckets[:nBuckets], bucketLines+1)
-	prefetch.Each(refills[:nRefills], dealingLines-1)
+// A Fetcher fetches a list of accounts before each is charged.
+//
+// A core waits for a fetch that must walk the page tables, and overlaps only the walks that it sees close together. So the first
+// line of every account is fetched at once. It drops fetches if too many are under way, so the rest come while earlier accounts are charged.
+type Fetcher struct {
+	table            *Table
+	ids              []uint32
+	at               account.Time
+	reached, fetched int // places in ids
 }
 
-// PrefetchTerms starts to fetch what Demand reads of some accounts, and their limits and weights.
+// Fetch begins to fetch some accounts.
+func (t *Table) Fetch(ids []uint32, now clock.Instant) Fetcher {
+	t.PrefetchHeads(ids)
+	return Fetcher{table: t, ids: ids, at: account.TimeOf(now.Wall)}
+}
+
+// PrefetchHeads starts to fetch the first line of each account.
+func (t *Table) PrefetchHeads(ids []uint32) {
+	var heads [fetchedTogether]prefetch.Address
+	for some := range slices.Chunk(ids, fetchedTogether) {
+		for i, id := range some {
+			heads[i] = prefetch.At(t.book(id))
+		}
+		prefetch.EachToWrite(heads[:len(some)], 1)
+	}
+}
+
+// Reach is called before the next n accounts of the list are charged.
+func (f *Fetcher) Reach(n int) {
+	const ahead = 4
+	for f.reached += n; f.fetched < min(f.reached+ahead, len(f.ids)); f.fetched++ {
+		if a := f.table.book(f.ids[f.fetched]); a != nil {
+			a.fetchRest(f.at)
+		}
+	}
+}
+
+// Prefetch fetches all that charging a few accounts will read.
+func (t *Table) Prefetch(ids []uint32, now clock.Instant) {
+	f := t.Fetch(ids, now)
+	f.Reach(len(ids))
+}
+
+// fetchRest reads a book's first line, which says what else of it a charge will read.
+func (a *book) fetchRest(at account.Time) {
+	number, shape := second.Number(at), a.shape.Load()
+	period := account.Period(shape)
+	if shape >= bucketShape {
+		period = second
+		prefetch.ToWrite(prefetch.At(&a.bucket), bucketLines)
+		if shape == bucketShape|number {
+			prefetch.Line(&a.terms)
+		} else { // the first call of a second carries units over, and reads more of the terms
+			prefetch.Line(&a.balances[shape%keptWindows])
+			prefetch.Bytes(unsafe.Pointer(&a.terms), dealingLines*cacheLine)
+		}
+	} else if period > second {
+		number = period.Number(at)
+	}
+	prefetch.ToWrite(prefetch.At(&a.balances[number%keptWindows]), 1)
+	if !period.Long() {
+		prefetch.ToWrite(prefetch.At(&a.meter), 1)
+	}
+}
+
+// PrefetchTerms starts to fetch what Demand reads of an account, and its limit and weights.
 // With dealing, it also fetches the rest of what it takes to deal a window.
-func (t *Table) PrefetchTerms(ids []uint32, dealing bool) {
-	lines := uintptr(standingLines)
+func (t *Table) PrefetchTerms(id uint32, dealing bool) {
+	a, lines := t.book(id), uintptr(standingLines)
 	if dealing {
 		lines = dealingLines
 	}
-	var heads, terms [fetchedTogether]prefetch.Address
-	for some := range slices.Chunk(ids, fetchedTogether) {
-		n := 0
-		for _, id := range some {
-			if a := t.book(id); a != nil {
-				heads[n] = prefetch.At(a)
-				terms[n] = heads[n] + prefetch.Address(unsafe.Offsetof(a.terms))
-				n++
-			}
-		}
-		prefetch.EachToWrite(heads[:n], headSize/cacheLine)
-		prefetch.Each(terms[:n], lines)
+	if a != nil {
+		prefetch.ToWrite(prefetch.At(a), headSize/cacheLine)
+		prefetch.Bytes(unsafe.Pointer(&a.terms), lines*cacheLine)
 	}
+}
+
+// PrefetchBalance may follow PrefetchTerms, once that has had time. It starts to fetch the open window's balance.
+func (t *Table) PrefetchBalance(id uint32, now clock.Instant) {
+	t.book(id).fetchRest(account.TimeOf(now.Wall))
 }
 
 // PrefetchWhole starts to fetch all of an account, for an edit.

@@ -84,7 +84,7 @@ func (h listener) HeardFrom(gate uint32) {
 	}
 }
 
-func (h listener) Prefetch(messages []custody.Message) { h.prefetch(messages) }
+func (h listener) Prefetch(accounts []uint32, next int) { h.fetchAhead(accounts, next) }
 
 func (h listener) Take(from *ledger.Gate, terms *account.Account, w account.Window, m *custody.Message) {
 	n := h.asNeighbour(from)

@@ -5,14 +5,13 @@ import (
 
 	"github.com/tollgate/tollgate/internal/policy/offheap"
 	"github.com/tollgate/tollgate/internal/quota/account"
-	"github.com/tollgate/tollgate/internal/quota/custody"
 	"github.com/tollgate/tollgate/internal/sys/prefetch"
 )
 
 // This file is where views lie in memory, and how they are fetched from it. Nothing in it changes a result.
 //
 // Looking at an account reads about thirty cache lines, and with 120,000 accounts most of them are
-// misses. So the holder fetches those of a whole batch before it begins, and the misses overlap.
+// misses. So the holder fetches those of the next few accounts while it works on one.
 
 // fewGates is the most gates whose views are fetched, and are cut from a slab. A region that grew by one gate
 // at a time would otherwise leave a slab behind for each size.
@@ -53,56 +52,80 @@ func withRoom[T any](views []T, n int, slab *offheap.Slab[T]) []T {
 	return append(slab.Take(n)[:0], views...)
 }
 
-// prefetch fetches the accounts that some messages are about.
-func (h *Holder) prefetch(messages []custody.Message) {
-	ids := h.work[:0]
-	for i := range messages {
-		if id := messages[i].Account; int64(id) < int64(len(h.accounts)) {
-			ids = append(ids, id)
+// fetchAhead is called before the holder looks at the ith of some accounts. It works as a grant.Fetcher does.
+func (h *Holder) fetchAhead(ids []uint32, i int) {
+	if i == 0 {
+		h.table.PrefetchHeads(ids)
+		h.fetchStates(ids)
+		h.fetchShares(ids)
+	}
+	for _, id := range within(ids, i, 1) {
+		if int64(id) < int64(len(h.accounts)) {
+			h.table.PrefetchTerms(id, true)
+			h.table.PrefetchBalance(id, h.Now())
+			h.fetchViews(h.accounts[id].share)
 		}
 	}
-	h.work = ids
-	h.prefetchAccounts(ids)
 }
 
-// prefetchAccounts fetches what it takes to look at the open windows of some accounts. Each pass reads what the last one fetched.
-func (h *Holder) prefetchAccounts(ids []uint32) {
-	if len(ids) == 0 {
-		return
+// fetchAheadForReview is fetchAhead, for accounts of which most are at rest.
+func (h *Holder) fetchAheadForReview(ids []uint32, i int) {
+	const ahead = 3
+	if i == 0 {
+		h.table.PrefetchHeads(ids)
+		h.fetchStates(ids)
 	}
-	h.prefetchMeters(ids, true)
+	for _, id := range within(ids, i, ahead) {
+		prefetch.Value(h.accounts[id])
+		h.table.PrefetchTerms(id, false)
+	}
+}
+
+// fetchStates fetches the first line of each account's state. A message may name an account that has none.
+func (h *Holder) fetchStates(ids []uint32) {
+	h.lines = h.lines[:0]
 	for _, id := range ids {
-		if s := h.accounts[id].share; s != nil {
-			h.lines.Add(prefetch.At(s), unsafe.Sizeof(*s))
+		if int64(id) < int64(len(h.accounts)) {
+			h.lines = append(h.lines, prefetch.At(h.accounts[id]))
 		}
 	}
-	h.lines.Fetch()
-	h.table.Prefetch(ids, h.Now())
+	prefetch.EachToWrite(h.lines, 1)
+}
+
+// fetchShares fetches the first line of each part of each account's view.
+func (h *Holder) fetchShares(ids []uint32) {
+	h.lines = h.lines[:0]
 	for _, id := range ids {
-		s := h.accounts[id].share
-		if s == nil || s.terms.Period == 0 {
+		if int64(id) >= int64(len(h.accounts)) || h.accounts[id].share == nil {
 			continue
 		}
-		place := uintptr(s.terms.Period.Number(h.time()) % viewedWindows)
-		for i := range s.regions {
-			r := &s.regions[i]
-			h.lines.Add(prefetch.At(r), unsafe.Offsetof(r.windows))
-			h.lines.Add(prefetch.At(&s.regions[i].windows[place]), unsafe.Sizeof(r.windows[0]))
-		}
-		for i := range min(len(s.gates), fewGates) {
-			g := &s.gates[i]
-			h.lines.Add(prefetch.At(g), unsafe.Offsetof(g.windows))
-			h.lines.Add(prefetch.At(&s.gates[i].windows[place]), unsafe.Sizeof(g.windows[0]))
-		}
+		s := h.accounts[id].share
+		h.lines = append(h.lines, prefetch.At(unsafe.SliceData(s.gates)), prefetch.At(unsafe.SliceData(s.regions)))
 	}
-	h.lines.Fetch()
+	prefetch.EachToWrite(h.lines, 1)
 }
 
-// prefetchMeters fetches what a review needs of accounts that rest. dealing is as for grant.Table.PrefetchTerms.
-func (h *Holder) prefetchMeters(ids []uint32, dealing bool) {
-	for _, id := range ids {
-		h.lines.Add(prefetch.At(h.accounts[id]), unsafe.Sizeof(accountState{}))
+// within returns the IDs that have just come within a distance of the ith.
+func within(ids []uint32, i, distance int) []uint32 {
+	end := min(i+distance+1, len(ids))
+	if i == 0 {
+		return ids[:end]
 	}
-	h.lines.Fetch()
-	h.table.PrefetchTerms(ids, dealing)
+	return ids[min(i+distance, end):end]
+}
+
+func (h *Holder) fetchViews(s *shareView) {
+	if s == nil || s.terms.Period == 0 {
+		return
+	}
+	prefetch.Value(s)
+	place := s.terms.Period.Number(h.time()) % viewedWindows
+	for i := range min(len(s.gates), fewGates) {
+		prefetch.Bytes(unsafe.Pointer(&s.gates[i]), unsafe.Offsetof(s.gates[i].windows))
+		prefetch.Value(&s.gates[i].windows[place])
+	}
+	for i := range s.regions {
+		prefetch.Bytes(unsafe.Pointer(&s.regions[i]), unsafe.Offsetof(s.regions[i].burst))
+		prefetch.Value(&s.regions[i].windows[place])
+	}
 }

@@ -3,6 +3,7 @@ package holder
 import (
 	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/tuning"
+	"github.com/tollgate/tollgate/internal/sys/prefetch"
 )
 
 // Most reviews find nothing new, and to look at a view costs ten times as much as to read a meter. So a routine account
@@ -27,7 +28,7 @@ func (h *Holder) reviewShare(terms *account.Account, own tuning.Demand) {
 	switch {
 	case state.rest.over, mayBeUsual, !tuning.Routine(terms), own.Differs(state.told, terms.Period):
 		h.effort.Review()
-		h.prefetchAccounts([]uint32{terms.ID})
+		h.fetchAhead([]uint32{terms.ID}, 0)
 		s := h.shareOf(terms)
 		h.manage(s)
 		h.considerWeights(s)
@@ -35,6 +36,7 @@ func (h *Holder) reviewShare(terms *account.Account, own tuning.Demand) {
 		state.told = own
 		state.rest.over, state.rest.hasUsual = state.timed[followUpTimer] || s.strikes > 0, h.hasUsual(s)
 	case own.Fresh >= tuning.UsualAfter: // so many may have been a burst
+		prefetch.Value(state.share)
 		s := h.shareOf(terms)
 		h.refreshOwnDemand(s)
 		h.considerScattering(s)

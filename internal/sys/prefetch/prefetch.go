@@ -43,18 +43,5 @@ func Each(addresses []Address, lines uintptr) { each(addresses, lines*line) }
 // EachToWrite is Each, and also takes the lines from the caches of other cores.
 func EachToWrite(addresses []Address, lines uintptr) { eachToWrite(addresses, lines*line) }
 
-// Lines collects cache lines, to fetch them together.
-type Lines []Address
-
-// Add adds the lines that hold so many bytes from an address on.
-func (l *Lines) Add(from Address, size uintptr) {
-	for at := from &^ (line - 1); at < from+Address(size); at += line {
-		*l = append(*l, at)
-	}
-}
-
-// Fetch is EachToWrite, and empties the collection.
-func (l *Lines) Fetch() {
-	EachToWrite(*l, 1)
-	*l = (*l)[:0]
-}
+// ToWrite is EachToWrite for one address.
+func ToWrite(from Address, lines uintptr) { eachToWrite([]Address{from}, lines*line) }
