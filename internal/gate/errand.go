@@ -32,8 +32,7 @@ const mostDeclines = 3
 // An errand is what an Answer needs to send charges. It is made for the first, and reused.
 type errand struct {
 	hop.Errand
-	to   *ledger.Gate
-	only bool // no other gate may stand in for that one
+	to *ledger.Gate
 
 	firstDue time.Duration // of this call's first charge; zero between calls
 	declines int
@@ -88,7 +87,7 @@ func (g *Gate) leaveToOwner(a *Answer) bool {
 		a.errand.Bill, a.errand.Wake = &a.bill, a.errand.wake
 	}
 	e := a.errand
-	if a.trip, e.to, e.only = due, to, only; e.firstDue == 0 {
+	if a.trip, e.to, e.Only = due, to, only; e.firstDue == 0 {
 		e.firstDue = a.At.Mono
 	}
 	e.LeasedUntil = a.leasedUntil
@@ -117,7 +116,7 @@ func (g *Gate) dispatch(a *Answer, bag *courier.Bag, now clock.Instant) bool {
 	if a.trip = sent; e.Fits() && g.courier.Add(bag, e.to.Incarnation, &e.Errand, now.Mono) {
 		return true
 	}
-	if e.Fits() && !e.only && g.dispatchByRank(a, bag, now) {
+	if e.Fits() && !e.Only && g.dispatchByRank(a, bag, now) {
 		return true
 	}
 	e.Result, e.Deferred, e.declines = hop.Declined, false, mostDeclines

@@ -52,12 +52,16 @@ func newRegion(t testing.TB, limit *tollgatev1.Limit) *region {
 		})
 	}
 	limit.Tenant, limit.Name, limit.Limit, limit.WindowSeconds = "acme", "api", 1e9, 1800
+	row := dealtAway(1e9)
+	if limit.Per != "" {
+		row.PerSubject, row.Shard = true, uint32(account.ShardOf("acme"))
+	}
 	for _, b := range all {
 		b.load(1, 10)
 		b.must(b.update(&nodev1.Update{Version: 11, LimitAccounts: []uint32{1}, Changes: []*tollgatev1.Change{{Kind: &tollgatev1.Change_PutLimit{PutLimit: limit}}}}))
 		table, at := b.quota.Table(), account.TimeOf(b.Now().Wall)
 		b.quota.Apply(&nodev1.LedgerUpdate{
-			Epoch: &nodev1.EpochRow{Epoch: 1}, Rosters: []*nodev1.RosterRow{roster}, Accounts: []*nodev1.AccountRow{dealtAway(1e9)}, Long: &nodev1.LongUpdate{Format: 9},
+			Epoch: &nodev1.EpochRow{Epoch: 1}, Rosters: []*nodev1.RosterRow{roster}, Accounts: []*nodev1.AccountRow{row}, Long: &nodev1.LongUpdate{Format: 9},
 		}, false)
 		b.awaitHolder()
 		table.SetHorizon(grant.Horizon{Epoch: 1, Deal: at.Add(time.Hour), Lease: at.Add(time.Hour)})
@@ -191,6 +195,15 @@ func TestAFrontHasItsCallsChargedByAnotherGate(t *testing.T) {
 			r.second.guests.close()
 			r.call(policy.QuotaUnavailable, 0, 0)
 			r.wantSpent(0, 1)
+		}},
+		"the only gate that can count subjects is asked again after it declines": {&tollgatev1.Limit{Per: "key", Scope: "region"}, func(r *region) {
+			far := account.TimeOf(r.owner.Now().Wall).Add(time.Hour)
+			r.owner.quota.Table().SetHorizon(grant.Horizon{Epoch: 1, Deal: far, Lease: far})
+			r.stalls <- 15 * moment
+			time.AfterFunc(moment, func() { r.call(policy.QuotaUnavailable, 0, hop.Timeout) }) // which it finds overdue
+			r.call(policy.QuotaUnavailable, hop.Timeout, hop.Timeout)
+			time.Sleep(6 * moment)
+			r.call(policy.Allowed, 0, 0)
 		}},
 		"a receipt does not outlast the lease": {new(tollgatev1.Limit), func(r *region) {
 			r.owner.gain(5)

@@ -101,6 +101,7 @@ type Errand struct {
 	Charge
 	LeasedUntil time.Duration // the end of the lease under which the call was decided
 	Bill        *grant.Bill   // for the receipt
+	Only        bool          // no other gate may stand in for the owner
 	// Wake is for whoever drives the Sender to call, each time that it returns the errand: once, or twice if Deferred.
 	Wake func()
 

@@ -49,13 +49,14 @@ type message struct {
 }
 
 // Willing reports whether the owner should be sent charges.
-func (s *Sender) Willing(now time.Duration) bool {
-	return !s.silent && now >= s.restUntil && len(s.waiting)-s.first < mostErrands
-}
+func (s *Sender) Willing(now time.Duration) bool { return now >= s.restUntil && s.answers() }
+
+func (s *Sender) answers() bool { return !s.silent && len(s.waiting)-s.first < mostErrands }
 
 // Add puts an errand's charge into the next message, if the owner is Willing.
+// A charge that no other gate can take also goes to one that has just declined, since that may have been for one tenant's sake.
 func (s *Sender) Add(e *Errand, now time.Duration) bool {
-	if !s.Willing(now) {
+	if worthAsking := s.Willing(now) || e.Only && s.answers(); !worthAsking {
 		return false
 	}
 	e.ID, e.Deferred, e.sentAt = s.nextID, false, now
