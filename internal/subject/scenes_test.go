@@ -82,18 +82,25 @@ func (a *adversary) relay(l *judged, first *gate) {
 	}
 }
 
-// slowDown lowers the rates of buckets whose rows have been copied.
+// slowDown lowers the rates of buckets whose rows have been copied. The heirs may be late to hear of that.
 func (a *adversary) slowDown(_ *judged, old *gate) {
-	end := a.oust(old)
+	end, late := a.oust(old), a.IntN(2) == 0
+	if late {
+		a.now = end - time.Millisecond
+	}
 	for subject, choice := range []int{1, 0} {
 		for _, l := range a.limits {
 			a.choose(l, choice%len(l.choices))
 		}
-		a.goTo(a.now)
+		if old.catchUp(); !late || subject == 0 {
+			a.goTo(a.now)
+		}
 		a.drainAll(uint64(subject))
 		a.carryFrom(old, 100)
 	}
-	a.goTo(end)
+	if a.now = end; !late {
+		a.goTo(end)
+	}
 	a.carryFrom(old, 100)
 	a.goTo(end + 6*time.Second)
 	a.drainAll(1)
