@@ -24,7 +24,6 @@ type Market struct {
 	// These are set by forecast, and are of no use before it.
 	outlooks [account.MaxRegions]outlook // parallel to Regions
 	clump    float64
-	surge    float64
 }
 
 // A RegionView is what the holder believes about one region.
@@ -97,8 +96,6 @@ func (p *Params) forecast(m *Market, surging int) {
 	if !Extended(m.Period) {
 		m.smooth(rates[:len(m.Regions)], total)
 	}
-	m.surge = surge / (total + 1e-9)
-	m.clump += xSurgeClump * m.surge
 	if surging != m.Here && p.moved(m, surging) {
 		rates[surging] = max(rates[surging], float64(m.Regions[m.Here].Demand.Mid))
 		rates[m.Here], surge = 0, 0
@@ -110,22 +107,15 @@ func (p *Params) forecast(m *Market, surging int) {
 	for i, r := range m.Regions {
 		rate := rates[i]
 		// A rate that rests on a few stray calls is off by a third, and the floor is then the better guess.
-		var nearFloor, strayRate = xNearFloor, 1.5
+		const nearFloor, strayRate = 3.4, 1.5
 		if m.Routine && rate < min(nearFloor*floor, strayRate) {
 			rate = floor
 		}
 		spent := max(rate*r.Age-p.Optimism*math.Sqrt(rate*r.Age*m.clump), 0)
 		o := outlook{has: max(r.Has-spent, min(r.Has, 1)), soonRate: max(rate, floor)}
-		if m.Routine && i != m.Here && m.Regions[m.Here].Demand.Backlog >= 3 && r.Age > xAgainAge && surge > 0 {
-			o.has = max(o.has, math.Floor(xAgain))
-		}
 		o.laterRate = o.soonRate
 		if Extended(m.Period) { // a burst says little about the minute to come
 			o.laterRate = max(min(rate, float64(max(r.Demand.Mid, r.Demand.Steady))), floor)
-		}
-		if steady := float64(r.Demand.Steady); m.Routine && m.Wait == 0 && surge > 0 {
-			base := max(min(steady, o.soonRate), p.RateFloor*total)
-			o.laterRate = base + (o.soonRate-base)*min(1, xSurgeFor/m.Left)
 		}
 		if m.Left > retryAfter || m.Wait > 0 { // the retries will come in this window
 			o.backlog = float64(r.Demand.Backlog)
@@ -201,7 +191,7 @@ func (p *Params) loss(m *Market, region int, n float64) float64 {
 	if m.Regions[region].isHome() {
 		return max(p.value(m, region, n, 0), keptForBurst(m.Period))
 	}
-	return p.value(m, region, n, 0) + xReserve*m.surge/n
+	return p.value(m, region, n, 0)
 }
 
 // Routine reports whether an account is of the kind that a cluster has by the hundred thousand: its units are worth
@@ -218,10 +208,10 @@ func (p *Params) AtRisk(has float64, d Demand, period account.Period, left, pric
 		expected := rate*seconds + float64(d.Backlog)
 		return has < expected+deviations*math.Sqrt(expected*clump)+clump-1
 	}
-	var (
-		tooLate = xLate // seconds; no transfer is so fast
+	const (
+		tooLate = 0.06 // seconds; no transfer is so fast
 		// A shortage later in the window can be left until it is likely. One that may come soon cannot.
-		laterMargin, soonMargin = xLaterM, xSoonM
+		laterMargin, soonMargin = 0.2, 1.4
 	)
 	if left < tooLate || rate*left+float64(d.Backlog) <= price/4 {
 		return false
@@ -283,7 +273,7 @@ func (p *Params) bid(m *Market, step, price float64) (wants [account.MaxRegions]
 		costs[i] = math.Inf(1)
 		if i != m.Here && !m.Regions[i].Busy && next(i) >= 1 {
 			// These two are small, and only choose the nearest and richest among regions that need nothing.
-			var perSecond, forLastUnit = xPerSec, xLast
+			const perSecond, forLastUnit = 0.05, 0.005
 			n := m.outlooks[i].has - wants[i]
 			costs[i] = p.loss(m, i, n-(next(i)-1)/2) + perSecond*m.Regions[i].RoundTrip + forLastUnit/n
 		}
@@ -314,7 +304,6 @@ func (p *Params) bid(m *Market, step, price float64) (wants [account.MaxRegions]
 		if gains[i] < price {
 			wants[i] = 0
 		}
-		wants[i] = math.Round(wants[i] * xMore)
 	}
 	return wants
 }
@@ -330,11 +319,7 @@ func (p *Params) Gift(m *Market, asker int, want float64) float64 {
 	const mostHalvings = 64 // above 2^52 a float64 cannot count by ones, and the two ends might never meet
 	for i := 0; i < mostHalvings && low < high; i++ {
 		n := math.Ceil((low + high) / 2)
-		fav := 1.0
-		if mine-n >= 1 && theirs+n <= 1 && m.Regions[asker].Demand.Backlog >= 3 && m.Routine {
-			fav = xFavour
-		}
-		if p.value(m, asker, theirs+n, m.Regions[asker].RoundTrip*xHalf) > fav*p.loss(m, m.Here, mine-n+1) {
+		if p.value(m, asker, theirs+n, m.Regions[asker].RoundTrip/2) > p.loss(m, m.Here, mine-n+1) {
 			low = n
 		} else {
 			high = n - 1
