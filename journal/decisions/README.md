@@ -87,6 +87,7 @@ Each page opens with its decision and whether that still stands.
 | [asking-in-advance](asking-in-advance.md) | A region gathers at most 57% of a window in advance |
 | [loans](loans.md) | A gate borrows units of a second straight from a neighbour, and a busy holder does less |
 | [cheaper-trading](cheaper-trading.md) | Fewer looks and wake-ups for windows of a second, and what an exceeded limit can get |
+| [trading-again](trading-again.md) | Fewer looks still, fetching accounts in two steps, and why an exceeded limit stays under 96% |
 | [over-the-limit](over-the-limit.md) | Why tenants over their limit got under 95% of it, and how a transfer is valued now |
 | [quota-joining](quota-joining.md) | What a gate has when it starts, and what it leaves when it stops |
 | [quota-minutes](quota-minutes.md) | Windows of under an hour: asking before `limit_reached`, an absent region's part, an edited cost, and an edit after a restart |

@@ -5,6 +5,7 @@ is looked at only when a cheap test says that a trade may help. Busy gates send 
 
 In simulation, `plans` takes 40% fewer looks, and a tenant over its limit gets 0.4 of a point more of it. On real processes the holder and the relay take about a third less CPU.
 **The aims were higher:** a third of the holder's CPU, cheaper loans, 96% of an exceeded limit at full size, and 98.5% in clumps. None of those was shown.
+[A later round](trading-again.md) cut the looks again, and found why real runs get less than the simulator says.
 
 ## The problem
 
