@@ -20,3 +20,17 @@ func TestNewAccountsDoNotMoveTheOldOnes(t *testing.T) {
 		t.Error("the first account has moved")
 	}
 }
+
+func TestAViewThatIsUsedAgainRemembersNothing(t *testing.T) {
+	g := newSpentGate()
+	old, place := g.view()
+	old.gates[1].windows[place].has, old.regions[1].windows[place].has, old.strikes = 7, 7, 1
+	g.memory.drop(g.accounts[halfHourly])
+	s := g.shareOf(g.table.Terms(halfHourly))
+	if s != old {
+		t.Error("a dropped view is not used again")
+	}
+	if s.gates[1].windows[place].has != 0 || s.regions[1].windows[place].has != 0 || s.strikes != 0 {
+		t.Errorf("the new view is %+v", *s)
+	}
+}
