@@ -92,6 +92,14 @@ func TestACallThatOneLimitRefusesIsChargedToNone(t *testing.T) {
 	r.mustSpend(3, grant.Reached, item(byAddress, 2))
 }
 
+func TestLimitsMayHaveBeenMadeInAnyOrder(t *testing.T) {
+	r := newRegion(t, 1)
+	ordinary := &tollgatev1.Limit{Tenant: "acme", Limit: 100, WindowSeconds: 60}
+	older, each, newer := grant.Item{Account: r.limit(ordinary)}, r.limit(perKey("acme", 3, 60, 0)), grant.Item{Account: r.limit(ordinary)}
+	r.mustSpend(3, grant.Reached, newer, item(each, 1), older)
+	r.mustSpend(0, grant.Unavailable, newer, item(each, 2), newer)
+}
+
 func TestAShadowCountsAndNeverRefuses(t *testing.T) {
 	r := newRegion(t, 2)
 	id := r.limit(perKey("acme", 3, 60, 0))
