@@ -3,6 +3,7 @@
 package procs
 
 import (
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -27,9 +28,8 @@ func TimeOf(f func()) time.Duration {
 // Pulse does nothing here.
 func Pulse() {}
 
-type standby struct{}
+type standby struct{ allowed atomic.Bool }
 
-var second standby
+var spare standby
 
-func (standby) allow(bool)          {}
-func (standby) open() (shut func()) { return func() {} }
+func (*standby) open() (shut func()) { return func() {} }

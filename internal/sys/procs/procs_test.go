@@ -12,9 +12,9 @@ import (
 func TestOneBusyLookBringsEveryProcessorBack(t *testing.T) {
 	const all = 8
 	for name, cpu := range map[string]time.Duration{"CPU time": busyCPU, "lateness": 0} {
-		g := governor{levels: []int{1, all}, level: all}
+		g := keepersGovernor(all)
 		for range 2 { // from the start, and after being busy
-			for waited := lookEvery; waited < calmFor; waited += lookEvery {
+			for waited := lookEvery; waited < g.calmFor; waited += lookEvery {
 				if g.look(busyCPU/2, false) != all {
 					t.Fatalf("%s: it went down to one processor after only %v", name, waited)
 				}
@@ -29,22 +29,31 @@ func TestOneBusyLookBringsEveryProcessorBack(t *testing.T) {
 	}
 }
 
-func TestAGateKeepsEnoughForItsBusiestRecentLook(t *testing.T) {
-	g := governor{levels: []int{1, 2, 4, 6}, level: 6}
-	for looks := range int(3 * calmFor / lookEvery) {
-		cpu := busyCPU / 2
-		if looks%10 == 0 {
-			cpu = 3 * busyCPU
+func TestAGateTakesWhatItsLoadNeeds(t *testing.T) {
+	g := gatesGovernor(16)
+	after := func(span time.Duration, cores float64) int {
+		for range span / lookEvery {
+			g.look(time.Duration(min(cores, float64(g.has))*float64(lookEvery)), false)
 		}
-		if level := g.look(cpu, false); level < 4 {
-			t.Fatalf("after %d looks it had %d processors, though it needs three twice a second", looks, level)
+		return g.has
+	}
+	for _, step := range []struct {
+		what  string
+		span  time.Duration
+		cores float64
+		want  int
+	}{
+		{"a light load", time.Minute, 0.5, 2},
+		{"a short burst", lookEvery, 1.5, 2},
+		{"a little more than one processor's load", time.Second, 1.2, 3},
+		{"the start of a flood", lookEvery, 10, g.all()},
+		{"a heavy load", time.Minute, 5, 9},
+		{"a lull", time.Second, 0, 9},
+		{"a load that needs every core", time.Minute, 12, g.all()},
+	} {
+		if got := after(step.span, step.cores); got != step.want {
+			t.Errorf("after %s it had %d processors, want %d", step.what, got, step.want)
 		}
-	}
-	if g.level != 4 {
-		t.Errorf("it ended with %d processors, want 4", g.level)
-	}
-	if level := g.look(100*busyCPU, false); level != 6 {
-		t.Errorf("it had %d processors when it was full, want all 6", level)
 	}
 }
 
@@ -52,7 +61,7 @@ func TestWideningDoesNotWaitForALook(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
 	synctest.Test(t, func(t *testing.T) {
 		go Fit(t.Context())
-		time.Sleep(3 * calmFor)
+		time.Sleep(3 * time.Second)
 		synctest.Wait()
 		if has := runtime.GOMAXPROCS(0); has != 2 || Most() != 4 || HasAll() {
 			t.Fatalf("an idle gate had %d processors of %d, want 2 of 4", has, Most())
@@ -60,7 +69,7 @@ func TestWideningDoesNotWaitForALook(t *testing.T) {
 		Widen()
 		synctest.Wait()
 		atOnce := runtime.GOMAXPROCS(0)
-		time.Sleep(calmFor / 2)
+		time.Sleep(time.Second / 2)
 		if later := runtime.GOMAXPROCS(0); atOnce != 4 || later != 4 || !HasAll() {
 			t.Errorf("it had %d processors at once and %d a little later, want 4", atOnce, later)
 		}
@@ -72,7 +81,7 @@ func TestAnIdleProcessRunsOnOneProcessorUntilItStopsEconomizing(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
 		var running sync.WaitGroup
 		running.Go(func() { Economize(ctx) })
-		time.Sleep(3 * calmFor)
+		time.Sleep(3 * time.Second)
 		idle := runtime.GOMAXPROCS(0)
 		stop()
 		running.Wait()

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// pulseWithin is how long after a pulse the second processor is let go, unless there has been another.
+	// pulseWithin is how long after a pulse the processor is let go, unless there has been another.
 	pulseWithin = 2100 * time.Microsecond
 	// pulseGap is the least time between two pulses that count, so that many readers cost no more than one.
 	pulseGap = 400 * time.Microsecond
@@ -19,12 +19,12 @@ const (
 	yieldEvery = 9 * time.Millisecond
 )
 
-// A standby keeps the second of two processors from the scheduler, for as long as the first keeps up.
+// A standby keeps one processor from the scheduler, for as long as the others keep up.
 //
 // A gate cannot simply run on one. A collection, a round of usage or a slow disk would hold up its calls for 10 ms, and to
 // add a processor then would have to stop the world. So a goroutine sleeps in the kernel without telling the runtime, which
 // takes its processor for busy, and wakes no thread for it. What ends that sleep is a timer of the kernel's, which each
-// pulse puts off. So whatever keeps the first processor, for whatever reason, the second is free a moment later.
+// pulse puts off. So whatever keeps the other processors, for whatever reason, this one is free a moment later.
 type standby struct {
 	allowed atomic.Bool
 
@@ -34,17 +34,15 @@ type standby struct {
 	hold   chan struct{} // unbuffered, and nil unless the timer is open
 }
 
-var second standby
+var spare standby
 
 // Pulse says that calls are being answered on time, and that the caller will say so again in about a millisecond.
-// While pulses come, a lightly loaded gate runs on one thread.
+// While pulses come, a gate that has a processor to spare keeps it standing by.
 func Pulse() {
-	if second.allowed.Load() {
-		second.pulse()
+	if spare.allowed.Load() {
+		spare.pulse()
 	}
 }
-
-func (s *standby) allow(allowed bool) { s.allowed.Store(allowed) }
 
 // open does nothing if the process has no file descriptor to spare, which costs only speed.
 func (s *standby) open() (shut func()) {
@@ -95,7 +93,7 @@ func (s *standby) pulse() {
 // keepProcessorUntil returns when a timer has expired. A signal ends each sleep, so it does not hold up a collection.
 func keepProcessorUntil(timer int) {
 	for expiry := (unix.PollFd{Fd: int32(timer), Events: unix.POLLIN}); expiry.Revents == 0; {
-		// This also empties the processor's own queue, and has the other's thread watch the network.
+		// This also empties the processor's own queue, and has another thread watch the network.
 		runtime.Gosched()
 		timeout := unix.NsecToTimespec(int64(yieldEvery))
 		_, _, errno := unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&expiry)), 1, uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)

@@ -24,8 +24,8 @@ func TestTheSecondProcessorIsLetGoWhenPulsesStop(t *testing.T) {
 		return
 	}
 	debug.SetGCPercent(-1)
-	defer second.open()()
-	second.allow(true)
+	defer spare.open()()
+	spare.allowed.Store(true)
 	for range 20 {
 		for range 5 {
 			Pulse()

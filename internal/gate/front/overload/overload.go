@@ -32,6 +32,7 @@ var patience = [ranks]time.Duration{flooding: 10 * time.Millisecond, heavy: 20 *
 
 // For how long waits must have been too long.
 const (
+	widenAfter   = 30 * time.Millisecond  // before the gate takes all of its processors
 	standing     = 150 * time.Millisecond // before any call is shed: a merchant's burst looks like the start of a flood
 	behindFlood  = 400 * time.Millisecond // before an ordinary one is, beside a flood whose queue can be worked off
 	longestStood = 600 * time.Millisecond // the most that is remembered once a wait is short
@@ -75,7 +76,6 @@ func (s *Shedder) Begin(waited, now time.Duration) (pressed bool) {
 		s.stood, s.earned = [ranks]time.Duration{}, 0
 		return false
 	}
-	procs.Widen()
 	worked := s.Tenants.work.advance(now)
 	step := worked - s.began
 	if s.began = worked; calm {
@@ -92,6 +92,9 @@ func (s *Shedder) Begin(waited, now time.Duration) (pressed bool) {
 			s.stood[r] = max(min(s.stood[r], longestStood)-step, 0) // shedding keeps waits near the bound, so one short wait does not end it
 		}
 		s.late[r] = waited > longest && s.stood[r] > standing
+	}
+	if s.stood[flooding] > widenAfter {
+		procs.Widen()
 	}
 	if len(*s.busiest) > 0 && s.stood[ordinary] <= behindFlood {
 		s.late[ordinary] = false
