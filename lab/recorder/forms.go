@@ -36,7 +36,7 @@ func flawIn(e *Event, h http.Header, hadSession bool) string {
 		return "a version comes with all but 400 and 503"
 	case (seconds > 0) != (e.Status == 429 || e.Status == 503):
 		return "Retry-After comes with 429 and 503"
-	case (0 < millis && millis <= 1000) != (e.Reason == "share_empty"):
+	case (0 < millis && millis <= 1000*seconds) != (e.Reason == "share_empty"):
 		return "Tollgate-Retry-After-Ms comes with share_empty"
 	case e.Status == 200 && (has("Tollgate-Session-Id") != hadSession || has("Tollgate-Decision-Id")):
 		return "an allow names a session only if it had one, and has no decision id"
