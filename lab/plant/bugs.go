@@ -269,7 +269,7 @@ var Bugs = []Bug{
 	{
 		Name: "ignore-costs", Promise: verify.Bounded, Scenario: "costs",
 		About: "a call spends one unit, whatever it costs",
-		Edits: []Edit{{"internal/gate/charge.go", "Cost: l.Cost,", "Cost: min(l.Cost, 1),"}},
+		Edits: []Edit{{"internal/gate/charge.go", "l.OwnCost, l.Cost", "l.OwnCost, min(l.Cost, 1)"}},
 	},
 	{
 		Name: "overdraw-a-subject", Promise: verify.Bounded, Scenario: "costs",
