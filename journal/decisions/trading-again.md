@@ -88,4 +88,6 @@ We left that out: it changes a rule of the bound, and still misses the bar.
 
 ## What is left
 
-Loans. There are 5,000 a second, nearly all for a stray call that finds its region's one unit at the other gate. Each takes three writes and three wake-ups, so together they cost about two thirds of what holders do.
+Loans. Each takes three writes and three wake-ups, so at 5,300 a second they cost about two thirds of what holders do.
+Sending units to a gate that is out once it expects 0.1 calls, in place of 0.6, left 4,400 for 11% more records. Sending them before it is out left 4,200 for 24% more, which gains nothing.
+Most of the rest are for stray calls that find their region's last unit at the other gate.

@@ -9,7 +9,8 @@ func UsesLoans(a *account.Account) bool {
 }
 
 // LikelyLoan is how many calls a gate that has no units must expect, before it is sent some to spare it a loan.
-const LikelyLoan = 0.45
+// A loan takes over ten times the CPU of an order.
+const LikelyLoan = 0.1
 
 // Likely returns how many calls a gate should get in the coming seconds.
 func (m *Meter) Likely(now Moment, seconds float32, p account.Period) float32 {
