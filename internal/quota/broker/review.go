@@ -29,10 +29,9 @@ type reviews struct {
 	// editedAt is indexed by account, and holds the log's time when that was last edited or reopened.
 	editedAt []account.Time
 
-	due      []key                 // the windows to report on in the next routine request
-	pressing bool                  // some of those should not wait for the next heartbeat
-	queue    grant.Queue           // the accounts that calls have drawn attention to
-	timers   [2]delayQueue[uint32] // the accounts to review soon, and later
+	due    []key                 // the windows to report on in the next routine request
+	queue  grant.Queue           // the accounts that calls have drawn attention to
+	timers [2]delayQueue[uint32] // the accounts to review soon, and later
 
 	preparedThrough account.Time // seats have been asked for in the windows that start by this time
 }
@@ -93,16 +92,8 @@ func (s *Spender) track(a *long.Account, w account.Window) *windowTrack {
 	return t
 }
 
-// report has a window's mark sent within a Tick.
+// report has a window's mark sent in the next routine request.
 func (s *Spender) report(a *long.Account, w account.Window) {
-	s.pressing = true
-	s.reportInTime(a, w)
-}
-
-// reportInTime has a window's mark sent in the next request, or within a Tick if its limit is so small that others may be short of it.
-// With many large limits in use, a request each Tick would cost more than its marks do.
-func (s *Spender) reportInTime(a *long.Account, w account.Window) {
-	s.pressing = s.pressing || tuning.Small(a.Limit, a.Cost)
 	if t := s.track(a, w); !t.queued {
 		t.queued = true
 		s.due = append(s.due, key{a.ID, w.End})
@@ -251,9 +242,6 @@ func (s *Spender) prepareEdges() {
 	}
 }
 
-// hasBatch reports whether the windows that are due should be sent before the next heartbeat.
-func (r *reviews) hasBatch() bool { return len(r.due) >= routineMarks || len(r.due) > 0 && r.pressing }
-
 func (s *Spender) hasReviewsDue(now clock.Instant) bool {
 	return !s.queue.Empty() || s.timers[soon].ready(now.Mono) || s.timers[later].ready(now.Mono)
 }
@@ -329,7 +317,7 @@ func (s *Spender) reviewWindow(a *long.Account, w account.Window, t *windowTrack
 	overdue := tuning.Small(a.Limit, a.Cost) || now.Mono-t.reportedAt >= reviewLaterAfter
 	switch {
 	case p.Spent+p.Units < t.mark || p.Spent > t.spent && overdue:
-		s.reportInTime(a, w)
+		s.report(a, w)
 	case t.promised > 0: // the broker takes those units for spent, and will not recall them if the calls gave up
 		s.report(a, w)
 	case p.Spent > t.spent:
