@@ -86,6 +86,11 @@ Bursts of up to 90% to two regions lost up to 1.3%.
 A burst that large spends all of the next second's refill early. That second then opens empty and may spend nothing early itself, since nothing overflowed. Letting it do so cut the refusals of deeper buckets by about three quarters.
 We left that out: it changes a rule of the bound, and still misses the bar.
 
+## Monthly limits
+
+In a profile of `plans-buckets` with a quarter of its smaller tenants, a gate's spender took about 4% of its CPU, and sent requests up to a hundred times a second. Commit 0394ef5c lets routine marks wait for the heartbeat.
+We took it back. History 49 of the retirements then wrote off ten units with no excuse, we did not find whether the change was at fault, and the one run that was to time it was starved of cores.
+
 ## What is left
 
 Loans. Each takes three writes and three wake-ups, so at 5,300 a second they cost about two thirds of what holders do.
