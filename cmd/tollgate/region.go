@@ -89,7 +89,7 @@ Windows that are open stay as they were dealt. You may put a region before its f
 			return c.printSaved(r.Version, fmt.Sprintf("region %s has weight %d", r.Region.Name, r.Region.Weight), object{"region": asJSON(r.Region)})
 		},
 	}
-	cmd.Flags().Uint32Var(&weight, "weight", 0, "a `number` from 0 to 100")
+	cmd.Flags().Var(decimal[uint32]{&weight}, "weight", "a `number` from 0 to 100")
 	cmd.Flags().BoolVar(&request.ReuseName, "reuse-name", false, "start a new region under the name of a retired one")
 	return cmd
 }
