@@ -151,7 +151,8 @@ func describeWindow(deal *ledger.Deal, a *store.LimitAccount, now account.Time, 
 		share := &v1.QuotaShare{Region: pki.Region(gates[0].Name), Gates: uint32(len(gates))}
 		for _, g := range gates {
 			line := answer(g)
-			if line == nil {
+			// A window's units can be told from what is spent, but a bucket that no gate has opened would look empty.
+			if line == nil || line.Unopened && a.Bucket.Burst != 0 {
 				share.SilentGates++
 			}
 			share.Share += max(line.GetUnits(), 0)

@@ -28,6 +28,7 @@ type Balances interface {
 	Account(id uint32) account.Account
 	Terms(id uint32) *account.Account
 	Holding(id uint32, w account.Window) grant.Holding
+	AwaitsOpening(id uint32, w account.Window) bool
 	HasSpent(id uint32, w account.Window) bool
 	RefusedWithRoom(id uint32, now clock.Instant) int64
 	HoldsGains(id uint32, w account.Window) bool

@@ -1034,3 +1034,25 @@ func TestAHandOverFromBeforeAnEditSettlesNothing(t *testing.T) {
 		t.Errorf("the bucket was not full: %+v", c.allows)
 	}
 }
+
+func TestASurveyTellsABucketThatIsNotYetOpenFromAnEmptyOne(t *testing.T) {
+	c := &bucketCluster{cluster: newCluster(t, "a/gate"), seconds: 1}
+	g := c.gates[0]
+	ask := func() *nodev1.SurveyLine {
+		line := &nodev1.SurveyLine{Account: c.account, End: int64(account.Period(1).At(c.now).End)}
+		g.Holder.Answer(&nodev1.Survey{Lines: []*nodev1.SurveyLine{line}}, g.Now())
+		return line
+	}
+	c.putBucket(1, 50)
+	if line := ask(); !line.Unopened {
+		t.Errorf("a gate that has not heard of the bucket answers %v", line)
+	}
+	c.settle()
+	if line := ask(); line.Unopened || line.Units == 0 {
+		t.Errorf("a gate that has the full bucket answers %v", line)
+	}
+	c.pass(time.Minute)
+	if line := ask(); !line.Unopened {
+		t.Errorf("a gate that has no proof answers %v", line)
+	}
+}

@@ -3014,7 +3014,9 @@ type SurveyLine struct {
 	RefusedReached       int64                  `protobuf:"varint,6,opt,name=refused_reached,json=refusedReached,proto3" json:"refused_reached,omitempty"`
 	RefusedWithRoomToday int64                  `protobuf:"varint,7,opt,name=refused_with_room_today,json=refusedWithRoomToday,proto3" json:"refused_with_room_today,omitempty"`
 	// For a limit that each subject has for itself. Only the gate that counts the subject leaves this set in its answer.
-	Subject       *uint64 `protobuf:"fixed64,8,opt,name=subject,proto3,oneof" json:"subject,omitempty"`
+	Subject *uint64 `protobuf:"fixed64,8,opt,name=subject,proto3,oneof" json:"subject,omitempty"`
+	// The gate cannot yet say what it has, because it lacks the account or the proof that opens the window.
+	Unopened      bool `protobuf:"varint,9,opt,name=unopened,proto3" json:"unopened,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3103,6 +3105,13 @@ func (x *SurveyLine) GetSubject() uint64 {
 		return *x.Subject
 	}
 	return 0
+}
+
+func (x *SurveyLine) GetUnopened() bool {
+	if x != nil {
+		return x.Unopened
+	}
+	return false
 }
 
 var File_tollgate_node_v1_quota_proto protoreflect.FileDescriptor
@@ -3375,7 +3384,7 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\x05lines\x18\x05 \x03(\v2\x1c.tollgate.node.v1.SurveyLineR\x05lines\x129\n" +
 	"\ashadows\x18\x14 \x01(\v2\x1f.tollgate.v1.ShadowRulesRequestR\ashadows\x12:\n" +
 	"\fshadow_rules\x18\x15 \x03(\v2\x17.tollgate.v1.ShadowRuleR\vshadowRules\x12\x14\n" +
-	"\x05front\x18\x16 \x01(\tR\x05front\"\x94\x02\n" +
+	"\x05front\x18\x16 \x01(\tR\x05front\"\xb0\x02\n" +
 	"\n" +
 	"SurveyLine\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x10\n" +
@@ -3385,7 +3394,8 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\rrefused_empty\x18\x05 \x01(\x03R\frefusedEmpty\x12'\n" +
 	"\x0frefused_reached\x18\x06 \x01(\x03R\x0erefusedReached\x125\n" +
 	"\x17refused_with_room_today\x18\a \x01(\x03R\x14refusedWithRoomToday\x12\x1d\n" +
-	"\asubject\x18\b \x01(\x06H\x00R\asubject\x88\x01\x01B\n" +
+	"\asubject\x18\b \x01(\x06H\x00R\asubject\x88\x01\x01\x12\x1a\n" +
+	"\bunopened\x18\t \x01(\bR\bunopenedB\n" +
 	"\n" +
 	"\b_subjectB:Z8github.com/tollgate/tollgate/api/tollgate/node/v1;nodev1b\x06proto3"
 
