@@ -47,6 +47,7 @@ Each page opens with its decision and whether that still stands.
 | [gate-failover](gate-failover.md) | Changing keeper without going stale |
 | [opentelemetry](opentelemetry.md) | Spans that an unsampled call does not pay for |
 | [hostile-peers](hostile-peers.md) | A forged message may spoil quota, and may not stop a gate |
+| [million-tenants](million-tenants.md) | What idle tenants cost, and snapshots that resume |
 | [gate-copy](gate-copy.md) | A copy of the policy on a gate's disk, and one snapshot for many gates |
 | [packet-loss](packet-loss.md) | Why lost packets made gates stale, and what stopped it |
 | [batch-stream](batch-stream.md) | The stream's format, and what it does past capacity |
@@ -102,6 +103,7 @@ Each page opens with its decision and whether that still stands.
 | [quota-safety](quota-safety.md) | The rules that keep the bound, and what overspends without each |
 | [plans](plans.md) | Editing 120,000 tenants' limits with one small message, and `apply` at that size |
 | [token-buckets](token-buckets.md) | A hard bound on any span, from windows of a second |
+| [owners](owners.md) | Who owns each shard in a large region, and how much of a limit it keeps |
 | [affinity](affinity.md) | Routing a tenant to one gate, and having its units wait there |
 
 | The lab | |

@@ -4,6 +4,7 @@
 Each sends its keepers a tally of the accounts that it sees, every 5 s. If the tallies show that a region is routed, a keeper
 names an owner for each shard in the roster, and the owner is dealt the region's whole share of that shard's short windows.
 An account whose calls land anywhere all the same is dealt round again. Affinity is off until an operator turns it on in the proxy.
+A large region now has [owners](owners.md) without it, and what is learnt overrides those.
 
 **The problem.** A region's share is dealt round its gates. A limit of 25 a second over 20 gates is one unit at each, so the second call
 to a gate waits for a neighbour. Routing alone does not cure that, since the units are still dealt round: in virtual time at 20 gates,
