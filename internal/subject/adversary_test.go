@@ -288,6 +288,13 @@ func (a *adversary) judge(l *judged, payments []payment) (breach string) {
 	return ""
 }
 
+// An heir takes rows while its shard's clock waits for the log, and so is behind the time at which they arrive.
+func TestAHistoryThatOverspent(t *testing.T) {
+	if overspent, _ := play(t, 1484); overspent != "" {
+		t.Error(overspent)
+	}
+}
+
 func TestNoHistoryOverspends(t *testing.T) {
 	var broken, paid int
 	for seed := *firstHistory; seed < *firstHistory+*histories; seed++ {

@@ -62,7 +62,7 @@ func (c *Counter) takeShard(s *shard, part *nodev1.SubjectShard, of *nodev1.Subj
 		return errStopped
 	}
 	for _, list := range part.Rows {
-		c.takeRows(s, list)
+		c.takeRows(s, list, max(s.clock, momentOf(now)))
 		s.lastTaken = s.clock
 	}
 	for known := range slices.Chunk(part.Known, 2) {
@@ -83,7 +83,7 @@ func isSound(part *nodev1.SubjectShard) bool {
 
 // takeRows gives each subject the higher of two debts. Each charge was added to a debt that was no less than the subject's true one,
 // so the row of its latest charge covers all the earlier ones.
-func (c *Counter) takeRows(s *shard, list *nodev1.SubjectRows) {
+func (c *Counter) takeRows(s *shard, list *nodev1.SubjectRows, arrived moment) {
 	id := limitID{uint64(list.Account), list.Created}
 	t := s.tables[id]
 	if t == nil {
@@ -96,7 +96,7 @@ func (c *Counter) takeRows(s *shard, list *nodev1.SubjectRows) {
 	t.refill = min(t.refill, c.presentRefill(t)) // the rows may have lain on a disk through an edit
 	at := moment(list.At)
 	if t.window == 0 {
-		at = min(at+c.skew(), t.at) // this gate's clock may be ahead of the sender's, but the rows were sent before now
+		at = min(at+c.skew(), arrived) // this gate's clock may be ahead of the sender's, but the rows were sent before they arrived
 	}
 	paid := t.paidBetween(at, t.at)
 	t.rows.expect(list.Subjects)

@@ -92,6 +92,7 @@ One rule is kept without such a figure: the roster of a cluster with no gates de
 - **That an heir's shards are known when its hand-over begins.** A stop just after a join adds more, and those waited for the first to end.
 - **That any gate may take counts.** When two stop half a second apart, the second could take the first's as it was about to exit.
 - **That 50 ms of refill at each hand-over was nothing.** It allowed for clocks that differ, and added up: after three restarts the lab's verifier saw buckets 200 to 400 ms short. Rows are sent before they arrive, so now they lose only their time in transit.
+  The first form of that dated their arrival by the shard's clock, which can be waiting for the log. One history in 600 overspent.
 - **That the adversary needed every rule.** Several rules scored 3 of 60, and those three histories failed with every rule too: one for the first bug above, and two for a judge that was stricter than the promise.
   Once those were mended, eight rules scored nothing. Seven now have a scene aimed at them. The model's seal had also been later than a real one need be.
 - **That the roster's notice was enough.** See above. The benchmark said so, with no sockets and no calls.
