@@ -1190,6 +1190,13 @@ components:
       type: object
     ListUsageResponse:
       properties:
+        missing:
+          description: |-
+            In words, the counts of the time asked for that were given up when a region was retired. The rows may be short of them,
+            and asking again will not help. Every page has the list. A tenant's token is not told the names of nodes.
+          items:
+            type: string
+          type: array
         nextPageToken:
           type: string
         partial:

@@ -135,6 +135,9 @@ func (w world) retireAPausedRegion() {
 	if !strings.Contains(said, "bills may lack the counts of ap-south/gate-0 after") || !strings.Contains(said, `"forfeitedQuota":true`) {
 		w.Errorf("it does not say what is missing: %s", said)
 	}
+	if bill, err := w.operator("us-east", "usage", "--all", "--csv").CombinedOutput(); err != nil || !strings.Contains(string(bill), "warning: this may lack the counts of ap-south/gate-0 after") {
+		w.Errorf("the bill does not say what it lacks: %v, %s", err, bill)
+	}
 	w.refused(w.operator("us-east", "region", "retire", "us-west", "--yes"), "fewer than three voters")
 	allowed := spent + rest.drain(as(key))
 	w.ledgerShows(tenant, func(windows []*tollgatev1.QuotaWindow) bool {
@@ -155,6 +158,9 @@ func (w world) retireAPausedRegion() {
 	w.eventually(func() error {
 		if calls := w.billed(tenant); calls != int64(allowed) {
 			return fmt.Errorf("the bill has %d of %d calls, though the gate has been back", calls, allowed)
+		}
+		if bill, _ := w.operator("us-east", "usage", tenant).CombinedOutput(); strings.Contains(string(bill), "may lack") {
+			return fmt.Errorf("the gate has handed over all, and the bill says: %s", bill)
 		}
 		return nil
 	})

@@ -6,7 +6,9 @@ import (
 	"encoding/csv"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -43,7 +45,8 @@ If counts may be missing, as while a region is cut off, the command fails. With 
 what there is, and then exits with 3 if that may not be all.
 
 If the counts are gone for good, an admin can give them up with --write-off, --all, --from and --to.
-Bills for that time then succeed without them, and those for other hours go on waiting.`,
+Bills for that time then succeed without them, and those for other hours go on waiting.
+Bills do not wait for a retired region. One that may lack its counts says which, on standard error.`,
 		Example:           "  tollgate usage acme\n  tollgate usage acme --by hour --json\n  tollgate usage --all --by month --from 2027-01 --to 2027-01 --csv > january.csv",
 		Args:              cobra.MaximumNArgs(1),
 		ValidArgsFunction: c.completeTenant,
@@ -70,9 +73,15 @@ Bills for that time then succeed without them, and those for other hours go on w
 			}
 			query.AllowPartial = allowPartial
 			var partial error
-			list := c.admin.Usage(cmd.Context(), query, func(silent []string) {
-				if partial = errPartial; len(silent) > 0 {
-					partial = fmt.Errorf("%w: there is no word from %s", errPartial, strings.Join(silent, ", "))
+			missing := map[string]bool{}
+			list := c.admin.Usage(cmd.Context(), query, func(page *tollgatev1.ListUsageResponse) {
+				for _, counts := range page.Missing {
+					missing["this may lack "+counts+", which a retirement gave up"] = true
+				}
+				if len(page.SilentKeepers) > 0 {
+					partial = fmt.Errorf("%w: there is no word from %s", errPartial, strings.Join(page.SilentKeepers, ", "))
+				} else if page.Partial {
+					partial = errPartial
 				}
 			})
 			if asCSV || c.json {
@@ -85,6 +94,7 @@ Bills for that time then succeed without them, and those for other hours go on w
 			if e, ok := errors.AsType[*connect.Error](err); ok && !allowPartial && strings.Contains(e.Message(), "partial answer") {
 				err = fmt.Errorf("%w, with --partial", err)
 			}
+			c.warn(object{}, slices.Sorted(maps.Keys(missing)))
 			return cmp.Or(err, partial)
 		},
 	}

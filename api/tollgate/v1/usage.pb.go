@@ -174,7 +174,10 @@ type ListUsageResponse struct {
 	// In a partial answer, the keepers whose counts may be missing. A tenant's token is not told their names.
 	SilentKeepers []string `protobuf:"bytes,3,rep,name=silent_keepers,json=silentKeepers,proto3" json:"silent_keepers,omitempty"`
 	// Counts may be missing from this page, so do not bill from it. It is set only if the request allowed that.
-	Partial       bool `protobuf:"varint,65,opt,name=partial,proto3" json:"partial,omitempty"`
+	Partial bool `protobuf:"varint,65,opt,name=partial,proto3" json:"partial,omitempty"`
+	// In words, the counts of the time asked for that were given up when a region was retired. The rows may be short of them,
+	// and asking again will not help. Every page has the list. A tenant's token is not told the names of nodes.
+	Missing       []string `protobuf:"bytes,4,rep,name=missing,proto3" json:"missing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -235,6 +238,13 @@ func (x *ListUsageResponse) GetPartial() bool {
 		return x.Partial
 	}
 	return false
+}
+
+func (x *ListUsageResponse) GetMissing() []string {
+	if x != nil {
+		return x.Missing
+	}
+	return nil
 }
 
 type WriteOffUsageRequest struct {
@@ -668,12 +678,13 @@ const file_tollgate_v1_usage_proto_rawDesc = "" +
 	"\x02to\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x05 \x01(\tR\tpageToken\x12#\n" +
-	"\rallow_partial\x18A \x01(\bR\fallowPartial\"\xa6\x01\n" +
+	"\rallow_partial\x18A \x01(\bR\fallowPartial\"\xc0\x01\n" +
 	"\x11ListUsageResponse\x12(\n" +
 	"\x05usage\x18\x01 \x03(\v2\x12.tollgate.v1.UsageR\x05usage\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12%\n" +
 	"\x0esilent_keepers\x18\x03 \x03(\tR\rsilentKeepers\x12\x18\n" +
-	"\apartial\x18A \x01(\bR\apartial\"r\n" +
+	"\apartial\x18A \x01(\bR\apartial\x12\x18\n" +
+	"\amissing\x18\x04 \x03(\tR\amissing\"r\n" +
 	"\x14WriteOffUsageRequest\x12.\n" +
 	"\x04from\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x12*\n" +
 	"\x02to\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\"8\n" +

@@ -11,9 +11,9 @@ import (
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 )
 
-// Usage lists usage, oldest first and then by tenant. If a page may lack counts, partial is called first, with the silent keepers if the caller may know them.
-// Unless the query allows that, the list fails instead. An older keeper does not refuse such a page itself.
-func (c *Client) Usage(ctx context.Context, query *tollgatev1.ListUsageRequest, partial func(silent []string)) List[*tollgatev1.Usage] {
+// Usage lists usage, oldest first and then by tenant. Each page is first shown to note, since it may say that it lacks counts.
+// Unless the query allows a partial page, the list fails instead. An older keeper does not refuse such a page itself.
+func (c *Client) Usage(ctx context.Context, query *tollgatev1.ListUsageRequest, note func(*tollgatev1.ListUsageResponse)) List[*tollgatev1.Usage] {
 	return byTenant(pages((*tollgatev1.ListUsageResponse).GetUsage, func(token string) (*tollgatev1.ListUsageResponse, error) {
 		request := proto.CloneOf(query)
 		request.PageToken = token
@@ -22,7 +22,10 @@ func (c *Client) Usage(ctx context.Context, query *tollgatev1.ListUsageRequest, 
 			if !query.AllowPartial {
 				return nil, fmt.Errorf("some counts of usage may be missing, since there is no word from %s", strings.Join(page.SilentKeepers, ", "))
 			}
-			partial(page.SilentKeepers)
+			page.Partial = true
+		}
+		if err == nil {
+			note(page)
 		}
 		for _, u := range page.GetUsage() {
 			u.Units = max(u.Units, u.Allowed) // a keeper of format 8 gives none, and there each call is one

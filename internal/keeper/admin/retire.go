@@ -127,13 +127,18 @@ func (s *Service) finishRetirement(ctx context.Context, region *v1.Region) (wait
 	if waitingFor != "" && s.isWorthWaitingFor(ctx, region) {
 		return waitingFor, nil
 	}
-	const mostNamed = 64
-	missing := slices.Concat(awaited, lost)
-	if more := len(missing) - mostNamed; more > 0 {
-		missing = append(missing[:mostNamed], fmt.Sprintf("the last counts of %d more gates", more))
-	}
+	missing := abridged(slices.Concat(awaited, lost))
 	_, err = s.commit(ctx, retirementStep(&v1.Region{Name: region.Name, State: store.RegionRetired, MissingUsage: missing}))
 	return "", err
+}
+
+// abridged bounds a list of missing counts.
+func abridged(missing []string) []string {
+	const mostNamed = 64
+	if more := len(missing) - mostNamed; more > 0 {
+		return append(missing[:mostNamed], fmt.Sprintf("the last counts of %d more gates", more))
+	}
+	return missing
 }
 
 func (s *Service) isWorthWaitingFor(ctx context.Context, region *v1.Region) bool {

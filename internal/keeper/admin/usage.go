@@ -29,6 +29,9 @@ func (s *Service) ListUsage(ctx context.Context, req *connect.Request[v1.ListUsa
 	}
 	for deadline := time.Now().Add(usageWait); ; {
 		page, doubt, err := s.usagePage(ctx, q, from, req.Msg.AllowPartial)
+		if len(page.GetMissing()) > 0 && who.role == roleTenant {
+			page.Missing = []string{"the last counts of a retired region"}
+		}
 		switch {
 		case err != nil:
 			return nil, err
@@ -67,7 +70,7 @@ func (s *Service) usagePage(ctx context.Context, q archive.Query, from archive.C
 			doubt = &archive.Doubt{Why: "a file has just been found damaged, and is being copied again"}
 			return nil
 		}
-		if page = (&v1.ListUsageResponse{Usage: rows}); next != nil {
+		if page = (&v1.ListUsageResponse{Usage: rows, Missing: abridged(archive.GivenUp(v, q))}); next != nil {
 			page.NextPageToken = fmt.Sprintf(usageToken, next.Start, next.Shard)
 		}
 		return err

@@ -48,7 +48,7 @@ func (a *Archive) Doubt(v *store.View, q Query) *Doubt {
 	case len(late) > 0:
 		var gates []string
 		for _, gate := range late {
-			gates = append(gates, describe(gate))
+			gates = append(gates, store.Unreported(gate))
 		}
 		return &Doubt{Why: "it awaits " + some(slices.Compact(gates))}
 	case len(a.lostRosters(v)) > 0 || a.gapSinceBackup(v) != nil:
@@ -88,7 +88,7 @@ func (a *Archive) awaitedAt(v *store.View, q Query, silent []string, present clo
 	for _, gate := range v.UsageGates() {
 		if store.UpTo(gate, now) >= need {
 			reported[pki.Region(gate.Name)] = true
-		} else if isRetired := slices.Contains(v.Head.RetiredRegions, pki.Region(gate.Name)); !isRetired && !v.IsOver(gate, now) && q.needs(v, gate, need) {
+		} else if !isRetired(v, gate) && !v.IsOver(gate, now) && q.needs(v, gate, need) {
 			gates = append(gates, gate)
 		}
 	}
@@ -172,10 +172,6 @@ func (q Query) periodAt(t time.Time) (start, end time.Time) {
 		return start, start.AddDate(0, 1, 0)
 	}
 	return start, start.AddDate(0, 0, 1)
-}
-
-func describe(gate *nodev1.UsageReporter) string {
-	return fmt.Sprintf("the counts of %s after %s", gate.Name, time.UnixMilli(gate.Through).UTC().Format(time.RFC3339))
 }
 
 // some lists the first few of many things.

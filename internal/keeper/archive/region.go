@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/usage"
 	"github.com/tollgate/tollgate/internal/wire/pki"
@@ -16,7 +17,7 @@ func (a *Archive) OwedBy(v *store.View, region string) (awaited, lost []string) 
 		switch {
 		case pki.Region(gate.Name) != region:
 		case !v.IsOver(gate, v.Head.Position.Time):
-			awaited = append(awaited, describe(gate))
+			awaited = append(awaited, store.Unreported(gate))
 		case gate.Died:
 			lost = append(lost, fmt.Sprintf("up to %.0f s of the counts of %s, which crashed at %s",
 				usage.CrashLoss.Seconds(), gate.Name, time.UnixMilli(gate.Through).UTC().Format(time.RFC3339)))
@@ -27,8 +28,32 @@ func (a *Archive) OwedBy(v *store.View, region string) (awaited, lost []string) 
 		row := v.UsageKeeper(name)
 		predatesRestore := row != nil && row.History != v.Head.Position.History
 		if pki.Region(name) == region && (inReach[name] || predatesRestore) {
-			awaited = append(awaited, "whatever only "+name+" has")
+			awaited = slices.Insert(awaited, 0, store.Unreported(&nodev1.UsageReporter{Name: name, Keeper: true})) // a long list loses its end
 		}
 	}
 	return slices.Compact(awaited), lost
+}
+
+func isRetired(v *store.View, node *nodev1.UsageReporter) bool {
+	return slices.Contains(v.Head.RetiredRegions, pki.Region(node.Name))
+}
+
+// GivenUp says in words which counts a query would wait for, had their region not been retired.
+func GivenUp(v *store.View, q Query) (missing []string) {
+	nodes, now := v.UsageGivenUp(), v.Head.Position.Time
+	for _, gate := range v.UsageGates() {
+		if isRetired(v, gate) && !v.IsOver(gate, now) { // the log has heard of it, or of counts that it lost, only since
+			gate.GivenUpAt = now
+			nodes = append(nodes, gate)
+		}
+	}
+	for _, node := range nodes {
+		from, _ := unreported(v, node)
+		until := node.GivenUpAt + store.LeaseLag.Milliseconds() // it may have had a lease then
+		if need := min(q.end().UnixMilli(), until); max(from, q.start().UnixMilli()) < need && q.needs(v, node, need) {
+			missing = append(missing, store.Unreported(node))
+		}
+	}
+	slices.Sort(missing)
+	return slices.Compact(missing)
 }

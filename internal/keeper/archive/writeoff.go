@@ -185,7 +185,7 @@ func (w *writeOff) addGate(gate *nodev1.UsageReporter) {
 		w.heard = append(w.heard, gate.Name)
 		return
 	}
-	node := w.giveUp(gate, describe(gate))
+	node := w.giveUp(gate, store.Unreported(gate))
 	isRestoresLoss := gate.Name == sinceBackup || gate.Name == sinceCopy
 	switch {
 	case node == nil:

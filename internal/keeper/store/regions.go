@@ -60,7 +60,7 @@ func (t *txn) retireRegion(author *nodev1.Author, step *tollgatev1.Region) Resul
 		if next.MissingUsage, what = step.MissingUsage, "retire region "+step.Name; len(step.MissingUsage) > 0 {
 			what += ", without " + strings.Join(step.MissingUsage, ", ")
 		}
-		t.writeOffRegion(step.Name)
+		t.giveUpRegion(step)
 	default:
 		return Result{Version: t.head.Version}
 	}
@@ -78,20 +78,4 @@ func (t *txn) setRegion(r *tollgatev1.Region) {
 		t.head.RetiredRegions = append(t.head.RetiredRegions, r.Name)
 	}
 	t.ledger.SetRegion(r)
-}
-
-// writeOffRegion takes a region's gates for dead, so that no bill waits for them even if its name is used again.
-func (t *txn) writeOffRegion(name string) {
-	var gates []*nodev1.UsageReporter
-	t.scanPrefix(usageNodes.row([]byte("g"+name+"/")), func(_, value []byte) bool {
-		gate := new(nodev1.UsageReporter)
-		if t.decode(value, gate); !gate.Done {
-			gates = append(gates, gate)
-		}
-		return true
-	})
-	for _, gate := range gates {
-		gate.Done, gate.Died = true, true
-		t.put(reporterRow(gate), gate)
-	}
 }

@@ -61,7 +61,7 @@ const (
 	revocations    table = 'x' // key id → version, and perhaps a claim; apart from keys, so that putting one needs no read
 	usageSheets    table = 'y' // 'h' or 'd', hour or day, id → SheetName
 	usageStreams   table = 'Y' // stream → the last part that is entered, the latest day of any
-	usageNodes     table = 'z' // 'k', name; or 'g', name, zero, start → UsageReporter. 'b', number → UsesBucket
+	usageNodes     table = 'z' // 'k', name; or 'g', name, zero, start; or 'r', such a key, time → UsageReporter. 'b', number → UsesBucket
 	endOfTables    table = 0x7f
 )
 

@@ -113,14 +113,18 @@ func (v *View) UsageGates() []*nodev1.UsageReporter { return v.reporters(usageNo
 // UsageStarts returns those of one gate.
 func (v *View) UsageStarts(gate string) []*nodev1.UsageReporter { return v.reporters(startRows(gate)) }
 
-func (t *txn) usageStarts(gate string) (starts []*nodev1.UsageReporter) {
-	t.scan(startRows(gate), prefixEnd(startRows(gate)), func(_, value []byte) bool {
+func (t *txn) usageStarts(gate string) []*nodev1.UsageReporter {
+	return t.reportersUnder(startRows(gate))
+}
+
+func (t *txn) reportersUnder(prefix []byte) (rows []*nodev1.UsageReporter) {
+	t.scanPrefix(prefix, func(_, value []byte) bool {
 		row := new(nodev1.UsageReporter)
 		t.decode(value, row)
-		starts = append(starts, row)
+		rows = append(rows, row)
 		return true
 	})
-	return starts
+	return rows
 }
 
 func (v *View) reporters(prefix []byte) (gates []*nodev1.UsageReporter) {
@@ -285,6 +289,9 @@ func (t *txn) noteReporter(news *nodev1.UsageReporter) {
 			t.put(reporterRow(row), row)
 		}
 		return
+	}
+	if news.Stopped {
+		t.noteHandOver(news)
 	}
 	if news.Owed = nil; row != nil && isBack(row, news) {
 		row.WrittenOff = nil

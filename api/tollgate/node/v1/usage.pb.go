@@ -1410,7 +1410,9 @@ type UsageReporter struct {
 	// As its latest claim has it.
 	Made *uint64 `protobuf:"varint,502,opt,name=made,proto3,oneof" json:"made,omitempty"`
 	// Times whose bills do not wait for it, though others do. Any later news of it ends them.
-	WrittenOff    []*WrittenOff `protobuf:"bytes,503,rep,name=written_off,json=writtenOff,proto3" json:"written_off,omitempty"`
+	WrittenOff []*WrittenOff `protobuf:"bytes,503,rep,name=written_off,json=writtenOff,proto3" json:"written_off,omitempty"`
+	// It is set in the copy of a row that is kept, so that bills can say what a retirement gave up.
+	GivenUpAt     int64 `protobuf:"varint,504,opt,name=given_up_at,json=givenUpAt,proto3" json:"given_up_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1576,6 +1578,13 @@ func (x *UsageReporter) GetWrittenOff() []*WrittenOff {
 		return x.WrittenOff
 	}
 	return nil
+}
+
+func (x *UsageReporter) GetGivenUpAt() int64 {
+	if x != nil {
+		return x.GivenUpAt
+	}
+	return 0
 }
 
 // WrittenOff is a time for which an operator has given up some counts.
@@ -2038,7 +2047,7 @@ const file_tollgate_node_v1_usage_proto_rawDesc = "" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x10\n" +
 	"\x03sum\x18\x05 \x01(\x06R\x03sum\x12\x12\n" +
 	"\x04lost\x18\x06 \x01(\bR\x04lost\x12\x1a\n" +
-	"\bnamed_at\x18\xf4\x03 \x01(\x04R\anamedAt\"\xc8\x04\n" +
+	"\bnamed_at\x18\xf4\x03 \x01(\x04R\anamedAt\"\xe9\x04\n" +
 	"\rUsageReporter\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06keeper\x18\x02 \x01(\bR\x06keeper\x12\x18\n" +
@@ -2059,7 +2068,8 @@ const file_tollgate_node_v1_usage_proto_rawDesc = "" +
 	"\banswered\x18\xf5\x03 \x01(\bR\banswered\x12\x18\n" +
 	"\x04made\x18\xf6\x03 \x01(\x04H\x00R\x04made\x88\x01\x01\x12>\n" +
 	"\vwritten_off\x18\xf7\x03 \x03(\v2\x1c.tollgate.node.v1.WrittenOffR\n" +
-	"writtenOffB\a\n" +
+	"writtenOff\x12\x1f\n" +
+	"\vgiven_up_at\x18\xf8\x03 \x01(\x03R\tgivenUpAtB\a\n" +
 	"\x05_made\"m\n" +
 	"\n" +
 	"WrittenOff\x12\x12\n" +

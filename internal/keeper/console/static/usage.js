@@ -22,7 +22,7 @@ export function watchUsage(tenant) {
     let pageToken, partial = false;
     do {
       const page = await call("ListUsage", { tenant, period: `USAGE_PERIOD_${name.toUpperCase()}`, from: starts[0], pageToken, allowPartial: true });
-      partial ||= page.partial;
+      partial ||= page.partial || page.missing?.length > 0;
       for (const row of page.usage ?? []) rows.set(Date.parse(row.start), row);
       pageToken = page.nextPageToken;
     } while (pageToken);
