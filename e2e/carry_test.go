@@ -129,7 +129,7 @@ func TestProxiesLetAPreflightCarryNothing(t *testing.T) {
 			w.Errorf("with a body that does not end, it got %q, %v", line, err)
 		}
 		_, url, h2 := s.http2(w, api)
-		for url, client := range map[string]http.RoundTripper{"http://" + plain.address: web.Transport, url: h2} {
+		for url, client := range map[string]http.RoundTripper{"http://" + plain.address: inOneWrite{w}, url: h2} {
 			for _, c := range []struct{ size, length, want int }{{0, 0, 200}, {1000, 1000, 413}, {1000, -1, 413}} {
 				r, _ := http.NewRequest("OPTIONS", url, strings.NewReader(strings.Repeat("x", c.size)))
 				r.Header, r.ContentLength = http.Header(preflight), int64(c.length)
@@ -140,6 +140,22 @@ func TestProxiesLetAPreflightCarryNothing(t *testing.T) {
 			}
 		}
 	})
+}
+
+// inOneWrite sends a whole request at once. Go's own client sends a chunked body in pieces, and
+// drops the answer of a proxy that has refused the first piece and closed the connection.
+type inOneWrite struct{ world }
+
+func (w inOneWrite) RoundTrip(r *http.Request) (*http.Response, error) {
+	var request strings.Builder
+	w.must(r.Write(&request))
+	conn, err := net.Dial("tcp", r.URL.Host)
+	w.must(err)
+	w.Cleanup(func() { conn.Close() })
+	conn.SetDeadline(time.Now().Add(patience))
+	_, err = io.WriteString(conn, request.String())
+	w.must(err)
+	return http.ReadResponse(bufio.NewReader(conn), r)
 }
 
 func TestProxiesCarryAWebSocket(t *testing.T) {
