@@ -30,3 +30,4 @@ Each checks the promises against a record of real processes, or tries to break t
 | [bursts-attack](bursts-attack.md) | Buckets that spend early, homes, held calls and batches; and the tests and tables that they changed |
 | [half-way](half-way.md) | A record under faults, half way through format 9 |
 | [subjects-and-the-hop](subjects-and-the-hop.md) | Limits for each subject, charges between gates, owners and fronts, crossed with edits and faults; and the tests that they changed |
+| [regions-endpoints-and-costs](regions-endpoints-and-costs.md) | Retiring regions, path patterns and costs, attacked; and a bill that was short without saying so |

@@ -30,7 +30,7 @@ func (s *Service) ListUsage(ctx context.Context, req *connect.Request[v1.ListUsa
 	for deadline := time.Now().Add(usageWait); ; {
 		page, doubt, err := s.usagePage(ctx, q, from, req.Msg.AllowPartial)
 		if len(page.GetMissing()) > 0 && who.role == roleTenant {
-			page.Missing = []string{"the last counts of a retired region"}
+			page.Missing = []string{"the last counts of a region"}
 		}
 		switch {
 		case err != nil:
