@@ -46,6 +46,7 @@ Only separate machines can show whether fuller messages win.
 `scale/peak-failover.yaml`, cut down to 50,000 calls a second and 12 gates in each of two regions, gave no `stale` elsewhere and no wrong answer. **It missed its other bars in part.**
 From 10 s after the death, 99.92% passed. The region returned in 4.7 s. From its start, 91.6%, 98.2% and 99.89% passed in each 5 s, and 99.89% after that, against a bar of 99.9%.
 The p99s were 42 and 38 ms against a bar of 20, on a machine whose generator was late for a fifth of the calls.
+With owners compiled out, the same seed gave 99.72% after the death, and 92.0%, 97.2%, 99.69% and 99.89% at the return. So the dip at the return is not their doing.
 
 ## Options that were not taken
 
