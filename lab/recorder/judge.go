@@ -187,7 +187,9 @@ func examine(events []*Event) *checker {
 		c.judgeMetered()
 		c.judgeMerchants()
 		c.judgeGiants()
-		c.judgeBills()
+		if *profile != "brief" { // which does not wait for a bill
+			c.judgeBills()
+		}
 		c.judgeLastUse()
 	}
 	for _, e := range c.by["expect"] {

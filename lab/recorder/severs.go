@@ -21,7 +21,7 @@ var (
 	addressLine = regexp.MustCompile(`name: "?([\w/-]+)"?,?\s+address: "?([\d.]+:\d+)`)
 )
 
-// splice restarts each node behind its relays.
+// splice restarts each region behind its relays.
 func (c *cluster) splice() {
 	for _, n := range slices.Concat(c.keepers, c.gates) {
 		config, err := os.ReadFile(n.Config)
@@ -30,8 +30,10 @@ func (c *cluster) splice() {
 			m := addressLine.FindSubmatch(line)
 			return slices.Concat(line[:len(line)-len(m[2])], []byte(relay(direction{n.Name, string(m[1])}, string(m[2]))))
 		}), 0o600))
-		c.fault("stop", n.Name)
-		c.fault("start", n.Name)
+	}
+	for _, region := range c.Regions {
+		c.fault("stop", region.Name)
+		c.fault("start", region.Name)
 		c.settle()
 	}
 }
