@@ -93,7 +93,10 @@ func (w world) frontsCostNoUnits(gates, fronts []cluster.Gate) {
 					switch a, err := c.Check(w.Context(), callWith(key)); {
 					case a.Allowed():
 						allowed.Add(1)
-					case err == nil && a.Reason == batch.LimitReached:
+					case err != nil:
+						cutShort.Add(1)
+						time.Sleep(100 * time.Millisecond)
+					case a.Reason == batch.LimitReached:
 						return
 					default:
 						time.Sleep(5 * time.Millisecond)
