@@ -94,6 +94,7 @@ Each page opens with its decision and whether that still stands.
 | [quota-minutes](quota-minutes.md) | Windows of under an hour: asking before `limit_reached`, an absent region's part, an edited cost, and an edit after a restart |
 | [closed-accounts](closed-accounts.md) | A deleted or staged limit keeps its books |
 | [births](births.md) | A limit that is made while gates stop |
+| [hop](hop.md) | Charging a call at another gate, and fronts |
 | [held-calls](held-calls.md) | Holding a call for its units, or for an edge to pass |
 | [own-costs](own-costs.md) | Calls that name their own costs, and limits by pattern |
 | [pledges](pledges.md) | A lowering while its debtors are silent or stopped |
