@@ -3,7 +3,7 @@
 **A region of up to eight gates keeps loans. A larger one sends the charges of small limits to their owners. Fronts always send charges, and an operator chooses them.** This stands.
 
 The hop met its bar of 3 µs a call only with more than about 16 charges in a message, and only in a benchmark. Its bar of 5 ms at p99.9 was not shown.
-It saved no CPU at any size that we could run. It makes limits for each subject and fronts possible, and it cuts the traffic of quota inside a region.
+From 8 to 40 gates its CPU was within 7% of that of loans, unless the machine was starved. It makes limits for each subject and fronts possible, and it cuts the traffic of quota inside a region.
 
 ## The problem
 
@@ -23,7 +23,7 @@ Package `hop` is the core, with no I/O. `gate/courier` has the sockets, `gate/er
 | The owner waits for the last edit of the call's limits. | Wait for the sender's version | Sessions move the version all the time. |
 | The table takes locks in order of account. | The owner refuses an unordered list | Calls list their limits by name, which the owner does not know. It still refuses a repeat. |
 | The owner declines a charge that is over 90 ms old. | Pay it | After a short stall it paid for all that had piled up, and those units were lost. |
-| A sender repeats the refusal of a flood. | Send every charge | In a test, the owner then saw at most 400 of 400 turns' calls. |
+| A sender repeats the refusal of a flood. | Send every charge | Otherwise the flood reaches one gate from all the others. The owner now sees about 400 of its calls a second from each. |
 | A front's certificate has a role of its own. | A setting alone | A stolen front could otherwise send units. |
 
 ## The six rules
@@ -45,7 +45,7 @@ Random pauses caught the first in no seed of 20, so the plot pauses a sender jus
 ## What a hop costs
 
 All figures are from a shared virtual machine that was busy with other work, and lost up to a fifth of its cores to its host. A plain call cost two to three times what it does on a quiet one.
-Each run was made once. Compare figures only within a table.
+Each row is one run. Compare figures only within a table.
 
 `BenchmarkHop` runs both ends on one core, over TLS on loopback, with one account and warm caches. It is the floor for this design.
 
@@ -89,16 +89,20 @@ Eleven cores had to carry each cluster, so **a gate had 600 to 50,000 calls a se
 | | **Owners** | 79 | 41% | 1.1 | 0.5% | 0.07 | 99.99% | 27 |
 | 16; 30,000, starved * | Loans | 53 | | | 16.5% | 0.78 | 95% | 406 |
 | | Owners | 61 | 42% | 1.7 | 11.7% | 0.42 | 87% | late |
+| 40; 25,000, each gate pinned | Loans | 247 | | | 32% | 1.27 | 99.95% | 36 |
+| | **Owners** | 234 | 46% | 1.0 | 2.0% | 0.16 | 99.98% | 22 |
+| | Owners, a first run with a build on the load's cores | 200 | 46% | 1.1 | 3.9% | 0.22 | 96.6% | late |
+| | 8 gates and 32 fronts | 233 | 77% | 1.0 | 13% | 0.54 | 99.99% | 22 |
 | 40; 80,000, starved | Loans | 71 | | | 32% | 1.22 | 80% | 872 |
 | | Owners | 74 | 40% | 1.8 | 16% | 0.54 | 75% | late |
 | 40; 30,000, starved | Owners | 144 | 45% | 1.1 | 7% | 0.34 | 91% | late |
 | | Only eight of them own | 152 | 45% | 1.2 | 16% | 0.52 | 75% | late |
 | | 8 gates and 32 fronts | 110 | 77% | 1.3 | 20% | 0.48 | 46% | late |
 
-- **Loans win at two gates, and narrowly at eight.** At sixteen the two cost about the same, and owners have a thirtieth of the waits. A full rate should favour owners, whose messages fill up. That is reasoned, and not measured.
+- **Loans win at two gates, and narrowly at eight.** At sixteen the two cost about the same, and owners have a thirtieth of the waits. At forty, owners are a little ahead on every figure. A full rate should favour owners, whose messages fill up. That is reasoned, and not measured.
 - **The hop bears starvation worse than loans do.** A late loan still brings its units. A late receipt is lost, and its sender then turns to a gate that has none. Leave gates CPU to spare.
 - **We guessed that eight owners would beat forty,** by filling messages. At this rate they did not fill, so `mostOwners` stays at 64.
-- **Fronts never won on CPU,** so Tollgate does not make a gate a front by itself. It cannot know which machines will vanish.
+- **Fronts cost no less than owners,** so Tollgate does not make a gate a front by itself. It cannot know which machines will vanish.
   With all calls at one front, four gates with loans behind it had 1.5% of calls wait and 0.05 records a call. So fronts do not switch a region to owners.
 
 ## Faults
