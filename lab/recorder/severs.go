@@ -14,6 +14,8 @@ import (
 // The lab cuts regions, and a standby's takeover is decided inside one. So the profile severs puts a relay of its own
 // behind every line of every address book. A severed link keeps its bytes, and delivers them late, as TCP would.
 
+const longestSever = 6000 // ms
+
 type direction struct{ from, to string }
 
 var (
@@ -91,7 +93,7 @@ func (c *cluster) estrange(ctx context.Context) {
 			others := slices.DeleteFunc(slices.Clone(c.keepers), func(k node) bool { return k.Name == voter.Name })
 			sever(voter, slices.Concat(others, region.Gates[1:])...)
 			sever(region.Gates[0], others...)
-			hold(6000)
+			hold(longestSever)
 			continue
 		}
 		for range 12 { // gates go back and forth between two keepers that cannot hear each other

@@ -116,6 +116,7 @@ func (c *checker) lostCounts(e *Event, since int64) bool {
 		}
 		during := &Event{Node: f.Node, Sent: since - 10*second, Got: e.Got}
 		if c.between(during, "start", "kill") || c.between(during, "resume", "pause", "starve") || c.between(during, "heal", "cut", "cut-in", "cut-out") ||
+			c.struck(f.Node, during.Sent-longestSever*1000, e.Got, "sever") ||
 			*profile != "rolls" && c.between(during, "start", "stop", "damage") { // elsewhere all of a region's gates may stop at once
 			return true
 		}
