@@ -14,7 +14,7 @@ import (
 )
 
 func TestRegionsComeAndGo(t *testing.T) {
-	w := up(t, cluster.Options{})
+	w := up(t, cluster.Options{Retiring: []string{"ap-east", "ap-south"}})
 	if left := time.Until(time.Now().Truncate(24 * time.Hour).Add(24 * time.Hour)); left < 3*patience {
 		time.Sleep(left + time.Second) // the steps count within one window of a day
 	}

@@ -53,6 +53,8 @@ type Options struct {
 	Next     string
 	// Crashed, if set, is told at once of a node that ends though no fault told it to.
 	Crashed func(error)
+	// Retiring lists the regions that the caller will retire without the fault Retire. Their nodes may then end.
+	Retiring []string
 }
 
 // A Lab runs a cluster. The pids in its Cluster are the first ones; Open reads
@@ -253,7 +255,9 @@ func (l *Lab) launch(abort func(error)) error {
 		if l.opts.Clocks {
 			env = append(env, skew.Env+"="+n.skewFile())
 		}
-		l.processes = append(l.processes, &process{Node: n, role: role, data: data, binary: l.opts.Binary, env: append(env, l.opts.Env...), crashed: crashed})
+		p := &process{Node: n, role: role, data: data, binary: l.opts.Binary, env: append(env, l.opts.Env...), crashed: crashed}
+		p.mayLeave.Store(slices.Contains(l.opts.Retiring, pki.Region(n.Name)))
+		l.processes = append(l.processes, p)
 	}
 	for _, k := range l.Keepers() {
 		add(k.Node, pki.Keeper, k.Data)

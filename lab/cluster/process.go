@@ -40,6 +40,8 @@ type process struct {
 	retired bool       // the lab is closing, so nothing may start
 	relief  func()     // ends a starving or a stall, while there is one
 	latest  atomic.Pointer[run]
+
+	mayLeave atomic.Bool // somebody has asked for its region to be retired
 }
 
 // A run is one operating-system process of a node.

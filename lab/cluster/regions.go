@@ -19,6 +19,11 @@ func (l *Lab) changeRegion(ctx context.Context, f Fault) error {
 	args := []string{"region", "put", f.Target, "--weight", cmp.Or(f.Peer, fmt.Sprint(f.Weight))} // a command line has it in the peer's place
 	if f.Verb == Retire {
 		args = []string{"region", "retire", f.Target, "--yes"}
+		for _, p := range l.processes {
+			if pki.Region(p.Name) == f.Target {
+				p.mayLeave.Store(true)
+			}
+		}
 	}
 	leader, err := l.Leader(ctx)
 	if err != nil {
@@ -47,6 +52,9 @@ func isRetired(status *tollgatev1.StatusResponse, node string) bool {
 
 // leftAsTold reports whether a node has ended by itself because an operator took it out of the cluster.
 func (p *process) leftAsTold(r *run) bool {
+	if !p.mayLeave.Load() {
+		return false
+	}
 	if p.role == pki.Keeper {
 		return strings.Contains(p.Tail(1), "was removed from the cluster")
 	}

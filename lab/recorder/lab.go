@@ -58,6 +58,9 @@ func serve() {
 			opts.Binary = "" // the lab builds one whose clock can be stepped
 		}
 	}
+	if *profile == "retirements" {
+		opts.Retiring = []string{wan.Regions[*seed%5], wan.Regions[(*seed+1)%5]}
+	}
 	opts.Tune.Keeper = func(k *config.Keeper) { k.LogRetainBytes = *retain }
 	opts.Tune.Gate = func(g *config.Gate) {
 		listen, err := port.Reserve("")
