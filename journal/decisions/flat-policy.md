@@ -91,7 +91,7 @@ It grows by 64 MiB and half of what is live.
 
 ## `hugeheap` is deleted
 
-It moved the heap to huge pages, and was to stay only if it gained 10%. Two regions of `steady` carry the same traffic as two others, so one of each pair ran without it in the same
+[It has since come back](gates-waking.md#huge-pages). It moved the heap to huge pages, and was to stay only if it gained 10%. Two regions of `steady` carry the same traffic as two others, so one of each pair ran without it in the same
 run, and a second run swapped them. This was at full size, with 600,000 calls a second on twelve cores.
 
 | CPU without it, over CPU with it | Each pair | Mean |
