@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tollgate/tollgate/internal/gate/front/pace"
 	"github.com/tollgate/tollgate/internal/hop"
 	"github.com/tollgate/tollgate/internal/wire/link"
 )
@@ -82,6 +83,7 @@ func (l *lane) read() {
 		return err
 	}
 	for l.conn.RecvBytes(receive) == nil {
+		pace.Hurry()
 		if l.isFull.Load() {
 			l.write() // what had to wait for these
 		}

@@ -25,6 +25,7 @@ import (
 	"github.com/tollgate/tollgate/internal/gate"
 	"github.com/tollgate/tollgate/internal/gate/front/backlog"
 	"github.com/tollgate/tollgate/internal/gate/front/http1"
+	"github.com/tollgate/tollgate/internal/gate/front/pace"
 	"github.com/tollgate/tollgate/internal/gate/front/request"
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/sys/clock"
@@ -124,6 +125,7 @@ func (p *Proxy) admit(c *conn, x *exchange) bool {
 
 // decide has the gate decide a call, unless it has no time to.
 func (p *Proxy) decide(c *conn, r *request.Request, a *gate.Answer) {
+	pace.Hurry()
 	pressed := p.backlog.Pressed()
 	if pressed && p.backlog.Sheds(r.Key, false) {
 		due := make(chan struct{})
