@@ -3,7 +3,6 @@ package courier
 import (
 	"sync"
 
-	"github.com/tollgate/tollgate/internal/gate/front/pace"
 	"github.com/tollgate/tollgate/internal/hop"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/wire/link"
@@ -34,7 +33,6 @@ func (c *Courier) Serve(conn *link.Conn, answer func(*Desk, []hop.Charge)) {
 		return nil
 	}
 	for conn.RecvBytes(serve) == nil {
-		pace.Hurry()
 		d.Flush()
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tollgate/tollgate/internal/gate/front/pace"
 	"github.com/tollgate/tollgate/internal/hop"
 	"github.com/tollgate/tollgate/internal/wire/link"
 )
@@ -83,7 +82,6 @@ func (l *lane) read() {
 		return err
 	}
 	for l.conn.RecvBytes(receive) == nil {
-		pace.Hurry()
 		if l.isFull.Load() {
 			l.write() // what had to wait for these
 		}

@@ -28,9 +28,6 @@ func TimeOf(f func()) time.Duration {
 // Pulse does nothing here.
 func Pulse() {}
 
-// StandingBy is never true here.
-func StandingBy() bool { return false }
-
 type standby struct{ allowed atomic.Bool }
 
 var spare standby

@@ -45,9 +45,6 @@ func Widen() {
 	}
 }
 
-// OneWillDo reports whether a gate's load fits one processor, beside the one that stands by.
-func OneWillDo() bool { return spare.allowed.Load() && given.Load() == 2 }
-
 // Economize runs a keeper on one processor or on all, until ctx ends.
 func Economize(ctx context.Context) { keepersGovernor(Most()).run(ctx) }
 

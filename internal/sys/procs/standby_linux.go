@@ -26,7 +26,7 @@ const (
 // takes its processor for busy, and wakes no thread for it. What ends that sleep is a timer of the kernel's, which each
 // pulse puts off. So whatever keeps the other processors, for whatever reason, this one is free a moment later.
 type standby struct {
-	allowed, standing atomic.Bool
+	allowed atomic.Bool
 
 	mu     sync.Mutex // guards the rest, so that no pulse comes after the timer has been closed
 	pulsed time.Time
@@ -44,9 +44,6 @@ func Pulse() {
 	}
 }
 
-// StandingBy reports whether a processor is.
-func StandingBy() bool { return spare.standing.Load() }
-
 // open does nothing if the process has no file descriptor to spare, which costs only speed.
 func (s *standby) open() (shut func()) {
 	timer, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
@@ -59,9 +56,7 @@ func (s *standby) open() (shut func()) {
 	go func(hold <-chan struct{}) {
 		defer unix.Close(timer)
 		for range hold {
-			s.standing.Store(true)
 			keepProcessorUntil(timer)
-			s.standing.Store(false)
 		}
 	}(s.hold)
 	return func() {

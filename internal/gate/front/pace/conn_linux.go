@@ -35,7 +35,6 @@ type conn struct {
 	pacer  Pacer
 	opened time.Time
 	timer  atomic.Pointer[Timer] // nil until the first pause, since most connections never have one
-	turn   chan struct{}         // likewise
 
 	drained bool          // the last read left nothing behind
 	read    time.Duration // when the reads since the last pause began
@@ -74,25 +73,15 @@ func (c *conn) Read(b []byte) (int, error) {
 	case c.amount == 0:
 		c.read = time.Since(c.opened)
 	}
-	if !c.pacer.pacing {
-		Hurry()
-	}
 	c.drained, c.amount = c.n < len(b), c.amount+c.n
 	return c.n, nil
 }
 
 func (c *conn) pause(d time.Duration) {
+	procs.Pulse()
 	if !c.muted {
 		_ = c.raw.Control(func(fd uintptr) { c.mute(fd, true) }) // if it is closed, the read will say
 	}
-	if procs.OneWillDo() && theLoop() != nil {
-		if c.turn == nil {
-			c.turn = make(chan struct{}, 1)
-		}
-		theLoop().await(c.turn)
-		return
-	}
-	procs.Pulse()
 	if c.timer.Load() == nil {
 		c.timer.Store(NewTimer())
 	}

@@ -7,14 +7,9 @@
 // That is a bad trade for a caller who waits for each answer before it asks again: the pause would
 // cap its rate. No message says which kind of caller sent it, so a Pacer finds out by experiment. It
 // measures the rate without pauses, and keeps pausing only while the rate holds up.
-//
-// While one processor is enough, all readers pause together, and so does the rest of the process (loop_linux.go).
 package pace
 
-import (
-	"sync/atomic"
-	"time"
-)
+import "time"
 
 // Interval is the time from one paced read to the next.
 const Interval = time.Millisecond
@@ -26,15 +21,6 @@ const (
 	stretch    = 2 * time.Second       // of pacing, after which the rate without pauses is measured again
 	longestOff = 4 * time.Second       // between tries, for a caller who keeps failing them
 )
-
-var hurried atomic.Bool // since the loop's last turn
-
-// Hurry says that a call has come which was not paced. For a while the process will hear of the next at once, and not at its next turn.
-func Hurry() {
-	if !hurried.Load() { // a store would take the line from other cores
-		hurried.Store(true)
-	}
-}
 
 // A Pacer tells one reader when to pause. It does no I/O. With no Interval it never does.
 type Pacer struct {

@@ -25,7 +25,6 @@ import (
 	"github.com/tollgate/tollgate/internal/gate"
 	"github.com/tollgate/tollgate/internal/gate/front/backlog"
 	"github.com/tollgate/tollgate/internal/gate/front/http1"
-	"github.com/tollgate/tollgate/internal/gate/front/pace"
 	"github.com/tollgate/tollgate/internal/gate/front/request"
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/sys/clock"
@@ -125,7 +124,6 @@ func (p *Proxy) admit(c *conn, x *exchange) bool {
 
 // decide has the gate decide a call, unless it has no time to.
 func (p *Proxy) decide(c *conn, r *request.Request, a *gate.Answer) {
-	pace.Hurry()
 	pressed := p.backlog.Pressed()
 	if pressed && p.backlog.Sheds(r.Key, false) {
 		due := make(chan struct{})
