@@ -3,7 +3,7 @@
 **Decision, which stands.** A gate takes 2, 3, 4, 6 or more of Go's processors, by its recent CPU time, and all of them when it is full or calls queue. While paced readers
 are on time, one of those stands by where the scheduler cannot see it (`sys/procs`). Every node moves its dense memory to huge pages (`sys/hugeheap`).
 
-**Together they save about a fifth of a gate, and the aim was half of all but quota.** Neither twice the decisions a core nor a p99.9 of 5 ms was shown here.
+**The first saves 11 to 17% of a gate with up to 200,000 calls a second, and the second about 7%. The aim was half of all but quota.** Neither twice the decisions a core nor a p99.9 of 5 ms was shown here.
 
 ## The problem
 
@@ -44,7 +44,20 @@ Each paced read puts off a timer of the kernel's by 2.1 ms, and its expiry ends 
 **When a gate takes them all:** it used 90% of those that it has for 50 ms, a look came 30 ms late, calls have waited over 10 ms for 30 ms, the HTTP loop called for help, or a call's rules are costly.
 A keeper now goes back to one processor after 300 ms, where it took a second. That was not timed by itself.
 
-LOOP
+The rule as it now is has not been run at full size. At 1,000 calls a second a gate took 0.95 of its neighbour's CPU, and both had a median of 0.35 ms.
+
+## An event loop beside the processor that stands by
+
+We then tried for the single thread's CPU with the spare processor's tail. All paced readers took their turns together, and between turns the loop napped, so that no message woke anybody.
+It is the commit "pace: make an event loop of a gate for which one processor will do", which the next reverts. Each row is one run, on a crowded machine.
+
+| | CPU, against its neighbour's |
+|---|---|
+| The spare processor wakes every 2 ms to run its timers; against eight processors | 0.89, which standing by gains alone |
+| Every third turn has no nap instead; against standing by alone | 1.05, 1.07 |
+| The same for Envoy, with 24,000 calls a second | 1.06 |
+
+Go keeps timers for each processor, and runs another's only when it goes idle, which a loop that naps never does. Either remedy gives back wake-ups, and in the first the loop and the spare took 7% of the gate themselves.
 
 ## Huge pages
 
