@@ -41,6 +41,7 @@ The broker's adversary found the first three. Each stranded units, and none over
 
 - The placeholder broker became the witness of the next broker's missing gates, which then waited ten minutes for nobody.
 - A gate that had been told `limit_reached` never asked again when the retired region's gate came back with its units.
+- Nor did it when that gate had spent nothing, since its hand-over then changes no window's row.
 - When a name was used again, gates that were already running stayed out of the roster until some other gate came or went.
 - The broker said `limit_reached` without the abandoned units, and the gate, which checks that sum again, turned it back into `share_empty`.
 
@@ -48,6 +49,9 @@ Two judges had to learn the new rules. The broker's allowed a dead region only a
 
 ## What is left
 
-- A bill does not itself say that a retired region's counts are missing, just as after a write-off. The command, `region list` and the audit trail do.
+- **5 of 4,000 fresh histories still fail the broker's judge,** all by refusing and none by overspending. Play one with `go test ./internal/quota/broker -run Retirements -histories 1 -from N`.
+  Each retires regions and uses their names again within seconds. In 5377 and 6941, 3 and 19 units are written off for a gate that ran on through its region's retirement and was then cut off.
+  In 6371, `limit_reached` comes 31 units early, of 6,000. In 4464 and 5385 it comes with nothing spent, since a retired region counts as having had its share of an earlier, higher limit.
+  That is [the price of a lowering](lowerings-hold.md), so those two may be the judge's fault. We did not find the cause of the other three.
 - A keeper that was cut off when it was removed never hears of it, and runs on alone until it is stopped.
 - Kubernetes starts a retired region's gates again each time that they exit, until the chart is uninstalled.

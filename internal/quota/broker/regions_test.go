@@ -127,3 +127,8 @@ func TestACutOffRegionsShareIsForfeitedWhenItIsRetired(t *testing.T) {
 	w.run(time.Second)
 	w.wantLeft(513, 387, 0) // the first is now the usual region
 }
+
+// In this history a retired region's last spender is closed with nothing spent, which writes no row for any window.
+func TestUnitsThatARetiredRegionProvesNotToHaveSpentAreNotSaidToBe(t *testing.T) {
+	playMoves(t, 2102, func(string) {}, false, (*adversary).retire)
+}

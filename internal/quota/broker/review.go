@@ -163,12 +163,7 @@ func (s *Spender) recordGrant(a *long.Account, w account.Window, m *nodev1.Mark,
 
 // followShares acts on the accounts and the shares that have changed in the log.
 func (s *Spender) followShares(updates []*nodev1.LedgerUpdate) {
-	before := s.abandoned
-	if s.abandoned = s.long.AbandonedRegions(); before&^s.abandoned != 0 { // a window that was spent without that region's units may not be
-		for a := range s.long.Accounts(0) {
-			s.refreshAccount(a.ID)
-		}
-	}
+	s.followAbandoned(updates)
 	for _, u := range updates {
 		for _, row := range u.Accounts {
 			s.refreshAccount(row.Id)
@@ -192,6 +187,24 @@ func (s *Spender) followShares(updates []*nodev1.LedgerUpdate) {
 		}
 	}
 	s.prepareEdges()
+}
+
+// followAbandoned looks at every account again if a region that was given up has returned, or one of its spenders has been closed.
+// A window that was spent without that region's units may no longer be.
+func (s *Spender) followAbandoned(updates []*nodev1.LedgerUpdate) {
+	before := s.abandoned
+	s.abandoned = s.long.AbandonedRegions()
+	changed := before &^ s.abandoned
+	for _, u := range updates {
+		for _, row := range u.Long.GetRegions() {
+			changed |= before & (1 << row.Region)
+		}
+	}
+	if changed != 0 {
+		for a := range s.long.Accounts(0) {
+			s.refreshAccount(a.ID)
+		}
+	}
 }
 
 // refreshAccount is for an account that was edited or reopened. If its limit was lowered, the table has dropped its units.
