@@ -1,6 +1,7 @@
 package subject
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -118,6 +119,11 @@ type HandOver struct {
 	to      uint64       // zero for the disk
 	copies  []*shardCopy // those that are not finished
 
+	// Most shards have no table, and calls should not wait while those are gone through.
+	// So their copies are kept apart, and passed over until the first of their turns may have ended.
+	empties    []*shardCopy
+	emptiesDue moment
+
 	// As they were when copies was last added to.
 	deal    *ledger.Deal
 	lessons uint64
@@ -160,13 +166,17 @@ func (h *HandOver) enlist() {
 	if h.deal != nil && (h.to == 0 || deal == h.deal && lessons == h.lessons) {
 		return
 	}
-	h.deal, h.lessons = deal, lessons
+	h.deal, h.lessons, h.emptiesDue = deal, lessons, 0
 	for i := range c.shards {
 		s := &c.shards[i]
 		s.mu.Lock()
 		if isCopied := s.copying != nil && s.copying.of == h; !isCopied && h.wants(s) {
 			s.copying = &shardCopy{of: h, shard: s, tables: s.list()}
-			h.copies = append(h.copies, s.copying)
+			if len(s.tables) == 0 {
+				h.empties = append(h.empties, s.copying)
+			} else {
+				h.copies = append(h.copies, s.copying)
+			}
 		}
 		s.mu.Unlock()
 	}
@@ -182,48 +192,72 @@ func (h *HandOver) wants(s *shard) bool {
 // Next returns the next parcel, and must not be called until the last has been taken.
 // If there is none it returns how long to wait, which is zero once the hand-over has ended.
 func (h *HandOver) Next(now clock.Instant) (p *nodev1.SubjectParcel, wait time.Duration) {
-	c := h.counter
-	p, wait = &nodev1.SubjectParcel{Epoch: h.epoch, To: h.to, Region: c.region}, followEvery
+	p = &nodev1.SubjectParcel{Epoch: h.epoch, To: h.to, Region: h.counter.region}
 	h.enlist()
-	room := parcelRows
+	load := loading{parcel: p, room: parcelRows}
+	due := h.load(&load, &h.copies, now)
+	if !load.endsATurn && momentOf(now) >= h.emptiesDue {
+		load.isUnsettled = false
+		if h.emptiesDue = h.load(&load, &h.empties, now); load.isUnsettled {
+			due, h.emptiesDue = min(due, h.emptiesDue), 0
+		}
+	}
+	switch {
+	case len(p.Shards) > 0:
+		return p, 0
+	case len(h.copies)+len(h.empties) == 0:
+		return nil, 0
+	case load.room <= 0: // it has only looked through rows that are free
+		return h.Next(now)
+	}
+	untilDue := min(due, cmp.Or(h.emptiesDue, never)) - momentOf(now)
+	return nil, time.Duration(min(untilDue, moment(followEvery.Microseconds()))) * time.Microsecond
+}
+
+// A loading is a parcel that is being made.
+type loading struct {
+	parcel      *nodev1.SubjectParcel
+	room        int
+	endsATurn   bool // it has the last of some shard
+	isUnsettled bool // some copy has more to do before its turn ends
+}
+
+// load adds what some copies have to send, and drops those that are done. It returns when the first of their turns may end.
+func (h *HandOver) load(l *loading, copies *[]*shardCopy, now clock.Instant) (due moment) {
+	due = never
 	var served, waiting []*shardCopy
-	for _, sc := range h.copies {
+	for _, sc := range *copies {
 		s := sc.shard
 		s.mu.Lock()
-		counts := c.advance(s, momentOf(now), now.Mono)
+		counts := h.counter.advance(s, momentOf(now), now.Mono)
 		switch {
 		case sc.whole:
 			s.told = max(s.told, sc.learnt)
 		case s.copying != sc:
 		case !h.wants(s):
 			s.copying = nil
-		case room <= 0:
-			waiting = append(waiting, sc)
+		case l.room <= 0:
+			waiting, l.isUnsettled = append(waiting, sc), true
 		default:
 			served = append(served, sc)
 			part := &nodev1.SubjectShard{Number: uint32(s.number), Clock: int64(s.clock)}
-			room -= sc.fill(part, room)
+			l.room -= sc.fill(part, l.room)
 			if len(sc.tables)+len(sc.changes) == 0 && h.isDue(s) {
 				sc.finish(part)
 			}
 			if sc.whole || len(part.Rows) > 0 {
-				p.Shards = append(p.Shards, part)
+				l.parcel.Shards = append(l.parcel.Shards, part)
 			}
 			if counts {
-				wait = min(wait, time.Duration(s.countsUntil-s.clock)*time.Microsecond)
+				due = min(due, s.countsUntil)
 			}
+			l.endsATurn = l.endsATurn || sc.whole
+			l.isUnsettled = l.isUnsettled || sc.whole || !counts || len(s.tables) > 0
 		}
 		s.mu.Unlock()
 	}
-	switch h.copies = append(waiting, served...); { // so a large shard does not hold up the rest
-	case len(p.Shards) > 0:
-		return p, 0
-	case len(h.copies) == 0:
-		return nil, 0
-	case room <= 0: // it has only looked through rows that are free
-		return h.Next(now)
-	}
-	return nil, wait
+	*copies = append(waiting, served...) // so a large shard does not hold up the rest
+	return due
 }
 
 // isDue reports whether the heir's turn has come, so that this gate will count nothing more before it.
@@ -281,14 +315,14 @@ func (sc *shardCopy) finish(part *nodev1.SubjectShard) {
 
 // Close ends a hand-over, whether or not it is finished.
 func (h *HandOver) Close() {
-	for _, sc := range h.copies {
+	for _, sc := range slices.Concat(h.copies, h.empties) {
 		sc.shard.mu.Lock()
 		if sc.shard.copying == sc {
 			sc.shard.copying = nil
 		}
 		sc.shard.mu.Unlock()
 	}
-	h.copies = nil
+	h.copies, h.empties = nil, nil
 }
 
 // Bequeath stops the counter, and passes write all that it knows, for the gate's next incarnation to Take.

@@ -12,6 +12,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 )
 
@@ -490,9 +491,7 @@ func FuzzTake(f *testing.F) {
 	}
 	r, _ := begin(f)
 	for _, p := range r.gates[0].bequeath() {
-		if len(p.Shards) > 0 {
-			p.Shards = p.Shards[r.ledger.Account(1).Shard:][:1]
-		}
+		p.Shards = p.Shards[:min(len(p.Shards), 1)]
 		data, _ := proto.Marshal(p)
 		f.Add(data)
 	}
@@ -507,4 +506,16 @@ func FuzzTake(f *testing.F) {
 			r.gates[0].bequeath()
 		}
 	})
+}
+
+func TestShardsThatHaveCountsAreHandedOverAheadOfTheEmptyOnes(t *testing.T) {
+	r := newRegion(t, 1)
+	r.mustPay(1, item(r.limit(perKey("acme", 5, 60, 0)), 1))
+	parcels := r.gates[0].bequeath()
+	if first := parcels[0].Shards; len(first) != 1 || len(first[0].Rows) != 1 || len(first[0].Known) == 0 {
+		t.Fatalf("the first parcel has %d shards, and should have the whole of one", len(first))
+	}
+	if rest := len(parcels[1].Shards); rest != account.Shards-1 {
+		t.Errorf("the second has %d shards", rest)
+	}
 }

@@ -97,6 +97,12 @@ One rule is kept without such a figure: the roster of a cluster with no gates de
   Once those were mended, eight rules scored nothing. Seven now have a scene aimed at them. The model's seal had also been later than a real one need be.
 - **That the roster's notice was enough.** See above. The benchmark said so, with no sockets and no calls.
 
+## The last parcel was slow
+
+The test of clean restarts failed once in a whole run of the suite, with one 503 just as the turn passed. Beside 80 busy loops, with the race detector, four runs failed so. The heir had waited up to 230 ms for the last parcel.
+That parcel listed every shard, of which hundreds were empty, and the gate went through all of those every 20 ms. Shards with counts now go first, in a parcel of their own, and empty ones are looked at only when their turns may end.
+Six runs of six then passed under the same load, though calls still took up to 79 ms of their 100. A region whose tenants fill every shard gains nothing by this.
+
 ## Not done
 
 A crash still refuses subjects that had spent nothing. A second gate could follow the changes, as an heir does, but it could vouch for them only if each call waited for it.
