@@ -102,10 +102,11 @@ func TestAlone_EditsThatAreSlowToEstimateCostNoLease(t *testing.T) {
 	}
 }
 
-// floodWith has 1,000 senders at each keeper send an edit again and again, for three times the bound.
+// floodWith has 1,000 senders at each keeper send an edit again and again, until three times the bound after the first answer.
+// On a busy machine, starting the senders can take that long by itself.
 func floodWith(t *testing.T, edit *tollgatev1.ApplyRequest, token string, keepers []string) {
 	tenant := cluster.Cluster{AdminToken: token}
-	flooding, cancel := context.WithTimeout(t.Context(), 3*bound)
+	flooding, cancel := context.WithTimeout(t.Context(), patience+3*bound)
 	defer cancel()
 	var senders sync.WaitGroup
 	var refused atomic.Int64
@@ -115,7 +116,9 @@ func floodWith(t *testing.T, edit *tollgatev1.ApplyRequest, token string, keeper
 			senders.Go(func() {
 				for flooding.Err() == nil {
 					if _, err := admin.Apply(flooding, connect.NewRequest(edit)); connect.IsWireError(err) && connect.CodeOf(err) != connect.CodeUnauthenticated {
-						refused.Add(1)
+						if refused.Add(1) == 1 {
+							time.AfterFunc(3*bound, cancel)
+						}
 					}
 				}
 			})
