@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
@@ -123,6 +124,7 @@ type HandOver struct {
 	// So their copies are kept apart, and passed over until the first of their turns may have ended.
 	empties    []*shardCopy
 	emptiesDue moment
+	emptyUsed  atomic.Bool // or until one of them counts a call
 
 	// As they were when copies was last added to.
 	deal    *ledger.Deal
@@ -131,13 +133,14 @@ type HandOver struct {
 
 // A shardCopy is one shard's part in a hand-over. The shard's lock guards it.
 type shardCopy struct {
-	of      *HandOver
-	shard   *shard
-	tables  []*table // that have yet to be copied
-	segment int      // the next one of the first of those
-	changes []change // since the copy began, less those that have been sent
-	whole   bool     // its last parcel has been made
-	learnt  uint64   // the shard's, at that moment
+	of       *HandOver
+	shard    *shard
+	tables   []*table // that have yet to be copied
+	segment  int      // the next one of the first of those
+	changes  []change // since the copy began, less those that have been sent
+	wasEmpty bool     // as the copy began
+	whole    bool     // its last parcel has been made
+	learnt   uint64   // the shard's, at that moment
 }
 
 type change struct {
@@ -148,6 +151,9 @@ type change struct {
 // noteChange must follow every rise of a debt.
 func (s *shard) noteChange(t *table, subject uint64) {
 	if c := s.copying; c != nil {
+		if c.wasEmpty {
+			c.of.emptyUsed.Store(true)
+		}
 		if c.changes = append(c.changes, change{t, subject}); len(c.changes) > maxChanges {
 			s.copying = nil
 		}
@@ -171,8 +177,8 @@ func (h *HandOver) enlist() {
 		s := &c.shards[i]
 		s.mu.Lock()
 		if isCopied := s.copying != nil && s.copying.of == h; !isCopied && h.wants(s) {
-			s.copying = &shardCopy{of: h, shard: s, tables: s.list()}
-			if len(s.tables) == 0 {
+			s.copying = &shardCopy{of: h, shard: s, tables: s.list(), wasEmpty: len(s.tables) == 0}
+			if s.copying.wasEmpty {
 				h.empties = append(h.empties, s.copying)
 			} else {
 				h.copies = append(h.copies, s.copying)
@@ -193,7 +199,9 @@ func (h *HandOver) wants(s *shard) bool {
 // If there is none it returns how long to wait, which is zero once the hand-over has ended.
 func (h *HandOver) Next(now clock.Instant) (p *nodev1.SubjectParcel, wait time.Duration) {
 	p = &nodev1.SubjectParcel{Epoch: h.epoch, To: h.to, Region: h.counter.region}
-	h.enlist()
+	if h.enlist(); h.emptyUsed.Swap(false) {
+		h.emptiesDue = 0
+	}
 	load := loading{parcel: p, room: parcelRows}
 	due := h.load(&load, &h.copies, now)
 	if !load.endsATurn && momentOf(now) >= h.emptiesDue {
