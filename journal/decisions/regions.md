@@ -49,6 +49,8 @@ Two judges had to learn the new rules. The broker's allowed a dead region only a
 
 ## What is left
 
+- **One seed of 2,000 fresh ones ends with no leader:** `go test ./lab/sim -run TestSeeds -plot fewer-voters -seed 91001868`. Three voters are left after demotions and removals, and the last leader has just come back with an empty disk.
+  The other two are current and in touch, yet the keeper that was asked has saved nothing 15 s after the calm. We have not found why.
 - **5 of 4,000 fresh histories still fail the broker's judge,** all by refusing and none by overspending. Play one with `go test ./internal/quota/broker -run Retirements -histories 1 -from N`.
   Each retires regions and uses their names again within seconds. In 5377 and 6941, 3 and 19 units are written off for a gate that ran on through its region's retirement and was then cut off.
   In 6371, `limit_reached` comes 31 units early, of 6,000. In 4464 and 5385 it comes with nothing spent, since a retired region counts as having had its share of an earlier, higher limit.
