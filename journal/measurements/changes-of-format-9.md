@@ -1,0 +1,63 @@
+# What each change since c367350c gained, and what it cost
+
+**This is a record.** Each figure comes from the page that its row links to, which has the method and the options that lost. They were taken on different days and hosts, so they do not multiply to the whole.
+[Performance](../../docs/performance.md) has the whole. A row says so where its parts were not timed apart.
+
+## Speed
+
+| Change | Its gain by itself | Its cost |
+|---|---|---|
+| [One path in flat passes](../decisions/flat-passes.md) | A decision is 1.45 times as fast, or up to 1.7 with eight limits. About half of that was not timed piece by piece. | A short cut in the stream's codec, which tests hold equal to the long way. |
+| [Fewer threads in a gate](../decisions/gates-waking.md) | 11 to 17% of a gate with up to 200,000 calls a second | A governor that reaches around Go's scheduler. |
+| [Dense memory on huge pages](../decisions/gates-waking.md#huge-pages) | About 7% of a gate | 0.13 of a core over ten gates while their heaps grow. |
+| [Sessions appended every 50 ms](../decisions/log-beat.md), and no reflection on the log's path | A third of the cores of a cluster with few calls. Not timed apart. | A session is acknowledged about 50 ms later, and a change that revokes nothing 25. |
+| [Keys and sessions in separate files](../decisions/churn.md) | 0.3 of a core over five keepers, and 70% of their writes | A large import writes a tenth more. |
+| [Fewer looks at accounts](../decisions/cheaper-trading.md) | A third of the CPU of holders and the relay | A cold start refused more calls in three pairs of runs. |
+| [Fewer still, and fetching them in two steps](../decisions/trading-again.md) | 40 to 50% of a holder in simulation; 9 to 23% of a charge | None that we measured. |
+| [Envoy's calls answered together](../decisions/envoy-speed.md) | 0.71 of the CPU at 6 calls a read, and 0.46 at 200. Not timed apart from the flat passes. | A second way through `front/rpc`. |
+| [A fast path in the gate's proxy](../decisions/fast-proxy.md) | 0.26 to 0.49 of the CPU | A `GET` can get 502 as the API reloads, since no call is sent twice. |
+| [SPOE for HAProxy](../decisions/spoe.md) | Half of the CPU at 2,500 calls a second, and a third at 6,000 | A port, and a codec of our own. A few calls wait 3 s if the last gate dies. |
+
+## Bursts
+
+| Change | Its gain by itself | Its cost |
+|---|---|---|
+| [Learnt homes](../decisions/learnt-homes.md) | From the second burst, 99.3 to 100% of a merchant's calls in one region pass, where 49 to 90% did. | A first burst in another region gets 2% of the limit, where it got 10%. A home's death takes up to 93% of the open window. |
+| [Declared homes](../decisions/declared-homes.md) | The first burst passes whole, where 16 to 20% did on an hour or a day. | A home's loss of power takes 88% of 1,000 a day, or 3% of 5M a month. |
+| [A full bucket spends its next second early](../decisions/early-refill.md) | One gate passes 295 of a burst of 300, where it passed 195. | A newcomer that retries twice gets 205 of 300, where it got 223. |
+| [`waitMs`](../decisions/held-calls.md) | 99.99% of first bursts of up to 90% of a limit | The wait, which is off by default. |
+| [Holding a call at a window's edge](../decisions/held-calls.md#the-edge) | A job that starts on the minute gets 100%, where it got 56%. That needs its home too. | 0.025% of the calls of `plans` wait up to 50 ms, which is a quarter of what p99.9 allows. |
+
+## Scale and overload
+
+| Change | Its gain by itself | Its cost |
+|---|---|---|
+| [Shedding by time](../decisions/shedding.md) | Beside one tenant's flood no other call was late, where 15% were. A stream at twice its capacity keeps 77% of its rate. | Calls are refused that would have been answered late. |
+| [The same over HTTP](../decisions/http-overload.md) | With 8,000 connections none is refused, where 37% were. | 6 to 14% fewer decisions with 6,000 connections or more, and a longer median. |
+| [A window of sessions in the log](../decisions/session-window.md) | At starved keepers a revocation's p99 fell from 4.3 s to 1.8, and from 28.5 to 2.7. | Sessions get 503 under strain. |
+| [Owners](../decisions/owners.md) and [the hop](../decisions/hop.md) | A tenth of the waits and records, with 20 gates in a region. No CPU on one machine. | About 10 µs for a call that hops. It bears starvation worse than a loan does. |
+| [Fronts](../decisions/hop.md#faults) | Killing one forfeits no unit. | Each limited call hops. |
+| [A keeper's memory limit follows its heap](../decisions/million-tenants.md) | A million tenants can be seeded. From 280,000, the collector had taken half of a keeper. | 3.5 GiB for a keeper and 5.2 for a gate, at that size. |
+| [Snapshots resume](../decisions/million-tenants.md#resuming) | 8 MiB arrive over a link that breaks every 3. | A gate waits 3 s for the same keeper. |
+| [Weights, and retiring a region](../decisions/regions.md) | A dead region no longer holds up bills or shares. | What its gates do not hand over is lost. |
+
+## Callers
+
+| Change | Unused | In use |
+|---|---|---|
+| [Limits for each subject](../decisions/subjects.md) | Not timed apart. | 3.2 µs a call with 1,000 subjects and 3.6 with ten million, against 3.0; 12.6 if it hops. A crash refuses subjects until the window ends. |
+| [JWTs, and callers with no key](../decisions/jwts.md) | 153 ns a check, before and after | 1.6 to 2.4 times a key once seen; 66 to 108 µs for a new token. |
+| [Patterns, costs and units](../decisions/own-costs.md) | 879 ns before, and 882 after | 21 ns for each pattern that does not match. |
+
+## Right answers, and the house
+
+| Change | Its gain | Its cost |
+|---|---|---|
+| [A closed account keeps its books](../decisions/closed-accounts.md) | A limit of 100 no longer allows 760, or 0. | A deleted limit's ID is free about 8 minutes later. |
+| [A lowering counts what a lost gate may have spent](../decisions/lowerings-hold.md) | It holds through faults. | After a deep lowering in a fault, a tenant may get nothing more. |
+| [A node's own stall is not its peer's silence](../decisions/stalls.md) | A freeze ends no link and begins no election. | A node that is always late notices a dead peer later. |
+| [Tests in virtual time](../decisions/virtual-time.md) | The keepers' tests take 52 s, where they took 141, and a stall cannot fail them. | A process for each test. |
+| [Only formats 8 and 9 run](../decisions/migration.md) | About 120 branches are gone, and C26 with them. | Formats 6 and 7 need one stop, which closes open short windows. |
+| [Two checkers](../decisions/two-checkers.md) | One fewer to keep, and the tests run the recorder. | Its checks of removed mechanisms went with it. |
+
+[The first fixes](format-9-first-fixes.md) were timed together at full size.
