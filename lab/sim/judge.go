@@ -81,8 +81,26 @@ func (w *world) savedBefore(t time.Duration) saved {
 }
 
 func (w *world) reached(at *nodev1.Position) {
-	if at.Index > w.judge.newest.GetIndex() {
-		w.judge.newest = at
+	if at.Index <= w.judge.newest.GetIndex() {
+		return
+	}
+	if at.ConfIndex != w.judge.newest.GetConfIndex() {
+		w.reconfigured(at)
+	}
+	w.judge.newest = at
+}
+
+// reconfigured checks Raft's own voters, which follow the list of members in steps.
+func (w *world) reconfigured(at *nodev1.Position) {
+	conf := new(pb.ConfState)
+	must(proto.Unmarshal(at.Conf, conf))
+	if len(conf.Voters) < replica.LeastVoters {
+		w.fail("Raft has only %d voters at entry %d", len(conf.Voters), at.Index)
+	}
+	for _, voter := range conf.Voters {
+		if !slices.ContainsFunc(at.Members, func(m *nodev1.Member) bool { return replica.ID(m.Name) == voter }) {
+			w.fail("one of Raft's voters is no member at entry %d", at.Index)
+		}
 	}
 }
 

@@ -102,6 +102,7 @@ func TestSeedsThatFailed(t *testing.T) {
 		"lame-minority":   {2, 403, 423, 832, 50397, 51125, 52008, 53628, 61007, 8110845, 9102763},
 		"slow-everywhere": {27, 56},
 		"narrow-lanes":    {38, 47, 413},
+		"fewer-voters":    {91001868, 92000985},
 		"heirs":           {102, 1006211, 1013861, 2000428, 5005841, 5015216, 5037626, 5071961, 5074796},
 	} {
 		for _, seed := range seeds {

@@ -208,8 +208,11 @@ func (r *Replica) comesFirst(p *peer) bool {
 // on its disk may be lost along with any two voters'. Some old voter must be left to tell a recovery of the new one.
 //
 // So votes move one at a time. And no move begins that could not end, since it would hold up those that could.
+//
+// Nothing is proposed behind a removal that is yet to be decided, or it could give a vote to a keeper that is no member by then.
+// Raft itself takes no such change until the entries of earlier leaders are applied.
 func (r *Replica) considerReconfiguring() {
-	if r.awakeNow()-r.election.reconfigured < campaignRetry {
+	if r.awakeNow()-r.election.reconfigured < campaignRetry || r.decided.Index < r.log.removal {
 		return
 	}
 	cc, conf := new(pb.ConfChangeV2), r.decided.conf

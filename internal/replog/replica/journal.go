@@ -40,6 +40,7 @@ type journal struct {
 	storage storage // holds only entries that are durable; Raft keeps the rest itself
 	last    EntryID // the last entry, even if it is not durable yet
 	commit  uint64  // the commit index on disk, which is the one that reports carry; it never falls
+	removal uint64  // no removal of a member that we have appended as leader is past this index; MaxUint64 until Raft has placed it
 	bytes   int     // the size of the entries in storage
 
 	installing int      // snapshots that the driver is swapping in
@@ -108,6 +109,7 @@ func (r *Replica) write(m *pb.Message, votes []*pb.Message) {
 	}
 	if n := len(m.Entries); n > 0 {
 		r.log.last = idOf(m.Entries[n-1])
+		r.log.removal = min(r.log.removal, r.log.last.Index)
 	}
 	r.log.held = append(r.log.held, w)
 	r.releaseWrites()

@@ -238,3 +238,46 @@ func TestOldVotersDoNotRecoverPastNewOnesThoughADemotedKeeperMissedItsMove(t *te
 		t.Errorf("c lacks the revocation: %s", c.describe())
 	}
 }
+
+func (w changingWorld) demote(via string, regions ...string) {
+	for _, region := range regions {
+		w.submit(via, &nodev1.Proposal{Kind: &nodev1.Proposal_DemoteRegion{DemoteRegion: region}})
+	}
+}
+
+// The members list three voters throughout, but Raft follows them one region at a time.
+func TestAVoteIsNotGivenUpBeforeTheOneThatMakesUpForItCounts(t *testing.T) {
+	w := startChangingWorld(t, "a b c")
+	w.add("b", "d")
+	w.submit("b", &nodev1.Proposal{Kind: &nodev1.Proposal_Add{Add: &nodev1.Member{Name: "e"}}})
+	w.play("run 300ms") // the leader now rests for a second, and so finds both of the next changes at once
+	w.promote("b", "d")
+	w.demote("b", "a")
+	for range 200 {
+		w.play("run 50ms")
+		if voters := len(w.node("b").decided.conf.Voters); voters < LeastVoters {
+			t.Fatalf("Raft has %d voters, and cannot lose one", voters)
+		}
+	}
+	w.votersAre("b", "b c d")
+}
+
+// Nobody listens to a keeper that is no member, so a recovery would wait for such a voter for ever.
+func TestAKeeperGetsNoVoteWhileItsRemovalIsInTheLog(t *testing.T) {
+	for delay := time.Duration(0); delay < 100*time.Millisecond; delay += 10 * time.Millisecond {
+		t.Run(delay.String(), func(t *testing.T) {
+			w := startChangingWorld(t, "a b c")
+			leader := w.node("a").leader()
+			w.add(leader, "a/2")
+			w.play("run " + (delay % TickEvery).String())
+			w.promote(leader, "a/2")
+			w.play("run " + (delay / 5).String())
+			w.promote(leader, "a")
+			w.submit(leader, &nodev1.Proposal{Kind: &nodev1.Proposal_Remove{Remove: "a/2"}})
+			w.play("kill a/2", "run 500ms")
+			if at := w.node("b").decided; at.votes(ID("a/2")) && at.member("a/2") == nil {
+				t.Error("a/2 votes, and is no member")
+			}
+		})
+	}
+}

@@ -80,7 +80,9 @@ func (at place) reconfiguration(canMove func(region string) bool) (changes []*pb
 		changes = append(changes, &pb.ConfChangeSingle{Type: how.Enum(), NodeId: new(id)})
 	}
 	misplaced := func(m *nodev1.Member) bool { return m.Voter != slices.Contains(at.conf.Voters, ID(m.Name)) }
-	moved := find(at.Members, func(m *nodev1.Member) bool { return misplaced(m) && canMove(region(m.Name)) })
+	moved := find(at.Members, func(m *nodev1.Member) bool {
+		return misplaced(m) && !at.leavesTooFew(region(m.Name)) && canMove(region(m.Name))
+	})
 	for _, m := range at.Members {
 		switch id := ID(m.Name); {
 		case misplaced(m) && (moved == nil || region(m.Name) != region(moved.Name)):
@@ -96,6 +98,25 @@ func (at place) reconfiguration(canMove func(region string) bool) (changes []*pb
 		}
 	}
 	return changes
+}
+
+// leavesTooFew reports whether to move a region's vote now would take Raft below the number of voters that are meant.
+// Another region is then about to gain one, and must go first: three voters would otherwise be two in between.
+func (at place) leavesTooFew(moved string) bool {
+	after, meant := 0, 0
+	for _, m := range at.Members {
+		votes := slices.Contains(at.conf.Voters, ID(m.Name))
+		if region(m.Name) == moved {
+			votes = m.Voter
+		}
+		if votes {
+			after++
+		}
+		if m.Voter {
+			meant++
+		}
+	}
+	return after < min(len(at.conf.Voters), meant)
 }
 
 func named(name string) func(*nodev1.Member) bool {
