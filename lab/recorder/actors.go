@@ -178,7 +178,7 @@ func play(c *cluster) {
 	all.Go(func() { p.cyclePlans(ctx) })
 	for _, act := range []func(context.Context){p.replay, p.operate, p.importKeys, p.portal, p.cycleTokens,
 		p.rotate, p.burstSessions, p.watchLastUse, p.applyFiles, p.revokeUrgently, p.useProxies, p.overreach, p.intrude, p.spendCostly,
-		p.useCedar, p.askWhy, p.pry, p.liftRevocations, p.askAhead, p.spendTwoLimits, p.changeTerms} {
+		p.useCedar, p.askWhy, p.pry, p.liftRevocations, p.askAhead, p.spendTwoLimits, p.changeTerms, p.sendUploads} {
 		all.Go(func() { act(ctx) })
 	}
 	all.Go(func() { p.useFormat9(ctx) })

@@ -172,6 +172,7 @@ var profiles = map[string][]string{
 	"clean":   {"stop-gate", "stop-gate", "stop-gates", "stop-keeper", "roll", "damage"},
 	"fronts":  {"kill-fronts"},
 	"rolls":   {"roll"},
+	"deaths":  {"kill-region", "kill-region", "roll"},
 	"deploys": {"stop-gate", "stop-gates", "roll"},
 	"gates":   {"kill-gate", "kill-gate", "stop-gate", "stop-gates", "kill-gates", "pause-gate", "damage"},
 	"keepers": {"kill-keeper", "kill-keeper", "pause-keeper", "stop-keeper", "wipe", "restore", "cut", "cut-out", "cut-in"},
@@ -201,7 +202,7 @@ func (c *cluster) chaos(ctx context.Context) {
 
 func (c *cluster) playRounds(ctx context.Context, r *rand.Rand, kinds []string) {
 	between := func(lo, hi int) time.Duration { return time.Duration(lo+r.IntN(hi-lo+1)) * time.Millisecond }
-	voter := make([]int, len(c.Regions))
+	voter, rolled := make([]int, len(c.Regions)), 0
 	for ; sleep(ctx, between(500, 4000)); c.settle() {
 		order := r.Perm(len(c.Regions))
 		if leader := regionOf(c.leader()); r.IntN(2) == 0 {
@@ -296,6 +297,10 @@ func (c *cluster) playRounds(ctx context.Context, r *rand.Rand, kinds []string) 
 			c.copyGates(gates, "data.old", "data")
 			c.fault("start", regions...)
 		case "roll":
+			if *profile == "rolls" && !slices.Contains(regions, c.Regions[0].Name) { // where the uploads go
+				gates = append(gates, c.Regions[0].Gates[rolled%len(c.Regions[0].Gates)].Name)
+				rolled++
+			}
 			for _, g := range gates {
 				c.fault("stop", g)
 				c.fault("start", g)

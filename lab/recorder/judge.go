@@ -169,6 +169,7 @@ func examine(events []*Event) *checker {
 		c.judgeWaits()
 		c.judgeVersions()
 		c.judgeClients()
+		c.judgeUploads()
 		c.judgeBursts()
 		c.judgeOperators()
 		c.judgeService()

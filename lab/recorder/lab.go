@@ -58,8 +58,8 @@ func serve() {
 			opts.Binary = "" // the lab builds one whose clock can be stepped
 		}
 	}
-	if *profile == "retirements" {
-		opts.Retiring = []string{wan.Regions[*seed%5], wan.Regions[(*seed+1)%5]}
+	if *profile == "retirements" || *profile == "farewells" {
+		opts.Retiring = retiring()
 	}
 	opts.Tune.Keeper = func(k *config.Keeper) { k.LogRetainBytes = *retain }
 	opts.Tune.Gate = func(g *config.Gate) {
@@ -87,6 +87,9 @@ func serve() {
 	defer l.Close()
 	<-ctx.Done()
 }
+
+// retiring names the live region that a run retires, and then the dead one.
+func retiring() []string { return []string{wan.Regions[*seed%5], wan.Regions[(*seed+1)%5]} }
 
 // startTied starts a process that dies with the recorder. The kernel ties it to the thread that starts it, so that thread is kept.
 func startTied(cmd *exec.Cmd) {

@@ -47,6 +47,7 @@ type Event struct {
 	Path       string            `json:",omitempty"`
 	Session    string            `json:",omitempty"` // the id of the session that was presented, started or ended
 	GotSession string            `json:",omitempty"`
+	Echo       string            `json:",omitempty"`
 	GotTenant  string            `json:",omitempty"`
 	Expires    int64             `json:",omitempty"`
 	Window     int64             `json:",omitempty"`
@@ -91,7 +92,7 @@ var (
 	eventsMu sync.Mutex
 	web      = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256}}
 	seed     = flag.Uint64("seed", 1, "of the faults")
-	profile  = flag.String("faults", "mixed", "none, reloads, floods, clean, deploys, gates, keepers, cuts, bills, replace, slow, mixed, members, clocks, partings, outages, naps, tangles, knots, frays, snarls, splits, blackouts, copies, storm, power, renewals, disks, far, exile, thief, vouch, upgrade, disasters, leaps, details, ages, burdens, sweeps, crowds, severs, smallprint, vandals, rolls, fronts, shedding, retirements or brief")
+	profile  = flag.String("faults", "mixed", "none, reloads, floods, clean, deploys, gates, keepers, cuts, bills, replace, slow, mixed, members, clocks, partings, outages, naps, tangles, knots, frays, snarls, splits, blackouts, copies, storm, power, renewals, disks, far, exile, thief, vouch, upgrade, disasters, leaps, details, ages, burdens, sweeps, crowds, severs, smallprint, vandals, rolls, deaths, farewells, fronts, shedding, retirements or brief")
 	then     = flag.String("then", "", "the `profile` of the faults that follow an upgrade, if not its own")
 	amid     = flag.String("amid", "", "the `profile` of faults to play between the steps of an upgrade, if any")
 	linger   = flag.Duration("linger", 0, "how long an upgraded cluster has overlapping faults before the finish, which a silent region and a stopped gate then miss")
@@ -285,7 +286,7 @@ func run(out string) {
 			script(c)
 		} else if *profile == "brief" {
 			playBriefly(c)
-		} else if *light {
+		} else if *light || *profile == "farewells" {
 			playLightly(c)
 		} else {
 			play(c)

@@ -26,10 +26,11 @@ import (
 )
 
 const (
-	clientAddress = "127.0.0.77"
-	frontKey      = "front:k"
-	frontRule     = `forbid (principal, action, resource) when { resource.path like "/admin*" || resource.host == "admin.example" || action == Action::"DELETE" };`
-	factsRule     = `forbid (principal, action, resource) when { resource.path == "/facts" } unless { context.ip == ip("10.0.0.1") || context has amount || resource.hasTag("role") || context.session };`
+	clientAddress  = "127.0.0.77"
+	traefikProgram = ".tollgate/proxies/bin/traefik"
+	frontKey       = "front:k"
+	frontRule      = `forbid (principal, action, resource) when { resource.path like "/admin*" || resource.host == "admin.example" || action == Action::"DELETE" };`
+	factsRule      = `forbid (principal, action, resource) when { resource.path == "/facts" } unless { context.ip == ip("10.0.0.1") || context has amount || resource.hasTag("role") || context.session };`
 )
 
 // serveAPI is the API behind every proxy. It records what reaches it, and is as willing as a server can be to open a tunnel.
@@ -39,6 +40,10 @@ func serveAPI() string {
 	go http.Serve(listener, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if strings.HasPrefix(r.URL.Path, "/collector") {
 			collect(r)
+			return
+		}
+		if r.URL.Path == lateUpload || r.URL.Path == earlyUpload {
+			echoUpload(w, r)
 			return
 		}
 		if r.Method == "CONNECT" {
@@ -68,21 +73,25 @@ func recordReached(r *http.Request) {
 }
 
 // startProxy runs a real proxy with the shipped config, in which only addresses and paths are changed.
+// With "haproxy-lua", HAProxy is told of no SPOE listener.
 func (c *cluster) startProxy(name string, gates []node) (address string, stop func()) {
-	dir := filepath.Join(c.dir, name)
-	must(os.MkdirAll(dir, 0o755))
+	dir, err := os.MkdirTemp(c.dir, name)
+	must(err)
+	name, onlyLua := strings.CutSuffix(name, "-lua")
 	listen, err := port.Reserve("")
+	must(err)
+	checks, err := port.Reserve("") // Traefik's second entry point
 	must(err)
 	// Caddy's address names a host too, and it is to serve every host.
 	local := strings.NewReplacer("http://127.0.0.1:8080", strings.Replace(listen.Address(), "127.0.0.1", "http://", 1), "127.0.0.1:8080", listen.Address(), "127.0.0.1:9000", c.api, "/etc/haproxy", dir,
-		"abns@tollgate", "abns@"+rand.Text(), "\nglobal\n", "\nglobal\n    nbthread 2\n    maxconn 1000\n")
+		"127.0.0.1:7479", checks.Address(), "abns@tollgate", "abns@"+rand.Text(), "\nglobal\n", "\nglobal\n    nbthread 2\n    maxconn 1000\n")
 	shipped, _ := filepath.Glob(filepath.Join("deploy", name, "*"))
-	for _, file := range shipped {
+	for _, file := range slices.DeleteFunc(shipped, func(file string) bool { return filepath.Base(file) == "plugins-local" }) {
 		text, err := os.ReadFile(file)
 		must(err)
 		listed := regexp.MustCompile(`.*127\.0\.0\.1:748[02].*\n`).ReplaceAllStringFunc(string(text), func(line string) (lines string) {
 			for i, g := range gates {
-				if strings.Contains(line, ":7482") && spoeAddress(g) == "" {
+				if strings.Contains(line, ":7482") && (onlyLua || spoeAddress(g) == "") {
 					continue
 				}
 				lines += strings.NewReplacer("127.0.0.1:7482", spoeAddress(g), "127.0.0.1:7480", strings.TrimPrefix(g.HTTP, "http://"), "gate-0", fmt.Sprint("gate-", i)).Replace(line)
@@ -106,6 +115,10 @@ func (c *cluster) startProxy(name string, gates []node) (address string, stop fu
 		cmd.Env = append(os.Environ(), "XDG_CONFIG_HOME="+dir, "XDG_DATA_HOME="+dir)
 	case "haproxy":
 		cmd = exec.Command("/usr/sbin/haproxy", "-db", "-f", "haproxy.cfg")
+	case "traefik":
+		traefik, err := filepath.Abs(traefikProgram)
+		must(err)
+		cmd = exec.Command(traefik, "--configFile=traefik.yaml")
 	}
 	cmd.Dir = dir
 	startTied(cmd)
@@ -113,6 +126,7 @@ func (c *cluster) startProxy(name string, gates []node) (address string, stop fu
 		cmd.Process.Kill()
 		cmd.Wait()
 		listen.Release()
+		checks.Release()
 	}
 }
 

@@ -8,6 +8,29 @@ import (
 	"time"
 )
 
+func (c *cluster) retire(region string) {
+	e := c.cli(program, "region", "retire", region, "--yes")
+	expect("N11 a region can be retired, live or dead", e.Limit == 0, e)
+}
+
+func (c *cluster) forget(regions ...string) {
+	gone := func(n node) bool { return slices.Contains(regions, regionOf(n.Name)) }
+	c.keepers, c.gates = slices.DeleteFunc(slices.Clone(c.keepers), gone), slices.DeleteFunc(slices.Clone(c.gates), gone)
+}
+
+// bidFarewell retires a live region and then a dead one under the clients of -light, which go on calling both.
+func (c *cluster) bidFarewell(ctx context.Context) {
+	live, dead, operator := retiring()[0], retiring()[1], *c
+	operator.forget(live, dead)
+	sleep(ctx, *length/4)
+	operator.retire(live)
+	sleep(ctx, *length/4)
+	c.fault("kill", dead)
+	sleep(ctx, *length/8)
+	operator.retire(dead)
+	<-ctx.Done()
+}
+
 // playRetirements retires a live region and then a dead one, while tenants spend at every gate.
 func playRetirements(c *cluster) {
 	const size = 600
@@ -25,10 +48,8 @@ func playRetirements(c *cluster) {
 		})
 	})
 	retire := func(region string) {
-		e := c.cli(program, "region", "retire", region, "--yes")
-		expect("N11 a region can be retired, live or dead", e.Limit == 0, e)
-		gone := func(n node) bool { return regionOf(n.Name) == region }
-		c.keepers, c.gates = slices.DeleteFunc(slices.Clone(c.keepers), gone), slices.DeleteFunc(slices.Clone(c.gates), gone)
+		c.retire(region)
+		c.forget(region)
 	}
 
 	e := c.cli(program, "region", "put", dead.Name, "--weight", "0")

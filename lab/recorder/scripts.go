@@ -25,6 +25,8 @@ func (p *player) harm(ctx context.Context) {
 		p.split(ctx)
 	case "blackouts":
 		p.blackout(ctx)
+	case "farewells":
+		p.bidFarewell(ctx)
 	case "severs":
 		p.estrange(ctx)
 	case "storm":
