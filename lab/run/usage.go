@@ -1,7 +1,6 @@
 package run
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"reflect"
@@ -77,6 +76,11 @@ func (o Options) askUsage(ctx context.Context) (record.Usage, error) {
 }
 
 func (o Options) export(ctx context.Context, k cluster.Keeper, period tollgatev1.UsagePeriod) (map[string]record.Counts, error) {
+	// Asked first, since a keeper can be upgraded at any moment, and a cluster's format never falls.
+	status, err := o.Cluster.Admin(k).Status(ctx, connect.NewRequest(new(tollgatev1.StatusRequest)))
+	if err != nil {
+		return nil, err
+	}
 	sums := map[string]record.Counts{}
 	for token, more := "", true; more; more = token != "" {
 		page, err := o.Cluster.Admin(k).ListUsage(ctx, connect.NewRequest(&tollgatev1.ListUsageRequest{Period: period, PageToken: token}))
@@ -84,10 +88,18 @@ func (o Options) export(ctx context.Context, k cluster.Keeper, period tollgatev1
 			return nil, err
 		}
 		for _, u := range page.Msg.Usage {
-			sum, units := sums[u.Tenant], cmp.Or(u.Units, u.Allowed) // a keeper of format 8 gives no units
+			sum, units := sums[u.Tenant], unitsIn(u, status.Msg.Format)
 			sums[u.Tenant] = record.Counts{sum[0] + u.Allowed, sum[1] + u.Denied, sum[2] + u.Limited, sum[3] + units}
 		}
 		token = page.Msg.NextPageToken
 	}
 	return sums, nil
+}
+
+// unitsIn stands in for the units that a keeper of the release before does not give. From format 9 on, every keeper must give them.
+func unitsIn(row *tollgatev1.Usage, format uint32) uint64 {
+	if format < 9 && row.Units == 0 {
+		return row.Allowed
+	}
+	return row.Units
 }
