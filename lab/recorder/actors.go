@@ -36,9 +36,10 @@ type edit struct {
 
 type player struct {
 	*cluster
-	hot   atomic.Pointer[string] // the key that is about to be revoked, or just was
-	ids   atomic.Int64
-	tries sync.WaitGroup
+	retiring atomic.Bool            // the profile farewells has begun to retire regions
+	hot      atomic.Pointer[string] // the key that is about to be revoked, or just was
+	ids      atomic.Int64
+	tries    sync.WaitGroup
 
 	finished atomic.Bool // the upgrade, if there is one
 

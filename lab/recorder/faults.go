@@ -53,8 +53,9 @@ func (c *cluster) settle() {
 		}
 	}
 	for _, r := range open(c.dir).Regions {
+		retired := !slices.ContainsFunc(c.keepers, func(k node) bool { return regionOf(k.Name) == r.Name })
 		for _, n := range append(r.Keepers, r.Gates...) {
-			if n.Pid == 0 || syscall.Kill(n.Pid, 0) != nil {
+			if !retired && (n.Pid == 0 || syscall.Kill(n.Pid, 0) != nil) {
 				e.Text += n.Name + " has exited; "
 			}
 		}

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 )
@@ -17,6 +18,9 @@ const (
 func (p *player) sendFirstBursts(ctx context.Context) {
 	for n := 0; sleep(ctx, ms(0, 1000)); n++ {
 		region, window, help := pick(p.Regions), either[int64](1, 10, 60, 86400), []string{"home", "wait"}[n%2]
+		if help == "home" && p.retiring.Load() && slices.Contains(retiring(), region.Name) {
+			continue // a retired region is refused as a home
+		}
 		id := fmt.Sprint("merchant-", n)
 		tenant, limit := object{"id": id, "allowByDefault": true}, object{"tenant": id, "name": "api", "limit": merchantLimit, "windowSeconds": window}
 		if help == "home" {
@@ -50,6 +54,9 @@ func (c *checker) judgeMerchants() {
 			}
 			if calm && e.Text == "first" {
 				c.test(row+" with no fault, a first burst of 80% passes with a "+e.Who, e.Status == 200, 0, "", e)
+			}
+			if losesNoUnits() && !calm && e.Text == "first" && e.Status != 0 && e.Reason != "stale" {
+				c.test(row+" with no fault but clean stops and dead fronts, a first burst of 80% passes with a "+e.Who+c.ifUndealt(e), e.Status == 200, 0, "", e)
 			}
 			if calm && e.Who == "wait" {
 				c.test("N2 with no fault, a call is held for no longer than its wait", e.Got-e.Sent <= merchantWait+2*slack, float64(e.Got-e.Sent), "", e)

@@ -154,6 +154,7 @@ func bySending(a, b *Event) int { return cmp.Compare(a.Sent, b.Sent) }
 // examine makes every check of a record.
 func examine(events []*Event) *checker {
 	slices.SortStableFunc(events, bySending)
+	markUnleased(events)
 	c := &checker{by: group(events, func(e *Event) string { return e.Kind }), tallies: map[string]*tally{}, model: map[string][]write{}}
 	if *profile = c.by["run"][0].Reason; ownScripts[*profile] == nil {
 		c.judgeEdits()

@@ -56,9 +56,14 @@ func TestADoctoredRecordFailsItsCheck(t *testing.T) {
 		record := after("limit/"+tenant, limit, Event{})[:1]
 		for i, status := range statuses {
 			sent := at + second + int64(i)*1000
-			record = append(record, &Event{Kind: "subject", Node: gate, Key: tenant + ":0", Sent: sent, Got: sent + 1, Status: status, Version: 1, Window: at / second, Cost: 1})
+			record = append(record, &Event{Kind: "subject", Node: gate, Key: tenant + ":0", Path: "/", Sent: sent, Got: sent + 1, Status: status, Version: 1, Window: at / second, Cost: 1})
 		}
 		return record
+	}
+	refusedAfter := func(reason string) []*Event { // with the 503 last
+		record := subject(2, "2", 200, 503, 429)
+		record[2].Reason = reason
+		return []*Event{record[0], record[1], record[3], record[2]}
 	}
 	merchant := Event{Kind: "merchant", Who: "home", Text: "first", Key: "m", Status: 200, Window: 1}
 	metered := Event{Kind: "metered", Key: "metered-1:k", Who: "POST", Path: "/v1/charges/7/capture", Status: 200, Window: 1, Cost: 30, Text: "30"}
@@ -88,6 +93,8 @@ func TestADoctoredRecordFailsItsCheck(t *testing.T) {
 		{"N5 a subject is refused only once", "none", subject(2, "2", 200, 200, 429), func(e *Event) { e.Text = "another" }},
 		{"N5 a subject is refused only once", "none", subject(2, "2", 200, 200, 429), func(e *Event) { e.Node = "us-east/gate-0" }},
 		{"N5 a subject is refused only when", "none", subject(3, "30", 200, 200, 200, 200, 200, 429), func(e *Event) { e.Sent, e.Got = e.Sent+3*second, e.Got+3*second }},
+		{"N5 a subject is refused only once", "mixed", refusedAfter("quota_unavailable"), func(e *Event) { e.Reason = "overloaded" }},
+		{"N5 a subject is refused only once", "mixed", refusedAfter("stale"), func(e *Event) { e.Node = "eu-west/gate-1" }},
 		{"N6 a bad credential", "none", one(Event{Kind: "stranger", Who: "a wrong key", Status: 401, Reason: "key_unknown"}), func(e *Event) { e.Reason = "no_rule" }},
 		{"N6 a call with no credential", "none", after("anonymous", "true", Event{Kind: "stranger", Who: "nothing", Status: 200, GotTenant: "public"}), func(e *Event) { e.Path = "/for-customers" }},
 		{"N7 a JWT", "none", after("issuer", "put", Event{Kind: "jwt", Status: 200, GotTenant: "bearers"}), func(e *Event) { e.Who = "forged" }},

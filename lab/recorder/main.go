@@ -8,6 +8,7 @@
 //	go run ./lab/recorder -faults upgrade -old OLD/tollgate -for 7m -out /tmp/record.jsonl
 //	go run ./lab/recorder -faults keepers -tenants 120000 -out /tmp/record.jsonl
 //	go run ./lab/recorder -judge /tmp/record.jsonl
+//	go run ./lab/recorder -judge /tmp/record.jsonl -doctored
 //
 // It exits with 1 if any check failed, but for those in known.go. The tests run the profile brief.
 package main
@@ -64,6 +65,8 @@ type Event struct {
 	Check      string            `json:",omitempty"` // the name of a comparison that was made on the spot
 	Flaw       string            `json:",omitempty"` // what is wrong with the headers of a check's answer
 	Failed     bool              `json:",omitempty"` // that comparison, or of a check the body
+
+	unleased bool // see markUnleased
 }
 
 // limited reports whether a check's tenant has a limit.
@@ -249,7 +252,9 @@ func main() {
 	} else {
 		events = load(*old)
 	}
-	if !judge(events) {
+	if *doctored {
+		listBlindChecks(events)
+	} else if !judge(events) {
 		os.Exit(1)
 	}
 }

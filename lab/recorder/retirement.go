@@ -19,13 +19,15 @@ func (c *cluster) forget(regions ...string) {
 }
 
 // bidFarewell retires a live region and then a dead one under the clients of -light, which go on calling both.
-func (c *cluster) bidFarewell(ctx context.Context) {
-	live, dead, operator := retiring()[0], retiring()[1], *c
+func (p *player) bidFarewell(ctx context.Context) {
+	live, dead, operator := retiring()[0], retiring()[1], *p.cluster
 	operator.forget(live, dead)
 	sleep(ctx, *length/4)
+	p.retiring.Store(true)
+	sleep(ctx, 2*time.Second)
 	operator.retire(live)
 	sleep(ctx, *length/4)
-	c.fault("kill", dead)
+	p.fault("kill", dead)
 	sleep(ctx, *length/8)
 	operator.retire(dead)
 	<-ctx.Done()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -75,8 +76,23 @@ func unitsOf(calls []*Event, keep func(*Event) bool) (units int64) {
 	return units
 }
 
-// mayHaveSpent is true of an allow, and of a call whose charge may have timed out.
-func mayHaveSpent(e *Event) bool { return e.Status == 200 || !decided(e) && e.Reason != "unsent" }
+// mayHaveSpent is true of an allow, and of a call whose charge may have timed out or outlasted its gate's lease.
+func mayHaveSpent(e *Event) bool {
+	unanswered := e.Status == 0 && e.Reason != "unsent"
+	return e.Status == 200 || unanswered || e.Reason == "quota_unavailable" || e.Reason == "stale" && !e.unleased
+}
+
+// markUnleased finds the stale answers that no charge can have gone before, since their gate had decided nothing for 2 s.
+func markUnleased(events []*Event) {
+	byGate := group(where(events, func(e *Event) bool { return e.Path != "" }), func(e *Event) string { return e.Node })
+	for _, calls := range byGate {
+		decisions := where(calls, decided)
+		for _, e := range where(calls, func(e *Event) bool { return e.Reason == "stale" }) {
+			next, _ := slices.BinarySearchFunc(decisions, &Event{Sent: e.Sent - 2*second}, bySending)
+			e.unleased = next == len(decisions) || decisions[next].Sent > e.Got
+		}
+	}
+}
 
 // spentBy is when such a call must have been charged. A paused gate may do that long after its client gave up.
 func spentBy(e *Event) int64 {
@@ -86,12 +102,16 @@ func spentBy(e *Event) int64 {
 	return e.Got + 10*second
 }
 
+func limitOfSubject(e *Event) subjectLimit {
+	var n int
+	fmt.Sscanf(e.Key, "each-%d", &n)
+	return subjectLimits[n]
+}
+
 func (c *checker) judgeSubjects() {
 	for _, calls := range group(c.by["subject"], func(e *Event) string { return tenantOf(e.Key) + regionOf(e.Node) + e.Text }) {
-		var n int
-		fmt.Sscanf(calls[0].Key, "each-%d", &n)
 		for _, e := range where(calls, func(e *Event) bool { return e.Status == 200 || e.Status == 429 }) {
-			if l := subjectLimits[n]; l.burst > 0 {
+			if l := limitOfSubject(e); l.burst > 0 {
 				c.judgeSubjectsBucket(l, e, calls)
 			} else {
 				c.judgeSubjectsWindow(l, e, calls)
@@ -100,7 +120,11 @@ func (c *checker) judgeSubjects() {
 	}
 	for _, e := range c.by["subject"] {
 		if losesNoUnits() && e.Status != 0 && e.Reason != "stale" {
-			c.test("N3 N5 with no fault but clean stops and dead fronts, every call of a subject is decided", decided(e), 0, "", e)
+			name := "N3 N5 with no fault but clean stops and dead fronts, every call of a subject is decided"
+			if limitOfSubject(e).shared && e.Path == "/some" {
+				name += c.ifUndealt(e)
+			}
+			c.test(name, decided(e), 0, "", e)
 		}
 	}
 }
