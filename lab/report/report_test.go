@@ -143,6 +143,41 @@ func TestAStarvedMachineVoidsOnlyARunThatBrokeNothingButLocal(t *testing.T) {
 	}
 }
 
+func TestEitherWitnessCanShowThatTheMachineWasStarved(t *testing.T) {
+	quick := record.Call{Scheduled: start, Sent: start, Answered: start + 1e6, Status: 200}
+	sentLate := record.Call{Scheduled: start, Sent: start + 79e6, Answered: start + 80e6, Status: 200}
+	for name, c := range map[string]struct {
+		call    record.Call
+		percent int // of the floor's calls; the rest are quick
+		paused  time.Duration
+		void    bool
+	}{
+		"calls that were never sent": {record.Call{Scheduled: start}, 100, 0, true},
+		"many calls sent late":       {sentLate, 10, 0, true},
+		"a few calls sent late":      {sentLate, 9, 0, false},
+		"long pauses":                {quick, 0, 210 * time.Millisecond, true},
+		"short pauses":               {quick, 0, 190 * time.Millisecond, false},
+	} {
+		in := input(t, 0, "[]")
+		in.Floors, in.Verdict.Promises = []string{t.TempDir()}, []verify.Finding{{Promise: verify.Local, Violations: 1}}
+		in.Processes[0].Pauses = []load.Pause{{Ended: start + 1e9, Length: c.paused}}
+		w, err := record.NewCallWriter(in.Floors[0], "client")
+		if err != nil {
+			t.Fatal(err)
+		}
+		for range c.percent {
+			w.Write(&c.call)
+		}
+		for range 100 - c.percent {
+			w.Write(&quick)
+		}
+		w.Close()
+		if r := build(t, in); (r.Voided() != nil) != c.void || r.Passed {
+			t.Errorf("%s: passed is %v, and void is %q", name, r.Passed, r.Void)
+		}
+	}
+}
+
 func TestOnlyTheProbesOfAGateThatIsDownAreLeftOut(t *testing.T) {
 	in := input(t, 0, "[of_central = 50%, of_central_unprobed@0s..1s = 62.5%, lost_up@0s..1s = 2]")
 	in.Verdict.Replays = map[verify.Moment]verify.Replay{{Second: start / 1e9}: {Central: 10, Allowed: 5, Refused: 1, Down: 3, DownProbes: 2}}

@@ -111,7 +111,7 @@ type tally struct {
 	byGroup  [][]cell
 	reasons  [record.Other + 1]int64
 	unsent   int64
-	slow     int64      // calls that were sent, and had no answer within a trip to another region
+	slow     int64      // calls that had no answer within a trip to another region of when they were due
 	refusals []refusals // by group
 }
 
@@ -178,7 +178,7 @@ func (t *tally) add(c *record.Call, region int, at int64, group int) {
 	if kindOf(c.Status) >= limit {
 		t.refusals[group][at/tenth] = true
 	}
-	if c.Sent != 0 && (c.Status == 0 || c.Answered-c.Sent >= trip) {
+	if c.Status == 0 || c.Answered-c.Scheduled >= trip {
 		t.slow++
 	}
 	if c.Status != 0 {
@@ -210,9 +210,12 @@ func (t *tally) merge(other *tally) {
 // trip is the latency from which the verifier takes a call to have waited for another region.
 const trip = int64(50 * time.Millisecond)
 
-func (t *tally) mostlySlow() bool {
+func (t *tally) slowShare() float64 {
 	all := sum(t.byRegion())
-	return all.latencies != nil && 2*t.slow > all.TotalCount()-t.unsent
+	if all.latencies == nil {
+		return 0
+	}
+	return float64(t.slow) / float64(all.TotalCount())
 }
 
 func sum(cells []cell) (total cell) {
