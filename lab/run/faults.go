@@ -31,8 +31,18 @@ func (b *saboteur) end() int64 { return b.start + int64(b.s.Duration) }
 
 func (b *saboteur) run(ctx context.Context) error {
 	all, ctx := errgroup.WithContext(ctx)
-	for _, f := range b.s.Faults {
+	over := make([]sync.WaitGroup, len(b.s.Faults))
+	for n := range over {
+		over[n].Add(1)
+	}
+	for n, f := range b.s.Faults {
 		all.Go(func() (err error) {
+			defer over[n].Done()
+			for m, earlier := range b.s.Faults {
+				if mustFollow(f, earlier) {
+					over[m].Wait()
+				}
+			}
 			for i := 0; i < max(1, f.Times) && err == nil; i++ {
 				if at := b.start + int64(f.At+2*f.For*time.Duration(i)); at < b.end() && load.SleepUntil(ctx, at) == nil {
 					err = b.harm(ctx, cluster.Fault{Verb: f.Do, Target: f.Target, Peer: f.Peer, By: f.By, Weight: f.Weight}, f.For)
@@ -45,6 +55,13 @@ func (b *saboteur) run(ctx context.Context) error {
 		all.Go(func() error { return b.chaos(ctx) })
 	}
 	return all.Wait()
+}
+
+// mustFollow reports whether a fault waits for another to be over, however late that makes it. What a step of an upgrade
+// should do depends on the release that each node runs, so those keep their order. Other faults keep their times.
+func mustFollow(f, earlier scenario.Fault) bool {
+	staysDown := scenario.Repairs[earlier.Do] != "" && earlier.For == 0
+	return f.Do.Upgrades() && earlier.Do.Upgrades() && earlier.At < f.At && !staysDown
 }
 
 // harm causes a fault, and repairs it after a time or, given none, after the traffic.
