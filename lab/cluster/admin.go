@@ -35,6 +35,31 @@ var http2 = func() *http.Client {
 	return &http.Client{Transport: t}
 }()
 
+// Patience is how long a sound cluster could need for a step of set-up, on a busy machine.
+const Patience = 2 * time.Minute
+
+// Retrying sends a request again while its outcome is unknown, for Patience at most.
+func Retrying(ctx context.Context, send func() error) error {
+	for deadline := time.Now().Add(Patience); ; {
+		err := send()
+		if connect.CodeOf(err) != connect.CodeUnavailable || time.Now().After(deadline) || !clock.Sleep(ctx, 100*time.Millisecond) {
+			return err
+		}
+	}
+}
+
+// Ask is Retrying for one method of the admin API.
+func Ask[Request, Response any](ctx context.Context, method func(context.Context, *connect.Request[Request]) (*connect.Response[Response], error), request *Request) (response *Response, err error) {
+	err = Retrying(ctx, func() error {
+		r, err := method(ctx, connect.NewRequest(request))
+		if err == nil {
+			response = r.Msg
+		}
+		return err
+	})
+	return response, err
+}
+
 // Leader names the keeper that leads the log. It waits out an election.
 func (c *Cluster) Leader(ctx context.Context) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, 15*time.Second)

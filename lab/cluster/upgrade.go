@@ -104,12 +104,12 @@ func (c *Cluster) putLockedTenant(ctx context.Context) error {
 // FinishIfUpgraded raises the format, if the nodes are of this release and have started on the disks of an earlier one.
 func (l *Lab) FinishIfUpgraded(ctx context.Context) (finished bool, err error) {
 	k := l.Keepers()[0]
-	status, err := l.Admin(k).Status(ctx, connect.NewRequest(new(tollgatev1.StatusRequest)))
+	status, err := Ask(ctx, l.Admin(k).Status, new(tollgatev1.StatusRequest))
 	if err != nil {
 		return false, err
 	}
 	isOfThisRelease := func(s *tollgatev1.KeeperStatus) bool { return s.Release.GetFormat() == release.Format }
-	if status.Msg.Format >= release.Format || !slices.ContainsFunc(status.Msg.Keepers, isOfThisRelease) {
+	if status.Format >= release.Format || !slices.ContainsFunc(status.Keepers, isOfThisRelease) {
 		return false, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Minute)
@@ -130,10 +130,8 @@ func (l *Lab) raiseFormat(ctx context.Context, k Keeper) error {
 	if l.isInvented() {
 		format = next.Format
 	}
-	return retrying(ctx, func() error {
-		_, err := l.Admin(k).RaiseFormat(ctx, connect.NewRequest(&tollgatev1.RaiseFormatRequest{Format: format}))
-		return err
-	})
+	_, err := Ask(ctx, l.Admin(k).RaiseFormat, &tollgatev1.RaiseFormatRequest{Format: format})
+	return err
 }
 
 func (c *Cluster) lockTenant(ctx context.Context, k Keeper) error {
@@ -142,7 +140,7 @@ func (c *Cluster) lockTenant(ctx context.Context, k Keeper) error {
 
 // apply sends changes as JSON, since this program's messages lack the next release's.
 func (c *Cluster) apply(ctx context.Context, k Keeper, changes string) error {
-	return retrying(ctx, func() error {
+	return Retrying(ctx, func() error {
 		req, err := http.NewRequestWithContext(ctx, http.MethodPost, k.Admin+tollgatev1connect.AdminServiceApplyProcedure, strings.NewReader(`{"changes": [`+changes+`]}`))
 		if err != nil {
 			return err
@@ -161,15 +159,6 @@ func (c *Cluster) apply(ctx context.Context, k Keeper, changes string) error {
 		}
 		return connect.NewError(failure.Code, errors.New(failure.Message))
 	})
-}
-
-// retrying sends a request again while its outcome is unknown.
-func retrying(ctx context.Context, send func() error) error {
-	for {
-		if err := send(); connect.CodeOf(err) != connect.CodeUnavailable || !clock.Sleep(ctx, 100*time.Millisecond) {
-			return err
-		}
-	}
 }
 
 // reasonFor checks a call with a key, and returns the reason for its refusal, if any.

@@ -28,14 +28,17 @@ var statusOK = []byte{0x88}
 
 // prepareAdminRequests has the flood's tenant keep 40,000 of the cheapest requests in flight to every keeper.
 func (f *Flood) prepareAdminRequests() {
-	token := sync.OnceValues(func() (string, error) {
-		r, err := f.Cluster.Admin(f.Cluster.Keepers()[0]).CreateToken(context.Background(), connect.NewRequest(&tollgatev1.CreateTokenRequest{
-			Token: &tollgatev1.Token{Name: rand.Text(), Role: tollgatev1.Role_ROLE_TENANT, Tenant: f.Tenant},
-		}))
-		if err != nil {
-			return "", err
-		}
-		return r.Msg.Secret, nil
+	token := sync.OnceValues(func() (secret string, err error) {
+		err = cluster.Retrying(context.Background(), func() error { // each try has a name of its own, since a secret is told only once
+			r, err := f.Cluster.Admin(f.Cluster.Keepers()[0]).CreateToken(context.Background(), connect.NewRequest(&tollgatev1.CreateTokenRequest{
+				Token: &tollgatev1.Token{Name: rand.Text(), Role: tollgatev1.Role_ROLE_TENANT, Tenant: f.Tenant},
+			}))
+			if err == nil {
+				secret = r.Msg.Secret
+			}
+			return err
+		})
+		return secret, err
 	})
 	for _, k := range f.Cluster.Keepers() {
 		for range adminConnections {

@@ -44,11 +44,11 @@ const SeedName = "seed"
 
 // Policy puts the tenants, the rules and the keys.
 func (s *Seeder) Policy(ctx context.Context) error {
-	old, err := s.Cluster.Admin(s.Cluster.Keepers()[0]).ListTenants(ctx, connect.NewRequest(&tollgatev1.ListTenantsRequest{Prefix: s.Data.Prefix()}))
+	old, err := cluster.Ask(ctx, s.Cluster.Admin(s.Cluster.Keepers()[0]).ListTenants, &tollgatev1.ListTenantsRequest{Prefix: s.Data.Prefix()})
 	if err != nil {
 		return fmt.Errorf("asking the cluster for its tenants: %w", err)
 	}
-	if len(old.Msg.Tenants) > 0 {
+	if len(old.Tenants) > 0 {
 		return fmt.Errorf("the cluster has already had a run with seed %d, which changed its data: choose another seed", s.Data.Seed)
 	}
 	var revocations record.Edits
@@ -107,7 +107,7 @@ func (s *Seeder) Finish(ctx context.Context, dir string, clockError time.Duratio
 
 // persist tries something until it works, for as long as a sound cluster could need.
 func persist(ctx context.Context, try func() (again bool, err error)) error {
-	for deadline := time.Now().Add(2 * time.Minute); ; {
+	for deadline := time.Now().Add(cluster.Patience); ; {
 		again, err := try()
 		if err == nil || !again || time.Now().After(deadline) || !clock.Sleep(ctx, 100*time.Millisecond) {
 			return err

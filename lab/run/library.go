@@ -2,12 +2,11 @@ package run
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"net/netip"
 	"sync"
 	"time"
-
-	"connectrpc.com/connect"
 
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/client"
@@ -33,9 +32,9 @@ func (o Options) prepareLibrary(ctx context.Context, perRegion int) error {
 		}}})
 	}
 	admin := o.Cluster.Admin(o.Cluster.Keepers()[0])
-	saved, err := admin.Apply(ctx, connect.NewRequest(&tollgatev1.ApplyRequest{Changes: changes}))
+	saved, err := cluster.Ask(ctx, admin.Apply, &tollgatev1.ApplyRequest{Id: rand.Text(), Changes: changes})
 	if err == nil {
-		_, err = admin.Enforce(ctx, connect.NewRequest(&tollgatev1.EnforceRequest{Version: saved.Msg.Version}))
+		_, err = cluster.Ask(ctx, admin.Enforce, &tollgatev1.EnforceRequest{Version: saved.Version})
 	}
 	return err
 }
