@@ -177,10 +177,7 @@ func (g *Gate) takeLateReceipt(c *Call, a *Answer) {
 	if e.Deferred {
 		<-e.woken
 	}
-	again := e.Result == hop.Billed && isMoving(&a.bill) && a.bill.RetryIn < e.firstDue+hop.Timeout-g.clock.Now().Mono
-	if again {
-		time.Sleep(a.bill.RetryIn)
-	}
+	again := e.Result == hop.Billed && isMoving(&a.bill) && g.pauseForCounts(a)
 	switch g.judgeAside(c, a); {
 	case e.Result != hop.Billed:
 		g.goWithoutBill(a)
@@ -205,7 +202,7 @@ func (g *Gate) hasLimitsOf(a *Answer, c *hop.Charge) bool {
 // goWithoutBill goes on with a call that has been decided again, after its charge was declined or lost.
 func (g *Gate) goWithoutBill(a *Answer) {
 	if a.errand.Result == hop.Declined {
-		if a.At.Mono-a.errand.firstDue > hop.Timeout/2 {
+		if a.At.Mono-a.errand.firstDue > a.errand.Wait()/2 {
 			a.errand.declines = mostDeclines
 		}
 		g.chargeAgain(a)

@@ -117,6 +117,12 @@ func (b bench) openWindow() account.Window {
 
 func (b bench) gain(units int64) { b.quota.Table().Receive(1, b.openWindow(), units, 0, b.Now()) }
 
+// beginCounting lets a gate count subjects. Until then it says that they are on the move.
+func (b bench) beginCounting() {
+	far := account.TimeOf(b.Now().Wall).Add(time.Hour)
+	b.quota.Table().SetHorizon(grant.Horizon{Epoch: 1, Deal: far, Lease: far})
+}
+
 // wantSpent checks what the owner and the second gate have spent.
 func (r *region) wantSpent(byOwner, bySecond int64) {
 	r.front.Helper()
@@ -129,11 +135,16 @@ func (r *region) wantSpent(byOwner, bySecond int64) {
 // call asks the front.
 func (r *region) call(want policy.Reason, from, to time.Duration) *Answer {
 	r.front.Helper()
+	return r.front.callTaking(want, from, to)
+}
+
+func (b bench) callTaking(want policy.Reason, from, to time.Duration) *Answer {
+	b.Helper()
 	const roundTrips = time.Millisecond
 	a, began := new(Answer), time.Now()
-	r.front.Decide(callWith(0, 0), a)
+	b.Decide(callWith(0, 0), a)
 	if took := time.Since(began); a.Reason != want || took < from || took > to+roundTrips {
-		r.front.Errorf("got %q after %v; want %q after %v to %v", a.Reason, took, want, from, to)
+		b.Errorf("got %q after %v; want %q after %v to %v", a.Reason, took, want, from, to)
 	}
 	return a
 }
@@ -197,13 +208,32 @@ func TestAFrontHasItsCallsChargedByAnotherGate(t *testing.T) {
 			r.wantSpent(0, 1)
 		}},
 		"the only gate that can count subjects is asked again after it declines": {&tollgatev1.Limit{Per: "key", Scope: "region"}, func(r *region) {
-			far := account.TimeOf(r.owner.Now().Wall).Add(time.Hour)
-			r.owner.quota.Table().SetHorizon(grant.Horizon{Epoch: 1, Deal: far, Lease: far})
+			r.owner.beginCounting()
 			r.stalls <- 15 * moment
-			time.AfterFunc(moment, func() { r.call(policy.QuotaUnavailable, 0, hop.Timeout) }) // which it finds overdue
-			r.call(policy.QuotaUnavailable, hop.Timeout, hop.Timeout)
+			time.AfterFunc(moment, func() { r.call(policy.Allowed, 14*moment, 14*moment) }) // which it first finds overdue
+			r.call(policy.Allowed, 15*moment, 15*moment)
+			time.Sleep(moment)
+			r.call(policy.Allowed, 0, 0)
+		}},
+		"and if it is silent, that costs one longer wait": {&tollgatev1.Limit{Per: "key", Scope: "region"}, func(r *region) {
+			r.owner.beginCounting()
+			r.stalls <- hop.Patience + 5*moment
+			time.AfterFunc(moment, func() { r.call(policy.QuotaUnavailable, 0, hop.Patience) }) // which it finds overdue
+			r.call(policy.QuotaUnavailable, hop.Patience, hop.Patience)
+			r.call(policy.QuotaUnavailable, 0, 0)
 			time.Sleep(6 * moment)
 			r.call(policy.Allowed, 0, 0)
+		}},
+		"calls wait for subjects that are on the move, but not for ever": {&tollgatev1.Limit{Per: "key", Scope: "region"}, func(r *region) {
+			atBoth := func(want policy.Reason, from, to time.Duration) {
+				var own sync.WaitGroup
+				own.Go(func() { r.owner.callTaking(want, from, to) })
+				r.call(want, from, to)
+				own.Wait()
+			}
+			atBoth(policy.QuotaUnavailable, hop.Patience, hop.Patience)
+			time.AfterFunc(30*moment, r.owner.beginCounting)
+			atBoth(policy.Allowed, 30*moment, 38*moment)
 		}},
 		"a receipt does not outlast the lease": {new(tollgatev1.Limit), func(r *region) {
 			r.owner.gain(5)

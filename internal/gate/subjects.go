@@ -2,7 +2,9 @@ package gate
 
 import (
 	"sync"
+	"time"
 
+	"github.com/tollgate/tollgate/internal/hop"
 	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
@@ -36,6 +38,30 @@ func (a *Answer) awaitsCounts() {
 	if b := &a.bill; isMoving(b) && !a.isGuest() && a.trip != staying {
 		b.Outcome, b.Lacking, b.LackingWindow = grant.Wait, noAccount, account.Window{}
 	}
+}
+
+func (a *Answer) lacksCounts() bool {
+	return a.bill.Outcome == grant.Wait && a.bill.Lacking == noAccount
+}
+
+// awaitCounts decides a call afresh until its subjects have come, or it has waited too long.
+func (g *Gate) awaitCounts(c *Call, a *Answer) {
+	for a.lacksCounts() {
+		paused := g.pauseForCounts(a)
+		g.judgeAside(c, a)
+		g.charge(a, paused)
+	}
+}
+
+// pauseForCounts sleeps until a call whose subjects are on the move should be charged again, unless its time is up. The gate's own
+// stalls are no part of that time. The pauses grow, so that waiting calls do not take the cores that the hand-over needs.
+func (g *Gate) pauseForCounts(a *Answer) (paused bool) {
+	waited := g.clock.Awake() - g.clock.AwakeAt(a.arrived)
+	if waited >= hop.Patience {
+		return false
+	}
+	time.Sleep(min(max(a.bill.RetryIn, waited/4), hop.Patience-waited))
+	return true
 }
 
 // fetchSubjects starts to fetch the rows of a batch's subjects.

@@ -22,8 +22,12 @@ import (
 	"github.com/tollgate/tollgate/internal/quota/grant"
 )
 
-// Timeout is the longest that a charge waits for a word from its owner.
-const Timeout = 100 * time.Millisecond
+const (
+	// Timeout is the longest that a charge waits for a word from its owner, if another gate could stand in for that.
+	Timeout = 100 * time.Millisecond
+	// Patience is the longest that a call waits for the only gate that can charge it. To give up on that one is to refuse the call.
+	Patience = 5 * Timeout
+)
 
 // A Charge asks for one call's units. Reuse one, and it allocates nothing.
 type Charge struct {
@@ -109,6 +113,14 @@ type Errand struct {
 	Deferred bool // a receipt has said Later
 
 	sentAt time.Duration
+}
+
+// Wait returns how long the charge waits for its first receipt.
+func (e *Errand) Wait() time.Duration {
+	if e.Only {
+		return Patience
+	}
+	return Timeout
 }
 
 // Stands reports whether the call's verdict may be given with its receipt. If not, the call must be decided again.

@@ -168,25 +168,33 @@ func (s *Sender) settle(e *Errand, result Result, isFirst bool) {
 
 // Due returns when Expire should next be called, or zero if no errand is out.
 func (s *Sender) Due() (due time.Duration) {
-	if s.first < len(s.waiting) {
-		due = s.waiting[s.first].deadline()
-	}
+	due = s.firstReceiptDue()
 	for _, e := range s.deferred {
 		due = min(cmp.Or(due, e.deadline()), e.deadline())
 	}
 	return due
 }
 
+// firstReceiptDue returns the earliest deadline of the errands that have had no receipt, or zero.
+func (s *Sender) firstReceiptDue() (due time.Duration) {
+	for _, e := range s.waiting[s.first:] {
+		if due = min(cmp.Or(due, e.deadline()), e.deadline()); !e.Only {
+			break // no later one is due sooner
+		}
+	}
+	return due
+}
+
 func (e *Errand) deadline() time.Duration {
 	if e.Deferred {
-		return e.sentAt + e.longestWait()
+		return e.sentAt + max(e.Wait(), e.longestWait())
 	}
-	return e.sentAt + Timeout
+	return e.sentAt + e.Wait()
 }
 
 // Expire gives up the errands that are overdue. If the owner has fallen silent, that is all of them.
 func (s *Sender) Expire(now time.Duration, woken []*Errand) []*Errand {
-	if s.first < len(s.waiting) && now >= s.waiting[s.first].deadline() {
+	if due := s.firstReceiptDue(); due != 0 && now >= due {
 		return s.GiveUp(woken)
 	}
 	return s.giveUpDeferred(func(e *Errand) bool { return now >= e.deadline() }, woken)

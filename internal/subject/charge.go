@@ -14,6 +14,8 @@ const (
 	AskAgainIn = 2 * time.Millisecond
 	// handOverWithin is for how long after its turn began a gate expects the last one's counts at any moment.
 	handOverWithin = 250 * millisecond
+	// slowHandOverWithin takes its place while a hand-over is under way. Its sender is then alive, and one of the two gates is only slow.
+	slowHandOverWithin = 3 * second
 	// beforeBirth is how long before its account's birth a limit can be charged. A birth is dated a little ahead.
 	beforeBirth = 3 * second
 )
@@ -199,7 +201,8 @@ func (c *Counter) skew() moment { return moment(2 * c.accounts.Tolerance().Micro
 
 // expectsCounts reports whether a shard's doubt is likely to end in a moment.
 func (c *Counter) expectsCounts(s *shard) bool {
-	return s.clock < max(s.doubtUntil(), s.lastTaken)+handOverWithin || c.inheriting.Load()
+	isUnderWay := c.senders.Load() > 0 && s.clock < s.doubtUntil()+slowHandOverWithin
+	return isUnderWay || s.clock < max(s.doubtUntil(), s.lastTaken)+handOverWithin || c.inheriting.Load()
 }
 
 func pay(s *shard, debits []debit, bill *grant.Bill) {

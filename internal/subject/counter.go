@@ -30,6 +30,7 @@ type Counter struct {
 	rota        atomic.Pointer[rota] // of some deal that accounts has had
 	predecessor atomic.Uint64        // a stopped incarnation all of whose rows this gate has, or zero
 	inheriting  atomic.Bool          // see SetInheriting
+	senders     atomic.Int32         // see Expect
 	leaving     atomic.Bool          // see PrepareToLeave
 	stopped     atomic.Bool
 	// settled is a deal under which the gate has nothing to hand over, and will have nothing. It saves Heirs a look at every shard.

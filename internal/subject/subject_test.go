@@ -310,6 +310,27 @@ func TestACallWaitsForCountsThatAreOnTheirWay(t *testing.T) {
 	r.mustSpend(5, grant.Reached, item(id, 1))
 }
 
+func TestLateCountsAreExpectedOnlyWhileTheirSenderIsThere(t *testing.T) {
+	r := newRegion(t, 2)
+	id := r.limit(perKey("acme", 5, 60, 0))
+	old := r.owner(id)
+	old.listed, old.paused = false, true
+	r.announce()
+	r.run(3 * time.Second)
+	want := func(when string, outcome grant.Outcome) {
+		if bill := r.call(item(id, 1)); bill.Outcome != outcome {
+			t.Errorf("%s, the bill is %+v", when, bill)
+		}
+	}
+	ended := r.owner(id).Expect()
+	want("with a hand-over under way", grant.Unavailable)
+	ended()
+	want("with none", grant.Empty)
+	r.owner(id).Expect()
+	r.run(3 * time.Second)
+	want("with one that never ends", grant.Empty)
+}
+
 func TestALargeTableIsCopiedBeforeTheTurnEnds(t *testing.T) {
 	const many = 50_000
 	r := newRegion(t, 2)

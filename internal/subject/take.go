@@ -22,6 +22,12 @@ var (
 // SetInheriting says whether parcels are being read from the gate's disk. Meanwhile a call in doubt is asked to come again.
 func (c *Counter) SetInheriting(inheriting bool) { c.inheriting.Store(inheriting) }
 
+// Expect says that another gate has begun a hand-over to this one. Call ended when its connection ends, for whatever reason.
+func (c *Counter) Expect() (ended func()) {
+	c.senders.Add(1)
+	return func() { c.senders.Add(-1) }
+}
+
 // Take adds a parcel to what the gate knows. If it fails, no later parcel of that hand-over may be taken before this one is.
 func (c *Counter) Take(p *nodev1.SubjectParcel, now clock.Instant) error {
 	if p.Region != c.region || p.To != 0 && p.To != c.accounts.Incarnation() {

@@ -110,6 +110,7 @@ func (q *Limiter) takeSubjects(_ context.Context, conn *link.Conn) {
 	}
 	conn.LimitMessages(maxNeighbourBatch)
 	conn.ReadAt(q.inheritingPace)
+	defer q.subjects.Expect()()
 	for p := new(nodev1.SubjectParcel); conn.Recv(p) == nil && p.Stopped == 0; {
 		if q.subjects.Take(p, q.clock.Now()) != nil || conn.Send(new(nodev1.SubjectParcel)) != nil {
 			return
