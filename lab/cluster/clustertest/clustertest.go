@@ -23,17 +23,6 @@ import (
 	"github.com/tollgate/tollgate/lab/skew"
 )
 
-const (
-	coresPerCluster = 3
-
-	// A machine of manyCores or more is divided. Under the race detector a cluster that waits for a test's few calls
-	// takes about two cores, and one with a scenario's load takes three or more. Were all alike, the latter could all start at once.
-	manyCores = 16
-	// Each manyCores have room for so many clusters of each kind. That must leave cores to spare, since the tests hold
-	// nodes to a lease of 2 s and to waits of 100 ms.
-	quietClusters, loadedClusters, longClusters = 3, 1, 1
-)
-
 // Up starts a cluster that lasts as long as the test. The test fails if a node
 // crashes, which a data race makes it do, and then shows how each log ends.
 // To save a second at each stop, its gates have no drain_delay unless opts.Tune sets one.
@@ -77,20 +66,20 @@ func Up(t testing.TB, opts cluster.Options) *cluster.Lab {
 // calls it; a test that starts its cluster some other way must.
 func Reserve(t testing.TB) {
 	t.Helper()
-	reserve(t, "quiet", quietClusters)
+	reserve(t, quiet)
 }
 
 // ReserveForLoad is Reserve for a test that keeps its cluster busy, as a scenario does.
 func ReserveForLoad(t testing.TB) {
 	t.Helper()
-	reserve(t, "loaded", loadedClusters)
+	reserve(t, loaded)
 }
 
 // ReserveForLong is Reserve for a test that takes minutes. It has room of its own, so that it
 // starts at once and the others do not wait for it at the end. Call it before Up.
 func ReserveForLong(t testing.TB) {
 	t.Helper()
-	reserve(t, "long", longClusters)
+	reserve(t, long)
 }
 
 var (
@@ -102,7 +91,7 @@ var (
 // By default each of 150 nodes would take all the machine's cores, and wake a thread for every one at each collection.
 var limitPrograms = sync.OnceFunc(func() { os.Setenv("GOMAXPROCS", fmt.Sprint(min(4, runtime.GOMAXPROCS(0)))) })
 
-func reserve(t testing.TB, kind string, inManyCores int) {
+func reserve(t testing.TB, kind kind) {
 	t.Helper()
 	if _, has := reserved.LoadOrStore(t, true); has {
 		return
@@ -112,30 +101,30 @@ func reserve(t testing.TB, kind string, inManyCores int) {
 	if err := witness.start(); err != nil {
 		t.Fatal(err)
 	}
-	slots := runtime.NumCPU() * inManyCores / manyCores
-	if runtime.NumCPU() < manyCores {
-		kind, slots = "any", max(1, runtime.NumCPU()/coresPerCluster)
+	kind = kind.here()
+	wanting, err := lockAs(kind.wanted(dir), syscall.LOCK_SH)
+	if err != nil {
+		t.Fatal(err)
 	}
+	defer wanting.Close()
 	// Only the first in line looks for room. Dozens that all did would take time from the tests that have it.
 	line, _ := lines.LoadOrStore(kind, new(sync.Mutex))
 	line.(*sync.Mutex).Lock()
 	defer line.(*sync.Mutex).Unlock()
+	rooms := kind.rooms(dir)
+	if kind == quiet {
+		rooms = slices.Concat(rooms, loaded.rooms(dir), long.rooms(dir))
+	}
 	for i := 0; ; i++ {
-		f, err := lock(filepath.Join(dir, fmt.Sprintf("%s-%d.lock", kind, i%slots)), syscall.LOCK_NB)
-		// Half of the room is always there. The rest is there only while the machine really has the cores that it shows.
-		if certain := i%slots < (slots+1)/2; err == nil && !certain && !hasSpareCores(t, dir) {
-			f.Close()
-		} else if err == nil {
+		if f := rooms[i%len(rooms)].enter(t, dir, kind); f != nil {
 			began := time.Now()
 			t.Cleanup(func() {
 				t.Logf("held room for a cluster for %.0f s", time.Since(began).Seconds()) // the test's own time includes its wait
 				f.Close()
 			})
 			return
-		} else if err != syscall.EWOULDBLOCK {
-			t.Fatal(err)
 		}
-		time.Sleep(200 * time.Millisecond / time.Duration(slots))
+		time.Sleep(200 * time.Millisecond / time.Duration(len(rooms)))
 	}
 }
 
@@ -259,12 +248,14 @@ func raceNodes() bool {
 	return ok && runtime.NumCPU() >= 8 && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }
 
-func lock(path string, flags int) (*os.File, error) {
+func lock(path string, flags int) (*os.File, error) { return lockAs(path, syscall.LOCK_EX|flags) }
+
+func lockAs(path string, how int) (*os.File, error) {
 	f, err := os.OpenFile(path, os.O_CREATE|os.O_RDONLY, 0o644)
 	if err != nil {
 		return nil, err
 	}
-	if err := syscall.Flock(int(f.Fd()), syscall.LOCK_EX|flags); err != nil {
+	if err := syscall.Flock(int(f.Fd()), how); err != nil {
 		f.Close()
 		return nil, err
 	}
