@@ -1,5 +1,5 @@
-TOOLS := $(addprefix bin/,buf protoc-gen-go protoc-gen-connect-go protoc-gen-openapiv2 staticcheck gotestsum)
-TOOL_PACKAGES = $(filter-out %/helm,$(shell go list -C tools tool)) # Helm is slow to build, and few targets need it
+TOOLS := $(addprefix bin/,buf protoc-gen-go protoc-gen-connect-go protoc-gen-openapiv2 staticcheck)
+TOOL_PACKAGES = $(filter-out %/helm %/gotestsum,$(shell go list -C tools tool)) # Helm is slow to build, and tests wait only for gotestsum
 TYPESCRIPT := client/typescript
 
 # Tests that start clusters run after the others, which would starve them on a small machine.
@@ -96,7 +96,7 @@ test:
 debs:
 	.ci/install
 
-nodes: $(TOOLS)
+nodes: bin/gotestsum
 	@$(gotest) -race -timeout 30m -count=1 ./lab/cluster/clustertest
 
 lint: $(TOOLS)
@@ -107,15 +107,22 @@ lint: $(TOOLS)
 	bin/buf lint
 	bin/buf format --diff --exit-code
 
-compute: $(TOOLS) | $(DEBS)
-	@$(gotest) -race -timeout 60m -skip ^TestAlone_ $(COMPUTING)
+# The store's tests take longest, so they wait neither for Debian's packages nor for the others to compile.
+.PHONY: compute-store compute-others
+compute: compute-store compute-others
 
-unit: $(TOOLS)
+compute-store: bin/gotestsum
+	@$(gotest) -race -timeout 60m -skip ^TestAlone_ $(filter %/store,$(COMPUTING))
+
+compute-others: bin/gotestsum | $(DEBS)
+	@$(gotest) -race -timeout 60m -skip ^TestAlone_ $(filter-out %/store,$(COMPUTING))
+
+unit: bin/gotestsum $(TOOLS)
 	@$(gotest) -race -timeout 30m -skip ^TestAlone_ $(filter-out $(COMPUTING) $(SIMULATIONS),$(call packages,-v))
 
 # Each run of a simulation is one goroutine, so the race detector would only make it nine times slower.
 # Package fair runs here too, because under the detector its tests keep to one processor.
-sim: $(TOOLS)
+sim: bin/gotestsum
 	@$(gotest) -timeout 60m $(SIMULATIONS) ./internal/keeper/fair
 
 # No result is cached, since these tests run programs that `go test` knows nothing of.
@@ -123,24 +130,27 @@ sim: $(TOOLS)
 # So package e2e runs as four, divided by the names of its tests.
 E2E_PARTS := e2e-1 e2e-2 e2e-3 e2e-4
 .PHONY: e2e-others $(E2E_PARTS)
-e2e: $(TOOLS)
+e2e: bin/gotestsum $(TOOLS)
 	@$(MAKE) --keep-going -j5 --output-sync=target e2e-others $(E2E_PARTS)
 
-e2e-others: $(TOOLS)
+e2e-others: bin/gotestsum $(TOOLS)
 	@$(gotest) -race -timeout 120m -count=1 -skip ^TestAlone_ $(filter-out %/e2e,$(call packages))
 
 e2e-1: WHICH := -run '^TestA[A-L]'
 e2e-2: WHICH := -run '^TestA([^A-L]|$$)' -skip ^TestAlone_
 e2e-3: WHICH := -run '^Test[B-O]'
 e2e-4: WHICH := -skip '^Test[A-O]'
-$(E2E_PARTS): $(TOOLS)
+$(E2E_PARTS): bin/gotestsum $(TOOLS)
 	@$(gotest) -race -timeout 120m -count=1 $(WHICH) ./e2e
 
 # A test named TestAlone_... fills the cores while it holds a promise to the clock. Beside others it would
 # starve them and be starved, so these run last, one at a time. With 32 cores or more, one runs on each 16.
-alone: $(TOOLS)
+# The slowest packages go first, so that none is left to run by itself at the end.
+ALONE = $(sort $(dir $(shell grep -rl --include='*_test.go' '^func TestAlone_' ./*/)))
+SLOWEST_ALONE := ./internal/keeper/ ./e2e/ ./internal/gate/front/
+alone: bin/gotestsum
 	@$(gotest) -race -timeout 30m -count=1 -p $$(.ci/own-cores) -exec $(CURDIR)/.ci/own-cores -parallel 1 -run ^TestAlone_ \
-		$(sort $(dir $(shell grep -rl --include='*_test.go' '^func TestAlone_' ./*/)))
+		$(SLOWEST_ALONE) $(filter-out $(SLOWEST_ALONE),$(ALONE))
 
 generate: $(TOOLS)
 	bin/buf format -w
@@ -157,6 +167,9 @@ generated: $(TOOLS) bin/openapi $(TYPESCRIPT)/node_modules
 $(TOOLS) &: tools/go.mod
 	go build -C tools -o ../bin/ $(TOOL_PACKAGES)
 	@touch $(TOOLS)
+
+bin/gotestsum: tools/go.mod
+	go build -C tools -o ../bin/ gotest.tools/gotestsum && touch $@
 
 bin/helm: tools/go.mod
 	go build -C tools -o ../bin/ helm.sh/helm/v4/cmd/helm && touch $@

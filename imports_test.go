@@ -143,7 +143,10 @@ func within(pkg string, names []string) bool {
 func imports(t *testing.T, list string) map[string][]string {
 	t.Helper()
 	for _, dir := range []string{"api", "client", "cmd", "internal", "lab"} {
-		sources(t, dir) // so that an edit there spoils the cached result
+		err := filepath.Walk(dir, func(_ string, _ fs.FileInfo, err error) error { return err }) // so that an edit there spoils the cached result
+		if err != nil {
+			t.Fatal(err)
+		}
 	}
 	out, err := exec.Command("go", "list", "-f", `{{.ImportPath}} {{join `+list+` " "}}`, "./...").Output()
 	if err != nil {

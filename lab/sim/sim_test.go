@@ -91,6 +91,7 @@ func TestSeeds(t *testing.T) {
 
 // Each of these once failed. journal/bugs/early.md and journal/decisions/simulation.md tell how.
 func TestSeedsThatFailed(t *testing.T) {
+	t.Parallel()
 	for plot, seeds := range map[string][]uint64{
 		"storm":           {34, 525, 1406, 5854, 6279},
 		"members":         {17092, 20791, 21124, 21308, 44137, 45091, 51355, 53263, 77167, 81766, 91918, 93673, 265933},
@@ -114,6 +115,7 @@ func TestSeedsThatFailed(t *testing.T) {
 }
 
 func TestASeedRepeats(t *testing.T) {
+	t.Parallel()
 	for _, plot := range Plots {
 		var first, second strings.Builder
 		a, _ := Run(plot, 7, &first)

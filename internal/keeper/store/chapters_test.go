@@ -47,6 +47,7 @@ func TestAChapterFollowsTheLastEntryThatWasFed(t *testing.T) {
 }
 
 func TestSkippedVersionsAreRememberedLongerThanTheirChapter(t *testing.T) {
+	t.Parallel()
 	r := open(t, vfs.NewMem())
 	const resumed = 1000
 	note := &nodev1.Command{Kind: &nodev1.Command_Note{Note: "a change"}}
@@ -67,6 +68,7 @@ func TestSkippedVersionsAreRememberedLongerThanTheirChapter(t *testing.T) {
 
 // The new leader had committed nothing when the disks were copied, and the lost past went on with its predecessor's entries.
 func TestARecoveryCallsLostWhatTheElectionsBeforeItSkipped(t *testing.T) {
+	t.Parallel()
 	r := open(t, vfs.NewMem())
 	saves := func(index, term, resumed uint64) {
 		r.index = index - 1

@@ -50,6 +50,7 @@ func TestATenantsTokenLeavesAloneWhatIsAnOperators(t *testing.T) {
 }
 
 func TestATenantCannotLeaveAnOperatorNoRoomForARule(t *testing.T) {
+	t.Parallel()
 	r := open(t, vfs.NewMem())
 	r.saves(putTenant("a"))
 	put := func(id, size int) *nodev1.Command {

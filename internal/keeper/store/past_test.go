@@ -111,6 +111,7 @@ func samePolicy(a, b map[Thing]*tollgatev1.Change) bool {
 }
 
 func TestAnUndoPutsBackWhatWasThere(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		r := withKeys(t)
 		for range rapid.IntRange(0, 5).Draw(t, "edits") {

@@ -53,6 +53,7 @@ func TestALateStepOfARetirementChangesNothing(t *testing.T) {
 }
 
 func TestEveryHomeFollowsARegionThatGoesAndComesBack(t *testing.T) {
+	t.Parallel()
 	const tenants = 2 * homesInStep
 	r := open(t, vfs.NewMem())
 	for i := range tenants {
@@ -76,6 +77,7 @@ func TestEveryHomeFollowsARegionThatGoesAndComesBack(t *testing.T) {
 }
 
 func TestWeightsCanChangeOnlySoOftenInAMonth(t *testing.T) {
+	t.Parallel()
 	r := open(t, vfs.NewMem())
 	r.saves(edit("", `{"putTenant":{"id":"t","home":"east"}}, {"putLimit":{"tenant":"t","name":"api","limit":5,"windowSeconds":3600}}`))
 	for i := range uint32(long.MaxWeighings) {

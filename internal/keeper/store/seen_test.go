@@ -12,6 +12,7 @@ import (
 )
 
 func TestSessionsCountOnceWhateverTheStoreRemembers(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		r := open(t, vfs.NewMem())
 		r.pass(0)

@@ -11,6 +11,7 @@ import (
 
 // These histories also give shards to owners and scatter accounts, far more often than keepers would.
 func TestNoHistoryOfOwnersOverspends(t *testing.T) {
+	t.Parallel()
 	playWithOwners(t, *histories, (*adversary).assignOwners, (*adversary).scatter)
 }
 

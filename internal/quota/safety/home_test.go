@@ -83,7 +83,6 @@ func (a *adversary) rehome() {
 }
 
 func TestCountOverspentHistoriesOfHomes(t *testing.T) {
-	t.Parallel()
 	countOverspent(t, movesInHistory/100, slices.Repeat([]func(*adversary){(*adversary).rehome}, 20)...)
 }
 

@@ -221,6 +221,7 @@ func countOverspent(t *testing.T, moves int, more ...func(*adversary)) {
 }
 
 func countOverspentFrom(t *testing.T, format, moves int, more ...func(*adversary)) {
+	t.Parallel()
 	overspent := 0
 	for scene := *firstHistory; scene < *firstHistory+uint64(*histories); scene++ {
 		random, seeds := rand.New(rand.NewPCG(scene, 1)), make([]uint64, moves)
