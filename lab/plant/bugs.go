@@ -137,7 +137,7 @@ var Bugs = []Bug{
 	{
 		Name: "overfill-a-bucket", Promise: verify.Bounded, Scenario: "sold",
 		About: "a gate carries over twice its room of a token bucket",
-		Edits: []Edit{{"internal/quota/grant/bucket.go", "room := t.room(a, opening)", "room := 2 * t.room(a, opening)"}},
+		Edits: []Edit{{"internal/quota/grant/bucket.go", "room := t.room(a, n, opening)", "room := 2 * t.room(a, n, opening)"}},
 	},
 	{
 		Name: "grant-what-was-given", Promise: verify.Bounded, Scenario: "daily",

@@ -122,15 +122,18 @@ func (c *bucketCluster) refilled() (calls float64) {
 	return calls
 }
 
-// checkSpans checks those that end now. An edit holds from the first second that begins 2 s after it. A span that
-// the terms changed in may have the burst that it began with, each moment's refill, and two seconds more at the highest rate.
+// checkSpans checks those that end now. An edit holds from the first second that begins 2 s after it. A span may have
+// the burst that it began with, and each moment's refill. Only one in which an edit was made may have two seconds more, at the highest rate.
 func (c *bucketCluster) checkSpans() {
 	next, first := len(c.edits)-1, len(c.edits)-1 // the edits that may be in force as the span begins
 	spent, margin, most := 0, 0.0, c.edits[next]
 	for _, a := range slices.Backward(c.allows) {
 		for ; next > 0 && c.edits[next].at.Add(2*time.Second) > account.Period(1).At(a.at.Add(-tolerance)).Start; next-- {
 			earlier := c.edits[next-1]
-			most.burst, most.rate, margin = max(most.burst, earlier.burst), max(most.rate, earlier.rate), 2
+			most.burst, most.rate = max(most.burst, earlier.burst), max(most.rate, earlier.rate)
+		}
+		if len(c.edits) > 1 && a.at <= c.edits[len(c.edits)-1].at {
+			margin = 2
 		}
 		for first > 0 && c.edits[first].at > a.at {
 			first--
@@ -144,7 +147,7 @@ func (c *bucketCluster) checkSpans() {
 		}
 		span, refill := c.now.Sub(a.at).Seconds(), c.allows[len(c.allows)-1].refilled-a.refilled
 		if spent += a.calls; float64(spent) > burst+refill+most.rate*margin+1e-4 {
-			c.t.Fatalf("overspent: %d calls in %.3f s, with the terms %+v", spent, span, c.edits[next:])
+			c.t.Fatalf("overspent: %d calls in %.3f s up to %d, where %.1f are promised, with the terms %+v", spent, span, c.now, burst+refill+most.rate*margin, c.edits[next:])
 		}
 	}
 }
@@ -842,7 +845,7 @@ func TestASurplusAndARateThatIsRaisedKeepTheBound(t *testing.T) {
 	c.spendAll()
 
 	c.settle()
-	c.pass(2 * time.Second)
+	c.pass(4 * time.Second)
 	if c.settle(); c.spendAll() < 160 {
 		t.Errorf("the new rate did not come into force: %+v", c.allows)
 	}
@@ -898,7 +901,7 @@ func TestAGateThatLoadsJustAfterARateIsRaisedKeepsTheBound(t *testing.T) {
 	c.pass(time.Second)
 	c.spendAll()
 
-	c.run(4 * time.Second)
+	c.run(6 * time.Second)
 	if c.spendAll() < 200 {
 		t.Errorf("the new rate did not come into force: %+v", c.allows)
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tollgate/tollgate/internal/lease"
 	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/lab/quotasim"
@@ -122,5 +123,77 @@ func TestAGateThatHasSpentEarlySetsAsideWhatItIsSent(t *testing.T) {
 	}
 	if allowed += c.spendAll(); allowed < 3900 {
 		t.Errorf("only %d calls were allowed: %+v", allowed, c.allows)
+	}
+}
+
+// playTightEdits edits a full bucket while some gates hear nothing for as long as their leases last. Units are moved to either
+// side meanwhile. The bucket is drained only after the edit, so that no span has the margin of an edit, and then at every edge.
+func playTightEdits(t quotasim.Tester, scene uint64) {
+	a := &adversary{Rand: rand.New(rand.NewPCG(scene, *bucketRun)), names: []int{perSecond}}
+	var gates []string
+	for range 2 + a.IntN(4) {
+		gates = append(gates, a.gateName())
+	}
+	a.cluster = newClusterIn(t, one(a, []int{8, 9, 9, 9}), gates...)
+	c := &bucketCluster{cluster: a.cluster, seconds: 1}
+	burst := one(a, []uint64{20, 300})
+	edit := func() {
+		c.putBucket(one(a, []uint64{1, 2, 3, burst / 5, burst / 3, burst / 2}), burst+one(a, []uint64{0, 0, 0, burst / 4}))
+	}
+	if a.IntN(2) == 0 {
+		c.putBucket(burst/2, burst) // so that it is dealt in whole calls, and a gate's part changes with the rate
+	}
+	edit()
+	a.accounts[perSecond] = c.account
+	for range 4 {
+		a.settle()
+		a.pass(10 * time.Minute)
+		a.settle()
+		edge := account.Period(1).At(a.now).End
+		c.setClocks(edge, one(a, []time.Duration{23, 80, 130, 500, 970}), one(a, []time.Duration{-24, 24}))
+		a.Shuffle(len(a.gates), func(i, j int) { a.gates[i], a.gates[j] = a.gates[j], a.gates[i] })
+		hearers, hoarder, gathers := a.gates[a.IntN(len(a.gates)):], one(a, a.gates), a.IntN(4) > 0
+		gather := func() {
+			for _, g := range a.gates {
+				if gathers && g != hoarder {
+					c.giveWithoutRoom(g, hoarder)
+				}
+			}
+		}
+		gather()
+		for range 1 + a.IntN(4)/3 {
+			edit()
+		}
+		for _, wait := range []time.Duration{0, time.Second, lease.Length - time.Second - time.Millisecond} {
+			a.pass(wait)
+			for _, g := range hearers {
+				g.catchUp()
+			}
+			gather()
+		}
+		drainsFrom := a.IntN(4)
+		if drainsFrom == 0 {
+			c.spendAll()
+		}
+		edge = account.Period(1).At(a.now).End
+		for second := range 6 {
+			if second+1 == drainsFrom {
+				c.setClocks(edge, time.Duration(1000*second+23), -24)
+			} else if at := time.Duration(1000*second - 24); edge.Add(at*time.Millisecond) >= a.now {
+				c.setClocks(edge, at, 24)
+			}
+			if second+1 >= drainsFrom {
+				c.spendAll()
+			}
+		}
+	}
+}
+
+func TestNoSpanJustAfterAnEditOverspendsABucket(t *testing.T) {
+	t.Parallel()
+	for scene := range uint64(3 * *histories) {
+		if failure := quotasim.FailureOf(func(t quotasim.Tester) { playTightEdits(t, scene) }); failure != "" {
+			t.Errorf("history %d: %s", scene, failure)
+		}
 	}
 }
