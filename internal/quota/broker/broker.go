@@ -60,6 +60,8 @@ type spenderState struct {
 	sequence uint64        // of the latest request that was served, or zero before the first
 	heardAt  time.Duration // when that came, by closings.running
 	logTime  account.Time  // the latest that its requests have carried
+	// countedThrough is the last enforcement of a shadow since which it has sent all of its counts.
+	countedThrough uint64
 
 	missing    bool // it is in Broker.missing
 	complete   bool // it has sent all of its marks, and before those any hand-overs from its gate's disk

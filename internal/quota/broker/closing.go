@@ -146,12 +146,13 @@ func (b *Broker) hasReplaced(name string, incarnation uint64) bool {
 // together, and are charged with all that is in doubt.
 func (b *Broker) nextClosing() *nodev1.Closing {
 	c := new(nodev1.Closing)
-	from, missing := uint32(math.MaxUint32), false
+	from, missing, unclean := uint32(math.MaxUint32), false, false
 	for _, s := range b.closing {
 		c.Spenders = append(c.Spenders, s.Number)
 		c.Recorded = append(c.Recorded, s.Recorded)
 		from = min(from, s.Recorded)
 		missing = missing || s.missing
+		unclean = unclean || !s.handedOver
 		if !s.missing && !s.handedOver && b.long.MayReturn(s.SpenderRow) {
 			c.Absentees = append(c.Absentees, s.Number)
 		}
@@ -162,13 +163,13 @@ func (b *Broker) nextClosing() *nodev1.Closing {
 			c.Next = a.ID
 			break
 		}
-		if unasked := a.Shadow && len(c.Absentees) > 0; !missing && !unasked && !b.hasWindowsOf(a) {
+		if unasked := unclean && b.long.MayLackCounts(a, b.region); !missing && !unasked && !b.hasWindowsOf(a) {
 			continue // no spender has reported on this account
 		}
 		for w := range b.long.Windows(a) {
 			use := b.finalUse(a, w, missing)
 			use.Holdings = b.holdings(a, w, c.Absentees)
-			if use.Spent+use.Lost > 0 || len(use.Holdings) > 0 {
+			if use.Spent+use.Lost > 0 || use.Uncounted > 0 || len(use.Holdings) > 0 {
 				c.Uses, holdings = append(c.Uses, use), holdings+len(use.Holdings)
 				if b.long.MaySpread(a, w, b.region, use) {
 					spread++
@@ -201,8 +202,18 @@ func (b *Broker) finalUse(a *long.Account, w account.Window, missing bool) *node
 			use.InHand += p.mark - p.spent
 		}
 	}
+	for _, s := range b.closing {
+		if b.lacksCountOf(s, a, w) {
+			use.Uncounted++
+		}
+	}
 	b.nameHeld(use, a, ws)
 	return use
+}
+
+// lacksCountOf reports whether a spender may have counted more for a shadow than the broker knows.
+func (b *Broker) lacksCountOf(s *spenderState, a *long.Account, w account.Window) bool {
+	return !s.handedOver && b.long.LacksCount(a, w, b.region, s.SpenderRow, s.countedThrough)
 }
 
 // holdings returns the parts of a window of which some absentees may know more than the broker. A shadow limit spends without asking.
@@ -213,8 +224,9 @@ func (b *Broker) holdings(a *long.Account, w account.Window, absentees []uint32)
 		if i := ws.placeOf(number); i >= 0 {
 			p = ws.positions[i]
 		}
-		if p.mark > p.spent || a.Shadow && a.ID >= b.spenders[number].Recorded {
-			all = append(all, &nodev1.Holding{Spender: number, Spent: p.spent, Units: p.mark - p.spent})
+		uncounted := b.lacksCountOf(b.spenders[number], a, w)
+		if p.mark > p.spent || uncounted || a.Shadow && a.ID >= b.spenders[number].Recorded {
+			all = append(all, &nodev1.Holding{Spender: number, Spent: p.spent, Units: p.mark - p.spent, Uncounted: uncounted})
 		}
 	}
 	return all

@@ -33,6 +33,10 @@ type reviews struct {
 	queue  grant.Queue           // the accounts that calls have drawn attention to
 	timers [2]delayQueue[uint32] // the accounts to review soon, and later
 
+	// enforcement is the last entry that the gate knows to have enforced a shadow. Its counts are among the first countsDue of due.
+	enforcement uint64
+	countsDue   int
+
 	preparedThrough account.Time // seats have been asked for in the windows that start by this time
 }
 
@@ -186,6 +190,9 @@ func (s *Spender) followShares(updates []*nodev1.LedgerUpdate) {
 			}
 		}
 	}
+	if last := s.long.LastEnforcement(); last != s.enforcement {
+		s.enforcement, s.countsDue = last, len(s.due)
+	}
 	s.prepareEdges()
 }
 
@@ -217,7 +224,7 @@ func (s *Spender) refreshAccount(id uint32) {
 	s.editedAt[id] = s.long.Time
 	for w := range s.long.Windows(a) {
 		s.correct(a, w)
-		if s.tracked(a, w) != nil {
+		if s.tracked(a, w) != nil || s.long.EnforcedSince(a, w, s.enforcement) && s.table.HasSpent(id, w) {
 			s.table.Refresh(id, w, a.Spent(w))
 			s.report(a, w)
 		}

@@ -42,8 +42,8 @@ func (b *Broker) newlySettled() uint64 {
 	if b.long.Deal.InFormat8() || len(b.missing) > 0 {
 		return 0
 	}
-	if b.sweepLeft == 0 {
-		b.followed = b.long.LastLowering()
+	if b.sweepLeft == 0 && b.hasAllCounts() {
+		b.followed = max(b.long.LastLowering(), b.long.LastEnforcement())
 	}
 	for left := accountsInSweep; left > 0 && len(b.awaited) > 0 && b.hasReported(b.awaited[0].key); left-- {
 		takeFirst(&b.awaited, 1)
@@ -56,6 +56,20 @@ func (b *Broker) newlySettled() uint64 {
 		return 0
 	}
 	return through
+}
+
+// hasAllCounts reports whether every spender has said what it counted for the shadows that have been enforced.
+func (b *Broker) hasAllCounts() bool {
+	last := b.long.LastEnforcement()
+	if last <= max(b.followed, b.row().Settled) {
+		return true
+	}
+	for _, s := range b.spenders {
+		if s.countedThrough < last && !s.handedOver {
+			return false
+		}
+	}
+	return true
 }
 
 // hasReported reports whether all that the gates had of a window at a lowering is within the part that the region may use, or is in the log.

@@ -3,8 +3,6 @@ package broker_test
 import (
 	"testing"
 	"time"
-
-	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // eachLowering plays a story for a tenant's own limit and for a plan's. The limit begins at 1,000, of which each region has 200.
@@ -137,23 +135,4 @@ func TestALoweringIsNotSettledWhileTheLogLacksADeadGatesSeat(t *testing.T) {
 	w.startGate("west/gate-0")
 	w.run(10 * time.Second)
 	w.spendInTheEast(t, 451)
-}
-
-// A shadow needs no units, so a silent region's share does not bound what it has counted.
-func TestALongShadowThatIsEnforcedWhileARegionIsSilentHolds(t *testing.T) {
-	if knownbug.Shows(t, "long shadow", `after the shadow had counted 700`) {
-		return
-	}
-	w := newWorld(t, 1, day, 5, 1)
-	w.put(0, terms{limit: 1000, shadow: true})
-	w.run(time.Second)
-	w.spendUnheard(700)
-	w.cut["west"] = true
-	w.run(time.Second)
-	w.put(0, terms{limit: 1000})
-	w.run(5 * time.Second)
-	w.callInTheEast()
-	if got := w.record(0, day.At(w.now())).allowed; got > 300 {
-		t.Errorf("%d calls of 1,000 were allowed after the shadow had counted 700", got)
-	}
 }

@@ -40,6 +40,8 @@ type view struct {
 	credit, ownLeft, owed int64
 	// holdsBack is set while there are debts, or may be. They are paid only once settled is set too (long.Record.Settled).
 	holdsBack, settled bool
+	// unaccounted is set while nothing may be lent, because a gate may have counted all of it for a shadow (long/shadow.go).
+	unaccounted bool
 
 	tuning.ShareState
 }
@@ -98,6 +100,9 @@ func (b *Broker) viewOf(a *long.Account, w account.Window, ws *windowState) view
 	v.holdsBack, v.settled = b.assumeTheWorst(a, w, division, &spent) || debts, b.long.Settled(a, w)
 	if v.holdsBack {
 		v.withhold(usablePart(division, spent), division.Shares[b.region], inHand+promised+ws.giving == 0)
+	}
+	if v.unaccounted = !a.Shadow && b.long.Unaccounted(a, w); v.unaccounted {
+		v.free = min(v.free, -inHand-promised)
 	}
 	if a.RestartedSince(b.long.Time) { // the log would pass over a gift
 		v.spare = 0

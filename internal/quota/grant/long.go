@@ -57,7 +57,8 @@ func (t *Table) alertSpender(d *debit, outcome Outcome) {
 		return
 	}
 	b.units = max(b.units, 0) // a shadow limit spends units that it was never granted
-	if alarmed := outcome == Empty || b.units < b.alarm; alarmed || !d.awake {
+	justEnforced := d.shadow && !d.book.shadow
+	if alarmed := outcome == Empty || b.units < b.alarm || justEnforced; alarmed || !d.awake {
 		b.alarm = 0
 		t.enqueue(d, alarmed)
 	}

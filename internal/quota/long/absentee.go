@@ -94,11 +94,15 @@ func (s Share) Holding(spender uint32) int {
 
 // holdingsOf returns the holdings of a final use, cut down to its own loss. So a thief cannot take back what others have lost.
 func holdingsOf(use *nodev1.FinalUse) (all []*nodev1.Holding) {
-	lost := account.Bounded(use.Lost)
+	lost, uncounted := account.Bounded(use.Lost), use.Uncounted
 	for _, h := range use.Holdings {
 		units := min(account.Bounded(h.GetUnits()), lost)
 		lost -= units
 		all = append(all, &nodev1.Holding{Spender: h.GetSpender(), Spent: account.Bounded(h.GetSpent()), Units: units})
+		if h.GetUncounted() && uncounted > 0 {
+			all[len(all)-1].Uncounted = true
+			uncounted--
+		}
 	}
 	return all
 }
@@ -219,6 +223,9 @@ func (l *Writer) takeBack(u *nodev1.UnlistedUse) {
 				s.Doubt = proto.CloneOf(s.Doubt)
 				s.Doubt.Lost = max(s.Doubt.Lost-h.Units, 0)
 			}
+		}
+		if s.Holdings[i].Uncounted && s.Uncounted > 0 {
+			s.Uncounted--
 		}
 		s.Holdings = slices.Concat(s.Holdings[:i], s.Holdings[i+1:])
 		l.putShare(a, region, s)

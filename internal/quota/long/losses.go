@@ -40,6 +40,9 @@ func (l *Record) Forfeited(from uint32) (limits int, next uint32) {
 			d := l.Divide(a, w)
 			lost += d.Lost - d.Granted
 		}
+		if !a.Shadow && l.Unaccounted(a, w) {
+			lost = a.Limit - a.Spent(w)
+		}
 		if a.Closes == 0 && (lost > a.Limit*expectedLossPercent/100 || l.Closed(a, w)) {
 			limits++
 		}

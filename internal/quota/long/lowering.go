@@ -53,12 +53,16 @@ func (l *Writer) RememberSlots(slots account.Slots) {
 		old := l.slots[a.Slot]
 		lowered, raised := first && next.Limit < a.Limit, first && next.Limit > a.Limit
 		missed, capped := raised && l.recordsRaiseAfter(old.GetRaises()), raised && l.capsSlot(a, old)
-		if !lowered && !missed && !capped {
+		enforced := first && l.enforces(a, next.Shadow)
+		if !lowered && !missed && !capped && !enforced {
 			continue
 		}
 		ceiling := max(a.Limit, ceilingOf(old, l.oldestWindow(a)))
 		row := proto.CloneOf(cmp.Or(old, &nodev1.LongTermsRow{Slot: a.Slot}))
 		row.Epoch = 0
+		if enforced {
+			l.noteEnforcement(row)
+		}
 		switch {
 		case lowered:
 			l.noteLowering(row, ceiling, l.highestInUse(a, old))

@@ -43,8 +43,8 @@ type Record struct {
 	followers account.Followers
 	// slots holds the last lowering of each plan's limit, by the number of its slot (lowering.go).
 	slots map[uint32]*nodev1.LongTermsRow
-	// lastLowering is the highest loweredIn of the rows that Apply has taken in.
-	lastLowering uint64
+	// lastLowering is the highest loweredIn of the rows that Apply has taken in, and lastEnforcement the highest EnforcedIn.
+	lastLowering, lastEnforcement uint64
 	// unlisted is indexed by region, and then by place (unlisted.go). A row is replaced and never edited.
 	unlisted [account.MaxRegions][]*nodev1.UnlistedRow
 	// weighings has the changes of the regions' weights, oldest first (regions.go). It is replaced and never edited.
@@ -81,6 +81,8 @@ type Share struct {
 	LostLately, LentUnder int64
 	// RaisedTo is the highest ceiling up to which the region's broker has said that it lends a raise (lendingcap.go).
 	RaisedTo int64
+	// Uncounted is how many closed spenders never said what they had counted while the limit was a shadow (shadow.go).
+	Uncounted uint32
 
 	// Doubt bounds what the region's doubted spenders may have spent (doubt.go), and Grant is what operators have added (reopen.go).
 	// Each is nil if there is none, and is replaced and never edited.
@@ -144,7 +146,7 @@ func (l *Record) setDeal(d Deal) {
 
 // enterEpoch keeps only what an operator will need to reopen a window: what was known to be spent.
 func (l *Record) enterEpoch() {
-	l.Time, l.lastLowering = 0, 0
+	l.Time, l.lastLowering, l.lastEnforcement = 0, 0, 0
 	clear(l.regions[:])
 	clear(l.slots)
 	for a := range l.Accounts(0) {
@@ -208,6 +210,7 @@ func (l *Record) applyRows(u *nodev1.LongUpdate) {
 			row = termsInNewEpoch(row)
 		}
 		l.lastLowering = max(l.lastLowering, loweredIn(row))
+		l.lastEnforcement = max(l.lastEnforcement, row.EnforcedIn)
 		if row.Slot != 0 {
 			l.slots[row.Slot] = row
 		} else if l.Account(row.Account) != nil {
@@ -218,7 +221,7 @@ func (l *Record) applyRows(u *nodev1.LongUpdate) {
 		s := Share{
 			End: account.Time(row.End), Moved: row.Moved, Used: row.Used, Lost: row.Lost, LostUnder: row.LostUnder, LostLately: row.LostLately,
 			Spent: row.Spent, Want: row.Want, Asked: account.Time(row.Asked), Urgent: row.Urgent, ForHeld: row.ForHeld, Doubt: row.Doubt, Grant: row.Grant, Testified: row.Testified,
-			LentUnder: row.LentUnder, Holdings: row.Holdings, RaisedTo: row.RaisedTo,
+			LentUnder: row.LentUnder, Holdings: row.Holdings, RaisedTo: row.RaisedTo, Uncounted: row.Uncounted,
 		}
 		if row.Epoch != 0 && row.Epoch != l.Deal.Epoch() {
 			s = s.inNewEpoch()

@@ -13,7 +13,7 @@ import (
 // That raises the one window's limit, and Division.Granted says by how much.
 
 // Reopen grants an account's open window as much as is neither known to be spent nor within reach: what crashes took, what is
-// in doubt, what silent regions have, and what a restore closed. It returns the amount.
+// in doubt, what silent regions have, what a shadow may have counted, and what a restore closed. It returns the amount.
 func (l *Writer) Reopen(id uint32) (granted int64) {
 	a := l.Account(id)
 	if a == nil {
@@ -27,6 +27,9 @@ func (l *Writer) Reopen(id uint32) (granted int64) {
 		l.editTerms(a, func(*nodev1.LongTermsRow) {}) // so that gates no longer take the window for spent
 		for region := range account.MaxRegions {
 			l.replaceLosses(a, w, region)
+		}
+		if l.Unaccounted(a, w) {
+			l.writeOffCounts(a, w, l.Divide(a, w).Granted-before)
 		}
 		l.payDebts(a, w)
 	}

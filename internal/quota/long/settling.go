@@ -59,13 +59,16 @@ func (l *Record) Lowered(a *Account, w account.Window) bool { return a.Limit < l
 
 // HasYetToSettle reports whether a region's gates may have more of a window than its share, unknown to the log.
 func (l *Record) HasYetToSettle(a *Account, w account.Window, region int) bool {
+	if l.awaitsCounts(a, w, region) {
+		return true
+	}
 	return a.Limit < l.ceilingIn(a, w, region) && !l.heldByNoGate(a, w, region) && !l.Deal.InFormat8()
 }
 
 // Settled reports whether every region has settled a window's lowerings. No debt is paid until then,
 // since units that are sent to a region would count as spent there too.
 func (l *Record) Settled(a *Account, w account.Window) bool {
-	if !l.Lowered(a, w) {
+	if !l.Lowered(a, w) && !l.EnforcedSince(a, w, 0) {
 		return true
 	}
 	for region := range l.regions {

@@ -1,6 +1,7 @@
 package long
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -239,6 +240,7 @@ func (l *Writer) recordUse(a *Account, w account.Window, region int, use *nodev1
 		// The broker says which ceiling it went by, since the ceiling may have risen while it waited for the spenders.
 		s.LostUnder = max(s.LostUnder, a.Limit, min(use.Ceiling, l.ceiling(a, w)))
 	}
+	s.Uncounted = min(s.Uncounted, math.MaxInt32) + min(use.Uncounted, MaxSpenders)
 	s.Holdings = l.withHoldings(region, s, holdingsOf(use))
 	if s.LostUnder > a.Limit {
 		s.LostLately = min(s.LostLately+inHand, s.Lost)

@@ -31,7 +31,7 @@ func (s Share) row(account uint32, region int, epoch uint64) *nodev1.ShareRow {
 		Account: account, Epoch: epoch, End: int64(s.End), Region: uint32(region),
 		Moved: s.Moved, Used: s.Used, Lost: s.Lost, LostUnder: s.LostUnder, LostLately: s.LostLately,
 		Spent: s.Spent, Want: s.Want, Asked: int64(s.Asked), Urgent: s.Urgent, ForHeld: s.ForHeld, Doubt: s.Doubt, Grant: s.Grant, Testified: s.Testified,
-		LentUnder: s.LentUnder, Holdings: s.Holdings, RaisedTo: s.RaisedTo,
+		LentUnder: s.LentUnder, Holdings: s.Holdings, RaisedTo: s.RaisedTo, Uncounted: s.Uncounted,
 	}
 }
 
@@ -61,6 +61,7 @@ func (l *Writer) Put(next *account.Account) {
 	if old != nil {
 		capBefore = l.ceilingBeforeRaises(old, old.Period.At(l.Time))
 		l.rememberCeiling(old, next)
+		l.rememberEnforcement(old, next)
 	}
 	l.putAccount(*next)
 	a := l.Account(next.ID)

@@ -534,8 +534,10 @@ type Holding struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Spender uint32                 `protobuf:"varint,1,opt,name=spender,proto3" json:"spender,omitempty"`
 	// What it was known to have spent, and the rest of its mark, which was written off.
-	Spent         int64 `protobuf:"varint,2,opt,name=spent,proto3" json:"spent,omitempty"`
-	Units         int64 `protobuf:"varint,3,opt,name=units,proto3" json:"units,omitempty"`
+	Spent int64 `protobuf:"varint,2,opt,name=spent,proto3" json:"spent,omitempty"`
+	Units int64 `protobuf:"varint,3,opt,name=units,proto3" json:"units,omitempty"`
+	// It is one of the share's `uncounted`. From format 9.
+	Uncounted     bool `protobuf:"varint,4,opt,name=uncounted,proto3" json:"uncounted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -589,6 +591,13 @@ func (x *Holding) GetUnits() int64 {
 		return x.Units
 	}
 	return 0
+}
+
+func (x *Holding) GetUncounted() bool {
+	if x != nil {
+		return x.Uncounted
+	}
+	return false
 }
 
 // Tenure names a broker that the log has since replaced.
@@ -874,8 +883,13 @@ type LongTermsRow struct {
 	RaisedEnd  int64 `protobuf:"varint,400,opt,name=raised_end,json=raisedEnd,proto3" json:"raised_end,omitempty"`
 	RaisedFrom int64 `protobuf:"varint,401,opt,name=raised_from,json=raisedFrom,proto3" json:"raised_from,omitempty"`
 	// The index of the entry at `lowered`, and the highest limit that any region may then still have gone by. Since format 9.
-	LoweredIn     uint64 `protobuf:"varint,402,opt,name=lowered_in,json=loweredIn,proto3" json:"lowered_in,omitempty"`
-	LoweredFrom   int64  `protobuf:"varint,403,opt,name=lowered_from,json=loweredFrom,proto3" json:"lowered_from,omitempty"`
+	LoweredIn   uint64 `protobuf:"varint,402,opt,name=lowered_in,json=loweredIn,proto3" json:"lowered_in,omitempty"`
+	LoweredFrom int64  `protobuf:"varint,403,opt,name=lowered_from,json=loweredFrom,proto3" json:"lowered_from,omitempty"`
+	// When the limit last ceased to be a shadow, and the index of that entry. Since format 9.
+	Enforced   int64  `protobuf:"varint,404,opt,name=enforced,proto3" json:"enforced,omitempty"`
+	EnforcedIn uint64 `protobuf:"varint,405,opt,name=enforced_in,json=enforcedIn,proto3" json:"enforced_in,omitempty"`
+	// The index of the entry in which an operator last wrote off what gates may have counted for the shadow. Since format 9.
+	WrittenOffIn  uint64 `protobuf:"varint,406,opt,name=written_off_in,json=writtenOffIn,proto3" json:"written_off_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1099,6 +1113,27 @@ func (x *LongTermsRow) GetLoweredFrom() int64 {
 	return 0
 }
 
+func (x *LongTermsRow) GetEnforced() int64 {
+	if x != nil {
+		return x.Enforced
+	}
+	return 0
+}
+
+func (x *LongTermsRow) GetEnforcedIn() uint64 {
+	if x != nil {
+		return x.EnforcedIn
+	}
+	return 0
+}
+
+func (x *LongTermsRow) GetWrittenOffIn() uint64 {
+	if x != nil {
+		return x.WrittenOffIn
+	}
+	return 0
+}
+
 // Raise says that no broker whose horizon is before `time` has lent units under a limit above `ceiling`.
 type Raise struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1176,7 +1211,9 @@ type ShareRow struct {
 	Holdings   []*Holding `protobuf:"bytes,260,rep,name=holdings,proto3" json:"holdings,omitempty"`
 	RaisedTo   int64      `protobuf:"varint,400,opt,name=raised_to,json=raisedTo,proto3" json:"raised_to,omitempty"`
 	// The request is for calls that gates are holding. From format 9.
-	ForHeld       bool `protobuf:"varint,30,opt,name=for_held,json=forHeld,proto3" json:"for_held,omitempty"`
+	ForHeld bool `protobuf:"varint,30,opt,name=for_held,json=forHeld,proto3" json:"for_held,omitempty"`
+	// How many closed spenders never said what they had counted while the limit was a shadow. From format 9.
+	Uncounted     uint32 `protobuf:"varint,401,opt,name=uncounted,proto3" json:"uncounted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1349,6 +1386,13 @@ func (x *ShareRow) GetForHeld() bool {
 		return x.ForHeld
 	}
 	return false
+}
+
+func (x *ShareRow) GetUncounted() uint32 {
+	if x != nil {
+		return x.Uncounted
+	}
+	return 0
 }
 
 // Doubt bounds what a region's doubted spenders may have spent of one window.
@@ -1899,7 +1943,9 @@ type FinalUse struct {
 	Held      int64 `protobuf:"varint,95,opt,name=held,proto3" json:"held,omitempty"`
 	HeldUnder int64 `protobuf:"varint,96,opt,name=held_under,json=heldUnder,proto3" json:"held_under,omitempty"`
 	// The absentees' parts of `spent` and of `in_hand`.
-	Holdings      []*Holding `protobuf:"bytes,260,rep,name=holdings,proto3" json:"holdings,omitempty"`
+	Holdings []*Holding `protobuf:"bytes,260,rep,name=holdings,proto3" json:"holdings,omitempty"`
+	// How many of the spenders may have counted more for a shadow than they reported. From format 9.
+	Uncounted     uint32 `protobuf:"varint,261,opt,name=uncounted,proto3" json:"uncounted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1997,6 +2043,13 @@ func (x *FinalUse) GetHoldings() []*Holding {
 	return nil
 }
 
+func (x *FinalUse) GetUncounted() uint32 {
+	if x != nil {
+		return x.Uncounted
+	}
+	return 0
+}
+
 // BrokerVote is a gate's request to replace a broker that does not answer.
 type BrokerVote struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2080,9 +2133,11 @@ type MarkRequest struct {
 	// The gate has yet to learn what its earlier incarnations left on its disk, so their hand-overs may still follow.
 	Inheriting bool `protobuf:"varint,60,opt,name=inheriting,proto3" json:"inheriting,omitempty"`
 	// Set only with `stopped` and marks. It is the name of that gate, which alone may report them.
-	Gate          string `protobuf:"bytes,210,opt,name=gate,proto3" json:"gate,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Gate string `protobuf:"bytes,210,opt,name=gate,proto3" json:"gate,omitempty"`
+	// With this request, the broker has been sent all that the gate counted for the shadows that were enforced up to this entry.
+	CountedThrough uint64 `protobuf:"varint,211,opt,name=counted_through,json=countedThrough,proto3" json:"counted_through,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *MarkRequest) Reset() {
@@ -2197,6 +2252,13 @@ func (x *MarkRequest) GetGate() string {
 		return x.Gate
 	}
 	return ""
+}
+
+func (x *MarkRequest) GetCountedThrough() uint64 {
+	if x != nil {
+		return x.CountedThrough
+	}
+	return 0
 }
 
 // HandOvers is what a gate that stops leaves on its disk: for each spender of its that is still open, a request with all of its marks.
@@ -2777,11 +2839,12 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x14\n" +
 	"\x05since\x18\x04 \x01(\x03R\x05since\x12 \n" +
 	"\vholds_until\x18\x90\x03 \x01(\x03R\n" +
-	"holdsUntil\"O\n" +
+	"holdsUntil\"m\n" +
 	"\aHolding\x12\x18\n" +
 	"\aspender\x18\x01 \x01(\rR\aspender\x12\x14\n" +
 	"\x05spent\x18\x02 \x01(\x03R\x05spent\x12\x14\n" +
-	"\x05units\x18\x03 \x01(\x03R\x05units\"P\n" +
+	"\x05units\x18\x03 \x01(\x03R\x05units\x12\x1c\n" +
+	"\tuncounted\x18\x04 \x01(\bR\tuncounted\"P\n" +
 	"\x06Tenure\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x120\n" +
 	"\x06broker\x18\x02 \x01(\v2\x18.tollgate.node.v1.BrokerR\x06broker\"\x99\x01\n" +
@@ -2800,7 +2863,7 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\brecorded\x18\x05 \x01(\rR\brecorded\x12\x14\n" +
 	"\x05voted\x18\x06 \x01(\x03R\x05voted\x12\x18\n" +
 	"\adoubted\x18_ \x01(\x04R\adoubted\x122\n" +
-	"\awitness\x18` \x01(\v2\x18.tollgate.node.v1.TenureR\awitness\"\xcd\x06\n" +
+	"\awitness\x18` \x01(\v2\x18.tollgate.node.v1.TenureR\awitness\"\xb3\a\n" +
 	"\fLongTermsRow\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12\x18\n" +
@@ -2835,10 +2898,14 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"raisedFrom\x12\x1e\n" +
 	"\n" +
 	"lowered_in\x18\x92\x03 \x01(\x04R\tloweredIn\x12\"\n" +
-	"\flowered_from\x18\x93\x03 \x01(\x03R\vloweredFrom\"5\n" +
+	"\flowered_from\x18\x93\x03 \x01(\x03R\vloweredFrom\x12\x1b\n" +
+	"\benforced\x18\x94\x03 \x01(\x03R\benforced\x12 \n" +
+	"\venforced_in\x18\x95\x03 \x01(\x04R\n" +
+	"enforcedIn\x12%\n" +
+	"\x0ewritten_off_in\x18\x96\x03 \x01(\x04R\fwrittenOffIn\"5\n" +
 	"\x05Raise\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x18\n" +
-	"\aceiling\x18\x02 \x01(\x03R\aceiling\"\xc7\x04\n" +
+	"\aceiling\x18\x02 \x01(\x03R\aceiling\"\xe6\x04\n" +
 	"\bShareRow\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12\x10\n" +
@@ -2863,7 +2930,8 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"lent_under\x18\xa0\x01 \x01(\x03R\tlentUnder\x126\n" +
 	"\bholdings\x18\x84\x02 \x03(\v2\x19.tollgate.node.v1.HoldingR\bholdings\x12\x1c\n" +
 	"\traised_to\x18\x90\x03 \x01(\x03R\braisedTo\x12\x19\n" +
-	"\bfor_held\x18\x1e \x01(\bR\aforHeld\"\x96\x01\n" +
+	"\bfor_held\x18\x1e \x01(\bR\aforHeld\x12\x1d\n" +
+	"\tuncounted\x18\x91\x03 \x01(\rR\tuncounted\"\x96\x01\n" +
 	"\x05Doubt\x12\x12\n" +
 	"\x04mark\x18\x01 \x01(\x03R\x04mark\x12\x14\n" +
 	"\x05spent\x18\x02 \x01(\x03R\x05spent\x12\x18\n" +
@@ -2911,7 +2979,7 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\x04next\x18\x03 \x01(\rR\x04next\x12.\n" +
 	"\x04uses\x18\x04 \x03(\v2\x1a.tollgate.node.v1.FinalUseR\x04uses\x12\x1d\n" +
 	"\tabsentees\x18\x84\x02 \x03(\rR\tabsentees\x12\x19\n" +
-	"\asettled\x18\x85\x02 \x01(\x04R\asettled\"\xfe\x01\n" +
+	"\asettled\x18\x85\x02 \x01(\x04R\asettled\"\x9d\x02\n" +
 	"\bFinalUse\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x14\n" +
@@ -2922,12 +2990,13 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\x04held\x18_ \x01(\x03R\x04held\x12\x1d\n" +
 	"\n" +
 	"held_under\x18` \x01(\x03R\theldUnder\x126\n" +
-	"\bholdings\x18\x84\x02 \x03(\v2\x19.tollgate.node.v1.HoldingR\bholdings\"n\n" +
+	"\bholdings\x18\x84\x02 \x03(\v2\x19.tollgate.node.v1.HoldingR\bholdings\x12\x1d\n" +
+	"\tuncounted\x18\x85\x02 \x01(\rR\tuncounted\"n\n" +
 	"\n" +
 	"BrokerVote\x12\x14\n" +
 	"\x05voter\x18\x01 \x01(\x06R\x05voter\x122\n" +
 	"\anominee\x18\x02 \x01(\v2\x18.tollgate.node.v1.BrokerR\anominee\x12\x16\n" +
-	"\x06tenure\x18\x03 \x01(\x04R\x06tenure\"\xcc\x02\n" +
+	"\x06tenure\x18\x03 \x01(\x04R\x06tenure\"\xf6\x02\n" +
 	"\vMarkRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\rR\x06region\x12\x16\n" +
@@ -2943,7 +3012,8 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\n" +
 	"inheriting\x18< \x01(\bR\n" +
 	"inheriting\x12\x13\n" +
-	"\x04gate\x18\xd2\x01 \x01(\tR\x04gate\"\xad\x01\n" +
+	"\x04gate\x18\xd2\x01 \x01(\tR\x04gate\x12(\n" +
+	"\x0fcounted_through\x18\xd3\x01 \x01(\x04R\x0ecountedThrough\"\xad\x01\n" +
 	"\tHandOvers\x129\n" +
 	"\brequests\x18\x01 \x03(\v2\x1d.tollgate.node.v1.MarkRequestR\brequests\x12\x18\n" +
 	"\ahistory\x18< \x01(\x06R\ahistory\x12\x18\n" +

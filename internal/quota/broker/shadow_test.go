@@ -1,0 +1,183 @@
+package broker_test
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tollgate/tollgate/lab/quotasim"
+)
+
+// A shadow needs no units, so a silent region's share does not bound what it has counted.
+func TestALongShadowThatIsEnforcedWhileARegionIsSilentHolds(t *testing.T) {
+	w := newWorld(t, 1, day, 5, 1)
+	w.put(0, terms{limit: 1000, shadow: true})
+	w.run(time.Second)
+	w.spendUnheard(700)
+	w.cut["west"] = true
+	w.run(time.Second)
+	w.put(0, terms{limit: 1000})
+	w.run(5 * time.Second)
+	w.callInTheEast()
+	if got := w.record(0, day.At(w.now())).allowed; got > 300 {
+		t.Errorf("%d calls of 1,000 were allowed after the shadow had counted 700", got)
+	}
+}
+
+// eachShadow plays a story for a tenant's own shadow of 1,000 and for a plan's, with two gates in each region.
+func eachShadow(t *testing.T, story func(t *testing.T, w *world, enforce func())) {
+	for name, enforce := range map[string]func(*world){
+		"its own limit": func(w *world) { w.put(0, terms{limit: 1000}) },
+		"its plan":      func(w *world) { w.putPlan(1, terms{limit: 1000}) },
+		"its last plan": func(w *world) { w.putPlan(1, terms{limit: 1000}); w.put(0, terms{limit: 1000}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1, day, 5, 2)
+			w.putPlan(1, terms{limit: 1000, shadow: true})
+			w.join(0, 1)
+			w.run(time.Second)
+			story(t, w, func() { w.run(time.Second); enforce(w); w.run(5 * time.Second) })
+		})
+	}
+}
+
+func TestAnEnforcedShadowEndsAtItsLimit(t *testing.T) {
+	eachShadow(t, func(t *testing.T, w *world, enforce func()) {
+		w.spendUnheard(700)
+		enforce()
+		w.spendInTheEast(t, 300)
+	})
+}
+
+func TestAnEnforcedShadowWaitsForASilentRegion(t *testing.T) {
+	eachShadow(t, func(t *testing.T, w *world, enforce func()) {
+		w.spendUnheard(700)
+		w.cut["west"] = true
+		enforce()
+		w.spendInTheEast(t, 0)
+		clear(w.cut)
+		w.spendInTheEast(t, 300)
+	})
+}
+
+func TestAnEnforcedShadowWaitsForAPausedGate(t *testing.T) {
+	for _, before := range []time.Duration{0, 15 * time.Second} { // the gate is closed after the enforcement, or before it
+		eachShadow(t, func(t *testing.T, w *world, enforce func()) {
+			g := w.named("west/gate-0")
+			g.calls(0, 700)
+			g.pausedUntil, g.harm = w.mono+before+27*time.Second, silenced
+			w.run(before)
+			enforce()
+			w.spendInTheEast(t, 0)
+			w.spendInTheEast(t, 300)
+		})
+	}
+}
+
+func TestADeadGatesCountIsForfeitedOnceAShadowIsEnforced(t *testing.T) {
+	eachShadow(t, func(t *testing.T, w *world, enforce func()) {
+		wantForfeited := func(want int) {
+			t.Helper()
+			if got, _ := w.Ledger.Long().Forfeited(0); got != want {
+				t.Errorf("%d limits show as forfeited, and not %d", got, want)
+			}
+		}
+		w.spendUnheard(700)
+		w.named("west/gate-0").kill()
+		w.run(time.Minute)
+		wantForfeited(0)
+		enforce()
+		w.spendInTheEast(t, 0)
+		wantForfeited(1)
+		w.reopen(0)
+		wantForfeited(0)
+		w.spendInTheEast(t, 1000)
+		if granted := w.record(0, day.At(w.now())).granted; granted != 1000 {
+			t.Errorf("the window shows a grant of %d", granted)
+		}
+	})
+}
+
+func TestAGateThatIsAccountedForCostsAnEnforcedShadowNothing(t *testing.T) {
+	eachShadow(t, func(t *testing.T, w *world, enforce func()) {
+		w.spendUnheard(700)
+		w.named("west/gate-0").stop()
+		w.run(10 * time.Second)
+		enforce()
+		w.named("west/gate-1").kill()
+		w.spendInTheEast(t, 300)
+	})
+	eachShadow(t, func(t *testing.T, w *world, enforce func()) {
+		w.named("west/gate-0").kill()
+		w.run(time.Minute)
+		w.leap(day.At(w.now()).End.Add(time.Minute))
+		w.run(5 * time.Second)
+		enforce()
+		w.spendInTheEast(t, 1000)
+	})
+}
+
+// TestNoHistoryPassesAnEnforcedShadow enforces a shadow amid faults. From 5 s later, no call may take the window's count above the limit.
+// Unless a gate has died, the rest must be spendable afterwards.
+func TestNoHistoryPassesAnEnforcedShadow(t *testing.T) {
+	playHistories(t, max(*histories/3, 1), func(t quotasim.Tester, seed uint64, tell func(string)) {
+		a := &adversary{world: newWorld(t, seed, day, []int{2, 3, 5}[seed%3], 1+int(seed/3%3)), tell: tell, down: map[string]bool{}}
+		a.piecemeal = seed/9%2 == 1
+		limit := one[int64](a, 600, 1000, 3000)
+		a.putPlan(1, terms{limit: limit, shadow: true})
+		a.putPlan(2, terms{limit: limit})
+		a.join(0, 1)
+		a.run(time.Second)
+		r, holdsFrom := a.record(0, day.At(a.now())), time.Duration(math.MaxInt64)
+		moves := []func(){a.wait, a.startOne}
+		for _, kind := range [][]func(){
+			{a.cutRegion}, {a.cutOne}, {a.reload}, {a.unlink}, {a.pauseGate}, {a.stopGate}, {a.stopKeeper}, {a.killKeeper, a.pauseKeeper}, {a.killGate}, {a.killRegion},
+		} {
+			if a.IntN(4) == 0 {
+				moves = append(moves, kind...)
+			}
+		}
+		judged := func(move func()) {
+			holds, before := a.mono >= holdsFrom, r.allowed
+			if move(); holds && r.allowed > before && r.charged > limit {
+				a.Fatalf("overspent: calls took an enforced shadow of %d to %d\n%s", limit, r.charged, a.describe(0))
+			}
+		}
+		play := func(turns int) {
+			for range turns {
+				judged(func() {
+					one(a, moves...)()
+					if g, n := a.gate(), one(a, 1, 12, 40, largestBurst); g.isListed() {
+						a.say("%d calls at %s", n, g.name)
+						g.calls(0, n)
+					}
+					a.run(a.upTo(one(a, 5*time.Millisecond, 2*time.Second)))
+				})
+			}
+		}
+		play(1 + a.IntN(12))
+		a.say("enforced")
+		one(a, func() { a.put(0, terms{limit: limit}) }, func() { a.putPlan(1, terms{limit: limit}) }, func() { a.join(0, 2) })()
+		holdsFrom = a.mono + 5*time.Second
+		play(12)
+		judged(a.calm)
+		judged(func() {
+			for range 60 {
+				a.gate().calls(0, 100)
+				a.run(time.Second)
+			}
+		})
+		died := slices.ContainsFunc(slices.Collect(maps.Values(a.processes)), func(p *process) bool { return p.harm == vanished })
+		if !died && r.charged < limit {
+			a.Fatalf("stranded: an enforced shadow of %d ended at %d\n%s", limit, r.charged, a.describe(0))
+		}
+	})
+}
+
+// isListed reports whether the log knows of a gate.
+func (p *process) isListed() bool {
+	_, listed := p.w.Ledger.Long().Deal.Find(p.Table.Incarnation())
+	return listed
+}

@@ -1,0 +1,118 @@
+package long
+
+import (
+	"slices"
+	"time"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/account"
+)
+
+// A shadow limit needs no units, so no share and no mark bounds what a gate has counted for it. Once it is enforced, a window
+// is therefore lent only while every gate's count is known. From format 9, two rules see to that:
+//
+//  1. Regions settle an enforcement as they do a lowering (settling.go), once all of their spenders have reported since.
+//  2. A spender that is closed before it has, with no hand-over, is recorded in Share.Uncounted until it returns.
+//
+// An operator who reopens the window writes off what is unknown.
+
+// LastEnforcement returns the last entry that a gate's or a broker's record knows to have enforced a shadow.
+func (l *Record) LastEnforcement() uint64 { return l.lastEnforcement }
+
+// enforcement returns the row that says when an account was last enforced, or nil if that has no bearing on a window.
+func (l *Record) enforcement(a *Account, w account.Window) *nodev1.LongTermsRow {
+	row := a.terms
+	if slot := l.slots[a.Slot]; slot.GetEnforcedIn() > row.GetEnforcedIn() {
+		row = slot
+	}
+	if row.GetEnforcedIn() <= max(a.Created, a.terms.GetWrittenOffIn()) || account.Time(row.Enforced) < w.Start.Add(-BrokerLead) {
+		return nil
+	}
+	return row
+}
+
+// EnforcedSince reports whether a window may have been a shadow until after the given entry, and no longer is.
+func (l *Record) EnforcedSince(a *Account, w account.Window, index uint64) bool {
+	return !a.Shadow && l.enforcement(a, w).GetEnforcedIn() > index
+}
+
+// mayHaveCounted reports whether a spender's gate may have had calls in a window.
+func mayHaveCounted(s *nodev1.SpenderRow, a *Account, w account.Window) bool {
+	const drainsFor = time.Minute // a gate that is stopping has left the roster, and still takes calls
+	return WithinHorizon(s, int64(a.DealtAt(w).Add(-drainsFor))) && s.Recorded <= a.ID
+}
+
+// MayLackCounts is false if LacksCount is, for all of an account's windows and a region's spenders.
+func (l *Record) MayLackCounts(a *Account, region int) bool {
+	return a.Shadow || l.EnforcedSince(a, l.oldestWindow(a), l.regions[region].GetSettled())
+}
+
+// LacksCount reports whether a spender may have counted more for a shadow than it has reported. It has reported on the enforcements up to some entry.
+func (l *Record) LacksCount(a *Account, w account.Window, region int, s *nodev1.SpenderRow, through uint64) bool {
+	unreported := a.Shadow || l.EnforcedSince(a, w, max(through, l.regions[region].GetSettled()))
+	return unreported && mayHaveCounted(s, a, w) && !a.PerSubject && !l.Deal.InFormat8()
+}
+
+// awaitsCounts reports whether a region has yet to settle a window's enforcement.
+func (l *Record) awaitsCounts(a *Account, w account.Window, region int) bool {
+	r := l.regions[region]
+	return r != nil && l.EnforcedSince(a, w, r.Settled) &&
+		slices.ContainsFunc(r.Spenders, func(s *nodev1.SpenderRow) bool { return mayHaveCounted(s, a, w) })
+}
+
+// Unaccounted reports whether some gate may have counted any number of a window's calls, while its limit was a shadow.
+// Regions have settleWithin to say, so that no call is refused while all is well.
+func (l *Record) Unaccounted(a *Account, w account.Window) bool {
+	for _, s := range a.Shares(w) {
+		if s.Uncounted > 0 {
+			return true
+		}
+	}
+	row := l.enforcement(a, w)
+	if row == nil {
+		return false
+	}
+	overdue := l.Time.Sub(account.Time(row.Enforced)) >= settleWithin
+	for region := range l.regions {
+		if l.awaitsCounts(a, w, region) && (overdue || l.Silent(region)) {
+			return true
+		}
+	}
+	return false
+}
+
+// rememberEnforcement is called before an account changes.
+func (l *Writer) rememberEnforcement(a *Account, next *account.Account) {
+	if l.enforces(a, next.Shadow) {
+		l.editTerms(a, l.noteEnforcement)
+	} else if row := l.enforcement(a, l.oldestWindow(a)); row != nil && row != a.terms && next.Slot != a.Slot {
+		l.editTerms(a, func(t *nodev1.LongTermsRow) { t.Enforced, t.EnforcedIn = row.Enforced, row.EnforcedIn })
+	}
+}
+
+func (l *Writer) enforces(a *Account, staysAShadow bool) bool {
+	return a.Shadow && !staysAShadow && !a.PerSubject && !l.Deal.InFormat8()
+}
+
+func (l *Writer) noteEnforcement(row *nodev1.LongTermsRow) {
+	row.Enforced, row.EnforcedIn = int64(l.Time), l.index
+}
+
+// writeOffCounts lets a window that is Unaccounted be lent. All that is not known to be spent may then be spent twice, and so
+// shows as granted. This reopening has granted some of it already.
+func (l *Writer) writeOffCounts(a *Account, w account.Window, granted int64) {
+	l.editTerms(a, func(t *nodev1.LongTermsRow) { t.WrittenOffIn = l.index })
+	for region, s := range a.Shares(w) {
+		if counted := *s; s.Uncounted > 0 {
+			counted.Uncounted, counted.Holdings = 0, nil
+			for _, h := range s.Holdings {
+				counted.Holdings = append(counted.Holdings, &nodev1.Holding{Spender: h.Spender, Spent: h.Spent, Units: h.Units})
+			}
+			l.putShare(a, region, counted)
+		}
+	}
+	s := a.Share(w, 0)
+	s.Grant = l.raiseGrant(a, w, 0, s, false, 0)
+	s.Grant.Taken = account.Bounded(s.Grant.Taken + max(a.Limit-a.Spent(w)-granted, 0))
+	l.putShare(a, 0, s)
+}
