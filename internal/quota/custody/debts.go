@@ -236,7 +236,7 @@ func (c *Custody) takeGift(terms *account.Account, w account.Window, m *Message)
 
 // Reserve returns what can still be drawn of a window.
 func (c *Custody) Reserve(terms *account.Account, w account.Window) int64 {
-	if !tuning.Extended(terms.Period) {
+	if !tuning.Extended(terms.Period) || c.table.Deal().HasStagedTerms(terms) {
 		return 0
 	}
 	return c.table.Deal().Drawable(terms, w)

@@ -25,6 +25,12 @@ func (d *Deal) KeepsBooks(a *account.Account, w account.Window) bool {
 	return !a.ClosedFor(w) || mayComeBack && !d.InFormat8()
 }
 
+// HasStagedTerms reports whether an account may have terms that are only staged, as in format 8. Gates then draw nothing, and use no award.
+// If a lower limit were put in force, all of the window's draws would shrink in proportion, even those that had been spent.
+func (d *Deal) HasStagedTerms(a *account.Account) bool {
+	return d.InFormat8() && a.Closes != 0 && a.Slot != 0
+}
+
 // Delete closes an account's later windows. It returns when the account retires.
 func (l *Ledger) Delete(id uint32) (retires account.Time) {
 	a := l.accounts[id]

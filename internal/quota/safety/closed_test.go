@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/lab/knownbug"
 )
@@ -126,5 +127,31 @@ func TestABucketThatIsRaisedBeforeAnyGateRunsHasItsFirstBurst(t *testing.T) {
 	c.run(10 * time.Second)
 	if allowed := c.spendAll(); allowed < 95 {
 		t.Errorf("a bucket that was made with 100 allowed %d calls", allowed)
+	}
+}
+
+// In format 8 staging gives an account the staged terms, with their reserve. Draws from that would shrink the earlier ones, which may have been spent.
+func TestADrawOnAStagedLimitOverspendsNothing(t *testing.T) {
+	for _, format := range []int{8, 9} {
+		c := newClusterIn(t, format, "a/gate", "b/gate")
+		draw := func(g *gate) {
+			end := int64(periods[perHalfHour].At(c.now).End)
+			c.command(&nodev1.QuotaCommand{Draws: []*nodev1.Draw{{Gate: g.Table.Incarnation(), Account: c.accounts[perHalfHour], End: end, Units: 1 << 30}}})
+			c.settle()
+		}
+		c.put(perHalfHour, limit{units: 2000})
+		c.run(time.Second)
+		draw(c.gates[0])
+		allowed := c.spendEverywhere(3 * time.Second)
+		c.delete(perHalfHour)
+		c.stage(perHalfHour, 10_000)
+		c.settle()
+		draw(c.gates[1])
+		c.gates[0].kill()
+		c.putStaged(perHalfHour, 2000)
+		c.settle()
+		if allowed += c.spendEverywhere(15 * time.Second); allowed != 2000 {
+			t.Errorf("in format %d, a limit that was never above 2,000 allowed %d", format, allowed)
+		}
 	}
 }
