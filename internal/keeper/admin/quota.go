@@ -213,6 +213,12 @@ func describeLong(w *v1.QuotaWindow, record *long.Record, id uint32, now account
 		}
 	}
 	slices.SortFunc(w.Shares, byRegion)
+	if !a.Shadow && record.Unaccounted(a, window) {
+		left, w.Reserve = 0, 0
+		for _, share := range w.Shares {
+			share.Share, share.Unreachable = 0, false
+		}
+	}
 	w.Forfeited = max(w.Limit-w.Spent-max(left, 0), 0)
 	w.Unreachable = min(w.Unreachable, max(left, 0)) // after a lowering, the shares can show more than is left
 }

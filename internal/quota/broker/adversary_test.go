@@ -193,6 +193,7 @@ func (a *adversary) spendEverything() {
 	for tenant, l := range a.policy().limits {
 		if l.account != 0 && !l.shadow {
 			g := a.gate()
+			a.writeOffCounts(tenant)
 			a.say("tenant %d spends all at %s", tenant, g.name)
 			g.spendAll(tenant)
 		}

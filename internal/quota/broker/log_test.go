@@ -54,6 +54,8 @@ type replicatedLog struct {
 	compacted int
 	// stalledUntil is when the log will have a leader again. Leases are renewed meanwhile.
 	stalledUntil time.Duration
+	// lag is by how much entries are dated early.
+	lag time.Duration
 
 	epoch  uint64
 	closed []int64
@@ -93,7 +95,7 @@ func (w *world) commit(k *process, apply func(*ledger.Ledger, ledger.Entry)) boo
 	if w.skipsEvery > 0 && len(w.entries)%w.skipsEvery == 0 {
 		w.skipVersions()
 	}
-	e := ledger.Entry{Index: uint64(len(w.entries)) + w.skipped, Time: w.now(), Keeper: k.name, Incarnation: k.Self().Incarnation, Epoch: w.epoch, Closed: w.closed}
+	e := ledger.Entry{Index: uint64(len(w.entries)) + w.skipped, Time: w.now().Add(-w.lag), Keeper: k.name, Incarnation: k.Self().Incarnation, Epoch: w.epoch, Closed: w.closed}
 	e.InFormat8 = w.inFormat8
 	if len(w.entries) >= w.twinUntil {
 		w.Twin = nil

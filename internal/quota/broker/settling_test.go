@@ -136,3 +136,29 @@ func TestALoweringIsNotSettledWhileTheLogLacksADeadGatesSeat(t *testing.T) {
 	w.run(10 * time.Second)
 	w.spendInTheEast(t, 451)
 }
+
+// The entry is dated ten minutes before the window in which it is committed. But no broker could open that window while the log stood still.
+func TestALongLimitHoldsWhenItsEditIsCommittedMinutesLate(t *testing.T) {
+	for name, edit := range map[string]func(*world){
+		"lowered": func(w *world) { w.put(0, terms{limit: 100}) },
+		"deleted": func(w *world) { w.delete(0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1, day, 5, 1)
+			w.put(0, terms{limit: 1000})
+			w.leap(day.At(w.now()).End.Add(-10 * time.Minute))
+			w.run(5 * time.Second)
+			dated := w.now()
+			w.stalledUntil = w.mono + time.Hour
+			w.leap(day.At(w.now()).End.Add(5 * time.Minute))
+			w.named("west/gate-0").calls(0, 200)
+			w.callInTheEast()
+			w.stalledUntil, w.lag = 0, w.now().Sub(dated)
+			edit(w)
+			w.lag = 0
+			w.put(0, terms{limit: 100})
+			w.run(5 * time.Second)
+			w.spendInTheEast(t, 100)
+		})
+	}
+}

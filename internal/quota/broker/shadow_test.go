@@ -181,3 +181,24 @@ func (p *process) isListed() bool {
 	_, listed := p.w.Ledger.Long().Deal.Find(p.Table.Incarnation())
 	return listed
 }
+
+// writeOffCounts is the operator who reopens a window that lends nothing for want of a shadow's counts. Once all faults
+// are over, the only excuse for that is a gate that died in this window, while the limit was a shadow or soon after.
+func (w *world) writeOffCounts(tenant int) {
+	record, window := w.Ledger.Long(), w.period.At(w.now())
+	if !record.Unaccounted(record.Account(w.policy().limits[tenant].account), window) {
+		return
+	}
+	const near = 2 * time.Minute // in which faults can keep the log from hearing of a death, or a gate of an edit
+	for i, p := range w.policies[1:] {
+		if shadow := w.policies[i]; shadow.limits[tenant].shadow {
+			for _, g := range w.processes {
+				if g.IsGate() && g.harm == vanished && g.endedAt >= max(window.Start, shadow.since).Add(-near) && g.endedAt <= p.since.Add(near) {
+					w.reopen(tenant)
+					return
+				}
+			}
+		}
+	}
+	w.Fatalf("stranded: tenant %d is lent nothing, though no gate died with a count of its shadow\n%s", tenant, w.describe(tenant))
+}

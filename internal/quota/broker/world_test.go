@@ -83,6 +83,7 @@ type process struct {
 	helloAt     time.Duration
 	waiting     []*call
 	harm        harm
+	endedAt     account.Time
 }
 
 // newWorld starts a keeper and so many gates in each region, at noon, and lets them settle.
@@ -316,7 +317,7 @@ func (p *process) Submit(c *nodev1.QuotaCommand) {
 }
 
 func (p *process) end() {
-	p.ended, p.waiting = true, nil
+	p.ended, p.endedAt, p.waiting = true, p.w.now(), nil
 	p.w.gates = slices.DeleteFunc(p.w.gates, func(g *process) bool { return g == p })
 	p.w.keepers = slices.DeleteFunc(p.w.keepers, func(k *process) bool { return k == p })
 }

@@ -53,7 +53,7 @@ func (l *Writer) RememberSlots(slots account.Slots) {
 		old := l.slots[a.Slot]
 		lowered, raised := first && next.Limit < a.Limit, first && next.Limit > a.Limit
 		missed, capped := raised && l.recordsRaiseAfter(old.GetRaises()), raised && l.capsSlot(a, old)
-		enforced := first && l.enforces(a, next.Shadow)
+		enforced := first && l.enforces(a, next.Shadow, next.Closes)
 		if !lowered && !missed && !capped && !enforced {
 			continue
 		}

@@ -25,15 +25,19 @@ func (l *Record) enforcement(a *Account, w account.Window) *nodev1.LongTermsRow 
 	if slot := l.slots[a.Slot]; slot.GetEnforcedIn() > row.GetEnforcedIn() {
 		row = slot
 	}
-	if row.GetEnforcedIn() <= max(a.Created, a.terms.GetWrittenOffIn()) || account.Time(row.Enforced) < w.Start.Add(-BrokerLead) {
+	if row.GetEnforcedIn() <= max(a.Created, a.terms.GetWrittenOffIn()) || !wasEnforcedIn(row, w) {
 		return nil
 	}
 	return row
 }
 
+func wasEnforcedIn(row *nodev1.LongTermsRow, w account.Window) bool {
+	return row.GetEnforcedIn() != 0 && account.Time(row.Enforced) >= w.Start.Add(-BrokerLead)
+}
+
 // EnforcedSince reports whether a window may have been a shadow until after the given entry, and no longer is.
 func (l *Record) EnforcedSince(a *Account, w account.Window, index uint64) bool {
-	return !a.Shadow && l.enforcement(a, w).GetEnforcedIn() > index
+	return !a.counts() && l.enforcement(a, w).GetEnforcedIn() > index
 }
 
 // mayHaveCounted reports whether a spender's gate may have had calls in a window.
@@ -49,7 +53,7 @@ func (l *Record) MayLackCounts(a *Account, region int) bool {
 
 // LacksCount reports whether a spender may have counted more for a shadow than it has reported. It has reported on the enforcements up to some entry.
 func (l *Record) LacksCount(a *Account, w account.Window, region int, s *nodev1.SpenderRow, through uint64) bool {
-	unreported := a.Shadow || l.EnforcedSince(a, w, max(through, l.regions[region].GetSettled()))
+	unreported := a.counts() || l.EnforcedSince(a, w, max(through, l.regions[region].GetSettled()))
 	return unreported && mayHaveCounted(s, a, w) && !a.PerSubject && !l.Deal.InFormat8()
 }
 
@@ -60,21 +64,30 @@ func (l *Record) awaitsCounts(a *Account, w account.Window, region int) bool {
 		slices.ContainsFunc(r.Spenders, func(s *nodev1.SpenderRow) bool { return mayHaveCounted(s, a, w) })
 }
 
-// Unaccounted reports whether some gate may have counted any number of a window's calls, while its limit was a shadow.
-// Regions have settleWithin to say, so that no call is refused while all is well.
-func (l *Record) Unaccounted(a *Account, w account.Window) bool {
+// Uncounted reports whether a closed spender has yet to say what it counted of a window, while its limit was a shadow.
+func (a *Account) Uncounted(w account.Window) bool {
 	for _, s := range a.Shares(w) {
 		if s.Uncounted > 0 {
 			return true
 		}
 	}
-	row := l.enforcement(a, w)
-	if row == nil {
-		return false
+	return false
+}
+
+// Unaccounted reports whether some gate may have counted any number of a window's calls, while its limit was a shadow.
+// Regions have settleWithin to say, so that no call is refused while all is well.
+func (l *Record) Unaccounted(a *Account, w account.Window) bool {
+	if a.Uncounted(w) {
+		return true
 	}
-	overdue := l.Time.Sub(account.Time(row.Enforced)) >= settleWithin
+	row := l.enforcement(a, w)
+	return row != nil && l.awaitsAnyCounts(a, w, l.Time.Sub(account.Time(row.Enforced)) >= settleWithin)
+}
+
+// awaitsAnyCounts is awaitsCounts for any region, or else for any that is silent.
+func (l *Record) awaitsAnyCounts(a *Account, w account.Window, evenIfHeard bool) bool {
 	for region := range l.regions {
-		if l.awaitsCounts(a, w, region) && (overdue || l.Silent(region)) {
+		if l.awaitsCounts(a, w, region) && (evenIfHeard || l.Silent(region)) {
 			return true
 		}
 	}
@@ -83,15 +96,25 @@ func (l *Record) Unaccounted(a *Account, w account.Window) bool {
 
 // rememberEnforcement is called before an account changes.
 func (l *Writer) rememberEnforcement(a *Account, next *account.Account) {
-	if l.enforces(a, next.Shadow) {
+	w, joined := l.oldestWindow(a), l.slots[next.Slot]
+	switch {
+	case l.enforces(a, next.Shadow, next.Closes):
 		l.editTerms(a, l.noteEnforcement)
-	} else if row := l.enforcement(a, l.oldestWindow(a)); row != nil && row != a.terms && next.Slot != a.Slot {
+	case next.Slot == a.Slot:
+	case l.awaitsAnyCounts(a, w, true): // it takes that with it
+		row := l.enforcement(a, w)
 		l.editTerms(a, func(t *nodev1.LongTermsRow) { t.Enforced, t.EnforcedIn = row.Enforced, row.EnforcedIn })
+	case wasEnforcedIn(joined, w): // which was before it came
+		l.editTerms(a, func(t *nodev1.LongTermsRow) { t.WrittenOffIn = max(t.WrittenOffIn, joined.EnforcedIn) })
 	}
 }
 
-func (l *Writer) enforces(a *Account, staysAShadow bool) bool {
-	return a.Shadow && !staysAShadow && !a.PerSubject && !l.Deal.InFormat8()
+// counts reports whether an account is a shadow that is in force. To delete one is settled as to enforce it is.
+func (a *Account) counts() bool { return a.Shadow && a.Closes == 0 }
+
+func (l *Writer) enforces(a *Account, shadow bool, closes account.Time) bool {
+	goesOn := shadow && closes == 0
+	return a.counts() && !goesOn && !a.PerSubject && !l.Deal.InFormat8()
 }
 
 func (l *Writer) noteEnforcement(row *nodev1.LongTermsRow) {

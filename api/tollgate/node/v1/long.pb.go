@@ -888,7 +888,7 @@ type LongTermsRow struct {
 	// When the limit last ceased to be a shadow, and the index of that entry. Since format 9.
 	Enforced   int64  `protobuf:"varint,404,opt,name=enforced,proto3" json:"enforced,omitempty"`
 	EnforcedIn uint64 `protobuf:"varint,405,opt,name=enforced_in,json=enforcedIn,proto3" json:"enforced_in,omitempty"`
-	// The index of the entry in which an operator last wrote off what gates may have counted for the shadow. Since format 9.
+	// No enforcement up to this entry bears on the account: an operator wrote off its counts, or it joined the slot later. Since format 9.
 	WrittenOffIn  uint64 `protobuf:"varint,406,opt,name=written_off_in,json=writtenOffIn,proto3" json:"written_off_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
