@@ -15,6 +15,8 @@ func TestBackupAndRestoreUnderTraffic(t *testing.T) {
 	_, key := w.customer()
 	metered, meteredKey := w.customer()
 	w.publish(putLimit(metered, "api", limit, 3600), putLimit(metered, "burst", limit, 1))
+	perKey, subject := w.customer()
+	w.publish(putFor(perKey, object{"name": "each", "limit": 5, "calendarMonth": true, "per": "key", "scope": "region"}))
 	kept := w.makeHistory("us-east")
 	stopCalls := w.watch(as(key), w.besides()...)
 
@@ -81,4 +83,11 @@ func TestBackupAndRestoreUnderTraffic(t *testing.T) {
 	}
 	w.publish(object{"deleteLimit": object{"tenant": metered, "name": "api"}})
 	w.eventually(func() error { return w.check(w.gate("us-west"), as(meteredKey)).unless(allow) })
+
+	// So is a window that each subject has for itself, until its tenant is reopened.
+	if a := w.check(w.gate("us-west"), as(subject)); a.verdict == allow && time.Now().UTC().Month() == restored.UTC().Month() {
+		t.Error("a subject's window that was open at the restore allows a call")
+	}
+	w.output(w.operator("us-west", "limit", "reopen", perKey, "--yes"))
+	w.eventually(func() error { return w.check(w.gate("us-west"), as(subject)).unless(allow) })
 }

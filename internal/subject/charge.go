@@ -189,7 +189,7 @@ func (c *Counter) fearedDebt(s *shard, d *debit) int64 {
 		return min(max(d.most-refillIn(s.clock-until-c.skew(), d.table.refill), 0), mostDebt)
 	}
 	w := d.terms.Period.At(s.clock.time())
-	closed := deal.Closed(w) && !(w.Long() && deal.Reopened())
+	closed := deal.Closed(w) && !(w.Long() && (deal.Reopened() || c.accounts.Reopened(d.terms.ID, w)))
 	if closed || until > startOf(w.Start) {
 		return d.most
 	}

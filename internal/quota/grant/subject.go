@@ -33,6 +33,12 @@ func (t *Table) SubjectTerms(item *Item, into *SubjectTerms) bool {
 	return terms.PerSubject && terms.Period != 0 && (!item.Quoted || item.Created == terms.Created)
 }
 
+// Reopened reports whether an operator has reopened one account's long window.
+func (t *Table) Reopened(id uint32, w account.Window) (reopened bool) {
+	t.withLong(id, w, func(a *book, b *balance) { reopened = a.correctionOf(b.number).granted > 0 })
+	return reopened
+}
+
 // OnNewRate has the holder call f, with no account locked, each time that such a bucket has taken another rate.
 func (t *Table) OnNewRate(f func(id uint32, now clock.Instant)) { t.onNewRate = f }
 
