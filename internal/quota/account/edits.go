@@ -191,6 +191,7 @@ func (e Edits) lowerFrom(l Log, ceiling int64) Edits {
 func (a *Account) RecordEdit(l Log, t Terms) {
 	if a.Bucket.Burst != 0 {
 		if a.edits.lowered = max(a.edits.lowered, a.slotEdits.lowered); a.editsBucket(t) {
+			l.DateEdit()
 			a.edits.lowered = l.Now()
 		}
 		if a.editsBucket(t) || t.Slot != a.Slot || t.edits != a.slotEdits {
@@ -225,7 +226,7 @@ func (a *Account) RecordEdit(l Log, t Terms) {
 func (a *Account) SlotEditsAfter(l Log, t Terms) Edits {
 	e, w := a.slotEdits, a.Period.At(l.Now())
 	if a.editsBucket(t) {
-		e.lowered, e.ceiling = l.Now(), e.ceiling+1
+		e = e.lowerFrom(l, e.ceiling+1)
 		e.toll = e.toll.after(a.tollFor(l, Weights{}, t.Limit, t.Bucket.Burst)) // a's weights say nothing of the slot's other accounts
 	} else if a.Period.KeepsEdits(l.InFormat8()) && a.Closes != 0 && !l.InFormat8() {
 		// It was staged, so a's limit says nothing of the slot's other accounts. Each recorded its own ceiling and pin as it joined.
@@ -235,6 +236,13 @@ func (a *Account) SlotEditsAfter(l Log, t Terms) Edits {
 		e = e.afterEdit(l, a, t, max(a.Limit, e.ceilingOf(w)))
 	}
 	return e
+}
+
+// HasStagedRate reports whether the account is a bucket that was deleted, and has since taken terms that are only staged.
+// It gains nothing meanwhile, since they may never be in force and the old rate is forgotten.
+func (a *Account) HasStagedRate() bool {
+	const staged = 1 // a slot's Closes, until its plan is put
+	return a.Bucket.Burst != 0 && a.Closes == staged && a.Slot != 0 && a.edits.ceiling > 0
 }
 
 // FillPassesOn reports whether the account is a bucket whose first fill an heir may take in place of a gate that never heard of it.

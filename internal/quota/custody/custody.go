@@ -251,6 +251,8 @@ func (c *Custody) Install(parts []*nodev1.LedgerUpdate, now clock.Instant) {
 			whole.Long = &nodev1.LongUpdate{Format: format}
 		}
 		whole.EditsFrom = cmp.Or(part.EditsFrom, whole.EditsFrom)
+		whole.LateUntil = cmp.Or(part.LateUntil, whole.LateUntil)
+		whole.UnsealedEditsFrom = cmp.Or(part.UnsealedEditsFrom, whole.UnsealedEditsFrom)
 		whole.Rosters = append(whole.Rosters, part.Rosters...)
 		whole.Accounts = append(whole.Accounts, part.Accounts...)
 	}

@@ -99,6 +99,9 @@ func (t *Table) open(a *book, b *balance) {
 	if a.isBucket && b.number <= a.bucket.heldThrough {
 		due, final = t.heldOpening(a, deal, w)
 	}
+	if a.hasStagedRate() {
+		due = min(due, b.issued)
+	}
 	if a.hasAwards {
 		final = t.seatStrays(a, b, deal, w) && final
 		held := a.awardOf(b.number)

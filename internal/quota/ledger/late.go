@@ -4,10 +4,11 @@ import (
 	"slices"
 	"time"
 
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/quota/account"
 )
 
-// The ledger dates a lowering or a deletion by the log's time, and takes every gate to have heard of it within HeardBy. It then pins
+// The ledger dates a lowering, a deletion or an edit of a bucket by the log's time, and takes every gate to have heard of it within HeardBy. It then pins
 // later windows at the lower limit, or gives the limit a new account. But an entry keeps its time however late it is committed,
 // and gates go on opening windows while the log stands still. So such an edit waits for a seal, like a Change.
 // That shows how far a gate that lacked it can have opened windows, and the ledger relies on no date that was further out than HeardBy.
@@ -55,6 +56,20 @@ func (l *Ledger) remembersEditsOf(w account.Window) bool {
 	kept := l.editsFrom == 0 || l.editsFrom < since
 	mayBeLate := len(l.datedEdits) > 0 && l.datedEdits[0].From < since
 	return kept && !mayBeLate && w.Start > l.lateUntil
+}
+
+// UneditedFrom is Account.UneditedFrom for a bucket in a snapshot, whose last edit may have been committed late.
+func UneditedFrom(a *account.Account, snapshot *nodev1.LedgerUpdate, now account.Time) account.Time {
+	const takesEffectIn = 3 * time.Second
+	from := a.UneditedFrom(account.Time(snapshot.EditsFrom))
+	if from == 0 {
+		return 0
+	}
+	missedUntil := account.Time(snapshot.LateUntil)
+	if unsealed := account.Time(snapshot.UnsealedEditsFrom); unsealed != 0 && unsealed.Add(account.HeardBy) <= from {
+		missedUntil = max(missedUntil, now)
+	}
+	return max(from, missedUntil.Add(takesEffectIn))
 }
 
 // Trusted returns the time by which accounts lapse and retire. That is now, unless a deletion may have reached gates late.

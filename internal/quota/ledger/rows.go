@@ -222,6 +222,9 @@ func AddToSnapshot(part *nodev1.LedgerUpdate, value []byte) error {
 	switch kind := row.Kind.(type) {
 	case *nodev1.LedgerRow_Head:
 		part.Epoch, part.EditsFrom = kind.Head.Epoch, kind.Head.EditsFrom
+		if part.LateUntil = kind.Head.LateUntil; len(kind.Head.DatedEdits) > 0 {
+			part.UnsealedEditsFrom = kind.Head.DatedEdits[0].Time
+		}
 		part.Long.Time = kind.Head.Time
 		part.Long.Format = kind.Head.Format
 	case *nodev1.LedgerRow_Roster:

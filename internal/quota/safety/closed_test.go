@@ -155,3 +155,26 @@ func TestADrawOnAStagedLimitOverspendsNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestADeletedBucketDoesNotFillAtARateThatIsOnlyStaged(t *testing.T) {
+	for _, format := range []int{8, 9} {
+		for _, rate := range []uint64{1, 100} {
+			c := &bucketCluster{cluster: newClusterIn(t, format, "a/gate", "b/gate"), seconds: 1}
+			c.putBucket(1, 4000)
+			c.run(5 * time.Second)
+			c.spendAll()
+			c.commit(func(l *ledger.Ledger, _ ledger.Entry) { l.Delete(c.account) })
+			c.plan, c.closes = 1, 1
+			c.putBucket(100, 4000)
+			c.edits = c.edits[:1] // so the judge knows only the terms that are in force
+			c.run(20 * time.Second)
+			c.closes = 0
+			c.putBucket(rate, 4000)
+			c.settle()
+			c.spendAll()
+			if c.run(10 * time.Second); c.spendAll() < 8*int(rate) {
+				t.Errorf("in format %d, the bucket does not fill at %d a second: %+v", format, rate, c.allows)
+			}
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package safety
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -221,4 +222,49 @@ func TestAGateThatStoppedWithNoLimitsIsDealtNoneByAnOldList(t *testing.T) {
 	if allowed := c.spendEverywhere(20 * time.Second); allowed != 100 {
 		t.Errorf("%d calls of 100 were allowed", allowed)
 	}
+}
+
+// Gates stop one after another, each at any point of the log, with or without a proof. So some have inherited, and have yet to hear of an edit or a roster.
+func TestALoweringHoldsWhenHeirsStopBeforeTheyHaveCaughtUp(t *testing.T) {
+	eachCluster(t, 3**forecasts, func(c *cluster, r *rand.Rand, edit func(int)) string {
+		limits := []int64{300, 600, 900, 3000}
+		edit(int(limits[2+r.IntN(2)]))
+		c.now = periods[perHalfHour].At(c.now).End.Add(10 * time.Second)
+		c.command(presence(c.gates...))
+		stopped := slices.Clone(c.gates)
+		r.Shuffle(len(stopped), func(i, j int) { stopped[i], stopped[j] = stopped[j], stopped[i] })
+		stopped = stopped[r.IntN(2):]
+		for _, g := range stopped {
+			switch r.IntN(4) {
+			case 0:
+				g.catchUp()
+				g.work()
+			case 1:
+				g.takeSnapshot()
+			case 2:
+				g.follow(c.last())
+			default:
+				g.follow(g.index + r.Uint64N(c.last()-g.index+1))
+			}
+			g.stop()
+			c.deliverAll()
+			if r.IntN(2) == 0 {
+				c.put(perHalfHour, limit{units: limits[r.IntN(4)]})
+			}
+			c.command(presence(c.gates...))
+			for _, command := range c.commands {
+				c.command(command)
+			}
+			c.commands = nil
+		}
+		c.settle()
+		c.startAgain(stopped)
+		c.run(5 * time.Second)
+		c.put(perHalfHour, limit{units: 200})
+		c.run(loweringHoldsAfter)
+		if allowed := c.spendEverywhere(20 * time.Second); allowed > 200 {
+			return fmt.Sprintf("%d calls of 200 were allowed", allowed)
+		}
+		return ""
+	})
 }

@@ -161,3 +161,31 @@ func TestALimitThatWasDeletedWhileTheLogsTimeLaggedComesBackSpent(t *testing.T) 
 		t.Errorf("%d calls of 100 were allowed", allowed)
 	}
 }
+
+// By its date the raise is so old that the gate would take it to have held for most of the windows that it was dealt while it loaded.
+func TestAGateThatLoadsAfterALateRaiseOfABucketIsNotCreditedByIt(t *testing.T) {
+	for _, sealed := range []bool{false, true} {
+		for plan := range 2 {
+			c := &bucketCluster{cluster: newCluster(t, "a/gate"), seconds: 1, plan: plan}
+			c.putBucket(1, 40_000)
+			g := c.start("b/gate")
+			g.loading = true
+			c.run(10 * time.Second)
+			c.spend(c.gates[0], 40_000)
+			c.now, c.lag = c.now.Add(10*time.Minute), 10*time.Minute
+			c.gates[0].catchUp() // proofs go on while the log stands still
+			if c.putBucket(100, 40_000); sealed {
+				c.seal(c.last())
+			}
+			g.takeSnapshot()
+			g.loading, c.lag = false, 0
+			c.settle()
+			if allowed := c.spend(g, 40_000); allowed > 1000 {
+				t.Errorf("sealed %v: a bucket that had gained about 600 allowed %d", sealed, allowed)
+			}
+			if c.run(10 * time.Second); c.spend(g, 40_000) < 250 {
+				t.Errorf("sealed %v: the new rate did not come into force: %+v", sealed, c.allows)
+			}
+		}
+	}
+}

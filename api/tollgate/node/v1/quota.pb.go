@@ -916,6 +916,9 @@ type LedgerUpdate struct {
 	ReopenedAfter int64 `protobuf:"varint,95,opt,name=reopened_after,json=reopenedAfter,proto3" json:"reopened_after,omitempty"`
 	// Only in a snapshot. See LedgerHead.edits_from.
 	EditsFrom int64 `protobuf:"varint,85,opt,name=edits_from,json=editsFrom,proto3" json:"edits_from,omitempty"`
+	// Only in a snapshot, and from format 9: LedgerHead.late_until, and the date of the oldest edit that waits for a seal.
+	LateUntil         int64 `protobuf:"varint,86,opt,name=late_until,json=lateUntil,proto3" json:"late_until,omitempty"`
+	UnsealedEditsFrom int64 `protobuf:"varint,87,opt,name=unsealed_edits_from,json=unsealedEditsFrom,proto3" json:"unsealed_edits_from,omitempty"`
 	// The deposits that need not be sent again. Only gate and serial are set.
 	Taken []*Deposit `protobuf:"bytes,140,rep,name=taken,proto3" json:"taken,omitempty"`
 	// Set if there are awards or deliveries. It rises from one such update to the next.
@@ -1022,6 +1025,20 @@ func (x *LedgerUpdate) GetReopenedAfter() int64 {
 func (x *LedgerUpdate) GetEditsFrom() int64 {
 	if x != nil {
 		return x.EditsFrom
+	}
+	return 0
+}
+
+func (x *LedgerUpdate) GetLateUntil() int64 {
+	if x != nil {
+		return x.LateUntil
+	}
+	return 0
+}
+
+func (x *LedgerUpdate) GetUnsealedEditsFrom() int64 {
+	if x != nil {
+		return x.UnsealedEditsFrom
 	}
 	return 0
 }
@@ -3191,7 +3208,7 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\x04last\x18\x04 \x01(\x04R\x04last\x12\x16\n" +
 	"\x06closed\x18\x05 \x01(\x03R\x06closed\x126\n" +
 	"\breceipts\x18\x06 \x01(\v2\x1a.tollgate.node.v1.ReceiptsR\breceipts\x12\x19\n" +
-	"\astopped\x18\xf0\x01 \x01(\tR\astopped\"\xea\x04\n" +
+	"\astopped\x18\xf0\x01 \x01(\tR\astopped\"\xb9\x05\n" +
 	"\fLedgerUpdate\x120\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x1a.tollgate.node.v1.EpochRowR\x05epoch\x125\n" +
 	"\arosters\x18\x02 \x03(\v2\x1b.tollgate.node.v1.RosterRowR\arosters\x12'\n" +
@@ -3205,7 +3222,10 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\x04long\x18\x14 \x01(\v2\x1c.tollgate.node.v1.LongUpdateR\x04long\x12%\n" +
 	"\x0ereopened_after\x18_ \x01(\x03R\rreopenedAfter\x12\x1d\n" +
 	"\n" +
-	"edits_from\x18U \x01(\x03R\teditsFrom\x120\n" +
+	"edits_from\x18U \x01(\x03R\teditsFrom\x12\x1d\n" +
+	"\n" +
+	"late_until\x18V \x01(\x03R\tlateUntil\x12.\n" +
+	"\x13unsealed_edits_from\x18W \x01(\x03R\x11unsealedEditsFrom\x120\n" +
 	"\x05taken\x18\x8c\x01 \x03(\v2\x19.tollgate.node.v1.DepositR\x05taken\x12\x15\n" +
 	"\x05given\x18\x8d\x01 \x01(\x04R\x05given\x124\n" +
 	"\arecords\x18\xf0\x01 \x03(\v2\x19.tollgate.node.v1.DepositR\arecords\"_\n" +
