@@ -49,6 +49,26 @@ func TestFronts(t *testing.T) {
 		w.fault(cluster.Resume, region[gates].Name)
 		w.want(w.decide(region[gates], as(key)), "key_revoked")
 	})
+	w.step("one is not ready before the gates that start again have units", func(w world) {
+		tenant, key := w.customer()
+		w.publish(putLimit(tenant, "second", 10_000, 1))
+		front := region[gates]
+		awaitReadyz := func(status int) {
+			w.eventually(func() error {
+				if a := send("GET", front.HTTP+"/readyz", call{}, ""); a.status != status {
+					return fmt.Errorf("/readyz answers %v", a)
+				}
+				return nil
+			})
+		}
+		for _, g := range region[:gates] {
+			w.fault(cluster.Kill, g.Name)
+		}
+		awaitReadyz(http.StatusServiceUnavailable)
+		w.fault(cluster.Start, region[0].Name)
+		awaitReadyz(http.StatusOK)
+		w.want(w.check(front, as(key)), allow)
+	})
 }
 
 func (w world) frontsAreSeen(fronts []cluster.Gate) {

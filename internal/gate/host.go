@@ -7,6 +7,7 @@ import (
 
 	"github.com/tollgate/tollgate/internal/gate/reporter"
 	"github.com/tollgate/tollgate/internal/policy"
+	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/usage"
 	"github.com/tollgate/tollgate/internal/wire/link"
 )
@@ -59,7 +60,14 @@ func (h host) Keepers() (all []reporter.Keeper) {
 	return all
 }
 
-func (h host) ServeCharges(_ context.Context, conn *link.Conn) {
+// ServeCharges greets a front only once this gate is ready itself, since the front says that it is ready as soon as it has a lane.
+func (h host) ServeCharges(ctx context.Context, conn *link.Conn) {
+	const lookEvery = 20 * time.Millisecond
+	for conn.Peer().Front && h.g.quota.Joining() {
+		if !clock.Sleep(ctx, lookEvery) {
+			return
+		}
+	}
 	h.g.courier.Serve(conn, h.g.newReception())
 }
 
