@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -83,6 +84,12 @@ func invalidChanges(w world) {
 	} {
 		if o := post(w.keeper("eu-west"), w.AdminToken, "Apply", []byte(body)); o.Status != 400 {
 			w.Errorf("%s got %+v", body, o)
+		}
+	}
+	free := func() object { return object{"name": "free", "limit": 5, "windowSeconds": 60, "cost": 0} }
+	for _, change := range []object{putFor(tenant, free()), {"putPlan": object{"id": tenant, "limits": []object{free()}}}} {
+		if o := w.settle("eu-west", rand.Text(), change); o.Status != 200 || !strings.Contains(fmt.Sprint(o.Warnings), "a cost of 0") {
+			w.Errorf("%v got %+v, want a warning", change, o)
 		}
 	}
 	w.publish(putTenant("bystander", true))

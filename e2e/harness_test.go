@@ -162,6 +162,7 @@ type outcome struct {
 	Status        int
 	Version       uint64 `json:"version,string"`
 	Code, Message string
+	Warnings      [4]string // the first few
 }
 
 // post sends one request to the admin API. No answer is an unknown outcome.

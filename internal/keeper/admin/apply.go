@@ -25,7 +25,12 @@ const (
 
 // Apply commits all of its changes or none.
 func (s *Service) Apply(ctx context.Context, req *connect.Request[v1.ApplyRequest]) (*connect.Response[v1.ApplyResponse], error) {
-	return s.save(ctx, &nodev1.Edit{Id: req.Msg.Id, Changes: req.Msg.Changes})
+	found := takeZeroCosts(req.Msg.Changes)
+	r, err := s.save(ctx, &nodev1.Edit{Id: req.Msg.Id, Changes: req.Msg.Changes})
+	if err == nil {
+		r.Msg.Warnings = append(r.Msg.Warnings, found.Warnings...)
+	}
+	return r, err
 }
 
 // save takes an edit through every step: the caller's rights, its size and cost, the queue, and the log.
@@ -91,6 +96,7 @@ func (s *Service) save(ctx context.Context, edit *nodev1.Edit) (*connect.Respons
 	s.fetchFirstKeys(ctx, changes, found.Warn)
 	s.warnOfLimitNames(changes, found.Warn)
 	s.warnOfHomesPrice(changes, found.Warn)
+	s.warnOfLostCounts(changes, found.Warn)
 	found.WarnOfLimits(changes)
 	return respond(&v1.ApplyResponse{Version: r.Version, Warnings: found.Warnings}, nil)
 }

@@ -24,8 +24,10 @@ func (strictJSON) Unmarshal(body []byte, m any) error {
 		return nil
 	}
 	err := protojson.Unmarshal(body, m.(proto.Message))
-	if _, isApply := m.(*v1.ApplyRequest); isApply && err != nil {
+	if request, isApply := m.(*v1.ApplyRequest); isApply && err != nil {
 		return blameChange(body, err)
+	} else if isApply {
+		keepZeroCosts(body, request)
 	}
 	return err
 }

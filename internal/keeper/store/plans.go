@@ -349,6 +349,9 @@ func (v *View) Plans(p Page) ([]*tollgatev1.PlanInfo, []byte) {
 	})
 }
 
+// Slots returns a plan's slots.
+func (v *View) Slots(plan string) []*nodev1.Slot { return v.plan(plan).GetSlots() }
+
 // Plan returns a plan, or nil.
 func (r *reader) Plan(id string) *tollgatev1.Plan { return r.plan(id).GetPlan() }
 
