@@ -16,7 +16,7 @@ func TestBackupAndRestoreUnderTraffic(t *testing.T) {
 	metered, meteredKey := w.customer()
 	w.publish(putLimit(metered, "api", limit, 3600), putLimit(metered, "burst", limit, 1))
 	perKey, subject := w.customer()
-	w.publish(putFor(perKey, object{"name": "each", "limit": 5, "calendarMonth": true, "per": "key", "scope": "region"}))
+	w.publish(putFor(perKey, object{"name": "each", "limit": 5, "windowSeconds": aDay, "per": "key", "scope": "region"}))
 	kept := w.makeHistory("us-east")
 	stopCalls := w.watch(as(key), w.besides()...)
 
@@ -85,7 +85,7 @@ func TestBackupAndRestoreUnderTraffic(t *testing.T) {
 	w.eventually(func() error { return w.check(w.gate("us-west"), as(meteredKey)).unless(allow) })
 
 	// So is a window that each subject has for itself, until its tenant is reopened.
-	if a := w.check(w.gate("us-west"), as(subject)); a.verdict == allow && time.Now().UTC().Month() == restored.UTC().Month() {
+	if a := w.check(w.gate("us-west"), as(subject)); a.verdict == allow && time.Now().UTC().Day() == restored.UTC().Day() {
 		t.Error("a subject's window that was open at the restore allows a call")
 	}
 	w.output(w.operator("us-west", "limit", "reopen", perKey, "--yes"))
