@@ -3,7 +3,7 @@
 An engineer who wrote none of it tried to make a tenant exceed a bucket, or a window of under an hour, through the changes since e50cd542:
 buckets that spend early, homes, cheaper trading, held calls and the batched path of a decision.
 
-**One of those changes broke the bound, and is mended.** Two older weaknesses came to light, and stand. No changed test is less strict.
+**One of those changes broke the bound, and is mended.** Two older weaknesses came to light, and have been mended since. No changed test is less strict.
 
 ## What was found
 
@@ -19,19 +19,19 @@ It was found by reading the proof in `grant/early.go`, which takes rule 2 to hol
 The adversary that came with the rule makes two moves at each instant, and this takes three. `TestNoTightSpanOverspendsABucket` plays only the spans that have no slack,
 with up to eight. 31 of its first 1,500 histories overspent, and now none of 9,000 does. `TestAGateThatHasSpentEarlySetsAsideWhatItIsSent` is the story.
 
-### In format 8, a draw on a staged limit can overspend (stands)
+### In format 8, a draw on a staged limit can overspend (mended)
 
 `go test ./internal/quota/safety -run ClosedLimitsInAnUpgrade -first-history 9100455 -histories 1` allows 122 calls of 100. At e50cd542 it allows 114.
 
 A spent limit of 100 is deleted, and a plan's limit of 1,100 is staged in its place. Gates draw on that one's reserve, a gate that had spent a draw stops,
 and the limit comes back as 100. All draws then shrink in proportion, and the stopped gate's debt is lost. All of that happens in format 8. Format 9 neither
-lets staging edit an account nor awards a draw of a closed window. Format 8's ledger must stay as it was released, so the cure is `tollgate upgrade finish`.
+lets staging edit an account nor awards a draw of a closed window. Format 8's ledger must stay as it was released, so gates spend less: in that format they draw nothing from a staged limit, and use no award that comes while it is staged. `TestADrawOnAStagedLimitOverspendsNothing` allowed 2,849 of 2,000 without that. Gates of the old release still do.
 
-### "A span with an edit in it" means an edit that is still taking effect (stands)
+### "A span with an edit in it" means an edit that is still taking effect (mended)
 
 Both judges of buckets give the two seconds' margin to a span that begins up to 3 s after an edit. With no margin for a span that begins after the edit is acknowledged,
 39 of 150 histories fail. Those that were read follow a raise of the rate: a burst of 4,000 whose rate goes from 7 to 1,333 passes 4,942 at once.
-With early spending turned off 37 fail, so that is not the cause. Holding the old rate for one more window left 14, and delays every such raise, so it was not kept.
+With early spending turned off 37 fail, so that is not the cause. Holding the old rate for one more window left 14, and delays every such raise, so it was not kept. [The later fix](../bugs/raised-rate.md) holds it for two more.
 
 ## What held
 

@@ -20,7 +20,7 @@ The adversary missed the second because it allows a span the highest rate that t
 
 - A limit that is put within about 2 s of a gate's going with no hand-over is in doubt, as after a crash. We saw that when a script upgraded the last gate, finished the upgrade and put limits at once.
 - After a restore, `limit reopen TENANT` reports a grant and opens no window that has `per`. `--all` does.
-- When all of a region's gates start again, a front is ready 2 to 3 s before they can charge its calls.
+- When all of a region's gates start again, a front is ready 2 to 3 s before they can charge its calls. Since mended: a gate greets a front only once it is ready itself.
 - Read, and not reproduced: a new region, or one that was away for over an hour, is in doubt about the times whose rosters are dropped. So is a region whose only gate is stopped after it was listed and before its first lease.
 
 ## What held

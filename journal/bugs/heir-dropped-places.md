@@ -17,3 +17,5 @@ A gate is fed before it is given its proof, so this meets one that is catching u
 An heir that stopped before it could ever open the window passed on the units and no places at all, and the same lowering then allowed 692. It now passes on what it inherited as it came, in one message for each region.
 
 `TestAnHeirThatCannotYetOpenAWindowKeepsEveryRegionsPlace` failed first in both ways.
+
+`TestALoweringHoldsWhenHeirsStopBeforeTheyHaveCaughtUp` later stopped heirs at any point of the log, with and without a proof, and found nothing more.

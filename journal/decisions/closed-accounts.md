@@ -31,6 +31,6 @@ The log refuses a draw on a closed window, so gates need no rule for one.
 
 - A deleted limit's ID is free about 8 minutes and a window later than before. Until then a gate that stops sends a message for it.
 - In format 8 gates do as its release does, with its bugs. That includes a window in which gates were restarted, with a limit staged, before the format was raised.
-- A bucket and a long window still take staged terms at once, since the ledger records one edit for all of a slot's accounts. A deleted bucket therefore fills at the staged rate.
+- A bucket and a long window still take staged terms at once, since the ledger records one edit for all of a slot's accounts. A deleted bucket therefore filled at the staged rate, and allowed 4,798 where 4,022 were promised. It now gains nothing while it is staged, which costs those seconds' refill.
 
 **A wrong guess.** We first read `aside` from the slot's `Closes`, with no new field. The digest of format 8 caught that.

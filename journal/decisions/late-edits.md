@@ -22,4 +22,6 @@ The same holds while an edit of that age is still unsealed. Each of the three ru
 ## Costs
 
 Each such edit is followed by a seal, which is one small entry. After a late one, a raise in a window that was then open misses the part of a killed gate, and a limit that is put back within the hour may lack the parts of gates that stopped.
-A bucket's edits are not checked, and the deletion of a long window's limit is not either.
+
+A bucket's edits are checked too. A gate that loaded after a raise which was ten minutes late was credited from its date, and allowed 18,050 where the bucket had gained 600. A snapshot now says how late edits have been, and which wait for a seal.
+Long windows need no check, since no broker opens one while the log stands still. `TestALongLimitHoldsWhenItsEditIsCommittedMinutesLate` passed with no change.

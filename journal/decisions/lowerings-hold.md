@@ -57,5 +57,5 @@ A new gatherer pledges for a dead gate in format 8 too, so the price of a short 
 
 ## What is left
 
-- A long shadow's calls at a dead or silent gate are not counted when it is enforced. `TestALongShadowThatIsEnforcedWhileARegionIsSilentHolds` shows that. To hold back everything, as a short window does, would cost the rest of a month after any crash. To do so only for a silent region would refuse every tenant of a plan until it returned, and still miss dead gates.
+- A long shadow that is enforced has [a page of its own](enforced-shadows.md).
 - Windows of under 5 s collect no debts. Nearly all of them end before the promise begins. That comes from reading.
