@@ -1,0 +1,127 @@
+package pace
+
+import (
+	"io"
+	"net"
+	"os"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tollgate/tollgate/internal/sys/procs"
+	"github.com/tollgate/tollgate/internal/sys/socket"
+)
+
+// Conn returns c with paced reads, if it is TCP. Only one goroutine may read it.
+func Conn(c net.Conn) net.Conn {
+	tcp, ok := c.(*net.TCPConn)
+	if !ok {
+		return c
+	}
+	raw, err := tcp.SyscallConn()
+	if err != nil {
+		return c
+	}
+	p := &conn{Conn: socket.Quiet(c), raw: raw, pacer: Pacer{Interval: Interval}, opened: time.Now()}
+	p.try = p.receive
+	return p
+}
+
+type conn struct {
+	net.Conn
+	raw    syscall.RawConn
+	pacer  Pacer
+	opened time.Time
+	timer  atomic.Pointer[Timer] // nil until the first pause, since most connections never have one
+
+	nth int32
+	ch chan struct{}
+	drained bool          // the last read left nothing behind
+	read    time.Duration // when the reads since the last pause began
+	amount  int           // bytes in those reads
+	muted   bool          // see mute
+
+	// One read's arguments and results, which a closure would have to allocate.
+	try   func(fd uintptr) (done bool)
+	buf   []byte
+	n     int
+	errno syscall.Errno
+}
+
+// NetConn returns the socket.
+func (c *conn) NetConn() net.Conn { return c.Conn }
+
+func (c *conn) Read(b []byte) (int, error) {
+	if len(b) == 0 {
+		return 0, nil
+	}
+	if c.drained {
+c.pacer.Interval = Interval
+if procs.Slow.Load() { c.pacer.Interval = Interval*3/2 }
+		if pause := c.pacer.Pause(c.read, time.Since(c.opened), c.amount); pause > 0 {
+			c.pause(pause)
+		}
+		c.drained, c.amount = false, 0
+	}
+	c.buf = b
+	err := c.raw.Read(c.try)
+	switch c.buf = nil; {
+	case err != nil:
+		return 0, err
+	case c.errno != 0:
+		return 0, os.NewSyscallError("recvfrom", c.errno)
+	case c.n == 0:
+		return 0, io.EOF
+	case c.amount == 0:
+		c.read = time.Since(c.opened)
+	}
+	c.drained, c.amount = c.n < len(b), c.amount+c.n
+	return c.n, nil
+}
+
+func (c *conn) pause(d time.Duration) {
+	procs.Pulse()
+	if !c.muted {
+		_ = c.raw.Control(func(fd uintptr) { c.mute(fd, true) }) // if it is closed, the read will say
+	}
+	if n := procs.Seats.Load(); n > 0 {
+		if c.ch == nil {
+			startSeats()
+			c.nth, c.ch = dealt.Add(1)-1, make(chan struct{}, 1)
+		}
+		if seats[c.nth%n].await(c.ch) { return }
+	}
+	if c.timer.Load() == nil {
+		c.timer.Store(NewTimer())
+	}
+	c.timer.Load().Sleep(d)
+}
+
+// Close also closes the timer. If the reader makes one just afterwards, the collector closes that.
+func (c *conn) Close() error {
+	c.timer.Load().Close()
+	return c.Conn.Close()
+}
+
+func (c *conn) receive(fd uintptr) (done bool) {
+	c.n, c.errno = socket.Transfer(unix.SYS_RECVFROM, fd, c.buf)
+	if c.errno == unix.EAGAIN && c.muted {
+		c.mute(fd, false)
+		return c.receive(fd) // for what came before that took effect
+	}
+	return c.errno != unix.EAGAIN
+}
+
+// mute keeps arriving bytes from waking the runtime's poller while the reader pauses, which would cost
+// what the pause is there to save. It raises the socket's low-water mark, which a read that cannot block ignores.
+func (c *conn) mute(fd uintptr, muted bool) {
+	mark := 1
+	if muted {
+		mark = 64 << 10
+	}
+	if unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, mark) == nil {
+		c.muted = muted
+	}
+}
