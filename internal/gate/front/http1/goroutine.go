@@ -18,24 +18,25 @@ func (s *Server) spawn(raw net.Conn) {
 	go func() {
 		defer s.forget(c)
 		defer raw.Close()
-		d := s.scratches.Get().(*scratch)
-		defer s.scratches.Put(d)
-		for together := make([]*Exchange, 1); s.converse(c, d, together, peer) == nil; {
+		for fresh, together := make([]byte, turnSize), make([]*Exchange, 1); s.converse(c, fresh, together, peer) == nil; {
 		}
 	}()
 }
 
-// converse is one turn, with the waiting before and after it.
-func (s *Server) converse(c *conn, d *scratch, together []*Exchange, peer net.Conn) (err error) {
+// converse is one turn, with the waiting before and after it. It holds a scratch only from its turn
+// on, so that thousands of connections share a few, which stay in the processor's cache.
+func (s *Server) converse(c *conn, fresh []byte, together []*Exchange, peer net.Conn) (err error) {
 	n := 0
 	if !c.behind {
-		if n, err = peer.Read(d.fresh[:]); n == 0 {
+		if n, err = peer.Read(fresh); n == 0 {
 			return err
 		}
 	}
 	s.probe.Count()
 	s.awaitTurn()
-	d.attach(c, n)
+	d := s.scratches.Get().(*scratch)
+	defer s.scratches.Put(d)
+	d.attach(c, copy(d.fresh[:], fresh[:n]))
 	s.answer([]*scratch{d}, together)
 	<-s.turns
 	if d.waits() {
