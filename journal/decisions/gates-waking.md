@@ -37,6 +37,7 @@ In one full-size run, every gate changed its way of running each 5 s, and had fo
 | One that does so; three plain ones at 400,000 | 1.30 | 0.65 | 0.50 | 7.35 | 0.7 | **37 to 57** |
 
 So a true event loop on one thread saves a quarter, and loses the tail, since calls wait behind every long piece of work. Two processors were too few for 400,000 a second, with a p99.9 of 34 to 78 ms. Three had 7 to 9, which is the level that such a gate now takes.
+The prototypes of that loop are in 44a51629, which the next commit reverts.
 
 **Standing by.** Adding a processor stops the world, and cannot be done during a collection, which is just when one is needed. So the spare one exists all along, and a goroutine keeps it by sleeping in the kernel without telling the runtime.
 Each paced read puts off a timer of the kernel's by 2.1 ms, and its expiry ends that sleep. No long work has to announce itself, and a gate with no paced reader has nothing standing by.
