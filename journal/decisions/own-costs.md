@@ -33,6 +33,17 @@ These are the units that one such caller got, as a part of burst and refill, wit
 
 The last column gained with a wait and lost without, so it was reverted ("quota: gather a bucket inside a region only if it can pay a large call"). Calls of nearly a whole burst remain poorly served.
 
+A later measurement found where that begins. These are the calls paid in two minutes, of those that a central bucket would pay, with no wait and a retry each second:
+
+| Bucket | 55% of the burst | 70% | 85% | 95% | All |
+|---|---|---|---|---|---|
+| 100 a second, with a burst of 300 | 56 of 71 | 30 of 56 | 0 of 39 | 0 of 39 | 0 of 39 |
+| 2,000 a second, with 10,000 | 39 of 43 | 21 of 34 | 0 of 28 | 0 of 24 | 0 of 24 |
+| 10 a second, with 200 | 11 of 12 | 8 of 9 | 6 of 7 | 2 of 7 | 0 of 6 |
+
+So a call starves once it costs more than the burst less about a second's refill. By our reading it then needs every gate's early units within one second, and a gathering that fails uses those up.
+A holder could fetch the next second's units and spend them early itself. That changes rule 1 of `grant/early.go`, and was not built. It would still leave the last 50 ms of refill, which the clocks' tolerance keeps from any call.
+
 ## Steady calls
 
 Costs are lognormal, with a mean of 500, at 60% use and with no wait. The figures are the units paid at the first try, of those that a central limiter allows, over two sizes of region and two spreads.
