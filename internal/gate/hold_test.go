@@ -13,6 +13,7 @@ import (
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/grant"
+	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 const (
@@ -22,6 +23,14 @@ const (
 
 // withEmptyShare runs a test a second into a window, when the gate has given away all its units of that one and the next.
 func withEmptyShare(t *testing.T, waitMs uint32, test func(bench)) {
+	withNoShare(t, waitMs, func(b bench) {
+		b.quota.AssumeDealt()
+		test(b)
+	})
+}
+
+// withNoShare is withEmptyShare, at a gate that does not take itself to be dealt any.
+func withNoShare(t *testing.T, waitMs uint32, test func(bench)) {
 	inVirtualTime(t, func(b bench) {
 		limit := &tollgatev1.Limit{Tenant: "acme", Name: "api", Limit: 100_000, WindowSeconds: 10, WaitMs: waitMs}
 		b.must(b.update(&nodev1.Update{
@@ -33,7 +42,6 @@ func withEmptyShare(t *testing.T, waitMs uint32, test func(bench)) {
 			Accounts: []*nodev1.AccountRow{{Id: 1, Epoch: 1, Seconds: 10, Limit: 100_000, Cost: 1, Grain: 1}},
 			Rosters:  []*nodev1.RosterRow{{Number: 1, LastGate: 1, Gates: []*nodev1.GateRow{{Incarnation: table.Incarnation(), Name: "home/gate", Number: 1}}}},
 		})
-		b.quota.AssumeDealt()
 		b.sleepUntil(time.Second)
 		table.Withdraw(1, b.window(), 100_000)
 		table.Withdraw(1, tenSeconds.At(b.window().End), 100_000)
@@ -80,6 +88,19 @@ func TestAHeldCallPassesWhenUnitsComeAndIsRefusedWhenItsWaitEnds(t *testing.T) {
 		time.AfterFunc(149*ms, func() { b.receive(b.window(), 1) })
 		b.wantAfter("/a", 0, batch.Allowed, 150*ms)
 		b.wantAfter("/a", 0, batch.ShareEmpty, 800*ms)
+	})
+}
+
+func TestAGateThatIsReadyHoldsACallForItsWait(t *testing.T) {
+	if knownbug.Shows(t, "ready-before-dealt", `a ready gate answered "quota_unavailable"`) {
+		return
+	}
+	withNoShare(t, 800, func(b bench) {
+		defer time.AfterFunc(149*ms, func() { b.receive(b.window(), 1) }).Stop()
+		var a Answer
+		if b.Decide(callWith(0, 0), &a); b.Ready() && a.Reason != policy.Allowed {
+			t.Errorf("a ready gate answered %q", a.Reason)
+		}
 	})
 }
 

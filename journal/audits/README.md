@@ -10,13 +10,14 @@ Each checks the promises against a record of real processes, or tries to break t
 | [audit-2](audit-2.md) | The same check, after quota moved to the gates and gates got disks |
 | [audit-3](audit-3.md) | The same check for plans, buckets, months, usage, why, undo and upgrades; and a review of the tests that changed |
 | [audit-4](audit-4.md) | The same check through an upgrade to format 7, and a bill that was short after a power cut |
-| [promises](promises.md) | The frozen list of what was promised at bea300c |
+| [promises](promises.md) | The frozen list of what was promised at bea300c and for format 9, and how each row stands |
 | [audit-5](audit-5.md) | The same check against that list, through the fixes that made format 8 |
 | [audit-6](audit-6.md) | That check again, aimed at the promises that the fifth left out |
 | [audit-7](audit-7.md) | That check again, with faults that overlap |
 | [audit-8](audit-8.md) | That check again, with edits at every moment of a fault |
 | [audit-9](audit-9.md) | That check again, with cuts, stalls and upgrades on the last changes |
 | [audit-10](audit-10.md) | That check again, with real losses of power and the oldest formats |
+| [audit-11](audit-11.md) | The promises of format 9 under restarts, an upgrade, deaths and retirements; uploads through six proxies |
 | [attacks-3](attacks-3.md) | Tenants, lesser roles and a stolen gate key, against usage, brokers and the other new parts |
 | [attacks-4](attacks-4.md) | Strangers' TLS handshakes, and floods that end in no message |
 | [changed-tests](changed-tests.md) | A second reading of each test that was changed, with planted bugs |

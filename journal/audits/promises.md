@@ -9,7 +9,38 @@ this page, and not against the documents as they stand afterwards. A promise may
 - The faults that every row must survive are killing, stopping, pausing, cutting off and restarting nodes, and old or empty disks on a minority of regions.
   The documents add the loss of power in all regions at once. A row that needs more than that says so.
 
-[The fifth audit](audit-5.md) says which rows were checked, and how they stood.
+## How they stand
+
+These are the runs of [the eleventh audit](audit-11.md). Each is `go run ./lab/recorder -out FILE` with these flags, on four cores that up to three runs shared.
+
+| Run | Commit | Flags | Faults |
+|---|---|---|---|
+| 1 | 865ade6d | `-light -faults mixed -seed 5101 -for 3m` | 35: kills, pauses, cuts, stops, old and empty disks |
+| 2 | 865ade6d | `-light -faults rolls -seed 5102 -for 3m` | 35 clean restarts |
+| 3 | 865ade6d | `-light -faults upgrade -old C367350C/tollgate -then deaths -seed 5103 -for 7m` | Up, back and up again, then 11 deaths of regions |
+| 4 | 865ade6d | `-light -faults fronts -gates 9 -fronts 2 -large 1 -seed 5105`, for 2m and for 60s | 42 deaths of fronts |
+| 5 | 865ade6d | `-faults farewells -seed 5106 -for 100s` | A live and a dead region retired |
+| 6 | 865ade6d | `-faults shedding -seed 5107` | A starved gate under a flood |
+
+*Held* means that no case in these records broke it.
+
+| Rows | Verdict | Runs | Remarks |
+|---|---|---|---|
+| N1 | Held | 1 to 5 | The first burst was judged in 4, and read by hand in 2. No run was without faults. |
+| N2 | Held for its bounds. **Broken** by clean restarts | 1 to 5 | [A new gate holds no call.](../bugs/ready-before-dealt.md) The length of a hold was not checked. |
+| N3 | Held for limits and units. **Broken** for refusals | 4 | Six calls of subjects got 503 on busy cores. No owner was killed. |
+| N4, N6 to N10 | Held | 1 to 5 | In 3 their clients begin once the upgrade is finished. `jwksUrl` was not used. |
+| N5 | Held for 429s. **Broken** for 503s | 1 to 5 | One of 23,235 calls in 2, at a new gate, and the six of N3 |
+| N11 | Held in part | 5 | Nothing was overspent, no revoked JWT passed, and bills were whole. Weight 0, the floor of three voters and whole later windows were not checked. |
+| N12 | Held | 6 | |
+| B4, D12 | Held | 1 to 6 | For the age of every decision |
+| B5, D15 | Held | 1 to 6 | Only for the tenants of N1, N2, N9 and N12 |
+| D4, D5, D47, D71 | Held in part | 1 to 5 | Edits' versions and retries, answers' headers, and recovery |
+| D60 | Held for bytes, and for each call once. **Broken** for Caddy | 1 to 5 | [Before eleven gates it gave 502.](../bugs/caddy-health-checks.md) |
+| D76 | Held for uploads, but through c367350c's own proxy | 3 | That [loses bytes](../bugs/t24-hole-in-an-upload.md) until it is upgraded. |
+| B2, B7, B9, B11, B14 | Not checked, and known to be broken as the customer words them | | [The known issues](../../docs/known-issues.md) |
+| D39 | Not checked, and since made weaker | | From 17040f30, a call with a limit for each subject may wait 500 ms. |
+| B1, B3, B6, B8, B10, B12, B13, B15 to B17, and every other D row | Not checked | | See [the last full record](half-way.md), and audits [5](audit-5.md) to [10](audit-10.md). |
 
 ## The customer's
 

@@ -27,6 +27,7 @@ import (
 
 const (
 	clientAddress  = "127.0.0.77"
+	mostAsks       = 3 // as the Caddyfile says
 	traefikProgram = ".tollgate/proxies/bin/traefik"
 	frontKey       = "front:k"
 	frontRule      = `forbid (principal, action, resource) when { resource.path like "/admin*" || resource.host == "admin.example" || action == Action::"DELETE" };`
@@ -91,7 +92,7 @@ func (c *cluster) startProxy(name string, gates []node) (address string, stop fu
 		must(err)
 		listed := regexp.MustCompile(`.*127\.0\.0\.1:748[02].*\n`).ReplaceAllStringFunc(string(text), func(line string) (lines string) {
 			for i, g := range gates {
-				if strings.Contains(line, ":7482") && (onlyLua || spoeAddress(g) == "") {
+				if strings.Contains(line, ":7482") && (onlyLua || spoeAddress(g) == "") || strings.Contains(line, "import ask") && i >= mostAsks {
 					continue
 				}
 				lines += strings.NewReplacer("127.0.0.1:7482", spoeAddress(g), "127.0.0.1:7480", strings.TrimPrefix(g.HTTP, "http://"), "gate-0", fmt.Sprint("gate-", i)).Replace(line)
