@@ -91,10 +91,25 @@ func (s subjectRecord) windowFloor(all []spending) floor {
 		left, since = never, c.startOf((c.sent-edge)/1e9)
 		for start := since; start*1e9 <= c.answered+edge; start = c.endOf(start) {
 			spent := begun(min(c.answered+s.skew+1, c.endOf(start)*1e9+edge)) - ended(start*1e9-edge)
-			left = min(left, float64(c.units-spent))
+			left = min(left, float64(s.leastUnits(c)-spent))
 		}
 		return left, since * 1e9
 	}
+}
+
+// leastUnits returns the lowest limit that a call may have met. A lowering can reach the gate that counts before the gate that answers,
+// which then says share_empty, since its own version has room.
+func (s subjectRecord) leastUnits(c visit) int64 {
+	units := c.units
+	if c.refusal.reason == record.ShareEmpty {
+		for _, w := range slices.Backward(s.definitions(s.tenant, s.name, s.ledger, c.sent, c.answered)) {
+			if w.value == c.limit {
+				break
+			}
+			units = min(units, w.value.units)
+		}
+	}
+	return units
 }
 
 // bucketFloor takes each spending to be as late as it can have been, and the bucket's terms to be the lowest that it has had.

@@ -78,6 +78,18 @@ var subjectTwins = map[Promise]map[string]func(h *hand, good bool){
 			h.call(1000, 1).charged("api", 0)
 			h.call(pick[int64](good, 59_000, 61_000), 1).got(record.LimitReached)
 		},
+		"or for a lowering that its gate has yet to apply": func(h *hand, good bool) {
+			h.initially(putLimit("api", 2, 60, per("key")))
+			h.call(1000, 1).charged("api", 0)
+			h.change(2000, 2, putLimit("api", 1, 60, per("key")))
+			h.call(pick[int64](good, 2000, 1500), 1).got(record.ShareEmpty)
+		},
+		"when its gate must not say limit_reached": func(h *hand, good bool) {
+			h.initially(putLimit("api", 2, 60, per("key")))
+			h.call(1000, 1).charged("api", 0)
+			h.change(2000, 2, putLimit("api", 1, 60, per("key")))
+			h.call(2000, 1).got(pick(good, record.ShareEmpty, record.LimitReached))
+		},
 		"or before its bucket has refilled": func(h *hand, good bool) {
 			h.initially(putLimit("api", 1, 10, per("key"), costFromCall, burstOfTwo))
 			h.call(1000, 1).costing(2).charged("api", 1)
