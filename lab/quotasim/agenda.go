@@ -1,20 +1,18 @@
 package quotasim
 
-import (
-	"container/heap"
-	"time"
-)
+import "time"
 
 // An Agenda holds what is yet to happen in virtual time. Events of the same time happen in the order in which they were added.
 type Agenda struct {
-	events events
+	events []event // a binary heap; container/heap would allocate twice for each event
 	added  uint64
 }
 
 // Add puts an event on the agenda.
 func (a *Agenda) Add(at time.Duration, do func()) {
 	a.added++
-	heap.Push(&a.events, event{at, a.added, do})
+	a.events = append(a.events, event{})
+	a.fill(len(a.events)-1, event{at, a.added, do})
 }
 
 // Due reports whether any event is to happen by the given time.
@@ -22,8 +20,24 @@ func (a *Agenda) Due(by time.Duration) bool { return len(a.events) > 0 && a.even
 
 // Next takes the earliest event off the agenda. The caller sets its clock, and then calls do.
 func (a *Agenda) Next() (at time.Duration, do func()) {
-	e := heap.Pop(&a.events).(event)
-	return e.at, e.do
+	first, last, hole := a.events[0], len(a.events)-1, 0
+	for child := 1; child < last; child = 2*hole + 1 {
+		if child+1 < last && a.events[child+1].before(a.events[child]) {
+			child++
+		}
+		a.events[hole], hole = a.events[child], child
+	}
+	a.fill(hole, a.events[last])
+	a.events = a.events[:last]
+	return first.at, first.do
+}
+
+// fill puts an event in a hole at the bottom of the heap, or as far above that as it belongs.
+func (a *Agenda) fill(hole int, e event) {
+	for hole > 0 && e.before(a.events[(hole-1)/2]) {
+		a.events[hole], hole = a.events[(hole-1)/2], (hole-1)/2
+	}
+	a.events[hole] = e
 }
 
 type event struct {
@@ -32,19 +46,6 @@ type event struct {
 	do    func()
 }
 
-// events is a heap.
-type events []event
-
-func (e events) Len() int      { return len(e) }
-func (e events) Swap(i, j int) { e[i], e[j] = e[j], e[i] }
-func (e *events) Push(x any)   { *e = append(*e, x.(event)) }
-
-func (e events) Less(i, j int) bool {
-	return e[i].at < e[j].at || e[i].at == e[j].at && e[i].order < e[j].order
-}
-
-func (e *events) Pop() any {
-	last := (*e)[len(*e)-1]
-	*e = (*e)[:len(*e)-1]
-	return last
+func (e event) before(other event) bool {
+	return e.at < other.at || e.at == other.at && e.order < other.order
 }

@@ -21,6 +21,7 @@ type judge struct {
 	leaders  map[uint64]string // of each term
 	saved    []saved           // with rising times and indexes
 	newest   *nodev1.Position  // that any keeper has reached
+	message  pb.Message        // the last that was sent; its memory is used again
 }
 
 type saved struct {
@@ -118,8 +119,8 @@ func (w *world) started(k *keeper) {
 }
 
 func (w *world) sent(k *keeper, s replica.Send) {
-	var m pb.Message
-	if s.Bulk || s.Message.GetRaft() == nil || proto.Unmarshal(s.Message.GetRaft(), &m) != nil {
+	m := &w.judge.message
+	if s.Bulk || s.Message.GetRaft() == nil || proto.Unmarshal(s.Message.GetRaft(), m) != nil {
 		return
 	}
 	switch {

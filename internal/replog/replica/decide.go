@@ -101,6 +101,7 @@ func (r *Replica) decide(m *pb.Message) {
 // hand gives a batch to the driver, and then checks what its position says of this keeper.
 func (r *Replica) hand(b *Batch, at place) {
 	b.to, r.decided = at, at
+	r.listPeers()
 	r.out.Batches = append(r.out.Batches, b)
 
 	switch me := at.member(r.Name); {
@@ -108,7 +109,10 @@ func (r *Replica) hand(b *Batch, at place) {
 		if r.incarnation == 0 && b.Install {
 			r.horizon.observeBeginning(at.Position)
 		}
-		r.incarnation = me.Incarnation
+		if r.incarnation != me.Incarnation {
+			r.incarnation = me.Incarnation
+			r.listPeers()
+		}
 		r.observeTaken(me.Seq)
 		r.outbox.dropThrough(me.Seq, r.watch.hedged, r.now.Mono)
 	case me == nil && r.incarnation != 0:

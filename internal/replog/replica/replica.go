@@ -89,7 +89,7 @@ type Replica struct {
 	witnessed uint64
 
 	peers     map[string]*peer // by name; made on first use, and kept after a member is removed
-	found     map[uint64]*peer // those of them that peerByID has returned
+	listed    []*peer          // those of them that Peers names now
 	rounds    lease.Rounds     // the voters' answers to our rounds of proof, only from those that are current
 	horizon   horizon
 	gap       gap
@@ -114,7 +114,8 @@ func New(cfg Config, now Now, at *nodev1.Position, stored Stored) (*Replica, err
 	if err != nil {
 		return nil, err
 	}
-	r := &Replica{Config: cfg, id: ID(cfg.Name), now: now, decided: here, applied: here, peers: map[string]*peer{}, found: map[uint64]*peer{}}
+	r := &Replica{Config: cfg, id: ID(cfg.Name), now: now, decided: here, applied: here, peers: map[string]*peer{}}
+	r.listPeers()
 	r.election.quiet, r.watch.ticked = now.Mono, r.awake.Read(now.Mono, 0)
 	r.restart.started, r.skips = now.Mono, []skip{lastSkip(at)}
 	r.noteDate()
@@ -173,10 +174,11 @@ func (r *Replica) Tick() {
 
 // Receive takes a message from a member whose name the driver has authenticated.
 func (r *Replica) Receive(from string, m *nodev1.PeerMessage) {
-	if !slices.ContainsFunc(r.Peers(), named(from)) || from == r.Name {
+	i := slices.IndexFunc(r.listed, func(p *peer) bool { return p.name == from })
+	if i < 0 {
 		return
 	}
-	p := r.peer(from)
+	p := r.listed[i]
 	ours, theirs := r.decided.GetHistory(), m.GetHistory()
 	p.foreign = ours != 0 && theirs != 0 && ours != theirs
 	if p.foreign {

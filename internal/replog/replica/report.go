@@ -137,12 +137,8 @@ func (r *Replica) peer(name string) *peer {
 
 // peerByID returns one of the others, or nil. Every count of a majority calls it for each voter.
 func (r *Replica) peerByID(id uint64) *peer {
-	if p := r.found[id]; p != nil && slices.ContainsFunc(r.Peers(), named(p.name)) {
-		return p
-	}
-	for p := range r.others() {
+	for _, p := range r.listed {
 		if p.id == id {
-			r.found[id] = p
 			return p
 		}
 	}
@@ -150,12 +146,15 @@ func (r *Replica) peerByID(id uint64) *peer {
 }
 
 // others yields the other members, in the same order on every keeper, and then any other peers.
-func (r *Replica) others() iter.Seq[*peer] {
-	return func(yield func(*peer) bool) {
-		for _, m := range r.Peers() {
-			if m.Name != r.Name && !yield(r.peer(m.Name)) {
-				return
-			}
+func (r *Replica) others() iter.Seq[*peer] { return slices.Values(r.listed) }
+
+// listPeers must follow every change to what Peers returns. It makes a new list, since a caller may be ranging over the old.
+func (r *Replica) listPeers() {
+	peers := r.Peers()
+	r.listed = make([]*peer, 0, len(peers))
+	for _, m := range peers {
+		if m.Name != r.Name {
+			r.listed = append(r.listed, r.peer(m.Name))
 		}
 	}
 }
