@@ -26,7 +26,7 @@ func TimeOf(f func()) time.Duration {
 }
 
 // Pulse does nothing here.
-func Pulse() {}
+func Pulse(time.Duration) {}
 
 type standby struct{ allowed atomic.Bool }
 
