@@ -87,8 +87,9 @@ type Limiter struct {
 	subjects       *subject.Counter // subjects.go
 	subjectsDue    chan struct{}
 	inheritingPace link.Pace
-	subjectFile    sync.Mutex   // held while the file is changed
-	tidyDue        atomic.Int64 // a monotonic time
+	copiedAheadFor time.Duration // only the steps of a stop use it, one after another
+	subjectFile    sync.Mutex    // held while the file is changed
+	tidyDue        atomic.Int64  // a monotonic time
 
 	ledgerQueue ledgerQueue
 	edits       Edits

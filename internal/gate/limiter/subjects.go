@@ -20,6 +20,14 @@ import (
 // inheritingShare is the most of its cores that a gate spends on taking counts, so that a stolen key cannot keep it from deciding.
 const inheritingShare = 0.5
 
+// Counts that no heir has taken can shut their subjects out for a day, so a gate that may have some is slow to give up.
+const (
+	// copyingWithin is the most that they add to a stop, before and after the gate asks to leave.
+	copyingWithin = 15 * time.Second
+	// leaseBackWithin outlasts a stall of the machine, or an election.
+	leaseBackWithin = 4 * time.Second
+)
+
 // Subjects returns the gate's counts of the limits that each subject has for itself.
 func (q *Limiter) Subjects() *subject.Counter { return q.subjects }
 
@@ -121,13 +129,20 @@ func (q *Limiter) takeSubjects(_ context.Context, conn *link.Conn) {
 // CopySubjectsAhead returns once the gate's counts of subjects can be handed over in the time that it takes to leave the roster.
 // That is at once, unless it has millions.
 func (q *Limiter) CopySubjectsAhead() {
-	const longest = 15 * time.Second
-	q.awaitHeir(longest, q.subjects.PrepareToLeave)
+	began := q.clock.Awake()
+	q.awaitHeir(copyingWithin, 0, q.subjects.PrepareToLeave)
+	q.copiedAheadFor = q.clock.Awake() - began
 }
 
-// awaitHeir waits for something that needs an heir, while there is one.
-func (q *Limiter) awaitHeir(longest time.Duration, done func() bool) {
-	for deadline := q.clock.Awake() + longest; !done() && q.hasHeir() && q.clock.Awake() < deadline; {
+// awaitHeir waits for something that needs an heir, while there is one. It gives up after some time without a lease.
+func (q *Limiter) awaitHeir(longest, longestLapse time.Duration, done func() bool) {
+	began := q.clock.Awake()
+	for now, lastLeased := began, began; !done() && q.hasHeir() && now-began < longest; now = q.clock.Awake() {
+		if q.leased() {
+			lastLeased = now
+		} else if now-lastLeased >= longestLapse {
+			return
+		}
 		time.Sleep(10 * time.Millisecond)
 	}
 }
@@ -140,15 +155,19 @@ func (q *Limiter) HandOverSubjects() {
 	}
 	q.do(q.greet) // it no longer serves
 	relieved := func() bool { return q.subjects.Relieved(q.clock.Now()) }
-	q.awaitHeir(dealtOutWithin, relieved)
+	if q.table.HasSubjects() {
+		q.awaitHeir(dealtOutWithin+copyingWithin-q.copiedAheadFor, leaseBackWithin, relieved)
+	} else {
+		q.awaitHeir(dealtOutWithin, 0, relieved)
+	}
 	if q.subjects.Stop(); !relieved() {
 		q.bequeathSubjects()
 	}
 }
 
-// hasHeir reports whether the gate is in touch with the log, and that lists another gate of its region.
+// hasHeir reports whether the log lists another gate of the region.
 func (q *Limiter) hasHeir() bool {
-	return q.leased() && slices.ContainsFunc(q.table.Deal().Latest().Gates, func(g *ledger.Gate) bool {
+	return slices.ContainsFunc(q.table.Deal().Latest().Gates, func(g *ledger.Gate) bool {
 		return g.Incarnation != q.table.Incarnation() && pki.Region(g.Name) == q.neighbours.region
 	})
 }
