@@ -140,3 +140,19 @@ The test of the client's retries on `share_empty` failed twice on a full machine
 So it holds the nodes to the clock, and now runs alone, as `TestAlone_TheClientRetriesShareEmpty`. A second reader found that its calls and what it demands of them have not changed.
 
 `TestAlone_TheStreamStartsAndEndsSessions` now runs alone for the same reason. It sends 800 calls in one message, and twice a starved gate shed some of them as `overloaded`. A second reader found it as strict.
+
+## Steps that overtook each other
+
+On a host that withheld half of the cores, the upgrade's second `rush` "did not refuse". It began at 78 s. Its keeper lost the lead at 80 s, and logged no other leader until 116 s. The last node had been upgraded at 111 s, so by then the keeper was right to raise the format.
+The steps of an upgrade now keep their order, however late that makes them. Other faults keep their times. In the same run, a scenario's first request met an election, so all five requests of set-up that were sent only once are now retried.
+
+## Serial tails
+
+A run of 24 minutes on 32 cores used the time of 16. None of these changes runs fewer checks, or more clusters at once.
+
+| Stage | It took | What it waited for | The change |
+|---|---|---|---|
+| Before any test | 55 s | Six tools were built. | Tests wait only for `gotestsum`. |
+| Computing | 370 s | Serial tests: 220 s in `quota/safety`, 120 s in `keeper/store`. The tests of imports parsed every source a dozen times. | Most of those run side by side, and the store starts first. |
+| Clusters | 545 s | Quiet tests queued for six rooms, while up to four rooms of other kinds stood empty. | A room is lent once its own kind has finished, if cores are idle. |
+| Alone | 356 s | The slowest package began after 164 s. | The slowest go first. |

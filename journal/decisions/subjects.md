@@ -103,6 +103,23 @@ The test of clean restarts failed once in a whole run of the suite, with one 503
 That parcel listed every shard, of which hundreds were empty, and the gate went through all of those every 20 ms. Shards with counts now go first, in a parcel of their own, and empty ones are looked at only when their turns may end.
 Six runs of six then passed under the same load, though calls still took up to 79 ms of their 100. A region whose tenants fill every shard gains nothing by this.
 
+## A call outwaits the hand-over
+
+The test then failed again. We restarted two gates in turn 16 times, with the race detector, while 30% of four cores was withheld, and logged why each call was refused.
+
+| | Restarts that cost a refusal | Why |
+|---|---|---|
+| A call waits 100 ms, as it does for units | 4 of 16 | Each gave up after 104 to 113 ms, while its counts were on the move. |
+| It waits 500 ms | 1 of 16 | Eight calls were allowed after 101 to 261 ms. In the restart that failed, a compiler had taken the same cores. |
+
+So a call now waits 500 ms (`hop.Patience`), less the gate's own stalls. Three more changes are of the same kind. We did not time each alone.
+
+- **A charge that only one gate can take waits as long for its receipt.** To give up on an ordinary owner lets the next calls go elsewhere, but here it only refuses a call whose units are spent. Ordinary hops had taken up to 88 ms.
+  The cost is that a gate which hangs holds calls for 500 ms, once. If an ordinary charge times out on the same lane, all are still given up with it.
+- **The heir expects the counts for 3 s while a hand-over's lane is open,** and otherwise for 250 ms as before. After that it answers 429, so a longer wait alone would have gained little.
+- **A gate that stops tries for up to 21 s, not 6,** and through 4 s without a lease. In the restart that failed, nothing could be counted for 4.3 s, and we did not find whether the log or the lane was the slow part. About 6 s into the stop the heir began to refuse
+  those subjects for the day, since the test deletes the old gate's disk. The 15 s are those that copying ahead has not used, so the longest stop is no longer.
+
 ## Not done
 
 A crash still refuses subjects that had spent nothing. A second gate could follow the changes, as an heir does, but it could vouch for them only if each call waited for it.

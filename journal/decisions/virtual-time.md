@@ -59,3 +59,7 @@ If such a run breaks a promise again and is not void, the bug is ours.
 
 With a load average of 200 on 32 cores, one run of the suite failed one test: `plans` broke "local", while a server that does nothing answered under 40% of its calls in time. A run that breaks only that promise,
 while most of the floor's own calls took as long as a trip to another region, is now void too. Any other broken promise or crash still fails it.
+
+That rule missed two runs on a host that withheld about half of the cores. It timed the floor's calls from when they were sent, and a starved generator sends them late or never. In one run the floor's median was 56 ms from the schedule,
+and the machine paused for 32% of the time. In the other, every call to the floor was late. The verifier had gone by 23 to 41 calls, few enough to fall in one stall.
+So the floor's calls now count from when they were due, and a tenth of them is enough, as are pauses for a tenth of the run. The tenth is a judgement, and was not measured.
