@@ -66,8 +66,7 @@ func (g *gate) faultsIn(s spell, until int64) (f gateFaults) {
 			continue
 		}
 		crash, onKeeper := o.verb == "kill" || o.verb == "wipe" || o.verb == "restore", !isGate(o.target)
-		wasOut := func(other outage) bool { return other.verb != "retire" && other.verb != "stop" && other.downs(o.from) }
-		if givenUp := o.verb == "retire" && slices.ContainsFunc(g.outages, wasOut); givenUp || o.mine && o.verb == "kill" {
+		if givenUp := slices.ContainsFunc(g.outages, func(other outage) bool { return other.forfeitsAt(o) }); givenUp || o.mine && o.verb == "kill" {
 			f.kills++
 		}
 		f.harmed = f.harmed || o.mine

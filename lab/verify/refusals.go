@@ -172,6 +172,7 @@ func (c charge) lose(v *verifier, d *demand) {
 func (c charge) allow(v *verifier, d *demand) {
 	w := c.windowAt(c.named)
 	w.lastSent, w.lastAnswered = d.sent, max(w.lastAnswered, d.answered)
+	v.noteBeforeComebacks(w, d)
 	for start, last := c.starts(d, v.slack+tolerance); start <= last; start = c.endOf(start) {
 		if start != c.named {
 			if c.acrossEdge == nil {
@@ -308,6 +309,9 @@ func (v *verifier) accuse(s suspect) []string {
 		later := w.windows[w.start]
 		onlyCheaper := w.CostFromCall && later != nil && later.named < w.spent+w.cost
 		if later == nil || onlyCheaper || later.lastSent <= s.answered+v.skew || len(v.termsOf(s.tenant, w.limit, s.sent, later.lastAnswered)) != 1 {
+			return nil
+		}
+		if v.comebackExplains(later, s.answered) {
 			return nil
 		}
 		headline = "A call was told limit_reached, and a later one was allowed in the same window."

@@ -123,6 +123,21 @@ var refusalTwins = map[string]func(h *hand, good bool){
 		h.fault(45_000, "kill", h.Gates[west])
 		h.call(46_000, 1).got(record.LimitReached)
 	},
+	"a region that was given up opens a window again when it returns, and no sooner": func(h *hand, good bool) {
+		h.comesBack("retire", 2000)
+		h.allowsAt(1, pick[int64](good, 5500, 3000), east)
+	},
+	"nor does one that was never given up": func(h *hand, good bool) {
+		h.fault(1300, "kill", h.Gates[west])
+		h.comesBack(pick(good, "retire", "weigh"), 2000)
+	},
+	"nor is a refusal excused that came before it was given up": func(h *hand, good bool) {
+		h.fault(1300, "kill", h.Gates[west])
+		h.comesBack("retire", pick[int64](good, 2000, 1400))
+	},
+	"or long after its return": func(h *hand, good bool) {
+		h.comesBack("retire", pick[int64](good, 6000, 16_000))
+	},
 	"a bucket that is half full is not empty": func(h *hand, good bool) {
 		h.onlyBucket()
 		h.drains(pick(good, 60, 30), 1100)
@@ -213,4 +228,15 @@ func TestOnlyOneOfTheTwo429sIsRight(t *testing.T) {
 			}
 		})
 	}
+}
+
+// comesBack cuts the west off, does something to it, and heals it at 5 s. A call is told limit_reached, and one at 20 s is allowed.
+func (h *hand) comesBack(verb string, refusedAt int64) {
+	h.only(100, 60)
+	h.allowsAt(1, 1100, west)
+	h.fault(1200, "cut", "west")
+	h.fault(1500, verb, "west")
+	h.fault(5000, "heal", "west")
+	h.call(refusedAt, 1).got(record.LimitReached)
+	h.allowsAt(1, 20_000, east)
 }

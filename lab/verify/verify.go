@@ -41,16 +41,17 @@ type Options struct {
 // verifier is what all judges share.
 type verifier struct {
 	*findings
-	setup    *record.Setup
-	skew     int64 // how far the clocks of two writers may be apart
-	slack    int64 // how far a gate's clock may be from a writer's
-	changes  *changes
-	model    *model
-	gates    []*gate
-	spells   []spell
-	skewed   int64 // when a clock was first set wrong, or never
-	began    int64 // when the first call was sent
-	counters [shards]counter
+	setup     *record.Setup
+	skew      int64 // how far the clocks of two writers may be apart
+	slack     int64 // how far a gate's clock may be from a writer's
+	changes   *changes
+	model     *model
+	gates     []*gate
+	spells    []spell
+	comebacks []comeback
+	skewed    int64 // when a clock was first set wrong, or never
+	began     int64 // when the first call was sent
+	counters  [shards]counter
 }
 
 // Run verifies the record in a directory. It returns an error only if the
@@ -121,6 +122,7 @@ func prepare(dir string) (*verifier, error) {
 		v.gates = append(v.gates, g)
 	}
 	v.spells, v.skewed = findSpells(v.gates)
+	v.comebacks = findComebacks(v.gates)
 	v.changes = v.readChanges(events)
 	if v.model, err = newModel(setup, v.changes); err != nil {
 		return nil, err
