@@ -27,6 +27,8 @@ type judge struct {
 	judgesGrants bool
 	// closingIn is the region whose spenders the entry being applied closes.
 	closingIn int
+	// brokerless lists the entries after which each region was abandoned, and so had no broker.
+	brokerless [account.MaxRegions][]int
 }
 
 type tenantWindow struct {
@@ -38,6 +40,8 @@ type windowRecord struct {
 	// abandoned is the most that retired regions have had in doubt, and abandonedIn the last entry in which they had any.
 	abandoned   int64
 	abandonedIn int
+	// stillAbandoned says that they had some when the log last showed the window. A gate with a slow clock stays in it for longer.
+	stillAbandoned bool
 
 	// allowed is the cost of the calls that were allowed in this window's name. charged also has those
 	// of a shadow limit, and those that came so near an edge that they were charged to both sides.
@@ -230,7 +234,7 @@ func (w *world) checkReached(g *process, k tenantWindow, r *windowRecord) {
 	if w.lossless {
 		lost = 0
 	}
-	if g.applied <= r.abandonedIn+1 {
+	if r.stillAbandoned || g.applied <= r.abandonedIn+1 {
 		lost += r.abandoned
 	}
 	// The log remembers one reopening of an account, so that of the next window closes this one again for its last seconds.
@@ -285,6 +289,11 @@ func (w *world) beyondShares(k tenantWindow, limit int64) (units int64) {
 // noteShares is told of every entry.
 func (w *world) noteShares() {
 	record := w.Ledger.Long()
+	for region, abandoned := 0, record.AbandonedRegions(); abandoned>>region != 0; region++ {
+		if abandoned>>region&1 == 1 {
+			w.brokerless[region] = append(w.brokerless[region], len(w.entries))
+		}
+	}
 	for tenant, l := range w.policy().limits {
 		a := record.Account(max(l.account, l.deleted))
 		if a == nil {
@@ -295,7 +304,8 @@ func (w *world) noteShares() {
 			if a.InUse(window) || a.ReopenedSince(window, 0) || a.RestartedSince(window.Start.Add(-long.NearEdge)) {
 				r.granted = max(r.granted, record.Divide(a, window).Granted)
 			}
-			if units := record.Abandoned(a, window); units > 0 {
+			units := record.Abandoned(a, window)
+			if r.stillAbandoned = units > 0; r.stillAbandoned {
 				r.abandoned, r.abandonedIn = max(r.abandoned, units), len(w.entries)
 			}
 			r.noteSpreading(a, window, w.closingIn)
@@ -410,10 +420,11 @@ func (w *world) checkLoss(k tenantWindow, lost int64, gates []*process, region i
 		r.lostBlindly[region] += lost
 	}
 	for _, g := range gates {
+		knowsNoBroker := g.isCut() && slices.Contains(w.brokerless[region], g.applied-1) // so it is silenced, though it has its links
 		switch {
 		case blind && g.harm == vanished:
 			excused = lost // checkReached sees to it that the tenant loses no more than the region's share
-		case !blind && g.harm != unharmed:
+		case !blind && (g.harm != unharmed || knowsNoBroker):
 			// A seat, and a little over what it has lately spent. Calls that were waiting for their answers add a burst.
 			recent := r.chargedAt[g] + w.record(k.tenant, w.period.At(k.Start-1)).chargedAt[g]
 			excused += w.highest(k.tenant, k.Start.Add(-time.Minute))/2000 + 2*recent + largestBurst*largestCost

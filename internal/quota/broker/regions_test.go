@@ -132,3 +132,30 @@ func TestACutOffRegionsShareIsForfeitedWhenItIsRetired(t *testing.T) {
 func TestUnitsThatARetiredRegionProvesNotToHaveSpentAreNotSaidToBe(t *testing.T) {
 	playMoves(t, 2102, func(string) {}, false, (*adversary).retire)
 }
+
+// The gate hears that its region has no broker, and is cut off from the log before it hears of the next.
+func TestAGateThatMissesItsRegionsReturnLosesNoUnit(t *testing.T) {
+	w, retired := newWorld(t, 1, day, 3, 2), regionNames[2]
+	w.lossless = true
+	w.put(0, terms{limit: 2500})
+	w.run(time.Second)
+	g := w.named(retired + "/gate-1")
+	g.allows(40)
+	w.setRegion(retired, 1, quotasim.Retired)
+	w.run(300 * time.Millisecond)
+	g.cutUntil = w.mono + 12*time.Second
+	w.setRegion(retired, 1, quotasim.Active)
+	w.run(11 * time.Second)
+	if w.record(0, day.At(w.now())).lost == 0 {
+		t.Fatal("what the gate had in hand was never written off")
+	}
+	w.run(10 * time.Second)
+	w.gates[0].spends(2460)
+}
+
+// The first has that gate. In the second a window ends with a region's units abandoned, and a gate with a slow clock is still in it.
+func TestHistoriesOfRetirementsThatWereMisjudged(t *testing.T) {
+	for _, seed := range []uint64{4809, 4378} {
+		playMoves(t, seed, func(string) {}, false, (*adversary).retire)
+	}
+}
