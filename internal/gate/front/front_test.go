@@ -149,10 +149,22 @@ func TestConnectionsAreBounded(t *testing.T) {
 	s.eventually("there is room again", func() bool { return s.check().StatusCode == http.StatusOK })
 }
 
+// excuseStalls begins to count this process's stalls. The function reports whether an answer was stale, and they were long enough to force that.
+func excuseStalls(t *testing.T) (excused func(stale bool) bool) {
+	stalled := sync.OnceValue(host.CountStalls())
+	t.Cleanup(func() { stalled() })
+	return func(stale bool) bool {
+		const costsALease = 1400 * time.Millisecond
+		if stale = stale && stalled() >= costsALease; stale {
+			t.Logf("EXCUSED: a stall of %v cost the gate its lease", stalled())
+		}
+		return stale
+	}
+}
+
 func TestADrainAnswersWhatIsInFlight(t *testing.T) {
 	s := up(t, func(g *config.Gate) { g.DrainDelay = time.Second })
-	stalled := sync.OnceValue(host.CountStalls())
-	defer stalled()
+	excused := excuseStalls(t)
 	stream, slow := s.dial(), make(chan response, 1)
 	s.must(stream.Send(messageOf(waiting(call(1, "/"), math.MaxUint64))))
 	go func() { slow <- s.check("Tollgate-Min-Version: 99999999", "Tollgate-Max-Wait: 2000") }()
@@ -165,13 +177,6 @@ func TestADrainAnswersWhatIsInFlight(t *testing.T) {
 		t.Errorf("the stream ended with %v", err)
 	}
 	inFlight := <-slow
-	excused := func(stale bool) bool {
-		const costsALease = 1400 * time.Millisecond
-		if stale = stale && stalled() >= costsALease; stale {
-			t.Logf("EXCUSED: a stall of %v cost the gate its lease", stalled())
-		}
-		return stale
-	}
 	if during.StatusCode != http.StatusOK && !excused(during.Header.Get("Tollgate-Reason") == "stale") {
 		t.Errorf("during the delay: %s", during.body)
 	}
