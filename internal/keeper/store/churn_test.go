@@ -89,6 +89,7 @@ func (c churner) cost(work func()) (cpu time.Duration, written uint64) {
 }
 
 func TestSessionsHaveFilesOfTheirOwnByHowLongTheyLast(t *testing.T) {
+	t.Parallel()
 	c := churner{open(t, vfs.NewMem()), rand.NewChaCha8([32]byte{})}
 	c.fill(1)
 	c.churn(time.Second)

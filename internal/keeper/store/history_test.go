@@ -17,6 +17,7 @@ func (r *rig) stateCost(c *nodev1.Command) (cost time.Duration) {
 }
 
 func TestARotationIsChargedForTheDeletedRulesThatItPasses(t *testing.T) {
+	t.Parallel()
 	const deleted = 10_000
 	r := open(t, vfs.NewMem())
 	r.saves(edit("", `{"putTenant":{"id":"t"}}, {"putKey":{"id":%q,"tenant":"t"}}`, hexID(1)))
@@ -35,6 +36,7 @@ func TestARotationIsChargedForTheDeletedRulesThatItPasses(t *testing.T) {
 }
 
 func TestAnEditOfRulesIsChargedForTheMergeThatItMaySetOff(t *testing.T) {
+	t.Parallel()
 	r := open(t, vfs.NewMem())
 	r.saves(edit("", `{"putTenant":{"id":"large"}}, {"putTenant":{"id":"small"}},
 		{"putRule":{"tenant":"large","id":"r","weight":20000000}}, {"putRule":{"tenant":"small","id":"r","weight":2000}}`))

@@ -78,6 +78,7 @@ func (r *rig) policyNow() map[Thing]*tollgatev1.Change {
 }
 
 func TestThePastIsWhatThePolicyWas(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		r, things := withKeys(t), map[Thing]*tollgatev1.Change{}
 		then := map[uint64]map[Thing]*tollgatev1.Change{r.index: r.policyNow()}

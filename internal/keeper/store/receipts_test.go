@@ -40,6 +40,7 @@ func (c *timedRig) outage(d time.Duration) {
 
 // "Send it again with the same id, within 24 hours, and it takes effect once."
 func TestAChangeThatIsSentAgainAfterAnOutageTakesEffectOnce(t *testing.T) {
+	t.Parallel()
 	for name, uptime := range map[string]time.Duration{
 		"the outage begins in the middle of the cluster's day":     12 * time.Hour,
 		"the outage begins ten minutes before the end of that day": 24*time.Hour - 10*time.Minute,
