@@ -47,13 +47,37 @@ The broker's adversary found the first three. Each stranded units, and none over
 
 Two judges had to learn the new rules. The broker's allowed a dead region only an even share, and the verifier knew only crashes as a cause of forfeits.
 
+## Two logs that stopped
+
+Both were found by the plot `fewer-voters`, at about one seed in 2,000, and both are fixed. The simulation checked the list of members, and never Raft's own voters. It now does at every change.
+
+- **Raft passed through two voters** (seed 91001868). Of three voters, one was demoted just after a fourth was promoted. Votes move one region at a time, in the order of the members, so the demotion went first.
+  One of the two then lost its disk, and the other would not let it copy half of the disks. Now no move takes Raft below the number of voters that are meant (`leavesTooFew`).
+- **A removed keeper got a vote** (seed 92000985). The leader works out a change of voters from what is decided, and appended one behind that keeper's demotion and removal.
+  Nobody listens to a keeper that is no member, so the next recovery waited for it for ever. This needs no retirement. Now a leader changes no voter while a removal is undecided.
+
+## Seven histories that the broker's judge refused
+
+None overspent. The first five play as described only at the parent of 1e48b8de, since that commit shifted their draws.
+
+| History | Cause | Now |
+|---|---|---|
+| 5377, 6941, 4809 | The gate heard that its region had no broker, and was cut off before it heard of the next. What it had in hand was written off, and came back with it. | The judge counts that gate as silenced. A test shows that no unit is lost. |
+| 4378 | A window ended with a region's units abandoned, and a gate whose clock was 11 s slow was still in it. | The judge goes by how the window ended. |
+| 5385 | A witness recorded an abandoned region's spenders with nothing spent, and the gate did not ask again. | That is what 1e48b8de fixed. |
+| 4464, 6371 | See below. | Open |
+
+## A return opens a window again
+
+`faults/regions.yaml` cut off a region and retired it. A window said `limit_reached` at 10,792 of 11,000. Then the region returned and handed over 208 units, calls passed again, and the verifier called that broken.
+We could have thrown those units away to keep the refusal final, but that only hurts the tenant. Or we could say `share_empty` until the window ends, which is what retiring is meant to stop.
+So the docs name the exception, beside a raise and a reopening. The verifier grants it only to a refusal between the retirement and 10 s after the repair, and only if no call was allowed from the refusal until the repair.
+
 ## What is left
 
-- **One seed of 2,000 fresh ones ends with no leader:** `go test ./lab/sim -run TestSeeds -plot fewer-voters -seed 91001868`. Three voters are left after demotions and removals, and the last leader has just come back with an empty disk.
-  The other two are current and in touch, yet the keeper that was asked has saved nothing 15 s after the calm. We have not found why.
-- **5 of 4,000 fresh histories still fail the broker's judge,** all by refusing and none by overspending. Play one with `go test ./internal/quota/broker -run Retirements -histories 1 -from N`.
-  Each retires regions and uses their names again within seconds. In 5377 and 6941, 3 and 19 units are written off for a gate that ran on through its region's retirement and was then cut off.
-  In 6371, `limit_reached` comes 31 units early, of 6,000. In 4464 and 5385 it comes with nothing spent, since a retired region counts as having had its share of an earlier, higher limit.
-  That is [the price of a lowering](lowerings-hold.md), so those two may be the judge's fault. We did not find the cause of the other three.
+- **A gate's latest calls can count twice** (history 6371: 40 calls, and `limit_reached` 31 units early, of 6,000). A witness closed a silent gate as an absentee, and 160 ms later the region's `Spent` rose by that gate's calls, as if the new broker had just heard from it.
+  The gate's return then added the same calls. A retirement only supplies the change of broker.
+- **The judge is stricter than the docs about quick lowerings** (history 4464). A limit went from 2,500 to 100, 1,000 and 100 in one millisecond, and a region died 0.2 s later, having settled only some of those edits.
+  Its loss counted under 2,500, which is [the price of a lowering](lowerings-hold.md). The judge expects the last settled limit. We left it so, since the same rule judges every other history.
 - A keeper that was cut off when it was removed never hears of it, and runs on alone until it is stopped.
 - Kubernetes starts a retired region's gates again each time that they exit, until the chart is uninstalled.

@@ -130,6 +130,16 @@ The old seeds are still played.
 On a busy shared machine a seed took 0.1 to 0.15 CPU-seconds in the aimed plots, 0.3 in `members` and
 0.55 in `quota`. Half of that is its calm: it must outlast the windows that were frozen in the storm.
 
+With 23 plots, a seed of `TestSeeds` is 1.5 runs. We tried to make it several times cheaper, and could not. These are CPU-seconds for the same 15 seeds on one core, all with the same tally.
+
+| Change | Seconds |
+|---|---|
+| None | 15.1 |
+| The replica lists its peers once, the agenda is a typed heap, and the judge decodes into one message. By the profile, the first is most of it. | 11.6 and 11.9 |
+| That, with `GOMEMLIMIT=60MiB`, so that the heap might stay in the cache | 15.3 |
+
+What is left is flat. The replica and Raft are about half, allocation a sixth, and the holder's invariants 3%. There are no signatures or logs to save on.
+
 ## One wiring for quota
 
 Four simulations of quota each had their own copy of how a gate and a keeper join the ledger, the table, the holder and the broker.
