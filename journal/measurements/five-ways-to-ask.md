@@ -79,3 +79,13 @@ These are µs a check on one processor under `wrk`, in runs of 2 s in turn. `htt
 |---|---|---|
 | 64 | 18.0, 24.3, 24.7 | 23.9, 21.9, 24.0 |
 | 4,000 | 38.5, 34.8, 33.8 | 33.7, 31.3, 30.4 |
+
+### A stream's shedder outlasts its worker
+
+By reading, a worker that empties the queue takes its shedder with it, so the next one sheds nothing for 150 ms. af390686 keeps it for the next. **The next commit reverts it,** since it was not shown to pass the tests under load and to gain.
+These runs are in order, with 2.5M calls a second for 7 s at one core.
+
+| | Offered | Rate kept | Decisions' p99 | Unanswered |
+|---|---|---|---|---|
+| After | not measured | not measured | 1.74 s | 21.585% |
+| Before | not measured | not measured | 2.08 s | 28.016% |
