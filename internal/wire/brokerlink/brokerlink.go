@@ -47,6 +47,7 @@ type Driver struct {
 	region   string
 	woken    chan struct{}
 	commands chan *nodev1.QuotaCommand
+	calls    callQueue
 
 	// mu guards the node and the rest. Nothing that holds it blocks.
 	mu       sync.Mutex
