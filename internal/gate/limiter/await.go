@@ -16,8 +16,7 @@ const Timeout = holder.Timeout
 // or have been for too long, or if expired receives first. The call itself never waits for a lock.
 func (q *Limiter) Await(id uint32, w account.Window, cost int64, expired <-chan time.Time) <-chan struct{} {
 	if w.Long() {
-		q.markWaits.Add(1)
-		return q.long.Await(id, w, cost)
+		return askAside(&q.queuedMarks, maxQueuedMarks, expired, func() <-chan struct{} { return q.awaitMark(id, w, cost) })
 	}
 	if woken := q.awaitIfIdle(id, w, cost); woken != nil {
 		return woken

@@ -53,6 +53,8 @@ const (
 	maxQueuedCalls = 1024
 	// longestQueueing is the same bound in time, for a gate that is short of CPU.
 	longestQueueing = 20 * time.Millisecond
+	// maxQueuedMarks is how many calls may queue to ask the spender, which takes far less time over each.
+	maxQueuedMarks = 16384
 
 	// A gate that stops waits this long at most for the last window that it is dealt, and then for its units to be taken.
 	dealtOutWithin   = 6 * time.Second
@@ -101,9 +103,9 @@ type Limiter struct {
 	// Calls take callsTurn before mu, and frames from other gates take framesTurn. So the feed and the heartbeat wait
 	// behind one of each, and not thousands. Otherwise a gate that is short of units loses its lease and its place
 	// in the roster, and is shorter still.
-	callsTurn, framesTurn sync.Mutex
-	queuedCalls           atomic.Int32
-	crowdedUntil          atomic.Int64 // see await
+	callsTurn, framesTurn    sync.Mutex
+	queuedCalls, queuedMarks atomic.Int32
+	crowdedUntil             atomic.Int64 // see await
 
 	// mu guards the rest. Nothing that holds it blocks, and a call that finds units never takes it.
 	mu         sync.Mutex

@@ -17,6 +17,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/config"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/broker"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/sys/slowdisk"
@@ -65,6 +66,13 @@ func (q *Limiter) dialBroker(ctx context.Context, b *nodev1.Broker) (*link.Conn,
 		return nil, fmt.Errorf("this gate's config does not list the keeper %s", b.Name)
 	}
 	return link.Dial(ctx, q.creds, b.Name, q.cfg.Keepers[i].Address, link.Marks)
+}
+
+// awaitMark asks the broker for a call's units.
+func (q *Limiter) awaitMark(id uint32, w account.Window, cost int64) (woken <-chan struct{}) {
+	q.markWaits.Add(1)
+	q.long.Do(func(n *broker.Node, _ clock.Instant) { woken = n.Spender().Await(id, w, cost) })
+	return woken
 }
 
 func (q *Limiter) attached() (attached bool) {

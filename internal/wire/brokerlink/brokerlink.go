@@ -47,7 +47,6 @@ type Driver struct {
 	region   string
 	woken    chan struct{}
 	commands chan *nodev1.QuotaCommand
-	calls    callQueue
 
 	// mu guards the node and the rest. Nothing that holds it blocks.
 	mu       sync.Mutex
