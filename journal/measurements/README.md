@@ -26,3 +26,4 @@ These pages only record runs. [Performance](../../docs/performance.md) has the l
 | [changes-of-format-9](changes-of-format-9.md) | Each change since c367350c, what it gained by itself, and what it cost |
 | [five-ways-to-ask](five-ways-to-ask.md) | Each listener, the upkeep and the overload scenarios, beside c367350c |
 | [format-9-last-checks](format-9-last-checks.md) | The long checks, on the last change of format 9 |
+| [plans-buckets](plans-buckets.md) | A bucket and a monthly limit for every tenant: the cold start, and why its runs do not count |
