@@ -1,6 +1,6 @@
 # Queues are bounded by time, and a flood may wait least
 
-**This stands.** `front/overload` chooses the calls to refuse, before they are decoded. It protects other tenants from one tenant's flood. **When all tenants together overload a gate, it misses the goals** of keeping 80% of the rate and a p99 of 50 ms.
+**This stands.** `front/overload` chooses the calls to refuse, before they are decoded. It protects other tenants from one tenant's flood, [though not from 3.1M calls a second on one core](../measurements/five-ways-to-ask.md#overload). **When all tenants together overload a gate, it misses the goals** of keeping 80% of the rate and a p99 of 50 ms.
 
 **The problem.** A stream at twice its gate's capacity gave no answer within 500 ms, since shedding had a twentieth of the time. Envoy's calls were never shed for waiting. Nothing told one tenant from another.
 

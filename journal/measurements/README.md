@@ -27,3 +27,4 @@ These pages only record runs. [Performance](../../docs/performance.md) has the l
 | [five-ways-to-ask](five-ways-to-ask.md) | Each listener, the upkeep and the overload scenarios, beside c367350c |
 | [format-9-last-checks](format-9-last-checks.md) | The long checks, on the last change of format 9 |
 | [plans-buckets](plans-buckets.md) | A bucket and a monthly limit for every tenant: the cold start, and why its runs do not count |
+| [twenty-gates](twenty-gates.md) | The rehearsal for 100 gates |
