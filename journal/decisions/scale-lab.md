@@ -1,6 +1,6 @@
 # Measuring overload and scale
 
-**The lab has a scenario for each bar on overload and on size, written before the product was changed to meet them.** That stands. Nothing here has run on separate machines yet.
+**The lab has a scenario for each bar on overload and on size, written before the product was changed to meet them.** That stands. [The rehearsal on twenty gates](../measurements/twenty-gates.md) missed its bars, so 40 and 100 have not been run.
 
 ## The problem
 

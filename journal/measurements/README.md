@@ -13,6 +13,7 @@ These pages only record runs. [Performance](../../docs/performance.md) has the l
 | [scale](scale.md) | Full size on separate machines: 2M a second over HTTP, 100 gates, half an hour |
 | [ten-million](ten-million.md) | 10M a second on 100 gates, and the collapse that the first attempt found |
 | [ten-million-again](ten-million-again.md) | The same runs after loans and usage: a worse cold start, and a restarted gate that could not borrow. Then 48 gates, and shorter waits |
+| [twenty-gates](twenty-gates.md) | A rehearsal for 100 gates with no routing, from cold and through a region's death, which missed its bars |
 | [last-runs](last-runs.md) | The long checks on the last commits, and those that did not run |
 | [baseline](baseline.md) | The figures that later versions are measured against |
 | [benchmarks](benchmarks.md) | The full-size runs since then, commit by commit |
