@@ -34,3 +34,8 @@ The page on fronts still said 100 ms for every charge.
 | Long shadows (a85afd0b, 2de89ced) | Format 8 records neither an enforcement nor a missing count. One crash can refuse a whole plan until it is reopened, as the known issues say. |
 | Reopening subjects (4464cc07) | A grant lifts only the closing of a window. Doubt after a crash still refuses. |
 | Hand-overs (17040f30, f8b21b3f) | Every new wait has a bound, and none turns doubt into an allow. |
+
+## One history failed
+
+Of 900 fresh histories of enforced shadows none overspent, but in one a limit of 1,000 ended at 771, though no gate died. The cause is unknown, and may be the judge.
+`go test ./internal/quota/broker -run TestNoHistoryPassesAnEnforcedShadow -from 910075 -histories 1` should play it.

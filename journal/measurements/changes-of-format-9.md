@@ -17,7 +17,7 @@
 | [Envoy's calls answered together](../decisions/envoy-speed.md) | 0.71 of the CPU at 6 calls a read, and 0.46 at 200. Not timed apart from the flat passes. | A second way through `front/rpc`. |
 | [A fast path in the gate's proxy](../decisions/fast-proxy.md) | 0.26 to 0.49 of the CPU | A `GET` can get 502 as the API reloads, since no call is sent twice. |
 | [SPOE for HAProxy](../decisions/spoe.md) | Half of the CPU at 2,500 calls a second, and a third at 6,000 | A port, and a codec of our own. A few calls wait 3 s if the last gate dies. |
-| [A busy stream is read every 1.5 ms](../decisions/gates-waking.md) | About 5% of a gate | 0.3 ms on the median call. |
+| [A busy stream is read every 1.5 ms](../decisions/longer-turns.md) | 1.4% of a gate at full size, which is within the noise | 0.45 ms on the median call, so it should be undone. |
 | [HTTP connections share their working space](five-ways-to-ask.md) | About 10% with 4,000 connections on one core | None that we measured. |
 
 ## Bursts

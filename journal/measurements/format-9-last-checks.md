@@ -35,3 +35,20 @@ No run broke a promise. We ran only `standby-near-limit` again, with a new seed 
 - **Q2** ended at 989 of 1,000 after a cut, and **O7** saw a revocation take 4.5 s. Neither is explained. Run them on a calm machine first.
 
 Of those with no verdict, six no longer compile (L4, Q12, R8, S1, S2 and S5), and the rest could not set their case up.
+
+## The main benchmark
+
+Full-size `plans` ran for 40 s on another machine, a quiet one of 32 cores, alternately with c367350c. Each cell has the whole run, and then its last 20 s. No answer was wrong.
+
+| Build | Counts | Thousand decisions a CPU-second | p99.9, ms | The floor's | First time, % | Of an exceeded limit, % | A gate, GiB | A revocation's p99, ms |
+|---|---|---|---|---|---|---|---|---|
+| c367350c, warming the machine | Yes | 127; 143 | 387; 251 | 45.8; 6.7 | 99.60; 99.94 | 92.8; 95.1 | 1.97 | 436 |
+| cf698949, the same | Yes | 193; 234 | 73.7; 20.5 | 13.3; 11.3 | 99.59; 99.95 | 92.6; 95.0 | 2.06 | 362 |
+| c367350c | No | 136; 154 | 18.0; 7.5 | 7.3; 4.3 | 99.61; 99.94 | 92.7; 94.9 | 1.96 | 317 |
+| cf698949 | Yes | 216; 276 | 21.6; 10.8 | 6.8; 4.1 | 99.59; 99.95 | 93.0; 95.5 | 2.09 | 348 |
+| c367350c | Yes | 134; 149 | 54.8; 7.2 | 10.8; 4.2 | 99.60; 99.94 | 92.7; 95.0 | 1.96 | 322 |
+| cf698949 | Yes | 217; 272 | 17.0; 8.2 | 4.7; 4.0 | 99.60; 99.95 | 93.1; 95.4 | 2.05 | 322 |
+| c367350c | No | 131; 149 | 22.7; 6.8 | 7.3; 4.2 | 99.60; 99.94 | 92.2; 94.8 | 1.94 | 322 |
+| cf698949 | Yes | 216; 272 | 22.4; 6.7 | 5.6; 3.8 | 99.59; 99.95 | 92.9; 95.4 | 2.05 | 322 |
+
+That is 1.8 times the decisions, where the bar is 2. The warm tail is no better than c367350c's, and a gate takes 5 to 7% more memory.
