@@ -3,6 +3,7 @@
 package procs
 
 import (
+	"runtime"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -33,3 +34,15 @@ type standby struct{ allowed atomic.Bool }
 var spare standby
 
 func (*standby) open() (shut func()) { return func() {} }
+
+// A Yielder only calls runtime.Gosched here.
+type Yielder struct{}
+
+// NewYielder returns one.
+func NewYielder() *Yielder { return nil }
+
+// Yield lets other goroutines run.
+func (*Yielder) Yield() { runtime.Gosched() }
+
+// Close does nothing here.
+func (*Yielder) Close() {}
