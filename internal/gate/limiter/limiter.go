@@ -48,8 +48,6 @@ const (
 	DealtInAfter = account.Lead + 1500*time.Millisecond
 	// workAtOnce is how many accounts the loop looks at, before it lets a waiting call at the holder.
 	workAtOnce = 32
-	// yieldEvery is how long the loop works, before it lets the gate read calls and loans.
-	yieldEvery = 200 * time.Microsecond
 	// maxQueuedCalls is how many calls may queue to ask the holder for units. So many take about 20 ms. Further
 	// calls do not wait, since a holder that is behind would get to them only when they had given up.
 	maxQueuedCalls = 1024
@@ -315,8 +313,6 @@ func (q *Limiter) Run(ctx context.Context) {
 	running.Go(func() { q.tendSubjects(ctx) })
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	yielder := procs.NewYielder()
-	defer yielder.Close()
 	for behind := false; ; {
 		select {
 		case <-q.table.Pending():
@@ -327,13 +323,9 @@ func (q *Limiter) Run(ctx context.Context) {
 		}
 		q.round.Start(q.clock.Now().Mono)
 		// Work may come faster than it is done, and the heartbeat and the messages must go out even then.
-		for began, yielded := time.Now(), time.Now(); time.Since(began) < tuning.TickEvery; {
+		for began := time.Now(); time.Since(began) < tuning.TickEvery; runtime.Gosched() {
 			if behind = q.work(); !behind {
 				break
-			}
-			if time.Since(yielded) > yieldEvery {
-				yielder.Yield()
-				yielded = time.Now()
 			}
 		}
 		q.mu.Lock()

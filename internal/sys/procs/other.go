@@ -3,7 +3,6 @@
 package procs
 
 import (
-	"runtime"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -34,15 +33,3 @@ type standby struct{ allowed atomic.Bool }
 var spare standby
 
 func (*standby) open() (shut func()) { return func() {} }
-
-// A Yielder only calls runtime.Gosched here.
-type Yielder struct{}
-
-// NewYielder returns one.
-func NewYielder() *Yielder { return nil }
-
-// Yield lets other goroutines run.
-func (*Yielder) Yield() { runtime.Gosched() }
-
-// Close does nothing here.
-func (*Yielder) Close() {}
