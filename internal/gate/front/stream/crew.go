@@ -6,14 +6,14 @@ import (
 )
 
 // A crew runs tasks beside the readers, each at once. A busy gate has thousands a second, and a new goroutine
-// for each would grow its stack several times on the way to a decision. So some stay on for the next task.
+// for each would grow its stack several times on the way to a decision. So a few stay on for the next task.
 type crew struct {
 	tasks chan func()  // unbuffered, so that a task is taken only by a goroutine that has nothing else to do
 	idle  atomic.Int32 // goroutines that are waiting for one
 }
 
 const (
-	maxIdle = 512         // one answer of a broker can end hundreds of tasks
+	maxIdle = 4
 	stayFor = time.Second // from its start, so that one timer will do
 )
 

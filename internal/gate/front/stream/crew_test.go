@@ -10,19 +10,18 @@ import (
 // synctest also fails the test if a goroutine stays on for ever.
 func TestNoTaskWaitsForAnother(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const tasks = maxIdle + 100
 		c := newCrew()
 		for range 3 {
 			var begun atomic.Int32
 			end := make(chan struct{})
-			for range tasks {
+			for range 100 {
 				c.start(func() {
 					begun.Add(1)
 					<-end
 				})
 			}
-			if synctest.Wait(); begun.Load() != tasks || c.idle.Load() != 0 {
-				t.Errorf("%d of %d tasks have begun, and %d goroutines are idle", begun.Load(), tasks, c.idle.Load())
+			if synctest.Wait(); begun.Load() != 100 || c.idle.Load() != 0 {
+				t.Errorf("%d of 100 tasks have begun, and %d goroutines are idle", begun.Load(), c.idle.Load())
 			}
 			close(end)
 			if synctest.Wait(); c.idle.Load() != maxIdle {
