@@ -24,7 +24,7 @@ Each page opens with its decision and whether that still stands.
 | [joining](joining.md) | Snapshots that arrive in time, and in fewer bytes |
 | [keepers-waking](keepers-waking.md) | Fewer wake-ups, and one thread until a keeper is busy |
 | [gates-waking](gates-waking.md) | A gate takes as few threads as its load needs, and nodes move their heaps to huge pages |
-| [longer-turns](longer-turns.md) | A busy batch stream is read every 1.5 ms |
+| [longer-turns](longer-turns.md) | Reading a busy stream every 1.5 ms saved too little, and was undone |
 | [log-beat](log-beat.md) | Sessions every 50 ms, and revocations at once |
 | [churn](churn.md) | Keeping sessions and changes from rewriting 40M keys |
 | [operator](operator.md) | A command and a console that say no more than is known |

@@ -1,6 +1,6 @@
-# A busy stream is read every 1.5 ms
+# Reading a busy stream every 1.5 ms
 
-**Decision, which stands.** A connection with a batch stream is paced at 1.5 ms, where it was 1. Envoy and SPOE keep their millisecond, and pacing begins at the same rate as before.
+**Undone.** A batch stream is still paced at 1 ms. Commit e202124f paced it at 1.5.
 **That saved 7% of the gates' CPU at a fifth of full size, and added 0.3 ms to the median call. At full size it saved 1.4%, which is within the noise, and added 0.45 ms.**
 It does not by itself bring `plans` to twice c367350c's decisions a core in every pair, or its p99.9 under 5 ms.
 

@@ -26,7 +26,7 @@ func TimeOf(f func()) time.Duration {
 }
 
 // Pulse does nothing here.
-func Pulse(time.Duration) {}
+func Pulse() {}
 
 type standby struct{ allowed atomic.Bool }
 

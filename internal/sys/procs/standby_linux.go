@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// overdue is how late a pulse may be, before the processor is let go.
-	overdue = 1100 * time.Microsecond
+	// pulseWithin is how long after a pulse the processor is let go, unless there has been another.
+	pulseWithin = 2100 * time.Microsecond
 	// pulseGap is the least time between two pulses that count, so that many readers cost no more than one.
 	pulseGap = 400 * time.Microsecond
 	// The runtime interrupts a goroutine that has run for 10 ms, which costs more than yielding does.
@@ -36,11 +36,11 @@ type standby struct {
 
 var spare standby
 
-// Pulse says that calls are being answered on time, and that the caller will say so again after about an interval.
+// Pulse says that calls are being answered on time, and that the caller will say so again in about a millisecond.
 // While pulses come, a gate that has a processor to spare keeps it standing by.
-func Pulse(interval time.Duration) {
+func Pulse() {
 	if spare.allowed.Load() {
-		spare.pulse(interval + overdue)
+		spare.pulse()
 	}
 }
 
@@ -67,7 +67,7 @@ func (s *standby) open() (shut func()) {
 	}
 }
 
-func (s *standby) pulse(nextWithin time.Duration) {
+func (s *standby) pulse() {
 	if !s.mu.TryLock() { // another pulse will do as well
 		return
 	}
@@ -78,11 +78,11 @@ func (s *standby) pulse(nextWithin time.Duration) {
 		return
 	}
 	s.pulsed = now
-	spec := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(nextWithin))} // setting a timer clears its last expiry
+	spec := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(pulseWithin))} // setting a timer clears its last expiry
 	if _, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(s.timer), 0, uintptr(unsafe.Pointer(&spec)), 0, 0, 0); errno != 0 {
 		return
 	}
-	if onTime := since < nextWithin; onTime { // after a late one, whatever made it late is probably still running
+	if onTime := since < pulseWithin; onTime { // after a late one, whatever made it late is probably still running
 		select {
 		case s.hold <- struct{}{}:
 		default:

@@ -28,7 +28,7 @@ func TestTheSecondProcessorIsLetGoWhenPulsesStop(t *testing.T) {
 	spare.allowed.Store(true)
 	for range 20 {
 		for range 5 {
-			Pulse(time.Millisecond)
+			Pulse()
 			time.Sleep(time.Millisecond)
 		}
 		var ran atomic.Bool

@@ -29,16 +29,6 @@ func Conn(c net.Conn) net.Conn {
 	return p
 }
 
-// ExpectBatches has a connection read once in a batchInterval, if it is or wraps one of Conn's. Only its reader may call it.
-func ExpectBatches(c net.Conn) {
-	switch c := c.(type) {
-	case *conn:
-		c.pacer.Interval = batchInterval
-	case interface{ NetConn() net.Conn }:
-		ExpectBatches(c.NetConn())
-	}
-}
-
 type conn struct {
 	net.Conn
 	raw    syscall.RawConn
@@ -88,7 +78,7 @@ func (c *conn) Read(b []byte) (int, error) {
 }
 
 func (c *conn) pause(d time.Duration) {
-	procs.Pulse(c.pacer.Interval)
+	procs.Pulse()
 	if !c.muted {
 		_ = c.raw.Control(func(fd uintptr) { c.mute(fd, true) }) // if it is closed, the read will say
 	}

@@ -10,9 +10,6 @@ import (
 // Conn changes nothing here.
 func Conn(c net.Conn) net.Conn { return c }
 
-// ExpectBatches does nothing here.
-func ExpectBatches(net.Conn) {}
-
 // A Timer is only the runtime's here.
 type Timer struct{}
 

@@ -14,13 +14,9 @@ import "time"
 // Interval is the time from one paced read to the next.
 const Interval = time.Millisecond
 
-// batchInterval takes its place on a connection that carries batches. Their calls are so cheap that
-// the wake-up, the read and the write of a turn are a large part of the whole. See journal/decisions/longer-turns.md.
-const batchInterval = 1500 * time.Microsecond
-
 const (
 	window     = 25 * time.Millisecond // over which a rate is measured
-	crowded    = 1.5                   // reads in an Interval, below which pausing would save too little
+	crowded    = 1.5                   // reads an interval, below which pausing would save too little
 	tolerance  = 0.8                   // of the rate without pauses, below which the caller is taken to be waiting for us
 	stretch    = 2 * time.Second       // of pacing, after which the rate without pauses is measured again
 	longestOff = 4 * time.Second       // between tries, for a caller who keeps failing them
@@ -63,7 +59,7 @@ func (p *Pacer) review(now time.Duration) {
 	p.due = now + window
 	switch {
 	case !p.pacing:
-		p.pacing = float64(p.reads)*float64(min(p.Interval, Interval)) >= crowded*elapsed && now >= p.retry
+		p.pacing = float64(p.reads)*float64(p.Interval) >= crowded*elapsed && now >= p.retry
 		p.promptRate = rate
 	case rate < tolerance*p.promptRate:
 		p.pacing, p.retry = false, now+p.off

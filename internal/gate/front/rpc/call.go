@@ -5,8 +5,6 @@ import (
 	"encoding/binary"
 	"runtime"
 	"time"
-
-	"github.com/tollgate/tollgate/internal/gate/front/pace"
 )
 
 // A Call is one request and its response. Its exported methods may be called from any goroutine,
@@ -135,9 +133,6 @@ func (c *Call) overdue(now time.Time) bool {
 	sending := len(c.partial) > 0 && c.held < heldTooMuch
 	return !c.isStream() && now.Sub(c.began) > peerTimeout || sending && now.Sub(c.begun) > peerTimeout || now.Sub(c.stuck) > peerTimeout
 }
-
-// ExpectBatches says that the call's messages each hold many checks. Only a method's Open may call it.
-func (c *Call) ExpectBatches() { pace.ExpectBatches(c.conn.socket) }
 
 func (c *Call) isStream() bool { return c.method != nil && c.method.Stream }
 
