@@ -81,16 +81,25 @@ func (c cell) play(params *tuning.Params) result {
 	return play(tenants, 2, params, warm, end)
 }
 
+// allFrameBytes is what the frames between regions take in a second. They do not shrink with a sample, so they are set apart.
+const allFrameBytes = 100_000
+
+// forSample cuts the budgets down to the part of one in so many tenants.
+func forSample(params tuning.Params, oneIn float64) tuning.Params {
+	params.BytesPerSecond, params.FrameBytes = (params.BytesPerSecond-allFrameBytes)/oneIn, 0
+	params.LooksPerSecond /= oneIn
+	return params
+}
+
 // crowd plays a sample of the benchmark plans, with its part of the budget, and scales the result up to full size.
 func crowd(params tuning.Params, where place, gates int) string {
-	const oneIn, calls, frameBytes = 80, 2e6, 100_000 // frames do not shrink with the sample, so they are set apart
-	params.BytesPerSecond, params.FrameBytes = (params.BytesPerSecond-frameBytes)/oneIn, 0
-	params.LooksPerSecond /= oneIn
+	const oneIn, calls = 80, 2e6
+	params = forSample(params, oneIn)
 	tenants, busiest := plans(oneIn, where)
 	r := play(tenants, gates, &params, 30*time.Second, 60*time.Second)
 	scale := oneIn / r.seconds
 	return fmt.Sprintf("%-10s%6d%9.3f%9.2f%9.0f%9.0f%9.0f%9.2f%9.0f\n", where, gates, 100*(r.allowed*scale+busiest)/(r.central*scale+busiest),
-		100*r.waits*scale/calls, float64(r.looks)*scale, float64(r.regionRecords)*scale, float64(r.worldRecords)*scale, (float64(r.worldBytes)*scale+frameBytes)/1e6, float64(r.logRecords)*scale)
+		100*r.waits*scale/calls, float64(r.looks)*scale, float64(r.regionRecords)*scale, float64(r.worldRecords)*scale, (float64(r.worldBytes)*scale+allFrameBytes)/1e6, float64(r.logRecords)*scale)
 }
 
 // table returns the figures for some parameters, and the bars that they miss.

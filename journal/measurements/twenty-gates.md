@@ -2,7 +2,7 @@
 
 **Twenty gates on separate machines decided 2M calls a second, with untagged keys and no routing, and gave no wrong answer. They missed the bars on the cold start and on the tail, so 40 and 100 gates were not run.**
 [The question](../decisions/scale-lab.md#the-question-for-separate-machines) of whether the cost of a decision levels off by 100 gates is still open.
-The runs found one cause of refusals in a cold start. [A change for it](#polls-that-wait) was tried in the last run, and is not merged.
+The runs found one cause of refusals in a cold start. [A change for it](#polls-that-wait) was tried in the last run, and stands.
 
 | What | Bar | 865ade6d | With polls that wait | |
 |---|---|---|---|---|

@@ -121,7 +121,7 @@ func (h *Holder) considerWeights(s *shareView) {
 			s.checked = latest
 		}
 	case (worthwhile || mayHaveLapsed) && (s.polledAt == 0 || sincePoll >= s.pollEvery || promote):
-		if h.budget.Empty() {
+		if !h.affordsPoll(s, demand) {
 			h.schedule(followUpTimer, terms.ID)
 			return
 		}
@@ -132,6 +132,20 @@ func (h *Holder) considerWeights(s *shareView) {
 	default:
 		s.hadBurst = false
 	}
+}
+
+// affordsPoll reports whether the budget has room for a poll. When traffic begins, every tenant's first review comes at
+// the same moment. Most have not needed a trade yet, so their polls leave the budget to those that have.
+// A tenant whose calls come in clumps cannot wait, since a clump is over before any trade. See journal/measurements/twenty-gates.md.
+func (h *Holder) affordsPoll(s *shareView, demand tuning.Demand) bool {
+	if canWait := tuning.Routine(s.terms) && !s.hadBurst && !demand.Clumped() && !s.hasHeardFromAbroad(); canWait {
+		return !h.budget.Scarce()
+	}
+	return !h.budget.Empty()
+}
+
+func (s *shareView) hasHeardFromAbroad() bool {
+	return slices.ContainsFunc(s.regions, func(r regionView) bool { return r.heardAt != 0 })
 }
 
 func (h *Holder) partsForSteadyCalls(terms *account.Account, m *tuning.Market, usual bool) (parts [account.MaxRegions]float64, worthwhile bool) {
@@ -193,7 +207,7 @@ func (h *Holder) proposeWeights(s *shareView, parts [account.MaxRegions]float64,
 
 // tellIfStopped tells the other regions when calls stop here, since they assume that an established rate goes on.
 func (h *Holder) tellIfStopped(s *shareView, w account.Window, place int, demand tuning.Demand) {
-	heard := slices.ContainsFunc(s.regions, func(r regionView) bool { return r.heardAt != 0 })
+	heard := s.hasHeardFromAbroad()
 	justStopped := heard && s.announced && !demand.Established
 	s.announced = heard && demand.Established
 	if !justStopped {

@@ -33,6 +33,9 @@ func (b *Budget) Empty() bool { return b.bytes <= 0 }
 // Low reports whether so much has been spent lately that what is not urgent should wait.
 func (b *Budget) Low() bool { return b.bytes < 0.9*b.rate*budgetSpan }
 
+// Scarce reports whether so much has been spent that the Price has tripled.
+func (b *Budget) Scarce() bool { return b.bytes < 0.6*b.rate*budgetSpan }
+
 // Price returns how many calls a transfer must be expected to save. Transfers leave the last quarter
 // of the budget to polls, because new weights save calls in every window to come.
 func (b *Budget) Price(p *Params) float64 {

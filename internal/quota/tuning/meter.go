@@ -125,6 +125,12 @@ func clumpOf(excess float32) float32 {
 	return min(max(1+2*excess-noise, 1), most)
 }
 
+// Clumped reports whether the calls plainly do not arrive independently.
+func (d Demand) Clumped() bool {
+	const byChance = 1.3
+	return clumpOf(d.Excess) > byChance
+}
+
 // Read returns the demand as it stands. If the calls have plainly changed pace, the steady rate starts afresh.
 func (m *Meter) Read(now Moment, p account.Period) Demand { return m.ReadSized(now, p, 0) }
 
