@@ -31,8 +31,8 @@ type Config struct {
 	Gates []Gate // in order of preference: the nearest first
 
 	// TLS is nil for gates that listen in the clear, as gates do by default. Set it for gates with public_tls, so that
-	// keys do not cross the network in the clear. Neither its gain nor its cost was measured. No journal entry covers it;
-	// see SECURITY.md.
+	// keys do not cross the network in the clear. Neither its gain nor its cost was measured. See
+	// journal/decisions/off-by-default.md and SECURITY.md.
 	TLS *tls.Config
 
 	// MaxWait is how long a gate may wait for a version or a session that has not reached it.
@@ -61,14 +61,14 @@ type Config struct {
 
 	// KeyHeader names a header, such as X-Api-Key, in which Middleware also looks for the key.
 	// Callers that send keys that way then need not change. That gain was not measured. It is off because the name is
-	// your API's own, so set it if your API has such a header. No journal entry covers the choice; see docs/checks.md,
-	// and journal/bugs/x4-second-key.md for a hole that it had.
+	// your API's own, so set it if your API has such a header. See journal/decisions/off-by-default.md and
+	// docs/checks.md, and journal/bugs/x4-second-key.md for a hole that it had.
 	KeyHeader string
 
 	// AllowPreflights has Middleware pass on a browser's CORS preflight, which has no key, without asking a gate.
 	// Pages of other origins can then call the API. That gain was not measured. It is off because anybody can send one,
 	// unchecked. Set it if browsers call your API, and your handler answers a preflight with the CORS headers and does
-	// nothing else. No journal entry covers it; see "CORS preflights" in docs/checks.md.
+	// nothing else. See journal/decisions/off-by-default.md and "CORS preflights" in docs/checks.md.
 	AllowPreflights bool
 }
 

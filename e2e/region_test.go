@@ -15,9 +15,8 @@ import (
 	"github.com/tollgate/tollgate/lab/wan"
 )
 
-// sweep covers every minority; in its 60 trials no surviving gate gave any answer but an allow. No reason for the
-// default is recorded, but it takes five times as many trials. Turn it on to measure failover again. See
-// journal/decisions/lab-network.md.
+// sweep covers every minority; in its 60 trials no surviving gate gave any answer but an allow. It is off because it
+// takes five times as many trials. Turn it on to measure failover again. See journal/decisions/lab-network.md.
 var sweep = flag.Bool("sweep", false, "lose all 15 minorities, counted from the leader, and not only the worst three")
 
 var repairs = map[cluster.Verb]cluster.Verb{cluster.Cut: cluster.Heal, cluster.Kill: cluster.Start}

@@ -43,6 +43,8 @@ running it again puts every key again.`,
 	var run adminclient.Import
 	c.tenantFlag(cmd, &options.Tenant, "the tenant of every key")
 	cmd.Flags().StringArrayVar(&options.Scopes, "scope", nil, "with --tenant, a scope of every key; may be repeated")
+	// These two let in a file that would be refused. They are off because a weak key is often a wrong column, and a move gives one
+	// tenant's callers to another. Turn them on once you have read the refusal. See journal/decisions/off-by-default.md.
 	cmd.Flags().BoolVar(&options.AllowWeak, "allow-weak-keys", false, "take keys that are short, or that look like other text")
 	cmd.Flags().BoolVar(&run.AllowMoves, "allow-moves", false, "take keys from the tenants that have them now")
 	cmd.Flags().StringVar(&c.id, "id", "", "name the import, to resume it by; a file is known by its contents without one")

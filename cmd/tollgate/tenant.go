@@ -32,7 +32,7 @@ func (c *cli) tenantPut() *cobra.Command {
 		ValidArgsFunction: c.completeTenant,
 	}
 	// This spares a tenant a rule that permits, which has no measured gain. It is off so that a forgotten rule allows nothing. Turn it
-	// on for a tenant that needs only limits and forbids. No journal entry covers it; see docs/rules.md.
+	// on for a tenant that needs only limits and forbids. See journal/decisions/off-by-default.md and docs/rules.md.
 	allow := cmd.Flags().Bool("allow-by-default", false, "allow what no rule forbids, instead of only what a rule permits")
 	plan := cmd.Flags().String("plan", "", "put the tenant on this plan, or with \"\" on none; nothing that it has spent is reset")
 	// This opens public routes. It is off because any stranger can then spend the tenant's limits. Turn it on for one tenant that

@@ -8,7 +8,7 @@
 # lab's own clients, and not from Envoy.
 # If the gates have key_header set, remove "#key_header " from the start of each line that has it.
 # That lets callers send the key in a header such as X-Api-Key, a gain that was not measured. It is off because the
-# gates' setting is, and the header's name is your API's own. No journal entry covers the choice; see docs/proxies.md.
+# gates' setting is, and the header's name is your API's own. See journal/decisions/off-by-default.md and docs/proxies.md.
 static_resources:
   listeners:
     - name: public
@@ -111,8 +111,8 @@ static_resources:
                         #affinity   - {key: tollgate-route, value: "%REQ(authorization):19%%REQ(x-request-id)%"}
                       # With true, calls would go on when no gate answers, a gain that was not measured. It is off
                       # because they would go on unchecked, even with revoked keys. Turn it on only if you would
-                      # rather serve those than refuse good calls. No journal entry covers the default;
-                      # journal/decisions/full-port.md has a case in which a flood would have let calls through.
+                      # rather serve those than refuse good calls. See journal/decisions/off-by-default.md, and
+                      # journal/decisions/full-port.md for a case in which a flood would have let calls through.
                       failure_mode_allow: false
                       status_on_error: {code: BadGateway}
                       # The gate gets these headers and no others, so a client cannot supply facts.

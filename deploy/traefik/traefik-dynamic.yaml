@@ -2,7 +2,7 @@
 # edits to this file while it runs. docs/proxies.md explains it.
 # If the gates have key_header set, remove "#key_header " from the start of each line that has it.
 # That lets callers send the key in a header such as X-Api-Key, a gain that was not measured. It is off because the
-# gates' setting is, and the header's name is your API's own. No journal entry covers the choice; see docs/proxies.md.
+# gates' setting is, and the header's name is your API's own. See journal/decisions/off-by-default.md and docs/proxies.md.
 http:
   routers:
     # Every call is checked here. It then goes to the child router of the highest priority that matches.

@@ -44,8 +44,7 @@ type Gate struct {
 
 	// GRPC serves the batch stream, and Envoy's ext_authz. In a prototype, batches of 64 gave 912,000 checks a
 	// CPU-second, and one gRPC call for each check gave 14,000 to 43,000. It is off until it has an address, which
-	// `tollgate init` writes; no other reason is recorded. Set it for the Go client or for Envoy. See
-	// journal/decisions/batch-stream.md.
+	// `tollgate init` writes. Set it for the Go client or for Envoy. See journal/decisions/batch-stream.md.
 	GRPC string `yaml:"grpc,omitempty"`
 
 	// SPOE serves HAProxy in its own protocol, with which HAProxy and the gate take a third to half of the CPU that they do
@@ -53,40 +52,41 @@ type Gate struct {
 	// HAProxy. See journal/decisions/spoe.md.
 	SPOE string `yaml:"spoe,omitempty"`
 
-	// Proxy has the gate check calls and pass them to the API itself, so that no other proxy is needed. That gain was not
-	// measured. It is off because it needs the address of your API. Set it if you have no proxy to ask the gate. No
-	// journal entry covers the choice; see "The reverse proxy" in docs/checks.md, and journal/bugs/s3-s4-reverse-proxy.md
-	// for what a flood can do to it.
+	// Proxy has the gate check calls and pass them to the API itself, so that no other proxy is needed. At 6,000 calls a
+	// second it took 132 to 150 µs of CPU a call, and an nginx that checked nothing 77 to 80. It is off because it needs
+	// the address of your API. Set it if you have no proxy to ask the gate. See journal/decisions/fast-proxy.md, and
+	// journal/bugs/s3-s4-reverse-proxy.md for what a flood can do to it.
 	Proxy *Proxy `yaml:"proxy,omitempty"`
 
 	// Debug serves Go's profiler, on loopback only, which shows where a gate's time and memory go. Neither its gain nor
-	// its cost was measured. No reason for the default is recorded. Set it when you need a profile. No journal entry
-	// covers it; see docs/config.md.
+	// its cost was measured. It is off because it asks for no token, so any user of the machine could profile the gate.
+	// Set it when you need a profile. See journal/decisions/off-by-default.md and docs/config.md.
 	Debug string `yaml:"debug,omitempty"`
 
 	// PublicTLS encrypts every listener but debug, so that keys do not cross the network in the clear. Neither its gain
 	// nor its cost was measured. It is off because it needs a certificate, and listeners on loopback need none. Set it if
-	// the network between proxies and gates is not yours alone. No journal entry covers the choice; see SECURITY.md.
+	// the network between proxies and gates is not yours alone. See journal/decisions/off-by-default.md and SECURITY.md.
 	// Behind Caddy it costs a handshake for each check (journal/bugs/c3-caddy-sends-checks-to-the-api.md).
 	PublicTLS *KeyPair `yaml:"public_tls,omitempty"`
 
 	// Plaintext lets the gate listen beyond loopback without PublicTLS, which saves a certificate and the work of TLS.
 	// That gain was not measured. It is off because keys would cross the network in the clear. Set it only on a network
-	// that is yours alone. No journal entry covers it; see SECURITY.md and docs/deploy.md.
+	// that is yours alone. See journal/decisions/off-by-default.md, SECURITY.md and docs/deploy.md.
 	Plaintext bool `yaml:"plaintext,omitempty"`
 
 	MaxConnections int `yaml:"max_connections,omitempty"` // for each listener
 
 	// DrainDelay is the time from failing /readyz to closing the listeners, in which a load balancer can move its calls
-	// away. That gain was not measured by itself. No reason for the default of none is recorded; `tollgate init` writes
-	// 1 s, and the Helm chart 5 s. Set it to longer than your load balancer takes to notice that a gate is not ready. See
-	// journal/decisions/quota-joining.md for what it does to quota, and docs/deploy.md.
+	// away. That gain was not measured by itself. It is zero because it delays every stop, and the right value depends on
+	// your load balancer; `tollgate init` writes 1 s, and the Helm chart 5 s. Set it to longer than your load balancer
+	// takes to notice that a gate is not ready. See journal/decisions/quota-joining.md for what it does to quota, and
+	// docs/deploy.md.
 	DrainDelay time.Duration `yaml:"drain_delay,omitempty"`
 
 	// DecisionLog keeps a sample of decisions, allows as well as refusals. Neither its gain nor its cost was measured. It
 	// is off until it has a destination and a share, and `tollgate why` explains a refusal without it. Set it when you
-	// want a record of single calls. No journal entry covers the default; see docs/checks.md, and journal/decisions/why-and-undo.md
-	// for what replaced it in explaining refusals.
+	// want a record of single calls. See journal/decisions/off-by-default.md and docs/checks.md, and
+	// journal/decisions/why-and-undo.md for what replaced it in explaining refusals.
 	DecisionLog *DecisionLog `yaml:"decision_log,omitempty"`
 
 	// OTLP adds the gate's span to each sampled trace. That gain was not measured, and the cost was within the noise of a
@@ -97,31 +97,31 @@ type Gate struct {
 
 	// KeyHeader names a header, such as X-Api-Key, that may hold the key in place of Authorization, so that callers need
 	// not change. That gain was not measured. It is off because the name is your API's own, and the proxy must also pass
-	// that header to the gate and keep it from the API. Set it if your callers send keys that way. No journal entry
-	// covers the choice; see docs/proxies.md, and journal/bugs/x4-second-key.md for a hole that it had.
+	// that header to the gate and keep it from the API. Set it if your callers send keys that way. See
+	// journal/decisions/off-by-default.md and docs/proxies.md, and journal/bugs/x4-second-key.md for a hole that it had.
 	KeyHeader string `yaml:"key_header,omitempty"`
 
-	// TellKey has an allow carry Tollgate-Key-Id and Tollgate-Scopes. Neither its gain nor its cost was measured. No
-	// reason for the default is recorded. Set it if your API must know which key called, or its scopes. No journal entry
-	// covers it; see docs/checks.md.
+	// TellKey has an allow carry Tollgate-Key-Id and Tollgate-Scopes, so that the API need not look the key up. Neither
+	// its gain nor its cost was measured. It is off because it adds two headers to every allow. Set it if your API must
+	// know which key called, or its scopes. See journal/decisions/off-by-default.md and docs/checks.md.
 	TellKey bool `yaml:"tell_key,omitempty"`
 
 	// AllowPreflights allows a CORS preflight, which has no key, so that pages of other origins can call the API. That
 	// gain was not measured. It is off because anybody can send one, and it runs no rule and spends no quota. Set it if
-	// browsers call your API, and the API answers a preflight with the CORS headers and does nothing else. No journal
-	// entry covers it; see "CORS preflights" in docs/checks.md.
+	// browsers call your API, and the API answers a preflight with the CORS headers and does nothing else. See
+	// journal/decisions/off-by-default.md and "CORS preflights" in docs/checks.md.
 	AllowPreflights bool `yaml:"allow_preflights,omitempty"`
 
 	// TrustFacts has the gate believe Tollgate-Amount, Tollgate-Cost and Tollgate-Attr-*, for rules and limits. That gain was not
 	// measured. It is off because a client that can send those headers could choose its own facts. Set it when rules need
-	// facts, and clients cannot get those headers past your proxy. No journal entry covers the default; see
+	// facts, and clients cannot get those headers past your proxy. See journal/decisions/off-by-default.md and
 	// docs/proxies.md, and journal/decisions/proxies.md for how nginx keeps them out.
 	TrustFacts bool `yaml:"trust_facts,omitempty"`
 
 	// TrustedProxies are networks to skip at the end of X-Forwarded-For, so that rules see the client's address and not a
 	// load balancer's. That gain was not measured. It is empty because only you know those networks, and whoever is in
-	// one can name any address. Set it when such a hop is in that header, and alike at every gate. No journal entry
-	// covers it; see docs/proxies.md.
+	// one can name any address. Set it when such a hop is in that header, and alike at every gate. See
+	// journal/decisions/off-by-default.md and docs/proxies.md.
 	TrustedProxies []netip.Prefix `yaml:"trusted_proxies,omitempty"`
 
 	SessionsPerSecond int           `yaml:"sessions_per_second,omitempty"` // for each tenant
@@ -157,8 +157,8 @@ type DecisionLog struct {
 	Path string `yaml:"path,omitempty"`
 
 	// OTLP sends the sample to the collector, as well as to Path or in place of it. That gain was not measured. It is off
-	// because it needs otlp.endpoint. Set it if your logs go to that collector. No journal entry covers it; see
-	// docs/opentelemetry.md. journal/decisions/opentelemetry.md measures only spans.
+	// because it needs otlp.endpoint. Set it if your logs go to that collector. See journal/decisions/off-by-default.md
+	// and docs/opentelemetry.md. journal/decisions/opentelemetry.md measures only spans.
 	OTLP bool `yaml:"otlp,omitempty"`
 
 	Sample float64 `yaml:"sample"` // the share that is written

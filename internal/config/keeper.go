@@ -21,8 +21,8 @@ type Keeper struct {
 
 	// AdminTLS encrypts the admin API and the console, so that admin tokens do not cross the network in the clear.
 	// Neither its gain nor its cost was measured. It is off because it needs a certificate, and a listener on loopback
-	// needs none; `tollgate init` sets it. Set it whenever Admin is beyond loopback. No journal entry covers it; see
-	// docs/config.md.
+	// needs none; `tollgate init` sets it. Set it whenever Admin is beyond loopback. See
+	// journal/decisions/off-by-default.md and docs/config.md.
 	AdminTLS *KeyPair `yaml:"admin_tls,omitempty"`
 
 	TLS     TLS    `yaml:"tls"`
@@ -30,12 +30,12 @@ type Keeper struct {
 
 	// AdminOIDC lets people use your identity provider's ID tokens, with roles by group, in place of named admin tokens.
 	// That gain was not measured. It is off because it needs a provider and grants. Set it if your operators or tenants
-	// sign in through one. No journal entry covers it; see docs/config.md and docs/api.md.
+	// sign in through one. See journal/decisions/off-by-default.md, docs/config.md and docs/api.md.
 	AdminOIDC *OIDC `yaml:"admin_oidc,omitempty"`
 
 	// Plaintext serves the admin API beyond loopback without AdminTLS, which saves a certificate. That gain was not
 	// measured. It is off because admin tokens would cross the network in the clear. Set it only on a network that is
-	// yours alone. No journal entry covers it; see docs/config.md.
+	// yours alone. See journal/decisions/off-by-default.md and docs/config.md.
 	Plaintext bool `yaml:"plaintext,omitempty"`
 
 	JWKS JWKS `yaml:"jwks,omitempty"`

@@ -73,6 +73,7 @@ Each page opens with its decision and whether that still stands.
 | Shipping | |
 |---|---|
 | [shared-certificates](shared-certificates.md) | Telling apart gates that an autoscaler starts |
+| [off-by-default](off-by-default.md) | What each optional switch gains, why it is off, and when to turn it on |
 | [packaging](packaging.md) | A release without Docker, and a chart tested without Kubernetes |
 | [generated-clients](generated-clients.md) | The OpenAPI document, and a client for Node that asks over HTTP |
 

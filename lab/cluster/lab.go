@@ -43,8 +43,8 @@ type Options struct {
 	Carrier string
 	// Clocks allows the fault Skew. Binary must then come from skew.Build, and by default is built now.
 	// It lets one machine test wrong clocks, a gain that was not measured. It is off because the shipped program cannot
-	// fake its clock, and the copy that can needs Go and the source. Turn it on to step a clock. No journal entry covers
-	// it; see lab/scenario/README.md.
+	// fake its clock, and the copy that can needs Go and the source. Turn it on to step a clock. See
+	// journal/decisions/off-by-default.md and lab/scenario/README.md.
 	Clocks bool
 	// Upgrades allows the faults of an upgrade. Next is the release that they move to, which by default is built now.
 	// It lets a cluster be rolled forward and back under load, a gain that was not measured. It is off because that build

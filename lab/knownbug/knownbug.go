@@ -19,7 +19,8 @@ import (
 )
 
 // variable, set to "fail", shows a known bug's failure as it is. That gain was not measured. It is off so that open
-// bugs do not fail the suite. Set it while you fix one. No journal entry covers it; docs/known-issues.md lists the bugs.
+// bugs do not fail the suite. Set it while you fix one. See journal/decisions/off-by-default.md; docs/known-issues.md
+// lists the bugs.
 const variable = "TOLLGATE_KNOWN_BUGS"
 
 // Shows runs the test again in another process, and fails unless it fails there with output that matches symptom,

@@ -11,14 +11,14 @@ import (
 	"time"
 )
 
-// midnight has a run cross the end of a month, which it otherwise would not. That gain was not measured. No reason for
-// the default is recorded, but it needs a build whose clock can be stepped. Set it to check months, days and bills at
-// their edges, as runs in journal/audits/audit-8.md did.
+// midnight has a run cross the end of a month, which it otherwise would not. That gain was not measured. It is off
+// because it needs a build whose clock can be stepped. Set it to check months, days and bills at their edges, as runs in
+// journal/audits/audit-8.md did.
 var midnight = flag.Duration("midnight", 0, "if set, all clocks are put forward so that the month ends about this long after the clients begin")
 
-// drift tests the edges of windows with clocks nearly as wrong as is allowed. That gain was not measured. No reason
-// for the default is recorded, but it needs a build whose clock can be stepped. Turn it on for a change that depends
-// on clock_tolerance. See the runs that used it in journal/audits/audit-8.md.
+// drift tests the edges of windows with clocks nearly as wrong as is allowed. That gain was not measured. It is off
+// because it needs a build whose clock can be stepped. Turn it on for a change that depends on clock_tolerance. See the
+// runs that used it in journal/audits/audit-8.md.
 var drift = flag.Bool("drift", false, "every node's clock is 22 ms ahead or behind, which is within the tolerance")
 
 func (c *cluster) setClocksApart() {

@@ -37,9 +37,8 @@ type Scenario struct {
 	Callers []Callers  `yaml:"callers"`
 	Bars    []Bar      `yaml:"bars"`
 	// CheckUsage has the run wait for usage to settle, which takes about a minute, and compare it with the record.
-	// It shows calls that were lost or counted twice: in one run of plans, all 17,779,236 were counted. No reason for the
-	// default is recorded, other than that wait. Turn it on for a change to usage, or to how nodes stop. See
-	// journal/decisions/usage.md.
+	// It shows calls that were lost or counted twice: in one run of plans, all 17,779,236 were counted. It is off because
+	// of that wait. Turn it on for a change to usage, or to how nodes stop. See journal/decisions/usage.md.
 	CheckUsage bool `yaml:"check_usage"`
 	// BarsOn are further bars, for one network only.
 	BarsOn map[wan.Profile][]Bar `yaml:"bars_on"`
@@ -95,8 +94,8 @@ type Clients struct {
 	Timeout  time.Duration `yaml:"timeout"` // after which a call is given up
 
 	// Stay has clients never move to another gate, so that a harmed gate goes on being asked and judged. That gain was
-	// not measured. No reason for the default is recorded. Turn it on to test what such a gate answers, as most scenarios
-	// of faults do. No journal entry covers it; see lab/scenario/README.md.
+	// not measured. It is off because real clients do move. Turn it on to test what such a gate answers, as most
+	// scenarios of faults do. See journal/decisions/off-by-default.md and lab/scenario/README.md.
 	Stay bool `yaml:"stay"`
 
 	// Affinity sends each call to the gate of the region that its tenant is routed to. With four gates a region, at a
@@ -114,8 +113,8 @@ type Clients struct {
 	Sessions string `yaml:"sessions"` // the protocol in which they are started and ended, if not the usual one
 
 	// Library is further calls a second in each region, through the Go client. They show whether a real client's calls
-	// fail: none of 124,000 did during an upgrade. No reason for the default is recorded. Set it when a scenario promises
-	// that no call fails. See journal/decisions/upgrades.md.
+	// fail: none of 124,000 did during an upgrade. It is off because those calls add to the load that a run measures. Set
+	// it when a scenario promises that no call fails. See journal/decisions/upgrades.md.
 	Library int `yaml:"library"`
 }
 

@@ -67,8 +67,9 @@ type Burst struct {
 
 	// Retry sends a call that is told share_empty once more, after its Retry-After.
 	// That shows what a client which obeys the header gets of a burst: journal/decisions/long-windows.md tells of a fault by which
-	// a burst of 1,000 got only 415 of its 800 retries. No reason for the default is recorded. Turn it on to measure
-	// such a client, as quota/bursts.yaml does. No journal entry covers the switch itself; see lab/scenario/README.md.
+	// a burst of 1,000 got only 415 of its 800 retries. It is off because the load would then depend on the gates'
+	// answers. Turn it on to measure such a client, as quota/bursts.yaml does. See journal/decisions/off-by-default.md
+	// and lab/scenario/README.md.
 	Retry bool `yaml:"retry"`
 }
 

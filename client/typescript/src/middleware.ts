@@ -18,7 +18,7 @@ export interface MiddlewareOptions<R> {
   /**
    * A header, such as X-Api-Key, that may hold the key in place of Authorization, so that callers need not change.
    * That gain was not measured. It is off because the name is your API's own, so set it if your API has such a header.
-   * No journal entry covers the choice; see docs/typescript.md, and journal/bugs/x4-second-key.md for a hole that it
+   * See journal/decisions/off-by-default.md and docs/typescript.md, and journal/bugs/x4-second-key.md for a hole that it
    * had.
    */
   keyHeader?: string;

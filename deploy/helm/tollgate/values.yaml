@@ -10,6 +10,8 @@ keepers:
   # - {name: us-west/keeper-0, address: "10.2.0.10:7400"}
 
 # A place that has gates and no keeper. It has no vote, and its gates follow the keepers of other regions.
+# Calls are then decided near their callers without another voter. It is off because sessions made there, and the gates' leases,
+# then depend on a link to another region. Turn it on for a small site. See journal/decisions/off-by-default.md and regions.md.
 # Run `tollgate region put NAME --weight 0` first, unless it takes about as many calls as the others.
 gatesOnly: false
 
@@ -83,8 +85,8 @@ gate:
   terminationGracePeriodSeconds: 60
   # A Secret of type kubernetes.io/tls, for the HTTP, gRPC and SPOE ports. Without one they are plain.
   # With one, keys do not cross the network in the clear. Neither its gain nor its cost was measured. It is off
-  # because you must supply the certificate. Set it if the pods' network is not yours alone. No journal entry covers
-  # it; see SECURITY.md.
+  # because you must supply the certificate. Set it if the pods' network is not yours alone. See
+  # journal/decisions/off-by-default.md and SECURITY.md.
   publicTLSSecret: ""
   service:
     type: ClusterIP

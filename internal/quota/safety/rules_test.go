@@ -20,8 +20,8 @@ var (
 	firstHistory = flag.Uint64("first-history", 0, "the seed of the first of those")
 
 	// takeOut shows that each rule is needed: without the first in the journal's table, 935 of 1,000 histories overspent.
-	// No reason for the default is recorded, but it builds and plays the histories again for each rule. Turn it on after
-	// a change to a rule or to the adversary. See journal/decisions/quota-safety.md.
+	// It is off because it builds and plays the histories again for each rule. Turn it on after a change to a rule or to
+	// the adversary. See journal/decisions/quota-safety.md.
 	takeOut = flag.Bool("rules", false, "take each rule of safety out in turn, and count the histories that overspend")
 )
 
