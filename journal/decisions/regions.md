@@ -72,6 +72,7 @@ None overspent. The first five play as described only at the parent of 1e48b8de,
 `faults/regions.yaml` cut off a region and retired it. A window said `limit_reached` at 10,792 of 11,000. Then the region returned and handed over 208 units, calls passed again, and the verifier called that broken.
 We could have thrown those units away to keep the refusal final, but that only hurts the tenant. Or we could say `share_empty` until the window ends, which is what retiring is meant to stop.
 So the docs name the exception, beside a raise and a reopening. The verifier grants it only to a refusal between the retirement and 10 s after the repair, and only if no call was allowed from the refusal until the repair.
+It [also asks](../../lab/verify/README.md#which-429-is-right) whether the region can have had that many units of that window.
 
 ## What is left
 

@@ -17,6 +17,7 @@ type outage struct {
 	undo   string // the verb that repairs it
 	mine   bool   // it struck the gate itself
 	from   int64
+	struck int64        // when the fault itself was done
 	repair record.Fault // begins never, if there was none
 }
 
@@ -68,7 +69,7 @@ func (g *gate) suffer(f record.Fault, target string) {
 	case "delay":
 		mine = false // it slows one link, and both of its ends still reach a majority
 	}
-	o := outage{f.Verb, target, undo[f.Verb], mine, f.Began, f}
+	o := outage{f.Verb, target, undo[f.Verb], mine, f.Began, f.Done, f}
 	if o.undo != "" {
 		o.repair = record.Fault{Began: never, Done: never}
 	}

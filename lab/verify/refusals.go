@@ -311,7 +311,7 @@ func (v *verifier) accuse(s suspect) []string {
 		if later == nil || onlyCheaper || later.lastSent <= s.answered+v.skew || len(v.termsOf(s.tenant, w.limit, s.sent, later.lastAnswered)) != 1 {
 			return nil
 		}
-		if v.comebackExplains(later, s.answered) {
+		if v.comebackExplains(w, later, s.answered) {
 			return nil
 		}
 		headline = "A call was told limit_reached, and a later one was allowed in the same window."

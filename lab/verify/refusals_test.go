@@ -128,15 +128,40 @@ var refusalTwins = map[string]func(h *hand, good bool){
 		h.allowsAt(1, pick[int64](good, 5500, 3000), east)
 	},
 	"nor does one that was never given up": func(h *hand, good bool) {
+		h.Gates = append(h.Gates, "west/gate-1")
 		h.fault(1300, "kill", h.Gates[west])
 		h.comesBack(pick(good, "retire", "weigh"), 2000)
 	},
 	"nor is a refusal excused that came before it was given up": func(h *hand, good bool) {
+		h.Gates = append(h.Gates, "west/gate-1")
 		h.fault(1300, "kill", h.Gates[west])
 		h.comesBack("retire", pick[int64](good, 2000, 1400))
 	},
 	"or long after its return": func(h *hand, good bool) {
 		h.comesBack("retire", pick[int64](good, 6000, 16_000))
+	},
+	"a gate that was killed brings nothing back": func(h *hand, good bool) {
+		h.fault(1300, pick(good, "pause", "kill"), h.Gates[west])
+		h.fault(4000, pick(good, "resume", "start"), h.Gates[west])
+		h.comesBack("retire", 2000)
+	},
+	"nor has a region any of a window that began long after it was given up": func(h *hand, good bool) {
+		h.call(1100, 1).at(west).charged("api", 0)
+		h.fault(1200, "cut", "west")
+		h.fault(pick[int64](good, 55_000, 45_000), "retire", "west")
+		h.call(62_000, 1).got(record.LimitReached)
+		h.fault(65_000, "heal", "west")
+		h.call(70_000, 1).charged("api", 60)
+	},
+	"a region that had no calls brings back only its share": func(h *hand, good bool) {
+		h.only(100, 60)
+		h.Gates = append(h.Gates, "east/gate-1")
+		h.fault(1100, "kill", "east/gate-1")
+		h.fault(1200, "cut", "west")
+		h.fault(1500, "retire", "west")
+		h.call(2000, 1).got(record.LimitReached)
+		h.fault(5000, "heal", "west")
+		h.allowsAt(pick(good, 51, 52), 20_000, east)
 	},
 	"a bucket that is half full is not empty": func(h *hand, good bool) {
 		h.onlyBucket()
