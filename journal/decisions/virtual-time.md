@@ -62,4 +62,5 @@ while most of the floor's own calls took as long as a trip to another region, is
 
 That rule missed two runs on a host that withheld about half of the cores. It timed the floor's calls from when they were sent, and a starved generator sends them late or never. In one run the floor's median was 56 ms from the schedule,
 and the machine paused for 32% of the time. In the other, every call to the floor was late. The verifier had gone by 23 to 41 calls, few enough to fall in one stall.
-So the floor's calls now count from when they were due, and a tenth of them is enough, as are pauses for a tenth of the run. The tenth is a judgement, and was not measured.
+So the floor's calls now count from when they were due. At first a tenth of them was enough, as were pauses for a tenth of the run. But that also excused a gate that was slow in the other nine tenths.
+Now [each slow call needs a stall of its own](../../lab/verify/README.md#when-the-machine-stalls), and the rest are judged as before.

@@ -293,23 +293,10 @@ func (r *run) judge() {
 	for _, machine := range r.Machines {
 		r.Void = append(r.Void, machine.Faults()...)
 	}
-	if onlyLocal := len(r.Failures) == 1 && slices.Contains(verdict.Broken(), verify.Local); onlyLocal && r.starvation() != "" {
-		r.Void = append(r.Void, "the machine was starved: "+r.starvation()+", so no gate can be blamed for slow answers")
+	if len(r.Failures) == 1 && verdict.Starved { // that failure is "local"
+		r.Void = append(r.Void, "the machine was starved: its stalls held up the answers that were slow, so no gate can be blamed for them")
 	}
 	r.Passed = len(r.Failures) == 0 && len(r.Void) == 0
-}
-
-// starvation says what the witnesses saw, if that could by itself have broken the promise "local". The verifier may go by
-// as few as twenty calls, which can all be of one burst, so the machine need not have been starved for most of the run.
-func (r *run) starvation() string {
-	const share = 0.1
-	switch {
-	case r.floor != nil && r.floor.slowShare() >= share:
-		return percent(r.floor.slowShare()) + " of the calls to a server that does nothing took as long as a trip to another region"
-	case r.Figures["machine_paused"].Value >= share:
-		return "it paused for " + r.Text("machine_paused") + " of the run"
-	}
-	return ""
 }
 
 // Voided is an error that says why the run is void, or nil if it is not.

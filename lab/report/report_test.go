@@ -5,6 +5,7 @@ import (
 	"math"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -120,61 +121,38 @@ func TestARunOnAFaultyMachineIsVoidAndEndsWithWhy(t *testing.T) {
 func TestAStarvedMachineVoidsOnlyARunThatBrokeNothingButLocal(t *testing.T) {
 	local, revoked := verify.Finding{Promise: verify.Local, Violations: 1}, verify.Finding{Promise: verify.Revoked, Violations: 1}
 	for name, c := range map[string]struct {
-		floor  time.Duration
-		broken []verify.Finding
-		void   bool
+		starved bool
+		broken  []verify.Finding
+		void    bool
 	}{
-		"a slow floor":               {80 * time.Millisecond, []verify.Finding{local}, true},
-		"a quick floor":              {30 * time.Millisecond, []verify.Finding{local}, false},
-		"a wrong answer beside that": {80 * time.Millisecond, []verify.Finding{revoked, local}, false},
-		"nothing broken":             {80 * time.Millisecond, nil, false},
+		"stalls explain it":          {true, []verify.Finding{local}, true},
+		"they do not":                {false, []verify.Finding{local}, false},
+		"a wrong answer beside that": {true, []verify.Finding{revoked, local}, false},
+		"nothing broken":             {false, nil, false},
 	} {
 		in := input(t, 0, "[]")
-		in.Floors, in.Verdict.Promises = []string{t.TempDir()}, c.broken
-		w, err := record.NewCallWriter(in.Floors[0], "client")
-		if err != nil {
-			t.Fatal(err)
-		}
-		w.Write(&record.Call{Scheduled: start, Sent: start, Answered: start + int64(c.floor), Status: 200})
-		w.Close()
+		in.Verdict.Starved, in.Verdict.Promises = c.starved, c.broken
 		if r := build(t, in); (r.Voided() != nil) != c.void || r.Passed != (c.broken == nil) {
 			t.Errorf("%s: passed is %v, and void is %q", name, r.Passed, r.Void)
 		}
 	}
 }
 
-func TestEitherWitnessCanShowThatTheMachineWasStarved(t *testing.T) {
-	quick := record.Call{Scheduled: start, Sent: start, Answered: start + 1e6, Status: 200}
-	sentLate := record.Call{Scheduled: start, Sent: start + 79e6, Answered: start + 80e6, Status: 200}
-	for name, c := range map[string]struct {
-		call    record.Call
-		percent int // of the floor's calls; the rest are quick
-		paused  time.Duration
-		void    bool
-	}{
-		"calls that were never sent": {record.Call{Scheduled: start}, 100, 0, true},
-		"many calls sent late":       {sentLate, 10, 0, true},
-		"a few calls sent late":      {sentLate, 9, 0, false},
-		"long pauses":                {quick, 0, 210 * time.Millisecond, true},
-		"short pauses":               {quick, 0, 190 * time.Millisecond, false},
-	} {
-		in := input(t, 0, "[]")
-		in.Floors, in.Verdict.Promises = []string{t.TempDir()}, []verify.Finding{{Promise: verify.Local, Violations: 1}}
-		in.Processes[0].Pauses = []load.Pause{{Ended: start + 1e9, Length: c.paused}}
-		w, err := record.NewCallWriter(in.Floors[0], "client")
-		if err != nil {
-			t.Fatal(err)
-		}
-		for range c.percent {
-			w.Write(&c.call)
-		}
-		for range 100 - c.percent {
-			w.Write(&quick)
-		}
-		w.Close()
-		if r := build(t, in); (r.Voided() != nil) != c.void || r.Passed {
-			t.Errorf("%s: passed is %v, and void is %q", name, r.Passed, r.Void)
-		}
+func TestEitherWitnessCanShowAStall(t *testing.T) {
+	in := input(t, 0, "[]")
+	in.Floors = []string{t.TempDir()}
+	in.Processes[0].Pauses = []load.Pause{{Ended: start + 1e9, Length: 3 * time.Millisecond}}
+	w, err := record.NewCallWriter(in.Floors[0], "client")
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.Write(&record.Call{Scheduled: start}) // never sent
+	w.Write(&record.Call{Scheduled: start, Sent: start, Answered: start + 49e6, Status: 200})
+	w.Write(&record.Call{Scheduled: start, Sent: start + 79e6, Answered: start + 80e6, Status: 200})
+	w.Close()
+	want := []verify.Stall{{From: start + 997e6, To: start + 1e9}, {From: start, To: start + 50e6}, {From: start, To: start + 80e6}}
+	if got, err := in.Stalls(); err != nil || !slices.Equal(got, want) {
+		t.Errorf("got %v and %v, want %v", got, err, want)
 	}
 }
 

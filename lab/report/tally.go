@@ -111,7 +111,6 @@ type tally struct {
 	byGroup  [][]cell
 	reasons  [record.Other + 1]int64
 	unsent   int64
-	slow     int64      // calls that had no answer within a trip to another region of when they were due
 	refusals []refusals // by group
 }
 
@@ -178,9 +177,6 @@ func (t *tally) add(c *record.Call, region int, at int64, group int) {
 	if kindOf(c.Status) >= limit {
 		t.refusals[group][at/tenth] = true
 	}
-	if c.Status == 0 || c.Answered-c.Scheduled >= trip {
-		t.slow++
-	}
 	if c.Status != 0 {
 		t.reasons[min(c.Reason, record.Other)]++
 	} else if c.Sent == 0 {
@@ -204,18 +200,6 @@ func (t *tally) merge(other *tally) {
 		maps.Copy(t.refusals[group], tenths)
 	}
 	t.unsent += other.unsent
-	t.slow += other.slow
-}
-
-// trip is the latency from which the verifier takes a call to have waited for another region.
-const trip = int64(50 * time.Millisecond)
-
-func (t *tally) slowShare() float64 {
-	all := sum(t.byRegion())
-	if all.latencies == nil {
-		return 0
-	}
-	return float64(t.slow) / float64(all.TotalCount())
 }
 
 func sum(cells []cell) (total cell) {

@@ -38,7 +38,11 @@ func judge(ctx context.Context, o Options, crashes error) (_ *report.Report, err
 	if err := o.addOutsideFaults(); err != nil {
 		return nil, err
 	}
-	if in.Verdict, err = verify.Run(ctx, in.Record, verify.Options{Watch: report.Watched(in.Data), Groups: report.Groups(in.Data), Homes: report.Homes(in.Data), Progress: o.verifying()}); err != nil {
+	stalls, err := in.Stalls()
+	if err != nil {
+		return nil, err
+	}
+	if in.Verdict, err = verify.Run(ctx, in.Record, verify.Options{Watch: report.Watched(in.Data), Groups: report.Groups(in.Data), Homes: report.Homes(in.Data), Stalls: stalls, Progress: o.verifying()}); err != nil {
 		return nil, err
 	}
 	defer o.step("report", 1)(1)

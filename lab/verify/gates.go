@@ -53,7 +53,23 @@ type sightingKey struct {
 type moment struct{ decided, stale, unready int64 }
 
 // paces counts, for each kind of call, how many took as long as a trip to another region.
-type paces [2 * kinds]struct{ calls, slow int64 }
+type paces [2 * kinds]pace
+
+type pace struct {
+	calls, slow int64
+	stalled     int64 // of the slow calls, those that a stall of the machine explains
+}
+
+// fewestCalls is how many calls of a kind it takes to judge their pace.
+const fewestCalls = 20
+
+func nearlyAll(part, whole int64) bool { return part*10 >= whole*9 }
+
+// slowByItself reports whether the calls that no stall explains are enough to blame the gate.
+func (p pace) slowByItself() bool {
+	slow, rest := p.slow-p.stalled, p.calls-p.stalled
+	return nearlyAll(slow, p.calls) || rest >= fewestCalls && nearlyAll(slow, rest)
+}
 
 var kindNames = [...]string{"allows", "allows under a limit", "allows with a session", "denials", "429s", "calls with a token", "429s, beyond their limit's wait,"}
 
@@ -117,7 +133,7 @@ func (s *sighting) widen(answered, sent int64) {
 }
 
 // notePace takes in a call whose limits may hold it for some time.
-func (w *watcher) notePace(c *record.Call, decided bool, hold int64) {
+func (w *watcher) notePace(c *record.Call, decided bool, hold int64, stalls stalls) {
 	if c.Sent-c.Scheduled > behind || c.MaxWait != 0 && (c.Token != 0 || c.Session != 0) {
 		return
 	}
@@ -143,6 +159,9 @@ func (w *watcher) notePace(c *record.Call, decided bool, hold int64) {
 	if decided || kind >= kinds {
 		if w.pace[kind].calls++; took >= trip {
 			w.pace[kind].slow++
+			if stalls.explain(c.Sent, c.Answered, took-trip) {
+				w.pace[kind].stalled++
+			}
 		}
 	}
 }
@@ -173,16 +192,19 @@ func (w *watcher) finish() {
 	for kind, p := range w.pace {
 		w.paces[kind].calls += p.calls
 		w.paces[kind].slow += p.slow
+		w.paces[kind].stalled += p.stalled
 	}
 }
 
 func (v *verifier) checkGates(r *Report) {
 	r.Stale.ByRegion = map[string]int64{}
+	blamed := false
 	for _, g := range v.gates {
 		v.checkForward(g)
-		v.checkLocal(g)
+		blamed = v.checkLocal(g) || blamed
 		g.measure(r)
 	}
+	r.Starved = v.of[Local].Violations > 0 && !blamed
 }
 
 // checkForward checks that no call found a lower version than one that the same
@@ -225,17 +247,20 @@ func (v *verifier) tellBackward(higher, s *sighting) {
 
 // checkLocal looks for a kind of call that nearly always takes as long as a
 // trip to another region. One slow answer proves nothing on a busy machine.
-func (v *verifier) checkLocal(g *gate) {
+// It reports whether it found one that the machine's stalls do not explain.
+func (v *verifier) checkLocal(g *gate) (blamed bool) {
 	for kind, p := range g.paces {
-		if p.calls < 20 {
+		if p.calls < fewestCalls {
 			continue
 		}
-		if v.checked(Local, p.calls); p.slow*10 >= p.calls*9 {
+		if v.checked(Local, p.calls); nearlyAll(p.slow, p.calls) {
+			blamed = blamed || p.slowByItself()
 			v.broke(Local, "A gate's answers took as long as a trip to another region.", func() []string {
 				when := [...]string{"", " while it was cut off"}[kind/kinds]
-				return []string{fmt.Sprintf("at %s%s, %d of %d %s took %v or more, though none asked to wait",
-					g.name, when, p.slow, p.calls, kindNames[kind%kinds], time.Duration(trip))}
+				return []string{fmt.Sprintf("at %s%s, %d of %d %s took %v or more, though none asked to wait; stalls of the machine explain %d",
+					g.name, when, p.slow, p.calls, kindNames[kind%kinds], time.Duration(trip), p.stalled)}
 			})
 		}
 	}
+	return blamed
 }

@@ -29,7 +29,8 @@ const noDeletes = `forbid (principal, action == Action::"DELETE", resource);`
 type hand struct {
 	record.Setup
 	record.Events
-	calls []*record.Call
+	calls  []*record.Call
+	stalls []Stall
 }
 
 func newHand() *hand {
@@ -179,7 +180,7 @@ func (h *hand) verify(t testing.TB) *Report {
 	if err := errors.Join(record.WriteSetup(dir, &h.Setup), events.Close(), calls[0].Close(), calls[1].Close()); err != nil {
 		t.Fatal(err)
 	}
-	return must(Run(t.Context(), dir, Options{Watch: []string{"acme"}}))
+	return must(Run(t.Context(), dir, Options{Watch: []string{"acme"}, Stalls: h.stalls}))
 }
 
 // expect fails unless exactly these promises are broken.

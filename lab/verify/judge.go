@@ -57,7 +57,7 @@ func (j *judge) call(c *record.Call) {
 		from = j.decidedFrom(c)
 	}
 	j.watchers[c.Gate].note(c, decided, from)
-	j.watchers[c.Gate].notePace(c, decided, hold)
+	j.watchers[c.Gate].notePace(c, decided, hold, j.stalls)
 	j.checkRevocation(c)
 	switch malformed := j.model.malformed(c); {
 	case c.Status != 0 && (c.Status != c.Reason.Status() || decided && c.Version == 0):

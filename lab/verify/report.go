@@ -29,6 +29,8 @@ var Promises = []Promise{Saved, Forward, Revoked, Bounded, Sessions, SameAnswer,
 // Times are Unix nanoseconds, and durations nanoseconds.
 type Report struct {
 	Promises []Finding `json:"promises"`
+	// Starved is set if Local was broken, but only by calls that a stall of the machine had held up.
+	Starved bool `json:"starved,omitempty"`
 
 	Calls         int64 `json:"calls"`
 	Decided       int64 `json:"decided"` // answers that named a version

@@ -35,6 +35,7 @@ type Options struct {
 	Watch    []string                // tenants whose admission is reported window by window
 	Groups   map[string]string       // a name for each tenant, under which it counts in Report.Replays; by default, ""
 	Homes    map[string]string       // a region for some tenants, whose calls to other regions are counted apart there
+	Stalls   []Stall                 // of the machine, in any order; they bear only on Report.Starved
 	Progress func(done, total int64) // in calls
 }
 
@@ -49,6 +50,7 @@ type verifier struct {
 	gates     []*gate
 	spells    []spell
 	comebacks []comeback
+	stalls    stalls
 	skewed    int64 // when a clock was first set wrong, or never
 	began     int64 // when the first call was sent
 	counters  [shards]counter
@@ -68,6 +70,7 @@ func Run(ctx context.Context, dir string, opts Options) (*Report, error) {
 	if len(blocks) > 0 {
 		v.began = blocks[0].First
 	}
+	v.stalls = mergeStalls(opts.Stalls)
 	judges := make([]*judge, runtime.GOMAXPROCS(0))
 	for i := range judges {
 		judges[i] = newJudge(v)
