@@ -71,9 +71,9 @@ type spenderState struct {
 	closing    bool // it is in closings.closing: its marks are being recorded, so they no longer change
 
 	// doubted is set from when the broker stops expecting its marks, until it has them and the spender goes on (doubt.go).
-	// doubtedIn is the sequence number of the last command that said so.
-	doubted   bool
-	doubtedIn uint64
+	// doubtedIn is the sequence number of the last command that said so, and unheardIn that of the last to say that it had sent nothing.
+	doubted              bool
+	doubtedIn, unheardIn uint64
 }
 
 // A windowState is what a broker knows of one window, beside the log's record.

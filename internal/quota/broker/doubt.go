@@ -53,6 +53,7 @@ func (b *Broker) nameDoubted(c *nodev1.BrokerCommand) {
 		s.doubtedIn = c.Sequence
 		c.Doubted = append(c.Doubted, s.Number)
 		if s.sequence == 0 {
+			s.unheardIn = c.Sequence
 			c.Unheard = append(c.Unheard, s.Number)
 		}
 	}
@@ -61,6 +62,15 @@ func (b *Broker) nameDoubted(c *nodev1.BrokerCommand) {
 // isFrozen reports whether the log has, or may come to have, a bound on a spender's marks. They must not rise then.
 func (b *Broker) isFrozen(s *spenderState) bool {
 	return s.doubted || long.IsDoubted(s.SpenderRow) || s.doubtedIn > b.row().Applied
+}
+
+// racesWitness reports whether a witness may yet close a spender that has told this broker of its calls in a window.
+// The log must not hear of those calls meanwhile, or the spender's return would add them again.
+func (b *Broker) racesWitness(ws *windowState) bool {
+	return slices.ContainsFunc(ws.positions, func(p position) bool {
+		s := b.spenders[p.spender]
+		return p.spent > 0 && (s.Witness != nil || !long.IsDoubted(s.SpenderRow) && s.unheardIn > b.row().Applied)
+	})
 }
 
 // queueDoubts queues those of an account's windows whose doubt the log lacks.

@@ -181,3 +181,25 @@ func TestAKeeperThatWasAppointedManyTimesSoonClosesAGateThatItFirstKnew(t *testi
 	}
 	w.named("west/gate-0").spends(97)
 }
+
+// The paused gate wakes at about the time when the old broker closes it, and tells the new one of its latest calls.
+func TestAGateThatReturnsAsItsWitnessClosesItIsCountedOnce(t *testing.T) {
+	withEachFormat(t, func(t *testing.T, newWorld worldMaker) {
+		for pause := 4 * time.Second; pause < 7*time.Second; pause += commitDelay / 2 {
+			w := newWorld(t, 1, day, 2, 3)
+			w.put(0, terms{limit: 1000})
+			w.run(time.Second)
+			g := w.named("east/gate-2")
+			g.allows(60)
+			g.pausedUntil, g.harm = w.mono+pause, silenced
+			w.named("east/keeper").pausedUntil = w.mono + 2*time.Second
+			w.run(pause + 3*nearDelay)
+			w.named("east/gate-0").calls(0, 500) // so that the new broker writes to the log at once
+			w.run(20 * time.Second)
+			window := day.At(w.now())
+			if got, want := w.Ledger.Long().Account(1).Spent(window), w.record(0, window).allowed; got != want {
+				t.Errorf("after a pause of %v the log has counted %d calls, and not %d", pause, got, want)
+			}
+		}
+	})
+}
