@@ -31,9 +31,9 @@ func (s *Spender) isFromHere(h *nodev1.MarkRequest) bool {
 }
 
 // nextReturn returns a command about an absentee of this gate's name, if one is due. It has no marks once the log has had them all,
-// or if that gate died and left none.
+// or if that gate died and left none. What the gate counted with no number goes first, since a return lets an enforced shadow be lent.
 func (s *Spender) nextReturn(now clock.Instant) *nodev1.BrokerCommand {
-	if now.Mono-s.returnedAt < Heartbeat {
+	if now.Mono-s.returnedAt < Heartbeat || s.hasUnlisted() {
 		return nil
 	}
 	for _, a := range s.row().GetAbsentees() {

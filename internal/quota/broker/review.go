@@ -224,7 +224,10 @@ func (s *Spender) refreshAccount(id uint32) {
 	s.editedAt[id] = s.long.Time
 	for w := range s.long.Windows(a) {
 		s.correct(a, w)
-		if s.tracked(a, w) != nil || s.long.EnforcedSince(a, w, s.enforcement) && s.table.HasSpent(id, w) {
+		if enforced := s.long.EnforcedSince(a, w, s.enforcement); s.tracked(a, w) != nil || enforced && s.table.HasSpent(id, w) {
+			if enforced { // the shadow may have counted the units that the gate still has from before it
+				s.table.Lower(id, w, 0)
+			}
 			s.table.Refresh(id, w, a.Spent(w))
 			s.report(a, w)
 		}

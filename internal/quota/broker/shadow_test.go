@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tollgate/tollgate/lab/knownbug"
 	"github.com/tollgate/tollgate/lab/quotasim"
 )
 
@@ -119,6 +120,105 @@ func TestAGateThatIsAccountedForCostsAnEnforcedShadowNothing(t *testing.T) {
 	})
 }
 
+// startUnaware starts a gate that hears nothing after its first lease, so it never learns that the log has listed it.
+func (w *world) startUnaware(name string) *process {
+	g := w.startGate(name)
+	w.runUntil(time.Second, g.leased)
+	g.deafUntil = w.mono + time.Hour
+	return g
+}
+
+func TestAGateThatStopsJustAsItIsListedCostsAnEnforcedShadowNothing(t *testing.T) {
+	for _, calls := range []int{0, 700} {
+		eachShadow(t, func(t *testing.T, w *world, enforce func()) {
+			g := w.startUnaware("west/gate-2")
+			g.calls(0, calls)
+			w.runUntil(time.Second, g.isListed)
+			w.disks[g.name] = g.Leave()
+			g.end()
+			w.run(10 * time.Second)
+			enforce()
+			w.unheard = "west" // so that the first report of its calls is lost
+			next := w.startGate(g.name)
+			w.runUntil(time.Second, next.leased)
+			w.unheard = ""
+			a, window := w.Ledger.Long().Account(1), day.At(w.now())
+			if w.runUntil(5*time.Second, func() bool { return !a.Uncounted(window) }) && a.Spent(window) != int64(calls) {
+				t.Errorf("the window was lent when the log had %d of the gate's %d calls", a.Spent(window), calls)
+			}
+			w.spendInTheEast(t, int64(1000-calls))
+		})
+	}
+}
+
+// The west has counted more than its share, and the log has yet to pay that debt.
+func TestARegionThatLosesPowerAfterAnEnforcementKeepsAllThatItHadCounted(t *testing.T) {
+	w := newWorld(t, 1, day, 5, 1)
+	w.put(0, terms{limit: 1000, shadow: true})
+	w.run(time.Second)
+	w.cut["north"] = true
+	w.named("west/gate-0").calls(0, 900)
+	w.put(0, terms{limit: 1000})
+	w.run(2 * time.Second)
+	w.killRegion("west")
+	clear(w.cut)
+	w.run(5 * time.Second)
+	w.named("west/gate-0").spends(100)
+}
+
+// The east's keeper is cut off just before the enforcement, and its gate hears of that from another.
+func TestABrokerThatHasNotHeardOfAnEnforcementLendsNothing(t *testing.T) {
+	w := newWorld(t, 1, day, 5, 1)
+	w.put(0, terms{limit: 1000, shadow: true})
+	w.run(time.Second)
+	w.named("east/keeper").cutUntil = w.mono + time.Hour
+	w.named("west/gate-0").calls(0, 1000)
+	w.cut["west"] = true
+	w.put(0, terms{limit: 1000})
+	w.run(2 * time.Second)
+	w.stalledUntil = w.mono + time.Hour // so the keeper stays the broker
+	w.run(3 * time.Second)
+	w.spendInTheEast(t, 0)
+}
+
+func TestAGateDropsItsUnitsAtAnEnforcement(t *testing.T) {
+	w := newWorld(t, 1, day, 2, 1)
+	w.put(0, terms{limit: 20000})
+	w.run(time.Second)
+	east := w.named("east/gate-0")
+	east.allows(1) // and it takes a seat
+	w.put(0, terms{limit: 20000, shadow: true})
+	w.run(100 * time.Millisecond)
+	w.named("west/gate-0").calls(0, 20000)
+	w.named("east/keeper").cutUntil = w.mono + time.Hour
+	w.put(0, terms{limit: 20000})
+	w.run(2 * time.Second)
+	w.stalledUntil = w.mono + time.Hour
+	w.run(3 * time.Second)
+	w.spendInTheEast(t, 1)
+}
+
+func TestAGateThatDiesBeforeItIsListedDoesNotPassAnEnforcedShadow(t *testing.T) {
+	if knownbug.Shows(t, "unlisted gate", "1000 calls of 1,000 were allowed") {
+		return
+	}
+	w := newWorld(t, 1, day, 5, 1)
+	w.put(0, terms{limit: 1000, shadow: true})
+	w.stalledUntil = w.mono + 3*time.Second
+	g := w.startGate("west/gate-1")
+	w.run(time.Second)
+	g.calls(0, 700)
+	g.kill()
+	w.startGate(g.name)
+	w.run(10 * time.Second)
+	w.put(0, terms{limit: 1000})
+	w.run(5 * time.Second)
+	w.callInTheEast()
+	if r := w.record(0, day.At(w.now())); r.charged > 1000 {
+		t.Errorf("%d calls of 1,000 were allowed after the shadow had counted %d", r.allowed, r.charged-r.allowed)
+	}
+}
+
 // TestNoHistoryPassesAnEnforcedShadow enforces a shadow amid faults. From 5 s later, no call may take the window's count above the limit.
 // Unless a gate has died, the rest must be spendable afterwards.
 func TestNoHistoryPassesAnEnforcedShadow(t *testing.T) {
@@ -166,6 +266,11 @@ func TestNoHistoryPassesAnEnforcedShadow(t *testing.T) {
 		judged(func() {
 			for range 60 {
 				a.gate().calls(0, 100)
+				a.run(time.Second)
+			}
+			// The last units follow the refused calls from region to region, so only a client that retries in one is sure to meet them.
+			for g, tries := a.gate(), 0; tries < 15; tries++ {
+				g.calls(0, 100)
 				a.run(time.Second)
 			}
 		})

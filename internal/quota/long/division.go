@@ -100,7 +100,7 @@ func (l *Record) exposureUnder(ceiling int64, a *Account, w account.Window, regi
 		s.Lost -= l.Returnable(s, region)
 	}
 	units = max(opening+s.Grant.GetUnits()+s.Moved-s.Lost-s.Used, 0)
-	if !l.Deal.InFormat8() && ceiling < l.ceiling(a, w) { // a reopening may have taken a silent region's part of the raise too
+	if !l.Deal.InFormat8() { // a shadow counts beyond the share, and a reopening may have taken a silent region's part of a raise
 		units = max(units, s.Spent-s.Used)
 	}
 	return units, ceiling

@@ -40,6 +40,11 @@ func (l *Record) EnforcedSince(a *Account, w account.Window, index uint64) bool 
 	return !a.counts() && l.enforcement(a, w).GetEnforcedIn() > index
 }
 
+// EnforcedFrom is like EnforcedSince, for an enforcement at the given time of the log or later.
+func (l *Record) EnforcedFrom(a *Account, w account.Window, t account.Time) bool {
+	return l.EnforcedSince(a, w, 0) && account.Time(l.enforcement(a, w).Enforced) >= t
+}
+
 // mayHaveCounted reports whether a spender's gate may have had calls in a window.
 func mayHaveCounted(s *nodev1.SpenderRow, a *Account, w account.Window) bool {
 	const drainsFor = time.Minute // a gate that is stopping has left the roster, and still takes calls
