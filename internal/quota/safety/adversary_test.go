@@ -80,7 +80,7 @@ func playFrom(t quotasim.Tester, format int, scene uint64, seeds []uint64, more 
 	}
 }
 
-func one[T any](a *adversary, of []T) T { return of[a.IntN(len(of))] }
+func one[T any](r interface{ IntN(int) int }, of []T) T { return of[r.IntN(len(of))] }
 
 func (a *adversary) upTo(d time.Duration) time.Duration { return time.Duration(a.Int64N(int64(d))) }
 

@@ -34,21 +34,11 @@ func TestABucketThatIsAddedWhileAGateStopsDuringACutIsFull(t *testing.T) {
 
 // The other histories of buckets begin with a birth in a calm. In these, gates stop, start and fall out of touch around it.
 func TestNoBirthDuringADeployOverspendsABucket(t *testing.T) {
-	t.Parallel()
-	for scene := range uint64(*histories) {
-		if failure := quotasim.FailureOf(func(t quotasim.Tester) { playBirth(t, scene, *bucketRun, false) }); failure != "" {
-			t.Errorf("history %d: %s", scene, failure)
-		}
-	}
+	playScenes(t, *histories, func(t quotasim.Tester, scene uint64) { playBirth(t, scene, *bucketRun, false) })
 }
 
 func TestNoStagedBirthOverspendsABucket(t *testing.T) {
-	t.Parallel()
-	for scene := range uint64(*histories) {
-		if failure := quotasim.FailureOf(func(t quotasim.Tester) { playBirth(t, scene, *bucketRun, true) }); failure != "" {
-			t.Errorf("history %d: %s", scene, failure)
-		}
-	}
+	playScenes(t, *histories, func(t quotasim.Tester, scene uint64) { playBirth(t, scene, *bucketRun, true) })
 }
 
 func playBirth(t quotasim.Tester, scene, history uint64, staged bool) {
@@ -129,12 +119,7 @@ func playBirth(t quotasim.Tester, scene, history uint64, staged bool) {
 
 // Here gates go on running while no roster lists them, or are killed. Heirs stop in their turn, and a bucket may be a plan's.
 func TestNoBirthAmongUnlistedGatesOverspendsABucket(t *testing.T) {
-	t.Parallel()
-	for scene := range uint64(*histories) {
-		if failure := quotasim.FailureOf(func(t quotasim.Tester) { playUnlistedBirth(t, scene, *bucketRun) }); failure != "" {
-			t.Errorf("history %d: %s", scene, failure)
-		}
-	}
+	playScenes(t, *histories, func(t quotasim.Tester, scene uint64) { playUnlistedBirth(t, scene, *bucketRun) })
 }
 
 func playUnlistedBirth(t quotasim.Tester, scene, history uint64) {

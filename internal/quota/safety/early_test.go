@@ -63,15 +63,7 @@ func playEarly(t quotasim.Tester, scene uint64) {
 }
 
 func TestNoEarlySpendingOverspendsABucket(t *testing.T) {
-	t.Parallel()
-	overspent := 0
-	for scene := range uint64(*histories) {
-		if failure := quotasim.FailureOf(func(t quotasim.Tester) { playEarly(t, scene) }); failure != "" {
-			overspent++
-			t.Errorf("history %d: %s", scene, failure)
-		}
-	}
-	t.Logf("%d of %d histories overspend", overspent, *histories)
+	playScenes(t, *histories, playEarly)
 }
 
 func TestAFullBucketPassesNearlyAllOfItsBurstAtAnyPointOfASecond(t *testing.T) {

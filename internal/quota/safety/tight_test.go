@@ -89,12 +89,7 @@ func playTightSpans(t quotasim.Tester, scene uint64) {
 }
 
 func TestNoTightSpanOverspendsABucket(t *testing.T) {
-	t.Parallel()
-	for scene := range uint64(*histories) {
-		if failure := quotasim.FailureOf(func(t quotasim.Tester) { playTightSpans(t, scene) }); failure != "" {
-			t.Errorf("history %d: %s", scene, failure)
-		}
-	}
+	playScenes(t, *histories, playTightSpans)
 }
 
 // What overflowed at a gate lets it spend early, or lets it spend units that are late. It cannot do both.
@@ -190,10 +185,5 @@ func playTightEdits(t quotasim.Tester, scene uint64) {
 }
 
 func TestNoSpanJustAfterAnEditOverspendsABucket(t *testing.T) {
-	t.Parallel()
-	for scene := range uint64(3 * *histories) {
-		if failure := quotasim.FailureOf(func(t quotasim.Tester) { playTightEdits(t, scene) }); failure != "" {
-			t.Errorf("history %d: %s", scene, failure)
-		}
-	}
+	playScenes(t, *histories*3, playTightEdits)
 }
