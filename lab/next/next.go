@@ -9,12 +9,10 @@ package next
 import (
 	"cmp"
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	gengo "google.golang.org/protobuf/cmd/protoc-gen-go/internal_gengo"
@@ -27,6 +25,7 @@ import (
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/sys/release"
 	"github.com/tollgate/tollgate/internal/wire/known"
+	"github.com/tollgate/tollgate/lab/plant/overlay"
 )
 
 // The next release's name, and the format that it adds.
@@ -112,20 +111,14 @@ func Build(ctx context.Context, root, out string, flags ...string) error {
 		return err
 	}
 	defer os.RemoveAll(scratch)
-	replace := map[string]string{}
+	edited := overlay.New(scratch)
 	for name, text := range files {
-		stand := filepath.Join(scratch, fmt.Sprint(len(replace), filepath.Ext(name)))
-		replace[filepath.Join(root, name)] = stand
-		err = errors.Join(err, os.WriteFile(stand, []byte(text), 0o644))
+		if err := edited.Put(filepath.Join(root, name), text); err != nil {
+			return err
+		}
 	}
-	overlay := filepath.Join(scratch, "overlay.json")
-	text, _ := json.Marshal(map[string]any{"Replace": replace}) // strings always can be
-	if err := errors.Join(err, os.WriteFile(overlay, text, 0o644)); err != nil {
-		return err
-	}
-	args := append([]string{"build", "-C", root, "-overlay", overlay, "-o", out}, flags...)
-	if said, err := exec.CommandContext(ctx, "go", append(args, "./cmd/tollgate")...).CombinedOutput(); err != nil {
-		return fmt.Errorf("building the next release: %w\n%s", err, said)
+	if err := edited.Build(ctx, root, slices.Concat([]string{"-o", out}, flags, []string{"./cmd/tollgate"})...); err != nil {
+		return fmt.Errorf("building the next release: %w", err)
 	}
 	return nil
 }

@@ -101,12 +101,8 @@ func (b Bug) build(ctx context.Context, root, scratch string, args ...string) er
 			return fmt.Errorf("%s no longer applies, so bring it up to date in lab/plant/bugs.go: %w", b.Name, err)
 		}
 	}
-	if err := edited.Save(); err != nil {
-		return err
-	}
-	cmd := exec.CommandContext(ctx, "go", append([]string{"build", "-C", root, "-overlay", edited.Path()}, args...)...)
-	if out, err := cmd.CombinedOutput(); err != nil {
-		return fmt.Errorf("building %s: %w\n%s", b.Name, err, out)
+	if err := edited.Build(ctx, root, args...); err != nil {
+		return fmt.Errorf("building %s: %w", b.Name, err)
 	}
 	return nil
 }

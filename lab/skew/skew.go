@@ -11,14 +11,15 @@ import (
 	"context"
 	_ "embed"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"time"
+
+	"github.com/tollgate/tollgate/lab/plant/overlay"
 )
 
 // Env is the environment variable that names a node's file.
@@ -28,7 +29,7 @@ const Env = "TOLLGATE_LAB_SKEW_FILE"
 const replaced = "internal/sys/clock/system.go"
 
 //go:embed system.go.txt
-var replacement []byte
+var replacement string
 
 // Set steps the clock that reads a file to an offset from true. It takes effect at once.
 func Set(file string, by time.Duration) error {
@@ -50,14 +51,12 @@ func Build(ctx context.Context, out string, flags ...string) error {
 		return err
 	}
 	defer os.RemoveAll(scratch)
-	source, overlay := filepath.Join(scratch, "system.go"), filepath.Join(scratch, "overlay.json")
-	text, _ := json.Marshal(map[string]map[string]string{"Replace": {filepath.Join(root, replaced): source}}) // strings always can be
-	if err := errors.Join(os.WriteFile(source, replacement, 0o644), os.WriteFile(overlay, text, 0o644)); err != nil {
+	edited := overlay.New(scratch)
+	if err := edited.Put(filepath.Join(root, replaced), replacement); err != nil {
 		return err
 	}
-	args := append([]string{"build", "-C", root, "-overlay", overlay, "-o", out}, flags...)
-	if said, err := exec.CommandContext(ctx, "go", append(args, "./cmd/tollgate")...).CombinedOutput(); err != nil {
-		return fmt.Errorf("building a tollgate whose clock can be skewed: %w\n%s", err, said)
+	if err := edited.Build(ctx, root, slices.Concat([]string{"-o", out}, flags, []string{"./cmd/tollgate"})...); err != nil {
+		return fmt.Errorf("building a tollgate whose clock can be skewed: %w", err)
 	}
 	return nil
 }

@@ -2,9 +2,12 @@
 package overlay
 
 import (
+	"cmp"
+	"context"
 	"encoding/json"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 )
@@ -27,23 +30,42 @@ func (o *Overlay) Replace(file, old, new string) error {
 	if err != nil {
 		return err
 	}
-	from, edited := o.copies[original]
-	if !edited {
-		from = original
-		o.copies[original] = filepath.Join(o.folder, fmt.Sprint(len(o.copies), ".go"))
-	}
-	text, err := os.ReadFile(from)
+	text, err := os.ReadFile(cmp.Or(o.copies[original], original))
 	if err != nil {
 		return err
 	}
 	if n := strings.Count(string(text), old); n != 1 {
 		return fmt.Errorf("%s has %q %d times, and not once", file, old, n)
 	}
-	return os.WriteFile(o.copies[original], []byte(strings.Replace(string(text), old, new, 1)), 0o644)
+	return o.Put(original, strings.Replace(string(text), old, new, 1))
+}
+
+// Put gives a file a new text. The source need not have such a file.
+func (o *Overlay) Put(file, text string) error {
+	original, err := filepath.Abs(file)
+	if err != nil {
+		return err
+	}
+	if o.copies[original] == "" {
+		o.copies[original] = filepath.Join(o.folder, fmt.Sprint(len(o.copies), filepath.Ext(file)))
+	}
+	return os.WriteFile(o.copies[original], []byte(text), 0o644)
 }
 
 // Save writes the list of copies to Path.
 func (o *Overlay) Save() error {
 	list, _ := json.Marshal(struct{ Replace map[string]string }{o.copies}) // a map of strings always can be
 	return os.WriteFile(o.Path(), list, 0o644)
+}
+
+// Build saves the overlay, and runs "go build" with it on the source in root.
+func (o *Overlay) Build(ctx context.Context, root string, args ...string) error {
+	if err := o.Save(); err != nil {
+		return err
+	}
+	args = append([]string{"build", "-C", root, "-overlay", o.Path()}, args...)
+	if said, err := exec.CommandContext(ctx, "go", args...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%w\n%s", err, said)
+	}
+	return nil
 }
