@@ -4,9 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"sync"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -16,8 +14,6 @@ import (
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/replog"
-	"github.com/tollgate/tollgate/internal/sys/clock"
-	"github.com/tollgate/tollgate/internal/wire/pki"
 	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
@@ -51,33 +47,8 @@ func TestAGrownListIsTakenHoweverManyUnknownIDsItsTokenHasRevoked(t *testing.T) 
 	if knownbug.Shows(t, "O5", "after 500000 unknown ids, the list is refused: .*there is no key") {
 		return
 	}
-	check := func(err error) {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
-	const name = "a/keeper"
-	logger, now := slog.New(slog.DiscardHandler), clock.New(time.Second)
-	authority, err := pki.NewAuthority()
-	check(err)
-	credentials, err := authority.Issue(pki.Identity{Name: name, Role: pki.Keeper})
-	check(err)
-	state, err := store.Open(vfs.NewMem(), "state", logger)
-	check(err)
-	log, err := replog.Open(replog.Config{
-		Name: name, Dir: t.TempDir(), Keepers: []replog.Peer{{Name: name, Address: "127.0.0.1:1"}}, Credentials: credentials, Clock: now, Logger: logger,
-	}, state)
-	check(err)
-	s := New(Config{Store: state, Log: log, Clock: now, Metrics: prometheus.NewRegistry()})
-	var running sync.WaitGroup
-	running.Go(func() { log.Run(t.Context()) })
-	t.Cleanup(func() {
-		running.Wait()
-		state.Close()
-	})
+	s, _ := withLog(t)
 	ctx := context.WithValue(t.Context(), callerKey{}, caller{actor: "root", role: roleAdmin})
-	check(log.Prove(ctx))
 
 	put := func(n int) *v1.Change {
 		return &v1.Change{Kind: &v1.Change_PutKey{PutKey: &v1.Key{Id: fmt.Sprintf("%032x", n), Tenant: "a"}}}
@@ -90,8 +61,9 @@ func TestAGrownListIsTakenHoweverManyUnknownIDsItsTokenHasRevoked(t *testing.T) 
 	}
 	save := func(c *nodev1.Command) {
 		payload, _ := proto.Marshal(c)
-		_, err := log.Propose(ctx, payload)
-		check(err)
+		if _, err := s.Log.Propose(ctx, payload); err != nil {
+			t.Fatal(err)
+		}
 	}
 	save(edit(nil, &v1.Change{Kind: &v1.Change_PutTenant{PutTenant: &v1.Tenant{Id: "a"}}}, put(1), put(2), revoke(1)))
 

@@ -13,9 +13,8 @@ import (
 	"github.com/tollgate/tollgate/internal/wire/pki"
 )
 
-// The other keeper is slow to send the one file of its first list, and more may have changed there meanwhile.
-func TestAKeeperIsNotLevelOnAnOldList(t *testing.T) {
-	t.Parallel()
+// openBesideAnother opens an archive whose cluster has one other keeper, and returns that one's credentials and listener too.
+func openBesideAnother(t *testing.T) (*Archive, *pki.Credentials, net.Listener) {
 	ca, err := pki.NewAuthority()
 	check(t, err)
 	other, err := ca.Issue(pki.Identity{Name: "b/keeper", Role: pki.Keeper})
@@ -27,6 +26,13 @@ func TestAKeeperIsNotLevelOnAnOldList(t *testing.T) {
 	check(t, err)
 	a.Members = func() []*nodev1.Member { return []*nodev1.Member{{Name: "b/keeper", Address: l.Addr().String()}} }
 	a.CatchingUp = func() bool { return false }
+	return a, other, l
+}
+
+// The other keeper is slow to send the one file of its first list, and more may have changed there meanwhile.
+func TestAKeeperIsNotLevelOnAnOldList(t *testing.T) {
+	t.Parallel()
+	a, other, l := openBesideAnother(t)
 
 	const generation = 5
 	data, _ := encodeSheet(nil, nil)
@@ -67,17 +73,7 @@ func TestAKeeperIsNotLevelOnAnOldList(t *testing.T) {
 // The other keeper answers only once it has been asked for several files, as if it were very far away.
 func TestALongHistoryIsNotCopiedAtARoundTripForEachFile(t *testing.T) {
 	t.Parallel()
-	ca, err := pki.NewAuthority()
-	check(t, err)
-	other, err := ca.Issue(pki.Identity{Name: "b/keeper", Role: pki.Keeper})
-	check(t, err)
-	l, err := net.Listen("tcp", "127.0.0.1:0")
-	check(t, err)
-	a := openAt(t, t.TempDir(), time.Now())
-	a.Credentials, err = ca.Issue(pki.Identity{Name: "a/keeper", Role: pki.Keeper})
-	check(t, err)
-	a.Members = func() []*nodev1.Member { return []*nodev1.Member{{Name: "b/keeper", Address: l.Addr().String()}} }
-	a.CatchingUp = func() bool { return false }
+	a, other, l := openBesideAnother(t)
 
 	data, _ := encodeSheet(nil, nil)
 	list := &nodev1.ArchiveList{Generation: 1}
