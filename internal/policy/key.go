@@ -48,9 +48,6 @@ type redacted struct{}
 func (redacted) Format(f fmt.State, _ rune) { _, _ = io.WriteString(f, "[secret]") }
 func (redacted) LogValue() slog.Value       { return slog.StringValue("[secret]") }
 
-// KeyPrefix begins every generated key, so that secret scanners can find one.
-const KeyPrefix = apikey.Prefix
-
 // A Key is a generated API key, which does not show when it is printed or logged.
 type Key struct {
 	redacted

@@ -188,9 +188,6 @@ func (c *Client) Status(ctx context.Context) (*tollgatev1.StatusResponse, error)
 	return first, nil
 }
 
-// MoveOn turns to the next keeper, after a call that was not retried has failed. It reports whether ctx is still live.
-func (c *Client) MoveOn(ctx context.Context) bool { return c.moveOn(ctx, c.at.Load()) }
-
 // moveOn turns from a keeper that failed to the next, after a pause, unless ctx ends.
 func (c *Client) moveOn(ctx context.Context, failed int32) bool {
 	c.at.CompareAndSwap(failed, (failed+1)%int32(len(c.keepers)))

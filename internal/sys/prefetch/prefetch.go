@@ -24,9 +24,6 @@ func Slice[T any](s []T) {
 	read(unsafe.Pointer(p), min(uintptr(len(s))*unsafe.Sizeof(*p), line+1))
 }
 
-// String fetches the beginning of s.
-func String(s string) { read(unsafe.Pointer(unsafe.StringData(s)), min(uintptr(len(s)), line+1)) }
-
 // An Address is a place to fetch. It keeps nothing alive, and is never read.
 type Address uintptr
 
