@@ -92,7 +92,7 @@ And a lowering in a window's first 5 s forgot the ceiling of the last window, wh
 
 **Decision.** A cluster keeps the old rule until `tollgate upgrade finish`. At that entry, every copy of the ledger records each old loss with its peak (`ledger/format6.go`).
 
-We first changed format 6 in place, because no release had it. But builds with it were in use. A reviewer ran 7cf4992 with limits that had been lowered from 1,000 to 300, cut one region's power, and upgraded.
+We first changed format 6 in place, because no release had it. But builds with it were in use. A second reader ran 7cf4992 with limits that had been lowered from 1,000 to 300, cut one region's power, and upgraded.
 After a full stop, a tenant got 108 calls in all where 248 were due, since the old loss now counted in full. During a rolling restart, old and new keepers moved different amounts, and their shares never agreed again.
 
 | Option | Why, or why not |
@@ -101,7 +101,7 @@ After a full stop, a tenant got 108 calls in all where 248 were due, since the o
 | Send gates a new row for each loss when the format is raised | After a power loss, that is a row for every limit in one entry. |
 | **Keep the old rule for format 6, and have each copy convert its own rows** | Chosen. It costs one file, which goes when format 6 does. A test holds it to the digest that 7cf4992 gives for 20,000 moves. |
 
-The reviewer also played 16,000 histories with small limits and little but edits, moves between plans, edges and power losses. A fifth had reopenings and restores too, and half began in format 6.
+That reader also played 16,000 histories with small limits and little but edits, moves between plans, edges and power losses. A fifth had reopenings and restores too, and half began in format 6.
 Two stranded a window at first, because a loss that was counted in format 6 reached the log just after the raise. The log now passes over such a closing, and the broker counts it again. Then all passed.
 
 ## A silent region's units are unreachable, and not forfeited

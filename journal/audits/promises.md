@@ -1,10 +1,10 @@
 # What Tollgate promises
 
-This is the list of what the customer's brief and the project's documents promise at commit bea300c. **It is frozen.** A fix is checked against
+This is the list of what the customer's requirements and the project's documents promise at commit bea300c. **It is frozen.** A fix is checked against
 this page, and not against the documents as they stand afterwards. A promise may be kept better, but rewording a document does not keep it.
 
-- `B` rows are the customer's, quoted exactly. B7 and B8 are from a later note of the customer's, and the rest from the brief. `D` rows are the documents', with the file that states each. Files without a folder are in `docs/`.
-- Where the documents promise less than the brief, the row says **Weaker in the documents**. The brief's version stands.
+- `B` rows are the customer's, quoted exactly. B7 and B8 are from a later note of the customer's, and the rest from the first requirements. `D` rows are the documents', with the file that states each. Files without a folder are in `docs/`.
+- Where the documents promise less than the customer asked, the row says **Weaker in the documents**. The customer's version stands.
 - A *record* is what clients and operators sent and got, with the times. *Sent after* means after the earlier answer had arrived.
 - The faults that every row must survive are killing, stopping, pausing, cutting off and restarting nodes, and old or empty disks on a minority of regions.
   The documents add the loss of power in all regions at once. A row that needs more than that says so.
