@@ -84,3 +84,25 @@ Jobs with a declared home that start on the second, or on every tenth, got 100%.
 `share_empty` alone would keep an alert firing, since a tenant that is over a limit by the second mostly gets that. A gate leaves out a refusal if it knows the window to be too full, or if the tenant's steady calls alone take that gate's part.
 In the simulated `plans`, gates counted 419 refusals where a central counter allowed 341 more calls. On real processes they counted 1,129 of 1,144 `share_empty`. Of tenants at 150% of their limits, they wrongly counted 4% of `share_empty` at 1,000 a second, 5% at 100, and 38% at 25.
 An exact count would need every gate's spending of every second in one place.
+
+## Calls at a window's edge
+
+This adds to [the manual](../../docs/limits.md), and is true of 0.2.0.
+
+Within 25 ms of a window's edge (`clock_tolerance`), a gate cannot know which side it is on, so it charges
+both windows. That takes up to 5% of a limit by the second, and 0.1% of one by the minute. If only the old window
+has nothing left, the gate holds the call until the edge has passed, which is 50 ms at most. So a job may start on the minute.
+It does not hold the calls of a tenant that keeps using up its windows: one that it refused in the last half second of a window, within the past 10 s.
+
+## What a wait lets through
+
+This adds to [the manual](../../docs/limits.md), and is true of 0.2.0.
+
+With a wait of 800 ms, a tenant can send a whole window's limit at once in one region, or 90% of it spread over several, even as a new tenant's first burst. Of a bucket, 90% of its burst passes in one region, or 50% if that is under three seconds' refill. Spread over several, such a burst can lose about 1% of its calls.
+
+## How exact the count of refusals is
+
+This adds to [the manual](../../docs/limits.md), and is true of 0.2.0.
+
+If a limit has refused calls with room since midnight UTC, `tollgate quota` says how many. `tollgate why` and the console show that too. Each gate's count starts afresh when it restarts.
+It is an estimate, since a gate learns late what others have spent of a window of seconds. For a tenant that is always over a limit of 100 a second, it wrongly includes about 5% of the calls that get `share_empty`, and for 25 a second, 40%.

@@ -60,3 +60,14 @@ With 12 gates a region there is no figure from real processes: 65 nodes did not 
   A tenant's first large clump looks just like a merchant's first burst. Ignoring bursts of under 16 calls gave 97.81%, and took batch jobs on 25 a second from 95% to 64%. With no learning of homes at all it was 97.98%.
 
 `plans` is unchanged in simulation: 99.95% allowed, and 56 to 80 records a second in the log.
+
+## When a home is learnt, and when it moves
+
+This adds to [the manual](../../docs/limits.md), and is true of 0.2.0.
+
+- **A burst** is a tenth of the limit or more, sent within a few seconds, and well above the tenant's steady calls. The home is ready about 5 s after it ends, or within 15 s. A bucket must also have had time to refill.
+- **A home lasts** while the tenant is idle. If the tenant goes on calling, it lasts for 25 hours after the last burst.
+- **A home moves** with one burst in another region. That burst gets only about 2% of the limit, and the next gets 80%.
+- **Steady calls in other regions keep their units,** and the home has that much less. Beside 2 calls a second in each region, the home of 100 a second has about 72.
+- **A tenant that bursts in several regions** has its limit divided by the size of its bursts in each. If they come in turn and are each most of the limit, no division will do: [let them wait](../../docs/limits.md#let-a-burst-wait-for-its-units).
+- **On a limit of under 50 calls,** the home has about 80%, so that each other region can keep a call.

@@ -84,3 +84,41 @@ what it has spent, so the last units of a day are counted within a round trip of
 - The broker counted units that it had granted to waiting calls as still in hand, until the gate's next report. With twelve gates it asked for more too late, and refused 8 of 60 calls.
 - A plan's edit writes no row for each tenant, so an account could not remember that its limit had been higher. The plan's slot remembers it (`long/lowering.go`).
 - We thought that a power loss needed the exact highest limit of a window. [Any higher figure does as well](../audits/long-windows-attacked.md#a-loss-is-recorded-with-the-limit-that-it-was-counted-under), if the loss is recorded with it.
+
+## What each fault costs a long window
+
+This adds to [the manual](../../docs/limits.md), and is true of 0.2.0.
+
+These are the percentages of a daily limit that a tenant could still spend after each fault, calling one gate and obeying `Retry-After`.
+Each is the worst of 15 tenants: some idle, some bursting and some calling steadily. [`tollgate-lab spendable`](../../docs/lab.md#what-a-merchant-can-still-spend) measured them.
+
+| After | 100 a day | 1,000 | 20,000 |
+|---|---|---|---|
+| A rolling restart, scaling up or down, or a region's gates stopping together | 100 | 100 | 100 |
+| SIGTERM to every node, in any order | 100 | 100 | 100 |
+| A restart with a damaged copy of the policy | 100 | 100 | 100 |
+| The cluster was stopped or killed 10 s or more before the window began | 100 | 100 | 100 |
+| A region was cut off, or was dead from 6 s before the window began | 100 | 100 | 100 |
+| Keepers were stopped, paused or killed, even all of them | 100 | 100 | 100 |
+| 30 gates were killed in turn | 100 | 94 | 98 |
+| Every gate was killed at once | 100 | 98.7 | 99.4 |
+| A region lost power, keeper and all | 49 | 58 | 97.9 |
+
+- **A gate that is killed** forfeits the units that it had in hand. That is nothing of an idle tenant, and up to 10 s of an active tenant's calls at that gate.
+  If a limit is 2,000 or more and is in use anywhere, every gate also holds 0.05% of it, so that its first call need not wait. So a killed gate takes 2,500 of a limit of 5M, even if that tenant hardly called it. Those amounts never cost more than 3% in all.
+- **A gate that is paused, or cut off from its broker,** gives back what it had in hand when it returns. From 3 s into its silence, `tollgate quota` shows those units as forfeited.
+  A tenant that has spent the rest gets `share_empty` until the gate is back, or is known to be dead.
+- **A gate is known to be dead** once a keeper has seen its process end, or a gate of the same name starts. Nobody sees the loss of a machine, nor a kill behind a proxy or NAT.
+  Its tenants then get `share_empty` in place of `limit_reached` until their windows end, or until you reopen them.
+- **A keeper that dies** costs no units. For up to 3 s, calls in its region that need the broker get 503 `quota_unavailable`. That is nearly every
+  call on a small limit, and few on a large one. A keeper that is stopped cleanly hands over first, and refuses none. One that is paused or cut off when a gate dies records that gate's marks when it returns, if that is within ten minutes.
+- **A gate that dies together with its broker** forfeits all that the region held. That is about a fifth of what is left of a small limit, or 57% in the tenant's usual region, and 1 to 3% of a large limit.
+  Units that the region is sent later are safe, however often its broker changes. So is a raise that it had not begun to use.
+  It counts in full against a limit that you lower afterwards.
+  **So run gates and keepers on different machines.**
+- **A gate that stops with no keeper in reach** writes what it spent to its data folder. Start it again with that folder, within ten minutes of the rest of its region.
+  A gate with neither a keeper nor a disk logs a warning, and counts as having died with its broker.
+- **A region that is dead or cut off** keeps its share until it returns, and a tenant that has used the rest gets `share_empty`. `tollgate quota` shows those units as unreachable,
+  `tollgate status` names the region, and the alert `TollgateQuotaUnreachable` fires after five minutes.
+- **If the log has no leader** for more than 4 s across the start of a window, calls on that window get 503 until it has one.
+- **A restore from a backup** closes every window that began before it, since nobody knows what was spent. That holds even for a limit that you put after the restore: a daily one allows nothing until midnight, unless you have run `tollgate limit reopen --all` since.

@@ -59,3 +59,41 @@ A new gatherer pledges for a dead gate in format 8 too, so the price of a short 
 
 - A long shadow that is enforced has [a page of its own](enforced-shadows.md).
 - Windows of under 5 s collect no debts. Nearly all of them end before the promise begins. That comes from reading.
+
+## Each kind of edit
+
+This adds to [the manual](../../docs/limits.md), and is true of 0.2.0.
+
+| You | And then |
+|---|---|
+| Add a limit, or raise one | The new units can be spent as soon as the change reaches a region. In a window of an hour or more, a region tells the log before it goes beyond its old share, so a call may need one retry. If a gate has stopped or died during a window of under an hour, that window's raise waits in the reserve, so a call may need one retry. |
+| Undo a part of a lowering, in a window of under an hour | What was spent above the lowered limit counts against the raise. If the window was used up, the gates settle that first, and calls may get `share_empty` for about 5 s. That can last longer during a deploy, and after a kill [a part of the raise is lost](../../docs/known-issues.md). |
+| Enforce a shadow limit, in a window of under an hour | What it has counted stays spent. A shadow needs no units, so the gates first settle what each has counted. If the window has no [reserve](../../docs/limits.md#how-a-limit-is-divided) left, as for any limit of up to about a thousand calls, its calls get `share_empty` meanwhile: for about 1.5 s, or 5 s just after a burst. |
+| Lower a limit | The new limit holds for every window that starts 2 s or more after the change is acknowledged. |
+| Lower it during a window of under an hour | Each gate's part shrinks at once. From 5 s after the change, no call is allowed that takes the window above the new limit, even if gates are stopped, paused, cut off or killed. [Faults have a price](../../docs/limits.md#lowering-a-limit-during-a-fault). |
+| Lower it during a window of an hour or more | From 5 s after the change, no call is allowed that takes the window above the new limit. A window that had no call and no fault until then ends at exactly the new limit. [Faults have a price](../../docs/limits.md#lowering-a-limit-during-a-fault). |
+| Change a cost | The new cost is charged at once. For about 3 s, and for the rest of any window that is then open, a region may hold too few units for one whole call, so a few more calls get `share_empty`. |
+| Change a cost in a plan | The same, but it lasts until the tenant's shares next move. If a window holds fewer than about ten calls, put the plan's limit under a new name. |
+
+**On a window of over 10 s, a raise can be spent in full,** whatever gates have died or stopped. After a rolling restart, 100 raised to 1,000 allows 1,000 (`tollgate-lab spendable --window 30m rolling`).
+[The known issues](../../docs/known-issues.md) have the raises that still fall short.
+
+## Each fault during a lowering
+
+This adds to [the manual](../../docs/limits.md), and is true of 0.2.0.
+
+Until an upgrade from 0.1.0 is finished, a window that is lowered during a fault may allow up to the new limit more.
+
+For a window of an hour or more:
+
+- **While a region is silent,** the others hold back its share of the old limit, and calls that need those units get `share_empty`. If you lower 1,000 to 500 while a region with 200 is cut off, the others allow 300 until it returns.
+- **What a crash has forfeited counts in full,** if it came before the change or within about a second after it. If a killed gate had 500 in hand and you lower 1,000,000 to 400, the tenant gets nothing more.
+- **If you enforce a shadow limit, it allows nothing** while a gate is silent, or if one died in this window while it was a shadow. That gate may have counted any number of calls.
+- `tollgate limit reopen` makes up for all three. After a crash, run it before you enforce.
+
+For a window of under an hour:
+
+- **The other gates hold back what a dead or silent one can have spent.** Say that six gates share 600, one is silent, and you lower the limit to 480. That gate can have spent 100, so the others allow 380.
+  What it had not spent is released about 5 s after it returns. The same applies to a gate that dies, falls silent or begins to stop within 15 s after the change.
+- **If you enforce a shadow limit then,** they hold back everything, since that gate may have counted any number of calls.
+- **While a region's gates are stopped,** a lowering of any such limit sends all the units that they left to another region at once. When they start again, their first calls may need a retry.

@@ -80,3 +80,9 @@ A whole decision took about 400 ns there with one plain limit, 1,350 with 32 pat
 ## Unused
 
 `BenchmarkCheck` had a median of 879 ns before patterns, costs and units, and 882 with them, over 169 alternating runs on a busy host. The least were 509 and 529. `Demand.Size` came later, and adds a test of one flag.
+
+## Uneven costs
+
+This adds to [the manual](../../docs/limits.md), and is true of 0.2.0.
+
+With no wait, very uneven costs and 60% use, a window of a second passed 93 to 98% of the units at the first try in our simulation. Buckets and longer windows passed about 98 to 100%.

@@ -69,3 +69,11 @@ Two thirds of that or more is saving, which the cluster paces like any costly ed
 
 A tenant's file that names no plan leaves the plan as it is, unlike its rules and limits. Billing systems set plans through the API,
 and a file that silently took a tenant off its plan would leave it with no limit at all.
+
+## How long an edit takes
+
+This adds to [the manual](../../docs/limits.md), and is true of 0.2.0.
+
+Editing or removing a plan's limit is as quick as any other change. If its tenants have over a million limits from it in all, the next large edit waits up to 3 s. Adding a limit, or changing its window, takes longer to be acknowledged, because
+each tenant is first given a counter for it: about 4 s for 40,000 tenants, and 8 s for 120,000. No answer changes meanwhile, and revocations
+go on. If the request times out, send it again with the same id, and it carries on from where it was. You may also give it up, or send another figure.

@@ -96,3 +96,33 @@ The first design's figures are from [the baseline](../measurements/baseline.md),
 - **A lost message loses its units,** where a running total would have been repaired by the next.
 - **Gates do the arithmetic.** On `steady` at 600,000 calls a second, quota took about 40% of a gate's CPU, nearly all in the holder, and
   about 200 MiB of its heap. The profile is flat: cache misses on each account's picture of the regions, and the forecast's functions.
+
+## What each fault costs a short window
+
+This adds to [the manual](../../docs/limits.md), and is true of 0.2.0.
+
+| Fault | What it costs |
+|---|---|
+| A keeper is stopped, killed or paused | Almost nothing. Transfers go by another keeper within a second, and any that were on their way are sent again, on windows of over 10 s. |
+| There is no leader | Nothing, for as long as gates hold their leases. Draws from the reserve, and changes of shares, wait for one. A tenant whose shares were just changing [can get less](../../docs/known-issues.md). |
+| There is no leader for over four minutes, and meanwhile a keeper restarts or is out of touch for 4 s, or most clocks step ahead by as much | Gates that rely on that keeper, or all gates after a step, open no more windows until there is a leader. Their calls get `quota_unavailable`. |
+| No majority is in touch for over four minutes | The outage, and about a second of `quota_unavailable` after it, until the log has a leader and its time has caught up. |
+| Most voters restart at once, or their disks stall | The outage. After a loss of power, restarted gates also wait up to 30 s for units. Once disks have stalled for 30 s, calls get `quota_unavailable`. |
+| A gate is stopped cleanly | Nothing. It takes about 3 s to hand its units to the other gates of its region. A region's last gate leaves them in the log for the next to start. With no keeper in reach it writes them to its data folder, so start it again with that folder. If its last neighbour went in the 10 s before, it first drains for at least 3.5 s, so that a deploy leaves no gap. If a window is about to begin, it waits up to 2.5 s to hand that over too. |
+| A gate starts | No units, but for 3 s it holds no call for `waitMs`. It fails `/readyz` until it can borrow from the other gates of its region or, if it is alone, until it is dealt units. That takes up to about 3 s. After the first 1.25 s it decides the calls that come anyway, and those that lack units get `quota_unavailable`. |
+| A gate is killed | Its part of its region's shares, in every window that is open or starts within about 3 s. |
+| A region dies | Its shares of those windows: see the next table. |
+| A region is cut off | The same while the cut lasts. For about 3 s after it returns, it has only the units that other regions send it. |
+| Every gate is killed at once | Everything but the reserves, until the window ends. |
+| A restore from a backup | Every window that began before it, or within 5 s after. A `vouch` after the loss of most disks closes every open window too. |
+
+The units that let a region allow a burst are the same ones that are lost if it dies:
+
+| Limit | A region that dies forfeits | If it was the usual region |
+|---|---|---|
+| Any size, on a window of up to 10 s | Its share of the next 3 to 5 s | The same |
+| Up to 1,050 calls, on a longer window | About a fifth of what is left | Up to 57% of what is left, or more in the middle of a burst |
+| Larger, on a window of up to 2 minutes | 8% of the limit, or 3 s of its calls if that is more | Up to 23% early in the window |
+| 20,000 or more, on a longer window | 1 to 2% of the limit, or 3 s of its calls | 3% |
+
+If it was the tenant's home, it forfeits up to 93% of the open window, or of a bucket's units. The tenant may then get next to nothing until that window ends, which is why no home is learnt on a window of over two minutes.

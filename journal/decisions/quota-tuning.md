@@ -65,3 +65,26 @@ failed about 170 times at first (`burst_test.go`). They found these:
 
 In clumps, `plans` uses the whole budget, and the log still takes about 4,000 records a second in the second half of its first minute.
 We have not run it for long enough to see where that settles.
+
+## The precision of windows
+
+This adds to [the manual](../../docs/limits.md), and is true of 0.2.0.
+
+These are percentages of what one central counter would allow, with five regions, two gates in each and no retries. Calls come
+at random, spread evenly over the regions, which is the hardest case. A tenant with a home region gets more.
+
+| Limit | Half of it used | 80% used | The most that any limiter can get at 80% | 150% used | Changing region every 10 s, at 80% | In clumps at home, at 80% |
+|---|---|---|---|---|---|---|
+| 1,000 a second | 100 | 100 | 100 | 100 | 97.3 | 99.6 |
+| 100 a second | 100 | 98.6 | 99.9 | 99.8 | 96.9 | 95.5 |
+| 25 a second | 99.0 | 93.8 | 98.3 | 97.0 | 94.9 | 92.1 |
+| 10 a second | 91.7 | 86.3 | 91.9 | 89.8 | 92.7 | 89.6 |
+| 600 a minute | 100 | 100 | 100 | 100 | 100 | 100 |
+| 20 a minute | 99.4 | 96.9 | 97.7 | 98.4 | 98.1 | 93.6 |
+
+The column "The most that any limiter can get" holds for any limiter that never exceeds its limit and never waits on another region, even one that knows the rates.
+So **a small limit by the second divides badly**. Prefer 600 a minute to 10 a second, or send such a tenant to one region.
+`lab/scenarios/quota/precision-seconds.yaml` and `precision-minutes.yaml` measured this table on a running cluster. The limits by the second show the worst of three runs. They are of an earlier build, from which this one differs by under a point in simulation.
+
+Transfers between regions are held to 2 MB a second in all, or to 200 kB a gate if there are more than ten gates. When tenants would use more, the transfers that save
+the fewest calls are left out, and small limits become a little less precise. Nothing else is affected.

@@ -53,3 +53,40 @@ The lab's verifier checks every span by the clients' clocks, and `faults/plans-a
 
 A gate that stops cleanly does not hand over its part of a bucket, and its successor starts empty. A slow bucket's share also starts empty wherever its holder changes.
 Handing over would need room that outlives a gate, which is what long windows have a broker for.
+
+## What a user sees of a bucket
+
+This adds to [the manual](../../docs/limits.md), and is true of 0.2.0.
+
+- A new bucket is full, even if no gate was running when you put it. The most that passes at once is the burst less 50 ms of refill (twice `clock_tolerance`), rounded down: 295 calls, for 100 a second with a burst of 300.
+- A bucket is divided like any limit, so a new tenant can send a fifth of its burst to one region at once, and [90% from then on](../../docs/limits.md#what-burst-passes).
+- A deploy, a cut or a change of shares leaves the units in a bucket that takes over 10 s to fill. A gate that is killed takes its part with it.
+  [The known issues](../../docs/known-issues.md) list the units that it can still lose. For 1,000 a day with a burst of 100, an empty bucket takes over two hours to fill.
+- A bucket says `limit_reached` only once every gate has been counted, and its `Retry-After` is then the time until it has a call. One that gains a call in under 5 s leaves no time for that, so with several gates its refusals are `share_empty`.
+- `RateLimit-Policy` gives the rate. What remains is estimated from the region's part of the bucket, and `t` is the time until it gains another call. `Tollgate-Window` names the second of the call.
+- After an edit, a lower burst or rate holds from the first second that begins 2 s after the change is acknowledged, and a higher rate can take 4 s, unless the burst rises by three seconds of the difference too. A span with an edit in it may have two seconds' refill more, at the higher rate.
+
+## The precision of buckets
+
+This adds to [the manual](../../docs/limits.md), and is true of 0.2.0.
+
+These are percentages of what one central bucket would allow, with five regions, two gates in each and no retries.
+
+| Limit | Burst | Spread evenly, at 80% of the rate | At 150% | 90% at home, at 80% | Changing region, at 80% | In clumps at home, at 80% |
+|---|---|---|---|---|---|---|
+| 100 a second | 1000 | 100 | 99.9 | 100 | 99.6 | 100 |
+| 100 a second | 300 | 100 | 99.4 | 100 | 98.5 | 99.1 |
+| 100 a second | 200 | 98.7 | 99.9 | 99.3 | 97.4 | 92.8 |
+| 25 a second | 125 | 100 | 98.1 | 100 | 99.0 | 94.4 |
+| 10 a second | 50 | 99.8 | 98.0 | 98.4 | 95.3 | 90.8 |
+| 10 a second | 20 | 81.4 | 88.2 | 87.9 | 88.6 | 72.8 |
+| 60 a minute | 60 | 100 | 88.3 | 100 | 99.6 | 93.7 |
+| 10 a minute | 20 | 93.8 | 87.6 | 98.4 | 95.3 | 85.3 |
+| 10 a minute | 5 | 42.8 | 50.2 | 84.2 | 46.8 | 77.6 |
+| 10 a minute | 1 | 15.5 | 16.2 | 66.2 | 29.7 | 72.8 |
+
+Precision follows the burst more than the rate. A burst of five calls or fewer cannot be in five regions at once, so it suits only a tenant whose calls go to one region, or whose client retries.
+With a burst of one, calls are spaced by up to two seconds more than the rate alone would need.
+
+The table comes from the real quota code in virtual time (`TestTheTableOfBuckets`). On a running cluster, `lab/scenarios/quota/precision-buckets.yaml`
+measured twelve of its cells on an earlier build. Eleven were within 4 points of that build's table, and 10 a minute with a burst of 20 got 76 at 150%.
