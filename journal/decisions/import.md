@@ -36,3 +36,16 @@ log, and not on every keeper inside it.
 
 **Then.** Five edits of 20,000 limits at once took 2.4 s to apply on that machine, and gates refused briefly.
 Throttles are each keeper's own, so they add up over keepers. Keepers now [book their turns](booking.md) as well.
+
+## The protocol of an import
+
+This adds to [the manual](../../docs/api.md), and is true of 0.2.0.
+
+`Import` loads many keys, and can resume after a failure. It streams both ways, so it needs HTTP/2. [`tollgate key import`](../../docs/cli.md#importing-keys) does these steps for you.
+
+1. Send the import's `id` and no keys. The answer has a `round`, to put in every later request, and `saved`, the number of keys to skip. That is zero unless this import stopped in the last 24 hours.
+2. Send batches of up to 100,000 keys and 20,000 profiles (a tenant with a set of scopes), without waiting for answers. Each is saved whole or not at all, and answered in order with the number saved so far. A bad batch ends the stream.
+3. Once every key is saved, send `finish`. The id's next use then puts every key again.
+
+An import overwrites a key that exists, tenant and all. With `compare`, a batch that would take another tenant's key fails, and `changed` counts the keys whose scopes or expiry were replaced.
+To check that a resumed import skips the same keys, send a `digest` of the input so far with each batch, and compare the one that comes back.

@@ -57,3 +57,47 @@ runs out of budget first, one byte of an id. (The [index](key-index.md) has sinc
 
 The other lists stay within the tenant's own rows. Reading the rest of the API found two more leaks. Tenants could read rules for all tenants that name
 strangers. Request ids were also shared, so a tenant could learn which ones had been used, or use up one that an operator's script was about to send.
+
+## The bounds on requests
+
+This adds to [the manual](../../docs/api.md), and is true of 0.2.0.
+
+A revocation never queues behind edits, and no tenant can starve another. Operators' and tenants' revocations and edits each have their own part of the log's capacity, in which callers get equal shares.
+Small writes go at once. Large edits, imports, and tenants' revocations of over about ten keys take turns across the cluster.
+An operator's large edit waits about 2 s at most for tenants' edits, or 4 s if the standbys are flooded too. An operator's lists never wait for a tenant's.
+
+| One `Apply` may hold | Which is about |
+|---|---|
+| 20,000 changes and 3 MiB | |
+| 1,000 changes that read the disk | `expireKey`, rotations, and a tenant token's changes of keys |
+| Half a second of a node's work | 11,000 ordinary rules, or far fewer [heavy ones](../../docs/rules.md#weight); 16,000 limits; 600 tenants that join or leave a plan of 32 limits; the rules of 150 tenants with 1,500 each, or of 18 of the largest; tenants with 150 MB of their own limits in all |
+
+Gates keep every revoked id for ever, so each token may revoke 250,000 ids that name no key, which take 9 MB at a gate. Past that it gets 400, unless at least half of a request's ids are real keys, revoked or not.
+If it sends several such requests at once, all but the first may get `unavailable`. `Status` has the total, as `unknownRevocations`, which is an estimate for large requests.
+
+Revoking an id again changes nothing, and in a request of over 128 the audit trail may leave it out. A keeper takes 100,000 such repeats from a token, and then 1,000 a second, by delaying its requests of over 2 KiB.
+
+A tenant's tokens share these allowances. Invalid edits count, and so may an `Enforce`. Faster writes wait, and then get `unavailable`.
+
+| | At once | Each second, at each keeper |
+|---|---|---|
+| Rules, by size | 150 KiB | About 60 KiB |
+| Rules, by [weight](../../docs/rules.md#weight) | 5 million | 2 million |
+| Keys | 1,000 | 500 |
+| Requests | | 32, and 250 small revocations besides |
+| A keeper's time, apart from small revocations | | 64 ms |
+
+- They may add 100,000 keys in all, and 1 MiB of distinct sets of scopes. Past that, a new key or set gets 400. Creating a token for the tenant resets the count, and what an admin adds is not counted.
+- A tenant with 100,000 rules can edit them about twice a second. One that has deleted half a million needs an operator to rotate its keys, until the keepers' disks are compacted.
+
+An ordinary client meets none of these.
+
+| Bound | Value |
+|---|---|
+| A request, uncompressed | 16 MiB for an admin, 2 MiB for `ROLE_REVOKE` and `ROLE_ON_CALL`, and otherwise 1 MiB |
+| A request of any role but admin | 100,000 values, which must arrive within 10 s. A keeper reads four of a caller's requests of over 2 KiB at a time, and works on 32 other than `Apply`. |
+| One caller's requests in progress | 1,024 edits, 1,024 others, and 256 not yet read. More get `unavailable`. |
+| One caller's unread answers | 1,024, and then the connection with the oldest is closed. All callers without a valid token count as one. |
+| Connections of all but admins | 2,048 a keeper. Then the caller with the most loses its idlest. |
+
+A flood slows whatever shares its connection. **Do not let a proxy carry operators' and tenants' requests on one HTTP/2 connection.**
