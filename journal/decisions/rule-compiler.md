@@ -66,3 +66,18 @@ remove it, and at 50 changes a second is not worth its code.
 Generated rules and calls are judged by both, with the rule reachable only through the index: 600,000 pairs in one long run (`-rapid.checks=5000`),
 12,000 in each ordinary one. Sets are edited at random and every earlier version is judged again. Three planted bugs (`<` as `<=`, an `||` filed under one side
 only, a page changed without a copy) were each caught in about a second.
+
+## How steps are counted
+
+This adds to [the manual](../../docs/rules.md), and is true of 0.2.0.
+
+A gate counts the steps that a call's rules take, with more for a search of a long path or attribute. A step is at most about 10 ns.
+
+| Steps | The call |
+|---|---|
+| Up to 4,096, or some 600 simple rules | is decided at once. |
+| Up to 2,097,152, or 100,000 rules of a dozen tests | is put in a queue, so that it holds up no other call, and then gets the same answer. Such calls take turns, tenant by tenant, on a quarter of a gate's cores. One that finds no turn within 250 ms, or 1,024 of its tenant's already waiting, gets 503 `overloaded`. |
+| More | is stopped, and gets 503 `overloaded`. |
+
+Every gate stops the same calls. For that last bound, it counts the steps of the forbids and then of the permits, each by id, up to the first that matches.
+It leaves out every rule that requires something by which it could be indexed, and which the call lacks.

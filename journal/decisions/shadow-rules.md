@@ -25,3 +25,16 @@ machine. While no tenant has ever had one, a call pays for two tests of a word.
 | **By the survey that `Quota` uses** (chosen) | It sends nothing until somebody asks, and the answer is current. A gate that restarts forgets its part, so the answer says since when it is complete. |
 
 The survey shares its links with quota's messages, so a gate puts at most ten samples in an answer, and a caller's surveys are spaced by the number of its rules.
+
+## How counts are kept and shown
+
+This adds to [the manual](../../docs/rules.md), and is true of 0.2.0.
+
+- Gates count in memory, and a keeper adds up their counts when it is asked. Putting the rule again starts it from zero, and a gate that restarts or
+  reloads its policy forgets its part. `completeSince` says since when the present gates have all counted, and `silentGates` names any that did not answer.
+  A tenant's token is told `a gate` in place of each name.
+  For a lasting record, `tollgate_gate_rules_shadowed_total` counts the calls that any shadow rule matched.
+- A gate samples at most one call a second for each rule. A sample has no query and no attributes. Name the rule to see more of its samples.
+- A tenant's token can write and read its own tenant's. It is told of no gate, and gets no `completeSince` while one is silent. Only operators can read the counts of one for all tenants, since its samples are every tenant's calls.
+- A tenant may have 100, of which its own tokens may write 90. They count toward its caps and its [weight](../../docs/rules.md#weight) like any rule. They have no index, so each runs for each of the
+  tenant's calls, within 4,096 steps of their own. A rule for which those run out counts the call as `unjudged`.

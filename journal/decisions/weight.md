@@ -71,3 +71,23 @@ all the time that they could get on decoding those. So an edit of rules that com
 - A merge of segments is paid for by the edits that led up to it, but it happens in one of them, and can rewrite 4 MiB. Many tenants that each
   brought a merge to its edge, and then all sent one small edit, would cost gates more at that moment than they were charged. Forty such tenants held a version up by 0.3 s ([attacks-3](../audits/attacks-3.md#a-second-reading)).
 - The cap is for each tenant. Nothing bounds the sum over tenants but the operator, who creates them.
+
+## How a rule is weighed
+
+This adds to [the manual](../../docs/rules.md), and is true of 0.2.0.
+
+Every gate compiles every rule, so one tenant's rules could use up every gate's memory and time. To prevent that, each rule has a *weight*, and a tenant's total is capped.
+Ordinary rules come nowhere near the cap. A keeper works the weight out as it compiles the rule, and saves it as `weight`, which `tollgate rule list --json` shows.
+
+| A rule weighs | For |
+|---|---|
+| 128 | itself |
+| 1 | each byte of its text, and each byte of program that it makes |
+| 4 | each word, literal and sign |
+| 16 | each term: a fact, a literal, or an operation on terms |
+| 128 | each key, scope, value of a tag, address range or part of a path by which it could be looked up |
+
+The examples on this page weigh 600 to 1,100. A list of 1,000 paths weighs about 230,000. Comparing two sets makes a test for each pair,
+so ten tags against 240 strings weigh 400,000. A tenant's rules may weigh 128 million in all, and its own tokens may fill nine tenths
+of that. A full tenant's rules take 15 to 65 MiB at each gate, and a few times that while they are being written. They take up to about 2 s of a core
+when a gate starts, or when a keeper explains one of its calls.
