@@ -92,3 +92,15 @@ So an idle timeout costs no `GET`, and a reload can. That stays, since the only 
 
 The port keeps 1,024 connections of strangers, and accepted faster than calls got their turns. Of 3,000 good calls at once, c367350c closed 569 unanswered, and the first fast path 1,361.
 The listener now waits for a turn after each 128 connections, and none was closed in five such bursts. A connection whose call is held for units also counts as its tenant's.
+
+## The bounds on connections
+
+This adds to [the manual](../../docs/checks.md), and is true of 0.2.0.
+
+The upstream gets each call at most once. If it closes a connection just as a call arrives, that call gets 502, so have it keep idle connections for over 90 s.
+After it closes one that was in recent use, each call has [a connection of its own](fast-proxy.md#sharing-connections-and-each-call-once) for 10 s.
+A proxy in front should speak HTTP/1.1, since HTTP/1.0 takes a slower path, as upgrades and bodies over 16 KiB do.
+
+A call with over 100 headers and announced trailers gets 431.
+The proxy keeps 1,024 connections of strangers, on which no call with a key has been allowed or held since they opened or got a 401. At `max_connections` it closes a stranger's, or else the least recently used of the tenant with the most.
+See [what a flood can still do](../../docs/threats.md#what-a-flood-can-still-do).

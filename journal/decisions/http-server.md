@@ -174,3 +174,10 @@ nginx was ready in two and a half minutes and made 54,100 a CPU-second, and Redi
 nginx checks each key of a map against those before it, in a table of fixed size, so 40M keys are split over 50 maps.
 And `return` runs before `limit_req`, so a config that ends in it limits nothing and looks fast. The table therefore
 shows the share that each rival limited.
+
+## Requests that are refused
+
+This adds to [the manual](../../docs/checks.md), and is true of 0.2.0.
+
+A request gets 400 if it repeats one of a check's headers, other than `X-Forwarded-For`. It also gets 400, and its connection is closed, if it has over 16 KiB of headers or of body, or could be read in two ways:
+a bare LF, a folded header, no `Host` or two, two lengths, a coding other than plain `chunked`, or a target that does not begin with `/`. HTTP/1.0 gets one request a connection. A pipelined request that waits holds up those behind it.

@@ -46,3 +46,11 @@ That is why a session costs less than half as much in a burst.
 
 Ending a session has no allowance, and on the stream one message can ask for it thousands of times. One tenant could so have taken all 16,384 places among the
 sessions that wait. Those places now go by tenant, as the places of waiting checks do.
+
+## When a session is refused
+
+This adds to [the manual](../../docs/checks.md), and is true of 0.2.0.
+
+- **429 `limit_reached`.** At each gate a tenant may start `sessions_per_second`, a second's worth at once. Of sessions that last over an hour, it may hold an hour's worth, which is 3.6M by default.
+  Once the cluster holds half of `max_sessions`, both allowances shrink with the room that is left. A session counts for up to two minutes after it expires, and a start counts twice if the gate had to resend it.
+- **503 `overloaded`.** Too many of the tenant's requests are waiting, the keepers have more sessions than they can apply, or no keeper confirmed the change within 5 s. Trying again is safe: a session whose token nobody got expires, and a second end gets `session_invalid`.
