@@ -14,3 +14,13 @@ Flags were guarded one by one, so `--tenant a --tenant b`, `--role` and `--data 
 | Have a limit on `GET` charge `HEAD` | It would change what saved limits mean. It is warned of, as a rule is. |
 
 **Tests.** `TestNoFlagDropsAValue` walks every flag. `cmd/tollgate/testdata/files.txtar` has the files.
+
+## Slips that the command catches
+
+This adds to [the manual](../../docs/cli.md), and is true of 0.2.0.
+
+- **Files are UTF-8,** or UTF-16 with a byte order mark, as PowerShell writes. Lines may end in any way. Any other encoding is rejected with the line's number. The same holds for a node's config and PEM files.
+- **A flag takes one value, which may not be empty,** unless its help says otherwise. Nor may the tenant of a list, or an expiry, be empty. The four flags that reach a keeper may be given again, and the last one wins.
+- `rule delete`, `limit delete`, `plan delete` and `member remove` are rejected if there is no such thing, since the name is probably misspelt. With `--id` the first three only warn.
+- A limit is saved with a warning if it charges `GET` and not `HEAD`, has a pattern such as `*` in its path prefix, names a key that its tenant does not have, or differs from another's name only in case. A cost of 0 is rejected.
+- `backup` writes only a plain file, and refuses `-`, a pipe or a device. It replaces a link to a file, with a warning, and leaves that file alone.

@@ -44,3 +44,17 @@ The lab's Envoy also queues on its own side once a connection has 1,024 calls, a
 - Looking up every credential took 16% of a flooded gate, for the cache miss. It is now done only while some tenant stands out.
 - A quiet connection's lone call was shed while others flooded the port, since it too had waited for its turn. To refuse it saved nothing, so the first call of a read is now always decided.
 - A silence was left out of the time, as a stall is. So on a quiet listener, bursts of 100 ms that came a second apart added up to a standing queue, and the later ones were shed.
+
+## Which calls wait, and which are shed
+
+This adds to [the manual](../../docs/gates.md), and is true of 0.2.0.
+
+A gate has 16,384 places for calls that are waiting for a version, for quota or for costly rules. A call that finds no place is answered at once.
+A flood from one tenant cannot take them all: a tenant gets a place only while it holds fewer than are free, and
+an eighth of them are kept for each tenant's first eight calls. Unknown and revoked keys count as one tenant, and wait only if the call has `Tollgate-Max-Wait`.
+
+A gate that is past its capacity keeps its lease, and sheds calls with 503 `overloaded`. It sheds calls that have queued for 30 ms, once that has gone on for 150 ms.
+A tenant that sends half of a listener's calls may queue for only 10 ms, and one that sends an eighth for 20, so a flood is shed before other tenants' calls.
+If refusing would take more than about half of the gate's time, flow control holds back the rest, and calls wait longer.
+Over HTTP, and at the reverse proxy, a refusal costs nearly what a decision does. So calls may queue there for 250 ms, unless they are pipelined or their tenant's flood delays others.
+The first 10,000 calls of a burst are all decided, unless they are pipelined. A call that is shed may wait up to a second for its 503.
