@@ -102,6 +102,7 @@ Each page opens with its decision and whether that still stands.
 | [pledges](pledges.md) | A lowering while its debtors are silent or stopped |
 | [lowerings-hold](lowerings-hold.md) | A lowering counts all that a dead or silent gate may have spent |
 | [enforced-shadows](enforced-shadows.md) | An enforced long shadow is lent only while every gate's count is known |
+| [quota-layout](quota-layout.md) | Quota's packages, what made them grow, and the search for lines to delete |
 | [fates](fates.md) | The states of a gate that has gone, and the checks of invariants |
 | [late-edits](late-edits.md) | An edit that is committed minutes after its date |
 | [quota-safety](quota-safety.md) | The rules that keep the bound, and what overspends without each |

@@ -17,7 +17,7 @@
 | [Envoy's calls answered together](../decisions/envoy-speed.md) | 0.71 of the CPU at 6 calls a read, and 0.46 at 200. Not timed apart from the flat passes. | A second way through `front/rpc`. |
 | [A fast path in the gate's proxy](../decisions/fast-proxy.md) | 0.26 to 0.49 of the CPU | A `GET` can get 502 as the API reloads, since no call is sent twice. |
 | [SPOE for HAProxy](../decisions/spoe.md) | Half of the CPU at 2,500 calls a second, and a third at 6,000 | A port, and a codec of our own. A few calls wait 3 s if the last gate dies. |
-| [A busy stream is read every 1.5 ms](../decisions/longer-turns.md) | 1.4% of a gate at full size, which is within the noise | 0.45 ms on the median call, so it should be undone. |
+| [A busy stream is read every 1.5 ms](../decisions/longer-turns.md) | 1.4% of a gate at full size, which is within the noise | 0.45 ms on the median call, so it was undone. |
 | [HTTP connections share their working space](five-ways-to-ask.md) | About 10% with 4,000 connections on one core | None that we measured. |
 
 ## Bursts
@@ -37,6 +37,7 @@
 | [Shedding by time](../decisions/shedding.md) | Beside one tenant's flood no other call was late, where 15% were. A stream at twice its capacity keeps 77% of its rate. | Calls are refused that would have been answered late. |
 | [The same over HTTP](../decisions/http-overload.md) | With 8,000 connections none is refused, where 37% were. | 6 to 14% fewer decisions with 6,000 connections or more, and a longer median. |
 | [A window of sessions in the log](../decisions/session-window.md) | At starved keepers a revocation's p99 fell from 4.3 s to 1.8, and from 28.5 to 2.7. | Sessions get 503 under strain. |
+| [A cold start's polls wait](twenty-gates.md#polls-that-wait) | 98.87% of the first 10 s are allowed on twenty gates, in one run, where 98.25% and 97.99% were. | Those tenants' weights move later. Tenants whose calls come in clumps lost nothing in simulation. |
 | [Owners](../decisions/owners.md) and [the hop](../decisions/hop.md) | A tenth of the waits and records, with 20 gates in a region. No CPU on one machine. | About 10 µs for a call that hops. It bears starvation worse than a loan does. |
 | [Fronts](../decisions/hop.md#faults) | Killing one forfeits no unit. | Each limited call hops. |
 | [A keeper's memory limit follows its heap](../decisions/million-tenants.md) | A million tenants can be seeded. From 280,000, the collector had taken half of a keeper. | 3.5 GiB for a keeper and 5.2 for a gate, at that size. |
@@ -61,5 +62,24 @@
 | [Tests in virtual time](../decisions/virtual-time.md) | The keepers' tests take 52 s, where they took 141, and a stall cannot fail them. | A process for each test. |
 | [Only formats 8 and 9 run](../decisions/migration.md) | About 120 branches are gone, and C26 with them. | Formats 6 and 7 need one stop, which closes open short windows. |
 | [Two checkers](../decisions/two-checkers.md) | One fewer to keep, and the tests run the recorder. | Its checks of removed mechanisms went with it. |
+| [Quota's packages](../decisions/quota-layout.md), and [named states with checks](../decisions/fates.md) | The compiler keeps tuning from reaching a balance, and simulations check invariants at every step. | 1,268 more lines. |
+
+## The last fixes
+
+None of these was timed by itself, so each cost is one of behaviour.
+
+| Fix | Its gain | Its cost |
+|---|---|---|
+| [A bucket holds its old rate until all gates have heard](../bugs/raised-rate.md) | 0 of 9,000 histories overspend just after an edit, where 37 of 600 did. | A higher rate takes up to 4 s, where it took 2. |
+| [A deleted bucket gains nothing by a staged rate](../decisions/closed-accounts.md) | It no longer allows 4,798 where 4,022 were promised. | The refill of the seconds in which it is staged. |
+| [A late edit's date earns a bucket nothing](../decisions/late-edits.md) | A gate no longer allows 18,050 where the bucket had gained 600. | A snapshot must say how late edits have been. |
+| [In format 8, nothing is drawn from a staged limit](../audits/last-changes.md#the-rules) | The debt of a gate that has stopped is no longer lost. | That limit's reserve waits until the edit is in force. |
+| [An enforced long shadow needs every gate's count](../decisions/enforced-shadows.md) | A limit of 1,000 holds, though a region that counted 700 is cut off. | If a gate was killed in that window, a whole plan can be refused until it is reopened. |
+| [Only a shadow that was in force can lack counts](../decisions/enforced-shadows.md#what-shows-it) | Eight histories no longer hold a window back for nothing. | None known. |
+| [A call outwaits a hand-over of subjects](../decisions/subjects.md#a-call-outwaits-the-hand-over) | 1 of 16 restarts on starved cores cost a refusal, where 4 did. | Such a call can wait 500 ms twice, where it waited 100. |
+| [A stopping gate tries longer to hand them over](../decisions/subjects.md#a-call-outwaits-the-hand-over) | Not measured. It aims at that one restart, which refused subjects for a day. | It can try for 21 s, where it was 6. |
+| [Reopening a tenant opens its limits with `per`](../audits/last-changes.md#the-rules) | After a restore they no longer stay closed. | None known. |
+| [A gate greets a front only once it is ready](../audits/subjects-and-the-hop.md) | A front is no longer ready 2 to 3 s before its calls can be charged. | It is ready that much later. |
+| [Raft never passes through two voters, or gives a removed keeper a vote](../decisions/regions.md#two-logs-that-stopped) | The log no longer stops in about one seed in 2,000 of `fewer-voters`. | A change of voters waits while a removal is undecided. |
 
 [The first fixes](format-9-first-fixes.md) were timed together at full size.
