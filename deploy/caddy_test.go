@@ -7,15 +7,10 @@ import (
 	"regexp"
 	"strings"
 	"testing"
-
-	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // Each of Caddy's handlers checks the health of each gate that it lists.
 func TestCaddyCanAskEveryGateWithoutCheckingEachMoreOften(t *testing.T) {
-	if knownbug.Shows(t, "caddy-health-checks", "a gate is checked by 9 handlers among 2 gates, and by 36 among 11") {
-		return
-	}
 	checkersOfOne := func(gates int) int {
 		config := regexp.MustCompile(`.*127\.0\.0\.1:7480.*\n`).ReplaceAllStringFunc(read(t, "caddy/Caddyfile"), func(line string) (lines string) {
 			for i := range gates {

@@ -139,6 +139,12 @@ func nginxAt(path string) program {
 func caddyAt(path string) program {
 	return func(w world, dir, config string) *exec.Cmd {
 		const options = "{\nadmin off\ndefault_bind 127.0.0.1\nauto_https disable_redirects\nservers {\nprotocols h1 h2\n}\n}\n"
+		second, err := port.Reserve("")
+		w.must(err)
+		w.Cleanup(second.Release)
+		text, err := os.ReadFile(config)
+		w.must(err)
+		w.must(os.WriteFile(config, []byte(strings.ReplaceAll(string(text), ":7479", strings.TrimPrefix(second.Address(), "127.0.0.1"))), 0o644))
 		w.must(os.WriteFile(filepath.Join(dir, "Main"), []byte(options+"import "+config+"\n"), 0o644))
 		cmd := exec.Command(path, "run", "--adapter", "caddyfile", "--config", filepath.Join(dir, "Main"))
 		cmd.Env = append(os.Environ(), "XDG_CONFIG_HOME="+dir, "XDG_DATA_HOME="+dir)

@@ -27,7 +27,6 @@ import (
 
 const (
 	clientAddress  = "127.0.0.77"
-	mostAsks       = 3 // as the Caddyfile says
 	traefikProgram = ".tollgate/proxies/bin/traefik"
 	frontKey       = "front:k"
 	frontRule      = `forbid (principal, action, resource) when { resource.path like "/admin*" || resource.host == "admin.example" || action == Action::"DELETE" };`
@@ -81,18 +80,18 @@ func (c *cluster) startProxy(name string, gates []node) (address string, stop fu
 	name, onlyLua := strings.CutSuffix(name, "-lua")
 	listen, err := port.Reserve("")
 	must(err)
-	checks, err := port.Reserve("") // Traefik's second entry point
+	checks, err := port.Reserve("") // Caddy's and Traefik's second listener
 	must(err)
 	// Caddy's address names a host too, and it is to serve every host.
 	local := strings.NewReplacer("http://127.0.0.1:8080", strings.Replace(listen.Address(), "127.0.0.1", "http://", 1), "127.0.0.1:8080", listen.Address(), "127.0.0.1:9000", c.api, "/etc/haproxy", dir,
-		"127.0.0.1:7479", checks.Address(), "abns@tollgate", "abns@"+rand.Text(), "\nglobal\n", "\nglobal\n    nbthread 2\n    maxconn 1000\n")
+		":7479", strings.TrimPrefix(checks.Address(), "127.0.0.1"), "abns@tollgate", "abns@"+rand.Text(), "\nglobal\n", "\nglobal\n    nbthread 2\n    maxconn 1000\n")
 	shipped, _ := filepath.Glob(filepath.Join("deploy", name, "*"))
 	for _, file := range slices.DeleteFunc(shipped, func(file string) bool { return filepath.Base(file) == "plugins-local" }) {
 		text, err := os.ReadFile(file)
 		must(err)
 		listed := regexp.MustCompile(`.*127\.0\.0\.1:748[02].*\n`).ReplaceAllStringFunc(string(text), func(line string) (lines string) {
 			for i, g := range gates {
-				if strings.Contains(line, ":7482") && (onlyLua || spoeAddress(g) == "") || strings.Contains(line, "import ask") && i >= mostAsks {
+				if strings.Contains(line, ":7482") && (onlyLua || spoeAddress(g) == "") {
 					continue
 				}
 				lines += strings.NewReplacer("127.0.0.1:7482", spoeAddress(g), "127.0.0.1:7480", strings.TrimPrefix(g.HTTP, "http://"), "gate-0", fmt.Sprint("gate-", i)).Replace(line)
