@@ -95,6 +95,9 @@ func (b *Broker) settle(a *long.Account, w account.Window, ws *windowState, v vi
 	if !v.settled && (v.inDebt || len(ws.positions) > 0) { // to look again, when the other regions have settled or are late
 		b.enqueue(unsettled, a, ws, now)
 	}
+	if ws.toReport > 0 && b.long.Closed(a, w) && v.spent > a.Share(w, b.region).Spent { // a shadow counted that, and settling waits for it
+		b.enqueue(routine, a, ws, now)
+	}
 	overdrawn := v.holdsBack || v.free < 0
 	if !overdrawn || !b.hasBegun(w, now) || b.long.Closed(a, w) {
 		return

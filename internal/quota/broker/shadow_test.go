@@ -181,6 +181,100 @@ func TestABrokerThatHasNotHeardOfAnEnforcementLendsNothing(t *testing.T) {
 	w.spendInTheEast(t, 0)
 }
 
+// eachSilence plays a story three times. Its silence keeps the log's time from the east's broker, while gates keep their leases.
+func eachSilence(t *testing.T, story func(t *testing.T, w *world, silence func())) {
+	t.Run("no leader", func(t *testing.T) {
+		w := newWorld(t, 1, day, 5, 1)
+		story(t, w, func() { w.stalledUntil = w.mono + time.Hour; w.run(5 * time.Second) })
+	})
+	t.Run("a keeper that hears late", func(t *testing.T) {
+		w := newWorld(t, 1, day, 5, 1)
+		story(t, w, func() {
+			w.stalledUntil, w.named("east/keeper").deafUntil = w.mono+time.Hour, w.mono+4500*time.Millisecond
+			w.run(5 * time.Second)
+		})
+	})
+	t.Run("a keeper that is cut off", func(t *testing.T) {
+		w := newWorld(t, 1, day, 5, 1)
+		story(t, w, func() {
+			w.run(1500 * time.Millisecond)
+			w.named("east/keeper").cutUntil = w.mono + time.Hour
+			w.run(3500 * time.Millisecond)
+		})
+	})
+}
+
+func TestAnEnforcementHoldsWhenTheLogFallsSilent(t *testing.T) {
+	eachSilence(t, func(t *testing.T, w *world, silence func()) {
+		w.put(0, terms{limit: 1000, shadow: true})
+		w.run(time.Second)
+		w.named("west/gate-0").calls(0, 1000)
+		w.cut["west"] = true
+		w.put(0, terms{limit: 1000})
+		silence()
+		w.spendInTheEast(t, 0)
+	})
+}
+
+func TestALoweringHoldsWhenTheLogFallsSilent(t *testing.T) {
+	eachSilence(t, func(t *testing.T, w *world, silence func()) {
+		w.put(0, terms{limit: 1000})
+		w.run(time.Second)
+		w.named("west/gate-0").calls(0, 200)
+		w.run(5 * nearDelay)
+		w.cut["west"] = true
+		w.put(0, terms{limit: 200})
+		silence()
+		w.spendInTheEast(t, 200)
+	})
+}
+
+// The keeper remembers an enforcement of which a snapshot has no row any more, so the region's first gate never hears of it.
+func TestARegionSettlesThoughItsGatesNeverHeardOfAnOldEnforcement(t *testing.T) {
+	w := newWorld(t, 1, day, 2, 1)
+	w.startKeeper("north/keeper")
+	w.put(0, terms{limit: 1000})
+	w.put(1, terms{limit: 1000, shadow: true})
+	w.put(1, terms{limit: 1000})
+	w.run(time.Second)
+	w.restart(1)
+	w.run(15 * time.Second)
+	w.compacted = len(w.entries) - 20
+	w.startGate("north/gate-0")
+	w.run(2 * time.Second)
+	w.put(0, terms{limit: 500})
+	w.run(2 * time.Second)
+	if east, north := w.Ledger.Long().Region(0).Settled, w.Ledger.Long().Region(2).Settled; north != east {
+		t.Errorf("the north has settled entry %d, and the east %d", north, east)
+	}
+}
+
+// A large limit's calls can wait a minute for the log, and a region's later edits are all settled behind them.
+func TestAnEnforcementInAClosedWindowIsSettledAtOnce(t *testing.T) {
+	w := newWorld(t, 1, day, 2, 1)
+	w.put(0, terms{limit: 20000, shadow: true})
+	w.backUp()()
+	w.run(3 * time.Second)
+	w.named("east/gate-0").calls(0, 5)
+	w.put(0, terms{limit: 20000})
+	w.run(2 * time.Second)
+	if w.Ledger.Long().Region(0).Settled == 0 {
+		t.Errorf("the east has yet to settle\n%s", w.describe(0))
+	}
+}
+
+func TestOneReopeningEndsARestoreAndADeadGatesCount(t *testing.T) {
+	w := newWorld(t, 1, day, 2, 1)
+	w.put(0, terms{limit: 1000, shadow: true})
+	w.backUp()()
+	w.run(3 * time.Second)
+	w.killRegion("west")
+	w.put(0, terms{limit: 1000})
+	w.run(3 * time.Second)
+	w.reopen(0)
+	w.spendInTheEast(t, 1000)
+}
+
 func TestAGateDropsItsUnitsAtAnEnforcement(t *testing.T) {
 	w := newWorld(t, 1, day, 2, 1)
 	w.put(0, terms{limit: 20000})

@@ -23,14 +23,13 @@ func (l *Writer) Reopen(id uint32) (granted int64) {
 	before := l.Divide(a, w).Granted
 	if l.Closed(a, w) {
 		l.reopenClosed(a, w)
+		l.writeOffCounts(a, w, l.Divide(a, w).Granted-before)
 	} else {
 		l.editTerms(a, func(*nodev1.LongTermsRow) {}) // so that gates no longer take the window for spent
 		for region := range account.MaxRegions {
 			l.replaceLosses(a, w, region)
 		}
-		if l.Unaccounted(a, w) {
-			l.writeOffCounts(a, w, l.Divide(a, w).Granted-before)
-		}
+		l.writeOffCounts(a, w, l.Divide(a, w).Granted-before)
 		l.payDebts(a, w)
 	}
 	return l.Divide(a, w).Granted - before

@@ -17,6 +17,11 @@ import (
 // settleWithin is how long a lowering may go unsettled before anything is held back, so that no call is refused while all is well.
 const settleWithin = 2 * time.Second
 
+// isOverdue reports whether an edit at some time of the log should have been settled by now.
+func (l *Record) isOverdue(edited int64) bool {
+	return l.Time.Add(l.Silence).Sub(account.Time(edited)) >= settleWithin
+}
+
 // LastLowering returns the index that settles every lowering which a gate's or a broker's record has heard of.
 func (l *Record) LastLowering() uint64 { return l.lastLowering }
 
@@ -86,7 +91,7 @@ func (l *Record) MostSpent(a *Account, w account.Window, region int, share int64
 		return spent
 	}
 	overdue := func(row *nodev1.LongTermsRow) bool {
-		return a.Limit < l.unsettledLimit(row, w, region) && l.Time.Sub(account.Time(row.Lowered)) >= settleWithin
+		return a.Limit < l.unsettledLimit(row, w, region) && l.isOverdue(row.Lowered)
 	}
 	late := l.HasYetToSettle(a, w, region) && (overdue(a.terms) || overdue(l.slots[a.Slot]))
 	if late || l.OutOfReach(a, w, region) {

@@ -19,6 +19,19 @@ import (
 // LastEnforcement returns the last entry that a gate's or a broker's record knows to have enforced a shadow.
 func (l *Record) LastEnforcement() uint64 { return l.lastEnforcement }
 
+// KnownThrough returns an entry up to which a gate's record has every enforcement that still matters. That can be later than
+// LastEnforcement, since a snapshot lacks those of accounts that have been replaced, and a broker may still remember one.
+func (l *Record) KnownThrough() uint64 {
+	if l.Deal.InFormat8() {
+		return 0
+	}
+	index := max(l.lastEnforcement, max(l.lastLowering, 1)-1)
+	for _, r := range l.regions {
+		index = max(index, r.GetSettled(), max(r.GetTenure(), 1)-1)
+	}
+	return index
+}
+
 // enforcement returns the row that says when an account was last enforced, or nil if that has no bearing on a window.
 func (l *Record) enforcement(a *Account, w account.Window) *nodev1.LongTermsRow {
 	row := a.terms
@@ -86,7 +99,7 @@ func (l *Record) Unaccounted(a *Account, w account.Window) bool {
 		return true
 	}
 	row := l.enforcement(a, w)
-	return row != nil && l.awaitsAnyCounts(a, w, l.Time.Sub(account.Time(row.Enforced)) >= settleWithin)
+	return row != nil && l.awaitsAnyCounts(a, w, l.isOverdue(row.Enforced))
 }
 
 // awaitsAnyCounts is awaitsCounts for any region, or else for any that is silent.
@@ -126,9 +139,12 @@ func (l *Writer) noteEnforcement(row *nodev1.LongTermsRow) {
 	row.Enforced, row.EnforcedIn = int64(l.Time), l.index
 }
 
-// writeOffCounts lets a window that is Unaccounted be lent. All that is not known to be spent may then be spent twice, and so
+// writeOffCounts lets a window be lent, if it is Unaccounted. All that is not known to be spent may then be spent twice, and so
 // shows as granted. This reopening has granted some of it already.
 func (l *Writer) writeOffCounts(a *Account, w account.Window, granted int64) {
+	if !l.Unaccounted(a, w) {
+		return
+	}
 	l.editTerms(a, func(t *nodev1.LongTermsRow) { t.WrittenOffIn = l.index })
 	for region, s := range a.Shares(w) {
 		if counted := *s; s.Uncounted > 0 {
