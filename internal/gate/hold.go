@@ -22,9 +22,9 @@ func (a *Answer) held() bool { return a.bill.Outcome == grant.Hold }
 type patience Answer
 
 // MayHoldUntil counts from the call's arrival, so that its waits do not add up to more than a proxy allows.
-// A gate that is dealt nothing holds no call, since the proxy should try another gate.
+// A gate that is dealt nothing and has no lender holds no call, since the proxy should try another gate.
 func (p *patience) MayHoldUntil(limit int) time.Duration {
-	if p.placeless || p.Limits[limit].WaitMs == 0 || !p.gate.quota.Dealt() {
+	if p.placeless || p.Limits[limit].WaitMs == 0 || !p.gate.quota.Supplied() {
 		return 0
 	}
 	return p.arrived + time.Duration(p.Limits[limit].WaitMs)*time.Millisecond

@@ -13,7 +13,7 @@ import (
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/grant"
-	"github.com/tollgate/tollgate/lab/knownbug"
+	"github.com/tollgate/tollgate/internal/quota/holder"
 )
 
 const (
@@ -23,14 +23,6 @@ const (
 
 // withEmptyShare runs a test a second into a window, when the gate has given away all its units of that one and the next.
 func withEmptyShare(t *testing.T, waitMs uint32, test func(bench)) {
-	withNoShare(t, waitMs, func(b bench) {
-		b.quota.AssumeDealt()
-		test(b)
-	})
-}
-
-// withNoShare is withEmptyShare, at a gate that does not take itself to be dealt any.
-func withNoShare(t *testing.T, waitMs uint32, test func(bench)) {
 	inVirtualTime(t, func(b bench) {
 		limit := &tollgatev1.Limit{Tenant: "acme", Name: "api", Limit: 100_000, WindowSeconds: 10, WaitMs: waitMs}
 		b.must(b.update(&nodev1.Update{
@@ -45,6 +37,7 @@ func withNoShare(t *testing.T, waitMs uint32, test func(bench)) {
 		b.sleepUntil(time.Second)
 		table.Withdraw(1, b.window(), 100_000)
 		table.Withdraw(1, tenSeconds.At(b.window().End), 100_000)
+		b.quota.AssumeDealt()
 		test(b)
 	})
 }
@@ -91,17 +84,45 @@ func TestAHeldCallPassesWhenUnitsComeAndIsRefusedWhenItsWaitEnds(t *testing.T) {
 	})
 }
 
+// asNewGate runs a test at a gate that the log has just listed, 3 s before it is dealt units. Its neighbour lends it none.
+func asNewGate(t *testing.T, waitMs uint32, linked bool, test func(bench)) {
+	inVirtualTime(t, func(b bench) {
+		limit := &tollgatev1.Limit{Tenant: "acme", Name: "api", Limit: 100, WindowSeconds: 10, WaitMs: waitMs}
+		b.must(b.update(&nodev1.Update{
+			Version: 11, LimitAccounts: []uint32{1}, Changes: []*tollgatev1.Change{{Kind: &tollgatev1.Change_PutLimit{PutLimit: limit}}},
+		}))
+		old := &nodev1.GateRow{Incarnation: 2, Name: "home/neighbour", Number: 1}
+		own := &nodev1.GateRow{Incarnation: b.quota.Table().Incarnation(), Name: "home/gate", Number: 2}
+		b.quota.Apply(&nodev1.LedgerUpdate{
+			Epoch:    &nodev1.EpochRow{Epoch: 1},
+			Accounts: []*nodev1.AccountRow{{Id: 1, Epoch: 1, Seconds: 10, Limit: 100, Cost: 1, Grain: 1}},
+			Rosters: []*nodev1.RosterRow{
+				{Number: 1, LastGate: 1, Gates: []*nodev1.GateRow{old}},
+				{Number: 2, LastGate: 2, Gates: []*nodev1.GateRow{old, own}, From: int64(b.window().End.Add(4 * time.Second))},
+			},
+		}, false)
+		b.awaitHolder()
+		b.sleepUntil(time.Second)
+		b.quota.WithHolder(func(h *holder.Holder) { h.SetLink(old.Incarnation, linked, false) })
+		b.quota.Greet()
+		test(b)
+	})
+}
+
 func TestAGateThatIsReadyHoldsACallForItsWait(t *testing.T) {
-	if knownbug.Shows(t, "ready-before-dealt", `a ready gate answered "quota_unavailable"`) {
-		return
-	}
-	withNoShare(t, 800, func(b bench) {
+	asNewGate(t, 800, true, func(b bench) {
 		defer time.AfterFunc(149*ms, func() { b.receive(b.window(), 1) }).Stop()
-		var a Answer
-		if b.Decide(callWith(0, 0), &a); b.Ready() && a.Reason != policy.Allowed {
-			t.Errorf("a ready gate answered %q", a.Reason)
+		for _, want := range []policy.Reason{policy.Allowed, policy.ShareEmpty} {
+			var a Answer
+			if b.Decide(callWith(0, 0), &a); a.Reason != want {
+				t.Errorf("a gate that can borrow answered %q, and not %q", a.Reason, want)
+			}
 		}
 	})
+}
+
+func TestANewGateWithNoLenderSendsCallsElsewhere(t *testing.T) {
+	asNewGate(t, 800, false, func(b bench) { b.wantAfter("/a", 0, batch.QuotaUnavailable, 0) })
 }
 
 func TestWithNoWaitARefusalSaysAtOnceWhenToRetryAndIsCounted(t *testing.T) {

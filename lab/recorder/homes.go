@@ -56,7 +56,7 @@ func (c *checker) judgeMerchants() {
 				c.test(row+" with no fault, a first burst of 80% passes with a "+e.Who, e.Status == 200, 0, "", e)
 			}
 			if losesNoUnits() && !calm && e.Text == "first" && e.Status != 0 && e.Reason != "stale" {
-				c.test(row+" with no fault but clean stops and dead fronts, a first burst of 80% passes with a "+e.Who+c.ifUndealt(e), e.Status == 200, 0, "", e)
+				c.test(row+" with no fault but clean stops and dead fronts, a first burst of 80% passes with a "+e.Who, e.Status == 200, 0, "", e)
 			}
 			if calm && e.Who == "wait" {
 				c.test("N2 with no fault, a call is held for no longer than its wait", e.Got-e.Sent <= merchantWait+2*slack, float64(e.Got-e.Sent), "", e)

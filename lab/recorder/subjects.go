@@ -120,11 +120,7 @@ func (c *checker) judgeSubjects() {
 	}
 	for _, e := range c.by["subject"] {
 		if losesNoUnits() && e.Status != 0 && e.Reason != "stale" {
-			name := "N3 N5 with no fault but clean stops and dead fronts, every call of a subject is decided"
-			if limitOfSubject(e).shared && e.Path == "/some" {
-				name += c.ifUndealt(e)
-			}
-			c.test(name, decided(e), 0, "", e)
+			c.test("N3 N5 with no fault but clean stops and dead fronts, every call of a subject is decided", decided(e), 0, "", e)
 		}
 	}
 }

@@ -41,6 +41,7 @@ func (q *Limiter) greet(now clock.Instant) {
 	}
 	dealt := q.holder.Dealt(now)
 	q.dealt.Store(dealt)
+	q.supplied.Store(dealt || q.holder.CanBorrow(now))
 	if q.life.arrival() == joining && (q.hasUnits(dealt, now) || now.Mono-q.life.firstLeased > dealtWithin) {
 		q.life.arrive(joined)
 		q.mirror.Withhold(false)

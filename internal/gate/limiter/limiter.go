@@ -97,6 +97,7 @@ type Limiter struct {
 
 	leasedUntil   atomic.Int64 // in monotonic time, though the lease be withheld
 	dealt         atomic.Bool  // the gate is dealt the present windows
+	supplied      atomic.Bool  // see Supplied
 	waits         atomic.Uint64
 	leaseExpected atomic.Int64 // since when the gate has expected a lease within DealtInAfter; zero if it does not
 
@@ -157,8 +158,9 @@ func (q *Limiter) Table() *grant.Table { return q.table }
 // Edits returns the record of which limits the table is behind on.
 func (q *Limiter) Edits() *Edits { return &q.edits }
 
-// Dealt reports whether the gate is dealt a part of the present windows.
-func (q *Limiter) Dealt() bool { return q.dealt.Load() }
+// Supplied reports whether the gate can spend its region's share: it is dealt a part of the present windows, or it soon
+// will be and can borrow until then. If it then lacks units, so would any other gate of the region.
+func (q *Limiter) Supplied() bool { return q.supplied.Load() }
 
 // CountWaits counts checks that wait for a neighbour's units.
 func (q *Limiter) CountWaits(checks uint64) { q.waits.Add(checks) }

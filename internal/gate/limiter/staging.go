@@ -26,5 +26,8 @@ func (q *Limiter) BeginEdit() (finish func()) {
 	return func() { q.edits.finish(edit) }
 }
 
-// AssumeDealt makes Dealt true, until the loop finds otherwise.
-func (q *Limiter) AssumeDealt() { q.dealt.Store(true) }
+// AssumeDealt makes Supplied true, until the loop finds otherwise.
+func (q *Limiter) AssumeDealt() { q.supplied.Store(true) }
+
+// Greet does what each turn of the loop does for the gate's life cycle.
+func (q *Limiter) Greet() { q.do(q.greet) }
