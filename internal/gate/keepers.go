@@ -92,6 +92,7 @@ type signs struct {
 	at           uint64        // the index that its feed has reached
 	brokenOff    int           // how many of its feeds have failed before the gate had a whole policy from them
 	resumeBy     time.Duration // until then it may send the rest of a snapshot that was broken off (resume.go)
+	finishBy     time.Duration // its snapshot is nearly loaded, and until then is not dropped for a better keeper's
 
 	sessionsDown bool // the session lane is being dialled
 	unsaving     bool // it failed to save a batch of sessions in time, and has saved no empty one since
@@ -281,13 +282,16 @@ func (k *keeper) examine(now, unowedAt time.Duration, chosen bool) {
 func (k *keeper) steady(now time.Duration) bool { return now-k.unhealthyAt >= steadyAfter }
 
 // choose returns the keeper to follow. If the current one works, the gate moves only to a better one that is steady.
-// While it is catching up, it does not go back to one that has failed it.
+// While it is catching up, it does not go back to one that has failed it, or drop a snapshot that is nearly loaded.
 // If it does not work, the gate moves to the best that is healthy. If none is, one that is only shunned will do,
 // and then any whose lanes are up is better than none.
 func (ks *keepers) choose(now time.Duration, current *keeper, c condition) *keeper {
 	up := func(k *keeper) bool { s := k.seen(); return s.proofs && s.feed }
 	maySend := func(k *keeper) bool { s := k.seen(); return (s.feed || now < s.resumeBy) && now >= k.shunnedUntil }
 	works := current != nil && (current.healthy || c.loading && maySend(current))
+	if works && !c.leased && now < current.seen().finishBy {
+		return current
+	}
 	catchingUp := c.needsSnapshot() || c.owed && !c.leased
 	for _, k := range ks.all {
 		nearer := c.loading && !c.leased && k.home && k.healthy // a distant snapshot takes far longer

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/gate/diskcopy"
 	"github.com/tollgate/tollgate/lab/virtual"
 )
 
@@ -101,6 +103,55 @@ func TestASnapshotIsNotAbandonedForAKeeperThatHasFailedToSendOne(t *testing.T) {
 			if w.pass(2*reviewEvery, "a/k", "b/k", "c/k"); w.chosen.Name != "a/k" {
 				t.Errorf("the gate has its policy, and still follows %s", w.chosen.Name)
 			}
+		})
+	}
+}
+
+// The distant keeper sends a hundredth of its snapshot in each step. The gate's own could send 45 million rows in 9 s at best.
+func TestADistantSnapshotIsKeptOnlyIfItIsNearlyLoaded(t *testing.T) {
+	const step, fullSize, never = 600 * time.Millisecond, 45_000_000, 200
+	for name, c := range map[string]struct {
+		rows               uint64
+		homeFrom, slowFrom int // steps; from the second, each brings only one row
+		leftIn             int // the step in which the gate goes home with no lease
+	}{
+		"nearly loaded":    {fullSize, 90, never, never},
+		"half loaded":      {fullSize, 50, never, 50},
+		"quick to reload":  {1000, 90, never, 90},
+		"slows to a crawl": {fullSize, 90, 91, 109},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inVirtualTime(t, func(b bench) {
+				w, proving := newWatch(t), []string{"b/k", "c/k"}
+				pass := func(d time.Duration) {
+					for w.pass(d, proving...); b.clock.Awake() < w.now; {
+						time.Sleep(reviewEvery)
+					}
+				}
+				pass(time.Second)
+				distant, f := w.chosen, &follower{Gate: b.Gate}
+				f.next, f.began = &diskcopy.Contents{Start: &nodev1.SnapshotStart{Keys: c.rows}}, time.Now()
+				w.condition = condition{loading: true}
+				part, n := &nodev1.Keys{Profiles: make([]uint32, c.rows/100)}, 0
+				for f.rows < c.rows && w.chosen == distant && n < never {
+					if n++; n == c.homeFrom {
+						proving = append(proving, "a/k")
+					} else if n == c.slowFrom {
+						part.Profiles = part.Profiles[:1]
+					}
+					pass(step)
+					f.trackProgress(&nodev1.Update{Keys: part})
+					f.awaitMore(distant)
+				}
+				w.condition = condition{holds: true, owed: true} // it has yet to get the updates since the snapshot
+				if pass(step); w.chosen == distant {
+					n = never
+				}
+				w.condition = condition{holds: true, leased: true}
+				if pass(steadyAfter); n != c.leftIn || !w.chosen.home {
+					b.Errorf("the gate left in step %d, and not %d, and with a lease it follows %s", n, c.leftIn, w.chosen.Name)
+				}
+			})
 		})
 	}
 }
