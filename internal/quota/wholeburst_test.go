@@ -1,0 +1,26 @@
+package quota_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tollgate/tollgate/internal/quota/grant"
+	"github.com/tollgate/tollgate/lab/knownbug"
+)
+
+// See journal/decisions/own-costs.md, "Retries starved a bucket".
+func TestACallThatCostsAWholeBurstPassesInTheEnd(t *testing.T) {
+	if knownbug.Shows(t, "own-costs", "no call of 300 was paid") {
+		return
+	}
+	p := product{100, 1, 300}
+	for _, cost := range []float64{255, 285, 300} {
+		m := worldFor(p, 2).newcomer(p)
+		for m.try(1, cost) != grant.Paid {
+			if m.runTo(m.now + time.Second - *costRetry); m.now > 2*time.Minute {
+				t.Errorf("in two minutes, no call of %v was paid by an unused bucket of 300", cost)
+				break
+			}
+		}
+	}
+}
