@@ -9,6 +9,7 @@ import (
 	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/custody"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/tuning"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 )
 
@@ -56,6 +57,20 @@ func (h *Holder) takeHandover(from *neighbour, terms *account.Account, w account
 		}
 	}
 	h.wake(terms.ID, w)
+}
+
+// mayHaveHeir reports whether a neighbour may have been left units of a window, and has yet to say how many it has. The holder
+// takes it to have only its opening, which after a restart is nothing. askNeighbours asks it as soon as a call waits.
+func (h *Holder) mayHaveHeir(s *shareView, w account.Window, place int) bool {
+	if !tuning.Extended(s.terms.Period) || h.table.Deal().StableFrom() <= w.Start {
+		return false
+	}
+	for i := 1; i < len(s.gates); i++ {
+		if s.gates[i].windows[place].heardAt == 0 && h.responsive(h.neighbours[i]) {
+			return true
+		}
+	}
+	return false
 }
 
 // forgetSpendingOfLeavers forgets what the gates that are stopping have spent. Their successors may report it at any moment, and it would count twice.

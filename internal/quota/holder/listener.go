@@ -96,6 +96,9 @@ func (h listener) Take(from *ledger.Gate, terms *account.Account, w account.Wind
 		h.takeOrder(n, terms, w, m)
 	case !inRegion && from != nil && from.Region != h.Me().Region:
 		h.takeFromOtherRegion(from, terms, w, m)
+		if m.Units > 0 && !h.neighbours[self].listed { // it asked for them while it was still the holder
+			h.announceUnits(terms, w)
+		}
 	}
 }
 
