@@ -187,4 +187,4 @@ Each page says how a bug showed, what caused it, how it was fixed, which test sh
 - [A gate that stopped with no limits was dealt one later](stop-with-no-limits.md)
 - [A migration trusted a keeper that missed the last run](migrating-a-stale-keeper.md)
 - [Caddy's health checks grow with the square of the gates](caddy-health-checks.md)
-- [A new gate is ready before it will hold a call](ready-before-dealt.md)
+- [A new gate was ready before it would hold a call](ready-before-dealt.md)

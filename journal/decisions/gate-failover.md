@@ -47,3 +47,12 @@ until the snapshot ends would hold two policies at full size. So the old one dec
 **The order in a check.** The lease is loaded first, then the policy is read, then the clock. Loading the lease last
 looks more careful and is wrong: a gate paused after reading the policy could wake, get a lease for a later version,
 and answer from the earlier one. `TestAPauseWhileThePolicyIsReadIsSeen` holds the order.
+
+## A snapshot that is nearly loaded
+
+On [twenty gates](../measurements/twenty-gates.md#the-regions-death-and-return), some dropped a distant snapshot after 58 s for one at home, which took 20 s more.
+A gate with no lease now stays once the rest, at the pace so far, would take less time than the fastest whole load of those runs. That is 200 ns a key or session, or 9 s at full size.
+It stays until it has a lease, since a keeper that has just returned may lack the updates that follow the snapshot. It gives up after one and a half times that whole load, so a feed that slows down costs 13.5 s at most.
+
+A fixed part, such as half, would keep a gate on a very slow link for minutes, and lose the second that a small cluster saves after a power cut. We did not try it.
+The rule is tested only in virtual time, by `TestADistantSnapshotIsKeptOnlyIfItIsNearlyLoaded`. It gains nothing for a gate with 10 to 20 s left, whose own keeper is as busy as that one was.

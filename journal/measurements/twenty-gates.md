@@ -96,7 +96,7 @@ In the first run the host withheld 5.4 of the first gate's 8 cores, and that gat
 In each 5 s from the death, that run allowed 84.3%, 99.35%, 99.89% and 99.92% first time. The first figure includes the calls that were sent to the dead region.
 
 **The empty keeper took 59 and 61 s to be ready.** Meanwhile its gates asked us-west's keeper for snapshots. In the second run they were ready after 24 to 26 s.
-In the first they had not finished after 58 s, when their own keeper became ready. **They then dropped what they had, and began again from that one,** which took 20 s more. That is not fixed.
+In the first they had not finished after 58 s, when their own keeper became ready. **They then dropped what they had, and began again from that one,** which took 20 s more. A gate [now keeps a snapshot that is nearly loaded](../decisions/gate-failover.md#a-snapshot-that-is-nearly-loaded). We do not know whether these were.
 
 In the second run, 99.00%, 99.85% and 99.91% were allowed first time in each 5 s from the return. The region answered `quota_unavailable` 51,000 times in its first 13 s.
 From 205 to 212 s one of its machines lost 4 of its 6 cores to the host, and every gate of the region had a p99 over 50 ms.
