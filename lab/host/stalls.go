@@ -1,6 +1,9 @@
 package host
 
 import (
+	"context"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/tollgate/tollgate/internal/sys/clock"
@@ -30,6 +33,50 @@ func (stalls Stalls) Worst(length time.Duration, at int64, recovery time.Duratio
 		}
 	}
 	return worst
+}
+
+const (
+	// lease is how long a gate may decide after it has asked for a proof.
+	lease = 1900 * time.Millisecond
+	// renewal is the running time in which a gate asks for a proof and gets it, on the lab's normal network.
+	renewal = 400 * time.Millisecond
+	// recovery is the running time that a gate gets to hold a lease again.
+	recovery = 2 * time.Second
+
+	// LeaseSlack is how much of a lease must be stalled to leave a gate no time to renew it.
+	LeaseSlack = lease - renewal
+)
+
+// CostALease reports whether the stalls can have left a sound gate without a lease at that time.
+func (stalls Stalls) CostALease(at time.Time) bool {
+	return stalls.Worst(lease, at.UnixNano(), recovery) >= LeaseSlack
+}
+
+// WatchStalls notes this process's stalls until ctx ends. Until then, the function that it returns gives those so far.
+func WatchStalls(ctx context.Context) (soFar func() Stalls) {
+	const (
+		wakeEvery = 10 * time.Millisecond
+		// leastStall is the least oversleeping that counts. Less is an ordinary wait for a core.
+		leastStall = 20 * time.Millisecond
+	)
+	var mu sync.Mutex // guards stalls and woke
+	stalls, woke := Stalls{}, time.Now()
+	wake := func() Stalls {
+		mu.Lock()
+		defer mu.Unlock()
+		now := time.Now()
+		if late := now.Sub(woke) - wakeEvery; late >= leastStall && ctx.Err() == nil {
+			stalls = append(stalls, Span{From: now.UnixNano() - int64(late), To: now.UnixNano()})
+		}
+		woke = now
+		return slices.Clip(stalls)
+	}
+	go func() {
+		for tick := time.Tick(wakeEvery); ctx.Err() == nil; <-tick {
+			wake()
+		}
+	}()
+	return wake
 }
 
 // CountStalls measures for how long this process is stalled, until the function that it returns is called.

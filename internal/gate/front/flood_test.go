@@ -69,7 +69,7 @@ func TestAlone_AnHTTPFloodIsShedAndCostsNoLease(t *testing.T) {
 }
 
 func (s *site) lease() (seconds float64) {
-	_, text, _ := strings.Cut(send(web, "http://"+s.gate.Debug+"/metrics").body, "\ntollgate_gate_lease_seconds ")
+	_, text, _ := strings.Cut(s.send(web, "http://"+s.gate.Debug+"/metrics").body, "\ntollgate_gate_lease_seconds ")
 	fmt.Sscan(text, &seconds)
 	return seconds
 }

@@ -15,7 +15,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -28,7 +27,6 @@ import (
 	"github.com/tollgate/tollgate/internal/gate"
 	"github.com/tollgate/tollgate/internal/gate/front"
 	"github.com/tollgate/tollgate/internal/keeper"
-	"github.com/tollgate/tollgate/lab/host"
 )
 
 func TestNothingListensBeyondLoopbackInTheClear(t *testing.T) {
@@ -80,10 +78,10 @@ func TestEveryPublicListenerServesTLS(t *testing.T) {
 		t.Errorf("a check: %s", got.body)
 	}
 	// This client prefers HTTP/2, in which one connection could leave hundreds of answers unread.
-	if got := send(secure(t, s.gate.PublicTLS), "https://"+s.gate.Proxy.Listen+"/admin", bearer); got.StatusCode != 403 || got.ProtoMajor != 1 {
+	if got := s.send(secure(t, s.gate.PublicTLS), "https://"+s.gate.Proxy.Listen+"/admin", bearer); got.StatusCode != 403 || got.ProtoMajor != 1 {
 		t.Errorf("the proxy: %s %s", got.Proto, got.body)
 	}
-	if got := send(web, "http://"+s.gate.HTTP+"/readyz"); got.StatusCode == http.StatusOK {
+	if got := s.send(web, "http://"+s.gate.HTTP+"/readyz"); got.StatusCode == http.StatusOK {
 		t.Error("answered in the clear")
 	}
 	stream, err := batch.Dial(t.Context(), s.gate.GRPC, trusting(t, s.gate.PublicTLS))
@@ -120,7 +118,7 @@ func TestMetricsAndProfiles(t *testing.T) {
 			t.Errorf("no %s", metric)
 		}
 	}
-	if send(web, "http://"+s.gate.Debug+"/debug/pprof/heap").StatusCode != 200 || s.get("/debug/pprof/heap").StatusCode != 404 {
+	if s.send(web, "http://"+s.gate.Debug+"/debug/pprof/heap").StatusCode != 200 || s.get("/debug/pprof/heap").StatusCode != 404 {
 		t.Error("want profiles on the debug address, and only there")
 	}
 }
@@ -149,41 +147,27 @@ func TestConnectionsAreBounded(t *testing.T) {
 	s.eventually("there is room again", func() bool { return s.check().StatusCode == http.StatusOK })
 }
 
-// excuseStalls begins to count this process's stalls. The function reports whether an answer was stale, and they were long enough to force that.
-func excuseStalls(t *testing.T) (excused func(stale bool) bool) {
-	stalled := sync.OnceValue(host.CountStalls())
-	t.Cleanup(func() { stalled() })
-	return func(stale bool) bool {
-		const costsALease = 1400 * time.Millisecond
-		if stale = stale && stalled() >= costsALease; stale {
-			t.Logf("EXCUSED: a stall of %v cost the gate its lease", stalled())
-		}
-		return stale
-	}
-}
-
 func TestADrainAnswersWhatIsInFlight(t *testing.T) {
 	s := up(t, func(g *config.Gate) { g.DrainDelay = time.Second })
-	excused := excuseStalls(t)
 	stream, slow := s.dial(), make(chan response, 1)
 	s.must(stream.Send(messageOf(waiting(call(1, "/"), math.MaxUint64))))
-	go func() { slow <- s.check("Tollgate-Min-Version: 99999999", "Tollgate-Max-Wait: 2000") }()
+	go func() { slow <- s.checkOnce("Tollgate-Min-Version: 99999999", "Tollgate-Max-Wait: 2000") }()
 	s.eventually("both wait", func() bool { return s.reports("waiting_calls 2") })
 
 	go s.stopGate()
 	s.eventually("it drains", func() bool { return s.get("/readyz").body == "draining\n" })
-	during, streamed := s.check(), s.reasons(stream, 1)[1]
+	during, streamed := s.checkOnce(), s.reasons(stream, 1)[1]
 	if _, err := stream.Recv(); status.Code(err) != codes.Unavailable {
 		t.Errorf("the stream ended with %v", err)
 	}
 	inFlight := <-slow
-	if during.StatusCode != http.StatusOK && !excused(during.Header.Get("Tollgate-Reason") == "stale") {
+	if during.StatusCode != http.StatusOK && !s.excused(isStale(during.Header)) {
 		t.Errorf("during the delay: %s", during.body)
 	}
-	if streamed != batch.VersionAhead && !excused(streamed == batch.Stale) { // it must have kept its lease
+	if streamed != batch.VersionAhead && !s.excused(streamed == batch.Stale) { // it must have kept its lease
 		t.Errorf("on the stream: %v", streamed)
 	}
-	if reason := inFlight.Header.Get("Tollgate-Reason"); reason != "version_ahead" && !excused(reason == "stale") {
+	if reason := inFlight.Header.Get("Tollgate-Reason"); reason != "version_ahead" && !s.excused(reason == "stale") {
 		t.Errorf("in flight: %s", inFlight.body)
 	}
 }

@@ -25,7 +25,7 @@ func TestReverseProxy(t *testing.T) {
 	defer upstream.Close()
 	s := up(t, func(g *config.Gate) { g.Proxy = &config.Proxy{Listen: freeAddress(t), Upstream: upstream.URL} })
 	through := func(path string, headers ...string) response {
-		return send(web, "http://"+s.gate.Proxy.Listen+path, headers...)
+		return s.send(web, "http://"+s.gate.Proxy.Listen+path, headers...)
 	}
 
 	got := through("/caf%C3%A9?q=1;2", bearer, "Tollgate-Amount: 999",
@@ -77,6 +77,7 @@ func TestTheProxyKeepsOnlySoManyConnectionsThatHaveHadNoAllow(t *testing.T) {
 			return 0
 		}
 		io.Copy(io.Discard, answer.Body)
+		s.skipIfForced(isStale(answer.Header))
 		return answer.StatusCode
 	}
 	const noKey = "Accept: */*"
@@ -114,6 +115,7 @@ func proxied(t *testing.T, tune func(*config.Gate)) *site {
 type caller struct {
 	net.Conn
 	answers *bufio.Reader
+	site    *site
 }
 
 func (s *site) dialProxy() caller {
@@ -122,10 +124,10 @@ func (s *site) dialProxy() caller {
 	s.Cleanup(func() { c.Close() })
 	c.SetDeadline(time.Now().Add(time.Minute))
 	if s.gate.PublicTLS == nil {
-		return caller{c, bufio.NewReader(c)}
+		return caller{c, bufio.NewReader(c), s}
 	}
 	secure := tls.Client(c, &tls.Config{InsecureSkipVerify: true})
-	return caller{secure, bufio.NewReader(secure)}
+	return caller{secure, bufio.NewReader(secure), s}
 }
 
 const start = "POST / HTTP/1.1\r\nHost: g\r\n"
@@ -138,6 +140,7 @@ func (c caller) send(text string) *http.Response {
 		return new(http.Response)
 	}
 	io.Copy(io.Discard, answer.Body)
+	c.site.skipIfForced(isStale(answer.Header))
 	return answer
 }
 

@@ -25,6 +25,7 @@ import (
 	"github.com/tollgate/tollgate/internal/gate/front"
 	"github.com/tollgate/tollgate/internal/keeper"
 	"github.com/tollgate/tollgate/internal/policy"
+	"github.com/tollgate/tollgate/lab/host"
 	"github.com/tollgate/tollgate/lab/port"
 )
 
@@ -40,11 +41,13 @@ type site struct {
 	token                string
 	version              uint64 // of the last change
 	stopKeeper, stopGate func()
+	stalls               func() host.Stalls
+	excuse               sync.Once // for the summary of `make test`
 }
 
 // newSite starts nothing.
 func newSite(t *testing.T) *site {
-	s, dir := &site{T: t}, t.TempDir()
+	s, dir := &site{T: t, stalls: host.WatchStalls(t.Context())}, t.TempDir()
 	written, err := setup.Plan{
 		Keepers: []setup.Keeper{{Name: "here/keeper", Host: "127.0.0.1", Port: "1", AdminPort: "2"}},
 		Gates:   []setup.Gate{{Name: "here/gate", HTTP: freeAddress(t), GRPC: freeAddress(t)}},
@@ -134,12 +137,20 @@ var web = &http.Client{Timeout: 10 * time.Second, Transport: &http.Transport{Dis
 
 func (s *site) get(path string, headers ...string) response {
 	if s.gate.PublicTLS != nil {
-		return send(secure(s.T, s.gate.PublicTLS), "https://"+s.gate.HTTP+path, headers...)
+		return s.send(secure(s.T, s.gate.PublicTLS), "https://"+s.gate.HTTP+path, headers...)
 	}
-	return send(web, "http://"+s.gate.HTTP+path, headers...)
+	return s.send(web, "http://"+s.gate.HTTP+path, headers...)
 }
 
-func send(c *http.Client, url string, headers ...string) response {
+func (s *site) send(c *http.Client, url string, headers ...string) (got response) {
+	s.repeatWhileForced(func() bool {
+		got = sendOnce(c, url, headers...)
+		return isStale(got.Header)
+	})
+	return got
+}
+
+func sendOnce(c *http.Client, url string, headers ...string) response {
 	r, _ := http.NewRequest(http.MethodGet, url, nil)
 	for _, h := range headers {
 		name, value, _ := strings.Cut(h, ": ")
@@ -156,8 +167,15 @@ func send(c *http.Client, url string, headers ...string) response {
 
 const bearer = "Authorization: Bearer " + key
 
+var allowedCall = []string{bearer, "X-Forwarded-Method: GET", "X-Forwarded-Uri: /", "X-Forwarded-For: 192.0.2.1"}
+
 func (s *site) check(headers ...string) response {
-	return s.get("/v1/check", append(headers, bearer, "X-Forwarded-Method: GET", "X-Forwarded-Uri: /", "X-Forwarded-For: 192.0.2.1")...)
+	return s.get("/v1/check", append(headers, allowedCall...)...)
+}
+
+// checkOnce is for a gate that is stopping, which may not be there to ask again.
+func (s *site) checkOnce(headers ...string) response {
+	return sendOnce(web, "http://"+s.gate.HTTP+"/v1/check", append(headers, allowedCall...)...)
 }
 
 func (s *site) dial() *batch.Stream {

@@ -65,7 +65,7 @@ func TestAPageCanReadARefusalOnlyWherePreflightsAreAllowed(t *testing.T) {
 		s.must(err)
 		denied := checked.GetDeniedResponse().GetHeaders()
 		for front, got := range map[string]string{
-			"the proxy": cors(send(web, "http://"+s.gate.Proxy.Listen).Header),
+			"the proxy": cors(s.send(web, "http://"+s.gate.Proxy.Listen).Header),
 			"a check":   cors(s.get("/v1/check").Header),
 			"Envoy":     headerIn(denied, "access-control-allow-origin") + headerIn(denied, "access-control-expose-headers"),
 		} {
@@ -73,7 +73,7 @@ func TestAPageCanReadARefusalOnlyWherePreflightsAreAllowed(t *testing.T) {
 				t.Errorf("with allow_preflights %v, %s said %q", allowed, front, got)
 			}
 		}
-		if got := cors(send(web, "http://"+s.gate.Proxy.Listen, bearer).Header); got != "" {
+		if got := cors(s.send(web, "http://"+s.gate.Proxy.Listen, bearer).Header); got != "" {
 			t.Errorf("an allow said %q, which is for the API to say", got)
 		}
 		s.stopGate()
@@ -103,7 +103,7 @@ func TestACallerIsToldOfTheAPIsOwnLimitsToo(t *testing.T) {
 	s := up(t, func(g *config.Gate) { g.Proxy = &config.Proxy{Listen: freeAddress(t), Upstream: upstream.URL} })
 	s.apply(`{"putLimit": {"tenant": "acme", "name": "api", "limit": 1000000, "windowSeconds": 86400}}`)
 	s.eventually("both limits are named", func() bool {
-		h := send(web, "http://"+s.gate.Proxy.Listen, bearer).Header
+		h := s.send(web, "http://"+s.gate.Proxy.Listen, bearer).Header
 		both := fmt.Sprint(h.Values("RateLimit"), h.Values("RateLimit-Policy"))
 		return strings.Count(both, `"api"`) == 2 && strings.Count(both, `"exports"`) == 2
 	})

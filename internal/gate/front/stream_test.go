@@ -37,9 +37,17 @@ func waiting(c *batch.Call, version uint64) *batch.Call {
 // expect wants exactly these answers next, in any order.
 func (s *site) expect(stream *batch.Stream, want map[uint64]batch.Reason) {
 	s.Helper()
-	if got := s.reasons(stream, len(want)); !maps.Equal(got, want) {
-		s.Fatalf("got %v, want %v", got, want)
+	got := s.reasons(stream, len(want))
+	if maps.Equal(got, want) {
+		return
 	}
+	onlyStale := true
+	for id, reason := range got {
+		wanted, due := want[id]
+		onlyStale = onlyStale && (due && reason == wanted || reason == batch.Stale)
+	}
+	s.skipIfForced(onlyStale)
+	s.Fatalf("got %v, want %v", got, want)
 }
 
 // reasons reads a stream until so many calls have been answered.
@@ -59,7 +67,6 @@ func (s *site) reasons(stream *batch.Stream, calls int) map[uint64]batch.Reason 
 
 func TestAWaitingCallHoldsUpNoOther(t *testing.T) {
 	s := up(t, nil)
-	excused := excuseStalls(t)
 	stream, large := s.dial(), call(5, "/")
 	large.Amount, large.HasAmount = 101, true
 	s.must(stream.Send(messageOf(
@@ -69,10 +76,7 @@ func TestAWaitingCallHoldsUpNoOther(t *testing.T) {
 	s.must(stream.Send(messageOf(call(6, "/"+strings.Repeat("x", 300))))) // over the memory that call 1 came in
 	s.expect(stream, map[uint64]batch.Reason{6: batch.Allowed})
 	s.apply(forbid("later", `resource.path == "/later"`))
-	got, want := s.reasons(stream, 2), map[uint64]batch.Reason{1: batch.Rule, 2: batch.VersionAhead}
-	if !maps.EqualFunc(got, want, func(got, want batch.Reason) bool { return got == want || excused(got == batch.Stale) }) {
-		t.Fatalf("got %v, want %v", got, want)
-	}
+	s.expect(stream, map[uint64]batch.Reason{1: batch.Rule, 2: batch.VersionAhead})
 
 	s.must(stream.Send([]byte("junk")))
 	if _, err := stream.Recv(); status.Code(err) != codes.InvalidArgument {
@@ -99,7 +103,7 @@ func TestAStreamThatFallsBehindAnswersEachCallOnce(t *testing.T) {
 		for rest := msg; len(rest) > 0; answered[a.ID] = true {
 			rest, err = batch.NextAnswer(rest, a)
 			s.must(err)
-			if want := []batch.Reason{batch.Allowed, batch.BadRequest}[a.ID%2]; answered[a.ID] || a.Reason != want && a.Reason != batch.Overloaded {
+			if want := []batch.Reason{batch.Allowed, batch.BadRequest}[a.ID%2]; answered[a.ID] || a.Reason != want && a.Reason != batch.Overloaded && !s.excused(a.Reason == batch.Stale) {
 				t.Fatalf("call %d got %q; answered before: %v", a.ID, a.Reason, answered[a.ID])
 			}
 		}
@@ -110,7 +114,7 @@ func TestAStreamThatFallsBehindAnswersEachCallOnce(t *testing.T) {
 }
 
 func (s *site) generated() *grpc.ClientConn {
-	conn, err := grpc.NewClient(s.gate.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	conn, err := grpc.NewClient(s.gate.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithUnaryInterceptor(s.repeatEnvoysCalls))
 	s.must(err)
 	s.Cleanup(func() { conn.Close() })
 	return conn

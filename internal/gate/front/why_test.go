@@ -41,7 +41,7 @@ func TestEveryFrontGivesARefusalAnIDThatExplainsIt(t *testing.T) {
 		"forward": {s.check("X-Forwarded-Host: internal.example").Header.Get(header), "host"},
 		"envoy":   {headerIn(fromEnvoy.GetDeniedResponse().GetHeaders(), strings.ToLower(header)), "host"},
 		"stream":  {string(s.answerTo(onStream).DecisionID), "host"},
-		"proxy":   {send(web, "http://"+s.gate.Proxy.Listen+"/admin", bearer).Header.Get(header), "admin"},
+		"proxy":   {s.send(web, "http://"+s.gate.Proxy.Listen+"/admin", bearer).Header.Get(header), "admin"},
 	} {
 		if got := s.why(c[0]); got.Rule.GetId() != c[1] || got.Key.GetTenant() != "acme" {
 			t.Errorf("%s: %v", front, got)

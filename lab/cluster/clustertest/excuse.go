@@ -15,16 +15,8 @@ import (
 	"github.com/tollgate/tollgate/lab/host"
 )
 
-const (
-	// lease is how long a gate may decide after it has asked for a proof.
-	lease = 1900 * time.Millisecond
-	// renewal is the running time in which a gate asks for a proof and gets it, on the lab's normal network.
-	renewal = 400 * time.Millisecond
-	// recovery is the running time that a gate gets to hold a lease again.
-	recovery = 2 * time.Second
-	// unitsWait is how long a call may wait for units from its own region.
-	unitsWait = 100 * time.Millisecond
-)
+// unitsWait is how long a call may wait for units from its own region.
+const unitsWait = 100 * time.Millisecond
 
 // A Refusal is an answer of 503, which says only to retry and so is never a wrong answer.
 type Refusal struct {
@@ -34,15 +26,14 @@ type Refusal struct {
 
 // forcedBy reports whether no gate could have decided the call on a machine with these stalls.
 func (r Refusal) forcedBy(stalls host.Stalls) bool {
-	lostLease := stalls.Worst(lease, r.Came.UnixNano(), recovery) >= lease-renewal
 	during := stalls.Within(host.Span{From: r.Sent.UnixNano(), To: r.Came.UnixNano()})
 	switch r.Reason {
 	case "stale":
-		return lostLease
+		return stalls.CostALease(r.Came)
 	case "quota_unavailable":
 		return during >= unitsWait
 	case "version_ahead", "session_ahead":
-		return during >= lease-renewal // the longest wait that a call may ask for is about a lease
+		return during >= host.LeaseSlack // the longest wait that a call may ask for is about a lease
 	}
 	return false
 }
