@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/internal/config"
+	"github.com/tollgate/tollgate/internal/sys/clock"
 )
 
 // A Front is the set of listeners through which a gate takes calls. Package front has the real one.
@@ -21,7 +22,7 @@ type Front interface {
 	Shutdown(ctx context.Context)
 }
 
-// shutdownTimeout outlasts the longest wait of a check.
+// shutdownTimeout outlasts the longest wait of a check. The gate's own stalls do not count, since it can answer nothing in them.
 const shutdownTimeout = LongestWait + time.Second
 
 // Run runs a gate until ctx ends or a listener fails, and then shuts it down in order. Pass front.Listen as listen.
@@ -50,7 +51,7 @@ func runOnce(ctx context.Context, cfg config.Gate, log *slog.Logger, listen func
 	}
 	// closeFront stops listening, and answers the calls in flight.
 	closeFront := func() {
-		inFlight, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+		inFlight, cancel := clock.WithTimeoutAwake(context.Background(), shutdownTimeout)
 		defer cancel()
 		front.Shutdown(inFlight)
 	}
