@@ -37,5 +37,5 @@ The page on fronts still said 100 ms for every charge.
 
 ## One history failed
 
-Of 900 fresh histories of enforced shadows none overspent, but in one a limit of 1,000 ended at 771, though no gate died. The cause is unknown, and may be the judge.
-`go test ./internal/quota/broker -run TestNoHistoryPassesAnEnforcedShadow -from 910075 -histories 1` should play it.
+Of 900 fresh histories of enforced shadows none overspent, but in one a limit of 1,000 ended at 771, though no gate died.
+A gate had stopped just as the log listed it. [That is fixed](../bugs/long-edits-amid-faults.md), as are the overspends that a longer search found.

@@ -36,4 +36,19 @@ a tenant that joined a plan just after its enforcement was taken to have been a 
 
 ## What is left
 
-Format 8 records neither the enforcement nor the closing. And the log knows nothing of a gate that dies before it is listed.
+[A longer search](../bugs/long-edits-amid-faults.md) found more holes, which are closed. Format 8 records neither the enforcement nor the closing.
+
+**The log knows nothing of a gate that dies before it is listed.** One that starts while the log has no leader can count 700 of 1,000, and the enforced limit then allows 1,000 more.
+`TestAGateThatDiesBeforeItIsListedDoesNotPassAnEnforcedShadow` is expected to fail. We built none of these:
+
+| Option | Why not |
+|---|---|
+| A gate refuses a shadow's calls, or is not ready, until it is listed | A shadow must never refuse, and gates must start while the log has no leader. |
+| It counts nothing until then | The same calls pass, and a gate that lives would lose its count too. |
+| It leaves a note on its disk, and the next gate tells the log | That needs a write before the first call, and a command that marks every shadow. It misses a gate whose machine has gone. |
+
+**Three cases hold back more than they need to,** until the window is reopened:
+
+- A gate stopped before it heard that it was listed, and no gate has started with its disk.
+- A region lost power in an earlier window, and was still down at the enforcement (history 1206369, with declared homes).
+- A tenant joined a plan just after that was enforced, while an earlier enforcement of its own was unsettled. That comes from reading histories 1201500 and 1221199.

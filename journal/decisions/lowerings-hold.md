@@ -57,6 +57,7 @@ A new gatherer pledges for a dead gate in format 8 too, so the price of a short 
 
 ## What is left
 
+- A long window's lowering did not hold if the log fell silent just after it. [That is fixed](../bugs/long-edits-amid-faults.md).
 - A long shadow that is enforced has [a page of its own](enforced-shadows.md).
 - Windows of under 5 s collect no debts. Nearly all of them end before the promise begins. That comes from reading.
 

@@ -76,8 +76,7 @@ It [also asks](../../lab/verify/README.md#which-429-is-right) whether the region
 
 ## What is left
 
-- **A gate's latest calls can count twice** (history 6371: 40 calls, and `limit_reached` 31 units early, of 6,000). A witness closed a silent gate as an absentee, and 160 ms later the region's `Spent` rose by that gate's calls, as if the new broker had just heard from it.
-  The gate's return then added the same calls. A retirement only supplies the change of broker.
+- A gate's latest calls could count twice (history 6371). [That is fixed](../bugs/counted-twice-on-return.md).
 - **The judge is stricter than the docs about quick lowerings** (history 4464). A limit went from 2,500 to 100, 1,000 and 100 in one millisecond, and a region died 0.2 s later, having settled only some of those edits.
   Its loss counted under 2,500, which is [the price of a lowering](lowerings-hold.md). The judge expects the last settled limit. We left it so, since the same rule judges every other history.
 - A keeper that was cut off when it was removed never hears of it, and runs on alone until it is stopped.

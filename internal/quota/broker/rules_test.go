@@ -13,8 +13,8 @@ import (
 	"github.com/tollgate/tollgate/lab/plant/overlay"
 )
 
-// takeOut shows that the tests notice the loss of each rule: they did for all 24 that there then were. No reason for
-// the default is recorded, but it builds and tests the package again for each rule. `make plant` turns it on; do so
+// takeOut shows that the tests notice the loss of each rule: they did for all 24 that there then were. It is off
+// because it builds and tests the package again for each rule. `make plant` turns it on; do so
 // after a change to a rule or its tests. See journal/audits/long-windows-attacked.md.
 var takeOut = flag.Bool("rules", false, "take each rule out in turn, and expect a test of this package to fail")
 
@@ -29,6 +29,7 @@ var rules = []rule{
 	{"1: a gate drops its units at a lowering", "grant/long.go", "a.balances[i].units = 0", "a.balances[i].units += 0"},
 	{"1: and at an enforcement", "broker/review.go", "if enforced {", "if false {"},
 	{"1: and takes none from a broker that has not heard of that", "broker/spender.go", "!unaware &&", "(unaware || true) &&"},
+	{"1: and keeps none of an edited window once no recall can reach it", "broker/spender.go", "s.dropUnrecallable(now)", ""},
 	{"2: marks count against the share", "broker/view.go", " - used - marks", " - used - known"},
 	{"2: so does what closed spenders used", "broker/view.go", " - used - marks", " - marks"},
 	{"2: and what is being given", "broker/view.go", "used - marks - ws.giving", "used - marks"},
