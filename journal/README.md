@@ -4,6 +4,7 @@ These pages say why each part of Tollgate is as it is. Each opens with its decis
 A few pages only record measurements or audits, and say so.
 
 Below its opening, a page is left as it was written, so its figures and its names for things may be old. [The docs](../docs/README.md) say what is true now, and [the glossary](../docs/glossary.md) has the words.
+The exception is a section that says that it adds to the manual, which is [kept current](decisions/manual.md).
 Where a page mentions a first plan or a prototype, it means work that was done before the code was written, and it says what that held.
 
 Start with [the proof](decisions/proof.md), [the restart rule](decisions/restart.md) and [quota](decisions/quota-second-design.md).

@@ -57,3 +57,17 @@ Without that folder the bill was refused, until the folder was put back. After `
 | The rehearsal on one machine stopped at `init`, and the next step needs root and systemd. "Current", "log time" and "bill" were not in the glossary. | `deploy.md` and the glossary have them. |
 
 Left as it is: an import with an unknown tenant says "the batch at key 0" and names no line, though the tenant was on the file's third. `usage --all` does not sort its rows by tenant.
+
+## A third attempt, with a home and a wait
+
+A model started three keepers and three gates on one machine, from the README and `deploy.md`, and put a plan with a home and a wait on them. It took those flags from `limits.md`, and had read none of the nodes' source.
+A burst of 80 calls on a limit of 100 a second passed whole at the home, and so did one in another region. No proxy, package or fault was tried.
+
+| What it met | What was changed in `deploy.md` |
+|---|---|
+| The rehearsal on one machine was two sentences in the middle of step 1. | It has a section, with commands to paste. |
+| At the first try, one keeper's port was taken. `status` named the missing keeper, but each change then waited 30 s and said that it "may be saved". | The page says to expect that, and to read that keeper's log. |
+| Step 4 needs policy files that a newcomer lacks, and no step makes a call. Two checks by hand got 400 for missing headers. | Step 4 has a plan, a tenant, a key and a check. |
+| Neither the README nor the page said what a gate or a keeper is. | The page opens with that. |
+
+`limits.md` also said that a tenant with a home has no reserve, and `tollgate quota` showed one on its monthly limit. The page now says that of short windows only.

@@ -95,3 +95,10 @@ In virtual time, with one in a hundred of the tenants of `plans`, this share of 
   from the routing and not from quota. With four gates it was 20 ms, and 7 to 16 ms without. In every run the long tail went with streams that carried 2,500 calls a second
   or fewer, and routing divides a client's calls among more streams. The cause has not been found.
 - Envoy's config fits its schema, and was not run.
+
+## Affinity when a gate fails
+
+This adds to [the manual](../../docs/proxies.md), and is true of 0.2.0.
+
+- **Failover still works.** A gate that hangs delays up to 32 checks at a time in nginx, by 3 s. When a gate stops, its tenants' calls often wait until their units have followed, some 10 s later.
+- **A crash hits fewer tenants, but harder.** On windows of up to 10 s, a gate holds the region's whole share for its tenants, so they get few allows for 2 to 3 s. On other windows of under an hour, it holds a little over half.

@@ -35,3 +35,16 @@ The config has one `reverse_proxy` for each gate instead, each run only while th
 
 **Sessions through Caddy.** Caddy 2.6 cannot send a request's body a second time. A session is in flight for a round trip between
 regions, so a busy gate always has some when it dies. The config therefore puts the body in a header, and the gate takes that form too.
+
+## What each proxy does when a gate fails
+
+This adds to [the manual](../../docs/proxies.md), and is true of 0.2.0.
+
+| A gate is | nginx, Caddy, HAProxy and Traefik | Envoy |
+|---|---|---|
+| Stale, starting or overloaded | Its 503 sends the check to another gate. | It fails its health check 300 ms before it goes stale. A 503 that it does give is not retried. |
+| Stopped or killed | The check goes to another gate, within 300 ms in Caddy and Traefik, and at once in the others. | The check is retried. A stopping gate fails its health check first. |
+| Paused, or its machine is gone | Its checks wait 3 s (6 s for sessions, and in Traefik), and go to another. After about a second it gets none, or from nginx a few. | It fails its health check after a second, and its checks are retried after 3 s. |
+
+If a gate dies just after it has allowed a call, the next gate charges that call again. A client that waits for a version that never comes waits at each gate in turn, or in Traefik for about 15 s.
+Traefik spreads checks over the gates that are ready, and HAProxy its connections, of which each thread needs only one. nginx spreads them over all, and logs each try of one that is down. Caddy uses the first that can answer, so give each Caddy a different first gate.
