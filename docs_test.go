@@ -12,7 +12,7 @@ import (
 
 func TestLinksLeadSomewhereInTheRepository(t *testing.T) {
 	link := regexp.MustCompile(`\]\(([^)#:]*)(?:#([^)]+))?\)`) // with a colon, it is a URL
-	for _, pattern := range []string{"*.md", "docs/*.md", "journal/*.md", "journal/*/*.md", "lab/*.md", "lab/*/*.md"} {
+	for _, pattern := range []string{"*.md", "docs/*.md", "internal/*.md", "journal/*.md", "journal/*/*.md", "lab/*.md", "lab/*/*.md"} {
 		pages, _ := filepath.Glob(pattern)
 		for _, page := range pages {
 			for _, match := range link.FindAllStringSubmatch(readPage(t, page), -1) {

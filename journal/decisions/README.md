@@ -123,3 +123,4 @@ Each page opens with its decision and whether that still stands.
 | [virtual-time](virtual-time.md) | Tests that a stalled machine cannot fail |
 | [scale-lab](scale-lab.md) | Measuring overload and scale |
 | [two-checkers](two-checkers.md) | What the recorder took over from the audit, and how the tests run it |
+| [manual](manual.md) | What the manual keeps, what it leaves to the journal, and its size |

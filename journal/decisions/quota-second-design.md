@@ -109,7 +109,7 @@ This adds to [the manual](../../docs/limits.md), and is true of 0.2.0.
 | No majority is in touch for over four minutes | The outage, and about a second of `quota_unavailable` after it, until the log has a leader and its time has caught up. |
 | Most voters restart at once, or their disks stall | The outage. After a loss of power, restarted gates also wait up to 30 s for units. Once disks have stalled for 30 s, calls get `quota_unavailable`. |
 | A gate is stopped cleanly | Nothing. It takes about 3 s to hand its units to the other gates of its region. A region's last gate leaves them in the log for the next to start. With no keeper in reach it writes them to its data folder, so start it again with that folder. If its last neighbour went in the 10 s before, it first drains for at least 3.5 s, so that a deploy leaves no gap. If a window is about to begin, it waits up to 2.5 s to hand that over too. |
-| A gate starts | No units, but for 3 s it holds no call for `waitMs`. It fails `/readyz` until it can borrow from the other gates of its region or, if it is alone, until it is dealt units. That takes up to about 3 s. After the first 1.25 s it decides the calls that come anyway, and those that lack units get `quota_unavailable`. |
+| A gate starts | No units. It fails `/readyz` until it can borrow from the other gates of its region or, if it is alone, until it is dealt units. That takes up to about 3 s. After the first 1.25 s it decides the calls that come anyway, and those that lack units get `quota_unavailable`. |
 | A gate is killed | Its part of its region's shares, in every window that is open or starts within about 3 s. |
 | A region dies | Its shares of those windows: see the next table. |
 | A region is cut off | The same while the cut lasts. For about 3 s after it returns, it has only the units that other regions send it. |
