@@ -91,6 +91,7 @@ For a window of an hour or more:
 - **What a crash has forfeited counts in full,** if it came before the change or within about a second after it. If a killed gate had 500 in hand and you lower 1,000,000 to 400, the tenant gets nothing more.
 - **If you enforce a shadow limit, it allows nothing** while a gate is silent, or if one died in this window while it was a shadow. That gate may have counted any number of calls.
 - `tollgate limit reopen` makes up for all three. After a crash, run it before you enforce.
+- A gate that hears no broker for 1 s gives up its units of a lowered or enforced window, and answers 503.
 
 For a window of under an hour:
 
