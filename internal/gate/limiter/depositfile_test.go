@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,6 +13,9 @@ import (
 	"github.com/tollgate/tollgate/internal/config"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/sys/slowdisk"
+	"github.com/tollgate/tollgate/internal/sys/socket"
+	"github.com/tollgate/tollgate/internal/wire/link"
+	"github.com/tollgate/tollgate/internal/wire/pki"
 	"github.com/tollgate/tollgate/lab/virtual"
 )
 
@@ -114,4 +118,37 @@ func TestAGateThatLeavesDepositsOnItsDiskDropsItsLifelines(t *testing.T) {
 	if b.quota.closeHolder(false); b.quota.depositFile.mayOutlive.Err() == nil {
 		t.Error("the gate still holds its lifelines")
 	}
+}
+
+// A gate of format 8 takes a closed port for a death, unless it has been told this.
+func TestInFormat8AGateTellsItsNeighboursThatItLeftDeposits(t *testing.T) {
+	if virtual.Runs(t, TestInFormat8AGateTellsItsNeighboursThatItLeftDeposits) {
+		return
+	}
+	b := newBench(t, config.Gate{Data: t.TempDir()})
+	b.quota.neighbours.region = "home"
+	l, err := socket.Listen("127.0.0.1:0")
+	b.must(err)
+	var told atomic.Bool
+	neighbour := link.NewServer(b.creds)
+	neighbour.Handle(link.Neighbour, pki.Gate, func(_ context.Context, conn *link.Conn) {
+		conn.Send(&nodev1.QuotaBatch{Hello: &nodev1.Hello{Incarnation: 2}})
+		for got := new(nodev1.QuotaBatch); conn.Recv(got) == nil; {
+			told.CompareAndSwap(false, got.Hello.GetLeaving() && got.Hello.GetLeftDeposits())
+		}
+	})
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() { neighbour.Serve(t.Context(), l) })
+	conn, err := link.Dial(t.Context(), b.creds, "home/gate", l.Addr().String(), link.Neighbour)
+	b.must(err)
+	running.Go(func() { b.quota.serveNeighbour(t.Context(), conn, 0) })
+	eventually(t, "the link", func() (linked bool) {
+		b.quota.do(func(clock.Instant) { linked = b.quota.neighbours.linked(2) })
+		return linked
+	})
+
+	b.quota.do(func(now clock.Instant) { b.quota.holder.Inherit([]*nodev1.Deposit{{Gate: 7, Serial: 1}}, now) })
+	b.quota.closeHolder(false)
+	eventually(t, "the gate's word", told.Load)
 }

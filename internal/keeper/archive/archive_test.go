@@ -227,3 +227,19 @@ func TestEveryBucketOfLastUsesHasItsTurnThoughTheKeeperRestartsOften(t *testing.
 		t.Errorf("%d buckets have been saved", len(files))
 	}
 }
+
+// A keeper that has been removed gets no proofs. It can enter no part, so the gate must go on to another.
+func TestAKeeperThatIsOutOfTouchRefusesReports(t *testing.T) {
+	r := newRig(t)
+	r.enter(true)
+	isRefused := func() bool {
+		return r.inbox.take("a/gate", "a/gates", &nodev1.UsageReport{Claim: &nodev1.UsageClaim{Start: 1}}).Refused
+	}
+	if isRefused() {
+		t.Fatal("a keeper that is in touch refuses a report")
+	}
+	r.Proven = func() time.Duration { return 0 }
+	if !isRefused() {
+		t.Error("a keeper that has no proof takes a report")
+	}
+}
