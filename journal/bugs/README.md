@@ -188,5 +188,6 @@ Each page says how a bug showed, what caused it, how it was fixed, which test sh
 - [A migration trusted a keeper that missed the last run](migrating-a-stale-keeper.md)
 - [Caddy's health checks grow with the square of the gates](caddy-health-checks.md)
 - [A new gate was ready before it would hold a call](ready-before-dealt.md)
+- [`limit_reached` came early after a gate stopped during a cut](reached-early-after-a-stop-in-a-cut.md)
 - [A returning gate's latest calls counted twice](counted-twice-on-return.md)
 - [Lowered and enforced long limits overspent, or lent nothing, amid faults](long-edits-amid-faults.md)

@@ -24,6 +24,16 @@ Each figure is of bursts of 80 on a limit of 100, in virtual time, and the tests
 
 Two results were the simulation's own. Bursts got nothing at a gate that had no lease yet, and a hand-over came seconds late from a gate whose feed we had stopped.
 
+## On real processes
+
+| The recorder's `rolls`, with `-light`, for 3 minutes | Restarts | `quota_unavailable` | Calls of first bursts that got 429 |
+|---|---|---|---|
+| Before, with seed 5102 | 38 | 182 | 0 |
+| With the first fix | 35 | 0 | 34 |
+| With all three, and seeds 5102 and 6102 | 35 and 37 | 0 | 0 |
+
+All 50 checks held in the last two runs.
+
 ## What is left
 
 On a window of under 5 s with no wait, 21 of 300 bursts at a home with a new gate lost calls, seven on average. `TestABurstPassesAtAHomeWithANewGateOnAWindowOfASecond` is expected to fail.
