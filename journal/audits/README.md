@@ -24,6 +24,7 @@ Each checks the promises against a record of real processes, or tries to break t
 | [changed-tests-log-and-usage](changed-tests-log-and-usage.md) | The same for the log and for usage, and bills through ordinary restarts |
 | [changed-tests-quota](changed-tests-quota.md) | The same for the tests of quota and of formats that changed with format 9, and attempts to break those changes |
 | [last-changes](last-changes.md) | The same, by reading, for the last fixes of format 9: voters, edited buckets, shadows and hand-overs |
+| [shadows-and-starts](shadows-and-starts.md) | Faults just after a lowering or an enforcement, floods after a deploy, and the tests that had lost lines |
 | [changed-listener-tests](changed-listener-tests.md) | The same for the fast proxy, SPOE and held calls, and what using them showed |
 | [log-batching-attack](log-batching-attack.md) | Urgent proposals, fingerprints and slowed flushes, and the tests that changed with them |
 | [callers](callers.md) | JWTs and anonymous callers, through real proxies, an upgrade and a flood; and the tests that they changed |

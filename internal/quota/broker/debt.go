@@ -57,10 +57,10 @@ func usablePart(d long.Division, spent [account.MaxRegions]int64) fraction {
 	return part
 }
 
-// assumeTheWorst raises what the other regions have spent of a lowered window to the most that they may have.
+// assumeTheWorst raises what the other regions have spent of a lowered or enforced window to the most that they may have.
 // It reports whether any of them is then in debt.
 func (b *Broker) assumeTheWorst(a *long.Account, w account.Window, d long.Division, spent *[account.MaxRegions]int64) (debts bool) {
-	if !b.long.Lowered(a, w) {
+	if !b.long.Lowered(a, w) && !b.long.EnforcedSince(a, w, 0) {
 		return false
 	}
 	for region, share := range d.Shares {

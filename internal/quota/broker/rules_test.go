@@ -39,6 +39,7 @@ var rules = []rule{
 	{"2: it settles only once the log knows what it has spent", "broker/settling.go", "return ws.toReport == 0", "return true"},
 	{"2: it is late even if the log's time stands still", "long/settling.go", ".Add(l.Silence)", ""},
 	{"2: and its broker has every mark", "broker/settling.go", " || len(b.missing) > 0", ""},
+	{"2: a silent region may have spent its whole share of an enforced shadow too", "broker/debt.go", " && !b.long.EnforcedSince(a, w, 0)", ""},
 	{"2: in format 8, a region lends only its opening until the log knows that it has heard of one", "broker/view.go", "min(v.free, most-used-marks)", "max(v.free, min(most, 0))"},
 	{"2: even if its word of a higher limit is still on its way", "long/format8.go", "max(s.LentUnder, stating)", "s.LentUnder"},
 	{"2: and less what it has lost already", "long/format8.go", " - l.costOfLoss(a, w, region, s), true", ", true"},
