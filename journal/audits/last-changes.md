@@ -1,15 +1,15 @@
 # A second reading of the last fixes of format 9
 
-**Reading found no overspend and no lost change. Three checkers excuse more than the manual does, and stay so.**
+**Reading found no overspend and no lost change. Three checkers excused more than the manual does. The table says what became of each.**
 No new test was written and no bug was planted, so this is weaker evidence than the other audits.
 
 ## Changed tests and checkers
 
 | Change | Verdict |
 |---|---|
-| `lab/verify`: a retired region's return (62354a4b) | **Looser than the promise.** It excuses a window of any length, and asks neither whether the region had units of it nor how many calls followed. The limit itself is still judged. |
+| `lab/verify`: a retired region's return (62354a4b) | **It was looser than the promise.** It asked neither whether the region had units of the window nor how many calls followed. cc7621cf asks both, and excuses nothing for a gate that was killed. Three new records fail that passed. A region that the tenant had called is still taken to hold any part of the window, since a record cannot show less. |
 | The recorder's KNOWN for a new gate (08d20e39) | **Looser than its known issue.** That speaks of limits with a wait, for about 3 s. The excuse covers every first burst, and one kind of subject's call, for 4 s. It excuses only `quota_unavailable`. |
-| `lab/report`: a starved machine (fa7aecfc) | **Looser.** A tenth of the floor's calls voids a run, where it took half. A void run never passes, but a scenario's test skips it, so a busy machine can hide a break of "local". Judge that promise on a calm one. |
+| `lab/report`: a starved machine (fa7aecfc) | **It was looser.** A tenth of the floor's calls voided a run, whenever they were slow. Since 58865d9e a measured stall excuses only the calls that it overlapped. Only handmade records have reached that excuse: nine runs with about half of their cores withheld all kept "local", and four more gave no verdict. |
 | The upgrade's steps keep their order (2779ea04) | No assertion changed. On a starved machine the last steps can come after the traffic, and then show less. |
 | Set-up retries (cae037d4) | Sound. Only `unavailable` is retried, for two minutes. |
 | `leastUnits` (6a2bbe9c) | As strict as the promise. It applies only to `share_empty`, and both edges have a twin that must fail. |

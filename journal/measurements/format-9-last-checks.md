@@ -1,7 +1,8 @@
 # The long checks, on the last change of format 9's product
 
 **No check saw a wrong allow or a lost change. Several bounds on time were missed, and the seeds and the old reproductions were cut short.**
-All ran on cf698949, at the same time, on 32 full cores. So crowding may explain a missed time, and we have not shown that it does.
+All ran on cf698949, at the same time, on 32 full cores. The scenarios that missed met every bar [on calm cores](#on-calm-cores).
+A later run of the reproductions found [one step back from c367350c](#a-lowerings-first-second).
 
 | Check | Result |
 |---|---|
@@ -27,14 +28,41 @@ All ran on cf698949, at the same time, on 32 full cores. So crowding may explain
 
 No run broke a promise. We ran only `standby-near-limit` again, with a new seed and a higher priority. Its floor was then 2.1 ms, and it met every bar.
 
-## The reproductions that showed
+## On calm cores
 
-- **P2** is a known issue.
-- **U1, U2 and U24** expect what has since changed on purpose: a month now expires whole, and weak keys are refused.
-- **P4** allowed 16,349 of 10,000, even to its control. It took 962 s, in a window that is only sure to last 400, so we take it to have spent two. We did not repeat it.
-- **Q2** ended at 989 of 1,000 after a cut, and **O7** saw a revocation take 4.5 s. Neither is explained. Run them on a calm machine first.
+Each of those ran once more, alone on twelve cores, on 58865d9e and with a new seed. Every promise held, and every bar was met.
+The build and the seeds differ too, so this makes crowding the likely cause and does not prove it.
 
-Of those with no verdict, six no longer compile (L4, Q12, R8, S1, S2 and S5), and the rest could not set their case up.
+| Scenario | Network | The floor's p99, ms |
+|---|---|---|
+| `flood-edits` | Normal; harsh | 1.1; 1.0 |
+| `mixed-callers` | Normal; harsh | 1.4; 1.7 |
+| `standby-near-limit` | Harsh | 2.9 |
+| `majority` | Harsh | 1.6 |
+| `rolling-restart` | Harsh | 1.6 |
+| `storm` | Harsh | 1.1 |
+| `subjects-rolling` | Harsh | 2.1 |
+
+## The reproductions that showed, or gave no verdict
+
+P2 is a known issue. The others ran again, on f2769bd2 or later, at most a few at once.
+
+| Reproductions | The first time | The second time |
+|---|---|---|
+| P4 | It allowed 16,349 of 10,000. It took 962 s, in a window that is only sure to last 400, so we take it to have spent two. | Exactly 10,000 for all three tenants, in 64 s |
+| Q2 | 989 of 1,000 after a cut | 1,000. The script stops calling after 40 s, which may explain the first. |
+| O7 | A revocation took 4.5 s. | 0.3 s |
+| K2, L10, N12, O1, O2, Q1, Q5, Q15, R2 | They could not set their case up. | They passed, unchanged. |
+| N2, X13, X20 | HAProxy did not start. They copy two of its files, and it now needs `tollgate-spoe.conf` too. | They passed once they copied that. |
+| L4, Q12, R8, S1, S2, S5 | They no longer compiled. | They passed with today's functions and the same assertions. |
+| U1, U2, U24 | They expect a month to expire with its first day, or import weak keys. | They passed with whole months and real keys. |
+| W3 | It expects a dead gate's loss to shrink with a lowering. | That [now counts in full](../../docs/limits.md#lowering-a-limit-during-a-fault). The tenant got 1 of 400, and all 400 after `limit reopen`. |
+
+### A lowering's first second
+
+N5 gave no verdict in five runs of five, because its own control was allowed 186 to 206 calls under a limit of 100. **Read the log of a run with no verdict.**
+A plain lowering from 1,000 to 100 did the same, and the last such call came within 0.7 s. That keeps the promise of 5 s, but c367350c held that control to 100.
+The cause was that format 9 [stopped withholding received units](../decisions/lowerings-hold.md#short-windows) at a lowering.
 
 ## The main benchmark
 
