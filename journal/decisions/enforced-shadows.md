@@ -47,8 +47,9 @@ a tenant that joined a plan just after its enforcement was taken to have been a 
 | It counts nothing until then | The same calls pass, and a gate that lives would lose its count too. |
 | It leaves a note on its disk, and the next gate tells the log | That needs a write before the first call, and a command that marks every shadow. It misses a gate whose machine has gone. |
 
-**Three cases hold back more than they need to,** until the window is reopened:
+**Four cases hold back more than they need to,** until the window is reopened:
 
 - A gate stopped before it heard that it was listed, and no gate has started with its disk.
+- A paused gate was restarted while its region was cut off, and stopped again as it was closed (1251213, one of 27,000 histories). Its count never returned; we did not confirm why.
 - A region lost power in an earlier window, and was still down at the enforcement (history 1206369, with declared homes).
 - A tenant joined a plan just after that was enforced, while an earlier enforcement of its own was unsettled. That comes from reading histories 1201500 and 1221199.
