@@ -31,8 +31,9 @@ The judge of every history of package broker now holds each call to the new limi
 
 ## Short windows
 
-The [pledge](pledges.md) now covers dead gates, windows of 5 to 10 s, and enforced shadows. That left no use for withholding a part of all received units at each lowering, so only format 8 keeps that (`grant/format8.go`).
-Calls can therefore spend a little more in the first second, before debtors have collected.
+The [pledge](pledges.md) now covers dead gates, windows of 5 to 10 s, and enforced shadows. We took that to leave no use for withholding a part of all received units at each lowering, and removed it.
+**That was a wrong guess.** Before debtors had collected, 1,000 lowered to 100 allowed 172 to 206 more calls on real processes. That is within the promised 5 s, but worse than 0.1.0.
+So gates withhold again (`withholdUnasked`), and `TestCallsJustAfterALoweringGetAtMostTheNewLimit` holds them to it. The notes below are from while they did not.
 
 - **Our first version overspent in 6 of 500 fresh histories,** though it passed the usual 100. The withholding had also caught units from a sender that had not heard of the lowering. All of those are now withheld.
 - **The code from before failed 1 of those 500.** A gate that is stopping is asked by no debtor, so its hand-over is now withheld too.

@@ -2,24 +2,14 @@ package grant
 
 import "github.com/tollgate/tollgate/internal/quota/account"
 
-// In format 8 no gate may be there to pledge for a missing debtor. So at a lowering each gate withholds a part of the units that it has
-// received from others: as large a part as any giver's own source has shrunk by. What is left adds up to no more than the new limit.
-
-// withholdUnasked does that, for a lowering from before.
-func (t *Table) withholdUnasked(a *book, before int64) {
+// rememberCeiling notes the limit from before a lowering, for the windows whose edits format 8's log forgets.
+func (t *Table) rememberCeiling(a *book, before int64) {
 	open := a.period.Number(account.TimeOf(t.holderTime.Wall))
 	for number := open; number <= open+1; number++ {
 		if held := a.editAward(number); held != nil && !a.period.KeepsEdits(true) {
 			held.ceiling = max(held.ceiling, before)
 		}
 	}
-	t.inUse(a, func(b *balance) {
-		if held := a.editAward(b.number); held != nil {
-			received := max(b.units+b.spent-b.issued, 0)
-			units := min(received-t.deal.Load().Shrink(&a.terms, a.period.Window(b.number), before, received), max(b.units, 0))
-			b.units, held.withheld = b.units-units, held.withheld+units
-		}
-	})
 }
 
 // Ceiling is Account.Ceiling, but also knows of the lowerings that format 8's log forgets.

@@ -82,6 +82,23 @@ func TestALoweringHoldsThoughGatesDie(t *testing.T) {
 	})
 }
 
+// Two gates have all the units, and are called before any debtor has had time to ask them.
+func TestCallsJustAfterALoweringGetAtMostTheNewLimit(t *testing.T) {
+	eachCluster(t, 5, func(c *cluster, _ *rand.Rand, edit func(int)) string {
+		edit(1000)
+		w := periods[perHalfHour].At(c.now)
+		for i, g := range c.gates[2:] {
+			to := c.gates[i%2]
+			to.Table.Receive(1, w, g.Table.Withdraw(1, w, plenty), 0, to.Now())
+		}
+		edit(100)
+		if allowed := c.gates[0].call(perHalfHour, 1000) + c.gates[1].call(perHalfHour, 1000); allowed < 90 || allowed > 100 {
+			return fmt.Sprintf("%d calls were allowed at once, under a limit of 100", allowed)
+		}
+		return ""
+	})
+}
+
 // The tenant calls only in one region, so nearly all that it has left is withheld at the lowering.
 func TestALoweringAfterAKillCostsNoMoreThanTheDeadGateWasDealt(t *testing.T) {
 	eachCluster(t, 20, func(c *cluster, r *rand.Rand, edit func(int)) string {
