@@ -37,6 +37,18 @@ A cure would have each region confirm that it has heard of the debts, and count 
 | Differences from c367350c in format 8 | None that changes the ledger, by reading only. No simulation has nodes of both builds. |
 | Polls that wait (4378c1e3), and a gate that races its witness (e5abbc0b) | Nothing, by reading. Each only delays a message. |
 
+## Withholding at a short limit's lowering
+
+With 12011bd0, package safety overspent on none of four fresh sets of seeds. Three histories broke other promises, and are open. Play one with `-first-weather SEED -weathers 1`.
+
+| Seed | Test | Seen | Without that commit |
+|---|---|---|---|
+| 4430013 | `TestEditsAmidStopsLostFramesAndLateSealsCostNoUnit` | `limit_reached` at 521 of 817, taken back 7 s later. The other 296 were still withheld, 18 s after a lowering that was partly undone, and two regions had stopped. | **Passes** |
+| 4610894 | The same | `limit_reached` at 1,926 of 1,984, taken back 0.1 s later | The same |
+| 4430024 | `TestARaiseAfterALoweringCanBeSpentWhileADeployGoesOn` | 200 of 900 were spent 15 s after a raise | The same |
+
+The first test so failed 2 of 6,000 histories. That is too few to say whether the commit makes this more likely.
+
 ## Tests and checkers that changed with those fixes
 
 Verdicts are by reading, unless they say otherwise.
