@@ -1,7 +1,7 @@
 # Quota's packages, and why it did not shrink
 
 **Decision, which stands: the packages that can break the bound are apart from those that only tune it, and `imports_test.go` holds the walls.**
-**The goal of under 16,750 lines was missed by 6,100.** We looked for code to delete, and found nothing in `internal/quota` that could go without a change of behaviour.
+**The goal of under 16,750 lines was missed by over 6,000.** We looked for code to delete, and found nothing in `internal/quota` that could go without a change of behaviour.
 
 **The problem.** At c367350c the package comment said that one file of `holder` bore on the bound, and seven did. Each bug had been given a mechanism of its own, so we expected that merging those would pay for the new features. That guess was wrong.
 
@@ -80,6 +80,6 @@ One record says what became of a gate. The other five say what it left behind.
 
 | Option | Why not now |
 |---|---|
-| Format 8: three files of 204 lines in all, and about 50 lines that test for it | A running 0.1.0 cluster upgrades through it. It can go when format 10 comes. |
+| Format 8: three files of about 200 lines in all, and about 50 lines that test for it | A running 0.1.0 cluster upgrades through it. It can go when format 10 comes. |
 | Homes, held calls and the early second: 1,629 lines | Merchants' bursts [would be refused again](../measurements/changes-of-format-9.md#bursts). |
 | One rule for edits, in which units name the terms that issued them, in place of debts, pledges, tolls and ceilings | Not built or modelled. It needs a new format, and the old rules would run beside it for a release. It is the only option that we know of which could save thousands of lines. |

@@ -66,7 +66,7 @@
 
 ## The last fixes
 
-None of these was timed by itself, so each cost is one of behaviour.
+Only Caddy's was timed by itself, so the costs are those of behaviour.
 
 | Fix | Its gain | Its cost |
 |---|---|---|
@@ -81,5 +81,18 @@ None of these was timed by itself, so each cost is one of behaviour.
 | [Reopening a tenant opens its limits with `per`](../audits/last-changes.md#the-rules) | After a restore they no longer stay closed. | None known. |
 | [A gate greets a front only once it is ready](../audits/subjects-and-the-hop.md) | A front is no longer ready 2 to 3 s before its calls can be charged. | It is ready that much later. |
 | [Raft never passes through two voters, or gives a removed keeper a vote](../decisions/regions.md#two-logs-that-stopped) | The log no longer stops in about one seed in 2,000 of `fewer-voters`. | A change of voters waits while a removal is undecided. |
+| [Gates withhold received units at a lowering, as in 0.1.0](../decisions/lowerings-hold.md#short-windows) | With 80 calls left, tenants got 77 to 80, where they got 172 to 206. | For about 5 s, calls can get `share_empty` though units are left. |
+| [A long edit holds while the log's time stands still](../bugs/long-edits-amid-faults.md#overspends) | A limit of 600 no longer allows 667. | If the log stops just after a lowering, each region holds back the others' old shares. |
+| [An enforced shadow takes no units from before it, and a new broker keeps a dead gate's count](../bugs/long-edits-amid-faults.md#overspends) | Three histories no longer overspend, the worst with 944 of 600. | A gate gets nothing from a broker that has not heard of the enforcement. |
+| [A gate that loses its broker drops an edited window's units](../bugs/long-edits-amid-faults.md#overspends) | It no longer allows 10 to 50 calls over 20,000. | It refuses that window's calls after 1 s with no answer. |
+| [A silent region's whole share counts against an enforced shadow](../audits/shadows-and-starts.md#faults-just-after-an-edit) | 2 of 8,000 crowded histories overspend, where 3 did. The rest is an open bug. | Other regions lend less while it is silent. |
+| [Four causes of long windows that lent nothing](../bugs/long-edits-amid-faults.md#windows-that-lent-nothing) | One of them had ended a limit of 1,000 at 771. | None known. |
+| [A returning gate's calls count once](../bugs/counted-twice-on-return.md) | 500 calls no longer count as 520, as they did in 2 of 40 pauses. | That window's next request for units waits for one or two commands. |
+| [A new gate holds calls once it can borrow](../bugs/ready-before-dealt.md) | No `quota_unavailable` in 35 restarts, where 38 had 182. | It uncovered the next two. |
+| [A region is not dry until each neighbour is heard](../bugs/ready-before-dealt.md#what-it-had-hidden) | 0 of 300 bursts after a restart lose a call, where 152 did. | Beside a hung gate, a few calls wait longer. |
+| [An old holder reports the units that it fetched](../bugs/ready-before-dealt.md#what-it-had-hidden) | 0 of 1,000 bursts lose a call, where 7 did. | None known. |
+| [A gate finishes a snapshot that is nearly loaded](../decisions/gate-failover.md#a-snapshot-that-is-nearly-loaded) | Not measured on a cluster. To start again had taken 20 s. | If that feed then slows, the gate moves later. |
+| A stop's 3 s for calls in flight leave out [the gate's own stalls](../decisions/stalls.md) | A freeze no longer closes connections whose calls could be answered. | The stop is longer by that freeze. |
+| [Caddy checks each gate at a fixed rate](../bugs/caddy-health-checks.md) | Before eleven gates, an idle Caddy takes 13% of a core, where it took 38%. | A second port, and 2.8% of a core before two gates, where it took 1.6%. |
 
 [The first fixes](format-9-first-fixes.md) were timed together at full size.
