@@ -18,7 +18,7 @@ Followers also forgot their leader, the leader fell silent, gates changed keeper
 | A gate | At each review | Its choice of keeper, and the time that a batch of sessions has |
 | A spender | Whenever it works | Its vote against the broker |
 | A keeper | At each tick | Which gates it lists as alive |
-| `WithTimeoutAwake`, `AfterAwake` | Every 500 ms | Admin requests, snapshots, rounds of usage, and the watch on the disk |
+| `WithTimeoutAwake`, `AfterAwake` | Every 500 ms | Admin requests, snapshots, rounds of usage, the watch on the disk, and the 3 s that a stopping gate gives its calls in flight |
 
 The replica has two tests of a peer. `answers` leaves out stalls, and chooses leaders and routes. `inTouch` does not, and is for recovery, for changes of voters, and for whether this keeper is fit to depose a leader.
 
@@ -41,3 +41,4 @@ Calls that wait at a gate, a broker's count of a spender's silence, and the HTTP
 
 `TestLanesLifelinesAndHandshakesOutliveAFreeze` stops its own process, and all three failed before. `TestAFreezeOfEveryKeeperBeginsNoElection` failed before too.
 `TestKeepersThatKeepStallingReplaceADeadLeader` and `TestAGateThatStalledKeepsItsKeeper` show that real silence is still noticed.
+`TestAFreezeDuringAStopDoesNotUseUpTheTimeForCallsInFlight` failed while those 3 s were on the monotonic clock. A gate that woke from a freeze then closed connections whose calls it could have answered.

@@ -42,7 +42,41 @@ A gate that is frozen for longer than its lease must refuse, so a test that dema
 The first witness was a goroutine of the test. That was wrong: the race detector stops a test's whole process now and then, and would have excused a gate that had not been stalled at all. It is now a process of its own.
 It cannot see a stall that strikes only a node, so such a test still fails. The summary of `make test` counts and lists what was excused.
 
+The tests of `gate/front` have their gate in their own process, so they watch that process's stalls, and excuse `stale` by the same rule. A call by HTTP or as Envoy is sent again.
+A test whose call has its place on a stream or a raw connection is mostly skipped from there on, and listed as excused. Those that run alone have no excuse, since their own flood could be the stall.
+
 The load generator had the product's fault too. After a freeze its clients left gates that were well, and one of its tests failed by that.
+
+## Runs with the processor withheld
+
+The aim is that every test which starts no cluster passes under freezes, and all of `make test` beside a busy neighbour. **The first is not met, and the second is shown only in part.**
+
+Each row is one run, with the race detector, on six cores. *Freezes* stop every process for half of the time, 0.5 s on average and 2.5 s at most. *Long freezes* take three quarters, 1.5 s on average and 7.5 s at most.
+A *neighbour* takes half of each core in bursts of 50 ms. Counts include subtests, except for package `e2e`.
+
+| Code | Tests | Under | Passed | Failed |
+|---|---|---|---|---|
+| 4378c1e3 | All of `make unit` | Freezes | 2,168, and 3 skipped as excused | `TestAStreamThatFallsBehindAnswersEachCallOnce` |
+| 4378c1e3 | All of `make alone` | A neighbour | 32 | None |
+| df73b92b, with 6f10e2ee's witness | `clustertest`, `client`, `deploy`, `keeper/console`, `lab/compare`, `lab/recorder`, `lab/scenarios` | A neighbour | All, with no excuse | None |
+| The same | `e2e` | A neighbour | 85 of 100, with no excuse. We ended the run after 47 minutes. | None |
+| Before c5f15241 | `gate/front`, four runs | Long freezes and a neighbour | One run | `TestSPOECallThatWaitsHoldsUpNoOtherAndOutlastsAStop` twice, and `TestAStoppingStreamTurnsNewCallsAwayAtOnce` |
+| c5f15241 | `make unit` without `keeper`, `keeper/admin`, `keeper/archive`, `cmd/tollgate`, `lab/next` and `lab/plant` | Long freezes, a neighbour and the run of `e2e` | 1,758, and 7 skipped | `TestABurstIsRetriedOnceAfterItsRetryAfter` |
+| cf245cb6 | All of `make unit`, in two parts | Freezes, a neighbour and the run of `e2e` | About 2,200 | `TestScripts/why` and `TestATenantIsRefusedOnceItsCommandsHaveReallyTakenTooLong` |
+
+`make compute` and `make sim` were not run so. Among the 15 unfinished tests of `e2e` is `TestTenThousandKeysAreRevokedAtOnce`, which once failed on a busy host.
+
+Two causes are fixed, and `gate/front` passed in both later runs:
+
+- The stream's test demanded an allow just after a freeze had cost the lease. Only two tests of its package had an excuse for that, and now its shared ways of calling have it.
+- The tests of a stop found the product's fault: [a freeze used up the time for calls in flight](stalls.md).
+
+Three are not fixed:
+
+- **`TestScripts/why`** got `stale`. The scripts' command `check`, in `cmd/tollgate/script_test.go`, has no excuse. It should ask again while `Stalls.CostALease` holds.
+- **The tenant's test** must use more than a fifteenth of a core to be refused, and stops trying after a minute. It took 76 s, where 3 s is usual, so it probably never got that much.
+  Its edit was then admitted to a queue that has no log in that test, and the panic ended the package's tests.
+- **The burst's test** has 10 s for a retry that is due 1 s after an answer. No retry was sent, probably because long freezes took nearly all of that time.
 
 ## Fewer clusters on a busy machine
 
