@@ -46,3 +46,47 @@ The newer build makes 1.3 to 1.8 times the decisions a CPU-second. The host was 
 
 **Its tail over the whole run is worse in all three.** In the first two, most of the excess lies in the first 20 s, and in `hot-tenant` the host does not explain it. We have not found the cause.
 It also acknowledges a session 49 to 59 ms later at p99, and a gate takes 5 to 11% more memory.
+
+## Bursts
+
+The newer build is dd31c8a7. Three clusters ran at once, each on cores of its own: the whole of `merchants` with 2 gates a region on 4 cores, the same with 12 gates on 12,
+and `plans-clumps --scale 0.25 --duration 60s --warm-up 20s` on 16. No answer was wrong, and none was `stale`.
+
+### `merchants`
+
+**The newer build met 44 to 46 of the 47 bars in each run, and c367350c met 3 to 5.** c367350c has neither declared homes nor waits, and the lab stops when it refuses a home. So its runs had both taken out of the file.
+Each cell is the percentage allowed at the first try, from the worst kind of limit to the best. The newer build's misses are in bold.
+
+| Build | Gates | Seed | Declared | Learnt, second burst | Later | Moved, second burst | Later | Waiting | On the minute | Batch, at home | Away | Everywhere | The floor's p99.9, ms |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| The bar | | | 99.99 | 99 | 99.99 | 99 | 99.99 | 99.99 | 99.99 | 99.9 | 99.9 | 95 | |
+| c367350c | 2 | 4501 | 16 to 83 | 59 to 99.9 | 62 to 99.9 | 59 to 99.8 | 62 to 99.5 | 14 to 26 | 67 to 83 | 98.4 to 99.7 | 99.93 to 99.95 | 78 to 97 | 5.0 |
+| | | 4502 | 17 to 84 | 67 to 99.7 | 66 to 99.3 | 62 to 99.7 | 68 to 99.6 | 15 to 27 | 60 to 79 | 98.0 to 99.4 | 99.86 to 99.92 | 78 to 98 | 2.6 |
+| | | 4503 | 17 to 84 | 70 to 98.9 | 66 to 99.5 | 66 to 99.6 | 70 to 99.5 | 13 to 27 | 70 to 83 | 96.1 to 99.8 | 99.87 to 99.97 | 72 to 97 | 2.9 |
+| | 12 | 4501 | 16 to 81 | 59 to 99.9 | 62 to 95.9 | 59 to 99.9 | 62 to 98.7 | 14 to 26 | 74 to 80 | 95.9 to 98.0 | 99.89 to 99.97 | 84 to 96 | 6.1 |
+| | | 4502 | 17 to 82 | 67 to 99.7 | 66 to 94.3 | 63 to 99.7 | 68 to 95.3 | 15 to 27 | 64 to 77 | 94.4 to 95.4 | 99.65 to 99.96 | 78 to 98 | 4.1 |
+| | | 4503 | 17 to 81 | 70 to 98.9 | 66 to 98.6 | 66 to 99.6 | 70 to 98.2 | 13 to 27 | 76 to 83 | 95.3 to 97.8 | 99.79 to 99.98 | 77 to 97 | 4.8 |
+| dd31c8a7 | 2 | 4501 | 100 | 100 | 100 | 100 | 100 | 100 | 100 | 100 | 100 | **92.2** to 99.9 | 3.0 |
+| | | 4502 | 100 | 100 | 100 | 100 | 100 | 100 | 100 | 100 | 99.995 to 99.998 | **94.1** to 99.5 | 2.8 |
+| | | 4503 | 100 | 100 | 100 | 100 | 100 | 100 | 100 | 100 | 99.997 to 100 | **90.2** to 98.7 | 2.8 |
+| | 12 | 4501 | 100 | 100 | 100 | 100 | 100 | **97.95** to 100 | 100 | 99.999 to 100 | 99.982 to 99.997 | **93.0** to 98.7 | 4.4 |
+| | | 4502 | 100 | 100 | 100 | 100 | 100 | 100 | 100 | 100 | 99.981 to 99.991 | **92.1** to 99.7 | 3.6 |
+| | | 4503 | **99.954** to 100 | 100 | 100 | 100 | 100 | 100 | 100 | 100 | 99.982 to 99.998 | **89.6** to 99.0 | 4.2 |
+
+- Bursts to all regions at once miss their bar on windows of a minute, in every run.
+- With 12 gates and seed 4501, waiting calls got 98.7% on windows of an hour, and 97.95% on those of a day. That run also left 1,336 calls undecided, where the build's other five left 441 to 483. We have not found why.
+- With 12 gates and seed 4503, a declared home got 99.954% on windows of a minute.
+
+### `plans-clumps`
+
+**The newer build misses the bar of 98.5% first time when warm, which c367350c just meets. Its warm tail is about twice as long.** It makes 1.7 times the warm decisions a CPU-second.
+No run counts. Both builds met the bars in the scenario's file, except the two on latency. Each cell has the whole run, and then its last 40 s.
+
+| Build | Seed | First time, % | Of an exceeded limit, % | Thousand decisions a CPU-second | p99.9, ms | The floor's |
+|---|---|---|---|---|---|---|
+| c367350c | 4501 | 98.26; 98.55 | 91.1; 92.0 | 54.4; 55.8 | 12.1; 9.4 | 5.6; 4.7 |
+| | 4502 | 98.26; 98.54 | 91.2; 92.0 | 55.7; 56.5 | 12.9; 8.5 | 6.3; 4.9 |
+| | 4503 | 98.26; 98.55 | 91.1; 92.1 | 56.3; 57.3 | 14.1; 7.1 | 5.1; 4.1 |
+| dd31c8a7 | 4501 | 98.02; 98.46 | 90.1; 91.8 | 90.7; 97.5 | 20.2; 15.5 | 5.7; 4.2 |
+| | 4502 | 98.00; 98.44 | 90.2; 91.7 | 87.7; 92.6 | 19.1; 17.4 | 4.8; 4.2 |
+| | 4503 | 98.01; 98.46 | 90.0; 91.7 | 89.7; 96.2 | 19.5; 16.1 | 4.9; 4.0 |
