@@ -25,6 +25,7 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 	"github.com/spf13/cobra"
 
+	"github.com/tollgate/tollgate/lab/host"
 	labport "github.com/tollgate/tollgate/lab/port"
 )
 
@@ -36,12 +37,17 @@ var floodingScripts = []string{"testdata/keys.txtar", "testdata/revoke-list.txta
 // TestScripts runs the transcripts in testdata, against real processes.
 func TestScripts(t *testing.T) {
 	files, _ := filepath.Glob("testdata/*.txtar")
-	runScripts(t, slices.DeleteFunc(files, func(file string) bool { return slices.Contains(floodingScripts, file) }))
+	files = slices.DeleteFunc(files, func(file string) bool { return slices.Contains(floodingScripts, file) })
+	runScripts(t, files, host.WatchStalls(t.Context()))
 }
 
-func TestAlone_Scripts(t *testing.T) { runScripts(t, floodingScripts) }
+// No stall excuses these, since their own flood may be its cause.
+func TestAlone_Scripts(t *testing.T) {
+	runScripts(t, floodingScripts, func() host.Stalls { return nil })
+}
 
-func runScripts(t *testing.T, files []string) {
+func runScripts(t *testing.T, files []string, stalls func() host.Stalls) {
+	check := func(ts *testscript.TestScript, _ bool, args []string) { check(ts, args, stalls) }
 	testscript.Run(t, testscript.Params{
 		Files:               files,
 		RequireExplicitExec: true,
@@ -102,8 +108,9 @@ func stopDev(ts *testscript.TestScript, pid int) {
 }
 
 // check KEY METHOD URI WANT asks the gate, at the last version that a command reported. With -await-lease first,
-// it asks again for as long as the gate answers that it is stale. It sets DECISION to the answer's decision id.
-func check(ts *testscript.TestScript, _ bool, args []string) {
+// it asks again for as long as the gate answers that it is stale. Without it, it does so only if the machine has just
+// stalled for long enough to cost the gate its lease. It sets DECISION to the answer's decision id.
+func check(ts *testscript.TestScript, args []string, stalls func() host.Stalls) {
 	end := time.Now()
 	if args[0] == "-await-lease" {
 		args, end = args[1:], end.Add(10*time.Second)
@@ -126,15 +133,20 @@ func check(ts *testscript.TestScript, _ bool, args []string) {
 		"Authorization": {"Bearer " + args[0]}, "X-Forwarded-Method": {args[1]}, "X-Forwarded-Uri": {args[2]}, "X-Forwarded-For": {"10.0.0.1"},
 		"Tollgate-Min-Version": {ts.Getenv("VERSION")}, "Tollgate-Max-Wait": {"2000"}, "Tollgate-Cost": cost,
 	}
+	excuse := sync.OnceFunc(func() { ts.Logf("EXCUSED: a stall cost the gate its lease") })
 	for ; ; time.Sleep(10 * time.Millisecond) {
 		response, err := http.DefaultClient.Do(request)
 		ts.Check(err)
 		response.Body.Close()
 		ts.Setenv("DECISION", response.Header.Get("Tollgate-Decision-Id"))
 		got := strings.TrimSpace(response.Header.Get("Tollgate-Decision") + " " + response.Header.Get("Tollgate-Reason"))
-		if got == strings.Join(args[3:], " ") {
+		switch stale := got == "retry stale"; {
+		case got == strings.Join(args[3:], " "):
 			return
-		} else if got != "retry stale" || time.Now().After(end) {
+		case stale && time.Now().Before(end): // the script awaits a lease
+		case stale && stalls().CostALease(time.Now()):
+			excuse()
+		default:
 			ts.Fatalf("the gate says %q", got)
 		}
 	}
