@@ -14,7 +14,7 @@ A later run of the reproductions found [one step back from c367350c](#a-lowering
 | The recorder's `rolls`, with `-light` | 49 held. N3 and N5 were broken by 503s for 2 of 24,022 calls of subjects. |
 | Its `farewells` and `shedding`, and `gates` with nine owners and `-light` | Passed. |
 | The reproductions of old bugs | Of 152, 120 passed, 7 showed and 19 gave no verdict when we last looked. The run was stopped before its end. |
-| `revocation-storm`, `hot-tenant` and `region-dies` at full size; `merchants` and `plans-clumps` beside c367350c | **Not run.** |
+| `revocation-storm`, `hot-tenant` and `region-dies` at full size; `merchants` and `plans-clumps` beside c367350c | Not run on this commit, but [on later ones](format-9-beside-c367350c.md). |
 
 | Scenario | Normal network | Harsh network | The floor's p99 |
 |---|---|---|---|
