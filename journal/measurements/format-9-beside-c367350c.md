@@ -90,3 +90,32 @@ No run counts. Both builds met the bars in the scenario's file, except the two o
 | dd31c8a7 | 4501 | 98.02; 98.46 | 90.1; 91.8 | 90.7; 97.5 | 20.2; 15.5 | 5.7; 4.2 |
 | | 4502 | 98.00; 98.44 | 90.2; 91.7 | 87.7; 92.6 | 19.1; 17.4 | 4.8; 4.2 |
 | | 4503 | 98.01; 98.46 | 90.0; 91.7 | 89.7; 96.2 | 19.5; 16.1 | 4.9; 4.0 |
+
+## The main benchmark
+
+The newer build is aaf3457f, which has the last change to the product. No answer was wrong, and none was `stale`. Each cell has the whole run, and then its last 20 s.
+
+```sh
+bin/tollgate-lab run plans --duration 40s --warm-up 20s --promises-only --data /tmp/seeded --binary BUILD --out /tmp/run
+```
+
+| Build | Seed | Counts | Thousand decisions a CPU-second | p99.9, ms | The floor's | First time, % | Of an exceeded limit, % | A gate, GiB | p99 of a change, a revocation and a session, ms |
+|---|---|---|---|---|---|---|---|---|---|
+| c367350c, warming the machine | 356759966927 | Yes | 132; 149 | 239; 233 | 37.4; 5.7 | 99.61; 99.94 | 93.0; 95.3 | 1.95 | 379, 379, 506 |
+| aaf3457f, the same | 906869247938 | Yes | 213; 269 | 14.6; 8.8 | 5.8; 4.1 | 99.66; 99.95 | 93.7; 95.6 | 2.03 | 348, 315, 393 |
+| c367350c | 351969720124 | Yes | 134; 154 | 22.1; 6.5 | 7.4; 3.9 | 99.60; 99.94 | 92.7; 95.2 | 1.95 | 324, 317, 360 |
+| aaf3457f | 983267689076 | Yes | 215; 279 | 11.9; 8.0 | 5.0; 3.9 | 99.66; 99.95 | 93.6; 95.3 | 2.03 | 340, 315, 379 |
+| c367350c | 479932740221 | Yes | 132; 147 | 24.7; 9.1 | 6.6; 5.1 | 99.61; 99.94 | 92.8; 95.1 | 1.96 | 326, 319, 375 |
+| aaf3457f | 662558596431 | Yes | 219; 280 | 10.9; 5.8 | 5.2; 3.1 | 99.67; 99.95 | 93.9; 95.6 | 2.04 | 350, 326, 383 |
+| c367350c | 56970837630 | No | 135; 153 | 20.4; 7.7 | 8.4; 4.5 | 99.61; 99.94 | 92.6; 94.9 | 1.95 | 330, 338, 362 |
+| aaf3457f | 616024665141 | Yes | 204; 256 | 20.7; 9.1 | 5.9; 4.1 | 99.66; 99.95 | 93.6; 95.2 | 2.03 | 354, 309, 385 |
+
+| Bar, on the medians of the last three runs | c367350c | aaf3457f | |
+|---|---|---|---|
+| Twice the warm decisions a CPU-second | 153,400 | 278,700 | **Missed:** 1.82 times |
+| p99.9 under 5 ms when warm | 7.7 | 8.0 | **Missed** |
+| p99.9 under 10 ms from cold | 22.1 | 11.9 | **Missed** |
+| First time no worse | 99.942% | 99.948% | Met |
+| 96% of an exceeded limit | 95.1% | 95.3% | **Missed** |
+| A revocation's p99 no worse | 319 ms | 315 ms | Met |
+| A gate's memory no worse | 1.95 GiB | 2.03 GiB | **Missed** by 4% |
