@@ -191,3 +191,4 @@ Each page says how a bug showed, what caused it, how it was fixed, which test sh
 - [`limit_reached` came early after a gate stopped during a cut](reached-early-after-a-stop-in-a-cut.md)
 - [A returning gate's latest calls counted twice](counted-twice-on-return.md)
 - [Lowered and enforced long limits overspent, or lent nothing, amid faults](long-edits-amid-faults.md)
+- [Three seeds of the simulation fail](three-seeds.md)
