@@ -47,6 +47,7 @@ With 12011bd0, package safety overspent on none of four fresh sets of seeds. Thr
 | 4610894 | The same | `limit_reached` at 1,926 of 1,984, taken back 0.1 s later | The same |
 | 4430024 | `TestARaiseAfterALoweringCanBeSpentWhileADeployGoesOn` | 200 of 900 were spent 15 s after a raise | The same |
 
+Seed 98000139 fails the last test too, at 591 of 900, with and without the commit.
 The first test so failed 2 of 6,000 histories. That is too few to say whether the commit makes this more likely.
 
 ## Tests and checkers that changed with those fixes

@@ -71,9 +71,11 @@ Two causes are fixed, and `gate/front` passed in both later runs:
 - The stream's test demanded an allow just after a freeze had cost the lease. Only two tests of its package had an excuse for that, and now its shared ways of calling have it.
 - The tests of a stop found the product's fault: [a freeze used up the time for calls in flight](stalls.md).
 
-Three are not fixed:
+`TestScripts/why` got `stale`, so the scripts' command `check` now asks again while `Stalls.CostALease` holds. A second reader checked that rule. None of three later runs reached it.
+Two of those passed, with freezes of 0.5 and 1.5 s for half of the time. Under long freezes, `usage` ran out of its 3 s and `roles` got `quota_unavailable`.
 
-- **`TestScripts/why`** got `stale`. The scripts' command `check`, in `cmd/tollgate/script_test.go`, has no excuse. It should ask again while `Stalls.CostALease` holds.
+Those two are not fixed, and nor are these:
+
 - **The tenant's test** must use more than a fifteenth of a core to be refused, and stops trying after a minute. It took 76 s, where 3 s is usual, so it probably never got that much.
   Its edit was then admitted to a queue that has no log in that test, and the panic ended the package's tests.
 - **The burst's test** has 10 s for a retry that is due 1 s after an answer. No retry was sent, probably because long freezes took nearly all of that time.
