@@ -11,7 +11,7 @@ this page, and not against the documents as they stand afterwards. A promise may
 
 ## How they stand
 
-[Five later runs](../measurements/format-9-last-checks.md), on the last change of the product, include the whole recorder. They broke only bounds on time (B12, D38, D39), and N3 and N5 by two 503s.
+[Later runs](../measurements/format-9-last-checks.md), on the last change of the product, include the whole recorder. Beside the known issues, they broke only bounds on time (B12, D39). In simulation, [a lowered long limit was exceeded](shadows-and-starts.md#a-debt-that-is-known-late).
 
 These are the runs of [the eleventh audit](audit-11.md). Each is `go run ./lab/recorder -out FILE` with these flags, on four cores that up to three runs shared.
 

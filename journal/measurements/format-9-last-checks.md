@@ -1,7 +1,23 @@
 # The long checks, on the last change of format 9's product
 
-**No check saw a wrong allow or a lost change. Several bounds on time were missed, and the seeds and the old reproductions were cut short.**
-All ran on cf698949, at the same time, on 32 full cores. The scenarios that missed met every bar [on calm cores](#on-calm-cores).
+**No check on real processes found a new wrong allow or a lost change. 3 seeds of the simulation failed, one scenario missed a bar, and fewer seeds ran than we meant to.**
+They ran on aaaf3457, side by side on 32 full cores.
+
+| Check | Result |
+|---|---|
+| `make test`, in a fresh clone | Passed: 6,112 tests, 5 of them skipped, in 16 minutes. |
+| The three parts of `make plant` | The broker's and the hop's passed, and the verifier's was stopped after catching 48 bugs. |
+| Fresh seeds, from 96000000 | 47,000 ran, of the 100,000 that we meant to. **[3 failed](../bugs/three-seeds.md).** |
+| `faults/upgrade.yaml --check-usage`, from the real c367350c and part way back | Passed. |
+| The scenarios of `make faults`, four at once on 16 cores | All 39 passed on the normal network, and 38 on the harsh one. There **`any-two` had one `stale` in a region with no fault** (seed 739536612246). We do not know why. |
+| The whole recorder, `-faults mixed` | 191 checks held, and six showed known issues. **Two bounds on a call's time were broken** (B12, D39), by 1 call of 248,384 and by 12 of 652,927. |
+| The recorder's `rolls`, with `-light` | All 53 held. |
+| The reproductions of old bugs, with [13 brought up to date](#the-reproductions-that-showed-or-gave-no-verdict) | 151 of 152 passed. P2 shows, and is a known issue. |
+| [The benchmarks beside c367350c](format-9-beside-c367350c.md) | `plans` ran on this commit. The bursts and the three events ran on earlier ones. |
+
+## The same checks on cf698949
+
+All ran at the same time, on 32 full cores. The scenarios that missed met every bar [on calm cores](#on-calm-cores).
 A later run of the reproductions found [one step back from c367350c](#a-lowerings-first-second).
 
 | Check | Result |
