@@ -1,12 +1,12 @@
 # The long checks, on the last change of format 9's product
 
 **No check on real processes found a new wrong allow or a lost change. 3 seeds of the simulation failed, one scenario missed a bar, and fewer seeds ran than we meant to.**
-They ran on aaaf3457, side by side on 32 full cores.
+They ran on aaf3457f, side by side on 32 full cores.
 
 | Check | Result |
 |---|---|
 | `make test`, in a fresh clone | Passed: 6,112 tests, 5 of them skipped, in 16 minutes. |
-| The three parts of `make plant` | The broker's and the hop's passed, and the verifier's was stopped after catching 48 bugs. |
+| The three parts of `make plant` | The broker's and the hop's passed, and the verifier caught all 48 bugs, but its control runs with no bug were cut short. |
 | Fresh seeds, from 96000000 | 47,000 ran, of the 100,000 that we meant to. **[3 failed](../bugs/three-seeds.md).** |
 | `faults/upgrade.yaml --check-usage`, from the real c367350c and part way back | Passed. |
 | The scenarios of `make faults`, four at once on 16 cores | All 39 passed on the normal network, and 38 on the harsh one. There **`any-two` had one `stale` in a region with no fault** (seed 739536612246). We do not know why. |
