@@ -22,6 +22,12 @@ func (t *txn) inFormat8() bool { return t.head.Format < 9 }
 // InFormat8 reports whether the cluster may have nodes that know nothing of format 9, as of the last Apply.
 func (s *Store) InFormat8() bool { return s.Format() < 9 }
 
+// beforeFormat10 reports whether the cluster may have keepers that know nothing of format 10, and must write the same rows as this one.
+func (t *txn) beforeFormat10() bool { return t.head.Format < 10 }
+
+// BeforeFormat10 reports whether the cluster may have nodes that know nothing of format 10, as of the last Apply.
+func (s *Store) BeforeFormat10() bool { return s.Format() < 10 }
+
 // Format returns the cluster's format, as of the last Apply. An empty keeper cannot know it, and assumes the oldest.
 func (s *Store) Format() uint32 {
 	if head := s.head.Load(); head.Position != nil {

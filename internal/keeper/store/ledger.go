@@ -23,7 +23,7 @@ func (t *txn) beginEntry(history uint64) {
 	e := t.entry
 	t.ledgerEntry = ledger.Entry{Index: e.Index, Time: account.Time(e.Time), Keeper: e.Member, Incarnation: e.Incarnation, Epoch: replog.Epoch(history, e.Era)}
 	t.ledgerEntry.Settled, t.ledgerEntry.OpensNew = account.Time(e.Settled), e.Witnessed
-	t.ledgerEntry.InFormat8 = t.inFormat8()
+	t.ledgerEntry.InFormat8, t.ledgerEntry.BeforeFormat10 = t.inFormat8(), t.beforeFormat10()
 	for _, span := range e.Used {
 		t.ledgerEntry.Closed = append(t.ledgerEntry.Closed, span.From, span.To)
 	}

@@ -16,6 +16,8 @@ type Deal interface {
 	Epoch() uint64
 	// InFormat8 reports whether the cluster may have nodes that know nothing of format 9.
 	InFormat8() bool
+	// BeforeFormat10 reports the same of format 10.
+	BeforeFormat10() bool
 
 	// Closed reports whether an earlier epoch may have used a window, so that nothing of it is dealt.
 	Closed(account.Window) bool
