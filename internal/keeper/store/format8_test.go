@@ -3,6 +3,7 @@ package store
 import (
 	"crypto/sha256"
 	"fmt"
+	hashing "hash"
 	"io"
 	"math/rand/v2"
 	"strings"
@@ -23,28 +24,25 @@ import (
 // If one differs, make the new behaviour wait for the next format.
 func TestFormat8IsAppliedAsItWasReleased(t *testing.T) {
 	t.Parallel()
+	wantDigests(t, 8, digests{results: "d3f7456a3edd4acd", rows: "9d914b3f71842316", feed: "a46212db6aaf40b8"})
+}
+
+type digests struct{ results, rows, feed string }
+
+func wantDigests(t *testing.T, format uint32, want digests) {
 	results, rows, feed := sha256.New(), sha256.New(), sha256.New()
 	for seed := range uint64(4) {
-		l := &frozenLog{Rand: rand.New(rand.NewPCG(seed, 8)), rig: open(t, vfs.NewMem()), results: results, feed: feed}
-		l.setFormat(8)
+		l := &frozenLog{Rand: rand.New(rand.NewPCG(seed, uint64(format))), format: format, rig: open(t, vfs.NewMem()), results: results, feed: feed}
+		l.setFormat(format)
 		for i := range 1500 {
 			if l.add(); i%50 == 49 {
 				l.writeRows(rows)
 			}
 		}
 	}
-	for _, digest := range []struct {
-		name string
-		got  []byte
-		want string
-	}{
-		{"results", results.Sum(nil), "d3f7456a3edd4acd"},
-		{"rows", rows.Sum(nil), "9d914b3f71842316"},
-		{"feed", feed.Sum(nil), "a46212db6aaf40b8"},
-	} {
-		if sum := fmt.Sprintf("%x", digest.got[:8]); sum != digest.want {
-			t.Errorf("%q has the digest %q, and not %q: this build would disagree with the release", digest.name, sum, digest.want)
-		}
+	short := func(h hashing.Hash) string { return fmt.Sprintf("%x", h.Sum(nil)[:8]) }
+	if got := (digests{short(results), short(rows), short(feed)}); got != want {
+		t.Errorf("the digests are %+v, and not %+v: this build would disagree with the release", got, want)
 	}
 }
 
@@ -52,6 +50,7 @@ func TestFormat8IsAppliedAsItWasReleased(t *testing.T) {
 type frozenLog struct {
 	*rand.Rand
 	*rig
+	format        uint32
 	results, feed io.Writer
 
 	lag  int64 // of the settled time
@@ -99,9 +98,15 @@ func (l *frozenLog) add() {
 		l.used = logtime.Spans{{From: l.time - l.lag, To: l.time}}
 		l.time, l.lag, l.era = l.time-l.lag, 0, l.era+1
 	}
+	if l.format >= 9 {
+		c = l.withFormat9(c)
+	}
 	c.Author = &nodev1.Author{Actor: "root", Time: l.time * 1e6}
 	if l.IntN(5) == 0 {
 		c.Author.Actor, c.Author.Tenant = "token:ci", l.tenant()
+	}
+	if l.format >= 9 { // a subject's revocation goes by this
+		c.Author.Time = l.time + l.Int64N(8000)
 	}
 	l.commit(c)
 }
@@ -136,6 +141,9 @@ func (l *frozenLog) tenant() string                 { return l.oneOf("t0", "t1",
 func (l *frozenLog) limit(name string) string {
 	windows := map[string]string{"a": `"windowSeconds":60`, "b": `"calendarMonth":true`, "c": `"windowSeconds":1,"burst":50`}
 	window := l.oneOf(windows[name], windows[name], windows[name], `"windowSeconds":1`, `"windowSeconds":3600`)
+	if l.format >= 9 {
+		window += l.limitFieldsOfFormat9()
+	}
 	return fmt.Sprintf(`"name":%q,"limit":%d,"cost":%d,"shadow":%v,%s`, name, 1000*(1+l.IntN(9)), 1+l.IntN(2), l.IntN(6) == 0, window)
 }
 

@@ -25,7 +25,7 @@ import (
 // If one differs, make the new behaviour wait for the next format.
 func TestFormat8IsAppliedAsItWasReleased(t *testing.T) {
 	t.Parallel()
-	want := map[string]string{
+	wantDigests(t, 8, map[string]string{
 		"updates":                   "493f0e3371e32f55",
 		"rows":                      "4f648afcbecfdd3a",
 		"openings of short windows": "fbb6531865298e82",
@@ -35,13 +35,16 @@ func TestFormat8IsAppliedAsItWasReleased(t *testing.T) {
 		"shares of long windows":    "c0f77dd3ce9c073d",
 		"exposures of long windows": "140fce66d8435c94",
 		"units of missing gates":    "713dad06af5702e1",
-	}
+	})
+}
+
+func wantDigests(t *testing.T, format uint64, want map[string]string) {
 	got := map[string]hashing.Hash{}
 	for name := range want {
 		got[name] = sha256.New()
 	}
 	for seed := range uint64(6) {
-		h := newFrozenHistory(t, seed, got)
+		h := newFrozenHistory(t, format, seed, got)
 		for range 2500 {
 			h.step()
 		}
@@ -69,6 +72,7 @@ var frozenRegions = []string{"a", "b", "c"}
 type frozenHistory struct {
 	*rand.Rand
 	t       *testing.T
+	format  uint64
 	digests map[string]hashing.Hash
 
 	keeper *Ledger
@@ -84,19 +88,20 @@ type frozenHistory struct {
 	accounts map[uint32]*account.Account // the gate's
 }
 
-func newFrozenHistory(t *testing.T, seed uint64, digests map[string]hashing.Hash) *frozenHistory {
+func newFrozenHistory(t *testing.T, format, seed uint64, digests map[string]hashing.Hash) *frozenHistory {
 	h := &frozenHistory{
-		Rand: rand.New(rand.NewPCG(seed, 8)), t: t, digests: digests, keeper: New(), gate: NewLong(),
+		Rand: rand.New(rand.NewPCG(seed, format)), t: t, format: format, digests: digests, keeper: New(), gate: NewLong(),
 		rows: map[string][]byte{}, slots: map[uint32]*nodev1.Slot{}, up: map[uint64]bool{}, serials: map[uint64]uint64{}, accounts: map[uint32]*account.Account{},
 	}
 	h.entry = Entry{Time: 1_801_435_000_000, Keeper: "a/keeper", Incarnation: 1, Epoch: 1} // near the end of a month
-	h.entry.InFormat8 = true
+	h.entry.InFormat8 = format == 8
+	h.entry.BeforeFormat10 = true
 	for range 5 {
 		h.startGate()
 	}
 	for i := range frozenLimits {
 		id := uint32(i + 1)
-		h.commit(func() { h.keeper.Create(id, account.TermsOf(h.limit(id))) })
+		h.commit(func() { h.keeper.Create(id, h.terms(id)) })
 		h.editSlot(id)
 	}
 	return h
@@ -127,6 +132,14 @@ func (h *frozenHistory) limit(id uint32) *tollgatev1.Limit {
 	return l
 }
 
+func (h *frozenHistory) terms(id uint32) account.Terms {
+	terms := account.TermsOf(h.limit(id))
+	if h.format >= 9 {
+		h.addFormat9ToTerms(id, &terms)
+	}
+	return terms
+}
+
 // end returns the end of a window that is open, or nearly.
 func (h *frozenHistory) end(id uint32) int64 {
 	return int64(h.keeper.Account(id).Period.At(h.entry.Time.Add(time.Duration(h.IntN(3000)-1500) * time.Millisecond)).End)
@@ -146,6 +159,8 @@ func (h *frozenHistory) step() {
 		h.changeGates()
 	case n < 52:
 		h.command(&nodev1.QuotaCommand{Seal: &nodev1.Seal{Epoch: h.entry.Epoch, Through: h.entry.Index, Horizon: int64(h.entry.Time) + h.Int64N(3000)}})
+	case n < 57 && h.format >= 9:
+		h.operateInFormat9()
 	case n < 80:
 		h.operate()
 	case n < 130:
@@ -226,6 +241,7 @@ func (h *frozenHistory) editSlot(number uint32) {
 	slot := &nodev1.Slot{Number: number, Limit: h.limit(number), Epoch: h.entry.Epoch, Edits: h.slots[number].GetEdits()}
 	if h.oneIn(8) {
 		slot.Closes = pick(h, []int64{1, int64(h.entry.Time.Add(account.Lead))}) // staged, or deleted
+		slot.Aside = h.format >= 9 && h.oneIn(2)
 	}
 	h.slots[number] = slot
 	h.commit(func() { h.keeper.EditSlots([]*nodev1.Slot{slot}) })
@@ -235,7 +251,7 @@ func (h *frozenHistory) operate() {
 	id := h.account()
 	switch n := h.IntN(20); {
 	case n < 8:
-		h.commit(func() { h.keeper.Edit(id, account.TermsOf(h.limit(id))) })
+		h.commit(func() { h.keeper.Edit(id, h.terms(id)) })
 	case n < 11:
 		terms := account.SlotTerms(h.slots[id], h.entry.Epoch)
 		h.commit(func() { h.keeper.Edit(id, terms) })
@@ -244,7 +260,7 @@ func (h *frozenHistory) operate() {
 	case n < 16:
 		h.commit(func() { h.note("updates", int64(h.keeper.Delete(id))) })
 	case n < 17 && h.oneIn(3):
-		h.commit(func() { h.keeper.Create(id, account.TermsOf(h.limit(id))) })
+		h.commit(func() { h.keeper.Create(id, h.terms(id)) })
 	case n < 19:
 		h.command(&nodev1.QuotaCommand{Reopen: []uint32{id}, ReopenNew: h.oneIn(6)})
 	default:
@@ -339,6 +355,9 @@ func (h *frozenHistory) fromBroker() *nodev1.QuotaCommand {
 }
 
 func (h *frozenHistory) command(c *nodev1.QuotaCommand) {
+	if h.format >= 9 {
+		h.addFormat9ToCommand(c)
+	}
 	h.commit(func() { h.note("updates", h.keeper.Apply(h.entry, c)) })
 }
 
