@@ -169,6 +169,12 @@ components:
             For 24 hours, the same id returns the first answer, or `already_exists` if the changes
             differ. Without one, a request that is sent again is applied again.
           type: string
+        ifUnchangedSince:
+          description: |-
+            A version from before you read what the changes are based on. The edit fails with `failed_precondition` if a later one
+            has changed a plan or an issuer that it touches, or the settings, rules or limits of a tenant whose own it touches.
+          format: uint64
+          type: string
       type: object
     ApplyResponse:
       properties:
@@ -470,7 +476,8 @@ components:
     FindUnknownKeysRequest:
       properties:
         ids:
-          description: At most 1,000.
+          description: At most 1,000. The first 12 digits of an id stand for any id
+            that begins so. Send those of a text that may be a key itself.
           items:
             type: string
           type: array
@@ -692,6 +699,12 @@ components:
         keys:
           description: The keys by which gates verify its tokens, each as its algorithm
             and its id, such as "RS256 2025-01".
+          items:
+            type: string
+          type: array
+        unusableKeys:
+          description: Why each of its other signing keys is left out. Their tokens
+            are refused.
           items:
             type: string
           type: array

@@ -91,10 +91,13 @@ type ApplyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For 24 hours, the same id returns the first answer, or `already_exists` if the changes
 	// differ. Without one, a request that is sent again is applied again.
-	Id            string    `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Changes       []*Change `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Id      string    `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Changes []*Change `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
+	// A version from before you read what the changes are based on. The edit fails with `failed_precondition` if a later one
+	// has changed a plan or an issuer that it touches, or the settings, rules or limits of a tenant whose own it touches.
+	IfUnchangedSince *uint64 `protobuf:"varint,3,opt,name=if_unchanged_since,json=ifUnchangedSince,proto3,oneof" json:"if_unchanged_since,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ApplyRequest) Reset() {
@@ -139,6 +142,13 @@ func (x *ApplyRequest) GetChanges() []*Change {
 		return x.Changes
 	}
 	return nil
+}
+
+func (x *ApplyRequest) GetIfUnchangedSince() uint64 {
+	if x != nil && x.IfUnchangedSince != nil {
+		return *x.IfUnchangedSince
+	}
+	return 0
 }
 
 type ApplyResponse struct {
@@ -2481,7 +2491,7 @@ func (x *GetKeyResponse) GetVersion() uint64 {
 
 type FindUnknownKeysRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// At most 1,000.
+	// At most 1,000. The first 12 digits of an id stand for any id that begins so. Send those of a text that may be a key itself.
 	Ids           []string `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3114,7 +3124,9 @@ type IssuerInfo struct {
 	// The keys by which gates verify its tokens, each as its algorithm and its id, such as "RS256 2025-01".
 	Keys []string `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
 	// Why the keeper that answers could not fetch `jwks_url` at its last try. Gates go on using the keys that they have.
-	FetchError    string `protobuf:"bytes,3,opt,name=fetch_error,json=fetchError,proto3" json:"fetch_error,omitempty"`
+	FetchError string `protobuf:"bytes,3,opt,name=fetch_error,json=fetchError,proto3" json:"fetch_error,omitempty"`
+	// Why each of its other signing keys is left out. Their tokens are refused.
+	UnusableKeys  []string `protobuf:"bytes,4,rep,name=unusable_keys,json=unusableKeys,proto3" json:"unusable_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3168,6 +3180,13 @@ func (x *IssuerInfo) GetFetchError() string {
 		return x.FetchError
 	}
 	return ""
+}
+
+func (x *IssuerInfo) GetUnusableKeys() []string {
+	if x != nil {
+		return x.UnusableKeys
+	}
+	return nil
 }
 
 type ListReservedScopesRequest struct {
@@ -5415,10 +5434,12 @@ var File_tollgate_v1_admin_proto protoreflect.FileDescriptor
 
 const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x17tollgate/v1/admin.proto\x12\vtollgate.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18tollgate/v1/change.proto\x1a\x18tollgate/v1/region.proto\x1a\x18tollgate/v1/shadow.proto\x1a\x17tollgate/v1/usage.proto\"M\n" +
+	"\x17tollgate/v1/admin.proto\x12\vtollgate.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18tollgate/v1/change.proto\x1a\x18tollgate/v1/region.proto\x1a\x18tollgate/v1/shadow.proto\x1a\x17tollgate/v1/usage.proto\"\x97\x01\n" +
 	"\fApplyRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12-\n" +
-	"\achanges\x18\x02 \x03(\v2\x13.tollgate.v1.ChangeR\achanges\"E\n" +
+	"\achanges\x18\x02 \x03(\v2\x13.tollgate.v1.ChangeR\achanges\x121\n" +
+	"\x12if_unchanged_since\x18\x03 \x01(\x04H\x00R\x10ifUnchangedSince\x88\x01\x01B\x15\n" +
+	"\x13_if_unchanged_since\"E\n" +
 	"\rApplyResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1a\n" +
 	"\bwarnings\x18\x02 \x03(\tR\bwarnings\"P\n" +
@@ -5664,13 +5685,14 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\x13ListIssuersResponse\x121\n" +
 	"\aissuers\x18\x01 \x03(\v2\x17.tollgate.v1.IssuerInfoR\aissuers\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"n\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\x93\x01\n" +
 	"\n" +
 	"IssuerInfo\x12+\n" +
 	"\x06issuer\x18\x01 \x01(\v2\x13.tollgate.v1.IssuerR\x06issuer\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\tR\x04keys\x12\x1f\n" +
 	"\vfetch_error\x18\x03 \x01(\tR\n" +
-	"fetchError\"\x1b\n" +
+	"fetchError\x12#\n" +
+	"\runusable_keys\x18\x04 \x03(\tR\funusableKeys\"\x1b\n" +
 	"\x19ListReservedScopesRequest\"N\n" +
 	"\x1aListReservedScopesResponse\x12\x16\n" +
 	"\x06scopes\x18\x01 \x03(\tR\x06scopes\x12\x18\n" +
@@ -6150,6 +6172,7 @@ func file_tollgate_v1_admin_proto_init() {
 	file_tollgate_v1_region_proto_init()
 	file_tollgate_v1_shadow_proto_init()
 	file_tollgate_v1_usage_proto_init()
+	file_tollgate_v1_admin_proto_msgTypes[0].OneofWrappers = []any{}
 	file_tollgate_v1_admin_proto_msgTypes[4].OneofWrappers = []any{}
 	file_tollgate_v1_admin_proto_msgTypes[10].OneofWrappers = []any{}
 	file_tollgate_v1_admin_proto_msgTypes[32].OneofWrappers = []any{}

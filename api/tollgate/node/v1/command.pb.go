@@ -48,6 +48,7 @@ type Command struct {
 	//	*Command_FetchedKeys
 	//	*Command_PutRegion
 	//	*Command_RetireRegion
+	//	*Command_RootToken
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -239,6 +240,15 @@ func (x *Command) GetRetireRegion() *v1.Region {
 	return nil
 }
 
+func (x *Command) GetRootToken() []byte {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_RootToken); ok {
+			return x.RootToken
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -309,6 +319,11 @@ type Command_RetireRegion struct {
 	RetireRegion *v1.Region `protobuf:"bytes,802,opt,name=retire_region,json=retireRegion,proto3,oneof"`
 }
 
+type Command_RootToken struct {
+	// The sender's config has the root token with this fingerprint, in place of any other.
+	RootToken []byte `protobuf:"bytes,1040,opt,name=root_token,json=rootToken,proto3,oneof"`
+}
+
 func (*Command_Edit) isCommand_Kind() {}
 
 func (*Command_Import) isCommand_Kind() {}
@@ -338,6 +353,8 @@ func (*Command_FetchedKeys) isCommand_Kind() {}
 func (*Command_PutRegion) isCommand_Kind() {}
 
 func (*Command_RetireRegion) isCommand_Kind() {}
+
+func (*Command_RootToken) isCommand_Kind() {}
 
 // Reopening names a ReopenLimitsRequest.
 type Reopening struct {
@@ -402,7 +419,11 @@ type FetchedKeys struct {
 	// the command is refused, so that a slow keeper cannot bring back a key that was withdrawn.
 	Follows uint64 `protobuf:"varint,3,opt,name=follows,proto3" json:"follows,omitempty"`
 	// Of the keys, for the audit trail.
-	Names         []string `protobuf:"bytes,4,rep,name=names,proto3" json:"names,omitempty"`
+	Names []string `protobuf:"bytes,4,rep,name=names,proto3" json:"names,omitempty"`
+	// The fingerprints of the set that this one replaces, and of each key that it withdraws.
+	Retires [][]byte `protobuf:"bytes,5,rep,name=retires,proto3" json:"retires,omitempty"`
+	// If this is over one, the set goes back to something retired. It is saved only once so many keepers have found it.
+	Witnesses     uint32 `protobuf:"varint,6,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -465,6 +486,128 @@ func (x *FetchedKeys) GetNames() []string {
 	return nil
 }
 
+func (x *FetchedKeys) GetRetires() [][]byte {
+	if x != nil {
+		return x.Retires
+	}
+	return nil
+}
+
+func (x *FetchedKeys) GetWitnesses() uint32 {
+	if x != nil {
+		return x.Witnesses
+	}
+	return 0
+}
+
+// KeySetHistory keeps a cache that is out of date from bringing back an issuer's old keys.
+type KeySetHistory struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The latest fingerprints from FetchedKeys.retires, oldest first.
+	Retired [][]byte `protobuf:"bytes,1,rep,name=retired,proto3" json:"retired,omitempty"`
+	// The keepers that have found a set which goes back, since the keys last changed.
+	Sightings     []*KeySetSighting `protobuf:"bytes,2,rep,name=sightings,proto3" json:"sightings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeySetHistory) Reset() {
+	*x = KeySetHistory{}
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeySetHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeySetHistory) ProtoMessage() {}
+
+func (x *KeySetHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeySetHistory.ProtoReflect.Descriptor instead.
+func (*KeySetHistory) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *KeySetHistory) GetRetired() [][]byte {
+	if x != nil {
+		return x.Retired
+	}
+	return nil
+}
+
+func (x *KeySetHistory) GetSightings() []*KeySetSighting {
+	if x != nil {
+		return x.Sightings
+	}
+	return nil
+}
+
+type KeySetSighting struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Keeper string                 `protobuf:"bytes,1,opt,name=keeper,proto3" json:"keeper,omitempty"`
+	// A digest of the set.
+	Set           []byte `protobuf:"bytes,2,opt,name=set,proto3" json:"set,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeySetSighting) Reset() {
+	*x = KeySetSighting{}
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeySetSighting) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeySetSighting) ProtoMessage() {}
+
+func (x *KeySetSighting) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeySetSighting.ProtoReflect.Descriptor instead.
+func (*KeySetSighting) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *KeySetSighting) GetKeeper() string {
+	if x != nil {
+		return x.Keeper
+	}
+	return ""
+}
+
+func (x *KeySetSighting) GetSet() []byte {
+	if x != nil {
+		return x.Set
+	}
+	return nil
+}
+
 // Author is who asked for a command, and when.
 type Author struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -481,7 +624,7 @@ type Author struct {
 
 func (x *Author) Reset() {
 	*x = Author{}
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[3]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -493,7 +636,7 @@ func (x *Author) String() string {
 func (*Author) ProtoMessage() {}
 
 func (x *Author) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[3]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -506,7 +649,7 @@ func (x *Author) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Author.ProtoReflect.Descriptor instead.
 func (*Author) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{3}
+	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Author) GetActor() string {
@@ -549,14 +692,16 @@ type Edit struct {
 	Revocations *Revocations `protobuf:"bytes,4,opt,name=revocations,proto3" json:"revocations,omitempty"`
 	// Set if the changes reverse the edit of this version. They are refused if anything that they
 	// touch has changed since.
-	Undoes        uint64 `protobuf:"varint,10,opt,name=undoes,proto3" json:"undoes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Undoes uint64 `protobuf:"varint,10,opt,name=undoes,proto3" json:"undoes,omitempty"`
+	// As in an ApplyRequest.
+	IfUnchangedSince *uint64 `protobuf:"varint,1040,opt,name=if_unchanged_since,json=ifUnchangedSince,proto3,oneof" json:"if_unchanged_since,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[4]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +713,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[4]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +726,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{4}
+	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Edit) GetId() string {
@@ -619,6 +764,13 @@ func (x *Edit) GetUndoes() uint64 {
 	return 0
 }
 
+func (x *Edit) GetIfUnchangedSince() uint64 {
+	if x != nil && x.IfUnchangedSince != nil {
+		return *x.IfUnchangedSince
+	}
+	return 0
+}
+
 // Revocations counts the ids of an Edit that were not revoked already. If they are many, and nearly all
 // known, the counts come from a sample.
 type Revocations struct {
@@ -636,7 +788,7 @@ type Revocations struct {
 
 func (x *Revocations) Reset() {
 	*x = Revocations{}
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[5]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -648,7 +800,7 @@ func (x *Revocations) String() string {
 func (*Revocations) ProtoMessage() {}
 
 func (x *Revocations) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[5]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -661,7 +813,7 @@ func (x *Revocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocations.ProtoReflect.Descriptor instead.
 func (*Revocations) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{5}
+	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Revocations) GetKnown() uint32 {
@@ -705,7 +857,7 @@ type Import struct {
 
 func (x *Import) Reset() {
 	*x = Import{}
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[6]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +869,7 @@ func (x *Import) String() string {
 func (*Import) ProtoMessage() {}
 
 func (x *Import) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[6]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +882,7 @@ func (x *Import) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Import.ProtoReflect.Descriptor instead.
 func (*Import) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{6}
+	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Import) GetId() string {
@@ -806,7 +958,7 @@ type NewToken struct {
 
 func (x *NewToken) Reset() {
 	*x = NewToken{}
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[7]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +970,7 @@ func (x *NewToken) String() string {
 func (*NewToken) ProtoMessage() {}
 
 func (x *NewToken) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[7]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +983,7 @@ func (x *NewToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewToken.ProtoReflect.Descriptor instead.
 func (*NewToken) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{7}
+	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *NewToken) GetHash() []byte {
@@ -897,7 +1049,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[8]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +1061,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[8]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +1074,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{8}
+	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Head) GetFormat() uint32 {
@@ -1100,7 +1252,7 @@ type HeldTurns struct {
 
 func (x *HeldTurns) Reset() {
 	*x = HeldTurns{}
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[9]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1264,7 @@ func (x *HeldTurns) String() string {
 func (*HeldTurns) ProtoMessage() {}
 
 func (x *HeldTurns) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[9]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1277,7 @@ func (x *HeldTurns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldTurns.ProtoReflect.Descriptor instead.
 func (*HeldTurns) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{9}
+	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HeldTurns) GetTenant() string {
@@ -1174,7 +1326,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[10]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1186,7 +1338,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[10]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1199,7 +1351,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{10}
+	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Receipt) GetVersion() uint64 {
@@ -1260,7 +1412,7 @@ type KeyRecord struct {
 
 func (x *KeyRecord) Reset() {
 	*x = KeyRecord{}
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[11]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1424,7 @@ func (x *KeyRecord) String() string {
 func (*KeyRecord) ProtoMessage() {}
 
 func (x *KeyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[11]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1437,7 @@ func (x *KeyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRecord.ProtoReflect.Descriptor instead.
 func (*KeyRecord) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{11}
+	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *KeyRecord) GetProfile() uint32 {
@@ -1336,7 +1488,7 @@ type AuditAccount struct {
 
 func (x *AuditAccount) Reset() {
 	*x = AuditAccount{}
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[12]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1348,7 +1500,7 @@ func (x *AuditAccount) String() string {
 func (*AuditAccount) ProtoMessage() {}
 
 func (x *AuditAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[12]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1361,7 +1513,7 @@ func (x *AuditAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditAccount.ProtoReflect.Descriptor instead.
 func (*AuditAccount) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{12}
+	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AuditAccount) GetBytes() uint64 {
@@ -1397,7 +1549,7 @@ type AuditDetail struct {
 
 func (x *AuditDetail) Reset() {
 	*x = AuditDetail{}
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[13]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1409,7 +1561,7 @@ func (x *AuditDetail) String() string {
 func (*AuditDetail) ProtoMessage() {}
 
 func (x *AuditDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[13]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1422,7 +1574,7 @@ func (x *AuditDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditDetail.ProtoReflect.Descriptor instead.
 func (*AuditDetail) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{13}
+	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AuditDetail) GetChanges() []*v1.Change {
@@ -1443,7 +1595,7 @@ var File_tollgate_node_v1_command_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1etollgate/node/v1/command.proto\x12\x10tollgate.node.v1\x1a\x1btollgate/node/v1/feed.proto\x1a\x1ctollgate/node/v1/quota.proto\x1a\x1dtollgate/node/v1/replog.proto\x1a\x1dtollgate/node/v1/update.proto\x1a\x1ctollgate/node/v1/usage.proto\x1a\x17tollgate/v1/admin.proto\x1a\x18tollgate/v1/change.proto\x1a\x18tollgate/v1/region.proto\"\x89\a\n" +
+	"\x1etollgate/node/v1/command.proto\x12\x10tollgate.node.v1\x1a\x1btollgate/node/v1/feed.proto\x1a\x1ctollgate/node/v1/quota.proto\x1a\x1dtollgate/node/v1/replog.proto\x1a\x1dtollgate/node/v1/update.proto\x1a\x1ctollgate/node/v1/usage.proto\x1a\x17tollgate/v1/admin.proto\x1a\x18tollgate/v1/change.proto\x1a\x18tollgate/v1/region.proto\"\xab\a\n" +
 	"\aCommand\x120\n" +
 	"\x06author\x18\x01 \x01(\v2\x18.tollgate.node.v1.AuthorR\x06author\x12:\n" +
 	"\treopening\x18\x90\x03 \x01(\v2\x1b.tollgate.node.v1.ReopeningR\treopening\x12,\n" +
@@ -1464,28 +1616,40 @@ const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	"\ffetched_keys\x18\xa0\x06 \x01(\v2\x1d.tollgate.node.v1.FetchedKeysH\x00R\vfetchedKeys\x12?\n" +
 	"\n" +
 	"put_region\x18\xa1\x06 \x01(\v2\x1d.tollgate.v1.PutRegionRequestH\x00R\tputRegion\x12;\n" +
-	"\rretire_region\x18\xa2\x06 \x01(\v2\x13.tollgate.v1.RegionH\x00R\fretireRegionB\x06\n" +
+	"\rretire_region\x18\xa2\x06 \x01(\v2\x13.tollgate.v1.RegionH\x00R\fretireRegion\x12 \n" +
+	"\n" +
+	"root_token\x18\x90\b \x01(\fH\x00R\trootTokenB\x06\n" +
 	"\x04kindJ\x04\b\b\x10\t\"3\n" +
 	"\tReopening\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\fR\x06digest\"i\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\"\xa1\x01\n" +
 	"\vFetchedKeys\x12\x16\n" +
 	"\x06issuer\x18\x01 \x01(\tR\x06issuer\x12\x12\n" +
 	"\x04jwks\x18\x02 \x01(\tR\x04jwks\x12\x18\n" +
 	"\afollows\x18\x03 \x01(\x04R\afollows\x12\x14\n" +
-	"\x05names\x18\x04 \x03(\tR\x05names\"`\n" +
+	"\x05names\x18\x04 \x03(\tR\x05names\x12\x18\n" +
+	"\aretires\x18\x05 \x03(\fR\aretires\x12\x1c\n" +
+	"\twitnesses\x18\x06 \x01(\rR\twitnesses\"i\n" +
+	"\rKeySetHistory\x12\x18\n" +
+	"\aretired\x18\x01 \x03(\fR\aretired\x12>\n" +
+	"\tsightings\x18\x02 \x03(\v2 .tollgate.node.v1.KeySetSightingR\tsightings\":\n" +
+	"\x0eKeySetSighting\x12\x16\n" +
+	"\x06keeper\x18\x01 \x01(\tR\x06keeper\x12\x10\n" +
+	"\x03set\x18\x02 \x01(\fR\x03set\"`\n" +
 	"\x06Author\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\fR\x05token\x12\x16\n" +
-	"\x06tenant\x18\x04 \x01(\tR\x06tenant\"\xb6\x01\n" +
+	"\x06tenant\x18\x04 \x01(\tR\x06tenant\"\x81\x02\n" +
 	"\x04Edit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12-\n" +
 	"\achanges\x18\x03 \x03(\v2\x13.tollgate.v1.ChangeR\achanges\x12?\n" +
 	"\vrevocations\x18\x04 \x01(\v2\x1d.tollgate.node.v1.RevocationsR\vrevocations\x12\x16\n" +
 	"\x06undoes\x18\n" +
-	" \x01(\x04R\x06undoes\"d\n" +
+	" \x01(\x04R\x06undoes\x122\n" +
+	"\x12if_unchanged_since\x18\x90\b \x01(\x04H\x00R\x10ifUnchangedSince\x88\x01\x01B\x15\n" +
+	"\x13_if_unchanged_since\"d\n" +
 	"\vRevocations\x12\x14\n" +
 	"\x05known\x18\x01 \x01(\rR\x05known\x12\x18\n" +
 	"\aunknown\x18\x02 \x01(\rR\aunknown\x12%\n" +
@@ -1571,64 +1735,67 @@ func file_tollgate_node_v1_command_proto_rawDescGZIP() []byte {
 	return file_tollgate_node_v1_command_proto_rawDescData
 }
 
-var file_tollgate_node_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_tollgate_node_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_tollgate_node_v1_command_proto_goTypes = []any{
 	(*Command)(nil),             // 0: tollgate.node.v1.Command
 	(*Reopening)(nil),           // 1: tollgate.node.v1.Reopening
 	(*FetchedKeys)(nil),         // 2: tollgate.node.v1.FetchedKeys
-	(*Author)(nil),              // 3: tollgate.node.v1.Author
-	(*Edit)(nil),                // 4: tollgate.node.v1.Edit
-	(*Revocations)(nil),         // 5: tollgate.node.v1.Revocations
-	(*Import)(nil),              // 6: tollgate.node.v1.Import
-	(*NewToken)(nil),            // 7: tollgate.node.v1.NewToken
-	(*Head)(nil),                // 8: tollgate.node.v1.Head
-	(*HeldTurns)(nil),           // 9: tollgate.node.v1.HeldTurns
-	(*Receipt)(nil),             // 10: tollgate.node.v1.Receipt
-	(*KeyRecord)(nil),           // 11: tollgate.node.v1.KeyRecord
-	(*AuditAccount)(nil),        // 12: tollgate.node.v1.AuditAccount
-	(*AuditDetail)(nil),         // 13: tollgate.node.v1.AuditDetail
-	(*SessionBatch)(nil),        // 14: tollgate.node.v1.SessionBatch
-	(*QuotaCommand)(nil),        // 15: tollgate.node.v1.QuotaCommand
-	(*v1.Plan)(nil),             // 16: tollgate.v1.Plan
-	(*UsageCommand)(nil),        // 17: tollgate.node.v1.UsageCommand
-	(*v1.PutRegionRequest)(nil), // 18: tollgate.v1.PutRegionRequest
-	(*v1.Region)(nil),           // 19: tollgate.v1.Region
-	(*v1.Change)(nil),           // 20: tollgate.v1.Change
-	(*v1.KeyProfile)(nil),       // 21: tollgate.v1.KeyProfile
-	(*Keys)(nil),                // 22: tollgate.node.v1.Keys
-	(*v1.Token)(nil),            // 23: tollgate.v1.Token
-	(*Position)(nil),            // 24: tollgate.node.v1.Position
-	(*VersionRange)(nil),        // 25: tollgate.node.v1.VersionRange
-	(*v1.Totals)(nil),           // 26: tollgate.v1.Totals
+	(*KeySetHistory)(nil),       // 3: tollgate.node.v1.KeySetHistory
+	(*KeySetSighting)(nil),      // 4: tollgate.node.v1.KeySetSighting
+	(*Author)(nil),              // 5: tollgate.node.v1.Author
+	(*Edit)(nil),                // 6: tollgate.node.v1.Edit
+	(*Revocations)(nil),         // 7: tollgate.node.v1.Revocations
+	(*Import)(nil),              // 8: tollgate.node.v1.Import
+	(*NewToken)(nil),            // 9: tollgate.node.v1.NewToken
+	(*Head)(nil),                // 10: tollgate.node.v1.Head
+	(*HeldTurns)(nil),           // 11: tollgate.node.v1.HeldTurns
+	(*Receipt)(nil),             // 12: tollgate.node.v1.Receipt
+	(*KeyRecord)(nil),           // 13: tollgate.node.v1.KeyRecord
+	(*AuditAccount)(nil),        // 14: tollgate.node.v1.AuditAccount
+	(*AuditDetail)(nil),         // 15: tollgate.node.v1.AuditDetail
+	(*SessionBatch)(nil),        // 16: tollgate.node.v1.SessionBatch
+	(*QuotaCommand)(nil),        // 17: tollgate.node.v1.QuotaCommand
+	(*v1.Plan)(nil),             // 18: tollgate.v1.Plan
+	(*UsageCommand)(nil),        // 19: tollgate.node.v1.UsageCommand
+	(*v1.PutRegionRequest)(nil), // 20: tollgate.v1.PutRegionRequest
+	(*v1.Region)(nil),           // 21: tollgate.v1.Region
+	(*v1.Change)(nil),           // 22: tollgate.v1.Change
+	(*v1.KeyProfile)(nil),       // 23: tollgate.v1.KeyProfile
+	(*Keys)(nil),                // 24: tollgate.node.v1.Keys
+	(*v1.Token)(nil),            // 25: tollgate.v1.Token
+	(*Position)(nil),            // 26: tollgate.node.v1.Position
+	(*VersionRange)(nil),        // 27: tollgate.node.v1.VersionRange
+	(*v1.Totals)(nil),           // 28: tollgate.v1.Totals
 }
 var file_tollgate_node_v1_command_proto_depIdxs = []int32{
-	3,  // 0: tollgate.node.v1.Command.author:type_name -> tollgate.node.v1.Author
+	5,  // 0: tollgate.node.v1.Command.author:type_name -> tollgate.node.v1.Author
 	1,  // 1: tollgate.node.v1.Command.reopening:type_name -> tollgate.node.v1.Reopening
-	4,  // 2: tollgate.node.v1.Command.edit:type_name -> tollgate.node.v1.Edit
-	6,  // 3: tollgate.node.v1.Command.import:type_name -> tollgate.node.v1.Import
-	14, // 4: tollgate.node.v1.Command.sessions:type_name -> tollgate.node.v1.SessionBatch
-	7,  // 5: tollgate.node.v1.Command.create_token:type_name -> tollgate.node.v1.NewToken
-	15, // 6: tollgate.node.v1.Command.quota:type_name -> tollgate.node.v1.QuotaCommand
-	16, // 7: tollgate.node.v1.Command.stage_plan:type_name -> tollgate.v1.Plan
-	17, // 8: tollgate.node.v1.Command.usage:type_name -> tollgate.node.v1.UsageCommand
+	6,  // 2: tollgate.node.v1.Command.edit:type_name -> tollgate.node.v1.Edit
+	8,  // 3: tollgate.node.v1.Command.import:type_name -> tollgate.node.v1.Import
+	16, // 4: tollgate.node.v1.Command.sessions:type_name -> tollgate.node.v1.SessionBatch
+	9,  // 5: tollgate.node.v1.Command.create_token:type_name -> tollgate.node.v1.NewToken
+	17, // 6: tollgate.node.v1.Command.quota:type_name -> tollgate.node.v1.QuotaCommand
+	18, // 7: tollgate.node.v1.Command.stage_plan:type_name -> tollgate.v1.Plan
+	19, // 8: tollgate.node.v1.Command.usage:type_name -> tollgate.node.v1.UsageCommand
 	2,  // 9: tollgate.node.v1.Command.fetched_keys:type_name -> tollgate.node.v1.FetchedKeys
-	18, // 10: tollgate.node.v1.Command.put_region:type_name -> tollgate.v1.PutRegionRequest
-	19, // 11: tollgate.node.v1.Command.retire_region:type_name -> tollgate.v1.Region
-	20, // 12: tollgate.node.v1.Edit.changes:type_name -> tollgate.v1.Change
-	5,  // 13: tollgate.node.v1.Edit.revocations:type_name -> tollgate.node.v1.Revocations
-	21, // 14: tollgate.node.v1.Import.fresh:type_name -> tollgate.v1.KeyProfile
-	22, // 15: tollgate.node.v1.Import.keys:type_name -> tollgate.node.v1.Keys
-	23, // 16: tollgate.node.v1.NewToken.token:type_name -> tollgate.v1.Token
-	24, // 17: tollgate.node.v1.Head.position:type_name -> tollgate.node.v1.Position
-	25, // 18: tollgate.node.v1.Head.lost:type_name -> tollgate.node.v1.VersionRange
-	26, // 19: tollgate.node.v1.Head.totals:type_name -> tollgate.v1.Totals
-	9,  // 20: tollgate.node.v1.Head.held_turns:type_name -> tollgate.node.v1.HeldTurns
-	20, // 21: tollgate.node.v1.AuditDetail.changes:type_name -> tollgate.v1.Change
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	20, // 10: tollgate.node.v1.Command.put_region:type_name -> tollgate.v1.PutRegionRequest
+	21, // 11: tollgate.node.v1.Command.retire_region:type_name -> tollgate.v1.Region
+	4,  // 12: tollgate.node.v1.KeySetHistory.sightings:type_name -> tollgate.node.v1.KeySetSighting
+	22, // 13: tollgate.node.v1.Edit.changes:type_name -> tollgate.v1.Change
+	7,  // 14: tollgate.node.v1.Edit.revocations:type_name -> tollgate.node.v1.Revocations
+	23, // 15: tollgate.node.v1.Import.fresh:type_name -> tollgate.v1.KeyProfile
+	24, // 16: tollgate.node.v1.Import.keys:type_name -> tollgate.node.v1.Keys
+	25, // 17: tollgate.node.v1.NewToken.token:type_name -> tollgate.v1.Token
+	26, // 18: tollgate.node.v1.Head.position:type_name -> tollgate.node.v1.Position
+	27, // 19: tollgate.node.v1.Head.lost:type_name -> tollgate.node.v1.VersionRange
+	28, // 20: tollgate.node.v1.Head.totals:type_name -> tollgate.v1.Totals
+	11, // 21: tollgate.node.v1.Head.held_turns:type_name -> tollgate.node.v1.HeldTurns
+	22, // 22: tollgate.node.v1.AuditDetail.changes:type_name -> tollgate.v1.Change
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_command_proto_init() }
@@ -1657,15 +1824,17 @@ func file_tollgate_node_v1_command_proto_init() {
 		(*Command_FetchedKeys)(nil),
 		(*Command_PutRegion)(nil),
 		(*Command_RetireRegion)(nil),
+		(*Command_RootToken)(nil),
 	}
 	file_tollgate_node_v1_command_proto_msgTypes[6].OneofWrappers = []any{}
+	file_tollgate_node_v1_command_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_node_v1_command_proto_rawDesc), len(file_tollgate_node_v1_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
