@@ -25,6 +25,8 @@ type Cluster struct {
 	Stopped time.Time
 	// Token is the secret of an admin token that may read. The sessions are of the key "large-key".
 	Token, Session, EndedSession string
+	// From format 9, these are JWTs of the tenant "large". One has been revoked, and so has the subject of another.
+	JWTs struct{ Good, Revoked, Dismissed string }
 	// Allowed and Limited count the answers that each tenant got.
 	Allowed, Limited map[string]uint64
 }

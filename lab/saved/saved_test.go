@@ -57,6 +57,9 @@ var savedCases = []savedCase{
 	{"8", 8, whole},
 	{"8-from-6", 8, whole},
 	{"8-keepers-first", 8, partly},
+	{"9", 9, whole},
+	{"9-from-8", 9, whole},
+	{"9-keepers-first", 9, partly},
 }
 
 func (c savedCase) isOld() bool { return c.format < release.OldestFormat }
@@ -99,7 +102,24 @@ func TestDisksOpenWhole(t *testing.T) {
 			w.wantTheSameUsage()
 		}
 		w.wantTheSameDecisions()
+		w.wantTheSameCallers(c)
 		w.wantWhatWasLeft(c)
+		w.wantWhatWasLeftOfLaterKinds(c)
+		w.wantLaterLimitsToOpen(c)
+	})
+}
+
+func TestDisksComeWholeThroughTheEndOfAnUpgrade(t *testing.T) {
+	each(t, func(c savedCase) bool { return !c.isOld() }, func(t *testing.T, c savedCase) {
+		w := newWorld(t, c.name, wan.Regions[:]...)
+		w.start()
+		w.eventually(func() error { return w.call(root, "RaiseFormat", fmt.Sprintf(`{"format":%d}`, release.Format), new(any)) })
+		w.wantTheSameAnswers()
+		w.wantTheSameUsage()
+		w.wantTheSameDecisions()
+		w.wantTheSameCallers(c)
+		w.wantWhatWasLeft(c)
+		w.wantWhatWasLeftOfLaterKinds(c)
 		w.wantLaterLimitsToOpen(c)
 	})
 }
@@ -113,6 +133,7 @@ func TestABackupIsMigrated(t *testing.T) {
 		w.wantFormat(c)
 		w.wantTheSameAnswers()
 		w.wantTheSameDecisions()
+		w.wantTheSameCallers(c)
 		if c.format == 4 { // its backup was taken before the keepers gave back what they held
 			w.wantTheReservesOfFormat4()
 			return
@@ -130,6 +151,7 @@ func TestABackupIsRestoredWithEveryOpenWindowClosed(t *testing.T) {
 		w.wantFormat(c)
 		w.wantTheSameAnswers()
 		w.wantTheSameDecisions()
+		w.wantTheSameCallers(c)
 		w.addTenant("later", 20)
 		if allowed := w.drain("medium", "idle", "later"); len(allowed) > 0 {
 			t.Errorf("the old cluster may have gone on after its backup, but this one allowed %v", allowed)
@@ -324,10 +346,7 @@ func (w *world) wantTheSameUsage() {
 
 // wantTheSameDecisions spends nothing: a call that gets as far as a rule has a good key and session.
 func (w *world) wantTheSameDecisions() {
-	for _, call := range []struct {
-		key, method, session string
-		want                 policy.Reason
-	}{
+	w.wantDecisions([]decision{
 		{"unknown-key", "GET", "", policy.KeyUnknown},
 		{"revoked-key", "GET", "", policy.KeyRevoked},
 		{"expired-key", "GET", "", policy.KeyExpired},
@@ -336,7 +355,16 @@ func (w *world) wantTheSameDecisions() {
 		{"small-key", "TRACE", "", policy.Rule},
 		{"large-key", "DELETE", w.Session, policy.Rule},
 		{"large-key", "DELETE", w.EndedSession, policy.SessionInvalid},
-	} {
+	})
+}
+
+type decision struct {
+	key, method, session string
+	want                 policy.Reason
+}
+
+func (w *world) wantDecisions(calls []decision) {
+	for _, call := range calls {
 		for _, g := range w.gates {
 			if got := decide(g, call.key, call.method, call.session); got != call.want {
 				w.Errorf("%+v got %v", call, got)
