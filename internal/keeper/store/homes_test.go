@@ -121,3 +121,28 @@ func TestALargePlansTenantsFollowItsHomeInSteps(t *testing.T) {
 		t.Errorf("%d accounts have a home, more are due at %d, and t999 has %v", n, due, r.homesOf("t999"))
 	}
 }
+
+// Such an edit publishes an account twice, and only the second row has lost its home.
+func TestAGateFollowsAnEditThatChangesALimitAndClearsItsHome(t *testing.T) {
+	const limit = `"name":"api","limit":100,"windowSeconds":60`
+	for name, changes := range map[string][2]string{
+		"a move to a plan with no home": {`{"putTenant":{"id":"t","plan":"homed"}}`, `{"putTenant":{"id":"t","plan":"plain"}}`},
+		"an own limit": {
+			`{"putTenant":{"id":"t","home":"a"}}, {"putLimit":{"tenant":"t",` + limit + `}}`,
+			`{"putTenant":{"id":"t","home":""}}, {"putLimit":{"tenant":"t",` + limit + `}}`,
+		},
+	} {
+		r := open(t, vfs.NewMem())
+		r.saves(edit("", `{"putPlan":{"id":"homed","home":"a","limits":[{%s}]}}, {"putPlan":{"id":"plain","limits":[{%[1]s}]}}`, limit))
+		listed := &nodev1.Presence{Gates: []*nodev1.GateRow{{Incarnation: 1, Name: "a/gate"}}}
+		r.saves(&nodev1.Command{Kind: &nodev1.Command_Quota{Quota: &nodev1.QuotaCommand{Presence: listed}}})
+		gate := r.follower()
+		for i, change := range changes {
+			r.saves(edit("", "%s", change))
+			gate.catchUp()
+			if _, declared := gate.table.Terms(1).DeclaredHome(); declared != (i == 0) {
+				t.Errorf("%s: after edit %d, that the gate knows of a home is %v", name, i, declared)
+			}
+		}
+	}
+}

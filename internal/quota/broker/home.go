@@ -19,7 +19,7 @@ func (b *Broker) describeHome(a *long.Account, s *tuning.ShareState) {
 // claimHome has a region that was declared the home after the open window was dealt ask for its part, before any call comes.
 func (b *Broker) claimHome(a *long.Account, now clock.Instant) {
 	w := a.Period.At(b.long.Time)
-	if home, _ := a.DeclaredHome(); home == b.region && !a.IsDealtAsDeclared(w) {
+	if home, declared := a.DeclaredHome(); declared && home == b.region && !a.IsDealtAsDeclared(w) {
 		ws := b.window(a, w)
 		ws.depleted, ws.pause = true, 0
 		b.enqueue(routine, a, ws, now)

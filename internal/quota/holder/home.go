@@ -90,7 +90,10 @@ func (h *Holder) furnishHome(id uint32) {
 	if terms == nil || h.Me() == nil {
 		return
 	}
-	home, _ := terms.DeclaredHome()
+	home, declared := terms.DeclaredHome()
+	if !declared { // an update can have several rows of one account, and a later one has cleared it
+		return
+	}
 	dealtThere := terms.Latest().BurstsIn(home) && terms.Expected(terms.Period.At(h.time())) == terms.Latest()
 	if home == h.Me().Region && !dealtThere && h.holderOf(terms) == h.neighbours[self] {
 		h.shareOf(terms)
