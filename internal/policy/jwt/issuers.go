@@ -6,12 +6,10 @@
 package jwt
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
-	"github.com/tollgate/tollgate/internal/policy/digest"
 )
 
 // AnyTenant, as an issuer's only tenant, lets its tokens name any.
@@ -21,6 +19,7 @@ const AnyTenant = "*"
 type Issuer struct {
 	spec    *tollgatev1.Issuer
 	keys    KeySet
+	digests []keyDigests    // for each key
 	tenants map[string]bool // nil for any
 }
 
@@ -28,6 +27,7 @@ type Issuer struct {
 func NewIssuer(spec *tollgatev1.Issuer) *Issuer {
 	i := &Issuer{spec: spec}
 	i.keys, _ = ParseKeySet(spec.GetJwks()) // it is empty until a keeper has fetched it
+	i.digests = i.digestKeys()
 	if !slices.Contains(spec.GetTenants(), AnyTenant) {
 		i.tenants = map[string]bool{}
 		for _, tenant := range spec.GetTenants() {
@@ -48,10 +48,6 @@ func (i *Issuer) soleTenant() string {
 	return i.spec.Tenants[0]
 }
 
-// A basis is a digest of all in the policy that Verify's result for a token depends on, if one key verified it.
-// So the result stands for as long as some key has that basis, however the other keys and issuers change.
-type basis [digest.Size]byte
-
 // Issuers are all those of one version. They never change. A nil *Issuers has none.
 type Issuers struct {
 	byID    map[string]*Issuer
@@ -63,64 +59,45 @@ type Issuers struct {
 type namesakes struct {
 	issuers []*Issuer
 	bases   [][]basis // for each key of each
-	// holders has, for each key's material, a digest of the audiences and kids under which any of them has it.
-	holders map[string]basis
 }
 
 // With returns the issuers after some changes, by id. A nil one is deleted.
 func (old *Issuers) With(changes map[string]*Issuer) *Issuers {
-	if old == nil {
-		old = &Issuers{map[string]*Issuer{}, map[string]*namesakes{}, map[basis]*Issuer{}}
+	all := map[string]*Issuer{}
+	if old != nil {
+		all = maps.Clone(old.byID)
 	}
-	s := &Issuers{maps.Clone(old.byID), maps.Clone(old.byIss), maps.Clone(old.byBasis)}
-	touched := map[string]bool{} // by iss
-	for id, issuer := range changes {
-		if before := s.byID[id]; before != nil {
-			touched[before.spec.Issuer] = true
-			delete(s.byID, id)
-		}
-		if issuer != nil {
-			touched[issuer.spec.Issuer] = true
-			s.byID[id] = issuer
-		}
-	}
-	if len(s.byID) == 0 {
+	maps.Copy(all, changes)
+	maps.DeleteFunc(all, func(_ string, i *Issuer) bool { return i == nil })
+	if len(all) == 0 {
 		return nil
 	}
-	for iss := range touched {
-		if before := s.byIss[iss]; before != nil {
-			for _, b := range slices.Concat(before.bases...) {
-				delete(s.byBasis, b)
-			}
-			delete(s.byIss, iss)
-		}
-	}
-	for _, id := range slices.Sorted(maps.Keys(s.byID)) {
-		if issuer := s.byID[id]; touched[issuer.spec.Issuer] {
-			s.add(issuer)
-		}
-	}
-	return s
+	return index(all)
 }
 
-// add puts an issuer after its namesakes.
-func (s *Issuers) add(issuer *Issuer) {
-	spec := issuer.spec
-	group := s.byIss[spec.Issuer]
-	if group == nil {
-		group = &namesakes{holders: map[string]basis{}}
-		s.byIss[spec.Issuer] = group
+// index hashes nothing, since one rotation can take a version for each of a thousand issuers.
+func index(byID map[string]*Issuer) *Issuers {
+	keys := 0
+	for _, issuer := range byID {
+		keys += len(issuer.keys)
 	}
-	terms := fmt.Appendf(nil, "%q %q %q %q %q", spec.Id, spec.Issuer, spec.Audience, spec.TenantClaim, issuer.soleTenant())
-	ofTerms := digest.Of(terms)
-	bases := make([]basis, len(issuer.keys))
-	for i, k := range issuer.keys {
-		earlier := group.holders[k.material] // one of which may take the token
-		bases[i] = digest.Of(slices.Concat(ofTerms[:], earlier[:], []byte(k.text)))
-		s.byBasis[bases[i]] = issuer
-		group.holders[k.material] = digest.Of(fmt.Appendf(earlier[:], "%q %q", spec.Audience, k.KeyID))
+	s := &Issuers{byID, map[string]*namesakes{}, make(map[basis]*Issuer, keys)}
+	latest := map[secretDigest]basis{} // by keyDigests.material
+	for _, id := range slices.Sorted(maps.Keys(byID)) {
+		issuer := byID[id]
+		bases := make([]basis, len(issuer.keys))
+		for i, k := range issuer.digests {
+			bases[i] = latest[k.material].plus(k.holding)
+			latest[k.material], s.byBasis[bases[i]] = bases[i], issuer
+		}
+		group := s.byIss[issuer.spec.Issuer]
+		if group == nil {
+			group = new(namesakes)
+			s.byIss[issuer.spec.Issuer] = group
+		}
+		group.issuers, group.bases = append(group.issuers, issuer), append(group.bases, bases)
 	}
-	group.issuers, group.bases = append(group.issuers, issuer), append(group.bases, bases)
+	return s
 }
 
 // Backing returns the issuer of a token that was verified earlier, or nil if Verify might not give the same result now.

@@ -1,9 +1,11 @@
 package jwt
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
+	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/policy/jwt/jwttest"
 )
 
@@ -70,5 +72,34 @@ func TestIssuersWithOneIssAndAudienceEachAcceptTheirOwnTokens(t *testing.T) {
 		if stands, same := c.after.Backing(seen) != nil, fresh.Principal == seen.Principal; stands != c.stands || same != c.stands {
 			t.Errorf("%s: the old result stands: %v, and a new one is the same: %v", name, stands, same)
 		}
+	}
+}
+
+// manyNamesakes returns as many issuers as a cluster may have, with one provider that has as many keys as it may.
+func manyNamesakes() (all *Issuers, rotated map[string]*Issuer) {
+	var keys []jwttest.Key
+	for i := range MaxKeys + 1 {
+		keys = append(keys, jwttest.NewKey("EdDSA", fmt.Sprint(i)))
+	}
+	spec, each := issuerWith("", keys[1:]...), map[string]*Issuer{}
+	for i := range 1000 {
+		id := fmt.Sprint(i)
+		each[id] = NewIssuer(&tollgatev1.Issuer{Id: id, Issuer: spec.Issuer, Audience: id, Jwks: spec.Jwks})
+	}
+	return all.With(each), map[string]*Issuer{"0": NewIssuer(issuerWith("0", keys[:MaxKeys]...))}
+}
+
+// Hashing a key allocates, so allocations show that work where a time would be unsteady.
+func TestOneIssuersRotationDoesNotHashItsNamesakesKeys(t *testing.T) {
+	all, rotated := manyNamesakes()
+	if n := testing.AllocsPerRun(1, func() { all.With(rotated) }); n > 3000 {
+		t.Errorf("it made %.0f allocations", n)
+	}
+}
+
+func BenchmarkRotationAmongNamesakes(b *testing.B) {
+	all, rotated := manyNamesakes()
+	for b.Loop() {
+		all.With(rotated)
 	}
 }
