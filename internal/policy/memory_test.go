@@ -8,6 +8,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -153,7 +154,7 @@ func holdsItsTenants(view *view) bool {
 	holds := func(s string) bool { return s == "" || view.current.Holds(s) || view.previous.Holds(s) }
 	for number := 1; number < len(view.tenants); number++ {
 		t := view.tenant(uint32(number))
-		if !holds(t.bytes()) {
+		if !holds(t.bytes()) || !holds(string(t.limits())) {
 			return false
 		}
 		for _, segment := range t.olderRules() {
@@ -188,5 +189,33 @@ func BenchmarkHoursOfEdits(b *testing.B) {
 			e.edit(b, r)
 			most = max(most, e.Stats().TenantBytes)
 		}
+	}
+}
+
+func TestAnEditOfARuleDoesNotCopyItsTenantsLimits(t *testing.T) {
+	p := New(Sizes{})
+	defer p.Close()
+	u := &nodev1.Update{Profiles: []*nodev1.Profile{{Number: 1, Tenant: "t"}}, Keys: keys(1, "key")}
+	prefix := func(n int) string { return fmt.Sprintf("/%d/%s", n, strings.Repeat("p", 8000)) }
+	for n := range 256 {
+		u.Changes = append(u.Changes, putLimit(&tollgatev1.Limit{Tenant: "t", Name: strconv.Itoa(n), PathPrefix: prefix(n)}))
+	}
+	advance(t, p, u)
+	first, before := p.view.Load().current, p.Stats().TenantBytes
+	for range 100 {
+		advance(t, p, &nodev1.Update{Changes: changes{putRule("t", "all", rule("permit", "true"))}})
+	}
+	if written := p.Stats().TenantBytes - before; p.view.Load().current != first || written > 100<<10 {
+		t.Fatal("100 edits of a short rule took over 100 KiB")
+	}
+	for moves := 0; moves < 3; { // the limits must outlive the arena in which they began
+		last := p.view.Load().current
+		if advance(t, p, &nodev1.Update{Changes: changes{putLimit(&tollgatev1.Limit{Tenant: "other", Name: "l", PathPrefix: prefix(0)})}}); p.view.Load().current != last {
+			moves++
+		}
+	}
+	var v Verdict
+	if p.Decide(call("key", prefix(7)), now, &v); !holdsItsTenants(p.view.Load()) || len(v.Limits) != 1 || string(v.Limits[0].Name) != "7" {
+		t.Errorf("after the moves, a call has the limits %+v", v.Limits)
 	}
 }

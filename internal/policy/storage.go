@@ -38,18 +38,16 @@ func (s *storage) keepID(id string) string {
 	return unsafe.String(unsafe.SliceData((*chunk)[len(*chunk)-len(id):]), len(id))
 }
 
-// write makes the draft's next record of a tenant. It brings in the parts of segments that are on
+// write makes the draft's next record of a tenant. It brings in the parts apart from it that are on
 // the heap, and those that are in the previous arena for as long as the current one is under a size.
 func (d *draft) write(number uint32, f tenantFields, moveUntil int) (leftBehind bool) {
-	for i := range f.rules.Older {
-		for _, part := range f.rules.Older[i].Parts() {
-			switch {
-			case *part == "", d.current.Holds(*part):
-			case d.previous.Holds(*part) && d.current.Used() >= moveUntil:
-				leftBehind = true
-			default:
-				*part = d.current.Clone(*part)
-			}
+	for _, part := range f.apart() {
+		switch {
+		case *part == "", d.current.Holds(*part):
+		case d.previous.Holds(*part) && d.current.Used() >= moveUntil:
+			leftBehind = true
+		default:
+			*part = d.current.Clone(*part)
 		}
 	}
 	t := f.pack(d.current)
@@ -77,5 +75,6 @@ func (d *draft) compact(written int) {
 			return
 		}
 	}
+	d.previous.Drop()
 	d.previous = nil
 }

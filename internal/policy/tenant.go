@@ -15,6 +15,8 @@ import (
 // So most calls read two or three adjacent cache lines, and the collector has nothing to mark. A
 // record never changes once it is published: an edit writes a new one.
 //
+// Limits may take megabytes. Large ones lie apart, as the segments' rules do, so that other edits do not copy them.
+//
 // A record is good only while a view that has it is held. So nothing that leaves this package may
 // point into one, and a record may point only at what its view holds: the arenas, and the ids.
 type tenant struct {
@@ -40,16 +42,36 @@ type tenantFields struct {
 const (
 	tenantSize  = int(unsafe.Sizeof(tenant{}))
 	segmentSize = int(unsafe.Sizeof(rules.Segment{}))
+	// A record has room for this much of limits. In place of more, it has their address and length.
+	mostLimitsWithin = 1 << 10
+	limitsApartSize  = int(unsafe.Sizeof(limits("")))
 )
 
-// pack writes a record. The segments' own bytes must be in an arena already.
+// apart lists the parts that lie in an arena by themselves, to which a record only points.
+func (f *tenantFields) apart() (parts []*string) {
+	for i := range f.rules.Older {
+		for _, part := range f.rules.Older[i].Parts() {
+			parts = append(parts, part)
+		}
+	}
+	if len(f.limits) > mostLimitsWithin {
+		parts = append(parts, (*string)(&f.limits))
+	}
+	return parts
+}
+
+// pack writes a record. The parts that lie apart must be in an arena already.
 func (f *tenantFields) pack(to *offheap.Arena) *tenant {
 	head := tenant{f.id, uint32(len(f.limits)), uint32(len(f.rules.Newest)), f.plan, uint16(len(f.rules.Older)), f.tenantFlags}
 	b := to.Alloc(head.size())
 	t := (*tenant)(unsafe.Pointer(&b[0]))
 	*t = head
 	copy(t.olderRules(), f.rules.Older)
-	copy(b[t.limitsAt():], f.limits)
+	if t.hasLimitsApart() {
+		*t.limitsApart() = f.limits
+	} else {
+		copy(b[t.limitsAt():], f.limits)
+	}
 	copy(b[t.blockAt():], f.rules.Newest)
 	return t
 }
@@ -59,11 +81,26 @@ func (t *tenant) unpack() tenantFields {
 }
 
 func (t *tenant) limitsAt() int { return tenantSize + int(t.segments)*segmentSize }
-func (t *tenant) blockAt() int  { return t.limitsAt() + int(t.limitBytes) }
 func (t *tenant) size() int     { return t.blockAt() + int(t.blockBytes) }
 func (t *tenant) bytes() string { return unsafe.String((*byte)(unsafe.Pointer(t)), t.size()) }
 
-func (t *tenant) limits() limits           { return limits(t.bytes()[t.limitsAt():t.blockAt()]) }
+func (t *tenant) hasLimitsApart() bool { return t.limitBytes > mostLimitsWithin }
+func (t *tenant) limitsApart() *limits { return (*limits)(unsafe.Add(unsafe.Pointer(t), t.limitsAt())) }
+
+func (t *tenant) blockAt() int {
+	if t.hasLimitsApart() {
+		return t.limitsAt() + limitsApartSize
+	}
+	return t.limitsAt() + int(t.limitBytes)
+}
+
+func (t *tenant) limits() limits {
+	if t.hasLimitsApart() {
+		return *t.limitsApart()
+	}
+	return limits(t.bytes()[t.limitsAt():t.blockAt()])
+}
+
 func (t *tenant) newestRules() rules.Block { return rules.Block(t.bytes()[t.blockAt():]) }
 
 func (t *tenant) olderRules() []rules.Segment {
@@ -78,11 +115,9 @@ func (t *tenant) footprint() int {
 	if t == nil {
 		return 0
 	}
-	n := offheap.Rounded(t.size())
-	for i := range t.olderRules() {
-		for _, part := range t.olderRules()[i].Parts() {
-			n += offheap.Rounded(len(*part))
-		}
+	n, fields := offheap.Rounded(t.size()), t.unpack()
+	for _, part := range fields.apart() {
+		n += offheap.Rounded(len(*part))
 	}
 	return n
 }

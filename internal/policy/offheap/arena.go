@@ -1,6 +1,11 @@
 package offheap
 
-import "unsafe"
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"unsafe"
+)
 
 // An Arena hands out memory to one writer, and takes none back: all of it is unmapped once nobody
 // holds the arena. The zero Arena is empty.
@@ -57,4 +62,26 @@ func (a *Arena) Used() int {
 		return 0
 	}
 	return a.used
+}
+
+// droppedPerCollection is how many bytes of arenas are worth a collection.
+const droppedPerCollection = 64 << 20
+
+var (
+	dropped    atomic.Int64 // since Drop last began a collection
+	collecting sync.Mutex   // held during that one
+)
+
+// Drop says that the writer has no more use for an arena. The collector goes only by the heap, and so could leave
+// any number of those mapped. So Drop begins a collection now and then, and waits only if the last has yet to end.
+func (a *Arena) Drop() {
+	if dropped.Add(int64(a.used)) < droppedPerCollection {
+		return
+	}
+	dropped.Store(0)
+	collecting.Lock()
+	go func() {
+		defer collecting.Unlock()
+		runtime.GC()
+	}()
 }
