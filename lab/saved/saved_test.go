@@ -113,7 +113,9 @@ func TestDisksComeWholeThroughTheEndOfAnUpgrade(t *testing.T) {
 	each(t, func(c savedCase) bool { return !c.isOld() }, func(t *testing.T, c savedCase) {
 		w := newWorld(t, c.name, wan.Regions[:]...)
 		w.start()
-		w.eventually(func() error { return w.call(root, "RaiseFormat", fmt.Sprintf(`{"format":%d}`, release.Format), new(any)) })
+		w.eventually(func() error {
+			return w.call(root, "RaiseFormat", fmt.Sprintf(`{"format":%d}`, release.Format), new(any))
+		})
 		w.wantTheSameAnswers()
 		w.wantTheSameUsage()
 		w.wantTheSameDecisions()

@@ -76,11 +76,15 @@ func (v *View) StateCost(command *nodev1.Command, most time.Duration) (cost time
 	if p := command.GetStagePlan(); p != nil {
 		return v.stageCost(p)
 	}
+	if f := command.GetFetchedKeys(); f != nil {
+		return v.fetchedKeysCost(f)
+	}
 	e, tenant := command.GetEdit(), command.Author.GetTenant()
 	if e == nil || v.receiptIn(v.Head, editReceipt(command.Author), e.Id) != nil {
 		return 0 // a repeat must not be refused over the rules that it put itself
 	}
 	cost = v.rotationCost(tenant, e.Changes, most) + v.planCost(e.Changes, most) + v.mergeCost(tenant, e.Changes, most) + v.undoCost(command.Author, e)
+	cost += v.issuersCost(e.Changes, most-cost)
 	if cost += v.copyCost(e.Changes, most-cost); cost > most {
 		return cost
 	}

@@ -72,6 +72,7 @@ func (t *txn) foreseeHomes(changes []*tollgatev1.Change) {
 		return
 	}
 	t.openHomeSources()
+	before := t.planRows()
 	for _, c := range changes {
 		if put := c.GetPutTenant(); put != nil {
 			old := t.tenantAfterEntry(put.Id)
@@ -83,7 +84,7 @@ func (t *txn) foreseeHomes(changes []*tollgatev1.Change) {
 		}
 		if plan := c.GetPutPlan(); plan != nil {
 			t.homes.plans[plan.Id] = plan.Home
-			if old := t.Plan(plan.Id); old != nil && old.Home != plan.Home {
+			if old := before.get(plan.Id).GetPlan(); old != nil && old.Home != plan.Home {
 				t.noteHomesDue(duePlan, plan.Id)
 			}
 		}

@@ -22,12 +22,6 @@ const (
 	MaxJWTRevocations = 1_000_000
 )
 
-// These say how long a keeper and then a gate take over an issuer.
-const (
-	issuerCost       = 3 * time.Millisecond // for the largest key set
-	issuerTenantCost = 200 * time.Nanosecond
-)
-
 // IssuerThing names an issuer, apart from the keys that keepers have fetched for it.
 func IssuerThing(id string) Thing { return Thing(issuers.row([]byte(id))) }
 

@@ -161,8 +161,11 @@ func (v *View) packPart(s source, from []byte) (message, next []byte, err error)
 			next = slices.Clone(key)
 			break
 		}
-		s.add(v, u, key[1:], value)
-		size += len(key) + len(value)
+		changes, bytes := len(u.Changes), len(value)
+		if s.add(v, u, key[1:], value); len(u.Changes) > changes {
+			bytes = proto.Size(u.Changes[changes]) // a change can have more than its row, such as an issuer's fetched keys
+		}
+		size += len(key) + bytes
 	}
 	if size == 0 || v.err != nil {
 		return nil, nil, v.err

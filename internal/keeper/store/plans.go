@@ -116,12 +116,13 @@ func (e planEdit) gains() map[string]int {
 // vetPlans refuses an edit that would leave a tenant on a plan that does not exist, or whose new limits need staging.
 func (t *txn) vetPlans(e planEdit, changes []*tollgatev1.Change) Result {
 	gains, exists := e.gains(), map[string]bool{"": true}
+	rows := t.planRows()
 	for id, p := range e.plans {
 		exists[id] = p != nil
 	}
 	for i, c := range changes {
 		if ref := c.GetDeletePlan(); ref != nil && e.plans[ref.Id] == nil {
-			if left := int(t.plan(ref.Id).GetTenants()) + gains[ref.Id]; left > 0 {
+			if left := int(rows.get(ref.Id).GetTenants()) + gains[ref.Id]; left > 0 {
 				return refuse(Invalid, "changes[%d]: plan %q would still have %d of its tenants: move them to another plan first", i, ref.Id, left)
 			}
 		}
@@ -138,7 +139,7 @@ func (t *txn) vetPlans(e planEdit, changes []*tollgatev1.Change) Result {
 	slots := 0
 	accounts := 0
 	for id, p := range e.plans {
-		row := t.plan(id)
+		row := rows.get(id)
 		if row == nil && p != nil {
 			total++
 		}
@@ -171,7 +172,7 @@ func (t *txn) editPlans(e planEdit, u *nodev1.Update) {
 	if len(e.plans) == 0 && t.head.Totals.Plans == 0 {
 		return
 	}
-	rows := planRows{t: t, rows: map[string]*nodev1.PlanRow{}}
+	rows := t.planRows()
 	var edited []*nodev1.Slot
 	var unswept []string
 	ids := slices.Sorted(maps.Keys(e.plans))
@@ -239,6 +240,8 @@ type planRows struct {
 	t    *txn
 	rows map[string]*nodev1.PlanRow
 }
+
+func (t *txn) planRows() planRows { return planRows{t, map[string]*nodev1.PlanRow{}} }
 
 func (p planRows) get(id string) *nodev1.PlanRow {
 	if _, read := p.rows[id]; !read {

@@ -17,6 +17,8 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/keeper/fair"
 	"github.com/tollgate/tollgate/internal/policy"
+	"github.com/tollgate/tollgate/internal/policy/jwt"
+	"github.com/tollgate/tollgate/internal/policy/jwt/jwttest"
 	compiler "github.com/tollgate/tollgate/internal/policy/rules"
 	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/sys/procs"
@@ -143,6 +145,25 @@ func (s *search) operations() map[string]func() {
 			s.inParts(operator, 0, n, `{"putPlan":{"id":"long%d","limits":[`+longLimits()+`]}}`)
 			s.inParts(operator, 0, n, `{"putPlan":{"id":"long%d"}}`)
 		},
+		"delete a large plan many times in one edit": func() {
+			s.send(operator, edit("", `{"putPlan":{"id":"long","home":"a","limits":[%s]}}`, longLimits()))
+			s.send(operator, edit("", "%s", strings.Repeat(`,{"deletePlan":{"id":"long"}}`, min(s.tenants, policy.MaxChanges))[1:]))
+		},
+		"rotate the keys of many issuers of one provider": func() {
+			n := min(s.tenants/20, MaxIssuers)
+			s.inParts(operator, 0, n, followedIssuer("i%d", `"*"`))
+			s.fetchKeys(n)
+			s.fetchKeys(n)
+			s.inParts(operator, 0, n, followedIssuer("i%d", `"t0"`))
+			s.inParts(operator, 0, n, `{"deleteIssuer":{"id":"i%d"}}`)
+		},
+		"use and delete issuers that list many tenants": func() {
+			n := min(s.tenants/100, 100)
+			s.inParts(operator, 0, n, followedIssuer("i%d", joined(0, min(s.tenants, policy.MaxIssuerTenants), `"%d`+strings.Repeat("x", 250)+`"`)))
+			s.fetchKeys(n)
+			s.inParts(operator, 0, n, `{"revokeJwt":{"issuer":"i%d","jti":"j"}}`)
+			s.inParts(operator, 0, n, `{"deleteIssuer":{"id":"i%d"}}`)
+		},
 		"a tenant overfills its audit trail":    func() { s.overfill(hostile) },
 		"an operator overfills its audit trail": func() { s.overfill(operator) },
 		"change weights while no seal comes":    s.sealLate,
@@ -224,6 +245,19 @@ func (s *search) inParts(author *nodev1.Author, from, to int, change string) {
 			from, n = from+n, n+n/10+1
 		} else if n = n * 9 / 10; n == 0 {
 			s.test.Fatalf("%s: one change cannot be made: %v", s.doing, r.Refusal)
+		}
+	}
+}
+
+// fetchKeys gives the first issuers as many new keys as they may have.
+func (s *search) fetchKeys(issuers int) {
+	var keys []jwttest.Key
+	for i := range jwt.MaxKeys {
+		keys = append(keys, jwttest.NewKey("ES256", fmt.Sprint(i)))
+	}
+	for i := range issuers {
+		if r, sent := s.send(operator, s.fetched(fmt.Sprint("i", i), jwttest.Set(keys...))); !sent || r.Refusal != nil {
+			s.test.Fatalf("%s: keys cannot be saved: %v", s.doing, r.Refusal)
 		}
 	}
 }

@@ -1,0 +1,52 @@
+package store
+
+import (
+	"cmp"
+	"time"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+)
+
+// These say how long a keeper and then a gate take over an issuer.
+const (
+	issuerCost       = 3 * time.Millisecond // for the largest key set
+	issuerTenantCost = 200 * time.Nanosecond
+	issuerByteCost   = 2 * pastByteCost // for the issuer as it stands, which an edit reads several times
+	// indexedIssuerCost is for each issuer of the cluster, since a gate indexes all of their keys again when one changes.
+	indexedIssuerCost = 6 * time.Microsecond
+)
+
+// issuersCost is the part of StateCost for changes of issuers, and revocations of their JWTs. It stops counting past most.
+func (v *View) issuersCost(changes []*tollgatev1.Change, most time.Duration) (cost time.Duration) {
+	fetchedBytes, changesAnIssuer := map[string]int{}, false
+	for _, c := range changes {
+		id := cmp.Or(issuerIn(c), c.GetRevokeJwt().GetIssuer())
+		if id == "" || cost > most {
+			continue
+		}
+		if _, seen := fetchedBytes[id]; !seen {
+			fetched, _ := v.get(fetchedKeys.row([]byte(id)))
+			fetchedBytes[id] = len(fetched)
+			cost += times(len(v.valueOf(IssuerThing(id)))+len(fetched), issuerByteCost)
+		}
+		if c.GetPutIssuer() != nil { // which goes to gates with those keys
+			cost += times(fetchedBytes[id], byteCost)
+		}
+		changesAnIssuer = changesAnIssuer || issuerIn(c) != ""
+	}
+	if changesAnIssuer {
+		cost += v.issuerIndexCost()
+	}
+	return cost
+}
+
+// fetchedKeysCost is StateCost for fetched keys, with which gates are sent the whole issuer.
+func (v *View) fetchedKeysCost(f *nodev1.FetchedKeys) time.Duration {
+	bytes, tenants := len(v.valueOf(IssuerThing(f.Issuer))), len(v.Issuer(f.Issuer).GetTenants())
+	return times(bytes, issuerByteCost+byteCost) + times(tenants, issuerTenantCost) + v.issuerIndexCost()
+}
+
+func (v *View) issuerIndexCost() time.Duration {
+	return times(int(v.readNumber(issuerCountRow)), indexedIssuerCost)
+}
