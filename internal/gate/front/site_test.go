@@ -37,6 +37,7 @@ type site struct {
 	*testing.T
 	keeper               config.Keeper
 	gate                 config.Gate
+	front                config.Gate // for a test to start, if it wants one
 	admin                tollgatev1connect.AdminServiceClient
 	token                string
 	version              uint64 // of the last change
@@ -50,18 +51,25 @@ func newSite(t *testing.T) *site {
 	s, dir := &site{T: t, stalls: host.WatchStalls(t.Context())}, t.TempDir()
 	written, err := setup.Plan{
 		Keepers: []setup.Keeper{{Name: "here/keeper", Host: "127.0.0.1", Port: "1", AdminPort: "2"}},
-		Gates:   []setup.Gate{{Name: "here/gate", HTTP: freeAddress(t), GRPC: freeAddress(t)}},
+		Gates: []setup.Gate{
+			{Name: "here/gate", HTTP: freeAddress(t), GRPC: freeAddress(t)},
+			{Name: "here/front", HTTP: freeAddress(t), GRPC: freeAddress(t), Front: true},
+		},
 	}.Write(dir)
 	s.must(err)
 	s.keeper, err = config.LoadKeeper(filepath.Join(dir, "here/keeper/keeper.yaml"))
 	s.must(err)
 	s.gate, err = config.LoadGate(filepath.Join(dir, "here/gate/gate.yaml"))
 	s.must(err)
+	s.front, err = config.LoadGate(filepath.Join(dir, "here/front/gate.yaml"))
+	s.must(err)
 	s.token, err = setup.Token(written.TokenFile)
 	s.must(err)
 	s.keeper.Listen, s.keeper.Admin, s.keeper.AdminTLS = freeAddress(t), freeAddress(t), nil
-	s.keeper.Keepers[0].Address, s.gate.Keepers[0].Address = s.keeper.Listen, s.keeper.Listen
-	s.gate.PublicTLS, s.gate.Plaintext, s.gate.TrustFacts = nil, false, true
+	s.keeper.Keepers[0].Address = s.keeper.Listen
+	for _, g := range []*config.Gate{&s.gate, &s.front} {
+		g.Keepers[0].Address, g.PublicTLS, g.Plaintext, g.TrustFacts = s.keeper.Listen, nil, false, true
+	}
 	s.admin = tollgatev1connect.NewAdminServiceClient(web, "http://"+s.keeper.Admin)
 	return s
 }

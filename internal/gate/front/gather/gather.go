@@ -13,6 +13,7 @@ import (
 
 	"github.com/tollgate/tollgate/internal/gate"
 	"github.com/tollgate/tollgate/internal/gate/front/overload"
+	"github.com/tollgate/tollgate/internal/gate/front/released"
 	"github.com/tollgate/tollgate/internal/gate/front/request"
 	"github.com/tollgate/tollgate/internal/policy"
 )
@@ -71,9 +72,11 @@ type desk struct {
 // An exchange is one call and its answer.
 type exchange struct {
 	gate.Check
-	request    request.Request
-	msg, notes []byte
-	kept       []byte // behind msg, if the call has had to wait
+	request request.Request
+	notes   []byte
+
+	// These are views of the connection's buffer, and are good only until the call has been checked.
+	msg        []byte
 	credential []byte // set only under pressure
 }
 
@@ -165,6 +168,7 @@ func (r *Reader[Ticket]) decide() {
 		if r.pressed {
 			r.shedder.Learn(x.credential, &x.Answer.Verdict)
 		}
+		released.Buffer(x.msg)
 		if !x.Done {
 			if held, ok := r.line.Hold(t, len(x.msg)); ok {
 				d.exchanges[i] = nil
@@ -180,8 +184,6 @@ func (r *Reader[Ticket]) decide() {
 
 // handOff lets a call that is held wait elsewhere.
 func (r *Reader[Ticket]) handOff(held Ticket, x *exchange) {
-	x.kept = append(x.kept[:0], x.msg...)
-	r.read(x, x.kept) // once more, from memory that outlasts the read
 	if x.Answer.Borrows() {
 		r.borrow(held, x)
 	} else {

@@ -3,6 +3,8 @@ package http1
 import (
 	"net/http"
 	"sync/atomic"
+
+	"github.com/tollgate/tollgate/internal/gate/front/released"
 )
 
 // How long a peer has, in seconds.
@@ -116,6 +118,7 @@ func (d *scratch) detach(c *conn, unsent bool) {
 	} else {
 		c.in = append(c.in[:0], d.rest...)
 	}
+	released.Buffer(d.fresh[:])
 	d.setDeadline(c, unsent)
 }
 

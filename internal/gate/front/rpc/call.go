@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"runtime"
 	"time"
+
+	"github.com/tollgate/tollgate/internal/gate/front/released"
 )
 
 // A Call is one request and its response. Its exported methods may be called from any goroutine,
@@ -64,6 +66,7 @@ func (c *Call) deliver(b []byte) (rest []byte) {
 			return b
 		default:
 			c.handler.Message(b[prefixSize:end], c.conn.busy())
+			released.Buffer(b[prefixSize:end])
 			b = b[end:]
 		}
 	}
