@@ -92,11 +92,11 @@ func (v *view) withhold(usable fraction, share int64, idle bool) {
 
 // settle does a broker's part in paying a window's debts, if it has any.
 func (b *Broker) settle(a *long.Account, w account.Window, ws *windowState, v view, now clock.Instant) {
-	if !v.settled && (v.inDebt || len(ws.positions) > 0) { // to look again, when the other regions have settled or are late
+	if !v.settled && (v.inDebt || len(ws.positions) > 0) { // to look again, when the other regions have settled
 		b.enqueue(unsettled, a, ws, now)
 	}
-	if ws.toReport > 0 && b.long.Closed(a, w) && v.spent > a.Share(w, b.region).Spent { // a shadow counted that, and settling waits for it
-		b.enqueue(routine, a, ws, now)
+	if ws.toReport > 0 && v.spent > a.Share(w, b.region).Spent { // settling waits for that
+		b.enqueue(pressing, a, ws, now)
 	}
 	overdrawn := v.holdsBack || v.free < 0
 	if !overdrawn || !b.hasBegun(w, now) || b.long.Closed(a, w) {
@@ -152,8 +152,8 @@ func (b *Broker) followEdit(a *long.Account, now clock.Instant) {
 		}
 		ws := b.window(a, w)
 		v := b.viewOf(a, w, ws)
-		b.settle(a, w, ws, v, now)
 		b.awaitReport(a, w, ws, now)
+		b.settle(a, w, ws, v, now)
 		if v.unheard {
 			b.enqueue(routine, a, ws, now)
 		}

@@ -3,11 +3,9 @@ package broker_test
 import (
 	"testing"
 	"time"
-
-	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
-// Brokers lend as usual while regions have time to settle an edit. These stories have a fault begin in that time.
+// In these stories a fault begins just after an edit, before every region has settled it.
 
 // eachEditOfASpentWindow plays a story for an enforcement and for a lowering. The west has spent all of the new limit, and is cut off.
 // No call may be allowed in the east from 5 s after the edit.
@@ -52,51 +50,54 @@ func TestABrokerThatHearsLateOfAnEditGivesRegionsNoMoreTime(t *testing.T) {
 	})
 }
 
-// spendBeforeADebtIsKnown leaves 100 of a limit of 1,000. The west has spent 600 before the edit, and says so late.
-// The north has settled meanwhile, has spent 300, and was cut off before it could say so.
-func spendBeforeADebtIsKnown(t *testing.T, before terms) (*world, *windowRecord) {
-	w := newWorld(t, 1, day, 3, 1)
-	w.put(0, before)
-	w.run(time.Second)
-	w.named("west/gate-0").calls(0, 600)
-	w.run(5 * nearDelay)
-	w.cut["west"] = true
-	w.put(0, terms{limit: 1000})
-	w.run(500 * time.Millisecond)
-	w.cut["north"] = true
-	w.named("north/gate-0").calls(0, 300)
-	w.run(10 * time.Second)
-	delete(w.cut, "west")
-	w.callInTheEast()
-	return w, w.record(0, day.At(w.now()))
+// eachLateDebt plays a story in which a limit has just become 1,000. The west had spent 600 before the edit, and has said so late.
+// The north has settled meanwhile, and is cut off. It was sent 300 calls, either before the edit or once it was cut off.
+func eachLateDebt(t *testing.T, story func(w *world, r *windowRecord)) {
+	for _, before := range []terms{{limit: 1000, shadow: true}, {limit: 100_000}} {
+		for _, early := range []int{0, 300} {
+			w := newWorld(t, 1, day, 3, 1)
+			w.put(0, before)
+			w.run(time.Second)
+			w.named("west/gate-0").calls(0, 600)
+			w.named("north/gate-0").calls(0, early)
+			w.run(5 * nearDelay)
+			w.cut["west"] = true
+			w.put(0, terms{limit: 1000})
+			w.run(500 * time.Millisecond)
+			w.cut["north"] = true
+			w.named("north/gate-0").calls(0, 300-early)
+			w.run(10 * time.Second)
+			delete(w.cut, "west")
+			w.callInTheEast()
+			story(w, w.record(0, day.At(w.now())))
+		}
+	}
 }
 
 func TestADebtCountsAgainstAllOfASilentRegionsShare(t *testing.T) {
-	for _, before := range []terms{{limit: 1000, shadow: true}, {limit: 100_000}} {
-		w, r := spendBeforeADebtIsKnown(t, before)
-		if r.charged < 900 || r.charged > 1000 {
-			t.Fatalf("after %+v, the window is at %d of 1,000\n%s", before, r.charged, w.describe(0))
+	eachLateDebt(t, func(w *world, r *windowRecord) {
+		northsShare := w.Ledger.Long().Divide(w.Ledger.Long().Account(1), day.At(w.now())).Shares[2]
+		if got := r.chargedAt[w.named("east/gate-0")]; got != max(1000-600-northsShare, 0) {
+			t.Fatalf("the east allowed %d\n%s", got, w.describe(0))
 		}
 		clear(w.cut)
 		w.run(5 * time.Second)
 		if w.callInTheEast(); r.charged != 1000 {
-			t.Errorf("after %+v, the window ended at %d of 1,000\n%s", before, r.charged, w.describe(0))
+			t.Errorf("the window ended at %d of 1,000\n%s", r.charged, w.describe(0))
 		}
-	}
+	})
 }
 
 // The keeper's first entry ends the region's silence, and its broker's report comes later.
 func TestALoweringHoldsAsARegionThatHadSettledReturns(t *testing.T) {
-	if knownbug.Shows(t, "late debt", "over 5 s after its limit was lowered to 1000") {
-		return
-	}
-	w, r := spendBeforeADebtIsKnown(t, terms{limit: 100_000})
-	clear(w.cut)
-	for range 300 {
-		w.named("east/gate-0").calls(0, 200)
-		w.run(10 * time.Millisecond)
-	}
-	if r.charged > 1000 {
-		t.Errorf("the window ended at %d of 1,000", r.charged)
-	}
+	eachLateDebt(t, func(w *world, r *windowRecord) {
+		clear(w.cut)
+		for range 300 {
+			w.named("east/gate-0").calls(0, 200)
+			w.run(10 * time.Millisecond)
+		}
+		if r.charged > 1000 {
+			t.Errorf("the window ended at %d of 1,000", r.charged)
+		}
+	})
 }

@@ -21,6 +21,8 @@ type judge struct {
 	restoredIn int
 	// faultless is set if no node is lost, cut off or slow. A lowering must then hold exactly in format 8 too.
 	faultless bool
+	// editedInFormat8 is set once an edit has been made in that format, in which no region settles them.
+	editedInFormat8 bool
 	// lossless is set if no gate ends. No loss then excuses limit_reached, since every gate comes back.
 	lossless bool
 	// judgesGrants is set if no window is opened afresh. A lowering must then hold in a window with grants too, but for those.
@@ -49,6 +51,8 @@ type windowRecord struct {
 	shadowedAt       map[*process]int64
 	chargedAt        map[*process]int64
 	firstCall        account.Time
+	// shadowedUnder is the cost of the calls that a shadow allowed, by the policy that decided them.
+	shadowedUnder map[*policy]int64
 	// lost is what the log has written off, for a reason that the judge accepted.
 	lost int64
 	// lostBlindly is the part of lost that is for gates whose marks nobody had. received is the most that
@@ -90,7 +94,7 @@ const (
 func (w *world) record(tenant int, window account.Window) *windowRecord {
 	k := tenantWindow{tenant, window}
 	if w.windows[k] == nil {
-		w.windows[k] = &windowRecord{firstCall: window.Start, chargedAt: map[*process]int64{}, shadowedAt: map[*process]int64{}}
+		w.windows[k] = &windowRecord{firstCall: window.Start, chargedAt: map[*process]int64{}, shadowedAt: map[*process]int64{}, shadowedUnder: map[*policy]int64{}}
 	}
 	return w.windows[k]
 }
@@ -107,12 +111,14 @@ func (w *world) charge(g *process, c *call, id uint32) {
 		spent := g.Table.Position(id, window).Spent - before
 		r.charged += spent
 		r.shadowedAt[g] += spent
+		r.shadowedUnder[g.policy()] += l.cost
 	case c.bill.Outcome == grant.Paid:
 		for _, charged := range slices.Compact([]account.Window{w.period.At(at.Add(-tolerance)), w.period.At(at.Add(tolerance))}) {
 			w.record(c.tenant, charged).charged += l.cost
 		}
 		r.chargedAt[g] += l.cost
 		w.checkBound(tenantWindow{c.tenant, window}, r, l.cost)
+		w.checkEnforced(g, tenantWindow{c.tenant, window}, r)
 	case c.bill.Outcome == grant.Reached:
 		w.checkReached(g, tenantWindow{c.tenant, window}, r)
 	}
@@ -157,6 +163,7 @@ func (w *world) highest(tenant int, since account.Time) (limit int64) {
 }
 
 func (w *world) noteEdit(old, next *policy) {
+	w.editedInFormat8 = w.editedInFormat8 || w.inFormat8
 	w.afterLowering = slices.DeleteFunc(w.afterLowering, func(a *allowance) bool { return a.End.Add(time.Minute) < w.now() })
 	for _, a := range w.afterLowering {
 		a.most = max(a.most, next.limits[a.tenant].limit)

@@ -62,14 +62,10 @@ type Node struct {
 	broker  *Broker      // nil unless this process is the broker
 	spender *Spender     // nil in a keeper
 	// witnesses are the brokers that this process has been, while the log may have use for their marks.
-	witnesses []*witness
-	excusedAt time.Duration // when nextExcuse last looked
-	// The record's time became logTime at the monotonic time logTimeAt.
-	logTime   account.Time
-	logTimeAt time.Duration
-
-	stopping     bool // see Stop
-	keeperAtHome bool // see SetKeeperAtHome
+	witnesses    []*witness
+	excusedAt    time.Duration // when nextExcuse last looked
+	stopping     bool          // see Stop
+	keeperAtHome bool          // see SetKeeperAtHome
 }
 
 // NewKeeper returns the node of a keeper.
@@ -111,21 +107,8 @@ func (n *Node) Install(parts []*nodev1.LedgerUpdate, now clock.Instant) {
 	n.follow(now, parts...)
 }
 
-// measureSilence keeps Record.Silence up to date. Gates keep their leases while the log has no leader, or their broker is cut off from it.
-// An edit that has yet to be settled must become overdue all the same.
-func (n *Node) measureSilence(now clock.Instant) {
-	if n.logTime != n.long.Time {
-		n.logTime, n.logTimeAt = n.long.Time, now.Mono
-	}
-	behind := account.TimeOf(now.Wall).Sub(n.logTime) // the last update may itself have come late
-	if n.long.Silence = max(now.Mono-n.logTimeAt, behind); n.long.Silence <= longestLogSilence {
-		n.long.Silence = 0
-	}
-}
-
 // follow acts on updates that the record has taken in.
 func (n *Node) follow(now clock.Instant, updates ...*nodev1.LedgerUpdate) {
-	n.measureSilence(now)
 	if n.broker != nil && !n.broker.isCurrent() {
 		n.witnesses = append(n.witnesses, &witness{Broker: n.broker, endedAt: now.Mono, steadySince: now.Mono})
 		n.broker = nil
@@ -155,7 +138,6 @@ func (n *Node) Serve(request *nodev1.MarkRequest, gate string, now clock.Instant
 	if n.broker == nil {
 		return nil
 	}
-	n.measureSilence(now)
 	return n.broker.serve(request, gate, now)
 }
 
@@ -198,7 +180,6 @@ func (s *Spender) isHandingOver() bool {
 
 // Work does a bounded part of the work that is due. Call it, and then Flush, by the time that NextWork returns.
 func (n *Node) Work(now clock.Instant) {
-	n.measureSilence(now)
 	if n.spender != nil {
 		n.spender.work(now)
 	}

@@ -37,7 +37,7 @@ var rules = []rule{
 	{"2: and settle them", "broker/debt.go", "overdrawn := v.holdsBack || v.free < 0", "overdrawn := false"},
 	{"2: a region that has yet to settle one counts as having spent its old share", "long/settling.go", "share+l.beyondShare(a, w, region)", "share"},
 	{"2: it settles only once the log knows what it has spent", "broker/settling.go", "return ws.toReport == 0", "return true"},
-	{"2: it is late even if the log's time stands still", "long/settling.go", ".Add(l.Silence)", ""},
+	{"2: nothing of an enforced shadow is lent until every region has", "broker/view.go", "!b.long.HasAllCounts(a, w)", "b.long.Unaccounted(a, w)"},
 	{"2: and its broker has every mark", "broker/settling.go", " || len(b.missing) > 0", ""},
 	{"2: a silent region may have spent its whole share of an enforced shadow too", "broker/debt.go", " && !b.long.EnforcedSince(a, w, 0)", ""},
 	{"2: in format 8, a region lends only its opening until the log knows that it has heard of one", "broker/view.go", "min(v.free, most-used-marks)", "max(v.free, min(most, 0))"},

@@ -72,25 +72,22 @@ func (b *Broker) hasAllCounts() bool {
 	return true
 }
 
-// hasReported reports whether all that the gates had of a window at a lowering is within the part that the region may use, or is in the log.
+// hasReported reports whether the log has all that the gates had spent of a window at an edit, and the region may use all that they have in hand.
 func (b *Broker) hasReported(k key) bool {
 	a, w := find(b.long, k)
 	if a == nil {
 		return true
 	}
 	ws, share := b.window(a, w), a.Share(w, b.region)
-	switch v := b.viewOf(a, w, ws); {
-	case v.free < 0:
-		marks := share.Used
+	v := b.viewOf(a, w, ws)
+	most := v.spent // even with no debt in sight, since the region that settles next may have one
+	if v.free < 0 {
+		most = share.Used
 		for _, p := range ws.positions {
-			marks += p.mark
+			most += p.mark
 		}
-		ws.toReport = min(ws.toReport, marks)
-	case v.holdsBack:
-		ws.toReport = min(ws.toReport, v.spent)
-	default:
-		ws.toReport = 0
 	}
+	ws.toReport = min(ws.toReport, most)
 	if share.Spent >= ws.toReport {
 		ws.toReport = 0
 	}

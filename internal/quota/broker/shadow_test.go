@@ -293,7 +293,7 @@ func TestAGateDropsItsUnitsAtAnEnforcement(t *testing.T) {
 }
 
 func TestAGateThatDiesBeforeItIsListedDoesNotPassAnEnforcedShadow(t *testing.T) {
-	if knownbug.Shows(t, "unlisted gate", "1000 calls of 1,000 were allowed") {
+	if knownbug.Shows(t, "unlisted gate", "1001 units of 1000, of which a shadow had allowed 700") {
 		return
 	}
 	w := newWorld(t, 1, day, 5, 1)

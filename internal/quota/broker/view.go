@@ -101,7 +101,7 @@ func (b *Broker) viewOf(a *long.Account, w account.Window, ws *windowState) view
 	if v.holdsBack {
 		v.withhold(usablePart(division, spent), division.Shares[b.region], inHand+promised+ws.giving == 0)
 	}
-	if v.unaccounted = !a.Shadow && b.long.Unaccounted(a, w); v.unaccounted {
+	if v.unaccounted = !a.Shadow && !b.long.HasAllCounts(a, w); v.unaccounted {
 		v.free = min(v.free, -inHand-promised)
 	}
 	if a.RestartedSince(b.long.Time) { // the log would pass over a gift

@@ -29,6 +29,8 @@ const (
 	nearDelay, commitDelay = time.Millisecond, 150 * time.Millisecond
 	// helloLasts is how long a keeper goes on listing a gate that has fallen silent.
 	helloLasts = 600 * time.Millisecond
+	// longestDelay outlasts every timeout on a message.
+	longestDelay = 20 * time.Second
 )
 
 // firstDay is the start of a month, and so of a window of every length.
@@ -47,6 +49,8 @@ type world struct {
 
 	// Each message is lost with one probability, and repeated or held back with the other.
 	loss, disorder float64
+	// lateness is the probability that a message takes up to longestDelay more.
+	lateness float64
 	// piecemeal has marks sent and recorded an account at a time, as they are in batches when there are many thousands.
 	piecemeal bool
 	cut       map[string]bool // the regions that are cut off from the rest
@@ -149,6 +153,9 @@ func (w *world) transmit(delay time.Duration, arrive func()) {
 	}
 	if w.Float64() < w.disorder {
 		delay += w.upTo(400 * time.Millisecond)
+	}
+	if w.lateness > 0 && w.Float64() < w.lateness {
+		delay += w.upTo(longestDelay)
 	}
 	if w.Float64() >= w.loss {
 		w.after(delay, arrive)

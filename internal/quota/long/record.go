@@ -31,8 +31,6 @@ type Record struct {
 	Deal Deal
 	// Time is the log's time at the last update. While any limit has long windows, an update comes every second.
 	Time account.Time
-	// Silence is how far Time is behind, by the clocks of this process, if that is further than usual. It is always zero in a Writer.
-	Silence time.Duration
 
 	// regions has a row for each region that has had a gate. A row is replaced and never edited, since updates share it.
 	regions [account.MaxRegions]*nodev1.RegionRow

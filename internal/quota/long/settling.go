@@ -2,25 +2,16 @@ package long
 
 import (
 	"cmp"
-	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/quota/account"
 )
 
 // A region may have spent its share of the old limit just before a lowering, and only its broker knows. So that broker settles the
-// lowering: it takes back what its gates have beyond the new share, reports what they have spent beyond it, and then tells the log
+// lowering: it takes back what its gates have beyond the new share, reports all that they have spent, and then tells the log
 // that it has. One number in the region's row says so for all accounts (RegionRow.Settled).
 //
 // Until then the region counts as having spent all of its old share. The other regions hold that much back, and a crash forfeits it.
-
-// settleWithin is how long a lowering may go unsettled before anything is held back, so that no call is refused while all is well.
-const settleWithin = 2 * time.Second
-
-// isOverdue reports whether an edit at some time of the log should have been settled by now.
-func (l *Record) isOverdue(edited int64) bool {
-	return l.Time.Add(l.Silence).Sub(account.Time(edited)) >= settleWithin
-}
 
 // LastLowering returns the index that settles every lowering which a gate's or a broker's record has heard of.
 func (l *Record) LastLowering() uint64 { return l.lastLowering }
@@ -90,11 +81,7 @@ func (l *Record) MostSpent(a *Account, w account.Window, region int, share int64
 	if l.Deal.InFormat8() {
 		return spent
 	}
-	overdue := func(row *nodev1.LongTermsRow) bool {
-		return a.Limit < l.unsettledLimit(row, w, region) && l.isOverdue(row.Lowered)
-	}
-	late := l.HasYetToSettle(a, w, region) && (overdue(a.terms) || overdue(l.slots[a.Slot]))
-	if late || l.OutOfReach(a, w, region) {
+	if l.HasYetToSettle(a, w, region) || l.OutOfReach(a, w, region) {
 		return max(spent, share+l.beyondShare(a, w, region))
 	}
 	return spent + l.InDoubt(a, w, region)

@@ -92,14 +92,21 @@ func (a *Account) Uncounted(w account.Window) bool {
 	return false
 }
 
-// Unaccounted reports whether some gate may have counted any number of a window's calls, while its limit was a shadow.
-// Regions have settleWithin to say, so that no call is refused while all is well.
+// HasAllCounts reports whether the log knows all that gates counted of a window while its limit was a shadow. Nothing is lent until then.
+func (l *Record) HasAllCounts(a *Account, w account.Window) bool {
+	return !a.Uncounted(w) && (l.enforcement(a, w) == nil || !l.awaitsAnyCounts(a, w, true))
+}
+
+// countsDueWithin is how long regions take to settle an enforcement while all is well.
+const countsDueWithin = 2 * time.Second
+
+// Unaccounted reports whether a window lacks counts because of a fault. Operators then see it as forfeited, and may reopen it.
 func (l *Record) Unaccounted(a *Account, w account.Window) bool {
 	if a.Uncounted(w) {
 		return true
 	}
 	row := l.enforcement(a, w)
-	return row != nil && l.awaitsAnyCounts(a, w, l.isOverdue(row.Enforced))
+	return row != nil && l.awaitsAnyCounts(a, w, l.Time.Sub(account.Time(row.Enforced)) >= countsDueWithin)
 }
 
 // awaitsAnyCounts is awaitsCounts for any region, or else for any that is silent.
