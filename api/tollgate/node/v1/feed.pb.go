@@ -972,7 +972,9 @@ type SnapshotStart struct {
 	// A random name by which the gate can ask this keeper for the rest. It is zero if it cannot, as in format 8.
 	Id uint64 `protobuf:"fixed64,6,opt,name=id,proto3" json:"id,omitempty"`
 	// The latest chapters, oldest first.
-	Chapters      []*Chapter `protobuf:"bytes,60,rep,name=chapters,proto3" json:"chapters,omitempty"`
+	Chapters []*Chapter `protobuf:"bytes,60,rep,name=chapters,proto3" json:"chapters,omitempty"`
+	// The history began on empty disks, and not from a backup or a migration. Since format 10.
+	FoundedEmpty  bool `protobuf:"varint,1000,opt,name=founded_empty,json=foundedEmpty,proto3" json:"founded_empty,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1054,6 +1056,13 @@ func (x *SnapshotStart) GetChapters() []*Chapter {
 		return x.Chapters
 	}
 	return nil
+}
+
+func (x *SnapshotStart) GetFoundedEmpty() bool {
+	if x != nil {
+		return x.FoundedEmpty
+	}
+	return false
 }
 
 type SnapshotEnd struct {
@@ -1554,7 +1563,7 @@ const file_tollgate_node_v1_feed_proto_rawDesc = "" +
 	"\fsession_keys\x18\a \x01(\fR\vsessionKeys\x12;\n" +
 	"\fsession_gaps\x18\b \x01(\v2\x18.tollgate.node.v1.ColumnR\vsessionGaps\" \n" +
 	"\x06Column\x12\x16\n" +
-	"\x06planes\x18\x01 \x03(\fR\x06planes\"\xee\x01\n" +
+	"\x06planes\x18\x01 \x03(\fR\x06planes\"\x94\x02\n" +
 	"\rSnapshotStart\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -1562,7 +1571,8 @@ const file_tollgate_node_v1_feed_proto_rawDesc = "" +
 	"\bsessions\x18\x04 \x01(\x04R\bsessions\x122\n" +
 	"\x04lost\x18\x05 \x03(\v2\x1e.tollgate.node.v1.VersionRangeR\x04lost\x12\x0e\n" +
 	"\x02id\x18\x06 \x01(\x06R\x02id\x125\n" +
-	"\bchapters\x18< \x03(\v2\x19.tollgate.node.v1.ChapterR\bchapters\"\r\n" +
+	"\bchapters\x18< \x03(\v2\x19.tollgate.node.v1.ChapterR\bchapters\x12$\n" +
+	"\rfounded_empty\x18\xe8\a \x01(\bR\ffoundedEmpty\"\r\n" +
 	"\vSnapshotEnd\"<\n" +
 	"\fVersionRange\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +

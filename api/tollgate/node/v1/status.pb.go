@@ -78,7 +78,9 @@ type KeeperView struct {
 	Asked    int64             `protobuf:"varint,4,opt,name=asked,proto3" json:"asked,omitempty"`
 	Activity []*RegionActivity `protobuf:"bytes,10,rep,name=activity,proto3" json:"activity,omitempty"`
 	// A gate that asks this keeper for proofs has lately had less than half of its lease left.
-	Strained      bool `protobuf:"varint,55,opt,name=strained,proto3" json:"strained,omitempty"`
+	Strained bool `protobuf:"varint,55,opt,name=strained,proto3" json:"strained,omitempty"`
+	// Zero if its disk is empty, or its release is from before format 10.
+	History       uint64 `protobuf:"fixed64,1100,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -153,6 +155,13 @@ func (x *KeeperView) GetStrained() bool {
 		return x.Strained
 	}
 	return false
+}
+
+func (x *KeeperView) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
 }
 
 type GateView struct {
@@ -264,7 +273,7 @@ const file_tollgate_node_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x1dtollgate/node/v1/status.proto\x12\x10tollgate.node.v1\x1a\x1ctollgate/node/v1/usage.proto\x1a\x17tollgate/v1/admin.proto\"\x1c\n" +
 	"\x04Poll\x12\x14\n" +
-	"\x05asked\x18\x01 \x01(\x03R\x05asked\"\xf7\x01\n" +
+	"\x05asked\x18\x01 \x01(\x03R\x05asked\"\x92\x02\n" +
 	"\n" +
 	"KeeperView\x121\n" +
 	"\x06keeper\x18\x01 \x01(\v2\x19.tollgate.v1.KeeperStatusR\x06keeper\x12\x14\n" +
@@ -273,7 +282,8 @@ const file_tollgate_node_v1_status_proto_rawDesc = "" +
 	"\x05asked\x18\x04 \x01(\x03R\x05asked\x12<\n" +
 	"\bactivity\x18\n" +
 	" \x03(\v2 .tollgate.node.v1.RegionActivityR\bactivity\x12\x1a\n" +
-	"\bstrained\x187 \x01(\bR\bstrained\"\xfd\x01\n" +
+	"\bstrained\x187 \x01(\bR\bstrained\x12\x19\n" +
+	"\ahistory\x18\xcc\b \x01(\x06R\ahistory\"\xfd\x01\n" +
 	"\bGateView\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1f\n" +
