@@ -36,6 +36,7 @@ func TestAKeeperThatIsRemovedCanBeAddedAgainAtANewAddress(t *testing.T) {
 	}
 	c := newCluster(t, 3)
 	via := c.keepers[0]
+	c.awaitCurrent(c.keepers...)
 	standby := c.prepare("r0/standby", true)
 	c.halt(c.keepers[:3]...)
 	c.start(c.keepers[:3]...) // so that their configs list it
@@ -72,6 +73,7 @@ func TestAKeeperThatIsAddedAgainIsDialledThoughOnlyTheAskedKeepersConfigIsNew(t 
 	}
 	c := newCluster(t, 3)
 	via, other := c.keepers[0], c.keepers[1]
+	c.awaitCurrent(c.keepers...)
 	standby := c.prepare("r0/standby", true)
 	c.halt(c.keepers[:3]...)
 	c.start(c.keepers[:3]...) // so that their configs list it

@@ -168,19 +168,3 @@ func (r *Replica) majority(match func(*peer) bool) bool {
 		return 0
 	}) == 1
 }
-
-// considerFounding starts a history if no founder has one. Only the first voter does so; the rest
-// take a snapshot from it, like any keeper with an empty disk.
-func (r *Replica) considerFounding() {
-	first := find(r.Founders, (*nodev1.Member).GetVoter)
-	if first.GetName() != r.Name || len(r.voters(r.unheard)) > 0 || r.fetcher.pulling {
-		return
-	}
-	for p := range r.others() {
-		if !p.empty() {
-			return
-		}
-	}
-	r.Logger.Info("founding a new cluster")
-	r.fetcher.pulling, r.out.Pull = true, r.Name
-}

@@ -105,6 +105,8 @@ func (r *Replica) waitingFor() string {
 	case len(unheard) == 0 && len(r.possibleSuccessors()) > 0:
 		return fmt.Sprintf("%s, which may have taken the votes of keepers whose disks are empty; start them, or, if they never did, run `tollgate vouch` on this keeper",
 			strings.Join(r.possibleSuccessors(), ", "))
+	case len(unheard) == 0 && r.allSeemEmpty() && len(r.unheardStandbys()) > 0:
+		return r.foundingAdvice()
 	case len(unheard) == 0:
 		return "an election"
 	case r.decided.Position == nil:
