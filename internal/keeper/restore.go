@@ -30,20 +30,56 @@ func Restore(cfg config.Keeper, backup io.Reader) (Restored, error) {
 	return Found(cfg, backup, Founding{})
 }
 
-// ScratchDir is where, in a data folder, the state of a new history is built.
+// ScratchDir is where, in a data folder, the state of a new history is built. Until that is in place, the folder also marks the restore as unfinished.
 const ScratchDir = "restoring"
 
-// refuseUnfinishedRestore fails if a restore or a migration was killed before its state was in place. The keeper
+// refuseUnfinishedRestore fails if a restore or a migration failed or was killed before its state was in place. The keeper
 // would take its disk for empty, and with the others, whose disks were emptied for the restore, would found an empty cluster.
 func refuseUnfinishedRestore(cfg config.Keeper) error {
 	scratch := filepath.Join(cfg.Data, ScratchDir)
-	if _, err := os.Stat(scratch); err != nil {
+	if lacks(cfg, ScratchDir) || !lacks(cfg, StateDir) {
 		return nil
 	}
-	if _, err := os.Stat(filepath.Join(cfg.Data, StateDir)); !errors.Is(err, os.ErrNotExist) {
-		return nil
+	return fmt.Errorf("a restore or a migration is under way, has failed or was cut short: let it finish, or run it again. If this keeper is to copy another instead, delete %s", scratch)
+}
+
+func lacks(cfg config.Keeper, name string) bool {
+	_, err := os.Stat(filepath.Join(cfg.Data, name))
+	return errors.Is(err, os.ErrNotExist)
+}
+
+// BeginRestore marks an empty data folder, so that no keeper starts on it until a restore has succeeded. Call it before reading the backup.
+func BeginRestore(cfg config.Keeper) error {
+	if err := os.MkdirAll(cfg.Data, 0o700); err != nil {
+		return err
 	}
-	return fmt.Errorf("a restore or a migration is under way, or was cut short: let it finish, or run it again. If this keeper is to copy another instead, delete %s", scratch)
+	held, _ := os.ReadDir(cfg.Data)
+	if slices.ContainsFunc(held, func(e os.DirEntry) bool { return e.Name() == LogDir || e.Name() == StateDir }) {
+		return fmt.Errorf("%s holds a keeper's data: stop every keeper, and move all their data folders aside first", cfg.Data)
+	}
+	return emptyScratch(cfg)
+}
+
+// emptyScratch makes ScratchDir, or empties it. It never removes the folder, which is also a mark.
+func emptyScratch(cfg config.Keeper) error {
+	scratch := filepath.Join(cfg.Data, ScratchDir)
+	if err := os.MkdirAll(scratch, 0o700); err != nil {
+		return err
+	}
+	left, err := os.ReadDir(scratch)
+	for _, e := range left {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(scratch, e.Name())))
+	}
+	return errors.Join(err, SyncDir(cfg.Data))
+}
+
+// tidyScratch gives back the room that a failure took. The mark stays for as long as the keeper has no state.
+func tidyScratch(cfg config.Keeper) {
+	if lacks(cfg, StateDir) {
+		_ = emptyScratch(cfg) // the next restore tries again
+	} else {
+		_ = os.RemoveAll(filepath.Join(cfg.Data, ScratchDir))
+	}
 }
 
 // MaxAbove leaves room for a century of versions that a JSON number holds exactly.
@@ -67,15 +103,16 @@ func Found(cfg config.Keeper, backup io.Reader, steps Founding) (Restored, error
 	if steps.Above > MaxAbove {
 		return Restored{}, fmt.Errorf("no cluster can have reached version %d: give at most %d", steps.Above, uint64(MaxAbove))
 	}
-	held, _ := os.ReadDir(cfg.Data)
-	if steps.MakeRoom == nil && slices.ContainsFunc(held, func(e os.DirEntry) bool { return e.Name() == LogDir || e.Name() == StateDir }) {
-		return Restored{}, fmt.Errorf("%s holds a keeper's data: stop every keeper, and move all their data folders aside first", cfg.Data)
+	if steps.MakeRoom == nil {
+		if err := BeginRestore(cfg); err != nil {
+			return Restored{}, err
+		}
 	}
 	scratch := filepath.Join(cfg.Data, ScratchDir)
-	if err := errors.Join(os.RemoveAll(scratch), os.MkdirAll(cfg.Data, 0o700)); err != nil {
+	if err := emptyScratch(cfg); err != nil {
 		return Restored{}, err
 	}
-	defer os.RemoveAll(scratch)
+	defer tidyScratch(cfg)
 	s, err := store.Open(vfs.Default, scratch, slog.Default())
 	if err != nil {
 		return Restored{}, err

@@ -56,7 +56,7 @@ func Disk(cfg config.Keeper) (Migrated, error) {
 
 // Backup is Disk for a backup that was taken after every gate had stopped. The data folder must be empty.
 func Backup(cfg config.Keeper, backup io.Reader) (m Migrated, err error) {
-	head, backup, err := peek(backup)
+	head, backup, err := beginReading(cfg, backup)
 	if err != nil {
 		return m, err
 	} else if head.Format >= release.OldestFormat {
@@ -71,7 +71,7 @@ func Backup(cfg config.Keeper, backup io.Reader) (m Migrated, err error) {
 
 // Restore is keeper.Restore for a backup of any format. Versions go on from over the one called above.
 func Restore(cfg config.Keeper, backup io.Reader, above uint64) (r keeper.Restored, err error) {
-	head, backup, err := peek(backup)
+	head, backup, err := beginReading(cfg, backup)
 	if err != nil {
 		return r, err
 	} else if head.Format >= release.OldestFormat {
@@ -111,8 +111,11 @@ func (s *state) found(cfg config.Keeper, carried *store.Carried, steps keeper.Fo
 	return keeper.Found(cfg, dump, steps)
 }
 
-// peek returns the head of a backup, and a reader of the whole.
-func peek(backup io.Reader) (*nodev1.Head, io.Reader, error) {
+// beginReading marks the data folder for a restore. It returns the head of a backup, and a reader of the whole.
+func beginReading(cfg config.Keeper, backup io.Reader) (*nodev1.Head, io.Reader, error) {
+	if err := keeper.BeginRestore(cfg); err != nil {
+		return nil, nil, err
+	}
 	var start bytes.Buffer
 	head, err := readHead(func(visit func(key, value []byte) error) error {
 		return store.ReadDump(io.TeeReader(backup, &start), visit)

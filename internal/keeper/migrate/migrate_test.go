@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -124,14 +125,48 @@ func TestFormat3IsReadOnlyByARestore(t *testing.T) {
 	}
 }
 
-func TestABadBackupLeavesNothing(t *testing.T) {
+func TestABadBackupLeavesOnlyTheMarkOfAnUnfinishedRestore(t *testing.T) {
 	_, old := unpack(t, "7")
 	_, current := unpack(t, "8")
 	for want, backup := range map[string][]byte{"cut short": old[:len(old)-1], "not a copy": []byte("some file that is no backup"), "needs no migration": current} {
 		cfg := keeperAt(t.TempDir())
 		_, err := Backup(cfg, bytes.NewReader(backup))
-		if left, _ := os.ReadDir(cfg.Data); !strings.Contains(fmt.Sprint(err), want) || len(left) > 0 {
+		left, _ := filepath.Glob(filepath.Join(cfg.Data, "*"))
+		within, _ := filepath.Glob(filepath.Join(cfg.Data, "*", "*"))
+		if left = append(left, within...); !strings.Contains(fmt.Sprint(err), want) || !slices.Equal(left, []string{filepath.Join(cfg.Data, keeper.ScratchDir)}) {
 			t.Errorf("want %q, and got %v and the files %v", want, err, left)
+		}
+	}
+}
+
+// A watchedReader calls a function before each read, at which the process might be killed.
+type watchedReader struct {
+	io.Reader
+	watch func()
+}
+
+func (r watchedReader) Read(p []byte) (int, error) { r.watch(); return r.Reader.Read(p) }
+
+func TestAKeeperDoesNotStartFromARestoresFirstReadUntilItSucceeds(t *testing.T) {
+	for _, format := range []string{"7", "9"} {
+		_, backup := unpack(t, format)
+		cfg := keeperAt(t.TempDir())
+		wantMarked := func() {
+			if _, err := os.Stat(filepath.Join(cfg.Data, keeper.ScratchDir)); err != nil {
+				t.Fatalf("format %s: a keeper would take its disk for empty", format)
+			}
+		}
+		if _, err := Restore(cfg, watchedReader{bytes.NewReader(backup[:len(backup)*3/4]), wantMarked}, 0); err == nil {
+			t.Fatal("a part of a backup was restored")
+		}
+		wantMarked()
+		_, err := Restore(cfg, watchedReader{bytes.NewReader(backup), wantMarked}, 0)
+		must(t, err)
+		if _, err := Restore(cfg, bytes.NewReader(backup), 0); err == nil {
+			t.Error("a backup was restored over a keeper's data")
+		}
+		if _, err := os.Stat(filepath.Join(cfg.Data, keeper.ScratchDir)); err == nil {
+			t.Errorf("format %s: a whole state is marked as unfinished", format)
 		}
 	}
 }
