@@ -40,7 +40,7 @@ func (f *follower) rejectStored(s *nodev1.SnapshotStart) {
 	}
 	reason := "the keeper no longer has the updates that follow it"
 	if s.History != f.stored.Start.History {
-		reason = "it is of another cluster, or from before a restore"
+		reason = "it is from before a restore"
 	}
 	f.log.Info("throwing away the copy of the policy", "reason", reason)
 	f.stored.Policy.Close()

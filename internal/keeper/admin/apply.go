@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"slices"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/keeper/status"
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/policy"
 )
@@ -168,9 +170,15 @@ func (s *Service) Enforce(ctx context.Context, req *connect.Request[v1.EnforceRe
 		return nil, failure(connect.CodeFailedPrecondition, "version %d was lost, in a restore or with most keepers' disks: make its change again", version)
 	}
 	r, err := s.Cluster.Enforce(ctx, version)
-	if err == nil && callerOf(ctx).role == roleTenant { // a tenant is told nothing of the cluster
+	switch isTenant := callerOf(ctx).role == roleTenant; { // a tenant is told nothing of the cluster
+	case errors.Is(err, status.ErrOtherCluster) && isTenant:
+		err = failure(connect.CodeFailedPrecondition, "version %d is saved, but may not be enforced everywhere: tell an operator", version)
+	case errors.Is(err, status.ErrOtherCluster):
+		err = connect.NewError(connect.CodeFailedPrecondition, err)
+	case err != nil:
+	case isTenant:
 		r.Gates, r.Unaccounted = nil, nil
-	} else if err == nil {
+	default:
 		r.Gates = slices.DeleteFunc(r.Gates, func(g *v1.GateEnforcement) bool { return !g.Applied && s.isRetired(g.Name) })
 	}
 	return respond(r, err)

@@ -2,6 +2,7 @@ package status
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -31,6 +32,9 @@ func (c *Tracker) Enforce(ctx context.Context, version uint64) (*tollgatev1.Enfo
 		r := &tollgatev1.EnforceResponse{WaitedMs: uint32(waited.Milliseconds())}
 		for _, name := range slices.Sorted(maps.Keys(views)) {
 			a := views[name]
+			if isSince(a, start) && c.servesOtherCluster(a) {
+				return nil, fmt.Errorf("%s %w", name, ErrOtherCluster)
+			}
 			if !isSince(a, start) || a.Floor < version {
 				r.Unaccounted = append(r.Unaccounted, name)
 			}

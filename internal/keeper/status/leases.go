@@ -111,7 +111,7 @@ func (c *Tracker) View() *nodev1.KeeperView {
 	defer c.mu.Unlock()
 	now := c.now()
 	_, a.Floor = c.Tail.Covering(0) // no later proof names less
-	_, a.Keeper.Version = c.Tail.Latest()
+	a.History, a.Keeper.Version = c.Tail.Latest()
 	a.Asked = int64(now)
 	if now-c.started < leaseBound {
 		a.Floor = 0 // the last incarnation may have proved anything

@@ -75,6 +75,8 @@ func (c *Tracker) keeper(a *nodev1.KeeperView, since time.Duration) *tollgatev1.
 	}
 	if !isSince(a, since) {
 		k.Standing = "unreachable"
+	} else if c.servesOtherCluster(a) {
+		k.Standing, k.WaitingFor = "waiting", "an operator, since it serves another cluster than "+c.name+" does; "+otherClusterAdvice
 	}
 	return k
 }
