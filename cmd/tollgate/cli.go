@@ -110,12 +110,17 @@ func mustExist[Item any](c *cli, what string, list adminclient.List[Item], isIt 
 	}
 	for item, err := range list {
 		if err != nil {
-			return &adminclient.WriteError{Outcome: adminclient.Rejected, Err: err}
+			return rejected(err)
 		} else if isIt(item) {
 			return nil
 		}
 	}
-	return &adminclient.WriteError{Outcome: adminclient.Rejected, Err: errors.New("there is no " + what)}
+	return rejected(errors.New("there is no " + what))
+}
+
+// rejected marks an error that stopped a change before it was sent.
+func rejected(err error) error {
+	return &adminclient.WriteError{Outcome: adminclient.Rejected, Err: err}
 }
 
 // open opens a file, or standard input for "-".

@@ -25,7 +25,7 @@ For a call that was refused in the past, use "tollgate why".`,
 			" POST /v1/charges --ip 10.1.2.3 --amount 5000 --attr currency=eur",
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}
-	call, keys, f := new(tollgatev1.ExplainRequest), newKeyReader(cmd), cmd.Flags()
+	call, keys, f := new(tollgatev1.ExplainRequest), c.newKeyReader(cmd), cmd.Flags()
 	f.StringVar(&call.Ip, "ip", "127.0.0.1", "the caller's address")
 	f.StringVar(&call.Host, "host", "", "the call's host")
 	f.StringVar(&call.SessionId, "session", "", "a session's id or token")
@@ -43,7 +43,7 @@ For a call that was refused in the past, use "tollgate why".`,
 	}
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		if !call.Anonymous {
-			if call.KeyId, err = keys.id(args[0]); err != nil {
+			if call.KeyId, err = keys.id(cmd.Context(), args[0]); err != nil {
 				return err
 			}
 			args = args[1:]

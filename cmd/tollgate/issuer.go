@@ -2,14 +2,12 @@ package main
 
 import (
 	"cmp"
-	"errors"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/policy"
-	"github.com/tollgate/tollgate/internal/policy/jwt"
 )
 
 func (c *cli) issuer() *cobra.Command {
@@ -89,68 +87,4 @@ func (c *cli) issuerList() *cobra.Command {
 			})
 		},
 	}
-}
-
-func (c *cli) jwt() *cobra.Command { return noun("jwt", "Revoke JWTs", c.jwtRevoke()) }
-
-func (c *cli) jwtRevoke() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "revoke ISSUER-ID",
-		Short: "Revoke tokens, or all that some subjects have been issued so far",
-		Long: `Revoke tokens by their jti, or all that some subjects have been issued so far. That is for good, and all in one change.
-
-No region allows a call sent 2 s after this is saved. With --wait, the command returns only
-when every gate has the change or has stopped answering: no call sent after that is allowed.
-
-A subject can sign in again. Clocks may differ, so the tokens that it is issued in the next 4 s may be refused too.`,
-		Example: "  tollgate jwt revoke main --subject alice --wait\n  tollgate jwt revoke main --jti 7f3c9a",
-		Args:    exactly(1),
-	}
-	jtis := cmd.Flags().StringArray("jti", nil, "a token's jti claim; may be repeated")
-	subjects := cmd.Flags().StringArray("subject", nil, "a sub claim, or ISSUER-ID/SUB; may be repeated")
-	// This is as for `key revoke`, where a comment says what it gains, why it is off and when to turn it on.
-	wait := cmd.Flags().Bool("wait", false, "return only when no gate can allow these tokens")
-	cmd.MarkFlagsOneRequired("jti", "subject")
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		var changes []*tollgatev1.Change
-		for _, jti := range *jtis {
-			if looksLikeJWT(jti) {
-				return errors.New("nothing was revoked: --jti takes the claim of that name, and not the whole token")
-			}
-			changes = append(changes, revokeJWT(&tollgatev1.JwtRevocation{Issuer: args[0], Jti: jti}))
-		}
-		// Headers, logs and why name a subject as ISSUER-ID/SUB. A sub could begin like that too, so both readings are revoked.
-		for _, subject := range *subjects {
-			if sub, isPrincipal := strings.CutPrefix(subject, args[0]+"/"); isPrincipal && jwt.IsSubject(sub) {
-				changes = append(changes, revokeJWT(&tollgatev1.JwtRevocation{Issuer: args[0], Subject: sub}))
-				if !jwt.IsSubject(subject) {
-					continue
-				}
-			}
-			changes = append(changes, revokeJWT(&tollgatev1.JwtRevocation{Issuer: args[0], Subject: subject}))
-		}
-		version, err := c.save(cmd, changes...)
-		if err != nil {
-			return err
-		}
-		what := "revoked " + count(len(*jtis), "token") + " and " + count(len(*subjects), "subject")
-		if !*wait {
-			return c.printSaved(version, what, nil)
-		}
-		enforced, err := c.enforce(cmd.Context(), version)
-		if err != nil {
-			return err
-		}
-		if err := c.printSaved(version, what, object{"enforced": asJSON(enforced)}); err != nil || c.json {
-			return err
-		}
-		return printEnforced(enforced)
-	}
-	return c.repeatable(cmd)
-}
-
-func looksLikeJWT(s string) bool { return strings.HasPrefix(s, "eyJ") && jwt.HasShape([]byte(s)) }
-
-func revokeJWT(r *tollgatev1.JwtRevocation) *tollgatev1.Change {
-	return &tollgatev1.Change{Kind: &tollgatev1.Change_RevokeJwt{RevokeJwt: r}}
 }

@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -26,33 +25,8 @@ func (c *cli) key() *cobra.Command {
 	cmd.Long = cmd.Short + `.
 
 Where a command wants a KEY, give its id or a key that Tollgate generated. For any
-other key add --raw. Keys are hashed here: only ids leave this machine.`
+other key add --raw, unless it is 32 hex digits. Keys are hashed here: only ids leave this machine.`
 	return cmd
-}
-
-// A keyReader turns what the user typed into a key's id. A key from elsewhere
-// may look just like an id, so that is never guessed.
-type keyReader struct{ raw bool }
-
-func newKeyReader(cmd *cobra.Command) *keyReader {
-	k := new(keyReader)
-	cmd.Flags().BoolVar(&k.raw, "raw", false, "KEY is the key itself, not its id")
-	return k
-}
-
-func (k *keyReader) id(s string) (string, error) {
-	if looksLikeJWT(s) && (!k.raw || len(s) > policy.MaxKey) {
-		return "", errors.New("that looks like a JWT, and not a key: see `tollgate jwt revoke`, or `tollgate why` for one that was refused")
-	}
-	if k.raw || policy.IsGeneratedKey(s) {
-		id, err := keyfile.Hash(s)
-		return id.String(), err
-	}
-	id, err := policy.ParseKeyID(s)
-	if err != nil {
-		return "", errors.New("that is neither a key's id (32 hex digits) nor a generated key with a good checksum; for any other key add --raw")
-	}
-	return id.String(), nil
 }
 
 const expiryForms = keyfile.ExpiryForms
@@ -134,7 +108,7 @@ The rules and limits that name the old key bind the new one too, and a limit kee
 		Args:              exactly(1),
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}
-	keys := newKeyReader(cmd)
+	keys := c.newKeyReader(cmd)
 	grace := cmd.Flags().String("grace", "24h", "how long the old key still works, at most")
 	expires := cmd.Flags().String("expires", "never", "for the new key: "+expiryForms)
 	rotate := func(cmd *cobra.Command, args []string) error {
@@ -189,9 +163,9 @@ func (c *cli) keyExpire() *cobra.Command {
 		Args:              exactly(2),
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}
-	keys := newKeyReader(cmd)
+	keys := c.newKeyReader(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		id, err1 := keys.id(args[0])
+		id, err1 := keys.id(cmd.Context(), args[0])
 		at, err2 := parseExpiry(args[1])
 		if err := cmp.Or(err1, err2); err != nil {
 			return err
@@ -202,7 +176,7 @@ func (c *cli) keyExpire() *cobra.Command {
 }
 
 func (c *cli) getKey(cmd *cobra.Command, keys *keyReader, key string) (*tollgatev1.KeyInfo, error) {
-	id, err := keys.id(key)
+	id, err := keys.id(cmd.Context(), key)
 	if err != nil {
 		return nil, err
 	}
@@ -218,7 +192,7 @@ func (c *cli) keyShow() *cobra.Command {
 		Args:              exactly(1),
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}
-	keys := newKeyReader(cmd)
+	keys := c.newKeyReader(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		return c.printKeys(func(yield func(*tollgatev1.KeyInfo, error) bool) { yield(c.getKey(cmd, keys, args[0])) })
 	}

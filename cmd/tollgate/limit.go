@@ -32,7 +32,7 @@ func (c *cli) limitPut() *cobra.Command {
   tollgate limit put acme trial 10/1s --shadow`,
 		Args:              exactly(3),
 		ValidArgsFunction: c.completeTenant,
-		RunE: func(cmd *cobra.Command, args []string) error {
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			limit.Tenant, limit.Name = args[0], args[1]
 			if cmd.Flags().Changed("cost") && limit.Cost == 0 {
 				return fmt.Errorf("--cost: %w", manifest.ErrFree)
@@ -42,6 +42,9 @@ func (c *cli) limitPut() *cobra.Command {
 			}
 			if err := manifest.SetRate(limit, args[2]); err != nil {
 				return err
+			}
+			if limit.Key, err = c.idIfKey(cmd.Context(), limit.Key); err != nil {
+				return rejected(err)
 			}
 			what := fmt.Sprintf("limit %s/%s is %s", limit.Tenant, limit.Name, manifest.DescribeLimit(limit))
 			return c.change(cmd, what, &tollgatev1.Change{Kind: &tollgatev1.Change_PutLimit{PutLimit: limit}})

@@ -21,6 +21,10 @@ func (c *cli) quota() *cobra.Command {
 		RunE: func(cmd *cobra.Command, args []string) error {
 			request := &tollgatev1.QuotaRequest{Tenant: args[0]}
 			if cmd.Flags().Changed("subject") {
+				subject, err := c.idIfKey(cmd.Context(), subject)
+				if err != nil {
+					return err
+				}
 				request.Subject = &subject
 			}
 			q, err := adminclient.Call(cmd.Context(), c.admin, adminclient.API.Quota, request)

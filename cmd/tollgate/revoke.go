@@ -13,6 +13,7 @@ import (
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
+	"github.com/tollgate/tollgate/api/apikey"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/cli/adminclient"
 	"github.com/tollgate/tollgate/internal/policy"
@@ -31,12 +32,13 @@ No region allows a call sent 2 s after this is saved. With --wait, the command r
 when every gate has the change or has stopped answering: no call sent after that is allowed.
 
 Revoking an id that names no key succeeds, so the command then looks up every KEY, and says which named
-none. If that is so of a list from --raw -f, or it could not find out, it exits with 3: the rest are revoked.
+none. It says "enforced everywhere" only if each named one. If that is not so of a list from --raw -f,
+or it could not find out, it exits with 3: the rest are revoked.
 A list of over 20,000, or 1,000 with a tenant's token, is saved in parts. If that stops, running it again finishes it.`,
 		Example:           "  tollgate key revoke --wait " + exampleID + "\n  tollgate key revoke --wait --raw -f leaked-keys.txt",
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}
-	keys := newKeyReader(cmd)
+	keys := c.newKeyReader(cmd)
 	file := cmd.Flags().StringP("file", "f", "", "read a KEY from each line of this file, or of standard input for -")
 	// With this, the command's return shows that the key has stopped working. It is off because that takes up to 2 s more when a gate
 	// is cut off, and the revocation holds either way. Turn it on for a stolen key. See journal/decisions/feed.md.
@@ -46,9 +48,9 @@ A list of over 20,000, or 1,000 with a tenant's token, is saved in parts. If tha
 		if err != nil {
 			return err
 		}
-		changes := make([]*tollgatev1.Change, len(list))
-		for i, k := range list {
-			changes[i] = revokeKey(k.id)
+		changes, err := keys.revocations(cmd.Context(), list)
+		if err != nil {
+			return rejected(err)
 		}
 		version, err := c.saveInParts(cmd, changes)
 		if err != nil {
@@ -57,24 +59,17 @@ A list of over 20,000, or 1,000 with a tenant's token, is saved in parts. If tha
 		// The look-ups run beside the wait, and neither delays the revocation.
 		looked := make(chan strangers, 1)
 		go func() { looked <- c.findStrangers(cmd.Context(), list) }()
-		answer := object{}
 		var enforced *tollgatev1.EnforceResponse
 		if *wait {
 			if enforced, err = c.enforce(cmd.Context(), version); err != nil {
 				return err
 			}
-			answer["enforced"] = asJSON(enforced)
 		}
-		found := <-looked
-		what, warnings := found.report(len(list), answer)
+		answer := object{}
+		what, warnings := (<-looked).report(len(list), answer)
 		c.warnings = append(c.warnings, warnings...)
-		if err := c.printSaved(version, what, answer); err != nil {
+		if err := c.printRevoked(version, what, answer, enforced, len(warnings) == 0); err != nil {
 			return err
-		}
-		if *wait && !c.json {
-			if err := printEnforced(enforced); err != nil {
-				return err
-			}
 		}
 		// An id is well formed or refused, and revoking one that is not known yet is a thing that people mean to do.
 		// With --raw any text passes for a key, so a line that names none has most likely been mangled.
@@ -96,6 +91,8 @@ func revokeKey(id string) *tollgatev1.Change {
 // A listedKey is a key's id, and where the user gave it. Messages name only the place, since what
 // was taken for an id may be a key.
 type listedKey struct {
+	text   string
+	form   keyForm
 	id     string
 	place  string // "line" or "argument"
 	number int    // from 1
@@ -113,11 +110,11 @@ func readKeyList(keys *keyReader, args []string, file string) (list []listedKey,
 			if key = strings.TrimSpace(key); key == "" && place == "line" {
 				continue
 			}
-			id, err := keys.id(key)
+			id, form, err := keys.parse(key)
 			if err != nil {
 				return fmt.Errorf("nothing was revoked: %s %d: %w", place, i+1, err)
 			}
-			list = append(list, listedKey{id, place, i + 1})
+			list = append(list, listedKey{key, form, id, place, i + 1})
 		}
 		return nil
 	}
@@ -127,6 +124,42 @@ func readKeyList(keys *keyReader, args []string, file string) (list []listedKey,
 		return nil, errors.New("nothing was revoked: name a key, or a file of them with -f")
 	}
 	return list, nil
+}
+
+// revocations returns the changes that revoke a list. It corrects the id of each entry that turns out to be a key itself.
+func (k *keyReader) revocations(ctx context.Context, list []listedKey) (changes []*tollgatev1.Change, _ error) {
+	var doubtful []*listedKey
+	var texts, jwts []string
+	for i, entry := range list {
+		switch entry.form {
+		case idOrKey:
+			doubtful, texts = append(doubtful, &list[i]), append(texts, entry.text)
+		case jwtOrKey:
+			jwts = append(jwts, entry.id)
+		}
+	}
+	if err := k.mustBeKey(ctx, jwts...); err != nil {
+		return nil, err
+	}
+	readings, err := k.admin.Read(ctx, texts)
+	if err != nil {
+		return nil, err
+	}
+	// An unknown id may be a key that is yet to be imported, and the audit trail is about to show it. So it is revoked as a key too.
+	// That counts twice towards the bound on unknown ids, so it is left out for what is plainly a list of ids.
+	isListOfIDs := !slices.Contains(readings, adminclient.AKey) && (slices.Contains(readings, adminclient.AnID) || len(readings) > partChanges)
+	var asKeys []*tollgatev1.Change
+	for i, entry := range doubtful {
+		if readings[i] == adminclient.AKey {
+			entry.id = apikey.ID(entry.text)
+		} else if readings[i] == adminclient.Neither && !isListOfIDs {
+			asKeys = append(asKeys, revokeKey(apikey.ID(entry.text)))
+		}
+	}
+	for _, entry := range list {
+		changes = append(changes, revokeKey(entry.id))
+	}
+	return append(changes, asKeys...), nil
 }
 
 // saveInParts saves changes in order, in as few edits as will hold them, and returns the version of the last.
@@ -177,7 +210,15 @@ func (c *cli) enforce(ctx context.Context, version uint64) (*tollgatev1.EnforceR
 	}
 }
 
-func printEnforced(e *tollgatev1.EnforceResponse) error {
+// printRevoked reports a saved revocation, and the wait for it unless e is nil. People take its last line to mean
+// that the credential is dead, so that is withheld unless all that was named is believed to match something.
+func (c *cli) printRevoked(version uint64, what string, answer object, e *tollgatev1.EnforceResponse, allMatch bool) error {
+	if e != nil && allMatch {
+		answer["enforced"] = asJSON(e)
+	}
+	if err := c.printSaved(version, what, answer); err != nil || e == nil || c.json {
+		return err
+	}
 	t := newTable()
 	for _, g := range e.Gates {
 		t.row("", g.Name, pick(g.Applied, "applied", "holds no lease, and refuses every call"), fmt.Sprint(g.AfterMs, " ms"))
@@ -186,7 +227,7 @@ func printEnforced(e *tollgatev1.EnforceResponse) error {
 	if len(e.Unaccounted) > 0 {
 		fmt.Printf("No word from %s, so every lease was waited out.\n", strings.Join(e.Unaccounted, ", "))
 	}
-	_, err := fmt.Printf("enforced everywhere after %d ms\n", e.WaitedMs)
+	_, err := fmt.Printf(pick(allMatch, "enforced everywhere after %d ms\n", "waited %d ms, but what you meant to revoke may still work: see the warning\n"), e.WaitedMs)
 	return err
 }
 

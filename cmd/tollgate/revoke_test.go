@@ -39,7 +39,7 @@ func TestARevocationThatTheKeepersHaveLostIsNotCalledEnforced(t *testing.T) {
 		defer server.Close()
 
 		root := new(cli).root()
-		root.SetArgs([]string{"key", "revoke", "--wait", strings.Repeat("ab", 16), "--admin", server.URL, "--token", "any"})
+		root.SetArgs([]string{"key", "revoke", "--wait", "--raw", strings.Repeat("ab", 16), "--admin", server.URL, "--token", "any"})
 		err := root.ExecuteContext(t.Context())
 		if failed, ok := errors.AsType[*adminclient.WriteError](err); !ok || failed.Outcome != adminclient.Unknown || !strings.Contains(err.Error(), "no longer have it") {
 			t.Errorf("the keeper said %v, and the command ended with %v", says, err)

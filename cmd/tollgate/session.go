@@ -15,6 +15,10 @@ func (c *cli) session() *cobra.Command {
 		Example: "  tollgate session list --key-id 9f86d081884c7d659a2feaa0c55ad015",
 		Args:    exactly(0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			key, err := c.idIfKey(cmd.Context(), key)
+			if err != nil {
+				return err
+			}
 			return printList(c, c.admin.Sessions(cmd.Context(), key), 0, []any{"SESSION", "KEY", "EXPIRES"}, func(s *tollgatev1.SessionInfo) []any {
 				return []any{s.Id, s.Key, when(s.ExpiresAt)}
 			})

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/url"
 	"slices"
+	"strings"
 
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/policy/jwt"
@@ -84,6 +85,10 @@ func validJWTRevocation(r *tollgatev1.JwtRevocation) error {
 		return errors.New("issuedThrough: it goes with subject")
 	case len(r.Jti) > maxClaim:
 		return fmt.Errorf("jti: write at most %d bytes; it is the claim of that name, and not the token", maxClaim)
+	case HoldsCredential(r.Jti + r.Subject):
+		return errors.New("give the token's jti or its sub, and not the whole token or any other credential")
+	case !printable(r.Jti) || strings.TrimSpace(r.Jti) != r.Jti:
+		return errors.New("jti: it has a space at one end, or a line end or another hidden character; if the token's really has, revoke its subject")
 	case r.Subject != "" && !jwt.IsSubject(r.Subject):
 		return fmt.Errorf("subject: write 1 to %d printable bytes, with no space at either end; no token with any other sub is accepted", jwt.MaxSubject)
 	case r.IssuedThrough != nil && (!r.IssuedThrough.IsValid() || r.IssuedThrough.Seconds < 0):

@@ -7,11 +7,46 @@ import (
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tollgate/tollgate/api/apikey"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/policy"
 )
 
 // idsPerRequest is the most that FindUnknownKeys takes.
 const idsPerRequest = 1000
+
+// A Reading is what 32 hex digits turn out to be. A key from elsewhere may look just like an id.
+type Reading int
+
+const (
+	Neither Reading = iota // no key has them, as its id or as itself
+	AnID                   // whether or not they are also a key, since any tenant can make a key of another's id
+	AKey
+)
+
+// Read finds out what each of some texts of 32 hex digits is. It sends their hashes and their first few digits, and so no key.
+func (c *Client) Read(ctx context.Context, texts []string) ([]Reading, error) {
+	hashes, beginnings := make([]string, len(texts)), make([]string, len(texts))
+	for i, text := range texts {
+		hashes[i], beginnings[i] = apikey.ID(text), text[:policy.IDPrefixDigits]
+	}
+	unknown, err := c.UnknownKeys(ctx, slices.Concat(beginnings, hashes))
+	if connect.CodeOf(err) == connect.CodeInvalidArgument { // a keeper of an older release takes only whole ids
+		unknown, err = c.UnknownKeys(ctx, slices.Concat(texts, hashes))
+	}
+	if err != nil {
+		return nil, err
+	}
+	readings := make([]Reading, len(texts))
+	for i := range texts {
+		if _, noID := slices.BinarySearch(unknown, i); !noID {
+			readings[i] = AnID
+		} else if _, noKey := slices.BinarySearch(unknown, len(texts)+i); !noKey {
+			readings[i] = AKey
+		}
+	}
+	return readings, nil
+}
 
 // UnknownKeys returns the positions of the ids that name no key, in order.
 func (c *Client) UnknownKeys(ctx context.Context, ids []string) (positions []int, _ error) {

@@ -41,6 +41,9 @@ func (s *Service) save(ctx context.Context, edit *nodev1.Edit) (*connect.Respons
 	if len(id) > maxID {
 		return nil, invalid("id: it has %d bytes, and may have %d", len(id), maxID)
 	}
+	if policy.HoldsCredential(id) {
+		return nil, invalid("id: it holds a key or a token, which every reader of the audit trail would see")
+	}
 	if err := callerOf(ctx).mayApply(changes); err != nil {
 		return nil, err
 	}
@@ -60,6 +63,9 @@ func (s *Service) save(ctx context.Context, edit *nodev1.Edit) (*connect.Respons
 			if err := policy.Validate(changes); err != nil {
 				return invalid("%w", err)
 			}
+		}
+		if err := s.refuseCredentials(changes); err != nil {
+			return err
 		}
 		if err := s.vetHomes(changes); err != nil {
 			return err

@@ -120,6 +120,9 @@ func (s *Service) readImport(ctx context.Context, stream *importStream, writes c
 		if err != nil {
 			return err
 		}
+		if err := s.refuseKeysAsIDs(req); err != nil {
+			return err
+		}
 		var compared store.Comparison
 		if req.Compare {
 			if compared, err = s.compareBatch(batch); err != nil {

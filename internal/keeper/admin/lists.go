@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/base64"
+	"encoding/hex"
 	"strings"
 	"time"
 
@@ -112,19 +113,23 @@ func (s *Service) FindUnknownKeys(ctx context.Context, req *connect.Request[v1.F
 		return nil, err
 	}
 	r := new(v1.FindUnknownKeysResponse)
-	return respond(r, s.scan(ctx, func(v *store.View) error {
+	find := func(v *store.View) error {
 		r.Version = v.Head.Version
 		for i, text := range req.Msg.Ids {
-			id, err := policy.ParseKeyID(text)
-			if err != nil {
-				return invalid("ids[%d]: %w", i, err)
+			id, err := hex.DecodeString(text)
+			if err != nil || len(id) != policy.IDSize && len(text) != policy.IDPrefixDigits {
+				return invalid("ids[%d]: write the 32 hex digits of a key's id, or the first %d", i, policy.IDPrefixDigits)
 			}
-			if key := v.Key(id[:]); key.GetKey().GetTenant() == "" || !callerOf(ctx).maySee(key) {
+			if !v.HasKeyUnder(id, callerOf(ctx).tenant) {
 				r.Positions = append(r.Positions, uint32(i))
 			}
 		}
 		return nil
-	}))
+	}
+	if len(req.Msg.Ids) <= fewIDs { // a revocation may be waiting for this, so it must not wait for scans
+		return respond(r, s.Store.View(find))
+	}
+	return respond(r, s.scan(ctx, find))
 }
 
 // ListRules lists rules by tenant and id.

@@ -12,6 +12,7 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/keeper/store"
+	"github.com/tollgate/tollgate/internal/policy"
 )
 
 const tokenPrefix = "tga_"
@@ -65,5 +66,5 @@ func (s *Service) WhoAmI(ctx context.Context, _ *connect.Request[v1.WhoAmIReques
 
 // isTokenName keeps a secret that is pasted by mistake out of the log.
 func isTokenName(s string) bool {
-	return tokenName.MatchString(s) && !strings.HasPrefix(s, tokenPrefix)
+	return tokenName.MatchString(s) && !strings.HasPrefix(s, tokenPrefix) && !policy.HoldsCredential(s)
 }

@@ -36,6 +36,33 @@ func (r *reader) KeyState(id []byte) KeyState {
 	return KeyUnknown
 }
 
+// KeysAmong returns the positions of the ids that name keys. It is for ids of which few do, since Bloom filters rule out the rest without a read.
+func (v *View) KeysAmong(ids []byte) (positions []int) {
+	it, err := v.root.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{UseL6Filters: true}})
+	if err != nil {
+		v.check(err)
+		return nil
+	}
+	for i := range len(ids) / idSize {
+		if it.SeekPrefixGE(keys.row(idAt(ids, i))) {
+			positions = append(positions, i)
+		}
+		v.check(it.Error())
+	}
+	v.check(it.Close())
+	return positions
+}
+
+// HasKeyUnder reports whether a tenant, or with "" any tenant, has a key whose id is or begins with a prefix.
+func (v *View) HasKeyUnder(prefix []byte, tenant string) bool {
+	for _, value := range v.under(keys.row(prefix)) {
+		if profile, _ := keyValueIn(value); tenant == "" || v.Profile(profile).GetTenant() == tenant {
+			return true
+		}
+	}
+	return false
+}
+
 // IsRevokedKey reports whether an id is revoked, and a tenant has a key with it.
 func (r *reader) IsRevokedKey(id []byte) bool {
 	return r.has(revocations.row(id)) && r.has(keys.row(id))

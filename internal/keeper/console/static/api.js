@@ -34,22 +34,27 @@ export async function poll(ms, step, failed) {
 
 export const hex = (bytes) => Array.from(bytes, (b) => b.toString(16).padStart(2, "0")).join("");
 
-// findKey takes a key or an id, and returns its id and what the keeper knows of it.
-// A key from elsewhere may look just like an id, so both readings are tried, and kept if neither can be.
+export const holdsJwt = (text) => /eyJ[\w-]+\.[\w-]+\.[\w-]+/.test(text);
+
+const PREFIX = 12; // so many digits of an id can be looked up, and give little away of a key
+
+// findKey takes a key or an id, and returns its id and what the keeper knows of it. A key from elsewhere may look
+// just like an id. If the keeper knows it as neither, readings has both ids that it could stand for.
 export async function findKey(text) {
-  const ids = /^[0-9a-f]{32}$/i.test((text = text.trim())) ? [text.toLowerCase()] : [];
-  if (crypto.subtle) {
-    ids.push(hex(new Uint8Array(await crypto.subtle.digest("SHA-256", new TextEncoder().encode(text)), 0, 16)));
-  } else if (!ids.length) {
-    throw new Error("Browsers hash only on HTTPS pages. Give the key's id, from `tollgate key show`.");
-  }
-  for (const id of ids.toReversed()) { // the hash first, so that a known key is never sent
+  const asId = /^[0-9a-f]{32}$/i.test((text = text.trim())) && text.toLowerCase();
+  const asKey = crypto.subtle && hex(new Uint8Array(await crypto.subtle.digest("SHA-256", new TextEncoder().encode(text)), 0, 16));
+  const readings = [asId, asKey].filter(Boolean);
+  if (!readings.length) throw new Error("Browsers hash only on HTTPS pages. Give the key's id, from `tollgate key show`.");
+  // The id comes first, since any tenant can make a key of another's id. It is sent only if some id begins like it.
+  const mayBeId = asId && !(await call("FindUnknownKeys", { ids: [asId.slice(0, PREFIX)] })).positions;
+  for (const id of [mayBeId && asId, asKey].filter(Boolean)) {
     try {
       const { key } = await call("GetKey", { id });
-      if (key?.key?.tenant) return { ...key.key, revoked: key.revoked };
+      if (key?.key?.tenant) return { ...key.key, revoked: key.revoked, readings: [id] };
     } catch (error) {
-      if (error.code !== "not_found") return { id: ids[0], readings: ids, error };
+      if (error.code !== "not_found") throw error;
     }
   }
-  return { id: ids[0] };
+  if (holdsJwt(text)) throw new Error("That is a JWT, and not a key. Revoke one by its jti or its subject, and ask Why about one that was refused.");
+  return { id: readings[0], readings };
 }

@@ -1,8 +1,8 @@
 // The issuers of JWTs, and the form that revokes their tokens. Both stay hidden until there is an issuer.
 
-import { call, poll } from "./api.js";
+import { call, holdsJwt, poll } from "./api.js";
 import { $, failure, h, show, table } from "./dom.js";
-import { offerRevocation } from "./revoke.js";
+import { offerRevocation, withdrawOnEdit } from "./revoke.js";
 
 const EVERY = 5000, MOST = 1000;
 const panel = $("#issuers"), form = $("#revoke-jwt");
@@ -16,18 +16,23 @@ export function watchIssuers() {
     if (ids.join() !== Array.from(choice.options, (o) => o.value).join()) choice.replaceChildren(...ids.map((id) => new Option(id, id, false, id === choice.value)));
   }, (error) => show(panel, failure(error)));
 
+  withdrawOnEdit(form);
   form.onsubmit = (event) => {
     event.preventDefault();
     const { issuer, by, value } = Object.fromEntries(new FormData(form)), name = value.trim();
-    if (isJwt(name)) return show(form, h("p.error", "That is a whole token. Give its jti or its sub."));
+    if (holdsJwt(name)) return show(form, h("p.error", "That is a whole token. Give its jti or its sub."));
+    const owner = by === "subject" && Array.from(form.elements.issuer.options, (o) => o.value).find((id) => name.startsWith(`${id}/`));
+    if (owner && owner !== issuer) {
+      return show(form, h("p.error", `That is a subject of the issuer ${owner}, so choose that one. If a sub of ${issuer} really begins so, write ${issuer}/ before it.`));
+    }
     const what = by === "jti" ? "The token with the jti " : "Every token issued so far to ";
     // Headers, logs and Why name a subject as ISSUER-ID/SUB. A sub could begin like that too, so both readings are revoked.
-    const readings = by === "subject" && name.startsWith(`${issuer}/`) ? [name.slice(issuer.length + 1), name] : [name];
-    offerRevocation(form, readings.map((reading) => ({ revokeJwt: { issuer, [by]: reading } })), h("p", what, h("strong", name), ` by ${issuer}.`), "Revoke for good", by === "jti" ? "this token" : "these tokens");
+    const readings = owner ? [name.slice(issuer.length + 1), name] : [name];
+    const changes = readings.map((reading) => ({ revokeJwt: { issuer, [by]: reading } }));
+    const target = { changes, subject: by === "jti" ? "this token" : "these tokens", name: `${what}${name} by ${issuer}.` };
+    offerRevocation(form, () => target, h("p", what, h("strong", name), ` by ${issuer}.`), "Revoke for good");
   };
 }
-
-const isJwt = (text) => /^eyJ[\w-]+\.[\w-]+\.[\w-]+$/.test(text);
 
 function row({ issuer: { id, issuer, audience, tenants }, keys = [], fetchError }) {
   return h("tr",

@@ -7,29 +7,44 @@ import { regions } from "./regions.js";
 const BOUND = 2000; // no region allows a call sent this long after a revocation is saved
 
 export function setUpRevoke() {
-  const form = $("#revoke");
+  const form = $("#revoke"), box = form.elements.key;
+  withdrawOnEdit(form);
   form.onsubmit = async (event) => {
     event.preventDefault();
-    try {
-      const key = await findKey(form.elements.key.value);
-      form.elements.key.value = key.id; // so that a key is not left on the screen
-      const changes = (key.readings ?? [key.id]).map((id) => ({ revokeKey: { id } }));
-      offerRevocation(form, changes, describe(key), key.tenant ? "Revoke for good" : "Revoke anyway", "this key");
-    } catch (error) {
-      show(form, failure(error));
+    const text = box.value, key = await findKey(text).catch((error) => ({ error }));
+    if (box.value !== text) return; // it was edited meanwhile
+    if (!key.error) {
+      box.value = key.id; // so that a key is not left on the screen
+      offerRevocation(form, () => targetOf(key), describe(key), key.tenant ? "Revoke for good" : "Revoke anyway");
+    } else if (key.error.code) { // the keeper may do better by the time of the click
+      offerRevocation(form, () => findKey(text).then(targetOf), h("p.error", `Not looked up: ${key.error.message}`), "Revoke anyway");
+    } else {
+      show(form, failure(key.error));
     }
   };
 }
 
-function describe({ tenant, scopes = [], revoked, error }) {
-  if (error) return h("p.error", `Not looked up: ${error.message}`);
-  if (!tenant) return h("p.error", "No tenant has this key. Is it the right one? A JWT is revoked by its jti or its subject.");
-  return h("p", "A key of ", h("strong", tenant), scopes.length > 0 && ` with ${scopes.join(", ")}`, revoked ? ", already revoked." : ".");
+// withdrawOnEdit clears a form's offer or result once the form no longer shows what that was for.
+export function withdrawOnEdit(form) {
+  form.oninput = () => show(form);
 }
 
-// offerRevocation shows a button in a form, which saves some changes. subject names what they refuse, as in "this key".
-export function offerRevocation(form, changes, note, label, subject) {
-  offer({ form, changes, subject, id: hex(crypto.getRandomValues(new Uint8Array(16))) }, note, label);
+function describe({ id, name, hint, tenant, scopes = [], revoked }) {
+  if (!tenant) return h("p.error", "No tenant has this key. Is it the right one, with nothing around it?");
+  return h("p", "A key of ", h("strong", tenant), scopes.length > 0 && ` with ${scopes.join(", ")}`, revoked ? ", already revoked: " : ": ",
+    [name, hint && `…${hint}`, `id ${id}`].filter(Boolean).join(", "), ".");
+}
+
+const targetOf = ({ id, tenant, readings }) => ({
+  changes: readings.map((id) => ({ revokeKey: { id } })),
+  subject: tenant && "this key",
+  name: tenant && `Key ${id} of ${tenant}.`,
+});
+
+// offerRevocation shows a button in a form, which saves a revocation. findTarget gives its changes, a sentence that names
+// what they refuse, and a subject such as "this key". Those two are left out if the changes are known to match nothing.
+export function offerRevocation(form, findTarget, note, label) {
+  offer({ form, findTarget, id: hex(crypto.getRandomValues(new Uint8Array(16))) }, note, label);
 }
 
 function offer(revocation, note, label) {
@@ -39,10 +54,11 @@ function offer(revocation, note, label) {
 }
 
 async function revoke(revocation) {
-  const { form, changes, id } = revocation;
+  const { form, findTarget, id } = revocation;
   form.inert = true;
   show(form, h("p", "Saving…"));
   try {
+    const { changes } = (revocation.target ??= await findTarget());
     const { version } = await call("Apply", { id, changes });
     await follow(revocation, version);
   } catch (error) {
@@ -53,12 +69,13 @@ async function revoke(revocation) {
 }
 
 // follow turns each region green as its gates report the version, until the keeper has the last word.
-async function follow({ form, subject }, version) {
+async function follow({ form, target: { subject, name } }, version) {
+  if (!subject) return show(form, h("p.error", `Saved at v${version}, but that revoked 0 keys. The key that you meant may still work.`));
   const start = performance.now(), elapsed = () => performance.now() - start;
   const tiles = new Map(regions.map((r) => [r.name, { text: "waiting" }]));
-  const draw = (sentence) => show(form,
+  const draw = (...sentences) => show(form,
     h("ul.tiles", [...tiles].map(([name, { tone = "", text }]) => h(`li.${tone}`, h("strong", name), text))),
-    h("p", `Saved at v${version}. `, sentence));
+    h("p", `Saved at v${version}. `, sentences));
 
   let answer;
   call("Enforce", { version }, 2 * BOUND).catch(() => sleep(BOUND - elapsed())).then((a) => (answer = a ?? {}));
@@ -74,5 +91,5 @@ async function follow({ form, subject }, version) {
     if (gates?.every((g) => g.applied)) tiles.set(name, { tone: "good", text: span(Math.max(...gates.map((g) => g.afterMs ?? 0))) });
     else if (gates || !tiles.get(name).tone) tiles.set(name, { tone: "warn", text: "no lease" });
   }
-  draw(h("strong", `No gate can allow ${subject} now (${span(answer.waitedMs ?? elapsed())}).`));
+  draw(h("strong", `No gate can allow ${subject} now (${span(answer.waitedMs ?? elapsed())}).`), " ", name);
 }

@@ -1,0 +1,70 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/tollgate/tollgate/api/apikey"
+	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/policy"
+	"github.com/tollgate/tollgate/internal/policy/jwt/jwttest"
+)
+
+// applyAsRoot sends an ApplyRequest that is written in JSON.
+func applyAsRoot(t *testing.T, s *Service, format string, args ...any) (*v1.ApplyResponse, error) {
+	t.Helper()
+	request := new(v1.ApplyRequest)
+	if err := protojson.Unmarshal(fmt.Appendf(nil, format, args...), request); err != nil {
+		t.Fatal(err)
+	}
+	ctx := context.WithValue(t.Context(), callerKey{}, caller{actor: "root", role: roleAdmin, secret: "root", doneReading: func() {}})
+	answer, err := s.Apply(ctx, connect.NewRequest(request))
+	if err != nil {
+		return nil, err
+	}
+	return answer.Msg, nil
+}
+
+// mustApply saves changes that are written in JSON.
+func mustApply(t *testing.T, s *Service, changes string, args ...any) *v1.ApplyResponse {
+	t.Helper()
+	answer, err := applyAsRoot(t, s, `{"changes":[`+changes+`]}`, args...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return answer
+}
+
+func TestNoEditSavesACredential(t *testing.T) {
+	const key, capitals = "5f1c9a7e3b2d48f6a0c4e8b17d3956ac", "7A2E9C4B1D6F8035BE17C9D2A4F6038B"
+	s, _ := withLog(t)
+	mustApply(t, s, `{"putTenant":{"id":"a"}}, {"putKey":{"id":%q,"tenant":"a"}}, {"putKey":{"id":%q,"tenant":"a"}}`, apikey.ID(key), apikey.ID(capitals))
+	try := func(changes []string, harmless string, secrets ...string) {
+		for _, change := range changes {
+			for _, secret := range secrets {
+				if _, err := applyAsRoot(t, s, `{"changes":[`+change+`]}`, secret); connect.CodeOf(err) != connect.CodeInvalidArgument || strings.Contains(err.Error(), secret) {
+					t.Errorf("%s, with %s: %v", change, secret, err)
+				}
+			}
+			mustApply(t, s, change, harmless)
+		}
+	}
+	try([]string{
+		`{"revokeKey":{"id":"%s"}}`,
+		`{"putLimit":{"tenant":"a","name":"l","limit":1,"windowSeconds":1,"key":"%s"}}`,
+		`{"putRule":{"id":"r","cedar":"forbid (principal == Key::\"%s\", action, resource);"}}`,
+		`{"putKey":{"id":"%s","tenant":"a"}}`,
+	}, apikey.ID("not yet known"), key, capitals, strings.ToLower(capitals))
+	try([]string{
+		`{"revokeJwt":{"issuer":"main","jti":"Bearer %s"}}`,
+		`{"revokeJwt":{"issuer":"main","subject":"%s"}}`,
+		`{"putLimit":{"tenant":"a","name":"l","limit":1,"windowSeconds":1,"key":"main/%s"}}`,
+		`{"putKey":{"id":"` + apikey.ID(key) + `","tenant":"a","scopes":["%s"]}}`,
+		`{"putTenant":{"id":"%s"}}`,
+	}, "tg_team", apikey.New("a"), policy.NewSessionSecret().Token(1), tokenPrefix+strings.Repeat("a2", 13), jwttest.NewKey("EdDSA", "").Sign(jwttest.Claims{"sub": "alice"}))
+}
