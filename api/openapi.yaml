@@ -519,6 +519,10 @@ components:
           description: How long ago it was heard.
           format: int64
           type: string
+        ignoresFacts:
+          description: 'One of its listeners does not believe facts: it lacks `trust_facts`,
+            or has a proxy of its own.'
+          type: boolean
         keeper:
           description: The keeper that feeds it, if any.
           type: string

@@ -1869,7 +1869,9 @@ type GateStatus struct {
 	HeardMs int64    `protobuf:"varint,7,opt,name=heard_ms,json=heardMs,proto3" json:"heard_ms,omitempty"`
 	Release *Release `protobuf:"bytes,20,opt,name=release,proto3" json:"release,omitempty"`
 	// It is a front: it holds no quota, and has other gates charge its calls.
-	Front         bool `protobuf:"varint,21,opt,name=front,proto3" json:"front,omitempty"`
+	Front bool `protobuf:"varint,21,opt,name=front,proto3" json:"front,omitempty"`
+	// One of its listeners does not believe facts: it lacks `trust_facts`, or has a proxy of its own.
+	IgnoresFacts  bool `protobuf:"varint,31,opt,name=ignores_facts,json=ignoresFacts,proto3" json:"ignores_facts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1963,6 +1965,13 @@ func (x *GateStatus) GetRelease() *Release {
 func (x *GateStatus) GetFront() bool {
 	if x != nil {
 		return x.Front
+	}
+	return false
+}
+
+func (x *GateStatus) GetIgnoresFacts() bool {
+	if x != nil {
+		return x.IgnoresFacts
 	}
 	return false
 }
@@ -5589,7 +5598,7 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\x06leader\x18\v \x01(\tR\x06leader\x12\x1d\n" +
 	"\n" +
 	"disk_bytes\x18\f \x01(\x04R\tdiskBytes\x12.\n" +
-	"\arelease\x18\x14 \x01(\v2\x14.tollgate.v1.ReleaseR\arelease\"\xfd\x01\n" +
+	"\arelease\x18\x14 \x01(\v2\x14.tollgate.v1.ReleaseR\arelease\"\xa2\x02\n" +
 	"\n" +
 	"GateStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -5600,7 +5609,8 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\blease_ms\x18\x06 \x01(\x03R\aleaseMs\x12\x19\n" +
 	"\bheard_ms\x18\a \x01(\x03R\aheardMs\x12.\n" +
 	"\arelease\x18\x14 \x01(\v2\x14.tollgate.v1.ReleaseR\arelease\x12\x14\n" +
-	"\x05front\x18\x15 \x01(\bR\x05front\"\xc7\x01\n" +
+	"\x05front\x18\x15 \x01(\bR\x05front\x12#\n" +
+	"\rignores_facts\x18\x1f \x01(\bR\fignoresFacts\"\xc7\x01\n" +
 	"\x06Totals\x12\x18\n" +
 	"\atenants\x18\x01 \x01(\x04R\atenants\x12\x14\n" +
 	"\x05rules\x18\x02 \x01(\x04R\x05rules\x12\x16\n" +

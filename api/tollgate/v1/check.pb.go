@@ -515,7 +515,7 @@ type CheckAnswer struct {
 	// Set for a session that was started: its secret token, and when it expires, in Unix milliseconds.
 	SessionToken     string `protobuf:"bytes,8,opt,name=session_token,json=sessionToken,proto3" json:"session_token,omitempty"`
 	SessionExpiresMs int64  `protobuf:"varint,9,opt,name=session_expires_ms,json=sessionExpiresMs,proto3" json:"session_expires_ms,omitempty"`
-	// Set when a session was not started or ended: a sentence that says why, for a person.
+	// Set when a session was not started or ended, or a call needs a fact that the gate does not believe: a sentence that says why, for a person.
 	Detail string `protobuf:"bytes,10,opt,name=detail,proto3" json:"detail,omitempty"`
 	// Set for a refusal whose HTTP status is 401, 403 or 429. `tollgate why` explains it.
 	DecisionId string `protobuf:"bytes,11,opt,name=decision_id,json=decisionId,proto3" json:"decision_id,omitempty"`

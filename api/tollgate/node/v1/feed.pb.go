@@ -41,8 +41,10 @@ type Ask struct {
 	OwedStream uint64 `protobuf:"fixed64,131,opt,name=owed_stream,json=owedStream,proto3" json:"owed_stream,omitempty"`
 	OwedNumber uint64 `protobuf:"varint,132,opt,name=owed_number,json=owedNumber,proto3" json:"owed_number,omitempty"`
 	// The history that the gate has followed, and the index of the last entry that it was fed.
-	History       uint64 `protobuf:"fixed64,220,opt,name=history,proto3" json:"history,omitempty"`
-	FeedIndex     uint64 `protobuf:"varint,221,opt,name=feed_index,json=feedIndex,proto3" json:"feed_index,omitempty"`
+	History   uint64 `protobuf:"fixed64,220,opt,name=history,proto3" json:"history,omitempty"`
+	FeedIndex uint64 `protobuf:"varint,221,opt,name=feed_index,json=feedIndex,proto3" json:"feed_index,omitempty"`
+	// One of the gate's listeners does not believe facts: it lacks `trust_facts`, or has a proxy of its own.
+	IgnoresFacts  bool `protobuf:"varint,310,opt,name=ignores_facts,json=ignoresFacts,proto3" json:"ignores_facts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -152,6 +154,13 @@ func (x *Ask) GetFeedIndex() uint64 {
 		return x.FeedIndex
 	}
 	return 0
+}
+
+func (x *Ask) GetIgnoresFacts() bool {
+	if x != nil {
+		return x.IgnoresFacts
+	}
+	return false
 }
 
 // Proof names a version that covers every change acknowledged before the ask.
@@ -1477,7 +1486,7 @@ var File_tollgate_node_v1_feed_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x1btollgate/node/v1/feed.proto\x12\x10tollgate.node.v1\x1a\x1ctollgate/node/v1/quota.proto\x1a\x1dtollgate/node/v1/update.proto\"\xc9\x02\n" +
+	"\x1btollgate/node/v1/feed.proto\x12\x10tollgate.node.v1\x1a\x1ctollgate/node/v1/quota.proto\x1a\x1dtollgate/node/v1/update.proto\"\xef\x02\n" +
 	"\x03Ask\x12\x14\n" +
 	"\x05asked\x18\x01 \x01(\x03R\x05asked\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1f\n" +
@@ -1494,7 +1503,8 @@ const file_tollgate_node_v1_feed_proto_rawDesc = "" +
 	"owedNumber\x12\x19\n" +
 	"\ahistory\x18\xdc\x01 \x01(\x06R\ahistory\x12\x1e\n" +
 	"\n" +
-	"feed_index\x18\xdd\x01 \x01(\x04R\tfeedIndexB\n" +
+	"feed_index\x18\xdd\x01 \x01(\x04R\tfeedIndex\x12$\n" +
+	"\rignores_facts\x18\xb6\x02 \x01(\bR\fignoresFactsB\n" +
 	"\n" +
 	"\b_chapter\"\xfc\x02\n" +
 	"\x05Proof\x12\x14\n" +

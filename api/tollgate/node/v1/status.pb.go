@@ -175,6 +175,8 @@ type GateView struct {
 	Fed     bool        `protobuf:"varint,5,opt,name=fed,proto3" json:"fed,omitempty"`
 	Release *v1.Release `protobuf:"bytes,6,opt,name=release,proto3" json:"release,omitempty"`
 	Front   bool        `protobuf:"varint,7,opt,name=front,proto3" json:"front,omitempty"`
+	// One of its listeners does not believe facts: it lacks `trust_facts`, or has a proxy of its own.
+	IgnoresFacts bool `protobuf:"varint,31,opt,name=ignores_facts,json=ignoresFacts,proto3" json:"ignores_facts,omitempty"`
 	// The chapter that it had come to.
 	Chapter       *uint64 `protobuf:"fixed64,60,opt,name=chapter,proto3,oneof" json:"chapter,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -260,6 +262,13 @@ func (x *GateView) GetFront() bool {
 	return false
 }
 
+func (x *GateView) GetIgnoresFacts() bool {
+	if x != nil {
+		return x.IgnoresFacts
+	}
+	return false
+}
+
 func (x *GateView) GetChapter() uint64 {
 	if x != nil && x.Chapter != nil {
 		return *x.Chapter
@@ -283,7 +292,7 @@ const file_tollgate_node_v1_status_proto_rawDesc = "" +
 	"\bactivity\x18\n" +
 	" \x03(\v2 .tollgate.node.v1.RegionActivityR\bactivity\x12\x1a\n" +
 	"\bstrained\x187 \x01(\bR\bstrained\x12\x19\n" +
-	"\ahistory\x18\xcc\b \x01(\x06R\ahistory\"\xfd\x01\n" +
+	"\ahistory\x18\xcc\b \x01(\x06R\ahistory\"\xa2\x02\n" +
 	"\bGateView\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1f\n" +
@@ -293,7 +302,8 @@ const file_tollgate_node_v1_status_proto_rawDesc = "" +
 	"heardNanos\x12\x10\n" +
 	"\x03fed\x18\x05 \x01(\bR\x03fed\x12.\n" +
 	"\arelease\x18\x06 \x01(\v2\x14.tollgate.v1.ReleaseR\arelease\x12\x14\n" +
-	"\x05front\x18\a \x01(\bR\x05front\x12\x1d\n" +
+	"\x05front\x18\a \x01(\bR\x05front\x12#\n" +
+	"\rignores_facts\x18\x1f \x01(\bR\fignoresFacts\x12\x1d\n" +
 	"\achapter\x18< \x01(\x06H\x00R\achapter\x88\x01\x01B\n" +
 	"\n" +
 	"\b_chapterB:Z8github.com/tollgate/tollgate/api/tollgate/node/v1;nodev1b\x06proto3"
