@@ -722,6 +722,11 @@ components:
       description: JwtRevocation refuses one token, or all that a subject has been
         issued so far. Set either `jti` or `subject`.
       properties:
+        iss:
+          description: The revocation also holds for every issuer with this `iss`.
+            The keeper sets it to that of `issuer`, unless you give one. Since format
+            10.
+          type: string
         issuedThrough:
           description: |-
             With `subject`: the latest `iat` that is refused. The keeper sets it to now, plus the clock skew that

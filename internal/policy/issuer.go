@@ -93,6 +93,8 @@ func validJWTRevocation(r *tollgatev1.JwtRevocation) error {
 		return fmt.Errorf("subject: write 1 to %d printable bytes, with no space at either end; no token with any other sub is accepted", jwt.MaxSubject)
 	case r.IssuedThrough != nil && (!r.IssuedThrough.IsValid() || r.IssuedThrough.Seconds < 0):
 		return errors.New("issuedThrough: must be after 1970; leave it out for now")
+	case r.Iss != "":
+		return validClaim("iss", r.Iss)
 	}
 	return nil
 }

@@ -1438,6 +1438,8 @@ type JwtRevocation struct {
 	// With `subject`: the latest `iat` that is refused. The keeper sets it to now, plus the clock skew that
 	// is permitted, unless you give an earlier time.
 	IssuedThrough *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=issued_through,json=issuedThrough,proto3" json:"issued_through,omitempty"`
+	// The revocation also holds for every issuer with this `iss`. The keeper sets it to that of `issuer`, unless you give one. Since format 10.
+	Iss           string `protobuf:"bytes,1000,opt,name=iss,proto3" json:"iss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1498,6 +1500,13 @@ func (x *JwtRevocation) GetIssuedThrough() *timestamppb.Timestamp {
 		return x.IssuedThrough
 	}
 	return nil
+}
+
+func (x *JwtRevocation) GetIss() string {
+	if x != nil {
+		return x.Iss
+	}
+	return ""
 }
 
 var File_tollgate_v1_change_proto protoreflect.FileDescriptor
@@ -1619,12 +1628,13 @@ const file_tollgate_v1_change_proto_rawDesc = "" +
 	"\x04jwks\x18\x06 \x01(\tR\x04jwks\x12\x19\n" +
 	"\bjwks_url\x18\a \x01(\tR\ajwksUrl\"\x1b\n" +
 	"\tIssuerRef\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\x96\x01\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\xa9\x01\n" +
 	"\rJwtRevocation\x12\x16\n" +
 	"\x06issuer\x18\x01 \x01(\tR\x06issuer\x12\x10\n" +
 	"\x03jti\x18\x02 \x01(\tR\x03jti\x12\x18\n" +
 	"\asubject\x18\x03 \x01(\tR\asubject\x12A\n" +
-	"\x0eissued_through\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\rissuedThroughB9Z7github.com/tollgate/tollgate/api/tollgate/v1;tollgatev1b\x06proto3"
+	"\x0eissued_through\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\rissuedThrough\x12\x11\n" +
+	"\x03iss\x18\xe8\a \x01(\tR\x03issB9Z7github.com/tollgate/tollgate/api/tollgate/v1;tollgatev1b\x06proto3"
 
 var (
 	file_tollgate_v1_change_proto_rawDescOnce sync.Once

@@ -19,7 +19,7 @@ const (
 
 // issuersCost is the part of StateCost for changes of issuers, and revocations of their JWTs. It stops counting past most.
 func (v *View) issuersCost(changes []*tollgatev1.Change, most time.Duration) (cost time.Duration) {
-	fetchedBytes, changesAnIssuer := map[string]int{}, false
+	fetchedBytes, issBytes, changesAnIssuer := map[string]int{}, map[string]int{}, false
 	for _, c := range changes {
 		id := cmp.Or(issuerIn(c), c.GetRevokeJwt().GetIssuer())
 		if id == "" || cost > most {
@@ -27,11 +27,14 @@ func (v *View) issuersCost(changes []*tollgatev1.Change, most time.Duration) (co
 		}
 		if _, seen := fetchedBytes[id]; !seen {
 			fetched, _ := v.get(fetchedKeys.row([]byte(id)))
-			fetchedBytes[id] = len(fetched)
-			cost += times(len(v.valueOf(IssuerThing(id)))+len(fetched), issuerByteCost)
+			row := v.valueOf(IssuerThing(id))
+			fetchedBytes[id], issBytes[id] = len(fetched), len(v.changeIn(row).GetPutIssuer().GetIssuer())
+			cost += times(len(row)+len(fetched), issuerByteCost)
 		}
 		if c.GetPutIssuer() != nil { // which goes to gates with those keys
 			cost += times(fetchedBytes[id], byteCost)
+		} else if c.GetRevokeJwt() != nil { // which goes to the audit trail with its iss
+			cost += times(issBytes[id], pastByteCost)
 		}
 		changesAnIssuer = changesAnIssuer || issuerIn(c) != ""
 	}

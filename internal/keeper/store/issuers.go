@@ -123,8 +123,8 @@ func countJWTRevocations(changes []*tollgatev1.Change) (n uint64) {
 	return n
 }
 
-// writeIssuers writes an edit's changes of issuers, and its revocations of JWTs. It completes each revocation of a
-// subject with the time that it reaches, so that the audit trail can repeat it.
+// writeIssuers writes an edit's changes of issuers, and its revocations of JWTs. It completes each revocation with its iss,
+// and one of a subject with the time that it reaches, so that the audit trail can repeat it.
 func (t *txn) writeIssuers(author *nodev1.Author, changes []*tollgatev1.Change, u *nodev1.Update) {
 	issOf := map[string]string{} // by id, as of the change that is being written; one that this edit has deleted is still there
 	for _, c := range changes {
@@ -173,6 +173,10 @@ func (t *txn) revokeJWT(author *nodev1.Author, r *tollgatev1.JwtRevocation, iss 
 		}
 		through = min(max(through, 0), math.MaxUint32)
 		r.IssuedThrough = &timestamppb.Timestamp{Seconds: through}
+	}
+	if !t.beforeFormat10() {
+		iss = cmp.Or(r.Iss, iss)
+		r.Iss = iss
 	}
 	for _, id := range jwt.RevocationIDs(r, iss) {
 		row := jwtRevocations.row(id[:], number(through))

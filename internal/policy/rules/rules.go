@@ -57,6 +57,9 @@ func Compile(id, text string) *Rule {
 	return compile(text).rule(id)
 }
 
+// Forbids reports whether a saved rule is a forbid, and not a permit.
+func Forbids(text string) bool { return compile(text).effect == Forbid }
+
 // CompileWithoutPlan is Compile for a principal that has no attribute plan.
 func CompileWithoutPlan(id, text string) *Rule { return compileAs(text, true).rule(id) }
 

@@ -1,0 +1,87 @@
+package replay
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/cli/adminclient"
+)
+
+// revokeJWTs repeats each revocation under its issuer's id, and under the iss that the issuer then had.
+func (r *replayer) revokeJWTs(ctx context.Context) error {
+	if len(r.revokedJWTs) == 0 {
+		return nil
+	}
+	present, err := adminclient.Collect(r.admin.Issuers(ctx))
+	if err != nil {
+		return err
+	}
+	status, err := r.admin.Status(ctx)
+	beforeFormat10 := err != nil || status.Format < 10 // a token that may only revoke is not told
+	var changes []*v1.Change
+	unsure := map[string]bool{} // by the issuer's id
+	for _, lost := range r.revokedJWTs {
+		repeats, isWhole := []*v1.JwtRevocation{lost}, true
+		if lost.Iss == "" {
+			isWhole = !r.mayHaveHadAnotherIss(lost.Issuer, present)
+		} else if beforeFormat10 {
+			repeats, isWhole = withoutIss(lost, present)
+		}
+		if !isWhole {
+			unsure[lost.Issuer] = true
+		}
+		for _, repeat := range repeats {
+			changes = append(changes, &v1.Change{Kind: &v1.Change_RevokeJwt{RevokeJwt: repeat}})
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(unsure)) {
+		r.addGap("JWTs were revoked under issuer %s, which may no longer have their iss: revoke them again under each issuer that has it, or is given it", id)
+	}
+	return r.save(ctx, changes)
+}
+
+// mayHaveHadAnotherIss reports whether the trail changed an issuer, and some other issuer has an iss that may have been its own.
+func (r *replayer) mayHaveHadAnotherIss(id string, present []*v1.IssuerInfo) bool {
+	last, wasChanged := r.issuers[id]
+	isOther := func(i *v1.Issuer) bool { return i != nil && i.Id != id && i.Issuer != last.GetIssuer() }
+	return wasChanged && (slices.ContainsFunc(slices.Collect(maps.Values(r.issuers)), isOther) ||
+		slices.ContainsFunc(present, func(info *v1.IssuerInfo) bool { return isOther(info.Issuer) }))
+}
+
+// withoutIss returns revocations that an older format takes. They can reach the iss only through an issuer that has it.
+func withoutIss(lost *v1.JwtRevocation, present []*v1.IssuerInfo) (repeats []*v1.JwtRevocation, reachesIss bool) {
+	ids := []string{lost.Issuer}
+	holder := slices.IndexFunc(present, func(info *v1.IssuerInfo) bool { return info.Issuer.GetIssuer() == lost.Iss })
+	if holder >= 0 {
+		ids = slices.Compact(append(ids, present[holder].Issuer.Id))
+	}
+	for _, id := range ids {
+		repeats = append(repeats, &v1.JwtRevocation{Issuer: id, Jti: lost.Jti, Subject: lost.Subject, IssuedThrough: lost.IssuedThrough})
+	}
+	return repeats, holder >= 0
+}
+
+// deleteIssuers only names an issuer that had been replaced, since that may have gained as well as lost.
+func (r *replayer) deleteIssuers(ctx context.Context) error {
+	if len(r.issuers) == 0 {
+		return nil
+	}
+	var changes []*v1.Change
+	for info, err := range r.admin.Issuers(ctx) {
+		if err != nil {
+			return err
+		}
+		id := info.Issuer.GetId()
+		switch last, touched := r.issuers[id]; {
+		case touched && last == nil:
+			changes = append(changes, &v1.Change{Kind: &v1.Change_DeleteIssuer{DeleteIssuer: &v1.IssuerRef{Id: id}}})
+		case touched && !proto.Equal(last, info.Issuer):
+			r.addGap("issuer %s had been changed since the backup, and may now accept keys or tenants that it had lost: put it again", id)
+		}
+	}
+	return r.save(ctx, changes)
+}

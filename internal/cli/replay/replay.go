@@ -1,0 +1,150 @@
+// Package replay takes from a restored cluster what an audit trail had taken away since its backup.
+//
+// It gives nothing. So it repeats a change only if that cannot allow a call which is now refused, and names as
+// a gap each thing that may still allow more than it did at the trail's end.
+package replay
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/cli/adminclient"
+)
+
+// An Outcome is what a replay did.
+type Outcome struct {
+	Version         uint64
+	Changes, Tokens int
+	// Gaps name the protections that were not restored. Notes are what else the operator should know.
+	Gaps, Notes []string
+}
+
+type replayer struct {
+	*Trail
+	Outcome
+	admin *adminclient.Client
+}
+
+// Run replays a trail, the most urgent kinds of change first. It fails only if it cannot revoke the keys: any later failure is a gap.
+func Run(ctx context.Context, admin *adminclient.Client, t *Trail) (Outcome, error) {
+	r := &replayer{Trail: t, Outcome: Outcome{Gaps: slices.Clone(t.gaps)}, admin: admin}
+	if err := r.revokeKeys(ctx); err != nil {
+		return Outcome{}, err
+	}
+	for _, step := range []struct {
+		what string
+		run  func(context.Context) error
+	}{
+		{"revoke JWTs", r.revokeJWTs},
+		{"expire keys and take their scopes", r.narrowKeys},
+		{"delete issuers", r.deleteIssuers},
+		{"reserve scopes", r.reserveScopes},
+		{"lower plans", r.lowerPlans},
+		{"suspend tenants and restrict their rules and limits", r.restrictTenants},
+		{"count sessions", r.noteWhatNoTrailHas},
+		{"revoke admin tokens", r.revokeTokens}, // last, in case the command is using one of them
+	} {
+		if err := step.run(ctx); err != nil {
+			r.addGap("could not %s: %v", step.what, err)
+		}
+	}
+	return r.Outcome, nil
+}
+
+func (o *Outcome) addGap(format string, args ...any) {
+	o.Gaps = append(o.Gaps, fmt.Sprintf(format, args...))
+}
+
+func (r *replayer) reserveScopes(ctx context.Context) error {
+	var changes []*v1.Change
+	for _, scope := range slices.Sorted(maps.Keys(r.reserved)) {
+		changes = append(changes, &v1.Change{Kind: &v1.Change_ReserveScope{ReserveScope: &v1.ScopeRef{Scope: scope}}})
+	}
+	return r.save(ctx, changes)
+}
+
+func (r *replayer) noteWhatNoTrailHas(ctx context.Context) error {
+	if r.hasImport {
+		r.Notes = append(r.Notes, "a trail does not list the keys of an import: unless you have, repeat the imports since the backup, and then this")
+	}
+	status, err := r.admin.Status(ctx)
+	if status.GetTotals().GetSessions() > 0 {
+		r.Notes = append(r.Notes, "a trail has no sessions: one that was ended since the backup works again until it expires, or its key is revoked")
+	}
+	return err
+}
+
+func (r *replayer) revokeTokens(ctx context.Context) error {
+	if len(r.tokens) == 0 {
+		return nil
+	}
+	tokens, err := adminclient.Collect(r.admin.Tokens(ctx))
+	for _, t := range slices.DeleteFunc(tokens, func(t *v1.Token) bool { return t.Version > r.tokens[t.Name] }) {
+		answer, err := adminclient.Write(ctx, r.admin, adminclient.API.RevokeToken, &v1.RevokeTokenRequest{Name: t.Name})
+		if err != nil && connect.CodeOf(err) != connect.CodeNotFound {
+			return fmt.Errorf("%s: %w", t.Name, err)
+		}
+		r.Version, r.Tokens = max(r.Version, answer.GetVersion()), r.Tokens+1
+	}
+	return err
+}
+
+// partChanges is how many changes are sent at once. Every node takes some 30 ms over so many.
+const partChanges = 1000
+
+// save sends changes in parts. One that the cluster finds invalid becomes a gap, and holds up no other.
+func (r *replayer) save(ctx context.Context, changes []*v1.Change) error {
+	return r.saveInParts(ctx, changes, partChanges)
+}
+
+func (r *replayer) saveInParts(ctx context.Context, changes []*v1.Change, size int) error {
+	for part := range slices.Chunk(changes, size) {
+		switch err := r.send(ctx, part); {
+		case err == nil:
+		case !isRefusalOfAChange(err):
+			return err
+		case len(part) == 1:
+			r.addGap("could not repeat %v: %v", part[0], err)
+		default:
+			if err := r.saveInParts(ctx, part, (len(part)+1)/2); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func isRefusalOfAChange(err error) bool {
+	code := connect.CodeOf(err)
+	return code == connect.CodeInvalidArgument || code == connect.CodeFailedPrecondition
+}
+
+func (r *replayer) send(ctx context.Context, changes []*v1.Change) error {
+	answer, err := adminclient.Write(ctx, r.admin, adminclient.API.Apply, &v1.ApplyRequest{Id: strings.ToLower(rand.Text()), Changes: changes})
+	if err == nil {
+		r.Version, r.Changes = max(r.Version, answer.Version), r.Changes+len(changes)
+	}
+	return err
+}
+
+// readEach reads something for each id, many at a time.
+func readEach[T any](ctx context.Context, ids []string, read func(ctx context.Context, id string) (T, error)) ([]T, error) {
+	all := make([]T, len(ids))
+	readers, ctx := errgroup.WithContext(ctx)
+	readers.SetLimit(64)
+	for i, id := range ids {
+		readers.Go(func() (err error) {
+			all[i], err = read(ctx, id)
+			return err
+		})
+	}
+	return all, readers.Wait()
+}
