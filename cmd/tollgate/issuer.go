@@ -80,6 +80,9 @@ func (c *cli) issuerList() *cobra.Command {
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return printList(c, c.admin.Issuers(cmd.Context()), 0, []any{"ID", "ISSUER", "AUDIENCE", "TENANTS", "KEYS"}, func(info *tollgatev1.IssuerInfo) []any {
 				keys := cmp.Or(strings.Join(info.Keys, ", "), "none")
+				for _, why := range info.UnusableKeys {
+					keys += " (left out: " + why + ")"
+				}
 				if info.FetchError != "" {
 					keys += " (cannot refresh: " + info.FetchError + ")"
 				}

@@ -26,7 +26,6 @@ import (
 	"github.com/tollgate/tollgate/internal/keeper/status"
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/lease"
-	"github.com/tollgate/tollgate/internal/policy/jwt"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/quota/long"
 	"github.com/tollgate/tollgate/internal/replog"
@@ -54,7 +53,7 @@ type Config struct {
 	// Long runs a function on the log's record of long windows.
 	Long func(func(*long.Record))
 	// FetchKeys fetches an issuer's key set.
-	FetchKeys func(ctx context.Context, url string) (jwt.KeySet, error)
+	FetchKeys func(ctx context.Context, url string) (jwks.Answer, error)
 	Clock     *clock.Clock
 	Metrics   prometheus.Registerer
 	Logger    *slog.Logger

@@ -64,6 +64,7 @@ func (s *Service) save(ctx context.Context, edit *nodev1.Edit) (*connect.Respons
 				return invalid("%w", err)
 			}
 		}
+		keepUsableKeysIn(changes)
 		if err := s.refuseCredentials(changes); err != nil {
 			return err
 		}
@@ -85,6 +86,7 @@ func (s *Service) save(ctx context.Context, edit *nodev1.Edit) (*connect.Respons
 	if err := s.warnOfScopes(ctx, changes, &found); err != nil {
 		return nil, err
 	}
+	warnOfUnusableKeys(changes, found.Warn)
 	r, err := s.savedBefore(ctx, w, proven)
 	if err != nil {
 		return nil, err

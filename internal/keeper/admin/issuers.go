@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -24,8 +25,9 @@ func (s *Service) ListIssuers(ctx context.Context, req *connect.Request[v1.ListI
 		r.Version = v.Head.Version
 		issuers, next := v.Issuers(p)
 		for _, i := range issuers {
-			keys, _ := jwt.ParseKeySet(i.Keys) // there may be none yet
-			info := &v1.IssuerInfo{Issuer: i.Issuer, Keys: keys.Names()}
+			keys, unusable, _ := jwt.ReadKeySet(i.Keys) // there may be none yet
+			keepUsableKeys(i.Issuer)
+			info := &v1.IssuerInfo{Issuer: i.Issuer, Keys: keys.Names(), UnusableKeys: append(unusable, s.keySets.Unusable(i.Id, i.JwksUrl)...)}
 			if err := s.keySets.Failure(i.Id, i.JwksUrl); err != nil {
 				info.FetchError = strings.ToValidUTF8(err.Error(), "?")
 			}
@@ -35,8 +37,43 @@ func (s *Service) ListIssuers(ctx context.Context, req *connect.Request[v1.ListI
 	}))
 }
 
-// FollowIssuers keeps issuers' keys current until ctx ends.
-func (s *Service) FollowIssuers(ctx context.Context) { s.keySets.Run(ctx) }
+// keepUsableKeys cuts an issuer's set down to the public keys that gates use. Then nothing else in it is saved or shown, and every release reads it alike.
+func keepUsableKeys(i *v1.Issuer) {
+	if keys, _ := jwt.ParseKeySet(i.GetJwks()); len(keys) > 0 {
+		i.Jwks = keys.String()
+	}
+}
+
+// keepUsableKeysIn is keepUsableKeys for each issuer that some changes put.
+func keepUsableKeysIn(changes []*v1.Change) {
+	for _, c := range changes {
+		if issuer := c.GetPutIssuer(); issuer != nil {
+			keepUsableKeys(issuer)
+		}
+	}
+}
+
+// warnOfUnusableKeys warns of each signing key that keepUsableKeysIn would leave out.
+func warnOfUnusableKeys(changes []*v1.Change, warn func(format string, args ...any)) {
+	for i, c := range changes {
+		if issuer := c.GetPutIssuer(); issuer != nil {
+			_, unusable, _ := jwt.ReadKeySet(issuer.Jwks) // validation reports any error
+			for _, why := range unusable {
+				warn("changes[%d].putIssuer %q: %s, so its tokens are refused", i, issuer.Id, why)
+			}
+		}
+	}
+}
+
+// FollowIssuers keeps the keys of issuers, and of the admins' provider, current until ctx ends.
+func (s *Service) FollowIssuers(ctx context.Context) {
+	var running sync.WaitGroup
+	if s.oidc != nil {
+		running.Go(func() { s.oidc.follow(ctx, s.Keeper.JWKS.Refresh, s.Logger) })
+	}
+	s.keySets.Run(ctx)
+	running.Wait()
+}
 
 func (s *Service) newFollower() *jwks.Follower {
 	f := &jwks.Follower{Fetch: s.FetchKeys, Sources: s.keySources, Save: s.saveKeys, Every: s.Keeper.JWKS.Refresh, Log: s.Logger}
@@ -50,7 +87,9 @@ func (s *Service) keySources() (sources []jwks.Source, _ error) {
 	err := s.read(func(v *store.View) {
 		for i := range v.EveryIssuer {
 			if i.JwksUrl != "" {
-				sources = append(sources, sourceOf(i))
+				source := sourceOf(i)
+				source.Retired = string(slices.Concat(v.KeySetHistory(i.Id).Retired...))
+				sources = append(sources, source)
 			}
 		}
 	})
@@ -62,12 +101,25 @@ func sourceOf(i store.Issuer) jwks.Source {
 }
 
 // saveKeys commits fetched keys in this keeper's own name, whoever has set it to fetch them.
-func (s *Service) saveKeys(ctx context.Context, from jwks.Source, keys jwt.KeySet) error {
+func (s *Service) saveKeys(ctx context.Context, from jwks.Source, c jwks.Change) error {
 	ctx = context.WithValue(ctx, callerKey{}, caller{actor: "keeper", role: roleAdmin})
-	fetched := &nodev1.FetchedKeys{Issuer: from.ID, Jwks: keys.String(), Follows: from.Version, Names: keys.Names()}
-	_, err := s.commit(ctx, &nodev1.Command{Kind: &nodev1.Command_FetchedKeys{FetchedKeys: fetched}})
+	fetched := &nodev1.FetchedKeys{Issuer: from.ID, Jwks: c.Keys.String(), Follows: from.Version, Names: c.Keys.Names()}
+	keepers := uint32(len(s.Log.RecentStatus().Members))
+	isPresent := fetched.Jwks == from.Keys
+	switch {
+	case !s.Store.BeforeFormat10():
+		fetched.Retires = c.Retires
+		fetched.Witnesses = map[jwks.Agreement]uint32{jwks.MostKeepers: keepers/2 + 1, jwks.EveryKeeper: keepers}[c.Needs]
+	case isPresent:
+		return nil
+	case c.Needs == jwks.EveryKeeper && keepers > 1: // the log cannot count keepers yet, so it is left to one that saw the move
+		return jwks.ErrUnconfirmed
+	}
+	r, err := s.commit(ctx, &nodev1.Command{Kind: &nodev1.Command_FetchedKeys{FetchedKeys: fetched}})
 	if connect.CodeOf(err) == connect.CodeFailedPrecondition {
 		return jwks.ErrOutdated
+	} else if err == nil && r.Version == 0 && !isPresent {
+		return jwks.ErrUnconfirmed
 	}
 	return err
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tollgate/tollgate/api/apikey"
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/policy/jwt/jwttest"
 )
@@ -67,4 +68,26 @@ func TestNoEditSavesACredential(t *testing.T) {
 		`{"putKey":{"id":"` + apikey.ID(key) + `","tenant":"a","scopes":["%s"]}}`,
 		`{"putTenant":{"id":"%s"}}`,
 	}, "tg_team", apikey.New("a"), policy.NewSessionSecret().Token(1), tokenPrefix+strings.Repeat("a2", 13), jwttest.NewKey("EdDSA", "").Sign(jwttest.Claims{"sub": "alice"}))
+}
+
+func TestOnlyTheUsableKeysOfASetAreSaved(t *testing.T) {
+	s, _ := withLog(t)
+	const put = `{"putIssuer":{"id":"main","issuer":"i","audience":"api","tenants":["a"],"jwks":%q}}`
+	with := func(key string) string {
+		return strings.Replace(jwttest.Set(jwttest.NewKey("EdDSA", "one")), "[", "["+key+",", 1)
+	}
+	if _, err := applyAsRoot(t, s, `{"changes":[`+put+`]}`, with(`{"kty":"RSA","d":"c2VjcmV0"}`)); connect.CodeOf(err) != connect.CodeInvalidArgument {
+		t.Errorf("a set with a private key got %v", err)
+	}
+	if warnings := mustApply(t, s, put, with(`{"kty":"rsa","pem":"c2VjcmV0"}`)).Warnings; !strings.Contains(fmt.Sprint(warnings), "keys[0] cannot be read") {
+		t.Errorf("the warnings are %q", warnings)
+	}
+	err := s.read(func(v *store.View) {
+		if saved := v.Issuer("main").Keys; strings.Contains(saved, "c2VjcmV0") || !strings.Contains(saved, `"one"`) {
+			t.Errorf("the saved set is %s", saved)
+		}
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
 }

@@ -17,6 +17,7 @@ import (
 	"net/url"
 	"os"
 	"slices"
+	"strconv"
 	"syscall"
 	"time"
 
@@ -65,35 +66,43 @@ func NewFetcher(cfg config.JWKS) (*Fetcher, error) {
 	}}, nil
 }
 
+// An Answer is what an address served.
+type Answer struct {
+	Keys     jwt.KeySet
+	Unusable []string      // why each other signing key is left out
+	Age      time.Duration // for how long a cache says that it has held the answer
+}
+
 // Fetch returns the usable keys at an address.
-func (f *Fetcher) Fetch(ctx context.Context, address string) (jwt.KeySet, error) {
+func (f *Fetcher) Fetch(ctx context.Context, address string) (Answer, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
 	if err != nil || request.URL.Scheme != "https" {
-		return nil, errors.New("the address does not begin with https://")
+		return Answer{}, errors.New("the address does not begin with https://")
 	}
 	request.Header.Set("Accept", "application/jwk-set+json, application/json")
 	response, err := f.client.Do(request)
 	if failure, ok := errors.AsType[*url.Error](err); ok {
-		return nil, failure.Err // the rest repeats the address
+		return Answer{}, failure.Err // the rest repeats the address
 	} else if err != nil {
-		return nil, err
+		return Answer{}, err
 	}
 	defer response.Body.Close()
 	switch code := response.StatusCode; {
 	case code/100 == 3:
-		return nil, fmt.Errorf("the answer is a redirect (%d), which keepers do not follow: give the address that it leads to", code)
+		return Answer{}, fmt.Errorf("the answer is a redirect (%d), which keepers do not follow: give the address that it leads to", code)
 	case code != http.StatusOK:
-		return nil, fmt.Errorf("the answer is %d %s", code, http.StatusText(code))
+		return Answer{}, fmt.Errorf("the answer is %d %s", code, http.StatusText(code))
 	}
 	body, err := io.ReadAll(io.LimitReader(response.Body, jwt.MaxKeySetBytes+1))
 	if err != nil {
-		return nil, err
+		return Answer{}, err
 	}
-	keys, err := jwt.ParseKeySet(string(body))
+	keys, unusable, err := jwt.ReadKeySet(string(body))
 	if err != nil {
-		return nil, fmt.Errorf("the answer is of no use: %w", err)
+		return Answer{}, fmt.Errorf("the answer is of no use: %w", err)
 	}
-	return keys, nil
+	age, _ := strconv.ParseUint(response.Header.Get("Age"), 10, 31) // zero if there is none
+	return Answer{keys, unusable, time.Duration(age) * time.Second}, nil
 }
 
 func mayDial(addr netip.Addr, allowed []netip.Prefix) bool {

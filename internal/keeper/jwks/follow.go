@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tollgate/tollgate/internal/policy/jwt"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 )
 
@@ -17,6 +16,7 @@ type Source struct {
 	ID, URL string
 	Keys    string // as last saved; empty until then
 	Version uint64 // that last changed the issuer or its keys
+	Retired string // the fingerprints that Changes have retired, one after another
 }
 
 // ErrOutdated is the error of a Save whose source has changed since it was read.
@@ -25,9 +25,9 @@ var ErrOutdated = errors.New("the issuer changed while its keys were being fetch
 // A Follower keeps issuers' keys current. Every keeper has one, so keys are followed for as long as any keeper can reach their address.
 // A failed fetch changes nothing: gates go on with the last keys, however long the outage lasts.
 type Follower struct {
-	Fetch   func(ctx context.Context, url string) (jwt.KeySet, error)
+	Fetch   func(ctx context.Context, url string) (Answer, error)
 	Sources func() ([]Source, error)
-	Save    func(context.Context, Source, jwt.KeySet) error
+	Save    func(context.Context, Source, Change) error
 	Every   time.Duration
 	Log     *slog.Logger
 
@@ -42,6 +42,8 @@ type progress struct {
 	due      time.Time
 	failures int // in a row
 	err      error
+	unusable []string // as of the last answer
+	history  history
 }
 
 const (
@@ -80,6 +82,7 @@ func (f *Follower) takeDue(sources []Source) map[Source]*progress {
 	for _, s := range sources {
 		p := f.progressOf(s)
 		kept[s.ID] = p
+		p.history.noteSaved(s.Keys)
 		lacksKeys := s.Keys == "" && p.failures == 0 // as when it has been deleted and put again
 		if !p.busy && (lacksKeys || !time.Now().Before(p.due)) {
 			p.busy, due[s] = true, p
@@ -102,9 +105,9 @@ func (f *Follower) progressOf(s Source) *progress {
 
 // Refresh fetches a source's keys now, and saves them if they have changed.
 func (f *Follower) Refresh(ctx context.Context, s Source) error {
-	keys, err := f.Fetch(ctx, s.URL)
-	if err == nil && keys.String() != s.Keys {
-		err = f.Save(ctx, s, keys)
+	answer, err := f.Fetch(ctx, s.URL)
+	if err == nil {
+		err = f.take(ctx, s, answer)
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -124,6 +127,33 @@ func (f *Follower) Refresh(ctx context.Context, s Source) error {
 		p.failures++
 	}
 	return err
+}
+
+// take passes an answer on to the log, if that needs it.
+func (f *Follower) take(ctx context.Context, s Source, answer Answer) error {
+	f.mu.Lock()
+	p := f.progressOf(s)
+	p.unusable = answer.Unusable
+	change := p.history.consider(s, answer)
+	f.mu.Unlock()
+	if change == nil {
+		return nil
+	}
+	err := f.Save(ctx, s, *change)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	p.history.hasDissented = change.Needs != AnyKeeper && err != nil
+	return err
+}
+
+// Unusable says why each signing key was left out of an issuer's last answer.
+func (f *Follower) Unusable(id, url string) []string {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if p := f.progress[id]; p != nil && p.url == url {
+		return p.unusable
+	}
+	return nil
 }
 
 // Failure returns why the last try for an issuer failed, or nil.

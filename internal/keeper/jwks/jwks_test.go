@@ -74,7 +74,8 @@ func TestFetch(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		keys, err := f.Fetch(t.Context(), url)
+		answer, err := f.Fetch(t.Context(), url)
+		keys := answer.Keys
 		if got := fmt.Sprint(err); (err == nil) != (len(keys) == 1) || !strings.Contains(got, fault) || strings.Contains(got, "secret") {
 			t.Errorf("%s: %v, %v; want %q", url, keys.Names(), err, fault)
 		}
@@ -109,22 +110,22 @@ func TestKeysAreFollowedThroughRotationsAndOutages(t *testing.T) {
 			defer mu.Unlock()
 			return []Source{{ID: "hangs", URL: "hangs"}, saved}, nil
 		}
-		f.Fetch = func(ctx context.Context, url string) (jwt.KeySet, error) {
+		f.Fetch = func(ctx context.Context, url string) (Answer, error) {
 			if url == "hangs" {
 				<-ctx.Done()
-				return nil, ctx.Err()
+				return Answer{}, ctx.Err()
 			}
 			mu.Lock()
 			defer mu.Unlock()
 			if fetches++; published == nil {
-				return nil, errors.New("down")
+				return Answer{}, errors.New("down")
 			}
-			return published, nil
+			return Answer{Keys: published}, nil
 		}
-		f.Save = func(_ context.Context, _ Source, keys jwt.KeySet) error {
+		f.Save = func(_ context.Context, _ Source, c Change) error {
 			mu.Lock()
 			defer mu.Unlock()
-			saved.Keys = keys.String()
+			saved.Keys = c.Keys.String()
 			saved.Version++
 			return nil
 		}

@@ -152,6 +152,7 @@ func (t *txn) changeIssuer(id string, c *tollgatev1.Change, u *nodev1.Update) {
 	row, count := issuers.row([]byte(id)), t.readNumber(issuerCountRow)
 	if t.Issuer(id).GetJwksUrl() != c.GetPutIssuer().GetJwksUrl() {
 		t.delete(fetchedKeys.row([]byte(id)))
+		t.delete(keySetHistories.row([]byte(id)))
 	}
 	if c.GetPutIssuer() == nil {
 		t.deleteChange(row, c, &count, u)
@@ -203,11 +204,14 @@ func (v *View) JWTRevokedAt(id []byte, upTo uint64) (version uint64) {
 	return version
 }
 
-// putFetchedKeys gives an issuer the keys that a keeper has found at its address.
+// putFetchedKeys gives an issuer the keys that a keeper has found at its address. The result has no version if they stay as they are.
 func (t *txn) putFetchedKeys(author *nodev1.Author, f *nodev1.FetchedKeys) Result {
 	issuer := t.Issuer(f.Issuer)
 	if issuer.GetJwksUrl() == "" || issuer.Version != f.Follows {
 		return refuse(Precondition, "issuer %s has changed since its keys were fetched", f.Issuer)
+	}
+	if !t.agreeOnKeys(f, issuer.Keys) {
+		return Result{}
 	}
 	t.set(fetchedKeys.row([]byte(f.Issuer)), append(number(t.entry.Index), f.Jwks...))
 	t.record(author, &tollgatev1.AuditRecord{Summary: fmt.Sprintf("fetch the keys of issuer %s: %s", f.Issuer, strings.Join(f.Names, ", "))}, nil, 0)

@@ -34,11 +34,11 @@ export function watchIssuers() {
   };
 }
 
-function row({ issuer: { id, issuer, audience, tenants }, keys = [], fetchError }) {
+function row({ issuer: { id, issuer, audience, tenants }, keys = [], unusableKeys = [], fetchError }) {
   return h("tr",
     h("td.name", id),
     h("td.wrap.detail", issuer),
     h("td", audience),
     h("td", tenants.slice(0, 2).join(", "), tenants.length > 2 && " …"),
-    h("td.wrap", keys.join(", ") || "none", fetchError && h("p.error", `Cannot refresh: ${fetchError}`)));
+    h("td.wrap", keys.join(", ") || "none", unusableKeys.map((why) => h("p.error", `Left out: ${why}`)), fetchError && h("p.error", `Cannot refresh: ${fetchError}`)));
 }

@@ -1,0 +1,115 @@
+package jwks
+
+import (
+	"crypto/sha256"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tollgate/tollgate/internal/policy/jwt"
+)
+
+// Keepers reach a provider through different caches, and one that is out of date must not bring back a withdrawn key.
+// But a provider may really go back. So any keeper may save a set that is new, and one that goes back needs others to agree.
+
+// A Change is a set that a keeper has found, to be saved in place of a source's keys.
+type Change struct {
+	Keys    jwt.KeySet
+	Retires [][]byte // the fingerprints of the present set, and of each key that this one lacks
+	Needs   Agreement
+}
+
+// An Agreement is how many keepers must have found a set before it is saved.
+type Agreement int
+
+const (
+	AnyKeeper   Agreement = iota // nothing in it is retired
+	MostKeepers                  // it goes back, and this keeper has seen the address move to it from the present set
+	EveryKeeper                  // it goes back, and this keeper's cache may only be behind
+)
+
+// ErrUnconfirmed is the error of a Save that too few keepers agree with so far.
+var ErrUnconfirmed = errors.New("the address serves keys that had been replaced, and too few keepers see that, so a cache may be out of date")
+
+// patience is how long a set must be served before a keeper stops waiting for one that saw the move to it, which may have died.
+const patience = 10 * time.Minute
+
+// A history is what one keeper has seen of an issuer's keys since it started.
+type history struct {
+	saved   string    // the log's set
+	savedAt time.Time // when that was seen to replace another
+	retired string    // fingerprints, for a cluster whose format has no room for them in the log
+
+	served, servedBefore string // the address's latest set, and the last that differed from it
+	servedSince          time.Time
+	hasDissented         bool // the log may count this keeper for a set that goes back
+}
+
+func (h *history) noteSaved(keys string) {
+	const mostRetired = 64 * sha256.Size
+	switch {
+	case keys == "": // the issuer has been put afresh
+		*h = history{}
+	case h.saved != "" && keys != h.saved:
+		now, _ := jwt.ParseKeySet(keys) // a keeper wrote it
+		h.retired += string(slices.Concat(retiredBy(now, h.saved)...))
+		h.retired, h.savedAt = h.retired[max(len(h.retired)-mostRetired, 0):], time.Now()
+	}
+	h.saved = keys
+}
+
+// consider notes an answer, and returns what to ask of the log, if anything.
+func (h *history) consider(s Source, a Answer) *Change {
+	h.noteSaved(s.Keys)
+	if text := a.Keys.String(); text != h.served {
+		h.served, h.servedBefore, h.servedSince = text, h.served, time.Now()
+	}
+	if h.served == s.Keys {
+		if h.hasDissented { // the log takes this for the end of that
+			return &Change{Keys: a.Keys, Needs: EveryKeeper}
+		}
+		return nil
+	}
+	present, _ := jwt.ParseKeySet(s.Keys) // there may be none yet
+	added := without(a.Keys.Thumbprints(), present.Thumbprints())
+	isRetired := func(fingerprint string) bool { return strings.Contains(s.Retired+h.retired, fingerprint) }
+	var (
+		goesBack   = isRetired(fingerprintOf(h.served)) || slices.ContainsFunc(added, isRetired)
+		isOldCopy  = time.Now().Add(-a.Age).Before(h.savedAt)
+		sawTheMove = h.servedBefore == s.Keys
+		hasLasted  = time.Since(h.servedSince) >= patience
+	)
+	c := &Change{Keys: a.Keys, Retires: retiredBy(a.Keys, s.Keys)}
+	switch {
+	case !goesBack:
+	case isOldCopy, !sawTheMove && !hasLasted:
+		c.Needs = EveryKeeper
+	case sawTheMove && hasLasted && len(added) == 0: // a withdrawal must get through, even if most keepers cannot reach the address
+	default:
+		c.Needs = MostKeepers
+	}
+	return c
+}
+
+// retiredBy returns the fingerprints of a former set, and of those of its keys that its successor lacks.
+func retiredBy(successor jwt.KeySet, former string) [][]byte {
+	keys, _ := jwt.ParseKeySet(former)
+	if len(keys) == 0 {
+		return nil
+	}
+	retired := [][]byte{[]byte(fingerprintOf(former))}
+	for _, thumbprint := range without(keys.Thumbprints(), successor.Thumbprints()) {
+		retired = append(retired, []byte(thumbprint))
+	}
+	return retired
+}
+
+func fingerprintOf(set string) string {
+	sum := sha256.Sum256([]byte(set))
+	return string(sum[:])
+}
+
+func without(all, some []string) []string {
+	return slices.DeleteFunc(all, func(s string) bool { return slices.Contains(some, s) })
+}

@@ -1,0 +1,64 @@
+package jwks
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tollgate/tollgate/internal/policy/jwt"
+	"github.com/tollgate/tollgate/internal/policy/jwt/jwttest"
+)
+
+func TestNoKeeperAloneBringsBackAWithdrawnKey(t *testing.T) {
+	signers := map[rune]jwttest.Key{}
+	setOf := func(kids string) jwt.KeySet {
+		var keys []jwttest.Key
+		for _, kid := range kids {
+			if _, made := signers[kid]; !made {
+				signers[kid] = jwttest.NewKey("EdDSA", string(kid))
+			}
+			keys = append(keys, signers[kid])
+		}
+		set, _ := jwt.ParseKeySet(jwttest.Set(keys...))
+		return set
+	}
+	// The log has gone from the key a to some others. Each letter is a key.
+	for name, c := range map[string]struct {
+		saved      string
+		served     []string
+		lasts, age time.Duration
+		want       Agreement
+	}{
+		"a further rotation":           {saved: "b", served: []string{"c"}, want: AnyKeeper},
+		"the end of a rotation":        {saved: "ab", served: []string{"b"}, age: time.Hour, want: AnyKeeper},
+		"a cache that is behind":       {saved: "b", served: []string{"a"}, want: EveryKeeper},
+		"one that lacks the new key":   {saved: "ab", served: []string{"a"}, want: EveryKeeper},
+		"a set that the log never had": {saved: "b", served: []string{"a", "ab"}, want: EveryKeeper},
+		"a cache that stays behind":    {saved: "b", served: []string{"a"}, lasts: time.Hour, want: MostKeepers},
+		"a provider that goes back":    {saved: "b", served: []string{"b", "a"}, lasts: time.Hour, want: MostKeepers},
+		"a cache that tells its age":   {saved: "b", served: []string{"b", "a"}, age: time.Hour, want: EveryKeeper},
+		"a new key that is withdrawn":  {saved: "ab", served: []string{"ab", "a"}, want: MostKeepers},
+		"and stays so":                 {saved: "ab", served: []string{"ab", "a"}, lasts: patience, want: AnyKeeper},
+	} {
+		for _, restarted := range []bool{false, c.age == 0} {
+			synctest.Test(t, func(t *testing.T) {
+				h, source := new(history), Source{Keys: setOf(c.saved).String()}
+				if restarted {
+					source.Retired = string(slices.Concat(retiredBy(setOf(c.saved), setOf("a").String())...))
+				} else {
+					h.noteSaved(setOf("a").String())
+				}
+				var answer Answer
+				for _, kids := range c.served {
+					answer = Answer{Keys: setOf(kids), Age: c.age}
+					h.consider(source, answer)
+				}
+				time.Sleep(c.lasts)
+				if got := h.consider(source, answer).Needs; got != c.want {
+					t.Errorf("%s, restarted %v: it needs %v, and should need %v", name, restarted, got, c.want)
+				}
+			})
+		}
+	}
+}
