@@ -35,6 +35,7 @@ type judged struct {
 	id      uint32
 	choices []*tollgatev1.Limit
 	terms   map[int]*tollgatev1.Limit // by the length of the feed from which they hold
+	edited  map[int]time.Duration     // the true times of those, but the first
 	paid    map[uint64][]payment      // by subject
 }
 
@@ -82,7 +83,7 @@ func play(t testing.TB, seed uint64) (overspent string, paid int) {
 }
 
 func (a *adversary) addLimit(choices ...*tollgatev1.Limit) {
-	l := &judged{id: a.put(0, choices[0]), choices: choices, paid: map[uint64][]payment{}}
+	l := &judged{id: a.put(0, choices[0]), choices: choices, edited: map[int]time.Duration{}, paid: map[uint64][]payment{}}
 	l.terms = map[int]*tollgatev1.Limit{len(a.feed): choices[0]}
 	a.limits = append(a.limits, l)
 }
@@ -99,7 +100,7 @@ func (a *adversary) edit() {
 func (a *adversary) choose(l *judged, choice int) {
 	terms := l.choices[choice]
 	a.put(l.id, terms)
-	l.terms[len(a.feed)] = terms
+	l.terms[len(a.feed)], l.edited[len(a.feed)] = terms, a.now
 }
 
 func (a *adversary) tick() {
@@ -261,11 +262,11 @@ func (l *judged) termsAt(fed int) *tollgatev1.Limit {
 }
 
 // judge checks the latest of a subject's payments. A window is held to the limit that the gate knew.
-// A bucket is held, in each span, to the highest burst under which a call of the span was paid, and to the highest rate since the span's first gate last heard.
+// A bucket is held, in each span, to the highest burst under which a call of the span was paid, and to mostRefill.
 func (a *adversary) judge(l *judged, payments []payment) (breach string) {
 	last := payments[len(payments)-1]
 	var spent uint64
-	burst, rate, fed := last.terms.Burst, last.terms.Limit, len(a.feed)+1
+	burst, fed := last.terms.Burst, last.fed
 	for _, p := range slices.Backward(payments) {
 		if last.terms.Burst == 0 {
 			if p.window == last.window {
@@ -276,16 +277,28 @@ func (a *adversary) judge(l *judged, payments []payment) (breach string) {
 			}
 			continue
 		}
-		for ; fed > p.fed; fed-- {
-			rate = max(rate, l.terms[fed].GetLimit(), p.terms.Limit)
-		}
-		burst = max(burst, p.terms.Burst)
-		span, period := last.at-p.at, time.Duration(last.terms.WindowSeconds)*time.Second
-		if spent += p.cost; !a.wildClocks && spent > burst+uint64(span)*rate/uint64(period) {
+		burst, fed = max(burst, p.terms.Burst), min(fed, p.fed)
+		span := last.at - p.at
+		if spent += p.cost; !a.wildClocks && spent > burst+a.mostRefill(l, fed, p.at, last.at) {
 			return fmt.Sprintf("%d units in %v", spent, span)
 		}
 	}
 	return ""
+}
+
+// mostRefill returns what a bucket may gain in a span, whose gates had at least so much of the feed.
+// They may have missed any later lowering. But a raise counts only from its edit, by a clock that may be a little ahead.
+func (a *adversary) mostRefill(l *judged, fed int, from, to time.Duration) uint64 {
+	first := l.termsAt(fed)
+	rate := first.Limit
+	gain := rate * uint64(to-from)
+	for ; fed <= len(a.feed); fed++ {
+		if raised := l.terms[fed].GetLimit(); raised > rate {
+			gain += (raised - rate) * uint64(max(to-max(from, l.edited[fed]-tolerance), 0))
+			rate = raised
+		}
+	}
+	return gain / uint64(time.Duration(first.WindowSeconds)*time.Second)
 }
 
 // An heir takes rows while its shard's clock waits for the log, and so is behind the time at which they arrive.

@@ -124,21 +124,15 @@ func (c *Counter) Look(account uint32, subject uint64, now clock.Instant) (spent
 // firstUse returns the moment before which no gate has charged a limit.
 func firstUse(t *grant.SubjectTerms) moment { return startOf(t.Born) - beforeBirth }
 
-// finer is how many of a table's units make one of a bucket's account, whose refill is a whole number each millisecond.
-const finer = int64(millisecond)
-
-// refillOf returns what a bucket gains each microsecond, in its table's units.
-func refillOf(t *grant.SubjectTerms) int64 { return max(t.Limit*finer/int64(second), 1) }
-
 // read fills in a debit with its limit's terms and its subject's debt. It fails if the limit cannot be counted in this shard now.
 func (c *Counter) read(s *shard, item *grant.Item, d *debit) bool {
 	if !c.accounts.SubjectTerms(item, &d.terms) || d.terms.Shard != s.number || s.clock < firstUse(&d.terms) {
 		return false
 	}
-	window, refill := moment(d.terms.Period)*second, int64(0)
+	window, refill := moment(d.terms.Period)*second, rate{}
 	d.subject, d.unit, d.most, d.cost = item.Subject, 1, d.terms.Limit, d.terms.Cost
 	if b := d.terms.Bucket; b.Burst != 0 {
-		window, refill = 0, refillOf(&d.terms)
+		window, refill = 0, rateOf(&d.terms)
 		d.unit, d.most, d.cost = b.Unit()*finer, b.Burst*finer, min(d.cost, b.Burst+1)*finer
 	}
 	id := limitID{uint64(d.terms.ID), d.terms.Created}
@@ -147,7 +141,7 @@ func (c *Counter) read(s *shard, item *grant.Item, d *debit) bool {
 		s.add(d.table)
 	}
 	d.table.follow(s)
-	d.table.window, d.table.refill = window, refill // afterwards, since the time until now passed under the old terms
+	d.table.window, d.table.rate = window, refill // afterwards, since the time until now passed under the old terms
 	d.place, d.debt = d.table.rows.find(d.subject)
 	return true
 }
@@ -186,7 +180,7 @@ func (c *Counter) fearedDebt(s *shard, d *debit) int64 {
 		if until = max(until, startOf(deal.ClosedUntil(s.clock.time()))); until == 0 {
 			return 0
 		}
-		return min(max(d.most-refillIn(s.clock-until-c.skew(), d.table.refill), 0), mostDebt)
+		return min(max(d.most-d.table.rate.between(until+c.skew(), s.clock), 0), mostDebt)
 	}
 	w := d.terms.Period.At(s.clock.time())
 	closed := deal.Closed(w) && !(w.Long() && (deal.Reopened() || c.accounts.Reopened(d.terms.ID, w)))
@@ -260,7 +254,7 @@ func (d *debit) addLine(s *shard, bill *grant.Bill) *grant.Line {
 }
 
 func (d *debit) secondsToGain(units int64) uint32 {
-	return secondsIn(moment((units + d.table.refill - 1) / d.table.refill))
+	return secondsIn(moment((units + d.table.rate.present - 1) / d.table.rate.present))
 }
 
 // secondsIn rounds up, to a month at most.

@@ -61,17 +61,17 @@ func (c *Counter) changeRate(account uint32, now clock.Instant) {
 	if t := s.tables[limitID{uint64(account), quoted.Created}]; t != nil {
 		c.advance(s, momentOf(now), now.Mono)
 		t.follow(s)
-		t.refill = c.presentRefill(t)
+		t.rate = c.presentRate(t.id, t.rate)
 	}
 }
 
-// presentRefill returns a table's refill by the terms that the gate has. If it has none, that is the table's own.
-func (c *Counter) presentRefill(t *table) int64 {
+// presentRate returns a bucket's rate by the terms that the gate has, or otherwise if it has none.
+func (c *Counter) presentRate(id limitID, otherwise rate) rate {
 	var terms grant.SubjectTerms
-	if t.window != 0 || !c.accounts.SubjectTerms(&grant.Item{Account: uint32(t.id.account), Quoted: true, Created: t.id.created}, &terms) {
-		return t.refill
+	if !c.accounts.SubjectTerms(&grant.Item{Account: uint32(id.account), Quoted: true, Created: id.created}, &terms) {
+		return otherwise
 	}
-	return refillOf(&terms)
+	return rateOf(&terms)
 }
 
 // A moment is a time in Unix microseconds.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 )
 
@@ -36,4 +37,70 @@ func TestARateThatIsLoweredWhileItsGateIsDownHolds(t *testing.T) {
 	}
 	r.run(31 * time.Second)
 	r.mustSpend(6, grant.Reached, item(id, 1))
+}
+
+// In each case a bucket is emptied, gains two a second for 20 s, and then 20 a second for 10 s.
+func TestTimeRefillsAtTheRateThatThenHeld(t *testing.T) {
+	restart := func(r *region, disk []*nodev1.SubjectParcel) {
+		if err := r.start("eu/again").inherit(disk); err != nil {
+			r.Fatal(err)
+		}
+	}
+	for name, around := range map[string]func(r *region, raiseLater func()){
+		"its gate hears nothing until the raise": func(r *region, raiseLater func()) {
+			r.gates[0].paused = true
+			raiseLater()
+			r.gates[0].paused = false
+		},
+		"its gate is killed and replaced": func(r *region, raiseLater func()) {
+			r.gates[0].kill()
+			restart(r, nil)
+			raiseLater()
+		},
+		"and that one is restarted after the raise": func(r *region, raiseLater func()) {
+			r.gates[0].kill()
+			restart(r, nil)
+			raiseLater()
+			restart(r, r.gates[0].bequeath())
+		},
+		"its rows lie on a disk": func(r *region, raiseLater func()) {
+			disk := r.gates[0].bequeath()
+			raiseLater()
+			restart(r, disk)
+		},
+	} {
+		for _, beforeFormat10 := range []bool{false, true} {
+			r := newRegionIn(t, beforeFormat10, 1)
+			id := r.limit(perKey("acme", 2, 1, 600))
+			r.mustSpend(600, grant.Reached, item(id, 1))
+			around(r, func() {
+				r.run(20 * time.Second)
+				r.put(id, perKey("acme", 20, 1, 600))
+			})
+			r.run(10 * time.Second)
+			due, mayLose := 240, 10 // a crash costs some seconds
+			if beforeFormat10 {     // the earlier rate is taken to be one
+				mayLose += 20
+			}
+			if paid, _ := r.spend(item(id, 1)); paid > due || paid < due-mayLose {
+				t.Errorf("%s (before format 10: %v): %d calls were paid, of %d", name, beforeFormat10, paid, due)
+			}
+		}
+	}
+}
+
+func TestALoweringThatIsUndoneWhileItsGateIsDownHolds(t *testing.T) {
+	r := newRegion(t, 1)
+	id := r.limit(perKey("acme", 600, 60, 1000))
+	r.mustSpend(1000, grant.Reached, item(id, 1))
+	disk := r.gates[0].bequeath()
+	r.put(id, perKey("acme", 6, 60, 1000))
+	r.feed = r.feed[:len(r.feed)-1] // as in a snapshot, which has only the latest terms
+	r.run(30 * time.Second)
+	r.put(id, perKey("acme", 600, 60, 1000))
+	if err := r.start("eu/again").inherit(disk); err != nil {
+		t.Fatal(err)
+	}
+	r.run(10 * time.Second)
+	r.mustSpend(102, grant.Reached, item(id, 1)) // a hand-over costs the refill of two clocks' tolerance
 }

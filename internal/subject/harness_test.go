@@ -58,8 +58,11 @@ type lane struct {
 	parcel *nodev1.SubjectParcel
 }
 
-func newRegion(t testing.TB, gates int) *region {
+func newRegion(t testing.TB, gates int) *region { return newRegionIn(t, false, gates) }
+
+func newRegionIn(t testing.TB, beforeFormat10 bool, gates int) *region {
 	r := &region{TB: t, now: midnight, memory: 1 << 30, ledger: ledger.New(), entry: ledger.Entry{Keeper: "eu/keeper", Incarnation: 1, Epoch: 1}}
+	r.entry.BeforeFormat10 = beforeFormat10
 	r.commit(func() {})
 	for i := range gates {
 		r.start(fmt.Sprint("eu/gate-", i))

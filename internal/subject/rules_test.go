@@ -26,7 +26,7 @@ var rules = []rule{
 	{"another gate's turn is unknown", "shard.go", "case turn.vacant():", "case turn.certainty == certain:"},
 	{"a window in doubt is full", "charge.go", "closed || until > startOf(w.Start)", "closed"},
 	{"a bucket in doubt was empty", "charge.go", "; until == 0 {", "; true {"},
-	{"by the slowest clock", "charge.go", "s.clock-until-c.skew()", "s.clock-until"},
+	{"by the slowest clock", "charge.go", "until+c.skew()", "until"},
 	{"a restore closes windows", "charge.go", "closed || until", "closed && false || until"},
 	{"and empties buckets", "charge.go", "startOf(deal.ClosedUntil(s.clock.time()))", "0"},
 	{"no limit is charged long before its birth", "charge.go", " || s.clock < firstUse(&d.terms)", ""},
@@ -37,7 +37,8 @@ var rules = []rule{
 	{"what is known is told after the last row", "handover.go", "len(sc.tables)+len(sc.changes) == 0 && ", ""},
 	{"the higher debt is kept", "take.go", "theirs > debt {", "theirs > 0 && debt >= 0 {"},
 	{"a bucket is handed over by the slowest clock", "take.go", "at+c.skew()", "at"},
-	{"and at the lower rate", "take.go", " || list.Refill < t.refill", ""},
+	{"and at the lower rate", "take.go", "min(t.rate.present, list.Refill)", "t.rate.present + 0"},
+	{"a raise does not apply to earlier times", "rate.go", "edit-from, r.earlier", "edit-from, r.present"},
 	{"a disk covers only its own gate's turns", "take.go", "if turn.of(stopped) {", "if true {"},
 }
 

@@ -9,7 +9,7 @@ import (
 type table struct {
 	id      limitID
 	window  moment // its length; zero for a bucket
-	refill  int64  // by how much a bucket's debts fall each microsecond
+	rate    rate   // of a bucket
 	at      moment // the debts are as of this time
 	skipped moment // the shard's, at that time
 	rows    rows
@@ -34,20 +34,9 @@ func (t *table) follow(s *shard) {
 func (t *table) paidBetween(from, to moment) int64 {
 	switch {
 	case t.window == 0:
-		return refillIn(to-from, t.refill)
+		return t.rate.between(from, to)
 	case to-to%t.window > from:
 		return math.MaxInt64
 	}
 	return 0
-}
-
-// mostDebt is above any burst in fine units, and a few of it can be added without overflow.
-const mostDebt = 1 << 60
-
-// refillIn returns what a bucket gains in some time, which may be negative. It goes no further from zero than mostDebt.
-func refillIn(d moment, refill int64) int64 {
-	if gain := float64(d) * float64(refill); math.Abs(gain) >= mostDebt {
-		return int64(math.Copysign(mostDebt, gain))
-	}
-	return int64(d) * refill
 }

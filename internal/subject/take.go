@@ -96,12 +96,12 @@ func (c *Counter) takeRows(s *shard, list *nodev1.SubjectRows, arrived moment) {
 		t = &table{id: id, window: moment(list.Seconds) * second, rows: newRows(&c.memory, list.Seed)}
 		s.add(t)
 	}
-	if t.follow(s); t.rows.highest() == 0 || list.Refill < t.refill {
-		t.refill = list.Refill
-	}
-	t.refill = min(t.refill, c.presentRefill(t)) // the rows may have lain on a disk through an edit
 	at := moment(list.At)
-	if t.window == 0 {
+	if t.follow(s); t.window == 0 {
+		t.rate = c.presentRate(id, rate{present: list.Refill})
+		if at >= t.rate.since { // the sender may have heard of a later edit
+			t.rate.present = min(t.rate.present, list.Refill)
+		}
 		at = min(at+c.skew(), arrived) // this gate's clock may be ahead of the sender's, but the rows were sent before they arrived
 	}
 	paid := t.paidBetween(at, t.at)

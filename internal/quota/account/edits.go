@@ -25,13 +25,15 @@ type Edits struct {
 	pin       int64
 
 	toll Toll // of a bucket; an account's own is what it has beyond its slot's, and may be negative
+
+	slowest int64 // of a bucket that each subject has: its lowest rate before lowered, or zero if none was recorded
 }
 
 func editsOf(row *nodev1.LimitEdits, epoch uint64) Edits {
 	if row == nil || row.Epoch != epoch {
 		return Edits{}
 	}
-	return Edits{Time(row.Lowered), row.Ceiling, Time(row.Enforced), Time(row.PinnedEnd), max(row.Pin, 0), Toll{row.Toll, row.Slowing, row.Shrink}}
+	return Edits{Time(row.Lowered), row.Ceiling, Time(row.Enforced), Time(row.PinnedEnd), max(row.Pin, 0), Toll{row.Toll, row.Slowing, row.Shrink}, row.Slowest}
 }
 
 func (e Edits) Row(epoch uint64) *nodev1.LimitEdits {
@@ -40,7 +42,7 @@ func (e Edits) Row(epoch uint64) *nodev1.LimitEdits {
 	}
 	return &nodev1.LimitEdits{
 		Epoch: epoch, Lowered: int64(e.lowered), Ceiling: e.ceiling, PinnedEnd: int64(e.pinnedEnd), Pin: e.pin,
-		Toll: e.toll.Units, Slowing: e.toll.Slowing, Shrink: e.toll.Shrink, Enforced: int64(e.enforced),
+		Toll: e.toll.Units, Slowing: e.toll.Slowing, Shrink: e.toll.Shrink, Enforced: int64(e.enforced), Slowest: e.slowest,
 	}
 }
 
@@ -149,6 +151,7 @@ type Log interface {
 	Now() Time
 	Index() uint64
 	InFormat8() bool
+	BeforeFormat10() bool
 	// NoteDebts says that the edit may leave gates in debt.
 	NoteDebts()
 	// DateEdit says that the edit's date will be relied on.
@@ -196,6 +199,7 @@ func (a *Account) RecordEdit(l Log, t Terms) {
 		}
 		if a.editsBucket(t) || t.Slot != a.Slot || t.edits != a.slotEdits {
 			a.edits.ceiling++
+			a.edits.slowest = a.slowestAfterEdit(l, slower(a.edits.slowest, a.slotEdits.slowest))
 			a.edits.toll = a.Toll().after(a.tollFor(l, a.Latest().Weights, t.Limit, t.Bucket.Burst)).Minus(t.edits.toll)
 		}
 	}
@@ -227,6 +231,7 @@ func (a *Account) SlotEditsAfter(l Log, t Terms) Edits {
 	e, w := a.slotEdits, a.Period.At(l.Now())
 	if a.editsBucket(t) {
 		e = e.lowerFrom(l, e.ceiling+1)
+		e.slowest = a.slowestAfterEdit(l, e.slowest)
 		e.toll = e.toll.after(a.tollFor(l, Weights{}, t.Limit, t.Bucket.Burst)) // a's weights say nothing of the slot's other accounts
 	} else if a.Period.KeepsEdits(l.InFormat8()) && a.Closes != 0 && !l.InFormat8() {
 		// It was staged, so a's limit says nothing of the slot's other accounts. Each recorded its own ceiling and pin as it joined.

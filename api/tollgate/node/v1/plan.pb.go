@@ -126,7 +126,9 @@ type LimitEdits struct {
 	Slowing int64 `protobuf:"zigzag64,151,opt,name=slowing,proto3" json:"slowing,omitempty"`
 	Shrink  int64 `protobuf:"zigzag64,250,opt,name=shrink,proto3" json:"shrink,omitempty"`
 	// When the limit last ceased to be a shadow. Since format 9.
-	Enforced      int64 `protobuf:"varint,251,opt,name=enforced,proto3" json:"enforced,omitempty"`
+	Enforced int64 `protobuf:"varint,251,opt,name=enforced,proto3" json:"enforced,omitempty"`
+	// For a bucket that each subject has: the lowest rate that it had before `lowered`. Since format 10.
+	Slowest       int64 `protobuf:"varint,1100,opt,name=slowest,proto3" json:"slowest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -220,6 +222,13 @@ func (x *LimitEdits) GetShrink() int64 {
 func (x *LimitEdits) GetEnforced() int64 {
 	if x != nil {
 		return x.Enforced
+	}
+	return 0
+}
+
+func (x *LimitEdits) GetSlowest() int64 {
+	if x != nil {
+		return x.Slowest
 	}
 	return 0
 }
@@ -449,7 +458,7 @@ const file_tollgate_node_v1_plan_proto_rawDesc = "" +
 	"\x06closes\x18\x03 \x01(\x03R\x06closes\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x06R\x05epoch\x122\n" +
 	"\x05edits\x18U \x01(\v2\x1c.tollgate.node.v1.LimitEditsR\x05edits\x12\x15\n" +
-	"\x05aside\x18\xac\x02 \x01(\bR\x05aside\"\xed\x01\n" +
+	"\x05aside\x18\xac\x02 \x01(\bR\x05aside\"\x88\x02\n" +
 	"\n" +
 	"LimitEdits\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x18\n" +
@@ -461,7 +470,8 @@ const file_tollgate_node_v1_plan_proto_rawDesc = "" +
 	"\x04toll\x18\x96\x01 \x01(\x12R\x04toll\x12\x19\n" +
 	"\aslowing\x18\x97\x01 \x01(\x12R\aslowing\x12\x17\n" +
 	"\x06shrink\x18\xfa\x01 \x01(\x12R\x06shrink\x12\x1b\n" +
-	"\benforced\x18\xfb\x01 \x01(\x03R\benforced\"n\n" +
+	"\benforced\x18\xfb\x01 \x01(\x03R\benforced\x12\x19\n" +
+	"\aslowest\x18\xcc\b \x01(\x03R\aslowest\"n\n" +
 	"\fPlanAccounts\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05slots\x18\x02 \x03(\rR\x05slots\x12\x1a\n" +
