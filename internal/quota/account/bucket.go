@@ -22,6 +22,9 @@ const fineness = 1000
 // Unit returns how many of an account's units make one of the operator's.
 func (b Bucket) Unit() int64 { return max(int64(b.Seconds)*fineness, 1) }
 
+// marginSeconds is how much refill makeBucket may add to a cost, and then to a burst.
+const marginSeconds = 2
+
 // makeBucket turns the terms of a window into those of a bucket.
 func (t *Terms) makeBucket(burst int64, seconds uint32) {
 	t.Bucket.Seconds = max(seconds, 1)
@@ -30,10 +33,18 @@ func (t *Terms) makeBucket(burst int64, seconds uint32) {
 	t.Bucket.Burst = burst * t.Bucket.Unit()
 	// Gates keep up to two seconds' refill of the burst back, so a burst of a single call would never pass. Such
 	// a bucket gets more room, and each call pays for that: n calls then still take at least n-1 calls' refill.
-	if margin := 2 * t.Limit; t.Limit < t.Cost && t.Bucket.Burst < t.Cost+margin && !t.PerSubject {
+	if margin := marginSeconds * t.Limit; t.Limit < t.Cost && t.Bucket.Burst < t.Cost+margin && !t.PerSubject {
 		t.Cost += margin
 		t.Bucket.Burst = t.Cost + margin
 	}
+}
+
+// LosesMargin reports whether the account may be a bucket with a margin, which calls of a new cost would spend without paying for it.
+// Its units must then shrink with its burst at once, since the operator has lowered nothing.
+func (a *Account) LosesMargin(cost int64) bool {
+	margin := marginSeconds * a.Limit
+	hasMargin := a.Bucket.Burst == a.Cost+margin && a.Limit < a.Cost-margin
+	return hasMargin && cost < a.Cost
 }
 
 // grain returns the size of the pieces in which an account is dealt. For a bucket it is the least part

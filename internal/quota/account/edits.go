@@ -200,7 +200,7 @@ func (a *Account) RecordEdit(l Log, t Terms) {
 		if a.editsBucket(t) || t.Slot != a.Slot || t.edits != a.slotEdits {
 			a.edits.ceiling++
 			a.edits.slowest = a.slowestAfterEdit(l, slower(a.edits.slowest, a.slotEdits.slowest))
-			a.edits.toll = a.Toll().after(a.tollFor(l, a.Latest().Weights, t.Limit, t.Bucket.Burst)).Minus(t.edits.toll)
+			a.edits.toll = a.Toll().after(a.tollFor(l, a.Latest().Weights, t)).Minus(t.edits.toll)
 		}
 	}
 	if !a.Period.KeepsEdits(l.InFormat8()) {
@@ -232,7 +232,7 @@ func (a *Account) SlotEditsAfter(l Log, t Terms) Edits {
 	if a.editsBucket(t) {
 		e = e.lowerFrom(l, e.ceiling+1)
 		e.slowest = a.slowestAfterEdit(l, e.slowest)
-		e.toll = e.toll.after(a.tollFor(l, Weights{}, t.Limit, t.Bucket.Burst)) // a's weights say nothing of the slot's other accounts
+		e.toll = e.toll.after(a.tollFor(l, Weights{}, t)) // a's weights say nothing of the slot's other accounts
 	} else if a.Period.KeepsEdits(l.InFormat8()) && a.Closes != 0 && !l.InFormat8() {
 		// It was staged, so a's limit says nothing of the slot's other accounts. Each recorded its own ceiling and pin as it joined.
 		e = e.lowerFrom(l, e.ceilingOf(w))

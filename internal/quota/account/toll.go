@@ -59,11 +59,12 @@ func (a *Account) Toll() Toll {
 	return a.edits.toll.plus(a.slotEdits.toll)
 }
 
-// tollFor returns what an edit of a bucket to some rate and burst adds.
+// tollFor returns what an edit of a bucket to some terms adds.
 //
 // A lowering that lots pay for can cost the part of the units that is moving. One that shrinks all units can cost the part that it takes
 // of the burst. So it takes the way that can cost less, as far as the weights say where the units are.
-func (a *Account) tollFor(l Log, weights Weights, rate, burst int64) Toll {
+func (a *Account) tollFor(l Log, weights Weights, t Terms) Toll {
+	rate, burst := t.Limit, t.Bucket.Burst
 	if rate == a.Limit && burst >= a.Bucket.Burst {
 		return Toll{}
 	}
@@ -73,15 +74,27 @@ func (a *Account) tollFor(l Log, weights Weights, rate, burst int64) Toll {
 	)
 	toll := Toll{Units: keptBack*max(rate-a.Limit, 0) + unheard*max(rate, a.Limit), Slowing: max(a.Limit-rate, 0)}
 	lowered := max(a.Bucket.Burst-burst, 0)
-	hi, lo := bits.Mul64(uint64(lowered), WholeShrink)
-	part, rest := bits.Div64(hi, lo, uint64(a.Bucket.Burst))
-	if lowered == 0 || !l.MayBeMoving(a, weights, int64(part)) {
+	part, _ := a.partLowered(burst)
+	mustShrink := a.LosesMargin(t.Cost) && !l.BeforeFormat10()
+	if lowered == 0 || !mustShrink && !l.MayBeMoving(a, weights, part) {
 		toll.Units += lowered
 		return toll
 	}
-	toll.Shrink = int64(part + min(rest, 1))
+	toll.Shrink = a.ShrinkTo(burst)
 	toll.Units += keptBack * a.Limit // what is kept back shrinks too
 	return toll
+}
+
+// ShrinkTo returns the Toll.Shrink that takes a bucket's units down with its burst.
+func (a *Account) ShrinkTo(burst int64) int64 {
+	part, rest := a.partLowered(burst)
+	return part + min(rest, 1)
+}
+
+func (a *Account) partLowered(burst int64) (ofWholeShrink, remainder int64) {
+	hi, lo := bits.Mul64(uint64(max(a.Bucket.Burst-burst, 0)), WholeShrink)
+	part, rest := bits.Div64(hi, lo, uint64(a.Bucket.Burst))
+	return int64(part), int64(rest)
 }
 
 // TolledFrom is UneditedFrom for the edits that the toll may lack.

@@ -16,8 +16,9 @@ type bucketCluster struct {
 	*cluster
 	account uint32
 	seconds uint32
-	plan    int   // whose slot the next edit makes it follow; zero for none
-	closes  int64 // of that slot
+	cost    uint32 // that the next edit gives it; no call may be made unless that is one
+	plan    int    // whose slot the next edit makes it follow; zero for none
+	closes  int64  // of that slot
 	edits   []bucketEdit
 	allows  []allows
 	parcels []parcel
@@ -43,7 +44,7 @@ type parcel struct {
 }
 
 func (c *bucketCluster) putBucket(limit, burst uint64) {
-	put := &tollgatev1.Limit{Tenant: "t", Limit: limit, WindowSeconds: c.seconds, Burst: burst}
+	put := &tollgatev1.Limit{Tenant: "t", Limit: limit, WindowSeconds: c.seconds, Burst: burst, Cost: c.cost}
 	terms, fresh := account.TermsOf(put), c.account == 0
 	var slot *nodev1.Slot
 	if c.plan != 0 {
