@@ -53,13 +53,15 @@ Rules and limits that a file leaves out are deleted. Tenants, plans and issuers 
 alone, and so are keys and suspensions. With a tenant's token, so are the rules that an operator wrote.
 
 It is all one change, unless that would be too large. Then the plans and the rules for all are saved
-first, and the tenants follow in parts. If that stops, running it again finishes it.`,
+first, and the tenants follow in parts. If that stops, running it again finishes it.
+It stops if somebody edits a tenant, a plan or an issuer that it is about to change.`,
 		Example: "  tollgate apply -f policy/ --dry-run\n  tollgate apply -f policy/",
 		Args:    cobra.NoArgs,
 	}
 	dir := cmd.Flags().StringP("file", "f", "", "a YAML file, or a folder of them")
 	dry := cmd.Flags().Bool("dry-run", false, "show the difference, and change nothing")
 	cmd.MarkFlagRequired("file")
+	c.stopEnforcingFlag(cmd, "let a tenant's new shadow limit take the place of one that its plan enforces")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		groups, err := c.readAndCompare(cmd.Context(), *dir)
 		if err != nil {
@@ -84,7 +86,7 @@ first, and the tenants follow in parts. If that stops, running it again finishes
 			c.warn(answer, policy.Warnings(changesOf(groups)))
 			return c.print(answer, "dry run: %s not made", count(len(steps), "change"))
 		}
-		a := &applier{admin: c.admin}
+		a := &applier{admin: c.admin, readAt: c.readAt}
 		if err := a.save(cmd.Context(), groups); err != nil {
 			return err
 		}

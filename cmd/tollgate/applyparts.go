@@ -31,8 +31,9 @@ const (
 
 // An applier saves groups of steps. A group is never split, so each tenant changes at one version.
 type applier struct {
-	admin *adminclient.Client
-	saved atomic.Int64 // steps
+	admin  *adminclient.Client
+	readAt *uint64      // a version from before the steps were worked out
+	saved  atomic.Int64 // steps
 
 	mu       sync.Mutex // guards the rest
 	version  uint64     // the highest
@@ -118,7 +119,7 @@ func blame(err error, groups [][]manifest.Step) error {
 }
 
 func (a *applier) send(ctx context.Context, changes []*tollgatev1.Change) error {
-	answer, err := adminclient.Write(ctx, a.admin, adminclient.API.Apply, &tollgatev1.ApplyRequest{Id: strings.ToLower(rand.Text()), Changes: changes})
+	answer, err := a.admin.Apply(ctx, &tollgatev1.ApplyRequest{Id: strings.ToLower(rand.Text()), Changes: changes, IfUnchangedSince: a.readAt})
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -22,8 +23,13 @@ func (c *cli) differences(ctx context.Context, wanted manifest.Manifest) (groups
 	if err != nil {
 		return nil, err
 	}
+	if err := c.beginReading(ctx); err != nil {
+		return nil, err
+	}
 	limits := map[string]int{} // by plan
-	if len(wanted.Plans) > 0 || len(wanted.Tenants) > fewTenants {
+	ofPlan := map[string][]*tollgatev1.Limit{}
+	hasShadow := func(s manifest.State) bool { return slices.ContainsFunc(s.Limits, (*tollgatev1.Limit).GetShadow) }
+	if len(wanted.Plans) > 0 || len(wanted.Tenants) > fewTenants || slices.ContainsFunc(wanted.Tenants, hasShadow) {
 		plans, err := adminclient.Collect(c.admin.Plans(ctx))
 		if err != nil {
 			return nil, err
@@ -31,6 +37,7 @@ func (c *cli) differences(ctx context.Context, wanted manifest.Manifest) (groups
 			groups = append(groups, steps)
 		}
 		for _, info := range plans {
+			ofPlan[info.Plan.GetId()] = info.Plan.GetLimits()
 			limits[info.Plan.GetId()] = len(info.Plan.GetLimits())
 		}
 		for _, p := range wanted.Plans {
@@ -62,6 +69,10 @@ func (c *cli) differences(ctx context.Context, wanted manifest.Manifest) (groups
 			state = state.ForTenant(want)
 		}
 		if steps := manifest.Diff(state, want); len(steps) > 0 {
+			// A file asks for any change of the tenant's own limits, and the difference shows it. Neither shows the plan's.
+			if err := c.keepEnforcing(ofPlan[state.Tenant.GetPlan()], addedLimits(steps)...); err != nil {
+				return nil, fmt.Errorf("tenant %s: %w", want.ID, err)
+			}
 			if from, to := state.Tenant.GetPlan(), steps[0].Change.GetPutTenant(); to != nil && to.Plan != nil && *to.Plan != from {
 				steps[0].Accounts = limits[from] + limits[*to.Plan]
 			}
@@ -69,6 +80,15 @@ func (c *cli) differences(ctx context.Context, wanted manifest.Manifest) (groups
 		}
 	}
 	return groups, nil
+}
+
+func addedLimits(steps []manifest.Step) (added []*tollgatev1.Limit) {
+	for _, step := range steps {
+		if limit := step.Change.GetPutLimit(); limit != nil && step.Old == "" {
+			added = append(added, limit)
+		}
+	}
+	return added
 }
 
 func (c *cli) readEach(ctx context.Context, states map[string]*manifest.State) error {

@@ -29,7 +29,10 @@ type cli struct {
 	admin               *adminclient.Client // set before a remote command runs
 
 	id       string   // of the change, if the user chose one
-	warnings []string // that the keeper gave about the change
+	readAt   *uint64  // if the change is worked out from what the command has read, a version from before that
+	warnings []string // about the change, to show once it is saved
+
+	stopEnforcing bool // the user lets the change end a rule or a limit that is in force
 
 	unrepeatable string // what to tell the user of an unknown outcome, if it is not safe to run the command again
 }
@@ -82,14 +85,21 @@ func (c *cli) repeatable(cmd *cobra.Command) *cobra.Command {
 	return cmd
 }
 
+// beginReading makes the command's change fail if what it goes on to read has changed by then.
+func (c *cli) beginReading(ctx context.Context) error {
+	version, err := c.admin.Version(ctx)
+	c.readAt = &version
+	return err
+}
+
 // save commits changes, all or none, retrying under one id. It returns their version.
 func (c *cli) save(cmd *cobra.Command, changes ...*tollgatev1.Change) (uint64, error) {
 	id := cmp.Or(c.id, strings.ToLower(rand.Text()))
-	answer, err := adminclient.Write(cmd.Context(), c.admin, adminclient.API.Apply, &tollgatev1.ApplyRequest{Id: id, Changes: changes})
+	answer, err := c.admin.Apply(cmd.Context(), &tollgatev1.ApplyRequest{Id: id, Changes: changes, IfUnchangedSince: c.readAt})
 	if cmd.Flags().Lookup("id") != nil {
 		c.id = id
 	}
-	c.warnings = answer.GetWarnings()
+	c.warnings = append(c.warnings, answer.GetWarnings()...)
 	return answer.GetVersion(), err
 }
 

@@ -46,6 +46,9 @@ func (c *cli) limitPut() *cobra.Command {
 			if limit.Key, err = c.idIfKey(cmd.Context(), limit.Key); err != nil {
 				return rejected(err)
 			}
+			if err := c.keepEnforcingLimit(cmd.Context(), limit); err != nil {
+				return err
+			}
 			what := fmt.Sprintf("limit %s/%s is %s", limit.Tenant, limit.Name, manifest.DescribeLimit(limit))
 			return c.change(cmd, what, &tollgatev1.Change{Kind: &tollgatev1.Change_PutLimit{PutLimit: limit}})
 		},
@@ -63,6 +66,7 @@ func (c *cli) limitPut() *cobra.Command {
 	f.StringVar(&limit.Scope, "scope", "", "with --per: `region`, since each region counts such a limit by itself")
 	f.BoolVar(&limit.CostFromCall, "cost-from-call", false, "a call spends the number in its Tollgate-Cost, or else --cost")
 	f.BoolVar(&limit.Shadow, "shadow", false, "count and report, but never refuse")
+	c.stopEnforcingFlag(cmd, "with --shadow: take the place of an enforced limit of this name, the tenant's own or its plan's")
 	return c.repeatable(cmd)
 }
 

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -20,6 +21,7 @@ func (c *cli) planPut() *cobra.Command {
 		Use:   "put PLAN NAME=UNITS/WINDOW[,OPTION]...",
 		Short: "Create or replace a plan, for every tenant on it at once",
 		Long: `Create or replace a plan, for every tenant on it at once. Name all of its limits: any other is deleted.
+With --home and no limits, it changes only the home.
 Each tenant on the plan has the limits for itself, unless it has its own limit of the same name.
 
 A window is from 1s to 1d, or month. The options mean what the flags of ` + "`limit put`" + ` do. Each is one of
@@ -41,11 +43,50 @@ Put a tenant on the plan with ` + "`tollgate tenant put TENANT --plan PLAN`.\n\n
 				}
 				plan.Limits = append(plan.Limits, limit)
 			}
+			if err := c.compareWithSaved(cmd, plan); err != nil {
+				return err
+			}
 			return c.change(cmd, "plan "+plan.Id+" has "+describePlan(plan), &tollgatev1.Change{Kind: &tollgatev1.Change_PutPlan{PutPlan: plan}})
 		},
 	})
-	cmd.Flags().StringVar(&home, "home", "", "the region where calls are expected, for tenants that have no home of their own")
+	cmd.Flags().StringVar(&home, "home", "", "the region where calls are expected, for tenants that have no home of their own; \"\" for none")
+	mayBeEmpty(cmd, "home")
+	c.stopEnforcingFlag(cmd, "let a shadow take the place of an enforced limit, or with no limits named, delete them all")
 	return cmd
+}
+
+// compareWithSaved keeps a plan that is about to be put from losing anything unasked. It may give it the limits that it has now.
+func (c *cli) compareWithSaved(cmd *cobra.Command, plan *tollgatev1.Plan) error {
+	keepsLimits := len(plan.Limits) == 0 && !c.stopEnforcing
+	if keepsLimits {
+		if err := c.beginReading(cmd.Context()); err != nil {
+			return rejected(err)
+		}
+	}
+	var saved *tollgatev1.Plan
+	for info, err := range c.admin.Plans(cmd.Context()) {
+		if err != nil {
+			return rejected(err)
+		} else if info.Plan.GetId() == plan.Id {
+			saved = info.Plan
+			break
+		}
+	}
+	setsHome := cmd.Flags().Changed("home")
+	if keepsLimits && !setsHome && len(saved.GetLimits()) > 0 {
+		return rejected(fmt.Errorf("that would delete every limit of the plan %s: name those that it is to have, or add --stop-enforcing", plan.Id))
+	} else if keepsLimits {
+		plan.Limits = saved.GetLimits()
+	}
+	if !setsHome && saved.GetHome() != "" {
+		c.warnings = append(c.warnings, fmt.Sprintf("the plan no longer has its home in %s, since --home was left out", saved.Home))
+	}
+	for _, old := range saved.GetLimits() {
+		if !slices.ContainsFunc(plan.Limits, func(l *tollgatev1.Limit) bool { return l.Name == old.Name }) {
+			c.warnings = append(c.warnings, fmt.Sprintf("the limit %s (%s) was left out, so it is deleted", old.Name, manifest.DescribeLimit(old)))
+		}
+	}
+	return c.keepEnforcing(saved.GetLimits(), plan.Limits...)
 }
 
 func describePlan(p *tollgatev1.Plan) string {

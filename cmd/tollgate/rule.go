@@ -48,7 +48,8 @@ func (c *cli) rulePut() *cobra.Command {
 		ValidArgsFunction: c.completeTenant,
 	}
 	file := cmd.Flags().StringP("file", "f", "", "read the rule from this file, or from standard input for -")
-	shadow := cmd.Flags().Bool("shadow", false, "only count the answers that it would change, for \"rule shadow\" to show; this stops enforcing a rule with the same id")
+	shadow := cmd.Flags().Bool("shadow", false, "only count the answers that it would change, for \"rule shadow\" to show")
+	c.stopEnforcingFlag(cmd, "with --shadow: take the place of an enforced rule with this id")
 	cmd.Args = func(cmd *cobra.Command, args []string) error {
 		if *file != "" {
 			return exactly(2)(cmd, args)
@@ -62,6 +63,9 @@ func (c *cli) rulePut() *cobra.Command {
 			rule.Cedar, err = readAll(*file)
 		}
 		if err != nil {
+			return err
+		}
+		if err := c.keepEnforcingRule(cmd.Context(), rule); err != nil {
 			return err
 		}
 		return c.change(cmd, pick(*shadow, "shadow rule ", "rule ")+args[0]+"/"+rule.Id, &tollgatev1.Change{Kind: &tollgatev1.Change_PutRule{PutRule: rule}})

@@ -8,7 +8,7 @@
 other changes when it was run again under its `--id`. `key rotate` gave the new key a scope that the old one had just lost.
 
 `putTenant` now has `keepDefault`, so the command sends the same change whatever it reads. `putKey` has `ifSameScopes`, and a rotation that is refused for it reads again.
-The other commands that read first are the deletions, which only check a name, `undo`, which the log checks, and `apply`, which writes only what its files describe.
+The other commands that read first are the deletions, which only check a name, `undo`, which the log checks, and `apply`, which [the log checks too](ev16d-apply-overwrites-an-edit.md).
 
 The tests are `race-plan.txtar`, `race-rotate.txtar` and `slips.txtar` in `cmd/tollgate/testdata`.
 

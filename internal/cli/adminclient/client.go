@@ -113,8 +113,14 @@ func (c *Client) Keeper() API { return c.keepers[c.at.Load()] }
 
 // FindCurrent turns to a keeper that a majority answers. Any read of the policy shows that, but WhoAmI does not.
 func (c *Client) FindCurrent(ctx context.Context) error {
-	_, err := Call(ctx, c, API.ListPlans, &tollgatev1.ListPlansRequest{PageSize: 1})
+	_, err := c.Version(ctx)
 	return err
+}
+
+// Version returns a version that has every acknowledged change, and that no later read precedes.
+func (c *Client) Version(ctx context.Context) (uint64, error) {
+	answer, err := Call(ctx, c, API.ListPlans, &tollgatev1.ListPlansRequest{PageSize: 1})
+	return answer.GetVersion(), err
 }
 
 // A Method is a unary method of the API, such as API.Status.

@@ -53,6 +53,17 @@ func Write[Request, Response any](ctx context.Context, c *Client, method Method[
 	return response, nil
 }
 
+// Apply saves an edit. A keeper of an older release cannot test its condition, and is sent it without.
+func (c *Client) Apply(ctx context.Context, request *tollgatev1.ApplyRequest) (*tollgatev1.ApplyResponse, error) {
+	return Write(ctx, c, func(keeper API, ctx context.Context, r *connect.Request[tollgatev1.ApplyRequest]) (*connect.Response[tollgatev1.ApplyResponse], error) {
+		answer, err := keeper.Apply(ctx, r)
+		if request.IfUnchangedSince != nil && IsTooNew(err) {
+			return keeper.Apply(ctx, connect.NewRequest(&tollgatev1.ApplyRequest{Id: request.Id, Changes: request.Changes}))
+		}
+		return answer, err
+	}, request)
+}
+
 // mayRepeat reports whether a request changes nothing more if it arrives a second time. One that is not listed is assumed to.
 func mayRepeat(request any) bool {
 	switch r := request.(type) {

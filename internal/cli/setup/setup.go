@@ -81,6 +81,9 @@ func (p Plan) Write(dir string) (Written, error) {
 	if err := errors.Join(err1, err2); err != nil {
 		return w, err
 	}
+	if err := p.checkToken(dir, token); err != nil {
+		return w, err
+	}
 	node := func(id pki.Identity, save func(string) error, hosts ...string) {
 		folder := filepath.Join(dir, folderOf(id))
 		path := filepath.Join(folder, string(id.Role)+".yaml")
@@ -117,6 +120,29 @@ func (p Plan) check() error {
 			return err
 		} else if slices.Contains(names[:i], name) {
 			return fmt.Errorf("two nodes are called %s", name)
+		}
+	}
+	return nil
+}
+
+// checkToken refuses to give a new keeper another root token than those beside it have, since one of the two has been replaced.
+func (p Plan) checkToken(dir, token string) error {
+	if !slices.ContainsFunc(p.Keepers, func(k Keeper) bool { return !exists(filepath.Join(dir, k.Name, "keeper.yaml")) }) {
+		return nil
+	}
+	configs, _ := fs.Glob(os.DirFS(dir), "*/*/keeper.yaml") // the pattern is well formed
+	for _, name := range configs {
+		path := filepath.Join(dir, name)
+		var k config.Keeper
+		source, err := textfile.ReadFile(path)
+		if err == nil {
+			err = config.Decode(source, &k)
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		} else if k.AdminTokenSHA256 != "" && !strings.EqualFold(k.AdminTokenSHA256, config.HashToken(token)) {
+			return fmt.Errorf("%s has another root token than %s, so a new keeper could get one that was replaced: put the present token in that file, and its hash in each keeper.yaml",
+				path, filepath.Join(dir, "token"))
 		}
 	}
 	return nil

@@ -74,6 +74,11 @@ type callerKey struct{}
 
 func callerOf(ctx context.Context) caller { return ctx.Value(callerKey{}).(caller) }
 
+// asKeeper returns a context for what this keeper does in its own name.
+func asKeeper(ctx context.Context) context.Context {
+	return context.WithValue(ctx, callerKey{}, caller{actor: "keeper", role: roleAdmin})
+}
+
 func errToken() error {
 	return failure(connect.CodeUnauthenticated, "send a valid admin token, as `Authorization: Bearer TOKEN`")
 }
@@ -138,7 +143,10 @@ func (s *Service) identify(ctx context.Context, secret string, mayBeStale bool) 
 	root, _ := hex.DecodeString(s.Keeper.AdminTokenSHA256)
 	switch {
 	case subtle.ConstantTimeCompare(hash[:], root) == 1:
-		return caller{actor: "root", role: roleAdmin}, nil
+		if s.hasReplacedRootToken() {
+			return caller{}, errReplacedRoot()
+		}
+		return caller{actor: rootActor, role: roleAdmin}, nil
 	case !strings.HasPrefix(secret, tokenPrefix):
 		return s.oidc.identify(ctx, secret)
 	}

@@ -218,7 +218,7 @@ func (s *Service) prove(ctx context.Context) error {
 	if s.Log.Prove(ctx) != nil {
 		return failure(connect.CodeUnavailable, "%s cannot confirm that it is up to date: ask another keeper, or see `tollgate status`", s.Keeper.Name)
 	}
-	return nil
+	return s.refuseReplacedRoot(ctx)
 }
 
 // refuseIfCatchingUp sends a caller to the other keepers, if they can serve it and this one cannot yet.

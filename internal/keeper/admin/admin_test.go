@@ -3,12 +3,14 @@ package admin
 import (
 	"context"
 	"io"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
 	"testing/synctest"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	rpc "github.com/tollgate/tollgate/api/tollgate/v1/tollgatev1connect"
@@ -17,7 +19,12 @@ import (
 )
 
 func TestARequestThatAShutdownCutsShortIsUnavailable(t *testing.T) {
-	path, api := New(Config{Store: new(store.Store), Keeper: config.Keeper{AdminTokenSHA256: config.HashToken("root")}, Metrics: prometheus.NewRegistry()}).Handler()
+	state, err := store.Open(vfs.NewMem(), "state", slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer state.Close()
+	path, api := New(Config{Store: state, Keeper: config.Keeper{AdminTokenSHA256: config.HashToken("root")}, Metrics: prometheus.NewRegistry()}).Handler()
 	ctx, stop := context.WithCancel(t.Context())
 	stop()
 	r, w := httptest.NewRequestWithContext(ctx, "POST", path+"Apply", strings.NewReader("{}")), httptest.NewRecorder()

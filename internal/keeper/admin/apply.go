@@ -28,7 +28,7 @@ const (
 // Apply commits all of its changes or none.
 func (s *Service) Apply(ctx context.Context, req *connect.Request[v1.ApplyRequest]) (*connect.Response[v1.ApplyResponse], error) {
 	found := takeZeroCosts(req.Msg.Changes)
-	r, err := s.save(ctx, &nodev1.Edit{Id: req.Msg.Id, Changes: req.Msg.Changes})
+	r, err := s.save(ctx, &nodev1.Edit{Id: req.Msg.Id, Changes: req.Msg.Changes, IfUnchangedSince: req.Msg.IfUnchangedSince})
 	if err == nil {
 		r.Msg.Warnings = append(r.Msg.Warnings, found.Warnings...)
 	}
@@ -68,6 +68,12 @@ func (s *Service) save(ctx context.Context, edit *nodev1.Edit) (*connect.Respons
 		if err := s.refuseCredentials(changes); err != nil {
 			return err
 		}
+		if err := s.dropFalseProofs(callerOf(ctx), changes); err != nil {
+			return err
+		}
+		if err := s.testConditionForLog(ctx, command); err != nil {
+			return err
+		}
 		if err := s.vetHomes(changes); err != nil {
 			return err
 		}
@@ -100,6 +106,7 @@ func (s *Service) save(ctx context.Context, edit *nodev1.Edit) (*connect.Respons
 	}
 	s.warnOfAbsent(changes, r.Version, found.Warn)
 	s.warnOfRevoked(changes, r.Version, found.Warn)
+	s.warnOfUnenforced(changes, r.Version, found.Warn)
 	s.warnOfStrayLimits(changes, found.Warn)
 	s.warnOfUnknownIssuers(changes, found.Warn)
 	s.warnOfTwinIssuers(changes, found.Warn)

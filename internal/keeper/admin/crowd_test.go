@@ -24,7 +24,7 @@ func TestAKeeperThatIsNotCurrentWorksOnFewEditsAndLosesNone(t *testing.T) {
 		submitted.Add(1)
 		return nil
 	}
-	ctx := context.WithValue(t.Context(), callerKey{}, caller{actor: "root", role: roleAdmin, doneReading: func() {}})
+	ctx := context.WithValue(t.Context(), callerKey{}, caller{actor: "oidc:ann", role: roleAdmin, doneReading: func() {}})
 	var callers sync.WaitGroup
 	for n := range edits {
 		callers.Go(func() {

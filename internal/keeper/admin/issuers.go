@@ -102,7 +102,7 @@ func sourceOf(i store.Issuer) jwks.Source {
 
 // saveKeys commits fetched keys in this keeper's own name, whoever has set it to fetch them.
 func (s *Service) saveKeys(ctx context.Context, from jwks.Source, c jwks.Change) error {
-	ctx = context.WithValue(ctx, callerKey{}, caller{actor: "keeper", role: roleAdmin})
+	ctx = asKeeper(ctx)
 	fetched := &nodev1.FetchedKeys{Issuer: from.ID, Jwks: c.Keys.String(), Follows: from.Version, Names: c.Keys.Names()}
 	keepers := uint32(len(s.Log.RecentStatus().Members))
 	isPresent := fetched.Jwks == from.Keys

@@ -184,6 +184,8 @@ func (t *txn) carryOut(c *nodev1.Command) Result {
 		return t.createToken(c.Author, kind.CreateToken)
 	case *nodev1.Command_RevokeToken:
 		return t.revokeToken(c.Author, kind.RevokeToken)
+	case *nodev1.Command_RootToken:
+		return t.noteRootToken(kind.RootToken)
 	case *nodev1.Command_Note:
 		return t.addToAudit(c.Author, "", kind.Note)
 	case *nodev1.Command_FetchedKeys:

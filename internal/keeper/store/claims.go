@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"encoding/hex"
+	"slices"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
@@ -12,6 +13,8 @@ import (
 // key's SHA-256, and only somebody with the key knows the other half. So a tenant may claim a new key with that half, and some
 // tokens must. No keeper can check a claim. But if an operator later puts the id for another tenant, with a different half,
 // then the claimant never had that key, and its revocation is void. Every other revocation is final.
+//
+// No keeper can check the operator's half either. So the revocation is void only while the key is not the claimant's.
 
 // A claim is the second half of a key's SHA-256 as a tenant gave it, and then that tenant's id.
 type claim []byte
@@ -50,12 +53,59 @@ func (t *txn) noteProof(onlyTenant string, id []byte, k *tollgatev1.Key, u *node
 			t.set(keyClaims.row(id), append(half, onlyTenant...))
 		}
 	default:
-		if c := t.claimBehindRevocation(id); c != nil && c.tenant() != k.Tenant && !bytes.Equal(c.half(), half) {
+		if revoker := t.VoidedBy(k); revoker != "" {
 			t.delete(revocations.row(id))
 			u.Reinstated = append(u.Reinstated, id...)
+			if !t.beforeFormat10() {
+				t.set(voidedClaims.row(id), []byte(revoker))
+			}
 		}
 		t.delete(keyClaims.row(id)) // an operator has vouched for the key, so any later revocation is final
 	}
+}
+
+// restoreVoided revokes again each key of an update that has gone back to the tenant which had revoked it. There are seldom any to look at.
+func (t *txn) restoreVoided(u *nodev1.Update) {
+	if u.Keys == nil {
+		return
+	}
+	revokers := map[string]string{}
+	t.scanPrefix(voidedClaims.row(), func(key, tenant []byte) bool {
+		revokers[string(key[1:])] = string(tenant)
+		return true
+	})
+	for id := range slices.Chunk(u.Keys.Ids, idSize) {
+		revoker, isVoid := revokers[string(id)]
+		if !isVoid {
+			continue
+		}
+		if profile, _ := t.profileOf(id); profile.GetTenant() == revoker {
+			t.set(revocations.row(id), number(t.entry.Index))
+			t.delete(voidedClaims.row(id))
+			u.Revoked = append(u.Revoked, id...)
+		}
+	}
+}
+
+// VoidedBy returns the tenant whose revocation an operator's putKey would void, or "".
+func (r *reader) VoidedBy(k *tollgatev1.Key) string {
+	id, _ := ParseID(k.GetId())
+	if half := secondHalf(k); half != nil {
+		if c := r.claimBehindRevocation(id); c != nil && c.tenant() != k.Tenant && !bytes.Equal(c.half(), half) {
+			return c.tenant()
+		}
+	}
+	return ""
+}
+
+// HasSession reports whether a key has started a session that is still kept. It walks through them all.
+func (v *View) HasSession(keyID []byte) bool {
+	for _, owner := range v.under(sessions.row()) {
+		if bytes.Equal(owner, keyID) {
+			return true
+		}
+	}
+	return false
 }
 
 // claimBehindRevocation returns the claim on which a key's revocation rests, or nil if that is final or there is none.

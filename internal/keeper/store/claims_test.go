@@ -25,6 +25,8 @@ func TestOnlyARevocationThatRestsOnAFalseClaimIsVoid(t *testing.T) {
 	}{
 		"a false claim":                        {[]*nodev1.Command{put(tenant, "a", guess), revoke(tenant), revoke(tenant), put(operator, "b", real)}, false},
 		"and a first put with no hash":         {[]*nodev1.Command{put(tenant, "a", guess), revoke(tenant), put(operator, "b", ""), put(operator, "b", real)}, false},
+		"a key that is put back":               {[]*nodev1.Command{put(tenant, "a", real), revoke(tenant), put(operator, "b", guess), put(operator, "a", "")}, true},
+		"a key that is imported back":          {[]*nodev1.Command{put(tenant, "a", real), revoke(tenant), put(operator, "b", guess), importing("i", "a", 0, 3)}, true},
 		"a true claim":                         {[]*nodev1.Command{put(tenant, "a", real), revoke(tenant), put(operator, "b", real)}, true},
 		"a true claim that a thief has redone": {[]*nodev1.Command{put(tenant, "a", real), put(tenant, "a", guess), revoke(tenant), put(operator, "b", real)}, true},
 		"no hash from the operator":            {[]*nodev1.Command{put(tenant, "a", guess), revoke(tenant), put(operator, "b", "")}, true},

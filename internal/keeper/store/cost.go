@@ -37,6 +37,9 @@ func Cost(c *nodev1.Command) time.Duration {
 	if c.GetFetchedKeys() != nil {
 		cost += issuerCost
 	}
+	if e := c.GetEdit(); e != nil && e.IfUnchangedSince != nil {
+		cost += times(len(sectionsOf(e.Changes)), rowCost)
+	}
 	tenants, issuersRead := map[string]bool{}, map[string]bool{}
 	for i, change := range c.GetEdit().GetChanges() {
 		if tenant, _ := Subject(change); change.GetPutTenant() == nil {

@@ -28,6 +28,9 @@ func (t *txn) edit(author *nodev1.Author, e *nodev1.Edit) Result {
 	if r := t.vetUndo(author, e); r.Refusal != nil {
 		return r
 	}
+	if r := t.vetCondition(e); r.Refusal != nil {
+		return r
+	}
 	if r := t.vet(author.GetTenant(), e.Changes); r.Refusal != nil {
 		return r
 	}
@@ -76,6 +79,8 @@ func (t *txn) edit(author *nodev1.Author, e *nodev1.Edit) Result {
 	for _, c := range e.Changes {
 		t.writeChange(author.GetTenant(), withAuthor(c, author, e), u)
 	}
+	t.restoreVoided(u)
+	t.stampSections(e.Changes)
 	t.editPlans(planned, u)
 	t.saveAnonymous(anonymousTenant)
 	t.writeIssuers(author, e.Changes, u)

@@ -49,6 +49,7 @@ func (t *txn) importKeys(author *nodev1.Author, batch *nodev1.Import) Result {
 		}
 	}
 	t.putKeys(u)
+	t.restoreVoided(u)
 
 	next := &nodev1.Receipt{Version: t.entry.Index, Saved: batch.Offset + n, Round: batch.Round, Digest: batch.Digest}
 	t.saveReceipt(importReceipt, batch.Id, next)

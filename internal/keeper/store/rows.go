@@ -52,11 +52,14 @@ const (
 	planAccounts    table = 'N' // tenant → PlanAccounts; only if it has any
 	planSweeps      table = 'O' // plan → PlanSweep; only while one is under way, or a slot is staged
 	rules           table = 'r' // tenant, 0, id → version, Change
+	rootTokens      table = 'R' // a root token's fingerprint, keeper → the entry at which it took that token, and perhaps the one at which it replaced it
+	sectionEdits    table = 'S' // a section, as conditions.go has it → the version that last changed it
 	sessions        table = 's' // expiry, session id → key id
 	tenants         table = 't' // tenant → version, Change
 	tokens          table = 'u' // hash → Token
 	tokenNames      table = 'U' // name → hash
 	reservations    table = 'v' // a reserved scope → nothing
+	voidedClaims    table = 'V' // key id → the tenant whose revocation of it was voided
 	pastRows        table = 'w' // a row's key, 0, version → what that row held before that edit; empty if it did not exist
 	keyClaims       table = 'W' // key id → a claim, as claims.go has it
 	revocations     table = 'x' // key id → version, and perhaps a claim; apart from keys, so that putting one needs no read

@@ -1,0 +1,78 @@
+package store
+
+import (
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+)
+
+// An edit may ask to be refused if what it is based on has changed. That goes by sections. A section is a plan, an issuer, or a
+// tenant with its rules and limits, since the edit may rely on one rule while it changes another. The rules for all are the tenant "".
+
+// sectionsOf returns the sections that some changes touch, each once, as the things that stand for them.
+func sectionsOf(changes []*tollgatev1.Change) (sections []Thing) {
+	seen := map[Thing]bool{}
+	for _, c := range changes {
+		tenant, keyID := Subject(c)
+		if keyID != "" || c.GetSuspendTenant() != nil || c.GetResumeTenant() != nil { // no edit of a section undoes these
+			continue
+		}
+		section := ThingOf(c)
+		switch section.table() {
+		case tenants, plans, issuers:
+		case rules, limits:
+			section = TenantThing(tenant)
+		default:
+			continue
+		}
+		if !seen[section] {
+			sections, seen[section] = append(sections, section), true
+		}
+	}
+	return sections
+}
+
+// vetCondition refuses an edit that has been overtaken. It runs in the log, so no change can slip in between.
+func (t *txn) vetCondition(e *nodev1.Edit) Result {
+	if e.IfUnchangedSince == nil {
+		return Result{}
+	}
+	return overtaken(e, func(section Thing) uint64 { return t.readNumber(sectionEdits.row([]byte(section))) })
+}
+
+func (t *txn) stampSections(changes []*tollgatev1.Change) {
+	if t.beforeFormat10() {
+		return
+	}
+	for _, section := range sectionsOf(changes) {
+		t.set(sectionEdits.row([]byte(section)), number(t.entry.Index))
+	}
+}
+
+// VetCondition is for a cluster before format 10, whose log cannot test an edit's condition. It searches the past, which is too slow for the log.
+func (v *View) VetCondition(e *nodev1.Edit) *Refusal {
+	since := e.GetIfUnchangedSince()
+	return overtaken(e, func(section Thing) uint64 {
+		latest := v.At(section, since).Next
+		if section.table() != tenants {
+			return latest
+		}
+		for _, owned := range []table{rules, limits} {
+			for _, version := range v.edits(owned.named(string(section.id()), "")) {
+				latest = max(latest, version)
+			}
+		}
+		return latest
+	}).Refusal
+}
+
+func overtaken(e *nodev1.Edit, changedAt func(section Thing) uint64) Result {
+	for _, section := range sectionsOf(e.Changes) {
+		if version := changedAt(section); version > e.GetIfUnchangedSince() {
+			if section == TenantThing("") {
+				section = TenantThing("*")
+			}
+			return refuse(Precondition, "%s was changed at version %d, after it was read for this edit: look at that change, and try again", section, version)
+		}
+	}
+	return Result{}
+}
