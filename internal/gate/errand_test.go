@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -19,9 +20,11 @@ import (
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/grant"
+	"github.com/tollgate/tollgate/internal/sys/release"
 	"github.com/tollgate/tollgate/internal/sys/socket"
 	"github.com/tollgate/tollgate/internal/wire/link"
 	"github.com/tollgate/tollgate/internal/wire/pki"
+	"github.com/tollgate/tollgate/lab/knownbug"
 	"github.com/tollgate/tollgate/lab/virtual"
 )
 
@@ -30,7 +33,8 @@ import (
 type region struct {
 	front, owner, second bench
 	// stalls holds up the owner's answer to the next message, for the time that is put in it.
-	stalls chan time.Duration
+	stalls  chan time.Duration
+	charges atomic.Int64 // that have reached either gate
 }
 
 func newRegion(t testing.TB, limit *tollgatev1.Limit) *region {
@@ -53,11 +57,12 @@ func newRegion(t testing.TB, limit *tollgatev1.Limit) *region {
 	}
 	limit.Tenant, limit.Name, limit.Limit, limit.WindowSeconds = "acme", "api", 1e9, 1800
 	row := dealtAway(1e9)
-	if limit.Per != "" {
+	if row.Shadow = limit.Shadow; limit.Per != "" {
 		row.PerSubject, row.Shard = true, uint32(account.ShardOf("acme"))
 	}
 	for _, b := range all {
 		b.load(1, 10)
+		b.format.Store(release.Format)
 		b.must(b.update(&nodev1.Update{Version: 11, LimitAccounts: []uint32{1}, Changes: []*tollgatev1.Change{{Kind: &tollgatev1.Change_PutLimit{PutLimit: limit}}}}))
 		table, at := b.quota.Table(), account.TimeOf(b.Now().Wall)
 		b.quota.Apply(&nodev1.LedgerUpdate{
@@ -102,6 +107,7 @@ func newNamedBench(t testing.TB, ca *pki.Authority, name string, front bool) ben
 
 func (r *region) stalling(answer func(*courier.Desk, []hop.Charge)) func(*courier.Desk, []hop.Charge) {
 	return func(d *courier.Desk, charges []hop.Charge) {
+		r.charges.Add(int64(len(charges)))
 		answer(d, charges)
 		select {
 		case stall := <-r.stalls:
@@ -158,6 +164,7 @@ func TestAFrontHasItsCallsChargedByAnotherGate(t *testing.T) {
 	lower := func(b bench) {
 		b.must(b.take(&nodev1.Feed{Kind: &nodev1.Feed_Update{Update: &nodev1.Update{Version: 12}}, Ledger: &nodev1.LedgerUpdate{Accounts: []*nodev1.AccountRow{dealtAway(0)}}}))
 	}
+	putAgain := func(b bench) { b.putLimit(&tollgatev1.Limit{Name: "api", Limit: 1e9}, dealtAway(1e9)) } // enforced, with no wait
 	for name, test := range map[string]struct {
 		limit *tollgatev1.Limit
 		play  func(*region)
@@ -258,6 +265,75 @@ func TestAFrontHasItsCallsChargedByAnotherGate(t *testing.T) {
 		"a held call is decided again": {&tollgatev1.Limit{WaitMs: 800}, func(r *region) {
 			time.AfterFunc(20*moment, func() { revoke(r.front); r.owner.gain(1) })
 			r.call(policy.KeyRevoked, 20*moment, 21*moment)
+			r.wantSpent(0, 0)
+		}},
+		"however long it was held": {&tollgatev1.Limit{WaitMs: 800}, func(r *region) {
+			time.AfterFunc(70*moment, func() { revoke(r.front); r.owner.gain(1) })
+			r.call(policy.KeyRevoked, 70*moment, 71*moment)
+			r.wantSpent(0, 0)
+		}},
+		"and in format 9": {&tollgatev1.Limit{WaitMs: 800}, func(r *region) {
+			r.owner.format.Store(9)
+			time.AfterFunc(40*moment, func() { revoke(r.front); r.owner.gain(1) })
+			r.call(policy.KeyRevoked, 40*moment, 41*moment)
+			r.wantSpent(0, 0)
+		}},
+		"where one that is paid for late is allowed or gets 503": {&tollgatev1.Limit{WaitMs: 800}, func(r *region) {
+			r.owner.format.Store(9)
+			time.AfterFunc(60*moment, func() { r.owner.gain(1) })
+			r.call(policy.Allowed, 60*moment, 61*moment)
+			time.AfterFunc(60*moment, func() { revoke(r.front); r.owner.gain(5) })
+			r.call(policy.QuotaUnavailable, 60*moment, 61*moment)
+			r.wantSpent(2, 0)
+		}},
+		"an edit does not have a held call paid for twice": {&tollgatev1.Limit{WaitMs: 800}, func(r *region) {
+			time.AfterFunc(30*moment, func() { putAgain(r.front); putAgain(r.owner); r.owner.gain(5) })
+			r.call(policy.Allowed, 30*moment, 31*moment)
+			r.wantSpent(1, 0)
+		}},
+		"nor one whose receipt outlasts its lease": {new(tollgatev1.Limit), func(r *region) {
+			r.owner.gain(5)
+			time.Sleep(r.front.LeaseLeft() - moment)
+			r.owner.prove(1, 11, 0)
+			r.stalls <- 2 * moment
+			time.AfterFunc(moment/2, func() { putAgain(r.front); putAgain(r.owner); r.front.prove(1, 12, 0) })
+			r.call(policy.QuotaUnavailable, 2*moment, 2*moment)
+			r.wantSpent(1, 0)
+		}},
+		"a call that may have been paid for is not denied": {new(tollgatev1.Limit), func(r *region) {
+			r.owner.gain(5)
+			r.stalls <- 5 * hop.Timeout
+			time.AfterFunc(moment, func() { revoke(r.front) })
+			r.call(policy.QuotaUnavailable, hop.Timeout, hop.Timeout)
+			r.wantSpent(1, 0)
+		}},
+		"only as many held calls are sent back as units have come for": {&tollgatev1.Limit{WaitMs: 800}, func(r *region) {
+			const calls, units = 100, 7
+			var all sync.WaitGroup
+			var allowed atomic.Int64
+			for range calls {
+				all.Go(func() {
+					a := new(Answer)
+					if r.front.Decide(callWith(0, 0), a); a.Reason == policy.Allowed {
+						allowed.Add(1)
+					}
+				})
+			}
+			time.AfterFunc(20*moment, func() { r.owner.gain(units) })
+			if all.Wait(); allowed.Load() != units || r.charges.Load() != calls+units {
+				r.front.Errorf("%d calls were allowed, after %d charges", allowed.Load(), r.charges.Load())
+			}
+			r.wantSpent(units, 0)
+		}},
+		"a call under a shadow that has been enforced is decided again": {&tollgatev1.Limit{Shadow: true}, func(r *region) {
+			putAgain(r.owner)
+			r.owner.awaitHolder()
+			time.AfterFunc(2*moment, func() { putAgain(r.front) })
+			a := new(Answer)
+			if r.front.Decide(callWith(0, 0), a); a.Reason == policy.Allowed || a.Version != 12 {
+				r.front.Errorf("got %q at version %d, of a limit that has no units here", a.Reason, a.Version)
+			}
+			r.wantSpent(0, 0)
 		}},
 		"a flood over its limit stays at the front": {new(tollgatev1.Limit), func(r *region) {
 			const turns = 400
@@ -281,6 +357,32 @@ func TestAFrontHasItsCallsChargedByAnotherGate(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) { virtual.Test(t, func(t *testing.T) { test.play(newRegion(t, test.limit)) }) })
 	}
+}
+
+func TestACallThatWentForAShadowIsPaidForOnce(t *testing.T) {
+	if knownbug.Shows(t, "RC1", "the owner has spent 1 and the second 1") {
+		return
+	}
+	virtual.Test(t, func(t *testing.T) {
+		r := newRegion(t, new(tollgatev1.Limit))
+		row := dealtAway(5)
+		row.Id, row.Shadow, row.PerSubject, row.Shard = 2, true, true, uint32(account.ShardOf("acme"))
+		for _, b := range []bench{r.front, r.owner, r.second} {
+			b.putLimit(&tollgatev1.Limit{Name: "each", Limit: 5, Shadow: true, Per: "key", Scope: "region"}, row)
+			b.awaitHolder()
+			b.gain(5)
+		}
+		r.stalls <- 5 * hop.Timeout
+		r.call(policy.Allowed, hop.Timeout, hop.Timeout)
+		r.wantSpent(1, 0)
+	})
+}
+
+// putLimit gives acme a limit of half an hour, at version 12.
+func (b bench) putLimit(limit *tollgatev1.Limit, row *nodev1.AccountRow) {
+	limit.Tenant, limit.WindowSeconds = "acme", 1800
+	update := &nodev1.Update{Version: 12, LimitAccounts: []uint32{row.Id}, Changes: []*tollgatev1.Change{{Kind: &tollgatev1.Change_PutLimit{PutLimit: limit}}}}
+	b.must(b.take(&nodev1.Feed{Kind: &nodev1.Feed_Update{Update: update}, Ledger: &nodev1.LedgerUpdate{Accounts: []*nodev1.AccountRow{row}}}))
 }
 
 // turn returns what has a gate answer so many calls together, as a listener would.

@@ -131,7 +131,7 @@ func (g *Gate) newReception() func(*courier.Desk, []hop.Charge) {
 // receive charges a guest. It gives it its receipt, or else a place in which it stays to wait.
 func (g *Gate) receive(v *guest, d *courier.Desk) (stays bool) {
 	a := &v.Answer
-	if g.charge(a, true); v.waits() {
+	if g.proceed(&g.guests.call, a, true); a.state != ready {
 		if stays = g.takeGuestsPlace(a); !stays {
 			g.chargeAtOnce(a)
 		}
@@ -142,7 +142,24 @@ func (g *Gate) receive(v *guest, d *courier.Desk) (stays bool) {
 	return stays
 }
 
-func (v *guest) waits() bool { return v.ahead() || v.lacksUnits() || v.held() }
+// maySendBack reports whether a guest's sender would decide it again, and send it again. Before format 10 that may
+// be a gate which does so only within hop.Patience. A later guest is then paid for, and gets 503 if it is no longer allowed.
+func (g *Gate) maySendBack(a *Answer) bool {
+	return !g.BeforeFormat10() || a.At.Mono-a.arrived < hop.Patience-hop.Timeout/2
+}
+
+// hasEnforced reports whether a guest was decided under a shadow that is no longer one.
+// It must be decided again: this gate may have told the others all that it owes for the shadow's calls.
+func (g *Gate) hasEnforced(items []grant.Item) bool {
+	for i := range items {
+		if item := &items[i]; item.Shadow {
+			if own, _ := g.quota.Table().Quote(item.Account); own.Quoted && !own.Shadow {
+				return true
+			}
+		}
+	}
+	return false
+}
 
 // borrowFor has some guests wait together for loans.
 func (g *Gate) borrowFor(borrowers []*guest, needs *Needs, d *courier.Desk) {
@@ -150,7 +167,7 @@ func (g *Gate) borrowFor(borrowers []*guest, needs *Needs, d *courier.Desk) {
 		for _, v := range borrowers {
 			deadline := g.unitsDeadline(&v.Answer, grant.LoanTimeout)
 			g.admit(&v.Answer, g.mirror.view.Load(), g.clock.Now())
-			if g.charge(&v.Answer, v.At.Mono < deadline); v.waits() {
+			if g.proceed(&g.guests.call, &v.Answer, v.At.Mono < deadline); v.state != ready {
 				g.keep(v, d)
 			} else {
 				g.seeOff(v, d)

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tollgate/tollgate/internal/hop"
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 )
@@ -16,32 +17,30 @@ import (
 // lookEvery is how often the first of an account's held calls is decided again.
 const lookEvery = 5 * time.Millisecond
 
-func (a *Answer) held() bool { return a.bill.Outcome == grant.Hold }
-
 // patience is an Answer, as a grant.Patience.
 type patience Answer
 
 // MayHoldUntil counts from the call's arrival, so that its waits do not add up to more than a proxy allows.
 // A gate that is dealt nothing and has no lender holds no call, since the proxy should try another gate.
 func (p *patience) MayHoldUntil(limit int) time.Duration {
-	if p.placeless || p.Limits[limit].WaitMs == 0 || !p.gate.quota.Supplied() {
+	if p.attempt == withNoPlace || p.Limits[limit].WaitMs == 0 || !p.gate.quota.Supplied() {
 		return 0
 	}
 	return p.arrived + time.Duration(p.Limits[limit].WaitMs)*time.Millisecond
 }
 
-func (p *patience) MayHoldAtEdge() bool { return !p.placeless && p.released == 0 }
+func (p *patience) MayHoldAtEdge() bool { return p.attempt == usual }
 
 func (p *patience) HasWaited() bool { return p.place.of != nil }
 
 // chargeAtOnce is charge, for a call that has found no place to wait in.
 func (g *Gate) chargeAtOnce(a *Answer) {
-	if a.held() {
+	if a.state == held {
 		g.holds.crowdedOut.Add(1)
 	}
-	a.placeless = true
+	a.attempt = withNoPlace
 	g.charge(a, false)
-	a.placeless = false
+	a.attempt = usual
 }
 
 // waitingSince returns when the call arrived or, if it has been held, when it was last let go.
@@ -50,32 +49,53 @@ func (a *Answer) waitingSince() time.Duration { return max(a.arrived, a.released
 // hold keeps a call until it has an answer. Each try decides it from the start, under the present lease and policy.
 func (g *Gate) hold(c *Call, a *Answer) {
 	table := g.quota.Table()
-	var turn *heldTurn
-	for a.held() {
+	for a.state == held {
 		if len(a.bill.Awaited) > 0 {
 			table.Hold(&a.bill, a.At)
-			turn = g.holds.join(a.bill.Awaited[0], turn)
-			turn.await(a.bill.HoldUntil - g.clock.Now().Mono)
+			a.turn = g.holds.join(a.bill.Awaited[0], a.arrived, a.turn)
+			a.turn.await(a.bill.HoldUntil - g.clock.Now().Mono)
 		} else {
 			time.Sleep(a.bill.HoldUntil - g.clock.Now().Mono)
 		}
 		g.judgeAside(c, a)
-		a.released, a.lacked = a.At.Mono, 0
-		if g.charge(a, true); a.lacksUnits() {
+		a.attempt, a.released, a.lacked = afterHold, a.At.Mono, 0
+		if g.charge(a, true); a.expectsUnits() {
 			g.awaitUnits(c, a)
 		}
 	}
 	table.EndHold(&a.bill)
-	a.released = 0
+	a.attempt, a.released = usual, 0
 	counts := &g.holds.atEdge
-	if turn != nil {
+	if a.turn != nil {
 		counts = &g.holds.forUnits
-		g.holds.leave(turn)
+		g.holds.leave(a.turn)
+		a.turn = nil
 	}
-	if a.Reason == policy.Allowed {
+	if a.Reason == policy.Allowed || hop.HasUnits(&a.bill) {
 		counts.allowed.Add(1)
 	} else {
 		counts.refused.Add(1)
+	}
+}
+
+// chargeHeld charges a call that has been held, or leaves it held if the units that have come are meant for guests ahead of it.
+// A guest is not charged but sent back, since only its sender can decide it again.
+func (g *Gate) chargeHeld(a *Answer, items []grant.Item, mayWait bool) {
+	b, now, goesBack := &a.bill, a.At.Mono, a.isGuest() && g.maySendBack(a)
+	if !goesBack && !g.holds.expectsGuests(a.turn, now) {
+		g.quota.Subjects().Charge(items, a.At, mayWait, b)
+		return
+	}
+	b.DryRun = true
+	g.quota.Subjects().Charge(items, a.At, mayWait, b)
+	switch b.DryRun = false; {
+	case b.Outcome != grant.Paid:
+	case now < b.HoldUntil && !g.holds.release(a.turn, b.Fits, goesBack, now):
+		b.Outcome = grant.Hold
+	case goesBack:
+		hop.AskAgain(b, hop.AtOnce)
+	default:
+		g.quota.Subjects().Charge(items, a.At, mayWait, b)
 	}
 }
 
@@ -88,12 +108,54 @@ type holds struct {
 	crowdedOut       atomic.Uint64 // calls that would have been held, and found no place
 
 	mu    sync.Mutex // guards lines and all that is in them
-	lines map[uint32]*list.List
+	lines map[uint32]*heldLine
+}
+
+// A heldLine is the turns of one account.
+type heldLine struct {
+	list.List
+	// sentBack is how many guests have lately left to be decided again. Until expectedBy, so many calls' units are left for them.
+	// Otherwise one unit would send the whole line back, since no guest spends it as it leaves.
+	sentBack   int64
+	expectedBy time.Duration
+}
+
+// expectsGuests reports whether some units of a turn's account are meant for guests. The turn may be nil.
+func (h *holds) expectsGuests(t *heldTurn, now time.Duration) bool {
+	if t == nil {
+		return false
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return now < h.lines[t.account].expectedBy
+}
+
+// release reports whether a call may have units, of which there are enough for so many calls. The turn may be nil.
+func (h *holds) release(t *heldTurn, fits int64, goesBack bool, now time.Duration) bool {
+	if t == nil {
+		return true
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	line := h.lines[t.account]
+	if now >= line.expectedBy {
+		line.sentBack = 0
+	}
+	if line.sentBack >= fits {
+		return false
+	}
+	if goesBack {
+		if line.sentBack++; line.sentBack == 1 {
+			line.expectedBy = now + lookEvery
+		}
+	}
+	return true
 }
 
 // A heldTurn is one call's place in a line.
 type heldTurn struct {
 	account uint32
+	arrived time.Duration
 	element *list.Element
 	first   atomic.Bool
 	trying  atomic.Bool   // it has been woken, and has not gone back to waiting
@@ -101,23 +163,33 @@ type heldTurn struct {
 }
 
 // join puts a call at the end of an account's line, unless it is in that line already. was is its turn so far, or nil.
-func (h *holds) join(account uint32, was *heldTurn) *heldTurn {
+// One that is older than the first goes before it: it is a guest that was sent back, and found its units gone.
+func (h *holds) join(account uint32, arrived time.Duration, was *heldTurn) *heldTurn {
 	if was != nil && was.account == account {
 		return was
 	} else if was != nil {
 		h.leave(was)
 	}
-	t := &heldTurn{account: account, woken: make(chan struct{}, 1)}
+	t := &heldTurn{account: account, arrived: arrived, woken: make(chan struct{}, 1)}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.lines == nil {
-		h.lines = map[uint32]*list.List{}
+		h.lines = map[uint32]*heldLine{}
 	}
 	if h.lines[account] == nil {
-		h.lines[account] = list.New()
-		t.first.Store(true)
+		h.lines[account] = new(heldLine)
 	}
-	t.element = h.lines[account].PushBack(t)
+	line := h.lines[account]
+	if line.Len() > 0 {
+		first := line.Front().Value.(*heldTurn)
+		if first.arrived <= arrived {
+			t.element = line.PushBack(t)
+			return t
+		}
+		first.first.Store(false)
+	}
+	t.first.Store(true)
+	t.element = line.PushFront(t)
 	return t
 }
 

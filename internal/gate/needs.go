@@ -13,7 +13,7 @@ import (
 
 // Borrows reports whether a check that is not done needs only a neighbour's answer: a loan, or an owner's receipt.
 // In place of Wait, the caller may then add it to some Needs, and call Borrow and Resume.
-func (a *Answer) Borrows() bool { return a.trip == due || a.bill.Outcome == grant.Borrow }
+func (a *Answer) Borrows() bool { return a.state == dueAtOwner || a.state == lacksLoan }
 
 // Needs is what some checks lack. It can be reused.
 type Needs struct {
@@ -25,7 +25,7 @@ type Needs struct {
 
 // Add adds a check that Borrows.
 func (n *Needs) Add(a *Answer) {
-	if a.trip == due {
+	if a.state == dueAtOwner {
 		n.charges = append(n.charges, a)
 		return
 	}
@@ -89,13 +89,13 @@ func (g *Gate) Borrow(n *Needs, then func()) {
 // Resume goes on with a call, after Borrow. If it returns false the caller must go on to Wait.
 func (g *Gate) Resume(c *Call, a *Answer) (done bool) {
 	if a.away() {
-		g.takeReceipt(c, a)
+		g.takeReceipt(a)
 	} else {
 		deadline := g.unitsDeadline(a, grant.LoanTimeout)
 		g.judge((*policy.Policy).Decide, c, g.clock.Now(), a)
-		g.charge(a, a.At.Mono < deadline)
+		g.proceed(c, a, a.At.Mono < deadline)
 	}
-	if a.away() || a.ahead() || a.costly() || a.lacksUnits() || a.held() {
+	if a.state != ready {
 		return false
 	}
 	g.finishWait(c, a)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/tollgate/tollgate/internal/hop"
 	"github.com/tollgate/tollgate/internal/quota/account"
-	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 )
 
@@ -30,27 +29,16 @@ func (g *Gate) counterOf(a *Answer) *ledger.Gate {
 	return nil
 }
 
-// noAccount is what a bill is Lacking if it waits for subjects to pass from one gate to another.
-const noAccount = 0
-
-// awaitsCounts has a call of this gate's wait as it would for units, if its subjects are on the move. A guest's sender does that for it.
-func (a *Answer) awaitsCounts() {
-	if b := &a.bill; isMoving(b) && !a.isGuest() && a.trip != staying {
-		b.Outcome, b.Lacking, b.LackingWindow = grant.Wait, noAccount, account.Window{}
-	}
+// mayAwaitCounts reports whether a call that has just been charged here should wait for its subjects. A guest's sender does that for it.
+func (a *Answer) mayAwaitCounts() bool {
+	return hop.AsksAgain(&a.bill) && !a.isGuest() && a.mayTravel()
 }
 
-func (a *Answer) lacksCounts() bool {
-	return a.bill.Outcome == grant.Wait && a.bill.Lacking == noAccount
-}
-
-// awaitCounts decides a call afresh until its subjects have come, or it has waited too long.
+// awaitCounts decides a call afresh after a pause, and for the last time if it has waited too long.
 func (g *Gate) awaitCounts(c *Call, a *Answer) {
-	for a.lacksCounts() {
-		paused := g.pauseForCounts(a)
-		g.judgeAside(c, a)
-		g.charge(a, paused)
-	}
+	paused := g.pauseForCounts(a)
+	g.judgeAside(c, a)
+	g.charge(a, paused)
 }
 
 // pauseForCounts sleeps until a call whose subjects are on the move should be charged again, unless its time is up. The gate's own

@@ -12,7 +12,8 @@
 //  5. A charge's ID is used once, so a late receipt pays for no other call (Sender.Add).
 //  6. A charge that goes unanswered is not refunded, and not sent again (Sender.GiveUp).
 //
-// An owner never passes a charge on.
+// An owner never passes a charge on. Nor does it pay for a call that it has held, whose verdict may have changed meanwhile:
+// it says that units have come, and the sender decides the call and sends it again (AskAgain).
 package hop
 
 import (
@@ -99,6 +100,21 @@ const (
 	Lost
 )
 
+// AtOnce is the pause that an owner asks for when the units of a held call have come.
+const AtOnce = time.Millisecond
+
+// AskAgain makes a bill say that nothing was charged, and that the call should be decided and sent again after a pause.
+func AskAgain(b *grant.Bill, pause time.Duration) {
+	b.Reset()
+	b.Outcome, b.RetryAfter, b.RetryIn = grant.Unavailable, 1, pause
+}
+
+// AsksAgain reports whether a bill says so. It also does while the call's subjects are passing from one gate to another.
+func AsksAgain(b *grant.Bill) bool { return b.Outcome == grant.Unavailable && b.RetryIn > 0 }
+
+// HasUnits reports whether a bill asks again because a held call's units have come.
+func HasUnits(b *grant.Bill) bool { return AsksAgain(b) && b.RetryIn == AtOnce }
+
 // An Errand is the sender's side of one charge. From Sender.Add until its last Wake it belongs to the
 // Sender, and so does its bill, but Deferred may be read after the first.
 type Errand struct {
@@ -125,3 +141,6 @@ func (e *Errand) Wait() time.Duration {
 
 // Stands reports whether the call's verdict may be given with its receipt. If not, the call must be decided again.
 func (e *Errand) Stands(now time.Duration) bool { return now < e.LeasedUntil }
+
+// WasHeld reports whether the last receipt has taken longer than an owner waits for an edit and for its region's units.
+func (e *Errand) WasHeld(now time.Duration) bool { return e.Deferred && now-e.sentAt > 2*Timeout }

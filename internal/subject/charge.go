@@ -71,7 +71,7 @@ func (c *Counter) chargeWithSubjects(items []grant.Item, now clock.Instant, mayW
 		refuse(s, debits, bill)
 		return
 	}
-	if c.accounts.ChargeItems(items, now, mayWait, bill); bill.Outcome == grant.Paid {
+	if c.accounts.ChargeItems(items, now, mayWait, bill); bill.Outcome == grant.Paid && !bill.DryRun {
 		pay(s, debits, bill)
 	}
 }

@@ -18,7 +18,7 @@ Package `hop` is the core, with no I/O. `gate/courier` has the sockets, `gate/er
 |---|---|---|
 | The owner turns a charge into an ordinary `Answer`. | A path of its own | Buckets, long windows, shadows, holds, costs and subjects then need no second code. |
 | Every charge gets a receipt at once, which may say *Soon* or *Later*. | One receipt | A call may be held for a second, and a silent owner must be noticed in 100 ms. |
-| The owner holds a call. | The sender holds it, and asks again. | The owner's line is fair among senders, and it counts the demand. A held call that is then denied has been charged. |
+| The owner holds a call. | The sender holds it, and asks again. | The owner's line is fair among senders, and it counts the demand. When units come it [sends the call back](../bugs/rc6-charged-and-denied.md), to be decided again. |
 | A late receipt is used if the call is allowed again, with the same limits. | Refuse it | A lease that was renewed meanwhile would give `stale` for nothing. |
 | The owner waits for the last edit of the call's limits. | Wait for the sender's version | Sessions move the version all the time. |
 | The table takes locks in order of account. | The owner refuses an unordered list | Calls list their limits by name, which the owner does not know. It still refuses a repeat. |

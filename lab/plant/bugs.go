@@ -183,12 +183,16 @@ var Bugs = []Bug{
 		Name: "prove-each-session", Promise: verify.Local, Scenario: "calm",
 		About: "a call with a session waits for a proof of its own",
 		Edits: []Edit{
-			{"internal/gate/check.go", "a.ahead() && g.mayWaitForVersion(c, a)", "(a.ahead() || a.HasSession) && g.mayWaitForVersion(c, a)"},
-			{"internal/gate/check.go", "await(c *Call, a *Answer) {\n\tif a.ahead() {", `await(c *Call, a *Answer) {
-	for asked := g.clock.Now().Mono; g.Ready() && g.mirror.view.Load().until < asked+1900*time.Millisecond; {
+			{"internal/gate/waiting.go", "package gate\n", "package gate\n\nimport \"time\"\n"},
+			{"internal/gate/waiting.go", "\tswitch g.charge(a, mayWaitForUnits); {", `	if a.HasSession && a.place.of == nil {
+		a.state = lacksVersion
+		return
+	}
+	switch g.charge(a, mayWaitForUnits); {`},
+			{"internal/gate/waiting.go", "\tg.waiters.Await(a.Needs, c.maxWait())", `	for asked := g.clock.Now().Mono; g.Ready() && g.mirror.view.Load().until < asked+1900*time.Millisecond; {
 		time.Sleep(time.Millisecond)
 	}
-	if a.ahead() {`},
+	g.waiters.Await(a.Needs, c.maxWait())`},
 		},
 	},
 	{
@@ -259,7 +263,7 @@ var Bugs = []Bug{
 	{
 		Name: "charge-a-refused-subject", Promise: verify.SameAnswer, Scenario: "subjects",
 		About: "a call that the tenant's limit refuses is still charged to its subject",
-		Edits: []Edit{{"internal/subject/charge.go", "bill.Outcome == grant.Paid {\n\t\tpay(", "true {\n\t\tpay("}},
+		Edits: []Edit{{"internal/subject/charge.go", "bill.Outcome == grant.Paid && !bill.DryRun {\n\t\tpay(", "true {\n\t\tpay("}},
 	},
 	{
 		Name: "charge-a-refused-tenant", Promise: verify.SameAnswer, Scenario: "subjects",

@@ -61,6 +61,17 @@ func (t *Table) considerHold(debits []debit, now clock.Instant, mayWait bool, bi
 	}
 }
 
+// callsCovered returns how many times over a call that can be paid for could be.
+func callsCovered(debits []debit) int64 {
+	calls := int64(math.MaxInt64)
+	for i := range debits {
+		if d := &debits[i]; !d.shadow {
+			calls = min(calls, d.current.units/max(d.cost, 1))
+		}
+	}
+	return calls
+}
+
 // mayYetPay reports whether units may come for a call that an account refuses. A large burst can keep a broker from
 // answering in time, so the calls that were waiting for it stay. Later ones are sent to another gate at once.
 func (d *debit) mayYetPay(outcome Outcome, bill *Bill) bool {
