@@ -161,6 +161,7 @@ type Answer struct {
 	UnitsAfter time.Duration  // for share_empty: when units should have come, which may be sooner
 	Windows    []batch.Window // for an allow, those charged; for a limit, those that refused
 	DecisionID string         // for a 401, a 403 or a 429: `tollgate why` explains it
+	Detail     string         // for a bad request, if the gate does not believe a fact that the call needs: a sentence that says so
 
 	// For an allow, from gates that have tell_key set.
 	KeyID  string

@@ -299,7 +299,7 @@ func (c *conn) deliver(msg []byte) (err error) {
 			answer := Answer{
 				Reason: a.Reason, Version: a.Version, Tenant: string(a.Tenant), SessionID: string(a.SessionID),
 				RetryAfter: time.Duration(a.RetryAfter) * time.Second, UnitsAfter: time.Duration(a.RetryAfterMs) * time.Millisecond, Windows: a.Windows,
-				DecisionID: string(a.DecisionID), KeyID: string(a.KeyID), Scopes: reply.ParseScopes(string(a.Scopes)),
+				DecisionID: string(a.DecisionID), Detail: string(a.Detail), KeyID: string(a.KeyID), Scopes: reply.ParseScopes(string(a.Scopes)),
 			}
 			if p.action == batch.Decide {
 				c.version.Store(max(c.version.Load(), a.Version))

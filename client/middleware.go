@@ -77,7 +77,7 @@ func (c *Client) decide(r *http.Request, describe func(*http.Request, *Call)) (_
 	if err != nil {
 		return Answer{Reason: batch.Stale, RetryAfter: time.Second}, "No gate answered.", false
 	}
-	return a, "", call.IP != peer
+	return a, a.Detail, call.IP != peer
 }
 
 func isPreflight(r *http.Request) bool {

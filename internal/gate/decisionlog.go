@@ -97,7 +97,7 @@ func describe(c *Call, a *Answer) *decision {
 		d.traceparent = string(c.Traceparent)
 		d.Trace = d.traceparent[len("00-"):][:32]
 	}
-	if a.Reason == policy.BadRequest {
+	if a.isMalformed() {
 		return d // nothing in the call is known to be what it claims
 	}
 	path, _, _ := bytes.Cut(c.URI[:min(len(c.URI), logPathMax)], []byte("?"))
@@ -113,6 +113,9 @@ func describe(c *Call, a *Answer) *decision {
 	d.Version = a.Version
 	d.Tenant = a.Tenant
 	d.Key = string(a.AppendPrincipal(nil))
+	if a.Reason == policy.BadRequest {
+		return d
+	}
 	d.Rule = string(a.Rule)
 	if a.Reason != policy.Allowed {
 		d.ID = string(a.decisionID())

@@ -27,7 +27,7 @@ func views(v reflect.Value) (all []*[]byte) {
 }
 
 func TestAWaitingCallOwnsEveryByte(t *testing.T) {
-	c := &Call{Call: policy.Call{Attrs: make([]policy.Attr, 2)}}
+	c := &Call{Call: policy.Call{Attrs: make([]policy.Attr, 2), Claims: policy.Claims{Attrs: make([]policy.Attr, 2)}}}
 	var read [][]byte
 	for i, view := range views(reflect.ValueOf(c).Elem()) {
 		*view = fmt.Append(nil, "field ", i)

@@ -32,6 +32,9 @@ func (a *Answer) Public(p *batch.Answer) {
 	p.KeyID = p.KeyID[:0]
 	p.Scopes = p.Scopes[:0]
 	p.DecisionID = p.DecisionID[:0]
+	if p.Detail = p.Detail[:0]; a.Fault == policy.ErrUnbelieved { // its reason alone would not say what to set
+		p.Detail = append(p.Detail, a.Detail()...)
+	}
 	switch a.Reason.Status() {
 	case 400, 503: // no version decided these
 		p.Version = 0

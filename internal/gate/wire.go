@@ -25,15 +25,16 @@ func (c *Call) Take(w *batch.Call, trustFacts bool) {
 	c.MinVersion = w.MinVersion
 	c.MaxWait = w.MaxWait
 	c.Traceparent = Sampled(w.Traceparent)
-	c.ParsedAmount, c.HasParsedAmount = w.Amount, w.HasAmount && trustFacts
+	c.ParsedAmount, c.HasParsedAmount = w.Amount, w.HasAmount
 	c.Attrs, c.Cost = c.Attrs[:0], 0
-	if trustFacts {
-		if w.HasCost {
-			c.Cost = policy.CostOf(w.Cost)
-		}
-		for _, a := range w.Attrs[:min(len(w.Attrs), policy.MaxAttrs+1)] {
-			c.Attrs = append(c.Attrs, policy.Attr(a))
-		}
+	if w.HasCost {
+		c.Cost = policy.CostOf(w.Cost)
+	}
+	for _, a := range w.Attrs[:min(len(w.Attrs), policy.MaxAttrs+1)] {
+		c.Attrs = append(c.Attrs, policy.Attr(a))
+	}
+	if c.Claims.Reset(); !trustFacts {
+		c.Disbelieve()
 	}
 }
 
@@ -64,8 +65,10 @@ func (c *Call) ReadUsual(msg []byte, trustFacts bool) (id uint64, size int) {
 	c.Session, at = shortField(b, at, 6<<3|isBytes)
 	c.MinVersion, c.MaxWait, c.ParsedAmount, c.HasParsedAmount, c.Cost = 0, 0, 0, false, 0
 	c.Attrs, c.Host, c.Traceparent = c.Attrs[:0], nil, nil
-	if at < len(b) {
-		at = c.readOptional(b, at, trustFacts)
+	if c.Claims.Reset(); at < len(b) {
+		if at = c.readOptional(b, at); !trustFacts {
+			c.Disbelieve()
+		}
 	}
 	if at != len(b) {
 		return 0, 0
@@ -74,7 +77,7 @@ func (c *Call) ReadUsual(msg []byte, trustFacts bool) (id uint64, size int) {
 }
 
 // readOptional goes on with the fields that many calls lack.
-func (c *Call) readOptional(b []byte, at int, trustFacts bool) (next int) {
+func (c *Call) readOptional(b []byte, at int) (next int) {
 	var n uint64
 	if has(b, at, 7<<3|isNumber) {
 		c.MinVersion, at = number(b, at)
@@ -85,7 +88,7 @@ func (c *Call) readOptional(b []byte, at int, trustFacts bool) (next int) {
 	}
 	if has(b, at, 9<<3|isNumber) {
 		n, at = number(b, at)
-		c.ParsedAmount, c.HasParsedAmount = int64(n), trustFacts
+		c.ParsedAmount, c.HasParsedAmount = int64(n), true
 	}
 	for attrs := 0; attrs < policy.MaxAttrs && has(b, at, 10<<3|isBytes); attrs++ {
 		attr, next := shortField(b, at, 10<<3|isBytes)
@@ -94,17 +97,14 @@ func (c *Call) readOptional(b []byte, at int, trustFacts bool) (next int) {
 		if next == at || end != len(attr) {
 			return at
 		}
-		if at = next; trustFacts {
-			c.Attrs = append(c.Attrs, policy.Attr{Name: name, Value: value})
-		}
+		at, c.Attrs = next, append(c.Attrs, policy.Attr{Name: name, Value: value})
 	}
 	c.Host, at = shortField(b, at, 13<<3|isBytes)
 	traceparent, at := shortField(b, at, 15<<3|isBytes)
 	c.Traceparent = Sampled(traceparent)
 	if has(b, at, 16<<3|isNumber) && has(b, at+1, 1) { // the tag takes two bytes
-		if n, at = number(b, at+1); trustFacts {
-			c.Cost = policy.CostOf(n)
-		}
+		n, at = number(b, at+1)
+		c.Cost = policy.CostOf(n)
 	}
 	return at
 }

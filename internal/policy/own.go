@@ -4,12 +4,14 @@ package policy
 // The memory that the call was read from may then be reused. The copy is good until the verdict owns another call.
 func (v *Verdict) Own(call *Call) {
 	v.owned = v.owned[:0]
-	for _, field := range [...]*[]byte{&call.Key, &call.Session, &call.Method, &call.URI, &call.Host, &call.IP, &call.Amount} {
+	for _, field := range [...]*[]byte{&call.Key, &call.Session, &call.Method, &call.URI, &call.Host, &call.IP, &call.Amount, &call.Claims.Amount} {
 		v.ownBytes(field)
 	}
-	for i := range call.Attrs {
-		v.ownBytes(&call.Attrs[i].Name)
-		v.ownBytes(&call.Attrs[i].Value)
+	for _, attrs := range [...][]Attr{call.Attrs, call.Claims.Attrs} {
+		for i := range attrs {
+			v.ownBytes(&attrs[i].Name)
+			v.ownBytes(&attrs[i].Value)
+		}
 	}
 	v.ownText(&v.facts.Path)
 	v.ownText(&v.facts.Host)

@@ -26,6 +26,11 @@ func PerOf(l *tollgatev1.Limit) string {
 	return per[:min(len(per), len(perAttr)+MaxAttrName)] // a valid one is no longer
 }
 
+// NeedsFacts reports whether a limit goes by a call's own cost, or by one of its attributes.
+func NeedsFacts(l *tollgatev1.Limit) bool { return l.GetCostFromCall() || isPerAttr(PerOf(l)) }
+
+func isPerAttr(per string) bool { return strings.HasPrefix(per, perAttr) }
+
 // subject returns the number that stands for the call's key, address or attribute. Two that had the same number would
 // share a count. Addresses never do, and to find another's key or value with the same one takes 2^64 tries.
 func (v *Verdict) subject(per string) uint64 {

@@ -121,3 +121,7 @@ func (t *tenant) footprint() int {
 	}
 	return n
 }
+
+func (t *tenant) ruleSet() rules.Set {
+	return rules.Set{Newest: t.newestRules(), Older: t.olderRules()}
+}

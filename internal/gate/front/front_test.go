@@ -91,17 +91,6 @@ func TestEveryPublicListenerServesTLS(t *testing.T) {
 	s.expect(stream, map[uint64]batch.Reason{1: batch.Allowed})
 }
 
-func TestFactsAreIgnoredUnlessTrusted(t *testing.T) {
-	s := up(t, func(g *config.Gate) { g.TrustFacts = false })
-	stream, large := s.dial(), call(1, "/")
-	large.Amount, large.HasAmount = 101, true
-	s.must(stream.Send(messageOf(large)))
-	s.expect(stream, map[uint64]batch.Reason{1: batch.Allowed})
-	if got := s.check("Tollgate-Amount: 101"); got.StatusCode != http.StatusOK {
-		t.Error(got.body)
-	}
-}
-
 func (s *site) reports(metric string) bool {
 	return strings.Contains(s.get("/metrics").body, "\ntollgate_gate_"+metric+"\n")
 }

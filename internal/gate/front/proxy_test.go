@@ -28,7 +28,7 @@ func TestReverseProxy(t *testing.T) {
 		return s.send(web, "http://"+s.gate.Proxy.Listen+path, headers...)
 	}
 
-	got := through("/caf%C3%A9?q=1;2", bearer, "Tollgate-Amount: 999",
+	got := through("/caf%C3%A9?q=1;2", bearer, "Tollgate-Amount: 99",
 		"Connection: Tollgate-Tenant, X-Forwarded-For, Upgrade", "Upgrade: forged",
 		"Tollgate-Tenant: forged", "Tollgate_Tenant: forged", "Tollgate-Session-Id: forged", "Tollgate-Attr-Plan: forged",
 		"X-Forwarded-For: forged", "X_Forwarded_For: forged", "X.Forwarded.For: forged", "Tollgate.Tenant: forged", "X-Real-Ip: forged", "Forwarded: forged",

@@ -114,6 +114,7 @@ func (s *Service) save(ctx context.Context, edit *nodev1.Edit) (*connect.Respons
 	s.warnOfLimitNames(changes, found.Warn)
 	s.warnOfHomesPrice(changes, found.Warn)
 	s.warnOfLostCounts(changes, found.Warn)
+	s.warnOfIgnoredFacts(ctx, changes, &found)
 	found.WarnOfLimits(changes)
 	return respond(&v1.ApplyResponse{Version: r.Version, Warnings: found.Warnings}, nil)
 }

@@ -135,7 +135,7 @@ func (c *Tracker) View() *nodev1.KeeperView {
 	for name, t := range newest {
 		a.Gates = append(a.Gates, &nodev1.GateView{
 			Name: name, Version: t.ask.Version, LeaseNanos: t.ask.LeaseNanos, HeardNanos: int64(now - t.heard), Fed: c.fed[name] > 0,
-			Release: releaseOf(t.ask), Chapter: t.ask.Chapter, Front: t.front,
+			Release: releaseOf(t.ask), Chapter: t.ask.Chapter, Front: t.front, IgnoresFacts: t.ask.IgnoresFacts,
 		})
 	}
 	return a

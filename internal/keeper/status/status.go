@@ -89,7 +89,7 @@ func (c *Tracker) gates(views map[string]*nodev1.KeeperView) []*tollgatev1.GateS
 			age := c.now() - time.Duration(a.Asked) + time.Duration(g.HeardNanos)
 			s := &tollgatev1.GateStatus{
 				Name: g.Name, Region: pki.Region(g.Name), Version: g.Version,
-				HeardMs: age.Milliseconds(), LagMs: c.lagMs(g.Version, age), Release: g.Release, Front: g.Front,
+				HeardMs: age.Milliseconds(), LagMs: c.lagMs(g.Version, age), Release: g.Release, Front: g.Front, IgnoresFacts: g.IgnoresFacts,
 			}
 			if lease := time.Duration(g.LeaseNanos); lease > age {
 				s.LeaseMs = lease.Milliseconds()

@@ -55,6 +55,9 @@ type Facts struct {
 	HasAmount  bool
 	Amount     int64
 
+	// OptionalAsked is set when a rule that runs, or an enforced limit, asks whether there is an amount or a tag.
+	OptionalAsked bool
+
 	folders uint64  // bit n is set if the path's first n bytes end in a slash
 	address address // the same as IP
 	stack   []int64 // working space for arithmetic

@@ -402,7 +402,7 @@ func (c *compiler) has(n *node) *expr {
 	case n.id.text != "":
 		c.fault(n, "nothing that a rule sees is nested; name one attribute after `has`")
 	case v == theAmount:
-		c.present = c.present.with(0)
+		c.present, c.readsOptional = c.present.with(0), true
 		return step(opHasAmount, "", "")
 	}
 	return yes
@@ -435,7 +435,7 @@ func (c *compiler) hasTag(n *node) *expr {
 	if c.tags[name] == 0 {
 		c.tags[name] = len(c.tags) + 1
 	}
-	c.present = c.present.with(c.tags[name])
+	c.present, c.readsOptional = c.present.with(c.tags[name]), true
 	if name == "" || len(name) > MaxTagName {
 		return never
 	}

@@ -39,6 +39,8 @@ type Report struct {
 	Trusted []string
 	// ReadsPlan is set if the rule names principal.plan. Any other has the same meaning with CompileWithoutPlan.
 	ReadsPlan bool
+	// ReadsOptional is set if the rule asks for the amount or a tag, which only some listeners believe.
+	ReadsOptional bool
 }
 
 // Check reports on text, and fails unless it is one Cedar policy, within the bounds, that fits the
@@ -48,7 +50,7 @@ func Check(text string) (Report, error) {
 	if c.err != nil {
 		return Report{Weight: c.weight()}, c.err
 	}
-	return Report{Weight: c.weight(), Warning: c.warning(), Trusted: c.trustedScopes(), ReadsPlan: c.readsPlan}, nil
+	return Report{Weight: c.weight(), Warning: c.warning(), Trusted: c.trustedScopes(), ReadsPlan: c.readsPlan, ReadsOptional: c.readsOptional}, nil
 }
 
 // Compile compiles a rule that was saved. An earlier release may have saved one that is not valid
@@ -74,7 +76,7 @@ type compiled struct {
 	err       *Error
 	doubt     *Error // the first test of a fact that no call has
 
-	withoutPlan, readsPlan bool
+	withoutPlan, readsPlan, readsOptional bool
 
 	textBytes, tokens, terms, repeatedBytes int
 }

@@ -18,7 +18,7 @@ import (
 
 // Trust says what a listener believes.
 type Trust struct {
-	Facts   bool           // Tollgate-Amount, Tollgate-Cost and Tollgate-Attr-*; otherwise they are ignored
+	Facts   bool           // Tollgate-Amount, Tollgate-Cost and Tollgate-Attr-*; otherwise they are policy.Claims
 	Proxies []netip.Prefix // whose word on the address before them counts
 
 	KeyHeader  string // in lower case: a header that may hold the key, in place of Authorization
@@ -93,9 +93,9 @@ var (
 
 // Reset begins a new call.
 func (r *Request) Reset(trust *Trust) {
-	attrs := r.Attrs[:0]
+	attrs, claimed := r.Attrs[:0], r.Claims.Attrs[:0]
 	*r = Request{trust: trust, decoded: r.decoded, joined: r.joined[:0]}
-	r.Attrs = attrs
+	r.Attrs, r.Claims.Attrs = attrs, claimed
 }
 
 // Add takes in one header line.
@@ -110,13 +110,40 @@ func (r *Request) Add(name, value []byte) {
 		r.setKey(value)
 	} else if len(name) == len(traceparent) && hasPrefix(name, traceparent) { // it bears on no answer, so it may be given twice
 		r.Traceparent = gate.Sampled(value)
-	} else if r.trust.Facts && hasPrefix(name, attrPrefix) {
-		r.Attrs = append(r.Attrs, policy.Attr{Name: name[len(attrPrefix):], Value: value})
+	} else if hasPrefix(name, attrPrefix) {
+		r.addAttr(policy.Attr{Name: name[len(attrPrefix):], Value: value})
 	}
+}
+
+func (r *Request) addAttr(attr policy.Attr) {
+	attrs := &r.Claims.Attrs
+	if r.trust.Facts {
+		attrs = &r.Attrs
+	}
+	if len(*attrs) <= policy.MaxAttrs { // one more shows that there are too many
+		*attrs = append(*attrs, attr)
+	}
+}
+
+// claim takes in an amount or a cost that is not believed. However it is written, that alone does not refuse the call.
+func (r *Request) claim(h header, value []byte) {
+	c, repeated := &r.Claims, r.seen&(1<<h) != 0
+	r.seen |= 1 << h
+	if c.Malformed = c.Malformed || repeated || len(value) == 0; h == amount {
+		c.Amount = value
+	} else {
+		c.Cost = costIn(value)
+	}
+}
+
+func costIn(value []byte) policy.Cost {
+	n, _, _ := decimal(value) // what is no number gives zero, which is no cost
+	return policy.CostOf(n)
 }
 
 func (r *Request) add(h header, value []byte) {
 	if (h == amount || h == cost) && !r.trust.Facts {
+		r.claim(h, value)
 		return
 	}
 	if r.seen&(1<<h) != 0 {
@@ -151,8 +178,7 @@ func (r *Request) add(h header, value []byte) {
 		r.Amount = value
 		r.require(len(value) > 0, errAmount)
 	case cost:
-		n, _, _ := decimal(value) // what is no number gives zero, which is no cost
-		r.Cost = policy.CostOf(n)
+		r.Cost = costIn(value)
 	}
 }
 

@@ -1,0 +1,102 @@
+package front_test
+
+import (
+	"crypto/rand"
+	"net/http"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/tollgate/tollgate/api/batch"
+	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/config"
+)
+
+func TestAFactThatIsNeededAndNotBelievedRefusesTheCall(t *testing.T) {
+	s := up(t, func(g *config.Gate) { withEveryListener(t, g); g.TrustFacts = false })
+	s.apply(forbid("currency", `resource.hasTag("currency") && resource.getTag("currency") == "xyz"`),
+		forbid("staff", `resource.path == "/staff" && !resource.hasTag("staff")`),
+		`{"putLimit": {"tenant": "acme", "name": "items", "limit": 1000000, "windowSeconds": 1, "pathPrefix": "/items", "costFromCall": true}}`,
+		`{"putLimit": {"tenant": "acme", "name": "trial", "limit": 1000000, "windowSeconds": 1, "pathPrefix": "/trial", "costFromCall": true, "shadow": true}}`,
+		`{"putLimit": {"tenant": "acme", "name": "each", "limit": 1000, "windowSeconds": 1, "pathPrefix": "/each", "per": "attr:account", "scope": "region"}}`)
+	s.eventually("the gate has the edit", func() bool { return s.listeners()["http"](call(1, "/staff")) == http.StatusForbidden })
+	amount := func(n int64) func(*batch.Call) { return func(c *batch.Call) { c.Amount, c.HasAmount = n, true } }
+	cost := func(n int64) func(*batch.Call) { return func(c *batch.Call) { c.Cost, c.HasCost = n, true } }
+	attr := func(name, value string) func(*batch.Call) {
+		return func(c *batch.Call) { c.Attrs = []batch.Attr{{Name: []byte(name), Value: []byte(value)}} }
+	}
+	for name, test := range map[string]struct {
+		path  string
+		claim func(*batch.Call)
+		want  int
+	}{
+		"an amount that a forbid would refuse":    {"/", amount(101), 400},
+		"an amount that changes nothing":          {"/", amount(100), 200},
+		"an amount on a call that is denied":      {"/admin", amount(101), 403},
+		"an attribute that a forbid would refuse": {"/", attr("Currency", "xyz"), 400},
+		"an attribute that changes nothing":       {"/", attr("Currency", "eur"), 200},
+		"an attribute that would let a call in":   {"/staff", attr("staff", "yes"), 400},
+		"an attribute that cannot be read":        {"/", attr("currency", strings.Repeat("x", 2000)), 400},
+		"an attribute that a limit counts by":     {"/each", attr("account", "7"), 400},
+		"another attribute under that limit":      {"/each", attr("colour", "red"), 200},
+		"a cost that a limit would charge":        {"/items", cost(30), 400},
+		"the cost that it charges anyway":         {"/items", cost(1), 200},
+		"a cost that only a shadow would count":   {"/trial", cost(30), 200},
+		"a cost that nothing needs":               {"/", cost(30), 200},
+	} {
+		for listener, send := range s.listeners() {
+			c := call(1, test.path)
+			test.claim(c)
+			if got := s.decided(send, c); got != test.want {
+				t.Errorf("%s, by %s: got %d, want %d", name, listener, got, test.want)
+			}
+		}
+	}
+	if got := s.check("Tollgate-Amount: 5000.00"); !strings.Contains(got.body, "trust_facts") {
+		t.Errorf("over HTTP, the refusal is %d %s", got.StatusCode, got.body)
+	}
+	stream, large := s.dial(), call(1, "/")
+	amount(101)(large)
+	s.eventually("the stream names the setting", func() bool {
+		s.must(stream.Send(messageOf(large)))
+		return strings.Contains(string(s.answers(stream, 1)[1].Detail), "trust_facts")
+	})
+	s.apply(`{"deleteRule": {"tenant": "acme", "id": "amount"}}`, `{"deleteRule": {"tenant": "acme", "id": "currency"}}`)
+	s.eventually("facts that nothing needs may be malformed", func() bool {
+		return s.check("Tollgate-Amount: 5000.00", "Tollgate-Cost: 0", "Tollgate-Cost: 1").StatusCode == http.StatusOK
+	})
+}
+
+func TestAnEditThatNeedsFactsWarnsOfAGateThatIgnoresThem(t *testing.T) {
+	for name, test := range map[string]struct {
+		tune  func(*config.Gate)
+		warns bool
+	}{
+		"by default":         {func(g *config.Gate) { g.TrustFacts = false }, true},
+		"with its own proxy": {func(g *config.Gate) { withEveryListener(t, g) }, true},
+		"with trust_facts":   {nil, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := up(t, test.tune)
+			for change, needsFacts := range map[string]bool{
+				forbid("a", `context has amount`):   true,
+				forbid("b", `resource.hasTag("b")`): true,
+				forbid("c", `context.session`):      false,
+				`{"putLimit": {"tenant": "acme", "name": "d", "limit": 9, "windowSeconds": 1, "costFromCall": true}}`:                       true,
+				`{"putPlan": {"id": "pro", "limits": [{"name": "e", "limit": 9, "windowSeconds": 1, "per": "attr:e", "scope": "region"}]}}`: true,
+				`{"putLimit": {"tenant": "acme", "name": "f", "limit": 9, "windowSeconds": 1, "per": "ip", "scope": "region"}}`:             false,
+			} {
+				request := new(tollgatev1.ApplyRequest)
+				s.must(protojson.Unmarshal([]byte(`{"id": "`+rand.Text()+`", "changes": [`+change+`]}`), request))
+				s.eventually("a change is saved", func() bool {
+					saved, err := s.admin.Apply(t.Context(), authorized(s, request))
+					if err == nil && strings.Contains(strings.Join(saved.Msg.Warnings, ""), "trust_facts") != (needsFacts && test.warns) {
+						t.Errorf("%s has the warnings %q", change, saved.Msg.Warnings)
+					}
+					return err == nil
+				})
+			}
+		})
+	}
+}

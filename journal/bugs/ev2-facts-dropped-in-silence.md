@@ -1,0 +1,30 @@
+# EV2: a gate dropped amounts, costs and attributes in silence
+
+**Fixed,** in every format.
+
+**Found by** an outside test of everyday use, on the configs that `init` writes.
+
+**How it showed.** A payment of 5,000,000 with no session passed the manual's own forbid, while `explain` said 403. A limit of 40 items with `costFromCall` allowed 1,200. Both were saved with no warning.
+`tollgate dev` and the lab set `trust_facts`, so it first failed in production.
+
+**Cause.** A listener without `trust_facts` threw those facts away as it read the call. The gate's own proxy always did.
+
+**Fix.** Such a listener now keeps them apart, as *claims* (`policy/claims.go`). The call is decided without them, and then judged once more as if they were true.
+If that changes whether it is allowed, or what an enforced limit charges, or to which subject, it gets 400, with a detail that names `trust_facts`. So a claim can only refuse its own call.
+If the claims are malformed, the call is refused if a rule asks for any such fact, or an enforced limit goes by one.
+
+Gates tell keepers whether they have such a listener, and an edit with a rule or a limit that needs facts warns of it. A gate also logs a warning, every ten minutes at most, while tenants' calls bring claims.
+
+**What else was considered.**
+
+- Believing the headers by default would let callers choose their own facts.
+- Refusing every call on which a rule would read a fact, sent or not, would refuse calls that are answered rightly today.
+- Rejecting the edit would not cover a gate that starts later, nor allow for a cluster whose gates differ on purpose.
+- A new reason would have been unknown to older clients and to the proxies' configs.
+
+**Tests.** `TestAFactThatIsNeededAndNotBelievedRefusesTheCall` sends thirteen calls through each of five listeners. `TestAnEditThatNeedsFactsWarnsOfAGateThatIgnoresThem` has the warning.
+The first replaces `TestFactsAreIgnoredUnlessTrusted`, which asserted the bug.
+
+**Cost.** A call with claims runs its rules twice. A deployment that sent needed facts to such a gate now sees 400 until it sets `trust_facts`.
+
+**What it does not do.** A fact that nobody sends is absent, as at any gate. Shadows and usage go without claims. A gate of an older release neither refuses nor reports its setting.
