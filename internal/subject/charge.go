@@ -31,6 +31,7 @@ type debit struct {
 	place            place
 	unit             int64 // one of the operator's
 	most, cost, debt int64
+	beside           int64 // the part of debt that is in other tables
 	outcome          grant.Outcome
 }
 
@@ -99,7 +100,7 @@ func (c *Counter) Prefetch(items []grant.Item) {
 			first, number := c.accounts.Quote(some[0].Account)
 			s := &c.shards[number]
 			s.mu.Lock()
-			for t := s.tables[limitID{uint64(first.Account), first.Created}]; len(some) > 0 && some[0].Account == first.Account; some = some[1:] {
+			for t := s.tables[limitID{account: uint64(first.Account), created: first.Created}]; len(some) > 0 && some[0].Account == first.Account; some = some[1:] {
 				if t != nil {
 					wanted = append(wanted, prefetch.At(t.rows.home(some[0].Subject)))
 				}
@@ -135,7 +136,7 @@ func (c *Counter) read(s *shard, item *grant.Item, d *debit) bool {
 		window, refill = 0, rateOf(&d.terms)
 		d.unit, d.most, d.cost = b.Unit()*finer, b.Burst*finer, min(d.cost, b.Burst+1)*finer
 	}
-	id := limitID{uint64(d.terms.ID), d.terms.Created}
+	id := limitID{uint64(d.terms.ID), d.terms.Created, c.doubterFor(s, d)}
 	if d.table = s.tables[id]; d.table == nil {
 		d.table = &table{id: id, rows: newRows(&c.memory, ^c.memory.seed)}
 		s.add(d.table)
@@ -143,6 +144,8 @@ func (c *Counter) read(s *shard, item *grant.Item, d *debit) bool {
 	d.table.follow(s)
 	d.table.window, d.table.rate = window, refill // afterwards, since the time until now passed under the old terms
 	d.place, d.debt = d.table.rows.find(d.subject)
+	d.beside = s.spentBeside(id, d.subject)
+	d.debt += d.beside
 	return true
 }
 
@@ -172,11 +175,12 @@ func (c *Counter) fearedDebt(s *shard, d *debit) int64 {
 	if d.shadow {
 		return 0
 	}
-	deal, until := c.accounts.Deal(), s.doubtUntil()
-	if until <= firstUse(&d.terms) {
-		until = 0
-	}
+	deal := c.accounts.Deal()
 	if d.table.window == 0 {
+		until := s.doubtUntil()
+		if until <= firstUse(&d.terms) {
+			until = 0
+		}
 		if until = max(until, startOf(deal.ClosedUntil(s.clock.time()))); until == 0 {
 			return 0
 		}
@@ -184,7 +188,7 @@ func (c *Counter) fearedDebt(s *shard, d *debit) int64 {
 	}
 	w := d.terms.Period.At(s.clock.time())
 	closed := deal.Closed(w) && !(w.Long() && (deal.Reopened() || c.accounts.Reopened(d.terms.ID, w)))
-	if closed || until > startOf(w.Start) {
+	if closed || s.doubtsWindow(&d.terms) {
 		return d.most
 	}
 	return 0
@@ -202,19 +206,32 @@ func (c *Counter) expectsCounts(s *shard) bool {
 func pay(s *shard, debits []debit, bill *grant.Bill) {
 	for i := range debits {
 		d := &debits[i]
-		if d.outcome != grant.Paid { // only a shadow limit gets here
-			bill.Shadowed = bill.Shadowed || d.outcome == grant.Reached
-			continue
-		}
-		d.table.rows.set(d.place, d.subject, d.debt+d.cost)
-		s.noteChange(d.table, d.subject)
 		if d.shadow {
+			bill.Shadowed = bill.Shadowed || d.outcome == grant.Reached
+			d.countShadow(s)
 			continue
 		}
+		d.record(s)
 		line, left := d.addLine(s, bill), d.most-d.debt-d.cost
 		if line.Remaining = left / d.unit; d.table.window == 0 {
 			line.NextRefill = d.secondsToGain(d.cost - left%d.cost)
 		}
+	}
+}
+
+func (d *debit) record(s *shard) {
+	d.table.rows.set(d.place, d.subject, min(d.debt-d.beside+d.cost, mostDebt))
+	s.noteChange(d.table, d.subject)
+}
+
+// countShadow also counts the calls over a window's limit, since it may be enforced with a higher one.
+func (d *debit) countShadow(s *shard) {
+	hasRoom := d.outcome == grant.Paid
+	if d.outcome == grant.Reached && d.table.window != 0 {
+		d.place, hasRoom = d.table.rows.makeRoom(d.place, d.subject, false)
+	}
+	if hasRoom {
+		d.record(s)
 	}
 }
 

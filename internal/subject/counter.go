@@ -58,7 +58,7 @@ func (c *Counter) changeRate(account uint32, now clock.Instant) {
 	s := &c.shards[number]
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if t := s.tables[limitID{uint64(account), quoted.Created}]; t != nil {
+	if t := s.tables[limitID{account: uint64(account), created: quoted.Created}]; t != nil {
 		c.advance(s, momentOf(now), now.Mono)
 		t.follow(s)
 		t.rate = c.presentRate(t.id, t.rate)
@@ -136,6 +136,7 @@ func (c *Counter) Tidy(now clock.Instant) {
 		for _, t := range s.list() {
 			s.tidy(t)
 		}
+		s.forgetDoubters()
 		s.mu.Unlock()
 	}
 }

@@ -279,7 +279,8 @@ func (sc *shardCopy) fill(part *nodev1.SubjectShard, room int) (seen int) {
 	begin := func(t *table) *nodev1.SubjectRows {
 		t.follow(sc.shard)
 		part.Rows = append(part.Rows, &nodev1.SubjectRows{
-			Account: uint32(t.id.account), Created: t.id.created, Seconds: uint32(t.window / second), Refill: t.rate.present, At: int64(t.at), Seed: t.rows.seed,
+			Account: uint32(t.id.account), Created: t.id.created, Doubter: t.id.doubter,
+			Seconds: uint32(t.window / second), Refill: t.rate.present, At: int64(t.at), Seed: t.rows.seed,
 		})
 		return part.Rows[len(part.Rows)-1]
 	}

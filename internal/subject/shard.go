@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/tollgate/tollgate/internal/quota/grant"
 )
 
 // A shard is what one gate knows of the subjects of a group of tenants. All the limits of one call are in one shard.
@@ -27,6 +29,7 @@ type shard struct {
 	countsUntil moment
 	known       spans // the times before clock whose every charge is in tables
 	tables      map[limitID]*table
+	doubters    []uint64 // includes that of every table
 
 	// learnt rises whenever known gains something that the next gate may lack. That gate has taken all up to told.
 	learnt, told uint64
@@ -35,7 +38,10 @@ type shard struct {
 }
 
 // A limitID names an account for good. Its ID alone can pass to another limit.
-type limitID struct{ account, created uint64 }
+type limitID struct {
+	account, created uint64
+	doubter          uint64 // zero but for the tables of doubters.go
+}
 
 // advance moves a shard's clock towards a moment, as far as the gate knows the rota. It reports whether the clock is there or later,
 // and it is this gate's turn.
@@ -106,6 +112,11 @@ func (s *shard) doubtUntil() moment {
 	return s.clock
 }
 
+// doubtsWindow reports whether a limit's open window may have such charges.
+func (s *shard) doubtsWindow(t *grant.SubjectTerms) bool {
+	return s.doubtUntil() > max(firstUse(t), startOf(t.Period.At(s.clock.time()).Start))
+}
+
 // enter starts afresh in an epoch, which may begin earlier than the last one ended. The deal closes the times that others have used.
 func (s *shard) enter(epoch uint64) {
 	for _, t := range s.tables {
@@ -119,7 +130,7 @@ func (s *shard) enter(epoch uint64) {
 // list returns the tables, in an order that does not depend on chance.
 func (s *shard) list() []*table {
 	return slices.SortedFunc(maps.Values(s.tables), func(a, b *table) int {
-		return cmp.Or(cmp.Compare(a.id.account, b.id.account), cmp.Compare(a.id.created, b.id.created))
+		return cmp.Or(cmp.Compare(a.id.account, b.id.account), cmp.Compare(a.id.created, b.id.created), cmp.Compare(a.id.doubter, b.id.doubter))
 	})
 }
 

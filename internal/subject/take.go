@@ -90,7 +90,7 @@ func isSound(part *nodev1.SubjectShard) bool {
 // takeRows gives each subject the higher of two debts. Each charge was added to a debt that was no less than the subject's true one,
 // so the row of its latest charge covers all the earlier ones.
 func (c *Counter) takeRows(s *shard, list *nodev1.SubjectRows, arrived moment) {
-	id := limitID{uint64(list.Account), list.Created}
+	id := limitID{uint64(list.Account), list.Created, s.admitDoubter(list.Doubter)}
 	t := s.tables[id]
 	if t == nil {
 		t = &table{id: id, window: moment(list.Seconds) * second, rows: newRows(&c.memory, list.Seed)}

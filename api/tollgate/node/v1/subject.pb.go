@@ -183,9 +183,11 @@ type SubjectRows struct {
 	// When the debts were as they are given.
 	At int64 `protobuf:"varint,5,opt,name=at,proto3" json:"at,omitempty"`
 	// By which the sender ordered the rows. A table that has the same one takes them sooner.
-	Seed          uint64   `protobuf:"fixed64,6,opt,name=seed,proto3" json:"seed,omitempty"`
-	Subjects      []uint64 `protobuf:"fixed64,7,rep,packed,name=subjects,proto3" json:"subjects,omitempty"`
-	Debts         []int64  `protobuf:"varint,8,rep,packed,name=debts,proto3" json:"debts,omitempty"`
+	Seed     uint64   `protobuf:"fixed64,6,opt,name=seed,proto3" json:"seed,omitempty"`
+	Subjects []uint64 `protobuf:"fixed64,7,rep,packed,name=subjects,proto3" json:"subjects,omitempty"`
+	Debts    []int64  `protobuf:"varint,8,rep,packed,name=debts,proto3" json:"debts,omitempty"`
+	// Set if that incarnation counted them for a shadow while it lacked earlier rows. They add to the limit's other rows. Since format 10.
+	Doubter       uint64 `protobuf:"fixed64,9,opt,name=doubter,proto3" json:"doubter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -276,6 +278,13 @@ func (x *SubjectRows) GetDebts() []int64 {
 	return nil
 }
 
+func (x *SubjectRows) GetDoubter() uint64 {
+	if x != nil {
+		return x.Doubter
+	}
+	return 0
+}
+
 var File_tollgate_node_v1_subject_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_subject_proto_rawDesc = "" +
@@ -291,7 +300,7 @@ const file_tollgate_node_v1_subject_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x121\n" +
 	"\x04rows\x18\x03 \x03(\v2\x1d.tollgate.node.v1.SubjectRowsR\x04rows\x12\x14\n" +
-	"\x05known\x18\x04 \x03(\x03R\x05known\"\xc9\x01\n" +
+	"\x05known\x18\x04 \x03(\x03R\x05known\"\xe3\x01\n" +
 	"\vSubjectRows\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x18\n" +
 	"\acreated\x18\x02 \x01(\x04R\acreated\x12\x18\n" +
@@ -300,7 +309,8 @@ const file_tollgate_node_v1_subject_proto_rawDesc = "" +
 	"\x02at\x18\x05 \x01(\x03R\x02at\x12\x12\n" +
 	"\x04seed\x18\x06 \x01(\x06R\x04seed\x12\x1a\n" +
 	"\bsubjects\x18\a \x03(\x06R\bsubjects\x12\x14\n" +
-	"\x05debts\x18\b \x03(\x03R\x05debtsB:Z8github.com/tollgate/tollgate/api/tollgate/node/v1;nodev1b\x06proto3"
+	"\x05debts\x18\b \x03(\x03R\x05debts\x12\x18\n" +
+	"\adoubter\x18\t \x01(\x06R\adoubterB:Z8github.com/tollgate/tollgate/api/tollgate/node/v1;nodev1b\x06proto3"
 
 var (
 	file_tollgate_node_v1_subject_proto_rawDescOnce sync.Once

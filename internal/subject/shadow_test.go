@@ -1,0 +1,47 @@
+package subject
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tollgate/tollgate/internal/quota/grant"
+)
+
+func inShadow(i grant.Item) grant.Item { i.Shadow = true; return i }
+
+func TestWhatAShadowCountsInDoubtIsAddedToWhatComesLater(t *testing.T) {
+	r := newRegion(t, 1)
+	call := item(r.limit(perKey("acme", 100, 86400, 0)), 1)
+	r.mustPay(30, inShadow(call))
+	late := r.gates[0].bequeath()
+	for _, name := range []string{"eu/second", "eu/third"} { // each counts without the first gate's disk
+		old := r.gates
+		r.start(name)
+		if r.run(10 * time.Second); len(old) > 0 && old[0].stop() != nil {
+			t.Fatal("a gate with an heir left its counts on its disk")
+		}
+		r.mustPay(20, inShadow(call))
+	}
+	for range 2 { // a hand-over may be repeated
+		if err := r.gates[0].inherit(late); err != nil {
+			t.Fatal(err)
+		}
+	}
+	r.run(time.Second)
+	r.mustPay(5, inShadow(call))
+	r.mustSpend(25, grant.Reached, call)
+
+	r.run(24 * time.Hour)
+	r.gates[0].Tidy(r.gates[0].clock())
+	r.mustSpend(100, grant.Reached, call)
+	r.check()
+}
+
+func TestAShadowsCallsOverItsLimitCountAgainstAHigherOne(t *testing.T) {
+	r := newRegion(t, 1)
+	id := r.limit(perKey("acme", 10, 86400, 0))
+	r.mustPay(80, inShadow(item(id, 1)))
+	r.put(id, perKey("acme", 100, 86400, 0))
+	r.work()
+	r.mustSpend(20, grant.Reached, item(id, 1))
+}
