@@ -4,7 +4,7 @@
 
 **Cause.** `parseKey` asked whether a key was public only after the library had read it. One that it could not read was passed over, and the set was saved as it was given.
 
-**Fix.** Any key with a private member refuses the set, readable or not. A keeper saves only the public keys that it has read, so members that we do not know go too. `ListIssuers` and `ListAudit` cut older sets down in the same way.
+**Fix.** Any key with a private member refuses the set, readable or not. A keeper saves only the public keys that it has read, so members that we do not know go too. `ListIssuers` and `ListAudit` cut down in the same way a set that was saved with a secret.
 A gate still uses the public keys of such an older set. Disks and backups keep what was saved, so that key must be replaced.
 
 **Tests.** `TestAKeyIsJudgedOnlyByWhatMatters` and `TestOnlyTheUsableKeysOfASetAreSaved`.

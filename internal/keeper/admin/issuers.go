@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -26,7 +27,7 @@ func (s *Service) ListIssuers(ctx context.Context, req *connect.Request[v1.ListI
 		issuers, next := v.Issuers(p)
 		for _, i := range issuers {
 			keys, unusable, _ := jwt.ReadKeySet(i.Keys) // there may be none yet
-			keepUsableKeys(i.Issuer)
+			hideSecretKeys(i.Issuer)
 			info := &v1.IssuerInfo{Issuer: i.Issuer, Keys: keys.Names(), UnusableKeys: append(unusable, s.keySets.Unusable(i.Id, i.JwksUrl)...)}
 			if err := s.keySets.Failure(i.Id, i.JwksUrl); err != nil {
 				info.FetchError = strings.ToValidUTF8(err.Error(), "?")
@@ -37,19 +38,23 @@ func (s *Service) ListIssuers(ctx context.Context, req *connect.Request[v1.ListI
 	}))
 }
 
-// keepUsableKeys cuts an issuer's set down to the public keys that gates use. Then nothing else in it is saved or shown, and every release reads it alike.
-func keepUsableKeys(i *v1.Issuer) {
-	if keys, _ := jwt.ParseKeySet(i.GetJwks()); len(keys) > 0 {
-		i.Jwks = keys.String()
+// keepUsableKeysIn cuts the set of each issuer that is put down to the public keys that gates use. Then nothing else in it is saved, and every release reads it alike.
+func keepUsableKeysIn(changes []*v1.Change) {
+	for _, c := range changes {
+		if issuer := c.GetPutIssuer(); issuer.GetJwks() != "" {
+			keys, _ := jwt.ParseKeySet(issuer.Jwks) // it has been validated
+			issuer.Jwks = keys.String()
+		}
 	}
 }
 
-// keepUsableKeysIn is keepUsableKeys for each issuer that some changes put.
-func keepUsableKeysIn(changes []*v1.Change) {
-	for _, c := range changes {
-		if issuer := c.GetPutIssuer(); issuer != nil {
-			keepUsableKeys(issuer)
-		}
+// hideSecretKeys does the same to a set that is being shown, if an older release saved it with a secret. The issuer may be nil.
+func hideSecretKeys(issuer *v1.Issuer) {
+	if issuer.GetJwks() == "" {
+		return
+	}
+	if keys, err := jwt.ParseKeySet(issuer.Jwks); errors.Is(err, jwt.ErrSecret) {
+		issuer.Jwks = keys.String()
 	}
 }
 

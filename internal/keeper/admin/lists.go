@@ -205,8 +205,10 @@ func (s *Service) ListAudit(ctx context.Context, req *connect.Request[v1.ListAud
 	r := new(v1.ListAuditResponse)
 	return respond(r, s.servePage(ctx, req.Msg, &r.NextPageToken, func(v *store.View, p store.Page) (next []byte) {
 		r.Records, next = v.Audit(query, p)
-		for _, record := range r.Records { // an older release saved key sets as they were given
-			keepUsableKeysIn(record.Changes)
+		for _, record := range r.Records {
+			for _, c := range record.Changes {
+				hideSecretKeys(c.GetPutIssuer())
+			}
 		}
 		return next
 	}))

@@ -91,3 +91,18 @@ func TestOnlyTheUsableKeysOfASetAreSaved(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestASecretThatAnOlderReleaseSavedIsNotShown(t *testing.T) {
+	s, save := withLog(t)
+	set := strings.Replace(jwttest.Set(jwttest.NewKey("EdDSA", "one")), "[", `[{"kty":"RSA","d":"c2VjcmV0"},`, 1)
+	save(editOf(&v1.Change{Kind: &v1.Change_PutIssuer{PutIssuer: &v1.Issuer{Id: "main", Jwks: set}}}))
+	ctx := context.WithValue(t.Context(), callerKey{}, caller{actor: "root", role: roleAdmin, secret: "root"})
+	issuers, err1 := s.ListIssuers(ctx, connect.NewRequest(new(v1.ListIssuersRequest)))
+	trail, err2 := s.ListAudit(ctx, connect.NewRequest(new(v1.ListAuditRequest)))
+	if err1 != nil || err2 != nil {
+		t.Fatal(err1, err2)
+	}
+	if shown := fmt.Sprint(issuers.Msg, trail.Msg); strings.Contains(shown, "c2VjcmV0") || !strings.Contains(shown, "EdDSA one") {
+		t.Error(shown)
+	}
+}

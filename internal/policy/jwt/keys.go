@@ -36,7 +36,8 @@ type key struct {
 }
 
 var (
-	errSecret   = errors.New("is a secret or private key: give only public keys, and replace this one, since it has been sent")
+	// ErrSecret is why a set is refused that holds more than public keys.
+	ErrSecret   = errors.New("is a secret or private key: give only public keys, and replace this one, since it has been sent")
 	errOtherUse = errors.New("is not for signatures")
 	errNoKeySet = errors.New(`it is not a JSON Web Key Set with a key in it, such as {"keys": [{"kty": "RSA", …}]}`)
 )
@@ -66,7 +67,7 @@ func ReadKeySet(text string) (set KeySet, unusable []string, _ error) {
 			set = append(set, k)
 			continue
 		}
-		if leftOut = fmt.Errorf("keys[%d] %w", i, err); err == errSecret {
+		if leftOut = fmt.Errorf("keys[%d] %w", i, err); err == ErrSecret {
 			secret = leftOut
 		}
 		if err != errOtherUse {
@@ -132,7 +133,7 @@ func parsePublicKey(raw []byte) (k jose.JSONWebKey, _ error) {
 	maySign := len(given.Operations) == 0 || slices.Contains(given.Operations, "verify") || slices.Contains(given.Operations, "sign")
 	switch {
 	case hasSecret(raw):
-		return k, errSecret
+		return k, ErrSecret
 	case !maySign, given.Use != "" && given.Use != "sig":
 		return k, errOtherUse
 	case err != nil:
