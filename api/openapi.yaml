@@ -564,6 +564,10 @@ components:
         ImportRequest is one atomic batch of at most 100,000 keys and 20,000 profiles, in columns.
         A request without keys only asks how far the import has come.
       properties:
+        allowMoves:
+          description: 'With `compare`: a key that belongs to another tenant is moved,
+            and does not fail the batch.'
+          type: boolean
         compare:
           description: |-
             Compare the batch with the keys that are saved, at the cost of a read for each. If one belongs to another tenant, the batch

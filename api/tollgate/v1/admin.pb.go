@@ -366,7 +366,9 @@ type ImportRequest struct {
 	PreviousDigest []byte `protobuf:"bytes,80,opt,name=previous_digest,json=previousDigest,proto3,oneof" json:"previous_digest,omitempty"`
 	// Compare the batch with the keys that are saved, at the cost of a read for each. If one belongs to another tenant, the batch
 	// fails with `failed_precondition`, and a `KeyRef` in the error's details. Batches that are still on their way are not seen.
-	Compare       bool `protobuf:"varint,700,opt,name=compare,proto3" json:"compare,omitempty"`
+	Compare bool `protobuf:"varint,700,opt,name=compare,proto3" json:"compare,omitempty"`
+	// With `compare`: a key that belongs to another tenant is moved, and does not fail the batch.
+	AllowMoves    bool `protobuf:"varint,701,opt,name=allow_moves,json=allowMoves,proto3" json:"allow_moves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -474,6 +476,13 @@ func (x *ImportRequest) GetPreviousDigest() []byte {
 func (x *ImportRequest) GetCompare() bool {
 	if x != nil {
 		return x.Compare
+	}
+	return false
+}
+
+func (x *ImportRequest) GetAllowMoves() bool {
+	if x != nil {
+		return x.AllowMoves
 	}
 	return false
 }
@@ -5460,7 +5469,7 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12-\n" +
 	"\achanges\x18\x02 \x03(\v2\x13.tollgate.v1.ChangeR\achanges\x12\x1a\n" +
 	"\bwarnings\x18\x03 \x03(\tR\bwarnings\x120\n" +
-	"\x06undone\x18\x04 \x01(\v2\x18.tollgate.v1.AuditRecordR\x06undone\"\xee\x02\n" +
+	"\x06undone\x18\x04 \x01(\v2\x18.tollgate.v1.AuditRecordR\x06undone\"\x90\x03\n" +
 	"\rImportRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x123\n" +
@@ -5472,7 +5481,9 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\x06digest\x18\b \x01(\fR\x06digest\x12\x16\n" +
 	"\x06finish\x18\t \x01(\bR\x06finish\x12,\n" +
 	"\x0fprevious_digest\x18P \x01(\fH\x00R\x0epreviousDigest\x88\x01\x01\x12\x19\n" +
-	"\acompare\x18\xbc\x05 \x01(\bR\acompareB\x12\n" +
+	"\acompare\x18\xbc\x05 \x01(\bR\acompare\x12 \n" +
+	"\vallow_moves\x18\xbd\x05 \x01(\bR\n" +
+	"allowMovesB\x12\n" +
 	"\x10_previous_digest\"<\n" +
 	"\n" +
 	"KeyProfile\x12\x16\n" +
