@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/sys/atomicfile"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 )
 
@@ -116,7 +117,7 @@ func (c *Copy) checkpoint(ctx context.Context, j *journal) error {
 	if err := os.Rename(c.path(unfinishedFile), c.path(checkpointFile)); err != nil {
 		return err
 	}
-	if err := errors.Join(syncFolder(c.dir), c.removeAllBut(checkpointFile, journalFile(after))); err != nil {
+	if err := errors.Join(atomicfile.SyncFolder(c.dir), c.removeAllBut(checkpointFile, journalFile(after))); err != nil {
 		return err
 	}
 	j.checkpointed(w.written, j.policy.Stats().Tenants, replaced)

@@ -2,7 +2,6 @@ package diskcopy
 
 import (
 	"errors"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -15,6 +14,7 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/lease"
 	"github.com/tollgate/tollgate/internal/policy"
+	"github.com/tollgate/tollgate/internal/sys/atomicfile"
 )
 
 const (
@@ -208,7 +208,7 @@ func (j *journal) rotate(dir string) (after uint64, err error) {
 		return 0, err
 	}
 	j.file = next
-	return after, syncFolder(dir)
+	return after, atomicfile.SyncFolder(dir)
 }
 
 // begin returns the index that a journal's first file follows. One that continues a copy must lose no message.
@@ -240,12 +240,4 @@ func (j *journal) close() {
 func (j *journal) forget() {
 	j.pending, j.messages, j.sessions = nil, 0, nil
 	clear(j.ended)
-}
-
-func syncFolder(dir string) error {
-	f, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
 }

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/sys/atomicfile"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/sys/slowdisk"
 )
@@ -40,7 +41,7 @@ func (q *Limiter) inheritDeposits(ctx context.Context) {
 	}
 	read := make(chan result, 1)
 	go func() { // the disk may hang
-		left, err := readChecked(q.cfg.Data, depositFileName)
+		left, err := q.keepReading(ctx, depositFileName)
 		read <- result{left, err}
 	}()
 	var r result
@@ -49,7 +50,7 @@ func (q *Limiter) inheritDeposits(ctx context.Context) {
 	case <-ctx.Done():
 		return
 	}
-	if r.err != nil {
+	if atomicfile.StateOf(r.err) == atomicfile.Damaged {
 		q.log.Warn("cannot read the units of quota that this gate left on its disk, so they are forfeited", "error", r.err)
 	}
 	if len(r.left.Deposits) == 0 {
@@ -156,21 +157,28 @@ func (q *Limiter) saveDeposits(deposits []*nodev1.Deposit, inherited bool) (only
 		q.depositFile.mu.Lock()
 		defer q.depositFile.mu.Unlock()
 		if q.depositFile.written = true; !inherited {
-			q.addEarlierDeposits(saved)
+			if err := q.addEarlierDeposits(saved); err != nil {
+				return err
+			}
 		}
 		return writeChecked(q.cfg.Data, depositFileName, saved)
 	})
 	return err == nil && len(saved.Deposits) == len(deposits), err
 }
 
-func (q *Limiter) addEarlierDeposits(saved *nodev1.HandOvers) {
-	left, _ := readChecked(q.cfg.Data, depositFileName) // a damaged file is forfeited anyway
+// addEarlierDeposits fails if the file is unreadable. One that is damaged is forfeited anyway.
+func (q *Limiter) addEarlierDeposits(saved *nodev1.HandOvers) error {
+	left, err := readChecked(q.cfg.Data, depositFileName)
+	if atomicfile.StateOf(err) == atomicfile.Unreadable {
+		return err
+	}
 	lost, known := q.mirror.Lacks(left.History, left.Chapter, left.Index)
 	if len(left.Deposits) == 0 || lost && known {
-		return
+		return nil
 	}
 	if saved.Deposits = append(left.Deposits, saved.Deposits...); !known {
 		// The gate has had no lease, so its own deposits rest on no entry. The next must still ask whether the earlier ones are of a lost past.
 		saved.History, saved.Chapter, saved.Index = left.History, left.Chapter, left.Index
 	}
+	return nil
 }

@@ -2,11 +2,13 @@ package limiter
 
 import (
 	"context"
+	"path/filepath"
 	"sync"
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/quota/broker"
+	"github.com/tollgate/tollgate/internal/sys/atomicfile"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/sys/slowdisk"
 )
@@ -16,7 +18,8 @@ import (
 // Nothing waits for it. Until it arrives the spender says so, and the broker does not give up on the marks that it may hold.
 // It arrives only if it is of the keepers' past, since after a loss of entries its numbers may be other spenders' and accounts'.
 type inheritance struct {
-	read chan struct{} // closed once left is set
+	read   chan struct{}      // closed once left is set
+	giveUp context.CancelFunc // ends the tries to read the file
 
 	mu   sync.Mutex        // guards left, once it is set
 	left *nodev1.HandOvers // nil once the spender has it, or it has been thrown away
@@ -25,13 +28,16 @@ type inheritance struct {
 }
 
 // readInheritance reads the file, however long that takes.
-func (q *Limiter) readInheritance() {
+func (q *Limiter) readInheritance(ctx context.Context) {
 	slow := time.AfterFunc(slowdisk.Timeout, func() {
 		q.log.Warn("the disk does not answer, so the gate starts without the marks that it may have left there")
 	})
-	left, err := readHandOvers(q.cfg.Data)
+	left, err := q.keepReading(ctx, handOverFile)
 	slow.Stop()
-	if err != nil {
+	switch atomicfile.StateOf(err) {
+	case atomicfile.Unreadable:
+		return
+	case atomicfile.Damaged:
 		q.log.Warn("cannot read what this gate left on its disk when it stopped, so its region may forfeit its share of long windows", "error", err)
 	}
 	q.inheritance.left = left
@@ -43,6 +49,7 @@ func (q *Limiter) awaitInheritance(ctx context.Context) {
 	select {
 	case <-q.inheritance.read:
 	case <-ctx.Done():
+		q.inheritance.giveUp()
 	}
 	for waiting, _ := q.inherit(); waiting != nil && clock.Sleep(ctx, askMirrorEvery); {
 		waiting, _ = q.inherit()
@@ -74,4 +81,31 @@ func (q *Limiter) inherit() (waiting *nodev1.HandOvers, read bool) {
 	q.long.Do(func(n *broker.Node, _ clock.Instant) { n.Spender().Inherit(requests) })
 	in.left = nil
 	return nil, true
+}
+
+func writeChecked(folder, name string, saved *nodev1.HandOvers) error {
+	if err := atomicfile.MakeFolder(folder); err != nil {
+		return err
+	}
+	return atomicfile.CRC32.Write(filepath.Join(folder, name), saved)
+}
+
+// readChecked returns none if there is no file, or if it fails.
+func readChecked(folder, name string) (*nodev1.HandOvers, error) {
+	saved := new(nodev1.HandOvers)
+	if folder != "" {
+		if err := atomicfile.CRC32.Read(filepath.Join(folder, name), saved); atomicfile.StateOf(err) != atomicfile.Absent {
+			return saved, err
+		}
+	}
+	return saved, nil
+}
+
+// keepReading is readChecked, tried again while the file is unreadable and ctx lasts.
+func (q *Limiter) keepReading(ctx context.Context, name string) (left *nodev1.HandOvers, err error) {
+	err = atomicfile.KeepReading(ctx, q.log, func() (err error) {
+		left, err = readChecked(q.cfg.Data, name)
+		return err
+	})
+	return left, err
 }

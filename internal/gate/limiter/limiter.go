@@ -146,8 +146,10 @@ func New(cfg config.Gate, host Host) *Limiter {
 	q.inheritingPace = link.NewPace(inheritingShare * float64(runtime.GOMAXPROCS(0)))
 	q.holder.SetName(cfg.Name)
 	q.long = q.newLong()
+	var reading context.Context
+	reading, q.inheritance.giveUp = context.WithCancel(context.Background())
 	if !cfg.Front {
-		go q.readInheritance()
+		go q.readInheritance(reading)
 	}
 	return q
 }

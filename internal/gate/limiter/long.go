@@ -2,17 +2,11 @@ package limiter
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
-	"github.com/google/renameio/v2"
 	"google.golang.org/protobuf/proto"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
@@ -132,40 +126,4 @@ func (q *Limiter) saveHandOvers() error {
 		defer q.inheritance.writing.Unlock()
 		return writeChecked(q.cfg.Data, handOverFile, saved)
 	})
-}
-
-func writeChecked(folder, name string, saved *nodev1.HandOvers) error {
-	data, err := proto.Marshal(saved)
-	if err != nil {
-		return err
-	}
-	if err := os.MkdirAll(folder, 0o700); err != nil {
-		return err
-	}
-	return renameio.WriteFile(filepath.Join(folder, name), binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data)), 0o600)
-}
-
-// readHandOvers returns none if there is no file, or if it fails.
-func readHandOvers(folder string) (*nodev1.HandOvers, error) {
-	return readChecked(folder, handOverFile)
-}
-
-func readChecked(folder, name string) (*nodev1.HandOvers, error) {
-	if folder == "" {
-		return new(nodev1.HandOvers), nil
-	}
-	data, err := os.ReadFile(filepath.Join(folder, name))
-	if errors.Is(err, fs.ErrNotExist) {
-		return new(nodev1.HandOvers), nil
-	} else if err != nil {
-		return new(nodev1.HandOvers), err
-	}
-	size, saved := len(data)-crc32.Size, new(nodev1.HandOvers)
-	if size < 0 || crc32.ChecksumIEEE(data[:size]) != binary.BigEndian.Uint32(data[size:]) {
-		return new(nodev1.HandOvers), fmt.Errorf("the file %s is damaged", name)
-	}
-	if err := proto.Unmarshal(data[:size], saved); err != nil {
-		return new(nodev1.HandOvers), err
-	}
-	return saved, nil
 }

@@ -11,11 +11,11 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/google/renameio/v2"
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/subject"
+	"github.com/tollgate/tollgate/internal/sys/atomicfile"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/sys/slowdisk"
 )
@@ -38,23 +38,23 @@ func (q *Limiter) bequeathSubjects() {
 func (q *Limiter) writeSubjects() error {
 	q.subjectFile.Lock()
 	defer q.subjectFile.Unlock()
-	if err := os.MkdirAll(q.cfg.Data, 0o700); err != nil {
+	if err := atomicfile.MakeFolder(q.cfg.Data); err != nil {
 		return err
 	}
-	file, err := renameio.NewPendingFile(filepath.Join(q.cfg.Data, subjectFileName), renameio.WithTempDir(q.cfg.Data))
-	if err != nil {
+	path := filepath.Join(q.cfg.Data, subjectFileName)
+	if err := checkParcels(path); atomicfile.StateOf(err) == atomicfile.Unreadable {
 		return err
 	}
-	defer file.Cleanup()
+	return atomicfile.WriteStream(path, q.writeParcels)
+}
+
+func (q *Limiter) writeParcels(file io.Writer) error {
 	checked, _ := gzip.NewWriterLevel(file, gzip.NoCompression)
-	err = q.subjects.Bequeath(q.clock.Now(), func(p *nodev1.SubjectParcel) error {
+	err := q.subjects.Bequeath(q.clock.Now(), func(p *nodev1.SubjectParcel) error {
 		_, err := protodelim.MarshalTo(checked, p)
 		return err
 	})
-	if err = errors.Join(err, checked.Close()); err != nil {
-		return err
-	}
-	return file.CloseAtomicallyReplace()
+	return errors.Join(err, checked.Close())
 }
 
 // inheritSubjects takes what the gate's last stop left. It returns when ctx ends, though the disk may hang.
@@ -63,7 +63,7 @@ func (q *Limiter) inheritSubjects(ctx context.Context) {
 		return
 	}
 	read := make(chan error, 1)
-	go func() { read <- q.readSubjects(ctx) }()
+	go func() { read <- atomicfile.KeepReading(ctx, q.log, func() error { return q.readSubjects(ctx) }) }()
 	select {
 	case err := <-read:
 		if err != nil && !errors.Is(err, fs.ErrNotExist) && ctx.Err() == nil {
@@ -75,7 +75,7 @@ func (q *Limiter) inheritSubjects(ctx context.Context) {
 
 func (q *Limiter) readSubjects(ctx context.Context) error {
 	path := filepath.Join(q.cfg.Data, subjectFileName)
-	if err := readParcels(path, func(*nodev1.SubjectParcel) error { return nil }); err != nil {
+	if err := checkParcels(path); err != nil {
 		return err // the checksum comes last
 	}
 	q.subjects.SetInheriting(true)
@@ -95,15 +95,21 @@ func (q *Limiter) readSubjects(ctx context.Context) error {
 	if ctx.Err() != nil || q.subjects.Stopped() { // the file may be this gate's own by now
 		return nil
 	}
-	return errors.Join(err, os.Remove(path))
+	if atomicfile.StateOf(err) != atomicfile.Unreadable {
+		_ = os.Remove(path) // if it stays, it is only read again
+	}
+	return err
+}
+
+func checkParcels(path string) error {
+	return readParcels(path, func(*nodev1.SubjectParcel) error { return nil })
 }
 
 func readParcels(path string, take func(*nodev1.SubjectParcel) error) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
+	return atomicfile.ReadStream(path, func(file io.Reader) error { return decodeParcels(file, take) })
+}
+
+func decodeParcels(file io.Reader, take func(*nodev1.SubjectParcel) error) error {
 	checked, err := gzip.NewReader(file)
 	for buffered := bufio.NewReader(checked); err == nil; {
 		p := new(nodev1.SubjectParcel)

@@ -1,19 +1,14 @@
 package reporter
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/binary"
+	"context"
 	"errors"
-	"hash/crc32"
-	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/sys/atomicfile"
@@ -35,30 +30,15 @@ func (r *Reporter) save() {
 	for _, report := range r.queue {
 		report.Id = cmp.Or(report.Id, rand.Uint64()|1)
 	}
-	data, err := proto.Marshal(&nodev1.UnreportedUsage{Reports: r.queue})
-	if r.dir == "" {
-		err = errors.New("the gate has no data folder")
-	} else if r.left != nil {
-		err = slowdisk.ErrHangs // and the file that has not been read must not be replaced
-	} else if err == nil {
-		err = slowdisk.Save(func() error { return atomicfile.WriteSynced(filepath.Join(r.dir, unreportedFile), withChecksum(data)) })
+	err, left := errNoFolder, &nodev1.UnreportedUsage{Reports: r.queue}
+	if r.left != nil {
+		err = errors.New("the file that the last stop left has not been read, and must not be replaced")
+	} else if r.dir != "" {
+		err = slowdisk.Save(func() error { return atomicfile.CRC32.Write(filepath.Join(r.dir, unreportedFile), left) })
 	}
 	if err != nil {
 		r.log.Error("no keeper took this gate's last uses of keys, and they are lost", "error", err)
 	}
-}
-
-func withChecksum(data []byte) []byte {
-	return binary.BigEndian.AppendUint32(slices.Clip(data), crc32.ChecksumIEEE(data))
-}
-
-// unmarshalChecked reads a message that is followed by its checksum.
-func unmarshalChecked(data []byte, m proto.Message) error {
-	body := data[:max(len(data)-crc32.Size, 0)]
-	if !bytes.Equal(data, withChecksum(body)) {
-		return errors.New("the file is damaged")
-	}
-	return proto.Unmarshal(body, m)
 }
 
 // load takes up the reports that the last stop left. If the disk is slow to give them, reporting begins without them.
@@ -67,7 +47,7 @@ func (r *Reporter) load() {
 		return
 	}
 	left := make(chan *nodev1.UnreportedUsage, 1)
-	go func() { left <- r.read() }()
+	go r.read(r.alive, left)
 	r.left = left
 	r.takeLeft()
 }
@@ -84,19 +64,19 @@ func (r *Reporter) takeLeft() {
 	}
 }
 
-// read returns nil if there is no file, or if it cannot be read.
-func (r *Reporter) read() *nodev1.UnreportedUsage {
-	var left nodev1.UnreportedUsage
-	data, err := os.ReadFile(filepath.Join(r.dir, unreportedFile))
-	if err == nil {
-		err = unmarshalChecked(data, &left)
-	}
-	if err == nil {
-		return &left
-	} else if !errors.Is(err, fs.ErrNotExist) {
+// read sends what the file holds, or nil if it is absent or damaged. It sends nothing if it cannot read the file before ctx ends.
+func (r *Reporter) read(ctx context.Context, to chan<- *nodev1.UnreportedUsage) {
+	left := new(nodev1.UnreportedUsage)
+	err := atomicfile.KeepReading(ctx, r.log, func() error { return atomicfile.CRC32.Read(filepath.Join(r.dir, unreportedFile), left) })
+	switch atomicfile.StateOf(err) {
+	case atomicfile.Good:
+		to <- left
+	case atomicfile.Damaged:
 		r.log.Error("cannot read the counts of usage that the last stop left", "error", err)
+		to <- nil
+	case atomicfile.Absent:
+		to <- nil
 	}
-	return nil
 }
 
 // forget removes the file once all of it is delivered.

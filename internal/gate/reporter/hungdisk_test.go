@@ -48,7 +48,7 @@ func TestUsageIsReportedThoughTheDiskHangs(t *testing.T) {
 		t.Fatal(err)
 	}
 	left, _ := proto.Marshal(&nodev1.UnreportedUsage{Reports: []*nodev1.UsageReport{{Id: 7}}})
-	wake := func() { os.WriteFile(path, withChecksum(left), 0o600) }
+	wake := func() { os.WriteFile(path, atomicfile.CRC32.Append(left), 0o600) }
 	late := time.AfterFunc(30*time.Second, wake)
 	r := newBench(t, config.Gate{Data: dir}).reporter
 	if r.load(); !late.Stop() {

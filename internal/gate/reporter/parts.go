@@ -3,26 +3,19 @@ package reporter
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
-	"github.com/tollgate/tollgate/internal/sys/atomicfile"
 	"github.com/tollgate/tollgate/internal/sys/clock"
-	"github.com/tollgate/tollgate/internal/sys/slowdisk"
 	"github.com/tollgate/tollgate/internal/usage"
 	"github.com/tollgate/tollgate/internal/wire/link"
 )
@@ -59,9 +52,11 @@ type backlog struct {
 	changed chan struct{}
 	loading atomic.Bool // the disk may have parts that are not here yet, so the gate can claim nothing
 	starts  *starts
+	// misleads is set while the disk lacks parts and cannot be made to say so, as when it is read-only or hangs.
+	misleads atomic.Bool
 
 	// The reporter's goroutine has these to itself.
-	made     uint64
+	made     uint64                       // changed under mu, since promise reads it
 	held     map[string]map[uint64]uint64 // how far each keeper last said that it has each stream
 	madeAt   map[uint64]time.Duration     // of this stream's parts, by number
 	now      func() time.Duration
@@ -77,6 +72,7 @@ type backlog struct {
 	recent   []madePart                       // that are yet to become owed, in order
 	owed     *nodev1.UsageMark                // the latest that has, unless it is known to be entered; or nil
 	dropped  *nodev1.UsageMark                // a part that was never made, which stands for counts that had no room; or nil
+	promised uint64                           // the number of the last part that promise has named; or zero
 	sample   *nodev1.SheetName                // which claims show, so that a restored cluster can tell if it has lost counts; or nil
 
 	// Only the goroutine of keepOnDisk uses these.
@@ -243,6 +239,24 @@ func (b *backlog) owes() *nodev1.UsageMark {
 	return cmp.Or(b.dropped, b.owed)
 }
 
+// promise names the next part before it is made. While the log lacks that, no later start can end the wait for this one.
+func (b *backlog) promise() *nodev1.UsageMark {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.promised = b.made + 1
+	return &nodev1.UsageMark{Stream: b.stream, Number: b.promised}
+}
+
+// keepPromise makes that part, with no rows, if no calls have.
+func (b *backlog) keepPromise(hour usage.Hour) {
+	b.mu.Lock()
+	isDue := b.promised > b.made
+	b.mu.Unlock()
+	if isDue {
+		b.add([]*nodev1.UsagePart{{Hour: int64(hour)}})
+	}
+}
+
 func (b *backlog) hasDropped() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -257,154 +271,10 @@ func (b *backlog) sealSums() {
 	})
 }
 
-// load takes up what earlier starts left.
-func (b *backlog) load() {
-	if b.dir == "" {
-		return
-	}
-	ended := b.starts.findEnded() // first, since a start that is still running may write more
-	parts, partsIntact := b.readParts(backlogDir)
-	drops, dropsIntact := b.readParts(dropsDir)
-	b.starts.answerFor(ended, partsIntact && dropsIntact)
-	data, _ := os.ReadFile(b.samplePath())
-	if s := new(nodev1.SheetName); unmarshalChecked(data, s) == nil {
-		b.sampleOnDisk = s
-	}
-	b.change(func() { b.parts, b.oldDrops, b.sample = append(parts, b.parts...), drops, b.sampleOnDisk })
-}
-
-// readParts returns those of one folder in order, and reports whether it could read them all.
-func (b *backlog) readParts(folder string) (parts []*nodev1.UsagePart, intact bool) {
-	entries, err := os.ReadDir(filepath.Join(b.dir, folder))
-	intact = err == nil
-	for _, e := range entries {
-		name, p := folder+"/"+e.Name(), new(nodev1.UsagePart)
-		path := filepath.Join(b.dir, name)
-		data, err := os.ReadFile(path)
-		switch {
-		case strings.HasSuffix(path, ".damaged"):
-		case err == nil && unmarshalChecked(data, p) == nil && partName(p) == name:
-			parts, b.onDisk[name] = append(parts, p), p
-		case strings.HasSuffix(path, atomicfile.Suffix):
-			_ = os.Remove(path)
-		default:
-			intact = false
-			b.log.Error("a file of usage is damaged, and its counts are lost unless a keeper has them", "file", path, "error", err)
-			_ = os.Rename(path, path+".damaged")
-		}
-	}
-	slices.SortFunc(parts, func(a, b *nodev1.UsagePart) int {
-		return cmp.Or(cmp.Compare(a.Stream, b.Stream), cmp.Compare(a.Number, b.Number))
-	})
-	return parts, intact
-}
-
-func (b *backlog) samplePath() string { return filepath.Join(b.dir, sampleFile) }
-
 func (b *backlog) lastSample() *nodev1.SheetName {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return b.sample
-}
-
-// keepOnDisk makes the disk follow the backlog, on a goroutine of its own, so that a disk which is full or hangs holds up no report.
-// It first loads what is there. finish is called once the gate counts no more, and waits for the last parts to be written.
-func (b *backlog) keepOnDisk() (finish func()) {
-	stop, stopped := make(chan struct{}), make(chan error, 1)
-	b.loading.Store(true)
-	go func() {
-		defer b.starts.release()
-		b.load()
-		b.loading.Store(false)
-		warnings := rate.Sometimes{Interval: time.Minute}
-		for {
-			select {
-			case <-b.changed:
-				if err := b.write(); err != nil && b.dir != "" {
-					warnings.Do(func() {
-						b.log.Error("cannot save counts of usage, so a crash would lose them; will try again", "error", err)
-					})
-				}
-			case <-stop:
-				err := b.write()
-				if err == nil {
-					b.starts.markEnded(b.stream)
-				}
-				stopped <- err
-				return
-			}
-		}
-	}()
-	return func() {
-		close(stop)
-		err := slowdisk.ErrHangs
-		select {
-		case err = <-stopped:
-		case <-time.After(slowdisk.SaveTimeout):
-		}
-		if err != nil && !b.isEmpty() {
-			b.log.Error("the log does not have this gate's last counts of usage, and they are lost unless a keeper holds them", "error", err)
-		}
-	}
-}
-
-// write saves the parts that the disk lacks, and removes those that are entered.
-func (b *backlog) write() error {
-	if b.dir == "" {
-		return errors.New("the gate has no data folder")
-	}
-	err := cmp.Or(makeFolder(b.dir, backlogDir), makeFolder(b.dir, dropsDir), makeFolder(b.dir, startsDir), b.writeParts())
-	b.starts.write(err == nil)
-	return err
-}
-
-func (b *backlog) writeParts() error {
-	b.mu.Lock()
-	// Drops come first, since a disk that is nearly full may still take them.
-	parts := slices.Concat(slices.Collect(maps.Values(b.drops)), b.oldDrops, b.parts, slices.Collect(maps.Values(b.sums)))
-	entered := maps.Clone(b.onDisk)
-	b.mu.Unlock()
-	for _, p := range parts {
-		delete(entered, partName(p))
-	}
-	for name := range entered {
-		_ = os.Remove(filepath.Join(b.dir, name)) // if it stays, it is only sent again
-		delete(b.onDisk, name)
-	}
-	for _, p := range parts {
-		if b.onDisk[partName(p)] == p {
-			continue
-		}
-		data, err := proto.Marshal(p)
-		if err = cmp.Or(err, atomicfile.WriteSynced(filepath.Join(b.dir, partName(p)), withChecksum(data))); err != nil {
-			return err
-		}
-		b.onDisk[partName(p)] = p
-	}
-	if sample := b.lastSample(); sample != b.sampleOnDisk {
-		data, err := proto.Marshal(sample)
-		if err = cmp.Or(err, atomicfile.WriteSynced(b.samplePath(), withChecksum(data))); err != nil {
-			return err
-		}
-		b.sampleOnDisk = sample
-	}
-	return nil
-}
-
-// makeFolder makes a folder in the data folder, so that it outlasts a loss of power.
-func makeFolder(data, name string) error {
-	dir := filepath.Join(data, name)
-	if _, err := os.Stat(dir); err == nil {
-		return nil
-	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return err
-	}
-	parent, err := os.Open(data)
-	if err != nil {
-		return err
-	}
-	return errors.Join(parent.Sync(), parent.Close())
 }
 
 // next returns a report with the first parts that a keeper lacks, and whether it leaves out none.

@@ -98,7 +98,13 @@ func New(dir string, host Host) *Reporter {
 func (r *Reporter) Start() uint64 { return r.backlog.stream }
 
 // Owes returns the part that asks for proofs are to name, so that the log can tell if it is lost; or nil.
-func (r *Reporter) Owes() *nodev1.UsageMark { return r.backlog.owes() }
+func (r *Reporter) Owes() *nodev1.UsageMark {
+	// Format 8 would take the next claim to say that a promised part is lost.
+	if r.backlog.misleads.Load() && !r.backlog.hasDropped() && !r.gate.InFormat8() {
+		return r.backlog.promise()
+	}
+	return r.backlog.owes()
+}
 
 // MarkAwaited notes that a keeper has heard of the gate, so that bills wait for its last claim.
 func (r *Reporter) MarkAwaited() { r.awaited.Store(true) }
@@ -279,6 +285,9 @@ func (r *Reporter) sealRows(last bool) {
 		clear(r.unreported)
 	default:
 		r.backlog.add(r.packRows())
+	}
+	if last || !r.backlog.misleads.Load() {
+		r.backlog.keepPromise(usage.HourOf(r.clock.Now().Wall))
 	}
 	r.backlog.keepDrops(r.droppedIn)
 	clear(r.droppedIn)

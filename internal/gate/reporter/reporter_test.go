@@ -19,6 +19,7 @@ import (
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/config"
 	"github.com/tollgate/tollgate/internal/keeper/archive"
+	"github.com/tollgate/tollgate/internal/sys/atomicfile"
 	"github.com/tollgate/tollgate/internal/sys/release"
 	"github.com/tollgate/tollgate/internal/usage"
 	"github.com/tollgate/tollgate/internal/wire/link"
@@ -35,7 +36,7 @@ func TestCountsThatAnOlderReleaseLeftCountOnceAndHoldUpTheGatesClaim(t *testing.
 	}
 	data, err := proto.Marshal(&nodev1.UnreportedUsage{Reports: []*nodev1.UsageReport{old(0, 7, 100), old(3, 9, 1)}})
 	b.must(err)
-	left, path := withChecksum(data), filepath.Join(dir, unreportedFile)
+	left, path := atomicfile.CRC32.Append(data), filepath.Join(dir, unreportedFile)
 	damaged := bytes.Replace(left, []byte("acme\x64"), []byte("acme\x65"), 1) // its 100 calls become 101
 
 	// A snapshot numbers the tenants anew between two calls.

@@ -1,8 +1,8 @@
 package reporter
 
 import (
+	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -25,6 +25,7 @@ import (
 //     machine, the process has ended. A copy proves nothing, and nor does a reboot, which looks just like a cloned disk.
 //
 // A start empties its file while it cannot save its parts, since the next would not find them all.
+// If it cannot do that either, it tells the keepers (backlog.promise).
 
 const (
 	// startsDir has a file for each of the last few starts. That of one which is running holds its own identity.
@@ -45,8 +46,10 @@ type starts struct {
 	ended atomic.Pointer[[]uint64] // earlier starts, latest first
 }
 
+func startName(start uint64) string { return fmt.Sprintf("%016x", start) }
+
 func (s *starts) path(start uint64) string {
-	return filepath.Join(s.data, startsDir, fmt.Sprintf("%016x", start))
+	return filepath.Join(s.data, startsDir, startName(start))
 }
 
 // identityOf tells an open file from any copy of it, and from itself in another boot. It is empty if that cannot be done.
@@ -62,47 +65,63 @@ func identityOf(f *os.File) string {
 func tryLock(f *os.File) error { return unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB) }
 
 // findEnded returns the earlier starts that have provably ended, latest first. It removes the files that never will prove anything.
-func (s *starts) findEnded() (ended []uint64) {
-	entries, _ := os.ReadDir(filepath.Join(s.data, startsDir)) // whatever cannot be read proves nothing
+func (s *starts) findEnded() (ended []uint64, err error) {
+	names, err := atomicfile.List(filepath.Join(s.data, startsDir))
+	if err != nil {
+		return nil, err
+	}
 	written := map[uint64]time.Time{}
-	for _, e := range entries {
-		start, err := strconv.ParseUint(e.Name(), 16, 64)
-		if err != nil {
+	for _, name := range names {
+		start, err := strconv.ParseUint(name, 16, 64)
+		if err != nil || start == s.own {
 			continue
 		}
-		f, err := os.Open(s.path(start))
-		if err != nil {
-			continue
+		if at, err := s.readProof(start); atomicfile.StateOf(err) == atomicfile.Unreadable {
+			return nil, err
+		} else if err == nil {
+			ended, written[start] = append(ended, start), at
 		}
-		isUnlocked := tryLock(f) == nil
-		switch text, _ := io.ReadAll(f); {
-		case string(text) == hasEnded, isUnlocked && len(text) > 0 && string(text) == identityOf(f):
-			ended = append(ended, start)
-			if info, err := f.Stat(); err == nil {
-				written[start] = info.ModTime()
-			}
-		case isUnlocked:
-			_ = os.Remove(f.Name())
-		}
-		f.Close()
 	}
 	slices.SortFunc(ended, func(a, b uint64) int { return written[b].Compare(written[a]) })
-	return ended
+	return ended, nil
+}
+
+// readProof returns when a start's file was written, and fails unless it proves that the start has ended.
+func (s *starts) readProof(start uint64) (written time.Time, err error) {
+	f, err := os.Open(s.path(start))
+	if err != nil {
+		return written, err
+	}
+	defer f.Close()
+	info, err := f.Stat()
+	if err != nil {
+		return written, err
+	}
+	isUnlocked := tryLock(f) == nil
+	_, err = atomicfile.Read(f.Name(), func(text []byte) bool {
+		hasCrashed := isUnlocked && len(text) > 0 && string(text) == identityOf(f)
+		return hasCrashed || string(text) == hasEnded
+	})
+	if isUnlocked && atomicfile.StateOf(err) == atomicfile.Damaged {
+		_ = os.Remove(f.Name())
+	}
+	return info.ModTime(), err
 }
 
 // answerFor has every claim name the latest of some starts, also once the log has heard, since a restore can make it forget.
-// If some of their parts may be damaged, no start ever answers for them.
-func (s *starts) answerFor(ended []uint64, partsIntact bool) {
+// No start may ever answer for one that may lack parts, so it fails if it cannot remove such a one's file.
+func (s *starts) answerFor(ended []uint64, mayLackParts func(start uint64) bool) (err error) {
 	var kept []uint64
 	for _, start := range ended {
-		if partsIntact && len(kept) < usage.StartsInClaim {
+		if !mayLackParts(start) && len(kept) < usage.StartsInClaim {
 			kept = append(kept, start)
 			s.markEnded(start)
 		} else {
-			_ = os.Remove(s.path(start))
+			err = errors.Join(err, atomicfile.RemoveSynced(s.path(start)))
 		}
 	}
 	s.ended.Store(&kept)
+	return err
 }
 
 func (s *starts) endedBefore() []uint64 {
@@ -112,31 +131,34 @@ func (s *starts) endedBefore() []uint64 {
 	return nil
 }
 
-// write keeps this start's file, and is told whether the folder has all of its parts. If it fails, bills only wait for more than they need.
-func (s *starts) write(saved bool) {
+// write keeps this start's file, and is told whether the folder has all of its parts.
+func (s *starts) write(saved bool) (err error) {
 	if s.file == nil {
 		f, err := os.OpenFile(s.path(s.own), os.O_RDWR|os.O_CREATE, 0o600)
 		if err != nil {
-			return
-		} else if tryLock(f) != nil {
-			f.Close()
-			return
+			return err
+		} else if tryLock(f) != nil { // on a disk with no locks, only a clean stop proves anything
+			return f.Close()
 		}
 		s.file = f
 	}
-	if !saved {
-		s.vouching = false
-		_ = s.file.Truncate(0) // which a full disk allows
-	} else if !s.vouching {
-		_, err := s.file.WriteAt([]byte(identityOf(s.file)), 0) // it need not outlast the boot
-		s.vouching = err == nil
+	switch {
+	case saved == s.vouching:
+	case saved:
+		_, err = s.file.WriteAt([]byte(identityOf(s.file)), 0) // it need not outlast the boot
+	default:
+		err = s.file.Truncate(0) // which a full disk allows
 	}
+	if err == nil {
+		s.vouching = saved
+	}
+	return err
 }
 
 // markEnded records that a start has saved its last parts, in a way that outlasts the boot.
 func (s *starts) markEnded(start uint64) {
 	if text, _ := os.ReadFile(s.path(start)); string(text) != hasEnded {
-		_ = atomicfile.WriteSynced(s.path(start), []byte(hasEnded)) // as in write
+		_ = atomicfile.WriteSynced(s.path(start), []byte(hasEnded)) // if it fails, bills only wait for more than they need
 	}
 }
 

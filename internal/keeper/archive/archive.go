@@ -92,11 +92,9 @@ func Open(cfg Config) (*Archive, error) {
 	}
 	a := &Archive{Config: cfg, folder: f, intake: newIntake(cfg.IsTenant), keys: openLastUses(f), warnings: rate.Sometimes{Interval: time.Minute}}
 	a.copier, a.inbox, a.writer = newCopier(a), openInbox(a), newWriter(a)
-	a.readRosters()
-	if a.journal, err = openJournal(f); err != nil {
-		return nil, err
-	}
-	a.foldJournal()
+	a.rosters.left.read = a.readRosters
+	a.journal = openJournal(f)
+	a.takeLeftovers()
 	return a, nil
 }
 
@@ -130,7 +128,8 @@ func (a *Archive) Run(ctx context.Context) error {
 		}
 	})
 	for clock.Sleep(ctx, shortestSavePause) {
-		a.foldJournal()
+		a.takeLeftovers()
+		a.rereadSuspects()
 		a.journal.trim(a.Settled())
 		a.folder.removeExpired(a.Settled())
 	}
@@ -154,13 +153,6 @@ func (a *Archive) Finish(ctx context.Context) {
 	a.warn(a.inbox.save())
 	a.view(a.promoteNamed)
 	handing.Wait()
-}
-
-// foldJournal tells the other keepers if it fails, so that they give no bill without those counts.
-func (a *Archive) foldJournal() {
-	failed := a.journal.replay()
-	a.warn(failed)
-	a.folder.changeCondition(func(c *condition) { c.unsaved = failed != nil })
 }
 
 // format returns the cluster's format, or zero if this keeper does not know it yet.

@@ -61,9 +61,12 @@ func TestTheBillForAnHourThatEndsInAShortStallIsRefused(t *testing.T) {
 			if r.Doubt(v, q) == nil {
 				t.Error("the hour's bill succeeds")
 			}
-			q.To = end.AddDate(0, 0, 1)
+			if q.To = end.AddDate(0, 0, 1); r.Doubt(v, q) == nil {
+				t.Error("a bill that has the hour and goes on succeeds")
+			}
+			q.From = end
 			if d := r.Doubt(v, q); d != nil {
-				t.Errorf("a bill that goes on waits since %s", d.Why)
+				t.Errorf("a bill for the hours after it waits since %s", d.Why)
 			}
 		})
 	})

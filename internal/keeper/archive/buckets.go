@@ -15,21 +15,21 @@ import (
 // lostAfter is how long a bucket must stay short while a majority is level. By then any list that had it has been copied.
 const lostAfter = 2 * staleList
 
-// bucketFile returns a bucket's file and its size, which is zero if there is none.
-func (d *folder) bucketFile(number int64) (f file, size int64) {
-	d.mu.Lock() // or the file could be replaced meanwhile
-	defer d.mu.Unlock()
-	if e, ok := d.files[key{kind: keyBucket, number: number}]; ok {
-		if info, err := os.Stat(d.path(e.file)); err == nil {
-			return e.file, info.Size()
+// bucketFile returns a bucket's file and its size, which is zero if there is none. One that has vanished is set aside, and so copied again.
+func (d *folder) bucketFile(number int64) (f file, size int64, err error) {
+	err = d.open(key{kind: keyBucket, number: number}, func(found file, r *os.File, _ *blockSums) error {
+		info, err := r.Stat()
+		if err == nil {
+			f, size = found, info.Size()
 		}
-	}
-	return file{}, 0
+		return err
+	})
+	return f, size, err
 }
 
 func (a *Archive) isShort(row *nodev1.UsesBucket) bool {
-	_, size := a.folder.bucketFile(row.Number)
-	return size < row.Bytes
+	_, size, err := a.folder.bucketFile(row.Number)
+	return err != nil || size < row.Bytes
 }
 
 func (a *Archive) shortBuckets() (numbers []int64) {
@@ -62,9 +62,9 @@ func (w *writer) addBuckets(c *nodev1.UsageCommand, v *store.View) {
 	isLevel := !busy && isMajority(members, func(m *nodev1.Member) bool { _, ok := level[m.Name]; return ok })
 	for number := range int64(keyBuckets) {
 		row, since := v.UsesBucket(number), &w.shortSince[number]
-		f, size := w.folder.bucketFile(number)
+		f, size, err := w.folder.bucketFile(number)
 		switch {
-		case size >= row.Bytes || !isLevel:
+		case err != nil || size >= row.Bytes || !isLevel:
 			if *since = (time.Time{}); size > row.Bytes && w.isSpread(f, members) {
 				c.Buckets = append(c.Buckets, &nodev1.UsesBucket{Number: number, Bytes: size, LostAt: row.LostAt})
 			}

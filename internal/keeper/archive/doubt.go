@@ -25,7 +25,7 @@ type Doubt struct {
 	Silent []string // keepers
 }
 
-// Doubt returns nil if this keeper has every count that a query asks for. If the query's last period is not over, that
+// Doubt returns nil if this keeper has every count that a query asks for. Of a period that is not over, that
 // leaves out the last minute. The view must have been proved.
 func (a *Archive) Doubt(v *store.View, q Query) *Doubt {
 	now := a.Settled()
@@ -37,6 +37,8 @@ func (a *Archive) Doubt(v *store.View, q Query) *Doubt {
 	switch {
 	case len(silent) > 0:
 		return &Doubt{"it does not have the latest from " + some(silent), silent}
+	case a.folder.progress().unsaved:
+		return &Doubt{Why: "it cannot read or save some files that its last start left, which its log names"}
 	case !a.hasCaughtUp() && len(missing) == 0:
 		return &Doubt{Why: "it is still checking and copying the history"}
 	case len(missing) > 0:
@@ -80,10 +82,8 @@ func (q Query) outruns(logTime, present clock.UnixMillis) bool {
 // awaitedAt is awaited for a bill that is made at some time, which the log may not have reached.
 func (a *Archive) awaitedAt(v *store.View, q Query, silent []string, present clock.UnixMillis) (keepers []string, gates []*nodev1.UsageReporter) {
 	now := v.Head.Position.Time
-	need, over := q.end().UnixMilli(), true
-	if need > now {
-		need, over = min(need, present-showsWithin.Milliseconds()), false
-	}
+	end := q.end().UnixMilli()
+	need, over := max(q.endedBy(now), min(end, present-showsWithin.Milliseconds())), end <= now
 	reported := map[string]bool{} // by region
 	for _, gate := range v.UsageGates() {
 		if store.UpTo(gate, now) >= need {
@@ -117,17 +117,17 @@ func (a *Archive) inReach() map[string]bool {
 	return inReach
 }
 
-// isEnding reports whether a query's time is still going on by the log, though its caller may take it to be over, and so expect every call.
+// isEnding reports whether one of a query's periods is still going on by the log, though its caller may take it to be over, and so expect every call.
 func (a *Archive) isEnding(v *store.View, q Query) bool {
-	now, end := v.Head.Position.Time, q.end().UnixMilli()
-	return now < end && end <= a.present(v)+callerAhead.Milliseconds()
+	return v.Head.Position.Time < q.endedBy(a.present(v)+callerAhead.Milliseconds())
 }
 
-// mayLackGates reports whether a gate may have started so late in a query's time that it has no row yet.
+// mayLackGates reports whether a gate may have started so late in a period that has ended that it has no row yet.
 // Each keeper's turn gives rows to the gates that it has seen, and one that is in touch takes a turn within showsWithin.
 func (a *Archive) mayLackGates(v *store.View, q Query) bool {
-	now, end := v.Head.Position.Time, q.end().UnixMilli()
-	return end <= now && now-end < showsWithin.Milliseconds() && slices.ContainsFunc(a.Members(), func(m *nodev1.Member) bool {
+	now := v.Head.Position.Time
+	end := q.endedBy(now)
+	return now-end < showsWithin.Milliseconds() && slices.ContainsFunc(a.Members(), func(m *nodev1.Member) bool {
 		row := v.UsageKeeper(m.Name)
 		return !row.GetDone() && store.UpTo(row, now) < end
 	})
@@ -161,6 +161,14 @@ func (q Query) needs(v *store.View, node *nodev1.UsageReporter, need clock.UnixM
 // start and end return the time that a query's periods cover.
 func (q Query) start() time.Time { start, _ := q.periodAt(q.From); return start }
 func (q Query) end() time.Time   { _, end := q.periodAt(q.To.Add(-time.Nanosecond)); return end }
+
+// endedBy returns the end of the last of a query's periods that is over at some time, or zero if none is.
+func (q Query) endedBy(at clock.UnixMillis) clock.UnixMillis {
+	if current, _ := q.periodAt(time.UnixMilli(at)); current.After(q.start()) {
+		return min(current.UnixMilli(), q.end().UnixMilli())
+	}
+	return 0
+}
 
 func (q Query) periodAt(t time.Time) (start, end time.Time) {
 	start = t.UTC().Truncate(24 * time.Hour)

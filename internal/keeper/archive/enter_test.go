@@ -434,8 +434,8 @@ func TestTheBillForAnHourIsRefusedWhileOnlyTheLogHasYetToSeeItEnd(t *testing.T) 
 		if isWhole(end) {
 			t.Errorf("%v before its end by the log, the hour's bill succeeds", behind)
 		}
-		if whole := isWhole(end.AddDate(0, 0, 1)); whole == isStalled { // the stall has lasted for over an hour
-			t.Errorf("%v before the hour's end by the log, a bill that goes on is whole: %v", behind, whole)
+		if isWhole(end.AddDate(0, 0, 1)) {
+			t.Errorf("%v before the hour's end by the log, a bill that has the hour and goes on succeeds", behind)
 		}
 		if r.pass(2 * behind); !isWhole(end) {
 			t.Error("the bill is refused once the gate has reported")

@@ -63,6 +63,9 @@ type file struct {
 
 func newFile(k key, version uint64, data []byte) file { return file{k, version, xxhash.Sum64(data)} }
 
+// holds reports whether some data are the file's contents.
+func (f file) holds(data []byte) bool { return xxhash.Sum64(data) == f.sum }
+
 func (f file) String() string { return fmt.Sprintf("%s.%d.%016x", f.key, f.version, f.sum) }
 
 func parseFile(name string) (f file, ok bool) {
@@ -94,6 +97,7 @@ type folder struct {
 	files      map[key]entry
 	blocks     map[file]*blockSums // of the files whose sums have been checked
 	damaged    map[key]file        // files that were set aside, and have yet to be made good
+	suspects   map[file]bool       // files that were set aside, and have not been read since
 	drafts     map[draft]time.Time // when this process came upon each
 	generation uint64              // rises with each file that is put, and with each change of condition
 	losses     uint64              // files that were found damaged
@@ -104,7 +108,7 @@ type folder struct {
 // A condition is what other keepers must know of a folder, before they rely on its list.
 type condition struct {
 	incomplete bool // it began empty, and may lack some of the history
-	unsaved    bool // it has a journal that it cannot add to its sheets
+	unsaved    bool // it has a leftover that it cannot read, or a journal that it cannot add to its sheets
 }
 
 type entry struct {
@@ -113,7 +117,7 @@ type entry struct {
 }
 
 func openFolder(dir string, log *slog.Logger) (*folder, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := atomicfile.MakeFolder(dir); err != nil {
 		return nil, fmt.Errorf("make the folder for usage: %w", err)
 	}
 	entries, err := os.ReadDir(dir)
@@ -122,7 +126,7 @@ func openFolder(dir string, log *slog.Logger) (*folder, error) {
 	}
 	d := &folder{
 		dir: dir, log: log, files: map[key]entry{}, blocks: map[file]*blockSums{}, damaged: map[key]file{}, drafts: map[draft]time.Time{},
-		generation: 1, changed: make(chan struct{}),
+		suspects: map[file]bool{}, generation: 1, changed: make(chan struct{}),
 	}
 	found, used := map[key][]file{}, false
 	for _, e := range entries {
@@ -155,16 +159,21 @@ func openFolder(dir string, log *slog.Logger) (*folder, error) {
 // keepLatest takes up the latest intact version of a file. A crash between writing one and removing the last leaves both.
 func (d *folder) keepLatest(versions []file) {
 	slices.SortFunc(versions, func(a, b file) int { return cmp.Compare(b.version, a.version) })
+	isKeptUnread := false
 	for _, f := range versions {
-		_, have := d.files[f.key]
-		switch {
-		case len(versions) > 1 && !d.isIntact(f):
+		state := atomicfile.Good // an only version is checked when it is used
+		if len(versions) > 1 {
+			_, err := atomicfile.Read(d.path(f), f.holds)
+			state = atomicfile.StateOf(err)
+		}
+		switch _, have := d.files[f.key]; {
+		case state == atomicfile.Damaged:
 			d.markDamaged(f)
 		case !have:
-			d.files[f.key] = entry{f, d.generation}
+			d.files[f.key], isKeptUnread = entry{f, d.generation}, state != atomicfile.Good
 		case f.kind == keyBucket:
 			d.spares = append(d.spares, f)
-		default:
+		case !isKeptUnread:
 			d.remove(f)
 		}
 	}
@@ -174,11 +183,6 @@ func (d *folder) path(f file) string { return filepath.Join(d.dir, f.String()) }
 
 // remove ignores failure, since the next start removes what is left.
 func (d *folder) remove(f file) { _ = os.Remove(d.path(f)) }
-
-func (d *folder) isIntact(f file) bool {
-	data, err := os.ReadFile(d.path(f))
-	return err == nil && xxhash.Sum64(data) == f.sum
-}
 
 // setComplete records that the folder has the history.
 func (d *folder) setComplete() {
@@ -294,7 +298,7 @@ func (d *folder) read(k key) (f file, data []byte, err error) {
 
 func readWhole(f file, r *os.File) ([]byte, error) {
 	data, err := io.ReadAll(r)
-	if err == nil && xxhash.Sum64(data) != f.sum {
+	if err == nil && !f.holds(data) {
 		return nil, errDamaged
 	}
 	return data, err
@@ -324,6 +328,7 @@ func (d *folder) markDamaged(f file) {
 }
 
 func (d *folder) noteDamaged(f file) {
+	d.suspects[f] = true
 	if other, twice := d.damaged[f.key]; twice && f.kind == keyBucket && other != f {
 		_ = os.Remove(d.path(other) + damagedSuffix) // one is enough, and mendBuckets knows only of one
 	} else if twice && other.version > f.version {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/tollgate/tollgate/internal/sys/atomicfile"
 	"github.com/tollgate/tollgate/internal/usage"
 )
 
@@ -27,23 +28,32 @@ const journalPrefix = "taken."
 //	record = the sheets' names with spaces between them, a newline, rows
 type journal struct {
 	folder  *folder
+	unread  leftover
 	left    map[key]map[uint64][]byte // the rows that an earlier process left, by sheet and version
 	records map[string][]file         // the sheets of each, by its path
 }
 
-func openJournal(d *folder) (*journal, error) {
+func openJournal(d *folder) *journal {
 	j := &journal{folder: d, left: map[key]map[uint64][]byte{}, records: map[string][]file{}}
-	entries, err := os.ReadDir(d.dir)
+	j.unread.read = j.read
+	return j
+}
+
+func (j *journal) read() error {
+	d := j.folder
+	names, err := atomicfile.List(d.dir)
 	if err != nil {
-		return nil, fmt.Errorf("read the folder for usage: %w", err)
+		return err
 	}
-	for _, e := range entries {
-		if !strings.HasPrefix(e.Name(), journalPrefix) || strings.HasSuffix(e.Name(), damagedSuffix) {
+	for _, name := range names {
+		path := filepath.Join(d.dir, name)
+		if !strings.HasPrefix(name, journalPrefix) || strings.HasSuffix(name, damagedSuffix) || j.records[path] != nil {
 			continue
 		}
-		path := filepath.Join(d.dir, e.Name())
-		data, err := os.ReadFile(path)
-		if err != nil || j.path(data) != path {
+		data, err := atomicfile.Read(path, func(data []byte) bool { return j.path(data) == path })
+		if atomicfile.StateOf(err) == atomicfile.Unreadable {
+			return err
+		} else if err != nil {
 			d.log.Error("a report of usage is damaged, and its counts may be lost; setting it aside", "file", path)
 			_ = os.Rename(path, path+damagedSuffix)
 			continue
@@ -57,7 +67,7 @@ func openJournal(d *folder) (*journal, error) {
 			j.left[f.key][f.version], j.records[path] = rows, append(j.records[path], f)
 		}
 	}
-	return j, nil
+	return nil
 }
 
 func (j *journal) path(record []byte) string {

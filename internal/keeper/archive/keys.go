@@ -43,6 +43,7 @@ func keysPause(size int) time.Duration {
 // lastUses knows the last day on which each key was used.
 type lastUses struct {
 	folder  *folder
+	left    leftover   // pendingFile, its copies, and the folder's spares
 	merging sync.Mutex // held from reading a bucket until it is put
 
 	mu      sync.Mutex // guards the rest
@@ -63,50 +64,76 @@ const savedUsesKept = time.Minute
 
 func openLastUses(f *folder) *lastUses {
 	u := &lastUses{folder: f, next: rand.N(keyBuckets)} // so keepers that crash often do not always leave the same buckets till last
-	if left := readPending(f); len(left) >= usage.KeyUseSize {
-		u.add(left)
-		u.next, u.fresh = int(bucketOf(usage.KeyUse(left)).number), [keyBuckets]bool{}
-	}
-	for _, spare := range f.spares {
-		if data, err := os.ReadFile(f.path(spare)); err == nil {
-			// If the spare had every use, it has become the bucket's file.
-			if _, err := u.merge(spare.key, splitUses(data)); err == nil && f.lacks(spare) {
+	u.left.read = u.readLeft
+	return u
+}
+
+func (u *lastUses) readLeft() error {
+	f := u.folder
+	for ; len(f.spares) > 0; f.spares = f.spares[1:] {
+		spare := f.spares[0]
+		switch data, err := atomicfile.Read(f.path(spare), spare.holds); atomicfile.StateOf(err) {
+		case atomicfile.Unreadable:
+			return err
+		case atomicfile.Good:
+			if _, err := u.merge(spare.key, splitUses(data)); err != nil {
+				return err
+			} else if f.lacks(spare) { // if it had every use, it has become the bucket's file
 				f.remove(spare)
 			}
 		}
 	}
-	return u
+	left, err := readPending(f)
+	if len(left) >= usage.KeyUseSize {
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		fresh := u.fresh
+		u.hold(splitUses(left))
+		u.next, u.fresh = int(bucketOf(usage.KeyUse(left)).number), fresh
+	}
+	return err
 }
 
 // readPending returns the uses that the last clean stop left, here and in any folder that was copied here.
 // If some are lost, any bucket may lack them, so all count as damaged.
-func readPending(f *folder) (uses []byte) {
+func readPending(f *folder) (uses []byte, err error) {
 	report := func(path string) {
 		f.log.Error("a file of the last uses that waited at a stop is damaged", "file", path)
 	}
 	path, sameAsFirst := filepath.Join(f.dir, pendingFile), ""
 	firstLost, copyLost := false, false
-	switch data, err := os.ReadFile(path); {
-	case os.IsNotExist(err):
-	case err == nil && hasSum(data):
-		uses, sameAsFirst = data[:len(data)-8], copyPath(f.dir, data)
-	case err == nil && len(data) > 0 && len(data)%usage.KeyUseSize == 0:
-		uses = data // an older build wrote it; or it was cut short, and the copy has the rest
-	default:
+	// An older build wrote one with no sum; or it was cut short, and the copy has the rest.
+	isUsable := func(data []byte) bool { return hasSum(data) || len(data) > 0 && len(data)%usage.KeyUseSize == 0 }
+	switch data, err := atomicfile.Read(path, isUsable); atomicfile.StateOf(err) {
+	case atomicfile.Unreadable:
+		return nil, err
+	case atomicfile.Damaged:
 		firstLost = true
 		report(path)
+	case atomicfile.Good:
+		if uses = data; hasSum(data) {
+			uses, sameAsFirst = atomicfile.XXHash.Strip(data), copyPath(f.dir, data)
+		}
 	}
-	for _, path := range copyPaths(f.dir) {
+	copies, err := copyPaths(f.dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, path := range copies {
 		if path == sameAsFirst {
 			continue
-		} else if data, err := os.ReadFile(path); err == nil && hasSum(data) {
-			uses, firstLost = append(uses, data[:len(data)-8]...), false
+		} else if data, err := atomicfile.Read(path, hasSum); err == nil {
+			uses, firstLost = append(uses, atomicfile.XXHash.Strip(data)...), false
+		} else if atomicfile.StateOf(err) == atomicfile.Unreadable {
+			return nil, err
 		} else {
 			copyLost = true
 			report(path)
 		}
 	}
 	if firstLost || copyLost {
+		f.mu.Lock()
+		defer f.mu.Unlock()
 		for number := range int64(keyBuckets) {
 			bucket := file{key: key{kind: keyBucket, number: number}}
 			if _, marked := f.damaged[bucket.key]; !marked {
@@ -115,7 +142,7 @@ func readPending(f *folder) (uses []byte) {
 			}
 		}
 	}
-	return uses
+	return uses, nil
 }
 
 // copyPath returns the path for the copy of some uses, which end in their sum.
@@ -123,17 +150,17 @@ func copyPath(dir string, data []byte) string {
 	return filepath.Join(dir, fmt.Sprintf("%s%x", pendingCopy, data[len(data)-8:]))
 }
 
-func copyPaths(dir string) (paths []string) {
-	entries, _ := os.ReadDir(dir) // openFolder has read it
-	for _, e := range entries {
-		if strings.HasPrefix(e.Name(), pendingCopy) && !strings.HasSuffix(e.Name(), atomicfile.Suffix) {
-			paths = append(paths, filepath.Join(dir, e.Name()))
+func copyPaths(dir string) (paths []string, err error) {
+	names, err := atomicfile.List(dir)
+	for _, name := range names {
+		if strings.HasPrefix(name, pendingCopy) && !strings.HasSuffix(name, atomicfile.Suffix) {
+			paths = append(paths, filepath.Join(dir, name))
 		}
 	}
-	return paths
+	return paths, err
 }
 
-func hasSum(data []byte) bool { return bytes.Equal(data, withSum(data[:max(len(data)-8, 0)])) }
+func hasSum(data []byte) bool { return atomicfile.XXHash.Ends(data) }
 
 func bucketOf(u usage.KeyUse) key { return key{kind: keyBucket, number: int64(u[0] % keyBuckets)} }
 
@@ -171,12 +198,17 @@ func (u *lastUses) add(packed []byte) bool {
 	if len(uses) > 0 && u.size >= maxPendingUses {
 		return false
 	}
+	u.hold(uses)
+	return true
+}
+
+// hold has some uses wait for their buckets' turns. The caller holds mu.
+func (u *lastUses) hold(uses []usage.KeyUse) {
 	for _, use := range uses {
 		b := bucketOf(use).number
 		u.pending[b], u.fresh[b] = append(u.pending[b], use), true
 	}
 	u.size += len(uses)
-	return true
 }
 
 // saveNext merges the pending uses of the next bucket that has any into its file, and returns the size of that.
@@ -236,6 +268,7 @@ func (u *lastUses) merge(bucket key, more []usage.KeyUse) (size int, err error) 
 // savePending leaves the uses that are waiting for the next start. To read them twice does no harm.
 // It returns all that only this keeper may have, which includes those that it has just saved.
 func (u *lastUses) savePending() (packed []byte, err error) {
+	err = u.left.take()
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	pack := func(uses []usage.KeyUse) {
@@ -249,18 +282,21 @@ func (u *lastUses) savePending() (packed []byte, err error) {
 	dir := u.folder.dir
 	path := filepath.Join(dir, pendingFile)
 	removeCopies := func() {
-		for _, old := range copyPaths(dir) {
+		copies, _ := copyPaths(dir) // any that stay are only read again
+		for _, old := range copies {
 			_ = os.Remove(old)
 		}
 	}
-	if u.size == 0 {
+	if err != nil {
+		u.markUnsaved()
+	} else if u.size == 0 {
 		removeCopies()
 		_ = os.Remove(path)
 	} else {
-		if first, _ := os.ReadFile(path); hasSum(first) {
+		if first, err := atomicfile.Read(path, hasSum); err == nil {
 			_ = os.Remove(copyPath(dir, first)) // to make room; any other may be the only good one, and stays until there is another
 		}
-		data := withSum(packed)
+		data := atomicfile.XXHash.Append(packed)
 		if err = atomicfile.WriteSynced(path, data); err == nil {
 			removeCopies() // so that an old copy does not stand in for a newer file
 			err = atomicfile.WriteSynced(copyPath(dir, data), data)

@@ -1,9 +1,7 @@
 package archive
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/binary"
 	"maps"
 	"os"
 	"path/filepath"
@@ -11,9 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"golang.org/x/time/rate"
-	"google.golang.org/protobuf/proto"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/keeper/store"
@@ -42,6 +38,7 @@ const (
 // part that is only here, since its gate still has it.
 type inbox struct {
 	*Archive
+	left leftover // heldFile
 
 	mu      sync.Mutex // guards the rest
 	closed  bool
@@ -84,24 +81,32 @@ type claim struct {
 
 func openInbox(a *Archive) *inbox {
 	in := &inbox{Archive: a, streams: map[uint64][]heldPart{}, claims: byStart[*claim]{}, senders: map[string]*sender{}}
-	data, _ := os.ReadFile(filepath.Join(a.Dir, heldFile))
-	var left nodev1.HeldUsage
-	if body := data[:max(len(data)-8, 0)]; bytes.Equal(data, withSum(body)) && proto.Unmarshal(body, &left) == nil {
-		from := newSender()
-		for _, p := range left.Parts {
-			in.streams[p.Stream] = append(in.streams[p.Stream], heldPart{UsagePart: p, from: from, came: time.Now()})
-		}
-		for _, c := range left.Stopped {
-			in.claims.put(gateStart{c.Gate, c.Start}, &claim{through: c.Through, last: true, marks: c.Streams, made: c.Made, answersFor: c.AnswersFor})
-		}
-	} else if len(data) > 0 {
-		a.Logger.Error("the parts of usage that the last stop left are damaged; gates that have them will send them again")
-	}
+	in.left.read = in.readHeld
+	_ = in.left.take() // takeLeftovers reports a failure
 	return in
 }
 
-func withSum(data []byte) []byte {
-	return binary.BigEndian.AppendUint64(slices.Clip(data), xxhash.Sum64(data))
+// readHeld takes up what the last stop left, but for the streams that their gates have since begun to send again.
+func (in *inbox) readHeld() error {
+	var left nodev1.HeldUsage
+	switch err := atomicfile.XXHash.Read(filepath.Join(in.Dir, heldFile), &left); atomicfile.StateOf(err) {
+	case atomicfile.Unreadable:
+		return err
+	case atomicfile.Damaged:
+		in.Logger.Error("the parts of usage that the last stop left are damaged; gates that have them will send them again")
+	}
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	from, resent := newSender(), maps.Clone(in.streams)
+	for _, p := range left.Parts {
+		if resent[p.Stream] == nil {
+			in.streams[p.Stream] = append(in.streams[p.Stream], heldPart{UsagePart: p, from: from, came: time.Now()})
+		}
+	}
+	for _, c := range left.Stopped {
+		in.claims.put(gateStart{c.Gate, c.Start}, &claim{through: c.Through, last: true, marks: c.Streams, made: c.Made, answersFor: c.AnswersFor})
+	}
+	return nil
 }
 
 // take holds a report's parts and its claim, and says how far its streams have come.
@@ -237,6 +242,9 @@ func (in *inbox) close() {
 
 // save leaves the parts for the next start, with the last claims of gates that have stopped. To read them twice does no harm.
 func (in *inbox) save() error {
+	if err := in.left.take(); err != nil {
+		return err
+	}
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	path, left := filepath.Join(in.Dir, heldFile), new(nodev1.HeldUsage)
@@ -254,6 +262,5 @@ func (in *inbox) save() error {
 			left.Parts = append(left.Parts, p.UsagePart)
 		}
 	}
-	data, err := proto.Marshal(left)
-	return cmp.Or(err, atomicfile.WriteSynced(path, withSum(data)))
+	return atomicfile.XXHash.Write(path, left)
 }

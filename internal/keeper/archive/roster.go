@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"os"
@@ -9,8 +8,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/keeper/store"
@@ -28,27 +25,38 @@ const rosterPrefix = "gates."
 const rosterGrain = time.Hour
 
 type rosters struct {
-	mu    sync.Mutex                // guards files, which only the writer changes
+	left leftover
+
+	mu    sync.Mutex                // guards files, which only the writer changes once they are read
 	files map[string]*nodev1.Roster // by path
 }
 
-func (a *Archive) readRosters() {
-	a.rosters.files = map[string]*nodev1.Roster{}
-	entries, _ := os.ReadDir(a.Dir) // the folder has just been read
-	for _, e := range entries {
+func (a *Archive) readRosters() error {
+	files := map[string]*nodev1.Roster{}
+	names, err := atomicfile.List(a.Dir)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
 		var history uint64
-		if _, err := fmt.Sscanf(e.Name(), rosterPrefix+"%x", &history); err != nil || filepath.Base(a.rosterPath(history)) != e.Name() {
+		if _, err := fmt.Sscanf(name, rosterPrefix+"%x", &history); err != nil || filepath.Base(a.rosterPath(history)) != name {
 			continue
 		}
 		path, r := a.rosterPath(history), new(nodev1.Roster)
-		data, _ := os.ReadFile(path)
-		if body := data[:max(len(data)-8, 0)]; bytes.Equal(data, withSum(body)) && proto.Unmarshal(body, r) == nil {
-			a.rosters.files[path] = r
-		} else {
+		switch err := atomicfile.XXHash.Read(path, r); atomicfile.StateOf(err) {
+		case atomicfile.Unreadable:
+			return err
+		case atomicfile.Good:
+			files[path] = r
+		case atomicfile.Damaged:
 			a.Logger.Error("a list of the gates that may hold counts of usage is damaged; after a restore, bills may not wait for all of them", "file", path)
 			_ = os.Remove(path)
 		}
 	}
+	a.rosters.mu.Lock()
+	defer a.rosters.mu.Unlock()
+	a.rosters.files = files
+	return nil
 }
 
 func (a *Archive) rosterPath(history uint64) string {
@@ -102,6 +110,9 @@ func (w *writer) recallGates(ctx context.Context) bool {
 
 // saveRoster writes the list, unless it is much the same as the last.
 func (w *writer) saveRoster() error {
+	if err := w.rosters.left.take(); err != nil {
+		return err
+	}
 	r, isLost := new(nodev1.Roster), true
 	w.view(func(v *store.View) {
 		past, index := w.Store.Tail().Past()
@@ -116,10 +127,7 @@ func (w *writer) saveRoster() error {
 	if isLost || slices.EqualFunc(r.Gates, w.rosters.files[path].GetGates(), isSame) {
 		return nil
 	}
-	data, err := proto.Marshal(r)
-	if err == nil {
-		err = atomicfile.WriteSynced(path, withSum(data))
-	}
+	err := atomicfile.XXHash.Write(path, r)
 	if err == nil {
 		w.rosters.mu.Lock()
 		defer w.rosters.mu.Unlock()
