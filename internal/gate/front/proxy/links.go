@@ -28,8 +28,6 @@ const (
 	warmFor = 500 * time.Millisecond
 	// If the upstream does close one, it is not relied on again for waryFor.
 	waryFor = 10 * time.Second
-	// keptFor is how long a link waits for another call with a body.
-	keptFor = 90 * time.Second
 	// resetWithin is about how long an upstream that has closed a link gets to reject the call that crossed its close.
 	resetWithin = time.Second
 )
@@ -38,7 +36,7 @@ const (
 //
 // A call is sent again only if the upstream cannot have seen it (link.missed). So one that arrives just as the
 // upstream closes an idle connection is lost. To keep that rare, no link is shared while the upstream closes warm ones.
-// And a call with no body, which on the stock path runs no such risk, takes only a link that is warm.
+// And a call takes only a link that is warm.
 // See journal/decisions/fast-proxy.md.
 type links struct {
 	address string
@@ -74,17 +72,16 @@ type link struct {
 
 	idleSince time.Time // zero if this is its first call
 	warm      bool      // when this call took it
-	hadBody   bool      // one of its calls did
 }
 
 // take returns an idle link for a call, or nil.
-func (ls *links) take(hasBody bool) *link {
+func (ls *links) take() *link {
 	for {
-		l, fit := ls.pop(hasBody)
+		l := ls.pop()
 		switch {
 		case l == nil:
 			return nil
-		case !fit: // a new one takes its place
+		case !l.warm: // a new one takes its place
 			l.socket.Close()
 			return nil
 		case socket.Untouched(l.socket):
@@ -94,17 +91,17 @@ func (ls *links) take(hasBody bool) *link {
 	}
 }
 
-func (ls *links) pop(hasBody bool) (l *link, fit bool) {
+func (ls *links) pop() *link {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
 	last := len(ls.idle) - 1
 	if last < 0 || ls.wary() {
-		return nil, false
+		return nil
 	}
-	l = ls.idle[last]
+	l := ls.idle[last]
 	ls.idle = slices.Delete(ls.idle, last, last+1)
 	l.warm = time.Since(l.idleSince) < warmFor
-	return l, l.warm || hasBody
+	return l
 }
 
 // wary needs mu to be held.
@@ -144,9 +141,7 @@ func (ls *links) sweep() {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
 	ls.idle = slices.DeleteFunc(ls.idle, func(l *link) bool {
-		idle := time.Since(l.idleSince)
-		wanted := idle < warmFor || l.hadBody && idle < keptFor && socket.Untouched(l.socket)
-		if wanted && !ls.closed {
+		if time.Since(l.idleSince) < warmFor && !ls.closed {
 			return false
 		}
 		l.socket.Close()

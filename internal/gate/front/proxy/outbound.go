@@ -31,8 +31,6 @@ func isPlainHeader(h http1.Header) bool {
 		return httpguts.ValidHostHeader(view(h.Value))
 	case h.Is("connection"):
 		return h.Says("keep-alive") || h.Says("close")
-	case h.Is("content-type"): // net/http may reach the upstream by HTTP/2
-		return !bytes.HasPrefix(h.Value, []byte("application/grpc"))
 	case h.Is("expect"), h.Is("upgrade"), h.Is("te"), h.Is("trailer"):
 		return false
 	}
@@ -67,6 +65,9 @@ func (p *Proxy) spell(x *exchange) {
 		}
 	}
 	x.vouch(out.header)
+	if len(r.Body) > 0 {
+		out.text("Connection: close\r\n")
+	}
 	if len(r.Body) > 0 || expectsBody(view(r.Method)) {
 		out.length(int64(len(r.Body)))
 	}

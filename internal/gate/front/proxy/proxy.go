@@ -7,6 +7,9 @@
 // in only one way. It writes the call anew (outbound.go) to a connection of its own (links.go), and relays any answer
 // (relay.go). For every other call the connection is lent (loan.go) to net/http, which is the stock path (stock.go).
 // The choice is made before the call is decided. What both paths decide, withhold and add is in this file.
+//
+// On both paths a call with a body is the last on its connection to the upstream, and says so. Some servers take a body
+// that their handler did not read for the next call. They would run it undecided, and its answer would go to another caller.
 package proxy
 
 import (
@@ -67,9 +70,10 @@ type Proxy struct {
 // New returns a proxy for an upstream, whose URL has no path.
 func New(g Decider, trust request.Trust, upstream *url.URL, log *slog.Logger) *Proxy {
 	trust.Facts = false
+	links := newLinks(upstream)
 	return &Proxy{
 		gate: g, backlog: backlog.New(2), // a call queues, and then its answer does
-		trust: trust, upstream: upstream, links: newLinks(upstream), transport: newTransport(),
+		trust: trust, upstream: upstream, links: links, transport: newTransport(links.tls),
 		log: log, seldom: rate.Sometimes{Interval: 10 * time.Second},
 	}
 }

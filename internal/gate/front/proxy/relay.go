@@ -44,17 +44,17 @@ type relay struct {
 
 // pass sends an allowed call to the upstream, and its answer to the caller. If it fails, the caller's connection is spoilt.
 func (r *relay) pass() error {
-	p, hasBody := r.caller.server.Proxy, len(r.parsed.Body) > 0
-	r.muddled = hasBody && !expectsBody(view(r.parsed.Method))
+	p := r.caller.server.Proxy
+	r.muddled = len(r.parsed.Body) > 0
 	p.spell(r.exchange)
 	err := errMissed
-	if l := p.links.take(hasBody); l != nil {
-		err = r.passOver(l, hasBody)
+	if l := p.links.take(); l != nil {
+		err = r.passOver(l)
 	}
 	if err == errMissed {
 		var l *link
 		if l, err = p.links.dial(); err == nil {
-			err = r.passOver(l, hasBody)
+			err = r.passOver(l)
 		}
 	}
 	if err == nil || err == errCallerLeft {
@@ -70,13 +70,12 @@ func (r *relay) pass() error {
 }
 
 // passOver is pass over one link, which it then closes or puts back.
-func (r *relay) passOver(l *link, hasBody bool) error {
+func (r *relay) passOver(l *link) error {
 	links := r.caller.server.links
 	if waited := time.Since(r.read) > patience; waited && socket.HungUp(r.caller.socket.Conn) { // for its decision, or for a dial
 		l.socket.Close()
 		return errCallerLeft
 	}
-	l.hadBody = l.hadBody || hasBody
 	l.watch.begin(r.caller)
 	// A call this short fits the socket's buffer, so it can all be written before an early answer is read.
 	_, _ = l.Write(r.out) // the read will say, and may find an answer all the same

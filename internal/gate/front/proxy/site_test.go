@@ -77,6 +77,7 @@ func newSite(t *testing.T, secure bool, api http.HandlerFunc) *site {
 		}
 	}
 	if secure {
+		s.api.TLS = &tls.Config{NextProtos: []string{"h2", "http/1.1"}}
 		s.api.StartTLS()
 	} else {
 		s.api.Start()
@@ -89,7 +90,7 @@ func newSite(t *testing.T, secure bool, api http.HandlerFunc) *site {
 	if secure {
 		roots := s.api.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs
 		p.links.tls.RootCAs = roots
-		for _, each := range []*http.Transport{stock.shared, stock.single, stock.upgrades} {
+		for _, each := range []*http.Transport{stock.single, stock.upgrades} {
 			each.TLSClientConfig.RootCAs = roots
 		}
 	}

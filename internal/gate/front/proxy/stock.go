@@ -91,10 +91,10 @@ func (p *Proxy) pass(w http.ResponseWriter, r *http.Request, x *exchange) {
 			r.Out.Trailer = nil
 			if r.Out.Body != nil {
 				body = &upload{ReadCloser: r.Out.Body}
-				r.Out.Body = body
+				r.Out.Body, r.Out.Close = body, true
 			}
-			if !strings.EqualFold(r.Out.Header.Get("Upgrade"), "websocket") {
-				// An upgrade to h2c would carry further calls past the gate, unseen.
+			if body != nil || !strings.EqualFold(r.Out.Header.Get("Upgrade"), "websocket") {
+				// An upgrade to h2c would carry further calls past the gate, unseen. So could a body, since an upgrade does not say "close".
 				r.Out.Header.Del("Upgrade")
 				r.Out.Header.Del("Connection")
 			}
