@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"container/list"
+	"context"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -18,13 +19,22 @@ type Port struct {
 	reserve   int // a full port keeps this many of strangers' connections, so that a newcomer has the time to show its key
 	strangers handshake.Limiter
 
-	mu       sync.Mutex            // guards byTenant, and where each conn is counted
-	byTenant map[string]*list.List // of *conn, with the one that was used longest ago first
+	budget int // of bytes, for tenants' calls in progress
+
+	mu       sync.Mutex // guards the rest, and where each conn is counted
+	byTenant map[string]*holding
+	weight   int // of all holdings
+}
+
+// A holding is what one tenant has of a port.
+type holding struct {
+	list.List     // of *conn, with the one that was used longest ago first
+	weight    int // of those together
 }
 
 // NewPort returns a port that is to have so many connections at most. takeTurn returns when the gate's other work has had a turn.
 func NewPort(maxConnections int, takeTurn func()) *Port {
-	return &Port{takeTurn: takeTurn, reserve: maxConnections / 16, byTenant: map[string]*list.List{}}
+	return &Port{takeTurn: takeTurn, reserve: maxConnections / 16, budget: budgetFor(maxConnections), byTenant: map[string]*holding{}}
 }
 
 // MakeRoom closes a connection for a newcomer's sake: a stranger's, or else one of the tenant that has the most.
@@ -34,23 +44,31 @@ func (p *Port) MakeRoom() {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	var most *list.List
+	var most *holding
 	for _, conns := range p.byTenant {
 		if most == nil || conns.Len() > most.Len() {
 			most = conns
 		}
 	}
 	if most != nil {
-		loser := most.Front().Value.(*conn)
-		loser.forget()
-		loser.Conn.Close()
+		most.Front().Value.(*conn).evict()
 	}
+}
+
+// evict closes the connection for the sake of others. port.mu must be held.
+func (c *conn) evict() {
+	c.forget()
+	c.closed = true
+	c.cancel()
+	c.Conn.Close()
 }
 
 // A conn is a caller's socket, as its port counts it. It lies under any TLS.
 type conn struct {
 	net.Conn
 	port    *Port
+	open    context.Context // ends when the socket is closed, and the call in progress with it
+	cancel  func()
 	trusted atomic.Bool // it is in a tenant's list
 	rested  atomic.Bool // it is trusted, and has waited for its caller since it last asked for a turn
 
@@ -58,23 +76,27 @@ type conn struct {
 	leaveLimiter func()
 	tenant       string
 	place        *list.Element
+	weight       int // of its call in progress, while it is a tenant's
 	closed       bool
 }
 
 // admit counts a new connection, as a stranger's.
 func (p *Port) admit(socket net.Conn) *conn {
 	c := &conn{Conn: socket, port: p}
+	c.open, c.cancel = context.WithCancel(context.Background())
 	c.distrust()
 	return c
 }
 
-// trust makes the connection a tenant's.
-func (c *conn) trust(name []byte) {
+// trust makes the connection a tenant's, with a call of that weight.
+func (c *conn) trust(name []byte, weight int) {
 	p := c.port
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if c.place != nil && c.tenant == string(name) {
 		p.byTenant[c.tenant].MoveToBack(c.place)
+		c.setWeight(weight)
+		p.keepBudget()
 		return
 	}
 	if c.closed {
@@ -84,10 +106,12 @@ func (c *conn) trust(name []byte) {
 	p.strangers.Remember(c.Conn)
 	tenant := string(name)
 	if p.byTenant[tenant] == nil {
-		p.byTenant[tenant] = list.New()
+		p.byTenant[tenant] = new(holding)
 	}
 	c.tenant, c.place = tenant, p.byTenant[tenant].PushBack(c)
 	c.trusted.Store(true)
+	c.setWeight(weight)
+	p.keepBudget()
 }
 
 // distrust makes the connection a stranger's.
@@ -96,8 +120,22 @@ func (c *conn) distrust() {
 	defer c.port.mu.Unlock()
 	if c.leaveLimiter == nil && !c.closed {
 		c.forget()
-		c.leaveLimiter = c.port.strangers.Enter(c.Conn)
+		c.leaveLimiter = c.port.strangers.Enter(stranger{c.Conn, c.cancel})
 	}
+}
+
+// A stranger is a conn as the limiter has it, which closes it while port.mu is held.
+type stranger struct {
+	net.Conn
+	cancel func()
+}
+
+// NetConn lets the limiter see how far the socket has come.
+func (s stranger) NetConn() net.Conn { return s.Conn }
+
+func (s stranger) Close() error {
+	s.cancel()
+	return s.Conn.Close()
 }
 
 // forget stops counting the connection. port.mu must be held.
@@ -107,6 +145,7 @@ func (c *conn) forget() {
 		c.leaveLimiter = nil
 	}
 	if c.place != nil {
+		c.setWeight(0)
 		conns := c.port.byTenant[c.tenant]
 		conns.Remove(c.place)
 		c.place = nil
@@ -122,5 +161,6 @@ func (c *conn) Close() error {
 	c.forget()
 	c.closed = true
 	c.port.mu.Unlock()
+	c.cancel()
 	return c.Conn.Close()
 }

@@ -35,8 +35,9 @@ func newLender(handler http.HandlerFunc) *lender {
 		ErrorLog: slog.NewLogLogger(slog.DiscardHandler, 0),
 		// net/http would answer OPTIONS * itself, with no turn and no deadline.
 		DisableGeneralOptionsHandler: true,
-		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
-			return context.WithValue(ctx, loanKey{}, c.(borrowed).self())
+		ConnContext: func(_ context.Context, c net.Conn) context.Context {
+			lent := c.(borrowed).self()
+			return context.WithValue(lent.caller.socket.open, loanKey{}, lent)
 		},
 		ConnState: func(c net.Conn, state http.ConnState) {
 			c.(borrowed).self().enter(state)
@@ -91,6 +92,7 @@ type loan struct {
 	caller     *caller
 	forOneCall bool
 	left       int64 // of that call
+	headWeight int   // of the call in progress
 	ended      chan bool
 	end        sync.Once
 
@@ -110,8 +112,11 @@ func loanOf(r *http.Request) *loan { return r.Context().Value(loanKey{}).(*loan)
 
 func (l *loan) enter(state http.ConnState) {
 	l.expectHead(state == http.StateNew || state == http.StateIdle)
-	if state == http.StateIdle {
+	switch state {
+	case http.StateIdle:
 		l.answered.Store(true)
+	case http.StateHijacked:
+		l.caller.socket.lighten(socketWeight + l.headWeight)
 	}
 }
 

@@ -65,7 +65,7 @@ func (p *Proxy) spell(x *exchange) {
 		}
 	}
 	x.vouch(out.header)
-	if len(r.Body) > 0 {
+	if len(r.Body) > 0 && isLikeACall(r.Body) {
 		out.text("Connection: close\r\n")
 	}
 	if len(r.Body) > 0 || expectsBody(view(r.Method)) {

@@ -8,8 +8,9 @@
 // (relay.go). For every other call the connection is lent (loan.go) to net/http, which is the stock path (stock.go).
 // The choice is made before the call is decided. What both paths decide, withhold and add is in this file.
 //
-// On both paths a call with a body is the last on its connection to the upstream, and says so. Some servers take a body
+// On both paths a call with a body is the last on its connection to the upstream. Some servers take a body
 // that their handler did not read for the next call. They would run it undecided, and its answer would go to another caller.
+// If the body could be taken for a call (upload.go), the upstream is also told that nothing follows.
 package proxy
 
 import (
@@ -113,11 +114,11 @@ func (p *Proxy) admit(c *conn, x *exchange) bool {
 	}
 	x.request.Direct(x.method, x.host, x.target, x.peer)
 	x.request.Preflight = x.request.Preflight && x.bare
-	p.decide(c, &x.request, &x.answer)
+	p.decide(c, x)
 	x.answer.Public(&x.public)
 	allowed := x.public.Reason == batch.Allowed
 	if allowed && len(x.public.Tenant) > 0 && !x.answer.IsAnonymous() { // a call that is allowed with no key is still a stranger's
-		c.trust(x.public.Tenant)
+		c.trust(x.public.Tenant, callWeight+x.headWeight())
 	} else if x.public.Reason.Status() == http.StatusUnauthorized {
 		c.distrust()
 	}
@@ -127,7 +128,8 @@ func (p *Proxy) admit(c *conn, x *exchange) bool {
 }
 
 // decide has the gate decide a call, unless it has no time to.
-func (p *Proxy) decide(c *conn, r *request.Request, a *gate.Answer) {
+func (p *Proxy) decide(c *conn, x *exchange) {
+	r, a := &x.request, &x.answer
 	pressed := p.backlog.Pressed()
 	if pressed && p.backlog.Sheds(r.Key, false) {
 		due := make(chan struct{})
@@ -141,7 +143,7 @@ func (p *Proxy) decide(c *conn, r *request.Request, a *gate.Answer) {
 	} else if !p.gate.Check(&r.Call, p.gate.Now(), a) {
 		// A held burst can have more connections than strangers may.
 		if lacksOnlyUnits := a.Reason == policy.Allowed; lacksOnlyUnits && !a.IsAnonymous() {
-			c.trust([]byte(a.Tenant))
+			c.trust([]byte(a.Tenant), callWeight+x.headWeight())
 		}
 		p.gate.Wait(&r.Call, a)
 	}

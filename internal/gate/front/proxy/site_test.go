@@ -21,7 +21,7 @@ import (
 	"github.com/tollgate/tollgate/internal/sys/socket"
 )
 
-// A site is a proxy before an API. It allows every call as acme's, but for those to /refused.
+// A site is a proxy before an API. It allows every call as acme's, but for those to /refused and /other.
 type site struct {
 	*testing.T
 	*Server
@@ -53,6 +53,9 @@ func (g *lenientGate) Check(c *gate.Call, _ clock.Instant, a *gate.Answer) bool 
 	g.decided.Add(1)
 	*a = gate.Answer{}
 	a.Reason, a.Tenant = policy.Allowed, "acme"
+	if strings.HasPrefix(string(c.URI), "/other") {
+		a.Tenant = "other"
+	}
 	if strings.HasPrefix(string(c.URI), "/refused") {
 		a.Reason = policy.BadRequest
 	}

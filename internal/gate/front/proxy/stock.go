@@ -1,13 +1,11 @@
 package proxy
 
 import (
-	"io"
 	"maps"
 	"net"
 	"net/http"
 	"net/http/httputil"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/tollgate/tollgate/api/reply"
@@ -30,6 +28,8 @@ func (p *Proxy) serveStock(w http.ResponseWriter, r *http.Request) {
 	x := exchanges.Get().(*exchange)
 	defer exchanges.Put(x)
 	x.call = callOf(r)
+	l.headWeight = x.headWeight()
+	defer l.caller.socket.lighten(0)
 	if p.admit(l.caller.socket, x) {
 		p.pass(w, r, x)
 		return
@@ -91,7 +91,8 @@ func (p *Proxy) pass(w http.ResponseWriter, r *http.Request, x *exchange) {
 			r.Out.Trailer = nil
 			if r.Out.Body != nil {
 				body = &upload{ReadCloser: r.Out.Body}
-				r.Out.Body, r.Out.Close = body, true
+				awaitsContinue := r.In.Header.Get("Expect") != "" // which a read would send, in the upstream's place
+				r.Out.Body, r.Out.Close = body, awaitsContinue || body.mayBeACall()
 			}
 			if body != nil || !strings.EqualFold(r.Out.Header.Get("Upgrade"), "websocket") {
 				// An upgrade to h2c would carry further calls past the gate, unseen. So could a body, since an upgrade does not say "close".
@@ -116,18 +117,4 @@ func (p *Proxy) pass(w http.ResponseWriter, r *http.Request, x *exchange) {
 			http.Error(w, noAnswer, http.StatusBadGateway)
 		},
 	}).ServeHTTP(w, r)
-}
-
-// An upload is a call's body, and knows whether it has been read to its end.
-type upload struct {
-	io.ReadCloser
-	over atomic.Bool
-}
-
-func (u *upload) Read(p []byte) (int, error) {
-	n, err := u.ReadCloser.Read(p)
-	if err == io.EOF {
-		u.over.Store(true)
-	}
-	return n, err
 }

@@ -68,3 +68,17 @@ func TestAnAPIThatOffersHTTP2IsCalledInHTTP1(t *testing.T) {
 		}
 	}
 }
+
+func TestALongAnswerToAnUnreadBodyIsWhole(t *testing.T) {
+	answer := strings.Repeat("x", 2_000_000)
+	eachWay(t, func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, answer) }, func(s *site) {
+		for _, start := range []string{`{"a": "`, "a=", "--boundary\r\n"} {
+			for range 5 {
+				call := fmt.Sprintf("POST / HTTP/1.1\r\nHost: g\r\nContent-Length: 10000\r\n\r\n%-10000s", start)
+				if _, got := s.dial().ask(call); got != answer {
+					s.Fatalf("got %d bytes", len(got))
+				}
+			}
+		}
+	})
+}

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"context"
 	"errors"
 	"os"
 	"time"
@@ -20,7 +21,8 @@ var (
 type watch struct {
 	link   *link
 	caller *caller
-	left   chan bool // from that goroutine, or nil
+	left   chan bool   // from that goroutine, or nil
+	spare  func() bool // with left: it stops the link from being closed with the caller's socket, unless it has been
 
 	held *message // if not nil, it is sent to the caller before each read
 	room int      // if not zero, how much more may be read
@@ -59,6 +61,8 @@ func (w *watch) read(p []byte) (int, error) {
 	w.link.SetReadDeadline(time.Time{})
 	w.caller.SetReadDeadline(time.Time{})
 	w.left = make(chan bool, 1)
+	link := w.link.socket
+	w.spare = context.AfterFunc(w.caller.socket.open, func() { link.Close() })
 	go func() {
 		err := w.caller.awaitMore()
 		left := err != nil && !errors.Is(err, os.ErrDeadlineExceeded)
@@ -74,7 +78,8 @@ func (w *watch) read(p []byte) (int, error) {
 func (w *watch) end() (left bool) {
 	if w.left != nil {
 		w.caller.SetReadDeadline(longAgo)
-		left = <-w.left
+		spared := w.spare()
+		left = <-w.left || !spared
 	}
 	*w = watch{link: w.link}
 	return left

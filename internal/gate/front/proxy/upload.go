@@ -1,0 +1,68 @@
+package proxy
+
+import (
+	"bytes"
+	"io"
+	"regexp"
+	"sync/atomic"
+	"time"
+)
+
+var leadingMethod = regexp.MustCompile(`^[^!-~]*([A-Za-z][\w-]*([^!-~]|$)|$)`)
+
+// isLikeACall reports whether a server might take a body, or the start of one, for a call: it begins
+// with what could be a method, or it names the protocol. JSON, XML and forms do not begin so.
+//
+// Only such a body is sent with "Connection: close". A server that is told to close does not first
+// read the rest of a body, and the reset that follows can cut a long answer short.
+func isLikeACall(body []byte) bool {
+	return leadingMethod.Match(body[:min(len(body), 64)]) || bytes.Contains(body, []byte("HTTP/"))
+}
+
+// An upload is a call's body on the stock path. It reads its start ahead, and knows whether it has been read to its end.
+type upload struct {
+	io.ReadCloser
+	over atomic.Bool
+
+	begun chan struct{} // if not nil, it is closed once start and err are set
+	start []byte
+	err   error
+}
+
+// mayBeACall must come before any Read. A body that does not begin at once may be anything.
+func (u *upload) mayBeACall() bool {
+	u.begun = make(chan struct{})
+	go func() {
+		defer close(u.begun)
+		start := make([]byte, bufferedRead)
+		n, err := u.ReadCloser.Read(start)
+		u.start, u.err = start[:n], err
+	}()
+	select {
+	case <-u.begun:
+		return isLikeACall(u.start)
+	case <-time.After(startWithin):
+		return true
+	}
+}
+
+// startWithin allows for a round trip between a head and its body. A caller that holds its body back until the answer begins waits this long.
+const startWithin = 250 * time.Millisecond
+
+func (u *upload) Read(p []byte) (n int, err error) {
+	if u.begun != nil {
+		<-u.begun
+	}
+	if len(u.start) == 0 && u.err == nil {
+		n, err = u.ReadCloser.Read(p)
+	} else {
+		n = copy(p, u.start)
+		if u.start = u.start[n:]; len(u.start) == 0 {
+			err = u.err
+		}
+	}
+	if err == io.EOF {
+		u.over.Store(true)
+	}
+	return n, err
+}
