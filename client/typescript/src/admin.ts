@@ -3,7 +3,7 @@ import { isIP } from "node:net";
 import { setTimeout as sleep } from "node:timers/promises";
 import { connect, type SecureContextOptions } from "node:tls";
 import { type Client, Code, ConnectError, createClient, type Interceptor, type Transport } from "@connectrpc/connect";
-import { createConnectTransport } from "@connectrpc/connect-node";
+import { createConnectTransport, Http2SessionManager } from "@connectrpc/connect-node";
 import { timestampFromDate } from "@bufbuild/protobuf/wkt";
 import { AdminService } from "./gen/index.js";
 import { generateKey, keyId } from "./keys.js";
@@ -67,6 +67,20 @@ const withId = /^(Apply|Undo)$/;
 const firstTryMs = 5000;
 const pauseMs = 200;
 
+/**
+ * Listens for each connection's errors for as long as it lives. Connect stops listening once it has replaced
+ * a connection, and Node ends the process at an error that nobody hears. Calls hear of a failure from their own streams.
+ */
+class Connections extends Http2SessionManager {
+  override async request(...call: Parameters<Http2SessionManager["request"]>) {
+    const stream = await super.request(...call);
+    stream.session?.off("error", ignore).on("error", ignore);
+    return stream;
+  }
+}
+
+function ignore(): void {}
+
 /** Talks to one keeper, and moves to the next when that one fails. */
 function failover({ urls, token, tls, timeoutMs: defaultTimeoutMs = 30_000 }: AdminOptions): Transport {
   if (urls.length === 0) throw new TypeError("tollgate: urls lists no keeper");
@@ -74,7 +88,7 @@ function failover({ urls, token, tls, timeoutMs: defaultTimeoutMs = 30_000 }: Ad
     request.header.set("Authorization", `Bearer ${typeof token === "string" ? token : await token()}`);
     return next(request);
   };
-  const keepers = urls.map((baseUrl) => createConnectTransport({ baseUrl, httpVersion: "2", nodeOptions: knocking(baseUrl, tls), interceptors: [bearer] }));
+  const keepers = urls.map((baseUrl) => createConnectTransport({ baseUrl, httpVersion: "2", sessionManager: new Connections(baseUrl, {}, knocking(baseUrl, tls)), interceptors: [bearer] }));
   let current = 0;
 
   const transport: Transport = {

@@ -3,6 +3,7 @@ import https from "node:https";
 import { text } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { SecureContextOptions } from "node:tls";
+import { Departures } from "./departures.js";
 import { Owners } from "./owners.js";
 
 export interface GatesOptions {
@@ -101,10 +102,13 @@ export class RefusedError extends Error {
 interface Gate {
   url: URL;
   agent: http.Agent;
+  departures: Departures;
   /** Set once the gate has failed a call, until its /readyz passes. Meanwhile it is tried last. */
   unfit: boolean;
   /** When to ask /readyz next, by performance.now(). Infinite while the question is open. */
   probeAt: number;
+  /** Set once the client is closed. A destroyed agent would still dial. */
+  closed?: boolean;
 }
 
 interface Request {
@@ -147,7 +151,7 @@ export class Gates {
       const url = new URL(address);
       const options = { keepAlive: true, timeout: 30_000 }; // a gate closes a connection that idles for two minutes
       const agent = url.protocol === "https:" ? new https.Agent({ ...tls, ...options }) : new http.Agent(options);
-      return { url, agent, unfit: false, probeAt: 0 };
+      return { url, agent, departures: new Departures(), unfit: false, probeAt: 0 };
     });
     const askOwners = async (gate: Gate) => JSON.parse((await exchange(gate, { method: "GET", path: "/v1/owners", headers: {}, timeoutMs })).body);
     if (affinity) this.#owners = new Owners(this.#gates, askOwners);
@@ -171,6 +175,7 @@ export class Gates {
    * A call whose gate fails is sent to the next, so it may be charged to its limits twice.
    */
   async check(call: Call): Promise<Answer> {
+    if (!isWellTyped(call)) return wrongType();
     // Gates refuse these two as well, unless they are old.
     if (call.method === "CONNECT") return ownRefusal(400, "bad_request", "The method CONNECT is never allowed, since its tunnel could carry calls that no gate sees.");
     if (!isPlainHost(call.host)) return ownRefusal(400, "bad_request", "The host is not one name or one address, with or without a port.");
@@ -215,10 +220,14 @@ export class Gates {
 
   /** Ends the connections. Calls in flight fail. */
   close(): void {
-    for (const gate of this.#gates.splice(0)) gate.agent.destroy();
+    for (const gate of this.#gates.splice(0)) {
+      gate.closed = true;
+      gate.agent.destroy();
+    }
   }
 
   async #changeSession(method: string, key: string, token?: string, body?: string): Promise<Answer> {
+    if (typeof key !== "string" || !isOptional(token, "string")) throw new RefusedError(wrongType());
     const headers = { authorization: bearer(key), "tollgate-session": token };
     const answer = await this.#ask({ method, path: "/v1/sessions", headers, body, timeoutMs: sessionWaitMs + this.#timeoutMs });
     if (!answer.allowed) throw new RefusedError(answer);
@@ -248,7 +257,6 @@ export class Gates {
       } catch (error) {
         failures.push(error);
         gate.unfit = true;
-        if (this.#gates.length === 0) break; // the client was closed
         continue;
       }
       this.observe(last.version ?? 0n);
@@ -301,6 +309,22 @@ export function isPlainHost(host = ""): boolean {
   return /^([\w.-]*|\[[\da-f.]*:[\da-f.:]*\])(:\d*)?$/i.test(host);
 }
 
+/** A part of a call may come from a stranger's JSON, whatever its declared type. Node would take `{ length: 2e8 }` for an array, and copy it. */
+function isWellTyped({ key, authorization, method, uri, ip, host, session, amount, cost, attrs }: Call): boolean {
+  const textsFit = [key, authorization, method, uri, ip, host, session].every((text) => isOptional(text, "string"));
+  const numbersFit = [amount, cost].every((number) => isOptional(number, "number", "bigint", "string")); // a gate judges the digits
+  const attrsFit = isOptional(attrs, "object") && !Array.isArray(attrs) && Object.values(attrs ?? {}).every((value) => typeof value === "string");
+  return textsFit && numbersFit && attrsFit;
+}
+
+function isOptional(value: unknown, ...types: string[]): boolean {
+  return value === undefined || value === null || types.includes(typeof value);
+}
+
+function wrongType(): Answer {
+  return ownRefusal(400, "bad_request", "A part of the call has the wrong type. An amount or a cost is a number, and a key, a session or an attribute is a string.");
+}
+
 /** A key's id is the hash of its UTF-8, and Node writes a header as Latin-1. */
 function bearer(key: string): string {
   return `Bearer ${Buffer.from(key).toString("latin1")}`;
@@ -331,21 +355,29 @@ interface Response {
   body: string;
 }
 
-function exchange(gate: Gate, request: Request, mayRepeat = true): Promise<Response> {
+async function exchange(gate: Gate, request: Request, mayRepeat = true): Promise<Response> {
+  const leave = await gate.departures.enter();
   const { method, path } = request;
   const headers = Object.fromEntries(Object.entries(request.headers).filter(([, value]) => value !== undefined));
   let timer: NodeJS.Timeout;
   return new Promise<Response>((resolve, reject) => {
+    if (gate.closed) throw new Error("the client is closed");
     // Each limit that a call is charged to adds some 100 bytes to the answer's headers.
     const sent = (gate.url.protocol === "https:" ? https : http).request(gate.url, { method, path, headers, agent: gate.agent, maxHeaderSize: 64 << 10 });
     // A stall of this process is not the gate's silence. So the wait is in three steps, of which a stall can swallow only one,
     // and Node reads its sockets before the last.
     const steps = [request.timeoutMs / 2, request.timeoutMs / 2, 1];
     const wait = () => {
-      if (steps.length > 0) timer = setTimeout(wait, steps.shift());
-      else sent.destroy(new Error(`${gate.url.host} gave no answer in ${request.timeoutMs} ms`));
+      if (steps.length > 0) {
+        timer = setTimeout(wait, steps.shift());
+        return;
+      }
+      const silence = new Error(`${gate.url.host} gave no answer in ${request.timeoutMs} ms`);
+      if (!sent.writableFinished) gate.departures.fail(silence);
+      sent.destroy(silence);
     };
     wait();
+    sent.on("finish", leave).on("close", leave);
     sent.on("response", (got) => text(got).then((body) => resolve({ status: got.statusCode ?? 0, headers: got.headers, body }), reject));
     sent.on("error", (error: NodeJS.ErrnoException) => {
       const wasIdle = sent.reusedSocket && error.code === "ECONNRESET"; // the gate had just closed it
@@ -353,7 +385,10 @@ function exchange(gate: Gate, request: Request, mayRepeat = true): Promise<Respo
       else reject(error);
     });
     sent.end(request.body && Buffer.from(request.body)); // with a string, Node would write the headers as UTF-8 too
-  }).finally(() => clearTimeout(timer));
+  }).finally(() => {
+    clearTimeout(timer);
+    leave();
+  });
 }
 
 function readAnswer({ status, headers, body }: Response): Answer {

@@ -3,6 +3,8 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import http from "node:http";
 import http2 from "node:http2";
+import https from "node:https";
+import { syncBuiltinESMExports } from "node:module";
 import net, { type AddressInfo } from "node:net";
 import { text } from "node:stream/consumers";
 import { test, type TestContext } from "node:test";
@@ -368,4 +370,65 @@ test("with affinity a tagged key goes to its shard's owner, and to another gate 
   await comesTo("tg_3fe12345_x", "0");
   stale = 0;
   assert.equal(await gatesFor("tg_3fe12345_x"), "1");
+});
+
+test("a value that is not a string is refused before it is copied", async (t) => {
+  const gates = await standIn(t);
+  const huge = { get length(): number { throw new Error("it was taken for an array"); } };
+  for (const odd of [huge, [117, 115, 100], { type: "Buffer", data: [97] }, { toString: 1 }, 5, true] as never[]) {
+    const fields = ["key", "authorization", "method", "uri", "ip", "host", "session"].map((name) => ({ [name]: odd }));
+    for (const part of [{ attrs: { currency: odd } }, ...fields]) assert.equal((await gates.check({ ...get, ...part })).reason, "bad_request", Object.keys(part)[0]);
+    await assert.rejects(gates.startSession(odd), /bad_request/);
+    await assert.rejects(gates.endSession("k", odd), /bad_request/);
+  }
+  for (const part of [{ attrs: "long" }, { attrs: ["a"] }, { attrs: { a: undefined } }, { amount: [5] }, { cost: { toString: 1 } }] as object[]) {
+    assert.equal((await gates.check({ ...get, ...part })).reason, "bad_request", JSON.stringify(part));
+  }
+});
+
+test("an admin call just after a keeper's GOAWAY raises no uncaught error", async (t) => {
+  const keeper = http2.createServer((_, response) => void response.writeHead(200, { "content-type": "application/proto" }).end());
+  const accepted: http2.Http2Session[] = [];
+  keeper.on("session", (session) => accepted.push(session)).listen(0, "127.0.0.1");
+  t.after(() => (keeper.close(), accepted.forEach((session) => session.destroy())));
+  await once(keeper, "listening");
+  const dialled = t.mock.method(http2, "connect");
+  syncBuiltinESMExports();
+  t.after(() => (dialled.mock.restore(), syncBuiltinESMExports()));
+  const admin = createAdmin({ urls: [`http://127.0.0.1:${(keeper.address() as AddressInfo).port}`], token: "t" });
+  await admin.listPlans({});
+  for (let i = 0; i < 3; i++) {
+    const session = dialled.mock.calls.at(-1)!.result!;
+    await new Promise((resolve) => session.ping(resolve)); // by when its stream has closed
+    accepted.at(-1)!.close();
+    await Promise.all([new Promise((resolve) => session.once("goaway", () => resolve(admin.listPlans({})))), new Promise((resolve) => session.once("close", resolve))]);
+  }
+});
+
+test("closing the client fails its calls, and sends none again", async (t) => {
+  let asked = 0;
+  const gates: Gates = await standIn(t, () => (++asked === 2 && gates.close(), {}));
+  await gates.check(get);
+  await assert.rejects(gates.check(get), { name: "UnreachableError" });
+  assert.equal(asked, 2);
+});
+
+test("a burst begins only a few handshakes, and gives up a silent gate together", async (t) => {
+  const silent = net.createServer((socket) => socket.resume().on("error", () => {})).listen(0, "127.0.0.1");
+  t.after(() => silent.close());
+  await once(silent, "listening");
+  const begun = t.mock.method(https, "request");
+  const gates = new Gates({ urls: [`https://127.0.0.1:${(silent.address() as AddressInfo).port}`], maxWaitMs: 0, timeoutMs: 50 });
+  await Promise.all(Array.from({ length: 300 }, () => assert.rejects(gates.check(get), { name: "UnreachableError" })));
+  assert.ok(begun.mock.callCount() <= 64, `${begun.mock.callCount()} handshakes`);
+});
+
+test("calls that a gate holds keep no other waiting", async (t) => {
+  const held: http.ServerResponse[] = [];
+  const port = await listen(t, (_, response) => {
+    if (held.push(response) === 200) for (const each of held) each.writeHead(200, { "tollgate-decision": "allow" }).end();
+  });
+  const gates = new Gates({ urls: [`http://127.0.0.1:${port}`], timeoutMs: 60_000 });
+  t.after(() => gates.close());
+  for (const answer of await Promise.all(Array.from({ length: 200 }, () => gates.check(get)))) assert.ok(answer.allowed);
 });

@@ -1,0 +1,33 @@
+package e2e
+
+import (
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/tollgate/tollgate/lab/knownbug"
+)
+
+// It is not parallel, since TestClients builds the same client.
+func TestExpressServesOnlyWhatWasDecided(t *testing.T) {
+	const setUp = `tollgate tenant put acme --allow-by-default
+tollgate rule put acme no 'forbid (principal, action, resource) when { resource.path == "/admin" || resource.path == "/refunds" };'
+export CHECKS KEY=$(tollgate key create acme)
+`
+	for id, call := range map[string]string{"CL4": "/refunds/", "CL9": "/admin websocket", "CL10": "/ADMIN"} {
+		t.Run(id, func(t *testing.T) {
+			if knownbug.MayShow(t, id, "a forbidden handler ran") { // a gate that is short of CPU refuses the call
+				return
+			}
+			w := world{T: t}
+			w.output(exec.Command("make", "-C", "..", "client/typescript/dist"))
+			app, err := filepath.Abs("../client/typescript/dist/test/one-call.js")
+			w.must(err)
+			if got := w.output(w.shell(w.dev() + setUp + fmt.Sprintf("node %q %s", app, call))); strings.Contains(got, "secret\n") {
+				t.Errorf("a forbidden handler ran for %s", call)
+			}
+		})
+	}
+}
