@@ -101,6 +101,9 @@ func FuzzCallsAgainstNetHTTP(f *testing.F) {
 		p.pass(httptest.NewRecorder(), r, stock)
 		_, got, err := readCall(fast.out)
 		_, want, _ := readCall(byStock.Bytes())
+		if body := fast.parsed.Body; len(body) > bufferedRead && isLikeACall(body) {
+			want.Header.Set("Connection", "close") // the stock path sees only the start
+		}
 		if err != nil || got.Rest != "" || !reflect.DeepEqual(got, want) {
 			t.Fatalf("the upstream gets\n%q, and by the stock path\n%q: %v", fast.out, &byStock, err)
 		}

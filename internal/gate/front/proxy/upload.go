@@ -40,7 +40,8 @@ func (u *upload) mayBeACall() bool {
 	}()
 	select {
 	case <-u.begun:
-		return isLikeACall(u.start)
+		empty := len(u.start) == 0 && u.err == io.EOF
+		return !empty && isLikeACall(u.start)
 	case <-time.After(startWithin):
 		return true
 	}
