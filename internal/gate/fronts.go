@@ -9,6 +9,7 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/wire/link"
 )
 
@@ -54,18 +55,29 @@ func (g *Gate) tendFront() {
 	f.warned = !ready && hasWaited
 }
 
+// frontsRoster returns the roster by which a front sends charges, and its region there. It is nil for any other gate, and until the region is known.
+func (g *Gate) frontsRoster(now clock.Instant) (_ *ledger.Roster, region int) {
+	if g.front == nil {
+		return nil, 0
+	}
+	if region = int(g.front.region.Load()); region < 0 {
+		return nil, 0
+	}
+	deal := g.quota.Table().Deal()
+	if roster := deal.InForce(account.TimeOf(now.Wall)); len(roster.Regions[region]) > 0 {
+		return roster, region
+	}
+	return deal.Latest(), region
+}
+
 // ownerForFront returns the gate to which a front sends a call's charge, or nil if its region has none.
 // The units of a large limit are dealt round an owned region, so its charges go round too.
 func (g *Gate) ownerForFront(a *Answer) *ledger.Gate {
-	table, region := g.quota.Table(), int(g.front.region.Load())
-	if region < 0 {
+	roster, region := g.frontsRoster(a.At)
+	if roster == nil {
 		return nil
 	}
-	roster := table.Deal().InForce(account.TimeOf(a.At.Wall))
-	if len(roster.Regions[region]) == 0 {
-		roster = table.Deal().Latest()
-	}
-	goesRound := roster.Owned(region)
+	table, goesRound := g.quota.Table(), roster.Owned(region)
 	for i := 0; goesRound && i < len(a.Limits); i++ {
 		goesRound = !table.IsForOwner(a.Limits[i].Account, roster, region)
 	}

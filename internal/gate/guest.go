@@ -47,13 +47,17 @@ func (v *guest) take(g *Gate, c *hop.Charge, now clock.Instant) {
 // admit is judge, for a guest. It lets one be charged while this gate has a lease, and every edit of its limits that the sender had.
 func (g *Gate) admit(a *Answer, view *view, now clock.Instant) {
 	switch a.At, a.RetryAfter = now, 0; {
-	case !a.visit.Admissible(g.quota.Table(), view.until, now.Mono) || g.guests.closed.Load():
+	case !g.admits(a.visit, view, now):
 		a.Reason = policy.Stale
 	case view.policy.Version() < a.visit.Edited:
 		a.Reason = policy.VersionAhead
 	default:
 		a.Reason = policy.Allowed
 	}
+}
+
+func (g *Gate) admits(c *hop.Charge, view *view, now clock.Instant) bool {
+	return c.Admissible(g.quota.Table(), view.until, now.Mono) && !g.guests.closed.Load()
 }
 
 func (v *guest) answer(d *courier.Desk) {

@@ -106,7 +106,7 @@ func (g *Gate) goWithoutReceipt(c *Call, a *Answer) {
 	switch g.judgeAside(c, a); {
 	case mayBePaid && (!wentForAShadow || a.Reason != policy.Allowed):
 		a.forfeit()
-	case wentForAShadow: // which must not change its answer
+	case wentForAShadow && mayBePaid: // a shadow must not change its answer
 		g.chargeAgain(a)
 	default:
 		g.chargeNowhere(a)
@@ -126,11 +126,17 @@ func (g *Gate) chargeAgain(a *Answer) {
 	g.charge(a, true)
 }
 
-// chargeNowhere answers a call that nobody can charge. Shadow limits never refuse one.
+// chargeNowhere answers a call that nobody can charge. Shadow limits never refuse one, and count it later.
 func (g *Gate) chargeNowhere(a *Answer) {
 	a.state, a.bill.Outcome = ready, grant.Paid
-	if a.Reason == policy.Allowed && a.hasEnforcedLimit() {
+	switch {
+	case a.Reason != policy.Allowed:
+	case a.hasEnforcedLimit():
 		a.Reason, a.RetryAfter = policy.QuotaUnavailable, 1
+	default:
+		for i := range a.Limits {
+			g.owe(hop.Item{Item: itemOf(&a.Limits[i]), Slot: a.Limits[i].Slot}, a.At)
+		}
 	}
 }
 

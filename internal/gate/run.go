@@ -96,6 +96,7 @@ func runOnce(ctx context.Context, cfg config.Gate, log *slog.Logger, listen func
 	if !g.mirror.isDisowned() && !cfg.Front {
 		g.HandOver()
 	}
+	g.awaitArrears()
 	return err
 }
 

@@ -38,7 +38,7 @@ type debit struct {
 // Charge is grant.Table.ChargeItems for a call whose items may be PerSubject. It charges all of the items, or none.
 //
 // If it is not this gate's turn to count those subjects the outcome is Unavailable, and RetryIn is AskAgainIn.
-// A shadow limit that cannot be counted here is passed over.
+// A shadow limit that cannot be counted here is passed over, and the bill says so.
 func (c *Counter) Charge(items []grant.Item, now clock.Instant, mayWait bool, bill *grant.Bill) {
 	for i := range items {
 		if items[i].PerSubject {
@@ -206,6 +206,10 @@ func (c *Counter) expectsCounts(s *shard) bool {
 func pay(s *shard, debits []debit, bill *grant.Bill) {
 	for i := range debits {
 		d := &debits[i]
+		if d.outcome == grant.Unavailable { // only a shadow limit gets here
+			bill.Uncounted = append(bill.Uncounted, d.index)
+			continue
+		}
 		if d.shadow {
 			bill.Shadowed = bill.Shadowed || d.outcome == grant.Reached
 			d.countShadow(s)
