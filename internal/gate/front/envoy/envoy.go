@@ -41,7 +41,8 @@ func Method(g *gate.Gate, trust request.Trust) rpc.Method {
 
 // A codec is package gather's. A call's notes are the fields that remove some of its headers.
 type codec struct {
-	trust *request.Trust
+	trust  *request.Trust
+	finder request.KeyFinder
 	response
 }
 
@@ -51,13 +52,10 @@ func newCodec(trust *request.Trust) *codec {
 	return c
 }
 
-func (c *codec) Credential(msg []byte) (credential []byte) {
-	new(query).read(msg, func(name, value []byte) {
-		if len(value) > 0 && c.trust.HoldsKey(name) {
-			credential = value
-		}
-	})
-	return credential
+func (c *codec) Credential(msg []byte) []byte {
+	c.finder.Reset(c.trust)
+	new(query).read(msg, c.finder.Add)
+	return c.finder.Key
 }
 
 func (c *codec) Read(msg []byte, r *request.Request, removals []byte) []byte {

@@ -23,7 +23,7 @@ const refusalsPerDecision = 2
 
 // A Codec reads a dialect's calls and writes its answers, for one goroutine at a time.
 type Codec interface {
-	// Credential finds the header that has a call's key, and reads as little else as it can.
+	// Credential finds a call's key, and reads as little else as it can. The bytes are good until it is called again.
 	Credential(msg []byte) []byte
 	// Read fills in r with views of msg. It appends to notes whatever Encode needs to know of the call.
 	Read(msg []byte, r *request.Request, notes []byte) []byte
@@ -74,10 +74,7 @@ type exchange struct {
 	gate.Check
 	request request.Request
 	notes   []byte
-
-	// These are views of the connection's buffer, and are good only until the call has been checked.
-	msg        []byte
-	credential []byte // set only under pressure
+	msg     []byte // a view of the connection's buffer, good only until the call has been checked
 }
 
 // A Reader belongs to the goroutine that reads a connection.
@@ -115,7 +112,7 @@ func (r *Reader[Ticket]) Add(t Ticket, msg []byte) {
 	x := d.exchanges[len(r.tickets)]
 	if r.pressed {
 		// Reading a run and answering it cost more than one decision, so to shed a call that came alone would gain nothing.
-		if x.credential = d.codec.Credential(msg); !r.spare && r.shedder.Sheds(x.credential) {
+		if !r.spare && r.shedder.Sheds(d.codec.Credential(msg)) {
 			r.shed(t)
 			return
 		}
@@ -166,7 +163,7 @@ func (r *Reader[Ticket]) decide() {
 	for i, t := range r.tickets {
 		x := d.exchanges[i]
 		if r.pressed {
-			r.shedder.Learn(x.credential, &x.Answer.Verdict)
+			r.shedder.Learn(x.Call.Key, &x.Answer.Verdict)
 		}
 		released.Buffer(x.msg)
 		if !x.Done {

@@ -101,14 +101,14 @@ func (r *Request) Reset(trust *Trust) {
 // Add takes in one header line.
 func (r *Request) Add(name, value []byte) {
 	for h := range names {
-		if len(name) == len(names[h]) && hasPrefix(name, names[h]) {
+		if isNamed(name, names[h]) {
 			r.add(header(h), value)
 			return
 		}
 	}
-	if len(name) == len(r.trust.KeyHeader) && len(name) > 0 && hasPrefix(name, r.trust.KeyHeader) {
+	if isNamed(name, r.trust.KeyHeader) {
 		r.setKey(value)
-	} else if len(name) == len(traceparent) && hasPrefix(name, traceparent) { // it bears on no answer, so it may be given twice
+	} else if isNamed(name, traceparent) { // it bears on no answer, so it may be given twice
 		r.Traceparent = gate.Sampled(value)
 	} else if hasPrefix(name, attrPrefix) {
 		r.addAttr(policy.Attr{Name: name[len(attrPrefix):], Value: value})

@@ -24,11 +24,15 @@ const line = "X-Forwarded-Method: GET\nX-Forwarded-Uri: /\n"
 func read(trust *request.Trust, headers string) *request.Request {
 	r := new(request.Request)
 	r.Reset(trust)
+	addAll(headers, r.Add)
+	return r
+}
+
+func addAll(headers string, add func(name, value []byte)) {
 	for header := range strings.SplitSeq(headers, "\n") {
 		name, value, _ := strings.Cut(header, ": ")
-		r.Add([]byte(name), []byte(value))
+		add([]byte(name), []byte(value))
 	}
-	return r
 }
 
 func TestWhoseAddressCounts(t *testing.T) {
@@ -96,6 +100,21 @@ func TestHeaders(t *testing.T) {
 	}
 	if r := read(&wary, "Tollgate-Amount: 5\nTollgate-Attr-A: b"); r.Amount != nil || r.Attrs != nil {
 		t.Error("believed facts")
+	}
+}
+
+// Calls are shed by their keys, so no other header and no spelling may make one tenant's call look like another's.
+func TestAKeyIsFoundForSheddingAsItIsForDeciding(t *testing.T) {
+	var f request.KeyFinder
+	for _, headers := range []string{
+		"X-Api-Key: k\nAuthorization: Edge shared", "Authorization: Edge shared\nX-Api-Key: k",
+		"Authorization: Bearer k\nX-Api-Key: ", "Authorization: bEaReR    k", "Authorization: Basic azp2YXJpZXM=",
+	} {
+		f.Reset(&trusting)
+		addAll(headers, f.Add)
+		if decided := read(&trusting, headers).Key; string(f.Key) != "k" || string(decided) != "k" {
+			t.Errorf("%q is shed as %q, and decided as %q", headers, f.Key, decided)
+		}
 	}
 }
 

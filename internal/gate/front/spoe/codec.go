@@ -75,6 +75,7 @@ func AppendRefusal(b []byte, status int, headers, body []byte) []byte {
 type codec struct {
 	trust     *request.Trust
 	variables map[string]string // by the names of our own headers
+	finder    request.KeyFinder
 	public    batch.Answer
 	writer    reply.Writer
 
@@ -85,15 +86,12 @@ func newCodec(trust *request.Trust) *codec {
 	return &codec{trust: trust, variables: map[string]string{}, writer: reply.Writer{ForPages: trust.Preflights}}
 }
 
-func (c *codec) Credential(payload []byte) (credential []byte) {
+func (c *codec) Credential(payload []byte) []byte {
 	var m Message
 	m.Read(payload)
-	m.Headers(func(name, value []byte) {
-		if len(value) > 0 && c.trust.HoldsKey(name) {
-			credential = value
-		}
-	})
-	return credential
+	c.finder.Reset(c.trust)
+	m.Headers(c.finder.Add)
+	return c.finder.Key
 }
 
 // Read keeps the text of the client's address in the notes.
