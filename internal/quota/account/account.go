@@ -52,6 +52,7 @@ type Account struct {
 	whole        bool     // only in the copy that Dealing makes: some standing that may deal the window deals it whole
 	raised       int64    // likewise: what the limit has beyond the pin
 	firstEdition int64    // of a bucket that was made in this epoch, and in format 9; otherwise zero
+	tightenedIn  uint64   // see TightenedIn
 	drawn        [2]drawn // what has been drawn from the latest two windows' reserves, at the window's number modulo 2
 }
 
@@ -231,7 +232,7 @@ func FromRow(row *nodev1.AccountRow, epoch uint64) Account {
 		Cost: max(row.Cost, 1), Grain: max(row.Grain, 1), Shadow: row.Shadow, Shard: uint16(row.Shard % Shards),
 		Slot: row.Slot, Bucket: Bucket{max(row.Burst, 0), row.BucketSeconds}, Pooled: row.Pooled, PerSubject: row.PerSubject,
 		edits: editsOf(row.Edits, epoch), slotEdits: editsOf(row.SlotEdits, epoch), Lapses: Time(row.Lapses), firstEdition: row.FirstEdition,
-		declared: uint8(row.Home % (MaxRegions + 1)),
+		declared: uint8(row.Home % (MaxRegions + 1)), tightenedIn: tightenedIn(row.Edits, epoch),
 	}
 	for i, s := range row.Standings[:min(len(row.Standings), len(a.standings))] {
 		a.standings[i].Change = Change{Time(s.From), s.Unsealed}
@@ -258,7 +259,7 @@ func (a *Account) EnterEpoch() {
 		a.standings = [3]Standing{latest}
 		a.count = 1
 		a.drawn = [2]drawn{}
-		a.edits, a.slotEdits = Edits{}, Edits{}
+		a.edits, a.slotEdits, a.tightenedIn = Edits{}, Edits{}, 0
 		a.Closes = min(a.Closes, 1) // a deleted limit stays deleted
 	}
 }
@@ -268,7 +269,7 @@ func (a *Account) Row(epoch uint64) *nodev1.AccountRow {
 		Id: a.ID, Epoch: epoch, Created: a.Created, Born: int64(a.Born), Closes: int64(a.Closes), Seconds: uint32(a.Period), Limit: a.Limit,
 		Cost: a.Cost, Grain: a.Grain, Shadow: a.Shadow, Shard: uint32(a.Shard),
 		Slot: a.Slot, Burst: a.Bucket.Burst, BucketSeconds: a.Bucket.Seconds, Pooled: a.Pooled, PerSubject: a.PerSubject,
-		Edits: a.edits.Row(epoch), SlotEdits: a.slotEdits.Row(epoch), Lapses: int64(a.Lapses), FirstEdition: a.firstEdition,
+		Edits: a.edits.row(epoch, a.tightenedIn), SlotEdits: a.slotEdits.row(epoch, 0), Lapses: int64(a.Lapses), FirstEdition: a.firstEdition,
 		Home: uint32(a.declared),
 	}
 	for _, s := range a.standings[:a.count] {

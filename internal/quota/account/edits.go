@@ -36,13 +36,20 @@ func editsOf(row *nodev1.LimitEdits, epoch uint64) Edits {
 	return Edits{Time(row.Lowered), row.Ceiling, Time(row.Enforced), Time(row.PinnedEnd), max(row.Pin, 0), Toll{row.Toll, row.Slowing, row.Shrink}, row.Slowest}
 }
 
-func (e Edits) Row(epoch uint64) *nodev1.LimitEdits {
-	if e == (Edits{}) {
+func tightenedIn(row *nodev1.LimitEdits, epoch uint64) uint64 {
+	if row.GetEpoch() != epoch {
+		return 0
+	}
+	return row.GetTightenedIn()
+}
+
+func (e Edits) row(epoch, tightenedIn uint64) *nodev1.LimitEdits {
+	if e == (Edits{}) && tightenedIn == 0 {
 		return nil
 	}
 	return &nodev1.LimitEdits{
 		Epoch: epoch, Lowered: int64(e.lowered), Ceiling: e.ceiling, PinnedEnd: int64(e.pinnedEnd), Pin: e.pin,
-		Toll: e.toll.Units, Slowing: e.toll.Slowing, Shrink: e.toll.Shrink, Enforced: int64(e.enforced), Slowest: e.slowest,
+		Toll: e.toll.Units, Slowing: e.toll.Slowing, Shrink: e.toll.Shrink, Enforced: int64(e.enforced), Slowest: e.slowest, TightenedIn: tightenedIn,
 	}
 }
 
@@ -73,6 +80,11 @@ func (a *Account) EnforcedIn(w Window) bool {
 	return !a.Shadow && max(a.edits.enforced, a.slotEdits.enforced) >= max(w.Start.Add(-Lead), 1)
 }
 
+// MayHaveBeenEnforcedIn is like EnforcedIn. It allows for an entry that was committed well after its date, and for a limit that is a shadow again.
+func (a *Account) MayHaveBeenEnforcedIn(w Window) bool {
+	return max(a.edits.enforced, a.slotEdits.enforced) >= max(w.Start.Add(-HeardBy), 1)
+}
+
 // Collects reports whether gates collect their debts in a window. A shadow is often in debt, since it needs
 // no units. But a lowering must hold by the time that it is enforced.
 func (a *Account) Collects(w Window) bool { return !a.Shadow || a.LoweredIn(w) }
@@ -80,6 +92,25 @@ func (a *Account) Collects(w Window) bool { return !a.Shadow || a.LoweredIn(w) }
 // IndebtedAt returns when an edit last may have left gates in debt.
 func (a *Account) IndebtedAt() Time {
 	return max(a.edits.lowered, a.slotEdits.lowered, a.edits.enforced, a.slotEdits.enforced)
+}
+
+// TightenedIn returns the last entry that may have lowered or enforced the limit, if its windows are short. It is zero before format 10.
+func (a *Account) TightenedIn() uint64 { return a.tightenedIn }
+
+// isTightenedBy reports whether gates must answer for an edit. The terms of a staged account say nothing of its slot's other accounts.
+func (a *Account) isTightenedBy(l Log, t Terms) bool {
+	if l.BeforeFormat10() || a.Period.Long() || a.Bucket.Burst != 0 || a.PerSubject {
+		return false
+	}
+	w := a.Period.At(l.Now())
+	return a.Shadow && !t.Shadow || a.Closes != 0 || a.countsAsLowering(l, t, a.Ceiling(w))
+}
+
+// countsAsLowering reports whether an edit lowers the limit, or undoes a part of a lowering while a debtor is lost.
+// The debts that nobody could pay must then be collected from the new units.
+func (a *Account) countsAsLowering(l Log, t Terms, ceiling int64) bool {
+	undoesAPart := a.Limit < t.Limit && t.Limit < ceiling
+	return t.Limit < a.Limit || undoesAPart && l.LostADebtor(a.Period.At(l.Now()))
 }
 
 // PinnedEnd returns the end of the latest window to be pinned, or zero. Earlier windows are dealt no more, since their pins are forgotten.
@@ -174,11 +205,18 @@ func (e Edits) afterEdit(l Log, a *Account, t Terms, ceiling int64) Edits {
 		e.enforced = l.Now()
 	}
 	mayPin := a.Period > ShortPeriod && e.pinnedEnd < w.End // a shorter window has no reserve
-	undoesAPart := a.Limit < t.Limit && t.Limit < ceiling   // debts that nobody could pay must be collected from the new units
-	if t.Limit < a.Limit || undoesAPart && l.LostADebtor(w) {
+	if a.countsAsLowering(l, t, ceiling) {
 		e = e.lowerFrom(l, ceiling)
 	} else if t.Limit > ceiling && mayPin && l.ShouldPin(w) {
 		e.pinnedEnd, e.pin = w.End, ceiling
+	}
+	return e
+}
+
+// afterBriefEdit is afterEdit for a period that is too short to keep a ceiling.
+func (e Edits) afterBriefEdit(l Log, a *Account, t Terms) Edits {
+	if a.Shadow && !t.Shadow && a.isTightenedBy(l, t) {
+		e.enforced = l.Now()
 	}
 	return e
 }
@@ -203,7 +241,11 @@ func (a *Account) RecordEdit(l Log, t Terms) {
 			a.edits.toll = a.Toll().after(a.tollFor(l, a.Latest().Weights, t)).Minus(t.edits.toll)
 		}
 	}
+	if a.isTightenedBy(l, t) {
+		a.tightenedIn = l.Index()
+	}
 	if !a.Period.KeepsEdits(l.InFormat8()) {
+		a.edits = a.edits.afterBriefEdit(l, a, t)
 		return
 	}
 	w := a.Period.At(l.Now())
@@ -226,8 +268,16 @@ func (a *Account) RecordEdit(l Log, t Terms) {
 	a.edits = a.edits.afterEdit(l, a, t, ceiling)
 }
 
-// SlotEditsAfter returns what the account's slot must remember, once that has new terms. The account still has the old ones.
-func (a *Account) SlotEditsAfter(l Log, t Terms) Edits {
+// RecordSlotEdit writes into the account's slot what that must remember, now that it has new terms. The account still has the old ones.
+func (a *Account) RecordSlotEdit(l Log, s *nodev1.Slot, epoch uint64) {
+	t, index := TermsOf(s.Limit), tightenedIn(s.Edits, epoch)
+	if a.isTightenedBy(l, t) {
+		index = l.Index()
+	}
+	s.Edits = a.slotEditsAfter(l, t).row(epoch, index)
+}
+
+func (a *Account) slotEditsAfter(l Log, t Terms) Edits {
 	e, w := a.slotEdits, a.Period.At(l.Now())
 	if a.editsBucket(t) {
 		e = e.lowerFrom(l, e.ceiling+1)
@@ -239,6 +289,8 @@ func (a *Account) SlotEditsAfter(l Log, t Terms) Edits {
 		l.NoteDebts()
 	} else if a.Period.KeepsEdits(l.InFormat8()) {
 		e = e.afterEdit(l, a, t, max(a.Limit, e.ceilingOf(w)))
+	} else {
+		e = e.afterBriefEdit(l, a, t)
 	}
 	return e
 }

@@ -18,9 +18,10 @@ type Terms struct {
 	// PerSubject is as in Account. An edit ignores it.
 	PerSubject bool
 	// Slot and Closes are set only if the terms are those of a plan's limit.
-	Slot   uint32
-	Closes Time
-	edits  Edits
+	Slot        uint32
+	Closes      Time
+	edits       Edits
+	tightenedIn uint64
 	// Aside is set while the limit is only staged, if its window is under an hour. An account that follows it keeps the terms that it has.
 	Aside bool
 	// Home is the region that a new account is declared to be at home in, if any. An edit ignores it.
@@ -43,7 +44,7 @@ func TermsOf(l *tollgatev1.Limit) Terms {
 func SlotTerms(s *nodev1.Slot, epoch uint64) Terms {
 	t := TermsOf(s.Limit)
 	t.Slot, t.Closes = s.Number, Time(s.Closes)
-	t.edits = editsOf(s.Edits, epoch)
+	t.edits, t.tightenedIn = editsOf(s.Edits, epoch), tightenedIn(s.Edits, epoch)
 	t.Aside = s.Aside && !t.Period.Long() && t.Bucket.Burst == 0
 	if s.Epoch != epoch {
 		t.Closes = min(t.Closes, 1) // as in Account.EnterEpoch
@@ -57,6 +58,7 @@ func (a *Account) Take(t Terms) {
 	if t.Aside {
 		return
 	}
+	a.tightenedIn = max(a.tightenedIn, t.tightenedIn)
 	a.Limit = t.Limit
 	a.Cost = max(t.Cost, 1)
 	a.Shadow = t.Shadow

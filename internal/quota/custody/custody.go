@@ -124,6 +124,7 @@ type Custody struct {
 
 	mail
 	deposits
+	fencing
 
 	// These are for readAhead.
 	ahead         [32]Message
@@ -139,7 +140,7 @@ type accountState struct {
 
 // New returns the custody of a gate's table. Call Attach before any other method.
 func New(table *grant.Table) *Custody {
-	c := &Custody{table: table, roster: new(ledger.Roster), mail: newMail()}
+	c := &Custody{table: table, roster: new(ledger.Roster), mail: newMail(), fencing: newFencing()}
 	table.UseClock(&c.now)
 	return c
 }
@@ -177,6 +178,7 @@ func (c *Custody) Apply(u *nodev1.LedgerUpdate, now clock.Instant) {
 	}
 	c.table.SetNew(c.isNew())
 	var edits []edit
+	wasShadow := map[uint32]bool{}
 	for _, row := range u.Accounts {
 		terms := c.table.Terms(row.Id)
 		if terms == nil {
@@ -184,7 +186,7 @@ func (c *Custody) Apply(u *nodev1.LedgerUpdate, now clock.Instant) {
 		}
 		edited := terms.Limit != row.Limit || terms.Shadow != row.Shadow
 		if edited {
-			edits = append(edits, editOf(terms))
+			edits, wasShadow[row.Id] = append(edits, editOf(terms)), terms.Shadow
 		}
 		if edited || u.Epoch != nil {
 			c.accounts[row.Id].settled = 0
@@ -202,6 +204,13 @@ func (c *Custody) Apply(u *nodev1.LedgerUpdate, now clock.Instant) {
 	if len(u.Rosters) > 0 {
 		c.rosterNews++
 		c.expectDebtors(roster, u.Epoch != nil)
+		c.reconsiderFences()
+	}
+	for _, row := range u.Accounts {
+		c.fenceIfTightened(row.Id, wasShadow[row.Id], u.Epoch != nil)
+	}
+	if len(u.Slots) == 0 {
+		c.finishEdits()
 	}
 	c.holder.AfterUpdate(u)
 	for _, before := range edits {
@@ -272,7 +281,7 @@ func (c *Custody) enterEpoch() {
 	}
 	c.me, c.unopened = nil, nil
 	c.serial, c.given = 0, 0 // the ledger has forgotten both, and a restore numbers its records from an earlier point
-	c.mail = newMail()
+	c.mail, c.fencing = newMail(), newFencing()
 }
 
 func (c *Custody) adoptRoster(r *ledger.Roster) {

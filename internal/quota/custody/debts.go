@@ -41,10 +41,15 @@ func (c *Custody) keepSettling(id uint32) {
 		c.pledge(terms, open)
 		c.pledge(terms, terms.Period.At(open.End))
 	}
-	if account := c.accounts[id]; !c.holder.Scheduled(Settling, id) && (doubt != ledger.NoDoubt || c.table.Unsettled(id)) {
+	if account := c.accounts[id]; !c.holder.Scheduled(Settling, id) && (doubt != ledger.NoDoubt || c.isUnsettled(terms)) {
 		account.settled, account.settledIn = 0, c.rosterNews
 		c.holder.Schedule(Settling, id)
 	}
+}
+
+// isUnsettled is Table.Unsettled. The debts of the shortest windows count too, while a fence waits for them.
+func (c *Custody) isUnsettled(terms *account.Account) bool {
+	return c.table.Unsettled(terms.ID) || !terms.Shadow && c.fenceOf(terms) != nil && c.table.MayOwe(terms.ID)
 }
 
 // Settle takes one step.
@@ -53,7 +58,7 @@ func (c *Custody) Settle(terms *account.Account) {
 	if terms.ID < c.handedOver {
 		return
 	}
-	if !c.mustPledge(terms, doubt) && !c.table.Unsettled(terms.ID) {
+	if !c.mustPledge(terms, doubt) && !c.isUnsettled(terms) {
 		if state.settled = 0; doubt != ledger.NoDoubt { // the next roster may give it a part to play
 			c.holder.Schedule(Settling, terms.ID)
 		}
@@ -78,7 +83,7 @@ func (c *Custody) Settle(terms *account.Account) {
 		unclaimed := c.isUnclaimed(terms, w) && !unleased
 		// A gate with no lease can spend nothing, and debtors may be unable to reach it. So it goes on holding its gains and its pledge.
 		awaitsDebtors := unleased && (c.table.HoldsGains(terms.ID, w) || c.table.Holding(terms.ID, w).Withheld > 0)
-		timeIsUp := step >= settleSteps && !awaitsDebtors
+		timeIsUp := c.isAnsweredFor(terms) || step >= settleSteps && !awaitsDebtors
 		paid := unclaimed && c.allHaveCollected(terms, w)
 		if paid {
 			c.table.NotePaid(terms.ID, w)
@@ -142,7 +147,7 @@ func (c *Custody) gatherer(terms *account.Account) *ledger.Gate {
 // allHaveCollected reports whether every gate that may be in debt in a window is there to collect.
 func (c *Custody) allHaveCollected(terms *account.Account, w account.Window) bool {
 	missing, _ := c.table.Deal().Missing(terms, w)
-	return !missing && !c.table.Deal().MayHideUnits(terms, w)
+	return c.isAnsweredFor(terms) || !missing && !c.table.Deal().MayHideUnits(terms, w)
 }
 
 // collect asks for a debt. Gates that all paid the whole of it would leave themselves short, so at first each is asked for a part.
@@ -226,6 +231,9 @@ func (c *Custody) withholdReceived(terms *account.Account, w account.Window, m *
 
 // takeGift is called when a gift's units are in the table.
 func (c *Custody) takeGift(terms *account.Account, w account.Window, m *Message) {
+	if c.fenceOf(terms) != nil {
+		c.reviewSoon()
+	}
 	if FillsSlowly(terms) && m.Serial > 0 {
 		c.spill(terms, min(m.Serial-1, c.hops()))
 	}

@@ -49,6 +49,10 @@ type outbox struct {
 	again    bool         // the next flush is to repeat them
 	resentAt time.Duration
 	acks     []uint64 // for the next frame
+
+	// These are for the next frame too (statements.go).
+	statement      *nodev1.DebtStatement
+	wantsStatement bool
 }
 
 type fullFrame struct {
@@ -179,7 +183,7 @@ func (c *Custody) flush(far bool) (out Output) {
 			k := box.kept[i]
 			post(&nodev1.Frame{From: k.from, Sequence: k.sequence, Messages: k.bytes, OldestKept: box.kept[0].sequence})
 		}
-		if box.count > 0 || len(box.acks) > 0 {
+		if aboutDebts := box.statement != nil || box.wantsStatement; box.count > 0 || len(box.acks) > 0 || aboutDebts {
 			box.endFrame()
 		}
 		for _, full := range box.full {
@@ -191,7 +195,8 @@ func (c *Custody) flush(far bool) (out Output) {
 				box.kept = append(box.kept, k)
 				f.OldestKept = box.kept[0].sequence
 			}
-			box.acks = nil
+			f.Statement, f.WantsStatement = box.statement, box.wantsStatement
+			box.acks, box.statement, box.wantsStatement = nil, nil, false
 			post(f)
 		}
 		box.full = nil
@@ -251,7 +256,9 @@ func (c *Custody) Receive(f *nodev1.Frame, now clock.Instant) {
 		return
 	}
 	c.holder.HeardFrom(f.From)
-	c.receive(c.sender(f), f.Messages, MaxFrameMessages)
+	from := c.sender(f)
+	c.receive(from, f.Messages, MaxFrameMessages)
+	c.takeStatement(from, f)
 }
 
 func (c *Custody) inbox(from uint32) *inbox {

@@ -18,9 +18,13 @@ func (c *Custody) EditSlots(slots account.Slots, from uint32, now clock.Instant)
 			before = editOf(old)
 		}
 		c.table.FollowSlot(id, *terms)
+		c.fenceIfTightened(id, before.shadow, false)
 		c.followEdit(before)
 		c.beginSettling(id)
 		c.holder.AfterSlotEdit(id)
 	}
-	return next % max(c.table.Len(), 1)
+	if next %= max(c.table.Len(), 1); next == 0 {
+		c.finishEdits()
+	}
+	return next
 }

@@ -13,9 +13,6 @@ import (
 //
 // A gate also pledges all that it has, for a moment, if there may be debtors that have had no chance to ask it.
 
-// enforcingSteps is how long gates pledge a window whose shadow is enforced. One that is asked for a debt meanwhile goes on for longer.
-const enforcingSteps = askSteps + 1
-
 // doubtOf returns the greater doubt about an account's open window and its next.
 func (c *Custody) doubtOf(terms *account.Account) ledger.Doubt {
 	open := terms.Period.At(c.time())
@@ -24,6 +21,9 @@ func (c *Custody) doubtOf(terms *account.Account) ledger.Doubt {
 
 // doubtIn returns the doubt about one window. A gate that holds its gains knows of a debt that a raise has yet to pay, which the log may not.
 func (c *Custody) doubtIn(terms *account.Account, w account.Window) ledger.Doubt {
+	if c.isAnsweredFor(terms) {
+		return ledger.NoDoubt
+	}
 	deal := c.table.Deal()
 	if terms.LoweredIn(w) && c.table.HoldsGains(terms.ID, w) && c.Reserve(terms, w) > 0 {
 		if missing, _ := deal.Missing(terms, w); missing {
@@ -116,13 +116,8 @@ func (c *Custody) followEdit(before edit) {
 	if terms == nil || terms.Created != before.created {
 		return
 	}
-	w := terms.Period.At(c.time())
-	switch {
-	case terms.Limit < before.limit && c.isOutOfTouch(): // a snapshot may have skipped the rosters that lacked it
-		c.pledgeOutOfTouch(terms, w)
-	case before.shadow && !terms.Shadow && c.Reserve(terms, w) == 0:
-		// A shadow needs no units, so any gate may be in debt. If there is a reserve, they take that first.
-		c.table.Withhold(terms.ID, w, math.MaxInt64, settleSteps-enforcingSteps)
+	if terms.Limit < before.limit && c.isOutOfTouch() { // a snapshot may have skipped the rosters that lacked it
+		c.pledgeOutOfTouch(terms, terms.Period.At(c.time()))
 	}
 }
 

@@ -214,10 +214,12 @@ func (c *Custody) Repeat() {
 	c.redeposit()
 }
 
-// NextRepeat returns when Repeat is next due, or zero if nothing awaits an answer.
-func (c *Custody) NextRepeat() time.Duration {
-	if c.resendAt == 0 || c.redepositAt == 0 {
-		return max(c.resendAt, c.redepositAt)
+// NextChore returns when Repeat or TendFences is next due, or zero if nothing awaits an answer.
+func (c *Custody) NextChore() (at time.Duration) {
+	for _, due := range [...]time.Duration{c.resendAt, c.redepositAt, c.reviewAt} {
+		if due != 0 && (at == 0 || due < at) {
+			at = due
+		}
 	}
-	return min(c.resendAt, c.redepositAt)
+	return at
 }

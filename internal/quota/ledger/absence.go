@@ -60,11 +60,17 @@ func (d *Deal) MayHideUnits(a *account.Account, w account.Window) bool {
 	if _, mayReturn := d.Missing(a, w); mayReturn {
 		return true
 	}
-	if at := d.Latest().deposited; at != 0 && at.Add(account.Lead) >= w.Start {
+	if d.MayHoldDeposit(w) {
 		return true
 	}
 	rosters, _ := d.candidates(a, w)
 	return len(rosters) > 0 && slices.ContainsFunc(d.Latest().absences, func(now absence) bool { return rosters[0].awaits(now.region) < 0 })
+}
+
+// MayHoldDeposit reports whether a deposit that waits in the log may have units or debts of a window.
+func (d *Deal) MayHoldDeposit(w account.Window) bool {
+	at := d.Latest().deposited
+	return at != 0 && at.Add(account.Lead) >= w.Start
 }
 
 // MayHideFromBucket is MayHideUnits for a bucket. Units that have no room dwindle, so none last for longer than it takes to fill.

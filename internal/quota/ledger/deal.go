@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
@@ -29,6 +30,9 @@ type Deal struct {
 	closed    []int64   // the first and last time of each span that an earlier epoch may have used
 	rosters   []*Roster // by number, which is also the order of their times
 	hasOwners bool      // some region of some roster is owned
+
+	// These are for LostGateSince and GateStoppedSince, and are worked out when first needed.
+	lostUntil, stoppedUntil func() account.Time
 
 	// reopenedAfter is zero until an operator reopens every limit. Closed windows that start after it are then granted a second time.
 	reopenedAfter account.Time
@@ -57,7 +61,29 @@ func (d *Deal) Update(u *nodev1.LedgerUpdate) *Deal {
 		}
 	}
 	next.hasOwners = slices.ContainsFunc(next.rosters, func(r *Roster) bool { return slices.Contains(r.owned[:], true) })
+	next.lostUntil = next.lastListing(func(g *Gate) bool { return next.Latest().Find(g.Incarnation) == nil })
+	next.stoppedUntil = next.lastListing(func(g *Gate) bool { return next.Latest().HasStopped(g.Incarnation) })
 	return next
+}
+
+// LostGateSince reports whether a gate that may have been dealt units since some time is not in the latest roster.
+func (d *Deal) LostGateSince(t account.Time) bool { return len(d.rosters) > 0 && d.lostUntil() > t }
+
+// GateStoppedSince is LostGateSince, for a gate that has handed over.
+func (d *Deal) GateStoppedSince(t account.Time) bool {
+	return len(d.rosters) > 0 && d.stoppedUntil() > t
+}
+
+// lastListing returns a function that finds until when any roster lists a gate of some kind, or zero.
+func (d *Deal) lastListing(match func(*Gate) bool) func() account.Time {
+	return sync.OnceValue(func() account.Time {
+		for _, r := range slices.Backward(d.rosters) {
+			if slices.ContainsFunc(r.Gates, match) {
+				return cmp.Or(r.Until, math.MaxInt64)
+			}
+		}
+		return 0
+	})
 }
 
 // HasOwners reports whether any roster has an owned region.

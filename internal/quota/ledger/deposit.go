@@ -139,6 +139,11 @@ func (l *Ledger) showDeposits() {
 	if n := len(l.deposits); n > 0 {
 		newest = account.Period(1).At(account.Time(l.deposits[n-1].Time)).End
 	}
+	for _, d := range l.frames { // one may hold a debt, for which its receiver has yet to answer
+		if !d.Delivered && !l.deal.BeforeFormat10() && l.deal.Latest().Find(d.Receiver) != nil {
+			newest = max(newest, account.Period(1).At(account.Time(d.Time)).End)
+		}
+	}
 	if latest := l.deal.Latest(); latest.deposited != newest || len(l.update.Deliveries) > 0 {
 		row := latest.row()
 		row.Deposited = int64(newest)

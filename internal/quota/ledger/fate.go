@@ -100,12 +100,21 @@ func (d *Deal) missingBy(a *account.Account, w account.Window, t account.Time) (
 		return false, false
 	}
 	for _, m := range d.Latest().departures {
-		hadUnits := m.since > a.DealtAt(w) || rosters[0].Find(m.incarnation) != nil
+		hadUnits := m.since > a.DealtAt(w) || d.listedSince(rosters[0], m.incarnation) // the log's time may have stood still
 		if hadUnits && m.fate.isMissing() && m.since <= t {
 			missing, mayReturn = true, mayReturn || m.fate == Silent
 		}
 	}
 	return missing, mayReturn
+}
+
+// listedSince reports whether a roster, or any later one, lists a gate.
+func (d *Deal) listedSince(r *Roster, incarnation uint64) bool {
+	if d.BeforeFormat10() { // gates of two releases must agree on who is missing
+		return r.Find(incarnation) != nil
+	}
+	first, _ := d.find(r.Number)
+	return slices.ContainsFunc(d.rosters[first:], func(r *Roster) bool { return r.Find(incarnation) != nil })
 }
 
 // MayReturn returns the gates of a region that are Silent.

@@ -111,6 +111,9 @@ func (r *Roster) row() *nodev1.RosterRow {
 	return row
 }
 
+// Revision counts the changes to what the roster says of the gates that have left, and of their deposits.
+func (r *Roster) Revision() uint32 { return r.revision }
+
 // Find returns a gate of the roster, or nil.
 func (r *Roster) Find(incarnation uint64) *Gate { return r.byIncarnation[incarnation] }
 

@@ -71,6 +71,13 @@ type cluster struct {
 	loses func(custody.Parcel) bool // unless it is nil, says which frames the network drops
 
 	named, timed map[window]int64 // what was allowed, by the window that gates named and by the true time
+	// shadowed is what shadows have allowed, by the window that gates named.
+	shadowed      map[window][]shadowCalls
+	hadWrongClock bool
+	// A gate of package quotasim says its farewell before its debts have arrived, unless farewellsWait is set. earlyFarewell is when one last did.
+	// A real gate of format 10 never does: the log says it, once it has all of the gate's deposits.
+	farewellsWait bool
+	earlyFarewell account.Time
 }
 
 // A backup is what a keeper has on its disk.
@@ -101,12 +108,13 @@ type limit struct {
 }
 
 type entry struct {
-	at       account.Time
-	version  uint64 // the index, as the ledger was told it
-	update   *nodev1.LedgerUpdate
-	limits   [names]limit
-	restored bool         // gates can get past it only by a snapshot
-	horizon  account.Time // the highest of any proof that was given while this was the last entry
+	at        account.Time
+	version   uint64 // the index, as the ledger was told it
+	update    *nodev1.LedgerUpdate
+	limits    [names]limit
+	inFormat8 bool
+	restored  bool         // gates can get past it only by a snapshot
+	horizon   account.Time // the highest of any proof that was given while this was the last entry
 }
 
 type window struct {
@@ -137,6 +145,7 @@ func newClusterIn(t quotasim.Tester, format int, gates ...string) *cluster {
 	c := &cluster{
 		t: t, inFormat8: format == 8, now: midnight.Add(-time.Minute), Log: quotasim.NewLog(),
 		disks: map[string][]*nodev1.Deposit{}, log: make([]entry, 1), epoch: 1, named: map[window]int64{}, timed: map[window]int64{},
+		shadowed: map[window][]shadowCalls{},
 	}
 	c.Twin = ledger.New()
 	for _, name := range gates {
@@ -163,7 +172,7 @@ func (c *cluster) commitBy(keeper string, apply func(*ledger.Ledger, ledger.Entr
 		c.t.Fatalf("%v", err)
 	}
 	c.Save()
-	c.log = append(c.log, entry{at: c.now, version: e.Index, update: update, limits: c.limits})
+	c.log = append(c.log, entry{at: c.now, version: e.Index, update: update, limits: c.limits, inFormat8: c.inFormat8})
 }
 
 func (c *cluster) command(command *nodev1.QuotaCommand) { c.commit(quotasim.Applying(command)) }
@@ -230,13 +239,15 @@ func (c *cluster) slotTerms() account.Slots {
 }
 
 // putInPlan edits a plan's limit, which the tenant has if it is on the plan. Otherwise the tenant then joins the plan.
-func (c *cluster) putInPlan(name int, units int64) {
+func (c *cluster) putInPlan(name int, units int64) { c.putLimitInPlan(name, limit{units: units}) }
+
+func (c *cluster) putLimitInPlan(name int, to limit) {
 	id := c.limits[name].account
 	if id == 0 {
 		return
 	}
-	slot := &nodev1.Slot{Number: uint32(name + 1), Edits: c.slots[name].GetEdits(), Limit: &tollgatev1.Limit{Limit: uint64(units), WindowSeconds: uint32(periods[name])}}
-	c.slots[name], c.limits[name] = slot, limit{account: id, units: units, cost: 1}
+	slot := &nodev1.Slot{Number: uint32(name + 1), Edits: c.slots[name].GetEdits(), Limit: &tollgatev1.Limit{Limit: uint64(to.units), Shadow: to.shadow, WindowSeconds: uint32(periods[name])}}
+	c.slots[name], c.limits[name] = slot, limit{account: id, units: to.units, cost: 1, shadow: to.shadow}
 	c.commit(func(l *ledger.Ledger, _ ledger.Entry) {
 		if l.Account(id).Slot == 0 {
 			l.Edit(id, account.SlotTerms(slot, l.Deal().Epoch))
@@ -367,7 +378,15 @@ func (g *gate) Send(to *quotasim.Process, m quotasim.Message) { to.Receive(g.Pro
 
 func (g *gate) SendFrame(p custody.Parcel, _ bool) { g.frames = append(g.frames, p) }
 
-func (g *gate) Submit(c *nodev1.QuotaCommand) { g.commands = append(g.commands, c) }
+func (g *gate) Submit(c *nodev1.QuotaCommand) {
+	if len(c.Farewells) > 0 {
+		if g.farewellsWait {
+			return
+		}
+		g.earlyFarewell = g.now
+	}
+	g.commands = append(g.commands, c)
+}
 
 func (g *gate) catchUp() {
 	g.follow(g.last())
@@ -394,6 +413,7 @@ func (g *gate) takeSnapshot() {
 }
 
 func (g *gate) reach(index uint64) {
+	g.noteClock()
 	g.index = index
 	g.lease.Apply(index)
 	g.FedTo(index)
@@ -448,6 +468,7 @@ func (g *gate) call(name, calls int) (allowed int) {
 			break
 		}
 	}
+	g.checkEnforced(name, int64(allowed)*l.cost)
 	if g.checkBooks(); !l.shadow {
 		g.count("named", g.named, window{name, periods[name].At(g.now.Add(g.skew)).Start}, int64(allowed)*l.cost)
 	}

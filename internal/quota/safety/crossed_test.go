@@ -40,7 +40,7 @@ func (c *crossing) until(seconds float64) {
 	}
 }
 
-// burst goes by the gate's own count under a shadow, which does not count the calls that it would have refused.
+// burst goes by the gate's own count under a shadow.
 func (c *crossing) burst(g *gate, calls int) {
 	if !g.log[g.index].limits[perMinute].shadow {
 		c.spent += g.call(perMinute, calls)

@@ -89,6 +89,7 @@ var rules = []rule{
 	{"so do units that come late", "grant/bucket.go", "units -= max(owed.Units, 0)", ""},
 	{"and they pay for the highest rate on their way", "grant/bucket.go", "+max(owed.Slowing, 0)", ""},
 	{"a gate within its room owes the toll until all have heard", "grant/bucket.go", "level > room || n > k.edited", "true"},
+	{"a fence keeps calls from units that may be owed", "grant/fence.go", "through != 0, through, from", "false, through, from"},
 	{"a frame is received once", "custody/mail.go", "if sequence <= *slot ||", "if false &&"},
 	{"a deposit is delivered once", "ledger/deposit.go", "= true\n\t\treturn true", "= true\n\t\treturn false"},
 	{"and is taken once", "ledger/depositor.go", "if isNew && ", "if (isNew || true) && "},

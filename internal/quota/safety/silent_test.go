@@ -87,7 +87,7 @@ func TestAGateThatFallsSilentLongAfterALoweringHoldsBackOnlyItsUnits(t *testing.
 }
 
 func TestAShadowThatIsEnforcedHoldsCallsBackOnlyForAMoment(t *testing.T) {
-	for units, wait := range map[int64]time.Duration{200: 1500 * time.Millisecond, 20_000: 0} { // the second has a reserve
+	for units, wait := range map[int64]time.Duration{200: 300 * time.Millisecond, 20_000: 300 * time.Millisecond} { // the second has a reserve
 		c, _, west := twoRegions(t, perHalfHour)
 		c.put(perHalfHour, limit{units: units, shadow: true})
 		c.run(6 * time.Second)

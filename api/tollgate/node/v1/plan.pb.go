@@ -128,7 +128,9 @@ type LimitEdits struct {
 	// When the limit last ceased to be a shadow. Since format 9.
 	Enforced int64 `protobuf:"varint,251,opt,name=enforced,proto3" json:"enforced,omitempty"`
 	// For a bucket that each subject has: the lowest rate that it had before `lowered`. Since format 10.
-	Slowest       int64 `protobuf:"varint,1100,opt,name=slowest,proto3" json:"slowest,omitempty"`
+	Slowest int64 `protobuf:"varint,1100,opt,name=slowest,proto3" json:"slowest,omitempty"`
+	// The index of the last entry that may have lowered or enforced a short window. Since format 10.
+	TightenedIn   uint64 `protobuf:"varint,340,opt,name=tightened_in,json=tightenedIn,proto3" json:"tightened_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -229,6 +231,13 @@ func (x *LimitEdits) GetEnforced() int64 {
 func (x *LimitEdits) GetSlowest() int64 {
 	if x != nil {
 		return x.Slowest
+	}
+	return 0
+}
+
+func (x *LimitEdits) GetTightenedIn() uint64 {
+	if x != nil {
+		return x.TightenedIn
 	}
 	return 0
 }
@@ -458,7 +467,7 @@ const file_tollgate_node_v1_plan_proto_rawDesc = "" +
 	"\x06closes\x18\x03 \x01(\x03R\x06closes\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x06R\x05epoch\x122\n" +
 	"\x05edits\x18U \x01(\v2\x1c.tollgate.node.v1.LimitEditsR\x05edits\x12\x15\n" +
-	"\x05aside\x18\xac\x02 \x01(\bR\x05aside\"\x88\x02\n" +
+	"\x05aside\x18\xac\x02 \x01(\bR\x05aside\"\xac\x02\n" +
 	"\n" +
 	"LimitEdits\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x18\n" +
@@ -471,7 +480,8 @@ const file_tollgate_node_v1_plan_proto_rawDesc = "" +
 	"\aslowing\x18\x97\x01 \x01(\x12R\aslowing\x12\x17\n" +
 	"\x06shrink\x18\xfa\x01 \x01(\x12R\x06shrink\x12\x1b\n" +
 	"\benforced\x18\xfb\x01 \x01(\x03R\benforced\x12\x19\n" +
-	"\aslowest\x18\xcc\b \x01(\x03R\aslowest\"n\n" +
+	"\aslowest\x18\xcc\b \x01(\x03R\aslowest\x12\"\n" +
+	"\ftightened_in\x18\xd4\x02 \x01(\x04R\vtightenedIn\"n\n" +
 	"\fPlanAccounts\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05slots\x18\x02 \x03(\rR\x05slots\x12\x1a\n" +

@@ -2684,9 +2684,12 @@ type Frame struct {
 	// It is the lowest sequence number that the sender still keeps for this receiver.
 	OldestKept uint64 `protobuf:"varint,85,opt,name=oldest_kept,json=oldestKept,proto3" json:"oldest_kept,omitempty"`
 	// The sequence numbers of kept frames that the sender has had from the receiver.
-	Acks          []uint64 `protobuf:"varint,86,rep,packed,name=acks,proto3" json:"acks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Acks []uint64 `protobuf:"varint,86,rep,packed,name=acks,proto3" json:"acks,omitempty"`
+	// What the sender owes, and whether it asks to be told what the receiver does. Since format 10.
+	Statement      *DebtStatement `protobuf:"bytes,340,opt,name=statement,proto3" json:"statement,omitempty"`
+	WantsStatement bool           `protobuf:"varint,341,opt,name=wants_statement,json=wantsStatement,proto3" json:"wants_statement,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Frame) Reset() {
@@ -2768,6 +2771,118 @@ func (x *Frame) GetAcks() []uint64 {
 	return nil
 }
 
+func (x *Frame) GetStatement() *DebtStatement {
+	if x != nil {
+		return x.Statement
+	}
+	return nil
+}
+
+func (x *Frame) GetWantsStatement() bool {
+	if x != nil {
+		return x.WantsStatement
+	}
+	return false
+}
+
+// DebtStatement is what a gate says of the debts that lowerings and enforcements have left it with.
+type DebtStatement struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The gate has every such edit up to this entry.
+	EditsThrough uint64 `protobuf:"varint,1,opt,name=edits_through,json=editsThrough,proto3" json:"edits_through,omitempty"`
+	// No gate owes anything for those up to this one.
+	SettledThrough uint64 `protobuf:"varint,2,opt,name=settled_through,json=settledThrough,proto3" json:"settled_through,omitempty"`
+	// The rest is good only under this revision of this roster.
+	Roster   uint64 `protobuf:"varint,3,opt,name=roster,proto3" json:"roster,omitempty"`
+	Revision uint32 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The accounts of which the gate owes units, for itself or for gates that are missing. Every account from owing_from on counts too, unless that is zero.
+	Owing     []uint32 `protobuf:"varint,5,rep,packed,name=owing,proto3" json:"owing,omitempty"`
+	OwingFrom uint32   `protobuf:"varint,6,opt,name=owing_from,json=owingFrom,proto3" json:"owing_from,omitempty"`
+	// It says nothing of the windows that end by this time.
+	Since         int64 `protobuf:"varint,7,opt,name=since,proto3" json:"since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DebtStatement) Reset() {
+	*x = DebtStatement{}
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DebtStatement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DebtStatement) ProtoMessage() {}
+
+func (x *DebtStatement) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DebtStatement.ProtoReflect.Descriptor instead.
+func (*DebtStatement) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *DebtStatement) GetEditsThrough() uint64 {
+	if x != nil {
+		return x.EditsThrough
+	}
+	return 0
+}
+
+func (x *DebtStatement) GetSettledThrough() uint64 {
+	if x != nil {
+		return x.SettledThrough
+	}
+	return 0
+}
+
+func (x *DebtStatement) GetRoster() uint64 {
+	if x != nil {
+		return x.Roster
+	}
+	return 0
+}
+
+func (x *DebtStatement) GetRevision() uint32 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *DebtStatement) GetOwing() []uint32 {
+	if x != nil {
+		return x.Owing
+	}
+	return nil
+}
+
+func (x *DebtStatement) GetOwingFrom() uint32 {
+	if x != nil {
+		return x.OwingFrom
+	}
+	return 0
+}
+
+func (x *DebtStatement) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
 // Loans goes from a gate to a neighbour, and returns with the answers filled in. Answers come in the order of the requests.
 type Loans struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2779,7 +2894,7 @@ type Loans struct {
 
 func (x *Loans) Reset() {
 	*x = Loans{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[27]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2791,7 +2906,7 @@ func (x *Loans) String() string {
 func (*Loans) ProtoMessage() {}
 
 func (x *Loans) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[27]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2804,7 +2919,7 @@ func (x *Loans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loans.ProtoReflect.Descriptor instead.
 func (*Loans) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{27}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Loans) GetEpoch() uint64 {
@@ -2840,7 +2955,7 @@ type Loan struct {
 
 func (x *Loan) Reset() {
 	*x = Loan{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[28]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2852,7 +2967,7 @@ func (x *Loan) String() string {
 func (*Loan) ProtoMessage() {}
 
 func (x *Loan) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[28]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2865,7 +2980,7 @@ func (x *Loan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loan.ProtoReflect.Descriptor instead.
 func (*Loan) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{28}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Loan) GetAccount() uint32 {
@@ -2937,7 +3052,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[29]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2949,7 +3064,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[29]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2962,7 +3077,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{29}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Survey) GetKeeper() string {
@@ -3040,7 +3155,7 @@ type SurveyLine struct {
 
 func (x *SurveyLine) Reset() {
 	*x = SurveyLine{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[30]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3052,7 +3167,7 @@ func (x *SurveyLine) String() string {
 func (*SurveyLine) ProtoMessage() {}
 
 func (x *SurveyLine) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[30]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3065,7 +3180,7 @@ func (x *SurveyLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyLine.ProtoReflect.Descriptor instead.
 func (*SurveyLine) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{30}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SurveyLine) GetAccount() uint32 {
@@ -3375,7 +3490,7 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\bstarting\x18\t \x01(\bR\bstarting\x12\x1a\n" +
 	"\bstopping\x18\n" +
 	" \x01(\bR\bstopping\x12$\n" +
-	"\rleft_deposits\x18\xf0\x01 \x01(\bR\fleftDeposits\"\xae\x01\n" +
+	"\rleft_deposits\x18\xf0\x01 \x01(\bR\fleftDeposits\"\x98\x02\n" +
 	"\x05Frame\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\rR\x02to\x12\x14\n" +
@@ -3384,7 +3499,18 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\bmessages\x18\x05 \x01(\fR\bmessages\x12\x1f\n" +
 	"\voldest_kept\x18U \x01(\x04R\n" +
 	"oldestKept\x12\x12\n" +
-	"\x04acks\x18V \x03(\x04R\x04acks\"K\n" +
+	"\x04acks\x18V \x03(\x04R\x04acks\x12>\n" +
+	"\tstatement\x18\xd4\x02 \x01(\v2\x1f.tollgate.node.v1.DebtStatementR\tstatement\x12(\n" +
+	"\x0fwants_statement\x18\xd5\x02 \x01(\bR\x0ewantsStatement\"\xdc\x01\n" +
+	"\rDebtStatement\x12#\n" +
+	"\redits_through\x18\x01 \x01(\x04R\feditsThrough\x12'\n" +
+	"\x0fsettled_through\x18\x02 \x01(\x04R\x0esettledThrough\x12\x16\n" +
+	"\x06roster\x18\x03 \x01(\x04R\x06roster\x12\x1a\n" +
+	"\brevision\x18\x04 \x01(\rR\brevision\x12\x14\n" +
+	"\x05owing\x18\x05 \x03(\rR\x05owing\x12\x1d\n" +
+	"\n" +
+	"owing_from\x18\x06 \x01(\rR\towingFrom\x12\x14\n" +
+	"\x05since\x18\a \x01(\x03R\x05since\"K\n" +
 	"\x05Loans\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12,\n" +
 	"\x05loans\x18\x02 \x03(\v2\x16.tollgate.node.v1.LoanR\x05loans\"\xa6\x01\n" +
@@ -3431,7 +3557,7 @@ func file_tollgate_node_v1_quota_proto_rawDescGZIP() []byte {
 	return file_tollgate_node_v1_quota_proto_rawDescData
 }
 
-var file_tollgate_node_v1_quota_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_tollgate_node_v1_quota_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_tollgate_node_v1_quota_proto_goTypes = []any{
 	(*QuotaCommand)(nil),          // 0: tollgate.node.v1.QuotaCommand
 	(*Presence)(nil),              // 1: tollgate.node.v1.Presence
@@ -3460,26 +3586,27 @@ var file_tollgate_node_v1_quota_proto_goTypes = []any{
 	(*Tally)(nil),                 // 24: tollgate.node.v1.Tally
 	(*Hello)(nil),                 // 25: tollgate.node.v1.Hello
 	(*Frame)(nil),                 // 26: tollgate.node.v1.Frame
-	(*Loans)(nil),                 // 27: tollgate.node.v1.Loans
-	(*Loan)(nil),                  // 28: tollgate.node.v1.Loan
-	(*Survey)(nil),                // 29: tollgate.node.v1.Survey
-	(*SurveyLine)(nil),            // 30: tollgate.node.v1.SurveyLine
-	(*BrokerCommand)(nil),         // 31: tollgate.node.v1.BrokerCommand
-	(*BrokerVote)(nil),            // 32: tollgate.node.v1.BrokerVote
-	(*Slot)(nil),                  // 33: tollgate.node.v1.Slot
-	(*LongUpdate)(nil),            // 34: tollgate.node.v1.LongUpdate
-	(*LimitEdits)(nil),            // 35: tollgate.node.v1.LimitEdits
-	(*RegionRow)(nil),             // 36: tollgate.node.v1.RegionRow
-	(*LongTermsRow)(nil),          // 37: tollgate.node.v1.LongTermsRow
-	(*ShareRow)(nil),              // 38: tollgate.node.v1.ShareRow
-	(*UnlistedRow)(nil),           // 39: tollgate.node.v1.UnlistedRow
-	(*Weighings)(nil),             // 40: tollgate.node.v1.Weighings
-	(*v1.Region)(nil),             // 41: tollgate.v1.Region
-	(*MarkRequest)(nil),           // 42: tollgate.node.v1.MarkRequest
-	(*MarkReply)(nil),             // 43: tollgate.node.v1.MarkReply
-	(*ShareChange)(nil),           // 44: tollgate.node.v1.ShareChange
-	(*v1.ShadowRulesRequest)(nil), // 45: tollgate.v1.ShadowRulesRequest
-	(*v1.ShadowRule)(nil),         // 46: tollgate.v1.ShadowRule
+	(*DebtStatement)(nil),         // 27: tollgate.node.v1.DebtStatement
+	(*Loans)(nil),                 // 28: tollgate.node.v1.Loans
+	(*Loan)(nil),                  // 29: tollgate.node.v1.Loan
+	(*Survey)(nil),                // 30: tollgate.node.v1.Survey
+	(*SurveyLine)(nil),            // 31: tollgate.node.v1.SurveyLine
+	(*BrokerCommand)(nil),         // 32: tollgate.node.v1.BrokerCommand
+	(*BrokerVote)(nil),            // 33: tollgate.node.v1.BrokerVote
+	(*Slot)(nil),                  // 34: tollgate.node.v1.Slot
+	(*LongUpdate)(nil),            // 35: tollgate.node.v1.LongUpdate
+	(*LimitEdits)(nil),            // 36: tollgate.node.v1.LimitEdits
+	(*RegionRow)(nil),             // 37: tollgate.node.v1.RegionRow
+	(*LongTermsRow)(nil),          // 38: tollgate.node.v1.LongTermsRow
+	(*ShareRow)(nil),              // 39: tollgate.node.v1.ShareRow
+	(*UnlistedRow)(nil),           // 40: tollgate.node.v1.UnlistedRow
+	(*Weighings)(nil),             // 41: tollgate.node.v1.Weighings
+	(*v1.Region)(nil),             // 42: tollgate.v1.Region
+	(*MarkRequest)(nil),           // 43: tollgate.node.v1.MarkRequest
+	(*MarkReply)(nil),             // 44: tollgate.node.v1.MarkReply
+	(*ShareChange)(nil),           // 45: tollgate.node.v1.ShareChange
+	(*v1.ShadowRulesRequest)(nil), // 46: tollgate.v1.ShadowRulesRequest
+	(*v1.ShadowRule)(nil),         // 47: tollgate.v1.ShadowRule
 }
 var file_tollgate_node_v1_quota_proto_depIdxs = []int32{
 	1,  // 0: tollgate.node.v1.QuotaCommand.presence:type_name -> tollgate.node.v1.Presence
@@ -3489,8 +3616,8 @@ var file_tollgate_node_v1_quota_proto_depIdxs = []int32{
 	6,  // 4: tollgate.node.v1.QuotaCommand.deposits:type_name -> tollgate.node.v1.Deposit
 	12, // 5: tollgate.node.v1.QuotaCommand.owners:type_name -> tollgate.node.v1.GateRow
 	4,  // 6: tollgate.node.v1.QuotaCommand.scatters:type_name -> tollgate.node.v1.ScatterRequest
-	31, // 7: tollgate.node.v1.QuotaCommand.broker:type_name -> tollgate.node.v1.BrokerCommand
-	32, // 8: tollgate.node.v1.QuotaCommand.votes:type_name -> tollgate.node.v1.BrokerVote
+	32, // 7: tollgate.node.v1.QuotaCommand.broker:type_name -> tollgate.node.v1.BrokerCommand
+	33, // 8: tollgate.node.v1.QuotaCommand.votes:type_name -> tollgate.node.v1.BrokerVote
 	12, // 9: tollgate.node.v1.Presence.gates:type_name -> tollgate.node.v1.GateRow
 	26, // 10: tollgate.node.v1.Deposit.frame:type_name -> tollgate.node.v1.Frame
 	7,  // 11: tollgate.node.v1.Deposit.receipts:type_name -> tollgate.node.v1.Receipts
@@ -3502,8 +3629,8 @@ var file_tollgate_node_v1_quota_proto_depIdxs = []int32{
 	16, // 17: tollgate.node.v1.LedgerUpdate.accounts:type_name -> tollgate.node.v1.AccountRow
 	5,  // 18: tollgate.node.v1.LedgerUpdate.awards:type_name -> tollgate.node.v1.Draw
 	6,  // 19: tollgate.node.v1.LedgerUpdate.deliveries:type_name -> tollgate.node.v1.Deposit
-	33, // 20: tollgate.node.v1.LedgerUpdate.slots:type_name -> tollgate.node.v1.Slot
-	34, // 21: tollgate.node.v1.LedgerUpdate.long:type_name -> tollgate.node.v1.LongUpdate
+	34, // 20: tollgate.node.v1.LedgerUpdate.slots:type_name -> tollgate.node.v1.Slot
+	35, // 21: tollgate.node.v1.LedgerUpdate.long:type_name -> tollgate.node.v1.LongUpdate
 	6,  // 22: tollgate.node.v1.LedgerUpdate.taken:type_name -> tollgate.node.v1.Deposit
 	6,  // 23: tollgate.node.v1.LedgerUpdate.records:type_name -> tollgate.node.v1.Deposit
 	12, // 24: tollgate.node.v1.RosterRow.gates:type_name -> tollgate.node.v1.GateRow
@@ -3511,41 +3638,42 @@ var file_tollgate_node_v1_quota_proto_depIdxs = []int32{
 	14, // 26: tollgate.node.v1.RosterRow.missing:type_name -> tollgate.node.v1.MissingRow
 	17, // 27: tollgate.node.v1.AccountRow.standings:type_name -> tollgate.node.v1.StandingRow
 	5,  // 28: tollgate.node.v1.AccountRow.drawn:type_name -> tollgate.node.v1.Draw
-	35, // 29: tollgate.node.v1.AccountRow.edits:type_name -> tollgate.node.v1.LimitEdits
-	35, // 30: tollgate.node.v1.AccountRow.slot_edits:type_name -> tollgate.node.v1.LimitEdits
+	36, // 29: tollgate.node.v1.AccountRow.edits:type_name -> tollgate.node.v1.LimitEdits
+	36, // 30: tollgate.node.v1.AccountRow.slot_edits:type_name -> tollgate.node.v1.LimitEdits
 	20, // 31: tollgate.node.v1.LedgerRow.head:type_name -> tollgate.node.v1.LedgerHead
 	13, // 32: tollgate.node.v1.LedgerRow.roster:type_name -> tollgate.node.v1.RosterRow
 	16, // 33: tollgate.node.v1.LedgerRow.account:type_name -> tollgate.node.v1.AccountRow
 	22, // 34: tollgate.node.v1.LedgerRow.keeper:type_name -> tollgate.node.v1.KeeperRow
 	6,  // 35: tollgate.node.v1.LedgerRow.deposit:type_name -> tollgate.node.v1.Deposit
-	36, // 36: tollgate.node.v1.LedgerRow.region:type_name -> tollgate.node.v1.RegionRow
-	37, // 37: tollgate.node.v1.LedgerRow.long_terms:type_name -> tollgate.node.v1.LongTermsRow
-	38, // 38: tollgate.node.v1.LedgerRow.share:type_name -> tollgate.node.v1.ShareRow
+	37, // 36: tollgate.node.v1.LedgerRow.region:type_name -> tollgate.node.v1.RegionRow
+	38, // 37: tollgate.node.v1.LedgerRow.long_terms:type_name -> tollgate.node.v1.LongTermsRow
+	39, // 38: tollgate.node.v1.LedgerRow.share:type_name -> tollgate.node.v1.ShareRow
 	9,  // 39: tollgate.node.v1.LedgerRow.depositor:type_name -> tollgate.node.v1.DepositorRow
-	39, // 40: tollgate.node.v1.LedgerRow.unlisted:type_name -> tollgate.node.v1.UnlistedRow
+	40, // 40: tollgate.node.v1.LedgerRow.unlisted:type_name -> tollgate.node.v1.UnlistedRow
 	19, // 41: tollgate.node.v1.LedgerRow.region_settings:type_name -> tollgate.node.v1.RegionSettings
-	40, // 42: tollgate.node.v1.LedgerRow.weighings:type_name -> tollgate.node.v1.Weighings
-	41, // 43: tollgate.node.v1.RegionSettings.regions:type_name -> tollgate.v1.Region
+	41, // 42: tollgate.node.v1.LedgerRow.weighings:type_name -> tollgate.node.v1.Weighings
+	42, // 43: tollgate.node.v1.RegionSettings.regions:type_name -> tollgate.v1.Region
 	11, // 44: tollgate.node.v1.LedgerHead.epoch:type_name -> tollgate.node.v1.EpochRow
 	21, // 45: tollgate.node.v1.LedgerHead.dated_edits:type_name -> tollgate.node.v1.DatedEdit
 	12, // 46: tollgate.node.v1.KeeperRow.gates:type_name -> tollgate.node.v1.GateRow
 	25, // 47: tollgate.node.v1.QuotaBatch.hello:type_name -> tollgate.node.v1.Hello
 	26, // 48: tollgate.node.v1.QuotaBatch.frames:type_name -> tollgate.node.v1.Frame
 	0,  // 49: tollgate.node.v1.QuotaBatch.command:type_name -> tollgate.node.v1.QuotaCommand
-	29, // 50: tollgate.node.v1.QuotaBatch.surveys:type_name -> tollgate.node.v1.Survey
+	30, // 50: tollgate.node.v1.QuotaBatch.surveys:type_name -> tollgate.node.v1.Survey
 	24, // 51: tollgate.node.v1.QuotaBatch.tally:type_name -> tollgate.node.v1.Tally
-	42, // 52: tollgate.node.v1.QuotaBatch.request:type_name -> tollgate.node.v1.MarkRequest
-	43, // 53: tollgate.node.v1.QuotaBatch.reply:type_name -> tollgate.node.v1.MarkReply
-	44, // 54: tollgate.node.v1.QuotaBatch.wanted:type_name -> tollgate.node.v1.ShareChange
-	28, // 55: tollgate.node.v1.Loans.loans:type_name -> tollgate.node.v1.Loan
-	30, // 56: tollgate.node.v1.Survey.lines:type_name -> tollgate.node.v1.SurveyLine
-	45, // 57: tollgate.node.v1.Survey.shadows:type_name -> tollgate.v1.ShadowRulesRequest
-	46, // 58: tollgate.node.v1.Survey.shadow_rules:type_name -> tollgate.v1.ShadowRule
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	43, // 52: tollgate.node.v1.QuotaBatch.request:type_name -> tollgate.node.v1.MarkRequest
+	44, // 53: tollgate.node.v1.QuotaBatch.reply:type_name -> tollgate.node.v1.MarkReply
+	45, // 54: tollgate.node.v1.QuotaBatch.wanted:type_name -> tollgate.node.v1.ShareChange
+	27, // 55: tollgate.node.v1.Frame.statement:type_name -> tollgate.node.v1.DebtStatement
+	29, // 56: tollgate.node.v1.Loans.loans:type_name -> tollgate.node.v1.Loan
+	31, // 57: tollgate.node.v1.Survey.lines:type_name -> tollgate.node.v1.SurveyLine
+	46, // 58: tollgate.node.v1.Survey.shadows:type_name -> tollgate.v1.ShadowRulesRequest
+	47, // 59: tollgate.node.v1.Survey.shadow_rules:type_name -> tollgate.v1.ShadowRule
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_quota_proto_init() }
@@ -3569,14 +3697,14 @@ func file_tollgate_node_v1_quota_proto_init() {
 		(*LedgerRow_RegionSettings)(nil),
 		(*LedgerRow_Weighings)(nil),
 	}
-	file_tollgate_node_v1_quota_proto_msgTypes[30].OneofWrappers = []any{}
+	file_tollgate_node_v1_quota_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_node_v1_quota_proto_rawDesc), len(file_tollgate_node_v1_quota_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,160 @@
+package custody
+
+import (
+	"time"
+
+	"github.com/tollgate/tollgate/internal/quota/account"
+	"github.com/tollgate/tollgate/internal/quota/ledger"
+)
+
+// An edit that tightens a limit can leave any gate in debt, and the others then have that much too many units. So each gate fences
+// the account, and lets calls spend it again once every gate has stated that it has the edit and owes nothing (statements.go).
+// The gatherer answers for the gates that are missing, once it has pledged the most that they can owe (pledge.go). No timer lifts a fence.
+//
+// An enforcement is fenced at once. A lowering need only hold after 5 s, so its fence refuses no call if the answers come in good time.
+
+const (
+	// Calls go on without answers for loweringGrace after a lowering's date, and for heardGrace at most after the gate has heard of it.
+	loweringGrace, heardGrace = 4500 * time.Millisecond, 3 * time.Second
+	// returnGrace is the same after a change of the roster, which may bring a missing debtor back. Its pledge is kept for longer.
+	returnGrace = 2500 * time.Millisecond
+)
+
+// A fence is what a gate knows of one account's debts, until no gate has any or their windows have ended.
+type fence struct {
+	id      uint32
+	created uint64 // the account's, since its ID may be used again
+	// The entries that have tightened the limit come after one index, and end with lastEdit. A snapshot shows only the last.
+	after, lastEdit uint64
+	// through is the end of the last window that a gate may have used without those edits.
+	through account.Time
+	// closesAt is when calls begin to be refused, unless the fence is open by then.
+	closesAt time.Duration
+	// open is set while the only debts can be those of missing gates, and a pledge covers them.
+	open bool
+	// enforced is set if any of the edits ended a shadow.
+	enforced bool
+	// witnessed is set unless the gate loaded the edit long afterwards. It then leaves it to the others to tell who had answered before they left.
+	witnessed bool
+}
+
+// fenceIfTightened is called when an account may have taken new terms. wasShadow is of the terms that it had.
+func (c *Custody) fenceIfTightened(id uint32, wasShadow, inSnapshot bool) {
+	terms := c.table.Terms(id)
+	if terms == nil || terms.TightenedIn() <= terms.Created {
+		return
+	}
+	f, open := c.fenceOf(terms), terms.Period.At(c.time())
+	if terms.TightenedIn() <= c.editsThrough {
+		if f != nil && f.isUndone(terms, open) {
+			c.table.Fence(id, 0, 0)
+			f.open = true
+		}
+		return
+	}
+	c.lastEdit = max(c.lastEdit, terms.TightenedIn())
+	enforced := wasShadow && !terms.Shadow || inSnapshot && terms.MayHaveBeenEnforcedIn(open)
+	if f == nil && !enforced && !terms.LoweredIn(open) {
+		return
+	}
+	closesAt := c.now.Mono
+	if !enforced {
+		closesAt += min(loweringGrace-c.time().Sub(terms.IndebtedAt()), heardGrace)
+	}
+	if f == nil {
+		f = &fence{id: id, created: terms.Created, after: c.editsThrough, open: true}
+		c.fences[id] = f
+		c.fenceList = append(c.fenceList, f)
+	}
+	f.lastEdit, f.enforced = terms.TightenedIn(), f.enforced || enforced
+	leasesEnd := max(c.time().Add(account.Lead), terms.IndebtedAt().Add(account.Lead), c.table.Horizon().Deal)
+	f.through = max(f.through, terms.Period.At(leasesEnd).End)
+	f.witnessed = f.witnessed || !inSnapshot || c.table.Deal().DoubtOf(terms, open, c.time()) != ledger.NoDoubt
+	c.closeFence(f, closesAt)
+}
+
+// isUndone reports whether a raise has undone all of a fence's edits, and with them their debts.
+func (f *fence) isUndone(terms *account.Account, open account.Window) bool {
+	return !f.enforced && !terms.LoweredIn(terms.Period.At(min(open.Start, f.through-1)))
+}
+
+// fenceOf returns an account's fence, or nil.
+func (c *Custody) fenceOf(terms *account.Account) *fence {
+	if f := c.fences[terms.ID]; f != nil && f.created == terms.Created {
+		return f
+	}
+	return nil
+}
+
+// isAnsweredFor reports whether gates have stated that an account's edits have left no debt. Nobody answers for those of formats before 10.
+func (c *Custody) isAnsweredFor(terms *account.Account) bool {
+	return terms.TightenedIn() > terms.Created && c.fenceOf(terms) == nil
+}
+
+// closeFence has calls refused from some time on, unless they will be sooner.
+func (c *Custody) closeFence(f *fence, at time.Duration) {
+	if f.open || at < f.closesAt {
+		f.open, f.closesAt = false, at
+	}
+	c.table.Fence(f.id, f.through, f.closesAt)
+}
+
+// tendFence opens a fence if the other gates' statements allow that. It reports whether this gate
+// owes units of the account, and whether the fence is of no more use.
+func (c *Custody) tendFence(f *fence, others *answers) (owes, done bool) {
+	terms := c.table.Terms(f.id)
+	if terms == nil || terms.Created != f.created {
+		return false, true
+	}
+	open := terms.Period.At(c.time())
+	switch {
+	case f.isUndone(terms, open):
+		c.table.Fence(f.id, 0, 0)
+		return false, true
+	case f.through <= open.Start:
+		c.forgottenThrough = max(c.forgottenThrough, f.through)
+		return false, true
+	case f.lastEdit <= others.settledThrough:
+		c.openFence(f, terms, others)
+		return false, true
+	}
+	owes, partial := c.owes(f, terms, open)
+	if owes || !others.clear(f) {
+		return owes, false
+	}
+	c.openFence(f, terms, others)
+	return false, !partial
+}
+
+// openFence lets calls spend the windows that the other gates have answered for.
+func (c *Custody) openFence(f *fence, terms *account.Account, others *answers) {
+	if f.open {
+		return
+	}
+	f.open = true
+	c.forgottenThrough = max(c.forgottenThrough, others.since)
+	c.table.Fence(f.id, min(others.since, f.through), f.closesAt)
+	if w := terms.Period.At(c.time()); c.table.Demand(f.id, c.now).Backlog > 0 {
+		c.holder.Changed(terms, w)
+	}
+}
+
+// owes reports whether this gate cannot yet answer for an account, and whether the answers of the gates that are there are only a part.
+func (c *Custody) owes(f *fence, terms *account.Account, w account.Window) (owes, partial bool) {
+	deal := c.table.Deal()
+	if c.table.MayOwe(f.id) {
+		return true, false
+	}
+	missing, _ := deal.Missing(terms, w)
+	mayBeDropped := terms.Period <= account.ShortPeriod && deal.GateStoppedSince(w.Start) // a hand-over has no debts of such a window
+	outOfReach := deal.MayHoldDeposit(w) || mayBeDropped
+	switch {
+	case !missing && !outOfReach:
+		return false, false
+	case !f.witnessed:
+		return false, true
+	case outOfReach || f.enforced || c.doubtIn(terms, w) != ledger.MissingDebtor: // no pledge would be enough, or nobody makes one
+		return true, false
+	}
+	return c.gatherer(terms) == nil && c.table.Holding(f.id, w).Withheld < c.mostOwed(terms, w), true
+}
