@@ -77,6 +77,9 @@ func (s *Service) save(ctx context.Context, edit *nodev1.Edit) (*connect.Respons
 		if err := s.vetHomes(changes); err != nil {
 			return err
 		}
+		if err := s.vetTightenings(ctx, changes); err != nil {
+			return err
+		}
 		return s.countRevocations(ctx, command)
 	}}
 	proven, err := s.giveWayToLog(ctx)

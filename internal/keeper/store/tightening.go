@@ -1,0 +1,141 @@
+package store
+
+import (
+	"fmt"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/quota/account"
+	"github.com/tollgate/tollgate/internal/quota/ledger"
+)
+
+// Before format 10 a cluster may have gates and brokers that do not answer for their debts, so some edits would let a tenant pass its limit.
+// Those are refused before they reach the log. Keepers of older releases apply the same entries, so applying one cannot refuse it.
+
+// VetTightenings returns a refusal if some changes have such an edit, and otherwise nil.
+func (v *View) VetTightenings(changes []*tollgatev1.Change) *Refusal {
+	if v.Head.Format >= 10 {
+		return nil
+	}
+	t := tightenings{View: v, edit: v.planEditOf(changes), own: map[Thing]*tollgatev1.Limit{}, stored: map[string]*tollgatev1.Plan{}}
+	for _, c := range changes {
+		if c.GetPutLimit() != nil || c.GetDeleteLimit() != nil {
+			t.own[ThingOf(c)] = c.GetPutLimit()
+		}
+	}
+	for i, c := range changes {
+		if what := t.inChange(c); what != "" {
+			const message = "changes[%d]: this %s, and a cluster in format %d could then let a tenant exceed it: upgrade every node, and run `tollgate upgrade finish` first"
+			return refuse(Precondition, message, i, what, v.Head.Format).Refusal
+		}
+	}
+	return nil
+}
+
+// tightenings finds such edits. Each method describes the first that it finds, or returns "".
+type tightenings struct {
+	*View
+	edit      planEdit
+	own       map[Thing]*tollgatev1.Limit // the tenants' own limits that the edit puts, or nil for those that it deletes
+	stored    map[string]*tollgatev1.Plan // the plans that have been read
+	slotTerms account.Slots               // nil until it is needed
+}
+
+func (t *tightenings) inChange(c *tollgatev1.Change) string {
+	tenant, _ := Subject(c)
+	switch {
+	case c.GetPutPlan() != nil:
+		return t.inPlan(t.edit.plans[c.GetPutPlan().Id])
+	case c.GetPutLimit() != nil && t.own[ThingOf(c)] == c.GetPutLimit():
+		return t.inLimit(tenant, c.GetPutLimit())
+	case c.GetDeleteLimit() != nil, c.GetPutTenant().GetPlan() != "":
+		return t.inPlanOf(tenant)
+	}
+	return ""
+}
+
+// inPlan looks at a plan that is put, which may be nil.
+func (t *tightenings) inPlan(p *tollgatev1.Plan) string {
+	row := t.plan(p.GetId())
+	if row.GetTenants() == 0 {
+		return ""
+	}
+	isStaged := countUnready(row, p.Limits)*int(row.Tenants) > inlineAccounts
+	for _, l := range p.Limits {
+		s, next := slotFor(row, l), account.TermsOf(l)
+		hasReserve := next.Period > account.ShortPeriod && !next.Period.Long() && !next.PerSubject
+		if s == nil && isStaged && hasReserve && t.Head.Format < 9 { // gates of that format draw on terms that are only staged
+			return fmt.Sprintf("adds the limit %q to a large plan", l.Name)
+		}
+		if s != nil {
+			var old account.Account
+			old.Take(account.TermsOf(s.Limit))
+			if what := t.between(&old, l); what != "" {
+				return what
+			}
+		}
+	}
+	return ""
+}
+
+// inPlanOf looks at the limits that a tenant will have from its plan.
+func (t *tightenings) inPlanOf(tenant string) string {
+	m, moves := t.edit.moves[tenant]
+	if !moves {
+		m.to = t.Tenant(tenant).GetPlan()
+	}
+	for _, l := range t.planAfter(m.to).GetLimits() {
+		own, edited := t.own[LimitThing(tenant, l.Name)]
+		if !edited {
+			own = t.Limit(tenant, l.Name)
+		}
+		if what := t.inLimit(tenant, l); own == nil && what != "" {
+			return what
+		}
+	}
+	return ""
+}
+
+// planAfter returns a plan as the edit leaves it, or nil.
+func (t *tightenings) planAfter(id string) *tollgatev1.Plan {
+	if p, edited := t.edit.plans[id]; edited {
+		return p
+	}
+	if _, read := t.stored[id]; !read {
+		t.stored[id] = t.Plan(id)
+	}
+	return t.stored[id]
+}
+
+// inLimit compares a limit with the account that a tenant has for it, which may be that of its plan's limit or of a deleted one.
+func (t *tightenings) inLimit(tenant string, l *tollgatev1.Limit) string {
+	id, _ := t.accountNamed(accountName(tenant, l))
+	row := new(nodev1.LedgerRow)
+	if id == 0 || !t.read(ledgerRows.row(ledger.AccountKey(id)), row) {
+		return ""
+	}
+	if t.slotTerms == nil {
+		t.slotTerms = t.slots(t.Epoch())
+	}
+	old := account.FromRow(t.slotTerms.Resolve(row.GetAccount(), t.Epoch()), t.Epoch())
+	if old.Closes != staged && old.ClosedFor(old.Period.At(account.Time(t.Head.Position.GetTime()))) {
+		return ""
+	}
+	return t.between(&old, l)
+}
+
+func (t *tightenings) between(old *account.Account, l *tollgatev1.Limit) string {
+	next := account.TermsOf(l)
+	isBucket := next.Bucket.Burst != 0
+	switch {
+	case next.PerSubject:
+	case isBucket && next.Limit > old.Limit && t.Head.Format < 9:
+		return fmt.Sprintf("raises the rate of the limit %q", l.Name)
+	case isBucket:
+	case old.Shadow && !next.Shadow:
+		return fmt.Sprintf("enforces the shadow limit %q", l.Name)
+	case next.Limit < old.Limit && !next.Shadow:
+		return fmt.Sprintf("lowers the limit %q", l.Name)
+	}
+	return ""
+}

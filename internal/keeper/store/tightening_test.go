@@ -1,0 +1,58 @@
+package store
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func TestAnEditWhoseBoundNeedsFormat10IsRefusedBeforeIt(t *testing.T) {
+	t.Parallel()
+	own := func(tenant, name string, limit int, more string) string {
+		return fmt.Sprintf(`{"putLimit":{"tenant":%q,"name":%q,"limit":%d,"windowSeconds":60%s}}`, tenant, name, limit, more)
+	}
+	plan := func(id, name string, limit int) string {
+		return fmt.Sprintf(`{"putPlan":{"id":%q,"limits":[{"name":%q,"limit":%d,"windowSeconds":60}]}}`, id, name, limit)
+	}
+	const shadow, bucket, always = `,"shadow":true`, `,"burst":600`, 8
+	allowedFrom := map[string]uint32{
+		own("a", "api", 999, ""):                       10,
+		own("a", "api", 1001, ""):                      always,
+		own("a", "api", 999, shadow):                   always,
+		own("a", "new", 1, ""):                         always,
+		own("a", "trial", 2000, ""):                    10,
+		own("a", "deleted", 5, ""):                     10,
+		own("a", "fast", 1200, bucket):                 9,
+		own("a", "fast", 300, bucket):                  always,
+		own("t1", "api", 99, ""):                       10,
+		plan("pro", "api", 99):                         10,
+		plan("pro", "api", 101):                        always,
+		plan("pro", "other", 1):                        9,
+		plan("free", "api", 1):                         always,
+		`{"putTenant":{"id":"t1","plan":"free"}}`:      10,
+		`{"putTenant":{"id":"a","plan":"free"}}`:       always,
+		`{"putTenant":{"id":"new","plan":"free"}}`:     always,
+		`{"deleteLimit":{"tenant":"a","name":"api"}}`:  10,
+		`{"deleteLimit":{"tenant":"a","name":"fast"}}`: always,
+	}
+	for format := uint32(8); format <= 10; format++ {
+		r := open(t, vfs.NewMem())
+		r.setFormat(format)
+		r.saves(edit("", "%s", strings.Join([]string{
+			plan("pro", "api", 100), plan("free", "api", 10), `{"putTenant":{"id":"a","plan":"pro"}}`,
+			own("a", "api", 1000, ""), own("a", "trial", 1000, shadow), own("a", "fast", 600, bucket), own("a", "deleted", 10, ""),
+		}, ",")))
+		r.saves(edit("", `{"deleteLimit":{"tenant":"a","name":"deleted"}}`))
+		r.putOnPlan("pro", 1, inlineAccounts+2)
+		for change, from := range allowedFrom {
+			r.view(func(v *View) {
+				refusal := v.VetTightenings(edit("", "%s", change).GetEdit().Changes)
+				if refused := refusal != nil && strings.Contains(refusal.Error(), "upgrade finish"); refused != (format < from) {
+					t.Errorf("in format %d, %s got %v", format, change, refusal)
+				}
+			})
+		}
+	}
+}

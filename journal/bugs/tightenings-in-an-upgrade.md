@@ -1,0 +1,18 @@
+# Tightenings in an upgrade: a limit that was lowered or enforced before `upgrade finish` could be passed
+
+**Found by** the audits of [enforced shadows](../decisions/enforced-shadows.md), [lowerings](../decisions/lowerings-hold.md) and [bursts](../audits/bursts-attack.md).
+
+**How it showed.** In format 8 an enforced long shadow allowed its count again, and a window that was lowered in a fault allowed up to the new limit more. Gates of 0.1.0 also drew on a staged limit,
+and passed a burst after a raised rate. Nodes of 0.2.0 have [MO2](mo2-enforced-long-shadow.md), [BU7](bu7-enforced-shadow.md) and [the late debt](late-debt.md).
+
+**Cause.** Older nodes do not answer for their debts, and until `upgrade finish` any node may be one.
+
+**Fix.** An upgraded keeper refuses those edits with `failed_precondition`, and says to finish the upgrade (`store.View.VetTightenings`). It compares each limit with the tenant's account,
+so it also sees a move between plans, the deletion of an own limit over a plan's, and a limit that is put back.
+
+**Test.** `TestAnEditWhoseBoundNeedsFormat10IsRefusedBeforeIt`.
+
+**Cost.** No window can be lowered during an upgrade from format 8 or 9, and no tenant moved to a plan with a smaller one.
+
+**What is left.** Old keepers apply the same entries, so the check comes before the log. An old keeper still takes these edits, and two edits of one limit that race can pass it.
+A count that died with its gate in format 8 is still unknown to the log, if that long shadow is enforced in the same window after the upgrade.
