@@ -70,6 +70,7 @@ func (a *applier) saveInParts(ctx context.Context, groups [][]manifest.Step) err
 		}
 		groups = groups[1:]
 	}
+	groups = joinAnonymous(groups)
 	// The parts that are on their way when one fails are left to finish, so that the count of what was saved is right.
 	senders, failed := errgroup.WithContext(ctx)
 	senders.SetLimit(partsAtOnce)
@@ -86,6 +87,22 @@ func (a *applier) saveInParts(ctx context.Context, groups [][]manifest.Step) err
 		return err
 	}
 	return &adminclient.WriteError{Outcome: adminclient.Rejected, Err: ctx.Err()}
+}
+
+// joinAnonymous makes one group of the tenants that stop and start being anonymous, since there must never be two, nor none in between.
+func joinAnonymous(groups [][]manifest.Step) (joined [][]manifest.Step) {
+	var movers []manifest.Step
+	for _, group := range groups {
+		if group[0].MovesAnonymous {
+			movers = append(movers, group...)
+		} else {
+			joined = append(joined, group)
+		}
+	}
+	if len(movers) == 0 {
+		return joined
+	}
+	return slices.Insert(joined, 0, movers)
 }
 
 // sendOrSplit halves a part for as long as the keeper finds it too large, which only it can tell of rules.

@@ -73,6 +73,7 @@ func (c *cli) differences(ctx context.Context, wanted manifest.Manifest) (groups
 			if err := c.keepEnforcing(ofPlan[state.Tenant.GetPlan()], addedLimits(steps)...); err != nil {
 				return nil, fmt.Errorf("tenant %s: %w", want.ID, err)
 			}
+			steps[0].MovesAnonymous = state.Tenant.GetAnonymous() != want.Tenant.GetAnonymous()
 			if from, to := state.Tenant.GetPlan(), steps[0].Change.GetPutTenant(); to != nil && to.Plan != nil && *to.Plan != from {
 				steps[0].Accounts = limits[from] + limits[*to.Plan]
 			}

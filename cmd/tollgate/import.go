@@ -108,7 +108,14 @@ func (c *cli) importKeys(cmd *cobra.Command, input io.Reader, size int64, option
 			count(run.Changed, "key"), run.FirstChanged))
 	}
 	if run.Uncompared {
-		c.warnings = append(c.warnings, "a keeper of the last release took part, and it does not check whether another tenant had a key")
+		c.warnings = append(c.warnings, "a keeper of the last release took part, and it does not check whether a key had another tenant, other scopes or another expiry")
+	}
+	const mayBeReplaced = "if any of those existed already, its scopes and expiry may have been replaced with no warning"
+	if run.Unanswered > 0 {
+		c.warnings = append(c.warnings, fmt.Sprintf("the answer for %s was lost: %s", count(run.Unanswered, "key"), mayBeReplaced))
+	}
+	if before != nil && *before > 0 {
+		c.warnings = append(c.warnings, fmt.Sprintf("an earlier run saved %s, and may have been cut short: %s", count(*before, "key"), mayBeReplaced))
 	}
 	if err != nil {
 		c.warn(object{}, c.warnings) // a later run will not send those keys again

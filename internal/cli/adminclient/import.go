@@ -42,7 +42,7 @@ type Import struct {
 	Next     func() (Key, error) // io.EOF after the last
 	Progress func(saved uint64)
 
-	// AllowMoves gives keys to the tenants that the input names even if others have them, and spares the keeper a read for each key.
+	// AllowMoves gives keys to the tenants that the input names even if others have them.
 	// It is off because one customer's calls would become another's in silence. Turn it on to move keys on purpose.
 	// See journal/bugs/import-guessable-keys.md.
 	AllowMoves bool
@@ -56,6 +56,7 @@ type Import struct {
 	timeout  time.Duration
 	stalled  *time.Timer
 	recent   *recentKeys
+	doubted  uint64 // the keys before this one have been considered for Unanswered
 
 	// Revoked counts the keys that this run has saved and that were revoked already. If there are any, FirstRevoked is the first one's position, from zero.
 	Revoked, FirstRevoked uint64
@@ -64,6 +65,8 @@ type Import struct {
 	Changed, FirstChanged int
 	// Uncompared is set if a keeper was of a release that cannot compare keys with those that it has.
 	Uncompared bool
+	// Unanswered counts the keys whose first answer never came. If they were saved, the next try compared them with themselves, so Changed may be short.
+	Unanswered uint64
 }
 
 // Import runs an import, and returns how far it came. If the input has a fault,
@@ -93,12 +96,17 @@ func (c *Client) Import(ctx context.Context, im *Import) (*tollgatev1.ImportResp
 		case IsTooNew(err) && !im.Uncompared:
 			im.Uncompared = true
 			for _, batch := range im.unsaved {
-				batch.Compare = false
+				batch.Compare, batch.AllowMoves = false, false
 			}
 		case !passing(err), connect.CodeOf(err) == connect.CodeAlreadyExists: // the second may be our own finding, and no keeper's refusal
 			return im.saved, im.locate(err)
-		case !c.moveOn(ctx, at):
-			return im.saved, &WriteError{Unknown, err}
+		default:
+			if len(im.unsaved) > 0 {
+				im.Unanswered, im.doubted = im.Unanswered+im.read-max(im.doubted, im.unsaved[0].Offset), im.read
+			}
+			if !c.moveOn(ctx, at) {
+				return im.saved, &WriteError{Unknown, err}
+			}
 		}
 	}
 }
@@ -207,7 +215,7 @@ func (im *Import) nextBatch() *tollgatev1.ImportRequest {
 	im.stalled.Stop() // the keeper has made room, and slow input is not its fault
 	defer im.stalled.Reset(im.timeout)
 	im.skipSaved()
-	batch := &tollgatev1.ImportRequest{Id: im.ID, Round: im.saved.Round, Offset: im.read, PreviousDigest: []byte{}, Compare: !im.AllowMoves && !im.Uncompared}
+	batch := &tollgatev1.ImportRequest{Id: im.ID, Round: im.saved.Round, Offset: im.read, PreviousDigest: []byte{}, Compare: !im.Uncompared, AllowMoves: im.AllowMoves && !im.Uncompared}
 	if im.read > 0 {
 		batch.PreviousDigest = im.digest.Sum(nil)
 	}

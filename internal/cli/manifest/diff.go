@@ -22,6 +22,8 @@ type Step struct {
 	Change   *tollgatev1.Change
 	// Accounts is about how many accounts the change makes and retires, if it moves a tenant between plans.
 	Accounts int
+	// MovesAnonymous is set if the change makes a tenant the anonymous one, or ends that.
+	MovesAnonymous bool
 }
 
 // IsShared reports whether a step bears on many tenants: it is of a plan, of an issuer, or of a rule for all.

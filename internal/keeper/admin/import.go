@@ -125,7 +125,7 @@ func (s *Service) readImport(ctx context.Context, stream *importStream, writes c
 		}
 		var compared store.Comparison
 		if req.Compare {
-			if compared, err = s.compareBatch(batch); err != nil {
+			if compared, err = s.compareBatch(batch, req.AllowMoves); err != nil {
 				return err
 			}
 		}
@@ -141,10 +141,10 @@ func (s *Service) readImport(ctx context.Context, stream *importStream, writes c
 	}
 }
 
-// compareBatch refuses a batch that would give one tenant's key to another. It reads the store as the batch arrives, and not as
+// compareBatch refuses a batch that would give one tenant's key to another unasked. It reads the store as the batch arrives, and not as
 // it is applied, where every keeper would make the reads while revocations waited.
-func (s *Service) compareBatch(batch *nodev1.Import) (c store.Comparison, _ error) {
-	if err := s.read(func(v *store.View) { c = v.CompareImport(batch) }); err != nil || c.Moved < 0 {
+func (s *Service) compareBatch(batch *nodev1.Import, allowMoves bool) (c store.Comparison, _ error) {
+	if err := s.read(func(v *store.View) { c = v.CompareImport(batch) }); err != nil || c.Moved < 0 || allowMoves {
 		return c, err
 	}
 	id := policy.KeyID(batch.Keys.Ids[c.Moved*policy.IDSize:]).String()

@@ -13,7 +13,7 @@ type Comparison struct {
 	// Moved is the first key that belongs to another tenant, which is Owner. It is -1 if there is none.
 	Moved int
 	Owner string
-	// Changed counts those that stay with their tenant, and have other scopes or another expiry.
+	// Changed counts those that have other scopes or another expiry.
 	Changed, FirstChanged int
 }
 
@@ -38,11 +38,8 @@ func (v *View) CompareImport(batch *nodev1.Import) Comparison {
 		same := expiry == k.Expiries[i]
 		if number != k.Profiles[i] { // which it also is for a key that has only gained former ids
 			saved, given := v.Profile(number), v.givenProfile(batch, i)
-			if saved.Tenant != given.Tenant {
-				if c.Moved < 0 || i < c.Moved {
-					c.Moved, c.Owner = i, saved.Tenant
-				}
-				continue
+			if saved.Tenant != given.Tenant && (c.Moved < 0 || i < c.Moved) {
+				c.Moved, c.Owner = i, saved.Tenant
 			}
 			same = same && slices.Equal(saved.Scopes, given.Scopes)
 		}
