@@ -26,26 +26,26 @@ const (
 
 // Read finds out what each of some texts of 32 hex digits is. It sends their hashes and their first few digits, and so no key.
 func (c *Client) Read(ctx context.Context, texts []string) ([]Reading, error) {
-	hashes, beginnings := make([]string, len(texts)), make([]string, len(texts))
+	beginnings := make([]string, len(texts))
 	for i, text := range texts {
-		hashes[i], beginnings[i] = apikey.ID(text), text[:policy.IDPrefixDigits]
+		beginnings[i] = text[:policy.IDPrefixDigits]
 	}
-	unknown, err := c.UnknownKeys(ctx, slices.Concat(beginnings, hashes))
+	notIDs, err := c.UnknownKeys(ctx, beginnings)
 	if connect.CodeOf(err) == connect.CodeInvalidArgument { // a keeper of an older release takes only whole ids
-		unknown, err = c.UnknownKeys(ctx, slices.Concat(texts, hashes))
+		notIDs, err = c.UnknownKeys(ctx, texts)
 	}
 	if err != nil {
 		return nil, err
 	}
-	readings := make([]Reading, len(texts))
-	for i := range texts {
-		if _, noID := slices.BinarySearch(unknown, i); !noID {
-			readings[i] = AnID
-		} else if _, noKey := slices.BinarySearch(unknown, len(texts)+i); !noKey {
-			readings[i] = AKey
-		}
+	readings, hashes := slices.Repeat([]Reading{AnID}, len(texts)), make([]string, len(notIDs))
+	for n, i := range notIDs {
+		readings[i], hashes[n] = AKey, apikey.ID(texts[i])
 	}
-	return readings, nil
+	notKeys, err := c.UnknownKeys(ctx, hashes)
+	for _, n := range notKeys {
+		readings[notIDs[n]] = Neither
+	}
+	return readings, err
 }
 
 // UnknownKeys returns the positions of the ids that name no key, in order.
