@@ -122,16 +122,21 @@ func TestUnfinishedCallsAreBoundedOverAllConnections(t *testing.T) {
 	for range 3 {
 		s.fill(ctx, s.generated(), 1000)
 	}
+	// A call that comes whole needs no place, and gRPC splits one only by chance. So this one's end is sent apart.
 	answers := func(conn *grpc.ClientConn, want int32, reason string) func() bool {
 		return func() bool {
-			got, err := authv3.NewAuthorizationClient(conn).Check(t.Context(), envoyCheck("/", "192.0.2.1", bearer))
+			call, err := conn.NewStream(t.Context(), &grpc.StreamDesc{ClientStreams: true}, authv3.Authorization_Check_FullMethodName)
 			s.must(err)
+			_ = call.SendMsg(envoyCheck("/", "192.0.2.1", bearer)) // which fails if it has been answered already
+			_ = call.CloseSend()
+			got := new(authv3.CheckResponse)
+			s.must(call.RecvMsg(got))
 			denied := got.GetDeniedResponse()
 			return int32(denied.GetStatus().GetCode()) == want && headerIn(denied.GetHeaders(), "tollgate-reason") == reason
 		}
 	}
 	s.eventually("one more is told to retry", answers(crowded, 503, "overloaded"))
-	if !answers(s.generated(), 0, "")() {
+	if got, _ := authv3.NewAuthorizationClient(s.generated()).Check(t.Context(), envoyCheck("/", "192.0.2.1", bearer)); got.GetOkResponse() == nil {
 		t.Error("a connection with no unfinished calls was turned away")
 	}
 	cancel()
