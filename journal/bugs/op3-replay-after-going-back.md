@@ -6,7 +6,7 @@
 
 **The cause.** It read everything first, stopped at any failure, and sent all kinds of change in one edit.
 
-**The fix.** It revokes keys before it reads anything. Each other kind is a step of its own, whose failure is named. A refused change is found by halving its edit. A file that is cut short is replayed as far as it goes.
+**The fix.** It revokes keys first, whatever it fails to read. Each other kind is a step of its own, whose failure is named. A refused change is found by halving its edit. A file that is cut short is replayed as far as it goes.
 
 **The test.** `TestKeysAreRevokedWhateverElseCannotBeReplayed`.
 

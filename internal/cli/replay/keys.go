@@ -1,7 +1,9 @@
 package replay
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -12,48 +14,82 @@ import (
 	"github.com/tollgate/tollgate/internal/cli/adminclient"
 )
 
-// revokeKeys leaves none out, since a revocation holds even for a key that is yet to be imported.
-func (r *replayer) revokeKeys(ctx context.Context) error {
-	if len(r.revokedKeys) == 0 {
-		return r.send(ctx, nil) // which gives a version, and shows that the cluster takes edits
+// sortOut parts the ids that name keys from those that do not. If it fails, it takes all for keys.
+func (r *replayer) sortOut(ctx context.Context, ids []string) (keys, unknown []string, _ error) {
+	positions, err := r.admin.UnknownKeys(ctx, ids)
+	for i, id := range ids {
+		if _, isUnknown := slices.BinarySearch(positions, i); isUnknown && err == nil {
+			unknown = append(unknown, id)
+		} else {
+			keys = append(keys, id)
+		}
 	}
-	var changes []*v1.Change
-	for _, id := range slices.Sorted(maps.Keys(r.revokedKeys)) {
+	return keys, unknown, err
+}
+
+func revocationsOf(ids []string) (changes []*v1.Change) {
+	for _, id := range ids {
 		changes = append(changes, &v1.Change{Kind: &v1.Change_RevokeKey{RevokeKey: &v1.KeyRef{Id: id}}})
 	}
-	return r.save(ctx, changes)
+	return changes
+}
+
+func (r *replayer) revokeKeys(ctx context.Context) error {
+	var keys []string
+	if keys, r.forgotten, _ = r.sortOut(ctx, slices.Sorted(maps.Keys(r.revokedKeys))); len(keys) == 0 {
+		return r.send(ctx, nil) // which gives a version, and shows that the cluster takes edits
+	}
+	return r.save(ctx, revocationsOf(keys))
+}
+
+// revokeForgottenKeys is for keys that may yet be imported. It comes late, since a token may revoke only so many unknown ids.
+func (r *replayer) revokeForgottenKeys(ctx context.Context) error {
+	left := len(r.forgotten)
+	for part := range slices.Chunk(r.forgotten, partChanges) {
+		if err := r.send(ctx, revocationsOf(part)); err != nil {
+			return fmt.Errorf("%d are left: %w", left, err)
+		}
+		left -= len(part)
+	}
+	return nil
 }
 
 // narrowKeys leaves out the keys that the cluster does not have, which allow nothing as it is.
 func (r *replayer) narrowKeys(ctx context.Context) error {
-	ids := slices.Sorted(maps.Keys(r.expiries))
-	unknown, err := r.admin.UnknownKeys(ctx, ids)
+	keys, _, err := r.sortOut(ctx, slices.Sorted(maps.Keys(r.expiries)))
 	if err != nil {
 		return err
 	}
-	for _, i := range unknown {
-		ids[i] = ""
-	}
-	for part := range slices.Chunk(slices.DeleteFunc(ids, func(id string) bool { return id == "" }), partChanges) {
-		if err := r.narrowSome(ctx, part); err != nil {
+	for part := range slices.Chunk(keys, partChanges) {
+		changes, err := r.narrowSome(ctx, part)
+		if r.nameKeysImportedLater(changes); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+// nameKeysImportedLater is told what keys have lost again. A trail does not list an import's keys, so one may have given that back.
+func (r *replayer) nameKeysImportedLater(changes []*v1.Change) {
+	for _, c := range changes {
+		if id := cmp.Or(c.GetPutKey().GetId(), c.GetExpireKey().GetId()); r.keyVersions[id] < r.lastImport {
+			r.Notes = append(r.Notes, fmt.Sprintf("key %s has lost time or scopes again: if an import after version %d had that key, repeat it now", id, r.keyVersions[id]))
+		}
+	}
+}
+
 // narrowSome begins again if a key has lost something since it was read.
-func (r *replayer) narrowSome(ctx context.Context, ids []string) error {
+func (r *replayer) narrowSome(ctx context.Context, ids []string) ([]*v1.Change, error) {
 	for triesLeft := 4; ; triesLeft-- {
 		changes, err := readEach(ctx, ids, r.changeOfKey)
 		if changes = slices.DeleteFunc(changes, func(c *v1.Change) bool { return c == nil }); err != nil || len(changes) == 0 {
-			return err
+			return nil, err
 		}
 		err = r.send(ctx, changes)
 		if !isRefusalOfAChange(err) {
-			return err
+			return changes, err
 		} else if wasRaced := connect.CodeOf(err) == connect.CodeFailedPrecondition; !wasRaced || triesLeft == 0 {
-			return r.save(ctx, changes)
+			return changes, r.save(ctx, changes)
 		}
 	}
 }

@@ -30,7 +30,8 @@ type Outcome struct {
 type replayer struct {
 	*Trail
 	Outcome
-	admin *adminclient.Client
+	admin     *adminclient.Client
+	forgotten []string // the revoked ids that now name no key
 }
 
 // Run replays a trail, the most urgent kinds of change first. It fails only if it cannot revoke the keys: any later failure is a gap.
@@ -49,6 +50,7 @@ func Run(ctx context.Context, admin *adminclient.Client, t *Trail) (Outcome, err
 		{"reserve scopes", r.reserveScopes},
 		{"lower plans", r.lowerPlans},
 		{"suspend tenants and restrict their rules and limits", r.restrictTenants},
+		{"revoke the ids that now name no key", r.revokeForgottenKeys},
 		{"count sessions", r.noteWhatNoTrailHas},
 		{"revoke admin tokens", r.revokeTokens}, // last, in case the command is using one of them
 	} {
@@ -72,8 +74,8 @@ func (r *replayer) reserveScopes(ctx context.Context) error {
 }
 
 func (r *replayer) noteWhatNoTrailHas(ctx context.Context) error {
-	if r.hasImport {
-		r.Notes = append(r.Notes, "a trail does not list the keys of an import: unless you have, repeat the imports since the backup, and then this")
+	if r.lastImport != 0 {
+		r.Notes = append(r.Notes, "a trail does not list the keys of an import: unless you have, repeat the imports since the backup")
 	}
 	status, err := r.admin.Status(ctx)
 	if status.GetTotals().GetSessions() > 0 {

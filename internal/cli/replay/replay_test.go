@@ -47,6 +47,28 @@ func (k oldKeeper) Apply(_ context.Context, r *connect.Request[v1.ApplyRequest])
 	return connect.NewResponse(&v1.ApplyResponse{Version: 1}), nil
 }
 
+func replayAt(t *testing.T, keeper rpc.AdminServiceHandler, records string) Outcome {
+	_, handler := rpc.NewAdminServiceHandler(keeper)
+	server := httptest.NewUnstartedServer(handler)
+	server.Config.Protocols = new(http.Protocols)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	server.Start()
+	t.Cleanup(server.Close)
+	admin, err := adminclient.New(adminclient.Options{Addresses: []string{server.URL}, Token: "t", Timeout: time.Minute})
+	if err != nil {
+		t.Fatal(err)
+	}
+	trail, err := Read(strings.NewReader(records))
+	if err != nil {
+		t.Fatal(err)
+	}
+	outcome, err := Run(t.Context(), admin, trail)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return outcome
+}
+
 func TestKeysAreRevokedWhateverElseCannotBeReplayed(t *testing.T) {
 	const revocation = `{"version": "9", "actor": "root", "changes": [{"revokeKey": {"id": "stolen"}}]}` + "\n"
 	for other, gap := range map[string]string{
@@ -58,23 +80,9 @@ func TestKeysAreRevokedWhateverElseCannotBeReplayed(t *testing.T) {
 		`{"version": "8", "actor": "ro`: "the rest of the file was not read",
 	} {
 		keeper := oldKeeper{revoked: make(chan string, 9)}
-		_, handler := rpc.NewAdminServiceHandler(keeper)
-		server := httptest.NewUnstartedServer(handler)
-		server.Config.Protocols = new(http.Protocols)
-		server.Config.Protocols.SetUnencryptedHTTP2(true)
-		server.Start()
-		t.Cleanup(server.Close)
-		admin, err := adminclient.New(adminclient.Options{Addresses: []string{server.URL}, Token: "t", Timeout: time.Minute})
-		if err != nil {
-			t.Fatal(err)
-		}
-		trail, err := Read(strings.NewReader(revocation + other))
-		if err != nil {
-			t.Fatal(err)
-		}
-		outcome, err := Run(t.Context(), admin, trail)
-		if err != nil || len(keeper.revoked) != 1 || len(outcome.Gaps) != 1 || !strings.Contains(outcome.Gaps[0], gap) {
-			t.Errorf("beside %s, %d keys were revoked, with the gaps %q and the error %v", other, len(keeper.revoked), outcome.Gaps, err)
+		outcome := replayAt(t, keeper, revocation+other)
+		if len(keeper.revoked) != 1 || len(outcome.Gaps) != 1 || !strings.Contains(outcome.Gaps[0], gap) {
+			t.Errorf("beside %s, %d keys were revoked, with the gaps %q", other, len(keeper.revoked), outcome.Gaps)
 		}
 	}
 }
@@ -84,5 +92,33 @@ func TestAFileThatIsNoTrailIsRefused(t *testing.T) {
 		if _, err := Read(strings.NewReader(text)); err == nil {
 			t.Errorf("%s was taken for a trail", text)
 		}
+	}
+}
+
+// A fullKeeper has only the key "stolen", and takes no more revocations of unknown ids.
+type fullKeeper struct{ oldKeeper }
+
+func (fullKeeper) FindUnknownKeys(_ context.Context, r *connect.Request[v1.FindUnknownKeysRequest]) (*connect.Response[v1.FindUnknownKeysResponse], error) {
+	answer := new(v1.FindUnknownKeysResponse)
+	for i, id := range r.Msg.Ids {
+		if id != "stolen" {
+			answer.Positions = append(answer.Positions, uint32(i))
+		}
+	}
+	return connect.NewResponse(answer), nil
+}
+
+func (k fullKeeper) Apply(ctx context.Context, r *connect.Request[v1.ApplyRequest]) (*connect.Response[v1.ApplyResponse], error) {
+	if slices.ContainsFunc(r.Msg.Changes, func(c *v1.Change) bool { return c.GetRevokeKey().GetId() != "stolen" }) {
+		return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("too many unknown ids"))
+	}
+	return k.oldKeeper.Apply(ctx, r)
+}
+
+func TestIDsThatTheRestoreHasForgottenHoldUpNoKey(t *testing.T) {
+	keeper := fullKeeper{oldKeeper{revoked: make(chan string, 9)}}
+	outcome := replayAt(t, keeper, `{"version": "9", "changes": [{"revokeKey": {"id": "a"}}, {"revokeKey": {"id": "b"}}, {"revokeKey": {"id": "stolen"}}]}`)
+	if len(keeper.revoked) != 1 || len(outcome.Gaps) != 1 || !strings.Contains(outcome.Gaps[0], "2 are left") {
+		t.Errorf("%d keys were revoked, with the gaps %q", len(keeper.revoked), outcome.Gaps)
 	}
 }

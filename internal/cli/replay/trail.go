@@ -19,6 +19,7 @@ type Trail struct {
 	revokedKeys map[string]bool
 	keys        map[string]*v1.Key
 	expiries    map[string]*timestamppb.Timestamp // nil for never
+	keyVersions map[string]uint64                 // that last put or expired each
 	revokedJWTs []*v1.JwtRevocation               // each of a subject has the time that it reached, so it reaches no further now
 	tokens      map[string]uint64                 // the version that last revoked each name
 	tenants     map[string]*tenantTrail           // "" has the rules for all
@@ -26,8 +27,8 @@ type Trail struct {
 	issuers     map[string]*v1.Issuer
 	reserved    map[string]bool
 
-	hasImport bool
-	gaps      []string // in sentences, what the records lack
+	lastImport uint64   // its version, or zero
+	gaps       []string // in sentences, what the records lack
 }
 
 // A tenantTrail has nil for each setting that the records did not touch.
@@ -76,7 +77,8 @@ func Read(text io.Reader) (*Trail, error) {
 
 func newTrail() *Trail {
 	return &Trail{
-		revokedKeys: map[string]bool{}, keys: map[string]*v1.Key{}, expiries: map[string]*timestamppb.Timestamp{}, tokens: map[string]uint64{},
+		revokedKeys: map[string]bool{}, keys: map[string]*v1.Key{}, expiries: map[string]*timestamppb.Timestamp{}, keyVersions: map[string]uint64{},
+		tokens:  map[string]uint64{},
 		tenants: map[string]*tenantTrail{}, plans: map[string]*v1.Plan{}, issuers: map[string]*v1.Issuer{}, reserved: map[string]bool{},
 	}
 }
@@ -89,7 +91,9 @@ func (t *Trail) addRecord(r *v1.AuditRecord) {
 	if _, err := fmt.Sscanf(r.Summary, "revoke admin token %q", &token); err == nil {
 		t.tokens[token] = r.Version
 	}
-	t.hasImport = t.hasImport || r.KeysImported > 0
+	if r.KeysImported > 0 {
+		t.lastImport = r.Version
+	}
 	allAreKnown := true
 	for _, change := range r.Changes {
 		allAreKnown = t.addChange(r, change) && allAreKnown
@@ -105,13 +109,13 @@ func (t *Trail) addChange(r *v1.AuditRecord, change *v1.Change) (isKnown bool) {
 		t.revokedKeys[strings.ToLower(c.RevokeKey.Id)] = true
 	case *v1.Change_PutKey:
 		id := strings.ToLower(c.PutKey.Id)
-		t.keys[id], t.expiries[id] = c.PutKey, c.PutKey.ExpiresAt
+		t.keys[id], t.expiries[id], t.keyVersions[id] = c.PutKey, c.PutKey.ExpiresAt, r.Version
 	case *v1.Change_ExpireKey:
 		id, at := strings.ToLower(c.ExpireKey.Id), c.ExpireKey.ExpiresAt
 		if c.ExpireKey.KeepSooner {
 			at = sooner(at, t.expiries[id])
 		}
-		t.expiries[id] = at
+		t.expiries[id], t.keyVersions[id] = at, r.Version
 	case *v1.Change_PutTenant:
 		t.tenant(c.PutTenant.Id).addPut(r, c.PutTenant)
 	case *v1.Change_SuspendTenant:
