@@ -27,7 +27,8 @@ func (r *replayer) revokeJWTs(ctx context.Context) error {
 	for _, lost := range r.revokedJWTs {
 		repeats, isWhole := []*v1.JwtRevocation{lost}, true
 		if lost.Iss == "" {
-			isWhole = !r.mayHaveHadAnotherIss(lost.Issuer, present)
+			_, wasChanged := r.issuers[lost.Issuer]
+			isWhole = !wasChanged
 		} else if beforeFormat10 {
 			repeats, isWhole = withoutIss(lost, present)
 		}
@@ -42,14 +43,6 @@ func (r *replayer) revokeJWTs(ctx context.Context) error {
 		r.addGap("JWTs were revoked under issuer %s, which may no longer have their iss: revoke them again under each issuer that has it, or is given it", id)
 	}
 	return r.save(ctx, changes)
-}
-
-// mayHaveHadAnotherIss reports whether the trail changed an issuer, and some other issuer has an iss that may have been its own.
-func (r *replayer) mayHaveHadAnotherIss(id string, present []*v1.IssuerInfo) bool {
-	last, wasChanged := r.issuers[id]
-	isOther := func(i *v1.Issuer) bool { return i != nil && i.Id != id && i.Issuer != last.GetIssuer() }
-	return wasChanged && (slices.ContainsFunc(slices.Collect(maps.Values(r.issuers)), isOther) ||
-		slices.ContainsFunc(present, func(info *v1.IssuerInfo) bool { return isOther(info.Issuer) }))
 }
 
 // withoutIss returns revocations that an older format takes. They can reach the iss only through an issuer that has it.

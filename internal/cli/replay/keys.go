@@ -66,7 +66,27 @@ func (r *replayer) narrowKeys(ctx context.Context) error {
 			return err
 		}
 	}
-	return nil
+	lacks, err := readEach(ctx, keys, r.lacksAGain)
+	for i, id := range keys {
+		if lacks[i] {
+			r.addGap("key %s had gained a scope or taken another key's place, by which a forbid or a limit may have held it: put it again", id)
+		}
+	}
+	return err
+}
+
+// lacksAGain reports whether a key lacks a scope or a predecessor that it had at the end of the trail.
+func (r *replayer) lacksAGain(ctx context.Context, id string) (bool, error) {
+	put := r.keys[id]
+	if put == nil || r.revokedKeys[id] || len(put.Scopes) == 0 && !r.heirs[id] {
+		return false, nil
+	}
+	answer, err := adminclient.Call(ctx, r.admin, adminclient.API.GetKey, &v1.GetKeyRequest{Id: id})
+	if err != nil {
+		return false, err
+	}
+	lacksScope := slices.ContainsFunc(put.Scopes, func(scope string) bool { return !slices.Contains(answer.Key.GetKey().GetScopes(), scope) })
+	return lacksScope || r.heirs[id] && len(answer.Key.InheritsFrom) == 0, nil
 }
 
 // nameKeysImportedLater is told what keys have lost again. A trail does not list an import's keys, so one may have given that back.

@@ -20,6 +20,7 @@ type Trail struct {
 	keys        map[string]*v1.Key
 	expiries    map[string]*timestamppb.Timestamp // nil for never
 	keyVersions map[string]uint64                 // that last put or expired each
+	heirs       map[string]bool                   // the keys that were put in place of others
 	revokedJWTs []*v1.JwtRevocation               // each of a subject has the time that it reached, so it reaches no further now
 	tokens      map[string]uint64                 // the version that last revoked each name
 	tenants     map[string]*tenantTrail           // "" has the rules for all
@@ -78,7 +79,7 @@ func Read(text io.Reader) (*Trail, error) {
 func newTrail() *Trail {
 	return &Trail{
 		revokedKeys: map[string]bool{}, keys: map[string]*v1.Key{}, expiries: map[string]*timestamppb.Timestamp{}, keyVersions: map[string]uint64{},
-		tokens:  map[string]uint64{},
+		heirs: map[string]bool{}, tokens: map[string]uint64{},
 		tenants: map[string]*tenantTrail{}, plans: map[string]*v1.Plan{}, issuers: map[string]*v1.Issuer{}, reserved: map[string]bool{},
 	}
 }
@@ -110,6 +111,7 @@ func (t *Trail) addChange(r *v1.AuditRecord, change *v1.Change) (isKnown bool) {
 	case *v1.Change_PutKey:
 		id := strings.ToLower(c.PutKey.Id)
 		t.keys[id], t.expiries[id], t.keyVersions[id] = c.PutKey, c.PutKey.ExpiresAt, r.Version
+		t.heirs[id] = t.heirs[id] || c.PutKey.Replaces != ""
 	case *v1.Change_ExpireKey:
 		id, at := strings.ToLower(c.ExpireKey.Id), c.ExpireKey.ExpiresAt
 		if c.ExpireKey.KeepSooner {
