@@ -104,3 +104,36 @@ func TestALoweringThatIsUndoneWhileItsGateIsDownHolds(t *testing.T) {
 	r.run(10 * time.Second)
 	r.mustSpend(102, grant.Reached, item(id, 1)) // a hand-over costs the refill of two clocks' tolerance
 }
+
+func TestEditsAfterACrashHasHealedCostNothing(t *testing.T) {
+	for _, beforeFormat10 := range []bool{false, true} {
+		r := newRegionIn(t, beforeFormat10, 1)
+		id := r.limit(perKey("acme", 1, 60, 300))
+		r.put(id, perKey("acme", 3000, 60, 300))
+		r.gates[0].kill()
+		r.start("eu/again")
+		r.run(20 * time.Second)
+		for subject, rate := range []uint64{3600, 1, 3000} {
+			r.put(id, perKey("acme", rate, 60, 300))
+			r.run(time.Second)
+			r.mustSpend(300, grant.Reached, item(id, uint64(subject)))
+		}
+	}
+}
+
+func TestTheEndOfAnUpgradeBackdatesNoRaise(t *testing.T) {
+	r := newRegionIn(t, true, 1)
+	id := r.limit(perKey("acme", 1, 1, 1500))
+	r.mustSpend(1500, grant.Reached, item(id, 1))
+	r.gates[0].kill()
+	r.start("eu/again")
+	r.run(40 * time.Second)
+	r.put(id, perKey("acme", 20, 1, 1500))
+	r.run(time.Second)
+	r.entry.BeforeFormat10 = false
+	r.put(id, perKey("acme", 21, 1, 1500))
+	r.run(time.Second)
+	if paid, _ := r.spend(item(id, 1)); paid > 40+20+21 {
+		t.Errorf("%d calls were paid", paid)
+	}
+}

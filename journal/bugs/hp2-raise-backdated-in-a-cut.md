@@ -6,10 +6,10 @@
 
 **The cause.** A gate changed the rate at its shard's clock, which had stood still since the cut began.
 
-**The fix.** A rate now has the time of its edit, and a lower bound on all earlier rates. One function credits any span by those, for rows, for hand-overs and for doubt. From format 10 the log keeps that bound. Before that it is one call a window.
+**The fix.** A rate now has the time of its edit, and a lower bound on all earlier rates. One function credits any span by those, for rows, for hand-overs and for doubt. From format 10 the log keeps that bound, and before that each gate works it out. [Our first bound was too low](ta1-edit-empties-subjects.md).
 
 **The test.** `TestTimeRefillsAtTheRateThatThenHeld` and `TestALoweringThatIsUndoneWhileItsGateIsDownHolds` failed first. The adversary's judge used to allow a span its highest rate throughout, and now counts a raise only from its edit. It then failed 1 of 150 histories without the fix, and none of 1,800 with it. On real processes the subject got 687 of at most 726.
 
-**The cost.** Time before an edit that is credited only afterwards gets the lowest rate that the limit has had. An account takes 16 bytes more, and dealing a window fetches one more cache line.
+**The cost.** Time before an edit that is credited only afterwards gets the lowest rate that the limit has had since a bucket last had time to fill. An account takes 32 bytes more, and dealing a window fetches one more cache line.
 
 **Not chosen.** The log could keep a bucket's total refill at each edit. That is exact for rows. But a doubt can begin at any time before the edit, and a new gate has no reading for that time.

@@ -26,14 +26,14 @@ type Edits struct {
 
 	toll Toll // of a bucket; an account's own is what it has beyond its slot's, and may be negative
 
-	slowest int64 // of a bucket that each subject has: its lowest rate before lowered, or zero if none was recorded
+	earlier EarlierRates // of a bucket that each subject has
 }
 
 func editsOf(row *nodev1.LimitEdits, epoch uint64) Edits {
 	if row == nil || row.Epoch != epoch {
 		return Edits{}
 	}
-	return Edits{Time(row.Lowered), row.Ceiling, Time(row.Enforced), Time(row.PinnedEnd), max(row.Pin, 0), Toll{row.Toll, row.Slowing, row.Shrink}, row.Slowest}
+	return Edits{Time(row.Lowered), row.Ceiling, Time(row.Enforced), Time(row.PinnedEnd), max(row.Pin, 0), Toll{row.Toll, row.Slowing, row.Shrink}, EarlierRates{Time(row.FullFrom), row.Slowest}}
 }
 
 func tightenedIn(row *nodev1.LimitEdits, epoch uint64) uint64 {
@@ -49,7 +49,8 @@ func (e Edits) row(epoch, tightenedIn uint64) *nodev1.LimitEdits {
 	}
 	return &nodev1.LimitEdits{
 		Epoch: epoch, Lowered: int64(e.lowered), Ceiling: e.ceiling, PinnedEnd: int64(e.pinnedEnd), Pin: e.pin,
-		Toll: e.toll.Units, Slowing: e.toll.Slowing, Shrink: e.toll.Shrink, Enforced: int64(e.enforced), Slowest: e.slowest, TightenedIn: tightenedIn,
+		Toll: e.toll.Units, Slowing: e.toll.Slowing, Shrink: e.toll.Shrink, Enforced: int64(e.enforced),
+		Slowest: e.earlier.Slowest, FullFrom: int64(e.earlier.FullFrom), TightenedIn: tightenedIn,
 	}
 }
 
@@ -230,6 +231,7 @@ func (e Edits) lowerFrom(l Log, ceiling int64) Edits {
 
 // RecordEdit is called before an account takes new terms.
 func (a *Account) RecordEdit(l Log, t Terms) {
+	a.recordEarlierRates(l)
 	if a.Bucket.Burst != 0 {
 		if a.edits.lowered = max(a.edits.lowered, a.slotEdits.lowered); a.editsBucket(t) {
 			l.DateEdit()
@@ -237,7 +239,6 @@ func (a *Account) RecordEdit(l Log, t Terms) {
 		}
 		if a.editsBucket(t) || t.Slot != a.Slot || t.edits != a.slotEdits {
 			a.edits.ceiling++
-			a.edits.slowest = a.slowestAfterEdit(l, slower(a.edits.slowest, a.slotEdits.slowest))
 			a.edits.toll = a.Toll().after(a.tollFor(l, a.Latest().Weights, t)).Minus(t.edits.toll)
 		}
 	}
@@ -280,8 +281,10 @@ func (a *Account) RecordSlotEdit(l Log, s *nodev1.Slot, epoch uint64) {
 func (a *Account) slotEditsAfter(l Log, t Terms) Edits {
 	e, w := a.slotEdits, a.Period.At(l.Now())
 	if a.editsBucket(t) {
+		if a.keepsEarlierRates(l) {
+			e.earlier = e.earlier.after(a, e.lowered, l.Now())
+		}
 		e = e.lowerFrom(l, e.ceiling+1)
-		e.slowest = a.slowestAfterEdit(l, e.slowest)
 		e.toll = e.toll.after(a.tollFor(l, Weights{}, t)) // a's weights say nothing of the slot's other accounts
 	} else if a.Period.KeepsEdits(l.InFormat8()) && a.Closes != 0 && !l.InFormat8() {
 		// It was staged, so a's limit says nothing of the slot's other accounts. Each recorded its own ceiling and pin as it joined.

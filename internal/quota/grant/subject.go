@@ -17,9 +17,8 @@ type SubjectTerms struct {
 	Period      account.Period
 	Limit, Cost int64
 	Bucket      account.Bucket
-	// A bucket has had its Limit since Edited, and at least EarlierLimit before.
-	Edited       account.Time
-	EarlierLimit int64
+	Edited      account.Time // since when a bucket has had its Limit
+	Earlier     account.EarlierRates
 }
 
 // SubjectTerms reads the terms of an item's account. It fails if there is no such account.
@@ -33,7 +32,7 @@ func (t *Table) SubjectTerms(item *Item, into *SubjectTerms) bool {
 	terms := &a.terms
 	into.ID, into.Shard, into.Created, into.Born = terms.ID, terms.Shard, terms.Created, terms.Born
 	into.Period, into.Limit, into.Cost, into.Bucket = terms.Period, terms.Limit, max(a.costOf(item), 1), terms.Bucket
-	into.Edited, into.EarlierLimit = terms.EarlierRate()
+	into.Edited, into.Earlier = terms.EarlierRates()
 	return terms.PerSubject && terms.Period != 0 && (!item.Quoted || item.Created == terms.Created)
 }
 

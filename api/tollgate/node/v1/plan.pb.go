@@ -127,8 +127,9 @@ type LimitEdits struct {
 	Shrink  int64 `protobuf:"zigzag64,250,opt,name=shrink,proto3" json:"shrink,omitempty"`
 	// When the limit last ceased to be a shadow. Since format 9.
 	Enforced int64 `protobuf:"varint,251,opt,name=enforced,proto3" json:"enforced,omitempty"`
-	// For a bucket that each subject has: the lowest rate that it had before `lowered`. Since format 10.
-	Slowest int64 `protobuf:"varint,1100,opt,name=slowest,proto3" json:"slowest,omitempty"`
+	// For a bucket that each subject has: see account.EarlierRates. Since format 10.
+	Slowest  int64 `protobuf:"varint,1100,opt,name=slowest,proto3" json:"slowest,omitempty"`
+	FullFrom int64 `protobuf:"varint,1101,opt,name=full_from,json=fullFrom,proto3" json:"full_from,omitempty"`
 	// The index of the last entry that may have lowered or enforced a short window. Since format 10.
 	TightenedIn   uint64 `protobuf:"varint,340,opt,name=tightened_in,json=tightenedIn,proto3" json:"tightened_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -231,6 +232,13 @@ func (x *LimitEdits) GetEnforced() int64 {
 func (x *LimitEdits) GetSlowest() int64 {
 	if x != nil {
 		return x.Slowest
+	}
+	return 0
+}
+
+func (x *LimitEdits) GetFullFrom() int64 {
+	if x != nil {
+		return x.FullFrom
 	}
 	return 0
 }
@@ -467,7 +475,7 @@ const file_tollgate_node_v1_plan_proto_rawDesc = "" +
 	"\x06closes\x18\x03 \x01(\x03R\x06closes\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x06R\x05epoch\x122\n" +
 	"\x05edits\x18U \x01(\v2\x1c.tollgate.node.v1.LimitEditsR\x05edits\x12\x15\n" +
-	"\x05aside\x18\xac\x02 \x01(\bR\x05aside\"\xac\x02\n" +
+	"\x05aside\x18\xac\x02 \x01(\bR\x05aside\"\xca\x02\n" +
 	"\n" +
 	"LimitEdits\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x18\n" +
@@ -480,7 +488,8 @@ const file_tollgate_node_v1_plan_proto_rawDesc = "" +
 	"\aslowing\x18\x97\x01 \x01(\x12R\aslowing\x12\x17\n" +
 	"\x06shrink\x18\xfa\x01 \x01(\x12R\x06shrink\x12\x1b\n" +
 	"\benforced\x18\xfb\x01 \x01(\x03R\benforced\x12\x19\n" +
-	"\aslowest\x18\xcc\b \x01(\x03R\aslowest\x12\"\n" +
+	"\aslowest\x18\xcc\b \x01(\x03R\aslowest\x12\x1c\n" +
+	"\tfull_from\x18\xcd\b \x01(\x03R\bfullFrom\x12\"\n" +
 	"\ftightened_in\x18\xd4\x02 \x01(\x04R\vtightenedIn\"n\n" +
 	"\fPlanAccounts\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
