@@ -221,6 +221,7 @@ type Limit struct {
 	Month  bool          `yaml:"month"` // in place of a window
 	Burst  Number        `yaml:"burst"` // makes it a token bucket
 	Wait   time.Duration `yaml:"wait"`  // its waitMs
+	Shadow bool          `yaml:"shadow"`
 
 	Per          string   `yaml:"per"`  // "key", "ip" or "attr:user", in each region
 	Path         string   `yaml:"path"` // a pattern

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"maps"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -21,10 +22,11 @@ type audit struct {
 	calling []int            // the tenants that are sending calls
 	busy    [regions]float64 // the part of the full rate of calls that each region gets
 
-	edits [len(accounts)][]edit
-	ids   [len(accounts)]uint32
-	named map[window]spending // by the window that an allow names
-	timed map[window]uint64   // by the true time, at gates whose clocks are right
+	edits        [len(accounts)][]edit
+	ids          [len(accounts)]uint32
+	named        map[window]spending // by the window that an allow names
+	timed        map[window]uint64   // by the true time, at gates whose clocks are right
+	newestShadow map[window]uint64   // the index of the latest edit under which a shadow allowed a call
 
 	// As the first keeper to get to each index had them.
 	ledgers map[uint64]map[string][]byte
@@ -43,6 +45,7 @@ type edit struct {
 type limit struct {
 	account     int
 	units, cost uint64
+	shadow      bool
 }
 
 type window struct {
@@ -50,7 +53,8 @@ type window struct {
 	start   time.Duration
 }
 
-type spending struct{ all, onTime uint64 }
+// spending counts enforced allows, those of them at gates whose clocks are right, and the allows of a shadow.
+type spending struct{ all, onTime, inShadow uint64 }
 
 // A change is a roster, by its number, or the latest standing of an account.
 type change struct {
@@ -67,7 +71,7 @@ func newAudit() *audit {
 	return &audit{
 		calling: []int{0, 1}, busy: [regions]float64{1, 1, 1, 1, 1}, named: map[window]spending{}, timed: map[window]uint64{},
 		ledgers: map[uint64]map[string][]byte{}, updates: map[uint64]*nodev1.LedgerUpdate{},
-		horizons: map[uint64]account.Time{}, announced: map[change]uint64{},
+		newestShadow: map[window]uint64{}, horizons: map[uint64]account.Time{}, announced: map[change]uint64{},
 	}
 }
 
@@ -80,7 +84,7 @@ func (w *world) edited(index uint64, c *tollgatev1.Change, nextID uint32) uint32
 		return a.ids[account] // another keeper got here first
 	}
 	if put != nil {
-		e.limit = &limit{account, put.Limit, uint64(put.Cost)}
+		e.limit = &limit{account, put.Limit, uint64(put.Cost), put.Shadow}
 		if put.Limit < a.highest(account, index) {
 			w.tally["lowering"]++
 		}
@@ -127,8 +131,15 @@ func (a *audit) highest(account int, version uint64) (units uint64) {
 // A gate whose clock is wrong cannot know when that is, and is held to the highest that there ever was.
 func (w *world) allowed(g *gate, limits []*limit, lines []grant.Line) {
 	w.tally["allow"]++
-	if len(lines) != len(limits) {
-		w.fail("bounded: %s allowed a call that pays %d limits, and charged %d", g.name, len(limits), len(lines))
+	enforced := len(limits)
+	for _, l := range limits {
+		if l.shadow {
+			enforced--
+			w.allowedInShadow(g, l)
+		}
+	}
+	if len(lines) != enforced {
+		w.fail("bounded: %s allowed a call that pays %d limits, and charged %d", g.name, enforced, len(lines))
 	}
 	a := w.quota
 	for _, line := range lines {
@@ -142,6 +153,7 @@ func (w *world) allowed(g *gate, limits []*limit, lines []grant.Line) {
 			a.timed[timed] += l.cost
 		}
 		a.named[named] = spent
+		w.checkFit(g, l, named)
 
 		switch ever := a.highest(l.account, 0); {
 		case spent.onTime > bound(named) || spent.all > ever:
@@ -151,6 +163,41 @@ func (w *world) allowed(g *gate, limits []*limit, lines []grant.Line) {
 		case spent.onTime == bound(named):
 			w.tally["full window"]++
 		}
+	}
+}
+
+func (w *world) allowedInShadow(g *gate, l *limit) {
+	a, in := w.quota, window{l.account, (w.now + g.skew).Truncate(time.Duration(accounts[l.account].seconds) * time.Second)}
+	spent := a.named[in]
+	spent.inShadow += l.cost
+	a.named[in], a.newestShadow[in] = spent, max(a.newestShadow[in], a.indexOf(l))
+}
+
+func (a *audit) indexOf(l *limit) uint64 {
+	edits := a.edits[l.account]
+	return edits[slices.IndexFunc(edits, func(e edit) bool { return e.limit == l })].index
+}
+
+// checkFit holds all of a window's allows, a shadow's included, to the enforced limit under which the last one was allowed.
+// A lowering has loweringGrace to take hold, and the enforcing of a shadow has no time at all.
+func (w *world) checkFit(g *gate, l *limit, in window) {
+	a := w.quota
+	spent, units := a.named[in].all, l.units
+	if a.newestShadow[in] < a.indexOf(l) { // or else the limit has become a shadow since, which the gate need not know yet
+		spent += a.named[in].inShadow
+		w.tally["an allow follows a shadow's"] += int(min(a.named[in].inShadow, 1))
+	}
+	due := w.savedBefore(w.now - loweringGrace).index
+	for _, e := range slices.Backward(a.edits[l.account]) {
+		if e.limit != nil && !e.limit.shadow {
+			units = max(units, e.limit.units)
+		}
+		if e.index <= due {
+			break
+		}
+	}
+	if spent > units {
+		w.fail("bounded: %s took account %d to %d in the window at %v, whose limit was then %d: %+v", g.name, l.account, spent, in.start, units, a.named[in])
 	}
 }
 

@@ -136,7 +136,7 @@ func (k *keeper) applyEdit(index uint64, c *tollgatev1.Change) {
 		}
 		return
 	}
-	terms := account.Terms{Tenant: put.Tenant, Period: account.Period(put.WindowSeconds), Limit: int64(put.Limit), Cost: int64(put.Cost)}
+	terms := account.Terms{Tenant: put.Tenant, Period: account.Period(put.WindowSeconds), Limit: int64(put.Limit), Cost: int64(put.Cost), Shadow: put.Shadow}
 	if a := l.Account(id); a == nil || a.Shard != account.ShardOf(put.Tenant) {
 		l.Create(id, terms)
 	} else {

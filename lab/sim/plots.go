@@ -49,6 +49,7 @@ var Plots = []Plot{
 	{"subjects", []string{
 		"restarts cost no subject a call", "a parcel of counts is taken", "counts are read from a disk", "a subject is in doubt",
 	}, (*world).playSubjects},
+	{"shadows", []string{"an allow follows a shadow's", "lowering"}, (*world).playShadows},
 }
 
 func (w *world) playStorm() { w.rage(stormTime) }

@@ -19,6 +19,8 @@ const (
 	// A flooded tenant must get fairPart of its limit, from settlesWithin after the cluster has recovered.
 	fairPart      = 0.8
 	settlesWithin = 7 * time.Second
+	// loweringGrace is how long after it is saved a lowered limit must hold in a window that was open.
+	loweringGrace = 5 * time.Second
 	// longestStall is how long gates go on while disks stall, and so how long after a power cut their windows may have been used.
 	longestStall = 30 * time.Second
 )
@@ -214,11 +216,15 @@ func (w *world) working() *keeper {
 	return k
 }
 
-func (w *world) put(via *keeper, account int, limit uint64, cost uint32) {
-	a := accounts[account]
-	w.note("limit", account, limit, "cost", cost)
+func (w *world) put(via *keeper, account int, units uint64, cost uint32) {
+	w.putLimit(via, limit{account: account, units: units, cost: uint64(cost)})
+}
+
+func (w *world) putLimit(via *keeper, l limit) {
+	a := accounts[l.account]
+	w.note("limit", l.account, l.units, "cost", l.cost, "shadow", l.shadow)
 	via.submitTagged(editTag, &tollgatev1.Change{Kind: &tollgatev1.Change_PutLimit{PutLimit: &tollgatev1.Limit{
-		Tenant: fmt.Sprint(a.tenant), Name: fmt.Sprint(account), WindowSeconds: a.seconds, Limit: limit, Cost: cost,
+		Tenant: fmt.Sprint(a.tenant), Name: fmt.Sprint(l.account), WindowSeconds: a.seconds, Limit: l.units, Cost: uint32(l.cost), Shadow: l.shadow,
 	}}})
 }
 

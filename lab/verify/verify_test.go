@@ -131,6 +131,32 @@ var twins = map[Promise]map[string]func(h *hand, good bool){
 			h.call(3100, 2).charged("api", 3)
 			h.call(3200, 2).charged("api", 3)
 		},
+		"in an open window it holds after 5 s": func(h *hand, good bool) {
+			h.initially(putLimit("api", 9, 60))
+			h.call(100, 1).charged("api", 0)
+			h.change(1000, 2, putLimit("api", 1, 60))
+			h.call(pick[int64](good, 5999, 6000), 2).charged("api", 0)
+		},
+		"a call that overlaps another may have come first": func(h *hand, good bool) {
+			h.initially(putLimit("api", 1, 60))
+			h.call(100, 1).took(pick[int64](good, 10, 9)).charged("api", 0)
+			h.call(110, 1).at(west).charged("api", 0)
+			h.change(9000, 2, putLimit("api", 9, 60))
+		},
+		"what a shadow allowed stays spent, at once": func(h *hand, good bool) {
+			h.initially(putLimit("api", 9, 60, func(l *tollgatev1.Limit) { l.Shadow = true }))
+			h.call(100, 1)
+			h.call(200, 1)
+			h.change(500, 2, putLimit("api", pick[uint64](good, 3, 2), 60))
+			h.call(600, 2).at(west).charged("api", 0)
+		},
+		"a gate need not know yet that its limit has become a shadow": func(h *hand, good bool) {
+			h.initially(putLimit("api", 1, 60))
+			h.change(500, 2, putLimit("api", 1, 60, func(l *tollgatev1.Limit) { l.Shadow = true }))
+			h.call(510, 2)
+			h.change(700, 3, putLimit("api", 1, 60))
+			h.call(800, pick[uint64](good, 1, 3)).at(west).charged("api", 0)
+		},
 		"an edit does not reset what was spent": func(h *hand, good bool) {
 			h.initially(putLimit("api", 1, 60))
 			h.call(100, 1).charged("api", 0)
