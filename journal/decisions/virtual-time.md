@@ -100,3 +100,5 @@ That rule missed two runs on a host that withheld about half of the cores. It ti
 and the machine paused for 32% of the time. In the other, every call to the floor was late. The verifier had gone by 23 to 41 calls, few enough to fall in one stall.
 So the floor's calls now count from when they were due. At first a tenth of them was enough, as were pauses for a tenth of the run. But that also excused a gate that was slow in the other nine tenths.
 Now [each slow call needs a stall of its own](../../lab/verify/README.md#when-the-machine-stalls), and the rest are judged as before.
+
+The tests once skipped a void run, so a stepped clock could hide an overspend, and every scenario could be void in a green suite. A void run now fails its test. Only if it has no failure of its own, or none but a starved "local", is it first played once more, and that run must pass.

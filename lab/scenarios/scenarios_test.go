@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"sync"
 	"testing"
@@ -20,22 +19,23 @@ import (
 	"github.com/tollgate/tollgate/lab/verify"
 )
 
-var (
-	voidRun = regexp.MustCompile(`the run is void: the machine(?:'s clock| was starved).*`)
-	// beyondExcuse matches what no step of the clock explains: a crash, and a broken promise that does not go by the wall clock.
-	beyondExcuse = regexp.MustCompile(fmt.Sprintf(`ended by itself|WARNING: DATA RACE|still took no change|the promise (%q|%q|%q) was broken`, verify.Saved, verify.Forward, verify.Revoked))
-)
-
-// lab runs tollgate-lab, and fails the test unless it exits 0, or had no verdict because the machine's clock was stepped or its cores were starved.
-// It then shows how the log of each node ends.
+// lab runs tollgate-lab, and fails the test unless it exits 0. It then shows how the log of each node ends.
+// A void run never passes. One that found nothing wrong with the cluster is played once more, and that second run must pass.
 func lab(t *testing.T, args ...string) {
 	t.Helper()
-	cmd := exec.Command(clustertest.Binary(t, "tollgate-lab"), args...)
-	cmd.Env = append(os.Environ(), "GORACE=halt_on_error=1 atexit_sleep_ms=0")
-	out, err := cmd.CombinedOutput()
-	if void := voidRun.Find(out); err != nil && void != nil && !beyondExcuse.Match(out) {
-		clustertest.Excuse(t, "%s", void)
-		t.SkipNow()
+	run := func() ([]byte, error) {
+		cmd := exec.Command(clustertest.Binary(t, "tollgate-lab"), args...)
+		cmd.Env = append(os.Environ(), "GORACE=halt_on_error=1 atexit_sleep_ms=0")
+		return cmd.CombinedOutput()
+	}
+	out, err := run()
+	if dir := args[slices.Index(args, "--out")+1]; err != nil && args[0] == "run" {
+		if r, unread := readReport(dir); unread == nil && blamesOnlyTheMachine(r) {
+			clustertest.Excuse(t, "%v, so it was played again", r.Voided())
+			if err = os.RemoveAll(dir); err == nil {
+				out, err = run()
+			}
+		}
 	}
 	if err != nil {
 		t.Errorf("tollgate-lab %v: %v\n%s", args, err, out)
@@ -45,12 +45,37 @@ func lab(t *testing.T, args ...string) {
 	}
 }
 
-func read(t *testing.T, out string) (r report.Report) {
-	t.Helper()
+// blamesOnlyTheMachine reports whether a run is void, and has no failure but slow answers that measured stalls explain.
+func blamesOnlyTheMachine(r report.Report) bool {
+	return len(r.Void) > 0 && (len(r.Failures) == 0 || len(r.Failures) == 1 && r.Verdict.Starved)
+}
+
+func TestASteppedClockExcusesNoFailure(t *testing.T) {
+	for text, want := range map[string]bool{
+		`{"void": ["a step"]}`: true,
+		`{"void": ["a step"], "failures": ["bounded"], "verdict": {}}`:                         false,
+		`{"void": ["starved"], "failures": ["local"], "verdict": {"starved": true}}`:           true,
+		`{"void": ["a step"], "failures": ["bounded", "local"], "verdict": {"starved": true}}`: false,
+		`{}`: false,
+	} {
+		var r report.Report
+		if err := json.Unmarshal([]byte(text), &r); err != nil || blamesOnlyTheMachine(r) != want {
+			t.Errorf("%s: want %v; %v", text, want, err)
+		}
+	}
+}
+
+func readReport(out string) (r report.Report, err error) {
 	text, err := os.ReadFile(filepath.Join(out, report.JSON))
 	if err == nil {
 		err = json.Unmarshal(text, &r)
 	}
+	return r, err
+}
+
+func read(t *testing.T, out string) report.Report {
+	t.Helper()
+	r, err := readReport(out)
 	if err != nil {
 		t.Fatal(err)
 	}
