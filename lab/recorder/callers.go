@@ -36,6 +36,14 @@ func signToken(subject, flaw string, issued int64) string {
 	case "expired":
 		claims["exp"] = issued + 1
 	}
+	return sign(claims, key)
+}
+
+func issuersKeySet() string {
+	return fmt.Sprintf(`{"keys":[{"kty":"OKP","crv":"Ed25519","kid":"k","x":%q}]}`, unpadded(issuersPublic))
+}
+
+func sign(claims object, key ed25519.PrivateKey) string {
 	body, _ := json.Marshal(claims)
 	signed := unpadded([]byte(`{"alg":"EdDSA","kid":"k"}`)) + "." + unpadded(body)
 	return signed + "." + unpadded(ed25519.Sign(key, []byte(signed)))
@@ -45,7 +53,7 @@ func signToken(subject, flaw string, issued int64) string {
 func (p *player) useJWTs(ctx context.Context) {
 	issued := wall().Unix() - 3*3600 // before any skewed clock's present
 	put := object{"putIssuer": object{"id": "main", "issuer": "https://login.example", "audience": "api", "tenantClaim": "org", "tenants": []string{"bearers"},
-		"jwks": fmt.Sprintf(`{"keys":[{"kty":"OKP","crv":"Ed25519","kid":"k","x":%q}]}`, unpadded(issuersPublic))}}
+		"jwks": issuersKeySet()}}
 	p.apply(p.Token, map[string]string{"issuer": "put"}, putTenant("bearers"), put)
 	var newest atomic.Int64
 	subject := func(back int64) string { return fmt.Sprint("user", newest.Load()-back) }

@@ -46,22 +46,28 @@ func (c *cluster) settle() {
 	e := &Event{Kind: "settle", Sent: now()}
 	for _, n := range append(c.keepers[:len(c.keepers):len(c.keepers)], c.gates...) {
 		for probe := new(Event); probe.Status != 200; time.Sleep(20 * time.Millisecond) {
-			if exchange(probe, "GET", n.Admin+n.HTTP+"/readyz", nil, nil, time.Second); now()-e.Sent > 60e6 && probe.Status != 200 {
+			if exchange(probe, "GET", n.Admin+n.HTTP+"/readyz", nil, nil, time.Second); probe.Status != 200 && (now()-e.Sent > 60e6 || c.exits() != "") {
 				e.Text += n.Name + " is not ready; "
 				break
 			}
 		}
 	}
+	e.Text += c.exits()
+	e.Got = now()
+	record(e)
+}
+
+// exits names the nodes that are not running.
+func (c *cluster) exits() (text string) {
 	for _, r := range open(c.dir).Regions {
 		retired := !slices.ContainsFunc(c.keepers, func(k node) bool { return regionOf(k.Name) == r.Name })
 		for _, n := range append(r.Keepers, r.Gates...) {
 			if !retired && (n.Pid == 0 || syscall.Kill(n.Pid, 0) != nil) {
-				e.Text += n.Name + " has exited; "
+				text += n.Name + " has exited; "
 			}
 		}
 	}
-	e.Got = now()
-	record(e)
+	return text
 }
 
 // spoil damages a keeper's files of usage: it flips a bit in each, empties each or deletes each.

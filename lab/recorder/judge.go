@@ -194,6 +194,7 @@ func examine(events []*Event) *checker {
 		}
 		c.judgeLastUse()
 	}
+	c.judgeHistories()
 	for _, e := range c.by["expect"] {
 		c.test(e.Check, !e.Failed, 0, "", e)
 	}
@@ -213,7 +214,7 @@ func judge(events []*Event) (held bool) {
 		}
 	}
 	fmt.Printf("faults %s, %s: %d checks, %d tries of edits, %d reads, %d bills, %d starts of sessions, %v\n", c.by["run"][0].Reason, c.by["run"][0].Text,
-		len(c.by["check"]), len(c.by["apply"]), len(c.by["read"]), len(c.by["bill"]), len(c.by["start"]), faults)
+		len(c.by["check"])+len(c.by["history-call"]), len(c.by["apply"])+len(c.by["history-edit"]), len(c.by["read"]), len(c.by["bill"]), len(c.by["start"]), faults)
 	held = true
 	for _, name := range slices.Sorted(maps.Keys(c.tallies)) {
 		t := c.tallies[name]
@@ -225,7 +226,7 @@ func judge(events []*Event) (held bool) {
 		}
 		fmt.Printf("%-6s %7d of %7d  %s\n", verdict, len(t.bad), t.cases, name)
 		slices.SortStableFunc(t.bad, func(a, b failure) int { return cmp.Compare(b.size, a.size) })
-		for _, f := range t.bad[:min(2, len(t.bad))] {
+		for _, f := range t.bad[:min(*shown, len(t.bad))] {
 			fmt.Printf("    - %s\n", f.text)
 		}
 	}

@@ -123,20 +123,26 @@ func TestADoctoredRecordFailsItsCheck(t *testing.T) {
 		{"D39 a call waits at most 5 ms for a version", "none", slices.Concat(one(Event{Kind: "fault", Reason: "pause", Node: gate, Sent: at, Got: at}), many(3, steady),
 			one(Event{Kind: "ahead", Node: gate, Status: 503, Sent: at + second, Got: at + 20*second})), func(e *Event) { e.Status = 200 }},
 	} {
-		count := func() (cases, failures int) {
-			for name, tally := range examine(append(one(Event{Kind: "run", Reason: test.profile}), test.record...)).tallies {
-				if strings.HasPrefix(name, test.check) {
-					cases, failures = cases+tally.cases, failures+len(tally.bad)
-				}
+		checkDoctored(t, test.check, test.profile, test.record, test.doctor)
+	}
+}
+
+// checkDoctored wants a record to pass a check, and to fail it once its last event has been doctored.
+func checkDoctored(t *testing.T, check, profile string, record []*Event, doctor func(*Event)) {
+	t.Helper()
+	count := func() (cases, failures int) {
+		for name, tally := range examine(append([]*Event{{Kind: "run", Reason: profile}}, record...)).tallies {
+			if strings.HasPrefix(name, check) {
+				cases, failures = cases+tally.cases, failures+len(tally.bad)
 			}
-			return cases, failures
 		}
-		if cases, failures := count(); cases == 0 || failures > 0 {
-			t.Errorf("%s: the true record failed %d of %d cases", test.check, failures, cases)
-		}
-		test.doctor(test.record[len(test.record)-1])
-		if _, failures := count(); failures == 0 {
-			t.Errorf("%s: the doctored record passed", test.check)
-		}
+		return cases, failures
+	}
+	if cases, failures := count(); cases == 0 || failures > 0 {
+		t.Errorf("%s: the true record failed %d of %d cases", check, failures, cases)
+	}
+	doctor(record[len(record)-1])
+	if _, failures := count(); failures == 0 {
+		t.Errorf("%s: the doctored record passed", check)
 	}
 }

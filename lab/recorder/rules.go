@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"net/http"
-	"net/netip"
 	"slices"
 	"strconv"
 	"strings"
@@ -16,12 +14,6 @@ import (
 
 	"github.com/cedar-policy/cedar-go"
 	"github.com/cedar-policy/cedar-go/types"
-	core "github.com/envoyproxy/go-control-plane/envoy/config/core/v3"
-	auth "github.com/envoyproxy/go-control-plane/envoy/service/auth/v3"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
-
-	"github.com/tollgate/tollgate/client"
 )
 
 // The tenant "cedar" has random rules, which two operators edit and undo at once. Cedar's own library judges its calls.
@@ -182,55 +174,12 @@ func (p *player) readCedar() {
 
 // askEveryWay sends random calls to one gate over HTTP, over the batch stream, and as Envoy does.
 func askEveryWay(ctx context.Context, g node) {
-	stream, err := client.New(client.Config{Gates: []client.Gate{{GRPC: g.GRPC}}})
-	must(err)
-	defer stream.Close()
-	conn, err := grpc.NewClient("passthrough:///"+g.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()))
-	must(err)
-	defer conn.Close()
+	l := dial(g)
+	defer l.close()
 	every(ctx, 60*time.Millisecond, func() {
-		bounded, cancel := context.WithTimeout(context.Background(), 2*time.Second)
-		defer cancel()
 		facts := map[string]string{"method": pick([]string{"GET", "POST", "PUT"}), "host": pick([]string{"x.example", "y.example"}), "ip": pick([]string{"10.1.2.3", "203.0.113.7", "2001:db8::1"}),
 			"amount": pick([]string{"", "7", "50", "500", "4000000000000000000"}), "tag": pick([]string{"", "u", "v"})}
-		e := &Event{Kind: "cedar-call", Who: pick([]string{"HTTP", "the stream", "Envoy's protocol"}), Node: g.Name, Key: cedarKey, Path: pick([]string{"/", "/a", "/a/b", "/c/b", "/c/d/e"}), Values: facts, Sent: now()}
-		headers := map[string]string{"authorization": "Bearer " + cedarKey, "tollgate-amount": facts["amount"], "tollgate-attr-t": facts["tag"]}
-		maps.DeleteFunc(headers, func(_, v string) bool { return v == "" })
-		var h http.Header
-		switch e.Who {
-		case "HTTP":
-			maps.Copy(headers, map[string]string{"X-Forwarded-Method": facts["method"], "X-Forwarded-Uri": e.Path, "X-Forwarded-For": facts["ip"], "X-Forwarded-Host": facts["host"]})
-			h, _ = exchange(e, "POST", g.HTTP+"/v1/check", headers, nil, 2*time.Second)
-		case "the stream":
-			call := client.Call{Key: cedarKey, Method: facts["method"], URI: e.Path, Host: facts["host"], IP: netip.MustParseAddr(facts["ip"])}
-			if n, err := strconv.ParseInt(facts["amount"], 10, 64); err == nil {
-				call.Amount = &n
-			}
-			if facts["tag"] != "" {
-				call.Attrs = map[string]string{"t": facts["tag"]}
-			}
-			if a, err := stream.Check(bounded, call); err == nil {
-				if e.Status, e.Version, e.ID = a.Reason.Status(), a.Version, a.DecisionID; !a.Allowed() {
-					e.Reason = a.Reason.String()
-				}
-			}
-		default:
-			reply, err := auth.NewAuthorizationClient(conn).Check(bounded, &auth.CheckRequest{Attributes: &auth.AttributeContext{
-				Source:  &auth.AttributeContext_Peer{Address: &core.Address{Address: &core.Address_SocketAddress{SocketAddress: &core.SocketAddress{Address: facts["ip"]}}}},
-				Request: &auth.AttributeContext_Request{Http: &auth.AttributeContext_HttpRequest{Method: facts["method"], Path: e.Path, Host: facts["host"], Headers: headers}}}})
-			if e.Status = int(reply.GetDeniedResponse().GetStatus().GetCode()); err == nil && reply.GetStatus().GetCode() == 0 {
-				e.Status = 200
-			}
-			h = http.Header{}
-			for _, o := range slices.Concat(reply.GetOkResponse().GetHeaders(), reply.GetOkResponse().GetResponseHeadersToAdd(), reply.GetDeniedResponse().GetHeaders()) {
-				h.Set(o.Header.Key, o.Header.Value+string(o.Header.RawValue))
-			}
-		}
-		if e.Got = now(); h != nil {
-			e.Reason, e.ID = h.Get("Tollgate-Reason"), h.Get("Tollgate-Decision-Id")
-			e.Version, _ = strconv.ParseUint(h.Get("Tollgate-Version"), 10, 64)
-		}
-		record(e)
+		l.ask(&Event{Kind: "cedar-call", Who: either(byHTTP, byStream, byEnvoy), Key: cedarKey, Path: either("/", "/a", "/a/b", "/c/b", "/c/d/e"), Values: facts}, cedarKey, 2*time.Second)
 	})
 }
 
