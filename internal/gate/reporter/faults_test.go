@@ -1,6 +1,7 @@
 package reporter
 
 import (
+	"context"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -15,6 +16,7 @@ import (
 	"github.com/tollgate/tollgate/internal/sys/atomicfile"
 	"github.com/tollgate/tollgate/internal/sys/atomicfile/faulttest"
 	"github.com/tollgate/tollgate/internal/usage"
+	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 func oneCall() []*nodev1.UsagePart {
@@ -133,4 +135,42 @@ func TestAStartWhoseDiskCannotSayThatItLacksPartsOwesItsNextPart(t *testing.T) {
 	if r.sealRows(false); len(r.backlog.list()) != 2 {
 		t.Error("the part that was promised is not made, so a crash would still need a write-off")
 	}
+}
+
+// A cutGate finds no keeper until its last round is over.
+type cutGate struct {
+	*fakeGate
+	heals time.Time
+}
+
+func (g cutGate) Keepers() []Keeper {
+	if time.Now().Before(g.heals) {
+		return nil
+	}
+	return g.fakeGate.Keepers()
+}
+
+// stopAfterOneCall fails if the call's count ends with the process.
+func (b bench) stopAfterOneCall() {
+	stopped, stop := context.WithCancel(b.Context())
+	b.decide()
+	stop()
+	if b.reporter.Run(stopped); b.reporter.backlog.hasOnlyCopy() {
+		b.Error("the gate has ended with the only copy of its counts")
+	}
+}
+
+func TestAGateWithNoFolderOutwaitsAShortCutAsItStops(t *testing.T) {
+	t.Parallel()
+	b := newLoadedBench(t)
+	newBiller(b)
+	b.reporter.gate = cutGate{b.fakeGate, time.Now().Add(time.Second)}
+	b.stopAfterOneCall()
+}
+
+func TestAGateWithNoFolderLosesNothingByStoppingInALongCut(t *testing.T) {
+	if knownbug.Shows(t, "diskless-stop", "the only copy of its counts") {
+		return
+	}
+	inVirtualTime(t, bench.stopAfterOneCall)
 }

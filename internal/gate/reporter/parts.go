@@ -118,6 +118,14 @@ func (b *backlog) list() []*nodev1.UsagePart {
 
 func (b *backlog) isEmpty() bool { return len(b.list()) == 0 }
 
+// hasOnlyCopy reports whether there is a part that no keeper has said that it holds.
+func (b *backlog) hasOnlyCopy() bool {
+	receipts := slices.Collect(maps.Values(b.held))
+	return slices.ContainsFunc(b.list(), func(p *nodev1.UsagePart) bool {
+		return !slices.ContainsFunc(receipts, func(held map[uint64]uint64) bool { return held[p.Stream] >= p.Number })
+	})
+}
+
 func (b *backlog) isFull() bool {
 	size := 0
 	for _, p := range b.list() {

@@ -13,6 +13,7 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/sys/clock"
+	"github.com/tollgate/tollgate/internal/sys/slowdisk"
 	"github.com/tollgate/tollgate/internal/usage"
 	"github.com/tollgate/tollgate/internal/wire/link"
 	"github.com/tollgate/tollgate/internal/wire/pki"
@@ -139,8 +140,20 @@ func (r *Reporter) Run(ctx context.Context) {
 		pause = min(shortestReportPause+time.Duration(tenants)*reportPausePerTenant, r.takenAt+longestReportPause-r.clock.Now().Mono)
 	}
 	r.round(lasting, true)
+	if r.dir == "" {
+		r.insist(context.WithoutCancel(ctx))
+	}
 	finishWriting()
 	r.save()
+}
+
+// insist goes on looking for a keeper while only this process has some counts. It takes the time that a gate with a disk may spend on saving them.
+func (r *Reporter) insist(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, slowdisk.SaveTimeout)
+	defer cancel()
+	for r.backlog.hasOnlyCopy() && clock.Sleep(ctx, enteredPoll) {
+		r.deliver(ctx, true)
+	}
 }
 
 // holdKeeper keeps a usage lane open from the announcement of a stop until the last report is in, which makes a keeper
