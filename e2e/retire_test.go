@@ -135,7 +135,7 @@ func (w world) retireAPausedRegion() {
 	if !strings.Contains(said, "bills may lack the counts of ap-south/gate-0 after") || !strings.Contains(said, `"forfeitedQuota":true`) {
 		w.Errorf("it does not say what is missing: %s", said)
 	}
-	if bill, err := w.operator("us-east", "usage", "--all", "--csv").CombinedOutput(); err != nil || !strings.Contains(string(bill), "warning: this may lack the counts of ap-south/gate-0 after") {
+	if bill, err := w.operator("us-east", "usage", "--all", "--csv").CombinedOutput(); fmt.Sprint(err) != "exit status 3" || !strings.Contains(string(bill), "warning: this may lack the counts of ap-south/gate-0 after") {
 		w.Errorf("the bill does not say what it lacks: %v, %s", err, bill)
 	}
 	w.refused(w.operator("us-east", "region", "retire", "us-west", "--yes"), "fewer than three voters")

@@ -46,7 +46,8 @@ what there is, and then exits with 3 if that may not be all.
 
 If the counts are gone for good, an admin can give them up with --write-off, --all, --from and --to.
 Bills for that time then succeed without them, and those for other hours go on waiting.
-Bills do not wait for a retired region. One that may lack its counts says which, on standard error.`,
+Bills do not wait for a retired region. One that may lack its counts says which, on standard error,
+and exits with 3 until they are written off.`,
 		Example:           "  tollgate usage acme\n  tollgate usage acme --by hour --json\n  tollgate usage --all --by month --from 2027-01 --to 2027-01 --csv > january.csv",
 		Args:              cobra.MaximumNArgs(1),
 		ValidArgsFunction: c.completeTenant,
@@ -82,6 +83,8 @@ Bills do not wait for a retired region. One that may lack its counts says which,
 					partial = fmt.Errorf("%w: there is no word from %s", errPartial, strings.Join(page.SilentKeepers, ", "))
 				} else if page.Partial {
 					partial = errPartial
+				} else if len(page.Missing) > 0 && partial == nil {
+					partial = fmt.Errorf("%w: an admin can accept the loss with --write-off", errPartial)
 				}
 			})
 			if asCSV || c.json {

@@ -15,7 +15,7 @@ A bill that would have waited for one lists it in `missing`, and the command pri
 | Set `partial`, and exit with 3 | That means "do not bill from this", and no better bill will come. |
 | Repeat the region's `missingUsage` | It has no times, goes when the name is used again, and stays when the counts return. |
 
-So the exit status is 0, and a script must read standard error or `missing`. A bill after a plain write-off still says nothing.
+So the exit status was 0, until [a write-off could end it](../bugs/retired-bill-exits-0.md). A bill after a plain write-off still says nothing.
 If a retired gate's counts come back through a later start, the warning stays, though the bill may be whole.
 
 ## What was tried, on real processes

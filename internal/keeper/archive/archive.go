@@ -81,6 +81,7 @@ type Archive struct {
 	touch    touch
 	rosters  rosters
 	recent   recent
+	unshared unshared
 	warnings rate.Sometimes
 }
 
@@ -115,6 +116,7 @@ func (a *Archive) Run(ctx context.Context) error {
 	running.Go(func() { a.writer.run(ctx) })
 	running.Go(func() { a.writer.keepNoting(ctx) })
 	running.Go(func() { a.resolveDrafts(ctx) })
+	running.Go(func() { a.shareUses(ctx) })
 	running.Go(func() {
 		for clock.AwaitBeat(ctx, lookEvery) {
 			a.inTouchSince()

@@ -204,7 +204,7 @@ func (a *Archive) handOverUses(ctx context.Context, uses []byte) {
 	members := slices.DeleteFunc(a.Members(), a.isSelf)
 	taken := make(chan bool, len(members))
 	for _, m := range members {
-		offers.Go(func() { taken <- a.offer(ctx, m, []offering{{pendingFile, uses}}) == nil })
+		offers.Go(func() { taken <- a.offerUses(ctx, m, uses) })
 	}
 	for range members {
 		if <-taken {

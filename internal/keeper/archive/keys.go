@@ -211,6 +211,25 @@ func (u *lastUses) hold(uses []usage.KeyUse) {
 	u.size += len(uses)
 }
 
+func (u *lastUses) waiting() int {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.size
+}
+
+// lastPending returns the last day of a key's uses that wait for their bucket's turn.
+func (u *lastUses) lastPending(of usage.KeyUse) (day usage.Day, used bool) {
+	u.mu.Lock()
+	pending := u.pending[bucketOf(of).number] // only ever appended to or replaced
+	u.mu.Unlock()
+	for _, use := range pending {
+		if use.Key() == of.Key() {
+			day, used = max(day, use.Day()), true
+		}
+	}
+	return day, used
+}
+
 // saveNext merges the pending uses of the next bucket that has any into its file, and returns the size of that.
 // It passes over some buckets, whose uses go on waiting.
 func (u *lastUses) saveNext(passOver ...int64) (size int, err error) {
@@ -328,6 +347,7 @@ func (a *Archive) LastUse(id policy.KeyID, created time.Time) (day usage.Day, us
 	want, losses := usage.NewKeyUse(id, 0), a.Losses()
 	whole := a.hasCaughtUp() && len(a.Silent()) == 0 && !slices.ContainsFunc(a.folder.unmended(), func(f file) bool { return f.key == bucketOf(want) })
 	whole = whole && !a.mayHaveLostUses(bucketOf(want).number, created)
+	day, used = a.keys.lastPending(want) // first, since they may be moving to the file
 	err = a.folder.use(bucketOf(want), func(_ file, r checkedFile) (err error) {
 		sort.Search(int(r.size/usage.KeyUseSize), func(i int) bool {
 			var use usage.KeyUse
@@ -335,7 +355,7 @@ func (a *Archive) LastUse(id policy.KeyID, created time.Time) (day usage.Day, us
 				err = r.readAt(use[:], int64(i)*usage.KeyUseSize)
 			}
 			if err == nil && use.Key() == want.Key() {
-				day, used = use.Day(), true
+				day, used = max(day, use.Day()), true
 			}
 			return use.Key() >= want.Key()
 		})

@@ -98,3 +98,15 @@ func TestABillNamesARetiredKeeperThatARestoreLeftBehind(t *testing.T) {
 	r.expectShort("for a time before", hour, true)
 	r.expectShort("for a time after", r.hour()+2, false)
 }
+
+func TestAWriteOffOfARetiredRegionsCountsHoldsForItsOwnHours(t *testing.T) {
+	r := newRig(t)
+	first := r.fallsBehind()
+	r.retire()
+	r.writeOffHours(first+1, first+1)
+	r.expectShort("after a write-off of one hour", first, true, false, true)
+	r.writeOffHours(first, first+2)
+	r.pass(time.Hour)
+	r.turn()
+	r.expectShort("after a write-off of all", first, false, false, false)
+}

@@ -92,7 +92,7 @@ func (a *Archive) serveGate(ctx context.Context, conn *link.Conn) {
 			conn.Send(a.inbox.take(name, conn.Certificate().Name, &report))
 			continue
 		}
-		taken := a.keys.add(notAfter(a.today(), report.KeyUses)) && (len(report.Rows) == 0 || a.fileOldReport(conn.Certificate().Name, &report))
+		taken := a.takeUses(notAfter(a.today(), report.KeyUses)) && (len(report.Rows) == 0 || a.fileOldReport(conn.Certificate().Name, &report))
 		conn.Send(&nodev1.UsageReceipt{Refused: !taken}) // a failure closes conn
 	}
 }

@@ -137,6 +137,7 @@ func (w *writeOff) addNodes(q Query) {
 	for _, gate := range gates {
 		w.addGate(gate)
 	}
+	w.addRetired(q)
 	w.addRecent()
 }
 

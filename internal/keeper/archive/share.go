@@ -1,0 +1,82 @@
+package archive
+
+import (
+	"context"
+	"sync"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/sys/clock"
+	"github.com/tollgate/tollgate/internal/usage"
+)
+
+// A last use may wait an hour for its bucket's turn. So a keeper passes its gates' uses to the others at once.
+// Each can then show them, and they outlast a crash of the one that took them.
+
+// maxSharedUses bounds those that wait to be sent to one keeper. None are passed on while
+// more than that wait for their turns, so that most of each keeper's room is for its own gates.
+const maxSharedUses = maxPendingUses / 4
+
+// unshared has the uses that each other keeper has yet to take.
+type unshared struct {
+	mu      sync.Mutex // guards the rest
+	packed  map[string][]byte
+	sending map[string]bool
+}
+
+// takeUses takes uses from a gate, if there is room.
+func (a *Archive) takeUses(packed []byte) bool {
+	if !a.keys.add(packed) {
+		return false
+	} else if len(packed) == 0 || a.keys.waiting() > maxSharedUses {
+		return true
+	}
+	u, members, queues := &a.unshared, a.Members(), map[string][]byte{} // made anew, so that a removed keeper's goes
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for _, m := range members {
+		if queues[m.Name] = u.packed[m.Name]; !a.isSelf(m) && len(queues[m.Name]) < maxSharedUses*usage.KeyUseSize {
+			queues[m.Name] = append(queues[m.Name], packed...)
+		}
+	}
+	u.packed = queues
+	return true
+}
+
+// shareUses sends to each keeper by itself, so that one which is silent holds up no other.
+func (a *Archive) shareUses(ctx context.Context) {
+	var offers sync.WaitGroup
+	defer offers.Wait()
+	u := &a.unshared
+	u.sending = map[string]bool{}
+	for clock.AwaitBeat(ctx, lookEvery) {
+		members := a.Members()
+		u.mu.Lock()
+		for _, m := range members {
+			if packed := u.packed[m.Name]; len(packed) > 0 && !u.sending[m.Name] {
+				u.sending[m.Name] = true
+				offers.Go(func() { a.shareWith(ctx, m, packed) })
+			}
+		}
+		u.mu.Unlock()
+	}
+}
+
+func (a *Archive) shareWith(ctx context.Context, m *nodev1.Member, packed []byte) {
+	offering, cancel := clock.WithTimeoutAwake(ctx, handOverTime)
+	defer cancel()
+	taken := a.offerUses(offering, m, packed)
+	if !taken {
+		clock.Sleep(ctx, retryPause)
+	}
+	u := &a.unshared
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if queue := u.packed[m.Name]; taken && len(queue) >= len(packed) {
+		u.packed[m.Name] = append([]byte(nil), queue[len(packed):]...)
+	}
+	delete(u.sending, m.Name)
+}
+
+func (a *Archive) offerUses(ctx context.Context, to *nodev1.Member, packed []byte) (taken bool) {
+	return a.offer(ctx, to, []offering{{pendingFile, packed}}) == nil
+}

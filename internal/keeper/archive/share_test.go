@@ -1,0 +1,46 @@
+package archive
+
+import (
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/policy"
+	"github.com/tollgate/tollgate/internal/usage"
+	"github.com/tollgate/tollgate/internal/wire/link"
+	"github.com/tollgate/tollgate/internal/wire/pki"
+)
+
+func TestAUseShowsAtEveryKeeperBeforeItsBucketIsSaved(t *testing.T) {
+	ca, err := pki.NewAuthority()
+	check(t, err)
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	members := []*nodev1.Member{{Name: "a/keeper"}, {Name: "b/keeper", Address: l.Addr().String()}}
+	rigs, id := []*rig{newRig(t), newRig(t)}, policy.KeyID{1}
+	saved, latest := usage.NewKeyUse(id, 100), usage.NewKeyUse(id, 101)
+	for i, r := range rigs {
+		r.Members = func() []*nodev1.Member { return members }
+		r.Credentials, err = ca.Issue(pki.Identity{Name: members[i].Name, Role: pki.Keeper})
+		check(t, err)
+		_, err = r.keys.merge(bucketOf(saved), []usage.KeyUse{saved})
+		check(t, err)
+	}
+	lanes := link.NewServer(rigs[1].Credentials)
+	rigs[1].Register(lanes)
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() { lanes.Serve(t.Context(), l) })
+	running.Go(func() { rigs[0].shareUses(t.Context()) })
+	rigs[0].takeUses(latest[:])
+	deadline := time.Now().Add(time.Minute)
+	for i, r := range rigs {
+		for day := usage.Day(0); day != latest.Day(); time.Sleep(time.Millisecond) {
+			if day, _, _ = r.LastUse(id, time.Time{}); time.Now().After(deadline) {
+				t.Fatalf("%s shows day %d", members[i].Name, day)
+			}
+		}
+	}
+}
