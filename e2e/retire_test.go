@@ -156,11 +156,11 @@ func (w world) retireAPausedRegion() {
 		w.Errorf("%d calls were allowed, of %d", allowed, limit)
 	}
 	w.eventually(func() error {
-		if calls := w.billed(tenant); calls != int64(allowed) {
-			return fmt.Errorf("the bill has %d of %d calls, though the gate has been back", calls, allowed)
-		}
 		if bill, _ := w.operator("us-east", "usage", tenant).CombinedOutput(); strings.Contains(string(bill), "may lack") {
 			return fmt.Errorf("the gate has handed over all, and the bill says: %s", bill)
+		}
+		if calls := w.billed(tenant); calls != int64(allowed) {
+			return fmt.Errorf("the bill has %d of %d calls, though the gate has been back", calls, allowed)
 		}
 		return nil
 	})
