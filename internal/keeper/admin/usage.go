@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -78,6 +79,9 @@ func (s *Service) usagePage(ctx context.Context, q archive.Query, from archive.C
 	return page, doubt, err
 }
 
+// gateSilentAfter is over twice the longest pause between a running gate's asks.
+const gateSilentAfter = 5 * time.Second
+
 // WriteOffUsage gives up whatever some periods' bills are waiting for. If it comes back after all, it counts again.
 func (s *Service) WriteOffUsage(ctx context.Context, req *connect.Request[v1.WriteOffUsageRequest]) (*connect.Response[v1.WriteOffUsageResponse], error) {
 	from, to := req.Msg.From.AsTime(), req.Msg.To.AsTime()
@@ -87,6 +91,10 @@ func (s *Service) WriteOffUsage(ctx context.Context, req *connect.Request[v1.Wri
 	if err := s.prove(ctx); err != nil {
 		return nil, err
 	}
+	gates := s.Cluster.Status(ctx).Gates
+	isHeard := func(name string) bool {
+		return slices.ContainsFunc(gates, func(g *v1.GateStatus) bool { return g.Name == name && g.HeardMs < gateSilentAfter.Milliseconds() })
+	}
 	var command *nodev1.UsageCommand
 	var leftOut error
 	r := new(v1.WriteOffUsageResponse)
@@ -95,6 +103,8 @@ func (s *Service) WriteOffUsage(ctx context.Context, req *connect.Request[v1.Wri
 			leftOut = err
 		} else if err != nil {
 			return failure(connect.CodeUnavailable, "%s %w", s.Keeper.Name, err)
+		} else {
+			leftOut = s.Archive.TooSoonFor(v, from, to, isHeard)
 		}
 		return nil
 	})

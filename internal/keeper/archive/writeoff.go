@@ -124,6 +124,19 @@ func (a *Archive) WriteOff(v *store.View, from, to time.Time) (c *nodev1.UsageCo
 	return w.command, what, w.leftOut()
 }
 
+// TooSoonFor fails with ErrLeftOut if a gate has fallen silent so lately that the bills for some hours have yet to wait for it.
+func (a *Archive) TooSoonFor(v *store.View, from, to time.Time, isHeard func(gate string) bool) error {
+	q, now, w := Query{Period: v1.UsagePeriod_USAGE_PERIOD_HOUR, From: from, To: to}, v.Head.Position.Time, new(writeOff)
+	_, awaited := a.awaited(v, q, nil)
+	_, soon := a.awaitedAt(v, q, nil, now+(showsWithin-usage.CrashLoss).Milliseconds()) // a gate that has claimed since has missed no round
+	for _, gate := range soon {
+		if !isHeard(gate.Name) && !slices.ContainsFunc(awaited, func(g *nodev1.UsageReporter) bool { return proto.Equal(g, gate) }) && pki.CheckName(gate.Name) == nil {
+			w.heard = append(w.heard, gate.Name)
+		}
+	}
+	return w.leftOut()
+}
+
 func (w *writeOff) addNodes(q Query) {
 	keepers, gates := w.awaited(w.v, q, w.Silent())
 	if gap := w.gapSinceBackup(w.v); gap != nil { // no turn has recorded it yet, and none would once the files are written off

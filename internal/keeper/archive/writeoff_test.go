@@ -143,3 +143,17 @@ func TestAWriteOffOfOneDayOfARestoresLossHoldsForLaterSamples(t *testing.T) {
 		t.Error("the bill for that day must succeed, and the next day's must not")
 	}
 }
+
+func TestAWriteOffFailsForAGateThatBillsAreAboutToWaitFor(t *testing.T) {
+	r := newRig(t)
+	r.passUntil((r.hour() + 1).Start())
+	r.runs(1)
+	r.pass(20 * time.Second)
+	for _, isHeard := range []bool{true, false} {
+		r.view(func(v *store.View) {
+			if err := r.TooSoonFor(v, r.hour().Start(), (r.hour() + 1).Start(), func(string) bool { return isHeard }); (err == nil) != isHeard {
+				t.Errorf("the gate is heard: %v; and the write-off gives %v", isHeard, err)
+			}
+		})
+	}
+}
