@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/netip"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -41,6 +42,10 @@ func (c *Client) Middleware(next http.Handler, describe func(*http.Request, *Cal
 		r.Header = r.Header.Clone()
 		r.Trailer = nil // trailers come after the decision, and could name a false tenant
 		reply.SetIdentity(r.Header, public)
+		for i, names := range r.Header["Connection"] { // a reverse proxy drops the headers that this names
+			isOurs := func(name string) bool { return reply.Reserved(strings.TrimSpace(name)) }
+			r.Header["Connection"][i] = strings.Join(slices.DeleteFunc(strings.Split(names, ","), isOurs), ",")
+		}
 		reply.DropLookalikes(r.Header, c.cfg.KeyHeader)
 		if !relayed {
 			reply.DropClaims(r.Header)
@@ -66,7 +71,7 @@ func (c *Client) decide(r *http.Request, describe func(*http.Request, *Call)) (_
 	if fault != "" {
 		return Answer{Reason: batch.BadRequest}, fault, false
 	}
-	if c.cfg.AllowPreflights && call.Key == "" && isPreflight(r) {
+	if hasCredential := call.Key != "" || call.BadCredential; c.cfg.AllowPreflights && !hasCredential && isPreflight(r) {
 		return Answer{Reason: batch.Allowed}, "", false
 	}
 	peer := call.IP

@@ -101,7 +101,7 @@ func TestMiddlewarePassesOnNoTrailers(t *testing.T) {
 
 func TestMiddlewarePassesOnNoKeyThatItHasNotChecked(t *testing.T) {
 	c := &Client{cfg: Config{AllowPreflights: true, KeyHeader: "X-Api-Key"}}
-	for _, h := range [][2]string{{"Authorization", "Bearer\tSTOLEN"}, {"X_api_key", "STOLEN"}, {"X-Api.key", "STOLEN"}, {"X-Api-Keys", "honest"}} {
+	for _, h := range [][2]string{{"X_api_key", "STOLEN"}, {"X-Api.key", "STOLEN"}, {"X-Api-Keys", "honest"}} {
 		r := httptest.NewRequest(http.MethodOptions, "/", nil)
 		r.Header = http.Header{"Origin": {"https://shop.example"}, "Access-Control-Request-Method": {"POST"}, h[0]: {h[1]}}
 		var got http.Header
@@ -109,5 +109,24 @@ func TestMiddlewarePassesOnNoKeyThatItHasNotChecked(t *testing.T) {
 		if got == nil || (got[h[0]] != nil) != (h[1] == "honest") {
 			t.Errorf("of %q, the handler got %v", h, got)
 		}
+	}
+}
+
+func TestMiddlewareTakesNoCallWithACredentialForAPreflight(t *testing.T) {
+	handler := (&Client{cfg: Config{AllowPreflights: true}}).Middleware(http.NotFoundHandler(), nil)
+	for _, credential := range []string{"Bearer\tSTOLEN", "Token STOLEN"} {
+		r, w := httptest.NewRequest(http.MethodOptions, "/", nil), httptest.NewRecorder()
+		r.Header = http.Header{"Origin": {"https://shop.example"}, "Access-Control-Request-Method": {"POST"}, "Authorization": {credential}}
+		if handler.ServeHTTP(w, r); w.Code != http.StatusServiceUnavailable { // this client has no gate
+			t.Errorf("%q got %d", credential, w.Code)
+		}
+	}
+}
+
+func TestMiddlewareLeavesNothingThatMisleadsAServerBehindIt(t *testing.T) {
+	r := httptest.NewRequest("GET", "/", nil)
+	r.Header = http.Header{"Connection": {"Upgrade, tollgate-tenant"}, "Script_name": {"/docs"}, "Authorization": {"Bearer\tSTOLEN"}}
+	if got := passed(t, r).Header; len(got) != 2 || got.Get("Connection") != "Upgrade" {
+		t.Errorf("the handler got %v", got)
 	}
 }

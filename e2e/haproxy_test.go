@@ -223,3 +223,27 @@ func TestHAProxyNeverShowsAClientAnOlderVersion(t *testing.T) {
 	behind.version.Store(3)
 	w.eventually(func() error { return at(3) })
 }
+
+func TestHAProxyPresentsTheVersionThatEndedASession(t *testing.T) {
+	t.Parallel()
+	w := world{T: t}
+	var presented atomic.Value
+	gate := httptest.NewServer(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/readyz" {
+			presented.Store(r.Header.Get("Tollgate-Min-Version"))
+			rw.Header().Set("Tollgate-Decision", "allow")
+			rw.Header().Set("Tollgate-Version", "730")
+		}
+	}))
+	defer gate.Close()
+	lasting := func(config string) string {
+		return regexp.MustCompile(`(tollgate_version_lasts +)int\(\d+\)`).ReplaceAllString(config, "${1}int(600)")
+	}
+	for _, next := range []string{"/pay", "/tollgate/sessions"} {
+		p := w.startProxy("haproxy/haproxy.cfg", haproxy, []string{gate.Listener.Addr().String()}, withoutFailover, lasting)
+		p.raw("DELETE", "/tollgate/sessions", as(newKey()), "")
+		if p.raw("DELETE", next, as(newKey()), ""); presented.Load() != "730" {
+			t.Errorf("%s came with the version %q", next, presented.Load())
+		}
+	}
+}

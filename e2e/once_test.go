@@ -178,3 +178,12 @@ func TestProxiesPassOnNoBrokenUploadAsWhole(t *testing.T) {
 		}
 	})
 }
+
+func TestProxiesMakeNoParameterOfASemicolon(t *testing.T) {
+	eachProxy(t, func(w world, s shipped) {
+		p := s.before(w, func(rw http.ResponseWriter, r *http.Request) { io.WriteString(rw, r.URL.RawQuery) })
+		if a := p.raw("GET", "/?memo=a;amount=9", as(newKey()), ""); a.body != "memo=a;amount=9" && a.body != "memo=a%3Bamount=9" {
+			w.Errorf("the call got %v", a)
+		}
+	})
+}

@@ -73,13 +73,14 @@ func Identifies(name string) bool { return slices.Contains(Identity[:], name) }
 // Reserved reports whether a caller's header must not reach an upstream: it could pass for one of
 // ours, or make the upstream serve another method or path than the one that was decided.
 func Reserved(name string) bool {
-	if name == "" || name[0] < utf8.RuneSelf && name[0]|0x20 != 't' && name[0]|0x20 != 'x' {
+	if name == "" || name[0] < utf8.RuneSelf && strings.IndexByte("pstx", name[0]|0x20) < 0 {
 		return false
 	}
 	folded := appendFolded(make([]byte, 0, 64), name)
 	switch string(folded) {
 	case "x-http-method-override", "x-http-method", "x-method-override", "x-original-url", "x-original-uri", "x-rewrite-url",
-		"x-forwarded-method", "x-forwarded-uri", "x-forwarded-prefix":
+		"x-forwarded-method", "x-forwarded-uri", "x-forwarded-prefix",
+		"script-name", "path-info": // gunicorn takes these for the variables of WSGI
 		return true
 	}
 	return bytes.HasPrefix(folded, []byte("tollgate-"))

@@ -99,20 +99,15 @@ local function highest_version(txn)
   return heard and txn.f:date() - heard <= txn:get_var("proc.tollgate_version_lasts") and txn:get_var("proc.tollgate_highest")
 end
 
--- Asks about a call. Unless the client presents a version itself, this presents the highest, so that no client
--- sees a change undone because its next call went to another gate.
-local function check(txn)
+-- Unless the client presents a version itself, this presents the highest, so that no client
+-- sees a change undone because its next request went to another gate.
+local function ask_at_highest(txn, start_line, own_lines, body)
   local from_client = txn.http:req_get_headers()
   local function ask_for(version, wait)
-    local lines = {
-      "x-forwarded-method: " .. txn.sf:method(),
-      "x-forwarded-uri: " .. txn.sf:pathq(),
-      "x-forwarded-host: " .. txn.sf:req_fhdr("host"),
-      "x-forwarded-for: " .. txn.sf:src(),
-    }
+    local lines = { table.unpack(own_lines) }
     if version then lines[#lines + 1] = "tollgate-min-version: " .. version end
     if wait and not from_client["tollgate-max-wait"] then lines[#lines + 1] = "tollgate-max-wait: " .. wait end
-    return ask(txn, "GET /v1/check", lines, "")
+    return ask(txn, start_line, lines, body)
   end
   local version = not from_client["tollgate-min-version"] and highest_version(txn)
   local answer, some_gate_lags = ask_for(version)
@@ -124,6 +119,15 @@ local function check(txn)
     answer = ask_for(highest_version(txn), 2000)
   end
   return answer
+end
+
+local function check(txn)
+  return ask_at_highest(txn, "GET /v1/check", {
+    "x-forwarded-method: " .. txn.sf:method(),
+    "x-forwarded-uri: " .. txn.sf:pathq(),
+    "x-forwarded-host: " .. txn.sf:req_fhdr("host"),
+    "x-forwarded-for: " .. txn.sf:src(),
+  }, "")
 end
 
 -- Gives the client a gate's answer, and ends the call.
@@ -177,7 +181,7 @@ end)
 
 -- Repeating a POST at another gate is safe: a session whose token nobody got just expires.
 core.register_action("tollgate_sessions", { "http-req" }, function(txn)
-  pass_on(txn, ask(txn, txn.sf:method() .. " /v1/sessions", {}, txn.sf:req_body()) or NO_ANSWER)
+  pass_on(txn, ask_at_highest(txn, txn.sf:method() .. " /v1/sessions", {}, txn.sf:req_body()) or NO_ANSWER)
 end)
 
 -- HAProxy 2.6 cannot remove a request's trailers, so this ends a call that has any, before the API gets them or the end of the body.

@@ -9,6 +9,7 @@ entryPoints:
   web:
     address: 127.0.0.1:8080
     http:
+      encodeQuerySemicolons: true # or Traefik turns a ; into &, which makes a parameter of what follows
       sanitizePath: false # the gate refuses an ambiguous path, as it does behind the other proxies
     transport:
       respondingTimeouts: {readTimeout: 10m} # the default of 60 s also bounds an upload or a gRPC stream

@@ -13,7 +13,7 @@ Fixed. Calls in progress have a budget of 1.25 GiB, and the tenant that holds th
 **Cause.** Only connections were counted, and 16,384 such calls do not fit the chart's 3 GiB.
 
 **Fix.** `proxy/memory.go` gives each call a weight. We again rejected a cap for each tenant, which would cut a large one while there is room.
-Closing the caller's socket was not enough: nothing reads that of a caller who has sent more already, so its call lived on. A closed socket now ends its call, for strangers too.
+Closing the caller's socket was not enough: nothing reads that of a caller who has filled its buffer, so its call lived on. A closed socket now ends its call, for strangers too.
 
 **Tests.** `TestCallsInProgressKeepToTheBudgetAtTheHeaviestTenantsCost` and `TestACallThatIsCutLetsGoOfItsUpstream`.
 

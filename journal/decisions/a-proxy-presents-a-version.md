@@ -14,7 +14,7 @@
 | The cluster is made anew, with lower versions | Calls get 503 for about 5 s. | A version is presented only if a gate has answered at it in the last 5 s. By then every gate with a lease has it. After that, nothing is presented until HAProxy is reloaded. |
 | The client has its own token | Only that one is sent. | A higher one would hide that the client's was lost in a restore. |
 
-**What we did not do.** Resetting the number when it expires would race with a thread that raises it. A session's version is not noted, since it is saved before any gate has it, and every check would then wait.
+**What we did not do.** Resetting the number when it expires would race with a thread that raises it. At first a session's version was not noted, lest every check wait for it. That was [a bug](../bugs/tr1-haproxy-ended-session.md).
 Two HAProxies share nothing, and a reload forgets the number. We did not measure the cost.
 
 **A wrong guess.** `res.hdr_val` keeps 32 bits, so a version of 2^40 was read as 0. The test now uses such versions.

@@ -7,6 +7,7 @@ import { createConnectTransport, Http2SessionManager } from "@connectrpc/connect
 import { timestampFromDate } from "@bufbuild/protobuf/wkt";
 import { AdminService } from "./gen/index.js";
 import { generateKey, keyId } from "./keys.js";
+import { refuseSlips, unknownField } from "./slips.js";
 
 export interface AdminOptions {
   /** The keepers' `admin` addresses, such as `https://10.1.0.10:7401`, in order of preference. */
@@ -49,7 +50,9 @@ export function createAdmin(options: AdminOptions): Admin {
   const client = createClient(AdminService, failover(options));
   return {
     ...client,
-    async createKey({ tenant, scopes, name, expiresAt }) {
+    async createKey({ tenant, scopes, name, expiresAt, ...others }) {
+      const [other] = Object.keys(others);
+      if (other) throw unknownField("NewKey", other);
       const key = generateKey(tenant);
       const [id, hint] = [keyId(key), key.slice(-4)];
       const value = { id, tenant, scopes, name, hint, expiresAt: expiresAt && timestampFromDate(expiresAt) };
@@ -93,9 +96,9 @@ function failover({ urls, token, tls, timeoutMs: defaultTimeoutMs = 30_000 }: Ad
 
   const transport: Transport = {
     // A stream is not sent again, so a read first finds a keeper that is current. After a failure the next goes to another.
-    async stream(method, signal, ...rest) {
-      const searchMs = rest[0] !== undefined && rest[0] > 0 ? Math.min(rest[0], defaultTimeoutMs) : defaultTimeoutMs;
-      await transport.unary(AdminService.method.listPlans, signal, searchMs, rest[1], { pageSize: 1 }).catch((reason: unknown) => {
+    async stream(method, signal, timeoutMs, header, input, values) {
+      const searchMs = timeoutMs !== undefined && timeoutMs > 0 ? Math.min(timeoutMs, defaultTimeoutMs) : defaultTimeoutMs;
+      await transport.unary(AdminService.method.listPlans, signal, searchMs, header, { pageSize: 1 }).catch((reason: unknown) => {
         if (!isRefusal(ConnectError.from(reason))) throw reason; // the stream gives its own refusal
       });
       const at = current;
@@ -106,7 +109,13 @@ function failover({ urls, token, tls, timeoutMs: defaultTimeoutMs = 30_000 }: Ad
         const unknown = method.name === "Import" && !isUnsent(error);
         throw new ConnectError(unknown ? `the outcome is unknown: ${error.rawMessage}` : error.rawMessage, Code.Unavailable, undefined, undefined, error);
       };
-      const response = await keepers[at]!.stream(method, signal, ...rest).catch(fail);
+      async function* checked() {
+        for await (const message of input) {
+          refuseSlips(method.input, message);
+          yield message;
+        }
+      }
+      const response = await keepers[at]!.stream(method, signal, timeoutMs, header, checked(), values).catch(fail);
       async function* messages() {
         try {
           yield* response.message;
@@ -118,6 +127,7 @@ function failover({ urls, token, tls, timeoutMs: defaultTimeoutMs = 30_000 }: Ad
     },
 
     async unary(method, signal, timeoutMs, header, input, values) {
+      refuseSlips(method.input, input);
       // Vouch speaks of one keeper's disk, so it must never drift to another.
       if (method.name === "Vouch" && keepers.length > 1) throw new ConnectError("to vouch for a keeper, use a client that has only its URL", Code.InvalidArgument);
       if (withId.test(method.name)) input = { ...input, id: (input as { id?: string }).id || randomUUID() };

@@ -188,7 +188,7 @@ export class Gates {
       ...call.headers,
       authorization: call.key ? bearer(call.key) : (call.authorization ?? call.key ?? undefined),
       "x-forwarded-method": call.method,
-      "x-forwarded-uri": call.uri,
+      "x-forwarded-uri": asHeader(call.uri ?? ""),
       "x-forwarded-host": call.host,
       "x-forwarded-for": call.ip,
       "tollgate-session": call.session,
@@ -196,7 +196,7 @@ export class Gates {
       "tollgate-cost": call.cost?.toString(),
     };
     for (const [name, value] of attrs) {
-      headers[`tollgate-attr-${name}`] = Buffer.from(value).toString("latin1"); // so that Node writes it as UTF-8
+      headers[`tollgate-attr-${name}`] = asHeader(value);
     }
     for (let leftMs = this.#retryEmptyForMs; ; ) {
       const answer = await this.#ask({ method: "GET", path: "/v1/check", headers, timeoutMs: this.#timeoutMs }, call.minVersion);
@@ -325,9 +325,13 @@ function wrongType(): Answer {
   return ownRefusal(400, "bad_request", "A part of the call has the wrong type. An amount or a cost is a number, and a key, a session or an attribute is a string.");
 }
 
-/** A key's id is the hash of its UTF-8, and Node writes a header as Latin-1. */
+/** A gate reads UTF-8, and Node writes a header as Latin-1. */
+function asHeader(text: string): string {
+  return Buffer.from(text).toString("latin1");
+}
+
 function bearer(key: string): string {
-  return `Bearer ${Buffer.from(key).toString("latin1")}`;
+  return `Bearer ${asHeader(key)}`;
 }
 
 /** HTTP drops spaces and tabs at either end of a value, and UTF-8 has no form for half of a surrogate pair. */

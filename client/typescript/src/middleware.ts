@@ -30,7 +30,7 @@ export interface MiddlewareOptions<R> {
 const forApi = ["tollgate-tenant", "tollgate-session-id", "tollgate-key-id", "tollgate-scopes"];
 const forCaller = /^(tollgate-|ratelimit|retry-after$|www-authenticate$|access-control-)/;
 /** A caller's headers that could pass for ours, or make a later handler serve another method or path than the one that was decided. */
-const reserved = /^(tollgate-|x-http-method|x-method-override$|x-original-ur[il]$|x-rewrite-url$|x-forwarded-(method|uri|prefix)$)/;
+const reserved = /^(tollgate-|x-http-method|x-method-override$|x-original-ur[il]$|x-rewrite-url$|script-name$|path-info$|x-forwarded-(method|uri|prefix)$)/;
 /** A proxy's word on where a call came from. Any caller can write these too. */
 const claimsAddress = /^(x-forwarded-|(forwarded|x-real-ip|x-client-ip|true-client-ip)$)/;
 /** Some servers read _, . and every other sign as -. */
@@ -80,20 +80,23 @@ async function decide<R extends ServerRequest>(gates: Gates, request: R, options
 /** Returns the call to be decided, or a refusal. */
 async function readCall<R extends ServerRequest>(request: R, { keyHeader, describe }: MiddlewareOptions<R>): Promise<Call | Answer> {
   const all = (name = "") => request.headersDistinct[name.toLowerCase()] ?? [];
-  const [keys, sessions, tokens] = [[...all("authorization"), ...all(keyHeader)], all("tollgate-session"), all("tollgate-min-version")];
-  if (keys.length > 1 || sessions.length > 1 || tokens.length > 1) return ownRefusal(400, "bad_request", "Send one key, and at most one session and one version token.");
+  const keys = [...all("authorization").filter((value) => /^(bearer|basic)\b/i.test(value)), ...all(keyHeader)];
+  const [sessions, tokens] = [all("tollgate-session"), all("tollgate-min-version")];
+  if ([all("authorization"), keys, sessions, tokens].some((values) => values.length > 1)) return ownRefusal(400, "bad_request", "Send one key, and at most one session and one version token.");
   if (tokens[0] && !/^\d{1,20}$/.test(tokens[0])) return ownRefusal(400, "bad_request", "Tollgate-Min-Version is not a version: send back a Tollgate-Version as it came.");
   // Express cuts a host at its first colon, so the gate would not see all that a later handler may read.
   if (all("host").length > 1 || !isPlainHost(all("host")[0])) return ownRefusal(400, "bad_request", "Send one Host, with one name or one address.");
   const inHeader = Buffer.from(all(keyHeader)[0] ?? "", "latin1"); // as Node has read it
   if (!isUtf8(inHeader)) return ownRefusal(400, "bad_request", "The key is not printable.");
+  const uri = Buffer.from(request.originalUrl ?? request.url ?? "", "latin1"); // Express takes the path of a mount off request.url
+  if (!isUtf8(uri)) return ownRefusal(400, "bad_request", "The URI is not UTF-8.");
   // A browser's preflight has no body and asks for no upgrade. The gate must not take a call that does for one.
   const isBare = !Number(all("content-length")[0] ?? 0) && all("transfer-encoding").length + all("upgrade").length === 0;
   return {
     key: all(keyHeader).length > 0 ? inHeader.toString() : undefined,
     authorization: all("authorization")[0],
     method: request.method ?? "",
-    uri: request.originalUrl ?? request.url ?? "", // Express takes the path of a mount off request.url
+    uri: uri.toString(),
     ip: request.ip ?? request.socket.remoteAddress ?? "",
     host: request.hostname ?? request.headers.host,
     session: sessions[0],

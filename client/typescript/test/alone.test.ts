@@ -432,3 +432,36 @@ test("calls that a gate holds keep no other waiting", async (t) => {
   t.after(() => gates.close());
   for (const answer of await Promise.all(Array.from({ length: 200 }, () => gates.check(get)))) assert.ok(answer.allowed);
 });
+
+test("a URI reaches the gate as UTF-8, and a key may stand beside another scheme", async (t) => {
+  const gates = await standIn(t, ({ headers }) => ({ "tollgate-seen": encodeURI(Buffer.from(`${headers["x-forwarded-uri"]},${headers.authorization}`, "latin1").toString()) }));
+  for (const uri of ["/café", "/?q=日本"]) assert.equal((await gates.check({ ...get, uri })).headers["tollgate-seen"], encodeURI(`${uri},Bearer k`));
+  const port = await listen(t, express().use(middleware(gates, { keyHeader: "X-Api-Key" }), (request, response) => void response.json(request.rawHeaders)));
+  const head = "GET / HTTP/1.1\r\nHost: a\r\nX-Api-Key: k\r\nSCRIPT_NAME: /forged\r\nAuthorization: ";
+  const answer = await raw(port, `${head}Signature keyId=1`);
+  assert.match(answer, /^HTTP\/1.1 200.*Bearer%20k/s);
+  assert.doesNotMatch(answer, /forged/);
+  assert.match(await raw(port, `${head}bearer second`), /^HTTP\/1.1 400/);
+});
+
+test("an admin request with a slip that would widen it is not sent", async (t) => {
+  const keeper = http2.createServer((request, response) => void request.resume().on("end", () => response.writeHead(200, { "content-type": "application/proto" }).end()));
+  keeper.on("session", (session) => t.after(() => session.destroy())).listen(0, "127.0.0.1");
+  t.after(() => keeper.close());
+  await once(keeper, "listening");
+  const admin = createAdmin({ urls: [`http://127.0.0.1:${(keeper.address() as AddressInfo).port}`], token: "t" });
+  const value = { tenant: "acme", expires_at: { seconds: 1n } };
+  const changes = [{ kind: { case: "putKey" as const, value } }];
+  for (const slip of [
+    () => admin.listKeys({ tenant: undefined }),
+    () => admin.undo({ version: 1n, dry_run: true } as never),
+    () => admin.apply({ changes }),
+    () => admin.apply({ changes: [{ kind: { case: "putRule", value: { tenant: undefined, id: "r" } } }] }),
+    () => admin.createKey(value),
+    () => admin.import((async function* () { yield { key_list: [] } as never; })())[Symbol.asyncIterator]().next(),
+  ]) {
+    await assert.rejects(slip, { code: Code.InvalidArgument }, `${slip}`);
+  }
+  await admin.listKeys({});
+  await admin.createKey({ tenant: "acme", expiresAt: new Date() });
+});

@@ -95,6 +95,14 @@ func (c *caller) awaitMore() error {
 	return c.fill()
 }
 
+// awaitEnd reads ahead until the connection fails or its deadline passes. It gives up, with no error, once the buffer is full.
+func (c *caller) awaitEnd() (err error) {
+	for err == nil && len(c.unread) < len(c.buffer) {
+		err = c.fill()
+	}
+	return err
+}
+
 // fill reads once, and ends every view of the buffer. The parser's limits bound how far the buffer grows.
 func (c *caller) fill() error {
 	if len(c.unread) == len(c.buffer) {

@@ -138,7 +138,7 @@ func (l *loan) Read(p []byte) (int, error) {
 		l.left -= int64(n)
 		return n, err
 	}
-	return 0, l.caller.awaitMore() // net/http only wants to hear if the caller hangs up
+	return 0, l.caller.awaitEnd() // net/http only wants to hear if the caller hangs up
 }
 
 // read needs no parser to bound a head. If net/http wants more of one, then all that it has been given was part of it.

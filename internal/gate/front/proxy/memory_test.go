@@ -41,8 +41,18 @@ func TestCallsInProgressKeepToTheBudgetAtTheHeaviestTenantsCost(t *testing.T) {
 	}
 }
 
-// Nothing reads the socket of a caller who has sent more already, so closing it is not enough.
+// Nothing reads the socket of a caller who has filled its buffer, so closing it is not enough.
 func TestACallThatIsCutLetsGoOfItsUpstream(t *testing.T) {
+	endsUpstream(t, strings.Repeat(get("/refused"), 200), func(c *client) { c.site.port.MakeRoom() })
+}
+
+func TestACallEndsWithItsCallerThoughMoreBytesFollowIt(t *testing.T) {
+	for _, tail := range []string{"\r\n", get("/refused")} {
+		endsUpstream(t, tail, func(c *client) { c.Close() })
+	}
+}
+
+func endsUpstream(t *testing.T, tail string, end func(*client)) {
 	for _, more := range []string{"", "TE: trailers\r\n"} {
 		begun, ended := make(chan struct{}), make(chan struct{})
 		s := newSite(t, false, func(_ http.ResponseWriter, r *http.Request) {
@@ -53,9 +63,10 @@ func TestACallThatIsCutLetsGoOfItsUpstream(t *testing.T) {
 			case <-t.Context().Done():
 			}
 		})
-		io.WriteString(s.dial(), "GET / HTTP/1.1\r\nHost: g\r\n"+more+"\r\n"+get("/refused"))
+		c := s.dial()
+		io.WriteString(c, "GET / HTTP/1.1\r\nHost: g\r\n"+more+"\r\n"+tail)
 		<-begun
-		s.port.MakeRoom()
+		end(c)
 		select {
 		case <-ended:
 		case <-time.After(20 * time.Second):

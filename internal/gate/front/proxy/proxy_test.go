@@ -195,3 +195,26 @@ func TestAConnectionEndsWithAnAnswerThatCameBeforeTheBody(t *testing.T) {
 		}
 	}
 }
+
+func TestTheUpstreamGetsNoHeaderThatMovesItsPath(t *testing.T) {
+	s := newSite(t, false, func(w http.ResponseWriter, r *http.Request) { r.Header.Write(w) })
+	for _, more := range []string{"", "TE: trailers\r\n"} {
+		_, got := s.dial().ask("GET / HTTP/1.1\r\nHost: g\r\nSCRIPT_NAME: /forged\r\npath_info: /forged\r\nClient_id: own\r\n" + more + "\r\n")
+		if strings.Contains(got, "forged") || !strings.Contains(got, "own") {
+			t.Errorf("the upstream got %q", got)
+		}
+	}
+}
+
+func TestACallWithACredentialOfAnySchemeIsNoPreflight(t *testing.T) {
+	p := allowing("http://api", request.Trust{Preflights: true})
+	c := NewServer(p, NewPort(16, func() {}), nil).newCaller(new(tape))
+	for _, credential := range [][]string{nil, {"Token revoked"}} {
+		r := httptest.NewRequest("OPTIONS", "/", nil)
+		r.Header = http.Header{"Origin": {"a"}, "Access-Control-Request-Method": {"GET"}, "Authorization": credential}
+		x := &exchange{call: callOf(r)}
+		if p.admit(c.socket, x); x.request.Preflight != (credential == nil) {
+			t.Errorf("with %q, it is a preflight: %v", credential, x.request.Preflight)
+		}
+	}
+}

@@ -64,7 +64,7 @@ func (w *watch) read(p []byte) (int, error) {
 	link := w.link.socket
 	w.spare = context.AfterFunc(w.caller.socket.open, func() { link.Close() })
 	go func() {
-		err := w.caller.awaitMore()
+		err := w.caller.awaitEnd()
 		left := err != nil && !errors.Is(err, os.ErrDeadlineExceeded)
 		if left {
 			w.link.socket.Close()

@@ -228,7 +228,8 @@ func (r *Request) setKey(key []byte) {
 // markPreflight notes whether the call is a CORS preflight that may pass. A browser sends those with no key.
 func (r *Request) markPreflight() {
 	const both = 1<<origin | 1<<requestMethod
-	r.Preflight = r.trust.Preflights && r.seen&both == both && len(r.Key) == 0 && string(r.Method) == "OPTIONS"
+	hasCredential := len(r.Key) > 0 || r.BadCredential
+	r.Preflight = r.trust.Preflights && r.seen&both == both && !hasCredential && string(r.Method) == "OPTIONS"
 	r.BadCredential = r.BadCredential || r.Preflight // it is nobody's call, and not the anonymous tenant's
 }
 
