@@ -115,7 +115,8 @@ test("facts reach the rules, and a call that cannot be sent is a bad request", a
   for (const cost of [0, -1, 1.5, NaN, 2 ** 31]) assert.equal((await gates.check({ ...get, key, cost })).reason, "bad_request");
   assert.ok((await gates.check({ ...get, key, cost: 2n ** 31n - 1n })).allowed);
   assert.ok((await gates.check({ ...get, key, amount: 100n, attrs: { city: "Łódź" } })).allowed);
-  for (const odd of [{ key: "a\r\nb: c" }, { uri: "/" + "a".repeat(100_000) }, { attrs: { "a b": "c" } }, { ip: "nowhere" }, { uri: "/Ł" }]) {
+  assert.ok((await gates.check({ ...get, key, uri: "/Ł" })).allowed);
+  for (const odd of [{ key: "a\r\nb: c" }, { uri: "/" + "a".repeat(100_000) }, { attrs: { "a b": "c" } }, { ip: "nowhere" }, { uri: "/\ud800" }]) {
     assert.equal((await gates.check({ ...get, key, ...odd })).reason, "bad_request");
   }
 });
