@@ -6,4 +6,4 @@
 
 **Fix.** Any edit of the form clears its offer or result, and a look-up that ends after an edit is dropped. The offer and the result name the key, or the subject and its issuer.
 
-**Test.** `TestThePageRevokesWhatItShowsAndClaimsNoMore`, in Chromium. The fix costs nothing.
+**Test.** `TestThePageRevokesWhatItShowsAndClaimsNoMore`, in Chromium. It hung once while it clicked with the mouse, probably because the page was still moving, so it now uses the keyboard. The fix costs nothing.

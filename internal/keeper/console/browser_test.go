@@ -81,3 +81,10 @@ func (b tab) see(selector, pattern string) {
 	}
 	b.Fatalf("%s shows %q, which does not match %s", selector, text, pattern)
 }
+
+// press works a button from the keyboard. A click goes to a point, and can miss while panels are still filling and moving.
+func (b tab) press(selector string) {
+	b.Helper()
+	b.see(selector, ".")
+	b.do(chromedp.SendKeys(chromedp.CSS(selector), "\r"))
+}

@@ -38,15 +38,15 @@ func TestThePageRevokesWhatItShowsAndClaimsNoMore(t *testing.T) {
 	b.see("#revoke .result", "A key of acme.*checkout, …busy, id "+apikey.ID(busy))
 	b.fill("#revoke [name=key]", stolen)
 	b.see("#revoke .danger", "^$")
-	b.click("#revoke .row button")
-	b.click("#revoke .danger")
+	b.press("#revoke .row button")
+	b.press("#revoke .danger")
 	b.see("#revoke .result", "No gate can allow this key now.*"+apikey.ID(stolen)+" of globex")
 	b.fill("#revoke [name=key]", "Bearer "+leaked)
 	b.see("#revoke .result", "^$")
 
 	// What matches nothing gets no assurance, and a JWT is no key.
-	b.click("#revoke .row button")
-	b.click("#revoke .danger")
+	b.press("#revoke .row button")
+	b.press("#revoke .danger")
 	b.see("#revoke .result", `^Saved at v\d+, but that revoked 0 keys. The key that you meant may still work.$`)
 	token := signer.Sign(jwttest.Claims{"iss": "partner", "aud": "api", "sub": "carol", "iat": time.Now().Unix(), "exp": time.Now().Unix() + 3600})
 	for _, form := range []string{"#revoke", "#explain"} {
@@ -55,7 +55,7 @@ func TestThePageRevokesWhatItShowsAndClaimsNoMore(t *testing.T) {
 	}
 
 	b.fill("#revoke [name=key]", apikey.ID(leaked)+"\r")
-	b.click("#revoke .danger")
+	b.press("#revoke .danger")
 	b.see("#revoke .result", "No gate can allow this key now.*"+apikey.ID(leaked)+" of globex")
 
 	b.fill("#revoke-jwt [name=value]", "Bearer "+token+"\r")
@@ -66,8 +66,8 @@ func TestThePageRevokesWhatItShowsAndClaimsNoMore(t *testing.T) {
 	b.see("#revoke-jwt .result", "carol by main")
 	b.do(chromedp.SendKeys(chromedp.CSS("#revoke-jwt [name=issuer]"), "p"))
 	b.see("#revoke-jwt .danger", "^$")
-	b.click("#revoke-jwt .row button")
-	b.click("#revoke-jwt .danger")
+	b.press("#revoke-jwt .row button")
+	b.press("#revoke-jwt .danger")
 	b.see("#revoke-jwt .result", "No gate can allow these tokens now.*carol by partner")
 
 	for credential, want := range map[string]int{busy: 200, stolen: 401, leaked: 401, token: 401} {
