@@ -19,7 +19,7 @@ In 13 more, the judge objected to the size of a write-off. We read one: the gate
 
 ## A debt that is known late
 
-**Open.** Once a region's debt is known, each other region uses only a part of its share, and trusts the rest to do the same. But one of them may have spent more than that part in the first 2 s.
+**[Fixed since](../bugs/late-debt.md).** Once a region's debt is known, each other region uses only a part of its share, and trusts the rest to do the same. But one of them may have spent more than that part in the first 2 s.
 While that one is silent, the others count its whole share. Its keeper's first entry ends the silence, and they lend before its broker has reported.
 
 In `TestALoweringHoldsAsARegionThatHadSettledReturns`, which is expected to fail, a window that was lowered to 1,000 ends at 1,100. The old limit still holds.

@@ -39,7 +39,7 @@ a tenant that joined a plan just after its enforcement was taken to have been a 
 [A longer search](../bugs/long-edits-amid-faults.md) found more holes, which are closed. Format 8 records neither the enforcement nor the closing.
 
 **The log knows nothing of a gate that dies before it is listed.** One that starts while the log has no leader can count 700 of 1,000, and the enforced limit then allows 1,000 more.
-`TestAGateThatDiesBeforeItIsListedDoesNotPassAnEnforcedShadow` is expected to fail. We built none of these:
+`TestAGateThatDiesBeforeItIsListedDoesNotPassAnEnforcedShadow` was expected to fail, until [keepers remembered such gates](../bugs/unlisted-gate.md). We built none of these:
 
 | Option | Why not |
 |---|---|

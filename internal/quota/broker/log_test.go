@@ -136,11 +136,15 @@ func (w *world) sendPresence(k *process) {
 	}
 	var heard []*nodev1.GateRow
 	for _, g := range w.gates {
+		if g.stopping {
+			k.newcomers.Stopped(g.name, g.Self().Incarnation)
+		}
 		if g.helloAt != 0 && w.mono-g.helloAt < helloLasts && !g.isCut() && (g.region == k.region || g.relay() == k) {
 			heard = append(heard, g.Row())
 		}
 	}
 	summary, c := w.Ledger.Summary(), new(nodev1.QuotaCommand)
+	heard = k.newcomers.Presence(summary, k.name, heard)
 	if !slices.EqualFunc(heard, summary.Heard[k.name], func(a, b *nodev1.GateRow) bool { return a.Incarnation == b.Incarnation }) {
 		c.Presence = &nodev1.Presence{Gates: heard}
 	}

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tollgate/tollgate/lab/knownbug"
 	"github.com/tollgate/tollgate/lab/quotasim"
 )
 
@@ -293,9 +292,6 @@ func TestAGateDropsItsUnitsAtAnEnforcement(t *testing.T) {
 }
 
 func TestAGateThatDiesBeforeItIsListedDoesNotPassAnEnforcedShadow(t *testing.T) {
-	if knownbug.Shows(t, "unlisted gate", "1001 units of 1000, of which a shadow had allowed 700") {
-		return
-	}
 	w := newWorld(t, 1, day, 5, 1)
 	w.put(0, terms{limit: 1000, shadow: true})
 	w.stalledUntil = w.mono + 3*time.Second

@@ -68,6 +68,7 @@ type world struct {
 // A process is one incarnation of a gate or a keeper.
 type process struct {
 	lifelines ledger.Lifelines // of a keeper
+	newcomers ledger.Newcomers // likewise
 	*quotasim.Process
 	w            *world
 	name, region string
