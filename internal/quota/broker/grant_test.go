@@ -193,7 +193,7 @@ func TestOneReopeningMakesUpForALossAfterARaiseAndALowering(t *testing.T) {
 	w.named("east/gate-0").spends(100)
 }
 
-// The grant stands in for units that are still in doubt. They may turn up, so limit_reached would be taken back.
+// The grant stands in for units that are still in doubt. When they turn up it ends, and the window is spent.
 func TestAReopenedRegionThatFallsSilentWithUnitsInDoubtIsNotCalledSpent(t *testing.T) {
 	w := newWorld(t, 1, day, 2, 2)
 	w.put(0, terms{limit: 100})
@@ -218,5 +218,5 @@ func TestAReopenedRegionThatFallsSilentWithUnitsInDoubtIsNotCalledSpent(t *testi
 	clear(w.cut)
 	w.startGate(stopped.name)
 	w.run(8 * time.Second)
-	east.spends(50)
+	east.spends(0)
 }

@@ -216,10 +216,17 @@ func (w *world) noteReopened(tenant int, afresh bool) {
 	}
 }
 
-// replaced returns the least that a window's grants must be worth under some limit.
-func (r *windowRecord) replaced(limit int64) (units int64) {
-	for _, g := range r.grants {
-		units += g.GetUnits() * min(limit, g.GetUnder()) / max(g.GetUnder(), 1)
+// replaced returns the least that a window's grants must be worth under some limit. From format 10, a grant replaces only its own region's units.
+func (w *world) replaced(r *windowRecord, limit, abandoned int64) (units int64) {
+	for region, g := range r.grants {
+		worth, lost := g.GetUnits()*min(limit, g.GetUnder())/max(g.GetUnder(), 1), r.shownLost[region]
+		if len(w.brokerless[region]) > 0 {
+			lost += abandoned
+		}
+		if !w.inFormat8 {
+			worth = min(worth, lost)
+		}
+		units += worth
 	}
 	return units
 }
@@ -241,9 +248,11 @@ func (w *world) checkReached(g *process, k tenantWindow, r *windowRecord) {
 	if w.lossless {
 		lost = 0
 	}
+	abandoned := int64(0)
 	if r.stillAbandoned || g.applied <= r.abandonedIn+1 {
-		lost += r.abandoned
+		abandoned = r.abandoned
 	}
+	lost += abandoned
 	// The log remembers one reopening of an account, so that of the next window closes this one again for its last seconds.
 	open := knowsOfReopening && r.reopenedIn >= w.restoredIn && w.record(k.tenant, w.period.At(k.End)).reopenedIn == 0
 	if w.restoredIn != 0 && k.Start <= w.restoredAt.Add(5*time.Second) && !open {
@@ -252,7 +261,7 @@ func (w *world) checkReached(g *process, k tenantWindow, r *windowRecord) {
 	for _, p := range w.policies[slices.Index(w.policies, g.policy()):] {
 		l, replaced := p.limits[k.tenant], int64(0)
 		if knowsOfReopening {
-			replaced = r.replaced(l.limit)
+			replaced = w.replaced(r, l.limit, abandoned)
 		}
 		if r.charged+max(lost-w.beyondShares(k, l.limit)-replaced, 0)+l.cost > l.limit {
 			return

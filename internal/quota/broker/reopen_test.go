@@ -249,3 +249,25 @@ func TestADayThatWasSpentJustBeforeAPutBackIsNotDealtAgain(t *testing.T) {
 	w.record(0, day.At(leaptTo)).lost = 95 // so that the judge accepts limit_reached
 	g.spendAll(0)
 }
+
+// A machine with a keeper and a gate freezes, so its region's share is in doubt. It thaws after a reopening.
+func TestAGrantEndsWithTheDoubtThatItWasFor(t *testing.T) {
+	for _, gate := range []string{"west/gate-0", "west/gate-1", "east/gate-0"} {
+		w := newWorld(t, 1, day, 5, 2)
+		w.put(0, terms{limit: 1000})
+		w.run(time.Second)
+		for _, p := range []*process{w.named("west/keeper"), w.named("west/gate-0")} {
+			p.pausedUntil, p.harm = w.mono+13*time.Second, silenced
+		}
+		w.run(12 * time.Second)
+		w.reopen(0)
+		r := w.record(0, day.At(w.now()))
+		for range 300 {
+			w.named(gate).calls(0, 5)
+			w.run(10 * time.Millisecond)
+		}
+		if w.named(gate).spendAll(0); r.granted != 200 || r.allowed != 1000 {
+			t.Errorf("after a grant of %d, %s took a window of 1,000 to %d\n%s", r.granted, gate, r.allowed, w.describe(0))
+		}
+	}
+}

@@ -61,6 +61,7 @@ func (b *Broker) viewOf(a *long.Account, w account.Window, ws *windowState) view
 		marks = known + b.long.CostOfLosing(a, w, b.region, marks-known, ceiling)
 	}
 	excused -= marks
+	inDoubt := max(marks-known, 0)
 	var inHand, promised int64
 	for _, p := range ws.positions {
 		marks += p.mark
@@ -70,6 +71,10 @@ func (b *Broker) viewOf(a *long.Account, w account.Window, ws *windowState) view
 	}
 	spent[b.region] = max(spent[b.region], used+known)
 	division := b.long.Divide(a, w)
+	if division.Granted > 0 { // the broker has the marks that end a doubt before the log hears of them
+		ended := max(b.long.GrantInForce(a, w, b.region, b.long.InDoubt(a, w, b.region))-b.long.GrantInForce(a, w, b.region, inDoubt), 0)
+		marks += ended
+	}
 	v := view{free: division.Shares[b.region] - used - marks - ws.giving}
 
 	// That much is safe. The rest of this function only holds some of it back, and describes the window for package tuning.

@@ -47,7 +47,7 @@ func (l *Record) Divide(a *Account, w account.Window) Division {
 		d.Reserve -= s.Moved
 		d.Lost += lost
 		if s.Grant != nil {
-			granted := grantedUnder(s.Grant, a.Limit)
+			granted := l.GrantInForce(a, w, region, l.InDoubt(a, w, region))
 			d.Shares[region] += granted
 			d.Granted += granted + s.Grant.Taken
 			d.Lost += s.Grant.Taken

@@ -119,7 +119,7 @@ func (l *Record) raiseGrant(a *Account, w account.Window, region int, s Share, i
 	return s.Grant
 }
 
-// unreplaced returns what a window has lost or has in doubt, less all of its grants. A grant for a doubt that came
+// unreplaced returns what a window has lost or has in doubt, less all of its grants. Before format 10, a grant for a doubt that came
 // to nothing counts against later losses, so that no reopening leaves more than the limit less what is known to be spent.
 func (l *Record) unreplaced(a *Account, w account.Window) int64 {
 	d := l.Divide(a, w)
@@ -128,6 +128,17 @@ func (l *Record) unreplaced(a *Account, w account.Window) int64 {
 		units += l.InDoubt(a, w, region)
 	}
 	return units
+}
+
+// GrantInForce returns what a region's grant adds to its share, while so many of its units are in doubt. A grant replaces units,
+// so it is worth no more than the region has lost or may yet lose. Before format 10 it outlasts a doubt that comes to nothing.
+func (l *Record) GrantInForce(a *Account, w account.Window, region int, inDoubt int64) int64 {
+	s := a.Share(w, region)
+	granted := grantedUnder(s.Grant, a.Limit)
+	if granted == 0 || l.Deal.BeforeFormat10() {
+		return granted
+	}
+	return min(granted, l.costOfLoss(a, w, region, s)+inDoubt)
 }
 
 // grantedUnder returns what a grant, which may be nil, adds to a region's share under some limit. It is never less under a higher one.
