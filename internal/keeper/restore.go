@@ -73,15 +73,6 @@ func emptyScratch(cfg config.Keeper) error {
 	return errors.Join(err, SyncDir(cfg.Data))
 }
 
-// tidyScratch gives back the room that a failure took. The mark stays for as long as the keeper has no state.
-func tidyScratch(cfg config.Keeper) {
-	if lacks(cfg, StateDir) {
-		_ = emptyScratch(cfg) // the next restore tries again
-	} else {
-		_ = os.RemoveAll(filepath.Join(cfg.Data, ScratchDir))
-	}
-}
-
 // MaxAbove leaves room for a century of versions that a JSON number holds exactly.
 const MaxAbove = 1 << 52
 
@@ -97,8 +88,21 @@ type Founding struct {
 
 // Found is Restore with further steps. It builds the state of the new history beside the keeper's data, so that a failure leaves no half of one.
 func Found(cfg config.Keeper, backup io.Reader, steps Founding) (Restored, error) {
+	restored, err := found(cfg, backup, steps)
+	if err != nil && lacks(cfg, StateDir) && !errors.Is(err, errWrongKeeper) {
+		_ = emptyScratch(cfg) // which gives back the room, and keeps the mark
+	} else {
+		_ = os.RemoveAll(filepath.Join(cfg.Data, ScratchDir))
+	}
+	return restored, err
+}
+
+// errWrongKeeper says that a keeper is to copy the restored one, and so needs no mark.
+var errWrongKeeper = errors.New("choose a keeper")
+
+func found(cfg config.Keeper, backup io.Reader, steps Founding) (Restored, error) {
 	if !slices.ContainsFunc(cfg.Keepers, func(p config.Peer) bool { return p.Name == cfg.Name && !p.Standby }) {
-		return Restored{}, fmt.Errorf("%s is a standby: choose a keeper that votes", cfg.Name)
+		return Restored{}, fmt.Errorf("%s is a standby: %w that votes", cfg.Name, errWrongKeeper)
 	}
 	if steps.Above > MaxAbove {
 		return Restored{}, fmt.Errorf("no cluster can have reached version %d: give at most %d", steps.Above, uint64(MaxAbove))
@@ -112,7 +116,6 @@ func Found(cfg config.Keeper, backup io.Reader, steps Founding) (Restored, error
 	if err := emptyScratch(cfg); err != nil {
 		return Restored{}, err
 	}
-	defer tidyScratch(cfg)
 	s, err := store.Open(vfs.Default, scratch, slog.Default())
 	if err != nil {
 		return Restored{}, err
@@ -124,7 +127,7 @@ func Found(cfg config.Keeper, backup io.Reader, steps Founding) (Restored, error
 		return replog.Refound(head.Position, steps.Above, slices.DeleteFunc(peers(cfg), isRetired))
 	})
 	if err == nil && isRetired(replog.Peer{Name: cfg.Name}) {
-		err = fmt.Errorf("%s was retired before this backup was taken: choose a keeper of another region", pki.Region(cfg.Name))
+		err = fmt.Errorf("%s was retired before this backup was taken: %w of another region", pki.Region(cfg.Name), errWrongKeeper)
 	}
 	if err == nil && steps.Amend != nil {
 		err = steps.Amend(s)

@@ -6,7 +6,7 @@
 
 **The cause.** The folder `restoring` keeps a keeper from starting. It was deleted on any error, and made only after a conversion.
 
-**The fix.** It is made before the backup is read, and stays until the keeper has a state.
+**The fix.** It is made before the backup is read, and stays until the keeper has a state. A keeper that is refused because it is a standby, or its region was retired, keeps no mark.
 
 **The test.** `TestAKeeperDoesNotStartFromARestoresFirstReadUntilItSucceeds` failed first. On real processes gates answered `stale`, and the next restore succeeded.
 
