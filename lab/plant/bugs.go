@@ -209,7 +209,7 @@ var Bugs = []Bug{
 	{
 		Name: "remember-a-withdrawn-key", Promise: verify.SameAnswer, Scenario: "keyless",
 		About: "a gate goes on accepting a JWT that it has seen, after its issuer has withdrawn the key",
-		Edits: []Edit{{"internal/policy/jwt/issuers.go", "delete(s.byBasis, b)", "_ = b"}},
+		Edits: []Edit{{"internal/policy/jwt/issuers.go", "return index(all)", "s := index(all)\n\tif old != nil {\n\t\tkept := maps.Clone(old.byBasis)\n\t\tmaps.Copy(kept, s.byBasis)\n\t\ts.byBasis = kept\n\t}\n\treturn s"}},
 	},
 	{
 		Name: "forget-revoked-jwts", Promise: verify.Revoked, Scenario: "keyless",
@@ -243,7 +243,7 @@ var Bugs = []Bug{
 	{
 		Name: "forget-a-subjects-window", Promise: verify.Bounded, Scenario: "subjects",
 		About: "after a crash, every subject's window counts from zero",
-		Edits: []Edit{{"internal/subject/charge.go", "closed || until > startOf(w.Start)", "closed"}},
+		Edits: []Edit{{"internal/subject/charge.go", "closed || s.doubtsWindow(&d.terms)", "closed"}},
 	},
 	{
 		Name: "refill-a-subjects-bucket", Promise: verify.Bounded, Scenario: "subjects",
