@@ -134,11 +134,17 @@ func perKey(tenant string, limit uint64, seconds uint32, burst uint64) *tollgate
 }
 
 func (r *region) start(name string) *gate {
+	g := r.startUnlisted(name)
+	g.listed = true
+	r.announce()
+	return g
+}
+
+func (r *region) startUnlisted(name string) *gate {
 	r.starts++
-	g := &gate{r: r, name: name, table: grant.New(r.starts, tolerance), listed: true}
+	g := &gate{r: r, name: name, table: grant.New(r.starts, tolerance)}
 	g.Counter = New(g.table, name[:2], r.memory, r.starts*0x9e3779b97f4a7c15)
 	r.gates = append(r.gates, g)
-	r.announce()
 	return g
 }
 

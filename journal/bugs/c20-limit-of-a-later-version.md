@@ -13,3 +13,6 @@
 and says `share_empty` if that is later than the answer's. `TestACallIsNotToldLimitReachedByTermsOfALaterVersion` failed first. That costs 8 bytes for each account.
 
 In the same moment of a raise, a call can be allowed by the new limit and name the old one. That raise is saved by then, so the call passes no limit that is in force.
+
+That is open. The untried fix is to hold a call to its own version's limit too.
+`TestAnAllowNamesAVersionWhoseLimitHasRoom`, in `internal/gate`, is expected to fail. Its control passes.

@@ -9,4 +9,4 @@ go test ./internal/quota/safety -run TestLoweringsCostNoUnitThoughGatesStopAsThe
 One of two gates in a cut-off region stopped with 38 units of a half-hour window, which its neighbour did not get. The cut healed 0.6 s after that hand-over began.
 Another region said `limit_reached` 2.4 s later, at 1,032 of 1,070. The 38 units were spent from 2.6 s after that. No limit was edited in that history.
 
-It has no test that is expected to fail, since a seed plays differently once the code changes.
+`TestLimitReachedIsFinalAfterAStopInACut`, in `internal/quota/safety`, plays that history, and is marked as a known failure. It may also pass, since a seed plays differently once the code changes.

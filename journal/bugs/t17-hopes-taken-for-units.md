@@ -23,3 +23,6 @@ Nor did 2,000 histories each of the older test of single calls and of the two we
 **The cost.** Ten figures for 20 calls a minute in `internal/quota/testdata/table.txt` moved, seven up and three down, by at most 0.06 points.
 
 **What is left.** While a region's gates take over 80 ms to answer each other, that region is not known to be dry, and such a window still says `share_empty`. The slow gate may have units, so that is the safe answer.
+
+That is open.
+`TestAWindowIsCalledSpentThoughNeighboursAreSlowToAnswer`, in `internal/quota/safety`, is expected to fail. Its control passes.

@@ -13,6 +13,7 @@ go test ./lab/sim -run 'TestSeeds$' -v -plot members -seed 96023866
 
 A bucket with a burst of 6, and a token every 2 s, allowed 8 calls in 3.999999732 s. `subject.momentOf` cuts the clock down to whole microseconds, which makes that span exactly 4 s.
 The error is under a microsecond, and does not add up. A cure would start a full bucket's refill at the next whole microsecond.
+`TestNoTokenComesEarlyByAPartOfAMicrosecond`, in `internal/subject`, is expected to fail. Its control passes.
 
 ## A change waited over 10 s through two lame leaders
 

@@ -16,3 +16,6 @@ so it also sees a move between plans, the deletion of an own limit over a plan's
 
 **What is left.** Old keepers apply the same entries, so the check comes before the log. An old keeper still takes these edits, and two edits of one limit that race can pass it.
 A count that died with its gate in format 8 is still unknown to the log, if that long shadow is enforced in the same window after the upgrade.
+
+That last case is open, and allowed 1,700 of 1,000 in simulation.
+`TestACountThatDiedInFormat8DoesNotPassAnEnforcedShadow`, in `internal/quota/broker`, is expected to fail. Its control passes.

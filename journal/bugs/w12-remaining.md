@@ -22,3 +22,6 @@ This adds to [the manual](../../docs/limits.md), and is true of 0.2.0.
 What remains is the limit less all that this gate knows to be spent. That is exact for a client that stays with one gate. For other clients it can be too high, by what
 other gates have spent and not yet reported, and it gets closer as the window fills. On a window of over two minutes, every gate counts every call that is over 3 minutes old. Under an hour, that waits while the links between regions are busy with units.
 So a client can pace itself by this header, but must still be ready for a 429.
+
+**Still open:** a client that moves to another gate is told too much until then. No fix is known that does not report every call.
+`TestRateLimitCountsCallsAtOtherGates`, in `internal/quota/broker`, is expected to fail. Its control passes.

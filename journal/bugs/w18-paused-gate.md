@@ -43,3 +43,6 @@ After a kill that no neighbour sees, a tenant that has spent the rest gets `shar
 On real processes, five daily limits that were in use through an upgrade from format 7, a way back, edits and then a pause each allowed exactly their limit.
 
 **A third reader** found no overspend in what `takeBack` takes off a record of doubt, by reading or in 3,200 new histories. A holding that is newer than the record comes off it too, which can only leave more of a loss unspread.
+
+**Still open:** if a gate is silent as its keeper dies, and stays away, its region's share is lost. No fix is known.
+`TestARegionKeepsItsShareThoughAGateIsSilentAsItsKeeperDies`, in `internal/quota/broker`, is expected to fail. Its control passes.

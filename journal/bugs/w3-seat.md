@@ -14,3 +14,6 @@ so it cannot have spent them under the new limit. The log takes no limit above t
 **Cost.** Two fields in format 8.
 
 **A second reader** checked this against second losses, grants and a ceiling that is too high, by reading and with the adversaries, and found nothing.
+
+**It is open again since format 9,** in which a loss counts in full so that [a lowering holds](../decisions/lowerings-hold.md). An outside test got 1 of 400 on real processes. No fix is known that keeps that bound.
+`TestADeadGatesSeatDoesNotTakeALoweredLimit`, in `internal/quota/broker`, is expected to fail. Its control passes.

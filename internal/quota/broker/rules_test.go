@@ -129,7 +129,7 @@ func expectedFailures(t *testing.T) (names string) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		for _, match := range regexp.MustCompile(`func (Test\w+)\(.*\n\s*if knownbug\.`).FindAllSubmatch(source, -1) {
+		for _, match := range regexp.MustCompile(`func (Test\w+)\(.*\n\s*(?:if )?knownbug\.`).FindAllSubmatch(source, -1) {
 			names += "|" + string(match[1])
 		}
 	}

@@ -280,26 +280,32 @@ func TestADeployAndThenStopsDuringACutCostNoUnit(t *testing.T) {
 func eachSquall(t *testing.T, more func(*squall) []func()) {
 	t.Parallel()
 	for seed := *firstForecast; seed < *firstForecast+*forecasts; seed++ {
-		s := newSquall(t, seed, []int64{30, 236, 277, 906, 3000}[seed%5])
-		faults := append(more(s), s.stopGate, s.stopGate, s.stopRegion, s.stopRegion, s.stopNewest, s.cutAnother, s.cutAnother,
-			s.cutWithOldList, s.deafen, s.reweigh, s.pause, s.stall, s.withholdSeals, s.forgetEntries, s.recover)
-		for at := -20 + 20*s.Float64(); at < 22; at += s.Float64() * []float64{0.5, 2, 6}[s.IntN(3)] {
-			s.until(at)
-			faults[s.IntN(len(faults))]()
-		}
-		s.judge(t, seed)
+		playSquall(t, seed, more)
 	}
+}
+
+func playSquall(t *testing.T, seed uint64, more func(*squall) []func()) {
+	s := newSquall(t, seed, []int64{30, 236, 277, 906, 3000}[seed%5])
+	faults := append(more(s), s.stopGate, s.stopGate, s.stopRegion, s.stopRegion, s.stopNewest, s.cutAnother, s.cutAnother,
+		s.cutWithOldList, s.deafen, s.reweigh, s.pause, s.stall, s.withholdSeals, s.forgetEntries, s.recover)
+	for at := -20 + 20*s.Float64(); at < 22; at += s.Float64() * []float64{0.5, 2, 6}[s.IntN(3)] {
+		s.until(at)
+		faults[s.IntN(len(faults))]()
+	}
+	s.judge(t, seed)
 }
 
 func TestStopsAmidLostFramesAndLateSealsCostNoUnit(t *testing.T) {
 	eachSquall(t, func(*squall) []func() { return nil })
 }
 
+func (s *squall) someEdits() []func() {
+	edit := func() { s.edit(max(s.limits[perMinute].units*int64(50+s.IntN(110))/100, 5)) }
+	return []func(){edit, edit, edit}
+}
+
 func TestEditsAmidStopsLostFramesAndLateSealsCostNoUnit(t *testing.T) {
-	eachSquall(t, func(s *squall) []func() {
-		edit := func() { s.edit(max(s.limits[perMinute].units*int64(50+s.IntN(110))/100, 5)) }
-		return []func(){edit, edit, edit}
-	})
+	eachSquall(t, (*squall).someEdits)
 }
 
 func TestAStopOfEveryGateAndARosterThatFlickersCostNoUnit(t *testing.T) {

@@ -1,0 +1,178 @@
+package quota_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/quota/account"
+	"github.com/tollgate/tollgate/internal/quota/grant"
+	"github.com/tollgate/tollgate/lab/knownbug"
+)
+
+func (b bucket) limitAt(cost uint32) *tollgatev1.Limit {
+	return &tollgatev1.Limit{Limit: uint64(b.limit), WindowSeconds: uint32(b.seconds), Burst: uint64(b.burst), Cost: cost}
+}
+
+// atHome returns a bucket's terms, with region 0 as its declared home or with none.
+func (b bucket) atHome(declared bool) account.Terms {
+	terms := account.TermsOf(b.limitAt(1))
+	if declared {
+		terms.Home = "r0"
+	}
+	return terms
+}
+
+// A trickle is steady calls that go on beside a story.
+type trickle struct {
+	sent, paid int
+	stopped    bool
+}
+
+// beginTrickle sends each call to a random gate of one of the regions.
+func (m merchant) beginTrickle(perSecond time.Duration, to ...int) *trickle {
+	calls := new(trickle)
+	m.every(0, time.Second/perSecond, func() {
+		if calls.stopped {
+			return
+		}
+		calls.sent++
+		gates := slices.DeleteFunc(slices.Clone(m.gates[to[m.rand.IntN(len(to))]]), func(g *gate) bool { return g.Leaving })
+		gates[m.rand.IntN(len(gates))].call(m.account, func(o grant.Outcome) {
+			if o == grant.Paid {
+				calls.paid++
+			}
+		})
+	})
+	return calls
+}
+
+// wantNearlyFull fails unless the gates together hold most of a bucket of 1,000.
+func (m merchant) wantNearlyFull(t *testing.T) {
+	t.Helper()
+	held := 0.0
+	for _, calls := range m.callsInHand(m.account) {
+		held += calls
+	}
+	if held < 900 {
+		t.Errorf("the bucket holds only %.0f of 1,000", held)
+	}
+}
+
+func TestSteadyCallsWithinABucketsRatePassAwayFromItsHome(t *testing.T) {
+	knownbug.WithControl(t, func(t *testing.T, hasHome bool) {
+		if hasHome && knownbug.Shows(t, "BU3", `only \d+ of \d+ steady calls were paid`) {
+			return
+		}
+		m := newMerchant(bucket{10, 1, 200}.atHome(hasHome))
+		calls := m.beginTrickle(8, 0, 1, 2, 3, 4)
+		if m.rest(time.Minute); calls.paid < calls.sent*95/100 {
+			t.Errorf("only %d of %d steady calls were paid", calls.paid, calls.sent)
+		}
+	})
+}
+
+func TestARollingRestartLeavesABucketInUseFull(t *testing.T) {
+	knownbug.WithControl(t, func(t *testing.T, restarts bool) {
+		if restarts && knownbug.Shows(t, "BU4", "the bucket holds only") {
+			return
+		}
+		m := newMerchant(bucket{10, 1, 1000}.atHome(false))
+		m.beginTrickle(5, 0, 1, 2, 3, 4)
+		m.rest(5 * time.Second)
+		for i := 0; restarts && i < 2*regions; i++ {
+			m.stopFirstGate(i % regions)
+			m.addGate(i % regions)
+		}
+		m.runTo(time.Minute)
+		m.wantNearlyFull(t)
+	})
+}
+
+func TestCallsAtHalfItsRateLeaveABucketFull(t *testing.T) {
+	knownbug.WithControl(t, func(t *testing.T, mostlyInOneRegion bool) {
+		if mostlyInOneRegion && knownbug.Shows(t, "BU5", "the bucket holds only") {
+			return
+		}
+		m, to := newMerchant(bucket{10, 1, 1000}.atHome(false)), []int{0, 1, 2, 3, 4}
+		if mostlyInOneRegion {
+			to = append(to, 0, 0, 0, 0, 0)
+		}
+		m.beginTrickle(5, to...)
+		m.rest(25 * time.Second)
+		m.wantNearlyFull(t)
+	})
+}
+
+func TestAFullBucketPassesABurstAtEitherGateOfItsHome(t *testing.T) {
+	knownbug.WithControl(t, func(t *testing.T, slow bool) {
+		if slow && knownbug.Shows(t, "BU2", "of 400 calls were allowed in region 0") {
+			return
+		}
+		b := bucket{10, 1, 500}
+		if slow {
+			b = bucket{1000, 3600, 500}
+		}
+		for at := range 2 {
+			m, paid := newMerchant(b.atHome(true)), 0
+			m.rest(5 * time.Second)
+			for range 400 {
+				m.gates[0][at].call(m.account, func(o grant.Outcome) {
+					if o == grant.Paid {
+						paid++
+					}
+				})
+			}
+			if m.rest(time.Second); paid < 398 {
+				t.Errorf("%d of 400 calls were allowed in region 0, at gate %d", paid, at)
+			}
+		}
+	})
+}
+
+// Both terms allow ten calls a second.
+func TestABucketIsStillDealtToEveryRegionAfterItsCostFalls(t *testing.T) {
+	knownbug.WithControl(t, func(t *testing.T, wasCostly bool) {
+		if wasCostly && knownbug.Shows(t, "BU10", " 0 of 15 calls were allowed") {
+			return
+		}
+		last := bucket{10, 1, 100}.limitAt(1)
+		first := last
+		if wasCostly {
+			first = bucket{500, 1, 1500}.limitAt(50)
+		}
+		for region := range regions {
+			m := newMerchant(account.TermsOf(first))
+			m.rest(3 * time.Second)
+			m.edit(m.account, account.TermsOf(last))
+			m.rest(17 * time.Second)
+			m.mustPass(t, region, 15)
+		}
+	})
+}
+
+// In the control the bucket is enforced, and the calls that it refuses are counted.
+func TestAShadowBucketCountsTheCallsThatItWouldRefuse(t *testing.T) {
+	knownbug.WithControl(t, func(t *testing.T, shadow bool) {
+		if shadow && knownbug.Shows(t, "BU13", `only \d+ of 450 calls were over`) {
+			return
+		}
+		terms := bucket{10, 1, 100}.atHome(false)
+		terms.Shadow = shadow
+		m, over := newMerchant(terms), 0
+		for i := range 450 {
+			g := m.gates[1][i%2]
+			g.do(func() {
+				var bill grant.Bill
+				if g.Table.ChargeItems([]grant.Item{{Account: m.account, Shadow: shadow}}, g.Now(), false, &bill); bill.Outcome != grant.Paid || bill.Shadowed {
+					over++
+				}
+			})
+			m.runTo(m.now + time.Second/30)
+		}
+		if over < 100 {
+			t.Errorf("only %d of 450 calls were over a bucket that had 250 for them", over)
+		}
+	})
+}

@@ -1,0 +1,164 @@
+package subject
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/grant"
+	"github.com/tollgate/tollgate/lab/knownbug"
+)
+
+// restart starts a gate with what another has left on its disk.
+func (r *region) restart(name string, disk []*nodev1.SubjectParcel) *gate {
+	g := r.start(name)
+	if err := g.inherit(disk); err != nil {
+		r.Fatal(err)
+	}
+	return g
+}
+
+// dailyLimits gives each of 24 tenants 100 calls a day for each key, of which subject 1 spends one.
+func (r *region) dailyLimits() (ids []uint32) {
+	for i := range 24 {
+		ids = append(ids, r.limit(perKey(fmt.Sprint("t", i), 100, 86400, 0)))
+		r.mustPay(1, item(ids[i], 1))
+	}
+	return ids
+}
+
+func (r *region) wantNoneShutOut(ids []uint32) {
+	r.Helper()
+	shutOut := 0
+	for _, id := range ids {
+		if r.call(item(id, 1)).Outcome == grant.Empty {
+			shutOut++
+		} else {
+			r.mustSpend(98, grant.Reached, item(id, 1))
+		}
+	}
+	if shutOut > 0 {
+		r.Errorf("%d of %d tenants are shut out", shutOut, len(ids))
+	}
+}
+
+func TestAGateThatIsBackLateKeepsItsCountsThoughAnotherRegionDeploys(t *testing.T) {
+	knownbug.WithControl(t, func(t *testing.T, deploys bool) {
+		if deploys && knownbug.Shows(t, "HP6", "tenants are shut out") {
+			return
+		}
+		r := newRegion(t, 2)
+		ids := r.dailyLimits()
+		early, late := r.gates[0].bequeath(), r.gates[0].bequeath()
+		r.announce()
+		r.run(5 * time.Second)
+		r.restart("eu/early", early)
+		for range 70 {
+			if deploys {
+				r.start("us/gate").kill()
+			}
+			r.run(3 * time.Second)
+		}
+		r.restart("eu/late", late)
+		r.run(10 * time.Second)
+		r.wantNoneShutOut(ids)
+	})
+}
+
+func TestTwoRestartsInARowKeepTheCounts(t *testing.T) {
+	knownbug.WithControl(t, func(t *testing.T, quick bool) {
+		if quick && knownbug.Shows(t, "HP11", "tenants are shut out") {
+			return
+		}
+		r, between := newRegion(t, 1), 5*time.Second
+		if quick {
+			between = 500 * time.Millisecond
+		}
+		ids := r.dailyLimits()
+		second := r.restart("eu/gate-0", r.gates[0].bequeath())
+		r.run(between)
+		r.restart("eu/gate-0", second.bequeath())
+		r.run(10 * time.Second)
+		r.wantNoneShutOut(ids)
+	})
+}
+
+func TestOthersFullTablesDoNotSpoilAQuietTenantsHandOver(t *testing.T) {
+	knownbug.WithControl(t, func(t *testing.T, flooded bool) {
+		if flooded && knownbug.Shows(t, "HP10", "tenants are shut out") {
+			return
+		}
+		r := newRegion(t, 0)
+		r.memory = 256 << 10
+		for i := range 4 {
+			r.start(fmt.Sprint("eu/gate-", i))
+		}
+		r.run(8 * time.Second)
+		ids := r.dailyLimits()
+		for i := 0; flooded && i < 40; i++ {
+			id := r.limit(perKey(fmt.Sprint("flooded-", i), 100, 86400, 0))
+			g := r.owner(id)
+			for subject := uint64(0); g.charge(item(id, subject)).Outcome == grant.Paid; {
+				subject++
+			}
+		}
+		for len(r.gates) > 1 {
+			r.gates[0].stop()
+			r.run(5 * time.Second)
+		}
+		r.wantNoneShutOut(ids)
+	})
+}
+
+func TestACallDuringAPauseCostsABucketOneToken(t *testing.T) {
+	knownbug.WithControl(t, func(t *testing.T, callsInThePause bool) {
+		if callsInThePause && knownbug.Shows(t, "HP1", `the bucket allowed only \d\d of 500`) {
+			return
+		}
+		r := newRegion(t, 2)
+		id := r.limit(perKey("acme", 1, 1, 500))
+		r.run(5 * time.Second)
+		sleeper := r.owner(id)
+		sleeper.paused, sleeper.listed = true, false
+		r.announce()
+		if r.run(12 * time.Second); callsInThePause {
+			r.mustPay(1, item(id, 1))
+		}
+		sleeper.paused, sleeper.listed = false, true
+		r.announce()
+		r.run(14 * time.Second)
+		if paid, _ := r.spend(item(id, 1)); paid < 499 {
+			t.Errorf("the bucket allowed only %d of 500", paid)
+		}
+	})
+}
+
+// The gate reads its disk before the log lists it. In the control, another region's gate runs throughout.
+func TestABucketRefillsWhileEveryGateIsStopped(t *testing.T) {
+	knownbug.WithControl(t, func(t *testing.T, allStop bool) {
+		if allStop && knownbug.Shows(t, "HP3", `the bucket allowed only \d+ of 100`) {
+			return
+		}
+		r := newRegion(t, 1)
+		if !allStop {
+			r.start("us/gate")
+		}
+		id := r.limit(perKey("acme", 5, 1, 100))
+		r.run(5 * time.Second)
+		r.mustSpend(100, grant.Reached, item(id, 1))
+		disk := r.gates[0].bequeath()
+		r.announce()
+		r.run(22 * time.Second)
+		g := r.startUnlisted("eu/gate-0")
+		if err := g.inherit(disk); err != nil {
+			t.Fatal(err)
+		}
+		g.listed = true
+		r.announce()
+		r.run(4 * time.Second)
+		if paid, _ := r.spend(item(id, 1)); paid != 100 {
+			t.Errorf("the bucket allowed only %d of 100", paid)
+		}
+	})
+}

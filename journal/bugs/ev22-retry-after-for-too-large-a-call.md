@@ -1,0 +1,13 @@
+# EV22: a call that can never pass is told to retry in a second
+
+**Open.**
+
+**Found by** an outside test of everyday use, on real processes.
+
+**How it shows.** A call that costs 11 on a subject's burst of 10 gets `limit_reached` with `Retry-After: 1`, every time. An ordinary bucket does the same.
+
+**The cause.** `refuse` (`subject/charge.go`) gives the time to gain the missing units, though the bucket cannot hold them.
+
+**The suggested fix, untried.** Give a long wait, and say in `detail` that the call is too large.
+
+**The test.** `TestACallThatCanNeverPassIsNotToldToRetrySoon`, in `internal/subject`, is expected to fail. Its control passes.

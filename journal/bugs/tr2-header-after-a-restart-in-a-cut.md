@@ -1,0 +1,13 @@
+# TR2: a restart during a cut makes `RateLimit` forget what was spent
+
+**Open.**
+
+**Found by** an outside check of a record of clients' calls, on real processes.
+
+**How it shows.** A client has spent 150 of 1,000 at a gate, which restarts cleanly while it cannot reach its neighbours. The client is then told that 999 remain, in one record for 30 s. No limit was passed.
+
+**The cause.** Not traced. The simulation shows it only if the gate cannot reach the log either, so that its hand-over comes from its disk, and a client calls before that. It then lasts 10 to 15 s. A holder passes spending on only every 20 s unless units move (`holder/tell.go`). The first guess, that a repeated hand-over drops its count, was wrong: it is kept whole.
+
+**The suggested fix, untried.** Have the holder tell its gates at once when a hand-over adds to what was spent.
+
+**The test.** `TestRateLimitKeepsWhatWasSpentThroughARestartInACut`, in `internal/quota/safety`, is expected to fail. Its control passes.

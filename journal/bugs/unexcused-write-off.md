@@ -1,0 +1,13 @@
+# The log writes off a seat that no fault explains
+
+**Open.**
+
+**Found by** the broker's simulation.
+
+**How it shows.** In history 1330233, with reopenings from zero, the log wrote off 10 units for a gate that the judge holds to be unharmed. `limit_reached` can then come early. History 1321335 did the like [before](long-edits-amid-faults.md), and now passes.
+
+**The cause.** Not traced. The judge may be at fault.
+
+**The fix.** None is known.
+
+**The test.** `TestTheLogWritesOffNoSeatWithoutAFault`, in `internal/quota/broker`, plays that history, and is marked as a known failure.
