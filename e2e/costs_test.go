@@ -26,7 +26,9 @@ func (w world) costsAreChargedAndBilled(proxy string) {
 	for name, ask := range ways {
 		believed := !strings.HasPrefix(name, "the ")
 		expect := func(cost any, path string, status int) {
-			if !believed {
+			if isLimited := strings.HasPrefix(path, "/v1/a/"); isLimited && name == "the gate's proxy" {
+				status = 400 // the limit needs a cost that the gate has been sent, and does not believe
+			} else if !believed {
 				status = 200
 			}
 			w.eventually(func() error {
