@@ -58,7 +58,9 @@ func TestAGateThatIsBackLateKeepsItsCountsThoughAnotherRegionDeploys(t *testing.
 			if deploys {
 				r.start("us/gate").kill()
 			}
-			r.run(3 * time.Second)
+			r.seal()
+			r.now += 3 * time.Second
+			r.gates[0].catchUp()
 		}
 		r.restart("eu/late", late)
 		r.run(10 * time.Second)
@@ -90,7 +92,7 @@ func TestOthersFullTablesDoNotSpoilAQuietTenantsHandOver(t *testing.T) {
 			return
 		}
 		r := newRegion(t, 0)
-		r.memory = 256 << 10
+		r.memory = 64 << 10
 		for i := range 4 {
 			r.start(fmt.Sprint("eu/gate-", i))
 		}

@@ -3,6 +3,7 @@ package limiter
 import (
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
@@ -19,6 +20,7 @@ func TestAGateThatStopsAsItStartsKeepsTheCountsOnItsDisk(t *testing.T) {
 		}
 		inVirtualTime(t, func(b bench) {
 			const earlier = 7 // the incarnation that stopped before
+			synctest.Wait()   // until the new gate has looked for its other files
 			q, own := b.quota, b.quota.subjects
 			q.cfg.Data, q.subjects = t.TempDir(), subject.New(grant.New(earlier, 0), "home", 1<<20, 1)
 			b.must(q.writeSubjects())

@@ -66,10 +66,10 @@ func TestADeadGatesSeatDoesNotTakeALoweredLimit(t *testing.T) {
 
 func TestARegionKeepsItsShareThoughAGateIsSilentAsItsKeeperDies(t *testing.T) {
 	knownbug.WithControl(t, func(t *testing.T, keeperDies bool) {
-		if keeperDies && knownbug.Shows(t, "W18", "the window is at 800, and not 1000") {
+		if keeperDies && knownbug.Shows(t, "W18", "the window is at 500, and not 1000") {
 			return
 		}
-		w := newWorld(t, 1, day, 5, 2)
+		w := newWorld(t, 1, day, 2, 2)
 		w.put(0, terms{limit: 1000})
 		w.run(time.Second)
 		w.named("west/gate-0").vanish()
