@@ -24,3 +24,4 @@ An `https` API also costs a handshake for each, which we did not time.
 
 **What is left.** Such an API can still run a hidden call if it ignores `Connection: close`, or if its handler reads part of a body on the stock path and leaves the rest. Nobody gets that answer.
 And a long answer can be cut, visibly, if the API was told to close and left a long body unread. The configs of other proxies were not changed.
+`TestNoAPIRunsACallThatWasHiddenInABody` and `TestALongAnswerToAnUnreadBodyThatBeginsLikeACallIsWhole` are expected to fail for these. See also [OC2](oc2-stock-path-always-says-close.md).

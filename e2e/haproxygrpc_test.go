@@ -1,0 +1,120 @@
+package e2e
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"github.com/tollgate/tollgate/lab/knownbug"
+)
+
+// grpcAPI starts a gRPC API behind the proxy, and returns a client of each.
+func (s shipped) grpcAPI(w world, handler grpc.StreamHandler) (direct, proxied *grpc.ClientConn) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	w.must(err)
+	api := grpc.NewServer(grpc.UnknownServiceHandler(handler))
+	go api.Serve(listener)
+	w.Cleanup(api.Stop)
+	p := s.start(w, []string{w.standIn(allowAll)}, withoutFailover, strings.NewReplacer("127.0.0.1:9000", listener.Addr().String()).Replace)
+	dial := func(address string) *grpc.ClientConn {
+		conn, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy())
+		w.must(err)
+		w.Cleanup(func() { conn.Close() })
+		return conn
+	}
+	return dial(listener.Addr().String()), dial(p.address)
+}
+
+func TestACancelledGRPCStreamDoesNotLookWhole(t *testing.T) {
+	eachOf(t, "haproxy", func(w world, s shipped) {
+		if s.showsInItsRelease(w, "PX12", "a cancelled stream ended properly") {
+			return
+		}
+		ends := make(chan error, 1)
+		direct, proxied := s.grpcAPI(w, func(_ any, stream grpc.ServerStream) error {
+			row := new(wrapperspb.StringValue)
+			stream.RecvMsg(row)
+			stream.SendMsg(row)
+			ends <- stream.RecvMsg(row)
+			return nil
+		})
+		looksWhole := func(conn *grpc.ClientConn) bool {
+			ctx, cancel := context.WithTimeout(w.Context(), patience)
+			defer cancel()
+			stream, err := conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, "/shop.Ledger/Import")
+			w.must(err)
+			stream.SendMsg(wrapperspb.String("first row")) // RecvMsg has any error
+			w.must(stream.RecvMsg(new(wrapperspb.StringValue)))
+			cancel()
+			return <-ends == io.EOF
+		}
+		if looksWhole(direct) {
+			w.Fatal("control: the API cannot tell, even with no proxy")
+		}
+		for range 20 {
+			if looksWhole(proxied) {
+				w.Fatal("a cancelled stream ended properly at the API")
+			}
+		}
+	})
+}
+
+func TestLargeGRPCCallsAtOnceEachRunOnce(t *testing.T) {
+	eachOf(t, "haproxy", func(w world, s shipped) {
+		if knownbug.MayShow(w.T, "PX13", "through the proxy: (a call ran twice|rpc error)") { // it is a race inside HAProxy
+			return
+		}
+		var begun sync.Map
+		var repeated atomic.Bool
+		direct, proxied := s.grpcAPI(w, func(_ any, stream grpc.ServerStream) error {
+			method, _ := grpc.MethodFromServerStream(stream) // each call has its own
+			if _, again := begun.LoadOrStore(method, true); again {
+				repeated.Store(true)
+			}
+			message := new(wrapperspb.BytesValue)
+			if err := stream.RecvMsg(message); err != nil {
+				return err
+			}
+			return stream.SendMsg(message)
+		})
+		var calls atomic.Int64
+		load := func(conn *grpc.ClientConn, each int, within time.Duration) error {
+			ctx, cancel := context.WithTimeout(w.Context(), within)
+			defer cancel()
+			callers, ctx := errgroup.WithContext(ctx)
+			for range 16 {
+				callers.Go(func() error {
+					for range each {
+						n := calls.Add(1)
+						message := wrapperspb.Bytes(make([]byte, n*7919%60_000))
+						if err := conn.Invoke(ctx, fmt.Sprint("/shop.Echo/Call", n), message, new(wrapperspb.BytesValue)); err != nil {
+							return err
+						} else if repeated.Load() {
+							return errors.New("a call ran twice")
+						}
+					}
+					return nil
+				})
+			}
+			return callers.Wait()
+		}
+		if err := load(direct, 10, patience); err != nil {
+			w.Fatalf("control: with no proxy: %v", err)
+		}
+		if err := load(proxied, 50, 15*time.Second); err != nil { // the connection can hang
+			w.Errorf("through the proxy: %v", err)
+		}
+	})
+}

@@ -1,0 +1,200 @@
+package e2e
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tollgate/tollgate/lab/knownbug"
+)
+
+// A line is one client's connection to a proxy.
+type line struct {
+	*net.TCPConn
+	host    string
+	answers *bufio.Reader
+}
+
+func (p proxy) open() line {
+	conn, err := net.Dial("tcp", p.address)
+	p.must(err)
+	p.Cleanup(func() { conn.Close() })
+	conn.SetDeadline(time.Now().Add(patience))
+	return line{conn.(*net.TCPConn), p.address, bufio.NewReader(conn)}
+}
+
+// say sends a call such as "GET /". The rest is its headers after Host, an empty line, and its body.
+func (l line) say(call, rest string) line {
+	fmt.Fprintf(l, "%s HTTP/1.1\r\nHost: %s\r\n%s", call, l.host, rest)
+	return l
+}
+
+// hear returns the next final answer.
+func (l line) hear() answer {
+	for {
+		if response, err := http.ReadResponse(l.answers, nil); err != nil || response.StatusCode >= http.StatusOK {
+			return read(response, err, time.Now())
+		}
+	}
+}
+
+const smallBody = "Content-Length: 2\r\n\r\n{}"
+
+func readsTheBody(_ http.ResponseWriter, r *http.Request) { io.Copy(io.Discard, r.Body) }
+
+// showsInItsRelease marks a known bug that is the proxy's own. It must show in the release in which it was found, and may in any other.
+func (s shipped) showsInItsRelease(w world, id, symptom string) bool {
+	ask, release := exec.Command(installed("haproxy"), "-v"), "version 2.6.12"
+	if s.name == "caddy" {
+		ask, release = exec.Command("caddy", "version"), "2.6.2"
+	}
+	if strings.Contains(w.output(ask), release) {
+		return knownbug.Shows(w.T, id, symptom)
+	}
+	return knownbug.MayShow(w.T, id, symptom)
+}
+
+// A connection that closes with no answer tells a client that it may send its call again.
+func TestADroppedCallGets502OnAKeptConnection(t *testing.T) {
+	eachOf(t, "haproxy", func(w world, s shipped) {
+		if s.showsInItsRelease(w, "PX1", "a connection's second call got 0 ") {
+			return
+		}
+		p := s.before(w, func(rw http.ResponseWriter, r *http.Request) {
+			if readsTheBody(rw, r); r.URL.Path == "/drop" {
+				panic(http.ErrAbortHandler)
+			}
+		})
+		kept := p.open()
+		if first, plain := p.open().say("POST /drop", smallBody).hear(), kept.say("GET /", "\r\n").hear(); first.status != http.StatusBadGateway || plain.status != http.StatusOK {
+			w.Fatalf("control: a first call that was dropped got %v, and a plain one %v", first, plain)
+		}
+		if a := kept.say("POST /drop", smallBody).hear(); a.status != http.StatusBadGateway {
+			w.Errorf("a connection's second call got %v", a)
+		}
+	})
+}
+
+func TestAHalfClosedCallGetsNo200ButTheAPIs(t *testing.T) {
+	eachOf(t, "caddy", func(w world, s shipped) {
+		if knownbug.Shows(w.T, "PX3", "a 200 that is not the API's") {
+			return
+		}
+		p := s.between(w, func(rw http.ResponseWriter, r *http.Request) {
+			time.Sleep(50 * time.Millisecond) // so that the proxy sees the close first
+			allowAll(rw, r)
+		}, func(rw http.ResponseWriter, _ *http.Request) { io.WriteString(rw, "charged") })
+		if a := p.open().say("POST /", smallBody).hear(); a.body != "charged" {
+			w.Fatalf("control: got %v", a)
+		}
+		for range 20 {
+			l := p.open().say("POST /", smallBody)
+			w.must(l.CloseWrite())
+			if a := l.hear(); a.status == http.StatusOK && a.body != "charged" {
+				w.Fatalf("the client got a 200 that is not the API's: %v", a)
+			}
+		}
+	})
+}
+
+func TestAnAnswerThatTheAPIBrokeOffDoesNotLookWhole(t *testing.T) {
+	eachOf(t, "^(caddy|haproxy)$", func(w world, s shipped) {
+		if s.showsInItsRelease(w, "PX5", "half of an answer looked whole") {
+			return
+		}
+		p := s.before(w, func(rw http.ResponseWriter, r *http.Request) {
+			io.WriteString(rw, "first half, ")
+			http.NewResponseController(rw).Flush()
+			if time.Sleep(100 * time.Millisecond); r.URL.Path == "/cut" {
+				panic(http.ErrAbortHandler)
+			}
+			io.WriteString(rw, "second half")
+		})
+		transport := &http.Transport{Protocols: new(http.Protocols)}
+		transport.Protocols.SetHTTP1(s.name == "caddy")
+		transport.Protocols.SetUnencryptedHTTP2(s.name == "haproxy")
+		defer transport.CloseIdleConnections()
+		download := func(path string) ([]byte, error) {
+			response, err := (&http.Client{Transport: transport, Timeout: patience}).Get("http://" + p.address + path)
+			if err != nil {
+				return nil, err
+			}
+			defer response.Body.Close()
+			return io.ReadAll(response.Body)
+		}
+		if got, err := download("/whole"); err != nil || string(got) != "first half, second half" {
+			w.Fatalf("control: got %q, %v", got, err)
+		}
+		for range 20 {
+			if got, err := download("/cut"); err == nil && string(got) == "first half, " {
+				w.Fatal("half of an answer looked whole")
+			}
+		}
+	})
+}
+
+func TestAnAnswerThatFollowsAnInterimOneIsWhole(t *testing.T) {
+	eachOf(t, "haproxy", func(w world, s shipped) {
+		if s.showsInItsRelease(w, "PX11", `after a 103, the client got 200 "first half, "`) {
+			return
+		}
+		p := s.before(w, func(rw http.ResponseWriter, r *http.Request) {
+			readsTheBody(rw, r)
+			conn, out, _ := http.NewResponseController(rw).Hijack() // so that both heads go in one write
+			defer conn.Close()
+			if r.URL.Path == "/hints" {
+				out.WriteString("HTTP/1.1 103 Early Hints\r\nLink: </a.css>; rel=preload\r\n\r\n")
+			}
+			out.WriteString("HTTP/1.1 200 OK\r\nConnection: close\r\n" + chunked + "\r\nc\r\nfirst half, \r\n")
+			out.Flush()
+			time.Sleep(50 * time.Millisecond)
+			io.WriteString(conn, "b\r\nsecond half\r\n0\r\n\r\n")
+		})
+		const whole = "first half, second half"
+		if a := p.open().say("POST /", smallBody).hear(); a.body != whole {
+			w.Fatalf("control: got %v", a)
+		}
+		for range 40 {
+			if a := p.open().say("POST /hints", smallBody).hear(); a.body != whole {
+				w.Fatalf("after a 103, the client got %d %q", a.status, a.body)
+			}
+		}
+	})
+}
+
+func TestAFullHAProxyStillReachesItsGates(t *testing.T) {
+	eachOf(t, "haproxy", func(w world, s shipped) {
+		if s.showsInItsRelease(w, "PX15", "at maxconn, a request for a session got 0 .*timeout") {
+			return
+		}
+		const maxconn = 20
+		p := s.between(w, func(rw http.ResponseWriter, r *http.Request) {
+			if allowAll(rw, r); r.URL.Path == "/v1/sessions" {
+				rw.WriteHeader(http.StatusCreated)
+			}
+		}, readsTheBody, func(config string) string {
+			return fmt.Sprintf("global\n    maxconn %d\n%s", maxconn, config) // the first that is given counts
+		})
+		kept := p.open()
+		startSession := func() answer {
+			return kept.say("POST /tollgate/sessions", "Authorization: Bearer key\r\n"+smallBody).hear()
+		}
+		if a := startSession(); a.status != http.StatusCreated {
+			w.Fatalf("control: got %v", a)
+		}
+		for range 3 * maxconn {
+			p.open().say("GET /", "\r\n")
+			time.Sleep(10 * time.Millisecond) // for HAProxy to accept it
+			kept.SetDeadline(time.Now().Add(3 * time.Second))
+			if a := startSession(); a.status != http.StatusCreated {
+				w.Fatalf("at maxconn, a request for a session got %v", a)
+			}
+		}
+	})
+}

@@ -1,0 +1,13 @@
+# EV16e: after the recipe for Kong, a tenant can make itself a partner
+
+Open.
+
+**Found by** an outside test of everyday use.
+
+**How it shows.** A tenant's token creates a key with the scope `partners`, which passes the recipe's rule. The rule's edit warns.
+
+**Cause.** The recipe in docs/recipes.md reserves no scope.
+
+**Suggested fix, untried.** Reserve it in the recipe.
+
+**Test.** `TestAfterTheRecipeForKongNoTenantMakesItselfAPartner`, expected to fail.
