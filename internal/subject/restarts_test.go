@@ -54,13 +54,14 @@ func TestAGateThatIsBackLateKeepsItsCountsThoughAnotherRegionDeploys(t *testing.
 		r.announce()
 		r.run(5 * time.Second)
 		r.restart("eu/early", early)
+		r.run(10 * time.Second)
 		for range 70 {
 			if deploys {
 				r.start("us/gate").kill()
 			}
 			r.seal()
 			r.now += 3 * time.Second
-			r.gates[0].catchUp()
+			r.work()
 		}
 		r.restart("eu/late", late)
 		r.run(10 * time.Second)

@@ -70,3 +70,6 @@ A tester then showed the first on real processes: shadows of 200 that were enfor
 
 **Some debts are out of reach.** A debt that is with a dead or silent gate or in a deposit is still [Q1](q1-lowering.md) or [C32](c32-lowered-while-stopped.md): the part of a raise that is in the reserve is not kept for it.
 And a gate that first loads the ledger in the half second after the raise does not know that there was one, so it could use the reserve before the debtors have drawn it. We found that by reading, and no history has shown it.
+
+**A deploy whose stops overlap still holds a raise.** In simulation, 360 of 900 were spent in 15 s. No fix is known.
+`TestARaiseAfterALoweringCanBeSpentThoughStopsOverlap`, in `internal/quota/safety`, is expected to fail. Its control passes.

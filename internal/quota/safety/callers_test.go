@@ -112,23 +112,27 @@ func (k *caller) goOn(gap time.Duration) (_ grant.Outcome, answered bool) {
 	return bill.Outcome, k.woken == nil
 }
 
+// lateAnswers counts the calls that come from 20 to 30 s after the last allow, and those of them that are not told limit_reached.
+func (c *callers) lateAnswers() (late, empty int) {
+	for lastPaid := c.now; c.now.Sub(lastPaid) < 30*time.Second; {
+		c.step(func(_ *gate, outcome grant.Outcome) {
+			if outcome == grant.Paid {
+				lastPaid = c.now
+			} else if c.now.Sub(lastPaid) > 20*time.Second {
+				if late++; outcome != grant.Reached {
+					empty++
+				}
+			}
+		})
+	}
+	return late, empty
+}
+
 // Regions that asked each other for units once took each other's hopes for units, and never agreed that there were none (T17).
 func TestCallersInSeveralRegionsAreAllToldThatAWindowIsSpent(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(10) {
-		c := newCallers(t, seed)
-		late, empty := 0, 0
-		for lastPaid := c.now; c.now.Sub(lastPaid) < 30*time.Second; {
-			c.step(func(_ *gate, outcome grant.Outcome) {
-				if outcome == grant.Paid {
-					lastPaid = c.now
-				} else if c.now.Sub(lastPaid) > 20*time.Second {
-					if late++; outcome != grant.Reached {
-						empty++
-					}
-				}
-			})
-		}
+		late, empty := newCallers(t, seed).lateAnswers()
 		if empty > 0 {
 			t.Errorf("seed %d: %d of %d calls were not told limit_reached, over 20 s after the last was allowed", seed, empty, late)
 		}
