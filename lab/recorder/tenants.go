@@ -87,7 +87,7 @@ func (c *checker) judgeBuckets(byKey map[string][]*Event) {
 		// The burst less a second's refill is the most that is promised at once.
 		if strings.HasPrefix(b.use, "idle") && len(byKey[b.name()+":k"]) > 0 && *profile != "upgrade" {
 			name := "B7 an unused bucket is still full after "
-			if c.struck("any gate", 0, 1<<62, "kill", "old-copy") || c.struck("all", 0, 1<<62, "stop") {
+			if c.struck("any gate", 0, 1<<62, "kill", "old-copy") {
 				name += "gates were killed"
 			} else {
 				name += "deploys, edits and other faults"

@@ -58,4 +58,4 @@ faults:
   - {at: 59s, do: stop, target: eu-west/gate-0, for: 500ms}
   - {at: 62s, do: stop, target: ap-south/gate-0, for: 500ms}
   - {at: 65s, do: stop, target: ap-east/gate-0, for: 500ms}
-bars: [within/keys.refused = 0, within/users.refused = 0, over/addresses.of_central >= 99%]
+bars: [within/keys.refused = 0, within/users.refused = 0, within/keys.lost_up = 0, over/addresses.of_central >= 99%]
