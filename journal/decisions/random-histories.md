@@ -23,7 +23,7 @@ go run ./lab/recorder -faults histories -fronts 1 -seed 3 -lanes 100 -for 10m -o
 go run ./lab/recorder -faults histories -fronts 1 -seed 13 -history 10 -for 0 -out /tmp/record.jsonl   # one history, in every lane
 ```
 
-`make test` plays the first 60 histories of seed 1. It leaves out the checks that demand a timely answer, and excuses nothing.
+`make test` plays the first 60 histories of seed 1. It leaves out the checks that demand a timely answer. It excuses one open bug, [the rest of RC4](../bugs/rc4-shadows-dropped-counts.md): a shadow's allow may be counted late, never or twice, if its region had a restart, a 503 or a slow allow just then.
 
 ## What it finds on b16d4dae
 
@@ -48,6 +48,8 @@ These are all nine runs of 24 lanes and up to 60 s, three at a time on four core
 | CO1 and MO2 fixed | 233 | 305,649 | 3 | RC1's early `limit_reached`. A shadow of 150 a second, enforced at 4, let that second reach 12. |
 | RC1 fixed too | 402 | 503,586 | 10 | All held, though short shadows could still be passed. |
 | Short shadows fixed too | 1,111 | 1,261,057 | 18 | All held. |
+| The same, frozen for half of the time | 211 | 254,306 | 6 | All held. |
+| One gate and a front in each region (seed 4) | 731 | 868,409 | 20 | The rest of RC4, with only a clean restart. In history 488 a front allowed 1,655 calls on a shadow just after its gate started. Enforced a second later, the month ended at 2,776 of 1,500. |
 
 So a window of seconds seldom meets its own enforcing here. The simulation is the better check of that.
 
@@ -57,13 +59,14 @@ Both now add up all of a window's allows, a shadow's included, at each allow und
 
 | Check | b16d4dae | Only long shadows fixed | Short ones too |
 |---|---|---|---|
-| The plot `shadows` of `lab/sim` | 22 of 100 seeds fail | 11 of 230 | 0 of 300 |
+| The plot `shadows` of `lab/sim` | 22 of 100 seeds fail | 11 of 230 | 0 of 2,300 |
 | The scenario `faults/shadow-limits.yaml` | "Bounded" is broken 230 times | Not run | It holds |
 
 ## What failed on the way
 
 - **More lanes found less.** With 100 lanes CO1 came within seconds, and the run then spent two minutes on dead gates, and reported 396 clients that got no units. A run now ends at a crash. The other two bugs showed with 24 lanes.
 - **The first run blamed 24,856 allows** for naming the wrong limit. The recorder had read a window's length as its size.
+- **One run never ended.** A bucket with a wait held the last client to four calls a second, so its window never filled. That client now stops after 35 s.
 - **A second model of plans and undos** was not built. The judge asks a keeper for the tenant's limits after each edit, and holds the gates to those. So it cannot see a keeper that resolves a plan wrongly, which the verifier can.
 
 ## What it leaves out

@@ -101,9 +101,10 @@ func (all editions) between(from, to int64) (limits []definition) {
 // An entry is one call in one book.
 type entry struct {
 	*Event
-	terms   definition
-	edition int
-	units   int64
+	terms     definition
+	edition   int
+	units     int64
+	mayBeOwed bool // see known.go
 }
 
 // A book has the calls of one count, and for a limit with `per` of one subject in one region.
@@ -143,6 +144,7 @@ func (b *book) story(until entry) (text string) {
 
 func (c *checker) judgeHistories() {
 	calls := group(c.by["history-call"], func(e *Event) string { return tenantOf(e.Key) })
+	upsets := c.findUpsets()
 	for tenant, edits := range group(c.by["history-edit"], func(e *Event) string { return e.Key }) {
 		saved := editions(where(edits, func(e *Event) bool { return e.Status == 200 }))
 		for _, e := range edits {
@@ -154,7 +156,7 @@ func (c *checker) judgeHistories() {
 			}
 		}
 		c.judgeSameAnswers(saved, calls[tenant])
-		for _, b := range keepBooks(saved, calls[tenant]) {
+		for _, b := range keepBooks(saved, calls[tenant], upsets) {
 			if b.bucket {
 				c.judgeSpans(b)
 			} else {
@@ -195,7 +197,7 @@ func (c *checker) judgeSameAnswers(saved editions, calls []*Event) {
 	}
 }
 
-func keepBooks(saved editions, calls []*Event) []*book {
+func keepBooks(saved editions, calls []*Event, upsets upsets) []*book {
 	type title struct {
 		count
 		subject string
@@ -216,11 +218,12 @@ func keepBooks(saved editions, calls []*Event) []*book {
 			if books[name] == nil {
 				books[name] = &book{count: t.count(), editions: saved}
 			}
-			b, line := books[name], entry{e, t, i, t.costOf(e)}
+			b, line := books[name], entry{e, t, i, t.costOf(e), t.Shadow && e.Status == 200 && upsets.near(e)}
 			if !t.mayMatch(e) || slices.Contains(entered, b) {
 				continue
 			}
-			if resent := e.Who == bySPOE && e.Got-e.Sent > second; resent { // HAProxy gives up on a silent gate, and asks again by HTTP
+			resent := e.Who == bySPOE && e.Got-e.Sent > second // HAProxy gives up on a silent gate, and asks again by HTTP
+			if resent || line.mayBeOwed {
 				b.unsure = append(b.unsure, line)
 			}
 			switch entered = append(entered, b); {
@@ -262,18 +265,24 @@ func (c *checker) judgeAllows(b *book) {
 		last[sets[i]] = e
 	}
 	for s, e := range last {
-		var spent, inShadow int64
+		var spent, inShadow, owed int64
 		for i, other := range b.allowed {
 			if before := sets[i].start == s.start && other.edition <= s.edition && other.Got <= e.Sent; sets[i] == s || before {
 				if spent += other.units; other.terms.Shadow {
 					inShadow += other.units
+				}
+				if other.mayBeOwed {
+					owed += other.units
 				}
 			}
 		}
 		note := fmt.Sprint(spent, " of ", s.bound, " were spent, ", inShadow, " of them in a shadow", b.story(e))
 		excess := spent - s.bound
 		c.test("B5 D15 D22 D23 at each allow its window fits the limit, and a lowering holds from 5 s"+b.kind(), excess <= inShadow, float64(excess-inShadow), note, e.Event)
-		c.test("B5 D81 at each allow its window fits the limit, with what a shadow allowed"+b.kind(), excess <= 0, float64(excess), note, e.Event)
+		c.test("B5 D81 at each allow its window fits the limit, with what a shadow allowed"+b.kind(), excess <= owed, float64(excess), note, e.Event)
+		if owed > 0 {
+			c.test(owedCounts, excess <= 0, float64(excess), note, e.Event)
+		}
 	}
 }
 

@@ -32,6 +32,7 @@ const (
 	longestBurst    = 2 * time.Second
 	callTimeout     = 10 * time.Second
 	drainPatience   = 25 * time.Second
+	longestDrain    = 35 * time.Second // a bucket can hold a client to so few calls that its window never fills
 )
 
 type history struct {
@@ -243,6 +244,8 @@ func (h *history) drawBurst() func() {
 
 // drain spends what is left of the tenant's windows of over 10 s, at one gate, as a client that retries would.
 func (h *history) drain(ctx context.Context) {
+	ctx, stop := context.WithTimeout(ctx, longestDrain)
+	defer stop()
 	send, l := h.drawCall(true), among(h.Rand, h.lines...)
 	var all sync.WaitGroup
 	var lastAllow atomic.Int64

@@ -1,10 +1,47 @@
 package main
 
-import "regexp"
+import (
+	"regexp"
+	"slices"
+	"strings"
+)
 
 // knownIssues matches the checks that a row of docs/known-issues.md breaks in most runs: a client with no token can see the
-// version go back, and a killed gate takes its units with it.
+// version go back, a killed gate takes its units with it, and an enforcement does not wait for counts that are owed.
 // They are still counted and shown, and do not fail a run.
 var knownIssues = regexp.MustCompile(`^(B2 with no header \((local|failover|roaming)\): (a client's version never goes back|a key that it saw revoked is never allowed again)` +
+	`|` + owedCounts +
 	`|B7 an unused bucket is still full after gates were killed` +
 	`|B7 limit_reached is said only of a spent window, after a fault \()`)
+
+// What is left of RC4: a gate owes a shadow's count if no gate can take it just then. An enforcement does not wait for such a
+// count, and one whose receipt was lost is counted twice. That excuses only the shadow's allows that met an upset.
+const owedCounts = "B5 D81 RC4 an enforced shadow leaves room for the calls that no gate could count at once"
+
+// upsets are the seconds in which a region's gates may have taken no counts: one was restarting, gave a 503, or was slow.
+type upsets map[upset]bool
+
+type upset struct {
+	region string
+	second int64
+}
+
+func (c *checker) findUpsets() upsets {
+	const hopTimeout, readyWithin = 100e3, 4 * second
+	all := upsets{}
+	for _, e := range slices.Concat(c.by["fault"], c.by["history-call"]) {
+		until := e.Got
+		timedOut := e.Status == 200 && len(e.Named) == 0 && e.Got-e.Sent >= hopTimeout
+		if e.Kind == "fault" && !strings.Contains(e.Node, "/keeper") {
+			until += readyWithin
+		} else if e.Status != 503 && !timedOut {
+			continue
+		}
+		for s := e.Sent / second; s <= until/second+1; s++ {
+			all[upset{regionOf(e.Node), s}] = true
+		}
+	}
+	return all
+}
+
+func (all upsets) near(e *Event) bool { return all[upset{regionOf(e.Node), e.Got / second}] }
