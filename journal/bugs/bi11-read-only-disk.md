@@ -10,7 +10,7 @@
 
 One case is left. If the disk first fails after the gate's last word with a keeper, neither can record anything, and the stop looks like a crash. It loses no more than a crash may, and the bill succeeds. The fix is also off in format 8, which would take the next claim to mean that the part was lost.
 
-**Test.** `TestAStartWhoseDiskCannotSayThatItLacksPartsOwesItsNextPart`.
+**Test.** `TestAStartWhoseDiskCannotSayThatItLacksPartsOwesItsNextPart`. `TestNoStartAnswersForOneWhoseDiskTurnedReadOnlyInACut` shows the case that is left, and is expected to fail.
 
 **On the way.** Vouching for no crashed start would close the last case, but every unseen crash would then need a write-off.
 

@@ -12,4 +12,4 @@
 
 **The cost.** A tenant's forbid comes back as an operator's, and `replay` says so. It exits with 3 more often.
 
-**What is left.** No trail has sessions, so one that was ended since the backup works until it expires. It still needs its key. `replay` warns of that if the cluster has sessions. A restore could end every session, but it promises to bring them back.
+**What is left.** No trail has sessions, so one that was ended since the backup works until it expires. It still needs its key. `replay` warns of that if the cluster has sessions. A restore could end every session, but it promises to bring them back. Offering that as a choice is untried. A part of `TestARestoreAndAReplayLeaveCredentialsAsTheyWere` shows what is left, and is expected to fail.

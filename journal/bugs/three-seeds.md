@@ -1,7 +1,7 @@
 # Three seeds of the simulation fail
 
 **All three are open.** They were found on aaf3457f, among [the fresh seeds from 96000000](../measurements/format-9-last-checks.md). None lost a change.
-The causes below come from reading each story and the code, and no fix has confirmed them. None has a direct test yet, and a seed plays differently once the code changes.
+The causes below come from reading each story and the code, and no fix has confirmed them. [The second](two-lame-leaders.md) and [the third](co3-standby-taken-for-a-twin.md) have pages of their own, with tests. A seed plays differently once the code changes.
 
 ```sh
 go test ./lab/sim -run 'TestSeeds$' -v -plot subjects -seed 96019177

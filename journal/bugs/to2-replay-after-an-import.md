@@ -8,6 +8,6 @@
 
 **The fix.** `replay` still takes the time or the scope, since the key may have been stolen. It names each such key, and says to repeat the import. We first had it exit with 3. That failed the runbook's own restore, whose import had none of those keys. A cure needs a record of each import's keys.
 
-**The test.** The last part of `TestScripts/restore` failed first.
+**The test.** The last part of `TestScripts/restore` failed first. A part of `TestARestoreAndAReplayLeaveCredentialsAsTheyWere` shows what is still open, and is expected to fail.
 
 **The cost.** It also names keys that the import did not have.

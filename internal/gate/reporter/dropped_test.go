@@ -3,7 +3,6 @@ package reporter
 import (
 	"context"
 	"log/slog"
-	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -20,6 +19,7 @@ import (
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/replog"
 	"github.com/tollgate/tollgate/internal/sys/release"
+	"github.com/tollgate/tollgate/internal/sys/socket"
 	"github.com/tollgate/tollgate/internal/usage"
 	"github.com/tollgate/tollgate/internal/wire/link"
 	"github.com/tollgate/tollgate/internal/wire/pki"
@@ -40,7 +40,7 @@ type biller struct {
 func newBiller(b bench) *biller {
 	creds, err := b.ca.Issue(pki.Identity{Name: "home/keeper", Role: pki.Keeper})
 	b.must(err)
-	l, err := net.Listen("tcp", "127.0.0.1:0")
+	l, err := socket.Listen("127.0.0.1:0")
 	b.must(err)
 	b.keepers = []config.Peer{{Name: "home/keeper", Address: l.Addr().String()}}
 	quiet := slog.New(slog.DiscardHandler)

@@ -1,0 +1,69 @@
+// A stand-in plays the keeper. TestTheTypeScriptAdminClient in e2e/ runs each of these by its name.
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import http2 from "node:http2";
+import net, { type AddressInfo } from "node:net";
+import { test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import type { ServiceImpl } from "@connectrpc/connect";
+import { connectNodeAdapter } from "@connectrpc/connect-node";
+import { AdminService } from "../src/gen/index.js";
+import { createAdmin } from "../src/index.js";
+
+/** Serves a keeper behind a firewall. After `forget`, the connections that were open carry nothing. */
+async function standIn(t: TestContext, methods: Partial<ServiceImpl<typeof AdminService>>) {
+  const sockets: net.Socket[] = [];
+  t.after(() => sockets.forEach((socket) => socket.destroy()));
+  async function listen(server: net.Server): Promise<number> {
+    t.after(() => void server.close());
+    await once(server.listen(0, "127.0.0.1"), "listening");
+    return (server.address() as AddressInfo).port;
+  }
+  const keeper = await listen(http2.createServer(connectNodeAdapter({ routes: (router) => router.service(AdminService, methods) })));
+  const firewall = await listen(net.createServer((near) => {
+    const far = net.connect(keeper, "127.0.0.1");
+    sockets.push(near.on("error", () => {}), far.on("error", () => {}));
+    near.pipe(far).pipe(near);
+  }));
+  return {
+    client: () => createAdmin({ urls: [`http://127.0.0.1:${firewall}`], token: "any" }),
+    forget: () => sockets.forEach((socket) => socket.unpipe()),
+  };
+}
+
+test("a backup ends when its reader leaves the loop", async (t) => {
+  let ended: Promise<unknown> = Promise.resolve();
+  const keeper = await standIn(t, {
+    listPlans: () => ({}),
+    async *backup(_, { signal }) {
+      ended = once(signal, "abort");
+      yield { chunk: new Uint8Array(1) };
+      await ended;
+    },
+  });
+  const admin = keeper.client();
+  const cancel = new AbortController();
+  for await (const _ of admin.backup({}, { signal: cancel.signal })) break;
+  cancel.abort();
+  assert.ok(await Promise.race([ended, sleep(60_000, false, { ref: false })]), "a backup that is cancelled goes on");
+
+  for await (const _ of admin.backup({})) break;
+  await admin.listPlans({}); // which follows any cancellation on the same connection
+  assert.ok(await Promise.race([ended, sleep(1000, false)]), "the keeper is still sending");
+});
+
+test("a timeout of zero is no timeout", async (t) => {
+  const admin = (await standIn(t, { apply: () => sleep(100, {}) })).client();
+  await admin.apply({});
+  await admin.apply({}, { timeoutMs: 0 }).catch((error: unknown) => assert.fail(`with no timeout: ${error}`));
+});
+
+test("a silent connection is not used again", async (t) => {
+  const keeper = await standIn(t, { apply: () => ({}) });
+  const admin = keeper.client();
+  await admin.apply({});
+  keeper.forget();
+  await admin.apply({}, { timeoutMs: 300 }).catch(() => {}); // this try finds it silent
+  await keeper.client().apply({});
+  await admin.apply({}, { timeoutMs: 3000 }).catch((error: unknown) => assert.fail(`beside a healthy keeper: ${error}`));
+});

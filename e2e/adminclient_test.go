@@ -1,0 +1,38 @@
+package e2e
+
+import (
+	"bytes"
+	"os/exec"
+	"testing"
+
+	"github.com/tollgate/tollgate/lab/knownbug"
+)
+
+// It runs client/typescript/test/admin.test.ts. It is not parallel, since TestClients builds the same client.
+func TestTheTypeScriptAdminClient(t *testing.T) {
+	run := func(t *testing.T, name string) {
+		world{T: t}.output(exec.Command("make", "-C", "..", "client/typescript/dist"))
+		node := exec.CommandContext(t.Context(), "node", "--test-reporter=tap", "--test-name-pattern="+name, "../client/typescript/dist/test/admin.test.js")
+		if out, err := node.CombinedOutput(); err != nil || !bytes.Contains(out, []byte("# pass 1\n")) {
+			t.Errorf("%v\n%s", err, out)
+		}
+	}
+	t.Run("ends a backup that is left", func(t *testing.T) {
+		if knownbug.Shows(t, "CL12", "the keeper is still sending") {
+			return
+		}
+		run(t, "a backup")
+	})
+	t.Run("takes zero for no timeout", func(t *testing.T) {
+		if knownbug.Shows(t, "CL14", "with no timeout: .*the outcome is unknown") {
+			return
+		}
+		run(t, "a timeout of zero")
+	})
+	t.Run("leaves a silent connection", func(t *testing.T) {
+		if knownbug.Shows(t, "CL15", "beside a healthy keeper: .*the outcome is unknown") {
+			return
+		}
+		run(t, "a silent connection")
+	})
+}

@@ -1,0 +1,122 @@
+package console_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"github.com/tollgate/tollgate/lab/knownbug"
+)
+
+const acmesPage = "/?tenant=acme"
+
+func TestAFailedSuspensionStaysOnThePage(t *testing.T) {
+	if knownbug.Shows(t, "CN3", `#tenant lacks "cut off"`) {
+		return
+	}
+	s := newStandIn(t)
+	s.open(acmesPage)
+	s.press("#tenant button")
+	s.press("#tenant .danger")
+	s.see("#tenant", "cut off")
+	s.poll("ListTenants")
+	s.seeNow("#tenant", "cut off")
+}
+
+func TestATenantsLimitShowsWhatIsForfeited(t *testing.T) {
+	if knownbug.Shows(t, "CN5", `#limits lacks "996"`) {
+		return
+	}
+	s := newStandIn(t)
+	s.answer("ListLimits", `{"limits":[{"name":"daily","limit":"1000","windowSeconds":86400}]}`)
+	s.answer("Quota", `{"windows":[{"name":"daily","limit":"1000","windowSeconds":86400,"spent":"4","forfeited":"996"}]}`)
+	s.open(acmesPage)
+	s.see("#limits", `daily 1,000 a day .*\b4\b`)
+	s.seeNow("#limits", "996")
+}
+
+func TestALimitShowsItsCost(t *testing.T) {
+	if knownbug.Shows(t, "CN6", `#limits lacks "5 a call"`) {
+		return
+	}
+	s := newStandIn(t)
+	s.answer("ListLimits", `{"limits":[{"name":"daily","limit":"100","windowSeconds":86400,"cost":5}]}`)
+	s.open(acmesPage)
+	s.see("#limits", "daily 100 .*a day")
+	s.seeNow("#limits", "5 a call")
+}
+
+func TestWhereTheUnitsAreTakesNoOtherLimitForAPlainWindow(t *testing.T) {
+	if knownbug.Shows(t, "CN7", `#quota .result lacks "(per key|of 20)"`) {
+		return
+	}
+	s := newStandIn(t)
+	s.answer("ListLimits", `{"limits":[{"tenant":"acme"}]}`)
+	show := func(more string) {
+		s.answer("Quota", fmt.Sprintf(`{"windows":[{"name":"api","limit":"60","windowSeconds":3600,"start":"%d",%s}]}`, time.Now().Unix(), more))
+		s.open("/")
+		s.poll("Quota")
+	}
+	show(`"spent":"25"`)
+	s.see("#quota .result", "25 spent.*of 60")
+	show(`"per":"key"`)
+	s.seeNow("#quota .result", "per key")
+	show(`"burst":"20","inBucket":"15"`)
+	s.seeNow("#quota .result", "of 20")
+}
+
+func TestATenantsPageThatIsLoadedInACutRecovers(t *testing.T) {
+	if knownbug.Shows(t, "CN8", `#tenant lacks "Suspend"`) {
+		return
+	}
+	s := newStandIn(t)
+	s.open(acmesPage)
+	s.see("#tenant", "acme active.*Suspend")
+
+	me, tenants := s.answer("WhoAmI", ""), s.answer("ListTenants", "")
+	s.open(acmesPage)
+	s.see("#tenant", "cut off")
+	s.answer("WhoAmI", me)
+	s.answer("ListTenants", tenants)
+	s.poll("ListTenants")
+	s.see("#tenant", "acme active")
+	s.seeNow("#tenant", "Suspend")
+}
+
+func TestOneCanReadWhatOneIsAboutToRevoke(t *testing.T) {
+	t.Run("a subject on a phone", func(t *testing.T) {
+		if knownbug.Shows(t, "CN9", "in a window of 390 px, the subject's box") {
+			return
+		}
+		s := newStandIn(t)
+		s.answer("ListIssuers", `{"issuers":[{"issuer":{"id":"partner","issuer":"partner","audience":"api","tenants":["acme"]}}]}`)
+		s.open("/")
+		s.see("#revoke-jwt", "partner")
+		for _, window := range []int64{1440, 390} {
+			s.do(chromedp.EmulateViewport(window, 800))
+			if box := evaluate[int](s.tab, `document.querySelector("#revoke-jwt [name=value]").offsetWidth`); box < 100 {
+				t.Fatalf("in a window of %d px, the subject's box has %d", window, box)
+			}
+		}
+	})
+	t.Run("the hint of a key with a long name", func(t *testing.T) {
+		if knownbug.Shows(t, "CN9", "a name of 72 letters hides") {
+			return
+		}
+		s := newStandIn(t)
+		s.do(chromedp.EmulateViewport(1280, 800))
+		for _, name := range []string{"checkout", strings.Repeat("checkout-", 8)} {
+			s.answer("ListKeys", fmt.Sprintf(`{"keys":[{"key":{"id":"%032d","name":%q,"hint":"wxyz"}}]}`, 1, name))
+			s.open(acmesPage)
+			s.see("#keys", name)
+			const isCutOff = `[...document.querySelectorAll("#keys td *")].some((e) =>
+				e.textContent.includes("wxyz") && e.getBoundingClientRect().right > e.closest("td").getBoundingClientRect().right)`
+			if evaluate[bool](s.tab, isCutOff) {
+				t.Fatalf("a name of %d letters hides the key's hint", len(name))
+			}
+		}
+	})
+}

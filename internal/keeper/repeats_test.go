@@ -1,0 +1,109 @@
+package keeper
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/cli/adminclient"
+	"github.com/tollgate/tollgate/lab/knownbug"
+	"github.com/tollgate/tollgate/lab/virtual"
+)
+
+func (n *node) putRegion(name string) {
+	n.Helper()
+	must(n.TB, n.call(root, "PutRegion", fmt.Sprintf(`{"name":%q,"weight":0}`, name), nil))
+}
+
+func (n *node) retireRegion(name string) {
+	n.Helper()
+	n.eventually(func() error {
+		var r v1.RetireRegionResponse
+		if err := n.call(root, "RetireRegion", fmt.Sprintf(`{"name":%q}`, name), &r); err != nil || r.Region.GetState() != v1.RegionState_REGION_STATE_RETIRED {
+			return fmt.Errorf("the retirement got %v, %v", &r, err)
+		}
+		return nil
+	})
+}
+
+func TestALargeEditThatIsRepeatedGetsItsFirstAnswerThoughItsHomeIsGone(t *testing.T) {
+	play := func(t *testing.T, isRetired bool) {
+		n := alone(t)
+		n.putRegion("edge")
+		var puts []string
+		for i := range 1000 {
+			puts = append(puts, fmt.Sprintf(`{"putTenant":{"id":"tenant-%d","home":"edge"}}`, i))
+		}
+		edit := `{"id":"once","changes":[` + strings.Join(puts, ",") + `]}`
+		var first, second v1.ApplyResponse
+		if must(t, n.call(root, "Apply", edit, &first)); isRetired {
+			n.retireRegion("edge")
+		}
+		if err := n.call(root, "Apply", edit, &second); err != nil || second.Version != first.Version {
+			t.Errorf("the edit was saved at %d, and its repeat got %d, %v", first.Version, second.Version, err)
+		}
+	}
+	t.Run("active", func(t *testing.T) { virtual.Test(t, func(t *testing.T) { play(t, false) }) })
+	t.Run("retired", func(t *testing.T) {
+		if knownbug.Shows(t, "CO2", "its repeat got .*there is no region") {
+			return
+		}
+		virtual.Test(t, func(t *testing.T) { play(t, true) })
+	})
+}
+
+// A keeper that is cut off may know neither that the region has been put, nor that this very edit is saved.
+func TestAKeeperThatIsCutOffDoesNotRejectAHomeThatItHasNotHeardOf(t *testing.T) {
+	play := func(t *testing.T, home string) {
+		nodes := up(plan(t, three...)...)
+		nodes[1].stop()
+		nodes[2].stop()
+		time.Sleep(5 * time.Second)
+		expect(t, nodes[0].call(root, "Apply", fmt.Sprintf(`{"id":"once","changes":[{"putTenant":{"id":"acme","home":%q}}]}`, home), nil), "unavailable")
+	}
+	t.Run("an old region", func(t *testing.T) { virtual.Test(t, func(t *testing.T) { play(t, "a") }) })
+	t.Run("a new region", func(t *testing.T) {
+		if knownbug.Shows(t, "CO2", "invalid_argument.*there is no region") {
+			return
+		}
+		virtual.Test(t, func(t *testing.T) { play(t, "new") })
+	})
+}
+
+// The first try of a revocation times out, and the second is saved. The first arrives after all.
+func TestALateTryOfARevocationSparesTheNextTokenOfThatName(t *testing.T) {
+	type request = connect.Request[v1.RevokeTokenRequest]
+	play := func(t *testing.T, arrives bool) {
+		const description = `{"name":"ci","role":"ROLE_ADMIN"}`
+		n := alone(t)
+		n.token(description)
+		client := get(adminclient.New(adminclient.Options{Addresses: []string{n.url("")}, Token: root, Timeout: time.Minute}))(t)
+		var late *request
+		get(adminclient.Write(t.Context(), client, func(_ adminclient.API, ctx context.Context, r *request) (*connect.Response[v1.RevokeTokenResponse], error) {
+			if late == nil {
+				late = connect.NewRequest(r.Msg)
+				return nil, connect.NewError(connect.CodeDeadlineExceeded, context.DeadlineExceeded)
+			}
+			return n.grpc().RevokeToken(ctx, r)
+		}, &v1.RevokeTokenRequest{Name: "ci"}))(t)
+		next := n.token(description)
+		if arrives {
+			_, _ = n.grpc().RevokeToken(t.Context(), late) // nobody waits for its answer
+		}
+		if err := n.call(next, "ListTenants", `{}`, nil); err != nil {
+			t.Errorf("the new token gets %v", err)
+		}
+	}
+	t.Run("lost", func(t *testing.T) { virtual.Test(t, func(t *testing.T) { play(t, false) }) })
+	t.Run("late", func(t *testing.T) {
+		if knownbug.Shows(t, "LE5", "the new token gets 401") {
+			return
+		}
+		virtual.Test(t, func(t *testing.T) { play(t, true) })
+	})
+}

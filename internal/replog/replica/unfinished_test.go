@@ -1,0 +1,111 @@
+package replica
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/lab/knownbug"
+)
+
+// These tests are about changes of members that meet a fault.
+
+// savesAChange reports whether a keeper can have a change applied within ten seconds.
+func (w changingWorld) savesAChange(via string) bool {
+	w.play("propose "+via+" change", "run 10s")
+	return slices.Contains(w.node(via).disk.payloads, "change")
+}
+
+func TestAStandbyThatIsAddedAgainInACutGoesOn(t *testing.T) {
+	t.Parallel()
+	play := func(t *testing.T, isAddedAgain bool) {
+		w := startChangingWorld(t, "a b c")
+		w.add("a", "c/2")
+		w.play("cut c/2", "run 2s")
+		if isAddedAgain {
+			w.submit("a", &nodev1.Proposal{Kind: &nodev1.Proposal_Remove{Remove: "c/2"}})
+			w.play("run 2s")
+			w.submit("a", &nodev1.Proposal{Kind: &nodev1.Proposal_Add{Add: &nodev1.Member{Name: "c/2"}}})
+		}
+		if w.play("run 2s", "heal c/2", "run 6s"); !w.proves("c/2") {
+			t.Errorf("the standby is %s", w.node("c/2").describe())
+		}
+	}
+	t.Run("only cut off", func(t *testing.T) { play(t, false) })
+	t.Run("removed and added", func(t *testing.T) {
+		if knownbug.Shows(t, "CO3", "another process has started as c/2") {
+			return
+		}
+		play(t, true)
+	})
+}
+
+// The promotion cannot be carried out while two regions are cut off. One of those is back for a while, after the standby has stopped.
+func TestAVoteDoesNotMoveToAStandbyThatIsDown(t *testing.T) {
+	t.Parallel()
+	play := func(t *testing.T, isPromoted bool) {
+		w := startChangingWorld(t, "a b c d e")
+		w.add("b", "a/2")
+		if w.play("cut d e", "run 5s"); isPromoted {
+			w.promote("b", "a/2")
+		}
+		w.play("run 3s", "stop a/2", "run 5s", "heal d", "run 10s", "cut d", "run 5s")
+		if !w.savesAChange("b") {
+			t.Errorf("the three keepers that served before save nothing: b is %s", w.node("b").describe())
+		}
+	}
+	t.Run("not promoted", func(t *testing.T) { play(t, false) })
+	t.Run("promoted", func(t *testing.T) {
+		if knownbug.Shows(t, "LE8", "served before save nothing") {
+			return
+		}
+		play(t, true)
+	})
+}
+
+// With e dead, only one of b and c can give up its vote.
+func TestADemotionThatCannotBeCarriedOutLeavesNothingBehind(t *testing.T) {
+	t.Parallel()
+	play := func(t *testing.T, twoAtOnce bool) {
+		w := startChangingWorld(t, "a b c d e")
+		w.play("kill e", "run 5s")
+		if w.demote("a", "b"); twoAtOnce {
+			w.demote("a", "c")
+		}
+		w.play("run 10s")
+		w.demote("a", "e")
+		w.play("run 10s", "start e", "run 10s")
+		w.votersAre("a", "a c d")
+	}
+	t.Run("one", func(t *testing.T) { play(t, false) })
+	t.Run("two at once", func(t *testing.T) {
+		if knownbug.Shows(t, "CO4", "the voters are a d e") {
+			return
+		}
+		play(t, true)
+	})
+}
+
+func TestFourVotersThatWaitForAVouchSaySo(t *testing.T) {
+	t.Parallel()
+	play := func(t *testing.T, onlyHalf bool) {
+		lost := "b c d"
+		if onlyHalf {
+			lost = "c d"
+		}
+		w := startChangingWorld(t, "a b c d e")
+		w.demote("a", "e")
+		w.play("run 5s", "kill e "+lost, "wipe "+lost, "start "+lost, "run 20s")
+		if a := w.node("a"); !w.proves("a") && !strings.Contains(a.Status().WaitingFor, "vouch") {
+			t.Errorf("nothing asks for a vouch: a is %s", a.describe())
+		}
+	}
+	t.Run("three disks lost", func(t *testing.T) { play(t, false) })
+	t.Run("two disks lost", func(t *testing.T) {
+		if knownbug.Shows(t, "CO6", "nothing asks for a vouch") {
+			return
+		}
+		play(t, true)
+	})
+}

@@ -1,0 +1,13 @@
+# CL12: the TypeScript client never ends a backup that its reader leaves
+
+**Open.**
+
+**Found by** an outside test of the clients.
+
+**How it shows.** A program left its loop over `admin.backup` early, and did not exit for two minutes. After two such tries, the keeper was too busy for another backup.
+
+**Cause.** `stream` in admin.ts never cancels a stream that is not read to its end.
+
+**Suggested fix, untried.** Wrap `backup` and `import`, so that leaving the loop aborts the call.
+
+**Test.** A part of `TestTheTypeScriptAdminClient`, in e2e, is expected to fail.

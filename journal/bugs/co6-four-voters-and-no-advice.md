@@ -1,0 +1,13 @@
+# CO6: four voters wait for a vouch, and do not say so
+
+**Open.**
+
+**Found by** an outside test of the log.
+
+**How it shows.** Two of four voters lost their disks. Every gate refused, and `status` said only that keepers waited for an election. A vouch ended it.
+
+**Cause.** `lostDisks` speaks only if over half of the voters are empty, but `withholds` holds the state back at half.
+
+**Suggested fix, untried.** Give the advice at half, and add that case to the runbook.
+
+**Test.** `TestFourVotersThatWaitForAVouchSaySo`, in internal/replog/replica, is expected to fail.

@@ -1,0 +1,13 @@
+# EV23: an example in the manual breaks zsh
+
+**Open.**
+
+**Found by** an outside test of everyday use.
+
+**How it shows.** The first `check` of callers.md said `command not found: curl`, and no later command was found either.
+
+**Cause.** The function sets `path`, which zsh ties to `PATH`.
+
+**Suggested fix, untried.** Rename the variable.
+
+**Test.** `TestNoExampleSetsTheVariableThatZshSearchesForCommands`, in the root package, is expected to fail. It reads the pages, and does not run zsh.
