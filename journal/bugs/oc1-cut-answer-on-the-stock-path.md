@@ -1,6 +1,6 @@
 # OC1: the gate's proxy ends a broken answer properly
 
-Open.
+Fixed, and never released.
 
 **Found by** a probe that was written for the tests of open bugs.
 
@@ -8,6 +8,6 @@ Open.
 
 **Cause.** [The bound on the proxy's memory](one-key-fills-the-proxy.md) made `ConnContext`, in proxy/loan.go, drop the server's context. `httputil.ReverseProxy` aborts an answer only if it finds `http.ServerContextKey` there.
 
-**Suggested fix.** Carry that value over. With that, the test passed.
+**Fix.** `ConnContext` puts the server there. It costs one allocation for each loan.
 
-**Test.** `TestABrokenAnswerDoesNotLookWhole`, expected to fail.
+**Test.** `TestABrokenAnswerDoesNotLookWhole`, whose case of the stock path failed before.

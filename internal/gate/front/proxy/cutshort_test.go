@@ -76,7 +76,7 @@ func TestARefusedUploadGetsItsRefusal(t *testing.T) {
 func TestABrokenAnswerDoesNotLookWhole(t *testing.T) {
 	for name, c := range map[string]struct{ bug, call string }{
 		"the fast path":  {"", get("/")},
-		"the stock path": {"OC1", "GET / HTTP/1.1\r\nHost: g\r\nTE: trailers\r\n\r\n"},
+		"the stock path": {"", "GET / HTTP/1.1\r\nHost: g\r\nTE: trailers\r\n\r\n"},
 		"an old client":  {"PX5", "GET / HTTP/1.0\r\nHost: g\r\n\r\n"}, // its answer ends with the connection, so only a reset can tell
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -104,14 +104,11 @@ func TestABrokenAnswerDoesNotLookWhole(t *testing.T) {
 
 // An API that is told to close leaves the body unread, and the reset that follows can cut its answer short.
 func TestAHarmlessBodyDoesNotTellTheAPIToClose(t *testing.T) {
-	if knownbug.Shows(t, "OC2", `with "TE: trailers", the API was told to close`) {
-		return
-	}
 	s := newSite(t, false, func(w http.ResponseWriter, r *http.Request) { fmt.Fprint(w, r.Close) })
-	for _, header := range []string{"Accept: */*", "TE: trailers"} { // the first takes the fast path, and is the control
+	for header, size := range map[string]int{"Path: fast": 2, "TE: trailers": 2, "Path: stock": 20_000} {
 		told := "true"
 		for try := 0; try < 5 && told == "true"; try++ { // a proxy that stalls says "close" unseen
-			_, told = s.dial().ask("POST / HTTP/1.1\r\nHost: g\r\n" + header + "\r\nContent-Length: 2\r\n\r\n{}")
+			_, told = s.dial().ask(fmt.Sprintf("POST / HTTP/1.1\r\nHost: g\r\n%s\r\nContent-Length: %d\r\n\r\n%-*s", header, size, size, "{}"))
 		}
 		if told != "false" {
 			t.Fatalf("with %q, the API was told to close: %s", header, told)
@@ -124,13 +121,12 @@ func TestNoAPIRunsACallThatWasHiddenInABody(t *testing.T) {
 	for name, api := range map[string]struct {
 		reads      int // bytes of each body
 		heedsClose bool
-		isKnown    func(t *testing.T, id, symptom string) bool
 	}{
-		"it ignores a close":      {0, false, knownbug.Shows},
-		"it reads only the start": {2 * bufferedRead, true, knownbug.MayShow}, // OC2 hides it
+		"it ignores a close":      {0, false},
+		"it reads only the start": {2 * bufferedRead, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if api.isKnown(t, "PX14", "the API ran a call that nobody decided") {
+			if knownbug.Shows(t, "PX14", "the API ran a call that nobody decided") {
 				return
 			}
 			ranAnother := make(chan bool, 1)

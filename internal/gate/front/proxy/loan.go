@@ -37,7 +37,9 @@ func newLender(handler http.HandlerFunc) *lender {
 		DisableGeneralOptionsHandler: true,
 		ConnContext: func(_ context.Context, c net.Conn) context.Context {
 			lent := c.(borrowed).self()
-			return context.WithValue(lent.caller.socket.open, loanKey{}, lent)
+			// A call ends with its socket. And unless httputil finds a server here, it ends a broken answer as if it were whole.
+			served := context.WithValue(lent.caller.socket.open, http.ServerContextKey, l.server)
+			return context.WithValue(served, loanKey{}, lent)
 		},
 		ConnState: func(c net.Conn, state http.ConnState) {
 			c.(borrowed).self().enter(state)

@@ -21,7 +21,8 @@ type transport struct {
 
 func newTransport(secure *tls.Config) *transport {
 	base := http.DefaultTransport.(*http.Transport).Clone()
-	base.Proxy, base.DisableCompression, base.DisableKeepAlives = nil, true, true
+	base.Proxy, base.DisableCompression = nil, true
+	base.MaxIdleConnsPerHost = -1 // keeps none, where DisableKeepAlives would also say "close" with every call
 	base.TLSClientConfig, base.Protocols = secure, new(http.Protocols)
 	base.Protocols.SetHTTP1(true)
 	t := &transport{single: base.Clone(), upgrades: base}
