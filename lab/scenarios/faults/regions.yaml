@@ -21,7 +21,7 @@ faults:
   - {at: 13s, do: weigh, target: ap-east, weight: 2}
   - {at: 16s, do: retire, target: leader-region}
   - {at: 30s, do: cut, target: ap-east, for: 28s}
-  - {at: 31s, do: weigh, target: eu-west, weight: 3}
+  - {at: 31s, do: weigh, target: leader-region, weight: 3}
   - {at: 33s, do: retire, target: ap-east}
   - {at: 65s, do: kill, target: leader, for: 5s}
 bars: [stale_up = 0]
