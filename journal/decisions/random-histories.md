@@ -23,7 +23,11 @@ go run ./lab/recorder -faults histories -fronts 1 -seed 3 -lanes 100 -for 10m -o
 go run ./lab/recorder -faults histories -fronts 1 -seed 13 -history 10 -for 0 -out /tmp/record.jsonl   # one history, in every lane
 ```
 
-`make test` plays the first 60 histories of seed 1. It leaves out the checks that demand a timely answer. It excuses one open bug, [the rest of RC4](../bugs/rc4-shadows-dropped-counts.md): a shadow's allow may be counted late, never or twice, if its region had a restart, a 503 or a slow allow just then.
+`make test` plays the first 60 histories of seed 1. It leaves out the checks that demand a timely answer. Three open bugs have checks of their own, which are printed as known:
+
+- [The rest of RC4](../bugs/rc4-shadows-dropped-counts.md). A shadow's allow may be counted late, never or twice, if its region had a restart, a 503 or a slow allow just then.
+- The rest of C20. An allow may spend a raise that has been sent, and name the version before it.
+- [H3](../bugs/h3-a-deleted-bucket-lends-its-burst.md). A bucket that has just come into force may allow what an earlier one of its name did.
 
 ## What it finds on b16d4dae
 
@@ -50,6 +54,7 @@ These are all nine runs of 24 lanes and up to 60 s, three at a time on four core
 | Short shadows fixed too | 1,111 | 1,261,057 | 18 | All held. |
 | The same, frozen for half of the time | 211 | 254,306 | 6 | All held. |
 | One gate and a front in each region (seed 4) | 731 | 868,409 | 20 | The rest of RC4, with only a clean restart. In history 488 a front allowed 1,655 calls on a shadow just after its gate started. Enforced a second later, the month ended at 2,776 of 1,500. |
+| Nine gates in one region (seed 5) | 555 | 600,683 | 20 | H3, which was new, and C20: 5 calls of 4, as the limit became a shadow of 150. |
 
 So a window of seconds seldom meets its own enforcing here. The simulation is the better check of that.
 

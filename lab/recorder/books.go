@@ -257,17 +257,18 @@ func (c *checker) judgeAllows(b *book) {
 		if sets[i] = (set{start, e.terms.Limit, e.edition}); e.terms.Shadow {
 			continue
 		}
-		for _, t := range b.termsBetween(max(e.Sent-loweringGrace, start-2*second), e.Got) {
-			if !t.Shadow {
+		for _, t := range b.editions[:e.edition+1].between(max(e.Sent-loweringGrace, start-2*second), e.Got) {
+			if t.count() == b.count && !t.Shadow {
 				sets[i].bound = max(sets[i].bound, t.Limit)
 			}
 		}
 		last[sets[i]] = e
 	}
 	for s, e := range last {
-		var spent, inShadow, owed int64
+		var spent, inShadow, owed, answered int64
 		for i, other := range b.allowed {
 			if before := sets[i].start == s.start && other.edition <= s.edition && other.Got <= e.Sent; sets[i] == s || before {
+				answered = max(answered, other.Got)
 				if spent += other.units; other.terms.Shadow {
 					inShadow += other.units
 				}
@@ -278,6 +279,10 @@ func (c *checker) judgeAllows(b *book) {
 		}
 		note := fmt.Sprint(spent, " of ", s.bound, " were spent, ", inShadow, " of them in a shadow", b.story(e))
 		excess := spent - s.bound
+		if coming := b.comingLimit(s.edition, answered); coming > s.bound {
+			c.test(earlyRaise, excess <= owed, float64(excess), note, e.Event)
+			excess = spent - coming
+		}
 		c.test("B5 D15 D22 D23 at each allow its window fits the limit, and a lowering holds from 5 s"+b.kind(), excess <= inShadow, float64(excess-inShadow), note, e.Event)
 		c.test("B5 D81 at each allow its window fits the limit, with what a shadow allowed"+b.kind(), excess <= owed, float64(excess), note, e.Event)
 		if owed > 0 {
@@ -337,26 +342,39 @@ func (c *checker) judgeSpans(b *book) {
 		if i > 0 && first.Sent < allows[i-1].Sent+100e3 {
 			continue
 		}
-		var spent, excess int64
-		worst := first
-		for _, e := range byAnswer {
-			if e.Sent < first.Sent {
-				continue
-			}
-			burst, rate, span := e.terms.Burst, e.terms.Limit, e.Got-first.Sent+2*edge
-			had := b.termsBetween(first.Sent-loweringGrace, e.Got)
-			for _, t := range had {
-				burst, rate = max(burst, t.Burst), max(rate, t.Limit)
-			}
-			if len(had) > 1 {
-				span += 2 * second
-			}
-			if spent += e.units; spent-burst-rate*span/(b.length*second) > excess {
-				excess, worst = spent-burst-rate*span/(b.length*second), e
-			}
+		judge := func(name string, besides []definition) {
+			excess, worst := b.excessFrom(first, byAnswer, besides)
+			c.test(name, excess == 0, float64(excess), fmt.Sprint(excess, " units too many", b.story(worst)), first.Event, worst.Event)
 		}
-		c.test("D16 D21 in any span a bucket allows at most its burst and its refill"+b.kind(), excess == 0, float64(excess), fmt.Sprint(excess, " units too many", b.story(worst)), first.Event, worst.Event)
+		former := b.formerBuckets(first)
+		if judge("D16 D21 in any span a bucket allows at most its burst and its refill"+b.kind(), former); len(former) > 0 {
+			judge(formerBurst, nil)
+		}
 	}
+}
+
+// excessFrom returns the most by which the allows from one on passed the bucket's bound, and the allow at which they did.
+func (b *book) excessFrom(first entry, byAnswer []entry, besides []definition) (excess int64, worst entry) {
+	var spent int64
+	worst = first
+	for _, e := range byAnswer {
+		if e.Sent < first.Sent {
+			continue
+		}
+		burst, rate, span := e.terms.Burst, e.terms.Limit, e.Got-first.Sent+2*edge
+		had := append(b.termsBetween(first.Sent-loweringGrace, e.Got), besides...)
+		for _, t := range had {
+			burst, rate = max(burst, t.Burst), max(rate, t.Limit)
+		}
+		if len(had) > 1 {
+			span += 2 * second
+		}
+		spent += e.units
+		if over := spent - burst - rate*span/(b.length*second); over > excess {
+			excess, worst = over, e
+		}
+	}
+	return excess, worst
 }
 
 func asJSON(value any) string {

@@ -58,7 +58,7 @@ func TestEveryFieldOfAChangeIsDrawn(t *testing.T) {
 func TestADoctoredHistoryFailsItsCheck(t *testing.T) {
 	const midnight = 1000 * 86400 * second
 	edit := func(at int64, version uint64, limits ...definition) *Event {
-		return &Event{Kind: "history-edit", Key: "h", Status: 200, Version: version, Limits: limits, Sent: midnight + at*second, Got: midnight + at*second}
+		return &Event{Kind: "history-edit", Key: "h", Echo: "{}", Status: 200, Version: version, Limits: limits, Sent: midnight + at*second, Got: midnight + at*second}
 	}
 	call := func(at int64, version uint64, reason string, limit int64) *Event {
 		e := &Event{Kind: "history-call", Node: "eu-west/gate-0", Key: "h:0", Status: 200, Reason: reason, Version: version, Sent: midnight + at*second, Got: midnight + at*second + 1}
@@ -87,6 +87,7 @@ func TestADoctoredHistoryFailsItsCheck(t *testing.T) {
 		{"B5 D15", []*Event{edit(1, 1, daily(9)), call(2, 1, "", 9), edit(3, 2, daily(1)), call(8, 2, "", 1)}, func(e *Event) { e.Sent++ }},
 		{"B5 D81", []*Event{edit(1, 1, shadow), call(2, 1, "", 0), edit(3, 2, daily(2)), call(3, 2, "", 2), call(4, 2, "share_empty", 2)}, allowIt},
 		{"B5 D81 at", []*Event{edit(1, 1, shadow), call(2, 1, "", 0), edit(3, 2, daily(1)), call(3, 2, "", 1), restart}, func(e *Event) { e.Node = "us-east/gate-0" }},
+		{"B5 D15", []*Event{edit(1, 1, daily(1)), call(2, 1, "", 1), call(3, 1, "", 1), edit(3, 2, shadow)}, func(e *Event) { e.Sent += 2 }},
 		{"D16", []*Event{edit(1, 1, bucket), call(2, 1, "", 1), call(9, 1, "limit_reached", 1)}, allowIt},
 		{"D18 D19", []*Event{edit(1, 1, daily(1)), call(3, 1, "limit_reached", 1), call(2, 1, "", 1)}, func(e *Event) { e.Status, e.Reason = 401, "key_revoked" }},
 		{"D18 D31", []*Event{edit(1, 1, daily(1)), call(2, 1, "", 1)}, func(e *Event) { e.Named = nil }},

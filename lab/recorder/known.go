@@ -1,16 +1,17 @@
 package main
 
 import (
+	"encoding/json"
 	"regexp"
 	"slices"
 	"strings"
 )
 
 // knownIssues matches the checks that a row of docs/known-issues.md breaks in most runs: a client with no token can see the
-// version go back, a killed gate takes its units with it, and an enforcement does not wait for counts that are owed.
+// version go back, and a killed gate takes its units with it. The three that random histories meet are below.
 // They are still counted and shown, and do not fail a run.
 var knownIssues = regexp.MustCompile(`^(B2 with no header \((local|failover|roaming)\): (a client's version never goes back|a key that it saw revoked is never allowed again)` +
-	`|` + owedCounts +
+	`|` + owedCounts + `|` + earlyRaise + `|` + formerBurst +
 	`|B7 an unused bucket is still full after gates were killed` +
 	`|B7 limit_reached is said only of a spent window, after a fault \()`)
 
@@ -45,3 +46,46 @@ func (c *checker) findUpsets() upsets {
 }
 
 func (all upsets) near(e *Event) bool { return all[upset{regionOf(e.Node), e.Got / second}] }
+
+// What is left of C20: an edit reaches a gate's quota before its policy, so an allow can spend a raise and name the version before.
+const earlyRaise = "B5 B13 C20 no allow spends a raise that is later than its version"
+
+// comingLimit returns the highest limit among the editions after one that had been sent by some time.
+func (b *book) comingLimit(edition int, by int64) (limit int64) {
+	for _, t := range b.editions[edition+1:].between(0, by) {
+		if t.count() == b.count {
+			limit = max(limit, t.Limit)
+		}
+	}
+	return limit
+}
+
+// H3: a bucket that comes back after a deletion is an edit of the deleted one, even if that was never in force.
+const formerBurst = "D16 H3 a bucket that has just come into force allows no more for what a deleted one had"
+
+// formerBuckets returns what earlier edits had put under a bucket's name, if it came into force just before a call.
+func (b *book) formerBuckets(call entry) (former []definition) {
+	isOther := func(t definition) bool { return t.count() != b.count }
+	since := call.edition
+	for since > 0 && slices.ContainsFunc(b.editions[since-1].Limits, func(t definition) bool { return !isOther(t) }) {
+		since--
+	}
+	if call.Sent > b.editions[since].Got+loweringGrace {
+		return nil
+	}
+	for _, e := range b.editions[:since+1] {
+		var edit struct {
+			Changes []struct {
+				PutLimit definition
+				PutPlan  struct{ Limits []definition }
+			}
+		}
+		must(json.Unmarshal([]byte(e.Echo), &edit))
+		for _, change := range edit.Changes {
+			former = append(append(former, change.PutLimit), change.PutPlan.Limits...)
+		}
+	}
+	return slices.DeleteFunc(former, func(t definition) bool {
+		return isOther(t) || t.Burst <= call.terms.Burst && t.Limit <= call.terms.Limit
+	})
+}
