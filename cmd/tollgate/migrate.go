@@ -84,7 +84,7 @@ func setAside(cfg config.Keeper, version string) error {
 }
 
 func migrateBackup(cfg config.Keeper, path string) (migrate.Migrated, error) {
-	backup, err := open(path)
+	backup, err := openToRestore(cfg, path)
 	if err != nil {
 		return migrate.Migrated{}, err
 	}

@@ -1,13 +1,14 @@
 package main
 
 import (
-	"errors"
 	"fmt"
+	"io"
 	"os"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tollgate/tollgate/internal/config"
+	"github.com/tollgate/tollgate/internal/keeper"
 	"github.com/tollgate/tollgate/internal/keeper/migrate"
 )
 
@@ -43,9 +44,12 @@ This is not for one lost disk. A keeper that starts empty catches up by itself.`
 	path, above := configFlag(cmd), uint64(0)
 	cmd.Flags().Var(decimal[uint64]{&above}, "above", "go on from above this `version`, whatever the keepers' clocks say")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
-		cfg, err1 := config.LoadKeeper(*path)
-		backup, err2 := open(args[0])
-		if err := errors.Join(err1, err2); err != nil {
+		cfg, err := config.LoadKeeper(*path)
+		if err != nil {
+			return err
+		}
+		backup, err := openToRestore(cfg, args[0])
+		if err != nil {
 			return err
 		}
 		defer backup.Close()
@@ -59,4 +63,12 @@ This is not for one lost disk. A keeper that starts empty catches up by itself.`
 		return c.print(object{"version": fmt.Sprint(r.Version), "next": fmt.Sprint(r.Next)}, restored, r.Version, cfg.Data, r.Next, closedByRestore)
 	}
 	return cmd
+}
+
+// openToRestore marks the keeper's folder first. After a mistyped path, too, the keepers must not found an empty cluster.
+func openToRestore(cfg config.Keeper, path string) (io.ReadCloser, error) {
+	if err := keeper.BeginRestore(cfg); err != nil {
+		return nil, err
+	}
+	return open(path)
 }

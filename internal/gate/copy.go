@@ -18,6 +18,7 @@ func (g *Gate) keepCopy(ctx context.Context) {
 	began := time.Now()
 	g.stored = g.copy.Load(ctx, func() { g.quota.ExpectLease(true) })
 	if g.stored != nil {
+		g.storedHistory.Store(g.stored.Start.History)
 		g.log.Info("read the copy of the policy", "version", g.stored.Start.Version, "took", time.Since(began).Round(time.Millisecond))
 	} else {
 		g.quota.ExpectLease(false)

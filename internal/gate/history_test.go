@@ -16,6 +16,7 @@ func TestAGateLeavesItsHistoryOnlyForOneThatAnOperatorBegan(t *testing.T) {
 		"with its policy dropped": func(b bench) { b.load(1, 10); b.mirror.drop() },
 		"started from its copy": func(b bench) {
 			b.stored = &diskcopy.Contents{Start: &nodev1.SnapshotStart{History: 1, Version: 10}, Policy: policy.New(policy.Sizes{})}
+			b.storedHistory.Store(1)
 		},
 	}
 	for state, begin := range states {

@@ -52,6 +52,10 @@ func (h host) Totals() reporter.Totals { return h.g.tallies.totals() }
 
 func (h host) InFormat8() bool { return h.g.InFormat8() }
 
+func (h host) IsOtherCluster(history uint64, foundedEmpty bool) bool {
+	return h.g.isOtherCluster(history, foundedEmpty)
+}
+
 func (h host) Keepers() (all []reporter.Keeper) {
 	chosen, _ := h.g.keepers.choice()
 	for _, k := range h.g.keepers.all {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/internal/quota/grant"
+	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 func inShadow(i grant.Item) grant.Item { i.Shadow = true; return i }
@@ -44,4 +45,22 @@ func TestAShadowsCallsOverItsLimitCountAgainstAHigherOne(t *testing.T) {
 	r.put(id, perKey("acme", 100, 86400, 0))
 	r.work()
 	r.mustSpend(20, grant.Reached, item(id, 1))
+}
+
+func TestWhatAShadowBucketCountsInDoubtIsAddedToWhatComesLater(t *testing.T) {
+	if knownbug.Shows(t, "TA6", "50 calls were paid") {
+		return
+	}
+	r := newRegion(t, 1)
+	call := item(r.limit(perKey("acme", 100, 86400, 100)), 1)
+	r.mustPay(50, inShadow(call))
+	late := r.gates[0].bequeath()
+	r.start("eu/second")
+	r.run(10 * time.Second)
+	r.mustPay(50, inShadow(call))
+	if err := r.gates[0].inherit(late); err != nil {
+		t.Fatal(err)
+	}
+	r.run(time.Second)
+	r.mustSpend(0, grant.Reached, call)
 }

@@ -1,6 +1,6 @@
 # HP5: a subject's shadow lost counts across clean stops
 
-**Fixed from format 10.** A subject made 50 calls on a shadow of 100 a day. Both gates stopped, and it made 50 more at the first to return. Once enforced, the limit allowed 50 more.
+**Fixed from format 10,** but [not for buckets](ta6-shadow-bucket-in-doubt.md). A subject made 50 calls on a shadow of 100 a day. Both gates stopped, and it made 50 more at the first to return. Once enforced, the limit allowed 50 more.
 
 **Found by** an outside test of subjects and the hop.
 

@@ -5,10 +5,9 @@ import (
 	"maps"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/cli/adminclient"
+	"github.com/tollgate/tollgate/internal/cli/manifest"
 )
 
 // revokeJWTs repeats each revocation under its issuer's id, and under the iss that the issuer then had.
@@ -72,7 +71,7 @@ func (r *replayer) deleteIssuers(ctx context.Context) error {
 		switch last, touched := r.issuers[id]; {
 		case touched && last == nil:
 			changes = append(changes, &v1.Change{Kind: &v1.Change_DeleteIssuer{DeleteIssuer: &v1.IssuerRef{Id: id}}})
-		case touched && !proto.Equal(last, info.Issuer):
+		case touched && manifest.DescribeIssuer(last) != manifest.DescribeIssuer(info.Issuer):
 			r.addGap("issuer %s had been changed since the backup, and may now accept keys or tenants that it had lost: put it again", id)
 		}
 	}

@@ -42,6 +42,12 @@ func (g *fakeGate) Policy() *policy.Policy { return g.policy }
 func (g *fakeGate) Meters() *usage.Meters  { return &g.meters }
 func (g *fakeGate) InFormat8() bool        { return g.format.Load() < 9 }
 
+const otherHistory = 2
+
+func (g *fakeGate) IsOtherCluster(history uint64, foundedEmpty bool) bool {
+	return history == otherHistory && foundedEmpty
+}
+
 func (g *fakeGate) Totals() (t Totals) {
 	t.ByReason[policy.Allowed] = g.allowed.Load()
 	return t

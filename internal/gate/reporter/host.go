@@ -28,6 +28,8 @@ type Gate interface {
 	Keepers() []Keeper
 	// InFormat8 reports whether the cluster may have nodes that know nothing of format 9.
 	InFormat8() bool
+	// IsOtherCluster reports whether the gate refuses to follow a history.
+	IsOtherCluster(history uint64, foundedEmpty bool) bool
 }
 
 // Totals are the sums over a gate's checks, since it started.

@@ -350,6 +350,9 @@ func (r *Reporter) offer(ctx context.Context, conn *link.Conn, last bool) (taken
 		if conn.Recv(&ticket) != nil || ticket.Format == 0 { // a keeper that knows no format has no state yet
 			return false
 		}
+		if r.gate.IsOtherCluster(ticket.History, ticket.FoundedEmpty) {
+			return false
+		}
 		loading := r.backlog.loading.Load()
 		report, whole := r.backlog.next(keeper)
 		if whole && !loading && r.hasSealedAll(ticket.Format) {

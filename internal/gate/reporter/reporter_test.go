@@ -408,3 +408,30 @@ func TestAGateShowsItsSampleAfterARestart(t *testing.T) {
 		t.Errorf("the gate shows the sample %d", shown.Load())
 	}
 }
+
+func TestNoCountsGoToAClusterThatTheGateRefuses(t *testing.T) {
+	for _, isOther := range []bool{false, true} {
+		b := newBench(t, config.Gate{})
+		creds, err := b.ca.Issue(pki.Identity{Name: "home/keeper", Role: pki.Keeper})
+		b.must(err)
+		var reported atomic.Bool
+		lanes := link.NewServer(creds)
+		lanes.Handle(link.Usage, pki.Gate, func(_ context.Context, conn *link.Conn) {
+			if conn.Send(&nodev1.UsageTicket{Format: release.Format, History: otherHistory, FoundedEmpty: isOther}) == nil && conn.Recv(new(nodev1.UsageReport)) == nil {
+				reported.Store(true)
+			}
+		})
+		l, err := net.Listen("tcp", "127.0.0.1:0")
+		b.must(err)
+		var running sync.WaitGroup
+		t.Cleanup(running.Wait)
+		running.Go(func() { lanes.Serve(t.Context(), l) })
+
+		conn, err := link.Dial(t.Context(), b.creds, "home/keeper", l.Addr().String(), link.Usage)
+		b.must(err)
+		b.reporter.offer(t.Context(), conn, false)
+		if conn.Close(); reported.Load() == isOther {
+			t.Errorf("that the keeper is of another cluster is %v, and that it got a report is too", isOther)
+		}
+	}
+}

@@ -74,7 +74,9 @@ func (a *Archive) serveGate(ctx context.Context, conn *link.Conn) {
 		}
 		var report nodev1.UsageReport
 		asked := a.Clock.Now().Mono
-		if conn.Send(&nodev1.UsageTicket{Format: a.format()}) != nil || conn.Recv(&report) != nil {
+		ticket := &nodev1.UsageTicket{Format: a.format()}
+		ticket.History, ticket.FoundedEmpty = a.Store.Origin()
+		if conn.Send(ticket) != nil || conn.Recv(&report) != nil {
 			return
 		}
 		if report.Activity != nil {

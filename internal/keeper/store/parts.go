@@ -76,7 +76,7 @@ func (v *View) feed(id uint64, send func([]byte) error, rows ...source) (err err
 	totals := v.Totals()
 	write(&nodev1.Feed{Index: v.FeedIndex(), Time: v.Head.FeedTime, Format: v.Head.Format, Kind: &nodev1.Feed_SnapshotStart{SnapshotStart: &nodev1.SnapshotStart{
 		History: v.Head.Position.GetHistory(), Version: v.Head.Version, Lost: v.lost(), Chapters: v.past(),
-		Keys: totals.Keys, Sessions: totals.Sessions, Id: id, FoundedEmpty: len(v.Head.Lost) == 0 && v.Head.Format >= 10,
+		Keys: totals.Keys, Sessions: totals.Sessions, Id: id, FoundedEmpty: wasFoundedEmpty(v.Head),
 	}}})
 	for part := range v.LedgerParts {
 		write(&nodev1.Feed{Ledger: part})

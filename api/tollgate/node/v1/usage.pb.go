@@ -26,7 +26,10 @@ const (
 type UsageTicket struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The cluster's format, if the keeper knows it.
-	Format        uint32 `protobuf:"varint,65,opt,name=format,proto3" json:"format,omitempty"`
+	Format uint32 `protobuf:"varint,65,opt,name=format,proto3" json:"format,omitempty"`
+	// As in SnapshotStart.
+	History       uint64 `protobuf:"fixed64,1000,opt,name=history,proto3" json:"history,omitempty"`
+	FoundedEmpty  bool   `protobuf:"varint,1001,opt,name=founded_empty,json=foundedEmpty,proto3" json:"founded_empty,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -66,6 +69,20 @@ func (x *UsageTicket) GetFormat() uint32 {
 		return x.Format
 	}
 	return 0
+}
+
+func (x *UsageTicket) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
+func (x *UsageTicket) GetFoundedEmpty() bool {
+	if x != nil {
+		return x.FoundedEmpty
+	}
+	return false
 }
 
 // UsageReport has parts and a claim, or keys' uses, or activity. Its first four fields are set only if an older release
@@ -1930,9 +1947,11 @@ var File_tollgate_node_v1_usage_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_usage_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctollgate/node/v1/usage.proto\x12\x10tollgate.node.v1\x1a\x17tollgate/v1/usage.proto\"+\n" +
+	"\x1ctollgate/node/v1/usage.proto\x12\x10tollgate.node.v1\x1a\x17tollgate/v1/usage.proto\"l\n" +
 	"\vUsageTicket\x12\x16\n" +
-	"\x06format\x18A \x01(\rR\x06formatJ\x04\b\x01\x10\x02\"\xd4\x02\n" +
+	"\x06format\x18A \x01(\rR\x06format\x12\x19\n" +
+	"\ahistory\x18\xe8\a \x01(\x06R\ahistory\x12$\n" +
+	"\rfounded_empty\x18\xe9\a \x01(\bR\ffoundedEmptyJ\x04\b\x01\x10\x02\"\xd4\x02\n" +
 	"\vUsageReport\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x06R\x06ticket\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x12\n" +
