@@ -137,3 +137,34 @@ func TestTheEndOfAnUpgradeBackdatesNoRaise(t *testing.T) {
 		t.Errorf("%d calls were paid", paid)
 	}
 }
+
+func TestABurstThatIsLoweredAndPutBackForgivesNothing(t *testing.T) {
+	r := newRegion(t, 1)
+	id := r.limit(perKey("acme", 1, 1, 500))
+	r.mustSpend(500, grant.Reached, item(id, 1))
+	r.put(id, perKey("acme", 1, 1, 3))
+	r.work()
+	disk := r.gates[0].bequeath()
+	for _, burst := range []uint64{4, 500} {
+		r.run(7 * time.Second)
+		r.put(id, perKey("acme", 1, 1, burst))
+	}
+	if err := r.start("eu/again").inherit(disk); err != nil {
+		t.Fatal(err)
+	}
+	r.run(6100 * time.Millisecond)
+	r.mustSpend(20, grant.Reached, item(id, 1))
+}
+
+func TestPuttingALimitAgainChangesNothingAfterACrash(t *testing.T) {
+	r := newRegion(t, 1)
+	id := r.limit(perKey("acme", 1, 1, 300))
+	r.gates[0].kill()
+	r.start("eu/again")
+	for range 5 {
+		r.run(8 * time.Second)
+		r.put(id, perKey("acme", 20, 1, 300))
+	}
+	r.work()
+	r.mustSpend(300, grant.Reached, item(id, 1))
+}

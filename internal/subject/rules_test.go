@@ -38,7 +38,7 @@ var rules = []rule{
 	{"the higher debt is kept", "take.go", "theirs > debt {", "theirs > 0 && debt >= 0 {"},
 	{"a bucket is handed over by the slowest clock", "take.go", "at+c.skew()", "at"},
 	{"and at the lower rate", "take.go", "min(t.rate.present, list.Refill)", "t.rate.present + 0"},
-	{"a raise does not apply to earlier times", "rate.go", "edit-from, r.earlier", "edit-from, r.present"},
+	{"a raise does not apply to earlier times", "rate.go", "edit-known, r.earlier", "edit-known, r.present"},
 	{"a disk covers only its own gate's turns", "take.go", "if turn.of(stopped) {", "if true {"},
 }
 

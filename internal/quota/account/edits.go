@@ -33,7 +33,7 @@ func editsOf(row *nodev1.LimitEdits, epoch uint64) Edits {
 	if row == nil || row.Epoch != epoch {
 		return Edits{}
 	}
-	return Edits{Time(row.Lowered), row.Ceiling, Time(row.Enforced), Time(row.PinnedEnd), max(row.Pin, 0), Toll{row.Toll, row.Slowing, row.Shrink}, EarlierRates{Time(row.FullFrom), row.Slowest}}
+	return Edits{Time(row.Lowered), row.Ceiling, Time(row.Enforced), Time(row.PinnedEnd), max(row.Pin, 0), Toll{row.Toll, row.Slowing, row.Shrink}, EarlierRates{Time(row.GainFrom), row.Gain, row.Slowest}}
 }
 
 func tightenedIn(row *nodev1.LimitEdits, epoch uint64) uint64 {
@@ -50,7 +50,7 @@ func (e Edits) row(epoch, tightenedIn uint64) *nodev1.LimitEdits {
 	return &nodev1.LimitEdits{
 		Epoch: epoch, Lowered: int64(e.lowered), Ceiling: e.ceiling, PinnedEnd: int64(e.pinnedEnd), Pin: e.pin,
 		Toll: e.toll.Units, Slowing: e.toll.Slowing, Shrink: e.toll.Shrink, Enforced: int64(e.enforced),
-		Slowest: e.earlier.Slowest, FullFrom: int64(e.earlier.FullFrom), TightenedIn: tightenedIn,
+		Slowest: e.earlier.Slowest, GainFrom: int64(e.earlier.From), Gain: e.earlier.Gain, TightenedIn: tightenedIn,
 	}
 }
 
@@ -231,7 +231,7 @@ func (e Edits) lowerFrom(l Log, ceiling int64) Edits {
 
 // RecordEdit is called before an account takes new terms.
 func (a *Account) RecordEdit(l Log, t Terms) {
-	a.recordEarlierRates(l)
+	a.recordEarlierRates(l, t)
 	if a.Bucket.Burst != 0 {
 		if a.edits.lowered = max(a.edits.lowered, a.slotEdits.lowered); a.editsBucket(t) {
 			l.DateEdit()
@@ -282,7 +282,7 @@ func (a *Account) slotEditsAfter(l Log, t Terms) Edits {
 	e, w := a.slotEdits, a.Period.At(l.Now())
 	if a.editsBucket(t) {
 		if a.keepsEarlierRates(l) {
-			e.earlier = e.earlier.after(a, e.lowered, l.Now())
+			e.earlier = e.earlier.after(a, e.lowered, l.Now(), t.Bucket.Burst)
 		}
 		e = e.lowerFrom(l, e.ceiling+1)
 		e.toll = e.toll.after(a.tollFor(l, Weights{}, t)) // a's weights say nothing of the slot's other accounts

@@ -4,11 +4,13 @@ package account
 
 // EarlierRates bound from below what a bucket that each subject has had gained by its last edit. Edits from before format 10 recorded none.
 type EarlierRates struct {
-	// FullFrom is a time from which an empty bucket would have filled by then, or zero.
-	FullFrom Time
-	// Slowest is the lowest rate between the two.
-	Slowest int64
+	// Between From and the edit it gained at least Gain, which was enough to fill it, at no lower rate than Slowest.
+	From          Time
+	Gain, Slowest int64
 }
+
+// LeastRate is the lowest that any bucket can have.
+const LeastRate = fineness
 
 // EarlierRates also returns when the last edit was, which is zero if there has been none.
 func (a *Account) EarlierRates() (edited Time, r EarlierRates) {
@@ -16,34 +18,40 @@ func (a *Account) EarlierRates() (edited Time, r EarlierRates) {
 	switch {
 	case own.lowered >= slot.lowered:
 		return own.lowered, own.earlier
-	case own.lowered <= slot.earlier.FullFrom:
+	case own.lowered <= slot.earlier.From:
 		return slot.lowered, slot.earlier
 	}
-	return slot.lowered, EarlierRates{own.earlier.FullFrom, min(own.earlier.Slowest, slot.earlier.Slowest)}
+	own.earlier.Slowest = min(own.earlier.Slowest, slot.earlier.Slowest)
+	return slot.lowered, own.earlier
 }
 
-// Least returns Slowest or, if none was recorded, the lowest rate that any limit can have.
-func (r EarlierRates) Least() int64 { return max(r.Slowest, fineness) }
-
-// after returns r once the terms of a, which have held since some time, end.
-func (r EarlierRates) after(a *Account, since, end Time) EarlierRates {
-	fillMillis := Time(a.Bucket.Burst/max(a.Limit/1000, 1)) + 1
-	if since == 0 || end-since >= fillMillis {
-		return EarlierRates{max(end-fillMillis, 0), a.Limit}
+// after returns r once the terms of a, which have held since some time, give way to others with some burst.
+func (r EarlierRates) after(a *Account, since, end Time, nextBurst int64) EarlierRates {
+	burst := max(a.Bucket.Burst, nextBurst)
+	fillMillis := Time(burst/max(a.Limit/1000, 1)) + 1
+	if end-since >= fillMillis {
+		return EarlierRates{end - fillMillis, burst, a.Limit}
+	} else if since == 0 {
+		return EarlierRates{Slowest: a.Limit}
 	}
-	return EarlierRates{r.FullFrom, min(r.Least(), a.Limit)}
+	r.Slowest = min(max(r.Slowest, LeastRate), a.Limit)
+	return r
 }
 
 func (a *Account) keepsEarlierRates(l Log) bool {
 	return a.PerSubject && a.Bucket.Burst != 0 && !l.BeforeFormat10()
 }
 
-// recordEarlierRates is called before any edit of the account, since even one that keeps its terms may give it another slot's past.
-func (a *Account) recordEarlierRates(l Log) {
-	if a.keepsEarlierRates(l) {
-		since, r := a.EarlierRates()
-		a.edits.lowered, a.edits.earlier = l.Now(), r.after(a, since, l.Now())
+// recordEarlierRates is called before any edit of the account. To change slots counts as one, since another slot has another past.
+func (a *Account) recordEarlierRates(l Log, t Terms) {
+	if !a.keepsEarlierRates(l) {
+		return
 	}
+	edited, r := a.EarlierRates()
+	if a.editsBucket(t) || t.Slot != a.Slot {
+		edited, r = l.Now(), r.after(a, edited, l.Now(), t.Bucket.Burst)
+	}
+	a.edits.lowered, a.edits.earlier = edited, r
 }
 
 // InferEarlierRates has a gate work out what the log has not recorded, from the terms that the account had before.
@@ -54,7 +62,7 @@ func (a *Account) InferEarlierRates(before *Account) {
 	}
 	since, r := before.EarlierRates()
 	if edited > since {
-		r = r.after(before, since, edited)
+		r = r.after(before, since, edited, a.Bucket.Burst)
 	}
 	a.edits.earlier, a.slotEdits.earlier = r, r
 }

@@ -65,7 +65,8 @@ func (h *frozenHistory) addFormat9ToCommand(c *nodev1.QuotaCommand) {
 			change.RaiseTo = h.keeper.Account(change.Account).Limit
 		}
 		if h.oneIn(4) {
-			change.WantSinceMoved = new(h.units() - h.units())
+			got, gave := h.units(), h.units()
+			change.WantSinceMoved = new(got - gave)
 		}
 	}
 	if closing := c.Broker.Closing; closing != nil {

@@ -129,7 +129,8 @@ type LimitEdits struct {
 	Enforced int64 `protobuf:"varint,251,opt,name=enforced,proto3" json:"enforced,omitempty"`
 	// For a bucket that each subject has: see account.EarlierRates. Since format 10.
 	Slowest  int64 `protobuf:"varint,1100,opt,name=slowest,proto3" json:"slowest,omitempty"`
-	FullFrom int64 `protobuf:"varint,1101,opt,name=full_from,json=fullFrom,proto3" json:"full_from,omitempty"`
+	GainFrom int64 `protobuf:"varint,1101,opt,name=gain_from,json=gainFrom,proto3" json:"gain_from,omitempty"`
+	Gain     int64 `protobuf:"varint,1102,opt,name=gain,proto3" json:"gain,omitempty"`
 	// The index of the last entry that may have lowered or enforced a short window. Since format 10.
 	TightenedIn   uint64 `protobuf:"varint,340,opt,name=tightened_in,json=tightenedIn,proto3" json:"tightened_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -236,9 +237,16 @@ func (x *LimitEdits) GetSlowest() int64 {
 	return 0
 }
 
-func (x *LimitEdits) GetFullFrom() int64 {
+func (x *LimitEdits) GetGainFrom() int64 {
 	if x != nil {
-		return x.FullFrom
+		return x.GainFrom
+	}
+	return 0
+}
+
+func (x *LimitEdits) GetGain() int64 {
+	if x != nil {
+		return x.Gain
 	}
 	return 0
 }
@@ -475,7 +483,7 @@ const file_tollgate_node_v1_plan_proto_rawDesc = "" +
 	"\x06closes\x18\x03 \x01(\x03R\x06closes\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x06R\x05epoch\x122\n" +
 	"\x05edits\x18U \x01(\v2\x1c.tollgate.node.v1.LimitEditsR\x05edits\x12\x15\n" +
-	"\x05aside\x18\xac\x02 \x01(\bR\x05aside\"\xca\x02\n" +
+	"\x05aside\x18\xac\x02 \x01(\bR\x05aside\"\xdf\x02\n" +
 	"\n" +
 	"LimitEdits\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x18\n" +
@@ -489,7 +497,8 @@ const file_tollgate_node_v1_plan_proto_rawDesc = "" +
 	"\x06shrink\x18\xfa\x01 \x01(\x12R\x06shrink\x12\x1b\n" +
 	"\benforced\x18\xfb\x01 \x01(\x03R\benforced\x12\x19\n" +
 	"\aslowest\x18\xcc\b \x01(\x03R\aslowest\x12\x1c\n" +
-	"\tfull_from\x18\xcd\b \x01(\x03R\bfullFrom\x12\"\n" +
+	"\tgain_from\x18\xcd\b \x01(\x03R\bgainFrom\x12\x13\n" +
+	"\x04gain\x18\xce\b \x01(\x03R\x04gain\x12\"\n" +
 	"\ftightened_in\x18\xd4\x02 \x01(\x04R\vtightenedIn\"n\n" +
 	"\fPlanAccounts\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
