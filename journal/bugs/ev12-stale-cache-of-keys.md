@@ -4,13 +4,13 @@
 
 **Cause.** Each keeper saved whatever differed from the log, so the last to fetch won.
 
-**Fix.** The log keeps fingerprints of an issuer's replaced sets and withdrawn keys. Any keeper may save a set that is new. One that goes back is only a vote (`jwks/history.go`, `store/keysets.go`):
+**Fix.** The log keeps fingerprints of an issuer's replaced sets and withdrawn keys. A keeper that [saw the move](tb5-stale-cache-outvotes.md) may save a set that is new. One that goes back is only a vote (`jwks/history.go`, `store/keysets.go`):
 
 | The keeper that finds it | It needs |
 |---|---|
 | Has seen its address move to that set from the present one, or has been served it for 10 minutes | Most keepers |
 | Has not, or has an answer whose `Age` shows it to be older than the present set | Every keeper |
-| Saw the move 10 minutes ago, and the set only takes keys away | No other |
+| Saw the move, and the set only takes keys away | No other |
 
 **What we rejected.** If a withdrawn key could never return, a cache that lacks the new key would ban it for good. A plain majority fails at the start of a rotation, when most caches are still behind. `Age` alone fails with a cache that sends none.
 

@@ -117,7 +117,7 @@ func (s *Service) saveKeys(ctx context.Context, from jwks.Source, c jwks.Change)
 		fetched.Witnesses = map[jwks.Agreement]uint32{jwks.MostKeepers: keepers/2 + 1, jwks.EveryKeeper: keepers}[c.Needs]
 	case isPresent:
 		return nil
-	case c.Needs == jwks.EveryKeeper && keepers > 1: // the log cannot count keepers yet, so it is left to one that saw the move
+	case (c.Needs == jwks.EveryKeeper || c.IsHearsay) && keepers > 1: // the log cannot count keepers yet, so it is left to one that saw the move
 		return jwks.ErrUnconfirmed
 	}
 	r, err := s.commit(ctx, &nodev1.Command{Kind: &nodev1.Command_FetchedKeys{FetchedKeys: fetched}})

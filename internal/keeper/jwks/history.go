@@ -11,21 +11,23 @@ import (
 )
 
 // Keepers reach a provider through different caches, and one that is out of date must not bring back a withdrawn key.
-// But a provider may really go back. So any keeper may save a set that is new, and one that goes back needs others to agree.
+// But a provider may really go back. So a keeper saves a set alone only if it saw the address move there, and no withdrawn key returns.
 
 // A Change is a set that a keeper has found, to be saved in place of a source's keys.
 type Change struct {
 	Keys    jwt.KeySet
 	Retires [][]byte // the fingerprints of the present set, and of each key that this one lacks
 	Needs   Agreement
+
+	IsHearsay bool // this keeper saw no move to it, and has had it only as a copy that a cache made earlier
 }
 
 // An Agreement is how many keepers must have found a set before it is saved.
 type Agreement int
 
 const (
-	AnyKeeper   Agreement = iota // nothing in it is retired
-	MostKeepers                  // it goes back, and this keeper has seen the address move to it from the present set
+	AnyKeeper   Agreement = iota // it is the first set, or this keeper saw the move to it, and it brings back no key
+	MostKeepers                  // it goes back, or this keeper's cache may only be behind
 	EveryKeeper                  // it goes back, and this keeper's cache may only be behind
 )
 
@@ -49,7 +51,7 @@ type history struct {
 func (h *history) noteSaved(keys string) {
 	const mostRetired = 64 * sha256.Size
 	switch {
-	case keys == "": // the issuer has been put afresh
+	case keys == "" && h.saved != "": // the issuer has been put afresh
 		*h = history{}
 	case h.saved != "" && keys != h.saved:
 		now, _ := jwt.ParseKeySet(keys) // a keeper wrote it
@@ -79,13 +81,19 @@ func (h *history) consider(s Source, a Answer) *Change {
 		isOldCopy  = time.Now().Add(-a.Age).Before(h.savedAt)
 		sawTheMove = h.servedBefore == s.Keys
 		hasLasted  = time.Since(h.servedSince) >= patience
+		isSameCopy = a.Age > time.Since(h.servedSince) // the cache has not asked the provider since
+
+		mayBeBehind = isOldCopy || !sawTheMove && !hasLasted
 	)
-	c := &Change{Keys: a.Keys, Retires: retiredBy(a.Keys, s.Keys)}
+	c := &Change{Keys: a.Keys, Retires: retiredBy(a.Keys, s.Keys), IsHearsay: s.Keys != "" && !sawTheMove && isSameCopy}
 	switch {
-	case !goesBack:
-	case isOldCopy, !sawTheMove && !hasLasted:
+	case s.Keys == "" && !goesBack:
+	case goesBack && mayBeBehind:
 		c.Needs = EveryKeeper
-	case sawTheMove && hasLasted && len(added) == 0: // a withdrawal must get through, even if most keepers cannot reach the address
+	case mayBeBehind, c.IsHearsay: // the set may be from before the log's history
+		c.Needs = MostKeepers
+	case !goesBack:
+	case sawTheMove && len(added) == 0: // a withdrawal must get through, even if most keepers cannot reach the address
 	default:
 		c.Needs = MostKeepers
 	}

@@ -30,16 +30,19 @@ func TestNoKeeperAloneBringsBackAWithdrawnKey(t *testing.T) {
 		lasts, age time.Duration
 		want       Agreement
 	}{
-		"a further rotation":           {saved: "b", served: []string{"c"}, want: AnyKeeper},
-		"the end of a rotation":        {saved: "ab", served: []string{"b"}, age: time.Hour, want: AnyKeeper},
-		"a cache that is behind":       {saved: "b", served: []string{"a"}, want: EveryKeeper},
-		"one that lacks the new key":   {saved: "ab", served: []string{"a"}, want: EveryKeeper},
-		"a set that the log never had": {saved: "b", served: []string{"a", "ab"}, want: EveryKeeper},
-		"a cache that stays behind":    {saved: "b", served: []string{"a"}, lasts: time.Hour, want: MostKeepers},
-		"a provider that goes back":    {saved: "b", served: []string{"b", "a"}, lasts: time.Hour, want: MostKeepers},
-		"a cache that tells its age":   {saved: "b", served: []string{"b", "a"}, age: time.Hour, want: EveryKeeper},
-		"a new key that is withdrawn":  {saved: "ab", served: []string{"ab", "a"}, want: MostKeepers},
-		"and stays so":                 {saved: "ab", served: []string{"ab", "a"}, lasts: patience, want: AnyKeeper},
+		"a further rotation":            {saved: "b", served: []string{"b", "c"}, want: AnyKeeper},
+		"a set from before the history": {saved: "b", served: []string{"c"}, want: MostKeepers},
+		"an old copy of it that stays":  {saved: "b", served: []string{"c"}, lasts: patience, age: time.Hour, want: MostKeepers},
+		"a rotation that nobody saw":    {saved: "b", served: []string{"c"}, lasts: patience, want: AnyKeeper},
+		"the end of a rotation":         {saved: "ab", served: []string{"ab", "b"}, want: AnyKeeper},
+		"a cache that is behind":        {saved: "b", served: []string{"a"}, want: EveryKeeper},
+		"one that lacks the new key":    {saved: "ab", served: []string{"a"}, want: EveryKeeper},
+		"a set that the log never had":  {saved: "b", served: []string{"a", "ab"}, want: EveryKeeper},
+		"a cache that stays behind":     {saved: "b", served: []string{"a"}, lasts: time.Hour, want: MostKeepers},
+		"a provider that goes back":     {saved: "b", served: []string{"b", "a"}, lasts: time.Hour, want: MostKeepers},
+		"a cache that tells its age":    {saved: "b", served: []string{"b", "a"}, age: time.Hour, want: EveryKeeper},
+		"a new key that is withdrawn":   {saved: "ab", served: []string{"ab", "a"}, want: AnyKeeper},
+		"and stays so":                  {saved: "ab", served: []string{"ab", "a"}, lasts: patience, want: AnyKeeper},
 	} {
 		for _, restarted := range []bool{false, c.age == 0} {
 			synctest.Test(t, func(t *testing.T) {
