@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -18,6 +19,7 @@ const (
 	rowCost      = 10 * time.Microsecond  // to read a row and write it
 	pastByteCost = 5 * time.Nanosecond    // to read what an edit replaces, and save that
 	scopeCost    = 300 * time.Nanosecond
+	stampCost    = 2 * time.Microsecond // to write a row without reading it
 	revokedCost  = 2 * time.Microsecond
 	importedCost = 1500 * time.Nanosecond // for its row, and its row in the index
 )
@@ -37,8 +39,15 @@ func Cost(c *nodev1.Command) time.Duration {
 	if c.GetFetchedKeys() != nil {
 		cost += issuerCost
 	}
-	if e := c.GetEdit(); e != nil && e.IfUnchangedSince != nil {
-		cost += times(len(sectionsOf(e.Changes)), rowCost)
+	if e := c.GetEdit(); e != nil {
+		eachSection := stampCost
+		if e.IfUnchangedSince != nil {
+			eachSection = rowCost
+		}
+		cost += times(len(sectionsOf(e.Changes)), eachSection)
+	}
+	if putsKeys(c) { // the search for voided revocations, of which there are seldom any
+		cost += rowCost
 	}
 	tenants, issuersRead := map[string]bool{}, map[string]bool{}
 	for i, change := range c.GetEdit().GetChanges() {
@@ -54,6 +63,12 @@ func Cost(c *nodev1.Command) time.Duration {
 		cost += changeCost(change)
 	}
 	return cost + times(len(tenants), rowCost) + times(len(issuersRead), keyReadCost)
+}
+
+func putsKeys(c *nodev1.Command) bool {
+	return c.GetImport() != nil || slices.ContainsFunc(c.GetEdit().GetChanges(), func(c *tollgatev1.Change) bool {
+		return c.GetPutKey() != nil || c.GetExpireKey() != nil
+	})
 }
 
 func changeCost(c *tollgatev1.Change) time.Duration {
