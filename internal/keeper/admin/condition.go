@@ -22,7 +22,7 @@ func (s *Service) testConditionForLog(ctx context.Context, c *nodev1.Command) er
 	var refusal *store.Refusal
 	err := s.read(func(v *store.View) {
 		if !v.IsRepeat(c) { // which the log answers as it did the first time
-			refusal = v.VetCondition(edit)
+			refusal = v.VetCondition(c.Author.GetTenant(), edit)
 		}
 	})
 	if edit.IfUnchangedSince = nil; err == nil && refusal != nil {

@@ -7,6 +7,8 @@ import (
 
 // An edit may ask to be refused if what it is based on has changed. That goes by sections. A section is a plan, an issuer, or a
 // tenant with its rules and limits, since the edit may rely on one rule while it changes another. The rules for all are the tenant "".
+//
+// What a tenant's token changes does not count against an operator, or a tenant could keep an operator's edit from ever being saved.
 
 // sectionsOf returns the sections that some changes touch, each once, as the things that stand for them.
 func sectionsOf(changes []*tollgatev1.Change) (sections []Thing) {
@@ -31,25 +33,45 @@ func sectionsOf(changes []*tollgatev1.Change) (sections []Thing) {
 	return sections
 }
 
+// stampRow holds the version that last changed a section: among operators' edits, or with byTenant among its tenant's own.
+func stampRow(section Thing, byTenant bool) []byte {
+	if byTenant {
+		return sectionEdits.row([]byte{0}, []byte(section))
+	}
+	return sectionEdits.row([]byte(section))
+}
+
+// beginStamps notes the version before which edits left no stamps.
+func (t *txn) beginStamps() { t.set(sectionEdits.row(), number(t.entry.Index)) }
+
 // vetCondition refuses an edit that has been overtaken. It runs in the log, so no change can slip in between.
-func (t *txn) vetCondition(e *nodev1.Edit) Result {
+func (t *txn) vetCondition(onlyTenant string, e *nodev1.Edit) Result {
 	if e.IfUnchangedSince == nil {
 		return Result{}
 	}
-	return overtaken(e, func(section Thing) uint64 { return t.readNumber(sectionEdits.row([]byte(section))) })
+	if began := t.readNumber(sectionEdits.row()); began > e.GetIfUnchangedSince() {
+		return refuse(Precondition, "the cluster's upgrade was finished at version %d, after the policy was read for this edit: try again", began)
+	}
+	return overtaken(e, func(section Thing) uint64 {
+		latest := t.readNumber(stampRow(section, false))
+		if onlyTenant != "" {
+			latest = max(latest, t.readNumber(stampRow(section, true)))
+		}
+		return latest
+	})
 }
 
-func (t *txn) stampSections(changes []*tollgatev1.Change) {
+func (t *txn) stampSections(onlyTenant string, changes []*tollgatev1.Change) {
 	if t.beforeFormat10() {
 		return
 	}
 	for _, section := range sectionsOf(changes) {
-		t.set(sectionEdits.row([]byte(section)), number(t.entry.Index))
+		t.set(stampRow(section, onlyTenant != ""), number(t.entry.Index))
 	}
 }
 
 // VetCondition is for a cluster before format 10, whose log cannot test an edit's condition. It searches the past, which is too slow for the log.
-func (v *View) VetCondition(e *nodev1.Edit) *Refusal {
+func (v *View) VetCondition(onlyTenant string, e *nodev1.Edit) *Refusal {
 	since := e.GetIfUnchangedSince()
 	return overtaken(e, func(section Thing) uint64 {
 		latest := v.At(section, since).Next
@@ -58,7 +80,9 @@ func (v *View) VetCondition(e *nodev1.Edit) *Refusal {
 		}
 		for _, owned := range []table{rules, limits} {
 			for _, version := range v.edits(owned.named(string(section.id()), "")) {
-				latest = max(latest, version)
+				if version > max(latest, since) && (onlyTenant != "" || v.AuditRecord(version).GetActorTenant() == "") {
+					latest = version
+				}
 			}
 		}
 		return latest

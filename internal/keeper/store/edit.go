@@ -28,7 +28,7 @@ func (t *txn) edit(author *nodev1.Author, e *nodev1.Edit) Result {
 	if r := t.vetUndo(author, e); r.Refusal != nil {
 		return r
 	}
-	if r := t.vetCondition(e); r.Refusal != nil {
+	if r := t.vetCondition(author.GetTenant(), e); r.Refusal != nil {
 		return r
 	}
 	if r := t.vet(author.GetTenant(), e.Changes); r.Refusal != nil {
@@ -80,7 +80,7 @@ func (t *txn) edit(author *nodev1.Author, e *nodev1.Edit) Result {
 		t.writeChange(author.GetTenant(), withAuthor(c, author, e), u)
 	}
 	t.restoreVoided(u)
-	t.stampSections(e.Changes)
+	t.stampSections(author.GetTenant(), e.Changes)
 	t.editPlans(planned, u)
 	t.saveAnonymous(anonymousTenant)
 	t.writeIssuers(author, e.Changes, u)

@@ -14,7 +14,7 @@ import (
 //
 // A step runs inside the log entry that raises the format, so every keeper takes it at the same index, and a
 // crash leaves it whole or not begun. Proofs wait meanwhile, so it may take no longer than a large edit does.
-var migrations = map[uint32]func(*txn){}
+var migrations = map[uint32]func(*txn){10: (*txn).beginStamps}
 
 // inFormat8 reports whether the cluster may have keepers that know nothing of format 9, and must write the same rows as this one.
 func (t *txn) inFormat8() bool { return t.head.Format < 9 }

@@ -53,7 +53,7 @@ const (
 	planSweeps      table = 'O' // plan → PlanSweep; only while one is under way, or a slot is staged
 	rules           table = 'r' // tenant, 0, id → version, Change
 	rootTokens      table = 'R' // a root token's fingerprint, keeper → the entry at which it took that token, and perhaps the one at which it replaced it
-	sectionEdits    table = 'S' // a section, as conditions.go has it → the version that last changed it
+	sectionEdits    table = 'S' // a section, as stampRow has it → the version that last changed it; nothing → the version at which stamps began
 	sessions        table = 's' // expiry, session id → key id
 	tenants         table = 't' // tenant → version, Change
 	tokens          table = 'u' // hash → Token
