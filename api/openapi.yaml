@@ -492,6 +492,13 @@ components:
             format: int64
             type: integer
           type: array
+        putByTenants:
+          description: The positions of the whole ids whose keys may have been put
+            with a tenant's token. It is empty for such a token.
+          items:
+            format: int64
+            type: integer
+          type: array
         version:
           format: uint64
           type: string

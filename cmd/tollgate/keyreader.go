@@ -8,7 +8,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tollgate/tollgate/api/apikey"
-	"github.com/tollgate/tollgate/internal/cli/adminclient"
 	"github.com/tollgate/tollgate/internal/cli/keyfile"
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/policy/jwt"
@@ -65,7 +64,7 @@ func (k *keyReader) id(ctx context.Context, text string) (string, error) {
 		return id, k.mustBeKey(ctx, id)
 	}
 	readings, err := k.admin.Read(ctx, []string{text})
-	if err == nil && readings[0] == adminclient.AKey {
+	if err == nil && readings[0].IsKey() {
 		id = apikey.ID(text)
 	}
 	return id, err

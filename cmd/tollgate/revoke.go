@@ -147,19 +147,22 @@ func (k *keyReader) revocations(ctx context.Context, list []listedKey) (changes 
 	}
 	// An unknown id may be a key that is yet to be imported, and the audit trail is about to show it. So it is revoked as a key too.
 	// That counts twice towards the bound on unknown ids, so it is left out for what is plainly a list of ids.
-	isListOfIDs := !slices.Contains(readings, adminclient.AKey) && (slices.Contains(readings, adminclient.AnID) || len(readings) > partChanges)
-	var asKeys []*tollgatev1.Change
+	isListOfIDs := !slices.ContainsFunc(readings, adminclient.Reading.IsKey) && (slices.Contains(readings, adminclient.AnID) || len(readings) > partChanges)
+	var otherReadings []*tollgatev1.Change
 	for i, entry := range doubtful {
-		if readings[i] == adminclient.AKey {
+		if readings[i] == adminclient.ATenantsKey { // which must not shield the id that it may be made of
+			otherReadings = append(otherReadings, revokeKey(entry.id))
+		}
+		if readings[i].IsKey() {
 			entry.id = apikey.ID(entry.text)
 		} else if readings[i] == adminclient.Neither && !isListOfIDs {
-			asKeys = append(asKeys, revokeKey(apikey.ID(entry.text)))
+			otherReadings = append(otherReadings, revokeKey(apikey.ID(entry.text)))
 		}
 	}
 	for _, entry := range list {
 		changes = append(changes, revokeKey(entry.id))
 	}
-	return append(changes, asKeys...), nil
+	return append(changes, otherReadings...), nil
 }
 
 // saveInParts saves changes in order, in as few edits as will hold them, and returns the version of the last.

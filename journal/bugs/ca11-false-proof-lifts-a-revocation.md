@@ -6,11 +6,11 @@
 
 **Cause.** `noteProof` takes any other second half for proof that the tenant lied, and no keeper can check either half.
 
-**Fix.** A keeper ignores the proof if the key has a session, or if the same edit hands it back. From format 10 the log also remembers whose revocation it voided, and revokes the key again if any edit, undo or import returns it to that tenant.
+**Fix.** A keeper ignores the proof if the same edit hands the key back, and [ends the key's sessions](tb4-session-stops-voiding.md) before it voids anything. From format 10 the log also remembers whose revocation it voided, and revokes the key again if any edit, undo or import returns it to that tenant.
 
-**Tests.** `TestAFalseProofRevivesNoSessionAndNoKeyOfItsRevoker`, and two more histories in `TestOnlyARevocationThatRestsOnAFalseClaimIsVoid`.
+**Tests.** `TestAFalseProofRevivesNoKeyOfItsRevoker`, and two more histories in `TestOnlyARevocationThatRestsOnAFalseClaimIsVoid`.
 
 **Cost.** Voiding a revocation walks through all sessions, outside the log. Each edit or batch that puts keys reads the list of voided revocations, which is nearly always empty.
 
-**What is left.** An admin who lies can still make such a key work for another tenant, if it has no session. `TestAFalseProofRevivesNoKeyForAnotherTenant` shows that, and is expected to fail.
+**What is left.** An admin who lies can still make such a key work for another tenant. `TestAFalseProofRevivesNoKeyForAnotherTenant` shows that, and is expected to fail.
 The log holds the same entries whether the tenant or the admin lied, so no rule of the keepers can tell. Never voiding would break the promise of `--prove-keys`. Only a gate sees the key, and it would have to compare the whole hash of these few keys. We did not build that.

@@ -2556,8 +2556,10 @@ type FindUnknownKeysResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The positions in `ids`, from zero and in order, of those that no tenant has. A revoked key is still its tenant's.
 	// To a tenant's token, the keys of other tenants are unknown.
-	Positions     []uint32 `protobuf:"varint,1,rep,packed,name=positions,proto3" json:"positions,omitempty"`
-	Version       uint64   `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Positions []uint32 `protobuf:"varint,1,rep,packed,name=positions,proto3" json:"positions,omitempty"`
+	Version   uint64   `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// The positions of the whole ids whose keys may have been put with a tenant's token. It is empty for such a token.
+	PutByTenants  []uint32 `protobuf:"varint,3,rep,packed,name=put_by_tenants,json=putByTenants,proto3" json:"put_by_tenants,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2604,6 +2606,13 @@ func (x *FindUnknownKeysResponse) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *FindUnknownKeysResponse) GetPutByTenants() []uint32 {
+	if x != nil {
+		return x.PutByTenants
+	}
+	return nil
 }
 
 type ListRulesRequest struct {
@@ -5664,10 +5673,11 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\v2\x14.tollgate.v1.KeyInfoR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"*\n" +
 	"\x16FindUnknownKeysRequest\x12\x10\n" +
-	"\x03ids\x18\x01 \x03(\tR\x03ids\"Q\n" +
+	"\x03ids\x18\x01 \x03(\tR\x03ids\"w\n" +
 	"\x17FindUnknownKeysResponse\x12\x1c\n" +
 	"\tpositions\x18\x01 \x03(\rR\tpositions\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"v\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12$\n" +
+	"\x0eput_by_tenants\x18\x03 \x03(\rR\fputByTenants\"v\n" +
 	"\x10ListRulesRequest\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +

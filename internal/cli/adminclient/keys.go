@@ -22,7 +22,11 @@ const (
 	Neither Reading = iota // no key has them, as its id or as itself
 	AnID                   // whether or not they are also a key, since any tenant can make a key of another's id
 	AKey
+	ATenantsKey // a key that a tenant has put, and may have made of an id that is yet to be put
 )
+
+// IsKey reports whether the digits are a key, whoever put it.
+func (r Reading) IsKey() bool { return r == AKey || r == ATenantsKey }
 
 // Read finds out what each of some texts of 32 hex digits is. It sends their hashes and their first few digits, and so no key.
 func (c *Client) Read(ctx context.Context, texts []string) ([]Reading, error) {
@@ -39,22 +43,36 @@ func (c *Client) Read(ctx context.Context, texts []string) ([]Reading, error) {
 	}
 	readings, hashes := slices.Repeat([]Reading{AnID}, len(texts)), make([]string, len(notIDs))
 	for n, i := range notIDs {
-		readings[i], hashes[n] = AKey, apikey.ID(texts[i])
+		hashes[n] = apikey.ID(texts[i])
 	}
-	notKeys, err := c.UnknownKeys(ctx, hashes)
-	for _, n := range notKeys {
-		readings[notIDs[n]] = Neither
+	asKeys, err := c.lookUp(ctx, hashes)
+	for n, reading := range asKeys {
+		readings[notIDs[n]] = reading
 	}
 	return readings, err
 }
 
 // UnknownKeys returns the positions of the ids that name no key, in order.
 func (c *Client) UnknownKeys(ctx context.Context, ids []string) (positions []int, _ error) {
-	unknown := make([]bool, len(ids))
+	readings, err := c.lookUp(ctx, ids)
+	for i, reading := range readings {
+		if reading == Neither {
+			positions = append(positions, i)
+		}
+	}
+	return positions, err
+}
+
+// lookUp returns what each id names: AKey, ATenantsKey or Neither.
+func (c *Client) lookUp(ctx context.Context, ids []string) ([]Reading, error) {
+	readings := slices.Repeat([]Reading{AKey}, len(ids))
 	err := inParts(ctx, ids, idsPerRequest, 4, func(ctx context.Context, from int, part []string) error {
 		answer, err := Call(ctx, c, findUnknownKeys, &tollgatev1.FindUnknownKeysRequest{Ids: part})
 		for _, i := range answer.GetPositions() {
-			unknown[from+int(i)] = true
+			readings[from+int(i)] = Neither
+		}
+		for _, i := range answer.GetPutByTenants() {
+			readings[from+int(i)] = ATenantsKey
 		}
 		return err
 	})
@@ -64,19 +82,16 @@ func (c *Client) UnknownKeys(ctx context.Context, ids []string) (positions []int
 			if err != nil && connect.CodeOf(err) != connect.CodeNotFound {
 				return err
 			}
-			unknown[i] = answer.GetKey().GetKey().GetTenant() == ""
+			if answer.GetKey().GetKey().GetTenant() == "" {
+				readings[i] = Neither
+			}
 			return nil
 		})
 	}
 	if err != nil {
 		return nil, err
 	}
-	for i := range ids {
-		if unknown[i] {
-			positions = append(positions, i)
-		}
-	}
-	return positions, nil
+	return readings, nil
 }
 
 // findUnknownKeys takes a 404 for the keeper's own answer. An older keeper sends that as plain HTTP, which Call would retry until its timeout.

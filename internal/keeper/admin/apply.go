@@ -65,7 +65,7 @@ func (s *Service) save(ctx context.Context, edit *nodev1.Edit) (*connect.Respons
 			}
 		}
 		keepUsableKeysIn(changes)
-		if err := s.refuseCredentials(changes); err != nil {
+		if err := s.refuseCredentials(callerOf(ctx), edit); err != nil {
 			return err
 		}
 		if err := s.dropFalseProofs(callerOf(ctx), changes); err != nil {
@@ -100,6 +100,9 @@ func (s *Service) save(ctx context.Context, edit *nodev1.Edit) (*connect.Respons
 	if err != nil {
 		return nil, err
 	} else if r.Version == 0 {
+		if err := s.endSessionsOfVoided(ctx, changes); err != nil {
+			return nil, err
+		}
 		if err := s.start(ctx, w); err != nil {
 			return nil, err
 		}

@@ -1,9 +1,11 @@
 package admin
 
 import (
+	"context"
 	"slices"
 	"strings"
 
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/keeper/store"
 )
@@ -33,9 +35,9 @@ func (s *Service) warnOfRevoked(changes []*v1.Change, version uint64, warn func(
 }
 
 // dropFalseProofs takes the sha256 out of each putKey that would void a revocation which is plainly honest, so the key stays revoked.
-// A key that has started a session was in use, and an edit that hands a key straight back to its revoker has no other owner in mind.
+// An edit that hands a key straight back to its revoker has no other owner in mind.
 func (s *Service) dropFalseProofs(who caller, changes []*v1.Change) error {
-	if who.role == roleTenant || !slices.ContainsFunc(changes, func(c *v1.Change) bool { return c.GetPutKey().GetSha256() != "" }) {
+	if !who.mayVoid(changes) {
 		return nil
 	}
 	owners := map[string]string{} // by id, after the edit
@@ -45,10 +47,44 @@ func (s *Service) dropFalseProofs(who caller, changes []*v1.Change) error {
 	return s.read(func(v *store.View) {
 		for _, c := range changes {
 			key := c.GetPutKey()
-			id, _ := store.ParseID(key.GetId())
-			if revoker := v.VoidedBy(key); revoker != "" && (owners[strings.ToLower(key.Id)] == revoker || v.HasSession(id)) {
+			if revoker := v.VoidedBy(key); revoker != "" && owners[strings.ToLower(key.Id)] == revoker {
 				key.Sha256 = ""
 			}
 		}
 	})
+}
+
+// mayVoid reports whether some changes have an operator's proof of a key.
+func (who caller) mayVoid(changes []*v1.Change) bool {
+	return who.role != roleTenant && slices.ContainsFunc(changes, func(c *v1.Change) bool { return c.GetPutKey().GetSha256() != "" })
+}
+
+// endSessionsOfVoided ends the sessions of each key whose revocation some changes would void, so that they do not come back with it.
+// They are dead already, so nothing is lost if the changes are then refused.
+func (s *Service) endSessionsOfVoided(ctx context.Context, changes []*v1.Change) error {
+	const batchSize = 500 // a few milliseconds of the log
+	if !callerOf(ctx).mayVoid(changes) {
+		return nil
+	}
+	var batches []*nodev1.Sessions
+	err := s.read(func(v *store.View) {
+		voided := map[string]bool{}
+		for _, c := range changes {
+			if id, ok := store.ParseID(c.GetPutKey().GetId()); ok && v.VoidedBy(c.GetPutKey()) != "" {
+				voided[string(id)] = true
+			}
+		}
+		if len(voided) > 0 {
+			batches = v.SessionsOf(voided, batchSize)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	for _, batch := range batches {
+		if _, err := s.commit(ctx, &nodev1.Command{Kind: &nodev1.Command_Sessions{Sessions: &nodev1.SessionBatch{End: batch}}}); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -39,14 +39,21 @@ func survivesAFalseProof(t *testing.T, hasSession, putsBack bool) (isRevoked boo
 	if err := s.read(func(v *store.View) { isRevoked = v.IsRevokedKey(rawID) }); err != nil {
 		t.Fatal(err)
 	}
+	if !isRevoked && s.Store.Sessions() > 0 {
+		t.Error("a session has come back with its key")
+	}
 	return isRevoked
 }
 
-func TestAFalseProofRevivesNoSessionAndNoKeyOfItsRevoker(t *testing.T) {
-	if !survivesAFalseProof(t, true, false) {
-		t.Error("a key with a session works again")
+// To a keeper, a tenant's false proof and an admin's true one look the same as the reverse.
+func TestASessionNeitherStopsAVoidingNorSurvivesIt(t *testing.T) {
+	if survivesAFalseProof(t, true, false) {
+		t.Error("the key stays revoked")
 	}
-	if !survivesAFalseProof(t, false, true) {
+}
+
+func TestAFalseProofRevivesNoKeyOfItsRevoker(t *testing.T) {
+	if !survivesAFalseProof(t, false, true) || !survivesAFalseProof(t, true, true) {
 		t.Error("a key works again for the tenant that revoked it")
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/lab/saved"
 )
 
@@ -19,7 +20,7 @@ func TestAnEditThatWasOvertakenIsRefusedInEveryFormat(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer backup.Close()
-	upgrading, _ := withLogFrom(t, backup)
+	upgrading, save := withLogFrom(t, backup)
 	upgraded, _ := withLog(t)
 	if !upgrading.Store.BeforeFormat10() {
 		t.Fatal("the backup was not restored in its format")
@@ -29,6 +30,8 @@ func TestAnEditThatWasOvertakenIsRefusedInEveryFormat(t *testing.T) {
 		forAll = `{"putRule":{"id":"r","cedar":"forbid (principal, action, resource);"}}`
 		limit  = `{"putLimit":{"tenant":"raced","name":"l","limit":1,"windowSeconds":1}}`
 		plan   = `{"putPlan":{"id":"raced"}}`
+
+		conditional = `{"ifUnchangedSince":%d,"changes":[%s]}`
 	)
 	for _, s := range []*Service{upgrading, upgraded} {
 		for i, c := range []struct {
@@ -52,5 +55,27 @@ func TestAnEditThatWasOvertakenIsRefusedInEveryFormat(t *testing.T) {
 				}
 			}
 		}
+
+		const own = `{"putRule":{"tenant":"raced","id":"own","cedar":"forbid (principal, action, resource);"}}`
+		read := mustApply(t, s, limit).Version
+		if _, err := applyAs(t, s, tokenOf("raced"), conditional, read, own); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := applyAs(t, s, tokenOf("raced"), conditional, read, own); connect.CodeOf(err) != connect.CodeFailedPrecondition {
+			t.Errorf("in format %d, a tenant's edit after its own: %v", s.Store.Format(), err)
+		}
+		if _, err := applyAsRoot(t, s, conditional, read, limit); err != nil {
+			t.Errorf("in format %d, an operator's edit after a tenant's: %v", s.Store.Format(), err)
+		}
+	}
+
+	read := mustApply(t, upgrading, limit).Version
+	mustApply(t, upgrading, rule)
+	save(&nodev1.Command{Kind: &nodev1.Command_RaiseFormat{RaiseFormat: 10}})
+	if _, err := applyAsRoot(t, upgrading, conditional, read, limit); connect.CodeOf(err) != connect.CodeFailedPrecondition {
+		t.Errorf("an edit that was overtaken before the upgrade was finished: %v", err)
+	}
+	if _, err := applyAsRoot(t, upgrading, conditional, mustApply(t, upgrading, plan).Version, limit); err != nil {
+		t.Errorf("an edit that read after the upgrade: %v", err)
 	}
 }

@@ -122,6 +122,8 @@ func (s *Service) FindUnknownKeys(ctx context.Context, req *connect.Request[v1.F
 			}
 			if !v.HasKeyUnder(id, callerOf(ctx).tenant) {
 				r.Positions = append(r.Positions, uint32(i))
+			} else if len(id) == policy.IDSize && callerOf(ctx).role != roleTenant && v.IsPutByTenant(id) {
+				r.PutByTenants = append(r.PutByTenants, uint32(i))
 			}
 		}
 		return nil

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"encoding/hex"
 	"slices"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"google.golang.org/protobuf/reflect/protopath"
 	"google.golang.org/protobuf/reflect/protorange"
 
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/policy"
@@ -16,11 +18,15 @@ import (
 
 // All that an edit says goes into the audit trail, where every reader sees it. So one that holds a credential is refused.
 
-// refuseCredentials refuses changes that have a credential in any field, or a key in place of its id.
-func (s *Service) refuseCredentials(changes []*v1.Change) error {
+// refuseCredentials refuses an edit that has a credential in any field, or a key in place of its id.
+//
+// A tenant can make a key of any id that is yet to be put, so a key that a tenant has put stops only that tenant's changes.
+// An operator's revocation may mean either, and is made to revoke both.
+func (s *Service) refuseCredentials(who caller, edit *nodev1.Edit) error {
 	var ids []string
 	var places []int // of each id among the changes
-	for i, c := range changes {
+	revoked := map[string]bool{}
+	for i, c := range edit.Changes {
 		if isDeletion(c) { // which must be able to name whatever an older release has saved
 			continue
 		}
@@ -30,12 +36,20 @@ func (s *Service) refuseCredentials(changes []*v1.Change) error {
 		for _, id := range keyIDsIn(c) {
 			ids, places = append(ids, id), append(places, i)
 		}
+		revoked[c.GetRevokeKey().GetId()] = true
 	}
-	at, key, err := s.firstKeyAmong(ids)
-	if err != nil || at < 0 {
-		return err
+	keys, err := s.keysAmong(ids)
+	for _, key := range keys {
+		c := edit.Changes[places[key.at]]
+		tenant, _ := store.Subject(c)
+		if key.putBy == "" || key.putBy == cmp.Or(who.tenant, tenant) {
+			return invalid("changes[%d]: that is a key itself, and not its id, which is %s", places[key.at], key.id)
+		}
+		if c.GetRevokeKey() != nil && who.role != roleTenant && !revoked[key.id] {
+			edit.Changes = append(edit.Changes, &v1.Change{Kind: &v1.Change_RevokeKey{RevokeKey: &v1.KeyRef{Id: key.id}}})
+		}
 	}
-	return invalid("changes[%d]: that is a key itself, and not its id, which is %s", places[at], key)
+	return err
 }
 
 func refuseCredentialIn(place int, c *v1.Change) error {
@@ -72,18 +86,27 @@ func (s *Service) refuseKeysAsIDs(batch *v1.ImportRequest) error {
 	for id := range slices.Chunk(batch.KeyIds[:min(len(batch.KeyIds), fewIDs*policy.IDSize)], policy.IDSize) {
 		ids = append(ids, hex.EncodeToString(id))
 	}
-	at, key, err := s.firstKeyAmong(ids)
-	if err != nil || at < 0 {
-		return err
+	keys, err := s.keysAmong(ids)
+	for _, key := range keys {
+		if key.putBy == "" { // no tenant may hold up an import
+			return invalid("key %d: that is a key itself, and not its id, which is %s", batch.Offset+uint64(key.at), key.id)
+		}
 	}
-	return invalid("key %d: that is a key itself, and not its id, which is %s", batch.Offset+uint64(at), key)
+	return err
 }
 
-// firstKeyAmong returns the position of the first supposed id that is really a key which works, or -1, and that key's id.
+// A misplacedKey is a key that works, and was given as an id.
+type misplacedKey struct {
+	at    int    // its position
+	id    string // its real id
+	putBy string // the tenant whose token put it, or "" if an operator did
+}
+
+// keysAmong returns the supposed ids that are really keys which work.
 // One that is also some key's id counts as that. Otherwise a tenant could shield a stolen key, by making a key of its id.
-func (s *Service) firstKeyAmong(ids []string) (at int, key policy.KeyID, err error) {
+func (s *Service) keysAmong(ids []string) (keys []misplacedKey, _ error) {
 	if len(ids) == 0 {
-		return -1, key, nil
+		return nil, nil
 	}
 	var hashes []byte
 	var owners []int // the position of each hash's id
@@ -97,15 +120,17 @@ func (s *Service) firstKeyAmong(ids []string) (at int, key policy.KeyID, err err
 			hashes, owners = append(hashes, hash[:]...), append(owners, i)
 		}
 	}
-	at = -1
-	err = s.read(func(v *store.View) {
+	err := s.read(func(v *store.View) {
 		for _, n := range v.KeysAmong(hashes) {
 			id, _ := store.ParseID(ids[owners[n]])
 			if hash := policy.KeyID(hashes[n*policy.IDSize:]); !v.IsRevokedKey(hash[:]) && !v.HasKeyUnder(id, "") {
-				at, key = owners[n], hash
-				return
+				key := misplacedKey{at: owners[n], id: hash.String()}
+				if v.IsPutByTenant(hash[:]) {
+					key.putBy = v.Key(hash[:]).GetKey().GetTenant()
+				}
+				keys = append(keys, key)
 			}
 		}
 	})
-	return at, key, err
+	return keys, err
 }

@@ -19,11 +19,21 @@ import (
 // applyAsRoot sends an ApplyRequest that is written in JSON.
 func applyAsRoot(t *testing.T, s *Service, format string, args ...any) (*v1.ApplyResponse, error) {
 	t.Helper()
+	return applyAs(t, s, caller{actor: "root", role: roleAdmin, secret: "root"}, format, args...)
+}
+
+func tokenOf(tenant string) caller {
+	return caller{actor: "token:" + tenant, role: roleTenant, tenant: tenant}
+}
+
+func applyAs(t *testing.T, s *Service, who caller, format string, args ...any) (*v1.ApplyResponse, error) {
+	t.Helper()
+	who.doneReading = func() {}
 	request := new(v1.ApplyRequest)
 	if err := protojson.Unmarshal(fmt.Appendf(nil, format, args...), request); err != nil {
 		t.Fatal(err)
 	}
-	ctx := context.WithValue(t.Context(), callerKey{}, caller{actor: "root", role: roleAdmin, secret: "root", doneReading: func() {}})
+	ctx := context.WithValue(t.Context(), callerKey{}, who)
 	answer, err := s.Apply(ctx, connect.NewRequest(request))
 	if err != nil {
 		return nil, err
@@ -68,6 +78,33 @@ func TestNoEditSavesACredential(t *testing.T) {
 		`{"putKey":{"id":"` + apikey.ID(key) + `","tenant":"a","scopes":["%s"]}}`,
 		`{"putTenant":{"id":"%s"}}`,
 	}, "tg_team", apikey.New("a"), policy.NewSessionSecret().Token(1), tokenPrefix+strings.Repeat("a2", 13), jwttest.NewKey("EdDSA", "").Sign(jwttest.Claims{"sub": "alice"}))
+}
+
+func TestATenantsKeyShieldsNoID(t *testing.T) {
+	s, _ := withLog(t)
+	mustApply(t, s, `{"putTenant":{"id":"a"}}, {"putTenant":{"id":"thief"}}`)
+	stolen, honest := apikey.ID("stolen"), apikey.ID("honest")
+	for _, id := range []string{stolen, honest} {
+		if _, err := applyAs(t, s, tokenOf("thief"), `{"changes":[{"putKey":{"id":%q,"tenant":"thief"}}]}`, apikey.ID(id)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	const limit = `{"putLimit":{"tenant":%q,"name":"l","limit":1,"windowSeconds":1,"key":%q}}`
+	if _, err := applyAsRoot(t, s, `{"changes":[`+limit+`]}`, "thief", honest); connect.CodeOf(err) != connect.CodeInvalidArgument {
+		t.Errorf("a limit that gives away its own tenant's key got %v", err)
+	}
+	mustApply(t, s, limit, "a", honest)
+	mustApply(t, s, `{"putKey":{"id":%q,"tenant":"a"}}, {"revokeKey":{"id":%q}}`, honest, stolen)
+	err := s.read(func(v *store.View) {
+		for _, reading := range []string{stolen, apikey.ID(stolen)} {
+			if id, _ := store.ParseID(reading); v.RevokedAt(id) == 0 {
+				t.Errorf("%s is not revoked", reading)
+			}
+		}
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
 }
 
 func TestOnlyTheUsableKeysOfASetAreSaved(t *testing.T) {

@@ -98,14 +98,21 @@ func (r *reader) VoidedBy(k *tollgatev1.Key) string {
 	return ""
 }
 
-// HasSession reports whether a key has started a session that is still kept. It walks through them all.
-func (v *View) HasSession(keyID []byte) bool {
-	for _, owner := range v.under(sessions.row()) {
-		if bytes.Equal(owner, keyID) {
-			return true
+// SessionsOf returns the sessions of some keys that are still kept, in batches. It walks through them all.
+func (v *View) SessionsOf(keyIDs map[string]bool, batchSize int) (batches []*nodev1.Sessions) {
+	var batch *nodev1.Sessions
+	for row, owner := range v.under(sessions.row()) {
+		if !keyIDs[string(owner)] {
+			continue
 		}
+		if batch == nil || len(batch.Expiries) == batchSize {
+			batch = new(nodev1.Sessions)
+			batches = append(batches, batch)
+		}
+		batch.Expiries = append(batch.Expiries, int64(numberIn(row[1:])))
+		batch.Ids, batch.Keys = append(batch.Ids, afterNumber(row[1:])...), append(batch.Keys, owner...)
 	}
-	return false
+	return batches
 }
 
 // claimBehindRevocation returns the claim on which a key's revocation rests, or nil if that is final or there is none.

@@ -34,6 +34,16 @@ func (r *reader) keyRecord(id []byte) keyRecord {
 	return k
 }
 
+// IsPutByTenant reports whether a tenant's token last changed a key, or may have, since a tenant can push its own records out of the trail.
+func (r *reader) IsPutByTenant(id []byte) bool {
+	version := r.keyRecord(id).version
+	if version == 0 { // only operators import
+		return false
+	}
+	record := r.AuditRecord(version)
+	return record == nil || record.ActorTenant != ""
+}
+
 // importedMark ends the row of a key that an import wrote last. An import cannot afford to look for the key's
 // record, and without the mark one that left the key as it was would go unnoticed.
 const importedMark = 1

@@ -50,7 +50,10 @@ export async function findKey(text) {
   for (const id of [mayBeId && asId, asKey].filter(Boolean)) {
     try {
       const { key } = await call("GetKey", { id });
-      if (key?.key?.tenant) return { ...key.key, revoked: key.revoked, readings: [id] };
+      if (!key?.key?.tenant) continue;
+      // A tenant may have made its key of an id that is yet to be put.
+      const mayShield = asId && id === asKey && (await call("FindUnknownKeys", { ids: [id] })).putByTenants;
+      return { ...key.key, revoked: key.revoked, readings: mayShield ? readings : [id] };
     } catch (error) {
       if (error.code !== "not_found") throw error;
     }
