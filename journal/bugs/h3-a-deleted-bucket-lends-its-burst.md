@@ -10,4 +10,5 @@
 
 **The fix.** None was tried. A bucket that comes back could be trimmed before its first charge.
 
-**The test.** `go run ./lab/recorder -faults histories -fronts 1 -gates 9 -large 1 -seed 5 -history 308 -lanes 10 -for 0 -restarts=false` showed it in five lanes of ten. The recorder prints it as known.
+**The tests.** `TestABucketThatIsPutBackSmallerAllowsOnlyItsOwnBurst`, in `internal/quota/safety`, is marked as a known failure. It puts the bucket back after 1 s, and gets 299 calls. After 5 s or 12 s, in which its gates do no work, it got none at all, and that was not traced.
+On real processes, `go run ./lab/recorder -faults histories -fronts 1 -gates 9 -large 1 -seed 5 -history 308 -lanes 10 -for 0 -restarts=false` showed it in five lanes of ten. The recorder prints it as known.

@@ -31,7 +31,7 @@ go run ./lab/recorder -faults histories -fronts 1 -seed 13 -history 10 -for 0 -o
 
 ## What it finds on b16d4dae
 
-These are all nine runs of 24 lanes and up to 60 s, three at a time on four cores. A run ends at a crash.
+These are nine runs of 24 lanes and up to 60 s, three at a time on four cores. A run ends at a crash.
 
 | Seed | Histories begun | Gates crashed (CO1) | An enforced shadow was passed | `limit_reached` came early |
 |---|---|---|---|---|
@@ -45,6 +45,8 @@ These are all nine runs of 24 lanes and up to 60 s, three at a time on four core
 - **MO2.** In history 69 of seed 12, a daily shadow allowed 399 calls and was enforced at 400. One region allowed 15 more within the next second. Six replays of that history did not repeat it, since the burst must overlap the edit. Seed 13 passed three long shadows that had counted more than their own limit, the worst at 1,161 of 900.
 - **RC1.** In history 10 of seed 13, an hourly limit of 60 was edited while a burst waited at a front. `limit_reached` came with at most 16 spent. Six replays of six repeated it.
 
+The 60 histories of `make test` failed there too, in the one run that was tried, but only by an early `limit_reached`. They do not replace a long run.
+
 ## What it found since
 
 | Build | Histories | Calls | Restarts | Result |
@@ -55,6 +57,9 @@ These are all nine runs of 24 lanes and up to 60 s, three at a time on four core
 | The same, frozen for half of the time | 211 | 254,306 | 6 | All held. |
 | One gate and a front in each region (seed 4) | 731 | 868,409 | 20 | The rest of RC4, with only a clean restart. In history 488 a front allowed 1,655 calls on a shadow just after its gate started. Enforced a second later, the month ended at 2,776 of 1,500. |
 | Nine gates in one region (seed 5) | 555 | 600,683 | 20 | H3, which was new, and C20: 5 calls of 4, as the limit became a shadow of 150. |
+| The harsh network, and standbys (seed 6) | 1,006 | 1,068,380 | 16 | All held. |
+| Across the end of an hour (seed 1) | 290 | 348,546 | 10 | All held. |
+| 25a587ce (seed 8) | 1,053 | 950,486 | 13 | All held. |
 
 So a window of seconds seldom meets its own enforcing here. The simulation is the better check of that.
 

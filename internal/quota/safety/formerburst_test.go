@@ -1,0 +1,35 @@
+package safety
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/lab/knownbug"
+)
+
+func TestABucketThatIsPutBackSmallerAllowsOnlyItsOwnBurst(t *testing.T) {
+	knownbug.WithControl(t, func(t *testing.T, wasLarger bool) {
+		if wasLarger && knownbug.Shows(t, "H3", `a bucket of 100 allowed \d\d\d calls`) {
+			return
+		}
+		c := &bucketCluster{cluster: newCluster(t, "a/gate", "b/gate"), seconds: 86400}
+		if wasLarger {
+			c.putBucket(1500, 400)
+			c.settle()
+			c.commit(func(l *ledger.Ledger, _ ledger.Entry) { l.Delete(c.account) })
+			c.settle()
+			c.pass(1 * time.Second)
+		}
+		c.putBucket(1500, 100)
+		allowed := 0
+		for range 10 {
+			c.settle()
+			allowed += c.spendAll()
+			c.pass(300 * time.Millisecond)
+		}
+		if allowed < 90 || allowed > 100 {
+			t.Errorf("a bucket of 100 allowed %d calls", allowed)
+		}
+	})
+}
