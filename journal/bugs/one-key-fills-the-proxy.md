@@ -1,6 +1,6 @@
 # Memory: one key could fill a gate through its proxy
 
-Fixed. Calls in progress have a budget of 1.25 GiB, and the tenant that holds the most loses its oldest.
+Fixed. Calls in progress have a budget, and the tenant that holds the most loses its oldest. It was 1.25 GiB for the figures here, and [TB6](tb6-quiet-streams-were-cut.md) has changed it and the weights.
 
 **Found by** [our own reading](../audits/attacks-4.md). We then measured 9,000 open calls of one key on a real gate, in the clear:
 
@@ -17,5 +17,5 @@ Closing the caller's socket was not enough: nothing reads that of a caller who h
 
 **Tests.** `TestCallsInProgressKeepToTheBudgetAtTheHeaviestTenantsCost` and `TestACallThatIsCutLetsGoOfItsUpstream`.
 
-**Cost.** By default a gate carries about 5,000 calls at once, event streams included, where it took 16,384. Each call takes the port's lock once more.
+**Cost.** By default a gate carried about 5,000 calls at once, where it took 16,384. Since TB6 that holds only for heavy calls. Each call takes the port's lock once more.
 The weights are estimates. They leave out idle connections and TLS, which we did not measure.

@@ -165,6 +165,7 @@ func (c *caller) callOf(r *http1.Request) call {
 	return call{
 		method: r.Method, host: r.Value("host"), target: r.Target, headers: r.Headers,
 		peer: c.peer, secure: c.server.tls != nil, bare: len(r.Body) == 0 && !r.Chunked(),
+		weight: fastWeight + bufferCopies*len(c.buffer),
 	}
 }
 

@@ -94,7 +94,6 @@ type loan struct {
 	caller     *caller
 	forOneCall bool
 	left       int64 // of that call
-	headWeight int   // of the call in progress
 	ended      chan bool
 	end        sync.Once
 
@@ -114,11 +113,8 @@ func loanOf(r *http.Request) *loan { return r.Context().Value(loanKey{}).(*loan)
 
 func (l *loan) enter(state http.ConnState) {
 	l.expectHead(state == http.StateNew || state == http.StateIdle)
-	switch state {
-	case http.StateIdle:
+	if state == http.StateIdle {
 		l.answered.Store(true)
-	case http.StateHijacked:
-		l.caller.socket.lighten(socketWeight + l.headWeight)
 	}
 }
 

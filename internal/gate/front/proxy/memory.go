@@ -1,15 +1,36 @@
 package proxy
 
+import "net/http"
+
 // A weight is the most memory that a call in progress is taken to need, in bytes and with the collector's slack.
-// journal/bugs/one-key-fills-the-proxy.md has the measurements.
+// journal/bugs/one-key-fills-the-proxy.md and tb6-quiet-streams-were-cut.md have the measurements.
 const (
-	callWeight   = 256 << 10 // buffers for a body each way, and trailers
-	socketWeight = 72 << 10  // in its place, once a WebSocket is open
-	headCopies   = 4         // net/http's and ours, and as much again of garbage
+	fastWeight   = 48 << 10
+	bufferCopies = 2 // the fast path has the call as it came, and as it was sent on
+
+	stockWeight = 80 << 10 // also of a WebSocket
+	headCopies  = 4        // net/http's and ours, and as much again of garbage
+
+	bodyWeight     = 96 << 10
+	trailersWeight = 128 << 10
 )
 
-// budgetFor leaves a gate of 3 GiB over half of its memory, unless it is set to have more connections than usual.
-func budgetFor(maxConnections int) int { return max(maxConnections, 16384) * (80 << 10) }
+// uploadWeight is what a call on the stock path adds until its body is over.
+func uploadWeight(r *http.Request) int {
+	switch {
+	case r.ContentLength < 0:
+		return bodyWeight + trailersWeight
+	case r.ContentLength > 0:
+		return bodyWeight
+	}
+	return 0
+}
+
+// connectionShare covers a quiet stream or a WebSocket with 4 KiB of headers, so that every connection can carry one.
+const connectionShare = stockWeight + headCopies*(4<<10)
+
+// budgetFor leaves a gate of 3 GiB half of its memory, unless it is set to have more connections than usual.
+func budgetFor(maxConnections int) int { return max(maxConnections, 16384) * connectionShare }
 
 func (c *call) headWeight() int {
 	size := len(c.method) + len(c.host) + len(c.target)
@@ -24,7 +45,7 @@ func (c *conn) lighten(weight int) {
 	c.port.mu.Lock()
 	defer c.port.mu.Unlock()
 	if c.place != nil {
-		c.setWeight(weight)
+		c.setWeight(min(weight, c.weight))
 	}
 }
 

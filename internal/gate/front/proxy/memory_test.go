@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -9,7 +10,7 @@ import (
 )
 
 func TestCallsInProgressKeepToTheBudgetAtTheHeaviestTenantsCost(t *testing.T) {
-	for _, more := range []string{"", "TE: trailers\r\n"} {
+	for more, callWeight := range map[string]int{"": fastWeight + bufferCopies*bufferSize, "TE: trailers\r\n": stockWeight} {
 		finish := make(chan struct{})
 		s := newSite(t, false, func(w http.ResponseWriter, r *http.Request) {
 			if strings.HasSuffix(r.URL.Path, "/slow") {
@@ -40,6 +41,67 @@ func TestCallsInProgressKeepToTheBudgetAtTheHeaviestTenantsCost(t *testing.T) {
 		}
 	}
 }
+
+// The port has the default budget, scaled down to a few connections.
+func TestEveryConnectionCanCarryAQuietStreamButNotAHeavyCall(t *testing.T) {
+	const connections = 8
+	cookie := "Cookie: " + strings.Repeat("a", 3900) + "\r\n"
+	post := func(size int) string {
+		return fmt.Sprintf("POST / HTTP/1.1\r\nHost: g\r\n%sContent-Length: %d\r\n\r\n%-*s", cookie, size, size, "{}")
+	}
+	for name, c := range map[string]struct {
+		call  string
+		heavy bool
+	}{
+		"the fast path":  {call: "GET / HTTP/1.1\r\nHost: g\r\n" + cookie + "\r\n"},
+		"the stock path": {call: "GET / HTTP/1.0\r\nHost: g\r\n" + cookie + "\r\n"},
+		"a WebSocket":    {call: "GET / HTTP/1.1\r\nHost: g\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n" + cookie + "\r\n"},
+		"a short body":   {call: post(10_000)},
+		"a long body":    {call: post(100_000)},
+		"a long head":    {"GET / HTTP/1.1\r\nHost: g\r\n" + strings.Repeat(cookie, 7) + "\r\n", true},
+		"trailers":       {"POST / HTTP/1.1\r\nHost: g\r\nTE: trailers\r\nTransfer-Encoding: chunked\r\n\r\n1\r\n{\r\n0\r\nA: b\r\n\r\n", true},
+		"an open upload": {"POST /unread HTTP/1.1\r\nHost: g\r\nContent-Length: 99999\r\n\r\n{", true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			finish := make(chan struct{})
+			s := newSite(t, false, func(w http.ResponseWriter, r *http.Request) {
+				if r.URL.Path != "/unread" {
+					io.Copy(io.Discard, r.Body)
+				}
+				api, _, _ := http.NewResponseController(w).Hijack()
+				defer api.Close()
+				head := "HTTP/1.1 200 OK\r\n\r\n"
+				if r.Header.Get("Upgrade") != "" {
+					head = switched
+				}
+				io.WriteString(api, head)
+				<-finish
+				io.WriteString(api, "the end!")
+				<-t.Context().Done()
+			})
+			s.port.mu.Lock()
+			s.port.budget = budgetFor(16384)/16384*connections + bodyWeight // for the one body that is on its way
+			s.port.mu.Unlock()
+			var clients [connections]*client
+			for i := range clients {
+				clients[i] = s.dial()
+				clients[i].begin(c.call)
+			}
+			close(finish)
+			cut := 0
+			for _, client := range clients {
+				if _, err := client.in.ReadString('!'); err != nil {
+					cut++
+				}
+			}
+			if c.heavy != (cut > 0) || cut == connections {
+				t.Errorf("%d of %d calls were cut", cut, connections)
+			}
+		})
+	}
+}
+
+const switched = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\r\n"
 
 // Nothing reads the socket of a caller who has filled its buffer, so closing it is not enough.
 func TestACallThatIsCutLetsGoOfItsUpstream(t *testing.T) {

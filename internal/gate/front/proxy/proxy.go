@@ -64,6 +64,7 @@ type Proxy struct {
 	upstream  *url.URL
 	links     *links            // of the fast path
 	transport http.RoundTripper // of the stock path
+	copier    copier
 	log       *slog.Logger
 	seldom    rate.Sometimes
 }
@@ -75,7 +76,8 @@ func New(g Decider, trust request.Trust, upstream *url.URL, log *slog.Logger) *P
 	return &Proxy{
 		gate: g, backlog: backlog.New(2), // a call queues, and then its answer does
 		trust: trust, upstream: upstream, links: links, transport: newTransport(links.tls),
-		log: log, seldom: rate.Sometimes{Interval: 10 * time.Second},
+		copier: make(copier, maxLargePieces),
+		log:    log, seldom: rate.Sometimes{Interval: 10 * time.Second},
 	}
 }
 
@@ -86,6 +88,7 @@ type call struct {
 	peer                 []byte // an address with no port
 	secure               bool   // it came over TLS
 	bare                 bool   // as reply.IsBare has it
+	weight               int    // at its start, as memory.go has it
 }
 
 // An exchange is the working space for one call.
@@ -118,7 +121,7 @@ func (p *Proxy) admit(c *conn, x *exchange) bool {
 	x.answer.Public(&x.public)
 	allowed := x.public.Reason == batch.Allowed
 	if allowed && len(x.public.Tenant) > 0 && !x.answer.IsAnonymous() { // a call that is allowed with no key is still a stranger's
-		c.trust(x.public.Tenant, callWeight+x.headWeight())
+		c.trust(x.public.Tenant, x.weight)
 	} else if x.public.Reason.Status() == http.StatusUnauthorized {
 		c.distrust()
 	}
@@ -143,7 +146,7 @@ func (p *Proxy) decide(c *conn, x *exchange) {
 	} else if !p.gate.Check(&r.Call, p.gate.Now(), a) {
 		// A held burst can have more connections than strangers may.
 		if lacksOnlyUnits := a.Reason == policy.Allowed; lacksOnlyUnits && !a.IsAnonymous() {
-			c.trust([]byte(a.Tenant), callWeight+x.headWeight())
+			c.trust([]byte(a.Tenant), x.weight)
 		}
 		p.gate.Wait(&r.Call, a)
 	}

@@ -18,12 +18,9 @@ import (
 	"github.com/tollgate/tollgate/internal/sys/socket"
 )
 
-const (
-	pieceSize      = 64 << 10 // of an answer's body
-	maxAnswersHead = 10 << 20 // with any interim answers, as in net/http
-)
+const maxAnswersHead = 10 << 20 // with any interim answers, as in net/http
 
-var pieces = sync.Pool{New: func() any { return new([pieceSize]byte) }}
+var largeChunks = sync.Pool{New: func() any { return new(message) }}
 
 var (
 	errMissed = errors.New("the upstream had closed the connection")
@@ -240,19 +237,15 @@ func (r *relay) copySized(in *bufio.Reader, left int64) error {
 	if err := r.flush(); err != nil || left == 0 {
 		return err
 	}
-	piece := pieces.Get().(*[pieceSize]byte)
-	defer pieces.Put(piece)
-	for left > 0 {
-		n, err := in.Read(piece[:min(pieceSize, left)])
-		if n == 0 {
-			return err
-		}
-		if _, err := r.caller.Write(piece[:n]); err != nil {
-			return errCallerLeft
-		}
-		left -= int64(n)
+	n, err := r.caller.server.copier.copy(writerFunc(r.writePlain), io.LimitReader(in, left))
+	if err == nil && n < left {
+		return io.ErrUnexpectedEOF
 	}
-	return nil
+	return err
+}
+
+func (r *relay) writePlain(data []byte) (int, error) {
+	return len(data), r.caller.send(new(message(data)))
 }
 
 // copyChunked sends a body of no stated length, and its trailers. It holds nothing back while it waits for the upstream.
@@ -263,21 +256,25 @@ func (r *relay) copyChunked(l *link, answer *http.Response) error {
 	}
 	r.endHead()
 	l.watch.held = &r.out
-	piece := pieces.Get().(*[pieceSize]byte)
-	defer pieces.Put(piece)
-	for {
-		n, err := answer.Body.Read(piece[:])
-		if n > 0 {
-			r.out.chunk(piece[:n])
-		}
-		if err == io.EOF {
-			r.out.text("0\r\n")
-			return r.endWith(answer.Trailer)
-		} else if err != nil {
-			_ = r.flush() // the connection ends either way, and with no last chunk
-			return err
-		}
+	if _, err := r.caller.server.copier.copy(writerFunc(r.writeChunk), answer.Body); err != nil {
+		_ = r.flush() // the connection ends either way, and with no last chunk
+		return err
 	}
+	r.out.text("0\r\n")
+	return r.endWith(answer.Trailer)
+}
+
+// writeChunk keeps a large chunk out of r.out, which would stay that large for as long as the call lasts.
+func (r *relay) writeChunk(data []byte) (int, error) {
+	if len(data) <= smallPiece {
+		r.out.chunk(data)
+		return len(data), nil
+	}
+	large := largeChunks.Get().(*message)
+	defer largeChunks.Put(large)
+	*large, r.out = append(*large, r.out...), r.out[:0]
+	large.chunk(data)
+	return len(data), r.caller.send(large)
 }
 
 // endWith sends headers that net/http has read, and the empty line after them.

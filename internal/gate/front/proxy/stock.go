@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"io"
 	"maps"
 	"net"
 	"net/http"
@@ -28,10 +29,14 @@ func (p *Proxy) serveStock(w http.ResponseWriter, r *http.Request) {
 	x := exchanges.Get().(*exchange)
 	defer exchanges.Put(x)
 	x.call = callOf(r)
-	l.headWeight = x.headWeight()
 	defer l.caller.socket.lighten(0)
 	if p.admit(l.caller.socket, x) {
-		p.pass(w, r, x)
+		lightened := x.weight - uploadWeight(r)
+		p.pass(w, r, x, func() {
+			if len(r.Trailer) == 0 { // net/http keeps any until the call ends
+				l.caller.socket.lighten(lightened)
+			}
+		})
 		return
 	}
 	hurry(w)
@@ -49,6 +54,7 @@ func callOf(r *http.Request) call {
 			c.headers = append(c.headers, http1.Header{Name: []byte(name), Value: []byte(value)})
 		}
 	}
+	c.weight = stockWeight + c.headWeight() + uploadWeight(r)
 	return c
 }
 
@@ -68,7 +74,8 @@ func hurry(w http.ResponseWriter) {
 	_ = control.SetWriteDeadline(end)
 }
 
-func (p *Proxy) pass(w http.ResponseWriter, r *http.Request, x *exchange) {
+// pass sends an allowed call to the upstream. If it has a body, uploaded runs once that has all been read.
+func (p *Proxy) pass(w http.ResponseWriter, r *http.Request, x *exchange, uploaded func()) {
 	tell := func(h http.Header) { reply.Tell(h, &x.public, x.answer.At.Wall/1e9) }
 	// net/http would throw away some of a body that is still on its way when the answer begins. Once it is told not to,
 	// it no longer makes sure that the body is over before it reads the next call, so such an answer ends the connection.
@@ -80,7 +87,8 @@ func (p *Proxy) pass(w http.ResponseWriter, r *http.Request, x *exchange) {
 		}
 	}
 	(&httputil.ReverseProxy{
-		Transport: p.transport,
+		Transport:  p.transport,
+		BufferPool: smallPieces,
 		// Rewrite runs after the headers that Connection names are dropped, so a caller cannot
 		// have ours dropped.
 		Rewrite: func(r *httputil.ProxyRequest) {
@@ -90,7 +98,7 @@ func (p *Proxy) pass(w http.ResponseWriter, r *http.Request, x *exchange) {
 			x.vouch(func(name string, value []byte) { r.Out.Header.Set(name, string(value)) })
 			r.Out.Trailer = nil
 			if r.Out.Body != nil {
-				body = &upload{ReadCloser: r.Out.Body}
+				body = &upload{ReadCloser: r.Out.Body, atEnd: uploaded}
 				awaitsContinue := r.In.Header.Get("Expect") != "" // which a read would send, in the upstream's place
 				r.Out.Body, r.Out.Close = body, awaitsContinue || body.mayBeACall()
 			}
@@ -103,6 +111,8 @@ func (p *Proxy) pass(w http.ResponseWriter, r *http.Request, x *exchange) {
 		ModifyResponse: func(r *http.Response) error {
 			if r.StatusCode != http.StatusSwitchingProtocols {
 				closeIfEarly()
+			} else if upstream, ok := r.Body.(io.ReadWriteCloser); ok {
+				r.Body = tunnel{upstream, p.copier}
 			}
 			w.Header()["Content-Type"] = nil // if the upstream names none, net/http would guess one
 			tell(r.Header)

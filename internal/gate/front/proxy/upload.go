@@ -22,7 +22,8 @@ func isLikeACall(body []byte) bool {
 // An upload is a call's body on the stock path. It reads its start ahead, and knows whether it has been read to its end.
 type upload struct {
 	io.ReadCloser
-	over atomic.Bool
+	atEnd func() // runs before over is set, and so before the connection can have another call
+	over  atomic.Bool
 
 	begun chan struct{} // if not nil, it is closed once start and err are set
 	start []byte
@@ -63,6 +64,7 @@ func (u *upload) Read(p []byte) (n int, err error) {
 		}
 	}
 	if err == io.EOF {
+		u.atEnd()
 		u.over.Store(true)
 	}
 	return n, err
