@@ -7,6 +7,7 @@ import (
 	"github.com/tollgate/tollgate/internal/gate/courier"
 	"github.com/tollgate/tollgate/internal/hop"
 	"github.com/tollgate/tollgate/internal/quota/account"
+	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 )
@@ -24,6 +25,10 @@ type errand struct {
 
 	firstDue time.Duration // of this call's first charge; zero between calls
 	declines int
+
+	// These are for a call that was paid for here, and whose charge has only its shadows (shadowcounts.go).
+	paidFor []hop.Item // all of its limits; empty for any other call
+	count   grant.Bill // takes the receipt
 
 	bag   courier.Bag           // for a call that waits by itself
 	party atomic.Pointer[party] // that waits for the first receipt, until it comes
@@ -43,13 +48,15 @@ func (a *Answer) mayTravel() bool { return a.errand == nil || a.errand.declines 
 
 func (a *Answer) endTrip() {
 	if a.errand != nil {
-		a.errand.firstDue, a.errand.declines = 0, 0
+		a.errand.firstDue, a.errand.declines, a.errand.paidFor = 0, 0, a.errand.paidFor[:0]
 	}
 }
 
 // ownerOf returns the gate that should charge a call, or nil if this one should. only is set if no other gate may stand in.
 func (g *Gate) ownerOf(a *Answer) (to *ledger.Gate, only bool) {
-	if some, enforced := a.subjectLimits(); some {
+	some, enforced := a.subjectLimits()
+	mayPayHere := some && !enforced && g.front == nil && a.hasEnforcedLimit() // a shadow is no reason to send that limit's charge
+	if some && !mayPayHere {
 		if to = g.counterOf(a); to != nil || g.front == nil {
 			return to, enforced
 		}
@@ -70,21 +77,27 @@ func (g *Gate) leaveToOwner(a *Answer) bool {
 	if to == nil {
 		return false
 	}
-	if a.errand == nil {
-		a.errand = &errand{woken: make(chan struct{}, 2)}
-		a.errand.Bill, a.errand.Wake = &a.bill, a.errand.wake
-	}
-	e := a.errand
-	if a.state, e.to, e.Only = dueAtOwner, to, only; e.firstDue == 0 {
-		e.firstDue = a.At.Mono
-	}
-	e.LeasedUntil = a.leasedUntil
-	if g.describe(a, &e.Charge); g.floods.Refuses(&e.Errand, a.At, g.quota.Table().Tolerance()) {
+	if e := g.makeDue(a, to, only); g.floods.Refuses(&e.Errand, a.At, g.quota.Table().Tolerance()) {
 		a.state = ready
 		a.endTrip()
 		g.readBill(a)
 	}
 	return true
+}
+
+// makeDue makes a call's charge due at a gate.
+func (g *Gate) makeDue(a *Answer, to *ledger.Gate, only bool) *errand {
+	if a.errand == nil {
+		a.errand = &errand{woken: make(chan struct{}, 2)}
+		a.errand.Wake = a.errand.wake
+	}
+	e := a.errand
+	if a.state, e.to, e.Only = dueAtOwner, to, only; e.firstDue == 0 {
+		e.firstDue = a.At.Mono
+	}
+	e.Bill, e.LeasedUntil = &a.bill, a.leasedUntil
+	g.describe(a, &e.Charge)
+	return e
 }
 
 // describe fills in the charge for a call.

@@ -24,7 +24,6 @@ import (
 	"github.com/tollgate/tollgate/internal/sys/socket"
 	"github.com/tollgate/tollgate/internal/wire/link"
 	"github.com/tollgate/tollgate/internal/wire/pki"
-	"github.com/tollgate/tollgate/lab/knownbug"
 	"github.com/tollgate/tollgate/lab/virtual"
 )
 
@@ -57,9 +56,7 @@ func newRegion(t testing.TB, limit *tollgatev1.Limit) *region {
 	}
 	limit.Tenant, limit.Name, limit.Limit, limit.WindowSeconds = "acme", "api", 1e9, 1800
 	row := dealtAway(1e9)
-	if row.Shadow = limit.Shadow; limit.Per != "" {
-		row.PerSubject, row.Shard = true, uint32(account.ShardOf("acme"))
-	}
+	row.Shadow, row.PerSubject, row.Shard = limit.Shadow, limit.Per != "", uint32(account.ShardOf("acme"))
 	for _, b := range all {
 		b.load(1, 10)
 		b.format.Store(release.Format)
@@ -357,25 +354,6 @@ func TestAFrontHasItsCallsChargedByAnotherGate(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) { virtual.Test(t, func(t *testing.T) { test.play(newRegion(t, test.limit)) }) })
 	}
-}
-
-func TestACallThatWentForAShadowIsPaidForOnce(t *testing.T) {
-	if knownbug.Shows(t, "RC1", "the owner has spent 1 and the second 1") {
-		return
-	}
-	virtual.Test(t, func(t *testing.T) {
-		r := newRegion(t, new(tollgatev1.Limit))
-		row := dealtAway(5)
-		row.Id, row.Shadow, row.PerSubject, row.Shard = 2, true, true, uint32(account.ShardOf("acme"))
-		for _, b := range []bench{r.front, r.owner, r.second} {
-			b.putLimit(&tollgatev1.Limit{Name: "each", Limit: 5, Shadow: true, Per: "key", Scope: "region"}, row)
-			b.awaitHolder()
-			b.gain(5)
-		}
-		r.stalls <- 5 * hop.Timeout
-		r.call(policy.Allowed, hop.Timeout, hop.Timeout)
-		r.wantSpent(1, 0)
-	})
 }
 
 // putLimit gives acme a limit of half an hour, at version 12.

@@ -29,6 +29,8 @@ func (g *Gate) awaitOwner(c *Call, a *Answer) {
 		<-e.woken
 	}
 	switch {
+	case a.isPaidHere():
+		g.takeLateCount(c, a)
 	case e.Result == hop.Declined:
 		g.takeDecline(c, a)
 	case e.Result == hop.Lost:
@@ -43,6 +45,9 @@ func (g *Gate) awaitOwner(c *Call, a *Answer) {
 // takeReceipt answers a call that has had its first receipt, if that is final and in time. It never waits.
 func (g *Gate) takeReceipt(a *Answer) (taken bool) {
 	e, now := a.errand, g.clock.Now()
+	if a.isPaidHere() {
+		return g.takeCount(a, now)
+	}
 	if isFinal := !e.Deferred && e.Result == hop.Billed && !hop.AsksAgain(&a.bill); !isFinal || !e.Stands(now.Mono) {
 		return false
 	}
@@ -73,7 +78,7 @@ func (g *Gate) takeLatePayment(c *Call, a *Answer) {
 func (g *Gate) takeLateRefusal(c *Call, a *Answer) {
 	again := hop.HasUnits(&a.bill) && g.clock.Now().Mono-a.errand.firstDue < longestTrip
 	if !again && hop.AsksAgain(&a.bill) {
-		again = g.pauseForCounts(a)
+		again = g.pauseForCounts(a, a.bill.RetryIn)
 	}
 	switch g.judgeAside(c, a); {
 	case again:
@@ -88,7 +93,11 @@ func (g *Gate) takeLateRefusal(c *Call, a *Answer) {
 // isAsCharged reports whether a call that has been decided again is allowed, with the limits of its charge and no edit of them since.
 func (g *Gate) isAsCharged(a *Answer) bool {
 	same := func(l policy.Limit, item hop.Item) bool { return l.Account == item.Account && l.Shadow == item.Shadow }
-	return a.Reason == policy.Allowed && slices.EqualFunc(a.Limits, a.errand.Items, same) && g.quota.Edits().LastOf(a.Limits) <= a.errand.Version
+	charged := a.errand.Items
+	if a.isPaidHere() {
+		charged = a.errand.paidFor
+	}
+	return a.Reason == policy.Allowed && slices.EqualFunc(a.Limits, charged, same) && g.quota.Edits().LastOf(a.Limits) <= a.errand.Version
 }
 
 func (g *Gate) takeDecline(c *Call, a *Answer) {
@@ -101,14 +110,10 @@ func (g *Gate) takeDecline(c *Call, a *Answer) {
 // goWithoutReceipt goes on with a call whose charge was lost.
 func (g *Gate) goWithoutReceipt(c *Call, a *Answer) {
 	g.courier.CountLost()
-	some, enforced := a.subjectLimits()
-	wentForAShadow, mayBePaid := some && !enforced, a.hasEnforcedLimit()
-	switch g.judgeAside(c, a); {
-	case mayBePaid && (!wentForAShadow || a.Reason != policy.Allowed):
+	mayBePaid := a.hasEnforcedLimit()
+	if g.judgeAside(c, a); mayBePaid {
 		a.forfeit()
-	case wentForAShadow && mayBePaid: // a shadow must not change its answer
-		g.chargeAgain(a)
-	default:
+	} else {
 		g.chargeNowhere(a)
 	}
 }

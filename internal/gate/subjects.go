@@ -10,6 +10,7 @@ import (
 )
 
 // A call with a limit for each subject is charged, to all of its limits, by the gate that counts its tenant's subjects (see package subject).
+// If those limits are all shadows, its others may be charged apart from them (shadowcounts.go).
 
 // subjectLimits reports whether a call has any limit for each subject, and whether one of those is no shadow.
 func (a *Answer) subjectLimits() (some, enforced bool) {
@@ -36,19 +37,19 @@ func (a *Answer) mayAwaitCounts() bool {
 
 // awaitCounts decides a call afresh after a pause, and for the last time if it has waited too long.
 func (g *Gate) awaitCounts(c *Call, a *Answer) {
-	paused := g.pauseForCounts(a)
+	paused := g.pauseForCounts(a, a.bill.RetryIn)
 	g.judgeAside(c, a)
 	g.charge(a, paused)
 }
 
 // pauseForCounts sleeps until a call whose subjects are on the move should be charged again, unless its time is up. The gate's own
 // stalls are no part of that time. The pauses grow, so that waiting calls do not take the cores that the hand-over needs.
-func (g *Gate) pauseForCounts(a *Answer) (paused bool) {
+func (g *Gate) pauseForCounts(a *Answer, least time.Duration) (paused bool) {
 	waited := g.clock.Awake() - g.clock.AwakeAt(a.arrived)
 	if waited >= hop.Patience {
 		return false
 	}
-	time.Sleep(min(max(a.bill.RetryIn, waited/4), hop.Patience-waited))
+	time.Sleep(min(max(least, waited/4), hop.Patience-waited))
 	return true
 }
 

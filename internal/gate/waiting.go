@@ -6,6 +6,7 @@ import "github.com/tollgate/tollgate/internal/quota/grant"
 //
 // Every wait ends by deciding the call again and then charging it, and only a charge moves it to another state. So a call is
 // paid for only just after it was decided. Once it is paid for, or may have been, it is ready, and nothing charges it again.
+// The only wait after that is for another gate to count its shadows (shadowcounts.go).
 
 // A state is what a call waits for.
 type state uint8

@@ -172,7 +172,7 @@ func (r *Reader[Ticket]) decide() {
 				r.handOff(held, x)
 				continue
 			}
-			g.Forgo(&x.Answer)
+			g.Forgo(&x.Call, &x.Answer)
 		}
 		r.line.Answer(t, d.codec.Encode(&x.Answer, x.notes))
 	}
