@@ -28,6 +28,9 @@ The adversary found each of these, once it judged every allow.
 - A gate that joined and left while the log's time stood still did not count as missing.
 - To count every lost gate against a window of 10 s closed it when a pledge would have done. Only a clean stop drops such a window's debt.
 
+An outside test then found that any later death shut a raise out ([TD1](../bugs/td1-fence-shuts-out-a-raise.md)) or closed a limit that was put back ([TD4](../bugs/td4-put-back-stays-fenced.md)).
+Statements now give amounts (`custody/census.go`).
+
 ## Cost
 
 For how long calls were refused, in seconds from the first refusal to the last, in the best and the worst of five regions. Each region had two gates and called ten times a second.

@@ -178,7 +178,7 @@ func (c *Custody) Apply(u *nodev1.LedgerUpdate, now clock.Instant) {
 	}
 	c.table.SetNew(c.isNew())
 	var edits []edit
-	wasShadow := map[uint32]bool{}
+	tightened := map[uint32]edit{}
 	for _, row := range u.Accounts {
 		terms := c.table.Terms(row.Id)
 		if terms == nil {
@@ -186,7 +186,10 @@ func (c *Custody) Apply(u *nodev1.LedgerUpdate, now clock.Instant) {
 		}
 		edited := terms.Limit != row.Limit || terms.Shadow != row.Shadow
 		if edited {
-			edits, wasShadow[row.Id] = append(edits, editOf(terms)), terms.Shadow
+			edits = append(edits, editOf(terms))
+		}
+		if edited || row.Edits.GetTightenedIn() != terms.TightenedIn() {
+			tightened[row.Id] = editOf(terms)
 		}
 		if edited || u.Epoch != nil {
 			c.accounts[row.Id].settled = 0
@@ -207,7 +210,7 @@ func (c *Custody) Apply(u *nodev1.LedgerUpdate, now clock.Instant) {
 		c.reconsiderFences()
 	}
 	for _, row := range u.Accounts {
-		c.fenceIfTightened(row.Id, wasShadow[row.Id], u.Epoch != nil)
+		c.fenceIfTightened(row.Id, tightened[row.Id], u.Epoch != nil)
 	}
 	if len(u.Slots) == 0 {
 		c.finishEdits()

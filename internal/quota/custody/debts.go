@@ -49,7 +49,7 @@ func (c *Custody) keepSettling(id uint32) {
 
 // isUnsettled is Table.Unsettled. The debts of the shortest windows count too, while a fence waits for them.
 func (c *Custody) isUnsettled(terms *account.Account) bool {
-	return c.table.Unsettled(terms.ID) || !terms.Shadow && c.fenceOf(terms) != nil && c.table.MayOwe(terms.ID)
+	return c.table.Unsettled(terms.ID) || !terms.Shadow && c.fenceOf(terms) != nil && c.table.Debt(terms.ID) > 0
 }
 
 // Settle takes one step.

@@ -9,7 +9,7 @@ import (
 
 // An edit that tightens a limit can leave any gate in debt, and the others then have that much too many units. So each gate fences
 // the account, and lets calls spend it again once every gate has stated that it has the edit and owes nothing (statements.go).
-// The gatherer answers for the gates that are missing, once it has pledged the most that they can owe (pledge.go). No timer lifts a fence.
+// The gatherer answers for the gates that are missing, once it has pledged the most that they can owe (pledge.go, census.go). No timer lifts a fence.
 //
 // An enforcement is fenced at once. A lowering need only hold after 5 s, so its fence refuses no call if the answers come in good time.
 
@@ -36,10 +36,14 @@ type fence struct {
 	enforced bool
 	// witnessed is set unless the gate loaded the edit long afterwards. It then leaves it to the others to tell who had answered before they left.
 	witnessed bool
+	// census is nil until all the gates have said what they owe, and again after an enforcement.
+	census *census
+	// lost is the most of the census's debts that missing gates can have. It falls only once every gate has heard of the present roster.
+	lost int64
 }
 
-// fenceIfTightened is called when an account may have taken new terms. wasShadow is of the terms that it had.
-func (c *Custody) fenceIfTightened(id uint32, wasShadow, inSnapshot bool) {
+// fenceIfTightened is called when an account may have taken new terms. before is zero if the gate had no terms, or the same.
+func (c *Custody) fenceIfTightened(id uint32, before edit, inSnapshot bool) {
 	terms := c.table.Terms(id)
 	if terms == nil || terms.TightenedIn() <= terms.Created {
 		return
@@ -53,8 +57,13 @@ func (c *Custody) fenceIfTightened(id uint32, wasShadow, inSnapshot bool) {
 		return
 	}
 	c.lastEdit = max(c.lastEdit, terms.TightenedIn())
-	enforced := wasShadow && !terms.Shadow || inSnapshot && terms.MayHaveBeenEnforcedIn(open)
-	if f == nil && !enforced && !terms.LoweredIn(open) {
+	enforced := before.shadow && !terms.Shadow || inSnapshot && terms.MayHaveBeenEnforcedIn(open)
+	// The log also marks edits that make no new debts, such as a limit put back as it was. A snapshot may have skipped any edit.
+	sawAllEdits := !inSnapshot && before.created == terms.Created
+	lowered := !sawAllEdits || terms.Limit < before.limit
+	hadNoDebts := f == nil && sawAllEdits && before.wasTightened
+	mayHaveDebts := enforced || terms.LoweredIn(open) && (lowered || !hadNoDebts)
+	if f == nil && !mayHaveDebts {
 		return
 	}
 	closesAt := c.now.Mono
@@ -65,6 +74,14 @@ func (c *Custody) fenceIfTightened(id uint32, wasShadow, inSnapshot bool) {
 		f = &fence{id: id, created: terms.Created, after: c.editsThrough, open: true}
 		c.fences[id] = f
 		c.fenceList = append(c.fenceList, f)
+	}
+	switch {
+	case enforced || !sawAllEdits:
+		f.census, f.lost = nil, 0
+	case hadNoDebts:
+		f.census = &census{loweredSince: true}
+	case lowered && f.census != nil:
+		f.census.loweredSince = true
 	}
 	f.lastEdit, f.enforced = terms.TightenedIn(), f.enforced || enforced
 	leasesEnd := max(c.time().Add(account.Lead), terms.IndebtedAt().Add(account.Lead), c.table.Horizon().Deal)
@@ -100,8 +117,8 @@ func (c *Custody) closeFence(f *fence, at time.Duration) {
 }
 
 // tendFence opens a fence if the other gates' statements allow that. It reports whether this gate
-// owes units of the account, and whether the fence is of no more use.
-func (c *Custody) tendFence(f *fence, others *answers) (owes, done bool) {
+// cannot yet answer for the account, and whether the fence is of no more use. own is the gate's own debt.
+func (c *Custody) tendFence(f *fence, own int64, others *answers) (owes, done bool) {
 	terms := c.table.Terms(f.id)
 	if terms == nil || terms.Created != f.created {
 		return false, true
@@ -118,8 +135,11 @@ func (c *Custody) tendFence(f *fence, others *answers) (owes, done bool) {
 		c.openFence(f, terms, others)
 		return false, true
 	}
-	owes, partial := c.owes(f, terms, open)
-	if owes || !others.clear(f) {
+	if c.takeCensus(f, terms, open, own, others); own > 0 {
+		return true, false
+	}
+	owes, partial := c.owesForOthers(f, terms, open, others)
+	if owes || !others.clear(f) || c.awaitsPledge(f, terms, others) {
 		return owes, false
 	}
 	c.openFence(f, terms, others)
@@ -139,12 +159,26 @@ func (c *Custody) openFence(f *fence, terms *account.Account, others *answers) {
 	}
 }
 
-// owes reports whether this gate cannot yet answer for an account, and whether the answers of the gates that are there are only a part.
-func (c *Custody) owes(f *fence, terms *account.Account, w account.Window) (owes, partial bool) {
-	deal := c.table.Deal()
-	if c.table.MayOwe(f.id) {
-		return true, false
+// awaitsPledge reports whether missing gates are known to have debts that the gatherer has yet to hear of. It may have started since they stated those.
+func (c *Custody) awaitsPledge(f *fence, terms *account.Account, others *answers) bool {
+	if !f.census.isWhole() {
+		told, _ := others.lostOf(f)
+		return told > 0
 	}
+	gatherer := c.gatherer(terms)
+	return f.lost > 0 && gatherer != nil && !(c.mustAnswer(gatherer) && c.statements[gatherer.Number].GetLost()[f.id] > 0)
+}
+
+// owesForOthers reports whether this gate cannot yet answer for the gates that have left, and whether the answers of those that are there are only a part.
+func (c *Custody) owesForOthers(f *fence, terms *account.Account, w account.Window, others *answers) (owes, partial bool) {
+	if f.census.isWhole() {
+		if f.lost == 0 || c.gatherer(terms) != nil {
+			return false, f.lost > 0
+		}
+		pledged := c.isPledged(terms, w) && (f.through <= w.End || c.isPledged(terms, terms.Period.At(w.End)))
+		return !pledged || !others.clear(f), true // other debtors are paid from the pledge, so the gatherer answers last
+	}
+	deal := c.table.Deal()
 	missing, _ := deal.Missing(terms, w)
 	mayBeDropped := terms.Period <= account.ShortPeriod && deal.GateStoppedSince(w.Start) // a hand-over has no debts of such a window
 	outOfReach := deal.MayHoldDeposit(w) || mayBeDropped
@@ -153,8 +187,8 @@ func (c *Custody) owes(f *fence, terms *account.Account, w account.Window) (owes
 		return false, false
 	case !f.witnessed:
 		return false, true
-	case outOfReach || f.enforced || c.doubtIn(terms, w) != ledger.MissingDebtor: // no pledge would be enough, or nobody makes one
+	case outOfReach || f.enforced && f.census == nil || c.doubtIn(terms, w) != ledger.MissingDebtor: // no pledge would be enough, or nobody makes one
 		return true, false
 	}
-	return c.gatherer(terms) == nil && c.table.Holding(f.id, w).Withheld < c.mostOwed(terms, w), true
+	return c.gatherer(terms) == nil && !c.isPledged(terms, w), true
 }

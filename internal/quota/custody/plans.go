@@ -18,7 +18,7 @@ func (c *Custody) EditSlots(slots account.Slots, from uint32, now clock.Instant)
 			before = editOf(old)
 		}
 		c.table.FollowSlot(id, *terms)
-		c.fenceIfTightened(id, before.shadow, false)
+		c.fenceIfTightened(id, before, false)
 		c.followEdit(before)
 		c.beginSettling(id)
 		c.holder.AfterSlotEdit(id)

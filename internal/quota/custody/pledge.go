@@ -25,6 +25,12 @@ func (c *Custody) doubtIn(terms *account.Account, w account.Window) ledger.Doubt
 		return ledger.NoDoubt
 	}
 	deal := c.table.Deal()
+	if f := c.censusIn(terms, w); f != nil && f.census.isWhole() {
+		if f.lost > 0 {
+			return ledger.MissingDebtor
+		}
+		return min(deal.DoubtOf(terms, w, c.time()), ledger.TooSoon)
+	}
 	if terms.LoweredIn(w) && c.table.HoldsGains(terms.ID, w) && c.Reserve(terms, w) > 0 {
 		if missing, _ := deal.Missing(terms, w); missing {
 			return ledger.MissingDebtor
@@ -59,16 +65,29 @@ func (c *Custody) pledge(terms *account.Account, w account.Window) (lacking int6
 	return lacking - c.table.Withhold(terms.ID, w, lacking, 0)
 }
 
+// isPledged reports whether the gate withholds all that missing gates can owe of a window.
+func (c *Custody) isPledged(terms *account.Account, w account.Window) bool {
+	return c.table.Holding(terms.ID, w).Withheld >= c.mostOwed(terms, w)
+}
+
 // mostOwed returns the most that the gates which are not there to collect can owe of a window.
 func (c *Custody) mostOwed(terms *account.Account, w account.Window) int64 {
-	deal := c.table.Deal()
-	if c.allHaveCollected(terms, w) {
+	switch f := c.censusIn(terms, w); {
+	case f != nil && f.census.isWhole():
+		return f.lost
+	case c.allHaveCollected(terms, w):
 		return 0
-	}
-	if terms.EnforcedIn(w) && deal.DoubtOf(terms, w, c.time()) == ledger.MissingDebtor {
+	case f != nil && f.enforced:
+		return f.lost + c.mostOwedForLowerings(terms, w)
+	case f == nil && terms.EnforcedIn(w) && c.table.Deal().DoubtOf(terms, w, c.time()) == ledger.MissingDebtor:
 		return max(terms.Limit, terms.Ceiling(w)) // a shadow may have counted any number of calls
 	}
-	if owed, known := deal.MostOwed(terms, w, c.table.Holding(terms.ID, w).Drawn); known {
+	return c.mostOwedForLowerings(terms, w)
+}
+
+// mostOwedForLowerings is mostOwed, but for what a shadow has counted.
+func (c *Custody) mostOwedForLowerings(terms *account.Account, w account.Window) int64 {
+	if owed, known := c.table.Deal().MostOwed(terms, w, c.table.Holding(terms.ID, w).Drawn); known {
 		return owed
 	}
 	return max(c.table.Ceiling(terms.ID, w)-terms.Limit, 0)
@@ -127,8 +146,10 @@ type edit struct {
 	created uint64
 	limit   int64
 	shadow  bool
+	// wasTightened is set if gates had been asked to answer for an earlier edit.
+	wasTightened bool
 }
 
 func editOf(terms *account.Account) edit {
-	return edit{terms.ID, terms.Created, terms.Limit, terms.Shadow}
+	return edit{terms.ID, terms.Created, terms.Limit, terms.Shadow, terms.TightenedIn() > terms.Created}
 }

@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -51,23 +52,37 @@ func newFencing() fencing {
 type review struct {
 	statement *nodev1.DebtStatement
 	others    answers
-	next      int      // in fenceList
-	kept      []*fence // of those before next
-	waiting   bool     // some fence waits for another gate
+	owed      map[uint32]int64 // the gate's own debt, for each account that it cannot answer for
+	next      int              // in fenceList
+	kept      []*fence         // of those before next
+	waiting   bool             // some fence waits for another gate
 }
 
 // answers sums up the other gates' statements.
 type answers struct {
-	editsThrough   uint64 // all of them have had these edits, and have said so under the present roster
-	settledThrough uint64 // one of them knows that nothing is owed for these
-	owing          map[uint32]bool
+	editsThrough   uint64                  // all of them have had these edits, and have said so under the present roster
+	settledThrough uint64                  // one of them knows that nothing is owed for these
+	current        []*nodev1.DebtStatement // those made under the present roster
+	owing          map[uint32][]debt
 	owingFrom      uint32
 	since          account.Time
 }
 
+// lostOf returns the most that missing gates can owe of a fence's account, if another gate has said.
+func (a *answers) lostOf(f *fence) (units int64, told bool) {
+	for _, s := range a.current {
+		lost := s.Lost[f.id]
+		knows := f.lastEdit <= s.CountedThrough || lost > 0 && f.lastEdit <= s.EditsThrough
+		if knows && (!told || lost < units) {
+			units, told = max(lost, 0), true
+		}
+	}
+	return units, told
+}
+
 // clear reports whether all the other gates have answered for a fence.
 func (a *answers) clear(f *fence) bool {
-	return f.lastEdit <= a.editsThrough && f.id < a.owingFrom && !a.owing[f.id]
+	return f.lastEdit <= a.editsThrough && f.id < a.owingFrom && len(a.owing[f.id]) == 0
 }
 
 // finishEdits is called once every account has had an update.
@@ -89,7 +104,11 @@ func (c *Custody) reconsiderFences() {
 	}
 	for _, f := range c.fences {
 		if terms := c.table.Terms(f.id); f.open && terms != nil && terms.Created == f.created {
-			c.closeFence(f, c.now.Mono+returnGrace)
+			if f.enforced {
+				c.closeFence(f, c.now.Mono)
+			} else {
+				c.closeFence(f, c.now.Mono+returnGrace)
+			}
 		}
 	}
 	for number := range c.statements {
@@ -116,7 +135,7 @@ func (c *Custody) isCurrent(s *nodev1.DebtStatement) bool {
 
 func (c *Custody) beginReview() *review {
 	latest := c.table.Deal().Latest()
-	others := answers{editsThrough: math.MaxUint64, owing: map[uint32]bool{}, owingFrom: math.MaxUint32}
+	others := answers{editsThrough: math.MaxUint64, owing: map[uint32][]debt{}, owingFrom: math.MaxUint32}
 	for _, g := range latest.Gates {
 		if !c.mustAnswer(g) {
 			continue
@@ -129,15 +148,41 @@ func (c *Custody) beginReview() *review {
 			continue
 		}
 		others.editsThrough = min(others.editsThrough, s.EditsThrough)
-		for _, id := range s.Owing {
-			others.owing[id] = true
+		others.current = append(others.current, s)
+		for i, id := range s.Owing {
+			others.owing[id] = append(others.owing[id], debt{max(s.Owed[i], 0), g.Incarnation, latest})
 		}
 		if s.OwingFrom != 0 {
 			others.owingFrom = min(others.owingFrom, s.OwingFrom)
 		}
 	}
-	own := &nodev1.DebtStatement{EditsThrough: c.editsThrough, SettledThrough: c.editsThrough, Roster: latest.Number, Revision: latest.Revision()}
-	return &review{statement: own, others: others}
+	own := &nodev1.DebtStatement{EditsThrough: c.editsThrough, SettledThrough: c.editsThrough, CountedThrough: c.editsThrough, Roster: latest.Number, Revision: latest.Revision()}
+	own.Lost = map[uint32]int64{}
+	return &review{statement: own, others: others, owed: map[uint32]int64{}}
+}
+
+// keep notes a fence that is still of use.
+func (r *review) keep(f *fence) {
+	s := r.statement
+	r.kept, r.waiting = append(r.kept, f), r.waiting || !f.open
+	s.SettledThrough = min(s.SettledThrough, f.after)
+	if !f.census.isWhole() || len(s.Lost) == mostOwing {
+		s.CountedThrough = min(s.CountedThrough, f.after)
+	} else if f.lost > 0 {
+		s.Lost[f.id] = f.lost
+	}
+}
+
+// finish returns the review's statement.
+func (r *review) finish() *nodev1.DebtStatement {
+	s := r.statement
+	if s.Owing = slices.Sorted(maps.Keys(r.owed)); len(s.Owing) > mostOwing {
+		s.Owing, s.OwingFrom = s.Owing[:mostOwing], s.Owing[mostOwing]
+	}
+	for _, id := range s.Owing {
+		s.Owed = append(s.Owed, r.owed[id])
+	}
+	return s
 }
 
 // TendFences reviews some of the fences, if that is due. It reports whether more are left.
@@ -154,13 +199,13 @@ func (c *Custody) TendFences() (more bool) {
 	r := c.review
 	for end := min(r.next+fencesAtOnce, len(c.fenceList)); r.next < end; r.next++ {
 		f := c.fenceList[r.next]
-		owes, done := c.tendFence(f, &r.others)
+		own := c.table.Debt(f.id)
+		owes, done := c.tendFence(f, own, &r.others)
 		if owes {
-			r.statement.Owing = append(r.statement.Owing, f.id)
+			r.owed[f.id] = own
 		}
 		if !done {
-			r.kept, r.waiting = append(r.kept, f), r.waiting || !f.open
-			r.statement.SettledThrough = min(r.statement.SettledThrough, f.after)
+			r.keep(f)
 		} else if c.fences[f.id] == f {
 			delete(c.fences, f.id)
 		}
@@ -173,7 +218,7 @@ func (c *Custody) TendFences() (more bool) {
 		c.reviewAt = c.now.Mono + SettleEvery
 	}
 	if c.handedOver == 0 { // otherwise its debts may have gone to a gate that has answered
-		c.publish(r.statement, r.waiting)
+		c.publish(r.finish(), r.waiting)
 	}
 	return false
 }
@@ -181,11 +226,8 @@ func (c *Custody) TendFences() (more bool) {
 // publish sends the other gates a statement that has news for them. If fences are waiting, it now and then asks for theirs.
 func (c *Custody) publish(s *nodev1.DebtStatement, waiting bool) {
 	s.Since = int64(max(c.time(), c.forgottenThrough))
-	if slices.Sort(s.Owing); len(s.Owing) > mostOwing {
-		s.Owing, s.OwingFrom = s.Owing[:mostOwing], s.Owing[mostOwing]
-	}
 	last := c.own
-	isNews := !c.isCurrent(last) || last.EditsThrough != s.EditsThrough || !slices.Equal(last.Owing, s.Owing) || last.OwingFrom != s.OwingFrom
+	isNews := !c.isCurrent(last) || last.EditsThrough != s.EditsThrough || !statesSameDebts(last, s)
 	isAwaited := last.GetSettledThrough() < s.EditsThrough
 	asks := waiting && c.now.Mono >= c.askAt
 	if c.own = s; asks {
@@ -195,7 +237,7 @@ func (c *Custody) publish(s *nodev1.DebtStatement, waiting bool) {
 		theirs := c.statements[g.Number]
 		hasAnswered := c.isCurrent(theirs) && theirs.EditsThrough >= s.EditsThrough && len(theirs.Owing) == 0
 		// A gate that cannot answer itself may yet hear that all did before.
-		if ask := asks && (!hasAnswered || len(s.Owing) > 0); c.mustAnswer(g) && (ask || isNews && isAwaited) {
+		if ask := asks && (!hasAnswered || len(s.Owing)+len(s.Lost) > 0); c.mustAnswer(g) && (ask || isNews && isAwaited) {
 			out := c.outboxTo(g)
 			out.wantsStatement = out.wantsStatement || ask
 			if c.queueOutbox(out); isNews {
@@ -205,12 +247,19 @@ func (c *Custody) publish(s *nodev1.DebtStatement, waiting bool) {
 	}
 }
 
+// statesSameDebts reports whether a statement says no more of debts than the last did.
+func statesSameDebts(last, s *nodev1.DebtStatement) bool {
+	sameOwn := slices.Equal(last.Owing, s.Owing) && slices.Equal(last.Owed, s.Owed) && last.OwingFrom == s.OwingFrom
+	hasCountedMore := s.CountedThrough > max(last.CountedThrough, s.SettledThrough)
+	return sameOwn && maps.Equal(last.Lost, s.Lost) && !hasCountedMore
+}
+
 // takeStatement acts on what a new frame says or asks of debts. from is nil if its sender is unknown.
 func (c *Custody) takeStatement(from *ledger.Gate, f *nodev1.Frame) {
 	if from == nil {
 		return
 	}
-	if s := f.Statement; s != nil && len(s.Owing) <= mostOwing {
+	if s := f.Statement; s != nil && len(s.Owing) <= mostOwing && len(s.Owed) == len(s.Owing) {
 		c.statements[from.Number] = s
 		c.reviewSoon()
 	}

@@ -1,6 +1,7 @@
 package grant
 
 import (
+	"math"
 	"time"
 
 	"github.com/tollgate/tollgate/internal/quota/account"
@@ -28,8 +29,11 @@ func (a *book) isFenced(b *balance, now clock.Instant) bool {
 	return now.Mono >= a.fencedFrom && a.period.Window(b.number).End <= a.fencedThrough
 }
 
-// MayOwe reports whether the gate may be in debt in any window of an account that has yet to end.
-func (t *Table) MayOwe(id uint32) bool {
+// UnknownDebt stands for a debt of any size.
+const UnknownDebt = math.MaxInt64
+
+// Debt returns the most that the gate may owe in any window of an account that has yet to end.
+func (t *Table) Debt(id uint32) (units int64) {
 	a := t.book(id)
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -38,10 +42,14 @@ func (t *Table) MayOwe(id uint32) bool {
 		if number := a.balances[i].number; number >= open {
 			b := t.balance(a, number)
 			hasOldOpening := !b.opened && b.issued > 0 && t.dealFor(a, a.period.Window(number)) == nil
-			if b.units < 0 || hasOldOpening || len(t.farOf(a, number).strays) > 0 {
-				return true
+			if hasOldOpening || len(t.farOf(a, number).strays) > 0 {
+				return UnknownDebt
 			}
+			units = max(units, -b.units)
 		}
 	}
-	return false
+	if units > 0 && a.terms.Shadow { // the next call adds to it
+		return UnknownDebt
+	}
+	return units
 }

@@ -117,6 +117,14 @@ func (d *Deal) listedSince(r *Roster, incarnation uint64) bool {
 	return slices.ContainsFunc(d.rosters[first:], func(r *Roster) bool { return r.Find(incarnation) != nil })
 }
 
+// MissesGateSince reports whether any gate that is missing was not so in an earlier roster, or has been back since.
+func (d *Deal) MissesGateSince(r *Roster) bool {
+	return slices.ContainsFunc(d.Latest().departures, func(m departure) bool {
+		wasMissing := slices.ContainsFunc(r.departures, func(then departure) bool { return then.incarnation == m.incarnation && then.since == m.since })
+		return m.fate.isMissing() && (!wasMissing || d.listedSince(r, m.incarnation))
+	})
+}
+
 // MayReturn returns the gates of a region that are Silent.
 func (d *Deal) MayReturn(region string) (gates []*Gate) {
 	for _, m := range d.Latest().departures {

@@ -2799,9 +2799,14 @@ type DebtStatement struct {
 	Owing     []uint32 `protobuf:"varint,5,rep,packed,name=owing,proto3" json:"owing,omitempty"`
 	OwingFrom uint32   `protobuf:"varint,6,opt,name=owing_from,json=owingFrom,proto3" json:"owing_from,omitempty"`
 	// It says nothing of the windows that end by this time.
-	Since         int64 `protobuf:"varint,7,opt,name=since,proto3" json:"since,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Since int64 `protobuf:"varint,7,opt,name=since,proto3" json:"since,omitempty"`
+	// The gate's own debt, for each account in owing. The highest int64 means that it cannot tell.
+	Owed []int64 `protobuf:"varint,8,rep,packed,name=owed,proto3" json:"owed,omitempty"`
+	// The most that missing gates and waiting deposits can owe, by account. For edits up to counted_through, they owe nothing of any other account.
+	Lost           map[uint32]int64 `protobuf:"bytes,9,rep,name=lost,proto3" json:"lost,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	CountedThrough uint64           `protobuf:"varint,10,opt,name=counted_through,json=countedThrough,proto3" json:"counted_through,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DebtStatement) Reset() {
@@ -2879,6 +2884,27 @@ func (x *DebtStatement) GetOwingFrom() uint32 {
 func (x *DebtStatement) GetSince() int64 {
 	if x != nil {
 		return x.Since
+	}
+	return 0
+}
+
+func (x *DebtStatement) GetOwed() []int64 {
+	if x != nil {
+		return x.Owed
+	}
+	return nil
+}
+
+func (x *DebtStatement) GetLost() map[uint32]int64 {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
+}
+
+func (x *DebtStatement) GetCountedThrough() uint64 {
+	if x != nil {
+		return x.CountedThrough
 	}
 	return 0
 }
@@ -3501,7 +3527,7 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"oldestKept\x12\x12\n" +
 	"\x04acks\x18V \x03(\x04R\x04acks\x12>\n" +
 	"\tstatement\x18\xd4\x02 \x01(\v2\x1f.tollgate.node.v1.DebtStatementR\tstatement\x12(\n" +
-	"\x0fwants_statement\x18\xd5\x02 \x01(\bR\x0ewantsStatement\"\xdc\x01\n" +
+	"\x0fwants_statement\x18\xd5\x02 \x01(\bR\x0ewantsStatement\"\x91\x03\n" +
 	"\rDebtStatement\x12#\n" +
 	"\redits_through\x18\x01 \x01(\x04R\feditsThrough\x12'\n" +
 	"\x0fsettled_through\x18\x02 \x01(\x04R\x0esettledThrough\x12\x16\n" +
@@ -3510,7 +3536,14 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\x05owing\x18\x05 \x03(\rR\x05owing\x12\x1d\n" +
 	"\n" +
 	"owing_from\x18\x06 \x01(\rR\towingFrom\x12\x14\n" +
-	"\x05since\x18\a \x01(\x03R\x05since\"K\n" +
+	"\x05since\x18\a \x01(\x03R\x05since\x12\x12\n" +
+	"\x04owed\x18\b \x03(\x03R\x04owed\x12=\n" +
+	"\x04lost\x18\t \x03(\v2).tollgate.node.v1.DebtStatement.LostEntryR\x04lost\x12'\n" +
+	"\x0fcounted_through\x18\n" +
+	" \x01(\x04R\x0ecountedThrough\x1a7\n" +
+	"\tLostEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"K\n" +
 	"\x05Loans\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12,\n" +
 	"\x05loans\x18\x02 \x03(\v2\x16.tollgate.node.v1.LoanR\x05loans\"\xa6\x01\n" +
@@ -3557,7 +3590,7 @@ func file_tollgate_node_v1_quota_proto_rawDescGZIP() []byte {
 	return file_tollgate_node_v1_quota_proto_rawDescData
 }
 
-var file_tollgate_node_v1_quota_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_tollgate_node_v1_quota_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_tollgate_node_v1_quota_proto_goTypes = []any{
 	(*QuotaCommand)(nil),          // 0: tollgate.node.v1.QuotaCommand
 	(*Presence)(nil),              // 1: tollgate.node.v1.Presence
@@ -3591,22 +3624,23 @@ var file_tollgate_node_v1_quota_proto_goTypes = []any{
 	(*Loan)(nil),                  // 29: tollgate.node.v1.Loan
 	(*Survey)(nil),                // 30: tollgate.node.v1.Survey
 	(*SurveyLine)(nil),            // 31: tollgate.node.v1.SurveyLine
-	(*BrokerCommand)(nil),         // 32: tollgate.node.v1.BrokerCommand
-	(*BrokerVote)(nil),            // 33: tollgate.node.v1.BrokerVote
-	(*Slot)(nil),                  // 34: tollgate.node.v1.Slot
-	(*LongUpdate)(nil),            // 35: tollgate.node.v1.LongUpdate
-	(*LimitEdits)(nil),            // 36: tollgate.node.v1.LimitEdits
-	(*RegionRow)(nil),             // 37: tollgate.node.v1.RegionRow
-	(*LongTermsRow)(nil),          // 38: tollgate.node.v1.LongTermsRow
-	(*ShareRow)(nil),              // 39: tollgate.node.v1.ShareRow
-	(*UnlistedRow)(nil),           // 40: tollgate.node.v1.UnlistedRow
-	(*Weighings)(nil),             // 41: tollgate.node.v1.Weighings
-	(*v1.Region)(nil),             // 42: tollgate.v1.Region
-	(*MarkRequest)(nil),           // 43: tollgate.node.v1.MarkRequest
-	(*MarkReply)(nil),             // 44: tollgate.node.v1.MarkReply
-	(*ShareChange)(nil),           // 45: tollgate.node.v1.ShareChange
-	(*v1.ShadowRulesRequest)(nil), // 46: tollgate.v1.ShadowRulesRequest
-	(*v1.ShadowRule)(nil),         // 47: tollgate.v1.ShadowRule
+	nil,                           // 32: tollgate.node.v1.DebtStatement.LostEntry
+	(*BrokerCommand)(nil),         // 33: tollgate.node.v1.BrokerCommand
+	(*BrokerVote)(nil),            // 34: tollgate.node.v1.BrokerVote
+	(*Slot)(nil),                  // 35: tollgate.node.v1.Slot
+	(*LongUpdate)(nil),            // 36: tollgate.node.v1.LongUpdate
+	(*LimitEdits)(nil),            // 37: tollgate.node.v1.LimitEdits
+	(*RegionRow)(nil),             // 38: tollgate.node.v1.RegionRow
+	(*LongTermsRow)(nil),          // 39: tollgate.node.v1.LongTermsRow
+	(*ShareRow)(nil),              // 40: tollgate.node.v1.ShareRow
+	(*UnlistedRow)(nil),           // 41: tollgate.node.v1.UnlistedRow
+	(*Weighings)(nil),             // 42: tollgate.node.v1.Weighings
+	(*v1.Region)(nil),             // 43: tollgate.v1.Region
+	(*MarkRequest)(nil),           // 44: tollgate.node.v1.MarkRequest
+	(*MarkReply)(nil),             // 45: tollgate.node.v1.MarkReply
+	(*ShareChange)(nil),           // 46: tollgate.node.v1.ShareChange
+	(*v1.ShadowRulesRequest)(nil), // 47: tollgate.v1.ShadowRulesRequest
+	(*v1.ShadowRule)(nil),         // 48: tollgate.v1.ShadowRule
 }
 var file_tollgate_node_v1_quota_proto_depIdxs = []int32{
 	1,  // 0: tollgate.node.v1.QuotaCommand.presence:type_name -> tollgate.node.v1.Presence
@@ -3616,8 +3650,8 @@ var file_tollgate_node_v1_quota_proto_depIdxs = []int32{
 	6,  // 4: tollgate.node.v1.QuotaCommand.deposits:type_name -> tollgate.node.v1.Deposit
 	12, // 5: tollgate.node.v1.QuotaCommand.owners:type_name -> tollgate.node.v1.GateRow
 	4,  // 6: tollgate.node.v1.QuotaCommand.scatters:type_name -> tollgate.node.v1.ScatterRequest
-	32, // 7: tollgate.node.v1.QuotaCommand.broker:type_name -> tollgate.node.v1.BrokerCommand
-	33, // 8: tollgate.node.v1.QuotaCommand.votes:type_name -> tollgate.node.v1.BrokerVote
+	33, // 7: tollgate.node.v1.QuotaCommand.broker:type_name -> tollgate.node.v1.BrokerCommand
+	34, // 8: tollgate.node.v1.QuotaCommand.votes:type_name -> tollgate.node.v1.BrokerVote
 	12, // 9: tollgate.node.v1.Presence.gates:type_name -> tollgate.node.v1.GateRow
 	26, // 10: tollgate.node.v1.Deposit.frame:type_name -> tollgate.node.v1.Frame
 	7,  // 11: tollgate.node.v1.Deposit.receipts:type_name -> tollgate.node.v1.Receipts
@@ -3629,8 +3663,8 @@ var file_tollgate_node_v1_quota_proto_depIdxs = []int32{
 	16, // 17: tollgate.node.v1.LedgerUpdate.accounts:type_name -> tollgate.node.v1.AccountRow
 	5,  // 18: tollgate.node.v1.LedgerUpdate.awards:type_name -> tollgate.node.v1.Draw
 	6,  // 19: tollgate.node.v1.LedgerUpdate.deliveries:type_name -> tollgate.node.v1.Deposit
-	34, // 20: tollgate.node.v1.LedgerUpdate.slots:type_name -> tollgate.node.v1.Slot
-	35, // 21: tollgate.node.v1.LedgerUpdate.long:type_name -> tollgate.node.v1.LongUpdate
+	35, // 20: tollgate.node.v1.LedgerUpdate.slots:type_name -> tollgate.node.v1.Slot
+	36, // 21: tollgate.node.v1.LedgerUpdate.long:type_name -> tollgate.node.v1.LongUpdate
 	6,  // 22: tollgate.node.v1.LedgerUpdate.taken:type_name -> tollgate.node.v1.Deposit
 	6,  // 23: tollgate.node.v1.LedgerUpdate.records:type_name -> tollgate.node.v1.Deposit
 	12, // 24: tollgate.node.v1.RosterRow.gates:type_name -> tollgate.node.v1.GateRow
@@ -3638,21 +3672,21 @@ var file_tollgate_node_v1_quota_proto_depIdxs = []int32{
 	14, // 26: tollgate.node.v1.RosterRow.missing:type_name -> tollgate.node.v1.MissingRow
 	17, // 27: tollgate.node.v1.AccountRow.standings:type_name -> tollgate.node.v1.StandingRow
 	5,  // 28: tollgate.node.v1.AccountRow.drawn:type_name -> tollgate.node.v1.Draw
-	36, // 29: tollgate.node.v1.AccountRow.edits:type_name -> tollgate.node.v1.LimitEdits
-	36, // 30: tollgate.node.v1.AccountRow.slot_edits:type_name -> tollgate.node.v1.LimitEdits
+	37, // 29: tollgate.node.v1.AccountRow.edits:type_name -> tollgate.node.v1.LimitEdits
+	37, // 30: tollgate.node.v1.AccountRow.slot_edits:type_name -> tollgate.node.v1.LimitEdits
 	20, // 31: tollgate.node.v1.LedgerRow.head:type_name -> tollgate.node.v1.LedgerHead
 	13, // 32: tollgate.node.v1.LedgerRow.roster:type_name -> tollgate.node.v1.RosterRow
 	16, // 33: tollgate.node.v1.LedgerRow.account:type_name -> tollgate.node.v1.AccountRow
 	22, // 34: tollgate.node.v1.LedgerRow.keeper:type_name -> tollgate.node.v1.KeeperRow
 	6,  // 35: tollgate.node.v1.LedgerRow.deposit:type_name -> tollgate.node.v1.Deposit
-	37, // 36: tollgate.node.v1.LedgerRow.region:type_name -> tollgate.node.v1.RegionRow
-	38, // 37: tollgate.node.v1.LedgerRow.long_terms:type_name -> tollgate.node.v1.LongTermsRow
-	39, // 38: tollgate.node.v1.LedgerRow.share:type_name -> tollgate.node.v1.ShareRow
+	38, // 36: tollgate.node.v1.LedgerRow.region:type_name -> tollgate.node.v1.RegionRow
+	39, // 37: tollgate.node.v1.LedgerRow.long_terms:type_name -> tollgate.node.v1.LongTermsRow
+	40, // 38: tollgate.node.v1.LedgerRow.share:type_name -> tollgate.node.v1.ShareRow
 	9,  // 39: tollgate.node.v1.LedgerRow.depositor:type_name -> tollgate.node.v1.DepositorRow
-	40, // 40: tollgate.node.v1.LedgerRow.unlisted:type_name -> tollgate.node.v1.UnlistedRow
+	41, // 40: tollgate.node.v1.LedgerRow.unlisted:type_name -> tollgate.node.v1.UnlistedRow
 	19, // 41: tollgate.node.v1.LedgerRow.region_settings:type_name -> tollgate.node.v1.RegionSettings
-	41, // 42: tollgate.node.v1.LedgerRow.weighings:type_name -> tollgate.node.v1.Weighings
-	42, // 43: tollgate.node.v1.RegionSettings.regions:type_name -> tollgate.v1.Region
+	42, // 42: tollgate.node.v1.LedgerRow.weighings:type_name -> tollgate.node.v1.Weighings
+	43, // 43: tollgate.node.v1.RegionSettings.regions:type_name -> tollgate.v1.Region
 	11, // 44: tollgate.node.v1.LedgerHead.epoch:type_name -> tollgate.node.v1.EpochRow
 	21, // 45: tollgate.node.v1.LedgerHead.dated_edits:type_name -> tollgate.node.v1.DatedEdit
 	12, // 46: tollgate.node.v1.KeeperRow.gates:type_name -> tollgate.node.v1.GateRow
@@ -3661,19 +3695,20 @@ var file_tollgate_node_v1_quota_proto_depIdxs = []int32{
 	0,  // 49: tollgate.node.v1.QuotaBatch.command:type_name -> tollgate.node.v1.QuotaCommand
 	30, // 50: tollgate.node.v1.QuotaBatch.surveys:type_name -> tollgate.node.v1.Survey
 	24, // 51: tollgate.node.v1.QuotaBatch.tally:type_name -> tollgate.node.v1.Tally
-	43, // 52: tollgate.node.v1.QuotaBatch.request:type_name -> tollgate.node.v1.MarkRequest
-	44, // 53: tollgate.node.v1.QuotaBatch.reply:type_name -> tollgate.node.v1.MarkReply
-	45, // 54: tollgate.node.v1.QuotaBatch.wanted:type_name -> tollgate.node.v1.ShareChange
+	44, // 52: tollgate.node.v1.QuotaBatch.request:type_name -> tollgate.node.v1.MarkRequest
+	45, // 53: tollgate.node.v1.QuotaBatch.reply:type_name -> tollgate.node.v1.MarkReply
+	46, // 54: tollgate.node.v1.QuotaBatch.wanted:type_name -> tollgate.node.v1.ShareChange
 	27, // 55: tollgate.node.v1.Frame.statement:type_name -> tollgate.node.v1.DebtStatement
-	29, // 56: tollgate.node.v1.Loans.loans:type_name -> tollgate.node.v1.Loan
-	31, // 57: tollgate.node.v1.Survey.lines:type_name -> tollgate.node.v1.SurveyLine
-	46, // 58: tollgate.node.v1.Survey.shadows:type_name -> tollgate.v1.ShadowRulesRequest
-	47, // 59: tollgate.node.v1.Survey.shadow_rules:type_name -> tollgate.v1.ShadowRule
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	32, // 56: tollgate.node.v1.DebtStatement.lost:type_name -> tollgate.node.v1.DebtStatement.LostEntry
+	29, // 57: tollgate.node.v1.Loans.loans:type_name -> tollgate.node.v1.Loan
+	31, // 58: tollgate.node.v1.Survey.lines:type_name -> tollgate.node.v1.SurveyLine
+	47, // 59: tollgate.node.v1.Survey.shadows:type_name -> tollgate.v1.ShadowRulesRequest
+	48, // 60: tollgate.node.v1.Survey.shadow_rules:type_name -> tollgate.v1.ShadowRule
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_quota_proto_init() }
@@ -3704,7 +3739,7 @@ func file_tollgate_node_v1_quota_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_node_v1_quota_proto_rawDesc), len(file_tollgate_node_v1_quota_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
