@@ -71,6 +71,23 @@ func TestABucketThatIsPutBackWithOtherTermsKeepsItsUnits(t *testing.T) {
 	}
 }
 
+func TestABucketThatIsPutBackSmallerHasOnlyItsNewBurst(t *testing.T) {
+	for _, oldLimit := range []uint64{500, 1500, 1_000_000} {
+		for _, deletedFor := range []time.Duration{0, 3 * time.Second, 12 * time.Second} {
+			c := &bucketCluster{cluster: newCluster(t, "a/gate", "b/gate", "c/gate"), seconds: 86400}
+			c.putBucket(oldLimit, 400)
+			c.run(2 * time.Second)
+			c.commit(func(l *ledger.Ledger, _ ledger.Entry) { l.Delete(c.account) })
+			c.run(deletedFor)
+			c.putBucket(1500, 100)
+			c.settle()
+			if allowed := c.spendAll(); allowed < 97 || allowed > 100 { // each gate may be left with a part of a call
+				t.Errorf("a bucket of 100 allowed %d calls, %v after one of 400 and %d a day was deleted", allowed, deletedFor, oldLimit)
+			}
+		}
+	}
+}
+
 // A gate that has not heard of a higher rate pays only the old one for its surplus, while the others gain the new one.
 func TestASurplusAndARateThatIsRaisedKeepTheBound(t *testing.T) {
 	c := &bucketCluster{cluster: newCluster(t, "a/gate", "b/gate", "c/gate", "d/gate", "e/gate"), seconds: 1}
