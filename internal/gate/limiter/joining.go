@@ -75,7 +75,8 @@ func (q *Limiter) hasUnits(dealt bool, now clock.Instant) bool {
 	linked := func(incarnation uint64) bool {
 		return q.neighbours.linked(incarnation) && (q.charges.Reaches(incarnation) || q.table.Deal().InFormat8())
 	}
-	return (dealt || q.holder.CanBorrow(now) && q.neighbours.greetedByAll()) && q.holder.Linked(linked) && q.attached()
+	supplied := dealt || q.holder.CanBorrow(now) && q.neighbours.greetedByAll()
+	return supplied && q.holder.Linked(linked) && q.attached() && !q.holder.AwaitsStatements()
 }
 
 // busyFor is how long quota's loop may be held up, before the gate lets itself be dropped from the roster.

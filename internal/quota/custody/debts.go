@@ -147,7 +147,7 @@ func (c *Custody) gatherer(terms *account.Account) *ledger.Gate {
 // allHaveCollected reports whether every gate that may be in debt in a window is there to collect.
 func (c *Custody) allHaveCollected(terms *account.Account, w account.Window) bool {
 	missing, _ := c.table.Deal().Missing(terms, w)
-	return c.isAnsweredFor(terms) || !missing && !c.table.Deal().MayHideUnits(terms, w)
+	return c.isAnsweredFor(terms) || !missing && !c.table.Deal().MayHideUnits(terms, w) && !c.stopHidesDebts(terms, w)
 }
 
 // collect asks for a debt. Gates that all paid the whole of it would leave themselves short, so at first each is asked for a part.

@@ -166,29 +166,31 @@ func (c *Custody) awaitsPledge(f *fence, terms *account.Account, others *answers
 		return told > 0
 	}
 	gatherer := c.gatherer(terms)
-	return f.lost > 0 && gatherer != nil && !(c.mustAnswer(gatherer) && c.statements[gatherer.Number].GetLost()[f.id] > 0)
+	return f.lost > 0 && gatherer != nil && c.statements[gatherer.Number].GetLost()[f.id] == 0
 }
 
 // owesForOthers reports whether this gate cannot yet answer for the gates that have left, and whether the answers of those that are there are only a part.
 func (c *Custody) owesForOthers(f *fence, terms *account.Account, w account.Window, others *answers) (owes, partial bool) {
 	if f.census.isWhole() {
-		if f.lost == 0 || c.gatherer(terms) != nil {
-			return false, f.lost > 0
-		}
-		pledged := c.isPledged(terms, w) && (f.through <= w.End || c.isPledged(terms, terms.Period.At(w.End)))
-		return !pledged || !others.clear(f), true // other debtors are paid from the pledge, so the gatherer answers last
+		return f.lost > 0 && c.owesPledge(f, terms, w, others), f.lost > 0
 	}
-	deal := c.table.Deal()
-	missing, _ := deal.Missing(terms, w)
-	mayBeDropped := terms.Period <= account.ShortPeriod && deal.GateStoppedSince(w.Start) // a hand-over has no debts of such a window
-	outOfReach := deal.MayHoldDeposit(w) || mayBeDropped
+	missing, _ := c.table.Deal().Missing(terms, w)
 	switch {
-	case !missing && !outOfReach:
+	case !missing && !c.stopHidesDebts(terms, w):
 		return false, false
 	case !f.witnessed:
 		return false, true
-	case outOfReach || f.enforced && f.census == nil || c.doubtIn(terms, w) != ledger.MissingDebtor: // no pledge would be enough, or nobody makes one
+	case f.enforced && f.census == nil || c.doubtIn(terms, w) != ledger.MissingDebtor: // no pledge would be enough, or nobody makes one
 		return true, false
 	}
-	return c.gatherer(terms) == nil && !c.isPledged(terms, w), true
+	return c.owesPledge(f, terms, w, others), true
+}
+
+// owesPledge reports whether a fence's pledge has yet to be made, with no other gate there to say so.
+func (c *Custody) owesPledge(f *fence, terms *account.Account, w account.Window, others *answers) bool {
+	if gatherer := c.gatherer(terms); gatherer != nil {
+		return !c.mustAnswer(gatherer)
+	}
+	pledged := c.isPledged(terms, w) && (f.through <= w.End || c.isPledged(terms, terms.Period.At(w.End)))
+	return !pledged || !others.clear(f) // other debtors are paid from the pledge, so the gatherer answers last
 }

@@ -36,7 +36,18 @@ func (c *Custody) doubtIn(terms *account.Account, w account.Window) ledger.Doubt
 			return ledger.MissingDebtor
 		}
 	}
-	return deal.DoubtOf(terms, w, c.time())
+	doubt := deal.DoubtOf(terms, w, c.time())
+	if doubt == ledger.TooSoon && terms.LoweredIn(w) && c.stopHidesDebts(terms, w) {
+		return ledger.MissingDebtor
+	}
+	return doubt
+}
+
+// stopHidesDebts reports whether a gate that has stopped may have left debts of a fenced window that no other gate has.
+func (c *Custody) stopHidesDebts(terms *account.Account, w account.Window) bool {
+	deal := c.table.Deal()
+	mayBeDropped := terms.Period <= account.ShortPeriod && deal.GateStoppedSince(w.Start) // a hand-over has no debts of such a window
+	return c.fenceOf(terms) != nil && (mayBeDropped || deal.MayHoldDeposit(w))
 }
 
 // mustPledge reports whether this gate has a part to play in some doubt.

@@ -42,6 +42,8 @@ type fencing struct {
 	reviewAt time.Duration // when the next is due, or zero
 	askAt    time.Duration // when to ask for the statements that fences still wait for
 	askPause time.Duration
+	// heardAll is set if the last review had every statement that its fences needed.
+	heardAll bool
 }
 
 func newFencing() fencing {
@@ -95,7 +97,11 @@ func (c *Custody) finishEdits() {
 
 func (c *Custody) expectStatements() {
 	c.reviewAt, c.askAt, c.askPause = c.now.Mono, c.now.Mono, SettleEvery
+	c.heardAll = false
 }
+
+// AwaitsStatements reports whether a fence may be closed only because some gate has yet to be heard.
+func (c *Custody) AwaitsStatements() bool { return len(c.fenceList) > 0 && !c.heardAll }
 
 // reconsiderFences is called when the roster has changed, which voids every answer.
 func (c *Custody) reconsiderFences() {
@@ -214,6 +220,7 @@ func (c *Custody) TendFences() (more bool) {
 		return true
 	}
 	c.fenceList, c.review = r.kept, nil
+	c.heardAll = !r.waiting || r.statement.EditsThrough <= r.others.editsThrough
 	if len(r.kept) > 0 && c.reviewAt == 0 {
 		c.reviewAt = c.now.Mono + SettleEvery
 	}

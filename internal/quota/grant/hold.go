@@ -62,14 +62,23 @@ func (t *Table) considerHold(debits []debit, now clock.Instant, mayWait bool, bi
 }
 
 // callsCovered returns how many times over a call that can be paid for could be.
-func callsCovered(debits []debit) int64 {
+func callsCovered(debits []debit, now clock.Instant) int64 {
 	calls := int64(math.MaxInt64)
 	for i := range debits {
 		if d := &debits[i]; !d.shadow {
-			calls = min(calls, d.current.units/max(d.cost, 1))
+			calls = min(calls, d.unitsInReach(now)/max(d.cost, 1))
 		}
 	}
 	return calls
+}
+
+// unitsInReach returns the most that calls may get without being held. A long window's units wait at the broker until calls ask for them.
+func (d *debit) unitsInReach(now clock.Instant) int64 {
+	b := d.current
+	if !d.period.Long() || now.Mono < b.dryUntil {
+		return b.units
+	}
+	return max(b.units, d.mostOf(b)-b.spent-b.elsewhere)
 }
 
 // mayYetPay reports whether units may come for a call that an account refuses. A large burst can keep a broker from

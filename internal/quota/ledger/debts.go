@@ -47,12 +47,13 @@ func (d *Deal) MostOwed(a *account.Account, w account.Window, ownDraws int64) (u
 	}
 	// A gate that was listed after all of the missing ones is alive, or has handed over to one that is.
 	accounted := map[uint32]bool{}
+	stopDropsDebts := a.Period <= account.ShortPeriod && !d.BeforeFormat10() // it does before that too, but nobody pledges for them
 	for _, r := range slices.Backward(d.rosters) {
 		if slices.ContainsFunc(latest.departures, func(m departure) bool { return m.fate.isMissing() && r.Find(m.incarnation) != nil }) {
 			break
 		}
 		for _, g := range r.Gates {
-			accounted[g.Number] = true
+			accounted[g.Number] = !stopDropsDebts || !latest.HasStopped(g.Incarnation)
 		}
 	}
 	r, s, now, then := rosters[0], standings[0], a.Dealing(w), earlier.Dealing(w)

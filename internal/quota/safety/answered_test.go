@@ -173,3 +173,44 @@ func playLostDebtors(t quotasim.Tester, seed uint64, story *string) {
 		}
 	}
 }
+
+// A gate stops before it has answered. A hand-over drops the debts of a window of 10 s, and a region's last gate leaves its own in a deposit.
+func TestACleanStopDoesNotShutALoweredWindow(t *testing.T) {
+	for least, gates := range map[int][]string{875: {"east/gate", "west/gate-0", "west/gate-1"}, 750: {"east/gate", "west/gate"}} {
+		c := newCluster(t, gates...)
+		c.put(perTenSeconds, limit{units: 1000})
+		c.run(periods[perTenSeconds].At(c.now).End.Sub(c.now) + 10*time.Second + 200*time.Millisecond)
+		spent := c.gates[1].call(perTenSeconds, 500/(len(gates)-1))
+		c.gates[1].leave()
+		c.settle()
+		c.put(perTenSeconds, limit{units: 900})
+		c.run(loweringHoldsAfter)
+		for range 10 {
+			spent += c.drain(perTenSeconds)
+			c.run(300 * time.Millisecond)
+		}
+		if spent < least || spent > 900 {
+			t.Errorf("with %v, a window that was lowered to 900 ended at %d", gates, spent)
+		}
+	}
+}
+
+// A new gate is not ready while it awaits statements. One tenant's unpaid debt must not prolong that.
+func TestANewGateAwaitsStatementsForAsLongAsTheirLackRefusesCalls(t *testing.T) {
+	c, east, _ := twoRegions(t, perMinute)
+	c.put(perHalfHour, limit{units: 500_000})
+	c.run(3 * time.Second)
+	east.call(perMinute, 50)
+	c.put(perMinute, limit{units: 10})
+	c.put(perHalfHour, limit{units: 400_000})
+	c.run(22 * time.Second)
+	c.loses = func(p custody.Parcel) bool { return p.Frame.Statement != nil }
+	g := c.start("east/gate-1")
+	if c.run(time.Second); !g.Holder.AwaitsStatements() || g.call(perHalfHour, 1) != 0 {
+		t.Fatal("a gate that has had no statements does not wait for them")
+	}
+	c.loses = nil
+	if c.run(3 * time.Second); g.Holder.AwaitsStatements() || g.call(perHalfHour, 1) != 1 {
+		t.Fatal("a gate that has had every statement still waits")
+	}
+}
