@@ -37,7 +37,8 @@ func (c *Custody) doubtIn(terms *account.Account, w account.Window) ledger.Doubt
 		}
 	}
 	doubt := deal.DoubtOf(terms, w, c.time())
-	if doubt == ledger.TooSoon && terms.LoweredIn(w) && c.stopHidesDebts(terms, w) {
+	debtorsHaveAsked := c.time().Sub(terms.IndebtedAt()) >= askSteps*SettleEvery // they would be paid from an earlier pledge
+	if isDue := doubt == ledger.TooSoon && debtorsHaveAsked; isDue && terms.LoweredIn(w) && c.stopHidesDebts(terms, w) {
 		return ledger.MissingDebtor
 	}
 	return doubt

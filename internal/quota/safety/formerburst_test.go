@@ -10,9 +10,6 @@ import (
 
 func TestABucketThatIsPutBackSmallerAllowsOnlyItsOwnBurst(t *testing.T) {
 	knownbug.WithControl(t, func(t *testing.T, wasLarger bool) {
-		if wasLarger && knownbug.Shows(t, "H3", `a bucket of 100 allowed \d\d\d calls`) {
-			return
-		}
 		c := &bucketCluster{cluster: newCluster(t, "a/gate", "b/gate"), seconds: 86400}
 		if wasLarger {
 			c.putBucket(1500, 400)
