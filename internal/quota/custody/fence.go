@@ -152,8 +152,9 @@ func (c *Custody) openFence(f *fence, terms *account.Account, others *answers) {
 		return
 	}
 	f.open = true
-	c.forgottenThrough = max(c.forgottenThrough, others.since)
-	c.table.Fence(f.id, min(others.since, f.through), f.closesAt)
+	unanswered := min(others.since, f.through) // a fast clock may have put since far beyond this fence
+	c.forgottenThrough = max(c.forgottenThrough, unanswered)
+	c.table.Fence(f.id, unanswered, f.closesAt)
 	if w := terms.Period.At(c.time()); c.table.Demand(f.id, c.now).Backlog > 0 {
 		c.holder.Changed(terms, w)
 	}

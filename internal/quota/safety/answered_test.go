@@ -214,3 +214,18 @@ func TestANewGateAwaitsStatementsForAsLongAsTheirLackRefusesCalls(t *testing.T) 
 		t.Fatal("a gate that has had every statement still waits")
 	}
 }
+
+func TestAClockThatWasFastAtOneEditShutsNoLaterWindow(t *testing.T) {
+	c, _, west := twoRegions(t, perMinute)
+	c.put(perHalfHour, limit{units: 100})
+	c.run(3 * time.Second)
+	west.skew = 24 * time.Hour
+	c.put(perMinute, limit{units: 90})
+	c.run(2 * time.Second)
+	west.crashAndRestart()
+	c.put(perHalfHour, limit{units: 80})
+	c.run(loweringHoldsAfter)
+	if allowed := c.spendEverywhere(10 * time.Second); allowed != 30 {
+		t.Errorf("the dead gate can have spent 50 of 80, and the others allowed %d calls", allowed)
+	}
+}
