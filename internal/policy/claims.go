@@ -3,6 +3,9 @@ package policy
 import (
 	"errors"
 	"slices"
+	"strings"
+
+	"github.com/tollgate/tollgate/internal/policy/rules"
 )
 
 // Claims are facts that came with a call, at a listener that does not believe them. They never get a call allowed, and are
@@ -13,7 +16,7 @@ type Claims struct {
 	ParsedAmount    int64
 	HasParsedAmount bool
 	Cost            Cost
-	Malformed       bool // a listener that believed them would have refused the call
+	BadAmount       bool // it is empty, or was given twice
 }
 
 // ErrUnbelieved is the fault of a call that is refused for its Claims. Its reason is BadRequest.
@@ -22,8 +25,8 @@ var ErrUnbelieved = errors.New("a rule or a limit needs this call's amount, cost
 
 // Any reports whether there are any.
 func (c *Claims) Any() bool {
-	hasAmount := len(c.Amount) > 0 || c.HasParsedAmount
-	return hasAmount || len(c.Attrs) > 0 || c.Cost != 0 || c.Malformed
+	hasAmount := len(c.Amount) > 0 || c.HasParsedAmount || c.BadAmount
+	return hasAmount || len(c.Attrs) > 0 || c.Cost != 0
 }
 
 // Reset empties the claims, and keeps their room.
@@ -45,23 +48,41 @@ func (view *view) weighClaims(c *Claims, budget int, v *Verdict, w *Workspace) {
 		return
 	}
 	rule, forAll, limits := len(v.Rule), v.RuleForAll, len(v.Limits)
-	err := v.readOptionalFacts(&Call{Amount: c.Amount, Attrs: c.Attrs, ParsedAmount: c.ParsedAmount, HasParsedAmount: c.HasParsedAmount, Cost: c.Cost})
-	v.facts.OptionalAsked = false
+	v.readClaims(c)
 	ifTrue := view.judgeAlone(budget, v, w)
 	matters := (ifTrue == Allowed) != (v.Reason == Allowed)
 	if ifTrue == Allowed && v.Reason == Allowed {
 		view.findLimits(v)
 		matters = !slices.EqualFunc(v.Limits[:limits], v.Limits[limits:], chargesAlike)
-		if unreadable := err != nil || c.Malformed; unreadable { // so there is no telling what they would have changed
-			matters = matters || v.facts.OptionalAsked || slices.ContainsFunc(v.Limits, enforcesOwnCost)
+		if u := v.facts.Unreadable; u != nil { // so there is no telling what they would have changed
+			matters = matters || u.Needed || u.Cost && slices.ContainsFunc(v.Limits, enforcesOwnCost)
 		}
 	}
 	v.Rule, v.RuleForAll, v.Limits = v.Rule[:rule], forAll, v.Limits[:limits]
 	v.facts.HasAmount, v.facts.Amount, v.facts.Tags, v.Cost = false, 0, v.facts.Tags[:0], 0
+	v.facts.Unreadable = nil
 	if ifTrue == Overloaded {
 		v.Reason = Overloaded
 	} else if matters {
 		v.Reason, v.Fault = BadRequest, ErrUnbelieved
+	}
+}
+
+// readClaims takes claims for the call's facts. Each is read by itself, so one that is malformed bears on no other.
+func (v *Verdict) readClaims(c *Claims) {
+	err := v.readAmount(&Call{Amount: c.Amount, ParsedAmount: c.ParsedAmount, HasParsedAmount: c.HasParsedAmount})
+	u := rules.Unreadable{Amount: err != nil || c.BadAmount, Cost: c.Cost < 0, AllTags: len(c.Attrs) > MaxAttrs}
+	v.Cost = uint32(max(c.Cost, 0))
+	for _, attr := range c.Attrs[:min(len(c.Attrs), MaxAttrs)] {
+		if v.readTag(attr) != nil {
+			// It is a tag all the same, since rules are found by the values that they test.
+			tag := rules.Tag{Name: strings.ToLower(borrow(attr.Name)), Value: borrow(attr.Value[:min(len(attr.Value), MaxAttrValue)])}
+			u.Tags, v.facts.Tags = append(u.Tags, tag.Name), append(v.facts.Tags, tag)
+		}
+	}
+	if anyTag := u.AllTags || len(u.Tags) > 0; u.Amount || u.Cost || anyTag {
+		kept := u // so that only such a call allocates
+		v.facts.Unreadable = &kept
 	}
 }
 

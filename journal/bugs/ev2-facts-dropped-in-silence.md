@@ -11,7 +11,8 @@
 
 **Fix.** Such a listener now keeps them apart, as *claims* (`policy/claims.go`). The call is decided without them, and then judged once more as if they were true.
 If that changes whether it is allowed, or what an enforced limit charges, or to which subject, it gets 400, with a detail that names `trust_facts`. So a claim can only refuse its own call.
-If the claims are malformed, the call is refused if a rule asks for any such fact, or an enforced limit goes by one.
+A malformed claim refuses the call only if a rule asks for that very fact, or an enforced limit goes by it.
+The first fix lumped them together, so `Tollgate-Amount: 1.5` got 400 under a limit that needed only a cost or an attribute.
 
 Gates tell keepers whether they have such a listener, and an edit with a rule or a limit that needs facts warns of it. A gate also logs a warning, every ten minutes at most, while tenants' calls bring claims.
 
@@ -22,7 +23,7 @@ Gates tell keepers whether they have such a listener, and an edit with a rule or
 - Rejecting the edit would not cover a gate that starts later, nor allow for a cluster whose gates differ on purpose.
 - A new reason would have been unknown to older clients and to the proxies' configs.
 
-**Tests.** `TestAFactThatIsNeededAndNotBelievedRefusesTheCall` sends thirteen calls through each of five listeners. `TestAnEditThatNeedsFactsWarnsOfAGateThatIgnoresThem` has the warning.
+**Tests.** `TestAFactThatIsNeededAndNotBelievedRefusesTheCall` sends fourteen calls through each of five listeners. `TestAnEditThatNeedsFactsWarnsOfAGateThatIgnoresThem` has the warning.
 The first replaces `TestFactsAreIgnoredUnlessTrusted`, which asserted the bug.
 
 **Cost.** A call with claims runs its rules twice. A deployment that sent needed facts to such a gate now sees 400 until it sets `trust_facts`.

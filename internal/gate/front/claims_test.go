@@ -16,6 +16,7 @@ import (
 func TestAFactThatIsNeededAndNotBelievedRefusesTheCall(t *testing.T) {
 	s := up(t, func(g *config.Gate) { withEveryListener(t, g); g.TrustFacts = false })
 	s.apply(forbid("currency", `resource.hasTag("currency") && resource.getTag("currency") == "xyz"`),
+		forbid("note", `resource.hasTag("note") && resource.getTag("note") like "*secret*"`),
 		forbid("staff", `resource.path == "/staff" && !resource.hasTag("staff")`),
 		`{"putLimit": {"tenant": "acme", "name": "items", "limit": 1000000, "windowSeconds": 1, "pathPrefix": "/items", "costFromCall": true}}`,
 		`{"putLimit": {"tenant": "acme", "name": "trial", "limit": 1000000, "windowSeconds": 1, "pathPrefix": "/trial", "costFromCall": true, "shadow": true}}`,
@@ -37,7 +38,8 @@ func TestAFactThatIsNeededAndNotBelievedRefusesTheCall(t *testing.T) {
 		"an attribute that a forbid would refuse": {"/", attr("Currency", "xyz"), 400},
 		"an attribute that changes nothing":       {"/", attr("Currency", "eur"), 200},
 		"an attribute that would let a call in":   {"/staff", attr("staff", "yes"), 400},
-		"an attribute that cannot be read":        {"/", attr("currency", strings.Repeat("x", 2000)), 400},
+		"an attribute that cannot be read":        {"/", attr("note", strings.Repeat("x", 2000)), 400},
+		"another that cannot be read":             {"/each", attr("colour", strings.Repeat("x", 2000)), 200},
 		"an attribute that a limit counts by":     {"/each", attr("account", "7"), 400},
 		"another attribute under that limit":      {"/each", attr("colour", "red"), 200},
 		"a cost that a limit would charge":        {"/items", cost(30), 400},
@@ -56,6 +58,12 @@ func TestAFactThatIsNeededAndNotBelievedRefusesTheCall(t *testing.T) {
 	if got := s.check("Tollgate-Amount: 5000.00"); !strings.Contains(got.body, "trust_facts") {
 		t.Errorf("over HTTP, the refusal is %d %s", got.StatusCode, got.body)
 	}
+	if got := s.check("Tollgate-Cost: 1.5"); got.StatusCode != http.StatusOK {
+		t.Errorf("a malformed cost, where rules need only other facts, got %d", got.StatusCode)
+	}
+	if got := s.check("Tollgate-Attr-Currency: eur", "Tollgate-Attr-Currency: xyz"); got.StatusCode != http.StatusBadRequest {
+		t.Errorf("a repeated attribute, whose second value a forbid would refuse, got %d", got.StatusCode)
+	}
 	stream, large := s.dial(), call(1, "/")
 	amount(101)(large)
 	s.eventually("the stream names the setting", func() bool {
@@ -66,6 +74,24 @@ func TestAFactThatIsNeededAndNotBelievedRefusesTheCall(t *testing.T) {
 	s.eventually("facts that nothing needs may be malformed", func() bool {
 		return s.check("Tollgate-Amount: 5000.00", "Tollgate-Cost: 0", "Tollgate-Cost: 1").StatusCode == http.StatusOK
 	})
+	for _, test := range []struct {
+		path    string
+		headers []string
+		want    int
+	}{
+		{"/items", []string{"Tollgate-Amount: 1.5"}, 200},
+		{"/each", []string{"Tollgate-Amount: 1.5"}, 200},
+		{"/each", []string{"Tollgate-Amount: 1", "Tollgate-Amount: 2", "Tollgate-Cost: x"}, 200},
+		{"/items", []string{"Tollgate-Amount: 1.5", "Tollgate-Cost: 30"}, 400},
+		{"/each", []string{"Tollgate-Amount: 1.5", "Tollgate-Attr-Account: 7"}, 400},
+		{"/items", []string{"Tollgate-Cost: 1.5"}, 400},
+		{"/items", []string{"Tollgate-Cost: 30", "Tollgate-Cost: 1"}, 400},
+		{"/each", []string{"Tollgate-Attr-Account: " + strings.Repeat("x", 2000)}, 400},
+	} {
+		if got := s.send(web, "http://"+s.gate.Proxy.Listen+test.path, append(test.headers, bearer)...); got.StatusCode != test.want {
+			t.Errorf("%s with %.40q: got %d, want %d", test.path, test.headers, got.StatusCode, test.want)
+		}
+	}
 }
 
 func TestAnEditThatNeedsFactsWarnsOfAGateThatIgnoresThem(t *testing.T) {

@@ -52,6 +52,11 @@ func TestReverseProxy(t *testing.T) {
 		}
 	}
 
+	// A rule forbids this amount, so the call would get 403 if it were believed.
+	if got := through("/", bearer, "Tollgate-Amount: 999"); got.StatusCode != http.StatusBadRequest || !strings.Contains(got.body, "does not believe") {
+		t.Errorf("with a forged amount: %d %s", got.StatusCode, got.body)
+	}
+
 	upstream.Close()
 	if got := through("/", bearer); got.StatusCode != http.StatusBadGateway || got.Header.Get("Tollgate-Version") == "" {
 		t.Errorf("with no upstream: %d %v", got.StatusCode, got.Header)

@@ -55,8 +55,7 @@ type Facts struct {
 	HasAmount  bool
 	Amount     int64
 
-	// OptionalAsked is set when a rule that runs, or an enforced limit, asks whether there is an amount or a tag.
-	OptionalAsked bool
+	Unreadable *Unreadable // nil unless the call is judged with facts that are malformed
 
 	folders uint64  // bit n is set if the path's first n bytes end in a slash
 	address address // the same as IP
@@ -75,6 +74,29 @@ func (f *Facts) SetIP(ip netip.Addr) { f.IP, f.address = ip, addressOf(ip) }
 
 // A Tag is a string attribute of the resource. Its name is in lower case.
 type Tag struct{ Name, Value string }
+
+// Unreadable names the facts that a call has sent malformed, and notes whether any of them was needed. Its methods accept nil.
+type Unreadable struct {
+	Amount, Cost bool
+	Tags         []string
+	AllTags      bool // there were too many to read
+
+	Needed bool
+}
+
+func (u *Unreadable) needAmount() {
+	if u != nil && u.Amount {
+		u.Needed = true
+	}
+}
+
+// NeedTag notes that a rule or a limit goes by a tag.
+func (u *Unreadable) NeedTag(name string) {
+	if u == nil || name == hostTag || name == planTag {
+		return
+	}
+	u.Needed = u.Needed || u.AllTags || slices.Contains(u.Tags, name)
+}
 
 // hostTag is the name by which a program reads the host. It is not UTF-8, so no rule or call can name it as a tag.
 const hostTag = "\xfe"

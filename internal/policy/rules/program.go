@@ -178,10 +178,10 @@ func (o op) holds(f *Facts, tag, arg string) bool {
 	case opSession:
 		return f.Session
 	case opHasAmount:
-		f.OptionalAsked = true
+		f.Unreadable.needAmount()
 		return f.HasAmount
 	case opHasTag:
-		f.OptionalAsked = true
+		f.Unreadable.NeedTag(tag)
 	case opAmount:
 		return f.HasAmount && isBetween(f.Amount, arg)
 	case opDepth:

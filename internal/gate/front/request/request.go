@@ -129,9 +129,12 @@ func (r *Request) addAttr(attr policy.Attr) {
 func (r *Request) claim(h header, value []byte) {
 	c, repeated := &r.Claims, r.seen&(1<<h) != 0
 	r.seen |= 1 << h
-	if c.Malformed = c.Malformed || repeated || len(value) == 0; h == amount {
-		c.Amount = value
-	} else {
+	switch {
+	case h == amount:
+		c.Amount, c.BadAmount = value, repeated || len(value) == 0
+	case repeated:
+		c.Cost = costIn(nil) // which is malformed
+	default:
 		c.Cost = costIn(value)
 	}
 }
