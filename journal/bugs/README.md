@@ -192,3 +192,231 @@ Each page says how a bug showed, what caused it, how it was fixed, which test sh
 - [A returning gate's latest calls counted twice](counted-twice-on-return.md)
 - [Lowered and enforced long limits overspent, or lent nothing, amid faults](long-edits-amid-faults.md)
 - [Three seeds of the simulation fail](three-seeds.md)
+- [BI1: an added keeper blocks every bill until it starts](bi1-added-keeper-blocks-bills.md)
+- [BI2: a passing read error lost a clean stop's counts](bi2-unreadable-taken-for-damaged.md)
+- [BI3: a keeper's crash forgot a stopped gate's last uses](bi3-crash-forgets-uses.md)
+- [BI4: a used key showed as not seen for a quarter of an hour](bi4-last-uses-late.md)
+- [BI5: a period that had ended was short in a bill with no `--to`](bi5-ended-period-short.md)
+- [BI6: a failed save of counts was never tried again](bi6-failed-save-not-retried.md)
+- [BI7: a passing read error forfeited a region's share](bi7-unreadable-quota-files.md)
+- [BI8: a slow link stops every bill](bi8-slow-link-stops-bills.md)
+- [BI9: a gate that is killed as it starts blocks bills](bi9-killed-as-it-starts.md)
+- [BI10: a gate threw away the proof of its clean stop](bi10-proof-thrown-away.md)
+- [BI11: a read-only disk gave a short bill](bi11-read-only-disk.md)
+- [BI12: an old copy of `usage` blocks bills after a restore](bi12-old-copy-blocks-bills.md)
+- [BI13: one keeper's lost file was taken for the loss of every copy](bi13-one-keepers-lost-file.md)
+- [BI14: a whole bill says that it may lack a retired gate's counts](bi14-doubt-outlasts-a-hand-over.md)
+- [BI15: many restarts in one cut cost a write-off](bi15-many-restarts-in-a-cut.md)
+- [BU1: large calls in several regions lock a short limit](bu1-large-calls-lock-a-limit.md)
+- [BU2: a slow bucket refuses a burst at its home](bu2-slow-bucket-refuses-a-burst.md)
+- [BU3: steady calls are refused away from a bucket's home](bu3-steady-calls-away-from-home.md)
+- [BU4: a rolling restart takes half of a bucket that is in use](bu4-deploy-drains-a-bucket.md)
+- [BU5: calls at half of its rate drain a full bucket](bu5-calls-drain-a-bucket.md)
+- [BU6: a full bucket refuses one call again and again, away from its home](bu6-one-call-away-from-home.md)
+- [BU7: a short shadow that was enforced at what it had counted allowed hundreds more](bu7-enforced-shadow.md)
+- [BU8: a lower cost let a bucket pass its bound](bu8-cost-spends-the-margin.md)
+- [BU9: a cleared home is still dealt most of a short limit](bu9-cleared-home-is-still-dealt.md)
+- [BU10: after its cost falls, a bucket is dealt to one gate](bu10-old-grain-of-a-bucket.md)
+- [BU11: a shadow that was enforced just after a cut allowed 800 more](bu11-enforced-after-a-cut.md)
+- [BU12: a restart of its gates drops a learnt home](bu12-restart-drops-a-learnt-home.md)
+- [BU13: a shadow bucket counts no call as over](bu13-shadow-bucket-is-never-over.md)
+- [BU14: a burst beside an enforcement took a window of 1,000 to 1,240](bu14-units-on-the-way.md)
+- [BU15: a small burst leaves other regions almost nothing](bu15-small-burst-makes-a-home.md)
+- [A first burst is refused beyond its region's share](burst-over-a-share.md)
+- [CA1: a shadow rule's samples showed other tenants' keys](ca1-a-waiting-call-read-others-bytes.md)
+- [CA2: a provider's new key made gates `stale`](ca2-rotation-among-namesakes.md)
+- [CA3: fetched keys made a snapshot that no gate would take](ca3-fetched-keys-in-a-snapshot.md)
+- [CA4: a provider that hangs stalls another's keys](ca4-hung-provider-stalls-others.md)
+- [CA5: a moved key names a key of its old tenant](ca5-moved-key-names-another.md)
+- [CA6 and LE1: `replay` revoked JWTs under the wrong `iss`](ca6-le1-replay-loses-the-iss.md)
+- [CA7: a trickle of forged JWTs shuts out new ones](ca7-forgeries-with-no-kid.md)
+- [CA9: `Explain` tells whom a hidden rule names](ca9-explain-reads-a-hidden-rule.md)
+- [CA10: one tenant's slow rules get another's calls refused](ca10-slow-rules-take-the-turns.md)
+- [CA11: an admin's made-up `sha256` lifted an honest tenant's revocation](ca11-false-proof-lifts-a-revocation.md)
+- [CA12: an undo does not bring an issuer's keys back](ca12-undo-loses-fetched-keys.md)
+- [CL1 and CL16: a keeper's GOAWAY ended a Node server](cl1-goaway-ends-node.md)
+- [CL2 and EV6: the Python recipe ignored sessions and version tokens](cl2-python-recipe.md)
+- [CL3: a body of 35 bytes stopped an Express app for 8 s](cl3-length-freezes-node.md)
+- [CL4, CL9 and CL10: Express serves calls that a forbid should stop](cl4-cl9-cl10-express.md)
+- [CL5: one tenant's 503 sends all calls to another region](cl5-one-503-sends-all-abroad.md)
+- [CL6: retries of `share_empty` outlast their time](cl6-retries-outlast-their-time.md)
+- [CL7: closing the TypeScript client sent its calls again](cl7-close-repeats-calls.md)
+- [CL8: a flood of dead keys refuses calls that have a version token](cl8-probe-shed-with-a-flood.md)
+- [CL11: the clients of 0.1.0 mistake calls for anonymous ones](cl11-old-clients-and-anonymity.md)
+- [CL12: the TypeScript client never ends a backup that its reader leaves](cl12-backup-that-is-left.md)
+- [CL13: a burst of checks over TLS was charged twice](cl13-burst-over-tls.md)
+- [CL14: the TypeScript admin client fails at once with a timeout of zero](cl14-timeout-of-zero.md)
+- [CL15: the TypeScript admin client keeps using a silent connection](cl15-silent-connection.md)
+- [CN1: the console revoked the key that had been in the box before](cn1-offer-outlives-its-key.md)
+- [CN2: the console called a revocation enforced that matched nothing](cn2-green-tiles-for-nothing.md)
+- [CN3: the console wipes the error of a failed suspension](cn3-error-of-a-suspension.md)
+- [CN5: a tenant's page hides forfeited units](cn5-forfeited-units-hidden.md)
+- [CN6: the console leaves out a limit's cost](cn6-cost-not-shown.md)
+- [CN7: the console draws buckets and subjects' limits as plain windows](cn7-units-of-other-limits.md)
+- [CN8: a tenant's page that is loaded in a cut never recovers](cn8-page-loaded-in-a-cut.md)
+- [CN9: the console hides what one is about to revoke](cn9-narrow-boxes.md)
+- [CO1: leaving a plan that has a home crashed every gate](co1-home-crash.md)
+- [CO2: a saved edit that names a home is called rejected](co2-saved-edit-called-rejected.md)
+- [CO3: a standby takes itself for a twin](co3-standby-taken-for-a-twin.md)
+- [CO4: two retirements at once leave a vote stuck](co4-two-retirements-at-once.md)
+- [CO5: a keeper that starts on a nearly full disk hangs](co5-start-on-a-full-disk.md)
+- [CO6: four voters wait for a vouch, and do not say so](co6-four-voters-and-no-advice.md)
+- [A crash refuses subjects that had spent almost nothing](crash-closes-subjects.md)
+- [A region that loses power takes its share of a long window](dead-regions-share.md)
+- [Diskless-stop: a gate with no data folder loses its counts if it stops in a cut](diskless-stop.md)
+- [An enforced shadow allows nothing after any gate has died](enforced-after-a-death.md)
+- [An enforced long shadow lends nothing, though no gate died with a count](enforced-lends-nothing.md)
+- [EV1: revoking a key of 32 hex digits left it working, and put it in the audit trail](ev1-key-taken-for-an-id.md)
+- [EV2: a gate dropped amounts, costs and attributes in silence](ev2-facts-dropped-in-silence.md)
+- [EV3: scopes in `scp` are dropped](ev3-scopes-in-scp.md)
+- [EV4: a provider's new key was dropped in silence](ev4-rotated-key-dropped.md)
+- [EV5: a second issuer lifts a forbid on a subject](ev5-second-audience-lifts-a-forbid.md)
+- [EV7: trying a stricter limit in shadow lifted the one in force](ev7-shadow-ends-enforcement.md)
+- [EV8: `plan put --home` deleted all of a plan's limits](ev8-home-deletes-limits.md)
+- [EV9: tokens that are not for bearers open the API](ev9-tokens-of-other-kinds.md)
+- [EV11: a subject's revocation trusts the provider's clock](ev11-revocation-trusts-iat.md)
+- [EV12: one stale cache brought a withdrawn signing key back, again and again](ev12-stale-cache-of-keys.md)
+- [EV13: a withdrawn signing key still signed admins in](ev13-withdrawn-key-signs-admins-in.md)
+- [EV14: callers behind NAT64 share one count](ev14-nat64-shares-one-count.md)
+- [EV15: `key rotate` drops a key's expiry](ev15-rotation-drops-the-expiry.md)
+- [EV16a: `HEAD` passes a forbid on `GET`](ev16a-head-passes-a-forbid.md)
+- [EV16b: a key that was not checked reaches the API](ev16b-unchecked-key-reaches-the-api.md)
+- [EV16c: behind a balancer, every caller is on the private network](ev16c-balancer-makes-callers-private.md)
+- [EV16 d: `apply` overwrote an edit that was saved after it read](ev16d-apply-overwrites-an-edit.md)
+- [EV16e: after the recipe for Kong, a tenant can make itself a partner](ev16e-kong-recipe-reserves-no-scope.md)
+- [EV17: the first call after a raise of a long limit is refused](ev17-first-call-after-a-raise.md)
+- [EV18: a forbid in a router's syntax misses in silence](ev18-forbid-in-route-syntax.md)
+- [EV19: one issuer's revocation refuses another's subject](ev19-revocation-crosses-issuers.md)
+- [EV21: each false admin token made a keeper fetch its provider's keys](ev21-bad-tokens-fetch-keys.md)
+- [EV22: a call that can never pass is told to retry in a second](ev22-retry-after-for-too-large-a-call.md)
+- [EV23: an example in the manual breaks zsh](ev23-example-breaks-zsh.md)
+- [EV24: a key for encryption verified tokens](ev24-key-for-encryption.md)
+- [EV25: a private key in an issuer's set was saved, and shown to readers](ev25-private-key-saved.md)
+- [EV26: a jti from a Windows file was revoked with its line end, and the token went on working](ev26-jti-with-a-line-end.md)
+- [EV27: behind a balancer, Caddy tells the API another address](ev27-caddy-tells-another-address.md)
+- [EV28: Caddy removes the operator's own facts](ev28-caddy-removes-own-facts.md)
+- [EV29: a short JWT that was revoked as a key passed with its last letter changed](ev29-jwt-revoked-as-a-key.md)
+- [A window that was spent ahead of time is dealt again after a restore](future-windows.md)
+- [H3: a bucket that is put back smaller allows its old burst for a moment](h3-a-deleted-bucket-lends-its-burst.md)
+- [A call that gets 503 at a front stays charged](hop-503-stays-charged.md)
+- [HP1: one call during a pause costs a subject its whole bucket](hp1-call-in-a-pause-empties-a-bucket.md)
+- [HP2: a raise of a subject's rate applied to a whole cut](hp2-raise-backdated-in-a-cut.md)
+- [HP3: subjects' buckets gain nothing while every gate is stopped](hp3-no-refill-in-a-full-stop.md)
+- [HP5: a subject's shadow lost counts across clean stops](hp5-shadow-in-doubt.md)
+- [HP6: a gate that is back late shuts its tenants' subjects out](hp6-late-gate-loses-its-turn.md)
+- [HP8: a raise during a restart was ignored](hp8-raise-ignored-after-a-restart.md)
+- [HP9: a burst from Envoy gets 503 in a healthy region](hp9-hops-run-out-of-places.md)
+- [HP10: other tenants' full tables shut a quiet tenant's subjects out](hp10-full-tables-spoil-a-hand-over.md)
+- [HP11: two quick restarts shut all of a region's subjects out](hp11-two-quick-restarts.md)
+- [HP12: a raise of a subject's rate applied from a crash](hp12-raise-backdated-after-a-crash.md)
+- [HP14: one tenant's hung counting gate delays another's calls](hp14-party-waits-for-a-hung-gate.md)
+- [HP15: a stop just after a start shuts all of a region's subjects out](hp15-stop-just-after-a-start.md)
+- [Hung disks block a revocation while gates go on allowing the key](hung-disks-block-revocations.md)
+- [The last key: a provider cannot withdraw its last key](last-key-cannot-be-withdrawn.md)
+- [Late debt: a lowered long limit ended at 1,100 of 1,000](late-debt.md)
+- [LE2: `replay` left out forbids, lockdowns and reserved scopes](le2-replay-leaves-gaps.md)
+- [LE3: a forbid on the plan is never enforced](le3-forbid-on-the-plan-never-holds.md)
+- [LE4: after a restore, a reopening gives a subject its spent day again](le4-reopening-forgets-subjects.md)
+- [LE5: a late try undoes a later command](le5-late-try.md)
+- [LE6: gates followed a new, empty cluster](le6-gates-follow-an-empty-cluster.md)
+- [LE7: a subject's revocation goes by a wrong clock](le7-revocation-by-a-wrong-clock.md)
+- [LE8: a vote moves to a standby that is down](le8-vote-moves-to-a-dead-standby.md)
+- [LE9: a restore that was cut short left an empty cluster](le9-restore-cut-short.md)
+- [LE10: `replay` revokes a key whose revocation was voided](le10-replay-revokes-a-good-key.md)
+- [LE11: empty keepers founded a second cluster](le11-second-cluster.md)
+- [LE12: a cluster that is short of CPU stays down after a full stop](le12-starved-after-a-full-stop.md)
+- [A dead region's loss counts in full against a lowered limit](lowered-after-a-death.md)
+- [MO1: large calls in two regions lock a long limit](mo1-large-calls-lock-a-month.md)
+- [MO2: a long shadow that had counted its whole limit allowed hundreds more once it was enforced](mo2-enforced-long-shadow.md)
+- [MO3: a retired region is dealt its part of a raise](mo3-retired-region-is-dealt-a-raise.md)
+- [MO4: a gate of a retired region never hands over from its disk](mo4-retired-gate-keeps-its-hand-over.md)
+- [MO5: a new tenant of a raised plan is lent by the old limit](mo5-old-cap-of-a-raised-plan.md)
+- [MO6: a tenant spent both a grant and the units that it stood for](mo6-grant-outlasts-its-doubt.md)
+- [MO7: a call that a loss has put out of reach takes every unit](mo7-unpayable-call-takes-all.md)
+- [MO8: a cleared home keeps its part of a long window](mo8-cleared-home-keeps-its-part.md)
+- [MO9: a large call never passes if its client backs off](mo9-backing-off-never-passes.md)
+- [MO10: a spent tenant is told to retry after one gate of a retired region returns](mo10-half-returned-region.md)
+- [MO11: `RateLimit` counts a retired region's forfeited share as left](mo11-header-counts-a-retired-share.md)
+- [MO12: a home that is declared just before a long window misses it](mo12-home-declared-at-an-edge.md)
+- [MO13: a grant from zero is shown as growing with a raise](mo13-grant-grows-with-a-raise.md)
+- [OC1: the gate's proxy ends a broken answer properly](oc1-cut-answer-on-the-stock-path.md)
+- [OC2: the stock path always tells the API to close](oc2-stock-path-always-says-close.md)
+- [Memory: one key could fill a gate through its proxy](one-key-fills-the-proxy.md)
+- [OP1: a keeper that was added later took a stolen root token](op1-root-token-comes-back.md)
+- [OP2: `replay` passed over what an old command had left out](op2-trail-of-an-old-command.md)
+- [OP3: `replay` revoked nothing after going back to 0.1.0](op3-replay-after-going-back.md)
+- [OP4: going back to 0.1.0 blocks the day's bill](op4-going-back-loses-bills.md)
+- [OP5: `upgrade finish` forgets a silent gate of the old release](op5-finish-forgets-a-silent-gate.md)
+- [OP6b: `undo` refuses an edit of a tenant whose home was retired](op6b-undo-and-a-retired-home.md)
+- [OP6c: undoing a voiding gives the key to the tenant that lied](op6c-undo-of-a-voiding.md)
+- [OP7: after a vouch, subjects stay shut out though their limit was reopened](op7-old-list-closes-subjects.md)
+- [OP8: after a migration, a new long limit with `per` allows nothing](op8-subjects-after-a-migration.md)
+- [Open streams: an open stream outlives its key's revocation](open-streams-outlive-a-revocation.md)
+- [PX1: HAProxy invites the repeat of a call that the API dropped](px1-haproxy-hides-a-dropped-call.md)
+- [PX2: a client's trailers pass Caddy and Traefik](px2-forged-trailers.md)
+- [PX3: Caddy says 200 to a call that it dropped](px3-caddys-empty-200.md)
+- [PX4: an upload that the API has accepted is cut](px4-accepted-upload-is-cut.md)
+- [PX5: an answer that the API broke off looks whole](px5-cut-answer-looks-whole.md)
+- [PX6: slow readers of an HTTP/2 API filled a gate, and stopped other tenants' answers](px6-slow-readers.md)
+- [PX7: idle visitors cut a public download](px7-idle-visitors-cut-a-download.md)
+- [PX8: a refused upload gets a reset, and not its refusal](px8-refused-upload-gets-a-reset.md)
+- [PX9: Traefik fails a call with an empty chunked body](px9-traefik-empty-chunked-body.md)
+- [PX10: one POST ran thousands of times at an HTTP/2 API](px10-repeated-in-http2.md)
+- [PX11: HAProxy cuts an answer that follows a 1xx](px11-haproxy-cuts-after-a-1xx.md)
+- [PX12: behind HAProxy, a cancelled gRPC stream looks whole](px12-cancelled-grpc-stream.md)
+- [PX13: behind HAProxy, large gRPC calls fail or run twice](px13-large-grpc-calls.md)
+- [PX14: one tenant got the API's answer to another's call](px14-anothers-answer.md)
+- [PX15: a full HAProxy cannot reach its gates](px15-full-haproxy.md)
+- [PX16: a body that is written after a revocation reaches the API](px16-body-after-a-revocation.md)
+- [PX17: another header hides a credential from the gate](px17-credential-taken-for-none.md)
+- [A call waits far longer than 5 ms for its quota](quota-waits.md)
+- [RC1: an edit had a front's waiting calls charged twice](rc1-charged-twice-at-an-edit.md)
+- [RC2: `why` names no change for a JWT that was revoked twice](rc2-why-after-a-second-revocation.md)
+- [RC3: `RateLimit` goes up for a client that stays with one gate](rc3-header-after-a-hop.md)
+- [RC4: a shadow limit did not count some calls that it allowed](rc4-shadows-dropped-counts.md)
+- [RC5: a spent tenant is told to retry, though the dead gate was started again](rc5-namesake-stays-silent.md)
+- [RC6: calls that a front denied had been charged](rc6-charged-and-denied.md)
+- [`limit_reached` is said and taken back amid edits and clean stops](reached-early-amid-edits.md)
+- [A short limit refuses retries for seconds after a deep lowering](refusals-after-an-edit.md)
+- [A reopened window closes again when the next is reopened](reopened-window-closes.md)
+- [Retired-bill: a bill that lacked a retired region's counts exited with 0](retired-bill-exits-0.md)
+- [ST1: small edits filled every gate's memory](st1-edits-fill-memory.md)
+- [ST2: one edit stalled every keeper](st2-repeated-plan.md)
+- [ST3: a call that is charged to over 64 limits is refused](st3-over-64-limits.md)
+- [ST4: a small import makes every gate load a snapshot](st4-import-forces-snapshots.md)
+- [TA1: an edit emptied every subject's bucket, long after a crash](ta1-edit-empties-subjects.md)
+- [TA2: a raise was backdated across `upgrade finish`](ta2-raise-backdated-at-a-finish.md)
+- [TA3: `replay` missed forbids that a key had gained](ta3-replay-misses-gained-forbids.md)
+- [TA4: `replay` of a format 9 trail could still miss an `iss`](ta4-replay-of-format-9.md)
+- [TA5: gates gave their counts to a cluster that they refused](ta5-counts-sent-to-an-empty-cluster.md)
+- [TA6: a subject's shadow bucket loses counts across clean stops](ta6-shadow-bucket-in-doubt.md)
+- [TB2: one tenant kept `apply` from ever succeeding](tb2-tenant-blocks-apply.md)
+- [TB3: a tenant's key shielded an id from revocation, and held up imports](tb3-decoy-key.md)
+- [TB4: the true owner's session made a lying tenant's revocation final](tb4-session-stops-voiding.md)
+- [TB5: one stale cache outvoted four keepers](tb5-stale-cache-outvotes.md)
+- [TB6: the proxy cut quiet streams past about 5,100](tb6-quiet-streams-were-cut.md)
+- [TB7: after `upgrade finish`, a condition missed the edits made before it](tb7-condition-across-upgrade.md)
+- [TC1: a SCRIPT_NAME header reached a forbidden path](tc1-script-name.md)
+- [TC2: a call with a stray byte behind it outlived its caller](tc2-stray-byte.md)
+- [TC3: `key import --allow-moves` brought a rotated key back with no warning](tc3-allow-moves-revives-keys.md)
+- [TC5: an import that lost an answer also lost its warning](tc5-lost-answer-loses-a-warning.md)
+- [TC6: the TypeScript admin client turned a slip into a wider request](tc6-admin-slips.md)
+- [TC7: the TypeScript client gave 400 to calls that a gate allows](tc7-typescript-refusals.md)
+- [TC8: behind Traefik, a semicolon in a query began a new parameter](tc8-traefik-semicolon.md)
+- [TC9: a preflight carried an unchecked credential to the API](tc9-preflight-credential.md)
+- [TC10: with `key_header`, a second header made one tenant's flood shed others](tc10-a-second-header-hid-a-flood.md)
+- [TD2: a burst that was lowered and put back forgave subjects' debts](td2-lower-burst-forgives-debts.md)
+- [TD3: putting a limit again emptied subjects' buckets after a crash](td3-put-again-empties-subjects.md)
+- [Tightenings in an upgrade: a limit that was lowered or enforced before `upgrade finish` could be passed](tightenings-in-an-upgrade.md)
+- [TO1: `replay` stopped at the bound on unknown ids](to1-replay-and-unknown-ids.md)
+- [TO2: `replay` took back what an import had given](to2-replay-after-an-import.md)
+- [TO3: `limit reopen --all` leaves the next long window closed](to3-reopening-misses-the-next-window.md)
+- [TO4: a large `apply` that moved `anonymous` stopped half way](to4-large-apply-moves-anonymous.md)
+- [TO5: a healed gate is ready, and never gets units again](to5-gate-loses-its-regions-index.md)
+- [TO6: a write-off just after a gate's loss succeeded and did nothing](to6-early-write-off.md)
+- [TR1 and TC4: behind one HAProxy, a session that had just ended was allowed](tr1-haproxy-ended-session.md)
+- [TR2: a restart during a cut makes `RateLimit` forget what was spent](tr2-header-after-a-restart-in-a-cut.md)
+- [A change waits over 10 s through two lame leaders](two-lame-leaders.md)
+- [The log writes off a seat that no fault explains](unexcused-write-off.md)
+- [Unlisted gate: a shadow's count died with a gate that the log had never heard of](unlisted-gate.md)
+- [A wait does not pass the whole burst of a shallow bucket](wait-passes-half.md)

@@ -1,0 +1,16 @@
+# The first fixes of format 10, beside b16d4dae
+
+They cost about 5% more CPU for each decision. The tail and the refusals did not change by more than the runs differ.
+
+We ran `plans --scale 0.05 --duration 30s` three times on each commit, in turn, on an idle machine of 32 AMD EPYC cores. Every run kept every promise.
+
+| | b16d4dae | af7ecf66 |
+|---|---|---|
+| Decisions a CPU-second | 35,917, 35,835, 36,955 | 33,948, 34,857, 34,020 |
+| p99.9, in ms | 2.77, 2.65, 2.72 | 2.70, 3.25, 2.64 |
+| Calls within their limit that were allowed first time | 99.918%, 99.919%, 99.918% | 99.917% in each |
+| What tenants over their limit got of it | 97.15%, 96.88%, 97.50% | 97.56%, 97.26%, 97.11% |
+
+We did not find out which fix costs that CPU, and did not run at full size. At this scale idle work counts for much, so these figures cannot be set beside the README's.
+
+[PX14](../bugs/px14-anothers-answer.md) and [TB6](../bugs/tb6-quiet-streams-were-cut.md) have the costs of the proxy's fixes, and [the fences](../decisions/fences.md) have theirs.
