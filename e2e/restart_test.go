@@ -90,15 +90,35 @@ func TestAGateRestartsFromItsCopy(t *testing.T) {
 	})
 }
 
+// joinNewCluster checks that every gate refuses keepers that began empty, and then does as their logs say.
+func (w world) joinNewCluster(key string) {
+	w.Helper()
+	for _, g := range w.Gates() {
+		w.eventually(func() error {
+			if w.timesLogged(g.Node, "founded on empty disks") == 0 {
+				return fmt.Errorf("%s has not refused the new cluster", g.Name)
+			}
+			return nil
+		})
+		if a := w.check(g, as(key)); a.verdict != "stale" {
+			w.Errorf("%s answered %v beside a new cluster, want stale", g.Name, a)
+		}
+		w.fault(cluster.Kill, g.Name)
+		w.must(os.Remove(filepath.Join(copyOf(g), "checkpoint")))
+		w.fault(cluster.Start, g.Name)
+	}
+}
+
 // In each case the gates' copies hold a key that the keepers have never heard of.
 func TestACopyOfAnotherPastIsThrownAway(t *testing.T) {
 	t.Parallel()
+	const newCluster = "a new cluster"
 	for name, replaceKeepers := range map[string]func(w world, backup string){
 		"a restore": func(w world, backup string) {
 			w.fault(cluster.Wipe, cluster.All)
 			w.output(w.command("tollgate", "restore", backup, "--config", w.keeper("ap-east").Config))
 		},
-		"a new cluster":         func(w world, _ string) { w.fault(cluster.Wipe, cluster.All) },
+		newCluster:              func(w world, _ string) { w.fault(cluster.Wipe, cluster.All) },
 		"all disks rolled back": func(w world, _ string) { w.fault(cluster.Restore, cluster.All) }, // the history is the same
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -122,6 +142,9 @@ func TestACopyOfAnotherPastIsThrownAway(t *testing.T) {
 				w.apply("us-east", putTenant("afterwards", true))
 			}
 			w.fault(cluster.Start, cluster.All)
+			if name == newCluster {
+				w.joinNewCluster(lost)
+			}
 			w.whole()
 			w.every(stop(), "a gate decides only on what its keepers hold", func(a answer) bool {
 				return a.status == 0 || a.verdict == "stale" || a.verdict == "key_unknown"
