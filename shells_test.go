@@ -4,15 +4,10 @@ import (
 	"path/filepath"
 	"regexp"
 	"testing"
-
-	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // zsh ties the variable path to PATH, so after such a line it finds no command.
 func TestNoExampleSetsTheVariableThatZshSearchesForCommands(t *testing.T) {
-	if knownbug.Shows(t, "EV23", "callers.md sets path") {
-		return
-	}
 	assignment := regexp.MustCompile(`(?m)(^|[$;{] )path=`)
 	pages, _ := filepath.Glob("docs/*.md")
 	for _, page := range pages {

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"os/exec"
 	"testing"
-
-	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // It runs client/typescript/test/admin.test.ts. It is not parallel, since TestClients builds the same client.
@@ -18,21 +16,12 @@ func TestTheTypeScriptAdminClient(t *testing.T) {
 		}
 	}
 	t.Run("ends a backup that is left", func(t *testing.T) {
-		if knownbug.Shows(t, "CL12", "the keeper is still sending") {
-			return
-		}
 		run(t, "a backup")
 	})
 	t.Run("takes zero for no timeout", func(t *testing.T) {
-		if knownbug.Shows(t, "CL14", "with no timeout: .*the outcome is unknown") {
-			return
-		}
 		run(t, "a timeout of zero")
 	})
 	t.Run("leaves a silent connection", func(t *testing.T) {
-		if knownbug.Shows(t, "CL15", "beside a healthy keeper: .*the outcome is unknown") {
-			return
-		}
 		run(t, "a silent connection")
 	})
 }

@@ -5,15 +5,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
-
-	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 func TestAfterTheRecipeForKongNoTenantMakesItselfAPartner(t *testing.T) {
 	t.Parallel()
-	if knownbug.Shows(t, "EV16e", "a tenant gave itself the scope") {
-		return
-	}
 	w := world{T: t}
 	page, err := os.ReadFile("../docs/recipes.md")
 	w.must(err)

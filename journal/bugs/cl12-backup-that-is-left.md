@@ -1,6 +1,6 @@
 # CL12: the TypeScript client never ends a backup that its reader leaves
 
-**Open.**
+**Fixed.**
 
 **Found by** an outside test of the clients.
 
@@ -8,6 +8,6 @@
 
 **Cause.** `stream` in admin.ts never cancels a stream that is not read to its end.
 
-**Suggested fix, untried.** Wrap `backup` and `import`, so that leaving the loop aborts the call.
+**Fix.** `backup` and `import` are wrapped, so that leaving the loop aborts the call.
 
-**Test.** A part of `TestTheTypeScriptAdminClient`, in e2e, is expected to fail.
+**Test.** A part of `TestTheTypeScriptAdminClient`, in e2e, failed first.

@@ -1,6 +1,6 @@
 # CL14: the TypeScript admin client fails at once with a timeout of zero
 
-**Open.**
+**Fixed.**
 
 **Found by** an outside test of the clients.
 
@@ -8,6 +8,6 @@
 
 **Cause.** `unary` in admin.ts takes zero for the deadline.
 
-**Suggested fix, untried.** Take zero or less for no deadline, as `stream` does.
+**Fix.** Zero or less is no deadline, for a call and for the client's default. Such a call is retried for as long as no keeper answers.
 
-**Test.** A part of `TestTheTypeScriptAdminClient`, in e2e, is expected to fail.
+**Test.** A part of `TestTheTypeScriptAdminClient`, in e2e, failed first.

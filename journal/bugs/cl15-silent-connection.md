@@ -1,6 +1,6 @@
 # CL15: the TypeScript admin client keeps using a silent connection
 
-**Open.**
+**Fixed.**
 
 **Found by** an outside test of the clients.
 
@@ -8,6 +8,6 @@
 
 **Cause.** `failover` in admin.ts sends no pings, and keeps a session after a try has timed out. By reading, Go's `Keys` does the same over HTTP/2.
 
-**Suggested fix, untried.** Abort the session after such a try.
+**Fix.** After a try times out, the next goes on a new connection. The old one is closed once its calls end, since aborting it would break a backup beside a call that was only slow. That costs a handshake for each timeout. We did not look at Go's `Keys`.
 
-**Test.** A part of `TestTheTypeScriptAdminClient`, in e2e, is expected to fail.
+**Test.** A part of `TestTheTypeScriptAdminClient`, in e2e, failed first.

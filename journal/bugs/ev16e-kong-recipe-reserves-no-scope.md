@@ -1,6 +1,6 @@
 # EV16e: after the recipe for Kong, a tenant can make itself a partner
 
-Open.
+**Fixed.**
 
 **Found by** an outside test of everyday use.
 
@@ -8,6 +8,6 @@ Open.
 
 **Cause.** The recipe in docs/recipes.md reserves no scope.
 
-**Suggested fix, untried.** Reserve it in the recipe.
+**Fix.** The recipe reserves it before the import.
 
-**Test.** `TestAfterTheRecipeForKongNoTenantMakesItselfAPartner`, expected to fail.
+**Test.** `TestAfterTheRecipeForKongNoTenantMakesItselfAPartner`, failed first.

@@ -1,6 +1,6 @@
 # EV23: an example in the manual breaks zsh
 
-**Open.**
+**Fixed.**
 
 **Found by** an outside test of everyday use.
 
@@ -8,6 +8,6 @@
 
 **Cause.** The function sets `path`, which zsh ties to `PATH`.
 
-**Suggested fix, untried.** Rename the variable.
+**Fix.** The variable is `uri`.
 
-**Test.** `TestNoExampleSetsTheVariableThatZshSearchesForCommands`, in the root package, is expected to fail. It reads the pages, and does not run zsh.
+**Test.** `TestNoExampleSetsTheVariableThatZshSearchesForCommands`, in the root package, failed first. It reads the pages, and does not run zsh.

@@ -1,8 +1,9 @@
 import { createHash, randomUUID } from "node:crypto";
+import type { Http2Session } from "node:http2";
 import { isIP } from "node:net";
 import { setTimeout as sleep } from "node:timers/promises";
 import { connect, type SecureContextOptions } from "node:tls";
-import { type Client, Code, ConnectError, createClient, type Interceptor, type Transport } from "@connectrpc/connect";
+import { type CallOptions, type Client, Code, ConnectError, createClient, type Interceptor, type Transport } from "@connectrpc/connect";
 import { createConnectTransport, Http2SessionManager } from "@connectrpc/connect-node";
 import { timestampFromDate } from "@bufbuild/protobuf/wkt";
 import { AdminService } from "./gen/index.js";
@@ -16,7 +17,7 @@ export interface AdminOptions {
   token: string | (() => string | Promise<string>);
   /** To trust the cluster's authority: `{ ca: readFileSync("ca.pem") }`. */
   tls?: SecureContextOptions;
-  /** How long a call is retried, unless it has a `timeoutMs` of its own. The default is 30,000. */
+  /** How long a call is retried, unless it has a `timeoutMs` of its own. The default is 30,000, and 0 is for ever. */
   timeoutMs?: number;
 }
 
@@ -50,6 +51,8 @@ export function createAdmin(options: AdminOptions): Admin {
   const client = createClient(AdminService, failover(options));
   return {
     ...client,
+    backup: endedByItsReader(client.backup),
+    import: endedByItsReader(client.import),
     async createKey({ tenant, scopes, name, expiresAt, ...others }) {
       const [other] = Object.keys(others);
       if (other) throw unknownField("NewKey", other);
@@ -59,6 +62,22 @@ export function createAdmin(options: AdminOptions): Admin {
       const { version } = await client.apply({ changes: [{ kind: { case: "putKey", value } }] });
       return { key, id, hint, version };
     },
+  };
+}
+
+/** Has a stream cancelled when its reader leaves the loop, which Connect does not do. */
+function endedByItsReader<Request, Message>(call: (request: Request, options?: CallOptions) => AsyncIterable<Message>): typeof call {
+  return (request, options) => {
+    const left = new AbortController();
+    const signal = options?.signal ? AbortSignal.any([options.signal, left.signal]) : left.signal;
+    const messages = call(request, { ...options, signal }); // at once, since an import need not be read to begin
+    return (async function* () {
+      try {
+        yield* messages;
+      } finally {
+        left.abort();
+      }
+    })();
   };
 }
 
@@ -75,10 +94,17 @@ const pauseMs = 200;
  * a connection, and Node ends the process at an error that nobody hears. Calls hear of a failure from their own streams.
  */
 class Connections extends Http2SessionManager {
+  #latest: Http2Session | undefined;
+
   override async request(...call: Parameters<Http2SessionManager["request"]>) {
     const stream = await super.request(...call);
-    stream.session?.off("error", ignore).on("error", ignore);
+    this.#latest = stream.session?.off("error", ignore).on("error", ignore);
     return stream;
+  }
+
+  /** Closes the connection once the calls that it carries have ended. */
+  retire(): void {
+    this.#latest?.close();
   }
 }
 
@@ -91,13 +117,18 @@ function failover({ urls, token, tls, timeoutMs: defaultTimeoutMs = 30_000 }: Ad
     request.header.set("Authorization", `Bearer ${typeof token === "string" ? token : await token()}`);
     return next(request);
   };
-  const keepers = urls.map((baseUrl) => createConnectTransport({ baseUrl, httpVersion: "2", sessionManager: new Connections(baseUrl, {}, knocking(baseUrl, tls)), interceptors: [bearer] }));
+  function dial(baseUrl: string) {
+    const connections = new Connections(baseUrl, {}, knocking(baseUrl, tls));
+    return { connections, ...createConnectTransport({ baseUrl, httpVersion: "2", sessionManager: connections, interceptors: [bearer] }) };
+  }
+  const keepers = urls.map(dial);
+  const limitOf = (timeoutMs = defaultTimeoutMs) => (timeoutMs > 0 ? timeoutMs : Infinity);
   let current = 0;
 
   const transport: Transport = {
     // A stream is not sent again, so a read first finds a keeper that is current. After a failure the next goes to another.
     async stream(method, signal, timeoutMs, header, input, values) {
-      const searchMs = timeoutMs !== undefined && timeoutMs > 0 ? Math.min(timeoutMs, defaultTimeoutMs) : defaultTimeoutMs;
+      const searchMs = Math.min(limitOf(timeoutMs), limitOf());
       await transport.unary(AdminService.method.listPlans, signal, searchMs, header, { pageSize: 1 }).catch((reason: unknown) => {
         if (!isRefusal(ConnectError.from(reason))) throw reason; // the stream gives its own refusal
       });
@@ -131,20 +162,24 @@ function failover({ urls, token, tls, timeoutMs: defaultTimeoutMs = 30_000 }: Ad
       // Vouch speaks of one keeper's disk, so it must never drift to another.
       if (method.name === "Vouch" && keepers.length > 1) throw new ConnectError("to vouch for a keeper, use a client that has only its URL", Code.InvalidArgument);
       if (withId.test(method.name)) input = { ...input, id: (input as { id?: string }).id || randomUUID() };
-      const deadline = performance.now() + (timeoutMs ?? defaultTimeoutMs);
+      const deadline = performance.now() + limitOf(timeoutMs);
       let unknown = false; // a copy of the write may be saved, whatever later ones are told
       for (let slow = 0; ; ) {
-        const at = current;
+        const [at, keeper] = [current, keepers[current]!];
         const tryMs = Math.min(firstTryMs * 2 ** Math.floor(slow / keepers.length), deadline - performance.now());
         try {
-          return await keepers[at]!.unary(method, signal, Math.max(1, Math.ceil(tryMs)), header, input, values);
+          return await keeper.unary(method, signal, Math.max(1, Math.ceil(tryMs)), header, input, values);
         } catch (reason) {
           const error = ConnectError.from(reason);
           if (signal?.aborted) throw error;
           const refused = isRefusal(error);
           unknown ||= !refused && !isUnsent(error) && !reads.test(method.name);
           if (!refused && current === at) current = (at + 1) % keepers.length;
-          if (error.code === Code.DeadlineExceeded) slow++;
+          if (error.code === Code.DeadlineExceeded) {
+            slow++;
+            if (keepers[at] === keeper) keepers[at] = dial(urls[at]!); // the connection may have gone silent
+            keeper.connections.retire();
+          }
           if (refused || (unknown && !withId.test(method.name)) || performance.now() + pauseMs >= deadline) {
             if (refused && !unknown) throw error;
             throw new ConnectError(unknown ? `the outcome is unknown: ${error.rawMessage}` : error.rawMessage, Code.Unavailable, undefined, undefined, error);
