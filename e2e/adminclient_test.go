@@ -17,6 +17,7 @@ func TestTheTypeScriptAdminClient(t *testing.T) {
 	}
 	t.Run("ends a backup that is left", func(t *testing.T) {
 		run(t, "a backup")
+		run(t, "a program exits")
 	})
 	t.Run("takes zero for no timeout", func(t *testing.T) {
 		run(t, "a timeout of zero")

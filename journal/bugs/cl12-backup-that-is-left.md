@@ -8,6 +8,6 @@
 
 **Cause.** `stream` in admin.ts never cancels a stream that is not read to its end.
 
-**Fix.** `backup` and `import` are wrapped, so that leaving the loop aborts the call.
+**Fix.** `backup` and `import` are wrapped, so that leaving the loop aborts the call. That alone passed our test, but a real program still hung, since Node keeps a cancelled stream with unread data. Draining it did not help. So each stream has its own connection, which ends with it, at the cost of a handshake.
 
 **Test.** A part of `TestTheTypeScriptAdminClient`, in e2e, failed first.

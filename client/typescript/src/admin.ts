@@ -146,7 +146,10 @@ function failover({ urls, token, tls, timeoutMs: defaultTimeoutMs = 30_000 }: Ad
           yield message;
         }
       }
-      const response = await keepers[at]!.stream(method, signal, timeoutMs, header, checked(), values).catch(fail);
+      // Node keeps a cancelled stream open while any of it is unread. So a stream has a connection that ends with it.
+      const keeper = dial(urls[at]!);
+      signal?.addEventListener("abort", () => setImmediate(() => keeper.connections.abort()), { once: true });
+      const response = await keeper.stream(method, signal, timeoutMs, header, checked(), values).catch(fail);
       async function* messages() {
         try {
           yield* response.message;

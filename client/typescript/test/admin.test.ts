@@ -1,10 +1,13 @@
 // A stand-in plays the keeper. TestTheTypeScriptAdminClient in e2e/ runs each of these by its name.
 import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { randomBytes } from "node:crypto";
 import { once } from "node:events";
 import http2 from "node:http2";
 import net, { type AddressInfo } from "node:net";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { promisify } from "node:util";
 import type { ServiceImpl } from "@connectrpc/connect";
 import { connectNodeAdapter } from "@connectrpc/connect-node";
 import { AdminService } from "../src/gen/index.js";
@@ -25,8 +28,10 @@ async function standIn(t: TestContext, methods: Partial<ServiceImpl<typeof Admin
     sockets.push(near.on("error", () => {}), far.on("error", () => {}));
     near.pipe(far).pipe(near);
   }));
+  const options = { urls: [`http://127.0.0.1:${firewall}`], token: "any" };
   return {
-    client: () => createAdmin({ urls: [`http://127.0.0.1:${firewall}`], token: "any" }),
+    options,
+    client: () => createAdmin(options),
     forget: () => sockets.forEach((socket) => socket.unpipe()),
   };
 }
@@ -50,6 +55,22 @@ test("a backup ends when its reader leaves the loop", async (t) => {
   for await (const _ of admin.backup({})) break;
   await admin.listPlans({}); // which follows any cancellation on the same connection
   assert.ok(await Promise.race([ended, sleep(1000, false)]), "the keeper is still sending");
+});
+
+test("a program exits though it left chunks unread", async (t) => {
+  const { options } = await standIn(t, {
+    listPlans: () => ({}),
+    async *backup() {
+      for (let i = 0; i < 100; i++) yield { chunk: randomBytes(1 << 14) };
+    },
+  });
+  const program = `
+    import { createAdmin } from ${JSON.stringify(new URL("../src/index.js", import.meta.url))};
+    for await (const _ of createAdmin(${JSON.stringify(options)}).backup({})) {
+      await new Promise((resume) => setTimeout(resume, 200));
+      break;
+    }`;
+  await promisify(execFile)(process.execPath, ["--input-type=module", "-e", program], { timeout: 60_000 });
 });
 
 test("a timeout of zero is no timeout", async (t) => {
