@@ -420,3 +420,11 @@ Each page says how a bug showed, what caused it, how it was fixed, which test sh
 - [The log writes off a seat that no fault explains](unexcused-write-off.md)
 - [Unlisted gate: a shadow's count died with a gate that the log had never heard of](unlisted-gate.md)
 - [A wait does not pass the whole burst of a shallow bucket](wait-passes-half.md)
+- [FE1: an enforced short window leaves out what an unlisted gate had counted](fe1-unlisted-gates-count.md)
+- [FE2: a raise leaves out a debt that every gate has died with](fe2-debt-that-all-died-with.md)
+- [FE3: one fast clock shut every window that was tightened later](fe3-fast-clock-shuts-later-edits.md)
+- [TD1: after an overspent shadow was enforced, any gate's death made a raise worthless](td1-fence-shuts-out-a-raise.md)
+- [TD4: a limit that was put back allowed nothing, after a lowering and a gate's death](td4-put-back-stays-fenced.md)
+- [TD5: a gate was ready while its fences still refused calls](td5-ready-but-fenced.md)
+- [TD6: a clean stop shut a lowered window of 10 s in every region](td6-stop-shuts-a-lowered-window.md)
+- [TD7: at a front, a burst on a long limit waited its whole `waitMs`](td7-held-guests-wait-to-the-end.md)

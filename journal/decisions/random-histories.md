@@ -23,11 +23,10 @@ go run ./lab/recorder -faults histories -fronts 1 -seed 3 -lanes 100 -for 10m -o
 go run ./lab/recorder -faults histories -fronts 1 -seed 13 -history 10 -for 0 -out /tmp/record.jsonl   # one history, in every lane
 ```
 
-`make test` plays the first 60 histories of seed 1. It leaves out the checks that demand a timely answer. Three open bugs have checks of their own, which are printed as known:
+`make test` plays the first 60 histories of seed 1. It leaves out the checks that demand a timely answer. Two open bugs have checks of their own, which are printed as known:
 
 - [The rest of RC4](../bugs/rc4-shadows-dropped-counts.md). A shadow's allow may be counted late, never or twice, if its region had a restart, a 503 or a slow allow just then.
 - The rest of C20. An allow may spend a raise that has been sent, and name the version before it.
-- [H3](../bugs/h3-a-deleted-bucket-lends-its-burst.md). A bucket that has just come into force may allow what an earlier one of its name did.
 
 ## What it finds on b16d4dae
 

@@ -342,19 +342,14 @@ func (c *checker) judgeSpans(b *book) {
 		if i > 0 && first.Sent < allows[i-1].Sent+100e3 {
 			continue
 		}
-		judge := func(name string, besides []definition) {
-			excess, worst := b.excessFrom(first, byAnswer, besides)
-			c.test(name, excess == 0, float64(excess), fmt.Sprint(excess, " units too many", b.story(worst)), first.Event, worst.Event)
-		}
-		former := b.formerBuckets(first)
-		if judge("D16 D21 in any span a bucket allows at most its burst and its refill"+b.kind(), former); len(former) > 0 {
-			judge(formerBurst, nil)
-		}
+		excess, worst := b.excessFrom(first, byAnswer)
+		c.test("D16 D21 in any span a bucket allows at most its burst and its refill"+b.kind(),
+			excess == 0, float64(excess), fmt.Sprint(excess, " units too many", b.story(worst)), first.Event, worst.Event)
 	}
 }
 
 // excessFrom returns the most by which the allows from one on passed the bucket's bound, and the allow at which they did.
-func (b *book) excessFrom(first entry, byAnswer []entry, besides []definition) (excess int64, worst entry) {
+func (b *book) excessFrom(first entry, byAnswer []entry) (excess int64, worst entry) {
 	var spent int64
 	worst = first
 	for _, e := range byAnswer {
@@ -362,7 +357,7 @@ func (b *book) excessFrom(first entry, byAnswer []entry, besides []definition) (
 			continue
 		}
 		burst, rate, span := e.terms.Burst, e.terms.Limit, e.Got-first.Sent+2*edge
-		had := append(b.termsBetween(first.Sent-loweringGrace, e.Got), besides...)
+		had := b.termsBetween(first.Sent-loweringGrace, e.Got)
 		for _, t := range had {
 			burst, rate = max(burst, t.Burst), max(rate, t.Limit)
 		}

@@ -1,17 +1,16 @@
 package main
 
 import (
-	"encoding/json"
 	"regexp"
 	"slices"
 	"strings"
 )
 
 // knownIssues matches the checks that a row of docs/known-issues.md breaks in most runs: a client with no token can see the
-// version go back, and a killed gate takes its units with it. The three that random histories meet are below.
+// version go back, and a killed gate takes its units with it. The two that random histories meet are below.
 // They are still counted and shown, and do not fail a run.
 var knownIssues = regexp.MustCompile(`^(B2 with no header \((local|failover|roaming)\): (a client's version never goes back|a key that it saw revoked is never allowed again)` +
-	`|` + owedCounts + `|` + earlyRaise + `|` + formerBurst +
+	`|` + owedCounts + `|` + earlyRaise +
 	`|B7 an unused bucket is still full after gates were killed` +
 	`|B7 limit_reached is said only of a spent window, after a fault \()`)
 
@@ -58,34 +57,4 @@ func (b *book) comingLimit(edition int, by int64) (limit int64) {
 		}
 	}
 	return limit
-}
-
-// H3: a bucket that comes back after a deletion is an edit of the deleted one, even if that was never in force.
-const formerBurst = "D16 H3 a bucket that has just come into force allows no more for what a deleted one had"
-
-// formerBuckets returns what earlier edits had put under a bucket's name, if it came into force just before a call.
-func (b *book) formerBuckets(call entry) (former []definition) {
-	isOther := func(t definition) bool { return t.count() != b.count }
-	since := call.edition
-	for since > 0 && slices.ContainsFunc(b.editions[since-1].Limits, func(t definition) bool { return !isOther(t) }) {
-		since--
-	}
-	if call.Sent > b.editions[since].Got+loweringGrace {
-		return nil
-	}
-	for _, e := range b.editions[:since+1] {
-		var edit struct {
-			Changes []struct {
-				PutLimit definition
-				PutPlan  struct{ Limits []definition }
-			}
-		}
-		must(json.Unmarshal([]byte(e.Echo), &edit))
-		for _, change := range edit.Changes {
-			former = append(append(former, change.PutLimit), change.PutPlan.Limits...)
-		}
-	}
-	return slices.DeleteFunc(former, func(t definition) bool {
-		return isOther(t) || t.Burst <= call.terms.Burst && t.Limit <= call.terms.Limit
-	})
 }
