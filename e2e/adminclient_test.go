@@ -18,11 +18,13 @@ func TestTheTypeScriptAdminClient(t *testing.T) {
 	t.Run("ends a backup that is left", func(t *testing.T) {
 		run(t, "a backup")
 		run(t, "a program exits")
+		run(t, "a signal outlasts")
 	})
 	t.Run("takes zero for no timeout", func(t *testing.T) {
 		run(t, "a timeout of zero")
 	})
 	t.Run("leaves a silent connection", func(t *testing.T) {
 		run(t, "a silent connection")
+		run(t, "calls that time out")
 	})
 }

@@ -69,12 +69,15 @@ export function createAdmin(options: AdminOptions): Admin {
 function endedByItsReader<Request, Message>(call: (request: Request, options?: CallOptions) => AsyncIterable<Message>): typeof call {
   return (request, options) => {
     const left = new AbortController();
-    const signal = options?.signal ? AbortSignal.any([options.signal, left.signal]) : left.signal;
-    const messages = call(request, { ...options, signal }); // at once, since an import need not be read to begin
+    const cancel = () => left.abort(options?.signal?.reason);
+    options?.signal?.addEventListener("abort", cancel); // AbortSignal.any would let Node collect a timeout's signal
+    if (options?.signal?.aborted) cancel();
+    const messages = call(request, { ...options, signal: left.signal }); // at once, since an import need not be read to begin
     return (async function* () {
       try {
         yield* messages;
       } finally {
+        options?.signal?.removeEventListener("abort", cancel);
         left.abort();
       }
     })();
@@ -102,7 +105,7 @@ class Connections extends Http2SessionManager {
     return stream;
   }
 
-  /** Closes the connection once the calls that it carries have ended. */
+  /** Closes the connection once the calls that it carries have ended. The next call makes another. */
   retire(): void {
     this.#latest?.close();
   }
@@ -180,8 +183,7 @@ function failover({ urls, token, tls, timeoutMs: defaultTimeoutMs = 30_000 }: Ad
           if (!refused && current === at) current = (at + 1) % keepers.length;
           if (error.code === Code.DeadlineExceeded) {
             slow++;
-            if (keepers[at] === keeper) keepers[at] = dial(urls[at]!); // the connection may have gone silent
-            keeper.connections.retire();
+            keeper.connections.retire(); // it may have gone silent
           }
           if (refused || (unknown && !withId.test(method.name)) || performance.now() + pauseMs >= deadline) {
             if (refused && !unknown) throw error;

@@ -11,7 +11,7 @@ import { promisify } from "node:util";
 import type { ServiceImpl } from "@connectrpc/connect";
 import { connectNodeAdapter } from "@connectrpc/connect-node";
 import { AdminService } from "../src/gen/index.js";
-import { createAdmin } from "../src/index.js";
+import { type AdminOptions, createAdmin } from "../src/index.js";
 
 /** Serves a keeper behind a firewall. After `forget`, the connections that were open carry nothing. */
 async function standIn(t: TestContext, methods: Partial<ServiceImpl<typeof AdminService>>) {
@@ -34,6 +34,14 @@ async function standIn(t: TestContext, methods: Partial<ServiceImpl<typeof Admin
     client: () => createAdmin(options),
     forget: () => sockets.forEach((socket) => socket.unpipe()),
   };
+}
+
+/** Runs code that has a client, `admin`, in a process that must then end by itself. */
+function runProgram(options: AdminOptions, code: string) {
+  const program = `
+    import { createAdmin } from ${JSON.stringify(new URL("../src/index.js", import.meta.url))};
+    const admin = createAdmin(${JSON.stringify(options)});${code}`;
+  return promisify(execFile)(process.execPath, ["--expose-gc", "--input-type=module", "-e", program], { timeout: 60_000 });
 }
 
 test("a backup ends when its reader leaves the loop", async (t) => {
@@ -64,13 +72,33 @@ test("a program exits though it left chunks unread", async (t) => {
       for (let i = 0; i < 100; i++) yield { chunk: randomBytes(1 << 14) };
     },
   });
-  const program = `
-    import { createAdmin } from ${JSON.stringify(new URL("../src/index.js", import.meta.url))};
-    for await (const _ of createAdmin(${JSON.stringify(options)}).backup({})) {
+  await runProgram(options, `
+    for await (const _ of admin.backup({})) {
       await new Promise((resume) => setTimeout(resume, 200));
       break;
-    }`;
-  await promisify(execFile)(process.execPath, ["--input-type=module", "-e", program], { timeout: 60_000 });
+    }`);
+});
+
+test("a signal outlasts collections", async (t) => {
+  const { options } = await standIn(t, {
+    listPlans: () => ({}),
+    async *backup(_, { signal }) {
+      await once(signal, "abort");
+    },
+  });
+  await runProgram(options, `
+    setInterval(gc, 20).unref();
+    await admin.backup({}, { signal: AbortSignal.timeout(1000) })[Symbol.asyncIterator]().next().catch(() => {});`);
+});
+
+test("calls that time out share one handshake", async (t) => {
+  const sockets: net.Socket[] = [];
+  const deaf = net.createServer((socket) => sockets.push(socket.on("error", () => {})));
+  t.after(() => (deaf.close(), sockets.forEach((socket) => socket.destroy())));
+  await once(deaf.listen(0, "127.0.0.1"), "listening");
+  const admin = createAdmin({ urls: [`https://127.0.0.1:${(deaf.address() as AddressInfo).port}`], token: "any" });
+  for (let i = 0; i < 10; i++) await assert.rejects(admin.listPlans({}, { timeoutMs: 50 }));
+  assert.ok(sockets.length <= 1, `it made ${sockets.length} connections`);
 });
 
 test("a timeout of zero is no timeout", async (t) => {
