@@ -93,6 +93,7 @@ func (s *Service) keySources() (sources []jwks.Source, _ error) {
 		for i := range v.EveryIssuer {
 			if i.JwksUrl != "" {
 				source := sourceOf(i)
+				source.SavedAt = v.AuditRecord(i.Version).GetTime().AsTime() // 1970, if the trail no longer has it
 				source.Retired = string(slices.Concat(v.KeySetHistory(i.Id).Retired...))
 				sources = append(sources, source)
 			}

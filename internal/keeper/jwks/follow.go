@@ -14,9 +14,10 @@ import (
 // A Source is an issuer that has an address for its keys, as the log has it.
 type Source struct {
 	ID, URL string
-	Keys    string // as last saved; empty until then
-	Version uint64 // that last changed the issuer or its keys
-	Retired string // the fingerprints that Changes have retired, one after another
+	Keys    string    // as last saved; empty until then
+	Version uint64    // that last changed the issuer or its keys
+	SavedAt time.Time // the time of that version
+	Retired string    // the fingerprints that Changes have retired, one after another
 }
 
 // ErrOutdated is the error of a Save whose source has changed since it was read.
@@ -142,6 +143,7 @@ func (f *Follower) take(ctx context.Context, s Source, answer Answer) error {
 	err := f.Save(ctx, s, *change)
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	p.history.wasSaved = p.history.wasSaved || err == nil
 	p.history.hasDissented = change.Needs != AnyKeeper && err != nil
 	return err
 }

@@ -19,7 +19,7 @@ type Change struct {
 	Retires [][]byte // the fingerprints of the present set, and of each key that this one lacks
 	Needs   Agreement
 
-	IsHearsay bool // this keeper saw no move to it, and has had it only as a copy that a cache made earlier
+	IsHearsay bool // this keeper saw no move to it, and has had it only as a copy that is older than the log's set
 }
 
 // An Agreement is how many keepers must have found a set before it is saved.
@@ -45,6 +45,7 @@ type history struct {
 
 	served, servedBefore string // the address's latest set, and the last that differed from it
 	servedSince          time.Time
+	wasSaved             bool // the log has had the served set since then
 	hasDissented         bool // the log may count this keeper for a set that goes back
 }
 
@@ -65,9 +66,10 @@ func (h *history) noteSaved(keys string) {
 func (h *history) consider(s Source, a Answer) *Change {
 	h.noteSaved(s.Keys)
 	if text := a.Keys.String(); text != h.served {
-		h.served, h.servedBefore, h.servedSince = text, h.served, time.Now()
+		h.served, h.servedBefore, h.servedSince, h.wasSaved = text, h.served, time.Now(), false
 	}
 	if h.served == s.Keys {
+		h.wasSaved = true
 		if h.hasDissented { // the log takes this for the end of that
 			return &Change{Keys: a.Keys, Needs: EveryKeeper}
 		}
@@ -82,10 +84,11 @@ func (h *history) consider(s Source, a Answer) *Change {
 		sawTheMove = h.servedBefore == s.Keys
 		hasLasted  = time.Since(h.servedSince) >= patience
 		isSameCopy = a.Age > time.Since(h.servedSince) // the cache has not asked the provider since
+		isHearsay  = s.Keys != "" && !sawTheMove && isSameCopy && a.Age > time.Since(s.SavedAt)
 
 		mayBeBehind = isOldCopy || !sawTheMove && !hasLasted
 	)
-	c := &Change{Keys: a.Keys, Retires: retiredBy(a.Keys, s.Keys), IsHearsay: s.Keys != "" && !sawTheMove && isSameCopy}
+	c := &Change{Keys: a.Keys, Retires: retiredBy(a.Keys, s.Keys), IsHearsay: isHearsay}
 	switch {
 	case s.Keys == "" && !goesBack:
 	case goesBack && mayBeBehind:
@@ -93,7 +96,7 @@ func (h *history) consider(s Source, a Answer) *Change {
 	case mayBeBehind, c.IsHearsay: // the set may be from before the log's history
 		c.Needs = MostKeepers
 	case !goesBack:
-	case sawTheMove && len(added) == 0: // a withdrawal must get through, even if most keepers cannot reach the address
+	case sawTheMove && len(added) == 0 && !h.wasSaved: // a withdrawal must get through once, even if most keepers cannot reach the address
 	default:
 		c.Needs = MostKeepers
 	}

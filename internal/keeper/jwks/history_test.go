@@ -10,9 +10,10 @@ import (
 	"github.com/tollgate/tollgate/internal/policy/jwt/jwttest"
 )
 
-func TestNoKeeperAloneBringsBackAWithdrawnKey(t *testing.T) {
+// newKeySets returns a function that makes a set with a key for each letter.
+func newKeySets() func(kids string) jwt.KeySet {
 	signers := map[rune]jwttest.Key{}
-	setOf := func(kids string) jwt.KeySet {
+	return func(kids string) jwt.KeySet {
 		var keys []jwttest.Key
 		for _, kid := range kids {
 			if _, made := signers[kid]; !made {
@@ -23,7 +24,36 @@ func TestNoKeeperAloneBringsBackAWithdrawnKey(t *testing.T) {
 		set, _ := jwt.ParseKeySet(jwttest.Set(keys...))
 		return set
 	}
-	// The log has gone from the key a to some others. Each letter is a key.
+}
+
+func TestOnlyACopyFromBeforeTheLogsSetIsHearsay(t *testing.T) {
+	setOf := newKeySets()
+	source := Source{Keys: setOf("a").String(), SavedAt: time.Now().Add(-time.Hour)}
+	for age, want := range map[time.Duration]bool{time.Minute: false, 2 * time.Hour: true} {
+		if got := new(history).consider(source, Answer{Keys: setOf("b"), Age: age}).IsHearsay; got != want {
+			t.Errorf("a copy that is %v old is hearsay: %v, want %v", age, got, want)
+		}
+	}
+}
+
+func TestAKeeperAloneWithdrawsAKeyOnlyOnce(t *testing.T) {
+	setOf, h := newKeySets(), new(history)
+	consider := func(saved, served string) *Change {
+		return h.consider(Source{Keys: setOf(saved).String()}, Answer{Keys: setOf(served)})
+	}
+	consider("ab", "ab")
+	if needs := consider("ab", "a").Needs; needs != AnyKeeper {
+		t.Errorf("the withdrawal needs %v", needs)
+	}
+	consider("a", "a")
+	if consider("ab", "a").Needs == AnyKeeper {
+		t.Error("it may withdraw the key again, though most keepers have put it back")
+	}
+}
+
+func TestNoKeeperAloneBringsBackAWithdrawnKey(t *testing.T) {
+	setOf := newKeySets()
+	// The log has gone from the key a to some others.
 	for name, c := range map[string]struct {
 		saved      string
 		served     []string
@@ -46,7 +76,7 @@ func TestNoKeeperAloneBringsBackAWithdrawnKey(t *testing.T) {
 	} {
 		for _, restarted := range []bool{false, c.age == 0} {
 			synctest.Test(t, func(t *testing.T) {
-				h, source := new(history), Source{Keys: setOf(c.saved).String()}
+				h, source := new(history), Source{Keys: setOf(c.saved).String(), SavedAt: time.Now()}
 				if restarted {
 					source.Retired = string(slices.Concat(retiredBy(setOf(c.saved), setOf("a").String())...))
 				} else {
