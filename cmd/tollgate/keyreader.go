@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tollgate/tollgate/api/apikey"
+	"github.com/tollgate/tollgate/internal/cli/adminclient"
 	"github.com/tollgate/tollgate/internal/cli/keyfile"
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/policy/jwt"
@@ -17,6 +18,8 @@ import (
 type keyReader struct {
 	*cli
 	raw bool
+	// takesNewIDs is set where the id of a key that is yet to be put makes sense. A tenant's key, which may be made of one, then counts as that.
+	takesNewIDs bool
 }
 
 func (c *cli) newKeyReader(cmd *cobra.Command) *keyReader {
@@ -64,10 +67,13 @@ func (k *keyReader) id(ctx context.Context, text string) (string, error) {
 		return id, k.mustBeKey(ctx, id)
 	}
 	readings, err := k.admin.Read(ctx, []string{text})
-	if err == nil && readings[0].IsKey() {
+	if err != nil {
+		return "", err
+	}
+	if mayBeDecoy := k.takesNewIDs && readings[0] == adminclient.ATenantsKey; readings[0].IsKey() && !mayBeDecoy {
 		id = apikey.ID(text)
 	}
-	return id, err
+	return id, nil
 }
 
 // mustBeKey refuses the hash of a JWT that is not a key. A JWT has many spellings, so revoking its hash would not stop it.
@@ -80,8 +86,7 @@ func (k *keyReader) mustBeKey(ctx context.Context, ids ...string) error {
 }
 
 // idIfKey is for a flag that takes a key's id, among other things. If it was given a key, it returns that key's id, and otherwise the text.
-func (c *cli) idIfKey(ctx context.Context, text string) (string, error) {
-	k := &keyReader{cli: c}
+func (k *keyReader) idIfKey(ctx context.Context, text string) (string, error) {
 	if _, _, err := k.parse(text); err != nil {
 		return text, nil
 	}

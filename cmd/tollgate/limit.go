@@ -43,7 +43,8 @@ func (c *cli) limitPut() *cobra.Command {
 			if err := manifest.SetRate(limit, args[2]); err != nil {
 				return err
 			}
-			if limit.Key, err = c.idIfKey(cmd.Context(), limit.Key); err != nil {
+			keys := keyReader{cli: c, takesNewIDs: true}
+			if limit.Key, err = keys.idIfKey(cmd.Context(), limit.Key); err != nil {
 				return rejected(err)
 			}
 			if err := c.keepEnforcingLimit(cmd.Context(), limit); err != nil {

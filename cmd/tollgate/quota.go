@@ -21,7 +21,8 @@ func (c *cli) quota() *cobra.Command {
 		RunE: func(cmd *cobra.Command, args []string) error {
 			request := &tollgatev1.QuotaRequest{Tenant: args[0]}
 			if cmd.Flags().Changed("subject") {
-				subject, err := c.idIfKey(cmd.Context(), subject)
+				keys := keyReader{cli: c}
+				subject, err := keys.idIfKey(cmd.Context(), subject)
 				if err != nil {
 					return err
 				}

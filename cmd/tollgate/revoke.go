@@ -155,7 +155,7 @@ func (k *keyReader) revocations(ctx context.Context, list []listedKey) (changes 
 		}
 		if readings[i].IsKey() {
 			entry.id = apikey.ID(entry.text)
-		} else if readings[i] == adminclient.Neither && !isListOfIDs {
+		} else if readings[i] == adminclient.AnIDAndAKey || readings[i] == adminclient.Neither && !isListOfIDs {
 			otherReadings = append(otherReadings, revokeKey(apikey.ID(entry.text)))
 		}
 	}

@@ -15,7 +15,8 @@ func (c *cli) session() *cobra.Command {
 		Example: "  tollgate session list --key-id 9f86d081884c7d659a2feaa0c55ad015",
 		Args:    exactly(0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			key, err := c.idIfKey(cmd.Context(), key)
+			keys := keyReader{cli: c}
+			key, err := keys.idIfKey(cmd.Context(), key)
 			if err != nil {
 				return err
 			}

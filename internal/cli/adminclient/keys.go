@@ -20,19 +20,21 @@ type Reading int
 
 const (
 	Neither Reading = iota // no key has them, as its id or as itself
-	AnID                   // whether or not they are also a key, since any tenant can make a key of another's id
+	AnID
 	AKey
 	ATenantsKey // a key that a tenant has put, and may have made of an id that is yet to be put
+	AnIDAndAKey // either may be a tenant's decoy for the other
 )
 
-// IsKey reports whether the digits are a key, whoever put it.
+// IsKey reports whether the digits are taken for a key, and not for an id.
 func (r Reading) IsKey() bool { return r == AKey || r == ATenantsKey }
 
-// Read finds out what each of some texts of 32 hex digits is. It sends their hashes and their first few digits, and so no key.
+// Read finds out what each of some texts of 32 hex digits is. It sends their hashes and their first few digits,
+// and a key itself only if some id begins like it.
 func (c *Client) Read(ctx context.Context, texts []string) ([]Reading, error) {
-	beginnings := make([]string, len(texts))
+	beginnings, hashes := make([]string, len(texts)), make([]string, len(texts))
 	for i, text := range texts {
-		beginnings[i] = text[:policy.IDPrefixDigits]
+		beginnings[i], hashes[i] = text[:policy.IDPrefixDigits], apikey.ID(text)
 	}
 	notIDs, err := c.UnknownKeys(ctx, beginnings)
 	if connect.CodeOf(err) == connect.CodeInvalidArgument { // a keeper of an older release takes only whole ids
@@ -41,13 +43,27 @@ func (c *Client) Read(ctx context.Context, texts []string) ([]Reading, error) {
 	if err != nil {
 		return nil, err
 	}
-	readings, hashes := slices.Repeat([]Reading{AnID}, len(texts)), make([]string, len(notIDs))
-	for n, i := range notIDs {
-		hashes[n] = apikey.ID(texts[i])
+	readings, err := c.lookUp(ctx, hashes)
+	if err != nil {
+		return nil, err
 	}
-	asKeys, err := c.lookUp(ctx, hashes)
-	for n, reading := range asKeys {
-		readings[notIDs[n]] = reading
+	var contested []int // keys that some id begins like
+	var wholeIDs []string
+	for i, asKey := range readings {
+		switch _, isNoID := slices.BinarySearch(notIDs, i); {
+		case isNoID:
+		case asKey == Neither:
+			readings[i] = AnID
+		default:
+			contested, wholeIDs = append(contested, i), append(wholeIDs, texts[i])
+		}
+	}
+	asIDs, err := c.lookUp(ctx, wholeIDs)
+	for n, asID := range asIDs {
+		i := contested[n]
+		if isDecoyID := asID == ATenantsKey && readings[i] == AKey; asID != Neither && !isDecoyID {
+			readings[i] = AnIDAndAKey
+		}
 	}
 	return readings, err
 }

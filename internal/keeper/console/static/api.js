@@ -51,8 +51,9 @@ export async function findKey(text) {
     try {
       const { key } = await call("GetKey", { id });
       if (!key?.key?.tenant) continue;
-      // A tenant may have made its key of an id that is yet to be put.
-      const mayShield = asId && id === asKey && (await call("FindUnknownKeys", { ids: [id] })).putByTenants;
+      // A tenant may have made its key of an id that is yet to be put, or its id of another's key.
+      const hash = asId && asKey && (await call("FindUnknownKeys", { ids: [asKey] }));
+      const mayShield = hash && (id === asKey ? hash.putByTenants : !hash.positions);
       return { ...key.key, revoked: key.revoked, readings: mayShield ? readings : [id] };
     } catch (error) {
       if (error.code !== "not_found") throw error;
