@@ -347,10 +347,7 @@ func (r *Reporter) offer(ctx context.Context, conn *link.Conn, last bool) (taken
 	keeper := conn.Peer().Name
 	for {
 		var ticket nodev1.UsageTicket
-		if conn.Recv(&ticket) != nil || ticket.Format == 0 { // a keeper that knows no format has no state yet
-			return false
-		}
-		if r.gate.IsOtherCluster(ticket.History, ticket.FoundedEmpty) {
+		if !r.awaitTicket(conn, &ticket) || ticket.Format == 0 { // a keeper that knows no format has no state yet
 			return false
 		}
 		loading := r.backlog.loading.Load()

@@ -385,7 +385,7 @@ func (r *Reporter) deliverTo(ctx context.Context, k Keeper, match func(*nodev1.U
 		if match(report) && len(report.KeyUses) > 0 {
 			r.hasUses.Store(k.Name, true)
 		}
-		return match(report) && exchange(conn, report)
+		return match(report) && r.exchange(conn, report)
 	})
 	if r.due && r.offer(ctx, conn, last) {
 		r.due, r.claimedAt = false, r.clock.Now().Mono
@@ -393,7 +393,12 @@ func (r *Reporter) deliverTo(ctx context.Context, k Keeper, match func(*nodev1.U
 }
 
 // exchange sends one report, and reports whether the keeper has done with it.
-func exchange(conn *link.Conn, report *nodev1.UsageReport) (accepted bool) {
+func (r *Reporter) exchange(conn *link.Conn, report *nodev1.UsageReport) (accepted bool) {
 	var receipt nodev1.UsageReceipt
-	return conn.Recv(new(nodev1.UsageTicket)) == nil && conn.Send(report) == nil && conn.Recv(&receipt) == nil && !receipt.Refused
+	return r.awaitTicket(conn, new(nodev1.UsageTicket)) && conn.Send(report) == nil && conn.Recv(&receipt) == nil && !receipt.Refused
+}
+
+// awaitTicket reports whether a keeper asks for a report, and is not of a cluster that the gate refuses.
+func (r *Reporter) awaitTicket(conn *link.Conn, ticket *nodev1.UsageTicket) bool {
+	return conn.Recv(ticket) == nil && !r.gate.IsOtherCluster(ticket.History, ticket.FoundedEmpty)
 }

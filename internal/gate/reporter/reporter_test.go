@@ -427,11 +427,16 @@ func TestNoCountsGoToAClusterThatTheGateRefuses(t *testing.T) {
 		t.Cleanup(running.Wait)
 		running.Go(func() { lanes.Serve(t.Context(), l) })
 
-		conn, err := link.Dial(t.Context(), b.creds, "home/keeper", l.Addr().String(), link.Usage)
-		b.must(err)
-		b.reporter.offer(t.Context(), conn, false)
-		if conn.Close(); reported.Load() == isOther {
-			t.Errorf("that the keeper is of another cluster is %v, and that it got a report is too", isOther)
+		for what, send := range map[string]func(*link.Conn){
+			"counts":    func(conn *link.Conn) { b.reporter.offer(t.Context(), conn, false) },
+			"last uses": func(conn *link.Conn) { b.reporter.exchange(conn, new(nodev1.UsageReport)) },
+		} {
+			conn, err := link.Dial(t.Context(), b.creds, "home/keeper", l.Addr().String(), link.Usage)
+			b.must(err)
+			send(conn)
+			if conn.Close(); reported.Swap(false) == isOther {
+				t.Errorf("that the keeper is of another cluster is %v, and that it got %s is too", isOther, what)
+			}
 		}
 	}
 }
