@@ -55,7 +55,7 @@ func (view *view) weighClaims(c *Claims, budget int, v *Verdict, w *Workspace) {
 		view.findLimits(v)
 		matters = !slices.EqualFunc(v.Limits[:limits], v.Limits[limits:], chargesAlike)
 		if u := v.facts.Unreadable; u != nil { // so there is no telling what they would have changed
-			matters = matters || u.Needed || u.Cost && slices.ContainsFunc(v.Limits, enforcesOwnCost)
+			matters = matters || u.Needed || u.AllTags || u.Cost && slices.ContainsFunc(v.Limits, enforcesOwnCost)
 		}
 	}
 	v.Rule, v.RuleForAll, v.Limits = v.Rule[:rule], forAll, v.Limits[:limits]

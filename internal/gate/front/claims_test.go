@@ -2,6 +2,7 @@ package front_test
 
 import (
 	"crypto/rand"
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/tollgate/tollgate/api/batch"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/config"
+	"github.com/tollgate/tollgate/internal/policy"
 )
 
 func TestAFactThatIsNeededAndNotBelievedRefusesTheCall(t *testing.T) {
@@ -63,6 +65,13 @@ func TestAFactThatIsNeededAndNotBelievedRefusesTheCall(t *testing.T) {
 	}
 	if got := s.check("Tollgate-Attr-Currency: eur", "Tollgate-Attr-Currency: xyz"); got.StatusCode != http.StatusBadRequest {
 		t.Errorf("a repeated attribute, whose second value a forbid would refuse, got %d", got.StatusCode)
+	}
+	var tooMany []string
+	for i := range policy.MaxAttrs {
+		tooMany = append(tooMany, fmt.Sprintf("Tollgate-Attr-A%d: x", i))
+	}
+	if got := s.check(append(tooMany, "Tollgate-Attr-Currency: xyz")...); got.StatusCode != http.StatusBadRequest {
+		t.Errorf("an attribute that a forbid would refuse, after too many others, got %d", got.StatusCode)
 	}
 	stream, large := s.dial(), call(1, "/")
 	amount(101)(large)

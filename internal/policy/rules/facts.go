@@ -95,7 +95,7 @@ func (u *Unreadable) NeedTag(name string) {
 	if u == nil || name == hostTag || name == planTag {
 		return
 	}
-	u.Needed = u.Needed || u.AllTags || slices.Contains(u.Tags, name)
+	u.Needed = u.Needed || slices.Contains(u.Tags, name)
 }
 
 // hostTag is the name by which a program reads the host. It is not UTF-8, so no rule or call can name it as a tag.
