@@ -7,6 +7,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/quota/grant"
+	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 func TestANewRateHoldsFromItsEditThoughNoCallComes(t *testing.T) {
@@ -167,4 +168,23 @@ func TestPuttingALimitAgainChangesNothingAfterACrash(t *testing.T) {
 	}
 	r.work()
 	r.mustSpend(300, grant.Reached, item(id, 1))
+}
+
+func TestABurstThatIsRaisedTwiceIsWholeLongAfterACrash(t *testing.T) {
+	knownbug.WithControl(t, func(t *testing.T, twice bool) {
+		if twice && knownbug.Shows(t, "TE2", "calls were paid .*; want 1500") {
+			return
+		}
+		r := newRegion(t, 1)
+		id := r.limit(perKey("acme", 50, 1, 100))
+		r.gates[0].kill()
+		r.start("eu/again")
+		if r.run(40 * time.Second); twice {
+			r.put(id, perKey("acme", 50, 1, 150))
+		}
+		r.run(time.Second)
+		r.put(id, perKey("acme", 50, 1, 1500))
+		r.work()
+		r.mustSpend(1500, grant.Reached, item(id, 1))
+	})
 }

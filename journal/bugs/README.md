@@ -428,3 +428,13 @@ Each page says how a bug showed, what caused it, how it was fixed, which test sh
 - [TD5: a gate was ready while its fences still refused calls](td5-ready-but-fenced.md)
 - [TD6: a clean stop shut a lowered window of 10 s in every region](td6-stop-shuts-a-lowered-window.md)
 - [TD7: at a front, a burst on a long limit waited its whole `waitMs`](td7-held-guests-wait-to-the-end.md)
+- [TE1: a decoy id shielded a stolen key](te1-decoy-id.md)
+- [TE2: after an old crash, two quick edits keep subjects from a raised burst](te2-two-raises-after-a-crash.md)
+- [TE3: gates gave keys' last uses to a cluster that they refused](te3-uses-sent-to-an-empty-cluster.md)
+- [TE4: one keeper's stale cache took a new signing key away](te4-one-cache-takes-a-key-away.md)
+- [TE5: before `upgrade finish`, keepers ignored a rotation that all of them saw](te5-hearsay-in-format-9.md)
+- [TE6: a decoy key deflected `limit put --key`](te6-decoy-deflects-a-limit.md)
+- [TE7: after a crash, a lowering and a deploy, a raise allows nothing](te7-deploy-forgets-answers.md)
+- [TF1: a TypeScript import forgot its timeout's signal](tf1-timeout-signal-collected.md)
+- [TF2: each TypeScript admin call that timed out leaked a socket](tf2-timeouts-leak-sockets.md)
+- [TF3: an unbelieved attribute after 32 others passed a forbid](tf3-attribute-after-too-many.md)

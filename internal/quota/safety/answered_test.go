@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/internal/quota/custody"
+	"github.com/tollgate/tollgate/lab/knownbug"
 	"github.com/tollgate/tollgate/lab/quotasim"
 )
 
@@ -228,4 +229,30 @@ func TestAClockThatWasFastAtOneEditShutsNoLaterWindow(t *testing.T) {
 	if allowed := c.spendEverywhere(10 * time.Second); allowed != 30 {
 		t.Errorf("the dead gate can have spent 50 of 80, and the others allowed %d calls", allowed)
 	}
+}
+
+func TestARaiseCanBeSpentAfterACrashALoweringAndADeploy(t *testing.T) {
+	knownbug.WithControl(t, func(t *testing.T, deploys bool) {
+		if deploys && knownbug.Shows(t, "TE7", "of a raise to 10,000") {
+			return
+		}
+		c := newCluster(t, "east/gate-0", "east/gate-1", "west/gate-0", "west/gate-1")
+		c.farewellsWait = true
+		c.put(perHalfHour, limit{units: 1000, shadow: true})
+		c.run(3 * time.Second)
+		c.gates[0].call(perHalfHour, 180)
+		c.put(perHalfHour, limit{units: 1000})
+		c.run(25 * time.Second)
+		c.gates[3].crashAndRestart()
+		c.run(12 * time.Second)
+		c.put(perHalfHour, limit{units: 800})
+		if c.run(38 * time.Second); deploys {
+			c.deploy()
+		}
+		c.put(perHalfHour, limit{units: 10_000})
+		c.run(3 * time.Second)
+		if got := c.spendEverywhere(15 * time.Second); got < 5000 {
+			t.Errorf("the tenant got %d of a raise to 10,000", got)
+		}
+	})
 }
