@@ -8,6 +8,6 @@
 
 **The fix.** Both wait for their ticket through one function, which checks the keeper's history.
 
-**The test.** `TestNoCountsGoToAClusterThatTheGateRefuses`.
+**The test.** `TestNoCountsGoToAClusterThatTheGateRefuses`. On real processes the use now shows.
 
 **The cost.** None.

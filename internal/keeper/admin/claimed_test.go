@@ -62,7 +62,7 @@ func TestAFalseProofRevivesNoKeyForAnotherTenant(t *testing.T) {
 	if knownbug.Shows(t, "CA11", "works for another tenant") {
 		return
 	}
-	if !survivesAFalseProof(t, false, false) {
+	if !survivesAFalseProof(t, false, false) || !survivesAFalseProof(t, true, false) {
 		t.Error("the revoked key works for another tenant")
 	}
 }

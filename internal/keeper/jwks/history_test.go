@@ -65,6 +65,7 @@ func TestNoKeeperAloneBringsBackAWithdrawnKey(t *testing.T) {
 		"an old copy of it that stays":  {saved: "b", served: []string{"c"}, lasts: patience, age: time.Hour, want: MostKeepers},
 		"a rotation that nobody saw":    {saved: "b", served: []string{"c"}, lasts: patience, want: AnyKeeper},
 		"the end of a rotation":         {saved: "ab", served: []string{"ab", "b"}, want: AnyKeeper},
+		"an old copy of that end":       {saved: "ab", served: []string{"b"}, age: time.Hour, want: MostKeepers},
 		"a cache that is behind":        {saved: "b", served: []string{"a"}, want: EveryKeeper},
 		"one that lacks the new key":    {saved: "ab", served: []string{"a"}, want: EveryKeeper},
 		"a set that the log never had":  {saved: "b", served: []string{"a", "ab"}, want: EveryKeeper},
