@@ -33,6 +33,7 @@ On b16d4dae:
 - A gate that is cut from only its region's broker stays ready, and gives 503 on long limits.
 - A long shadow in a window that begins 7 s after a dead region's retirement allows nothing once enforced.
 - After every node was killed, three tenants got `share_empty` without end, and 8 calls got `stale` away from any fault.
+- On a busy machine an unused bucket of 100 gave only 89 to 91, in the control of Q10's script. That was so in one run of b16d4dae, and in two of three on the fixes.
 
 On the fixes:
 
