@@ -44,7 +44,9 @@ type Ask struct {
 	History   uint64 `protobuf:"fixed64,220,opt,name=history,proto3" json:"history,omitempty"`
 	FeedIndex uint64 `protobuf:"varint,221,opt,name=feed_index,json=feedIndex,proto3" json:"feed_index,omitempty"`
 	// One of the gate's listeners does not believe facts: it lacks `trust_facts`, or has a proxy of its own.
-	IgnoresFacts  bool `protobuf:"varint,310,opt,name=ignores_facts,json=ignoresFacts,proto3" json:"ignores_facts,omitempty"`
+	IgnoresFacts bool `protobuf:"varint,310,opt,name=ignores_facts,json=ignoresFacts,proto3" json:"ignores_facts,omitempty"`
+	// What the gate wants the log to note of its arrears, until it has. From format 10.
+	Arrears       *ArrearsRow `protobuf:"bytes,520,opt,name=arrears,proto3" json:"arrears,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -161,6 +163,13 @@ func (x *Ask) GetIgnoresFacts() bool {
 		return x.IgnoresFacts
 	}
 	return false
+}
+
+func (x *Ask) GetArrears() *ArrearsRow {
+	if x != nil {
+		return x.Arrears
+	}
+	return nil
 }
 
 // Proof names a version that covers every change acknowledged before the ask.
@@ -1486,7 +1495,7 @@ var File_tollgate_node_v1_feed_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x1btollgate/node/v1/feed.proto\x12\x10tollgate.node.v1\x1a\x1ctollgate/node/v1/quota.proto\x1a\x1dtollgate/node/v1/update.proto\"\xef\x02\n" +
+	"\x1btollgate/node/v1/feed.proto\x12\x10tollgate.node.v1\x1a\x1btollgate/node/v1/long.proto\x1a\x1ctollgate/node/v1/quota.proto\x1a\x1dtollgate/node/v1/update.proto\"\xa8\x03\n" +
 	"\x03Ask\x12\x14\n" +
 	"\x05asked\x18\x01 \x01(\x03R\x05asked\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1f\n" +
@@ -1504,7 +1513,8 @@ const file_tollgate_node_v1_feed_proto_rawDesc = "" +
 	"\ahistory\x18\xdc\x01 \x01(\x06R\ahistory\x12\x1e\n" +
 	"\n" +
 	"feed_index\x18\xdd\x01 \x01(\x04R\tfeedIndex\x12$\n" +
-	"\rignores_facts\x18\xb6\x02 \x01(\bR\fignoresFactsB\n" +
+	"\rignores_facts\x18\xb6\x02 \x01(\bR\fignoresFacts\x127\n" +
+	"\aarrears\x18\x88\x04 \x01(\v2\x1c.tollgate.node.v1.ArrearsRowR\aarrearsB\n" +
 	"\n" +
 	"\b_chapter\"\xfc\x02\n" +
 	"\x05Proof\x12\x14\n" +
@@ -1642,39 +1652,41 @@ var file_tollgate_node_v1_feed_proto_goTypes = []any{
 	(*SessionBatch)(nil),    // 15: tollgate.node.v1.SessionBatch
 	(*SessionResult)(nil),   // 16: tollgate.node.v1.SessionResult
 	(*SavedTail_Entry)(nil), // 17: tollgate.node.v1.SavedTail.Entry
-	(*Update)(nil),          // 18: tollgate.node.v1.Update
-	(*LedgerUpdate)(nil),    // 19: tollgate.node.v1.LedgerUpdate
-	(*Sessions)(nil),        // 20: tollgate.node.v1.Sessions
+	(*ArrearsRow)(nil),      // 18: tollgate.node.v1.ArrearsRow
+	(*Update)(nil),          // 19: tollgate.node.v1.Update
+	(*LedgerUpdate)(nil),    // 20: tollgate.node.v1.LedgerUpdate
+	(*Sessions)(nil),        // 21: tollgate.node.v1.Sessions
 }
 var file_tollgate_node_v1_feed_proto_depIdxs = []int32{
-	3,  // 0: tollgate.node.v1.Follow.resume:type_name -> tollgate.node.v1.Resume
-	10, // 1: tollgate.node.v1.Feed.snapshot_start:type_name -> tollgate.node.v1.SnapshotStart
-	11, // 2: tollgate.node.v1.Feed.snapshot_end:type_name -> tollgate.node.v1.SnapshotEnd
-	18, // 3: tollgate.node.v1.Feed.update:type_name -> tollgate.node.v1.Update
-	8,  // 4: tollgate.node.v1.Feed.part:type_name -> tollgate.node.v1.Part
-	3,  // 5: tollgate.node.v1.Feed.resume:type_name -> tollgate.node.v1.Resume
-	19, // 6: tollgate.node.v1.Feed.ledger:type_name -> tollgate.node.v1.LedgerUpdate
-	5,  // 7: tollgate.node.v1.Feed.chapter:type_name -> tollgate.node.v1.Chapter
-	12, // 8: tollgate.node.v1.Chapter.lost:type_name -> tollgate.node.v1.VersionRange
-	12, // 9: tollgate.node.v1.Chapter.gaps:type_name -> tollgate.node.v1.VersionRange
-	5,  // 10: tollgate.node.v1.Chapters.chapters:type_name -> tollgate.node.v1.Chapter
-	12, // 11: tollgate.node.v1.Chapters.lost:type_name -> tollgate.node.v1.VersionRange
-	12, // 12: tollgate.node.v1.Chapters.gaps:type_name -> tollgate.node.v1.VersionRange
-	19, // 13: tollgate.node.v1.LedgerFeed.ledger:type_name -> tollgate.node.v1.LedgerUpdate
-	9,  // 14: tollgate.node.v1.Part.key_gaps:type_name -> tollgate.node.v1.Column
-	9,  // 15: tollgate.node.v1.Part.key_profiles:type_name -> tollgate.node.v1.Column
-	9,  // 16: tollgate.node.v1.Part.key_expiries:type_name -> tollgate.node.v1.Column
-	9,  // 17: tollgate.node.v1.Part.session_gaps:type_name -> tollgate.node.v1.Column
-	12, // 18: tollgate.node.v1.SnapshotStart.lost:type_name -> tollgate.node.v1.VersionRange
-	5,  // 19: tollgate.node.v1.SnapshotStart.chapters:type_name -> tollgate.node.v1.Chapter
-	17, // 20: tollgate.node.v1.SavedTail.entries:type_name -> tollgate.node.v1.SavedTail.Entry
-	20, // 21: tollgate.node.v1.SessionBatch.start:type_name -> tollgate.node.v1.Sessions
-	20, // 22: tollgate.node.v1.SessionBatch.end:type_name -> tollgate.node.v1.Sessions
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	18, // 0: tollgate.node.v1.Ask.arrears:type_name -> tollgate.node.v1.ArrearsRow
+	3,  // 1: tollgate.node.v1.Follow.resume:type_name -> tollgate.node.v1.Resume
+	10, // 2: tollgate.node.v1.Feed.snapshot_start:type_name -> tollgate.node.v1.SnapshotStart
+	11, // 3: tollgate.node.v1.Feed.snapshot_end:type_name -> tollgate.node.v1.SnapshotEnd
+	19, // 4: tollgate.node.v1.Feed.update:type_name -> tollgate.node.v1.Update
+	8,  // 5: tollgate.node.v1.Feed.part:type_name -> tollgate.node.v1.Part
+	3,  // 6: tollgate.node.v1.Feed.resume:type_name -> tollgate.node.v1.Resume
+	20, // 7: tollgate.node.v1.Feed.ledger:type_name -> tollgate.node.v1.LedgerUpdate
+	5,  // 8: tollgate.node.v1.Feed.chapter:type_name -> tollgate.node.v1.Chapter
+	12, // 9: tollgate.node.v1.Chapter.lost:type_name -> tollgate.node.v1.VersionRange
+	12, // 10: tollgate.node.v1.Chapter.gaps:type_name -> tollgate.node.v1.VersionRange
+	5,  // 11: tollgate.node.v1.Chapters.chapters:type_name -> tollgate.node.v1.Chapter
+	12, // 12: tollgate.node.v1.Chapters.lost:type_name -> tollgate.node.v1.VersionRange
+	12, // 13: tollgate.node.v1.Chapters.gaps:type_name -> tollgate.node.v1.VersionRange
+	20, // 14: tollgate.node.v1.LedgerFeed.ledger:type_name -> tollgate.node.v1.LedgerUpdate
+	9,  // 15: tollgate.node.v1.Part.key_gaps:type_name -> tollgate.node.v1.Column
+	9,  // 16: tollgate.node.v1.Part.key_profiles:type_name -> tollgate.node.v1.Column
+	9,  // 17: tollgate.node.v1.Part.key_expiries:type_name -> tollgate.node.v1.Column
+	9,  // 18: tollgate.node.v1.Part.session_gaps:type_name -> tollgate.node.v1.Column
+	12, // 19: tollgate.node.v1.SnapshotStart.lost:type_name -> tollgate.node.v1.VersionRange
+	5,  // 20: tollgate.node.v1.SnapshotStart.chapters:type_name -> tollgate.node.v1.Chapter
+	17, // 21: tollgate.node.v1.SavedTail.entries:type_name -> tollgate.node.v1.SavedTail.Entry
+	21, // 22: tollgate.node.v1.SessionBatch.start:type_name -> tollgate.node.v1.Sessions
+	21, // 23: tollgate.node.v1.SessionBatch.end:type_name -> tollgate.node.v1.Sessions
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_feed_proto_init() }
@@ -1682,6 +1694,7 @@ func file_tollgate_node_v1_feed_proto_init() {
 	if File_tollgate_node_v1_feed_proto != nil {
 		return
 	}
+	file_tollgate_node_v1_long_proto_init()
 	file_tollgate_node_v1_quota_proto_init()
 	file_tollgate_node_v1_update_proto_init()
 	file_tollgate_node_v1_feed_proto_msgTypes[0].OneofWrappers = []any{}

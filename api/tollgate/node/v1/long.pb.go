@@ -93,7 +93,9 @@ type LongUpdate struct {
 	Format   uint32         `protobuf:"varint,5,opt,name=format,proto3" json:"format,omitempty"`
 	Unlisted []*UnlistedRow `protobuf:"bytes,260,rep,name=unlisted,proto3" json:"unlisted,omitempty"`
 	// If this is set, it replaces all earlier ones.
-	Weighings     *Weighings `protobuf:"bytes,261,opt,name=weighings,proto3" json:"weighings,omitempty"`
+	Weighings *Weighings `protobuf:"bytes,261,opt,name=weighings,proto3" json:"weighings,omitempty"`
+	// Each replaces the row with its incarnation. From format 10.
+	Arrears       []*ArrearsRow `protobuf:"bytes,500,rep,name=arrears,proto3" json:"arrears,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -177,6 +179,95 @@ func (x *LongUpdate) GetWeighings() *Weighings {
 	return nil
 }
 
+func (x *LongUpdate) GetArrears() []*ArrearsRow {
+	if x != nil {
+		return x.Arrears
+	}
+	return nil
+}
+
+// ArrearsRow says that a gate or a front may allow calls which no shadow limit has counted. It bears on windows of every length.
+type ArrearsRow struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Zero stands for gates that the log can no longer tell apart.
+	Incarnation uint64 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The keeper that proposes the row sets the gate's name.
+	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// It allows no such call from this time on, by its own clock. A gate's later notices have later times.
+	Until int64 `protobuf:"varint,3,opt,name=until,proto3" json:"until,omitempty"`
+	// All of those calls have been counted.
+	Paid bool `protobuf:"varint,4,opt,name=paid,proto3" json:"paid,omitempty"`
+	// The index of the entry since which it has not been paid. The ledger sets it.
+	NotedIn       uint64 `protobuf:"varint,5,opt,name=noted_in,json=notedIn,proto3" json:"noted_in,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArrearsRow) Reset() {
+	*x = ArrearsRow{}
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArrearsRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArrearsRow) ProtoMessage() {}
+
+func (x *ArrearsRow) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArrearsRow.ProtoReflect.Descriptor instead.
+func (*ArrearsRow) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ArrearsRow) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *ArrearsRow) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ArrearsRow) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+func (x *ArrearsRow) GetPaid() bool {
+	if x != nil {
+		return x.Paid
+	}
+	return false
+}
+
+func (x *ArrearsRow) GetNotedIn() uint64 {
+	if x != nil {
+		return x.NotedIn
+	}
+	return 0
+}
+
 // Weighings has the changes of regions' weights by which a window that is in use may be dealt, oldest first.
 type Weighings struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -187,7 +278,7 @@ type Weighings struct {
 
 func (x *Weighings) Reset() {
 	*x = Weighings{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[1]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -199,7 +290,7 @@ func (x *Weighings) String() string {
 func (*Weighings) ProtoMessage() {}
 
 func (x *Weighings) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[1]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -212,7 +303,7 @@ func (x *Weighings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Weighings.ProtoReflect.Descriptor instead.
 func (*Weighings) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{1}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Weighings) GetChanges() []*Weighing {
@@ -235,7 +326,7 @@ type Weighing struct {
 
 func (x *Weighing) Reset() {
 	*x = Weighing{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[2]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -247,7 +338,7 @@ func (x *Weighing) String() string {
 func (*Weighing) ProtoMessage() {}
 
 func (x *Weighing) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[2]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -260,7 +351,7 @@ func (x *Weighing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Weighing.ProtoReflect.Descriptor instead.
 func (*Weighing) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{2}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Weighing) GetIndex() uint64 {
@@ -317,7 +408,7 @@ type RegionRow struct {
 
 func (x *RegionRow) Reset() {
 	*x = RegionRow{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[3]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -329,7 +420,7 @@ func (x *RegionRow) String() string {
 func (*RegionRow) ProtoMessage() {}
 
 func (x *RegionRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[3]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -342,7 +433,7 @@ func (x *RegionRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionRow.ProtoReflect.Descriptor instead.
 func (*RegionRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{3}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RegionRow) GetRegion() uint32 {
@@ -466,7 +557,7 @@ type AbsenteeRow struct {
 
 func (x *AbsenteeRow) Reset() {
 	*x = AbsenteeRow{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[4]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +569,7 @@ func (x *AbsenteeRow) String() string {
 func (*AbsenteeRow) ProtoMessage() {}
 
 func (x *AbsenteeRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[4]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +582,7 @@ func (x *AbsenteeRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbsenteeRow.ProtoReflect.Descriptor instead.
 func (*AbsenteeRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{4}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AbsenteeRow) GetNumber() uint32 {
@@ -544,7 +635,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[5]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -556,7 +647,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[5]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -569,7 +660,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{5}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Holding) GetSpender() uint32 {
@@ -611,7 +702,7 @@ type Tenure struct {
 
 func (x *Tenure) Reset() {
 	*x = Tenure{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[6]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -623,7 +714,7 @@ func (x *Tenure) String() string {
 func (*Tenure) ProtoMessage() {}
 
 func (x *Tenure) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[6]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -636,7 +727,7 @@ func (x *Tenure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenure.ProtoReflect.Descriptor instead.
 func (*Tenure) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{6}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Tenure) GetIndex() uint64 {
@@ -669,7 +760,7 @@ type Broker struct {
 
 func (x *Broker) Reset() {
 	*x = Broker{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[7]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +772,7 @@ func (x *Broker) String() string {
 func (*Broker) ProtoMessage() {}
 
 func (x *Broker) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[7]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +785,7 @@ func (x *Broker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Broker.ProtoReflect.Descriptor instead.
 func (*Broker) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{7}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Broker) GetIncarnation() uint64 {
@@ -754,7 +845,7 @@ type SpenderRow struct {
 
 func (x *SpenderRow) Reset() {
 	*x = SpenderRow{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[8]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +857,7 @@ func (x *SpenderRow) String() string {
 func (*SpenderRow) ProtoMessage() {}
 
 func (x *SpenderRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[8]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +870,7 @@ func (x *SpenderRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpenderRow.ProtoReflect.Descriptor instead.
 func (*SpenderRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{8}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SpenderRow) GetNumber() uint32 {
@@ -896,7 +987,7 @@ type LongTermsRow struct {
 
 func (x *LongTermsRow) Reset() {
 	*x = LongTermsRow{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[9]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +999,7 @@ func (x *LongTermsRow) String() string {
 func (*LongTermsRow) ProtoMessage() {}
 
 func (x *LongTermsRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[9]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +1012,7 @@ func (x *LongTermsRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LongTermsRow.ProtoReflect.Descriptor instead.
 func (*LongTermsRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{9}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LongTermsRow) GetAccount() uint32 {
@@ -1145,7 +1236,7 @@ type Raise struct {
 
 func (x *Raise) Reset() {
 	*x = Raise{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[10]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1157,7 +1248,7 @@ func (x *Raise) String() string {
 func (*Raise) ProtoMessage() {}
 
 func (x *Raise) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[10]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1170,7 +1261,7 @@ func (x *Raise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Raise.ProtoReflect.Descriptor instead.
 func (*Raise) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{10}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Raise) GetTime() int64 {
@@ -1213,14 +1304,16 @@ type ShareRow struct {
 	// The request is for calls that gates are holding. From format 9.
 	ForHeld bool `protobuf:"varint,30,opt,name=for_held,json=forHeld,proto3" json:"for_held,omitempty"`
 	// How many closed spenders never said what they had counted while the limit was a shadow. From format 9.
-	Uncounted     uint32 `protobuf:"varint,401,opt,name=uncounted,proto3" json:"uncounted,omitempty"`
+	Uncounted uint32 `protobuf:"varint,401,opt,name=uncounted,proto3" json:"uncounted,omitempty"`
+	// As in the ShareChange that made the request. From format 10.
+	Least         int64 `protobuf:"varint,500,opt,name=least,proto3" json:"least,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShareRow) Reset() {
 	*x = ShareRow{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[11]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1325,7 @@ func (x *ShareRow) String() string {
 func (*ShareRow) ProtoMessage() {}
 
 func (x *ShareRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[11]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1338,7 @@ func (x *ShareRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareRow.ProtoReflect.Descriptor instead.
 func (*ShareRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{11}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ShareRow) GetAccount() uint32 {
@@ -1395,6 +1488,13 @@ func (x *ShareRow) GetUncounted() uint32 {
 	return 0
 }
 
+func (x *ShareRow) GetLeast() int64 {
+	if x != nil {
+		return x.Least
+	}
+	return 0
+}
+
 // Doubt bounds what a region's doubted spenders may have spent of one window.
 type Doubt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1414,7 +1514,7 @@ type Doubt struct {
 
 func (x *Doubt) Reset() {
 	*x = Doubt{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[12]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1426,7 +1526,7 @@ func (x *Doubt) String() string {
 func (*Doubt) ProtoMessage() {}
 
 func (x *Doubt) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[12]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1439,7 +1539,7 @@ func (x *Doubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
 func (*Doubt) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{12}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Doubt) GetMark() int64 {
@@ -1500,7 +1600,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[13]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1512,7 +1612,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[13]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1525,7 +1625,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{13}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Grant) GetUnits() int64 {
@@ -1587,7 +1687,7 @@ type BrokerCommand struct {
 
 func (x *BrokerCommand) Reset() {
 	*x = BrokerCommand{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[14]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1699,7 @@ func (x *BrokerCommand) String() string {
 func (*BrokerCommand) ProtoMessage() {}
 
 func (x *BrokerCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[14]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1712,7 @@ func (x *BrokerCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BrokerCommand.ProtoReflect.Descriptor instead.
 func (*BrokerCommand) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{14}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BrokerCommand) GetSender() uint64 {
@@ -1728,13 +1828,15 @@ type ShareChange struct {
 	// If set, `want` is less whatever the region has gained since its ShareRow.moved was this. Such a request may be repeated
 	// while others are on their way, and is filled only once. From format 9.
 	WantSinceMoved *int64 `protobuf:"zigzag64,30,opt,name=want_since_moved,json=wantSinceMoved,proto3,oneof" json:"want_since_moved,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The cost of the cheapest call that `want` is for, if that is above the account's. From format 10.
+	Least         int64 `protobuf:"varint,500,opt,name=least,proto3" json:"least,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShareChange) Reset() {
 	*x = ShareChange{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[15]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1746,7 +1848,7 @@ func (x *ShareChange) String() string {
 func (*ShareChange) ProtoMessage() {}
 
 func (x *ShareChange) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[15]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1759,7 +1861,7 @@ func (x *ShareChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareChange.ProtoReflect.Descriptor instead.
 func (*ShareChange) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{15}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ShareChange) GetAccount() uint32 {
@@ -1839,6 +1941,13 @@ func (x *ShareChange) GetWantSinceMoved() int64 {
 	return 0
 }
 
+func (x *ShareChange) GetLeast() int64 {
+	if x != nil {
+		return x.Least
+	}
+	return 0
+}
+
 // Closing records some spenders' final use of a range of accounts.
 type Closing struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1858,7 +1967,7 @@ type Closing struct {
 
 func (x *Closing) Reset() {
 	*x = Closing{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[16]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1870,7 +1979,7 @@ func (x *Closing) String() string {
 func (*Closing) ProtoMessage() {}
 
 func (x *Closing) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[16]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1883,7 +1992,7 @@ func (x *Closing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closing.ProtoReflect.Descriptor instead.
 func (*Closing) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{16}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Closing) GetSpenders() []uint32 {
@@ -1952,7 +2061,7 @@ type FinalUse struct {
 
 func (x *FinalUse) Reset() {
 	*x = FinalUse{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[17]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1964,7 +2073,7 @@ func (x *FinalUse) String() string {
 func (*FinalUse) ProtoMessage() {}
 
 func (x *FinalUse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[17]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1977,7 +2086,7 @@ func (x *FinalUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalUse.ProtoReflect.Descriptor instead.
 func (*FinalUse) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{17}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FinalUse) GetAccount() uint32 {
@@ -2063,7 +2172,7 @@ type BrokerVote struct {
 
 func (x *BrokerVote) Reset() {
 	*x = BrokerVote{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[18]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2075,7 +2184,7 @@ func (x *BrokerVote) String() string {
 func (*BrokerVote) ProtoMessage() {}
 
 func (x *BrokerVote) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[18]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2088,7 +2197,7 @@ func (x *BrokerVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BrokerVote.ProtoReflect.Descriptor instead.
 func (*BrokerVote) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{18}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BrokerVote) GetVoter() uint64 {
@@ -2142,7 +2251,7 @@ type MarkRequest struct {
 
 func (x *MarkRequest) Reset() {
 	*x = MarkRequest{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[19]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2154,7 +2263,7 @@ func (x *MarkRequest) String() string {
 func (*MarkRequest) ProtoMessage() {}
 
 func (x *MarkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[19]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2167,7 +2276,7 @@ func (x *MarkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkRequest.ProtoReflect.Descriptor instead.
 func (*MarkRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{19}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MarkRequest) GetEpoch() uint64 {
@@ -2277,7 +2386,7 @@ type HandOvers struct {
 
 func (x *HandOvers) Reset() {
 	*x = HandOvers{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[20]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2289,7 +2398,7 @@ func (x *HandOvers) String() string {
 func (*HandOvers) ProtoMessage() {}
 
 func (x *HandOvers) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[20]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2302,7 +2411,7 @@ func (x *HandOvers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOvers.ProtoReflect.Descriptor instead.
 func (*HandOvers) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{20}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *HandOvers) GetRequests() []*MarkRequest {
@@ -2355,14 +2464,16 @@ type Mark struct {
 	// Calls that the gate is holding until units come.
 	Held int64 `protobuf:"varint,8,opt,name=held,proto3" json:"held,omitempty"`
 	// The index of the entry that made the account, if it has been made anew under the same ID.
-	Created       uint64 `protobuf:"varint,95,opt,name=created,proto3" json:"created,omitempty"`
+	Created uint64 `protobuf:"varint,95,opt,name=created,proto3" json:"created,omitempty"`
+	// The cost of the cheapest call that is waiting, if that is above the account's.
+	Least         int64 `protobuf:"varint,500,opt,name=least,proto3" json:"least,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[21]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2374,7 +2485,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[21]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2387,7 +2498,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{21}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Mark) GetAccount() uint32 {
@@ -2453,6 +2564,13 @@ func (x *Mark) GetCreated() uint64 {
 	return 0
 }
 
+func (x *Mark) GetLeast() int64 {
+	if x != nil {
+		return x.Least
+	}
+	return 0
+}
+
 // MarkReply answers a MarkRequest. With no sequence number, it holds only recalls.
 type MarkReply struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -2470,7 +2588,7 @@ type MarkReply struct {
 
 func (x *MarkReply) Reset() {
 	*x = MarkReply{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[22]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2482,7 +2600,7 @@ func (x *MarkReply) String() string {
 func (*MarkReply) ProtoMessage() {}
 
 func (x *MarkReply) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[22]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2495,7 +2613,7 @@ func (x *MarkReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkReply.ProtoReflect.Descriptor instead.
 func (*MarkReply) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{22}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MarkReply) GetTenure() uint64 {
@@ -2539,15 +2657,17 @@ type MarkGrant struct {
 	// The limit, as the broker knows it.
 	Limit int64 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	// What all other gates are known to have spent.
-	Elsewhere     int64    `protobuf:"varint,3,opt,name=elsewhere,proto3" json:"elsewhere,omitempty"`
-	Shortage      Shortage `protobuf:"varint,4,opt,name=shortage,proto3,enum=tollgate.node.v1.Shortage" json:"shortage,omitempty"`
+	Elsewhere int64    `protobuf:"varint,3,opt,name=elsewhere,proto3" json:"elsewhere,omitempty"`
+	Shortage  Shortage `protobuf:"varint,4,opt,name=shortage,proto3,enum=tollgate.node.v1.Shortage" json:"shortage,omitempty"`
+	// Less is left, in all regions together, than the mark's `least`.
+	TooDear       bool `protobuf:"varint,500,opt,name=too_dear,json=tooDear,proto3" json:"too_dear,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MarkGrant) Reset() {
 	*x = MarkGrant{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[23]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2559,7 +2679,7 @@ func (x *MarkGrant) String() string {
 func (*MarkGrant) ProtoMessage() {}
 
 func (x *MarkGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[23]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2572,7 +2692,7 @@ func (x *MarkGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkGrant.ProtoReflect.Descriptor instead.
 func (*MarkGrant) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{23}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MarkGrant) GetUnits() int64 {
@@ -2603,6 +2723,13 @@ func (x *MarkGrant) GetShortage() Shortage {
 	return Shortage_SHORTAGE_UNSPECIFIED
 }
 
+func (x *MarkGrant) GetTooDear() bool {
+	if x != nil {
+		return x.TooDear
+	}
+	return false
+}
+
 // What shadow limits counted at a gate that stopped with no spender's number, or what an absentee really spent.
 type UnlistedUse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2623,7 +2750,7 @@ type UnlistedUse struct {
 
 func (x *UnlistedUse) Reset() {
 	*x = UnlistedUse{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[24]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2635,7 +2762,7 @@ func (x *UnlistedUse) String() string {
 func (*UnlistedUse) ProtoMessage() {}
 
 func (x *UnlistedUse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[24]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2648,7 +2775,7 @@ func (x *UnlistedUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnlistedUse.ProtoReflect.Descriptor instead.
 func (*UnlistedUse) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{24}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *UnlistedUse) GetSender() string {
@@ -2718,7 +2845,7 @@ type UnlistedRow struct {
 
 func (x *UnlistedRow) Reset() {
 	*x = UnlistedRow{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[25]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2730,7 +2857,7 @@ func (x *UnlistedRow) String() string {
 func (*UnlistedRow) ProtoMessage() {}
 
 func (x *UnlistedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[25]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2743,7 +2870,7 @@ func (x *UnlistedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnlistedRow.ProtoReflect.Descriptor instead.
 func (*UnlistedRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{25}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *UnlistedRow) GetIncarnation() uint64 {
@@ -2799,7 +2926,7 @@ var File_tollgate_node_v1_long_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\n" +
-	"\x1btollgate/node/v1/long.proto\x12\x10tollgate.node.v1\"\xd1\x02\n" +
+	"\x1btollgate/node/v1/long.proto\x12\x10tollgate.node.v1\"\x8a\x03\n" +
 	"\n" +
 	"LongUpdate\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x125\n" +
@@ -2808,7 +2935,15 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\x06shares\x18\x04 \x03(\v2\x1a.tollgate.node.v1.ShareRowR\x06shares\x12\x16\n" +
 	"\x06format\x18\x05 \x01(\rR\x06format\x12:\n" +
 	"\bunlisted\x18\x84\x02 \x03(\v2\x1d.tollgate.node.v1.UnlistedRowR\bunlisted\x12:\n" +
-	"\tweighings\x18\x85\x02 \x01(\v2\x1b.tollgate.node.v1.WeighingsR\tweighings\"A\n" +
+	"\tweighings\x18\x85\x02 \x01(\v2\x1b.tollgate.node.v1.WeighingsR\tweighings\x127\n" +
+	"\aarrears\x18\xf4\x03 \x03(\v2\x1c.tollgate.node.v1.ArrearsRowR\aarrears\"\x87\x01\n" +
+	"\n" +
+	"ArrearsRow\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
+	"\x05until\x18\x03 \x01(\x03R\x05until\x12\x12\n" +
+	"\x04paid\x18\x04 \x01(\bR\x04paid\x12\x19\n" +
+	"\bnoted_in\x18\x05 \x01(\x04R\anotedIn\"A\n" +
 	"\tWeighings\x124\n" +
 	"\achanges\x18\x01 \x03(\v2\x1a.tollgate.node.v1.WeighingR\achanges\"N\n" +
 	"\bWeighing\x12\x14\n" +
@@ -2905,7 +3040,7 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\x0ewritten_off_in\x18\x96\x03 \x01(\x04R\fwrittenOffIn\"5\n" +
 	"\x05Raise\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x18\n" +
-	"\aceiling\x18\x02 \x01(\x03R\aceiling\"\xe6\x04\n" +
+	"\aceiling\x18\x02 \x01(\x03R\aceiling\"\xfd\x04\n" +
 	"\bShareRow\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12\x10\n" +
@@ -2931,7 +3066,8 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\bholdings\x18\x84\x02 \x03(\v2\x19.tollgate.node.v1.HoldingR\bholdings\x12\x1c\n" +
 	"\traised_to\x18\x90\x03 \x01(\x03R\braisedTo\x12\x19\n" +
 	"\bfor_held\x18\x1e \x01(\bR\aforHeld\x12\x1d\n" +
-	"\tuncounted\x18\x91\x03 \x01(\rR\tuncounted\"\x96\x01\n" +
+	"\tuncounted\x18\x91\x03 \x01(\rR\tuncounted\x12\x15\n" +
+	"\x05least\x18\xf4\x03 \x01(\x03R\x05least\"\x96\x01\n" +
 	"\x05Doubt\x12\x12\n" +
 	"\x04mark\x18\x01 \x01(\x03R\x04mark\x12\x14\n" +
 	"\x05spent\x18\x02 \x01(\x03R\x05spent\x12\x18\n" +
@@ -2958,7 +3094,7 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\aearlier\x18\xa0\x01 \x01(\v2\x18.tollgate.node.v1.TenureR\aearlier\x12:\n" +
 	"\bunlisted\x18\xa1\x01 \x01(\v2\x1d.tollgate.node.v1.UnlistedUseR\bunlisted\x12\x12\n" +
 	"\x04time\x18b \x01(\x03R\x04time\x12\x19\n" +
-	"\asettled\x18\xa2\x01 \x01(\x04R\asettled\"\xd6\x02\n" +
+	"\asettled\x18\xa2\x01 \x01(\x04R\asettled\"\xed\x02\n" +
 	"\vShareChange\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x14\n" +
@@ -2971,7 +3107,8 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\vlends_under\x18\xa0\x01 \x01(\x03R\n" +
 	"lendsUnder\x12\x1a\n" +
 	"\braise_to\x18\x90\x03 \x01(\x03R\araiseTo\x12-\n" +
-	"\x10want_since_moved\x18\x1e \x01(\x12H\x00R\x0ewantSinceMoved\x88\x01\x01B\x13\n" +
+	"\x10want_since_moved\x18\x1e \x01(\x12H\x00R\x0ewantSinceMoved\x88\x01\x01\x12\x15\n" +
+	"\x05least\x18\xf4\x03 \x01(\x03R\x05leastB\x13\n" +
 	"\x11_want_since_moved\"\xbf\x01\n" +
 	"\aClosing\x12\x1a\n" +
 	"\bspenders\x18\x01 \x03(\rR\bspenders\x12\x1a\n" +
@@ -3019,7 +3156,7 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\ahistory\x18< \x01(\x06R\ahistory\x12\x18\n" +
 	"\achapter\x18= \x01(\x06R\achapter\x12\x14\n" +
 	"\x05index\x18> \x01(\x04R\x05index\x12\x1b\n" +
-	"\bdeposits\x18\x8c\x01 \x03(\fR\bdeposits\"\xce\x01\n" +
+	"\bdeposits\x18\x8c\x01 \x03(\fR\bdeposits\"\xe5\x01\n" +
 	"\x04Mark\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x14\n" +
@@ -3029,18 +3166,20 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\x04want\x18\x06 \x01(\x03R\x04want\x12\x18\n" +
 	"\arefused\x18\a \x01(\x03R\arefused\x12\x12\n" +
 	"\x04held\x18\b \x01(\x03R\x04held\x12\x18\n" +
-	"\acreated\x18_ \x01(\x04R\acreated\"\xba\x01\n" +
+	"\acreated\x18_ \x01(\x04R\acreated\x12\x15\n" +
+	"\x05least\x18\xf4\x03 \x01(\x03R\x05least\"\xba\x01\n" +
 	"\tMarkReply\x12\x16\n" +
 	"\x06tenure\x18\x01 \x01(\x04R\x06tenure\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x123\n" +
 	"\x06grants\x18\x03 \x03(\v2\x1b.tollgate.node.v1.MarkGrantR\x06grants\x120\n" +
 	"\arecalls\x18\x04 \x03(\v2\x16.tollgate.node.v1.MarkR\arecalls\x12\x12\n" +
-	"\x04time\x18\x05 \x01(\x03R\x04time\"\x8d\x01\n" +
+	"\x04time\x18\x05 \x01(\x03R\x04time\"\xa9\x01\n" +
 	"\tMarkGrant\x12\x14\n" +
 	"\x05units\x18\x01 \x01(\x03R\x05units\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x03R\x05limit\x12\x1c\n" +
 	"\telsewhere\x18\x03 \x01(\x03R\telsewhere\x126\n" +
-	"\bshortage\x18\x04 \x01(\x0e2\x1a.tollgate.node.v1.ShortageR\bshortage\"\xd2\x01\n" +
+	"\bshortage\x18\x04 \x01(\x0e2\x1a.tollgate.node.v1.ShortageR\bshortage\x12\x1a\n" +
+	"\btoo_dear\x18\xf4\x03 \x01(\bR\atooDear\"\xd2\x01\n" +
 	"\vUnlistedUse\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\tR\x06sender\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x14\n" +
@@ -3077,73 +3216,75 @@ func file_tollgate_node_v1_long_proto_rawDescGZIP() []byte {
 }
 
 var file_tollgate_node_v1_long_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tollgate_node_v1_long_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_tollgate_node_v1_long_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_tollgate_node_v1_long_proto_goTypes = []any{
 	(Shortage)(0),         // 0: tollgate.node.v1.Shortage
 	(*LongUpdate)(nil),    // 1: tollgate.node.v1.LongUpdate
-	(*Weighings)(nil),     // 2: tollgate.node.v1.Weighings
-	(*Weighing)(nil),      // 3: tollgate.node.v1.Weighing
-	(*RegionRow)(nil),     // 4: tollgate.node.v1.RegionRow
-	(*AbsenteeRow)(nil),   // 5: tollgate.node.v1.AbsenteeRow
-	(*Holding)(nil),       // 6: tollgate.node.v1.Holding
-	(*Tenure)(nil),        // 7: tollgate.node.v1.Tenure
-	(*Broker)(nil),        // 8: tollgate.node.v1.Broker
-	(*SpenderRow)(nil),    // 9: tollgate.node.v1.SpenderRow
-	(*LongTermsRow)(nil),  // 10: tollgate.node.v1.LongTermsRow
-	(*Raise)(nil),         // 11: tollgate.node.v1.Raise
-	(*ShareRow)(nil),      // 12: tollgate.node.v1.ShareRow
-	(*Doubt)(nil),         // 13: tollgate.node.v1.Doubt
-	(*Grant)(nil),         // 14: tollgate.node.v1.Grant
-	(*BrokerCommand)(nil), // 15: tollgate.node.v1.BrokerCommand
-	(*ShareChange)(nil),   // 16: tollgate.node.v1.ShareChange
-	(*Closing)(nil),       // 17: tollgate.node.v1.Closing
-	(*FinalUse)(nil),      // 18: tollgate.node.v1.FinalUse
-	(*BrokerVote)(nil),    // 19: tollgate.node.v1.BrokerVote
-	(*MarkRequest)(nil),   // 20: tollgate.node.v1.MarkRequest
-	(*HandOvers)(nil),     // 21: tollgate.node.v1.HandOvers
-	(*Mark)(nil),          // 22: tollgate.node.v1.Mark
-	(*MarkReply)(nil),     // 23: tollgate.node.v1.MarkReply
-	(*MarkGrant)(nil),     // 24: tollgate.node.v1.MarkGrant
-	(*UnlistedUse)(nil),   // 25: tollgate.node.v1.UnlistedUse
-	(*UnlistedRow)(nil),   // 26: tollgate.node.v1.UnlistedRow
+	(*ArrearsRow)(nil),    // 2: tollgate.node.v1.ArrearsRow
+	(*Weighings)(nil),     // 3: tollgate.node.v1.Weighings
+	(*Weighing)(nil),      // 4: tollgate.node.v1.Weighing
+	(*RegionRow)(nil),     // 5: tollgate.node.v1.RegionRow
+	(*AbsenteeRow)(nil),   // 6: tollgate.node.v1.AbsenteeRow
+	(*Holding)(nil),       // 7: tollgate.node.v1.Holding
+	(*Tenure)(nil),        // 8: tollgate.node.v1.Tenure
+	(*Broker)(nil),        // 9: tollgate.node.v1.Broker
+	(*SpenderRow)(nil),    // 10: tollgate.node.v1.SpenderRow
+	(*LongTermsRow)(nil),  // 11: tollgate.node.v1.LongTermsRow
+	(*Raise)(nil),         // 12: tollgate.node.v1.Raise
+	(*ShareRow)(nil),      // 13: tollgate.node.v1.ShareRow
+	(*Doubt)(nil),         // 14: tollgate.node.v1.Doubt
+	(*Grant)(nil),         // 15: tollgate.node.v1.Grant
+	(*BrokerCommand)(nil), // 16: tollgate.node.v1.BrokerCommand
+	(*ShareChange)(nil),   // 17: tollgate.node.v1.ShareChange
+	(*Closing)(nil),       // 18: tollgate.node.v1.Closing
+	(*FinalUse)(nil),      // 19: tollgate.node.v1.FinalUse
+	(*BrokerVote)(nil),    // 20: tollgate.node.v1.BrokerVote
+	(*MarkRequest)(nil),   // 21: tollgate.node.v1.MarkRequest
+	(*HandOvers)(nil),     // 22: tollgate.node.v1.HandOvers
+	(*Mark)(nil),          // 23: tollgate.node.v1.Mark
+	(*MarkReply)(nil),     // 24: tollgate.node.v1.MarkReply
+	(*MarkGrant)(nil),     // 25: tollgate.node.v1.MarkGrant
+	(*UnlistedUse)(nil),   // 26: tollgate.node.v1.UnlistedUse
+	(*UnlistedRow)(nil),   // 27: tollgate.node.v1.UnlistedRow
 }
 var file_tollgate_node_v1_long_proto_depIdxs = []int32{
-	4,  // 0: tollgate.node.v1.LongUpdate.regions:type_name -> tollgate.node.v1.RegionRow
-	10, // 1: tollgate.node.v1.LongUpdate.terms:type_name -> tollgate.node.v1.LongTermsRow
-	12, // 2: tollgate.node.v1.LongUpdate.shares:type_name -> tollgate.node.v1.ShareRow
-	26, // 3: tollgate.node.v1.LongUpdate.unlisted:type_name -> tollgate.node.v1.UnlistedRow
-	2,  // 4: tollgate.node.v1.LongUpdate.weighings:type_name -> tollgate.node.v1.Weighings
-	3,  // 5: tollgate.node.v1.Weighings.changes:type_name -> tollgate.node.v1.Weighing
-	8,  // 6: tollgate.node.v1.RegionRow.broker:type_name -> tollgate.node.v1.Broker
-	9,  // 7: tollgate.node.v1.RegionRow.spenders:type_name -> tollgate.node.v1.SpenderRow
-	7,  // 8: tollgate.node.v1.RegionRow.earlier:type_name -> tollgate.node.v1.Tenure
-	5,  // 9: tollgate.node.v1.RegionRow.absentees:type_name -> tollgate.node.v1.AbsenteeRow
-	8,  // 10: tollgate.node.v1.Tenure.broker:type_name -> tollgate.node.v1.Broker
-	7,  // 11: tollgate.node.v1.SpenderRow.witness:type_name -> tollgate.node.v1.Tenure
-	11, // 12: tollgate.node.v1.LongTermsRow.raises:type_name -> tollgate.node.v1.Raise
-	13, // 13: tollgate.node.v1.ShareRow.doubt:type_name -> tollgate.node.v1.Doubt
-	14, // 14: tollgate.node.v1.ShareRow.grant:type_name -> tollgate.node.v1.Grant
-	6,  // 15: tollgate.node.v1.ShareRow.holdings:type_name -> tollgate.node.v1.Holding
-	16, // 16: tollgate.node.v1.BrokerCommand.changes:type_name -> tollgate.node.v1.ShareChange
-	17, // 17: tollgate.node.v1.BrokerCommand.closing:type_name -> tollgate.node.v1.Closing
-	8,  // 18: tollgate.node.v1.BrokerCommand.successor:type_name -> tollgate.node.v1.Broker
-	7,  // 19: tollgate.node.v1.BrokerCommand.earlier:type_name -> tollgate.node.v1.Tenure
-	25, // 20: tollgate.node.v1.BrokerCommand.unlisted:type_name -> tollgate.node.v1.UnlistedUse
-	13, // 21: tollgate.node.v1.ShareChange.doubt:type_name -> tollgate.node.v1.Doubt
-	18, // 22: tollgate.node.v1.Closing.uses:type_name -> tollgate.node.v1.FinalUse
-	6,  // 23: tollgate.node.v1.FinalUse.holdings:type_name -> tollgate.node.v1.Holding
-	8,  // 24: tollgate.node.v1.BrokerVote.nominee:type_name -> tollgate.node.v1.Broker
-	22, // 25: tollgate.node.v1.MarkRequest.marks:type_name -> tollgate.node.v1.Mark
-	20, // 26: tollgate.node.v1.HandOvers.requests:type_name -> tollgate.node.v1.MarkRequest
-	24, // 27: tollgate.node.v1.MarkReply.grants:type_name -> tollgate.node.v1.MarkGrant
-	22, // 28: tollgate.node.v1.MarkReply.recalls:type_name -> tollgate.node.v1.Mark
-	0,  // 29: tollgate.node.v1.MarkGrant.shortage:type_name -> tollgate.node.v1.Shortage
-	22, // 30: tollgate.node.v1.UnlistedUse.marks:type_name -> tollgate.node.v1.Mark
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	5,  // 0: tollgate.node.v1.LongUpdate.regions:type_name -> tollgate.node.v1.RegionRow
+	11, // 1: tollgate.node.v1.LongUpdate.terms:type_name -> tollgate.node.v1.LongTermsRow
+	13, // 2: tollgate.node.v1.LongUpdate.shares:type_name -> tollgate.node.v1.ShareRow
+	27, // 3: tollgate.node.v1.LongUpdate.unlisted:type_name -> tollgate.node.v1.UnlistedRow
+	3,  // 4: tollgate.node.v1.LongUpdate.weighings:type_name -> tollgate.node.v1.Weighings
+	2,  // 5: tollgate.node.v1.LongUpdate.arrears:type_name -> tollgate.node.v1.ArrearsRow
+	4,  // 6: tollgate.node.v1.Weighings.changes:type_name -> tollgate.node.v1.Weighing
+	9,  // 7: tollgate.node.v1.RegionRow.broker:type_name -> tollgate.node.v1.Broker
+	10, // 8: tollgate.node.v1.RegionRow.spenders:type_name -> tollgate.node.v1.SpenderRow
+	8,  // 9: tollgate.node.v1.RegionRow.earlier:type_name -> tollgate.node.v1.Tenure
+	6,  // 10: tollgate.node.v1.RegionRow.absentees:type_name -> tollgate.node.v1.AbsenteeRow
+	9,  // 11: tollgate.node.v1.Tenure.broker:type_name -> tollgate.node.v1.Broker
+	8,  // 12: tollgate.node.v1.SpenderRow.witness:type_name -> tollgate.node.v1.Tenure
+	12, // 13: tollgate.node.v1.LongTermsRow.raises:type_name -> tollgate.node.v1.Raise
+	14, // 14: tollgate.node.v1.ShareRow.doubt:type_name -> tollgate.node.v1.Doubt
+	15, // 15: tollgate.node.v1.ShareRow.grant:type_name -> tollgate.node.v1.Grant
+	7,  // 16: tollgate.node.v1.ShareRow.holdings:type_name -> tollgate.node.v1.Holding
+	17, // 17: tollgate.node.v1.BrokerCommand.changes:type_name -> tollgate.node.v1.ShareChange
+	18, // 18: tollgate.node.v1.BrokerCommand.closing:type_name -> tollgate.node.v1.Closing
+	9,  // 19: tollgate.node.v1.BrokerCommand.successor:type_name -> tollgate.node.v1.Broker
+	8,  // 20: tollgate.node.v1.BrokerCommand.earlier:type_name -> tollgate.node.v1.Tenure
+	26, // 21: tollgate.node.v1.BrokerCommand.unlisted:type_name -> tollgate.node.v1.UnlistedUse
+	14, // 22: tollgate.node.v1.ShareChange.doubt:type_name -> tollgate.node.v1.Doubt
+	19, // 23: tollgate.node.v1.Closing.uses:type_name -> tollgate.node.v1.FinalUse
+	7,  // 24: tollgate.node.v1.FinalUse.holdings:type_name -> tollgate.node.v1.Holding
+	9,  // 25: tollgate.node.v1.BrokerVote.nominee:type_name -> tollgate.node.v1.Broker
+	23, // 26: tollgate.node.v1.MarkRequest.marks:type_name -> tollgate.node.v1.Mark
+	21, // 27: tollgate.node.v1.HandOvers.requests:type_name -> tollgate.node.v1.MarkRequest
+	25, // 28: tollgate.node.v1.MarkReply.grants:type_name -> tollgate.node.v1.MarkGrant
+	23, // 29: tollgate.node.v1.MarkReply.recalls:type_name -> tollgate.node.v1.Mark
+	0,  // 30: tollgate.node.v1.MarkGrant.shortage:type_name -> tollgate.node.v1.Shortage
+	23, // 31: tollgate.node.v1.UnlistedUse.marks:type_name -> tollgate.node.v1.Mark
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_long_proto_init() }
@@ -3151,14 +3292,14 @@ func file_tollgate_node_v1_long_proto_init() {
 	if File_tollgate_node_v1_long_proto != nil {
 		return
 	}
-	file_tollgate_node_v1_long_proto_msgTypes[15].OneofWrappers = []any{}
+	file_tollgate_node_v1_long_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_node_v1_long_proto_rawDesc), len(file_tollgate_node_v1_long_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -45,7 +45,9 @@ type QuotaCommand struct {
 	// The incarnations of missing gates whose lifelines this keeper has seen end.
 	Deaths []uint64 `protobuf:"fixed64,86,rep,packed,name=deaths,proto3" json:"deaths,omitempty"`
 	// Accounts whose open long windows are to count from zero.
-	Restart       []uint32 `protobuf:"varint,95,rep,packed,name=restart,proto3" json:"restart,omitempty"`
+	Restart []uint32 `protobuf:"varint,95,rep,packed,name=restart,proto3" json:"restart,omitempty"`
+	// Gates' notices of their arrears. From format 10.
+	Arrears       []*ArrearsRow `protobuf:"bytes,520,rep,name=arrears,proto3" json:"arrears,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -174,6 +176,13 @@ func (x *QuotaCommand) GetDeaths() []uint64 {
 func (x *QuotaCommand) GetRestart() []uint32 {
 	if x != nil {
 		return x.Restart
+	}
+	return nil
+}
+
+func (x *QuotaCommand) GetArrears() []*ArrearsRow {
+	if x != nil {
+		return x.Arrears
 	}
 	return nil
 }
@@ -1840,6 +1849,7 @@ type LedgerRow struct {
 	//	*LedgerRow_Unlisted
 	//	*LedgerRow_RegionSettings
 	//	*LedgerRow_Weighings
+	//	*LedgerRow_Arrears
 	Kind          isLedgerRow_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1990,6 +2000,15 @@ func (x *LedgerRow) GetWeighings() *Weighings {
 	return nil
 }
 
+func (x *LedgerRow) GetArrears() *ArrearsRow {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerRow_Arrears); ok {
+			return x.Arrears
+		}
+	}
+	return nil
+}
+
 type isLedgerRow_Kind interface {
 	isLedgerRow_Kind()
 }
@@ -2042,6 +2061,10 @@ type LedgerRow_Weighings struct {
 	Weighings *Weighings `protobuf:"bytes,262,opt,name=weighings,proto3,oneof"`
 }
 
+type LedgerRow_Arrears struct {
+	Arrears *ArrearsRow `protobuf:"bytes,520,opt,name=arrears,proto3,oneof"`
+}
+
 func (*LedgerRow_Head) isLedgerRow_Kind() {}
 
 func (*LedgerRow_Roster) isLedgerRow_Kind() {}
@@ -2065,6 +2088,8 @@ func (*LedgerRow_Unlisted) isLedgerRow_Kind() {}
 func (*LedgerRow_RegionSettings) isLedgerRow_Kind() {}
 
 func (*LedgerRow_Weighings) isLedgerRow_Kind() {}
+
+func (*LedgerRow_Arrears) isLedgerRow_Kind() {}
 
 // RegionSettings has the regions that an operator has weighed or retired, in order of name.
 type RegionSettings struct {
@@ -2805,8 +2830,10 @@ type DebtStatement struct {
 	// The most that missing gates and waiting deposits can owe, by account. For edits up to counted_through, they owe nothing of any other account.
 	Lost           map[uint32]int64 `protobuf:"bytes,9,rep,name=lost,proto3" json:"lost,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	CountedThrough uint64           `protobuf:"varint,10,opt,name=counted_through,json=countedThrough,proto3" json:"counted_through,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Of some edit up to this entry, the gate has heard from no gate that was there when it was made.
+	UnvouchedThrough uint64 `protobuf:"varint,11,opt,name=unvouched_through,json=unvouchedThrough,proto3" json:"unvouched_through,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DebtStatement) Reset() {
@@ -2905,6 +2932,13 @@ func (x *DebtStatement) GetLost() map[uint32]int64 {
 func (x *DebtStatement) GetCountedThrough() uint64 {
 	if x != nil {
 		return x.CountedThrough
+	}
+	return 0
+}
+
+func (x *DebtStatement) GetUnvouchedThrough() uint64 {
+	if x != nil {
+		return x.UnvouchedThrough
 	}
 	return 0
 }
@@ -3276,7 +3310,7 @@ var File_tollgate_node_v1_quota_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctollgate/node/v1/quota.proto\x12\x10tollgate.node.v1\x1a\x1btollgate/node/v1/long.proto\x1a\x1btollgate/node/v1/plan.proto\x1a\x18tollgate/v1/region.proto\x1a\x18tollgate/v1/shadow.proto\"\xfd\x04\n" +
+	"\x1ctollgate/node/v1/quota.proto\x12\x10tollgate.node.v1\x1a\x1btollgate/node/v1/long.proto\x1a\x1btollgate/node/v1/plan.proto\x1a\x18tollgate/v1/region.proto\x1a\x18tollgate/v1/shadow.proto\"\xb6\x05\n" +
 	"\fQuotaCommand\x126\n" +
 	"\bpresence\x18\x01 \x01(\v2\x1a.tollgate.node.v1.PresenceR\bpresence\x12*\n" +
 	"\x04seal\x18\x02 \x01(\v2\x16.tollgate.node.v1.SealR\x04seal\x12?\n" +
@@ -3292,7 +3326,8 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"reopen_new\x18\x17 \x01(\bR\treopenNew\x12\x1c\n" +
 	"\tfarewells\x18U \x03(\x06R\tfarewells\x12\x16\n" +
 	"\x06deaths\x18V \x03(\x06R\x06deaths\x12\x18\n" +
-	"\arestart\x18_ \x03(\rR\arestart\";\n" +
+	"\arestart\x18_ \x03(\rR\arestart\x127\n" +
+	"\aarrears\x18\x88\x04 \x03(\v2\x1c.tollgate.node.v1.ArrearsRowR\aarrears\";\n" +
 	"\bPresence\x12/\n" +
 	"\x05gates\x18\x01 \x03(\v2\x19.tollgate.node.v1.GateRowR\x05gates\"P\n" +
 	"\x04Seal\x12\x14\n" +
@@ -3443,7 +3478,7 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\aweights\x18\x03 \x01(\fR\aweights\x12\x1c\n" +
 	"\tscattered\x18\x04 \x01(\rR\tscattered\x12\x14\n" +
 	"\x05grain\x18\x05 \x01(\x03R\x05grain\x12\x16\n" +
-	"\x06bursts\x18\x06 \x01(\rR\x06bursts\"\xe3\x05\n" +
+	"\x06bursts\x18\x06 \x01(\rR\x06bursts\"\x9e\x06\n" +
 	"\tLedgerRow\x122\n" +
 	"\x04head\x18\x04 \x01(\v2\x1c.tollgate.node.v1.LedgerHeadH\x00R\x04head\x125\n" +
 	"\x06roster\x18\x05 \x01(\v2\x1b.tollgate.node.v1.RosterRowH\x00R\x06roster\x128\n" +
@@ -3457,7 +3492,8 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\tdepositor\x18\x8c\x01 \x01(\v2\x1e.tollgate.node.v1.DepositorRowH\x00R\tdepositor\x12<\n" +
 	"\bunlisted\x18\x84\x02 \x01(\v2\x1d.tollgate.node.v1.UnlistedRowH\x00R\bunlisted\x12L\n" +
 	"\x0fregion_settings\x18\x85\x02 \x01(\v2 .tollgate.node.v1.RegionSettingsH\x00R\x0eregionSettings\x12<\n" +
-	"\tweighings\x18\x86\x02 \x01(\v2\x1b.tollgate.node.v1.WeighingsH\x00R\tweighingsB\x06\n" +
+	"\tweighings\x18\x86\x02 \x01(\v2\x1b.tollgate.node.v1.WeighingsH\x00R\tweighings\x129\n" +
+	"\aarrears\x18\x88\x04 \x01(\v2\x1c.tollgate.node.v1.ArrearsRowH\x00R\aarrearsB\x06\n" +
 	"\x04kindJ\x04\b\x01\x10\x04\"?\n" +
 	"\x0eRegionSettings\x12-\n" +
 	"\aregions\x18\x01 \x03(\v2\x13.tollgate.v1.RegionR\aregions\"\x93\x04\n" +
@@ -3527,7 +3563,7 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"oldestKept\x12\x12\n" +
 	"\x04acks\x18V \x03(\x04R\x04acks\x12>\n" +
 	"\tstatement\x18\xd4\x02 \x01(\v2\x1f.tollgate.node.v1.DebtStatementR\tstatement\x12(\n" +
-	"\x0fwants_statement\x18\xd5\x02 \x01(\bR\x0ewantsStatement\"\x91\x03\n" +
+	"\x0fwants_statement\x18\xd5\x02 \x01(\bR\x0ewantsStatement\"\xbe\x03\n" +
 	"\rDebtStatement\x12#\n" +
 	"\redits_through\x18\x01 \x01(\x04R\feditsThrough\x12'\n" +
 	"\x0fsettled_through\x18\x02 \x01(\x04R\x0esettledThrough\x12\x16\n" +
@@ -3540,7 +3576,8 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\x04owed\x18\b \x03(\x03R\x04owed\x12=\n" +
 	"\x04lost\x18\t \x03(\v2).tollgate.node.v1.DebtStatement.LostEntryR\x04lost\x12'\n" +
 	"\x0fcounted_through\x18\n" +
-	" \x01(\x04R\x0ecountedThrough\x1a7\n" +
+	" \x01(\x04R\x0ecountedThrough\x12+\n" +
+	"\x11unvouched_through\x18\v \x01(\x04R\x10unvouchedThrough\x1a7\n" +
 	"\tLostEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"K\n" +
@@ -3627,20 +3664,21 @@ var file_tollgate_node_v1_quota_proto_goTypes = []any{
 	nil,                           // 32: tollgate.node.v1.DebtStatement.LostEntry
 	(*BrokerCommand)(nil),         // 33: tollgate.node.v1.BrokerCommand
 	(*BrokerVote)(nil),            // 34: tollgate.node.v1.BrokerVote
-	(*Slot)(nil),                  // 35: tollgate.node.v1.Slot
-	(*LongUpdate)(nil),            // 36: tollgate.node.v1.LongUpdate
-	(*LimitEdits)(nil),            // 37: tollgate.node.v1.LimitEdits
-	(*RegionRow)(nil),             // 38: tollgate.node.v1.RegionRow
-	(*LongTermsRow)(nil),          // 39: tollgate.node.v1.LongTermsRow
-	(*ShareRow)(nil),              // 40: tollgate.node.v1.ShareRow
-	(*UnlistedRow)(nil),           // 41: tollgate.node.v1.UnlistedRow
-	(*Weighings)(nil),             // 42: tollgate.node.v1.Weighings
-	(*v1.Region)(nil),             // 43: tollgate.v1.Region
-	(*MarkRequest)(nil),           // 44: tollgate.node.v1.MarkRequest
-	(*MarkReply)(nil),             // 45: tollgate.node.v1.MarkReply
-	(*ShareChange)(nil),           // 46: tollgate.node.v1.ShareChange
-	(*v1.ShadowRulesRequest)(nil), // 47: tollgate.v1.ShadowRulesRequest
-	(*v1.ShadowRule)(nil),         // 48: tollgate.v1.ShadowRule
+	(*ArrearsRow)(nil),            // 35: tollgate.node.v1.ArrearsRow
+	(*Slot)(nil),                  // 36: tollgate.node.v1.Slot
+	(*LongUpdate)(nil),            // 37: tollgate.node.v1.LongUpdate
+	(*LimitEdits)(nil),            // 38: tollgate.node.v1.LimitEdits
+	(*RegionRow)(nil),             // 39: tollgate.node.v1.RegionRow
+	(*LongTermsRow)(nil),          // 40: tollgate.node.v1.LongTermsRow
+	(*ShareRow)(nil),              // 41: tollgate.node.v1.ShareRow
+	(*UnlistedRow)(nil),           // 42: tollgate.node.v1.UnlistedRow
+	(*Weighings)(nil),             // 43: tollgate.node.v1.Weighings
+	(*v1.Region)(nil),             // 44: tollgate.v1.Region
+	(*MarkRequest)(nil),           // 45: tollgate.node.v1.MarkRequest
+	(*MarkReply)(nil),             // 46: tollgate.node.v1.MarkReply
+	(*ShareChange)(nil),           // 47: tollgate.node.v1.ShareChange
+	(*v1.ShadowRulesRequest)(nil), // 48: tollgate.v1.ShadowRulesRequest
+	(*v1.ShadowRule)(nil),         // 49: tollgate.v1.ShadowRule
 }
 var file_tollgate_node_v1_quota_proto_depIdxs = []int32{
 	1,  // 0: tollgate.node.v1.QuotaCommand.presence:type_name -> tollgate.node.v1.Presence
@@ -3652,63 +3690,65 @@ var file_tollgate_node_v1_quota_proto_depIdxs = []int32{
 	4,  // 6: tollgate.node.v1.QuotaCommand.scatters:type_name -> tollgate.node.v1.ScatterRequest
 	33, // 7: tollgate.node.v1.QuotaCommand.broker:type_name -> tollgate.node.v1.BrokerCommand
 	34, // 8: tollgate.node.v1.QuotaCommand.votes:type_name -> tollgate.node.v1.BrokerVote
-	12, // 9: tollgate.node.v1.Presence.gates:type_name -> tollgate.node.v1.GateRow
-	26, // 10: tollgate.node.v1.Deposit.frame:type_name -> tollgate.node.v1.Frame
-	7,  // 11: tollgate.node.v1.Deposit.receipts:type_name -> tollgate.node.v1.Receipts
-	5,  // 12: tollgate.node.v1.Deposit.awards:type_name -> tollgate.node.v1.Draw
-	8,  // 13: tollgate.node.v1.Receipts.senders:type_name -> tollgate.node.v1.FrameReceipt
-	7,  // 14: tollgate.node.v1.DepositorRow.receipts:type_name -> tollgate.node.v1.Receipts
-	11, // 15: tollgate.node.v1.LedgerUpdate.epoch:type_name -> tollgate.node.v1.EpochRow
-	13, // 16: tollgate.node.v1.LedgerUpdate.rosters:type_name -> tollgate.node.v1.RosterRow
-	16, // 17: tollgate.node.v1.LedgerUpdate.accounts:type_name -> tollgate.node.v1.AccountRow
-	5,  // 18: tollgate.node.v1.LedgerUpdate.awards:type_name -> tollgate.node.v1.Draw
-	6,  // 19: tollgate.node.v1.LedgerUpdate.deliveries:type_name -> tollgate.node.v1.Deposit
-	35, // 20: tollgate.node.v1.LedgerUpdate.slots:type_name -> tollgate.node.v1.Slot
-	36, // 21: tollgate.node.v1.LedgerUpdate.long:type_name -> tollgate.node.v1.LongUpdate
-	6,  // 22: tollgate.node.v1.LedgerUpdate.taken:type_name -> tollgate.node.v1.Deposit
-	6,  // 23: tollgate.node.v1.LedgerUpdate.records:type_name -> tollgate.node.v1.Deposit
-	12, // 24: tollgate.node.v1.RosterRow.gates:type_name -> tollgate.node.v1.GateRow
-	15, // 25: tollgate.node.v1.RosterRow.absences:type_name -> tollgate.node.v1.AbsenceRow
-	14, // 26: tollgate.node.v1.RosterRow.missing:type_name -> tollgate.node.v1.MissingRow
-	17, // 27: tollgate.node.v1.AccountRow.standings:type_name -> tollgate.node.v1.StandingRow
-	5,  // 28: tollgate.node.v1.AccountRow.drawn:type_name -> tollgate.node.v1.Draw
-	37, // 29: tollgate.node.v1.AccountRow.edits:type_name -> tollgate.node.v1.LimitEdits
-	37, // 30: tollgate.node.v1.AccountRow.slot_edits:type_name -> tollgate.node.v1.LimitEdits
-	20, // 31: tollgate.node.v1.LedgerRow.head:type_name -> tollgate.node.v1.LedgerHead
-	13, // 32: tollgate.node.v1.LedgerRow.roster:type_name -> tollgate.node.v1.RosterRow
-	16, // 33: tollgate.node.v1.LedgerRow.account:type_name -> tollgate.node.v1.AccountRow
-	22, // 34: tollgate.node.v1.LedgerRow.keeper:type_name -> tollgate.node.v1.KeeperRow
-	6,  // 35: tollgate.node.v1.LedgerRow.deposit:type_name -> tollgate.node.v1.Deposit
-	38, // 36: tollgate.node.v1.LedgerRow.region:type_name -> tollgate.node.v1.RegionRow
-	39, // 37: tollgate.node.v1.LedgerRow.long_terms:type_name -> tollgate.node.v1.LongTermsRow
-	40, // 38: tollgate.node.v1.LedgerRow.share:type_name -> tollgate.node.v1.ShareRow
-	9,  // 39: tollgate.node.v1.LedgerRow.depositor:type_name -> tollgate.node.v1.DepositorRow
-	41, // 40: tollgate.node.v1.LedgerRow.unlisted:type_name -> tollgate.node.v1.UnlistedRow
-	19, // 41: tollgate.node.v1.LedgerRow.region_settings:type_name -> tollgate.node.v1.RegionSettings
-	42, // 42: tollgate.node.v1.LedgerRow.weighings:type_name -> tollgate.node.v1.Weighings
-	43, // 43: tollgate.node.v1.RegionSettings.regions:type_name -> tollgate.v1.Region
-	11, // 44: tollgate.node.v1.LedgerHead.epoch:type_name -> tollgate.node.v1.EpochRow
-	21, // 45: tollgate.node.v1.LedgerHead.dated_edits:type_name -> tollgate.node.v1.DatedEdit
-	12, // 46: tollgate.node.v1.KeeperRow.gates:type_name -> tollgate.node.v1.GateRow
-	25, // 47: tollgate.node.v1.QuotaBatch.hello:type_name -> tollgate.node.v1.Hello
-	26, // 48: tollgate.node.v1.QuotaBatch.frames:type_name -> tollgate.node.v1.Frame
-	0,  // 49: tollgate.node.v1.QuotaBatch.command:type_name -> tollgate.node.v1.QuotaCommand
-	30, // 50: tollgate.node.v1.QuotaBatch.surveys:type_name -> tollgate.node.v1.Survey
-	24, // 51: tollgate.node.v1.QuotaBatch.tally:type_name -> tollgate.node.v1.Tally
-	44, // 52: tollgate.node.v1.QuotaBatch.request:type_name -> tollgate.node.v1.MarkRequest
-	45, // 53: tollgate.node.v1.QuotaBatch.reply:type_name -> tollgate.node.v1.MarkReply
-	46, // 54: tollgate.node.v1.QuotaBatch.wanted:type_name -> tollgate.node.v1.ShareChange
-	27, // 55: tollgate.node.v1.Frame.statement:type_name -> tollgate.node.v1.DebtStatement
-	32, // 56: tollgate.node.v1.DebtStatement.lost:type_name -> tollgate.node.v1.DebtStatement.LostEntry
-	29, // 57: tollgate.node.v1.Loans.loans:type_name -> tollgate.node.v1.Loan
-	31, // 58: tollgate.node.v1.Survey.lines:type_name -> tollgate.node.v1.SurveyLine
-	47, // 59: tollgate.node.v1.Survey.shadows:type_name -> tollgate.v1.ShadowRulesRequest
-	48, // 60: tollgate.node.v1.Survey.shadow_rules:type_name -> tollgate.v1.ShadowRule
-	61, // [61:61] is the sub-list for method output_type
-	61, // [61:61] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	35, // 9: tollgate.node.v1.QuotaCommand.arrears:type_name -> tollgate.node.v1.ArrearsRow
+	12, // 10: tollgate.node.v1.Presence.gates:type_name -> tollgate.node.v1.GateRow
+	26, // 11: tollgate.node.v1.Deposit.frame:type_name -> tollgate.node.v1.Frame
+	7,  // 12: tollgate.node.v1.Deposit.receipts:type_name -> tollgate.node.v1.Receipts
+	5,  // 13: tollgate.node.v1.Deposit.awards:type_name -> tollgate.node.v1.Draw
+	8,  // 14: tollgate.node.v1.Receipts.senders:type_name -> tollgate.node.v1.FrameReceipt
+	7,  // 15: tollgate.node.v1.DepositorRow.receipts:type_name -> tollgate.node.v1.Receipts
+	11, // 16: tollgate.node.v1.LedgerUpdate.epoch:type_name -> tollgate.node.v1.EpochRow
+	13, // 17: tollgate.node.v1.LedgerUpdate.rosters:type_name -> tollgate.node.v1.RosterRow
+	16, // 18: tollgate.node.v1.LedgerUpdate.accounts:type_name -> tollgate.node.v1.AccountRow
+	5,  // 19: tollgate.node.v1.LedgerUpdate.awards:type_name -> tollgate.node.v1.Draw
+	6,  // 20: tollgate.node.v1.LedgerUpdate.deliveries:type_name -> tollgate.node.v1.Deposit
+	36, // 21: tollgate.node.v1.LedgerUpdate.slots:type_name -> tollgate.node.v1.Slot
+	37, // 22: tollgate.node.v1.LedgerUpdate.long:type_name -> tollgate.node.v1.LongUpdate
+	6,  // 23: tollgate.node.v1.LedgerUpdate.taken:type_name -> tollgate.node.v1.Deposit
+	6,  // 24: tollgate.node.v1.LedgerUpdate.records:type_name -> tollgate.node.v1.Deposit
+	12, // 25: tollgate.node.v1.RosterRow.gates:type_name -> tollgate.node.v1.GateRow
+	15, // 26: tollgate.node.v1.RosterRow.absences:type_name -> tollgate.node.v1.AbsenceRow
+	14, // 27: tollgate.node.v1.RosterRow.missing:type_name -> tollgate.node.v1.MissingRow
+	17, // 28: tollgate.node.v1.AccountRow.standings:type_name -> tollgate.node.v1.StandingRow
+	5,  // 29: tollgate.node.v1.AccountRow.drawn:type_name -> tollgate.node.v1.Draw
+	38, // 30: tollgate.node.v1.AccountRow.edits:type_name -> tollgate.node.v1.LimitEdits
+	38, // 31: tollgate.node.v1.AccountRow.slot_edits:type_name -> tollgate.node.v1.LimitEdits
+	20, // 32: tollgate.node.v1.LedgerRow.head:type_name -> tollgate.node.v1.LedgerHead
+	13, // 33: tollgate.node.v1.LedgerRow.roster:type_name -> tollgate.node.v1.RosterRow
+	16, // 34: tollgate.node.v1.LedgerRow.account:type_name -> tollgate.node.v1.AccountRow
+	22, // 35: tollgate.node.v1.LedgerRow.keeper:type_name -> tollgate.node.v1.KeeperRow
+	6,  // 36: tollgate.node.v1.LedgerRow.deposit:type_name -> tollgate.node.v1.Deposit
+	39, // 37: tollgate.node.v1.LedgerRow.region:type_name -> tollgate.node.v1.RegionRow
+	40, // 38: tollgate.node.v1.LedgerRow.long_terms:type_name -> tollgate.node.v1.LongTermsRow
+	41, // 39: tollgate.node.v1.LedgerRow.share:type_name -> tollgate.node.v1.ShareRow
+	9,  // 40: tollgate.node.v1.LedgerRow.depositor:type_name -> tollgate.node.v1.DepositorRow
+	42, // 41: tollgate.node.v1.LedgerRow.unlisted:type_name -> tollgate.node.v1.UnlistedRow
+	19, // 42: tollgate.node.v1.LedgerRow.region_settings:type_name -> tollgate.node.v1.RegionSettings
+	43, // 43: tollgate.node.v1.LedgerRow.weighings:type_name -> tollgate.node.v1.Weighings
+	35, // 44: tollgate.node.v1.LedgerRow.arrears:type_name -> tollgate.node.v1.ArrearsRow
+	44, // 45: tollgate.node.v1.RegionSettings.regions:type_name -> tollgate.v1.Region
+	11, // 46: tollgate.node.v1.LedgerHead.epoch:type_name -> tollgate.node.v1.EpochRow
+	21, // 47: tollgate.node.v1.LedgerHead.dated_edits:type_name -> tollgate.node.v1.DatedEdit
+	12, // 48: tollgate.node.v1.KeeperRow.gates:type_name -> tollgate.node.v1.GateRow
+	25, // 49: tollgate.node.v1.QuotaBatch.hello:type_name -> tollgate.node.v1.Hello
+	26, // 50: tollgate.node.v1.QuotaBatch.frames:type_name -> tollgate.node.v1.Frame
+	0,  // 51: tollgate.node.v1.QuotaBatch.command:type_name -> tollgate.node.v1.QuotaCommand
+	30, // 52: tollgate.node.v1.QuotaBatch.surveys:type_name -> tollgate.node.v1.Survey
+	24, // 53: tollgate.node.v1.QuotaBatch.tally:type_name -> tollgate.node.v1.Tally
+	45, // 54: tollgate.node.v1.QuotaBatch.request:type_name -> tollgate.node.v1.MarkRequest
+	46, // 55: tollgate.node.v1.QuotaBatch.reply:type_name -> tollgate.node.v1.MarkReply
+	47, // 56: tollgate.node.v1.QuotaBatch.wanted:type_name -> tollgate.node.v1.ShareChange
+	27, // 57: tollgate.node.v1.Frame.statement:type_name -> tollgate.node.v1.DebtStatement
+	32, // 58: tollgate.node.v1.DebtStatement.lost:type_name -> tollgate.node.v1.DebtStatement.LostEntry
+	29, // 59: tollgate.node.v1.Loans.loans:type_name -> tollgate.node.v1.Loan
+	31, // 60: tollgate.node.v1.Survey.lines:type_name -> tollgate.node.v1.SurveyLine
+	48, // 61: tollgate.node.v1.Survey.shadows:type_name -> tollgate.v1.ShadowRulesRequest
+	49, // 62: tollgate.node.v1.Survey.shadow_rules:type_name -> tollgate.v1.ShadowRule
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_quota_proto_init() }
@@ -3731,6 +3771,7 @@ func file_tollgate_node_v1_quota_proto_init() {
 		(*LedgerRow_Unlisted)(nil),
 		(*LedgerRow_RegionSettings)(nil),
 		(*LedgerRow_Weighings)(nil),
+		(*LedgerRow_Arrears)(nil),
 	}
 	file_tollgate_node_v1_quota_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
