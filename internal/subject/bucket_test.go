@@ -11,9 +11,6 @@ import (
 // The bucket gains a token every 2 s, and is asked for one 268 ns too soon.
 func TestNoTokenComesEarlyByAPartOfAMicrosecond(t *testing.T) {
 	knownbug.WithControl(t, func(t *testing.T, betweenMicroseconds bool) {
-		if betweenMicroseconds && knownbug.Shows(t, "early-token", " 1 calls were paid .*; want 0") {
-			return
-		}
 		r := newRegion(t, 1)
 		id := r.limit(perKey("acme", 30, 60, 6))
 		if r.run(time.Second); betweenMicroseconds {

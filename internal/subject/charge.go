@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/sys/prefetch"
@@ -25,6 +26,7 @@ type debit struct {
 	index   int // among the call's items
 	subject uint64
 	shadow  bool
+	isLate  bool // the call came some nanoseconds after the shard's clock
 	terms   grant.SubjectTerms
 
 	table            *table
@@ -59,7 +61,7 @@ func (c *Counter) chargeWithSubjects(items []grant.Item, now clock.Instant, mayW
 		if !item.PerSubject {
 			continue
 		}
-		debits = append(debits, debit{index: i, outcome: grant.Unavailable})
+		debits = append(debits, debit{index: i, isLate: now.Wall > int64(s.clock)*int64(time.Microsecond), outcome: grant.Unavailable})
 		d := &debits[len(debits)-1]
 		if d.shadow = item.Shadow; counts && c.read(s, item, d) {
 			d.outcome = c.assess(s, d)
@@ -177,21 +179,36 @@ func (c *Counter) fearedDebt(s *shard, d *debit) int64 {
 	}
 	deal := c.accounts.Deal()
 	if d.table.window == 0 {
-		until := s.doubtUntil()
-		if until <= firstUse(&d.terms) {
-			until = 0
-		}
-		if until = max(until, startOf(deal.ClosedUntil(s.clock.time()))); until == 0 {
-			return 0
-		}
-		return min(max(d.most-d.table.rate.between(until+c.skew(), s.clock), 0), mostDebt)
+		return c.fearedOfBucket(s, d, startOf(deal.ClosedUntil(s.clock.time())))
 	}
 	w := d.terms.Period.At(s.clock.time())
-	closed := deal.Closed(w) && !(w.Long() && (deal.Reopened() || c.accounts.Reopened(d.terms.ID, w)))
+	closed := deal.Closed(w)
+	if closed && c.isReopened(d.terms.ID, w) {
+		if closed = false; s.doubtUntil() < startOf(deal.ReopenedAt()) { // the operator has granted whatever was in doubt
+			return 0
+		}
+	}
 	if closed || s.doubtsWindow(&d.terms) {
 		return d.most
 	}
 	return 0
+}
+
+// isReopened reports whether a window that an earlier epoch has used may be charged. That waits for the counts on the gate's disk.
+func (c *Counter) isReopened(id uint32, w account.Window) bool {
+	return w.Long() && !c.inheriting.Load() && (c.accounts.Deal().Reopened() || c.accounts.Reopened(id, w))
+}
+
+// fearedOfBucket is fearedDebt for a bucket that an earlier epoch may have used until some moment, under any burst.
+func (c *Counter) fearedOfBucket(s *shard, d *debit, closedUntil moment) (feared int64) {
+	refill := &d.table.rate
+	if closedUntil != 0 {
+		feared = d.most - refill.between(closedUntil+c.skew(), s.clock)
+	}
+	if until := s.doubtUntil(); until > firstUse(&d.terms) {
+		feared = max(feared, refill.mostOwedAt(until, d.most)-refill.between(until+c.skew(), s.clock))
+	}
+	return min(max(feared, 0), mostDebt)
 }
 
 // skew returns how far apart the clocks of two gates may be.
@@ -226,6 +243,9 @@ func pay(s *shard, debits []debit, bill *grant.Bill) {
 func (d *debit) record(s *shard) {
 	d.table.rows.set(d.place, d.subject, min(d.debt-d.beside+d.cost, mostDebt))
 	s.noteChange(d.table, d.subject)
+	if wasFull := d.debt < min(d.table.rate.present, d.cost); wasFull && d.isLate {
+		d.table.begunLate = append(d.table.begunLate, d.subject)
+	}
 }
 
 // countShadow also counts the calls over a window's limit, since it may be enforced with a higher one.

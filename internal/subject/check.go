@@ -35,7 +35,7 @@ func (s *shard) check() error {
 		return errors.New("it has told more than it has learnt")
 	}
 	for _, t := range s.tables {
-		if t.at > s.clock {
+		if t.at > s.clock && t.window == 0 {
 			return fmt.Errorf("account %d is ahead of the clock", t.id.account)
 		} else if err := t.rows.check(); err != nil {
 			return fmt.Errorf("account %d: %w", t.id.account, err)

@@ -12,6 +12,7 @@
 package subject
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,12 +28,13 @@ type Counter struct {
 	region   string
 	memory   memory
 
-	rota        atomic.Pointer[rota] // of some deal that accounts has had
-	predecessor atomic.Uint64        // a stopped incarnation all of whose rows this gate has, or zero
-	inheriting  atomic.Bool          // see SetInheriting
-	senders     atomic.Int32         // see Expect
-	leaving     atomic.Bool          // see PrepareToLeave
-	stopped     atomic.Bool
+	rota         atomic.Pointer[rota] // of some deal that accounts has had
+	predecessors sync.Map             // its keys are the stopped incarnations all of whose rows this gate has
+	endedEpoch   atomic.Uint64        // of the last parcel that was taken only in part, as of an earlier epoch
+	inheriting   atomic.Bool          // see SetInheriting
+	senders      atomic.Int32         // see Expect
+	leaving      atomic.Bool          // see PrepareToLeave
+	stopped      atomic.Bool
 	// settled is a deal under which the gate has nothing to hand over, and will have nothing. It saves Heirs a look at every shard.
 	settled atomic.Pointer[ledger.Deal]
 	lessons atomic.Uint64 // how often a parcel has said what is known of a shard
@@ -67,11 +69,15 @@ func (c *Counter) changeRate(account uint32, now clock.Instant) {
 
 // presentRate returns a bucket's rate by the terms that the gate has, or otherwise if it has none.
 func (c *Counter) presentRate(id limitID, otherwise rate) rate {
-	var terms grant.SubjectTerms
-	if !c.accounts.SubjectTerms(&grant.Item{Account: uint32(id.account), Quoted: true, Created: id.created}, &terms) {
-		return otherwise
+	if terms, exists := c.termsOf(id); exists {
+		return rateOf(&terms)
 	}
-	return rateOf(&terms)
+	return otherwise
+}
+
+func (c *Counter) termsOf(id limitID) (terms grant.SubjectTerms, exists bool) {
+	exists = c.accounts.SubjectTerms(&grant.Item{Account: uint32(id.account), Quoted: true, Created: id.created}, &terms)
+	return terms, exists
 }
 
 // A moment is a time in Unix microseconds.

@@ -172,9 +172,6 @@ func TestPuttingALimitAgainChangesNothingAfterACrash(t *testing.T) {
 
 func TestABurstThatIsRaisedTwiceIsWholeLongAfterACrash(t *testing.T) {
 	knownbug.WithControl(t, func(t *testing.T, twice bool) {
-		if twice && knownbug.Shows(t, "TE2", "calls were paid .*; want 1500") {
-			return
-		}
 		r := newRegion(t, 1)
 		id := r.limit(perKey("acme", 50, 1, 100))
 		r.gates[0].kill()

@@ -33,7 +33,7 @@ func (c *Counter) heirOf(s *shard) *ledger.Gate {
 	}
 	for m := s.clock; m != never; {
 		turn := r.at(s.number, m)
-		if turn.gate != nil && !turn.of(self) && !turn.of(c.predecessor.Load()) {
+		if turn.gate != nil && !turn.of(self) && !c.succeeds(turn) {
 			return turn.gate
 		}
 		m = turn.until
@@ -280,7 +280,7 @@ func (sc *shardCopy) fill(part *nodev1.SubjectShard, room int) (seen int) {
 		t.follow(sc.shard)
 		part.Rows = append(part.Rows, &nodev1.SubjectRows{
 			Account: uint32(t.id.account), Created: t.id.created, Doubter: t.id.doubter,
-			Seconds: uint32(t.window / second), Refill: t.rate.present, At: int64(t.at), Seed: t.rows.seed,
+			Seconds: uint32(t.window / second), Refill: t.rate.present, At: int64(min(t.at, sc.shard.clock)), Seed: t.rows.seed,
 		})
 		return part.Rows[len(part.Rows)-1]
 	}
@@ -347,5 +347,31 @@ func (c *Counter) Bequeath(now clock.Instant, write func(*nodev1.SubjectParcel) 
 	if c.accounts.Deal().Epoch != h.epoch {
 		return errors.New("the cluster has begun another epoch")
 	}
-	return write(&nodev1.SubjectParcel{Epoch: h.epoch, Region: c.region, Stopped: c.accounts.Incarnation()})
+	for _, stopped := range append(c.unfinishedPredecessors(), c.accounts.Incarnation()) {
+		if err := write(&nodev1.SubjectParcel{Epoch: h.epoch, Region: c.region, Stopped: stopped}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// unfinishedPredecessors returns those that may have a turn which some shard's clock has not passed.
+func (c *Counter) unfinishedPredecessors() (all []uint64) {
+	passed := never
+	for i := range c.shards {
+		s := &c.shards[i]
+		s.mu.Lock()
+		passed = min(passed, s.clock)
+		s.mu.Unlock()
+	}
+	// A predecessor that no roster has listed yet would be listed no later than this gate.
+	deal := c.accounts.Deal()
+	wasListed := deal.Known(c.accounts.Incarnation()) != nil
+	for key := range c.predecessors.Range {
+		if stopped := key.(uint64); !wasListed || passed.time() < deal.UnlistedFrom(stopped) {
+			all = append(all, stopped)
+		}
+	}
+	slices.Sort(all)
+	return all
 }

@@ -12,9 +12,7 @@ import (
 type rate struct {
 	present int64
 	since   moment
-	// From gainFrom until since, no rate was below earlier, and they added up to at least gain.
-	gainFrom      moment
-	gain, earlier int64
+	past    account.Past // until then
 }
 
 // finer is how many of a table's units make one of a bucket's account, whose refill is a whole number each millisecond.
@@ -25,21 +23,58 @@ func eachMicrosecond(eachSecond int64) int64 {
 }
 
 func rateOf(t *grant.SubjectTerms) rate {
-	return rate{eachMicrosecond(t.Limit), startOf(t.Edited), startOf(t.Earlier.From), t.Earlier.Gain * finer, eachMicrosecond(t.Earlier.Slowest)}
+	return rate{eachMicrosecond(t.Limit), startOf(t.Edited), t.Past}
+}
+
+// startOf returns when an era began. The one after the last is the present.
+func (r *rate) startOf(era int) moment {
+	if eras := r.past.Eras(); era < len(eras) {
+		return startOf(eras[era].From)
+	}
+	return r.since
 }
 
 // between returns what a bucket gains from one moment to another. That is negative if the second is the earlier.
-func (r rate) between(from, to moment) int64 {
+func (r *rate) between(from, to moment) int64 {
+	if min(from, to) >= r.since {
+		return refillIn(to-from, r.present)
+	}
 	if to < from { // it is added to a debt, so the lowest rate will not do
-		return refillIn(to-from, max(r.present, r.earlier))
+		fastest := r.present
+		for _, e := range r.past.Eras() {
+			fastest = max(fastest, eachMicrosecond(e.Slowest))
+		}
+		return refillIn(to-from, fastest)
 	}
-	edit := min(max(r.since, from), to)
-	known := min(max(r.gainFrom, from), edit)
-	beforeEdit := refillIn(edit-known, r.earlier)
-	if known == r.gainFrom && edit == r.since {
-		beforeEdit = max(beforeEdit, r.gain)
+	within := func(start, end moment) moment { return max(min(end, to)-max(start, from), 0) }
+	gain := refillIn(within(0, r.startOf(0)), eachMicrosecond(account.LeastRate)) + refillIn(within(r.since, never), r.present)
+	for i, e := range r.past.Eras() {
+		start, end := r.startOf(i), r.startOf(i+1)
+		part := refillIn(within(start, end), eachMicrosecond(e.Slowest))
+		if from <= start && end <= to {
+			part = max(part, e.Gain*finer)
+		}
+		gain += part
 	}
-	return min(refillIn(known-from, eachMicrosecond(account.LeastRate))+beforeEdit+refillIn(to-edit, r.present), mostDebt)
+	return min(gain, mostDebt)
+}
+
+// mostOwedAt returns the most that a subject can have owed at some moment, up to the present burst.
+func (r *rate) mostOwedAt(m moment, burst int64) (owed int64) {
+	mayHaveBegun := func(era int) bool { return r.startOf(era) <= m+moment(account.Lead.Microseconds()) }
+	leftOf := func(debt int64, before int) int64 { // gates go by old terms until they hear of new ones
+		return debt - r.between(min(r.startOf(before)+moment(account.HeardBy.Microseconds()), m), m)
+	}
+	eras := r.past.Eras()
+	if mayHaveBegun(len(eras)) {
+		return burst
+	} else if r.startOf(0) != 0 { // its first terms went unrecorded
+		owed = leftOf(burst, 0)
+	}
+	for i := 0; mayHaveBegun(i); i++ {
+		owed = max(owed, leftOf(eras[i].Burst*finer, i+1))
+	}
+	return min(owed, burst)
 }
 
 // mostDebt is above any burst in fine units, and a few of it can be added without overflow.

@@ -1,6 +1,7 @@
 package subject
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -12,9 +13,6 @@ import (
 // The gate stops cleanly, so its disk has the count.
 func TestAReopeningDoesNotGiveASubjectItsSpentDayAgain(t *testing.T) {
 	knownbug.WithControl(t, func(t *testing.T, restored bool) {
-		if restored && knownbug.Shows(t, "LE4", "20 calls were paid .*; want 0") {
-			return
-		}
 		r := newRegion(t, 1)
 		id := r.limit(perKey("acme", 20, 86400, 0))
 		r.mustSpend(20, grant.Reached, item(id, 1))
@@ -38,9 +36,6 @@ func TestAReopeningDoesNotGiveASubjectItsSpentDayAgain(t *testing.T) {
 // A keeper that outlived the old epoch saves a list of gates that it made before they stopped.
 func TestAReopeningOpensSubjectsThoughAnOldListNamesAStoppedGate(t *testing.T) {
 	knownbug.WithControl(t, func(t *testing.T, oldList bool) {
-		if oldList && knownbug.Shows(t, "OP7", "call 1 of 99 had the outcome") {
-			return
-		}
 		r := newRegion(t, 1)
 		id, stopped := r.limit(perKey("acme", 100, 86400, 0)), r.gates[0]
 		r.mustPay(1, item(id, 1))
@@ -54,4 +49,57 @@ func TestAReopeningOpensSubjectsThoughAnOldListNamesAStoppedGate(t *testing.T) {
 		r.work()
 		r.mustPay(99, item(id, 1))
 	})
+}
+
+func TestAListOfGatesFromAnEarlierEpochIsIgnored(t *testing.T) {
+	r := newRegion(t, 0)
+	r.restore()
+	old := &nodev1.Presence{Epoch: 1, Gates: []*nodev1.GateRow{{Incarnation: 7, Name: "eu/gate-0"}}}
+	r.commit(func() { r.ledger.Apply(r.entry, &nodev1.QuotaCommand{Presence: old}) })
+	if r.ledger.Deal().Known(7) != nil {
+		t.Error("the gate is listed")
+	}
+}
+
+// Other gates count most of the tenants afterwards.
+func TestCountsOutliveEpochsAtAnyGate(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		r := newRegion(t, 3)
+		ids := r.dailyLimits()
+		for range 2 {
+			var disks [][]*nodev1.SubjectParcel
+			for restarts && len(r.gates) > 0 {
+				disks = append(disks, r.gates[0].bequeath())
+			}
+			r.restore()
+			r.start(fmt.Sprint("eu/new-", r.starts))
+			for _, disk := range disks {
+				r.restart(fmt.Sprint("eu/new-", r.starts), disk)
+			}
+			r.run(20 * time.Second)
+			r.commit(func() { r.ledger.Apply(r.entry, &nodev1.QuotaCommand{ReopenNew: true}) })
+			r.run(time.Second)
+			for _, id := range ids {
+				r.mustPay(10, item(id, 1))
+			}
+		}
+		for _, id := range ids {
+			r.mustSpend(79, grant.Reached, item(id, 1))
+		}
+		r.check()
+	}
+}
+
+func TestAReopeningCoversNoLaterCrash(t *testing.T) {
+	r := newRegion(t, 1)
+	id := r.limit(perKey("acme", 20, 86400, 0))
+	r.restore()
+	r.run(10 * time.Second)
+	r.commit(func() { r.ledger.Apply(r.entry, &nodev1.QuotaCommand{ReopenNew: true}) })
+	r.work()
+	r.mustSpend(20, grant.Reached, item(id, 1))
+	r.gates[0].kill()
+	r.start("eu/again")
+	r.run(10 * time.Second)
+	r.mustSpend(0, grant.Empty, item(id, 1))
 }

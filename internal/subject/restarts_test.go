@@ -45,9 +45,6 @@ func (r *region) wantNoneShutOut(ids []uint32) {
 
 func TestAGateThatIsBackLateKeepsItsCountsThoughAnotherRegionDeploys(t *testing.T) {
 	knownbug.WithControl(t, func(t *testing.T, deploys bool) {
-		if deploys && knownbug.Shows(t, "HP6", "tenants are shut out") {
-			return
-		}
 		r := newRegion(t, 2)
 		ids := r.dailyLimits()
 		early, late := r.gates[0].bequeath(), r.gates[0].bequeath()
@@ -71,9 +68,6 @@ func TestAGateThatIsBackLateKeepsItsCountsThoughAnotherRegionDeploys(t *testing.
 
 func TestTwoRestartsInARowKeepTheCounts(t *testing.T) {
 	knownbug.WithControl(t, func(t *testing.T, quick bool) {
-		if quick && knownbug.Shows(t, "HP11", "tenants are shut out") {
-			return
-		}
 		r, between := newRegion(t, 1), 5*time.Second
 		if quick {
 			between = 500 * time.Millisecond
@@ -140,9 +134,6 @@ func TestACallDuringAPauseCostsABucketOneToken(t *testing.T) {
 // The gate reads its disk before the log lists it. In the control, another region's gate runs throughout.
 func TestABucketRefillsWhileEveryGateIsStopped(t *testing.T) {
 	knownbug.WithControl(t, func(t *testing.T, allStop bool) {
-		if allStop && knownbug.Shows(t, "HP3", `the bucket allowed only \d+ of 100`) {
-			return
-		}
 		r := newRegion(t, 1)
 		if !allStop {
 			r.start("us/gate")

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sort"
 	"strings"
 
 	"github.com/tollgate/tollgate/internal/quota/account"
@@ -93,8 +94,9 @@ const never moment = math.MaxInt64
 // at returns the turn that includes a moment.
 func (r *rota) at(shard uint16, m moment) turn {
 	i, until := len(r.stretches)-1, never
-	for ; i > 0 && r.stretches[i].from > m; i-- {
-		until = r.stretches[i].from
+	if i > 0 && r.stretches[i].from > m {
+		i = sort.Search(i, func(i int) bool { return r.stretches[i+1].from > m })
+		until = r.stretches[i+1].from
 	}
 	s := &r.stretches[i]
 	switch {

@@ -25,7 +25,7 @@ var rules = []rule{
 	{"a shard's clock never falls", "shard.go", "if to = max(to, s.clock); to < s.countsUntil {", "if to < s.countsUntil && to > s.doubtUntil() {\n\t\ts.countThrough(to)\n\t\treturn true\n\t} else if to = max(to, s.clock); to < s.countsUntil {"},
 	{"another gate's turn is unknown", "shard.go", "case turn.vacant():", "case turn.certainty == certain:"},
 	{"a window in doubt is full", "charge.go", "closed || s.doubtsWindow(&d.terms)", "closed"},
-	{"a bucket in doubt was empty", "charge.go", "; until == 0 {", "; true {"},
+	{"a bucket in doubt was empty", "charge.go", "; until > firstUse(&d.terms) {", "; false {"},
 	{"by the slowest clock", "charge.go", "until+c.skew()", "until"},
 	{"a restore closes windows", "charge.go", "closed || s.", "closed && false || s."},
 	{"and empties buckets", "charge.go", "startOf(deal.ClosedUntil(s.clock.time()))", "0"},
@@ -38,7 +38,7 @@ var rules = []rule{
 	{"the higher debt is kept", "take.go", "theirs > debt {", "theirs > 0 && debt >= 0 {"},
 	{"a bucket is handed over by the slowest clock", "take.go", "at+c.skew()", "at"},
 	{"and at the lower rate", "take.go", "min(t.rate.present, list.Refill)", "t.rate.present + 0"},
-	{"a raise does not apply to earlier times", "rate.go", "edit-known, r.earlier", "edit-known, r.present"},
+	{"a raise does not apply to earlier times", "rate.go", "within(start, end), eachMicrosecond(e.Slowest)", "within(start, end), r.present"},
 	{"a disk covers only its own gate's turns", "take.go", "if turn.of(stopped) {", "if true {"},
 }
 

@@ -46,6 +46,9 @@ type limitID struct {
 // advance moves a shard's clock towards a moment, as far as the gate knows the rota. It reports whether the clock is there or later,
 // and it is this gate's turn.
 func (c *Counter) advance(s *shard, to moment, mono time.Duration) (counts bool) {
+	if isFirst := s.mono == 0; isFirst { // the clock may yet have to catch up, which is no jump
+		s.offset = to - moment(mono/time.Microsecond)
+	}
 	counts, s.mono = c.followRota(s, to), max(s.mono, mono)
 	const rounding = 1
 	offset := s.clock - moment(s.mono/time.Microsecond)
@@ -60,7 +63,7 @@ func (c *Counter) advance(s *shard, to moment, mono time.Duration) (counts bool)
 func (c *Counter) followRota(s *shard, to moment) (counts bool) {
 	r, horizon := c.view() // under the shard's lock, so that it never goes back to an earlier epoch
 	if s.epoch != r.deal.Epoch {
-		s.enter(r.deal.Epoch)
+		s.enter(r.deal, to)
 	}
 	if to = max(to, s.clock); to < s.countsUntil {
 		s.countThrough(to)
@@ -77,7 +80,7 @@ func (c *Counter) followRota(s *shard, to moment) (counts bool) {
 			s.countThrough(min(to, end))
 		case turn.vacant():
 			s.known.add(span{s.clock, min(to, end)})
-		case turn.of(c.predecessor.Load()):
+		case c.succeeds(turn):
 			s.learn(span{s.clock, min(to, end)})
 		}
 		if s.clock = min(to, end); to < end {
@@ -115,16 +118,6 @@ func (s *shard) doubtUntil() moment {
 // doubtsWindow reports whether a limit's open window may have such charges.
 func (s *shard) doubtsWindow(t *grant.SubjectTerms) bool {
 	return s.doubtUntil() > max(firstUse(t), startOf(t.Period.At(s.clock.time()).Start))
-}
-
-// enter starts afresh in an epoch, which may begin earlier than the last one ended. The deal closes the times that others have used.
-func (s *shard) enter(epoch uint64) {
-	for _, t := range s.tables {
-		t.rows.free()
-	}
-	s.epoch, s.clock, s.countsUntil, s.lastTaken = epoch, 0, 0, 0
-	s.known, s.tables, s.copying = nil, nil, nil
-	s.told = s.learnt
 }
 
 // list returns the tables, in an order that does not depend on chance.

@@ -13,11 +13,13 @@ type table struct {
 	at      moment // the debts are as of this time
 	skipped moment // the shard's, at that time
 	rows    rows
+	// begunLate has the subjects whose buckets were full for a part of the microsecond of at. They gain nothing in it.
+	begunLate []uint64
 }
 
 // follow lowers every debt by what the time that has passed in its shard pays of it.
 func (t *table) follow(s *shard) {
-	if s.clock == t.at {
+	if s.clock <= t.at { // a table that has outlived its epoch can be ahead
 		return
 	}
 	if s.clock/second != t.at/second {
@@ -26,7 +28,14 @@ func (t *table) follow(s *shard) {
 	if t.window == 0 {
 		t.at = min(t.at+s.skipped-t.skipped, s.clock)
 	}
-	t.rows.forgive(t.paidBetween(t.at, s.clock))
+	paid := t.paidBetween(t.at, s.clock)
+	for _, subject := range t.begunLate {
+		if p, debt := t.rows.find(subject); debt > 0 {
+			t.rows.set(p, subject, debt+t.rate.present)
+		}
+	}
+	t.begunLate = t.begunLate[:0]
+	t.rows.forgive(paid)
 	t.at, t.skipped = s.clock, s.skipped
 }
 

@@ -42,8 +42,8 @@ func (c *Counter) Take(p *nodev1.SubjectParcel, now clock.Instant) error {
 			return err
 		}
 	}
-	if p.Stopped != 0 {
-		return c.succeed(p.Stopped, p.Epoch)
+	if countedNothing := p.Epoch == 0; p.Stopped != 0 && (countedNothing || c.isPresent(p.Epoch)) {
+		c.succeed(p.Stopped)
 	}
 	return nil
 }
@@ -58,7 +58,11 @@ func (c *Counter) takeShard(s *shard, part *nodev1.SubjectShard, of *nodev1.Subj
 		return errMalformed
 	case len(part.Rows) > 0 && c.memory.used.Load() > 2*c.memory.most:
 		return errNoMemory
-	case c.accounts.Deal().Epoch != of.Epoch:
+	case c.accounts.Deal().Epoch != of.Epoch && of.To == 0:
+		c.endedEpoch.Store(of.Epoch)
+		c.advance(s, momentOf(now), now.Mono)
+		return c.takeFromEpoch(s, part, of.Epoch, momentOf(now))
+	case !c.isPresent(of.Epoch):
 		return errMisdirected
 	}
 	if c.advance(s, max(momentOf(now), moment(part.Clock)), now.Mono); s.clock < moment(part.Clock) || s.epoch != of.Epoch {
@@ -68,7 +72,7 @@ func (c *Counter) takeShard(s *shard, part *nodev1.SubjectShard, of *nodev1.Subj
 		return errStopped
 	}
 	for _, list := range part.Rows {
-		c.takeRows(s, list, max(s.clock, momentOf(now)))
+		c.takeRows(s, limitID{uint64(list.Account), list.Created, s.admitDoubter(list.Doubter)}, list, max(s.clock, momentOf(now)))
 		s.lastTaken = s.clock
 	}
 	for known := range slices.Chunk(part.Known, 2) {
@@ -76,6 +80,11 @@ func (c *Counter) takeShard(s *shard, part *nodev1.SubjectShard, of *nodev1.Subj
 		c.lessons.Add(1)
 	}
 	return nil
+}
+
+// isPresent reports whether the gate is in an epoch, and has passed over no parcel of it.
+func (c *Counter) isPresent(epoch uint64) bool {
+	return epoch == c.accounts.Deal().Epoch && epoch != c.endedEpoch.Load()
 }
 
 func isSound(part *nodev1.SubjectShard) bool {
@@ -89,8 +98,7 @@ func isSound(part *nodev1.SubjectShard) bool {
 
 // takeRows gives each subject the higher of two debts. Each charge was added to a debt that was no less than the subject's true one,
 // so the row of its latest charge covers all the earlier ones.
-func (c *Counter) takeRows(s *shard, list *nodev1.SubjectRows, arrived moment) {
-	id := limitID{uint64(list.Account), list.Created, s.admitDoubter(list.Doubter)}
+func (c *Counter) takeRows(s *shard, id limitID, list *nodev1.SubjectRows, arrived moment) {
 	t := s.tables[id]
 	if t == nil {
 		t = &table{id: id, window: moment(list.Seconds) * second, rows: newRows(&c.memory, list.Seed)}
@@ -117,16 +125,13 @@ func (c *Counter) takeRows(s *shard, list *nodev1.SubjectRows, arrived moment) {
 }
 
 // succeed has the gate know all the turns of one that has stopped, whose rows it has taken. Some of those turns may be yet to come.
-func (c *Counter) succeed(stopped, epoch uint64) error {
-	r, _ := c.view()
-	if r.deal.Epoch != epoch {
-		return errMisdirected
-	}
-	c.predecessor.Store(stopped)
+func (c *Counter) succeed(stopped uint64) {
+	c.predecessors.Store(stopped, true)
+	defer c.lessons.Add(1)
 	for i := range c.shards {
 		s := &c.shards[i]
 		s.mu.Lock()
-		r, _ = c.view() // as new as the shard's clock
+		r, _ := c.view() // as new as the shard's clock
 		for m := moment(0); m < s.clock && s.epoch == r.deal.Epoch; {
 			turn := r.at(s.number, m)
 			if turn.of(stopped) {
@@ -136,5 +141,10 @@ func (c *Counter) succeed(stopped, epoch uint64) error {
 		}
 		s.mu.Unlock()
 	}
-	return nil
+}
+
+// succeeds reports whether a turn is that of a gate which this one has succeeded.
+func (c *Counter) succeeds(t turn) bool {
+	_, found := c.predecessors.Load(incarnationOf(t.gate))
+	return found
 }

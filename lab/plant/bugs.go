@@ -248,7 +248,7 @@ var Bugs = []Bug{
 	{
 		Name: "refill-a-subjects-bucket", Promise: verify.Bounded, Scenario: "subjects",
 		About: "after a crash, every subject's bucket is full",
-		Edits: []Edit{{"internal/subject/charge.go", "; until == 0 {", "; true {"}},
+		Edits: []Edit{{"internal/subject/charge.go", "; until > firstUse(&d.terms) {", "; false {"}},
 	},
 	{
 		Name: "split-a-network", Promise: verify.Bounded, Scenario: "subjects",

@@ -15,9 +15,6 @@ import (
 // A gate stops before it has read the counts on its disk. In the control, no roster has listed it yet.
 func TestAGateThatStopsAsItStartsKeepsTheCountsOnItsDisk(t *testing.T) {
 	knownbug.WithControl(t, func(t *testing.T, listed bool) {
-		if listed && knownbug.Shows(t, "HP15", "no longer has the counts") {
-			return
-		}
 		inVirtualTime(t, func(b bench) {
 			const earlier = 7 // the incarnation that stopped before
 			synctest.Wait()   // until the new gate has looked for its other files

@@ -22,6 +22,7 @@ import (
 
 // A gate that stops with no heir leaves its counts of subjects on its disk, for its next incarnation. They say which
 // times they cover, so a file that is old, or is read twice, does no harm. The file is parcels, in gzip for its checksum.
+// A gate that stops before it has taken the file adds to it.
 
 const subjectFileName = "subjects"
 
@@ -42,19 +43,23 @@ func (q *Limiter) writeSubjects() error {
 		return err
 	}
 	path := filepath.Join(q.cfg.Data, subjectFileName)
-	if err := checkParcels(path); atomicfile.StateOf(err) == atomicfile.Unreadable {
-		return err
+	found := checkParcels(path)
+	if atomicfile.StateOf(found) == atomicfile.Unreadable {
+		return found
 	}
-	return atomicfile.WriteStream(path, q.writeParcels)
-}
-
-func (q *Limiter) writeParcels(file io.Writer) error {
-	checked, _ := gzip.NewWriterLevel(file, gzip.NoCompression)
-	err := q.subjects.Bequeath(q.clock.Now(), func(p *nodev1.SubjectParcel) error {
-		_, err := protodelim.MarshalTo(checked, p)
-		return err
+	return atomicfile.WriteStream(path, func(file io.Writer) error {
+		checked, _ := gzip.NewWriterLevel(file, gzip.NoCompression)
+		write := func(p *nodev1.SubjectParcel) error {
+			_, err := protodelim.MarshalTo(checked, p)
+			return err
+		}
+		if isUntaken := found == nil; isUntaken {
+			if err := readParcels(path, write); err != nil {
+				return err
+			}
+		}
+		return errors.Join(q.subjects.Bequeath(q.clock.Now(), write), checked.Close())
 	})
-	return errors.Join(err, checked.Close())
 }
 
 // inheritSubjects takes what the gate's last stop left. It returns when ctx ends, though the disk may hang.

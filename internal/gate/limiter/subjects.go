@@ -150,17 +150,29 @@ func (q *Limiter) awaitHeir(longest, longestLapse time.Duration, done func() boo
 // HandOverSubjects goes on counting subjects until the region's other gates have taken over, which takes up to 3 s from
 // when this one asked to leave the roster. What it cannot give to those, it leaves on its disk.
 func (q *Limiter) HandOverSubjects() {
-	if deal := q.table.Deal(); deal.InFormat8() || deal.Known(q.table.Incarnation()) == nil && !q.leased() {
+	deal := q.table.Deal()
+	if deal.Epoch != 0 && deal.InFormat8() {
 		return
 	}
-	q.do(q.greet) // it no longer serves
+	var mayBeListed bool
+	q.do(func(now clock.Instant) {
+		q.greet(now) // it no longer serves
+		mayBeListed = q.life.mayBeListed
+	})
+	isKnown := func() bool { return q.table.Deal().Known(q.table.Incarnation()) != nil }
+	if !isKnown() && !q.leased() {
+		if mayHaveInherited := q.table.Horizon().Deal != 0; mayBeListed || mayHaveInherited {
+			q.bequeathSubjects()
+		}
+		return
+	}
 	relieved := func() bool { return q.subjects.Relieved(q.clock.Now()) }
 	if q.table.HasSubjects() {
 		q.awaitHeir(dealtOutWithin+copyingWithin-q.copiedAheadFor, leaseBackWithin, relieved)
 	} else {
 		q.awaitHeir(dealtOutWithin, 0, relieved)
 	}
-	if q.subjects.Stop(); !relieved() {
+	if q.subjects.Stop(); !relieved() || mayBeListed && !isKnown() { // a turn may yet fall to it
 		q.bequeathSubjects()
 	}
 }

@@ -54,6 +54,8 @@ type Account struct {
 	firstEdition int64    // of a bucket that was made in this epoch, and in format 9; otherwise zero
 	tightenedIn  uint64   // see TightenedIn
 	drawn        [2]drawn // what has been drawn from the latest two windows' reserves, at the window's number modulo 2
+
+	past, slotPast Past // of a bucket that each subject has, until the last of edits and of slotEdits
 }
 
 const (
@@ -233,6 +235,7 @@ func FromRow(row *nodev1.AccountRow, epoch uint64) Account {
 		Slot: row.Slot, Bucket: Bucket{max(row.Burst, 0), row.BucketSeconds}, Pooled: row.Pooled, PerSubject: row.PerSubject,
 		edits: editsOf(row.Edits, epoch), slotEdits: editsOf(row.SlotEdits, epoch), Lapses: Time(row.Lapses), firstEdition: row.FirstEdition,
 		declared: uint8(row.Home % (MaxRegions + 1)), tightenedIn: tightenedIn(row.Edits, epoch),
+		past: pastOf(row.Edits, epoch), slotPast: pastOf(row.SlotEdits, epoch),
 	}
 	for i, s := range row.Standings[:min(len(row.Standings), len(a.standings))] {
 		a.standings[i].Change = Change{Time(s.From), s.Unsealed}
@@ -260,6 +263,7 @@ func (a *Account) EnterEpoch() {
 		a.count = 1
 		a.drawn = [2]drawn{}
 		a.edits, a.slotEdits, a.tightenedIn = Edits{}, Edits{}, 0
+		a.past, a.slotPast = Past{}, Past{}
 		a.Closes = min(a.Closes, 1) // a deleted limit stays deleted
 	}
 }
@@ -269,7 +273,7 @@ func (a *Account) Row(epoch uint64) *nodev1.AccountRow {
 		Id: a.ID, Epoch: epoch, Created: a.Created, Born: int64(a.Born), Closes: int64(a.Closes), Seconds: uint32(a.Period), Limit: a.Limit,
 		Cost: a.Cost, Grain: a.Grain, Shadow: a.Shadow, Shard: uint32(a.Shard),
 		Slot: a.Slot, Burst: a.Bucket.Burst, BucketSeconds: a.Bucket.Seconds, Pooled: a.Pooled, PerSubject: a.PerSubject,
-		Edits: a.edits.row(epoch, a.tightenedIn), SlotEdits: a.slotEdits.row(epoch, 0), Lapses: int64(a.Lapses), FirstEdition: a.firstEdition,
+		Edits: a.edits.row(epoch, a.tightenedIn, a.past), SlotEdits: a.slotEdits.row(epoch, 0, a.slotPast), Lapses: int64(a.Lapses), FirstEdition: a.firstEdition,
 		Home: uint32(a.declared),
 	}
 	for _, s := range a.standings[:a.count] {

@@ -25,15 +25,13 @@ type Edits struct {
 	pin       int64
 
 	toll Toll // of a bucket; an account's own is what it has beyond its slot's, and may be negative
-
-	earlier EarlierRates // of a bucket that each subject has
 }
 
 func editsOf(row *nodev1.LimitEdits, epoch uint64) Edits {
 	if row == nil || row.Epoch != epoch {
 		return Edits{}
 	}
-	return Edits{Time(row.Lowered), row.Ceiling, Time(row.Enforced), Time(row.PinnedEnd), max(row.Pin, 0), Toll{row.Toll, row.Slowing, row.Shrink}, EarlierRates{Time(row.GainFrom), row.Gain, row.Slowest}}
+	return Edits{Time(row.Lowered), row.Ceiling, Time(row.Enforced), Time(row.PinnedEnd), max(row.Pin, 0), Toll{row.Toll, row.Slowing, row.Shrink}}
 }
 
 func tightenedIn(row *nodev1.LimitEdits, epoch uint64) uint64 {
@@ -43,14 +41,14 @@ func tightenedIn(row *nodev1.LimitEdits, epoch uint64) uint64 {
 	return row.GetTightenedIn()
 }
 
-func (e Edits) row(epoch, tightenedIn uint64) *nodev1.LimitEdits {
+func (e Edits) row(epoch, tightenedIn uint64, past Past) *nodev1.LimitEdits {
 	if e == (Edits{}) && tightenedIn == 0 {
 		return nil
 	}
 	return &nodev1.LimitEdits{
 		Epoch: epoch, Lowered: int64(e.lowered), Ceiling: e.ceiling, PinnedEnd: int64(e.pinnedEnd), Pin: e.pin,
 		Toll: e.toll.Units, Slowing: e.toll.Slowing, Shrink: e.toll.Shrink, Enforced: int64(e.enforced),
-		Slowest: e.earlier.Slowest, GainFrom: int64(e.earlier.From), Gain: e.earlier.Gain, TightenedIn: tightenedIn,
+		Past: past.rows(), TightenedIn: tightenedIn,
 	}
 }
 
@@ -231,7 +229,7 @@ func (e Edits) lowerFrom(l Log, ceiling int64) Edits {
 
 // RecordEdit is called before an account takes new terms.
 func (a *Account) RecordEdit(l Log, t Terms) {
-	a.recordEarlierRates(l, t)
+	a.recordPast(l, t)
 	if a.Bucket.Burst != 0 {
 		if a.edits.lowered = max(a.edits.lowered, a.slotEdits.lowered); a.editsBucket(t) {
 			l.DateEdit()
@@ -275,15 +273,12 @@ func (a *Account) RecordSlotEdit(l Log, s *nodev1.Slot, epoch uint64) {
 	if a.isTightenedBy(l, t) {
 		index = l.Index()
 	}
-	s.Edits = a.slotEditsAfter(l, t).row(epoch, index)
+	s.Edits = a.slotEditsAfter(l, t).row(epoch, index, a.slotPastAfter(l, t))
 }
 
 func (a *Account) slotEditsAfter(l Log, t Terms) Edits {
 	e, w := a.slotEdits, a.Period.At(l.Now())
 	if a.editsBucket(t) {
-		if a.keepsEarlierRates(l) {
-			e.earlier = e.earlier.after(a, e.lowered, l.Now(), t.Bucket.Burst)
-		}
 		e = e.lowerFrom(l, e.ceiling+1)
 		e.toll = e.toll.after(a.tollFor(l, Weights{}, t)) // a's weights say nothing of the slot's other accounts
 	} else if a.Period.KeepsEdits(l.InFormat8()) && a.Closes != 0 && !l.InFormat8() {

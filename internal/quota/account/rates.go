@@ -1,68 +1,168 @@
 package account
 
-// A gate may have to say what a subject's bucket gained long ago, by rates that it never heard of. So the log sums those up.
+import (
+	"math"
+	"slices"
 
-// EarlierRates bound from below what a bucket that each subject has had gained by its last edit. Edits from before format 10 recorded none.
-type EarlierRates struct {
-	// Between From and the edit it gained at least Gain, which was enough to fill it, at no lower rate than Slowest.
-	From          Time
-	Gain, Slowest int64
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+)
+
+// A gate may have to say what a subject's bucket gained long ago, or how much it could hold, by terms that the gate never
+// heard of. So the log keeps those. No edit rewrites them: it only adds an era, and joins two if there are too many.
+
+// An Era is a time in the past of a bucket that each subject has. It lasts until the next one, or until the last edit.
+type Era struct {
+	From Time
+	// The bucket gained at least Gain in all, at no lower rate than Slowest, and had no higher burst than Burst.
+	Gain, Slowest, Burst int64
 }
 
-// LeastRate is the lowest that any bucket can have.
-const LeastRate = fineness
+// A Past has a bucket's eras in order, and then zeros. Edits from before format 10 recorded none.
+type Past [3]Era
 
-// EarlierRates also returns when the last edit was, which is zero if there has been none.
-func (a *Account) EarlierRates() (edited Time, r EarlierRates) {
-	own, slot := a.edits, a.slotEdits
-	switch {
-	case own.lowered >= slot.lowered:
-		return own.lowered, own.earlier
-	case own.lowered <= slot.earlier.From:
-		return slot.lowered, slot.earlier
+const (
+	// LeastRate is the lowest that any bucket can have.
+	LeastRate = fineness
+	// mostGain is above any burst.
+	mostGain = 1 << 50
+)
+
+// Eras returns those that are in use.
+func (p *Past) Eras() []Era {
+	n := 0
+	for n < len(p) && p[n].Slowest != 0 {
+		n++
 	}
-	own.earlier.Slowest = min(own.earlier.Slowest, slot.earlier.Slowest)
-	return slot.lowered, own.earlier
+	return p[:n]
 }
 
-// after returns r once the terms of a, which have held since some time, give way to others with some burst.
-func (r EarlierRates) after(a *Account, since, end Time, nextBurst int64) EarlierRates {
-	burst := max(a.Bucket.Burst, nextBurst)
-	fillMillis := Time(burst/max(a.Limit/1000, 1)) + 1
-	if end-since >= fillMillis {
-		return EarlierRates{end - fillMillis, burst, a.Limit}
-	} else if since == 0 {
-		return EarlierRates{Slowest: a.Limit}
+func gainIn(millis Time, rate int64) int64 {
+	each := max(rate/1000, 1)
+	return min(int64(max(millis, 0)), mostGain/each) * each
+}
+
+func (e Era) joinedTo(next Era) Era {
+	return Era{e.From, min(e.Gain+next.Gain, mostGain), min(e.Slowest, next.Slowest), max(e.Burst, next.Burst)}
+}
+
+// then returns the past with one more era, which lasted until some time.
+func (p Past) then(last Era, end Time) Past {
+	var room [len(p) + 1]Era
+	eras := append(append(room[:0], p.Eras()...), last)
+	if len(eras) > len(p) {
+		i := cheapestJoin(eras, end)
+		eras[i] = eras[i].joinedTo(eras[i+1])
+		eras = slices.Delete(eras, i+1, i+2)
 	}
-	r.Slowest = min(max(r.Slowest, LeastRate), a.Limit)
-	return r
+	copy(p[:], eras)
+	return p
 }
 
-func (a *Account) keepsEarlierRates(l Log) bool {
+// cheapestJoin returns the first of the two eras that it costs least to join. A join changes only what is feared of a debt
+// that dates from within them, and the gain of later eras pays that off.
+func cheapestJoin(eras []Era, end Time) (first int) {
+	least, later := int64(math.MaxInt64), int64(0)
+	for i := len(eras) - 2; i >= 0; i-- {
+		a, b := eras[i], eras[i+1]
+		both := a.joinedTo(b)
+		blurred := both.Gain - gainIn(end-both.From, both.Slowest) + both.Burst - min(a.Burst, b.Burst)
+		if cost := max(min(blurred, both.Burst-later), 0); cost <= least {
+			first, least = i, cost
+		}
+		end, later = b.From, later+b.Gain
+	}
+	return first
+}
+
+// after returns the past once the terms of a, which have held since some time, have given way to others.
+func (p Past) after(a *Account, since, end Time) Past {
+	return p.then(Era{since, gainIn(end-since, a.Limit), max(a.Limit, LeastRate), a.Bucket.Burst}, end)
+}
+
+// Past also returns when the last edit was, which is zero if there has been none.
+func (a *Account) Past() (edited Time, p Past) {
+	own, slot := &a.edits, &a.slotEdits
+	if own.lowered >= slot.lowered {
+		return own.lowered, a.past
+	} else if own.lowered == 0 || a.past == a.slotPast {
+		return slot.lowered, a.slotPast
+	}
+	eras := a.slotPast.Eras()
+	if len(eras) == 0 || eras[0].From > own.lowered { // some edit between the two went unrecorded
+		return slot.lowered, a.slotPast
+	}
+	p = a.past
+	for i, e := range eras {
+		end := slot.lowered
+		if i+1 < len(eras) {
+			end = eras[i+1].From
+		}
+		if e.From < own.lowered {
+			e.From, e.Gain = own.lowered, gainIn(end-own.lowered, e.Slowest)
+		}
+		if end >= own.lowered {
+			p = p.then(e, end)
+		}
+	}
+	return slot.lowered, p
+}
+
+func (a *Account) keepsPast(l Log) bool {
 	return a.PerSubject && a.Bucket.Burst != 0 && !l.BeforeFormat10()
 }
 
-// recordEarlierRates is called before any edit of the account. To change slots counts as one, since another slot has another past.
-func (a *Account) recordEarlierRates(l Log, t Terms) {
-	if !a.keepsEarlierRates(l) {
+// recordPast is called before any edit of the account. To change slots counts as one, since another slot has another past.
+func (a *Account) recordPast(l Log, t Terms) {
+	if !a.keepsPast(l) {
 		return
 	}
-	edited, r := a.EarlierRates()
+	edited, p := a.Past()
 	if a.editsBucket(t) || t.Slot != a.Slot {
-		edited, r = l.Now(), r.after(a, edited, l.Now(), t.Bucket.Burst)
+		edited, p = l.Now(), p.after(a, edited, l.Now())
 	}
-	a.edits.lowered, a.edits.earlier = edited, r
+	a.edits.lowered, a.past = edited, p
+}
+
+// slotPastAfter returns the past of the account's slot, once that has taken new terms.
+func (a *Account) slotPastAfter(l Log, t Terms) Past {
+	if !a.keepsPast(l) || !a.editsBucket(t) {
+		return a.slotPast
+	}
+	return a.slotPast.after(a, a.slotEdits.lowered, l.Now())
 }
 
 // InferEarlierRates has a gate work out what the log has not recorded, from the terms that the account had before.
 func (a *Account) InferEarlierRates(before *Account) {
-	edited, r := a.EarlierRates()
-	if !a.PerSubject || r.Slowest != 0 {
+	if !a.PerSubject {
 		return
 	}
-	since, r := before.EarlierRates()
-	if edited > since {
-		r = r.after(before, since, edited, a.Bucket.Burst)
+	edited, p := a.Past()
+	if p != (Past{}) {
+		return
 	}
-	a.edits.earlier, a.slotEdits.earlier = r, r
+	since, p := before.Past()
+	missedAnEdit := a.edits.ceiling > before.edits.ceiling+1 || a.Slot == before.Slot && a.slotEdits.ceiling > before.slotEdits.ceiling+1
+	if missedAnEdit {
+		p = Past{}
+	} else if edited > since {
+		p = p.after(before, since, edited)
+	}
+	a.past, a.slotPast = p, p
+}
+
+func pastOf(edits *nodev1.LimitEdits, epoch uint64) (p Past) {
+	if edits == nil || edits.Epoch != epoch {
+		return p
+	}
+	for i, row := range edits.Past[:min(len(edits.Past), len(p))] {
+		p[i] = Era{Time(row.From), row.Gain, row.Slowest, row.Burst}
+	}
+	return p
+}
+
+func (p Past) rows() (rows []*nodev1.EraRow) {
+	for _, e := range p.Eras() {
+		rows = append(rows, &nodev1.EraRow{From: int64(e.From), Gain: e.Gain, Slowest: e.Slowest, Burst: e.Burst})
+	}
+	return rows
 }

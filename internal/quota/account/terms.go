@@ -22,6 +22,7 @@ type Terms struct {
 	Closes      Time
 	edits       Edits
 	tightenedIn uint64
+	past        Past
 	// Aside is set while the limit is only staged, if its window is under an hour. An account that follows it keeps the terms that it has.
 	Aside bool
 	// Home is the region that a new account is declared to be at home in, if any. An edit ignores it.
@@ -44,7 +45,7 @@ func TermsOf(l *tollgatev1.Limit) Terms {
 func SlotTerms(s *nodev1.Slot, epoch uint64) Terms {
 	t := TermsOf(s.Limit)
 	t.Slot, t.Closes = s.Number, Time(s.Closes)
-	t.edits, t.tightenedIn = editsOf(s.Edits, epoch), tightenedIn(s.Edits, epoch)
+	t.edits, t.tightenedIn, t.past = editsOf(s.Edits, epoch), tightenedIn(s.Edits, epoch), pastOf(s.Edits, epoch)
 	t.Aside = s.Aside && !t.Period.Long() && t.Bucket.Burst == 0
 	if s.Epoch != epoch {
 		t.Closes = min(t.Closes, 1) // as in Account.EnterEpoch
@@ -55,6 +56,9 @@ func SlotTerms(s *nodev1.Slot, epoch uint64) Terms {
 // Take gives the account new terms. Its tenant and its period never change.
 func (a *Account) Take(t Terms) {
 	a.Slot, a.slotEdits, a.Lapses = t.Slot, t.edits, 0
+	if a.PerSubject {
+		a.slotPast = t.past
+	}
 	if t.Aside {
 		return
 	}

@@ -12,9 +12,6 @@ import (
 // reopens the limit instead. Package subject allows no call of a closed window unless the gate's table calls it reopened.
 func TestANewLimitIsOpenToSubjectsAfterAMigration(t *testing.T) {
 	knownbug.WithControl(t, func(t *testing.T, carried bool) {
-		if carried && knownbug.Shows(t, "OP8", "the day is closed to subjects") {
-			return
-		}
 		w := newWorld(t, 1, day, 2, 1)
 		w.backUp()()
 		w.run(10 * time.Second)

@@ -155,9 +155,10 @@ func (t *Table) Refresh(id uint32, w account.Window, spent int64) {
 
 // A correction is how the units of a long window differ from the account's limit.
 type correction struct {
-	number  uint32 // of the window
-	lost    int64  // what crashes have taken
-	granted int64  // what operators have added
+	number   uint32 // of the window
+	reopened bool   // as in long.Division
+	lost     int64  // what crashes have taken
+	granted  int64  // what operators have added
 }
 
 // correctionOf returns the correction of a window, which is zero if there is none.
@@ -188,8 +189,8 @@ func (t *Table) showGrants(bill *Bill) {
 // Correct takes in what the log says has been lost of a long window, and granted.
 func (t *Table) Correct(id uint32, w account.Window, d long.Division) {
 	t.withLong(id, w, func(a *book, b *balance) {
-		a.corrections[b.number%2] = correction{number: b.number, lost: d.Lost, granted: d.Granted}
-		a.hasCorrections = a.hasCorrections || d.Lost != 0 || d.Granted != 0
+		a.corrections[b.number%2] = correction{number: b.number, lost: d.Lost, granted: d.Granted, reopened: d.Reopened}
+		a.hasCorrections = a.hasCorrections || d.Lost != 0 || d.Granted != 0 || d.Reopened
 	})
 }
 

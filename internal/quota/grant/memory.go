@@ -55,7 +55,7 @@ func (a *book) noteShape() {
 const (
 	fetchedTogether = 32
 	// standingLines is how many cache lines of an account's terms hold its limit and its weights. dealingLines also hold its edits.
-	standingLines, dealingLines = 3, 6
+	standingLines, dealingLines = 3, 5
 	bucketLines                 = (unsafe.Offsetof(book{}.terms) - unsafe.Offsetof(book{}.bucket)) / cacheLine
 )
 

@@ -13,8 +13,7 @@ func TestAChargeReadsThreeCacheLines(t *testing.T) {
 	if meter, terms := unsafe.Offsetof(book{}.meter), unsafe.Offsetof(book{}.terms); meter != cacheLine || terms%cacheLine != 0 {
 		t.Errorf("a book's meter is at byte %d and its terms at %d; want each to begin a cache line", meter, terms)
 	}
-	const spareBytes = 16
-	if rest := unsafe.Offsetof(book{}.terms.Created); rest != dealingLines*cacheLine-spareBytes {
+	if rest := unsafe.Offsetof(book{}.terms.Created); rest != dealingLines*cacheLine {
 		t.Errorf("the terms that deal a window take %d bytes, and %d lines are fetched", rest, dealingLines)
 	}
 	table := New(1, 0)

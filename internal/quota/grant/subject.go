@@ -17,8 +17,8 @@ type SubjectTerms struct {
 	Period      account.Period
 	Limit, Cost int64
 	Bucket      account.Bucket
-	Edited      account.Time // since when a bucket has had its Limit
-	Earlier     account.EarlierRates
+	Edited      account.Time // since when a bucket has had its rate and its burst
+	Past        account.Past
 }
 
 // SubjectTerms reads the terms of an item's account. It fails if there is no such account.
@@ -32,13 +32,13 @@ func (t *Table) SubjectTerms(item *Item, into *SubjectTerms) bool {
 	terms := &a.terms
 	into.ID, into.Shard, into.Created, into.Born = terms.ID, terms.Shard, terms.Created, terms.Born
 	into.Period, into.Limit, into.Cost, into.Bucket = terms.Period, terms.Limit, max(a.costOf(item), 1), terms.Bucket
-	into.Edited, into.Earlier = terms.EarlierRates()
+	into.Edited, into.Past = terms.Past()
 	return terms.PerSubject && terms.Period != 0 && (!item.Quoted || item.Created == terms.Created)
 }
 
-// Reopened reports whether an operator has reopened one account's long window.
+// Reopened reports whether an operator or a migration has opened one account's long window.
 func (t *Table) Reopened(id uint32, w account.Window) (reopened bool) {
-	t.withLong(id, w, func(a *book, b *balance) { reopened = a.correctionOf(b.number).granted > 0 })
+	t.withLong(id, w, func(a *book, b *balance) { reopened = a.correctionOf(b.number).reopened })
 	return reopened
 }
 

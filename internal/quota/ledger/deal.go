@@ -130,6 +130,9 @@ func (d *Deal) GrantedAgain(w account.Window) bool { return d.isReopened(w) && d
 // Reopened reports whether an operator has reopened every limit in this epoch.
 func (d *Deal) Reopened() bool { return d.reopenedAfter != 0 }
 
+// ReopenedAt returns the log's time at that reopening, or zero.
+func (d *Deal) ReopenedAt() account.Time { return max(d.reopenedAfter.Add(-closedMargin), 0) }
+
 func (d *Deal) isReopened(w account.Window) bool { return d.Reopened() && w.Start > d.reopenedAfter }
 
 // NextClosed returns the first span of time that ends after now and whose windows are closed. It fails if there is none.

@@ -230,7 +230,7 @@ func (l *Ledger) dropUnusedRosters() {
 		}
 	}
 	if hasSubjects {
-		old = l.beforeStops(old)
+		old = min(l.beforeStops(old), l.beforeDepartures())
 	}
 	// A gate credits an idle bucket only with the windows that it can still derive.
 	const mostForBuckets = 64
@@ -251,7 +251,6 @@ func (l *Ledger) dropUnusedRosters() {
 // beforeStops returns a time, no later than t, that is before the stop of any region or cluster that was still away at t. A gate that
 // comes back with counts of subjects needs every roster since then, to tell that no other gate has counted meanwhile.
 func (l *Ledger) beforeStops(t account.Time) account.Time {
-	const margin = 30 * time.Second // for a stop, and for the older roster that a gate's turn also depends on
 	earliest := t
 	for _, r := range l.deal.rosters {
 		if r.Until != 0 && r.Until <= t {
@@ -262,5 +261,23 @@ func (l *Ledger) beforeStops(t account.Time) account.Time {
 			earliest = min(earliest, a.since)
 		}
 	}
-	return earliest.Add(-margin)
+	return earliest.Add(-turnMargin)
+}
+
+// turnMargin allows for a stop, and for the older roster that a gate's turn also depends on.
+const turnMargin = 30 * time.Second
+
+// beforeDepartures is like beforeStops, for any gate that has stopped or paused within the hour, though its region has others.
+func (l *Ledger) beforeDepartures() account.Time {
+	if l.deal.BeforeFormat10() {
+		return l.time
+	}
+	const mostRosters, mostBytes = 1024, 2 << 20 // since every snapshot has them
+	earliest, size := l.time.Add(-longestAbsence-turnMargin), 0
+	for i, r := range slices.Backward(l.deal.rosters) {
+		if size += r.bytes; r.Until != 0 && (size > mostBytes || len(l.deal.rosters)-i > mostRosters) {
+			return max(earliest, r.Until)
+		}
+	}
+	return earliest
 }

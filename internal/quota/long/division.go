@@ -29,13 +29,15 @@ type Division struct {
 	Granted int64
 	// Regions is how many regions have a weight in the window.
 	Regions int
+	// Reopened is set if the log has opened the window for this one account, with or without a grant.
+	Reopened bool
 }
 
 // Divide works out where the units of a window are. No region's share is smaller under a higher limit, and nor is
 // the reserve. So whatever limits the regions know, they spend no more than the highest of those.
 func (l *Record) Divide(a *Account, w account.Window) Division {
 	regions := l.regionsDealt(a, w)
-	d := Division{Regions: regions.weighed()}
+	d := Division{Regions: regions.weighed(), Reopened: a.ReopenedSince(w, 0)}
 	if l.Closed(a, w) {
 		return d
 	}

@@ -127,10 +127,8 @@ type LimitEdits struct {
 	Shrink  int64 `protobuf:"zigzag64,250,opt,name=shrink,proto3" json:"shrink,omitempty"`
 	// When the limit last ceased to be a shadow. Since format 9.
 	Enforced int64 `protobuf:"varint,251,opt,name=enforced,proto3" json:"enforced,omitempty"`
-	// For a bucket that each subject has: see account.EarlierRates. Since format 10.
-	Slowest  int64 `protobuf:"varint,1100,opt,name=slowest,proto3" json:"slowest,omitempty"`
-	GainFrom int64 `protobuf:"varint,1101,opt,name=gain_from,json=gainFrom,proto3" json:"gain_from,omitempty"`
-	Gain     int64 `protobuf:"varint,1102,opt,name=gain,proto3" json:"gain,omitempty"`
+	// For a bucket that each subject has: see account.Past. Since format 10.
+	Past []*EraRow `protobuf:"bytes,1103,rep,name=past,proto3" json:"past,omitempty"`
 	// The index of the last entry that may have lowered or enforced a short window. Since format 10.
 	TightenedIn   uint64 `protobuf:"varint,340,opt,name=tightened_in,json=tightenedIn,proto3" json:"tightened_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -230,30 +228,85 @@ func (x *LimitEdits) GetEnforced() int64 {
 	return 0
 }
 
-func (x *LimitEdits) GetSlowest() int64 {
+func (x *LimitEdits) GetPast() []*EraRow {
 	if x != nil {
-		return x.Slowest
+		return x.Past
+	}
+	return nil
+}
+
+func (x *LimitEdits) GetTightenedIn() uint64 {
+	if x != nil {
+		return x.TightenedIn
 	}
 	return 0
 }
 
-func (x *LimitEdits) GetGainFrom() int64 {
+// EraRow is an account.Era.
+type EraRow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          int64                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	Gain          int64                  `protobuf:"varint,2,opt,name=gain,proto3" json:"gain,omitempty"`
+	Slowest       int64                  `protobuf:"varint,3,opt,name=slowest,proto3" json:"slowest,omitempty"`
+	Burst         int64                  `protobuf:"varint,4,opt,name=burst,proto3" json:"burst,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EraRow) Reset() {
+	*x = EraRow{}
+	mi := &file_tollgate_node_v1_plan_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EraRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EraRow) ProtoMessage() {}
+
+func (x *EraRow) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_plan_proto_msgTypes[2]
 	if x != nil {
-		return x.GainFrom
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EraRow.ProtoReflect.Descriptor instead.
+func (*EraRow) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_plan_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *EraRow) GetFrom() int64 {
+	if x != nil {
+		return x.From
 	}
 	return 0
 }
 
-func (x *LimitEdits) GetGain() int64 {
+func (x *EraRow) GetGain() int64 {
 	if x != nil {
 		return x.Gain
 	}
 	return 0
 }
 
-func (x *LimitEdits) GetTightenedIn() uint64 {
+func (x *EraRow) GetSlowest() int64 {
 	if x != nil {
-		return x.TightenedIn
+		return x.Slowest
+	}
+	return 0
+}
+
+func (x *EraRow) GetBurst() int64 {
+	if x != nil {
+		return x.Burst
 	}
 	return 0
 }
@@ -272,7 +325,7 @@ type PlanAccounts struct {
 
 func (x *PlanAccounts) Reset() {
 	*x = PlanAccounts{}
-	mi := &file_tollgate_node_v1_plan_proto_msgTypes[2]
+	mi := &file_tollgate_node_v1_plan_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -284,7 +337,7 @@ func (x *PlanAccounts) String() string {
 func (*PlanAccounts) ProtoMessage() {}
 
 func (x *PlanAccounts) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_plan_proto_msgTypes[2]
+	mi := &file_tollgate_node_v1_plan_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -297,7 +350,7 @@ func (x *PlanAccounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanAccounts.ProtoReflect.Descriptor instead.
 func (*PlanAccounts) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_plan_proto_rawDescGZIP(), []int{2}
+	return file_tollgate_node_v1_plan_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PlanAccounts) GetTenant() string {
@@ -348,7 +401,7 @@ type PlanRow struct {
 
 func (x *PlanRow) Reset() {
 	*x = PlanRow{}
-	mi := &file_tollgate_node_v1_plan_proto_msgTypes[3]
+	mi := &file_tollgate_node_v1_plan_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -360,7 +413,7 @@ func (x *PlanRow) String() string {
 func (*PlanRow) ProtoMessage() {}
 
 func (x *PlanRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_plan_proto_msgTypes[3]
+	mi := &file_tollgate_node_v1_plan_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -373,7 +426,7 @@ func (x *PlanRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanRow.ProtoReflect.Descriptor instead.
 func (*PlanRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_plan_proto_rawDescGZIP(), []int{3}
+	return file_tollgate_node_v1_plan_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PlanRow) GetPlan() *v1.Plan {
@@ -430,7 +483,7 @@ type PlanSweep struct {
 
 func (x *PlanSweep) Reset() {
 	*x = PlanSweep{}
-	mi := &file_tollgate_node_v1_plan_proto_msgTypes[4]
+	mi := &file_tollgate_node_v1_plan_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -442,7 +495,7 @@ func (x *PlanSweep) String() string {
 func (*PlanSweep) ProtoMessage() {}
 
 func (x *PlanSweep) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_plan_proto_msgTypes[4]
+	mi := &file_tollgate_node_v1_plan_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -455,7 +508,7 @@ func (x *PlanSweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanSweep.ProtoReflect.Descriptor instead.
 func (*PlanSweep) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_plan_proto_rawDescGZIP(), []int{4}
+	return file_tollgate_node_v1_plan_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PlanSweep) GetAfter() string {
@@ -483,7 +536,7 @@ const file_tollgate_node_v1_plan_proto_rawDesc = "" +
 	"\x06closes\x18\x03 \x01(\x03R\x06closes\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x06R\x05epoch\x122\n" +
 	"\x05edits\x18U \x01(\v2\x1c.tollgate.node.v1.LimitEditsR\x05edits\x12\x15\n" +
-	"\x05aside\x18\xac\x02 \x01(\bR\x05aside\"\xdf\x02\n" +
+	"\x05aside\x18\xac\x02 \x01(\bR\x05aside\"\xc0\x02\n" +
 	"\n" +
 	"LimitEdits\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x18\n" +
@@ -495,11 +548,14 @@ const file_tollgate_node_v1_plan_proto_rawDesc = "" +
 	"\x04toll\x18\x96\x01 \x01(\x12R\x04toll\x12\x19\n" +
 	"\aslowing\x18\x97\x01 \x01(\x12R\aslowing\x12\x17\n" +
 	"\x06shrink\x18\xfa\x01 \x01(\x12R\x06shrink\x12\x1b\n" +
-	"\benforced\x18\xfb\x01 \x01(\x03R\benforced\x12\x19\n" +
-	"\aslowest\x18\xcc\b \x01(\x03R\aslowest\x12\x1c\n" +
-	"\tgain_from\x18\xcd\b \x01(\x03R\bgainFrom\x12\x13\n" +
-	"\x04gain\x18\xce\b \x01(\x03R\x04gain\x12\"\n" +
-	"\ftightened_in\x18\xd4\x02 \x01(\x04R\vtightenedIn\"n\n" +
+	"\benforced\x18\xfb\x01 \x01(\x03R\benforced\x12-\n" +
+	"\x04past\x18\xcf\b \x03(\v2\x18.tollgate.node.v1.EraRowR\x04past\x12\"\n" +
+	"\ftightened_in\x18\xd4\x02 \x01(\x04R\vtightenedIn\"`\n" +
+	"\x06EraRow\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x12\n" +
+	"\x04gain\x18\x02 \x01(\x03R\x04gain\x12\x18\n" +
+	"\aslowest\x18\x03 \x01(\x03R\aslowest\x12\x14\n" +
+	"\x05burst\x18\x04 \x01(\x03R\x05burst\"n\n" +
 	"\fPlanAccounts\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05slots\x18\x02 \x03(\rR\x05slots\x12\x1a\n" +
@@ -528,26 +584,28 @@ func file_tollgate_node_v1_plan_proto_rawDescGZIP() []byte {
 	return file_tollgate_node_v1_plan_proto_rawDescData
 }
 
-var file_tollgate_node_v1_plan_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_tollgate_node_v1_plan_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_tollgate_node_v1_plan_proto_goTypes = []any{
 	(*Slot)(nil),         // 0: tollgate.node.v1.Slot
 	(*LimitEdits)(nil),   // 1: tollgate.node.v1.LimitEdits
-	(*PlanAccounts)(nil), // 2: tollgate.node.v1.PlanAccounts
-	(*PlanRow)(nil),      // 3: tollgate.node.v1.PlanRow
-	(*PlanSweep)(nil),    // 4: tollgate.node.v1.PlanSweep
-	(*v1.Limit)(nil),     // 5: tollgate.v1.Limit
-	(*v1.Plan)(nil),      // 6: tollgate.v1.Plan
+	(*EraRow)(nil),       // 2: tollgate.node.v1.EraRow
+	(*PlanAccounts)(nil), // 3: tollgate.node.v1.PlanAccounts
+	(*PlanRow)(nil),      // 4: tollgate.node.v1.PlanRow
+	(*PlanSweep)(nil),    // 5: tollgate.node.v1.PlanSweep
+	(*v1.Limit)(nil),     // 6: tollgate.v1.Limit
+	(*v1.Plan)(nil),      // 7: tollgate.v1.Plan
 }
 var file_tollgate_node_v1_plan_proto_depIdxs = []int32{
-	5, // 0: tollgate.node.v1.Slot.limit:type_name -> tollgate.v1.Limit
+	6, // 0: tollgate.node.v1.Slot.limit:type_name -> tollgate.v1.Limit
 	1, // 1: tollgate.node.v1.Slot.edits:type_name -> tollgate.node.v1.LimitEdits
-	6, // 2: tollgate.node.v1.PlanRow.plan:type_name -> tollgate.v1.Plan
-	0, // 3: tollgate.node.v1.PlanRow.slots:type_name -> tollgate.node.v1.Slot
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	2, // 2: tollgate.node.v1.LimitEdits.past:type_name -> tollgate.node.v1.EraRow
+	7, // 3: tollgate.node.v1.PlanRow.plan:type_name -> tollgate.v1.Plan
+	0, // 4: tollgate.node.v1.PlanRow.slots:type_name -> tollgate.node.v1.Slot
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_plan_proto_init() }
@@ -561,7 +619,7 @@ func file_tollgate_node_v1_plan_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_node_v1_plan_proto_rawDesc), len(file_tollgate_node_v1_plan_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

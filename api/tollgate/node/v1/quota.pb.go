@@ -188,8 +188,10 @@ func (x *QuotaCommand) GetArrears() []*ArrearsRow {
 }
 
 type Presence struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Gates         []*GateRow             `protobuf:"bytes,1,rep,name=gates,proto3" json:"gates,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Gates []*GateRow             `protobuf:"bytes,1,rep,name=gates,proto3" json:"gates,omitempty"`
+	// If set, the list is ignored in any other epoch. Since format 10.
+	Epoch         uint64 `protobuf:"fixed64,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -229,6 +231,13 @@ func (x *Presence) GetGates() []*GateRow {
 		return x.Gates
 	}
 	return nil
+}
+
+func (x *Presence) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 // Seal says that no gate which lacks the entries up to `through` may use a time after `horizon`.
@@ -3327,9 +3336,10 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\tfarewells\x18U \x03(\x06R\tfarewells\x12\x16\n" +
 	"\x06deaths\x18V \x03(\x06R\x06deaths\x12\x18\n" +
 	"\arestart\x18_ \x03(\rR\arestart\x127\n" +
-	"\aarrears\x18\x88\x04 \x03(\v2\x1c.tollgate.node.v1.ArrearsRowR\aarrears\";\n" +
+	"\aarrears\x18\x88\x04 \x03(\v2\x1c.tollgate.node.v1.ArrearsRowR\aarrears\"Q\n" +
 	"\bPresence\x12/\n" +
-	"\x05gates\x18\x01 \x03(\v2\x19.tollgate.node.v1.GateRowR\x05gates\"P\n" +
+	"\x05gates\x18\x01 \x03(\v2\x19.tollgate.node.v1.GateRowR\x05gates\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\"P\n" +
 	"\x04Seal\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x18\n" +

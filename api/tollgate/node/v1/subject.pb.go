@@ -29,7 +29,7 @@ type SubjectParcel struct {
 	// The incarnation that is to take it. It is zero on a disk.
 	To     uint64          `protobuf:"fixed64,2,opt,name=to,proto3" json:"to,omitempty"`
 	Shards []*SubjectShard `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
-	// Set in the last parcel on a disk: this incarnation counted no call after it wrote them.
+	// Only on a disk: the parcels before this one have every call that this incarnation counted. With no epoch, it counted none.
 	Stopped       uint64 `protobuf:"fixed64,4,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	Region        string `protobuf:"bytes,5,opt,name=region,proto3" json:"region,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -187,7 +187,14 @@ type SubjectRows struct {
 	Subjects []uint64 `protobuf:"fixed64,7,rep,packed,name=subjects,proto3" json:"subjects,omitempty"`
 	Debts    []int64  `protobuf:"varint,8,rep,packed,name=debts,proto3" json:"debts,omitempty"`
 	// Set if that incarnation counted them for a shadow while it lacked earlier rows. They add to the limit's other rows. Since format 10.
-	Doubter       uint64 `protobuf:"fixed64,9,opt,name=doubter,proto3" json:"doubter,omitempty"`
+	Doubter uint64 `protobuf:"fixed64,9,opt,name=doubter,proto3" json:"doubter,omitempty"`
+	// Set if these are what a bucket was charged in doubt, from doubt_from until doubt_until. Since format 10.
+	DoubtFrom  int64 `protobuf:"varint,10,opt,name=doubt_from,json=doubtFrom,proto3" json:"doubt_from,omitempty"`
+	DoubtUntil int64 `protobuf:"varint,11,opt,name=doubt_until,json=doubtUntil,proto3" json:"doubt_until,omitempty"`
+	// How much of the refill must go to earlier debts before those charges fall.
+	Held int64 `protobuf:"varint,12,opt,name=held,proto3" json:"held,omitempty"`
+	// Set if rows from before this time were dropped for lack of memory. Since format 10.
+	DroppedUntil  int64 `protobuf:"varint,13,opt,name=dropped_until,json=droppedUntil,proto3" json:"dropped_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -285,6 +292,34 @@ func (x *SubjectRows) GetDoubter() uint64 {
 	return 0
 }
 
+func (x *SubjectRows) GetDoubtFrom() int64 {
+	if x != nil {
+		return x.DoubtFrom
+	}
+	return 0
+}
+
+func (x *SubjectRows) GetDoubtUntil() int64 {
+	if x != nil {
+		return x.DoubtUntil
+	}
+	return 0
+}
+
+func (x *SubjectRows) GetHeld() int64 {
+	if x != nil {
+		return x.Held
+	}
+	return 0
+}
+
+func (x *SubjectRows) GetDroppedUntil() int64 {
+	if x != nil {
+		return x.DroppedUntil
+	}
+	return 0
+}
+
 var File_tollgate_node_v1_subject_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_subject_proto_rawDesc = "" +
@@ -300,7 +335,7 @@ const file_tollgate_node_v1_subject_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x121\n" +
 	"\x04rows\x18\x03 \x03(\v2\x1d.tollgate.node.v1.SubjectRowsR\x04rows\x12\x14\n" +
-	"\x05known\x18\x04 \x03(\x03R\x05known\"\xe3\x01\n" +
+	"\x05known\x18\x04 \x03(\x03R\x05known\"\xdc\x02\n" +
 	"\vSubjectRows\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x18\n" +
 	"\acreated\x18\x02 \x01(\x04R\acreated\x12\x18\n" +
@@ -310,7 +345,14 @@ const file_tollgate_node_v1_subject_proto_rawDesc = "" +
 	"\x04seed\x18\x06 \x01(\x06R\x04seed\x12\x1a\n" +
 	"\bsubjects\x18\a \x03(\x06R\bsubjects\x12\x14\n" +
 	"\x05debts\x18\b \x03(\x03R\x05debts\x12\x18\n" +
-	"\adoubter\x18\t \x01(\x06R\adoubterB:Z8github.com/tollgate/tollgate/api/tollgate/node/v1;nodev1b\x06proto3"
+	"\adoubter\x18\t \x01(\x06R\adoubter\x12\x1d\n" +
+	"\n" +
+	"doubt_from\x18\n" +
+	" \x01(\x03R\tdoubtFrom\x12\x1f\n" +
+	"\vdoubt_until\x18\v \x01(\x03R\n" +
+	"doubtUntil\x12\x12\n" +
+	"\x04held\x18\f \x01(\x03R\x04held\x12#\n" +
+	"\rdropped_until\x18\r \x01(\x03R\fdroppedUntilB:Z8github.com/tollgate/tollgate/api/tollgate/node/v1;nodev1b\x06proto3"
 
 var (
 	file_tollgate_node_v1_subject_proto_rawDescOnce sync.Once

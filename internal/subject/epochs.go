@@ -1,0 +1,62 @@
+package subject
+
+import (
+	"cmp"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/account"
+	"github.com/tollgate/tollgate/internal/quota/ledger"
+)
+
+// A new epoch closes the windows that an earlier one has used, and an operator may reopen the long ones. What a subject is
+// known to have spent of those stays spent, so their rows outlive the epoch. They say nothing of which times are known.
+
+// enter starts afresh in an epoch, which may begin earlier than the last one ended.
+func (s *shard) enter(deal *ledger.Deal, now moment) {
+	old, ended := s.list(), s.epoch
+	s.epoch, s.clock, s.countsUntil, s.lastTaken = deal.Epoch, 0, 0, 0
+	s.known, s.tables, s.copying = nil, nil, nil
+	s.told = s.learnt
+	for _, t := range old {
+		if !outlivesEpoch(t.window, t.at, now) {
+			t.rows.free()
+			continue
+		}
+		t.id.doubter = s.admitDoubter(keptUnder(t.id.doubter, ended, deal))
+		s.add(t)
+		t.at = now - now%t.window
+		s.learnt++
+	}
+}
+
+// outlivesEpoch reports whether some rows, which are as of some moment, are of a long window that is still open.
+func outlivesEpoch(window, at, now moment) bool {
+	return account.Period(window/second).Long() && at/window == now/window
+}
+
+// keptUnder returns the limitID.doubter of rows whose epoch has ended. They add to those of the new one.
+func keptUnder(doubter, ended uint64, deal *ledger.Deal) uint64 {
+	if deal.BeforeFormat10() {
+		return doubter
+	}
+	return cmp.Or(doubter, ended)
+}
+
+// takeFromEpoch takes the rows that a gate left on its disk in an epoch that has since ended.
+func (c *Counter) takeFromEpoch(s *shard, part *nodev1.SubjectShard, ended uint64, now moment) error {
+	for _, list := range part.Rows {
+		if !outlivesEpoch(moment(list.Seconds)*second, moment(list.At), now) {
+			continue
+		} else if s.clock < now {
+			return ErrEarly
+		}
+		id := limitID{account: uint64(list.Account), created: list.Created}
+		if terms, exists := c.termsOf(id); exists && terms.Period == account.Period(list.Seconds) {
+			id.doubter = s.admitDoubter(keptUnder(list.Doubter, ended, c.accounts.Deal()))
+			c.takeRows(s, id, list, s.clock)
+			s.learnt++
+			c.lessons.Add(1)
+		}
+	}
+	return nil
+}
