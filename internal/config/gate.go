@@ -135,6 +135,10 @@ type Gate struct {
 type Proxy struct {
 	Listen   string `yaml:"listen"`
 	Upstream string `yaml:"upstream"` // a URL without a path
+
+	// KeepAuthorization passes on an Authorization header of another scheme, beside a key in key_header, for an API that signs
+	// its calls there. It is off because no gate checks that header. See journal/bugs/ev16b-unchecked-key-reaches-the-api.md.
+	KeepAuthorization bool `yaml:"keep_authorization,omitempty"`
 }
 
 // IsUpstream reports whether a gate can pass calls to a URL.

@@ -15,9 +15,6 @@ import (
 )
 
 func TestTheAPIGetsNoKeyThatWasNotChecked(t *testing.T) {
-	if knownbug.Shows(t, "EV16b", `the API got "Token stolen"`) {
-		return
-	}
 	s := before(t, func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Got", r.Header.Get("Authorization"))
 	}, func(g *config.Gate) { g.KeyHeader = "apikey" })
@@ -33,9 +30,6 @@ func TestTheAPIGetsNoKeyThatWasNotChecked(t *testing.T) {
 
 // The test plays the balancer, and 127.0.0.0/8 is the private network.
 func TestABalancerDoesNotMakeEveryCallerPrivateInSilence(t *testing.T) {
-	if knownbug.Shows(t, "EV16c", "a caller from the internet passed") {
-		return
-	}
 	passesInSilence := func(trusted ...netip.Prefix) bool {
 		s := proxied(t, func(g *config.Gate) { g.TrustedProxies = trusted })
 		edit := new(tollgatev1.ApplyRequest)

@@ -14,7 +14,6 @@ import (
 
 	"github.com/tollgate/tollgate/internal/config"
 	"github.com/tollgate/tollgate/internal/policy"
-	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // before starts a gate that is a reverse proxy for an API.
@@ -55,18 +54,15 @@ func (s *site) visit(call string, headers ...string) (v visit) {
 
 func TestARevocationEndsCallsThatAreOpen(t *testing.T) {
 	const payout = "pay 1000000\n"
-	for id, c := range map[string]struct {
+	for name, c := range map[string]struct {
 		call, headers string
 		answer        string // with which the API asks for more
 	}{
-		"PX16":         {"POST /open", fmt.Sprint("Expect: 100-continue\r\nContent-Length: ", len(payout)), "100 Continue"},
-		"open-streams": {"GET /open", "Connection: Upgrade\r\nUpgrade: websocket", "101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: websocket"},
+		"a body":      {"POST /open", fmt.Sprint("Expect: 100-continue\r\nContent-Length: ", len(payout)), "100 Continue"},
+		"a WebSocket": {"GET /open", "Connection: Upgrade\r\nUpgrade: websocket", "101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: websocket"},
 	} {
-		t.Run(id, func(t *testing.T) {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if knownbug.Shows(t, id, "reached the API after its key's revocation") {
-				return
-			}
 			heard := make(chan string, 2)
 			s := before(t, func(w http.ResponseWriter, _ *http.Request) {
 				conn, buffered, _ := http.NewResponseController(w).Hijack()
@@ -99,9 +95,6 @@ var publicDocs = []string{
 }
 
 func TestIdleVisitorsDoNotCutAPublicDownload(t *testing.T) {
-	if knownbug.Shows(t, "PX7", "an anonymous download was cut") {
-		return
-	}
 	visitorsHaveCome, finish := context.WithCancel(t.Context())
 	defer finish()
 	s := before(t, func(w http.ResponseWriter, r *http.Request) {

@@ -149,7 +149,7 @@ func (c *caller) serveCall() (more bool) {
 		return c.server.lender.lend(c, size) && !c.server.stopping.Load()
 	}
 	defer exchanges.Put(x)
-	defer c.socket.lighten(0)
+	defer c.socket.endCall()
 	c.unread = c.unread[size:]
 	x.call = c.callOf(r)
 	relay := relay{caller: c, exchange: x, read: time.Now(), headOnly: string(r.Method) == http.MethodHead, last: r.Last()}

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"cmp"
 	"container/list"
 	"context"
 	"net"
@@ -13,7 +14,8 @@ import (
 // A Port bounds what the callers of a proxy can take of the gate.
 //
 // A connection is a stranger's until a key is allowed on it or lacks only units, and again once it shows a key that is no good.
-// Strangers' connections are in a limiter, and the others count as their tenant's.
+// Strangers' connections are in a limiter, and the others count as their tenant's. During an anonymous call
+// a connection counts as the visitors', who give way to any tenant.
 type Port struct {
 	takeTurn  func()
 	reserve   int // a full port keeps this many of strangers' connections, so that a newcomer has the time to show its key
@@ -26,6 +28,9 @@ type Port struct {
 	weight   int // of all holdings
 }
 
+// visitors stands for a tenant, in the count of anonymous calls.
+const visitors = ""
+
 // A holding is what one tenant has of a port.
 type holding struct {
 	list.List     // of *conn, with the one that was used longest ago first
@@ -37,7 +42,7 @@ func NewPort(maxConnections int, takeTurn func()) *Port {
 	return &Port{takeTurn: takeTurn, reserve: maxConnections / 16, budget: budgetFor(maxConnections), byTenant: map[string]*holding{}}
 }
 
-// MakeRoom closes a connection for a newcomer's sake: a stranger's, or else one of the tenant that has the most.
+// MakeRoom closes a connection for a newcomer's sake: a stranger's, a visitor's, or else one of the tenant that has the most.
 func (p *Port) MakeRoom() {
 	if p.strangers.Shed(p.reserve) {
 		return
@@ -50,7 +55,7 @@ func (p *Port) MakeRoom() {
 			most = conns
 		}
 	}
-	if most != nil {
+	if most = cmp.Or(p.byTenant[visitors], most); most != nil {
 		most.Front().Value.(*conn).evict()
 	}
 }
@@ -69,8 +74,9 @@ type conn struct {
 	port    *Port
 	open    context.Context // ends when the socket is closed, and the call in progress with it
 	cancel  func()
-	trusted atomic.Bool // it is in a tenant's list
-	rested  atomic.Bool // it is trusted, and has waited for its caller since it last asked for a turn
+	outward atomic.Pointer[permit] // of an answer that has run for some time
+	trusted atomic.Bool            // it is in a tenant's list
+	rested  atomic.Bool            // it is trusted, and has waited for its caller since it last asked for a turn
 
 	// port.mu guards these. A conn is in the limiter, in a tenant's list, or closed.
 	leaveLimiter func()
@@ -104,12 +110,34 @@ func (c *conn) trust(name []byte, weight int) {
 	}
 	c.forget()
 	p.strangers.Remember(c.Conn)
-	tenant := string(name)
+	c.trusted.Store(true)
+	c.join(string(name), weight)
+}
+
+// host keeps the connection from being pushed out by strangers, until its anonymous call is over.
+func (c *conn) host(weight int) {
+	c.port.mu.Lock()
+	defer c.port.mu.Unlock()
+	if !c.closed && c.place == nil {
+		c.forget()
+		c.join(visitors, weight)
+	}
+}
+
+// endCall undoes what a call added to the count.
+func (c *conn) endCall() {
+	if c.lighten(0); !c.trusted.Load() {
+		c.distrust()
+	}
+}
+
+// join is for a connection that is counted nowhere. port.mu must be held.
+func (c *conn) join(tenant string, weight int) {
+	p := c.port
 	if p.byTenant[tenant] == nil {
 		p.byTenant[tenant] = new(holding)
 	}
 	c.tenant, c.place = tenant, p.byTenant[tenant].PushBack(c)
-	c.trusted.Store(true)
 	c.setWeight(weight)
 	p.keepBudget()
 }

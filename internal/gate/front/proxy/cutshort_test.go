@@ -25,9 +25,6 @@ func (c *client) uploadSlowly(path, headers string) (size int64, err error) {
 }
 
 func TestAnUploadThatIsAcceptedBeforeItIsReadArrivesWhole(t *testing.T) {
-	if knownbug.Shows(t, "PX4", `/early: the API got \d+ of`) {
-		return
-	}
 	arrived := make(chan int64, 1)
 	s := newSite(t, false, func(w http.ResponseWriter, r *http.Request) {
 		c, buffered, _ := http.NewResponseController(w).Hijack()
@@ -54,9 +51,6 @@ func TestAnUploadThatIsAcceptedBeforeItIsReadArrivesWhole(t *testing.T) {
 
 // Python's urllib asks for a close, and reads the answer only if it could send all of its body.
 func TestARefusedUploadGetsItsRefusal(t *testing.T) {
-	if knownbug.Shows(t, "PX8", "/refused: the upload failed: .*(broken pipe|reset)") {
-		return
-	}
 	s := newSite(t, false, func(_ http.ResponseWriter, r *http.Request) { io.Copy(io.Discard, r.Body) })
 	upload := func(path string, want int) {
 		c := s.dial()
@@ -74,15 +68,12 @@ func TestARefusedUploadGetsItsRefusal(t *testing.T) {
 }
 
 func TestABrokenAnswerDoesNotLookWhole(t *testing.T) {
-	for name, c := range map[string]struct{ bug, call string }{
-		"the fast path":  {"", get("/")},
-		"the stock path": {"", "GET / HTTP/1.1\r\nHost: g\r\nTE: trailers\r\n\r\n"},
-		"an old client":  {"PX5", "GET / HTTP/1.0\r\nHost: g\r\n\r\n"}, // its answer ends with the connection, so only a reset can tell
+	for name, call := range map[string]string{
+		"the fast path":  get("/"),
+		"the stock path": "GET / HTTP/1.1\r\nHost: g\r\nTE: trailers\r\n\r\n",
+		"an old client":  "GET / HTTP/1.0\r\nHost: g\r\n\r\n", // its answer ends with the connection, so only a reset can tell
 	} {
 		t.Run(name, func(t *testing.T) {
-			if c.bug != "" && knownbug.Shows(t, c.bug, "half of an answer looked whole") {
-				return
-			}
 			begun := make(chan struct{})
 			s := newSite(t, false, func(w http.ResponseWriter, _ *http.Request) {
 				io.WriteString(w, "first half")
@@ -93,7 +84,7 @@ func TestABrokenAnswerDoesNotLookWhole(t *testing.T) {
 				}
 				panic(http.ErrAbortHandler)
 			})
-			answer := s.dial().begin(c.call)
+			answer := s.dial().begin(call)
 			close(begun)
 			if _, err := io.ReadAll(answer.Body); err == nil {
 				t.Error("half of an answer looked whole")

@@ -98,7 +98,7 @@ func FuzzCallsAgainstNetHTTP(f *testing.F) {
 			t.Fatalf("the gate is asked\n%+v, and by the stock path\n%+v", fast.request, stock.request)
 		}
 		p.spell(fast)
-		p.pass(httptest.NewRecorder(), r, stock, func() {})
+		p.pass(httptest.NewRecorder(), r, stock, anyCaller())
 		_, got, err := readCall(fast.out)
 		_, want, _ := readCall(byStock.Bytes())
 		if body := fast.parsed.Body; len(body) > bufferedRead && isLikeACall(body) {
@@ -185,7 +185,7 @@ func FuzzAnswersAgainstNetHTTP(f *testing.F) {
 			return finalAnswer(bufio.NewReaderSize(bytes.NewReader(sent), linkBuffer), asked)
 		})
 		stock := httptest.NewRecorder()
-		p.pass(stock, asked, r.exchange, func() {})
+		p.pass(stock, asked, r.exchange, anyCaller())
 		if want.Header, want.Rest = asSent(stock.Result().Header), ""; !reflect.DeepEqual(got, want) {
 			t.Fatalf("the caller gets\n%#v, and by the stock path\n%#v", got, want)
 		}

@@ -159,25 +159,33 @@ func (ls *links) close() {
 	ls.sweep()
 }
 
-// dial returns a link that is reset when it is closed, so that it does not hold a port for a minute more.
 func (ls *links) dial() (*link, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), dialTimeout)
-	defer cancel()
-	c, err := new(net.Dialer).DialContext(ctx, "tcp", ls.address)
+	conn, socket, err := ls.connect(context.Background())
 	if err != nil {
 		return nil, err
 	}
-	_ = c.(*net.TCPConn).SetLinger(0) // this fails only if the connection has
-	quiet := socket.Quiet(c)
-	if ls.tls == nil {
-		return newLink(quiet, quiet), nil
+	return newLink(conn, socket), nil
+}
+
+// connect returns a connection over any TLS, and its socket. That is reset when it is closed, so that it does not hold a port for a minute more.
+func (ls *links) connect(ctx context.Context) (conn, bare net.Conn, err error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	c, err := new(net.Dialer).DialContext(ctx, "tcp", ls.address)
+	if err != nil {
+		return nil, nil, err
 	}
-	secure := tls.Client(quiet, ls.tls)
+	resetOnClose(c, true)
+	bare = socket.Quiet(c)
+	if ls.tls == nil {
+		return bare, bare, nil
+	}
+	secure := tls.Client(bare, ls.tls)
 	if err := secure.HandshakeContext(ctx); err != nil {
 		c.Close()
-		return nil, err
+		return nil, nil, err
 	}
-	return newLink(secure, quiet), nil
+	return secure, bare, nil
 }
 
 func newLink(conn, socket net.Conn) *link {

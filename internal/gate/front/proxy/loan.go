@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // net/http reads heads into a buffer of bufferSize. It gets bufferedRead at a time, which bounds the
@@ -78,7 +79,11 @@ func (l *lender) lend(c *caller, size int64) (returned bool) {
 	}
 	select {
 	case l.loans <- conn:
-		return <-lent.ended
+		returned = <-lent.ended
+		if until := lent.lingerUntil.Load(); until != nil && !returned {
+			c.linger(*until)
+		}
+		return returned
 	case <-l.open.Done():
 		return false
 	}
@@ -101,6 +106,8 @@ type loan struct {
 	answered, returned   atomic.Bool
 	inHead               atomic.Bool  // it is reading a call's head
 	headLines, headBytes atomic.Int64 // in the reads that it has made for that head
+
+	lingerUntil atomic.Pointer[time.Time] // set while the body of a call that was turned down may still be coming
 }
 
 type borrowed interface{ self() *loan }
@@ -115,6 +122,7 @@ func (l *loan) enter(state http.ConnState) {
 	l.expectHead(state == http.StateNew || state == http.StateIdle)
 	if state == http.StateIdle {
 		l.answered.Store(true)
+		l.lingerUntil.Store(nil)
 	}
 }
 
@@ -172,7 +180,7 @@ func (l *loan) read(p []byte) (n int, err error) {
 func (l *loan) Close() (err error) {
 	l.end.Do(func() {
 		returned := l.returned.Load()
-		if !returned {
+		if !returned && l.lingerUntil.Load() == nil {
 			err = l.Conn.Close()
 		}
 		l.ended <- returned

@@ -56,7 +56,7 @@ func (c *conn) setWeight(weight int) {
 	c.weight = weight
 }
 
-// keepBudget cuts the oldest calls of the heaviest tenant, until the rest fit. mu must be held.
+// keepBudget cuts the oldest calls of the visitors, and then of the heaviest tenant, until the rest fit. mu must be held.
 func (p *Port) keepBudget() {
 	for p.weight > p.budget {
 		var heaviest *holding
@@ -64,6 +64,9 @@ func (p *Port) keepBudget() {
 			if heaviest == nil || h.weight > heaviest.weight {
 				heaviest = h
 			}
+		}
+		if h := p.byTenant[visitors]; h != nil && h.weight > 0 {
+			heaviest = h
 		}
 		oldest := heaviest.Front()
 		for oldest.Value.(*conn).weight == 0 {

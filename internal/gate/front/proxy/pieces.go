@@ -77,10 +77,20 @@ func (c copier) whileBusy(move func(piece []byte) (busy bool)) {
 type tunnel struct {
 	io.ReadWriteCloser
 	copier copier
+	permit *permit
 }
 
-func (t tunnel) WriteTo(w io.Writer) (int64, error)  { return t.copier.copy(w, t.ReadWriteCloser) }
-func (t tunnel) ReadFrom(r io.Reader) (int64, error) { return t.copier.copy(t.ReadWriteCloser, r) }
+func (t tunnel) WriteTo(w io.Writer) (int64, error)  { return t.carry(w, t.ReadWriteCloser) }
+func (t tunnel) ReadFrom(r io.Reader) (int64, error) { return t.carry(t.ReadWriteCloser, r) }
+
+func (t tunnel) carry(to io.Writer, from io.Reader) (int64, error) {
+	return t.copier.copy(writerFunc(func(piece []byte) (int, error) {
+		if err := t.permit.await(); err != nil {
+			return 0, err
+		}
+		return to.Write(piece)
+	}), from)
+}
 
 func (t tunnel) CloseWrite() error {
 	if half, ok := t.ReadWriteCloser.(interface{ CloseWrite() error }); ok {

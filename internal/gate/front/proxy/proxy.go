@@ -11,6 +11,8 @@
 // On both paths a call with a body is the last on its connection to the upstream. Some servers take a body
 // that their handler did not read for the next call. They would run it undecided, and its answer would go to another caller.
 // If the body could be taken for a call (upload.go), the upstream is also told that nothing follows.
+//
+// A call that stays open is checked again for as long as it lasts (permit.go).
 package proxy
 
 import (
@@ -54,10 +56,16 @@ type Decider interface {
 	Check(*gate.Call, clock.Instant, *gate.Answer) (done bool)
 	Wait(*gate.Call, *gate.Answer)
 	Refuse(policy.Reason, error, *gate.Answer)
+	Preview(*gate.Call, *gate.Answer) policy.Reason
+	Recheck(*gate.Call, *gate.Answer) policy.Reason
+	BeforeFormat10() bool
 }
 
 // A Proxy passes allowed calls to an upstream, and refuses the rest. A Server brings it the calls.
 type Proxy struct {
+	// KeepsAuthorization passes on an Authorization of a scheme that no gate checks.
+	KeepsAuthorization bool
+
 	gate      Decider
 	backlog   *backlog.Backlog
 	trust     request.Trust
@@ -75,7 +83,7 @@ func New(g Decider, trust request.Trust, upstream *url.URL, log *slog.Logger) *P
 	links := newLinks(upstream)
 	return &Proxy{
 		gate: g, backlog: backlog.New(2), // a call queues, and then its answer does
-		trust: trust, upstream: upstream, links: links, transport: newTransport(links.tls),
+		trust: trust, upstream: upstream, links: links, transport: newTransport(links),
 		copier: make(copier, maxLargePieces),
 		log:    log, seldom: rate.Sometimes{Interval: 10 * time.Second},
 	}
@@ -120,7 +128,9 @@ func (p *Proxy) admit(c *conn, x *exchange) bool {
 	p.decide(c, x)
 	x.answer.Public(&x.public)
 	allowed := x.public.Reason == batch.Allowed
-	if allowed && len(x.public.Tenant) > 0 && !x.answer.IsAnonymous() { // a call that is allowed with no key is still a stranger's
+	if allowed && x.answer.IsAnonymous() {
+		c.host(x.weight)
+	} else if allowed && len(x.public.Tenant) > 0 { // a preflight is still a stranger's
 		c.trust(x.public.Tenant, x.weight)
 	} else if x.public.Reason.Status() == http.StatusUnauthorized {
 		c.distrust()
@@ -141,14 +151,24 @@ func (p *Proxy) decide(c *conn, x *exchange) {
 		p.gate.Refuse(policy.Overloaded, nil, a)
 		return
 	}
+	borrowsAddress, undecided := p.previewClaim(r)
 	if r.Fault != nil {
 		p.gate.Refuse(policy.BadRequest, r.Fault, a)
+	} else if borrowsAddress {
+		p.gate.Refuse(policy.BadRequest, errUntrustedBalancer, a)
 	} else if !p.gate.Check(&r.Call, p.gate.Now(), a) {
 		// A held burst can have more connections than strangers may.
 		if lacksOnlyUnits := a.Reason == policy.Allowed; lacksOnlyUnits && !a.IsAnonymous() {
 			c.trust([]byte(a.Tenant), x.weight)
 		}
 		p.gate.Wait(&r.Call, a)
+	}
+	if undecided && a.Reason == policy.Allowed { // the gate has caught up meanwhile
+		if borrowsAddress, undecided = p.previewClaim(r); borrowsAddress {
+			p.gate.Refuse(policy.BadRequest, errUntrustedBalancer, a)
+		} else if undecided {
+			p.gate.Refuse(policy.Overloaded, nil, a)
+		}
 	}
 	if pressed {
 		p.backlog.Decided(r.Key, &a.Verdict)
@@ -158,7 +178,9 @@ func (p *Proxy) decide(c *conn, x *exchange) {
 // withholds reports whether a caller's header must not reach the upstream. The name is in canonical form.
 func (p *Proxy) withholds(name string, value []byte) bool {
 	if name == "Authorization" {
-		return apikey.Ambiguous(value)
+		var decoded []byte
+		unchecked := len(apikey.InAuthorization(value, &decoded)) == 0 // so the call passed by the key in another header
+		return unchecked && !p.KeepsAuthorization || apikey.Ambiguous(value)
 	}
 	return reply.Reserved(name) || reply.ClaimsAddress(name) || reply.IsLookalike(name, p.trust.KeyHeader)
 }

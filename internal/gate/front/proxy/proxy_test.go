@@ -63,7 +63,7 @@ func TestTheUpstreamGetsNoOtherSpellingOfTheKeysHeader(t *testing.T) {
 	address, _ := url.Parse(upstream.URL)
 	r, w := httptest.NewRequest("GET", "/", nil), httptest.NewRecorder()
 	r.Header = http.Header{"X-Api-Key": {"own"}, "X_api_key": {"STOLEN"}}
-	New(nil, request.Trust{KeyHeader: "x-api-key"}, address, slog.New(slog.DiscardHandler)).pass(w, r, new(exchange), func() {})
+	New(new(lenientGate), request.Trust{KeyHeader: "x-api-key"}, address, slog.New(slog.DiscardHandler)).pass(w, r, new(exchange), anyCaller())
 	if got := w.Body.String(); !strings.Contains(got, "X-Api-Key: own") || strings.Contains(got, "STOLEN") {
 		t.Errorf("the upstream got %q", got)
 	}
@@ -86,11 +86,11 @@ func TestACallIsNeitherRepeatedNorLostToAnIdleConnection(t *testing.T) {
 	upstream.Start()
 	defer upstream.Close()
 	address, _ := url.Parse(upstream.URL)
-	p := New(nil, request.Trust{}, address, slog.New(slog.DiscardHandler))
+	p := New(new(lenientGate), request.Trust{}, address, slog.New(slog.DiscardHandler))
 	send := func(method, path, body string, header http.Header) int {
 		r, w := httptest.NewRequest(method, path, strings.NewReader(body)), httptest.NewRecorder()
 		r.Header = header
-		p.pass(w, r, new(exchange), func() {})
+		p.pass(w, r, new(exchange), anyCaller())
 		return w.Code
 	}
 	for _, header := range []http.Header{{"Idempotency-Key": {"1"}}, {"Connection": {"Upgrade"}, "Upgrade": {"websocket"}}} {
@@ -123,7 +123,7 @@ func TestAConnectionForOneCallIsReset(t *testing.T) {
 	}))
 	defer upstream.Close()
 	address, _ := url.Parse(upstream.URL)
-	New(nil, request.Trust{}, address, slog.New(slog.DiscardHandler)).pass(httptest.NewRecorder(), httptest.NewRequest("GET", "/", nil), new(exchange), func() {})
+	New(new(lenientGate), request.Trust{}, address, slog.New(slog.DiscardHandler)).pass(httptest.NewRecorder(), httptest.NewRequest("GET", "/", nil), new(exchange), anyCaller())
 	if err := <-ended; !errors.Is(err, syscall.ECONNRESET) {
 		t.Errorf("the connection ended with %v", err)
 	}

@@ -44,6 +44,7 @@ func (r *relay) pass() error {
 	p := r.caller.server.Proxy
 	r.muddled = len(r.parsed.Body) > 0
 	p.spell(r.exchange)
+	r.answer.Own(&r.request.Call.Call) // for a permit
 	err := errMissed
 	if l := p.links.take(); l != nil {
 		err = r.passOver(l)
@@ -237,6 +238,7 @@ func (r *relay) copySized(in *bufio.Reader, left int64) error {
 	if err := r.flush(); err != nil || left == 0 {
 		return err
 	}
+	defer r.permit(download).release()
 	n, err := r.caller.server.copier.copy(writerFunc(r.writePlain), io.LimitReader(in, left))
 	if err == nil && n < left {
 		return io.ErrUnexpectedEOF
@@ -256,6 +258,7 @@ func (r *relay) copyChunked(l *link, answer *http.Response) error {
 	}
 	r.endHead()
 	l.watch.held = &r.out
+	defer r.permit(stream).release()
 	if _, err := r.caller.server.copier.copy(writerFunc(r.writeChunk), answer.Body); err != nil {
 		_ = r.flush() // the connection ends either way, and with no last chunk
 		return err
@@ -282,6 +285,10 @@ func (r *relay) endWith(h http.Header) error {
 	_ = h.Write(&r.out) // into memory
 	r.out.text("\r\n")
 	return r.flush()
+}
+
+func (r *relay) permit(f flow) *permit {
+	return r.caller.server.permit(r.caller.socket, &r.request.Call, f)
 }
 
 func (r *relay) flush() error { return r.caller.send(&r.out) }

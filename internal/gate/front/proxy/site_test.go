@@ -40,6 +40,8 @@ func allowing(upstream string, trust request.Trust) *Proxy {
 type lenientGate struct {
 	decided atomic.Int64
 	hold    chan struct{} // a call to /held sends on it, and then waits for it
+
+	secondThought atomic.Pointer[policy.Reason] // what it says of calls that are open, if not that they are allowed
 }
 
 func (*lenientGate) Now() clock.Instant { return clock.Instant{} }
@@ -61,6 +63,16 @@ func (g *lenientGate) Check(c *gate.Call, _ clock.Instant, a *gate.Answer) bool 
 	}
 	return string(c.URI) != "/held"
 }
+
+func (g *lenientGate) Recheck(*gate.Call, *gate.Answer) policy.Reason {
+	if reason := g.secondThought.Load(); reason != nil {
+		return *reason
+	}
+	return policy.Allowed
+}
+
+func (*lenientGate) Preview(*gate.Call, *gate.Answer) policy.Reason { return policy.Allowed }
+func (*lenientGate) BeforeFormat10() bool                           { return false }
 
 func (*lenientGate) Refuse(reason policy.Reason, _ error, a *gate.Answer) {
 	*a = gate.Answer{}
@@ -166,4 +178,10 @@ func (c *client) ask(text string) (status int, body string) {
 	got, err := io.ReadAll(answer.Body)
 	c.site.must(err)
 	return answer.StatusCode, string(got)
+}
+
+// anyCaller is for a call that is passed on with no server.
+func anyCaller() *conn {
+	socket, _ := net.Pipe()
+	return NewPort(1000, func() {}).admit(socket)
 }

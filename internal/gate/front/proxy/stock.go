@@ -29,18 +29,35 @@ func (p *Proxy) serveStock(w http.ResponseWriter, r *http.Request) {
 	x := exchanges.Get().(*exchange)
 	defer exchanges.Put(x)
 	x.call = callOf(r)
-	defer l.caller.socket.lighten(0)
-	if p.admit(l.caller.socket, x) {
-		lightened := x.weight - uploadWeight(r)
-		p.pass(w, r, x, func() {
-			if len(r.Trailer) == 0 { // net/http keeps any until the call ends
-				l.caller.socket.lighten(lightened)
-			}
-		})
+	caller := l.caller.socket
+	defer caller.endCall()
+	if !p.admit(caller, x) {
+		hurry(w)
+		lingerAfter(r)
+		reply.Writer{ForPages: p.trust.Preflights}.Refuse(w, &x.public, x.answer.At.Wall/1e9, x.answer.Detail())
 		return
 	}
-	hurry(w)
-	reply.Writer{ForPages: p.trust.Preflights}.Refuse(w, &x.public, x.answer.At.Wall/1e9, x.answer.Detail())
+	if r.ProtoAtLeast(1, 1) {
+		p.pass(w, r, x, caller)
+		return
+	}
+	// In HTTP/1.0 an answer may end with its connection. Only a reset can say that it was cut, by the upstream or by the gate's death.
+	whole := false
+	resetOnClose(caller.Conn, true)
+	defer func() {
+		if resetOnClose(caller.Conn, !whole); !whole {
+			caller.Close() // before net/http can end any TLS properly
+		}
+	}()
+	p.pass(w, r, x, caller) // which panics if the answer breaks off
+	whole = true
+}
+
+// lingerAfter is for a call that is turned down with its body unread.
+func lingerAfter(r *http.Request) {
+	if r.ContentLength != 0 {
+		loanOf(r).lingerUntil.Store(new(time.Now().Add(peerTimeout)))
+	}
 }
 
 func callOf(r *http.Request) call {
@@ -74,16 +91,27 @@ func hurry(w http.ResponseWriter) {
 	_ = control.SetWriteDeadline(end)
 }
 
-// pass sends an allowed call to the upstream. If it has a body, uploaded runs once that has all been read.
-func (p *Proxy) pass(w http.ResponseWriter, r *http.Request, x *exchange, uploaded func()) {
+// pass sends an allowed call to the upstream.
+func (p *Proxy) pass(w http.ResponseWriter, r *http.Request, x *exchange, caller *conn) {
+	lightened := x.weight - uploadWeight(r)
+	uploaded := func() {
+		if len(r.Trailer) == 0 { // net/http keeps any until the call ends
+			caller.lighten(lightened)
+		}
+	}
+	var in, out *permit
+	defer func() { in.release(); out.release() }()
 	tell := func(h http.Header) { reply.Tell(h, &x.public, x.answer.At.Wall/1e9) }
 	// net/http would throw away some of a body that is still on its way when the answer begins. Once it is told not to,
 	// it no longer makes sure that the body is over before it reads the next call, so such an answer ends the connection.
 	_ = http.NewResponseController(w).EnableFullDuplex() // HTTP/2 needs no telling
 	var body *upload
-	closeIfEarly := func() {
+	closeIfEarly := func(status int) {
 		if r.ProtoMajor == 1 && r.ContentLength != 0 && (body == nil || !body.over.Load()) {
 			w.Header().Set("Connection", "close")
+			if !accepts(status) {
+				lingerAfter(r)
+			}
 		}
 	}
 	(&httputil.ReverseProxy{
@@ -98,7 +126,8 @@ func (p *Proxy) pass(w http.ResponseWriter, r *http.Request, x *exchange, upload
 			x.vouch(func(name string, value []byte) { r.Out.Header.Set(name, string(value)) })
 			r.Out.Trailer = nil
 			if r.Out.Body != nil {
-				body = &upload{ReadCloser: r.Out.Body, atEnd: uploaded}
+				in = p.permit(caller, &x.request.Call, inward)
+				body = &upload{ReadCloser: r.Out.Body, permit: in, atEnd: uploaded}
 				awaitsContinue := r.In.Header.Get("Expect") != "" // which a read would send, in the upstream's place
 				r.Out.Body, r.Out.Close = body, awaitsContinue || body.mayBeACall()
 			}
@@ -110,9 +139,14 @@ func (p *Proxy) pass(w http.ResponseWriter, r *http.Request, x *exchange, upload
 		},
 		ModifyResponse: func(r *http.Response) error {
 			if r.StatusCode != http.StatusSwitchingProtocols {
-				closeIfEarly()
-			} else if upstream, ok := r.Body.(io.ReadWriteCloser); ok {
-				r.Body = tunnel{upstream, p.copier}
+				closeIfEarly(r.StatusCode)
+				out = p.permit(caller, &x.request.Call, flowOf(r.ContentLength))
+			} else if upstream, ok := r.Body.(io.ReadWriteCloser); ok && body == nil {
+				in = p.permit(caller, &x.request.Call, inward)
+				r.Body = tunnel{upstream, p.copier, in}
+			}
+			if body != nil && !body.over.Load() { // its delivery may outlast the answer, which must not wait for that
+				r.Body = closing{r.Body, func() { _ = http.NewResponseController(w).Flush() }}
 			}
 			w.Header()["Content-Type"] = nil // if the upstream names none, net/http would guess one
 			tell(r.Header)
@@ -122,7 +156,7 @@ func (p *Proxy) pass(w http.ResponseWriter, r *http.Request, x *exchange, upload
 			if r.Context().Err() == nil {
 				p.complain(err)
 			}
-			closeIfEarly()
+			closeIfEarly(http.StatusBadGateway)
 			tell(w.Header())
 			http.Error(w, noAnswer, http.StatusBadGateway)
 		},

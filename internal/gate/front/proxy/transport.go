@@ -2,7 +2,6 @@ package proxy
 
 import (
 	"context"
-	"crypto/tls"
 	"net"
 	"net/http"
 )
@@ -19,36 +18,30 @@ type transport struct {
 	upgrades *http.Transport
 }
 
-func newTransport(secure *tls.Config) *transport {
+func newTransport(ls *links) *transport {
 	base := http.DefaultTransport.(*http.Transport).Clone()
 	base.Proxy, base.DisableCompression = nil, true
 	base.MaxIdleConnsPerHost = -1 // keeps none, where DisableKeepAlives would also say "close" with every call
-	base.TLSClientConfig, base.Protocols = secure, new(http.Protocols)
+	base.TLSClientConfig, base.Protocols = ls.tls, new(http.Protocols)
 	base.Protocols.SetHTTP1(true)
 	t := &transport{single: base.Clone(), upgrades: base}
-	t.single.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-		c, err := base.DialContext(ctx, network, address)
-		if err != nil {
-			return nil, err
+	t.single.DialContext = func(ctx context.Context, _, _ string) (net.Conn, error) {
+		conn, socket, err := ls.connect(ctx)
+		if d, ok := ctx.Value(deliveryKey{}).(*delivery); ok && err == nil {
+			return d.adopt(conn, socket), nil
 		}
-		_ = c.(*net.TCPConn).SetLinger(0) // this fails only if the connection has
-		return answerFirst{c}, nil
+		return conn, err
 	}
+	t.single.DialTLSContext = t.single.DialContext
 	return t
 }
 
 func (t *transport) RoundTrip(r *http.Request) (*http.Response, error) {
-	if r.Header.Get("Upgrade") != "" {
+	switch {
+	case r.Header.Get("Upgrade") != "":
 		return t.upgrades.RoundTrip(r)
+	case r.Body != nil:
+		return deliver(t.single, r)
 	}
 	return t.single.RoundTrip(r)
-}
-
-// answerFirst leaves it to Read to say that a connection has failed. An upstream may answer and close
-// with the body unread, and net/http would drop that answer if it heard of the failed write first.
-type answerFirst struct{ net.Conn }
-
-func (c answerFirst) Write(p []byte) (int, error) {
-	_, _ = c.Conn.Write(p)
-	return len(p), nil
 }

@@ -22,8 +22,9 @@ func isLikeACall(body []byte) bool {
 // An upload is a call's body on the stock path. It reads its start ahead, and knows whether it has been read to its end.
 type upload struct {
 	io.ReadCloser
-	atEnd func() // runs before over is set, and so before the connection can have another call
-	over  atomic.Bool
+	permit *permit
+	atEnd  func() // runs before over is set, and so before the connection can have another call
+	over   atomic.Bool
 
 	begun chan struct{} // if not nil, it is closed once start and err are set
 	start []byte
@@ -52,6 +53,9 @@ func (u *upload) mayBeACall() bool {
 const startWithin = 250 * time.Millisecond
 
 func (u *upload) Read(p []byte) (n int, err error) {
+	if u.over.Load() {
+		return 0, io.EOF
+	}
 	if u.begun != nil {
 		<-u.begun
 	}
@@ -63,7 +67,11 @@ func (u *upload) Read(p []byte) (n int, err error) {
 			err = u.err
 		}
 	}
+	if refusal := u.permit.await(); refusal != nil {
+		return 0, refusal
+	}
 	if err == io.EOF {
+		u.permit.release()
 		u.atEnd()
 		u.over.Store(true)
 	}

@@ -29,8 +29,10 @@ type Trust struct {
 type Request struct {
 	gate.Call
 	Fault error // the first thing found wrong
-	// Relayed is set by Direct if the peer is a trusted proxy.
+	// Relayed is set by Direct if the peer is a trusted proxy, and by Forwarded if the last address may be one.
 	Relayed bool
+	// ClaimedIP is set by Direct if a private peer that is not trusted says that it relays the call for this public address.
+	ClaimedIP []byte
 
 	trust     *Trust
 	seen      uint
@@ -241,6 +243,7 @@ func (r *Request) Forwarded() {
 	r.require(r.described == nil, r.described)
 	r.require(len(r.Method) > 0 && len(r.URI) > 0 && len(r.forwarded) > 0, errForwarded)
 	r.IP = r.trust.client(r.forwarded)
+	r.Relayed = len(r.trust.Proxies) > 0 && bytes.IndexByte(r.forwarded, ',') >= 0
 	r.markPreflight()
 }
 
@@ -255,7 +258,29 @@ func (r *Request) Direct(method, host, uri, peer []byte) {
 	r.markPreflight()
 	if len(r.forwarded) > 0 && r.Relayed {
 		r.IP = r.trust.client(r.forwarded)
+	} else if len(r.forwarded) > 0 && !isPublic(peer) {
+		r.ClaimedIP = lastPublic(r.forwarded)
 	}
+}
+
+// sharedSpace is private in all but name: clouds and Kubernetes give its addresses to balancers and pods.
+var sharedSpace = netip.MustParsePrefix("100.64.0.0/10")
+
+func isPublic(address []byte) bool {
+	addr, ok := policy.ParseAddress(address)
+	return ok && addr.IsGlobalUnicast() && !addr.IsPrivate() && !sharedSpace.Contains(addr)
+}
+
+// lastPublic returns the last public address of a list, or nil.
+func lastPublic(list []byte) []byte {
+	for len(list) > 0 {
+		comma := bytes.LastIndexByte(list, ',')
+		if last := withoutPort(bytes.Trim(list[comma+1:], " \t")); isPublic(last) {
+			return last
+		}
+		list = list[:max(comma, 0)]
+	}
+	return nil
 }
 
 func (r *Request) require(ok bool, fault error) {
