@@ -19,9 +19,6 @@ import (
 // A tenant may have 256 limits. The control has 32.
 func TestACallThatIsChargedToManyLimitsPasses(t *testing.T) {
 	knownbug.WithControl(t, func(t *testing.T, many bool) {
-		if many && knownbug.Shows(t, "ST3", `with 80 unused limits, a call got "quota_unavailable"`) {
-			return
-		}
 		limits := 32
 		if many {
 			limits = 80

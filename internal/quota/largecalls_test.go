@@ -1,19 +1,18 @@
 package quota_test
 
 import (
+	"flag"
 	"testing"
 	"time"
 
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/lab/knownbug"
+	"github.com/tollgate/tollgate/lab/quotasim"
 )
 
 // Three of the four calls would fit. In the control, only one region has such a call.
 func TestLargeCallsInSeveralRegionsDoNotLockALimit(t *testing.T) {
 	knownbug.WithControl(t, func(t *testing.T, rivals bool) {
-		if rivals && knownbug.Shows(t, "BU1", "no call of 300 was paid") {
-			return
-		}
 		m, callers, paid := worldFor(product{1000, 600, 0}, 2).newcomer(product{1000, 600, 0}), 1, false
 		if rivals {
 			callers = 4
@@ -33,9 +32,6 @@ func TestLargeCallsInSeveralRegionsDoNotLockALimit(t *testing.T) {
 // The call is retried early in each second. Later in the second, its first retry passes.
 func TestOneCallToAFullBucketPassesAwayFromItsHome(t *testing.T) {
 	knownbug.WithControl(t, func(t *testing.T, hasHome bool) {
-		if hasHome && knownbug.Shows(t, "BU6", "a full bucket refused one call 40 times") {
-			return
-		}
 		m, paid := newMerchant(bucket{3, 1, 10}.atHome(hasHome)), false
 		for second := range time.Duration(40) {
 			m.runTo((8+second)*time.Second + 100*time.Millisecond)
@@ -45,4 +41,19 @@ func TestOneCallToAFullBucketPassesAwayFromItsHome(t *testing.T) {
 			t.Error("a full bucket refused one call 40 times")
 		}
 	})
+}
+
+var retryHistories = flag.Uint64("retry-histories", 12, "how many histories of large calls to play")
+
+func TestSomeRetriedCallThatFitsAlwaysPasses(t *testing.T) {
+	for seed := range *retryHistories {
+		p := []product{{30, 600, 0}, {1000, 600, 0}, {1_000_000, 600, 0}}[seed%3]
+		m := worldFor(p, 2).newcomer(p)
+		call := func(gate int, cost int64, done func(grant.Outcome)) {
+			m.gates[gate/2][gate%2].callAt(m.account, cost, done)
+		}
+		if err := (quotasim.Retriers{Limit: int64(p.most()), Gates: 2 * regions, Call: call, Rest: func(d time.Duration) { m.runTo(m.now + d) }}).Play(seed); err != nil {
+			t.Errorf("history %d: %v", seed, err)
+		}
+	}
 }

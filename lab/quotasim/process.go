@@ -155,13 +155,14 @@ func (p *Process) WorkHolder() {
 	}
 }
 
-// Await asks the holder or the broker for what a bill lacks, when its outcome is grant.Wait. The request goes with the
+// Await asks the holder or the broker for the last of a bill's Lacks, when its outcome is grant.Wait. The request goes with the
 // next SendUrgentFrames or SendMarks. The channel is closed when the call should be charged again.
 func (p *Process) Await(bill *grant.Bill) <-chan struct{} {
-	if bill.LackingWindow.Long() {
-		return p.Spender().Await(bill.Lacking, bill.LackingWindow, bill.LackingCost)
+	lack := bill.Lacks[len(bill.Lacks)-1]
+	if lack.Window.Long() {
+		return p.Spender().Await(lack.Account, lack.Window, lack.Cost)
 	}
-	return p.Holder.Await(bill.Lacking, bill.LackingWindow, bill.LackingCost, p.Host.Now())
+	return p.Holder.Await(lack.Account, lack.Window, lack.Cost, p.Host.Now())
 }
 
 // Leave is the first step of a gate's clean stop, after its last call. It returns the final marks of long windows, for the disk.

@@ -150,7 +150,7 @@ func (g *gate) askForUnits(bill *grant.Bill) bool {
 		q.Borrow(bill.Needs[:1], func() {})
 	case grant.Wait:
 		q.Await(bill)
-		if bill.LackingWindow.Long() {
+		if bill.Lacks[len(bill.Lacks)-1].Window.Long() {
 			q.SendMarks()
 		} else {
 			q.SendUrgentFrames()

@@ -1,10 +1,11 @@
 package limiter
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
-	"github.com/tollgate/tollgate/internal/quota/account"
+	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/holder"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 )
@@ -14,11 +15,15 @@ const Timeout = holder.Timeout
 
 // Await asks the holder, or the spender, for a call's units. It returns nil if too many calls are queued to do the same,
 // or have been for too long, or if expired receives first. The call itself never waits for a lock.
-func (q *Limiter) Await(id uint32, w account.Window, cost int64, expired <-chan time.Time) <-chan struct{} {
-	if w.Long() {
-		return askAside(&q.queuedMarks, maxQueuedMarks, expired, func() <-chan struct{} { return q.awaitMark(id, w, cost) })
+//
+// It asks for all of the long windows at once, or if there are none for all of the short ones. The channel is closed by the answer for the last.
+func (q *Limiter) Await(all []grant.Lack, expired <-chan time.Time) <-chan struct{} {
+	long := slices.ContainsFunc(all, grant.Lack.IsLong)
+	lacks := slices.DeleteFunc(slices.Clone(all), func(l grant.Lack) bool { return l.IsLong() != long }) // the request may outlive the call
+	if long {
+		return askAside(&q.queuedMarks, maxQueuedMarks, expired, func() <-chan struct{} { return q.awaitMarks(lacks) })
 	}
-	if woken := q.awaitIfIdle(id, w, cost); woken != nil {
+	if woken := q.awaitIfIdle(lacks); woken != nil {
 		return woken
 	}
 	queued := q.clock.Now().Mono
@@ -29,7 +34,7 @@ func (q *Limiter) Await(id uint32, w account.Window, cost int64, expired <-chan 
 		q.callsTurn.Lock()
 		defer q.callsTurn.Unlock()
 		q.do(func(now clock.Instant) {
-			if woken = q.holder.Await(id, w, cost, now); now.Mono-queued > longestQueueing {
+			if woken = q.askHolder(lacks, now); now.Mono-queued > longestQueueing {
 				q.crowdedUntil.Store(int64(now.Mono + longestQueueing))
 			}
 		})
@@ -38,14 +43,21 @@ func (q *Limiter) Await(id uint32, w account.Window, cost int64, expired <-chan 
 }
 
 // awaitIfIdle asks the holder if nobody else is at it, and otherwise returns nil.
-func (q *Limiter) awaitIfIdle(id uint32, w account.Window, cost int64) (woken <-chan struct{}) {
+func (q *Limiter) awaitIfIdle(lacks []grant.Lack) (woken <-chan struct{}) {
 	if !q.callsTurn.TryLock() {
 		return nil
 	}
 	defer q.callsTurn.Unlock()
 	if q.mu.TryLock() {
 		defer q.mu.Unlock()
-		q.doLocked(func(now clock.Instant) { woken = q.holder.Await(id, w, cost, now) })
+		q.doLocked(func(now clock.Instant) { woken = q.askHolder(lacks, now) })
+	}
+	return woken
+}
+
+func (q *Limiter) askHolder(lacks []grant.Lack, now clock.Instant) (woken <-chan struct{}) {
+	for _, l := range lacks {
+		woken = q.holder.Await(l.Account, l.Window, l.Cost, now)
 	}
 	return woken
 }

@@ -25,7 +25,7 @@ func TestCallsThatQueueForUnitsAreBoundedAndDoNotHoldUpTheFeed(t *testing.T) {
 	q, asked := newBench(t, config.Gate{}).quota, make(chan bool)
 	q.callsTurn.Lock()
 	for range maxQueuedCalls + surplus {
-		go func() { asked <- q.Await(1, account.Window{}, 1, nil) != nil }()
+		go func() { asked <- q.Await([]grant.Lack{{Account: 1, Cost: 1}}, nil) != nil }()
 	}
 	for range surplus {
 		if <-asked {
@@ -163,7 +163,7 @@ func TestACallStopsWaitingForABusyHolder(t *testing.T) {
 		defer b.quota.mu.Unlock()
 		expired := make(chan time.Time, 1)
 		expired <- time.Now()
-		if b.quota.Await(1, account.Period(60).At(account.TimeOf(b.Now().Wall)), 1, expired) != nil {
+		if b.quota.Await([]grant.Lack{{Account: 1, Window: account.Period(60).At(account.TimeOf(b.Now().Wall)), Cost: 1}}, expired) != nil {
 			t.Error("the call reached a holder that was busy")
 		}
 	})

@@ -11,8 +11,8 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/config"
-	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/broker"
+	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/sys/slowdisk"
 	"github.com/tollgate/tollgate/internal/wire/brokerlink"
@@ -62,10 +62,14 @@ func (q *Limiter) dialBroker(ctx context.Context, b *nodev1.Broker) (*link.Conn,
 	return link.Dial(ctx, q.creds, b.Name, q.cfg.Keepers[i].Address, link.Marks)
 }
 
-// awaitMark asks the broker for a call's units.
-func (q *Limiter) awaitMark(id uint32, w account.Window, cost int64) (woken <-chan struct{}) {
+// awaitMarks asks the broker for a call's units.
+func (q *Limiter) awaitMarks(lacks []grant.Lack) (woken <-chan struct{}) {
 	q.markWaits.Add(1)
-	q.long.Do(func(n *broker.Node, _ clock.Instant) { woken = n.Spender().Await(id, w, cost) })
+	q.long.Do(func(n *broker.Node, _ clock.Instant) {
+		for _, l := range lacks {
+			woken = n.Spender().Await(l.Account, l.Window, l.Cost)
+		}
+	})
 	return woken
 }
 

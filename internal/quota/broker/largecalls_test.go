@@ -1,12 +1,14 @@
 package broker_test
 
 import (
+	"flag"
 	"testing"
 	"time"
 
 	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/lab/knownbug"
+	"github.com/tollgate/tollgate/lab/quotasim"
 )
 
 // A costlyClient makes calls of tenant 0 that name their own cost. The judge does not see those.
@@ -14,6 +16,7 @@ type costlyClient struct {
 	gate *process
 	cost int64
 	paid int
+	done func(grant.Outcome) // may be nil
 }
 
 // call charges one call, and again each millisecond for as long as a gate would have it wait.
@@ -33,6 +36,10 @@ func (c *costlyClient) charge(deadline time.Duration) {
 		case grant.Wait:
 			g.Await(&bill)
 			w.after(10*time.Millisecond, func() { c.charge(deadline) })
+			return
+		}
+		if c.done != nil {
+			c.done(bill.Outcome)
 		}
 	})
 	g.workWithin(10 * time.Millisecond)
@@ -40,9 +47,6 @@ func (c *costlyClient) charge(deadline time.Duration) {
 
 func TestLargeCallsInTwoRegionsDoNotLockAMonth(t *testing.T) {
 	knownbug.WithControl(t, func(t *testing.T, rivals bool) {
-		if rivals && knownbug.Shows(t, "MO1", "no call of 900 was paid") {
-			return
-		}
 		w := newWorld(t, 1, account.Month, 5, 1)
 		w.put(0, terms{limit: 1000})
 		w.run(time.Second)
@@ -62,9 +66,6 @@ func TestLargeCallsInTwoRegionsDoNotLockAMonth(t *testing.T) {
 // The large call costs one more than is left.
 func TestACallThatALossHasPutOutOfReachTakesNothingFromOthers(t *testing.T) {
 	knownbug.WithControl(t, func(t *testing.T, killed bool) {
-		if killed && knownbug.Shows(t, "MO7", `only \d+ of 20 calls of 1 were allowed`) {
-			return
-		}
 		w := newWorld(t, 1, account.Month, 5, 2)
 		w.put(0, terms{limit: 100_000})
 		w.run(time.Second)
@@ -80,11 +81,16 @@ func TestACallThatALossHasPutOutOfReachTakesNothingFromOthers(t *testing.T) {
 		w.run(10 * time.Second)
 		r, cheap := w.record(0, w.period.At(w.now())), 0
 		large := costlyClient{gate: w.named("east/gate-0"), cost: 100_000 - r.charged - r.lost + 1}
+		var last grant.Outcome
+		large.done = func(o grant.Outcome) { last = o }
 		for second := range 25 {
 			large.call()
 			if w.run(time.Second); second >= 5 {
 				cheap += w.named("west/gate-0").allows(1)
 			}
+		}
+		if last != grant.Reached {
+			t.Errorf("a call that can never pass came to %v", last)
 		}
 		if cheap < 18 {
 			t.Errorf("only %d of 20 calls of 1 were allowed, with %d units left\n%s", cheap, large.cost-1, w.describe(0))
@@ -94,9 +100,6 @@ func TestACallThatALossHasPutOutOfReachTakesNothingFromOthers(t *testing.T) {
 
 func TestALargeCallPassesThoughItsClientBacksOff(t *testing.T) {
 	knownbug.WithControl(t, func(t *testing.T, backsOff bool) {
-		if backsOff && knownbug.Shows(t, "MO9", "no call of 100,000 was paid") {
-			return
-		}
 		w, pause := newWorld(t, 1, account.Month, 5, 1), time.Second
 		if backsOff {
 			pause = 10 * time.Second
@@ -112,4 +115,20 @@ func TestALargeCallPassesThoughItsClientBacksOff(t *testing.T) {
 			t.Error("in six tries, no call of 100,000 was paid by an unused month of 5,000,000")
 		}
 	})
+}
+
+var retryHistories = flag.Uint64("retry-histories", 30, "how many histories of large calls to play")
+
+func TestSomeRetriedCallThatFitsAlwaysPasses(t *testing.T) {
+	for seed := range *retryHistories {
+		w, limit := newWorld(t, seed, account.Month, 5, 2), []int64{30, 1000, 1_000_000}[seed%3]
+		w.put(0, terms{limit: limit})
+		w.run(time.Second)
+		call := func(gate int, cost int64, done func(grant.Outcome)) {
+			(&costlyClient{gate: w.gates[gate], cost: cost, done: done}).call()
+		}
+		if err := (quotasim.Retriers{Limit: limit, Gates: len(w.gates), Call: call, Rest: w.run}).Play(seed); err != nil {
+			t.Errorf("history %d: %v\n%s", seed, err, w.describe(0))
+		}
+	}
 }

@@ -51,7 +51,7 @@ func (t *Table) considerHold(debits []debit, now clock.Instant, mayWait bool, bi
 		} else if until := bill.Patience.MayHoldUntil(d.index); d.mayYetPay(outcome, bill) && now.Mono < until {
 			soonest, bill.Awaited = min(soonest, until), append(bill.Awaited, d.id)
 			bill.awaited = append(bill.awaited, claim{d.id, d.calls()})
-			d.noteLack()
+			d.noteLack(now)
 		} else {
 			return
 		}

@@ -36,14 +36,14 @@ func (t *Table) longOutcome(d *debit, b *balance, now clock.Instant, mayWait boo
 	switch {
 	case b.covers(d) || b.units >= d.cost && b.spent+d.cost <= d.mostOf(b):
 		return Paid
-	case b.reached || b.spent+b.elsewhere+d.cost > d.mostOf(b):
+	case b.reached || b.spent+b.elsewhere+d.cost > d.mostOf(b) || d.isTooDear(b, now):
 		return Reached
 	case now.Mono < b.dryUntil && b.unavailable:
 		return Unavailable
 	case now.Mono < b.dryUntil:
 		return Empty
 	case mayWait && t.brokerAnswers.Load():
-		bill.Lacking, bill.LackingWindow, bill.LackingCost = d.id, d.period.Window(b.number), d.cost
+		bill.Lacks = append(bill.Lacks, Lack{d.id, d.period.Window(b.number), d.cost})
 		return Wait
 	}
 	return Unavailable
@@ -121,6 +121,9 @@ type Answer struct {
 	Advice
 	// Unavailable says that calls are refused until DryUntil because the broker cannot grant units, and not because there are none.
 	Unavailable bool
+	// Until TooDearUntil, a call that costs TooDear or more is told that the window has too little left for it.
+	TooDear      int64
+	TooDearUntil time.Duration
 	// Low is the fraction of its units at which the gate should ask for more.
 	Low float64
 }
@@ -138,6 +141,9 @@ func (t *Table) Grant(id uint32, w account.Window, answer Answer) (taken bool) {
 		b.dryUntil = answer.DryUntil
 		b.unavailable = answer.Unavailable
 		b.reached = answer.Reached && answer.Limit == a.limit
+		if answer.TooDear > 0 && answer.Limit == a.limit {
+			a.dear.tooDear, a.dear.tooDearIn, a.dear.tooDearUntil = answer.TooDear, b.number, answer.TooDearUntil
+		}
 		b.alarm = int64(float64(b.units)*answer.Low + 0.5)
 	})
 	return taken
@@ -146,9 +152,9 @@ func (t *Table) Grant(id uint32, w account.Window, answer Answer) (taken bool) {
 // Refresh takes in a change to the log's record of a long window, which may have brought the region units.
 // spent is what all gates together are known to have spent.
 func (t *Table) Refresh(id uint32, w account.Window, spent int64) {
-	t.withLong(id, w, func(_ *book, b *balance) {
+	t.withLong(id, w, func(a *book, b *balance) {
 		b.elsewhere = max(b.elsewhere, spent-b.spent)
-		b.dryUntil = 0
+		b.dryUntil, a.dear.tooDearUntil = 0, 0
 		b.reached = false
 	})
 }

@@ -19,6 +19,9 @@ const (
 	day account.Period = 24 * 60 * 60
 )
 
+// NeverPassesWait is the least RetryAfter of a call that costs more than its bucket can hold. Only an edit can help it.
+const NeverPassesWait = 60 * 60
+
 // noteRefusal follows an account's refusal of a call, in the window w.
 func (t *Table) noteRefusal(d *debit, outcome Outcome, w account.Window, now clock.Instant, bill *Bill) {
 	at := account.TimeOf(now.Wall)

@@ -110,10 +110,29 @@ func (h *Holder) giveForHeld(s *shareView, region int, w account.Window, place i
 	if s.terms.Bucket.Burst != 0 && !h.arrivesWithin(w, region) {
 		has = 0 // most of a bucket's units are lost if their second ends on the way, so the region must ask again in the next
 	}
-	units := giftForHeld(max(has, 0), want, s.terms.Cost, h.regionDemand(s))
+	units := giftForHeld(max(has, 0), want, s.terms.Cost, h.demandAgainst(s, region, has))
 	s.regions[region].windows[place].unmet = float32(want - units)
 	s.holdingAbroad = s.holdingAbroad || units < want
 	return units
+}
+
+// demandAgainst returns this region's demand, as it counts against another's request. A region keeps nothing for a
+// large call that it cannot pay, if the asker's need comes first. And it holds on to the units of cheap calls against a large one.
+func (h *Holder) demandAgainst(s *shareView, asker int, has int64) tuning.Demand {
+	own, theirs := h.regionDemand(s), s.regions[asker].demand
+	needOf := func(d tuning.Demand, region int) tuning.Need {
+		return tuning.Need{Least: int64(d.Whole) * s.terms.Cost, Region: region}
+	}
+	isWaiting := theirs.Held > 0 || theirs.Whole == 0 && theirs.Backlog > 0
+	if isWaiting && needOf(own, h.Me().Region).YieldsTo(needOf(theirs, asker), has) {
+		return tuning.Demand{Idle: tuning.Forever}
+	}
+	if own.Whole == 0 && theirs.Whole > 0 && own.Idle < tuning.BacklogFor {
+		const keptFor = 3                                                  // seconds
+		coming := math.Ceil(float64(own.Mid * keptFor / max(own.Size, 1))) // one dear call looks like many cheap ones in a rate
+		own.Held = max(own.Held, own.Backlog+float32(coming))
+	}
+	return own
 }
 
 // arrivesWithin reports whether units that are sent to a region now can be spent there before a window ends.

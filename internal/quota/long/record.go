@@ -102,7 +102,8 @@ type Share struct {
 	Want    int64
 	Asked   account.Time
 	Urgent  bool
-	ForHeld bool // its gates are holding calls until the units come
+	ForHeld bool  // its gates are holding calls until the units come
+	Least   int64 // see Account.Least
 }
 
 // NewRecord returns the record of an empty log.
@@ -221,7 +222,7 @@ func (l *Record) applyRows(u *nodev1.LongUpdate) {
 		s := Share{
 			End: account.Time(row.End), Moved: row.Moved, Used: row.Used, Lost: row.Lost, LostUnder: row.LostUnder, LostLately: row.LostLately,
 			Spent: row.Spent, Want: row.Want, Asked: account.Time(row.Asked), Urgent: row.Urgent, ForHeld: row.ForHeld, Doubt: row.Doubt, Grant: row.Grant, Testified: row.Testified,
-			LentUnder: row.LentUnder, Holdings: row.Holdings, RaisedTo: row.RaisedTo, Uncounted: row.Uncounted,
+			LentUnder: row.LentUnder, Holdings: row.Holdings, RaisedTo: row.RaisedTo, Uncounted: row.Uncounted, Least: row.Least,
 		}
 		if row.Epoch != 0 && row.Epoch != l.Deal.Epoch() {
 			s = s.inNewEpoch()

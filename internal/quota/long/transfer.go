@@ -31,7 +31,7 @@ func (s Share) row(account uint32, region int, epoch uint64) *nodev1.ShareRow {
 		Account: account, Epoch: epoch, End: int64(s.End), Region: uint32(region),
 		Moved: s.Moved, Used: s.Used, Lost: s.Lost, LostUnder: s.LostUnder, LostLately: s.LostLately,
 		Spent: s.Spent, Want: s.Want, Asked: int64(s.Asked), Urgent: s.Urgent, ForHeld: s.ForHeld, Doubt: s.Doubt, Grant: s.Grant, Testified: s.Testified,
-		LentUnder: s.LentUnder, Holdings: s.Holdings, RaisedTo: s.RaisedTo, Uncounted: s.Uncounted,
+		LentUnder: s.LentUnder, Holdings: s.Holdings, RaisedTo: s.RaisedTo, Uncounted: s.Uncounted, Least: s.Least,
 	}
 }
 
@@ -122,7 +122,7 @@ func (l *Writer) changeShare(region int, c *nodev1.ShareChange) {
 			s.Want = max(s.Want-account.Bounded(s.Moved-*c.WantSinceMoved), 0)
 		}
 		s.Urgent, s.ForHeld = c.Urgent, c.WantSinceMoved != nil
-		s.Asked = l.Time
+		s.Asked, s.Least = l.Time, account.Bounded(c.Least)
 		for _, other := range a.Shares(w) {
 			s.Asked = max(s.Asked, other.Asked+1) // so that a broker can tell which requests are new
 		}
@@ -165,10 +165,21 @@ func (l *Writer) payDebts(a *Account, w account.Window) {
 	}
 }
 
-// fillRequests serves the requests that still stand. Those of regions that are refusing calls go first.
+// Least returns the cost of the cheapest call for which a region last asked for units.
+func (a *Account) Least(w account.Window, region int) int64 {
+	return max(a.Share(w, region).Least, a.Cost)
+}
+
+// fillRequests serves the requests that still stand. Those of regions that are refusing calls go first, and of those the cheapest calls.
 func (l *Writer) fillRequests(a *Account, w account.Window) {
+	regions := make([]int, 0, account.MaxRegions)
+	for region := range a.Shares(w) {
+		regions = append(regions, region)
+	}
+	slices.SortStableFunc(regions, func(x, y int) int { return cmp.Compare(a.Least(w, x), a.Least(w, y)) })
 	for _, urgent := range []bool{true, false} {
-		for region, s := range a.Shares(w) {
+		for _, region := range regions {
+			s := a.Share(w, region)
 			if s.Want == 0 || s.Urgent != urgent || l.Time.Sub(s.Asked) > requestLasts {
 				continue
 			}
@@ -178,10 +189,9 @@ func (l *Writer) fillRequests(a *Account, w account.Window) {
 				})
 			}
 			if units := min(s.Want, l.Divide(a, w).Reserve); units > 0 {
-				filled := *s
-				filled.Moved += units
-				filled.Want -= units
-				l.putShare(a, region, filled)
+				s.Moved += units
+				s.Want -= units
+				l.putShare(a, region, s)
 			}
 		}
 	}

@@ -107,7 +107,8 @@ func (k *caller) goOn(gap time.Duration) (_ grant.Outcome, answered bool) {
 	}
 	var bill grant.Bill
 	if g.Table.Charge([]uint32{1}, g.Now(), !waited, &bill); bill.Outcome == grant.Wait {
-		k.woken = g.Holder.Await(bill.Lacking, bill.LackingWindow, bill.LackingCost, g.Now())
+		lack := bill.Lacks[len(bill.Lacks)-1]
+		k.woken = g.Holder.Await(lack.Account, lack.Window, lack.Cost, g.Now())
 	}
 	return bill.Outcome, k.woken == nil
 }

@@ -72,6 +72,18 @@ func Headroom(seat, recent, cost int64) int64 { return max(seat, (recent/cost-fe
 // Half stays with the broker, so that a call at another gate seldom has to wait for a recall.
 func FairHeadroom(pool int64, gates int) int64 { return pool / (2 * int64(max(gates, 1))) }
 
+// A Need is the cost of the cheapest call that a region has refused or is holding.
+type Need struct {
+	Least  int64
+	Region int
+}
+
+// YieldsTo reports whether a region that has so many units keeps none of them against another's need.
+// All regions put needs in one order, so the first is always met.
+func (n Need) YieldsTo(other Need, has int64) bool {
+	return max(has, 0) < n.Least && (other.Least < n.Least || other.Least == n.Least && other.Region < n.Region)
+}
+
 // A ShareState is what a region's broker knows of one long window.
 type ShareState struct {
 	Limit, Cost int64
