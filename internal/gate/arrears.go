@@ -16,6 +16,7 @@ import (
 
 // A shadow limit never refuses a call, even if nobody can count it just then. But what it has allowed stays spent once it is
 // enforced. So the gate that allows or pays for such a call owes its count, and charges it again until a gate takes it.
+// Meanwhile an enforcement waits (notice.go).
 //
 // A charge with no receipt is repeated too. So a fault can have a call counted twice, which errs towards the bound.
 
@@ -26,7 +27,7 @@ const (
 
 	arrearsPause = 50 * time.Millisecond // after a round that settled nothing
 	refusedPause = time.Second           // before a debt is charged again that its limit, now enforced, had no units for
-	lastArrears  = time.Second           // how long a gate that stops goes on trying
+	lastArrears  = 2 * time.Second       // how long a gate that stops goes on trying
 )
 
 // A debt stands for like calls that a shadow has yet to count.
@@ -47,6 +48,12 @@ type arrears struct {
 	calls   atomic.Int64  // in all of them
 	dropped atomic.Uint64 // calls for which there was no room
 	added   chan struct{} // has room for one value
+	grown   atomic.Bool   // a call has been added since dueNotice last looked
+	// answersAsItStops is set for a gate that may have left the roster, and whose hand-over has or will have its counts.
+	answersAsItStops atomic.Bool
+
+	noticeMu sync.Mutex // guards notice, and is taken before mu
+	notice   notice
 
 	mu    sync.Mutex // guards debts
 	debts map[debt]owing
@@ -57,6 +64,7 @@ func newArrears() *arrears { return &arrears{added: make(chan struct{}, 1), debt
 func (ar *arrears) add(d debt) {
 	ar.mu.Lock()
 	defer ar.mu.Unlock()
+	defer ar.grown.Store(true)
 	o := ar.debts[d]
 	if o.calls == 0 && len(ar.debts) >= mostDebts {
 		ar.dropped.Add(1)
@@ -106,8 +114,7 @@ func (g *Gate) owe(item hop.Item, now clock.Instant) {
 	table := g.quota.Table()
 	var terms grant.SubjectTerms
 	table.SubjectTerms(&item.Item, &terms) // which are filled in for any account
-	if terms.Period == 0 {
-		g.arrears.dropped.Add(1)
+	if terms.Period == 0 {                 // the limit has gone
 		return
 	}
 	item.Quoted, item.Created = true, terms.Created
@@ -129,9 +136,9 @@ func (g *Gate) payArrears(ctx context.Context) {
 	}
 }
 
-// awaitArrears gives a gate that stops a moment to pay its last debts.
+// awaitArrears gives a gate that stops a moment to pay its last debts, and to tell the log.
 func (g *Gate) awaitArrears() {
-	for began := g.clock.Awake(); g.arrears.calls.Load() > 0; time.Sleep(arrearsPause) {
+	for began := g.clock.Awake(); g.arrears.calls.Load() > 0 || g.hasNoticeOut(); time.Sleep(arrearsPause) {
 		if g.clock.Awake()-began >= lastArrears {
 			g.log.Warn("stopping with calls that no shadow limit has counted: if you enforce one, do so in a later window", "calls", g.arrears.calls.Load())
 			return
@@ -160,7 +167,8 @@ func (g *Gate) payRound() (settled bool) {
 			continue
 		}
 		item := d.item
-		item.Shadow = quoted.Shadow // if it has been enforced meanwhile, the calls take what units are left
+		item.Owed = !table.Deal().BeforeFormat10()
+		item.Shadow = quoted.Shadow || g.takesLateCount(&item.Item, now) // otherwise the calls take what units are left
 		for range min(calls, chargesOfOne) {
 			in := newInstallment(d, &unanswered)
 			in.Begin(table)
@@ -178,6 +186,28 @@ func (g *Gate) payRound() (settled bool) {
 		settled = g.takeInstallment(in, now.Mono) || settled
 	}
 	return settled
+}
+
+// takesLateCount reports whether a debt can still be counted as a shadow's call, now that its limit is enforced.
+// On a short window that may put a gate in debt, which it must not have denied.
+func (g *Gate) takesLateCount(item *grant.Item, now clock.Instant) bool {
+	if !item.Owed {
+		return false
+	}
+	table := g.quota.Table()
+	var terms grant.SubjectTerms
+	table.SubjectTerms(item, &terms)
+	return item.PerSubject || terms.Period.Long() || table.AwaitsArrears(item.Account, g.region, now)
+}
+
+// awaitsArrears reports whether a call has a limit for each subject that was enforced while counts were owed, and still are.
+func (g *Gate) awaitsArrears(items []grant.Item, now clock.Instant) bool {
+	for i := range items {
+		if item := &items[i]; item.PerSubject && !item.Shadow && g.quota.Table().AwaitsArrears(item.Account, g.region, now) {
+			return true
+		}
+	}
+	return false
 }
 
 // newInstallment returns one that counts as unanswered until its last receipt.

@@ -9,7 +9,6 @@ import (
 	"github.com/tollgate/tollgate/internal/hop"
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/quota/account"
-	"github.com/tollgate/tollgate/lab/knownbug"
 	"github.com/tollgate/tollgate/lab/virtual"
 )
 
@@ -82,32 +81,6 @@ func TestAShadowCountsEveryCallThatItAllows(t *testing.T) {
 			})
 		})
 	}
-}
-
-// Nothing makes an enforcement wait for a gate that owes counts.
-func TestAnEnforcedShadowLeavesRoomForWhatIsOwed(t *testing.T) {
-	if knownbug.Shows(t, "RC4", "the owner allows a call while the front owes") {
-		return
-	}
-	virtual.Test(t, func(t *testing.T) {
-		limit := &tollgatev1.Limit{Shadow: true, Per: "key", Scope: "region"}
-		r := newRegion(t, limit)
-		time.Sleep(2 * time.Second) // so that every lease runs out
-		r.front.prove(1, 11, 0)
-		r.call(policy.Allowed, 0, hop.Timeout)
-
-		row := dealtAway(1)
-		row.PerSubject, row.Shard = true, uint32(account.ShardOf("acme"))
-		limit.Shadow, limit.Limit = false, 1
-		r.owner.putLimit(limit, row)
-		r.owner.awaitHolder()
-		r.owner.prove(1, 12, 0)
-		r.owner.beginCounting()
-		a := new(Answer)
-		if r.owner.Decide(callWith(0, 0), a); a.Reason == policy.Allowed {
-			t.Errorf("the owner allows a call while the front owes %d, of a limit of 1", r.front.arrears.calls.Load())
-		}
-	})
 }
 
 func TestArrearsAreBounded(t *testing.T) {

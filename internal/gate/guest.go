@@ -157,7 +157,7 @@ func (g *Gate) maySendBack(a *Answer) bool {
 func (g *Gate) hasEnforced(items []grant.Item) bool {
 	for i := range items {
 		if item := &items[i]; item.Shadow {
-			if own, _ := g.quota.Table().Quote(item.Account); own.Quoted && !own.Shadow {
+			if own, _ := g.quota.Table().Quote(item.Account); own.Quoted && !own.Shadow && !g.takesLateCount(item, g.clock.Now()) {
 				return true
 			}
 		}

@@ -113,8 +113,10 @@ func (g *Gate) goWithoutReceipt(c *Call, a *Answer) {
 	mayBePaid := a.hasEnforcedLimit()
 	if g.judgeAside(c, a); mayBePaid {
 		a.forfeit()
+	} else if g.needsNotice() { // another gate answers sooner than the log
+		g.chargeAgain(a)
 	} else {
-		g.chargeNowhere(a)
+		g.chargeNowhere(a, false)
 	}
 }
 
@@ -131,17 +133,19 @@ func (g *Gate) chargeAgain(a *Answer) {
 	g.charge(a, true)
 }
 
-// chargeNowhere answers a call that nobody can charge. Shadow limits never refuse one, and count it later.
-func (g *Gate) chargeNowhere(a *Answer) {
+// chargeNowhere answers a call that nobody can charge. Shadow limits count it later.
+func (g *Gate) chargeNowhere(a *Answer, mayWait bool) {
 	a.state, a.bill.Outcome = ready, grant.Paid
 	switch {
 	case a.Reason != policy.Allowed:
 	case a.hasEnforcedLimit():
 		a.Reason, a.RetryAfter = policy.QuotaUnavailable, 1
 	default:
-		for i := range a.Limits {
-			g.owe(hop.Item{Item: itemOf(&a.Limits[i]), Slot: a.Limits[i].Slot}, a.At)
-		}
+		g.allowShadows(a, mayWait, func() {
+			for i := range a.Limits {
+				g.owe(hop.Item{Item: itemOf(&a.Limits[i]), Slot: a.Limits[i].Slot}, a.At)
+			}
+		})
 	}
 }
 

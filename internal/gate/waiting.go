@@ -19,6 +19,7 @@ const (
 	lacksLoan                 // a neighbour's loan (needs.go)
 	lacksUnits                // units of its own region (charge.go)
 	lacksCounts               // its subjects, which are passing from one gate to another (subjects.go)
+	lacksNotice               // the log's knowing that this gate allows calls of shadow limits (notice.go)
 	held                      // units of other regions, or the edge of a window (hold.go)
 	dueAtOwner                // the sending of its charge to another gate (errand.go)
 	lacksReceipt              // that gate's receipt; meanwhile its bill belongs to the courier
@@ -69,6 +70,8 @@ func (g *Gate) await(c *Call, a *Answer) {
 			g.awaitUnits(c, a)
 		case lacksCounts:
 			g.awaitCounts(c, a)
+		case lacksNotice:
+			g.awaitNotice(c, a)
 		case held:
 			g.hold(c, a)
 		case dueAtOwner, lacksReceipt:

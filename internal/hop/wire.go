@@ -38,7 +38,7 @@ func (c *Charge) Append(b []byte) []byte {
 	for i := range c.Items {
 		item := &c.Items[i]
 		b = appendNumbers(b, uint64(item.Account), item.Created, flags(item.Shadow, item.OwnCost), uint64(item.Cost), uint64(item.Slot), uint64(item.WaitMs))
-		b = appendNumbers(b, flags(item.PerSubject, item.Quoted), item.Subject)
+		b = appendNumbers(b, flags(item.PerSubject, item.Quoted, item.Owed), item.Subject)
 	}
 	return b
 }
@@ -55,7 +55,8 @@ func (c *Charge) Read(message []byte) (rest []byte, err error) {
 		item.Account, item.Created = uint32(r.number(math.MaxUint32)), r.number(anyNumber)
 		item.Shadow, item.OwnCost = r.flags()
 		item.Cost, item.Slot, item.WaitMs = int64(r.number(mostUnits)), uint32(r.number(math.MaxUint32)), uint16(r.number(mostWaitMs))
-		item.PerSubject, item.Quoted = r.flags()
+		bits := r.number(7) // the third is sent from format 10
+		item.PerSubject, item.Quoted, item.Owed = bits&1 != 0, bits&2 != 0, bits&4 != 0
 		item.Subject = r.number(anyNumber)
 		r.failed = r.failed || item.OwnCost && (item.Cost < 1 || item.Cost > math.MaxUint32)
 	}
@@ -104,12 +105,11 @@ func appendNumbers(b []byte, numbers ...uint64) []byte {
 	return b
 }
 
-func flags(first, second bool) (bits uint64) {
-	if first {
-		bits |= 1
-	}
-	if second {
-		bits |= 2
+func flags(all ...bool) (bits uint64) {
+	for i, set := range all {
+		if set {
+			bits |= 1 << i
+		}
 	}
 	return bits
 }

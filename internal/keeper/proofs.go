@@ -87,6 +87,7 @@ func (k *keeper) readAsks(ctx context.Context, conn *link.Conn, leases *status.G
 		if first || m.LeaseNanos > 0 || m.OwedNumber != 0 {
 			k.archive.GateAsked(conn.Peer().Name, start, m.OwedStream, m.OwedNumber)
 		}
+		k.quota.hearArrears(conn.Peer().Name, m.Arrears)
 		select {
 		case asks <- ask{asked: m.Asked, arrived: leases.Heard(m), history: m.History, index: m.FeedIndex}:
 		case <-ctx.Done():

@@ -42,7 +42,7 @@ func (s *Service) enforcesLostCount(c *v1.Change) (lost bool) {
 	})
 	maps.DeleteFunc(slots, func(_ uint32, t account.Terms) bool { return !t.Period.Long() })
 	s.Long(func(record *long.Record) {
-		isLost := func(a *long.Account) bool { return a != nil && a.Uncounted(a.Period.At(record.Time)) }
+		isLost := func(a *long.Account) bool { return a != nil && record.HasLostCounts(a, a.Period.At(record.Time)) }
 		for _, a := range own {
 			lost = lost || !a.Shadow && isLost(record.Account(a.ID))
 		}

@@ -84,6 +84,12 @@ func (a *Account) MayHaveBeenEnforcedIn(w Window) bool {
 	return max(a.edits.enforced, a.slotEdits.enforced) >= max(w.Start.Add(-HeardBy), 1)
 }
 
+// CountsFrom returns the time before which no call bears on a window, or on a bucket during that window.
+func (a *Account) CountsFrom(w Window) Time {
+	return max(w.Start.Add(-a.FillTime()), a.Born.Add(-2*Lead)) // a birth is dated a little ahead
+
+}
+
 // Collects reports whether gates collect their debts in a window. A shadow is often in debt, since it needs
 // no units. But a lowering must hold by the time that it is enforced.
 func (a *Account) Collects(w Window) bool { return !a.Shadow || a.LoweredIn(w) }
@@ -93,12 +99,15 @@ func (a *Account) IndebtedAt() Time {
 	return max(a.edits.lowered, a.slotEdits.lowered, a.edits.enforced, a.slotEdits.enforced)
 }
 
-// TightenedIn returns the last entry that may have lowered or enforced the limit, if its windows are short. It is zero before format 10.
+// TightenedIn returns the last entry that may have lowered or enforced the limit, if its windows are short, or that enforced one for each subject.
+// It is zero before format 10.
 func (a *Account) TightenedIn() uint64 { return a.tightenedIn }
 
 // isTightenedBy reports whether gates must answer for an edit. The terms of a staged account say nothing of its slot's other accounts.
 func (a *Account) isTightenedBy(l Log, t Terms) bool {
-	if l.BeforeFormat10() || a.Period.Long() || a.Bucket.Burst != 0 || a.PerSubject {
+	if a.PerSubject && !l.BeforeFormat10() {
+		return a.Shadow && !t.Shadow
+	} else if l.BeforeFormat10() || a.Period.Long() || a.Bucket.Burst != 0 {
 		return false
 	}
 	w := a.Period.At(l.Now())
@@ -279,7 +288,7 @@ func (a *Account) RecordSlotEdit(l Log, s *nodev1.Slot, epoch uint64) {
 func (a *Account) slotEditsAfter(l Log, t Terms) Edits {
 	e, w := a.slotEdits, a.Period.At(l.Now())
 	if a.editsBucket(t) {
-		e = e.lowerFrom(l, e.ceiling+1)
+		e = e.afterBriefEdit(l, a, t).lowerFrom(l, e.ceiling+1)
 		e.toll = e.toll.after(a.tollFor(l, Weights{}, t)) // a's weights say nothing of the slot's other accounts
 	} else if a.Period.KeepsEdits(l.InFormat8()) && a.Closes != 0 && !l.InFormat8() {
 		// It was staged, so a's limit says nothing of the slot's other accounts. Each recorded its own ceiling and pin as it joined.

@@ -165,7 +165,8 @@ func (b *Broker) follow(updates []*nodev1.LedgerUpdate, now clock.Instant) {
 				b.claimHome(a, now)
 			}
 		}
-		if len(u.Slots) > 0 || u.Long.GetFormat() != 0 {
+		countsAgain := len(u.Long.GetArrears()) > 0 && len(u.Long.GetTerms()) > 0
+		if len(u.Slots) > 0 || u.Long.GetFormat() != 0 || countsAgain {
 			b.sweepAgain()
 		}
 		for _, row := range u.Long.GetShares() {

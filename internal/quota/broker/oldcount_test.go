@@ -10,9 +10,6 @@ import (
 // In the control, the gate dies after the upgrade.
 func TestACountThatDiedInFormat8DoesNotPassAnEnforcedShadow(t *testing.T) {
 	knownbug.WithControl(t, func(t *testing.T, diesInFormat8 bool) {
-		if diesInFormat8 && knownbug.Shows(t, "tightenings-in-an-upgrade", "of which a shadow had allowed 700") {
-			return
-		}
 		w := newWorldIn(8, t, 1, day, 5, 2)
 		w.put(0, terms{limit: 1000, shadow: true})
 		w.inFormat8 = diesInFormat8

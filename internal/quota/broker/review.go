@@ -177,6 +177,11 @@ func (s *Spender) followShares(updates []*nodev1.LedgerUpdate) {
 		}
 		for _, row := range u.Long.GetTerms() {
 			s.refreshAccount(row.Account)
+			if isCountedAgain := row.Slot != 0 && len(u.Slots) == 0; isCountedAgain {
+				for a := range s.long.Following(account.Slots{row.Slot: {}}) {
+					s.refreshAccount(a.ID)
+				}
+			}
 		}
 		for _, row := range u.Long.GetShares() {
 			a, w := find(s.long, key{row.Account, account.Time(row.End)})

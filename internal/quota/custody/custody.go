@@ -254,14 +254,13 @@ func Grow[State any](states []*State, length uint32) []*State {
 
 // Install takes in a snapshot of the ledger as one change, so that no balance is derived from half of it.
 func (c *Custody) Install(parts []*nodev1.LedgerUpdate, now clock.Instant) {
-	whole := new(nodev1.LedgerUpdate)
+	whole := &nodev1.LedgerUpdate{Long: new(nodev1.LongUpdate)}
 	var records []*nodev1.Deposit
 	for _, part := range parts {
 		records = append(records, part.Records...)
 		whole.Epoch = cmp.Or(part.Epoch, whole.Epoch)
-		if format := part.Long.GetFormat(); format != 0 {
-			whole.Long = &nodev1.LongUpdate{Format: format}
-		}
+		whole.Long.Format = cmp.Or(part.Long.GetFormat(), whole.Long.Format)
+		whole.Long.Arrears = append(whole.Long.Arrears, part.Long.GetArrears()...)
 		whole.EditsFrom = cmp.Or(part.EditsFrom, whole.EditsFrom)
 		whole.LateUntil = cmp.Or(part.LateUntil, whole.LateUntil)
 		whole.UnsealedEditsFrom = cmp.Or(part.UnsealedEditsFrom, whole.UnsealedEditsFrom)

@@ -32,7 +32,7 @@ func (c *Custody) beginSettling(id uint32) {
 // keepSettling is beginSettling, but for the steps that the gate has taken already.
 func (c *Custody) keepSettling(id uint32) {
 	terms := c.table.Terms(id)
-	if terms == nil {
+	if terms == nil || terms.PerSubject {
 		return
 	}
 	doubt := c.doubtOf(terms)

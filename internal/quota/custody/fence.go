@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/internal/quota/account"
+	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 )
 
@@ -36,6 +37,10 @@ type fence struct {
 	enforced bool
 	// witnessed is set unless the gate loaded the edit long afterwards. It then leaves it to the others to tell who had answered before they left.
 	witnessed bool
+	// vouched is set once that can be done: the gate has heard from a witness, or from another gate that had.
+	vouched bool
+	// awaitsArrears is set while the gate may yet be sent counts of the shadow that was enforced.
+	awaitsArrears bool
 	// census is nil until all the gates have said what they owe, and again after an enforcement.
 	census *census
 	// lost is the most of the census's debts that missing gates can have. It falls only once every gate has heard of the present roster.
@@ -45,7 +50,7 @@ type fence struct {
 // fenceIfTightened is called when an account may have taken new terms. before is zero if the gate had no terms, or the same.
 func (c *Custody) fenceIfTightened(id uint32, before edit, inSnapshot bool) {
 	terms := c.table.Terms(id)
-	if terms == nil || terms.TightenedIn() <= terms.Created {
+	if terms == nil || terms.PerSubject || terms.TightenedIn() <= terms.Created {
 		return
 	}
 	f, open := c.fenceOf(terms), terms.Period.At(c.time())
@@ -87,7 +92,19 @@ func (c *Custody) fenceIfTightened(id uint32, before edit, inSnapshot bool) {
 	leasesEnd := max(c.time().Add(account.Lead), terms.IndebtedAt().Add(account.Lead), c.table.Horizon().Deal)
 	f.through = max(f.through, terms.Period.At(leasesEnd).End)
 	f.witnessed = f.witnessed || !inSnapshot || c.table.Deal().DoubtOf(terms, open, c.time()) != ledger.NoDoubt
+	f.vouched = f.witnessed
 	c.closeFence(f, closesAt)
+}
+
+// ownDebt returns the most that the gate may come to owe of a fence's account.
+func (c *Custody) ownDebt(f *fence) int64 {
+	awaited := f.awaitsArrears
+	if f.awaitsArrears = f.enforced && c.table.AwaitsArrears(f.id, "", c.now); f.awaitsArrears {
+		return grant.UnknownDebt
+	} else if awaited {
+		c.beginSettling(f.id)
+	}
+	return c.table.Debt(f.id)
 }
 
 // isUndone reports whether a raise has undone all of a fence's edits, and with them their debts.
@@ -135,6 +152,7 @@ func (c *Custody) tendFence(f *fence, own int64, others *answers) (owes, done bo
 		c.openFence(f, terms, others)
 		return false, true
 	}
+	f.vouched = f.vouched || others.vouchFor(f)
 	if c.takeCensus(f, terms, open, own, others); own > 0 {
 		return true, false
 	}
@@ -179,8 +197,8 @@ func (c *Custody) owesForOthers(f *fence, terms *account.Account, w account.Wind
 	switch {
 	case !missing && !c.stopHidesDebts(terms, w):
 		return false, false
-	case !f.witnessed:
-		return false, true
+	case !f.witnessed: // if every witness has gone, nobody knows what the missing gates owed
+		return !f.vouched, true
 	case f.enforced && f.census == nil || c.doubtIn(terms, w) != ledger.MissingDebtor: // no pledge would be enough, or nobody makes one
 		return true, false
 	}

@@ -82,6 +82,13 @@ func (a *answers) lostOf(f *fence) (units int64, told bool) {
 	return units, told
 }
 
+// vouchFor reports whether another gate knows what came of a fence's edits.
+func (a *answers) vouchFor(f *fence) bool {
+	return slices.ContainsFunc(a.current, func(s *nodev1.DebtStatement) bool {
+		return s.UnvouchedThrough < f.lastEdit && f.lastEdit <= s.EditsThrough
+	})
+}
+
 // clear reports whether all the other gates have answered for a fence.
 func (a *answers) clear(f *fence) bool {
 	return f.lastEdit <= a.editsThrough && f.id < a.owingFrom && len(a.owing[f.id]) == 0
@@ -172,6 +179,9 @@ func (r *review) keep(f *fence) {
 	s := r.statement
 	r.kept, r.waiting = append(r.kept, f), r.waiting || !f.open
 	s.SettledThrough = min(s.SettledThrough, f.after)
+	if !f.vouched {
+		s.UnvouchedThrough = max(s.UnvouchedThrough, f.lastEdit)
+	}
 	if !f.census.isWhole() || len(s.Lost) == mostOwing {
 		s.CountedThrough = min(s.CountedThrough, f.after)
 	} else if f.lost > 0 {
@@ -205,7 +215,7 @@ func (c *Custody) TendFences() (more bool) {
 	r := c.review
 	for end := min(r.next+fencesAtOnce, len(c.fenceList)); r.next < end; r.next++ {
 		f := c.fenceList[r.next]
-		own := c.table.Debt(f.id)
+		own := c.ownDebt(f)
 		owes, done := c.tendFence(f, own, &r.others)
 		if owes {
 			r.owed[f.id] = own

@@ -53,3 +53,23 @@ func (t *Table) Debt(id uint32) (units int64) {
 	}
 	return units
 }
+
+// AwaitsArrears reports whether a limit was enforced while some gate owed counts that may bear on it, and still does (ledger/arrears.go).
+// region is this gate's. It is false for a tenant's long window, since there the broker waits.
+func (t *Table) AwaitsArrears(id uint32, region string, now clock.Instant) bool {
+	a, deal := t.book(id), t.deal.Load()
+	if a == nil || !deal.HasArrears() {
+		return false
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	terms := &a.terms
+	if terms.Period == 0 || terms.TightenedIn() <= terms.Created {
+		return false
+	}
+	from := terms.CountsFrom(terms.Period.At(account.TimeOf(now.Wall)))
+	if !terms.PerSubject {
+		return terms.MayHaveBeenEnforcedIn(account.Window{Start: from}) && deal.AwaitsArrears(terms.TightenedIn(), from, "")
+	}
+	return terms.EnforcedIn(account.Window{Start: from}) && deal.AwaitsArrears(terms.TightenedIn(), from, region)
+}

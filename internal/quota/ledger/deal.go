@@ -31,6 +31,8 @@ type Deal struct {
 	rosters   []*Roster // by number, which is also the order of their times
 	hasOwners bool      // some region of some roster is owned
 
+	arrears, unpaid []*nodev1.ArrearsRow // by incarnation: all of them, and those that are not paid (arrears.go)
+
 	// These are for LostGateSince and GateStoppedSince, and are worked out when first needed.
 	lostUntil, stoppedUntil func() account.Time
 
@@ -43,10 +45,10 @@ const closedMargin = account.Lead + 3*time.Second
 
 // Update returns the deal that follows an update.
 func (d *Deal) Update(u *nodev1.LedgerUpdate) *Deal {
-	if u.Epoch == nil && len(u.Rosters) == 0 && len(u.DroppedRosters) == 0 && u.Long.GetFormat() == 0 && u.ReopenedAfter == 0 {
+	if u.Epoch == nil && len(u.Rosters)+len(u.DroppedRosters)+len(u.Long.GetArrears()) == 0 && u.Long.GetFormat() == 0 && u.ReopenedAfter == 0 {
 		return d
 	}
-	next := &Deal{Epoch: d.Epoch, closed: d.closed, reopenedAfter: d.reopenedAfter, rosters: slices.Clone(d.rosters)}
+	next := &Deal{Epoch: d.Epoch, closed: d.closed, reopenedAfter: d.reopenedAfter, rosters: slices.Clone(d.rosters), arrears: d.arrears}
 	if u.Epoch != nil {
 		next = &Deal{Epoch: u.Epoch.Epoch, closed: u.Epoch.Closed, reopenedAfter: account.Time(u.Epoch.ReopenedAfter)}
 	}
@@ -60,6 +62,8 @@ func (d *Deal) Update(u *nodev1.LedgerUpdate) *Deal {
 			next.rosters = slices.Insert(next.rosters, i, rosterOf(row))
 		}
 	}
+	next.arrears = withArrears(next.arrears, u.Long.GetArrears())
+	next.unpaid = slices.DeleteFunc(slices.Clone(next.arrears), (*nodev1.ArrearsRow).GetPaid)
 	next.hasOwners = slices.ContainsFunc(next.rosters, func(r *Roster) bool { return slices.Contains(r.owned[:], true) })
 	next.lostUntil = next.lastListing(func(g *Gate) bool { return next.Latest().Find(g.Incarnation) == nil })
 	next.stoppedUntil = next.lastListing(func(g *Gate) bool { return next.Latest().HasStopped(g.Incarnation) })

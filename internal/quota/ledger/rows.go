@@ -34,6 +34,7 @@ const (
 	unlistedRow
 	settingsRow
 	weighingsRow
+	arrearsRow
 )
 
 var longKinds = [...]byte{
@@ -107,6 +108,10 @@ func (l *Ledger) row(key rowKey) *nodev1.LedgerRow {
 		}
 	case settingsRow:
 		return &nodev1.LedgerRow{Kind: &nodev1.LedgerRow_RegionSettings{RegionSettings: &nodev1.RegionSettings{Regions: l.settings}}}
+	case arrearsRow:
+		if row := l.deal.ArrearsOf(key.number); row != nil {
+			return &nodev1.LedgerRow{Kind: &nodev1.LedgerRow_Arrears{Arrears: row}}
+		}
 	case depositorRow:
 		if row := l.depositors[key.number]; row != nil {
 			return &nodev1.LedgerRow{Kind: &nodev1.LedgerRow_Depositor{Depositor: row}}
@@ -185,6 +190,7 @@ func (l *Ledger) Load(value []byte) error {
 		if !addLongRow(&u, &row) {
 			return errors.New("quota ledger: a row is of an unknown kind")
 		}
+		l.updateDeal(&nodev1.LedgerUpdate{Long: &u})
 		l.long.LoadRows(&u)
 	}
 	return nil
@@ -199,6 +205,8 @@ func addLongRow(u *nodev1.LongUpdate, row *nodev1.LedgerRow) bool {
 		u.Terms = append(u.Terms, kind.LongTerms)
 	case *nodev1.LedgerRow_Unlisted:
 		u.Unlisted = append(u.Unlisted, kind.Unlisted)
+	case *nodev1.LedgerRow_Arrears:
+		u.Arrears = append(u.Arrears, kind.Arrears)
 	case *nodev1.LedgerRow_Weighings:
 		u.Weighings = kind.Weighings
 	case *nodev1.LedgerRow_Share:

@@ -26,6 +26,9 @@ type Deal interface {
 	// Reopened reports whether an operator has reopened every limit in this epoch.
 	Reopened() bool
 
+	// AwaitsArrears reports whether a shadow that some entry enforced may lack the counts of calls since some time. With no region, that is anywhere.
+	AwaitsArrears(enforcedIn uint64, since account.Time, region string) bool
+
 	// Gates yields the gates that are up, and Size counts them.
 	Gates() iter.Seq[Gate]
 	Size() int

@@ -72,10 +72,14 @@ func (l *Writer) RememberSlots(slots account.Slots) {
 			w := a.Period.At(l.Time)
 			row.RaisedEnd, row.RaisedFrom = int64(w.End), max(a.Limit, ceilingOf(old, w))
 		}
-		l.slots[a.Slot] = row
-		l.Update().Terms = append(l.Update().Terms, row)
-		l.dirty[Key{SlotRow, uint64(a.Slot)}] = true
+		l.putSlot(row)
 	}
+}
+
+func (l *Writer) putSlot(row *nodev1.LongTermsRow) {
+	l.slots[row.Slot] = row
+	l.Update().Terms = append(l.Update().Terms, row)
+	l.dirty[Key{SlotRow, uint64(row.Slot)}] = true
 }
 
 // noteLowering records in a row that this entry has lowered its limit.

@@ -1,8 +1,12 @@
 package long
 
 import (
+	"maps"
+	"math"
 	"slices"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/quota/account"
@@ -13,6 +17,8 @@ import (
 //
 //  1. Regions settle an enforcement as they do a lowering (settling.go), once all of their spenders have reported since.
 //  2. A spender that is closed before it has, with no hand-over, is recorded in Share.Uncounted until it returns.
+//
+// From format 10 it also waits for the counts that gates and fronts have yet to place (ledger/arrears.go).
 //
 // An operator who reopens the window writes off what is unknown.
 
@@ -92,6 +98,13 @@ func (a *Account) Uncounted(w account.Window) bool {
 	return false
 }
 
+// HasLostCounts reports whether a shadow that was enforced now would wait for a process that has been silent for a while.
+func (l *Record) HasLostCounts(a *Account, w account.Window) bool {
+	hasArrearsSince := func(t account.Time) bool { return l.Deal.AwaitsArrears(math.MaxUint64, t, "") }
+	isNew := a.counts() || l.EnforcedFrom(a, w, l.Time.Add(-countsDueWithin))
+	return a.Uncounted(w) || isNew && !a.PerSubject && hasArrearsSince(a.CountsFrom(w)) && !hasArrearsSince(l.Time)
+}
+
 // HasAllCounts reports whether the log knows all that gates counted of a window while its limit was a shadow. Nothing is lent until then.
 func (l *Record) HasAllCounts(a *Account, w account.Window) bool {
 	return !a.Uncounted(w) && (l.enforcement(a, w) == nil || !l.awaitsAnyCounts(a, w, true))
@@ -109,8 +122,11 @@ func (l *Record) Unaccounted(a *Account, w account.Window) bool {
 	return row != nil && l.awaitsAnyCounts(a, w, l.Time.Sub(account.Time(row.Enforced)) >= countsDueWithin)
 }
 
-// awaitsAnyCounts is awaitsCounts for any region, or else for any that is silent.
+// awaitsAnyCounts is awaitsCounts for any region, or else for any that is silent. Arrears count too.
 func (l *Record) awaitsAnyCounts(a *Account, w account.Window, evenIfHeard bool) bool {
+	if !a.counts() && l.Deal.AwaitsArrears(l.enforcement(a, w).GetEnforcedIn(), a.CountsFrom(w), "") {
+		return true
+	}
 	for region := range l.regions {
 		if l.awaitsCounts(a, w, region) && (evenIfHeard || l.Silent(region)) {
 			return true
@@ -144,6 +160,27 @@ func (l *Writer) enforces(a *Account, shadow bool, closes account.Time) bool {
 
 func (l *Writer) noteEnforcement(row *nodev1.LongTermsRow) {
 	row.Enforced, row.EnforcedIn = int64(l.Time), l.index
+	l.lastEnforcement = l.index
+}
+
+// CountAgain has regions settle once more the enforcements after some entry. Gates have taken counts since, in payment of arrears.
+func (l *Writer) CountAgain(after uint64) {
+	if l.lastEnforcement <= after {
+		return
+	}
+	l.lastEnforcement = l.index
+	for a := range l.Accounts(0) {
+		if a.terms.GetEnforcedIn() > max(after, a.terms.GetWrittenOffIn()) {
+			l.editTerms(a, func(t *nodev1.LongTermsRow) { t.EnforcedIn = l.index })
+		}
+	}
+	for _, slot := range slices.Sorted(maps.Keys(l.slots)) {
+		if l.slots[slot].EnforcedIn > after {
+			row := proto.CloneOf(l.slots[slot])
+			row.Epoch, row.EnforcedIn = 0, l.index
+			l.putSlot(row)
+		}
+	}
 }
 
 // writeOffCounts lets a window be lent, if it is Unaccounted. All that is not known to be spent may then be spent twice, and so

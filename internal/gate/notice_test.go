@@ -1,0 +1,108 @@
+package gate
+
+import (
+	"cmp"
+	"sync"
+	"testing"
+	"time"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/hop"
+	"github.com/tollgate/tollgate/internal/policy"
+	"github.com/tollgate/tollgate/internal/quota/account"
+	"github.com/tollgate/tollgate/lab/virtual"
+)
+
+func (r *region) applyToAll(u *nodev1.LedgerUpdate) {
+	for _, b := range []bench{r.front, r.owner, r.second} {
+		b.quota.Apply(u, false)
+		b.awaitHolder()
+	}
+}
+
+func newRegionInFormat10(t *testing.T, limit *tollgatev1.Limit) *region {
+	r := newRegion(t, limit)
+	r.applyToAll(&nodev1.LedgerUpdate{Long: &nodev1.LongUpdate{Format: 10}})
+	return r
+}
+
+// note does as the log would with a gate's notice, and returns that.
+func (r *region) note(b bench) *nodev1.ArrearsRow {
+	row := b.dueNotice()
+	if row != nil {
+		row.NotedIn = 11
+		r.applyToAll(&nodev1.LedgerUpdate{Long: &nodev1.LongUpdate{Arrears: []*nodev1.ArrearsRow{row}}})
+	}
+	return row
+}
+
+// callUntilNoted makes a call, which must be allowed just after the log has its gate's notice.
+func (r *region) callUntilNoted(b bench) {
+	const logTakes = 3 * hop.Timeout
+	var call sync.WaitGroup
+	call.Go(func() { b.callTaking(policy.Allowed, logTakes, logTakes+lookForNoteEvery) })
+	time.Sleep(logTakes)
+	r.note(b)
+	call.Wait()
+}
+
+func TestAnEnforcedShadowLeavesRoomForWhatIsOwed(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		limit := &tollgatev1.Limit{Shadow: true, Per: "key", Scope: "region"}
+		r := newRegionInFormat10(t, limit)
+		time.Sleep(2 * time.Second) // so that every lease runs out
+		r.front.prove(1, 11, 0)
+		r.callUntilNoted(r.front)
+		r.call(policy.Allowed, 0, hop.Timeout)
+
+		row := dealtAway(3)
+		row.PerSubject, row.Shard = true, uint32(account.ShardOf("acme"))
+		row.Edits = &nodev1.LimitEdits{Epoch: 1, Enforced: int64(account.TimeOf(r.owner.Now().Wall)), TightenedIn: 12}
+		limit.Shadow, limit.Limit = false, 3
+		for _, b := range []bench{r.owner, r.front} {
+			b.putLimit(limit, row)
+			b.awaitHolder()
+			b.prove(1, 12, 0)
+		}
+		r.owner.beginCounting()
+		r.owner.callTaking(policy.ShareEmpty, 0, 0)
+		if time.Sleep(2 * hop.Timeout); r.note(r.front) != nil || !r.front.payRound() || !r.note(r.front).GetPaid() {
+			t.Fatal("the front did not call its arrears paid just when they were")
+		}
+		r.owner.callTaking(policy.Allowed, 0, 0)
+		r.owner.callTaking(policy.LimitReached, 0, 0)
+	})
+}
+
+func TestAShadowsCallIsAllowedOnlyWhereTheLogCanLookForIt(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		r := newRegionInFormat10(t, &tollgatev1.Limit{Shadow: true})
+		r.call(policy.Allowed, 0, 0)
+		r.second.callTaking(policy.Allowed, 0, 0)
+		if n := cmp.Or(r.note(r.front), r.note(r.second)); n != nil {
+			t.Errorf("with no fault, the log was sent %v", n)
+		}
+
+		r.applyToAll(&nodev1.LedgerUpdate{Rosters: []*nodev1.RosterRow{{Number: 2}}})
+		for _, b := range []bench{r.front, r.second} {
+			b.prove(1, 11, 0)
+			b.callTaking(policy.QuotaUnavailable, notedWithin, notedWithin)
+			b.callTaking(policy.QuotaUnavailable, 0, 0)
+			r.note(b)
+			b.callTaking(policy.Allowed, 0, 0)
+			r.note(b)
+			if time.Sleep(noticeTerm); r.note(b) != nil {
+				t.Error("a notice was changed, though no gate of the roster has the count")
+			}
+			b.prove(1, 11, 0)
+			r.callUntilNoted(b)
+		}
+
+		listed := &nodev1.GateRow{Incarnation: r.second.quota.Table().Incarnation(), Number: 10, Name: "home/b"}
+		r.applyToAll(&nodev1.LedgerUpdate{Rosters: []*nodev1.RosterRow{{Number: 3, Gates: []*nodev1.GateRow{listed}}}})
+		if time.Sleep(time.Second); !r.note(r.second).GetPaid() || r.note(r.second) != nil || r.second.hasNoticeOut() {
+			t.Error("a gate that has been listed is still in arrears")
+		}
+	})
+}

@@ -1,0 +1,131 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/account"
+	"github.com/tollgate/tollgate/internal/quota/long"
+)
+
+// A gate or a front is in arrears while it has allowed calls that their shadow limits have yet to count. From format 10 the log
+// notes that, with the time until which it may go on doing so. A shadow that is enforced meanwhile allows nothing in the windows
+// that begin by that time, until the arrears are paid. Those of a process that dies never are, so its death need not be noticed.
+
+const (
+	// mostArrears bounds the rows, and mostArrearsOfName those that one key can make. Further ones are merged, and never dropped.
+	mostArrears, mostArrearsOfName = 1024, 16
+	// noticeLasts is how far a notice's time may be from the log's. A paid row is kept for as long, so that a late notice does not bring it back.
+	noticeLasts = 10 * time.Minute
+	// longestWindow is how long an unpaid row is kept.
+	longestWindow = 32 * 24 * time.Hour
+)
+
+func findArrears(rows []*nodev1.ArrearsRow, incarnation uint64) (int, bool) {
+	return slices.BinarySearchFunc(rows, incarnation, func(row *nodev1.ArrearsRow, of uint64) int { return cmp.Compare(row.Incarnation, of) })
+}
+
+// withArrears returns a list with some rows replaced. One with no time removes its incarnation's.
+func withArrears(rows, changes []*nodev1.ArrearsRow) []*nodev1.ArrearsRow {
+	rows = slices.Clone(rows)
+	for _, row := range changes {
+		if i, found := findArrears(rows, row.Incarnation); found {
+			rows[i] = row
+		} else {
+			rows = slices.Insert(rows, i, row)
+		}
+	}
+	return slices.DeleteFunc(rows, func(row *nodev1.ArrearsRow) bool { return row.Until == 0 })
+}
+
+// ArrearsOf returns what the log has noted of a gate's arrears, or nil.
+func (d *Deal) ArrearsOf(incarnation uint64) *nodev1.ArrearsRow {
+	if i, found := findArrears(d.arrears, incarnation); found {
+		return d.arrears[i]
+	}
+	return nil
+}
+
+// HasArrears reports whether any are unpaid.
+func (d *Deal) HasArrears() bool { return len(d.unpaid) > 0 }
+
+// AwaitsArrears reports whether a shadow that some entry enforced may lack the counts of calls since some time, in one region or, if that is "", in any.
+func (d *Deal) AwaitsArrears(enforcedIn uint64, since account.Time, region string) bool {
+	return slices.ContainsFunc(d.unpaid, func(row *nodev1.ArrearsRow) bool {
+		isThere := region == "" || row.Name == "" || long.RegionName(row.Name) == region
+		return row.NotedIn < enforcedIn && account.Time(row.Until) > since && isThere
+	})
+}
+
+// TakesNotice reports whether a gate's notice would change the log at the given time.
+func (d *Deal) TakesNotice(n *nodev1.ArrearsRow, now account.Time) bool {
+	row := d.ArrearsOf(n.Incarnation)
+	isSane := n.Incarnation != 0 && n.Until > 0 && account.Time(n.Until) <= now.Add(noticeLasts)
+	switch {
+	case d.BeforeFormat10() || !isSane:
+		return false
+	case row == nil:
+		return account.Time(n.Until).Add(noticeLasts) > now
+	case row.Name != n.Name:
+		return false
+	}
+	return n.Until > row.Until || n.Until == row.Until && n.Paid && !row.Paid
+}
+
+// noteArrears takes a gate's notice.
+func (l *Ledger) noteArrears(n *nodev1.ArrearsRow) {
+	if !l.deal.TakesNotice(n, l.time) {
+		return
+	}
+	row := &nodev1.ArrearsRow{Incarnation: n.Incarnation, Name: n.Name, Until: n.Until, Paid: n.Paid, NotedIn: l.index}
+	if old := l.deal.ArrearsOf(n.Incarnation); old == nil {
+		l.makeRoomForArrears(n.Name)
+	} else if !old.Paid {
+		if row.NotedIn = old.NotedIn; row.Paid {
+			l.long.CountAgain(row.NotedIn)
+		}
+	}
+	l.putArrears(row)
+}
+
+func (l *Ledger) makeRoomForArrears(name string) {
+	for _, row := range l.deal.arrears {
+		if age := l.time.Sub(account.Time(row.Until)); age > longestWindow || row.Paid && age > noticeLasts {
+			l.putArrears(&nodev1.ArrearsRow{Incarnation: row.Incarnation})
+		}
+	}
+	crowd := slices.DeleteFunc(slices.Clone(l.deal.arrears), func(row *nodev1.ArrearsRow) bool { return row.Name != name })
+	if len(crowd) < mostArrearsOfName {
+		if len(l.deal.arrears) < mostArrears {
+			return
+		}
+		crowd = l.deal.arrears[1:] // the first may be nobody's
+	}
+	oldest := slices.MinFunc(crowd, func(a, b *nodev1.ArrearsRow) int { return cmp.Compare(a.Until, b.Until) })
+	if l.putArrears(&nodev1.ArrearsRow{Incarnation: oldest.Incarnation}); !oldest.Paid {
+		l.loseCounts(oldest.NotedIn, account.Time(oldest.Until))
+	}
+}
+
+// loseCounts notes arrears that nobody will pay.
+func (l *Ledger) loseCounts(notedIn uint64, until account.Time) {
+	old := l.deal.ArrearsOf(0)
+	l.putArrears(&nodev1.ArrearsRow{Until: max(old.GetUntil(), int64(until)), NotedIn: min(cmp.Or(old.GetNotedIn(), notedIn), notedIn)})
+}
+
+// loseCountsOfFormat8 notes the gates that are missing as that format ends. It closed them with no record of their shadows.
+func (l *Ledger) loseCountsOfFormat8() {
+	for _, m := range l.deal.Latest().departures {
+		if m.fate.isMissing() {
+			l.loseCounts(l.index, m.since)
+		}
+	}
+}
+
+func (l *Ledger) putArrears(row *nodev1.ArrearsRow) {
+	l.dirty[rowKey{arrearsRow, row.Incarnation}] = true
+	l.long.Update().Arrears = append(l.long.Update().Arrears, row)
+	l.updateDeal(&nodev1.LedgerUpdate{Long: &nodev1.LongUpdate{Arrears: []*nodev1.ArrearsRow{row}}})
+}
