@@ -1,6 +1,6 @@
 # EV22: a call that can never pass is told to retry in a second
 
-**Open.**
+**Fixed.**
 
 **Found by** an outside test of everyday use, on real processes.
 
@@ -8,6 +8,6 @@
 
 **The cause.** `refuse` (`subject/charge.go`) gives the time to gain the missing units, though the bucket cannot hold them.
 
-**The suggested fix, untried.** Give a long wait, and say in `detail` that the call is too large.
+**The fix.** Such a call is told to wait for an hour, or for as long as the bucket takes to fill if that is longer. Only an edit can help it.
 
-**The test.** `TestACallThatCanNeverPassIsNotToldToRetrySoon`, in `internal/subject`, is expected to fail. Its control passes.
+**The tests.** `TestACallThatCanNeverPassIsNotToldToRetrySoon` and `TestACallOverABucketsBurstIsNotToldToRetrySoon`.

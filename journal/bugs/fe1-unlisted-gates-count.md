@@ -1,6 +1,6 @@
 # FE1: an enforced short window leaves out what an unlisted gate had counted
 
-**Open.**
+**Fixed,** from format 10.
 
 **Found by** reading the [fences](../decisions/fences.md). Seen only in simulation.
 
@@ -8,6 +8,8 @@
 
 **Cause.** Only the gates of the roster answer for an edit, or count as missing.
 
-**Fix.** None was tried. A gate could have a listed one count its shadows' calls until it is listed itself.
+**Fix.** A gate that the roster lacks allows a shadow's call only under a notice in the log, as [a front in arrears](rc4-shadows-dropped-counts.md) does. It calls the notice paid once it is listed.
 
-**Test.** `TestAShadowsCallsAtAGateThatWasNeverListedCount` is marked as a known failure.
+**Tests.** `TestAShadowsCallIsAllowedOnlyWhereTheLogCanLookForIt` shows the gate's part, and `TestAShadowsCallsAtAGateThatWasNeverListedCount` that the notice keeps the bound.
+
+**Cost.** A gate that starts while the log has no leader gives 503 to calls of shadow limits, as it does to those of enforced ones.

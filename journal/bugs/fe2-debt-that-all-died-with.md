@@ -1,6 +1,6 @@
 # FE2: a raise leaves out a debt that every gate has died with
 
-**Open.**
+**Fixed,** from format 10.
 
 **Found by** reading, during the fix of [TD1](td1-fence-shuts-out-a-raise.md). Seen only in simulation.
 
@@ -8,7 +8,8 @@
 
 **Cause.** Only gates know a short window's debts. One that starts over 15 s after the edit leaves it to the others to tell of them.
 
-**What we tried.** Gates pass such debts on in their statements, so one survivor is enough. With none, the log would have to record them,
-or every window that was ever tightened would have to close after such a crash. We built neither.
+**Fix.** Such a gate now needs the word of one that was there at the edit, or of another that has had it (`fence.vouched`). With none, and a gate missing, the fence stays closed.
 
-**Test.** `TestARaiseCountsADebtThatEveryGateHasDiedWith` is marked as a known failure.
+**Test.** `TestARaiseCountsADebtThatEveryGateHasDiedWith`.
+
+**Cost.** After every gate has died, a short window that had been lowered or enforced loses its reserve and any raise too, until it ends. A raise that undoes a whole lowering still opens it.

@@ -1,6 +1,6 @@
 # MO1: large calls in two regions lock a long limit
 
-**Open.**
+**Fixed,** from format 10.
 
 **Found by** an outside test of long windows, on real processes.
 
@@ -8,6 +8,11 @@
 
 **The cause.** `tuning.ShareState.Gift` keeps a region's units for its refused calls. The tie-break goes by the account's cost, which is 1 with `costFromCall`.
 
-**The suggested fix, untried.** Tell the broker the least cost of the refused calls. A region that cannot pay that yields to a lower region, and to cheaper calls.
+**The fix.** Marks and requests name the cheapest waiting call, and brokers and the log go by [BU1's order](bu1-large-calls-lock-a-limit.md) (`broker/dear.go`). Before format 10 the log cannot carry that cost.
 
-**The test.** `TestLargeCallsInTwoRegionsDoNotLockAMonth`, in `internal/quota/broker`, is expected to fail. Its control passes.
+**What failed.** With only that, the adversary still found calls that waited for over 5 s. A region kept half of its units after a dear call, as if more were coming. A part of a call was granted, and so could not be recalled.
+And a region that had lost to an earlier need paused for 3 s before it asked again.
+
+**The tests.** `TestLargeCallsInTwoRegionsDoNotLockAMonth`, and `TestSomeRetriedCallThatFitsAlwaysPasses`, which failed 26 of 60 histories before.
+
+**The cost.** While a dear call is refused and other regions have units, its region writes a request every 0.7 s.

@@ -1,6 +1,6 @@
 # MO7: a call that a loss has put out of reach takes every unit
 
-**Open.**
+**Fixed.**
 
 **Found by** an outside test of long windows, on real processes.
 
@@ -8,6 +8,9 @@
 
 **The cause.** `grant.book.mostOf` leaves losses out, so the gate takes the call to fit. Its region then gathers every unit for it, as in [MO1](mo1-large-calls-lock-a-month.md).
 
-**The suggested fix, untried.** Refuse a call that costs more than the limit less what is spent and lost. Keep no units for a call that all reachable units cannot pay.
+**The fix.** The broker answers that such a call is too dear, and gathers nothing for it. The gate says `limit_reached` if its own record agrees, and believes that for 100 ms or until the window's next row.
+`mostOf` still leaves losses out, since a gate may already count a dead one's calls as spent elsewhere.
 
-**The test.** `TestACallThatALossHasPutOutOfReachTakesNothingFromOthers`, in `internal/quota/broker`, is expected to fail. Its control passes.
+**The test.** `TestACallThatALossHasPutOutOfReachTakesNothingFromOthers`.
+
+**The cost.** Each retry of such a call asks the broker.

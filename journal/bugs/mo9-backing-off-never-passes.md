@@ -1,6 +1,6 @@
 # MO9: a large call never passes if its client backs off
 
-**Open.**
+**Fixed.**
 
 **Found by** an outside test of long windows, on real processes.
 
@@ -8,6 +8,8 @@
 
 **The cause.** The units come, but `Broker.returnExcess` gives them back once the refusal is 3 s old.
 
-**The suggested fix, untried.** Keep the units of a refused large call for longer, or remember its size in `ShareState.ready`.
+**The fix.** A region keeps a refused dear call's units for five minutes, unless another region asks for them (`keptForRetry`).
 
-**The test.** `TestALargeCallPassesThoughItsClientBacksOff`, in `internal/quota/broker`, is expected to fail. Its control passes.
+**The test.** `TestALargeCallPassesThoughItsClientBacksOff`.
+
+**The cost.** A region that dies meanwhile forfeits those units too. A client that waits for longer starts again.

@@ -1,6 +1,6 @@
 # RC4: a shadow limit did not count some calls that it allowed
 
-**Fixed for faults that are over before the limit is enforced,** in formats 9 and 10. HP13 is the same bug. The rest is open.
+**Fixed.** An enforcement waits for debts only from format 10. HP13 is the same bug.
 
 **Found by** an outside check of clients' records against the promises, and by an outside test of the hop.
 
@@ -10,11 +10,23 @@ A subject made 100 calls on a shadow of 100 a day while the gate that counts it 
 **Cause.** A shadow never refuses, and four places took that to mean that it need not count: a front with no gate to ask, a charge with no receipt, a gate that cannot open the window, and a gate whose turn it is not to count the subject.
 
 **Fix.** Each now leaves a debt, in one bounded table (`gate/arrears.go`). The gate charges its debts again, every 50 ms while nobody takes them, until their window is over.
-A gate that pays for another's call and cannot count its shadow owes that itself, so no message has changed. A debt whose limit has since been enforced takes what units are left.
+A gate that pays for another's call and cannot count its shadow owes that itself.
 
-**Tests.** `TestAShadowCountsEveryCallThatItAllows`. On real processes the first case now ends at 200 of 200, and the subject gets no more.
+At first an enforcement did not wait for those debts, and a window ended at 2,776 of 1,500. They also died with their process. So **a front may owe only under a notice in the log,** which says until when it may go on doing so
+(`gate/notice.go`, `ledger/arrears.go`). A shadow that is enforced meanwhile allows nothing until the notice is paid, and gates then give their counts afresh.
+A process that dies, or has had more than 262,144 different debts, never calls it paid. Those windows then stay closed, as after a gate's death.
 
-**Cost.** Debts have no ids, so a charge that was counted but whose receipt was lost is counted twice. That errs towards the bound. A gate that stops with debts waits up to a second.
+| Other option | Why not |
+|---|---|
+| Give 503 to any call that cannot be counted at once | Not built. A shadow would then refuse calls in every restart of a region's gates. |
+| List every front in the log, as gates are | Not built. Any front's death would close the windows, though it nearly always owes nothing. |
+| Send the notice, and have no call wait for it | Not built for fronts. One that is cut off from every node has 2 s of lease in which to allow calls unnoted. |
 
-**What is left.** An enforcement does not wait for a gate or a front that still owes, so the window can be passed by what it owes then. `TestAnEnforcedShadowLeavesRoomForWhatIsOwed` shows that, as a known bug.
-It needs keepers to list the fronts that owe, which was not tried. Debts are also lost if their gate dies, or stops with no gate in reach, or has more than 262,144 different ones. `tollgate_gate_shadow_calls_owed` shows what is owed.
+**Tests.** `TestAShadowCountsEveryCallThatItAllows`, `gate/notice_test.go`, `ledger/arrears_test.go`, and `TestAnEnforcedShadowWaitsForArrearsAndThenAllowsTheRest` for both lengths of window.
+On real processes a front owed 1,300 of 1,500 at the enforcement. Both a day and a short window ended at 1,500, and allowed nothing more if the front was killed.
+
+**Cost.** A front's first such call waited 0.26 s. If it reaches neither a gate nor a leader, a shadow's calls get 503. A gate that stops with debts waits up to 2 s.
+The holder of a front's key can keep newly enforced shadows closed. A charge that was counted but whose receipt was lost is counted twice, which errs towards the bound.
+
+**What is left.** A gate of the roster sends a notice too, but has no call wait for it, since every hand-over of subjects leaves debts for a moment. Its death is in the roster, which covers tenants' limits.
+A subject's count is missed if the gate that owes it dies, or the shadow is enforced, in the 0.3 s before the log has the notice.

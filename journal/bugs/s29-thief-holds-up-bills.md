@@ -31,5 +31,6 @@ A keeper that could not reach the log may have later asks than that allows for, 
 **A second reader** paused a gate in five regions, and asked for a write-off every 3 s once bills were refused. It was rejected with the gate's name until 79 s after the pause, and then succeeded, and bills were no longer refused.
 Only a gate that keeps asking for proofs can delay a write-off for longer, and a write-off of such a gate never lasted. Stop it first.
 
-**Still open:** a broker believes a gate's marks, so a stolen key can call a long window spent. No fix is known.
+**Still open:** a broker believes a gate's marks, so a stolen key can call a long window spent. No fix is possible while a gate decides calls alone. An honest gate that is sent a tenant's whole limit asks for those units and reports them spent,
+and a thief can send the same messages at the same pace. To tell them apart, a broker would need the callers' own proof of each call. Nor can anything keep a thief's own process from saying "allow".
 `TestAStolenGateKeyCannotCallADaySpent`, in `internal/quota/broker`, is expected to fail. Its control passes.

@@ -1,6 +1,6 @@
 # ST3: a call that is charged to over 64 limits is refused
 
-**Open.**
+**Fixed.**
 
 **Found by** an outside test of large sizes, on real processes.
 
@@ -8,6 +8,8 @@
 
 **The cause.** A bill names one lacking account, so each round fetches units for one limit. `awaitUnits` (`gate/charge.go`) gives up after 64 rounds.
 
-**The suggested fix, untried.** Ask for all lacking accounts in one round, or count only the rounds that lack the same account again.
+**The fix.** A bill lists all that it lacks. One round asks for all the long windows, and the next for all the short ones.
 
-**The test.** `TestACallThatIsChargedToManyLimitsPasses`, in `internal/keeper`, is expected to fail. Its control passes.
+**The test.** `TestACallThatIsChargedToManyLimitsPasses`.
+
+**The cost.** A call that waits for units makes one more allocation.

@@ -13,5 +13,4 @@ A gate that stops cleanly reports its own counts, and is forgotten at once.
 
 **Cost.** Such a gate is now dealt a part of short windows for a moment, and forfeits that.
 
-**What is left.** The count is still missed if the keeper restarts too before the log has a leader, if the gate dies before its first heartbeat,
-or if its keeper is cut off from the log until the other regions have settled the enforcement and the region has no other gate.
+**What was left.** The count was still missed if the keeper restarted too, if the gate died before its first heartbeat, or if its keeper was cut off. [FE1's fix](fe1-unlisted-gates-count.md) ends those, from format 10.

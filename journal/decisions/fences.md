@@ -54,4 +54,4 @@ While a cluster has any edit of this kind on record, a change of the roster make
 - The withholding at a lowering (`grant/raise.go`, `withholdUnasked`) stays. It bounds the first 5 s, and serves formats 8 and 9, in which an older keeper still takes these edits.
 - A pledge for a missing gate is still released on a timer once that gate returns. The fence closes again first.
 - Which windows a fence covers goes by the gate's clock, the edit's date and the gate's horizon. The judge skips histories with a wrong clock.
-- A gate that the roster does not list answers for nothing, though it can count a shadow's calls.
+- A front, or a gate that the roster does not list, makes no statement. It answers [through the log](../bugs/rc4-shadows-dropped-counts.md).
