@@ -57,3 +57,13 @@ func TestSomeRetriedCallThatFitsAlwaysPasses(t *testing.T) {
 		}
 	}
 }
+
+func TestACallOverABucketsBurstIsNotToldToRetrySoon(t *testing.T) {
+	m := newMerchant(bucket{3, 1, 10}.atHome(false))
+	g, bill := m.gates[0][0], new(grant.Bill)
+	m.rest(3 * time.Second)
+	g.Table.ChargeItems([]grant.Item{{Account: m.account, OwnCost: true, Cost: 11}}, g.Now(), false, bill)
+	if bill.Outcome != grant.Reached || bill.RetryAfter < 60 {
+		t.Errorf("it came to %v, with a retry after %d s", bill.Outcome, bill.RetryAfter)
+	}
+}

@@ -25,9 +25,6 @@ func TestNoTokenComesEarlyByAPartOfAMicrosecond(t *testing.T) {
 // A client that is told to wait for under a minute must then pass. In the control, its call costs the whole burst.
 func TestACallThatCanNeverPassIsNotToldToRetrySoon(t *testing.T) {
 	knownbug.WithControl(t, func(t *testing.T, overTheBurst bool) {
-		if overTheBurst && knownbug.Shows(t, "EV22", "told to retry after 1 s, and was then refused") {
-			return
-		}
 		r := newRegion(t, 1)
 		id := r.limit(perKey("acme", 5, 1, 10))
 		r.mustPay(1, item(id, 1))

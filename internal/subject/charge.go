@@ -268,7 +268,9 @@ func refuse(s *shard, debits []debit, bill *grant.Bill) {
 	for i := range debits {
 		if d := &debits[i]; !d.shadow && d.outcome > grant.Unavailable {
 			line := d.addLine(s, bill)
-			if d.table.window == 0 {
+			if d.table.window == 0 && d.cost > d.most {
+				bill.RetryAfter = max(bill.RetryAfter, grant.NeverPassesWait, d.secondsToGain(d.most))
+			} else if d.table.window == 0 {
 				bill.RetryAfter = max(bill.RetryAfter, d.secondsToGain(d.debt+d.cost-d.most))
 			} else {
 				bill.RetryAfter = max(bill.RetryAfter, secondsIn(startOf(line.Window.End)-s.clock))
