@@ -73,6 +73,7 @@ func TestAnEnforcedShadowWaitsForArrearsAndThenAllowsTheRest(t *testing.T) {
 		c.run(3 * time.Second)
 		pay := c.noteArrears("east/front", 7)
 		c.put(perHalfHour, limit{units: 100})
+		east.catchUp()
 		west.takeSnapshot()
 		if early := c.spendEverywhere(wait); early != 0 {
 			t.Fatalf("%d calls were allowed while a front owed counts", early)
