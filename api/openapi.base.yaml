@@ -108,6 +108,37 @@ paths:
         "403": {$ref: "#/components/responses/Denied"}
         "429": {$ref: "#/components/responses/Limited"}
         "503": {$ref: "#/components/responses/Retry"}
+  /v1/credentials:
+    servers: *gates
+    post:
+      operationId: VerifyCredentials
+      tags: [gate]
+      summary: Verify credentials
+      description: Says whether the credentials of calls that are open still work. It runs no rule, and spends and counts nothing.
+      security: []
+      requestBody:
+        description: At most 16 KiB.
+        required: true
+        content:
+          application/json:
+            schema:
+              type: array
+              minItems: 1
+              items:
+                type: object
+                required: [authorization]
+                properties:
+                  authorization: {type: string, description: As in the header.}
+                  session: {type: string, description: "The token of the call's session, if it has one."}
+                  min_version: {type: string, description: The version that allowed the call.}
+      responses:
+        "200":
+          description: For each credential in order, `allowed` or the reason that a check would give.
+          content:
+            application/json:
+              schema: {type: array, items: {type: string}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "503": {$ref: "#/components/responses/Retry"}
   /v1/owners:
     servers: *gates
     get:

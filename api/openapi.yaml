@@ -3175,6 +3175,57 @@ paths:
         gate:
           default: http://127.0.0.1:7480
           description: A gate's http address.
+  /v1/credentials:
+    post:
+      description: Says whether the credentials of calls that are open still work.
+        It runs no rule, and spends and counts nothing.
+      operationId: VerifyCredentials
+      requestBody:
+        content:
+          application/json:
+            schema:
+              items:
+                properties:
+                  authorization:
+                    description: As in the header.
+                    type: string
+                  min_version:
+                    description: The version that allowed the call.
+                    type: string
+                  session:
+                    description: The token of the call's session, if it has one.
+                    type: string
+                required:
+                - authorization
+                type: object
+              minItems: 1
+              type: array
+        description: At most 16 KiB.
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                items:
+                  type: string
+                type: array
+          description: For each credential in order, `allowed` or the reason that
+            a check would give.
+        "400":
+          $ref: '#/components/responses/BadRequest'
+        "503":
+          $ref: '#/components/responses/Retry'
+      security: []
+      summary: Verify credentials
+      tags:
+      - gate
+    servers:
+    - url: '{gate}'
+      variables:
+        gate:
+          default: http://127.0.0.1:7480
+          description: A gate's http address.
   /v1/owners:
     get:
       description: Says which gate of this region has the quota of each shard of tenants.

@@ -65,6 +65,11 @@ type Config struct {
 	// docs/checks.md, and journal/bugs/x4-second-key.md for a hole that it had.
 	KeyHeader string
 
+	// KeepAuthorization has Middleware pass on an Authorization header of another scheme, beside a key in KeyHeader. Set it if
+	// your API signs its calls there. It is off because no gate checks that header, so a revoked key could work in it.
+	// See journal/bugs/ev16b-unchecked-key-reaches-the-api.md.
+	KeepAuthorization bool
+
 	// AllowPreflights has Middleware pass on a browser's CORS preflight, which has no key, without asking a gate.
 	// Pages of other origins can then call the API. That gain was not measured. It is off because anybody can send one,
 	// unchecked. Set it if browsers call your API, and your handler answers a preflight with the CORS headers and does
@@ -187,11 +192,10 @@ func (c *Client) Observe(version uint64) {
 // Check decides a call. A refusal is an Answer; an error means that there is none.
 // A call whose gate fails is sent to the next, so it may be charged to its limits twice.
 func (c *Client) Check(ctx context.Context, call Call) (Answer, error) {
-	for left := c.cfg.RetryEmptyFor; ; {
+	for deadline := time.Now().Add(c.cfg.RetryEmptyFor); ; {
 		a, err := c.checkOnce(ctx, &call)
 		pause := cmp.Or(a.UnitsAfter, max(a.RetryAfter, time.Second))
-		left -= pause
-		if a.Reason != batch.ShareEmpty || left < 0 || !sleep(ctx, pause) {
+		if a.Reason != batch.ShareEmpty || pause > time.Until(deadline) || !sleep(ctx, pause) {
 			return a, err
 		}
 	}
@@ -236,10 +240,10 @@ func (c *Client) check(ctx context.Context, call *Call, token uint64) (last Answ
 			return Answer{}, ctx.Err()
 		case err != nil:
 			faults = errors.Join(faults, err)
-		case unfit(a.Reason), a.Reason == batch.VersionAhead && token >= call.MinVersion:
+		case unfit(a.Reason, token >= call.MinVersion):
 			g.rest()
 			last = a
-		case a.Reason == batch.Overloaded, a.Reason == batch.SessionAhead, a.Reason == batch.VersionAhead: // any caller can cause these, so the gate is not rested
+		case a.Reason.Decision() == "retry":
 			last = a
 		default:
 			return a, nil
@@ -251,11 +255,10 @@ func (c *Client) check(ctx context.Context, call *Call, token uint64) (last Answ
 	return last, nil
 }
 
-// unfit reports whether a reason is about the gate, so that later calls should avoid it for a while. A stranger's
-// token that is ahead is not: it may be forged, and must not turn other calls away. Nor is overloaded,
-// which one tenant can bring on its own calls. Only the call that is told so goes on to the next gate.
-func unfit(r batch.Reason) bool {
-	return r == batch.Stale || r == batch.QuotaUnavailable
+// unfit reports whether a reason is about the whole gate, so that later calls should avoid it for a while. Any other reason
+// to retry can be one caller's alone, as a forged token or one tenant's quota is. Only that call goes on to the next gate.
+func unfit(r batch.Reason, ownToken bool) bool {
+	return r == batch.Stale || r == batch.VersionAhead && ownToken
 }
 
 // inOrder yields the gates in the order in which to try them for a key. Those that have lately refused come last.

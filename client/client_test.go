@@ -48,7 +48,7 @@ func TestClient(t *testing.T) {
 	for _, step := range []struct {
 		name string
 		test func(world, *client.Client)
-	}{{"sessions", sessions}, {"middleware", middleware}, {"keys", keys}, {"restore", restore}, {"failover", failover}, {"no gate", noGate}} {
+	}{{"sessions", sessions}, {"middleware", middleware}, {"open calls", openCalls}, {"keys", keys}, {"restore", restore}, {"failover", failover}, {"no gate", noGate}} {
 		t.Run(step.name, func(t *testing.T) {
 			w := world{t, lab.Cluster}
 			c := w.client(0, 1)

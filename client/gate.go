@@ -239,7 +239,7 @@ func (c *conn) excuse(stall time.Duration, now time.Time) {
 }
 
 func (c *conn) timeoutOf(action batch.Action) time.Duration {
-	if action != batch.Decide {
+	if action == batch.StartSession || action == batch.EndSession {
 		return c.timeout + longestSave
 	}
 	return c.timeout

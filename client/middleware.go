@@ -21,9 +21,12 @@ import (
 // from its connection. It believes nothing else that a caller says: describe, if not nil, may add
 // facts, or the address that a proxy of yours reports. Only if it changes the address does next get
 // X-Forwarded-Proto and the other headers in which a proxy says where a call came from.
+//
+// Once a call's key or session stops working, the rest of its body, a long answer and a hijacked connection are cut off.
 func (c *Client) Middleware(next http.Handler, describe func(*http.Request, *Call)) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		a, detail, relayed := c.decide(r, describe)
+		var call Call
+		a, detail, relayed := c.decide(r, describe, &call)
 		public := &batch.Answer{
 			Reason: a.Reason, Version: a.Version, Tenant: []byte(a.Tenant), SessionID: []byte(a.SessionID),
 			RetryAfter: uint32(a.RetryAfter / time.Second), RetryAfterMs: uint32(a.UnitsAfter.Milliseconds()), Windows: a.Windows,
@@ -47,13 +50,20 @@ func (c *Client) Middleware(next http.Handler, describe func(*http.Request, *Cal
 			r.Header["Connection"][i] = strings.Join(slices.DeleteFunc(strings.Split(names, ","), isOurs), ",")
 		}
 		reply.DropLookalikes(r.Header, c.cfg.KeyHeader)
+		if r.Header.Get(c.cfg.KeyHeader) != "" && !c.cfg.KeepAuthorization {
+			r.Header.Del("Authorization")
+		}
 		if !relayed {
 			reply.DropClaims(r.Header)
 		}
 		if upgrade := r.Header.Values("Upgrade"); len(upgrade) != 1 || !strings.EqualFold(upgrade[0], "websocket") {
 			r.Header.Del("Upgrade") // a handler that took an upgrade to h2c would serve further calls, unchecked
 		}
-		next.ServeHTTP(w, r)
+		if call.Key == "" { // so there is nothing to revoke
+			next.ServeHTTP(w, r)
+		} else {
+			c.serveWatched(next, w, r, &call, a.Version)
+		}
 	})
 }
 
@@ -65,20 +75,19 @@ func FromContext(ctx context.Context) (Answer, bool) {
 	return a, ok
 }
 
-// decide also reports whether describe found the call to have come through a proxy.
-func (c *Client) decide(r *http.Request, describe func(*http.Request, *Call)) (_ Answer, detail string, relayed bool) {
-	call, fault := c.readCall(r)
-	if fault != "" {
-		return Answer{Reason: batch.BadRequest}, fault, false
+// decide fills in the call, and also reports whether describe found the call to have come through a proxy.
+func (c *Client) decide(r *http.Request, describe func(*http.Request, *Call), call *Call) (_ Answer, detail string, relayed bool) {
+	if *call, detail = c.readCall(r); detail != "" {
+		return Answer{Reason: batch.BadRequest}, detail, false
 	}
 	if hasCredential := call.Key != "" || call.BadCredential; c.cfg.AllowPreflights && !hasCredential && isPreflight(r) {
 		return Answer{Reason: batch.Allowed}, "", false
 	}
 	peer := call.IP
 	if describe != nil {
-		describe(r, &call)
+		describe(r, call)
 	}
-	a, err := c.Check(r.Context(), call)
+	a, err := c.Check(r.Context(), *call)
 	if err != nil {
 		return Answer{Reason: batch.Stale, RetryAfter: time.Second}, "No gate answered.", false
 	}

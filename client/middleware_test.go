@@ -35,7 +35,7 @@ func passedWith(t *testing.T, r *http.Request, describe func(*http.Request, *Cal
 		}
 		return batch.Answer{Reason: batch.Allowed, Tenant: []byte("acme")}
 	})}}
-	c.cfg.Timeout = time.Minute
+	c.cfg = Config{Timeout: time.Minute, KeyHeader: "X-Api-Key"}
 	c.Middleware(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { got = r }), describe).ServeHTTP(httptest.NewRecorder(), r)
 	if got == nil {
 		t.Fatal("it was refused")
@@ -48,6 +48,14 @@ func TestMiddlewareServesALinkLocalCaller(t *testing.T) {
 	r.RemoteAddr = "[fe80::1%eth0]:1"
 	if got := passed(t, r).Header.Get("Tollgate-Tenant"); got != "acme" {
 		t.Errorf("the tenant is %q", got)
+	}
+}
+
+func TestMiddlewareWithholdsAnAuthorizationThatNoGateChecked(t *testing.T) {
+	r := httptest.NewRequest("GET", "/", nil)
+	r.Header = http.Header{"X-Api-Key": {"good"}, "Authorization": {"Token revoked"}}
+	if got := passed(t, r).Header.Get("Authorization"); got != "" {
+		t.Errorf("the handler got %q", got)
 	}
 }
 

@@ -6,13 +6,9 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/api/batch"
-	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 func TestRetriesOfShareEmptyCountTheTimeThatTheGateHeldThem(t *testing.T) {
-	if knownbug.Shows(t, "CL6", "with each try held for 1s, retries for 5s took") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		const patience = 5 * time.Second
 		for _, held := range []time.Duration{0, time.Second} { // the first is the control

@@ -68,7 +68,7 @@ func (c *Client) askGates(ctx context.Context, call *batch.Call) (Session, error
 		case a.Reason.Decision() != "retry":
 			return Session{}, &Refusal{a.Reason, a.change.detail, a.DecisionID}
 		default:
-			if unfit(a.Reason) || a.Reason == batch.VersionAhead { // the only version token here is the client's own
+			if unfit(a.Reason, true) { // the only version token here is the client's own
 				g.rest()
 			}
 			err = &Refusal{a.Reason, a.change.detail, a.DecisionID}

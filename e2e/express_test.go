@@ -18,7 +18,7 @@ export CHECKS KEY=$(tollgate key create acme)
 `
 	for id, call := range map[string]string{"CL4": "/refunds/", "CL9": "/admin websocket", "CL10": "/ADMIN"} {
 		t.Run(id, func(t *testing.T) {
-			if knownbug.MayShow(t, id, "a forbidden handler ran") { // a gate that is short of CPU refuses the call
+			if id != "CL9" && knownbug.MayShow(t, id, "a forbidden handler ran") { // a gate that is short of CPU refuses the call
 				return
 			}
 			w := world{T: t}

@@ -5,6 +5,8 @@ type Glimpse struct {
 	ID     uint64
 	Key    []byte
 	Action Action
+
+	BadCredential, HasToken, HasHost bool
 }
 
 // SkipCall is like NextCall, but reads less. It does not find every fault that NextCall would.
@@ -25,6 +27,12 @@ func SkipCall(msg []byte, g *Glimpse) (rest []byte, err error) {
 			g.Key = bytesOf(b, value, at)
 		case 11<<3 | varint:
 			g.Action = Action(value)
+		case 7<<3 | varint:
+			g.HasToken = value != 0
+		case 13<<3 | delimited:
+			g.HasHost = value != 0
+		case 14<<3 | varint:
+			g.BadCredential = value != 0
 		}
 	}
 	return rest, err

@@ -23,6 +23,9 @@ type SessionChange struct {
 	TTL time.Duration // of the session to start
 	ID  uint64        // the front's own name for the request
 
+	// OnlyVerify leaves out the change, so that the answer only says whether the call's key and session still work.
+	OnlyVerify bool
+
 	// Answer is Allowed if the change was saved, and then its version is the one that saved it.
 	Answer Answer
 
@@ -43,11 +46,12 @@ type SessionReceiver interface {
 
 // ChangeSession begins a change. It never blocks, and keeps none of the call's memory.
 //
-// If it returns false the change was refused at once, and its answer says why. Otherwise the change
+// If it returns false the change has its answer already. Otherwise the change
 // is the gate's until the receiver is given it, which may happen before ChangeSession returns.
 func (g *Gate) ChangeSession(c *Call, s *SessionChange, to SessionReceiver) (pending bool) {
 	a := &s.Answer
 	switch {
+	case s.OnlyVerify:
 	case s.End && len(c.Session) == 0:
 		return g.refuseSession(a, policy.BadRequest, errNoSession)
 	case !s.End && (s.TTL < time.Second || s.TTL > policy.MaxSessionTTL):
@@ -89,6 +93,12 @@ func (g *Gate) identify(c *Call, a *Answer) { g.judge((*policy.Policy).Identify,
 // queueSession queues a change whose caller has been identified, or refuses it.
 func (g *Gate) queueSession(s *SessionChange, to SessionReceiver) (pending bool) {
 	a := &s.Answer
+	if s.OnlyVerify {
+		if a.Reason == policy.SessionInvalid && a.Fault == policy.ErrAnonymousSession { // so the key is good
+			a.Reason, a.Fault = policy.Allowed, nil
+		}
+		return false
+	}
 	if a.Reason != policy.Allowed {
 		g.tallies.countSession(a)
 		return false

@@ -23,7 +23,8 @@ const (
 // ErrUnverified is the fault of a call whose JWT must go through Verify first. Its reason is Overloaded.
 var ErrUnverified = errors.New("this gate has more new tokens to verify than it has time for")
 
-var errAnonymousSession = errors.New("the tenant for calls with no key cannot have sessions")
+// ErrAnonymousSession is why Identify refuses a good key.
+var ErrAnonymousSession = errors.New("the tenant for calls with no key cannot have sessions")
 
 // A bearer is what one version knows of a JWT. With neither a token nor a flaw, it is unverified.
 type bearer struct {

@@ -1,13 +1,13 @@
 # CL6: retries of `share_empty` outlast their time
 
-Open.
+**Fixed.**
 
 **Found by** an outside test of the clients.
 
-**How it shows.** On a limit with a wait of 1 s, and with `RetryEmptyFor` of 5 s, `Check` took 11.8 s. So did the TypeScript client.
+**How it showed.** On a limit with a wait of 1 s, and with `RetryEmptyFor` of 5 s, `Check` took 11.8 s. So did the TypeScript client.
 
-**Cause.** Both count only their pauses, and leave out the time for which the gate held each try.
+**Cause.** Both counted only their pauses, and left out the time for which the gate held each try.
 
-**Suggested fix, untried.** Go by a deadline.
+**Fix.** Both go by a deadline, and begin no try after it. The last try may still be held.
 
-**Test.** `TestRetriesOfShareEmptyCountTheTimeThatTheGateHeldThem`, expected to fail. It covers only the Go client.
+**Tests.** `TestRetriesOfShareEmptyCountTheTimeThatTheGateHeldThem`, and its like in `alone.test.ts`.

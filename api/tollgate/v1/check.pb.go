@@ -32,6 +32,9 @@ const (
 	CheckAction_CHECK_ACTION_START_SESSION CheckAction = 1
 	// End the call's session.
 	CheckAction_CHECK_ACTION_END_SESSION CheckAction = 2
+	// Say whether the call's key, and its session if it has one, still work. It is for a call that was allowed
+	// and is still open. It runs no rule, and spends, counts and changes nothing.
+	CheckAction_CHECK_ACTION_VERIFY CheckAction = 3
 )
 
 // Enum value maps for CheckAction.
@@ -40,11 +43,13 @@ var (
 		0: "CHECK_ACTION_UNSPECIFIED",
 		1: "CHECK_ACTION_START_SESSION",
 		2: "CHECK_ACTION_END_SESSION",
+		3: "CHECK_ACTION_VERIFY",
 	}
 	CheckAction_value = map[string]int32{
 		"CHECK_ACTION_UNSPECIFIED":   0,
 		"CHECK_ACTION_START_SESSION": 1,
 		"CHECK_ACTION_END_SESSION":   2,
+		"CHECK_ACTION_VERIFY":        3,
 	}
 )
 
@@ -802,11 +807,12 @@ const file_tollgate_v1_check_proto_rawDesc = "" +
 	"\aseconds\x18\x03 \x01(\rR\aseconds\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\x04R\x05limit\x12\x1c\n" +
 	"\tremaining\x18\x05 \x01(\x04R\tremaining\x12.\n" +
-	"\x13next_refill_seconds\x18\x06 \x01(\rR\x11nextRefillSeconds*i\n" +
+	"\x13next_refill_seconds\x18\x06 \x01(\rR\x11nextRefillSeconds*\x82\x01\n" +
 	"\vCheckAction\x12\x1c\n" +
 	"\x18CHECK_ACTION_UNSPECIFIED\x10\x00\x12\x1e\n" +
 	"\x1aCHECK_ACTION_START_SESSION\x10\x01\x12\x1c\n" +
-	"\x18CHECK_ACTION_END_SESSION\x10\x02*\xa9\x04\n" +
+	"\x18CHECK_ACTION_END_SESSION\x10\x02\x12\x17\n" +
+	"\x13CHECK_ACTION_VERIFY\x10\x03*\xa9\x04\n" +
 	"\vCheckReason\x12\x1c\n" +
 	"\x18CHECK_REASON_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14CHECK_REASON_ALLOWED\x10\x01\x12\x1c\n" +

@@ -186,7 +186,7 @@ export class Gates {
     }
     const headers: Request["headers"] = {
       ...call.headers,
-      authorization: call.key ? bearer(call.key) : (call.authorization ?? call.key ?? undefined),
+      authorization: authorizationOf(call),
       "x-forwarded-method": call.method,
       "x-forwarded-uri": asHeader(call.uri ?? ""),
       "x-forwarded-host": call.host,
@@ -198,11 +198,11 @@ export class Gates {
     for (const [name, value] of attrs) {
       headers[`tollgate-attr-${name}`] = asHeader(value);
     }
-    for (let leftMs = this.#retryEmptyForMs; ; ) {
+    for (const deadline = performance.now() + this.#retryEmptyForMs; ; ) {
       const answer = await this.#ask({ method: "GET", path: "/v1/check", headers, timeoutMs: this.#timeoutMs }, call.minVersion);
       const pauseMs = answer.retryAfterMs || 1000;
-      leftMs -= pauseMs;
-      if (answer.reason !== "share_empty" || !(leftMs >= 0)) return answer;
+      const hasTime = performance.now() + pauseMs <= deadline;
+      if (answer.reason !== "share_empty" || !hasTime) return answer;
       await sleep(pauseMs);
     }
   }
@@ -216,6 +216,20 @@ export class Gates {
 
   async endSession(key: string, token: string): Promise<void> {
     await this.#changeSession("DELETE", key, token);
+  }
+
+  /** @internal Returns a reason for each credential, which is in JSON, or none if no gate can say. */
+  async verify(credentials: string[]): Promise<string[]> {
+    for (const gate of this.#inOrder()) {
+      try {
+        const { status, body } = await exchange(gate, { method: "POST", path: "/v1/credentials", headers: {}, body: `[${credentials}]`, timeoutMs: this.#timeoutMs });
+        if (status === 200) return JSON.parse(body);
+        if (status === 404) return credentials.map(() => "allowed"); // it is a gate of 0.2.0
+      } catch {
+        gate.unfit = true;
+      }
+    }
+    return [];
   }
 
   /** Ends the connections. Calls in flight fail. */
@@ -242,15 +256,20 @@ export class Gates {
     return answer.reason === "version_lost" && token > callersToken ? this.#askInTurn(request, callersToken) : answer;
   }
 
-  /** Tries each gate once at most, the unfit ones last. */
+  /** Returns the gates in the order in which to try them, the unfit ones last. */
+  #inOrder(owner?: Gate): Gate[] {
+    const unfit = this.#gates.filter((gate) => gate.unfit);
+    for (const gate of unfit) void this.#probe(gate);
+    const first = Math.max(this.#gates.indexOf(owner!), 0);
+    const all = [...this.#gates.slice(first), ...this.#gates.slice(0, first)];
+    return [...all.filter((gate) => !gate.unfit), ...unfit];
+  }
+
+  /** Tries each gate once at most. */
   async #askInTurn(request: Request, callersToken: bigint): Promise<Answer> {
     const failures: unknown[] = [];
     let last: Answer | undefined;
-    const unfit = this.#gates.filter((gate) => gate.unfit);
-    for (const gate of unfit) void this.#probe(gate);
-    const first = Math.max(this.#gates.indexOf(this.#owners?.choose(request.headers.authorization)!), 0);
-    const inOrder = [...this.#gates.slice(first), ...this.#gates.slice(0, first)];
-    for (const gate of [...inOrder.filter((gate) => !gate.unfit), ...unfit]) {
+    for (const gate of this.#inOrder(this.#owners?.choose(request.headers.authorization))) {
       const ownToken = this.#version >= callersToken;
       try {
         last = await this.#askWith(gate, request, callersToken, this.#version);
@@ -260,9 +279,9 @@ export class Gates {
         continue;
       }
       this.observe(last.version ?? 0n);
-      // A stranger can forge a token that is ahead, and one tenant can bring overloaded on its own calls, so only the call that is told so moves on.
-      if (last.reason === "stale" || last.reason === "quota_unavailable" || (last.reason === "version_ahead" && ownToken)) gate.unfit = true;
-      else if (last.reason !== "overloaded" && last.reason !== "session_ahead" && last.reason !== "version_ahead") return last;
+      if (last.decision !== "retry") return last;
+      // Any other reason can be one caller's alone, as a forged token or one tenant's quota is, so only that call moves on.
+      if (last.reason === "stale" || (last.reason === "version_ahead" && ownToken)) gate.unfit = true;
     }
     if (last) return last;
     throw new UnreachableError(failures, "tollgate: no gate answered");
@@ -328,6 +347,11 @@ function wrongType(): Answer {
 /** A gate reads UTF-8, and Node writes a header as Latin-1. */
 function asHeader(text: string): string {
   return Buffer.from(text).toString("latin1");
+}
+
+/** @internal Returns a call's credential as Node writes it in a header. */
+export function authorizationOf(call: Call): string | undefined {
+  return call.key ? bearer(call.key) : (call.authorization ?? call.key ?? undefined);
 }
 
 function bearer(key: string): string {

@@ -1,6 +1,8 @@
 import { isUtf8 } from "node:buffer";
 import type { IncomingMessage, ServerResponse } from "node:http";
 import { type Answer, type Call, type Gates, isPlainHost, ownRefusal, UnreachableError } from "./gates.js";
+import { OpenCalls } from "./opencalls.js";
+import { guardUpgrades } from "./upgrades.js";
 
 declare global {
   namespace Express {
@@ -12,7 +14,7 @@ declare global {
 }
 
 /** A request of node:http, with what Express adds if it is there. */
-export type ServerRequest = IncomingMessage & { app?: { get(setting: string): unknown }; originalUrl?: string; ip?: string; hostname?: string; next?: (error?: unknown) => void; route?: unknown; tollgate?: Answer };
+export type ServerRequest = IncomingMessage & { app?: { get(setting: string): unknown }; originalUrl?: string; ip?: string; hostname?: string; next?: (error?: unknown) => void; route?: unknown; upgrade?: boolean; tollgate?: Answer };
 
 export interface MiddlewareOptions<R> {
   /**
@@ -22,6 +24,13 @@ export interface MiddlewareOptions<R> {
    * had.
    */
   keyHeader?: string;
+  /**
+   * Passes on an Authorization header of another scheme, beside a key in `keyHeader`. Set it if your API signs its calls there.
+   * It is off because no gate checks that header, so a revoked key could work in it. See journal/bugs/ev16b-unchecked-key-reaches-the-api.md.
+   */
+  keepAuthorization?: boolean;
+  /** Set this to false if the app's WebSockets are public, or if you guard them yourself. */
+  webSockets?: boolean;
   /** Adds facts for rules, or changes any other part of the call. */
   describe?: (request: R) => Partial<Call> | Promise<Partial<Call>>;
 }
@@ -44,15 +53,37 @@ const fold = (name: string) => name.toLowerCase().replace(/[^a-z0-9]/g, "-");
  * The address and the host are Express's, so they follow its `trust proxy` setting. Later handlers get X-Forwarded-Proto
  * and its like only from a proxy that this setting trusts, or if `describe` gives another address.
  *
- * A server's `upgrade` listeners, which open WebSockets, come before Express. They must call this themselves, as docs/typescript.md shows.
+ * In an Express app it also decides the server's WebSockets. Once a call's key or session stops working, its WebSocket,
+ * the rest of its body and a long answer are cut off.
  */
 export function middleware<R extends ServerRequest = ServerRequest>(gates: Gates, options: MiddlewareOptions<R> = {}) {
-  return (request: R, response: ServerResponse, next: (error?: unknown) => void): void => {
-    decide(gates, request, options)
-      .then(({ answer, relayed }) => respond(answer, request, response, relayed, options.keyHeader))
-      .then((allowed) => allowed && next(), (error) => fail(error instanceof Error ? error : new Error(String(error)), request, response, next)); // to Express, a falsy error means go on
+  const openCalls = new OpenCalls(gates);
+  const admit = async (request: R, response: ServerResponse): Promise<boolean> => {
+    const earlier = allowedUpgrades.get(request);
+    const addsNothing = !options.describe || options.describe === earlier?.describe;
+    if (earlier?.gates === gates && addsNothing) return true;
+    const sent = earlier?.sent ?? readCall(request, options.keyHeader);
+    if ("allowed" in sent) return respond(sent, request, response, false, options);
+    const call = { ...sent, ...(await options.describe?.(request)) };
+    const relayed = isRelayed(request, call);
+    const answer = await decide(gates, call);
+    if (!respond(answer, request, response, relayed, options)) return false;
+    if (request.upgrade) allowedUpgrades.set(request, { gates, sent, describe: options.describe });
+    openCalls.add(request, response, call, answer.version);
+    return true;
   };
+  const guard = (request: R, response: ServerResponse, next: (error?: unknown) => void): void => {
+    admit(request, response).then(
+      (allowed) => allowed && next(),
+      (error) => fail(error instanceof Error ? error : new Error(String(error)), request, response, next), // to Express, a falsy error means go on
+    );
+  };
+  if (options.webSockets !== false) guardUpgrades(guard);
+  return guard;
 }
+
+/** An `upgrade` listener may call a middleware for a request that the app's has allowed. It must not be charged twice, or lose the headers that were removed. */
+const allowedUpgrades = new WeakMap<ServerRequest, { gates: Gates; sent: Call; describe: unknown }>();
 
 /** Ends a call that could not be decided. Only Express is known to stop at an error: any other `next` may ignore it, and serve the call. */
 function fail(error: Error, request: ServerRequest, response: ServerResponse, next: (error: unknown) => void): void {
@@ -62,23 +93,24 @@ function fail(error: Error, request: ServerRequest, response: ServerResponse, ne
   else response.writeHead(500, { "content-type": "application/problem+json" }).end(JSON.stringify({ type: "about:blank", title: "Internal Server Error", status: 500 }));
 }
 
-/** Also says whether the call came through a proxy that the server trusts. */
-async function decide<R extends ServerRequest>(gates: Gates, request: R, options: MiddlewareOptions<R>): Promise<{ answer: Answer; relayed?: boolean }> {
-  const call = await readCall(request, options);
-  if ("allowed" in call) return { answer: call };
-  const peer = request.socket.remoteAddress;
-  const trusts = request.app?.get("trust proxy fn") as ((address: string | undefined, hop: number) => boolean) | undefined;
+async function decide(gates: Gates, call: Call): Promise<Answer> {
   try {
-    const answer = await gates.check({ ...call, ip: call.ip?.replace(/%.*/, "") }); // a link-local address's zone names an interface of ours
-    return { answer, relayed: trusts?.(peer, 0) || call.ip !== peer };
+    return await gates.check({ ...call, ip: call.ip?.replace(/%.*/, "") }); // a link-local address's zone names an interface of ours
   } catch (error) {
-    if (error instanceof UnreachableError) return { answer: ownRefusal(503, "stale", "No gate answered.") };
+    if (error instanceof UnreachableError) return ownRefusal(503, "stale", "No gate answered.");
     throw error;
   }
 }
 
-/** Returns the call to be decided, or a refusal. */
-async function readCall<R extends ServerRequest>(request: R, { keyHeader, describe }: MiddlewareOptions<R>): Promise<Call | Answer> {
+/** Reports whether a call came through a proxy that the server trusts. */
+function isRelayed(request: ServerRequest, call: Call): boolean {
+  const peer = request.socket.remoteAddress;
+  const trusts = request.app?.get("trust proxy fn") as ((address: string | undefined, hop: number) => boolean) | undefined;
+  return trusts?.(peer, 0) || call.ip !== peer;
+}
+
+/** Returns the call as it was sent, or a refusal. */
+function readCall(request: ServerRequest, keyHeader?: string): Call | Answer {
   const all = (name = "") => request.headersDistinct[name.toLowerCase()] ?? [];
   const keys = [...all("authorization").filter((value) => /^(bearer|basic)\b/i.test(value)), ...all(keyHeader)];
   const [sessions, tokens] = [all("tollgate-session"), all("tollgate-min-version")];
@@ -102,12 +134,11 @@ async function readCall<R extends ServerRequest>(request: R, { keyHeader, descri
     session: sessions[0],
     minVersion: tokens[0] ? BigInt(tokens[0]) : undefined,
     headers: { origin: all("origin")[0], "access-control-request-method": isBare ? all("access-control-request-method")[0] : undefined, traceparent: all("traceparent")[0] },
-    ...(await describe?.(request)),
   };
 }
 
 /** Ends the response unless the call is allowed, and returns whether it is. */
-function respond(answer: Answer, request: ServerRequest, response: ServerResponse, relayed = false, keyHeader = ""): boolean {
+function respond(answer: Answer, request: ServerRequest, response: ServerResponse, relayed: boolean, { keyHeader = "", keepAuthorization }: MiddlewareOptions<never>): boolean {
   const hasCors = response.hasHeader("access-control-allow-origin"); // an earlier handler has said who may read the answer
   for (const [name, value] of Object.entries(answer.headers)) {
     if (value === undefined || !forCaller.test(name) || forApi.includes(name) || (hasCors && name.startsWith("access-control-"))) continue;
@@ -118,7 +149,8 @@ function respond(answer: Answer, request: ServerRequest, response: ServerRespons
     response.writeHead(answer.status, { "content-type": "application/problem+json" }).end(answer.body);
     return false;
   }
-  const hidesKey = !answer.tenant || isAmbiguous(request.headers.authorization); // the gate found no key in a preflight, where a lenient handler might
+  const isUnchecked = Boolean(request.headers[keyHeader.toLowerCase()]) && !keepAuthorization;
+  const hidesKey = !answer.tenant || isUnchecked || isAmbiguous(request.headers.authorization); // the gate found no key in a preflight, where a lenient handler might
   const isLookalike = (name: string) => name.toLowerCase() !== keyHeader.toLowerCase() && fold(name) === fold(keyHeader);
   const isForged = (name: string) => reserved.test(fold(name)) || (!relayed && claimsAddress.test(fold(name)));
   const isHidden = (name: string) => isForged(name) || isLookalike(name) || (hidesKey && name.toLowerCase() === "authorization");

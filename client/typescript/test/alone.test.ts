@@ -173,6 +173,47 @@ test("an upgrade listener can be guarded as docs/typescript.md shows", async (t)
   assert.doesNotMatch(await raw(port, `GET / HTTP/1.1\r\nHost: a\r\n\r\n${head}`).catch(String), /400/);
 });
 
+test("an app's middleware decides the upgrades under its path, once", async (t) => {
+  let asked = 0;
+  const gates = await standIn(t, ({ url, headers }) => {
+    if (url === "/v1/check") asked++;
+    return headers.authorization ? { "tollgate-tenant": headers["x-forwarded-for"] } : { "tollgate-decision": "deny" };
+  });
+  const app = express().set("trust proxy", true).use("/api", express.Router().use("/v1", middleware(gates))).use("/own", middleware(gates, { webSockets: false }));
+  const server = app.listen(0, "127.0.0.1");
+  t.after(() => server.close());
+  server.on("upgrade", (request, socket) => {
+    const open = () => socket.end(`opened for ${request.headers["tollgate-tenant"]}`);
+    if (request.url!.endsWith("again")) middleware(gates)(request, new http.ServerResponse(request), open);
+    else open();
+  });
+  await once(server, "listening");
+  const key = "\r\nAuthorization: Bearer k\r\nX-Forwarded-For: 203.0.113.7";
+  for (const [path, headers, want, checks] of [
+    ["/api/v1/events", "", /decision: deny/, 1],
+    ["/API/v1?a", "", /decision: deny/, 1],
+    ["/public/../api/v1", "", /decision: deny/, 1],
+    ["http://a/api/v1", "", /decision: deny/, 1],
+    ["/api/v1/events", key, /^opened for 203.0.113.7$/, 1],
+    ["/api/v1/again", key, /^opened for 203.0.113.7$/, 1],
+    ["/api/v2", "", /^opened for undefined$/, 0],
+    ["/own", "", /^opened for undefined$/, 0],
+  ] as const) {
+    asked = 0;
+    assert.match(await raw((server.address() as AddressInfo).port, `GET ${path} HTTP/1.1\r\nHost: a\r\nConnection: upgrade\r\nUpgrade: websocket${headers}`), want, path);
+    assert.equal(asked, checks, path);
+  }
+});
+
+test("an Authorization that no gate checked does not reach the handler", async (t) => {
+  const gates = await standIn(t);
+  for (const [keepAuthorization, want] of [[false, /got undefined$/], [true, /got Token revoked$/]] as const) {
+    const check = middleware(gates, { keyHeader: "X-Api-Key", keepAuthorization });
+    const port = await listen(t, express().use(check, (request, response) => void response.end(`got ${request.headers.authorization}`)));
+    assert.match(await raw(port, "GET / HTTP/1.1\r\nHost: a\r\nX-Api-Key: k\r\nAuthorization: Token revoked"), want);
+  }
+});
+
 test("an admin client that has the authority knocks in its hello", async (t) => {
   let hello = "";
   const server = net.createServer((socket) => socket.once("data", (bytes) => ((hello = bytes.toString("latin1")), socket.destroy()))).listen(0, "127.0.0.1");
@@ -324,19 +365,35 @@ test("a page can read the middleware's own refusals", async (t) => {
 });
 
 test("share_empty is retried after its milliseconds, for as long as the option allows", async (t) => {
-  let asked = 0;
+  let [asked, heldMs] = [0, 0];
+  t.mock.method(performance, "now", () => asked * heldMs + Math.max(asked - 1, 0) * 20);
   const empty = { "tollgate-decision": "limit", "tollgate-reason": "share_empty", "retry-after": "1", "tollgate-retry-after-ms": "20" };
   const port = await listen(t, (_, response) => {
     asked++;
     response.writeHead(429, empty).end();
   });
-  for (const [retryEmptyForMs, tries] of [[undefined, 1], [50, 3]]) {
+  for (const [retryEmptyForMs, held = 0, tries] of [[undefined, 0, 1], [50, 0, 3], [50, 10, 2]]) {
     const gates = new Gates({ urls: [`http://127.0.0.1:${port}`], timeoutMs: 60_000, retryEmptyForMs });
     t.after(() => gates.close());
-    asked = 0;
+    [asked, heldMs] = [0, held];
     assert.equal((await gates.check(get)).retryAfterMs, 20);
     assert.equal(asked, tries);
   }
+});
+
+test("one tenant's unavailable quota sends no other's calls to the next gate", async (t) => {
+  const urls: string[] = [];
+  for (const place of ["near", "far"]) {
+    const port = await listen(t, ({ headers }, response) => {
+      const isStranded = place === "near" && headers.authorization === "Bearer stranded";
+      response.writeHead(200, isStranded ? { "tollgate-decision": "retry", "tollgate-reason": "quota_unavailable" } : { "tollgate-decision": "allow", "tollgate-tenant": place }).end();
+    });
+    urls.push(`http://127.0.0.1:${port}`);
+  }
+  const gates = new Gates({ urls, timeoutMs: 60_000 });
+  t.after(() => gates.close());
+  assert.equal((await gates.check({ ...get, key: "stranded" })).tenant, "far");
+  assert.equal((await gates.check(get)).tenant, "near");
 });
 
 test("with affinity a tagged key goes to its shard's owner, and to another gate if that is stale", async (t) => {

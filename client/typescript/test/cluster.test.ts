@@ -5,7 +5,7 @@ import { generateKeyPairSync, randomUUID, sign } from "node:crypto";
 import { once } from "node:events";
 import { readFileSync, writeFileSync } from "node:fs";
 import http from "node:http";
-import type { AddressInfo } from "node:net";
+import net, { type AddressInfo } from "node:net";
 import { text } from "node:stream/consumers";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -48,6 +48,34 @@ async function listen(t: TestContext, handler: http.RequestListener): Promise<st
   await once(server, "listening");
   return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
 }
+
+test("a revocation ends a WebSocket, a body and a stream, but no awaited answer and no other key's call", async (t) => {
+  const gates = connect(t);
+  const [stolen, other] = [await customer(gates), await customer(gates)];
+  const handled: express.Response[] = [];
+  const app = express().use(middleware(gates), (request, response) => {
+    handled.push(response);
+    if (request.path === "/stream") response.write("event");
+  });
+  const server = app.listen(0, "127.0.0.1").on("upgrade", (_, socket) => socket.pipe(socket));
+  t.after(() => server.close().closeAllConnections());
+  await once(server, "listening");
+  const open = (key: string, line: string, more = "") => {
+    const socket = net.connect((server.address() as AddressInfo).port, "127.0.0.1").on("error", () => {}).resume();
+    t.after(() => socket.destroy());
+    socket.write(`${line} HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer ${key}\r\n${more}\r\n`);
+    return socket;
+  };
+  const openAll = (key: string) => [open(key, "GET /", "Connection: upgrade\r\nUpgrade: websocket\r\n"), open(key, "POST /", "Content-Length: 1\r\n"), open(key, "GET /stream")];
+  const [ended, kept] = [openAll(stolen.key), [...openAll(other.key), open(stolen.key, "GET /awaited")]];
+  await eventually(async () => handled.length === 5);
+  await sleep(1500);
+  assert.deepEqual(ended.map((socket) => socket.closed), [false, false, false]);
+  await admin.apply({ changes: [{ kind: { case: "revokeKey", value: { id: stolen.id } } }] });
+  await eventually(async () => ended.every((socket) => socket.closed));
+  await sleep(1000);
+  assert.deepEqual(kept.map((socket) => socket.closed), [false, false, false, false]);
+});
 
 test("a key works as soon as it is created, and not once it is revoked", async (t) => {
   const gates = connect(t, [all.at(-1)!.http]); // far from the keeper that takes the changes

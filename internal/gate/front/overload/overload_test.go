@@ -34,6 +34,7 @@ func newQueue(refusalsPerDecision int) *queue {
 type sender struct {
 	rate, keys int
 	verdict    policy.Verdict
+	keyless    Call // what it sends if it has no keys
 
 	shed  int
 	waits []time.Duration // of the calls that were decided
@@ -64,10 +65,14 @@ func (q *queue) play(length time.Duration, senders ...*sender) {
 			n -= senders[i].rate
 		}
 		s := senders[i]
-		key = fmt.Append(key[:0], i, q.random.IntN(s.keys))
+		call := s.keyless
+		if key = key[:0]; s.keys > 0 {
+			key = fmt.Append(key, i, q.random.IntN(s.keys))
+			call.Key = key
+		}
 		q.now = max(q.now, q.arrived)
 		pressed := q.Begin(q.now-q.arrived, q.now)
-		if pressed && q.Sheds(key) {
+		if pressed && q.Sheds(call.Credential()) {
 			s.shed++
 			q.now += q.refusal
 			continue
@@ -109,6 +114,23 @@ func TestFloodsAreShedBeforeOtherTenantsCalls(t *testing.T) {
 		newQueue(10).play(3*time.Second, append(floods, others, victim)...)
 		if others.shed+victim.shed > 0 || floods[0].shed == 0 || others.wait(0.8) > 25*time.Millisecond {
 			t.Errorf("%s: the flood lost %d calls, and others %d and %d, with a p80 of %v", name, floods[0].shed, others.shed, victim.shed, others.wait(0.8))
+		}
+	}
+}
+
+func TestAClientsTestOfATokenIsNotShedWithAFlood(t *testing.T) {
+	keyless := func(rate int, call Call, v policy.Verdict) *sender {
+		return &sender{rate: rate, keyless: call, verdict: v}
+	}
+	unknown := policy.Verdict{Reason: policy.KeyUnknown}
+	for name, flood := range map[string]*sender{
+		"a revoked key":              oneTenant(3*capacity, 1, "a", policy.KeyRevoked),
+		"anonymous callers":          keyless(3*capacity, Call{HasToken: true}, policy.Verdict{Reason: policy.Allowed, Tenant: "public"}),
+		"empty keys at a middleware": keyless(3*capacity, Call{BadCredential: true, HasToken: true, HasHost: true}, unknown),
+	} {
+		probes := keyless(capacity/4, Call{BadCredential: true, HasToken: true}, unknown)
+		if newQueue(10).play(3*time.Second, flood, probes); probes.shed > 0 || flood.shed == 0 {
+			t.Errorf("%s: the flood lost %d calls, and %d tests of tokens were shed", name, flood.shed, probes.shed)
 		}
 	}
 }

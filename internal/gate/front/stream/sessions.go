@@ -20,12 +20,13 @@ func (d *scratch) changeSession(call *gate.Call, shed bool) {
 	s, wire := sessionChanges.Get().(*gate.SessionChange), &d.wire
 	s.ID = wire.ID
 	s.End = wire.Action == batch.EndSession
+	s.OnlyVerify = wire.Action == batch.Verify
 	s.TTL = time.Duration(wire.TTLSeconds) * time.Second
 	d.mu.Lock()
 	d.owing++
 	d.mu.Unlock()
 	switch {
-	case wire.Action != batch.StartSession && wire.Action != batch.EndSession:
+	case wire.Action != batch.StartSession && !s.End && !s.OnlyVerify:
 		d.gate.Refuse(policy.BadRequest, errAction, &s.Answer)
 	case shed:
 		d.gate.Refuse(policy.Overloaded, nil, &s.Answer)
@@ -66,7 +67,7 @@ func appendSessionAnswer(msg []byte, s *gate.SessionChange, public *batch.Answer
 	public.Detail = public.Detail[:0]
 	if s.Answer.Reason != policy.Allowed {
 		public.Detail = append(public.Detail, s.Answer.Detail()...)
-	} else if !s.End {
+	} else if !s.End && !s.OnlyVerify {
 		public.SessionToken, public.SessionExpires = s.AppendToken(public.SessionToken), s.Answer.SessionExpiry
 	}
 	return batch.AppendAnswer(msg, public)

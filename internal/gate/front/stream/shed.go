@@ -2,6 +2,7 @@ package stream
 
 import (
 	"github.com/tollgate/tollgate/api/batch"
+	"github.com/tollgate/tollgate/internal/gate/front/overload"
 	"github.com/tollgate/tollgate/internal/policy"
 )
 
@@ -15,7 +16,8 @@ const (
 func (d *scratch) shed(c *check, calls []byte) (rest []byte, refused bool) {
 	var call batch.Glimpse
 	rest, err := batch.SkipCall(calls, &call)
-	if err != nil || call.Action != batch.Decide || !d.shedder.Sheds(call.Key) {
+	caller := overload.Call{Key: call.Key, BadCredential: call.BadCredential, HasToken: call.HasToken, HasHost: call.HasHost}
+	if err != nil || call.Action != batch.Decide || !d.shedder.Sheds(caller.Credential()) {
 		return calls, false
 	}
 	d.gate.Refuse(policy.Overloaded, nil, &c.Answer)

@@ -1,0 +1,224 @@
+package client
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/felixge/httpsnoop"
+
+	"github.com/tollgate/tollgate/api/batch"
+)
+
+const (
+	verifyEvery = 500 * time.Millisecond
+	// longestDoubt is how long a call goes on while no gate vouches for it, so that a gate's restart ends no stream.
+	longestDoubt = 5 * time.Second
+)
+
+var errWithdrawn = errors.New("tollgate: the call's key or session no longer works, or no gate can say that it does")
+
+// A standing is what gates say of an open call's credential.
+type standing int
+
+const (
+	good standing = iota
+	doubted
+	expired
+	withdrawn
+)
+
+// An answerState is how far a handler has got with its answer.
+type answerState int32
+
+const (
+	// awaited and begun answers are never cut. The handler may itself have revoked the key, and its caller must hear how that went.
+	awaited answerState = iota
+	begun
+	lasting // it had begun by the last verification
+	cutOff
+	whole
+)
+
+// An openCall ends an allowed call once its credential stops working.
+type openCall struct {
+	client       *Client
+	key, session string
+	version      uint64    // that allowed the call
+	vouched      time.Time // when a gate last said that the credential works
+	answer       atomic.Int32
+	hasLength    bool // set before the answer is begun
+	bodyIsCut    atomic.Bool
+
+	mu       sync.Mutex // guards the rest
+	timer    *time.Timer
+	writer   http.ResponseWriter // nil once the handler has returned
+	cancel   context.CancelCauseFunc
+	hijacked *watchedConn // which may outlast the handler
+}
+
+// serveWatched serves a call that was allowed at a version.
+func (c *Client) serveWatched(next http.Handler, w http.ResponseWriter, r *http.Request, call *Call, version uint64) {
+	o := &openCall{client: c, key: call.Key, session: call.Session, version: version, vouched: time.Now()}
+	w, r = o.wrap(w, r)
+	defer o.release()
+	next.ServeHTTP(w, r)
+	if answerState(o.answer.Swap(int32(whole))) == cutOff {
+		panic(http.ErrAbortHandler) // so that it does not look whole
+	}
+}
+
+// wrap returns what to give the handler. The writer has just the methods that w has.
+func (o *openCall) wrap(w http.ResponseWriter, r *http.Request) (http.ResponseWriter, *http.Request) {
+	ctx, cancel := context.WithCancelCause(r.Context())
+	if r = r.WithContext(ctx); r.Body != nil && r.Body != http.NoBody {
+		r.Body = watchedBody{r.Body, o}
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.writer, o.cancel, o.timer = w, cancel, time.AfterFunc(verifyEvery, o.verify)
+	return httpsnoop.Wrap(w, httpsnoop.Hooks{
+		Write: func(next httpsnoop.WriteFunc) httpsnoop.WriteFunc {
+			return func(b []byte) (int, error) {
+				if !o.mayWrite(w) {
+					return 0, errWithdrawn
+				}
+				return next(b)
+			}
+		},
+		ReadFrom: func(next httpsnoop.ReadFromFunc) httpsnoop.ReadFromFunc {
+			return func(src io.Reader) (int64, error) {
+				if !o.mayWrite(w) {
+					return 0, errWithdrawn
+				}
+				return next(src)
+			}
+		},
+		Flush: func(next httpsnoop.FlushFunc) httpsnoop.FlushFunc {
+			return func() {
+				if o.mayWrite(w) {
+					next()
+				}
+			}
+		},
+		Hijack: func(next httpsnoop.HijackFunc) httpsnoop.HijackFunc {
+			return func() (net.Conn, *bufio.ReadWriter, error) {
+				o.mu.Lock()
+				defer o.mu.Unlock()
+				conn, buffer, err := next()
+				if err != nil {
+					return nil, nil, err
+				}
+				o.hijacked = &watchedConn{Conn: conn}
+				return o.hijacked, buffer, nil
+			}
+		},
+	}), r
+}
+
+func (o *openCall) mayWrite(w http.ResponseWriter) bool {
+	state := answerState(o.answer.Load())
+	if state == awaited {
+		o.hasLength = w.Header().Get("Content-Length") != ""
+		o.answer.Store(int32(begun))
+	}
+	return state != cutOff
+}
+
+func (o *openCall) release() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.writer = nil; o.hijacked == nil {
+		o.timer.Stop()
+	}
+	o.cancel(nil)
+}
+
+func (o *openCall) verify() {
+	s := o.ask()
+	if s != doubted {
+		o.vouched = time.Now()
+	} else if time.Since(o.vouched) > longestDoubt {
+		s = withdrawn
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if s == withdrawn || s == expired {
+		o.cut(s)
+	}
+	o.answer.CompareAndSwap(int32(begun), int32(lasting))
+	if o.writer != nil || o.hijacked != nil && !o.hijacked.closed.Load() {
+		o.timer.Reset(verifyEvery)
+	}
+}
+
+func (o *openCall) cut(s standing) {
+	o.bodyIsCut.Store(true)
+	switch {
+	case o.hijacked != nil:
+		o.hijacked.Close()
+		o.cancel(errWithdrawn)
+	case o.writer == nil || answerState(o.answer.Load()) != lasting:
+	case s == expired && o.hasLength: // or a download that takes longer than a JWT lives could never end
+	default:
+		o.answer.Store(int32(cutOff))
+		http.NewResponseController(o.writer).SetWriteDeadline(time.Now().Add(-time.Second)) // if it can, that ends a write in progress
+		o.cancel(errWithdrawn)
+	}
+}
+
+func (o *openCall) ask() standing {
+	call := &batch.Call{Action: batch.Verify, Key: []byte(o.key), Session: []byte(o.session), MaxWait: -1}
+	for g := range o.client.inOrder(o.key) {
+		a, err := g.check(context.Background(), call, 0, o.version)
+		switch {
+		case err != nil || a.Reason.Decision() == "retry":
+		case a.Allowed(), a.Reason == batch.BadRequest: // that is from a gate of 0.2.0, which cannot say
+			return good
+		case a.Reason == batch.KeyExpired:
+			return expired
+		default:
+			return withdrawn
+		}
+	}
+	return doubted
+}
+
+// A watchedBody gives the handler nothing that comes after the call was cut.
+type watchedBody struct {
+	io.ReadCloser
+	call *openCall
+}
+
+func (b watchedBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	if b.call.bodyIsCut.Load() {
+		return 0, errWithdrawn
+	}
+	return n, err
+}
+
+// A watchedConn tells when there is no more need to verify its call.
+type watchedConn struct {
+	net.Conn
+	closed atomic.Bool
+}
+
+func (c *watchedConn) Close() error {
+	c.closed.Store(true)
+	return c.Conn.Close()
+}
+
+// CloseWrite is how a reverse proxy passes on that one side has finished.
+func (c *watchedConn) CloseWrite() error {
+	if half, ok := c.Conn.(interface{ CloseWrite() error }); ok {
+		return half.CloseWrite()
+	}
+	return errors.ErrUnsupported
+}

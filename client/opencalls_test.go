@@ -1,0 +1,59 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tollgate/tollgate/api/batch"
+)
+
+func TestWhatEndsALongAnswer(t *testing.T) {
+	const never = time.Minute
+	for name, c := range map[string]struct {
+		says   batch.Reason
+		length string
+		lasts  time.Duration
+	}{
+		"a good key":             {batch.Allowed, "", never},
+		"a gate of 0.2.0":        {batch.BadRequest, "", never},
+		"a revocation":           {batch.KeyRevoked, "9", 2 * verifyEvery},
+		"the end of a session":   {batch.SessionInvalid, "", 2 * verifyEvery},
+		"a suspension":           {batch.TenantSuspended, "", 2 * verifyEvery},
+		"expiry, for a stream":   {batch.KeyExpired, "", 2 * verifyEvery},
+		"expiry, for a download": {batch.KeyExpired, "9", never},
+		"a gate that is cut off": {batch.Stale, "", longestDoubt + verifyEvery},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			client := &Client{gates: []*gate{scripted(t, func(call *batch.Call) batch.Answer {
+				if call.Action == batch.Verify {
+					return batch.Answer{Reason: c.says}
+				}
+				return batch.Answer{Reason: batch.Allowed, Tenant: []byte("acme")}
+			})}}
+			r, began := httptest.NewRequest("GET", "/", nil), time.Now()
+			r.Header.Set("Authorization", "Bearer key")
+			defer func() {
+				if aborted := recover() == http.ErrAbortHandler; time.Since(began) != c.lasts || aborted == (c.lasts == never) {
+					t.Errorf("%s: it lasted %v, want %v; aborted: %v", name, time.Since(began), c.lasts, aborted)
+				}
+			}()
+			client.Middleware(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				w.Header().Set("Content-Length", c.length)
+				io.WriteString(w, "event")
+				select {
+				case <-time.After(never):
+				case <-r.Context().Done():
+					if _, err := io.WriteString(w, "more"); err == nil || !errors.Is(context.Cause(r.Context()), errWithdrawn) {
+						t.Errorf("%s: a later write got %v, and the context %v", name, err, context.Cause(r.Context()))
+					}
+				}
+			}), nil).ServeHTTP(httptest.NewRecorder(), r)
+		})
+	}
+}

@@ -1,0 +1,98 @@
+// Ends allowed calls that are still open when their credentials stop working.
+import type { IncomingMessage, ServerResponse } from "node:http";
+import type { Socket } from "node:net";
+import { setTimeout as sleep } from "node:timers/promises";
+import { authorizationOf, type Call, type Gates } from "./gates.js";
+
+const verifyEveryMs = 500;
+/** How long a call goes on while no gate vouches for it, so that a gate's restart ends no stream. */
+const longestDoubtMs = 5000;
+/** A gate takes a body of 16 KiB. */
+const maxBodyBytes = (16 << 10) - "[]".length;
+const undecided = new Set([undefined, "version_ahead", "session_ahead", "overloaded"]);
+
+interface OpenCall {
+  request: IncomingMessage & { upgrade?: boolean };
+  response: ServerResponse;
+  socket: Socket;
+  call: Call;
+  /** That allowed it. */
+  version: bigint;
+  /** By performance.now(). */
+  doubtedSince?: number;
+  /** Set once its answer had begun by the last verification. */
+  lasting?: boolean;
+}
+
+export class OpenCalls {
+  readonly #calls = new Set<OpenCall>();
+  #running = false;
+
+  constructor(private readonly gates: Gates) {}
+
+  add(request: IncomingMessage, response: ServerResponse, call: Call, version = 0n): void {
+    if (authorizationOf(call) === undefined) return; // there is nothing to revoke
+    const open = { request, response, socket: request.socket, call, version };
+    this.#calls.add(open);
+    response.once("close", () => isOver(open) && this.#calls.delete(open));
+    if (!this.#running) void this.#run();
+  }
+
+  async #run(): Promise<void> {
+    this.#running = true;
+    while (this.#calls.size > 0) {
+      const due = [...this.#calls];
+      await sleep(verifyEveryMs, undefined, { ref: false });
+      for (const open of due.filter(isOver)) this.#calls.delete(open);
+      await this.#verify(due.filter((open) => this.#calls.has(open)));
+    }
+    this.#running = false;
+  }
+
+  async #verify(calls: OpenCall[]): Promise<void> {
+    const credentials = calls.map(credentialOf);
+    const reasons = new Map<string, string | undefined>();
+    const ask = async (batch: string[]) => {
+      const said = await this.gates.verify(batch);
+      batch.forEach((credential, i) => reasons.set(credential, said?.[i]));
+    };
+    await Promise.all(inBatches(new Set(credentials)).map(ask));
+    calls.forEach((open, i) => {
+      if (mustEnd(open, reasons.get(credentials[i]!))) open.socket.destroy();
+      open.lasting = open.response.headersSent;
+    });
+  }
+}
+
+function isOver({ request, response, socket }: OpenCall): boolean {
+  return socket.destroyed || (!request.upgrade && request.complete && response.writableFinished);
+}
+
+/** An answer that is awaited or has just begun is never cut. The handler may itself have revoked the key, and its caller must hear how that went. */
+function mustEnd(open: OpenCall, reason: string | undefined): boolean {
+  open.doubtedSince = undecided.has(reason) ? (open.doubtedSince ?? performance.now()) : undefined;
+  const isInBriefDoubt = open.doubtedSince !== undefined && performance.now() - open.doubtedSince < longestDoubtMs;
+  if (reason === "allowed" || isInBriefDoubt || isOver(open)) return false;
+  if (open.request.upgrade || !open.request.complete) return true;
+  const outlastsExpiry = reason === "key_expired" && open.response.hasHeader("content-length"); // or a download that takes longer than a JWT lives could never end
+  return open.lasting === true && !outlastsExpiry;
+}
+
+function credentialOf({ call, version }: OpenCall): string {
+  return JSON.stringify({ authorization: Buffer.from(authorizationOf(call)!, "latin1").toString(), session: call.session, min_version: `${version}` });
+}
+
+function inBatches(credentials: Iterable<string>): string[][] {
+  const batches: string[][] = [];
+  let room = 0;
+  for (const credential of credentials) {
+    const bytes = Buffer.byteLength(credential) + ",".length;
+    if (bytes > room) {
+      batches.push([]);
+      room = maxBodyBytes;
+    }
+    batches.at(-1)!.push(credential);
+    room -= bytes;
+  }
+  return batches;
+}

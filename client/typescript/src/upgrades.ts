@@ -1,0 +1,77 @@
+// Node gives a WebSocket's request to a server's `upgrade` listeners, and Express never sees it.
+// This puts the guards of the server's Express app before those listeners.
+import { subscribe } from "node:diagnostics_channel";
+import { type IncomingMessage, ServerResponse } from "node:http";
+import type { Server, Socket } from "node:net";
+
+type Guard = (request: IncomingMessage, response: ServerResponse, next: () => void) => void;
+
+/** These three are Express's own, as its releases 4 and 5 have them. */
+type App = { request?: object; _router?: Router; router?: Router };
+type Router = { stack?: Layer[] };
+type Layer = { handle: Guard & Router; route?: unknown; path: string; match(path: string): boolean | { path: string } };
+
+const guards = new WeakSet<object>();
+const servers = new WeakSet<Server>();
+let subscribed = false;
+
+/** Has a middleware decide the upgrades to every path at which an app uses it. */
+export function guardUpgrades(guard: object): void {
+  guards.add(guard);
+  // A server's first request may be an upgrade, so the middleware cannot wait to be called before it finds the server.
+  if (!subscribed) subscribe("net.server.socket", (message) => intercept((message as { socket: { server: Server } }).socket.server));
+  subscribed = true;
+}
+
+function intercept(server: Server): void {
+  const app = servers.has(server) ? undefined : (server.listeners("request") as App[]).find((listener) => listener.request);
+  if (!app) return;
+  servers.add(server);
+  const emit: (event: string, ...args: unknown[]) => boolean = server.emit.bind(server);
+  server.emit = (event: string, ...args: unknown[]) => {
+    if (event !== "upgrade") return emit(event, ...args);
+    decide(app, args[0] as IncomingMessage, args[1] as Socket, () => emit(event, ...args));
+    return true;
+  };
+}
+
+function decide(app: App, request: IncomingMessage, socket: Socket, open: () => void): void {
+  const response = new ServerResponse(request).on("finish", () => socket.destroySoon());
+  let due: Guard[];
+  try {
+    due = [...new Set(spellingsOf(request.url!).flatMap((path) => guardsAt(routerOf(app), path)))];
+    if (due.length > 0) response.assignSocket(socket);
+  } catch {
+    return void socket.destroy(); // the path cannot be read, or an earlier request on this connection is still being answered
+  }
+  if (due.length === 0) return open();
+  socket.on("error", () => socket.destroy());
+  Object.setPrototypeOf(request, app.request!); // as Express does, so that the address follows `trust proxy`
+  const next = (): void => {
+    const guard = due.shift();
+    if (guard) return guard(request, response, next);
+    if (socket.destroyed) return;
+    response.detachSocket(socket);
+    open();
+  };
+  next();
+}
+
+/** Express 4 throws when it is asked for `router`. */
+function routerOf(app: App): Router {
+  return ("lazyrouter" in app ? app._router : app.router) ?? {};
+}
+
+/** A listener may read the path as it came, or through URL, which resolves dots and drops a host. */
+function spellingsOf(target: string): string[] {
+  return [target.replace(/\?.*/s, ""), new URL(target, "http://host").pathname];
+}
+
+function guardsAt({ stack = [] }: Router, path: string): Guard[] {
+  return stack.flatMap((layer) => {
+    const match = !layer.route && layer.match(path);
+    if (!match) return [];
+    const mount = (match === true ? layer : match).path;
+    return guards.has(layer.handle) ? [layer.handle] : guardsAt(layer.handle, path.slice(mount.length).replace(/^\/?/, "/"));
+  });
+}
