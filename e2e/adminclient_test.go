@@ -20,6 +20,11 @@ func TestTheTypeScriptAdminClient(t *testing.T) {
 		run(t, "a program exits")
 		run(t, "a signal outlasts")
 	})
+	t.Run("gives a stream's reader all that came", func(t *testing.T) {
+		run(t, "a failure waits")
+		run(t, "an import that is not read")
+		run(t, "a slip follows")
+	})
 	t.Run("takes zero for no timeout", func(t *testing.T) {
 		run(t, "a timeout of zero")
 	})

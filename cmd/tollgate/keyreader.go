@@ -3,11 +3,13 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tollgate/tollgate/api/apikey"
+	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/cli/adminclient"
 	"github.com/tollgate/tollgate/internal/cli/keyfile"
 	"github.com/tollgate/tollgate/internal/policy"
@@ -70,10 +72,22 @@ func (k *keyReader) id(ctx context.Context, text string) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	if readings[0] == adminclient.AnIDAndAKey {
+		return id, k.mustBeRevoked(ctx, apikey.ID(text))
+	}
 	if mayBeDecoy := k.takesNewIDs && readings[0] == adminclient.ATenantsKey; readings[0].IsKey() && !mayBeDecoy {
 		id = apikey.ID(text)
 	}
 	return id, nil
+}
+
+// mustBeRevoked refuses digits that are one key's id and another key itself, unless that other key is revoked.
+func (k *keyReader) mustBeRevoked(ctx context.Context, other string) error {
+	answer, err := adminclient.Call(ctx, k.admin, adminclient.API.GetKey, &tollgatev1.GetKeyRequest{Id: other})
+	if err != nil || answer.GetKey().GetRevoked() {
+		return err
+	}
+	return fmt.Errorf("those digits are one key's id, and are also the key whose id is %s. Give that id to mean that key, or revoke it to mean the other", other)
 }
 
 // mustBeKey refuses the hash of a JWT that is not a key. A JWT has many spellings, so revoking its hash would not stop it.

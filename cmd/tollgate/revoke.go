@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -48,13 +49,21 @@ A list of over 20,000, or 1,000 with a tenant's token, is saved in parts. If tha
 		if err != nil {
 			return err
 		}
-		changes, err := keys.revocations(cmd.Context(), list)
+		changes, otherReadings, err := keys.revocations(cmd.Context(), list)
 		if err != nil {
 			return rejected(err)
 		}
 		version, err := c.saveInParts(cmd, changes)
 		if err != nil {
 			return err
+		}
+		if len(otherReadings) > 0 {
+			// They are a change of their own, since a second run with --id may find others.
+			others, err := c.saveRest(cmd.Context(), fmt.Sprintf("%s/also-%x", c.idOrNew(), digestOf(otherReadings)), otherReadings, 0, partChanges)
+			if err != nil {
+				return err
+			}
+			version = max(version, others)
 		}
 		// The look-ups run beside the wait, and neither delays the revocation.
 		looked := make(chan strangers, 1)
@@ -126,8 +135,9 @@ func readKeyList(keys *keyReader, args []string, file string) (list []listedKey,
 	return list, nil
 }
 
-// revocations returns the changes that revoke a list. It corrects the id of each entry that turns out to be a key itself.
-func (k *keyReader) revocations(ctx context.Context, list []listedKey) (changes []*tollgatev1.Change, _ error) {
+// revocations returns the changes that revoke a list, and those that revoke whatever else its entries may mean.
+// It corrects the id of each entry that turns out to be a key itself.
+func (k *keyReader) revocations(ctx context.Context, list []listedKey) (changes, otherReadings []*tollgatev1.Change, _ error) {
 	var doubtful []*listedKey
 	var texts, jwts []string
 	for i, entry := range list {
@@ -139,30 +149,42 @@ func (k *keyReader) revocations(ctx context.Context, list []listedKey) (changes 
 		}
 	}
 	if err := k.mustBeKey(ctx, jwts...); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	readings, err := k.admin.Read(ctx, texts)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	// An unknown id may be a key that is yet to be imported, and the audit trail is about to show it. So it is revoked as a key too.
 	// That counts twice towards the bound on unknown ids, so it is left out for what is plainly a list of ids.
 	isListOfIDs := !slices.ContainsFunc(readings, adminclient.Reading.IsKey) && (slices.Contains(readings, adminclient.AnID) || len(readings) > partChanges)
-	var otherReadings []*tollgatev1.Change
 	for i, entry := range doubtful {
-		if readings[i] == adminclient.ATenantsKey { // which must not shield the id that it may be made of
-			otherReadings = append(otherReadings, revokeKey(entry.id))
-		}
-		if readings[i].IsKey() {
-			entry.id = apikey.ID(entry.text)
-		} else if readings[i] == adminclient.AnIDAndAKey || readings[i] == adminclient.Neither && !isListOfIDs {
-			otherReadings = append(otherReadings, revokeKey(apikey.ID(entry.text)))
+		asID, asKey := entry.id, apikey.ID(entry.text)
+		switch readings[i] {
+		case adminclient.AKey:
+			entry.id = asKey
+		case adminclient.ATenantsKey:
+			entry.id, otherReadings = asKey, append(otherReadings, revokeKey(asID))
+		case adminclient.AnIDAndAKey:
+			otherReadings = append(otherReadings, revokeKey(asKey))
+		case adminclient.Neither, adminclient.ATenantsID:
+			if !isListOfIDs {
+				otherReadings = append(otherReadings, revokeKey(asKey))
+			}
 		}
 	}
 	for _, entry := range list {
 		changes = append(changes, revokeKey(entry.id))
 	}
-	return append(changes, otherReadings...), nil
+	return changes, otherReadings, nil
+}
+
+func digestOf(revocations []*tollgatev1.Change) []byte {
+	sum := sha256.New()
+	for _, c := range revocations {
+		sum.Write([]byte(c.GetRevokeKey().Id))
+	}
+	return sum.Sum(nil)[:4]
 }
 
 // saveInParts saves changes in order, in as few edits as will hold them, and returns the version of the last.
@@ -180,10 +202,16 @@ func (c *cli) saveInParts(cmd *cobra.Command, changes []*tollgatev1.Change) (ver
 	if err != nil {
 		return 0, err
 	}
-	saved := most
+	rest, err := c.saveRest(cmd.Context(), c.idOrNew(), changes, most, most)
+	return max(version, rest), err
+}
+
+func (c *cli) idOrNew() string { return cmp.Or(c.id, strings.ToLower(rand.Text())) }
+
+// saveRest is for a command that has saved something already, and the first few of these changes.
+func (c *cli) saveRest(ctx context.Context, id string, changes []*tollgatev1.Change, saved, most int) (version uint64, _ error) {
 	for part := range slices.Chunk(changes[saved:], most) {
-		id := fmt.Sprintf("%s/from-%d", cmp.Or(c.id, strings.ToLower(rand.Text())), saved)
-		answer, err := adminclient.Write(cmd.Context(), c.admin, adminclient.API.Apply, &tollgatev1.ApplyRequest{Id: id, Changes: part})
+		answer, err := adminclient.Write(ctx, c.admin, adminclient.API.Apply, &tollgatev1.ApplyRequest{Id: fmt.Sprintf("%s/from-%d", id, saved), Changes: part})
 		if err != nil { // it is no longer true that nothing changed
 			return 0, &adminclient.WriteError{Outcome: adminclient.Unknown, Err: fmt.Errorf("stopped with the first %d of %d saved: in the next part: %w", saved, len(changes), errors.Unwrap(err))}
 		}

@@ -10,6 +10,6 @@
 
 **Tests.** `revoke-decoy.txtar` and `TestATenantsKeyShieldsNoID`. The console's part has no test of its own.
 
-**Cost.** The trail shows a revoked key of 32 hex digits that a tenant put, unless it was given with `--raw`. A keeper no longer notices one in a rule for all tenants, or in an import. `FindUnknownKeys` reads three more rows for each known id, which we did not measure.
+**Cost.** The trail shows a revoked key of 32 hex digits that a tenant put, unless it was given with `--raw`. A keeper no longer notices one in an import. `FindUnknownKeys` reads three more rows for each known id, which we did not measure.
 
 **What is left.** A decoy counts as an operator's key once an operator has put or expired it, as a portal does that saves keys of its users' choosing with an operator's token.

@@ -6,8 +6,8 @@
 
 **The cause.** [EV1's fix](ev1-key-taken-for-an-id.md) let any known id win, whoever had put it.
 
-**The fix.** The command looks every text up both ways. An operator's key wins over a tenant's id. If it is both in any other way, the command and the console revoke both.
+**The fix.** The command looks every text up both ways. If it is both, the command and the console revoke both.
 
 **The test.** `revoke-decoy.txtar`. On real processes the key got 200 before, and 401 after. The console's part has no test of its own.
 
-**The cost.** A list of ids takes twice the look-ups. If tenants put both the key and the id, commands other than `key revoke` take the id, unless they have `--raw`.
+**The cost.** A list of ids takes twice the look-ups. The first form of this fix bred [TH1](th1-operators-key-shields-an-id.md), and left [TH3](th3-decoy-id-before-an-import.md) and [TH5](th5-expiry-of-the-wrong-reading.md).

@@ -1,6 +1,7 @@
 import { createHash, randomUUID } from "node:crypto";
 import type { Http2Session } from "node:http2";
 import { isIP } from "node:net";
+import { ReadableStream, type ReadableStreamDefaultController } from "node:stream/web";
 import { setTimeout as sleep } from "node:timers/promises";
 import { connect, type SecureContextOptions } from "node:tls";
 import { type CallOptions, type Client, Code, ConnectError, createClient, type Interceptor, type Transport } from "@connectrpc/connect";
@@ -51,8 +52,8 @@ export function createAdmin(options: AdminOptions): Admin {
   const client = createClient(AdminService, failover(options));
   return {
     ...client,
-    backup: endedByItsReader(client.backup),
-    import: endedByItsReader(client.import),
+    backup: endedByItsReader(client.backup, 1),
+    import: endedByItsReader(client.import, Infinity), // it need not be read to be saved
     async createKey({ tenant, scopes, name, expiresAt, ...others }) {
       const [other] = Object.keys(others);
       if (other) throw unknownField("NewKey", other);
@@ -65,21 +66,32 @@ export function createAdmin(options: AdminOptions): Admin {
   };
 }
 
-/** Has a stream cancelled when its reader leaves the loop, which Connect does not do. */
-function endedByItsReader<Request, Message>(call: (request: Request, options?: CallOptions) => AsyncIterable<Message>): typeof call {
+/**
+ * Has a stream cancelled when its reader leaves the loop, which Connect does not do. It reads some messages ahead,
+ * so a failure waits for the reader and does not end the process.
+ */
+function endedByItsReader<Request, Message>(call: (request: Request, options?: CallOptions) => AsyncIterable<Message>, ahead: number): typeof call {
   return (request, options) => {
     const left = new AbortController();
     const cancel = () => left.abort(options?.signal?.reason);
     options?.signal?.addEventListener("abort", cancel); // AbortSignal.any would let Node collect a timeout's signal
     if (options?.signal?.aborted) cancel();
-    const messages = call(request, { ...options, signal: left.signal }); // at once, since an import need not be read to begin
+    const end = () => {
+      options?.signal?.removeEventListener("abort", cancel);
+      left.abort();
+    };
+    const source = call(request, { ...options, signal: left.signal })[Symbol.asyncIterator]();
+    let failure: unknown; // which must follow the messages that came before it
+    const pull = async (queue: ReadableStreamDefaultController<Message>) => {
+      const next = await source.next().catch((reason: unknown) => void (failure = reason));
+      if (next && !next.done) return queue.enqueue(next.value);
+      end();
+      queue.close();
+    };
+    const messages = new ReadableStream({ pull, cancel: end }, { highWaterMark: ahead });
     return (async function* () {
-      try {
-        yield* messages;
-      } finally {
-        options?.signal?.removeEventListener("abort", cancel);
-        left.abort();
-      }
+      yield* messages;
+      if (failure) throw failure;
     })();
   };
 }
@@ -143,9 +155,15 @@ function failover({ urls, token, tls, timeoutMs: defaultTimeoutMs = 30_000 }: Ad
         const unknown = method.name === "Import" && !isUnsent(error);
         throw new ConnectError(unknown ? `the outcome is unknown: ${error.rawMessage}` : error.rawMessage, Code.Unavailable, undefined, undefined, error);
       };
+      let slip: unknown; // which waits until the batches before it are acknowledged
       async function* checked() {
         for await (const message of input) {
-          refuseSlips(method.input, message);
+          try {
+            refuseSlips(method.input, message);
+          } catch (error) {
+            slip = error;
+            return;
+          }
           yield message;
         }
       }
@@ -159,6 +177,7 @@ function failover({ urls, token, tls, timeoutMs: defaultTimeoutMs = 30_000 }: Ad
         } catch (reason) {
           fail(reason);
         }
+        if (slip) throw slip;
       }
       return { ...response, message: messages() };
     },

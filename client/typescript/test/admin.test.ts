@@ -116,3 +116,33 @@ test("a silent connection is not used again", async (t) => {
   await keeper.client().apply({});
   await admin.apply({}, { timeoutMs: 3000 }).catch((error: unknown) => assert.fail(`beside a healthy keeper: ${error}`));
 });
+
+const acknowledges: Partial<ServiceImpl<typeof AdminService>> = {
+  listPlans: () => ({}),
+  async *import(batches) {
+    for await (const _ of batches) yield await sleep(20, {});
+  },
+};
+
+test("a failure waits for its reader", async (t) => {
+  const { stdout } = await runProgram((await standIn(t, acknowledges)).options, `
+    const chunks = admin.backup({}, { signal: AbortSignal.abort() });
+    await new Promise((resume) => setTimeout(resume, 200));
+    try { for await (const _ of chunks); } catch (error) { console.log(error.name); }`);
+  assert.equal(stdout, "ConnectError\n");
+});
+
+test("an import that is not read lets its program end", async (t) => {
+  await runProgram((await standIn(t, acknowledges)).options, `admin.import((async function* () { yield* [{}, {}, {}]; })());`);
+});
+
+test("a slip follows the acknowledgements of earlier batches", async (t) => {
+  const batches = (async function* () {
+    yield* [{ id: "a" }, { id: "a", key_ids: "" }];
+  })();
+  let acknowledged = 0;
+  await assert.rejects(async () => {
+    for await (const _ of (await standIn(t, acknowledges)).client().import(batches)) acknowledged++;
+  }, /no field key_ids/);
+  assert.equal(acknowledged, 1);
+});

@@ -21,6 +21,7 @@ type Reading int
 const (
 	Neither Reading = iota // no key has them, as its id or as itself
 	AnID
+	ATenantsID // an id that a tenant has put, and may have made of a key that is yet to be imported
 	AKey
 	ATenantsKey // a key that a tenant has put, and may have made of an id that is yet to be put
 	AnIDAndAKey // either may be a tenant's decoy for the other
@@ -47,22 +48,23 @@ func (c *Client) Read(ctx context.Context, texts []string) ([]Reading, error) {
 	if err != nil {
 		return nil, err
 	}
-	var contested []int // keys that some id begins like
+	var contested []int // texts that some id begins like
 	var wholeIDs []string
-	for i, asKey := range readings {
-		switch _, isNoID := slices.BinarySearch(notIDs, i); {
-		case isNoID:
-		case asKey == Neither:
-			readings[i] = AnID
-		default:
-			contested, wholeIDs = append(contested, i), append(wholeIDs, texts[i])
+	for i, text := range texts {
+		if _, isNoID := slices.BinarySearch(notIDs, i); !isNoID {
+			contested, wholeIDs = append(contested, i), append(wholeIDs, text)
 		}
 	}
 	asIDs, err := c.lookUp(ctx, wholeIDs)
 	for n, asID := range asIDs {
-		i := contested[n]
-		if isDecoyID := asID == ATenantsKey && readings[i] == AKey; asID != Neither && !isDecoyID {
-			readings[i] = AnIDAndAKey
+		switch reading := &readings[contested[n]]; {
+		case asID == Neither:
+		case reading.IsKey():
+			*reading = AnIDAndAKey
+		case asID == ATenantsKey:
+			*reading = ATenantsID
+		default:
+			*reading = AnID
 		}
 	}
 	return readings, err

@@ -20,7 +20,7 @@ import (
 
 // refuseCredentials refuses an edit that has a credential in any field, or a key in place of its id.
 //
-// A tenant can make a key of any id that is yet to be put, so a key that a tenant has put stops only that tenant's changes.
+// A tenant can make a key of any id that is yet to be put, so a key that a tenant has put stops only changes that cover that tenant.
 // An operator's revocation may mean either, and is made to revoke both.
 func (s *Service) refuseCredentials(who caller, edit *nodev1.Edit) error {
 	var ids []string
@@ -42,7 +42,8 @@ func (s *Service) refuseCredentials(who caller, edit *nodev1.Edit) error {
 	for _, key := range keys {
 		c := edit.Changes[places[key.at]]
 		tenant, _ := store.Subject(c)
-		if key.putBy == "" || key.putBy == cmp.Or(who.tenant, tenant) {
+		coversItsTenant := key.putBy == cmp.Or(who.tenant, tenant) || c.GetPutRule() != nil && who.tenant+c.GetPutRule().Tenant == ""
+		if key.putBy == "" || coversItsTenant {
 			return invalid("changes[%d]: that is a key itself, and not its id, which is %s", places[key.at], key.id)
 		}
 		if c.GetRevokeKey() != nil && who.role != roleTenant && !revoked[key.id] {
