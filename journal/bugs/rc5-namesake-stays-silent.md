@@ -1,6 +1,6 @@
 # RC5: a spent tenant is told to retry, though the dead gate was started again
 
-**Open.**
+**Fixed,** from format 10.
 
 **Found by** an outside check of a record of clients' calls, on real processes.
 
@@ -8,6 +8,6 @@
 
 **The cause.** `departuresAmong` (`ledger/fate.go`) marks a namesake dead only if it is already silent. The dead keeper's list keeps it in the roster for 2 s more, so it falls silent later and stays so for an hour.
 
-**The suggested fix, untried.** When a gate falls silent, mark it dead if one with its name and a higher number is listed.
+**The fix.** A gate that leaves the roster is dead at once if a later one with its name is listed.
 
-**The test.** `TestAWindowIsCalledSpentThoughADeadGateWasListedBesideItsNamesake`, in `internal/quota/safety`, is expected to fail. Its control passes.
+**The test.** `TestAWindowIsCalledSpentThoughADeadGateWasListedBesideItsNamesake`.

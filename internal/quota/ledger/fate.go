@@ -164,7 +164,12 @@ func (l *Ledger) departuresAmong(gates []*nodev1.GateRow) (all []departure) {
 	}
 	for _, g := range latest.Gates {
 		if !listed[g.Incarnation] && latest.FateOf(g.Incarnation) == Up {
-			all = append(all, departure{g.Incarnation, g.Name, Silent, l.time})
+			fate := Silent
+			isSuccessor := func(next *nodev1.GateRow) bool { return next.Name == g.Name && next.Number > g.Number }
+			if !l.deal.BeforeFormat10() && slices.ContainsFunc(gates, isSuccessor) { // a dead keeper's last list has kept it in the roster
+				fate = Dead
+			}
+			all = append(all, departure{g.Incarnation, g.Name, fate, l.time})
 		}
 	}
 	for _, g := range gates {

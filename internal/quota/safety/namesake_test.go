@@ -11,9 +11,6 @@ import (
 // A gate dies with its keeper, whose last list keeps it in the roster for 2 s. In the control, it is dropped before it starts again.
 func TestAWindowIsCalledSpentThoughADeadGateWasListedBesideItsNamesake(t *testing.T) {
 	knownbug.WithControl(t, func(t *testing.T, overlap bool) {
-		if overlap && knownbug.Shows(t, "RC5", "was not told limit_reached") {
-			return
-		}
 		c := newCluster(t, "east/gate-0", "east/gate-1", "west/gate")
 		c.put(perHalfHour, limit{units: 100})
 		c.settle()
