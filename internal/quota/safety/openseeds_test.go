@@ -9,9 +9,6 @@ import (
 // A seed plays differently once the code changes, and may then miss its bug. So the tests of this file may pass.
 
 func TestLimitReachedIsFinalAfterAStopInACut(t *testing.T) {
-	if knownbug.MayShow(t, "reached-early-after-a-stop-in-a-cut", `said limit_reached at \d+ of \d+, .* allowed a call`) {
-		return
-	}
 	w := newWeather(t, 97100097)
 	if w.play(w.stopOne, w.stopOne, w.stopNewest, w.cut, w.cut, w.lower); w.wrong != "" {
 		t.Error(w.wrong, w.story)

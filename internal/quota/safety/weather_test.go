@@ -27,11 +27,12 @@ var (
 type weather struct {
 	*cluster
 	*rand.Rand
-	flights  []flight
-	cutUntil map[string]account.Time // by region
-	lives    map[*gate]*life
-	inPlan   bool
-	noDeaths bool // no gate is taken for dead before another starts under its name
+	flights      []flight
+	cutUntil     map[string]account.Time // by region
+	lives        map[*gate]*life
+	inPlan       bool
+	noDeaths     bool     // no gate is taken for dead before another starts under its name
+	leftDeposits []uint64 // the incarnations that have stopped with some on their disks
 	// edge is when the window that is judged begins, or zero if it is the one that the history begins in.
 	edge account.Time
 	// sealsAfter is how long a change waits for its seal.
@@ -287,7 +288,8 @@ func (w *weather) tendLog() {
 	c := presence(slices.DeleteFunc(slices.Clone(w.gates), func(g *gate) bool { return g.leaving || w.now.Sub(w.lives[g].heard) > time.Second })...)
 	for _, region := range []string{"r0", "r1", "r2"} {
 		for _, g := range w.Ledger.Deal().MayReturn(region) {
-			if w.find(g.Incarnation) == nil && w.IntN(12) == 0 && !w.noDeaths {
+			if w.find(g.Incarnation) == nil && w.IntN(12) == 0 && w.maySeemDead(g.Incarnation) {
+				w.note("%s is reported dead", g.Name)
 				c.Deaths = append(c.Deaths, g.Incarnation)
 			}
 		}
@@ -298,6 +300,11 @@ func (w *weather) tendLog() {
 		through--
 	}
 	w.seal(through)
+}
+
+// maySeemDead reports whether a keeper could see a gate's lifeline end. One that leaves deposits on its disk lets go of that first.
+func (w *weather) maySeemDead(incarnation uint64) bool {
+	return !w.noDeaths && !slices.Contains(w.leftDeposits, incarnation)
 }
 
 func (w *weather) feed(g *gate, lag time.Duration) {
@@ -326,7 +333,9 @@ func (w *weather) goOnStopping(g *gate, l *life) {
 			next = g.Holder.HandOver(next, g.Now())
 		}
 	case w.now.Sub(l.handedOver) > 3*time.Second || w.now.Sub(l.handedOver) > 400*time.Millisecond && !g.Holder.Unacknowledged():
-		w.disks[g.name] = g.Close()
+		if w.disks[g.name] = g.Close(); len(w.disks[g.name]) > 0 {
+			w.leftDeposits = append(w.leftDeposits, g.Table.Incarnation())
+		}
 		g.kill()
 		w.replace(g)
 	}
