@@ -30,9 +30,10 @@ type errand struct {
 	paidFor []hop.Item // all of its limits; empty for any other call
 	count   grant.Bill // takes the receipt
 
-	bag   courier.Bag           // for a call that waits by itself
-	party atomic.Pointer[party] // that waits for the first receipt, until it comes
-	woken chan struct{}         // has a value for each receipt that no party has taken
+	bag       courier.Bag           // for a call that waits by itself
+	party     atomic.Pointer[party] // that waits for the first receipt, until it comes
+	woken     chan struct{}         // has a value for each receipt that no party has taken
+	leftParty bool                  // its party has gone on without the first receipt
 }
 
 func (e *errand) wake() {
@@ -40,6 +41,14 @@ func (e *errand) wake() {
 		p.release()
 	} else {
 		e.woken <- struct{}{}
+	}
+}
+
+// leaveParty lets the other calls of its party go on, since they may be other tenants'.
+func (e *errand) leaveParty() {
+	if p := e.party.Swap(nil); p != nil {
+		e.leftParty = true
+		go p.release() // the caller holds a lane's lock
 	}
 }
 
@@ -89,7 +98,7 @@ func (g *Gate) leaveToOwner(a *Answer) bool {
 func (g *Gate) makeDue(a *Answer, to *ledger.Gate, only bool) *errand {
 	if a.errand == nil {
 		a.errand = &errand{woken: make(chan struct{}, 2)}
-		a.errand.Wake = a.errand.wake
+		a.errand.Wake, a.errand.Slow = a.errand.wake, a.errand.leaveParty
 	}
 	e := a.errand
 	if a.state, e.to, e.Only = dueAtOwner, to, only; e.firstDue == 0 {

@@ -74,9 +74,6 @@ func (b bench) decideTogether(all []Check) []time.Duration {
 // The listener has as many places for waiting calls as Envoy's has.
 func TestABurstThatHopsIsNotRefusedForWantOfPlaces(t *testing.T) {
 	knownbug.WithControl(t, func(t *testing.T, hops bool) {
-		if hops && knownbug.Shows(t, "HP9", "562 of 1,000 calls got") {
-			return
-		}
 		virtual.Test(t, func(t *testing.T) {
 			r, places, all := newRegion(t, new(tollgatev1.Limit)), NewPlaces(1000), make([]Check, 1000)
 			r.owner.gain(1000)
@@ -104,9 +101,6 @@ func TestABurstThatHopsIsNotRefusedForWantOfPlaces(t *testing.T) {
 
 func TestACallDoesNotWaitForAnotherTenantsCountingGate(t *testing.T) {
 	knownbug.WithControl(t, func(t *testing.T, stalls bool) {
-		if stalls && knownbug.Shows(t, "HP14", `the other tenant's call took (499|500)`) {
-			return
-		}
 		virtual.Test(t, func(t *testing.T) {
 			r := newRegion(t, &tollgatev1.Limit{Per: "key", Scope: "region"})
 			both := []Check{{Call: *r.addTenantOfSecond()}, {Call: *callWith(0, 0)}}

@@ -88,7 +88,9 @@ func (g *Gate) Borrow(n *Needs, then func()) {
 
 // Resume goes on with a call, after Borrow. If it returns false the caller must go on to Wait.
 func (g *Gate) Resume(c *Call, a *Answer) (done bool) {
-	if a.away() {
+	if a.away() && a.errand.leftParty {
+		return false
+	} else if a.away() {
 		g.takeReceipt(a)
 	} else {
 		deadline := g.unitsDeadline(a, grant.LoanTimeout)

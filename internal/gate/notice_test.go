@@ -11,6 +11,7 @@ import (
 	"github.com/tollgate/tollgate/internal/hop"
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/quota/account"
+	"github.com/tollgate/tollgate/lab/knownbug"
 	"github.com/tollgate/tollgate/lab/virtual"
 )
 
@@ -103,6 +104,21 @@ func TestAShadowsCallIsAllowedOnlyWhereTheLogCanLookForIt(t *testing.T) {
 		r.applyToAll(&nodev1.LedgerUpdate{Rosters: []*nodev1.RosterRow{{Number: 3, Gates: []*nodev1.GateRow{listed}}}})
 		if time.Sleep(time.Second); !r.note(r.second).GetPaid() || r.note(r.second) != nil || r.second.hasNoticeOut() {
 			t.Error("a gate that has been listed is still in arrears")
+		}
+	})
+}
+
+// If the gate died now, or the shadow were enforced, nothing would wait for the subject's count.
+func TestAGateOwesNoSubjectsCountUnknownToTheLog(t *testing.T) {
+	if knownbug.Shows(t, "RC4", "is owed, and the log has no notice") {
+		return
+	}
+	virtual.Test(t, func(t *testing.T) {
+		r := newRegionInFormat10(t, &tollgatev1.Limit{Shadow: true, Per: "key", Scope: "region"})
+		time.Sleep(2 * time.Second) // so that every lease runs out
+		r.second.prove(1, 11, 0)
+		if r.second.Decide(callWith(0, 0), new(Answer)); r.second.arrears.calls.Load() > 0 && !r.owner.quota.Table().Deal().HasArrears() {
+			t.Error("a call is owed, and the log has no notice")
 		}
 	})
 }

@@ -21,6 +21,9 @@ func (g *Gate) awaitOwner(c *Call, a *Answer) {
 	if a.state == dueAtOwner && g.dispatch(a, &e.bag, g.clock.Now()) {
 		g.courier.Send(&e.bag)
 		<-e.woken
+	} else if e.leftParty {
+		<-e.woken
+		e.leftParty = false
 	}
 	if g.takeReceipt(a) {
 		return

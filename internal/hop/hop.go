@@ -124,6 +124,8 @@ type Errand struct {
 	Only        bool          // no other gate may stand in for the owner
 	// Wake is for whoever drives the Sender to call, each time that it returns the errand: once, or twice if Deferred.
 	Wake func()
+	// Slow, if set, is called by Sender.NoteSlow, perhaps repeatedly. It must not block.
+	Slow func()
 
 	Result   Result
 	Deferred bool // a receipt has said Later

@@ -192,6 +192,21 @@ func (e *Errand) deadline() time.Duration {
 	return e.sentAt + e.Wait()
 }
 
+// NoteSlow tells the errands that lack a first receipt, if the oldest has waited for Timeout. It returns when to call it again, or zero.
+func (s *Sender) NoteSlow(now time.Duration) (again time.Duration) {
+	if s.first == len(s.waiting) {
+		return 0
+	} else if slowAt := s.waiting[s.first].sentAt + Timeout; now < slowAt {
+		return slowAt
+	}
+	for _, e := range s.waiting[s.first:] {
+		if e.Slow != nil {
+			e.Slow()
+		}
+	}
+	return 0
+}
+
 // Expire gives up the errands that are overdue. If the owner has fallen silent, that is all of them.
 func (s *Sender) Expire(now time.Duration, woken []*Errand) []*Errand {
 	if due := s.firstReceiptDue(); due != 0 && now >= due {

@@ -1,6 +1,6 @@
 # HP14: one tenant's hung counting gate delays another's calls
 
-**Open.**
+**Fixed.**
 
 **Found by** an outside test of subjects and the hop, on real processes.
 
@@ -8,6 +8,8 @@
 
 **The cause.** A party (`Gate.Borrow`) waits for every first receipt, and a charge for a subject waits 500 ms.
 
-**The suggested fix, untried.** Release a party after `hop.Timeout`, and let the rest wait one by one.
+**The fix.** Once an owner has been silent for 100 ms, its errands leave their parties and wait one by one (`Sender.NoteSlow`).
 
-**The test.** `TestACallDoesNotWaitForAnotherTenantsCountingGate`, in `internal/gate`, is expected to fail. Its control passes.
+**The test.** `TestACallDoesNotWaitForAnotherTenantsCountingGate`.
+
+**The cost.** The other tenant's call still waits those 100 ms, as it does beside any hop to a gate that hangs.

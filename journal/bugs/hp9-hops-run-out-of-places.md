@@ -1,6 +1,6 @@
 # HP9: a burst from Envoy gets 503 in a healthy region
 
-**Open.**
+**Fixed.**
 
 **Found by** an outside test of subjects and the hop, on real processes.
 
@@ -8,6 +8,8 @@
 
 **The cause.** Every hop takes one of the listener's places for waiting calls, and one tenant gets 438 of Envoy's (`Places.take`).
 
-**The suggested fix, untried.** Give hops places of their own, or send the gathered charges and stop reading when places run short.
+**The fix.** Hops have places of their own, of which one tenant may have as many as the listener has for all other waits. That is 1,094 of Envoy's calls.
 
-**The test.** `TestABurstThatHopsIsNotRefusedForWantOfPlaces`, in `internal/gate`, is expected to fail. Its control passes.
+**The test.** `TestABurstThatHopsIsNotRefusedForWantOfPlaces`.
+
+**The cost.** More calls can wait at once, and so take memory. A tenant with more hops than that unanswered at one moment still gets 503 for the rest.

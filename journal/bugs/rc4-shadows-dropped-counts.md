@@ -29,4 +29,5 @@ On real processes a front owed 1,300 of 1,500 at the enforcement. Both a day and
 The holder of a front's key can keep newly enforced shadows closed. A charge that was counted but whose receipt was lost is counted twice, which errs towards the bound.
 
 **What is left.** A gate of the roster sends a notice too, but has no call wait for it, since every hand-over of subjects leaves debts for a moment. Its death is in the roster, which covers tenants' limits.
-A subject's count is missed if the gate that owes it dies, or the shadow is enforced, in the 0.3 s before the log has the notice.
+A subject's count is missed if the gate that owes it dies, or the shadow is enforced, before the log has the notice. That is about 0.3 s, or longer with no leader.
+`TestAGateOwesNoSubjectsCountUnknownToTheLog` is expected to fail. We did not try to have those calls wait.

@@ -118,6 +118,9 @@ func (l *lane) overdue() (woken []*hop.Errand) {
 	}
 	woken = l.sender.Expire(now, nil)
 	due := l.sender.Due()
+	if slowAt := l.sender.NoteSlow(now); slowAt != 0 {
+		due = min(due, slowAt)
+	}
 	if l.writingSince != 0 && now-l.writingSince >= hop.Timeout {
 		l.conn.Close() // the owner does not read, and the writer has calls of its own to get back to
 	} else if l.writingSince != 0 && due == 0 {
