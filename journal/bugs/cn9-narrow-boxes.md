@@ -1,13 +1,13 @@
 # CN9: the console hides what one is about to revoke
 
-**Open.**
+**Fixed.**
 
 **Found by** an outside test in a browser.
 
-**How it shows.** In a window of 390 px, the subject's box was 26 px wide. At 1,280 px a long name hid a key's hint, so two keys looked alike.
+**How it showed.** In a window of 390 px, the subject's box was 26 px wide. At 1,280 px a long name hid a key's hint, so two keys looked alike.
 
 **Cause.** In console.css a form's row does not wrap, and a name's cell cuts off its end, which has the hint.
 
-**Suggested fix, untried.** Wrap the row, and shorten only the name.
+**Fix.** The row wraps, and only the name is shortened.
 
-**Test.** `TestOneCanReadWhatOneIsAboutToRevoke`, in internal/keeper/console, is expected to fail.
+**Test.** `TestOneCanReadWhatOneIsAboutToRevoke`, in internal/keeper/console.

@@ -7,29 +7,25 @@ import (
 	"time"
 
 	"github.com/chromedp/chromedp"
-
-	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 const acmesPage = "/?tenant=acme"
 
 func TestAFailedSuspensionStaysOnThePage(t *testing.T) {
-	if knownbug.Shows(t, "CN3", `#tenant lacks "cut off"`) {
-		return
-	}
 	s := newStandIn(t)
 	s.open(acmesPage)
 	s.press("#tenant button")
 	s.press("#tenant .danger")
 	s.see("#tenant", "cut off")
 	s.poll("ListTenants")
-	s.seeNow("#tenant", "cut off")
+	s.seeNow("#tenant", "Try again.*cut off")
+	s.answer("Apply", `{}`)
+	s.answer("ListTenants", `{"tenants":[{"id":"acme","suspended":true}]}`)
+	s.press("#tenant button:first-of-type")
+	s.see("#tenant", "acme suspended.*Resume")
 }
 
 func TestATenantsLimitShowsWhatIsForfeited(t *testing.T) {
-	if knownbug.Shows(t, "CN5", `#limits lacks "996"`) {
-		return
-	}
 	s := newStandIn(t)
 	s.answer("ListLimits", `{"limits":[{"name":"daily","limit":"1000","windowSeconds":86400}]}`)
 	s.answer("Quota", `{"windows":[{"name":"daily","limit":"1000","windowSeconds":86400,"spent":"4","forfeited":"996"}]}`)
@@ -39,9 +35,6 @@ func TestATenantsLimitShowsWhatIsForfeited(t *testing.T) {
 }
 
 func TestALimitShowsItsCost(t *testing.T) {
-	if knownbug.Shows(t, "CN6", `#limits lacks "5 a call"`) {
-		return
-	}
 	s := newStandIn(t)
 	s.answer("ListLimits", `{"limits":[{"name":"daily","limit":"100","windowSeconds":86400,"cost":5}]}`)
 	s.open(acmesPage)
@@ -50,9 +43,6 @@ func TestALimitShowsItsCost(t *testing.T) {
 }
 
 func TestWhereTheUnitsAreTakesNoOtherLimitForAPlainWindow(t *testing.T) {
-	if knownbug.Shows(t, "CN7", `#quota .result lacks "(per key|of 20)"`) {
-		return
-	}
 	s := newStandIn(t)
 	s.answer("ListLimits", `{"limits":[{"tenant":"acme"}]}`)
 	show := func(more string) {
@@ -69,9 +59,6 @@ func TestWhereTheUnitsAreTakesNoOtherLimitForAPlainWindow(t *testing.T) {
 }
 
 func TestATenantsPageThatIsLoadedInACutRecovers(t *testing.T) {
-	if knownbug.Shows(t, "CN8", `#tenant lacks "Suspend"`) {
-		return
-	}
 	s := newStandIn(t)
 	s.open(acmesPage)
 	s.see("#tenant", "acme active.*Suspend")
@@ -88,9 +75,6 @@ func TestATenantsPageThatIsLoadedInACutRecovers(t *testing.T) {
 
 func TestOneCanReadWhatOneIsAboutToRevoke(t *testing.T) {
 	t.Run("a subject on a phone", func(t *testing.T) {
-		if knownbug.Shows(t, "CN9", "in a window of 390 px, the subject's box") {
-			return
-		}
 		s := newStandIn(t)
 		s.answer("ListIssuers", `{"issuers":[{"issuer":{"id":"partner","issuer":"partner","audience":"api","tenants":["acme"]}}]}`)
 		s.open("/")
@@ -103,9 +87,6 @@ func TestOneCanReadWhatOneIsAboutToRevoke(t *testing.T) {
 		}
 	})
 	t.Run("the hint of a key with a long name", func(t *testing.T) {
-		if knownbug.Shows(t, "CN9", "a name of 72 letters hides") {
-			return
-		}
 		s := newStandIn(t)
 		s.do(chromedp.EmulateViewport(1280, 800))
 		for _, name := range []string{"checkout", strings.Repeat("checkout-", 8)} {

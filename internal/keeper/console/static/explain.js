@@ -25,6 +25,6 @@ function verdict({ decision, status, reason, version, summary, rule, limits = []
     h("div.title", h(`span.pill.${decision === "allow" ? "good" : "bad"}`, `${decision} · ${status} ${reason ?? ""}`), h("span.detail", `at v${version ?? 0}`)),
     h("p", summary),
     rule && ruleText(rule),
-    limits.map((l) => h("p.hint", `Charged to ${l.name}: ${terms(l)}`)),
+    limits.map((l) => h("p.hint", `Charged to ${l.name}: `, terms(l))),
   ];
 }

@@ -1,4 +1,4 @@
-import { call } from "./api.js";
+import { call, sleep } from "./api.js";
 import { $, h } from "./dom.js";
 import { watchChanges } from "./changes.js";
 import { setUpExplain } from "./explain.js";
@@ -33,7 +33,7 @@ signOut.onclick = () => {
 try {
   // A keeper that is cut off answers nothing but Status, and that is when the page is needed most.
   const me = await call("WhoAmI", {}, 2000).catch(() => call("Status").then(() => ({})));
-  signOut.textContent = me.actor ? `${me.actor} · sign out` : "sign out";
+  completeIdentity(me);
   // A tenant's token has only its own page. The keeper would refuse it all else.
   const tenant = me.tenant ?? new URLSearchParams(location.search).get("tenant");
   for (const part of document.querySelectorAll(`[data-page=${tenant ? "cluster" : "tenant"}]`)) part.hidden = true;
@@ -57,6 +57,17 @@ try {
   $(".error", form).textContent = sessionStorage.token ? error.message : "";
   form.hidden = false;
   form.elements.token.focus();
+}
+
+// completeIdentity asks who is signed in until a keeper says.
+async function completeIdentity(me) {
+  signOut.textContent = "sign out";
+  while (!me.role) {
+    await sleep(1000);
+    Object.assign(me, await call("WhoAmI").catch(() => ({})));
+    if (me.tenant) location.reload(); // the page was laid out for an operator
+  }
+  signOut.textContent = `${me.actor} · sign out`;
 }
 
 function setUpFind() {

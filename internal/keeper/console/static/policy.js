@@ -7,8 +7,15 @@ function period(seconds) {
   return seconds === size ? `${unit === "hour" ? "an" : "a"} ${unit}` : `every ${seconds / size} ${unit}s`;
 }
 
-export const terms = ({ limit, windowSeconds = 1, calendarMonth, burst }) =>
+const rate = ({ limit, windowSeconds = 1, calendarMonth, burst }) =>
   `${number(limit)} ${calendarMonth ? "a calendar month" : period(windowSeconds)}${burst ? `, in bursts of ${number(burst)}` : ""}`;
+
+export function terms(l) {
+  const details = [l.per && `per ${l.per} in each ${l.scope}`, l.method, ...(l.methods ?? []), l.pathPrefix, l.path,
+    l.key && (l.key.includes("/") ? l.key : `key ${l.key.slice(0, 8)}…`), l.cost > 1 && `${number(l.cost)} a call`, l.costFromCall && "by each call's cost",
+    l.waitMs && `waits up to ${l.waitMs} ms`, l.shadow && "in shadow"].filter(Boolean);
+  return [rate(l), details.length > 0 && [" ", h("span.detail", details.join(" "))]];
+}
 
 export const ruleText = ({ tenant = "*", id, cedar, shadow }) =>
   h("pre", h("span.hint", `// ${tenant}/${id}${shadow ? ", in shadow" : ""}\n`), cedar.trim());

@@ -2,8 +2,10 @@
 
 import { call, poll } from "./api.js";
 import { $, failure, h, number, set, show, span, svg } from "./dom.js";
+import { terms } from "./policy.js";
 
-const PARTS = { spent: "spent", share: "in regions", reserve: "in reserve", forfeited: "forfeited" };
+const PARTS = { spent: "spent", share: "in regions", reserve: "in reserve", forfeited: "forfeited", unreachable: "unreachable" };
+const USUAL = ["spent", "share", "reserve"];
 const MOVE_SHOWN = 2500;
 const panel = $("#quota"), tenantInput = $("[name=tenant]", panel), limitInput = $("[name=limit]", panel);
 let picture;
@@ -26,20 +28,24 @@ async function refresh() {
   limitInput.hidden = !windows.length;
   if (!windows.length) return say(h("p.hint", tenant ? `${tenant} has no limit.` : "Name a tenant that has a limit."));
 
-  const window = tally(windows[limitInput.selectedIndex]), id = `${[tenant, window.name, ...window.regions.keys()]}`;
+  const chosen = windows[limitInput.selectedIndex];
+  if (chosen.per) return say(h("p.hint", `${chosen.name} is counted per ${chosen.per}, in each region. `, h("code", "tollgate quota --subject"), " shows one's count."));
+  if (chosen.burst) return say(h("p", `A bucket that holds ${number(chosen.inBucket)} of ${number(chosen.burst)} units. It gains `, terms(chosen), "."));
+
+  const window = tally(chosen), id = `${[tenant, window.name, ...window.regions.keys()]}`;
   if (picture?.id !== id) picture = { id, update: draw(window) };
   picture.update(window);
 }
 
 // tally adds a window's shares up, by region and in all.
-function tally({ name, limit, windowSeconds, start, reserve, spent, forfeited, home, homeDeclared, shares = [] }) {
+function tally({ name, limit, windowSeconds, start, reserve, spent, forfeited, unreachable = 0, home, homeDeclared, shares = [] }) {
   const sum = (some, part) => some.reduce((total, s) => total + Number(s[part] ?? 0), 0);
   const held = (some) => ({ spent: sum(some, "spent"), share: sum(some, "share") });
   const regions = Map.groupBy(shares, (s) => s.region);
   return {
     name, limit: Number(limit ?? 0), seconds: windowSeconds, start: Number(start),
     home: home ? ` · ${homeDeclared ? "declared" : "learnt"} home: ${home}` : "",
-    whole: { ...held(shares), spent: Number(spent ?? 0), reserve: Number(reserve ?? 0), forfeited: Number(forfeited ?? 0) },
+    whole: { share: Math.max(held(shares).share - unreachable, 0), unreachable: Number(unreachable), spent: Number(spent ?? 0), reserve: Number(reserve ?? 0), forfeited: Number(forfeited ?? 0) },
     regions: new Map(Array.from(regions, ([region, some]) => [region, held(some)])),
   };
 }
@@ -58,7 +64,7 @@ function draw({ regions }) {
   return (w) => {
     const left = Math.max(0, (w.start + w.seconds) * 1000 - Date.now());
     caption.textContent = `of ${number(w.limit)} · resets in ${span(Math.ceil(left / 1000) * 1000)}${w.home}`;
-    legend.replaceChildren(...Object.entries(PARTS).filter(([part]) => part !== "forfeited" || w.whole.forfeited)
+    legend.replaceChildren(...Object.entries(PARTS).filter(([part]) => USUAL.includes(part) || w.whole[part])
       .map(([part, label]) => h(`li.${part}`, h("i.dot"), h("strong", number(w.whole[part])), label)));
     whole.update(w.whole, w.limit);
     amount.textContent = number(w.whole.reserve);

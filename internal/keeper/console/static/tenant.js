@@ -9,40 +9,62 @@ const EVERY = 5000, PAGE = 20, MOST = 1000;
 
 export function showTenant(tenant, me) {
   document.title = `${tenant} · Tollgate`;
-  watchHeading(tenant, ["ROLE_ADMIN", "ROLE_ON_CALL"].includes(me.role));
+  watchHeading(tenant, me);
   watchUsage(tenant);
   watchLimits(tenant);
   watchList($("#keys"), "ListKeys", "keys", tenant, (keys) => table(["Id", "Name", "Scopes", "State", "Made", "Last used"], keys.map(keyRow)));
   watchList($("#rules"), "ListRules", "rules", tenant, (rules) => rules.map(ruleText));
 }
 
-function watchHeading(id, maySuspend) {
-  const panel = $("#tenant"), failed = (error) => show(panel, h("h2", id), failure(error));
-  let confirming = false;
-  async function refresh() {
-    const { tenants: [tenant] = [] } = await call("ListTenants", { prefix: id, pageSize: 1 }); // an id comes before all that begin with it
-    if (tenant?.id !== id) throw new Error("There is no such tenant.");
-    if (!confirming) draw(tenant);
+function watchHeading(id, me) {
+  const panel = $("#tenant"), button = (spec, text, onclick) => Object.assign(h(spec, text), { onclick });
+  let tenant, unread; // the latest answer, and why there is no later one
+  let edit = { state: "idle" }; // or confirming, saving, or failed, with its request and error
+  function become(next) {
+    edit = next;
+    draw();
   }
-  function draw(tenant) {
-    const { plan, suspended, allowByDefault, anonymous, home } = tenant, button = (spec, text, onclick) => Object.assign(h(spec, text), { onclick });
-    const ask = (on) => () => { confirming = on; draw(tenant); };
-    const change = (kind) => async () => {
-      confirming = false;
-      const request = { id: hex(crypto.getRandomValues(new Uint8Array(16))), changes: [{ [kind]: { id } }] };
-      await call("Apply", request).then(refresh).catch(failed);
-    };
-    show(panel, h("div.title",
-      h("h2", id),
-      h(`span.pill.${suspended ? "bad" : "good"}`, suspended ? "suspended" : "active"),
-      h("p", plan ? ["On the plan ", h("strong", plan)] : "On no plan", allowByDefault ? " · allows what no rule forbids" : " · allows only what a rule permits",
-        anonymous && " · has the calls with no key", home && ` · has its home in ${home}`),
-      maySuspend && (suspended ? button("button", "Resume", change("resumeTenant"))
-        : confirming ? [button("button.danger", "Deny all of its calls", change("suspendTenant")), button("button", "Cancel", ask(false))]
-        : button("button", "Suspend", ask(true)))));
+  async function refresh() {
+    const { tenants: [first] = [] } = await call("ListTenants", { prefix: id, pageSize: 1 }); // an id comes before all that begin with it
+    if (first?.id !== id) throw new Error("There is no such tenant.");
+    [tenant, unread] = [first, undefined];
+    draw();
+  }
+  function failed(error) {
+    unread = error;
+    draw();
+  }
+  async function save(request) {
+    become({ state: "saving" });
+    try {
+      await call("Apply", request);
+    } catch (error) {
+      return become({ state: "failed", request, error });
+    }
+    await refresh().catch(failed);
+    become({ state: "idle" });
+  }
+  const change = (kind) => () => save({ id: hex(crypto.getRandomValues(new Uint8Array(16))), changes: [{ [kind]: { id } }] });
+  const controls = {
+    idle: () => !unread && (tenant.suspended ? button("button", "Resume", change("resumeTenant")) : button("button", "Suspend", () => become({ state: "confirming" }))),
+    confirming: () => [button("button.danger", "Deny all of its calls", change("suspendTenant")), button("button", "Cancel", () => become({ state: "idle" }))],
+    saving: () => h("span.hint", "Saving…"),
+    failed: () => [button("button", "Try again", () => save(edit.request)), button("button", "Dismiss", () => become({ state: "idle" }))],
+  };
+  function draw() {
+    const maySuspend = ["ROLE_ADMIN", "ROLE_ON_CALL"].includes(me.role);
+    show(panel, h("div.title", h("h2", id), !unread && standing(tenant), maySuspend && controls[edit.state]()),
+      edit.error && h("p.error", edit.error.code === "unavailable" ? "The change may not be saved: " : "The change was refused: ", edit.error.message),
+      unread && failure(unread));
   }
   poll(EVERY, refresh, failed);
 }
+
+const standing = ({ plan, suspended, allowByDefault, anonymous, home }) => [
+  h(`span.pill.${suspended ? "bad" : "good"}`, suspended ? "suspended" : "active"),
+  h("p", plan ? ["On the plan ", h("strong", plan)] : "On no plan", allowByDefault ? " · allows what no rule forbids" : " · allows only what a rule permits",
+    anonymous && " · has the calls with no key", home && ` · has its home in ${home}`),
+];
 
 function watchLimits(tenant) {
   const panel = $("#limits");
@@ -56,16 +78,15 @@ function watchLimits(tenant) {
 }
 
 function limitRow(l, window) {
-  const only = [l.per && `per ${l.per} in each ${l.scope}`, l.method, ...(l.methods ?? []), l.pathPrefix, l.path,
-    l.key && (l.key.includes("/") ? l.key : `key ${l.key.slice(0, 8)}…`), l.costFromCall && "by each call's cost",
-    l.waitMs && `waits up to ${l.waitMs} ms`, l.shadow && "in shadow"].filter(Boolean);
   const known = window && !l.burst, spent = Number(window?.spent ?? 0); // a bucket has no window to spend
+  const lost = ["forfeited", "unreachable"].filter((part) => known && window[part]);
+  const lostUnits = lost.reduce((sum, part) => sum + Number(window[part]), 0);
   return h("tr",
     h("td.name", l.name),
-    h("td.wrap", terms(l), " ", h("span.detail", only.join(" "))),
+    h("td.wrap", terms(l)),
     h("td.hint", l.plan ? `plan ${l.plan}` : "its own"),
-    h("td", known && bar({ share: spent / l.limit })),
-    h("td", known ? number(spent) : "–"),
+    h("td", known && bar({ share: spent / window.limit, forfeited: lostUnits / window.limit })),
+    h("td", known ? number(spent) : "–", lost.map((part) => h("p.error", `${number(window[part])} ${part}`))),
     h("td", window ? number(Number(window.refusedWithRoomToday ?? 0)) : "–"));
 }
 
@@ -94,7 +115,7 @@ function keyRow({ key: { id, name, hint, scopes = [], expiresAt }, revoked, crea
   const [tone, state] = revoked ? ["bad", "revoked"] : Date.parse(expiresAt) < Date.now() ? ["warn", "expired"] : ["good", expiresAt ? `until ${day(expiresAt)}` : "active"];
   return h("tr",
     h("td.detail", id),
-    h("td.name", name, hint && h("span.detail", ` …${hint}`)),
+    h("td", h("div.named", h("span", { title: name ?? "" }, name), hint && h("span.detail", ` …${hint}`))),
     h("td.wide.detail", { title: scopes.join(" ") }, scopes.join(" ")),
     h("td", h(`span.pill.${tone}`, state)),
     h("td.hint", day(createdAt) ?? "–"),
