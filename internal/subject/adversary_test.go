@@ -44,10 +44,13 @@ type payment struct {
 	window account.Time
 	cost   uint64
 	terms  *tollgatev1.Limit // that the gate had
-	fed    int               // how much of the feed the gate had
+	fed    int               // how much of the feed the gate had, or should have had
 }
 
 const subjects = 12
+
+// heardWithin is for how long a gate may go by terms that have been edited. Its horizon ends by then.
+const heardWithin = 2*account.Lead + 2*tolerance
 
 func one[T any](a *adversary, of ...T) T { return of[a.IntN(len(of))] }
 
@@ -247,7 +250,13 @@ func (a *adversary) pays(g *gate, l *judged, subject, cost uint64) bool {
 	if bill.Outcome != grant.Paid || g.region != "eu" {
 		return false
 	}
-	p := payment{a.now, bill.Lines[0].Window.Start, cost, l.termsAt(g.applied), g.applied}
+	fed := g.applied
+	for edit, at := range l.edited {
+		if at+heardWithin < a.now && !a.wildClocks {
+			fed = max(fed, edit)
+		}
+	}
+	p := payment{a.now, bill.Lines[0].Window.Start, cost, l.termsAt(fed), fed}
 	l.paid[subject] = append(l.paid[subject], p)
 	if breach := a.judge(l, l.paid[subject]); breach != "" && a.overspent == "" {
 		a.overspent = fmt.Sprintf("subject %d of %v: %s", subject, p.terms, breach)
@@ -261,7 +270,7 @@ func (l *judged) termsAt(fed int) *tollgatev1.Limit {
 	return l.terms[fed]
 }
 
-// judge checks the latest of a subject's payments. A window is held to the limit that the gate knew.
+// judge checks the latest of a subject's payments. A window is held to the limit that the gate knew, or should have.
 // A bucket is held, in each span, to the highest burst under which a call of the span was paid, and to mostRefill.
 func (a *adversary) judge(l *judged, payments []payment) (breach string) {
 	last := payments[len(payments)-1]
@@ -287,16 +296,31 @@ func (a *adversary) judge(l *judged, payments []payment) (breach string) {
 }
 
 // mostRefill returns what a bucket may gain in a span, whose gates had at least so much of the feed.
-// They may have missed any later lowering. But a raise counts only from its edit, by a clock that may be a little ahead.
+// They may be late to hear of a later lowering. A raise counts only from its edit, by a clock that may be a little ahead.
 func (a *adversary) mostRefill(l *judged, fed int, from, to time.Duration) uint64 {
+	type era struct {
+		from, until time.Duration
+		rate        uint64
+	}
 	first := l.termsAt(fed)
-	rate := first.Limit
-	gain := rate * uint64(to-from)
-	for ; fed <= len(a.feed); fed++ {
-		if raised := l.terms[fed].GetLimit(); raised > rate {
-			gain += (raised - rate) * uint64(max(to-max(from, l.edited[fed]-tolerance), 0))
-			rate = raised
+	eras, edges := []era{{from, to, first.Limit}}, []time.Duration{from, to}
+	for fed++; fed <= len(a.feed); fed++ {
+		if at, edited := l.edited[fed]; edited {
+			eras[len(eras)-1].until = at + heardWithin
+			eras, edges = append(eras, era{at - tolerance, to, l.terms[fed].Limit}), append(edges, at-tolerance, at+heardWithin)
 		}
+	}
+	edges = slices.DeleteFunc(edges, func(t time.Duration) bool { return t < from || t > to })
+	slices.Sort(edges)
+	var gain uint64
+	for i, t := range edges[:len(edges)-1] {
+		var rate uint64
+		for _, e := range eras {
+			if e.from <= t && t < e.until {
+				rate = max(rate, e.rate)
+			}
+		}
+		gain += rate * uint64(edges[i+1]-t)
 	}
 	return gain / uint64(time.Duration(first.WindowSeconds)*time.Second)
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/sys/prefetch"
@@ -33,7 +32,7 @@ type debit struct {
 	place            place
 	unit             int64 // one of the operator's
 	most, cost, debt int64
-	beside           int64 // the part of debt that is in other tables
+	inTable          int64 // the part of debt that is in that table
 	outcome          grant.Outcome
 }
 
@@ -132,23 +131,31 @@ func (c *Counter) read(s *shard, item *grant.Item, d *debit) bool {
 	if !c.accounts.SubjectTerms(item, &d.terms) || d.terms.Shard != s.number || s.clock < firstUse(&d.terms) {
 		return false
 	}
-	window, refill := moment(d.terms.Period)*second, rate{}
 	d.subject, d.unit, d.most, d.cost = item.Subject, 1, d.terms.Limit, d.terms.Cost
-	if b := d.terms.Bucket; b.Burst != 0 {
-		window, refill = 0, rateOf(&d.terms)
+	d.table = c.ownTable(s, limitID{account: uint64(d.terms.ID), created: d.terms.Created, doubter: c.doubterFor(s, d)}, &d.terms)
+	var beside int64
+	if b := d.terms.Bucket; b.Burst == 0 {
+		beside = s.spentBeside(d.table.id, d.subject)
+	} else {
 		d.unit, d.most, d.cost = b.Unit()*finer, b.Burst*finer, min(d.cost, b.Burst+1)*finer
+		if tab := c.tabFor(s, d.table, &d.terms); tab != nil {
+			d.table, beside = tab, s.owedBefore(tab, d.table, d.subject)
+		}
 	}
-	id := limitID{uint64(d.terms.ID), d.terms.Created, c.doubterFor(s, d)}
-	if d.table = s.tables[id]; d.table == nil {
-		d.table = &table{id: id, rows: newRows(&c.memory, ^c.memory.seed)}
-		s.add(d.table)
-	}
-	d.table.follow(s)
-	d.table.window, d.table.rate = window, refill // afterwards, since the time until now passed under the old terms
-	d.place, d.debt = d.table.rows.find(d.subject)
-	d.beside = s.spentBeside(id, d.subject)
-	d.debt += d.beside
+	d.place, d.inTable = d.table.rows.find(d.subject)
+	d.debt = d.inTable + beside
 	return true
+}
+
+// ownTable returns a table of a limit, as of the shard's clock and under the present terms.
+func (c *Counter) ownTable(s *shard, id limitID, terms *grant.SubjectTerms) *table {
+	t := c.tableOf(s, id, ^c.memory.seed)
+	if t.follow(s); terms.Bucket.Burst == 0 { // in that order, since the time until now passed under the old terms
+		t.window, t.rate.present = moment(terms.Period)*second, 0
+	} else {
+		t.window, t.rate = 0, rateOf(terms)
+	}
+	return t
 }
 
 // assess returns what would come of a call if this were its only limit. It spends nothing.
@@ -170,45 +177,6 @@ func (c *Counter) assess(s *shard, d *debit) grant.Outcome {
 		c.crowdedOut.Add(1)
 	}
 	return grant.Empty
-}
-
-// fearedDebt returns the most that a subject can owe for charges that this gate knows nothing of.
-func (c *Counter) fearedDebt(s *shard, d *debit) int64 {
-	if d.shadow {
-		return 0
-	}
-	deal := c.accounts.Deal()
-	if d.table.window == 0 {
-		return c.fearedOfBucket(s, d, startOf(deal.ClosedUntil(s.clock.time())))
-	}
-	w := d.terms.Period.At(s.clock.time())
-	closed := deal.Closed(w)
-	if closed && c.isReopened(d.terms.ID, w) {
-		if closed = false; s.doubtUntil() < startOf(deal.ReopenedAt()) { // the operator has granted whatever was in doubt
-			return 0
-		}
-	}
-	if closed || s.doubtsWindow(&d.terms) {
-		return d.most
-	}
-	return 0
-}
-
-// isReopened reports whether a window that an earlier epoch has used may be charged. That waits for the counts on the gate's disk.
-func (c *Counter) isReopened(id uint32, w account.Window) bool {
-	return w.Long() && !c.inheriting.Load() && (c.accounts.Deal().Reopened() || c.accounts.Reopened(id, w))
-}
-
-// fearedOfBucket is fearedDebt for a bucket that an earlier epoch may have used until some moment, under any burst.
-func (c *Counter) fearedOfBucket(s *shard, d *debit, closedUntil moment) (feared int64) {
-	refill := &d.table.rate
-	if closedUntil != 0 {
-		feared = d.most - refill.between(closedUntil+c.skew(), s.clock)
-	}
-	if until := s.doubtUntil(); until > firstUse(&d.terms) {
-		feared = max(feared, refill.mostOwedAt(until, d.most)-refill.between(until+c.skew(), s.clock))
-	}
-	return min(max(feared, 0), mostDebt)
 }
 
 // skew returns how far apart the clocks of two gates may be.
@@ -241,7 +209,10 @@ func pay(s *shard, debits []debit, bill *grant.Bill) {
 }
 
 func (d *debit) record(s *shard) {
-	d.table.rows.set(d.place, d.subject, min(d.debt-d.beside+d.cost, mostDebt))
+	if d.table.window == 0 && !d.table.isTab() { // before format 10 there are no tabs, so the row takes in what is feared
+		d.inTable = d.debt
+	}
+	d.table.rows.set(d.place, d.subject, min(d.inTable+d.cost, mostDebt))
 	s.noteChange(d.table, d.subject)
 	if wasFull := d.debt < min(d.table.rate.present, d.cost); wasFull && d.isLate {
 		d.table.begunLate = append(d.table.begunLate, d.subject)

@@ -5,7 +5,7 @@
 //  1. At any time, at most one gate of a region counts the subjects of a shard of tenants. The log's rosters say which (rota.go).
 //  2. That gate keeps a debt for each subject, which only time can lower. No row that has a debt is dropped (table.go).
 //  3. A gate records the spans of time whose every charge it knows of. Outside those, it takes each subject to have spent
-//     all that it could: a window is full, and a bucket was empty (shard.go, charge.go).
+//     all that it could: a window is full, and a bucket was empty (doubt.go).
 //
 // A hand-over moves no right to count. It only adds to what the next gate knows (handover.go), so it may be late, lost or repeated.
 // When it arrives the change of gates has cost nothing, and when it does not, the cost is refusals.
@@ -60,10 +60,13 @@ func (c *Counter) changeRate(account uint32, now clock.Instant) {
 	s := &c.shards[number]
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if t := s.tables[limitID{account: uint64(account), created: quoted.Created}]; t != nil {
-		c.advance(s, momentOf(now), now.Mono)
-		t.follow(s)
-		t.rate = c.presentRate(t.id, t.rate)
+	id := limitID{account: uint64(account), created: quoted.Created}
+	for _, t := range append([]*table{s.tables[id]}, s.tabs[id]...) {
+		if t != nil {
+			c.advance(s, momentOf(now), now.Mono)
+			t.follow(s)
+			t.rate = c.presentRate(t.id, t.rate)
+		}
 	}
 }
 
@@ -139,10 +142,12 @@ func (c *Counter) Tidy(now clock.Instant) {
 		s := &c.shards[i]
 		s.mu.Lock()
 		c.advance(s, momentOf(now), now.Mono)
+		c.settleTabs(s)
 		for _, t := range s.list() {
 			s.tidy(t)
 		}
 		s.forgetDoubters()
+		c.forgetDrops(s)
 		s.mu.Unlock()
 	}
 }

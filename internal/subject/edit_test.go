@@ -185,3 +185,23 @@ func TestABurstThatIsRaisedTwiceIsWholeLongAfterACrash(t *testing.T) {
 		r.mustSpend(1500, grant.Reached, item(id, 1))
 	})
 }
+
+func TestABurstThatIsPutBackAfterACrashGivesNoRefillTwice(t *testing.T) {
+	r := newRegion(t, 1)
+	id := r.limit(perKey("acme", 1, 1, 500))
+	r.mustSpend(500, grant.Reached, item(id, 1))
+	r.put(id, perKey("acme", 1, 1, 10))
+	r.gates[0].kill()
+	r.start("eu/again")
+	spent := 0
+	for _, burst := range []uint64{10, 10, 10, 10, 10, 500} {
+		r.run(10 * time.Second)
+		r.put(id, perKey("acme", 1, 1, burst))
+		r.work()
+		paid, _ := r.spend(item(id, 1))
+		spent += paid
+	}
+	if spent > 60 || spent < 40 {
+		t.Errorf("%d calls were paid in 60 s", spent)
+	}
+}

@@ -15,7 +15,7 @@ import (
 func (s *shard) enter(deal *ledger.Deal, now moment) {
 	old, ended := s.list(), s.epoch
 	s.epoch, s.clock, s.countsUntil, s.lastTaken = deal.Epoch, 0, 0, 0
-	s.known, s.tables, s.copying = nil, nil, nil
+	s.known, s.tables, s.tabs, s.dropped, s.copying = nil, nil, nil, nil, nil
 	s.told = s.learnt
 	for _, t := range old {
 		if !outlivesEpoch(t.window, t.at, now) {
@@ -50,10 +50,12 @@ func (c *Counter) takeFromEpoch(s *shard, part *nodev1.SubjectShard, ended uint6
 		} else if s.clock < now {
 			return ErrEarly
 		}
-		id := limitID{account: uint64(list.Account), created: list.Created}
+		id := idOf(list).limit()
 		if terms, exists := c.termsOf(id); exists && terms.Period == account.Period(list.Seconds) {
 			id.doubter = s.admitDoubter(keptUnder(list.Doubter, ended, c.accounts.Deal()))
-			c.takeRows(s, id, list, s.clock)
+			if err := c.takeList(s, id, list, s.clock); err != nil {
+				return err
+			}
 			s.learnt++
 			c.lessons.Add(1)
 		}

@@ -115,10 +115,11 @@ func (c *Counter) Relieved(now clock.Instant) bool {
 
 // A HandOver makes the parcels for one heir. It is for one goroutine, and one attempt: if a parcel may not have been taken, Close it.
 type HandOver struct {
-	counter *Counter
-	epoch   uint64
-	to      uint64       // zero for the disk
-	copies  []*shardCopy // those that are not finished
+	counter    *Counter
+	epoch      uint64
+	to         uint64       // zero for the disk
+	copies     []*shardCopy // those that are not finished
+	hidesDrops bool         // some rows were dropped, and the format has no way to say which
 
 	// Most shards have no table, and calls should not wait while those are gone through.
 	// So their copies are kept apart, and passed over until the first of their turns may have ended.
@@ -251,7 +252,7 @@ func (h *HandOver) load(l *loading, copies *[]*shardCopy, now clock.Instant) (du
 			part := &nodev1.SubjectShard{Number: uint32(s.number), Clock: int64(s.clock)}
 			l.room -= sc.fill(part, l.room)
 			if len(sc.tables)+len(sc.changes) == 0 && h.isDue(s) {
-				sc.finish(part)
+				sc.finish(part, h.counter.accounts.Deal())
 			}
 			if sc.whole || len(part.Rows) > 0 {
 				l.parcel.Shards = append(l.parcel.Shards, part)
@@ -281,6 +282,7 @@ func (sc *shardCopy) fill(part *nodev1.SubjectShard, room int) (seen int) {
 		part.Rows = append(part.Rows, &nodev1.SubjectRows{
 			Account: uint32(t.id.account), Created: t.id.created, Doubter: t.id.doubter,
 			Seconds: uint32(t.window / second), Refill: t.rate.present, At: int64(min(t.at, sc.shard.clock)), Seed: t.rows.seed,
+			DoubtFrom: int64(t.id.tab), DoubtUntil: int64(t.lastCharge), Held: t.held,
 		})
 		return part.Rows[len(part.Rows)-1]
 	}
@@ -314,10 +316,30 @@ func (sc *shardCopy) fill(part *nodev1.SubjectShard, room int) (seen int) {
 }
 
 // finish says what the heir knows, now that it has been sent every row.
-func (sc *shardCopy) finish(part *nodev1.SubjectShard) {
+func (sc *shardCopy) finish(part *nodev1.SubjectShard, deal *ledger.Deal) {
 	s := sc.shard
+	name := func(id limitID, droppedUntil moment) {
+		part.Rows = append(part.Rows, &nodev1.SubjectRows{
+			Account: uint32(id.account), Created: id.created, Refill: 1, DoubtFrom: int64(id.tab), DroppedUntil: int64(droppedUntil),
+		})
+	}
+	for _, tabs := range s.tabs {
+		for _, t := range tabs {
+			name(t.id, 0)
+		}
+	}
+	var wholeFrom moment // an older heir can only doubt all of a shard
+	for id, until := range s.dropped {
+		if deal.BeforeFormat10() {
+			wholeFrom, sc.of.hidesDrops = max(wholeFrom, until), true
+		} else {
+			name(id, until)
+		}
+	}
 	for _, known := range s.known {
-		part.Known = append(part.Known, int64(known.from), int64(known.until))
+		if known.until > wholeFrom {
+			part.Known = append(part.Known, int64(max(known.from, wholeFrom)), int64(known.until))
+		}
 	}
 	sc.whole, sc.learnt, s.copying = true, s.learnt, nil
 }
@@ -346,6 +368,9 @@ func (c *Counter) Bequeath(now clock.Instant, write func(*nodev1.SubjectParcel) 
 	}
 	if c.accounts.Deal().Epoch != h.epoch {
 		return errors.New("the cluster has begun another epoch")
+	}
+	if h.hidesDrops { // the next gate would take each of these gates' turns for known
+		return nil
 	}
 	for _, stopped := range append(c.unfinishedPredecessors(), c.accounts.Incarnation()) {
 		if err := write(&nodev1.SubjectParcel{Epoch: h.epoch, Region: c.region, Stopped: stopped}); err != nil {

@@ -62,19 +62,34 @@ func (r *rate) between(from, to moment) int64 {
 // mostOwedAt returns the most that a subject can have owed at some moment, up to the present burst.
 func (r *rate) mostOwedAt(m moment, burst int64) (owed int64) {
 	mayHaveBegun := func(era int) bool { return r.startOf(era) <= m+moment(account.Lead.Microseconds()) }
-	leftOf := func(debt int64, before int) int64 { // gates go by old terms until they hear of new ones
+	from := func(debt int64, before int) int64 { // gates go by old terms until they hear of new ones
 		return debt - r.between(min(r.startOf(before)+moment(account.HeardBy.Microseconds()), m), m)
 	}
 	eras := r.past.Eras()
 	if mayHaveBegun(len(eras)) {
 		return burst
 	} else if r.startOf(0) != 0 { // its first terms went unrecorded
-		owed = leftOf(burst, 0)
+		owed = from(burst, 0)
 	}
 	for i := 0; mayHaveBegun(i); i++ {
-		owed = max(owed, leftOf(eras[i].Burst*finer, i+1))
+		owed = max(owed, from(eras[i].Burst*finer, i+1))
 	}
 	return min(owed, burst)
+}
+
+// leftOf returns how much of a feared debt a subject may still owe after some time. No more than the burst is ever feared.
+// So under a lower burst the subject was let in before it had paid, and may have spent the rest of that era's refill.
+func (r *rate) leftOf(debt int64, from, to moment) int64 {
+	for i, e := range r.past.Eras() {
+		if end := min(r.startOf(i+1), to); from < end {
+			gain := r.between(from, end)
+			if e.Burst*finer < debt {
+				gain = min(gain, e.Burst*finer)
+			}
+			debt, from = max(debt-gain, 0), end
+		}
+	}
+	return debt - r.between(from, to)
 }
 
 // mostDebt is above any burst in fine units, and a few of it can be added without overflow.

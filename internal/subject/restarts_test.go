@@ -83,9 +83,6 @@ func TestTwoRestartsInARowKeepTheCounts(t *testing.T) {
 
 func TestOthersFullTablesDoNotSpoilAQuietTenantsHandOver(t *testing.T) {
 	knownbug.WithControl(t, func(t *testing.T, flooded bool) {
-		if flooded && knownbug.Shows(t, "HP10", "tenants are shut out") {
-			return
-		}
 		r := newRegion(t, 0)
 		r.memory = 64 << 10
 		for i := range 4 {
@@ -110,9 +107,6 @@ func TestOthersFullTablesDoNotSpoilAQuietTenantsHandOver(t *testing.T) {
 
 func TestACallDuringAPauseCostsABucketOneToken(t *testing.T) {
 	knownbug.WithControl(t, func(t *testing.T, callsInThePause bool) {
-		if callsInThePause && knownbug.Shows(t, "HP1", `the bucket allowed only \d\d of 500`) {
-			return
-		}
 		r := newRegion(t, 2)
 		id := r.limit(perKey("acme", 1, 1, 500))
 		r.run(5 * time.Second)
@@ -155,4 +149,40 @@ func TestABucketRefillsWhileEveryGateIsStopped(t *testing.T) {
 			t.Errorf("the bucket allowed only %d of 100", paid)
 		}
 	})
+}
+
+// Every subject of the floods has spent its one call, so none may pass again, at the heir or after its restart.
+func TestRowsThatDoNotFitAreFeared(t *testing.T) {
+	for _, beforeFormat10 := range []bool{false, true} {
+		r := newRegionIn(t, beforeFormat10, 1)
+		ids := []uint32{r.limit(perKey("acme", 1, 86400, 0)), r.limit(perKey("acme", 1, 86400, 1))}
+		const flood = 5000
+		paid := func() (calls int) {
+			for _, id := range ids {
+				for subject := range uint64(flood) {
+					if r.gates[0].charge(item(id, subject)).Outcome == grant.Paid {
+						calls++
+					}
+				}
+			}
+			return calls
+		}
+		first := paid()
+		r.memory = 16 << 10
+		r.start("eu/small")
+		r.run(8 * time.Second)
+		if r.gates[0].stop() != nil {
+			t.Fatal("the hand-over did not end")
+		}
+		r.gates[0].Tidy(r.gates[0].clock())
+		atHeir := paid()
+		r.memory = 1 << 30
+		r.restart("eu/large", r.gates[0].bequeath())
+		r.run(8 * time.Second)
+		afterRestart := paid()
+		r.run(25 * time.Hour)
+		if nextDay := paid(); first != 2*flood || atHeir+afterRestart != 0 || nextDay != first {
+			t.Errorf("before format 10: %v: %d, %d, %d and %d calls were paid", beforeFormat10, first, atHeir, afterRestart, nextDay)
+		}
+	}
 }

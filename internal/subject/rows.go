@@ -182,6 +182,17 @@ func (r *rows) set(p place, subject uint64, debt int64) {
 	r.top = r.paid + uint64(max(debt, r.highest()))
 }
 
+// all yields each subject that has a debt.
+func (r *rows) all(yield func(subject uint64, debt int64) bool) {
+	for i := 0; i < len(r.segments) && r.highest() > 0; i++ {
+		for _, row := range r.segments[i].rows {
+			if debt := r.debtOf(&row); debt > 0 && !yield(row.subject, debt) {
+				return
+			}
+		}
+	}
+}
+
 func (r *rows) debtsIn(s *segment) (debts int) {
 	for i := range s.rows {
 		if r.debtOf(&s.rows[i]) != 0 {

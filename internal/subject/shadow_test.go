@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/internal/quota/grant"
-	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 func inShadow(i grant.Item) grant.Item { i.Shadow = true; return i }
@@ -48,9 +47,6 @@ func TestAShadowsCallsOverItsLimitCountAgainstAHigherOne(t *testing.T) {
 }
 
 func TestWhatAShadowBucketCountsInDoubtIsAddedToWhatComesLater(t *testing.T) {
-	if knownbug.Shows(t, "TA6", "50 calls were paid") {
-		return
-	}
 	r := newRegion(t, 1)
 	call := item(r.limit(perKey("acme", 100, 86400, 100)), 1)
 	r.mustPay(50, inShadow(call))

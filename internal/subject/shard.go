@@ -7,8 +7,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/tollgate/tollgate/internal/quota/grant"
 )
 
 // A shard is what one gate knows of the subjects of a group of tenants. All the limits of one call are in one shard.
@@ -29,7 +27,9 @@ type shard struct {
 	countsUntil moment
 	known       spans // the times before clock whose every charge is in tables
 	tables      map[limitID]*table
-	doubters    []uint64 // includes that of every table
+	doubters    []uint64             // includes that of every table
+	tabs        map[limitID][]*table // those among tables, by their bucket
+	dropped     map[limitID]moment   // rows of these limits from before these times did not fit, whatever known says
 
 	// learnt rises whenever known gains something that the next gate may lack. That gate has taken all up to told.
 	learnt, told uint64
@@ -41,7 +41,11 @@ type shard struct {
 type limitID struct {
 	account, created uint64
 	doubter          uint64 // zero but for the tables of doubters.go
+	tab              moment // zero but for those of tabs.go
 }
+
+// limit returns the id of the limit's own table.
+func (id limitID) limit() limitID { return limitID{account: id.account, created: id.created} }
 
 // advance moves a shard's clock towards a moment, as far as the gate knows the rota. It reports whether the clock is there or later,
 // and it is this gate's turn.
@@ -107,23 +111,10 @@ func (s *shard) learn(known span) {
 	}
 }
 
-// doubtUntil returns the moment before which there may have been charges that the gate knows nothing of.
-func (s *shard) doubtUntil() moment {
-	if last := len(s.known) - 1; last >= 0 && s.known[last].until == s.clock {
-		return s.known[last].from
-	}
-	return s.clock
-}
-
-// doubtsWindow reports whether a limit's open window may have such charges.
-func (s *shard) doubtsWindow(t *grant.SubjectTerms) bool {
-	return s.doubtUntil() > max(firstUse(t), startOf(t.Period.At(s.clock.time()).Start))
-}
-
 // list returns the tables, in an order that does not depend on chance.
 func (s *shard) list() []*table {
 	return slices.SortedFunc(maps.Values(s.tables), func(a, b *table) int {
-		return cmp.Or(cmp.Compare(a.id.account, b.id.account), cmp.Compare(a.id.created, b.id.created), cmp.Compare(a.id.doubter, b.id.doubter))
+		return cmp.Or(cmp.Compare(a.id.account, b.id.account), cmp.Compare(a.id.created, b.id.created), cmp.Compare(a.id.doubter, b.id.doubter), cmp.Compare(a.id.tab, b.id.tab))
 	})
 }
 
@@ -133,14 +124,39 @@ func (s *shard) add(t *table) {
 		s.tables = map[limitID]*table{}
 	}
 	s.tables[t.id], t.at, t.skipped = t, s.clock, s.skipped
+	if t.isTab() {
+		if s.tabs == nil {
+			s.tabs = map[limitID][]*table{}
+		}
+		s.tabs[t.id.limit()] = append(s.tabs[t.id.limit()], t)
+	}
+}
+
+// tableOf returns a table, which it makes if need be.
+func (c *Counter) tableOf(s *shard, id limitID, seed uint64) *table {
+	t := s.tables[id]
+	if t == nil {
+		t = &table{id: id, rows: newRows(&c.memory, seed)}
+		s.add(t)
+	}
+	return t
+}
+
+func (s *shard) remove(t *table) {
+	t.rows.free()
+	delete(s.tables, t.id)
+	if rest := slices.DeleteFunc(s.tabs[t.id.limit()], func(tab *table) bool { return tab == t }); len(rest) > 0 {
+		s.tabs[t.id.limit()] = rest
+	} else {
+		delete(s.tabs, t.id.limit())
+	}
 }
 
 // tidy drops a table that has no debts, and shrinks any other. It lets go of the shard's lock between segments.
 func (s *shard) tidy(t *table) {
 	for i := 0; s.tables[t.id] == t && i < len(t.rows.segments); i++ {
 		if t.follow(s); t.rows.highest() == 0 {
-			t.rows.free()
-			delete(s.tables, t.id)
+			s.remove(t)
 			return
 		}
 		t.rows.shrink(&t.rows.segments[i])
@@ -160,6 +176,11 @@ type spans []span
 
 // maxSpans bounds what a shard remembers. To forget the oldest costs refusals at worst.
 const maxSpans = 8
+
+// cover reports whether one span includes two moments.
+func (all spans) cover(first, last moment) bool {
+	return slices.ContainsFunc(all, func(s span) bool { return s.from <= first && last < s.until })
+}
 
 // add reports whether any of the span was new.
 func (all *spans) add(s span) bool {

@@ -15,7 +15,13 @@ type table struct {
 	rows    rows
 	// begunLate has the subjects whose buckets were full for a part of the microsecond of at. They gain nothing in it.
 	begunLate []uint64
+
+	// These are for a tab.
+	held       int64  // how much refill must go to earlier debts before its own fall
+	lastCharge moment // none of its charges is later
 }
+
+func (t *table) isTab() bool { return t.id.tab != 0 }
 
 // follow lowers every debt by what the time that has passed in its shard pays of it.
 func (t *table) follow(s *shard) {
@@ -35,7 +41,8 @@ func (t *table) follow(s *shard) {
 		}
 	}
 	t.begunLate = t.begunLate[:0]
-	t.rows.forgive(paid)
+	t.rows.forgive(max(paid-t.held, 0))
+	t.held = max(t.held-paid, 0)
 	t.at, t.skipped = s.clock, s.skipped
 }
 

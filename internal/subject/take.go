@@ -56,8 +56,6 @@ func (c *Counter) takeShard(s *shard, part *nodev1.SubjectShard, of *nodev1.Subj
 		return errStopped
 	case !isSound(part):
 		return errMalformed
-	case len(part.Rows) > 0 && c.memory.used.Load() > 2*c.memory.most:
-		return errNoMemory
 	case c.accounts.Deal().Epoch != of.Epoch && of.To == 0:
 		c.endedEpoch.Store(of.Epoch)
 		c.advance(s, momentOf(now), now.Mono)
@@ -72,14 +70,77 @@ func (c *Counter) takeShard(s *shard, part *nodev1.SubjectShard, of *nodev1.Subj
 		return errStopped
 	}
 	for _, list := range part.Rows {
-		c.takeRows(s, limitID{uint64(list.Account), list.Created, s.admitDoubter(list.Doubter)}, list, max(s.clock, momentOf(now)))
+		id := idOf(list)
+		id.doubter = s.admitDoubter(list.Doubter)
+		if err := c.takeList(s, id, list, max(s.clock, momentOf(now))); err != nil {
+			return err
+		}
 		s.lastTaken = s.clock
 	}
-	for known := range slices.Chunk(part.Known, 2) {
-		s.learn(span{moment(known[0]), moment(known[1])})
-		c.lessons.Add(1)
+	if len(part.Known) > 0 {
+		c.takeKnown(s, part)
 	}
 	return nil
+}
+
+// takeKnown takes what the last part of a shard's hand-over says.
+func (c *Counter) takeKnown(s *shard, last *nodev1.SubjectShard) {
+	var theirs spans
+	for known := range slices.Chunk(last.Known, 2) {
+		theirs.add(span{moment(known[0]), moment(known[1])})
+	}
+	if len(s.tabs) > 0 && s.dropSettledTabs(last, theirs) {
+		s.copying = nil
+	}
+	for _, known := range theirs {
+		s.learn(known)
+	}
+	c.settleTabs(s)
+	c.lessons.Add(1)
+}
+
+func idOf(list *nodev1.SubjectRows) limitID {
+	return limitID{uint64(list.Account), list.Created, list.Doubter, moment(list.DoubtFrom)}
+}
+
+// takeList takes some rows of a limit. If they do not fit, it puts that limit in doubt and no other.
+func (c *Counter) takeList(s *shard, id limitID, list *nodev1.SubjectRows, arrived moment) error {
+	dropped := moment(list.DroppedUntil)
+	hasTheTab := id.tab != 0 && s.known.cover(id.tab, moment(list.DoubtUntil)) // or has settled it
+	switch {
+	case len(list.Subjects) == 0 || hasTheTab:
+	case c.hasRoom(s, id, len(list.Subjects)):
+		c.takeRows(s, id, list, arrived)
+	default:
+		dropped = moment(list.At) + 1
+	}
+	if dropped <= s.dropped[id.limit()] {
+		return nil
+	} else if _, exists := c.termsOf(id); !exists { // the gate may yet hear of it
+		return errNoMemory
+	}
+	if s.dropped == nil {
+		s.dropped = map[limitID]moment{}
+	}
+	s.dropped[id.limit()] = dropped
+	return nil
+}
+
+// hasRoom reports whether a table may take so many subjects from another gate. Those may fill the memory twice over.
+// A large table stops short of that, and so leaves room for the small ones.
+func (c *Counter) hasRoom(s *shard, id limitID, subjects int) bool {
+	const maxTabs = 64 // of one bucket, since a call in doubt reads them all
+	size := int64(sizeFor(subjects))
+	if t := s.tables[id]; t != nil {
+		size = max(size, t.rows.size)
+	} else if id.tab != 0 && len(s.tabs[id.limit()]) >= maxTabs {
+		return false
+	}
+	if c.memory.used.Load()+size/2 <= 2*c.memory.most {
+		return true
+	}
+	_, exists := c.termsOf(id)
+	return exists && size <= ownRows
 }
 
 // isPresent reports whether the gate is in an epoch, and has passed over no parcel of it.
@@ -91,7 +152,9 @@ func isSound(part *nodev1.SubjectShard) bool {
 	isAstray := func(t int64) bool { return t < 0 || t > part.Clock }
 	isMalformed := func(list *nodev1.SubjectRows) bool {
 		isOneKind := list.Seconds == 0 && list.Refill > 0 || list.Seconds > 0 && list.Refill == 0
-		return !isOneKind || isAstray(list.At) || len(list.Subjects) != len(list.Debts)
+		isSoundTab := list.DoubtFrom == 0 || list.Seconds == 0 && !isAstray(list.DoubtFrom) && !isAstray(list.DoubtUntil)
+		isSoundDrop := list.DroppedUntil == 0 || !isAstray(list.DroppedUntil-1)
+		return !(isOneKind && isSoundTab && isSoundDrop) || isAstray(list.At) || len(list.Subjects) != len(list.Debts)
 	}
 	return len(part.Known)%2 == 0 && !slices.ContainsFunc(part.Known, isAstray) && !slices.ContainsFunc(part.Rows, isMalformed)
 }
@@ -99,10 +162,10 @@ func isSound(part *nodev1.SubjectShard) bool {
 // takeRows gives each subject the higher of two debts. Each charge was added to a debt that was no less than the subject's true one,
 // so the row of its latest charge covers all the earlier ones.
 func (c *Counter) takeRows(s *shard, id limitID, list *nodev1.SubjectRows, arrived moment) {
-	t := s.tables[id]
-	if t == nil {
-		t = &table{id: id, window: moment(list.Seconds) * second, rows: newRows(&c.memory, list.Seed)}
-		s.add(t)
+	isNew := s.tables[id] == nil
+	t := c.tableOf(s, id, list.Seed)
+	if isNew {
+		t.window = moment(list.Seconds) * second
 	}
 	at := moment(list.At)
 	if t.follow(s); t.window == 0 {
@@ -113,6 +176,11 @@ func (c *Counter) takeRows(s *shard, id limitID, list *nodev1.SubjectRows, arriv
 		at = min(at+c.skew(), arrived) // this gate's clock may be ahead of the sender's, but the rows were sent before they arrived
 	}
 	paid := t.paidBetween(at, t.at)
+	if t.isTab() {
+		held := min(max(list.Held, 0), mostDebt)
+		t.held, paid = max(t.held, held-paid), max(paid-held, 0)
+		t.lastCharge = max(t.lastCharge, moment(list.DoubtUntil))
+	}
 	t.rows.expect(list.Subjects)
 	for i, subject := range list.Subjects {
 		p, debt := t.rows.find(subject)
