@@ -253,6 +253,7 @@ func (h *HandOver) load(l *loading, copies *[]*shardCopy, now clock.Instant) (du
 			l.room -= sc.fill(part, l.room)
 			if len(sc.tables)+len(sc.changes) == 0 && h.isDue(s) {
 				sc.finish(part, h.counter.accounts.Deal())
+				l.room -= len(part.Known)
 			}
 			if sc.whole || len(part.Rows) > 0 {
 				l.parcel.Shards = append(l.parcel.Shards, part)

@@ -80,6 +80,9 @@ func (r *rate) mostOwedAt(m moment, burst int64) (owed int64) {
 // leftOf returns how much of a feared debt a subject may still owe after some time. No more than the burst is ever feared.
 // So under a lower burst the subject was let in before it had paid, and may have spent the rest of that era's refill.
 func (r *rate) leftOf(debt int64, from, to moment) int64 {
+	if from <= startOf(r.past.Paid) && to >= r.since {
+		return 0
+	}
 	for i, e := range r.past.Eras() {
 		if end := min(r.startOf(i+1), to); from < end {
 			gain := r.between(from, end)

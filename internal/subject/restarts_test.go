@@ -186,3 +186,26 @@ func TestRowsThatDoNotFitAreFeared(t *testing.T) {
 		}
 	}
 }
+
+// The subject calls at half of its rate, so one counter would have its bucket all but full. In the control no gate pauses.
+func TestCallsDuringAPauseAreRefilledInIt(t *testing.T) {
+	knownbug.WithControl(t, func(t *testing.T, pauses bool) {
+		if pauses && knownbug.Shows(t, "tab-refills-late", `the bucket allowed only 4\d\d of 500`) {
+			return
+		}
+		r := newRegion(t, 2)
+		id := r.limit(perKey("acme", 2, 1, 500))
+		sleeper := r.owner(id)
+		sleeper.paused, sleeper.listed = pauses, !pauses
+		r.announce()
+		for range 4 {
+			r.run(5 * time.Second)
+			r.mustPay(5, item(id, 1))
+		}
+		sleeper.paused = false
+		r.run(3 * time.Second)
+		if paid, _ := r.spend(item(id, 1)); paid != 500 {
+			t.Errorf("the bucket allowed only %d of 500", paid)
+		}
+	})
+}

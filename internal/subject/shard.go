@@ -175,7 +175,8 @@ type span struct{ from, until moment }
 type spans []span
 
 // maxSpans bounds what a shard remembers. To forget the oldest costs refusals at worst.
-const maxSpans = 8
+// Each time that a region has had no gate makes one, until the disks of those before and after have been read.
+const maxSpans = 128
 
 // cover reports whether one span includes two moments.
 func (all spans) cover(first, last moment) bool {

@@ -87,6 +87,12 @@ func (s *shard) owedBefore(tab, own *table, subject uint64) int64 {
 	return owed
 }
 
+// hasEveryCharge reports whether the gate has all that another's copy of a tab has, though it may have settled its own.
+func (s *shard) hasEveryCharge(first, last moment) bool {
+	isOwnLatest := s.clock < s.countsUntil && s.doubtUntil() <= first
+	return isOwnLatest || s.known.cover(first, last)
+}
+
 // dropSettledTabs is for the last part of a hand-over, which names every tab that its sender has.
 func (s *shard) dropSettledTabs(last *nodev1.SubjectShard, known spans) (dropped bool) {
 	named := map[limitID]bool{}

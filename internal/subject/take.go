@@ -106,9 +106,8 @@ func idOf(list *nodev1.SubjectRows) limitID {
 // takeList takes some rows of a limit. If they do not fit, it puts that limit in doubt and no other.
 func (c *Counter) takeList(s *shard, id limitID, list *nodev1.SubjectRows, arrived moment) error {
 	dropped := moment(list.DroppedUntil)
-	hasTheTab := id.tab != 0 && s.known.cover(id.tab, moment(list.DoubtUntil)) // or has settled it
 	switch {
-	case len(list.Subjects) == 0 || hasTheTab:
+	case len(list.Subjects) == 0 || id.tab != 0 && s.hasEveryCharge(id.tab, moment(list.DoubtUntil)):
 	case c.hasRoom(s, id, len(list.Subjects)):
 		c.takeRows(s, id, list, arrived)
 	default:

@@ -1,13 +1,15 @@
 # HP6: a gate that is back late shuts its tenants' subjects out
 
-**Open.**
+**Fixed from format 10.**
 
 **Found by** an outside test of subjects and the hop, on real processes.
 
-**How it shows.** Both gates of a region stop cleanly, and one is back only after 200 s. Meanwhile another region deploys. 13 of 24 tenants then got `share_empty` for every subject, for the rest of the day.
+**How it showed.** Both gates of a region stop cleanly, and one is back only after 200 s. Meanwhile another region deploys. 13 of 24 tenants then got `share_empty` for every subject, for the rest of the day.
 
-**The cause.** `ledger.dropUnusedRosters` keeps old rosters only for a region with no gate at all. The late gate cannot show whose turn its last seconds were, so they stay in doubt.
+**The cause, as the code then was.** `ledger.dropUnusedRosters` keeps old rosters only for a region with no gate at all. The late gate cannot show whose turn its last seconds were, so they stay in doubt.
 
-**The suggested fix, untried.** Keep the rosters of any gate that left within the hour without handing over, or have the log remember when its last turn ended.
+**The fix.** While any limit has `per`, the log keeps the last hour of rosters, up to 1,024 of them or 2 MiB. A gate also writes its file if it has no lease and its rosters are gone.
 
-**The test.** `TestAGateThatIsBackLateKeepsItsCountsThoughAnotherRegionDeploys`, in `internal/subject`, is expected to fail. Its control passes.
+**The test.** `TestAGateThatIsBackLateKeepsItsCountsThoughAnotherRegionDeploys` failed first.
+
+**The cost.** Up to 2 MiB more in each snapshot. More changes of gates than that within the hour would still show the bug.

@@ -1,13 +1,17 @@
 # LE4: after a restore, a reopening gives a subject its spent day again
 
-**Open.**
+**Fixed, wherever a gate still has the count.**
 
 **Found by** an outside test that followed up earlier leads, on real processes.
 
-**How it shows.** A subject had spent all 20 of its day, 110 s before the backup. After the restore and `limit reopen --all` it got 20 more. The same limit without `per` gave none.
+**How it showed.** A subject had spent all 20 of its day, 110 s before the backup. After the restore and `limit reopen --all` it got 20 more. The same limit without `per` gave none.
 
-**The cause.** A backup has no counts of subjects, and a gate drops those on its disk in a new epoch. `subject.Counter.fearedDebt` takes a reopened window for unspent.
+**The cause, as the code then was.** A backup has no counts of subjects, and a gate drops those on its disk in a new epoch. `subject.Counter.fearedDebt` takes a reopened window for unspent.
 
-**The suggested fix, untried.** Keep a gate's saved counts across a restore, by the names of the tenant and the limit. Or leave such windows closed until `--from-zero`.
+**The fix.** The rows of open long windows outlive an epoch, in memory and on a disk, and go to whichever gate counts next (`internal/subject/epochs.go`). From format 10 they add to what is spent after the reopening, and before that the higher count is kept.
 
-**The test.** `TestAReopeningDoesNotGiveASubjectItsSpentDayAgain`, in `internal/subject`, is expected to fail. Its control passes.
+We did not leave such windows closed until `--from-zero`. The runbook's plain reopening must open them, and `--from-zero` also forgets what the tenant's other limits had spent.
+
+**The test.** `TestAReopeningDoesNotGiveASubjectItsSpentDayAgain` failed first. `TestCountsOutliveEpochsAtAnyGate` has two restores and several gates.
+
+**The cost.** A backup has no counts of subjects. If the gate has crashed or lost its folder too, nothing records them, and the reopening grants its subjects their whole limits. So it does for as long as that gate is not back.

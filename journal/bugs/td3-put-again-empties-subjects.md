@@ -10,4 +10,4 @@
 
 **The test.** `TestPuttingALimitAgainChangesNothingAfterACrash` failed first.
 
-**The cost.** None. Real edits that keep coming faster than the bucket fills still keep the low rate on record, which costs refusals after a crash.
+**The cost.** None.

@@ -1,7 +1,7 @@
 # Three seeds of the simulation fail
 
-**All three are open.** They were found on aaf3457f, among [the fresh seeds from 96000000](../measurements/format-9-last-checks.md). None lost a change.
-The causes below come from reading each story and the code, and no fix has confirmed them. [The second](two-lame-leaders.md) and [the third](co3-standby-taken-for-a-twin.md) have pages of their own, with tests. A seed plays differently once the code changes.
+**The first is fixed.** They were found on aaf3457f, among [the fresh seeds from 96000000](../measurements/format-9-last-checks.md). None lost a change.
+The causes below come from reading each story and the code. [The second](two-lame-leaders.md) and [the third](co3-standby-taken-for-a-twin.md) have pages of their own, with tests. A seed plays differently once the code changes.
 
 ```sh
 go test ./lab/sim -run 'TestSeeds$' -v -plot subjects -seed 96019177
@@ -12,8 +12,8 @@ go test ./lab/sim -run 'TestSeeds$' -v -plot members -seed 96023866
 ## A subject's token came 268 ns early
 
 A bucket with a burst of 6, and a token every 2 s, allowed 8 calls in 3.999999732 s. `subject.momentOf` cuts the clock down to whole microseconds, which makes that span exactly 4 s.
-The error is under a microsecond, and does not add up. A cure would start a full bucket's refill at the next whole microsecond.
-`TestNoTokenComesEarlyByAPartOfAMicrosecond`, in `internal/subject`, is expected to fail. Its control passes.
+The error is under a microsecond, and does not add up. **It is fixed:** a full bucket's refill now starts at the next whole microsecond, so a token can be that late.
+`TestNoTokenComesEarlyByAPartOfAMicrosecond`, in `internal/subject`, failed first.
 
 ## A change waited over 10 s through two lame leaders
 

@@ -237,18 +237,18 @@ var Bugs = []Bug{
 		Edits: []Edit{
 			{"internal/gate/errand.go", "g.counterOf(a); to != nil", "nil; to != nil"},
 			{"internal/subject/charge.go", "; counts && c.read", "; (counts || true) && c.read"},
-			{"internal/subject/charge.go", "\tif d.shadow {\n\t\treturn 0", "\tif true {\n\t\treturn 0"},
+			{"internal/subject/doubt.go", "\tif d.shadow {\n\t\treturn 0", "\tif true {\n\t\treturn 0"},
 		},
 	},
 	{
 		Name: "forget-a-subjects-window", Promise: verify.Bounded, Scenario: "subjects",
 		About: "after a crash, every subject's window counts from zero",
-		Edits: []Edit{{"internal/subject/charge.go", "closed || s.doubtsWindow(&d.terms)", "closed"}},
+		Edits: []Edit{{"internal/subject/doubt.go", "closed || s.doubtsWindow(&d.terms)", "closed"}},
 	},
 	{
 		Name: "refill-a-subjects-bucket", Promise: verify.Bounded, Scenario: "subjects",
 		About: "after a crash, every subject's bucket is full",
-		Edits: []Edit{{"internal/subject/charge.go", "; until > firstUse(&d.terms) {", "; false {"}},
+		Edits: []Edit{{"internal/subject/doubt.go", "; until > firstUse(terms) {", "; false {"}},
 	},
 	{
 		Name: "split-a-network", Promise: verify.Bounded, Scenario: "subjects",

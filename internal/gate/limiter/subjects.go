@@ -172,8 +172,13 @@ func (q *Limiter) HandOverSubjects() {
 	} else {
 		q.awaitHeir(dealtOutWithin, 0, relieved)
 	}
-	if q.subjects.Stop(); !relieved() || mayBeListed && !isKnown() { // a turn may yet fall to it
+	q.subjects.Stop()
+	hasCounts := !relieved()
+	if hasCounts || mayBeListed && !isKnown() { // a turn may yet fall to it
 		q.bequeathSubjects()
+	}
+	if hasCounts && q.table.HasSubjects() && q.hasHeir() {
+		q.log.Warn("no gate has taken this one's counts of subjects, so those are refused until it starts again or their windows end")
 	}
 }
 

@@ -48,7 +48,7 @@ func (e Edits) row(epoch, tightenedIn uint64, past Past) *nodev1.LimitEdits {
 	return &nodev1.LimitEdits{
 		Epoch: epoch, Lowered: int64(e.lowered), Ceiling: e.ceiling, PinnedEnd: int64(e.pinnedEnd), Pin: e.pin,
 		Toll: e.toll.Units, Slowing: e.toll.Slowing, Shrink: e.toll.Shrink, Enforced: int64(e.enforced),
-		Past: past.rows(), TightenedIn: tightenedIn,
+		Past: past.rows(), Paid: int64(past.Paid), TightenedIn: tightenedIn,
 	}
 }
 

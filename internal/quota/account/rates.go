@@ -17,8 +17,12 @@ type Era struct {
 	Gain, Slowest, Burst int64
 }
 
-// A Past has a bucket's eras in order, and then zeros. Edits from before format 10 recorded none.
-type Past [3]Era
+// A Past is what is kept of a bucket's terms until its last edit. Edits from before format 10 recorded none.
+type Past struct {
+	eras [3]Era // in order, and then zeros
+	// Paid is a time such that any debt from before it had been refilled by the last edit. It never falls, whatever is joined.
+	Paid Time
+}
 
 const (
 	// LeastRate is the lowest that any bucket can have.
@@ -30,10 +34,10 @@ const (
 // Eras returns those that are in use.
 func (p *Past) Eras() []Era {
 	n := 0
-	for n < len(p) && p[n].Slowest != 0 {
+	for n < len(p.eras) && p.eras[n].Slowest != 0 {
 		n++
 	}
-	return p[:n]
+	return p.eras[:n]
 }
 
 func gainIn(millis Time, rate int64) int64 {
@@ -47,14 +51,14 @@ func (e Era) joinedTo(next Era) Era {
 
 // then returns the past with one more era, which lasted until some time.
 func (p Past) then(last Era, end Time) Past {
-	var room [len(p) + 1]Era
+	var room [len(p.eras) + 1]Era
 	eras := append(append(room[:0], p.Eras()...), last)
-	if len(eras) > len(p) {
+	if len(eras) > len(p.eras) {
 		i := cheapestJoin(eras, end)
 		eras[i] = eras[i].joinedTo(eras[i+1])
 		eras = slices.Delete(eras, i+1, i+2)
 	}
-	copy(p[:], eras)
+	copy(p.eras[:], eras)
 	return p
 }
 
@@ -74,9 +78,40 @@ func cheapestJoin(eras []Era, end Time) (first int) {
 	return first
 }
 
-// after returns the past once the terms of a, which have held since some time, have given way to others.
-func (p Past) after(a *Account, since, end Time) Past {
-	return p.then(Era{since, gainIn(end-since, a.Limit), max(a.Limit, LeastRate), a.Bucket.Burst}, end)
+// after returns the past once the terms of a, which have held since some time, have given way to others with some burst.
+func (p Past) after(a *Account, since, end Time, nextBurst int64) Past {
+	last := Era{since, gainIn(end-since, a.Limit), max(a.Limit, LeastRate), a.Bucket.Burst}
+	p.Paid = max(p.Paid, paidBy(append(slices.Clone(p.Eras()), last), end, nextBurst))
+	return p.then(last, end)
+}
+
+// paidBy returns a time such that any debt from before it had been refilled when some eras ended.
+func paidBy(eras []Era, end Time, nextBurst int64) Time {
+	paid, until := end.Add(-Lead), end
+	owe := func(burst int64) { // which gates may have gone by until they heard of the next
+		if t := refilledFrom(eras, end, burst); t < until.Add(HeardBy) {
+			paid = min(paid, t)
+		}
+	}
+	for _, e := range slices.Backward(eras) {
+		owe(e.Burst)
+		until = e.From
+	}
+	if wentUnrecorded := until != 0; wentUnrecorded {
+		owe(nextBurst)
+	}
+	return paid
+}
+
+// refilledFrom returns the latest time since which some eras have surely gained so much, or zero.
+func refilledFrom(eras []Era, end Time, gain int64) Time {
+	for _, e := range slices.Backward(eras) {
+		if gain <= e.Gain {
+			return max(e.From, end-Time(gain/max(e.Slowest/1000, 1))-1)
+		}
+		gain, end = gain-e.Gain, e.From
+	}
+	return 0
 }
 
 // Past also returns when the last edit was, which is zero if there has been none.
@@ -118,7 +153,7 @@ func (a *Account) recordPast(l Log, t Terms) {
 	}
 	edited, p := a.Past()
 	if a.editsBucket(t) || t.Slot != a.Slot {
-		edited, p = l.Now(), p.after(a, edited, l.Now())
+		edited, p = l.Now(), p.after(a, edited, l.Now(), t.Bucket.Burst)
 	}
 	a.edits.lowered, a.past = edited, p
 }
@@ -128,7 +163,7 @@ func (a *Account) slotPastAfter(l Log, t Terms) Past {
 	if !a.keepsPast(l) || !a.editsBucket(t) {
 		return a.slotPast
 	}
-	return a.slotPast.after(a, a.slotEdits.lowered, l.Now())
+	return a.slotPast.after(a, a.slotEdits.lowered, l.Now(), t.Bucket.Burst)
 }
 
 // InferEarlierRates has a gate work out what the log has not recorded, from the terms that the account had before.
@@ -145,7 +180,7 @@ func (a *Account) InferEarlierRates(before *Account) {
 	if missedAnEdit {
 		p = Past{}
 	} else if edited > since {
-		p = p.after(before, since, edited)
+		p = p.after(before, since, edited, a.Bucket.Burst)
 	}
 	a.past, a.slotPast = p, p
 }
@@ -154,9 +189,10 @@ func pastOf(edits *nodev1.LimitEdits, epoch uint64) (p Past) {
 	if edits == nil || edits.Epoch != epoch {
 		return p
 	}
-	for i, row := range edits.Past[:min(len(edits.Past), len(p))] {
-		p[i] = Era{Time(row.From), row.Gain, row.Slowest, row.Burst}
+	for i, row := range edits.Past[:min(len(edits.Past), len(p.eras))] {
+		p.eras[i] = Era{Time(row.From), row.Gain, row.Slowest, row.Burst}
 	}
+	p.Paid = Time(edits.Paid)
 	return p
 }
 

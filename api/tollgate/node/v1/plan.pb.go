@@ -129,6 +129,7 @@ type LimitEdits struct {
 	Enforced int64 `protobuf:"varint,251,opt,name=enforced,proto3" json:"enforced,omitempty"`
 	// For a bucket that each subject has: see account.Past. Since format 10.
 	Past []*EraRow `protobuf:"bytes,1103,rep,name=past,proto3" json:"past,omitempty"`
+	Paid int64     `protobuf:"varint,1104,opt,name=paid,proto3" json:"paid,omitempty"`
 	// The index of the last entry that may have lowered or enforced a short window. Since format 10.
 	TightenedIn   uint64 `protobuf:"varint,340,opt,name=tightened_in,json=tightenedIn,proto3" json:"tightened_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -233,6 +234,13 @@ func (x *LimitEdits) GetPast() []*EraRow {
 		return x.Past
 	}
 	return nil
+}
+
+func (x *LimitEdits) GetPaid() int64 {
+	if x != nil {
+		return x.Paid
+	}
+	return 0
 }
 
 func (x *LimitEdits) GetTightenedIn() uint64 {
@@ -536,7 +544,7 @@ const file_tollgate_node_v1_plan_proto_rawDesc = "" +
 	"\x06closes\x18\x03 \x01(\x03R\x06closes\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x06R\x05epoch\x122\n" +
 	"\x05edits\x18U \x01(\v2\x1c.tollgate.node.v1.LimitEditsR\x05edits\x12\x15\n" +
-	"\x05aside\x18\xac\x02 \x01(\bR\x05aside\"\xc0\x02\n" +
+	"\x05aside\x18\xac\x02 \x01(\bR\x05aside\"\xd5\x02\n" +
 	"\n" +
 	"LimitEdits\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x18\n" +
@@ -549,7 +557,8 @@ const file_tollgate_node_v1_plan_proto_rawDesc = "" +
 	"\aslowing\x18\x97\x01 \x01(\x12R\aslowing\x12\x17\n" +
 	"\x06shrink\x18\xfa\x01 \x01(\x12R\x06shrink\x12\x1b\n" +
 	"\benforced\x18\xfb\x01 \x01(\x03R\benforced\x12-\n" +
-	"\x04past\x18\xcf\b \x03(\v2\x18.tollgate.node.v1.EraRowR\x04past\x12\"\n" +
+	"\x04past\x18\xcf\b \x03(\v2\x18.tollgate.node.v1.EraRowR\x04past\x12\x13\n" +
+	"\x04paid\x18\xd0\b \x01(\x03R\x04paid\x12\"\n" +
 	"\ftightened_in\x18\xd4\x02 \x01(\x04R\vtightenedIn\"`\n" +
 	"\x06EraRow\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x12\n" +
