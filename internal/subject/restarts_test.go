@@ -209,3 +209,39 @@ func TestCallsDuringAPauseAreRefilledInIt(t *testing.T) {
 		}
 	})
 }
+
+// deployAbroad has another region's gates come and go for some hours, so that the log drops rosters.
+func (r *region) deployAbroad() {
+	for range 200 {
+		r.start("us/gate").kill()
+		r.seal()
+		r.now += time.Minute
+	}
+}
+
+func TestARegionThatIsNewOrWasLongAwayFearsOnlyItsOwnCrash(t *testing.T) {
+	for name, want := range map[string]int{"new": 100, "stopped": 70, "crashed": 0} {
+		t.Run(name, func(t *testing.T) {
+			r := newRegion(t, 0)
+			id := r.limit(perKey("acme", 100, 86400, 0))
+			var disk []*nodev1.SubjectParcel
+			if r.deployAbroad(); name != "new" {
+				g := r.start("eu/gate")
+				r.run(10 * time.Second)
+				r.mustPay(30, item(id, 1))
+				disk = g.bequeath()
+			}
+			if r.deployAbroad(); name == "crashed" { // and a later gate stops cleanly, so that the log forgets the first
+				g := r.start("eu/gate")
+				r.run(10 * time.Second)
+				disk = g.bequeath()
+				r.deployAbroad()
+			}
+			r.restart("eu/gate", disk)
+			r.run(10 * time.Second)
+			if paid, _ := r.spend(item(id, 1)); paid != want {
+				t.Errorf("%d calls were paid; want %d", paid, want)
+			}
+		})
+	}
+}

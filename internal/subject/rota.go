@@ -28,6 +28,7 @@ type stretch struct {
 	from         moment
 	now, earlier []crew
 	open         bool // the cluster has no gate, so the next to start is listed at once, whatever the horizons
+	deserted     bool // the region had no gate, though the rosters of that time may have been dropped
 }
 
 // A crew is the gates of one region in one roster.
@@ -58,11 +59,18 @@ func newRota(deal *ledger.Deal, region string) *rota {
 		}
 		return all
 	}
+	forgottenUntil := deal.ForgottenUntil(region)
+	if forgottenUntil < deal.Latest().From {
+		changes = append(changes, forgottenUntil)
+	}
 	slices.Sort(changes)
 	latest := deal.Latest()
 	r := &rota{deal: deal, latest: cmp.Or(crews[latest], crew{latest, -1})}
 	for _, t := range slices.Compact(changes) {
-		r.stretches = append(r.stretches, stretch{startOf(t), crewsAt(t), crewsAt(max(t-apprenticeship, 0)), len(latest.Gates) == 0 && t >= latest.From})
+		s := stretch{from: startOf(t), now: crewsAt(t), earlier: crewsAt(max(t-apprenticeship, 0)), open: len(latest.Gates) == 0 && t >= latest.From}
+		isRemembered := len(s.now) > 0 || t >= forgottenUntil
+		s.deserted = isRemembered && !slices.ContainsFunc(s.now, func(c crew) bool { return c.region >= 0 })
+		r.stretches = append(r.stretches, s)
 	}
 	return r
 }
@@ -102,6 +110,8 @@ func (r *rota) at(shard uint16, m moment) turn {
 	switch {
 	case s.open:
 		return turn{nil, undecided, until}
+	case s.deserted:
+		return turn{nil, certain, until}
 	case len(s.now) == 0 || len(s.earlier) == 0:
 		return turn{nil, forgotten, until}
 	}

@@ -106,6 +106,7 @@ func (l *Ledger) addRoster(change account.Change, gates []*nodev1.GateRow) {
 	l.putRoster(&nodev1.RosterRow{
 		Number: number, From: int64(change.From), Unsealed: change.Unsealed, Gates: gates, LastGate: l.lastGate, RegionWeights: weightsRow(l.regionWeights()),
 		Absences: absenceRows(l.absencesAmong(gates)), Missing: departureRows(l.departuresAmong(gates)), Deposited: int64(l.deal.Latest().deposited),
+		Forgotten: l.deal.Latest().forgotten,
 	})
 	l.recordReturns(gates)
 	if number%rostersBeforePruningInFormat8 == 0 || number%rostersBeforePruning == 0 && !l.deal.InFormat8() {
@@ -231,6 +232,7 @@ func (l *Ledger) dropUnusedRosters() {
 	}
 	if hasSubjects {
 		old = min(l.beforeStops(old), l.beforeDepartures())
+		l.keepLastTurns(used)
 	}
 	// A gate credits an idle bucket only with the windows that it can still derive.
 	const mostForBuckets = 64
@@ -243,41 +245,8 @@ func (l *Ledger) dropUnusedRosters() {
 			l.dirty[rowKey{rosterRow, r.Number}] = true
 		}
 	}
+	l.noteForgotten(dropped)
 	l.updateDeal(&nodev1.LedgerUpdate{DroppedRosters: dropped})
 	l.update.DroppedRosters = append(l.update.DroppedRosters, dropped...)
 	l.forgetDepositors()
-}
-
-// beforeStops returns a time, no later than t, that is before the stop of any region or cluster that was still away at t. A gate that
-// comes back with counts of subjects needs every roster since then, to tell that no other gate has counted meanwhile.
-func (l *Ledger) beforeStops(t account.Time) account.Time {
-	earliest := t
-	for _, r := range l.deal.rosters {
-		if r.Until != 0 && r.Until <= t {
-			continue
-		}
-		earliest = min(earliest, r.From)
-		for _, a := range r.absences {
-			earliest = min(earliest, a.since)
-		}
-	}
-	return earliest.Add(-turnMargin)
-}
-
-// turnMargin allows for a stop, and for the older roster that a gate's turn also depends on.
-const turnMargin = 30 * time.Second
-
-// beforeDepartures is like beforeStops, for any gate that has stopped or paused within the hour, though its region has others.
-func (l *Ledger) beforeDepartures() account.Time {
-	if l.deal.BeforeFormat10() {
-		return l.time
-	}
-	const mostRosters, mostBytes = 1024, 2 << 20 // since every snapshot has them
-	earliest, size := l.time.Add(-longestAbsence-turnMargin), 0
-	for i, r := range slices.Backward(l.deal.rosters) {
-		if size += r.bytes; r.Until != 0 && (size > mostBytes || len(l.deal.rosters)-i > mostRosters) {
-			return max(earliest, r.Until)
-		}
-	}
-	return earliest
 }

@@ -46,6 +46,7 @@ type Roster struct {
 	owned      [account.MaxRegions]bool // some gate of the region has an Owner number
 	absences   []absence                // those that have returned come first, in the order in which they did
 	departures []departure              // oldest first (fate.go)
+	forgotten  []*nodev1.ForgottenRow   // see turns.go
 
 	deposited account.Time // about when the newest deposit that still waits was made; zero if none waits
 	revision  uint32       // how often departures or deposited has changed
@@ -62,7 +63,7 @@ func rosterOf(row *nodev1.RosterRow) *Roster {
 	r := &Roster{
 		Number: row.Number, Change: account.Change{From: account.Time(row.From), Unsealed: row.Unsealed}, Until: account.Time(row.Until), LastGate: row.LastGate,
 		byNumber: map[uint32]*Gate{}, byIncarnation: map[uint64]*Gate{}, absences: absencesOf(row.Absences),
-		deposited: account.Time(row.Deposited), revision: row.Revision,
+		deposited: account.Time(row.Deposited), revision: row.Revision, forgotten: row.Forgotten,
 	}
 	r.RegionWeights = account.EvenWeights()
 	copy(r.RegionWeights[:], row.RegionWeights)
@@ -102,7 +103,7 @@ func (r *Roster) row() *nodev1.RosterRow {
 	row := &nodev1.RosterRow{Number: r.Number, From: int64(r.From), Until: int64(r.Until), Unsealed: r.Unsealed, LastGate: r.LastGate}
 	row.Absences, row.Missing = absenceRows(r.absences), departureRows(r.departures)
 	row.RegionWeights = weightsRow(r.RegionWeights)
-	row.Deposited, row.Revision = int64(r.deposited), r.revision
+	row.Deposited, row.Revision, row.Forgotten = int64(r.deposited), r.revision, r.forgotten
 	for _, g := range r.Gates {
 		row.Gates = append(row.Gates, &nodev1.GateRow{
 			Incarnation: g.Incarnation, Name: g.Name, Address: g.Address, Number: g.Number, Region: uint32(g.Region), Shards: g.Owns.Bytes(), Owner: g.Owner,

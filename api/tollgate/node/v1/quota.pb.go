@@ -1267,6 +1267,8 @@ type RosterRow struct {
 	Revision uint32 `protobuf:"varint,141,opt,name=revision,proto3" json:"revision,omitempty"`
 	// One byte for each region: the weight that an operator has given it. It is empty if all have the default.
 	RegionWeights []byte `protobuf:"bytes,150,opt,name=region_weights,json=regionWeights,proto3" json:"region_weights,omitempty"`
+	// What is remembered of the rosters that have been dropped. Only the latest roster's counts. Since format 10.
+	Forgotten     []*ForgottenRow `protobuf:"bytes,1100,rep,name=forgotten,proto3" json:"forgotten,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1378,6 +1380,66 @@ func (x *RosterRow) GetRegionWeights() []byte {
 	return nil
 }
 
+func (x *RosterRow) GetForgotten() []*ForgottenRow {
+	if x != nil {
+		return x.Forgotten
+	}
+	return nil
+}
+
+// ForgottenRow says that no dropped roster listed a region after some time. The first names none, and holds for all that are not named.
+type ForgottenRow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Region        string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	Until         int64                  `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForgottenRow) Reset() {
+	*x = ForgottenRow{}
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForgottenRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForgottenRow) ProtoMessage() {}
+
+func (x *ForgottenRow) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForgottenRow.ProtoReflect.Descriptor instead.
+func (*ForgottenRow) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ForgottenRow) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *ForgottenRow) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
 // MissingRow is a gate that has left the roster, and has not said that it handed over its units.
 type MissingRow struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1394,7 +1456,7 @@ type MissingRow struct {
 
 func (x *MissingRow) Reset() {
 	*x = MissingRow{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[14]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1406,7 +1468,7 @@ func (x *MissingRow) String() string {
 func (*MissingRow) ProtoMessage() {}
 
 func (x *MissingRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[14]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1419,7 +1481,7 @@ func (x *MissingRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissingRow.ProtoReflect.Descriptor instead.
 func (*MissingRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{14}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MissingRow) GetIncarnation() uint64 {
@@ -1471,7 +1533,7 @@ type AbsenceRow struct {
 
 func (x *AbsenceRow) Reset() {
 	*x = AbsenceRow{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[15]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1483,7 +1545,7 @@ func (x *AbsenceRow) String() string {
 func (*AbsenceRow) ProtoMessage() {}
 
 func (x *AbsenceRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[15]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1496,7 +1558,7 @@ func (x *AbsenceRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbsenceRow.ProtoReflect.Descriptor instead.
 func (*AbsenceRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{15}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AbsenceRow) GetRegion() uint32 {
@@ -1565,7 +1627,7 @@ type AccountRow struct {
 
 func (x *AccountRow) Reset() {
 	*x = AccountRow{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[16]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +1639,7 @@ func (x *AccountRow) String() string {
 func (*AccountRow) ProtoMessage() {}
 
 func (x *AccountRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[16]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1652,7 @@ func (x *AccountRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountRow.ProtoReflect.Descriptor instead.
 func (*AccountRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{16}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AccountRow) GetId() uint32 {
@@ -1771,7 +1833,7 @@ type StandingRow struct {
 
 func (x *StandingRow) Reset() {
 	*x = StandingRow{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[17]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1783,7 +1845,7 @@ func (x *StandingRow) String() string {
 func (*StandingRow) ProtoMessage() {}
 
 func (x *StandingRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[17]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1796,7 +1858,7 @@ func (x *StandingRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandingRow.ProtoReflect.Descriptor instead.
 func (*StandingRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{17}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StandingRow) GetFrom() int64 {
@@ -1866,7 +1928,7 @@ type LedgerRow struct {
 
 func (x *LedgerRow) Reset() {
 	*x = LedgerRow{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[18]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1878,7 +1940,7 @@ func (x *LedgerRow) String() string {
 func (*LedgerRow) ProtoMessage() {}
 
 func (x *LedgerRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[18]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1891,7 +1953,7 @@ func (x *LedgerRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerRow.ProtoReflect.Descriptor instead.
 func (*LedgerRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{18}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LedgerRow) GetKind() isLedgerRow_Kind {
@@ -2110,7 +2172,7 @@ type RegionSettings struct {
 
 func (x *RegionSettings) Reset() {
 	*x = RegionSettings{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[19]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2122,7 +2184,7 @@ func (x *RegionSettings) String() string {
 func (*RegionSettings) ProtoMessage() {}
 
 func (x *RegionSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[19]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2135,7 +2197,7 @@ func (x *RegionSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionSettings.ProtoReflect.Descriptor instead.
 func (*RegionSettings) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{19}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RegionSettings) GetRegions() []*v1.Region {
@@ -2176,7 +2238,7 @@ type LedgerHead struct {
 
 func (x *LedgerHead) Reset() {
 	*x = LedgerHead{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[20]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2188,7 +2250,7 @@ func (x *LedgerHead) String() string {
 func (*LedgerHead) ProtoMessage() {}
 
 func (x *LedgerHead) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[20]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2201,7 +2263,7 @@ func (x *LedgerHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerHead.ProtoReflect.Descriptor instead.
 func (*LedgerHead) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{20}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LedgerHead) GetEpoch() *EpochRow {
@@ -2327,7 +2389,7 @@ type DatedEdit struct {
 
 func (x *DatedEdit) Reset() {
 	*x = DatedEdit{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[21]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2339,7 +2401,7 @@ func (x *DatedEdit) String() string {
 func (*DatedEdit) ProtoMessage() {}
 
 func (x *DatedEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[21]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2352,7 +2414,7 @@ func (x *DatedEdit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DatedEdit.ProtoReflect.Descriptor instead.
 func (*DatedEdit) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{21}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DatedEdit) GetTime() int64 {
@@ -2380,7 +2442,7 @@ type KeeperRow struct {
 
 func (x *KeeperRow) Reset() {
 	*x = KeeperRow{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[22]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2392,7 +2454,7 @@ func (x *KeeperRow) String() string {
 func (*KeeperRow) ProtoMessage() {}
 
 func (x *KeeperRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[22]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2405,7 +2467,7 @@ func (x *KeeperRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeeperRow.ProtoReflect.Descriptor instead.
 func (*KeeperRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{22}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *KeeperRow) GetName() string {
@@ -2454,7 +2516,7 @@ type QuotaBatch struct {
 
 func (x *QuotaBatch) Reset() {
 	*x = QuotaBatch{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[23]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2466,7 +2528,7 @@ func (x *QuotaBatch) String() string {
 func (*QuotaBatch) ProtoMessage() {}
 
 func (x *QuotaBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[23]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2479,7 +2541,7 @@ func (x *QuotaBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaBatch.ProtoReflect.Descriptor instead.
 func (*QuotaBatch) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{23}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *QuotaBatch) GetHello() *Hello {
@@ -2557,7 +2619,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[24]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2569,7 +2631,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[24]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2582,7 +2644,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{24}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Tally) GetRound() int64 {
@@ -2626,7 +2688,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[25]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2638,7 +2700,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[25]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2651,7 +2713,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{25}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Hello) GetIncarnation() uint64 {
@@ -2728,7 +2790,7 @@ type Frame struct {
 
 func (x *Frame) Reset() {
 	*x = Frame{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[26]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2740,7 +2802,7 @@ func (x *Frame) String() string {
 func (*Frame) ProtoMessage() {}
 
 func (x *Frame) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[26]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2753,7 +2815,7 @@ func (x *Frame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frame.ProtoReflect.Descriptor instead.
 func (*Frame) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{26}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Frame) GetFrom() uint32 {
@@ -2847,7 +2909,7 @@ type DebtStatement struct {
 
 func (x *DebtStatement) Reset() {
 	*x = DebtStatement{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[27]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2859,7 +2921,7 @@ func (x *DebtStatement) String() string {
 func (*DebtStatement) ProtoMessage() {}
 
 func (x *DebtStatement) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[27]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2872,7 +2934,7 @@ func (x *DebtStatement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DebtStatement.ProtoReflect.Descriptor instead.
 func (*DebtStatement) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{27}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DebtStatement) GetEditsThrough() uint64 {
@@ -2963,7 +3025,7 @@ type Loans struct {
 
 func (x *Loans) Reset() {
 	*x = Loans{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[28]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2975,7 +3037,7 @@ func (x *Loans) String() string {
 func (*Loans) ProtoMessage() {}
 
 func (x *Loans) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[28]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2988,7 +3050,7 @@ func (x *Loans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loans.ProtoReflect.Descriptor instead.
 func (*Loans) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{28}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Loans) GetEpoch() uint64 {
@@ -3024,7 +3086,7 @@ type Loan struct {
 
 func (x *Loan) Reset() {
 	*x = Loan{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[29]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3036,7 +3098,7 @@ func (x *Loan) String() string {
 func (*Loan) ProtoMessage() {}
 
 func (x *Loan) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[29]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3049,7 +3111,7 @@ func (x *Loan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loan.ProtoReflect.Descriptor instead.
 func (*Loan) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{29}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Loan) GetAccount() uint32 {
@@ -3121,7 +3183,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[30]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3133,7 +3195,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[30]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3146,7 +3208,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{30}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Survey) GetKeeper() string {
@@ -3224,7 +3286,7 @@ type SurveyLine struct {
 
 func (x *SurveyLine) Reset() {
 	*x = SurveyLine{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[31]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3236,7 +3298,7 @@ func (x *SurveyLine) String() string {
 func (*SurveyLine) ProtoMessage() {}
 
 func (x *SurveyLine) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[31]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3249,7 +3311,7 @@ func (x *SurveyLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyLine.ProtoReflect.Descriptor instead.
 func (*SurveyLine) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{31}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SurveyLine) GetAccount() uint32 {
@@ -3427,7 +3489,7 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\x06region\x18\x05 \x01(\rR\x06region\x12\x16\n" +
 	"\x06shards\x18\x06 \x01(\fR\x06shards\x12\x14\n" +
 	"\x05owner\x18\a \x01(\rR\x05owner\x12\x18\n" +
-	"\aloading\x18U \x01(\bR\aloading\"\x8d\x03\n" +
+	"\aloading\x18U \x01(\bR\aloading\"\xcc\x03\n" +
 	"\tRosterRow\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x14\n" +
@@ -3439,7 +3501,11 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\amissing\x18U \x03(\v2\x1c.tollgate.node.v1.MissingRowR\amissing\x12\x1d\n" +
 	"\tdeposited\x18\x8c\x01 \x01(\x03R\tdeposited\x12\x1b\n" +
 	"\brevision\x18\x8d\x01 \x01(\rR\brevision\x12&\n" +
-	"\x0eregion_weights\x18\x96\x01 \x01(\fR\rregionWeights\"\x95\x01\n" +
+	"\x0eregion_weights\x18\x96\x01 \x01(\fR\rregionWeights\x12=\n" +
+	"\tforgotten\x18\xcc\b \x03(\v2\x1e.tollgate.node.v1.ForgottenRowR\tforgotten\"<\n" +
+	"\fForgottenRow\x12\x16\n" +
+	"\x06region\x18\x01 \x01(\tR\x06region\x12\x14\n" +
+	"\x05until\x18\x02 \x01(\x03R\x05until\"\x95\x01\n" +
 	"\n" +
 	"MissingRow\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x12\n" +
@@ -3637,7 +3703,7 @@ func file_tollgate_node_v1_quota_proto_rawDescGZIP() []byte {
 	return file_tollgate_node_v1_quota_proto_rawDescData
 }
 
-var file_tollgate_node_v1_quota_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_tollgate_node_v1_quota_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_tollgate_node_v1_quota_proto_goTypes = []any{
 	(*QuotaCommand)(nil),          // 0: tollgate.node.v1.QuotaCommand
 	(*Presence)(nil),              // 1: tollgate.node.v1.Presence
@@ -3653,42 +3719,43 @@ var file_tollgate_node_v1_quota_proto_goTypes = []any{
 	(*EpochRow)(nil),              // 11: tollgate.node.v1.EpochRow
 	(*GateRow)(nil),               // 12: tollgate.node.v1.GateRow
 	(*RosterRow)(nil),             // 13: tollgate.node.v1.RosterRow
-	(*MissingRow)(nil),            // 14: tollgate.node.v1.MissingRow
-	(*AbsenceRow)(nil),            // 15: tollgate.node.v1.AbsenceRow
-	(*AccountRow)(nil),            // 16: tollgate.node.v1.AccountRow
-	(*StandingRow)(nil),           // 17: tollgate.node.v1.StandingRow
-	(*LedgerRow)(nil),             // 18: tollgate.node.v1.LedgerRow
-	(*RegionSettings)(nil),        // 19: tollgate.node.v1.RegionSettings
-	(*LedgerHead)(nil),            // 20: tollgate.node.v1.LedgerHead
-	(*DatedEdit)(nil),             // 21: tollgate.node.v1.DatedEdit
-	(*KeeperRow)(nil),             // 22: tollgate.node.v1.KeeperRow
-	(*QuotaBatch)(nil),            // 23: tollgate.node.v1.QuotaBatch
-	(*Tally)(nil),                 // 24: tollgate.node.v1.Tally
-	(*Hello)(nil),                 // 25: tollgate.node.v1.Hello
-	(*Frame)(nil),                 // 26: tollgate.node.v1.Frame
-	(*DebtStatement)(nil),         // 27: tollgate.node.v1.DebtStatement
-	(*Loans)(nil),                 // 28: tollgate.node.v1.Loans
-	(*Loan)(nil),                  // 29: tollgate.node.v1.Loan
-	(*Survey)(nil),                // 30: tollgate.node.v1.Survey
-	(*SurveyLine)(nil),            // 31: tollgate.node.v1.SurveyLine
-	nil,                           // 32: tollgate.node.v1.DebtStatement.LostEntry
-	(*BrokerCommand)(nil),         // 33: tollgate.node.v1.BrokerCommand
-	(*BrokerVote)(nil),            // 34: tollgate.node.v1.BrokerVote
-	(*ArrearsRow)(nil),            // 35: tollgate.node.v1.ArrearsRow
-	(*Slot)(nil),                  // 36: tollgate.node.v1.Slot
-	(*LongUpdate)(nil),            // 37: tollgate.node.v1.LongUpdate
-	(*LimitEdits)(nil),            // 38: tollgate.node.v1.LimitEdits
-	(*RegionRow)(nil),             // 39: tollgate.node.v1.RegionRow
-	(*LongTermsRow)(nil),          // 40: tollgate.node.v1.LongTermsRow
-	(*ShareRow)(nil),              // 41: tollgate.node.v1.ShareRow
-	(*UnlistedRow)(nil),           // 42: tollgate.node.v1.UnlistedRow
-	(*Weighings)(nil),             // 43: tollgate.node.v1.Weighings
-	(*v1.Region)(nil),             // 44: tollgate.v1.Region
-	(*MarkRequest)(nil),           // 45: tollgate.node.v1.MarkRequest
-	(*MarkReply)(nil),             // 46: tollgate.node.v1.MarkReply
-	(*ShareChange)(nil),           // 47: tollgate.node.v1.ShareChange
-	(*v1.ShadowRulesRequest)(nil), // 48: tollgate.v1.ShadowRulesRequest
-	(*v1.ShadowRule)(nil),         // 49: tollgate.v1.ShadowRule
+	(*ForgottenRow)(nil),          // 14: tollgate.node.v1.ForgottenRow
+	(*MissingRow)(nil),            // 15: tollgate.node.v1.MissingRow
+	(*AbsenceRow)(nil),            // 16: tollgate.node.v1.AbsenceRow
+	(*AccountRow)(nil),            // 17: tollgate.node.v1.AccountRow
+	(*StandingRow)(nil),           // 18: tollgate.node.v1.StandingRow
+	(*LedgerRow)(nil),             // 19: tollgate.node.v1.LedgerRow
+	(*RegionSettings)(nil),        // 20: tollgate.node.v1.RegionSettings
+	(*LedgerHead)(nil),            // 21: tollgate.node.v1.LedgerHead
+	(*DatedEdit)(nil),             // 22: tollgate.node.v1.DatedEdit
+	(*KeeperRow)(nil),             // 23: tollgate.node.v1.KeeperRow
+	(*QuotaBatch)(nil),            // 24: tollgate.node.v1.QuotaBatch
+	(*Tally)(nil),                 // 25: tollgate.node.v1.Tally
+	(*Hello)(nil),                 // 26: tollgate.node.v1.Hello
+	(*Frame)(nil),                 // 27: tollgate.node.v1.Frame
+	(*DebtStatement)(nil),         // 28: tollgate.node.v1.DebtStatement
+	(*Loans)(nil),                 // 29: tollgate.node.v1.Loans
+	(*Loan)(nil),                  // 30: tollgate.node.v1.Loan
+	(*Survey)(nil),                // 31: tollgate.node.v1.Survey
+	(*SurveyLine)(nil),            // 32: tollgate.node.v1.SurveyLine
+	nil,                           // 33: tollgate.node.v1.DebtStatement.LostEntry
+	(*BrokerCommand)(nil),         // 34: tollgate.node.v1.BrokerCommand
+	(*BrokerVote)(nil),            // 35: tollgate.node.v1.BrokerVote
+	(*ArrearsRow)(nil),            // 36: tollgate.node.v1.ArrearsRow
+	(*Slot)(nil),                  // 37: tollgate.node.v1.Slot
+	(*LongUpdate)(nil),            // 38: tollgate.node.v1.LongUpdate
+	(*LimitEdits)(nil),            // 39: tollgate.node.v1.LimitEdits
+	(*RegionRow)(nil),             // 40: tollgate.node.v1.RegionRow
+	(*LongTermsRow)(nil),          // 41: tollgate.node.v1.LongTermsRow
+	(*ShareRow)(nil),              // 42: tollgate.node.v1.ShareRow
+	(*UnlistedRow)(nil),           // 43: tollgate.node.v1.UnlistedRow
+	(*Weighings)(nil),             // 44: tollgate.node.v1.Weighings
+	(*v1.Region)(nil),             // 45: tollgate.v1.Region
+	(*MarkRequest)(nil),           // 46: tollgate.node.v1.MarkRequest
+	(*MarkReply)(nil),             // 47: tollgate.node.v1.MarkReply
+	(*ShareChange)(nil),           // 48: tollgate.node.v1.ShareChange
+	(*v1.ShadowRulesRequest)(nil), // 49: tollgate.v1.ShadowRulesRequest
+	(*v1.ShadowRule)(nil),         // 50: tollgate.v1.ShadowRule
 }
 var file_tollgate_node_v1_quota_proto_depIdxs = []int32{
 	1,  // 0: tollgate.node.v1.QuotaCommand.presence:type_name -> tollgate.node.v1.Presence
@@ -3698,67 +3765,68 @@ var file_tollgate_node_v1_quota_proto_depIdxs = []int32{
 	6,  // 4: tollgate.node.v1.QuotaCommand.deposits:type_name -> tollgate.node.v1.Deposit
 	12, // 5: tollgate.node.v1.QuotaCommand.owners:type_name -> tollgate.node.v1.GateRow
 	4,  // 6: tollgate.node.v1.QuotaCommand.scatters:type_name -> tollgate.node.v1.ScatterRequest
-	33, // 7: tollgate.node.v1.QuotaCommand.broker:type_name -> tollgate.node.v1.BrokerCommand
-	34, // 8: tollgate.node.v1.QuotaCommand.votes:type_name -> tollgate.node.v1.BrokerVote
-	35, // 9: tollgate.node.v1.QuotaCommand.arrears:type_name -> tollgate.node.v1.ArrearsRow
+	34, // 7: tollgate.node.v1.QuotaCommand.broker:type_name -> tollgate.node.v1.BrokerCommand
+	35, // 8: tollgate.node.v1.QuotaCommand.votes:type_name -> tollgate.node.v1.BrokerVote
+	36, // 9: tollgate.node.v1.QuotaCommand.arrears:type_name -> tollgate.node.v1.ArrearsRow
 	12, // 10: tollgate.node.v1.Presence.gates:type_name -> tollgate.node.v1.GateRow
-	26, // 11: tollgate.node.v1.Deposit.frame:type_name -> tollgate.node.v1.Frame
+	27, // 11: tollgate.node.v1.Deposit.frame:type_name -> tollgate.node.v1.Frame
 	7,  // 12: tollgate.node.v1.Deposit.receipts:type_name -> tollgate.node.v1.Receipts
 	5,  // 13: tollgate.node.v1.Deposit.awards:type_name -> tollgate.node.v1.Draw
 	8,  // 14: tollgate.node.v1.Receipts.senders:type_name -> tollgate.node.v1.FrameReceipt
 	7,  // 15: tollgate.node.v1.DepositorRow.receipts:type_name -> tollgate.node.v1.Receipts
 	11, // 16: tollgate.node.v1.LedgerUpdate.epoch:type_name -> tollgate.node.v1.EpochRow
 	13, // 17: tollgate.node.v1.LedgerUpdate.rosters:type_name -> tollgate.node.v1.RosterRow
-	16, // 18: tollgate.node.v1.LedgerUpdate.accounts:type_name -> tollgate.node.v1.AccountRow
+	17, // 18: tollgate.node.v1.LedgerUpdate.accounts:type_name -> tollgate.node.v1.AccountRow
 	5,  // 19: tollgate.node.v1.LedgerUpdate.awards:type_name -> tollgate.node.v1.Draw
 	6,  // 20: tollgate.node.v1.LedgerUpdate.deliveries:type_name -> tollgate.node.v1.Deposit
-	36, // 21: tollgate.node.v1.LedgerUpdate.slots:type_name -> tollgate.node.v1.Slot
-	37, // 22: tollgate.node.v1.LedgerUpdate.long:type_name -> tollgate.node.v1.LongUpdate
+	37, // 21: tollgate.node.v1.LedgerUpdate.slots:type_name -> tollgate.node.v1.Slot
+	38, // 22: tollgate.node.v1.LedgerUpdate.long:type_name -> tollgate.node.v1.LongUpdate
 	6,  // 23: tollgate.node.v1.LedgerUpdate.taken:type_name -> tollgate.node.v1.Deposit
 	6,  // 24: tollgate.node.v1.LedgerUpdate.records:type_name -> tollgate.node.v1.Deposit
 	12, // 25: tollgate.node.v1.RosterRow.gates:type_name -> tollgate.node.v1.GateRow
-	15, // 26: tollgate.node.v1.RosterRow.absences:type_name -> tollgate.node.v1.AbsenceRow
-	14, // 27: tollgate.node.v1.RosterRow.missing:type_name -> tollgate.node.v1.MissingRow
-	17, // 28: tollgate.node.v1.AccountRow.standings:type_name -> tollgate.node.v1.StandingRow
-	5,  // 29: tollgate.node.v1.AccountRow.drawn:type_name -> tollgate.node.v1.Draw
-	38, // 30: tollgate.node.v1.AccountRow.edits:type_name -> tollgate.node.v1.LimitEdits
-	38, // 31: tollgate.node.v1.AccountRow.slot_edits:type_name -> tollgate.node.v1.LimitEdits
-	20, // 32: tollgate.node.v1.LedgerRow.head:type_name -> tollgate.node.v1.LedgerHead
-	13, // 33: tollgate.node.v1.LedgerRow.roster:type_name -> tollgate.node.v1.RosterRow
-	16, // 34: tollgate.node.v1.LedgerRow.account:type_name -> tollgate.node.v1.AccountRow
-	22, // 35: tollgate.node.v1.LedgerRow.keeper:type_name -> tollgate.node.v1.KeeperRow
-	6,  // 36: tollgate.node.v1.LedgerRow.deposit:type_name -> tollgate.node.v1.Deposit
-	39, // 37: tollgate.node.v1.LedgerRow.region:type_name -> tollgate.node.v1.RegionRow
-	40, // 38: tollgate.node.v1.LedgerRow.long_terms:type_name -> tollgate.node.v1.LongTermsRow
-	41, // 39: tollgate.node.v1.LedgerRow.share:type_name -> tollgate.node.v1.ShareRow
-	9,  // 40: tollgate.node.v1.LedgerRow.depositor:type_name -> tollgate.node.v1.DepositorRow
-	42, // 41: tollgate.node.v1.LedgerRow.unlisted:type_name -> tollgate.node.v1.UnlistedRow
-	19, // 42: tollgate.node.v1.LedgerRow.region_settings:type_name -> tollgate.node.v1.RegionSettings
-	43, // 43: tollgate.node.v1.LedgerRow.weighings:type_name -> tollgate.node.v1.Weighings
-	35, // 44: tollgate.node.v1.LedgerRow.arrears:type_name -> tollgate.node.v1.ArrearsRow
-	44, // 45: tollgate.node.v1.RegionSettings.regions:type_name -> tollgate.v1.Region
-	11, // 46: tollgate.node.v1.LedgerHead.epoch:type_name -> tollgate.node.v1.EpochRow
-	21, // 47: tollgate.node.v1.LedgerHead.dated_edits:type_name -> tollgate.node.v1.DatedEdit
-	12, // 48: tollgate.node.v1.KeeperRow.gates:type_name -> tollgate.node.v1.GateRow
-	25, // 49: tollgate.node.v1.QuotaBatch.hello:type_name -> tollgate.node.v1.Hello
-	26, // 50: tollgate.node.v1.QuotaBatch.frames:type_name -> tollgate.node.v1.Frame
-	0,  // 51: tollgate.node.v1.QuotaBatch.command:type_name -> tollgate.node.v1.QuotaCommand
-	30, // 52: tollgate.node.v1.QuotaBatch.surveys:type_name -> tollgate.node.v1.Survey
-	24, // 53: tollgate.node.v1.QuotaBatch.tally:type_name -> tollgate.node.v1.Tally
-	45, // 54: tollgate.node.v1.QuotaBatch.request:type_name -> tollgate.node.v1.MarkRequest
-	46, // 55: tollgate.node.v1.QuotaBatch.reply:type_name -> tollgate.node.v1.MarkReply
-	47, // 56: tollgate.node.v1.QuotaBatch.wanted:type_name -> tollgate.node.v1.ShareChange
-	27, // 57: tollgate.node.v1.Frame.statement:type_name -> tollgate.node.v1.DebtStatement
-	32, // 58: tollgate.node.v1.DebtStatement.lost:type_name -> tollgate.node.v1.DebtStatement.LostEntry
-	29, // 59: tollgate.node.v1.Loans.loans:type_name -> tollgate.node.v1.Loan
-	31, // 60: tollgate.node.v1.Survey.lines:type_name -> tollgate.node.v1.SurveyLine
-	48, // 61: tollgate.node.v1.Survey.shadows:type_name -> tollgate.v1.ShadowRulesRequest
-	49, // 62: tollgate.node.v1.Survey.shadow_rules:type_name -> tollgate.v1.ShadowRule
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	16, // 26: tollgate.node.v1.RosterRow.absences:type_name -> tollgate.node.v1.AbsenceRow
+	15, // 27: tollgate.node.v1.RosterRow.missing:type_name -> tollgate.node.v1.MissingRow
+	14, // 28: tollgate.node.v1.RosterRow.forgotten:type_name -> tollgate.node.v1.ForgottenRow
+	18, // 29: tollgate.node.v1.AccountRow.standings:type_name -> tollgate.node.v1.StandingRow
+	5,  // 30: tollgate.node.v1.AccountRow.drawn:type_name -> tollgate.node.v1.Draw
+	39, // 31: tollgate.node.v1.AccountRow.edits:type_name -> tollgate.node.v1.LimitEdits
+	39, // 32: tollgate.node.v1.AccountRow.slot_edits:type_name -> tollgate.node.v1.LimitEdits
+	21, // 33: tollgate.node.v1.LedgerRow.head:type_name -> tollgate.node.v1.LedgerHead
+	13, // 34: tollgate.node.v1.LedgerRow.roster:type_name -> tollgate.node.v1.RosterRow
+	17, // 35: tollgate.node.v1.LedgerRow.account:type_name -> tollgate.node.v1.AccountRow
+	23, // 36: tollgate.node.v1.LedgerRow.keeper:type_name -> tollgate.node.v1.KeeperRow
+	6,  // 37: tollgate.node.v1.LedgerRow.deposit:type_name -> tollgate.node.v1.Deposit
+	40, // 38: tollgate.node.v1.LedgerRow.region:type_name -> tollgate.node.v1.RegionRow
+	41, // 39: tollgate.node.v1.LedgerRow.long_terms:type_name -> tollgate.node.v1.LongTermsRow
+	42, // 40: tollgate.node.v1.LedgerRow.share:type_name -> tollgate.node.v1.ShareRow
+	9,  // 41: tollgate.node.v1.LedgerRow.depositor:type_name -> tollgate.node.v1.DepositorRow
+	43, // 42: tollgate.node.v1.LedgerRow.unlisted:type_name -> tollgate.node.v1.UnlistedRow
+	20, // 43: tollgate.node.v1.LedgerRow.region_settings:type_name -> tollgate.node.v1.RegionSettings
+	44, // 44: tollgate.node.v1.LedgerRow.weighings:type_name -> tollgate.node.v1.Weighings
+	36, // 45: tollgate.node.v1.LedgerRow.arrears:type_name -> tollgate.node.v1.ArrearsRow
+	45, // 46: tollgate.node.v1.RegionSettings.regions:type_name -> tollgate.v1.Region
+	11, // 47: tollgate.node.v1.LedgerHead.epoch:type_name -> tollgate.node.v1.EpochRow
+	22, // 48: tollgate.node.v1.LedgerHead.dated_edits:type_name -> tollgate.node.v1.DatedEdit
+	12, // 49: tollgate.node.v1.KeeperRow.gates:type_name -> tollgate.node.v1.GateRow
+	26, // 50: tollgate.node.v1.QuotaBatch.hello:type_name -> tollgate.node.v1.Hello
+	27, // 51: tollgate.node.v1.QuotaBatch.frames:type_name -> tollgate.node.v1.Frame
+	0,  // 52: tollgate.node.v1.QuotaBatch.command:type_name -> tollgate.node.v1.QuotaCommand
+	31, // 53: tollgate.node.v1.QuotaBatch.surveys:type_name -> tollgate.node.v1.Survey
+	25, // 54: tollgate.node.v1.QuotaBatch.tally:type_name -> tollgate.node.v1.Tally
+	46, // 55: tollgate.node.v1.QuotaBatch.request:type_name -> tollgate.node.v1.MarkRequest
+	47, // 56: tollgate.node.v1.QuotaBatch.reply:type_name -> tollgate.node.v1.MarkReply
+	48, // 57: tollgate.node.v1.QuotaBatch.wanted:type_name -> tollgate.node.v1.ShareChange
+	28, // 58: tollgate.node.v1.Frame.statement:type_name -> tollgate.node.v1.DebtStatement
+	33, // 59: tollgate.node.v1.DebtStatement.lost:type_name -> tollgate.node.v1.DebtStatement.LostEntry
+	30, // 60: tollgate.node.v1.Loans.loans:type_name -> tollgate.node.v1.Loan
+	32, // 61: tollgate.node.v1.Survey.lines:type_name -> tollgate.node.v1.SurveyLine
+	49, // 62: tollgate.node.v1.Survey.shadows:type_name -> tollgate.v1.ShadowRulesRequest
+	50, // 63: tollgate.node.v1.Survey.shadow_rules:type_name -> tollgate.v1.ShadowRule
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_quota_proto_init() }
@@ -3768,7 +3836,7 @@ func file_tollgate_node_v1_quota_proto_init() {
 	}
 	file_tollgate_node_v1_long_proto_init()
 	file_tollgate_node_v1_plan_proto_init()
-	file_tollgate_node_v1_quota_proto_msgTypes[18].OneofWrappers = []any{
+	file_tollgate_node_v1_quota_proto_msgTypes[19].OneofWrappers = []any{
 		(*LedgerRow_Head)(nil),
 		(*LedgerRow_Roster)(nil),
 		(*LedgerRow_Account)(nil),
@@ -3783,14 +3851,14 @@ func file_tollgate_node_v1_quota_proto_init() {
 		(*LedgerRow_Weighings)(nil),
 		(*LedgerRow_Arrears)(nil),
 	}
-	file_tollgate_node_v1_quota_proto_msgTypes[31].OneofWrappers = []any{}
+	file_tollgate_node_v1_quota_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_node_v1_quota_proto_rawDesc), len(file_tollgate_node_v1_quota_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
