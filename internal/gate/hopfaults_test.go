@@ -122,9 +122,6 @@ func TestACallDoesNotWaitForAnotherTenantsCountingGate(t *testing.T) {
 // The client stays with one gate. Its last call also meets a limit for each key, which the other gate counts.
 func TestRateLimitIsExactAtOneGateThoughACallHops(t *testing.T) {
 	knownbug.WithControl(t, func(t *testing.T, hops bool) {
-		if hops && knownbug.Shows(t, "RC3", "after 31 calls, 999999999 of") {
-			return
-		}
 		virtual.Test(t, func(t *testing.T) {
 			r, row := newRegion(t, &tollgatev1.Limit{Per: "key", Scope: "region", PathPrefix: "/each"}), dealtAway(1e9)
 			row.Id, row.Shard = 2, uint32(account.ShardOf("acme"))

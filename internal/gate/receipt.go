@@ -6,6 +6,7 @@ import (
 
 	"github.com/tollgate/tollgate/internal/hop"
 	"github.com/tollgate/tollgate/internal/policy"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 )
 
@@ -62,7 +63,18 @@ func (g *Gate) takeReceipt(a *Answer) (taken bool) {
 
 func (g *Gate) answerByBill(a *Answer) {
 	a.state = ready
+	if hasSubjects, _ := a.subjectLimits(); hasSubjects && a.bill.Outcome == grant.Paid && !a.isPaidHere() {
+		g.notePaidElsewhere(a)
+	}
 	g.readBill(a)
+}
+
+// notePaidElsewhere keeps RateLimit exact at a gate that pays for some of a tenant's calls itself.
+func (g *Gate) notePaidElsewhere(a *Answer) {
+	for i := 0; i < len(a.bill.Lines) && g.front == nil; i++ {
+		line := &a.bill.Lines[i]
+		g.quota.Table().NotePaidElsewhere(&a.errand.Items[line.Index].Item, line, account.TimeOf(a.At.Wall))
+	}
 }
 
 // takeLatePayment answers a call that was paid for after a wait, or whose receipt has outlasted its lease.
