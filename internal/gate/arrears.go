@@ -45,10 +45,10 @@ type owing struct {
 
 // arrears are a gate's debts.
 type arrears struct {
-	calls   atomic.Int64  // in all of them
-	dropped atomic.Uint64 // calls for which there was no room
-	added   chan struct{} // has room for one value
-	grown   atomic.Bool   // a call has been added since dueNotice last looked
+	calls    atomic.Int64  // in all of them
+	dropped  atomic.Uint64 // calls for which there was no room
+	added    chan struct{} // has room for one value
+	stopping atomic.Bool
 	// answersAsItStops is set for a gate that may have left the roster, and whose hand-over has or will have its counts.
 	answersAsItStops atomic.Bool
 
@@ -64,7 +64,6 @@ func newArrears() *arrears { return &arrears{added: make(chan struct{}, 1), debt
 func (ar *arrears) add(d debt) {
 	ar.mu.Lock()
 	defer ar.mu.Unlock()
-	defer ar.grown.Store(true)
 	o := ar.debts[d]
 	if o.calls == 0 && len(ar.debts) >= mostDebts {
 		ar.dropped.Add(1)
@@ -111,12 +110,19 @@ func (ar *arrears) some(now time.Duration) map[debt]int64 {
 
 // owe notes that a call was allowed, and that one of its shadows has not counted it.
 func (g *Gate) owe(item hop.Item, now clock.Instant) {
+	g.arrears.noticeMu.Lock()
+	defer g.arrears.noticeMu.Unlock()
+	g.oweLocked(item, now)
+}
+
+func (g *Gate) oweLocked(item hop.Item, now clock.Instant) {
 	table := g.quota.Table()
 	var terms grant.SubjectTerms
 	table.SubjectTerms(&item.Item, &terms) // which are filled in for any account
 	if terms.Period == 0 {                 // the limit has gone
 		return
 	}
+	g.arrears.notice.extend(now, []uint32{item.Account})
 	item.Quoted, item.Created = true, terms.Created
 	refill := time.Duration(terms.Bucket.Seconds) * time.Second
 	g.arrears.add(debt{item, table.Deal().Epoch, terms.Period.At(account.TimeOf(now.Wall)).End.Add(refill)})

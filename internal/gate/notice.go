@@ -7,6 +7,7 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/quota/account"
+	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 )
 
@@ -29,21 +30,28 @@ const (
 type notice struct {
 	// until only rises. first is what it was when the gate last fell into arrears: a row from before that is about to be paid.
 	first, until account.Time
-	open         bool // the gate is in arrears, or about to be
-	sent         bool // a keeper may have heard of it, and the log has yet to say that it is paid
-	// Calls wait for the log until awaitedUntil, which is zero while it has the notice. Until heldUntil the notice stays open for them.
+	accounts     []uint32 // as ledger.JoinAccounts has them; replaced and never edited
+	open         bool     // the gate is in arrears, or about to be
+	sent         bool     // a keeper may have heard of it, and the log has yet to say that it is paid
+	// Calls wait for the log until awaitedUntil, which is zero once that has the notice whose time is awaited. Until heldUntil the notice stays open for them.
+	awaited                 account.Time
 	awaitedUntil, heldUntil time.Duration
 }
 
-// extend makes the notice cover the present.
-func (n *notice) extend(now clock.Instant) {
+// extend makes the notice cover the present, and some accounts.
+func (n *notice) extend(now clock.Instant, accounts []uint32) {
 	at := account.TimeOf(now.Wall)
-	if !n.open || n.until < at.Add(noticeTerm/2) {
-		n.until = max(at.Add(noticeTerm), n.until+1)
+	if n.open && n.until >= at.Add(noticeTerm/2) && namesAll(n.accounts, accounts) {
+		return
 	}
-	if !n.open {
-		n.open, n.first = true, n.until
+	if n.until = max(at.Add(noticeTerm), n.until+1); !n.open {
+		n.open, n.first, n.accounts = true, n.until, accounts
 	}
+	n.accounts = ledger.JoinAccounts(n.accounts, accounts)
+}
+
+func namesAll(named, accounts []uint32) bool {
+	return !slices.ContainsFunc(accounts, func(id uint32) bool { return !ledger.NamesAccount(named, id) })
 }
 
 // isListed reports whether the log would know if this gate died with counts.
@@ -55,38 +63,52 @@ func (g *Gate) isListed() bool {
 // needsNotice reports whether the gate may allow a shadow's calls only under a notice.
 func (g *Gate) needsNotice() bool { return !g.quota.Table().Deal().BeforeFormat10() && !g.isListed() }
 
-// underNotice runs allow if the log has the gate's notice, which is not called paid meanwhile. Otherwise it has one sent, and says until when to wait for that.
-func (g *Gate) underNotice(now clock.Instant, allow func()) (noted bool, awaitUntil time.Duration) {
-	g.arrears.noticeMu.Lock()
-	defer g.arrears.noticeMu.Unlock()
+// isNoted reports whether the log has a notice that covers a call. If not it has one sent, and says until when to wait for that.
+// The caller holds noticeMu, so that the notice is not called paid before the call is among the debts.
+func (g *Gate) isNoted(a *Answer, now clock.Instant) (noted bool, awaitUntil time.Duration) {
 	n, table := &g.arrears.notice, g.quota.Table()
-	n.extend(now)
+	if !n.open && g.arrears.stopping.Load() && g.front != nil { // it would have no time to pay
+		return false, 0
+	}
+	var shadows []uint32
+	for i := range a.Limits {
+		if a.Limits[i].Shadow {
+			shadows = append(shadows, a.Limits[i].Account)
+		}
+	}
+	n.extend(now, shadows)
 	n.heldUntil = now.Mono + 10*lookForNoteEvery
 	row := table.Deal().ArrearsOf(table.Incarnation())
-	if until := account.Time(row.GetUntil()); !row.GetPaid() && until >= n.first && account.TimeOf(now.Wall) < until {
+	stands := !row.GetPaid() && account.Time(row.GetUntil()) >= max(n.first, account.TimeOf(now.Wall)+1)
+	if stands && account.Time(row.Until) >= n.awaited {
 		n.awaitedUntil = 0
-		allow()
+	}
+	if stands && namesAll(row.Accounts, shadows) {
 		return true, 0
 	}
 	if n.awaitedUntil == 0 {
-		n.awaitedUntil = now.Mono + notedWithin
+		n.awaited, n.awaitedUntil = n.until, now.Mono+notedWithin
 	}
-	return false, n.awaitedUntil
+	return false, min(n.awaitedUntil, a.arrived+notedWithin)
 }
 
-// allowShadows runs allow if the gate may allow a call that no gate of the roster counts, and reports whether. Otherwise the call waits, or is refused.
-func (g *Gate) allowShadows(a *Answer, mayWait bool, allow func()) bool {
-	if !g.needsNotice() {
-		allow()
-		return true
+// allowShadows runs allow, under noticeMu, if the gate may allow a call that no gate of the roster counts. Otherwise the call waits, or is refused.
+func (g *Gate) allowShadows(a *Answer, mayWait bool, allow func()) (allowed bool) {
+	g.arrears.noticeMu.Lock()
+	defer g.arrears.noticeMu.Unlock()
+	var until time.Duration
+	if allowed = !g.needsNotice(); !allowed {
+		allowed, until = g.isNoted(a, a.At)
 	}
-	noted, until := g.underNotice(a.At, allow)
-	if !noted && mayWait && a.At.Mono < min(until, a.arrived+notedWithin) {
+	switch {
+	case allowed:
+		allow()
+	case mayWait && a.At.Mono < until:
 		a.state = lacksNotice
-	} else if !noted {
+	default:
 		a.Reason, a.RetryAfter = policy.QuotaUnavailable, 1
 	}
-	return noted
+	return allowed
 }
 
 func (a *Answer) hasShadow() bool {
@@ -98,8 +120,10 @@ func (g *Gate) awaitNotice(c *Call, a *Answer) {
 	for waits := true; waits; {
 		time.Sleep(lookForNoteEvery)
 		now := g.clock.Now()
-		_, until := g.underNotice(now, func() {})
-		waits = now.Mono < min(until, a.arrived+notedWithin) && g.needsNotice()
+		g.arrears.noticeMu.Lock()
+		_, until := g.isNoted(a, now)
+		g.arrears.noticeMu.Unlock()
+		waits = now.Mono < until && g.needsNotice()
 	}
 	g.judgeAside(c, a)
 	g.charge(a, true)
@@ -110,17 +134,14 @@ func (g *Gate) dueNotice() *nodev1.ArrearsRow {
 	ar, table, now := g.arrears, g.quota.Table(), g.clock.Now()
 	ar.noticeMu.Lock()
 	defer ar.noticeMu.Unlock()
-	n, grown := &ar.notice, ar.grown.Swap(false)
-	owes := ar.calls.Load() > 0 || ar.dropped.Load() > 0
-	if grown && owes {
-		n.extend(now)
-	} else if hasOwnCounts := g.front == nil && !g.isListed(); !owes && !hasOwnCounts && now.Mono >= n.heldUntil {
+	n, owes := &ar.notice, ar.calls.Load() > 0 || ar.dropped.Load() > 0
+	if hasOwnCounts := g.front == nil && !g.isListed(); !owes && !hasOwnCounts && now.Mono >= n.heldUntil {
 		n.open, n.awaitedUntil = false, 0
 	}
 	if !n.open && !n.sent {
 		return nil
 	}
-	due := &nodev1.ArrearsRow{Incarnation: table.Incarnation(), Name: g.creds.Identity().Name, Until: int64(n.until), Paid: !n.open}
+	due := &nodev1.ArrearsRow{Incarnation: table.Incarnation(), Name: g.creds.Identity().Name, Until: int64(n.until), Paid: !n.open, Accounts: n.accounts}
 	if !table.Deal().TakesNotice(due, account.TimeOf(now.Wall)) {
 		n.sent = n.sent && n.open
 		return nil

@@ -122,3 +122,30 @@ func TestAGateOwesNoSubjectsCountUnknownToTheLog(t *testing.T) {
 		}
 	})
 }
+
+func TestAFrontThatIsStoppingFallsIntoNoArrears(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		r := newRegionInFormat10(t, &tollgatev1.Limit{Shadow: true})
+		r.front.AnnounceStop(time.Second)
+		r.call(policy.Allowed, 0, 0)
+		r.owner.guests.close()
+		r.second.guests.close()
+		if r.call(policy.QuotaUnavailable, 0, 0); r.note(r.front) != nil {
+			t.Error("it has left a notice that it cannot pay")
+		}
+	})
+}
+
+func TestANoticeCoversOnlyTheShadowsThatItNames(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		r := newRegionInFormat10(t, &tollgatev1.Limit{Shadow: true})
+		r.owner.guests.close()
+		r.second.guests.close()
+		r.callUntilNoted(r.front)
+		row := dealtAway(5)
+		row.Id, row.Shadow = 2, true
+		r.putOnAll(puttingLimit(12, 2, &tollgatev1.Limit{Tenant: "acme", Name: "other", Limit: 5, WindowSeconds: 1800, Shadow: true}), row)
+		r.callUntilNoted(r.front)
+		r.call(policy.Allowed, 0, 0)
+	})
+}

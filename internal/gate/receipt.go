@@ -158,7 +158,7 @@ func (g *Gate) chargeNowhere(a *Answer, mayWait bool) {
 	default:
 		g.allowShadows(a, mayWait, func() {
 			for i := range a.Limits {
-				g.owe(hop.Item{Item: itemOf(&a.Limits[i]), Slot: a.Limits[i].Slot}, a.At)
+				g.oweLocked(hop.Item{Item: itemOf(&a.Limits[i]), Slot: a.Limits[i].Slot}, a.At)
 			}
 		})
 	}

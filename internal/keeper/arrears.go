@@ -15,7 +15,7 @@ func (q *quota) hearArrears(name string, n *nodev1.ArrearsRow) {
 	if n == nil {
 		return
 	}
-	n = &nodev1.ArrearsRow{Incarnation: n.Incarnation, Name: name, Until: n.Until, Paid: n.Paid}
+	n = &nodev1.ArrearsRow{Incarnation: n.Incarnation, Name: name, Until: n.Until, Paid: n.Paid, Accounts: n.Accounts}
 	if !q.store.Ledger().Deal.TakesNotice(n, account.TimeOf(q.clock.Now().Wall)) {
 		return
 	}

@@ -12,20 +12,21 @@ A subject made 100 calls on a shadow of 100 a day while the gate that counts it 
 **Fix.** Each now leaves a debt, in one bounded table (`gate/arrears.go`). The gate charges its debts again, every 50 ms while nobody takes them, until their window is over.
 A gate that pays for another's call and cannot count its shadow owes that itself.
 
-At first an enforcement did not wait for those debts, and a window ended at 2,776 of 1,500. They also died with their process. So **a front may owe only under a notice in the log,** which says until when it may go on doing so
-(`gate/notice.go`, `ledger/arrears.go`). A shadow that is enforced meanwhile allows nothing until the notice is paid, and gates then give their counts afresh.
+At first an enforcement did not wait for those debts, and a window ended at 2,776 of 1,500. They also died with their process. So **a front may owe only under a notice in the log,** which names the accounts, up to 64, and says until when it may go on
+(`gate/notice.go`, `ledger/arrears.go`). A notice for more stands for all. Such a shadow that is enforced meanwhile allows nothing until the notice is paid, and gates then give their counts afresh.
 A process that dies, or has had more than 262,144 different debts, never calls it paid. Those windows then stay closed, as after a gate's death.
 
 | Other option | Why not |
 |---|---|
 | Give 503 to any call that cannot be counted at once | Not built. A shadow would then refuse calls in every restart of a region's gates. |
 | List every front in the log, as gates are | Not built. Any front's death would close the windows, though it nearly always owes nothing. |
+| Name no accounts | Built first. One front that ended in arrears then closed every tenant's shadows. |
 | Send the notice, and have no call wait for it | Not built for fronts. One that is cut off from every node has 2 s of lease in which to allow calls unnoted. |
 
 **Tests.** `TestAShadowCountsEveryCallThatItAllows`, `gate/notice_test.go`, `ledger/arrears_test.go`, and `TestAnEnforcedShadowWaitsForArrearsAndThenAllowsTheRest` for both lengths of window.
 On real processes a front owed 1,300 of 1,500 at the enforcement. Both a day and a short window ended at 1,500, and allowed nothing more if the front was killed.
 
-**Cost.** A front's first such call waited 0.26 s. If it reaches neither a gate nor a leader, a shadow's calls get 503. A gate that stops with debts waits up to 2 s.
+**Cost.** A front's first such call waited 0.26 s. If it reaches no gate, and either no leader or is stopping, a shadow's calls get 503. A gate that stops with debts waits up to 2 s.
 The holder of a front's key can keep newly enforced shadows closed. A charge that was counted but whose receipt was lost is counted twice, which errs towards the bound.
 
 **What is left.** A gate of the roster sends a notice too, but has no call wait for it, since every hand-over of subjects leaves debts for a moment. Its death is in the roster, which covers tenants' limits.

@@ -69,7 +69,7 @@ func (t *Table) AwaitsArrears(id uint32, region string, now clock.Instant) bool 
 	}
 	from := terms.CountsFrom(terms.Period.At(account.TimeOf(now.Wall)))
 	if !terms.PerSubject {
-		return terms.MayHaveBeenEnforcedIn(account.Window{Start: from}) && deal.AwaitsArrears(terms.TightenedIn(), from, "")
+		return terms.MayHaveBeenEnforcedIn(account.Window{Start: from}) && deal.AwaitsArrears(id, terms.TightenedIn(), from, "")
 	}
-	return terms.EnforcedIn(account.Window{Start: from}) && deal.AwaitsArrears(terms.TightenedIn(), from, region)
+	return terms.EnforcedIn(account.Window{Start: from}) && deal.AwaitsArrears(id, terms.TightenedIn(), from, region)
 }

@@ -11,12 +11,14 @@ import (
 )
 
 // A gate or a front is in arrears while it has allowed calls that their shadow limits have yet to count. From format 10 the log
-// notes that, with the time until which it may go on doing so. A shadow that is enforced meanwhile allows nothing in the windows
+// notes that, with their accounts and the time until which it may go on. One that is enforced meanwhile allows nothing in the windows
 // that begin by that time, until the arrears are paid. Those of a process that dies never are, so its death need not be noticed.
 
 const (
 	// mostArrears bounds the rows, and mostArrearsOfName those that one key can make. Further ones are merged, and never dropped.
 	mostArrears, mostArrearsOfName = 1024, 16
+	// mostNamed is how many accounts a notice names. One for more stands for all.
+	mostNamed = 64
 	// noticeLasts is how far a notice's time may be from the log's. A paid row is kept for as long, so that a late notice does not bring it back.
 	noticeLasts = 10 * time.Minute
 	// longestWindow is how long an unpaid row is kept.
@@ -40,6 +42,20 @@ func withArrears(rows, changes []*nodev1.ArrearsRow) []*nodev1.ArrearsRow {
 	return slices.DeleteFunc(rows, func(row *nodev1.ArrearsRow) bool { return row.Until == 0 })
 }
 
+// JoinAccounts returns the accounts of two notices together. No list stands for all accounts.
+func JoinAccounts(a, b []uint32) []uint32 {
+	both := slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
+	if len(a) == 0 || len(b) == 0 || len(both) > mostNamed {
+		return nil
+	}
+	return both
+}
+
+// NamesAccount reports whether such a list has an account.
+func NamesAccount(accounts []uint32, id uint32) bool {
+	return len(accounts) == 0 || slices.Contains(accounts, id)
+}
+
 // ArrearsOf returns what the log has noted of a gate's arrears, or nil.
 func (d *Deal) ArrearsOf(incarnation uint64) *nodev1.ArrearsRow {
 	if i, found := findArrears(d.arrears, incarnation); found {
@@ -52,10 +68,10 @@ func (d *Deal) ArrearsOf(incarnation uint64) *nodev1.ArrearsRow {
 func (d *Deal) HasArrears() bool { return len(d.unpaid) > 0 }
 
 // AwaitsArrears reports whether a shadow that some entry enforced may lack the counts of calls since some time, in one region or, if that is "", in any.
-func (d *Deal) AwaitsArrears(enforcedIn uint64, since account.Time, region string) bool {
+func (d *Deal) AwaitsArrears(id uint32, enforcedIn uint64, since account.Time, region string) bool {
 	return slices.ContainsFunc(d.unpaid, func(row *nodev1.ArrearsRow) bool {
 		isThere := region == "" || row.Name == "" || long.RegionName(row.Name) == region
-		return row.NotedIn < enforcedIn && account.Time(row.Until) > since && isThere
+		return row.NotedIn < enforcedIn && account.Time(row.Until) > since && isThere && NamesAccount(row.Accounts, id)
 	})
 }
 
@@ -80,11 +96,12 @@ func (l *Ledger) noteArrears(n *nodev1.ArrearsRow) {
 		return
 	}
 	row := &nodev1.ArrearsRow{Incarnation: n.Incarnation, Name: n.Name, Until: n.Until, Paid: n.Paid, NotedIn: l.index}
+	row.Accounts = JoinAccounts(n.Accounts, n.Accounts) // which bounds them
 	if old := l.deal.ArrearsOf(n.Incarnation); old == nil {
 		l.makeRoomForArrears(n.Name)
 	} else if !old.Paid {
-		if row.NotedIn = old.NotedIn; row.Paid {
-			l.long.CountAgain(row.NotedIn)
+		if row.NotedIn, row.Accounts = old.NotedIn, JoinAccounts(old.Accounts, n.Accounts); row.Paid {
+			l.long.CountAgain(row.NotedIn, func(id uint32) bool { return NamesAccount(row.Accounts, id) })
 		}
 	}
 	l.putArrears(row)

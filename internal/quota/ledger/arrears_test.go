@@ -40,8 +40,21 @@ func TestArrearsAreBoundedAndNoOtherGateEndsThem(t *testing.T) {
 		for i := range uint64(2000) {
 			fed = fed.Update(l.applyNotice(&nodev1.ArrearsRow{Incarnation: i + 1, Name: fmt.Sprint("b/", i%names), Until: int64(noticeTime.Add(time.Second))}))
 		}
-		if len(fed.arrears) > mostArrears+1 || len(fed.arrears) != len(l.deal.arrears) || !fed.AwaitsArrears(2, noticeTime-1, "a") {
+		if len(fed.arrears) > mostArrears+1 || len(fed.arrears) != len(l.deal.arrears) || !fed.AwaitsArrears(1, 2, noticeTime-1, "a") {
 			t.Errorf("among %d names, a gate has %d rows of %d, or has lost the first", names, len(fed.arrears), len(l.deal.arrears))
+		}
+	}
+}
+
+// The notice that the first arrears were paid is lost, and gates have yet to give their counts afresh.
+func TestArrearsHoldUpOnlyTheAccountsThatANoticeHasNamed(t *testing.T) {
+	l := New()
+	for id := range uint32(2) {
+		l.applyNotice(&nodev1.ArrearsRow{Incarnation: 1, Name: "a/front", Until: int64(noticeTime) + int64(id), Accounts: []uint32{id}})
+	}
+	for id := range uint32(3) {
+		if awaits := l.deal.AwaitsArrears(id, 9, 0, ""); awaits != (id < 2) {
+			t.Errorf("whether account %d waits is %v", id, awaits)
 		}
 	}
 }

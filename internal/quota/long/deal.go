@@ -27,7 +27,7 @@ type Deal interface {
 	Reopened() bool
 
 	// AwaitsArrears reports whether a shadow that some entry enforced may lack the counts of calls since some time. With no region, that is anywhere.
-	AwaitsArrears(enforcedIn uint64, since account.Time, region string) bool
+	AwaitsArrears(id uint32, enforcedIn uint64, since account.Time, region string) bool
 
 	// Gates yields the gates that are up, and Size counts them.
 	Gates() iter.Seq[Gate]

@@ -1,7 +1,6 @@
 package long
 
 import (
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -100,7 +99,7 @@ func (a *Account) Uncounted(w account.Window) bool {
 
 // HasLostCounts reports whether a shadow that was enforced now would wait for a process that has been silent for a while.
 func (l *Record) HasLostCounts(a *Account, w account.Window) bool {
-	hasArrearsSince := func(t account.Time) bool { return l.Deal.AwaitsArrears(math.MaxUint64, t, "") }
+	hasArrearsSince := func(t account.Time) bool { return l.Deal.AwaitsArrears(a.ID, math.MaxUint64, t, "") }
 	isNew := a.counts() || l.EnforcedFrom(a, w, l.Time.Add(-countsDueWithin))
 	return a.Uncounted(w) || isNew && !a.PerSubject && hasArrearsSince(a.CountsFrom(w)) && !hasArrearsSince(l.Time)
 }
@@ -124,7 +123,7 @@ func (l *Record) Unaccounted(a *Account, w account.Window) bool {
 
 // awaitsAnyCounts is awaitsCounts for any region, or else for any that is silent. Arrears count too.
 func (l *Record) awaitsAnyCounts(a *Account, w account.Window, evenIfHeard bool) bool {
-	if !a.counts() && l.Deal.AwaitsArrears(l.enforcement(a, w).GetEnforcedIn(), a.CountsFrom(w), "") {
+	if !a.counts() && l.Deal.AwaitsArrears(a.ID, l.enforcement(a, w).GetEnforcedIn(), a.CountsFrom(w), "") {
 		return true
 	}
 	for region := range l.regions {
@@ -163,22 +162,23 @@ func (l *Writer) noteEnforcement(row *nodev1.LongTermsRow) {
 	l.lastEnforcement = l.index
 }
 
-// CountAgain has regions settle once more the enforcements after some entry. Gates have taken counts since, in payment of arrears.
-func (l *Writer) CountAgain(after uint64) {
+// CountAgain has regions settle once more some accounts' enforcements after an entry. Gates have taken counts since, in payment of arrears.
+func (l *Writer) CountAgain(after uint64, wasOwed func(id uint32) bool) {
 	if l.lastEnforcement <= after {
 		return
 	}
 	l.lastEnforcement = l.index
 	for a := range l.Accounts(0) {
+		if !wasOwed(a.ID) {
+			continue
+		}
 		if a.terms.GetEnforcedIn() > max(after, a.terms.GetWrittenOffIn()) {
 			l.editTerms(a, func(t *nodev1.LongTermsRow) { t.EnforcedIn = l.index })
 		}
-	}
-	for _, slot := range slices.Sorted(maps.Keys(l.slots)) {
-		if l.slots[slot].EnforcedIn > after {
-			row := proto.CloneOf(l.slots[slot])
-			row.Epoch, row.EnforcedIn = 0, l.index
-			l.putSlot(row)
+		if slot := l.slots[a.Slot]; slot.GetEnforcedIn() > after && slot.EnforcedIn < l.index {
+			slot = proto.CloneOf(slot)
+			slot.Epoch, slot.EnforcedIn = 0, l.index
+			l.putSlot(slot)
 		}
 	}
 }

@@ -198,7 +198,9 @@ type ArrearsRow struct {
 	// All of those calls have been counted.
 	Paid bool `protobuf:"varint,4,opt,name=paid,proto3" json:"paid,omitempty"`
 	// The index of the entry since which it has not been paid. The ledger sets it.
-	NotedIn       uint64 `protobuf:"varint,5,opt,name=noted_in,json=notedIn,proto3" json:"noted_in,omitempty"`
+	NotedIn uint64 `protobuf:"varint,5,opt,name=noted_in,json=notedIn,proto3" json:"noted_in,omitempty"`
+	// The accounts of those shadows, in rising order. None stands for all.
+	Accounts      []uint32 `protobuf:"varint,6,rep,packed,name=accounts,proto3" json:"accounts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -266,6 +268,13 @@ func (x *ArrearsRow) GetNotedIn() uint64 {
 		return x.NotedIn
 	}
 	return 0
+}
+
+func (x *ArrearsRow) GetAccounts() []uint32 {
+	if x != nil {
+		return x.Accounts
+	}
+	return nil
 }
 
 // Weighings has the changes of regions' weights by which a window that is in use may be dealt, oldest first.
@@ -2936,14 +2945,15 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\x06format\x18\x05 \x01(\rR\x06format\x12:\n" +
 	"\bunlisted\x18\x84\x02 \x03(\v2\x1d.tollgate.node.v1.UnlistedRowR\bunlisted\x12:\n" +
 	"\tweighings\x18\x85\x02 \x01(\v2\x1b.tollgate.node.v1.WeighingsR\tweighings\x127\n" +
-	"\aarrears\x18\xf4\x03 \x03(\v2\x1c.tollgate.node.v1.ArrearsRowR\aarrears\"\x87\x01\n" +
+	"\aarrears\x18\xf4\x03 \x03(\v2\x1c.tollgate.node.v1.ArrearsRowR\aarrears\"\xa3\x01\n" +
 	"\n" +
 	"ArrearsRow\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
 	"\x05until\x18\x03 \x01(\x03R\x05until\x12\x12\n" +
 	"\x04paid\x18\x04 \x01(\bR\x04paid\x12\x19\n" +
-	"\bnoted_in\x18\x05 \x01(\x04R\anotedIn\"A\n" +
+	"\bnoted_in\x18\x05 \x01(\x04R\anotedIn\x12\x1a\n" +
+	"\baccounts\x18\x06 \x03(\rR\baccounts\"A\n" +
 	"\tWeighings\x124\n" +
 	"\achanges\x18\x01 \x03(\v2\x1a.tollgate.node.v1.WeighingR\achanges\"N\n" +
 	"\bWeighing\x12\x14\n" +
