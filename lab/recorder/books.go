@@ -272,7 +272,7 @@ func (c *checker) judgeAllows(b *book) {
 				if spent += other.units; other.terms.Shadow {
 					inShadow += other.units
 				}
-				if other.mayBeOwed {
+				if other.mayBeOwed && b.per != "" {
 					owed += other.units
 				}
 			}
