@@ -35,6 +35,8 @@ type fence struct {
 	open bool
 	// enforced is set if any of the edits ended a shadow.
 	enforced bool
+	// looksEnforced is set if a gate that loaded a snapshot would have to assume so.
+	looksEnforced bool
 	// witnessed is set unless the gate loaded the edit long afterwards. It then leaves it to the others to tell who had answered before they left.
 	witnessed bool
 	// vouched is set once that can be done: the gate has heard from a witness, or from another gate that had.
@@ -153,6 +155,9 @@ func (c *Custody) tendFence(f *fence, own int64, others *answers) (owes, done bo
 		return false, true
 	}
 	f.vouched = f.vouched || others.vouchFor(f)
+	if f.looksEnforced = terms.MayHaveBeenEnforcedIn(open); others.since < open.End && others.knowOnlyLowerings(f) {
+		f.enforced = false
+	}
 	if c.takeCensus(f, terms, open, own, others); own > 0 {
 		return true, false
 	}

@@ -89,6 +89,14 @@ func (a *answers) vouchFor(f *fence) bool {
 	})
 }
 
+// knowOnlyLowerings reports whether another gate knows that a fence's enforcement has left no debt.
+func (a *answers) knowOnlyLowerings(f *fence) bool {
+	return slices.ContainsFunc(a.current, func(s *nodev1.DebtStatement) bool {
+		_, listed := slices.BinarySearch(s.OnlyLowered, f.id)
+		return listed && f.lastEdit <= s.EditsThrough
+	})
+}
+
 // clear reports whether all the other gates have answered for a fence.
 func (a *answers) clear(f *fence) bool {
 	return f.lastEdit <= a.editsThrough && f.id < a.owingFrom && len(a.owing[f.id]) == 0
@@ -179,6 +187,9 @@ func (r *review) keep(f *fence) {
 	s := r.statement
 	r.kept, r.waiting = append(r.kept, f), r.waiting || !f.open
 	s.SettledThrough = min(s.SettledThrough, f.after)
+	if f.looksEnforced && !f.enforced && len(s.OnlyLowered) < mostOwing {
+		s.OnlyLowered = append(s.OnlyLowered, f.id)
+	}
 	if !f.vouched {
 		s.UnvouchedThrough = max(s.UnvouchedThrough, f.lastEdit)
 	}
@@ -195,6 +206,7 @@ func (r *review) finish() *nodev1.DebtStatement {
 	if s.Owing = slices.Sorted(maps.Keys(r.owed)); len(s.Owing) > mostOwing {
 		s.Owing, s.OwingFrom = s.Owing[:mostOwing], s.Owing[mostOwing]
 	}
+	slices.Sort(s.OnlyLowered)
 	for _, id := range s.Owing {
 		s.Owed = append(s.Owed, r.owed[id])
 	}

@@ -233,9 +233,6 @@ func TestAClockThatWasFastAtOneEditShutsNoLaterWindow(t *testing.T) {
 
 func TestARaiseCanBeSpentAfterACrashALoweringAndADeploy(t *testing.T) {
 	knownbug.WithControl(t, func(t *testing.T, deploys bool) {
-		if deploys && knownbug.Shows(t, "TE7", "of a raise to 10,000") {
-			return
-		}
 		c := newCluster(t, "east/gate-0", "east/gate-1", "west/gate-0", "west/gate-1")
 		c.farewellsWait = true
 		c.put(perHalfHour, limit{units: 1000, shadow: true})

@@ -2903,8 +2903,10 @@ type DebtStatement struct {
 	CountedThrough uint64           `protobuf:"varint,10,opt,name=counted_through,json=countedThrough,proto3" json:"counted_through,omitempty"`
 	// Of some edit up to this entry, the gate has heard from no gate that was there when it was made.
 	UnvouchedThrough uint64 `protobuf:"varint,11,opt,name=unvouched_through,json=unvouchedThrough,proto3" json:"unvouched_through,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The accounts that were enforced in their open window, and that can be in debt only for a later lowering. In rising order.
+	OnlyLowered   []uint32 `protobuf:"varint,12,rep,packed,name=only_lowered,json=onlyLowered,proto3" json:"only_lowered,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DebtStatement) Reset() {
@@ -3012,6 +3014,13 @@ func (x *DebtStatement) GetUnvouchedThrough() uint64 {
 		return x.UnvouchedThrough
 	}
 	return 0
+}
+
+func (x *DebtStatement) GetOnlyLowered() []uint32 {
+	if x != nil {
+		return x.OnlyLowered
+	}
+	return nil
 }
 
 // Loans goes from a gate to a neighbour, and returns with the answers filled in. Answers come in the order of the requests.
@@ -3639,7 +3648,7 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"oldestKept\x12\x12\n" +
 	"\x04acks\x18V \x03(\x04R\x04acks\x12>\n" +
 	"\tstatement\x18\xd4\x02 \x01(\v2\x1f.tollgate.node.v1.DebtStatementR\tstatement\x12(\n" +
-	"\x0fwants_statement\x18\xd5\x02 \x01(\bR\x0ewantsStatement\"\xbe\x03\n" +
+	"\x0fwants_statement\x18\xd5\x02 \x01(\bR\x0ewantsStatement\"\xe1\x03\n" +
 	"\rDebtStatement\x12#\n" +
 	"\redits_through\x18\x01 \x01(\x04R\feditsThrough\x12'\n" +
 	"\x0fsettled_through\x18\x02 \x01(\x04R\x0esettledThrough\x12\x16\n" +
@@ -3653,7 +3662,8 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\x04lost\x18\t \x03(\v2).tollgate.node.v1.DebtStatement.LostEntryR\x04lost\x12'\n" +
 	"\x0fcounted_through\x18\n" +
 	" \x01(\x04R\x0ecountedThrough\x12+\n" +
-	"\x11unvouched_through\x18\v \x01(\x04R\x10unvouchedThrough\x1a7\n" +
+	"\x11unvouched_through\x18\v \x01(\x04R\x10unvouchedThrough\x12!\n" +
+	"\fonly_lowered\x18\f \x03(\rR\vonlyLowered\x1a7\n" +
 	"\tLostEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"K\n" +
