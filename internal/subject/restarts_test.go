@@ -245,3 +245,17 @@ func TestARegionThatIsNewOrWasLongAwayFearsOnlyItsOwnCrash(t *testing.T) {
 		})
 	}
 }
+
+func TestADiskThatIsOfferedBeforeTheLogIsHeardCanBeOfferedAgain(t *testing.T) {
+	r := newRegion(t, 1)
+	ids := r.dailyLimits()
+	disk := r.gates[0].bequeath()
+	g := r.start("eu/gate-0")
+	if err := g.Take(disk[0], g.clock()); err != ErrEarly {
+		t.Fatalf("it gave %v", err)
+	} else if err := g.inherit(disk); err != nil {
+		t.Fatal(err)
+	}
+	r.run(10 * time.Second)
+	r.wantNoneShutOut(ids)
+}

@@ -33,6 +33,9 @@ func (c *Counter) Take(p *nodev1.SubjectParcel, now clock.Instant) error {
 	if p.Region != c.region || p.To != 0 && p.To != c.accounts.Incarnation() {
 		return errMisdirected
 	}
+	if _, horizon := c.view(); horizon == 0 { // it cannot tell yet whether their epoch has ended
+		return ErrEarly
+	}
 	defer c.settled.Store(nil)
 	for _, part := range p.Shards {
 		if part.Number >= account.Shards {
