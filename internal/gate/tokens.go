@@ -43,7 +43,7 @@ func (c *Call) source() string {
 	if !addr.IsValid() {
 		addr, _ = policy.ParseAddress(c.IP)
 	}
-	if addr.Is6() {
+	if addr = policy.Untranslated(addr); addr.Is6() {
 		addr = netip.PrefixFrom(addr, 64).Masked().Addr()
 	}
 	return string(addr.AsSlice())

@@ -56,7 +56,7 @@ func ParseSubject(l *tollgatev1.Limit, text string) (subject uint64, ok bool) {
 		return subjectOfKey(id), err == nil
 	case perIP:
 		address, err := netip.ParseAddr(text)
-		return subjectOfAddress(address.Unmap()), err == nil
+		return subjectOfAddress(Untranslated(address.Unmap())), err == nil
 	}
 	return subjectOfValue(text), l.GetPer() != ""
 }

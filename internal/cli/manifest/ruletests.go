@@ -14,6 +14,8 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/policy"
+	"github.com/tollgate/tollgate/internal/policy/jwt"
+	"github.com/tollgate/tollgate/internal/sys/release"
 )
 
 // A Test is a call, and the answer that a folder's rules should give it.
@@ -62,7 +64,7 @@ func RunTests(states []State) (results []Result, err error) {
 			changes = append(changes, &tollgatev1.Change{Kind: &tollgatev1.Change_PutRule{PutRule: r}})
 		}
 	}
-	if err := b.policy.Load(&nodev1.Update{Changes: changes}); err != nil {
+	if err := b.policy.Load(&nodev1.Update{Format: release.Format, Changes: changes}); err != nil {
 		return nil, err
 	}
 	for _, s := range states {
@@ -120,6 +122,7 @@ func (b *bench) decide(owner string, t Test) (*policy.Verdict, error) {
 	}
 
 	call := &policy.Call{Method: []byte(method), URI: []byte(strings.TrimSpace(uri)), Host: []byte(t.Host), IP: []byte(cmp.Or(t.IP, "192.0.2.1"))}
+	call.AsSubject = jwt.IsPrincipal(t.Key)
 	if t.Amount != nil {
 		call.Amount = strconv.AppendInt(nil, *t.Amount, 10)
 	}

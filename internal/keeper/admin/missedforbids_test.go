@@ -7,16 +7,12 @@ import (
 
 	"github.com/tollgate/tollgate/api/apikey"
 	"github.com/tollgate/tollgate/internal/policy"
-	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 const putAcmesKey, putAcmesRule = `{"putKey": {"tenant": "acme", "id": %q}}`, `{"putRule": {"tenant": "acme", "id": "no", "cedar": %q}}`
 
 // Most servers run the handler of GET for HEAD, so a warning is not enough.
 func TestHEADDoesNotPassAForbidOnGET(t *testing.T) {
-	if knownbug.Shows(t, "EV16a", "HEAD passes a forbid on GET") {
-		return
-	}
 	inTrial(t, func(t trial) {
 		t.edit(putAcmesKey, apikey.ID("key"))
 		const cedar = `forbid (principal, action == Action::"GET", resource) when { resource.path like "/v1/exports*" };`
@@ -32,9 +28,6 @@ func TestHEADDoesNotPassAForbidOnGET(t *testing.T) {
 }
 
 func TestAForbidInARoutersSyntaxDoesNotMissInSilence(t *testing.T) {
-	if knownbug.Shows(t, "EV18", "was saved in silence, and the refund is allowed") {
-		return
-	}
 	inTrial(t, func(t trial) {
 		t.edit(putAcmesKey, apikey.ID("key"))
 		misses := func(test string) bool {

@@ -11,7 +11,6 @@ import (
 	"github.com/tollgate/tollgate/api/apikey"
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/policy/jwt"
-	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // explainToGlobex asks about a key with a token of that tenant's own.
@@ -26,9 +25,6 @@ func (t trial) explainToGlobex(keyID string) *v1.ExplainResponse {
 const putGlobexsKey = `{"putKey": {"tenant": "globex", "id": %q}}`
 
 func TestAMovedKeyNamesNoKeyOfItsOldTenant(t *testing.T) {
-	if knownbug.Shows(t, "CA5", "the rotated key shows globex the id of acme's key") {
-		return
-	}
 	inTrial(t, func(t trial) {
 		kept := apikey.ID("kept")
 		t.edit(putAcmesKey+","+putAcmesKey, kept, apikey.ID("plain"))
@@ -44,9 +40,6 @@ func TestAMovedKeyNamesNoKeyOfItsOldTenant(t *testing.T) {
 }
 
 func TestExplainDoesNotTellWhomAHiddenRuleNames(t *testing.T) {
-	if knownbug.Shows(t, "CA9", "globex can tell main/carol from main/bob") {
-		return
-	}
 	inTrial(t, func(t trial) {
 		probe := func(subject string) string {
 			id := fmt.Sprintf("%x", jwt.PrincipalID(subject))

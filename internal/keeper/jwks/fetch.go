@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/internal/config"
+	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/policy/jwt"
 )
 
@@ -111,18 +112,15 @@ func mayDial(addr netip.Addr, allowed []netip.Prefix) bool {
 	switch {
 	case slices.ContainsFunc(allowed, contains):
 		return true
-	case nat64.Contains(addr): // it leads to the IPv4 address in its last four bytes
-		return mayDial(netip.AddrFrom4([4]byte(addr.AsSlice()[12:])), allowed)
+	case policy.Untranslated(addr) != addr:
+		return mayDial(policy.Untranslated(addr), allowed)
 	case addr.Is6() && !globalIPv6.Contains(addr):
 		return false
 	}
 	return addr.IsGlobalUnicast() && !addr.IsPrivate() && !slices.ContainsFunc(special, contains)
 }
 
-var (
-	nat64      = netip.MustParsePrefix("64:ff9b::/96")
-	globalIPv6 = netip.MustParsePrefix("2000::/3")
-)
+var globalIPv6 = netip.MustParsePrefix("2000::/3")
 
 // special are the other ranges that lead nowhere on the internet, and so can only lead somewhere inside.
 var special = []netip.Prefix{

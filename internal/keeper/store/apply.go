@@ -216,7 +216,7 @@ func (t *txn) carryOut(c *nodev1.Command) Result {
 // publish makes the present entry a new version of the policy. u is the update that brings a gate to it.
 func (t *txn) publish(u *nodev1.Update) Result {
 	t.head.Version = t.entry.Index
-	u.Version, u.LogTime = t.entry.Index, t.entry.Settled
+	u.Version, u.LogTime, u.Format = t.entry.Index, t.entry.Settled, formatInUpdates(t.head)
 	t.published = u
 	return Result{Version: u.Version}
 }

@@ -28,6 +28,14 @@ func (t *txn) beforeFormat10() bool { return t.head.Format < 10 }
 // BeforeFormat10 reports whether the cluster may have nodes that know nothing of format 10, as of the last Apply.
 func (s *Store) BeforeFormat10() bool { return s.Format() < 10 }
 
+// formatInUpdates returns what an update says of the format. Older gates would refuse one that said anything.
+func formatInUpdates(head *nodev1.Head) uint32 {
+	if head.Format < 10 {
+		return 0
+	}
+	return head.Format
+}
+
 // Format returns the cluster's format, as of the last Apply. An empty keeper cannot know it, and assumes the oldest.
 func (s *Store) Format() uint32 {
 	if head := s.head.Load(); head.Position != nil {

@@ -154,7 +154,7 @@ func (v *View) packParts(ctx context.Context, s source, queue chan<- []byte) err
 
 // packPart returns the part that begins at a key, if any does, and the key at which the next one begins.
 func (v *View) packPart(s source, from []byte) (message, next []byte, err error) {
-	u := &nodev1.Update{Version: v.Head.Version, LogTime: logtime.Settled(v.Head.Position)}
+	u := &nodev1.Update{Version: v.Head.Version, LogTime: logtime.Settled(v.Head.Position), Format: formatInUpdates(v.Head)}
 	size := 0
 	for key, value := range v.between(from, s.to) {
 		if size >= s.most {

@@ -161,8 +161,11 @@ func (v *View) Key(id []byte) *tollgatev1.KeyInfo {
 	if k.KeyRecord == nil && !info.Revoked {
 		return nil
 	}
-	for former := range slices.Chunk(v.Profile(k.GetProfile()).FormerIds, idSize) {
-		info.InheritsFrom = append(info.InheritsFrom, hex.EncodeToString(former))
+	profile := v.Profile(k.GetProfile())
+	for id := range slices.Chunk(profile.FormerIds, idSize) {
+		if former, _ := v.profileOf(id); former.GetTenant() == profile.Tenant { // gates heed no other, and its id is not this tenant's to see
+			info.InheritsFrom = append(info.InheritsFrom, hex.EncodeToString(id))
+		}
 	}
 	if k.GetCreated() != 0 {
 		info.CreatedAt = &timestamppb.Timestamp{Seconds: k.Created}
@@ -173,7 +176,7 @@ func (v *View) Key(id []byte) *tollgatev1.KeyInfo {
 // Excerpt returns all of the policy that bears on the calls of one key, with one session or
 // none. Nothing else looks for a session by its id, so that takes a walk through them all.
 func (v *View) Excerpt(keyID, sessionID []byte) *nodev1.Update {
-	u := &nodev1.Update{Version: v.Head.Version, LogTime: logtime.Settled(v.Head.Position)}
+	u := &nodev1.Update{Version: v.Head.Version, LogTime: logtime.Settled(v.Head.Position), Format: formatInUpdates(v.Head)}
 	if v.has(revocations.row(keyID)) {
 		u.Revoked = keyID
 	}

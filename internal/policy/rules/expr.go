@@ -146,7 +146,7 @@ func like(tag, pattern string) *expr {
 		e = step(opLike, tag, pattern)
 	}
 	if tag == "" {
-		e.guards = pathGuards(literals)
+		e.guards = pathGuards(strings.Split(foldPattern(pattern), wildcard))
 	} else if e.op == opEqual {
 		e.guards = []guard{tagGuard(Tag{tag, pattern})}
 	}

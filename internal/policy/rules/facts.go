@@ -55,11 +55,16 @@ type Facts struct {
 	HasAmount  bool
 	Amount     int64
 
+	IsSubject bool // Key stands for the subject of a JWT
+	Spellings Spellings
+
 	Unreadable *Unreadable // nil unless the call is judged with facts that are malformed
 
-	folders uint64  // bit n is set if the path's first n bytes end in a slash
-	address address // the same as IP
-	stack   []int64 // working space for arithmetic
+	folded     []byte  // the path in one case; empty if Path is so already
+	folders    uint64  // bit n is set if the folded path's first n bytes end in a slash
+	address    address // the same as IP
+	translated address // the IPv6 address that IP came as, or zero
+	stack      []int64 // working space for arithmetic
 }
 
 // SetPath sets the path, and what follows from it.
@@ -67,10 +72,27 @@ func (f *Facts) SetPath(p urlpath.Path) {
 	f.Path = p.Text
 	f.Depth = int64(p.Depth)
 	f.folders = p.Slashes << 1
+	f.foldPath()
 }
 
 // SetIP sets the client's address.
-func (f *Facts) SetIP(ip netip.Addr) { f.IP, f.address = ip, addressOf(ip) }
+func (f *Facts) SetIP(ip netip.Addr) { f.IP, f.address, f.translated = ip, addressOf(ip), address{} }
+
+// SetTranslatedIP says which IPv4 address the one that was set stands for. A range within the translator's prefix still holds the call.
+func (f *Facts) SetTranslatedIP(ip netip.Addr) {
+	f.IP, f.address, f.translated = ip, addressOf(ip), f.address
+}
+
+// translatorBits is the length of 64:ff9b::, the shortest range that can be meant for translated addresses alone.
+const translatorBits = 32
+
+// address6 returns the address that an IPv6 range of some length is tested against, if there is one.
+func (f *Facts) address6(bits int) (address, bool) {
+	if f.IP.Is4() {
+		return f.translated, f.translated != address{} && bits >= translatorBits
+	}
+	return f.address, true
+}
 
 // A Tag is a string attribute of the resource. Its name is in lower case.
 type Tag struct{ Name, Value string }
@@ -107,7 +129,7 @@ const planTag = "\xfd"
 // text returns a tag, the host, the plan, or with no name the path.
 func (f *Facts) text(name string) (value string, ok bool) {
 	switch name {
-	case "":
+	case "", anyPathTag:
 		return f.Path, true
 	case hostTag:
 		return f.Host, true
@@ -123,13 +145,19 @@ func (f *Facts) text(name string) (value string, ok bool) {
 }
 
 // IsKey reports whether a rule or a limit that names an id, given as 16 bytes, names the call's key.
-func (f *Facts) IsKey(id string) bool {
-	for rest := f.FormerKeys; len(rest) >= len(f.Key); rest = rest[len(f.Key):] {
-		if rest[:len(f.Key)] == id {
+func (f *Facts) IsKey(id string) bool { return string(f.Key[:]) == id || hasID(f.FormerKeys, id) }
+
+// IsAlias reports whether an id is that of the call's subject at another issuer which accepts its JWT.
+func (f *Facts) IsAlias(id string) bool { return hasID(f.Spellings.Subjects, id) }
+
+func hasID(ids, id string) bool {
+	const size = len(Facts{}.Key)
+	for ; len(ids) >= size; ids = ids[size:] {
+		if ids[:size] == id {
 			return true
 		}
 	}
-	return string(f.Key[:]) == id
+	return false
 }
 
 func (f *Facts) hasScope(scope string) bool {

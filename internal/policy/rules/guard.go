@@ -198,7 +198,7 @@ func appendSegments(guards []guard, literal string) []guard {
 // deriveGuards sets w.guards to those of some shapes that are true of a call, and returns the steps that it takes to look for them.
 func (w *Sweep) deriveGuards(used *shapes, f *Facts) (steps int) {
 	w.guards = w.guards[:0]
-	path := f.Path
+	path := f.foldedPath()
 	for sizes := used.sizes(byFolder) & f.folders; sizes != 0; sizes &= sizes - 1 {
 		n := lowest(sizes)
 		w.guards = append(w.guards, guardOf(byFolder, n, hashOf(path[:n])))
@@ -207,9 +207,10 @@ func (w *Sweep) deriveGuards(used *shapes, f *Facts) (steps int) {
 		for sizes := used.sizes(byRange) & ipv4Sizes; sizes != 0; sizes &= sizes - 1 {
 			w.guards = append(w.guards, f.address.guard4(lowest(sizes)))
 		}
-	} else {
+	}
+	if ip, ok := f.address6(128); ok {
 		for sizes := used.sizes(byRange) &^ ipv4Sizes; sizes != 0; sizes &= sizes - 1 {
-			w.guards = append(w.guards, f.address.guard6(lowest(sizes)))
+			w.guards = append(w.guards, ip.guard6(lowest(sizes)))
 		}
 	}
 	if used.sizes(byPrefix)|used.sizes(bySuffix)|uint64(used.kinds()) != 0 {
@@ -220,15 +221,17 @@ func (w *Sweep) deriveGuards(used *shapes, f *Facts) (steps int) {
 
 // deriveRarer adds the guards of the shapes that most blocks lack. It returns the steps that hashing took.
 func (w *Sweep) deriveRarer(used *shapes, f *Facts) (steps int) {
-	path := f.Path
-	fits := uint64(2)<<min(uint(len(path)), maxAffix) - 1
-	for sizes := used.sizes(byPrefix) & fits; sizes != 0; sizes &= sizes - 1 {
+	path := f.foldedPath()
+	fits := func(path string) uint64 { return 2<<min(uint(len(path)), maxAffix) - 1 }
+	for sizes := used.sizes(byPrefix) & fits(path); sizes != 0; sizes &= sizes - 1 {
 		n := lowest(sizes)
 		w.guards = append(w.guards, guardOf(byPrefix, n, hashOf(path[:n])))
 	}
-	for sizes := used.sizes(bySuffix) & fits; sizes != 0; sizes &= sizes - 1 {
-		n := lowest(sizes)
-		w.guards = append(w.guards, guardOf(bySuffix, n, hashOf(path[len(path)-n:])))
+	for path := range f.paths {
+		for sizes := used.sizes(bySuffix) & fits(path); sizes != 0; sizes &= sizes - 1 {
+			n := lowest(sizes)
+			w.guards = append(w.guards, guardOf(bySuffix, n, hashOf(path[len(path)-n:])))
+		}
 	}
 	for kinds := uint64(used.kinds()); kinds != 0; kinds &= kinds - 1 {
 		steps += w.deriveKind(kind(lowest(kinds)), f)
@@ -247,8 +250,10 @@ func (w *Sweep) deriveKind(k kind, f *Facts) (steps int) {
 		w.guards = append(w.guards, unguarded)
 	case byKey:
 		add(unsafe.String(&f.Key[0], len(f.Key)))
-		for rest := f.FormerKeys; len(rest) >= len(f.Key); rest = rest[len(f.Key):] {
-			add(rest[:len(f.Key)])
+		for _, rest := range [...]string{f.FormerKeys, f.Spellings.Subjects} {
+			for ; len(rest) >= len(f.Key); rest = rest[len(f.Key):] {
+				add(rest[:len(f.Key)])
+			}
 		}
 	case byTenant:
 		add(f.Tenant)
@@ -266,9 +271,11 @@ func (w *Sweep) deriveKind(k kind, f *Facts) (steps int) {
 			w.guards = append(w.guards, tagGuard(t))
 		}
 	case byPath:
-		add(f.Path)
+		for path := range f.paths {
+			add(path)
+		}
 	case bySegment:
-		segment, rest, more := strings.Cut(f.Path[1:], "/")
+		segment, rest, more := strings.Cut(f.foldedPath()[1:], "/")
 		for ; more; segment, rest, more = strings.Cut(rest, "/") {
 			add(segment)
 		}

@@ -42,6 +42,11 @@ const (
 	opRange6
 	opSubject
 
+	// These are for forbids, as spelling.go says.
+	opAnyMethod
+	opEveryMethod
+	opAnySubject
+
 	// These read a tag or the path.
 	opHasTag
 	opEqual
@@ -152,11 +157,13 @@ func (o op) extraCost(f *Facts, tag, arg string) int {
 		return comparisons * (1 + len(arg)/bytesPerStep)
 	case opLike:
 		// A search may compare a literal at every position, and starts anew for each literal.
-		s, _ := f.text(tag)
-		return len(f.Tags) + 2*strings.Count(arg, wildcard) + len(s)*(1+len(arg)/(8*bytesPerStep))/4
+		return len(f.Tags) + 2*strings.Count(arg, wildcard) + f.bytesSearched(tag)*(1+len(arg)/(8*bytesPerStep))/4
 	case opSameText, opTextIsScope:
 		s, _ := f.text(tag)
 		return 3*len(f.Tags) + (1+len(s)/bytesPerStep)*(1+comparisons)
+	}
+	if isSpelledPath(tag) {
+		return 0
 	}
 	return len(f.Tags)
 }
@@ -168,7 +175,13 @@ func (o op) holds(f *Facts, tag, arg string) bool {
 	case opKey:
 		return f.IsKey(arg)
 	case opSubject:
-		return string(f.Key[:]) == arg
+		return f.IsSubject && string(f.Key[:]) == arg
+	case opAnySubject:
+		return f.IsSubject && string(f.Key[:]) == arg || f.IsAlias(arg)
+	case opAnyMethod:
+		return f.servedMethods()&MethodSet(read16(arg)) != 0
+	case opEveryMethod:
+		return f.namedMethods()&^MethodSet(read16(arg)) == 0
 	case opTenant:
 		return f.Tenant == arg
 	case opScope:
@@ -189,10 +202,14 @@ func (o op) holds(f *Facts, tag, arg string) bool {
 	case opRange4:
 		return f.IP.Is4() && f.address.first(uint(arg[0])).high == read64(arg[1:])
 	case opRange6:
-		return !f.IP.Is4() && f.address.first(uint(arg[0])) == address{read64(arg[1:]), read64(arg[9:])}
+		ip, ok := f.address6(int(arg[0]))
+		return ok && ip.first(uint(arg[0])) == address{read64(arg[1:]), read64(arg[9:])}
 	}
 	if o >= opPush {
 		return o.holdsOfStack(f, arg)
+	}
+	if isSpelledPath(tag) {
+		return o.holdsOfSomePath(f, tag, arg)
 	}
 	s, ok := f.text(tag)
 	return ok && o.holdsOfText(f, s, arg)

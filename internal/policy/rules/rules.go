@@ -13,6 +13,8 @@
 // of a call. The tests hold every answer against cedar-go's.
 package rules
 
+import "cmp"
+
 // An Effect is what a rule, or a set of them, says of a call.
 type Effect uint8
 
@@ -35,6 +37,8 @@ type Report struct {
 	Weight Weight
 	// Warning says how a valid rule is likely to miss what its author means. It is empty for most.
 	Warning string
+	// Misses is set for a forbid that is written in a router's syntax. No new rule may be, though a saved one keeps its meaning.
+	Misses error
 	// Trusted are the scopes that can get a call allowed: those that a permit asks for, or that a forbid exempts.
 	Trusted []string
 	// ReadsPlan is set if the rule names principal.plan. Any other has the same meaning with CompileWithoutPlan.
@@ -50,7 +54,14 @@ func Check(text string) (Report, error) {
 	if c.err != nil {
 		return Report{Weight: c.weight()}, c.err
 	}
-	return Report{Weight: c.weight(), Warning: c.warning(), Trusted: c.trustedScopes(), ReadsPlan: c.readsPlan, ReadsOptional: c.readsOptional}, nil
+	r := Report{Weight: c.weight(), Trusted: c.trustedScopes(), ReadsPlan: c.readsPlan, ReadsOptional: c.readsOptional}
+	if doubt := cmp.Or(c.route, c.doubt); doubt != nil {
+		r.Warning = doubt.Error()
+	}
+	if c.route != nil && c.effect == Forbid {
+		r.Misses = c.route
+	}
+	return r, nil
 }
 
 // Compile compiles a rule that was saved. An earlier release may have saved one that is not valid
@@ -66,7 +77,11 @@ func Forbids(text string) bool { return compile(text).effect == Forbid }
 func CompileWithoutPlan(id, text string) *Rule { return compileAs(text, true).rule(id) }
 
 func (c *compiled) rule(id string) *Rule {
-	return &Rule{assemble(id, c.effect, c.condition), c.condition}
+	condition := c.condition
+	if c.effect == Forbid {
+		condition = condition.inEverySpelling()
+	}
+	return &Rule{assemble(id, c.effect, condition), condition}
 }
 
 // compiled is a rule as a tree of tests, with what was noticed and counted on the way.
@@ -75,6 +90,7 @@ type compiled struct {
 	condition *expr
 	err       *Error
 	doubt     *Error // the first test of a fact that no call has
+	route     *Error // the first path that is written as a router would have it
 
 	withoutPlan, readsPlan, readsOptional bool
 

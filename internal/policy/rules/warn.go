@@ -14,6 +14,9 @@ func (c *compiler) doubtEqual(n *node, f, v *value) {
 	switch {
 	case f.typ == typeString:
 		c.doubtText(n, f.text, v.text)
+		if f.text == "" && strings.Contains(v.text, "*") {
+			c.noteRoute(n)
+		}
 	case f.typ == typeResource && v.text != "call":
 		c.neverTrue(n, `this is never true, since the resource is always Resource::"call"; test resource.path or resource.host`)
 	case f.typ == typeAddress && !v.network.IsSingleIP():
@@ -32,12 +35,33 @@ func (c *compiler) doubtRange(n *node, network netip.Prefix) {
 
 // doubtText notes a pattern, with or without wildcards, that no call's host or path can match. The name is as in Facts.text.
 func (c *compiler) doubtText(n *node, name, pattern string) {
+	if name == "" && hasRouteSyntax(pattern) {
+		c.noteRoute(n)
+	}
 	switch {
 	case c.doubt != nil:
 	case name == hostTag && !mayMatchHost(pattern):
 		c.neverTrue(n, "this test of resource.host is never true; a host is in lower case, with no scheme, no port and no dot at its end")
 	case name == "" && !mayMatchPath(pattern):
 		c.neverTrue(n, "this test of resource.path is never true; a path begins with /, is decoded, and has no query, no empty segment and no dot segment")
+	}
+}
+
+// routeMarks begin the parts of a path that vary, as routers write them: /a/{id}, /a/:id, /a/<id>, /a/[id] and /a/(.+).
+// Real paths have some of these within a segment, as in /v1/jobs/7:cancel and /Products(7).
+var routeMarks = []string{"{", "/:", "/<", "/[", "/("}
+
+// hasRouteSyntax passes a mark that a wildcard follows, as in "*{*", which is how to test for the character itself.
+func hasRouteSyntax(pattern string) bool {
+	return slices.ContainsFunc(routeMarks, func(mark string) bool {
+		return strings.Count(pattern, mark) > strings.Count(pattern, mark+wildcard) && (mark != "{" || strings.Contains(pattern, "}"))
+	})
+}
+
+func (c *compiler) noteRoute(n *node) {
+	if c.route == nil {
+		c.route = errorAt(c.text, n.at, `this path is written as a route, and a rule takes it letter by letter; use like, with * for each part that varies, `+
+			`as in resource.path like "/v1/charges/*/refund". To mean the very character, write \* or {* in a pattern`)
 	}
 }
 
@@ -63,53 +87,6 @@ func mayMatchPath(pattern string) bool {
 	return err == nil && normal.Text == path
 }
 
-func (c *compiled) warning() string {
-	if c.doubt != nil {
-		return c.doubt.Error()
-	}
-	if c.effect != Forbid || !c.condition.outcomes()[isTrue][isFalse] {
-		return ""
-	}
-	return `this rule forbids GET where it does not forbid HEAD, and most servers run the same handler for both: write action in [Action::"GET", Action::"HEAD"]`
-}
-
-const isFalse, isTrue = 0, 1
-
-// getAndHead says which results a condition may have for two calls that differ only in their
-// method. The first index is the result for GET, and the second that for HEAD.
-type getAndHead [2][2]bool
-
-func (e *expr) outcomes() (can getAndHead) {
-	switch {
-	case e == no:
-		can[isFalse][isFalse] = true
-	case e == yes, e == failure:
-		can[isTrue][isTrue] = true
-	case e.cond != nil:
-		return e.cond.outcomes().choose([2]getAndHead{isTrue: e.then.outcomes(), isFalse: e.otherwise.outcomes()})
-	case e.op != opMethod:
-		can[isFalse][isFalse], can[isTrue][isTrue] = true, true
-	default:
-		can[e.methods()>>methodGet&1][e.methods()>>methodHead&1] = true
-	}
-	return can
-}
-
-// choose returns the outcomes of a choice between two branches, given those of its condition.
-func (cond getAndHead) choose(branch [2]getAndHead) (can getAndHead) {
-	for get := range 2 {
-		for head := range 2 {
-			for taken := range 2 { // by GET; HEAD takes the same branch, or the other
-				mine, other := branch[taken], branch[1-taken]
-				together := cond[taken][taken] && mine[get][head]
-				apart := cond[taken][1-taken] && (mine[get][0] || mine[get][1]) && (other[0][head] || other[1][head])
-				can[get][head] = can[get][head] || together || apart
-			}
-		}
-	}
-	return can
-}
-
 // A sway says what a test's being true can do to a call: help it to be allowed, harm it, or either.
 type sway struct{ helps, harms bool }
 
@@ -127,12 +104,16 @@ func (e *expr) appendTrusted(scopes []string, s sway) []string {
 		}
 		return scopes
 	}
-	ofCond := sway{true, true}
+	return e.otherwise.appendTrusted(e.then.appendTrusted(e.cond.appendTrusted(scopes, e.swayOfCond(s)), s), s)
+}
+
+// swayOfCond returns what a choice's condition can do, given what the choice as a whole can.
+func (e *expr) swayOfCond(s sway) sway {
 	switch {
 	case e.then == yes, e.otherwise == no:
-		ofCond = s
+		return s
 	case e.then == no, e.otherwise == yes:
-		ofCond = sway{helps: s.harms, harms: s.helps}
+		return sway{helps: s.harms, harms: s.helps}
 	}
-	return e.otherwise.appendTrusted(e.then.appendTrusted(e.cond.appendTrusted(scopes, ofCond), s), s)
+	return sway{true, true}
 }

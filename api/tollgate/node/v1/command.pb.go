@@ -423,7 +423,9 @@ type FetchedKeys struct {
 	// The fingerprints of the set that this one replaces, and of each key that it withdraws.
 	Retires [][]byte `protobuf:"bytes,5,rep,name=retires,proto3" json:"retires,omitempty"`
 	// If this is over one, the set goes back to something retired. It is saved only once so many keepers have found it.
-	Witnesses     uint32 `protobuf:"varint,6,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
+	Witnesses uint32 `protobuf:"varint,6,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
+	// In place of a set: the address fails, so the keys are to be dropped if no keeper has found them for too long. Since format 10.
+	Unreachable   bool `protobuf:"varint,1040,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -500,13 +502,22 @@ func (x *FetchedKeys) GetWitnesses() uint32 {
 	return 0
 }
 
+func (x *FetchedKeys) GetUnreachable() bool {
+	if x != nil {
+		return x.Unreachable
+	}
+	return false
+}
+
 // KeySetHistory keeps a cache that is out of date from bringing back an issuer's old keys.
 type KeySetHistory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The latest fingerprints from FetchedKeys.retires, oldest first.
 	Retired [][]byte `protobuf:"bytes,1,rep,name=retired,proto3" json:"retired,omitempty"`
 	// The keepers that have found a set which goes back, since the keys last changed.
-	Sightings     []*KeySetSighting `protobuf:"bytes,2,rep,name=sightings,proto3" json:"sightings,omitempty"`
+	Sightings []*KeySetSighting `protobuf:"bytes,2,rep,name=sightings,proto3" json:"sightings,omitempty"`
+	// The log's time when a keeper last said that the address serves the present set.
+	ConfirmedAt   int64 `protobuf:"varint,1040,opt,name=confirmed_at,json=confirmedAt,proto3" json:"confirmed_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -553,6 +564,13 @@ func (x *KeySetHistory) GetSightings() []*KeySetSighting {
 		return x.Sightings
 	}
 	return nil
+}
+
+func (x *KeySetHistory) GetConfirmedAt() int64 {
+	if x != nil {
+		return x.ConfirmedAt
+	}
+	return 0
 }
 
 type KeySetSighting struct {
@@ -1622,17 +1640,19 @@ const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	"\x04kindJ\x04\b\b\x10\t\"3\n" +
 	"\tReopening\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\fR\x06digest\"\xa1\x01\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\"\xc4\x01\n" +
 	"\vFetchedKeys\x12\x16\n" +
 	"\x06issuer\x18\x01 \x01(\tR\x06issuer\x12\x12\n" +
 	"\x04jwks\x18\x02 \x01(\tR\x04jwks\x12\x18\n" +
 	"\afollows\x18\x03 \x01(\x04R\afollows\x12\x14\n" +
 	"\x05names\x18\x04 \x03(\tR\x05names\x12\x18\n" +
 	"\aretires\x18\x05 \x03(\fR\aretires\x12\x1c\n" +
-	"\twitnesses\x18\x06 \x01(\rR\twitnesses\"i\n" +
+	"\twitnesses\x18\x06 \x01(\rR\twitnesses\x12!\n" +
+	"\vunreachable\x18\x90\b \x01(\bR\vunreachable\"\x8d\x01\n" +
 	"\rKeySetHistory\x12\x18\n" +
 	"\aretired\x18\x01 \x03(\fR\aretired\x12>\n" +
-	"\tsightings\x18\x02 \x03(\v2 .tollgate.node.v1.KeySetSightingR\tsightings\":\n" +
+	"\tsightings\x18\x02 \x03(\v2 .tollgate.node.v1.KeySetSightingR\tsightings\x12\"\n" +
+	"\fconfirmed_at\x18\x90\b \x01(\x03R\vconfirmedAt\":\n" +
 	"\x0eKeySetSighting\x12\x16\n" +
 	"\x06keeper\x18\x01 \x01(\tR\x06keeper\x12\x10\n" +
 	"\x03set\x18\x02 \x01(\fR\x03set\"`\n" +

@@ -45,9 +45,13 @@ type Update struct {
 	// The account of each limit that is put in `changes`, in order.
 	LimitAccounts []uint32 `protobuf:"varint,20,rep,packed,name=limit_accounts,json=limitAccounts,proto3" json:"limit_accounts,omitempty"`
 	// The limits of plans that are new or edited, and then the tenants whose accounts of those have changed.
-	Slots         []*Slot         `protobuf:"bytes,30,rep,name=slots,proto3" json:"slots,omitempty"`
-	PlanAccounts  []*PlanAccounts `protobuf:"bytes,31,rep,name=plan_accounts,json=planAccounts,proto3" json:"plan_accounts,omitempty"`
-	RevokedJwts   *RevokedJwts    `protobuf:"bytes,800,opt,name=revoked_jwts,json=revokedJwts,proto3" json:"revoked_jwts,omitempty"`
+	Slots        []*Slot         `protobuf:"bytes,30,rep,name=slots,proto3" json:"slots,omitempty"`
+	PlanAccounts []*PlanAccounts `protobuf:"bytes,31,rep,name=plan_accounts,json=planAccounts,proto3" json:"plan_accounts,omitempty"`
+	RevokedJwts  *RevokedJwts    `protobuf:"bytes,800,opt,name=revoked_jwts,json=revokedJwts,proto3" json:"revoked_jwts,omitempty"`
+	// The cluster's format, which says how calls are judged from this version on. Since format 10.
+	Format uint32 `protobuf:"varint,1040,opt,name=format,proto3" json:"format,omitempty"`
+	// For issuers in `changes`, by id: the version that first put each, unless that was before format 10.
+	IssuersSince  map[string]uint64 `protobuf:"bytes,1041,rep,name=issuers_since,json=issuersSince,proto3" json:"issuers_since,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -176,6 +180,20 @@ func (x *Update) GetPlanAccounts() []*PlanAccounts {
 func (x *Update) GetRevokedJwts() *RevokedJwts {
 	if x != nil {
 		return x.RevokedJwts
+	}
+	return nil
+}
+
+func (x *Update) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
+func (x *Update) GetIssuersSince() map[string]uint64 {
+	if x != nil {
+		return x.IssuersSince
 	}
 	return nil
 }
@@ -436,7 +454,7 @@ var File_tollgate_node_v1_update_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_update_proto_rawDesc = "" +
 	"\n" +
-	"\x1dtollgate/node/v1/update.proto\x12\x10tollgate.node.v1\x1a\x1btollgate/node/v1/plan.proto\x1a\x18tollgate/v1/change.proto\"\xdc\x04\n" +
+	"\x1dtollgate/node/v1/update.proto\x12\x10tollgate.node.v1\x1a\x1btollgate/node/v1/plan.proto\x1a\x18tollgate/v1/change.proto\"\x88\x06\n" +
 	"\x06Update\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x19\n" +
 	"\blog_time\x18\x02 \x01(\x03R\alogTime\x12-\n" +
@@ -453,7 +471,12 @@ const file_tollgate_node_v1_update_proto_rawDesc = "" +
 	"\x0elimit_accounts\x18\x14 \x03(\rR\rlimitAccounts\x12,\n" +
 	"\x05slots\x18\x1e \x03(\v2\x16.tollgate.node.v1.SlotR\x05slots\x12C\n" +
 	"\rplan_accounts\x18\x1f \x03(\v2\x1e.tollgate.node.v1.PlanAccountsR\fplanAccounts\x12A\n" +
-	"\frevoked_jwts\x18\xa0\x06 \x01(\v2\x1d.tollgate.node.v1.RevokedJwtsR\vrevokedJwtsJ\x04\b\t\x10\n" +
+	"\frevoked_jwts\x18\xa0\x06 \x01(\v2\x1d.tollgate.node.v1.RevokedJwtsR\vrevokedJwts\x12\x17\n" +
+	"\x06format\x18\x90\b \x01(\rR\x06format\x12P\n" +
+	"\rissuers_since\x18\x91\b \x03(\v2*.tollgate.node.v1.Update.IssuersSinceEntryR\fissuersSince\x1a?\n" +
+	"\x11IssuersSinceEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\t\x10\n" +
 	"\"p\n" +
 	"\aProfile\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +
@@ -485,30 +508,32 @@ func file_tollgate_node_v1_update_proto_rawDescGZIP() []byte {
 	return file_tollgate_node_v1_update_proto_rawDescData
 }
 
-var file_tollgate_node_v1_update_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_tollgate_node_v1_update_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_tollgate_node_v1_update_proto_goTypes = []any{
 	(*Update)(nil),       // 0: tollgate.node.v1.Update
 	(*Profile)(nil),      // 1: tollgate.node.v1.Profile
 	(*Keys)(nil),         // 2: tollgate.node.v1.Keys
 	(*Sessions)(nil),     // 3: tollgate.node.v1.Sessions
 	(*RevokedJwts)(nil),  // 4: tollgate.node.v1.RevokedJwts
-	(*v1.Change)(nil),    // 5: tollgate.v1.Change
-	(*Slot)(nil),         // 6: tollgate.node.v1.Slot
-	(*PlanAccounts)(nil), // 7: tollgate.node.v1.PlanAccounts
+	nil,                  // 5: tollgate.node.v1.Update.IssuersSinceEntry
+	(*v1.Change)(nil),    // 6: tollgate.v1.Change
+	(*Slot)(nil),         // 7: tollgate.node.v1.Slot
+	(*PlanAccounts)(nil), // 8: tollgate.node.v1.PlanAccounts
 }
 var file_tollgate_node_v1_update_proto_depIdxs = []int32{
-	5, // 0: tollgate.node.v1.Update.changes:type_name -> tollgate.v1.Change
+	6, // 0: tollgate.node.v1.Update.changes:type_name -> tollgate.v1.Change
 	1, // 1: tollgate.node.v1.Update.profiles:type_name -> tollgate.node.v1.Profile
 	2, // 2: tollgate.node.v1.Update.keys:type_name -> tollgate.node.v1.Keys
 	3, // 3: tollgate.node.v1.Update.started:type_name -> tollgate.node.v1.Sessions
-	6, // 4: tollgate.node.v1.Update.slots:type_name -> tollgate.node.v1.Slot
-	7, // 5: tollgate.node.v1.Update.plan_accounts:type_name -> tollgate.node.v1.PlanAccounts
+	7, // 4: tollgate.node.v1.Update.slots:type_name -> tollgate.node.v1.Slot
+	8, // 5: tollgate.node.v1.Update.plan_accounts:type_name -> tollgate.node.v1.PlanAccounts
 	4, // 6: tollgate.node.v1.Update.revoked_jwts:type_name -> tollgate.node.v1.RevokedJwts
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	5, // 7: tollgate.node.v1.Update.issuers_since:type_name -> tollgate.node.v1.Update.IssuersSinceEntry
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_update_proto_init() }
@@ -523,7 +548,7 @@ func file_tollgate_node_v1_update_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_node_v1_update_proto_rawDesc), len(file_tollgate_node_v1_update_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,76 @@
+package policy
+
+import (
+	"strings"
+	"testing"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+)
+
+func TestAForbidHoldsInEverySpellingAndNothingThatAllowsIsWider(t *testing.T) {
+	// Calls that are refused in every format, only since format 10, and never.
+	for _, c := range []struct{ effect, condition, always, since, never string }{
+		{"forbid", `resource.path == "/admin"`, "GET /admin", "GET /ADMIN, GET /admin/, GET /%41dmin.JSON/, GET /admin., GET /admın", "GET /admins, GET /admin/x, GET /admin.d/x, GET /"},
+		{"forbid", `resource.path == "/Keys/"`, "GET /Keys/", "GET /keys, GET /KEYS/, GET /%E2%84%AAeys", "GET /keys/1"},
+		{"forbid", `resource.path like "/k/*"`, "GET /k/, GET /k/1", "GET /K/1, GET /%E2%84%AA/1", "GET /k, GET /ka/1"},
+		{"forbid", `resource.path like "*/Void/*/x"`, "GET /a/Void/1/x", "GET /a/VOID/1/X.xml, GET /void/1/x/", "GET /a/void/1/xy"},
+		{"forbid", `resource.path like "*/refund"`, "GET /1/refund", "GET /1/Refund/, GET /1/refund.json", "GET /1/refunds"},
+		{"forbid", `resource.path like "*/"`, "GET /a/", "", "GET /a"},
+		{"forbid", `resource.path == "/"`, "GET /", "", "GET /a, GET /.well-known"},
+		{"forbid", `["/a", "/b"].contains(resource.path)`, "GET /b", "GET /A, GET /b/", "GET /c"},
+		{"forbid", `resource.path != "/open"`, "GET /OPEN, GET /open/, GET /open.json", "", "GET /open"},
+		{"forbid", `resource.path like "/a*" && !(resource.path == "/a/Up.txt")`, "GET /a/up.txt", "GET /A/Up.txt", "GET /a/Up.txt"},
+		{"forbid", `if resource.path == "/a" then action == Action::"GET" else action == Action::"PUT"`, "GET /a, PUT /A", "HEAD /A", "PUT /a, GET /b"},
+		{"forbid", `(resource.path == "/a") != context.session`, "GET /a", "GET /A", "GET /b"},
+		{"forbid", `action == Action::"GET"`, "GET /", "HEAD /, POST /?_method=HEAD", "POST /"},
+		{"forbid", `action == Action::"HEAD"`, "HEAD /", "", "GET /"},
+		{"forbid", `action != Action::"HEAD"`, "GET /", "", "HEAD /"},
+		{"forbid", `action != Action::"GET"`, "HEAD /, POST /?_method=GET", "", "GET /"},
+		{"forbid", `action != Action::"POST"`, "PUT /", "POST /?_method=PUT", "POST /, POST /?_method=post"},
+		{"forbid", `action == Action::"DELETE"`, "DELETE /", "POST /?_method=DELETE, POST /?%=1&%5fmethod=d%65lete, POST /?_method=GET;.method=DELETE", "POST /?pay_method=DELETE, GET /?_method=DELETE"},
+		{"permit", `resource.path == "/open" && action == Action::"GET"`, "GET /OPEN, GET /open/, GET /open.json, HEAD /open, POST /open?_method=GET", "", "GET /open"},
+		{"permit", `resource.path like "/İd/*/X"`, "GET /id/1/x", "", "GET /İd/1/X"},
+	} {
+		p := withIssuer(t)
+		advance(t, p, &nodev1.Update{Changes: changes{putTenant(&tollgatev1.Tenant{Id: "acme", AllowByDefault: c.effect == "forbid"}), putRule("acme", "it", rule(c.effect, c.condition))}})
+		for _, format := range []uint32{0, 10} {
+			advance(t, p, &nodev1.Update{Format: format})
+			for calls, isRefused := range map[string]bool{c.always: true, c.since: format == 10, c.never: false} {
+				for line := range strings.FieldsFuncSeq(calls, func(r rune) bool { return r == ',' }) {
+					words := strings.Fields(line)
+					one, slow := call("key", words[1], method(words[0])), new(Verdict)
+					p.DecideSlowly(one, now, slow)
+					if quick := decide(p, one); quick.Fault != nil || quick.Reason != slow.Reason || (quick.Reason != Allowed) != isRefused {
+						t.Errorf("in format %d, with %s when %s, %s gets %q, and slowly %q", format, c.effect, c.condition, words, quick.Reason, slow.Reason)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestAForbidOnAnAddressHoldsBehindATranslator(t *testing.T) {
+	for _, network := range []string{"203.0.113.0/24", "64:ff9b::cb00:7100/120"} {
+		p := withIssuer(t)
+		advance(t, p, &nodev1.Update{Format: 10, Changes: changes{putRule("acme", "no", rule("forbid", `context.ip.isInRange(ip("`+network+`"))`))}})
+		want(t, p, call("key", "/", address("64:ff9b::203.0.113.9")), Rule)
+		want(t, p, call("key", "/", address("64:ff9b::203.0.114.9")), Allowed)
+	}
+}
+
+func TestANewForbidInARoutersSyntaxIsInvalid(t *testing.T) {
+	for isRoute, tests := range map[bool][]string{
+		true:  {`like "/a/{id}/b"`, `== "/a/*/b"`, `== "/a/:id"`, `like "/a/<int:id>*"`, `like "/a/[0-9]+"`},
+		false: {`like "/a/*/b"`, `like "/jobs/*:cancel"`, `== "/Products(7)"`, `like "*{*}*"`, `like "*/<*"`, `like "/a/\*"`},
+	} {
+		for _, test := range tests {
+			if err := Validate(changes{putRule("acme", "it", rule("forbid", "resource.path "+test))}); (err != nil) != isRoute {
+				t.Errorf("a forbid on a path %s: %v", test, err)
+			}
+			if permit := (changes{putRule("acme", "it", rule("permit", "resource.path "+test))}); Validate(permit) != nil || (Warnings(permit) != nil) != isRoute {
+				t.Errorf("a permit for a path %s: %v, %q", test, Validate(permit), Warnings(permit))
+			}
+		}
+	}
+}
