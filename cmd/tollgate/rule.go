@@ -9,6 +9,7 @@ import (
 
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/cli/manifest"
+	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/policy/rules"
 )
 
@@ -131,6 +132,8 @@ so run the new release's command before an upgrade. It fails if any rule is not 
 				if err != nil {
 					level, finding = "invalid", err.Error()
 					invalid++
+				} else if policy.MissesPlan(r) {
+					finding = "it was saved when rules could not see the plan, so `principal has plan` is false in it: put it again"
 				}
 				if finding == "" {
 					continue

@@ -67,6 +67,7 @@ func Diff(have, want State) []Step {
 		want.Tenant = proto.CloneOf(want.Tenant)
 		want.Tenant.Anonymous = new(false)
 	}
+	have.Rules = markPlanless(have.Rules)
 	var steps []Step
 	for _, things := range []func(State) map[string]thing{State.tenant, State.rules, State.limits} {
 		before, after := things(have), things(want)
@@ -79,6 +80,18 @@ func Diff(have, want State) []Step {
 		}
 	}
 	return steps
+}
+
+// markPlanless makes each saved rule that cannot see the plan differ from its file, so that it is put again.
+func markPlanless(saved []*tollgatev1.Rule) []*tollgatev1.Rule {
+	saved = slices.Clone(saved)
+	for i, r := range saved {
+		if policy.MissesPlan(r) {
+			saved[i] = proto.CloneOf(r)
+			saved[i].Cedar = "// saved when rules could not see the plan\n" + r.Cedar
+		}
+	}
+	return saved
 }
 
 // ForTenant returns the state as a tenant's token should compare it with want. It leaves out the

@@ -4,14 +4,10 @@ import (
 	"testing"
 
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
-	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // A keeper of 0.1.0 saves such a rule without reads_plan, and gates then compile it as if no tenant had a plan.
 func TestARuleOnThePlanThatAnOldKeeperSavedIsPutAgain(t *testing.T) {
-	if knownbug.Shows(t, "LE3", "a rule that gates do not enforce takes 0 steps") {
-		return
-	}
 	const cedar = `forbid (principal, action == Action::"DELETE", resource) when { principal has plan && principal.plan == "free" };`
 	state := func(readsPlan bool) State {
 		return State{ID: "acme", Rules: []*tollgatev1.Rule{{Tenant: "acme", Id: "free-no-deletes", Cedar: cedar, ReadsPlan: readsPlan}}}

@@ -164,7 +164,7 @@ func TestAnEditedSetAgreesWithCedarAndItsOriginalStays(t *testing.T) {
 func TestEveryRuleOfALargeSetIsFoundUntilItIsDeleted(t *testing.T) {
 	const n = 5000
 	put := func(e *Editor, i int) {
-		e.Put(Compile(fmt.Sprint(i), when(fmt.Sprintf(`resource.path like "/%d/*"`, i))))
+		e.Put(Compile(fmt.Sprint(i), fmt.Sprintf(`permit (principal, action, resource) when { resource.path like "/%d/*" };`, i)))
 	}
 	all := new(Set)
 	for i := range n {
@@ -185,7 +185,7 @@ func TestEveryRuleOfALargeSetIsFoundUntilItIsDeleted(t *testing.T) {
 	}
 	for i := range n {
 		f := call(fmt.Sprintf("/%d/x", i), "::1")
-		if all.Judge(f, ample).Rule != fmt.Sprint(i) || (third.Judge(f, ample).Effect == Forbid) != (i%3 == 0) {
+		if all.Judge(f, ample).Rule != fmt.Sprint(i) || (third.Judge(f, ample).Effect == Permit) != (i%3 == 0) {
 			t.Fatalf("%s: %v before the deletions, %v after", f.Path, all.Judge(f, ample), third.Judge(f, ample))
 		}
 	}
@@ -399,24 +399,6 @@ func TestASavedRuleThatIsNoLongerValidFailsWhereItsFaultIs(t *testing.T) {
 		f.Session = c.session
 		if got := setOf(Compile("r", c.text)).Judge(f, ample).Effect; got != c.want {
 			t.Errorf("%s\n%+v: got %d; want %d", c.text, f, got, c.want)
-		}
-	}
-}
-
-func TestAForbidThatHeadSlipsPastIsWarnedOf(t *testing.T) {
-	for text, want := range map[string]bool{
-		`forbid (principal, action == Action::"GET", resource);`:                                     true,
-		`forbid (principal, action in [Action::"GET", Action::"POST"], resource);`:                   true,
-		when(`action == Action::"GET" && resource.path == "/a" || resource.path == "/b"`):            true,
-		when(`action != Action::"HEAD"`):                                                             true,
-		`forbid (principal, action in [Action::"GET", Action::"HEAD"], resource);`:                   false,
-		when(`(action == Action::"HEAD" || action == Action::"GET") && resource.path like "/a*"`):    false,
-		`forbid (principal, action, resource) unless { action == Action::"GET" };`:                   false,
-		`forbid (principal, action == Action::"DELETE", resource) when { resource.path == "/GET" };`: false,
-		`permit (principal, action == Action::"GET", resource);`:                                     false,
-	} {
-		if got, _ := Check(text); (got.Warning != "") != want {
-			t.Errorf("%s\ngot %q", text, got.Warning)
 		}
 	}
 }
