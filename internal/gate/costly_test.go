@@ -41,9 +41,7 @@ func TestACostlyCallStepsAsideAndGetsTheSameAnswer(t *testing.T) {
 			b.want(to(uri), batch.Rule, 11)
 		}
 
-		for range cap(b.costlyTurns.cores) {
-			b.costlyTurns.cores <- struct{}{}
-		}
+		b.costlyTurns.freeCores = 0
 		b.want(to("/a"), batch.Overloaded, 0)
 		b.want(to("/cheap"), batch.Allowed, 11)
 	})

@@ -6,20 +6,16 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tollgate/tollgate/lab/knownbug"
 	"github.com/tollgate/tollgate/lab/virtual"
 )
 
 // The modest tenant needs a tenth of the one core that costly calls have.
 func TestCostlyCallsShareTheirCoreByTime(t *testing.T) {
-	if knownbug.Shows(t, "CA10", `beside slow calls, \d+ of`) {
-		return
-	}
 	virtual.Test(t, func(t *testing.T) {
 		const calls, every, quick = 1000, 2 * time.Millisecond, 200 * time.Microsecond
 		refusedBeside := func(each time.Duration) int64 {
 			turns, modest := newCostlyTurns(), "modest"
-			turns.cores = make(chan struct{}, 1)
+			turns.freeCores = 1
 			for turns.line(modest) == turns.line("other") {
 				modest += "x"
 			}

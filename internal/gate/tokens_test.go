@@ -76,9 +76,7 @@ func TestAFloodOfForgedTokensFillsOnlyItsOwnPlaces(t *testing.T) {
 			flood.Go(func() { b.Wait(c, a) })
 			return true
 		}
-		for range cap(b.tokenTurns.cores) {
-			b.tokenTurns.cores <- struct{}{}
-		}
+		b.tokenTurns.freeCores = 0
 		for i := range 1000 {
 			send(fmt.Sprintf("2001:db8::%x", i), forged)
 		}
