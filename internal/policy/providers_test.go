@@ -6,15 +6,11 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/policy/jwt/jwttest"
-	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 func TestRulesSeeTheScopesInScp(t *testing.T) {
-	if knownbug.Shows(t, "EV3", "with read-only in scp, a POST got 200") {
-		return
-	}
 	p := withIssuer(t)
-	advance(t, p, &nodev1.Update{Changes: changes{putRule("acme", "no-writes", rule("forbid", `action == Action::"POST" && principal.scopes.contains("read-only")`))}})
+	advance(t, p, &nodev1.Update{Format: 10, Changes: changes{putRule("acme", "no-writes", rule("forbid", `action == Action::"POST" && principal.scopes.contains("read-only")`))}})
 	for _, claim := range []string{"scope", "scp"} { // the first is the control
 		if v := decideFully(p, bearing(alice.With("scope", nil).With(claim, []string{"read-only"}), method("POST"))); v.Reason != Rule {
 			t.Fatalf("with read-only in %s, a POST got %d", claim, v.Reason.Status())
@@ -24,18 +20,19 @@ func TestRulesSeeTheScopesInScp(t *testing.T) {
 
 func TestOnlyABearersAccessTokenOpensTheAPI(t *testing.T) {
 	for name, claims := range map[string]jwttest.Claims{
-		"a logout token": alice.With("sid", "s1").With("events", map[string]any{"http://schemas.openid.net/event/backchannel-logout": struct{}{}}),
-		"a bound token":  alice.With("cnf", map[string]string{"jkt": strings.Repeat("A", 43)}),
+		"a logout token":  alice.With("sid", "s1").With("events", map[string]any{"http://schemas.openid.net/event/backchannel-logout": struct{}{}}),
+		"a refresh token": alice.With("typ", "Refresh"),
+		"a bound token":   alice.With("cnf", map[string]string{"jkt": strings.Repeat("A", 43)}),
 	} {
 		t.Run(name, func(t *testing.T) {
-			if knownbug.Shows(t, "EV9", "token was allowed") {
-				return
-			}
 			p := withIssuer(t)
+			c := bearing(claims)
+			want(t, p, c, Allowed) // as at an older gate; it is now in the cache
+			advance(t, p, &nodev1.Update{Format: 10})
 			if v := decideFully(p, bearing(alice)); v.Reason != Allowed {
 				t.Fatalf("control: an access token got %q", v.Reason)
 			}
-			if decideFully(p, bearing(claims)).Reason == Allowed {
+			if decideFully(p, c).Reason == Allowed {
 				t.Errorf("%s was allowed", name)
 			}
 		})

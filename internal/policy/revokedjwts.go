@@ -39,7 +39,7 @@ func (p *Policy) revocationOf(view *view, t *jwt.Token) (_ table.ID, revoked boo
 	return table.ID{}, false
 }
 
-// A revokedFilter is a Bloom filter of the revocations' ids. A call has four ids that could refuse it, and to find that
+// A revokedFilter is a Bloom filter of the revocations' ids. A call has six ids that could refuse it, and to find that
 // none is in the table would cost as much as the rest of its check.
 //
 // All versions share one. Bits are set before their version is published, and an earlier version that sees them only looks in the table.

@@ -8,34 +8,74 @@ import (
 	"github.com/tollgate/tollgate/internal/policy/digest"
 )
 
-// A basis stands for all in the policy that Verify's result for a token depends on, if one key verified it.
-// So the result stands for as long as some key has that basis, however the other keys and issuers change.
+// A basis stands for all in the policy that Verify's result for a token depends on. So the result stands for as long as its basis does.
 //
-// It is the sum of that key's holdings: by the token's issuer, and by each earlier namesake, any of which might take the token.
-type basis [2]uint64
+// That is the key which verified it, and its rivals: the other issuers' keys for its iss, its algorithm and any of its audiences.
+// Any of those might verify it too, since a key can be computed to fit a signature.
+type basis struct {
+	holding  secretDigest
+	contests []secretDigest // one for each of its audiences
+	rivals   secretDigest   // the sum of their holdings
+	guessed  bool           // no kid named its key, so its own issuer's other keys are rivals too
+}
 
-func (b basis) plus(d secretDigest) basis { return basis{b[0] + d[0], b[1] + d[1]} }
-
-// A secretDigest is salted for this process, so that nobody can choose holdings whose sums are equal.
-type secretDigest [2]uint64
+// A secretDigest is salted for this process, so that nobody can choose texts whose digests, or sums of them, are equal.
+type secretDigest uint64
 
 var salt = rand.Text()
 
 func secretDigestOf(text string) secretDigest {
 	d := digest.Of([]byte(salt + text))
-	return secretDigest{binary.LittleEndian.Uint64(d[:]), binary.LittleEndian.Uint64(d[8:])}
+	return secretDigest(binary.LittleEndian.Uint64(d[:]))
+}
+
+// contestOf names the keys that compete for a token.
+func contestOf(iss, audience, algorithm string) secretDigest {
+	return secretDigestOf(iss + "\x00" + audience + "\x00" + algorithm)
 }
 
 type keyDigests struct {
-	material secretDigest // the same for all namesakes that have the key, under any kid
+	contest  secretDigest
 	holding  secretDigest // of the key, with its kid, and of this issuer's terms
+	siblings secretDigest // the sum of this issuer's holdings in that contest
 }
 
 func (i *Issuer) digestKeys() []keyDigests {
-	spec, all := i.spec, make([]keyDigests, len(i.keys))
-	terms := fmt.Sprintf("%q %q %q %q %q", spec.GetId(), spec.GetIssuer(), spec.GetAudience(), spec.GetTenantClaim(), i.soleTenant())
+	spec, all, sums := i.spec, make([]keyDigests, len(i.keys)), map[string]secretDigest{}
+	terms := fmt.Sprintf("%q %q %q %q %q %d", spec.GetId(), spec.GetIssuer(), spec.GetAudience(), spec.GetTenantClaim(), i.soleTenant(), i.since)
 	for n, k := range i.keys {
-		all[n] = keyDigests{secretDigestOf(k.material + spec.GetIssuer()), secretDigestOf(terms + k.text)}
+		all[n] = keyDigests{contest: contestOf(spec.GetIssuer(), spec.GetAudience(), k.Algorithm), holding: secretDigestOf(terms + k.text)}
+		sums[k.Algorithm] += all[n].holding
+	}
+	for n, k := range i.keys {
+		all[n].siblings = sums[k.Algorithm]
 	}
 	return all
+}
+
+// A holder is the issuer that has a key.
+type holder struct {
+	*Issuer
+	siblings secretDigest // as in keyDigests
+}
+
+func (s *Issuers) rivalsOf(b *basis, h holder) (sum secretDigest) {
+	for _, contest := range b.contests {
+		sum += s.contests[contest]
+	}
+	if b.guessed {
+		return sum
+	}
+	return sum - h.siblings
+}
+
+// Backing returns the issuer of a token that was verified earlier, or nil if Verify might not give the same result now.
+func (s *Issuers) Backing(t *Token) *Issuer {
+	if s == nil || s.inFormat10 != t.inFormat10 {
+		return nil
+	}
+	if h := s.byHolding[t.basis.holding]; s.rivalsOf(&t.basis, h) == t.basis.rivals {
+		return h.Issuer
+	}
+	return nil
 }

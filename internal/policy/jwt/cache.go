@@ -66,7 +66,7 @@ const (
 	// sweepSlots is how many slots each Add clears of expired tokens, so that live ones are seldom pushed out for those.
 	sweepSlots = 16
 	// usualBytes is the least that a token counts for. One with long claims counts for what it takes.
-	usualBytes = 320
+	usualBytes = 400
 	// Most tokens have one of a few lists of scopes, and share it. These bound the lists that are shared.
 	sharedLists, sharedListBytes = 1024, 1024
 )
@@ -135,7 +135,7 @@ func (c *Cache) Add(f *Fingerprint, t *Token, now int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	t.fingerprint = *f
-	bytes := int(unsafe.Sizeof(*t)) + len(t.Principal) + len(t.Tenant) + c.shareScopes(t)
+	bytes := int(unsafe.Sizeof(*t)) + len(t.Principal) + len(t.Tenant) + len(t.Aliases) + 8*cap(t.basis.contests) + c.shareScopes(t)
 	t.bytes = uint16(min(max(bytes, usualBytes), math.MaxUint16))
 	for range sweepSlots {
 		s := c.sweep()

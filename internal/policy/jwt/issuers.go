@@ -6,6 +6,7 @@
 package jwt
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -18,14 +19,18 @@ const AnyTenant = "*"
 // An Issuer is one that is ready to verify tokens. It never changes.
 type Issuer struct {
 	spec    *tollgatev1.Issuer
+	since   uint64 // the version that first put it, or zero
 	keys    KeySet
 	digests []keyDigests    // for each key
 	tenants map[string]bool // nil for any
 }
 
 // NewIssuer reads an issuer whose keys are in its Jwks. One with no usable key verifies nothing.
-func NewIssuer(spec *tollgatev1.Issuer) *Issuer {
-	i := &Issuer{spec: spec}
+func NewIssuer(spec *tollgatev1.Issuer) *Issuer { return NewIssuerSince(spec, 0) }
+
+// NewIssuerSince is NewIssuer for one that was first put at a version. It takes no token from an older one.
+func NewIssuerSince(spec *tollgatev1.Issuer, version uint64) *Issuer {
+	i := &Issuer{spec: spec, since: version}
 	i.keys, _ = ParseKeySet(spec.GetJwks()) // it is empty until a keeper has fetched it
 	i.digests = i.digestKeys()
 	if !slices.Contains(spec.GetTenants(), AnyTenant) {
@@ -50,15 +55,23 @@ func (i *Issuer) soleTenant() string {
 
 // Issuers are all those of one version. They never change. A nil *Issuers has none.
 type Issuers struct {
-	byID    map[string]*Issuer
-	byIss   map[string]*namesakes
-	byBasis map[basis]*Issuer
+	byID  map[string]*Issuer
+	byIss map[string][]*Issuer // oldest first, and then by id; a token belongs to the first whose audience it has, and whose key signed it
+
+	byHolding map[secretDigest]holder
+	contests  map[secretDigest]secretDigest // the sum of the holdings in each
+
+	inFormat10 bool // until then, tokens are read just as the gates of older releases read them
 }
 
-// namesakes are the issuers that have one iss, in order of id. A token belongs to the first whose audience it has, and whose key signed it.
-type namesakes struct {
-	issuers []*Issuer
-	bases   [][]basis // for each key of each
+// InFormat10 returns the issuers as they are once the cluster has reached that format.
+func (s *Issuers) InFormat10() *Issuers {
+	if s == nil || s.inFormat10 {
+		return s
+	}
+	raised := *s
+	raised.inFormat10 = true
+	return &raised
 }
 
 // With returns the issuers after some changes, by id. A nil one is deleted.
@@ -72,7 +85,9 @@ func (old *Issuers) With(changes map[string]*Issuer) *Issuers {
 	if len(all) == 0 {
 		return nil
 	}
-	return index(all)
+	s := index(all)
+	s.inFormat10 = old != nil && old.inFormat10
+	return s
 }
 
 // index hashes nothing, since one rotation can take a version for each of a thousand issuers.
@@ -81,29 +96,16 @@ func index(byID map[string]*Issuer) *Issuers {
 	for _, issuer := range byID {
 		keys += len(issuer.keys)
 	}
-	s := &Issuers{byID, map[string]*namesakes{}, make(map[basis]*Issuer, keys)}
-	latest := map[secretDigest]basis{} // by keyDigests.material
-	for _, id := range slices.Sorted(maps.Keys(byID)) {
-		issuer := byID[id]
-		bases := make([]basis, len(issuer.keys))
-		for i, k := range issuer.digests {
-			bases[i] = latest[k.material].plus(k.holding)
-			latest[k.material], s.byBasis[bases[i]] = bases[i], issuer
+	s := &Issuers{byID: byID, byIss: map[string][]*Issuer{}, byHolding: make(map[secretDigest]holder, keys), contests: map[secretDigest]secretDigest{}}
+	byAge := func(a, b *Issuer) int {
+		return cmp.Or(cmp.Compare(a.since, b.since), cmp.Compare(a.spec.Id, b.spec.Id))
+	}
+	for _, issuer := range slices.SortedFunc(maps.Values(byID), byAge) {
+		for _, k := range issuer.digests {
+			s.byHolding[k.holding] = holder{issuer, k.siblings}
+			s.contests[k.contest] += k.holding
 		}
-		group := s.byIss[issuer.spec.Issuer]
-		if group == nil {
-			group = new(namesakes)
-			s.byIss[issuer.spec.Issuer] = group
-		}
-		group.issuers, group.bases = append(group.issuers, issuer), append(group.bases, bases)
+		s.byIss[issuer.spec.Issuer] = append(s.byIss[issuer.spec.Issuer], issuer)
 	}
 	return s
-}
-
-// Backing returns the issuer of a token that was verified earlier, or nil if Verify might not give the same result now.
-func (s *Issuers) Backing(t *Token) *Issuer {
-	if s == nil {
-		return nil
-	}
-	return s.byBasis[t.basis]
 }

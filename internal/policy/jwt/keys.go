@@ -16,7 +16,7 @@ import (
 	"github.com/go-jose/go-jose/v4"
 )
 
-// Bounds on a key set. A token without a kid may be tried against every key, and every gate reads the set inside its feed.
+// Bounds on a key set. Every gate reads the set inside its feed.
 const (
 	MaxKeySetBytes = 128 << 10
 	MaxKeys        = 32
@@ -93,6 +93,13 @@ func PublicKeys(text string) (keys []crypto.PublicKey, _ error) {
 		}
 	}
 	return keys, nil
+}
+
+// OffersNoKey reports whether a text is a well-formed set with no key that could verify a token, as when its provider has withdrawn them all.
+func OffersNoKey(text string) bool {
+	members := keysIn(text)
+	isUsable := func(raw json.RawMessage) bool { _, err := parseKey(raw); return err == nil || err == ErrSecret }
+	return members != nil && len(members) <= MaxKeys && !slices.ContainsFunc(members, isUsable)
 }
 
 // keysIn returns nil if a text is not a key set.
@@ -215,3 +222,5 @@ func (s KeySet) Names() (names []string) {
 func (k key) suits(h jose.Header) bool {
 	return h.Algorithm == k.Algorithm && (h.KeyID == k.KeyID || h.KeyID == "" || k.KeyID == "")
 }
+
+func (k key) isNamedBy(h jose.Header) bool { return h.KeyID != "" && h.KeyID == k.KeyID }

@@ -5,14 +5,10 @@ import (
 	"testing"
 
 	"github.com/tollgate/tollgate/internal/policy/jwt/jwttest"
-	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // Each key that is tried allocates, so allocations count the work without a clock.
 func TestAForgeryWithNoKidIsTriedAgainstFewKeys(t *testing.T) {
-	if knownbug.Shows(t, "CA7", `with the kid "", a forgery costs`) {
-		return
-	}
 	var keys []jwttest.Key
 	for i := range MaxKeys {
 		keys = append(keys, jwttest.NewKey("ES256", fmt.Sprint("key-", i)))
@@ -20,11 +16,21 @@ func TestAForgeryWithNoKidIsTriedAgainstFewKeys(t *testing.T) {
 	for _, kid := range []string{"key-0", ""} { // the first is the control
 		forged := []byte(jwttest.NewKey("ES256", kid).Sign(usual))
 		work := func(keys []jwttest.Key) float64 {
-			s := (*Issuers)(nil).put(issuerWith("main", keys...))
+			s := (*Issuers)(nil).put(issuerWith("main", keys...)).InFormat10()
 			return testing.AllocsPerRun(5, func() { s.Verify(forged) })
 		}
 		if few, all := work(keys[:4]), work(keys); all > 2*few {
 			t.Fatalf("with the kid %q, a forgery costs %v allocations against 4 keys, and %v against %d", kid, few, all, len(keys))
 		}
+	}
+}
+
+// A key can be computed to fit a signature, so any key of an earlier issuer might take the token.
+func TestATokenIsVerifiedAgainWhenARivalGainsAnyKey(t *testing.T) {
+	key := jwttest.NewKey("ES256", "one")
+	s := (*Issuers)(nil).put(issuerWith("main", key))
+	seen, _ := s.Verify([]byte(key.Sign(usual)))
+	if s.Backing(seen) == nil || s.put(issuerWith("a", jwttest.NewKey("ES256", "one"))).Backing(seen) != nil {
+		t.Error("the remembered result should stand until the rival has its key, and no longer")
 	}
 }

@@ -40,6 +40,8 @@ const (
 	BadClaims
 	BadTenant
 	Early
+	OtherKind
+	NoKeyID
 )
 
 var flaws = [...]string{
@@ -52,6 +54,8 @@ var flaws = [...]string{
 	BadClaims:     "it lacks exp, iat, sub or its issuer's tenant claim, or one of its claims has the wrong form",
 	BadTenant:     "it names a tenant that does not exist, or that its issuer may not name",
 	Early:         "its iat or its nbf is in the future",
+	OtherKind:     "it is not a bearer's access token: its typ, its events or its cnf says that it is of another kind, or needs a proof",
+	NoKeyID:       "no kid names its key, and there are too many keys to try",
 }
 
 func (f Flaw) String() string {
@@ -61,7 +65,7 @@ func (f Flaw) String() string {
 	return flaws[f]
 }
 
-// A Token is what a JWT with a right signature says. It fills three cache lines, and every call reads them.
+// A Token is what a JWT with a right signature says. Every call reads all of it.
 type Token struct {
 	fingerprint Fingerprint
 	basis       basis
@@ -74,11 +78,13 @@ type Token struct {
 	TenantNumber uint32
 	bytes        uint16 // that it counts for in a cache
 	hasJTI       bool
+	inFormat10   bool
 
-	Scopes    []string             // sorted
-	revokedBy [4][digest.Size]byte // the ids of the revocations that can refuse it; its subject's come first
-	Principal string               // ISSUER-ID/SUB
+	Scopes    []string                           // sorted
+	revokedBy [2 * idsPerClaim][digest.Size]byte // the ids of the revocations that can refuse it; its subject's come first
+	Principal string                             // ISSUER-ID/SUB
 	Tenant    string
+	Aliases   string // the subject's PrincipalID at each later issuer that accepts the token too, one after another
 }
 
 // IsExpired takes Unix milliseconds.
@@ -117,6 +123,7 @@ type claims struct {
 	Issued    *float64         `json:"iat"`
 	NotBefore float64          `json:"nbf"`
 	Scope     scopes           `json:"scope"`
+	purpose
 }
 
 // scopes are a list, or one string in which spaces part them. No other character does, and nothing parts an item of a list,
@@ -160,24 +167,97 @@ func (s *Issuers) Verify(token []byte) (*Token, Flaw) {
 	if s == nil || s.byIss[c.Issuer] == nil {
 		return nil, UnknownIssuer
 	}
-	group, flaw := s.byIss[c.Issuer], WrongAudience // or a later one, if the token gets further with any issuer
-	tried := map[string]bool{}                      // namesakes mostly have the same keys, and a forger can list every audience
-	for at, issuer := range group.issuers {
+	namesakes, header := s.byIss[c.Issuer], signed.Signatures[0].Protected
+	search := keySearch{signed: signed, tried: map[string]bool{}, isBounded: s.inFormat10, flaw: WrongAudience}
+	for at, issuer := range namesakes {
 		if !c.Audience.Contains(issuer.spec.Audience) {
 			continue
 		}
-		flaw = max(flaw, UnknownKey)
-		for i, k := range issuer.keys {
-			if !k.suits(signed.Signatures[0].Protected) || tried[k.material] {
+		n := search.among(issuer.keys)
+		if n < 0 {
+			continue
+		}
+		if s.inFormat10 {
+			if flaw := c.heedPurpose(header); flaw != Sound {
+				return nil, flaw
+			}
+		}
+		t, flaw := issuer.read(&c, payload, s.basisOf(&c, header, issuer, n))
+		if t != nil && s.inFormat10 {
+			t.inFormat10, t.Aliases = true, c.aliasesAt(namesakes[at+1:], issuer.keys[n])
+		}
+		return t, flaw
+	}
+	return nil, search.flaw
+}
+
+// maxGuesses is how many keys are tried for one token without a kid that names them. Anybody can send such a token.
+const maxGuesses = 4
+
+// A keySearch looks for the key that signed a token.
+type keySearch struct {
+	signed    *jose.JSONWebSignature
+	tried     map[string]bool // namesakes mostly have the same keys, and a forger can list every audience
+	isBounded bool
+	guesses   int
+	flaw      Flaw // the furthest that the token has come
+}
+
+// among returns the position of the key in a set, or -1.
+func (s *keySearch) among(keys KeySet) int {
+	header := s.signed.Signatures[0].Protected
+	s.flaw = max(s.flaw, UnknownKey)
+	for n, k := range keys {
+		if !k.suits(header) || s.tried[k.material] {
+			continue
+		}
+		if s.isBounded && !k.isNamedBy(header) {
+			if s.guesses++; s.guesses > maxGuesses {
+				s.flaw = NoKeyID
 				continue
 			}
-			if _, err := signed.Verify(k.Key); err == nil {
-				return issuer.read(&c, payload, group.bases[at][i])
-			}
-			flaw, tried[k.material] = BadSignature, true
+		}
+		if _, err := s.signed.Verify(k.Key); err == nil {
+			return n
+		}
+		s.flaw, s.tried[k.material] = max(s.flaw, BadSignature), true
+	}
+	return -1
+}
+
+// basisOf is for a token that an issuer's nth key has verified.
+func (s *Issuers) basisOf(c *claims, h jose.Header, issuer *Issuer, n int) basis {
+	b := basis{holding: issuer.digests[n].holding, guessed: s.inFormat10 && !issuer.keys[n].isNamedBy(h)}
+	for _, audience := range slices.Compact(slices.Sorted(slices.Values(c.Audience))) {
+		b.contests = append(b.contests, contestOf(c.Issuer, audience, h.Algorithm))
+	}
+	b.rivals = s.rivalsOf(&b, s.byHolding[b.holding])
+	return b
+}
+
+// heedPurpose refuses a token that is not for bearers, and adds the scopes in scp.
+func (c *claims) heedPurpose(h jose.Header) Flaw {
+	more, ok := c.purpose.scopes()
+	switch {
+	case !c.isForBearers(h):
+		return OtherKind
+	case !ok:
+		return BadClaims
+	}
+	c.Scope = append(c.Scope, more...)
+	return Sound
+}
+
+// aliasesAt returns Token.Aliases, given the later issuers with its iss.
+func (c *claims) aliasesAt(issuers []*Issuer, signer key) string {
+	var ids []byte
+	for _, i := range issuers {
+		if c.Audience.Contains(i.spec.Audience) && slices.ContainsFunc(i.keys, func(k key) bool { return k.material == signer.material }) {
+			id := PrincipalID(i.spec.Id + "/" + c.Subject)
+			ids = append(ids, id[:]...)
 		}
 	}
-	return nil, flaw
+	return string(ids)
 }
 
 // read makes a Token of claims that the issuer has signed.
@@ -192,8 +272,8 @@ func (i *Issuer) read(c *claims, payload []byte, b basis) (*Token, Flaw) {
 		Scopes: c.Scope.sorted(),
 	}
 	t.PrincipalID = PrincipalID(t.Principal)
-	copy(t.revokedBy[:], subjectRevocations(i.spec.Id, i.spec.Issuer, c.Subject))
-	copy(t.revokedBy[2:], tokenRevocations(i.spec.Id, i.spec.Issuer, c.ID))
+	copy(t.revokedBy[:], revoked{"sub", c.Subject}.idsFor(i.spec, tenant))
+	copy(t.revokedBy[idsPerClaim:], revoked{"jti", c.ID}.idsFor(i.spec, tenant))
 	return t, Sound
 }
 
