@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -88,13 +89,25 @@ func (s *Service) newFollower() *jwks.Follower {
 	return f
 }
 
+// How often the log is told that an address still serves its set: usually, and while some keeper has found another.
+const confirmEvery, confirmInDispute = time.Hour, time.Minute
+
 func (s *Service) keySources() (sources []jwks.Source, _ error) {
 	err := s.read(func(v *store.View) {
 		for i := range v.EveryIssuer {
 			if i.JwksUrl != "" {
 				source := sourceOf(i)
 				source.SavedAt = v.AuditRecord(i.Version).GetTime().AsTime() // 1970, if the trail no longer has it
-				source.Retired = string(slices.Concat(v.KeySetHistory(i.Id).Retired...))
+				history := v.KeySetHistory(i.Id)
+				source.Retired = string(slices.Concat(history.Retired...))
+				if i.Keys != "" && !s.Store.BeforeFormat10() {
+					age := time.UnixMilli(v.Head.Position.GetTime()).Sub(time.UnixMilli(history.ConfirmedAt))
+					source.NeedsConfirming, source.MayBeOutlasted = age.Abs() >= confirmEvery, age >= store.KeysOutlast
+					if isDisputed := len(history.Sightings) > 0; isDisputed {
+						soon := max(confirmInDispute, s.Keeper.JWKS.Refresh)
+						source.NeedsConfirming, source.IsUpheld = age.Abs() >= confirmInDispute, age.Abs() < 5*soon
+					}
+				}
 				sources = append(sources, source)
 			}
 		}
@@ -114,7 +127,7 @@ func (s *Service) saveKeys(ctx context.Context, from jwks.Source, c jwks.Change)
 	isPresent := fetched.Jwks == from.Keys
 	switch {
 	case !s.Store.BeforeFormat10():
-		fetched.Retires = c.Retires
+		fetched.Retires, fetched.Unreachable = c.Retires, c.IsUnreachable
 		fetched.Witnesses = map[jwks.Agreement]uint32{jwks.MostKeepers: keepers/2 + 1, jwks.EveryKeeper: keepers}[c.Needs]
 	case isPresent:
 		return nil
@@ -180,11 +193,12 @@ func (s *Service) warnOfTwinIssuers(changes []*v1.Change, warn func(format strin
 	if !slices.ContainsFunc(changes, func(c *v1.Change) bool { return c.GetPutIssuer() != nil }) || slices.ContainsFunc(changes, store.Revokes) {
 		return // a revocation's answer must not wait
 	}
+	since := map[string]uint64{}
 	ids := map[[2]string][]string{}              // by iss and audience
 	_ = s.Store.View(func(v *store.View) error { // the edit is saved, whatever the disk says now
 		for i := range v.EveryIssuer {
 			terms := [2]string{i.GetIssuer(), i.Audience}
-			ids[terms] = append(ids[terms], i.Id)
+			ids[terms], since[i.Id] = append(ids[terms], i.Id), v.IssuerSince(i.Id)
 		}
 		return nil
 	})
@@ -192,8 +206,9 @@ func (s *Service) warnOfTwinIssuers(changes []*v1.Change, warn func(format strin
 		put := c.GetPutIssuer()
 		twins := ids[[2]string{put.GetIssuer(), put.GetAudience()}]
 		if at := slices.IndexFunc(twins, func(id string) bool { return id != put.GetId() }); at >= 0 {
+			first := slices.MinFunc([]string{put.Id, twins[at]}, func(a, b string) int { return cmp.Or(cmp.Compare(since[a], since[b]), cmp.Compare(a, b)) })
 			warn("changes[%d].putIssuer %q: issuer %q has the same iss and audience, so a token by a key that both have belongs to %q, and only to its tenants",
-				i, put.Id, twins[at], min(put.Id, twins[at]))
+				i, put.Id, twins[at], first)
 		}
 	}
 }

@@ -41,25 +41,28 @@ func (l login) token(ahead time.Duration, audiences ...string) string {
 const revokeAlice = `{"revokeJwt": {"issuer": %q, "subject": "alice"}}`
 
 func TestASecondAudienceLiftsNoForbidInSilence(t *testing.T) {
-	if knownbug.Shows(t, "EV5", `the issuer "billing" lifted the forbid`) {
-		return
-	}
 	inTrial(t, func(t trial) {
 		l := newLogin("https://login.example")
 		t.edit("%s, "+putAcmesRule, l.put("main", "acme"), `forbid (principal == Key::"main/alice", action, resource);`)
 		token := l.token(0, "main", "reports", "billing")
 		for _, id := range []string{"reports", "billing"} { // the first sorts after main, and is the control
-			if t.savesInSilence("%s", l.put(id, "acme")) && t.allows(token) {
-				t.Fatalf("the issuer %q lifted the forbid, with no warning", id)
+			if t.edit("%s", l.put(id, "acme")); t.allows(token) {
+				t.Fatalf("the issuer %q lifted the forbid", id)
+			}
+		}
+		for cedar, want := range map[string]bool{
+			`forbid (principal == Key::"billing/alice", action, resource);`:                      false,
+			`forbid (principal, action, resource) unless { principal == Key::"billing/alice" };`: false,
+			`forbid (principal, action, resource) unless { principal == Key::"main/alice" };`:    true,
+		} {
+			if t.edit(putAcmesRule, cedar); t.allows(token) != want {
+				t.Errorf("with %s the token is allowed: %v", cedar, !want)
 			}
 		}
 	})
 }
 
 func TestOneIssuersRevocationRefusesNoOthersSubjectInSilence(t *testing.T) {
-	if knownbug.Shows(t, "EV19", "globex's token from https://shared.example is refused") {
-		return
-	}
 	inTrial(t, func(t trial) {
 		for _, isses := range [][2]string{{"https://one.example", "https://two.example"}, {"https://shared.example", "https://shared.example"}} { // the first is the control
 			acme, globex := newLogin(isses[0]), newLogin(isses[1])
@@ -86,7 +89,7 @@ func TestASubjectsRevocationRefusesJustItsEarlierTokens(t *testing.T) {
 		"right clocks":               {},
 		"a provider that is ahead":   {"EV11", keptOld, 10 * time.Second, 0},
 		"a provider that dates back": {"EV11", refusedNew, -5 * time.Minute, 0},
-		"a keeper that is ahead":     {"LE7", refusedNew, 0, 30 * 24 * time.Hour},
+		"a keeper that is ahead":     {keeper: 30 * 24 * time.Hour},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if c.bug != "" && knownbug.Shows(t, c.bug, c.symptom) {
@@ -115,9 +118,6 @@ func TestASubjectsRevocationRefusesJustItsEarlierTokens(t *testing.T) {
 }
 
 func TestAnUndoBringsAnIssuersKeysBack(t *testing.T) {
-	if knownbug.Shows(t, "CA12", "after the undo, the token is refused") {
-		return
-	}
 	inTrial(t, func(t trial) {
 		const put = `{"putIssuer": {"id": "main", "audience": "main", "issuer": %q, "tenants": ["acme"], "jwksUrl": "%[1]s/%s"}}`
 		l, outage := newLogin("https://login.example"), error(nil)
@@ -133,6 +133,18 @@ func TestAnUndoBringsAnIssuersKeysBack(t *testing.T) {
 		_, err := t.Undo(t.as("root"), connect.NewRequest(&v1.UndoRequest{Version: moved.Version}))
 		if t.must(err); !t.allows(l.token(0, "main")) {
 			t.Error("after the undo, the token is refused")
+		}
+	})
+}
+
+func TestARevocationThatSparesAStrangerStillFollowsItsProvider(t *testing.T) {
+	inTrial(t, func(t trial) {
+		own, stranger := newLogin("https://shared.example"), newLogin("https://shared.example")
+		t.edit(`{"putTenant": {"id": "initech", "allowByDefault": true}}, %s, %s, %s`, own.put("main", "acme"), own.put("twin", "initech"), stranger.put("other", "globex"))
+		t.edit(revokeAlice, "main")
+		t.edit(`{"deleteIssuer": {"id": "main"}}, %s`, own.put("renamed", "acme"))
+		if twin, renamed, other := t.allows(own.token(0, "twin")), t.allows(own.token(0, "renamed")), t.allows(stranger.token(0, "other")); twin || renamed || !other {
+			t.Errorf("allowed at the twin: %v, under the new id: %v, at the stranger: %v", twin, renamed, other)
 		}
 	})
 }

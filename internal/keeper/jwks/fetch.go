@@ -99,7 +99,7 @@ func (f *Fetcher) Fetch(ctx context.Context, address string) (Answer, error) {
 		return Answer{}, err
 	}
 	keys, unusable, err := jwt.ReadKeySet(string(body))
-	if err != nil {
+	if err != nil && !jwt.OffersNoKey(string(body)) {
 		return Answer{}, fmt.Errorf("the answer is of no use: %w", err)
 	}
 	age, _ := strconv.ParseUint(response.Header.Get("Age"), 10, 31) // zero if there is none

@@ -18,13 +18,18 @@ type Source struct {
 	Version uint64    // that last changed the issuer or its keys
 	SavedAt time.Time // the time of that version
 	Retired string    // the fingerprints that Changes have retired, one after another
+
+	// The log drops keys that no keeper has found for too long.
+	NeedsConfirming bool // it has not heard of them lately
+	IsUpheld        bool // one keeper has found another set, and another still finds these
+	MayBeOutlasted  bool // it has not heard of them for too long, or it does not know when it did
 }
 
 // ErrOutdated is the error of a Save whose source has changed since it was read.
 var ErrOutdated = errors.New("the issuer changed while its keys were being fetched")
 
 // A Follower keeps issuers' keys current. Every keeper has one, so keys are followed for as long as any keeper can reach their address.
-// A failed fetch changes nothing: gates go on with the last keys, however long the outage lasts.
+// In an outage gates go on with the last keys, until the log finds them outlasted.
 type Follower struct {
 	Fetch   func(ctx context.Context, url string) (Answer, error)
 	Sources func() ([]Source, error)
@@ -38,18 +43,21 @@ type Follower struct {
 
 // progress is how one issuer is being followed.
 type progress struct {
-	url      string
-	busy     bool // Run is fetching it
-	due      time.Time
-	failures int // in a row
-	err      error
-	unusable []string // as of the last answer
-	history  history
+	url          string
+	busy         bool // Run is fetching it
+	due          time.Time
+	failures     int // in a row
+	failingSince time.Time
+	err          error
+	unusable     []string // as of the last answer
+	history      history
 }
 
 const (
 	lookEvery = time.Second // for issuers that are new or due
-	atOnce    = 64          // fetches, so that a few addresses which hang delay no other
+	atOnce    = 64          // fetches that have a place
+	// placeHeld is how long a fetch keeps its place. A slower one goes on without, so a thousand that hang hold the rest up for 4 s.
+	placeHeld = 250 * time.Millisecond
 )
 
 // Run follows every source until ctx ends.
@@ -65,7 +73,9 @@ func (f *Follower) Run(ctx context.Context) {
 		for s, p := range f.takeDue(sources) {
 			running.Go(func() {
 				places <- struct{}{}
-				defer func() { <-places }()
+				leave := sync.OnceFunc(func() { <-places })
+				defer leave()
+				defer time.AfterFunc(placeHeld, leave).Stop()
 				_ = f.Refresh(ctx, s) // it keeps and logs its error
 				f.mu.Lock()
 				defer f.mu.Unlock()
@@ -110,6 +120,12 @@ func (f *Follower) Refresh(ctx context.Context, s Source) error {
 	if err == nil {
 		err = f.take(ctx, s, answer)
 	}
+	if err != nil && s.MayBeOutlasted && f.hasLongFailed(s) {
+		_ = f.Save(ctx, s, Change{IsUnreachable: true}) // the next failure tries again
+	}
+	if err == nil && len(answer.Keys) == 0 {
+		err = errNoKey
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	p := f.progressOf(s)
@@ -122,12 +138,23 @@ func (f *Follower) Refresh(ctx context.Context, s Source) error {
 		p.due, p.failures, p.err = time.Now().Add(f.Every-rand.N(f.Every/4)), 0, nil
 	case ctx.Err() == nil:
 		if p.failures == 0 {
-			f.Log.Warn("cannot refresh an issuer's keys, so gates go on with those that they have", "issuer", s.ID, "error", err)
+			p.failingSince = time.Now()
+			f.Log.Warn("cannot refresh an issuer's keys", "issuer", s.ID, "error", err)
 		}
 		p.due, p.err = time.Now().Add(min(lookEvery<<min(p.failures, 16), f.Every)), err
 		p.failures++
 	}
 	return err
+}
+
+var errNoKey = errors.New("the address serves no key for RS256, ES256 or EdDSA, so the issuer's tokens are refused")
+
+// hasLongFailed is false for a keeper that has just started, whose network may not be up, and which has given the others no time to try.
+func (f *Follower) hasLongFailed(s Source) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	p := f.progressOf(s)
+	return p.failures > 0 && time.Since(p.failingSince) >= patience
 }
 
 // take passes an answer on to the log, if that needs it.

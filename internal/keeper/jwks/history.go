@@ -19,7 +19,8 @@ type Change struct {
 	Retires [][]byte // the fingerprints of the present set, and of each key that this one lacks
 	Needs   Agreement
 
-	IsHearsay bool // this keeper saw no move to it, and has had it only as a copy that is older than the log's set
+	IsHearsay     bool // this keeper saw no move to it, and has had it only as a copy that is older than the log's set
+	IsUnreachable bool // it has found no set to save, and the present one is to go if it is outlasted
 }
 
 // An Agreement is how many keepers must have found a set before it is saved.
@@ -52,7 +53,7 @@ type history struct {
 func (h *history) noteSaved(keys string) {
 	const mostRetired = 64 * sha256.Size
 	switch {
-	case keys == "" && h.saved != "": // the issuer has been put afresh
+	case keys == "" && h.saved != "": // the issuer has been put afresh, or its keys were outlasted
 		*h = history{}
 	case h.saved != "" && keys != h.saved:
 		now, _ := jwt.ParseKeySet(keys) // a keeper wrote it
@@ -70,9 +71,12 @@ func (h *history) consider(s Source, a Answer) *Change {
 	}
 	if h.served == s.Keys {
 		h.wasSaved = true
-		if h.hasDissented { // the log takes this for the end of that
+		if h.hasDissented || s.NeedsConfirming { // the log takes this for the end of a dissent too
 			return &Change{Keys: a.Keys, Needs: EveryKeeper}
 		}
+		return nil
+	}
+	if s.Keys == "" && len(a.Keys) == 0 {
 		return nil
 	}
 	present, _ := jwt.ParseKeySet(s.Keys) // there may be none yet
@@ -94,6 +98,10 @@ func (h *history) consider(s Source, a Answer) *Change {
 	case goesBack && mayBeBehind:
 		c.Needs = EveryKeeper
 	case mayBeBehind, c.IsHearsay: // the set may be from before the log's history
+		c.Needs = MostKeepers
+	case !sawTheMove && s.IsUpheld: // patience is for a keeper that alone can reach the address
+		c.Needs = MostKeepers
+	case len(a.Keys) == 0: // one faulty answer must not refuse every token
 		c.Needs = MostKeepers
 	case !goesBack:
 	case sawTheMove && len(added) == 0 && !h.wasSaved: // a withdrawal must get through once, even if most keepers cannot reach the address

@@ -96,3 +96,15 @@ func TestNoKeeperAloneBringsBackAWithdrawnKey(t *testing.T) {
 		}
 	}
 }
+
+func TestALastingStaleCacheDoesNotOutvoteKeepersThatUpholdTheSet(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		setOf, h := newKeySets(), new(history)
+		source, stale := Source{Keys: setOf("b").String(), IsUpheld: true}, Answer{Keys: setOf("a")}
+		h.consider(source, stale)
+		time.Sleep(2 * patience)
+		if needs := h.consider(source, stale).Needs; needs != MostKeepers {
+			t.Errorf("it needs %v", needs)
+		}
+	})
+}

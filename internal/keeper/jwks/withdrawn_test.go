@@ -15,14 +15,10 @@ import (
 	"github.com/tollgate/tollgate/internal/policy/jwt"
 	"github.com/tollgate/tollgate/internal/policy/jwt/jwttest"
 	"github.com/tollgate/tollgate/internal/sys/clock"
-	"github.com/tollgate/tollgate/lab/knownbug"
 	"github.com/tollgate/tollgate/lab/virtual"
 )
 
 func TestAProviderThatHangsDelaysNoOthersKeys(t *testing.T) {
-	if knownbug.Shows(t, "CA4", "beside fetches that fail after 10s, a healthy provider went unasked") {
-		return
-	}
 	keys, _ := jwt.ParseKeySet(jwttest.Set(jwttest.NewKey("EdDSA", "one")))
 	sources := []Source{{ID: "main", URL: "https://healthy.example/keys", Keys: keys.String()}}
 	for i := range 990 {
@@ -55,9 +51,6 @@ func TestAProviderThatHangsDelaysNoOthersKeys(t *testing.T) {
 }
 
 func TestAProviderCanWithdrawItsLastKey(t *testing.T) {
-	if knownbug.Shows(t, "last-key", "with 0 keys left, the withdrawn one is still trusted") {
-		return
-	}
 	stolen, _ := jwt.ParseKeySet(jwttest.Set(jwttest.NewKey("EdDSA", "stolen")))
 	sets := []string{`{"keys": []}`, jwttest.Set(jwttest.NewKey("EdDSA", "next"))}
 	for _, left := range []int{1, 0} { // the first is the control
@@ -79,4 +72,24 @@ func TestAProviderCanWithdrawItsLastKey(t *testing.T) {
 			t.Fatalf("with %d keys left, the withdrawn one is still trusted: %v", left, err)
 		}
 	}
+}
+
+func TestAKeeperConfirmsKeysOrReportsALastingOutage(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		keys, outage := newKeySets()("a"), error(nil)
+		var told []bool
+		f := &Follower{
+			Every: time.Minute, Log: slog.New(slog.DiscardHandler),
+			Fetch: func(context.Context, string) (Answer, error) { return Answer{Keys: keys}, outage },
+			Save:  func(_ context.Context, _ Source, c Change) error { told = append(told, c.IsUnreachable); return nil },
+		}
+		for range 4 { // one answer, two failures that are too soon, and one that is not
+			_ = f.Refresh(t.Context(), Source{ID: "main", Keys: keys.String(), NeedsConfirming: true, MayBeOutlasted: true})
+			outage = errors.New("down")
+			time.Sleep(patience / 2)
+		}
+		if fmt.Sprint(told) != "[false true]" {
+			t.Errorf("the log was told, of whether the address fails: %v", told)
+		}
+	})
 }

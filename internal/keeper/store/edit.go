@@ -83,7 +83,7 @@ func (t *txn) edit(author *nodev1.Author, e *nodev1.Edit) Result {
 	t.stampSections(author.GetTenant(), e.Changes)
 	t.editPlans(planned, u)
 	t.saveAnonymous(anonymousTenant)
-	t.writeIssuers(author, e.Changes, u)
+	t.writeIssuers(author, e, u)
 	t.recordKeys(author, e.Changes, u.Keys, before)
 	t.saveReceipt(editReceipt(author), e.Id, &nodev1.Receipt{Version: t.entry.Index, Digest: e.Digest})
 	t.recordEdit(author, e, before.bytes())

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -13,6 +14,8 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/policy/jwt"
+	"github.com/tollgate/tollgate/internal/replog/logtime"
+	"github.com/tollgate/tollgate/internal/sys/clock"
 )
 
 // Every gate holds all issuers, and all revocations of JWTs for ever. These decide what entries do, so they can change only with the format.
@@ -69,16 +72,25 @@ func (v *View) EveryIssuer(yield func(Issuer) bool) {
 	}
 }
 
-// forGates returns the change that gives gates the issuer.
-func (i Issuer) forGates() *tollgatev1.Change {
+// sendIssuer adds an issuer to an update, as gates take it.
+func (r *reader) sendIssuer(u *nodev1.Update, i Issuer) {
 	whole := proto.CloneOf(i.Issuer)
 	whole.Jwks, whole.JwksUrl = i.Keys, ""
-	return &tollgatev1.Change{Kind: &tollgatev1.Change_PutIssuer{PutIssuer: whole}}
+	u.Changes = append(u.Changes, &tollgatev1.Change{Kind: &tollgatev1.Change_PutIssuer{PutIssuer: whole}})
+	if since := r.IssuerSince(i.Id); since != 0 {
+		if u.IssuersSince == nil {
+			u.IssuersSince = map[string]uint64{}
+		}
+		u.IssuersSince[i.Id] = since
+	}
 }
 
-func (v *View) addIssuer(u *nodev1.Update, _, value []byte) {
-	u.Changes = append(u.Changes, v.issuerOf(value).forGates())
-}
+// IssuerSince returns the version that first put an issuer, or zero if that was before format 10.
+func (r *reader) IssuerSince(id string) uint64 { return r.readNumber(issuerSinceRow(id)) }
+
+func issuerSinceRow(id string) []byte { return counts.row([]byte{byte(issuers)}, []byte(id)) }
+
+func (v *View) addIssuer(u *nodev1.Update, _, value []byte) { v.sendIssuer(u, v.issuerOf(value)) }
 
 // vetIssuers refuses changes that would take the issuers, or their author's revocations of JWTs, past their bounds.
 func (t *txn) vetIssuers(author *nodev1.Author, changes []*tollgatev1.Change) Result {
@@ -125,7 +137,9 @@ func countJWTRevocations(changes []*tollgatev1.Change) (n uint64) {
 
 // writeIssuers writes an edit's changes of issuers, and its revocations of JWTs. It completes each revocation with its iss,
 // and one of a subject with the time that it reaches, so that the audit trail can repeat it.
-func (t *txn) writeIssuers(author *nodev1.Author, changes []*tollgatev1.Change, u *nodev1.Update) {
+func (t *txn) writeIssuers(author *nodev1.Author, e *nodev1.Edit, u *nodev1.Update) {
+	changes, others := e.Changes, namesakes{t: t, reaches: map[string]*jwt.Reach{}}
+	mayNarrow := !t.beforeFormat10() && !slices.ContainsFunc(changes, func(c *tollgatev1.Change) bool { return issuerIn(c) != "" })
 	issOf := map[string]string{} // by id, as of the change that is being written; one that this edit has deleted is still there
 	for _, c := range changes {
 		id := cmp.Or(issuerIn(c), c.GetRevokeJwt().GetIssuer())
@@ -136,11 +150,15 @@ func (t *txn) writeIssuers(author *nodev1.Author, changes []*tollgatev1.Change, 
 			issOf[id] = t.Issuer(id).GetIssuer()
 		}
 		if r := c.GetRevokeJwt(); r != nil {
-			t.revokeJWT(author, r, issOf[id], u)
+			var reach *jwt.Reach
+			if mayNarrow && cmp.Or(r.Iss, issOf[id]) == issOf[id] {
+				reach = others.reachOf(id)
+			}
+			t.revokeJWT(author, r, issOf[id], reach, u)
 			continue
 		}
 		issOf[id] = cmp.Or(c.GetPutIssuer().GetIssuer(), issOf[id])
-		t.changeIssuer(id, c, u)
+		t.changeIssuer(id, c, e.Undoes, u)
 	}
 	if n := countJWTRevocations(changes); n > 0 {
 		row := jwtRevocationCountRow(author)
@@ -148,27 +166,30 @@ func (t *txn) writeIssuers(author *nodev1.Author, changes []*tollgatev1.Change, 
 	}
 }
 
-func (t *txn) changeIssuer(id string, c *tollgatev1.Change, u *nodev1.Update) {
+func (t *txn) changeIssuer(id string, c *tollgatev1.Change, undoes uint64, u *nodev1.Update) {
 	row, count := issuers.row([]byte(id)), t.readNumber(issuerCountRow)
-	if t.Issuer(id).GetJwksUrl() != c.GetPutIssuer().GetJwksUrl() {
-		t.delete(fetchedKeys.row([]byte(id)))
-		t.delete(keySetHistories.row([]byte(id)))
+	old := t.Issuer(id)
+	if from, to := old.GetJwksUrl(), c.GetPutIssuer().GetJwksUrl(); from != to {
+		t.moveFetchedKeys(id, from, to, undoes)
+	}
+	// The row outlasts its issuer, so that an undo of the deletion gives the issuer its place back.
+	if isNew := old.Issuer == nil && c.GetPutIssuer() != nil && undoes == 0; isNew && !t.beforeFormat10() {
+		t.set(issuerSinceRow(id), number(t.entry.Index))
 	}
 	if c.GetPutIssuer() == nil {
 		t.deleteChange(row, c, &count, u)
 	} else {
 		t.putChange(row, c, &count, new(nodev1.Update))
-		u.Changes = append(u.Changes, t.Issuer(id).forGates())
+		t.sendIssuer(u, t.Issuer(id))
 	}
 	t.set(issuerCountRow, number(count))
 }
 
 // revokeJWT reads nothing, so a mass revocation is as quick as one of keys.
-func (t *txn) revokeJWT(author *nodev1.Author, r *tollgatev1.JwtRevocation, iss string, u *nodev1.Update) {
+func (t *txn) revokeJWT(author *nodev1.Author, r *tollgatev1.JwtRevocation, iss string, reach *jwt.Reach, u *nodev1.Update) {
 	through := int64(jwt.Always)
 	if r.Jti == "" {
-		// The author's clock may be slow, and so may the log's time, just after an outage.
-		through = jwt.IssuedThrough(time.UnixMilli(max(author.GetTime(), t.entry.Time)))
+		through = jwt.IssuedThrough(time.UnixMilli(t.latestNow(author)))
 		if r.IssuedThrough != nil {
 			through = min(through, r.IssuedThrough.Seconds)
 		}
@@ -179,10 +200,27 @@ func (t *txn) revokeJWT(author *nodev1.Author, r *tollgatev1.JwtRevocation, iss 
 		iss = cmp.Or(r.Iss, iss)
 		r.Iss = iss
 	}
-	for _, id := range jwt.RevocationIDs(r, iss) {
+	ids := jwt.RevocationIDs(r, iss)
+	if reach != nil {
+		ids = reach.RevocationIDs(r, iss)
+	}
+	for _, id := range ids {
 		row := jwtRevocations.row(id[:], number(through))
 		t.set(row, number(t.entry.Index))
 		addJWTRevocation(nil, u, row[1:], nil)
+	}
+}
+
+// latestNow returns the latest that the time may be. The author's clock may be slow, and so may the log's time, just after an outage.
+// But one clock that is far ahead of a majority's is wrong, and would keep a subject out until its time came.
+func (t *txn) latestNow(author *nodev1.Author) clock.UnixMillis {
+	switch e := t.entry; {
+	case t.beforeFormat10():
+		return max(e.Time, author.GetTime())
+	case e.IsSure && author.GetTime() > e.Time+logtime.MaxStep:
+		return max(e.Time, e.Steady)
+	default:
+		return max(e.Time, e.Steady, author.GetTime())
 	}
 }
 
@@ -210,11 +248,20 @@ func (t *txn) putFetchedKeys(author *nodev1.Author, f *nodev1.FetchedKeys) Resul
 	if issuer.GetJwksUrl() == "" || issuer.Version != f.Follows {
 		return refuse(Precondition, "issuer %s has changed since its keys were fetched", f.Issuer)
 	}
+	if f.Unreachable {
+		return t.dropUnconfirmedKeys(author, issuer)
+	}
 	if !t.agreeOnKeys(f, issuer.Keys) {
 		return Result{}
 	}
-	t.set(fetchedKeys.row([]byte(f.Issuer)), append(number(t.entry.Index), f.Jwks...))
-	t.record(author, &tollgatev1.AuditRecord{Summary: fmt.Sprintf("fetch the keys of issuer %s: %s", f.Issuer, strings.Join(f.Names, ", "))}, nil, 0)
-	issuer.Keys = f.Jwks
-	return t.publish(&nodev1.Update{Changes: []*tollgatev1.Change{issuer.forGates()}})
+	return t.setFetchedKeys(author, issuer, f.Jwks, fmt.Sprintf("fetch the keys of issuer %s: %s", f.Issuer, strings.Join(f.Names, ", ")))
+}
+
+func (t *txn) setFetchedKeys(author *nodev1.Author, issuer Issuer, keys, summary string) Result {
+	t.set(fetchedKeys.row([]byte(issuer.Id)), append(number(t.entry.Index), keys...))
+	t.record(author, &tollgatev1.AuditRecord{Summary: summary}, nil, 0)
+	u := new(nodev1.Update)
+	issuer.Keys = keys
+	t.sendIssuer(u, issuer)
+	return t.publish(u)
 }

@@ -2,7 +2,9 @@ package store
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
+	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 )
@@ -26,6 +28,7 @@ func (t *txn) agreeOnKeys(f *nodev1.FetchedKeys, present string) bool {
 	defer t.put(keySetHistories.row([]byte(f.Issuer)), h)
 	h.Sightings = slices.DeleteFunc(h.Sightings, func(s *nodev1.KeySetSighting) bool { return s.Keeper == t.entry.Member })
 	if f.Jwks == present {
+		h.ConfirmedAt = t.entry.Time
 		return false
 	}
 	h.Sightings = append(h.Sightings, &nodev1.KeySetSighting{Keeper: t.entry.Member, Set: set})
@@ -38,7 +41,51 @@ func (t *txn) agreeOnKeys(f *nodev1.FetchedKeys, present string) bool {
 	if witnesses < f.Witnesses {
 		return false
 	}
+	h.ConfirmedAt = t.entry.Time
 	retired := append(h.Retired, f.Retires...)
 	h.Retired, h.Sightings = retired[max(len(retired)-maxRetired, 0):], nil
 	return true
+}
+
+// KeysOutlast is how long fetched keys are trusted after a keeper last found them at their address. It can change only with the format.
+const KeysOutlast = 24 * time.Hour
+
+func (t *txn) areOutlasted(h *nodev1.KeySetHistory) bool {
+	return h.ConfirmedAt != 0 && t.entry.Time-h.ConfirmedAt >= KeysOutlast.Milliseconds()
+}
+
+// dropUnconfirmedKeys takes an issuer's keys away if no keeper has found them for too long, since the provider may have withdrawn them.
+func (t *txn) dropUnconfirmedKeys(author *nodev1.Author, issuer Issuer) Result {
+	h := t.KeySetHistory(issuer.Id)
+	if h.ConfirmedAt == 0 { // they were fetched before format 10, so their time begins now
+		h.ConfirmedAt = t.entry.Time
+		t.put(keySetHistories.row([]byte(issuer.Id)), h)
+	}
+	if issuer.Keys == "" || !t.areOutlasted(h) {
+		return Result{}
+	}
+	return t.setFetchedKeys(author, issuer, "", fmt.Sprintf("drop the keys of issuer %s, which no keeper has found at its address for a day", issuer.Id))
+}
+
+// moveFetchedKeys is for an issuer whose address changes, or that is deleted. It sets the keys aside, and an undo of that very edit gets them back.
+func (t *txn) moveFetchedKeys(id, from, to string, undoes uint64) {
+	for _, table := range []table{fetchedKeys, keySetHistories} {
+		row := table.row([]byte(id))
+		if t.beforeFormat10() {
+			t.delete(row)
+			continue
+		}
+		aside := func(address string) []byte { return table.row([]byte(id+"\x00"), hash(address)) }
+		if value, found := t.get(row); found {
+			t.set(aside(from), append(number(t.entry.Index), value...))
+		}
+		t.delete(row)
+		if former, found := t.get(aside(to)); found && numberIn(former) == undoes {
+			t.set(row, afterNumber(former))
+		}
+		t.delete(aside(to))
+	}
+	if t.areOutlasted(t.KeySetHistory(id)) {
+		t.delete(fetchedKeys.row([]byte(id)))
+	}
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -39,5 +40,24 @@ func TestASetThatGoesBackNeedsItsWitnessesAtOnce(t *testing.T) {
 	before := retired()
 	if r.saves(edit("", `{"deleteIssuer":{"id":"main"}}`)); before != 3 || retired() != 0 {
 		t.Errorf("%d sets were retired, and %d outlive the issuer", before, retired())
+	}
+}
+
+func TestFetchedKeysOutlastTheirLastSightingByADay(t *testing.T) {
+	r := open(t, vfs.NewMem())
+	r.saves(edit("", `{"putIssuer":{"id":"main","issuer":"i","audience":"a","tenants":["t"],"jwksUrl":"https://login.example"}}`))
+	for i, step := range []struct {
+		hours       time.Duration
+		finds, want string
+	}{{0, "set", "set"}, {23, "", "set"}, {0, "set", "set"}, {23, "", "set"}, {2, "", ""}, {0, "set", "set"}, {0, "", "set"}} {
+		r.pass(step.hours * time.Hour)
+		c := r.fetched("main", step.finds)
+		c.GetFetchedKeys().Unreachable = step.finds == ""
+		r.saves(c)
+		r.view(func(v *View) {
+			if keys := v.Issuer("main").Keys; keys != step.want {
+				t.Errorf("after step %d the keys are %q", i, keys)
+			}
+		})
 	}
 }

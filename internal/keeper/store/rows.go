@@ -33,8 +33,8 @@ const (
 	retirements     table = 'h' // time, account → its key in accountNames
 	homesDue        table = 'H' // 'a', tenant → nothing; or 'p', plan or 'z' → the last tenant that has followed its home
 	formerIDs       table = 'f' // key id → the ids of keys that it replaced, as in its profile; only if there are any
-	keySetHistories table = 'E' // issuer → KeySetHistory
-	fetchedKeys     table = 'F' // issuer → version, the key set that was fetched from its address
+	keySetHistories table = 'E' // issuer → KeySetHistory; and as in fetchedKeys for a former address
+	fetchedKeys     table = 'F' // issuer → version, the key set that was fetched from its address; or issuer, 0, a former address's hash → the version that left it, that row
 	issuers         table = 'I' // id → version, Change
 	jwtRevocations  table = 'J' // id, the latest iat that it refuses → version
 	anonymous       table = 'T' // → the tenant for calls with no credential; only if there is one
@@ -43,7 +43,7 @@ const (
 	keys            table = 'k' // key id → profile number and expiry, as varints, and then perhaps importedMark
 	limits          table = 'l' // tenant, 0, name → version, Change
 	minutes         table = 'm' // minute → how many sessions expire in it
-	counts          table = 'n' // a kind's mark, tenant → how much it has; or '+', tenant → what its tokens have added; or '?', account → the unknown ids that it has revoked; or 'I' → the issuers; or 'J', account → the JWTs that it has revoked
+	counts          table = 'n' // a kind's mark, tenant → how much it has; or '+', tenant → what its tokens have added; or '?', account → the unknown ids that it has revoked; or 'I' → the issuers; or 'I', issuer → the version that first put it, since format 10; or 'J', account → the JWTs that it has revoked
 	profiles        table = 'p' // number → Profile
 	profileNames    table = 'P' // tenant, 0, hash of scopes and former ids → number
 	receipts        table = 'q' // generation, hash of id → Receipt

@@ -190,6 +190,13 @@ func Confirm(at *nodev1.Position, now int64, putBack bool) error {
 	return nil
 }
 
+// IsSure reports whether a majority's clocks have been heard since any outage, and agree with the log's time.
+func IsSure(at *nodev1.Position) bool {
+	k := at.GetTimekeeping()
+	isHeard := k.GetClocks() != 0 && !k.AfterGap && !k.Restored
+	return isHeard && !k.Held && Ahead(at) <= second
+}
+
 // Attest notes that an operator has answered for the leaps so far. They stay on probation, but no longer count towards
 // maxOutage, or after a leap of that length the next outage would be held, however short. It needs format 8.
 func Attest(at *nodev1.Position) {

@@ -34,6 +34,8 @@ type Entry struct {
 	// Package logtime explains these.
 	Time    clock.UnixMillis // the log's time, which never falls within an era
 	Settled clock.UnixMillis // the time by which to delete things
+	Steady  clock.UnixMillis // which goes on while clocks that have stepped back keep Time still
+	IsSure  bool             // most clocks bear Time out
 	Era     uint32           // rises when the time is put back, and after a restore
 	Used    logtime.Spans    // the times in which earlier eras may have spent quota
 
@@ -184,7 +186,7 @@ func (at place) take(p *nodev1.Proposal) (Entry, bool) {
 		Index: at.Index, Member: m.Name, Incarnation: m.Incarnation, Seq: m.Seq, Payload: p.GetPayload(), Begin: m.Seq == 0, Refused: refused,
 		Term: at.Term, Salt: p.GetBegin() ^ uint64(p.Stamp), Skipped: at.Skipped, Resumed: at.Resumed,
 		Time: at.Time, Settled: logtime.Settled(at.Position), Era: at.Timekeeping.GetEra(), Used: logtime.Used(at.Position),
-		Witnessed: at.Timekeeping.GetWitnessed(),
+		Witnessed: at.Timekeeping.GetWitnessed(), Steady: at.Timekeeping.GetSteady(), IsSure: logtime.IsSure(at.Position),
 	}, true
 }
 
