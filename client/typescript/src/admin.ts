@@ -157,13 +157,16 @@ function failover({ urls, token, tls, timeoutMs: defaultTimeoutMs = 30_000 }: Ad
       };
       let slip: unknown; // which waits until the batches before it are acknowledged
       async function* checked() {
+        let isFirst = true;
         for await (const message of input) {
           try {
             refuseSlips(method.input, message);
           } catch (error) {
+            if (isFirst) throw error;
             slip = error;
             return;
           }
+          isFirst = false;
           yield message;
         }
       }
