@@ -13,6 +13,6 @@
 **What failed.** With only that, the adversary still found calls that waited for over 5 s. A region kept half of its units after a dear call, as if more were coming. A part of a call was granted, and so could not be recalled.
 And a region that had lost to an earlier need paused for 3 s before it asked again.
 
-**The tests.** `TestLargeCallsInTwoRegionsDoNotLockAMonth`, and `TestSomeRetriedCallThatFitsAlwaysPasses`, which failed 26 of 60 histories before.
+**The tests.** `TestLargeCallsInTwoRegionsDoNotLockAMonth`, and `TestSomeRetriedCallThatFitsAlwaysPasses`, which failed 26 of 60 histories before, and none of 1,000 after.
 
 **The cost.** While a dear call is refused and other regions have units, its region writes a request every 0.7 s.

@@ -24,7 +24,7 @@ A process that dies, or has had more than 262,144 different debts, never calls i
 | Send the notice, and have no call wait for it | Not built for fronts. One that is cut off from every node has 2 s of lease in which to allow calls unnoted. |
 
 **Tests.** `TestAShadowCountsEveryCallThatItAllows`, `gate/notice_test.go`, `ledger/arrears_test.go`, and `TestAnEnforcedShadowWaitsForArrearsAndThenAllowsTheRest` for both lengths of window.
-On real processes a front owed 1,300 of 1,500 at the enforcement. Both a day and a short window ended at 1,500, and allowed nothing more if the front was killed.
+On real processes a front owed 1,300 of 1,500 at the enforcement. A day, a short window and a subject's day each ended at 1,500, and allowed nothing more if the front was killed.
 
 **Cost.** A front's first such call waited 0.26 s. If it reaches no gate, and either no leader or is stopping, a shadow's calls get 503. A gate that stops with debts waits up to 2 s.
 The holder of a front's key can keep newly enforced shadows closed. A charge that was counted but whose receipt was lost is counted twice, which errs towards the bound.
