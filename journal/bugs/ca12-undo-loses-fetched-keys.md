@@ -1,13 +1,15 @@
 # CA12: an undo does not bring an issuer's keys back
 
-Open.
+**Fixed,** from format 10.
 
 **Found by** an outside test of callers.
 
-**How it shows.** In a provider's outage an operator tries another `jwksUrl`, and undoes that. All of the issuer's tokens then get 401, though they had worked in the outage. The undo warns.
+**How it showed.** In a provider's outage an operator tries another `jwksUrl`, and undoes that. All of the issuer's tokens then get 401, though they had worked in the outage. The undo warns.
 
-**Cause.** `changeIssuer`, in keeper/store/issuers.go, deletes the fetched keys, and the saved past does not hold them.
+**Cause, as the code then stood.** `changeIssuer`, in keeper/store/issuers.go, deletes the fetched keys, and the saved past does not hold them.
 
-**Suggested fix, untried.** Save them with the past, or keep them by address.
+**Fix.** An edit that leaves an address sets its keys aside, and an undo of that edit gets them back, unless [they are outlasted](last-key-cannot-be-withdrawn.md). Putting the address again by hand does not, since that is how an operator starts afresh.
 
-**Test.** `TestAnUndoBringsAnIssuersKeysBack`, expected to fail.
+**Test.** `TestAnUndoBringsAnIssuersKeysBack`.
+
+**Cost.** The keys of each former address stay in the store.

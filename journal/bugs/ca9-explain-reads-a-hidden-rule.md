@@ -1,13 +1,13 @@
 # CA9: `Explain` tells whom a hidden rule names
 
-Open.
+**Fixed,** in every format.
 
 **Found by** an outside test of callers.
 
-**How it shows.** A tenant's token picked, out of six guesses, the subject that a hidden rule for all tenants names.
+**How it showed.** A tenant's token picked, out of six guesses, the subject that a hidden rule for all tenants names.
 
-**Cause.** It may put a key with a subject's id. `Explain` passes that to `DecideAs`, and `opSubject` compares only the id.
+**Cause, as the code then stood.** It may put a key with a subject's id. `Explain` passes that to `DecideAs`, and `opSubject` compares only the id.
 
-**Suggested fix, untried.** Let a test of a subject match only a JWT, or `rule test`.
+**Fix.** A test of a subject matches only a JWT, or a subject in `rule test`.
 
-**Test.** `TestExplainDoesNotTellWhomAHiddenRuleNames`, expected to fail.
+**Test.** `TestExplainDoesNotTellWhomAHiddenRuleNames`.

@@ -8,6 +8,8 @@ Open.
 
 **Cause.** `IssuedThrough` and `WasIssuedBy`, in policy/jwt/revocation.go, take `iat` for our own time.
 
-**Suggested fix, untried.** Give an issuer an offset, and measure its clock by the `Date` of its key set.
+**Why no default can fix it.** Take a revocation at noon. A token with an `iat` of 12:00:09 was issued before it if the provider is 10 s ahead, and after it if the provider is right. The token and the policy are the same in both cases, and the answers must differ.
+The same goes for a token that is dated back. So a fix needs to be told the provider's offset. The `Date` of a key set would give it only for fetched keys with no cache between, and says nothing of dating back.
+We did not build a setting. The manual says to revoke again.
 
 **Test.** `TestASubjectsRevocationRefusesJustItsEarlierTokens`, expected to fail. If the fix is a setting, the test must set it.

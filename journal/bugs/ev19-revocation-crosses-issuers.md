@@ -1,13 +1,18 @@
 # EV19: one issuer's revocation refuses another's subject
 
-Open.
+**Fixed,** from format 10.
 
 **Found by** an outside test of everyday use.
 
-**How it shows.** Two tenants' issuers both keep Kubernetes' default `iss`. Revoking a subject of one also refuses its namesake at the other, whose keys and audience differ. Nothing warns.
+**How it showed.** Two tenants' issuers both keep Kubernetes' default `iss`. Revoking a subject of one also refuses its namesake at the other, whose keys and audience differ. Nothing warns.
 
-**Cause.** `revocationIDs`, in policy/jwt/revocation.go, files a revocation under the `iss` too.
+**Cause, as the code then stood.** `revocationIDs`, in policy/jwt/revocation.go, files a revocation under the `iss` too.
 
-**Suggested fix, not built.** Warn, and name the other issuers. The tester's case passed with a rough patch.
+**Fix.** If another issuer with that `iss` shares no key, address or tenant, the revocation is filed under the ids of those that do, and under the `iss` for its own tenants (`store/namesakes.go`). So it still follows a provider that is renamed.
+Filing it by signing key would have lost it after a rename and a rotation.
 
-**Test.** `TestOneIssuersRevocationRefusesNoOthersSubjectInSilence`, expected to fail.
+**Tests.** `TestOneIssuersRevocationRefusesNoOthersSubjectInSilence` and `TestARevocationThatSparesAStrangerStillFollowsItsProvider`.
+
+**Cost.** An edit with such revocations reads all issuers once, and a token has six ids to look up in place of four. Neither was measured.
+
+**What is left.** A revocation still holds for the whole `iss` if it would need over four rows, if its edit also changes an issuer, or if the other provider is put later. That only refuses.

@@ -1,13 +1,15 @@
 # EV9: tokens that are not for bearers open the API
 
-Open.
+**Fixed,** from format 10.
 
 **Found by** an outside test of everyday use.
 
-**How it shows.** A logout token with the issuer's audience gets 200. So does a DPoP-bound token with no proof, so a thief needs no key.
+**How it showed.** A logout token with the issuer's audience gets 200. So does a DPoP-bound token with no proof, so a thief needs no key.
 
-**Cause.** `Issuers.Verify` reads neither `typ`, `events` nor `cnf`.
+**Cause, as the code then stood.** `Issuers.Verify` reads neither `typ`, `events` nor `cnf`.
 
-**Suggested fix, not built.** Refuse tokens that say that they are of another kind, or are bound. The tester's case passed with a rough patch.
+**Fix.** Such tokens get `key_unknown`, and `why` says why (`jwt/kind.go`). ID tokens still pass, since some providers' access tokens have no audience.
 
-**Test.** `TestOnlyABearersAccessTokenOpensTheAPI`, expected to fail. It covers the two claims, and not `typ`.
+**Test.** `TestOnlyABearersAccessTokenOpensTheAPI`, which also shows that a token remembered in the older format is judged again.
+
+**Cost.** An API that checks DPoP or a client's certificate itself can no longer have gates accept its bound tokens.

@@ -1,13 +1,17 @@
 # The last key: a provider cannot withdraw its last key
 
-Open.
+**Fixed.** The bound on an outage needs format 10.
 
 **Found by** a review of the promises against the manual, which admits it.
 
-**How it shows.** A provider withdraws its only key, and serves an empty set. The key stays trusted for as long as that lasts. So does a key that is withdrawn while keepers cannot reach the provider.
+**How it showed.** A provider withdraws its only key, and serves an empty set. The key stays trusted for as long as that lasts. So does a key that is withdrawn while keepers cannot reach the provider.
 
-**Cause.** `Fetcher.Fetch` takes a set with no usable key for a failure, and a failed fetch changes nothing, so that an outage refuses nobody.
+**Cause, as the code then stood.** `Fetcher.Fetch` takes a set with no usable key for a failure, and a failed fetch changes nothing, so that an outage refuses nobody.
 
-**Suggested fix, untried.** Take a well-formed empty set for a withdrawal, once most keepers see it. Let an issuer bound how long its keys outlast an outage.
+**Fix.** A well-formed set with no usable key is saved as empty, once most keepers see it. Before format 10 one keeper is enough.
+Keepers also tell the log each hour that they still find the set. One that has failed for ten minutes asks the log to drop the keys, which it does if nobody has found them for a day.
+A timer in each keeper would have begun again at every restart, and would not know that another keeper reaches the provider.
 
-**Test.** `TestAProviderCanWithdrawItsLastKey`, expected to fail. It covers the empty set.
+**Tests.** `TestAProviderCanWithdrawItsLastKey`, `TestAKeeperConfirmsKeysOrReportsALastingOutage` and `TestFetchedKeysOutlastTheirLastSightingByADay`. The day has not been waited out on real processes.
+
+**Cost.** An outage of over a day refuses the issuer's tokens. Each issuer adds about one entry an hour to the log.

@@ -10,5 +10,7 @@
 
 **Cost.** If most keepers cannot reach the provider, and the rest all restarted across a rotation, it is followed 10 minutes late. A keeper whose caches take turns and send no `Age` can take a new key away until most keepers have fetched again.
 
-**What is left.** A stale cache that sends no `Age`, and has a set from before the log's history, wins once after 10 minutes, until most keepers have fetched again.
-Before format 10 the log cannot count keepers, so such a cache wins at once, for up to 10 minutes. One that tells its `Age` is ignored there until it has asked the provider again. We worked these cases out from the code, and did not run them.
+**A cache that lasts.** One that sends no `Age`, and has a set from before the log's history, used to win once after 10 minutes. Now, while a set is disputed, keepers that still find it tell the log each minute, and the dissenter then needs most keepers
+(`TestALastingStaleCacheDoesNotOutvoteKeepersThatUpholdTheSet`).
+
+**What is left.** Before format 10 the log cannot count keepers, so such a cache wins at once, for up to 10 minutes. One that tells its `Age` is ignored there until it has asked the provider again. We worked these cases out from the code, and did not run them.

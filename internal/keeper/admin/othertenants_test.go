@@ -11,6 +11,7 @@ import (
 	"github.com/tollgate/tollgate/api/apikey"
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/policy/jwt"
+	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // explainToGlobex asks about a key with a token of that tenant's own.
@@ -51,6 +52,24 @@ func TestExplainDoesNotTellWhomAHiddenRuleNames(t *testing.T) {
 			if probe(guess) != probe("main/bob") {
 				t.Fatalf("globex can tell %s from main/bob", guess)
 			}
+		}
+	})
+}
+
+func TestRevokingAnExemptKeyEndsWhatItsTenantMadeOfIt(t *testing.T) {
+	if knownbug.Shows(t, "tenant-keys", "the exemption outlives its key") {
+		return
+	}
+	inTrial(t, func(t trial) {
+		exempt := apikey.ID("exempt")
+		t.edit(putAcmesKey+","+putAcmesRule, exempt, fmt.Sprintf(`forbid (principal, action, resource) unless { principal == Key::%q };`, exempt))
+		token, err := t.CreateToken(t.as("root"), connect.NewRequest(&v1.CreateTokenRequest{Token: &v1.Token{Name: "acme", Role: roleTenant, Tenant: "acme"}}))
+		t.must(err)
+		rotation := changeOf(t.T, fmt.Sprintf(`{"putKey": {"tenant": "acme", "id": %q, "replaces": %q}}`, apikey.ID("copy"), exempt))
+		_, err = t.Apply(t.as(token.Msg.Secret), connect.NewRequest(&v1.ApplyRequest{Changes: []*v1.Change{rotation}}))
+		t.must(err)
+		if t.edit(`{"revokeKey": {"id": %q}}`, exempt); t.allows("copy") {
+			t.Error("the exemption outlives its key")
 		}
 	})
 }
