@@ -57,6 +57,14 @@ func openDisk(fs vfs.FS, dir string, logger *slog.Logger) (*disk, replica.Stored
 			opts.Logger.Fatalf("%v", info.Details)
 		}
 	}}
+	// Pebble tries a failed flush again for ever, with no pause, and Open waits for one and cannot be interrupted.
+	opts.EventListener.BackgroundError = func(err error) {
+		holdsUpOpen := !loaded.Load() && !pebble.IsCorruptionError(err)
+		if holdsUpOpen || errors.Is(err, syscall.ENOSPC) {
+			opts.Logger.Fatalf("%v", err)
+		}
+		opts.Logger.Errorf("background error: %v", err)
+	}
 	opts.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	db, err := pebble.Open(dir, opts)
 	if err != nil {

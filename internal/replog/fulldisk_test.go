@@ -1,14 +1,16 @@
 package replog
 
 import (
+	"log/slog"
+	"os"
+	"os/exec"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // A crampedDisk has room for small files, and refuses some number of tables.
@@ -24,29 +26,20 @@ func (d *crampedDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.F
 	return d.FS.Create(name, category)
 }
 
-// The disk gets room in the end, since a log that never gives up would otherwise hang the test.
+// The log stops its process, so the test runs it in another. The disk gets room in the end, or a log that never gave up would hang the test.
 func TestOpeningTheLogGivesUpOnAFullDisk(t *testing.T) {
-	const tries = 100
-	play := func(t *testing.T, isFull bool) {
+	const inChild = "TOLLGATE_TEST_FULL_DISK"
+	if os.Getenv(inChild) != "" {
 		fs := &crampedDisk{FS: vfs.NewMem()}
-		if fiveEntries(t, fs).close(); isFull {
-			fs.refusals.Store(tries)
-		}
-		d, _, err := openDisk(fs, "log", quiet)
-		if err == nil {
-			d.close()
-		}
-		if isFull && err == nil {
-			t.Errorf("the log tried to flush %d times, until there was room", tries)
-		} else if !isFull && err != nil {
-			t.Error(err)
-		}
+		fiveEntries(t, fs).close()
+		fs.refusals.Store(100)
+		_, _, err := openDisk(fs, "log", slog.Default())
+		t.Skip("the log did not stop, and gave", err)
 	}
-	t.Run("with room", func(t *testing.T) { play(t, false) })
-	t.Run("full", func(t *testing.T) {
-		if knownbug.Shows(t, "CO5", "until there was room") {
-			return
-		}
-		play(t, true)
-	})
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")
+	child.Env = append(os.Environ(), inChild+"=1")
+	said, _ := child.CombinedOutput()
+	if child.ProcessState.ExitCode() != 1 || !regexp.MustCompile("stopping.*no space left").Match(said) {
+		t.Errorf("it ended with %v, and said:\n%s", child.ProcessState, said)
+	}
 }

@@ -1,6 +1,6 @@
 # CO3: a standby takes itself for a twin
 
-**Open.**
+**Fixed.**
 
 **Found by** an outside test of the log.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `Replica.hand` looks only at the end of a batch. If one batch or snapshot has both changes, the member is there with no nonce, which it takes for a twin's.
 
-**Suggested fix, untried.** Tell a member whose incarnation is zero from a twin, and begin a new incarnation.
+**Fix.** A keeper whose incarnation has ended, with no other process in its place, begins a new one (`rejoin`). Its pending proposals end as unknown. In format 8, where no proposal can stand for others, it still stops, and now says truly that it was removed.
 
-**Test.** `TestAStandbyThatIsAddedAgainInACutGoesOn`, in internal/replog/replica, is expected to fail.
+**Test.** `TestAStandbyThatIsAddedAgainInACutGoesOn`, in internal/replog/replica, failed before.
+
+**Cost.** None that we know of.

@@ -1,6 +1,6 @@
 # CO5: a keeper that starts on a nearly full disk hangs
 
-**Open.**
+**Fixed.**
 
 **Found by** an outside test of the log.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `pebble.Open` flushes the write-ahead log, and tries that for ever. `openDisk` has no listener for background errors.
 
-**Suggested fix, untried.** Give up at a background error, as the state's Pebble does.
+**Fix.** `pebble.Open` cannot be interrupted, so the keeper exits with 1 at a background error while it opens the log, and says why. It does the same if a later flush finds the disk full.
 
-**Test.** `TestOpeningTheLogGivesUpOnAFullDisk`, in internal/replog, is expected to fail.
+**Test.** `TestOpeningTheLogGivesUpOnAFullDisk`, in internal/replog, opens the log in a process of its own.
+
+**Cost.** A passing error of the disk at the start takes a restart.

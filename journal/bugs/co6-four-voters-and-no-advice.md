@@ -1,6 +1,6 @@
 # CO6: four voters wait for a vouch, and do not say so
 
-**Open.**
+**Fixed.**
 
 **Found by** an outside test of the log.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `lostDisks` speaks only if over half of the voters are empty, but `withholds` holds the state back at half.
 
-**Suggested fix, untried.** Give the advice at half, and add that case to the runbook.
+**Fix.** The advice is given when half of the voters are empty, and the runbook has that case.
 
-**Test.** `TestFourVotersThatWaitForAVouchSaySo`, in internal/replog/replica, is expected to fail.
+**Test.** `TestFourVotersThatWaitForAVouchSaySo`, in internal/replog/replica, failed before.
+
+**Cost.** None.

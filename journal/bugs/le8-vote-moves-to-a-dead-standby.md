@@ -1,6 +1,6 @@
 # LE8: a vote moves to a standby that is down
 
-**Open.**
+**Fixed.**
 
 **Found by** an outside test that followed other tests' leads.
 
@@ -8,6 +8,8 @@
 
 **Cause.** The promotion stays saved. `considerReconfiguring` asks whether the voters that stay are in touch, but not the keeper that gains the vote.
 
-**Suggested fix, untried.** Move a vote only to a keeper that is in touch and current.
+**Fix.** The leader moves a vote only to a keeper that is in touch and current (`heirIsReady`).
 
-**Test.** `TestAVoteDoesNotMoveToAStandbyThatIsDown`, in internal/replog/replica, is expected to fail.
+**Test.** `TestAVoteDoesNotMoveToAStandbyThatIsDown`, in internal/replog/replica, failed before.
+
+**Cost.** The promotion stays saved, and is carried out when the standby is back. To withdraw it, promote the present voter.

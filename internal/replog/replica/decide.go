@@ -106,7 +106,11 @@ func (r *Replica) hand(b *Batch, at place) {
 	r.listPeers()
 	r.out.Batches = append(r.out.Batches, b)
 
-	switch me := at.member(r.Name); {
+	me := at.member(r.Name)
+	if r.wasAddedAgain(me) && r.mayPass() {
+		r.rejoin()
+	}
+	switch {
 	case me.GetNonce() == r.Nonce:
 		if r.incarnation == 0 && b.Install {
 			r.horizon.observeBeginning(at.Position)
@@ -117,11 +121,28 @@ func (r *Replica) hand(b *Batch, at place) {
 		}
 		r.observeTaken(me.Seq)
 		r.outbox.dropThrough(me.Seq, r.watch.hedged, r.now.Mono)
-	case me == nil && r.incarnation != 0:
+	case me.GetIncarnation() == 0 && r.incarnation != 0:
 		r.fail("%s was removed from the cluster; to bring it back, add it as a member and start it again", r.Name)
 	case r.incarnation != 0:
 		r.fail("another process has started as %s; make sure that only one runs under that name", r.Name)
 	}
+}
+
+// wasAddedAgain reports whether our incarnation has ended, though we are a member and no other process has begun one.
+// So it is when a removal and an addition come in one batch or snapshot. A late copy of our first proposal may have begun the next already.
+func (r *Replica) wasAddedAgain(me *nodev1.Member) bool {
+	hasEnded := me != nil && r.incarnation != 0 && me.Incarnation != r.incarnation
+	return hasEnded && (me.Incarnation == 0 || me.Nonce == r.Nonce)
+}
+
+// rejoin has this process wait for a new incarnation, as if it had just started. What it proposed in the last may
+// or may not have taken effect, so one mark stands for all of that.
+func (r *Replica) rejoin() {
+	r.Logger.Info("this keeper was removed and added again, and is joining afresh")
+	r.incarnation, r.restart.began = 0, 0
+	r.outbox = outbox{lastSeq: r.outbox.lastSeq}
+	_, _ = r.SubmitWith(Urgent, &nodev1.Proposal{Passes: r.outbox.lastSeq}) // an empty outbox has room
+	r.listPeers()
 }
 
 // Applied reports that the state has reached a batch's position, and durably so for a snapshot.

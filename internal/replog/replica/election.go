@@ -7,6 +7,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 )
 
 const (
@@ -229,7 +231,7 @@ func (r *Replica) considerReconfiguring() {
 				m := r.decided.memberByID(voter)
 				return m.GetVoter() || region(m.GetName()) != where
 			}
-			return enoughStay(conf.Voters, stays, func(voter uint64) bool {
+			return r.heirIsReady(where) && enoughStay(conf.Voters, stays, func(voter uint64) bool {
 				p := r.peerByID(voter)
 				return voter == r.id || p != nil && r.inTouch(p)
 			})
@@ -241,6 +243,16 @@ func (r *Replica) considerReconfiguring() {
 	}
 	r.election.reconfigured = r.awakeNow()
 	_ = r.raft.ProposeConfChange(cc) // if it is dropped, we try again
+}
+
+// heirIsReady reports whether the keeper that is meant to have a region's vote could use it now. It is true if none is meant to.
+func (r *Replica) heirIsReady(where string) bool {
+	heir := find(r.decided.Members, func(m *nodev1.Member) bool { return m.Voter && region(m.Name) == where })
+	if heir == nil || heir.Name == r.Name {
+		return true
+	}
+	p := r.peer(heir.Name)
+	return r.inTouch(p) && p.report.GetStanding() == current
 }
 
 // enoughStay reports whether most of the old voters both stay and match. If too few stay for that, as

@@ -55,7 +55,7 @@ func (r *Replica) mostDisksRemain() bool {
 
 func (p *peer) empty() bool { return p.last().Index == 0 }
 
-// lostDisks tells the operator what to do if a majority of voters is up and empty, and others are not.
+// lostDisks tells the operator what to do if half of the voters or more are up and empty, and others are not.
 func (r *Replica) lostDisks() (advice string) {
 	var empty, holders []string
 	voters := 0
@@ -75,7 +75,7 @@ func (r *Replica) lostDisks() (advice string) {
 			}
 		}
 	}
-	if len(holders) == 0 || len(empty) <= voters/2 {
+	if len(holders) == 0 || 2*len(empty) < voters {
 		return ""
 	}
 	return fmt.Sprintf("an operator, since %s have lost their disks, and saved changes may be gone; bring one back, or, to go on without them, run `tollgate vouch` on %s",

@@ -53,7 +53,8 @@ func TestAFetchWithNoAnswerGoesToAnotherPeerOnceThisOneIsCurrent(t *testing.T) {
 		t.Errorf("while catching up, when answers are large, it asked %v", asked)
 	}
 	s = start(t)
-	s.incarnation = 1
+	me := s.decided.member(s.Name)
+	s.incarnation, me.Incarnation, me.Nonce = 1, 1, s.Nonce
 	if asked := s.follow(10); len(asked) < 3 || !slices.Equal(slices.Sorted(slices.Values(asked[:3])), voters[1:]) {
 		t.Errorf("it asked %v", asked)
 	}

@@ -31,12 +31,12 @@ func TestAStandbyThatIsAddedAgainInACutGoesOn(t *testing.T) {
 		if w.play("run 2s", "heal c/2", "run 6s"); !w.proves("c/2") {
 			t.Errorf("the standby is %s", w.node("c/2").describe())
 		}
+		if !w.savesAChange("c/2") {
+			t.Error("the standby's proposals take no effect")
+		}
 	}
 	t.Run("only cut off", func(t *testing.T) { play(t, false) })
 	t.Run("removed and added", func(t *testing.T) {
-		if knownbug.Shows(t, "CO3", "another process has started as c/2") {
-			return
-		}
 		play(t, true)
 	})
 }
@@ -57,9 +57,6 @@ func TestAVoteDoesNotMoveToAStandbyThatIsDown(t *testing.T) {
 	}
 	t.Run("not promoted", func(t *testing.T) { play(t, false) })
 	t.Run("promoted", func(t *testing.T) {
-		if knownbug.Shows(t, "LE8", "served before save nothing") {
-			return
-		}
 		play(t, true)
 	})
 }
@@ -103,9 +100,6 @@ func TestFourVotersThatWaitForAVouchSaySo(t *testing.T) {
 	}
 	t.Run("three disks lost", func(t *testing.T) { play(t, false) })
 	t.Run("two disks lost", func(t *testing.T) {
-		if knownbug.Shows(t, "CO6", "nothing asks for a vouch") {
-			return
-		}
 		play(t, true)
 	})
 }
