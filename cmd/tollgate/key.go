@@ -102,7 +102,7 @@ func (c *cli) keyRotate() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "rotate KEY",
 		Short: "Replace a key, and let the old one work for a while",
-		Long: `Generate a key with the same tenant, name and scopes, and make the old one expire, in one change.
+		Long: `Generate a key with the same tenant, name, scopes and expiry, and make the old one expire, in one change.
 The rules and limits that name the old key bind the new one too, and a limit keeps what it has spent.`,
 		Example:           "  tollgate key rotate " + exampleID + " --grace 7d",
 		Args:              exactly(1),
@@ -110,14 +110,17 @@ The rules and limits that name the old key bind the new one too, and a limit kee
 	}
 	keys := c.newKeyReader(cmd)
 	grace := cmd.Flags().String("grace", "24h", "how long the old key still works, at most")
-	expires := cmd.Flags().String("expires", "never", "for the new key: "+expiryForms)
+	expires := cmd.Flags().String("expires", "", "for the new key, which otherwise expires when the old one would have: "+expiryForms)
 	rotate := func(cmd *cobra.Command, args []string) error {
 		if *grace == "0" { // unlike an expiry of 0, that has one meaning
 			*grace = "now"
 		}
 		oldEnd, err1 := parseExpiry(*grace)
-		newEnd, err2 := parseExpiry(*expires)
-		info, err3 := c.getKey(cmd, keys, args[0])
+		info, err2 := c.getKey(cmd, keys, args[0])
+		newEnd, err3 := expiryToInherit(info.GetKey())
+		if cmd.Flags().Changed("expires") {
+			newEnd, err3 = parseExpiry(*expires)
+		}
 		if err := cmp.Or(err1, err2, err3); err != nil {
 			return err
 		}
@@ -140,7 +143,10 @@ The rules and limits that name the old key bind the new one too, and a limit kee
 			return err
 		}
 		what := fmt.Sprintf("key %s replaces %s, which expires %s", id, old.GetId(), when(oldEnd))
-		return c.printSecret(version, what, "key", key.Reveal(), object{"id": id, "oldExpiresAt": when(oldEnd)})
+		if newEnd != nil {
+			what += "; the new key expires " + when(newEnd)
+		}
+		return c.printSecret(version, what, "key", key.Reveal(), object{"id": id, "oldExpiresAt": when(oldEnd), "expiresAt": when(newEnd)})
 	}
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		const tries = 5
@@ -152,6 +158,15 @@ The rules and limits that name the old key bind the new one too, and a limit kee
 		return err
 	}
 	return cmd
+}
+
+// expiryToInherit returns a key's expiry, or nil for never. It fails if a successor would be dead from the start.
+func expiryToInherit(old *tollgatev1.Key) (*timestamppb.Timestamp, error) {
+	end := old.GetExpiresAt()
+	if end != nil && end.AsTime().Before(time.Now()) {
+		return nil, fmt.Errorf("key %s has expired: say when the new one is to, as with --expires 30d or --expires never", old.Id)
+	}
+	return end, nil
 }
 
 func (c *cli) keyExpire() *cobra.Command {

@@ -50,8 +50,5 @@ func TestARestoreAndAReplayLeaveCredentialsAsTheyWere(t *testing.T) {
 
 func TestRotatingAKeyThatExpiresGivesOneThatExpires(t *testing.T) {
 	t.Parallel()
-	if knownbug.Shows(t, "EV15", "no match for .expiresAt. found") {
-		return
-	}
 	runStory(t, "rotate", "exec tollgate key show $NEW --json\nstdout expiresAt")
 }

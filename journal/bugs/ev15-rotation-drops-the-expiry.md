@@ -1,6 +1,6 @@
 # EV15: `key rotate` drops a key's expiry
 
-**Open.**
+**Fixed.**
 
 **Found by** an outside test of everyday use.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `--expires` defaults to never.
 
-**Suggested fix, untried.** Keep the old key's expiry or lifetime.
+**Fix.** The new key expires when the old one would have, and the output says so. To rotate a key that has expired takes `--expires`. We did not keep the lifetime, since each rotation would then prolong a trial.
 
-**Test.** `TestRotatingAKeyThatExpiresGivesOneThatExpires`, in cmd/tollgate, is expected to fail.
+**Test.** `TestRotatingAKeyThatExpiresGivesOneThatExpires`, in cmd/tollgate, failed before.
+
+**Cost.** A script that rotates keys in order to renew them must give `--expires`.

@@ -1,6 +1,6 @@
 # LE5: a late try undoes a later command
 
-**Open.**
+**Fixed.**
 
 **Found by** an outside test that followed other tests' leads.
 
@@ -8,6 +8,10 @@
 
 **Cause.** `RevokeToken` and `PutRegion` have no id, yet `mayRepeat` sends them again while the first try is on its way. It does so for the changes of members and several other requests too.
 
-**Suggested fix, untried.** Give those requests ids and receipts.
+**Fix.** The command never has two tries of such a request on their way. It finds a current keeper, sends the request, and waits. It tries again only if the keeper answers that it has not taken the request. Otherwise the outcome is `unknown`. That covers tokens, regions, members, the time, write-offs and a vouch.
 
-**Test.** `TestALateTryOfARevocationSparesTheNextTokenOfThatName`, in internal/keeper, is expected to fail. It covers the token, and not the weight.
+**Not chosen.** Ids and receipts would need a new format, and a second kind of receipt for the changes that the log carries out itself. This holds with keepers of every release.
+
+**Test.** `TestARevocationIsNotCalledSavedWhileATryMayYetArrive`, in internal/cli/adminclient, and `TestOnlyAWriteThatHasAnIDOrAddsNothingIsRepeated`.
+
+**Cost.** If its keeper dies in the middle, such a command exits with 2, where it used to turn to another. A command of 0.2.0 still repeats these requests.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -33,7 +34,7 @@ func (e *WriteError) Unwrap() error { return e.Err }
 
 // Write is Call for a request that changes something, and fails with a *WriteError.
 // One try of unknown fate makes the whole write unknown, whatever later tries are
-// told: it may still be on its way. A request that is not known to be safe to repeat is sent only once.
+// told: it may still be on its way. A request that is not known to be safe to repeat never has a second try on its way.
 func Write[Request, Response any](ctx context.Context, c *Client, method Method[Request, Response], request *Request) (*Response, error) {
 	if !mayRepeat(request) {
 		return writeOnce(ctx, c, method, request)
@@ -64,43 +65,55 @@ func (c *Client) Apply(ctx context.Context, request *tollgatev1.ApplyRequest) (*
 	}, request)
 }
 
-// mayRepeat reports whether a request changes nothing more if it arrives a second time. One that is not listed is assumed to.
+// mayRepeat reports whether a request changes nothing more if it arrives a second time, however late and whatever has been done
+// meanwhile. One that is not listed is assumed to: a late copy of "revoke the token ci" would end the next token of that name.
 func mayRepeat(request any) bool {
 	switch r := request.(type) {
 	case *tollgatev1.ReopenLimitsRequest:
 		return r.Id != "" || !r.FromZero // which replaces each loss once
 	case interface{ GetId() string }:
 		return r.GetId() != ""
-	case *tollgatev1.CreateTokenRequest, *tollgatev1.RevokeTokenRequest:
-		return true // the second is refused, by the token's name
-	case *tollgatev1.AddMemberRequest, *tollgatev1.PromoteMemberRequest, *tollgatev1.RemoveMemberRequest, *tollgatev1.VouchRequest,
-		*tollgatev1.ConfirmTimeRequest, *tollgatev1.RaiseFormatRequest, *tollgatev1.WriteOffUsageRequest,
-		*tollgatev1.PutRegionRequest, *tollgatev1.RetireRegionRequest:
-		return true // each names a state to reach, and not an amount to add
+	case *tollgatev1.RaiseFormatRequest:
+		return true // a format is never lowered
 	}
 	return false
 }
 
-// writeOnce is Write for a request that would take effect again if it were repeated. It finds a keeper that is current,
-// sends the request once, and waits for it as long as a call may take.
+// isPutOff reports whether a keeper has said that it cannot carry out a request yet, and has none of it on its way to the log.
+// A reopening may have been carried out in part, and would add to that.
+func isPutOff(request any, err error) bool {
+	_, isReopening := request.(*tollgatev1.ReopenLimitsRequest)
+	isUnavailable := connect.IsWireError(err) && connect.CodeOf(err) == connect.CodeUnavailable
+	return isUnavailable && !isReopening && !strings.Contains(err.Error(), "the outcome is unknown")
+}
+
+// writeOnce is Write for a request that would take effect again if it were repeated. It finds a keeper that is current, sends
+// the request, and waits for it as long as a call may take. It tries again only after a try that is known to be over.
 func writeOnce[Request, Response any](ctx context.Context, c *Client, method Method[Request, Response], request *Request) (*Response, error) {
 	if err := checkText(request); err != nil {
 		return nil, &WriteError{Rejected, err}
 	}
-	if err := c.FindCurrent(ctx); err != nil {
-		return nil, &WriteError{Rejected, err}
+	_, isVouch := any(request).(*tollgatev1.VouchRequest) // which is for a keeper that is not current
+	for began := time.Now(); ; {
+		if !isVouch {
+			if err := c.FindCurrent(ctx); err != nil {
+				return nil, &WriteError{Rejected, err}
+			}
+		}
+		at := c.at.Load()
+		try, cancel := context.WithTimeout(ctx, c.timeout)
+		response, err := method(c.keepers[at], try, connect.NewRequest(request))
+		cancel()
+		switch {
+		case err == nil:
+			c.wrote.Store(true)
+			return response.Msg, nil
+		case unsent(err) || !passing(err):
+			return nil, &WriteError{Rejected, err}
+		case !isPutOff(request, err), time.Since(began) >= c.timeout, !c.moveOn(ctx, at):
+			return nil, &WriteError{Unknown, err}
+		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.timeout)
-	defer cancel()
-	response, err := method(c.Keeper(), ctx, connect.NewRequest(request))
-	switch {
-	case err == nil:
-		c.wrote.Store(true)
-		return response.Msg, nil
-	case unsent(err) || !passing(err):
-		return nil, &WriteError{Rejected, err}
-	}
-	return nil, &WriteError{Unknown, err}
 }
 
 // IsUnknown reports whether err is that of a write that may yet be saved.
