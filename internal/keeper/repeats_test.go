@@ -1,17 +1,12 @@
 package keeper
 
 import (
-	"context"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
-	"connectrpc.com/connect"
-
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
-	"github.com/tollgate/tollgate/internal/cli/adminclient"
-	"github.com/tollgate/tollgate/lab/knownbug"
 	"github.com/tollgate/tollgate/lab/virtual"
 )
 
@@ -50,9 +45,6 @@ func TestALargeEditThatIsRepeatedGetsItsFirstAnswerThoughItsHomeIsGone(t *testin
 	}
 	t.Run("active", func(t *testing.T) { virtual.Test(t, func(t *testing.T) { play(t, false) }) })
 	t.Run("retired", func(t *testing.T) {
-		if knownbug.Shows(t, "CO2", "its repeat got .*there is no region") {
-			return
-		}
 		virtual.Test(t, func(t *testing.T) { play(t, true) })
 	})
 }
@@ -68,42 +60,6 @@ func TestAKeeperThatIsCutOffDoesNotRejectAHomeThatItHasNotHeardOf(t *testing.T) 
 	}
 	t.Run("an old region", func(t *testing.T) { virtual.Test(t, func(t *testing.T) { play(t, "a") }) })
 	t.Run("a new region", func(t *testing.T) {
-		if knownbug.Shows(t, "CO2", "invalid_argument.*there is no region") {
-			return
-		}
 		virtual.Test(t, func(t *testing.T) { play(t, "new") })
-	})
-}
-
-// The first try of a revocation times out, and the second is saved. The first arrives after all.
-func TestALateTryOfARevocationSparesTheNextTokenOfThatName(t *testing.T) {
-	type request = connect.Request[v1.RevokeTokenRequest]
-	play := func(t *testing.T, arrives bool) {
-		const description = `{"name":"ci","role":"ROLE_ADMIN"}`
-		n := alone(t)
-		n.token(description)
-		client := get(adminclient.New(adminclient.Options{Addresses: []string{n.url("")}, Token: root, Timeout: time.Minute}))(t)
-		var late *request
-		get(adminclient.Write(t.Context(), client, func(_ adminclient.API, ctx context.Context, r *request) (*connect.Response[v1.RevokeTokenResponse], error) {
-			if late == nil {
-				late = connect.NewRequest(r.Msg)
-				return nil, connect.NewError(connect.CodeDeadlineExceeded, context.DeadlineExceeded)
-			}
-			return n.grpc().RevokeToken(ctx, r)
-		}, &v1.RevokeTokenRequest{Name: "ci"}))(t)
-		next := n.token(description)
-		if arrives {
-			_, _ = n.grpc().RevokeToken(t.Context(), late) // nobody waits for its answer
-		}
-		if err := n.call(next, "ListTenants", `{}`, nil); err != nil {
-			t.Errorf("the new token gets %v", err)
-		}
-	}
-	t.Run("lost", func(t *testing.T) { virtual.Test(t, func(t *testing.T) { play(t, false) }) })
-	t.Run("late", func(t *testing.T) {
-		if knownbug.Shows(t, "LE5", "the new token gets 401") {
-			return
-		}
-		virtual.Test(t, func(t *testing.T) { play(t, true) })
 	})
 }

@@ -10,7 +10,6 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/sys/release"
 	"github.com/tollgate/tollgate/internal/wire/link"
-	"github.com/tollgate/tollgate/lab/knownbug"
 	"github.com/tollgate/tollgate/lab/saved"
 	"github.com/tollgate/tollgate/lab/virtual"
 )
@@ -46,9 +45,6 @@ func TestASilentGateOfAnOlderReleaseKeepsTheFormatBack(t *testing.T) {
 	}
 	t.Run("the keeper runs on", func(t *testing.T) { virtual.Test(t, func(t *testing.T) { play(t, false) }) })
 	t.Run("the keeper restarts", func(t *testing.T) {
-		if knownbug.Shows(t, "OP5", "the format was raised past a gate") {
-			return
-		}
 		virtual.Test(t, func(t *testing.T) { play(t, true) })
 	})
 }

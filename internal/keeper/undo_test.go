@@ -25,9 +25,6 @@ func TestAnEditCanBeUndoneThoughItsTenantsHomeWasRetiredBefore(t *testing.T) {
 	}
 	t.Run("active", func(t *testing.T) { virtual.Test(t, func(t *testing.T) { play(t, false) }) })
 	t.Run("retired", func(t *testing.T) {
-		if knownbug.Shows(t, "OP6b", "the undo got .*there is no region") {
-			return
-		}
 		virtual.Test(t, func(t *testing.T) { play(t, true) })
 	})
 }

@@ -1,6 +1,6 @@
 # CO2: a saved edit that names a home is called rejected
 
-**Open.**
+**Fixed.**
 
 **Found by** an outside test of the log.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `vetHomes` goes by its own keeper's state, with no proof and no look at the receipts.
 
-**Suggested fix, untried.** Wait for a proof before refusing, and pass a repeat on, as `weighOnProvenState` does.
+**Fix.** `vetOnProvenState` lets a check of the state refuse an edit only after a proof, and never refuses a repeat. The check of tightenings during an upgrade had half of the same mistake, and goes through it too.
 
-**Test.** `TestAKeeperThatIsCutOffDoesNotRejectAHomeThatItHasNotHeardOf` and `TestALargeEditThatIsRepeatedGetsItsFirstAnswerThoughItsHomeIsGone`, in internal/keeper, are expected to fail.
+**Test.** `TestAKeeperThatIsCutOffDoesNotRejectAHomeThatItHasNotHeardOf` and `TestALargeEditThatIsRepeatedGetsItsFirstAnswerThoughItsHomeIsGone`, in internal/keeper, failed before.
+
+**Cost.** A misspelt home is refused one round trip later.

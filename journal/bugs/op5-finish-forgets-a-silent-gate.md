@@ -1,6 +1,6 @@
 # OP5: `upgrade finish` forgets a silent gate of the old release
 
-**Open.**
+**Fixed.**
 
 **Found by** an outside test of the operator's tools.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `obstaclesTo` goes by the gates in keepers' memory, and every upgrade restarts every keeper.
 
-**Suggested fix, untried.** Also name the gates that the log has as silent, unless a keeper has heard their release.
+**Fix.** `forgottenGates` also names each gate that the log has had as running in the last ten minutes, and that no keeper remembers.
 
-**Test.** `TestASilentGateOfAnOlderReleaseKeepsTheFormatBack`, in internal/keeper, is expected to fail.
+**Test.** `TestASilentGateOfAnOlderReleaseKeepsTheFormatBack`, in internal/keeper, failed before.
+
+**Cost.** A gate whose machine vanished in those minutes takes `--ignore-silent`, as the manual always said.

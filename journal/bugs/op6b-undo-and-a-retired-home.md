@@ -1,6 +1,6 @@
 # OP6b: `undo` refuses an edit of a tenant whose home was retired
 
-**Open.**
+**Fixed.**
 
 **Found by** an outside test of the operator's tools.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `changesToRestore` sends the home too, and `vetHomes` refuses it.
 
-**Suggested fix, untried.** Leave an untouched home unset.
+**Fix.** An undo leaves a home unset unless the edit touched it.
 
-**Test.** `TestAnEditCanBeUndoneThoughItsTenantsHomeWasRetiredBefore`, in internal/keeper, is expected to fail.
+**Test.** `TestAnEditCanBeUndoneThoughItsTenantsHomeWasRetiredBefore`, in internal/keeper, failed before.
+
+**Cost.** None.

@@ -74,11 +74,10 @@ func (s *Service) save(ctx context.Context, edit *nodev1.Edit) (*connect.Respons
 		if err := s.testConditionForLog(ctx, command); err != nil {
 			return err
 		}
-		if err := s.vetHomes(changes); err != nil {
-			return err
-		}
-		if err := s.vetTightenings(ctx, changes); err != nil {
-			return err
+		for _, vet := range []func([]*v1.Change) error{s.vetHomes, s.vetTightenings} {
+			if err := s.vetOnProvenState(ctx, command, vet); err != nil {
+				return err
+			}
 		}
 		return s.countRevocations(ctx, command)
 	}}
@@ -123,6 +122,24 @@ func (s *Service) save(ctx context.Context, edit *nodev1.Edit) (*connect.Respons
 	s.warnOfIgnoredFacts(ctx, changes, &found)
 	found.WarnOfLimits(changes)
 	return respond(&v1.ApplyResponse{Version: r.Version, Warnings: found.Warnings}, nil)
+}
+
+// vetOnProvenState lets a check that reads the state refuse an edit only once that state is proved current, and the edit
+// is known not to be a repeat. A refusal tells the caller that nothing has changed. The log answers a repeat from its receipt.
+func (s *Service) vetOnProvenState(ctx context.Context, c *nodev1.Command, vet func([]*v1.Change) error) error {
+	changes := c.GetEdit().Changes
+	if vet(changes) == nil {
+		return nil
+	}
+	if err := s.prove(ctx); err != nil {
+		return err
+	}
+	refusal := vet(changes)
+	var isRepeat bool
+	if err := s.read(func(v *store.View) { isRepeat = v.IsRepeat(c) }); err != nil || isRepeat {
+		return err
+	}
+	return refusal
 }
 
 // giveWayToLog has an edit wait for a proof, if this keeper is not current and is working on a crowd of edits already. It reports whether it got one.

@@ -5,11 +5,14 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/keeper/status"
+	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/sys/release"
 	"github.com/tollgate/tollgate/internal/wire/known"
 )
@@ -27,7 +30,14 @@ func (s *Service) RaiseFormat(ctx context.Context, req *connect.Request[v1.Raise
 		return nil, invalid("format: say which format to raise the cluster to; this keeper knows up to %d", release.Format)
 	}
 	if format > s.Store.Format() {
-		if obstacles := obstaclesTo(format, s.Cluster.Status(ctx), req.Msg.IgnoreSilent); len(obstacles) > 0 {
+		cluster := s.Cluster.Status(ctx)
+		obstacles := obstaclesTo(format, cluster, req.Msg.IgnoreSilent)
+		if !req.Msg.IgnoreSilent {
+			if err := s.read(func(v *store.View) { obstacles = append(obstacles, s.forgottenGates(v, cluster)...) }); err != nil {
+				return nil, err
+			}
+		}
+		if len(obstacles) > 0 {
 			return nil, failure(connect.CodeFailedPrecondition, "not every node is known to have format %d:\n  %s", format, strings.Join(obstacles, "\n  "))
 		}
 	}
@@ -59,6 +69,20 @@ func obstaclesTo(format uint32, cluster *v1.StatusResponse, ignoreSilent bool) (
 		}
 	}
 	return obstacles
+}
+
+// forgottenGates says in words which gates the log has lately had as running, though no keeper remembers them.
+// An upgrade restarts every keeper, so none remembers a gate that has been silent throughout.
+func (s *Service) forgottenGates(v *store.View, cluster *v1.StatusResponse) (obstacles []string) {
+	for _, start := range v.UsageGates() {
+		silence := time.Duration(v.Head.Position.GetTime()-start.Leased) * time.Millisecond
+		mayRun := !start.Done && !start.Ended && !start.Answered
+		isRemembered := slices.ContainsFunc(cluster.Gates, func(g *v1.GateStatus) bool { return g.Name == start.Name })
+		if isRecent := silence < status.Remembered && !s.isRetired(start.Name); mayRun && isRecent && !isRemembered {
+			obstacles = append(obstacles, start.Name+" has fallen silent, and no keeper knows its release")
+		}
+	}
+	return slices.Compact(obstacles)
 }
 
 // checkFormat refuses a command that uses what the cluster's format lacks.

@@ -11,8 +11,8 @@ import (
 const (
 	// leaseBound outlasts any lease, counted from the ask: 1.9 s, and some for clocks that run apart.
 	leaseBound = 2 * time.Second
-	// remembered is how long a gate that has gone is still listed.
-	remembered = 10 * time.Minute
+	// Remembered is how long a gate that has gone is still listed.
+	Remembered = 10 * time.Minute
 )
 
 // A GateLeases records the proofs sent on one connection. A gate's name would not do: a gate that
@@ -39,7 +39,7 @@ func (c *Tracker) Open(gate string) *GateLeases {
 	defer c.mu.Unlock()
 	now := c.now()
 	c.leases = slices.DeleteFunc(c.leases, func(t *GateLeases) bool {
-		return t.closed && (now-t.heard > remembered || t.gate == gate && now-t.heard > leaseBound)
+		return t.closed && (now-t.heard > Remembered || t.gate == gate && now-t.heard > leaseBound)
 	})
 	t := &GateLeases{tracker: c, gate: gate, heard: now}
 	c.leases = append(c.leases, t)
@@ -128,7 +128,7 @@ func (c *Tracker) View() *nodev1.KeeperView {
 			}
 			a.Floor = min(a.Floor, lowest)
 		}
-		if other := newest[t.gate]; t.ask != nil && now-t.heard < remembered && (other == nil || other.heard < t.heard) {
+		if other := newest[t.gate]; t.ask != nil && now-t.heard < Remembered && (other == nil || other.heard < t.heard) {
 			newest[t.gate] = t
 		}
 	}

@@ -113,6 +113,8 @@ func changesToRestore(put *tollgatev1.Change, touches []*tollgatev1.Change) (cha
 		}
 		if touched(func(c *tollgatev1.Change) bool { return c.GetPutTenant() != nil && c.GetPutTenant().Home != nil }) {
 			tenant.Home = new(tenant.GetHome())
+		} else {
+			tenant.Home = nil // which leaves it as it is, even if its region has been retired
 		}
 		changes = append(changes, put)
 	}
