@@ -9,7 +9,9 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/grant"
+	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // An operator is an adversary that loses nothing: its gates pause and stop, and each comes back with its disk.
@@ -129,15 +131,35 @@ func TestOnceEveryGateIsBackEachCountIsThatOfOneCounter(t *testing.T) {
 
 // Only the gate that starts after a crash counts, so what it fears is all that can differ from one counter's figures.
 func TestNoEditMakesMoreOfAnOldCrash(t *testing.T) {
+	knownbug.WithControl(t, func(t *testing.T, movedLately bool) {
+		if !movedLately {
+			editAfterACrash(t, 10*time.Minute)
+		} else if !knownbug.Shows(t, "plan-edits-after-a-move", "a new subject got") {
+			editAfterACrash(t, 5*time.Minute)
+		}
+	})
+}
+
+// In every other history, the limit has been a plan's for some time before the crash.
+func editAfterACrash(t *testing.T, onPlanFor time.Duration) {
 	for seed := *firstHistory; seed < *firstHistory+*histories; seed++ {
 		a := &adversary{Rand: rand.New(rand.NewPCG(seed, 45)), region: newRegion(t, 1)}
 		id := a.limit(perKey("acme", 50, 1, 100))
+		edit := func(l *tollgatev1.Limit) { a.put(id, l) }
+		if movesToAPlan := seed%2 == 1; movesToAPlan {
+			slot := &nodev1.Slot{Number: 1, Epoch: 1, Limit: perKey("acme", 50, 1, 120)}
+			a.commit(func() { a.ledger.Edit(id, account.SlotTerms(slot, 1)) })
+			edit = func(l *tollgatev1.Limit) {
+				a.commit(func() { a.ledger.EditSlots([]*nodev1.Slot{{Number: 1, Epoch: 1, Limit: l}}) })
+			}
+			a.run(onPlanFor)
+		}
 		a.gates[0].kill()
 		a.start("eu/again")
 		a.run(10 * time.Second)
 		for subject := range uint64(40) {
 			burst := one[uint64](a, 3, 100, 150, 1500)
-			a.put(id, perKey("acme", one[uint64](a, 1, 50, 400), 1, burst))
+			edit(perKey("acme", one[uint64](a, 1, 50, 400), 1, burst))
 			a.work()
 			if paid, _ := a.spend(item(id, subject)); paid != int(burst) {
 				t.Fatalf("history %d: after edit %d, a new subject got %d of %d", seed, subject+1, paid, burst)

@@ -191,7 +191,11 @@ func (g *gate) apply(through int) {
 	now := g.clock()
 	g.table.UseClock(&now)
 	for ; g.applied < through; g.applied++ {
-		g.table.Apply(g.r.feed[g.applied])
+		u := g.r.feed[g.applied]
+		g.table.Apply(u)
+		for id, terms := range g.table.Followers().Of(account.SlotsOf(u.Slots, g.table.Deal().Epoch), 0, g.table.Len()) {
+			g.table.FollowSlot(id, *terms)
+		}
 	}
 }
 

@@ -18,7 +18,7 @@ func (a *adversary) scene() {
 	a.work()
 	a.now = a.now.Truncate(time.Minute) + 2*time.Minute
 	if a.work(); a.owner(l.id) != nil {
-		one(a, a.wobble, a.lastMoment, a.relay, a.slowDown, a.breakOff, a.missSeal, a.lagBehind)(l, a.owner(l.id))
+		one(a, a.wobble, a.lastMoment, a.relay, a.slowDown, a.breakOff, a.missSeal, a.lagBehind, a.crashAmidCalls, a.raiseAfterCrash)(l, a.owner(l.id))
 	}
 }
 
@@ -145,4 +145,31 @@ func (a *adversary) lagBehind(l *judged, old *gate) {
 		a.goTo(a.now)
 		a.drainAll(0)
 	}
+}
+
+// crash kills a gate that has been drained as its turn ends.
+func (a *adversary) crash(old *gate) {
+	a.goTo(a.oust(old) - time.Millisecond)
+	a.drainAll(0)
+	old.kill()
+}
+
+// crashAmidCalls has a subject take each call that the fear lets through.
+func (a *adversary) crashAmidCalls(_ *judged, old *gate) {
+	a.crash(old)
+	for range 5 {
+		a.goTo(a.now + 11*time.Second)
+		a.drainAll(0)
+	}
+}
+
+// raiseAfterCrash raises the rates of buckets that are still in doubt.
+func (a *adversary) raiseAfterCrash(_ *judged, old *gate) {
+	a.crash(old)
+	a.goTo(a.now + 15*time.Second)
+	for _, l := range a.limits {
+		a.choose(l, 1%len(l.choices))
+	}
+	a.goTo(a.now)
+	a.drainAll(0)
 }

@@ -126,20 +126,40 @@ func (a *Account) Past() (edited Time, p Past) {
 	if len(eras) == 0 || eras[0].From > own.lowered { // some edit between the two went unrecorded
 		return slot.lowered, a.slotPast
 	}
-	p = a.past
+	return slot.lowered, a.past.followedBy(&a.slotPast, own.lowered, slot.lowered, a.Bucket.Burst)
+}
+
+// followedBy returns an account's past once it has followed a slot from one time until another.
+func (p Past) followedBy(slot *Past, since, until Time, burst int64) Past {
+	var ownBurst, gain int64
+	if wentUnrecorded := p.eras[0].Slowest == 0 || p.eras[0].From != 0; wentUnrecorded {
+		ownBurst = burst
+	}
+	for _, e := range p.Eras() {
+		ownBurst = max(ownBurst, e.Burst)
+	}
+	eras, heard := slot.Eras(), since.Add(HeardBy)
 	for i, e := range eras {
-		end := slot.lowered
+		end := until
 		if i+1 < len(eras) {
 			end = eras[i+1].From
 		}
-		if e.From < own.lowered {
-			e.From, e.Gain = own.lowered, gainIn(end-own.lowered, e.Slowest)
-		}
-		if end >= own.lowered {
-			p = p.then(e, end)
+		if gain += e.since(heard, end).Gain; end >= since {
+			p = p.then(e.since(since, end), end)
 		}
 	}
-	return slot.lowered, p
+	if gain >= ownBurst { // which the slot knows nothing of
+		p.Paid = max(p.Paid, slot.Paid)
+	}
+	return p
+}
+
+// since returns the part of an era that is after some time.
+func (e Era) since(t, end Time) Era {
+	if e.From < t {
+		e.From, e.Gain = t, gainIn(end-t, e.Slowest)
+	}
+	return e
 }
 
 func (a *Account) keepsPast(l Log) bool {
