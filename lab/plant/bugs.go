@@ -209,7 +209,7 @@ var Bugs = []Bug{
 	{
 		Name: "remember-a-withdrawn-key", Promise: verify.SameAnswer, Scenario: "keyless",
 		About: "a gate goes on accepting a JWT that it has seen, after its issuer has withdrawn the key",
-		Edits: []Edit{{"internal/policy/jwt/issuers.go", "return index(all)", "s := index(all)\n\tif old != nil {\n\t\tkept := maps.Clone(old.byBasis)\n\t\tmaps.Copy(kept, s.byBasis)\n\t\ts.byBasis = kept\n\t}\n\treturn s"}},
+		Edits: []Edit{{"internal/policy/jwt/issuers.go", "s := index(all)", "s := index(all)\n\tif old != nil {\n\t\tkept, contests := maps.Clone(old.byHolding), maps.Clone(old.contests)\n\t\tmaps.Copy(kept, s.byHolding)\n\t\tmaps.Copy(contests, s.contests)\n\t\ts.byHolding, s.contests = kept, contests\n\t}"}},
 	},
 	{
 		Name: "forget-revoked-jwts", Promise: verify.Revoked, Scenario: "keyless",
