@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // It is not parallel, since TestClients builds the same client.
@@ -18,9 +17,6 @@ export CHECKS KEY=$(tollgate key create acme)
 `
 	for id, call := range map[string]string{"CL4": "/refunds/", "CL9": "/admin websocket", "CL10": "/ADMIN"} {
 		t.Run(id, func(t *testing.T) {
-			if id != "CL9" && knownbug.MayShow(t, id, "a forbidden handler ran") { // a gate that is short of CPU refuses the call
-				return
-			}
 			w := world{T: t}
 			w.output(exec.Command("make", "-C", "..", "client/typescript/dist"))
 			app, err := filepath.Abs("../client/typescript/dist/test/one-call.js")

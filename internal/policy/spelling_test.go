@@ -29,6 +29,7 @@ func TestAForbidHoldsInEverySpellingAndNothingThatAllowsIsWider(t *testing.T) {
 		{"forbid", `action != Action::"GET"`, "HEAD /, POST /?_method=GET", "", "GET /"},
 		{"forbid", `action != Action::"POST"`, "PUT /", "POST /?_method=PUT", "POST /, POST /?_method=post"},
 		{"forbid", `action == Action::"DELETE"`, "DELETE /", "POST /?_method=DELETE, POST /?%=1&%5fmethod=d%65lete, POST /?_method=GET;.method=DELETE", "POST /?pay_method=DELETE, GET /?_method=DELETE"},
+		{"forbid", `(action == Action::"POST") != (action == Action::"PUT")`, "POST /, PUT /, POST /?_method=PUT", "", "GET /"},
 		{"permit", `resource.path == "/open" && action == Action::"GET"`, "GET /OPEN, GET /open/, GET /open.json, HEAD /open, POST /open?_method=GET", "", "GET /open"},
 		{"permit", `resource.path like "/İd/*/X"`, "GET /id/1/x", "", "GET /İd/1/X"},
 	} {
@@ -57,6 +58,15 @@ func TestAForbidOnAnAddressHoldsBehindATranslator(t *testing.T) {
 		want(t, p, call("key", "/", address("64:ff9b::203.0.113.9")), Rule)
 		want(t, p, call("key", "/", address("64:ff9b::203.0.114.9")), Allowed)
 	}
+}
+
+func TestATranslatorGivesNobodyAPrivateAddress(t *testing.T) {
+	p := withIssuer(t)
+	outside := rule("forbid", `!context.ip.isLoopback() && !context.ip.isInRange(ip("10.0.0.0/8"))`)
+	advance(t, p, &nodev1.Update{Format: 10, Changes: changes{putRule("acme", "no", outside)}})
+	want(t, p, call("key", "/", address("10.0.0.1")), Allowed)
+	want(t, p, call("key", "/", address("64:ff9b::10.0.0.1")), Rule)
+	want(t, p, call("key", "/", address("64:ff9b::127.0.0.1")), Rule)
 }
 
 func TestANewForbidInARoutersSyntaxIsInvalid(t *testing.T) {

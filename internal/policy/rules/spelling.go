@@ -169,7 +169,7 @@ func (sp *speller) respell(e *expr, s sway) *expr {
 	wide := e.widened()
 	if s.helps && !sp.widensTwoWay {
 		sp.metTwoWay = sp.metTwoWay || wide != e
-		return e.narrowed()
+		return e
 	}
 	return wide
 }
