@@ -12,4 +12,4 @@
 
 **Test.** `TestASubjectsRevocationRefusesJustItsEarlierTokens`, for one keeper that is ahead.
 
-**What is left.** While most clocks are ahead, the log cannot tell whether they are wrong now or were wrong before. Going by the log's time could miss a stolen token, so the revocation goes by the clocks, and keeps the subject out too long.
+**What is left.** While most clocks are ahead, the log cannot tell whether they are wrong now or were wrong before. Going by the log's time could miss a stolen token, so the revocation goes by the clocks, and keeps the subject out too long. `TestClocksThatAreAllAheadKeepNoSubjectOut` is expected to fail.
