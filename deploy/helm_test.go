@@ -89,6 +89,9 @@ func checkChart(t *testing.T, chart string) {
 	if objects := string(render(t, chart, "default", gatesOnly)); strings.Contains(objects, "tollgate-keeper") || !strings.Contains(objects, "address: a:7400") {
 		t.Errorf("a place with only gates has %s", objects)
 	}
+	if !bytes.Contains(render(t, chart, "default", ""), []byte(`{"from":[{"podSelector":{"matchLabels":{"tollgate/client":"true"}}}],"ports":[{"port":7480}`)) {
+		t.Error("by default, more than the labelled pods may ask a gate")
+	}
 	for _, values := range []string{"", everything, gatesOnly} {
 		run(t, helm, "lint", "--strict", chart, "--values", write(t, "values.yaml", values))
 		objects := render(t, chart, "default", values)

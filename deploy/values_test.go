@@ -35,12 +35,12 @@ func (s schema) leaves(t *testing.T, path string) map[string]schema {
 // checkEveryValueHasAnEffect changes each value of the schema in turn, and wants other objects.
 func checkEveryValueHasAnEffect(t *testing.T, chart string) {
 	const base = `
-keeper: {service: {type: LoadBalancer}}
+keeper: {service: {type: LoadBalancer, loadBalancerSourceRanges: [192.168.0.0/16]}}
 gate:
   config: {spoe: ":7482", proxy: {listen: ":8080", upstream: "http://api"}}
   autoscaling: {enabled: true}
   publicTLSSecret: public
-  service: {type: LoadBalancer}
+  service: {type: LoadBalancer, loadBalancerSourceRanges: [192.168.0.0/16]}
   proxyService: {type: LoadBalancer}
 keepers: [{name: us-east/keeper-0, address: "b:7400"}, {name: us-west/keeper-0, address: "a:7400"}]
 front: {enabled: true, autoscaling: {enabled: true}}
@@ -84,10 +84,16 @@ podMonitor: {enabled: true, gateTLSConfig: {serverName: gates}}
 		if value == "" {
 			continue
 		}
-		if after := template("--set-json", path+"="+value); bytes.Equal(before, after) {
+		change := []string{"--set-json", path + "=" + value}
+		if service, isType := strings.CutSuffix(path, ".service.type"); isType { // only a load balancer may have ranges
+			change = append(change, "--set-json", service+".service.loadBalancerSourceRanges=[]")
+		}
+		if after := template(change...); bytes.Equal(before, after) {
 			t.Errorf("%s=%s has no effect", path, value)
 		} else if path == "image.tag" && !bytes.Contains(after, []byte(":"+value)) {
 			t.Errorf("the tag %s is not kept as it was written", value)
+		} else if value == `"NodePort"` && !bytes.Contains(after, []byte("type: NodePort")) {
+			t.Errorf("%s does not change the Service's type", path)
 		}
 	}
 }
@@ -96,6 +102,10 @@ func checkIdleValuesAreRefused(t *testing.T, chart string) {
 	const twoKeepers = "\nkeepers: [{name: us-east/keeper-0}, {name: us-east/keeper-1}]"
 	for values, advice := range map[string]string{
 		"keeper: {service: {nodePort: 30000}}":                                           "nodePort",
+		"keeper: {service: {type: LoadBalancer}}":                                        "list the networks",
+		"gate: {publicTLSSecret: a, service: {type: LoadBalancer}}":                      "list the networks",
+		"gate: {service: {type: NodePort}}":                                              "in the clear",
+		"gate: {config: {proxy: {listen: ':80'}}, proxyService: {type: LoadBalancer}}":   "in the clear",
 		"keeper: {storage: {enabled: false}}":                                            "enabled",
 		"keeper: {resources: {request: {cpu: 2}}}":                                       "request",
 		"networkPolicy: {clients: [{podSelector: {app: proxy}}]}":                        "app",

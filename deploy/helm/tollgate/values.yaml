@@ -46,7 +46,7 @@ keeper:
     annotationsByKeeper: {} # as in keeper-0: {example.com/address: 10.1.0.10}, or us-east/keeper-0 for one region's
     loadBalancerIP: "" # for a region with one keeper
     loadBalancerIPByKeeper: {} # as in us-east/keeper-0: 10.1.0.10
-    loadBalancerSourceRanges: [] # the other regions' networks and the operators', since this Service has the admin port too
+    loadBalancerSourceRanges: [] # required with LoadBalancer: the other regions' networks and the operators', since this Service has the admin port too
     loadBalancerClass: ""
     externalTrafficPolicy: ""
   # There is no limit on CPU, here or for gates. A throttled node misses its leases.
@@ -83,7 +83,8 @@ gate:
     className: ""
   # A stopping gate drains for drain_delay, and then needs up to about 30 s to hand its quota back.
   terminationGracePeriodSeconds: 60
-  # A Secret of type kubernetes.io/tls, for the HTTP, gRPC and SPOE ports. Without one they are plain.
+  # A Secret of type kubernetes.io/tls, for the HTTP, gRPC and SPOE ports. Without one they are plain, and
+  # a Service that is not a ClusterIP needs `plaintext: true` under config.
   # With one, keys do not cross the network in the clear. Neither its gain nor its cost was measured. It is off
   # because you must supply the certificate. Set it if the pods' network is not yours alone. See
   # journal/decisions/off-by-default.md and SECURITY.md.
@@ -146,8 +147,8 @@ podMonitor:
 networkPolicy:
   enabled: true
   # To a gate's checks and metrics. A gate believes what these say of a call, so name only your proxies and Prometheus.
-  clients:
-    - podSelector: {}
+  # By default it is the pods of this namespace that have this label:
+  # clients: [{podSelector: {matchLabels: {tollgate/client: "true"}}}]
   # To the gates' own reverse proxy, if it is on.
   callers:
     - podSelector: {}

@@ -67,3 +67,25 @@
 {{- if and .Values.podMonitor.enabled (ne (empty .Values.podMonitor.gateTLSConfig) (eq (include "tollgate.gateScheme" .) "HTTP")) }}
   {{- fail "podMonitor.gateTLSConfig and gate.publicTLSSecret go together: Prometheus must know the gates' certificate" }}
 {{- end }}
+
+{{- /* Nothing is opened to strangers, and no key leaves the pods' network in the clear, unless a value says so. */}}
+{{- range $name, $service := dict "keeper.service" (ternary dict $keeper.service .Values.gatesOnly) "gate.service" $gate.service }}
+  {{- if and (eq (toString $service.type) "LoadBalancer") (not $service.loadBalancerSourceRanges) }}
+    {{- fail (printf "%s.loadBalancerSourceRanges: list the networks that may connect, since a load balancer may be public" $name) }}
+  {{- end }}
+{{- end }}
+{{- $hasChosen := or $gate.publicTLSSecret $gate.config.public_tls $gate.config.plaintext }}
+{{- range $name, $service := dict "gate.service" $gate.service "gate.proxyService" $gate.proxyService }}
+  {{- if and (ne $service.type "ClusterIP") (not $hasChosen) }}
+    {{- fail (printf "%s would take keys in the clear from outside: set gate.publicTLSSecret, or gate.config.plaintext: true if that network is private or the balancer ends TLS" $name) }}
+  {{- end }}
+{{- end }}
+
+{{- /* The default once let in every pod of the namespace. An upgrade must not shut a running proxy out. */}}
+{{- if and .Values.networkPolicy.enabled (not (hasKey .Values.networkPolicy "clients")) }}
+  {{- with lookup "networking.k8s.io/v1" "NetworkPolicy" .Release.Namespace (printf "%s-gate" (include "tollgate.name" .)) }}
+    {{- if not (contains "tollgate/client" (toJson .spec)) }}
+      {{- fail "networkPolicy.clients: name the pods that may ask the gates, since the default is now only those with the label tollgate/client=true" }}
+    {{- end }}
+  {{- end }}
+{{- end }}

@@ -1,6 +1,7 @@
 {{- if .Values.networkPolicy.enabled }}
 {{- $keeper := list . "keeper" }}
 {{- $gate := list . "gate" }}
+{{- $labelled := list (dict "podSelector" (dict "matchLabels" (dict "tollgate/client" "true"))) }}
 {{- if not .Values.gatesOnly }}
 apiVersion: networking.k8s.io/v1
 kind: NetworkPolicy
@@ -52,7 +53,7 @@ spec:
         - podSelector:
             matchLabels: {{- include "tollgate.selector" (list . "front") | nindent 14 }}
         {{- end }}
-    {{- with .Values.networkPolicy.clients }}
+    {{- with dig "clients" $labelled .Values.networkPolicy }}
     - ports: [{port: 7480}, {port: 7481}{{ if $.Values.gate.config.spoe }}, {port: 7482}{{ end }}]
       from: {{- toYaml . | nindent 8 }}
     {{- end }}
