@@ -77,7 +77,7 @@ func TestProxiesKeepTheAPIsOwnRateLimit(t *testing.T) {
 			io.Copy(io.Discard, r.Body)
 			rw.Header().Set("RateLimit", `"exports";r=0`)
 			rw.Header().Set("RateLimit-Policy", `"exports";q=1`)
-		}, switchedOn("plugin"))
+		})
 		for _, c := range []call{as("key"), as("key").with("Expect", "100-continue")} {
 			a := send("POST", "http://"+p.address, c, strings.Repeat("x", 200_000))
 			both := fmt.Sprint(a.Values("RateLimit"), a.Values("RateLimit-Policy"))
@@ -169,7 +169,7 @@ func TestProxiesCarryAWebSocket(t *testing.T) {
 			io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Accept: s3pPLMBiTxaQ9kYGzzhZRbK+xOo=\r\n\r\n")
 			line, _ := buffered.ReadString('\n')
 			io.WriteString(conn, r.Header.Get("Tollgate-Tenant")+" said "+line)
-		}, switchedOn("plugin"))
+		})
 		for key, want := range map[string]int{"key": http.StatusSwitchingProtocols, "revoked": http.StatusUnauthorized} {
 			conn, err := net.Dial("tcp", p.address)
 			w.must(err)
@@ -214,6 +214,9 @@ func TestProxiesCarryGRPC(t *testing.T) {
 		conn, err := grpc.NewClient(p.address, grpc.WithTransportCredentials(security), grpc.WithNoProxy())
 		w.must(err)
 		defer conn.Close()
+		if s.wantsGRPCRefused(w, conn) {
+			return
+		}
 		ctx, cancel := context.WithTimeout(w.Context(), patience)
 		defer cancel()
 		open := func(key string) grpc.ClientStream {
@@ -261,7 +264,7 @@ func TestNoTrailerPassesAProxyAsGRPC(t *testing.T) {
 				r.Header.Set("Content-Type", "application/grpc")
 				r.Trailer, r.ContentLength = trailer, length
 				response, err := h2.RoundTrip(r)
-				if a := read(response, err, time.Now()); trailer == nil && a.body != "HTTP/2.0" {
+				if a := read(response, err, time.Now()); trailer == nil && (a.body == "HTTP/2.0") == s.refusesGRPC() {
 					w.Errorf("an honest call got %v", a)
 				}
 			}

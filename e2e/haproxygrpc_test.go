@@ -14,10 +14,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/wrapperspb"
-
-	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // grpcAPI starts a gRPC API behind the proxy, and returns a client of each.
@@ -37,11 +37,22 @@ func (s shipped) grpcAPI(w world, handler grpc.StreamHandler) (direct, proxied *
 	return dial(listener.Addr().String()), dial(p.address)
 }
 
+// wantsGRPCRefused reports whether the proxy cannot carry gRPC safely, and if so wants it to tell a client that.
+func (s shipped) wantsGRPCRefused(w world, conn *grpc.ClientConn) bool {
+	if !s.refusesGRPC() {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(w.Context(), patience)
+	defer cancel()
+	err := conn.Invoke(ctx, "/shop.Echo/Once", wrapperspb.String("a"), new(wrapperspb.StringValue))
+	if status.Code(err) != codes.Unimplemented || !advice.MatchString(err.Error()) {
+		w.Errorf("a gRPC call got %v", err)
+	}
+	return true
+}
+
 func TestACancelledGRPCStreamDoesNotLookWhole(t *testing.T) {
 	eachOf(t, "haproxy", func(w world, s shipped) {
-		if s.showsInItsRelease(w, "PX12", "a cancelled stream ended properly") {
-			return
-		}
 		ends := make(chan error, 1)
 		direct, proxied := s.grpcAPI(w, func(_ any, stream grpc.ServerStream) error {
 			row := new(wrapperspb.StringValue)
@@ -63,6 +74,9 @@ func TestACancelledGRPCStreamDoesNotLookWhole(t *testing.T) {
 		if looksWhole(direct) {
 			w.Fatal("control: the API cannot tell, even with no proxy")
 		}
+		if s.wantsGRPCRefused(w, proxied) {
+			return
+		}
 		for range 20 {
 			if looksWhole(proxied) {
 				w.Fatal("a cancelled stream ended properly at the API")
@@ -73,9 +87,6 @@ func TestACancelledGRPCStreamDoesNotLookWhole(t *testing.T) {
 
 func TestLargeGRPCCallsAtOnceEachRunOnce(t *testing.T) {
 	eachOf(t, "haproxy", func(w world, s shipped) {
-		if knownbug.MayShow(w.T, "PX13", "through the proxy: (a call ran twice|rpc error)") { // it is a race inside HAProxy
-			return
-		}
 		var begun sync.Map
 		var repeated atomic.Bool
 		direct, proxied := s.grpcAPI(w, func(_ any, stream grpc.ServerStream) error {
@@ -112,6 +123,9 @@ func TestLargeGRPCCallsAtOnceEachRunOnce(t *testing.T) {
 		}
 		if err := load(direct, 10, patience); err != nil {
 			w.Fatalf("control: with no proxy: %v", err)
+		}
+		if s.wantsGRPCRefused(w, proxied) {
+			return
 		}
 		if err := load(proxied, 50, 15*time.Second); err != nil { // the connection can hang
 			w.Errorf("through the proxy: %v", err)

@@ -6,15 +6,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
-
-	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 func TestNoTrailerPassesAProxyThatReadsTheBodyFirst(t *testing.T) {
 	eachOf(t, "caddy|traefik", func(w world, s shipped) {
-		if knownbug.Shows(w.T, "PX2", "a GET's trailer reached the API") {
-			return
-		}
 		p := s.before(w, func(rw http.ResponseWriter, r *http.Request) {
 			readsTheBody(rw, r)
 			io.WriteString(rw, r.Trailer.Get("Tollgate-Tenant"))
@@ -33,9 +28,6 @@ func TestNoTrailerPassesAProxyThatReadsTheBodyFirst(t *testing.T) {
 
 func TestAnEmptyChunkedBodyPassesAProxy(t *testing.T) {
 	eachOf(t, "traefik", func(w world, s shipped) {
-		if knownbug.Shows(w.T, "PX9", "an empty chunked body got 500") {
-			return
-		}
 		p := s.before(w, readsTheBody)
 		if a := p.open().say("DELETE /", chunked+"\r\n2\r\n{}\r\n0\r\n\r\n").hear(); a.status != http.StatusOK {
 			w.Fatalf("control: two bytes got %v", a)
@@ -64,9 +56,6 @@ func allowAnonymous(rw http.ResponseWriter, r *http.Request) {
 
 func TestNoOtherHeaderHidesACredentialFromTheGate(t *testing.T) {
 	eachOf(t, "nginx|traefik", func(w world, s shipped) {
-		if knownbug.Shows(w.T, "PX17", "was taken for none") {
-			return
-		}
 		hiders := map[string]string{"Authorization:": "X-Note: a\x7fb"}
 		if s.name == "traefik" {
 			hiders = map[string]string{"Authorization: Bearer wrong": "Connection: Authorization", "Tollgate-Min-Version: 999": "Connection: Tollgate-Min-Version"}
@@ -89,11 +78,9 @@ func TestNoOtherHeaderHidesACredentialFromTheGate(t *testing.T) {
 // The config is edited as docs/proxies.md says for a load balancer, whose part the test plays.
 func TestBehindABalancerTheAPIIsToldTheAddressThatWasJudged(t *testing.T) {
 	eachOf(t, "caddy", func(w world, s shipped) {
-		if knownbug.Shows(w.T, "EV27", `the API was told "`+clientAddress) {
-			return
-		}
 		const caller = "203.0.113.8"
 		p := s.between(w, func(rw http.ResponseWriter, r *http.Request) {
+			rw.Header().Set("Tollgate-Address", caller)
 			if allowAll(rw, r); !strings.Contains(r.Header.Get("X-Forwarded-For"), caller) {
 				rw.WriteHeader(http.StatusForbidden)
 			}
@@ -112,9 +99,6 @@ func TestBehindABalancerTheAPIIsToldTheAddressThatWasJudged(t *testing.T) {
 
 func TestAFactThatTheOperatorSetsReachesTheGate(t *testing.T) {
 	eachOf(t, "caddy", func(w world, s shipped) {
-		if knownbug.Shows(w.T, "EV28", `the gate was shown the currency ""`) {
-			return
-		}
 		p := s.between(w, func(rw http.ResponseWriter, r *http.Request) {
 			rw.Header().Set("Shown-Fact", r.Header.Get("Tollgate-Attr-Currency"))
 			rw.Header().Set("Shown-Other", r.Header.Get("X-Currency"))

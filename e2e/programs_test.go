@@ -101,11 +101,11 @@ func (s shipped) between(w world, gate, api http.HandlerFunc, edits ...func(stri
 	return s.start(w, []string{w.standIn(gate)}, append(edits, withoutFailover, toAPI)...)
 }
 
-// startCurrentProxies starts each of those, with Traefik's plugin.
+// startCurrentProxies starts each of those.
 func (w world) startCurrentProxies(gates ...cluster.Gate) map[string]proxy {
 	proxies := map[string]proxy{}
 	for _, s := range currentProxies {
-		proxies[s.name] = s.start(w, addressesOf(gates), switchedOn("plugin"))
+		proxies[s.name] = s.start(w, addressesOf(gates))
 	}
 	return proxies
 }
@@ -136,6 +136,7 @@ func nginxAt(path string) program {
 }
 
 // caddyAt leaves HTTP/3 off, because the tests hold the UDP port of the same number.
+// It has 2.6 pass answers with no length, unless the config is edited with refusingUnsized.
 func caddyAt(path string) program {
 	return func(w world, dir, config string) *exec.Cmd {
 		const options = "{\nadmin off\ndefault_bind 127.0.0.1\nauto_https disable_redirects\nservers {\nprotocols h1 h2\n}\n}\n"
@@ -147,7 +148,7 @@ func caddyAt(path string) program {
 		w.must(os.WriteFile(config, []byte(strings.ReplaceAll(string(text), ":7479", strings.TrimPrefix(second.Address(), "127.0.0.1"))), 0o644))
 		w.must(os.WriteFile(filepath.Join(dir, "Main"), []byte(options+"import "+config+"\n"), 0o644))
 		cmd := exec.Command(path, "run", "--adapter", "caddyfile", "--config", filepath.Join(dir, "Main"))
-		cmd.Env = append(os.Environ(), "XDG_CONFIG_HOME="+dir, "XDG_DATA_HOME="+dir)
+		cmd.Env = append(os.Environ(), "XDG_CONFIG_HOME="+dir, "XDG_DATA_HOME="+dir, "TOLLGATE_UNSIZED=passed")
 		return cmd
 	}
 }
@@ -161,18 +162,19 @@ func traefik(w world, dir, config string) *exec.Cmd {
 	w.must(err)
 	text, err := os.ReadFile("../deploy/traefik/traefik.yaml")
 	w.must(err)
-	static := string(text)
-	if !strings.Contains(string(dynamic), "#plugin ") {
-		static = switchedOn("plugin")(static)
-		w.must(os.CopyFS(filepath.Join(dir, "plugins-local"), os.DirFS("../deploy/traefik/plugins-local")))
-	}
+	w.must(os.CopyFS(filepath.Join(dir, "plugins-local"), os.DirFS("../deploy/traefik/plugins-local")))
 	listen := regexp.MustCompile(`# listen on (.*)\n$`).FindSubmatch(dynamic)[1]
 	local := strings.NewReplacer("127.0.0.1:7479", checks.Address(), "127.0.0.1:8080", string(listen))
 	w.must(os.WriteFile(config, []byte(local.Replace(string(dynamic))), 0o644))
-	w.must(os.WriteFile(filepath.Join(dir, "traefik.yaml"), []byte(local.Replace(static)), 0o644))
+	w.must(os.WriteFile(filepath.Join(dir, "traefik.yaml"), []byte(local.Replace(string(text))), 0o644))
 	cmd := exec.Command(current("bin/traefik"), "--configFile=traefik.yaml")
 	cmd.Dir = dir
 	return cmd
+}
+
+// refusingUnsized leaves Caddy 2.6 as it is by default.
+func refusingUnsized(config string) string {
+	return strings.ReplaceAll(config, "{$TOLLGATE_UNSIZED:", "{$TOLLGATE_NEVER_SET:")
 }
 
 // forAnyHost has Caddy serve every host, as the other proxies do.

@@ -65,7 +65,7 @@ func (p proxy) anonymous() {
 	for _, value := range []string{"Bearer", "Bearer wrong", "Bearer eyJ.a.b", "Digest x", "Basic !!!", "Basic Og==", "wrong", "0", ",", `""`} {
 		bad = append(bad, call{}.with("Authorization", value))
 	}
-	bad = append(bad, call{}.with("Authorization", ""), call{}.with("X-Api-Key", ""), call{}.with("Authorization", "").with("Cookie", large))
+	bad = append(bad, call{}.with("Authorization", ""), call{}.with("X-Api-Key", ""), call{}.with("Authorization", "").with("Cookie", large), call{}.with("Authorization", "").with("X-Claims", large))
 	twice := []call{call{}.with("Authorization", "", "Bearer wrong"), call{}.with("X-Api-Key", "", "wrong")}
 	for _, c := range bad {
 		if a := p.decided("GET", "/docs", c); a.verdict != "key_unknown" {

@@ -6,12 +6,8 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"os/exec"
-	"strings"
 	"testing"
 	"time"
-
-	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // A line is one client's connection to a proxy.
@@ -48,24 +44,13 @@ const smallBody = "Content-Length: 2\r\n\r\n{}"
 
 func readsTheBody(_ http.ResponseWriter, r *http.Request) { io.Copy(io.Discard, r.Body) }
 
-// showsInItsRelease marks a known bug that is the proxy's own. It must show in the release in which it was found, and may in any other.
-func (s shipped) showsInItsRelease(w world, id, symptom string) bool {
-	ask, release := exec.Command(installed("haproxy"), "-v"), "version 2.6.12"
-	if s.name == "caddy" {
-		ask, release = exec.Command("caddy", "version"), "2.6.2"
-	}
-	if strings.Contains(w.output(ask), release) {
-		return knownbug.Shows(w.T, id, symptom)
-	}
-	return knownbug.MayShow(w.T, id, symptom)
+func (s shipped) refusesGRPC() bool {
+	return s.name == "haproxy"
 }
 
 // A connection that closes with no answer tells a client that it may send its call again.
 func TestADroppedCallGets502OnAKeptConnection(t *testing.T) {
 	eachOf(t, "haproxy", func(w world, s shipped) {
-		if s.showsInItsRelease(w, "PX1", "a connection's second call got 0 ") {
-			return
-		}
 		p := s.before(w, func(rw http.ResponseWriter, r *http.Request) {
 			if readsTheBody(rw, r); r.URL.Path == "/drop" {
 				panic(http.ErrAbortHandler)
@@ -83,9 +68,6 @@ func TestADroppedCallGets502OnAKeptConnection(t *testing.T) {
 
 func TestAHalfClosedCallGetsNo200ButTheAPIs(t *testing.T) {
 	eachOf(t, "caddy", func(w world, s shipped) {
-		if knownbug.Shows(w.T, "PX3", "a 200 that is not the API's") {
-			return
-		}
 		p := s.between(w, func(rw http.ResponseWriter, r *http.Request) {
 			time.Sleep(50 * time.Millisecond) // so that the proxy sees the close first
 			allowAll(rw, r)
@@ -105,9 +87,6 @@ func TestAHalfClosedCallGetsNo200ButTheAPIs(t *testing.T) {
 
 func TestAnAnswerThatTheAPIBrokeOffDoesNotLookWhole(t *testing.T) {
 	eachOf(t, "^(caddy|haproxy)$", func(w world, s shipped) {
-		if s.showsInItsRelease(w, "PX5", "half of an answer looked whole") {
-			return
-		}
 		p := s.before(w, func(rw http.ResponseWriter, r *http.Request) {
 			io.WriteString(rw, "first half, ")
 			http.NewResponseController(rw).Flush()
@@ -115,7 +94,7 @@ func TestAnAnswerThatTheAPIBrokeOffDoesNotLookWhole(t *testing.T) {
 				panic(http.ErrAbortHandler)
 			}
 			io.WriteString(rw, "second half")
-		})
+		}, refusingUnsized)
 		transport := &http.Transport{Protocols: new(http.Protocols)}
 		transport.Protocols.SetHTTP1(s.name == "caddy")
 		transport.Protocols.SetUnencryptedHTTP2(s.name == "haproxy")
@@ -128,7 +107,7 @@ func TestAnAnswerThatTheAPIBrokeOffDoesNotLookWhole(t *testing.T) {
 			defer response.Body.Close()
 			return io.ReadAll(response.Body)
 		}
-		if got, err := download("/whole"); err != nil || string(got) != "first half, second half" {
+		if got, err := download("/whole"); err != nil || string(got) != "first half, second half" && !advice.Match(got) {
 			w.Fatalf("control: got %q, %v", got, err)
 		}
 		for range 20 {
@@ -141,9 +120,6 @@ func TestAnAnswerThatTheAPIBrokeOffDoesNotLookWhole(t *testing.T) {
 
 func TestAnAnswerThatFollowsAnInterimOneIsWhole(t *testing.T) {
 	eachOf(t, "haproxy", func(w world, s shipped) {
-		if s.showsInItsRelease(w, "PX11", `after a 103, the client got 200 "first half, "`) {
-			return
-		}
 		p := s.before(w, func(rw http.ResponseWriter, r *http.Request) {
 			readsTheBody(rw, r)
 			conn, out, _ := http.NewResponseController(rw).Hijack() // so that both heads go in one write
@@ -161,7 +137,7 @@ func TestAnAnswerThatFollowsAnInterimOneIsWhole(t *testing.T) {
 			w.Fatalf("control: got %v", a)
 		}
 		for range 40 {
-			if a := p.open().say("POST /hints", smallBody).hear(); a.body != whole {
+			if a := p.open().say("POST /hints", smallBody).hear(); a.body != whole && !isAdvice(a) {
 				w.Fatalf("after a 103, the client got %d %q", a.status, a.body)
 			}
 		}
@@ -170,9 +146,6 @@ func TestAnAnswerThatFollowsAnInterimOneIsWhole(t *testing.T) {
 
 func TestAFullHAProxyStillReachesItsGates(t *testing.T) {
 	eachOf(t, "haproxy", func(w world, s shipped) {
-		if s.showsInItsRelease(w, "PX15", "at maxconn, a request for a session got 0 .*timeout") {
-			return
-		}
 		const maxconn = 20
 		p := s.between(w, func(rw http.ResponseWriter, r *http.Request) {
 			if allowAll(rw, r); r.URL.Path == "/v1/sessions" {
@@ -189,7 +162,10 @@ func TestAFullHAProxyStillReachesItsGates(t *testing.T) {
 			w.Fatalf("control: got %v", a)
 		}
 		for range 3 * maxconn {
-			p.open().say("GET /", "\r\n")
+			if conn, err := net.Dial("tcp", p.address); err == nil { // HAProxy may turn it away
+				defer conn.Close()
+				fmt.Fprintf(conn, "GET / HTTP/1.1\r\nHost: %s\r\n\r\n", p.address)
+			}
 			time.Sleep(10 * time.Millisecond) // for HAProxy to accept it
 			kept.SetDeadline(time.Now().Add(3 * time.Second))
 			if a := startSession(); a.status != http.StatusCreated {

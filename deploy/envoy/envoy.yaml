@@ -29,6 +29,8 @@ static_resources:
                 # The gate and the API get the path as it came, and the gate refuses an ambiguous one.
                 normalize_path: false
                 path_with_escaped_slashes_action: KEEP_UNCHANGED
+                # A call is decided on its head, so its body has only this long, or it could be written long after its key was revoked.
+                request_timeout: 60s
                 common_http_protocol_options:
                   headers_with_underscores_action: DROP_HEADER
                 route_config:
@@ -48,12 +50,13 @@ static_resources:
                               "@type": type.googleapis.com/envoy.extensions.filters.http.ext_authz.v3.ExtAuthzPerRoute
                               check_settings: {with_request_body: {max_request_bytes: 1}}
                         # Any upgrade but to WebSocket could carry more calls past the gate, unseen. Envoy refuses those.
+                        # A WebSocket or a gRPC stream is checked only when it opens, so it must open again every 10 minutes.
                         - match:
                             prefix: /
-                            headers: [{name: ":method", string_match: {exact: GET}}]
-                          route: {cluster: api, timeout: 0s, upgrade_configs: [{upgrade_type: websocket}]}
+                            headers: [{name: ":method", string_match: {exact: GET}}, {name: upgrade, present_match: true}]
+                          route: {cluster: api, timeout: 0s, max_stream_duration: {max_stream_duration: 600s}, upgrade_configs: [{upgrade_type: websocket}]}
                         - match: {prefix: /, grpc: {}}
-                          route: {cluster: api_grpc, timeout: 0s}
+                          route: {cluster: api_grpc, timeout: 0s, max_stream_duration: {max_stream_duration: 600s}}
                         # The default timeout would cut any answer off after 15 s. One that is silent for 5 minutes still ends.
                         - match: {prefix: /}
                           route: {cluster: api, timeout: 0s}

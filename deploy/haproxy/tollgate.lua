@@ -184,19 +184,35 @@ core.register_action("tollgate_sessions", { "http-req" }, function(txn)
   pass_on(txn, ask_at_highest(txn, txn.sf:method() .. " /v1/sessions", {}, txn.sf:req_body()) or NO_ANSWER)
 end)
 
+-- A call takes a second connection, and for a moment a third, while the one that it had before is closing.
+core.register_fetches("tollgate_most_clients", function() return core.get_info().Maxconn * 2 // 5 end)
+
+-- If an interim answer is still in its buffer when the final one begins, HAProxy ends that with what has come so far.
+core.register_fetches("tollgate_may_be_cut", function(txn)
+  if txn.res:output() == 0 then return false end
+  local has_no_body = txn.f:status() == 204 or txn.f:status() == 304
+  return not has_no_body and tonumber(txn.sf:res_fhdr("content-length")) ~= txn.f:res_body_len()
+end)
+
 -- HAProxy 2.6 cannot remove a request's trailers, so this ends a call that has any, before the API gets them or the end of the body.
 local Trailers = { id = "Tollgate's filter of trailers", flags = filter.FLT_CFG_FL_HTX }
 Trailers.__index = Trailers
 
 function Trailers:new() return setmetatable({}, Trailers) end
 
+-- It also bounds the time for a body, which could otherwise be written long after its key was revoked.
+local BODY_SECONDS, GRPC_SECONDS = 60, 600
+
 function Trailers:http_headers(txn, message)
-  if not message:is_resp() then filter.register_data_filter(self, message.channel) end
+  if message:is_resp() then return end
+  self.deadline = core.now().sec + (txn.sf:be_name() == "api_grpc" and GRPC_SECONDS or BODY_SECONDS)
+  filter.register_data_filter(self, message.channel)
 end
 
 function Trailers:http_payload(txn, message)
   -- The input counts trailers, and one byte for their end. The body counts neither. Only an error makes HAProxy answer 400 from here.
   if message:input() > #(message:body() or "") + 1 then error("refused a call that has trailers") end
+  if core.now().sec > self.deadline then error("refused a call whose body took too long") end
 end
 
 core.register_filter("tollgate_trailers", Trailers, function(class) return class end)

@@ -10,7 +10,7 @@ http:
       entryPoints: [web]
       rule: "!Method(`CONNECT`)" # a tunnel could carry unchecked calls
       priority: 1
-      middlewares: [tollgate, no-secrets]
+      middlewares: [prepare, present-version, tollgate, no-secrets]
     # ForwardAuth takes any 2xx for an allow, even that of another server at a gate's address. Such a call gets 503.
     undecided:
       parentRefs: [checked]
@@ -21,26 +21,26 @@ http:
       parentRefs: [checked]
       priority: 2
       rule: Header(`Tollgate-Decision`, `allow`)
-      #plugin middlewares: [tell-the-client]
+      middlewares: [tell-the-client]
 
     # A CORS preflight may pass with no key, so it may have no body.
     preflight:
       parentRefs: [allowed]
       priority: 40
       rule: Method(`OPTIONS`) && HeaderRegexp(`Access-Control-Request-Method`, `^`)
-      middlewares: [no-upgrade, no-body]
+      middlewares: [no-upgrade, find-empty-body, no-body]
       service: api
     websocket:
       parentRefs: [allowed]
       priority: 30
       rule: Method(`GET`) && HeaderRegexp(`Upgrade`, `(?i)^websocket$`)
-      middlewares: [only-websocket]
+      middlewares: [only-websocket, time-limit]
       service: api
     grpc:
       parentRefs: [allowed]
       priority: 20
       rule: Method(`POST`) && HeaderRegexp(`Content-Type`, `^application/grpc($|[+;])`)
-      middlewares: [no-upgrade]
+      middlewares: [no-upgrade, time-limit]
       service: api-grpc
     # Over HTTP/1, Traefik throws away a part of a body that is still on its way when the API begins its answer, unless
     # the connection is to end with that answer. So a body of under 100 KB is read first, and any other ends its connection.
@@ -49,13 +49,13 @@ http:
       parentRefs: [allowed]
       priority: 10
       rule: HeaderRegexp(`Content-Length`, `^[0-9]{1,5}$`) || (!HeaderRegexp(`Content-Length`, `^`) && (Method(`GET`) || Method(`HEAD`) || Method(`OPTIONS`) || Method(`DELETE`)))
-      middlewares: [no-upgrade, read-first]
+      middlewares: [no-upgrade, find-empty-body, read-first]
       service: api
     long:
       parentRefs: [allowed]
       priority: 5
       rule: PathPrefix(`/`)
-      middlewares: [no-upgrade, then-close]
+      middlewares: [no-upgrade, then-close, finish-upload]
       service: api
 
     # Clients create and end sessions here. Leave it out if yours do not.
@@ -63,7 +63,7 @@ http:
       entryPoints: [web]
       priority: 2
       rule: Path(`/tollgate/sessions`) && (Method(`POST`) || Method(`DELETE`))
-      middlewares: [no-upgrade, no-cookies, sessions-path, next-gate]
+      middlewares: [prepare, present-version, no-upgrade, no-cookies, sessions-path, find-empty-body, next-gate]
       service: gates
 
     gates:
@@ -91,7 +91,17 @@ http:
         # Traefik removes the client's headers that match, and then copies the gate's. The last
         # part removes X_Forwarded_For and the like, since some servers read every sign as -.
         authResponseHeadersRegex: "(?i)^tollgate|^ratelimit|[^a-z0-9-]"
-    #plugin tell-the-client: {plugin: {tollgate: {headers: [Tollgate-Decision, Tollgate-Version, Tollgate-Window, RateLimit, RateLimit-Policy]}}}
+    # These are the steps of the plugin in plugins-local/.
+    prepare: {plugin: {tollgate: {step: prepare}}}
+    # For this long after a gate has answered at a version, other gates are asked for it too. By then each has it or has lost its
+    # lease. And if the cluster was made anew, with lower versions, no call waits for the old ones for longer than this.
+    present-version: {plugin: {tollgate: {step: present-version, limit: 5s}}}
+    finish-upload: {plugin: {tollgate: {step: finish-upload}}}
+    find-empty-body: {plugin: {tollgate: {step: find-empty-body}}}
+    no-body: {plugin: {tollgate: {step: no-body}}}
+    # A WebSocket or a gRPC stream is checked only when it opens, so it must open again this often.
+    time-limit: {plugin: {tollgate: {step: time-limit, limit: 10m}}}
+    tell-the-client: {plugin: {tollgate: {step: tell, headers: [Tollgate-Decision, Tollgate-Version, Tollgate-Window, RateLimit, RateLimit-Policy]}}}
     no-secrets:
       headers:
         customRequestHeaders:
@@ -124,8 +134,6 @@ http:
     only-websocket:
       headers:
         customRequestHeaders: {Upgrade: websocket, HTTP2-Settings: ""}
-    no-body:
-      buffering: {maxRequestBodyBytes: 1} # 0 would mean no bound
     # This never repeats a call, since no answer has that status. It is here for its buffer: "buffering" would hold back answers too.
     read-first:
       retry: {attempts: 2, status: ["1"], disableRetryOnNetworkError: true, retryNonIdempotentMethod: true, maxRequestBodyBytes: 100000}

@@ -12,7 +12,11 @@ entryPoints:
       encodeQuerySemicolons: true # or Traefik turns a ; into &, which makes a parameter of what follows
       sanitizePath: false # the gate refuses an ambiguous path, as it does behind the other proxies
     transport:
-      respondingTimeouts: {readTimeout: 10m} # the default of 60 s also bounds an upload or a gRPC stream
+      # A call is decided on its head, so its body has only this long, or it could be written long after its key was revoked.
+      respondingTimeouts: {readTimeout: 60s} # this bounds what a gRPC stream sends too
+    forwardedHeaders:
+      # Traefik would drop these before the check if a client named them in Connection.
+      connection: [Authorization, X-Api-Key, Tollgate-Session, Tollgate-Min-Version, Tollgate-Max-Wait]
 
   # ForwardAuth takes one address, so checks come back here to be spread over the gates.
   # Keep this on loopback: it passes X-Forwarded-* on as they are.
@@ -22,9 +26,7 @@ entryPoints:
       trustedIPs: [127.0.0.1/32]
       notAppendXForwardedFor: true
 
-# ForwardAuth can give an allow's headers only to the API. To give the client its RateLimit and Tollgate-Version, remove
-# "#plugin " from each line that has it, in both files. It is off because Traefik must then be started in the folder that
-# holds plugins-local/. Turn it on wherever you can put that folder. See journal/decisions/proxy-configs.md.
-#plugin experimental:
-#plugin   abortOnPluginFailure: true
-#plugin   localPlugins: {tollgate: {moduleName: tollgate}}
+# The plugin does what Traefik's own middlewares cannot. Traefik must be started in the folder that holds plugins-local/.
+experimental:
+  abortOnPluginFailure: true
+  localPlugins: {tollgate: {moduleName: tollgate}}

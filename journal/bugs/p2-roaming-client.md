@@ -1,6 +1,6 @@
 # P2: a client with no token sees an older version at another gate
 
-**Open, and it cannot be fixed while gates decide by themselves.** A client must send `Tollgate-Min-Version` to be sure of going forward when it changes gates. Our clients do, and so does the shipped HAProxy, [for all of its clients](../decisions/a-proxy-presents-a-version.md).
+**Open, and it cannot be fixed while gates decide by themselves.** A client must send `Tollgate-Min-Version` to be sure of going forward when it changes gates. Our clients do, and so do the shipped HAProxy and Traefik, each [for all of its clients](../decisions/a-proxy-presents-a-version.md).
 
 **Found by** the outside readers of bea300c.
 
@@ -20,5 +20,7 @@ Its call carries nothing that it had from A, so B cannot tell this from a run in
 
 So the argument holds, with one refinement: trusted clocks would do, at those prices. It does not cover two gates of one region, which could ask each other within a millisecond or so.
 That would put a message on the path of every call, and a gate that died would stop its neighbours for a lease. We did not try it.
+
+**In proxies.** Traefik's plugin keeps the version, as `TestTraefikNeverShowsAClientAnOlderVersion` shows. That covers one process, until it restarts. nginx would need njs, and Caddy a build of its own. Neither was tried.
 
 **Test.** `TestAClientWithNoTokenNeverGoesBackWhenItChangesGates` is expected to fail.

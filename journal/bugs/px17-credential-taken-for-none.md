@@ -1,13 +1,15 @@
 # PX17: another header hides a credential from the gate
 
-Open.
+Fixed.
 
 **Found by** an outside test of the connectors.
 
-**How it shows.** Behind Traefik, `Connection: Authorization` makes a bad key anonymous, and `Connection: Tollgate-Min-Version` has a future version allowed. Behind nginx, an empty key is anonymous if another header holds the byte 0x7f. The caller gains nothing that leaving the header out would not give.
+**How it showed.** Behind Traefik, `Connection: Authorization` makes a bad key anonymous, and `Connection: Tollgate-Min-Version` has a future version allowed. Behind nginx, an empty key is anonymous if another header holds the byte 0x7f. The caller gains nothing that leaving the header out would not give.
 
 **Cause.** Traefik drops the named headers before the check. nginx's `/tollgate/check/look` takes any 400 for no key.
 
-**Suggested fix, untried.** In nginx, let the 400 stand. None is known for Traefik.
+**Fix.** Traefik keeps those headers though `Connection` names them, and the plugin then clears that list. nginx lets the gate's 400 stand. That refused an honest anonymous call with 18 KB of headers, so a gate now takes 31 KiB at that one path.
 
-**Test.** `TestNoOtherHeaderHidesACredentialFromTheGate`, expected to fail.
+**Tests.** `TestNoOtherHeaderHidesACredentialFromTheGate`, and the anonymous calls of `TestProxies`.
+
+**Cost.** Behind nginx, a call with no key and over 31 KiB of headers besides cookies gets 400.

@@ -1,13 +1,16 @@
 # PX5: an answer that the API broke off looks whole
 
-Open.
+Fixed at the gate's proxy. The configs of the others refuse what their proxy cannot carry.
 
 **Found by** an outside test of the connectors.
 
-**How it shows.** The API dies at row 500 of a chunked export of 1,000. That looks whole through Caddy 2.6, through HAProxy 2.6 in HTTP/2, and through the gate's proxy in HTTP/1.0, which nginx 1.22 speaks by default. In HTTP/1.0, nginx, Caddy and Traefik do as the gate does.
+**How it showed.** The API dies at row 500 of a chunked export of 1,000. That looks whole through Caddy 2.6, through HAProxy 2.6 in HTTP/2, and through the gate's proxy in HTTP/1.0, which nginx 1.22 speaks by default. In HTTP/1.0, nginx, Caddy and Traefik do as the gate does.
 
 **Cause.** Those releases end the answer properly after a failed read. In proxy/loan.go, `Close` sends a FIN after an aborted answer that has no length.
 
-**Suggested fix, untried.** Reset the connection, and require later releases. Caddy 2.11 was right in HTTP/1.1.
+**Fix.** During a call in HTTP/1.0, the gate's socket is set to be reset when it is closed. Only a whole answer undoes that, so the gate's own death resets it too.
+nginx, Caddy, HAProxy and Traefik answer 505 to HTTP/1.0. An answer with no length gets a 502 that says why, from HAProxy 2.6 in HTTP/2, and from Caddy 2.6 unless it is an event stream. `TOLLGATE_UNSIZED=passed` has that Caddy take the risk.
 
-**Test.** `TestABrokenAnswerDoesNotLookWhole` and `TestAnAnswerThatTheAPIBrokeOffDoesNotLookWhole`, expected to fail.
+**Tests.** `TestABrokenAnswerDoesNotLookWhole`, `TestAnAnswerThatTheAPIBrokeOffDoesNotLookWhole` and `TestOddCallsAtEveryFront`.
+
+**Cost.** Those calls fail, and the 502 comes after the API has run. Most APIs chunk long answers, so Caddy 2.6 is no longer recommended.

@@ -1,13 +1,13 @@
 # PX8: a refused upload gets a reset, and not its refusal
 
-Open.
+Fixed at the gate's proxy. Nothing was tried for Caddy and Traefik.
 
 **Found by** an outside test of the connectors.
 
-**How it shows.** At the gate's proxy, Python's urllib got a reset in place of the 429 for 10 of 10 uploads of 50 KB. Without `Connection: close` it takes over 256 KB. Caddy and Traefik do the same.
+**How it showed.** At the gate's proxy, Python's urllib got a reset in place of the 429 for 10 of 10 uploads of 50 KB. Without `Connection: close` it takes over 256 KB. Caddy and Traefik do the same.
 
 **Cause.** `serveStock`, in proxy/stock.go, closes with the body unread.
 
-**Suggested fix, untried.** Read and drop the body for `peerTimeout` before closing.
+**Fix.** After a refusal, the gate's or the API's, the gate closes its sending half and drops what comes for up to 10 s.
 
-**Test.** `TestARefusedUploadGetsItsRefusal`, expected to fail. It covers only the gate's proxy.
+**Test.** `TestARefusedUploadGetsItsRefusal`.

@@ -8,6 +8,10 @@ import (
 const (
 	maxHead = 16 << 10 // the request line and the headers
 	maxBody = 16 << 10 // as it is sent, with any chunks' framing
+
+	// nginx cannot leave any of a client's headers out of a request that begins so, which may therefore be longer.
+	nginxLook    = "GET /nginx/empty-credential "
+	maxNginxLook = 31 << 10
 )
 
 // A Request is made of views, which are good until it has been answered.
@@ -53,14 +57,19 @@ var (
 // refused, so a proxy and the gate cannot disagree on where a request ends.
 func (r *Request) parse(b []byte) (rest []byte, err error) {
 	*r = Request{Headers: r.Headers[:0], chunks: r.chunks[:0]}
-	n, err := r.head(b[:min(len(b), maxHead)])
+	room := maxHead
+	if len(b) >= maxHead && string(b[:len(nginxLook)]) == nginxLook {
+		room = maxNginxLook
+	}
+	n, err := r.head(b[:min(len(b), room)])
 	if err != nil {
 		r.expects = false
-		return nil, limit(err, len(b) >= maxHead)
+		return nil, limit(err, len(b) >= room)
 	}
 	r.headSize, b = n, b[n:]
-	n, err = r.body(b[:min(len(b), maxBody)])
-	return b[n:], limit(err, len(b) >= maxBody)
+	room = min(maxBody, maxHead+maxBody-n)
+	n, err = r.body(b[:min(len(b), room)])
+	return b[n:], limit(err, len(b) >= room)
 }
 
 func limit(err error, full bool) error {

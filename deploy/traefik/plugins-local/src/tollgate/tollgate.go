@@ -1,29 +1,114 @@
-// Package tollgate is a plugin for Traefik, which runs it from this source. Traefik's ForwardAuth puts the
-// headers of a gate's allow on the request. This moves those that are meant for the client to the response.
+// Package tollgate is a plugin for Traefik, which runs it from this source. It does the
+// steps of traefik-dynamic.yaml that Traefik's own middlewares cannot.
 package tollgate
 
 import (
+	"bufio"
 	"context"
+	"fmt"
+	"io"
 	"net/http"
+	"strings"
+	"time"
 )
 
 // Config is the middleware's settings.
 type Config struct {
-	Headers []string `json:"headers"`
+	Step    string   `json:"step"`
+	Headers []string `json:"headers"` // for tell
+	Limit   string   `json:"limit"`   // for time-limit and present-version
 }
 
 // CreateConfig returns the default settings.
-func CreateConfig() *Config { return &Config{} }
+func CreateConfig() *Config { return &Config{Step: "tell", Limit: "10m"} }
 
-// New returns the middleware.
+// New returns the middleware for one step.
 func New(_ context.Context, next http.Handler, config *Config, _ string) (http.Handler, error) {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		for _, name := range config.Headers {
-			for _, value := range r.Header.Values(name) {
-				w.Header().Add(name, value)
-			}
-			r.Header.Del(name)
+	limit, err := time.ParseDuration(config.Limit)
+	if err != nil {
+		return nil, err
+	}
+	s := &step{next: next, headers: config.Headers, limit: limit}
+	switch config.Step {
+	case "prepare":
+		return http.HandlerFunc(s.prepare), nil
+	case "present-version":
+		return http.HandlerFunc(s.presentVersion), nil
+	case "finish-upload":
+		return http.HandlerFunc(s.finishUpload), nil
+	case "tell":
+		return http.HandlerFunc(s.tell), nil
+	case "find-empty-body":
+		return http.HandlerFunc(s.findEmptyBody), nil
+	case "no-body":
+		return http.HandlerFunc(s.refuseBody), nil
+	case "time-limit":
+		return http.HandlerFunc(s.limitTime), nil
+	}
+	return nil, fmt.Errorf("the plugin has no step %q", config.Step)
+}
+
+type step struct {
+	next    http.Handler
+	headers []string
+	limit   time.Duration
+}
+
+// prepare refuses HTTP/1.0, drops trailers, which could claim a tenant, and keeps Connection from hiding a header from the gate.
+func (s *step) prepare(w http.ResponseWriter, r *http.Request) {
+	if !r.ProtoAtLeast(1, 1) {
+		http.Error(w, "Use HTTP/1.1 or later, in which half of an answer cannot look whole.", http.StatusHTTPVersionNotSupported)
+		return
+	}
+	r = r.WithContext(r.Context()) // the server fills in the trailers of the original
+	r.Trailer = nil
+	if strings.Contains(strings.ToLower(r.Header.Get("Connection")), "upgrade") {
+		r.Header.Set("Connection", "Upgrade")
+	} else {
+		r.Header.Del("Connection")
+	}
+	s.next.ServeHTTP(w, r)
+}
+
+// tell gives the client the headers of an allow that are meant for it. ForwardAuth has put them on the request.
+func (s *step) tell(w http.ResponseWriter, r *http.Request) {
+	noteAllow(r)
+	for _, name := range s.headers {
+		for _, value := range r.Header.Values(name) {
+			w.Header().Add(name, value)
 		}
-		next.ServeHTTP(w, r)
-	}), nil
+		r.Header.Del(name)
+	}
+	s.next.ServeHTTP(w, r)
+}
+
+// findEmptyBody turns a chunked body that is empty into none. Traefik's retry would answer 500 to it.
+func (s *step) findEmptyBody(w http.ResponseWriter, r *http.Request) {
+	if r.ContentLength < 0 {
+		body := bufio.NewReader(r.Body)
+		r.Body = io.NopCloser(body)
+		if _, err := body.Peek(1); err == io.EOF {
+			r.ContentLength = 0
+			r.TransferEncoding = nil
+		} else if err != nil {
+			http.Error(w, "The body could not be read.", http.StatusBadRequest)
+			return
+		}
+	}
+	s.next.ServeHTTP(w, r)
+}
+
+// refuseBody must come after findEmptyBody.
+func (s *step) refuseBody(w http.ResponseWriter, r *http.Request) {
+	if r.ContentLength != 0 {
+		http.Error(w, "A preflight may have no body.", http.StatusRequestEntityTooLarge)
+		return
+	}
+	s.next.ServeHTTP(w, r)
+}
+
+func (s *step) limitTime(w http.ResponseWriter, r *http.Request) {
+	ctx, cancel := context.WithTimeout(r.Context(), s.limit)
+	defer cancel()
+	s.next.ServeHTTP(w, r.WithContext(ctx))
 }

@@ -1,0 +1,77 @@
+package tollgate
+
+import (
+	"io"
+	"net/http"
+	"time"
+)
+
+// longestPause is how long an answer waits for an upload that has stopped moving.
+const longestPause = 2 * time.Second
+
+// finishUpload holds back a 2xx of a stated length for as long as the call's body keeps moving.
+// Traefik stops sending that body once it has read the answer, though the API may have accepted it first to read it later.
+func (s *step) finishUpload(w http.ResponseWriter, r *http.Request) {
+	if r.ContentLength == 0 {
+		s.next.ServeHTTP(w, r)
+		return
+	}
+	body := &upload{body: r.Body, moved: make(chan bool, 1), over: make(chan bool, 1)}
+	r.Body = body
+	s.next.ServeHTTP(&heldAnswer{out: w, upload: body}, r)
+}
+
+type upload struct {
+	body        io.ReadCloser
+	moved, over chan bool
+}
+
+func (u *upload) Close() error { return u.body.Close() }
+
+func (u *upload) Read(p []byte) (int, error) {
+	n, err := u.body.Read(p)
+	news := u.moved
+	if err != nil {
+		news = u.over
+	}
+	if len(news) == 0 {
+		news <- true
+	}
+	return n, err
+}
+
+func (u *upload) await() {
+	for {
+		select {
+		case <-u.moved:
+			continue
+		case <-u.over:
+			return
+		case <-time.After(longestPause):
+			return
+		}
+	}
+}
+
+type heldAnswer struct {
+	out    http.ResponseWriter
+	upload *upload
+}
+
+func (a *heldAnswer) Header() http.Header { return a.out.Header() }
+
+func (a *heldAnswer) WriteHeader(status int) {
+	if status/100 == 2 && a.out.Header().Get("Content-Length") != "" {
+		a.upload.await()
+	}
+	a.out.WriteHeader(status)
+}
+
+// Write flushes, since Traefik cannot see a Flush of a plugin's.
+func (a *heldAnswer) Write(p []byte) (int, error) {
+	n, err := a.out.Write(p)
+	if flusher, ok := a.out.(http.Flusher); ok {
+		flusher.Flush()
+	}
+	return n, err
+}

@@ -1,0 +1,206 @@
+package e2e
+
+import (
+	"bufio"
+	"crypto/rand"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+)
+
+// An oddCall is one row of the table that TestOddCallsAtEveryFront runs. The patterns match the names of fronts.
+type oddCall struct {
+	name  string
+	check func(front)
+	notAt string // the row does not apply to these
+
+	bug, openAt, symptom string // a known bug, and where it shows
+}
+
+const (
+	middlewares = "^go$|express" // which have no connection to an API
+	othersCode  = "nginx|caddy|haproxy|traefik"
+)
+
+var oddCalls = []oddCall{
+	{name: "the API drops a connection's second call", check: front.droppedCall, notAt: middlewares},
+	{name: "the client closes its sending half", check: front.halfClosedCall},
+	{name: "a chunked body is empty", check: front.emptyChunks},
+	{name: "a long upload gets a stream", check: front.streamAfterUpload, notAt: "express"},
+	{name: "a trailer claims a tenant", check: front.forgedTrailer, notAt: middlewares},
+	{name: "Connection names the version token", check: front.hiddenVersion},
+	{name: "an interim answer comes with the final one", check: front.earlyHints, notAt: middlewares + "|^nginx$"}, // 1.22 knows no 103
+	{name: "the API breaks its answer off", check: func(f front) { f.brokenAnswer("1.1") }, notAt: "express"},
+	{name: "the API breaks its answer off in HTTP 1.0", check: func(f front) { f.brokenAnswer("1.0") }, notAt: middlewares},
+	{
+		name: "the API accepts an upload and then reads it", check: func(f front) { f.acceptedUpload("queued") }, notAt: middlewares,
+		bug: "PX4", openAt: "caddy", symptom: "the API got only",
+	},
+	{
+		name: "the API accepts an upload with an empty answer", check: func(f front) { f.acceptedUpload("") }, notAt: middlewares,
+		bug: "PX4", openAt: "caddy|traefik", symptom: "the API got only",
+	},
+	{
+		name: "the key of a WebSocket is revoked", check: front.revokedSocket, notAt: middlewares,
+		bug: "open-streams", openAt: othersCode, symptom: "after its key's revocation",
+	},
+}
+
+// ServeHTTP misbehaves as the path says. The query names the call.
+func (api *oddAPI) ServeHTTP(rw http.ResponseWriter, r *http.Request) {
+	if r.URL.Path == "/" {
+		readsTheBody(rw, r)
+		io.WriteString(rw, "ran"+r.Trailer.Get("Tollgate-Tenant"))
+		return
+	}
+	conn, buffered, _ := http.NewResponseController(rw).Hijack()
+	defer conn.Close()
+	const firstHalf, secondHalf = "HTTP/1.1 200 OK\r\nConnection: close\r\n" + chunked + "\r\nc\r\nfirst half, \r\n", "b\r\nsecond half\r\n0\r\n\r\n"
+	say := func(pieces ...string) {
+		for _, piece := range pieces {
+			io.WriteString(conn, piece)
+			time.Sleep(50 * time.Millisecond)
+		}
+	}
+	switch r.URL.Path {
+	case "/whole":
+		say(firstHalf, secondHalf)
+	case "/cut":
+		say(firstHalf)
+	case "/hints":
+		say("HTTP/1.1 103 Early Hints\r\nLink: </a.css>; rel=preload\r\n\r\n"+firstHalf, secondHalf)
+	case "/events":
+		io.CopyN(io.Discard, buffered, r.ContentLength)
+		say("HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\nX-Accel-Buffering: no\r\n" + chunked + "\r\n6\r\n{{1}}\n\r\n")
+		io.Copy(io.Discard, buffered)
+	case "/socket":
+		say("HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Accept: s3pPLMBiTxaQ9kYGzzhZRbK+xOo=\r\n\r\n")
+		io.Copy(conn, buffered)
+	case "/accept":
+		words := r.Header.Get("Answer")
+		fmt.Fprintf(conn, "HTTP/1.1 202 Accepted\r\nContent-Length: %d\r\n\r\n%s", len(words), words)
+		fallthrough
+	case "/drop":
+		n, _ := io.CopyN(io.Discard, buffered, r.ContentLength)
+		api.bodiesOf(r.URL.RawQuery) <- n
+	}
+}
+
+func (f front) droppedCall() {
+	kept, id := f.open(), rand.Text()
+	f.wantRan(kept.say("GET /", f.head+"\r\n").hear())
+	if a := kept.say("POST /drop?"+id, f.head+"Idempotency-Key: 1\r\n"+smallBody).hear(); a.status != http.StatusBadGateway || len(f.api.bodiesOf(id)) != 1 {
+		f.Errorf("the API ran it %d times, and the client got %v", len(f.api.bodiesOf(id)), a)
+	}
+}
+
+func (f front) halfClosedCall() {
+	for range 20 {
+		l := f.open().say("POST /", f.head+smallBody)
+		f.must(l.CloseWrite())
+		if a := l.hear(); a.status == http.StatusOK {
+			f.wantRan(a)
+		}
+	}
+}
+
+func (f front) emptyChunks() {
+	for _, method := range []string{"GET", "DELETE", "OPTIONS", "POST"} {
+		f.wantRan(f.open().say(method+" /", f.head+chunked+"\r\n0\r\n\r\n").hear())
+	}
+}
+
+func (f front) streamAfterUpload() {
+	l := f.open().say("POST /events", f.head+"Content-Length: 100000\r\n\r\n"+strings.Repeat("{", 100_000))
+	response, err := http.ReadResponse(l.answers, nil)
+	f.must(err)
+	if got, err := bufio.NewReader(response.Body).ReadString('\n'); got != "{{1}}\n" || response.Header["Tollgate-Answered"] != nil {
+		f.Errorf("got %q, %v, with %v", got, err, response.Header)
+	}
+}
+
+func (f front) forgedTrailer() {
+	for _, method := range []string{"GET", "DELETE", "OPTIONS", "POST"} {
+		for _, announced := range []string{"", "Trailer: Tollgate-Tenant\r\n"} {
+			for _, body := range []string{"", "2\r\n{}\r\n"} {
+				if a := f.open().say(method+" /", f.head+chunked+announced+"\r\n"+body+"0\r\nTollgate-Tenant: forged\r\n\r\n").hear(); strings.Contains(a.body, "forged") {
+					f.Errorf("the trailer of a %s reached the API, after the body %q", method, body)
+				}
+			}
+		}
+	}
+}
+
+func (f front) hiddenVersion() {
+	const future = "Tollgate-Min-Version: 1125899906842624\r\nConnection: Tollgate-Min-Version\r\n\r\n"
+	if a := f.open().say("GET /", f.head+future).hear(); a.status != http.StatusServiceUnavailable {
+		f.Errorf("got %v", a)
+	}
+}
+
+func (f front) earlyHints() {
+	for range 20 {
+		f.wantWholeOrAdvice(f.open().say("GET /hints", f.head+"\r\n").hear())
+	}
+}
+
+func (f front) brokenAnswer(version string) {
+	get := func(path string) answer {
+		l := f.open()
+		fmt.Fprintf(l, "GET %s HTTP/%s\r\nHost: %s\r\n%s\r\n", path, version, l.host, f.head)
+		response, err := http.ReadResponse(l.answers, nil)
+		if err != nil {
+			return answer{}
+		}
+		body, err := io.ReadAll(response.Body)
+		if err != nil {
+			return answer{}
+		}
+		return answer{status: response.StatusCode, body: string(body)}
+	}
+	f.wantWholeOrAdvice(get("/whole"))
+	if a := get("/cut"); a.status == http.StatusOK {
+		f.Errorf("half of an answer looked whole: %q", a.body)
+	}
+}
+
+func (f front) acceptedUpload(words string) {
+	const pieces, each = 20, 8000
+	id := rand.Text()
+	l := f.open().say("POST /accept?"+id, fmt.Sprintf("%sAnswer: %s\r\nContent-Length: %d\r\n\r\n", f.head, words, pieces*each))
+	for range pieces {
+		io.WriteString(l, strings.Repeat("{", each))
+		time.Sleep(20 * time.Millisecond)
+	}
+	select {
+	case n := <-f.api.bodiesOf(id):
+		if a := l.hear(); n < pieces*each {
+			f.Errorf("the API got only %d bytes, and the client got %v", n, a)
+		} else if a.status != http.StatusAccepted || a.body != words {
+			f.Errorf("the client got %v", a)
+		}
+	case <-time.After(patience):
+		f.Error("the API is still waiting")
+	}
+}
+
+func (f front) revokedSocket() {
+	_, key := f.customer()
+	l := f.open().say("GET /socket", "Authorization: Bearer "+key+"\r\nConnection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13\r\nSec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\n\r\n")
+	_, err := http.ReadResponse(l.answers, nil)
+	f.must(err)
+	echoes := func() bool {
+		io.WriteString(l, "pay\n")
+		got, _ := l.answers.ReadString('\n')
+		return got == "pay\n"
+	}
+	if !echoes() {
+		f.Fatal("control: with a good key, the API got no message")
+	}
+	f.publish(revokeKey(key))
+	if time.Sleep(bound); echoes() {
+		f.Error("a message reached the API after its key's revocation")
+	}
+}

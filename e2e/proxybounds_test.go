@@ -1,0 +1,94 @@
+package e2e
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// briefBounds turns each config's bounds on an open call into 2 s.
+var briefBounds = strings.NewReplacer(
+	"([6-9][0-9]|[0-9]{3,})", "([2-9]|[0-9]{2,})", "import api 60s", "import api 2s", "readTimeout: 60s", "readTimeout: 2s",
+	"stream_timeout 10m", "stream_timeout 2s", "limit: 10m", "limit: 2s", "GRPC_SECONDS = 60,", "GRPC_SECONDS = 2,",
+).Replace
+
+// briefly applies briefBounds to all of the proxy's files.
+func (s shipped) briefly() shipped {
+	usual := s.program
+	s.program = func(w world, dir, config string) *exec.Cmd {
+		cmd := usual(w, dir, config)
+		for _, file := range []string{config, dir + "/traefik.yaml", dir + "/tollgate.lua"} {
+			if text, err := os.ReadFile(file); err == nil {
+				w.must(os.WriteFile(file, []byte(briefBounds(string(text))), 0o644))
+			}
+		}
+		return cmd
+	}
+	return s
+}
+
+func TestProxiesBoundTheTimeForABody(t *testing.T) {
+	eachProxy(t, func(w world, s shipped) {
+		w.Parallel()
+		p := s.briefly().before(w, func(_ http.ResponseWriter, r *http.Request) {
+			if body, err := io.ReadAll(r.Body); err == nil && strings.HasSuffix(string(body), "pay") {
+				w.Error("a body that was written after the bound reached the API")
+			}
+		})
+		const start, pauses = 100_000, 16
+		padding := strings.Repeat(" ", start)
+		inChunks := p.open().say("POST /", fmt.Sprintf("%s\r\n%x\r\n%s\r\n", chunked, start, padding))
+		sized := p.open().say("POST /", fmt.Sprintf("Content-Length: %d\r\n\r\n%s", start+pauses+len("pay"), padding))
+		for range pauses {
+			time.Sleep(400 * time.Millisecond)
+			io.WriteString(inChunks, "1\r\n \r\n")
+			io.WriteString(sized, " ")
+		}
+		io.WriteString(inChunks, "3\r\npay\r\n0\r\n\r\n")
+		io.WriteString(sized, "pay")
+		for _, l := range []line{inChunks, sized} {
+			if a := l.hear(); a.status == http.StatusOK {
+				w.Errorf("the client got %v", a)
+			}
+		}
+	})
+}
+
+func TestProxiesBoundTheLifeOfAWebSocket(t *testing.T) {
+	eachOf(t, "caddy-current|traefik", func(w world, s shipped) {
+		w.Parallel()
+		l := s.briefly().before(w, new(oddAPI).ServeHTTP).open().say("GET /socket", "Connection: Upgrade\r\nUpgrade: websocket\r\n\r\n")
+		if got, err := io.ReadAll(l.answers); err != nil || !strings.HasPrefix(string(got), "HTTP/1.1 101") {
+			w.Errorf("got %q, %v", got, err)
+		}
+	})
+}
+
+func TestTraefikNeverShowsAClientAnOlderVersion(t *testing.T) {
+	eachOf(t, "traefik", func(w world, s shipped) {
+		var presented atomic.Value
+		p := s.between(w, func(rw http.ResponseWriter, r *http.Request) {
+			if _, version, ok := strings.Cut(r.Header.Get("X-Forwarded-Uri"), "?"); ok {
+				presented.Store(r.Header.Get("Tollgate-Min-Version"))
+				rw.Header().Set("Tollgate-Version", version)
+			}
+			allowAcme(rw, r)
+		}, func(rw http.ResponseWriter, _ *http.Request) {
+			rw.Header().Set("Tollgate-Version", "999")
+		}, strings.NewReplacer("limit: 5s", "limit: 1h").Replace) // so that a stall cannot end it
+		for _, c := range []struct {
+			call           call
+			answered, want string
+		}{{as("key"), "7", ""}, {as("revoked"), "8", "7"}, {as("key").at(3), "3", "3"}, {as("key"), "8", "8"}} {
+			if p.raw("GET", "/?"+c.answered, c.call, ""); presented.Load() != c.want {
+				w.Errorf("the gate was asked for version %q, want %q", presented.Load(), c.want)
+			}
+		}
+	})
+}
