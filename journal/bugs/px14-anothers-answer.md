@@ -17,11 +17,14 @@ It says "close" unseen if the call has `Expect`, or if its body does not begin w
 - We rejected sharing within a tenant. The hidden call can claim any `Tollgate-Tenant`, and its sender's next call would get the answer.
 - We first said "close" with every body. That brought back [an old fault](t3-one-call-many-times.md): Go's server then leaves the body unread, and its reset cut an answer of 2 MB short.
 
+- We then tried saying "close" whenever the stock path had not seen the whole body. That stopped the API that reads only a body's start. But a harmless body of 20 KB then told the API to close,
+  which is the same fault for correct APIs, so we undid it. Nothing stops an API that ignores "close", short of refusing honest bodies: a correct API must get the same bytes, and a proxy cannot tell the two apart.
+
 **Tests.** `TestABodyIsNeverTakenForACall` failed before. `TestALongAnswerToAnUnreadBodyIsWhole` failed with the first fix. `TestAnAnswerToAnUnreadUploadArrives` guards a short answer.
 
 **Cost.** Each call with a body takes a connection. With the client, the gate and the API on three busy cores, small `POST`s fell from about 31,000 a second to 13,000. Calls with no body stayed at about 31,000.
 An `https` API also costs a handshake for each, which we did not time.
 
 **What is left.** Such an API can still run a hidden call if it ignores `Connection: close`, or if its handler reads part of a body on the stock path and leaves the rest. Nobody gets that answer.
-And a long answer can be cut, visibly, if the API was told to close and left a long body unread. The configs of other proxies were not changed.
+And a long answer can be cut, visibly, if the API was told to close and left a long body unread. HAProxy [now shares no connection](px1-haproxy-hides-a-dropped-call.md) either.
 `TestNoAPIRunsACallThatWasHiddenInABody` and `TestALongAnswerToAnUnreadBodyThatBeginsLikeACallIsWhole` are expected to fail for these. See also [OC2](oc2-stock-path-always-says-close.md).
