@@ -1,7 +1,6 @@
 package proxy
 
 import (
-	"io"
 	"net"
 	"time"
 )
@@ -19,16 +18,21 @@ func (c *conn) abort() {
 // caller that sends all of a body before it reads would never see the answer.
 func (c *caller) linger(until time.Time) {
 	c.phase.Store(idle)
-	if c.server.stopping.Load() {
+	tcp := tcpUnder(c.socket.Conn)
+	if tcp == nil || c.server.stopping.Load() {
 		return
 	}
 	if secure, ok := c.Conn.(interface{ CloseWrite() error }); ok {
 		_ = secure.CloseWrite() // these fail only if the connection has
-	} else if tcp := tcpUnder(c.socket.Conn); tcp != nil {
+	} else {
 		_ = tcp.CloseWrite()
 	}
 	c.SetReadDeadline(until)
-	_, _ = io.Copy(io.Discard, c.socket)
+	piece := smallPieces.Get()
+	defer smallPieces.Put(piece)
+	for err := error(nil); err == nil; c.socket.port.takeTurn() {
+		_, err = tcp.Read(piece) // net/http may have left a read running, and only the socket itself can have two
+	}
 }
 
 func resetOnClose(c net.Conn, reset bool) {
