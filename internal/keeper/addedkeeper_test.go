@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tollgate/tollgate/lab/knownbug"
 	"github.com/tollgate/tollgate/lab/virtual"
 )
 
@@ -23,9 +22,6 @@ func TestAKeeperThatHasYetToStartHoldsUpNoOldBill(t *testing.T) {
 	}
 	t.Run("not added", func(t *testing.T) { virtual.Test(t, func(t *testing.T) { play(t, false) }) })
 	t.Run("added", func(t *testing.T) {
-		if knownbug.Shows(t, "BI1", "a day long past got .*a/standby") {
-			return
-		}
 		virtual.Test(t, func(t *testing.T) { play(t, true) })
 	})
 }

@@ -1,13 +1,15 @@
 # BI1: an added keeper blocks every bill until it starts
 
-**Open.**
+**Fixed.**
 
 **Found by** an outside test of bills.
 
-**How it shows.** After `member add`, every keeper refused every bill, even for months long past. A member that was killed held up no such bill.
+**How it showed.** After `member add`, every keeper refused every bill, even for months long past. A member that was killed held up no such bill.
 
 **Cause.** `awaitedAt` waits for a silent keeper that has no row, whatever the period.
 
-**Suggested fix, untried.** Give a keeper a row when it is added.
+**Fix.** `member add` first gives the keeper a row, with the time of the latest turn, and no bill waits for a member with such a row that has never started. It holds in every format.
 
-**Test.** `TestAKeeperThatHasYetToStartHoldsUpNoOldBill`, in internal/keeper, is expected to fail.
+**Cost.** One more entry in the log for each `member add`.
+
+**Test.** `TestAKeeperThatHasYetToStartHoldsUpNoOldBill`, in internal/keeper.

@@ -53,6 +53,7 @@ func (s *Service) AddMember(ctx context.Context, req *connect.Request[v1.AddMemb
 	if err := s.refuseIfRetired(ctx, name); err != nil {
 		return nil, err
 	}
+	s.Archive.Expect(ctx, name)
 	return respond(new(v1.AddMemberResponse), s.changeMember(ctx, name, fmt.Sprintf("add keeper %s at %s", name, address),
 		func(ctx context.Context) error { return s.Log.Add(ctx, name, address) }))
 }

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -101,9 +102,32 @@ func (a *Archive) awaitedAt(v *store.View, q Query, silent []string, present clo
 		if inReach[name] || row == nil {
 			return false
 		}
-		hasReported := row.Done || reported[pki.Region(name)] || over && store.UpTo(row, now) >= need
+		hasReported := row.Done || hasYetToStart(v, name) || reported[pki.Region(name)] || over && store.UpTo(row, now) >= need
 		return row.History == v.Head.Position.History && hasReported || !q.needs(v, row, need)
 	}), gates
+}
+
+func hasYetToStart(v *store.View, keeper string) bool {
+	return slices.ContainsFunc(v.Head.Position.Members, func(m *nodev1.Member) bool { return m.Name == keeper && m.Incarnation == 0 })
+}
+
+// Expect gives a row to a keeper that is about to be added. One with no row may have files of any time, so every bill would wait for it.
+func (a *Archive) Expect(ctx context.Context, keeper string) {
+	var row *nodev1.UsageReporter
+	a.view(func(v *store.View) {
+		at := v.Head.Position
+		if slices.ContainsFunc(at.Members, func(m *nodev1.Member) bool { return m.Name == keeper }) {
+			return
+		}
+		for _, m := range at.Members { // it copies the last turn's, so as not to pass for the first turn after a restore
+			if turn := v.UsageKeeper(m.Name); turn.GetHistory() == at.History && turn.GetThrough() > row.GetThrough() {
+				row = &nodev1.UsageReporter{Name: keeper, Keeper: true, Through: turn.Through, History: at.History}
+			}
+		}
+	})
+	if row != nil && pki.CheckName(keeper) == nil {
+		_ = a.writer.propose(ctx, &nodev1.UsageCommand{Reporters: []*nodev1.UsageReporter{row}}) // if it fails, bills only wait until the keeper starts
+	}
 }
 
 // inReach returns the keepers whose files this one is copying.

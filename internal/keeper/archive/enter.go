@@ -386,13 +386,14 @@ func (w *writer) addClaims(t *turn, v *store.View, claims map[gateStart]*claim) 
 	}
 }
 
-// addAnswered adds those earlier starts of a gate that its claim answers for, and that bills still wait for.
+// addAnswered adds those earlier starts of a gate that its claim answers for, and that bills still wait for or name as missing.
 func addAnswered(c *nodev1.UsageCommand, v *store.View, gate string, starts []uint64) {
 	if len(starts) == 0 {
 		return
 	}
-	for _, row := range v.UsageStarts(gate) {
-		if !row.Answered && !row.Stopped && slices.Contains(starts, row.Start) && len(c.Reporters) < 2*maxRows {
+	rows := slices.DeleteFunc(v.UsageStarts(gate), func(row *nodev1.UsageReporter) bool { return row.Answered || row.Stopped })
+	for _, row := range append(rows, v.UsageGivenUpOf(gate)...) {
+		if slices.Contains(starts, row.Start) && len(c.Reporters) < 2*maxRows {
 			c.Reporters = append(c.Reporters, &nodev1.UsageReporter{Name: gate, Start: row.Start, Answered: true})
 		}
 	}

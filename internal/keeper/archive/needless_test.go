@@ -33,9 +33,6 @@ func TestAnOldCopyOfTheFolderHoldsUpNoBillAfterARestore(t *testing.T) {
 	}
 	t.Run("left out", func(t *testing.T) { play(t, false) })
 	t.Run("put back", func(t *testing.T) {
-		if knownbug.Shows(t, "BI12", `at the end, bills wait for the starts \[1\]`) {
-			return
-		}
 		play(t, true)
 	})
 }
@@ -57,9 +54,6 @@ func TestABillLacksNothingOnceARetiredGateHasHandedOverItsCounts(t *testing.T) {
 	}
 	t.Run("by the same start", func(t *testing.T) { play(t, false) })
 	t.Run("by the next start", func(t *testing.T) {
-		if knownbug.Shows(t, "BI14", `after the hand-over, .* names missing counts is \[true\]`) {
-			return
-		}
 		play(t, true)
 	})
 }

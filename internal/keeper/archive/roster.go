@@ -86,7 +86,7 @@ func (w *writer) recallGates(ctx context.Context) bool {
 		lost = w.lostRosters(v)
 		for _, r := range lost {
 			for _, g := range r.Gates {
-				if !v.UsageGate(g.Name, g.Start).GetDone() { // with no history, its row holds up every later period, as a backup's does
+				if !v.UsageGate(g.Name, g.Start).GetDone() && !v.HasLetGoSince(g) { // with no history, its row holds up every later period, as a backup's does
 					gates = append(gates, &nodev1.UsageReporter{Name: g.Name, Start: g.Start, Began: g.Through, Leased: max(g.Through, g.Leased), Shared: g.Shared, Owed: g.Owed, Sample: undated(g.Sample)})
 				}
 			}

@@ -28,6 +28,11 @@ func givenUpRow(node *nodev1.UsageReporter) []byte {
 // UsageGivenUp returns the rows that retirements have given up, as they were then.
 func (v *View) UsageGivenUp() []*nodev1.UsageReporter { return v.reporters(givenUpRows) }
 
+// UsageGivenUpOf returns those of one gate.
+func (v *View) UsageGivenUpOf(gate string) []*nodev1.UsageReporter {
+	return v.reporters(slices.Concat(givenUpRows, startRows(gate)))
+}
+
 // Unreported says in words which of a node's counts the store may lack.
 func Unreported(node *nodev1.UsageReporter) string {
 	if node.Keeper {
@@ -65,7 +70,8 @@ func (t *txn) giveUp(node *nodev1.UsageReporter) {
 	t.put(givenUpRow(node), node)
 }
 
-// noteHandOver is told of a gate's last claim. If that start was given up, it has come back with its counts, unless it has lost a part.
+// noteHandOver is told of a start's last claim, or of a claim that answers for it.
+// If that start was given up, its counts have come after all, unless it has lost a part.
 func (t *txn) noteHandOver(gate *nodev1.UsageReporter) {
 	for _, given := range t.reportersUnder(givenUpOf(gate)) {
 		if !slices.ContainsFunc(given.Owed, t.IsUnentered) {

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/sys/clock"
@@ -90,6 +91,22 @@ func (r *reader) IsOver(gate *nodev1.UsageReporter, now clock.UnixMillis) bool {
 	return gate.Done || isFound || hasSuccessor && !slices.ContainsFunc(gate.Owed, r.IsUnentered)
 }
 
+// endOf names a stream with no parts, whose number is the time at which the store let go of a start. It expires as any stream does.
+func endOf(gate *nodev1.UsageReporter) uint64 { return numberIn(hash(string(reporterRow(gate)))) }
+
+// letGo deletes the row of a start that is over, and remembers that it was.
+func (t *txn) letGo(gate *nodev1.UsageReporter) {
+	t.delete(reporterRow(gate))
+	if isGate := pki.CheckName(gate.Name) == nil; isGate && !t.beforeFormat10() {
+		t.advanceStream(endOf(gate), uint64(t.entry.Time), t.entry.Time/(24*time.Hour).Milliseconds())
+	}
+}
+
+// HasLetGoSince reports whether the store has found a start to be over, later than all that a copy of its row tells of.
+func (r *reader) HasLetGoSince(old *nodev1.UsageReporter) bool {
+	return clock.UnixMillis(r.UsageEntered(endOf(old))) > max(old.Began, old.Through, old.Leased)
+}
+
 // HasReturned reports whether the sight of a gate's lease shows that it is running, though it was written off.
 func HasReturned(row *nodev1.UsageReporter, leased clock.UnixMillis) bool {
 	return row.Done && !row.Stopped && !row.Died && leased > row.Through+LeaseLag.Milliseconds()
@@ -118,6 +135,9 @@ func (t *txn) noteReporter(news *nodev1.UsageReporter) {
 	}
 	row, owed := t.usageReporter(news), news.Owed
 	if news.Ended || news.Answered { // such news says nothing else
+		if news.Answered && !t.beforeFormat10() {
+			t.noteHandOver(news)
+		}
 		if row != nil {
 			row.Ended, row.Answered = row.Ended || news.Ended, row.Answered || news.Answered
 			t.put(reporterRow(row), row)

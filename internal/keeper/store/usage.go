@@ -138,7 +138,7 @@ func (t *txn) usage(author *nodev1.Author, c *nodev1.UsageCommand) Result {
 	for _, name := range c.Gone {
 		for _, gate := range t.usageStarts(name) {
 			if IsSilent(gate, t.entry.Time) && t.IsOver(gate, t.entry.Time) {
-				t.delete(reporterRow(gate))
+				t.letGo(gate)
 			}
 		}
 	}
