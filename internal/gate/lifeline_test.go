@@ -12,7 +12,6 @@ import (
 	"github.com/tollgate/tollgate/internal/sys/socket"
 	"github.com/tollgate/tollgate/internal/wire/link"
 	"github.com/tollgate/tollgate/internal/wire/pki"
-	"github.com/tollgate/tollgate/lab/knownbug"
 	"github.com/tollgate/tollgate/lab/virtual"
 )
 
@@ -61,9 +60,6 @@ func TestAGateThatHasNamedItsStartHoldsALifeline(t *testing.T) {
 	}
 	t.Run("after a proof", func(t *testing.T) { virtual.Test(t, func(t *testing.T) { play(t, false) }) })
 	t.Run("before any proof", func(t *testing.T) {
-		if knownbug.Shows(t, "BI9", "holds no lifeline") {
-			return
-		}
 		virtual.Test(t, func(t *testing.T) { play(t, true) })
 	})
 }

@@ -134,6 +134,7 @@ func startFrom(b bench, dir string) *Reporter {
 	r.backlog.load()
 	r.takenAt = b.clock.Now().Mono
 	r.awaited.Store(true)
+	r.backlog.starts.leased.Store(true)
 	return r
 }
 
@@ -255,7 +256,7 @@ func TestAGateMakesNoClaimBeforeItsDropsAreParts(t *testing.T) {
 	r.backlog.dropped = nil // so that a claim would be a last one, and be entered at once
 	conn, err := link.Dial(t.Context(), b.creds, "home/keeper", b.keepers[0].Address, link.Usage)
 	b.must(err)
-	r.offer(t.Context(), conn, true)
+	r.offer(t.Context(), visitOn(conn, true))
 	conn.Close()
 	k.Finish(t.Context())
 	b.must(k.Store.View(func(v *store.View) error {

@@ -17,7 +17,6 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/usage"
-	"github.com/tollgate/tollgate/internal/wire/link"
 )
 
 const (
@@ -343,7 +342,8 @@ func (b *backlog) hear(keeper string, receipt *nodev1.UsageReceipt) (holdsAll bo
 
 // offer gives a keeper the backlog, and reports whether there is no need to try another.
 // In the last round it waits until the log has it all, since the gate's disk may never be seen again.
-func (r *Reporter) offer(ctx context.Context, conn *link.Conn, last bool) (taken bool) {
+func (r *Reporter) offer(ctx context.Context, v *visit) (taken bool) {
+	conn, last := v.conn, v.last
 	keeper := conn.Peer().Name
 	for {
 		var ticket nodev1.UsageTicket
@@ -356,7 +356,7 @@ func (r *Reporter) offer(ctx context.Context, conn *link.Conn, last bool) (taken
 			report.Claim = r.claim(last)
 		}
 		var receipt nodev1.UsageReceipt
-		if conn.Send(report) != nil || conn.Recv(&receipt) != nil {
+		if !r.send(v, report, &receipt) {
 			return false
 		}
 		holdsAll := r.backlog.hear(keeper, &receipt)
@@ -365,8 +365,10 @@ func (r *Reporter) offer(ctx context.Context, conn *link.Conn, last bool) (taken
 			return false
 		case holdsAll && (!last || r.backlog.isEmpty()):
 			return true
-		case !progress && !clock.Sleep(ctx, enteredPoll):
-			return false
+		case !progress:
+			if v.isStuck = true; !clock.Sleep(ctx, enteredPoll) {
+				return false
+			}
 		}
 	}
 }

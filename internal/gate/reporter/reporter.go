@@ -24,8 +24,13 @@ const (
 	// is prompt and a busy one spends little on reporting. A crash loses what was counted since the last round.
 	shortestReportPause, reportPausePerTenant, longestReportPause = 2 * time.Second, 2 * time.Millisecond, 14 * time.Second
 
-	// roundTime bounds a round's time with one keeper, and lastRoundTime all of the round of a gate that is stopping.
+	// roundTime bounds a round's time with a keeper that takes nothing, and lastRoundTime all of the round of a gate that is stopping.
 	roundTime, lastRoundTime = 5 * time.Second, 4 * time.Second
+	// A report is taken whole or not at all, so it also gets the time that it needs at slowestLink bytes a second. A dead link fails sooner by itself.
+	slowestLink = 16 << 10
+
+	// lifelineWait is far longer than a handshake within a region.
+	lifelineWait = 200 * time.Millisecond
 
 	// claimEvery is how often a gate with nothing to report says so, since a bill waits for every gate.
 	claimEvery = 10 * time.Second
@@ -54,6 +59,9 @@ type Reporter struct {
 	awaited  atomic.Bool  // the gate has asked for proofs or made a claim, so bills wait for its last claim
 	usesLost atomic.Bool  // a keeper may have crashed with last uses that it had not saved
 	hasUses  sync.Map     // the names of the keepers that have been sent last uses since their lanes for proofs last ended
+
+	mayAsk    chan struct{} // closed once asks for proofs need not wait for a lifeline
+	allowAsks sync.Once
 
 	alive context.Context // ends when the gate stops
 
@@ -90,7 +98,7 @@ func New(dir string, host Host) *Reporter {
 		gate: host.Gate, clock: host.Clock, creds: host.Credentials, log: host.Log, dir: dir,
 		stopping: make(chan struct{}), alive: context.Background(), backlog: newBacklog(dir, host.Log), unreported: map[tenantHour]usage.Counts{},
 	}
-	r.droppedIn = map[usage.Hour]bool{}
+	r.droppedIn, r.mayAsk = map[usage.Hour]bool{}, make(chan struct{})
 	r.backlog.now = func() time.Duration { return r.clock.Now().Mono }
 	return r
 }
@@ -109,6 +117,33 @@ func (r *Reporter) Owes() *nodev1.UsageMark {
 
 // MarkAwaited notes that a keeper has heard of the gate, so that bills wait for its last claim.
 func (r *Reporter) MarkAwaited() { r.awaited.Store(true) }
+
+// AwaitLifeline holds up a start's first asks, which make bills wait for it, until a keeper could see it die.
+// It calls open if there is no lifeline yet, and waits only a moment, since the keepers that take one may be down.
+func (r *Reporter) AwaitLifeline(ctx context.Context, open func()) {
+	select {
+	case <-r.mayAsk:
+		return
+	default:
+		open()
+	}
+	select {
+	case <-r.mayAsk:
+	case <-ctx.Done():
+	case <-time.After(lifelineWait):
+		r.MarkLifeline()
+	}
+}
+
+// MarkLifeline ends that wait.
+func (r *Reporter) MarkLifeline() { r.allowAsks.Do(func() { close(r.mayAsk) }) }
+
+// MarkLeased notes that this start has held a lease, and so has reached the log.
+func (r *Reporter) MarkLeased() {
+	if !r.backlog.starts.leased.Swap(true) {
+		r.backlog.change(func() {})
+	}
+}
 
 // AnnounceStop has the chosen keeper stay for the last report, if it is stopping too.
 func (r *Reporter) AnnounceStop() { r.announce.Do(func() { close(r.stopping) }) }
@@ -364,12 +399,12 @@ func (r *Reporter) deliverTo(ctx context.Context, k Keeper, match func(*nodev1.U
 	if !r.due && !slices.ContainsFunc(r.queue, match) {
 		return
 	}
-	if now := r.clock.Now(); now.Mono-r.takenAt > longestReportPause-roundTime {
-		r.takeCounts(now) // a round among silent keepers is long, and a crash must not lose the calls that came meanwhile
-		r.sealRows(last)
-	}
-	ctx, cancel := clock.WithTimeoutAwake(ctx, roundTime)
+	r.sealIfDue(last)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	v := &visit{end: cancel, last: last}
+	v.allow(roundTime)
+	defer func() { v.stopTimer() }()
 	dialling, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	if !last { // or keepers that are out of reach would use up the time of the last round
@@ -379,23 +414,24 @@ func (r *Reporter) deliverTo(ctx context.Context, k Keeper, match func(*nodev1.U
 	if err != nil {
 		return
 	}
+	v.conn = conn
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	r.queue = slices.DeleteFunc(r.queue, func(report *nodev1.UsageReport) bool {
 		if match(report) && len(report.KeyUses) > 0 {
 			r.hasUses.Store(k.Name, true)
 		}
-		return match(report) && r.exchange(conn, report)
+		return match(report) && r.exchange(v, report)
 	})
-	if r.due && r.offer(ctx, conn, last) {
+	if r.due && r.offer(ctx, v) {
 		r.due, r.claimedAt = false, r.clock.Now().Mono
 	}
 }
 
 // exchange sends one report, and reports whether the keeper has done with it.
-func (r *Reporter) exchange(conn *link.Conn, report *nodev1.UsageReport) (accepted bool) {
+func (r *Reporter) exchange(v *visit, report *nodev1.UsageReport) (accepted bool) {
 	var receipt nodev1.UsageReceipt
-	return r.awaitTicket(conn, new(nodev1.UsageTicket)) && conn.Send(report) == nil && conn.Recv(&receipt) == nil && !receipt.Refused
+	return r.awaitTicket(v.conn, new(nodev1.UsageTicket)) && r.send(v, report, &receipt) && !receipt.Refused
 }
 
 // awaitTicket reports whether a keeper asks for a report, and is not of a cluster that the gate refuses.

@@ -328,7 +328,7 @@ func TestAGateThatHasDroppedCountsDoesNotEndTheWaitForThemWhenItStops(t *testing
 		conn, err := link.Dial(t.Context(), b.creds, "home/keeper", l.Addr().String(), link.Usage)
 		b.must(err)
 		b.reporter.backlog.dropped = dropped
-		b.reporter.offer(t.Context(), conn, true)
+		b.reporter.offer(t.Context(), visitOn(conn, true))
 		conn.Close()
 		if c := claim.Load(); c == nil || c.Last != (dropped == nil) {
 			t.Errorf("the gate has dropped %v, and claims %v", dropped, c)
@@ -428,8 +428,8 @@ func TestNoCountsGoToAClusterThatTheGateRefuses(t *testing.T) {
 		running.Go(func() { lanes.Serve(t.Context(), l) })
 
 		for what, send := range map[string]func(*link.Conn){
-			"counts":    func(conn *link.Conn) { b.reporter.offer(t.Context(), conn, false) },
-			"last uses": func(conn *link.Conn) { b.reporter.exchange(conn, new(nodev1.UsageReport)) },
+			"counts":    func(conn *link.Conn) { b.reporter.offer(t.Context(), visitOn(conn, false)) },
+			"last uses": func(conn *link.Conn) { b.reporter.exchange(visitOn(conn, false), new(nodev1.UsageReport)) },
 		} {
 			conn, err := link.Dial(t.Context(), b.creds, "home/keeper", l.Addr().String(), link.Usage)
 			b.must(err)
@@ -439,4 +439,9 @@ func TestNoCountsGoToAClusterThatTheGateRefuses(t *testing.T) {
 			}
 		}
 	}
+}
+
+// visitOn returns a visit that only its context ends.
+func visitOn(conn *link.Conn, last bool) *visit {
+	return &visit{conn: conn, last: last, end: func() {}}
 }

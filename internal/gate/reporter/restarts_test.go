@@ -37,9 +37,6 @@ func TestAStartThatBillsWaitForIsAnsweredForAfterManyRestartsInACut(t *testing.T
 	}
 	t.Run("a few", func(t *testing.T) { play(t, false) })
 	t.Run("more than a claim holds", func(t *testing.T) {
-		if knownbug.Shows(t, "BI15", "nothing answers for the first start") {
-			return
-		}
 		play(t, true)
 	})
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/tollgate/tollgate/internal/sys/socket"
 	"github.com/tollgate/tollgate/internal/usage"
-	"github.com/tollgate/tollgate/lab/knownbug"
 	"github.com/tollgate/tollgate/lab/virtual"
 )
 
@@ -53,9 +52,6 @@ func TestCountsArriveOverASlowLink(t *testing.T) {
 	}
 	t.Run("a small report", func(t *testing.T) { virtual.Test(t, func(t *testing.T) { play(t, false) }) })
 	t.Run("a large report", func(t *testing.T) {
-		if knownbug.Shows(t, "BI8", "tenants are not entered") {
-			return
-		}
 		virtual.Test(t, func(t *testing.T) { play(t, true) })
 	})
 }

@@ -32,6 +32,9 @@ const (
 	startsDir = "usage-starts"
 	// hasEnded is what the file holds once its start is known to have ended.
 	hasEnded = "ended\n"
+	// unleasedDir has an empty file for each of those starts that has held no lease. Bills seldom wait for such
+	// a start, so its proof is the first to go when there are too many, as after many restarts in one outage.
+	unleasedDir = "unleased-starts"
 )
 
 // starts is what the data folder says of this start and of earlier ones.
@@ -42,14 +45,20 @@ type starts struct {
 	// Only the goroutine of keepOnDisk uses these.
 	file     *os.File // this start's, which it has locked; or nil
 	vouching bool     // the file holds its identity
+	marked   bool     // it has made the file that says that it is unleased
 
-	ended atomic.Pointer[[]uint64] // earlier starts, latest first
+	leased atomic.Bool
+	ended  atomic.Pointer[[]uint64] // earlier starts, latest first
 }
 
 func startName(start uint64) string { return fmt.Sprintf("%016x", start) }
 
 func (s *starts) path(start uint64) string {
 	return filepath.Join(s.data, startsDir, startName(start))
+}
+
+func (s *starts) markPath(start uint64) string {
+	return filepath.Join(s.data, unleasedDir, startName(start))
 }
 
 // identityOf tells an open file from any copy of it, and from itself in another boot. It is empty if that cannot be done.
@@ -103,6 +112,7 @@ func (s *starts) readProof(start uint64) (written time.Time, err error) {
 		return hasCrashed || string(text) == hasEnded
 	})
 	if isUnlocked && atomicfile.StateOf(err) == atomicfile.Damaged {
+		_ = os.Remove(s.markPath(start))
 		_ = os.Remove(f.Name())
 	}
 	return info.ModTime(), err
@@ -111,12 +121,21 @@ func (s *starts) readProof(start uint64) (written time.Time, err error) {
 // answerFor has every claim name the latest of some starts, also once the log has heard, since a restore can make it forget.
 // No start may ever answer for one that may lack parts, so it fails if it cannot remove such a one's file.
 func (s *starts) answerFor(ended []uint64, mayLackParts func(start uint64) bool) (err error) {
-	var kept []uint64
+	var kept, leased, unleased []uint64
 	for _, start := range ended {
+		if _, err := os.Stat(s.markPath(start)); err == nil {
+			unleased = append(unleased, start)
+		} else {
+			leased = append(leased, start)
+		}
+	}
+	latest := min(len(unleased), usage.StartsInClaim/2) // a keeper may have heard these ask
+	for _, start := range slices.Concat(unleased[:latest], leased, unleased[latest:]) {
 		if !mayLackParts(start) && len(kept) < usage.StartsInClaim {
 			kept = append(kept, start)
 			s.markEnded(start)
 		} else {
+			_ = os.Remove(s.markPath(start))
 			err = errors.Join(err, atomicfile.RemoveSynced(s.path(start)))
 		}
 	}
@@ -133,6 +152,7 @@ func (s *starts) endedBefore() []uint64 {
 
 // write keeps this start's file, and is told whether the folder has all of its parts.
 func (s *starts) write(saved bool) (err error) {
+	defer s.markUnleased()
 	if s.file == nil {
 		f, err := os.OpenFile(s.path(s.own), os.O_RDWR|os.O_CREATE, 0o600)
 		if err != nil {
@@ -153,6 +173,18 @@ func (s *starts) write(saved bool) (err error) {
 		s.vouching = saved
 	}
 	return err
+}
+
+// markUnleased makes or removes that mark. It is only a hint, so a failure does not matter.
+func (s *starts) markUnleased() {
+	switch path, isUnleased := s.markPath(s.own), !s.leased.Load(); {
+	case isUnleased == s.marked:
+	case isUnleased:
+		_ = os.Mkdir(filepath.Dir(path), 0o700)
+		s.marked = os.WriteFile(path, nil, 0o600) == nil
+	default:
+		s.marked = os.Remove(path) != nil
+	}
 }
 
 // markEnded records that a start has saved its last parts, in a way that outlasts the boot.

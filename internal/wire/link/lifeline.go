@@ -29,14 +29,15 @@ import (
 //
 // The keeper writes nothing on it, not even pings, since a system resets a connection that has unread bytes.
 
-// HoldLifeline opens a lifeline for one start of a gate, and returns when that fails or ctx ends.
-func HoldLifeline(ctx context.Context, creds *pki.Credentials, name, address string, start uint64) {
+// HoldLifeline opens a lifeline for one start of a gate, calls opened, and returns when the lifeline fails or ctx ends.
+func HoldLifeline(ctx context.Context, creds *pki.Credentials, name, address string, start uint64, opened func()) {
 	c, err := Dial(ctx, creds, name, address, Lifeline)
 	if err != nil {
 		return
 	}
 	c.run(ctx, func(context.Context, *Conn) {
 		if c.greet(c.LocalAddr().String(), start) == nil && c.resets.SetReadDeadline(time.Time{}) == nil {
+			opened()
 			_, _ = c.resets.Read(make([]byte, 1)) // until the keeper closes it
 		}
 	})

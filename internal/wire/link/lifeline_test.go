@@ -65,7 +65,7 @@ func TestALifelineShowsNoDeathOfALiveGate(t *testing.T) {
 		address, opened, died := watchOne(t)
 		ctx, stop := context.WithCancel(t.Context())
 		go func() { <-opened; stop() }()
-		if HoldLifeline(ctx, gate, server, address, 7); <-died {
+		if HoldLifeline(ctx, gate, server, address, 7, func() {}); <-died {
 			t.Error("the keeper sees a death")
 		}
 	})

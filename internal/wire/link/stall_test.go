@@ -103,7 +103,7 @@ func TestLanesLifelinesAndHandshakesOutliveAFreeze(t *testing.T) {
 	go s.Serve(t.Context(), held)
 
 	lane := dial(t, plain.Addr().String())
-	go HoldLifeline(t.Context(), gate, server, plain.Addr().String(), 1)
+	go HoldLifeline(t.Context(), gate, server, plain.Addr().String(), 1, func() {})
 	<-lifelineUp
 	dialled := make(chan error)
 	go func() {
