@@ -119,10 +119,17 @@ func (a *Archive) Expect(ctx context.Context, keeper string) {
 		if slices.ContainsFunc(at.Members, func(m *nodev1.Member) bool { return m.Name == keeper }) {
 			return
 		}
-		for _, m := range at.Members { // it copies the last turn's, so as not to pass for the first turn after a restore
-			if turn := v.UsageKeeper(m.Name); turn.GetHistory() == at.History && turn.GetThrough() > row.GetThrough() {
-				row = &nodev1.UsageReporter{Name: keeper, Keeper: true, Through: turn.Through, History: at.History}
+		var through clock.UnixMillis
+		if isFirstPast := len(v.Head.Lost) == 0 && at.LeftOff == 0; isFirstPast {
+			through = at.Time
+		}
+		for _, m := range at.Members { // or else only after a turn, since this row would pass for the first since a restore
+			if turn := v.UsageKeeper(m.Name); turn.GetHistory() == at.History {
+				through = max(through, turn.GetThrough())
 			}
+		}
+		if through > 0 {
+			row = &nodev1.UsageReporter{Name: keeper, Keeper: true, Through: through, History: at.History}
 		}
 	})
 	if row != nil && pki.CheckName(keeper) == nil {
