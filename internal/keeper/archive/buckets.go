@@ -47,7 +47,7 @@ func (a *Archive) shortBuckets() (numbers []int64) {
 func (a *Archive) mayHaveLostUses(number int64, created time.Time) (may bool) {
 	read := a.view(func(v *store.View) {
 		row := v.UsesBucket(number)
-		may = a.isShort(row) || row.LostAt != 0 && created.UnixMilli() <= row.LostAt
+		may = a.isShort(row) || row.LostAt != 0 && created.UnixMilli() <= row.LostAt || gatesMayHaveUse(v, created)
 	})
 	return may || !read
 }

@@ -408,6 +408,7 @@ func (w *writer) addNodes(t *turn, v *store.View, adopted bool) {
 	w.addGap(c, v)
 	w.addSamples(t, v)
 	w.addGone(c, v)
+	addLostUses(c, v)
 
 	row, history := v.UsageKeeper(self), v.Head.Position.History
 	if adopted && (row == nil || row.Done || row.History != history || isOld(row.Through) || len(c.Reporters) > 0) {
