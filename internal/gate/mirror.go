@@ -30,6 +30,8 @@ type mirror struct {
 	// deadline, if set, is called as an update is begun. What it returns, unless that is nil, says when the update has become late.
 	deadline func() (late func() bool)
 
+	closing func(*policy.Policy) // if set, is given each policy that is given up, while that still has its keys
+
 	meters usage.Meters // of this policy, and of those that it has lately replaced
 
 	_ [64]byte // keeps what follows off the cache line that every check reads
@@ -203,7 +205,7 @@ func (r *mirror) enterEpoch(epoch uint64) {
 
 // install replaces the policy with a snapshot, which is at the mirror's version or above.
 func (r *mirror) install(p *policy.Policy, s *nodev1.SnapshotStart, index, epoch uint64) {
-	defer r.view.Load().policy.Close()
+	defer r.close(r.view.Load().policy)
 	idKey := refusal.NewKey(s.History)
 	meter := r.meters.New()
 	meter.Prepare(p.TenantNumbers())
@@ -220,11 +222,18 @@ func (r *mirror) install(p *policy.Policy, s *nodev1.SnapshotStart, index, epoch
 
 // drop gives up the policy and its lease. Only a snapshot brings them back.
 func (r *mirror) drop() {
-	defer r.view.Load().policy.Close()
+	defer r.close(r.view.Load().policy)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.history, r.lease = 0, lease.Lease{}
 	r.publish()
+}
+
+func (r *mirror) close(old *policy.Policy) {
+	if r.closing != nil && old.Stats().Keys > 0 {
+		r.closing(old)
+	}
+	old.Close()
 }
 
 // advance records how far the feed has come, and wakes the calls that wait for that. The caller holds mu.

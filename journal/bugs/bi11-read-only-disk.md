@@ -8,9 +8,13 @@
 
 **Fix.** While its file misleads, or a save has hung for 10 s, the gate names its next part as owed before it is made. The log then lets no later start end the wait. If the disk mends, the gate makes that part, with no rows if need be.
 
-One case is left. If the disk first fails after the gate's last word with a keeper, neither can record anything, and the stop looks like a crash. It loses no more than a crash may, and the bill succeeds. The fix is also off in format 8, which would take the next claim to mean that the part was lost.
+That is off in format 8, which would take the next claim to mean that the part was lost.
 
-**Test.** `TestAStartWhoseDiskCannotSayThatItLacksPartsOwesItsNextPart`. `TestNoStartAnswersForOneWhoseDiskTurnedReadOnlyInACut` shows the case that is left, and is expected to fail.
+In a cut no keeper hears that. So a stop that cannot write its folder leaves its parts in [the temporary folder](diskless-stop.md), and the next start sends them.
+
+**What is left.** The temporary folder fails too, or does not outlast the process, as under the shipped systemd unit and chart. No medium then holds anything from after the fault, so every node sees just what a crash at that moment would leave, and the bill succeeds as it does after a crash.
+
+**Test.** `TestAStartWhoseDiskCannotSayThatItLacksPartsOwesItsNextPart` and `TestAStopInACutLosesNothingThoughNoDataFolderTakesItsCounts`. `TestNoStartAnswersForOneWhoseDiskTurnedReadOnlyInACut` shows the case that is left, and is expected to fail.
 
 **On the way.** Vouching for no crashed start would close the last case, but every unseen crash would then need a write-off.
 

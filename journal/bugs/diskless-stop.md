@@ -6,8 +6,10 @@
 
 **Cause.** It tried each keeper once, for 4 s in all, and has nowhere else to put them.
 
-**Fix.** In part. While no keeper holds its parts, it goes on trying for another 10 s. A longer cut still loses them: the process must end, and has neither a disk nor a network. So the bug stays open.
+**Fix.** While no keeper holds its parts, it goes on trying for another 10 s. It then leaves them, with the proof of its stop, in a private folder under `$TMPDIR` (`reporter/spare.go`). Its next start under the same name and authority sends them. That needs no setting.
 
-**Test.** `TestAGateWithNoFolderOutwaitsAShortCutAsItStops` passes. `TestAGateWithNoFolderLosesNothingByStoppingInALongCut` is expected to fail.
+**What cannot be fixed.** A process that must end, and has neither a network nor a file that outlasts it, cannot keep anything. That is so in a container with no volume. Bills then wait for a write-off.
 
-**Cost.** Such a stop takes 10 s longer.
+**Test.** `TestAStopInACutLosesNothingThoughNoDataFolderTakesItsCounts` and `TestAGateWithNoFolderOutwaitsAShortCutAsItStops`. `TestAGateWithNoFolderLosesNothingByStoppingInALongCut` has no temporary folder either, and is expected to fail.
+
+**Cost.** Such a stop takes 10 s longer. The file stays if the gate never returns.

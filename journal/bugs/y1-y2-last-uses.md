@@ -65,3 +65,15 @@ If it stays smaller for 20 s while a majority is level, the log records the time
 We did not log those marks as losses. The uses have nearly always been handed over, and one full disk would make every old unused key "unknown" for good.
 
 **A key that only started a session** stayed "not seen" at an idle gate, since a walk through the keys began only when the counts of checks had changed. Now the marking of a key begins it, and every stop walks once (`TestAKeyThatOnlyStartsASessionIsReportedAsUsed`).
+
+## Uses that a gate lost
+
+A review of the known issues found three more ways for a used key to show as "not seen".
+
+| Cause | Fix | Test |
+|---|---|---|
+| A gate crashes, or is silent. | Keys that existed while it ran are "unknown" unless a use is known. One row keeps that time once the gate's is gone (`archive/lostuses.go`). | `TestNoKeyIsCalledUnusedIfAGateMayHaveLostItsUse` |
+| A snapshot replaces the table that has the marks. | The gate takes every unreported use from the old table first. | `TestAKeysUseOutlastsASnapshot` |
+| A stop took only 250,000. | It takes all, and saves those that it cannot send. | None at that size |
+
+**Cost.** After one crash of any gate, no older key is ever "not seen" again. A snapshot's load walks the old table once.

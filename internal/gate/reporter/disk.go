@@ -11,29 +11,56 @@ import (
 
 	"golang.org/x/time/rate"
 
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/sys/atomicfile"
 	"github.com/tollgate/tollgate/internal/sys/slowdisk"
 )
 
 // keepOnDisk makes the disk follow the backlog, on a goroutine of its own, so that a disk which is full or hangs holds up no report.
 // It first loads what is there. finish is called once the gate counts no more, and waits for the last parts to be written.
-func (b *backlog) keepOnDisk() (finish func()) {
+// It is told whether bills still wait for this start's last claim.
+func (b *backlog) keepOnDisk() (finish func(isAwaited bool)) {
 	stop, stopped := make(chan struct{}), make(chan error, 1)
-	b.loading.Store(b.dir != "")
+	b.loading.Store(b.dir != "" || b.spare.dir != "")
 	go func() {
 		defer b.starts.release()
-		if b.dir != "" {
-			b.followUntil(stop)
-		}
+		b.followUntil(stop)
 		stopped <- b.writeLast()
 	}()
-	return func() {
+	return func(isAwaited bool) {
 		close(stop)
 		err := slowdisk.Save(func() error { return <-stopped })
-		if err != nil && !b.isEmpty() {
-			b.log.Error("the log does not have this gate's last counts of usage, and they are lost unless a keeper holds them", "error", err)
+		var spareErr error
+		switch isDone := !isAwaited && b.isEmpty(); {
+		case isDone:
+			_ = slowdisk.Use(b.removeSpared) // what stays is only sent again
+		case err != nil:
+			spareErr = slowdisk.Use(b.writeSpare)
+		}
+		if spareErr != nil && !b.isEmpty() {
+			b.log.Error("the log does not have this gate's last counts of usage, and they are lost unless a keeper holds them", "error", errors.Join(err, spareErr))
 		}
 	}
+}
+
+func (b *backlog) writeSpare() error {
+	claim := &nodev1.UsageClaim{Start: b.stream, Sample: b.lastSample(), AnswersFor: append(slices.Clone(b.starts.endedBefore()), b.stream)}
+	if err := b.spare.write(&nodev1.UsageReport{Parts: b.partsToSave(), Claim: claim}); err != nil {
+		return err
+	}
+	b.log.Warn("left counts of usage in a temporary folder; start this gate again on this machine, under the same name", "folder", b.spare.dir)
+	_ = b.removeSpared() // what stays is only sent again
+	return nil
+}
+
+func (b *backlog) removeSpared() (err error) {
+	b.mu.Lock()
+	files := b.spared
+	b.mu.Unlock()
+	for _, path := range files {
+		err = errors.Join(err, os.Remove(path))
+	}
+	return err
 }
 
 // followUntil loads the backlog and saves each change. Whatever fails is tried again, though nothing changes.
@@ -56,7 +83,7 @@ func (b *backlog) followUntil(stop <-chan struct{}) {
 		}
 		select {
 		case <-b.changed:
-			unsaved = true
+			unsaved = b.dir != ""
 		case <-retry:
 		case <-stop:
 			return
@@ -100,12 +127,15 @@ func (b *backlog) makeFolders() error {
 	return cmp.Or(atomicfile.MakeFolder(b.path(backlogDir)), atomicfile.MakeFolder(b.path(dropsDir)), atomicfile.MakeFolder(b.path(startsDir)))
 }
 
-func (b *backlog) writeParts() error {
+// partsToSave puts drops first, since a disk that is nearly full may still take them.
+func (b *backlog) partsToSave() []*nodev1.UsagePart {
 	b.mu.Lock()
-	// Drops come first, since a disk that is nearly full may still take them.
-	parts := slices.Concat(slices.Collect(maps.Values(b.drops)), b.oldDrops, b.parts, slices.Collect(maps.Values(b.sums)))
-	entered := maps.Clone(b.onDisk)
-	b.mu.Unlock()
+	defer b.mu.Unlock()
+	return slices.DeleteFunc(slices.Concat(slices.Collect(maps.Values(b.drops)), b.oldDrops, b.parts, slices.Collect(maps.Values(b.sums))), isStandIn)
+}
+
+func (b *backlog) writeParts() error {
+	parts, entered := b.partsToSave(), maps.Clone(b.onDisk)
 	for _, p := range parts {
 		delete(entered, partName(p))
 	}

@@ -29,7 +29,8 @@ func startIn(dir string, parts int) (b *backlog, stop func()) {
 	for range parts {
 		b.add(oneCall())
 	}
-	stop = b.keepOnDisk()
+	finish := b.keepOnDisk()
+	stop = func() { finish(true) }
 	synctest.Wait()
 	return b, stop
 }

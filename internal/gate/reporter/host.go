@@ -16,6 +16,7 @@ type Host struct {
 	Clock       *clock.Clock
 	Credentials *pki.Credentials
 	Log         *slog.Logger
+	TempDir     string // where a stop leaves counts that neither a keeper nor the data folder takes; or empty
 }
 
 // A Gate has counts to report, and keepers to report them to.

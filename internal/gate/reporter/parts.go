@@ -51,6 +51,7 @@ type backlog struct {
 	changed chan struct{}
 	loading atomic.Bool // the disk may have parts that are not here yet, so the gate can claim nothing
 	starts  *starts
+	spare   spare
 	// misleads is set while the disk lacks parts and cannot be made to say so, as when it is read-only or hangs.
 	misleads atomic.Bool
 
@@ -71,6 +72,7 @@ type backlog struct {
 	recent   []madePart                       // that are yet to become owed, in order
 	owed     *nodev1.UsageMark                // the latest that has, unless it is known to be entered; or nil
 	dropped  *nodev1.UsageMark                // a part that was never made, which stands for counts that had no room; or nil
+	spared   []string                         // the spare's files that have been taken up
 	promised uint64                           // the number of the last part that promise has named; or zero
 	sample   *nodev1.SheetName                // which claims show, so that a restored cluster can tell if it has lost counts; or nil
 

@@ -5,6 +5,7 @@ package reporter
 import (
 	"context"
 	"log/slog"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -42,7 +43,6 @@ const (
 	// Forty million keys are looked through in 100 s, and could all be reported in six hours.
 	keyPlacesPerSecond, keyUsesPerSecond = 500_000, 2000
 	keyPlacesAtOnce                      = 1024
-	lastKeyUses                          = 250_000 // from a gate that is stopping
 )
 
 // A Reporter takes what the gate has counted to a keeper. Counts become numbered parts, which any keeper may be sent at any
@@ -59,6 +59,8 @@ type Reporter struct {
 	awaited  atomic.Bool  // the gate has asked for proofs or made a claim, so bills wait for its last claim
 	usesLost atomic.Bool  // a keeper may have crashed with last uses that it had not saved
 	hasUses  sync.Map     // the names of the keepers that have been sent last uses since their lanes for proofs last ended
+
+	kept keptUses
 
 	mayAsk    chan struct{} // closed once asks for proofs need not wait for a lifeline
 	allowAsks sync.Once
@@ -99,6 +101,7 @@ func New(dir string, host Host) *Reporter {
 		stopping: make(chan struct{}), alive: context.Background(), backlog: newBacklog(dir, host.Log), unreported: map[tenantHour]usage.Counts{},
 	}
 	r.droppedIn, r.mayAsk = map[usage.Hour]bool{}, make(chan struct{})
+	r.backlog.spare = newSpare(host.TempDir, host.Credentials)
 	r.backlog.now = func() time.Duration { return r.clock.Now().Mono }
 	return r
 }
@@ -175,10 +178,14 @@ func (r *Reporter) Run(ctx context.Context) {
 		pause = min(shortestReportPause+time.Duration(tenants)*reportPausePerTenant, r.takenAt+longestReportPause-r.clock.Now().Mono)
 	}
 	r.round(lasting, true)
+	if rest := r.kept.take(math.MaxInt); len(rest) > 0 {
+		r.queue = append(r.queue, rest...)
+		r.deliver(lasting, true)
+	}
 	if r.dir == "" {
 		r.insist(context.WithoutCancel(ctx))
 	}
-	finishWriting()
+	finishWriting(r.due)
 	r.save()
 }
 
@@ -223,9 +230,7 @@ func (r *Reporter) round(ctx context.Context, last bool) (tenants int) {
 		r.walks = 2 // the one under way may be past the key
 	}
 	if last {
-		r.keys, r.walks, r.repeats = policy.UseCursor{}, 1, 0 // repeats would crowd out new uses
-		time.Sleep(policy.UsesPausedFor(now.Wall))
-		r.enqueueKeyUses(now, 1<<30, lastKeyUses)
+		r.KeepUses(r.gate.Policy())
 	} else if !slices.ContainsFunc(r.queue, func(q *nodev1.UsageReport) bool { return len(q.KeyUses) > 0 }) {
 		if r.usesLost.Swap(false) {
 			r.walks, r.repeats = 2, 2
@@ -233,6 +238,7 @@ func (r *Reporter) round(ctx context.Context, last bool) (tenants int) {
 		seconds := min(now.Mono-r.lastAt, longestReportPause).Seconds()
 		r.enqueueKeyUses(now, int(seconds*keyPlacesPerSecond), int(seconds*keyUsesPerSecond))
 	}
+	r.queue = append(r.queue, r.kept.take(1)...) // one a round, so that they do not crowd out counts
 	r.lastAt = now.Mono
 	if activity != nil {
 		r.queue = slices.Insert(r.queue, 0, &nodev1.UsageReport{Activity: activity})
@@ -360,10 +366,7 @@ func (r *Reporter) enqueueKeyUses(now clock.Instant, places, most int) {
 		r.keysDay, r.walks = today, max(r.walks, 2) // to clear yesterday's marks
 	}
 	var uses []byte
-	take := func(key policy.KeyID, day int64) {
-		use := usage.NewKeyUse(key, usage.Day(day))
-		uses = append(uses, use[:]...)
-	}
+	take := appendUseTo(&uses)
 	p := r.gate.Policy()
 	for ; r.walks > 0 && places > 0 && len(uses) < most*usage.KeyUseSize; places -= keyPlacesAtOnce {
 		if p.TakeUses(&r.keys, keyPlacesAtOnce, r.clock.Now().Wall, r.repeats > 0, take) {

@@ -143,6 +143,17 @@ func (s *starts) answerFor(ended []uint64, mayLackParts func(start uint64) bool)
 	return err
 }
 
+// answerAlsoFor adds starts whose proof is not in the data folder, for as long as a claim has room.
+func (s *starts) answerAlsoFor(more []uint64) {
+	ended := slices.Clone(s.endedBefore())
+	for _, start := range more {
+		if len(ended) < usage.StartsInClaim && !slices.Contains(ended, start) {
+			ended = append(ended, start)
+		}
+	}
+	s.ended.Store(&ended)
+}
+
 func (s *starts) endedBefore() []uint64 {
 	if ended := s.ended.Load(); ended != nil {
 		return *ended

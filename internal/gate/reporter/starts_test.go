@@ -17,7 +17,7 @@ func TestAStartAnswersOnlyForOneThatHasProvablyEnded(t *testing.T) {
 		return []*nodev1.UsagePart{{Rows: usage.AppendRow(nil, "acme", usage.Counts{Allowed: 1})}}
 	}
 	crash := func(first *backlog) { first.starts.release() }
-	stop := func(first *backlog) { first.keepOnDisk()() }
+	stop := func(first *backlog) { first.keepOnDisk()(true) }
 	for name, c := range map[string]struct {
 		end            func(*backlog)
 		inSame, inCopy bool
