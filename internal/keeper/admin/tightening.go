@@ -7,11 +7,8 @@ import (
 	"github.com/tollgate/tollgate/internal/keeper/store"
 )
 
-// vetTightenings refuses an edit of a limit whose bound the cluster cannot keep until its upgrade is finished.
+// vetTightenings refuses an edit of a limit whose bound the cluster cannot keep because of an upgrade.
 func (s *Service) vetTightenings(changes []*v1.Change) error {
-	if !s.Store.BeforeFormat10() {
-		return nil
-	}
 	var refusal *store.Refusal
 	if err := s.read(func(v *store.View) { refusal = v.VetTightenings(changes) }); err != nil || refusal == nil {
 		return err

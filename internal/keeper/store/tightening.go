@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
@@ -11,20 +12,27 @@ import (
 
 // Before format 10 a cluster may have gates and brokers that do not answer for their debts, so some edits would let a tenant pass its limit.
 // Those are refused before they reach the log. Keepers of older releases apply the same entries, so applying one cannot refuse it.
+//
+// Older gates also left shadows' counts incomplete. If such a shadow is enforced later, the ledger lets that window allow nothing.
+// That could shut a tenant out for a month, so the edit is refused too, until the window has ended.
 
 // VetTightenings returns a refusal if some changes have such an edit, and otherwise nil.
 func (v *View) VetTightenings(changes []*tollgatev1.Change) *Refusal {
-	if v.Head.Format >= 10 {
+	lost := new(nodev1.LedgerRow)
+	if v.Head.Format >= 10 && !v.read(ledgerRows.row(ledger.LostCountsKey()), lost) {
 		return nil
 	}
-	t := tightenings{View: v, edit: v.planEditOf(changes), own: map[Thing]*tollgatev1.Limit{}, stored: map[string]*tollgatev1.Plan{}}
+	t := tightenings{View: v, lost: lost.GetArrears(), edit: v.planEditOf(changes), own: map[Thing]*tollgatev1.Limit{}, stored: map[string]*tollgatev1.Plan{}}
 	for _, c := range changes {
 		if c.GetPutLimit() != nil || c.GetDeleteLimit() != nil {
 			t.own[ThingOf(c)] = c.GetPutLimit()
 		}
 	}
 	for i, c := range changes {
-		if what := t.inChange(c); what != "" {
+		if what := t.inChange(c); what != "" && t.lost != nil {
+			const message = "changes[%d]: this %s, whose count may lack calls from before %s, as it does after an upgrade: enforce it in its next window, or put a limit with a new name, which counts from zero"
+			return refuse(Precondition, message, i, what, time.UnixMilli(t.lost.Until).UTC().Format(time.RFC3339)).Refusal
+		} else if what != "" {
 			const message = "changes[%d]: this %s, and a cluster in format %d could then let a tenant exceed it: upgrade every node, and run `tollgate upgrade finish` first"
 			return refuse(Precondition, message, i, what, v.Head.Format).Refusal
 		}
@@ -35,6 +43,7 @@ func (v *View) VetTightenings(changes []*tollgatev1.Change) *Refusal {
 // tightenings finds such edits. Each method describes the first that it finds, or returns "".
 type tightenings struct {
 	*View
+	lost      *nodev1.ArrearsRow // the counts that are lost; nil before format 10
 	edit      planEdit
 	own       map[Thing]*tollgatev1.Limit // the tenants' own limits that the edit puts, or nil for those that it deletes
 	stored    map[string]*tollgatev1.Plan // the plans that have been read
@@ -68,9 +77,9 @@ func (t *tightenings) inPlan(p *tollgatev1.Plan) string {
 			return fmt.Sprintf("adds the limit %q to a large plan", l.Name)
 		}
 		if s != nil {
-			var old account.Account
+			old := account.Account{Period: next.Period}
 			old.Take(account.TermsOf(s.Limit))
-			if what := t.between(&old, l); what != "" {
+			if what := t.between(&old, l); what != "" && (t.lost == nil || t.followerMayLackCounts(s)) {
 				return what
 			}
 		}
@@ -114,28 +123,54 @@ func (t *tightenings) inLimit(tenant string, l *tollgatev1.Limit) string {
 	if id == 0 || !t.read(ledgerRows.row(ledger.AccountKey(id)), row) {
 		return ""
 	}
-	if t.slotTerms == nil {
-		t.slotTerms = t.slots(t.Epoch())
-	}
-	old := account.FromRow(t.slotTerms.Resolve(row.GetAccount(), t.Epoch()), t.Epoch())
+	old := t.accountIn(row)
 	if old.Closes != staged && old.ClosedFor(old.Period.At(account.Time(t.Head.Position.GetTime()))) {
 		return ""
 	}
-	return t.between(&old, l)
+	return t.between(old, l)
 }
 
 func (t *tightenings) between(old *account.Account, l *tollgatev1.Limit) string {
 	next := account.TermsOf(l)
 	isBucket := next.Bucket.Burst != 0
+	enforces := old.Shadow && !next.Shadow && (next.PerSubject || !isBucket)
 	switch {
-	case next.PerSubject:
+	case enforces && t.mayLackCounts(old):
+		return fmt.Sprintf("enforces the shadow limit %q", l.Name)
+	case next.PerSubject || t.Head.Format >= 10:
 	case isBucket && next.Limit > old.Limit && t.Head.Format < 9:
 		return fmt.Sprintf("raises the rate of the limit %q", l.Name)
 	case isBucket:
-	case old.Shadow && !next.Shadow:
-		return fmt.Sprintf("enforces the shadow limit %q", l.Name)
 	case next.Limit < old.Limit && !next.Shadow:
 		return fmt.Sprintf("lowers the limit %q", l.Name)
 	}
 	return ""
+}
+
+// mayLackCounts reports whether a shadow's open window may have allowed calls that it will never count. An ID of zero stands for any.
+func (t *tightenings) mayLackCounts(a *account.Account) bool {
+	if t.lost == nil {
+		return true
+	}
+	from := a.CountsFrom(a.Period.At(account.Time(t.Head.Position.GetTime())))
+	return from < account.Time(t.lost.Until) && (a.ID == 0 || ledger.NamesAccount(t.lost.Accounts, a.ID))
+}
+
+// followerMayLackCounts is mayLackCounts for the accounts that follow a slot, which may all be younger than the loss.
+func (t *tightenings) followerMayLackCounts(s *nodev1.Slot) bool {
+	row := new(nodev1.LedgerRow)
+	for id := uint32(1); t.read(ledgerRows.row(ledger.AccountKey(id)), row); id++ {
+		if row.GetAccount().GetSlot() == s.Number && t.mayLackCounts(t.accountIn(row)) {
+			return true
+		}
+	}
+	return false
+}
+
+// accountIn returns the account in a row, with its slot's present terms.
+func (t *tightenings) accountIn(row *nodev1.LedgerRow) *account.Account {
+	if t.slotTerms == nil {
+		t.slotTerms = t.slots(t.Epoch())
+	}
+	return new(account.FromRow(t.slotTerms.Resolve(row.GetAccount(), t.Epoch()), t.Epoch()))
 }

@@ -56,3 +56,31 @@ func TestAnEditWhoseBoundNeedsFormat10IsRefusedBeforeIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAShadowFromBeforeFormat10IsNotEnforcedInThatWindow(t *testing.T) {
+	t.Parallel()
+	for _, form := range []string{
+		`{"putLimit":{"tenant":"a","name":%q,"limit":9,"windowSeconds":86400,"shadow":%t}}`,
+		`{"putLimit":{"tenant":"a","name":%q,"limit":9,"windowSeconds":86400,"per":"key","scope":"region","shadow":%t}}`,
+		`{"putPlan":{"id":"pro","limits":[{"name":%q,"limit":9,"windowSeconds":86400,"shadow":%t}]}}`,
+	} {
+		r := open(t, vfs.NewMem())
+		wantRefused := func(name string, want bool) {
+			t.Helper()
+			r.view(func(v *View) {
+				if refusal := v.VetTightenings(edit("", form, name, false).GetEdit().Changes); want != (refusal != nil) {
+					t.Errorf("in format %d, %s got %v", v.Head.Format, fmt.Sprintf(form, name, false), refusal)
+				}
+			})
+		}
+		r.setFormat(9)
+		r.saves(edit("", `{"putPlan":{"id":"pro"}},{"putTenant":{"id":"a","plan":"pro"}}`))
+		r.saves(edit("", form, "old", true))
+		wantRefused("old", true)
+		r.setFormat(10)
+		r.saves(edit("", `{"putTenant":{"id":"b"}}`))
+		wantRefused("old", true)
+		r.saves(edit("", form, "new", true))
+		wantRefused("new", false)
+	}
+}

@@ -132,14 +132,22 @@ func (l *Ledger) loseCounts(notedIn uint64, until account.Time) {
 	l.putArrears(&nodev1.ArrearsRow{Until: max(old.GetUntil(), int64(until)), NotedIn: min(cmp.Or(old.GetNotedIn(), notedIn), notedIn)})
 }
 
-// loseCountsOfFormat8 notes the gates that are missing as that format ends. It closed them with no record of their shadows.
-func (l *Ledger) loseCountsOfFormat8() {
-	for _, m := range l.deal.Latest().departures {
-		if m.fate.isMissing() {
-			l.loseCounts(l.index, m.since)
+// loseCountsOfOldFormats notes the shadows that there are as format 10 begins. Older gates dropped counts
+// and left no trace, above all of the calls that were over a shadow. No arrears are noted before this.
+func (l *Ledger) loseCountsOfOldFormats() {
+	var shadows []uint32
+	for _, a := range l.accounts {
+		if a.Shadow {
+			shadows = append(shadows, a.ID)
 		}
 	}
+	if len(shadows) > 0 {
+		l.putArrears(&nodev1.ArrearsRow{Until: int64(l.time), NotedIn: l.index - 1, Accounts: JoinAccounts(shadows, shadows)}) // this entry may enforce one
+	}
 }
+
+// LostCountsKey returns the key of the row of the arrears that nobody will pay.
+func LostCountsKey() []byte { return rowKey{kind: arrearsRow}.bytes() }
 
 func (l *Ledger) putArrears(row *nodev1.ArrearsRow) {
 	l.dirty[rowKey{arrearsRow, row.Incarnation}] = true

@@ -30,8 +30,8 @@ func (l *Ledger) followFormat(e Entry) {
 	if newEpoch := l.format < 8; newEpoch && len(l.accounts) > 0 {
 		l.editsFrom = l.time
 	}
-	if l.format == 8 && format >= 10 {
-		l.loseCountsOfFormat8()
+	if l.format >= 8 && format >= 10 {
+		l.loseCountsOfOldFormats()
 	}
 	l.setFormat(format)
 	l.keepersChanged = l.keepersChanged || !e.InFormat8 // a large region can now have owners
