@@ -47,6 +47,8 @@ type Broker struct {
 
 	// sweptTo is the last account that Broker.sweep looked at, and sweepLeft is how many more it is to look at.
 	sweptTo, sweepLeft uint32
+	// sweepAt is the start of a window whose home has changed since it was dealt, or zero.
+	sweepAt account.Time
 
 	doubts
 	closings
@@ -162,7 +164,7 @@ func (b *Broker) follow(updates []*nodev1.LedgerUpdate, now clock.Instant) {
 		for _, row := range u.Accounts {
 			if a := b.long.Account(row.Id); a != nil {
 				b.followEdit(a, now)
-				b.claimHome(a, now)
+				b.reconcileHome(a, now)
 			}
 		}
 		countsAgain := len(u.Long.GetArrears()) > 0 && len(u.Long.GetTerms()) > 0
@@ -193,11 +195,16 @@ func (b *Broker) sweepAgain() { b.sweepLeft = b.long.IDs() }
 
 // sweep looks at the next few accounts. It is for what concerns them all: a new tenure, an edit of a plan, or a doubted spender.
 func (b *Broker) sweep(now clock.Instant) {
+	if b.sweepAt != 0 && b.sweepAt <= b.long.Time {
+		b.sweepAt = 0
+		b.sweepAgain()
+	}
 	for left := accountsInSweep; left > 0 && b.sweepLeft > 0; left-- {
 		b.sweepLeft--
 		b.sweptTo = (b.sweptTo + 1) % max(b.long.IDs(), 1)
 		if a := b.long.Account(b.sweptTo); a != nil {
 			b.followEdit(a, now)
+			b.reconcileHome(a, now)
 			b.queueDoubts(a, now)
 		}
 	}

@@ -20,9 +20,6 @@ func (g *process) wantBurst(calls int) {
 
 func TestANewTenantOfARaisedPlanHasItsFirstBurstAtHome(t *testing.T) {
 	knownbug.WithControl(t, func(t *testing.T, wasRaised bool) {
-		if wasRaised && knownbug.Shows(t, "MO5", `allowed \d+ of a burst of 800`) {
-			return
-		}
 		w := newWorld(t, 1, day, 5, 1)
 		if w.declare(0, "west"); wasRaised {
 			w.putPlan(1, terms{limit: 100})
@@ -42,9 +39,6 @@ func TestANewTenantOfARaisedPlanHasItsFirstBurstAtHome(t *testing.T) {
 // With no home, a loss of power takes 57% of a window at most.
 func TestARegionThatIsNoLongerTheHomeGivesItsPartBack(t *testing.T) {
 	knownbug.WithControl(t, func(t *testing.T, hadHome bool) {
-		if hadHome && knownbug.Shows(t, "MO8", `the west still has 8\d\d of 1,000`) {
-			return
-		}
 		w := newWorld(t, 1, day, 5, 1)
 		if hadHome {
 			w.declare(0, "west")
@@ -60,9 +54,6 @@ func TestARegionThatIsNoLongerTheHomeGivesItsPartBack(t *testing.T) {
 
 func TestAHomeThatIsDeclaredJustBeforeAWindowHasItsBurst(t *testing.T) {
 	knownbug.WithControl(t, func(t *testing.T, late bool) {
-		if late && knownbug.Shows(t, "MO12", "allowed 20 of a burst of 80") {
-			return
-		}
 		w, lead := newWorld(t, 1, day, 5, 1), 15*time.Second
 		if late {
 			lead = 5 * time.Second

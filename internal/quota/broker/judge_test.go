@@ -253,8 +253,8 @@ func (w *world) checkReached(g *process, k tenantWindow, r *windowRecord) {
 		abandoned = r.abandoned
 	}
 	lost += abandoned
-	// The log remembers one reopening of an account, so that of the next window closes this one again for its last seconds.
-	open := knowsOfReopening && r.reopenedIn >= w.restoredIn && w.record(k.tenant, w.period.At(k.End)).reopenedIn == 0
+	// Format 8 remembers one reopening of an account, so that of the next window closes this one again for its last seconds.
+	open := knowsOfReopening && r.reopenedIn >= w.restoredIn && (!w.editedInFormat8 || w.record(k.tenant, w.period.At(k.End)).reopenedIn == 0)
 	if w.restoredIn != 0 && k.Start <= w.restoredAt.Add(5*time.Second) && !open {
 		return
 	}

@@ -22,9 +22,9 @@ func (b *Broker) awaitsDoubt(a *long.Account, w account.Window, ws *windowState)
 	return slices.ContainsFunc(b.missing, func(s *spenderState) bool { return !s.doubted && b.lacksMarkOf(s, a, w, ws) })
 }
 
-// needsRaise reports whether the cap holds units back from a region that has less left under it than it has spent, or than its calls want.
+// needsRaise reports whether the cap holds units back from a declared home, or from a region that has less left under it than it has spent, or than its calls want.
 func (b *Broker) needsRaise(a *long.Account, w account.Window, ws *windowState, v view) bool {
-	runsLow := v.underCap < max(v.spent, v.Backlog, a.Cost)
+	runsLow := v.IsHome || v.underCap < max(v.spent, v.Backlog, a.Cost)
 	onItsWay := ws.raisedIn > b.row().Applied
 	return v.underCap < v.free && runsLow && !onItsWay && b.mayStateRaise(a, w, ws, v)
 }

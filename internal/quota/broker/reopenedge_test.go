@@ -12,9 +12,6 @@ import (
 
 func TestAGrantFromZeroDoesNotGrowWithARaise(t *testing.T) {
 	knownbug.WithControl(t, func(t *testing.T, raised bool) {
-		if raised && knownbug.Shows(t, "MO13", "the grant of 100 shows as 1000000") {
-			return
-		}
 		w := newWorld(t, 1, account.Month, 2, 1)
 		w.put(0, terms{limit: 100})
 		w.run(time.Second)
@@ -41,9 +38,6 @@ func restoredBeforeMidnight(t *testing.T, by time.Duration) *world {
 
 func TestAReopeningJustAfterARestoreOpensTheNextWindowToo(t *testing.T) {
 	knownbug.WithControl(t, func(t *testing.T, nearMidnight bool) {
-		if nearMidnight && knownbug.Shows(t, "TO3", "allowed 0 more calls, and not 100") {
-			return
-		}
 		before := 15 * time.Second
 		if nearMidnight {
 			before = 2 * time.Second
@@ -60,9 +54,6 @@ func TestAReopeningJustAfterARestoreOpensTheNextWindowToo(t *testing.T) {
 // The west's clock is slow, so it is still in the first day when the second is reopened.
 func TestAReopenedWindowStaysOpenWhenTheNextIsReopened(t *testing.T) {
 	knownbug.WithControl(t, func(t *testing.T, reopenedAgain bool) {
-		if reopenedAgain && knownbug.Shows(t, "reopened-window-closes", "the first day is closed again") {
-			return
-		}
 		w := restoredBeforeMidnight(t, 2*time.Second)
 		first := day.At(w.now())
 		w.reopen(0)

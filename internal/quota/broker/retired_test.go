@@ -2,6 +2,8 @@ package broker_test
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -28,9 +30,6 @@ func (w *world) retireWest(dead bool) {
 // The west can have spent 20 of the first limit, and none of the raise.
 func TestARetiredRegionIsDealtNoneOfARaise(t *testing.T) {
 	knownbug.WithControl(t, func(t *testing.T, dead bool) {
-		if dead && knownbug.Shows(t, "MO3", "has put tenant 0 off .* with 800 of 1000 units spent") {
-			return
-		}
 		w := newWorld(t, 1, day, 5, 1)
 		w.put(0, terms{limit: 100})
 		w.run(time.Second)
@@ -45,9 +44,6 @@ func TestARetiredRegionIsDealtNoneOfARaise(t *testing.T) {
 
 func TestRateLimitLeavesOutWhatARetiredRegionForfeited(t *testing.T) {
 	knownbug.WithControl(t, func(t *testing.T, dead bool) {
-		if dead && knownbug.Shows(t, "MO11", `the last allow said that [1-9]\d+ remain`) {
-			return
-		}
 		w := newWorld(t, 1, day, 5, 1)
 		w.declare(0, "west")
 		w.put(0, terms{limit: 1000})
@@ -74,9 +70,6 @@ func TestRateLimitLeavesOutWhatARetiredRegionForfeited(t *testing.T) {
 // In the control the gate runs on until the cut has healed.
 func TestAGateOfARetiredRegionHandsOverFromItsDisk(t *testing.T) {
 	knownbug.WithControl(t, func(t *testing.T, stopsInTheCut bool) {
-		if stopsInTheCut && knownbug.Shows(t, "MO4", "allowed 600 more calls, and not 895") {
-			return
-		}
 		w := newWorld(t, 1, day, 3, 1)
 		w.put(0, terms{limit: 900})
 		w.run(time.Second)
@@ -101,9 +94,6 @@ func TestAGateOfARetiredRegionHandsOverFromItsDisk(t *testing.T) {
 
 func TestAWindowIsCalledSpentThoughOnlyOneGateOfARetiredRegionReturns(t *testing.T) {
 	knownbug.WithControl(t, func(t *testing.T, oneStaysAway bool) {
-		if oneStaysAway && knownbug.Shows(t, "MO10", "has put tenant 0 off for 15 s") {
-			return
-		}
 		w := newWorld(t, 1, day, 5, 2)
 		w.put(0, terms{limit: 100})
 		w.run(time.Second)
@@ -130,9 +120,6 @@ func TestAWindowIsCalledSpentThoughOnlyOneGateOfARetiredRegionReturns(t *testing
 // The twelve indexes of regions are in use, and two of those regions are retired. In the control, no thirteenth opens.
 func TestAGateGetsUnitsAgainWhenItsRetiredRegionsNameIsReused(t *testing.T) {
 	knownbug.WithControl(t, func(t *testing.T, thirteenthOpens bool) {
-		if thirteenthOpens && knownbug.Shows(t, "TO5", "the healed gate allows no call") {
-			return
-		}
 		w := newWorld(t, 1, day, 1, 1)
 		for region := range account.MaxRegions - 1 {
 			w.startGate(fmt.Sprintf("region-%d/gate-0", region))
@@ -154,6 +141,57 @@ func TestAGateGetsUnitsAgainWhenItsRetiredRegionsNameIsReused(t *testing.T) {
 		w.run(5 * time.Second)
 		if w.named("region-3/gate-0").allows(5) == 0 {
 			t.Error("the healed gate allows no call")
+		}
+	})
+}
+
+// In these histories the west is retired for good, amid calls, edits and changes of home. Once all is quiet, the tenant
+// is told limit_reached, which the judge accepts only if all of the limit is spent or forfeited. RateLimit must agree with that.
+func TestNoHistoryLeavesUnitsWithARetiredRegion(t *testing.T) {
+	playHistories(t, max(*histories/5, 1), func(t quotasim.Tester, seed uint64, _ func(string)) {
+		w, random := newWorld(t, seed, day, 5, 2), rand.New(rand.NewPCG(seed, 0))
+		inTheWest := func(befall ...func(*process)) {
+			for _, p := range slices.Concat(w.gates, w.keepers) {
+				if p.region == "west" && p.running() && !p.stopping {
+					befall[random.IntN(len(befall))](p)
+				}
+			}
+		}
+		goOn := func() {
+			for range random.IntN(5) {
+				switch g := w.gates[random.IntN(len(w.gates))]; random.IntN(4) {
+				case 0:
+					w.put(0, terms{limit: 100 + random.Int64N(900)})
+				case 1:
+					w.declare(0, []string{"", "west", "east"}[random.IntN(3)])
+				default:
+					if g.running() && !g.stopping {
+						g.allows(random.IntN(40))
+					}
+				}
+				w.run(time.Duration(random.IntN(4000)) * time.Millisecond)
+			}
+		}
+		w.put(0, terms{limit: 100})
+		w.run(time.Second)
+		goOn()
+		w.cut["west"] = true
+		goOn()
+		inTheWest((*process).vanish, (*process).stop, func(*process) {})
+		w.run(10 * time.Second)
+		w.setRegion("west", 1, quotasim.Retired)
+		goOn()
+		if random.IntN(2) == 0 {
+			w.gates[0].spendAll(0)
+		}
+		clear(w.cut)
+		goOn()
+		inTheWest((*process).vanish, (*process).stop)
+		goOn()
+		w.run(3 * time.Minute)
+		bill := w.gates[0].ask(0)
+		if left := w.gates[0].spendAll(0); bill.Outcome == grant.Paid && bill.Lines[0].Remaining != int64(left) {
+			w.Fatalf("RateLimit said that %d remain, and %d did\n%s", bill.Lines[0].Remaining, left, w.describe(0))
 		}
 	})
 }

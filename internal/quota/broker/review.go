@@ -201,12 +201,13 @@ func (s *Spender) followShares(updates []*nodev1.LedgerUpdate) {
 	s.prepareEdges()
 }
 
-// followAbandoned looks at every account again if a region that was given up has returned, or one of its spenders has been closed.
-// A window that was spent without that region's units may no longer be.
+// followAbandoned looks at every account again if a region has been given up or has returned, or one of its spenders has been closed.
+// Each changes what is left of a window, and writes no row for it.
 func (s *Spender) followAbandoned(updates []*nodev1.LedgerUpdate) {
 	before := s.abandoned
 	s.abandoned = s.long.AbandonedRegions()
-	changed := before &^ s.abandoned
+	s.everAbandoned = s.everAbandoned || s.abandoned != 0
+	changed := before ^ s.abandoned
 	for _, u := range updates {
 		for _, row := range u.Long.GetRegions() {
 			changed |= before & (1 << row.Region)
@@ -241,8 +242,10 @@ func (s *Spender) refreshAccount(id uint32) {
 
 // correct tells the table how a window's units differ from its limit, so that RateLimit is true.
 func (s *Spender) correct(a *long.Account, w account.Window) {
-	if a.InUse(w) || a.ReopenedSince(w, 0) || a.RestartedSince(w.Start.Add(-long.NearEdge)) || s.long.Deal.GrantedAgain(w) {
+	isGranted := a.ReopenedSince(w, 0) || a.RestartedSince(w.Start.Add(-long.NearEdge)) || s.long.Deal.GrantedAgain(w)
+	if a.InUse(w) || isGranted || s.everAbandoned {
 		d := s.long.Divide(a, w)
+		d.Lost += s.long.Abandoned(a, w)
 		d.Lost -= s.long.Regainable(a, w) // since what remains may be given as too high, and never as too low
 		s.table.Correct(a.ID, w, d)
 	}

@@ -161,15 +161,20 @@ func (l *Ledger) regionOf(gate string) (int, bool) {
 	if i := l.indexRegion(name); i >= 0 {
 		return i, true
 	}
+	free := -1
 	for i := range l.regionNames {
-		if l.isGone(i) {
-			l.regionNames = slices.Clone(l.regionNames)
-			l.regionNames[i] = name
-			l.long.RenameRegion(i, name)
-			return i, true
+		// A region that still has spenders may only be cut off.
+		isBetter := free < 0 || !l.deal.BeforeFormat10() && len(l.long.Region(i).GetSpenders()) < len(l.long.Region(free).GetSpenders())
+		if isBetter && l.isGone(i) {
+			free = i
 		}
 	}
-	return -1, false
+	if free >= 0 {
+		l.regionNames = slices.Clone(l.regionNames)
+		l.regionNames[free] = name
+		l.long.RenameRegion(free, name)
+	}
+	return free, free >= 0
 }
 
 // indexRegion returns a region's index, and gives it the next if it has none. It returns -1 once all have been given out.

@@ -64,6 +64,14 @@ func (l *Ledger) abandon(region int) {
 	l.long.Abandon(region)
 }
 
+// abandonAgain gives up a retired region whose gates came back, and have gone with some spenders still open.
+func (l *Ledger) abandonAgain(region int) {
+	isRetired := l.settings.Of(l.regionNames[region]).State == v1.RegionState_REGION_STATE_RETIRED
+	if isRetired && l.long.IsAwaited(region) && l.long.Silent(region) && !l.deal.BeforeFormat10() {
+		l.abandon(region)
+	}
+}
+
 func (l *Ledger) retires(region int) bool { return l.settings.Retires(l.regionNames[region]) }
 
 // regionWeights returns the weights for a roster. A region that is being retired keeps its own, since its gates take calls until they leave.
@@ -83,6 +91,7 @@ func (l *Ledger) weighLongWindows() {
 	for region := range l.regionNames {
 		if l.retires(region) {
 			weights[region] = 0
+			l.abandonAgain(region)
 		}
 	}
 	l.long.Weigh(weights)

@@ -40,9 +40,8 @@ func (a *Account) homeIn(w account.Window) home {
 	return a.latestHome()
 }
 
-// IsDealtAsDeclared reports whether a window's openings favour the home that is declared now.
-func (a *Account) IsDealtAsDeclared(w account.Window) bool {
-	region, _ := a.DeclaredHome()
+// IsDealtTo reports whether a window's openings favour a region as the declared home.
+func (a *Account) IsDealtTo(w account.Window, region int) bool {
 	return a.homeIn(w) == home{region, true}
 }
 

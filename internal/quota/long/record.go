@@ -359,7 +359,7 @@ func (a *Account) Unreplaced(w account.Window) (units int64) {
 
 // ReopenedSince reports whether an operator has reopened a window in an entry after the given one.
 func (a *Account) ReopenedSince(w account.Window, index uint64) bool {
-	return account.Time(a.terms.GetReopenedEnd()) == w.End && a.terms.GetReopenedIndex() > index
+	return a.reopeningOf(w).index > index
 }
 
 // Closed reports whether an earlier epoch may have used a window, and no operator has reopened it. Nothing of it is dealt.

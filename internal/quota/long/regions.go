@@ -76,7 +76,7 @@ const nobody = "(nobody)"
 // Abandon stops waiting for a region's broker. It does as a new one would that heard from no spender, and then died.
 // So all that the region holds is in doubt, and a gate that does return can still say what it spent.
 func (l *Writer) Abandon(region int) {
-	if len(l.regions[region].GetSpenders()) == 0 || l.isAbandoned(region) {
+	if !l.IsAwaited(region) {
 		return
 	}
 	l.appoint(Entry{}, region, &nodev1.Broker{Name: nobody})
@@ -88,6 +88,31 @@ func (l *Writer) Abandon(region int) {
 		}
 		l.setDoubted(r, &nodev1.BrokerCommand{Doubted: all, Unheard: all})
 	})
+}
+
+// IsAwaited reports whether a region has spenders, and the log still expects their word.
+func (l *Record) IsAwaited(region int) bool {
+	return len(l.regions[region].GetSpenders()) > 0 && !l.isAbandoned(region)
+}
+
+// salvage gives the reserve what abandoned regions have of a window and cannot have lent, such as their parts of a later raise.
+// It does as their brokers would: it records the doubt, lifts the cap and gives. So what is in doubt stays the same.
+func (l *Writer) salvage(a *Account, w account.Window) {
+	for region := range l.regions {
+		if !l.isAbandoned(region) || l.Deal.BeforeFormat10() {
+			continue
+		}
+		s := a.Share(w, region)
+		spare := l.Divide(a, w).Shares[region] - s.Spent - l.InDoubt(a, w, region)
+		if spare <= 0 {
+			continue
+		}
+		if d := l.doubt(a, w, region); d != nil && d != s.Doubt {
+			s.Doubt, d.Index = d, l.index
+		}
+		s.RaisedTo, s.Moved = max(s.RaisedTo, a.Limit), s.Moved-spare
+		l.putShare(a, region, s)
+	}
 }
 
 func (l *Record) isAbandoned(region int) bool {
@@ -113,3 +138,6 @@ func (l *Record) Abandoned(a *Account, w account.Window) (units int64) {
 	}
 	return units
 }
+
+// IsDealtNothing reports whether a region has no part in later windows, as a retired one has none.
+func (l *Record) IsDealtNothing(region int) bool { return lastWeights(l.weighings)[region] == 0 }

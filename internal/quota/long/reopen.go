@@ -32,6 +32,9 @@ func (l *Writer) Reopen(id uint32) (granted int64) {
 		l.writeOffCounts(a, w, l.Divide(a, w).Granted-before)
 		l.payDebts(a, w)
 	}
+	if next, isNear := l.Window(a, a.Period.At(w.End).End); isNear && l.Closed(a, next) && !l.Deal.BeforeFormat10() {
+		l.reopenClosed(a, next) // a new epoch closes windows some seconds ahead
+	}
 	return l.Divide(a, w).Granted - before
 }
 
@@ -42,12 +45,39 @@ func (l *Writer) reopenClosed(a *Account, w account.Window) {
 		s.Used, s.Spent = s.Used+forgotten, s.Spent+forgotten
 		l.putShare(a, 0, s)
 	}
-	l.editTerms(a, func(t *nodev1.LongTermsRow) {
-		t.ReopenedEnd, t.ReopenedIndex = int64(w.End), l.index
-		t.ReopenedWhole, t.ReopenedLess = true, a.Spent(w)
-	})
+	l.editTerms(a, func(t *nodev1.LongTermsRow) { l.noteReopening(t, w, a.Spent(w)) })
 	l.clearDoubts(a, w)
 	l.coverDebts(a, w)
+}
+
+// noteReopening records in a row that a window is granted again, less so many units. It keeps the reopening of the latest other window.
+func (l *Writer) noteReopening(t *nodev1.LongTermsRow, w account.Window, less int64) {
+	if t.OtherReopening.GetEnd() == int64(w.End) {
+		t.OtherReopening = nil
+	}
+	if t.ReopenedEnd != int64(w.End) && t.ReopenedEnd > t.OtherReopening.GetEnd() && !l.Deal.BeforeFormat10() {
+		t.OtherReopening = &nodev1.ReopenedWindow{End: t.ReopenedEnd, Index: t.ReopenedIndex, Whole: t.ReopenedWhole, Less: t.ReopenedLess}
+	}
+	t.ReopenedEnd, t.ReopenedIndex = int64(w.End), l.index
+	t.ReopenedWhole, t.ReopenedLess = true, less
+}
+
+// A reopening says that an entry opened a window afresh. If whole is set, that granted its limit again, less so many units.
+type reopening struct {
+	index uint64
+	whole bool
+	less  int64
+}
+
+// reopeningOf returns a window's last reopening, which is zero if it has had none.
+func (a *Account) reopeningOf(w account.Window) reopening {
+	switch t, other := a.terms, a.terms.GetOtherReopening(); int64(w.End) {
+	case t.GetReopenedEnd():
+		return reopening{t.GetReopenedIndex(), t.GetReopenedWhole(), t.GetReopenedLess()}
+	case other.GetEnd():
+		return reopening{other.GetIndex(), other.GetWhole(), other.GetLess()}
+	}
+	return reopening{}
 }
 
 // clearDoubts records that no doubted spender has any of a window that has just been opened afresh.
@@ -159,11 +189,16 @@ func mulDiv(units, part, whole int64) int64 {
 // grantedAgain returns how many units of a window may be spent twice, because all of it was opened afresh.
 func (l *Record) grantedAgain(a *Account, w account.Window) int64 {
 	restarted := account.Time(a.terms.GetRestarted())
-	switch {
-	case a.terms.GetReopenedWhole() && account.Time(a.terms.ReopenedEnd) == w.End:
-		return max(a.Limit-a.terms.ReopenedLess, 0)
-	case l.Deal.GrantedAgain(w) || restarted != 0 && w.Start <= restarted.Add(NearEdge):
-		return a.Limit
+	limit, isRestarted := a.Limit, restarted != 0 && w.Start <= restarted.Add(NearEdge)
+	// A later raise adds nothing to what a restart forgot. But an earlier epoch may have had any limit.
+	if under := a.terms.GetRestartedUnder(); isRestarted && under > 0 && !l.Deal.Closed(w) && !l.Deal.GrantedAgain(w) {
+		limit = min(limit, under)
+	}
+	switch r := a.reopeningOf(w); {
+	case r.whole:
+		return max(limit-r.less, 0)
+	case l.Deal.GrantedAgain(w) || isRestarted:
+		return limit
 	}
 	return 0
 }
@@ -177,12 +212,15 @@ func (l *Writer) Restart(id uint32, remake func(id uint32)) (granted int64) {
 	}
 	w := old.Period.At(l.Time)
 	highest := *old // earlier grants may have been spent before a lowering shrank them
-	highest.Limit = l.ceiling(old, w)
+	ceiling := l.ceiling(old, w)
+	highest.Limit = max(ceiling, old.terms.GetRestartedUnder())
 	before := l.Divide(&highest, w).Granted
 	remake(id)
 	l.editTerms(l.Account(id), func(t *nodev1.LongTermsRow) {
-		t.ReopenedEnd, t.ReopenedIndex = int64(w.End), l.index
-		t.ReopenedWhole, t.ReopenedLess, t.Restarted = true, -account.Bounded(before), int64(l.Time)
+		l.noteReopening(t, w, -account.Bounded(before))
+		if t.Restarted = int64(l.Time); !l.Deal.BeforeFormat10() {
+			t.RestartedUnder = ceiling
+		}
 	})
 	l.clearDoubts(l.Account(id), w)
 	return old.Limit

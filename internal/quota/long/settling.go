@@ -81,7 +81,8 @@ func (l *Record) MostSpent(a *Account, w account.Window, region int, share int64
 	if l.Deal.InFormat8() {
 		return spent
 	}
-	if l.HasYetToSettle(a, w, region) || l.OutOfReach(a, w, region) {
+	// All of an abandoned region's spenders are doubted, so its doubt is the bound.
+	if mayLend := !l.isAbandoned(region); mayLend && (l.HasYetToSettle(a, w, region) || l.OutOfReach(a, w, region)) {
 		return max(spent, share+l.beyondShare(a, w, region))
 	}
 	return spent + l.InDoubt(a, w, region)

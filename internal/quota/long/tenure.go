@@ -79,8 +79,11 @@ func (l *Writer) extendHorizon(r *nodev1.RegionRow) {
 // reach the broker is not enough, since it may be the gate that is cut off.
 func (l *Writer) Vote(e Entry, v *nodev1.BrokerVote) {
 	isVoter := func(s *nodev1.SpenderRow) bool { return s.Incarnation == v.Voter }
+	isNamesake := func(s *nodev1.SpenderRow) bool { return s.Name == v.Nominee.GetName() }
 	for region, r := range l.regions {
-		if !slices.ContainsFunc(r.GetSpenders(), isVoter) || v.Tenure != r.Tenure || v.Nominee == nil {
+		// A retired region's new gates are not listed. One may still stand as the broker, to record the hand-overs on its disk.
+		isHeir := !l.Deal.BeforeFormat10() && l.IsDealtNothing(region) && slices.ContainsFunc(r.GetSpenders(), isNamesake)
+		if mayVote := isHeir || slices.ContainsFunc(r.GetSpenders(), isVoter); !mayVote || v.Tenure != r.Tenure || v.Nominee == nil {
 			continue
 		}
 		l.editRegionQuietly(region, func(r *nodev1.RegionRow) {

@@ -73,6 +73,9 @@ func (l *Writer) Put(next *account.Account) {
 		l.followHome(a)
 	} else {
 		l.beginAtHome(a)
+		if !l.Deal.BeforeFormat10() { // its plan's earlier raises are nothing to it
+			l.keepCap(a, a.Limit)
+		}
 	}
 	l.followCost(a)
 	l.Update() // so that gates hear the log's time
@@ -172,6 +175,7 @@ func (a *Account) Least(w account.Window, region int) int64 {
 
 // fillRequests serves the requests that still stand. Those of regions that are refusing calls go first, and of those the cheapest calls.
 func (l *Writer) fillRequests(a *Account, w account.Window) {
+	l.salvage(a, w)
 	regions := make([]int, 0, account.MaxRegions)
 	for region := range a.Shares(w) {
 		regions = append(regions, region)

@@ -989,9 +989,13 @@ type LongTermsRow struct {
 	Enforced   int64  `protobuf:"varint,404,opt,name=enforced,proto3" json:"enforced,omitempty"`
 	EnforcedIn uint64 `protobuf:"varint,405,opt,name=enforced_in,json=enforcedIn,proto3" json:"enforced_in,omitempty"`
 	// No enforcement up to this entry bears on the account: an operator wrote off its counts, or it joined the slot later. Since format 9.
-	WrittenOffIn  uint64 `protobuf:"varint,406,opt,name=written_off_in,json=writtenOffIn,proto3" json:"written_off_in,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WrittenOffIn uint64 `protobuf:"varint,406,opt,name=written_off_in,json=writtenOffIn,proto3" json:"written_off_in,omitempty"`
+	// The highest limit that the account may have had in its window, by the time `restarted`. Since format 10.
+	RestartedUnder int64 `protobuf:"varint,407,opt,name=restarted_under,json=restartedUnder,proto3" json:"restarted_under,omitempty"`
+	// The reopening of the account's other window in use, if that came before the one of `reopened_end`. Since format 10.
+	OtherReopening *ReopenedWindow `protobuf:"bytes,408,opt,name=other_reopening,json=otherReopening,proto3" json:"other_reopening,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LongTermsRow) Reset() {
@@ -1234,6 +1238,89 @@ func (x *LongTermsRow) GetWrittenOffIn() uint64 {
 	return 0
 }
 
+func (x *LongTermsRow) GetRestartedUnder() int64 {
+	if x != nil {
+		return x.RestartedUnder
+	}
+	return 0
+}
+
+func (x *LongTermsRow) GetOtherReopening() *ReopenedWindow {
+	if x != nil {
+		return x.OtherReopening
+	}
+	return nil
+}
+
+// ReopenedWindow has the fields of LongTermsRow whose names begin with `reopened`.
+type ReopenedWindow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	End           int64                  `protobuf:"varint,1,opt,name=end,proto3" json:"end,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Whole         bool                   `protobuf:"varint,3,opt,name=whole,proto3" json:"whole,omitempty"`
+	Less          int64                  `protobuf:"zigzag64,4,opt,name=less,proto3" json:"less,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReopenedWindow) Reset() {
+	*x = ReopenedWindow{}
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReopenedWindow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReopenedWindow) ProtoMessage() {}
+
+func (x *ReopenedWindow) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReopenedWindow.ProtoReflect.Descriptor instead.
+func (*ReopenedWindow) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ReopenedWindow) GetEnd() int64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+func (x *ReopenedWindow) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ReopenedWindow) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
+}
+
+func (x *ReopenedWindow) GetLess() int64 {
+	if x != nil {
+		return x.Less
+	}
+	return 0
+}
+
 // Raise says that no broker whose horizon is before `time` has lent units under a limit above `ceiling`.
 type Raise struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1245,7 +1332,7 @@ type Raise struct {
 
 func (x *Raise) Reset() {
 	*x = Raise{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[11]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1257,7 +1344,7 @@ func (x *Raise) String() string {
 func (*Raise) ProtoMessage() {}
 
 func (x *Raise) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[11]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1357,7 @@ func (x *Raise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Raise.ProtoReflect.Descriptor instead.
 func (*Raise) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{11}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Raise) GetTime() int64 {
@@ -1322,7 +1409,7 @@ type ShareRow struct {
 
 func (x *ShareRow) Reset() {
 	*x = ShareRow{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[12]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1334,7 +1421,7 @@ func (x *ShareRow) String() string {
 func (*ShareRow) ProtoMessage() {}
 
 func (x *ShareRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[12]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1347,7 +1434,7 @@ func (x *ShareRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareRow.ProtoReflect.Descriptor instead.
 func (*ShareRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{12}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ShareRow) GetAccount() uint32 {
@@ -1523,7 +1610,7 @@ type Doubt struct {
 
 func (x *Doubt) Reset() {
 	*x = Doubt{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[13]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1535,7 +1622,7 @@ func (x *Doubt) String() string {
 func (*Doubt) ProtoMessage() {}
 
 func (x *Doubt) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[13]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1548,7 +1635,7 @@ func (x *Doubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
 func (*Doubt) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{13}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Doubt) GetMark() int64 {
@@ -1609,7 +1696,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[14]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1621,7 +1708,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[14]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1634,7 +1721,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{14}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Grant) GetUnits() int64 {
@@ -1696,7 +1783,7 @@ type BrokerCommand struct {
 
 func (x *BrokerCommand) Reset() {
 	*x = BrokerCommand{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[15]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1708,7 +1795,7 @@ func (x *BrokerCommand) String() string {
 func (*BrokerCommand) ProtoMessage() {}
 
 func (x *BrokerCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[15]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1721,7 +1808,7 @@ func (x *BrokerCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BrokerCommand.ProtoReflect.Descriptor instead.
 func (*BrokerCommand) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{15}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BrokerCommand) GetSender() uint64 {
@@ -1845,7 +1932,7 @@ type ShareChange struct {
 
 func (x *ShareChange) Reset() {
 	*x = ShareChange{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[16]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1857,7 +1944,7 @@ func (x *ShareChange) String() string {
 func (*ShareChange) ProtoMessage() {}
 
 func (x *ShareChange) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[16]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1870,7 +1957,7 @@ func (x *ShareChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareChange.ProtoReflect.Descriptor instead.
 func (*ShareChange) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{16}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ShareChange) GetAccount() uint32 {
@@ -1976,7 +2063,7 @@ type Closing struct {
 
 func (x *Closing) Reset() {
 	*x = Closing{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[17]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +2075,7 @@ func (x *Closing) String() string {
 func (*Closing) ProtoMessage() {}
 
 func (x *Closing) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[17]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2088,7 @@ func (x *Closing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closing.ProtoReflect.Descriptor instead.
 func (*Closing) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{17}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Closing) GetSpenders() []uint32 {
@@ -2070,7 +2157,7 @@ type FinalUse struct {
 
 func (x *FinalUse) Reset() {
 	*x = FinalUse{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[18]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2082,7 +2169,7 @@ func (x *FinalUse) String() string {
 func (*FinalUse) ProtoMessage() {}
 
 func (x *FinalUse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[18]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2095,7 +2182,7 @@ func (x *FinalUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalUse.ProtoReflect.Descriptor instead.
 func (*FinalUse) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{18}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FinalUse) GetAccount() uint32 {
@@ -2181,7 +2268,7 @@ type BrokerVote struct {
 
 func (x *BrokerVote) Reset() {
 	*x = BrokerVote{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[19]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2193,7 +2280,7 @@ func (x *BrokerVote) String() string {
 func (*BrokerVote) ProtoMessage() {}
 
 func (x *BrokerVote) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[19]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2206,7 +2293,7 @@ func (x *BrokerVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BrokerVote.ProtoReflect.Descriptor instead.
 func (*BrokerVote) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{19}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *BrokerVote) GetVoter() uint64 {
@@ -2260,7 +2347,7 @@ type MarkRequest struct {
 
 func (x *MarkRequest) Reset() {
 	*x = MarkRequest{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[20]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2272,7 +2359,7 @@ func (x *MarkRequest) String() string {
 func (*MarkRequest) ProtoMessage() {}
 
 func (x *MarkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[20]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2285,7 +2372,7 @@ func (x *MarkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkRequest.ProtoReflect.Descriptor instead.
 func (*MarkRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{20}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MarkRequest) GetEpoch() uint64 {
@@ -2395,7 +2482,7 @@ type HandOvers struct {
 
 func (x *HandOvers) Reset() {
 	*x = HandOvers{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[21]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2407,7 +2494,7 @@ func (x *HandOvers) String() string {
 func (*HandOvers) ProtoMessage() {}
 
 func (x *HandOvers) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[21]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2420,7 +2507,7 @@ func (x *HandOvers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOvers.ProtoReflect.Descriptor instead.
 func (*HandOvers) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{21}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *HandOvers) GetRequests() []*MarkRequest {
@@ -2482,7 +2569,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[22]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2494,7 +2581,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[22]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2507,7 +2594,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{22}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Mark) GetAccount() uint32 {
@@ -2597,7 +2684,7 @@ type MarkReply struct {
 
 func (x *MarkReply) Reset() {
 	*x = MarkReply{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[23]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2609,7 +2696,7 @@ func (x *MarkReply) String() string {
 func (*MarkReply) ProtoMessage() {}
 
 func (x *MarkReply) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[23]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2622,7 +2709,7 @@ func (x *MarkReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkReply.ProtoReflect.Descriptor instead.
 func (*MarkReply) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{23}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MarkReply) GetTenure() uint64 {
@@ -2676,7 +2763,7 @@ type MarkGrant struct {
 
 func (x *MarkGrant) Reset() {
 	*x = MarkGrant{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[24]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2688,7 +2775,7 @@ func (x *MarkGrant) String() string {
 func (*MarkGrant) ProtoMessage() {}
 
 func (x *MarkGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[24]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2701,7 +2788,7 @@ func (x *MarkGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkGrant.ProtoReflect.Descriptor instead.
 func (*MarkGrant) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{24}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MarkGrant) GetUnits() int64 {
@@ -2759,7 +2846,7 @@ type UnlistedUse struct {
 
 func (x *UnlistedUse) Reset() {
 	*x = UnlistedUse{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[25]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2771,7 +2858,7 @@ func (x *UnlistedUse) String() string {
 func (*UnlistedUse) ProtoMessage() {}
 
 func (x *UnlistedUse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[25]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2784,7 +2871,7 @@ func (x *UnlistedUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnlistedUse.ProtoReflect.Descriptor instead.
 func (*UnlistedUse) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{25}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *UnlistedUse) GetSender() string {
@@ -2854,7 +2941,7 @@ type UnlistedRow struct {
 
 func (x *UnlistedRow) Reset() {
 	*x = UnlistedRow{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[26]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2866,7 +2953,7 @@ func (x *UnlistedRow) String() string {
 func (*UnlistedRow) ProtoMessage() {}
 
 func (x *UnlistedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[26]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2879,7 +2966,7 @@ func (x *UnlistedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnlistedRow.ProtoReflect.Descriptor instead.
 func (*UnlistedRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{26}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *UnlistedRow) GetIncarnation() uint64 {
@@ -3008,7 +3095,7 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\brecorded\x18\x05 \x01(\rR\brecorded\x12\x14\n" +
 	"\x05voted\x18\x06 \x01(\x03R\x05voted\x12\x18\n" +
 	"\adoubted\x18_ \x01(\x04R\adoubted\x122\n" +
-	"\awitness\x18` \x01(\v2\x18.tollgate.node.v1.TenureR\awitness\"\xb3\a\n" +
+	"\awitness\x18` \x01(\v2\x18.tollgate.node.v1.TenureR\awitness\"\xa9\b\n" +
 	"\fLongTermsRow\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12\x18\n" +
@@ -3047,7 +3134,14 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\benforced\x18\x94\x03 \x01(\x03R\benforced\x12 \n" +
 	"\venforced_in\x18\x95\x03 \x01(\x04R\n" +
 	"enforcedIn\x12%\n" +
-	"\x0ewritten_off_in\x18\x96\x03 \x01(\x04R\fwrittenOffIn\"5\n" +
+	"\x0ewritten_off_in\x18\x96\x03 \x01(\x04R\fwrittenOffIn\x12(\n" +
+	"\x0frestarted_under\x18\x97\x03 \x01(\x03R\x0erestartedUnder\x12J\n" +
+	"\x0fother_reopening\x18\x98\x03 \x01(\v2 .tollgate.node.v1.ReopenedWindowR\x0eotherReopening\"b\n" +
+	"\x0eReopenedWindow\x12\x10\n" +
+	"\x03end\x18\x01 \x01(\x03R\x03end\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
+	"\x05whole\x18\x03 \x01(\bR\x05whole\x12\x12\n" +
+	"\x04less\x18\x04 \x01(\x12R\x04less\"5\n" +
 	"\x05Raise\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x18\n" +
 	"\aceiling\x18\x02 \x01(\x03R\aceiling\"\xfd\x04\n" +
@@ -3226,42 +3320,43 @@ func file_tollgate_node_v1_long_proto_rawDescGZIP() []byte {
 }
 
 var file_tollgate_node_v1_long_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tollgate_node_v1_long_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_tollgate_node_v1_long_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_tollgate_node_v1_long_proto_goTypes = []any{
-	(Shortage)(0),         // 0: tollgate.node.v1.Shortage
-	(*LongUpdate)(nil),    // 1: tollgate.node.v1.LongUpdate
-	(*ArrearsRow)(nil),    // 2: tollgate.node.v1.ArrearsRow
-	(*Weighings)(nil),     // 3: tollgate.node.v1.Weighings
-	(*Weighing)(nil),      // 4: tollgate.node.v1.Weighing
-	(*RegionRow)(nil),     // 5: tollgate.node.v1.RegionRow
-	(*AbsenteeRow)(nil),   // 6: tollgate.node.v1.AbsenteeRow
-	(*Holding)(nil),       // 7: tollgate.node.v1.Holding
-	(*Tenure)(nil),        // 8: tollgate.node.v1.Tenure
-	(*Broker)(nil),        // 9: tollgate.node.v1.Broker
-	(*SpenderRow)(nil),    // 10: tollgate.node.v1.SpenderRow
-	(*LongTermsRow)(nil),  // 11: tollgate.node.v1.LongTermsRow
-	(*Raise)(nil),         // 12: tollgate.node.v1.Raise
-	(*ShareRow)(nil),      // 13: tollgate.node.v1.ShareRow
-	(*Doubt)(nil),         // 14: tollgate.node.v1.Doubt
-	(*Grant)(nil),         // 15: tollgate.node.v1.Grant
-	(*BrokerCommand)(nil), // 16: tollgate.node.v1.BrokerCommand
-	(*ShareChange)(nil),   // 17: tollgate.node.v1.ShareChange
-	(*Closing)(nil),       // 18: tollgate.node.v1.Closing
-	(*FinalUse)(nil),      // 19: tollgate.node.v1.FinalUse
-	(*BrokerVote)(nil),    // 20: tollgate.node.v1.BrokerVote
-	(*MarkRequest)(nil),   // 21: tollgate.node.v1.MarkRequest
-	(*HandOvers)(nil),     // 22: tollgate.node.v1.HandOvers
-	(*Mark)(nil),          // 23: tollgate.node.v1.Mark
-	(*MarkReply)(nil),     // 24: tollgate.node.v1.MarkReply
-	(*MarkGrant)(nil),     // 25: tollgate.node.v1.MarkGrant
-	(*UnlistedUse)(nil),   // 26: tollgate.node.v1.UnlistedUse
-	(*UnlistedRow)(nil),   // 27: tollgate.node.v1.UnlistedRow
+	(Shortage)(0),          // 0: tollgate.node.v1.Shortage
+	(*LongUpdate)(nil),     // 1: tollgate.node.v1.LongUpdate
+	(*ArrearsRow)(nil),     // 2: tollgate.node.v1.ArrearsRow
+	(*Weighings)(nil),      // 3: tollgate.node.v1.Weighings
+	(*Weighing)(nil),       // 4: tollgate.node.v1.Weighing
+	(*RegionRow)(nil),      // 5: tollgate.node.v1.RegionRow
+	(*AbsenteeRow)(nil),    // 6: tollgate.node.v1.AbsenteeRow
+	(*Holding)(nil),        // 7: tollgate.node.v1.Holding
+	(*Tenure)(nil),         // 8: tollgate.node.v1.Tenure
+	(*Broker)(nil),         // 9: tollgate.node.v1.Broker
+	(*SpenderRow)(nil),     // 10: tollgate.node.v1.SpenderRow
+	(*LongTermsRow)(nil),   // 11: tollgate.node.v1.LongTermsRow
+	(*ReopenedWindow)(nil), // 12: tollgate.node.v1.ReopenedWindow
+	(*Raise)(nil),          // 13: tollgate.node.v1.Raise
+	(*ShareRow)(nil),       // 14: tollgate.node.v1.ShareRow
+	(*Doubt)(nil),          // 15: tollgate.node.v1.Doubt
+	(*Grant)(nil),          // 16: tollgate.node.v1.Grant
+	(*BrokerCommand)(nil),  // 17: tollgate.node.v1.BrokerCommand
+	(*ShareChange)(nil),    // 18: tollgate.node.v1.ShareChange
+	(*Closing)(nil),        // 19: tollgate.node.v1.Closing
+	(*FinalUse)(nil),       // 20: tollgate.node.v1.FinalUse
+	(*BrokerVote)(nil),     // 21: tollgate.node.v1.BrokerVote
+	(*MarkRequest)(nil),    // 22: tollgate.node.v1.MarkRequest
+	(*HandOvers)(nil),      // 23: tollgate.node.v1.HandOvers
+	(*Mark)(nil),           // 24: tollgate.node.v1.Mark
+	(*MarkReply)(nil),      // 25: tollgate.node.v1.MarkReply
+	(*MarkGrant)(nil),      // 26: tollgate.node.v1.MarkGrant
+	(*UnlistedUse)(nil),    // 27: tollgate.node.v1.UnlistedUse
+	(*UnlistedRow)(nil),    // 28: tollgate.node.v1.UnlistedRow
 }
 var file_tollgate_node_v1_long_proto_depIdxs = []int32{
 	5,  // 0: tollgate.node.v1.LongUpdate.regions:type_name -> tollgate.node.v1.RegionRow
 	11, // 1: tollgate.node.v1.LongUpdate.terms:type_name -> tollgate.node.v1.LongTermsRow
-	13, // 2: tollgate.node.v1.LongUpdate.shares:type_name -> tollgate.node.v1.ShareRow
-	27, // 3: tollgate.node.v1.LongUpdate.unlisted:type_name -> tollgate.node.v1.UnlistedRow
+	14, // 2: tollgate.node.v1.LongUpdate.shares:type_name -> tollgate.node.v1.ShareRow
+	28, // 3: tollgate.node.v1.LongUpdate.unlisted:type_name -> tollgate.node.v1.UnlistedRow
 	3,  // 4: tollgate.node.v1.LongUpdate.weighings:type_name -> tollgate.node.v1.Weighings
 	2,  // 5: tollgate.node.v1.LongUpdate.arrears:type_name -> tollgate.node.v1.ArrearsRow
 	4,  // 6: tollgate.node.v1.Weighings.changes:type_name -> tollgate.node.v1.Weighing
@@ -3271,30 +3366,31 @@ var file_tollgate_node_v1_long_proto_depIdxs = []int32{
 	6,  // 10: tollgate.node.v1.RegionRow.absentees:type_name -> tollgate.node.v1.AbsenteeRow
 	9,  // 11: tollgate.node.v1.Tenure.broker:type_name -> tollgate.node.v1.Broker
 	8,  // 12: tollgate.node.v1.SpenderRow.witness:type_name -> tollgate.node.v1.Tenure
-	12, // 13: tollgate.node.v1.LongTermsRow.raises:type_name -> tollgate.node.v1.Raise
-	14, // 14: tollgate.node.v1.ShareRow.doubt:type_name -> tollgate.node.v1.Doubt
-	15, // 15: tollgate.node.v1.ShareRow.grant:type_name -> tollgate.node.v1.Grant
-	7,  // 16: tollgate.node.v1.ShareRow.holdings:type_name -> tollgate.node.v1.Holding
-	17, // 17: tollgate.node.v1.BrokerCommand.changes:type_name -> tollgate.node.v1.ShareChange
-	18, // 18: tollgate.node.v1.BrokerCommand.closing:type_name -> tollgate.node.v1.Closing
-	9,  // 19: tollgate.node.v1.BrokerCommand.successor:type_name -> tollgate.node.v1.Broker
-	8,  // 20: tollgate.node.v1.BrokerCommand.earlier:type_name -> tollgate.node.v1.Tenure
-	26, // 21: tollgate.node.v1.BrokerCommand.unlisted:type_name -> tollgate.node.v1.UnlistedUse
-	14, // 22: tollgate.node.v1.ShareChange.doubt:type_name -> tollgate.node.v1.Doubt
-	19, // 23: tollgate.node.v1.Closing.uses:type_name -> tollgate.node.v1.FinalUse
-	7,  // 24: tollgate.node.v1.FinalUse.holdings:type_name -> tollgate.node.v1.Holding
-	9,  // 25: tollgate.node.v1.BrokerVote.nominee:type_name -> tollgate.node.v1.Broker
-	23, // 26: tollgate.node.v1.MarkRequest.marks:type_name -> tollgate.node.v1.Mark
-	21, // 27: tollgate.node.v1.HandOvers.requests:type_name -> tollgate.node.v1.MarkRequest
-	25, // 28: tollgate.node.v1.MarkReply.grants:type_name -> tollgate.node.v1.MarkGrant
-	23, // 29: tollgate.node.v1.MarkReply.recalls:type_name -> tollgate.node.v1.Mark
-	0,  // 30: tollgate.node.v1.MarkGrant.shortage:type_name -> tollgate.node.v1.Shortage
-	23, // 31: tollgate.node.v1.UnlistedUse.marks:type_name -> tollgate.node.v1.Mark
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	13, // 13: tollgate.node.v1.LongTermsRow.raises:type_name -> tollgate.node.v1.Raise
+	12, // 14: tollgate.node.v1.LongTermsRow.other_reopening:type_name -> tollgate.node.v1.ReopenedWindow
+	15, // 15: tollgate.node.v1.ShareRow.doubt:type_name -> tollgate.node.v1.Doubt
+	16, // 16: tollgate.node.v1.ShareRow.grant:type_name -> tollgate.node.v1.Grant
+	7,  // 17: tollgate.node.v1.ShareRow.holdings:type_name -> tollgate.node.v1.Holding
+	18, // 18: tollgate.node.v1.BrokerCommand.changes:type_name -> tollgate.node.v1.ShareChange
+	19, // 19: tollgate.node.v1.BrokerCommand.closing:type_name -> tollgate.node.v1.Closing
+	9,  // 20: tollgate.node.v1.BrokerCommand.successor:type_name -> tollgate.node.v1.Broker
+	8,  // 21: tollgate.node.v1.BrokerCommand.earlier:type_name -> tollgate.node.v1.Tenure
+	27, // 22: tollgate.node.v1.BrokerCommand.unlisted:type_name -> tollgate.node.v1.UnlistedUse
+	15, // 23: tollgate.node.v1.ShareChange.doubt:type_name -> tollgate.node.v1.Doubt
+	20, // 24: tollgate.node.v1.Closing.uses:type_name -> tollgate.node.v1.FinalUse
+	7,  // 25: tollgate.node.v1.FinalUse.holdings:type_name -> tollgate.node.v1.Holding
+	9,  // 26: tollgate.node.v1.BrokerVote.nominee:type_name -> tollgate.node.v1.Broker
+	24, // 27: tollgate.node.v1.MarkRequest.marks:type_name -> tollgate.node.v1.Mark
+	22, // 28: tollgate.node.v1.HandOvers.requests:type_name -> tollgate.node.v1.MarkRequest
+	26, // 29: tollgate.node.v1.MarkReply.grants:type_name -> tollgate.node.v1.MarkGrant
+	24, // 30: tollgate.node.v1.MarkReply.recalls:type_name -> tollgate.node.v1.Mark
+	0,  // 31: tollgate.node.v1.MarkGrant.shortage:type_name -> tollgate.node.v1.Shortage
+	24, // 32: tollgate.node.v1.UnlistedUse.marks:type_name -> tollgate.node.v1.Mark
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_long_proto_init() }
@@ -3302,14 +3398,14 @@ func file_tollgate_node_v1_long_proto_init() {
 	if File_tollgate_node_v1_long_proto != nil {
 		return
 	}
-	file_tollgate_node_v1_long_proto_msgTypes[16].OneofWrappers = []any{}
+	file_tollgate_node_v1_long_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_node_v1_long_proto_rawDesc), len(file_tollgate_node_v1_long_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
