@@ -84,7 +84,7 @@ func (h *history) consider(s Source, a Answer) *Change {
 	isRetired := func(fingerprint string) bool { return strings.Contains(s.Retired+h.retired, fingerprint) }
 	var (
 		goesBack   = isRetired(fingerprintOf(h.served)) || slices.ContainsFunc(added, isRetired)
-		isOldCopy  = time.Now().Add(-a.Age).Before(h.savedAt)
+		isOldCopy  = a.Age > max(min(time.Since(h.savedAt), time.Since(s.SavedAt)), 0) // the log's time outlasts a restart
 		sawTheMove = h.servedBefore == s.Keys
 		hasLasted  = time.Since(h.servedSince) >= patience
 		isSameCopy = a.Age > time.Since(h.servedSince) // the cache has not asked the provider since

@@ -75,7 +75,7 @@ func TestNoKeeperAloneBringsBackAWithdrawnKey(t *testing.T) {
 		"a new key that is withdrawn":   {saved: "ab", served: []string{"ab", "a"}, want: AnyKeeper},
 		"and stays so":                  {saved: "ab", served: []string{"ab", "a"}, lasts: patience, want: AnyKeeper},
 	} {
-		for _, restarted := range []bool{false, c.age == 0} {
+		for _, restarted := range []bool{false, true} {
 			synctest.Test(t, func(t *testing.T) {
 				h, source := new(history), Source{Keys: setOf(c.saved).String(), SavedAt: time.Now()}
 				if restarted {

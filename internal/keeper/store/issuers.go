@@ -206,7 +206,9 @@ func (t *txn) revokeJWT(author *nodev1.Author, r *tollgatev1.JwtRevocation, iss 
 	}
 	for _, id := range ids {
 		row := jwtRevocations.row(id[:], number(through))
-		t.set(row, number(t.entry.Index))
+		if _, isRepeat := t.get(row); !isRepeat || t.beforeFormat10() { // the first is why calls were refused
+			t.set(row, number(t.entry.Index))
+		}
 		addJWTRevocation(nil, u, row[1:], nil)
 	}
 }

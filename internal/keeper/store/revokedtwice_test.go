@@ -7,7 +7,6 @@ import (
 
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/policy/jwt"
-	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // Why asks this for the version at which a call was refused.
@@ -28,9 +27,6 @@ func TestAJWTsFirstRevocationIsStillFoundAfterASecond(t *testing.T) {
 	}
 	t.Run("once", func(t *testing.T) { play(t, false) })
 	t.Run("twice", func(t *testing.T) {
-		if knownbug.Shows(t, "RC2", "is put down to version 0") {
-			return
-		}
 		play(t, true)
 	})
 }
