@@ -206,8 +206,9 @@ type turn struct {
 	deaths  []gateStart          // those that it records
 	dropped []*nodev1.UsagePart  // those of its parts that tell of dropped counts
 
-	inTouchSince time.Duration
-	itemBytes    int
+	inTouchSince   time.Duration
+	itemBytes      int
+	skippedFormat9 bool
 }
 
 // enter takes one turn, and returns how long to pause. adopted says that the store names every file in the folder.
@@ -220,6 +221,7 @@ func (w *writer) enter(ctx context.Context, adopted bool) (pause time.Duration) 
 	t := &turn{command: new(nodev1.UsageCommand), sheets: map[period]*openSheet{}, inTouchSince: w.inTouchSince()}
 	if !w.view(func(v *store.View) {
 		t.command.Epoch, t.command.Deadline = v.Epoch(), v.Head.Position.Time+draftLife.Milliseconds()
+		t.skippedFormat9 = v.SkippedFormat9()
 		streams, claims := w.inbox.waiting(v)
 		for _, held := range streams {
 			w.addParts(t, held)
@@ -420,9 +422,15 @@ func (w *writer) addNodes(t *turn, v *store.View, adopted bool) {
 func (w *writer) draft(ctx context.Context, t *turn) (rows int, err error) {
 	var files []offering
 	for _, s := range t.sheets {
-		data, n := encodeSheet(t.tenants, s.counts)
+		plain, n := shardRows(t.tenants, s.counts)
 		if s.version == itemized {
-			data = packShards(&s.items)
+			plain = &s.items
+		}
+		var data []byte
+		if t.skippedFormat9 {
+			data = packShardsForFormat8(plain, s.version == itemized)
+		} else {
+			data = packShards(plain)
 		}
 		data = appendRuns(data, s.runs)
 		dr := draft{newFile(s.key, s.version, data), t.command.Epoch, t.command.Deadline}

@@ -32,7 +32,12 @@ func shardOf(tenant string) int { return int(xxhash.Sum64String(tenant) % shards
 
 // encodeSheet returns the file for some counts, which are by the tenants' places in a list, and its number of rows.
 func encodeSheet(tenants []string, counts []usage.Counts) (data []byte, rows int) {
-	var plain [shards][]byte
+	plain, rows := shardRows(tenants, counts)
+	return packShards(plain), rows
+}
+
+func shardRows(tenants []string, counts []usage.Counts) (plain *[shards][]byte, rows int) {
+	plain = new([shards][]byte)
 	for i, c := range counts {
 		if c != (usage.Counts{}) {
 			shard := &plain[shardOf(tenants[i])]
@@ -40,15 +45,17 @@ func encodeSheet(tenants []string, counts []usage.Counts) (data []byte, rows int
 			rows++
 		}
 	}
-	return packShards(&plain), rows
+	return plain, rows
 }
 
-func packShards(plain *[shards][]byte) []byte {
+func packShards(plain *[shards][]byte) []byte { return packShardsWith(plain, compressor.EncodeAll) }
+
+func packShardsWith(plain *[shards][]byte, appendPacked func(shard, data []byte) []byte) []byte {
 	data := make([]byte, headerBytes)
 	for i, shard := range plain {
 		binary.BigEndian.PutUint32(data[4*i:], uint32(len(data)))
 		if len(shard) > 0 {
-			data = compressor.EncodeAll(shard, data)
+			data = appendPacked(shard, data)
 		}
 	}
 	binary.BigEndian.PutUint32(data[4*shards:], uint32(len(data)))
@@ -77,7 +84,7 @@ func unpackShard(r checkedFile, shard int) ([]byte, error) {
 	if err := r.readAt(packed, int64(from)); err != nil {
 		return nil, err
 	}
-	plain, err := decompressor.DecodeAll(packed, nil)
+	plain, err := decompressor.DecodeAll(frameWithUnits(packed), nil)
 	if err != nil {
 		return nil, errDamaged
 	}

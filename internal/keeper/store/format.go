@@ -71,6 +71,9 @@ func (t *txn) raiseFormat(author *nodev1.Author, to uint32) Result {
 	}
 	t.enterFormat(to)
 	t.raised = to
+	if from < 9 && to > 9 {
+		t.set(skippedFormat9Row, number(uint64(1)))
+	}
 	return t.addToAudit(author, "", fmt.Sprintf("raise the cluster's format from %d to %d", from, to))
 }
 
@@ -82,3 +85,8 @@ func (t *txn) enterFormat(to uint32) {
 		}
 	}
 }
+
+var skippedFormat9Row = usageNodes.row([]byte("s"))
+
+// SkippedFormat9 reports whether the cluster was raised straight from format 8, which is then the only older format that it can go back to.
+func (v *View) SkippedFormat9() bool { return v.readNumber(skippedFormat9Row) != 0 }
