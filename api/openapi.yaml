@@ -211,6 +211,12 @@ components:
         id:
           description: The id of the request or import.
           type: string
+        importedSince:
+          description: The keys that `changes` put or expired, and that an import
+            has put since, as they are now.
+          items:
+            $ref: '#/components/schemas/Key'
+          type: array
         keeper:
           description: The keeper that took the request.
           type: string
@@ -255,6 +261,12 @@ components:
         version:
           format: uint64
           type: string
+        voidedSince:
+          description: The ids that `changes` revoked, and whose revocation an operator
+            has voided since.
+          items:
+            type: string
+          type: array
       type: object
     BackupRequest:
       type: object
@@ -377,6 +389,18 @@ components:
       - limit
       - retry
       type: string
+    EndRestoredSessionsRequest:
+      type: object
+    EndRestoredSessionsResponse:
+      properties:
+        ended:
+          description: How many this request ended.
+          format: uint64
+          type: string
+        version:
+          format: uint64
+          type: string
+      type: object
     EnforceRequest:
       properties:
         version:
@@ -2372,6 +2396,29 @@ paths:
         default:
           $ref: '#/components/responses/AdminError'
       summary: CreateToken
+      tags:
+      - admin
+  /tollgate.v1.AdminService/EndRestoredSessions:
+    post:
+      description: EndRestoredSessions ends every session, once for each restore.
+        Nothing tells which had been ended since the backup.
+      operationId: EndRestoredSessions
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/EndRestoredSessionsRequest'
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/EndRestoredSessionsResponse'
+          description: A successful response.
+        default:
+          $ref: '#/components/responses/AdminError'
+      summary: EndRestoredSessions
       tags:
       - admin
   /tollgate.v1.AdminService/Enforce:

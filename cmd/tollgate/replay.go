@@ -20,6 +20,7 @@ It revokes the keys, the JWTs and the admin tokens that were revoked, and suspen
 It repeats what could only refuse more: new forbids, deleted permits and issuers, lower limits and plans, reserved scopes,
 and the end of a tenant's anonymity or of its allowing by default.
 Keys that were rotated, expired or put get their last expiry if that is sooner, and lose the scopes that they had lost.
+It ends every session, once for each restore, since a trail does not say which had been ended.
 It gives nothing, so it is safe to run again. Do so if you import keys afterwards.
 
 It names each thing that may still allow more than it did, and then exits with 3. That is so if the trail lacks records, if the

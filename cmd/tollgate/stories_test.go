@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/tollgate/tollgate/lab/host"
-	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // runStory runs a script of testdata/stories, and then some more lines. So tests that differ only in their ends share the rest.
@@ -27,23 +26,14 @@ func TestARestoreAndAReplayLeaveCredentialsAsTheyWere(t *testing.T) {
 	t.Parallel()
 	t.Run("an ended session", func(t *testing.T) {
 		t.Parallel()
-		if knownbug.Shows(t, "LE2", "no match for .status 401. found") {
-			return
-		}
 		runStory(t, "replay", "await 'status (200|401)' sh with-session.sh $ENDED\nstdout 'status 401'")
 	})
 	t.Run("a key whose expiry an import lifted", func(t *testing.T) {
 		t.Parallel()
-		if knownbug.Shows(t, "TO2", `the gate says "deny key_expired"`) {
-			return
-		}
 		runStory(t, "replay", "check -await-lease lifted GET / allow")
 	})
 	t.Run("a key whose false revocation was voided", func(t *testing.T) {
 		t.Parallel()
-		if knownbug.Shows(t, "LE10", `the-real-key GET /again allow\n.*deny key_revoked`) {
-			return
-		}
 		runStory(t, "replay", "check -await-lease the-real-key GET /again allow")
 	})
 }
@@ -51,4 +41,16 @@ func TestARestoreAndAReplayLeaveCredentialsAsTheyWere(t *testing.T) {
 func TestRotatingAKeyThatExpiresGivesOneThatExpires(t *testing.T) {
 	t.Parallel()
 	runStory(t, "rotate", "exec tollgate key show $NEW --json\nstdout expiresAt")
+}
+
+// A tenant puts a key with its true hash, and revokes it. An admin puts it for another with a made-up hash, and then imports it.
+func TestAFalseProofRevivesNoKeyForAnotherTenant(t *testing.T) {
+	t.Parallel()
+	runStory(t, "replay", `exec sh apply.sh $LIAR honest.json
+exec sh apply.sh $TOLLGATE_TOKEN forged.json
+exec tollgate tenant put acme
+check -await-lease an-honest-key GET / deny key_revoked
+exec tollgate key import honest.txt --tenant acme --allow-weak-keys
+exec tollgate tenant put acme
+check -await-lease an-honest-key GET / deny key_revoked`)
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/tollgate/tollgate/api/apikey"
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
-	"github.com/tollgate/tollgate/lab/knownbug"
 	"github.com/tollgate/tollgate/lab/virtual"
 )
 
@@ -43,6 +42,10 @@ func TestUndoingAVoidingDoesNotGiveTheKeyToTheTenantThatLied(t *testing.T) {
 		liar := n.token(`{"name":"liar","role":"ROLE_TENANT","tenant":"liar","provesKeys":true}`)
 		must(t, n.call(liar, "Apply", changes(`{"putKey":{"id":%q,"tenant":"liar","sha256":%q}}`, key, key+strings.Repeat("0", 32)), nil))
 		must(t, n.call(liar, "Apply", changes(`{"revokeKey":{"id":%q}}`, key), nil))
+		if isUpgrading {
+			expect(t, n.call(root, "Apply", changes(`{"putKey":{"id":%q,"tenant":"acme","sha256":%q}}`, key, apikey.SHA256("the key")), nil), "failed_precondition", "upgrade finish")
+			must(t, n.call(root, "RaiseFormat", `{"format":10}`, nil))
+		}
 		version := n.apply(`{"putKey":{"id":%q,"tenant":"acme","sha256":%q}}`, key, apikey.SHA256("the key"))
 		t.Log("the undo, which may be refused, got", n.call(root, "Undo", fmt.Sprintf(`{"version":%d}`, version), nil))
 		var r v1.GetKeyResponse
@@ -52,9 +55,6 @@ func TestUndoingAVoidingDoesNotGiveTheKeyToTheTenantThatLied(t *testing.T) {
 	}
 	t.Run("newest format", func(t *testing.T) { virtual.Test(t, func(t *testing.T) { play(t, false) }) })
 	t.Run("format 9", func(t *testing.T) {
-		if knownbug.Shows(t, "OP6c", "works for the tenant that lied") {
-			return
-		}
 		virtual.Test(t, func(t *testing.T) { play(t, true) })
 	})
 }

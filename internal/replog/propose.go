@@ -135,10 +135,12 @@ func (l *Log) Promote(ctx context.Context, name string) error {
 }
 
 // MayDemote says why a region cannot give up its vote now, if it cannot.
-func (l *Log) MayDemote(region string) error {
+func (l *Log) MayDemote(region string) error { return mayDemote(l.Status().Members, region) }
+
+func mayDemote(members []replica.MemberStatus, region string) error {
 	var staying, down []string
 	votes := false
-	for _, m := range l.Status().Members {
+	for _, m := range members {
 		switch {
 		case !m.Voter:
 		case pki.Region(m.Name) == region:
@@ -160,11 +162,35 @@ func (l *Log) MayDemote(region string) error {
 }
 
 // Demote takes away a region's vote. Its keepers become standbys.
+// If another region is giving up its own, this one is judged again when that has had time to end.
 func (l *Log) Demote(ctx context.Context, region string) error {
-	if err := l.change(ctx, &nodev1.Proposal{Kind: &nodev1.Proposal_DemoteRegion{DemoteRegion: region}}); err != nil {
+	const tries, pause = 10, 400 * time.Millisecond
+	err := l.proposeDemotion(ctx, l.Status().Members, region)
+	for try := 1; try < tries && errors.Is(err, replica.ErrAnotherDemotion) && clock.Sleep(ctx, pause); try++ {
+		err = l.proposeDemotion(ctx, l.Status().Members, region)
+	}
+	if err != nil {
 		return err
 	}
 	return l.awaitVoter(ctx, region, "")
+}
+
+// proposeDemotion judges a demotion by some members, and has the log refuse it if fewer of them are meant to vote by then.
+func (l *Log) proposeDemotion(ctx context.Context, members []replica.MemberStatus, region string) error {
+	if err := mayDemote(members, region); err != nil {
+		return err
+	}
+	voting := map[string]bool{}
+	for _, m := range members {
+		if m.Voter {
+			voting[pki.Region(m.Name)] = true
+		}
+	}
+	p := &nodev1.Proposal{Kind: &nodev1.Proposal_DemoteRegion{DemoteRegion: region}}
+	if l.BeforeFormat10 == nil || !l.BeforeFormat10() {
+		p.VotingRegions = uint32(len(voting))
+	}
+	return l.change(ctx, p)
 }
 
 // awaitVoter waits until Raft's configuration has no voter in a region but the named one.

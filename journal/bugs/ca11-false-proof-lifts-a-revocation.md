@@ -1,6 +1,6 @@
 # CA11: an admin's made-up `sha256` lifted an honest tenant's revocation
 
-**Fixed for the tenant's own key and its sessions, and open for the rest.**
+**Fixed.**
 
 **Found by** an outside test of [tokens that prove their keys](k14-claimed-id.md). An admin put a revoked id for another tenant with a false `sha256`, and put it back. The key and its old session were allowed in five regions.
 
@@ -12,5 +12,7 @@
 
 **Cost.** Voiding a revocation walks through all sessions, outside the log. Each edit or batch that puts keys reads the list of voided revocations, which is nearly always empty.
 
-**What is left.** An admin who lies can still make such a key work for another tenant. `TestAFalseProofRevivesNoKeyForAnotherTenant` shows that, and is expected to fail.
-The log holds the same entries whether the tenant or the admin lied, so no rule of the keepers can tell. Never voiding would break the promise of `--prove-keys`. Only a gate sees the key, and it would have to compare the whole hash of these few keys. We did not build that.
+**For another tenant.** The log holds the same entries whether the tenant or the admin lied, so only a gate can tell. The claimed half of the hash now joins the key's former ids, which every put, import, snapshot and copy on disk already keeps. A gate refuses a key whose hash bears the claim out.
+Older formats forget the claim, so a voiding is refused until `upgrade finish`. `TestAFalseProofRevivesNoKeyForAnotherTenant`, in cmd/tollgate, asks a real gate.
+
+That costs one more SHA-256 for each call of a key that has former ids. `key show` and `explain` go by the id, so they call such a key live though gates refuse it. A voiding that a keeper of 0.2.0 took is not checked.

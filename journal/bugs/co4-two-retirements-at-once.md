@@ -1,6 +1,6 @@
 # CO4: two retirements at once leave a vote stuck
 
-**Open.**
+**Fixed from format 10.**
 
 **Found by** an outside test of the log.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `MayDemote` counts Raft's voters, and so misses a demotion that is saved but not carried out. `changeMembers` saves the second, which cannot begin, and counts it against the dead region's.
 
-**Suggested fix, untried.** Refuse a demotion in the log while another move of a vote is unfinished. Show unfinished moves in `status`.
+**Fix.** A demotion says how many regions voted when it was judged safe, and the log refuses it if fewer are meant to. Its keeper then judges it again, for up to 4 s.
 
-**Test.** `TestADemotionThatCannotBeCarriedOutLeavesNothingBehind`, in internal/replog/replica, is expected to fail.
+**Test.** `TestADemotionThatCannotBeCarriedOutLeavesNothingBehind`, in internal/replog/replica, failed before.
+
+**Cost.** One field in a proposal. Until `upgrade finish`, retire regions one at a time.

@@ -1,6 +1,6 @@
 # LE10: `replay` revokes a key whose revocation was voided
 
-**Open.**
+**Fixed for a trail that is listed after the voiding.**
 
 **Found by** an outside test that followed other tests' leads.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `replay` repeats every revocation in the trail as an operator's, which is final.
 
-**Suggested fix, untried.** Record a voiding in the trail, and have `replay` drop that revocation.
+**Fix.** As the trail is listed, each record names its revocations that have been voided since (`voidedSince`), and `replay` drops those.
 
-**Test.** A part of `TestARestoreAndAReplayLeaveCredentialsAsTheyWere`, in cmd/tollgate, is expected to fail.
+**Test.** A part of `TestARestoreAndAReplayLeaveCredentialsAsTheyWere`, in cmd/tollgate, failed before.
+
+**Cost.** A read for each of a tenant's revocations that is listed. A copy of the record from before the voiding lacks the mark, so `replay` still revokes that key.

@@ -1,6 +1,6 @@
 # LE2: `replay` left out forbids, lockdowns and reserved scopes
 
-**Fixed, but for sessions.** After a restore and `replay`, a tenant's forbid, a lockdown, a reserved scope and the end of a session were all undone, with no warning.
+**Fixed.** After a restore and `replay`, a tenant's forbid, a lockdown, a reserved scope and the end of a session were all undone, with no warning.
 
 **Found by** an outside test that followed other tests' leads.
 
@@ -12,4 +12,5 @@
 
 **The cost.** A tenant's forbid comes back as an operator's, and `replay` says so. It exits with 3 more often.
 
-**What is left.** No trail has sessions, so one that was ended since the backup works until it expires. It still needs its key. `replay` warns of that if the cluster has sessions. A restore could end every session, but it promises to bring them back. Offering that as a choice is untried. A part of `TestARestoreAndAReplayLeaveCredentialsAsTheyWere` shows what is left, and is expected to fail.
+**Sessions.** No trail says which were ended, so `replay` ends them all, once for each restore. A restore alone still brings them back. Users must start new sessions, as those who began after the backup already had to.
+That needs format 10: in an older one `replay` names the gap, and exits with 3. `TestARestoreAndAReplayLeaveCredentialsAsTheyWere` failed before, and also shows that a second `replay` spares new sessions.

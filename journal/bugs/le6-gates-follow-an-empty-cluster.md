@@ -12,6 +12,6 @@
 
 **The cost.** To begin again on purpose, an operator must delete each gate's `checkpoint`. A gate that restarts with no copy cannot know of any past, and still follows.
 
-**What is left.** That last case is open. `TestAGateWithNoCopyDoesNotFollowKeepersThatHaveLostEverything` shows it, and is expected to fail. Empty keepers could found a cluster only when an operator says so, which is untried.
+**What is left.** That last case is open. `TestAGateWithNoCopyDoesNotFollowKeepersThatHaveLostEverything` shows it, and is expected to fail. No node can tell it from a cluster's first start: every disk is empty, every process is new, and the configs are the same. A first start must come up by itself. To found only on an operator's word would break every documented install, and a script that gives that word at each start would give it here too. We did not build that.
 
 **Not chosen.** A gate could ask that the new history names its version as lost. But a gate that stopped before the backup has no lost version, and any cluster names a wide range as lost after its first recovery.

@@ -1,6 +1,6 @@
 # OP6c: undoing a voiding gives the key to the tenant that lied
 
-**Open until `upgrade finish`.** In format 10, [the log revokes the key again](ca11-false-proof-lifts-a-revocation.md).
+**Fixed.** In format 10, [the log revokes the key again](ca11-false-proof-lifts-a-revocation.md).
 
 **Found by** an outside test of the operator's tools.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `Reverse` puts the key back, but not the revocation that the voiding deleted.
 
-**Suggested fix, untried.** Refuse that undo in formats before 10.
+**Fix.** Older formats forget whose revocation was voided, so a keeper refuses to void one until `upgrade finish`.
 
-**Test.** `TestUndoingAVoidingDoesNotGiveTheKeyToTheTenantThatLied`, in internal/keeper, is expected to fail.
+**Test.** `TestUndoingAVoidingDoesNotGiveTheKeyToTheTenantThatLied`, in internal/keeper.
+
+**Cost.** A spoilt key stays dead during an upgrade. A voiding that a keeper of 0.2.0 took can still be undone in this way.

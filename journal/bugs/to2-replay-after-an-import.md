@@ -1,13 +1,14 @@
 # TO2: `replay` took back what an import had given
 
-**Not cured: `replay` now names the keys.** A key was given an expiry, which a later import lifted. After a restore, that import and `replay`, the key was expired, with no warning.
+**Fixed for a trail that is listed after the import.** A key was given an expiry, which a later import lifted. After a restore, that import and `replay`, the key was expired, with no warning.
 
 **Found by** an outside test of the operator's tools.
 
 **The cause.** A trail does not list an import's keys.
 
-**The fix.** `replay` still takes the time or the scope, since the key may have been stolen. It names each such key, and says to repeat the import. We first had it exit with 3. That failed the runbook's own restore, whose import had none of those keys. A cure needs a record of each import's keys.
+**The fix.** As the trail is listed, each record gets the present state of its keys that an import has put since (`importedSince`), and `replay` goes by that. It needs no new format.
+We first had `replay` exit with 3 after any import. That failed the runbook's own restore, whose import had none of those keys.
 
-**The test.** The last part of `TestScripts/restore` failed first. A part of `TestARestoreAndAReplayLeaveCredentialsAsTheyWere` shows what is still open, and is expected to fail.
+**The test.** A part of `TestARestoreAndAReplayLeaveCredentialsAsTheyWere` failed before.
 
-**The cost.** It also names keys that the import did not have.
+**The cost.** Listing the trail reads each key that a record put or expired. A copy of the record from before the import lacks the mark. `replay` then still takes the time or the scope, names the key, and says to repeat the import.

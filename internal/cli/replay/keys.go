@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
@@ -66,27 +67,24 @@ func (r *replayer) narrowKeys(ctx context.Context) error {
 			return err
 		}
 	}
-	lacks, err := readEach(ctx, keys, r.lacksAGain)
-	for i, id := range keys {
-		if lacks[i] {
-			r.addGap("key %s had gained a scope or taken another key's place, by which a forbid or a limit may have held it: put it again", id)
+	for _, id := range keys {
+		if r.lackedAGain(id) {
+			r.addGap("key %s lacks a scope or a predecessor that it had at the trail's end, by which a forbid or a limit may have held it: put it again, unless that was taken from it since the restore", id)
 		}
 	}
-	return err
+	return nil
 }
 
-// lacksAGain reports whether a key lacks a scope or a predecessor that it had at the end of the trail.
-func (r *replayer) lacksAGain(ctx context.Context, id string) (bool, error) {
-	put := r.keys[id]
-	if put == nil || r.revokedKeys[id] || len(put.Scopes) == 0 && !r.heirs[id] {
-		return false, nil
+// lackedAGain reports whether a key, when it was first read, lacked a scope or a predecessor that it had at the end of the trail.
+// What somebody has taken from it since is no gap.
+func (r *replayer) lackedAGain(id string) bool {
+	read, wasRead := r.firstRead.Load(id)
+	if !wasRead || r.revokedKeys[id] {
+		return false
 	}
-	answer, err := adminclient.Call(ctx, r.admin, adminclient.API.GetKey, &v1.GetKeyRequest{Id: id})
-	if err != nil {
-		return false, err
-	}
-	lacksScope := slices.ContainsFunc(put.Scopes, func(scope string) bool { return !slices.Contains(answer.Key.GetKey().GetScopes(), scope) })
-	return lacksScope || r.heirs[id] && len(answer.Key.InheritsFrom) == 0, nil
+	info := read.(*v1.KeyInfo)
+	lacksScope := slices.ContainsFunc(r.keys[id].Scopes, func(scope string) bool { return !slices.Contains(info.GetKey().GetScopes(), scope) })
+	return lacksScope || r.heirs[id] && len(info.GetInheritsFrom()) == 0
 }
 
 // nameKeysImportedLater is told what keys have lost again. A trail does not list an import's keys, so one may have given that back.
@@ -122,7 +120,8 @@ func (r *replayer) changeOfKey(ctx context.Context, id string) (*v1.Change, erro
 		if err != nil {
 			return nil, err
 		}
-		key := answer.Key.GetKey()
+		r.firstRead.LoadOrStore(id, answer.Key)
+		key := proto.CloneOf(answer.Key.GetKey())
 		kept := slices.DeleteFunc(slices.Clone(key.Scopes), func(scope string) bool { return !slices.Contains(put.Scopes, scope) })
 		if key.Tenant != put.Tenant { // it had gone to another tenant, so it must not work for this one
 			expiry = timestamppb.Now()

@@ -11,6 +11,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
@@ -32,6 +33,7 @@ type replayer struct {
 	Outcome
 	admin     *adminclient.Client
 	forgotten []string // the revoked ids that now name no key
+	firstRead sync.Map // by id, the *v1.KeyInfo of each key that the trail put, as this replay found it
 }
 
 // Run replays a trail, the most urgent kinds of change first. It fails only if it cannot revoke the keys: any later failure is a gap.
@@ -51,12 +53,15 @@ func Run(ctx context.Context, admin *adminclient.Client, t *Trail) (Outcome, err
 		{"lower plans", r.lowerPlans},
 		{"suspend tenants and restrict their rules and limits", r.restrictTenants},
 		{"revoke the ids that now name no key", r.revokeForgottenKeys},
-		{"count sessions", r.noteWhatNoTrailHas},
+		{"end the restored sessions, of which some may have been ended since the backup", r.endSessions},
 		{"revoke admin tokens", r.revokeTokens}, // last, in case the command is using one of them
 	} {
 		if err := step.run(ctx); err != nil {
 			r.addGap("could not %s: %v", step.what, err)
 		}
+	}
+	if r.lastImport != 0 {
+		r.Notes = append(r.Notes, "a trail does not list the keys of an import: unless you have, repeat the imports since the backup")
 	}
 	return r.Outcome, nil
 }
@@ -73,15 +78,19 @@ func (r *replayer) reserveScopes(ctx context.Context) error {
 	return r.save(ctx, changes)
 }
 
-func (r *replayer) noteWhatNoTrailHas(ctx context.Context) error {
-	if r.lastImport != 0 {
-		r.Notes = append(r.Notes, "a trail does not list the keys of an import: unless you have, repeat the imports since the backup")
+// endSessions ends them all, since a trail does not say which were ended.
+func (r *replayer) endSessions(ctx context.Context) error {
+	answer, err := adminclient.Write(ctx, r.admin, adminclient.API.EndRestoredSessions, &v1.EndRestoredSessionsRequest{})
+	if err != nil { // as it is until an upgrade is finished, which matters only if there are sessions
+		if status, failure := r.admin.Status(ctx); failure == nil && status.GetTotals().GetSessions() == 0 {
+			return nil
+		}
+		return err
 	}
-	status, err := r.admin.Status(ctx)
-	if status.GetTotals().GetSessions() > 0 {
-		r.Notes = append(r.Notes, "a trail has no sessions: one that was ended since the backup works again until it expires, or its key is revoked")
+	if r.Version = max(r.Version, answer.Version); answer.Ended > 0 {
+		r.Notes = append(r.Notes, fmt.Sprintf("a trail does not say which sessions were ended, so every session has been (%d in all): their owners must start new ones", answer.Ended))
 	}
-	return err
+	return nil
 }
 
 func (r *replayer) revokeTokens(ctx context.Context) error {

@@ -99,6 +99,12 @@ func (t *Trail) addRecord(r *v1.AuditRecord) {
 	for _, change := range r.Changes {
 		allAreKnown = t.addChange(r, change) && allAreKnown
 	}
+	for _, key := range r.ImportedSince {
+		t.keys[key.Id], t.expiries[key.Id] = key, key.ExpiresAt
+	}
+	for _, id := range r.VoidedSince {
+		delete(t.revokedKeys, strings.ToLower(id))
+	}
 	if !allAreKnown {
 		t.gaps = append(t.gaps, fmt.Sprintf("version %d (%s) has changes that this command, or the one that saved the trail, is too old to know: make them again", r.Version, r.Summary))
 	}

@@ -71,6 +71,9 @@ func (s *Service) save(ctx context.Context, edit *nodev1.Edit) (*connect.Respons
 		if err := s.dropFalseProofs(callerOf(ctx), changes); err != nil {
 			return err
 		}
+		if err := s.refuseEarlyVoiding(ctx, changes); err != nil {
+			return err
+		}
 		if err := s.testConditionForLog(ctx, command); err != nil {
 			return err
 		}

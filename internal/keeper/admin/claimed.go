@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"connectrpc.com/connect"
+
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/keeper/store"
@@ -52,6 +54,25 @@ func (s *Service) dropFalseProofs(who caller, changes []*v1.Change) error {
 			}
 		}
 	})
+}
+
+// refuseEarlyVoiding refuses to void a revocation until an upgrade is finished. An older format forgets the claim behind it, so
+// no gate could check that, and the key could go back to its revoker.
+func (s *Service) refuseEarlyVoiding(ctx context.Context, changes []*v1.Change) error {
+	if !s.Store.BeforeFormat10() || !callerOf(ctx).mayVoid(changes) {
+		return nil
+	}
+	if err := s.prove(ctx); err != nil || !s.Store.BeforeFormat10() {
+		return err
+	}
+	at := -1
+	err := s.read(func(v *store.View) {
+		at = slices.IndexFunc(changes, func(c *v1.Change) bool { return v.VoidedBy(c.GetPutKey()) != "" })
+	})
+	if err != nil || at < 0 {
+		return err
+	}
+	return failure(connect.CodeFailedPrecondition, "changes[%d]: this would void a tenant's revocation, which is not safe during an upgrade: run `tollgate upgrade finish` first", at)
 }
 
 // mayVoid reports whether some changes have an operator's proof of a key.

@@ -143,6 +143,12 @@ func (s *Service) Backup(ctx context.Context, _ *connect.Request[v1.BackupReques
 	return s.Store.View(func(v *store.View) error { return v.Dump(backupWriter{ctx, s, stream, v.Head.Version}) })
 }
 
+// EndRestoredSessions ends every session, unless that has been done since the last restore.
+func (s *Service) EndRestoredSessions(ctx context.Context, _ *connect.Request[v1.EndRestoredSessionsRequest]) (*connect.Response[v1.EndRestoredSessionsResponse], error) {
+	r, err := s.commit(ctx, &nodev1.Command{Kind: &nodev1.Command_EndRestoredSessions{EndRestoredSessions: true}})
+	return respond(&v1.EndRestoredSessionsResponse{Version: r.Version, Ended: r.Ended}, err)
+}
+
 // backupStall is how long a caller has to take each megabyte of a backup. A keeper takes only a few backups at once, so one that stalls must give up its place.
 const backupStall = time.Minute
 

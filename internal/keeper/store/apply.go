@@ -28,6 +28,7 @@ type Result struct {
 	Left     int              // about how many more commands the staging of a plan will take
 	LogTime  clock.UnixMillis // the settled time: a session that the command started, and that expires before this, was not saved
 	Granted  int64            // the units by which a reopening raised windows
+	Ended    uint64           // the sessions that endRestoredSessions ended
 	Refusal  *Refusal         // if set, the command changed nothing
 }
 
@@ -180,6 +181,8 @@ func (t *txn) carryOut(c *nodev1.Command) Result {
 		return t.importKeys(c.Author, kind.Import)
 	case *nodev1.Command_Sessions:
 		return t.sessions(kind.Sessions)
+	case *nodev1.Command_EndRestoredSessions:
+		return t.endRestoredSessions(c.Author)
 	case *nodev1.Command_CreateToken:
 		return t.createToken(c.Author, kind.CreateToken)
 	case *nodev1.Command_RevokeToken:

@@ -45,6 +45,7 @@ func (v *View) Audit(q AuditQuery, p Page) (records []*tollgatev1.AuditRecord, n
 			if q.MaxChanges > 0 {
 				abridge(r, q)
 			}
+			search.addSequels(r)
 			records = append(records, r)
 			size += proto.Size(r)
 		}
@@ -118,4 +119,24 @@ func (s *auditSearch) revokes(r *tollgatev1.AuditRecord) bool {
 		}
 	}
 	return false
+}
+
+// addSequels tells of the changes of a record that were reversed by something which no later record shows: an import, whose
+// record lists no keys, or the voiding of a revocation. A replay would otherwise repeat them.
+func (s *auditSearch) addSequels(r *tollgatev1.AuditRecord) {
+	for _, c := range r.Changes {
+		_, keyID := Subject(c)
+		id, isOfKey := ParseID(keyID)
+		if isFinal := c.GetRevokeKey() != nil && r.ActorTenant == ""; !isOfKey || isFinal {
+			continue
+		}
+		s.scanned += keyReadBytes
+		if c.GetRevokeKey() != nil {
+			if !s.has(revocations.row(id)) {
+				r.VoidedSince = append(r.VoidedSince, keyID)
+			}
+		} else if value, found := s.get(keys.row(id)); found && hasImportedMark(value) {
+			r.ImportedSince = append(r.ImportedSince, s.keyOf(id, s.keyRecord(id)))
+		}
+	}
 }

@@ -14,7 +14,8 @@ import (
 // tokens must. No keeper can check a claim. But if an operator later puts the id for another tenant, with a different half,
 // then the claimant never had that key, and its revocation is void. Every other revocation is final.
 //
-// No keeper can check the operator's half either. So the revocation is void only while the key is not the claimant's.
+// No keeper can check the operator's half either. So the revocation is void only while the key is not the claimant's. And the
+// claimed half becomes one of the key's former ids, so that gates, which see the key, can check it. If it is true they refuse the key.
 
 // A claim is the second half of a key's SHA-256 as a tenant gave it, and then that tenant's id.
 type claim []byte
@@ -53,11 +54,14 @@ func (t *txn) noteProof(onlyTenant string, id []byte, k *tollgatev1.Key, u *node
 			t.set(keyClaims.row(id), append(half, onlyTenant...))
 		}
 	default:
-		if revoker := t.VoidedBy(k); revoker != "" {
+		if t.VoidedBy(k) != "" {
+			voided := t.claimBehindRevocation(id)
 			t.delete(revocations.row(id))
 			u.Reinstated = append(u.Reinstated, id...)
 			if !t.beforeFormat10() {
-				t.set(voidedClaims.row(id), []byte(revoker))
+				t.set(voidedClaims.row(id), voided)
+				former, _ := t.get(formerIDs.row(id))
+				t.set(formerIDs.row(id), append(former, voided.half()...))
 			}
 		}
 		t.delete(keyClaims.row(id)) // an operator has vouched for the key, so any later revocation is final
@@ -70,18 +74,17 @@ func (t *txn) restoreVoided(u *nodev1.Update) {
 		return
 	}
 	revokers := map[string]string{}
-	t.scanPrefix(voidedClaims.row(), func(key, tenant []byte) bool {
-		revokers[string(key[1:])] = string(tenant)
+	t.scanPrefix(voidedClaims.row(), func(key, voided []byte) bool {
+		revokers[string(key[1:])] = claim(voided).tenant()
 		return true
 	})
 	for id := range slices.Chunk(u.Keys.Ids, idSize) {
 		revoker, isVoid := revokers[string(id)]
-		if !isVoid {
+		if !isVoid || t.has(revocations.row(id)) {
 			continue
 		}
 		if profile, _ := t.profileOf(id); profile.GetTenant() == revoker {
 			t.set(revocations.row(id), number(t.entry.Index))
-			t.delete(voidedClaims.row(id))
 			u.Revoked = append(u.Revoked, id...)
 		}
 	}

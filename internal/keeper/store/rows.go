@@ -59,7 +59,7 @@ const (
 	tokens          table = 'u' // hash → Token
 	tokenNames      table = 'U' // name → hash
 	reservations    table = 'v' // a reserved scope → nothing
-	voidedClaims    table = 'V' // key id → the tenant whose revocation of it was voided
+	voidedClaims    table = 'V' // key id → the claim behind its revocation, if that was ever voided
 	pastRows        table = 'w' // a row's key, 0, version → what that row held before that edit; empty if it did not exist
 	keyClaims       table = 'W' // key id → a claim, as claims.go has it
 	revocations     table = 'x' // key id → version, and perhaps a claim; apart from keys, so that putting one needs no read

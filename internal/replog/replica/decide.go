@@ -219,9 +219,12 @@ const LeastVoters = 3
 // ErrTooFewVoters is why a region may not give up its vote.
 var ErrTooFewVoters = errors.New("that would leave fewer than three voters; add a keeper in another region and promote it first")
 
+// ErrAnotherDemotion refuses a demotion that was judged safe without another, which has since been saved.
+var ErrAnotherDemotion = errors.New("another region is giving up its vote; let it finish, or promote its voter to call that off")
+
 // changeMembers says who is meant to vote. The leader brings Raft's configuration along.
-func (at place) changeMembers(p *nodev1.Proposal) error {
-	switch p := p.Kind.(type) {
+func (at place) changeMembers(proposal *nodev1.Proposal) error {
+	switch p := proposal.Kind.(type) {
 	case *nodev1.Proposal_Add:
 		if m := at.member(p.Add.GetName()); m != nil {
 			m.Address, m.Moved = p.Add.GetAddress(), m.Moved || p.Add.GetMoved()
@@ -248,6 +251,8 @@ func (at place) changeMembers(p *nodev1.Proposal) error {
 		if m := find(voters, func(m *nodev1.Member) bool { return region(m.Name) == p.DemoteRegion }); m != nil {
 			if len(voters) <= LeastVoters {
 				return ErrTooFewVoters
+			} else if len(voters) < int(proposal.VotingRegions) {
+				return ErrAnotherDemotion
 			}
 			m.Voter = false
 		}

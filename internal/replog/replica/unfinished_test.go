@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
-	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // These tests are about changes of members that meet a fault.
@@ -68,7 +67,7 @@ func TestADemotionThatCannotBeCarriedOutLeavesNothingBehind(t *testing.T) {
 		w := startChangingWorld(t, "a b c d e")
 		w.play("kill e", "run 5s")
 		if w.demote("a", "b"); twoAtOnce {
-			w.demote("a", "c")
+			w.submit("a", &nodev1.Proposal{Kind: &nodev1.Proposal_DemoteRegion{DemoteRegion: "c"}, VotingRegions: 5})
 		}
 		w.play("run 10s")
 		w.demote("a", "e")
@@ -77,9 +76,6 @@ func TestADemotionThatCannotBeCarriedOutLeavesNothingBehind(t *testing.T) {
 	}
 	t.Run("one", func(t *testing.T) { play(t, false) })
 	t.Run("two at once", func(t *testing.T) {
-		if knownbug.Shows(t, "CO4", "the voters are a d e") {
-			return
-		}
 		play(t, true)
 	})
 }

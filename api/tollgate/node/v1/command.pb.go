@@ -49,6 +49,7 @@ type Command struct {
 	//	*Command_PutRegion
 	//	*Command_RetireRegion
 	//	*Command_RootToken
+	//	*Command_EndRestoredSessions
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -249,6 +250,15 @@ func (x *Command) GetRootToken() []byte {
 	return nil
 }
 
+func (x *Command) GetEndRestoredSessions() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_EndRestoredSessions); ok {
+			return x.EndRestoredSessions
+		}
+	}
+	return false
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -324,6 +334,11 @@ type Command_RootToken struct {
 	RootToken []byte `protobuf:"bytes,1040,opt,name=root_token,json=rootToken,proto3,oneof"`
 }
 
+type Command_EndRestoredSessions struct {
+	// Ends every session, unless that has been done since the last restore. Since format 10.
+	EndRestoredSessions bool `protobuf:"varint,1310,opt,name=end_restored_sessions,json=endRestoredSessions,proto3,oneof"`
+}
+
 func (*Command_Edit) isCommand_Kind() {}
 
 func (*Command_Import) isCommand_Kind() {}
@@ -355,6 +370,8 @@ func (*Command_PutRegion) isCommand_Kind() {}
 func (*Command_RetireRegion) isCommand_Kind() {}
 
 func (*Command_RootToken) isCommand_Kind() {}
+
+func (*Command_EndRestoredSessions) isCommand_Kind() {}
 
 // Reopening names a ReopenLimitsRequest.
 type Reopening struct {
@@ -1061,8 +1078,10 @@ type Head struct {
 	HomesDue int64 `protobuf:"varint,71,opt,name=homes_due,json=homesDue,proto3" json:"homes_due,omitempty"`
 	// The regions that are retired, so that a restore gives their keepers no place.
 	RetiredRegions []string `protobuf:"bytes,810,rep,name=retired_regions,json=retiredRegions,proto3" json:"retired_regions,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The version that last ended the sessions which a restore had brought back. Since format 10.
+	RestoredSessionsEnded uint64 `protobuf:"varint,1310,opt,name=restored_sessions_ended,json=restoredSessionsEnded,proto3" json:"restored_sessions_ended,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Head) Reset() {
@@ -1254,6 +1273,13 @@ func (x *Head) GetRetiredRegions() []string {
 		return x.RetiredRegions
 	}
 	return nil
+}
+
+func (x *Head) GetRestoredSessionsEnded() uint64 {
+	if x != nil {
+		return x.RestoredSessionsEnded
+	}
+	return 0
 }
 
 // HeldTurns is what one tenant has been given in one line of turns, since it last had none there.
@@ -1613,7 +1639,7 @@ var File_tollgate_node_v1_command_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1etollgate/node/v1/command.proto\x12\x10tollgate.node.v1\x1a\x1btollgate/node/v1/feed.proto\x1a\x1ctollgate/node/v1/quota.proto\x1a\x1dtollgate/node/v1/replog.proto\x1a\x1dtollgate/node/v1/update.proto\x1a\x1ctollgate/node/v1/usage.proto\x1a\x17tollgate/v1/admin.proto\x1a\x18tollgate/v1/change.proto\x1a\x18tollgate/v1/region.proto\"\xab\a\n" +
+	"\x1etollgate/node/v1/command.proto\x12\x10tollgate.node.v1\x1a\x1btollgate/node/v1/feed.proto\x1a\x1ctollgate/node/v1/quota.proto\x1a\x1dtollgate/node/v1/replog.proto\x1a\x1dtollgate/node/v1/update.proto\x1a\x1ctollgate/node/v1/usage.proto\x1a\x17tollgate/v1/admin.proto\x1a\x18tollgate/v1/change.proto\x1a\x18tollgate/v1/region.proto\"\xe2\a\n" +
 	"\aCommand\x120\n" +
 	"\x06author\x18\x01 \x01(\v2\x18.tollgate.node.v1.AuthorR\x06author\x12:\n" +
 	"\treopening\x18\x90\x03 \x01(\v2\x1b.tollgate.node.v1.ReopeningR\treopening\x12,\n" +
@@ -1636,7 +1662,9 @@ const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	"put_region\x18\xa1\x06 \x01(\v2\x1d.tollgate.v1.PutRegionRequestH\x00R\tputRegion\x12;\n" +
 	"\rretire_region\x18\xa2\x06 \x01(\v2\x13.tollgate.v1.RegionH\x00R\fretireRegion\x12 \n" +
 	"\n" +
-	"root_token\x18\x90\b \x01(\fH\x00R\trootTokenB\x06\n" +
+	"root_token\x18\x90\b \x01(\fH\x00R\trootToken\x125\n" +
+	"\x15end_restored_sessions\x18\x9e\n" +
+	" \x01(\bH\x00R\x13endRestoredSessionsB\x06\n" +
 	"\x04kindJ\x04\b\b\x10\t\"3\n" +
 	"\tReopening\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
@@ -1687,7 +1715,7 @@ const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	"\x10_previous_digest\"H\n" +
 	"\bNewToken\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12(\n" +
-	"\x05token\x18\x02 \x01(\v2\x12.tollgate.v1.TokenR\x05token\"\xe0\x06\n" +
+	"\x05token\x18\x02 \x01(\v2\x12.tollgate.v1.TokenR\x05token\"\x99\a\n" +
 	"\x04Head\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x126\n" +
 	"\bposition\x18\x02 \x01(\v2\x1a.tollgate.node.v1.PositionR\bposition\x12\x18\n" +
@@ -1715,7 +1743,9 @@ const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	"\faudit_latest\x18\xf4\x03 \x01(\x03R\vauditLatest\x12\x1b\n" +
 	"\thas_homes\x18F \x01(\bR\bhasHomes\x12\x1b\n" +
 	"\thomes_due\x18G \x01(\x03R\bhomesDue\x12(\n" +
-	"\x0fretired_regions\x18\xaa\x06 \x03(\tR\x0eretiredRegionsJ\x04\b\n" +
+	"\x0fretired_regions\x18\xaa\x06 \x03(\tR\x0eretiredRegions\x127\n" +
+	"\x17restored_sessions_ended\x18\x9e\n" +
+	" \x01(\x04R\x15restoredSessionsEndedJ\x04\b\n" +
 	"\x10\vJ\x04\b\v\x10\f\"s\n" +
 	"\tHeldTurns\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12 \n" +
@@ -1845,6 +1875,7 @@ func file_tollgate_node_v1_command_proto_init() {
 		(*Command_PutRegion)(nil),
 		(*Command_RetireRegion)(nil),
 		(*Command_RootToken)(nil),
+		(*Command_EndRestoredSessions)(nil),
 	}
 	file_tollgate_node_v1_command_proto_msgTypes[6].OneofWrappers = []any{}
 	file_tollgate_node_v1_command_proto_msgTypes[8].OneofWrappers = []any{}

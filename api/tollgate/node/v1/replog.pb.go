@@ -791,7 +791,9 @@ type Proposal struct {
 	//	*Proposal_ConfirmTime
 	//	*Proposal_Witness
 	//	*Proposal_DemoteRegion
-	Kind          isProposal_Kind `protobuf_oneof:"kind"`
+	Kind isProposal_Kind `protobuf_oneof:"kind"`
+	// With `demote_region`: how many regions voted when the proposer judged it safe. It is refused if fewer are meant to. Since format 10.
+	VotingRegions uint32 `protobuf:"varint,1310,opt,name=voting_regions,json=votingRegions,proto3" json:"voting_regions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -966,6 +968,13 @@ func (x *Proposal) GetDemoteRegion() string {
 		}
 	}
 	return ""
+}
+
+func (x *Proposal) GetVotingRegions() uint32 {
+	if x != nil {
+		return x.VotingRegions
+	}
+	return 0
 }
 
 type isProposal_Kind interface {
@@ -1760,7 +1769,7 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\x03seq\x18\x06 \x01(\x04R\x03seq\x12\x12\n" +
 	"\x04time\x18\a \x01(\x03R\x04time\x12\x12\n" +
 	"\x04term\x18\b \x01(\x04R\x04term\x12\x14\n" +
-	"\x05moved\x182 \x01(\bR\x05moved\"\xb3\x04\n" +
+	"\x05moved\x182 \x01(\bR\x05moved\"\xdb\x04\n" +
 	"\bProposal\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x10\n" +
@@ -1780,7 +1789,9 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\fconfirm_time\x18\n" +
 	" \x01(\v2\".tollgate.node.v1.TimeConfirmationH\x00R\vconfirmTime\x12\x1b\n" +
 	"\awitness\x18\xdc\x01 \x01(\x04H\x00R\awitness\x12&\n" +
-	"\rdemote_region\x18\xd9\x04 \x01(\tH\x00R\fdemoteRegionB\x06\n" +
+	"\rdemote_region\x18\xd9\x04 \x01(\tH\x00R\fdemoteRegion\x12&\n" +
+	"\x0evoting_regions\x18\x9e\n" +
+	" \x01(\rR\rvotingRegionsB\x06\n" +
 	"\x04kind\"6\n" +
 	"\bRecovery\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x16\n" +

@@ -114,6 +114,9 @@ const (
 	AdminServiceRetireRegionProcedure = "/tollgate.v1.AdminService/RetireRegion"
 	// AdminServiceVouchProcedure is the fully-qualified name of the AdminService's Vouch RPC.
 	AdminServiceVouchProcedure = "/tollgate.v1.AdminService/Vouch"
+	// AdminServiceEndRestoredSessionsProcedure is the fully-qualified name of the AdminService's
+	// EndRestoredSessions RPC.
+	AdminServiceEndRestoredSessionsProcedure = "/tollgate.v1.AdminService/EndRestoredSessions"
 	// AdminServiceConfirmTimeProcedure is the fully-qualified name of the AdminService's ConfirmTime
 	// RPC.
 	AdminServiceConfirmTimeProcedure = "/tollgate.v1.AdminService/ConfirmTime"
@@ -189,6 +192,8 @@ type AdminServiceClient interface {
 	// Vouch tells this keeper that its disk is neither old nor emptied, so that it stops waiting
 	// for voters that will not return. Vouching for a bad disk can lose saved changes.
 	Vouch(context.Context, *connect.Request[v1.VouchRequest]) (*connect.Response[v1.VouchResponse], error)
+	// EndRestoredSessions ends every session, once for each restore. Nothing tells which had been ended since the backup.
+	EndRestoredSessions(context.Context, *connect.Request[v1.EndRestoredSessionsRequest]) (*connect.Response[v1.EndRestoredSessionsResponse], error)
 	// ConfirmTime says that the keepers' clocks are right, and moves the log's time to them.
 	ConfirmTime(context.Context, *connect.Request[v1.ConfirmTimeRequest]) (*connect.Response[v1.ConfirmTimeResponse], error)
 	// RaiseFormat ends an upgrade: the new release's kinds of change can be used, and no node can go back.
@@ -413,6 +418,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("Vouch")),
 			connect.WithClientOptions(opts...),
 		),
+		endRestoredSessions: connect.NewClient[v1.EndRestoredSessionsRequest, v1.EndRestoredSessionsResponse](
+			httpClient,
+			baseURL+AdminServiceEndRestoredSessionsProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("EndRestoredSessions")),
+			connect.WithClientOptions(opts...),
+		),
 		confirmTime: connect.NewClient[v1.ConfirmTimeRequest, v1.ConfirmTimeResponse](
 			httpClient,
 			baseURL+AdminServiceConfirmTimeProcedure,
@@ -436,43 +447,44 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 
 // adminServiceClient implements AdminServiceClient.
 type adminServiceClient struct {
-	apply              *connect.Client[v1.ApplyRequest, v1.ApplyResponse]
-	_import            *connect.Client[v1.ImportRequest, v1.ImportResponse]
-	enforce            *connect.Client[v1.EnforceRequest, v1.EnforceResponse]
-	undo               *connect.Client[v1.UndoRequest, v1.UndoResponse]
-	explain            *connect.Client[v1.ExplainRequest, v1.ExplainResponse]
-	why                *connect.Client[v1.WhyRequest, v1.WhyResponse]
-	status             *connect.Client[v1.StatusRequest, v1.StatusResponse]
-	listTenants        *connect.Client[v1.ListTenantsRequest, v1.ListTenantsResponse]
-	listKeys           *connect.Client[v1.ListKeysRequest, v1.ListKeysResponse]
-	getKey             *connect.Client[v1.GetKeyRequest, v1.GetKeyResponse]
-	findUnknownKeys    *connect.Client[v1.FindUnknownKeysRequest, v1.FindUnknownKeysResponse]
-	listRules          *connect.Client[v1.ListRulesRequest, v1.ListRulesResponse]
-	listLimits         *connect.Client[v1.ListLimitsRequest, v1.ListLimitsResponse]
-	listPlans          *connect.Client[v1.ListPlansRequest, v1.ListPlansResponse]
-	listIssuers        *connect.Client[v1.ListIssuersRequest, v1.ListIssuersResponse]
-	listReservedScopes *connect.Client[v1.ListReservedScopesRequest, v1.ListReservedScopesResponse]
-	listSessions       *connect.Client[v1.ListSessionsRequest, v1.ListSessionsResponse]
-	quota              *connect.Client[v1.QuotaRequest, v1.QuotaResponse]
-	listUsage          *connect.Client[v1.ListUsageRequest, v1.ListUsageResponse]
-	writeOffUsage      *connect.Client[v1.WriteOffUsageRequest, v1.WriteOffUsageResponse]
-	traffic            *connect.Client[v1.TrafficRequest, v1.TrafficResponse]
-	shadowRules        *connect.Client[v1.ShadowRulesRequest, v1.ShadowRulesResponse]
-	reopenLimits       *connect.Client[v1.ReopenLimitsRequest, v1.ReopenLimitsResponse]
-	listAudit          *connect.Client[v1.ListAuditRequest, v1.ListAuditResponse]
-	createToken        *connect.Client[v1.CreateTokenRequest, v1.CreateTokenResponse]
-	revokeToken        *connect.Client[v1.RevokeTokenRequest, v1.RevokeTokenResponse]
-	listTokens         *connect.Client[v1.ListTokensRequest, v1.ListTokensResponse]
-	whoAmI             *connect.Client[v1.WhoAmIRequest, v1.WhoAmIResponse]
-	addMember          *connect.Client[v1.AddMemberRequest, v1.AddMemberResponse]
-	promoteMember      *connect.Client[v1.PromoteMemberRequest, v1.PromoteMemberResponse]
-	removeMember       *connect.Client[v1.RemoveMemberRequest, v1.RemoveMemberResponse]
-	putRegion          *connect.Client[v1.PutRegionRequest, v1.PutRegionResponse]
-	retireRegion       *connect.Client[v1.RetireRegionRequest, v1.RetireRegionResponse]
-	vouch              *connect.Client[v1.VouchRequest, v1.VouchResponse]
-	confirmTime        *connect.Client[v1.ConfirmTimeRequest, v1.ConfirmTimeResponse]
-	raiseFormat        *connect.Client[v1.RaiseFormatRequest, v1.RaiseFormatResponse]
-	backup             *connect.Client[v1.BackupRequest, v1.BackupResponse]
+	apply               *connect.Client[v1.ApplyRequest, v1.ApplyResponse]
+	_import             *connect.Client[v1.ImportRequest, v1.ImportResponse]
+	enforce             *connect.Client[v1.EnforceRequest, v1.EnforceResponse]
+	undo                *connect.Client[v1.UndoRequest, v1.UndoResponse]
+	explain             *connect.Client[v1.ExplainRequest, v1.ExplainResponse]
+	why                 *connect.Client[v1.WhyRequest, v1.WhyResponse]
+	status              *connect.Client[v1.StatusRequest, v1.StatusResponse]
+	listTenants         *connect.Client[v1.ListTenantsRequest, v1.ListTenantsResponse]
+	listKeys            *connect.Client[v1.ListKeysRequest, v1.ListKeysResponse]
+	getKey              *connect.Client[v1.GetKeyRequest, v1.GetKeyResponse]
+	findUnknownKeys     *connect.Client[v1.FindUnknownKeysRequest, v1.FindUnknownKeysResponse]
+	listRules           *connect.Client[v1.ListRulesRequest, v1.ListRulesResponse]
+	listLimits          *connect.Client[v1.ListLimitsRequest, v1.ListLimitsResponse]
+	listPlans           *connect.Client[v1.ListPlansRequest, v1.ListPlansResponse]
+	listIssuers         *connect.Client[v1.ListIssuersRequest, v1.ListIssuersResponse]
+	listReservedScopes  *connect.Client[v1.ListReservedScopesRequest, v1.ListReservedScopesResponse]
+	listSessions        *connect.Client[v1.ListSessionsRequest, v1.ListSessionsResponse]
+	quota               *connect.Client[v1.QuotaRequest, v1.QuotaResponse]
+	listUsage           *connect.Client[v1.ListUsageRequest, v1.ListUsageResponse]
+	writeOffUsage       *connect.Client[v1.WriteOffUsageRequest, v1.WriteOffUsageResponse]
+	traffic             *connect.Client[v1.TrafficRequest, v1.TrafficResponse]
+	shadowRules         *connect.Client[v1.ShadowRulesRequest, v1.ShadowRulesResponse]
+	reopenLimits        *connect.Client[v1.ReopenLimitsRequest, v1.ReopenLimitsResponse]
+	listAudit           *connect.Client[v1.ListAuditRequest, v1.ListAuditResponse]
+	createToken         *connect.Client[v1.CreateTokenRequest, v1.CreateTokenResponse]
+	revokeToken         *connect.Client[v1.RevokeTokenRequest, v1.RevokeTokenResponse]
+	listTokens          *connect.Client[v1.ListTokensRequest, v1.ListTokensResponse]
+	whoAmI              *connect.Client[v1.WhoAmIRequest, v1.WhoAmIResponse]
+	addMember           *connect.Client[v1.AddMemberRequest, v1.AddMemberResponse]
+	promoteMember       *connect.Client[v1.PromoteMemberRequest, v1.PromoteMemberResponse]
+	removeMember        *connect.Client[v1.RemoveMemberRequest, v1.RemoveMemberResponse]
+	putRegion           *connect.Client[v1.PutRegionRequest, v1.PutRegionResponse]
+	retireRegion        *connect.Client[v1.RetireRegionRequest, v1.RetireRegionResponse]
+	vouch               *connect.Client[v1.VouchRequest, v1.VouchResponse]
+	endRestoredSessions *connect.Client[v1.EndRestoredSessionsRequest, v1.EndRestoredSessionsResponse]
+	confirmTime         *connect.Client[v1.ConfirmTimeRequest, v1.ConfirmTimeResponse]
+	raiseFormat         *connect.Client[v1.RaiseFormatRequest, v1.RaiseFormatResponse]
+	backup              *connect.Client[v1.BackupRequest, v1.BackupResponse]
 }
 
 // Apply calls tollgate.v1.AdminService.Apply.
@@ -645,6 +657,11 @@ func (c *adminServiceClient) Vouch(ctx context.Context, req *connect.Request[v1.
 	return c.vouch.CallUnary(ctx, req)
 }
 
+// EndRestoredSessions calls tollgate.v1.AdminService.EndRestoredSessions.
+func (c *adminServiceClient) EndRestoredSessions(ctx context.Context, req *connect.Request[v1.EndRestoredSessionsRequest]) (*connect.Response[v1.EndRestoredSessionsResponse], error) {
+	return c.endRestoredSessions.CallUnary(ctx, req)
+}
+
 // ConfirmTime calls tollgate.v1.AdminService.ConfirmTime.
 func (c *adminServiceClient) ConfirmTime(ctx context.Context, req *connect.Request[v1.ConfirmTimeRequest]) (*connect.Response[v1.ConfirmTimeResponse], error) {
 	return c.confirmTime.CallUnary(ctx, req)
@@ -725,6 +742,8 @@ type AdminServiceHandler interface {
 	// Vouch tells this keeper that its disk is neither old nor emptied, so that it stops waiting
 	// for voters that will not return. Vouching for a bad disk can lose saved changes.
 	Vouch(context.Context, *connect.Request[v1.VouchRequest]) (*connect.Response[v1.VouchResponse], error)
+	// EndRestoredSessions ends every session, once for each restore. Nothing tells which had been ended since the backup.
+	EndRestoredSessions(context.Context, *connect.Request[v1.EndRestoredSessionsRequest]) (*connect.Response[v1.EndRestoredSessionsResponse], error)
 	// ConfirmTime says that the keepers' clocks are right, and moves the log's time to them.
 	ConfirmTime(context.Context, *connect.Request[v1.ConfirmTimeRequest]) (*connect.Response[v1.ConfirmTimeResponse], error)
 	// RaiseFormat ends an upgrade: the new release's kinds of change can be used, and no node can go back.
@@ -945,6 +964,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("Vouch")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceEndRestoredSessionsHandler := connect.NewUnaryHandler(
+		AdminServiceEndRestoredSessionsProcedure,
+		svc.EndRestoredSessions,
+		connect.WithSchema(adminServiceMethods.ByName("EndRestoredSessions")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceConfirmTimeHandler := connect.NewUnaryHandler(
 		AdminServiceConfirmTimeProcedure,
 		svc.ConfirmTime,
@@ -1033,6 +1058,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceRetireRegionHandler.ServeHTTP(w, r)
 		case AdminServiceVouchProcedure:
 			adminServiceVouchHandler.ServeHTTP(w, r)
+		case AdminServiceEndRestoredSessionsProcedure:
+			adminServiceEndRestoredSessionsHandler.ServeHTTP(w, r)
 		case AdminServiceConfirmTimeProcedure:
 			adminServiceConfirmTimeHandler.ServeHTTP(w, r)
 		case AdminServiceRaiseFormatProcedure:
@@ -1182,6 +1209,10 @@ func (UnimplementedAdminServiceHandler) RetireRegion(context.Context, *connect.R
 
 func (UnimplementedAdminServiceHandler) Vouch(context.Context, *connect.Request[v1.VouchRequest]) (*connect.Response[v1.VouchResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tollgate.v1.AdminService.Vouch is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) EndRestoredSessions(context.Context, *connect.Request[v1.EndRestoredSessionsRequest]) (*connect.Response[v1.EndRestoredSessionsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tollgate.v1.AdminService.EndRestoredSessions is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) ConfirmTime(context.Context, *connect.Request[v1.ConfirmTimeRequest]) (*connect.Response[v1.ConfirmTimeResponse], error) {
