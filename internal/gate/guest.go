@@ -36,7 +36,7 @@ func (v *guest) take(g *Gate, c *hop.Charge, now clock.Instant) {
 	v.Version, v.Needs, v.arrived, v.lacked, v.Limits = c.Version, c.Edited, now.Mono-c.Waited, 0, v.Limits[:0]
 	for i := range c.Items {
 		item := &c.Items[i]
-		v.Limits = append(v.Limits, policy.Limit{Account: item.Account, Slot: item.Slot, Shadow: item.Shadow, WaitMs: item.WaitMs})
+		v.Limits = append(v.Limits, policy.Limit{Account: item.Account, Slot: item.Slot, Shadow: item.Shadow, PerSubject: item.PerSubject, WaitMs: item.WaitMs})
 	}
 	v.items = v.items[:0]
 	for i := range c.Items {
@@ -156,10 +156,8 @@ func (g *Gate) maySendBack(a *Answer) bool {
 // It must be decided again: this gate may have told the others all that it owes for the shadow's calls.
 func (g *Gate) hasEnforced(items []grant.Item) bool {
 	for i := range items {
-		if item := &items[i]; item.Shadow {
-			if own, _ := g.quota.Table().Quote(item.Account); own.Quoted && !own.Shadow && !g.takesLateCount(item, g.clock.Now()) {
-				return true
-			}
+		if item := &items[i]; item.Shadow && g.isEnforced(item.Account) && !g.takesLateCount(item, g.clock.Now()) {
+			return true
 		}
 	}
 	return false

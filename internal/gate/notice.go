@@ -15,7 +15,7 @@ import (
 // only if a gate of the roster has its count, or the log has a notice that this process is in arrears (ledger/arrears.go).
 // A front that reaches no gate, or a gate that the roster lacks, has its first calls wait for that. With no log to be had either, they get 503.
 //
-// A gate of the roster gives notice of its debts too, but has no call wait.
+// The roster answers only for tenants' counts. So a gate of the roster has calls wait too, before it owes a subject's.
 
 const (
 	// A notice is good for noticeTerm, and is renewed when half of that is left. If its gate dies, the windows that begin within it lack counts.
@@ -24,6 +24,8 @@ const (
 	notedWithin = 900 * time.Millisecond
 	// lookForNoteEvery is how often each of them looks.
 	lookForNoteEvery = 10 * time.Millisecond
+	// noticeHeldFor is how long after a call has looked a notice stays open, though nothing is owed.
+	noticeHeldFor = 10 * lookForNoteEvery
 )
 
 // A notice is what a gate wants the log to know of its arrears.
@@ -63,6 +65,12 @@ func (g *Gate) isListed() bool {
 // needsNotice reports whether the gate may allow a shadow's calls only under a notice.
 func (g *Gate) needsNotice() bool { return !g.quota.Table().Deal().BeforeFormat10() && !g.isListed() }
 
+// needsNoticeFor reports whether the gate may owe a call's counts only under a notice.
+func (g *Gate) needsNoticeFor(a *Answer) bool {
+	hasSubjects, _ := a.subjectLimits()
+	return g.needsNotice() || hasSubjects && !g.quota.Table().Deal().BeforeFormat10()
+}
+
 // isNoted reports whether the log has a notice that covers a call. If not it has one sent, and says until when to wait for that.
 // The caller holds noticeMu, so that the notice is not called paid before the call is among the debts.
 func (g *Gate) isNoted(a *Answer, now clock.Instant) (noted bool, awaitUntil time.Duration) {
@@ -77,14 +85,15 @@ func (g *Gate) isNoted(a *Answer, now clock.Instant) (noted bool, awaitUntil tim
 		}
 	}
 	n.extend(now, shadows)
-	n.heldUntil = now.Mono + 10*lookForNoteEvery
+	n.heldUntil = now.Mono + noticeHeldFor
 	row := table.Deal().ArrearsOf(table.Incarnation())
 	stands := !row.GetPaid() && account.Time(row.GetUntil()) >= max(n.first, account.TimeOf(now.Wall)+1)
-	if stands && account.Time(row.Until) >= n.awaited {
+	if account.Time(row.GetUntil()) >= n.awaited {
 		n.awaitedUntil = 0
 	}
 	if stands && namesAll(row.Accounts, shadows) {
-		return true, 0
+		// An enforcement that came before the notice does not wait for it. The call is about to be decided by that.
+		return !slices.ContainsFunc(shadows, g.isEnforced), a.arrived + notedWithin
 	}
 	if n.awaitedUntil == 0 {
 		n.awaited, n.awaitedUntil = n.until, now.Mono+notedWithin
@@ -92,17 +101,30 @@ func (g *Gate) isNoted(a *Answer, now clock.Instant) (noted bool, awaitUntil tim
 	return false, min(n.awaitedUntil, a.arrived+notedWithin)
 }
 
-// allowShadows runs allow, under noticeMu, if the gate may allow a call that no gate of the roster counts. Otherwise the call waits, or is refused.
-func (g *Gate) allowShadows(a *Answer, mayWait bool, allow func()) (allowed bool) {
+// isEnforced goes by the table, which has an edit before the policy does.
+func (g *Gate) isEnforced(id uint32) bool {
+	own, _ := g.quota.Table().Quote(id)
+	return own.Quoted && !own.Shadow
+}
+
+// underNotice runs owe, under noticeMu, if the gate may owe a call's counts. If not, it says until when to wait for that.
+func (g *Gate) underNotice(a *Answer, now clock.Instant, owe func()) (ran bool, awaitUntil time.Duration) {
 	g.arrears.noticeMu.Lock()
 	defer g.arrears.noticeMu.Unlock()
-	var until time.Duration
-	if allowed = !g.needsNotice(); !allowed {
-		allowed, until = g.isNoted(a, a.At)
+	if ran = !g.needsNoticeFor(a); !ran {
+		ran, awaitUntil = g.isNoted(a, now)
 	}
+	if ran {
+		owe()
+	}
+	return ran, awaitUntil
+}
+
+// allowShadows is underNotice, for a call that has not been paid for. If allow is not run the call waits, or is refused.
+func (g *Gate) allowShadows(a *Answer, mayWait bool, allow func()) (allowed bool) {
+	allowed, until := g.underNotice(a, a.At, allow)
 	switch {
 	case allowed:
-		allow()
 	case mayWait && a.At.Mono < until:
 		a.state = lacksNotice
 	default:
@@ -117,13 +139,12 @@ func (a *Answer) hasShadow() bool {
 
 // awaitNotice decides a call afresh once the log knows of the gate, or has taken too long.
 func (g *Gate) awaitNotice(c *Call, a *Answer) {
+	isOutdated := func(l policy.Limit) bool { return l.Shadow && g.isEnforced(l.Account) }
 	for waits := true; waits; {
 		time.Sleep(lookForNoteEvery)
 		now := g.clock.Now()
-		g.arrears.noticeMu.Lock()
-		_, until := g.isNoted(a, now)
-		g.arrears.noticeMu.Unlock()
-		waits = now.Mono < until && g.needsNotice()
+		mayOwe, until := g.underNotice(a, now, func() {})
+		waits = !mayOwe && now.Mono < until && !slices.ContainsFunc(a.Limits, isOutdated)
 	}
 	g.judgeAside(c, a)
 	g.charge(a, true)

@@ -2,6 +2,7 @@ package gate
 
 import (
 	"cmp"
+	"fmt"
 	"sync"
 	"testing"
 	"time"
@@ -11,7 +12,6 @@ import (
 	"github.com/tollgate/tollgate/internal/hop"
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/quota/account"
-	"github.com/tollgate/tollgate/lab/knownbug"
 	"github.com/tollgate/tollgate/lab/virtual"
 )
 
@@ -108,19 +108,59 @@ func TestAShadowsCallIsAllowedOnlyWhereTheLogCanLookForIt(t *testing.T) {
 	})
 }
 
-// If the gate died now, or the shadow were enforced, nothing would wait for the subject's count.
+// Otherwise nothing would wait for the subject's count, if the gate died or the shadow were enforced.
 func TestAGateOwesNoSubjectsCountUnknownToTheLog(t *testing.T) {
-	if knownbug.Shows(t, "RC4", "is owed, and the log has no notice") {
-		return
+	const logTakes = 6 * hop.Timeout
+	faults := map[string]func(*region) (called bench){
+		"the owner declines":          func(r *region) bench { r.owner.guests.close(); return r.second },
+		"the owner stalls":            func(r *region) bench { r.stalls <- 15 * hop.Timeout; return r.second },
+		"the gate stands in for that": func(r *region) bench { r.owner.guests.close(); return r.front },
 	}
-	virtual.Test(t, func(t *testing.T) {
-		r := newRegionInFormat10(t, &tollgatev1.Limit{Shadow: true, Per: "key", Scope: "region"})
-		time.Sleep(2 * time.Second) // so that every lease runs out
-		r.second.prove(1, 11, 0)
-		if r.second.Decide(callWith(0, 0), new(Answer)); r.second.arrears.calls.Load() > 0 && !r.owner.quota.Table().Deal().HasArrears() {
-			t.Error("a call is owed, and the log has no notice")
+	endings := map[string]func(r *region, called bench) (owed int64){
+		"the log notes it": func(r *region, called bench) int64 {
+			time.AfterFunc(logTakes, func() { r.note(r.second) })
+			called.callTaking(policy.Allowed, logTakes, logTakes+noticeHeldFor)
+			called.callTaking(policy.Allowed, 0, 0)
+			return 2
+		},
+		"the log has no leader": func(r *region, called bench) int64 {
+			called.callTaking(policy.QuotaUnavailable, notedWithin, notedWithin+lookForNoteEvery)
+			return 0
+		},
+		"an enforcement comes first": func(r *region, called bench) int64 {
+			time.AfterFunc(logTakes, func() {
+				r.second.putEachKey(13, false)
+				r.note(r.second)
+			})
+			called.callTaking(policy.QuotaUnavailable, logTakes, logTakes+hop.Patience+lookForNoteEvery)
+			return 0
+		},
+		"the call has no room to wait": func(r *region, _ bench) int64 {
+			for _, want := range []policy.Reason{policy.QuotaUnavailable, policy.Allowed} {
+				c, a := callWith(0, 0), new(Answer)
+				if c.Places = NewPlaces(0); !r.second.Check(c, r.second.Now(), a) || a.Reason != want {
+					r.front.Errorf("got %q; want %q", a.Reason, want)
+				}
+				r.note(r.second)
+			}
+			return 1
+		},
+	}
+	for fault, begin := range faults {
+		for ending, end := range endings {
+			for _, allShadows := range []bool{true, false} {
+				t.Run(fmt.Sprintf("%s/%s/all shadows %v", fault, ending, allShadows), func(t *testing.T) {
+					virtual.Test(t, func(t *testing.T) {
+						r := newRegionInFormat10(t, &tollgatev1.Limit{Shadow: allShadows})
+						r.addShadowForEachKey(t)
+						if want, owed := end(r, begin(r)), r.second.arrears.calls.Load(); owed != want {
+							t.Errorf("%d calls are owed; want %d", owed, want)
+						}
+					})
+				})
+			}
 		}
-	})
+	}
 }
 
 func TestAFrontThatIsStoppingFallsIntoNoArrears(t *testing.T) {

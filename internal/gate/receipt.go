@@ -93,7 +93,9 @@ func (g *Gate) takeLatePayment(c *Call, a *Answer) {
 func (g *Gate) takeLateRefusal(c *Call, a *Answer) {
 	again := hop.HasUnits(&a.bill) && g.clock.Now().Mono-a.errand.firstDue < longestTrip
 	if !again && hop.AsksAgain(&a.bill) {
-		again = g.pauseForCounts(a, a.bill.RetryIn)
+		if again = g.pauseForCounts(a, a.bill.RetryIn); again && a.mayOweSubjects() {
+			a.endTrip() // the owner may decline again and again, while the gate that stands in waits for the log
+		}
 	}
 	switch g.judgeAside(c, a); {
 	case again:
@@ -131,7 +133,7 @@ func (g *Gate) goWithoutReceipt(c *Call, a *Answer) {
 	} else if g.needsNotice() { // another gate answers sooner than the log
 		g.chargeAgain(a)
 	} else {
-		g.chargeNowhere(a, false)
+		g.chargeNowhere(a, true)
 	}
 }
 

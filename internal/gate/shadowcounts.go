@@ -1,12 +1,15 @@
 package gate
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"github.com/tollgate/tollgate/internal/hop"
 	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/subject"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 )
 
@@ -14,18 +17,51 @@ import (
 // call or pay twice. So it pays for the call itself, and then sends just the shadows to the gate that counts subjects.
 //
 // The answer waits for that count, which could otherwise arrive after the shadow had been enforced and spent.
-// If the count fails, the call is allowed all the same, and the gate owes it (arrears.go).
+// If the count fails, the gate owes it (arrears.go), and allows the call once the log has noted that (notice.go).
 
 // isPaidHere reports whether a call that waits is paid for, and lacks only its shadows' count.
 func (a *Answer) isPaidHere() bool { return a.errand != nil && len(a.errand.paidFor) > 0 }
 
-// counterOfShadows returns the gate to ask for the subjects' counts that a call's bill lacks, or nil.
-func (g *Gate) counterOfShadows(a *Answer) *ledger.Gate {
-	isPerSubject := func(i int) bool { return a.Limits[i].PerSubject }
-	if a.isGuest() || !a.mayTravel() || !slices.ContainsFunc(a.bill.Uncounted, isPerSubject) {
+// placeUncounted goes on with a call that has shadows which this gate cannot count. If any is for each subject, the call
+// has yet to be paid for. It returns the gate that is to count those, or nil if this one owes them or has not paid.
+func (g *Gate) placeUncounted(a *Answer, items []grant.Item, mayWait bool) (counter *ledger.Gate) {
+	b := &a.bill
+	if b.Outcome != grant.Paid {
+		if mayWait && !a.isGuest() && a.mayTravel() {
+			counter = g.counterOf(a)
+		}
+		if counter == nil {
+			g.chargeInArrears(a, items, mayWait)
+			return nil
+		}
+		g.chargeItems(a, items, mayWait)
+	}
+	for _, i := range b.Uncounted {
+		if !items[i].PerSubject {
+			g.owe(hop.Item{Item: items[i], Slot: a.Limits[i].Slot}, a.At)
+		}
+	}
+	if !slices.ContainsFunc(b.Uncounted, func(i int) bool { return items[i].PerSubject }) {
 		return nil
 	}
-	return g.counterOf(a)
+	return counter
+}
+
+// chargeInArrears charges a call and owes its subjects' counts, if the log has noted that. Until then the bill asks again.
+func (g *Gate) chargeInArrears(a *Answer, items []grant.Item, mayWait bool) {
+	b := &a.bill
+	charged, awaitUntil := g.underNotice(a, a.At, func() {
+		g.chargeItems(a, items, mayWait)
+		for _, i := range b.Uncounted {
+			g.oweLocked(hop.Item{Item: items[i], Slot: a.Limits[i].Slot}, a.At)
+		}
+	})
+	if charged {
+		return
+	}
+	if hop.AskAgain(b, subject.AskAgainIn); a.At.Mono >= awaitUntil {
+		b.RetryIn = 0
+	}
 }
 
 // leaveShadowsTo makes a charge due that has only those counts.
@@ -64,17 +100,17 @@ func (g *Gate) takeLateCount(c *Call, a *Answer) {
 		if e.Result == hop.Lost {
 			g.courier.CountLost()
 		}
-		if isEnforcedNow := e.Result == hop.Billed || e.Only; isEnforcedNow {
+		if isRefused := e.Result == hop.Billed || e.Only; isRefused || !g.awaitOwing(a) {
 			g.judgeAside(c, a)
 			a.forfeit()
 		} else {
-			g.oweShadows(a)
 			g.takeLatePayment(c, a)
 		}
 	}
 }
 
-// countAgain makes a count due again that was sent back because a shadow has been enforced. Once this gate knows which, the call must fit that.
+// countAgain makes a count due again that was sent back, because its subjects are on the move or a shadow has been enforced.
+// Once this gate knows which shadow, the call must fit that.
 func (g *Gate) countAgain(a *Answer) {
 	e := a.errand
 	for i := range e.Items {
@@ -82,17 +118,33 @@ func (g *Gate) countAgain(a *Answer) {
 			item.Shadow, e.Only = false, true
 		}
 	}
-	a.state, e.Made = dueAtOwner, account.TimeOf(g.clock.Now().Wall)
+	a.At = g.clock.Now()
+	a.state, e.to, e.Made = dueAtOwner, cmp.Or(g.counterOf(a), e.to), account.TimeOf(a.At.Wall)
 }
 
-// answerUncounted allows a call that has no room to wait for its count.
+// answerUncounted answers a call that has no room to wait for its count.
 func (g *Gate) answerUncounted(a *Answer) {
-	g.oweShadows(a)
-	g.answerByBill(a)
+	if owes, _ := g.oweShadows(a, a.At); owes {
+		g.answerByBill(a)
+	} else {
+		a.forfeit()
+	}
 }
 
-func (g *Gate) oweShadows(a *Answer) {
-	for _, item := range a.errand.Items {
-		g.owe(item, a.At)
+// awaitOwing is oweShadows, for a call that can wait for the log.
+func (g *Gate) awaitOwing(a *Answer) (owes bool) {
+	for ; ; time.Sleep(lookForNoteEvery) {
+		now := g.clock.Now()
+		if owes, until := g.oweShadows(a, now); owes || now.Mono >= until {
+			return owes
+		}
 	}
+}
+
+func (g *Gate) oweShadows(a *Answer, now clock.Instant) (owes bool, awaitUntil time.Duration) {
+	return g.underNotice(a, now, func() {
+		for _, item := range a.errand.Items {
+			g.oweLocked(item, now)
+		}
+	})
 }

@@ -25,6 +25,17 @@ func (b bench) putEachKey(version uint64, shadow bool) {
 	b.awaitHolder()
 }
 
+// addShadowForEachKey also gives both gates units of the first limit.
+func (r *region) addShadowForEachKey(t *testing.T) {
+	r.front.putEachKey(12, true)
+	for _, b := range []bench{r.owner, r.second} {
+		b.putEachKey(12, true)
+		b.beginCounting()
+		b.gain(5)
+	}
+	eventually(t, "the lane between the gates", func() bool { return r.second.courier.Reaches(r.owner.quota.Table().Incarnation()) })
+}
+
 // wantCounts checks what the owner has counted of that limit, and what the second gate owes.
 func (r *region) wantCounts(counted, owed int64) {
 	r.front.Helper()
@@ -121,13 +132,7 @@ func TestACallThatWentForAShadowIsPaidForOnce(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			virtual.Test(t, func(t *testing.T) {
 				r := newRegion(t, new(tollgatev1.Limit))
-				r.front.putEachKey(12, true)
-				for _, b := range []bench{r.owner, r.second} {
-					b.putEachKey(12, true)
-					b.beginCounting()
-					b.gain(5)
-				}
-				eventually(t, "the lane between the gates", func() bool { return r.second.courier.Reaches(r.owner.quota.Table().Incarnation()) })
+				r.addShadowForEachKey(t)
 				play(r)
 			})
 		})

@@ -22,6 +22,12 @@ func (a *Answer) subjectLimits() (some, enforced bool) {
 	return some, enforced
 }
 
+// mayOweSubjects reports whether a call has limits for each subject, and they are all shadows.
+func (a *Answer) mayOweSubjects() bool {
+	some, enforced := a.subjectLimits()
+	return some && !enforced
+}
+
 // counterOf returns the gate that counts the subjects of a call's tenant, or nil if that is this one, or none.
 func (g *Gate) counterOf(a *Answer) *ledger.Gate {
 	if to := g.quota.Subjects().Owner(account.ShardOf(a.Tenant), a.At); to != nil && to.Incarnation != g.quota.Table().Incarnation() {
@@ -32,7 +38,7 @@ func (g *Gate) counterOf(a *Answer) *ledger.Gate {
 
 // mayAwaitCounts reports whether a call that has just been charged here should wait for its subjects. A guest's sender does that for it.
 func (a *Answer) mayAwaitCounts() bool {
-	return hop.AsksAgain(&a.bill) && !a.isGuest() && a.mayTravel()
+	return hop.AsksAgain(&a.bill) && !a.isGuest() && (a.mayTravel() || a.mayOweSubjects())
 }
 
 // awaitCounts decides a call afresh after a pause, and for the last time if it has waited too long.
@@ -46,10 +52,14 @@ func (g *Gate) awaitCounts(c *Call, a *Answer) {
 // stalls are no part of that time. The pauses grow, so that waiting calls do not take the cores that the hand-over needs.
 func (g *Gate) pauseForCounts(a *Answer, least time.Duration) (paused bool) {
 	waited := g.clock.Awake() - g.clock.AwakeAt(a.arrived)
-	if waited >= hop.Patience {
+	patience, pause := hop.Patience, max(least, waited/4)
+	if a.mayOweSubjects() { // it may be waiting for a notice, which lasts only while it is asked for
+		patience, pause = notedWithin, min(pause, noticeHeldFor/4)
+	}
+	if waited >= patience {
 		return false
 	}
-	time.Sleep(min(max(least, waited/4), hop.Patience-waited))
+	time.Sleep(min(pause, patience-waited))
 	return true
 }
 

@@ -50,6 +50,7 @@ func (a *Answer) expectsUnits() bool {
 // A call that would be refused may be held instead, until its limit's waitMs after it arrived (hold.go).
 // If another gate charges the call, those waits are there, and the receipt may take hop.Timeout more (errand.go).
 // A call whose subjects are passing from one gate to another waits hop.Patience at most for them (subjects.go).
+// One whose shadows nobody can count waits for the log, until notedWithin after it arrived (notice.go).
 func (g *Gate) Wait(c *Call, a *Answer) {
 	g.await(c, a)
 	g.finishWait(c, a)

@@ -39,7 +39,7 @@ type debit struct {
 // Charge is grant.Table.ChargeItems for a call whose items may be PerSubject. It charges all of the items, or none.
 //
 // If it is not this gate's turn to count those subjects the outcome is Unavailable, and RetryIn is AskAgainIn.
-// A shadow limit that cannot be counted here is passed over, and the bill says so.
+// A shadow limit that cannot be counted here is passed over, unless the bill has MustCount, and the bill says so.
 func (c *Counter) Charge(items []grant.Item, now clock.Instant, mayWait bool, bill *grant.Bill) {
 	for i := range items {
 		if items[i].PerSubject {
@@ -67,6 +67,13 @@ func (c *Counter) chargeWithSubjects(items []grant.Item, now clock.Instant, mayW
 		}
 		if !d.shadow {
 			bill.Outcome = max(bill.Outcome, d.outcome)
+		}
+	}
+	if bill.MustCount && bill.Outcome == grant.Paid {
+		for i := range debits {
+			if d := &debits[i]; d.outcome == grant.Unavailable {
+				bill.Outcome, bill.Uncounted = grant.Unavailable, append(bill.Uncounted, d.index)
+			}
 		}
 	}
 	if bill.Outcome != grant.Paid {
