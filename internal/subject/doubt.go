@@ -63,8 +63,15 @@ func (c *Counter) fearedOfBucket(s *shard, terms *grant.SubjectTerms, refill *ra
 	if until := startOf(c.accounts.Deal().ClosedUntil(s.clock.time())); until != 0 { // that epoch may have had any burst
 		feared = burst - refill.between(c.skew()+until, s.clock)
 	}
-	if until := s.doubtOf(terms); until > firstUse(terms) {
-		feared = max(feared, refill.leftOf(refill.mostOwedAt(until, burst), until+c.skew(), s.clock))
+	until := s.doubtOf(terms)
+	if from := until + c.skew(); until > firstUse(terms) && !refill.isPaid(from, s.clock) {
+		owed, isRecorded := refill.mostOwedAt(until, burst), !c.accounts.Deal().BeforeFormat10()
+		if isRecorded {
+			feared = max(feared, owed-refill.between(from, s.clock))
+		}
+		if !isRecorded || !refill.isWhole() {
+			feared = max(feared, refill.leftOfUnrecorded(min(owed, burst), from, s.clock))
+		}
 	}
 	return min(max(feared, 0), mostDebt)
 }

@@ -59,7 +59,7 @@ func (r *rate) between(from, to moment) int64 {
 	return min(gain, mostDebt)
 }
 
-// mostOwedAt returns the most that a subject can have owed at some moment, up to the present burst.
+// mostOwedAt returns the most that a subject can have owed at some moment. burst is the present one.
 func (r *rate) mostOwedAt(m moment, burst int64) (owed int64) {
 	mayHaveBegun := func(era int) bool { return r.startOf(era) <= m+moment(account.Lead.Microseconds()) }
 	from := func(debt int64, before int) int64 { // gates go by old terms until they hear of new ones
@@ -67,22 +67,25 @@ func (r *rate) mostOwedAt(m moment, burst int64) (owed int64) {
 	}
 	eras := r.past.Eras()
 	if mayHaveBegun(len(eras)) {
-		return burst
-	} else if r.startOf(0) != 0 { // its first terms went unrecorded
+		owed = burst
+	} else if !r.isWhole() {
 		owed = from(burst, 0)
 	}
-	for i := 0; mayHaveBegun(i); i++ {
+	for i := 0; i < len(eras) && mayHaveBegun(i); i++ {
 		owed = max(owed, from(eras[i].Burst*finer, i+1))
 	}
-	return min(owed, burst)
+	return owed
 }
 
-// leftOf returns how much of a feared debt a subject may still owe after some time. No more than the burst is ever feared.
-// So under a lower burst the subject was let in before it had paid, and may have spent the rest of that era's refill.
-func (r *rate) leftOf(debt int64, from, to moment) int64 {
-	if from <= startOf(r.past.Paid) && to >= r.since {
-		return 0
-	}
+// isPaid reports whether any debt that a subject had at one moment has been refilled by another.
+func (r *rate) isPaid(from, to moment) bool { return from <= startOf(r.past.Paid) && to >= r.since }
+
+// isWhole reports whether the bucket's first terms are known.
+func (r *rate) isWhole() bool { return r.startOf(0) == 0 }
+
+// leftOfUnrecorded returns how much a subject may still owe of a debt whose burst the log did not record. Gates fear only their
+// present burst of that. So under a lower one the subject was let in before it had paid, and may have spent the rest of that era's refill.
+func (r *rate) leftOfUnrecorded(debt int64, from, to moment) int64 {
 	for i, e := range r.past.Eras() {
 		if end := min(r.startOf(i+1), to); from < end {
 			gain := r.between(from, end)

@@ -13,7 +13,7 @@ import (
 // An Era is a time in the past of a bucket that each subject has. It lasts until the next one, or until the last edit.
 type Era struct {
 	From Time
-	// The bucket gained at least Gain in all, at no lower rate than Slowest, and had no higher burst than Burst.
+	// The bucket gained at least Gain in all, at no lower rate than Slowest, and had no higher burst than Burst, unless that is Paid.
 	Gain, Slowest, Burst int64
 }
 
@@ -53,6 +53,11 @@ func (e Era) joinedTo(next Era) Era {
 func (p Past) then(last Era, end Time) Past {
 	var room [len(p.eras) + 1]Era
 	eras := append(append(room[:0], p.Eras()...), last)
+	for i := len(eras) - 2; i >= 0; i-- { // or a join would bring back a burst that has long been refilled
+		if eras[i+1].From.Add(HeardBy) <= p.Paid {
+			eras[i].Burst = min(eras[i].Burst, eras[i+1].Burst)
+		}
+	}
 	if len(eras) > len(p.eras) {
 		i := cheapestJoin(eras, end)
 		eras[i] = eras[i].joinedTo(eras[i+1])
