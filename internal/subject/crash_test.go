@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/lab/knownbug"
 )
@@ -44,7 +45,7 @@ func TestACrashForgivesNothingAboveALoweredBurst(t *testing.T) {
 		r.mustSpend(0, grant.Empty, item(id, 1))
 		r.run(425 * time.Second)
 		r.mustSpend(0, grant.Empty, item(id, 1))
-		r.run(30 * time.Second)
+		r.run(50 * time.Second) // it may have owed the whole 500 at the crash
 		r.mustSpend(10, grant.Reached, item(id, 1))
 	}
 }
@@ -54,7 +55,7 @@ func TestABurstThatHasRefilledSinceItWasLoweredAddsNothingToACrash(t *testing.T)
 		r := newRegion(t, 1)
 		id := r.limit(perKey("acme", 1, 1, 500))
 		r.put(id, perKey("acme", 1, 1, 10))
-		r.run(10 * time.Minute)
+		r.run(10*time.Minute + account.HeardBy)
 		for i := range edits {
 			r.put(id, perKey("acme", 2+i%2, 1, 10))
 			r.run(time.Second)

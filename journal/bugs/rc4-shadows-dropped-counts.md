@@ -29,6 +29,10 @@ On real processes a front owed 1,300 of 1,500 at the enforcement. A day, a short
 **Cost.** A front's first such call waited 0.26 s. If it reaches no gate, and either no leader or is stopping, a shadow's calls get 503. A gate that stops with debts waits up to 2 s.
 The holder of a front's key can keep newly enforced shadows closed. A charge that was counted but whose receipt was lost is counted twice, which errs towards the bound.
 
-**What is left.** A gate of the roster sends a notice too, but has no call wait for it, since every hand-over of subjects leaves debts for a moment. Its death is in the roster, which covers tenants' limits.
-A subject's count is missed if the gate that owes it dies, or the shadow is enforced, before the log has the notice. That is about 0.3 s, or longer with no leader.
-`TestAGateOwesNoSubjectsCountUnknownToTheLog` is expected to fail. We did not try to have those calls wait.
+**Subjects.** At first a gate of the roster sent a notice, but had no call wait for it. Its death is in the roster, but that covers only tenants' limits.
+So a subject's count was missed if the gate died, or the shadow was enforced, in the 0.3 s before the log had the notice.
+Now such a call is not charged until either its count is taken or the notice is there (`placeUncounted`). A hand-over ends sooner than that, so it costs milliseconds.
+A call that is already paid for waits too, and gets 503 if an enforcement comes before the notice. `TestAGateOwesNoSubjectsCountUnknownToTheLog` has each case.
+
+The cost is that when a counting gate dies or stalls, the first calls on its shadows wait for the log. They get 503 if it has no leader, or they have no room to wait.
+The other choice was to close a newly enforced shadow after any gate of its region had died. We did not build it, since it would refuse every subject until the window ended.

@@ -27,7 +27,7 @@ An account holds no pointers, so the list cannot grow. A running total of the re
 Eras alone failed at the seventh random edit of `TestNoEditMakesMoreOfAnOldCrash`. A join gave the time of the crash a later, higher burst and a lower rate.
 So the log also keeps a time before which every debt has been refilled, and that never falls. Then 300 histories passed.
 
-## What is still loose
+## A lowered burst
 
-No more than the present burst is ever feared. Otherwise a huge burst that was put by mistake, and lowered, would let any later crash shut the limit for years.
-So a crash forgives what a subject owed above a lowered burst. If the burst is put back before the old one could have refilled, the fear returns in full.
+At first no more than the present burst was feared, so that a huge burst that was put by mistake could not make a later crash shut the limit for years.
+That [forgave real debts](../bugs/crash-forgives-a-lowered-burst.md). An earlier burst is now feared until it could have refilled.

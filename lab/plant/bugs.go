@@ -248,7 +248,7 @@ var Bugs = []Bug{
 	{
 		Name: "refill-a-subjects-bucket", Promise: verify.Bounded, Scenario: "subjects",
 		About: "after a crash, every subject's bucket is full",
-		Edits: []Edit{{"internal/subject/doubt.go", "; until > firstUse(terms) {", "; false {"}},
+		Edits: []Edit{{"internal/subject/doubt.go", "; until > firstUse(terms) &&", "; false &&"}},
 	},
 	{
 		Name: "split-a-network", Promise: verify.Bounded, Scenario: "subjects",

@@ -73,8 +73,8 @@ func TestADoctoredHistoryFailsItsCheck(t *testing.T) {
 	daily := func(n int64) definition { return definition{Name: "api", Limit: n, WindowSeconds: 86400} }
 	shadow, bucket, perKey := daily(9), daily(1), daily(1)
 	shadow.Shadow, bucket.Burst, perKey.Per = true, 1, "key"
-	shadowPerKey := shadow
-	shadowPerKey.Per = "key"
+	shadowPerKey, twoPerKey := shadow, daily(2)
+	shadowPerKey.Per, twoPerKey.Per = "key", "key"
 	undo := edit(3, 3, daily(1))
 	undo.Min = 2
 	restart := &Event{Kind: "fault", Reason: "start", Node: "eu-west/gate-1", Sent: midnight, Got: midnight}
@@ -89,7 +89,7 @@ func TestADoctoredHistoryFailsItsCheck(t *testing.T) {
 		{"B5 D15", []*Event{edit(1, 1, daily(9)), call(2, 1, "", 9), edit(3, 2, daily(1)), call(8, 2, "", 1)}, func(e *Event) { e.Sent++ }},
 		{"B5 D81", []*Event{edit(1, 1, shadow), call(2, 1, "", 0), edit(3, 2, daily(2)), call(3, 2, "", 2), call(4, 2, "share_empty", 2)}, allowIt},
 		{"B5 D81 at", []*Event{restart, edit(1, 1, shadow), call(2, 1, "", 0), edit(3, 2, daily(2)), call(3, 2, "", 2), call(4, 2, "share_empty", 2)}, allowIt},
-		{"B5 D81 at", []*Event{edit(1, 1, shadowPerKey), call(2, 1, "", 0), edit(3, 2, perKey), call(3, 2, "", 1), restart}, func(e *Event) { e.Node = "us-east/gate-0" }},
+		{"B5 D81 at", []*Event{restart, edit(1, 1, shadowPerKey), call(2, 1, "", 0), edit(3, 2, twoPerKey), call(3, 2, "", 2), call(4, 2, "share_empty", 2)}, allowIt},
 		{"B5 D15", []*Event{edit(1, 1, daily(1)), call(2, 1, "", 1), call(3, 1, "", 1), edit(3, 2, shadow)}, func(e *Event) { e.Sent += 2 }},
 		{"D16", []*Event{edit(1, 1, bucket), call(2, 1, "", 1), call(9, 1, "limit_reached", 1)}, allowIt},
 		{"D18 D19", []*Event{edit(1, 1, daily(1)), call(3, 1, "limit_reached", 1), call(2, 1, "", 1)}, func(e *Event) { e.Status, e.Reason = 401, "key_revoked" }},

@@ -10,15 +10,12 @@ import (
 // version go back, and a killed gate takes its units with it. The two that random histories meet are below.
 // They are still counted and shown, and do not fail a run.
 var knownIssues = regexp.MustCompile(`^(B2 with no header \((local|failover|roaming)\): (a client's version never goes back|a key that it saw revoked is never allowed again)` +
-	`|` + owedCounts + `|` + earlyRaise +
+	`|` + earlyRaise +
 	`|B7 an unused bucket is still full after gates were killed` +
 	`|B7 limit_reached is said only of a spent window, after a fault \()`)
 
-// What is left of RC4: a gate owes a shadow's count if no gate can take it just then. An enforcement may not wait for a
-// subject's, and any count whose receipt was lost is counted twice. That excuses only the shadow's allows that met an upset.
-const owedCounts = "B5 D81 RC4 an enforced shadow leaves room for the calls that no gate could count at once"
-
 // upsets are the seconds in which a region's gates may have taken no counts: one was restarting, gave a 503, or was slow.
+// A shadow's call that met one may be counted twice, if its receipt was lost.
 type upsets map[upset]bool
 
 type upset struct {
