@@ -18,6 +18,8 @@ import (
 
 const (
 	verifyEvery = 500 * time.Millisecond
+	// To verify spends nothing, so a silent gate need not be given up before the next is asked.
+	askNextAfter = 100 * time.Millisecond
 	// longestDoubt is how long a call goes on while no gate vouches for it, so that a gate's restart ends no stream.
 	longestDoubt = 5 * time.Second
 )
@@ -173,21 +175,44 @@ func (o *openCall) cut(s standing) {
 	}
 }
 
+// ask returns the first word of any gate.
 func (o *openCall) ask() standing {
-	call := &batch.Call{Action: batch.Verify, Key: []byte(o.key), Session: []byte(o.session), MaxWait: -1}
+	said, waiting := make(chan standing, len(o.client.gates)+len(o.client.backups)), 0
+	await := func(patience <-chan time.Time) standing {
+		for ; waiting > 0; waiting-- {
+			select {
+			case s := <-said:
+				if s != doubted {
+					return s
+				}
+			case <-patience:
+				return doubted
+			}
+		}
+		return doubted
+	}
 	for g := range o.client.inOrder(o.key) {
-		a, err := g.check(context.Background(), call, 0, o.version)
-		switch {
-		case err != nil || a.Reason.Decision() == "retry":
-		case a.Allowed(), a.Reason == batch.BadRequest: // that is from a gate of 0.2.0, which cannot say
-			return good
-		case a.Reason == batch.KeyExpired:
-			return expired
-		default:
-			return withdrawn
+		waiting++
+		go func() { said <- o.askOne(g) }()
+		if s := await(time.After(askNextAfter)); s != doubted {
+			return s
 		}
 	}
-	return doubted
+	return await(nil)
+}
+
+func (o *openCall) askOne(g *gate) standing {
+	call := &batch.Call{Action: batch.Verify, Key: []byte(o.key), Session: []byte(o.session), MaxWait: -1}
+	switch a, err := g.check(context.Background(), call, 0, o.version); {
+	case err != nil || a.Reason.Decision() == "retry":
+		return doubted
+	case a.Allowed(), a.Reason == batch.BadRequest: // that is from a gate of 0.2.0, which cannot say
+		return good
+	case a.Reason == batch.KeyExpired:
+		return expired
+	default:
+		return withdrawn
+	}
 }
 
 // A watchedBody gives the handler nothing that comes after the call was cut.

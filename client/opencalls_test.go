@@ -13,6 +13,17 @@ import (
 	"github.com/tollgate/tollgate/api/batch"
 )
 
+func TestHungGatesHideNoRevocationFromAnOpenCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hung := func(*batch.Call) batch.Answer { <-t.Context().Done(); return batch.Answer{Reason: batch.Stale} }
+		knows := func(*batch.Call) batch.Answer { return batch.Answer{Reason: batch.KeyRevoked} }
+		open, began := openCall{client: &Client{gates: []*gate{scripted(t, hung), scripted(t, hung), scripted(t, knows)}}}, time.Now()
+		if got := open.ask(); got != withdrawn || time.Since(began) != 2*askNextAfter {
+			t.Errorf("got %v after %v", got, time.Since(began))
+		}
+	})
+}
+
 func TestWhatEndsALongAnswer(t *testing.T) {
 	const never = time.Minute
 	for name, c := range map[string]struct {

@@ -61,7 +61,7 @@ A list of over 20,000, or 1,000 with a tenant's token, is saved in parts. If tha
 			// They are a change of their own, since a second run with --id may find others.
 			others, err := c.saveRest(cmd.Context(), fmt.Sprintf("%s/also-%x", c.idOrNew(), digestOf(otherReadings)), otherReadings, 0, partChanges)
 			if err != nil {
-				return err
+				c.warnings = append(c.warnings, "only keys that exist were revoked: if you meant one that is yet to be put, revoke it again once it is")
 			}
 			version = max(version, others)
 		}
@@ -135,7 +135,7 @@ func readKeyList(keys *keyReader, args []string, file string) (list []listedKey,
 	return list, nil
 }
 
-// revocations returns the changes that revoke a list, and those that revoke whatever else its entries may mean.
+// revocations returns the changes that revoke a list, and those for keys that its entries may mean, but that are yet to be put.
 // It corrects the id of each entry that turns out to be a key itself.
 func (k *keyReader) revocations(ctx context.Context, list []listedKey) (changes, otherReadings []*tollgatev1.Change, _ error) {
 	var doubtful []*listedKey
@@ -166,7 +166,7 @@ func (k *keyReader) revocations(ctx context.Context, list []listedKey) (changes,
 		case adminclient.ATenantsKey:
 			entry.id, otherReadings = asKey, append(otherReadings, revokeKey(asID))
 		case adminclient.AnIDAndAKey:
-			otherReadings = append(otherReadings, revokeKey(asKey))
+			changes = append(changes, revokeKey(asKey))
 		case adminclient.Neither, adminclient.ATenantsID:
 			if !isListOfIDs {
 				otherReadings = append(otherReadings, revokeKey(asKey))

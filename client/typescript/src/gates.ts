@@ -120,6 +120,8 @@ interface Request {
 }
 
 const probeEveryMs = 250;
+/** To verify spends nothing, so a silent gate need not be given up before the next is asked. */
+const askNextAfterMs = 100;
 /** This outlasts the highest `waitMs` that a limit can have. */
 const longestHoldMs = 1250;
 /** A gate waits 5 s for a session to be saved. */
@@ -220,16 +222,20 @@ export class Gates {
 
   /** @internal Returns a reason for each credential, which is in JSON, or none if no gate can say. */
   async verify(credentials: string[]): Promise<string[]> {
+    const request = { method: "POST", path: "/v1/credentials", headers: {}, body: `[${credentials}]`, timeoutMs: this.#timeoutMs };
+    const ask = async (gate: Gate): Promise<string[]> => {
+      const response = await exchange(gate, request).catch(() => void (gate.unfit = true));
+      if (response?.status === 404) return credentials.map(() => "allowed"); // it is a gate of 0.2.0
+      if (response?.status !== 200) throw new Error(`${gate.url.host} cannot say`);
+      return JSON.parse(response.body);
+    };
+    const tries: Promise<string[]>[] = [];
     for (const gate of this.#inOrder()) {
-      try {
-        const { status, body } = await exchange(gate, { method: "POST", path: "/v1/credentials", headers: {}, body: `[${credentials}]`, timeoutMs: this.#timeoutMs });
-        if (status === 200) return JSON.parse(body);
-        if (status === 404) return credentials.map(() => "allowed"); // it is a gate of 0.2.0
-      } catch {
-        gate.unfit = true;
-      }
+      tries.push(ask(gate));
+      const reasons = await Promise.race([Promise.any(tries).catch(() => undefined), sleep(askNextAfterMs, undefined, { ref: false })]);
+      if (reasons) return reasons;
     }
-    return [];
+    return Promise.any(tries).catch(() => []);
   }
 
   /** Ends the connections. Calls in flight fail. */

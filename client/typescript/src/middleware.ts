@@ -1,8 +1,9 @@
 import { isUtf8 } from "node:buffer";
 import type { IncomingMessage, ServerResponse } from "node:http";
+import { isDeepStrictEqual } from "node:util";
 import { type Answer, type Call, type Gates, isPlainHost, ownRefusal, UnreachableError } from "./gates.js";
 import { OpenCalls } from "./opencalls.js";
-import { guardUpgrades } from "./upgrades.js";
+import { guardUpgrades, noteApp } from "./upgrades.js";
 
 declare global {
   namespace Express {
@@ -59,16 +60,17 @@ const fold = (name: string) => name.toLowerCase().replace(/[^a-z0-9]/g, "-");
 export function middleware<R extends ServerRequest = ServerRequest>(gates: Gates, options: MiddlewareOptions<R> = {}) {
   const openCalls = new OpenCalls(gates);
   const admit = async (request: R, response: ServerResponse): Promise<boolean> => {
+    if (request.app && options.webSockets !== false) noteApp(request);
     const earlier = allowedUpgrades.get(request);
-    const addsNothing = !options.describe || options.describe === earlier?.describe;
-    if (earlier?.gates === gates && addsNothing) return true;
-    const sent = earlier?.sent ?? readCall(request, options.keyHeader);
+    const headers = earlier?.headers ?? (request.upgrade ? { ...request.headersDistinct } : request.headersDistinct);
+    const sent = readCall(request, headers, options.keyHeader);
     if ("allowed" in sent) return respond(sent, request, response, false, options);
     const call = { ...sent, ...(await options.describe?.(request)) };
+    if (earlier?.gates === gates && isSameCall(earlier.call, call)) return true;
     const relayed = isRelayed(request, call);
     const answer = await decide(gates, call);
     if (!respond(answer, request, response, relayed, options)) return false;
-    if (request.upgrade) allowedUpgrades.set(request, { gates, sent, describe: options.describe });
+    if (request.upgrade) allowedUpgrades.set(request, { gates, headers, call });
     openCalls.add(request, response, call, answer.version);
     return true;
   };
@@ -83,7 +85,13 @@ export function middleware<R extends ServerRequest = ServerRequest>(gates: Gates
 }
 
 /** An `upgrade` listener may call a middleware for a request that the app's has allowed. It must not be charged twice, or lose the headers that were removed. */
-const allowedUpgrades = new WeakMap<ServerRequest, { gates: Gates; sent: Call; describe: unknown }>();
+const allowedUpgrades = new WeakMap<ServerRequest, { gates: Gates; headers: SentHeaders; call: Call }>();
+
+type SentHeaders = IncomingMessage["headersDistinct"];
+
+function isSameCall(a: Call, b: Call): boolean {
+  return (Object.keys({ ...a, ...b }) as (keyof Call)[]).every((part) => isDeepStrictEqual(a[part], b[part]));
+}
 
 /** Ends a call that could not be decided. Only Express is known to stop at an error: any other `next` may ignore it, and serve the call. */
 function fail(error: Error, request: ServerRequest, response: ServerResponse, next: (error: unknown) => void): void {
@@ -110,8 +118,8 @@ function isRelayed(request: ServerRequest, call: Call): boolean {
 }
 
 /** Returns the call as it was sent, or a refusal. */
-function readCall(request: ServerRequest, keyHeader?: string): Call | Answer {
-  const all = (name = "") => request.headersDistinct[name.toLowerCase()] ?? [];
+function readCall(request: ServerRequest, headers: SentHeaders, keyHeader?: string): Call | Answer {
+  const all = (name = "") => headers[name.toLowerCase()] ?? [];
   const keys = [...all("authorization").filter((value) => /^(bearer|basic)\b/i.test(value)), ...all(keyHeader)];
   const [sessions, tokens] = [all("tollgate-session"), all("tollgate-min-version")];
   if ([all("authorization"), keys, sessions, tokens].some((values) => values.length > 1)) return ownRefusal(400, "bad_request", "Send one key, and at most one session and one version token.");

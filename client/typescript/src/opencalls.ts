@@ -18,8 +18,8 @@ interface OpenCall {
   call: Call;
   /** That allowed it. */
   version: bigint;
-  /** By performance.now(). */
-  doubtedSince?: number;
+  /** When a gate last said that the credential works, by performance.now(). */
+  vouchedAt: number;
   /** Set once its answer had begun by the last verification. */
   lasting?: boolean;
 }
@@ -32,7 +32,7 @@ export class OpenCalls {
 
   add(request: IncomingMessage, response: ServerResponse, call: Call, version = 0n): void {
     if (authorizationOf(call) === undefined) return; // there is nothing to revoke
-    const open = { request, response, socket: request.socket, call, version };
+    const open = { request, response, socket: request.socket, call, version, vouchedAt: performance.now() };
     this.#calls.add(open);
     response.once("close", () => isOver(open) && this.#calls.delete(open));
     if (!this.#running) void this.#run();
@@ -70,8 +70,8 @@ function isOver({ request, response, socket }: OpenCall): boolean {
 
 /** An answer that is awaited or has just begun is never cut. The handler may itself have revoked the key, and its caller must hear how that went. */
 function mustEnd(open: OpenCall, reason: string | undefined): boolean {
-  open.doubtedSince = undecided.has(reason) ? (open.doubtedSince ?? performance.now()) : undefined;
-  const isInBriefDoubt = open.doubtedSince !== undefined && performance.now() - open.doubtedSince < longestDoubtMs;
+  if (!undecided.has(reason)) open.vouchedAt = performance.now();
+  const isInBriefDoubt = undecided.has(reason) && performance.now() - open.vouchedAt < longestDoubtMs;
   if (reason === "allowed" || isInBriefDoubt || isOver(open)) return false;
   if (open.request.upgrade || !open.request.complete) return true;
   const outlastsExpiry = reason === "key_expired" && open.response.hasHeader("content-length"); // or a download that takes longer than a JWT lives could never end

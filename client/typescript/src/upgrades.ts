@@ -7,7 +7,7 @@ import type { Server, Socket } from "node:net";
 type Guard = (request: IncomingMessage, response: ServerResponse, next: () => void) => void;
 
 /** These three are Express's own, as its releases 4 and 5 have them. */
-type App = { request?: object; _router?: Router; router?: Router };
+type App = { request?: object; parent?: App; _router?: Router; router?: Router };
 type Router = { stack?: Layer[] };
 type Layer = { handle: Guard & Router; route?: unknown; path: string; match(path: string): boolean | { path: string } };
 
@@ -19,13 +19,23 @@ let subscribed = false;
 export function guardUpgrades(guard: object): void {
   guards.add(guard);
   // A server's first request may be an upgrade, so the middleware cannot wait to be called before it finds the server.
-  if (!subscribed) subscribe("net.server.socket", (message) => intercept((message as { socket: { server: Server } }).socket.server));
+  if (!subscribed) subscribe("net.server.socket", noteConnection);
   subscribed = true;
 }
 
-function intercept(server: Server): void {
-  const app = servers.has(server) ? undefined : (server.listeners("request") as App[]).find((listener) => listener.request);
-  if (!app) return;
+function noteConnection(message: unknown): void {
+  const { server } = (message as { socket: { server: Server } }).socket;
+  intercept(server, (server.listeners("request") as App[]).find((listener) => listener.request));
+}
+
+/** Finds an app that something else stands before, as Socket.IO does, by a request that has reached it. */
+export function noteApp(request: IncomingMessage): void {
+  const { app, socket } = request as { app?: App; socket: { server?: Server } };
+  if (socket.server && !app?.parent) intercept(socket.server, app);
+}
+
+function intercept(server: Server, app?: App): void {
+  if (!app || servers.has(server)) return;
   servers.add(server);
   const emit: (event: string, ...args: unknown[]) => boolean = server.emit.bind(server);
   server.emit = (event: string, ...args: unknown[]) => {
@@ -47,6 +57,7 @@ function decide(app: App, request: IncomingMessage, socket: Socket, open: () => 
   if (due.length === 0) return open();
   socket.on("error", () => socket.destroy());
   Object.setPrototypeOf(request, app.request!); // as Express does, so that the address follows `trust proxy`
+  Object.assign(request, { body: {}, params: {} }); // for `describe`
   const next = (): void => {
     const guard = due.shift();
     if (guard) return guard(request, response, next);

@@ -184,7 +184,7 @@ test("an app's middleware decides the upgrades under its path, once", async (t) 
   t.after(() => server.close());
   server.on("upgrade", (request, socket) => {
     const open = () => socket.end(`opened for ${request.headers["tollgate-tenant"]}`);
-    if (request.url!.endsWith("again")) middleware(gates)(request, new http.ServerResponse(request), open);
+    if (request.url!.endsWith("again")) middleware(gates, { keyHeader: "X-Api-Key" })(request, new http.ServerResponse(request), open);
     else open();
   });
   await once(server, "listening");
@@ -196,12 +196,23 @@ test("an app's middleware decides the upgrades under its path, once", async (t) 
     ["http://a/api/v1", "", /decision: deny/, 1],
     ["/api/v1/events", key, /^opened for 203.0.113.7$/, 1],
     ["/api/v1/again", key, /^opened for 203.0.113.7$/, 1],
+    ["/api/v1/again", "\r\nAuthorization: Signed s\r\nX-Api-Key: k", /^opened/, 2],
     ["/api/v2", "", /^opened for undefined$/, 0],
     ["/own", "", /^opened for undefined$/, 0],
   ] as const) {
     asked = 0;
     assert.match(await raw((server.address() as AddressInfo).port, `GET ${path} HTTP/1.1\r\nHost: a\r\nConnection: upgrade\r\nUpgrade: websocket${headers}`), want, path);
     assert.equal(asked, checks, path);
+  }
+});
+
+test("an app behind another listener has its upgrades decided once it has been called", async (t) => {
+  const app = express().use(middleware(await standIn(t, () => ({ "tollgate-decision": "deny" }))));
+  const server = http.createServer((request, response) => app(request, response)).on("upgrade", (_, socket) => socket.end("opened")).listen(0, "127.0.0.1");
+  t.after(() => server.close());
+  await once(server, "listening");
+  for (const more of ["", "\r\nConnection: upgrade\r\nUpgrade: websocket"]) {
+    assert.match(await raw((server.address() as AddressInfo).port, `GET / HTTP/1.1\r\nHost: a${more}`), /decision: deny/);
   }
 });
 
