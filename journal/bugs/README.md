@@ -438,3 +438,23 @@ Each page says how a bug showed, what caused it, how it was fixed, which test sh
 - [TF1: a TypeScript import forgot its timeout's signal](tf1-timeout-signal-collected.md)
 - [TF2: each TypeScript admin call that timed out leaked a socket](tf2-timeouts-leak-sockets.md)
 - [TF3: an unbelieved attribute after 32 others passed a forbid](tf3-attribute-after-too-many.md)
+- [CL9: a WebSocket opened with no key behind the Express middleware](cl9-websockets-pass-express.md)
+- [A damaged part that was not a gate's last gave a short bill](damaged-middle-part.md)
+- [A call behind a middleware outlived its key's revocation](open-calls-at-a-middleware.md)
+- [Edits of a plan can bring back the fear of a crash](plan-edits-after-a-move.md)
+- [Calls made while a gate is paused are refilled late](tab-refills-late.md)
+- [A tenant gets round a rule on one of its keys](tenant-gets-round-a-keys-rule.md)
+- [TH1: an operator's key shielded a tenant's from revocation](th1-operators-key-shields-an-id.md)
+- [TH2: a rule for all tenants published a tenant's key](th2-global-rule-publishes-a-key.md)
+- [TH3: a decoy id shielded a key that was yet to be imported](th3-decoy-id-before-an-import.md)
+- [TH4: a repeated `key revoke --id` was called rejected](th4-repeated-revocation-is-rejected.md)
+- [TH5: `key expire` and `key rotate` acted on the wrong key](th5-expiry-of-the-wrong-reading.md)
+- [TH6: after a restart, a stale cache brought a withdrawn signing key back](th6-restart-forgets-a-sets-age.md)
+- [TH7: a stream that failed before its first read ended the Node process](th7-early-failure-ends-node.md)
+- [TH8: a TypeScript import that was not read leaked a socket](th8-unread-import-leaks-a-socket.md)
+- [TH9: a TypeScript import saved batches that it had not acknowledged](th9-slip-hides-acknowledgements.md)
+- [TJ1: a listener's own guard was skipped](tj1-second-guard-is-skipped.md)
+- [TJ2: WebSockets that followed the old recipe were refused, or charged twice](tj2-old-recipe-meets-the-new-guard.md)
+- [TJ4: hung gates kept a revoked key's WebSocket open for 13 s](tj4-hung-gates-prolong-open-calls.md)
+- [TJ5: a revocation that was saved ended with an error](tj5-spent-token-fails-a-revocation.md)
+- [TJ6: Socket.IO turned off the guard of a server's other WebSockets](tj6-socket-io-hides-the-app.md)

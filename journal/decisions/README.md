@@ -125,4 +125,5 @@ Each page opens with its decision and whether that still stands.
 | [two-checkers](two-checkers.md) | What the recorder took over from the audit, and how the tests run it |
 | [manual](manual.md) | What the manual keeps, what it leaves to the journal, and its size |
 | [fences](fences.md) | How a lowered or enforced window waits for every gate's count |
+| [subjects-in-doubt](subjects-in-doubt.md) | Why a subject's row holds only real charges |
 | [random-histories](random-histories.md) | Playing random edits through a real cluster |
