@@ -14,8 +14,6 @@ so it also sees a move between plans, the deletion of an own limit over a plan's
 
 **Cost.** No window can be lowered during an upgrade from format 8 or 9, and no tenant moved to a plan with a smaller one.
 
-**A count that died in format 8** was unknown to the log, and a long shadow that was enforced after the upgrade allowed 1,700 of 1,000 in simulation. The entry that raises format 8 to 10 now notes the roster's missing gates as
-[arrears that nobody will pay](rc4-shadows-dropped-counts.md), so that window waits for a reopening (`TestACountThatDiedInFormat8DoesNotPassAnEnforcedShadow`).
+**A count that died in format 8** was unknown to the log, and a long shadow that was enforced after the upgrade allowed 1,700 of 1,000 in simulation. [No count from before format 10](ti1-shadow-from-before-an-upgrade.md) is now taken for whole (`TestACountThatDiedInFormat8DoesNotPassAnEnforcedShadow`).
 
 **What no later release can reach.** An old keeper still takes these edits, and applies those that race past the check, so no new keeper may apply them differently.
-And format 8 forgets a dead gate after an hour. A cluster that lost a count before then looks like one that did not, and to close both would shut every upgraded user's enforced shadows for a month.
