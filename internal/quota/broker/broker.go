@@ -108,9 +108,11 @@ type windowState struct {
 
 	// The rest has no bearing on the bound.
 
-	raisedIn    uint64        // the sequence number of the last command that lifted the cap (raise.go)
-	scarceUntil time.Duration // until then, units are granted only to calls that are waiting
-	recalledAt  time.Duration // when recalls were last repeated, in case any was lost
+	raisedIn     uint64 // the sequence number of the last command that lifted the cap (raise.go)
+	awaitedRaise int64  // the last ceiling that calls have waited for, since awaitedAt
+	awaitedAt    time.Duration
+	scarceUntil  time.Duration // until then, units are granted only to calls that are waiting
+	recalledAt   time.Duration // when recalls were last repeated, in case any was lost
 	demand
 }
 

@@ -2,6 +2,7 @@ package broker
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/long"
@@ -38,4 +39,14 @@ func (b *Broker) queueRaise(a *long.Account, w account.Window, ws *windowState, 
 	default:
 		b.enqueue(routine, a, ws, now)
 	}
+}
+
+// waitsForRaise reports whether a call that only the cap holds back should wait for the log. If that is far away,
+// the call is told to retry before its own wait runs out.
+func (b *Broker) waitsForRaise(a *long.Account, w account.Window, ws *windowState, v view, now clock.Instant) bool {
+	const nearLogAnswersIn = 70 * time.Millisecond
+	if ws.awaitedRaise != v.raiseTo {
+		ws.awaitedRaise, ws.awaitedAt = v.raiseTo, now.Mono
+	}
+	return now.Mono-ws.awaitedAt < nearLogAnswersIn && b.mayStateRaise(a, w, ws, v)
 }

@@ -1,6 +1,7 @@
 package broker_test
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -49,6 +50,8 @@ type world struct {
 
 	// Each message is lost with one probability, and repeated or held back with the other.
 	loss, disorder float64
+	// commitsIn replaces commitDelay, unless it is zero.
+	commitsIn time.Duration
 	// lateness is the probability that a message takes up to longestDelay more.
 	lateness float64
 	// piecemeal has marks sent and recorded an account at a time, as they are in batches when there are many thousands.
@@ -317,7 +320,7 @@ func (p *process) Submit(c *nodev1.QuotaCommand) {
 	c = k.Relay(p.Process, c, k.region == p.region && !k.stopping)
 	blind := c.Broker.GetClosing() != nil && !c.Broker.Testimony && p.ClosesMissingSpender()
 	epoch := p.w.epoch
-	p.w.transmit(commitDelay, func() {
+	p.w.transmit(cmp.Or(p.w.commitsIn, commitDelay), func() {
 		if epoch == p.w.epoch { // a restore ends every keeper, with what it had queued
 			p.w.commitCommand(k, p.name, c, blind)
 		}
