@@ -227,10 +227,10 @@ func TestADeadGatesSeatCountsAgainstALowerLimitOnlyInFormat9(t *testing.T) {
 			w.put(0, terms{limit: 1_000_000})
 			w.run(time.Second)
 			w.gates[0].allows(1)
-			w.run(5 * time.Second) // every gate takes a seat of 500
+			w.run(5 * time.Second) // every gate takes a seat of 10
 			w.named("west/gate-0").kill()
 			w.run(after)
-			w.put(0, terms{limit: byFormat[int64](w, 400, 900)})
+			w.put(0, terms{limit: byFormat[int64](w, 400, 410)})
 			w.run(10 * time.Second)
 			w.gates[0].spends(399)
 		}

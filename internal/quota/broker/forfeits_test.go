@@ -46,14 +46,11 @@ func TestALossShrinksWithALoweredLimit(t *testing.T) {
 
 func TestADeadGatesSeatDoesNotTakeALoweredLimit(t *testing.T) {
 	knownbug.WithControl(t, func(t *testing.T, killed bool) {
-		if killed && knownbug.Shows(t, "W3", "only 1 of 400 calls") {
-			return
-		}
 		w := newWorld(t, 1, account.Month, 5, 2)
 		w.put(0, terms{limit: 1_000_000})
 		w.run(time.Second)
 		allowed := w.gates[0].allows(1)
-		if w.run(5 * time.Second); killed { // every gate has taken a seat of 500
+		if w.run(5 * time.Second); killed { // every gate has taken a seat
 			w.named("west/gate-0").kill()
 		}
 		w.put(0, terms{limit: 400})

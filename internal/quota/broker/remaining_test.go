@@ -16,7 +16,9 @@ func TestRateLimitCountsCallsAtOtherGates(t *testing.T) {
 		w := newWorld(t, 1, day, 2, 1)
 		w.put(0, terms{limit: 1_000_000})
 		w.run(time.Second)
-		w.gates[0].allows(100)
+		w.gates[0].allows(1)
+		w.run(time.Second)
+		w.gates[0].allows(99)
 		if w.run(5 * time.Second); !soon {
 			w.run(3 * time.Minute)
 		}

@@ -117,7 +117,11 @@ func (s *Spender) seat(a *long.Account, w account.Window) int64 {
 	if a.Shadow {
 		return 0
 	}
-	return tuning.Seat(a.Limit, a.Cost, a.Unreplaced(w), s.long.Deal.Size())
+	var spent int64
+	if t := s.tracked(a, w); t != nil {
+		spent = t.counted
+	}
+	return min(tuning.Seat(a.Limit, a.Cost, a.Unreplaced(w), s.long.Deal.Size()), tuning.EarnedSeat(spent, a.Cost))
 }
 
 // expectsCalls reports whether the gate should take a seat in a window before it has had a call. It need not if another gate is sent those.

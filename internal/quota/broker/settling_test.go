@@ -125,7 +125,8 @@ func TestALoweringIsNotSettledWhileTheLogLacksADeadGatesSeat(t *testing.T) {
 	w.put(0, terms{limit: 1_000_000})
 	w.run(time.Second)
 	w.named("east/gate-0").allows(1)
-	w.run(5 * time.Second) // every gate takes a seat of 500
+	w.named("west/gate-0").allows(500) // which earns it a seat of 500
+	w.run(3 * time.Minute)
 	w.named("west/gate-0").calls(0, 450)
 	w.named("west/gate-0").kill()
 	w.put(0, terms{limit: 1000})
@@ -134,7 +135,7 @@ func TestALoweringIsNotSettledWhileTheLogLacksADeadGatesSeat(t *testing.T) {
 	w.startKeeper("west/keeper")
 	w.startGate("west/gate-0")
 	w.run(10 * time.Second)
-	w.spendInTheEast(t, 451)
+	w.spendInTheEast(t, 951)
 }
 
 // The entry is dated ten minutes before the window in which it is committed. But no broker could open that window while the log stood still.

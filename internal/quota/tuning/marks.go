@@ -65,6 +65,13 @@ func Seat(limit, cost, lost int64, gates int) int64 {
 	return limit / (seatsPart * int64(max(gates, leastSeats))) / cost * cost
 }
 
+// EarnedSeat bounds the seat of a gate that has spent so much of a window. A dead gate's seat counts in full
+// against a lowered limit, so it must be small beside what the tenant has spent, and not only beside the old limit.
+func EarnedSeat(spent, cost int64) int64 {
+	const idleCalls = 10
+	return max(spent/cost, idleCalls) * cost
+}
+
 // Headroom returns what a gate should keep in hand.
 func Headroom(seat, recent, cost int64) int64 { return max(seat, (recent/cost-fewCalls)*cost) }
 
