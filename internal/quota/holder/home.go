@@ -57,7 +57,9 @@ func (h *Holder) partsForBursts(s *shareView, m *tuning.Market) (parts [account.
 	}
 	m.Regions[m.Here].Burst = s.bursts.Burst(h.moment(), s.terms)
 	steady := !tuning.BurstsMatter(m, terms)
-	if s.hadBurst && (steady || !tuning.NoteBurst(m, terms)) && !m.Regions[m.Here].Bursts {
+	hasAnswers := s.polledAt != 0 && h.Now().Mono-s.polledAt >= pollTakes
+	mayMoveHome := !steady && !(hasAnswers && tuning.NeedsNoHome(m, terms))
+	if s.hadBurst && (!mayMoveHome || !tuning.NoteBurst(m, terms)) && !m.Regions[m.Here].Bursts {
 		s.bursts.Forget()
 		s.hadBurst = false
 	}

@@ -30,6 +30,8 @@ type weightsState struct {
 }
 
 const (
+	// pollTakes is how long the answers to a poll are waited for.
+	pollTakes = followUp - tuning.TickEvery
 	// pollFresh is how long the answers to a poll are acted on.
 	pollFresh = 1500 * time.Millisecond
 	// proposeEvery outlasts a trip through the log.
@@ -111,7 +113,7 @@ func (h *Holder) considerWeights(s *shareView) {
 	mayHaveLapsed := bursts != 0 && h.ageOfWeights(terms) > tuning.BurstLasts
 
 	switch sincePoll := now - s.polledAt; {
-	case s.polledAt != 0 && sincePoll < followUp-tuning.TickEvery: // the answers are on their way
+	case s.polledAt != 0 && sincePoll < pollTakes: // the answers are on their way
 		h.schedule(followUpTimer, terms.ID)
 	case s.polledAt != 0 && sincePoll < pollFresh: // they have come
 		// Another region's request may reach the log first, so a new home asks until it has its place.

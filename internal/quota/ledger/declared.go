@@ -10,12 +10,26 @@ func (l *Ledger) SetHome(id uint32, name string) {
 		l.publish(a)
 		if region >= 0 {
 			l.changeStanding(a, l.atHome(a, region))
+		} else {
+			l.leaveHome(a)
 		}
 	}
 }
 
-// followHome announces the weights of a declared home, if another change was under way when it was declared.
+// leaveHome has later windows dealt by the regions' own weights.
+func (l *Ledger) leaveHome(a *account.Account) {
+	if s := a.Latest(); !l.deal.BeforeFormat10() {
+		s.Weights, s.Bursts = account.Weights{}, 0
+		l.changeStanding(a, s)
+	}
+}
+
+// followHome announces the weights of a declared or cleared home, if another change was under way at that edit.
 func (l *Ledger) followHome(a *account.Account) {
+	_, declared := a.DeclaredHome()
+	if mayBeLearnt := a.Period <= account.MediumPeriod; a.Latest().Whole() && !declared && !mayBeLearnt {
+		l.leaveHome(a)
+	}
 	if a.KeepingHome(a.Latest(), l.expectedRegions()) != a.Latest() {
 		home, _ := a.DeclaredHome()
 		l.changeStanding(a, l.atHome(a, home))

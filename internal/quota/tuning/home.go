@@ -45,14 +45,29 @@ func steadyRates(m *Market, a *account.Account) (rates [account.MaxRegions]float
 func BurstsMatter(m *Market, a *account.Account) bool {
 	_, steady, clump := steadyRates(m, a)
 	var calls float32
+	unseen := false // a home was learnt before its holder started, so nobody knows the size of its bursts
 	for _, r := range m.Regions {
 		if r.Burst.InARow > 0 {
 			calls = max(calls, r.Burst.Calls)
+		} else if r.Bursts && !r.Declared {
+			unseen = true
 		}
 	}
 	mostlySteady := steady*Recovery(a) >= 0.55*float64(a.Most()/a.Cost)
-	onlyClumps := clump > 1 && calls < 1.5*largeClump
+	onlyClumps := clump > 1 && calls < 1.5*largeClump && !unseen
 	return !mostlySteady && !onlyClumps
+}
+
+// NeedsNoHome reports whether a tenant has no home, and its bursts in all regions together would fit an even share with room to spare.
+// A home would only have the same burst refused in every other region.
+func NeedsNoHome(m *Market, a *account.Account) bool {
+	var calls float64
+	for _, r := range m.Regions {
+		calls += float64(r.Burst.Calls)
+	}
+	even := float64(a.Most()/a.Cost) / float64(len(m.Regions))
+	const margin = 1.5 // a BurstFinder keeps two thirds of a burst that lasts a whole span
+	return a.Latest().Bursts == 0 && margin*calls <= min(m.Regions[m.Here].Has, even)
 }
 
 // NoteBurst sets which regions the tenant bursts in, after a burst in this one.
