@@ -49,7 +49,7 @@ var rules = []rule{
 	{"2: new weights deal no window that a broker may have opened", "long/regions.go", "l.weighings[:heard]", "l.weighings[:max(heard, len(l.weighings))]"},
 	{"3: a retired region's gates may have spent all that it held", "long/regions.go", "l.setDoubted(r, &nodev1.BrokerCommand{Doubted: all, Unheard: all})", "r.Spenders = r.Spenders[len(all):]"},
 	{"3: a missing spender may have all the rest", "broker/view.go", "mark = max(ws.unclaimed, 0)", "mark = 0"},
-	{"3: under the highest limit that the window has had", "long/lowering.go", "max(a.Limit, ceilingOf(a.terms, w), ceilingOf(l.slots[a.Slot], w))", "a.Limit"},
+	{"3: under the highest limit that the window has had", "long/lowering.go", "max(a.Limit, ceilingOf(a.terms, w), ceilingOf(l.slotLowering(a), w))", "a.Limit"},
 	{"3: no broker grants units beyond its horizon", "broker/serve.go", "dealt > b.row().Horizon || !long.WithinHorizon(s.SpenderRow, dealt)", "dealt < 0"},
 	{"3: or of a limit that was raised beyond it", "broker/serve.go", "if b.long.RaisedAfter(", "if false && b.long.RaisedAfter("},
 	{"3: a plan's raise says nothing of a tenant that joined later", "long/raise.go", "if joinsLate ||", "if joinsLate && false ||"},

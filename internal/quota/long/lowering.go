@@ -20,7 +20,22 @@ import (
 // ceiling returns a limit that is at least as high as any under which a broker may have granted units of a window.
 // It never falls while the window is in use.
 func (l *Record) ceiling(a *Account, w account.Window) int64 {
-	return max(a.Limit, ceilingOf(a.terms, w), ceilingOf(l.slots[a.Slot], w))
+	return max(a.Limit, ceilingOf(a.terms, w), ceilingOf(l.slotLowering(a), w))
+}
+
+// slotLowering returns the row of an account's slot, or nil if that was last lowered before the account joined it.
+func (l *Record) slotLowering(a *Account) *nodev1.LongTermsRow {
+	if row := l.slots[a.Slot]; row.GetLoweredIn() >= a.terms.GetJoinedIn() {
+		return row
+	}
+	return nil
+}
+
+// noteJoining is called when an account has begun to follow its slot. It never had that one's earlier limits.
+func (l *Writer) noteJoining(a *Account) {
+	if ceilingOf(l.slots[a.Slot], l.oldestWindow(a)) > a.Limit && !l.Deal.BeforeFormat10() {
+		l.editTerms(a, func(t *nodev1.LongTermsRow) { t.JoinedIn = l.index })
+	}
 }
 
 // ceilingOf returns the ceiling in a row, or zero if the row's lowering came before any broker could open the window.
@@ -39,7 +54,9 @@ func (l *Writer) rememberCeiling(a *Account, next *account.Account) {
 	ceiling := l.ceiling(a, l.oldestWindow(a))
 	l.rememberRaise(a, next, ceiling)
 	if next.Limit < a.Limit || next.Slot != a.Slot && next.Limit < ceiling {
-		l.editTerms(a, func(t *nodev1.LongTermsRow) { l.noteLowering(t, ceiling, l.highestInUse(a, a.terms, l.slots[a.Slot])) })
+		l.editTerms(a, func(t *nodev1.LongTermsRow) {
+			l.noteLowering(t, ceiling, l.highestInUse(a, a.terms, l.slotLowering(a)))
+		})
 	}
 }
 

@@ -34,7 +34,7 @@ func (l *Record) unsettledLimit(row *nodev1.LongTermsRow, w account.Window, regi
 
 // ceilingIn is ceiling, for one region.
 func (l *Record) ceilingIn(a *Account, w account.Window, region int) int64 {
-	return max(a.Limit, l.unsettledLimit(a.terms, w, region), l.unsettledLimit(l.slots[a.Slot], w, region))
+	return max(a.Limit, l.unsettledLimit(a.terms, w, region), l.unsettledLimit(l.slotLowering(a), w, region))
 }
 
 // highestInUse returns an account's limit, or the highest that any region's gates may still go by because of some rows.

@@ -57,6 +57,7 @@ func (l *Writer) Put(next *account.Account) {
 		l.forget(old)
 		old = nil
 	}
+	joins := old == nil || old.Slot != next.Slot
 	var capBefore int64
 	if old != nil {
 		capBefore = l.ceilingBeforeRaises(old, old.Period.At(l.Time))
@@ -67,6 +68,9 @@ func (l *Writer) Put(next *account.Account) {
 	a := l.Account(next.ID)
 	if a == nil {
 		return
+	}
+	if joins {
+		l.noteJoining(a)
 	}
 	if old != nil {
 		l.keepCap(a, capBefore)

@@ -994,8 +994,10 @@ type LongTermsRow struct {
 	RestartedUnder int64 `protobuf:"varint,407,opt,name=restarted_under,json=restartedUnder,proto3" json:"restarted_under,omitempty"`
 	// The reopening of the account's other window in use, if that came before the one of `reopened_end`. Since format 10.
 	OtherReopening *ReopenedWindow `protobuf:"bytes,408,opt,name=other_reopening,json=otherReopening,proto3" json:"other_reopening,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The entry in which the account began to follow a slot that had been lowered in the same window. Since format 10.
+	JoinedIn      uint64 `protobuf:"varint,409,opt,name=joined_in,json=joinedIn,proto3" json:"joined_in,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LongTermsRow) Reset() {
@@ -1250,6 +1252,13 @@ func (x *LongTermsRow) GetOtherReopening() *ReopenedWindow {
 		return x.OtherReopening
 	}
 	return nil
+}
+
+func (x *LongTermsRow) GetJoinedIn() uint64 {
+	if x != nil {
+		return x.JoinedIn
+	}
+	return 0
 }
 
 // ReopenedWindow has the fields of LongTermsRow whose names begin with `reopened`.
@@ -3095,7 +3104,7 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\brecorded\x18\x05 \x01(\rR\brecorded\x12\x14\n" +
 	"\x05voted\x18\x06 \x01(\x03R\x05voted\x12\x18\n" +
 	"\adoubted\x18_ \x01(\x04R\adoubted\x122\n" +
-	"\awitness\x18` \x01(\v2\x18.tollgate.node.v1.TenureR\awitness\"\xa9\b\n" +
+	"\awitness\x18` \x01(\v2\x18.tollgate.node.v1.TenureR\awitness\"\xc7\b\n" +
 	"\fLongTermsRow\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12\x18\n" +
@@ -3136,7 +3145,8 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"enforcedIn\x12%\n" +
 	"\x0ewritten_off_in\x18\x96\x03 \x01(\x04R\fwrittenOffIn\x12(\n" +
 	"\x0frestarted_under\x18\x97\x03 \x01(\x03R\x0erestartedUnder\x12J\n" +
-	"\x0fother_reopening\x18\x98\x03 \x01(\v2 .tollgate.node.v1.ReopenedWindowR\x0eotherReopening\"b\n" +
+	"\x0fother_reopening\x18\x98\x03 \x01(\v2 .tollgate.node.v1.ReopenedWindowR\x0eotherReopening\x12\x1c\n" +
+	"\tjoined_in\x18\x99\x03 \x01(\x04R\bjoinedIn\"b\n" +
 	"\x0eReopenedWindow\x12\x10\n" +
 	"\x03end\x18\x01 \x01(\x03R\x03end\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
