@@ -10,6 +10,8 @@
 
 **Fix.** The leader moves a vote only to a keeper that is in touch and current (`heirIsReady`).
 
+**What failed.** At first a keeper that was promoted before Raft listed it could install no snapshot, and so never became current. It is now a learner meanwhile. Seed 77100128 of the plot `members` caught that.
+
 **Test.** `TestAVoteDoesNotMoveToAStandbyThatIsDown`, in internal/replog/replica, failed before.
 
 **Cost.** The promotion stays saved, and is carried out when the standby is back. To withdraw it, promote the present voter.

@@ -107,7 +107,7 @@ func (r *Replica) hand(b *Batch, at place) {
 	r.out.Batches = append(r.out.Batches, b)
 
 	me := at.member(r.Name)
-	if r.wasAddedAgain(me) && r.mayPass() {
+	if r.wasAddedAgain(me) && r.mayRejoin() {
 		r.rejoin()
 	}
 	switch {
@@ -133,6 +133,11 @@ func (r *Replica) hand(b *Batch, at place) {
 func (r *Replica) wasAddedAgain(me *nodev1.Member) bool {
 	hasEnded := me != nil && r.incarnation != 0 && me.Incarnation != r.incarnation
 	return hasEnded && (me.Incarnation == 0 || me.Nonce == r.Nonce)
+}
+
+// mayRejoin reports whether our proposals can all be passed over. The log never does that to one that a caller awaits.
+func (r *Replica) mayRejoin() bool {
+	return r.mayPass() && !slices.ContainsFunc(r.outbox.unapplied, func(s submission) bool { return !s.abandoned })
 }
 
 // rejoin has this process wait for a new incarnation, as if it had just started. What it proposed in the last may

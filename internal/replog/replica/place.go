@@ -86,6 +86,10 @@ func (at place) reconfiguration(canMove func(region string) bool) (changes []*pb
 	for _, m := range at.Members {
 		switch id := ID(m.Name); {
 		case misplaced(m) && (moved == nil || region(m.Name) != region(moved.Name)):
+			// One that waits for a vote must be able to catch up meanwhile, and Raft installs no snapshot that does not list it.
+			if m.Voter && !slices.Contains(at.conf.Learners, id) {
+				change(pb.ConfChangeAddLearnerNode, id)
+			}
 		case m.Voter && !slices.Contains(at.conf.Voters, id):
 			change(pb.ConfChangeAddNode, id)
 		case !m.Voter && !slices.Contains(at.conf.Learners, id):
