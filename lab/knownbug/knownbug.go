@@ -36,6 +36,15 @@ func MayShow(t *testing.T, id, symptom string) bool {
 	return expect(t, id, symptom, false)
 }
 
+// crash matches the line with which the runtime reports a data race, a panic or a test that ran out of time.
+var crash = regexp.MustCompile(`(?m)WARNING: DATA RACE|^(panic|fatal error): .*`)
+
+// crashedOtherwise reports whether a test's output has a crash that is not itself the symptom.
+func crashedOtherwise(out []byte, symptom string) bool {
+	line := crash.Find(out)
+	return line != nil && !regexp.MustCompile(symptom).Match(line)
+}
+
 // reporter is the part of testing.T that expect needs.
 type reporter interface {
 	Helper()
@@ -65,7 +74,7 @@ func expect(t reporter, id, symptom string, always bool) bool {
 		t.Errorf("known bug %s no longer shows; if it is fixed, take it out of the README's known issues, and unmark this test", id)
 	case passed:
 		t.Logf("known bug %s did not show in this run", id)
-	case err == nil || seen == nil || strings.Contains(string(out), "WARNING: DATA RACE"):
+	case err == nil || seen == nil || crashedOtherwise(out, symptom):
 		t.Errorf("the test of known bug %s should fail with %q, and ended otherwise:\n%s", id, symptom, quoted)
 	default:
 		t.Logf("expected failure, known bug %s: %s", id, strings.TrimSpace(string(seen)))

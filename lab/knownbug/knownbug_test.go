@@ -23,6 +23,8 @@ func TestOnlyTheNamedFailureIsExpected(t *testing.T) {
 		{"the bug is gone", func(t *testing.T) { t.Log("it went back") }, true, false},
 		{"a rare bug hides", func(*testing.T) {}, false, true},
 		{"something else fails", func(t *testing.T) { t.Fatal("no cluster") }, false, false},
+		{"a panic follows the bug", func(t *testing.T) { t.Error("it went back"); panic("no cluster") }, true, false},
+		{"the bug is a panic", func(*testing.T) { panic("it went back") }, true, true},
 		{"the test skips itself", func(t *testing.T) { t.Skip("it went back") }, false, false},
 	} {
 		t.Run(c.name, func(t *testing.T) {
