@@ -68,7 +68,8 @@ func nearlyAll(part, whole int64) bool { return part*10 >= whole*9 }
 // slowByItself reports whether the calls that no stall explains are enough to blame the gate.
 func (p pace) slowByItself() bool {
 	slow, rest := p.slow-p.stalled, p.calls-p.stalled
-	return nearlyAll(slow, p.calls) || rest >= fewestCalls && nearlyAll(slow, rest)
+	enoughToJudge := rest >= fewestCalls || 2*rest > p.calls
+	return enoughToJudge && nearlyAll(slow, rest)
 }
 
 var kindNames = [...]string{"allows", "allows under a limit", "allows with a session", "denials", "429s", "calls with a token", "429s, beyond their limit's wait,"}

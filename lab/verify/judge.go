@@ -174,7 +174,9 @@ func (j *judge) checkAnswer(c *record.Call, s *session) {
 	w.begin(c.Version, c.Answered+j.skew)
 	for n, more := 0, true; more; n, more = n+1, w.next() {
 		if n == maxWorlds {
-			j.tally.Unjudged++
+			if j.tally.Unjudged++; c.Status == 200 {
+				j.tally.unjudgedAllows++
+			}
 			return
 		}
 		r := j.decide(c, s, w)
@@ -282,6 +284,7 @@ func (j *judge) finish(r *Report) {
 	r.WrongAllows += t.WrongAllows
 	r.WrongRefusals += t.WrongRefusals
 	r.Unjudged += t.Unjudged
+	r.unjudgedAllows += t.unjudgedAllows
 	r.Revocation.Calls += t.Revocation.Calls
 	r.Revocation.Allows += t.Revocation.Allows
 	r.Revocation.After100ms += t.Revocation.After100ms

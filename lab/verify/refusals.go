@@ -264,7 +264,7 @@ func (v *verifier) termsOf(t *tenant, l *limit, from, to int64) []write[*limit] 
 
 // checkRefusals judges the suspects, now that the later allows are known.
 func (v *verifier) checkRefusals(r *Report) {
-	if r.Unjudged > 0 {
+	if r.unjudgedAllows > 0 {
 		return // those calls may have spent units
 	}
 	for i := range v.counters {

@@ -39,7 +39,8 @@ type Report struct {
 	// Unjudged answers hung on so many changes of unknown outcome that the
 	// verifier gave up on them.
 	Unjudged       int64 `json:"unjudged"`
-	UnknownChanges int   `json:"unknown_changes"`
+	unjudgedAllows int64
+	UnknownChanges int `json:"unknown_changes"`
 
 	Admission Admission            `json:"admission"`
 	ByWindow  map[int64]Admission  `json:"admission_by_window"` // by length in seconds; a call counts under its shortest

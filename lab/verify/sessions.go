@@ -37,6 +37,8 @@ func (v *verifier) checkStarted(ch *change) {
 	switch initial := v.model.initial(ch.started.Key); {
 	case initial.revoked || k == nil && initial.tenant == nil:
 		v.broke(Sessions, "A session was started with a key that is not valid.", func() []string { return []string{ch.String()} })
+	case k == nil && initial.expires != 0 && ch.sent-v.slack > initial.expires:
+		v.broke(Sessions, "A session was started with a key that had expired.", func() []string { return []string{ch.String()} })
 	case k != nil && k.revocation != nil && ch.sent >= k.revocation.acked+grace+v.skew:
 		v.broke(Revoked, "A session was started 2 s or more after its key was revoked.", func() []string {
 			return []string{k.revocation.String(), ch.String()}

@@ -23,14 +23,14 @@ func mergeStalls(all []Stall) (merged stalls) {
 	return merged
 }
 
-// explain reports whether a call that took a trip and some excess was slow because of the machine.
-// Either it met a stall that was itself as long as a trip, or it would have been quick without the stalls that it met.
+// explain reports whether a call that took a trip and some excess was slow because of the machine:
+// it would have been quick without the stalls that it met.
 func (all stalls) explain(sent, answered, excess int64) bool {
 	for _, s := range all[sort.Search(len(all), func(i int) bool { return all[i].To > sent }):] {
 		if s.From >= answered {
 			break
 		}
-		if excess -= min(s.To, answered) - max(s.From, sent); excess < 0 || s.To-s.From >= trip {
+		if excess -= min(s.To, answered) - max(s.From, sent); excess < 0 {
 			return true
 		}
 	}

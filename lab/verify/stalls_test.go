@@ -10,6 +10,10 @@ func TestAStallExplainsOnlyTheSlowCallsThatMetIt(t *testing.T) {
 		}
 		return all
 	}
+	var grazes []Stall
+	for i := range int64(100) {
+		grazes = append(grazes, Stall{ms(1000*i + 69), ms(1000*i + 500)})
+	}
 	for name, c := range map[string]struct {
 		calls   int64 // one a second, and each takes 70 ms
 		stalls  []Stall
@@ -21,6 +25,8 @@ func TestAStallExplainsOnlyTheSlowCallsThatMetIt(t *testing.T) {
 		"twenty slow calls met none":          {100, inEach(80, 50), false},
 		"too few to judge met none":           {100, inEach(81, 50), true},
 		"nine in ten met none":                {20, inEach(2, 50), false},
+		"most of a few met none":              {20, inEach(3, 50), false},
+		"long stalls only grazed them":        {100, grazes, false},
 		"short stalls made them slow":         {100, inEach(100, 21), true},
 		"they were slow without those":        {100, inEach(100, 20), false},
 		"two witnesses saw the same of those": {100, append(inEach(100, 20), inEach(100, 20)...), false},

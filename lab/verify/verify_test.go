@@ -201,6 +201,10 @@ var twins = map[Promise]map[string]func(h *hand, good bool){
 			h.session(100, 2)
 			h.call(pick[int64](good, 60_020, 60_030), 2).inSession()
 		},
+		"an expired key gets none": func(h *hand, good bool) {
+			h.session(pick[int64](good, 5120, 5130), 2)
+			h.Sessions[0].Key = expiringKey
+		},
 		"a valid key gets one": func(h *hand, good bool) {
 			h.session(100, 0)
 			h.Sessions[0].Key, h.Sessions[0].Outcome, h.Sessions[0].Status = pick[uint32](good, revokedKey, acmeKey), record.Rejected, 401
