@@ -52,6 +52,19 @@ type sightingKey struct {
 
 type moment struct{ decided, stale, unready int64 }
 
+// hadNoLease reports whether a gate decided no call from 2 s before one was sent until it was answered,
+// and said stale of one that was sent over a second before.
+func (g *gate) hadNoLease(sent, answered int64) (wasStale bool) {
+	for t := answered / tick; t >= (sent-grace)/tick; t-- {
+		m := g.timeline[t]
+		if m.decided > 0 {
+			return false
+		}
+		wasStale = wasStale || m.stale > 0 && t < (sent-grace/2)/tick
+	}
+	return wasStale
+}
+
 // paces counts, for each kind of call, how many took as long as a trip to another region.
 type paces [2 * kinds]pace
 

@@ -22,6 +22,12 @@ var refusalTwins = map[string]func(h *hand, good bool){
 		}
 		h.call(2000, 1).got(record.LimitReached)
 	},
+	"a front's stale may have spent it, unless its lease had long gone": func(h *hand, good bool) {
+		h.Gates[west] = "west/front-0"
+		h.call(pick[int64](good, 3900, 2500), 0).at(west).key(revokedKey).got(record.Stale)
+		h.call(4000, 0).at(west).got(record.Stale)
+		h.call(5000, 1).got(record.LimitReached)
+	},
 	"a paused gate may decide a call long after its client gave up": func(h *hand, good bool) {
 		h.fault(1000, "pause", "west")
 		h.call(1500, 0).at(west).got(record.Stale)

@@ -25,7 +25,7 @@ func (d *demand) outcome() outcome {
 		return allowed
 	case d.status == 429:
 		return refused
-	case d.status == 0, d.reason == record.QuotaUnavailable, d.reason == record.Stale:
+	case d.status == 0, d.reason == record.QuotaUnavailable, d.reason == record.Stale && !d.unleased:
 		return unsure
 	}
 	return undecided

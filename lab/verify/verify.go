@@ -157,6 +157,11 @@ func (v *verifier) judgeAll(ctx context.Context, blocks []record.Block, judges [
 				return err
 			}
 		}
+		for _, j := range judges { // the counters read the gates' timelines
+			for i := range j.watchers {
+				j.watchers[i].flushMoment()
+			}
+		}
 		horizon := int64(never)
 		if blocks = blocks[n:]; len(blocks) > 0 {
 			horizon = blocks[0].First
