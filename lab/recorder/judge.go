@@ -541,6 +541,8 @@ func (c *checker) judgeLimits() {
 					name := map[bool]string{false: "D25 D20 limit_reached is said only of a spent window, with no crash", true: "B7 limit_reached is said only of a spent window, after a fault"}[crashed]
 					if crashed && !c.struck("any gate", start-10*second, e.Got, "kill", "spoilt-units") {
 						name += " that killed no gate"
+					} else if crashed && limit-most > c.mostForfeited(calls, bound, start, span, e.Got) {
+						name += " that cannot have lost so much"
 					}
 					lowering := func(next write) bool { return next.version > e.Version && next.sent < e.Got && size(next) <= most }
 					if slices.ContainsFunc(writes, lowering) && !c.struck("any gate", 0, e.Got, "kill") {
@@ -605,7 +607,7 @@ func (c *checker) judgeBills() {
 			if e.Status != status || c.struck(e.Node, e.Sent, e.Got+15*second, "kill") {
 				continue
 			}
-			if !c.struck("any keeper", e.Sent, e.Got+45*second, "kill", "wipe", "restore", "spoil") {
+			if lostDisk := c.struck("any keeper", e.Sent, e.Got+45*second, "wipe", "restore", "spoil"); !lostDisk {
 				n.owed++
 			}
 			if !c.struck(e.Node, e.Sent, 1<<62, "old-copy", "damage") {

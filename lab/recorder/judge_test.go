@@ -110,6 +110,8 @@ func TestADoctoredRecordFailsItsCheck(t *testing.T) {
 		{"D51 each call counts in its own hour", "none", billed(Event{Kind: "hour", Key: "bill-0-0 denied", Window: at / second, Limit: 1}), func(e *Event) { e.Window += 3600 }},
 		{"B7 a bill for an hour that has ended", "none", billed(Event{Kind: "ended-bill", Status: 200, Window: at/second + 3600, Bill: map[string]int{"bill-0-0 denied": 1}}), func(e *Event) { e.Bill = nil }},
 		{"D51 each call counts in its own hour, day and month", "none", billed(Event{Kind: "hour", ID: "MONTH", Key: "bill-0-0 denied", Window: 974 * 86400, Limit: 1}), func(e *Event) { e.Window += 30 * 86400 }},
+		{"D52 D53 the last bill has every call", "keepers", slices.Concat(one(Event{Kind: "fault", Reason: "kill", Node: "eu-west/keeper-0"}),
+			billed(Event{Kind: "last-bill", Status: 200, Bill: map[string]int{"bill-0-0 denied": 1}})), func(e *Event) { e.Bill = nil }},
 		{"D18 D46 a limit that is a shadow", "none", under(0, 1, one(Event{Status: 200})...), func(e *Event) { e.Status = 429 }},
 		{"D18 D31 a limit that is enforced", "none", under(2, 0, one(allow)...), func(e *Event) { e.Limit = 0 }},
 		{"D15 D19 no window is overspent as", "none", under(2, 2, append(many(42, allow), one(spent)...)...), allowIt},
@@ -144,5 +146,20 @@ func checkDoctored(t *testing.T, check, profile string, record []*Event, doctor 
 	doctor(record[len(record)-1])
 	if _, failures := count(); failures == 0 {
 		t.Errorf("%s: the doctored record passed", check)
+	}
+}
+
+func TestAKillExcusesOnlyWhatItsGateCanHaveHeld(t *testing.T) {
+	const limit, hour = 1000, 3600 * second
+	call := func(node string, at int64) *Event { return &Event{Node: node, Sent: at * second, Got: at * second} }
+	calls := []*Event{call("eu-west/gate-0", 10), call("eu-west/gate-0", 90), call("eu-west/gate-1", 90), call("eu-west/gate-0", 110)}
+	for _, test := range []struct {
+		killed     string
+		span, want int64
+	}{{"eu-west/gate-0", hour, 31}, {"eu-west", hour, limit}, {"eu-west/gate-0", hour / 2, limit}} {
+		c := &checker{by: map[string][]*Event{"fault": {{Reason: "kill", Node: test.killed, Sent: 100 * second, Got: 100 * second}}}}
+		if got := c.mostForfeited(calls, limit, 0, test.span, 200*second); got != test.want {
+			t.Errorf("%+v: got %d", test, got)
+		}
 	}
 }

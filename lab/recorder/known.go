@@ -55,3 +55,17 @@ func (b *book) comingLimit(edition int, by int64) (limit int64) {
 	}
 	return limit
 }
+
+// mostForfeited returns the most that kills can have taken from a window by some time, as mostForfeited of package verify does.
+// Calls can draw all of a short window to one gate. A gate has only a seat of a long one, and what its recent calls have
+// earned it, unless its broker has failed too.
+func (c *checker) mostForfeited(calls []*Event, limit, start, span, by int64) int64 {
+	const brokeredFrom, seatsPercent, earnedFor = 3600 * second, 3, 30 * second
+	from := start - 10*second
+	mayHaveHarmedABroker := func(f *Event) bool { return f.Sent <= by && !strings.Contains(f.Node, "/gate") }
+	if span < brokeredFrom || slices.ContainsFunc(c.by["fault"], mayHaveHarmedABroker) || c.struck("any gate", from, by, "spoilt-units") {
+		return limit
+	}
+	earned := where(calls, func(e *Event) bool { return c.struck(e.Node, max(e.Sent, from), min(e.Got+earnedFor, by), "kill") })
+	return limit*seatsPercent/100 + int64(len(earned))
+}
