@@ -11,7 +11,7 @@ import (
 
 // declare gives a tenant's account a home, and so those that are yet to be made.
 func (w *world) declare(tenant int, home string) {
-	w.home, w.homes = home, append(w.homes, home)
+	w.home, w.homes = home, append(w.homes, tenantHome{tenant, home})
 	if id := w.policy().limits[tenant].account; id != 0 {
 		w.operate(*w.policy(), func(l *ledger.Ledger, _ ledger.Entry) { l.SetHome(id, home) })
 	}

@@ -38,6 +38,11 @@ type tenantWindow struct {
 	account.Window
 }
 
+type tenantHome struct {
+	tenant int
+	region string
+}
+
 type windowRecord struct {
 	// abandoned is the most that retired regions have had in doubt, and abandonedIn the last entry in which they had any.
 	abandoned   int64
@@ -68,6 +73,8 @@ type windowRecord struct {
 	givenBack  int64
 	// grants are what operators have since added to the regions' shares.
 	grants [account.MaxRegions]*nodev1.Grant
+	// madeUpFor is the part of lost that the last reopening had to replace, less what gates have given back since.
+	madeUpFor int64
 	// granted is the most by which the log has shown the window as raised in this epoch, and grantedEarlier the sum for earlier ones.
 	granted, grantedEarlier int64
 }
@@ -206,6 +213,7 @@ func (w *world) noteReopened(tenant int, afresh bool) {
 		r.givenBack = r.lost
 		clear(r.lostBlindly[:])
 	}
+	r.madeUpFor = r.lost - r.givenBack
 	d := long.Divide(a, window)
 	for region := range r.grants {
 		r.grants[region] = a.Share(window, region).Grant
@@ -216,19 +224,13 @@ func (w *world) noteReopened(tenant int, afresh bool) {
 	}
 }
 
-// replaced returns the least that a window's grants must be worth under some limit. From format 10, a grant replaces only its own region's units.
+// replaced returns the least that a window's grants must be worth under some limit. From format 10, a grant replaces only
+// units that were lost before it, and have not come back.
 func (w *world) replaced(r *windowRecord, limit, abandoned int64) (units int64) {
-	for region, g := range r.grants {
-		worth, lost := g.GetUnits()*min(limit, g.GetUnder())/max(g.GetUnder(), 1), r.shownLost[region]
-		if len(w.brokerless[region]) > 0 {
-			lost += abandoned
-		}
-		if !w.inFormat8 {
-			worth = min(worth, lost)
-		}
-		units += worth
+	for _, g := range r.grants {
+		units += g.GetUnits() * min(limit, g.GetUnder()) / max(g.GetUnder(), 1)
 	}
-	return units
+	return byFormat(w, units, min(units, max(r.madeUpFor, 0)+abandoned))
 }
 
 func (w *world) noteRestored() {
@@ -293,7 +295,7 @@ func (w *world) beyondShares(k tenantWindow, limit int64) (units int64) {
 		if a.UsualRegion() >= 0 {
 			opening = max(opening, limit*58/100+(regions-1)*grain)
 		}
-		if slices.Contains(w.homes, w.Ledger.Long().Region(region).GetName()) { // that is the price of declaring one
+		if slices.Contains(w.homes, tenantHome{k.tenant, w.Ledger.Long().Region(region).GetName()}) { // that is the price of declaring one
 			outright := min(limit*85/100, 100_000*grain)
 			opening = max(opening, outright+(limit-outright)/regions+(regions+1)*grain)
 		}
@@ -413,7 +415,8 @@ func (w *world) watchReturn(sender *process) (check func()) {
 	before := w.losses()
 	return func() {
 		for k, lost := range w.losses() {
-			w.record(k.tenant, k.Window).lost -= before[k] - lost
+			r, returned := w.record(k.tenant, k.Window), before[k]-lost
+			r.lost, r.madeUpFor = r.lost-returned, r.madeUpFor-returned
 		}
 	}
 }

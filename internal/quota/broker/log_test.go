@@ -65,9 +65,9 @@ type replicatedLog struct {
 	skipsEvery int
 	// inFormat8 is the format of the entries to come (upgrade_test.go).
 	inFormat8 bool
-	// home is declared for the accounts that are made from now on (home_test.go). homes has all that ever were.
+	// home is declared for the accounts that are made from now on (home_test.go). homes has all that each tenant has had.
 	home  string
-	homes []string
+	homes []tenantHome
 	// heaviest has the highest weight that each region has been given (regions_test.go).
 	heaviest map[string]uint32
 
@@ -197,6 +197,7 @@ func (w *world) putAccount(tenant int, t terms, slot uint32) {
 		id, next.nextID = next.nextID, next.nextID+1
 	}
 	next.limits[tenant] = tenantLimit{terms: t, slot: slot, account: id}
+	w.homes = append(w.homes, tenantHome{tenant, w.home})
 	w.operate(next, func(l *ledger.Ledger, _ ledger.Entry) {
 		if t := (account.Terms{Period: w.period, Limit: t.limit, Cost: t.cost, Shadow: t.shadow, Slot: slot, Home: w.home}); create {
 			l.Create(id, t)

@@ -29,3 +29,17 @@ func TestALossAmidQuickEditsTakesNoMoreThanWasLost(t *testing.T) {
 	}
 	playHistory(t, 1202196, func(string) {})
 }
+
+func TestAnUnspentWindowIsNotReachedAfterASmallerLoss(t *testing.T) {
+	if knownbug.MayShow(t, "reached-with-nothing-spent", `limit_reached, with 0 of \d+ units spent and [1-9]\d* lost`) {
+		return
+	}
+	playHistory(t, 7750161, func(string) {})
+}
+
+func TestHistoriesThatFailed(t *testing.T) {
+	for _, seed := range []uint64{1201500, 1221199, 1251213} {
+		playHistory(t, seed, func(string) {})
+	}
+	playMoves(t, 1321335, func(string) {}, true)
+}

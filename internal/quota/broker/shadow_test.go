@@ -339,10 +339,9 @@ func TestNoHistoryPassesAnEnforcedShadow(t *testing.T) {
 			for range turns {
 				judged(func() {
 					one(a, moves...)()
-					if g, n := a.gate(), one(a, 1, 12, 40, largestBurst); g.isListed() {
-						a.say("%d calls at %s", n, g.name)
-						g.calls(0, n)
-					}
+					g, n := a.gate(), one(a, 1, 12, 40, largestBurst)
+					a.say("%d calls at %s", n, g.name)
+					g.calls(0, n)
 					a.run(a.upTo(one(a, 5*time.Millisecond, 2*time.Second)))
 				})
 			}
@@ -356,11 +355,6 @@ func TestNoHistoryPassesAnEnforcedShadow(t *testing.T) {
 		judged(func() {
 			for range 60 {
 				a.gate().calls(0, 100)
-				a.run(time.Second)
-			}
-			// The last units follow the refused calls from region to region, so only a client that retries in one is sure to meet them.
-			for g, tries := a.gate(), 0; tries < 15; tries++ {
-				g.calls(0, 100)
 				a.run(time.Second)
 			}
 		})
