@@ -364,7 +364,7 @@ func (w *weather) callAt(g *gate, calls int) {
 	if g.Now().Mono >= g.lease.Until() || w.now == w.edge { // a call at the edge is charged to both windows
 		return
 	}
-	allowed := g.call(perHalfHour, calls)
+	before, allowed := w.spent, g.call(perHalfHour, calls)
 	if allowed < calls {
 		// This is the call that has waited for a neighbour.
 		var bill grant.Bill
@@ -379,7 +379,17 @@ func (w *weather) callAt(g *gate, calls int) {
 	if allowed > 0 && w.told != "" && int64(w.spent) < w.limits[perHalfHour].units && w.wrong == "" {
 		w.wrong = fmt.Sprintf("%s, and %s allowed a call at %v", w.told, g.name, w.now.Sub(midnight))
 	}
-	w.spent += allowed
+	if w.spent += allowed; w.spent > before && int64(w.spent) > w.highest() {
+		w.wrong = fmt.Sprintf("overspent: %s took the window to %d, and its limit was never over %d", g.name, w.spent, w.highest())
+	}
+}
+
+// highest returns the highest that the limit has been.
+func (w *weather) highest() (units int64) {
+	for _, e := range w.log {
+		units = max(units, e.limits[perHalfHour].units)
+	}
+	return units
 }
 
 func (w *weather) wait(d time.Duration) {
