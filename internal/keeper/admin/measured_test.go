@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -20,7 +22,15 @@ import (
 )
 
 // These commands reach the store as another keeper's would, so this keeper's queue has no estimate of them.
+// A tenant earns a fifteenth of the time that passes, which on a starved machine is more than it can spend. So here no time passes.
 func TestATenantIsRefusedOnceItsCommandsHaveReallyTakenTooLong(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux measures processor time apart from the clock")
+	}
+	synctest.Test(t, spendATenantsTime)
+}
+
+func spendATenantsTime(t *testing.T) {
 	state, err := store.Open(vfs.NewMem(), "state", slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
@@ -50,8 +60,7 @@ func TestATenantIsRefusedOnceItsCommandsHaveReallyTakenTooLong(t *testing.T) {
 			&v1.Change{Kind: &v1.Change_DeleteRule{DeleteRule: &v1.RuleRef{Tenant: "a", Id: fmt.Sprint(i)}}})
 	}
 	apply("", litter...)
-	// A tenant earns a fifteenth of the time that passes, so on a busy machine it takes longer to get ahead.
-	for began, took := time.Now(), time.Duration(0); took < 4*fair.TenantBurst+time.Since(began)/10 && time.Since(began) < time.Minute; {
+	for took := time.Duration(0); took < 4*fair.TenantBurst; {
 		took += procs.TimeOf(func() { apply("a", putKey(2, first.GetPutKey().Id)) })
 	}
 	if _, err := s.queue.Admit(t.Context(), fair.Write{Class: fair.TenantEdit, Flow: "a", Cost: time.Millisecond}); !errors.Is(err, fair.ErrTooFast) {
