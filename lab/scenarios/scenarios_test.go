@@ -1,9 +1,7 @@
 package scenarios
 
 import (
-	"bytes"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -19,12 +17,17 @@ import (
 	"github.com/tollgate/tollgate/lab/verify"
 )
 
-// lab runs tollgate-lab, and fails the test unless it exits 0. It then shows how the log of each node ends.
-// A void run never passes. One that found nothing wrong with the cluster is played once more, and that second run must pass.
 func lab(t *testing.T, args ...string) {
 	t.Helper()
+	runLab(t, clustertest.Binary(t, "tollgate-lab"), args...)
+}
+
+// runLab runs a build of tollgate-lab, and fails the test unless it exits 0. It then shows how the log of each node ends.
+// A void run never passes. One that found nothing wrong with the cluster is played once more, and that second run must pass.
+func runLab(t *testing.T, program string, args ...string) {
+	t.Helper()
 	run := func() ([]byte, error) {
-		cmd := exec.Command(clustertest.Binary(t, "tollgate-lab"), args...)
+		cmd := exec.Command(program, args...)
 		cmd.Env = append(os.Environ(), "GORACE=halt_on_error=1 atexit_sleep_ms=0")
 		return cmd.CombinedOutput()
 	}
@@ -116,18 +119,11 @@ func TestEveryScenarioKeepsThePromises(t *testing.T) {
 	}
 }
 
-// At this size a gate's 429s would all come from the tails of a burst or two, which queue under the race detector, and
-// would be taken for waits on another region. So a tenant that is steadily over its limit is added, as other scenarios have.
-func TestMerchantsKeepThePromises(t *testing.T) {
-	t.Parallel()
-	clustertest.ReserveForLoad(t)
-	const steady = "  - {name: steady, count: 2, keys: 2, limits: [{limit: 30, window: 1s}], traffic: [{rate: 150, regions: {us-east: 1, us-west: 1, eu-west: 1, ap-south: 1, ap-east: 1}}]}\n"
-	out, file := t.TempDir(), filepath.Join(t.TempDir(), "merchants.yaml")
-	text, err := os.ReadFile("merchants.yaml")
-	if err := errors.Join(err, os.WriteFile(file, bytes.Replace(text, []byte("\ntenants:\n"), []byte("\ntenants:\n"+steady), 1), 0o600)); err != nil {
-		t.Fatal(err)
-	}
-	lab(t, "run", file, "--scale", "0.001", "--duration", "15s", "--promises-only", "--share-cores", "--out", out)
+// A gate's 429s all come from the tails of a burst or two. Those queue under the race detector or beside other tests, and
+// would be taken for waits on another region.
+func TestAlone_MerchantsKeepThePromises(t *testing.T) {
+	out, plain := t.TempDir(), filepath.Join(filepath.Dir(clustertest.Plain(t)), "tollgate-lab")
+	runLab(t, plain, "run", "merchants", "--scale", "0.001", "--duration", "15s", "--promises-only", "--share-cores", "--out", out)
 	if r := tested(t, out, verify.CaughtUp, verify.Sessions); r.Figures["declared/day.of_central"].Value == 0 {
 		t.Errorf("no burst reached a declared home: %v", r.Figures)
 	}
