@@ -15,6 +15,7 @@ import (
 
 	"github.com/tollgate/tollgate/lab/cluster"
 	"github.com/tollgate/tollgate/lab/cluster/clustertest"
+	"github.com/tollgate/tollgate/lab/host"
 )
 
 // A call is the headers of a request. Its methods return changed copies.
@@ -160,7 +161,8 @@ func (w world) want(a answer, verdict string) answer {
 	w.Helper()
 	first := a
 	wantsQuotasAnswer := verdict == allow || verdict == "limit_reached" || verdict == "share_empty"
-	for a.verdict != verdict && a.again != nil && (wantsQuotasAnswer || !a.lackedOnlyUnits()) && clustertest.Forced(w)(a.refusal()) {
+	forced := func() bool { return (wantsQuotasAnswer || !a.lackedOnlyUnits()) && clustertest.Forced(w)(a.refusal()) }
+	for a.verdict != verdict && a.again != nil && a.came.Sub(first.came) < host.LongestExcuse && forced() {
 		time.Sleep(25 * time.Millisecond)
 		a = a.again()
 	}

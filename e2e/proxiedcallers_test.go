@@ -37,16 +37,21 @@ func (p proxy) decided(method, target string, c call) (a answer) {
 	hasJWT := slices.ContainsFunc(slices.Concat(c["Authorization"], c["X-Api-Key"]), func(value string) bool {
 		return strings.HasPrefix(strings.TrimPrefix(value, "Bearer "), "eyJ")
 	})
+	passedPolicy := false // a refusal for want of units says that the policy allowed the call
 	p.eventually(func() error {
 		switch a = p.raw(method, target, c, ""); {
 		case hasJWT && a.verdict == "overloaded":
 		case a.status == http.StatusServiceUnavailable && clustertest.Forced(p)(a.refusal()):
+			passedPolicy = passedPolicy || a.lackedOnlyUnits()
 			clustertest.Excuse(p, "a stall forced %s, so the call was sent again", a.verdict)
 		default:
 			return nil
 		}
 		return fmt.Errorf("got %v", a)
 	})
+	if denied := a.status == http.StatusUnauthorized || a.status == http.StatusForbidden; denied && passedPolicy {
+		p.Errorf("a call lacked only units, and then got %v", a)
+	}
 	return a
 }
 

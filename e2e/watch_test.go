@@ -60,7 +60,9 @@ func (w world) every(records []record, promise string, good func(answer) bool) {
 				bad = append(bad, a)
 			}
 		}
-		if excused > 0 {
+		if excused > 0 && excused == len(r.answers) {
+			w.Errorf("%s: stalls forced %s to refuse all %d calls, so nothing was judged", promise, r.gate, excused)
+		} else if excused > 0 {
 			clustertest.Excuse(w, "stalls forced %s to refuse %d of %d calls", r.gate, excused, len(r.answers))
 		}
 		if len(bad) > 0 {

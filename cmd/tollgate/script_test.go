@@ -144,7 +144,7 @@ func check(ts *testscript.TestScript, args []string, stalls func() host.Stalls) 
 		case got == strings.Join(args[3:], " "):
 			return
 		case stale && time.Now().Before(end): // the script awaits a lease
-		case stale && stalls().CostALease(time.Now()):
+		case stale && time.Since(end) < host.LongestExcuse && stalls().CostALease(time.Now()):
 			excuse()
 		default:
 			ts.Fatalf("the gate says %q", got)

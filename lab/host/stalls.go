@@ -45,6 +45,8 @@ const (
 
 	// LeaseSlack is how much of a lease must be stalled to leave a gate no time to renew it.
 	LeaseSlack = lease - renewal
+	// LongestExcuse is for how long a test may repeat a call whose refusals stalls have forced. It then judges the refusal.
+	LongestExcuse = 2 * time.Minute
 )
 
 // CostALease reports whether the stalls can have left a sound gate without a lease at that time.

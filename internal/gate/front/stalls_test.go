@@ -8,6 +8,8 @@ import (
 
 	authv3 "github.com/envoyproxy/go-control-plane/envoy/service/auth/v3"
 	"google.golang.org/grpc"
+
+	"github.com/tollgate/tollgate/lab/host"
 )
 
 // A gate that is frozen for longer than its lease must answer stale. The site's ways of calling excuse that answer and no other.
@@ -25,7 +27,7 @@ func (s *site) excused(stale bool) bool {
 
 // repeatWhileForced is for a call that can be sent again, so that its test still judges an answer.
 func (s *site) repeatWhileForced(call func() (stale bool)) {
-	for s.excused(call()) {
+	for began := time.Now(); s.excused(call()) && time.Since(began) < host.LongestExcuse; {
 		time.Sleep(10 * time.Millisecond)
 	}
 }
