@@ -21,3 +21,9 @@ func TestLimitReachedIsFinalAfterEditsAmidStops(t *testing.T) {
 	}
 	playSquall(t, 4430811, (*squall).someEdits)
 }
+
+func TestSquallsThatFailed(t *testing.T) {
+	for _, seed := range []uint64{4430013, 4610894} {
+		playSquall(t, seed, (*squall).someEdits)
+	}
+}

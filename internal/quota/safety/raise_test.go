@@ -313,7 +313,7 @@ func TestARaiseAfterALoweringCanBeSpentWhileADeployGoesOn(t *testing.T) {
 
 // raiseDuringDeploy raises a blocked limit to 900 while gates restart in any order. Its window must then reach least within 15 s.
 func raiseDuringDeploy(t *testing.T, least int) {
-	for seed := *firstForecast; seed < *firstForecast+*forecasts/4; seed++ {
+	for seed := *firstForecast; seed < *firstForecast+max(*forecasts/4, 1); seed++ {
 		s := blockedWeather(t, seed)
 		raiseAt := s.now.Add(time.Duration(s.IntN(8000)) * time.Millisecond)
 		for end := raiseAt.Add(15 * time.Second); s.now < end; s.floodAlone(weatherStep) {
