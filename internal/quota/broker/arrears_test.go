@@ -39,13 +39,7 @@ func TestAnEnforcedShadowWaitsForArrearsAndThenAllowsTheRest(t *testing.T) {
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			w, pay := enforcedInArrears(t, seed, seed%2 == 1)
-			g, r := w.named("west/gate-0"), w.record(0, day.At(w.now()))
-			g.do(func() {
-				for range 900 {
-					g.Table.ChargeItems([]grant.Item{{Account: 1, Shadow: true, Owed: true}}, g.Now(), false, new(grant.Bill))
-				}
-				r.charged, r.chargedAt[g] = 900, 900
-			})
+			w.takeLateCounts()
 			pay()
 			w.spendInTheEast(t, 100)
 		})
@@ -56,4 +50,34 @@ func TestArrearsThatAreNeverPaidCanBeWrittenOff(t *testing.T) {
 	w, _ := enforcedInArrears(t, 1, false)
 	w.reopen(0)
 	w.spendInTheEast(t, 1000)
+}
+
+// takeLateCounts has a gate in the west take 900 of a front's.
+func (w *world) takeLateCounts() {
+	g, r := w.named("west/gate-0"), w.record(0, day.At(w.now()))
+	g.do(func() {
+		for range 900 {
+			g.Table.ChargeItems([]grant.Item{{Account: 1, Shadow: true, Owed: true}}, g.Now(), false, new(grant.Bill))
+		}
+		r.charged, r.chargedAt[g] = 900, 900
+	})
+}
+
+func TestAGateThatDiesWithLateCountsClosesTheWindow(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			w, pay := enforcedInArrears(t, seed, seed%2 == 1)
+			w.takeLateCounts()
+			left := int64(0)
+			if stops := seed >= 2; stops {
+				w.named("west/gate-0").stop()
+				left = 100
+			} else {
+				w.named("west/gate-0").kill()
+			}
+			w.run(time.Minute)
+			pay()
+			w.spendInTheEast(t, left)
+		})
+	}
 }

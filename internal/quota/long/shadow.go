@@ -71,13 +71,19 @@ func mayHaveCounted(s *nodev1.SpenderRow, a *Account, w account.Window) bool {
 
 // MayLackCounts is false if LacksCount is, for all of an account's windows and a region's spenders.
 func (l *Record) MayLackCounts(a *Account, region int) bool {
-	return a.Shadow || l.EnforcedSince(a, l.oldestWindow(a), l.regions[region].GetSettled())
+	w := l.oldestWindow(a)
+	return a.Shadow || l.EnforcedSince(a, w, l.regions[region].GetSettled()) || l.awaitsArrears(a, w)
 }
 
 // LacksCount reports whether a spender may have counted more for a shadow than it has reported. It has reported on the enforcements up to some entry.
 func (l *Record) LacksCount(a *Account, w account.Window, region int, s *nodev1.SpenderRow, through uint64) bool {
-	unreported := a.counts() || l.EnforcedSince(a, w, max(through, l.regions[region].GetSettled()))
+	unreported := a.counts() || l.EnforcedSince(a, w, max(through, l.regions[region].GetSettled())) || l.awaitsArrears(a, w)
 	return unreported && mayHaveCounted(s, a, w) && !a.PerSubject && !l.Deal.InFormat8()
+}
+
+// awaitsArrears reports whether an enforced window lacks counts that are owed. Meanwhile any gate may take those, whatever it has reported.
+func (l *Record) awaitsArrears(a *Account, w account.Window) bool {
+	return !a.counts() && l.Deal.AwaitsArrears(a.ID, l.enforcement(a, w).GetEnforcedIn(), a.CountsFrom(w), "")
 }
 
 // awaitsCounts reports whether a region has yet to settle a window's enforcement.
@@ -123,7 +129,7 @@ func (l *Record) Unaccounted(a *Account, w account.Window) bool {
 
 // awaitsAnyCounts is awaitsCounts for any region, or else for any that is silent. Arrears count too.
 func (l *Record) awaitsAnyCounts(a *Account, w account.Window, evenIfHeard bool) bool {
-	if !a.counts() && l.Deal.AwaitsArrears(a.ID, l.enforcement(a, w).GetEnforcedIn(), a.CountsFrom(w), "") {
+	if l.awaitsArrears(a, w) {
 		return true
 	}
 	for region := range l.regions {
