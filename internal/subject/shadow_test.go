@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 )
 
@@ -59,4 +61,31 @@ func TestWhatAShadowBucketCountsInDoubtIsAddedToWhatComesLater(t *testing.T) {
 	}
 	r.run(time.Second)
 	r.mustSpend(0, grant.Reached, call)
+}
+
+func TestNoEditEndsTheWaitForArrears(t *testing.T) {
+	for _, kind := range []struct {
+		seconds uint32
+		burst   uint64
+	}{{86400, 0}, {1800, 0}, {86400, 200}} {
+		r := newRegion(t, 1)
+		limit, shadow := perKey("acme", 200, kind.seconds, kind.burst), perKey("acme", 200, kind.seconds, kind.burst)
+		shadow.Shadow = true
+		id := r.limit(shadow)
+		join := func(s *nodev1.Slot) { r.commit(func() { r.ledger.Edit(id, account.SlotTerms(s, 1)) }) }
+		wantWait := func(after string) {
+			if r.work(); !r.gates[0].table.AwaitsArrears(id, "eu", r.gates[0].clock()) {
+				t.Errorf("%+v: nothing waits for the front after %s", kind, after)
+			}
+		}
+		join(&nodev1.Slot{Number: 1, Epoch: 1, Limit: shadow})
+		notice := &nodev1.ArrearsRow{Incarnation: 7, Name: "eu/front", Until: r.now.Milliseconds() + 6000}
+		r.commit(func() { r.ledger.Apply(r.entry, &nodev1.QuotaCommand{Arrears: []*nodev1.ArrearsRow{notice}}) })
+		r.commit(func() { r.ledger.EditSlots([]*nodev1.Slot{{Number: 1, Epoch: 1, Limit: limit}}) })
+		wantWait("the plan's enforcement")
+		join(&nodev1.Slot{Number: 2, Epoch: 1, Limit: limit})
+		wantWait("a move to another plan")
+		r.put(id, limit)
+		wantWait("a limit of the tenant's own")
+	}
 }

@@ -252,6 +252,7 @@ func (a *Account) RecordEdit(l Log, t Terms) {
 	if a.isTightenedBy(l, t) {
 		a.tightenedIn = l.Index()
 	}
+	a.edits.enforced = max(a.edits.enforced, a.slotEdits.enforced) // it may be about to leave its slot
 	if !a.Period.KeepsEdits(l.InFormat8()) {
 		a.edits = a.edits.afterBriefEdit(l, a, t)
 		return
@@ -272,7 +273,6 @@ func (a *Account) RecordEdit(l Log, t Terms) {
 	if t.Slot != a.Slot || t.edits != a.slotEdits {
 		a.edits = a.edits.lowerFrom(l, ceiling)
 	}
-	a.edits.enforced = max(a.edits.enforced, a.slotEdits.enforced)
 	a.edits = a.edits.afterEdit(l, a, t, ceiling)
 }
 
