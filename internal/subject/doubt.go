@@ -10,11 +10,14 @@ import (
 // This file says what a gate must fear of the charges that it knows nothing of. Fear is worked out for each call.
 
 // doubtUntil returns the moment before which there may have been charges that the gate knows nothing of.
-func (s *shard) doubtUntil() moment {
-	if last := len(s.known) - 1; last >= 0 && s.known[last].until == s.clock {
-		return s.known[last].from
+func (s *shard) doubtUntil() moment { return s.known.wholeFrom(s.clock) }
+
+// wholeFrom returns the start of the span that ends at some moment, or that moment if none does.
+func (all spans) wholeFrom(now moment) moment {
+	if last := len(all) - 1; last >= 0 && all[last].until == now {
+		return all[last].from
 	}
-	return s.clock
+	return now
 }
 
 // doubtOf is doubtUntil for one limit, some of whose rows may have been dropped.
@@ -24,7 +27,12 @@ func (s *shard) doubtOf(t *grant.SubjectTerms) moment {
 
 // doubtsWindow reports whether a limit's open window may have such charges.
 func (s *shard) doubtsWindow(t *grant.SubjectTerms) bool {
-	return s.doubtOf(t) > max(firstUse(t), startOf(t.Period.At(s.clock.time()).Start))
+	return s.doubtOf(t) > s.windowBegan(t)
+}
+
+// windowBegan returns the first moment at which a limit's open window can have been charged.
+func (s *shard) windowBegan(t *grant.SubjectTerms) moment {
+	return max(firstUse(t), startOf(t.Period.At(s.clock.time()).Start))
 }
 
 // fearedDebt returns the most that a subject can owe, if there may have been charges that this gate knows nothing of. Otherwise it is zero.

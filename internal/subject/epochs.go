@@ -44,6 +44,7 @@ func keptUnder(doubter, ended uint64, deal *ledger.Deal) uint64 {
 
 // takeFromEpoch takes the rows that a gate left on its disk in an epoch that has since ended.
 func (c *Counter) takeFromEpoch(s *shard, part *nodev1.SubjectShard, ended uint64, now moment) error {
+	s.endedInDoubt = spansOf(part).wholeFrom(moment(part.Clock)) // a shard's last part has the spans
 	for _, list := range part.Rows {
 		if !outlivesEpoch(moment(list.Seconds)*second, moment(list.At), now) {
 			continue

@@ -103,3 +103,57 @@ func TestAReopeningCoversNoLaterCrash(t *testing.T) {
 	r.run(10 * time.Second)
 	r.mustSpend(0, grant.Empty, item(id, 1))
 }
+
+// spentAndRestored spends some daily limits, stops three gates together, and restores and reopens. It returns their disks.
+func spentAndRestored(t *testing.T) (r *region, ids []uint32, disks [][]*nodev1.SubjectParcel) {
+	r = newRegion(t, 3)
+	ids = r.dailyLimits()
+	for _, id := range ids {
+		r.spend(item(id, 1))
+	}
+	for r.run(time.Second); len(r.gates) > 0; {
+		disks = append(disks, r.gates[0].bequeath())
+	}
+	r.restore()
+	r.run(time.Minute)
+	r.commit(func() { r.ledger.Apply(r.entry, &nodev1.QuotaCommand{ReopenNew: true}) })
+	return r, ids, disks
+}
+
+// wantNothingMore has the spent subjects call for some seconds.
+func (r *region) wantNothingMore(ids []uint32) {
+	r.Helper()
+	for range 100 {
+		r.run(200 * time.Millisecond)
+		for _, id := range ids {
+			if paid, _ := r.spend(item(id, 1)); paid != 0 {
+				r.Fatalf("%d calls were paid of a spent day", paid)
+			}
+		}
+	}
+}
+
+func TestAReopeningWaitsForGatesThatHaveYetToStart(t *testing.T) {
+	r, ids, disks := spentAndRestored(t)
+	for i, disk := range disks {
+		r.restart(fmt.Sprint("eu/gate-", i), disk)
+		r.wantNothingMore(ids)
+		for _, id := range ids {
+			if outcome := r.call(item(id, 2)).Outcome; outcome != grant.Paid && (outcome != grant.Unavailable || i == len(disks)-1) {
+				t.Fatalf("with %d gates back, a new subject's outcome is %d", i+1, outcome)
+			}
+		}
+	}
+}
+
+func TestAReopeningGivesNothingAgainThoughAGateNeverReturns(t *testing.T) {
+	r, ids, disks := spentAndRestored(t)
+	r.restart("eu/gate-0", disks[0])
+	r.run(5*time.Minute + 10*time.Second)
+	for _, id := range ids {
+		r.mustPay(1, item(id, 2))
+	}
+	if !knownbug.Shows(t, "LE4", "calls were paid of a spent day") {
+		r.wantNothingMore(ids)
+	}
+}

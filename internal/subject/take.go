@@ -37,6 +37,9 @@ func (c *Counter) Take(p *nodev1.SubjectParcel, now clock.Instant) error {
 		return ErrEarly
 	}
 	defer c.settled.Store(nil)
+	if p.To == 0 && p.Epoch != c.accounts.Deal().Epoch && p.Gates > 1 {
+		c.neighbours.Store(&neighbours{gates: int(p.Gates), readAt: momentOf(now)})
+	}
 	for _, part := range p.Shards {
 		if part.Number >= account.Shards {
 			return errMalformed
@@ -88,10 +91,7 @@ func (c *Counter) takeShard(s *shard, part *nodev1.SubjectShard, of *nodev1.Subj
 
 // takeKnown takes what the last part of a shard's hand-over says.
 func (c *Counter) takeKnown(s *shard, last *nodev1.SubjectShard) {
-	var theirs spans
-	for known := range slices.Chunk(last.Known, 2) {
-		theirs.add(span{moment(known[0]), moment(known[1])})
-	}
+	theirs := spansOf(last)
 	if len(s.tabs) > 0 && s.dropSettledTabs(last, theirs) {
 		s.copying = nil
 	}
@@ -100,6 +100,13 @@ func (c *Counter) takeKnown(s *shard, last *nodev1.SubjectShard) {
 	}
 	c.settleTabs(s)
 	c.lessons.Add(1)
+}
+
+func spansOf(part *nodev1.SubjectShard) (all spans) {
+	for known := range slices.Chunk(part.Known, 2) {
+		all.add(span{moment(known[0]), moment(known[1])})
+	}
+	return all
 }
 
 func idOf(list *nodev1.SubjectRows) limitID {

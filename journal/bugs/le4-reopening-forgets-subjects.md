@@ -14,4 +14,7 @@ We did not leave such windows closed until `--from-zero`. The runbook's plain re
 
 **The test.** `TestAReopeningDoesNotGiveASubjectItsSpentDayAgain` failed first. `TestCountsOutliveEpochsAtAnyGate` has two restores and several gates.
 
-**The cost.** A backup has no counts of subjects. If the gate has crashed or lost its folder too, nothing records them, and the reopening grants its subjects their whole limits. So it does for as long as that gate is not back.
+**What cannot be fixed.** A backup has no counts of subjects. If the gate has crashed or lost its folder too, nothing records them, and the reopening grants its subjects their whole limits.
+Take two clusters that differ only in which of two subjects spent its day at that gate. After the restore every node holds the same in both. So a reopening either opens both subjects, or neither and is none.
+An operator who wants neither leaves the limit closed. A gate that is only late [is waited for](tj3-reopened-before-a-gate-is-back.md), for five minutes.
+`TestAReopeningGivesNothingAgainThoughAGateNeverReturns` is expected to fail.

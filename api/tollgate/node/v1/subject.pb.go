@@ -30,8 +30,10 @@ type SubjectParcel struct {
 	To     uint64          `protobuf:"fixed64,2,opt,name=to,proto3" json:"to,omitempty"`
 	Shards []*SubjectShard `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
 	// Only on a disk: the parcels before this one have every call that this incarnation counted. With no epoch, it counted none.
-	Stopped       uint64 `protobuf:"fixed64,4,opt,name=stopped,proto3" json:"stopped,omitempty"`
-	Region        string `protobuf:"bytes,5,opt,name=region,proto3" json:"region,omitempty"`
+	Stopped uint64 `protobuf:"fixed64,4,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	Region  string `protobuf:"bytes,5,opt,name=region,proto3" json:"region,omitempty"`
+	// Only on a disk: how many gates the region had. The others' disks may have the counts that this one lacks.
+	Gates         uint32 `protobuf:"varint,6,opt,name=gates,proto3" json:"gates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -99,6 +101,13 @@ func (x *SubjectParcel) GetRegion() string {
 		return x.Region
 	}
 	return ""
+}
+
+func (x *SubjectParcel) GetGates() uint32 {
+	if x != nil {
+		return x.Gates
+	}
+	return 0
 }
 
 type SubjectShard struct {
@@ -324,13 +333,14 @@ var File_tollgate_node_v1_subject_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_subject_proto_rawDesc = "" +
 	"\n" +
-	"\x1etollgate/node/v1/subject.proto\x12\x10tollgate.node.v1\"\x9f\x01\n" +
+	"\x1etollgate/node/v1/subject.proto\x12\x10tollgate.node.v1\"\xb5\x01\n" +
 	"\rSubjectParcel\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x06R\x02to\x126\n" +
 	"\x06shards\x18\x03 \x03(\v2\x1e.tollgate.node.v1.SubjectShardR\x06shards\x12\x18\n" +
 	"\astopped\x18\x04 \x01(\x06R\astopped\x12\x16\n" +
-	"\x06region\x18\x05 \x01(\tR\x06region\"\x85\x01\n" +
+	"\x06region\x18\x05 \x01(\tR\x06region\x12\x14\n" +
+	"\x05gates\x18\x06 \x01(\rR\x05gates\"\x85\x01\n" +
 	"\fSubjectShard\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x121\n" +
