@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/cli/adminclient"
@@ -59,7 +60,7 @@ func withoutIss(lost *v1.JwtRevocation, present []*v1.IssuerInfo) (repeats []*v1
 
 // deleteIssuers only names an issuer that had been replaced, since that may have gained as well as lost.
 func (r *replayer) deleteIssuers(ctx context.Context) error {
-	if len(r.issuers) == 0 {
+	if len(r.issuers)+len(r.fetchedKeys) == 0 {
 		return nil
 	}
 	var changes []*v1.Change
@@ -73,7 +74,14 @@ func (r *replayer) deleteIssuers(ctx context.Context) error {
 			changes = append(changes, &v1.Change{Kind: &v1.Change_DeleteIssuer{DeleteIssuer: &v1.IssuerRef{Id: id}}})
 		case touched && manifest.DescribeIssuer(last) != manifest.DescribeIssuer(info.Issuer):
 			r.addGap("issuer %s had been changed since the backup, and may now accept keys or tenants that it had lost: put it again", id)
+		case r.hasWithdrawnKey(info):
+			r.addGap("issuer %s trusts a signing key that its provider had withdrawn, until a keeper can fetch its keys: put it with --jwks meanwhile", id)
 		}
 	}
 	return r.save(ctx, changes)
+}
+
+func (t *Trail) hasWithdrawnKey(present *v1.IssuerInfo) bool {
+	last, wasFetched := t.fetchedKeys[present.Issuer.GetId()]
+	return wasFetched && slices.ContainsFunc(present.Keys, func(name string) bool { return !strings.Contains(", "+last+", ", ", "+name+", ") })
 }

@@ -38,10 +38,12 @@ func isPlanWithin(p, bound *v1.Plan) bool {
 }
 
 // compareLimits takes the limit that is in force, which may be a plan's, and the tenant's own at the end of the trail.
-func (r *restriction) compareLimits(present, last *v1.Limit) {
+func (r *restriction) compareLimits(present, last *v1.Limit, planHadChanged bool) {
 	switch isOwn := present != nil && present.Plan == ""; {
 	case last == nil && isOwn:
 		r.addGap("limit %s/%s had been deleted, and may now hide a lower one of the tenant's plan: delete it again", present.Tenant, present.Name)
+	case last != nil && planHadChanged && !isWithin(last, present):
+		r.addGap("limit %s/%s had taken the place of its plan's, which had changed too: put it again, as %s", last.Tenant, last.Name, manifest.DescribeLimit(last))
 	case isWithin(present, last):
 	case isWithin(last, present):
 		r.changes = append(r.changes, &v1.Change{Kind: &v1.Change_PutLimit{PutLimit: last}})

@@ -18,6 +18,9 @@ import (
 type restriction struct {
 	Outcome
 	changes []*v1.Change
+
+	takesAPermit bool     // or the tenant's allowByDefault
+	lostPermits  []string // which may have been put in its place
 }
 
 func (r *replayer) restrictTenants(ctx context.Context) error {
@@ -55,6 +58,7 @@ func (r *replayer) restrictionOf(ctx context.Context, id string) (found restrict
 		for _, name := range slices.Sorted(maps.Keys(last.rules)) {
 			found.compareRules(byID[name], last.rules[name])
 		}
+		found.nameReplacements()
 	}
 	if len(last.limits) > 0 {
 		present, err := adminclient.Collect(r.admin.LimitsInForce(ctx, id))
@@ -62,7 +66,8 @@ func (r *replayer) restrictionOf(ctx context.Context, id string) (found restrict
 			return found, err
 		}
 		for _, name := range slices.Sorted(maps.Keys(last.limits)) {
-			found.compareLimits(limitNamed(present, name), last.limits[name])
+			inForce := limitNamed(present, name)
+			found.compareLimits(inForce, last.limits[name], r.plans[inForce.GetPlan()] != nil)
 		}
 	}
 	return found, nil
@@ -74,6 +79,7 @@ func (r *restriction) compareSettings(present *v1.Tenant, last *tenantTrail) {
 		r.changes = append(r.changes, &v1.Change{Kind: &v1.Change_PutTenant{PutTenant: t}})
 	}
 	wasTurnedOff := func(setting *bool) bool { return setting != nil && !*setting }
+	r.takesAPermit = wasTurnedOff(last.allowByDefault)
 	if last.suspended {
 		r.changes = append(r.changes, &v1.Change{Kind: &v1.Change_SuspendTenant{SuspendTenant: &v1.TenantRef{Id: id}}})
 	}
@@ -113,15 +119,31 @@ func effectOf(r *v1.Rule) effect {
 func (r *restriction) compareRules(present, last *v1.Rule) {
 	either := cmp.Or(present, last)
 	name := cmp.Or(either.GetTenant(), manifest.Everyone) + "/" + either.GetId()
-	switch is, was := effectOf(present), effectOf(last); {
+	is, was := effectOf(present), effectOf(last)
+	hasSameText := strings.TrimSpace(present.GetCedar()) == strings.TrimSpace(last.GetCedar())
+	wasTakenOver := was == is && was != nothing && hasSameText && present.ByTenant && !last.ByTenant
+	r.takesAPermit = r.takesAPermit || is == permits && was != permits || present == nil && last == nil // an earlier replay may have deleted it
+	switch {
+	case was == permits && is != permits:
+		r.lostPermits = append(r.lostPermits, name)
 	case was > is && last == nil:
 		r.changes = append(r.changes, &v1.Change{Kind: &v1.Change_DeleteRule{DeleteRule: &v1.RuleRef{Tenant: present.Tenant, Id: present.Id}}})
-	case was > is:
+	case was > is, wasTakenOver:
 		r.changes = append(r.changes, &v1.Change{Kind: &v1.Change_PutRule{PutRule: &v1.Rule{Tenant: last.Tenant, Id: last.Id, Cedar: last.Cedar, Shadow: last.Shadow}}})
 		if last.ByTenant {
 			r.Notes = append(r.Notes, fmt.Sprintf("rule %s was its tenant's own, and now only an operator can change it", name))
 		}
-	case was == is && was != nothing && strings.TrimSpace(present.Cedar) != strings.TrimSpace(last.Cedar):
+	case was == is && was != nothing && !hasSameText:
 		r.addGap("rule %s had been rewritten, and may now allow more: put it again", name)
+	}
+}
+
+// nameReplacements keeps a replay from silently leaving a tenant with neither its old permit nor its new one.
+func (r *restriction) nameReplacements() {
+	if !r.takesAPermit {
+		return
+	}
+	for _, name := range r.lostPermits {
+		r.addGap("the permit %s may have replaced what is now taken away, so good calls may be denied: put it again", name)
 	}
 }

@@ -26,6 +26,7 @@ type Trail struct {
 	tenants     map[string]*tenantTrail           // "" has the rules for all
 	plans       map[string]*v1.Plan
 	issuers     map[string]*v1.Issuer
+	fetchedKeys map[string]string // by issuer, the names of the signing keys that were last fetched, joined by ", "
 	reserved    map[string]bool
 
 	lastImport uint64   // its version, or zero
@@ -79,7 +80,7 @@ func Read(text io.Reader) (*Trail, error) {
 func newTrail() *Trail {
 	return &Trail{
 		revokedKeys: map[string]bool{}, keys: map[string]*v1.Key{}, expiries: map[string]*timestamppb.Timestamp{}, keyVersions: map[string]uint64{},
-		heirs: map[string]bool{}, tokens: map[string]uint64{},
+		heirs: map[string]bool{}, tokens: map[string]uint64{}, fetchedKeys: map[string]string{},
 		tenants: map[string]*tenantTrail{}, plans: map[string]*v1.Plan{}, issuers: map[string]*v1.Issuer{}, reserved: map[string]bool{},
 	}
 }
@@ -91,6 +92,10 @@ func (t *Trail) addRecord(r *v1.AuditRecord) {
 	var token string
 	if _, err := fmt.Sscanf(r.Summary, "revoke admin token %q", &token); err == nil {
 		t.tokens[token] = r.Version
+	}
+	if fetch, ok := strings.CutPrefix(r.Summary, "fetch the keys of issuer "); ok {
+		issuer, names, _ := strings.Cut(fetch, ": ")
+		t.fetchedKeys[issuer] = names
 	}
 	if r.KeysImported > 0 {
 		t.lastImport = r.Version
