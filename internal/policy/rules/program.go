@@ -129,6 +129,10 @@ func (p program) matches(f *Facts, budget *int) bool {
 		links, lengths := read64(step), read32(step[7:])
 		o, rest := op(links), step[stepSize:]
 		tag, arg := rest[:uint16(lengths)], rest[uint16(lengths):][:lengths>>16]
+		if tag != "" && tag == f.idlePathTag() {
+			at = int(links >> 32 & mask)
+			continue
+		}
 		*budget -= 1 + len(arg)/bytesPerStep
 		if tag != "" || o >= firstDearOp && o < opPush {
 			*budget -= o.extraCost(f, tag, arg)
@@ -209,7 +213,7 @@ func (o op) holds(f *Facts, tag, arg string) bool {
 		return o.holdsOfStack(f, arg)
 	}
 	if isSpelledPath(tag) {
-		return o.holdsOfSomePath(f, tag, arg)
+		return o.holdsOfSomePath(f, arg)
 	}
 	s, ok := f.text(tag)
 	return ok && o.holdsOfText(f, s, arg)
@@ -275,14 +279,20 @@ func (o op) calculate(a, b int64) (result int64, ok bool) {
 // matchPattern matches a pattern that has a wildcard. Taking each literal at its
 // first occurrence is always right, so there is no backtracking.
 func matchPattern(s, pattern string) bool {
+	rest, end, found := matchAllButEnd(s, pattern)
+	return found && strings.HasSuffix(rest, end)
+}
+
+// matchAllButEnd matches up to a pattern's last wildcard, and returns what is left of the text and of the pattern.
+func matchAllButEnd(s, pattern string) (rest, end string, found bool) {
 	literal, pattern, _ := strings.Cut(pattern, wildcard)
 	s, ok := strings.CutPrefix(s, literal)
 	for more := true; ok; {
 		literal, pattern, more = strings.Cut(pattern, wildcard)
 		if !more {
-			return strings.HasSuffix(s, literal)
+			return s, literal, true
 		}
 		_, s, ok = strings.Cut(s, literal)
 	}
-	return false
+	return "", "", false
 }

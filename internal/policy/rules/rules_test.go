@@ -162,13 +162,17 @@ func TestAnEditedSetAgreesWithCedarAndItsOriginalStays(t *testing.T) {
 }
 
 func TestEveryRuleOfALargeSetIsFoundUntilItIsDeleted(t *testing.T) {
-	const n = 5000
+	t.Run("permits", func(t *testing.T) { testLargeSet(t, "permit", Permit) })
+	t.Run("forbids", func(t *testing.T) { testLargeSet(t, "forbid", Forbid) })
+}
+
+func testLargeSet(t *testing.T, keyword string, effect Effect) {
 	put := func(e *Editor, i int) {
-		e.Put(Compile(fmt.Sprint(i), fmt.Sprintf(`permit (principal, action, resource) when { resource.path like "/%d/*" };`, i)))
+		e.Put(Compile(fmt.Sprint(i), fmt.Sprintf(`%s (principal, action, resource) when { resource.path like "/%d/*" };`, keyword, i)))
 	}
-	all := new(Set)
-	for i := range n {
-		all = edited(*all, func(e *Editor) { put(e, i) })
+	all, n := new(Set), 0
+	for ; n < 5000 || len(all.Older) < 2 && n < 7000; n++ { // it may have just merged into one segment
+		all = edited(*all, func(e *Editor) { put(e, n) })
 	}
 	if len(all.Older) < 2 || len(all.Older) > 3 {
 		t.Errorf("the set has %d segments", len(all.Older))
@@ -185,7 +189,8 @@ func TestEveryRuleOfALargeSetIsFoundUntilItIsDeleted(t *testing.T) {
 	}
 	for i := range n {
 		f := call(fmt.Sprintf("/%d/x", i), "::1")
-		if all.Judge(f, ample).Rule != fmt.Sprint(i) || (third.Judge(f, ample).Effect == Permit) != (i%3 == 0) {
+		f.Spellings.Heeded = i%2 == 0
+		if all.Judge(f, ample).Rule != fmt.Sprint(i) || (third.Judge(f, ample).Effect == effect) != (i%3 == 0) {
 			t.Fatalf("%s: %v before the deletions, %v after", f.Path, all.Judge(f, ample), third.Judge(f, ample))
 		}
 	}

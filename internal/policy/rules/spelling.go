@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -36,13 +37,24 @@ func (f *Facts) servedMethods() MethodSet {
 	return named
 }
 
-// These are the names by which a program tests every spelling of the path. They differ only while spellings are not heeded.
+// These are the names by which a forbid's program tests the path.
 const (
-	anyPathTag   = "\xfc" // it then tests the path as it is
-	otherPathTag = "\xfb" // it is then false
+	anyPathTag     = "\xfc" // every spelling, or while those are not heeded, the path as it is
+	otherPathTag   = "\xfb" // every spelling, and is false while those are not heeded
+	writtenPathTag = "\xfa" // the path as it is, and is false once they are
 )
 
-func isSpelledPath(tag string) bool { return tag == anyPathTag || tag == otherPathTag }
+func isSpelledPath(tag string) bool {
+	return tag == anyPathTag || tag == otherPathTag || tag == writtenPathTag
+}
+
+// idlePathTag returns the one whose tests are false. They take no steps, so a rule costs what it did as it was written.
+func (f *Facts) idlePathTag() string {
+	if f.Spellings.Heeded {
+		return writtenPathTag
+	}
+	return otherPathTag
+}
 
 // foldRune gives one rune for all that some server takes for the same letter.
 func foldRune(r rune) rune { return unicode.ToLower(unicode.ToUpper(r)) }
@@ -89,36 +101,38 @@ func (f *Facts) foldedPath() string {
 	return unsafe.String(&f.folded[0], len(f.folded))
 }
 
-// shorten takes a last slash off a path, or else a last extension. It returns "" if there is neither.
-func shorten(path string) string {
-	if short, ok := strings.CutSuffix(path, "/"); ok {
-		return short
-	}
-	for i := len(path) - 1; i > 0 && path[i-1] != '/'; i-- {
-		if path[i] == '.' {
-			return path[:i]
-		}
-	}
-	return ""
-}
+// folderFormats ask for a folder itself, in the routers of Rails and of Django's REST framework. Any other such name is a hidden file's.
+var folderFormats = []string{".json", ".xml", ".html", ".csv", ".api"}
 
-// paths yields the folded path, then that without a last slash, and then that without an extension.
+// paths yields the folded path, and then each start of it that a server may take it for: without a last slash, without
+// a last extension, and without any, as Spring's suffix patterns have it.
 func (f *Facts) paths(yield func(string) bool) {
 	path := f.foldedPath()
 	if len(path) > 1 && path[len(path)-1] == '/' {
 		if !yield(path) {
 			return
 		}
-		path = shorten(path)
+		path = path[:len(path)-1]
 	}
-	if short := shorten(path); yield(path) && short != "" {
-		yield(short)
+	name := strings.LastIndexByte(path, '/') + 1
+	if !yield(path) || name == len(path) {
+		return
+	}
+	if path[name] == '.' && slices.Contains(folderFormats, path[name:]) {
+		yield(path[:max(name-1, 1)])
+	} else if dot := strings.IndexByte(path[name+1:], '.'); dot >= 0 {
+		if first, last := name+1+dot, strings.LastIndexByte(path, '.'); yield(path[:last]) && first < last {
+			yield(path[:first])
+		}
 	}
 }
 
-func (o op) holdsOfSomePath(f *Facts, tag, arg string) bool {
-	if !f.Spellings.Heeded {
-		return tag == anyPathTag && o.holdsOfText(f, f.Path, arg)
+func (o op) holdsOfSomePath(f *Facts, arg string) bool {
+	switch {
+	case !f.Spellings.Heeded:
+		return o.holdsOfText(f, f.Path, arg)
+	case o == opLike:
+		return f.hasPathLike(arg)
 	}
 	for path := range f.paths {
 		if o.holdsOfText(f, path, arg) {
@@ -128,13 +142,25 @@ func (o op) holdsOfSomePath(f *Facts, tag, arg string) bool {
 	return false
 }
 
-// bytesSearched returns how much text a pattern is matched against.
-func (f *Facts) bytesSearched(tag string) (n int) {
-	if isSpelledPath(tag) && f.Spellings.Heeded {
-		for path := range f.paths {
-			n += len(path)
+// hasPathLike searches once for all spellings, since they differ only in where they end.
+func (f *Facts) hasPathLike(pattern string) bool {
+	rest, end, found := matchAllButEnd(f.foldedPath(), pattern)
+	if !found {
+		return false
+	}
+	used := len(f.foldedPath()) - len(rest)
+	for path := range f.paths {
+		if len(path) >= used && strings.HasSuffix(path[used:], end) {
+			return true
 		}
-		return n
+	}
+	return false
+}
+
+// bytesSearched returns how much text a pattern is matched against.
+func (f *Facts) bytesSearched(tag string) int {
+	if isSpelledPath(tag) {
+		return len(f.Path)
 	}
 	s, _ := f.text(tag)
 	return len(s)
@@ -202,7 +228,7 @@ func (e *expr) widened() *expr {
 	}
 	other := step(e.op, otherPathTag, pattern)
 	other.guards = pathGuards(strings.Split(other.pattern(), wildcard))
-	return or(e, other)
+	return or(step(e.op, writtenPathTag, e.arg, e.guards...), other)
 }
 
 func (e *expr) testsPath() bool {
