@@ -3,6 +3,7 @@ package policy
 import (
 	"strings"
 	"testing"
+	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
@@ -11,13 +12,15 @@ import (
 func TestAForbidHoldsInEverySpellingAndNothingThatAllowsIsWider(t *testing.T) {
 	// Calls that are refused in every format, only since format 10, and never.
 	for _, c := range []struct{ effect, condition, always, since, never string }{
-		{"forbid", `resource.path == "/admin"`, "GET /admin", "GET /ADMIN, GET /admin/, GET /%41dmin.JSON/, GET /admin., GET /admın", "GET /admins, GET /admin/x, GET /admin.d/x, GET /"},
+		{"forbid", `resource.path == "/admin"`, "GET /admin", "GET /ADMIN, GET /admin/, GET /%41dmin.JSON/, GET /admin., GET /admın, GET /admin.tar.gz, GET /admin/.json, GET /Admin/.XML/", "GET /admin/.gitignore, GET /admins, GET /admin/x, GET /admin.d/x, GET /"},
 		{"forbid", `resource.path == "/Keys/"`, "GET /Keys/", "GET /keys, GET /KEYS/, GET /%E2%84%AAeys", "GET /keys/1"},
 		{"forbid", `resource.path like "/k/*"`, "GET /k/, GET /k/1", "GET /K/1, GET /%E2%84%AA/1", "GET /k, GET /ka/1"},
 		{"forbid", `resource.path like "*/Void/*/x"`, "GET /a/Void/1/x", "GET /a/VOID/1/X.xml, GET /void/1/x/", "GET /a/void/1/xy"},
 		{"forbid", `resource.path like "*/refund"`, "GET /1/refund", "GET /1/Refund/, GET /1/refund.json", "GET /1/refunds"},
 		{"forbid", `resource.path like "*/"`, "GET /a/", "", "GET /a"},
-		{"forbid", `resource.path == "/"`, "GET /", "", "GET /a, GET /.well-known"},
+		{"forbid", `resource.path == "/"`, "GET /", "GET /.json", "GET /a, GET /.well-known"},
+		{"forbid", `resource.path == "/v1.0"`, "GET /v1.0", "GET /v1.0.json", "GET /v1, GET /v1.1"},
+		{"forbid", `resource.path like "/*.b*b"`, "GET /a.bb", "GET /a.bb.c/", "GET /ab.b, GET /a.b.c"},
 		{"forbid", `["/a", "/b"].contains(resource.path)`, "GET /b", "GET /A, GET /b/", "GET /c"},
 		{"forbid", `resource.path != "/open"`, "GET /OPEN, GET /open/, GET /open.json", "", "GET /open"},
 		{"forbid", `resource.path like "/a*" && !(resource.path == "/a/Up.txt")`, "GET /a/up.txt", "GET /A/Up.txt", "GET /a/Up.txt"},
@@ -69,14 +72,14 @@ func TestATranslatorGivesNobodyAPrivateAddress(t *testing.T) {
 	want(t, p, call("key", "/", address("64:ff9b::127.0.0.1")), Rule)
 }
 
-func TestANewForbidInARoutersSyntaxIsInvalid(t *testing.T) {
+func TestANewForbidInARoutersSyntaxIsFound(t *testing.T) {
 	for isRoute, tests := range map[bool][]string{
 		true:  {`like "/a/{id}/b"`, `== "/a/*/b"`, `== "/a/:id"`, `like "/a/<int:id>*"`, `like "/a/[0-9]+"`},
-		false: {`like "/a/*/b"`, `like "/jobs/*:cancel"`, `== "/Products(7)"`, `like "*{*}*"`, `like "*/<*"`, `like "/a/\*"`},
+		false: {`like "/a/*/b"`, `like "/jobs/*:cancel"`, `== "/Products(7)"`, `like "*{*}*"`, `like "*/<*"`, `like "*${jndi:*}*"`, `like "*${env}*"`, `like "*{{x}}*"`, `like "*/<script*"`, `like "*/<script>*"`, `like "/a/\*"`},
 	} {
 		for _, test := range tests {
-			if err := Validate(changes{putRule("acme", "it", rule("forbid", "resource.path "+test))}); (err != nil) != isRoute {
-				t.Errorf("a forbid on a path %s: %v", test, err)
+			if found, err := Review(changes{putRule("acme", "it", rule("forbid", "resource.path "+test))}, time.Second); err != nil || (found.Rules[0].Misses != nil) != isRoute {
+				t.Errorf("a forbid on a path %s: %v, %v", test, err, found.Rules[0].Misses)
 			}
 			if permit := (changes{putRule("acme", "it", rule("permit", "resource.path "+test))}); Validate(permit) != nil || (Warnings(permit) != nil) != isRoute {
 				t.Errorf("a permit for a path %s: %v, %q", test, Validate(permit), Warnings(permit))

@@ -86,7 +86,7 @@ func (f *Findings) addRule(position int, r *tollgatev1.Rule) error {
 	if report.Warning != "" {
 		f.Warn("changes[%d].putRule %q: %s", position, r.GetId(), report.Warning)
 	}
-	return first(err, report.Misses)
+	return err
 }
 
 // Warn adds a warning, if there is room.

@@ -11,6 +11,6 @@
 **Fix.** A new forbid with such a path is refused, and the error says how to write it. A permit gets a warning. A saved rule keeps its meaning, and `rule check` names it.
 The test is narrower than the one for limits, which only warns: real paths such as `/jobs/7:cancel` and `/Products(7)` pass.
 
-**Tests.** `TestAForbidInARoutersSyntaxDoesNotMissInSilence` and `TestANewForbidInARoutersSyntaxIsInvalid`.
+**Tests.** `TestAForbidInARoutersSyntaxDoesNotMissInSilence` and `TestANewForbidInARoutersSyntaxIsFound`.
 
-**Cost.** `apply` refuses a file with such a forbid until it is rewritten.
+**Cost.** `apply` refuses a file with such a forbid until it is rewritten, [unless it is saved already](tl4-saved-forbid-blocks-apply.md).

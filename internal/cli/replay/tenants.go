@@ -129,7 +129,9 @@ func (r *restriction) compareRules(present, last *v1.Rule) {
 	case was > is && last == nil:
 		r.changes = append(r.changes, &v1.Change{Kind: &v1.Change_DeleteRule{DeleteRule: &v1.RuleRef{Tenant: present.Tenant, Id: present.Id}}})
 	case was > is, wasTakenOver:
-		r.changes = append(r.changes, &v1.Change{Kind: &v1.Change_PutRule{PutRule: &v1.Rule{Tenant: last.Tenant, Id: last.Id, Cedar: last.Cedar, Shadow: last.Shadow}}})
+		rule := &v1.Rule{Tenant: last.Tenant, Id: last.Id, Cedar: last.Cedar, Shadow: last.Shadow}
+		rule.Weight = max(last.Weight, 1) // which tells the keeper that it was saved before
+		r.changes = append(r.changes, &v1.Change{Kind: &v1.Change_PutRule{PutRule: rule}})
 		if last.ByTenant {
 			r.Notes = append(r.Notes, fmt.Sprintf("rule %s was its tenant's own, and now only an operator can change it", name))
 		}

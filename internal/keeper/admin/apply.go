@@ -90,8 +90,12 @@ func (s *Service) save(ctx context.Context, edit *nodev1.Edit) (*connect.Respons
 	}
 	s.editing.Add(1)
 	defer s.editing.Add(-1)
+	written := writtenRules(edit)
 	found, err := s.weighOnProvenState(ctx, w)
 	if err != nil {
+		return nil, err
+	}
+	if err := s.refuseNewRoutes(ctx, command, written, found); err != nil {
 		return nil, err
 	}
 	if err := s.warnOfScopes(ctx, changes, &found); err != nil {

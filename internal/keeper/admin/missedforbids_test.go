@@ -1,11 +1,15 @@
 package admin
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"testing"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tollgate/tollgate/api/apikey"
+	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/policy"
 )
 
@@ -42,5 +46,29 @@ func TestAForbidInARoutersSyntaxDoesNotMissInSilence(t *testing.T) {
 				t.Errorf("%s was saved in silence, and the refund is allowed", test)
 			}
 		}
+	})
+}
+
+func TestOnlyANewForbidIsRefusedForARoutersSyntax(t *testing.T) {
+	const cedar = `forbid (principal, action, resource) when { resource.path like "/admin/*" || resource.path == "/a/{id}" };`
+	inTrial(t, func(t trial) {
+		if _, err := applyAsRoot(t.T, t.Service, `{"changes": [`+putAcmesRule+`]}`, cedar); connect.CodeOf(err) != connect.CodeInvalidArgument {
+			t.Errorf("a new one got %v", err)
+		}
+		old := editOf(changeOf(t.T, fmt.Sprintf(putAcmesRule, cedar))) // as an older keeper saved it
+		canonical, _ := proto.Marshal(&v1.ApplyRequest{Changes: old.GetEdit().Changes})
+		digest := sha256.Sum256(canonical)
+		old.Author, old.GetEdit().Id, old.GetEdit().Digest = t.author(t.as("root")), "first", digest[:]
+		payload, _ := proto.Marshal(old)
+		_, err := t.resultOf(t.Service.Log.Propose(t.Context(), payload))
+		t.must(err)
+
+		t.edit(putAcmesRule, cedar)
+		deleted := t.edit(`{"deleteRule": {"tenant": "acme", "id": "no"}}`)
+		_, err = applyAsRoot(t.T, t.Service, `{"id": "first", "changes": [`+putAcmesRule+`]}`, cedar)
+		t.must(err)
+		_, err = t.Undo(t.as("root"), connect.NewRequest(&v1.UndoRequest{Version: deleted.Version}))
+		t.must(err)
+		t.edit(`{"putRule": {"tenant": "globex", "id": "from-a-trail", "cedar": %q, "weight": 900}}`, cedar)
 	})
 }

@@ -37,7 +37,7 @@ type Report struct {
 	Weight Weight
 	// Warning says how a valid rule is likely to miss what its author means. It is empty for most.
 	Warning string
-	// Misses is set for a forbid that is written in a router's syntax. No new rule may be, though a saved one keeps its meaning.
+	// Misses is set for a forbid that is written in a router's syntax. It is valid, but keepers refuse a new one.
 	Misses error
 	// Trusted are the scopes that can get a call allowed: those that a permit asks for, or that a forbid exempts.
 	Trusted []string

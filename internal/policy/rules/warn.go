@@ -47,14 +47,22 @@ func (c *compiler) doubtText(n *node, name, pattern string) {
 	}
 }
 
-// routeMarks begin the parts of a path that vary, as routers write them: /a/{id}, /a/:id, /a/<id>, /a/[id] and /a/(.+).
+// routeMarks enclose the parts of a path that vary, as routers write them: /a/{id}, /a/:id, /a/<id>, /a/[id] and /a/(.+).
 // Real paths have some of these within a segment, as in /v1/jobs/7:cancel and /Products(7).
-var routeMarks = []string{"{", "/:", "/<", "/[", "/("}
+var routeMarks = [][2]string{{"{", "}"}, {"/:", ""}, {"/<", ">"}, {"/[", "]"}, {"/(", ")"}}
 
-// hasRouteSyntax passes a mark that a wildcard follows, as in "*{*", which is how to test for the character itself.
+// withoutSearches takes out the marks that a rule is looking for: those of injections, and any that a wildcard follows, as in "*{*".
+var withoutSearches = strings.NewReplacer("${", "", "#{", "", "%{", "", "{{", "", wildcard+"/<", "",
+	"{"+wildcard, "", "/:"+wildcard, "", "/<"+wildcard, "", "/["+wildcard, "", "/("+wildcard, "")
+
 func hasRouteSyntax(pattern string) bool {
-	return slices.ContainsFunc(routeMarks, func(mark string) bool {
-		return strings.Count(pattern, mark) > strings.Count(pattern, mark+wildcard) && (mark != "{" || strings.Contains(pattern, "}"))
+	if !strings.ContainsAny(pattern, "{:<[(") {
+		return false
+	}
+	pattern = withoutSearches.Replace(pattern)
+	return slices.ContainsFunc(routeMarks, func(marks [2]string) bool {
+		_, rest, found := strings.Cut(pattern, marks[0])
+		return found && strings.Contains(rest, marks[1])
 	})
 }
 
