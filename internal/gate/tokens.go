@@ -25,16 +25,29 @@ func (g *Gate) mayStepAside(c *Call, a *Answer) bool {
 	return g.costlyTurns.hasRoom(a.Tenant)
 }
 
+// A token with no kid may have to be tried against dozens of keys. All such tokens share one line, whatever their addresses,
+// and it is short, so that a flood of them takes neither the time nor the places of the rest.
+const longSearches, longSearchPlaces = "long searches", 64
+
 // verify verifies a call's token in its turn, and judges the call again. If no turn comes in time, the answer stays as it is.
 func (g *Gate) verify(test test, c *Call, a *Answer) {
 	const tries = 3 // an issuer may change between the two steps
-	g.tokenTurns.take(c.source(), func() {
+	isLong := false
+	search := func() {
 		for try := 0; try < tries && a.unverified(); try++ {
-			g.mirror.view.Load().policy.Verify(&c.Call, g.clock.Now().Wall, g.cachedTokens, &a.Verdict)
+			if p, now := g.mirror.view.Load().policy, g.clock.Now().Wall; isLong {
+				p.Verify(&c.Call, now, g.cachedTokens, &a.Verdict)
+			} else if isLong = !p.VerifyBriefly(&c.Call, now, g.cachedTokens, &a.Verdict); isLong {
+				return
+			}
 			g.tallies.verified.Add(1)
 			g.judge(test, c, g.clock.Now(), a)
 		}
-	})
+	}
+	g.tokenTurns.take(c.source(), search)
+	if isLong && g.tokenTurns.line(longSearches).waiting.Load() < longSearchPlaces {
+		g.tokenTurns.take(longSearches, search)
+	}
 }
 
 // source names where a call came from: its address, or in IPv6 its /64. It is empty for a change of a session.

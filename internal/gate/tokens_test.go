@@ -103,6 +103,42 @@ func TestAFloodOfForgedTokensFillsOnlyItsOwnPlaces(t *testing.T) {
 	})
 }
 
+func TestTokensWithNoKidShareOneShortLine(t *testing.T) {
+	inVirtualTime(t, func(b bench) {
+		keys := []jwttest.Key{jwttest.NewKey("ES256", "named")}
+		for range 8 {
+			keys = append(keys, jwttest.NewKey("EdDSA", ""))
+		}
+		b.trust(keys...)
+		wantAllowed := func(address, newToken string) {
+			a := new(Answer)
+			b.Decide(callFrom(address, newToken), a)
+			b.wantAnswer(a, batch.Allowed, 11)
+		}
+		for _, key := range keys {
+			wantAllowed("192.0.2.1", key.Sign(claimsOf(1)))
+		}
+		forged, line := jwttest.NewKey("EdDSA", "").Sign(claimsOf(1)), b.tokenTurns.line(longSearches)
+		b.want(callFrom("192.0.2.1", forged), batch.KeyUnknown, 11)
+
+		line.running = true // as if one search never ended
+		var flood sync.WaitGroup
+		var address string
+		for i := range 2 * longSearchPlaces {
+			if c := callFrom(fmt.Sprint("10.0.0.", i), forged); b.tokenTurns.line(c.source()) != line {
+				address = string(c.IP)
+				flood.Go(func() { b.Decide(c, new(Answer)) })
+				synctest.Wait()
+			}
+		}
+		if held := b.waiting.Load(); held != longSearchPlaces {
+			b.Errorf("the forgeries hold %d places", held)
+		}
+		wantAllowed(address, keys[0].Sign(claimsOf(2)))
+		flood.Wait()
+	})
+}
+
 // BenchmarkCredentials times whole checks in batches, each with one of so many keys, or tokens that have been seen. A
 // credential is copied before it is checked, as a front would read it. Tokens are EdDSA, padded to the length of RS256's.
 func BenchmarkCredentials(t *testing.B) {

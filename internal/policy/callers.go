@@ -46,6 +46,19 @@ type verified struct {
 // Verify does the slow part for a call that was refused with ErrUnverified. Decide the call again, with the same verdict.
 // That can be refused likewise only if issuers or tenants have changed in between. The first call sizes the cache of tokens.
 func (p *Policy) Verify(call *Call, wall clock.UnixNanos, cacheTokens int, v *Verdict) {
+	p.verifyBy((*jwt.Issuers).Verify, call, wall, cacheTokens, v)
+}
+
+// VerifyBriefly is Verify, unless that would have to try many keys. It then leaves the call unverified, and reports false.
+func (p *Policy) VerifyBriefly(call *Call, wall clock.UnixNanos, cacheTokens int, v *Verdict) bool {
+	if p.verifyBy((*jwt.Issuers).VerifyBriefly, call, wall, cacheTokens, v); v.verified.flaw == jwt.NoKeyID {
+		v.verified = verified{}
+		return false
+	}
+	return true
+}
+
+func (p *Policy) verifyBy(verify func(*jwt.Issuers, []byte) (*jwt.Token, jwt.Flaw), call *Call, wall clock.UnixNanos, cacheTokens int, v *Verdict) {
 	view, found := p.view.Load(), &v.verified
 	if view == nil {
 		return
@@ -61,7 +74,7 @@ func (p *Policy) Verify(call *Call, wall clock.UnixNanos, cacheTokens int, v *Ve
 		found.token = t
 		return
 	}
-	if found.token, found.flaw = view.issuers.Verify(call.Key); found.token == nil {
+	if found.token, found.flaw = verify(view.issuers, call.Key); found.token == nil {
 		return
 	}
 	if found.token.TenantNumber = p.names.lookUp(found.token.Tenant); found.token.TenantNumber != 0 {

@@ -28,12 +28,26 @@ func writeRevokedJWTs(u *nodev1.Update, to rows[revokedJWTRow]) {
 
 // revocationOf returns the id of a revocation that refuses a token, if any does. The view must have a filter.
 func (p *Policy) revocationOf(view *view, t *jwt.Token) (_ table.ID, revoked bool) {
-	for _, id := range t.RevocationIDs() {
+	lookUp := func(id table.ID) (refuses, found bool) {
 		if !view.revokedFilter.mayHold(id) {
+			return false, false
+		}
+		iat, found := patched(view.patch.revokedJWTs, &id, p.revokedJWTs.Get(id)).issuedThrough()
+		return found && t.WasIssuedBy(iat), found
+	}
+	for _, ids := range t.RevocationIDs() {
+		for _, id := range [...]table.ID{ids.Issuer, ids.Iss} {
+			if refuses, _ := lookUp(id); refuses {
+				return id, true
+			}
+		}
+		if refuses, _ := lookUp(ids.Sparing); !refuses {
 			continue
 		}
-		if iat, found := patched(view.patch.revokedJWTs, (*table.ID)(&id), p.revokedJWTs.Get(id)).issuedThrough(); found && t.WasIssuedBy(iat) {
-			return id, true
+		if refuses, hasOwn := lookUp(ids.Signer); refuses {
+			return ids.Signer, true
+		} else if !hasOwn {
+			return ids.Sparing, true
 		}
 	}
 	return table.ID{}, false
@@ -54,10 +68,12 @@ func (f *revokedFilter) mayHold(id table.ID) bool {
 	return word.Load()&bits == bits
 }
 
-func (f *revokedFilter) prefetch(ids [][IDSize]byte) {
-	for _, id := range ids {
-		word, _ := f.place(id)
-		prefetch.Line(word)
+func (f *revokedFilter) prefetch(claims []jwt.ClaimIDs) {
+	for _, ids := range claims {
+		for _, id := range [...]table.ID{ids.Issuer, ids.Iss, ids.Sparing} {
+			word, _ := f.place(id)
+			prefetch.Line(word)
+		}
 	}
 }
 

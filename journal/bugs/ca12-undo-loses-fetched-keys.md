@@ -8,7 +8,7 @@
 
 **Cause, as the code then stood.** `changeIssuer`, in keeper/store/issuers.go, deletes the fetched keys, and the saved past does not hold them.
 
-**Fix.** An edit that leaves an address sets its keys aside, and an undo of that edit gets them back, unless [they are outlasted](last-key-cannot-be-withdrawn.md). Putting the address again by hand does not, since that is how an operator starts afresh.
+**Fix.** A change of address sets the keys aside. An undo of that edit gets them back [if the address fails](tl3-undo-brings-a-withdrawn-key-back.md), unless [they are outlasted](last-key-cannot-be-withdrawn.md). Putting the address again by hand does not, since that is how an operator starts afresh.
 
 **Test.** `TestAnUndoBringsAnIssuersKeysBack`.
 

@@ -1,6 +1,6 @@
 # CA7: a trickle of forged JWTs shuts out new ones
 
-**Fixed,** from format 10.
+**Fixed,** in every format.
 
 **Found by** an outside test of callers.
 
@@ -8,8 +8,8 @@
 
 **Cause, as the code then stood.** `Issuers.Verify` tries a token with no `kid` against every key of its algorithm.
 
-**Fix.** At most four keys are tried that no `kid` names.
+**Fix.** A token's own turn tries at most four keys that no `kid` names. The rest are tried in one line that all such tokens share. To stop at four [locked out good tokens](tl8-finish-locks-out-good-tokens.md).
 
 **Test.** `TestAForgeryWithNoKidIsTriedAgainstFewKeys`. It counts the work for one forgery.
 
-**Cost.** A provider with over four keys of one algorithm must give a `kid`, in its tokens and its keys.
+**Cost.** Such a flood can still shut out the new tokens that need that line.

@@ -8,11 +8,10 @@
 
 **Cause, as the code then stood.** `revocationIDs`, in policy/jwt/revocation.go, files a revocation under the `iss` too.
 
-**Fix.** If another issuer with that `iss` shares no key, address or tenant, the revocation is filed under the ids of those that do, and under the `iss` for its own tenants (`store/namesakes.go`). So it still follows a provider that is renamed.
-Filing it by signing key would have lost it after a rename and a rotation.
+**Fix.** If another issuer with that `iss` shares no key, address or tenant, the revocation spares that issuer's present signing keys (`store/namesakes.go`). The first fix listed whom it reached instead, and [let a token back in](tl2-revoked-jwt-works-at-a-later-issuer.md).
 
 **Tests.** `TestOneIssuersRevocationRefusesNoOthersSubjectInSilence` and `TestARevocationThatSparesAStrangerStillFollowsItsProvider`.
 
 **Cost.** An edit with such revocations reads all issuers once, and a token has six ids to look up in place of four. Neither was measured.
 
-**What is left.** A revocation still holds for the whole `iss` if it would need over four rows, if its edit also changes an issuer, or if the other provider is put later. That only refuses.
+**What is left.** A revocation still holds for the whole `iss` past the bounds on sparing, if its issuer may name any tenant, if its edit also changes an issuer, or if the other provider is put later. That only refuses.

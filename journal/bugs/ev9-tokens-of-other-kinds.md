@@ -12,4 +12,4 @@
 
 **Test.** `TestOnlyABearersAccessTokenOpensTheAPI`, which also shows that a token remembered in the older format is judged again.
 
-**Cost.** An API that checks DPoP or a client's certificate itself can no longer have gates accept its bound tokens.
+**Cost.** An API that checks DPoP itself can no longer have gates accept its bound tokens. Those that are bound to a certificate [still pass](tl8-finish-locks-out-good-tokens.md).

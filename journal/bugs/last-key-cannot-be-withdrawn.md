@@ -1,6 +1,6 @@
 # The last key: a provider cannot withdraw its last key
 
-**Fixed.** The bound on an outage needs format 10.
+**Fixed,** from format 10.
 
 **Found by** a review of the promises against the manual, which admits it.
 
@@ -8,7 +8,7 @@
 
 **Cause, as the code then stood.** `Fetcher.Fetch` takes a set with no usable key for a failure, and a failed fetch changes nothing, so that an outage refuses nobody.
 
-**Fix.** A well-formed set with no usable key is saved as empty, once most keepers see it. Before format 10 one keeper is enough.
+**Fix.** A well-formed set with no usable key is saved as empty, once most keepers see it. Before format 10 [only a sole keeper does that](tl1-one-empty-set-refuses-every-token.md).
 Keepers also tell the log each hour that they still find the set. One that has failed for ten minutes asks the log to drop the keys, which it does if nobody has found them for a day.
 A timer in each keeper would have begun again at every restart, and would not know that another keeper reaches the provider.
 

@@ -131,7 +131,7 @@ func (s *Service) saveKeys(ctx context.Context, from jwks.Source, c jwks.Change)
 		fetched.Witnesses = map[jwks.Agreement]uint32{jwks.MostKeepers: keepers/2 + 1, jwks.EveryKeeper: keepers}[c.Needs]
 	case isPresent:
 		return nil
-	case (c.Needs == jwks.EveryKeeper || c.IsHearsay) && keepers > 1: // the log cannot count keepers yet, so it is left to one that saw the move
+	case keepers > 1 && !c.IsSafeUncounted():
 		return jwks.ErrUnconfirmed
 	}
 	r, err := s.commit(ctx, &nodev1.Command{Kind: &nodev1.Command_FetchedKeys{FetchedKeys: fetched}})
@@ -152,7 +152,7 @@ func (s *Service) fetchFirstKeys(ctx context.Context, changes []*v1.Change, warn
 	if slices.ContainsFunc(changes, store.Revokes) { // its answer must not wait
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, firstFetchWait)
+	wait, cancel := context.WithTimeout(ctx, firstFetchWait)
 	defer cancel()
 	for i, c := range changes {
 		if c.GetPutIssuer().GetJwksUrl() == "" {
@@ -162,11 +162,34 @@ func (s *Service) fetchFirstKeys(ctx context.Context, changes []*v1.Change, warn
 		if s.read(func(v *store.View) { now = v.Issuer(c.GetPutIssuer().Id) }) != nil || now.GetJwksUrl() == "" || now.Keys != "" {
 			continue
 		}
-		if err := s.keySets.Refresh(ctx, sourceOf(now)); err != nil {
-			warn("changes[%d].putIssuer %q: its tokens are refused until a keeper has fetched its keys, and %s could not: %s",
-				i, now.Id, s.Keeper.Name, strings.ToValidUTF8(err.Error(), "?"))
+		err := s.keySets.Refresh(wait, sourceOf(now))
+		if err == nil {
+			continue
 		}
+		outcome := "its tokens are refused"
+		if errors.As(err, new(jwks.FetchError)) {
+			if keys := s.useKeysInReserve(ctx, now, wait.Done()); keys != nil {
+				outcome = "its former keys (" + strings.Join(keys.Names(), ", ") + ") are trusted again"
+			}
+		}
+		warn("changes[%d].putIssuer %q: %s until a keeper has fetched its keys, and %s could not: %s",
+			i, now.Id, outcome, s.Keeper.Name, strings.ToValidUTF8(err.Error(), "?"))
 	}
+}
+
+// useKeysInReserve gives an issuer its former keys, unless some keeper fetches others before a wait is over. It returns those that came back.
+func (s *Service) useKeysInReserve(ctx context.Context, i store.Issuer, waited <-chan struct{}) jwt.KeySet {
+	var reserve string
+	if s.read(func(v *store.View) { reserve = v.KeysInReserve(i) }) != nil || reserve == "" {
+		return nil
+	}
+	<-waited
+	failed := &nodev1.FetchedKeys{Issuer: i.Id, Follows: i.Version, Unreachable: true}
+	if r, err := s.commit(asKeeper(ctx), &nodev1.Command{Kind: &nodev1.Command_FetchedKeys{FetchedKeys: failed}}); err != nil || r.Version == 0 {
+		return nil
+	}
+	keys, _ := jwt.ParseKeySet(reserve) // a keeper wrote it
+	return keys
 }
 
 // warnOfUnknownIssuers warns of a saved revocation whose issuer does not exist. It holds if that is put later, but is more likely a slip.

@@ -14,6 +14,7 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/keeper/jwks"
+	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/policy/jwt"
 	"github.com/tollgate/tollgate/internal/policy/jwt/jwttest"
 	"github.com/tollgate/tollgate/lab/knownbug"
@@ -145,6 +146,53 @@ func TestARevocationThatSparesAStrangerStillFollowsItsProvider(t *testing.T) {
 		t.edit(`{"deleteIssuer": {"id": "main"}}, %s`, own.put("renamed", "acme"))
 		if twin, renamed, other := t.allows(own.token(0, "twin")), t.allows(own.token(0, "renamed")), t.allows(stranger.token(0, "other")); twin || renamed || !other {
 			t.Errorf("allowed at the twin: %v, under the new id: %v, at the stranger: %v", twin, renamed, other)
+		}
+	})
+}
+
+func TestARevocationSparesOnlyTheKeysThatStrangersHad(t *testing.T) {
+	inTrial(t, func(t trial) {
+		const iss = "https://shared.example"
+		own, unseen, stranger := newLogin(iss), newLogin(iss), newLogin(iss)
+		t.edit(`{"putTenant": {"id": "initech", "allowByDefault": true}}, %s, %s`, own.put("main", "acme"), stranger.put("other", "globex"))
+		t.edit(revokeAlice, "main")
+		t.edit(`{"deleteIssuer": {"id": "main"}}`)
+		for _, id := range []string{"later", "other"} {
+			for key, l := range map[string]login{"its issuer's key": own, "a key that no issuer had": unseen} {
+				if t.edit("%s", l.put(id, "initech")); t.decide(l.token(0, id), "GET", "/") != policy.KeyRevoked {
+					t.Errorf("a token by %s is not revoked at the issuer %q", key, id)
+				}
+			}
+		}
+	})
+}
+
+func TestSparingAStrangerUndoesNoOtherRevocation(t *testing.T) {
+	inTrial(t, func(t trial) {
+		t.edit(`{"putTenant": {"id": "initech", "allowByDefault": true}}`)
+		logins, tokens, revoked := map[string]login{}, map[string][]string{}, map[string]int{}
+		for _, id := range []string{"acme", "globex", "initech"} {
+			logins[id] = newLogin("https://shared.example")
+			t.edit("%s", logins[id].put(id, id))
+		}
+		for round, at := range []string{"acme", "globex", "acme", "acme", "initech"} {
+			for id, l := range logins {
+				tokens[id] = append(tokens[id], l.token(0, id))
+			}
+			t.edit(revokeAlice, at)
+			revoked[at] = round + 1
+			for id := range logins {
+				for n, token := range tokens[id] {
+					if want := n >= revoked[id]; t.allows(token) != want {
+						t.Errorf("after round %d, %s's token of round %d is allowed: %v", round, id, n, !want)
+					}
+				}
+			}
+			time.Sleep(6 * time.Second)
+		}
+		t.edit(`{"deleteIssuer": {"id": "acme"}}, %s`, logins["acme"].put("renamed", "acme"))
+		if t.edit(revokeAlice, "globex"); t.allows(logins["acme"].token(-time.Minute, "renamed")) {
+			t.Error("a revocation at globex brought back a token that acme had revoked")
 		}
 	})
 }

@@ -28,6 +28,11 @@ type Source struct {
 // ErrOutdated is the error of a Save whose source has changed since it was read.
 var ErrOutdated = errors.New("the issuer changed while its keys were being fetched")
 
+// A FetchError is the error of a Refresh that got no set from the address.
+type FetchError struct{ error }
+
+func (e FetchError) Unwrap() error { return e.error }
+
 // A Follower keeps issuers' keys current. Every keeper has one, so keys are followed for as long as any keeper can reach their address.
 // In an outage gates go on with the last keys, until the log finds them outlasted.
 type Follower struct {
@@ -119,6 +124,8 @@ func (f *Follower) Refresh(ctx context.Context, s Source) error {
 	answer, err := f.Fetch(ctx, s.URL)
 	if err == nil {
 		err = f.take(ctx, s, answer)
+	} else {
+		err = FetchError{err}
 	}
 	if err != nil && s.MayBeOutlasted && f.hasLongFailed(s) {
 		_ = f.Save(ctx, s, Change{IsUnreachable: true}) // the next failure tries again

@@ -138,8 +138,8 @@ func countJWTRevocations(changes []*tollgatev1.Change) (n uint64) {
 // writeIssuers writes an edit's changes of issuers, and its revocations of JWTs. It completes each revocation with its iss,
 // and one of a subject with the time that it reaches, so that the audit trail can repeat it.
 func (t *txn) writeIssuers(author *nodev1.Author, e *nodev1.Edit, u *nodev1.Update) {
-	changes, others := e.Changes, namesakes{t: t, reaches: map[string]*jwt.Reach{}}
-	mayNarrow := !t.beforeFormat10() && !slices.ContainsFunc(changes, func(c *tollgatev1.Change) bool { return issuerIn(c) != "" })
+	changes, others := e.Changes, namesakes{t: t, spared: map[string]map[string]bool{}}
+	maySpare := !t.beforeFormat10() && !slices.ContainsFunc(changes, func(c *tollgatev1.Change) bool { return issuerIn(c) != "" })
 	issOf := map[string]string{} // by id, as of the change that is being written; one that this edit has deleted is still there
 	for _, c := range changes {
 		id := cmp.Or(issuerIn(c), c.GetRevokeJwt().GetIssuer())
@@ -150,11 +150,11 @@ func (t *txn) writeIssuers(author *nodev1.Author, e *nodev1.Edit, u *nodev1.Upda
 			issOf[id] = t.Issuer(id).GetIssuer()
 		}
 		if r := c.GetRevokeJwt(); r != nil {
-			var reach *jwt.Reach
-			if mayNarrow && cmp.Or(r.Iss, issOf[id]) == issOf[id] {
-				reach = others.reachOf(id)
+			var strangers *namesakes
+			if maySpare && cmp.Or(r.Iss, issOf[id]) == issOf[id] {
+				strangers = &others
 			}
-			t.revokeJWT(author, r, issOf[id], reach, u)
+			t.revokeJWT(author, r, issOf[id], strangers, u)
 			continue
 		}
 		issOf[id] = cmp.Or(c.GetPutIssuer().GetIssuer(), issOf[id])
@@ -185,8 +185,8 @@ func (t *txn) changeIssuer(id string, c *tollgatev1.Change, undoes uint64, u *no
 	t.set(issuerCountRow, number(count))
 }
 
-// revokeJWT reads nothing, so a mass revocation is as quick as one of keys.
-func (t *txn) revokeJWT(author *nodev1.Author, r *tollgatev1.JwtRevocation, iss string, reach *jwt.Reach, u *nodev1.Update) {
+// revokeJWT spares nobody if strangers is nil.
+func (t *txn) revokeJWT(author *nodev1.Author, r *tollgatev1.JwtRevocation, iss string, strangers *namesakes, u *nodev1.Update) {
 	through := int64(jwt.Always)
 	if r.Jti == "" {
 		through = jwt.IssuedThrough(time.UnixMilli(t.latestNow(author)))
@@ -201,16 +201,20 @@ func (t *txn) revokeJWT(author *nodev1.Author, r *tollgatev1.JwtRevocation, iss 
 		r.Iss = iss
 	}
 	ids := jwt.RevocationIDs(r, iss)
-	if reach != nil {
-		ids = reach.RevocationIDs(r, iss)
+	if strangers != nil && strangers.fileSparing(r, through, u) {
+		ids = jwt.RevocationIDs(r, "")
 	}
 	for _, id := range ids {
-		row := jwtRevocations.row(id[:], number(through))
-		if _, isRepeat := t.get(row); !isRepeat || t.beforeFormat10() { // the first is why calls were refused
-			t.set(row, number(t.entry.Index))
-		}
-		addJWTRevocation(nil, u, row[1:], nil)
+		t.fileJWTRevocation(id, through, u)
 	}
+}
+
+func (t *txn) fileJWTRevocation(id [idSize]byte, through int64, u *nodev1.Update) {
+	row := jwtRevocations.row(id[:], number(through))
+	if _, isRepeat := t.get(row); !isRepeat || t.beforeFormat10() { // the first is why calls were refused
+		t.set(row, number(t.entry.Index))
+	}
+	addJWTRevocation(nil, u, row[1:], nil)
 }
 
 // latestNow returns the latest that the time may be. The author's clock may be slow, and so may the log's time, just after an outage.
@@ -251,6 +255,9 @@ func (t *txn) putFetchedKeys(author *nodev1.Author, f *nodev1.FetchedKeys) Resul
 		return refuse(Precondition, "issuer %s has changed since its keys were fetched", f.Issuer)
 	}
 	if f.Unreachable {
+		if keys := t.KeysInReserve(issuer); keys != "" && !t.areOutlasted(t.KeySetHistory(f.Issuer)) {
+			return t.setFetchedKeys(author, issuer, keys, fmt.Sprintf("bring back the former keys of issuer %s, whose address fails", f.Issuer))
+		}
 		return t.dropUnconfirmedKeys(author, issuer)
 	}
 	if !t.agreeOnKeys(f, issuer.Keys) {

@@ -67,7 +67,10 @@ func (t *txn) dropUnconfirmedKeys(author *nodev1.Author, issuer Issuer) Result {
 	return t.setFetchedKeys(author, issuer, "", fmt.Sprintf("drop the keys of issuer %s, which no keeper has found at its address for a day", issuer.Id))
 }
 
-// moveFetchedKeys is for an issuer whose address changes, or that is deleted. It sets the keys aside, and an undo of that very edit gets them back.
+func asideRow(of table, id, address string) []byte { return of.row([]byte(id+"\x00"), hash(address)) }
+
+// moveFetchedKeys is for an issuer whose address changes. It sets the keys aside, and an undo of that very edit puts them in reserve.
+// An edit that leaves the issuer no address is how an operator ends the trust in its keys, so they are then dropped.
 func (t *txn) moveFetchedKeys(id, from, to string, undoes uint64) {
 	for _, table := range []table{fetchedKeys, keySetHistories} {
 		row := table.row([]byte(id))
@@ -75,17 +78,28 @@ func (t *txn) moveFetchedKeys(id, from, to string, undoes uint64) {
 			t.delete(row)
 			continue
 		}
-		aside := func(address string) []byte { return table.row([]byte(id+"\x00"), hash(address)) }
-		if value, found := t.get(row); found {
-			t.set(aside(from), append(number(t.entry.Index), value...))
+		if value, found := t.get(row); found && to != "" {
+			t.set(asideRow(table, id, from), append(number(t.entry.Index), value...))
 		}
 		t.delete(row)
-		if former, found := t.get(aside(to)); found && numberIn(former) == undoes {
+		aside := asideRow(table, id, to)
+		switch former, found := t.get(aside); {
+		case !found || numberIn(former) != undoes:
+			t.delete(aside)
+		case table == fetchedKeys:
+			t.set(aside, append(number(t.entry.Index), afterNumber(former)...))
+		default:
 			t.set(row, afterNumber(former))
+			t.delete(aside)
 		}
-		t.delete(aside(to))
 	}
-	if t.areOutlasted(t.KeySetHistory(id)) {
-		t.delete(fetchedKeys.row([]byte(id)))
+}
+
+// KeysInReserve returns the keys that an issuer had at its address, if its last change was an undo that took it back there.
+// The provider may have withdrawn them since, so they are used only if it cannot be asked.
+func (r *reader) KeysInReserve(i Issuer) string {
+	if former, found := r.get(asideRow(fetchedKeys, i.GetId(), i.GetJwksUrl())); found && numberIn(former) == i.Version {
+		return string(afterNumber(afterNumber(former)))
 	}
+	return ""
 }

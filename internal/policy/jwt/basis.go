@@ -16,7 +16,6 @@ type basis struct {
 	holding  secretDigest
 	contests []secretDigest // one for each of its audiences
 	rivals   secretDigest   // the sum of their holdings
-	guessed  bool           // no kid named its key, so its own issuer's other keys are rivals too
 }
 
 // A secretDigest is salted for this process, so that nobody can choose texts whose digests, or sums of them, are equal.
@@ -62,9 +61,6 @@ type holder struct {
 func (s *Issuers) rivalsOf(b *basis, h holder) (sum secretDigest) {
 	for _, contest := range b.contests {
 		sum += s.contests[contest]
-	}
-	if b.guessed {
-		return sum
 	}
 	return sum - h.siblings
 }

@@ -16,35 +16,46 @@ type purpose struct {
 	Use          any `json:"token_use"` // and Cognito's
 }
 
-var otherKinds = []string{"refresh", "offline", "logout"}
+// otherKinds are what a token's typ, without any "+jwt", or its token_use may call it. Providers name access tokens as they like, so any other name passes.
+var otherKinds = []string{
+	"refresh", "refresh_token", "refresh-token", "rt", "offline", "logout", "secevent",
+	"dpop", "client-authentication", "oauth-authz-req", "token-introspection",
+}
 
 // isForBearers reports whether nothing in a token says that it is of another kind, or needs a proof. An ID token passes, since many APIs take those.
 func (p *purpose) isForBearers(h jose.Header) bool {
-	lower := func(claim any) string { text, _ := claim.(string); return strings.ToLower(text) }
-	hasMembers := func(claim any) bool { members, _ := claim.(map[string]any); return len(members) > 0 }
-	kind, isExplicit := strings.CutSuffix(strings.TrimPrefix(lower(h.ExtraHeaders[jose.HeaderType]), "application/"), "+jwt") // RFC 8725, 3.11
-	isAccess := kind == "at" || strings.HasSuffix(kind, "-at") || kind == "id_token"
-	switch {
-	case isExplicit && !isAccess, hasMembers(p.Events), hasMembers(p.Confirmation):
-		return false
+	for _, name := range []any{h.ExtraHeaders[jose.HeaderType], p.Type, p.Use} {
+		text, _ := name.(string)
+		if kind := strings.TrimSuffix(strings.TrimPrefix(strings.ToLower(text), "application/"), "+jwt"); slices.Contains(otherKinds, kind) { // RFC 8725, 3.11
+			return false
+		}
 	}
-	return !slices.Contains(otherKinds, lower(p.Type)) && !slices.Contains(otherKinds, lower(p.Use))
+	members := func(claim any) map[string]any { object, _ := claim.(map[string]any); return object }
+	for event := range members(p.Events) {
+		if isURI := strings.Contains(event, ":"); isURI {
+			return false
+		}
+	}
+	// A token that is bound to a certificate is sent as any bearer's is, and whatever ends TLS checks that binding (RFC 8705).
+	for method := range members(p.Confirmation) {
+		if method != "x5t#S256" {
+			return false
+		}
+	}
+	return true
 }
 
-// scopes returns those in scp, and whether it has a form that scope may have.
-func (p *purpose) scopes() (all scopes, ok bool) {
+// scopes returns those in scp. Whatever is not text is no scope.
+func (p *purpose) scopes() (all scopes) {
 	switch scp := p.Scp.(type) {
 	case string:
-		return strings.Split(scp, " "), true
+		return strings.Split(scp, " ")
 	case []any:
 		for _, item := range scp {
-			scope, isText := item.(string)
-			if !isText {
-				return nil, false
+			if scope, isText := item.(string); isText {
+				all = append(all, scope)
 			}
-			all = append(all, scope)
 		}
-		return all, true
 	}
-	return nil, p.Scp == nil
+	return all
 }

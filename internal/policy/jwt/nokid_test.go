@@ -17,7 +17,7 @@ func TestAForgeryWithNoKidIsTriedAgainstFewKeys(t *testing.T) {
 		forged := []byte(jwttest.NewKey("ES256", kid).Sign(usual))
 		work := func(keys []jwttest.Key) float64 {
 			s := (*Issuers)(nil).put(issuerWith("main", keys...)).InFormat10()
-			return testing.AllocsPerRun(5, func() { s.Verify(forged) })
+			return testing.AllocsPerRun(5, func() { s.VerifyBriefly(forged) })
 		}
 		if few, all := work(keys[:4]), work(keys); all > 2*few {
 			t.Fatalf("with the kid %q, a forgery costs %v allocations against 4 keys, and %v against %d", kid, few, all, len(keys))
@@ -32,5 +32,18 @@ func TestATokenIsVerifiedAgainWhenARivalGainsAnyKey(t *testing.T) {
 	seen, _ := s.Verify([]byte(key.Sign(usual)))
 	if s.Backing(seen) == nil || s.put(issuerWith("a", jwttest.NewKey("ES256", "one"))).Backing(seen) != nil {
 		t.Error("the remembered result should stand until the rival has its key, and no longer")
+	}
+}
+
+func TestATokenWithNoKidMayBeSignedByAnyKey(t *testing.T) {
+	var keys []jwttest.Key
+	for range MaxKeys {
+		keys = append(keys, jwttest.NewKey("EdDSA", ""))
+	}
+	s := (*Issuers)(nil).put(issuerWith("main", keys...)).InFormat10()
+	for i, key := range keys {
+		if _, flaw := s.Verify([]byte(key.Sign(usual))); flaw != Sound {
+			t.Fatalf("a token by key %d: %v", i, flaw)
+		}
 	}
 }

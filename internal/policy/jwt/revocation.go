@@ -1,6 +1,7 @@
 package jwt
 
 import (
+	"encoding/hex"
 	"math"
 	"time"
 
@@ -10,7 +11,7 @@ import (
 
 // A revocation is filed under two ids: one that goes by its issuer's id, and one that goes by that issuer's iss. So a
 // revoked token stays refused if the same provider is put again, or beside it, under another id. If another provider
-// has that iss too, the revocation has a Reach.
+// has that iss too, the second is its SparingID.
 //
 // These ids are in keepers' rows, so the way to derive them can change only with the format.
 
@@ -26,19 +27,17 @@ func RevocationIDs(r *tollgatev1.JwtRevocation, iss string) [][digest.Size]byte 
 	return [][digest.Size]byte{what.byID(r.GetIssuer()), what.byIss(iss)}
 }
 
-// A Reach is part of an iss: the tokens of some issuers, and those of any issuer for some tenants.
-type Reach struct{ Issuers, Tenants []string }
-
-// RevocationIDs returns the ids of a revocation that goes no further.
-func (reach *Reach) RevocationIDs(r *tollgatev1.JwtRevocation, iss string) (ids [][digest.Size]byte) {
-	for _, id := range reach.Issuers {
-		ids = append(ids, revokedIn(r).byID(id))
-	}
-	for _, tenant := range reach.Tenants {
-		ids = append(ids, revokedIn(r).byTenant(iss, tenant))
-	}
-	return ids
+// SparingID returns an id that holds for a whole iss, but for the tokens of each signing key that has a SignerID of its own.
+func SparingID(r *tollgatev1.JwtRevocation, iss string) [digest.Size]byte {
+	return revokedIn(r).bySigner(iss, otherSigners)
 }
+
+// SignerID returns the id that takes the place of the SparingID for one key's tokens.
+func SignerID(r *tollgatev1.JwtRevocation, iss, thumbprint string) [digest.Size]byte {
+	return revokedIn(r).bySigner(iss, thumbprint)
+}
+
+const otherSigners = ""
 
 // revoked is a jti or a sub.
 type revoked struct{ claim, value string }
@@ -56,15 +55,16 @@ func (r revoked) by(kind, name string) [digest.Size]byte {
 
 func (r revoked) byID(id string) [digest.Size]byte   { return r.by("id", id) }
 func (r revoked) byIss(iss string) [digest.Size]byte { return r.by("iss", iss) }
-func (r revoked) byTenant(iss, tenant string) [digest.Size]byte {
-	return r.by("tenant", iss+"\x00"+tenant)
+func (r revoked) bySigner(iss, thumbprint string) [digest.Size]byte {
+	return r.by("signer", iss+"\x00"+hex.EncodeToString([]byte(thumbprint)))
 }
 
-const idsPerClaim = 3
+// ClaimIDs are the ids under which one claim of a token may have been revoked.
+type ClaimIDs struct{ Issuer, Iss, Sparing, Signer [digest.Size]byte }
 
-// idsFor returns the ids under which a claim of one token may have been revoked.
-func (r revoked) idsFor(issuer *tollgatev1.Issuer, tenant string) [][digest.Size]byte {
-	return [][digest.Size]byte{r.byID(issuer.Id), r.byIss(issuer.Issuer), r.byTenant(issuer.Issuer, tenant)}
+func (r revoked) idsFor(issuer *tollgatev1.Issuer, signer key) ClaimIDs {
+	iss := issuer.Issuer
+	return ClaimIDs{Issuer: r.byID(issuer.Id), Iss: r.byIss(iss), Sparing: r.bySigner(iss, otherSigners), Signer: r.bySigner(iss, signer.material)}
 }
 
 // gateLead is how far a gate's clock is taken to be ahead of the keepers' at most. Gates that are in order are within milliseconds.
@@ -74,9 +74,9 @@ const gateLead = time.Second
 func IssuedThrough(now time.Time) int64 { return now.Add(Skew + gateLead).Unix() }
 
 // RevocationIDs returns the ids of the revocations that could refuse the token.
-func (t *Token) RevocationIDs() [][digest.Size]byte {
+func (t *Token) RevocationIDs() []ClaimIDs {
 	if !t.hasJTI {
-		return t.revokedBy[:idsPerClaim]
+		return t.revokedBy[:1]
 	}
 	return t.revokedBy[:]
 }

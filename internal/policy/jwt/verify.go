@@ -80,9 +80,9 @@ type Token struct {
 	hasJTI       bool
 	inFormat10   bool
 
-	Scopes    []string                           // sorted
-	revokedBy [2 * idsPerClaim][digest.Size]byte // the ids of the revocations that can refuse it; its subject's come first
-	Principal string                             // ISSUER-ID/SUB
+	Scopes    []string    // sorted
+	revokedBy [2]ClaimIDs // the ids of the revocations that can refuse it; its subject's come first
+	Principal string      // ISSUER-ID/SUB
 	Tenant    string
 	Aliases   string // the subject's PrincipalID at each later issuer that accepts the token too, one after another
 }
@@ -151,7 +151,15 @@ func (s scopes) sorted() []string {
 }
 
 // Verify checks all of a token that depends on neither the time, nor revocations, nor which tenants there are.
-func (s *Issuers) Verify(token []byte) (*Token, Flaw) {
+func (s *Issuers) Verify(token []byte) (*Token, Flaw) { return s.verify(token, math.MaxInt) }
+
+// VerifyBriefly is Verify, but gives up with NoKeyID once it has tried a few keys that no kid names. Anybody can send such a token.
+func (s *Issuers) VerifyBriefly(token []byte) (*Token, Flaw) {
+	const fewGuesses = 4
+	return s.verify(token, fewGuesses)
+}
+
+func (s *Issuers) verify(token []byte, guesses int) (*Token, Flaw) {
 	if hasCrowdedHeader(token) || bytes.ContainsAny(token, "\r\n") { // Base64 decoders pass over those
 		return nil, Malformed
 	}
@@ -168,13 +176,15 @@ func (s *Issuers) Verify(token []byte) (*Token, Flaw) {
 		return nil, UnknownIssuer
 	}
 	namesakes, header := s.byIss[c.Issuer], signed.Signatures[0].Protected
-	search := keySearch{signed: signed, tried: map[string]bool{}, isBounded: s.inFormat10, flaw: WrongAudience}
+	search := keySearch{signed: signed, tried: map[string]bool{}, guessesLeft: guesses, flaw: WrongAudience}
 	for at, issuer := range namesakes {
 		if !c.Audience.Contains(issuer.spec.Audience) {
 			continue
 		}
 		n := search.among(issuer.keys)
-		if n < 0 {
+		if search.flaw == NoKeyID { // a later issuer must not take what may be this one's
+			break
+		} else if n < 0 {
 			continue
 		}
 		if s.inFormat10 {
@@ -182,7 +192,7 @@ func (s *Issuers) Verify(token []byte) (*Token, Flaw) {
 				return nil, flaw
 			}
 		}
-		t, flaw := issuer.read(&c, payload, s.basisOf(&c, header, issuer, n))
+		t, flaw := issuer.read(&c, payload, issuer.keys[n], s.basisOf(&c, header, issuer, n))
 		if t != nil && s.inFormat10 {
 			t.inFormat10, t.Aliases = true, c.aliasesAt(namesakes[at+1:], issuer.keys[n])
 		}
@@ -191,16 +201,12 @@ func (s *Issuers) Verify(token []byte) (*Token, Flaw) {
 	return nil, search.flaw
 }
 
-// maxGuesses is how many keys are tried for one token without a kid that names them. Anybody can send such a token.
-const maxGuesses = 4
-
 // A keySearch looks for the key that signed a token.
 type keySearch struct {
-	signed    *jose.JSONWebSignature
-	tried     map[string]bool // namesakes mostly have the same keys, and a forger can list every audience
-	isBounded bool
-	guesses   int
-	flaw      Flaw // the furthest that the token has come
+	signed      *jose.JSONWebSignature
+	tried       map[string]bool // namesakes mostly have the same keys, and a forger can list every audience
+	guessesLeft int
+	flaw        Flaw // the furthest that the token has come
 }
 
 // among returns the position of the key in a set, or -1.
@@ -211,10 +217,10 @@ func (s *keySearch) among(keys KeySet) int {
 		if !k.suits(header) || s.tried[k.material] {
 			continue
 		}
-		if s.isBounded && !k.isNamedBy(header) {
-			if s.guesses++; s.guesses > maxGuesses {
+		if !k.isNamedBy(header) {
+			if s.guessesLeft--; s.guessesLeft < 0 {
 				s.flaw = NoKeyID
-				continue
+				return -1
 			}
 		}
 		if _, err := s.signed.Verify(k.Key); err == nil {
@@ -227,7 +233,7 @@ func (s *keySearch) among(keys KeySet) int {
 
 // basisOf is for a token that an issuer's nth key has verified.
 func (s *Issuers) basisOf(c *claims, h jose.Header, issuer *Issuer, n int) basis {
-	b := basis{holding: issuer.digests[n].holding, guessed: s.inFormat10 && !issuer.keys[n].isNamedBy(h)}
+	b := basis{holding: issuer.digests[n].holding}
 	for _, audience := range slices.Compact(slices.Sorted(slices.Values(c.Audience))) {
 		b.contests = append(b.contests, contestOf(c.Issuer, audience, h.Algorithm))
 	}
@@ -237,14 +243,10 @@ func (s *Issuers) basisOf(c *claims, h jose.Header, issuer *Issuer, n int) basis
 
 // heedPurpose refuses a token that is not for bearers, and adds the scopes in scp.
 func (c *claims) heedPurpose(h jose.Header) Flaw {
-	more, ok := c.purpose.scopes()
-	switch {
-	case !c.isForBearers(h):
+	if !c.isForBearers(h) {
 		return OtherKind
-	case !ok:
-		return BadClaims
 	}
-	c.Scope = append(c.Scope, more...)
+	c.Scope = append(c.Scope, c.purpose.scopes()...)
 	return Sound
 }
 
@@ -261,7 +263,7 @@ func (c *claims) aliasesAt(issuers []*Issuer, signer key) string {
 }
 
 // read makes a Token of claims that the issuer has signed.
-func (i *Issuer) read(c *claims, payload []byte, b basis) (*Token, Flaw) {
+func (i *Issuer) read(c *claims, payload []byte, signer key, b basis) (*Token, Flaw) {
 	tenant := i.tenantIn(payload)
 	if c.Expires == nil || c.Issued == nil || !IsSubject(c.Subject) || tenant == "" {
 		return nil, BadClaims
@@ -272,8 +274,7 @@ func (i *Issuer) read(c *claims, payload []byte, b basis) (*Token, Flaw) {
 		Scopes: c.Scope.sorted(),
 	}
 	t.PrincipalID = PrincipalID(t.Principal)
-	copy(t.revokedBy[:], revoked{"sub", c.Subject}.idsFor(i.spec, tenant))
-	copy(t.revokedBy[idsPerClaim:], revoked{"jti", c.ID}.idsFor(i.spec, tenant))
+	t.revokedBy = [...]ClaimIDs{revoked{"sub", c.Subject}.idsFor(i.spec, signer), revoked{"jti", c.ID}.idsFor(i.spec, signer)}
 	return t, Sound
 }
 
