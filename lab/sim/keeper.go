@@ -54,7 +54,6 @@ type keeper struct {
 	proven         time.Duration
 	unconfirmed    []uint64  // indexes of its own changes
 	awaited        []awaited // its proposals that are neither applied nor abandoned, in order
-	incarnation    uint64    // that the log last showed for this process, or zero
 	asks           []ask
 	lastSaved      time.Duration
 	quota          *keeperQuota
@@ -78,7 +77,7 @@ func (k *keeper) start() {
 	w.note("start", k.name)
 	k.begin()
 	k.state, k.writer, k.reader, k.proven, k.unconfirmed, k.asks = k.disk.state, line{}, line{}, 0, nil, nil
-	k.awaited, k.incarnation = nil, 0
+	k.awaited = nil
 
 	var err error
 	k.replica, err = replica.New(replica.Config{
@@ -111,7 +110,6 @@ func (k *keeper) tick() {
 type awaited struct {
 	seq     *uint64
 	payload []byte
-	lapsed  bool // its keeper has been removed since, so the log may pass over it, and its outcome is then unknown
 }
 
 // change proposes a payload that no other proposal shares, and sometimes gives up on it.
@@ -138,7 +136,7 @@ func (k *keeper) submitWith(haste replica.Haste, p *nodev1.Proposal) (seq *uint6
 			*k.awaited[i-1].seq++
 			k.w.tally["a proposal is overtaken"]++
 		}
-		seq, k.awaited = &place, slices.Insert(k.awaited, i, awaited{seq: &place, payload: p.GetPayload()})
+		seq, k.awaited = &place, slices.Insert(k.awaited, i, awaited{&place, p.GetPayload()})
 	})
 	return seq
 }
@@ -158,9 +156,6 @@ func (k *keeper) do(f func(*replica.Replica)) {
 		k.w.fail("%s stopped: %v", k.name, out.Fatal)
 	} else if out.Fatal != nil {
 		k.after(0, func() { k.w.note("stopped", k.name, out.Fatal); k.w.kill(k) })
-	}
-	for _, b := range out.Batches {
-		k.noteIncarnation(b.Position)
 	}
 	for _, s := range out.Sends {
 		to := k.w.keeper(s.To)
@@ -234,30 +229,8 @@ func (k *keeper) write(w *replica.Write) {
 	k.do(func(r *replica.Replica) { r.Written(w) })
 }
 
-// noteIncarnation has the awaited proposals lapse if the incarnation that made them has ended.
-func (k *keeper) noteIncarnation(at *nodev1.Position) {
-	var current uint64
-	for _, m := range at.Members {
-		if m.Nonce == k.replica.Nonce {
-			current = m.Incarnation
-		}
-	}
-	if k.incarnation != 0 && current != k.incarnation {
-		for i := range k.awaited {
-			k.awaited[i].lapsed = true
-		}
-	}
-	k.incarnation = current
-}
-
 // answer checks one of the keeper's own entries against the oldest proposal that a caller awaits.
 func (k *keeper) answer(e replica.Entry) {
-	for len(k.awaited) > 0 && k.awaited[0].lapsed && *k.awaited[0].seq < e.Seq {
-		k.awaited = k.awaited[1:]
-	}
-	if len(k.awaited) == 0 {
-		return
-	}
 	switch a := k.awaited[0]; {
 	case *a.seq > e.Seq: // a mark, or one that was abandoned
 	case *a.seq < e.Seq:
@@ -281,7 +254,7 @@ func (k *keeper) apply(b *replica.Batch) {
 	k.w.reached(b.Position)
 	for _, e := range b.Entries {
 		k.state.digest = k.w.applied(k, e)
-		if e.Mine {
+		if e.Mine && len(k.awaited) > 0 {
 			k.answer(e)
 		}
 		if e.Mine && len(e.Payload) > 0 {
