@@ -458,3 +458,14 @@ Each page says how a bug showed, what caused it, how it was fixed, which test sh
 - [TJ4: hung gates kept a revoked key's WebSocket open for 13 s](tj4-hung-gates-prolong-open-calls.md)
 - [TJ5: a revocation that was saved ended with an error](tj5-spent-token-fails-a-revocation.md)
 - [TJ6: Socket.IO turned off the guard of a server's other WebSockets](tj6-socket-io-hides-the-app.md)
+- [A crash forgave what a subject owed above a lowered burst](crash-forgives-a-lowered-burst.md)
+- [A plan's earlier limit was held against a tenant that joined later](late-joiner-bears-a-plans-lowering.md)
+- [`limit_reached` is said with nothing spent, after a smaller loss](reached-with-nothing-spent.md)
+- [TG1 and TG2: behind HAProxy, a check waits more than once](tg1-tg2-haproxy-waits-again.md)
+- [TI1: a shadow that was used before an upgrade was passed once it was enforced](ti1-shadow-from-before-an-upgrade.md)
+- [TI2: `replay` said nothing of a signing key that a restore brought back](ti2-restore-revives-a-signing-key.md)
+- [TI3: `replay` repeated half of an edit in silence](ti3-half-of-an-edit.md)
+- [TI5: in an upgrade, a saved edit's repeat was refused as a lowering](ti5-repeat-taken-for-a-lowering.md)
+- [TJ3: after a restore, subjects got their day again if their gate started late](tj3-reopened-before-a-gate-is-back.md)
+- [TK1: a gate died with a front's late counts, and the month passed its limit](tk1-death-with-late-counts.md)
+- [TK2: a change of plan ended a subject's wait for arrears](tk2-a-move-ends-the-wait-for-arrears.md)

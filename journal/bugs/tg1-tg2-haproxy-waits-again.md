@@ -9,3 +9,5 @@
 **Cause.** SPOE and the script each have a health check of a gate, so a call can wait for it in both. And the script gives each gate the caller's whole wait.
 
 **Suggested fix, untried.** Rank a gate last if its SPOE server is down, and pass on only what is left of the wait.
+
+**Test.** `TestHAProxyGivesAllGatesOneWaitBetweenThem` shows TG2, and is expected to fail. TG1 is a race, and has none.

@@ -153,12 +153,14 @@ func Call[Request, Response any](ctx context.Context, c *Client, method Method[R
 		if unsent(err) {
 			absent++
 		}
-		// Keepers that were never there are more likely a wrong address than a restart.
-		if absent >= 5*len(c.keepers) && unsent(err) || !c.moveOn(ctx, at) {
+		if c.areAbsent(absent) && unsent(err) || !c.moveOn(ctx, at) {
 			return nil, last
 		}
 	}
 }
+
+// areAbsent reports whether so many tries have reached no keeper that a wrong address is more likely than a restart.
+func (c *Client) areAbsent(unsentTries int) bool { return unsentTries >= 5*len(c.keepers) }
 
 // firstTryOf returns how long a keeper is given to answer a request, before the next is tried.
 func firstTryOf(request any) time.Duration {

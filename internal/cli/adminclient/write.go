@@ -96,7 +96,7 @@ func writeOnce[Request, Response any](ctx context.Context, c *Client, method Met
 		return nil, &WriteError{Rejected, err}
 	}
 	_, isVouch := any(request).(*tollgatev1.VouchRequest) // which is for a keeper that is not current
-	for began := time.Now(); ; {
+	for began, absent := time.Now(), 0; ; {
 		if !isVouch {
 			if err := c.FindCurrent(ctx); err != nil {
 				return nil, &WriteError{Rejected, err}
@@ -110,7 +110,11 @@ func writeOnce[Request, Response any](ctx context.Context, c *Client, method Met
 		case err == nil:
 			c.wrote.Store(true)
 			return response.Msg, nil
-		case unsent(err) || !passing(err):
+		case unsent(err):
+			if absent++; c.areAbsent(absent) || !c.moveOn(ctx, at) {
+				return nil, &WriteError{Rejected, err}
+			}
+		case !passing(err):
 			return nil, &WriteError{Rejected, err}
 		case !isPutOff(request, err), time.Since(began) >= c.timeout, !c.moveOn(ctx, at):
 			return nil, &WriteError{Unknown, err}
