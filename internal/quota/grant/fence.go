@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/tollgate/tollgate/internal/lease"
 	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 )
@@ -27,6 +28,15 @@ func (a *book) isFenced(b *balance, now clock.Instant) bool {
 	// Once no balance can be that of a fenced window, calls take the short cut again.
 	a.hasFence = a.period.Window(b.number-keptWindows).End <= a.fencedThrough
 	return now.Mono >= a.fencedFrom && a.period.Window(b.number).End <= a.fencedThrough
+}
+
+// othersMayPay reports whether a lowering is so recent that another gate's fence may have yet to close. It may hear of the edit a lease later than this one.
+func (t *Table) othersMayPay(d *debit, b *balance, now clock.Instant) bool {
+	if !d.hasFence || now.Mono >= d.fencedFrom+lease.Length || d.cost > d.limit {
+		return false
+	}
+	w := d.period.Window(b.number)
+	return w.End <= d.fencedThrough && d.terms.LoweredIn(w) && len(t.deal.Load().Latest().Gates) > 1
 }
 
 // UnknownDebt stands for a debt of any size.
