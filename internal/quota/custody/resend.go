@@ -8,6 +8,7 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/tuning"
 )
 
 // A link that breaks, or a keeper that has no route, loses frames. Units that are worth keeping must outlast that. So a gate keeps a frame
@@ -28,13 +29,14 @@ const (
 )
 
 // keepFor returns how long a frame with units of a window is kept. It is zero if those are not worth it.
-func (c *Custody) keepFor(terms *account.Account, w account.Window) time.Duration {
+// They always are between regions that may call the window spent by asking each other, since neither counts units that are on their way.
+func (c *Custody) keepFor(to *ledger.Gate, terms *account.Account, w account.Window) time.Duration {
 	switch {
 	case terms == nil:
 		return 0
 	case FillsSlowly(terms):
 		return min(terms.FillTime(), time.Hour)
-	case terms.Period > account.ShortPeriod:
+	case terms.Period > account.ShortPeriod, tuning.Extended(terms.Period) && c.me != nil && to.Region != c.me.Region:
 		return min(max(w.End.Sub(c.time()), 0), terms.Period.Duration()+account.Lead)
 	}
 	return 0
@@ -55,7 +57,7 @@ func (c *Custody) keep(out *outbox, m *Message, w account.Window) {
 	if m.Units <= 0 && m.Kind != handover {
 		return
 	}
-	keepFor := c.keepFor(c.table.Terms(m.Account), w)
+	keepFor := c.keepFor(out.gate, c.table.Terms(m.Account), w)
 	if keepFor == 0 {
 		return
 	}
