@@ -9,6 +9,7 @@ import (
 	"github.com/tollgate/tollgate/internal/hop"
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/quota/account"
+	"github.com/tollgate/tollgate/lab/knownbug"
 	"github.com/tollgate/tollgate/lab/virtual"
 )
 
@@ -137,4 +138,19 @@ func TestACallThatWentForAShadowIsPaidForOnce(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAShadowCountsACallOnceThoughItsReceiptIsLost(t *testing.T) {
+	if knownbug.Shows(t, "RC4", "2 calls are counted and 0 owed") {
+		return
+	}
+	virtual.Test(t, func(t *testing.T) {
+		r := newRegion(t, new(tollgatev1.Limit))
+		r.addShadowForEachKey(t)
+		r.stalls <- 2 * hop.Timeout
+		r.second.callTaking(policy.Allowed, hop.Timeout, hop.Timeout)
+		time.Sleep(time.Second)
+		r.second.payRound()
+		r.wantCounts(1, 0)
+	})
 }

@@ -7,6 +7,7 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/grant"
+	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 func inShadow(i grant.Item) grant.Item { i.Shadow = true; return i }
@@ -88,4 +89,22 @@ func TestNoEditEndsTheWaitForArrears(t *testing.T) {
 		r.put(id, limit)
 		wantWait("a limit of the tenant's own")
 	}
+}
+
+func TestAShadowBucketOwesOneBurstAtMostAfterACrash(t *testing.T) {
+	knownbug.WithControl(t, func(t *testing.T, crashes bool) {
+		if crashes && knownbug.Shows(t, "TJ7", "of 40 had the outcome") {
+			return
+		}
+		r := newRegion(t, 1)
+		call := item(r.limit(perKey("acme", 1, 1, 40)), 1)
+		if crashes {
+			r.gates[0].kill()
+			r.start("eu/again")
+		}
+		r.run(6 * time.Second)
+		r.mustPay(40, inShadow(call))
+		r.run(44 * time.Second)
+		r.mustPay(40, call)
+	})
 }

@@ -36,3 +36,5 @@ A call that is already paid for waits too, and gets 503 if an enforcement comes 
 
 The cost is that when a counting gate dies or stalls, the first calls on its shadows wait for the log. They get 503 if it has no leader, or they have no room to wait.
 The other choice was to close a newly enforced shadow after any gate of its region had died. We did not build it, since it would refuse every subject until the window ended.
+
+**What is left.** The count with a lost receipt has `TestAShadowCountsACallOnceThoughItsReceiptIsLost`, which is expected to fail. A fix would have each gate remember the charges that it has counted. We have not tried that.
