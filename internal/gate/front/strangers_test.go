@@ -120,3 +120,13 @@ func TestACallerIsToldOfTheAPIsOwnLimitsToo(t *testing.T) {
 		return appended == 2
 	})
 }
+
+func TestAProxyBehindABalancerIsToldTheAddressThatWasJudged(t *testing.T) {
+	s := up(t, func(g *config.Gate) { g.TrustedProxies = []netip.Prefix{netip.MustParsePrefix("10.0.0.0/8")} })
+	for list, want := range map[string]string{"192.0.2.9, 203.0.113.8, 10.0.0.1": "203.0.113.8", "203.0.113.8": ""} {
+		got := s.get("/v1/check", bearer, "X-Forwarded-Method: GET", "X-Forwarded-Uri: /", "X-Forwarded-For: "+list)
+		if got.StatusCode != http.StatusOK || got.Header.Get("Tollgate-Address") != want {
+			t.Errorf("for %s, got %d %v", list, got.StatusCode, got.Header)
+		}
+	}
+}
