@@ -50,6 +50,7 @@ paths:
             Tollgate-Session-Id: {schema: {type: string}}
             Tollgate-Key-Id: {schema: {type: string}, description: "If the gate has tell_key. For a JWT it is ISSUER-ID/SUB, and an anonymous call has none."}
             Tollgate-Scopes: {schema: {type: string}, description: "If the gate has tell_key. Each is percent-encoded, and they are joined by spaces."}
+            Tollgate-Address: {schema: {type: string}, description: "If the gate has trusted_proxies, and X-Forwarded-For is a list: the address that was judged."}
             Tollgate-Window: {schema: {type: string}, description: "NAME=START for each limit that was charged, joined by commas."}
             RateLimit: {$ref: "#/components/headers/RateLimit"}
             RateLimit-Policy: {$ref: "#/components/headers/RateLimit"}
@@ -133,7 +134,7 @@ paths:
                   min_version: {type: string, description: The version that allowed the call.}
       responses:
         "200":
-          description: For each credential in order, `allowed` or the reason that a check would give.
+          description: For each credential in order, `allowed` or the reason that a check would give. But it is `key_expired` just if an expiry, of the key or of the session, is all that is wrong.
           content:
             application/json:
               schema: {type: array, items: {type: string}}

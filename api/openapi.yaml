@@ -3173,6 +3173,11 @@ paths:
               $ref: '#/components/headers/RateLimit'
             RateLimit-Policy:
               $ref: '#/components/headers/RateLimit'
+            Tollgate-Address:
+              description: 'If the gate has trusted_proxies, and X-Forwarded-For is
+                a list: the address that was judged.'
+              schema:
+                type: string
             Tollgate-Decision:
               $ref: '#/components/headers/Decision'
             Tollgate-Key-Id:
@@ -3258,7 +3263,8 @@ paths:
                   type: string
                 type: array
           description: For each credential in order, `allowed` or the reason that
-            a check would give.
+            a check would give. But it is `key_expired` just if an expiry, of the
+            key or of the session, is all that is wrong.
         "400":
           $ref: '#/components/responses/BadRequest'
         "503":

@@ -52,6 +52,7 @@ const (
 type openCall struct {
 	client       *Client
 	key, session string
+	lapsed       bool      // its session has expired, and is no longer presented
 	version      uint64    // that allowed the call
 	vouched      time.Time // when a gate last said that the credential works
 	answer       atomic.Int32
@@ -144,6 +145,11 @@ func (o *openCall) release() {
 
 func (o *openCall) verify() {
 	s := o.ask()
+	if s == expired && o.session != "" { // gates will soon forget it, and could then not tell it from one that was ended
+		o.session, o.lapsed = "", true
+	} else if s == good && o.lapsed {
+		s = expired
+	}
 	if s != doubted {
 		o.vouched = time.Now()
 	} else if time.Since(o.vouched) > longestDoubt {

@@ -68,3 +68,32 @@ func TestWhatEndsALongAnswer(t *testing.T) {
 		})
 	}
 }
+
+// A gate forgets a session soon after its expiry, and then cannot tell it from one that was ended.
+func TestOnlyADownloadOutlastsItsSession(t *testing.T) {
+	for length, wantCut := range map[string]bool{"9": false, "": true} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			client := &Client{gates: []*gate{scripted(t, func(call *batch.Call) batch.Answer {
+				switch {
+				case len(call.Session) == 0:
+					return batch.Answer{Reason: batch.Allowed}
+				case time.Since(began) > time.Second:
+					return batch.Answer{Reason: batch.SessionInvalid}
+				}
+				return batch.Answer{Reason: batch.KeyExpired}
+			})}}
+			defer func() {
+				if cut := recover() != nil; cut != wantCut {
+					t.Errorf("with the length %q, cut: %v", length, cut)
+				}
+			}()
+			client.serveWatched(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+				time.Sleep(5 * time.Second)
+				w.Header().Set("Content-Length", length)
+				io.WriteString(w, "half")
+				time.Sleep(time.Minute)
+			}), httptest.NewRecorder(), httptest.NewRequest("GET", "/", nil), &Call{Key: "key", Session: "session"}, 0)
+		})
+	}
+}

@@ -1,6 +1,11 @@
 package gate
 
-import "github.com/tollgate/tollgate/internal/policy"
+import (
+	"time"
+
+	"github.com/tollgate/tollgate/internal/policy"
+	"github.com/tollgate/tollgate/internal/sys/clock"
+)
 
 // Preview returns what the policy says of a call now. It charges nothing and counts nothing, and may block for a moment.
 // The answer is only working space.
@@ -11,14 +16,52 @@ func (g *Gate) Preview(c *Call, a *Answer) policy.Reason {
 	return a.Reason
 }
 
-// Recheck is Preview for a call that was allowed and is still open. It is asked many times
-// a second, so if the call's rules are costly it goes by the credential alone.
-func (g *Gate) Recheck(c *Call, a *Answer) policy.Reason {
-	if g.judge((*policy.Policy).Decide, c, g.clock.Now(), a); a.unverified() {
-		g.verify((*policy.Policy).Decide, c, a)
+// An OpenCall is one that was allowed, and is still going on.
+type OpenCall struct {
+	*Call
+	OutlastsExpiry bool // expiries are judged as of its start
+
+	began         clock.UnixNanos
+	sessionExpiry clock.UnixMillis // zero if it has no session
+
+	// Its rules last allowed it at this version, under a lease that lasted until then.
+	version     uint64
+	leasedUntil time.Duration
+}
+
+// Open returns the call that the answer has allowed.
+func (a *Answer) Open(c *Call) *OpenCall {
+	return &OpenCall{Call: c, began: a.At.Wall, sessionExpiry: a.SessionExpiry, version: a.Version, leasedUntil: a.leasedUntil}
+}
+
+// Recheck is Preview for an open call. It is asked many times a second, so costly rules are run again only
+// once the policy has changed and the lease of their last verdict is over. That keeps the bound on a change.
+func (g *Gate) Recheck(o *OpenCall, a *Answer) policy.Reason {
+	if g.judge(o.test(policy.Recheck{}), o.Call, g.clock.Now(), a); a.unverified() {
+		g.verify(o.test(policy.Recheck{}), o.Call, a)
 	}
 	if stoppedAtRules := a.Reason == policy.Overloaded && !a.unverified(); stoppedAtRules {
-		return policy.Allowed
+		switch {
+		case a.Version == o.version:
+			a.Reason = policy.Allowed
+		case a.At.Mono < o.leasedUntil:
+			return policy.Allowed
+		case a.costly():
+			g.costlyTurns.take(a.Tenant, func() { g.judge(o.test(policy.Recheck{Slowly: true}), o.Call, g.clock.Now(), a) })
+		}
+	}
+	if a.Reason == policy.Allowed {
+		o.version, o.leasedUntil = a.Version, a.leasedUntil
 	}
 	return a.Reason
+}
+
+func (o *OpenCall) test(r policy.Recheck) test {
+	return func(p *policy.Policy, c *policy.Call, wall clock.UnixNanos, v *policy.Verdict) {
+		if o.OutlastsExpiry {
+			r.LapsedSession = o.sessionExpiry != 0 && time.Duration(wall).Milliseconds() >= o.sessionExpiry
+			wall = o.began
+		}
+		r.Decide(p, c, wall, v)
+	}
 }

@@ -59,7 +59,7 @@ func (g *Gate) ChangeSession(c *Call, s *SessionChange, to SessionReceiver) (pen
 	case !s.End:
 		c.Session = nil // an old one, perhaps over, is no reason to refuse a new one
 	}
-	g.identify(c, a)
+	g.judge(s.test(), c, g.clock.Now(), a)
 	if mayWait := a.ahead() && c.maxWait() > 0 || a.unverified(); mayWait && g.takePlace(c, a) {
 		kept := &Call{MaxWait: c.MaxWait}
 		kept.Key = bytes.Clone(c.Key)
@@ -76,10 +76,10 @@ func (g *Gate) changeSessionAfterWait(c *Call, s *SessionChange, to SessionRecei
 	a := &s.Answer
 	if a.ahead() {
 		g.waiters.Await(a.Needs, c.maxWait())
-		g.identify(c, a)
+		g.judge(s.test(), c, g.clock.Now(), a)
 	}
 	if a.unverified() {
-		g.verify((*policy.Policy).Identify, c, a)
+		g.verify(s.test(), c, a)
 	}
 	g.leavePlace(a)
 	if !g.queueSession(s, to) {
@@ -87,16 +87,18 @@ func (g *Gate) changeSessionAfterWait(c *Call, s *SessionChange, to SessionRecei
 	}
 }
 
-// identify is a check without rules or quota.
-func (g *Gate) identify(c *Call, a *Answer) { g.judge((*policy.Policy).Identify, c, g.clock.Now(), a) }
+// test is a check without rules or quota.
+func (s *SessionChange) test() test {
+	if s.OnlyVerify {
+		return (*policy.Policy).Reidentify
+	}
+	return (*policy.Policy).Identify
+}
 
 // queueSession queues a change whose caller has been identified, or refuses it.
 func (g *Gate) queueSession(s *SessionChange, to SessionReceiver) (pending bool) {
 	a := &s.Answer
 	if s.OnlyVerify {
-		if a.Reason == policy.SessionInvalid && a.Fault == policy.ErrAnonymousSession { // so the key is good
-			a.Reason, a.Fault = policy.Allowed, nil
-		}
 		return false
 	}
 	if a.Reason != policy.Allowed {

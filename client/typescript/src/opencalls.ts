@@ -22,6 +22,8 @@ interface OpenCall {
   vouchedAt: number;
   /** Set once its answer had begun by the last verification. */
   lasting?: boolean;
+  /** Its session has expired, and is no longer presented. Gates soon forget it, and could then not tell it from one that was ended. */
+  lapsed?: boolean;
 }
 
 export class OpenCalls {
@@ -58,7 +60,10 @@ export class OpenCalls {
     };
     await Promise.all(inBatches(new Set(credentials)).map(ask));
     calls.forEach((open, i) => {
-      if (mustEnd(open, reasons.get(credentials[i]!))) open.socket.destroy();
+      const said = reasons.get(credentials[i]!);
+      const reason = said === "allowed" && open.lapsed ? "key_expired" : said;
+      if (mustEnd(open, reason)) open.socket.destroy();
+      open.lapsed ||= reason === "key_expired" && Boolean(open.call.session);
       open.lasting = open.response.headersSent;
     });
   }
@@ -78,8 +83,8 @@ function mustEnd(open: OpenCall, reason: string | undefined): boolean {
   return open.lasting === true && !outlastsExpiry;
 }
 
-function credentialOf({ call, version }: OpenCall): string {
-  return JSON.stringify({ authorization: Buffer.from(authorizationOf(call)!, "latin1").toString(), session: call.session, min_version: `${version}` });
+function credentialOf({ call, version, lapsed }: OpenCall): string {
+  return JSON.stringify({ authorization: Buffer.from(authorizationOf(call)!, "latin1").toString(), session: lapsed ? undefined : call.session, min_version: `${version}` });
 }
 
 function inBatches(credentials: Iterable<string>): string[][] {

@@ -11,6 +11,7 @@ import { test, type TestContext } from "node:test";
 import { Code } from "@connectrpc/connect";
 import express from "express";
 import { createAdmin, Gates, middleware } from "../src/index.js";
+import { OpenCalls } from "../src/opencalls.js";
 
 const get = { method: "GET", uri: "/", ip: "192.0.2.1", key: "k" };
 
@@ -214,6 +215,29 @@ test("an app behind another listener has its upgrades decided once it has been c
   for (const more of ["", "\r\nConnection: upgrade\r\nUpgrade: websocket"]) {
     assert.match(await raw((server.address() as AddressInfo).port, `GET / HTTP/1.1\r\nHost: a${more}`), /decision: deny/);
   }
+});
+
+test("only a download outlasts its session, which the gate then forgets", async (t) => {
+  const known = new Set(["download", "stream"]);
+  const reasonFor = ({ session }: { session?: string }) => (!session ? "allowed" : known.delete(session) ? "key_expired" : "session_invalid");
+  const calls = new OpenCalls({ verify: async (all: string[]) => all.map((one) => reasonFor(JSON.parse(one))) } as unknown as Gates);
+  let finishDownload = () => {};
+  const api = http.createServer((request, response) => {
+    const session = request.url!.slice(1);
+    calls.add(request, response, { key: "key", session, method: "GET", uri: "/", ip: "192.0.2.1" });
+    if (session === "download") {
+      response.setHeader("content-length", 2);
+      finishDownload = () => void response.end("b");
+    }
+    response.write("a");
+  });
+  await once(api.listen(0, "127.0.0.1"), "listening");
+  t.after(() => api.close().closeAllConnections());
+  const get = async (path: string) => (await once(http.get({ host: "127.0.0.1", port: (api.address() as AddressInfo).port, path }), "response"))[0];
+  const download = await get("/download");
+  await assert.rejects(text(await get("/stream")));
+  finishDownload();
+  assert.equal(await text(download), "ab");
 });
 
 test("an Authorization that no gate checked does not reach the handler", async (t) => {

@@ -41,14 +41,15 @@ type permit struct {
 	caller *conn
 	flow   flow
 
-	mu    sync.Mutex // guards the rest
-	call  *gate.Call // nil once the permit has been released
+	mu    sync.Mutex     // guards the rest
+	call  *gate.OpenCall // nil once the permit has been released
 	timer *time.Timer
 }
 
 // permit needs a call that owns its bytes.
-func (p *Proxy) permit(caller *conn, call *gate.Call, f flow) *permit {
-	t := &permit{gate: p.gate, caller: caller, flow: f, call: call}
+func (p *Proxy) permit(caller *conn, x *exchange, f flow) *permit {
+	t := &permit{gate: p.gate, caller: caller, flow: f, call: x.answer.Open(&x.request.Call)}
+	t.call.OutlastsExpiry = f == download
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.timer = time.AfterFunc(recheckEvery, t.tick)
@@ -85,7 +86,7 @@ func (t *permit) await() error {
 		if released {
 			return errWithdrawn
 		}
-		if reason == policy.Allowed || reason == policy.KeyExpired && t.flow == download {
+		if reason == policy.Allowed {
 			return nil
 		}
 		if !isUndecided(reason) {

@@ -57,7 +57,7 @@ type Decider interface {
 	Wait(*gate.Call, *gate.Answer)
 	Refuse(policy.Reason, error, *gate.Answer)
 	Preview(*gate.Call, *gate.Answer) policy.Reason
-	Recheck(*gate.Call, *gate.Answer) policy.Reason
+	Recheck(*gate.OpenCall, *gate.Answer) policy.Reason
 	BeforeFormat10() bool
 }
 

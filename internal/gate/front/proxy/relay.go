@@ -288,7 +288,7 @@ func (r *relay) endWith(h http.Header) error {
 }
 
 func (r *relay) permit(f flow) *permit {
-	return r.caller.server.permit(r.caller.socket, &r.request.Call, f)
+	return r.caller.server.permit(r.caller.socket, r.exchange, f)
 }
 
 func (r *relay) flush() error { return r.caller.send(&r.out) }

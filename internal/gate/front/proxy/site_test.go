@@ -64,8 +64,8 @@ func (g *lenientGate) Check(c *gate.Call, _ clock.Instant, a *gate.Answer) bool 
 	return string(c.URI) != "/held"
 }
 
-func (g *lenientGate) Recheck(*gate.Call, *gate.Answer) policy.Reason {
-	if reason := g.secondThought.Load(); reason != nil {
+func (g *lenientGate) Recheck(o *gate.OpenCall, _ *gate.Answer) policy.Reason {
+	if reason := g.secondThought.Load(); reason != nil && (*reason != policy.KeyExpired || !o.OutlastsExpiry) {
 		return *reason
 	}
 	return policy.Allowed

@@ -126,7 +126,7 @@ func (p *Proxy) pass(w http.ResponseWriter, r *http.Request, x *exchange, caller
 			x.vouch(func(name string, value []byte) { r.Out.Header.Set(name, string(value)) })
 			r.Out.Trailer = nil
 			if r.Out.Body != nil {
-				in = p.permit(caller, &x.request.Call, inward)
+				in = p.permit(caller, x, inward)
 				body = &upload{ReadCloser: r.Out.Body, permit: in, atEnd: uploaded}
 				awaitsContinue := r.In.Header.Get("Expect") != "" // which a read would send, in the upstream's place
 				r.Out.Body, r.Out.Close = body, awaitsContinue || body.mayBeACall()
@@ -140,9 +140,9 @@ func (p *Proxy) pass(w http.ResponseWriter, r *http.Request, x *exchange, caller
 		ModifyResponse: func(r *http.Response) error {
 			if r.StatusCode != http.StatusSwitchingProtocols {
 				closeIfEarly(r.StatusCode)
-				out = p.permit(caller, &x.request.Call, flowOf(r.ContentLength))
+				out = p.permit(caller, x, flowOf(r.ContentLength))
 			} else if upstream, ok := r.Body.(io.ReadWriteCloser); ok && body == nil {
-				in = p.permit(caller, &x.request.Call, inward)
+				in = p.permit(caller, x, inward)
 				r.Body = tunnel{upstream, p.copier, in}
 			}
 			if body != nil && !body.over.Load() { // its delivery may outlast the answer, which must not wait for that
