@@ -214,9 +214,6 @@ func TestProxiesCarryGRPC(t *testing.T) {
 		conn, err := grpc.NewClient(p.address, grpc.WithTransportCredentials(security), grpc.WithNoProxy())
 		w.must(err)
 		defer conn.Close()
-		if s.wantsGRPCRefused(w, conn) {
-			return
-		}
 		ctx, cancel := context.WithTimeout(w.Context(), patience)
 		defer cancel()
 		open := func(key string) grpc.ClientStream {
@@ -264,7 +261,7 @@ func TestNoTrailerPassesAProxyAsGRPC(t *testing.T) {
 				r.Header.Set("Content-Type", "application/grpc")
 				r.Trailer, r.ContentLength = trailer, length
 				response, err := h2.RoundTrip(r)
-				if a := read(response, err, time.Now()); trailer == nil && (a.body == "HTTP/2.0") == s.refusesGRPC() {
+				if a := read(response, err, time.Now()); trailer == nil && a.body != "HTTP/2.0" {
 					w.Errorf("an honest call got %v", a)
 				}
 			}

@@ -14,9 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 )
 
@@ -35,20 +33,6 @@ func (s shipped) grpcAPI(w world, handler grpc.StreamHandler) (direct, proxied *
 		return conn
 	}
 	return dial(listener.Addr().String()), dial(p.address)
-}
-
-// wantsGRPCRefused reports whether the proxy cannot carry gRPC safely, and if so wants it to tell a client that.
-func (s shipped) wantsGRPCRefused(w world, conn *grpc.ClientConn) bool {
-	if !s.refusesGRPC() {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(w.Context(), patience)
-	defer cancel()
-	err := conn.Invoke(ctx, "/shop.Echo/Once", wrapperspb.String("a"), new(wrapperspb.StringValue))
-	if status.Code(err) != codes.Unimplemented || !advice.MatchString(err.Error()) {
-		w.Errorf("a gRPC call got %v", err)
-	}
-	return true
 }
 
 func TestACancelledGRPCStreamDoesNotLookWhole(t *testing.T) {
@@ -74,9 +58,6 @@ func TestACancelledGRPCStreamDoesNotLookWhole(t *testing.T) {
 		if looksWhole(direct) {
 			w.Fatal("control: the API cannot tell, even with no proxy")
 		}
-		if s.wantsGRPCRefused(w, proxied) {
-			return
-		}
 		for range 20 {
 			if looksWhole(proxied) {
 				w.Fatal("a cancelled stream ended properly at the API")
@@ -98,7 +79,7 @@ func TestLargeGRPCCallsAtOnceEachRunOnce(t *testing.T) {
 			if err := stream.RecvMsg(message); err != nil {
 				return err
 			}
-			return stream.SendMsg(message)
+			return stream.SendMsg(wrapperspb.Bytes(make([]byte, 5*len(message.Value))))
 		})
 		var calls atomic.Int64
 		load := func(conn *grpc.ClientConn, each int, within time.Duration) error {
@@ -124,11 +105,31 @@ func TestLargeGRPCCallsAtOnceEachRunOnce(t *testing.T) {
 		if err := load(direct, 10, patience); err != nil {
 			w.Fatalf("control: with no proxy: %v", err)
 		}
-		if s.wantsGRPCRefused(w, proxied) {
-			return
-		}
 		if err := load(proxied, 50, 15*time.Second); err != nil { // the connection can hang
 			w.Errorf("through the proxy: %v", err)
+		}
+	})
+}
+
+func TestAGRPCStreamThatRunsOutOfTimeDoesNotLookWhole(t *testing.T) {
+	eachOf(t, "haproxy|traefik", func(w world, s shipped) {
+		ends := make(chan error, 1)
+		_, proxied := s.briefly().grpcAPI(w, func(_ any, stream grpc.ServerStream) (err error) {
+			for err == nil {
+				err = stream.RecvMsg(new(wrapperspb.StringValue))
+			}
+			ends <- err
+			return nil
+		})
+		ctx, cancel := context.WithTimeout(w.Context(), patience)
+		defer cancel()
+		stream, err := proxied.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, "/shop.Ledger/Import")
+		w.must(err)
+		for stream.SendMsg(wrapperspb.String("a row")) == nil {
+			time.Sleep(100 * time.Millisecond)
+		}
+		if atClient, atAPI := stream.RecvMsg(new(wrapperspb.StringValue)), <-ends; atClient == io.EOF || atAPI == io.EOF || ctx.Err() != nil {
+			w.Errorf("the client got %v, and the API %v", atClient, atAPI)
 		}
 	})
 }

@@ -21,6 +21,7 @@ import (
 // A front is anything that asks a gate before it lets a call reach an API.
 type front struct {
 	proxy
+	name string
 	head string // the headers of every call, with a good key
 	api  *oddAPI
 }
@@ -73,7 +74,7 @@ func runOddCalls(t *testing.T, rows []oddCall, whereOpen bool) {
 	}
 	toAPI := strings.NewReplacer("127.0.0.1:9000", upstream).Replace
 	for _, s := range builds {
-		addresses[s.name] = s.start(w, addressesOf([]cluster.Gate{gate}), withoutFailover, refusingUnsized, toAPI).address
+		addresses[s.name] = s.start(w, addressesOf([]cluster.Gate{gate}), withoutFailover, toAPI).address
 	}
 	for _, row := range rows {
 		all := map[string]func(world){}
@@ -83,7 +84,7 @@ func runOddCalls(t *testing.T, rows []oddCall, whereOpen bool) {
 				head += "TE: trailers\r\n"
 			}
 			if !isAmong(name, row.notAt) && isAmong(name, row.openAt) == whereOpen {
-				all[row.name+"/"+name] = func(w world) { row.check(front{proxy{world: w, address: address}, head, api}) }
+				all[row.name+"/"+name] = func(w world) { row.check(front{proxy{world: w, address: address}, name, head, api}) }
 			}
 		}
 		w.together(all)
@@ -117,11 +118,13 @@ func (f front) wantRan(a answer) {
 var advice = regexp.MustCompile(`HAProxy cannot safely carry|Use Caddy 2\.11|Use HTTP/1\.1`)
 
 func isAdvice(a answer) bool {
-	return a.status >= http.StatusInternalServerError && advice.MatchString(a.body)
+	return a.status >= http.StatusInternalServerError && advice.MatchString(a.body) || advice.MatchString(a.Get("Warning"))
 }
 
-func (f front) wantWholeOrAdvice(a answer) {
-	if f.Helper(); a.body != "first half, second half" && !isAdvice(a) {
+// wantWhole wants the API's whole answer, but from the fronts that match a pattern, a refusal that says why.
+func (f front) wantWhole(a answer, refusedAt string) {
+	f.Helper()
+	if refuses := isAmong(f.name, refusedAt); refuses && !isAdvice(a) || !refuses && a.body != "first half, second half" {
 		f.Fatalf("a whole answer came as %d %q", a.status, a.body)
 	}
 }

@@ -27,13 +27,14 @@ const (
 var oddCalls = []oddCall{
 	{name: "the API drops a connection's second call", check: front.droppedCall, notAt: middlewares},
 	{name: "the client closes its sending half", check: front.halfClosedCall},
+	{name: "a call is in HTTP 1.0", check: front.oldCall},
 	{name: "a chunked body is empty", check: front.emptyChunks},
 	{name: "a long upload gets a stream", check: front.streamAfterUpload, notAt: "express"},
 	{name: "a trailer claims a tenant", check: front.forgedTrailer, notAt: middlewares},
 	{name: "Connection names the version token", check: front.hiddenVersion},
 	{name: "an interim answer comes with the final one", check: front.earlyHints, notAt: middlewares + "|^nginx$"}, // 1.22 knows no 103
-	{name: "the API breaks its answer off", check: func(f front) { f.brokenAnswer("1.1") }, notAt: "express"},
-	{name: "the API breaks its answer off in HTTP 1.0", check: func(f front) { f.brokenAnswer("1.0") }, notAt: middlewares},
+	{name: "the API breaks its answer off", check: func(f front) { f.brokenAnswer("1.1", "^caddy$") }, notAt: "express"},
+	{name: "the API breaks its answer off in HTTP 1.0", check: func(f front) { f.brokenAnswer("1.0", othersCode) }, notAt: middlewares},
 	{
 		name: "the API accepts an upload and then reads it", check: func(f front) { f.acceptedUpload("queued") }, notAt: middlewares,
 		bug: "PX4", openAt: "caddy", symptom: "the API got only",
@@ -106,6 +107,12 @@ func (f front) halfClosedCall() {
 	}
 }
 
+func (f front) oldCall() {
+	for method, rest := range map[string]string{"GET": "\r\n", "POST": smallBody} {
+		f.wantRan(f.open().sayInHTTP10(method+" /", f.head+rest).hear())
+	}
+}
+
 func (f front) emptyChunks() {
 	for _, method := range []string{"GET", "DELETE", "OPTIONS", "POST"} {
 		f.wantRan(f.open().say(method+" /", f.head+chunked+"\r\n0\r\n\r\n").hear())
@@ -142,11 +149,13 @@ func (f front) hiddenVersion() {
 
 func (f front) earlyHints() {
 	for range 20 {
-		f.wantWholeOrAdvice(f.open().say("GET /hints", f.head+"\r\n").hear())
+		if a := f.open().say("GET /hints", f.head+"\r\n").hear(); f.name != "haproxy" || !isAdvice(a) {
+			f.wantWhole(a, "^caddy$")
+		}
 	}
 }
 
-func (f front) brokenAnswer(version string) {
+func (f front) brokenAnswer(version, refusedAt string) {
 	get := func(path string) answer {
 		l := f.open()
 		fmt.Fprintf(l, "GET %s HTTP/%s\r\nHost: %s\r\n%s\r\n", path, version, l.host, f.head)
@@ -156,11 +165,11 @@ func (f front) brokenAnswer(version string) {
 		}
 		body, err := io.ReadAll(response.Body)
 		if err != nil {
-			return answer{}
+			return answer{Header: response.Header}
 		}
 		return answer{status: response.StatusCode, body: string(body)}
 	}
-	f.wantWholeOrAdvice(get("/whole"))
+	f.wantWhole(get("/whole"), refusedAt)
 	if a := get("/cut"); a.status == http.StatusOK {
 		f.Errorf("half of an answer looked whole: %q", a.body)
 	}

@@ -96,7 +96,7 @@ func answersEarly(begun chan<- struct{}) http.HandlerFunc {
 func TestProxiesKeepAnUploadWholeIfTheAnswerBeginsEarly(t *testing.T) {
 	eachProxy(t, func(w world, s shipped) {
 		begun := make(chan struct{}, 100)
-		p, largest := s.before(w, answersEarly(begun)), 1_000_000
+		p, largest := s.passing("UNSIZED").before(w, answersEarly(begun)), 1_000_000
 		if strings.HasPrefix(s.name, "nginx") {
 			largest = 400_000
 		}

@@ -136,7 +136,6 @@ func nginxAt(path string) program {
 }
 
 // caddyAt leaves HTTP/3 off, because the tests hold the UDP port of the same number.
-// It has 2.6 pass answers with no length, unless the config is edited with refusingUnsized.
 func caddyAt(path string) program {
 	return func(w world, dir, config string) *exec.Cmd {
 		const options = "{\nadmin off\ndefault_bind 127.0.0.1\nauto_https disable_redirects\nservers {\nprotocols h1 h2\n}\n}\n"
@@ -148,7 +147,7 @@ func caddyAt(path string) program {
 		w.must(os.WriteFile(config, []byte(strings.ReplaceAll(string(text), ":7479", strings.TrimPrefix(second.Address(), "127.0.0.1"))), 0o644))
 		w.must(os.WriteFile(filepath.Join(dir, "Main"), []byte(options+"import "+config+"\n"), 0o644))
 		cmd := exec.Command(path, "run", "--adapter", "caddyfile", "--config", filepath.Join(dir, "Main"))
-		cmd.Env = append(os.Environ(), "XDG_CONFIG_HOME="+dir, "XDG_DATA_HOME="+dir, "TOLLGATE_UNSIZED=passed")
+		cmd.Env = append(os.Environ(), "XDG_CONFIG_HOME="+dir, "XDG_DATA_HOME="+dir)
 		return cmd
 	}
 }
@@ -172,9 +171,15 @@ func traefik(w world, dir, config string) *exec.Cmd {
 	return cmd
 }
 
-// refusingUnsized leaves Caddy 2.6 as it is by default.
-func refusingUnsized(config string) string {
-	return strings.ReplaceAll(config, "{$TOLLGATE_UNSIZED:", "{$TOLLGATE_NEVER_SET:")
+// passing lifts one of the refusals of Caddy's config or HAProxy's, as docs/proxies.md says to.
+func (s shipped) passing(traffic string) shipped {
+	usual := s.program
+	s.program = func(w world, dir, config string) *exec.Cmd {
+		cmd := usual(w, dir, config)
+		cmd.Env = append(cmd.Environ(), "TOLLGATE_"+traffic+"=passed")
+		return cmd
+	}
+	return s
 }
 
 // forAnyHost has Caddy serve every host, as the other proxies do.

@@ -152,10 +152,12 @@ func listing(config string, gates []string) string {
 func (w world) startProxy(name string, server program, gates []string, edits ...func(string) string) proxy {
 	api := httptest.NewServer(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
+		heard, _ := json.Marshal(echo{r.Method, r.RequestURI, string(body), r.Header})
+		rw.Header().Set("Content-Length", fmt.Sprint(len(heard))) // which Caddy 2.6 needs
 		if r.URL.Path == "/private" {
 			rw.WriteHeader(http.StatusForbidden)
 		}
-		json.NewEncoder(rw).Encode(echo{r.Method, r.RequestURI, string(body), r.Header})
+		rw.Write(heard)
 	}))
 	w.Cleanup(api.Close)
 	listen, err := port.Reserve("")

@@ -10,12 +10,15 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // briefBounds turns each config's bounds on an open call into 2 s.
 var briefBounds = strings.NewReplacer(
-	"([6-9][0-9]|[0-9]{3,})", "([2-9]|[0-9]{2,})", "import api 60s", "import api 2s", "readTimeout: 60s", "readTimeout: 2s",
-	"stream_timeout 10m", "stream_timeout 2s", "limit: 10m", "limit: 2s", "GRPC_SECONDS = 60,", "GRPC_SECONDS = 2,",
+	`~^[1-5]?\d\.`, `~^[01]\.`, "read_timeout 60s", "read_timeout 2s", "{1,5} 60s", "{1,5} 2s", "~^[0-9.]+[nµm]?s ", "~^([0-9.]+[nµm]|1[.][0-9]+)s ",
+	"stream_timeout 10m", "stream_timeout 2s", "limit: 10m", "limit: 2s", "limit: 60s", "limit: 2s", "STRETCH_BYTES = 60,", "STRETCH_BYTES = 2,",
+	"GRPC_SECONDS = 600", "GRPC_SECONDS = 2",
 ).Replace
 
 // briefly applies briefBounds to all of the proxy's files.
@@ -56,6 +59,34 @@ func TestProxiesBoundTheTimeForABody(t *testing.T) {
 			if a := l.hear(); a.status == http.StatusOK {
 				w.Errorf("the client got %v", a)
 			}
+		}
+	})
+}
+
+// wantHeldBackBodyStopped sends some padding at once, and the end of the body too late.
+func (s shipped) wantHeldBackBodyStopped(w world, method string, padding int) {
+	p := s.briefly().before(w, func(_ http.ResponseWriter, r *http.Request) {
+		if body, err := io.ReadAll(r.Body); err == nil && len(body) > 0 {
+			w.Error("a body that was held back looked whole to the API")
+		}
+	})
+	l := p.open().say(method+" /", fmt.Sprintf("%s\r\n%x\r\n%s\r\n", chunked, padding, strings.Repeat(" ", padding)))
+	time.Sleep(pastTheBound + time.Second)
+	io.WriteString(l, "3\r\npay\r\n0\r\n\r\n")
+	l.hear()
+}
+
+func TestProxiesStopAShortBodyThatIsHeldBack(t *testing.T) {
+	eachProxy(t, func(w world, s shipped) {
+		w.Parallel()
+		s.wantHeldBackBodyStopped(w, "DELETE", 1)
+	})
+}
+
+func TestProxiesStopAPaddedBodyThatIsHeldBack(t *testing.T) {
+	eachOf(t, "caddy|haproxy|traefik", func(w world, s shipped) { // nginx takes no body of this size
+		if w.Parallel(); s.name != "caddy" || !knownbug.Shows(w.T, "PX16", "looked whole to the API") {
+			s.wantHeldBackBodyStopped(w, "POST", 2<<20)
 		}
 	})
 }

@@ -31,6 +31,11 @@ func (l line) say(call, rest string) line {
 	return l
 }
 
+func (l line) sayInHTTP10(call, rest string) line {
+	fmt.Fprintf(l, "%s HTTP/1.0\r\nHost: %s\r\n%s", call, l.host, rest)
+	return l
+}
+
 // hear returns the next final answer.
 func (l line) hear() answer {
 	for {
@@ -43,10 +48,6 @@ func (l line) hear() answer {
 const smallBody = "Content-Length: 2\r\n\r\n{}"
 
 func readsTheBody(_ http.ResponseWriter, r *http.Request) { io.Copy(io.Discard, r.Body) }
-
-func (s shipped) refusesGRPC() bool {
-	return s.name == "haproxy"
-}
 
 // A connection that closes with no answer tells a client that it may send its call again.
 func TestADroppedCallGets502OnAKeptConnection(t *testing.T) {
@@ -94,7 +95,7 @@ func TestAnAnswerThatTheAPIBrokeOffDoesNotLookWhole(t *testing.T) {
 				panic(http.ErrAbortHandler)
 			}
 			io.WriteString(rw, "second half")
-		}, refusingUnsized)
+		})
 		transport := &http.Transport{Protocols: new(http.Protocols)}
 		transport.Protocols.SetHTTP1(s.name == "caddy")
 		transport.Protocols.SetUnencryptedHTTP2(s.name == "haproxy")
@@ -107,8 +108,8 @@ func TestAnAnswerThatTheAPIBrokeOffDoesNotLookWhole(t *testing.T) {
 			defer response.Body.Close()
 			return io.ReadAll(response.Body)
 		}
-		if got, err := download("/whole"); err != nil || string(got) != "first half, second half" && !advice.Match(got) {
-			w.Fatalf("control: got %q, %v", got, err)
+		if got, err := download("/whole"); err != nil || !advice.Match(got) { // TestOneSettingPassesAnswersWithNoLength has it arrive
+			w.Fatalf("in place of a refusal, got %q, %v", got, err)
 		}
 		for range 20 {
 			if got, err := download("/cut"); err == nil && string(got) == "first half, " {

@@ -188,8 +188,9 @@ end)
 core.register_fetches("tollgate_most_clients", function() return core.get_info().Maxconn * 2 // 5 end)
 
 -- If an interim answer is still in its buffer when the final one begins, HAProxy ends that with what has come so far.
+local PASSES_EARLY_HINTS = os.getenv("TOLLGATE_EARLY_HINTS") == "passed"
 core.register_fetches("tollgate_may_be_cut", function(txn)
-  if txn.res:output() == 0 then return false end
+  if PASSES_EARLY_HINTS or txn.res:output() == 0 then return false end
   local has_no_body = txn.f:status() == 204 or txn.f:status() == 304
   return not has_no_body and tonumber(txn.sf:res_fhdr("content-length")) ~= txn.f:res_body_len()
 end)
@@ -200,19 +201,30 @@ Trailers.__index = Trailers
 
 function Trailers:new() return setmetatable({}, Trailers) end
 
--- It also bounds the time for a body, which could otherwise be written long after its key was revoked.
-local BODY_SECONDS, GRPC_SECONDS = 60, 600
+-- It also ends a body that is held back, which could otherwise be written long after its key was revoked.
+-- Each stretch of a body has its own time, so one that keeps up 5 KB a second is never cut.
+local STRETCH_SECONDS, STRETCH_BYTES = 60, 300000
+local GRPC_SECONDS = 600 -- for all that a stream sends
+local PASSES_SLOW_BODIES = os.getenv("TOLLGATE_SLOW_BODIES") == "passed"
+
+function Trailers:begin_stretch()
+  self.deadline, self.bytes = core.now().sec + (self.is_grpc and GRPC_SECONDS or STRETCH_SECONDS), 0
+end
 
 function Trailers:http_headers(txn, message)
   if message:is_resp() then return end
-  self.deadline = core.now().sec + (txn.sf:be_name() == "api_grpc" and GRPC_SECONDS or BODY_SECONDS)
+  self.is_grpc = txn.sf:be_name() == "api_grpc"
+  self:begin_stretch()
   filter.register_data_filter(self, message.channel)
 end
 
 function Trailers:http_payload(txn, message)
   -- The input counts trailers, and one byte for their end. The body counts neither. Only an error makes HAProxy answer 400 from here.
-  if message:input() > #(message:body() or "") + 1 then error("refused a call that has trailers") end
-  if core.now().sec > self.deadline then error("refused a call whose body took too long") end
+  local arrived = #(message:body() or "")
+  if message:input() > arrived + 1 then error("refused a call that has trailers") end
+  if not PASSES_SLOW_BODIES and core.now().sec > self.deadline then error("refused a call whose body came too slowly") end
+  self.bytes = self.bytes + arrived
+  if self.bytes >= STRETCH_BYTES and not self.is_grpc then self:begin_stretch() end
 end
 
 core.register_filter("tollgate_trailers", Trailers, function(class) return class end)

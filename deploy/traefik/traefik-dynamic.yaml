@@ -21,7 +21,7 @@ http:
       parentRefs: [checked]
       priority: 2
       rule: Header(`Tollgate-Decision`, `allow`)
-      middlewares: [tell-the-client]
+      middlewares: [tell-the-client, no-unsized]
 
     # A CORS preflight may pass with no key, so it may have no body.
     preflight:
@@ -34,7 +34,7 @@ http:
       parentRefs: [allowed]
       priority: 30
       rule: Method(`GET`) && HeaderRegexp(`Upgrade`, `(?i)^websocket$`)
-      middlewares: [only-websocket, time-limit]
+      middlewares: [only-websocket, no-slow-body, time-limit]
       service: api
     grpc:
       parentRefs: [allowed]
@@ -49,13 +49,13 @@ http:
       parentRefs: [allowed]
       priority: 10
       rule: HeaderRegexp(`Content-Length`, `^[0-9]{1,5}$`) || (!HeaderRegexp(`Content-Length`, `^`) && (Method(`GET`) || Method(`HEAD`) || Method(`OPTIONS`) || Method(`DELETE`)))
-      middlewares: [no-upgrade, find-empty-body, read-first]
+      middlewares: [no-upgrade, no-slow-body, find-empty-body, read-first]
       service: api
     long:
       parentRefs: [allowed]
       priority: 5
       rule: PathPrefix(`/`)
-      middlewares: [no-upgrade, then-close, finish-upload]
+      middlewares: [no-upgrade, no-slow-body, then-close, finish-upload]
       service: api
 
     # Clients create and end sessions here. Leave it out if yours do not.
@@ -99,6 +99,11 @@ http:
     finish-upload: {plugin: {tollgate: {step: finish-upload}}}
     find-empty-body: {plugin: {tollgate: {step: find-empty-body}}}
     no-body: {plugin: {tollgate: {step: no-body}}}
+    # In HTTP/1.0 an answer with no length ends with its connection, so a client cannot tell if the API broke it off.
+    # To take that risk, remove this step from the router "allowed".
+    no-unsized: {plugin: {tollgate: {step: no-unsized}}}
+    # A call is decided on its head, so its body must not be held back until long after its key was revoked. Each 300 KB has this long.
+    no-slow-body: {plugin: {tollgate: {step: no-slow-body, limit: 60s}}}
     # A WebSocket or a gRPC stream is checked only when it opens, so it must open again this often.
     time-limit: {plugin: {tollgate: {step: time-limit, limit: 10m}}}
     tell-the-client: {plugin: {tollgate: {step: tell, headers: [Tollgate-Decision, Tollgate-Version, Tollgate-Window, RateLimit, RateLimit-Policy]}}}

@@ -12,8 +12,7 @@ entryPoints:
       encodeQuerySemicolons: true # or Traefik turns a ; into &, which makes a parameter of what follows
       sanitizePath: false # the gate refuses an ambiguous path, as it does behind the other proxies
     transport:
-      # A call is decided on its head, so its body has only this long, or it could be written long after its key was revoked.
-      respondingTimeouts: {readTimeout: 60s} # this bounds what a gRPC stream sends too
+      respondingTimeouts: {readTimeout: 10m} # the default of 60 s also bounds an upload or a gRPC stream
     forwardedHeaders:
       # Traefik would drop these before the check if a client named them in Connection.
       connection: [Authorization, X-Api-Key, Tollgate-Session, Tollgate-Min-Version, Tollgate-Max-Wait]

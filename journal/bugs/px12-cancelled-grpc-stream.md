@@ -1,6 +1,6 @@
 # PX12: behind HAProxy, a cancelled gRPC stream looks whole
 
-Avoided: the config refuses gRPC.
+Fixed.
 
 **Found by** an outside test of the connectors.
 
@@ -8,10 +8,10 @@ Avoided: the config refuses gRPC.
 
 **Cause.** HAProxy 2.6 ends the stream properly when its client resets it. A bare config does the same, and `option abortonclose` did not help.
 
-**Fix.** The config answers gRPC with `UNIMPLEMENTED`, and says why, before any gate is asked.
+**Fix.** With `max-reuse 0`, each call has its own connection to the API, and the fault does not show. We found that by trial, and did not read HAProxy's source.
 
-**What failed.** We hoped to require a later release. Debian's 3.0.11 passed this bug's test, but `TestProxiesCarryGRPC` hung there, for a reason that we did not find.
+**What failed.** We hoped to require a later release. Debian's 3.0.11 passed this bug's test, but `TestProxiesCarryGRPC` hung there, for a reason that we did not find. We then refused all gRPC, [which was needless](tl7-configs-refuse-too-much.md).
 
-**Test.** `TestACancelledGRPCStreamDoesNotLookWhole` now wants the refusal.
+**Test.** `TestACancelledGRPCStreamDoesNotLookWhole`.
 
-**Cost.** gRPC needs another proxy.
+**Cost.** A connection for each gRPC call, which was not timed.

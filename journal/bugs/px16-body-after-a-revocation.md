@@ -1,6 +1,6 @@
 # PX16: a body that is written after a revocation reaches the API
 
-Fixed at the gate's proxy, and bounded to 60 s behind the others.
+Fixed at the gate's proxy, and bounded in time behind the others.
 
 **Found by** an outside test of the connectors.
 
@@ -10,10 +10,12 @@ Fixed at the gate's proxy, and bounded to 60 s behind the others.
 
 **Fix.** The gate's proxy [checks again before each piece](open-streams-outlive-a-revocation.md). The others ask only once, so their configs bound the time.
 nginx has no such timeout, but reads `proxy_bind` once it has the body, so a late call is bound to an address that fails, and gets 408. HAProxy's filter has a deadline, and now takes every body that has not all come.
-Traefik has `readTimeout`, and Envoy `request_timeout`, which was not run. Caddy reads a body of under 100 KB before the check, and ends any other call once the API has been silent for 60 s.
+Traefik's plugin has one too. Caddy 2.11 has `read_timeout`, and Envoy `request_timeout`, which was not run. Caddy 2.6 reads up to 1 MiB before it calls the API, and does not call it late.
+Either Caddy reads a body of under 100 KB before the check.
 
-**What is left.** Those 60 s. Behind Caddy and Envoy, an API that answers while it reads lifts the bound.
+**What is left.** 60 s, and more for a caller that pads its body past 300 KB, since [a steady upload must pass](tl7-configs-refuse-too-much.md) and no proxy can tell the two apart.
+Caddy 2.6 does not bound what follows the first MiB, nor do nginx and Caddy 2.11 a body of 100 MB. Behind Envoy, an API that answers while it reads lifts the bound.
 
-**Tests.** `TestARevocationEndsCallsThatAreOpen` and `TestProxiesBoundTheTimeForABody`. The second showed that HAProxy's own timeouts do not end every slow body.
+**Tests.** `TestARevocationEndsCallsThatAreOpen` and `TestProxiesBoundTheTimeForABody`. The second showed that HAProxy's own timeouts do not end every slow body. `TestProxiesStopAPaddedBodyThatIsHeldBack` is expected to fail at Caddy 2.6.
 
-**Cost.** An upload of over 60 s fails until the bound is raised. Behind Caddy the API's time to answer it counts too. Behind Traefik so does what a gRPC stream sends.
+**Cost.** An upload of over 60 s can fail if it is slower than 5 KB a second, is chunked behind Caddy, or is behind Envoy.

@@ -12,4 +12,4 @@ Fixed.
 
 **Tests.** `TestAHalfClosedCallGetsNo200ButTheAPIs` and `TestOddCallsAtEveryFront`.
 
-**Cost.** Caddy 2.6 no longer ends a call to the API as soon as its client has gone.
+**Cost.** Caddy 2.6 no longer ends a call to the API as soon as its client has gone, [unless it is a `GET`](tl6-caddy-holds-abandoned-calls.md).

@@ -9,7 +9,7 @@ Fixed at the gate's proxy. The configs of the others refuse what their proxy can
 **Cause.** Those releases end the answer properly after a failed read. In proxy/loan.go, `Close` sends a FIN after an aborted answer that has no length.
 
 **Fix.** During a call in HTTP/1.0, the gate's socket is set to be reset when it is closed. Only a whole answer undoes that, so the gate's own death resets it too.
-nginx, Caddy, HAProxy and Traefik answer 505 to HTTP/1.0. An answer with no length gets a 502 that says why, from HAProxy 2.6 in HTTP/2, and from Caddy 2.6 unless it is an event stream. `TOLLGATE_UNSIZED=passed` has that Caddy take the risk.
+nginx, Caddy, HAProxy and Traefik [refuse HTTP/1.0 a 2xx with no length](tl7-configs-refuse-too-much.md). Such an answer also gets a 502 that says why from HAProxy 2.6 in HTTP/2, and from Caddy 2.6 unless it is an event stream. `TOLLGATE_UNSIZED=passed` has those two take the risk.
 
 **Tests.** `TestABrokenAnswerDoesNotLookWhole`, `TestAnAnswerThatTheAPIBrokeOffDoesNotLookWhole` and `TestOddCallsAtEveryFront`.
 

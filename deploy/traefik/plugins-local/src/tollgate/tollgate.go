@@ -16,7 +16,7 @@ import (
 type Config struct {
 	Step    string   `json:"step"`
 	Headers []string `json:"headers"` // for tell
-	Limit   string   `json:"limit"`   // for time-limit and present-version
+	Limit   string   `json:"limit"`   // for time-limit, no-slow-body and present-version
 }
 
 // CreateConfig returns the default settings.
@@ -36,6 +36,10 @@ func New(_ context.Context, next http.Handler, config *Config, _ string) (http.H
 		return http.HandlerFunc(s.presentVersion), nil
 	case "finish-upload":
 		return http.HandlerFunc(s.finishUpload), nil
+	case "no-slow-body":
+		return http.HandlerFunc(s.refuseSlowBody), nil
+	case "no-unsized":
+		return http.HandlerFunc(s.refuseUnsized), nil
 	case "tell":
 		return http.HandlerFunc(s.tell), nil
 	case "find-empty-body":
@@ -54,12 +58,8 @@ type step struct {
 	limit   time.Duration
 }
 
-// prepare refuses HTTP/1.0, drops trailers, which could claim a tenant, and keeps Connection from hiding a header from the gate.
+// prepare drops trailers, which could claim a tenant, and keeps Connection from hiding a header from the gate.
 func (s *step) prepare(w http.ResponseWriter, r *http.Request) {
-	if !r.ProtoAtLeast(1, 1) {
-		http.Error(w, "Use HTTP/1.1 or later, in which half of an answer cannot look whole.", http.StatusHTTPVersionNotSupported)
-		return
-	}
 	r = r.WithContext(r.Context()) // the server fills in the trailers of the original
 	r.Trailer = nil
 	if strings.Contains(strings.ToLower(r.Header.Get("Connection")), "upgrade") {

@@ -67,10 +67,12 @@ func (a *heldAnswer) WriteHeader(status int) {
 	a.out.WriteHeader(status)
 }
 
-// Write flushes, since Traefik cannot see a Flush of a plugin's.
-func (a *heldAnswer) Write(p []byte) (int, error) {
-	n, err := a.out.Write(p)
-	if flusher, ok := a.out.(http.Flusher); ok {
+func (a *heldAnswer) Write(p []byte) (int, error) { return writeAndFlush(a.out, p) }
+
+// writeAndFlush is for the plugin's writers, since Traefik cannot see a Flush of theirs.
+func writeAndFlush(w http.ResponseWriter, p []byte) (int, error) {
+	n, err := w.Write(p)
+	if flusher, ok := w.(http.Flusher); ok {
 		flusher.Flush()
 	}
 	return n, err
