@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 )
 
@@ -98,4 +100,33 @@ func TestFourVotersThatWaitForAVouchSaySo(t *testing.T) {
 	t.Run("two disks lost", func(t *testing.T) {
 		play(t, true)
 	})
+}
+
+// To join afresh, it would have to pass over a proposal whose caller still awaits the outcome.
+func TestAStandbyThatIsAddedAgainPassesOverNoAwaitedProposal(t *testing.T) {
+	w := startChangingWorld(t, "a b c")
+	w.add("a", "c/2")
+	w.play("cut c/2", "run 2s", "propose c/2 awaited")
+	w.submit("a", &nodev1.Proposal{Kind: &nodev1.Proposal_Remove{Remove: "c/2"}})
+	w.play("run 2s")
+	w.submit("a", &nodev1.Proposal{Kind: &nodev1.Proposal_Add{Add: &nodev1.Member{Name: "c/2"}}})
+	w.play("run 2s")
+	standby := w.node("c/2")
+	standby.hand(new(Batch), w.node("a").decided) // not by healing the cut, since the world fails if a keeper stops
+	if err := standby.Output().Fatal; err == nil || !strings.Contains(err.Error(), "was removed") {
+		t.Errorf("it must stop as removed, and got %v", err)
+	}
+}
+
+// The leader rests after a change, and so learns of the standby and of its promotion at once.
+func TestAKeeperThatWaitsForItsVoteCanCatchUp(t *testing.T) {
+	at, err := placeAt(Genesis(history, EntryID{1, 1}, []*nodev1.Member{{Name: "a", Voter: true}}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	at.Members = []*nodev1.Member{{Name: "a"}, {Name: "a/2", Voter: true}}
+	changes := at.reconfiguration(func(string) bool { return false })
+	if len(changes) != 1 || changes[0].GetType() != pb.ConfChangeAddLearnerNode || changes[0].GetNodeId() != ID("a/2") {
+		t.Errorf("a/2 must become a learner, and the changes are %v", changes)
+	}
 }
