@@ -44,6 +44,15 @@ func TestAlertsFireWhenTheyShould(t *testing.T) {
 	}
 }
 
+func TestAGatesTemporaryFolderOutlastsItUnderSystemd(t *testing.T) {
+	unit := read(t, "systemd/tollgate-gate.service")
+	for _, setting := range []string{"RuntimeDirectory=tollgate", "RuntimeDirectoryPreserve=yes", "Environment=TMPDIR=%t/tollgate"} {
+		if !strings.Contains(unit, "\n"+setting+"\n") {
+			t.Errorf("without %s, the counts that a gate leaves as it stops are lost", setting)
+		}
+	}
+}
+
 func TestSystemdAcceptsTheUnits(t *testing.T) {
 	for _, role := range []string{"keeper", "gate"} {
 		name := "tollgate-" + role + ".service"

@@ -12,7 +12,10 @@ That is off in format 8, which would take the next claim to mean that the part w
 
 In a cut no keeper hears that. So a stop that cannot write its folder leaves its parts in [the temporary folder](diskless-stop.md), and the next start sends them.
 
-**What is left.** The temporary folder fails too, or does not outlast the process, as under the shipped systemd unit and chart. No medium then holds anything from after the fault, so every node sees just what a crash at that moment would leave, and the bill succeeds as it does after a crash.
+The systemd unit points `TMPDIR` at its folder in `/run`, which is in memory and is kept when the gate stops. A test reads those settings; we did not run it under systemd.
+The chart has no such default. An `emptyDir` goes with the pod, restricted namespaces forbid a `hostPath`, and Kubernetes refuses to add a second claim to a StatefulSet that exists.
+
+**What is left.** The temporary folder fails too, or does not outlast the process, as after a reboot under the systemd unit, or under the chart's defaults. No medium then holds anything from after the fault, so every node sees just what a crash at that moment would leave, and the bill succeeds as it does after a crash.
 
 **Test.** `TestAStartWhoseDiskCannotSayThatItLacksPartsOwesItsNextPart` and `TestAStopInACutLosesNothingThoughNoDataFolderTakesItsCounts`. `TestNoStartAnswersForOneWhoseDiskTurnedReadOnlyInACut` shows the case that is left, and is expected to fail.
 
