@@ -116,15 +116,16 @@ The rules and limits that name the old key bind the new one too, and a limit kee
 			*grace = "now"
 		}
 		oldEnd, err1 := parseExpiry(*grace)
-		info, err2 := c.getKey(cmd, keys, args[0])
-		newEnd, err3 := expiryToInherit(info.GetKey())
+		read, err2 := c.getKey(cmd, keys, args[0])
+		newEnd, err3 := expiryToInherit(read)
 		if cmd.Flags().Changed("expires") {
 			newEnd, err3 = parseExpiry(*expires)
 		}
 		if err := cmp.Or(err1, err2, err3); err != nil {
 			return err
 		}
-		old, key := info.GetKey(), policy.NewKey(info.GetKey().GetTenant())
+		old := read.GetKey().GetKey()
+		key := policy.NewKey(old.GetTenant())
 		if end := old.GetExpiresAt(); end != nil && (oldEnd == nil || end.Seconds < oldEnd.Seconds) {
 			oldEnd = end
 		}
@@ -160,11 +161,15 @@ The rules and limits that name the old key bind the new one too, and a limit kee
 	return cmd
 }
 
-// expiryToInherit returns a key's expiry, or nil for never. It fails if a successor would be dead from the start.
-func expiryToInherit(old *tollgatev1.Key) (*timestamppb.Timestamp, error) {
-	end := old.GetExpiresAt()
-	if end != nil && end.AsTime().Before(time.Now()) {
-		return nil, fmt.Errorf("key %s has expired: say when the new one is to, as with --expires 30d or --expires never", old.Id)
+// expiryToInherit returns a key's expiry but for any grace period, or nil for never. It fails if that has passed, or is not known.
+func expiryToInherit(read *tollgatev1.GetKeyResponse) (*timestamppb.Timestamp, error) {
+	const advice = "say when the new one is to expire, as with --expires 30d or --expires never"
+	old, end := read.GetKey().GetKey(), read.GetOwnExpiry().GetExpiresAt()
+	switch {
+	case read.GetOwnExpiry() == nil && old.GetExpiresAt() != nil:
+		return nil, fmt.Errorf("the keeper cannot tell whether the expiry of key %s is an earlier rotation's grace period: %s", old.Id, advice)
+	case end != nil && end.AsTime().Before(time.Now()):
+		return nil, fmt.Errorf("key %s has expired: %s", old.Id, advice)
 	}
 	return end, nil
 }
@@ -190,13 +195,12 @@ func (c *cli) keyExpire() *cobra.Command {
 	return cmd
 }
 
-func (c *cli) getKey(cmd *cobra.Command, keys *keyReader, key string) (*tollgatev1.KeyInfo, error) {
+func (c *cli) getKey(cmd *cobra.Command, keys *keyReader, key string) (*tollgatev1.GetKeyResponse, error) {
 	id, err := keys.id(cmd.Context(), key)
 	if err != nil {
 		return nil, err
 	}
-	answer, err := adminclient.Call(cmd.Context(), c.admin, adminclient.API.GetKey, &tollgatev1.GetKeyRequest{Id: id})
-	return answer.GetKey(), err
+	return adminclient.Call(cmd.Context(), c.admin, adminclient.API.GetKey, &tollgatev1.GetKeyRequest{Id: id})
 }
 
 func (c *cli) keyShow() *cobra.Command {
@@ -209,7 +213,8 @@ func (c *cli) keyShow() *cobra.Command {
 	}
 	keys := c.newKeyReader(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		return c.printKeys(func(yield func(*tollgatev1.KeyInfo, error) bool) { yield(c.getKey(cmd, keys, args[0])) })
+		read, err := c.getKey(cmd, keys, args[0])
+		return c.printKeys(func(yield func(*tollgatev1.KeyInfo, error) bool) { yield(read.GetKey(), err) })
 	}
 	return cmd
 }

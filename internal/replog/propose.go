@@ -206,6 +206,11 @@ func (l *Log) awaitVoter(ctx context.Context, region, name string) error {
 	return nil
 }
 
+// IsMember reports whether a keeper is a member, as far as this one has heard.
+func (l *Log) IsMember(name string) bool {
+	return slices.ContainsFunc(l.Status().Members, func(m replica.MemberStatus) bool { return m.Name == name })
+}
+
 // Remove takes a standby out of the cluster.
 func (l *Log) Remove(ctx context.Context, name string) error {
 	if name == l.Name {

@@ -12,7 +12,7 @@
 
 **Cost.** Voiding a revocation walks through all sessions, outside the log. Each edit or batch that puts keys reads the list of voided revocations, which is nearly always empty.
 
-**For another tenant.** The log holds the same entries whether the tenant or the admin lied, so only a gate can tell. The claimed half of the hash now joins the key's former ids, which every put, import, snapshot and copy on disk already keeps. A gate refuses a key whose hash bears the claim out.
+**For another tenant.** The log holds the same entries whether the tenant or the admin lied, so only a gate can tell. [A hash of the claimed half](tm2-claim-names-another-key.md) now joins the key's former ids, which every put, import, snapshot and copy on disk already keeps. A gate refuses a key whose hash bears the claim out.
 Older formats forget the claim, so a voiding is refused until `upgrade finish`. `TestAFalseProofRevivesNoKeyForAnotherTenant`, in cmd/tollgate, asks a real gate.
 
-That costs one more SHA-256 for each call of a key that has former ids. `key show` and `explain` go by the id, so they call such a key live though gates refuse it. A voiding that a keeper of 0.2.0 took is not checked.
+That costs two more hashes for each call of a key that has former ids. `key show` and `explain` go by the id, so they call such a key live though gates refuse it. A voiding that a keeper of 0.2.0 took is not checked.

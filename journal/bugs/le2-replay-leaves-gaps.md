@@ -13,4 +13,4 @@
 **The cost.** A tenant's forbid comes back as an operator's, and `replay` says so. It exits with 3 more often.
 
 **Sessions.** No trail says which were ended, so `replay` ends them all, once for each restore. A restore alone still brings them back. Users must start new sessions, as those who began after the backup already had to.
-That needs format 10: in an older one `replay` names the gap, and exits with 3. `TestARestoreAndAReplayLeaveCredentialsAsTheyWere` failed before, and also shows that a second `replay` spares new sessions.
+That holds [in every format](tm3-second-replay-ends-new-sessions.md). `TestARestoreAndAReplayLeaveCredentialsAsTheyWere` failed before, and also shows that a second `replay` spares new sessions.

@@ -24,4 +24,4 @@ It lists the keys that were revoked or whose last expiry has passed, and the pag
 **A third reader** compared the two line by line. `restore.txtar` ends a key in each of the same three ways, and asks for the exact reason where that case took any refusal. It has one keeper where that case had five, which the bug does not depend on.
 
 **Between the restore and `replay`,** a gate that runs allows the keys that were revoked since the backup. A restored keeper holds the same bytes whether or not any was, so it cannot refuse just those.
-It could hold all gates until an operator speaks, but gates are promised to reload by themselves, and there may be no trail to replay. We did not build that. The runbook keeps gates stopped until `replay` has run.
+It could hold all gates until an operator speaks, but gates are promised to reload by themselves, and there may be no trail to replay. We did not build that. The runbook keeps gates stopped until `replay` has run. `TestAGateThatStartsBeforeTheReplayAllowsNoRevokedKey`, in cmd/tollgate, is expected to fail.

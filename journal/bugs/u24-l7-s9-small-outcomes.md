@@ -7,7 +7,7 @@
 | What went wrong | Now |
 |---|---|
 | U24a. An empty expiry or grace meant "never". | It is refused. An empty cell of an import still means never. |
-| U24b. `member remove` of a misspelt name said "removed". | The command is rejected. The API still lets it pass, so that a request can be sent again. |
+| U24b. `member remove` of a misspelt name said "removed". | The command is rejected. The API answers `not_found`, also to a repeat of a removal: `TestAKeeperIsReplaced` failed before. |
 | U24c. A rule that began with `// shadow` was taken for its shadow. | `apply` compares the flags too. |
 | U24d. `apply` skipped a linked folder. | It follows links, reads each folder once, and fails on a link that leads nowhere. |
 | `--burst 0100` was 64. | It is decimal. |

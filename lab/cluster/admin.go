@@ -180,6 +180,9 @@ func (c *Cluster) changeMember(ctx context.Context, f Fault) error {
 			_, err = admin.PromoteMember(ctx, connect.NewRequest(&tollgatev1.PromoteMemberRequest{Name: k.Name}))
 		case Remove:
 			_, err = admin.RemoveMember(ctx, connect.NewRequest(&tollgatev1.RemoveMemberRequest{Name: k.Name}))
+			if connect.CodeOf(err) == connect.CodeNotFound { // an earlier try has taken effect
+				return nil
+			}
 		default:
 			_, err = admin.AddMember(ctx, keepers[leader].adding(k))
 		}

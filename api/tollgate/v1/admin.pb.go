@@ -2456,9 +2456,11 @@ func (x *GetKeyRequest) GetId() string {
 }
 
 type GetKeyResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           *KeyInfo               `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Key     *KeyInfo               `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Version uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// When the key would expire if no rotation had given it a grace period. Unset if the audit trail no longer tells.
+	OwnExpiry     *KeyExpiry `protobuf:"bytes,1310,opt,name=own_expiry,json=ownExpiry,proto3" json:"own_expiry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2505,6 +2507,13 @@ func (x *GetKeyResponse) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *GetKeyResponse) GetOwnExpiry() *KeyExpiry {
+	if x != nil {
+		return x.OwnExpiry
+	}
+	return nil
 }
 
 type FindUnknownKeysRequest struct {
@@ -3653,8 +3662,8 @@ type AuditRecord struct {
 	LatestTime *timestamppb.Timestamp `protobuf:"bytes,16,opt,name=latest_time,json=latestTime,proto3" json:"latest_time,omitempty"`
 	// The keys that `changes` put or expired, and that an import has put since, as they are now.
 	ImportedSince []*Key `protobuf:"bytes,1310,rep,name=imported_since,json=importedSince,proto3" json:"imported_since,omitempty"`
-	// The ids that `changes` revoked, and whose revocation an operator has voided since.
-	VoidedSince   []string `protobuf:"bytes,1311,rep,name=voided_since,json=voidedSince,proto3" json:"voided_since,omitempty"`
+	// The revocations among `changes` that an operator has voided since.
+	VoidedSince   []*VoidedClaim `protobuf:"bytes,1311,rep,name=voided_since,json=voidedSince,proto3" json:"voided_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3808,7 +3817,7 @@ func (x *AuditRecord) GetImportedSince() []*Key {
 	return nil
 }
 
-func (x *AuditRecord) GetVoidedSince() []string {
+func (x *AuditRecord) GetVoidedSince() []*VoidedClaim {
 	if x != nil {
 		return x.VoidedSince
 	}
@@ -4719,6 +4728,150 @@ func (x *EndRestoredSessionsResponse) GetEnded() uint64 {
 	return 0
 }
 
+// VoidedClaim is a tenant's claim to a key that it revoked. Gates refuse the key if the claim was true.
+type VoidedClaim struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The key's id.
+	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// A hash of what was claimed, in 32 hex digits. Empty if it was voided before format 10.
+	Mark          string `protobuf:"bytes,2,opt,name=mark,proto3" json:"mark,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VoidedClaim) Reset() {
+	*x = VoidedClaim{}
+	mi := &file_tollgate_v1_admin_proto_msgTypes[69]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VoidedClaim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VoidedClaim) ProtoMessage() {}
+
+func (x *VoidedClaim) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_admin_proto_msgTypes[69]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VoidedClaim.ProtoReflect.Descriptor instead.
+func (*VoidedClaim) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{69}
+}
+
+func (x *VoidedClaim) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *VoidedClaim) GetMark() string {
+	if x != nil {
+		return x.Mark
+	}
+	return ""
+}
+
+type RestoreClaimsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 100.
+	Claims        []*VoidedClaim `protobuf:"bytes,1,rep,name=claims,proto3" json:"claims,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreClaimsRequest) Reset() {
+	*x = RestoreClaimsRequest{}
+	mi := &file_tollgate_v1_admin_proto_msgTypes[70]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreClaimsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreClaimsRequest) ProtoMessage() {}
+
+func (x *RestoreClaimsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_admin_proto_msgTypes[70]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreClaimsRequest.ProtoReflect.Descriptor instead.
+func (*RestoreClaimsRequest) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{70}
+}
+
+func (x *RestoreClaimsRequest) GetClaims() []*VoidedClaim {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
+}
+
+type RestoreClaimsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreClaimsResponse) Reset() {
+	*x = RestoreClaimsResponse{}
+	mi := &file_tollgate_v1_admin_proto_msgTypes[71]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreClaimsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreClaimsResponse) ProtoMessage() {}
+
+func (x *RestoreClaimsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_admin_proto_msgTypes[71]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreClaimsResponse.ProtoReflect.Descriptor instead.
+func (*RestoreClaimsResponse) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{71}
+}
+
+func (x *RestoreClaimsResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 type ConfirmTimeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The true time. The request fails unless the keepers' clocks are within ten minutes of it.
@@ -4731,7 +4884,7 @@ type ConfirmTimeRequest struct {
 
 func (x *ConfirmTimeRequest) Reset() {
 	*x = ConfirmTimeRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[69]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4743,7 +4896,7 @@ func (x *ConfirmTimeRequest) String() string {
 func (*ConfirmTimeRequest) ProtoMessage() {}
 
 func (x *ConfirmTimeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[69]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4756,7 +4909,7 @@ func (x *ConfirmTimeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmTimeRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmTimeRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{69}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ConfirmTimeRequest) GetNow() *timestamppb.Timestamp {
@@ -4782,7 +4935,7 @@ type ConfirmTimeResponse struct {
 
 func (x *ConfirmTimeResponse) Reset() {
 	*x = ConfirmTimeResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[70]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4794,7 +4947,7 @@ func (x *ConfirmTimeResponse) String() string {
 func (*ConfirmTimeResponse) ProtoMessage() {}
 
 func (x *ConfirmTimeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[70]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4807,7 +4960,7 @@ func (x *ConfirmTimeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmTimeResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmTimeResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{70}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ConfirmTimeResponse) GetTime() *LogTime {
@@ -4828,7 +4981,7 @@ type RaiseFormatRequest struct {
 
 func (x *RaiseFormatRequest) Reset() {
 	*x = RaiseFormatRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[71]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4840,7 +4993,7 @@ func (x *RaiseFormatRequest) String() string {
 func (*RaiseFormatRequest) ProtoMessage() {}
 
 func (x *RaiseFormatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[71]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4853,7 +5006,7 @@ func (x *RaiseFormatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseFormatRequest.ProtoReflect.Descriptor instead.
 func (*RaiseFormatRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{71}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *RaiseFormatRequest) GetFormat() uint32 {
@@ -4881,7 +5034,7 @@ type RaiseFormatResponse struct {
 
 func (x *RaiseFormatResponse) Reset() {
 	*x = RaiseFormatResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[72]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4893,7 +5046,7 @@ func (x *RaiseFormatResponse) String() string {
 func (*RaiseFormatResponse) ProtoMessage() {}
 
 func (x *RaiseFormatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[72]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4906,7 +5059,7 @@ func (x *RaiseFormatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseFormatResponse.ProtoReflect.Descriptor instead.
 func (*RaiseFormatResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{72}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *RaiseFormatResponse) GetVersion() uint64 {
@@ -4931,7 +5084,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[73]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4943,7 +5096,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[73]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4956,7 +5109,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{73}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{76}
 }
 
 type BackupResponse struct {
@@ -4970,7 +5123,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[74]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4982,7 +5135,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[74]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4995,7 +5148,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{74}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *BackupResponse) GetChunk() []byte {
@@ -5030,7 +5183,7 @@ type ReopenLimitsRequest struct {
 
 func (x *ReopenLimitsRequest) Reset() {
 	*x = ReopenLimitsRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[75]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5042,7 +5195,7 @@ func (x *ReopenLimitsRequest) String() string {
 func (*ReopenLimitsRequest) ProtoMessage() {}
 
 func (x *ReopenLimitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[75]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5055,7 +5208,7 @@ func (x *ReopenLimitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReopenLimitsRequest.ProtoReflect.Descriptor instead.
 func (*ReopenLimitsRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{75}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ReopenLimitsRequest) GetTenant() string {
@@ -5109,7 +5262,7 @@ type ReopenLimitsResponse struct {
 
 func (x *ReopenLimitsResponse) Reset() {
 	*x = ReopenLimitsResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[76]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5121,7 +5274,7 @@ func (x *ReopenLimitsResponse) String() string {
 func (*ReopenLimitsResponse) ProtoMessage() {}
 
 func (x *ReopenLimitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[76]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5134,7 +5287,7 @@ func (x *ReopenLimitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReopenLimitsResponse.ProtoReflect.Descriptor instead.
 func (*ReopenLimitsResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{76}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *ReopenLimitsResponse) GetGranted() int64 {
@@ -5176,7 +5329,7 @@ type QuotaRequest struct {
 
 func (x *QuotaRequest) Reset() {
 	*x = QuotaRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[77]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5188,7 +5341,7 @@ func (x *QuotaRequest) String() string {
 func (*QuotaRequest) ProtoMessage() {}
 
 func (x *QuotaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[77]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5201,7 +5354,7 @@ func (x *QuotaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaRequest.ProtoReflect.Descriptor instead.
 func (*QuotaRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{77}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *QuotaRequest) GetTenant() string {
@@ -5228,7 +5381,7 @@ type QuotaResponse struct {
 
 func (x *QuotaResponse) Reset() {
 	*x = QuotaResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[78]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5240,7 +5393,7 @@ func (x *QuotaResponse) String() string {
 func (*QuotaResponse) ProtoMessage() {}
 
 func (x *QuotaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[78]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5253,7 +5406,7 @@ func (x *QuotaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaResponse.ProtoReflect.Descriptor instead.
 func (*QuotaResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{78}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *QuotaResponse) GetWindows() []*QuotaWindow {
@@ -5307,7 +5460,7 @@ type QuotaWindow struct {
 
 func (x *QuotaWindow) Reset() {
 	*x = QuotaWindow{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[79]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5319,7 +5472,7 @@ func (x *QuotaWindow) String() string {
 func (*QuotaWindow) ProtoMessage() {}
 
 func (x *QuotaWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[79]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5332,7 +5485,7 @@ func (x *QuotaWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaWindow.ProtoReflect.Descriptor instead.
 func (*QuotaWindow) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{79}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *QuotaWindow) GetName() string {
@@ -5487,7 +5640,7 @@ type QuotaShare struct {
 
 func (x *QuotaShare) Reset() {
 	*x = QuotaShare{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[80]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5499,7 +5652,7 @@ func (x *QuotaShare) String() string {
 func (*QuotaShare) ProtoMessage() {}
 
 func (x *QuotaShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[80]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5512,7 +5665,7 @@ func (x *QuotaShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaShare.ProtoReflect.Descriptor instead.
 func (*QuotaShare) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{80}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *QuotaShare) GetRegion() string {
@@ -5775,10 +5928,13 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"created_at\x18\n" +
 	" \x01(\v2\x1a.google.protobuf.TimestampR\tcreatedAt\"\x1f\n" +
 	"\rGetKeyRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"R\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\x8a\x01\n" +
 	"\x0eGetKeyResponse\x12&\n" +
 	"\x03key\x18\x01 \x01(\v2\x14.tollgate.v1.KeyInfoR\x03key\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"*\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x126\n" +
+	"\n" +
+	"own_expiry\x18\x9e\n" +
+	" \x01(\v2\x16.tollgate.v1.KeyExpiryR\townExpiry\"*\n" +
 	"\x16FindUnknownKeysRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\"w\n" +
 	"\x17FindUnknownKeysResponse\x12\x1c\n" +
@@ -5859,7 +6015,7 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"maxChanges\"o\n" +
 	"\x11ListAuditResponse\x122\n" +
 	"\arecords\x18\x01 \x03(\v2\x18.tollgate.v1.AuditRecordR\arecords\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x8e\x05\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xa8\x05\n" +
 	"\vAuditRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12.\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x14\n" +
@@ -5880,9 +6036,9 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\vlatest_time\x18\x10 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"latestTime\x128\n" +
 	"\x0eimported_since\x18\x9e\n" +
-	" \x03(\v2\x10.tollgate.v1.KeyR\rimportedSince\x12\"\n" +
+	" \x03(\v2\x10.tollgate.v1.KeyR\rimportedSince\x12<\n" +
 	"\fvoided_since\x18\x9f\n" +
-	" \x03(\tR\vvoidedSince\"\xd0\x01\n" +
+	" \x03(\v2\x18.tollgate.v1.VoidedClaimR\vvoidedSince\"\xd0\x01\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x11.tollgate.v1.RoleR\x04role\x12\x16\n" +
@@ -5931,7 +6087,14 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\x1aEndRestoredSessionsRequest\"M\n" +
 	"\x1bEndRestoredSessionsResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
-	"\x05ended\x18\x02 \x01(\x04R\x05ended\"]\n" +
+	"\x05ended\x18\x02 \x01(\x04R\x05ended\"1\n" +
+	"\vVoidedClaim\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
+	"\x04mark\x18\x02 \x01(\tR\x04mark\"H\n" +
+	"\x14RestoreClaimsRequest\x120\n" +
+	"\x06claims\x18\x01 \x03(\v2\x18.tollgate.v1.VoidedClaimR\x06claims\"1\n" +
+	"\x15RestoreClaimsResponse\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"]\n" +
 	"\x12ConfirmTimeRequest\x12,\n" +
 	"\x03now\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x03now\x12\x19\n" +
 	"\bput_back\x18\x02 \x01(\bR\aputBack\"?\n" +
@@ -6005,7 +6168,7 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\vROLE_TENANT\x10\x03\x12\x0e\n" +
 	"\n" +
 	"ROLE_ADMIN\x10\x04\x12\x10\n" +
-	"\fROLE_ON_CALL\x10\x052\x8c\x17\n" +
+	"\fROLE_ON_CALL\x10\x052\xe4\x17\n" +
 	"\fAdminService\x12>\n" +
 	"\x05Apply\x12\x19.tollgate.v1.ApplyRequest\x1a\x1a.tollgate.v1.ApplyResponse\x12E\n" +
 	"\x06Import\x12\x1a.tollgate.v1.ImportRequest\x1a\x1b.tollgate.v1.ImportResponse(\x010\x01\x12D\n" +
@@ -6043,7 +6206,8 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\tPutRegion\x12\x1d.tollgate.v1.PutRegionRequest\x1a\x1e.tollgate.v1.PutRegionResponse\x12S\n" +
 	"\fRetireRegion\x12 .tollgate.v1.RetireRegionRequest\x1a!.tollgate.v1.RetireRegionResponse\x12>\n" +
 	"\x05Vouch\x12\x19.tollgate.v1.VouchRequest\x1a\x1a.tollgate.v1.VouchResponse\x12h\n" +
-	"\x13EndRestoredSessions\x12'.tollgate.v1.EndRestoredSessionsRequest\x1a(.tollgate.v1.EndRestoredSessionsResponse\x12P\n" +
+	"\x13EndRestoredSessions\x12'.tollgate.v1.EndRestoredSessionsRequest\x1a(.tollgate.v1.EndRestoredSessionsResponse\x12V\n" +
+	"\rRestoreClaims\x12!.tollgate.v1.RestoreClaimsRequest\x1a\".tollgate.v1.RestoreClaimsResponse\x12P\n" +
 	"\vConfirmTime\x12\x1f.tollgate.v1.ConfirmTimeRequest\x1a .tollgate.v1.ConfirmTimeResponse\x12P\n" +
 	"\vRaiseFormat\x12\x1f.tollgate.v1.RaiseFormatRequest\x1a .tollgate.v1.RaiseFormatResponse\x12C\n" +
 	"\x06Backup\x12\x1a.tollgate.v1.BackupRequest\x1a\x1b.tollgate.v1.BackupResponse0\x01B9Z7github.com/tollgate/tollgate/api/tollgate/v1;tollgatev1b\x06proto3"
@@ -6061,7 +6225,7 @@ func file_tollgate_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_tollgate_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tollgate_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 82)
+var file_tollgate_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 85)
 var file_tollgate_v1_admin_proto_goTypes = []any{
 	(Role)(0),                           // 0: tollgate.v1.Role
 	(*ApplyRequest)(nil),                // 1: tollgate.v1.ApplyRequest
@@ -6133,186 +6297,195 @@ var file_tollgate_v1_admin_proto_goTypes = []any{
 	(*VouchResponse)(nil),               // 67: tollgate.v1.VouchResponse
 	(*EndRestoredSessionsRequest)(nil),  // 68: tollgate.v1.EndRestoredSessionsRequest
 	(*EndRestoredSessionsResponse)(nil), // 69: tollgate.v1.EndRestoredSessionsResponse
-	(*ConfirmTimeRequest)(nil),          // 70: tollgate.v1.ConfirmTimeRequest
-	(*ConfirmTimeResponse)(nil),         // 71: tollgate.v1.ConfirmTimeResponse
-	(*RaiseFormatRequest)(nil),          // 72: tollgate.v1.RaiseFormatRequest
-	(*RaiseFormatResponse)(nil),         // 73: tollgate.v1.RaiseFormatResponse
-	(*BackupRequest)(nil),               // 74: tollgate.v1.BackupRequest
-	(*BackupResponse)(nil),              // 75: tollgate.v1.BackupResponse
-	(*ReopenLimitsRequest)(nil),         // 76: tollgate.v1.ReopenLimitsRequest
-	(*ReopenLimitsResponse)(nil),        // 77: tollgate.v1.ReopenLimitsResponse
-	(*QuotaRequest)(nil),                // 78: tollgate.v1.QuotaRequest
-	(*QuotaResponse)(nil),               // 79: tollgate.v1.QuotaResponse
-	(*QuotaWindow)(nil),                 // 80: tollgate.v1.QuotaWindow
-	(*QuotaShare)(nil),                  // 81: tollgate.v1.QuotaShare
-	nil,                                 // 82: tollgate.v1.ExplainRequest.AttrsEntry
-	(*Change)(nil),                      // 83: tollgate.v1.Change
-	(*Tenant)(nil),                      // 84: tollgate.v1.Tenant
-	(*Rule)(nil),                        // 85: tollgate.v1.Rule
-	(*Limit)(nil),                       // 86: tollgate.v1.Limit
-	(*timestamppb.Timestamp)(nil),       // 87: google.protobuf.Timestamp
-	(*Key)(nil),                         // 88: tollgate.v1.Key
-	(*Region)(nil),                      // 89: tollgate.v1.Region
-	(*durationpb.Duration)(nil),         // 90: google.protobuf.Duration
-	(*Plan)(nil),                        // 91: tollgate.v1.Plan
-	(*Issuer)(nil),                      // 92: tollgate.v1.Issuer
-	(*ListUsageRequest)(nil),            // 93: tollgate.v1.ListUsageRequest
-	(*WriteOffUsageRequest)(nil),        // 94: tollgate.v1.WriteOffUsageRequest
-	(*TrafficRequest)(nil),              // 95: tollgate.v1.TrafficRequest
-	(*ShadowRulesRequest)(nil),          // 96: tollgate.v1.ShadowRulesRequest
-	(*PutRegionRequest)(nil),            // 97: tollgate.v1.PutRegionRequest
-	(*RetireRegionRequest)(nil),         // 98: tollgate.v1.RetireRegionRequest
-	(*ListUsageResponse)(nil),           // 99: tollgate.v1.ListUsageResponse
-	(*WriteOffUsageResponse)(nil),       // 100: tollgate.v1.WriteOffUsageResponse
-	(*TrafficResponse)(nil),             // 101: tollgate.v1.TrafficResponse
-	(*ShadowRulesResponse)(nil),         // 102: tollgate.v1.ShadowRulesResponse
-	(*PutRegionResponse)(nil),           // 103: tollgate.v1.PutRegionResponse
-	(*RetireRegionResponse)(nil),        // 104: tollgate.v1.RetireRegionResponse
+	(*VoidedClaim)(nil),                 // 70: tollgate.v1.VoidedClaim
+	(*RestoreClaimsRequest)(nil),        // 71: tollgate.v1.RestoreClaimsRequest
+	(*RestoreClaimsResponse)(nil),       // 72: tollgate.v1.RestoreClaimsResponse
+	(*ConfirmTimeRequest)(nil),          // 73: tollgate.v1.ConfirmTimeRequest
+	(*ConfirmTimeResponse)(nil),         // 74: tollgate.v1.ConfirmTimeResponse
+	(*RaiseFormatRequest)(nil),          // 75: tollgate.v1.RaiseFormatRequest
+	(*RaiseFormatResponse)(nil),         // 76: tollgate.v1.RaiseFormatResponse
+	(*BackupRequest)(nil),               // 77: tollgate.v1.BackupRequest
+	(*BackupResponse)(nil),              // 78: tollgate.v1.BackupResponse
+	(*ReopenLimitsRequest)(nil),         // 79: tollgate.v1.ReopenLimitsRequest
+	(*ReopenLimitsResponse)(nil),        // 80: tollgate.v1.ReopenLimitsResponse
+	(*QuotaRequest)(nil),                // 81: tollgate.v1.QuotaRequest
+	(*QuotaResponse)(nil),               // 82: tollgate.v1.QuotaResponse
+	(*QuotaWindow)(nil),                 // 83: tollgate.v1.QuotaWindow
+	(*QuotaShare)(nil),                  // 84: tollgate.v1.QuotaShare
+	nil,                                 // 85: tollgate.v1.ExplainRequest.AttrsEntry
+	(*Change)(nil),                      // 86: tollgate.v1.Change
+	(*Tenant)(nil),                      // 87: tollgate.v1.Tenant
+	(*Rule)(nil),                        // 88: tollgate.v1.Rule
+	(*Limit)(nil),                       // 89: tollgate.v1.Limit
+	(*timestamppb.Timestamp)(nil),       // 90: google.protobuf.Timestamp
+	(*Key)(nil),                         // 91: tollgate.v1.Key
+	(*Region)(nil),                      // 92: tollgate.v1.Region
+	(*durationpb.Duration)(nil),         // 93: google.protobuf.Duration
+	(*KeyExpiry)(nil),                   // 94: tollgate.v1.KeyExpiry
+	(*Plan)(nil),                        // 95: tollgate.v1.Plan
+	(*Issuer)(nil),                      // 96: tollgate.v1.Issuer
+	(*ListUsageRequest)(nil),            // 97: tollgate.v1.ListUsageRequest
+	(*WriteOffUsageRequest)(nil),        // 98: tollgate.v1.WriteOffUsageRequest
+	(*TrafficRequest)(nil),              // 99: tollgate.v1.TrafficRequest
+	(*ShadowRulesRequest)(nil),          // 100: tollgate.v1.ShadowRulesRequest
+	(*PutRegionRequest)(nil),            // 101: tollgate.v1.PutRegionRequest
+	(*RetireRegionRequest)(nil),         // 102: tollgate.v1.RetireRegionRequest
+	(*ListUsageResponse)(nil),           // 103: tollgate.v1.ListUsageResponse
+	(*WriteOffUsageResponse)(nil),       // 104: tollgate.v1.WriteOffUsageResponse
+	(*TrafficResponse)(nil),             // 105: tollgate.v1.TrafficResponse
+	(*ShadowRulesResponse)(nil),         // 106: tollgate.v1.ShadowRulesResponse
+	(*PutRegionResponse)(nil),           // 107: tollgate.v1.PutRegionResponse
+	(*RetireRegionResponse)(nil),        // 108: tollgate.v1.RetireRegionResponse
 }
 var file_tollgate_v1_admin_proto_depIdxs = []int32{
-	83,  // 0: tollgate.v1.ApplyRequest.changes:type_name -> tollgate.v1.Change
-	83,  // 1: tollgate.v1.UndoResponse.changes:type_name -> tollgate.v1.Change
+	86,  // 0: tollgate.v1.ApplyRequest.changes:type_name -> tollgate.v1.Change
+	86,  // 1: tollgate.v1.UndoResponse.changes:type_name -> tollgate.v1.Change
 	50,  // 2: tollgate.v1.UndoResponse.undone:type_name -> tollgate.v1.AuditRecord
 	6,   // 3: tollgate.v1.ImportRequest.profiles:type_name -> tollgate.v1.KeyProfile
 	10,  // 4: tollgate.v1.EnforceResponse.gates:type_name -> tollgate.v1.GateEnforcement
-	82,  // 5: tollgate.v1.ExplainRequest.attrs:type_name -> tollgate.v1.ExplainRequest.AttrsEntry
+	85,  // 5: tollgate.v1.ExplainRequest.attrs:type_name -> tollgate.v1.ExplainRequest.AttrsEntry
 	28,  // 6: tollgate.v1.ExplainResponse.key:type_name -> tollgate.v1.KeyInfo
-	84,  // 7: tollgate.v1.ExplainResponse.tenant:type_name -> tollgate.v1.Tenant
-	85,  // 8: tollgate.v1.ExplainResponse.rule:type_name -> tollgate.v1.Rule
-	86,  // 9: tollgate.v1.ExplainResponse.limits:type_name -> tollgate.v1.Limit
-	80,  // 10: tollgate.v1.ExplainResponse.windows:type_name -> tollgate.v1.QuotaWindow
-	85,  // 11: tollgate.v1.ExplainResponse.shadow_rules:type_name -> tollgate.v1.Rule
-	87,  // 12: tollgate.v1.WhyResponse.time:type_name -> google.protobuf.Timestamp
-	88,  // 13: tollgate.v1.WhyResponse.key:type_name -> tollgate.v1.Key
-	85,  // 14: tollgate.v1.WhyResponse.rule:type_name -> tollgate.v1.Rule
+	87,  // 7: tollgate.v1.ExplainResponse.tenant:type_name -> tollgate.v1.Tenant
+	88,  // 8: tollgate.v1.ExplainResponse.rule:type_name -> tollgate.v1.Rule
+	89,  // 9: tollgate.v1.ExplainResponse.limits:type_name -> tollgate.v1.Limit
+	83,  // 10: tollgate.v1.ExplainResponse.windows:type_name -> tollgate.v1.QuotaWindow
+	88,  // 11: tollgate.v1.ExplainResponse.shadow_rules:type_name -> tollgate.v1.Rule
+	90,  // 12: tollgate.v1.WhyResponse.time:type_name -> google.protobuf.Timestamp
+	91,  // 13: tollgate.v1.WhyResponse.key:type_name -> tollgate.v1.Key
+	88,  // 14: tollgate.v1.WhyResponse.rule:type_name -> tollgate.v1.Rule
 	15,  // 15: tollgate.v1.WhyResponse.limits:type_name -> tollgate.v1.RefusingLimit
 	16,  // 16: tollgate.v1.WhyResponse.causes:type_name -> tollgate.v1.Cause
 	16,  // 17: tollgate.v1.WhyResponse.since:type_name -> tollgate.v1.Cause
-	86,  // 18: tollgate.v1.RefusingLimit.limit:type_name -> tollgate.v1.Limit
-	87,  // 19: tollgate.v1.Cause.time:type_name -> google.protobuf.Timestamp
+	89,  // 18: tollgate.v1.RefusingLimit.limit:type_name -> tollgate.v1.Limit
+	90,  // 19: tollgate.v1.Cause.time:type_name -> google.protobuf.Timestamp
 	21,  // 20: tollgate.v1.StatusResponse.keepers:type_name -> tollgate.v1.KeeperStatus
 	22,  // 21: tollgate.v1.StatusResponse.gates:type_name -> tollgate.v1.GateStatus
 	23,  // 22: tollgate.v1.StatusResponse.totals:type_name -> tollgate.v1.Totals
 	20,  // 23: tollgate.v1.StatusResponse.time:type_name -> tollgate.v1.LogTime
-	87,  // 24: tollgate.v1.StatusResponse.closed_from:type_name -> google.protobuf.Timestamp
-	87,  // 25: tollgate.v1.StatusResponse.closed_until:type_name -> google.protobuf.Timestamp
-	89,  // 26: tollgate.v1.StatusResponse.regions:type_name -> tollgate.v1.Region
-	87,  // 27: tollgate.v1.LogTime.log:type_name -> google.protobuf.Timestamp
-	87,  // 28: tollgate.v1.LogTime.clocks:type_name -> google.protobuf.Timestamp
-	90,  // 29: tollgate.v1.LogTime.ahead:type_name -> google.protobuf.Duration
-	90,  // 30: tollgate.v1.LogTime.unsettled:type_name -> google.protobuf.Duration
-	90,  // 31: tollgate.v1.LogTime.settles_in:type_name -> google.protobuf.Duration
+	90,  // 24: tollgate.v1.StatusResponse.closed_from:type_name -> google.protobuf.Timestamp
+	90,  // 25: tollgate.v1.StatusResponse.closed_until:type_name -> google.protobuf.Timestamp
+	92,  // 26: tollgate.v1.StatusResponse.regions:type_name -> tollgate.v1.Region
+	90,  // 27: tollgate.v1.LogTime.log:type_name -> google.protobuf.Timestamp
+	90,  // 28: tollgate.v1.LogTime.clocks:type_name -> google.protobuf.Timestamp
+	93,  // 29: tollgate.v1.LogTime.ahead:type_name -> google.protobuf.Duration
+	93,  // 30: tollgate.v1.LogTime.unsettled:type_name -> google.protobuf.Duration
+	93,  // 31: tollgate.v1.LogTime.settles_in:type_name -> google.protobuf.Duration
 	19,  // 32: tollgate.v1.KeeperStatus.release:type_name -> tollgate.v1.Release
 	19,  // 33: tollgate.v1.GateStatus.release:type_name -> tollgate.v1.Release
-	84,  // 34: tollgate.v1.ListTenantsResponse.tenants:type_name -> tollgate.v1.Tenant
+	87,  // 34: tollgate.v1.ListTenantsResponse.tenants:type_name -> tollgate.v1.Tenant
 	28,  // 35: tollgate.v1.ListKeysResponse.keys:type_name -> tollgate.v1.KeyInfo
-	87,  // 36: tollgate.v1.KeyInfo.last_used:type_name -> google.protobuf.Timestamp
-	88,  // 37: tollgate.v1.KeyInfo.key:type_name -> tollgate.v1.Key
-	87,  // 38: tollgate.v1.KeyInfo.created_at:type_name -> google.protobuf.Timestamp
+	90,  // 36: tollgate.v1.KeyInfo.last_used:type_name -> google.protobuf.Timestamp
+	91,  // 37: tollgate.v1.KeyInfo.key:type_name -> tollgate.v1.Key
+	90,  // 38: tollgate.v1.KeyInfo.created_at:type_name -> google.protobuf.Timestamp
 	28,  // 39: tollgate.v1.GetKeyResponse.key:type_name -> tollgate.v1.KeyInfo
-	85,  // 40: tollgate.v1.ListRulesResponse.rules:type_name -> tollgate.v1.Rule
-	86,  // 41: tollgate.v1.ListLimitsResponse.limits:type_name -> tollgate.v1.Limit
-	39,  // 42: tollgate.v1.ListPlansResponse.plans:type_name -> tollgate.v1.PlanInfo
-	91,  // 43: tollgate.v1.PlanInfo.plan:type_name -> tollgate.v1.Plan
-	42,  // 44: tollgate.v1.ListIssuersResponse.issuers:type_name -> tollgate.v1.IssuerInfo
-	92,  // 45: tollgate.v1.IssuerInfo.issuer:type_name -> tollgate.v1.Issuer
-	47,  // 46: tollgate.v1.ListSessionsResponse.sessions:type_name -> tollgate.v1.SessionInfo
-	87,  // 47: tollgate.v1.SessionInfo.expires_at:type_name -> google.protobuf.Timestamp
-	50,  // 48: tollgate.v1.ListAuditResponse.records:type_name -> tollgate.v1.AuditRecord
-	87,  // 49: tollgate.v1.AuditRecord.time:type_name -> google.protobuf.Timestamp
-	83,  // 50: tollgate.v1.AuditRecord.changes:type_name -> tollgate.v1.Change
-	87,  // 51: tollgate.v1.AuditRecord.latest_time:type_name -> google.protobuf.Timestamp
-	88,  // 52: tollgate.v1.AuditRecord.imported_since:type_name -> tollgate.v1.Key
-	0,   // 53: tollgate.v1.Token.role:type_name -> tollgate.v1.Role
-	87,  // 54: tollgate.v1.Token.expires_at:type_name -> google.protobuf.Timestamp
-	51,  // 55: tollgate.v1.CreateTokenRequest.token:type_name -> tollgate.v1.Token
-	51,  // 56: tollgate.v1.ListTokensResponse.tokens:type_name -> tollgate.v1.Token
-	0,   // 57: tollgate.v1.WhoAmIResponse.role:type_name -> tollgate.v1.Role
-	87,  // 58: tollgate.v1.ConfirmTimeRequest.now:type_name -> google.protobuf.Timestamp
-	20,  // 59: tollgate.v1.ConfirmTimeResponse.time:type_name -> tollgate.v1.LogTime
-	80,  // 60: tollgate.v1.QuotaResponse.windows:type_name -> tollgate.v1.QuotaWindow
-	81,  // 61: tollgate.v1.QuotaWindow.shares:type_name -> tollgate.v1.QuotaShare
-	1,   // 62: tollgate.v1.AdminService.Apply:input_type -> tollgate.v1.ApplyRequest
-	5,   // 63: tollgate.v1.AdminService.Import:input_type -> tollgate.v1.ImportRequest
-	8,   // 64: tollgate.v1.AdminService.Enforce:input_type -> tollgate.v1.EnforceRequest
-	3,   // 65: tollgate.v1.AdminService.Undo:input_type -> tollgate.v1.UndoRequest
-	11,  // 66: tollgate.v1.AdminService.Explain:input_type -> tollgate.v1.ExplainRequest
-	13,  // 67: tollgate.v1.AdminService.Why:input_type -> tollgate.v1.WhyRequest
-	17,  // 68: tollgate.v1.AdminService.Status:input_type -> tollgate.v1.StatusRequest
-	24,  // 69: tollgate.v1.AdminService.ListTenants:input_type -> tollgate.v1.ListTenantsRequest
-	26,  // 70: tollgate.v1.AdminService.ListKeys:input_type -> tollgate.v1.ListKeysRequest
-	29,  // 71: tollgate.v1.AdminService.GetKey:input_type -> tollgate.v1.GetKeyRequest
-	31,  // 72: tollgate.v1.AdminService.FindUnknownKeys:input_type -> tollgate.v1.FindUnknownKeysRequest
-	33,  // 73: tollgate.v1.AdminService.ListRules:input_type -> tollgate.v1.ListRulesRequest
-	35,  // 74: tollgate.v1.AdminService.ListLimits:input_type -> tollgate.v1.ListLimitsRequest
-	37,  // 75: tollgate.v1.AdminService.ListPlans:input_type -> tollgate.v1.ListPlansRequest
-	40,  // 76: tollgate.v1.AdminService.ListIssuers:input_type -> tollgate.v1.ListIssuersRequest
-	43,  // 77: tollgate.v1.AdminService.ListReservedScopes:input_type -> tollgate.v1.ListReservedScopesRequest
-	45,  // 78: tollgate.v1.AdminService.ListSessions:input_type -> tollgate.v1.ListSessionsRequest
-	78,  // 79: tollgate.v1.AdminService.Quota:input_type -> tollgate.v1.QuotaRequest
-	93,  // 80: tollgate.v1.AdminService.ListUsage:input_type -> tollgate.v1.ListUsageRequest
-	94,  // 81: tollgate.v1.AdminService.WriteOffUsage:input_type -> tollgate.v1.WriteOffUsageRequest
-	95,  // 82: tollgate.v1.AdminService.Traffic:input_type -> tollgate.v1.TrafficRequest
-	96,  // 83: tollgate.v1.AdminService.ShadowRules:input_type -> tollgate.v1.ShadowRulesRequest
-	76,  // 84: tollgate.v1.AdminService.ReopenLimits:input_type -> tollgate.v1.ReopenLimitsRequest
-	48,  // 85: tollgate.v1.AdminService.ListAudit:input_type -> tollgate.v1.ListAuditRequest
-	52,  // 86: tollgate.v1.AdminService.CreateToken:input_type -> tollgate.v1.CreateTokenRequest
-	54,  // 87: tollgate.v1.AdminService.RevokeToken:input_type -> tollgate.v1.RevokeTokenRequest
-	56,  // 88: tollgate.v1.AdminService.ListTokens:input_type -> tollgate.v1.ListTokensRequest
-	58,  // 89: tollgate.v1.AdminService.WhoAmI:input_type -> tollgate.v1.WhoAmIRequest
-	60,  // 90: tollgate.v1.AdminService.AddMember:input_type -> tollgate.v1.AddMemberRequest
-	62,  // 91: tollgate.v1.AdminService.PromoteMember:input_type -> tollgate.v1.PromoteMemberRequest
-	64,  // 92: tollgate.v1.AdminService.RemoveMember:input_type -> tollgate.v1.RemoveMemberRequest
-	97,  // 93: tollgate.v1.AdminService.PutRegion:input_type -> tollgate.v1.PutRegionRequest
-	98,  // 94: tollgate.v1.AdminService.RetireRegion:input_type -> tollgate.v1.RetireRegionRequest
-	66,  // 95: tollgate.v1.AdminService.Vouch:input_type -> tollgate.v1.VouchRequest
-	68,  // 96: tollgate.v1.AdminService.EndRestoredSessions:input_type -> tollgate.v1.EndRestoredSessionsRequest
-	70,  // 97: tollgate.v1.AdminService.ConfirmTime:input_type -> tollgate.v1.ConfirmTimeRequest
-	72,  // 98: tollgate.v1.AdminService.RaiseFormat:input_type -> tollgate.v1.RaiseFormatRequest
-	74,  // 99: tollgate.v1.AdminService.Backup:input_type -> tollgate.v1.BackupRequest
-	2,   // 100: tollgate.v1.AdminService.Apply:output_type -> tollgate.v1.ApplyResponse
-	7,   // 101: tollgate.v1.AdminService.Import:output_type -> tollgate.v1.ImportResponse
-	9,   // 102: tollgate.v1.AdminService.Enforce:output_type -> tollgate.v1.EnforceResponse
-	4,   // 103: tollgate.v1.AdminService.Undo:output_type -> tollgate.v1.UndoResponse
-	12,  // 104: tollgate.v1.AdminService.Explain:output_type -> tollgate.v1.ExplainResponse
-	14,  // 105: tollgate.v1.AdminService.Why:output_type -> tollgate.v1.WhyResponse
-	18,  // 106: tollgate.v1.AdminService.Status:output_type -> tollgate.v1.StatusResponse
-	25,  // 107: tollgate.v1.AdminService.ListTenants:output_type -> tollgate.v1.ListTenantsResponse
-	27,  // 108: tollgate.v1.AdminService.ListKeys:output_type -> tollgate.v1.ListKeysResponse
-	30,  // 109: tollgate.v1.AdminService.GetKey:output_type -> tollgate.v1.GetKeyResponse
-	32,  // 110: tollgate.v1.AdminService.FindUnknownKeys:output_type -> tollgate.v1.FindUnknownKeysResponse
-	34,  // 111: tollgate.v1.AdminService.ListRules:output_type -> tollgate.v1.ListRulesResponse
-	36,  // 112: tollgate.v1.AdminService.ListLimits:output_type -> tollgate.v1.ListLimitsResponse
-	38,  // 113: tollgate.v1.AdminService.ListPlans:output_type -> tollgate.v1.ListPlansResponse
-	41,  // 114: tollgate.v1.AdminService.ListIssuers:output_type -> tollgate.v1.ListIssuersResponse
-	44,  // 115: tollgate.v1.AdminService.ListReservedScopes:output_type -> tollgate.v1.ListReservedScopesResponse
-	46,  // 116: tollgate.v1.AdminService.ListSessions:output_type -> tollgate.v1.ListSessionsResponse
-	79,  // 117: tollgate.v1.AdminService.Quota:output_type -> tollgate.v1.QuotaResponse
-	99,  // 118: tollgate.v1.AdminService.ListUsage:output_type -> tollgate.v1.ListUsageResponse
-	100, // 119: tollgate.v1.AdminService.WriteOffUsage:output_type -> tollgate.v1.WriteOffUsageResponse
-	101, // 120: tollgate.v1.AdminService.Traffic:output_type -> tollgate.v1.TrafficResponse
-	102, // 121: tollgate.v1.AdminService.ShadowRules:output_type -> tollgate.v1.ShadowRulesResponse
-	77,  // 122: tollgate.v1.AdminService.ReopenLimits:output_type -> tollgate.v1.ReopenLimitsResponse
-	49,  // 123: tollgate.v1.AdminService.ListAudit:output_type -> tollgate.v1.ListAuditResponse
-	53,  // 124: tollgate.v1.AdminService.CreateToken:output_type -> tollgate.v1.CreateTokenResponse
-	55,  // 125: tollgate.v1.AdminService.RevokeToken:output_type -> tollgate.v1.RevokeTokenResponse
-	57,  // 126: tollgate.v1.AdminService.ListTokens:output_type -> tollgate.v1.ListTokensResponse
-	59,  // 127: tollgate.v1.AdminService.WhoAmI:output_type -> tollgate.v1.WhoAmIResponse
-	61,  // 128: tollgate.v1.AdminService.AddMember:output_type -> tollgate.v1.AddMemberResponse
-	63,  // 129: tollgate.v1.AdminService.PromoteMember:output_type -> tollgate.v1.PromoteMemberResponse
-	65,  // 130: tollgate.v1.AdminService.RemoveMember:output_type -> tollgate.v1.RemoveMemberResponse
-	103, // 131: tollgate.v1.AdminService.PutRegion:output_type -> tollgate.v1.PutRegionResponse
-	104, // 132: tollgate.v1.AdminService.RetireRegion:output_type -> tollgate.v1.RetireRegionResponse
-	67,  // 133: tollgate.v1.AdminService.Vouch:output_type -> tollgate.v1.VouchResponse
-	69,  // 134: tollgate.v1.AdminService.EndRestoredSessions:output_type -> tollgate.v1.EndRestoredSessionsResponse
-	71,  // 135: tollgate.v1.AdminService.ConfirmTime:output_type -> tollgate.v1.ConfirmTimeResponse
-	73,  // 136: tollgate.v1.AdminService.RaiseFormat:output_type -> tollgate.v1.RaiseFormatResponse
-	75,  // 137: tollgate.v1.AdminService.Backup:output_type -> tollgate.v1.BackupResponse
-	100, // [100:138] is the sub-list for method output_type
-	62,  // [62:100] is the sub-list for method input_type
-	62,  // [62:62] is the sub-list for extension type_name
-	62,  // [62:62] is the sub-list for extension extendee
-	0,   // [0:62] is the sub-list for field type_name
+	94,  // 40: tollgate.v1.GetKeyResponse.own_expiry:type_name -> tollgate.v1.KeyExpiry
+	88,  // 41: tollgate.v1.ListRulesResponse.rules:type_name -> tollgate.v1.Rule
+	89,  // 42: tollgate.v1.ListLimitsResponse.limits:type_name -> tollgate.v1.Limit
+	39,  // 43: tollgate.v1.ListPlansResponse.plans:type_name -> tollgate.v1.PlanInfo
+	95,  // 44: tollgate.v1.PlanInfo.plan:type_name -> tollgate.v1.Plan
+	42,  // 45: tollgate.v1.ListIssuersResponse.issuers:type_name -> tollgate.v1.IssuerInfo
+	96,  // 46: tollgate.v1.IssuerInfo.issuer:type_name -> tollgate.v1.Issuer
+	47,  // 47: tollgate.v1.ListSessionsResponse.sessions:type_name -> tollgate.v1.SessionInfo
+	90,  // 48: tollgate.v1.SessionInfo.expires_at:type_name -> google.protobuf.Timestamp
+	50,  // 49: tollgate.v1.ListAuditResponse.records:type_name -> tollgate.v1.AuditRecord
+	90,  // 50: tollgate.v1.AuditRecord.time:type_name -> google.protobuf.Timestamp
+	86,  // 51: tollgate.v1.AuditRecord.changes:type_name -> tollgate.v1.Change
+	90,  // 52: tollgate.v1.AuditRecord.latest_time:type_name -> google.protobuf.Timestamp
+	91,  // 53: tollgate.v1.AuditRecord.imported_since:type_name -> tollgate.v1.Key
+	70,  // 54: tollgate.v1.AuditRecord.voided_since:type_name -> tollgate.v1.VoidedClaim
+	0,   // 55: tollgate.v1.Token.role:type_name -> tollgate.v1.Role
+	90,  // 56: tollgate.v1.Token.expires_at:type_name -> google.protobuf.Timestamp
+	51,  // 57: tollgate.v1.CreateTokenRequest.token:type_name -> tollgate.v1.Token
+	51,  // 58: tollgate.v1.ListTokensResponse.tokens:type_name -> tollgate.v1.Token
+	0,   // 59: tollgate.v1.WhoAmIResponse.role:type_name -> tollgate.v1.Role
+	70,  // 60: tollgate.v1.RestoreClaimsRequest.claims:type_name -> tollgate.v1.VoidedClaim
+	90,  // 61: tollgate.v1.ConfirmTimeRequest.now:type_name -> google.protobuf.Timestamp
+	20,  // 62: tollgate.v1.ConfirmTimeResponse.time:type_name -> tollgate.v1.LogTime
+	83,  // 63: tollgate.v1.QuotaResponse.windows:type_name -> tollgate.v1.QuotaWindow
+	84,  // 64: tollgate.v1.QuotaWindow.shares:type_name -> tollgate.v1.QuotaShare
+	1,   // 65: tollgate.v1.AdminService.Apply:input_type -> tollgate.v1.ApplyRequest
+	5,   // 66: tollgate.v1.AdminService.Import:input_type -> tollgate.v1.ImportRequest
+	8,   // 67: tollgate.v1.AdminService.Enforce:input_type -> tollgate.v1.EnforceRequest
+	3,   // 68: tollgate.v1.AdminService.Undo:input_type -> tollgate.v1.UndoRequest
+	11,  // 69: tollgate.v1.AdminService.Explain:input_type -> tollgate.v1.ExplainRequest
+	13,  // 70: tollgate.v1.AdminService.Why:input_type -> tollgate.v1.WhyRequest
+	17,  // 71: tollgate.v1.AdminService.Status:input_type -> tollgate.v1.StatusRequest
+	24,  // 72: tollgate.v1.AdminService.ListTenants:input_type -> tollgate.v1.ListTenantsRequest
+	26,  // 73: tollgate.v1.AdminService.ListKeys:input_type -> tollgate.v1.ListKeysRequest
+	29,  // 74: tollgate.v1.AdminService.GetKey:input_type -> tollgate.v1.GetKeyRequest
+	31,  // 75: tollgate.v1.AdminService.FindUnknownKeys:input_type -> tollgate.v1.FindUnknownKeysRequest
+	33,  // 76: tollgate.v1.AdminService.ListRules:input_type -> tollgate.v1.ListRulesRequest
+	35,  // 77: tollgate.v1.AdminService.ListLimits:input_type -> tollgate.v1.ListLimitsRequest
+	37,  // 78: tollgate.v1.AdminService.ListPlans:input_type -> tollgate.v1.ListPlansRequest
+	40,  // 79: tollgate.v1.AdminService.ListIssuers:input_type -> tollgate.v1.ListIssuersRequest
+	43,  // 80: tollgate.v1.AdminService.ListReservedScopes:input_type -> tollgate.v1.ListReservedScopesRequest
+	45,  // 81: tollgate.v1.AdminService.ListSessions:input_type -> tollgate.v1.ListSessionsRequest
+	81,  // 82: tollgate.v1.AdminService.Quota:input_type -> tollgate.v1.QuotaRequest
+	97,  // 83: tollgate.v1.AdminService.ListUsage:input_type -> tollgate.v1.ListUsageRequest
+	98,  // 84: tollgate.v1.AdminService.WriteOffUsage:input_type -> tollgate.v1.WriteOffUsageRequest
+	99,  // 85: tollgate.v1.AdminService.Traffic:input_type -> tollgate.v1.TrafficRequest
+	100, // 86: tollgate.v1.AdminService.ShadowRules:input_type -> tollgate.v1.ShadowRulesRequest
+	79,  // 87: tollgate.v1.AdminService.ReopenLimits:input_type -> tollgate.v1.ReopenLimitsRequest
+	48,  // 88: tollgate.v1.AdminService.ListAudit:input_type -> tollgate.v1.ListAuditRequest
+	52,  // 89: tollgate.v1.AdminService.CreateToken:input_type -> tollgate.v1.CreateTokenRequest
+	54,  // 90: tollgate.v1.AdminService.RevokeToken:input_type -> tollgate.v1.RevokeTokenRequest
+	56,  // 91: tollgate.v1.AdminService.ListTokens:input_type -> tollgate.v1.ListTokensRequest
+	58,  // 92: tollgate.v1.AdminService.WhoAmI:input_type -> tollgate.v1.WhoAmIRequest
+	60,  // 93: tollgate.v1.AdminService.AddMember:input_type -> tollgate.v1.AddMemberRequest
+	62,  // 94: tollgate.v1.AdminService.PromoteMember:input_type -> tollgate.v1.PromoteMemberRequest
+	64,  // 95: tollgate.v1.AdminService.RemoveMember:input_type -> tollgate.v1.RemoveMemberRequest
+	101, // 96: tollgate.v1.AdminService.PutRegion:input_type -> tollgate.v1.PutRegionRequest
+	102, // 97: tollgate.v1.AdminService.RetireRegion:input_type -> tollgate.v1.RetireRegionRequest
+	66,  // 98: tollgate.v1.AdminService.Vouch:input_type -> tollgate.v1.VouchRequest
+	68,  // 99: tollgate.v1.AdminService.EndRestoredSessions:input_type -> tollgate.v1.EndRestoredSessionsRequest
+	71,  // 100: tollgate.v1.AdminService.RestoreClaims:input_type -> tollgate.v1.RestoreClaimsRequest
+	73,  // 101: tollgate.v1.AdminService.ConfirmTime:input_type -> tollgate.v1.ConfirmTimeRequest
+	75,  // 102: tollgate.v1.AdminService.RaiseFormat:input_type -> tollgate.v1.RaiseFormatRequest
+	77,  // 103: tollgate.v1.AdminService.Backup:input_type -> tollgate.v1.BackupRequest
+	2,   // 104: tollgate.v1.AdminService.Apply:output_type -> tollgate.v1.ApplyResponse
+	7,   // 105: tollgate.v1.AdminService.Import:output_type -> tollgate.v1.ImportResponse
+	9,   // 106: tollgate.v1.AdminService.Enforce:output_type -> tollgate.v1.EnforceResponse
+	4,   // 107: tollgate.v1.AdminService.Undo:output_type -> tollgate.v1.UndoResponse
+	12,  // 108: tollgate.v1.AdminService.Explain:output_type -> tollgate.v1.ExplainResponse
+	14,  // 109: tollgate.v1.AdminService.Why:output_type -> tollgate.v1.WhyResponse
+	18,  // 110: tollgate.v1.AdminService.Status:output_type -> tollgate.v1.StatusResponse
+	25,  // 111: tollgate.v1.AdminService.ListTenants:output_type -> tollgate.v1.ListTenantsResponse
+	27,  // 112: tollgate.v1.AdminService.ListKeys:output_type -> tollgate.v1.ListKeysResponse
+	30,  // 113: tollgate.v1.AdminService.GetKey:output_type -> tollgate.v1.GetKeyResponse
+	32,  // 114: tollgate.v1.AdminService.FindUnknownKeys:output_type -> tollgate.v1.FindUnknownKeysResponse
+	34,  // 115: tollgate.v1.AdminService.ListRules:output_type -> tollgate.v1.ListRulesResponse
+	36,  // 116: tollgate.v1.AdminService.ListLimits:output_type -> tollgate.v1.ListLimitsResponse
+	38,  // 117: tollgate.v1.AdminService.ListPlans:output_type -> tollgate.v1.ListPlansResponse
+	41,  // 118: tollgate.v1.AdminService.ListIssuers:output_type -> tollgate.v1.ListIssuersResponse
+	44,  // 119: tollgate.v1.AdminService.ListReservedScopes:output_type -> tollgate.v1.ListReservedScopesResponse
+	46,  // 120: tollgate.v1.AdminService.ListSessions:output_type -> tollgate.v1.ListSessionsResponse
+	82,  // 121: tollgate.v1.AdminService.Quota:output_type -> tollgate.v1.QuotaResponse
+	103, // 122: tollgate.v1.AdminService.ListUsage:output_type -> tollgate.v1.ListUsageResponse
+	104, // 123: tollgate.v1.AdminService.WriteOffUsage:output_type -> tollgate.v1.WriteOffUsageResponse
+	105, // 124: tollgate.v1.AdminService.Traffic:output_type -> tollgate.v1.TrafficResponse
+	106, // 125: tollgate.v1.AdminService.ShadowRules:output_type -> tollgate.v1.ShadowRulesResponse
+	80,  // 126: tollgate.v1.AdminService.ReopenLimits:output_type -> tollgate.v1.ReopenLimitsResponse
+	49,  // 127: tollgate.v1.AdminService.ListAudit:output_type -> tollgate.v1.ListAuditResponse
+	53,  // 128: tollgate.v1.AdminService.CreateToken:output_type -> tollgate.v1.CreateTokenResponse
+	55,  // 129: tollgate.v1.AdminService.RevokeToken:output_type -> tollgate.v1.RevokeTokenResponse
+	57,  // 130: tollgate.v1.AdminService.ListTokens:output_type -> tollgate.v1.ListTokensResponse
+	59,  // 131: tollgate.v1.AdminService.WhoAmI:output_type -> tollgate.v1.WhoAmIResponse
+	61,  // 132: tollgate.v1.AdminService.AddMember:output_type -> tollgate.v1.AddMemberResponse
+	63,  // 133: tollgate.v1.AdminService.PromoteMember:output_type -> tollgate.v1.PromoteMemberResponse
+	65,  // 134: tollgate.v1.AdminService.RemoveMember:output_type -> tollgate.v1.RemoveMemberResponse
+	107, // 135: tollgate.v1.AdminService.PutRegion:output_type -> tollgate.v1.PutRegionResponse
+	108, // 136: tollgate.v1.AdminService.RetireRegion:output_type -> tollgate.v1.RetireRegionResponse
+	67,  // 137: tollgate.v1.AdminService.Vouch:output_type -> tollgate.v1.VouchResponse
+	69,  // 138: tollgate.v1.AdminService.EndRestoredSessions:output_type -> tollgate.v1.EndRestoredSessionsResponse
+	72,  // 139: tollgate.v1.AdminService.RestoreClaims:output_type -> tollgate.v1.RestoreClaimsResponse
+	74,  // 140: tollgate.v1.AdminService.ConfirmTime:output_type -> tollgate.v1.ConfirmTimeResponse
+	76,  // 141: tollgate.v1.AdminService.RaiseFormat:output_type -> tollgate.v1.RaiseFormatResponse
+	78,  // 142: tollgate.v1.AdminService.Backup:output_type -> tollgate.v1.BackupResponse
+	104, // [104:143] is the sub-list for method output_type
+	65,  // [65:104] is the sub-list for method input_type
+	65,  // [65:65] is the sub-list for extension type_name
+	65,  // [65:65] is the sub-list for extension extendee
+	0,   // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_v1_admin_proto_init() }
@@ -6328,15 +6501,15 @@ func file_tollgate_v1_admin_proto_init() {
 	file_tollgate_v1_admin_proto_msgTypes[4].OneofWrappers = []any{}
 	file_tollgate_v1_admin_proto_msgTypes[10].OneofWrappers = []any{}
 	file_tollgate_v1_admin_proto_msgTypes[32].OneofWrappers = []any{}
-	file_tollgate_v1_admin_proto_msgTypes[77].OneofWrappers = []any{}
-	file_tollgate_v1_admin_proto_msgTypes[79].OneofWrappers = []any{}
+	file_tollgate_v1_admin_proto_msgTypes[80].OneofWrappers = []any{}
+	file_tollgate_v1_admin_proto_msgTypes[82].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_v1_admin_proto_rawDesc), len(file_tollgate_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   82,
+			NumMessages:   85,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

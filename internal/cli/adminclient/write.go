@@ -75,6 +75,8 @@ func mayRepeat(request any) bool {
 		return r.GetId() != ""
 	case *tollgatev1.RaiseFormatRequest:
 		return true // a format is never lowered
+	case *tollgatev1.RestoreClaimsRequest:
+		return true // no claim is ever taken back
 	case *tollgatev1.EndRestoredSessionsRequest:
 		return true // the log carries it out once for each restore
 	}

@@ -43,6 +43,20 @@ func (r *replayer) revokeKeys(ctx context.Context) error {
 	return r.save(ctx, revocationsOf(keys))
 }
 
+// restoreClaims stands in for the revocations that were voided. Gates go on refusing a key whose revoker truly had it.
+func (r *replayer) restoreClaims(ctx context.Context) error {
+	const mostAtOnce = 100 // that a keeper takes
+	for part := range slices.Chunk(r.claims, mostAtOnce) {
+		answer, err := adminclient.Write(ctx, r.admin, adminclient.API.RestoreClaims, &v1.RestoreClaimsRequest{Claims: part})
+		if r.Version = max(r.Version, answer.GetVersion()); err != nil {
+			for _, claim := range part {
+				r.addGap("key %s may work though its revocation was wrongly voided: revoke it, or finish any upgrade and run this again: %v", claim.Id, err)
+			}
+		}
+	}
+	return nil
+}
+
 // revokeForgottenKeys is for keys that may yet be imported. It comes late, since a token may revoke only so many unknown ids.
 func (r *replayer) revokeForgottenKeys(ctx context.Context) error {
 	left := len(r.forgotten)

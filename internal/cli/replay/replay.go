@@ -7,6 +7,7 @@ package replay
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -46,6 +47,7 @@ func Run(ctx context.Context, admin *adminclient.Client, t *Trail) (Outcome, err
 		what string
 		run  func(context.Context) error
 	}{
+		{"restore the claims behind voided revocations", r.restoreClaims},
 		{"revoke JWTs", r.revokeJWTs},
 		{"expire keys and take their scopes", r.narrowKeys},
 		{"delete issuers", r.deleteIssuers},
@@ -81,10 +83,12 @@ func (r *replayer) reserveScopes(ctx context.Context) error {
 // endSessions ends them all, since a trail does not say which were ended.
 func (r *replayer) endSessions(ctx context.Context) error {
 	answer, err := adminclient.Write(ctx, r.admin, adminclient.API.EndRestoredSessions, &v1.EndRestoredSessionsRequest{})
-	if err != nil { // as it is until an upgrade is finished, which matters only if there are sessions
+	if connect.CodeOf(err) == connect.CodeUnimplemented { // which matters only if there are sessions
 		if status, failure := r.admin.Status(ctx); failure == nil && status.GetTotals().GetSessions() == 0 {
 			return nil
 		}
+		return errors.New("the keeper's release is too old for that, so each works until it expires: revoke its key, or upgrade the keeper and run this again")
+	} else if err != nil {
 		return err
 	}
 	if r.Version = max(r.Version, answer.Version); answer.Ended > 0 {

@@ -17,6 +17,7 @@ import (
 // A Trail is how some audit records left each thing that they touched. A nil rule, limit, plan or issuer was deleted.
 type Trail struct {
 	revokedKeys map[string]bool
+	claims      []*v1.VoidedClaim // behind the revocations that were voided
 	keys        map[string]*v1.Key
 	expiries    map[string]*timestamppb.Timestamp // nil for never
 	keyVersions map[string]uint64                 // that last put or expired each
@@ -107,8 +108,11 @@ func (t *Trail) addRecord(r *v1.AuditRecord) {
 	for _, key := range r.ImportedSince {
 		t.keys[key.Id], t.expiries[key.Id] = key, key.ExpiresAt
 	}
-	for _, id := range r.VoidedSince {
-		delete(t.revokedKeys, strings.ToLower(id))
+	for _, claim := range r.VoidedSince {
+		delete(t.revokedKeys, strings.ToLower(claim.Id))
+		if claim.Mark != "" {
+			t.claims = append(t.claims, claim)
+		}
 	}
 	if !allAreKnown {
 		t.gaps = append(t.gaps, fmt.Sprintf("version %d (%s) has changes that this command, or the one that saved the trail, is too old to know: make them again", r.Version, r.Summary))

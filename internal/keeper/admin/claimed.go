@@ -83,7 +83,6 @@ func (who caller) mayVoid(changes []*v1.Change) bool {
 // endSessionsOfVoided ends the sessions of each key whose revocation some changes would void, so that they do not come back with it.
 // They are dead already, so nothing is lost if the changes are then refused.
 func (s *Service) endSessionsOfVoided(ctx context.Context, changes []*v1.Change) error {
-	const batchSize = 500 // a few milliseconds of the log
 	if !callerOf(ctx).mayVoid(changes) {
 		return nil
 	}
@@ -96,16 +95,12 @@ func (s *Service) endSessionsOfVoided(ctx context.Context, changes []*v1.Change)
 			}
 		}
 		if len(voided) > 0 {
-			batches = v.SessionsOf(voided, batchSize)
+			batches = slices.Collect(v.SessionsOf(func(id []byte) bool { return voided[string(id)] }, endedAtOnce))
 		}
 	})
 	if err != nil {
 		return err
 	}
-	for _, batch := range batches {
-		if _, err := s.commit(ctx, &nodev1.Command{Kind: &nodev1.Command_Sessions{Sessions: &nodev1.SessionBatch{End: batch}}}); err != nil {
-			return err
-		}
-	}
-	return nil
+	_, err = s.endSessions(ctx, batches)
+	return err
 }

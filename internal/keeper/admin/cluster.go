@@ -89,6 +89,15 @@ func (s *Service) awaitCurrentStandby(ctx context.Context, name string) error {
 // RemoveMember removes a standby.
 func (s *Service) RemoveMember(ctx context.Context, req *connect.Request[v1.RemoveMemberRequest]) (*connect.Response[v1.RemoveMemberResponse], error) {
 	name := req.Msg.Name
+	if err := pki.CheckName(name); err != nil {
+		return nil, invalid("name: %w", err)
+	}
+	if err := s.prove(ctx); err != nil {
+		return nil, err
+	}
+	if !s.Log.IsMember(name) {
+		return nil, failure(connect.CodeNotFound, "there is no keeper %s: `tollgate status` lists them", name)
+	}
 	return respond(new(v1.RemoveMemberResponse), s.changeMember(ctx, name, "remove keeper "+name,
 		func(ctx context.Context) error { return s.Log.Remove(ctx, name) }))
 }
@@ -141,12 +150,6 @@ func (s *Service) Backup(ctx context.Context, _ *connect.Request[v1.BackupReques
 		return err
 	}
 	return s.Store.View(func(v *store.View) error { return v.Dump(backupWriter{ctx, s, stream, v.Head.Version}) })
-}
-
-// EndRestoredSessions ends every session, unless that has been done since the last restore.
-func (s *Service) EndRestoredSessions(ctx context.Context, _ *connect.Request[v1.EndRestoredSessionsRequest]) (*connect.Response[v1.EndRestoredSessionsResponse], error) {
-	r, err := s.commit(ctx, &nodev1.Command{Kind: &nodev1.Command_EndRestoredSessions{EndRestoredSessions: true}})
-	return respond(&v1.EndRestoredSessionsResponse{Version: r.Version, Ended: r.Ended}, err)
 }
 
 // backupStall is how long a caller has to take each megabyte of a backup. A keeper takes only a few backups at once, so one that stalls must give up its place.

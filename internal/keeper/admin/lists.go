@@ -100,6 +100,7 @@ func (s *Service) GetKey(ctx context.Context, req *connect.Request[v1.GetKeyRequ
 			return failure(connect.CodeNotFound, "there is no key %s at version %d", id, r.Version)
 		}
 		s.addLastUse(r.Key)
+		r.OwnExpiry = v.OwnExpiry(id[:])
 		return nil
 	}))
 }

@@ -183,6 +183,8 @@ func (t *txn) carryOut(c *nodev1.Command) Result {
 		return t.sessions(kind.Sessions)
 	case *nodev1.Command_EndRestoredSessions:
 		return t.endRestoredSessions(c.Author)
+	case *nodev1.Command_RestoreClaims:
+		return t.restoreClaims(c.Author, kind.RestoreClaims.GetClaims())
 	case *nodev1.Command_CreateToken:
 		return t.createToken(c.Author, kind.CreateToken)
 	case *nodev1.Command_RevokeToken:

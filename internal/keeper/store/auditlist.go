@@ -133,7 +133,7 @@ func (s *auditSearch) addSequels(r *tollgatev1.AuditRecord) {
 		s.scanned += keyReadBytes
 		if c.GetRevokeKey() != nil {
 			if !s.has(revocations.row(id)) {
-				r.VoidedSince = append(r.VoidedSince, keyID)
+				r.VoidedSince = append(r.VoidedSince, s.voidedClaim(id))
 			}
 		} else if value, found := s.get(keys.row(id)); found && hasImportedMark(value) {
 			r.ImportedSince = append(r.ImportedSince, s.keyOf(id, s.keyRecord(id)))

@@ -3,10 +3,12 @@ package store
 import (
 	"bytes"
 	"encoding/hex"
+	"maps"
 	"slices"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/policy"
 )
 
 // A tenant that learns a key's id before the key is put could put that id itself, and revoke it for ever. An id is half of the
@@ -15,13 +17,18 @@ import (
 // then the claimant never had that key, and its revocation is void. Every other revocation is final.
 //
 // No keeper can check the operator's half either. So the revocation is void only while the key is not the claimant's. And the
-// claimed half becomes one of the key's former ids, so that gates, which see the key, can check it. If it is true they refuse the key.
+// claim's mark becomes one of the key's former ids, so that gates, which see the key, can check it. If it is true they refuse the key.
 
 // A claim is the second half of a key's SHA-256 as a tenant gave it, and then that tenant's id.
 type claim []byte
 
 func (c claim) half() []byte   { return c[:idSize] }
 func (c claim) tenant() string { return string(c[idSize:]) }
+
+func (c claim) mark() []byte {
+	mark := policy.ClaimMark(c.half())
+	return mark[:]
+}
 
 // secondHalf returns nil if a putKey has no SHA-256.
 func secondHalf(k *tollgatev1.Key) []byte {
@@ -60,12 +67,52 @@ func (t *txn) noteProof(onlyTenant string, id []byte, k *tollgatev1.Key, u *node
 			u.Reinstated = append(u.Reinstated, id...)
 			if !t.beforeFormat10() {
 				t.set(voidedClaims.row(id), voided)
-				former, _ := t.get(formerIDs.row(id))
-				t.set(formerIDs.row(id), append(former, voided.half()...))
+				t.addMark(id, voided.mark())
 			}
 		}
 		t.delete(keyClaims.row(id)) // an operator has vouched for the key, so any later revocation is final
 	}
+}
+
+// addMark puts a claim's mark among a key's former ids, and returns them. Gates get it when the key is next put.
+func (t *txn) addMark(id, mark []byte) []byte {
+	former, _ := t.get(formerIDs.row(id))
+	if !bytes.Contains(former, mark) {
+		former = slices.Concat(former, mark)
+		t.set(formerIDs.row(id), former)
+	}
+	return former
+}
+
+// restoreClaims gives keys their marks again, also those that are yet to be put.
+func (t *txn) restoreClaims(author *nodev1.Author, claims []*tollgatev1.VoidedClaim) Result {
+	former := inheritances{}
+	for _, c := range claims {
+		id, isID := ParseID(c.Id)
+		if mark, isMark := ParseID(c.Mark); isID && isMark {
+			former[string(id)] = t.addMark(id, mark)
+		}
+	}
+	u := new(nodev1.Update)
+	for _, key := range slices.Sorted(maps.Keys(former)) {
+		id := []byte(key)
+		if old, expiry := t.profileOf(id); old != nil {
+			profile := t.profile(old.Tenant, old.Scopes, former[key], u)
+			t.putKey(id, profile, expiry, u)
+			t.set(indexEntryOf(profile, id).appendRow(nil), nil)
+		}
+	}
+	t.record(author, &tollgatev1.AuditRecord{Summary: "restore the claims behind voided revocations"}, nil, 0)
+	return t.publish(u)
+}
+
+// voidedClaim describes the claim behind a key's voided revocation.
+func (r *reader) voidedClaim(id []byte) *tollgatev1.VoidedClaim {
+	voided := &tollgatev1.VoidedClaim{Id: hex.EncodeToString(id)}
+	if c, found := r.get(voidedClaims.row(id)); found {
+		voided.Mark = hex.EncodeToString(claim(c).mark())
+	}
+	return voided
 }
 
 // restoreVoided revokes again each key of an update that has gone back to the tenant which had revoked it. There are seldom any to look at.
@@ -99,23 +146,6 @@ func (r *reader) VoidedBy(k *tollgatev1.Key) string {
 		}
 	}
 	return ""
-}
-
-// SessionsOf returns the sessions of some keys that are still kept, in batches. It walks through them all.
-func (v *View) SessionsOf(keyIDs map[string]bool, batchSize int) (batches []*nodev1.Sessions) {
-	var batch *nodev1.Sessions
-	for row, owner := range v.under(sessions.row()) {
-		if !keyIDs[string(owner)] {
-			continue
-		}
-		if batch == nil || len(batch.Expiries) == batchSize {
-			batch = new(nodev1.Sessions)
-			batches = append(batches, batch)
-		}
-		batch.Expiries = append(batch.Expiries, int64(numberIn(row[1:])))
-		batch.Ids, batch.Keys = append(batch.Ids, afterNumber(row[1:])...), append(batch.Keys, owner...)
-	}
-	return batches
 }
 
 // claimBehindRevocation returns the claim on which a key's revocation rests, or nil if that is final or there is none.

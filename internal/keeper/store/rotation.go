@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -68,6 +69,37 @@ func (t *txn) inheritances(onlyTenant string, changes []*tollgatev1.Change) (inh
 		all[string(id)] = slices.Concat(ids...)
 	}
 	return all, Result{}
+}
+
+// OwnExpiry returns when a key would expire if no rotation had given it a grace period, or nil if its past no longer tells.
+func (v *View) OwnExpiry(id []byte) *tollgatev1.KeyExpiry {
+	const mostRotations = 16 // that each shortened its life
+	thing, version := KeyThing(id), v.Head.Version
+	for range mostRotations {
+		key := v.At(thing, version).Put.GetPutKey()
+		if key == nil {
+			return nil
+		}
+		own := &tollgatev1.KeyExpiry{Id: key.Id, ExpiresAt: key.ExpiresAt}
+		if key.ExpiresAt == nil {
+			return own
+		}
+		setAt := v.Origin(thing, version, func(put *tollgatev1.Change) bool {
+			return expiryOf(put.GetPutKey().GetExpiresAt()) == expiryOf(key.ExpiresAt)
+		})
+		if wasImported := setAt == 0; wasImported || v.WasAbsent(thing, setAt) {
+			return own
+		}
+		record := new(tollgatev1.AuditRecord)
+		if !v.read(audit.row(number(setAt)), record) || record.RecordsDropped > 0 {
+			return nil
+		}
+		if !slices.ContainsFunc(v.changesOf(record), func(c *tollgatev1.Change) bool { return strings.EqualFold(c.GetPutKey().GetReplaces(), key.Id) }) {
+			return own
+		}
+		version = setAt - 1
+	}
+	return nil
 }
 
 // lineage returns a key's id and its former ids.

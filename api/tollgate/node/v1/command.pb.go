@@ -50,6 +50,7 @@ type Command struct {
 	//	*Command_RetireRegion
 	//	*Command_RootToken
 	//	*Command_EndRestoredSessions
+	//	*Command_RestoreClaims
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -259,6 +260,15 @@ func (x *Command) GetEndRestoredSessions() bool {
 	return false
 }
 
+func (x *Command) GetRestoreClaims() *v1.RestoreClaimsRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_RestoreClaims); ok {
+			return x.RestoreClaims
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -339,6 +349,11 @@ type Command_EndRestoredSessions struct {
 	EndRestoredSessions bool `protobuf:"varint,1310,opt,name=end_restored_sessions,json=endRestoredSessions,proto3,oneof"`
 }
 
+type Command_RestoreClaims struct {
+	// Since format 10.
+	RestoreClaims *v1.RestoreClaimsRequest `protobuf:"bytes,1311,opt,name=restore_claims,json=restoreClaims,proto3,oneof"`
+}
+
 func (*Command_Edit) isCommand_Kind() {}
 
 func (*Command_Import) isCommand_Kind() {}
@@ -372,6 +387,8 @@ func (*Command_RetireRegion) isCommand_Kind() {}
 func (*Command_RootToken) isCommand_Kind() {}
 
 func (*Command_EndRestoredSessions) isCommand_Kind() {}
+
+func (*Command_RestoreClaims) isCommand_Kind() {}
 
 // Reopening names a ReopenLimitsRequest.
 type Reopening struct {
@@ -1639,7 +1656,7 @@ var File_tollgate_node_v1_command_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1etollgate/node/v1/command.proto\x12\x10tollgate.node.v1\x1a\x1btollgate/node/v1/feed.proto\x1a\x1ctollgate/node/v1/quota.proto\x1a\x1dtollgate/node/v1/replog.proto\x1a\x1dtollgate/node/v1/update.proto\x1a\x1ctollgate/node/v1/usage.proto\x1a\x17tollgate/v1/admin.proto\x1a\x18tollgate/v1/change.proto\x1a\x18tollgate/v1/region.proto\"\xe2\a\n" +
+	"\x1etollgate/node/v1/command.proto\x12\x10tollgate.node.v1\x1a\x1btollgate/node/v1/feed.proto\x1a\x1ctollgate/node/v1/quota.proto\x1a\x1dtollgate/node/v1/replog.proto\x1a\x1dtollgate/node/v1/update.proto\x1a\x1ctollgate/node/v1/usage.proto\x1a\x17tollgate/v1/admin.proto\x1a\x18tollgate/v1/change.proto\x1a\x18tollgate/v1/region.proto\"\xaf\b\n" +
 	"\aCommand\x120\n" +
 	"\x06author\x18\x01 \x01(\v2\x18.tollgate.node.v1.AuthorR\x06author\x12:\n" +
 	"\treopening\x18\x90\x03 \x01(\v2\x1b.tollgate.node.v1.ReopeningR\treopening\x12,\n" +
@@ -1664,7 +1681,9 @@ const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	"\n" +
 	"root_token\x18\x90\b \x01(\fH\x00R\trootToken\x125\n" +
 	"\x15end_restored_sessions\x18\x9e\n" +
-	" \x01(\bH\x00R\x13endRestoredSessionsB\x06\n" +
+	" \x01(\bH\x00R\x13endRestoredSessions\x12K\n" +
+	"\x0erestore_claims\x18\x9f\n" +
+	" \x01(\v2!.tollgate.v1.RestoreClaimsRequestH\x00R\rrestoreClaimsB\x06\n" +
 	"\x04kindJ\x04\b\b\x10\t\"3\n" +
 	"\tReopening\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
@@ -1787,35 +1806,36 @@ func file_tollgate_node_v1_command_proto_rawDescGZIP() []byte {
 
 var file_tollgate_node_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_tollgate_node_v1_command_proto_goTypes = []any{
-	(*Command)(nil),             // 0: tollgate.node.v1.Command
-	(*Reopening)(nil),           // 1: tollgate.node.v1.Reopening
-	(*FetchedKeys)(nil),         // 2: tollgate.node.v1.FetchedKeys
-	(*KeySetHistory)(nil),       // 3: tollgate.node.v1.KeySetHistory
-	(*KeySetSighting)(nil),      // 4: tollgate.node.v1.KeySetSighting
-	(*Author)(nil),              // 5: tollgate.node.v1.Author
-	(*Edit)(nil),                // 6: tollgate.node.v1.Edit
-	(*Revocations)(nil),         // 7: tollgate.node.v1.Revocations
-	(*Import)(nil),              // 8: tollgate.node.v1.Import
-	(*NewToken)(nil),            // 9: tollgate.node.v1.NewToken
-	(*Head)(nil),                // 10: tollgate.node.v1.Head
-	(*HeldTurns)(nil),           // 11: tollgate.node.v1.HeldTurns
-	(*Receipt)(nil),             // 12: tollgate.node.v1.Receipt
-	(*KeyRecord)(nil),           // 13: tollgate.node.v1.KeyRecord
-	(*AuditAccount)(nil),        // 14: tollgate.node.v1.AuditAccount
-	(*AuditDetail)(nil),         // 15: tollgate.node.v1.AuditDetail
-	(*SessionBatch)(nil),        // 16: tollgate.node.v1.SessionBatch
-	(*QuotaCommand)(nil),        // 17: tollgate.node.v1.QuotaCommand
-	(*v1.Plan)(nil),             // 18: tollgate.v1.Plan
-	(*UsageCommand)(nil),        // 19: tollgate.node.v1.UsageCommand
-	(*v1.PutRegionRequest)(nil), // 20: tollgate.v1.PutRegionRequest
-	(*v1.Region)(nil),           // 21: tollgate.v1.Region
-	(*v1.Change)(nil),           // 22: tollgate.v1.Change
-	(*v1.KeyProfile)(nil),       // 23: tollgate.v1.KeyProfile
-	(*Keys)(nil),                // 24: tollgate.node.v1.Keys
-	(*v1.Token)(nil),            // 25: tollgate.v1.Token
-	(*Position)(nil),            // 26: tollgate.node.v1.Position
-	(*VersionRange)(nil),        // 27: tollgate.node.v1.VersionRange
-	(*v1.Totals)(nil),           // 28: tollgate.v1.Totals
+	(*Command)(nil),                 // 0: tollgate.node.v1.Command
+	(*Reopening)(nil),               // 1: tollgate.node.v1.Reopening
+	(*FetchedKeys)(nil),             // 2: tollgate.node.v1.FetchedKeys
+	(*KeySetHistory)(nil),           // 3: tollgate.node.v1.KeySetHistory
+	(*KeySetSighting)(nil),          // 4: tollgate.node.v1.KeySetSighting
+	(*Author)(nil),                  // 5: tollgate.node.v1.Author
+	(*Edit)(nil),                    // 6: tollgate.node.v1.Edit
+	(*Revocations)(nil),             // 7: tollgate.node.v1.Revocations
+	(*Import)(nil),                  // 8: tollgate.node.v1.Import
+	(*NewToken)(nil),                // 9: tollgate.node.v1.NewToken
+	(*Head)(nil),                    // 10: tollgate.node.v1.Head
+	(*HeldTurns)(nil),               // 11: tollgate.node.v1.HeldTurns
+	(*Receipt)(nil),                 // 12: tollgate.node.v1.Receipt
+	(*KeyRecord)(nil),               // 13: tollgate.node.v1.KeyRecord
+	(*AuditAccount)(nil),            // 14: tollgate.node.v1.AuditAccount
+	(*AuditDetail)(nil),             // 15: tollgate.node.v1.AuditDetail
+	(*SessionBatch)(nil),            // 16: tollgate.node.v1.SessionBatch
+	(*QuotaCommand)(nil),            // 17: tollgate.node.v1.QuotaCommand
+	(*v1.Plan)(nil),                 // 18: tollgate.v1.Plan
+	(*UsageCommand)(nil),            // 19: tollgate.node.v1.UsageCommand
+	(*v1.PutRegionRequest)(nil),     // 20: tollgate.v1.PutRegionRequest
+	(*v1.Region)(nil),               // 21: tollgate.v1.Region
+	(*v1.RestoreClaimsRequest)(nil), // 22: tollgate.v1.RestoreClaimsRequest
+	(*v1.Change)(nil),               // 23: tollgate.v1.Change
+	(*v1.KeyProfile)(nil),           // 24: tollgate.v1.KeyProfile
+	(*Keys)(nil),                    // 25: tollgate.node.v1.Keys
+	(*v1.Token)(nil),                // 26: tollgate.v1.Token
+	(*Position)(nil),                // 27: tollgate.node.v1.Position
+	(*VersionRange)(nil),            // 28: tollgate.node.v1.VersionRange
+	(*v1.Totals)(nil),               // 29: tollgate.v1.Totals
 }
 var file_tollgate_node_v1_command_proto_depIdxs = []int32{
 	5,  // 0: tollgate.node.v1.Command.author:type_name -> tollgate.node.v1.Author
@@ -1830,22 +1850,23 @@ var file_tollgate_node_v1_command_proto_depIdxs = []int32{
 	2,  // 9: tollgate.node.v1.Command.fetched_keys:type_name -> tollgate.node.v1.FetchedKeys
 	20, // 10: tollgate.node.v1.Command.put_region:type_name -> tollgate.v1.PutRegionRequest
 	21, // 11: tollgate.node.v1.Command.retire_region:type_name -> tollgate.v1.Region
-	4,  // 12: tollgate.node.v1.KeySetHistory.sightings:type_name -> tollgate.node.v1.KeySetSighting
-	22, // 13: tollgate.node.v1.Edit.changes:type_name -> tollgate.v1.Change
-	7,  // 14: tollgate.node.v1.Edit.revocations:type_name -> tollgate.node.v1.Revocations
-	23, // 15: tollgate.node.v1.Import.fresh:type_name -> tollgate.v1.KeyProfile
-	24, // 16: tollgate.node.v1.Import.keys:type_name -> tollgate.node.v1.Keys
-	25, // 17: tollgate.node.v1.NewToken.token:type_name -> tollgate.v1.Token
-	26, // 18: tollgate.node.v1.Head.position:type_name -> tollgate.node.v1.Position
-	27, // 19: tollgate.node.v1.Head.lost:type_name -> tollgate.node.v1.VersionRange
-	28, // 20: tollgate.node.v1.Head.totals:type_name -> tollgate.v1.Totals
-	11, // 21: tollgate.node.v1.Head.held_turns:type_name -> tollgate.node.v1.HeldTurns
-	22, // 22: tollgate.node.v1.AuditDetail.changes:type_name -> tollgate.v1.Change
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	22, // 12: tollgate.node.v1.Command.restore_claims:type_name -> tollgate.v1.RestoreClaimsRequest
+	4,  // 13: tollgate.node.v1.KeySetHistory.sightings:type_name -> tollgate.node.v1.KeySetSighting
+	23, // 14: tollgate.node.v1.Edit.changes:type_name -> tollgate.v1.Change
+	7,  // 15: tollgate.node.v1.Edit.revocations:type_name -> tollgate.node.v1.Revocations
+	24, // 16: tollgate.node.v1.Import.fresh:type_name -> tollgate.v1.KeyProfile
+	25, // 17: tollgate.node.v1.Import.keys:type_name -> tollgate.node.v1.Keys
+	26, // 18: tollgate.node.v1.NewToken.token:type_name -> tollgate.v1.Token
+	27, // 19: tollgate.node.v1.Head.position:type_name -> tollgate.node.v1.Position
+	28, // 20: tollgate.node.v1.Head.lost:type_name -> tollgate.node.v1.VersionRange
+	29, // 21: tollgate.node.v1.Head.totals:type_name -> tollgate.v1.Totals
+	11, // 22: tollgate.node.v1.Head.held_turns:type_name -> tollgate.node.v1.HeldTurns
+	23, // 23: tollgate.node.v1.AuditDetail.changes:type_name -> tollgate.v1.Change
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_command_proto_init() }
@@ -1876,6 +1897,7 @@ func file_tollgate_node_v1_command_proto_init() {
 		(*Command_RetireRegion)(nil),
 		(*Command_RootToken)(nil),
 		(*Command_EndRestoredSessions)(nil),
+		(*Command_RestoreClaims)(nil),
 	}
 	file_tollgate_node_v1_command_proto_msgTypes[6].OneofWrappers = []any{}
 	file_tollgate_node_v1_command_proto_msgTypes[8].OneofWrappers = []any{}

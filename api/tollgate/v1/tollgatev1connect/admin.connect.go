@@ -117,6 +117,9 @@ const (
 	// AdminServiceEndRestoredSessionsProcedure is the fully-qualified name of the AdminService's
 	// EndRestoredSessions RPC.
 	AdminServiceEndRestoredSessionsProcedure = "/tollgate.v1.AdminService/EndRestoredSessions"
+	// AdminServiceRestoreClaimsProcedure is the fully-qualified name of the AdminService's
+	// RestoreClaims RPC.
+	AdminServiceRestoreClaimsProcedure = "/tollgate.v1.AdminService/RestoreClaims"
 	// AdminServiceConfirmTimeProcedure is the fully-qualified name of the AdminService's ConfirmTime
 	// RPC.
 	AdminServiceConfirmTimeProcedure = "/tollgate.v1.AdminService/ConfirmTime"
@@ -194,6 +197,8 @@ type AdminServiceClient interface {
 	Vouch(context.Context, *connect.Request[v1.VouchRequest]) (*connect.Response[v1.VouchResponse], error)
 	// EndRestoredSessions ends every session, once for each restore. Nothing tells which had been ended since the backup.
 	EndRestoredSessions(context.Context, *connect.Request[v1.EndRestoredSessionsRequest]) (*connect.Response[v1.EndRestoredSessionsResponse], error)
+	// RestoreClaims has gates check the claims behind some voided revocations again, after a restore has lost them.
+	RestoreClaims(context.Context, *connect.Request[v1.RestoreClaimsRequest]) (*connect.Response[v1.RestoreClaimsResponse], error)
 	// ConfirmTime says that the keepers' clocks are right, and moves the log's time to them.
 	ConfirmTime(context.Context, *connect.Request[v1.ConfirmTimeRequest]) (*connect.Response[v1.ConfirmTimeResponse], error)
 	// RaiseFormat ends an upgrade: the new release's kinds of change can be used, and no node can go back.
@@ -424,6 +429,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("EndRestoredSessions")),
 			connect.WithClientOptions(opts...),
 		),
+		restoreClaims: connect.NewClient[v1.RestoreClaimsRequest, v1.RestoreClaimsResponse](
+			httpClient,
+			baseURL+AdminServiceRestoreClaimsProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("RestoreClaims")),
+			connect.WithClientOptions(opts...),
+		),
 		confirmTime: connect.NewClient[v1.ConfirmTimeRequest, v1.ConfirmTimeResponse](
 			httpClient,
 			baseURL+AdminServiceConfirmTimeProcedure,
@@ -482,6 +493,7 @@ type adminServiceClient struct {
 	retireRegion        *connect.Client[v1.RetireRegionRequest, v1.RetireRegionResponse]
 	vouch               *connect.Client[v1.VouchRequest, v1.VouchResponse]
 	endRestoredSessions *connect.Client[v1.EndRestoredSessionsRequest, v1.EndRestoredSessionsResponse]
+	restoreClaims       *connect.Client[v1.RestoreClaimsRequest, v1.RestoreClaimsResponse]
 	confirmTime         *connect.Client[v1.ConfirmTimeRequest, v1.ConfirmTimeResponse]
 	raiseFormat         *connect.Client[v1.RaiseFormatRequest, v1.RaiseFormatResponse]
 	backup              *connect.Client[v1.BackupRequest, v1.BackupResponse]
@@ -662,6 +674,11 @@ func (c *adminServiceClient) EndRestoredSessions(ctx context.Context, req *conne
 	return c.endRestoredSessions.CallUnary(ctx, req)
 }
 
+// RestoreClaims calls tollgate.v1.AdminService.RestoreClaims.
+func (c *adminServiceClient) RestoreClaims(ctx context.Context, req *connect.Request[v1.RestoreClaimsRequest]) (*connect.Response[v1.RestoreClaimsResponse], error) {
+	return c.restoreClaims.CallUnary(ctx, req)
+}
+
 // ConfirmTime calls tollgate.v1.AdminService.ConfirmTime.
 func (c *adminServiceClient) ConfirmTime(ctx context.Context, req *connect.Request[v1.ConfirmTimeRequest]) (*connect.Response[v1.ConfirmTimeResponse], error) {
 	return c.confirmTime.CallUnary(ctx, req)
@@ -744,6 +761,8 @@ type AdminServiceHandler interface {
 	Vouch(context.Context, *connect.Request[v1.VouchRequest]) (*connect.Response[v1.VouchResponse], error)
 	// EndRestoredSessions ends every session, once for each restore. Nothing tells which had been ended since the backup.
 	EndRestoredSessions(context.Context, *connect.Request[v1.EndRestoredSessionsRequest]) (*connect.Response[v1.EndRestoredSessionsResponse], error)
+	// RestoreClaims has gates check the claims behind some voided revocations again, after a restore has lost them.
+	RestoreClaims(context.Context, *connect.Request[v1.RestoreClaimsRequest]) (*connect.Response[v1.RestoreClaimsResponse], error)
 	// ConfirmTime says that the keepers' clocks are right, and moves the log's time to them.
 	ConfirmTime(context.Context, *connect.Request[v1.ConfirmTimeRequest]) (*connect.Response[v1.ConfirmTimeResponse], error)
 	// RaiseFormat ends an upgrade: the new release's kinds of change can be used, and no node can go back.
@@ -970,6 +989,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("EndRestoredSessions")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceRestoreClaimsHandler := connect.NewUnaryHandler(
+		AdminServiceRestoreClaimsProcedure,
+		svc.RestoreClaims,
+		connect.WithSchema(adminServiceMethods.ByName("RestoreClaims")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceConfirmTimeHandler := connect.NewUnaryHandler(
 		AdminServiceConfirmTimeProcedure,
 		svc.ConfirmTime,
@@ -1060,6 +1085,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceVouchHandler.ServeHTTP(w, r)
 		case AdminServiceEndRestoredSessionsProcedure:
 			adminServiceEndRestoredSessionsHandler.ServeHTTP(w, r)
+		case AdminServiceRestoreClaimsProcedure:
+			adminServiceRestoreClaimsHandler.ServeHTTP(w, r)
 		case AdminServiceConfirmTimeProcedure:
 			adminServiceConfirmTimeHandler.ServeHTTP(w, r)
 		case AdminServiceRaiseFormatProcedure:
@@ -1213,6 +1240,10 @@ func (UnimplementedAdminServiceHandler) Vouch(context.Context, *connect.Request[
 
 func (UnimplementedAdminServiceHandler) EndRestoredSessions(context.Context, *connect.Request[v1.EndRestoredSessionsRequest]) (*connect.Response[v1.EndRestoredSessionsResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tollgate.v1.AdminService.EndRestoredSessions is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) RestoreClaims(context.Context, *connect.Request[v1.RestoreClaimsRequest]) (*connect.Response[v1.RestoreClaimsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tollgate.v1.AdminService.RestoreClaims is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) ConfirmTime(context.Context, *connect.Request[v1.ConfirmTimeRequest]) (*connect.Response[v1.ConfirmTimeResponse], error) {
