@@ -15,31 +15,34 @@ func (r *Replica) withholds() bool {
 	return r.decided.Position != nil && (!r.restart.vouched && !r.mostDisksRemain() || len(r.possibleSuccessors()) > 0)
 }
 
-// possibleSuccessors returns the silent keepers that may have taken the votes of two or more voters whose disks may be empty.
+// possibleSuccessors returns the silent keepers that may have taken the votes of two or more voters, if a disk of those may be empty.
 //
-// A keeper that has handed on its vote may lose its disk along with any two voters. One such move is always remembered by a
-// voter that stayed (considerReconfiguring). Two may not be, and then only the new voters know what followed. So the empty
-// disks stay empty, and there is no recovery, until all but one of those have been heard, or an operator has vouched.
+// A keeper that has handed on its vote may lose its disk along with any two voters, or have been down as the vote moved. One move is
+// always remembered by a voter that stayed (considerReconfiguring). Two may not be, and then only the new voters know what followed.
+// So the empty disks stay empty, and there is no recovery, until enough of those have been heard, or an operator has vouched.
 func (r *Replica) possibleSuccessors() (names []string) {
 	if r.decided.Position == nil || r.mostAreCurrent() {
 		return nil
 	}
-	regions := 0
-	for voter := range r.others() {
-		if !r.decided.votes(voter.id) || r.decided.member(voter.name).GetIncarnation() == 0 || !r.unheard(voter) && !voter.empty() {
+	regions, anyMayBeEmpty := 0, false
+	for _, voter := range r.decided.Members {
+		if !r.decided.votes(ID(voter.Name)) || voter.Incarnation == 0 {
 			continue
 		}
-		before := len(names)
+		before, mayBeEmpty := len(names), false
 		for p := range r.others() {
-			if p != voter && region(p.name) == region(voter.name) && r.unheard(p) && !p.excused {
+			if p.name == voter.Name {
+				mayBeEmpty = r.unheard(p) || p.empty()
+			} else if region(p.name) == region(voter.Name) && r.unheard(p) && !p.excused {
 				names = append(names, p.name)
 			}
 		}
 		if len(names) > before {
 			regions++
+			anyMayBeEmpty = anyMayBeEmpty || mayBeEmpty
 		}
 	}
-	if regions < 2 {
+	if regions < 2 || !anyMayBeEmpty {
 		return nil
 	}
 	return names

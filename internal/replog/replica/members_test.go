@@ -200,9 +200,17 @@ func TestAVouchEndsTheWaitForStandbysThatNeverVoted(t *testing.T) {
 	w := startChangingWorld(t, "a b c d e")
 	w.add("c", "a/2")
 	w.add("c", "b/2")
-	w.play("kill a b c d e a/2 b/2", "wipe a", "start a b c d e", "run 6s")
-	if !w.proves("a") {
-		t.Fatalf("one disk is lost, and it is %s", w.node("a").describe())
+	w.play("kill a b c d e a/2 b/2", "wipe c", "start a b c d e", "run 6s")
+	if !w.proves("c") {
+		t.Fatalf("one disk is lost, in a region with no standby, and it is %s", w.node("c").describe())
+	}
+	// This is just what they would hear if a had handed on its vote, and b had been down as its own moved.
+	w.play("kill a b c d e", "wipe a", "start a b c d e", "run 6s")
+	if advice := w.node("c").Status().WaitingFor; w.proves("c") || !strings.HasPrefix(advice, "a/2, b/2, which") {
+		t.Fatalf("one disk is lost, and it is %s", w.node("c").describe())
+	}
+	if w.play("vouch c", "run 5s"); !w.proves("a") {
+		t.Fatalf("after a vouch, it is %s", w.node("a").describe())
 	}
 	w.play("kill a b c d e", "wipe a b", "start a b c d e", "run 5s", "vouch c", "run 5s")
 	if a := w.node("a"); !w.proves("a") || a.disk.position.Losses != 0 {
@@ -220,9 +228,6 @@ func TestOldVotersThatAllHaveOldDisksDoNotRecoverPastNewOnesThatAreDown(t *testi
 
 // Only c and d, of the voters, lose anything. The first demoted keeper's disk is whole, but it was down when its vote moved.
 func TestOldVotersDoNotRecoverPastNewOnesThoughADemotedKeeperMissedItsMove(t *testing.T) {
-	if knownbug.Shows(t, "L3", "lacks the revocation") {
-		return
-	}
 	w := startChangingWorld(t, "a b c d e")
 	w.add("c", "a/2")
 	w.add("c", "b/2")

@@ -103,7 +103,7 @@ func (r *Replica) waitingFor() string {
 	case r.othersSuffice():
 		return "the log's tail"
 	case len(unheard) == 0 && len(r.possibleSuccessors()) > 0:
-		return fmt.Sprintf("%s, which may have taken the votes of keepers whose disks are empty; start them, or, if they never did, run `tollgate vouch` on this keeper",
+		return fmt.Sprintf("%s, which may have taken the votes of keepers whose disks are empty or old; start them, or, if they never did, run `tollgate vouch` on this keeper",
 			strings.Join(r.possibleSuccessors(), ", "))
 	case len(unheard) == 0 && r.allSeemEmpty() && len(r.unheardStandbys()) > 0:
 		return r.foundingAdvice()
