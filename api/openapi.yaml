@@ -262,10 +262,10 @@ components:
           format: uint64
           type: string
         voidedSince:
-          description: The ids that `changes` revoked, and whose revocation an operator
-            has voided since.
+          description: The revocations among `changes` that an operator has voided
+            since.
           items:
-            type: string
+            $ref: '#/components/schemas/VoidedClaim'
           type: array
       type: object
     BackupRequest:
@@ -586,6 +586,11 @@ components:
       properties:
         key:
           $ref: '#/components/schemas/KeyInfo'
+        ownExpiry:
+          allOf:
+          - $ref: '#/components/schemas/KeyExpiry'
+          description: When the key would expire if no rotation had given it a grace
+            period. Unset if the audit trail no longer tells.
         version:
           format: uint64
           type: string
@@ -1698,6 +1703,20 @@ components:
           format: uint64
           type: string
       type: object
+    RestoreClaimsRequest:
+      properties:
+        claims:
+          description: At most 100.
+          items:
+            $ref: '#/components/schemas/VoidedClaim'
+          type: array
+      type: object
+    RestoreClaimsResponse:
+      properties:
+        version:
+          format: uint64
+          type: string
+      type: object
     RetireRegionRequest:
       properties:
         dryRun:
@@ -2152,6 +2171,18 @@ components:
       - USAGE_PERIOD_DAY
       - USAGE_PERIOD_MONTH
       type: string
+    VoidedClaim:
+      description: VoidedClaim is a tenant's claim to a key that it revoked. Gates
+        refuse the key if the claim was true.
+      properties:
+        id:
+          description: The key's id.
+          type: string
+        mark:
+          description: A hash of what was claimed, in 32 hex digits. Empty if it was
+            voided before format 10.
+          type: string
+      type: object
     VouchRequest:
       type: object
     VouchResponse:
@@ -2882,6 +2913,29 @@ paths:
         default:
           $ref: '#/components/responses/AdminError'
       summary: ReopenLimits
+      tags:
+      - admin
+  /tollgate.v1.AdminService/RestoreClaims:
+    post:
+      description: RestoreClaims has gates check the claims behind some voided revocations
+        again, after a restore has lost them.
+      operationId: RestoreClaims
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/RestoreClaimsRequest'
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/RestoreClaimsResponse'
+          description: A successful response.
+        default:
+          $ref: '#/components/responses/AdminError'
+      summary: RestoreClaims
       tags:
       - admin
   /tollgate.v1.AdminService/RetireRegion:

@@ -37,7 +37,7 @@ func TestTheSessionsOfAnOlderBackupAreEndedOnlyOnce(t *testing.T) {
 	must(t, os.RemoveAll(n.cfg.Data))
 	get(Restore(n.cfg, bytes.NewReader(backup)))(t)
 	up(n)
-	ends(1)
+	ends(2) // the saved cluster has one too
 	start(2)
 	ends(0)
 	must(t, n.call(root, "RaiseFormat", `{"format":10,"ignoreSilent":true}`, nil))
