@@ -28,11 +28,12 @@ const (
 // election replaces Raft's random timeouts with turns. Reports tell each voter whose log is best,
 // so that one campaigns first, and wins. Only a leader's Raft is ever ticked. All of its times are times awake.
 type election struct {
-	leader       string        // the one that we have heard within forgetAfter; empty while we lead
-	quiet        time.Duration // since when no leader or candidate has been heard; turns count from here
-	campaigned   time.Duration // when we last began a campaign, or gave way to another
-	reconfigured time.Duration // when we last proposed a change of voters
-	deaf         bool          // we lead and hear no majority, so Raft's messages are not sent
+	leader           string        // the one that we have heard within forgetAfter; empty while we lead
+	quiet            time.Duration // since when no leader or candidate has been heard; turns count from here
+	campaigned       time.Duration // when we last began a campaign, or gave way to another
+	reconfigured     time.Duration // when we last proposed a change of voters
+	reconfiguredFrom uint64        // the index of the configuration that we then had
+	deaf             bool          // we lead and hear no majority, so Raft's messages are not sent
 
 	// Two voters that are in touch with different peers can have the same turn, and would split the votes again and again. So one
 	// that is polled by a better drops its own poll, and waits. It does so once for each peer and term, since the better may be unable to win.
@@ -214,10 +215,13 @@ func (r *Replica) comesFirst(p *peer) bool {
 // Nothing is proposed behind a removal that is yet to be decided, or it could give a vote to a keeper that is no member by then.
 // Raft itself takes no such change until the entries of earlier leaders are applied.
 func (r *Replica) considerReconfiguring() {
-	if r.awakeNow()-r.election.reconfigured < campaignRetry || r.decided.Index < r.log.removal {
+	cc, conf := new(pb.ConfChangeV2), r.decided.conf
+	// A change that moves no vote ends at once, since a keeper that is added meanwhile cannot catch up until the next.
+	endsAtOnce := slices.Equal(conf.Voters, conf.VotersOutgoing) && r.election.reconfiguredFrom != r.decided.ConfIndex
+	rests := r.awakeNow()-r.election.reconfigured < campaignRetry && !endsAtOnce
+	if rests || r.decided.Index < r.log.removal {
 		return
 	}
-	cc, conf := new(pb.ConfChangeV2), r.decided.conf
 	if joint := len(conf.VotersOutgoing) > 0; joint {
 		stays := func(voter uint64) bool { return slices.Contains(conf.Voters, voter) }
 		knows := func(voter uint64) bool { return r.commitOf(voter) >= r.decided.ConfIndex }
@@ -241,7 +245,7 @@ func (r *Replica) considerReconfiguring() {
 			return
 		}
 	}
-	r.election.reconfigured = r.awakeNow()
+	r.election.reconfigured, r.election.reconfiguredFrom = r.awakeNow(), r.decided.ConfIndex
 	_ = r.raft.ProposeConfChange(cc) // if it is dropped, we try again
 }
 

@@ -130,3 +130,12 @@ func TestAKeeperThatWaitsForItsVoteCanCatchUp(t *testing.T) {
 		t.Errorf("a/2 must become a learner, and the changes are %v", changes)
 	}
 }
+
+func TestAChangeThatMovesNoVoteEndsAtOnce(t *testing.T) {
+	w := startChangingWorld(t, "a b c")
+	w.submit("a", &nodev1.Proposal{Kind: &nodev1.Proposal_Add{Add: &nodev1.Member{Name: "c/2"}}})
+	w.play("run 800ms")
+	if conf := w.node("a").decided.conf; len(conf.Learners) != 1 || len(conf.VotersOutgoing) > 0 {
+		t.Errorf("the addition is unfinished, and holds up the next: %v", conf)
+	}
+}
