@@ -66,11 +66,11 @@ export function middleware<R extends ServerRequest = ServerRequest>(gates: Gates
     const sent = readCall(request, headers, options.keyHeader);
     if ("allowed" in sent) return respond(sent, request, response, false, options);
     const call = { ...sent, ...(await options.describe?.(request)) };
-    if (earlier?.gates === gates && isSameCall(earlier.call, call)) return true;
+    if (earlier?.gates === gates && [earlier.call, earlier.sent].some((allowed) => isSameCall(allowed, call))) return true;
     const relayed = isRelayed(request, call);
     const answer = await decide(gates, call);
     if (!respond(answer, request, response, relayed, options)) return false;
-    if (request.upgrade) allowedUpgrades.set(request, { gates, headers, call });
+    if (request.upgrade) allowedUpgrades.set(request, { gates, headers, sent, call });
     openCalls.add(request, response, call, answer.version);
     return true;
   };
@@ -85,7 +85,7 @@ export function middleware<R extends ServerRequest = ServerRequest>(gates: Gates
 }
 
 /** An `upgrade` listener may call a middleware for a request that the app's has allowed. It must not be charged twice, or lose the headers that were removed. */
-const allowedUpgrades = new WeakMap<ServerRequest, { gates: Gates; headers: SentHeaders; call: Call }>();
+const allowedUpgrades = new WeakMap<ServerRequest, { gates: Gates; headers: SentHeaders; sent: Call; call: Call }>();
 
 type SentHeaders = IncomingMessage["headersDistinct"];
 

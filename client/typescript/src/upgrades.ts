@@ -3,13 +3,18 @@
 import { subscribe } from "node:diagnostics_channel";
 import { type IncomingMessage, ServerResponse } from "node:http";
 import type { Server, Socket } from "node:net";
+import { isDeepStrictEqual } from "node:util";
 
 type Guard = (request: IncomingMessage, response: ServerResponse, next: () => void) => void;
 
 /** These three are Express's own, as its releases 4 and 5 have them. */
 type App = { request?: object; parent?: App; _router?: Router; router?: Router };
 type Router = { stack?: Layer[] };
-type Layer = { handle: Guard & Router; route?: unknown; path: string; match(path: string): boolean | { path: string } };
+type Layer = Match & { handle: Guard & Router; route?: unknown; match(path: string): boolean | Match };
+
+/** The part of a path at which a handler is mounted, and the parameters in it. */
+type Match = { path: string; params: object };
+type Mounted = Match & { guard: Guard };
 
 const guards = new WeakSet<object>();
 const servers = new WeakSet<Server>();
@@ -47,9 +52,10 @@ function intercept(server: Server, app?: App): void {
 
 function decide(app: App, request: IncomingMessage, socket: Socket, open: () => void): void {
   const response = new ServerResponse(request).on("finish", () => socket.destroySoon());
-  let due: Guard[];
+  let due: Mounted[];
   try {
-    due = [...new Set(spellingsOf(request.url!).flatMap((path) => guardsAt(routerOf(app), path)))];
+    const found = spellingsOf(request.url!).flatMap((path) => guardsAt(routerOf(app), path, { path: "", params: {} }));
+    due = found.filter((one, i) => found.findIndex((other) => isDeepStrictEqual(one, other)) === i);
     if (due.length > 0) response.assignSocket(socket);
   } catch {
     return void socket.destroy(); // the path cannot be read, or an earlier request on this connection is still being answered
@@ -57,10 +63,9 @@ function decide(app: App, request: IncomingMessage, socket: Socket, open: () => 
   if (due.length === 0) return open();
   socket.on("error", () => socket.destroy());
   Object.setPrototypeOf(request, app.request!); // as Express does, so that the address follows `trust proxy`
-  Object.assign(request, { body: {}, params: {} }); // for `describe`
   const next = (): void => {
-    const guard = due.shift();
-    if (guard) return guard(request, response, next);
+    const mounted = due.shift();
+    if (mounted) return mounted.guard(Object.assign(request, { body: {}, params: mounted.params, baseUrl: mounted.path }), response, next);
     if (socket.destroyed) return;
     response.detachSocket(socket);
     open();
@@ -78,11 +83,12 @@ function spellingsOf(target: string): string[] {
   return [target.replace(/\?.*/s, ""), new URL(target, "http://host").pathname];
 }
 
-function guardsAt({ stack = [] }: Router, path: string): Guard[] {
+function guardsAt({ stack = [] }: Router, path: string, outer: Match): Mounted[] {
   return stack.flatMap((layer) => {
     const match = !layer.route && layer.match(path);
     if (!match) return [];
-    const mount = (match === true ? layer : match).path;
-    return guards.has(layer.handle) ? [layer.handle] : guardsAt(layer.handle, path.slice(mount.length).replace(/^\/?/, "/"));
+    const own = match === true ? layer : match;
+    const mount = { path: outer.path + own.path, params: { ...outer.params, ...own.params } };
+    return guards.has(layer.handle) ? [{ ...mount, guard: layer.handle }] : guardsAt(layer.handle, path.slice(own.path.length).replace(/^\/?/, "/"), mount);
   });
 }

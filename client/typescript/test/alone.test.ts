@@ -181,6 +181,7 @@ test("an app's middleware decides the upgrades under its path, once", async (t) 
     return headers.authorization ? { "tollgate-tenant": headers["x-forwarded-for"] } : { "tollgate-decision": "deny" };
   });
   const app = express().set("trust proxy", true).use("/api", express.Router().use("/v1", middleware(gates))).use("/own", middleware(gates, { webSockets: false }));
+  app.use("/from/:ip", middleware<express.Request<{ ip: string }>>(gates, { describe: ({ params }) => params }));
   const server = app.listen(0, "127.0.0.1");
   t.after(() => server.close());
   server.on("upgrade", (request, socket) => {
@@ -198,6 +199,7 @@ test("an app's middleware decides the upgrades under its path, once", async (t) 
     ["/api/v1/events", key, /^opened for 203.0.113.7$/, 1],
     ["/api/v1/again", key, /^opened for 203.0.113.7$/, 1],
     ["/api/v1/again", "\r\nAuthorization: Signed s\r\nX-Api-Key: k", /^opened/, 2],
+    ["/from/192.0.2.9/again", key, /^opened for 192.0.2.9$/, 1],
     ["/api/v2", "", /^opened for undefined$/, 0],
     ["/own", "", /^opened for undefined$/, 0],
   ] as const) {
