@@ -157,3 +157,14 @@ func TestAReopeningGivesNothingAgainThoughAGateNeverReturns(t *testing.T) {
 		r.wantNothingMore(ids)
 	}
 }
+
+func TestAReopeningsWaitOutlastsARestart(t *testing.T) {
+	if knownbug.Shows(t, "TN1", "calls were paid of a spent day") {
+		return
+	}
+	r, ids, disks := spentAndRestored(t)
+	r.restart("eu/gate-0", disks[0])
+	r.run(10 * time.Second)
+	r.restart("eu/gate-0", r.gates[0].bequeath())
+	r.wantNothingMore(ids)
+}

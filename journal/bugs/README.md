@@ -469,3 +469,33 @@ Each page says how a bug showed, what caused it, how it was fixed, which test sh
 - [TJ3: after a restore, subjects got their day again if their gate started late](tj3-reopened-before-a-gate-is-back.md)
 - [TK1: a gate died with a front's late counts, and the month passed its limit](tk1-death-with-late-counts.md)
 - [TK2: a change of plan ended a subject's wait for arrears](tk2-a-move-ends-the-wait-for-arrears.md)
+- [A standby that was added again waited seconds to catch up](added-standby-waits.md)
+- [Spellings: two were missed, and all were charged for](spellings-missed-and-overcharged.md)
+- [TG3: after a lowering, `limit_reached` was said and then taken back](tg3-reached-during-a-lowering.md)
+- [TG4: `limit_reached` with most of a window unspent, while one link was slow](tg4-reached-early-on-a-slow-link.md)
+- [TI4: lowering only a bucket's rate takes most of its units](ti4-a-lower-rate-empties-a-bucket.md)
+- [TJ7: after a crash, a shadow bucket's subject can owe two bursts](tj7-a-shadow-owes-two-bursts.md)
+- [TK3: large calls in several regions lock a bucket](tk3-large-calls-lock-a-bucket.md)
+- [TK4: on slow links, a shadow with `per` gives 503 while a gate pauses](tk4-shadow-refuses-on-slow-links.md)
+- [TL1: one empty answer refuses all of an issuer's tokens](tl1-one-empty-set-refuses-every-token.md)
+- [TL2: a revoked JWT works again at a later issuer](tl2-revoked-jwt-works-at-a-later-issuer.md)
+- [TL3: an undo brings back a withdrawn signing key](tl3-undo-brings-a-withdrawn-key-back.md)
+- [TL4: a working forbid blocks apply, undo and replay](tl4-saved-forbid-blocks-apply.md)
+- [TL5: a download is cut by its session's expiry, or by nothing after its key's](tl5-expiry-and-downloads.md)
+- [TL6: Caddy 2.6 holds a call after its client has gone](tl6-caddy-holds-abandoned-calls.md)
+- [TL7: the proxies' configs refuse more than they must](tl7-configs-refuse-too-much.md)
+- [TL8: finishing the upgrade locks out good tokens](tl8-finish-locks-out-good-tokens.md)
+- [TL9: a WebSocket with costly rules outlives any forbid](tl9-costly-socket-outlives-a-forbid.md)
+- [TM1: a second `key rotate` gave a key that ended with the grace period](tm1-rotation-inherits-a-grace-period.md)
+- [TM2: a false claim chose which key a voided key stood for](tm2-claim-names-another-key.md)
+- [TM3: a second `replay` ended sessions that were started after the first](tm3-second-replay-ends-new-sessions.md)
+- [TM4: `replay` revived a key whose revocation was falsely voided](tm4-replay-drops-a-true-claim.md)
+- [TM5: a false revocation cannot be voided during an upgrade](tm5-no-voiding-during-an-upgrade.md)
+- [TM6: a used key is not seen if a keeper dies just as its gate stops](tm6-use-lost-as-a-gate-stops.md)
+- [TN1: a restart ends the wait for other gates' counts after a restore](tn1-restart-ends-a-reopenings-wait.md)
+- [TN2: a WebSocket passed a forbid on a parameter of its path](tn2-socket-lacks-its-params.md)
+- [TN3: the old recipe charged a socket twice beside a `describe`](tn3-recipe-is-charged-twice.md)
+- [TN4: a replayed revocation spared keys that the first had reached](tn4-replay-spares-by-the-backup.md)
+- [TN5: a keeper's crash refuses most calls of a quiet tenant](tn5-small-seats-in-a-keepers-crash.md)
+- [TN6: `replay` missed a withdrawn key whose name had not changed](tn6-withdrawn-key-keeps-its-name.md)
+- [TN7: an ended session gets a whole download if it also expires](tn7-ended-session-gets-a-download.md)

@@ -8,6 +8,6 @@
 
 **Cause.** A fetch has a record with a summary and no change, and `replay` read only changes.
 
-**Fix.** `replay` compares the issuer's keys with those of the trail's last fetch, names the issuer, and exits with 3. It goes by the keys' names, so it misses a new key under an old `kid`.
+**Fix.** `replay` compares the issuer's keys with those of the trail's last fetch, names the issuer, and exits with 3. Names alone [were not enough](tn6-withdrawn-key-keeps-its-name.md).
 
 **Test.** `TestARestoredSigningKeyThatWasWithdrawnIsNoticed`.

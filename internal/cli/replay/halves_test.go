@@ -47,6 +47,9 @@ func TestARestoredSigningKeyThatWasWithdrawnIsNoticed(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	if !trail.hasWithdrawnKey(&v1.IssuerInfo{Issuer: &v1.Issuer{Id: "main"}, Keys: []string{"EdDSA k2"}, FetchError: "refused"}) {
+		t.Error("a key is trusted by its name alone, though it cannot be fetched")
+	}
 	for key, want := range map[string]bool{"EdDSA k1": true, "EdDSA k2": false} {
 		if got := trail.hasWithdrawnKey(&v1.IssuerInfo{Issuer: &v1.Issuer{Id: "main"}, Keys: []string{key}}); got != want {
 			t.Errorf("%s is withdrawn: %v", key, got)

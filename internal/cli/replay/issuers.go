@@ -75,7 +75,7 @@ func (r *replayer) deleteIssuers(ctx context.Context) error {
 		case touched && manifest.DescribeIssuer(last) != manifest.DescribeIssuer(info.Issuer):
 			r.addGap("issuer %s had been changed since the backup, and may now accept keys or tenants that it had lost: put it again", id)
 		case r.hasWithdrawnKey(info):
-			r.addGap("issuer %s trusts a signing key that its provider had withdrawn, until a keeper can fetch its keys: put it with --jwks meanwhile", id)
+			r.addGap("issuer %s may trust a signing key that its provider had withdrawn, until a keeper can fetch its keys: put it with --jwks meanwhile", id)
 		}
 	}
 	return r.save(ctx, changes)
@@ -83,5 +83,7 @@ func (r *replayer) deleteIssuers(ctx context.Context) error {
 
 func (t *Trail) hasWithdrawnKey(present *v1.IssuerInfo) bool {
 	last, wasFetched := t.fetchedKeys[present.Issuer.GetId()]
-	return wasFetched && slices.ContainsFunc(present.Keys, func(name string) bool { return !strings.Contains(", "+last+", ", ", "+name+", ") })
+	isGone := func(name string) bool { return !strings.Contains(", "+last+", ", ", "+name+", ") }
+	mayHaveKeptItsName := present.FetchError != ""
+	return wasFetched && (mayHaveKeptItsName || slices.ContainsFunc(present.Keys, isGone))
 }

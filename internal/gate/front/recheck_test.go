@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/internal/policy"
+	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 const suspend = `{"suspendTenant": {"id": "acme"}}`
@@ -114,5 +115,28 @@ func TestADownloadOutlastsAnExpiryAndNothingElse(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestAnEndedSessionGetsNoDownloadThoughItHasAlsoExpired(t *testing.T) {
+	t.Parallel()
+	if knownbug.MayShow(t, "TN7", "the download was whole") { // on a busy machine the session may expire before the call
+		return
+	}
+	endSession := make(chan func(), 1)
+	s := before(t, func(w http.ResponseWriter, _ *http.Request) {
+		(<-endSession)()
+		time.Sleep(briefLife)
+		w.Header().Set("Content-Length", "40000")
+		for range 2 {
+			io.WriteString(w, strings.Repeat("x", 20_000))
+			http.NewResponseController(w).Flush()
+			time.Sleep(2 * time.Second)
+		}
+	}, nil)
+	_, session := briefCredentials["session"](s)
+	endSession <- func() { s.get("/v1/sessions", bearer, "X-Forwarded-Method: DELETE", "Tollgate-Session: "+session) }
+	if got, _ := io.ReadAll(s.visit("GET /", bearer, "Tollgate-Session: "+session).answer.Body); len(got) == 40_000 {
+		t.Error("the download was whole")
 	}
 }

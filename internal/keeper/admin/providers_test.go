@@ -196,3 +196,13 @@ func TestSparingAStrangerUndoesNoOtherRevocation(t *testing.T) {
 		}
 	})
 }
+
+func TestAReplayedRevocationSparesNobody(t *testing.T) {
+	inTrial(t, func(t trial) {
+		own, other := newLogin("https://shared.example"), newLogin("https://shared.example")
+		t.edit("%s, %s", own.put("main", "acme"), other.put("eu", "globex"))
+		if t.edit(`{"revokeJwt": {"issuer": "main", "iss": %q, "subject": "alice"}}`, own.iss); t.allows(other.token(0, "eu")) {
+			t.Error("it spares a key by the issuers of the backup")
+		}
+	})
+}

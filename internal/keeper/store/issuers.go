@@ -151,7 +151,7 @@ func (t *txn) writeIssuers(author *nodev1.Author, e *nodev1.Edit, u *nodev1.Upda
 		}
 		if r := c.GetRevokeJwt(); r != nil {
 			var strangers *namesakes
-			if maySpare && cmp.Or(r.Iss, issOf[id]) == issOf[id] {
+			if isReplayed := r.Iss != ""; maySpare && !isReplayed { // today's strangers may have been kin when it was first made
 				strangers = &others
 			}
 			t.revokeJWT(author, r, issOf[id], strangers, u)
