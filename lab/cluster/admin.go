@@ -170,7 +170,7 @@ func (c *Cluster) changeMember(ctx context.Context, f Fault) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	for {
+	for isRepeat := false; ; isRepeat = true {
 		leader, err := c.Leader(ctx)
 		if err != nil {
 			return err
@@ -180,7 +180,7 @@ func (c *Cluster) changeMember(ctx context.Context, f Fault) error {
 			_, err = admin.PromoteMember(ctx, connect.NewRequest(&tollgatev1.PromoteMemberRequest{Name: k.Name}))
 		case Remove:
 			_, err = admin.RemoveMember(ctx, connect.NewRequest(&tollgatev1.RemoveMemberRequest{Name: k.Name}))
-			if connect.CodeOf(err) == connect.CodeNotFound { // an earlier try has taken effect
+			if isRepeat && connect.CodeOf(err) == connect.CodeNotFound { // an earlier try has taken effect
 				return nil
 			}
 		default:

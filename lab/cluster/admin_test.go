@@ -24,7 +24,7 @@ type slowKeeper struct {
 }
 
 func (*slowKeeper) Status(context.Context, *connect.Request[tollgatev1.StatusRequest]) (*connect.Response[tollgatev1.StatusResponse], error) {
-	return connect.NewResponse(&tollgatev1.StatusResponse{Current: true, Keepers: []*tollgatev1.KeeperStatus{{Name: "a/keeper-0", Standing: "current"}}}), nil
+	return connect.NewResponse(&tollgatev1.StatusResponse{Current: true, Keepers: []*tollgatev1.KeeperStatus{{Name: "a/keeper-0", Standing: "current", Leader: "a/keeper-0"}}}), nil
 }
 
 func (k *slowKeeper) AddMember(_ context.Context, r *connect.Request[tollgatev1.AddMemberRequest]) (*connect.Response[tollgatev1.AddMemberResponse], error) {
@@ -38,20 +38,46 @@ func (k *slowKeeper) AddMember(_ context.Context, r *connect.Request[tollgatev1.
 	return connect.NewResponse(new(tollgatev1.AddMemberResponse)), nil
 }
 
-func TestNewKeepersBecomeMembersOfASlowCluster(t *testing.T) {
-	slow := new(slowKeeper)
+// RemoveMember takes effect, but never in time to say so.
+func (k *slowKeeper) RemoveMember(_ context.Context, r *connect.Request[tollgatev1.RemoveMemberRequest]) (*connect.Response[tollgatev1.RemoveMemberResponse], error) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	i := slices.Index(k.members, r.Msg.Name)
+	if i < 0 {
+		return nil, connect.NewError(connect.CodeNotFound, errors.New("no such member"))
+	}
+	k.members = slices.Delete(k.members, i, i+1)
+	return nil, connect.NewError(connect.CodeUnavailable, errors.New("the outcome is unknown"))
+}
+
+// clusterOf returns a cluster of three keepers, for all of which one answers.
+func clusterOf(t *testing.T, slow *slowKeeper) *Cluster {
 	_, handler := tollgatev1connect.NewAdminServiceHandler(slow)
 	server := httptest.NewUnstartedServer(handler)
 	server.Config.Protocols = new(http.Protocols)
 	server.Config.Protocols.SetUnencryptedHTTP2(true)
 	server.Start()
-	defer server.Close()
+	t.Cleanup(server.Close)
 	var region Region
 	for _, name := range []string{"a/keeper-0", "a/keeper-1", "a/keeper-2"} {
 		region.Keepers = append(region.Keepers, Keeper{Node: Node{Name: name}, Admin: server.URL})
 	}
+	return &Cluster{Regions: []Region{region}}
+}
 
-	err := (&Cluster{Regions: []Region{region}}).enroll(t.Context())
+func TestOnlyARepeatedRemovalMayFindNoMember(t *testing.T) {
+	c, removal := clusterOf(t, &slowKeeper{members: []string{"a/keeper-1"}}), Fault{Verb: Remove, Target: "a/keeper-1"}
+	if err := c.changeMember(t.Context(), removal); err != nil {
+		t.Errorf("a removal whose first try took effect got %v", err)
+	}
+	if err := c.changeMember(t.Context(), removal); connect.CodeOf(err) != connect.CodeNotFound {
+		t.Errorf("the removal of a keeper that was no member got %v", err)
+	}
+}
+
+func TestNewKeepersBecomeMembersOfASlowCluster(t *testing.T) {
+	slow := new(slowKeeper)
+	err := clusterOf(t, slow).enroll(t.Context())
 	slow.mu.Lock()
 	defer slow.mu.Unlock()
 	if want := []string{"a/keeper-1", "a/keeper-2"}; err != nil || !slices.Equal(slow.members, want) {

@@ -14,6 +14,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -41,8 +42,8 @@ var crash = regexp.MustCompile(`(?m)WARNING: DATA RACE|^(panic|fatal error): .*`
 
 // crashedOtherwise reports whether a test's output has a crash that is not itself the symptom.
 func crashedOtherwise(out []byte, symptom string) bool {
-	line := crash.Find(out)
-	return line != nil && !regexp.MustCompile(symptom).Match(line)
+	isSymptom := regexp.MustCompile(symptom).Match
+	return slices.ContainsFunc(crash.FindAll(out, -1), func(line []byte) bool { return !isSymptom(line) })
 }
 
 // reporter is the part of testing.T that expect needs.

@@ -25,6 +25,7 @@ func TestOnlyTheNamedFailureIsExpected(t *testing.T) {
 		{"something else fails", func(t *testing.T) { t.Fatal("no cluster") }, false, false},
 		{"a panic follows the bug", func(t *testing.T) { t.Error("it went back"); panic("no cluster") }, true, false},
 		{"the bug is a panic", func(*testing.T) { panic("it went back") }, true, true},
+		{"a race follows that panic", func(t *testing.T) { os.Stdout.WriteString("panic: it went back\nWARNING: DATA RACE\n"); t.Fail() }, true, false},
 		{"the test skips itself", func(t *testing.T) { t.Skip("it went back") }, false, false},
 	} {
 		t.Run(c.name, func(t *testing.T) {
