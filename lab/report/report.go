@@ -287,6 +287,9 @@ func (r *run) judge() {
 			warn("The lab may not use real-time priority, so the machine's pauses include the witness's waits for a core.")
 		}
 	}
+	if verdict.UnexplainedAllows > 0 {
+		fail("%d allows were wrong under every outcome of the unacknowledged changes that the verifier had time to try", verdict.UnexplainedAllows)
+	}
 	if verdict.Unjudged > 0 {
 		warn("%d answers were not judged, because they hung on too many changes of unknown outcome.", verdict.Unjudged)
 	}

@@ -105,6 +105,16 @@ func TestWhatFailsARun(t *testing.T) {
 	}
 }
 
+func TestAnAllowThatNothingExplainsFailsARun(t *testing.T) {
+	for unexplained, passes := range map[int64]bool{0: true, 1: false} {
+		in := input(t, 0, "[]")
+		in.Verdict.Unjudged, in.Verdict.UnexplainedAllows = 1, unexplained
+		if r := build(t, in); r.Passed != passes {
+			t.Errorf("with %d, passed is %v: %q", unexplained, r.Passed, r.Failures)
+		}
+	}
+}
+
 func TestARunOnAFaultyMachineIsVoidAndEndsWithWhy(t *testing.T) {
 	in := input(t, 0, "[]")
 	in.Machines = []host.Condition{{}, {ClockStep: -3 * time.Second}}

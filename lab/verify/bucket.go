@@ -43,8 +43,9 @@ func (v *verifier) bucketTerms(t *tenant, n *namedLimit, l *ledger, from, to int
 	return most
 }
 
-// checkSpans holds every span to the burst plus the refill. It checks each stretch between edits by the terms of
-// that stretch, and then the whole run by the highest. A span with an edit in it may have two seconds' refill more.
+// checkSpans holds every span to the burst plus the refill. It checks each stretch between edits by its own terms,
+// each few neighbours together by the highest of theirs, and then the whole run.
+// A span with an edit in it may have two seconds' refill more.
 func (v *verifier) checkSpans(t *tenant, n *namedLimit, l *ledger, all []allow, whose func() string) {
 	slices.SortFunc(all, func(a, b allow) int { return cmp.Compare(a.sent, b.sent) })
 	var stretches [][]allow
@@ -58,10 +59,7 @@ func (v *verifier) checkSpans(t *tenant, n *namedLimit, l *ledger, all []allow, 
 			stretches, last = append(stretches, []allow{a}), terms
 		}
 	}
-	if len(stretches) > 1 {
-		stretches = append(stretches, all)
-	}
-	for _, allows := range stretches {
+	for _, allows := range withNeighbours(stretches, all) {
 		end := slices.MaxFunc(allows, func(a, b allow) int { return cmp.Compare(a.answered, b.answered) }).answered
 		terms := v.bucketTerms(t, n, l, allows[0].sent, end)
 		most := terms.burst + terms.rate*2*float64(v.setup.ClockError)
@@ -79,6 +77,25 @@ func (v *verifier) checkSpans(t *tenant, n *namedLimit, l *ledger, all []allow, 
 			return
 		}
 	}
+}
+
+// withNeighbours returns the stretches into which all allows are divided, each two and each three in a row, and the whole.
+// Three cover an edit: the time before it, that in which either terms may hold, and the time after it.
+func withNeighbours(stretches [][]allow, all []allow) (runs [][]allow) {
+	const most = 3
+	from := 0
+	for i, first := range stretches {
+		to := from
+		for _, next := range stretches[i:min(i+most, len(stretches))] {
+			to += len(next)
+			runs = append(runs, all[from:to])
+		}
+		from += len(first)
+	}
+	if len(stretches) > most {
+		runs = append(runs, all)
+	}
+	return runs
 }
 
 // fullestSpan finds the span whose allows exceed its refill by most. An allow counts if it was both sent and

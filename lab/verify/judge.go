@@ -176,6 +176,9 @@ func (j *judge) checkAnswer(c *record.Call, s *session) {
 		if n == maxWorlds {
 			if j.tally.Unjudged++; c.Status == 200 {
 				j.tally.unjudgedAllows++
+				if len(right) == 0 {
+					j.tally.UnexplainedAllows++
+				}
 			}
 			return
 		}
@@ -284,6 +287,7 @@ func (j *judge) finish(r *Report) {
 	r.WrongAllows += t.WrongAllows
 	r.WrongRefusals += t.WrongRefusals
 	r.Unjudged += t.Unjudged
+	r.UnexplainedAllows += t.UnexplainedAllows
 	r.unjudgedAllows += t.unjudgedAllows
 	r.Revocation.Calls += t.Revocation.Calls
 	r.Revocation.Allows += t.Revocation.Allows

@@ -93,6 +93,14 @@ func TestPlansMonthsAndBuckets(t *testing.T) {
 			h.allows(20, 2000, 2, 2)
 			h.allows(pick(good, 5, 6), 30_000, 2, 30)
 		},
+		"a later raise excuses no refill by an edit": func(h *hand, good bool) {
+			h.initially(putLimit("api", 1, 1, burst(20)))
+			h.allows(20, 500, 1, 0)
+			h.change(3000, 2, putLimit("api", 1, 1, burst(21)))
+			h.allows(pick(good, 7, 20), 7500, 2, 7)
+			h.change(60_000, 3, putLimit("api", 1, 1, burst(1000)))
+			h.allows(1, 70_000, 3, 70)
+		},
 		"an edit does not refill a bucket": func(h *hand, good bool) {
 			h.initially(putLimit("api", 1, 1, burst(20)))
 			h.allows(20, 500, 1, 0)

@@ -40,7 +40,9 @@ type Report struct {
 	// verifier gave up on them.
 	Unjudged       int64 `json:"unjudged"`
 	unjudgedAllows int64
-	UnknownChanges int `json:"unknown_changes"`
+	// UnexplainedAllows are the unjudged ones that were wrong under every combination that was tried. They fail a run.
+	UnexplainedAllows int64 `json:"unexplained_allows"`
+	UnknownChanges    int   `json:"unknown_changes"`
 
 	Admission Admission            `json:"admission"`
 	ByWindow  map[int64]Admission  `json:"admission_by_window"` // by length in seconds; a call counts under its shortest
