@@ -564,7 +564,6 @@ func (c *checker) judgeLimits() {
 type counts struct {
 	most  []*Event
 	whole []*Event // the calls that no crash of their gate excuses
-	owed  int
 	last  int64
 }
 
@@ -604,13 +603,7 @@ func (c *checker) judgeBills() {
 			if e.Status == status || e.Status == 0 && e.Reason != "unsent" && possible {
 				n.most = append(n.most, e)
 			}
-			if e.Status != status || c.struck(e.Node, e.Sent, e.Got+15*second, "kill") {
-				continue
-			}
-			if lostDisk := c.struck("any keeper", e.Sent, e.Got+45*second, "wipe", "restore", "spoil"); !lostDisk {
-				n.owed++
-			}
-			if !c.struck(e.Node, e.Sent, 1<<62, "old-copy", "damage") {
+			if e.Status == status && !c.struck(e.Node, e.Sent, e.Got+15*second, "kill", "damage") {
 				n.whole = append(n.whole, e)
 			}
 		}
@@ -639,7 +632,7 @@ func (c *checker) judgeBillsOfOneKind(sent map[string]*counts, bills, finals []*
 		c.test("D55 all keepers agree at the end", maps.Equal(e.Bill, final), 0, "", finals[0], e)
 	}
 	for t, n := range sent {
-		c.test("D52 D53 the last bill has every call that no crash excuses", final[t] >= n.owed, float64(n.owed-final[t]), fmt.Sprint(t, " ending ", clock(n.last), " has ", final[t], " of ", n.owed))
+		c.test("D52 D53 the last bill has every call that no crash excuses", final[t] >= len(n.whole), float64(len(n.whole)-final[t]), fmt.Sprint(t, " ending ", clock(n.last), " has ", final[t], " of ", len(n.whole)))
 	}
 	bills = append(bills, finals...)
 	shown := map[string]int64{} // since when some bill has shown a tenant's final count

@@ -154,10 +154,13 @@ func TestAKillExcusesOnlyWhatItsGateCanHaveHeld(t *testing.T) {
 	call := func(node string, at int64) *Event { return &Event{Node: node, Sent: at * second, Got: at * second} }
 	calls := []*Event{call("eu-west/gate-0", 10), call("eu-west/gate-0", 90), call("eu-west/gate-1", 90), call("eu-west/gate-0", 110)}
 	for _, test := range []struct {
-		killed     string
-		span, want int64
-	}{{"eu-west/gate-0", hour, 31}, {"eu-west", hour, limit}, {"eu-west/gate-0", hour / 2, limit}} {
-		c := &checker{by: map[string][]*Event{"fault": {{Reason: "kill", Node: test.killed, Sent: 100 * second, Got: 100 * second}}}}
+		killed, paused string
+		span, want     int64
+	}{
+		{"eu-west/gate-0", "us-east/keeper-0", hour, 31}, {"eu-west/gate-0", "eu-west/keeper-0", hour, limit},
+		{"eu-west", "us-east/gate-0", hour, limit}, {"eu-west/gate-0", "us-east/gate-0", hour / 2, limit},
+	} {
+		c := &checker{by: map[string][]*Event{"fault": {{Reason: "save", Node: "all"}, {Reason: "pause", Node: test.paused}, {Reason: "kill", Node: test.killed, Sent: 100 * second, Got: 100 * second}}}}
 		if got := c.mostForfeited(calls, limit, 0, test.span, 200*second); got != test.want {
 			t.Errorf("%+v: got %d", test, got)
 		}

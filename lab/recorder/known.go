@@ -62,7 +62,15 @@ func (b *book) comingLimit(edition int, by int64) (limit int64) {
 func (c *checker) mostForfeited(calls []*Event, limit, start, span, by int64) int64 {
 	const brokeredFrom, seatsPercent, earnedFor = 3600 * second, 3, 30 * second
 	from := start - 10*second
-	mayHaveHarmedABroker := func(f *Event) bool { return f.Sent <= by && !strings.Contains(f.Node, "/gate") }
+	mayHaveHarmedABroker := func(f *Event) bool {
+		lostAGate := func(kill *Event) bool {
+			tookGates := kill.Reason == "kill" && !strings.Contains(kill.Node, "/keeper")
+			return tookGates && kill.Got >= from && kill.Sent <= by && strings.Contains(f.Node, regionOf(kill.Node))
+		}
+		reachesAll := f.Node == "all" || f.Reason == "wipe" || f.Reason == "restore" // lost disks can close every window
+		isHarm := f.Sent <= by && f.Reason != "save" && !strings.Contains(f.Node, "/gate")
+		return isHarm && (reachesAll || slices.ContainsFunc(c.by["fault"], lostAGate))
+	}
 	if span < brokeredFrom || slices.ContainsFunc(c.by["fault"], mayHaveHarmedABroker) || c.struck("any gate", from, by, "spoilt-units") {
 		return limit
 	}
