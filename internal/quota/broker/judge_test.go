@@ -68,6 +68,8 @@ type windowRecord struct {
 	// booked is by how much the log has raised each region's Moved and Lost alike, to spread a loss. That is no transfer.
 	// shownLost is each region's Lost after the last entry.
 	booked, shownLost [account.MaxRegions]int64
+	// beganAfresh is set once a reopening has given the whole window again, which no lowering takes back.
+	beganAfresh bool
 	// reopenedIn is the entry in which an operator last reopened it. givenBack is what had been lost when it last began afresh.
 	reopenedIn int
 	givenBack  int64
@@ -136,8 +138,9 @@ func (w *world) checkBound(k tenantWindow, r *windowRecord, cost int64) {
 	if most := w.highest(k.tenant, r.firstCall.Add(-2*time.Second)) + r.granted + r.grantedEarlier; r.allowed > most {
 		w.Fatalf("overspent: tenant %d was allowed %d units of a window whose limit was never over %d", k.tenant, r.allowed, most)
 	}
+	grantsOnlyReplace := w.judgesGrants || w.restoredIn == 0 && !r.beganAfresh
 	for _, a := range w.afterLowering {
-		if a.tenantWindow == k && w.now() >= a.from && r.granted+r.grantedEarlier > 0 && w.judgesGrants {
+		if a.tenantWindow == k && w.now() >= a.from && r.granted+r.grantedEarlier > 0 && grantsOnlyReplace {
 			if a.spent += cost; a.spent > a.most+w.grantedUnder(k, a.most) {
 				w.Fatalf("overspent: tenant %d was allowed %d more units, from 5 s after its limit was lowered to %d, with a grant of %d", k.tenant, a.spent, a.most, w.grantedUnder(k, a.most))
 			}
@@ -210,6 +213,7 @@ func (w *world) noteReopened(tenant int, afresh bool) {
 	a, r := long.Account(w.policy().limits[tenant].account), w.record(tenant, window)
 	r.reopenedIn = len(w.entries) - 1
 	if afresh {
+		r.beganAfresh = true
 		r.givenBack = r.lost
 		clear(r.lostBlindly[:])
 	}

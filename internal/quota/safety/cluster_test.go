@@ -468,6 +468,24 @@ func (g *gate) call(name, calls int) (allowed int) {
 			break
 		}
 	}
+	g.judgeAllows(name, allowed)
+	return allowed
+}
+
+// callAfterWaiting is the last try of a call that has waited for a neighbour.
+func (g *gate) callAfterWaiting(name int) grant.Outcome {
+	g.t.Helper()
+	var bill grant.Bill
+	if g.Table.Charge([]uint32{g.limits[name].account}, g.Now(), false, &bill); bill.Outcome == grant.Paid {
+		g.judgeAllows(name, 1)
+	}
+	return bill.Outcome
+}
+
+// judgeAllows fails the test if the calls that a gate has just allowed overspend a window.
+func (g *gate) judgeAllows(name, allowed int) {
+	g.t.Helper()
+	l := g.log[g.index].limits[name]
 	g.checkEnforced(name, int64(allowed)*l.cost)
 	if g.checkBooks(); !l.shadow {
 		g.count("named", g.named, window{name, periods[name].At(g.now.Add(g.skew)).Start}, int64(allowed)*l.cost)
@@ -475,7 +493,6 @@ func (g *gate) call(name, calls int) (allowed int) {
 	if !l.shadow && g.skew.Abs() < tolerance {
 		g.count("true", g.timed, window{name, periods[name].At(g.now).Start}, int64(allowed)*l.cost)
 	}
-	return allowed
 }
 
 // count holds a window to the highest limit that had not been replaced 2 s before the window began.

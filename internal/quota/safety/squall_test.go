@@ -133,10 +133,9 @@ func (s *squall) call(g *gate) {
 	}
 	allowed := g.call(perMinute, calls)
 	if allowed < calls {
-		var bill grant.Bill
-		if g.Table.Charge([]uint32{1}, g.Now(), false, &bill); bill.Outcome == grant.Paid {
+		if outcome := g.callAfterWaiting(perMinute); outcome == grant.Paid {
 			allowed++
-		} else if bill.Outcome == grant.Reached && g.index >= s.edited && s.told == "" {
+		} else if outcome == grant.Reached && g.index >= s.edited && s.told == "" {
 			s.spent, allowed = s.spent+allowed, 0
 			s.told = fmt.Sprintf("%s said limit_reached at %d of %d, at %v", g.name, s.spent, units, s.now.Sub(midnight))
 			s.note("%s says limit_reached", g.name)

@@ -364,13 +364,11 @@ func (w *weather) callAt(g *gate, calls int) {
 	if g.Now().Mono >= g.lease.Until() || w.now == w.edge { // a call at the edge is charged to both windows
 		return
 	}
-	before, allowed := w.spent, g.call(perHalfHour, calls)
+	allowed := g.call(perHalfHour, calls)
 	if allowed < calls {
-		// This is the call that has waited for a neighbour.
-		var bill grant.Bill
-		if g.Table.Charge([]uint32{1}, g.Now(), false, &bill); bill.Outcome == grant.Paid {
+		if outcome := g.callAfterWaiting(perHalfHour); outcome == grant.Paid {
 			allowed++
-		} else if bill.Outcome == grant.Reached && g.index >= w.edited && w.told == "" {
+		} else if outcome == grant.Reached && g.index >= w.edited && w.told == "" {
 			w.spent, allowed = w.spent+allowed, 0
 			w.told = fmt.Sprintf("%s said limit_reached at %d of %d, at %v", g.name, w.spent, w.limits[perHalfHour].units, w.now.Sub(midnight))
 			w.note("%s says limit_reached", g.name)
@@ -379,17 +377,7 @@ func (w *weather) callAt(g *gate, calls int) {
 	if allowed > 0 && w.told != "" && int64(w.spent) < w.limits[perHalfHour].units && w.wrong == "" {
 		w.wrong = fmt.Sprintf("%s, and %s allowed a call at %v", w.told, g.name, w.now.Sub(midnight))
 	}
-	if w.spent += allowed; w.spent > before && int64(w.spent) > w.highest() {
-		w.wrong = fmt.Sprintf("overspent: %s took the window to %d, and its limit was never over %d", g.name, w.spent, w.highest())
-	}
-}
-
-// highest returns the highest that the limit has been.
-func (w *weather) highest() (units int64) {
-	for _, e := range w.log {
-		units = max(units, e.limits[perHalfHour].units)
-	}
-	return units
+	w.spent += allowed
 }
 
 func (w *weather) wait(d time.Duration) {
