@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tollgate/tollgate/api/batch"
+	"github.com/tollgate/tollgate/internal/gate/front/overload"
 )
 
 // scripted returns a gate whose answers come from a function, with no network between.
@@ -159,4 +160,26 @@ func TestShareEmptyIsRetriedWhenItsUnitsShouldHaveCome(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The gate sheds what a real one does in a flood of dead keys: all but the good key, and what it takes for the test of a token.
+func TestAFloodOfDeadKeysDoesNotRefuseACallWithAnOlderToken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		flooded := func(call *batch.Call) batch.Answer {
+			caller := overload.Call{Key: call.Key, BadCredential: call.BadCredential, HasToken: call.MinVersion != 0, HasHost: len(call.Host) > 0}
+			if isProbe := string(caller.Credential()) != string(call.Key); isProbe {
+				return batch.Answer{Reason: batch.KeyUnknown, Version: 10}
+			} else if string(call.Key) != "good" {
+				return batch.Answer{Reason: batch.Overloaded}
+			}
+			return batch.Answer{Reason: batch.Allowed, Version: 10}
+		}
+		for _, token := range []uint64{0, 5} { // the first is the control
+			c := &Client{gates: []*gate{scripted(t, flooded)}}
+			c.Observe(10)
+			if a, err := c.Check(t.Context(), Call{Key: "good", Host: "shop.example", MinVersion: token}); err != nil || !a.Allowed() {
+				t.Fatalf("with the token %d, a good key got %q (%v)", token, a.Reason, err)
+			}
+		}
+	})
 }

@@ -114,17 +114,23 @@ func (f front) wantRan(a answer) {
 	}
 }
 
-// advice matches the refusals of a config whose proxy cannot carry a call safely.
-var advice = regexp.MustCompile(`HAProxy cannot safely carry|Use Caddy 2\.11|Use HTTP/1\.1`)
+// The advice with which a config refuses an answer that its proxy cannot carry safely.
+const (
+	againstHints = "HAProxy cannot safely carry an answer that comes right after a 103"
+	newerCaddy   = "Use Caddy 2.11"
+	newerHTTP    = "Use HTTP/1.1"
+)
 
-func isAdvice(a answer) bool {
-	return a.status >= http.StatusInternalServerError && advice.MatchString(a.body) || advice.MatchString(a.Get("Warning"))
+// advises reports whether an answer is a refusal with some advice. That is a 502, or else an answer that was broken off and has
+// a warning, since nginx cannot change a status.
+func advises(a answer, advice string) bool {
+	return a.status == http.StatusBadGateway && strings.Contains(a.body, advice) || a.status == 0 && strings.Contains(a.Get("Warning"), advice)
 }
 
-// wantWhole wants the API's whole answer, but from the fronts that match a pattern, a refusal that says why.
-func (f front) wantWhole(a answer, refusedAt string) {
+// wantWhole wants the API's whole answer, but from the fronts that match a pattern, a refusal with some advice.
+func (f front) wantWhole(a answer, refusedAt, advice string) {
 	f.Helper()
-	if refuses := isAmong(f.name, refusedAt); refuses && !isAdvice(a) || !refuses && a.body != "first half, second half" {
+	if refuses := isAmong(f.name, refusedAt); refuses && !advises(a, advice) || !refuses && a.body != "first half, second half" {
 		f.Fatalf("a whole answer came as %d %q", a.status, a.body)
 	}
 }

@@ -33,8 +33,8 @@ var oddCalls = []oddCall{
 	{name: "a trailer claims a tenant", check: front.forgedTrailer, notAt: middlewares},
 	{name: "Connection names the version token", check: front.hiddenVersion},
 	{name: "an interim answer comes with the final one", check: front.earlyHints, notAt: middlewares + "|^nginx$"}, // 1.22 knows no 103
-	{name: "the API breaks its answer off", check: func(f front) { f.brokenAnswer("1.1", "^caddy$") }, notAt: "express"},
-	{name: "the API breaks its answer off in HTTP 1.0", check: func(f front) { f.brokenAnswer("1.0", othersCode) }, notAt: middlewares},
+	{name: "the API breaks its answer off", check: func(f front) { f.brokenAnswer("1.1", "^caddy$", newerCaddy) }, notAt: "express"},
+	{name: "the API breaks its answer off in HTTP 1.0", check: func(f front) { f.brokenAnswer("1.0", othersCode, newerHTTP) }, notAt: middlewares},
 	{
 		name: "the API accepts an upload and then reads it", check: func(f front) { f.acceptedUpload("queued") }, notAt: middlewares,
 		bug: "PX4", openAt: "caddy", symptom: "the API got only",
@@ -149,13 +149,13 @@ func (f front) hiddenVersion() {
 
 func (f front) earlyHints() {
 	for range 20 {
-		if a := f.open().say("GET /hints", f.head+"\r\n").hear(); f.name != "haproxy" || !isAdvice(a) {
-			f.wantWhole(a, "^caddy$")
+		if a := f.open().say("GET /hints", f.head+"\r\n").hear(); f.name != "haproxy" || !advises(a, againstHints) {
+			f.wantWhole(a, "^caddy$", newerCaddy)
 		}
 	}
 }
 
-func (f front) brokenAnswer(version, refusedAt string) {
+func (f front) brokenAnswer(version, refusedAt, advice string) {
 	get := func(path string) answer {
 		l := f.open()
 		fmt.Fprintf(l, "GET %s HTTP/%s\r\nHost: %s\r\n%s\r\n", path, version, l.host, f.head)
@@ -169,7 +169,7 @@ func (f front) brokenAnswer(version, refusedAt string) {
 		}
 		return answer{status: response.StatusCode, body: string(body)}
 	}
-	f.wantWhole(get("/whole"), refusedAt)
+	f.wantWhole(get("/whole"), refusedAt, advice)
 	if a := get("/cut"); a.status == http.StatusOK {
 		f.Errorf("half of an answer looked whole: %q", a.body)
 	}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 )
@@ -108,7 +109,7 @@ func TestAnAnswerThatTheAPIBrokeOffDoesNotLookWhole(t *testing.T) {
 			defer response.Body.Close()
 			return io.ReadAll(response.Body)
 		}
-		if got, err := download("/whole"); err != nil || !advice.Match(got) { // TestOneSettingPassesAnswersWithNoLength has it arrive
+		if got, err := download("/whole"); err != nil || !strings.Contains(string(got), newerHTTP) { // TestOneSettingPassesAnswersWithNoLength has it arrive
 			w.Fatalf("in place of a refusal, got %q, %v", got, err)
 		}
 		for range 20 {
@@ -138,7 +139,7 @@ func TestAnAnswerThatFollowsAnInterimOneIsWhole(t *testing.T) {
 			w.Fatalf("control: got %v", a)
 		}
 		for range 40 {
-			if a := p.open().say("POST /hints", smallBody).hear(); a.body != whole && !isAdvice(a) {
+			if a := p.open().say("POST /hints", smallBody).hear(); a.body != whole && !advises(a, againstHints) {
 				w.Fatalf("after a 103, the client got %d %q", a.status, a.body)
 			}
 		}

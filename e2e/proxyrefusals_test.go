@@ -107,7 +107,7 @@ func TestOneSettingPassesEarlyHints(t *testing.T) {
 	eachOf(t, "haproxy", func(w world, s shipped) {
 		p := s.passing("EARLY_HINTS").before(w, new(oddAPI).ServeHTTP)
 		for range 10 {
-			if a := p.open().say("GET /hints", "\r\n").hear(); isAdvice(a) {
+			if a := p.open().say("GET /hints", "\r\n").hear(); a.status >= http.StatusInternalServerError || a.Get("Warning") != "" {
 				w.Fatalf("got %v", a)
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/lab/knownbug"
 	"github.com/tollgate/tollgate/lab/virtual"
 )
 
@@ -61,5 +62,28 @@ func TestAKeeperThatIsCutOffDoesNotRejectAHomeThatItHasNotHeardOf(t *testing.T) 
 	t.Run("an old region", func(t *testing.T) { virtual.Test(t, func(t *testing.T) { play(t, "a") }) })
 	t.Run("a new region", func(t *testing.T) {
 		virtual.Test(t, func(t *testing.T) { play(t, "new") })
+	})
+}
+
+// A revocation times out, so the operator runs it again, and then makes a token of that name. The first try arrives after all.
+func TestALateTryOfARevocationSparesTheNextTokenOfThatName(t *testing.T) {
+	play := func(t *testing.T, arrives bool) {
+		const description, revocation = `{"name":"ci","role":"ROLE_ADMIN"}`, `{"name":"ci"}`
+		n := alone(t)
+		n.token(description)
+		must(t, n.call(root, "RevokeToken", revocation, nil))
+		next := n.token(description)
+		if arrives {
+			_ = n.call(root, "RevokeToken", revocation, nil) // nobody waits for its answer
+		}
+		if err := n.call(next, "ListTenants", `{}`, nil); err != nil {
+			t.Errorf("the new token gets %v", err)
+		}
+	}
+	knownbug.WithControl(t, func(t *testing.T, arrives bool) {
+		if arrives && knownbug.Shows(t, "LE5", "the new token gets 401") {
+			return
+		}
+		virtual.Test(t, func(t *testing.T) { play(t, arrives) })
 	})
 }

@@ -43,11 +43,12 @@ func TestALearntHomeOutlastsARestartAmidClumpsOfCalls(t *testing.T) {
 
 func TestABurstThatFitsItsRegionTakesNothingFromOthers(t *testing.T) {
 	knownbug.WithControl(t, func(t *testing.T, burstElsewhere bool) {
-		m := newMerchant(account.Terms{Period: 1, Limit: 400})
+		m, want := newMerchant(account.Terms{Period: 1, Limit: 400}), 50
 		if burstElsewhere {
 			m.mustPass(t, 0, 50)
+			want = 48 // the usual region is promised over half, so four others cannot have 50 each
 		}
 		m.rest(30 * time.Second)
-		m.mustPass(t, 1, 48) // the usual region is promised over half, which leaves each other 12%
+		m.mustPass(t, 1, want)
 	})
 }

@@ -36,6 +36,14 @@ func TestOpeningTheLogGivesUpOnAFullDisk(t *testing.T) {
 		_, _, err := openDisk(fs, "log", slog.Default())
 		t.Skip("the log did not stop, and gave", err)
 	}
+	withRoom := &crampedDisk{FS: vfs.NewMem()} // the control
+	fiveEntries(t, withRoom).close()
+	d, _, err := openDisk(withRoom, "log", quiet)
+	if err != nil {
+		t.Fatal(err)
+	}
+	d.close()
+
 	child := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")
 	child.Env = append(os.Environ(), inChild+"=1")
 	said, _ := child.CombinedOutput()

@@ -1,6 +1,6 @@
 # LE5: a late try undoes a later command
 
-**Fixed.**
+**Partly fixed.** An operator who runs the command again after `unknown`, and then makes a token of that name, can still lose it to the first try. `TestALateTryOfARevocationSparesTheNextTokenOfThatName`, in internal/keeper, is expected to fail.
 
 **Found by** an outside test that followed other tests' leads.
 

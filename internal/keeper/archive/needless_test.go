@@ -9,6 +9,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/usage"
+	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // These tests are about bills that are refused or doubted though no count is missing.
@@ -60,7 +61,7 @@ func TestABillLacksNothingOnceARetiredGateHasHandedOverItsCounts(t *testing.T) {
 
 // An operator who goes back keeps this folder. Release 0.1.0 takes a row with units for damage, and 0.2.0 must find the units.
 func TestSheetsSuitTheReleaseThatAClusterCanGoBackTo(t *testing.T) {
-	for _, formats := range [][]uint32{{10}, {9, 10}} {
+	play := func(t *testing.T, readsUnits bool, formats ...uint32) {
 		for _, isFresh := range []bool{false, true} {
 			r, counts := newRigInFormat8(t), usage.Counts{Allowed: 1, Extra: 5}
 			for _, format := range formats {
@@ -69,7 +70,7 @@ func TestSheetsSuitTheReleaseThatAClusterCanGoBackTo(t *testing.T) {
 			whole := usage.AppendRow(nil, "llm", counts)
 			r.enter(isFresh, &nodev1.UsagePart{Stream: 1, Number: 1, Hour: int64(r.hour()), Rows: whole})
 			r.expectBills("in this release", 1)
-			if len(formats) == 1 {
+			if !readsUnits {
 				counts.Extra = 0
 			}
 			files, _ := r.folder.since(0)
@@ -89,4 +90,12 @@ func TestSheetsSuitTheReleaseThatAClusterCanGoBackTo(t *testing.T) {
 			}
 		}
 	}
+	t.Run("0.1.0", func(t *testing.T) { play(t, false, 10) })
+	t.Run("0.2.0", func(t *testing.T) { play(t, true, 9, 10) })
+	t.Run("0.1.0 after format 9", func(t *testing.T) {
+		if knownbug.Shows(t, "OP4", "an older release reads") {
+			return
+		}
+		play(t, false, 9, 10)
+	})
 }

@@ -16,7 +16,7 @@ func TestRateLimitCountsCallsAtOtherGates(t *testing.T) {
 		w := newWorld(t, 1, day, 2, 1)
 		w.put(0, terms{limit: 1_000_000})
 		w.run(time.Second)
-		w.gates[0].allows(1)
+		w.gates[0].allows(1) // after a first burst the header is exact
 		w.run(time.Second)
 		w.gates[0].allows(99)
 		if w.run(5 * time.Second); !soon {
@@ -26,4 +26,15 @@ func TestRateLimitCountsCallsAtOtherGates(t *testing.T) {
 			t.Errorf("after 101 calls of 1,000,000, %d are said to remain", left)
 		}
 	})
+}
+
+func TestAFirstBurstPassesAndRateLimitCountsItAtOtherGates(t *testing.T) {
+	w := newWorld(t, 1, day, 2, 1)
+	w.put(0, terms{limit: 1_000_000})
+	w.run(time.Second)
+	allowed := w.gates[0].allows(100)
+	w.run(5 * time.Second)
+	if left := w.gates[1].ask(0).Lines[0].Remaining; allowed != 100 || left != 1_000_000-101 {
+		t.Errorf("%d of 100 calls were allowed, and after one more %d of 1,000,000 are said to remain", allowed, left)
+	}
 }

@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // These tests are about changes of members that meet a fault.
@@ -65,20 +66,24 @@ func TestAVoteDoesNotMoveToAStandbyThatIsDown(t *testing.T) {
 // With e dead, only one of b and c can give up its vote.
 func TestADemotionThatCannotBeCarriedOutLeavesNothingBehind(t *testing.T) {
 	t.Parallel()
-	play := func(t *testing.T, twoAtOnce bool) {
+	play := func(t *testing.T, twoAtOnce bool, votingRegions uint32) {
 		w := startChangingWorld(t, "a b c d e")
 		w.play("kill e", "run 5s")
 		if w.demote("a", "b"); twoAtOnce {
-			w.submit("a", &nodev1.Proposal{Kind: &nodev1.Proposal_DemoteRegion{DemoteRegion: "c"}, VotingRegions: 5})
+			w.submit("a", &nodev1.Proposal{Kind: &nodev1.Proposal_DemoteRegion{DemoteRegion: "c"}, VotingRegions: votingRegions})
 		}
 		w.play("run 10s")
 		w.demote("a", "e")
 		w.play("run 10s", "start e", "run 10s")
 		w.votersAre("a", "a c d")
 	}
-	t.Run("one", func(t *testing.T) { play(t, false) })
-	t.Run("two at once", func(t *testing.T) {
-		play(t, true)
+	t.Run("one", func(t *testing.T) { play(t, false, 5) })
+	t.Run("two at once", func(t *testing.T) { play(t, true, 5) })
+	t.Run("two at once before format 10", func(t *testing.T) {
+		if knownbug.Shows(t, "CO4", "the voters are a d e") {
+			return
+		}
+		play(t, true, 0)
 	})
 }
 
