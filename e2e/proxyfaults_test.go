@@ -109,7 +109,11 @@ func TestAnAnswerThatTheAPIBrokeOffDoesNotLookWhole(t *testing.T) {
 			defer response.Body.Close()
 			return io.ReadAll(response.Body)
 		}
-		if got, err := download("/whole"); err != nil || !strings.Contains(string(got), newerHTTP) { // TestOneSettingPassesAnswersWithNoLength has it arrive
+		advice := newerHTTP
+		if s.name == "caddy" {
+			advice = newerCaddy
+		}
+		if got, err := download("/whole"); err != nil || !strings.Contains(string(got), advice) { // TestOneSettingPassesAnswersWithNoLength has it arrive
 			w.Fatalf("in place of a refusal, got %q, %v", got, err)
 		}
 		for range 20 {
