@@ -88,7 +88,7 @@ Time that the host withholds is not idle, so that covers a busy host and a busy 
 ## Void runs
 
 In one sitting, four runs of full-size `plans` on two commits broke "sessions" and "same answer", and no record was kept. Eight runs in the next sitting broke nothing. Stepping the nodes' wall clocks without telling the verifier
-breaks the same promises, so we suspect the machine's clock, **and have not shown it.** The lab compared the clocks only at the end, and so missed a step that was undone, and it warned above the lines that people keep.
+breaks the same promises, [though the answers are right by the nodes' clock](../audits/excuses.md). So we suspect the machine's clock, **and without the records cannot prove it.** The lab compared the clocks only at the end, and so missed a step that was undone, and it warned above the lines that people keep.
 
 It now reads the wall clock and the free disk every 10 ms, from before the cluster starts. The wall clock is read between two readings of the monotonic one, since a stall between two readings would otherwise look like a step.
 If such a run breaks a promise again and is not void, the bug is ours.
