@@ -28,13 +28,12 @@ type Counter struct {
 	region   string
 	memory   memory
 
-	rota         atomic.Pointer[rota]       // of some deal that accounts has had
-	predecessors sync.Map                   // its keys are the stopped incarnations all of whose rows this gate has
-	endedEpoch   atomic.Uint64              // of the last parcel that was taken only in part, as of an earlier epoch
-	neighbours   atomic.Pointer[neighbours] // nil unless the gate's disk was of an ended epoch
-	inheriting   atomic.Bool                // see SetInheriting
-	senders      atomic.Int32               // see Expect
-	leaving      atomic.Bool                // see PrepareToLeave
+	rota         atomic.Pointer[rota] // of some deal that accounts has had
+	predecessors sync.Map             // its keys are the stopped incarnations all of whose rows this gate has
+	endedEpoch   atomic.Uint64        // of the last parcel that was taken only in part, as of an earlier epoch
+	inheriting   atomic.Bool          // see SetInheriting
+	senders      atomic.Int32         // see Expect
+	leaving      atomic.Bool          // see PrepareToLeave
 	stopped      atomic.Bool
 	// settled is a deal under which the gate has nothing to hand over, and will have nothing. It saves Heirs a look at every shard.
 	settled atomic.Pointer[ledger.Deal]

@@ -16,7 +16,7 @@ func (s *shard) enter(deal *ledger.Deal, now moment) {
 	old, ended := s.list(), s.epoch
 	s.epoch, s.clock, s.countsUntil, s.lastTaken = deal.Epoch, 0, 0, 0
 	s.known, s.tables, s.tabs, s.dropped, s.copying = nil, nil, nil, nil, nil
-	s.told = s.learnt
+	s.told, s.awaited = s.learnt, awaitedOf(s.awaited.message(now))
 	for _, t := range old {
 		if !outlivesEpoch(t.window, t.at, now) {
 			t.rows.free()
@@ -43,8 +43,10 @@ func keptUnder(doubter, ended uint64, deal *ledger.Deal) uint64 {
 }
 
 // takeFromEpoch takes the rows that a gate left on its disk in an epoch that has since ended.
-func (c *Counter) takeFromEpoch(s *shard, part *nodev1.SubjectShard, ended uint64, now moment) error {
-	s.endedInDoubt = spansOf(part).wholeFrom(moment(part.Clock)) // a shard's last part has the spans
+func (c *Counter) takeFromEpoch(s *shard, part *nodev1.SubjectShard, of *nodev1.SubjectParcel, now moment) error {
+	// A shard's last part has the spans, and any wait that an earlier restore began.
+	s.awaited = awaitedOf(part.Awaited).join(awaitedDisks{gates: int(of.Gates), countedUntil: spansOf(part).wholeFrom(moment(part.Clock))})
+	s.awaited.since = now
 	for _, list := range part.Rows {
 		if !outlivesEpoch(moment(list.Seconds)*second, moment(list.At), now) {
 			continue
@@ -53,7 +55,7 @@ func (c *Counter) takeFromEpoch(s *shard, part *nodev1.SubjectShard, ended uint6
 		}
 		id := idOf(list).limit()
 		if terms, exists := c.termsOf(id); exists && terms.Period == account.Period(list.Seconds) {
-			id.doubter = s.admitDoubter(keptUnder(list.Doubter, ended, c.accounts.Deal()))
+			id.doubter = s.admitDoubter(keptUnder(list.Doubter, of.Epoch, c.accounts.Deal()))
 			if err := c.takeList(s, id, list, s.clock); err != nil {
 				return err
 			}

@@ -342,6 +342,7 @@ func (sc *shardCopy) finish(part *nodev1.SubjectShard, deal *ledger.Deal) {
 			part.Known = append(part.Known, int64(max(known.from, wholeFrom)), int64(known.until))
 		}
 	}
+	part.Awaited = s.awaited.message(s.clock)
 	sc.whole, sc.learnt, s.copying = true, s.learnt, nil
 }
 
@@ -362,7 +363,7 @@ func (c *Counter) Bequeath(now clock.Instant, write func(*nodev1.SubjectParcel) 
 	c.Stop()
 	h := c.HandOver(0)
 	defer h.Close()
-	gates := len(c.listings(c.accounts.Deal(), momentOf(now)-stoppedTogether))
+	gates := len(listings(c.accounts.Deal(), c.region, momentOf(now)-stoppedTogether))
 	for p, _ := h.Next(now); p != nil; p, _ = h.Next(now) {
 		p.Gates = uint32(gates)
 		if err := write(p); err != nil {

@@ -159,12 +159,17 @@ func TestAReopeningGivesNothingAgainThoughAGateNeverReturns(t *testing.T) {
 }
 
 func TestAReopeningsWaitOutlastsARestart(t *testing.T) {
-	if knownbug.Shows(t, "TN1", "calls were paid of a spent day") {
-		return
-	}
 	r, ids, disks := spentAndRestored(t)
 	r.restart("eu/gate-0", disks[0])
 	r.run(10 * time.Second)
 	r.restart("eu/gate-0", r.gates[0].bequeath())
+	r.wantNothingMore(ids)
+}
+
+func TestAReopeningsWaitPassesToAGateWithNoDisk(t *testing.T) {
+	r, ids, disks := spentAndRestored(t)
+	r.restart("eu/gate-0", disks[0])
+	r.run(10 * time.Second)
+	r.start("eu/new")
 	r.wantNothingMore(ids)
 }

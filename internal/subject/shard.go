@@ -30,8 +30,7 @@ type shard struct {
 	doubters    []uint64             // includes that of every table
 	tabs        map[limitID][]*table // those among tables, by their bucket
 	dropped     map[limitID]moment   // rows of these limits from before these times did not fit, whatever known says
-	// endedInDoubt is doubtUntil, as the gate's disk had it of an epoch that has ended.
-	endedInDoubt moment
+	awaited     awaitedDisks
 
 	// learnt rises whenever known gains something that the next gate may lack. That gate has taken all up to told.
 	learnt, told uint64

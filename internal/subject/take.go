@@ -37,9 +37,6 @@ func (c *Counter) Take(p *nodev1.SubjectParcel, now clock.Instant) error {
 		return ErrEarly
 	}
 	defer c.settled.Store(nil)
-	if p.To == 0 && p.Epoch != c.accounts.Deal().Epoch && p.Gates > 1 {
-		c.neighbours.Store(&neighbours{gates: int(p.Gates), readAt: momentOf(now)})
-	}
 	for _, part := range p.Shards {
 		if part.Number >= account.Shards {
 			return errMalformed
@@ -65,7 +62,7 @@ func (c *Counter) takeShard(s *shard, part *nodev1.SubjectShard, of *nodev1.Subj
 	case c.accounts.Deal().Epoch != of.Epoch && of.To == 0:
 		c.endedEpoch.Store(of.Epoch)
 		c.advance(s, momentOf(now), now.Mono)
-		return c.takeFromEpoch(s, part, of.Epoch, momentOf(now))
+		return c.takeFromEpoch(s, part, of, momentOf(now))
 	case !c.isPresent(of.Epoch):
 		return errMisdirected
 	}
@@ -83,6 +80,7 @@ func (c *Counter) takeShard(s *shard, part *nodev1.SubjectShard, of *nodev1.Subj
 		}
 		s.lastTaken = s.clock
 	}
+	s.awaited = s.awaited.join(awaitedOf(part.Awaited))
 	if len(part.Known) > 0 {
 		c.takeKnown(s, part)
 	}
@@ -165,7 +163,8 @@ func isSound(part *nodev1.SubjectShard) bool {
 		isSoundDrop := list.DroppedUntil == 0 || !isAstray(list.DroppedUntil-1)
 		return !(isOneKind && isSoundTab && isSoundDrop) || isAstray(list.At) || len(list.Subjects) != len(list.Debts)
 	}
-	return len(part.Known)%2 == 0 && !slices.ContainsFunc(part.Known, isAstray) && !slices.ContainsFunc(part.Rows, isMalformed)
+	hasSoundTimes := len(part.Known)%2 == 0 && !slices.ContainsFunc(part.Known, isAstray) && !isAstray(part.Awaited.GetSince())
+	return hasSoundTimes && !slices.ContainsFunc(part.Rows, isMalformed)
 }
 
 // takeRows gives each subject the higher of two debts. Each charge was added to a debt that was no less than the subject's true one,

@@ -117,7 +117,9 @@ type SubjectShard struct {
 	Clock int64          `protobuf:"varint,2,opt,name=clock,proto3" json:"clock,omitempty"`
 	Rows  []*SubjectRows `protobuf:"bytes,3,rep,name=rows,proto3" json:"rows,omitempty"`
 	// The start and the end of each span of time whose every charge is in the rows that have been sent so far.
-	Known         []int64 `protobuf:"varint,4,rep,packed,name=known,proto3" json:"known,omitempty"`
+	Known []int64 `protobuf:"varint,4,rep,packed,name=known,proto3" json:"known,omitempty"`
+	// Only in a shard's last part, while it waits.
+	Awaited       *AwaitedDisks `protobuf:"bytes,5,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -180,6 +182,77 @@ func (x *SubjectShard) GetKnown() []int64 {
 	return nil
 }
 
+func (x *SubjectShard) GetAwaited() *AwaitedDisks {
+	if x != nil {
+		return x.Awaited
+	}
+	return nil
+}
+
+// After a restore, a shard waits for the counts that other gates of its region may have on their disks.
+type AwaitedDisks struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many gates the region had.
+	Gates uint32 `protobuf:"varint,1,opt,name=gates,proto3" json:"gates,omitempty"`
+	// They may have counted calls before this time.
+	CountedUntil int64 `protobuf:"varint,2,opt,name=counted_until,json=countedUntil,proto3" json:"counted_until,omitempty"`
+	// When the wait began.
+	Since         int64 `protobuf:"varint,3,opt,name=since,proto3" json:"since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AwaitedDisks) Reset() {
+	*x = AwaitedDisks{}
+	mi := &file_tollgate_node_v1_subject_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AwaitedDisks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AwaitedDisks) ProtoMessage() {}
+
+func (x *AwaitedDisks) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_subject_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AwaitedDisks.ProtoReflect.Descriptor instead.
+func (*AwaitedDisks) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_subject_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *AwaitedDisks) GetGates() uint32 {
+	if x != nil {
+		return x.Gates
+	}
+	return 0
+}
+
+func (x *AwaitedDisks) GetCountedUntil() int64 {
+	if x != nil {
+		return x.CountedUntil
+	}
+	return 0
+}
+
+func (x *AwaitedDisks) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
 // SubjectRows is some of the subjects of one limit.
 type SubjectRows struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -210,7 +283,7 @@ type SubjectRows struct {
 
 func (x *SubjectRows) Reset() {
 	*x = SubjectRows{}
-	mi := &file_tollgate_node_v1_subject_proto_msgTypes[2]
+	mi := &file_tollgate_node_v1_subject_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -222,7 +295,7 @@ func (x *SubjectRows) String() string {
 func (*SubjectRows) ProtoMessage() {}
 
 func (x *SubjectRows) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_subject_proto_msgTypes[2]
+	mi := &file_tollgate_node_v1_subject_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -235,7 +308,7 @@ func (x *SubjectRows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubjectRows.ProtoReflect.Descriptor instead.
 func (*SubjectRows) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_subject_proto_rawDescGZIP(), []int{2}
+	return file_tollgate_node_v1_subject_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SubjectRows) GetAccount() uint32 {
@@ -340,12 +413,17 @@ const file_tollgate_node_v1_subject_proto_rawDesc = "" +
 	"\x06shards\x18\x03 \x03(\v2\x1e.tollgate.node.v1.SubjectShardR\x06shards\x12\x18\n" +
 	"\astopped\x18\x04 \x01(\x06R\astopped\x12\x16\n" +
 	"\x06region\x18\x05 \x01(\tR\x06region\x12\x14\n" +
-	"\x05gates\x18\x06 \x01(\rR\x05gates\"\x85\x01\n" +
+	"\x05gates\x18\x06 \x01(\rR\x05gates\"\xbf\x01\n" +
 	"\fSubjectShard\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x121\n" +
 	"\x04rows\x18\x03 \x03(\v2\x1d.tollgate.node.v1.SubjectRowsR\x04rows\x12\x14\n" +
-	"\x05known\x18\x04 \x03(\x03R\x05known\"\xdc\x02\n" +
+	"\x05known\x18\x04 \x03(\x03R\x05known\x128\n" +
+	"\aawaited\x18\x05 \x01(\v2\x1e.tollgate.node.v1.AwaitedDisksR\aawaited\"_\n" +
+	"\fAwaitedDisks\x12\x14\n" +
+	"\x05gates\x18\x01 \x01(\rR\x05gates\x12#\n" +
+	"\rcounted_until\x18\x02 \x01(\x03R\fcountedUntil\x12\x14\n" +
+	"\x05since\x18\x03 \x01(\x03R\x05since\"\xdc\x02\n" +
 	"\vSubjectRows\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x18\n" +
 	"\acreated\x18\x02 \x01(\x04R\acreated\x12\x18\n" +
@@ -376,20 +454,22 @@ func file_tollgate_node_v1_subject_proto_rawDescGZIP() []byte {
 	return file_tollgate_node_v1_subject_proto_rawDescData
 }
 
-var file_tollgate_node_v1_subject_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_tollgate_node_v1_subject_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_tollgate_node_v1_subject_proto_goTypes = []any{
 	(*SubjectParcel)(nil), // 0: tollgate.node.v1.SubjectParcel
 	(*SubjectShard)(nil),  // 1: tollgate.node.v1.SubjectShard
-	(*SubjectRows)(nil),   // 2: tollgate.node.v1.SubjectRows
+	(*AwaitedDisks)(nil),  // 2: tollgate.node.v1.AwaitedDisks
+	(*SubjectRows)(nil),   // 3: tollgate.node.v1.SubjectRows
 }
 var file_tollgate_node_v1_subject_proto_depIdxs = []int32{
 	1, // 0: tollgate.node.v1.SubjectParcel.shards:type_name -> tollgate.node.v1.SubjectShard
-	2, // 1: tollgate.node.v1.SubjectShard.rows:type_name -> tollgate.node.v1.SubjectRows
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 1: tollgate.node.v1.SubjectShard.rows:type_name -> tollgate.node.v1.SubjectRows
+	2, // 2: tollgate.node.v1.SubjectShard.awaited:type_name -> tollgate.node.v1.AwaitedDisks
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_subject_proto_init() }
@@ -403,7 +483,7 @@ func file_tollgate_node_v1_subject_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_node_v1_subject_proto_rawDesc), len(file_tollgate_node_v1_subject_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
