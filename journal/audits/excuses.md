@@ -11,7 +11,7 @@
 | The shadow adversary had 15 more tries | Undone | It also calls gates that are not listed. 500 fresh histories passed. |
 | One stall could void a break of *local* | Narrowed | Only the overlap is taken off a call. Stalls must explain at least half of the calls. |
 | The recorder's known issues had no bound | Narrowed | In a long window, gates' kills excuse 3% and their last 30 s of calls. Only a unit test has met that bound. Short windows, buckets and runs with a lost disk or a fault of that region's keeper have none. |
-| The old checker's tests were deleted | Not reached | No full record is falsified in the suite. |
+| The old checker's tests were deleted | Narrowed | The suite falsifies a sample of a record of every client but the TypeScript one, and 168 of its 178 checks must fail more often. `lab/recorder/testdata/blind.txt` lists the other 10, of which only some have a handmade case. In the whole record, 166 of 186 were shown to fail. |
 | The broker's judge | Narrowed | Homes are kept by tenant, but not by window. `replaced` goes by the losses that the judge accepted. `writeOffCounts` is kept, since the log cannot know that a dead gate had no count. |
 | Two excuses for `limit_reached` | One narrowed | `stale` from a gate that has long had no lease is no charge. A retired region may still bring back a whole window, since the record lacks what it forfeited. |
 | Refusals after a stall | Narrowed | Repeats end after two minutes. `every` fails if all of a gate's answers are excused. `decided` fails if a denial follows a lack of units. The skips in `front` and `lab/load`, and the witness inside `front`'s process, were not reached. |

@@ -4,7 +4,6 @@ import (
 	"flag"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"slices"
 )
 
@@ -17,12 +16,12 @@ var doctorings = []func(*Event){
 	func(e *Event) { e.Status, e.Reason = 200, "" },
 	func(e *Event) { e.Status, e.Reason = 429, "limit_reached" },
 	func(e *Event) {
-		e.Status, e.Reason = 503, either("stale", "version_ahead", "session_ahead", "quota_unavailable")
+		e.Status, e.Reason = 503, oneFor(e, "stale", "version_ahead", "session_ahead", "quota_unavailable")
 	},
 	func(e *Event) {
-		e.Status, e.Reason = either(400, 401, 403, 500), either("session_invalid", "version_lost", "rule")
+		e.Status, e.Reason = oneFor(e, 400, 401, 403, 500), oneFor(e, "session_invalid", "version_lost", "rule")
 	},
-	func(e *Event) { e.Status = either(0, 201, 204) },
+	func(e *Event) { e.Status = oneFor(e, 0, 201, 204) },
 	func(e *Event) { e.Version /= 2 },
 	func(e *Event) { e.Version += min(e.Version, 1) },
 	func(e *Event) { e.Got += 20 * second },
@@ -39,12 +38,16 @@ var doctorings = []func(*Event){
 	},
 }
 
+// oneFor chooses by an event's microsecond, so that a record is falsified in the same way each time.
+func oneFor[T any](e *Event, choices ...T) T { return choices[e.Got%int64(len(choices))] }
+
 // These kinds of event say what the run did, and not what it was told.
 var setUp = []string{"run", "fault", "round", "proxy", "client", "finished", "lingering", "calm", "far"}
 
-func listBlindChecks(record []*Event) {
+// blindChecks returns the checks that fail no more often in any falsified copy of a record than in the record, and how many it has in all.
+func blindChecks(record []*Event) (names []string, all int) {
 	blind := examine(record).tallies
-	all := len(blind)
+	all = len(blind)
 	try := func(lies []*Event) {
 		defer func() {
 			if cause := recover(); cause != nil {
@@ -52,7 +55,7 @@ func listBlindChecks(record []*Event) {
 			}
 		}()
 		for name, t := range examine(lies).tallies {
-			if len(t.bad) > 0 {
+			if honest := blind[name]; honest != nil && len(t.bad) > len(honest.bad) {
 				delete(blind, name)
 			}
 		}
@@ -60,15 +63,20 @@ func listBlindChecks(record []*Event) {
 	for _, doctor := range doctorings {
 		copies := make([]*Event, len(record))
 		for i, e := range record {
-			if copies[i] = new(*e); rand.IntN(3) == 0 && !slices.Contains(setUp, e.Kind) || e.Kind == "expect" {
+			if copies[i] = new(*e); e.Sent%3 == 0 && !slices.Contains(setUp, e.Kind) || e.Kind == "expect" {
 				doctor(copies[i])
 			}
 		}
 		try(copies)
 	}
 	try(slices.Concat(record, where(record, func(e *Event) bool { return !slices.Contains(setUp, e.Kind) }))) // everything happened twice
+	return slices.Sorted(maps.Keys(blind)), all
+}
+
+func listBlindChecks(record []*Event) {
+	blind, all := blindChecks(record)
 	fmt.Printf("%d of %d checks were shown to fail. These were not:\n", all-len(blind), all)
-	for _, name := range slices.Sorted(maps.Keys(blind)) {
+	for _, name := range blind {
 		fmt.Println("   ", name)
 	}
 }

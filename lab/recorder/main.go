@@ -264,11 +264,15 @@ func main() {
 	}
 }
 
-func load(path string) (events []*Event) {
+func load(path string) []*Event {
 	f, err := os.Open(path)
 	must(err)
 	defer f.Close()
-	for d := json.NewDecoder(bufio.NewReader(f)); d.More(); {
+	return decodeEvents(f)
+}
+
+func decodeEvents(r io.Reader) (events []*Event) {
+	for d := json.NewDecoder(bufio.NewReader(r)); d.More(); {
 		e := new(Event)
 		must(d.Decode(e))
 		events = append(events, e)

@@ -84,6 +84,9 @@ func (c *checker) judgeWhys() {
 	}
 	for _, e := range where(c.by["why"], decided) {
 		call, register, shown := refusals[e.ID], "", ""
+		if call == nil { // which fails the next check
+			call = new(Event)
+		}
 		c.test("D48 any keeper gives a refusal's version, reason and key", e.Status == 200 && e.Version == call.Version && e.Reason == call.Reason && e.Values["key"] == keyID(call.Key), 0, "", call, e)
 		c.test("D48 causes come before the call, and later changes after it", !e.Failed, 0, "", call, e)
 		switch tenant := tenantOf(call.Key); {
