@@ -1,6 +1,6 @@
 # CL9: a WebSocket opened with no key behind the Express middleware
 
-**Fixed** for a middleware that an app or its routers use directly.
+**Fixed.**
 
 **Found by** an outside test of the clients.
 
@@ -11,8 +11,10 @@
 **Fix.** The client learns of each server at its first connection, through Node's diagnostics channel. If that serves an Express app, an upgrade first passes each of our middlewares that is mounted on its path (`upgrades.ts`).
 Waiting for the middleware's first plain call would have missed a WebSocket that came sooner. A listener that calls the middleware itself, as the manual had it do, is charged again only if it describes another call.
 
-**Tests.** `TestExpressServesOnlyWhatWasDecided/CL9`, and "an app's middleware decides the upgrades under its path, once".
+A mounted app is found through the closure that Express keeps it in (`express.ts`). Nothing can look inside any other function, so a middleware that no app shows decides all upgrades that no other does.
+We considered running the app's handlers on a copy of the upgrade, but one that answered early, as a cache does, would let the socket by.
 
-**Cost.** It reads Express's own list of layers. An app with public WebSockets under a guarded path must now say `webSockets: false`.
+**Tests.** `TestExpressServesOnlyWhatWasDecided/CL9`, "an app's middleware decides the upgrades under its path, once", and "a middleware … decides upgrades from the first" for six layouts. Those six also passed on Express 4.
 
-**What is left.** Nothing can look inside a function, so a wrapped middleware and a mounted app are not found, and an app behind Socket.IO [is found late](tj6-socket-io-hides-the-app.md). Guarding every server of the process would close sockets that were never behind Tollgate.
+**Cost.** It reads Express's own list of layers. An app with public WebSockets under a guarded path, or with a wrapped middleware, must now say `webSockets: false`.
+A wrapped middleware also guards the process's other Express servers, and until its first plain call, those with no Express app.

@@ -1,6 +1,6 @@
 # TJ2: WebSockets that followed the old recipe were refused, or charged twice
 
-**Fixed in part. The rest is an upgrade step.**
+**Fixed.**
 
 **Found by** an outside test of the fixes.
 
@@ -8,6 +8,9 @@
 
 **Cause.** Since [CL9's fix](cl9-websockets-pass-express.md), the app's guard comes before every listener.
 
-**Fix.** `describe` gets an empty body. The other two apps must set `webSockets: false`. Only running a listener shows whether it guards itself, and by then one that does not has opened the socket.
+**Fix.** `describe` gets an empty body. And the app's guards leave a server's upgrades alone if there is a guard that no app shows, and every listener has the recipe's `assignSocket` and `detachSocket` in its source.
+Running a listener would tell more surely, but by then one that does not guard itself has opened the socket.
 
-**Test.** The tester's script, which still fails for those two.
+**Test.** "a listener that follows the recipe is the only one to decide its upgrades".
+
+**Cost.** An app that has moved those steps to another function, or has another listener too, must still set `webSockets: false`.

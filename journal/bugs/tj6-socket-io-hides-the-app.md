@@ -1,6 +1,6 @@
 # TJ6: Socket.IO turned off the guard of a server's other WebSockets
 
-**Fixed from the app's first plain call.**
+**Fixed.**
 
 **Found by** an outside test of the fixes.
 
@@ -8,6 +8,8 @@
 
 **Cause.** Socket.IO replaces the server's listeners, so [the client](cl9-websockets-pass-express.md) found no app among them.
 
-**Fix.** The middleware also finds its app and server by the first request that reaches it. Before that, nothing links the two, so the manual gives such apps the recipe.
+**Fix.** The client notes a server's app before its listeners are removed. An earlier fix found the app only by its first plain call.
 
-**Test.** "an app behind another listener has its upgrades decided once it has been called", in `alone.test.ts`.
+**Test.** "a middleware behind Socket.IO decides upgrades from the first", in `alone.test.ts`.
+
+**Cost.** Importing the client wraps `listen` and `removeAllListeners` of Node's servers.

@@ -238,6 +238,11 @@ export class Gates {
     return Promise.any(tries).catch(() => []);
   }
 
+  /** Whether `close` has been called. */
+  get closed(): boolean {
+    return this.#gates.length === 0;
+  }
+
   /** Ends the connections. Calls in flight fail. */
   close(): void {
     for (const gate of this.#gates.splice(0)) {

@@ -3,7 +3,7 @@ import type { IncomingMessage, ServerResponse } from "node:http";
 import { isDeepStrictEqual } from "node:util";
 import { type Answer, type Call, type Gates, isPlainHost, ownRefusal, UnreachableError } from "./gates.js";
 import { OpenCalls } from "./opencalls.js";
-import { guardUpgrades, noteApp } from "./upgrades.js";
+import { guardUpgrades, noteCall } from "./upgrades.js";
 
 declare global {
   namespace Express {
@@ -60,7 +60,7 @@ const fold = (name: string) => name.toLowerCase().replace(/[^a-z0-9]/g, "-");
 export function middleware<R extends ServerRequest = ServerRequest>(gates: Gates, options: MiddlewareOptions<R> = {}) {
   const openCalls = new OpenCalls(gates);
   const admit = async (request: R, response: ServerResponse): Promise<boolean> => {
-    if (request.app && options.webSockets !== false) noteApp(request);
+    noteCall(guard, request);
     const earlier = allowedUpgrades.get(request);
     const headers = earlier?.headers ?? (request.upgrade ? { ...request.headersDistinct } : request.headersDistinct);
     const sent = readCall(request, headers, options.keyHeader);
@@ -80,7 +80,7 @@ export function middleware<R extends ServerRequest = ServerRequest>(gates: Gates
       (error) => fail(error instanceof Error ? error : new Error(String(error)), request, response, next), // to Express, a falsy error means go on
     );
   };
-  if (options.webSockets !== false) guardUpgrades(guard);
+  if (options.webSockets !== false) guardUpgrades(guard, gates);
   return guard;
 }
 
@@ -150,7 +150,7 @@ function respond(answer: Answer, request: ServerRequest, response: ServerRespons
   const hasCors = response.hasHeader("access-control-allow-origin"); // an earlier handler has said who may read the answer
   for (const [name, value] of Object.entries(answer.headers)) {
     if (value === undefined || !forCaller.test(name) || forApi.includes(name) || (hasCors && name.startsWith("access-control-"))) continue;
-    if (name.startsWith("ratelimit")) response.appendHeader(name, value); // beside those of the server's own limits
+    if (name.startsWith("ratelimit")) keepBeside(response, name, value);
     else response.setHeader(name, value);
   }
   if (!answer.allowed) {
@@ -175,8 +175,30 @@ function respond(answer: Answer, request: ServerRequest, response: ServerRespons
     request.rawHeaders.push(name, value);
   }
   dropTrailers(request);
+  if (request.method === "POST") pinMethod(request);
   request.tollgate = answer;
   return true;
+}
+
+/** Adds a header to those of the server's own limits, whether it has set them already or sets them later. */
+function keepBeside(response: ServerResponse, name: string, ours: string | string[]): void {
+  const { setHeader } = response.appendHeader(name, ours);
+  response.setHeader = (other, value) => {
+    const lost = other.toLowerCase() === name ? [ours].flat().filter((line) => !String(value).includes(line)) : [];
+    return setHeader.call(response, other, lost.length > 0 ? [...lost, ...[value].flat().map(String)] : value);
+  };
+}
+
+/** Fails a later handler that takes a POST for a method which no gate saw, as method-override does for a `_method` in the body. */
+function pinMethod(request: ServerRequest): void {
+  const query = new URLSearchParams((request.originalUrl ?? request.url)?.replace(/^[^?]*/, ""));
+  const decided = ["POST", ...query.getAll("_method").map((name) => name.toUpperCase())];
+  let method = request.method;
+  const set = (other: string) => {
+    if (!decided.includes(other.toUpperCase())) throw Object.assign(new Error("The call was decided as a POST. Put Tollgate's middleware after the handler that changes its method."), { status: 400 });
+    method = other;
+  };
+  Object.defineProperty(request, "method", { configurable: true, enumerable: true, get: () => method, set });
 }
 
 /** Trailers arrive after the decision, and a handler that merges them with the headers could be told a false tenant. */

@@ -3,16 +3,18 @@ import type { IncomingMessage, ServerResponse } from "node:http";
 import type { Socket } from "node:net";
 import { setTimeout as sleep } from "node:timers/promises";
 import { authorizationOf, type Call, type Gates } from "./gates.js";
+import { Hold } from "./hold.js";
 
 const verifyEveryMs = 500;
-/** How long a call goes on while no gate vouches for it, so that a gate's restart ends no stream. */
+/** How long a call's bytes are held back while no gate vouches for it, so that a gate's restart ends no stream. */
 const longestDoubtMs = 5000;
 /** A gate takes a body of 16 KiB. */
 const maxBodyBytes = (16 << 10) - "[]".length;
 const undecided = new Set([undefined, "version_ahead", "session_ahead", "overloaded"]);
 
 interface OpenCall {
-  request: IncomingMessage & { upgrade?: boolean };
+  /** It has a stream of its own in HTTP/2. */
+  request: IncomingMessage & { upgrade?: boolean; stream?: object };
   response: ServerResponse;
   socket: Socket;
   call: Call;
@@ -24,6 +26,10 @@ interface OpenCall {
   lasting?: boolean;
   /** Its session has expired, and is no longer presented. Gates soon forget it, and could then not tell it from one that was ended. */
   lapsed?: boolean;
+  /** Gates have yet to answer its last verification. */
+  asking?: boolean;
+  inward?: Hold;
+  outward?: Hold;
 }
 
 export class OpenCalls {
@@ -36,8 +42,13 @@ export class OpenCalls {
     if (authorizationOf(call) === undefined) return; // there is nothing to revoke
     const open = { request, response, socket: request.socket, call, version, vouchedAt: performance.now() };
     this.#calls.add(open);
-    response.once("close", () => isOver(open) && this.#calls.delete(open));
+    response.once("close", () => isOver(open) && this.#forget(open));
     if (!this.#running) void this.#run();
+  }
+
+  #forget(open: OpenCall): void {
+    this.#calls.delete(open);
+    release(open); // its connection may carry another call
   }
 
   async #run(): Promise<void> {
@@ -45,13 +56,16 @@ export class OpenCalls {
     while (this.#calls.size > 0) {
       const due = [...this.#calls];
       await sleep(verifyEveryMs, undefined, { ref: false });
-      for (const open of due.filter(isOver)) this.#calls.delete(open);
-      await this.#verify(due.filter((open) => this.#calls.has(open)));
+      for (const open of due.filter(isOver)) this.#forget(open);
+      const left = due.filter((open) => this.#calls.has(open));
+      left.filter((open) => open.asking).forEach(hold);
+      void this.#verify(left.filter((open) => !open.asking));
     }
     this.#running = false;
   }
 
   async #verify(calls: OpenCall[]): Promise<void> {
+    for (const open of calls) open.asking = true;
     const credentials = calls.map(credentialOf);
     const reasons = new Map<string, string | undefined>();
     const ask = async (batch: string[]) => {
@@ -63,14 +77,35 @@ export class OpenCalls {
       const said = reasons.get(credentials[i]!);
       const reason = said === "allowed" && open.lapsed ? "key_expired" : said;
       if (mustEnd(open, reason)) open.socket.destroy();
+      else if (undecided.has(reason)) hold(open);
+      else release(open);
+      open.asking = false;
       open.lapsed ||= reason === "key_expired" && Boolean(open.call.session);
       open.lasting = open.response.headersSent;
     });
   }
 }
 
-function isOver({ request, response, socket }: OpenCall): boolean {
-  return socket.destroyed || (!request.upgrade && request.complete && response.writableFinished);
+function isOver(open: OpenCall): boolean {
+  return open.socket.destroyed || (!isReceiving(open) && open.response.writableFinished);
+}
+
+function isReceiving({ request, inward }: OpenCall): boolean {
+  return Boolean(request.upgrade || !request.complete || inward?.hasBytes);
+}
+
+/** Holds back all that a revocation would cut. */
+function hold(open: OpenCall): void {
+  if (isOver(open)) return;
+  const { request, socket } = open;
+  if (isReceiving(open)) (open.inward ??= new Hold(request.upgrade ? socket : request, "push")).begin();
+  if (request.upgrade || open.lasting) (open.outward ??= new Hold(request.stream ?? socket, "_write", "_writev")).begin();
+}
+
+function release({ socket, inward, outward }: OpenCall): void {
+  if (socket.destroyed) return;
+  outward?.release();
+  inward?.release();
 }
 
 /** An answer that is awaited or has just begun is never cut. The handler may itself have revoked the key, and its caller must hear how that went. */
@@ -78,7 +113,7 @@ function mustEnd(open: OpenCall, reason: string | undefined): boolean {
   if (!undecided.has(reason)) open.vouchedAt = performance.now();
   const isInBriefDoubt = undecided.has(reason) && performance.now() - open.vouchedAt < longestDoubtMs;
   if (reason === "allowed" || isInBriefDoubt || isOver(open)) return false;
-  if (open.request.upgrade || !open.request.complete) return true;
+  if (isReceiving(open)) return true;
   const outlastsExpiry = reason === "key_expired" && open.response.hasHeader("content-length"); // or a download that takes longer than a JWT lives could never end
   return open.lasting === true && !outlastsExpiry;
 }

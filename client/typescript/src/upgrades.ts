@@ -1,71 +1,105 @@
 // Node gives a WebSocket's request to a server's `upgrade` listeners, and Express never sees it.
 // This puts the guards of the server's Express app before those listeners.
+//
+// A guard that no app shows is hidden: some function calls it, for paths that nobody can know. It is taken to guard them all.
 import { subscribe } from "node:diagnostics_channel";
 import { type IncomingMessage, ServerResponse } from "node:http";
-import type { Server, Socket } from "node:net";
+import { Server, type Socket } from "node:net";
 import { isDeepStrictEqual } from "node:util";
+import { type App, atRoot, handlersOf, type Mounted, usedAt } from "./express.js";
+import type { Gates } from "./gates.js";
+import { WeakList } from "./weaklist.js";
 
 type Guard = (request: IncomingMessage, response: ServerResponse, next: () => void) => void;
 
-/** These three are Express's own, as its releases 4 and 5 have them. */
-type App = { request?: object; parent?: App; _router?: Router; router?: Router };
-type Router = { stack?: Layer[] };
-type Layer = Match & { handle: Guard & Router; route?: unknown; match(path: string): boolean | Match };
+/** What has been seen of a guard. */
+interface Use {
+  gates: Gates;
+  /** Those whose plain calls it has had, if it has had any. */
+  servers?: WeakSet<Server>;
+  /** An `upgrade` listener has called it. */
+  byListener?: boolean;
+}
 
-/** The part of a path at which a handler is mounted, and the parameters in it. */
-type Match = { path: string; params: object };
-type Mounted = Match & { guard: Guard };
+const uses = new WeakMap<object, Use>();
+const guards = new WeakList<object>();
+const apps = new WeakList<App>();
+const appOf = new WeakMap<Server, App>();
+const intercepted = new WeakSet<Server>();
+/** The upgrades that have been given to their listeners. */
+const opened = new WeakSet<IncomingMessage>();
 
-const guards = new WeakSet<object>();
-const servers = new WeakSet<Server>();
-let subscribed = false;
+// A server's first request may be an upgrade, so a middleware cannot wait to be called before it finds the server.
+subscribe("net.server.socket", (message) => intercept((message as { socket: { server: Server } }).socket.server));
 
-/** Has a middleware decide the upgrades to every path at which an app uses it. */
-export function guardUpgrades(guard: object): void {
+// An app must be known before another server's first upgrade, and before Socket.IO or its like takes it off its own. No event tells of either.
+for (const name of ["listen", "removeAllListeners"] as const) {
+  const original = Server.prototype[name];
+  Server.prototype[name] = function (this: Server, ...args: unknown[]) {
+    noteApp(this);
+    return Reflect.apply(original, this, args);
+  };
+}
+
+/** Has a middleware decide the upgrades to every path at which it may be in use. */
+export function guardUpgrades(guard: object, gates: Gates): void {
   guards.add(guard);
-  // A server's first request may be an upgrade, so the middleware cannot wait to be called before it finds the server.
-  if (!subscribed) subscribe("net.server.socket", noteConnection);
-  subscribed = true;
+  uses.set(guard, { gates });
 }
 
-function noteConnection(message: unknown): void {
-  const { server } = (message as { socket: { server: Server } }).socket;
-  intercept(server, (server.listeners("request") as App[]).find((listener) => listener.request));
+/** Learns what it can from a request that has reached a guard. */
+export function noteCall(guard: object, request: IncomingMessage): void {
+  const { app, socket, upgrade } = request as { app?: App; socket: { server?: Server }; upgrade?: boolean };
+  const use = uses.get(guard);
+  if (!use || !socket.server) return;
+  if (upgrade) {
+    use.byListener ||= opened.has(request);
+    return;
+  }
+  (use.servers ??= new WeakSet()).add(socket.server);
+  noteApp(socket.server, app && outermost(app));
+  intercept(socket.server);
 }
 
-/** Finds an app that something else stands before, as Socket.IO does, by a request that has reached it. */
-export function noteApp(request: IncomingMessage): void {
-  const { app, socket } = request as { app?: App; socket: { server?: Server } };
-  if (socket.server && !app?.parent) intercept(socket.server, app);
+const outermost = (app: App): App => (app.parent ? outermost(app.parent) : app);
+
+function noteApp(server: Server, app = (server.listeners("request") as App[]).find((listener) => listener.request)): void {
+  if (!app || appOf.has(server)) return;
+  appOf.set(server, app);
+  apps.add(app);
 }
 
-function intercept(server: Server, app?: App): void {
-  if (!app || servers.has(server)) return;
-  servers.add(server);
+function intercept(server: Server): void {
+  noteApp(server);
+  if (intercepted.has(server)) return;
+  intercepted.add(server);
   const emit: (event: string, ...args: unknown[]) => boolean = server.emit.bind(server);
   server.emit = (event: string, ...args: unknown[]) => {
     if (event !== "upgrade") return emit(event, ...args);
-    decide(app, args[0] as IncomingMessage, args[1] as Socket, () => emit(event, ...args));
+    const [request, socket] = args as [IncomingMessage, Socket];
+    decide(server, request, socket, () => {
+      opened.add(request);
+      emit(event, ...args);
+    });
     return true;
   };
 }
 
-function decide(app: App, request: IncomingMessage, socket: Socket, open: () => void): void {
+function decide(server: Server, request: IncomingMessage, socket: Socket, open: () => void): void {
   const response = new ServerResponse(request).on("finish", () => socket.destroySoon());
   let due: Mounted[];
   try {
-    const found = spellingsOf(request.url!).flatMap((path) => guardsAt(routerOf(app), path, { path: "", params: {} }));
-    due = found.filter((one, i) => found.findIndex((other) => isDeepStrictEqual(one, other)) === i);
+    due = guardsFor(server, request.url!);
     if (due.length > 0) response.assignSocket(socket);
   } catch {
     return void socket.destroy(); // the path cannot be read, or an earlier request on this connection is still being answered
   }
   if (due.length === 0) return open();
   socket.on("error", () => socket.destroy());
-  Object.setPrototypeOf(request, app.request!); // as Express does, so that the address follows `trust proxy`
   const next = (): void => {
     const mounted = due.shift();
-    if (mounted) return mounted.guard(Object.assign(request, { body: {}, params: mounted.params, baseUrl: mounted.path }), response, next);
+    if (mounted?.app) Object.setPrototypeOf(request, mounted.app.request!); // as Express does, so that the address follows `trust proxy`
+    if (mounted) return (mounted.handler as Guard)(Object.assign(request, { body: {}, params: { ...mounted.params }, baseUrl: mounted.path }), response, next);
     if (socket.destroyed) return;
     response.detachSocket(socket);
     open();
@@ -73,22 +107,26 @@ function decide(app: App, request: IncomingMessage, socket: Socket, open: () => 
   next();
 }
 
-/** Express 4 throws when it is asked for `router`. */
-function routerOf(app: App): Router {
-  return ("lazyrouter" in app ? app._router : app.router) ?? {};
+function guardsFor(server: Server, target: string): Mounted[] {
+  const [app, shown] = [appOf.get(server), handlersOf(apps.all())];
+  const hidden = guards.all().filter((guard) => !shown.has(guard) && !uses.get(guard)!.gates.closed);
+  if (hidden.length > 0 && server.listeners("upgrade").every(followsRecipe)) return [];
+  const found = app ? spellingsOf(target).flatMap((path) => usedAt(app, path).filter(({ handler }) => uses.has(handler))) : [];
+  if (found.length > 0) return found.filter((one, i) => found.findIndex((other) => isDeepStrictEqual(one, other)) === i);
+  const handler = hidden.find((guard) => mayServe(uses.get(guard)!, server));
+  return handler ? [{ ...atRoot, handler, app }] : [];
+}
+
+/** Reports whether a listener makes a response for its socket, as one must that calls a guard itself. To run it and see would open the socket. */
+function followsRecipe(listener: Function): boolean {
+  return [".assignSocket(", ".detachSocket("].every((step) => String(listener).includes(step));
+}
+
+function mayServe({ servers, byListener }: Use, server: Server): boolean {
+  return servers ? servers.has(server) || appOf.has(server) : !byListener;
 }
 
 /** A listener may read the path as it came, or through URL, which resolves dots and drops a host. */
 function spellingsOf(target: string): string[] {
   return [target.replace(/\?.*/s, ""), new URL(target, "http://host").pathname];
-}
-
-function guardsAt({ stack = [] }: Router, path: string, outer: Match): Mounted[] {
-  return stack.flatMap((layer) => {
-    const match = !layer.route && layer.match(path);
-    if (!match) return [];
-    const own = match === true ? layer : match;
-    const mount = { path: outer.path + own.path, params: { ...outer.params, ...own.params } };
-    return guards.has(layer.handle) ? [{ ...mount, guard: layer.handle }] : guardsAt(layer.handle, path.slice(own.path.length).replace(/^\/?/, "/"), mount);
-  });
 }

@@ -1,6 +1,6 @@
 // These need no cluster. A stand-in plays the gate.
 import assert from "node:assert/strict";
-import { once } from "node:events";
+import { EventEmitter, once } from "node:events";
 import http from "node:http";
 import http2 from "node:http2";
 import https from "node:https";
@@ -15,11 +15,8 @@ import { OpenCalls } from "../src/opencalls.js";
 
 const get = { method: "GET", uri: "/", ip: "192.0.2.1", key: "k" };
 
-async function listen(t: TestContext, handler: http.RequestListener): Promise<number> {
-  const server = http.createServer(handler).listen(0, "127.0.0.1");
-  t.after(() => server.close().closeAllConnections());
-  await once(server, "listening");
-  return (server.address() as AddressInfo).port;
+function listen(t: TestContext, handler: http.RequestListener): Promise<number> {
+  return portOf(t, http.createServer(handler));
 }
 
 /** Returns a client of a gate that allows everything, unless `answer` gives other headers. */
@@ -209,15 +206,112 @@ test("an app's middleware decides the upgrades under its path, once", async (t) 
   }
 });
 
-test("an app behind another listener has its upgrades decided once it has been called", async (t) => {
-  const app = express().use(middleware(await standIn(t, () => ({ "tollgate-decision": "deny" }))));
-  const server = http.createServer((request, response) => app(request, response)).on("upgrade", (_, socket) => socket.end("opened")).listen(0, "127.0.0.1");
-  t.after(() => server.close());
-  await once(server, "listening");
-  for (const more of ["", "\r\nConnection: upgrade\r\nUpgrade: websocket"]) {
-    assert.match(await raw((server.address() as AddressInfo).port, `GET / HTTP/1.1\r\nHost: a${more}`), /decision: deny/);
+const upgrade = (path: string) => `GET ${path} HTTP/1.1\r\nHost: a\r\nConnection: upgrade\r\nUpgrade: websocket`;
+
+async function portOf(t: TestContext, server: http.Server): Promise<number> {
+  t.after(() => server.close().closeAllConnections());
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  return (server.address() as AddressInfo).port;
+}
+
+function behindSocketIO(app: express.Express): http.Server {
+  return http.createServer(app).removeAllListeners("request").on("request", (request, response) => app(request, response));
+}
+
+/** Each guards /api. The last part says whether /public is known to be unguarded. */
+const layouts: [string, (guard: ReturnType<typeof middleware>) => http.Server, boolean][] = [
+  ["in a mounted app", (guard) => http.createServer(express().use("/api", express().use(express().use(guard)))), true],
+  ["in an app in a router", (guard) => http.createServer(express().use(express.Router().use("/api", express().use(guard)))), true],
+  ["behind Socket.IO", (guard) => behindSocketIO(express().use("/api", guard)), true],
+  ["in a wrapper", (guard) => http.createServer(express().use("/api", (request, response, next) => guard(request, response, next))), false],
+  ["in a wrapped app", (guard, app = express().use("/api", guard)) => http.createServer((request, response) => app(request, response)), true],
+  ["in a plain server", (guard) => http.createServer((request, response) => guard(request, response, () => response.end())), false],
+];
+for (const [where, serve, hasPublicPath] of layouts) {
+  test(`a middleware ${where} decides upgrades from the first`, async (t) => {
+    const server = serve(middleware(await standIn(t, () => ({ "tollgate-decision": "deny" }))));
+    const port = await portOf(t, server.on("upgrade", (_, socket) => socket.end("opened")));
+    for (const head of [upgrade("/api"), "GET /api HTTP/1.1\r\nHost: a", upgrade("/api")]) assert.match(await raw(port, head), /decision: deny/);
+    assert.equal((await raw(port, upgrade("/public"))) === "opened", hasPublicPath);
+    const other = await portOf(t, http.createServer().on("upgrade", (_, socket) => socket.end("opened")));
+    assert.equal(await raw(other, upgrade("/api")), "opened");
+  });
+}
+
+test("a middleware on a route, or in another server's app, leaves upgrades alone", async (t) => {
+  const gates = await standIn(t, () => ({ "tollgate-decision": "deny" }));
+  await portOf(t, http.createServer(express().use(middleware(gates))));
+  const server = http.createServer(express().post("/charges", middleware(gates))).on("upgrade", (_, socket) => socket.end("opened"));
+  assert.equal(await raw(await portOf(t, server), upgrade("/")), "opened");
+});
+
+test("a listener that follows the recipe is the only one to decide its upgrades", async (t) => {
+  const keys: unknown[] = [];
+  const gates = await standIn(t, ({ url, headers }) => (url === "/v1/check" && keys.push(headers.authorization), {}));
+  const guard = middleware(gates, { describe: ({ url }) => ({ key: url!.split("=")[1] }) });
+  const server = http.createServer(express().use(middleware(gates))).on("upgrade", (request, socket: net.Socket) => {
+    const response = new http.ServerResponse(request);
+    response.assignSocket(socket);
+    guard(request, response, () => {
+      response.detachSocket(socket);
+      socket.end("opened");
+    });
+  });
+  assert.equal(await raw(await portOf(t, server), upgrade("/?key=k")), "opened");
+  assert.deepEqual(keys, ["Bearer k"]);
+});
+
+test("a later handler cannot take a POST for a method that was not decided", async (t) => {
+  const override: express.RequestHandler = (request, _, next) => ((request.method = request.body._method), next());
+  const app = express().set("env", "test").use(middleware(await standIn(t)), express.urlencoded(), override, (request, response) => void response.end(`ran ${request.method}`));
+  const port = await listen(t, app);
+  const post = (uri: string) => raw(port, `POST ${uri} HTTP/1.1\r\nHost: a\r\nContent-Type: application/x-www-form-urlencoded\r\nContent-Length: 14`, "_method=DELETE");
+  assert.match(await post("/"), /^HTTP\/1.1 400/);
+  assert.match(await post("/?_method=delete"), /ran DELETE$/);
+});
+
+test("a handler's RateLimit goes beside the gate's", async (t) => {
+  const app = express().use(middleware(await standIn(t, () => ({ ratelimit: "ours" }))));
+  app.get("/set", (_, response) => void response.set("RateLimit", "own").end());
+  app.get("/append", (_, response) => void response.append("RateLimit", "own").end());
+  app.get("/head", (_, response) => void response.writeHead(200, { RateLimit: "own" }).end());
+  const port = await listen(t, app);
+  for (const path of ["/set", "/append", "/head"]) {
+    assert.deepEqual((await raw(port, `GET ${path} HTTP/1.1\r\nHost: a`)).match(/(?<=ratelimit: )\w+/gi), ["ours", "own"], path);
   }
 });
+
+for (const head of [upgrade("/"), "POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 2"]) {
+  for (const verdict of ["allowed", "key_revoked"]) {
+    test(`no byte of a ${head.split(" ")[0]} passes while no gate vouches for it, and then it is ${verdict}`, async (t) => {
+      const gate = new EventEmitter();
+      const calls = new OpenCalls({ verify: () => new Promise((answer) => gate.emit("asked", answer)) } as unknown as Gates);
+      const answer = async (...reasons: string[]) => (await once(gate, "asked"))[0](reasons);
+      let [received, heard, send] = ["", "", () => {}];
+      const serve = (request: http.IncomingMessage, response: http.ServerResponse, input: NodeJS.ReadableStream, output: NodeJS.WritableStream) => {
+        calls.add(request, response, get);
+        input.on("data", (bytes) => (received += bytes)).on("error", () => {});
+        output.write("early");
+        send = () => output.end("late");
+      };
+      const server = http.createServer((request, response) => serve(request, response, request, response));
+      server.on("upgrade", (request, socket) => serve(request, new http.ServerResponse(request), socket, socket));
+      const caller = net.connect(await portOf(t, server), "127.0.0.1").on("data", (bytes) => (heard += bytes)).on("error", () => {});
+      const closed = new Promise((done) => caller.on("close", done));
+      caller.write(`${head}\r\nConnection: close\r\n\r\n`);
+      await answer("allowed");
+      await answer();
+      await answer();
+      caller.write("ab");
+      send();
+      await answer();
+      assert.deepEqual([received, heard.includes("late")], ["", false]);
+      await answer(verdict);
+      await closed;
+      assert.deepEqual([received, heard.includes("late")], verdict === "allowed" ? ["ab", true] : ["", false]);
+    });
+  }
+}
 
 test("only a download outlasts its session, which the gate then forgets", async (t) => {
   const known = new Set(["download", "stream"]);
