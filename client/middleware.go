@@ -26,7 +26,9 @@ import (
 func (c *Client) Middleware(next http.Handler, describe func(*http.Request, *Call)) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var call Call
-		a, detail, relayed := c.decide(r, describe, &call)
+		r = r.WithContext(r.Context()) // a copy, whose body may be replaced
+		form := watchForm(r)
+		a, detail, relayed := c.decide(r, describe, form, &call)
 		public := &batch.Answer{
 			Reason: a.Reason, Version: a.Version, Tenant: []byte(a.Tenant), SessionID: []byte(a.SessionID),
 			RetryAfter: uint32(a.RetryAfter / time.Second), RetryAfterMs: uint32(a.UnitsAfter.Milliseconds()), Windows: a.Windows,
@@ -38,8 +40,13 @@ func (c *Client) Middleware(next http.Handler, describe func(*http.Request, *Cal
 		}
 		ctx := r.Context()
 		if a.Tenant != "" { // a preflight is nobody's, and no gate has decided it
-			reply.Tell(w.Header(), public, time.Now().Unix())
+			now := time.Now()
+			reply.Tell(w.Header(), public, now.Unix())
 			ctx = context.WithValue(ctx, answerKey{}, a)
+			var restore func()
+			w, restore = keepLimits(w, public, now)
+			defer restore()
+			form.checkLaterMethods(ctx, c, call)
 		}
 		r = r.WithContext(ctx)
 		r.Header = r.Header.Clone()
@@ -76,7 +83,7 @@ func FromContext(ctx context.Context) (Answer, bool) {
 }
 
 // decide fills in the call, and also reports whether describe found the call to have come through a proxy.
-func (c *Client) decide(r *http.Request, describe func(*http.Request, *Call), call *Call) (_ Answer, detail string, relayed bool) {
+func (c *Client) decide(r *http.Request, describe func(*http.Request, *Call), form *form, call *Call) (_ Answer, detail string, relayed bool) {
 	if *call, detail = c.readCall(r); detail != "" {
 		return Answer{Reason: batch.BadRequest}, detail, false
 	}
@@ -87,7 +94,7 @@ func (c *Client) decide(r *http.Request, describe func(*http.Request, *Call), ca
 	if describe != nil {
 		describe(r, call)
 	}
-	a, err := c.Check(r.Context(), *call)
+	a, err := c.Check(r.Context(), form.amend(*call))
 	if err != nil {
 		return Answer{Reason: batch.Stale, RetryAfter: time.Second}, "No gate answered.", false
 	}

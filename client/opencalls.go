@@ -20,7 +20,7 @@ const (
 	verifyEvery = 500 * time.Millisecond
 	// To verify spends nothing, so a silent gate need not be given up before the next is asked.
 	askNextAfter = 100 * time.Millisecond
-	// longestDoubt is how long a call goes on while no gate vouches for it, so that a gate's restart ends no stream.
+	// longestDoubt is how long a call's bytes are held back while no gate vouches for it, so that a gate's restart ends no stream.
 	longestDoubt = 5 * time.Second
 )
 
@@ -58,6 +58,7 @@ type openCall struct {
 	answer       atomic.Int32
 	hasLength    bool // set before the answer is begun
 	bodyIsCut    atomic.Bool
+	doubt        hold
 
 	mu       sync.Mutex // guards the rest
 	timer    *time.Timer
@@ -100,7 +101,7 @@ func (o *openCall) wrap(w http.ResponseWriter, r *http.Request) (http.ResponseWr
 				if !o.mayWrite(w) {
 					return 0, errWithdrawn
 				}
-				return next(src)
+				return next(watchedSource{src, o})
 			}
 		},
 		Flush: func(next httpsnoop.FlushFunc) httpsnoop.FlushFunc {
@@ -118,8 +119,8 @@ func (o *openCall) wrap(w http.ResponseWriter, r *http.Request) (http.ResponseWr
 				if err != nil {
 					return nil, nil, err
 				}
-				o.hijacked = &watchedConn{Conn: conn}
-				return o.hijacked, buffer, nil
+				o.hijacked = &watchedConn{Conn: conn, call: o}
+				return o.hijacked, o.hijacked.rebuffer(buffer), nil
 			}
 		},
 	}), r
@@ -130,8 +131,10 @@ func (o *openCall) mayWrite(w http.ResponseWriter) bool {
 	if state == awaited {
 		o.hasLength = w.Header().Get("Content-Length") != ""
 		o.answer.Store(int32(begun))
+	} else if state == lasting {
+		o.doubt.await()
 	}
-	return state != cutOff
+	return answerState(o.answer.Load()) != cutOff
 }
 
 func (o *openCall) release() {
@@ -144,7 +147,15 @@ func (o *openCall) release() {
 }
 
 func (o *openCall) verify() {
-	s := o.ask()
+	said := make(chan standing, 1)
+	go func() { said <- o.ask() }()
+	var s standing
+	select {
+	case s = <-said:
+	case <-time.After(verifyEvery):
+		o.doubt.begin()
+		s = <-said
+	}
 	if s == expired && o.session != "" { // gates will soon forget it, and could then not tell it from one that was ended
 		o.session, o.lapsed = "", true
 	} else if s == good && o.lapsed {
@@ -161,8 +172,31 @@ func (o *openCall) verify() {
 		o.cut(s)
 	}
 	o.answer.CompareAndSwap(int32(begun), int32(lasting))
-	if o.writer != nil || o.hijacked != nil && !o.hijacked.closed.Load() {
+	goesOn := o.writer != nil || o.hijacked != nil && !o.hijacked.closed.Load()
+	if goesOn {
 		o.timer.Reset(verifyEvery)
+	}
+	if goesOn && s == doubted {
+		o.doubt.begin()
+	} else {
+		o.doubt.end()
+	}
+}
+
+// A hold keeps back all that a revocation would cut, while no gate vouches for the call.
+type hold struct{ over atomic.Pointer[chan struct{}] }
+
+func (h *hold) begin() { h.over.CompareAndSwap(nil, new(make(chan struct{}))) }
+
+func (h *hold) end() {
+	if over := h.over.Swap(nil); over != nil {
+		close(*over)
+	}
+}
+
+func (h *hold) await() {
+	if over := h.over.Load(); over != nil {
+		<-*over
 	}
 }
 
@@ -229,16 +263,47 @@ type watchedBody struct {
 
 func (b watchedBody) Read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p)
-	if b.call.bodyIsCut.Load() {
+	if b.call.doubt.await(); b.call.bodyIsCut.Load() {
 		return 0, errWithdrawn
 	}
 	return n, err
 }
 
-// A watchedConn tells when there is no more need to verify its call.
+// A watchedSource is what a handler copies to its answer in one step.
+type watchedSource struct {
+	io.Reader
+	call *openCall
+}
+
+func (s watchedSource) Read(p []byte) (int, error) {
+	n, err := s.Reader.Read(p)
+	if !s.call.mayWrite(nil) { // the answer has begun, so its writer is not needed
+		return 0, errWithdrawn
+	}
+	return n, err
+}
+
+// A watchedConn carries nothing during a hold, and tells when there is no more need to verify its call.
 type watchedConn struct {
 	net.Conn
+	call   *openCall
 	closed atomic.Bool
+}
+
+// rebuffer returns buffers that go through c, and hold what the old ones did.
+func (c *watchedConn) rebuffer(old *bufio.ReadWriter) *bufio.ReadWriter {
+	held := old.Reader.Buffered()
+	in := bufio.NewReaderSize(io.MultiReader(io.LimitReader(old, int64(held)), c), old.Reader.Size())
+	_, _ = in.Peek(held) // they are there
+	_ = old.Flush()      // if that fails, so will the next write
+	return bufio.NewReadWriter(in, bufio.NewWriter(c))
+}
+
+func (c *watchedConn) Read(p []byte) (int, error) { return watchedBody{c.Conn, c.call}.Read(p) }
+
+func (c *watchedConn) Write(p []byte) (int, error) {
+	c.call.doubt.await()
+	return c.Conn.Write(p)
 }
 
 func (c *watchedConn) Close() error {

@@ -6,6 +6,8 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -95,5 +97,46 @@ func TestOnlyADownloadOutlastsItsSession(t *testing.T) {
 				time.Sleep(time.Minute)
 			}), httptest.NewRecorder(), httptest.NewRequest("GET", "/", nil), &Call{Key: "key", Session: "session"}, 0)
 		})
+	}
+}
+
+func TestNothingPassesWhileNoGateVouches(t *testing.T) {
+	for _, hangs := range []bool{false, true} {
+		for _, then := range []batch.Reason{batch.Allowed, batch.KeyRevoked} {
+			synctest.Test(t, func(t *testing.T) {
+				began := time.Now()
+				lost, back := began.Add(time.Second), began.Add(4*time.Second)
+				client := &Client{gates: []*gate{scripted(t, func(*batch.Call) batch.Answer {
+					if time.Now().Before(lost) {
+						return batch.Answer{Reason: batch.Allowed}
+					}
+					if hangs {
+						time.Sleep(time.Until(back))
+					}
+					if time.Now().Before(back) {
+						return batch.Answer{Reason: batch.Stale}
+					}
+					return batch.Answer{Reason: then}
+				})}}
+				defer func() {
+					if cut := recover() == http.ErrAbortHandler; cut != (then == batch.KeyRevoked) {
+						t.Errorf("after %q, cut: %v", then, cut)
+					}
+				}()
+				client.serveWatched(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+					io.WriteString(w, "event")
+					time.Sleep(2 * time.Second)
+					var both sync.WaitGroup
+					for _, carry := range []func([]byte) (int, error){w.Write, r.Body.Read} {
+						both.Go(func() {
+							if _, err := carry([]byte("x")); time.Now().Before(back) || (err == nil) != (then == batch.Allowed) {
+								t.Errorf("with a gate that hangs (%v) and then says %q, a byte got %v after %v", hangs, then, err, time.Since(began))
+							}
+						})
+					}
+					both.Wait()
+				}), httptest.NewRecorder(), httptest.NewRequest("PUT", "/", strings.NewReader("body")), &Call{Key: "key"}, 0)
+			})
+		}
 	}
 }
