@@ -127,6 +127,7 @@ type Gate struct {
 	SessionsPerSecond int           `yaml:"sessions_per_second,omitempty"` // for each tenant
 	MaxSessions       int           `yaml:"max_sessions,omitempty"`        // of all tenants, in the whole cluster
 	CachedJWTs        int           `yaml:"cached_jwts,omitempty"`         // each takes about 400 bytes
+	AllowBoundJWTs    bool          `yaml:"allow_bound_jwts,omitempty"`    // something else checks their certificates
 	SubjectMemoryMiB  int           `yaml:"subject_memory_mib,omitempty"`  // for the counts of limits with per
 	ClockTolerance    time.Duration `yaml:"clock_tolerance,omitempty"`
 }

@@ -32,12 +32,12 @@ const longSearches, longSearchPlaces = "long searches", 64
 // verify verifies a call's token in its turn, and judges the call again. If no turn comes in time, the answer stays as it is.
 func (g *Gate) verify(test test, c *Call, a *Answer) {
 	const tries = 3 // an issuer may change between the two steps
-	isLong := false
+	isLong, token := false, &policy.Call{Key: c.Key, BindingIsChecked: g.allowsBoundTokens}
 	search := func() {
 		for try := 0; try < tries && a.unverified(); try++ {
 			if p, now := g.mirror.view.Load().policy, g.clock.Now().Wall; isLong {
-				p.Verify(&c.Call, now, g.cachedTokens, &a.Verdict)
-			} else if isLong = !p.VerifyBriefly(&c.Call, now, g.cachedTokens, &a.Verdict); isLong {
+				p.Verify(token, now, g.cachedTokens, &a.Verdict)
+			} else if isLong = !p.VerifyBriefly(token, now, g.cachedTokens, &a.Verdict); isLong {
 				return
 			}
 			g.tallies.verified.Add(1)
@@ -50,7 +50,7 @@ func (g *Gate) verify(test test, c *Call, a *Answer) {
 	}
 }
 
-// source names where a call came from: its address, or in IPv6 its /64. It is empty for a change of a session.
+// source names where a call came from: its address, or in IPv6 its /64. It is empty if the call has none, as a change of a session need not.
 func (c *Call) source() string {
 	addr := c.Addr.Unmap()
 	if !addr.IsValid() {

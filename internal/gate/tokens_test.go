@@ -59,6 +59,21 @@ func TestOnlyANewTokenStepsAside(t *testing.T) {
 	})
 }
 
+func TestABoundTokenPassesOnlyWhereSomethingChecksItsCertificate(t *testing.T) {
+	for isChecked, want := range map[bool]policy.Reason{false: policy.KeyUnknown, true: policy.Allowed} {
+		inVirtualTime(t, func(b bench) {
+			b.allowsBoundTokens = isChecked
+			key, claims, a := jwttest.NewKey("ES256", "one"), claimsOf(1), new(Answer)
+			claims["cnf"] = map[string]string{"x5t#S256": "x"}
+			b.trust(key)
+			b.must(b.update(&nodev1.Update{Version: 12, Format: 10}))
+			if b.Decide(callFrom("192.0.2.1", key.Sign(claims)), a); a.Reason != want {
+				t.Errorf("with allow_bound_jwts: %v, it got %q", isChecked, a.Reason)
+			}
+		})
+	}
+}
+
 func TestAFloodOfForgedTokensFillsOnlyItsOwnPlaces(t *testing.T) {
 	inVirtualTime(t, func(b bench) {
 		key := jwttest.NewKey("EdDSA", "one")

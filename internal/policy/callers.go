@@ -77,6 +77,10 @@ func (p *Policy) verifyBy(verify func(*jwt.Issuers, []byte) (*jwt.Token, jwt.Fla
 	if found.token, found.flaw = verify(view.issuers, call.Key); found.token == nil {
 		return
 	}
+	if found.token.NeedsCertificate && !call.BindingIsChecked {
+		found.token, found.flaw = nil, jwt.UncheckedBinding
+		return
+	}
 	if found.token.TenantNumber = p.names.lookUp(found.token.Tenant); found.token.TenantNumber != 0 {
 		tokens.Add(&found.fingerprint, found.token, wall/1e6)
 	}

@@ -30,19 +30,30 @@ func (p *purpose) isForBearers(h jose.Header) bool {
 			return false
 		}
 	}
-	members := func(claim any) map[string]any { object, _ := claim.(map[string]any); return object }
 	for event := range members(p.Events) {
 		if isURI := strings.Contains(event, ":"); isURI {
 			return false
 		}
 	}
-	// A token that is bound to a certificate is sent as any bearer's is, and whatever ends TLS checks that binding (RFC 8705).
 	for method := range members(p.Confirmation) {
-		if method != "x5t#S256" {
+		if method != byCertificate {
 			return false
 		}
 	}
 	return true
+}
+
+// byCertificate binds a token that is sent as any bearer's is. Only whatever ends TLS can check that binding (RFC 8705).
+const byCertificate = "x5t#S256"
+
+func (p *purpose) needsCertificate() bool {
+	_, isBound := members(p.Confirmation)[byCertificate]
+	return isBound
+}
+
+func members(claim any) map[string]any {
+	object, _ := claim.(map[string]any)
+	return object
 }
 
 // scopes returns those in scp. Whatever is not text is no scope.

@@ -42,20 +42,22 @@ const (
 	Early
 	OtherKind
 	NoKeyID
+	UncheckedBinding
 )
 
 var flaws = [...]string{
-	Sound:         "it is sound",
-	Malformed:     "it is malformed, or is not signed with RS256, ES256 or EdDSA",
-	UnknownIssuer: "no issuer has its iss",
-	WrongAudience: "its aud is not its issuer's audience",
-	UnknownKey:    "its issuer has no key with its kid and its algorithm",
-	BadSignature:  "its signature is wrong",
-	BadClaims:     "it lacks exp, iat, sub or its issuer's tenant claim, or one of its claims has the wrong form",
-	BadTenant:     "it names a tenant that does not exist, or that its issuer may not name",
-	Early:         "its iat or its nbf is in the future",
-	OtherKind:     "it is not a bearer's access token: its typ, its events or its cnf says that it is of another kind, or needs a proof",
-	NoKeyID:       "no kid names its key, and there are too many keys to try",
+	Sound:            "it is sound",
+	Malformed:        "it is malformed, or is not signed with RS256, ES256 or EdDSA",
+	UnknownIssuer:    "no issuer has its iss",
+	WrongAudience:    "its aud is not its issuer's audience",
+	UnknownKey:       "its issuer has no key with its kid and its algorithm",
+	BadSignature:     "its signature is wrong",
+	BadClaims:        "it lacks exp, iat, sub or its issuer's tenant claim, or one of its claims has the wrong form",
+	BadTenant:        "it names a tenant that does not exist, or that its issuer may not name",
+	Early:            "its iat or its nbf is in the future",
+	OtherKind:        "it is not a bearer's access token: its typ, its events or its cnf says that it is of another kind, or needs a proof",
+	NoKeyID:          "no kid names its key, and there are too many keys to try",
+	UncheckedBinding: "it is bound to a certificate, and the gate's config does not say with allow_bound_jwts that something checks that",
 }
 
 func (f Flaw) String() string {
@@ -85,6 +87,8 @@ type Token struct {
 	Principal string      // ISSUER-ID/SUB
 	Tenant    string
 	Aliases   string // the subject's PrincipalID at each later issuer that accepts the token too, one after another
+
+	NeedsCertificate bool // it is good only from the holder of one
 }
 
 // IsExpired takes Unix milliseconds.
@@ -195,6 +199,7 @@ func (s *Issuers) verify(token []byte, guesses int) (*Token, Flaw) {
 		t, flaw := issuer.read(&c, payload, issuer.keys[n], s.basisOf(&c, header, issuer, n))
 		if t != nil && s.inFormat10 {
 			t.inFormat10, t.Aliases = true, c.aliasesAt(namesakes[at+1:], issuer.keys[n])
+			t.NeedsCertificate = c.needsCertificate()
 		}
 		return t, flaw
 	}
