@@ -19,10 +19,10 @@ func (g *Gate) Preview(c *Call, a *Answer) policy.Reason {
 // An OpenCall is one that was allowed, and is still going on.
 type OpenCall struct {
 	*Call
-	OutlastsExpiry bool // expiries are judged as of its start
+	OutlastsExpiry bool   // expiries are judged as of its start
+	Lapse          *Lapse // of its session, or nil
 
-	began         clock.UnixNanos
-	sessionExpiry clock.UnixMillis // zero if it has no session
+	began clock.UnixNanos
 
 	// Its rules last allowed it at this version, under a lease that lasted until then.
 	version     uint64
@@ -31,7 +31,14 @@ type OpenCall struct {
 
 // Open returns the call that the answer has allowed.
 func (a *Answer) Open(c *Call) *OpenCall {
-	return &OpenCall{Call: c, began: a.At.Wall, sessionExpiry: a.SessionExpiry, version: a.Version, leasedUntil: a.leasedUntil}
+	return &OpenCall{Call: c, began: a.At.Wall, version: a.Version, leasedUntil: a.leasedUntil}
+}
+
+// SetURI makes it a call that no rule has allowed yet. It leaves the original as it is.
+func (o *OpenCall) SetURI(uri []byte) {
+	changed := *o.Call
+	changed.URI = uri
+	o.Call, o.version, o.leasedUntil = &changed, 0, 0
 }
 
 // Recheck is Preview for an open call. It is asked many times a second, so costly rules are run again only
@@ -59,7 +66,7 @@ func (g *Gate) Recheck(o *OpenCall, a *Answer) policy.Reason {
 func (o *OpenCall) test(r policy.Recheck) test {
 	return func(p *policy.Policy, c *policy.Call, wall clock.UnixNanos, v *policy.Verdict) {
 		if o.OutlastsExpiry {
-			r.LapsedSession = o.sessionExpiry != 0 && time.Duration(wall).Milliseconds() >= o.sessionExpiry
+			r.LapsedSession = o.Lapse != nil && o.Lapse.seen.Load()
 			wall = o.began
 		}
 		r.Decide(p, c, wall, v)

@@ -1,7 +1,6 @@
 package gate
 
 import (
-	"bytes"
 	"errors"
 	"time"
 
@@ -61,11 +60,7 @@ func (g *Gate) ChangeSession(c *Call, s *SessionChange, to SessionReceiver) (pen
 	}
 	g.judge(s.test(), c, g.clock.Now(), a)
 	if mayWait := a.ahead() && c.maxWait() > 0 || a.unverified(); mayWait && g.takePlace(c, a) {
-		kept := &Call{MaxWait: c.MaxWait}
-		kept.Key = bytes.Clone(c.Key)
-		kept.Session = bytes.Clone(c.Session)
-		kept.MinVersion = c.MinVersion
-		go g.changeSessionAfterWait(kept, s, to)
+		go g.changeSessionAfterWait(c.credentials(), s, to)
 		return true
 	}
 	return g.queueSession(s, to)

@@ -18,4 +18,4 @@ Every update now carries the cluster's format, so all gates, their copies on dis
 
 **Cost.** An API that tells spellings apart loses calls until its forbid exempts them: one on `/report` now refuses `/report.pdf`. Every path is scanned once more, as is the query of a `POST`. We did not measure that.
 
-**What is left.** A gate sees no body, so `_method` in a form passes. Limits on a path or a method still go by one spelling. An exception for `/charges/*` covers `/charges/`, which some servers take for `/charges`.
+**What is left.** [A body's `_method`](method-in-a-body.md) and [limits](spelling-escapes-a-limit.md) have pages of their own. An exception for `/charges/*` covers `/charges/`, which some servers take for `/charges`.

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/internal/policy"
-	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 const suspend = `{"suspendTenant": {"id": "acme"}}`
@@ -120,23 +119,68 @@ func TestADownloadOutlastsAnExpiryAndNothingElse(t *testing.T) {
 
 func TestAnEndedSessionGetsNoDownloadThoughItHasAlsoExpired(t *testing.T) {
 	t.Parallel()
-	if knownbug.MayShow(t, "TN7", "the download was whole") { // on a busy machine the session may expire before the call
-		return
-	}
 	endSession := make(chan func(), 1)
 	s := before(t, func(w http.ResponseWriter, _ *http.Request) {
 		(<-endSession)()
 		time.Sleep(briefLife)
-		w.Header().Set("Content-Length", "40000")
-		for range 2 {
-			io.WriteString(w, strings.Repeat("x", 20_000))
-			http.NewResponseController(w).Flush()
-			time.Sleep(2 * time.Second)
-		}
+		sendSlowly(w)
 	}, nil)
 	_, session := briefCredentials["session"](s)
 	endSession <- func() { s.get("/v1/sessions", bearer, "X-Forwarded-Method: DELETE", "Tollgate-Session: "+session) }
 	if got, _ := io.ReadAll(s.visit("GET /", bearer, "Tollgate-Session: "+session).answer.Body); len(got) == 40_000 {
 		t.Error("the download was whole")
+	}
+}
+
+func TestADownloadMayBeginAfterItsSessionIsForgotten(t *testing.T) {
+	t.Parallel()
+	awaitForgetting := make(chan func(), 1)
+	s := before(t, func(w http.ResponseWriter, _ *http.Request) {
+		(<-awaitForgetting)()
+		sendSlowly(w)
+	}, nil)
+	_, session := briefCredentials["session"](s)
+	awaitForgetting <- func() {
+		time.Sleep(briefLife + 10*time.Second)
+		s.eventually("the gate forgets the session", func() bool {
+			var said []string
+			s.apply(forbid("other", `resource.path == "/other"`))
+			s.post("/v1/credentials", fmt.Sprintf(`[{"authorization": "Bearer %s", "session": %q}]`, key, session), &said)
+			return said[0] == "session_invalid"
+		})
+	}
+	if got, err := io.ReadAll(s.visit("GET /", bearer, "Tollgate-Session: "+session).answer.Body); len(got) != 40_000 {
+		t.Errorf("got %d bytes, and %v", len(got), err)
+	}
+}
+
+func sendSlowly(w http.ResponseWriter) {
+	w.Header().Set("Content-Length", "40000")
+	for range 2 {
+		io.WriteString(w, strings.Repeat("x", 20_000))
+		http.NewResponseController(w).Flush()
+		time.Sleep(2 * time.Second)
+	}
+}
+
+func TestAMethodInABodyDoesNotPassAForbid(t *testing.T) {
+	t.Parallel()
+	s := before(t, func(w http.ResponseWriter, r *http.Request) { io.WriteString(w, "ran "+r.PostFormValue("_method")) }, nil)
+	s.apply(forbid("no-deletes", `action == Action::"DELETE"`))
+	time.Sleep(2 * time.Second) // the bound on a change
+	for _, padding := range []int{0, 200_000} {
+		for method, wantRun := range map[string]bool{"PUT": true, "DELETE": false} {
+			r, _ := http.NewRequest("POST", "http://"+s.gate.Proxy.Listen, strings.NewReader(strings.Repeat("a", padding)+"=1&_method="+method))
+			r.Header = http.Header{"Authorization": {"Bearer " + key}, "Content-Type": {"application/x-www-form-urlencoded"}}
+			var said []byte
+			got, err := web.Do(r)
+			if err == nil {
+				said, _ = io.ReadAll(got.Body)
+				got.Body.Close()
+			}
+			if (string(said) == "ran "+method) != wantRun {
+				t.Errorf("%s after %d bytes got %q, %v", method, padding, said, err)
+			}
+		}
 	}
 }

@@ -163,7 +163,7 @@ func (c *caller) serveCall() (more bool) {
 
 func (c *caller) callOf(r *http1.Request) call {
 	return call{
-		method: r.Method, host: r.Value("host"), target: r.Target, headers: r.Headers,
+		method: r.Method, host: r.Value("host"), target: r.Target, headers: r.Headers, body: r.Body,
 		peer: c.peer, secure: c.server.tls != nil, bare: len(r.Body) == 0 && !r.Chunked(),
 		weight: fastWeight + bufferCopies*len(c.buffer),
 	}

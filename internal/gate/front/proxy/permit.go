@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tollgate/tollgate/api/reply"
 	"github.com/tollgate/tollgate/internal/gate"
 	"github.com/tollgate/tollgate/internal/policy"
 )
@@ -46,10 +47,18 @@ type permit struct {
 	timer *time.Timer
 }
 
+// watchLapse must come before a call is passed on, since its session may be forgotten by the time that a download begins.
+func (p *Proxy) watchLapse(x *exchange) *gate.Lapse {
+	if x.lapse = nil; x.answer.HasSession {
+		x.lapse = p.gate.WatchLapse(&x.request.Call, &x.answer)
+	}
+	return x.lapse
+}
+
 // permit needs a call that owns its bytes.
 func (p *Proxy) permit(caller *conn, x *exchange, f flow) *permit {
 	t := &permit{gate: p.gate, caller: caller, flow: f, call: x.answer.Open(&x.request.Call)}
-	t.call.OutlastsExpiry = f == download
+	t.call.OutlastsExpiry, t.call.Lapse = f == download, x.lapse
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.timer = time.AfterFunc(recheckEvery, t.tick)
@@ -66,6 +75,15 @@ func (t *permit) release() {
 	t.call = nil
 	t.timer.Stop()
 	t.caller.outward.CompareAndSwap(t, nil)
+}
+
+// widen has the call judged from now on for the methods that its body names too.
+func (t *permit) widen(methods *reply.MethodFinder) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.call != nil {
+		t.call.SetURI([]byte(methods.AddTo(string(t.call.URI))))
+	}
 }
 
 func (t *permit) tick() {

@@ -58,6 +58,7 @@ type Decider interface {
 	Refuse(policy.Reason, error, *gate.Answer)
 	Preview(*gate.Call, *gate.Answer) policy.Reason
 	Recheck(*gate.OpenCall, *gate.Answer) policy.Reason
+	WatchLapse(*gate.Call, *gate.Answer) *gate.Lapse
 	BeforeFormat10() bool
 }
 
@@ -93,10 +94,21 @@ func New(g Decider, trust request.Trust, upstream *url.URL, log *slog.Logger) *P
 type call struct {
 	method, host, target []byte
 	headers              []http1.Header
+	body                 []byte // if it has come whole
 	peer                 []byte // an address with no port
 	secure               bool   // it came over TLS
 	bare                 bool   // as reply.IsBare has it
 	weight               int    // at its start, as memory.go has it
+}
+
+func (c *call) findMethods() *reply.MethodFinder {
+	var types []string
+	for _, h := range c.headers {
+		if h.Is("content-type") {
+			types = append(types, string(h.Value))
+		}
+	}
+	return reply.FindMethods(string(c.method), types...)
 }
 
 // An exchange is the working space for one call.
@@ -105,6 +117,7 @@ type exchange struct {
 	request request.Request
 	answer  gate.Answer
 	public  batch.Answer
+	lapse   *gate.Lapse // nil unless the call is passed on with a session
 
 	// Only the fast path uses these.
 	parsed    http1.Request
@@ -125,6 +138,9 @@ func (p *Proxy) admit(c *conn, x *exchange) bool {
 	}
 	x.request.Direct(x.method, x.host, x.target, x.peer)
 	x.request.Preflight = x.request.Preflight && x.bare
+	if methods := x.findMethods(); methods.Read(x.body, true) {
+		x.request.URI = []byte(methods.AddTo(string(x.target)))
+	}
 	p.decide(c, x)
 	x.answer.Public(&x.public)
 	allowed := x.public.Reason == batch.Allowed

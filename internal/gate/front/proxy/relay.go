@@ -45,6 +45,7 @@ func (r *relay) pass() error {
 	r.muddled = len(r.parsed.Body) > 0
 	p.spell(r.exchange)
 	r.answer.Own(&r.request.Call.Call) // for a permit
+	defer p.watchLapse(r.exchange).Stop()
 	err := errMissed
 	if l := p.links.take(); l != nil {
 		err = r.passOver(l)

@@ -99,6 +99,7 @@ func (p *Proxy) pass(w http.ResponseWriter, r *http.Request, x *exchange, caller
 			caller.lighten(lightened)
 		}
 	}
+	defer p.watchLapse(x).Stop()
 	var in, out *permit
 	defer func() { in.release(); out.release() }()
 	tell := func(h http.Header) { reply.Tell(h, &x.public, x.answer.At.Wall/1e9) }
@@ -127,7 +128,7 @@ func (p *Proxy) pass(w http.ResponseWriter, r *http.Request, x *exchange, caller
 			r.Out.Trailer = nil
 			if r.Out.Body != nil {
 				in = p.permit(caller, x, inward)
-				body = &upload{ReadCloser: r.Out.Body, permit: in, atEnd: uploaded}
+				body = &upload{ReadCloser: r.Out.Body, permit: in, methods: x.findMethods(), atEnd: uploaded}
 				awaitsContinue := r.In.Header.Get("Expect") != "" // which a read would send, in the upstream's place
 				r.Out.Body, r.Out.Close = body, awaitsContinue || body.mayBeACall()
 			}

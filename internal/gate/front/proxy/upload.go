@@ -6,6 +6,8 @@ import (
 	"regexp"
 	"sync/atomic"
 	"time"
+
+	"github.com/tollgate/tollgate/api/reply"
 )
 
 var leadingMethod = regexp.MustCompile(`^[^!-~]*([A-Za-z][\w-]*([^!-~]|$)|$)`)
@@ -22,9 +24,10 @@ func isLikeACall(body []byte) bool {
 // An upload is a call's body on the stock path. It reads its start ahead, and knows whether it has been read to its end.
 type upload struct {
 	io.ReadCloser
-	permit *permit
-	atEnd  func() // runs before over is set, and so before the connection can have another call
-	over   atomic.Bool
+	permit  *permit
+	methods *reply.MethodFinder
+	atEnd   func() // runs before over is set, and so before the connection can have another call
+	over    atomic.Bool
 
 	begun chan struct{} // if not nil, it is closed once start and err are set
 	start []byte
@@ -66,6 +69,9 @@ func (u *upload) Read(p []byte) (n int, err error) {
 		if u.start = u.start[n:]; len(u.start) == 0 {
 			err = u.err
 		}
+	}
+	if u.methods.Read(p[:n], err != nil) {
+		u.permit.widen(u.methods)
 	}
 	if refusal := u.permit.await(); refusal != nil {
 		return 0, refusal
