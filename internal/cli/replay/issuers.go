@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -20,29 +21,59 @@ func (r *replayer) revokeJWTs(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	status, err := r.admin.Status(ctx)
-	beforeFormat10 := err != nil || status.Format < 10 // a token that may only revoke is not told
-	var changes []*v1.Change
+	// A keeper takes a revocation with no iss for a new one, which may spare other issuers.
+	issOf := map[string]string{}
+	for _, info := range present {
+		issOf[info.Issuer.GetId()] = info.Issuer.GetIssuer()
+	}
 	unsure := map[string]bool{} // by the issuer's id
 	for _, lost := range r.revokedJWTs {
+		if _, wasChanged := r.issuers[lost.Issuer]; wasChanged && lost.Iss == "" {
+			unsure[lost.Issuer] = true
+		}
+		lost.Iss = cmp.Or(lost.Iss, issOf[lost.Issuer])
+	}
+	takesIss, err := r.takesIss(ctx)
+	if err != nil {
+		return err
+	}
+	var changes []*v1.Change
+	for _, lost := range r.revokedJWTs {
 		repeats, isWhole := []*v1.JwtRevocation{lost}, true
-		if lost.Iss == "" {
-			_, wasChanged := r.issuers[lost.Issuer]
-			isWhole = !wasChanged
-		} else if beforeFormat10 {
+		if lost.Iss != "" && !takesIss {
 			repeats, isWhole = withoutIss(lost, present)
 		}
 		if !isWhole {
 			unsure[lost.Issuer] = true
 		}
 		for _, repeat := range repeats {
-			changes = append(changes, &v1.Change{Kind: &v1.Change_RevokeJwt{RevokeJwt: repeat}})
+			changes = append(changes, jwtRevocation(repeat))
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(unsure)) {
 		r.addGap("JWTs were revoked under issuer %s, which may no longer have their iss: revoke them again under each issuer that has it, or is given it", id)
 	}
 	return r.save(ctx, changes)
+}
+
+func jwtRevocation(r *v1.JwtRevocation) *v1.Change {
+	return &v1.Change{Kind: &v1.Change_RevokeJwt{RevokeJwt: r}}
+}
+
+// takesIss reports whether a revocation may name its iss. A token that may only revoke is not told the format, so it tries one.
+func (r *replayer) takesIss(ctx context.Context) (bool, error) {
+	if status, err := r.admin.Status(ctx); err == nil {
+		return status.Format >= 10, nil
+	}
+	i := slices.IndexFunc(r.revokedJWTs, func(lost *v1.JwtRevocation) bool { return lost.Iss != "" })
+	if i < 0 {
+		return false, nil
+	}
+	trial := replayer{admin: r.admin} // whose change is not counted
+	if err := trial.send(ctx, []*v1.Change{jwtRevocation(r.revokedJWTs[i])}); !isRefusalOfAChange(err) {
+		return true, err
+	}
+	return false, nil
 }
 
 // withoutIss returns revocations that an older format takes. They can reach the iss only through an issuer that has it.

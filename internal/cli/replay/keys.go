@@ -77,7 +77,9 @@ func (r *replayer) narrowKeys(ctx context.Context) error {
 	}
 	for part := range slices.Chunk(keys, partChanges) {
 		changes, err := r.narrowSome(ctx, part)
-		if r.nameKeysImportedLater(changes); err != nil {
+		graces, graceErr := r.repeatGraces(ctx, part)
+		r.nameKeysImportedLater(append(changes, graces...))
+		if err := cmp.Or(err, graceErr); err != nil {
 			return err
 		}
 	}
@@ -103,8 +105,10 @@ func (r *replayer) lackedAGain(id string) bool {
 
 // nameKeysImportedLater is told what keys have lost again. A trail does not list an import's keys, so one may have given that back.
 func (r *replayer) nameKeysImportedLater(changes []*v1.Change) {
+	named := map[string]bool{}
 	for _, c := range changes {
-		if id := cmp.Or(c.GetPutKey().GetId(), c.GetExpireKey().GetId()); r.keyVersions[id] < r.lastImport {
+		if id := cmp.Or(c.GetPutKey().GetId(), c.GetExpireKey().GetId()); r.keyVersions[id] < r.lastImport && !named[id] {
+			named[id] = true
 			r.Notes = append(r.Notes, fmt.Sprintf("key %s has lost time or scopes again: if an import after version %d had that key, repeat it now", id, r.keyVersions[id]))
 		}
 	}
@@ -128,7 +132,7 @@ func (r *replayer) narrowSome(ctx context.Context, ids []string) ([]*v1.Change, 
 
 // changeOfKey returns what leaves a key no more than it had at the end of the trail, or nil if it has no more.
 func (r *replayer) changeOfKey(ctx context.Context, id string) (*v1.Change, error) {
-	expiry := r.expiries[id]
+	expiry, _ := r.ownExpiry(id)
 	if put := r.keys[id]; put != nil {
 		answer, err := adminclient.Call(ctx, r.admin, adminclient.API.GetKey, &v1.GetKeyRequest{Id: id})
 		if err != nil {
@@ -147,5 +151,9 @@ func (r *replayer) changeOfKey(ctx context.Context, id string) (*v1.Change, erro
 	if expiry == nil {
 		return nil, nil
 	}
-	return &v1.Change{Kind: &v1.Change_ExpireKey{ExpireKey: &v1.KeyExpiry{Id: id, ExpiresAt: expiry, KeepSooner: true}}}, nil
+	return expireBy(id, expiry), nil
+}
+
+func expireBy(id string, expiry *timestamppb.Timestamp) *v1.Change {
+	return &v1.Change{Kind: &v1.Change_ExpireKey{ExpireKey: &v1.KeyExpiry{Id: id, ExpiresAt: expiry, KeepSooner: true}}}
 }

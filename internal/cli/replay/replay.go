@@ -117,19 +117,19 @@ const partChanges = 1000
 
 // save sends changes in parts. One that the cluster finds invalid becomes a gap, and holds up no other.
 func (r *replayer) save(ctx context.Context, changes []*v1.Change) error {
-	return r.saveInParts(ctx, changes, partChanges)
+	return r.saveInParts(ctx, "", changes, partChanges)
 }
 
-func (r *replayer) saveInParts(ctx context.Context, changes []*v1.Change, size int) error {
+func (r *replayer) saveInParts(ctx context.Context, idPrefix string, changes []*v1.Change, size int) error {
 	for part := range slices.Chunk(changes, size) {
-		switch err := r.send(ctx, part); {
+		switch err := r.sendAs(ctx, idPrefix, part); {
 		case err == nil:
 		case !isRefusalOfAChange(err):
 			return err
 		case len(part) == 1:
 			r.addGap("could not repeat %v: %v", part[0], err)
 		default:
-			if err := r.saveInParts(ctx, part, (len(part)+1)/2); err != nil {
+			if err := r.saveInParts(ctx, idPrefix, part, (len(part)+1)/2); err != nil {
 				return err
 			}
 		}
@@ -143,7 +143,11 @@ func isRefusalOfAChange(err error) bool {
 }
 
 func (r *replayer) send(ctx context.Context, changes []*v1.Change) error {
-	answer, err := adminclient.Write(ctx, r.admin, adminclient.API.Apply, &v1.ApplyRequest{Id: strings.ToLower(rand.Text()), Changes: changes})
+	return r.sendAs(ctx, "", changes)
+}
+
+func (r *replayer) sendAs(ctx context.Context, idPrefix string, changes []*v1.Change) error {
+	answer, err := adminclient.Write(ctx, r.admin, adminclient.API.Apply, &v1.ApplyRequest{Id: idPrefix + strings.ToLower(rand.Text()), Changes: changes})
 	if err == nil {
 		r.Version, r.Changes = max(r.Version, answer.Version), r.Changes+len(changes)
 	}

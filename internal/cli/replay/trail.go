@@ -20,6 +20,7 @@ type Trail struct {
 	claims      []*v1.VoidedClaim // behind the revocations that were voided
 	keys        map[string]*v1.Key
 	expiries    map[string]*timestamppb.Timestamp // nil for never
+	beforeGrace map[grace]*timestamppb.Timestamp  // the key's own expiry
 	keyVersions map[string]uint64                 // that last put or expired each
 	heirs       map[string]bool                   // the keys that were put in place of others
 	revokedJWTs []*v1.JwtRevocation               // each of a subject has the time that it reached, so it reaches no further now
@@ -81,7 +82,7 @@ func Read(text io.Reader) (*Trail, error) {
 func newTrail() *Trail {
 	return &Trail{
 		revokedKeys: map[string]bool{}, keys: map[string]*v1.Key{}, expiries: map[string]*timestamppb.Timestamp{}, keyVersions: map[string]uint64{},
-		heirs: map[string]bool{}, tokens: map[string]uint64{}, fetchedKeys: map[string]string{},
+		beforeGrace: map[grace]*timestamppb.Timestamp{}, heirs: map[string]bool{}, tokens: map[string]uint64{}, fetchedKeys: map[string]string{},
 		tenants: map[string]*tenantTrail{}, plans: map[string]*v1.Plan{}, issuers: map[string]*v1.Issuer{}, reserved: map[string]bool{},
 	}
 }
@@ -101,6 +102,7 @@ func (t *Trail) addRecord(r *v1.AuditRecord) {
 	if r.KeysImported > 0 {
 		t.lastImport = r.Version
 	}
+	t.addGraces(r)
 	allAreKnown := true
 	for _, change := range r.Changes {
 		allAreKnown = t.addChange(r, change) && allAreKnown

@@ -4,13 +4,13 @@ import (
 	"bytes"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/policy"
 	compiler "github.com/tollgate/tollgate/internal/policy/rules"
 )
 
@@ -73,7 +73,7 @@ func (t *txn) inheritances(onlyTenant string, changes []*tollgatev1.Change) (inh
 
 // OwnExpiry returns when a key would expire if no rotation had given it a grace period, or nil if its past no longer tells.
 func (v *View) OwnExpiry(id []byte) *tollgatev1.KeyExpiry {
-	const mostRotations = 16 // that each shortened its life
+	const mostRotations = 16 // that each shortened its life, or undos
 	thing, version := KeyThing(id), v.Head.Version
 	for range mostRotations {
 		key := v.At(thing, version).Put.GetPutKey()
@@ -94,10 +94,14 @@ func (v *View) OwnExpiry(id []byte) *tollgatev1.KeyExpiry {
 		if !v.read(audit.row(number(setAt)), record) || record.RecordsDropped > 0 {
 			return nil
 		}
-		if !slices.ContainsFunc(v.changesOf(record), func(c *tollgatev1.Change) bool { return strings.EqualFold(c.GetPutKey().GetReplaces(), key.Id) }) {
+		switch isGrace := policy.GracesIn(record, v.changesOf(record)); {
+		case record.Undoes != 0: // which brought back an earlier expiry
+			version = record.Undoes - 1
+		case isGrace(key.Id):
+			version = setAt - 1
+		default:
 			return own
 		}
-		version = setAt - 1
 	}
 	return nil
 }
