@@ -52,9 +52,6 @@ func TestAWaitPassesABucketsWholeBurst(t *testing.T) {
 // The window has 50 units left under its new limit. In the control, the call comes 8 s after the lowering.
 func TestARetryPassesJustAfterADeepLowering(t *testing.T) {
 	knownbug.WithControl(t, func(t *testing.T, soon bool) {
-		if soon && knownbug.Shows(t, "refusals-after-an-edit", "of 5 calls were allowed") {
-			return
-		}
 		m := newMerchant(account.Terms{Period: 600, Limit: 1000})
 		m.mustPass(t, 0, 150)
 		m.edit(m.account, account.Terms{Period: 600, Limit: 200})

@@ -1,6 +1,6 @@
 # A short limit refuses retries for seconds after a deep lowering
 
-**Open.**
+**Fixed in simulation, in format 10.** Calls can still be refused until the gates have answered.
 
 **Found by** our design of lowerings.
 
@@ -8,6 +8,6 @@
 
 **The cause.** Gates [withhold their units](../decisions/lowerings-hold.md#short-windows) until the debts of those that spent more are paid.
 
-**The suggested fix, untried.** Have units name the terms that issued them, in a new format.
+**The fix.** Gates [release those units](t10-raise-after-a-lowering.md#a-deploy-whose-stops-overlapped-held-a-raise) as soon as all have stated that they owe nothing.
 
-**The test.** `TestARetryPassesJustAfterADeepLowering`, in `internal/quota`, is expected to fail. Its control passes.
+**The test.** `TestARetryPassesJustAfterADeepLowering`, in `internal/quota`, failed first.

@@ -56,9 +56,6 @@ A debtor would have taken them, so after 4.5 s every debtor that is there has be
 
 ## What is left
 
-**A deploy can still hold a raise.** A gate that is leaving is not asked, so it releases nothing, and its withheld units wait 4.5 s more at its successor. If that one is stopped meanwhile, they wait again.
-`TestARaiseAfterALoweringCanBeSpentWhileADeployGoesOn` shows that in 2 of its 25 histories. By the rules above, a deploy whose stops overlap, or that stops whole regions, can hold all of a raise until it ends.
-
 **After a kill, a partial raise loses more than the dead gates' part.** With two of ten gates killed, 1,000 lowered to 0 and raised to 300 ended at 100, where it had ended at 240 before the fix.
 Nobody knows what the dead gates had spent, so their part of the 700 that is still taken away stays withheld. To release it would let the overspend back in, so we left it.
 `tollgate quota` counts those units as left. `TestAPartialRaiseAfterAKillMissesOnlyTheDeadGatesPart` shows the loss.
@@ -71,5 +68,9 @@ A tester then showed the first on real processes: shadows of 200 that were enfor
 **Some debts are out of reach.** A debt that is with a dead or silent gate or in a deposit is still [Q1](q1-lowering.md) or [C32](c32-lowered-while-stopped.md): the part of a raise that is in the reserve is not kept for it.
 And a gate that first loads the ledger in the half second after the raise does not know that there was one, so it could use the reserve before the debtors have drawn it. We found that by reading, and no history has shown it.
 
-**A deploy whose stops overlap still holds a raise.** In simulation, 360 of 900 were spent in 15 s. No fix is known.
-`TestARaiseAfterALoweringCanBeSpentThoughStopsOverlap`, in `internal/quota/safety`, is expected to fail. Its control passes.
+## A deploy whose stops overlapped held a raise
+
+**Fixed in format 10.** In simulation, nothing of a raise to 900 was spent in 15 s. A gate that is leaving counts as missing, so [the fence](../decisions/fences.md) was never done with, and withheld units waited for steps that began again at each stop.
+
+They are now released whenever the fence is open on a whole census (`hasOpenFence`), but for the most that missing gates owe. Every gate that is there has then stated that it owes nothing.
+`TestARaiseAfterALoweringCanBeSpentThoughStopsOverlap`, in `internal/quota/safety`, failed first.

@@ -91,3 +91,10 @@ func (c *Custody) censusIn(terms *account.Account, w account.Window) *fence {
 	}
 	return nil
 }
+
+// hasOpenFence reports whether every gate of the present roster has stated that it owes nothing of a window, and a pledge covers the rest.
+// Withheld units then need not wait for the steps of Settle, which begin again at each stop of a deploy.
+func (c *Custody) hasOpenFence(terms *account.Account, w account.Window) bool {
+	f := c.censusIn(terms, w)
+	return f != nil && f.open && f.census.isWhole()
+}

@@ -83,7 +83,7 @@ func (c *Custody) Settle(terms *account.Account) {
 		unclaimed := c.isUnclaimed(terms, w) && !unleased
 		// A gate with no lease can spend nothing, and debtors may be unable to reach it. So it goes on holding its gains and its pledge.
 		awaitsDebtors := unleased && (c.table.HoldsGains(terms.ID, w) || c.table.Holding(terms.ID, w).Withheld > 0)
-		timeIsUp := c.isAnsweredFor(terms) || step >= settleSteps && !awaitsDebtors
+		timeIsUp := c.isAnsweredFor(terms) || (step >= settleSteps || c.hasOpenFence(terms, w)) && !awaitsDebtors
 		paid := unclaimed && c.allHaveCollected(terms, w)
 		if paid {
 			c.table.NotePaid(terms.ID, w)

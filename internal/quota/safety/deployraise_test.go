@@ -10,9 +10,6 @@ import (
 // A blocked limit is raised to 900 while one gate after another stops. In the control, no stop overlaps the next.
 func TestARaiseAfterALoweringCanBeSpentThoughStopsOverlap(t *testing.T) {
 	knownbug.WithControl(t, func(t *testing.T, overlap bool) {
-		if overlap && knownbug.Shows(t, "T10", "of 900 were spent 15 s after the raise") {
-			return
-		}
 		s, gap := blockedWeather(t, 1), 15*time.Second
 		if overlap {
 			gap = 1500 * time.Millisecond
