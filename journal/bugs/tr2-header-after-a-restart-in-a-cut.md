@@ -1,6 +1,6 @@
 # TR2: a restart during a cut makes `RateLimit` forget what was spent
 
-**Open.**
+**Fixed in simulation, from when the hand-over arrives.**
 
 **Found by** an outside check of a record of clients' calls, on real processes.
 
@@ -8,6 +8,10 @@
 
 **The cause.** Not traced. The simulation shows it only if the gate cannot reach the log either, so that its hand-over comes from its disk, and a client calls before that. It then lasts 10 to 15 s. A holder passes spending on only every 20 s unless units move (`holder/tell.go`). The first guess, that a repeated hand-over drops its count, was wrong: it is kept whole.
 
-**The suggested fix, untried.** Have the holder tell its gates at once when a hand-over adds to what was spent.
+**The fix.** A holder tells its gates at once when it is delivered a hand-over, or when a neighbour first reports spending within 5 s of a change of the roster. The first alone did not pass the test, since the heir need not be the holder.
 
-**The test.** `TestRateLimitKeepsWhatWasSpentThroughARestartInACut`, in `internal/quota/safety`, is expected to fail. Its control passes.
+**What is left.** While the cut lasts, the restarted gate still lacks the count.
+
+**The cost.** One more message to each gate of the region, for each such account with a window of over two minutes.
+
+**The test.** `TestRateLimitKeepsWhatWasSpentThroughARestartInACut`, in `internal/quota/safety`, failed first.

@@ -55,6 +55,8 @@ func (h *Holder) takeHandover(from *neighbour, terms *account.Account, w account
 		if place, ok := h.placeOf(h.shareOf(terms), w); ok {
 			s.gates[slices.Index(h.neighbours, from)].windows[place] = gateWindow{heardAt: h.moment(), stamp: h.stamp(terms, w)}
 		}
+	} else if from == nil {
+		h.tellInherited(terms, w)
 	}
 	h.wake(terms.ID, w)
 }

@@ -14,6 +14,9 @@ import (
 // tellEvery is how long each of those three steps waits, so that it speaks for many calls at once.
 const tellEvery = 20 * time.Second
 
+// heirsReportWithin is how soon after a change of the roster a hand-over from a disk has been delivered and reported.
+const heirsReportWithin = 5 * time.Second
+
 // tellLater is called when the gate knows of spending that others may not.
 func (h *Holder) tellLater(terms *account.Account) {
 	if terms.Period > account.MediumPeriod {
@@ -58,6 +61,25 @@ func (h *Holder) tell(terms *account.Account) {
 			h.Send(h.Roster().Holder(region, terms.Shard), custody.Note{Kind: custody.Poll, Account: terms.ID, Has: has, Spent: spent, Demand: h.regionDemand(s)}, w, 0)
 		}
 	}
+	s.toldAbroad = spent
+	h.tellAtHome(s, w, place)
+}
+
+// tellInherited is called when the region's spending has grown by a hand-over, and not by calls. A gate that has restarted
+// knows nothing of what its clients spent before that, so it is told at once.
+func (h *Holder) tellInherited(terms *account.Account, w account.Window) {
+	if terms.Period <= account.MediumPeriod || !h.table.HasSpent(terms.ID, w) || !h.neighbours[self].listed {
+		return
+	}
+	s := h.shareOf(terms)
+	if place, ok := h.placeOf(s, w); ok {
+		h.manageWindow(s, w)
+		h.tellAtHome(s, w, place)
+	}
+}
+
+func (h *Holder) tellAtHome(s *shareView, w account.Window, place int) {
+	_, spent := h.regionHolding(s, w, place)
 	all := spent + s.spentAbroad(place)
 	for i := 1; i < len(s.gates); i++ {
 		// A gate that is told that the region is dry asks again by itself.
@@ -65,5 +87,5 @@ func (h *Holder) tell(terms *account.Account) {
 			h.order(s, i, w, place, custody.Note{}, 0)
 		}
 	}
-	s.toldAbroad, s.toldAtHome = spent, all
+	s.toldAtHome = all
 }

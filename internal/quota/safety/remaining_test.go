@@ -12,9 +12,6 @@ import (
 // In the control it still reaches the log as it stops.
 func TestRateLimitKeepsWhatWasSpentThroughARestartInACut(t *testing.T) {
 	knownbug.WithControl(t, func(t *testing.T, cutFromTheLog bool) {
-		if cutFromTheLog && knownbug.Shows(t, "TR2", `after 15\d calls of 1,000, 99\d are said to remain`) {
-			return
-		}
 		c := newCluster(t, "east/gate-0", "east/gate-1", "east/gate-2", "west/gate", "north/gate", "south/gate", "centre/gate")
 		c.farewellsWait = true
 		c.put(perHalfHour, limit{units: 1000})
