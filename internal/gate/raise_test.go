@@ -11,9 +11,6 @@ import (
 // Version 11 allows 100 calls, and they are spent. The table takes a raise before the policy does.
 func TestAnAllowNamesAVersionWhoseLimitHasRoom(t *testing.T) {
 	knownbug.WithControl(t, func(t *testing.T, raised bool) {
-		if raised && knownbug.Shows(t, "C20", "call 101 of 100 was allowed at version 11") {
-			return
-		}
 		inVirtualTime(t, func(b bench) {
 			inTable := int64(100)
 			if raised {

@@ -14,5 +14,6 @@ and says `share_empty` if that is later than the answer's. `TestACallIsNotToldLi
 
 In the same moment of a raise, a call can be allowed by the new limit and name the old one. That raise is saved by then, so the call passes no limit that is in force.
 
-That is open. The untried fix is to hold a call to its own version's limit too.
-`TestAnAllowNamesAVersionWhoseLimitHasRoom`, in `internal/gate`, is expected to fail. Its control passes.
+A call is now held to its own version's limit too, by all that the gate knows to be spent (`grant.Item.Limit`), and otherwise gets `share_empty`. `TestAnAllowNamesAVersionWhoseLimitHasRoom`, in `internal/gate`, failed first.
+
+**What is left.** The old limit may have been spent at other gates that have yet to say so, and a charge that is sent to another gate names no limit. A gate could rule out the first only by asking every other, or by refusing all calls while a raise reaches its policy.
