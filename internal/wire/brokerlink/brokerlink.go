@@ -7,8 +7,10 @@ package brokerlink
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"sync"
+	"syscall"
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
@@ -195,10 +197,18 @@ func (d *Driver) submit(ctx context.Context) {
 
 // dial keeps a link to a broker until ctx ends.
 func (d *Driver) dial(ctx context.Context, to *nodev1.Broker) {
-	for to != nil && ctx.Err() == nil {
-		if conn, err := d.cfg.Dial(ctx, to); err == nil {
+	for wasLinked := false; to != nil && ctx.Err() == nil; {
+		conn, err := d.cfg.Dial(ctx, to)
+		if err == nil {
 			d.use(ctx, conn)
+		} else if wasLinked && errors.Is(err, syscall.ECONNREFUSED) {
+			d.Do(func(n *broker.Node, _ clock.Instant) {
+				if n.Spender().Broker().GetIncarnation() == to.Incarnation {
+					n.Spender().NoteBrokerGone()
+				}
+			})
 		}
+		wasLinked = err == nil
 		clock.Sleep(ctx, redialPause)
 	}
 }
