@@ -72,3 +72,15 @@ func (a *adversary) delayMessages() {
 	a.lateness = one(a, 0, 0.1, 0.6)
 	a.say("lateness %v", a.lateness)
 }
+
+// The gate is closed in the last seconds of a day, and the shadow is enforced before the next can be lent.
+func TestADeathCostsNothingOfAWindowThatWasNeverAShadow(t *testing.T) {
+	w := newWorld(t, 1, day, 2, 2)
+	w.put(0, terms{limit: 100, shadow: true})
+	w.leap(day.At(w.now()).End.Add(-12 * time.Second))
+	w.named("west/gate-0").kill()
+	w.run(5 * time.Second)
+	w.put(0, terms{limit: 100})
+	w.run(15 * time.Second)
+	w.gates[0].spends(100)
+}

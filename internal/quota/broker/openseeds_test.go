@@ -15,12 +15,12 @@ func TestTheLogWritesOffNoSeatWithoutAFault(t *testing.T) {
 	playMoves(t, 1330233, func(string) {}, true)
 }
 
-// The gates of this history died in earlier windows.
+// The gates of this history died while its tenant had no shadow, or in an earlier window.
 func TestAnEnforcedShadowLendsIfNoGateDiedInItsWindow(t *testing.T) {
 	if knownbug.MayShow(t, "enforced-lends-nothing", "is lent nothing, though no gate died") {
 		return
 	}
-	playHistory(t, 1200125, func(string) {})
+	playHistory(t, 8805221, func(string) {})
 }
 
 func TestALossAmidQuickEditsTakesNoMoreThanWasLost(t *testing.T) {
@@ -34,11 +34,11 @@ func TestAnUnspentWindowIsNotReachedAfterASmallerLoss(t *testing.T) {
 	if knownbug.MayShow(t, "reached-with-nothing-spent", `limit_reached, with 0 of \d+ units spent and [1-9]\d* lost`) {
 		return
 	}
-	playHistory(t, 7750161, func(string) {})
+	playMoves(t, 8900738, func(string) {}, true)
 }
 
 func TestHistoriesThatFailed(t *testing.T) {
-	for _, seed := range []uint64{1201500, 1221199, 1251213} {
+	for _, seed := range []uint64{1200125, 1201500, 1221199, 1251213, 7750161} {
 		playHistory(t, seed, func(string) {})
 	}
 	playMoves(t, 1321335, func(string) {}, true)

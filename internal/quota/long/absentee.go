@@ -93,8 +93,9 @@ func (s Share) Holding(spender uint32) int {
 }
 
 // holdingsOf returns the holdings of a final use, cut down to its own loss. So a thief cannot take back what others have lost.
-func holdingsOf(use *nodev1.FinalUse) (all []*nodev1.Holding) {
-	lost, uncounted := account.Bounded(use.Lost), use.Uncounted
+// No more than so many of them lack a shadow's count.
+func holdingsOf(use *nodev1.FinalUse, uncounted uint32) (all []*nodev1.Holding) {
+	lost := account.Bounded(use.Lost)
 	for _, h := range use.Holdings {
 		units := min(account.Bounded(h.GetUnits()), lost)
 		lost -= units

@@ -243,8 +243,12 @@ func (l *Writer) recordUse(a *Account, w account.Window, region int, use *nodev1
 		// The broker says which ceiling it went by, since the ceiling may have risen while it waited for the spenders.
 		s.LostUnder = max(s.LostUnder, a.Limit, min(use.Ceiling, l.ceiling(a, w)))
 	}
-	s.Uncounted = min(s.Uncounted, math.MaxInt32) + min(use.Uncounted, MaxSpenders)
-	s.Holdings = l.withHoldings(region, s, holdingsOf(use))
+	uncounted := use.Uncounted
+	if w.Start > l.Time.Add(BrokerLead) && !l.Deal.BeforeFormat10() {
+		uncounted = 0 // before it begins, their gates will have heard of this closing or lost their leases
+	}
+	s.Uncounted = min(s.Uncounted, math.MaxInt32) + min(uncounted, MaxSpenders)
+	s.Holdings = l.withHoldings(region, s, holdingsOf(use, uncounted))
 	if s.LostUnder > a.Limit {
 		s.LostLately = min(s.LostLately+inHand, s.Lost)
 	}
