@@ -1,6 +1,6 @@
 # EV17: the first call after a raise of a long limit is refused
 
-**Fixed where the log is near.**
+**Fixed where the log is near, and from format 10 wherever the log knows that the region runs low.**
 
 **Found by** an outside test of everyday use, on real processes.
 
@@ -10,6 +10,12 @@
 
 **The fix.** The broker has that call wait for the log, for up to 70 ms.
 
-**What is left.** A call waits 100 ms at most, so where a commit takes longer it still gets `share_empty`, and its retry passes. To lend a raise without the log's word would let a region's death forfeit its part of every raise.
+A call waits 100 ms at most, so that did not help where a commit takes longer. The entry that raises the limit now also lifts the cap of each region that runs low (`long.Writer.liftCaps`), as its broker would have asked a moment later.
+It passes over a region that is silent or misses a gate. The bound is untouched, since a cap only says what a crash forfeits.
 
-**The test.** `TestTheFirstCallAfterARaisePasses`, in `internal/quota/broker`, passes with a near log, and is expected to fail with a far one.
+**The cost.** A region that ran low, and lost power up to 3 s before the raise, forfeits its part of it. A raise writes up to 2,048 more rows.
+
+**What is left.** With a far log, the call still gets `share_empty`, and its retry passes, in two cases. The tenant ran out seconds ago, and its region never asked for units, as in a cluster of one region. Or the entry has looked at 2,048 shares already, as in a large plan.
+To lift every cap would let a dead region forfeit its part of every raise.
+
+**The tests.** `TestTheFirstCallAfterARaisePassesInEveryRegion`, in `internal/quota/broker`. `TestTheFirstCallAfterARaisePasses` has one region, and is expected to fail with a far log.

@@ -1,6 +1,8 @@
 package long
 
 import (
+	"slices"
+
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/quota/account"
 )
@@ -50,4 +52,39 @@ func (l *Writer) keepCap(a *Account, before int64) {
 // capsSlot reports whether a plan's raise is the first of the open window, and so must be recorded. old is the slot's row, or nil.
 func (l *Writer) capsSlot(a *Account, old *nodev1.LongTermsRow) bool {
 	return !l.Deal.InFormat8() && account.Time(old.GetRaisedEnd()) != a.Period.At(l.Time).End
+}
+
+// mostLifts bounds the shares that liftCaps looks at in one entry. Any others wait for their brokers' word.
+const mostLifts = 2048
+
+// liftCaps is called when an account's limit has been raised. A region that runs low would ask for its cap to be lifted as soon as
+// it heard of that, and refuse calls until the log had answered. So the raise lifts it.
+func (l *Writer) liftCaps(a *Account) {
+	if !l.used[a.ID] || l.lifts >= mostLifts || a.Shadow || l.Deal.BeforeFormat10() {
+		return
+	}
+	w := a.Period.At(l.Time)
+	for region, s := range a.Shares(w) {
+		lendable, _, capped := l.LendableUnderCap(a, w, region)
+		runsLow := s.Urgent || lendable+s.Used-s.Spent < max(s.Spent, a.Cost)
+		if capped && runsLow && s.RaisedTo < a.Limit && l.isWell(region) {
+			lifted := *s
+			lifted.RaisedTo = a.Limit
+			l.putShare(a, region, lifted)
+		}
+		l.lifts++
+	}
+}
+
+// LiftCaps is liftCaps for the accounts that follow some slots, once they have the new terms.
+func (l *Writer) LiftCaps(raised account.Slots) {
+	for a := range l.Following(raised) {
+		l.liftCaps(a)
+	}
+}
+
+// isWell reports whether the log hears a region's broker and all of its spenders.
+func (l *Record) isWell(region int) bool {
+	isMissed := func(s *nodev1.SpenderRow) bool { return !IsLive(s) || IsDoubted(s) }
+	return !l.Silent(region) && !slices.ContainsFunc(l.regions[region].GetSpenders(), isMissed)
 }

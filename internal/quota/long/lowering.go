@@ -60,8 +60,9 @@ func (l *Writer) rememberCeiling(a *Account, next *account.Account) {
 	}
 }
 
-// RememberSlots is like rememberCeiling, for all the accounts that follow some slots.
-func (l *Writer) RememberSlots(slots account.Slots) {
+// RememberSlots is like rememberCeiling, for all the accounts that follow some slots. It returns the slots that are raised.
+func (l *Writer) RememberSlots(slots account.Slots) (raises account.Slots) {
+	raises = account.Slots{}
 	waiting := maps.Clone(slots)
 	maps.DeleteFunc(waiting, func(_ uint32, t account.Terms) bool { return !t.Period.Long() })
 	for a := range l.Following(waiting) {
@@ -69,6 +70,9 @@ func (l *Writer) RememberSlots(slots account.Slots) {
 		delete(waiting, a.Slot) // its accounts all have one limit
 		old := l.slots[a.Slot]
 		lowered, raised := first && next.Limit < a.Limit, first && next.Limit > a.Limit
+		if raised {
+			raises[a.Slot] = next
+		}
 		missed, capped := raised && l.recordsRaiseAfter(old.GetRaises()), raised && l.capsSlot(a, old)
 		enforced := first && l.enforces(a, next.Shadow, next.Closes)
 		if !lowered && !missed && !capped && !enforced {
@@ -91,6 +95,7 @@ func (l *Writer) RememberSlots(slots account.Slots) {
 		}
 		l.putSlot(row)
 	}
+	return raises
 }
 
 func (l *Writer) putSlot(row *nodev1.LongTermsRow) {

@@ -58,6 +58,7 @@ func (l *Writer) Put(next *account.Account) {
 		old = nil
 	}
 	joins := old == nil || old.Slot != next.Slot
+	raised := old != nil && next.Limit > old.Limit
 	var capBefore int64
 	if old != nil {
 		capBefore = l.ceilingBeforeRaises(old, old.Period.At(l.Time))
@@ -80,6 +81,9 @@ func (l *Writer) Put(next *account.Account) {
 		if !l.Deal.BeforeFormat10() { // its plan's earlier raises are nothing to it
 			l.keepCap(a, a.Limit)
 		}
+	}
+	if raised {
+		l.liftCaps(a)
 	}
 	l.followCost(a)
 	l.Update() // so that gates hear the log's time

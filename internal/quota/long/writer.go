@@ -13,6 +13,7 @@ type Writer struct {
 
 	regionNames func() []string // by index
 	index       uint64          // of the entry being applied
+	lifts       int             // how many shares liftCaps has looked at in it
 
 	update *nodev1.LongUpdate // what gates have yet to be told, or nil
 	dirty  map[Key]bool       // the rows that have yet to be saved
@@ -44,7 +45,7 @@ func (l *Writer) BeginEpoch(now account.Time) {
 
 // Begin starts an entry.
 func (l *Writer) Begin(e Entry) {
-	l.index, l.Time = e.Index, e.Time
+	l.index, l.Time, l.lifts = e.Index, e.Time, 0
 	l.extendKeepersHorizon(e)
 	l.dropEndedWitnesses(e)
 	l.dropExpiredAbsentees()
