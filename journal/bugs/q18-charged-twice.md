@@ -29,3 +29,5 @@ The only other choices are to hold the call for up to 50 ms, or to refuse it. Ei
 **Tests.** `TestCallsJustBeforeAnEdgeCostTheNextWindowNothingIfTheClockIsRight` is the first history, and an expected failure. `TestCallsJustBeforeAnEdgeCountInTheNextWindowIfTheClockIsSlow` is the second.
 
 A second reader checked the proof, and it holds. It rests on two promises: that no true window is overspent, and that no call waits for an edge to pass.
+
+**A later refund is no fix.** In the second history the call is in the new window for as long as that lasts. A refund a whole window after the call would come in that window's last 25 ms at the soonest, and a call that used it then would still be the 101st.

@@ -24,5 +24,6 @@ Nor did 2,000 histories each of the older test of single calls and of the two we
 
 **What is left.** While a region's gates take over 80 ms to answer each other, that region is not known to be dry, and such a window still says `share_empty`. The slow gate may have units, so that is the safe answer.
 
-That is open.
+That is open, after an attempt that failed. We had a holder put off its reply to another region while a neighbour that had lately been dry was slow to say so again. 21 of 38 late calls were still told to retry.
+By our reading, the holder asks again every 80 ms, so some question is nearly always unanswered in its own region too. To go by the neighbour's last word would miss units that have reached it since.
 `TestAWindowIsCalledSpentThoughNeighboursAreSlowToAnswer`, in `internal/quota/safety`, is expected to fail. Its control passes.

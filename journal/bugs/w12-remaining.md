@@ -23,5 +23,5 @@ What remains is the limit less all that this gate knows to be spent. That is exa
 other gates have spent and not yet reported, and it gets closer as the window fills. On a window of over two minutes, every gate counts every call that is over 3 minutes old. Under an hour, that waits while the links between regions are busy with units.
 So a client can pace itself by this header, but must still be ready for a 429.
 
-**Still open:** a client that moves to another gate is told too much until then. No fix is known that does not report every call.
+**Still open:** a client that moves to another gate is told too much until then. An exact figure is not possible while no call waits for another region: a gate sees the same whether or not a call was allowed elsewhere a moment ago. The 3 minutes could be shortened, at the price of more rows in the log, which we have not tried.
 `TestRateLimitCountsCallsAtOtherGates`, in `internal/quota/broker`, is expected to fail. Its control passes.
