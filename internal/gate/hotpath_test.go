@@ -27,8 +27,8 @@ func newHotPath(b bench) *hotPath {
 		r := &tollgatev1.Rule{Tenant: "acme", Id: id, Cedar: "forbid (principal, action, resource) when { " + when + " };"}
 		return &tollgatev1.Change{Kind: &tollgatev1.Change_PutRule{PutRule: r}}
 	}
-	limit := func(name string) *tollgatev1.Change {
-		return &tollgatev1.Change{Kind: &tollgatev1.Change_PutLimit{PutLimit: &tollgatev1.Limit{Tenant: "acme", Name: name, PathPrefix: "/" + name}}}
+	limit := func(name string, units uint64) *tollgatev1.Change {
+		return &tollgatev1.Change{Kind: &tollgatev1.Change_PutLimit{PutLimit: &tollgatev1.Limit{Tenant: "acme", Name: name, Limit: units, PathPrefix: "/" + name}}}
 	}
 	secret := policy.NewSessionSecret()
 	session, key := secret.ID(), policy.HashKey([]byte(testKey))
@@ -36,7 +36,7 @@ func newHotPath(b bench) *hotPath {
 		Version: 11, LimitAccounts: []uint32{1, 2, 3, 4},
 		Changes: []*tollgatev1.Change{
 			rule("admin", `resource.path like "/admin/*"`), rule("large", `context has amount && context.amount * 2 > 100`),
-			limit("ample"), limit("spent"), limit("unknown"), limit("hourly"),
+			limit("ample", 1<<40), limit("spent", 0), limit("unknown", 0), limit("hourly", 1<<40),
 		},
 		Started: &nodev1.Sessions{Ids: session[:], Keys: key[:], Expiries: []int64{1 << 50}},
 	}))

@@ -31,7 +31,9 @@ func withBusyHolder(t *testing.T, test func(b bench, release func())) {
 // lowerAmple takes the limit on /ample down to nothing.
 func (b bench) lowerAmple(version uint64) {
 	row := &nodev1.AccountRow{Id: 1, Epoch: 1, Seconds: 1800, Cost: 1, Grain: 1}
-	b.must(b.take(&nodev1.Feed{Kind: &nodev1.Feed_Update{Update: &nodev1.Update{Version: version}}, Ledger: &nodev1.LedgerUpdate{Accounts: []*nodev1.AccountRow{row}}}))
+	limit := &tollgatev1.Limit{Tenant: "acme", Name: "ample", PathPrefix: "/ample"}
+	u := &nodev1.Update{Version: version, LimitAccounts: []uint32{1}, Changes: []*tollgatev1.Change{{Kind: &tollgatev1.Change_PutLimit{PutLimit: limit}}}}
+	b.must(b.take(&nodev1.Feed{Kind: &nodev1.Feed_Update{Update: u}, Ledger: &nodev1.LedgerUpdate{Accounts: []*nodev1.AccountRow{row}}}))
 }
 
 func (b bench) wantAfter(uri string, maxWait time.Duration, reason batch.Reason, took time.Duration) {
