@@ -14,3 +14,15 @@ We ran `plans --scale 0.05 --duration 30s` three times on each commit, in turn, 
 We did not find out which fix costs that CPU, and did not run at full size. At this scale idle work counts for much, so these figures cannot be set beside the README's.
 
 [PX14](../bugs/px14-anothers-answer.md) and [TB6](../bugs/tb6-quiet-streams-were-cut.md) have the costs of the proxy's fixes, and [the fences](../decisions/fences.md) have theirs.
+
+## After the fixes of shadows, subjects and large calls
+
+The same scenario, again three times on each commit in turn:
+
+| | b16d4dae | 7a085949 |
+|---|---|---|
+| Decisions a CPU-second | 32,728, 33,742, 36,371 | 32,892, 29,527, 34,237 |
+| p99.9, in ms | 2.88, 3.21, 2.67 | 3.41, 2.90, 2.75 |
+| Traffic between regions, in MiB/s | 0.6 | 1.2 to 1.4 |
+
+**The traffic between regions doubled.** The extra is not quota's, and we have not traced it.
