@@ -230,7 +230,7 @@ func (r *Reporter) round(ctx context.Context, last bool) (tenants int) {
 		r.walks = 2 // the one under way may be past the key
 	}
 	if last {
-		r.KeepUses(r.gate.Policy())
+		r.keepUses(r.gate.Policy(), r.usesLost.Load() || r.repeats > 0)
 	} else if !slices.ContainsFunc(r.queue, func(q *nodev1.UsageReport) bool { return len(q.KeyUses) > 0 }) {
 		if r.usesLost.Swap(false) {
 			r.walks, r.repeats = 2, 2
@@ -392,8 +392,8 @@ func (r *Reporter) deliver(ctx context.Context, last bool) {
 	}
 	keepers := slices.SortedStableFunc(slices.Values(r.gate.Keepers()), func(a, b Keeper) int { return rank(a) - rank(b) })
 	for i, k := range keepers {
-		// Only counts are worth trying everywhere. The rest would keep a gate that is cut off dialling.
-		r.deliverTo(ctx, k, func(q *nodev1.UsageReport) bool { return hasOldCounts(q) || i == 0 }, last)
+		// Only counts, and uses that have no later round, are worth trying everywhere. The rest would keep a gate that is cut off dialling.
+		r.deliverTo(ctx, k, func(q *nodev1.UsageReport) bool { return hasOldCounts(q) || i == 0 || last && len(q.KeyUses) > 0 }, last)
 	}
 }
 

@@ -28,11 +28,14 @@ func (k *keptUses) take(most int) []*nodev1.UsageReport {
 }
 
 // KeepUses takes every unreported use from a policy that decides no more calls. Any goroutine may call it.
-func (r *Reporter) KeepUses(p *policy.Policy) {
+func (r *Reporter) KeepUses(p *policy.Policy) { r.keepUses(p, false) }
+
+// keepUses also takes the uses that were reported today, if again is set.
+func (r *Reporter) keepUses(p *policy.Policy, again bool) {
 	var uses []byte
 	time.Sleep(policy.UsesPausedFor(r.clock.Now().Wall))
 	wall := r.clock.Now().Wall
-	p.TakeUses(new(policy.UseCursor), 1<<30, wall+int64(policy.UsesPausedFor(wall)), false, appendUseTo(&uses))
+	p.TakeUses(new(policy.UseCursor), 1<<30, wall+int64(policy.UsesPausedFor(wall)), again, appendUseTo(&uses))
 	r.kept.mu.Lock()
 	defer r.kept.mu.Unlock()
 	for some := range slices.Chunk(uses, keyUsesInReport*usage.KeyUseSize) {

@@ -95,6 +95,9 @@ func (a *Archive) serveGate(ctx context.Context, conn *link.Conn) {
 			continue
 		}
 		taken := a.takeUses(notAfter(a.today(), report.KeyUses)) && (len(report.Rows) == 0 || a.fileOldReport(conn.Certificate().Name, &report))
+		if taken && len(report.KeyUses) > 0 {
+			a.unshared.awaitCopy()
+		}
 		conn.Send(&nodev1.UsageReceipt{Refused: !taken}) // a failure closes conn
 	}
 }

@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"sync"
+	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/sys/clock"
@@ -34,12 +35,36 @@ func (a *Archive) takeUses(packed []byte) bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	for _, m := range members {
-		if queues[m.Name] = u.packed[m.Name]; !a.isSelf(m) && len(queues[m.Name]) < maxSharedUses*usage.KeyUseSize {
+		if a.isSelf(m) {
+			continue
+		}
+		if queues[m.Name] = u.packed[m.Name]; len(queues[m.Name]) < maxSharedUses*usage.KeyUseSize {
 			queues[m.Name] = append(queues[m.Name], packed...)
 		}
 	}
 	u.packed = queues
 	return true
+}
+
+// copyWait bounds the wait for a second copy, since a gate's counts come behind its uses.
+const copyWait = time.Second
+
+// awaitCopy waits until another keeper has every use that this one has taken. A gate that stops cannot report them again.
+func (u *unshared) awaitCopy() {
+	for began := time.Now(); u.isOnlyCopy() && time.Since(began) < copyWait; {
+		time.Sleep(copyWait / 100)
+	}
+}
+
+func (u *unshared) isOnlyCopy() bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for _, queue := range u.packed {
+		if len(queue) == 0 {
+			return false
+		}
+	}
+	return len(u.packed) > 0
 }
 
 // shareUses sends to each keeper by itself, so that one which is silent holds up no other.

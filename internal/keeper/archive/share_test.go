@@ -33,8 +33,10 @@ func TestAUseShowsAtEveryKeeperBeforeItsBucketIsSaved(t *testing.T) {
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	running.Go(func() { lanes.Serve(t.Context(), l) })
+	if rigs[0].takeUses(latest[:]); !rigs[0].unshared.isOnlyCopy() {
+		t.Error("a receipt would not wait for another keeper")
+	}
 	running.Go(func() { rigs[0].shareUses(t.Context()) })
-	rigs[0].takeUses(latest[:])
 	deadline := time.Now().Add(time.Minute)
 	for i, r := range rigs {
 		for day := usage.Day(0); day != latest.Day(); time.Sleep(time.Millisecond) {
