@@ -134,23 +134,14 @@ func (im *Import) stream(ctx context.Context, api API) error {
 	defer stream.CloseResponse()
 	defer stream.CloseRequest()
 	defer cancel()
-	send := func(r *tollgatev1.ImportRequest) {
-		stream.Send(r) // if it fails, Receive says why
-	}
-	receive := func() (*tollgatev1.ImportResponse, error) {
-		answer, err := stream.Receive()
-		if errors.Is(err, io.EOF) {
-			err = errors.New("the keeper ended the import early")
-		}
-		return answer, err
-	}
+	s := &proddedStream{stream: stream, cancel: cancel, id: im.ID}
 	if !im.isAllSaved() {
-		if err := im.sendBatches(send, receive); err != nil || !im.isAllSaved() {
+		if err := im.sendBatches(s.send, s.receive); err != nil || !im.isAllSaved() {
 			return err
 		}
 	}
-	send(&tollgatev1.ImportRequest{Id: im.ID, Round: im.saved.Round, Finish: true})
-	_, err := receive()
+	s.send(&tollgatev1.ImportRequest{Id: im.ID, Round: im.saved.Round, Finish: true})
+	_, err := s.receive()
 	return err
 }
 
