@@ -35,10 +35,10 @@ The last stays, since a key that a tool has cut short looks the same, and to tak
 
 | Option | Why, or why not |
 |---|---|
-| Hold every id in the command | About 1 GB for 40M keys, by an estimate, and it cannot see what is saved. |
+| Hold every id in the command | Rejected at first for its memory, and now done as well as the last: [see below](#rows-that-are-far-apart). It cannot see what is saved. |
 | Check as the log is applied | Exact, but every keeper would read for each key while revocations wait, and it needs a format. |
 | As the log is applied, check only the edits since the comparison | The audit trail has those, but not the keys of another import, and it drops old records. Not exact. |
-| **The keeper that receives a batch compares it, and the command remembers the last 260,000 to 520,000 keys,** which covers those in flight | Chosen. It misses only a write that races with the import. Rows further apart that differ only in scopes or expiry get a warning and no refusal. |
+| **The keeper that receives a batch compares it, and the command remembers the last 260,000 to 520,000 keys,** which covers those in flight | Chosen at first. It misses only a write that races with the import. Rows further apart that differ only in scopes or expiry got a warning and no refusal. |
 
 The exact check was weighed again, and not built. The store reckons 120 µs to read a key among tens of millions, and 1.5 µs to import one. So a batch of 20,000 keys that are saved already could hold
 every keeper for 2.4 s, longer than a lease. The race needs two writers who give one secret to two tenants while a batch is on its way.
@@ -52,5 +52,15 @@ Keys from a table, into `tollgate dev`, with the command and both nodes on three
 | **Through the Bloom filters** | 4.7 s, beside a compiler | 4.8 s | 24 s | 32 s | 150 MB |
 
 The last row also has a cheaper test for separators, which saved the command about 0.4 s a million. 40M keys were not timed. `--allow-moves` skips the keeper's reads.
+
+### Rows that are far apart
+
+A review of the known issues counted it a wrong answer that the later of two distant rows won. The command now remembers every id, with a 32-bit hash of its terms.
+`TestTwoRowsThatDifferAreRefusedHoweverFarApart` failed before. Run with 10M keys, it took 6 s and 561 MiB, so allow over 2 GB for 40M, or split the file. The table above is from before this.
+
+## Ten digits as an expiry
+
+`2030013112` is a Unix time in 2034, and could also mean noon on 31 January 2030. Two exports can have the same bytes and mean different times, so no reading is right for both.
+The manual promises the first and not the second, and to refuse such a cell would stop imports that follow it. So it stays a Unix time.
 
 **Tests.** Package `internal/cli/keyfile`, and `cmd/tollgate/testdata/import-slips.txtar`.

@@ -55,7 +55,7 @@ type Import struct {
 	saved    *tollgatev1.ImportResponse
 	timeout  time.Duration
 	stalled  *time.Timer
-	recent   *recentKeys
+	seen     *seenKeys
 	doubted  uint64 // the keys before this one have been considered for Unanswered
 
 	// Revoked counts the keys that this run has saved and that were revoked already. If there are any, FirstRevoked is the first one's position, from zero.
@@ -79,7 +79,7 @@ func (c *Client) Import(ctx context.Context, im *Import) (*tollgatev1.ImportResp
 	defer cancel()
 	im.timeout, im.stalled = c.timeout, time.AfterFunc(c.timeout, cancel)
 	defer im.stalled.Stop()
-	im.digest, im.recent = sha256.New(), newRecentKeys()
+	im.digest, im.seen = sha256.New(), newSeenKeys()
 	for {
 		// A keeper that is cut off would hold the stream for half of the timeout. If none is found, the stream says why.
 		finding, stop := context.WithTimeout(ctx, c.timeout/2)
@@ -117,7 +117,7 @@ func (im *Import) locate(err error) error {
 		detail, _ := refusal.Details()[0].Value()
 		if ref, ok := detail.(*tollgatev1.KeyRef); ok {
 			id, _ := policy.ParseKeyID(ref.Id)
-			key, _ := im.recent.find(id)
+			key := im.seen.byID[id]
 			if refusal.Code() != connect.CodeFailedPrecondition {
 				return fmt.Errorf("line %d: %w", key.line, err)
 			}
@@ -171,8 +171,8 @@ func (im *Import) sendBatches(send func(*tollgatev1.ImportRequest), receive func
 			}
 			im.Revoked += uint64(answer.Revoked)
 			if im.Changed == 0 && answer.Changed > 0 {
-				key, _ := im.recent.find(policy.KeyID(im.unsaved[0].KeyIds[answer.FirstChanged*policy.IDSize:]))
-				im.FirstChanged = key.line
+				key := im.seen.byID[policy.KeyID(im.unsaved[0].KeyIds[answer.FirstChanged*policy.IDSize:])]
+				im.FirstChanged = int(key.line)
 			}
 			im.Changed += int(answer.Changed)
 			im.unsaved = im.unsaved[1:]
@@ -246,7 +246,7 @@ func (im *Import) skipSaved() {
 // take returns the next key and a name for its profile, or sets inputErr.
 func (im *Import) take() (key Key, profile string) {
 	if key, im.inputErr = im.Next(); im.inputErr == nil {
-		im.inputErr = im.recent.add(key)
+		im.inputErr = im.seen.add(key)
 	}
 	if im.inputErr != nil {
 		return key, ""
