@@ -499,3 +499,12 @@ Each page says how a bug showed, what caused it, how it was fixed, which test sh
 - [TN5: a keeper's crash refuses most calls of a quiet tenant](tn5-small-seats-in-a-keepers-crash.md)
 - [TN6: `replay` missed a withdrawn key whose name had not changed](tn6-withdrawn-key-keeps-its-name.md)
 - [TN7: an ended session gets a whole download if it also expires](tn7-ended-session-gets-a-download.md)
+- [A bill did not say that a gate had crashed](bill-is-silent-about-a-crash.md)
+- [A token that is bound to a certificate passed without it](bound-tokens-pass-unchecked.md)
+- [`_method` in a body passed a forbid](method-in-a-body.md)
+- [Behind a proxy written in Go, a refused import waited out its timeout](refused-import-behind-a-proxy.md)
+- [A call that is retried at another gate is billed twice](retried-call-counts-twice.md)
+- [Another spelling escaped a limit on a path or a method](spelling-escapes-a-limit.md)
+- [A stolen admin token can push its own early records out of the audit trail](thief-trims-its-own-trail.md)
+- [TS1: after `replay` or `undo`, `key rotate` passed on a grace period](ts1-replayed-grace-is-passed-on.md)
+- [TS2: revoked JWTs worked again when a trail of format 9 was replayed in format 10](ts2-replay-of-an-older-trail-spares.md)
