@@ -16,7 +16,7 @@ func (s *shard) enter(deal *ledger.Deal, now moment) {
 	old, ended := s.list(), s.epoch
 	s.epoch, s.clock, s.countsUntil, s.lastTaken = deal.Epoch, 0, 0, 0
 	s.known, s.tables, s.tabs, s.dropped, s.copying = nil, nil, nil, nil, nil
-	s.told, s.awaited = s.learnt, awaitedOf(s.awaited.message(now))
+	s.told, s.awaited = s.learnt, s.awaited.inNextEpoch(now)
 	for _, t := range old {
 		if !outlivesEpoch(t.window, t.at, now) {
 			t.rows.free()
@@ -45,8 +45,10 @@ func keptUnder(doubter, ended uint64, deal *ledger.Deal) uint64 {
 // takeFromEpoch takes the rows that a gate left on its disk in an epoch that has since ended.
 func (c *Counter) takeFromEpoch(s *shard, part *nodev1.SubjectShard, of *nodev1.SubjectParcel, now moment) error {
 	// A shard's last part has the spans, and any wait that an earlier restore began.
-	s.awaited = awaitedOf(part.Awaited).join(awaitedDisks{gates: int(of.Gates), countedUntil: spansOf(part).wholeFrom(moment(part.Clock))})
-	s.awaited.since = now
+	s.awaited = s.awaited.join(awaitedDisks{gates: int(of.Gates), since: now})
+	earlier := awaitedOf(part.Awaited).inNextEpoch(now)
+	s.awaited.gates = max(s.awaited.gates, earlier.gates)
+	s.awaited.countedUntil = max(spansOf(part).wholeFrom(moment(part.Clock)), earlier.countedUntil)
 	for _, list := range part.Rows {
 		if !outlivesEpoch(moment(list.Seconds)*second, moment(list.At), now) {
 			continue

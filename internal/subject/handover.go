@@ -363,7 +363,7 @@ func (c *Counter) Bequeath(now clock.Instant, write func(*nodev1.SubjectParcel) 
 	c.Stop()
 	h := c.HandOver(0)
 	defer h.Close()
-	gates := len(listings(c.accounts.Deal(), c.region, momentOf(now)-stoppedTogether))
+	gates := c.gatesListed(momentOf(now) - stoppedTogether)
 	for p, _ := h.Next(now); p != nil; p, _ = h.Next(now) {
 		p.Gates = uint32(gates)
 		if err := write(p); err != nil {

@@ -2,20 +2,21 @@ package subject
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/sys/clock"
 )
 
 // After a restore, the log does not know which gates have counts on their disks, and the first to start counts every shard.
-// So each disk says how many gates its region had. A reopened window that another may have counted waits until as many are back.
+// So each disk says how many gates its region had. A reopened window that another may have counted waits until it has the counts of as many.
 
 const (
 	// neighboursWithin is the longest wait, since a gate may never return.
 	neighboursWithin = 5 * 60 * second
-	// diskToldWithin is how long after it is listed a gate has handed over what its disk had.
-	diskToldWithin = 3 * second
+	// maxHeard bounds the gates that a shard remembers. A larger region waits for the longest time.
+	maxHeard = 256
 	// stoppedTogether is how long before a gate stops another may have, and still count.
 	stoppedTogether = 60 * second
 )
@@ -25,48 +26,80 @@ type awaitedDisks struct {
 	gates        int    // that the region had, or zero if there is no wait
 	countedUntil moment // the others may have counted calls before this
 	since        moment
+	heard        []uint64 // in order, the incarnations whose counts of the ended epoch the shard has; replaced and never edited
 }
 
 func awaitedOf(p *nodev1.AwaitedDisks) awaitedDisks {
-	return awaitedDisks{int(p.GetGates()), moment(p.GetCountedUntil()), moment(p.GetSince())}
+	return awaitedDisks{int(p.GetGates()), moment(p.GetCountedUntil()), moment(p.GetSince()), p.GetHeard()}
 }
 
-func (a awaitedDisks) lastsAt(now moment) bool { return a.gates > 1 && now < a.since+neighboursWithin }
+func (a awaitedDisks) lastsAt(now moment) bool {
+	return a.gates > 1 && len(a.heard) < a.gates && now < a.since+neighboursWithin
+}
 
-// message returns nil if the wait has run out.
-func (a awaitedDisks) message(now moment) *nodev1.AwaitedDisks {
+// inNextEpoch returns what is left of a wait when another epoch ends. It begins again, with nobody heard.
+func (a awaitedDisks) inNextEpoch(now moment) awaitedDisks {
 	if !a.lastsAt(now) {
+		return awaitedDisks{}
+	}
+	return awaitedDisks{gates: a.gates, countedUntil: a.countedUntil}
+}
+
+// message is sent even when the wait is over, so that a gate which comes late does not begin it again.
+func (a awaitedDisks) message(now moment) *nodev1.AwaitedDisks {
+	if a.since == 0 {
 		return nil
 	}
-	return &nodev1.AwaitedDisks{Gates: uint32(a.gates), CountedUntil: int64(a.countedUntil), Since: int64(min(a.since, now))}
+	return &nodev1.AwaitedDisks{Gates: uint32(a.gates), CountedUntil: int64(a.countedUntil), Since: int64(min(a.since, now)), Heard: a.heard}
 }
 
 // join returns a wait for all that either awaits. A gate that comes late does not make it longer.
 func (a awaitedDisks) join(b awaitedDisks) awaitedDisks {
-	return awaitedDisks{max(a.gates, b.gates), max(a.countedUntil, b.countedUntil), min(cmp.Or(a.since, b.since), cmp.Or(b.since, a.since))}
+	heard := slices.Concat(a.heard, b.heard)
+	slices.Sort(heard)
+	heard = slices.Compact(heard)
+	return awaitedDisks{
+		gates:        max(a.gates, b.gates),
+		countedUntil: max(a.countedUntil, b.countedUntil),
+		since:        min(cmp.Or(a.since, b.since), cmp.Or(b.since, a.since)),
+		heard:        heard[:min(len(heard), maxHeard)],
+	}
 }
 
-// listings returns, in order, when each name among the region's gates was first listed, in the rosters that outlast some moment.
-func listings(deal *ledger.Deal, region string, since moment) (all []moment) {
-	seen := map[string]bool{}
-	for _, r := range deal.Rosters() {
+// noteOwnCounts says that a shard has all that this gate knew of the ended epoch, and has the gate that counts it told.
+func (c *Counter) noteOwnCounts(s *shard, now moment) {
+	s.awaited = s.awaited.join(awaitedDisks{since: now, heard: []uint64{c.accounts.Incarnation()}})
+	s.learnt++
+}
+
+// finishEndedDisk follows the last rows of a disk whose epoch has ended.
+func (c *Counter) finishEndedDisk(now clock.Instant) {
+	defer c.lessons.Add(1)
+	for i := range c.shards {
+		s := &c.shards[i]
+		s.mu.Lock()
+		c.advance(s, momentOf(now), now.Mono)
+		c.noteOwnCounts(s, momentOf(now))
+		s.mu.Unlock()
+	}
+}
+
+// gatesListed counts the names of the region's gates, in the rosters that outlast some moment.
+func (c *Counter) gatesListed(since moment) int {
+	names := map[string]bool{}
+	for _, r := range c.accounts.Deal().Rosters() {
 		isRecent := r.Until == 0 || startOf(r.Until) > since
 		for _, g := range r.Gates {
-			if isRecent && !seen[g.Name] && strings.HasPrefix(g.Name, region+"/") {
-				seen[g.Name], all = true, append(all, startOf(r.From))
+			if isRecent && strings.HasPrefix(g.Name, c.region+"/") {
+				names[g.Name] = true
 			}
 		}
 	}
-	return all
+	return len(names)
 }
 
 // awaitsNeighbours reports whether a call's window may have counts of an ended epoch, on a disk that is about to be read.
-func (c *Counter) awaitsNeighbours(s *shard, d *debit) bool {
-	a := s.awaited
-	if !a.lastsAt(s.clock) || d.shadow || !d.terms.Period.Long() || a.countedUntil <= s.windowBegan(&d.terms) {
-		return false
-	}
-	r, _ := c.view()
-	listed := r.listings()
-	return len(listed) < a.gates || s.clock < max(listed[a.gates-1], a.since)+diskToldWithin
+func (s *shard) awaitsNeighbours(d *debit) bool {
+	a := &s.awaited
+	return a.lastsAt(s.clock) && !d.shadow && d.terms.Period.Long() && a.countedUntil > s.windowBegan(&d.terms)
 }

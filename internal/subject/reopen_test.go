@@ -173,3 +173,42 @@ func TestAReopeningsWaitPassesToAGateWithNoDisk(t *testing.T) {
 	r.start("eu/new")
 	r.wantNothingMore(ids)
 }
+
+func TestNewGatesDoNotEndAReopeningsWait(t *testing.T) {
+	r, ids, disks := spentAndRestored(t)
+	r.restart("eu/gate-0", disks[0])
+	r.run(10 * time.Second)
+	r.start("eu/new-0")
+	r.start("eu/new-1")
+	r.wantNothingMore(ids)
+	r.restart("eu/gate-1", disks[1])
+	r.restart("eu/gate-2", disks[2])
+	r.wantNothingMore(ids)
+	for _, id := range ids {
+		r.mustPay(1, item(id, 2))
+	}
+}
+
+func TestASecondRestoreWaitsForEveryGateAgain(t *testing.T) {
+	r, ids, disks := spentAndRestored(t)
+	for i, disk := range disks {
+		r.restart(fmt.Sprint("eu/gate-", i), disk)
+	}
+	r.wantNothingMore(ids)
+	for _, id := range ids {
+		r.mustSpend(100, grant.Reached, item(id, 2))
+	}
+	for i := range disks {
+		disks[i] = r.gates[0].bequeath()
+	}
+	r.restore()
+	r.run(time.Minute)
+	r.commit(func() { r.ledger.Apply(r.entry, &nodev1.QuotaCommand{ReopenNew: true}) })
+	r.restart("eu/gate-0", disks[0])
+	r.run(20 * time.Second)
+	for _, id := range ids {
+		if paid, _ := r.spend(item(id, 2)); paid != 0 {
+			t.Fatalf("%d calls were paid of a spent day", paid)
+		}
+	}
+}

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sort"
 	"strings"
-	"sync"
 
 	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
@@ -21,8 +20,7 @@ const apprenticeship account.Time = 5000
 type rota struct {
 	deal      *ledger.Deal
 	latest    crew
-	stretches []stretch       // in order; the first is from the beginning of time
-	listings  func() []moment // see listings
+	stretches []stretch // in order; the first is from the beginning of time
 }
 
 // A stretch lasts until the next one. It lists the rosters that may be in force during it, and that may have been an apprenticeship before.
@@ -68,7 +66,6 @@ func newRota(deal *ledger.Deal, region string) *rota {
 	slices.Sort(changes)
 	latest := deal.Latest()
 	r := &rota{deal: deal, latest: cmp.Or(crews[latest], crew{latest, -1})}
-	r.listings = sync.OnceValue(func() []moment { return listings(deal, region, 0) })
 	for _, t := range slices.Compact(changes) {
 		s := stretch{from: startOf(t), now: crewsAt(t), earlier: crewsAt(max(t-apprenticeship, 0)), open: len(latest.Gates) == 0 && t >= latest.From}
 		isRemembered := len(s.now) > 0 || t >= forgottenUntil

@@ -67,8 +67,10 @@ func (c *Counter) advance(s *shard, to moment, mono time.Duration) (counts bool)
 
 func (c *Counter) followRota(s *shard, to moment) (counts bool) {
 	r, horizon := c.view() // under the shard's lock, so that it never goes back to an earlier epoch
-	if s.epoch != r.deal.Epoch {
-		s.enter(r.deal, to)
+	if ended := s.epoch; ended != r.deal.Epoch {
+		if s.enter(r.deal, to); ended != 0 {
+			c.noteOwnCounts(s, to)
+		}
 	}
 	if to = max(to, s.clock); to < s.countsUntil {
 		s.countThrough(to)

@@ -47,6 +47,8 @@ func (c *Counter) Take(p *nodev1.SubjectParcel, now clock.Instant) error {
 	}
 	if countedNothing := p.Epoch == 0; p.Stopped != 0 && (countedNothing || c.isPresent(p.Epoch)) {
 		c.succeed(p.Stopped)
+	} else if p.Stopped != 0 && p.To == 0 {
+		c.finishEndedDisk(now)
 	}
 	return nil
 }

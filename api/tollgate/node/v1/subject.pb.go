@@ -118,7 +118,7 @@ type SubjectShard struct {
 	Rows  []*SubjectRows `protobuf:"bytes,3,rep,name=rows,proto3" json:"rows,omitempty"`
 	// The start and the end of each span of time whose every charge is in the rows that have been sent so far.
 	Known []int64 `protobuf:"varint,4,rep,packed,name=known,proto3" json:"known,omitempty"`
-	// Only in a shard's last part, while it waits.
+	// Only in a shard's last part, once an epoch has ended.
 	Awaited       *AwaitedDisks `protobuf:"bytes,5,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -197,7 +197,9 @@ type AwaitedDisks struct {
 	// They may have counted calls before this time.
 	CountedUntil int64 `protobuf:"varint,2,opt,name=counted_until,json=countedUntil,proto3" json:"counted_until,omitempty"`
 	// When the wait began.
-	Since         int64 `protobuf:"varint,3,opt,name=since,proto3" json:"since,omitempty"`
+	Since int64 `protobuf:"varint,3,opt,name=since,proto3" json:"since,omitempty"`
+	// The incarnations whose counts of the ended epoch are among the rows.
+	Heard         []uint64 `protobuf:"fixed64,4,rep,packed,name=heard,proto3" json:"heard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -251,6 +253,13 @@ func (x *AwaitedDisks) GetSince() int64 {
 		return x.Since
 	}
 	return 0
+}
+
+func (x *AwaitedDisks) GetHeard() []uint64 {
+	if x != nil {
+		return x.Heard
+	}
+	return nil
 }
 
 // SubjectRows is some of the subjects of one limit.
@@ -419,11 +428,12 @@ const file_tollgate_node_v1_subject_proto_rawDesc = "" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x121\n" +
 	"\x04rows\x18\x03 \x03(\v2\x1d.tollgate.node.v1.SubjectRowsR\x04rows\x12\x14\n" +
 	"\x05known\x18\x04 \x03(\x03R\x05known\x128\n" +
-	"\aawaited\x18\x05 \x01(\v2\x1e.tollgate.node.v1.AwaitedDisksR\aawaited\"_\n" +
+	"\aawaited\x18\x05 \x01(\v2\x1e.tollgate.node.v1.AwaitedDisksR\aawaited\"u\n" +
 	"\fAwaitedDisks\x12\x14\n" +
 	"\x05gates\x18\x01 \x01(\rR\x05gates\x12#\n" +
 	"\rcounted_until\x18\x02 \x01(\x03R\fcountedUntil\x12\x14\n" +
-	"\x05since\x18\x03 \x01(\x03R\x05since\"\xdc\x02\n" +
+	"\x05since\x18\x03 \x01(\x03R\x05since\x12\x14\n" +
+	"\x05heard\x18\x04 \x03(\x06R\x05heard\"\xdc\x02\n" +
 	"\vSubjectRows\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x18\n" +
 	"\acreated\x18\x02 \x01(\x04R\acreated\x12\x18\n" +
