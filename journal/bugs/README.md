@@ -508,3 +508,5 @@ Each page says how a bug showed, what caused it, how it was fixed, which test sh
 - [A stolen admin token can push its own early records out of the audit trail](thief-trims-its-own-trail.md)
 - [TS1: after `replay` or `undo`, `key rotate` passed on a grace period](ts1-replayed-grace-is-passed-on.md)
 - [TS2: revoked JWTs worked again when a trail of format 9 was replayed in format 10](ts2-replay-of-an-older-trail-spares.md)
+- [TP1: `limit_reached` is taken back as a window of a few seconds is lowered](tp1-reached-taken-back-in-a-lowering.md)
+- [TU1: a new gate ended the wait for other gates' counts after a restore](tu1-new-gate-ends-a-reopenings-wait.md)
