@@ -1,17 +1,13 @@
-# A bill did not say that a gate had crashed
+# A bill is silent about a gate's crash
 
-**Fixed.** The bill names the hour. The calls stay lost.
+**Open.**
 
 **Found by** a review of the known issues.
 
-**How it showed.** A gate was killed with up to 15 s of calls unreported. The keepers knew, and the bill succeeded in silence.
+**What was seen.** A bill lacks up to 15 s of a crashed gate's calls, and exits with 0.
 
-**Cause.** Only the start's row told of the crash. No bill looked at that once the start was over, and it was soon deleted.
+**Cause.** Those counts were only in the gate's memory, and a killed gate is promised to need no write-off.
 
-**Fix.** A row for each day keeps the hours in which a start ended with no last claim. `ListUsage` gives them as `crashHours`, and `tollgate usage` warns of each.
-It still exits with 0. The manual promises that a killed gate needs no write-off, and status 3 would stop every billing job for a month in which one gate was killed.
+**An attempt that failed.** Commit 5fe7e1cb had bills warn of each hour in which a gate crashed. It also warned of a paused gate that was retired, woke and handed over every count, so `TestRegionsComeAndGo` failed. We undid it. A next attempt must withdraw the warning when a gate's last report comes.
 
-**Test.** `TestABillNamesTheHourOfACrash`.
-
-**Cost and limits.** Each day with a crash keeps a small row. A gate that stopped with no keeper in reach may be named too, though it lost nothing.
-In format 8 the warning ends when the start's row goes. A bill does not name what an admin has written off: the audit trail does.
+**Test.** None yet.

@@ -6,7 +6,7 @@
 
 **Cause.** Status 3 had been [rejected](../audits/regions-endpoints-and-costs.md), since nothing could ever end it.
 
-**Fix.** The command prints the rows and exits with 3, and a write-off of those hours ends that. Its spans are in a row among the keepers', so no format changes. A bill after a gate's crash still succeeds without up to 15 s of its calls, as promised, and [says so](bill-is-silent-about-a-crash.md).
+**Fix.** The command prints the rows and exits with 3, and a write-off of those hours ends that. Its spans are in a row among the keepers', so no format changes. A bill after a gate's crash still succeeds without up to 15 s of its calls, as promised.
 
 **Test.** `TestRegionsComeAndGo` and `TestAWriteOffOfARetiredRegionsCountsHoldsForItsOwnHours`.
 
