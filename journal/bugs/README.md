@@ -518,3 +518,6 @@ Each page says how a bug showed, what caused it, how it was fixed, which test sh
 - [TQ5: the Go middleware withholds a body that had arrived](tq5-arrived-body-is-withheld.md)
 - [TQ6: idle sockets slow an Express app](tq6-idle-sockets-slow-express.md)
 - [TQ7: behind HAProxy, `Expect` doubles the time for a body](tq7-expect-doubles-a-bodys-time.md)
+- [TV1: a POST that only mentions a method is refused](tv1-mentioned-method-is-refused.md)
+- [TV2: an encoded `_method` passes a forbid](tv2-encoded-method-passes.md)
+- [TV3: the Go middleware leaves uploads on disk](tv3-uploads-stay-on-disk.md)

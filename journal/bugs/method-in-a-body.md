@@ -1,6 +1,6 @@
 # `_method` in a body passed a forbid
 
-**Fixed at the gate's proxy and in both middlewares. Open behind other proxies.**
+**Partly fixed at the gate's proxy and in both middlewares. Open behind other proxies,** and [for some encodings](tv2-encoded-method-passes.md).
 
 **Found by** a review of [the fix for spellings](ev16a-head-passes-a-forbid.md).
 
