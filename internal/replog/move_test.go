@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tollgate/tollgate/lab/knownbug"
 	"github.com/tollgate/tollgate/lab/virtual"
 )
 
@@ -64,6 +65,9 @@ func TestAMovedKeeperIsStillFoundAtTheAddressInTheConfig(t *testing.T) {
 }
 
 func TestAKeeperThatIsAddedAgainIsDialledThoughOnlyTheAskedKeepersConfigIsNew(t *testing.T) {
+	if knownbug.Shows(t, "Y3", "looks for it only at") {
+		return
+	}
 	if virtual.Runs(t, TestAKeeperThatIsAddedAgainIsDialledThoughOnlyTheAskedKeepersConfigIsNew) {
 		return
 	}

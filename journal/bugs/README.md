@@ -510,7 +510,6 @@ Each page says how a bug showed, what caused it, how it was fixed, which test sh
 - [TS2: revoked JWTs worked again when a trail of format 9 was replayed in format 10](ts2-replay-of-an-older-trail-spares.md)
 - [TP1: `limit_reached` is taken back as a window of a few seconds is lowered](tp1-reached-taken-back-in-a-lowering.md)
 - [TU1: a new gate ended the wait for other gates' counts after a restore](tu1-new-gate-ends-a-reopenings-wait.md)
-- [A disk that was refilled from a laggard hid the loss of most disks](refill-from-a-laggard.md)
 - [TQ1: behind Caddy 2.6, half of a GET's answer looked whole](tq1-caddy-drops-a-gets-length.md)
 - [TQ2: a WebSocket passes a forbid if a mounted guard describes its path](tq2-mounted-guard-sees-another-path.md)
 - [TQ3: a second guard of a WebSocket was skipped](tq3-second-guard-is-skipped.md)

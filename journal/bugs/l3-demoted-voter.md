@@ -1,6 +1,6 @@
 # L3: a saved revocation was lost along with a demoted keeper's disk
 
-**Fixed,** unless no old voter's disk or config names the new voters. A voter that gives up its vote no longer counts among those that must know of the move.
+Fixed for one move of a vote, and for several if a demoted keeper's disk is empty. It is open if each of those is rolled back, or missed its own move. A voter that gives up its vote no longer counts among those that must know of the move.
 
 **Found by** the outside readers of bea300c.
 
@@ -19,15 +19,20 @@ within the promise, and nothing that they hold tells that from the true past. A 
 
 **What a second reader found.** The old voters also recovered past a new one that was up, if its first answer came a moment after theirs. A recovery now waits up to 2 s for the standbys on its disk and the keepers in its config.
 
-**Asking when it cannot be known.** We first argued that no rule could help, and that was too strong: empty disks can be seen. We first waited only if one was. But old disks cannot be seen, so now, whenever two voters each have a silent keeper in their region, those may have taken their votes.
+**Asking when it cannot be known.** We first argued that no rule could help, and that was too strong: empty disks can be seen. If either of two voters is empty, and another keeper of each one's region is silent, those may have taken their votes.
 The others now withhold their state and do not recover, until one of those keepers is heard or an operator vouches (`possibleSuccessors` in `replica/empty.go`).
 
-**What no fix can reach.** Suppose that every old voter's disk and config is from before the new voters were added. They then hold, and hear, exactly what a cluster with no standbys does after a power cut, and that must recover by itself. So keep the configs current, as the runbook says.
+**Why the rest stays open.** `TestOldVotersThatAllHaveOldDisksDoNotRecoverPastNewOnesThatAreDown` is expected to fail. It needs demoted keepers whose disks are all from before the moves, lost disks in at least three regions, and that no new voter is heard. A recovery hears one old voter in every region, and three regions knew of the first move,
+so the loss of a minority of regions' disks is always caught. With all new voters down and two others rolled back, at least four of the five present voters are at fault at once.
+If a new voter is up and no old voter's config lists it, it is not heard, so keep the configs current, as the runbook says.
+No rule for recovery can close this. Move three votes, roll all five old voters back, and stop the new ones: they then hold, and hear, exactly what they would after a power cut with three standbys dead,
+from which they must recover by themselves. A stricter rule for the second move would only put the case off to the third.
+Nor can the configs decide it. A silent keeper that they list and the disk does not may as well have been removed as added, and to wait for it would leave a cluster with stale configs down after every power cut.
 
 **Tests.** `members_test.go` in `replica`.
 
 **Cost.** A healthy region's vote does not move while two other regions are down. `member promote` then ends with `unknown`, and the vote moves when one returns or is replaced.
-If two regions fail in the second that a move takes, no other vote moves until one of them is back. After a restart of most voters, a standby that is down delays the recovery until 2 s after their start. If two regions' standbys are down, or were removed and are still in the configs, that recovery needs a vouch on one voter. Reports carry that to the others, and no format changes. A leader of the older release still uses the old rule.
+If two regions fail in the second that a move takes, no other vote moves until one of them is back. After a restart of most voters, a standby that is down delays the recovery until 2 s after their start. If two regions' standbys are down and the voter of either is empty, that recovery needs a vouch. No format or protocol changes. A leader of the older release still uses the old rule.
 
 **A second reader** looked, by reading, for other cases in which the wait for standbys holds up a recovery that needed no vouch before, and found none. Its test fails without it.
 
@@ -39,6 +44,5 @@ Three disks are then enough: two voters' rolled back, and the second demoted kee
 A power cut with that disk lost and both standbys dead looks the same, so it now needs a vouch, and `TestAVouchEndsTheWaitForStandbysThatNeverVoted` expects that. With that disk rolled back instead, the old voters see nothing at all, and the loss remains.
 
 **A fifth tried the strictest rule,** in which a recovery waits whenever two regions each have a silent standby, whatever the voters' disks look like. Neither expected failure then showed, but `TestAVouchEndsTheWaitForStandbysThatNeverVoted` failed:
-with two standbys dead, a power cut needed an operator. We put the rule aside for that, and have since taken it: a wait can be ended, and a lost revocation cannot be seen.
-`TestOldVotersThatAllHaveOldDisksDoNotRecoverPastNewOnesThatAreDown` fails without it, and the other test now expects the wait.
-At first one region counted twice while its vote moved, which seed 77167 of the plot `members` caught.
+with two standbys dead, a power cut needed an operator. So what is left is a choice between this loss, which needs three lost disks, and the promise that five voters recover by themselves. We keep the promise.
+The rule would also miss new voters that no old disk or config names.

@@ -2,48 +2,47 @@ package replica
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 )
 
 // No promise covers the loss of a majority of disks, but it must not pass in silence. So a keeper
 // withholds its state from empty ones unless it has heard a majority that has lost nothing, or an operator has
 // vouched for it. Those that are empty then stay so, through any restart, and nobody can be elected.
-// One that has copied a state, and has yet to catch up, still counts as lost (refill.go). Old disks cannot be told from good ones, and are not caught.
+// Old disks cannot be told from good ones, and are not caught.
 
 // withholds reports whether an empty keeper must not copy our state.
 func (r *Replica) withholds() bool {
 	return r.decided.Position != nil && (!r.restart.vouched && !r.mostDisksRemain() || len(r.possibleSuccessors()) > 0)
 }
 
-// possibleSuccessors returns the silent keepers that may have taken the votes of two or more voters.
+// possibleSuccessors returns the silent keepers that may have taken the votes of two or more voters, if a disk of those may be empty.
 //
 // A keeper that has handed on its vote may lose its disk along with any two voters, or have been down as the vote moved. One move is
 // always remembered by a voter that stayed (considerReconfiguring). Two may not be, and then only the new voters know what followed.
-// Old disks look like good ones. So empty disks stay empty, and there is no recovery, until enough of those keepers have been
-// heard, or an operator has vouched on any voter.
+// So the empty disks stay empty, and there is no recovery, until enough of those have been heard, or an operator has vouched.
 func (r *Replica) possibleSuccessors() (names []string) {
-	isVouched := func(p *peer) bool { return !r.unheard(p) && p.report.ExcusesStandbys }
-	if r.decided.Position == nil || r.mostAreCurrent() || len(r.voters(isVouched)) > 0 {
+	if r.decided.Position == nil || r.mostAreCurrent() {
 		return nil
 	}
-	regions := 0
+	regions, anyMayBeEmpty := 0, false
 	for _, voter := range r.decided.Members {
 		if !r.decided.votes(ID(voter.Name)) || voter.Incarnation == 0 {
 			continue
 		}
-		before := len(names)
+		before, mayBeEmpty := len(names), false
 		for p := range r.others() {
-			isSilent := r.unheard(p) && !p.excused
-			if isSilent && p.name != voter.Name && region(p.name) == region(voter.Name) && !slices.Contains(names, p.name) { // a region has two voters while its vote moves
+			if p.name == voter.Name {
+				mayBeEmpty = r.unheard(p) || p.empty()
+			} else if region(p.name) == region(voter.Name) && r.unheard(p) && !p.excused {
 				names = append(names, p.name)
 			}
 		}
 		if len(names) > before {
 			regions++
+			anyMayBeEmpty = anyMayBeEmpty || mayBeEmpty
 		}
 	}
-	if regions < 2 {
+	if regions < 2 || !anyMayBeEmpty {
 		return nil
 	}
 	return names
@@ -53,27 +52,21 @@ func (r *Replica) possibleSuccessors() (names []string) {
 // run, as in a new or restored history, counts towards it, because it had nothing to lose.
 func (r *Replica) mostDisksRemain() bool {
 	return r.majority(func(p *peer) bool {
-		if p == nil {
-			return r.decided.member(r.Name).GetIncarnation() == 0 || !r.isRefilled()
-		}
-		return r.decided.member(p.name).GetIncarnation() == 0 || !r.unheard(p) && !p.lostDisk()
+		return p == nil || r.decided.member(p.name).GetIncarnation() == 0 || !r.unheard(p) && !p.empty()
 	})
 }
 
 func (p *peer) empty() bool { return p.last().Index == 0 }
-
-// lostDisk reports whether a peer is empty, or has not caught up since it was.
-func (p *peer) lostDisk() bool { return p.empty() || p.report.Refilled }
 
 // lostDisks tells the operator what to do if half of the voters or more are up and empty, and others are not.
 func (r *Replica) lostDisks() (advice string) {
 	var empty, holders []string
 	voters := 0
 	for _, m := range r.Members() {
-		isEmpty, withholds := r.decided.Position == nil || r.isRefilled(), r.withholds()
+		isEmpty, withholds := r.decided.Position == nil, r.withholds()
 		if m.Name != r.Name {
 			p := r.peer(m.Name)
-			isEmpty, withholds = r.inTouch(p) && p.lostDisk(), r.inTouch(p) && p.report.Withholds
+			isEmpty, withholds = r.inTouch(p) && p.empty(), r.inTouch(p) && p.report.Withholds
 		}
 		if withholds {
 			holders = append(holders, m.Name)
@@ -117,24 +110,19 @@ func (r *Replica) halfOfDisksRemain() bool {
 	if isBehind || len(r.decided.conf.VotersOutgoing) > 0 {
 		return false
 	}
-	return !r.majority(func(p *peer) bool {
-		if p == nil {
-			return r.isRefilled()
-		}
-		return r.unheard(p) || p.lostDisk()
-	})
+	return !r.majority(func(p *peer) bool { return p != nil && (r.unheard(p) || p.empty()) })
 }
 
 // considerLoss notes that an empty voter may now copy our state, though the disks that remain may lack saved changes.
 // Reports carry that to whoever is elected, and its first entry closes the open windows of quota (skip.go).
 func (r *Replica) considerLoss() {
 	emptied := func(p *peer) bool {
-		return p.report != nil && r.now.Mono-p.received < silenceLimit && p.lostDisk() && r.decided.member(p.name).GetIncarnation() != 0
+		return p.report != nil && r.now.Mono-p.received < silenceLimit && p.empty() && r.decided.member(p.name).GetIncarnation() != 0
 	}
 	switch {
 	case r.decided.Position == nil:
 	case r.mostAreCurrent():
-		r.restart.losses, r.restart.excusesStandbys = 0, false
+		r.restart.losses = 0
 	case r.restart.losses < r.nextLosses() && r.vouchedForFew() && len(r.voters(emptied)) > 0:
 		r.Logger.Warn("going on without most disks, so every open window of quota will be closed; `tollgate limit reopen --all` opens those of an hour or more")
 		r.restart.losses = r.nextLosses()

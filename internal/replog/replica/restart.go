@@ -33,11 +33,10 @@ type restart struct {
 	floor EntryID       // the best log of any voter
 	since time.Duration // when a peer last restarted; it may have lost what older reports relied on
 
-	// empty.go explains these four.
-	losses          uint32 // what the position's count of losses is to become, or zero
-	vouched         bool   // an operator has let empty keepers copy our state, though most disks may be lost
-	excusesStandbys bool   // an operator has let this recovery do without those that are silent
-	alarmed         bool   // the loss of most disks has been logged, and still stands
+	// empty.go explains these three.
+	losses  uint32 // what the position's count of losses is to become, or zero
+	vouched bool   // an operator has let empty keepers copy our state, though most disks may be lost
+	alarmed bool   // the loss of most disks has been logged, and still stands
 
 	stranded bool // the same goes for most voters' being of another history
 }
@@ -69,14 +68,13 @@ func (r *Replica) mayTakePart(m *pb.Message) bool {
 
 // maySupport reports whether this keeper may help a log to lead.
 func (r *Replica) maySupport(last EntryID) bool {
-	return r.standing() == current || r.standing() == recovering && last.compare(r.restart.floor) >= 0 && !r.awaitsVouch()
+	return r.standing() == current || r.standing() == recovering && last.compare(r.restart.floor) >= 0
 }
 
 // Vouch takes an operator's word that the disks of the voters now up hold every saved change.
 // It excuses the others, and whatever they last said. Those that are up must still be heard.
 func (r *Replica) Vouch() {
 	r.restart.vouched = r.restart.vouched || r.withholds()
-	r.restart.excusesStandbys = r.restart.excusesStandbys || len(r.possibleSuccessors()) > 0
 	for p := range r.others() {
 		p.excused = !r.inTouch(p)
 	}
