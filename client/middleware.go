@@ -26,7 +26,10 @@ import (
 func (c *Client) Middleware(next http.Handler, describe func(*http.Request, *Call)) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var call Call
-		r = r.WithContext(r.Context()) // a copy, whose body may be replaced
+		r = r.WithContext(r.Context()) // the only copy, which is changed in place
+		if r.MultipartForm == nil {
+			defer removeUploads(r)
+		}
 		form := watchForm(r)
 		a, detail, relayed := c.decide(r, describe, form, &call)
 		public := &batch.Answer{
@@ -48,7 +51,7 @@ func (c *Client) Middleware(next http.Handler, describe func(*http.Request, *Cal
 			defer restore()
 			form.checkLaterMethods(ctx, c, call)
 		}
-		r = r.WithContext(ctx)
+		*r = *r.WithContext(ctx)
 		r.Header = r.Header.Clone()
 		r.Trailer = nil // trailers come after the decision, and could name a false tenant
 		reply.SetIdentity(r.Header, public)
@@ -72,6 +75,13 @@ func (c *Client) Middleware(next http.Handler, describe func(*http.Request, *Cal
 			c.serveWatched(next, w, r, &call, a.Version)
 		}
 	})
+}
+
+// removeUploads does for a copy of a request what net/http does only for the original.
+func removeUploads(r *http.Request) {
+	if r.MultipartForm != nil {
+		_ = r.MultipartForm.RemoveAll() // the call is over, so there is nobody to tell
+	}
 }
 
 type answerKey struct{}

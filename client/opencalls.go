@@ -70,7 +70,7 @@ type openCall struct {
 // serveWatched serves a call that was allowed at a version.
 func (c *Client) serveWatched(next http.Handler, w http.ResponseWriter, r *http.Request, call *Call, version uint64) {
 	o := &openCall{client: c, key: call.Key, session: call.Session, version: version, vouched: time.Now()}
-	w, r = o.wrap(w, r)
+	w = o.wrap(w, r)
 	defer o.release()
 	next.ServeHTTP(w, r)
 	if answerState(o.answer.Swap(int32(whole))) == cutOff {
@@ -78,10 +78,10 @@ func (c *Client) serveWatched(next http.Handler, w http.ResponseWriter, r *http.
 	}
 }
 
-// wrap returns what to give the handler. The writer has just the methods that w has.
-func (o *openCall) wrap(w http.ResponseWriter, r *http.Request) (http.ResponseWriter, *http.Request) {
+// wrap changes r in place, and returns the writer to give the handler, which has just the methods that w has.
+func (o *openCall) wrap(w http.ResponseWriter, r *http.Request) http.ResponseWriter {
 	ctx, cancel := context.WithCancelCause(r.Context())
-	if r = r.WithContext(ctx); r.Body != nil && r.Body != http.NoBody {
+	if *r = *r.WithContext(ctx); r.Body != nil && r.Body != http.NoBody {
 		r.Body = watchedBody{r.Body, o}
 	}
 	o.mu.Lock()
@@ -123,7 +123,7 @@ func (o *openCall) wrap(w http.ResponseWriter, r *http.Request) (http.ResponseWr
 				return o.hijacked, o.hijacked.rebuffer(buffer), nil
 			}
 		},
-	}), r
+	})
 }
 
 func (o *openCall) mayWrite(w http.ResponseWriter) bool {
