@@ -1252,6 +1252,14 @@ components:
       type: object
     ListUsageResponse:
       properties:
+        crashHours:
+          description: |-
+            The starts of the hours, of the time asked for, in which a gate ended with no last report. The rows may lack its last 15 s
+            of calls, for good. Every page has the list.
+          items:
+            format: date-time
+            type: string
+          type: array
         missing:
           description: |-
             In words, the counts of the time asked for that were given up when a region was retired. The rows may be short of them,

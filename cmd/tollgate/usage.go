@@ -47,7 +47,8 @@ what there is, and then exits with 3 if that may not be all.
 If the counts are gone for good, an admin can give them up with --write-off, --all, --from and --to.
 Bills for that time then succeed without them, and those for other hours go on waiting.
 Bills do not wait for a retired region. One that may lack its counts says which, on standard error,
-and exits with 3 until they are written off.`,
+and exits with 3 until they are written off.
+A bill also warns of each hour in which a gate crashed, and so lost up to 15 s of calls.`,
 		Example:           "  tollgate usage acme\n  tollgate usage acme --by hour --json\n  tollgate usage --all --by month --from 2027-01 --to 2027-01 --csv > january.csv",
 		Args:              cobra.MaximumNArgs(1),
 		ValidArgsFunction: c.completeTenant,
@@ -78,6 +79,9 @@ and exits with 3 until they are written off.`,
 			list := c.admin.Usage(cmd.Context(), query, func(page *tollgatev1.ListUsageResponse) {
 				for _, counts := range page.Missing {
 					missing["this may lack "+counts+", which a retirement gave up"] = true
+				}
+				for _, hour := range page.CrashHours {
+					missing["this may lack the last 15 s of calls at a gate that crashed in the hour "+hour.AsTime().Format(periodLayouts["hour"])] = true
 				}
 				if len(page.SilentKeepers) > 0 {
 					partial = fmt.Errorf("%w: there is no word from %s", errPartial, strings.Join(page.SilentKeepers, ", "))

@@ -177,7 +177,10 @@ type ListUsageResponse struct {
 	Partial bool `protobuf:"varint,65,opt,name=partial,proto3" json:"partial,omitempty"`
 	// In words, the counts of the time asked for that were given up when a region was retired. The rows may be short of them,
 	// and asking again will not help. Every page has the list. A tenant's token is not told the names of nodes.
-	Missing       []string `protobuf:"bytes,4,rep,name=missing,proto3" json:"missing,omitempty"`
+	Missing []string `protobuf:"bytes,4,rep,name=missing,proto3" json:"missing,omitempty"`
+	// The starts of the hours, of the time asked for, in which a gate ended with no last report. The rows may lack its last 15 s
+	// of calls, for good. Every page has the list.
+	CrashHours    []*timestamppb.Timestamp `protobuf:"bytes,1410,rep,name=crash_hours,json=crashHours,proto3" json:"crash_hours,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -243,6 +246,13 @@ func (x *ListUsageResponse) GetPartial() bool {
 func (x *ListUsageResponse) GetMissing() []string {
 	if x != nil {
 		return x.Missing
+	}
+	return nil
+}
+
+func (x *ListUsageResponse) GetCrashHours() []*timestamppb.Timestamp {
+	if x != nil {
+		return x.CrashHours
 	}
 	return nil
 }
@@ -678,13 +688,15 @@ const file_tollgate_v1_usage_proto_rawDesc = "" +
 	"\x02to\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x05 \x01(\tR\tpageToken\x12#\n" +
-	"\rallow_partial\x18A \x01(\bR\fallowPartial\"\xc0\x01\n" +
+	"\rallow_partial\x18A \x01(\bR\fallowPartial\"\xfe\x01\n" +
 	"\x11ListUsageResponse\x12(\n" +
 	"\x05usage\x18\x01 \x03(\v2\x12.tollgate.v1.UsageR\x05usage\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12%\n" +
 	"\x0esilent_keepers\x18\x03 \x03(\tR\rsilentKeepers\x12\x18\n" +
 	"\apartial\x18A \x01(\bR\apartial\x12\x18\n" +
-	"\amissing\x18\x04 \x03(\tR\amissing\"r\n" +
+	"\amissing\x18\x04 \x03(\tR\amissing\x12<\n" +
+	"\vcrash_hours\x18\x82\v \x03(\v2\x1a.google.protobuf.TimestampR\n" +
+	"crashHours\"r\n" +
 	"\x14WriteOffUsageRequest\x12.\n" +
 	"\x04from\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x12*\n" +
 	"\x02to\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\"8\n" +
@@ -761,19 +773,20 @@ var file_tollgate_v1_usage_proto_depIdxs = []int32{
 	12, // 1: tollgate.v1.ListUsageRequest.from:type_name -> google.protobuf.Timestamp
 	12, // 2: tollgate.v1.ListUsageRequest.to:type_name -> google.protobuf.Timestamp
 	5,  // 3: tollgate.v1.ListUsageResponse.usage:type_name -> tollgate.v1.Usage
-	12, // 4: tollgate.v1.WriteOffUsageRequest.from:type_name -> google.protobuf.Timestamp
-	12, // 5: tollgate.v1.WriteOffUsageRequest.to:type_name -> google.protobuf.Timestamp
-	12, // 6: tollgate.v1.Usage.start:type_name -> google.protobuf.Timestamp
-	12, // 7: tollgate.v1.Usage.end:type_name -> google.protobuf.Timestamp
-	8,  // 8: tollgate.v1.TrafficResponse.regions:type_name -> tollgate.v1.RegionTraffic
-	9,  // 9: tollgate.v1.TrafficResponse.most_refused:type_name -> tollgate.v1.RefusedTenant
-	10, // 10: tollgate.v1.RegionTraffic.per_second:type_name -> tollgate.v1.RegionTraffic.PerSecondEntry
-	11, // 11: tollgate.v1.RefusedTenant.reasons:type_name -> tollgate.v1.RefusedTenant.ReasonsEntry
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	12, // 4: tollgate.v1.ListUsageResponse.crash_hours:type_name -> google.protobuf.Timestamp
+	12, // 5: tollgate.v1.WriteOffUsageRequest.from:type_name -> google.protobuf.Timestamp
+	12, // 6: tollgate.v1.WriteOffUsageRequest.to:type_name -> google.protobuf.Timestamp
+	12, // 7: tollgate.v1.Usage.start:type_name -> google.protobuf.Timestamp
+	12, // 8: tollgate.v1.Usage.end:type_name -> google.protobuf.Timestamp
+	8,  // 9: tollgate.v1.TrafficResponse.regions:type_name -> tollgate.v1.RegionTraffic
+	9,  // 10: tollgate.v1.TrafficResponse.most_refused:type_name -> tollgate.v1.RefusedTenant
+	10, // 11: tollgate.v1.RegionTraffic.per_second:type_name -> tollgate.v1.RegionTraffic.PerSecondEntry
+	11, // 12: tollgate.v1.RefusedTenant.reasons:type_name -> tollgate.v1.RefusedTenant.ReasonsEntry
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_v1_usage_proto_init() }

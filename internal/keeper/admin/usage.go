@@ -74,6 +74,9 @@ func (s *Service) usagePage(ctx context.Context, q archive.Query, from archive.C
 		if page = (&v1.ListUsageResponse{Usage: rows, Missing: abridged(archive.GivenUp(v, q))}); next != nil {
 			page.NextPageToken = fmt.Sprintf(usageToken, next.Start, next.Shard)
 		}
+		for _, hour := range archive.CrashHours(v, q) {
+			page.CrashHours = append(page.CrashHours, timestamppb.New(hour.Start()))
+		}
 		return err
 	})
 	return page, doubt, err

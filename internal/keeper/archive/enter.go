@@ -411,6 +411,7 @@ func (w *writer) addNodes(t *turn, v *store.View, adopted bool) {
 	w.addSamples(t, v)
 	w.addGone(c, v)
 	addLostUses(c, v)
+	addCrashes(c, v)
 
 	row, history := v.UsageKeeper(self), v.Head.Position.History
 	if adopted && (row == nil || row.Done || row.History != history || isOld(row.Through) || len(c.Reporters) > 0) {
