@@ -1,6 +1,6 @@
 # TM6: a used key is not seen if a keeper dies just as its gate stops
 
-**Fixed,** unless the keeper reaches no other within a second, or has over a million uses waiting.
+**Fixed,** unless the keeper has over a million uses waiting, or reaches no other and cannot write to its disk.
 
 **Found by** an outside test of the fixes to keys and restores.
 
@@ -10,8 +10,8 @@
 
 The last round also offered its uses to only one keeper, though its claim went to any, and it ignored a keeper's crash just before.
 
-**Fix.** A keeper holds its receipt until another has the uses, for up to a second. The last round offers uses to every keeper, and repeats the day's if a keeper that had some was lost.
+**Fix.** A keeper holds its receipt until another has the uses, for up to a second. If none has, it first writes them to a file, which goes once their buckets are saved. The last round offers uses to every keeper, and repeats the day's if a keeper that had some was lost.
 
-**Cost.** A report of uses takes up to a quarter of a second and a visit to another keeper longer, and that round's counts wait behind it.
+**Cost.** A report of uses takes up to a quarter of a second and a visit to another keeper longer, and that round's counts wait behind it. A keeper that is alone syncs a file for each report of uses.
 
-**Test.** `TestALastRoundRepeatsTheUsesThatAKeeperMayHaveLost` and `TestAUseShowsAtEveryKeeperBeforeItsBucketIsSaved`. `TestAUseOutlastsACrashJustAfterItsReceipt` has a lone keeper, and is still expected to fail. Saving the uses before the receipt would mend that, and has not been tried.
+**Test.** `TestALastRoundRepeatsTheUsesThatAKeeperMayHaveLost` and `TestAUseShowsAtEveryKeeperBeforeItsBucketIsSaved`. `TestAUseOutlastsACrashJustAfterItsReceipt` has a lone keeper, and failed before the file.

@@ -45,6 +45,7 @@ type lastUses struct {
 	folder  *folder
 	left    leftover   // pendingFile, its copies, and the folder's spares
 	merging sync.Mutex // held from reading a bucket until it is put
+	writing sync.Mutex // held while a file of an only copy is written or deleted
 
 	mu      sync.Mutex // guards the rest
 	pending [keyBuckets][]usage.KeyUse
@@ -52,6 +53,9 @@ type lastUses struct {
 	size    int              // of all of pending
 	next    int              // the bucket whose turn it is
 	saved   []savedUses      // oldest first
+	merged  [keyBuckets]int  // how many uses have left pending since the start
+
+	onlyCopies []onlyCopy
 }
 
 // savedUses have just been merged into a bucket, which no other keeper may have copied yet.
@@ -84,14 +88,25 @@ func (u *lastUses) readLeft() error {
 		}
 	}
 	left, err := readPending(f)
-	if len(left) >= usage.KeyUseSize {
-		u.mu.Lock()
-		defer u.mu.Unlock()
-		fresh := u.fresh
-		u.hold(splitUses(left))
-		u.next, u.fresh = int(bucketOf(usage.KeyUse(left)).number), fresh
+	if err != nil {
+		return err
 	}
-	return err
+	taken, paths, err := readOnlyCopies(f)
+	if err != nil {
+		return err
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	fresh := u.fresh
+	u.hold(splitUses(left))
+	u.hold(splitUses(taken))
+	if u.fresh = fresh; len(left) >= usage.KeyUseSize {
+		u.next = int(bucketOf(usage.KeyUse(left)).number)
+	}
+	for _, path := range paths {
+		u.noteOnlyCopy(path)
+	}
+	return nil
 }
 
 // readPending returns the uses that the last clean stop left, here and in any folder that was copied here.
@@ -132,17 +147,22 @@ func readPending(f *folder) (uses []byte, err error) {
 		}
 	}
 	if firstLost || copyLost {
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		for number := range int64(keyBuckets) {
-			bucket := file{key: key{kind: keyBucket, number: number}}
-			if _, marked := f.damaged[bucket.key]; !marked {
-				_ = os.WriteFile(f.path(bucket)+damagedSuffix, nil, 0o600) // for later starts
-				f.noteDamaged(bucket)
-			}
-		}
+		f.doubtAllBuckets()
 	}
 	return uses, nil
+}
+
+// doubtAllBuckets marks every bucket as damaged, since any may lack some uses that are lost.
+func (f *folder) doubtAllBuckets() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for number := range int64(keyBuckets) {
+		bucket := file{key: key{kind: keyBucket, number: number}}
+		if _, marked := f.damaged[bucket.key]; !marked {
+			_ = os.WriteFile(f.path(bucket)+damagedSuffix, nil, 0o600) // for later starts
+			f.noteDamaged(bucket)
+		}
+	}
 }
 
 // copyPath returns the path for the copy of some uses, which end in their sum.
@@ -233,6 +253,7 @@ func (u *lastUses) lastPending(of usage.KeyUse) (day usage.Day, used bool) {
 // saveNext merges the pending uses of the next bucket that has any into its file, and returns the size of that.
 // It passes over some buckets, whose uses go on waiting.
 func (u *lastUses) saveNext(passOver ...int64) (size int, err error) {
+	defer u.removeMergedCopies()
 	var uses []usage.KeyUse
 	u.mu.Lock()
 	u.saved = slices.DeleteFunc(u.saved, func(s savedUses) bool { return time.Since(s.at) > savedUsesKept })
@@ -252,6 +273,7 @@ func (u *lastUses) saveNext(passOver ...int64) (size int, err error) {
 		u.mu.Lock()
 		defer u.mu.Unlock()
 		u.saved = append(u.saved, savedUses{uses, time.Now()})
+		u.merged[bucket.number] += len(uses)
 		u.pending[bucket.number], u.size = slices.Clone(u.pending[bucket.number][len(uses):]), u.size-len(uses)
 	}
 	return size, err

@@ -94,9 +94,10 @@ func (a *Archive) serveGate(ctx context.Context, conn *link.Conn) {
 			conn.Send(a.inbox.take(name, conn.Certificate().Name, &report))
 			continue
 		}
-		taken := a.takeUses(notAfter(a.today(), report.KeyUses)) && (len(report.Rows) == 0 || a.fileOldReport(conn.Certificate().Name, &report))
-		if taken && len(report.KeyUses) > 0 {
-			a.unshared.awaitCopy()
+		uses := notAfter(a.today(), report.KeyUses)
+		taken := a.takeUses(uses) && (len(report.Rows) == 0 || a.fileOldReport(conn.Certificate().Name, &report))
+		if taken && len(uses) > 0 {
+			a.secureUses(uses)
 		}
 		conn.Send(&nodev1.UsageReceipt{Refused: !taken}) // a failure closes conn
 	}

@@ -49,22 +49,31 @@ func (a *Archive) takeUses(packed []byte) bool {
 // copyWait bounds the wait for a second copy, since a gate's counts come behind its uses.
 const copyWait = time.Second
 
-// awaitCopy waits until another keeper has every use that this one has taken. A gate that stops cannot report them again.
-func (u *unshared) awaitCopy() {
-	for began := time.Now(); u.isOnlyCopy() && time.Since(began) < copyWait; {
-		time.Sleep(copyWait / 100)
+// secureUses returns once some uses that were just taken would outlast this keeper's crash. A gate that stops cannot report them again.
+func (a *Archive) secureUses(packed []byte) {
+	if a.unshared.awaitCopy() {
+		return
+	} else if err := a.keys.saveOnlyCopy(packed); err != nil {
+		a.keys.folder.log.Warn("cannot save some last uses, which no other keeper has", "error", err)
 	}
 }
 
-func (u *unshared) isOnlyCopy() bool {
+// awaitCopy reports whether another keeper soon has every use that this one has taken.
+func (u *unshared) awaitCopy() bool {
+	for began := time.Now(); ; time.Sleep(copyWait / 100) {
+		if isCopied, hasOthers := u.isCopied(); isCopied || !hasOthers || time.Since(began) >= copyWait {
+			return isCopied
+		}
+	}
+}
+
+func (u *unshared) isCopied() (isCopied, hasOthers bool) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	for _, queue := range u.packed {
-		if len(queue) == 0 {
-			return false
-		}
+		isCopied = isCopied || len(queue) == 0
 	}
-	return len(u.packed) > 0
+	return isCopied, len(u.packed) > 0
 }
 
 // shareUses sends to each keeper by itself, so that one which is silent holds up no other.

@@ -33,7 +33,8 @@ func TestAUseShowsAtEveryKeeperBeforeItsBucketIsSaved(t *testing.T) {
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	running.Go(func() { lanes.Serve(t.Context(), l) })
-	if rigs[0].takeUses(latest[:]); !rigs[0].unshared.isOnlyCopy() {
+	rigs[0].takeUses(latest[:])
+	if isCopied, hasOthers := rigs[0].unshared.isCopied(); isCopied || !hasOthers {
 		t.Error("a receipt would not wait for another keeper")
 	}
 	running.Go(func() { rigs[0].shareUses(t.Context()) })
