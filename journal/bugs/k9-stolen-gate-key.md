@@ -16,7 +16,10 @@ Any other request is answered and changes no mark.
 **Tests.** `TestAStolenGateKey` does both on real processes. `internal/wire/link/revocation_test.go` has the details of revocation.
 
 **Cost.** Each link has one more goroutine. A gate with a certificate of its own that is renamed cannot hand over the marks that it left on its disk, so they count as a dead gate's.
-Gates that share a certificate can still take each other's names. Operators' programs read no revocations, so a keeper's stolen key still calls for a new authority.
+Gates that share a certificate can still take each other's names.
+
+**Operators' programs** read no revocations at first, and so gave their tokens to a keeper's thief. The command and the TypeScript admin client now refuse a key that their `ca.pem` revokes (`deployment.txtar`, `revoked.test.ts`).
+A browser and `curl` know no such block, so a keeper's stolen key still calls for a new authority.
 
 **A second reader** read the fix for a link that outlives its key's revocation, and for a report in another's name, and found only what the cost above admits.
 

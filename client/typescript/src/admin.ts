@@ -9,6 +9,7 @@ import { createConnectTransport, Http2SessionManager } from "@connectrpc/connect
 import { timestampFromDate } from "@bufbuild/protobuf/wkt";
 import { AdminService } from "./gen/index.js";
 import { generateKey, keyId } from "./keys.js";
+import { refusingRevoked } from "./revoked.js";
 import { refuseSlips, unknownField } from "./slips.js";
 
 export interface AdminOptions {
@@ -133,7 +134,7 @@ function failover({ urls, token, tls, timeoutMs: defaultTimeoutMs = 30_000 }: Ad
     return next(request);
   };
   function dial(baseUrl: string) {
-    const connections = new Connections(baseUrl, {}, knocking(baseUrl, tls));
+    const connections = new Connections(baseUrl, {}, knocking(baseUrl, refusingRevoked(tls)));
     return { connections, ...createConnectTransport({ baseUrl, httpVersion: "2", sessionManager: connections, interceptors: [bearer] }) };
   }
   const keepers = urls.map(dial);

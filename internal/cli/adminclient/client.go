@@ -86,7 +86,11 @@ func newTransport(ca string) (*http.Transport, error) {
 	if err != nil || !roots.AppendCertsFromPEM(pem) {
 		return nil, errors.Join(fmt.Errorf("cannot trust %s: it should hold PEM certificates", ca), err)
 	}
-	t.TLSClientConfig = &tls.Config{RootCAs: roots, NextProtos: append([]string{"h2"}, pki.OperatorKnocks(pem)...)}
+	refuseRevoked, err := pki.RefuseRevoked(pem)
+	if err != nil {
+		return nil, fmt.Errorf("cannot trust %s: %w", ca, err)
+	}
+	t.TLSClientConfig = &tls.Config{RootCAs: roots, VerifyConnection: refuseRevoked, NextProtos: append([]string{"h2"}, pki.OperatorKnocks(pem)...)}
 	return t, nil
 }
 

@@ -144,10 +144,10 @@ func (f *contents) verifyLeaf(chain [][]byte, _ [][]*x509.Certificate) error {
 	if err == nil {
 		_, err = leaf.Verify(x509.VerifyOptions{Roots: f.roots, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}})
 	}
-	if err == nil && f.revoked[string(leaf.RawSubjectPublicKeyInfo)] {
-		return fmt.Errorf("the key of %s is revoked", leaf.Subject.CommonName)
+	if err != nil {
+		return err
 	}
-	return err
+	return checkRevocation(f.revoked, leaf)
 }
 
 // TLSToGate returns a new configuration for a gate that dials another. A gate's certificate names no

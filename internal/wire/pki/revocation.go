@@ -2,6 +2,7 @@ package pki
 
 import (
 	"bytes"
+	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
@@ -50,6 +51,24 @@ func parseRevocations(text []byte) (map[string]bool, error) {
 		return nil, errors.New("the authority's file holds a damaged revocation: write it again with `tollgate certificate revocation`")
 	}
 	return revoked, nil
+}
+
+// RefuseRevoked returns a check, for an operator's TLS connections, that refuses the keys which an authority's file revokes.
+func RefuseRevoked(rootsPEM []byte) (func(tls.ConnectionState) error, error) {
+	revoked, err := parseRevocations(rootsPEM)
+	return func(s tls.ConnectionState) error {
+		if err := checkRevocation(revoked, s.PeerCertificates[0]); err != nil {
+			return &tls.CertificateVerificationError{UnverifiedCertificates: s.PeerCertificates, Err: err}
+		}
+		return nil
+	}, err
+}
+
+func checkRevocation(revoked map[string]bool, leaf *x509.Certificate) error {
+	if revoked[string(leaf.RawSubjectPublicKeyInfo)] {
+		return fmt.Errorf("the key of %s is revoked", leaf.Subject.CommonName)
+	}
+	return nil
 }
 
 // readRevocations returns only the revocations of an authority's file.
