@@ -62,9 +62,6 @@ func (m merchant) wantNearlyFull(t *testing.T) {
 
 func TestSteadyCallsWithinABucketsRatePassAwayFromItsHome(t *testing.T) {
 	knownbug.WithControl(t, func(t *testing.T, hasHome bool) {
-		if hasHome && knownbug.Shows(t, "BU3", `only \d+ of \d+ steady calls were paid`) {
-			return
-		}
 		m := newMerchant(bucket{10, 1, 200}.atHome(hasHome))
 		calls := m.beginTrickle(8, 0, 1, 2, 3, 4)
 		if m.rest(time.Minute); calls.paid < calls.sent*95/100 {
@@ -75,9 +72,6 @@ func TestSteadyCallsWithinABucketsRatePassAwayFromItsHome(t *testing.T) {
 
 func TestARollingRestartLeavesABucketInUseFull(t *testing.T) {
 	knownbug.WithControl(t, func(t *testing.T, restarts bool) {
-		if restarts && knownbug.Shows(t, "BU4", "the bucket holds only") {
-			return
-		}
 		m := newMerchant(bucket{10, 1, 1000}.atHome(false))
 		m.beginTrickle(5, 0, 1, 2, 3, 4)
 		m.rest(5 * time.Second)
@@ -92,9 +86,6 @@ func TestARollingRestartLeavesABucketInUseFull(t *testing.T) {
 
 func TestCallsAtHalfItsRateLeaveABucketFull(t *testing.T) {
 	knownbug.WithControl(t, func(t *testing.T, mostlyInOneRegion bool) {
-		if mostlyInOneRegion && knownbug.Shows(t, "BU5", "the bucket holds only") {
-			return
-		}
 		m, to := newMerchant(bucket{10, 1, 1000}.atHome(false)), []int{0, 1, 2, 3, 4}
 		if mostlyInOneRegion {
 			to = append(to, 0, 0, 0, 0, 0)
@@ -107,9 +98,6 @@ func TestCallsAtHalfItsRateLeaveABucketFull(t *testing.T) {
 
 func TestAFullBucketPassesABurstAtEitherGateOfItsHome(t *testing.T) {
 	knownbug.WithControl(t, func(t *testing.T, slow bool) {
-		if slow && knownbug.Shows(t, "BU2", "of 400 calls were allowed in region 0") {
-			return
-		}
 		b := bucket{10, 1, 500}
 		if slow {
 			b = bucket{1000, 3600, 500}

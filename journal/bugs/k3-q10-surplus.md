@@ -12,6 +12,8 @@ A gate that stops gives its units to a neighbour, or leaves them in the log.
 
 `TestASlowBucketKeepsItsUnits` and `TestABucketSurvivesACleanStopOfEveryGate` show it. The bucket's adversary has two new moves, `displace` and `blackout`, and overspends without the price, the price of a late message or the rule about edits.
 
+[BU4](bu4-deploy-drains-a-bucket.md) has since changed when a surplus is sent.
+
 **Costs.** After each change of the roster a gate looks at every bucket that takes over 10 s to fill, and sends a message for each surplus. Most cells of the table of buckets rose, by up to 6 points. Two fell by under half a point,
 and 10 a minute with a burst of 5, changing region, fell from 50.6 to 47.4. That is not noise: four seeds gave 47.0 to 48.1, and 50.4 to 51.3 with `tendSurplus` taken out. A gate sends a surplus round after 3 s with no call,
 and that tenant's calls are 7.5 s apart, so units that used to wait at its gate until their loan of room ended have now left.

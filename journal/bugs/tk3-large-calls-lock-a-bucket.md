@@ -1,13 +1,19 @@
 # TK3: large calls in several regions lock a bucket
 
-**Open.** It is what is left of BU1, and 0.2.0 has it too.
+**Partly fixed.** It is what is left of BU1, and 0.2.0 has it too.
 
 **Found by** an outside test of the fixes.
 
 **How it shows.** Clients in three regions retried calls of 43 to 45% of the burst. Nothing passed for up to 160 s, though the bucket fills in 50.
 
-**Cause.** Not traced. `noteLack` keeps the cheapest call only for windows, and the adversary of large calls plays no buckets.
+**Cause.** Units that a region gathers have too little room there, and while they lie so the bucket gains nothing. Several regions each gathered by a guess of what the others had, and none reached a whole call.
 
-**Suggested fix, untried.** Give that adversary buckets, and order their needs as for windows.
+**The fix so far** is `holder/gather.go`. A region that lacks a large call asks the others what they have, once a second. It gathers only if the whole bucket has enough and no other region's need comes first.
+Units that turn out to be too few are sent back.
 
-**Test.** None yet.
+**What failed.** At first a holder passed the units on to the waiting gate as they came. That gate spilled them as too few, and a call of 90% of a burst never passed. The holder now keeps them until a call fits.
+Having that gate keep them instead also worked, but left 40 of 100 histories of the test below failing, against 34.
+
+**Still open.** In those 34 histories, no call passes for 5 s although one fits.
+
+**Test.** `TestSomeRetriedCallThatFitsABucketPassesWithinFiveSeconds`, in `internal/quota`, is expected to fail.

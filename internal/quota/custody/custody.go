@@ -222,7 +222,7 @@ func (c *Custody) Apply(u *nodev1.LedgerUpdate, now clock.Instant) {
 	for _, row := range u.Accounts {
 		c.keepSettling(row.Id) // to begin again at each draw or change of weights might never end
 		if n := len(row.Standings); n > 0 && c.time().Sub(account.Time(row.Standings[n-1].From)) < time.Minute {
-			c.watchSurplus(row.Id)
+			c.WatchSurplus(row.Id)
 		}
 	}
 	for _, d := range u.Awards {

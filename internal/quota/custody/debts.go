@@ -234,7 +234,7 @@ func (c *Custody) takeGift(terms *account.Account, w account.Window, m *Message)
 	if c.fenceOf(terms) != nil {
 		c.reviewSoon()
 	}
-	if FillsSlowly(terms) && m.Serial > 0 {
+	if Spills(terms) && m.Serial > 0 {
 		c.spill(terms, min(m.Serial-1, c.hops()))
 	}
 	if c.table.Holding(terms.ID, w).Units > 0 {

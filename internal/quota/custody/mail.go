@@ -89,10 +89,15 @@ func (in *inbox) admit(sequence uint64) bool {
 
 // Send queues a holder's note, with up to so many units from the gate's balance. It returns how many.
 func (c *Custody) Send(to *ledger.Gate, n Note, w account.Window, units int64) int64 {
+	return c.SendWithRoom(to, n, w, units, units)
+}
+
+// SendWithRoom is Send, and lends no more than so much of a bucket's room with the units.
+func (c *Custody) SendWithRoom(to *ledger.Gate, n Note, w account.Window, units, room int64) int64 {
 	if n.Kind >= handover {
 		panic("custody: a holder has sent a kind of message that is not its to send")
 	}
-	return c.send(to, Message{Note: n}, w, units)
+	return c.send(to, Message{Note: n, room: room}, w, units)
 }
 
 // send queues a message, and puts in it up to so many units from the gate's balance. It returns how many.
@@ -103,8 +108,10 @@ func (c *Custody) send(to *ledger.Gate, m Message, w account.Window, units int64
 		if terms := c.table.Terms(m.Account); terms != nil && NeedsCensus(terms) && m.Units >= terms.Cost {
 			c.accounts[m.Account].gaveAt = c.moment()
 		}
-		if m.Kind != handover && m.Kind != gift {
-			m.room = c.table.LendRoom(m.Account, w, m.Units)
+	}
+	if m.Kind != handover {
+		if m.room = max(min(m.room, m.Units), 0); m.room > 0 {
+			m.room = c.table.LendRoom(m.Account, w, m.room)
 		}
 	}
 	out := c.outboxTo(to)

@@ -10,45 +10,45 @@ import (
 )
 
 // A gate's room in a bucket shrinks when another gate joins, when the weights change and when a loan of room ends. The units
-// beyond it are a surplus, which dwindles (grant/bucket.go). So the gate sends those round the others, and each keeps what it has room for.
+// beyond it would be a surplus, which dwindles (grant/bucket.go). So in the last second in which it has room for them, the gate sends
+// them round the others, and each keeps what it will have room for. Units that arrive within their second cost nothing.
 
 const (
-	// SpillEvery is how often a gate looks again at a surplus that it has reason to keep.
-	SpillEvery = time.Second
-	// SpillAfter is how long after a change of the deal surpluses move. Until then a gate that has just started would refuse any that came late.
+	// SpillEvery is how often a gate looks at a bucket whose room may shrink. One look is at the start of each second.
+	SpillEvery = time.Second / 2
+	// SpillAfter is how long after a change of the roster every gate is taken to have heard of it.
 	SpillAfter = 2 * time.Second
-	// keepSurplusFor is how long after its last call, in seconds, a gate keeps a surplus for the next.
-	keepSurplusFor = 3
 )
+
+// Spills reports whether an account is a bucket that holds enough to be worth moving as its rooms do.
+func Spills(terms *account.Account) bool { return terms.FillTime() > 3*time.Second }
 
 // FillsSlowly reports whether an account is a bucket whose units take longer to come back than a short window's.
 func FillsSlowly(terms *account.Account) bool {
 	return terms.FillTime() > account.ShortPeriod.Duration()
 }
 
-// watchSurplus is called when a bucket may be about to have a surplus.
-func (c *Custody) watchSurplus(id uint32) {
-	if terms := c.table.Terms(id); terms != nil && FillsSlowly(terms) {
+// WatchSurplus is called when a bucket may be about to have a surplus.
+func (c *Custody) WatchSurplus(id uint32) {
+	if terms := c.table.Terms(id); terms != nil && Spills(terms) && !terms.PerSubject {
 		c.holder.Schedule(Spilling, id)
 	}
 }
 
-// TendSurplus sends a surplus on its way, unless it is too soon to tell where there is room, or calls here may use it.
-func (c *Custody) TendSurplus(terms *account.Account) {
-	if !FillsSlowly(terms) || !c.keepsBooks(terms) || c.roster.Find(c.table.Incarnation()) == nil { // a gate that returns sweeps
+// TendSurplus sends on their way the units that the gate is about to have no room for, unless calls here are waiting for them.
+func (c *Custody) TendSurplus(terms *account.Account, areAwaited func() bool) {
+	isListed := c.roster.Find(c.table.Incarnation()) != nil
+	if !Spills(terms) || !c.keepsBooks(terms) || !isListed && c.DealtOut(c.now) { // a gate that returns sweeps
 		return
 	}
 	c.unpark(terms)
-	settled := c.time().Add(-SpillAfter)
-	_, surplus, ok := c.table.Surplus(terms.ID)
-	switch latest := terms.Latest(); {
-	case !ok || !latest.Sealed() || settled < latest.From:
-	case surplus == 0 || settled < c.table.Deal().StableFrom(): // a sweep is to come
-		return
-	case c.table.Demand(terms.ID, c.now).Idle > keepSurplusFor && c.spill(terms, c.hops()):
-		return
+	_, units, settled := c.table.Overhang(terms.ID)
+	if units > 0 {
+		settled = !areAwaited() && c.spill(terms, c.hops()) && settled
 	}
-	c.holder.Schedule(Spilling, terms.ID)
+	if !settled {
+		c.holder.Schedule(Spilling, terms.ID)
+	}
 }
 
 // hops returns how often a surplus is passed on, so that it comes to every gate once.
@@ -56,9 +56,9 @@ func (c *Custody) hops() int64 { return int64(len(c.roster.Gates)) }
 
 // spill sends a bucket's surplus to the next gate that is dealt a part of it. It reports false if that gate may be dead.
 func (c *Custody) spill(terms *account.Account, hops int64) (done bool) {
-	w, surplus, _ := c.table.Surplus(terms.ID)
+	w, surplus, _ := c.table.Overhang(terms.ID)
 	to := c.nextWithRoom(terms)
-	if worthless := surplus <= terms.Limit; worthless || to == nil { // it would be gone in a second
+	if to == nil || surplus <= terms.Limit/c.hops() { // all gates together then drop a second's refill at most
 		return true
 	}
 	if terms.Pooled {
@@ -115,12 +115,12 @@ func (c *Custody) receiveLot(terms *account.Account, l grant.Lot, room int64) {
 	if c.table.ReceiveInBucket(terms.ID, l.Window, l.Units, room, l.Paid, c.now) {
 		c.park(terms, l)
 	}
-	c.watchSurplus(terms.ID)
+	c.WatchSurplus(terms.ID)
 }
 
 // park keeps units that have come while the gate is out of touch, until it can count them or stops.
 func (c *Custody) park(terms *account.Account, l grant.Lot) {
-	if FillsSlowly(terms) && c.keepsBooks(terms) {
+	if Spills(terms) && c.keepsBooks(terms) {
 		c.parked[terms.ID] = l.With(c.takeParked(terms))
 	}
 }

@@ -40,19 +40,40 @@ func (g carryGuess) has(opening, had int64, demand tuning.Demand) int64 {
 		return int64(full)
 	}
 	gain := refill
-	if !g.terms.SlowBucket() { // a rate of so few calls is mostly noise
+	areLarge := demand.Whole > 0 || float64(demand.Size)*float64(g.terms.Cost) > float64(g.terms.Limit)
+	if !g.terms.SlowBucket() && !areLarge { // a rate of so few calls is mostly noise
 		gain -= float64(demand.Steady) * float64(g.terms.Cost)
 	}
 	return int64(max(min(float64(had)+gain*g.seconds, max(full, float64(had))), refill))
 }
 
-// pool leaves the other gates only what their waiting calls need. They have no room to keep more.
-func pool(hands []tuning.Hand) {
+// pool leaves the other gates only what their calls need, since they have no room of their own. A gate reports only the first call
+// that waits. So it is also sent as much as it has spent in this second, and a burst takes a few rounds however large it is.
+func (s *shareView) pool(hands []tuning.Hand, place int) {
+	spare := hands[self].Target - hands[self].Need
 	for i := 1; i < len(hands); i++ {
 		extra := max(hands[i].Target-hands[i].Need, 0)
-		hands[self].Target += extra
-		hands[i].Target -= extra
+		hands[i].Target, spare = hands[i].Target-extra, spare+extra
 	}
+	for i := 1; i < len(hands); i++ {
+		if h := &hands[i]; !h.Absent && !h.Leaving {
+			advance := max(min(s.gates[i].windows[place].spent-s.terms.Cost, spare/2), 0)
+			if h.Need == 0 {
+				advance = min(advance, max(h.Has, 0))
+			}
+			h.Target, spare = h.Target+advance, spare-advance
+		}
+	}
+	hands[self].Target = hands[self].Need + spare
+}
+
+// watchBuckets has some of the buckets looked at as a new roster comes into force. It reports whether more are left.
+func (h *Holder) watchBuckets(most int) (more bool) {
+	for left := most * sweptForOne; left > 0 && h.watchFrom != 0; left-- {
+		h.WatchSurplus(h.watchFrom)
+		h.watchFrom = (h.watchFrom + 1) % max(h.table.Len(), 1)
+	}
+	return h.watchFrom != 0
 }
 
 // looksAhead reports whether it is worth moving the units of a window before it begins. What a gate has of a
@@ -121,24 +142,4 @@ func spareFor(terms *account.Account, has int64, demand tuning.Demand, askerHas 
 // fullPart returns what a gate or a region holds of a full bucket, given its part of the refill.
 func fullPart(terms *account.Account, opening int64) int64 {
 	return int64(float64(opening) * (float64(terms.Bucket.Burst)/float64(terms.Limit) - 1))
-}
-
-// awaitsRefill reports whether the region lacks units only for a large call, which the whole bucket seems to have too few for. Units are then
-// left where they are. Gathered in one place they would have no room, so the bucket would not fill for as long as the call was retried.
-func (h *Holder) awaitsRefill(s *shareView, w account.Window, place int) bool {
-	if s.terms.Bucket.Burst == 0 {
-		return false
-	}
-	demand := h.regionDemand(s)
-	if demand.Whole == 0 {
-		return false
-	}
-	all, _ := h.regionHolding(s, w, place)
-	for _, region := range h.Regions() {
-		if region != h.Me().Region {
-			all += s.regions[region].windows[place].has
-		}
-	}
-	nearlyFull := fullPart(s.terms, s.terms.Limit) / 100 * 99
-	return all < min(int64(demand.Whole)*s.terms.Cost, nearlyFull)
 }

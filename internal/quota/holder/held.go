@@ -39,6 +39,9 @@ func (h *Holder) fetchForHeld(s *shareView, w account.Window, place int) (lackin
 	cost, demand := s.terms.Cost, h.regionDemand(s)
 	has, spent := h.regionHolding(s, w, place)
 	lack := min(int64(demand.Held), s.terms.Most()/cost)*cost - has
+	if gathers := s.terms.Bucket.Burst != 0 && demand.Whole > 0; gathers && lack+has > fullPart(s.terms, s.opening) {
+		lack += s.terms.Limit // which the gathered units may give up before the retry comes
+	}
 	if lack <= 0 {
 		return false
 	}
@@ -120,11 +123,8 @@ func (h *Holder) giveForHeld(s *shareView, region int, w account.Window, place i
 // large call that it cannot pay, if the asker's need comes first. And it holds on to the units of cheap calls against a large one.
 func (h *Holder) demandAgainst(s *shareView, asker int, has int64) tuning.Demand {
 	own, theirs := h.regionDemand(s), s.regions[asker].demand
-	needOf := func(d tuning.Demand, region int) tuning.Need {
-		return tuning.Need{Least: int64(d.Whole) * s.terms.Cost, Region: region}
-	}
 	isWaiting := theirs.Held > 0 || theirs.Whole == 0 && theirs.Backlog > 0
-	if isWaiting && needOf(own, h.Me().Region).YieldsTo(needOf(theirs, asker), has) {
+	if isWaiting && s.needOf(own, h.Me().Region).YieldsTo(s.needOf(theirs, asker), has) {
 		return tuning.Demand{Idle: tuning.Forever}
 	}
 	if own.Whole == 0 && theirs.Whole > 0 && own.Idle < tuning.BacklogFor {

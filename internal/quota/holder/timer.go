@@ -30,8 +30,17 @@ type timerEntry struct {
 func (h *Holder) schedule(kind timerKind, id uint32) {
 	if t := &h.timers[kind]; !h.accounts[id].timed[kind] {
 		h.accounts[id].timed[kind] = true
-		t.entries = append(t.entries, timerEntry{id, h.Now().Mono + t.delay})
+		t.entries = append(t.entries, timerEntry{id, h.Now().Mono + h.delayOf(kind)})
 	}
+}
+
+// delayOf returns how long a timer waits. Units that are spilled must arrive within their second, so that timer keeps to the wall clock.
+func (h *Holder) delayOf(kind timerKind) time.Duration {
+	delay := h.timers[kind].delay
+	if kind == spillTimer {
+		delay -= (time.Duration(h.Now().Wall) - h.table.Tolerance()) % delay
+	}
+	return delay
 }
 
 // next returns when the first entry is due, or zero if there is none.

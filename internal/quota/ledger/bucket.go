@@ -31,9 +31,12 @@ func (d *Deal) SecondsWithoutGates(a *account.Account, from, to account.Time) (s
 	return seconds
 }
 
+// Never is what NextChange returns if no change has been announced.
+const Never account.Time = 1 << 62
+
 // NextChange returns the first time after t from which an account's windows may be dealt differently.
 func (d *Deal) NextChange(a *account.Account, t account.Time) account.Time {
-	next := account.Time(1 << 62)
+	next := Never
 	consider := func(at account.Time) {
 		if at > t {
 			next = min(next, at)
