@@ -62,15 +62,16 @@ export function middleware<R extends ServerRequest = ServerRequest>(gates: Gates
   const admit = async (request: R, response: ServerResponse): Promise<boolean> => {
     noteCall(guard, request);
     const earlier = allowedUpgrades.get(request);
+    if (earlier && "wsHandled" in request) request.originalUrl = earlier.target; // express-ws has added /.websocket to the path
     const headers = earlier?.headers ?? (request.upgrade ? { ...request.headersDistinct } : request.headersDistinct);
     const sent = readCall(request, headers, options.keyHeader);
     if ("allowed" in sent) return respond(sent, request, response, false, options);
     const call = { ...sent, ...(await options.describe?.(request)) };
-    if (earlier?.gates === gates && [earlier.call, earlier.sent].some((allowed) => isSameCall(allowed, call))) return true;
+    if (earlier?.checks.some((check) => check.gates === gates && isSameCall(check.call, call))) return true;
     const relayed = isRelayed(request, call);
     const answer = await decide(gates, call);
     if (!respond(answer, request, response, relayed, options)) return false;
-    if (request.upgrade) allowedUpgrades.set(request, { gates, headers, sent, call });
+    if (request.upgrade) allowedUpgrades.set(request, { target: earlier?.target ?? request.originalUrl ?? request.url, headers, checks: [...(earlier?.checks ?? []), { gates, call }] });
     openCalls.add(request, response, call, answer.version);
     return true;
   };
@@ -84,8 +85,8 @@ export function middleware<R extends ServerRequest = ServerRequest>(gates: Gates
   return guard;
 }
 
-/** An `upgrade` listener may call a middleware for a request that the app's has allowed. It must not be charged twice, or lose the headers that were removed. */
-const allowedUpgrades = new WeakMap<ServerRequest, { gates: Gates; headers: SentHeaders; sent: Call; call: Call }>();
+/** An `upgrade` listener may call a middleware for a request that the app's has allowed. It must not be charged twice for the same call, or lose the headers that were removed. */
+const allowedUpgrades = new WeakMap<ServerRequest, { target?: string; headers: SentHeaders; checks: { gates: Gates; call: Call }[] }>();
 
 type SentHeaders = IncomingMessage["headersDistinct"];
 

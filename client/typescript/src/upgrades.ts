@@ -96,15 +96,26 @@ function decide(server: Server, request: IncomingMessage, socket: Socket, open: 
   }
   if (due.length === 0) return open();
   socket.on("error", () => socket.destroy());
+  const target = request.url!;
   const next = (): void => {
     const mounted = due.shift();
     if (mounted?.app) Object.setPrototypeOf(request, mounted.app.request!); // as Express does, so that the address follows `trust proxy`
-    if (mounted) return (mounted.handler as Guard)(Object.assign(request, { body: {}, params: { ...mounted.params }, baseUrl: mounted.path }), response, next);
+    if (mounted) return (mounted.handler as Guard)(Object.assign(request, asExpressHasIt(mounted, target)), response, next);
+    request.url = target;
+    for (const name of ["originalUrl", "baseUrl"]) Reflect.deleteProperty(request, name); // a listener may change the URL, and then call a guard
     if (socket.destroyed) return;
     response.detachSocket(socket);
     open();
   };
   next();
+}
+
+/** Returns the parts of a request that Express sets for a mounted handler. */
+function asExpressHasIt({ path: mount, params }: Mounted, target: string): object {
+  const baseUrl = mount.replace(/\/$/, "");
+  const path = spellingsOf(target).find((spelling) => spelling.startsWith(baseUrl)) ?? baseUrl;
+  const url = baseUrl ? path.slice(baseUrl.length).replace(/^\/?/, "/") + target.replace(/^[^?]*/, "") : target;
+  return { body: {}, params: { ...params }, originalUrl: target, baseUrl, url };
 }
 
 function guardsFor(server: Server, target: string): Mounted[] {

@@ -196,7 +196,8 @@ test("an app's middleware decides the upgrades under its path, once", async (t) 
     ["/api/v1/events", key, /^opened for 203.0.113.7$/, 1],
     ["/api/v1/again", key, /^opened for 203.0.113.7$/, 1],
     ["/api/v1/again", "\r\nAuthorization: Signed s\r\nX-Api-Key: k", /^opened/, 2],
-    ["/from/192.0.2.9/again", key, /^opened for 192.0.2.9$/, 1],
+    ["/from/192.0.2.9/events", key, /^opened for 192.0.2.9$/, 1],
+    ["/from/192.0.2.9/again", key, /^opened for 203.0.113.7$/, 2],
     ["/api/v2", "", /^opened for undefined$/, 0],
     ["/own", "", /^opened for undefined$/, 0],
   ] as const) {
@@ -652,4 +653,43 @@ test("an admin request with a slip that would widen it is not sent", async (t) =
   }
   await admin.listKeys({});
   await admin.createKey({ tenant: "acme", expiresAt: new Date() });
+});
+
+/** Returns a gate that allows everything, and the URIs that it was asked about, each with its attribute `a`. */
+async function recording(t: TestContext): Promise<[Gates, string[]]> {
+  const asked: string[] = [];
+  const gates = await standIn(t, ({ url, headers }) => {
+    if (url === "/v1/check") asked.push(`${headers["x-forwarded-uri"]}${headers["tollgate-attr-a"] ?? ""}`);
+    return {};
+  });
+  return [gates, asked];
+}
+
+test("each guard decides an upgrade as it does a plain call", async (t) => {
+  const [gates, asked] = await recording(t);
+  const describes: ((request: express.Request) => object)[] = [
+    ({ url }) => ({ uri: url }),
+    ({ baseUrl, path }) => ({ uri: `${baseUrl}:${path}` }),
+    ({ originalUrl }) => ({ uri: originalUrl.toUpperCase() }),
+    () => ({ attrs: { a: "+fact" } }),
+  ];
+  for (const describe of describes) {
+    const app = express().use("/v1", middleware(gates, { describe })).use(middleware(gates), (_, response) => void response.end());
+    const port = await portOf(t, http.createServer(app).on("upgrade", (request, socket) => socket.end(`${request.url} ${"originalUrl" in request}`)));
+    for (const target of ["/v1/a?b", "/V1?b/c", "/v1/"]) {
+      await raw(port, `GET ${target} HTTP/1.1\r\nHost: a`);
+      const forPlainCall = [...new Set(asked.splice(0))];
+      assert.equal(await raw(port, upgrade(target)), `${target} false`);
+      assert.deepEqual(asked.splice(0), forPlainCall);
+    }
+  }
+});
+
+test("a socket that is then run through the app, as by express-ws, is charged once", async (t) => {
+  const [gates, asked] = await recording(t);
+  const app = express().use(middleware(gates), middleware<express.Request>(gates, { describe: ({ originalUrl }) => ({ uri: originalUrl.toLowerCase() }) }));
+  app.get("/Events/.websocket", ({ socket, tollgate }) => void socket.end(`opened for ${tollgate?.tenant}`));
+  const server = http.createServer(app).on("upgrade", (request) => app(Object.assign(request, { wsHandled: false, url: `${request.url}/.websocket` }), new http.ServerResponse(request)));
+  assert.equal(await raw(await portOf(t, server), upgrade("/Events")), "opened for acme");
+  assert.deepEqual(asked, ["/Events", "/events"]);
 });
