@@ -173,3 +173,19 @@ func TestAHalfClosedGetHasNoWholeAnswerButTheAPIs(t *testing.T) {
 		}
 	})
 }
+
+func TestHalfOfASizedAnswerDoesNotLookWholeBehindCaddy(t *testing.T) {
+	eachOf(t, "caddy", func(w world, s shipped) {
+		p := s.before(w, func(rw http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/half" {
+				rw.Header().Set("Content-Length", "6")
+			}
+			io.WriteString(rw, "ran")
+		})
+		if response, err := http.ReadResponse(p.open().say("GET /half", "\r\n").answers, nil); err == nil && response.StatusCode == http.StatusOK {
+			if body, err := io.ReadAll(response.Body); err == nil {
+				w.Errorf("%q looked whole", body)
+			}
+		}
+	})
+}

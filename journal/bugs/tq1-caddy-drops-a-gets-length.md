@@ -10,4 +10,4 @@
 
 **Fix.** An answer with a length has that put in the stand-in's place.
 
-**Test.** The finder's script passes. The project has no test of it yet.
+**Test.** `TestHalfOfASizedAnswerDoesNotLookWholeBehindCaddy`, which fails without the fix.
