@@ -42,6 +42,24 @@ func TestTheChartOnAControlPlane(t *testing.T) {
 		})
 	}
 
+	t.Run("gates that have no spare volume are upgraded and can be given one", func(t *testing.T) {
+		const claims, volumes = "{.spec.volumeClaimTemplates[*].metadata.name}", `{.spec.volumes[?(@.name=="tollgate-spare")].persistentVolumeClaim.claimName}`
+		c := c.namespace(t, "spares")
+		c.install(`gate: {storage: {spareSize: ""}}`)
+		c.await("pod/tollgate-gate-1", "{.metadata.name}", "tollgate-gate-1")
+		c.install("region: us-east") // with no value at all, Helm would keep the last ones
+		c.want(gates, claims, "data")
+		c.kubectl("delete", gates, "--cascade=orphan")
+		for range 2 {
+			c.install("region: us-east")
+			c.want(gates, claims, "data tollgate-spare")
+		}
+		for _, pod := range []string{"tollgate-gate-0", "tollgate-gate-1"} {
+			c.kubectl("delete", "pod", pod, "--wait=false")
+			c.await("pod/"+pod, volumes, "tollgate-spare-"+pod)
+		}
+	})
+
 	t.Run("every part is admitted and its pods are scheduled", func(t *testing.T) {
 		c := c.namespace(t, "everything")
 		c.kubectl("create", "priorityclass", "high", "--value", "1000")

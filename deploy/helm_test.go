@@ -179,7 +179,8 @@ keepers:
 	const limit = 300
 	do("tenant", "put", "open", "--allow-by-default")
 	do("apply", "-f", write(t, "policy.yaml", fmt.Sprintf("{tenant: limited, allow_by_default: true, limits: {api: {limit: %d, window: 24h}}}", limit)))
-	open, limited := do("key", "create", "open"), do("key", "create", "limited")
+	do("tenant", "put", "billed", "--allow-by-default")
+	open, limited, billed := do("key", "create", "open"), do("key", "create", "limited"), do("key", "create", "billed")
 	do("key", "revoke", "--wait", strings.Repeat("0", 32)) // which returns once every gate has the keys too
 
 	// Each of the region's pods is replaced in turn, as in an upgrade, while a client calls its gates.
@@ -212,13 +213,17 @@ keepers:
 
 	// One gate gets more than its whole region was dealt, so units pass between gates that share a certificate.
 	allowed := map[string]int{} // by window
-	spend := func(g *pod) int {
+	check := func(g *pod, key string) *http.Response {
 		request, _ := http.NewRequest("GET", "http://"+g.ip+":7480/v1/check", nil)
-		request.Header = http.Header{"Authorization": {"Bearer " + limited}, "X-Forwarded-Method": {"GET"}, "X-Forwarded-Uri": {"/"}, "X-Forwarded-For": {"192.0.2.1"}}
+		request.Header = http.Header{"Authorization": {"Bearer " + key}, "X-Forwarded-Method": {"GET"}, "X-Forwarded-Uri": {"/"}, "X-Forwarded-For": {"192.0.2.1"}}
 		answer, err := probes.Do(request)
 		must(t, err)
 		io.Copy(io.Discard, answer.Body)
 		answer.Body.Close()
+		return answer
+	}
+	spend := func(g *pod) int {
+		answer := check(g, limited)
 		window := answer.Header.Get("Tollgate-Window")
 		if answer.StatusCode != http.StatusOK {
 			return 0
@@ -231,6 +236,38 @@ keepers:
 	for i := range 2 * limit {
 		spend(gates[i%len(gates)])
 	}
+
+	// A gate's data volume turns read-only, and it stops with no keeper in reach. Its last calls must still be billed.
+	mend := gates[0].makeReadOnly("/var/lib/tollgate")
+	allKeepers := slices.DeleteFunc(slices.Clone(k.pods), func(p *pod) bool { return p.spec.Args[0] != "keeper" })
+	for _, p := range allKeepers {
+		p.kill()
+	}
+	calls := 0
+	for range 20 {
+		if check(gates[0], billed).StatusCode == http.StatusOK { // until its lease ends
+			calls++
+		}
+	}
+	gates[0].stop()
+	mend()
+	for _, p := range append(allKeepers, gates[0]) {
+		p.start()
+	}
+	for _, p := range k.pods {
+		p.await(p.spec.ReadinessProbe, true)
+	}
+	eventually(t, fmt.Sprint(" the bill has ", calls, " calls"), func() bool {
+		rows, err := tollgate("usage", "billed", "--by", "month", "--json")
+		unbilled := int64(calls)
+		for row := range strings.Lines(rows) {
+			var bill struct{ Allowed json.Number }
+			must(t, json.Unmarshal([]byte(row), &bill))
+			n, _ := bill.Allowed.Int64()
+			unbilled -= n
+		}
+		return err == nil && unbilled == 0
+	})
 
 	// A keeper that has lost the majority is no longer ready, and must not be restarted for it.
 	for _, region := range regions[1:] {

@@ -46,9 +46,10 @@ type object struct {
 	Metadata struct{ Name string }
 	Data     map[string]string
 	Spec     struct {
-		Selector map[string]any
-		Replicas int
-		Template struct {
+		Selector             map[string]any
+		Replicas             int
+		VolumeClaimTemplates []struct{ Metadata struct{ Name string } }
+		Template             struct {
 			Spec struct {
 				TerminationGracePeriodSeconds int
 				SecurityContext               struct{ RunAsUser int }
@@ -132,6 +133,9 @@ func (k *kubelet) apply(namespace string, rendered []byte, secrets map[string]st
 			}
 			k.image.unpack(k.T, p.root)
 			p.mount(spec.Volumes, configs, secrets)
+			for _, claim := range o.Spec.VolumeClaimTemplates {
+				p.mountClaim(claim.Metadata.Name)
+			}
 			p.setEnvironment(index, secrets)
 			k.Cleanup(p.remove)
 			k.pods = append(k.pods, p)
@@ -160,7 +164,24 @@ func (p *pod) mount(volumes []volume, configs map[string]map[string]string, secr
 			}
 		}
 	}
-	must(p.T, os.Chmod(p.root+"/tmp", 0o555)) // the chart lets a pod write only to its volume
+	must(p.T, os.Chmod(p.root+"/tmp", 0o555)) // the chart lets a pod write only to its volumes
+}
+
+// mountClaim gives the pod a folder that it can write to, and that outlasts it.
+func (p *pod) mountClaim(name string) {
+	for _, m := range p.spec.VolumeMounts {
+		if m.Name == name {
+			must(p.T, os.MkdirAll(p.root+m.MountPath, 0o755))
+			must(p.T, os.Chmod(p.root+m.MountPath, 0o777|os.ModeSetgid)) // as fsGroup does
+		}
+	}
+}
+
+// makeReadOnly takes the right to write from all that is in a folder of the pod.
+func (p *pod) makeReadOnly(folder string) (mend func()) {
+	chmod := func(mode string) { _ = exec.Command("chmod", "-R", mode, p.root+folder).Run() } // a file may vanish meanwhile
+	chmod("u-w,o-w")
+	return func() { chmod("u+w") }
 }
 
 func (p *pod) put(path, text string) {

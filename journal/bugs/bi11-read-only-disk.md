@@ -13,12 +13,13 @@ That is off in format 8, which would take the next claim to mean that the part w
 In a cut no keeper hears that. So a stop that cannot write its folder leaves its parts in [the temporary folder](diskless-stop.md), and the next start sends them.
 
 The systemd unit points `TMPDIR` at its folder in `/run`, which is in memory and is kept when the gate stops. A test reads those settings; we did not run it under systemd.
-The chart has no such default. An `emptyDir` goes with the pod, restricted namespaces forbid a `hostPath`, and Kubernetes refuses to add a second claim to a StatefulSet that exists.
+The chart gives each gate [a second volume](../../docs/kubernetes.md#the-spare-volume) for it, since an `emptyDir` goes with the pod, and restricted namespaces forbid a `hostPath`.
+Kubernetes refuses to add a claim to a StatefulSet that exists, so the chart looks first, and an older release gets its volume only once that StatefulSet is made anew.
 
-**What is left.** The temporary folder fails too, or does not outlast the process, as after a reboot under the systemd unit, or under the chart's defaults. No medium then holds anything from after the fault, so every node sees just what a crash at that moment would leave, and the bill succeeds as it does after a crash.
+**What is left.** The temporary folder fails too, or does not outlast the process, as after a reboot under the systemd unit, or in a pod that has no spare volume. No medium then holds anything from after the fault, so every node sees just what a crash at that moment would leave, and the bill succeeds as it does after a crash.
 
-**Test.** `TestAStartWhoseDiskCannotSayThatItLacksPartsOwesItsNextPart` and `TestAStopInACutLosesNothingThoughNoDataFolderTakesItsCounts`. `TestNoStartAnswersForOneWhoseDiskTurnedReadOnlyInACut` shows the case that is left, and is expected to fail.
+**Test.** `TestAStartWhoseDiskCannotSayThatItLacksPartsOwesItsNextPart` and `TestAStopInACutLosesNothingThoughNoDataFolderTakesItsCounts`. `TestRelease` plays it with the chart's pods, and `make kubernetes` upgrades a release that has no spare volume. `TestNoStartAnswersForOneWhoseDiskTurnedReadOnlyInACut` shows the case that is left, and is expected to fail.
 
 **On the way.** Vouching for no crashed start would close the last case, but every unseen crash would then need a write-off.
 
-**Cost.** Such a gate adds a small entry to the log for each part, and needs a write-off if it ends unseen.
+**Cost.** Such a gate adds a small entry to the log for each part, and needs a write-off if it ends unseen. Under the chart each gate takes 1 GiB more.

@@ -76,10 +76,11 @@ gate:
     maxReplicas: 16 # at most 128, which is how many names one certificate may have
     cpuPercent: 50 # low, so that the others can take the calls of a region that is lost
   # For the copy of the policy, and for the quota that a gate hands over when it stops with no keeper in reach.
-  # Without a volume, that quota is lost.
+  # Without a volume, that quota is lost, and so are the counts for bills.
   storage:
     enabled: true
     size: 8Gi
+    spareSize: 1Gi # of a second volume, which takes those counts if the first has failed; none, if empty
     className: ""
   # A stopping gate drains for drain_delay, and then needs up to about 30 s to hand its quota back.
   terminationGracePeriodSeconds: 60

@@ -141,7 +141,7 @@ securityContext:
 
 {{/* Takes the values under "storage". */}}
 {{- define "tollgate.volumeClaim" -}}
-metadata: {name: data}
+metadata: {name: {{ .name | default "data" }}}
 spec:
   accessModes: [ReadWriteOnce]
   {{- with .className }}
@@ -149,6 +149,14 @@ spec:
   {{- end }}
   resources:
     requests: {storage: {{ .size }}}
+{{- end -}}
+
+{{/* Says "yes" if a role's pods get a spare volume. Kubernetes refuses to add one to a StatefulSet that exists. */}}
+{{- define "tollgate.hasSpare" -}}
+{{- $ := first . -}}
+{{- $running := lookup "apps/v1" "StatefulSet" $.Release.Namespace (printf "%s-%s" (include "tollgate.name" $) (last .)) -}}
+{{- $canHave := or (not $running) (contains `"name":"tollgate-spare"` (toJson (dig "spec" "volumeClaimTemplates" list $running))) -}}
+{{- if and $.Values.gate.storage.enabled $.Values.gate.storage.spareSize $canHave }}yes{{ end -}}
 {{- end -}}
 
 {{/* The pods' service account, or nothing for the namespace's default. */}}

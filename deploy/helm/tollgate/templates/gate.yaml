@@ -6,6 +6,7 @@
 {{- $own := get .Values $kind }}
 {{- $scheme := include "tollgate.gateScheme" . }}
 {{- $proxyPort := include "tollgate.proxyPort" . }}
+{{- $hasSpare := include "tollgate.hasSpare" $role }}
 ---
 apiVersion: v1
 kind: ConfigMap
@@ -38,6 +39,9 @@ spec:
   {{- if .Values.gate.storage.enabled }}
   volumeClaimTemplates:
     - {{- include "tollgate.volumeClaim" .Values.gate.storage | nindent 6 }}
+    {{- if $hasSpare }}
+    - {{- include "tollgate.volumeClaim" (dict "name" "tollgate-spare" "size" .Values.gate.storage.spareSize "className" .Values.gate.storage.className) | nindent 6 }}
+    {{- end }}
   {{- end }}
   template: {{- include "tollgate.pod" $role | nindent 4 }}
       terminationGracePeriodSeconds: {{ .Values.gate.terminationGracePeriodSeconds }}
@@ -48,6 +52,9 @@ spec:
               valueFrom:
                 fieldRef: {fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']"}
             - {name: TOLLGATE_GATE_NAME, value: "{{ .Values.region }}/{{ $kind }}-$(POD_INDEX)"}
+            {{- if and $hasSpare (not (contains `"name":"TMPDIR"` (toJson .Values.gate.env))) }}
+            - {name: TMPDIR, value: /var/lib/tollgate-spare}
+            {{- end }}
             {{- with .Values.gate.env }}{{ toYaml . | nindent 12 }}{{ end }}
           ports:
             - {name: http, containerPort: 7480}
@@ -76,6 +83,9 @@ spec:
             - {name: config, mountPath: /etc/tollgate/config, readOnly: true}
             - {name: tls, mountPath: /etc/tollgate/tls, readOnly: true}
             - {name: data, mountPath: /var/lib/tollgate}
+            {{- if $hasSpare }}
+            - {name: tollgate-spare, mountPath: /var/lib/tollgate-spare}
+            {{- end }}
             {{- if .Values.gate.publicTLSSecret }}
             - {name: public, mountPath: /etc/tollgate/public, readOnly: true}
             {{- end }}
