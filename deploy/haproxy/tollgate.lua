@@ -2,6 +2,10 @@
 
 -- The "listen" section of the gates, and the address that it binds.
 local GATES, ADDRESS = "tollgate", "abns@tollgate"
+local SPOE = "tollgate_spoe" -- the backend of their spoe listeners
+
+-- How long a gate waits for a call that has no Tollgate-Max-Wait, and the most that one may ask for.
+local USUAL_WAIT_MS, LONGEST_WAIT_MS = 5, 2000
 
 -- A gate gets these of the client's headers, and those of ours that haproxy.cfg has left or set.
 local FROM_CLIENT = { "authorization", "origin", "access-control-request-method", "traceparent", "tracestate" }
@@ -24,17 +28,48 @@ local NO_ANSWER = {
   body = '{"title":"Bad Gateway","status":502,"detail":"No gate answered."}',
 }
 
+local function is_up(txn, backend, name)
+  local up = core.backends[backend].servers[name] and txn.f:srv_is_up(backend .. "/" .. name)
+  return up == true or up == 1
+end
+
 -- Lists the gates in the order in which to try them: those that are ready first. Among those, the order
 -- is random, or with affinity the same for every call of a shard (by rendezvous hashing).
+-- SPOE has its own health check, which may be the first to find that a gate hangs.
 local function gates_for(txn)
-  local shard, gates = txn:get_var("txn.tollgate_shard"), {}
-  for name, server in pairs(core.backends[GATES].servers) do
+  local shard, tried_spoe, gates = txn:get_var("txn.tollgate_shard"), txn:get_var("txn.tollgate_spoe_began"), {}
+  for name in pairs(core.backends[GATES].servers) do
     local rank = shard and txn.c:xxh32(shard .. name) or txn.f:rand()
-    local ready = txn.f:srv_is_up(GATES .. "/" .. name)
-    gates[#gates + 1] = { name = name, rank = rank + ((ready == true or ready == 1) and 0 or 1 << 32) }
+    if not is_up(txn, GATES, name) then
+      rank = rank + (2 << 32)
+    elseif tried_spoe and not is_up(txn, SPOE, name) then
+      rank = rank + (1 << 32)
+    end
+    gates[#gates + 1] = { name = name, rank = rank }
   end
   table.sort(gates, function(a, b) return a.rank < b.rank end)
   return gates
+end
+
+local function now_ms()
+  local now = core.now()
+  return now.sec * 1000 + now.usec // 1000
+end
+
+-- Notes the time that a gate took to say 503. That of a gate that gave no answer does not count, since the next may need it.
+local function note_wait(txn, began)
+  txn:set_var("txn.tollgate_waited", (txn:get_var("txn.tollgate_waited") or 0) + math.max(0, now_ms() - began))
+end
+
+-- Returns the line that gives a gate what is left of the client's Tollgate-Max-Wait. Once that is spent it is empty, and the
+-- gate waits as it does for any call. A value that is repeated or is no number goes on as it came, to be refused.
+local function wait_line(txn, values)
+  local asked = not values[1] and values[0]:match("^%d+$") and math.min(tonumber(values[0]), LONGEST_WAIT_MS)
+  if not asked or asked <= USUAL_WAIT_MS then
+    return "tollgate-max-wait: " .. table.concat(values, "\r\ntollgate-max-wait: ", 0, #values) .. "\r\n"
+  end
+  local left = asked - (txn:get_var("txn.tollgate_waited") or 0)
+  return left > USUAL_WAIT_MS and "tollgate-max-wait: " .. left .. "\r\n" or ""
 end
 
 local function parse_headers(lines)
@@ -48,6 +83,7 @@ end
 -- Returns the refusal that came through SPOE, unless another gate or a newer version might give a better answer.
 local function final_refusal(txn)
   local status = tonumber(txn:get_var("txn.tollgate.status") or "")
+  if status == 503 then note_wait(txn, txn:get_var("txn.tollgate_spoe_began")) end
   if not status or status == 503 then return nil end
   local headers = parse_headers(txn:get_var("txn.tollgate.headers"))
   if headers["tollgate-reason"] == "version_lost" and txn:get_var("txn.tollgate_presented") then return nil end
@@ -80,13 +116,16 @@ local function ask(txn, start_line, lines, body)
   end
   for _, header in ipairs(FROM_CLIENT) do copy(header) end
   for header in pairs(from_client) do
-    if header:find("^tollgate%-") then copy(header) end
+    if header:find("^tollgate%-") and header ~= "tollgate-max-wait" then copy(header) end
   end
   copy(txn:get_var("txn.tollgate_key_header"))
   lines[#lines + 1] = "content-length: " .. #body
   local rest, last, some_gate_lags = table.concat(lines, "\r\n") .. "\r\n\r\n" .. body, nil, false
   for _, gate in ipairs(gates_for(txn)) do
-    last = ask_gate(gate.name, start_line, rest) or last
+    local waits, began = from_client["tollgate-max-wait"], now_ms()
+    local answer = ask_gate(gate.name, start_line, (waits and wait_line(txn, waits) or "") .. rest)
+    if answer and answer.status == 503 then note_wait(txn, began) end
+    last = answer or last
     if last and last.status ~= 503 then break end
     some_gate_lags = some_gate_lags or last and last.headers["tollgate-reason"] == "version_ahead"
   end
