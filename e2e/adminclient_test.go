@@ -24,6 +24,7 @@ func TestTheTypeScriptAdminClient(t *testing.T) {
 		run(t, "a failure waits")
 		run(t, "an import that is not read")
 		run(t, "a slip follows")
+		run(t, "an input's error follows")
 	})
 	t.Run("takes zero for no timeout", func(t *testing.T) {
 		run(t, "a timeout of zero")

@@ -156,19 +156,18 @@ function failover({ urls, token, tls, timeoutMs: defaultTimeoutMs = 30_000 }: Ad
         const unknown = method.name === "Import" && !isUnsent(error);
         throw new ConnectError(unknown ? `the outcome is unknown: ${error.rawMessage}` : error.rawMessage, Code.Unavailable, undefined, undefined, error);
       };
-      let slip: unknown; // which waits until the batches before it are acknowledged
+      let badInput: { error: unknown } | undefined; // which waits until the batches before it are acknowledged
       async function* checked() {
         let isFirst = true;
-        for await (const message of input) {
-          try {
+        try {
+          for await (const message of input) {
             refuseSlips(method.input, message);
-          } catch (error) {
-            if (isFirst) throw error;
-            slip = error;
-            return;
+            isFirst = false;
+            yield message;
           }
-          isFirst = false;
-          yield message;
+        } catch (error) {
+          if (isFirst) throw error;
+          badInput = { error };
         }
       }
       // Node keeps a cancelled stream open while any of it is unread. So a stream has a connection that ends with it.
@@ -181,7 +180,7 @@ function failover({ urls, token, tls, timeoutMs: defaultTimeoutMs = 30_000 }: Ad
         } catch (reason) {
           fail(reason);
         }
-        if (slip) throw slip;
+        if (badInput) throw badInput.error || new Error("the import's input failed");
       }
       return { ...response, message: messages() };
     },

@@ -146,3 +146,16 @@ test("a slip follows the acknowledgements of earlier batches", async (t) => {
   }, /no field key_ids/);
   assert.equal(acknowledged, 1);
 });
+
+test("an input's error follows the acknowledgements of earlier batches", async (t) => {
+  const failure = new Error("the file cannot be read");
+  const batches = (async function* () {
+    yield* [{ id: "a" }, { id: "a" }];
+    throw failure;
+  })();
+  let acknowledged = 0;
+  await assert.rejects(async () => {
+    for await (const _ of (await standIn(t, acknowledges)).client().import(batches)) acknowledged++;
+  }, (error) => error === failure);
+  assert.equal(acknowledged, 2);
+});
