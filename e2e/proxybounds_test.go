@@ -83,6 +83,24 @@ func TestProxiesStopAShortBodyThatIsHeldBack(t *testing.T) {
 	})
 }
 
+func TestHAProxyCountsTheWaitForAnExpectedBody(t *testing.T) {
+	eachOf(t, "haproxy", func(w world, s shipped) {
+		w.Parallel()
+		l := s.briefly().before(w, func(_ http.ResponseWriter, r *http.Request) {
+			if body, err := io.ReadAll(r.Body); err == nil && len(body) > 0 {
+				w.Error("a body that was held back looked whole to the API")
+			}
+		}).open().say("POST /", "Expect: 100-continue\r\nContent-Length: 3\r\n\r\n")
+		time.Sleep(pastTheBound + time.Second)
+		io.WriteString(l, "p")
+		time.Sleep(300 * time.Millisecond)
+		io.WriteString(l, "ay")
+		if a := l.hear(); a.status != http.StatusBadRequest {
+			w.Errorf("the client got %v", a)
+		}
+	})
+}
+
 func TestProxiesStopAPaddedBodyThatIsHeldBack(t *testing.T) {
 	eachOf(t, "caddy|haproxy|traefik", func(w world, s shipped) { // nginx takes no body of this size
 		if w.Parallel(); s.name != "caddy" || !knownbug.Shows(w.T, "PX16", "looked whole to the API") {

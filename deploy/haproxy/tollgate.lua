@@ -246,14 +246,14 @@ local STRETCH_SECONDS, STRETCH_BYTES = 60, 300000
 local GRPC_SECONDS = 600 -- for all that a stream sends
 local PASSES_SLOW_BODIES = os.getenv("TOLLGATE_SLOW_BODIES") == "passed"
 
-function Trailers:begin_stretch()
-  self.deadline, self.bytes = core.now().sec + (self.is_grpc and GRPC_SECONDS or STRETCH_SECONDS), 0
+function Trailers:begin_stretch(at)
+  self.deadline, self.bytes = (at or core.now().sec) + (self.is_grpc and GRPC_SECONDS or STRETCH_SECONDS), 0
 end
 
 function Trailers:http_headers(txn, message)
   if message:is_resp() then return end
   self.is_grpc = txn.sf:be_name() == "api_grpc"
-  self:begin_stretch()
+  self:begin_stretch(txn:get_var("txn.tollgate_allowed_at"))
   filter.register_data_filter(self, message.channel)
 end
 

@@ -1,6 +1,6 @@
 # TQ7: behind HAProxy, `Expect` doubles the time for a body
 
-**Open.**
+**Fixed.**
 
 **Found by** an outside test of the clients and proxies, on real processes.
 
@@ -8,6 +8,6 @@
 
 **Cause.** HAProxy waits 60 s for the first byte, and our filter then starts another 60 s.
 
-**Suggested fix, untried.** Start the filter's time at the check.
+**Fix.** The config notes when the call was allowed, and the filter's first 60 s run from then.
 
-**Test.** None yet.
+**Test.** `TestHAProxyCountsTheWaitForAnExpectedBody`.
