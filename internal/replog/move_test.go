@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tollgate/tollgate/lab/knownbug"
 	"github.com/tollgate/tollgate/lab/virtual"
 )
 
@@ -65,9 +64,6 @@ func TestAMovedKeeperIsStillFoundAtTheAddressInTheConfig(t *testing.T) {
 }
 
 func TestAKeeperThatIsAddedAgainIsDialledThoughOnlyTheAskedKeepersConfigIsNew(t *testing.T) {
-	if knownbug.Shows(t, "Y3", "looks for it only at") {
-		return
-	}
 	if virtual.Runs(t, TestAKeeperThatIsAddedAgainIsDialledThoughOnlyTheAskedKeepersConfigIsNew) {
 		return
 	}

@@ -187,11 +187,13 @@ func (l *Log) proposeDemotion(ctx context.Context, members []replica.MemberStatu
 		}
 	}
 	p := &nodev1.Proposal{Kind: &nodev1.Proposal_DemoteRegion{DemoteRegion: region}}
-	if l.BeforeFormat10 == nil || !l.BeforeFormat10() {
+	if l.hasFormat10() {
 		p.VotingRegions = uint32(len(voting))
 	}
 	return l.change(ctx, p)
 }
+
+func (l *Log) hasFormat10() bool { return l.BeforeFormat10 == nil || !l.BeforeFormat10() }
 
 // awaitVoter waits until Raft's configuration has no voter in a region but the named one.
 func (l *Log) awaitVoter(ctx context.Context, region, name string) error {
@@ -216,7 +218,7 @@ func (l *Log) Remove(ctx context.Context, name string) error {
 	if name == l.Name {
 		return fmt.Errorf("%w: a keeper cannot remove itself; ask another", ErrRefused)
 	}
-	return l.change(ctx, &nodev1.Proposal{Kind: &nodev1.Proposal_Remove{Remove: name}})
+	return l.change(ctx, &nodev1.Proposal{Kind: &nodev1.Proposal_Remove{Remove: name}, Remembers: l.hasFormat10()})
 }
 
 // ConfirmTime takes an operator's word that the time is about now, and moves the log's time to the

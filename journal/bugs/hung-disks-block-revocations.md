@@ -8,6 +8,7 @@
 
 **Cause.** A revocation needs the disks of a majority, and a proof needs none. By reading, a keeper exits only once a write has hung for a minute.
 
-**Suggested fix, untried.** Have a keeper whose write has hung for some seconds stop counting towards proofs. Gates would then refuse every call in such a stall.
+**An attempt that is not in the product.** Once an urgent proposal had waited for 7.5 s, each voter with a write 5 s old abstained from proofs. Proofs then ended with three or five disks hung, and went on with two, or with nothing urgent.
+But `TestNoWindowIsDealtTwiceAfterAStallACrashAndAStepBack`, in lab/sim, failed: it requires that gates serve through a stall of every disk. That test must first be replaced by one as strict.
 
 **Test.** `TestARevocationIsSavedOrProofsEndThoughDisksHang`, in internal/replog/replica, is expected to fail.

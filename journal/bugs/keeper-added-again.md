@@ -1,6 +1,6 @@
 # A keeper that was removed, and added at a new address, was not dialled there
 
-**Fixed, from format 8, but for [one case](#y3-only-one-config-counts).** A config's address overrides the log's unless the keeper is marked as moved, and `member add` marked only a keeper that was still a member.
+**Fixed, from format 8, and [one case](#y3-only-one-config-counts) from format 10.** A config's address overrides the log's unless the keeper is marked as moved, and `member add` marked only a keeper that was still a member.
 It now also marks a new one, if the config of the keeper that is asked lists another address for it. The others then try both.
 
 **Found by** someone who was not recorded, and by a second reader of the fix (Y3).
@@ -11,11 +11,11 @@ It now also marks a new one, if the config of the keeper that is asked lists ano
 
 ## Y3: only one config counts
 
-**Open.** A second reader found that only the config of the keeper that is asked counts. If that already has the new address, a keeper whose config has the old one dials that until its config is mended.
-`TestAKeeperThatIsAddedAgainIsDialledThoughOnlyTheAskedKeepersConfigIsNew` shows it, and is expected to fail.
+**Fixed, from format 10.** A second reader found that only the config of the keeper that was asked counted. If that already had the new address, a keeper whose config had the old one dialled that until its config was mended.
+`TestAKeeperThatIsAddedAgainIsDialledThoughOnlyTheAskedKeepersConfigIsNew` showed it.
 
 A keeper cannot tell an old address in its config from one that is meant to differ from the log's, as behind a tunnel or a translation of addresses.
-To mark every new member as moved would have all such keepers dial past their tunnels first. To mark only one that was removed, the log would have to remember those, which is a new format.
+To mark every new member as moved would have all such keepers dial past their tunnels first. So the log remembers the addresses of the last 32 keepers that were removed in format 10, and marks one that comes back at another.
 
 **An attempt that we did not keep.** Each keeper tried the log's address whenever its own had failed for 4 s. That passed the test above, the rest of its package, and `TestQuota`.
 But by reading, it changes every outage wherever the two addresses are meant to differ. A keeper would spend half of it on the wrong address, and link up to 4 s late after it. Or it would get through there, and stay outside its tunnel, which in the lab is a way round a cut.

@@ -46,3 +46,9 @@ A power cut with that disk lost and both standbys dead looks the same, so it now
 **A fifth tried the strictest rule,** in which a recovery waits whenever two regions each have a silent standby, whatever the voters' disks look like. Neither expected failure then showed, but `TestAVouchEndsTheWaitForStandbysThatNeverVoted` failed:
 with two standbys dead, a power cut needed an operator. So what is left is a choice between this loss, which needs three lost disks, and the promise that five voters recover by themselves. We keep the promise.
 The rule would also miss new voters that no old disk or config names.
+
+**We then built that rule whole, and undid it** (a1029db7). One vouch, on any voter, ended the wait for all. It passed the expected failure and the simulation, but on real processes it [broke promise D2](tu2-wait-for-standbys.md).
+`TestLabUpAndFault` also failed, probably because the configs of its second start list standbys that were never added.
+
+**No rule can keep both.** In `TestOldVotersThatAllHaveOldDisksDoNotRecoverPastNewOnesThatAreDown`, the five old voters run on disks from before the moves, and two standbys are silent. Stop a cluster at the moment of those copies, and start only its voters: they hold and hear the same, and D2 says that they must recover.
+To announce a move beforehand does not help, since the copies may be older than the announcement.

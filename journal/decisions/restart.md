@@ -46,7 +46,7 @@ keeper copied the state within a second, and then nothing showed that it had bee
   stored, and `vouch` keeps its meaning, which is that a disk that is there can be trusted.
 
 A voter that has never begun a run had nothing to lose, which covers a new history, a restored one and a newcomer. (We first exempted
-only a history with no entries, and seed 21308 of `members` promoted two empty newcomers.) An empty keeper waits one round trip longer. Old disks are still not noticed, nor is a disk that is lost just after another has been refilled from a laggard.
+only a history with no entries, and seed 21308 of `members` promoted two empty newcomers.) An empty keeper waits one round trip longer. Old disks are still not noticed. We later added the mark as well, for [a disk that is refilled from a laggard](../bugs/refill-from-a-laggard.md).
 
 ## Checked
 

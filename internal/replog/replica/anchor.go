@@ -169,10 +169,11 @@ func (r *Replica) loadAnchor(hard *pb.HardState) {
 	a.claim = claim{max(min(a.durable.origin+r.uptime().Milliseconds(), a.durable.ceiling), a.durable.past, emptyClaim), a.durable.era}
 }
 
-// anchored adds the anchor to a hard state that is about to be written.
+// anchored adds the anchor, and any mark of a refill, to a hard state that is about to be written.
 func (r *Replica) anchored(hard *pb.HardState) *pb.HardState {
 	a := &r.anchoring
 	if a.queued = hard; a.next == nil {
+		hard.ProtoReflect().SetUnknown(r.refill.appendTo(nil))
 		return hard
 	}
 	if r.horizon.began && a.writing == nil {
@@ -183,7 +184,7 @@ func (r *Replica) anchored(hard *pb.HardState) *pb.HardState {
 	for _, word := range []uint64{a.next.boot, uint64(a.next.uptime), uint64(a.next.origin), uint64(a.next.ceiling), uint64(a.next.past), uint64(a.next.era)} {
 		value = binary.BigEndian.AppendUint64(value, word)
 	}
-	hard.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, anchorField, protowire.BytesType), value))
+	hard.ProtoReflect().SetUnknown(r.refill.appendTo(protowire.AppendBytes(protowire.AppendTag(nil, anchorField, protowire.BytesType), value)))
 	return hard
 }
 

@@ -103,6 +103,7 @@ func (r *Replica) decide(m *pb.Message) {
 // hand gives a batch to the driver, and then checks what its position says of this keeper.
 func (r *Replica) hand(b *Batch, at place) {
 	b.to, r.decided = at, at
+	r.considerRefill()
 	r.listPeers()
 	r.out.Batches = append(r.out.Batches, b)
 
@@ -238,7 +239,10 @@ func (at place) changeMembers(proposal *nodev1.Proposal) error {
 		if len(at.Members) == maxMembers {
 			return errors.New("the cluster has as many keepers as it can; remove a standby first")
 		}
-		at.Members = append(at.Members, &nodev1.Member{Name: p.Add.GetName(), Address: p.Add.GetAddress(), Moved: p.Add.GetMoved()})
+		was := find(at.Removed, named(p.Add.GetName()))
+		hasMoved := was != nil && (was.Moved || was.Address != p.Add.GetAddress())
+		at.Members = append(at.Members, &nodev1.Member{Name: p.Add.GetName(), Address: p.Add.GetAddress(), Moved: p.Add.GetMoved() || hasMoved})
+		at.Removed = slices.DeleteFunc(at.Removed, named(p.Add.GetName()))
 
 	case *nodev1.Proposal_Promote:
 		// A recovery must hear from whoever is meant to vote, and one that never ran may have no way to join.
@@ -265,6 +269,9 @@ func (at place) changeMembers(proposal *nodev1.Proposal) error {
 	case *nodev1.Proposal_Remove:
 		if at.member(p.Remove).GetVoter() || at.votes(ID(p.Remove)) {
 			return errors.New("that keeper votes; promote another in its region first")
+		}
+		if m := at.member(p.Remove); m != nil && proposal.Remembers { // configs may go on listing its address
+			at.Removed = append(at.Removed[max(len(at.Removed)+1-maxMembers, 0):], &nodev1.Member{Name: m.Name, Address: m.Address, Moved: m.Moved})
 		}
 		at.Members = slices.DeleteFunc(at.Members, named(p.Remove))
 	}

@@ -8,7 +8,7 @@ import (
 // No promise covers the loss of a majority of disks, but it must not pass in silence. So a keeper
 // withholds its state from empty ones unless it has heard a majority that has lost nothing, or an operator has
 // vouched for it. Those that are empty then stay so, through any restart, and nobody can be elected.
-// Old disks cannot be told from good ones, and are not caught.
+// One that has copied a state, and has yet to catch up, still counts as lost (refill.go). Old disks cannot be told from good ones, and are not caught.
 
 // withholds reports whether an empty keeper must not copy our state.
 func (r *Replica) withholds() bool {
@@ -52,21 +52,27 @@ func (r *Replica) possibleSuccessors() (names []string) {
 // run, as in a new or restored history, counts towards it, because it had nothing to lose.
 func (r *Replica) mostDisksRemain() bool {
 	return r.majority(func(p *peer) bool {
-		return p == nil || r.decided.member(p.name).GetIncarnation() == 0 || !r.unheard(p) && !p.empty()
+		if p == nil {
+			return r.decided.member(r.Name).GetIncarnation() == 0 || !r.isRefilled()
+		}
+		return r.decided.member(p.name).GetIncarnation() == 0 || !r.unheard(p) && !p.lostDisk()
 	})
 }
 
 func (p *peer) empty() bool { return p.last().Index == 0 }
+
+// lostDisk reports whether a peer is empty, or has not caught up since it was.
+func (p *peer) lostDisk() bool { return p.empty() || p.report.Refilled }
 
 // lostDisks tells the operator what to do if half of the voters or more are up and empty, and others are not.
 func (r *Replica) lostDisks() (advice string) {
 	var empty, holders []string
 	voters := 0
 	for _, m := range r.Members() {
-		isEmpty, withholds := r.decided.Position == nil, r.withholds()
+		isEmpty, withholds := r.decided.Position == nil || r.isRefilled(), r.withholds()
 		if m.Name != r.Name {
 			p := r.peer(m.Name)
-			isEmpty, withholds = r.inTouch(p) && p.empty(), r.inTouch(p) && p.report.Withholds
+			isEmpty, withholds = r.inTouch(p) && p.lostDisk(), r.inTouch(p) && p.report.Withholds
 		}
 		if withholds {
 			holders = append(holders, m.Name)
@@ -110,14 +116,19 @@ func (r *Replica) halfOfDisksRemain() bool {
 	if isBehind || len(r.decided.conf.VotersOutgoing) > 0 {
 		return false
 	}
-	return !r.majority(func(p *peer) bool { return p != nil && (r.unheard(p) || p.empty()) })
+	return !r.majority(func(p *peer) bool {
+		if p == nil {
+			return r.isRefilled()
+		}
+		return r.unheard(p) || p.lostDisk()
+	})
 }
 
 // considerLoss notes that an empty voter may now copy our state, though the disks that remain may lack saved changes.
 // Reports carry that to whoever is elected, and its first entry closes the open windows of quota (skip.go).
 func (r *Replica) considerLoss() {
 	emptied := func(p *peer) bool {
-		return p.report != nil && r.now.Mono-p.received < silenceLimit && p.empty() && r.decided.member(p.name).GetIncarnation() != 0
+		return p.report != nil && r.now.Mono-p.received < silenceLimit && p.lostDisk() && r.decided.member(p.name).GetIncarnation() != 0
 	}
 	switch {
 	case r.decided.Position == nil:

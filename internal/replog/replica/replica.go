@@ -99,6 +99,7 @@ type Replica struct {
 	lead      lead
 
 	restart   restart
+	refill    refill
 	election  election
 	fetcher   fetcher
 	outbox    outbox
@@ -120,6 +121,7 @@ func New(cfg Config, now Now, at *nodev1.Position, stored Stored) (*Replica, err
 	r.restart.started, r.skips = now.Mono, []skip{lastSkip(at)}
 	r.noteDate()
 	r.loadAnchor(stored.Hard)
+	r.loadRefill(stored.Hard)
 	r.openJournal(stored)
 	r.raft, err = raft.NewRawNode(&raft.Config{
 		ID:                        r.id,

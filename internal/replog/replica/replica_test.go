@@ -43,7 +43,7 @@ func founders() []*nodev1.Member {
 
 func startAt(t testing.TB, at *nodev1.Position) *solo {
 	cfg := Config{Name: "a/k", Nonce: 1, Founders: founders(), RetainBytes: 4 << 20, Logger: slog.New(slog.DiscardHandler)}
-	r, err := New(cfg, Now{Mono: time.Second}, at, Stored{})
+	r, err := New(cfg, Now{Mono: time.Second}, at, Stored{Hard: &pb.HardState{Commit: new(at.GetIndex())}}) // a state with no log is a lost disk
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -241,6 +241,7 @@ func (r *Replica) report(p *peer) {
 		Losses:    r.restart.losses,
 		Version:   r.decided.GetIndex() + r.decided.GetSkipped(),
 		Stranded:  r.stranded,
+		Refilled:  r.isRefilled(),
 	}}})
 }
 

@@ -68,7 +68,7 @@ func (r *Replica) mayTakePart(m *pb.Message) bool {
 
 // maySupport reports whether this keeper may help a log to lead.
 func (r *Replica) maySupport(last EntryID) bool {
-	return r.standing() == current || r.standing() == recovering && last.compare(r.restart.floor) >= 0
+	return r.standing() == current || r.standing() == recovering && last.compare(r.restart.floor) >= 0 && !r.awaitsVouch()
 }
 
 // Vouch takes an operator's word that the disks of the voters now up hold every saved change.

@@ -214,7 +214,9 @@ type Position struct {
 	// The version at which the open windows of quota were last closed because entries were lost.
 	ClosedAt uint64 `protobuf:"varint,222,opt,name=closed_at,json=closedAt,proto3" json:"closed_at,omitempty"`
 	// What the voters before the last move of a vote had given.
-	PastHorizon   *PastHorizon `protobuf:"bytes,224,opt,name=past_horizon,json=pastHorizon,proto3" json:"past_horizon,omitempty"`
+	PastHorizon *PastHorizon `protobuf:"bytes,224,opt,name=past_horizon,json=pastHorizon,proto3" json:"past_horizon,omitempty"`
+	// The names and addresses of the latest keepers to be removed, oldest first. Since format 10.
+	Removed       []*Member `protobuf:"bytes,1320,rep,name=removed,proto3" json:"removed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -357,6 +359,13 @@ func (x *Position) GetClosedAt() uint64 {
 func (x *Position) GetPastHorizon() *PastHorizon {
 	if x != nil {
 		return x.PastHorizon
+	}
+	return nil
+}
+
+func (x *Position) GetRemoved() []*Member {
+	if x != nil {
+		return x.Removed
 	}
 	return nil
 }
@@ -794,6 +803,8 @@ type Proposal struct {
 	Kind isProposal_Kind `protobuf_oneof:"kind"`
 	// With `demote_region`: how many regions voted when the proposer judged it safe. It is refused if fewer are meant to. Since format 10.
 	VotingRegions uint32 `protobuf:"varint,1310,opt,name=voting_regions,json=votingRegions,proto3" json:"voting_regions,omitempty"`
+	// With `remove`: the keeper is to be listed in `Position.removed`. Since format 10.
+	Remembers     bool `protobuf:"varint,1320,opt,name=remembers,proto3" json:"remembers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -975,6 +986,13 @@ func (x *Proposal) GetVotingRegions() uint32 {
 		return x.VotingRegions
 	}
 	return 0
+}
+
+func (x *Proposal) GetRemembers() bool {
+	if x != nil {
+		return x.Remembers
+	}
+	return false
 }
 
 type isProposal_Kind interface {
@@ -1363,8 +1381,10 @@ type Report struct {
 	// What `Position.losses` is to become, since an operator has vouched after the loss of most disks. Otherwise zero.
 	Losses uint32 `protobuf:"varint,120,opt,name=losses,proto3" json:"losses,omitempty"`
 	// The version that the sender's log has come to, and whether it knows that the others have lost that past.
-	Version       uint64 `protobuf:"varint,220,opt,name=version,proto3" json:"version,omitempty"`
-	Stranded      bool   `protobuf:"varint,221,opt,name=stranded,proto3" json:"stranded,omitempty"`
+	Version  uint64 `protobuf:"varint,220,opt,name=version,proto3" json:"version,omitempty"`
+	Stranded bool   `protobuf:"varint,221,opt,name=stranded,proto3" json:"stranded,omitempty"`
+	// The sender's disk was empty, and it has not caught up since. So it may lack changes that it helped to save.
+	Refilled      bool `protobuf:"varint,1320,opt,name=refilled,proto3" json:"refilled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1602,6 +1622,13 @@ func (x *Report) GetStranded() bool {
 	return false
 }
 
+func (x *Report) GetRefilled() bool {
+	if x != nil {
+		return x.Refilled
+	}
+	return false
+}
+
 // Fetch asks for the committed entries that follow an index.
 type Fetch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1714,7 +1741,7 @@ var File_tollgate_node_v1_replog_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\n" +
-	"\x1dtollgate/node/v1/replog.proto\x12\x10tollgate.node.v1\"\x97\x04\n" +
+	"\x1dtollgate/node/v1/replog.proto\x12\x10tollgate.node.v1\"\xcc\x04\n" +
 	"\bPosition\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -1733,7 +1760,9 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\aresumed\x18\xdc\x01 \x01(\x04R\aresumed\x12\"\n" +
 	"\fskipped_term\x18\xdd\x01 \x01(\x04R\vskippedTerm\x12\x1c\n" +
 	"\tclosed_at\x18\xde\x01 \x01(\x04R\bclosedAt\x12A\n" +
-	"\fpast_horizon\x18\xe0\x01 \x01(\v2\x1d.tollgate.node.v1.PastHorizonR\vpastHorizon\"3\n" +
+	"\fpast_horizon\x18\xe0\x01 \x01(\v2\x1d.tollgate.node.v1.PastHorizonR\vpastHorizon\x123\n" +
+	"\aremoved\x18\xa8\n" +
+	" \x03(\v2\x18.tollgate.node.v1.MemberR\aremoved\"3\n" +
 	"\vPastHorizon\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\rR\x03era\"\xd3\x03\n" +
@@ -1769,7 +1798,7 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\x03seq\x18\x06 \x01(\x04R\x03seq\x12\x12\n" +
 	"\x04time\x18\a \x01(\x03R\x04time\x12\x12\n" +
 	"\x04term\x18\b \x01(\x04R\x04term\x12\x14\n" +
-	"\x05moved\x182 \x01(\bR\x05moved\"\xdb\x04\n" +
+	"\x05moved\x182 \x01(\bR\x05moved\"\xfa\x04\n" +
 	"\bProposal\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x10\n" +
@@ -1791,7 +1820,9 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\awitness\x18\xdc\x01 \x01(\x04H\x00R\awitness\x12&\n" +
 	"\rdemote_region\x18\xd9\x04 \x01(\tH\x00R\fdemoteRegion\x12&\n" +
 	"\x0evoting_regions\x18\x9e\n" +
-	" \x01(\rR\rvotingRegionsB\x06\n" +
+	" \x01(\rR\rvotingRegions\x12\x1d\n" +
+	"\tremembers\x18\xa8\n" +
+	" \x01(\bR\tremembersB\x06\n" +
 	"\x04kind\"6\n" +
 	"\bRecovery\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x16\n" +
@@ -1810,7 +1841,7 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\x06number\x18\a \x01(\x04R\x06number\x12\x1f\n" +
 	"\vecho_number\x18\b \x01(\x04R\n" +
 	"echoNumberB\x06\n" +
-	"\x04kind\"\xa6\x06\n" +
+	"\x04kind\"\xc3\x06\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x03R\x05round\x12\x1d\n" +
@@ -1844,7 +1875,9 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\tclaim_era\x18\x96\x01 \x01(\rR\bclaimEra\x12\x16\n" +
 	"\x06losses\x18x \x01(\rR\x06losses\x12\x19\n" +
 	"\aversion\x18\xdc\x01 \x01(\x04R\aversion\x12\x1b\n" +
-	"\bstranded\x18\xdd\x01 \x01(\bR\bstranded\"\x1d\n" +
+	"\bstranded\x18\xdd\x01 \x01(\bR\bstranded\x12\x1b\n" +
+	"\brefilled\x18\xa8\n" +
+	" \x01(\bR\brefilled\"\x1d\n" +
 	"\x05Fetch\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\"n\n" +
 	"\aForward\x12\x1a\n" +
@@ -1901,22 +1934,23 @@ var file_tollgate_node_v1_replog_proto_depIdxs = []int32{
 	7,  // 0: tollgate.node.v1.Position.members:type_name -> tollgate.node.v1.Member
 	5,  // 1: tollgate.node.v1.Position.timekeeping:type_name -> tollgate.node.v1.Timekeeping
 	4,  // 2: tollgate.node.v1.Position.past_horizon:type_name -> tollgate.node.v1.PastHorizon
-	6,  // 3: tollgate.node.v1.Timekeeping.passed:type_name -> tollgate.node.v1.Span
-	6,  // 4: tollgate.node.v1.Timekeeping.used:type_name -> tollgate.node.v1.Span
-	9,  // 5: tollgate.node.v1.Proposal.recovery:type_name -> tollgate.node.v1.Recovery
-	7,  // 6: tollgate.node.v1.Proposal.add:type_name -> tollgate.node.v1.Member
-	10, // 7: tollgate.node.v1.Proposal.confirm_time:type_name -> tollgate.node.v1.TimeConfirmation
-	12, // 8: tollgate.node.v1.PeerMessage.report:type_name -> tollgate.node.v1.Report
-	13, // 9: tollgate.node.v1.PeerMessage.fetch:type_name -> tollgate.node.v1.Fetch
-	14, // 10: tollgate.node.v1.PeerMessage.forward:type_name -> tollgate.node.v1.Forward
-	0,  // 11: tollgate.node.v1.Report.standing:type_name -> tollgate.node.v1.Standing
-	1,  // 12: tollgate.node.v1.Report.service:type_name -> tollgate.node.v1.Service
-	2,  // 13: tollgate.node.v1.Forward.haste:type_name -> tollgate.node.v1.Haste
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	7,  // 3: tollgate.node.v1.Position.removed:type_name -> tollgate.node.v1.Member
+	6,  // 4: tollgate.node.v1.Timekeeping.passed:type_name -> tollgate.node.v1.Span
+	6,  // 5: tollgate.node.v1.Timekeeping.used:type_name -> tollgate.node.v1.Span
+	9,  // 6: tollgate.node.v1.Proposal.recovery:type_name -> tollgate.node.v1.Recovery
+	7,  // 7: tollgate.node.v1.Proposal.add:type_name -> tollgate.node.v1.Member
+	10, // 8: tollgate.node.v1.Proposal.confirm_time:type_name -> tollgate.node.v1.TimeConfirmation
+	12, // 9: tollgate.node.v1.PeerMessage.report:type_name -> tollgate.node.v1.Report
+	13, // 10: tollgate.node.v1.PeerMessage.fetch:type_name -> tollgate.node.v1.Fetch
+	14, // 11: tollgate.node.v1.PeerMessage.forward:type_name -> tollgate.node.v1.Forward
+	0,  // 12: tollgate.node.v1.Report.standing:type_name -> tollgate.node.v1.Standing
+	1,  // 13: tollgate.node.v1.Report.service:type_name -> tollgate.node.v1.Service
+	2,  // 14: tollgate.node.v1.Forward.haste:type_name -> tollgate.node.v1.Haste
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_replog_proto_init() }
