@@ -23,7 +23,8 @@ var errOtherMethod = errors.New("tollgate: the call is not allowed for the _meth
 type form struct {
 	io.Closer
 	methods *reply.MethodFinder
-	named   bool // it named a method before the check
+	isRead  bool // to its end, before the check
+	named   bool // it has named a method
 	allows  func() bool
 	refused bool
 
@@ -54,7 +55,7 @@ func watchForm(r *http.Request) *form {
 	}()
 	select {
 	case <-f.ready:
-		f.named = methods.Read(start, true)
+		f.isRead, f.named = true, methods.Read(start, true)
 	case <-time.After(formWithin):
 	}
 	return f
@@ -85,7 +86,7 @@ func (f *form) checkLaterMethods(ctx context.Context, c *Client, call Call) {
 func (f *form) Read(p []byte) (int, error) {
 	<-f.ready
 	n, err := f.rest.Read(p)
-	if !f.refused && f.methods.Read(p[:n], err != nil) {
+	if !f.isRead && !f.refused && f.methods.Read(p[:n], err != nil) {
 		f.named = true
 		f.refused = f.allows != nil && !f.allows() // before the check, it is describe that reads
 	}

@@ -1,6 +1,6 @@
 # `_method` in a body passed a forbid
 
-**Partly fixed at the gate's proxy and in both middlewares. Open behind other proxies,** and [for some encodings](tv2-encoded-method-passes.md).
+**Partly fixed at the gate's proxy and in both middlewares. Open behind other proxies.**
 
 **Found by** a review of [the fix for spellings](ev16a-head-passes-a-forbid.md).
 
@@ -8,7 +8,7 @@
 
 **Cause.** A call was decided on its head.
 
-**Fix.** The gate's proxy and the Go middleware search a form or JSON as it passes (`api/reply/bodymethod.go`), and add what they find to the query that is judged. A short body is searched before the check. In a longer one, the piece that names a method waits until the call has been judged again.
+**Fix.** The gate's proxy and the Go middleware read [the fields](tv1-mentioned-method-is-refused.md) of a form or of JSON as it passes (`api/reply/bodymethod.go`), and add what they find to the query that is judged. A short body is searched before the check. In a longer one, the piece that names a method waits until the call has been judged again.
 The Express middleware searches nothing, since it can see the very moment at which a handler changes the method, and fails that handler.
 
 **Tests.** `TestAMethodInABodyDoesNotPassAForbid`, `TestAMethodInABodyIsDecided`, and "a later handler cannot take a POST for a method that was not decided".
