@@ -171,7 +171,7 @@ func (c *Counter) assess(s *shard, d *debit) grant.Outcome {
 	switch d.debt = max(d.debt, feared); {
 	case reached && (feared == 0 || d.table.window != 0): // in doubt, a bucket's debt may itself have come of fear
 		return grant.Reached
-	case feared > 0 && c.expectsCounts(s), feared == 0 && s.awaitsNeighbours(d):
+	case feared > 0 && c.expectsCounts(s), feared == 0 && c.awaitsNeighbours(s, d):
 		return grant.Unavailable
 	case d.debt+d.cost > d.most:
 		c.inDoubt.Add(1)

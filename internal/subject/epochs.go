@@ -14,9 +14,13 @@ import (
 // enter starts afresh in an epoch, which may begin earlier than the last one ended.
 func (s *shard) enter(deal *ledger.Deal, now moment) {
 	old, ended := s.list(), s.epoch
-	s.epoch, s.clock, s.countsUntil, s.lastTaken = deal.Epoch, 0, 0, 0
+	wasLastToCount := s.doubtUntil() < s.countsUntil && !s.awaitsFirstWord(s.clock)
+	s.epoch, s.clock, s.countsUntil, s.lastTaken, s.firstWordDue = deal.Epoch, 0, 0, 0, 0
 	s.known, s.tables, s.tabs, s.dropped, s.copying = nil, nil, nil, nil, nil
 	s.told, s.awaited = s.learnt, s.awaited.inNextEpoch(now)
+	if wasLastToCount { // its rows are as good as a disk that knows the shard whole
+		s.awaited.gates = max(s.awaited.gates, 1)
+	}
 	for _, t := range old {
 		if !outlivesEpoch(t.window, t.at, now) {
 			t.rows.free()

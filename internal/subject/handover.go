@@ -363,7 +363,7 @@ func (c *Counter) Bequeath(now clock.Instant, write func(*nodev1.SubjectParcel) 
 	c.Stop()
 	h := c.HandOver(0)
 	defer h.Close()
-	gates := c.gatesListed(momentOf(now) - stoppedTogether)
+	gates := c.gatesToAwait(momentOf(now))
 	for p, _ := h.Next(now); p != nil; p, _ = h.Next(now) {
 		p.Gates = uint32(gates)
 		if err := write(p); err != nil {

@@ -1,6 +1,7 @@
 package subject
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -43,6 +44,7 @@ type gate struct {
 	*Counter
 	r       *region
 	name    string
+	address string // its name, unless set
 	table   *grant.Table
 	applied int // of the feed
 	skew    time.Duration
@@ -87,7 +89,7 @@ func (r *region) announce() {
 	r.unaware = r.horizon
 	for _, g := range r.gates {
 		if g.listed {
-			presence.Gates = append(presence.Gates, &nodev1.GateRow{Incarnation: g.table.Incarnation(), Name: g.name})
+			presence.Gates = append(presence.Gates, &nodev1.GateRow{Incarnation: g.table.Incarnation(), Name: g.name, Address: cmp.Or(g.address, g.name)})
 		}
 	}
 	r.commit(func() { r.ledger.Apply(r.entry, &nodev1.QuotaCommand{Presence: presence}) })

@@ -11,6 +11,7 @@ import (
 
 // After a restore, the log does not know which gates have counts on their disks, and the first to start counts every shard.
 // So each disk says how many gates its region had. A reopened window that another may have counted waits until it has the counts of as many.
+// A gate that starts with no counts cannot tell whether others have any, so until one of them is heard it waits too.
 
 const (
 	// neighboursWithin is the longest wait, since a gate may never return.
@@ -23,7 +24,7 @@ const (
 
 // awaitedDisks is a shard's wait. It goes wherever the shard's rows do, to the next gate or to the disk.
 type awaitedDisks struct {
-	gates        int    // that the region had, or zero if there is no wait
+	gates        int    // that the region had, or zero if no gate has said
 	countedUntil moment // the others may have counted calls before this
 	since        moment
 	heard        []uint64 // in order, the incarnations whose counts of the ended epoch the shard has; replaced and never edited
@@ -84,22 +85,52 @@ func (c *Counter) finishEndedDisk(now clock.Instant) {
 	}
 }
 
-// gatesListed counts the names of the region's gates, in the rosters that outlast some moment.
+// gatesListed counts the region's gates, in the rosters that outlast some moment.
+// Gates that share a certificate share a name, so a name stands for as many addresses as it has had at once.
 func (c *Counter) gatesListed(since moment) int {
-	names := map[string]bool{}
+	type seat struct {
+		name   string
+		number int
+	}
+	seats := map[seat]bool{}
 	for _, r := range c.accounts.Deal().Rosters() {
-		isRecent := r.Until == 0 || startOf(r.Until) > since
+		isRecent, addresses := r.Until == 0 || startOf(r.Until) > since, map[string][]string{}
 		for _, g := range r.Gates {
-			if isRecent && strings.HasPrefix(g.Name, c.region+"/") {
-				names[g.Name] = true
+			if isRecent && strings.HasPrefix(g.Name, c.region+"/") && !slices.Contains(addresses[g.Name], g.Address) {
+				addresses[g.Name] = append(addresses[g.Name], g.Address)
+				seats[seat{g.Name, len(addresses[g.Name])}] = true
 			}
 		}
 	}
-	return len(names)
+	return len(seats)
+}
+
+// gatesToAwait returns how many gates' disks to wait for, should this epoch end. It is zero if that is unknown, since earlier disks are still awaited.
+func (c *Counter) gatesToAwait(now moment) int {
+	for i := range c.shards {
+		s := &c.shards[i]
+		s.mu.Lock()
+		awaits := s.awaitsFirstWord(now)
+		s.mu.Unlock()
+		if awaits {
+			return 0
+		}
+	}
+	return c.gatesListed(now - stoppedTogether)
+}
+
+// awaitsFirstWord reports whether no gate of the ended epoch has said how many there were, and one may yet.
+func (s *shard) awaitsFirstWord(now moment) bool {
+	return now < s.firstWordDue && (s.awaited.gates == 0 || len(s.awaited.heard) == 0)
 }
 
 // awaitsNeighbours reports whether a call's window may have counts of an ended epoch, on a disk that is about to be read.
-func (s *shard) awaitsNeighbours(d *debit) bool {
-	a := &s.awaited
-	return a.lastsAt(s.clock) && !d.shadow && d.terms.Period.Long() && a.countedUntil > s.windowBegan(&d.terms)
+func (c *Counter) awaitsNeighbours(s *shard, d *debit) bool {
+	if d.shadow || !d.terms.Period.Long() {
+		return false
+	}
+	if isOlderThanEpoch := d.terms.Born == 0; isOlderThanEpoch && s.awaitsFirstWord(s.clock) {
+		return c.accounts.Deal().UsedEarlier(d.terms.Period.At(s.clock.time()))
+	}
+	return s.awaited.lastsAt(s.clock) && s.awaited.countedUntil > s.windowBegan(&d.terms)
 }

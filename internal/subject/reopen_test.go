@@ -42,8 +42,7 @@ func TestAReopeningOpensSubjectsThoughAnOldListNamesAStoppedGate(t *testing.T) {
 		stopped.paused, stopped.listed = true, oldList
 		r.restore()
 		r.run(2 * time.Second)
-		stopped.kill()
-		r.start("eu/gate-0")
+		r.restart("eu/gate-0", stopped.bequeath())
 		r.run(10 * time.Second)
 		r.commit(func() { r.ledger.Apply(r.entry, &nodev1.QuotaCommand{Reopen: []uint32{id}, ReopenNew: true}) })
 		r.work()
@@ -210,5 +209,82 @@ func TestASecondRestoreWaitsForEveryGateAgain(t *testing.T) {
 		if paid, _ := r.spend(item(id, 2)); paid != 0 {
 			t.Fatalf("%d calls were paid of a spent day", paid)
 		}
+	}
+}
+
+// A gate that hands its counts to another as it stops leaves none on its disk, so a plain stop of all gates leads to this.
+func TestAFirstGateWithNoCountsWaitsForThoseThatHaveThem(t *testing.T) {
+	r := newRegion(t, 2)
+	ids := r.dailyLimits()
+	for _, id := range ids {
+		r.spend(item(id, 1))
+	}
+	if r.gates[0].stop() != nil {
+		t.Fatal("the hand-over did not end")
+	}
+	disk := r.gates[0].bequeath()
+	r.restore()
+	r.run(10 * time.Minute)
+	r.commit(func() { r.ledger.Apply(r.entry, &nodev1.QuotaCommand{ReopenNew: true}) })
+	r.start("eu/gate-0")
+	r.wantNothingMore(ids)
+	r.mustPay(1, item(r.limit(perKey("newcomer", 1, 86400, 0)), 1))
+	r.restart("eu/gate-1", disk)
+	r.wantNothingMore(ids)
+	for _, id := range ids {
+		r.mustPay(1, item(id, 2))
+	}
+}
+
+func TestAGateWithNoCountsWaitsThroughRestartsAndRestores(t *testing.T) {
+	events := map[string]func(*region){
+		"a restart": func(r *region) { r.restart("eu/new", r.gates[0].bequeath()) },
+		"a restore": func(r *region) { r.restore() },
+		"a restore while it is stopped": func(r *region) {
+			disk := r.gates[0].bequeath()
+			r.restore()
+			r.restart("eu/new", disk)
+		},
+	}
+	for name, event := range events {
+		t.Run(name, func(t *testing.T) {
+			r, ids, _ := spentAndRestored(t)
+			r.start("eu/new")
+			r.run(10 * time.Second)
+			event(r)
+			r.run(10 * time.Second)
+			r.commit(func() { r.ledger.Apply(r.entry, &nodev1.QuotaCommand{ReopenNew: true}) })
+			r.wantNothingMore(ids)
+			r.run(5 * time.Minute)
+			for _, id := range ids {
+				r.mustPay(1, item(id, 2))
+			}
+		})
+	}
+}
+
+func TestAReopeningWaitsForGatesThatShareAName(t *testing.T) {
+	r := newRegion(t, 0)
+	for _, address := range []string{"here", "there"} {
+		g := r.startUnlisted("eu/gate")
+		g.address, g.listed = address, true
+	}
+	r.announce()
+	r.run(8 * time.Second)
+	ids := r.dailyLimits()
+	for _, id := range ids {
+		r.spend(item(id, 1))
+	}
+	r.run(time.Second)
+	first, second := r.gates[0].bequeath(), r.gates[0].bequeath()
+	r.restore()
+	r.run(time.Minute)
+	r.commit(func() { r.ledger.Apply(r.entry, &nodev1.QuotaCommand{ReopenNew: true}) })
+	for _, disk := range [][]*nodev1.SubjectParcel{first, second} {
+		r.restart("eu/gate", disk)
+		r.wantNothingMore(ids)
+	}
+	for _, id := range ids {
+		r.mustPay(1, item(id, 2))
 	}
 }

@@ -21,6 +21,8 @@ type rota struct {
 	deal      *ledger.Deal
 	latest    crew
 	stretches []stretch // in order; the first is from the beginning of time
+	// firstWordDue is until when to wait for a word of an ended epoch's counts (neighbours.go). It is zero if no epoch has ended.
+	firstWordDue moment
 }
 
 // A stretch lasts until the next one. It lists the rosters that may be in force during it, and that may have been an apprenticeship before.
@@ -66,6 +68,9 @@ func newRota(deal *ledger.Deal, region string) *rota {
 	slices.Sort(changes)
 	latest := deal.Latest()
 	r := &rota{deal: deal, latest: cmp.Or(crews[latest], crew{latest, -1})}
+	if i := slices.IndexFunc(deal.Rosters(), func(r *ledger.Roster) bool { return crews[r].region >= 0 }); i >= 0 && deal.FollowsAnEpoch() {
+		r.firstWordDue = startOf(deal.Rosters()[i].From) + neighboursWithin
+	}
 	for _, t := range slices.Compact(changes) {
 		s := stretch{from: startOf(t), now: crewsAt(t), earlier: crewsAt(max(t-apprenticeship, 0)), open: len(latest.Gates) == 0 && t >= latest.From}
 		isRemembered := len(s.now) > 0 || t >= forgottenUntil

@@ -31,6 +31,8 @@ type shard struct {
 	tabs        map[limitID][]*table // those among tables, by their bucket
 	dropped     map[limitID]moment   // rows of these limits from before these times did not fit, whatever known says
 	awaited     awaitedDisks
+	// firstWordDue is the rota's, once the gate has had a turn.
+	firstWordDue moment
 
 	// learnt rises whenever known gains something that the next gate may lack. That gate has taken all up to told.
 	learnt, told uint64
@@ -83,7 +85,7 @@ func (c *Counter) followRota(s *shard, to moment) (counts bool) {
 		case turn.certainty == undecided:
 			return false
 		case turn.of(c.accounts.Incarnation()):
-			s.countsUntil = end
+			s.countsUntil, s.firstWordDue = end, r.firstWordDue
 			s.countThrough(min(to, end))
 		case turn.vacant():
 			s.known.add(span{s.clock, min(to, end)})

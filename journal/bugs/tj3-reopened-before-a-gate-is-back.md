@@ -13,4 +13,4 @@ We first had the disk name them. `TestCountsOutliveEpochsAtAnyGate` then failed,
 
 **Test.** `TestAReopeningWaitsForGatesThatHaveYetToStart` failed first.
 
-**Cost.** Those subjects get 503 meanwhile, for five minutes if a gate never returns. A gate with no disk, or one from 0.2.0, knows of nobody to wait for. [TU1](tu1-new-gate-ends-a-reopenings-wait.md) has since replaced the count of listed gates.
+**Cost.** Those subjects get 503 meanwhile, for five minutes if a gate never returns. A gate with no counts [now waits too](le4-reopening-forgets-subjects.md). [TU1](tu1-new-gate-ends-a-reopenings-wait.md) has since replaced the count of listed gates.

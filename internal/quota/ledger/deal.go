@@ -149,6 +149,9 @@ func (d *Deal) NextClosed(now account.Time) (from, until account.Time, ok bool) 
 	return 0, 0, false
 }
 
+// FollowsAnEpoch reports whether an earlier epoch may have used any window.
+func (d *Deal) FollowsAnEpoch() bool { return len(d.closed) > 0 }
+
 // UsedEarlier reports whether an earlier epoch may have used a window, whether or not it has been reopened.
 func (d *Deal) UsedEarlier(w account.Window) bool {
 	for span := range slices.Chunk(d.closed, 2) {

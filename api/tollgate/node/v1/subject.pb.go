@@ -32,7 +32,7 @@ type SubjectParcel struct {
 	// Only on a disk: the parcels before this one have every call that this incarnation counted. With no epoch, it counted none.
 	Stopped uint64 `protobuf:"fixed64,4,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	Region  string `protobuf:"bytes,5,opt,name=region,proto3" json:"region,omitempty"`
-	// Only on a disk: how many gates the region had. The others' disks may have the counts that this one lacks.
+	// Only on a disk: how many gates the region had, or zero if that is unknown. The others' disks may have the counts that this one lacks.
 	Gates         uint32 `protobuf:"varint,6,opt,name=gates,proto3" json:"gates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
