@@ -25,4 +25,4 @@ The same scenario, again three times on each commit in turn:
 | p99.9, in ms | 2.88, 3.21, 2.67 | 3.41, 2.90, 2.75 |
 | Traffic between regions, in MiB/s | 0.6 | 1.2 to 1.4 |
 
-**The traffic between regions doubled.** The extra is not quota's, and we have not traced it.
+**The traffic between regions doubled.** The extra is the last uses that each keeper [passes to the others](../bugs/bi3-crash-forgets-uses.md). In one run each at `--scale 0.01`, on a busy machine, regions exchanged 907 KiB a second, 424 with that taken out, and 424 on b16d4dae.
