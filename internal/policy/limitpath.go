@@ -55,14 +55,12 @@ func (p limitPath) covers(f *rules.Facts) bool {
 		folded = written
 	}
 	for path := range f.Paths {
-		if kind == byPattern && urlpath.Pattern(folded).Matches(path, depthOf(path)) || kind == byPrefix && isUnder(path, folded) {
+		if kind == byPattern && urlpath.Pattern(folded).Matches(path, rules.DepthOf(path)) || kind == byPrefix && isUnder(path, folded) {
 			return true
 		}
 	}
 	return false
 }
-
-func depthOf(path string) int { return strings.Count(strings.TrimSuffix(path, "/"), "/") }
 
 // isUnder takes /export to be under /export/, since many servers run one handler for both.
 func isUnder(path, prefix string) bool {

@@ -46,6 +46,7 @@ const (
 	opAnyMethod
 	opEveryMethod
 	opAnySubject
+	opAnyDepth
 
 	// These read a tag or the path.
 	opHasTag
@@ -203,6 +204,8 @@ func (o op) holds(f *Facts, tag, arg string) bool {
 		return f.HasAmount && isBetween(f.Amount, arg)
 	case opDepth:
 		return isBetween(f.Depth, arg)
+	case opAnyDepth:
+		return f.hasDepthBetween(arg)
 	case opRange4:
 		return f.IP.Is4() && f.address.first(uint(arg[0])).high == read64(arg[1:])
 	case opRange6:

@@ -145,6 +145,21 @@ func (o op) holdsOfSomePath(f *Facts, arg string) bool {
 	return false
 }
 
+// DepthOf returns the depth of one of the Paths.
+func DepthOf(path string) int { return strings.Count(strings.TrimSuffix(path, "/"), "/") }
+
+func (f *Facts) hasDepthBetween(bounds string) bool {
+	if asWritten := isBetween(f.Depth, bounds); asWritten || !f.Spellings.Heeded {
+		return asWritten
+	}
+	for path := range f.Paths {
+		if isBetween(int64(DepthOf(path)), bounds) {
+			return true
+		}
+	}
+	return false
+}
+
 // hasPathLike searches once for all spellings, since they differ only in where they end.
 func (f *Facts) hasPathLike(pattern string) bool {
 	rest, end, found := matchAllButEnd(f.foldedPath(), pattern)
@@ -218,6 +233,8 @@ func (e *expr) widened() *expr {
 		return step(opAnyMethod, "", e.arg)
 	case e.op == opSubject:
 		return step(opAnySubject, "", e.arg, e.guards...)
+	case e.op == opDepth:
+		return step(opAnyDepth, "", e.arg)
 	case !e.testsPath():
 		return e
 	}
