@@ -2,6 +2,8 @@ package replay
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -24,6 +26,12 @@ func (t *Trail) addGraces(r *v1.AuditRecord) {
 		if at != nil && isGrace(id) {
 			t.beforeGrace[grace{id, at.Seconds}], _ = t.ownExpiry(id)
 		}
+		if put := c.GetPutKey(); put != nil {
+			id, at = strings.ToLower(put.Id), put.ExpiresAt
+		}
+		if undone := policy.UndoneBy(r); at != nil && undone != 0 && t.keyVersions[id] < undone {
+			t.undone[grace{id, at.Seconds}] = undone
+		}
 	}
 }
 
@@ -42,4 +50,22 @@ func (r *replayer) repeatGraces(ctx context.Context, ids []string) (changes []*v
 		}
 	}
 	return changes, r.saveInParts(ctx, policy.ReplayedGrace, changes, partChanges)
+}
+
+// repeatUndos gives keys the expiries that undos brought back from before the trail. Only the cluster knows whether those were grace periods.
+func (r *replayer) repeatUndos(ctx context.Context, ids []string) error {
+	changes := map[uint64][]*v1.Change{}
+	for _, id := range ids {
+		if own, _ := r.ownExpiry(id); own != nil {
+			if version := r.undone[grace{id, own.Seconds}]; version != 0 {
+				changes[version] = append(changes[version], expireBy(id, own))
+			}
+		}
+	}
+	for _, version := range slices.Sorted(maps.Keys(changes)) {
+		if err := r.saveInParts(ctx, policy.ReplayedUndo(version), changes[version], partChanges); err != nil {
+			return err
+		}
+	}
+	return nil
 }

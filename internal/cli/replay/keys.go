@@ -76,10 +76,11 @@ func (r *replayer) narrowKeys(ctx context.Context) error {
 		return err
 	}
 	for part := range slices.Chunk(keys, partChanges) {
+		undoErr := r.repeatUndos(ctx, part)
 		changes, err := r.narrowSome(ctx, part)
 		graces, graceErr := r.repeatGraces(ctx, part)
 		r.nameKeysImportedLater(append(changes, graces...))
-		if err := cmp.Or(err, graceErr); err != nil {
+		if err := cmp.Or(undoErr, err, graceErr); err != nil {
 			return err
 		}
 	}

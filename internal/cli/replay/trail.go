@@ -22,6 +22,7 @@ type Trail struct {
 	expiries    map[string]*timestamppb.Timestamp // nil for never
 	beforeGrace map[grace]*timestamppb.Timestamp  // the key's own expiry
 	keyVersions map[string]uint64                 // that last put or expired each
+	undone      map[grace]uint64                  // for an expiry that an undo brought back from before the trail, the version that it undid
 	heirs       map[string]bool                   // the keys that were put in place of others
 	revokedJWTs []*v1.JwtRevocation               // each of a subject has the time that it reached, so it reaches no further now
 	tokens      map[string]uint64                 // the version that last revoked each name
@@ -82,7 +83,7 @@ func Read(text io.Reader) (*Trail, error) {
 func newTrail() *Trail {
 	return &Trail{
 		revokedKeys: map[string]bool{}, keys: map[string]*v1.Key{}, expiries: map[string]*timestamppb.Timestamp{}, keyVersions: map[string]uint64{},
-		beforeGrace: map[grace]*timestamppb.Timestamp{}, heirs: map[string]bool{}, tokens: map[string]uint64{}, fetchedKeys: map[string]string{},
+		beforeGrace: map[grace]*timestamppb.Timestamp{}, undone: map[grace]uint64{}, heirs: map[string]bool{}, tokens: map[string]uint64{}, fetchedKeys: map[string]string{},
 		tenants: map[string]*tenantTrail{}, plans: map[string]*v1.Plan{}, issuers: map[string]*v1.Issuer{}, reserved: map[string]bool{},
 	}
 }

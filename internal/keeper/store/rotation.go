@@ -94,9 +94,9 @@ func (v *View) OwnExpiry(id []byte) *tollgatev1.KeyExpiry {
 		if !v.read(audit.row(number(setAt)), record) || record.RecordsDropped > 0 {
 			return nil
 		}
-		switch isGrace := policy.GracesIn(record, v.changesOf(record)); {
-		case record.Undoes != 0: // which brought back an earlier expiry
-			version = record.Undoes - 1
+		switch undone, isGrace := policy.UndoneBy(record), policy.GracesIn(record, v.changesOf(record)); {
+		case undone != 0: // which brought back an earlier expiry
+			version = undone - 1
 		case isGrace(key.Id):
 			version = setAt - 1
 		default:
