@@ -1376,6 +1376,12 @@ components:
       type: object
     PutRegionRequest:
       properties:
+        ifUnchangedSince:
+          description: |-
+            A version that you have just read. The request fails with `failed_precondition` if the region has been put since, in the last 24 hours.
+            So a try that arrives late undoes no later one. It is ignored before format 10.
+          format: uint64
+          type: string
         name:
           type: string
         reuseName:
@@ -1754,6 +1760,12 @@ components:
       type: object
     RevokeTokenRequest:
       properties:
+        ifUnchangedSince:
+          description: |-
+            A version that you have just read. The request fails with `failed_precondition` if the token was made after it.
+            So a try that arrives late spares the next token of that name.
+          format: uint64
+          type: string
         name:
           type: string
       type: object

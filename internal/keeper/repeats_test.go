@@ -7,7 +7,6 @@ import (
 	"time"
 
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
-	"github.com/tollgate/tollgate/lab/knownbug"
 	"github.com/tollgate/tollgate/lab/virtual"
 )
 
@@ -67,23 +66,28 @@ func TestAKeeperThatIsCutOffDoesNotRejectAHomeThatItHasNotHeardOf(t *testing.T) 
 
 // A revocation times out, so the operator runs it again, and then makes a token of that name. The first try arrives after all.
 func TestALateTryOfARevocationSparesTheNextTokenOfThatName(t *testing.T) {
-	play := func(t *testing.T, arrives bool) {
-		const description, revocation = `{"name":"ci","role":"ROLE_ADMIN"}`, `{"name":"ci"}`
+	virtual.Test(t, func(t *testing.T) {
+		const description = `{"name":"ci","role":"ROLE_ADMIN"}`
 		n := alone(t)
-		n.token(description)
+		first := n.token(description)
+		revocation := fmt.Sprintf(`{"name":"ci","ifUnchangedSince":%d}`, n.apply(`{"putTenant":{"id":"a"}}`))
 		must(t, n.call(root, "RevokeToken", revocation, nil))
+		expect(t, n.call(first, "ListTenants", `{}`, nil), "401")
 		next := n.token(description)
-		if arrives {
-			_ = n.call(root, "RevokeToken", revocation, nil) // nobody waits for its answer
+		expect(t, n.call(root, "RevokeToken", revocation, nil), "failed_precondition")
+		must(t, n.call(next, "ListTenants", `{}`, nil))
+	})
+}
+
+func TestALateTryOfARegionsWeightUndoesNoLaterOne(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		n := alone(t)
+		before := n.apply(`{"putTenant":{"id":"a"}}`)
+		put := func(region string, weight int) error {
+			return n.call(root, "PutRegion", fmt.Sprintf(`{"name":%q,"weight":%d,"ifUnchangedSince":%d}`, region, weight, before), nil)
 		}
-		if err := n.call(next, "ListTenants", `{}`, nil); err != nil {
-			t.Errorf("the new token gets %v", err)
-		}
-	}
-	knownbug.WithControl(t, func(t *testing.T, arrives bool) {
-		if arrives && knownbug.Shows(t, "LE5", "the new token gets 401") {
-			return
-		}
-		virtual.Test(t, func(t *testing.T) { play(t, arrives) })
+		must(t, put("a", 7))
+		must(t, put("b", 7))
+		expect(t, put("a", 3), "failed_precondition")
 	})
 }

@@ -4012,10 +4012,13 @@ func (x *CreateTokenResponse) GetVersion() uint64 {
 }
 
 type RevokeTokenRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// A version that you have just read. The request fails with `failed_precondition` if the token was made after it.
+	// So a try that arrives late spares the next token of that name.
+	IfUnchangedSince *uint64 `protobuf:"varint,2,opt,name=if_unchanged_since,json=ifUnchangedSince,proto3,oneof" json:"if_unchanged_since,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RevokeTokenRequest) Reset() {
@@ -4053,6 +4056,13 @@ func (x *RevokeTokenRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *RevokeTokenRequest) GetIfUnchangedSince() uint64 {
+	if x != nil && x.IfUnchangedSince != nil {
+		return *x.IfUnchangedSince
+	}
+	return 0
 }
 
 type RevokeTokenResponse struct {
@@ -6052,9 +6062,11 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\x05token\x18\x01 \x01(\v2\x12.tollgate.v1.TokenR\x05token\"G\n" +
 	"\x13CreateTokenResponse\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\tR\x06secret\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"(\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"r\n" +
 	"\x12RevokeTokenRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"/\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x121\n" +
+	"\x12if_unchanged_since\x18\x02 \x01(\x04H\x00R\x10ifUnchangedSince\x88\x01\x01B\x15\n" +
+	"\x13_if_unchanged_since\"/\n" +
 	"\x13RevokeTokenResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"O\n" +
 	"\x11ListTokensRequest\x12\x1b\n" +
@@ -6501,6 +6513,7 @@ func file_tollgate_v1_admin_proto_init() {
 	file_tollgate_v1_admin_proto_msgTypes[4].OneofWrappers = []any{}
 	file_tollgate_v1_admin_proto_msgTypes[10].OneofWrappers = []any{}
 	file_tollgate_v1_admin_proto_msgTypes[32].OneofWrappers = []any{}
+	file_tollgate_v1_admin_proto_msgTypes[53].OneofWrappers = []any{}
 	file_tollgate_v1_admin_proto_msgTypes[80].OneofWrappers = []any{}
 	file_tollgate_v1_admin_proto_msgTypes[82].OneofWrappers = []any{}
 	type x struct{}

@@ -161,9 +161,12 @@ type PutRegionRequest struct {
 	// Without this, the weight stays as it is.
 	Weight *uint32 `protobuf:"varint,2,opt,name=weight,proto3,oneof" json:"weight,omitempty"`
 	// Starts a new region under the name of one that is retired.
-	ReuseName     bool `protobuf:"varint,3,opt,name=reuse_name,json=reuseName,proto3" json:"reuse_name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReuseName bool `protobuf:"varint,3,opt,name=reuse_name,json=reuseName,proto3" json:"reuse_name,omitempty"`
+	// A version that you have just read. The request fails with `failed_precondition` if the region has been put since, in the last 24 hours.
+	// So a try that arrives late undoes no later one. It is ignored before format 10.
+	IfUnchangedSince *uint64 `protobuf:"varint,4,opt,name=if_unchanged_since,json=ifUnchangedSince,proto3,oneof" json:"if_unchanged_since,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PutRegionRequest) Reset() {
@@ -215,6 +218,13 @@ func (x *PutRegionRequest) GetReuseName() bool {
 		return x.ReuseName
 	}
 	return false
+}
+
+func (x *PutRegionRequest) GetIfUnchangedSince() uint64 {
+	if x != nil && x.IfUnchangedSince != nil {
+		return *x.IfUnchangedSince
+	}
+	return 0
 }
 
 type PutRegionResponse struct {
@@ -413,13 +423,15 @@ const file_tollgate_v1_region_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\x0e2\x18.tollgate.v1.RegionStateR\x05state\x129\n" +
 	"\n" +
 	"retired_at\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\tretiredAt\x12#\n" +
-	"\rmissing_usage\x18\x05 \x03(\tR\fmissingUsage\"m\n" +
+	"\rmissing_usage\x18\x05 \x03(\tR\fmissingUsage\"\xb7\x01\n" +
 	"\x10PutRegionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\x06weight\x18\x02 \x01(\rH\x00R\x06weight\x88\x01\x01\x12\x1d\n" +
 	"\n" +
-	"reuse_name\x18\x03 \x01(\bR\treuseNameB\t\n" +
-	"\a_weight\"v\n" +
+	"reuse_name\x18\x03 \x01(\bR\treuseName\x121\n" +
+	"\x12if_unchanged_since\x18\x04 \x01(\x04H\x01R\x10ifUnchangedSince\x88\x01\x01B\t\n" +
+	"\a_weightB\x15\n" +
+	"\x13_if_unchanged_since\"v\n" +
 	"\x11PutRegionResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12+\n" +
 	"\x06region\x18\x02 \x01(\v2\x13.tollgate.v1.RegionR\x06region\x12\x1a\n" +

@@ -3,12 +3,14 @@ package adminclient
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
 
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/wire/known"
 )
 
 func TestOnlyAWriteThatHasAnIDOrAddsNothingIsRepeated(t *testing.T) {
@@ -54,5 +56,19 @@ func TestARevocationIsNotCalledSavedWhileATryMayYetArrive(t *testing.T) {
 		if IsUnknown(err) != mayArrive || (tries == 1) != mayArrive {
 			t.Errorf("after %q and %d tries, the revocation got %v", first, tries, err)
 		}
+	}
+}
+
+func TestARevocationSaysAsOfWhenItIsMeantUnlessTheKeeperIsTooOld(t *testing.T) {
+	c := &Client{timeout: time.Minute, keepers: []API{currentKeeper{}}}
+	var conditional []bool
+	_, err := Write(t.Context(), c, func(_ API, _ context.Context, r *connect.Request[tollgatev1.RevokeTokenRequest]) (*connect.Response[tollgatev1.RevokeTokenResponse], error) {
+		if conditional = append(conditional, r.Msg.IfUnchangedSince != nil); r.Msg.IfUnchangedSince != nil {
+			return nil, connect.NewWireError(connect.CodeInvalidArgument, known.ErrUnknown)
+		}
+		return connect.NewResponse(new(tollgatev1.RevokeTokenResponse)), nil
+	}, &tollgatev1.RevokeTokenRequest{Name: "ci"})
+	if err != nil || !slices.Equal(conditional, []bool{true, false}) {
+		t.Errorf("it got %v; its tries had a condition: %v", err, conditional)
 	}
 }

@@ -99,14 +99,20 @@ func writeOnce[Request, Response any](ctx context.Context, c *Client, method Met
 	}
 	_, isVouch := any(request).(*tollgatev1.VouchRequest) // which is for a keeper that is not current
 	for began, absent := time.Now(), 0; ; {
+		sent := request
 		if !isVouch {
-			if err := c.FindCurrent(ctx); err != nil {
+			version, err := c.Version(ctx) // which turns to a keeper that is current
+			if err != nil {
 				return nil, &WriteError{Rejected, err}
 			}
+			sent = asOf(request, version)
 		}
 		at := c.at.Load()
 		try, cancel := context.WithTimeout(ctx, c.timeout)
-		response, err := method(c.keepers[at], try, connect.NewRequest(request))
+		response, err := method(c.keepers[at], try, connect.NewRequest(sent))
+		if sent != request && IsTooNew(err) {
+			response, err = method(c.keepers[at], try, connect.NewRequest(request))
+		}
 		cancel()
 		switch {
 		case err == nil:
@@ -122,6 +128,21 @@ func writeOnce[Request, Response any](ctx context.Context, c *Client, method Met
 			return nil, &WriteError{Unknown, err}
 		}
 	}
+}
+
+// asOf returns a copy of a request that undoes nothing done after a version, however late it arrives, or the request itself if it has no place for that.
+func asOf[Request any](request *Request, version uint64) *Request {
+	switch r := any(request).(type) {
+	case *tollgatev1.RevokeTokenRequest:
+		r = proto.CloneOf(r)
+		r.IfUnchangedSince = &version
+		return any(r).(*Request)
+	case *tollgatev1.PutRegionRequest:
+		r = proto.CloneOf(r)
+		r.IfUnchangedSince = &version
+		return any(r).(*Request)
+	}
+	return request
 }
 
 // IsUnknown reports whether err is that of a write that may yet be saved.

@@ -30,3 +30,19 @@ func (s *Service) testConditionForLog(ctx context.Context, c *nodev1.Command) er
 	}
 	return err
 }
+
+// testTokensAgeForLog does the same for the condition of a token's revocation.
+func (s *Service) testTokensAgeForLog(ctx context.Context, c *nodev1.Command) error {
+	if c.TokenMadeBy == nil || !s.Store.BeforeFormat10() {
+		return nil
+	}
+	if err := s.prove(ctx); err != nil {
+		return err
+	}
+	var refusal *store.Refusal
+	err := s.read(func(v *store.View) { refusal = v.VetTokenRevocation(c) })
+	if c.TokenMadeBy = nil; err == nil && refusal != nil {
+		return connect.NewError(refusalCodes[refusal.Kind], refusal)
+	}
+	return err
+}

@@ -188,7 +188,7 @@ func (t *txn) carryOut(c *nodev1.Command) Result {
 	case *nodev1.Command_CreateToken:
 		return t.createToken(c.Author, kind.CreateToken)
 	case *nodev1.Command_RevokeToken:
-		return t.revokeToken(c.Author, kind.RevokeToken)
+		return t.revokeToken(c)
 	case *nodev1.Command_RootToken:
 		return t.noteRootToken(kind.RootToken)
 	case *nodev1.Command_Note:

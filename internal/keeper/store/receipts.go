@@ -18,6 +18,9 @@ const generationSpan = 24 * time.Hour
 // importReceipt and editReceipt are the kinds of receipt, whose ids do not clash.
 const importReceipt = "i"
 
+// regionReceipt is the kind that says, under a region's name, when that was last put.
+const regionReceipt = "w"
+
 // editReceipt gives each tenant's tokens ids of their own. Otherwise a tenant could find out
 // which ids others have used, and use up those that an operator's script is about to.
 func editReceipt(author *nodev1.Author) string {

@@ -32,6 +32,8 @@ func (t *txn) putRegion(author *nodev1.Author, put *tollgatev1.PutRegionRequest)
 		next.Weight = *put.Weight
 	}
 	switch {
+	case put.IfUnchangedSince != nil && t.receipt(regionReceipt, put.Name).GetVersion() > *put.IfUnchangedSince:
+		return refuse(Precondition, "%s has been put since version %d: look at it, and try again", put.Name, *put.IfUnchangedSince)
 	case old.State == RegionRetiring:
 		return refuse(Precondition, "%s is being retired: run `tollgate region retire %[1]s` to finish that", put.Name)
 	case old.State == RegionRetired && !put.ReuseName:
@@ -42,6 +44,9 @@ func (t *txn) putRegion(author *nodev1.Author, put *tollgatev1.PutRegionRequest)
 		return refuse(Precondition, "weights have changed %d times in a month, which is the most: try again in some days", long.MaxWeighings)
 	}
 	t.setRegion(next)
+	if !t.beforeFormat10() {
+		t.saveReceipt(regionReceipt, put.Name, &nodev1.Receipt{Version: t.entry.Index})
+	}
 	what := fmt.Sprintf("put region %s with weight %d", next.Name, next.Weight)
 	if old.State == RegionRetired {
 		what += ", under the name of a retired one"

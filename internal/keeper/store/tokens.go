@@ -23,7 +23,20 @@ func (t *txn) createToken(author *nodev1.Author, n *nodev1.NewToken) Result {
 	return t.addToAudit(author, tenant, fmt.Sprintf("create admin token %q with %s", name, n.Token.Role))
 }
 
-func (t *txn) revokeToken(author *nodev1.Author, name string) Result {
+// VetTokenRevocation refuses a revocation that was meant for an earlier token of the same name.
+func (r *reader) VetTokenRevocation(c *nodev1.Command) *Refusal {
+	hash, found := r.get(tokenNames.row([]byte(c.GetRevokeToken())))
+	if !found || c.TokenMadeBy == nil || r.Token(hash).GetVersion() <= *c.TokenMadeBy {
+		return nil
+	}
+	return refuse(Precondition, "the token %q was made after version %d: to revoke that one, try again", c.GetRevokeToken(), *c.TokenMadeBy).Refusal
+}
+
+func (t *txn) revokeToken(c *nodev1.Command) Result {
+	if refusal := t.VetTokenRevocation(c); refusal != nil {
+		return Result{Refusal: refusal}
+	}
+	author, name := c.Author, c.GetRevokeToken()
 	hash, found := t.get(tokenNames.row([]byte(name)))
 	if !found {
 		return refuse(Missing, "there is no token called %q", name)

@@ -29,6 +29,8 @@ type Command struct {
 	Author *Author `protobuf:"bytes,1,opt,name=author,proto3" json:"author,omitempty"`
 	// Set if the command is one step of a reopening that has an id. Its kind is then quota or, for the last step, note.
 	Reopening *Reopening `protobuf:"bytes,400,opt,name=reopening,proto3" json:"reopening,omitempty"`
+	// With revoke_token: a token that was made after this version is spared. Since format 10.
+	TokenMadeBy *uint64 `protobuf:"varint,1420,opt,name=token_made_by,json=tokenMadeBy,proto3,oneof" json:"token_made_by,omitempty"`
 	// With none of these, a command changes nothing: its confirmation confirms all before it.
 	//
 	// Types that are valid to be assigned to Kind:
@@ -98,6 +100,13 @@ func (x *Command) GetReopening() *Reopening {
 		return x.Reopening
 	}
 	return nil
+}
+
+func (x *Command) GetTokenMadeBy() uint64 {
+	if x != nil && x.TokenMadeBy != nil {
+		return *x.TokenMadeBy
+	}
+	return 0
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -1656,10 +1665,11 @@ var File_tollgate_node_v1_command_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1etollgate/node/v1/command.proto\x12\x10tollgate.node.v1\x1a\x1btollgate/node/v1/feed.proto\x1a\x1ctollgate/node/v1/quota.proto\x1a\x1dtollgate/node/v1/replog.proto\x1a\x1dtollgate/node/v1/update.proto\x1a\x1ctollgate/node/v1/usage.proto\x1a\x17tollgate/v1/admin.proto\x1a\x18tollgate/v1/change.proto\x1a\x18tollgate/v1/region.proto\"\xaf\b\n" +
+	"\x1etollgate/node/v1/command.proto\x12\x10tollgate.node.v1\x1a\x1btollgate/node/v1/feed.proto\x1a\x1ctollgate/node/v1/quota.proto\x1a\x1dtollgate/node/v1/replog.proto\x1a\x1dtollgate/node/v1/update.proto\x1a\x1ctollgate/node/v1/usage.proto\x1a\x17tollgate/v1/admin.proto\x1a\x18tollgate/v1/change.proto\x1a\x18tollgate/v1/region.proto\"\xeb\b\n" +
 	"\aCommand\x120\n" +
 	"\x06author\x18\x01 \x01(\v2\x18.tollgate.node.v1.AuthorR\x06author\x12:\n" +
-	"\treopening\x18\x90\x03 \x01(\v2\x1b.tollgate.node.v1.ReopeningR\treopening\x12,\n" +
+	"\treopening\x18\x90\x03 \x01(\v2\x1b.tollgate.node.v1.ReopeningR\treopening\x12(\n" +
+	"\rtoken_made_by\x18\x8c\v \x01(\x04H\x01R\vtokenMadeBy\x88\x01\x01\x12,\n" +
 	"\x04edit\x18\x02 \x01(\v2\x16.tollgate.node.v1.EditH\x00R\x04edit\x122\n" +
 	"\x06import\x18\x03 \x01(\v2\x18.tollgate.node.v1.ImportH\x00R\x06import\x12<\n" +
 	"\bsessions\x18\x04 \x01(\v2\x1e.tollgate.node.v1.SessionBatchH\x00R\bsessions\x12?\n" +
@@ -1684,7 +1694,8 @@ const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	" \x01(\bH\x00R\x13endRestoredSessions\x12K\n" +
 	"\x0erestore_claims\x18\x9f\n" +
 	" \x01(\v2!.tollgate.v1.RestoreClaimsRequestH\x00R\rrestoreClaimsB\x06\n" +
-	"\x04kindJ\x04\b\b\x10\t\"3\n" +
+	"\x04kindB\x10\n" +
+	"\x0e_token_made_byJ\x04\b\b\x10\t\"3\n" +
 	"\tReopening\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\"\xc4\x01\n" +
