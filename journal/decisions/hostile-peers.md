@@ -44,5 +44,4 @@ table is always as some slower feed would have left it. One goroutine applies up
 
 ## What is left
 
-A thief can still keep a holder busy, and calls that must wait for units then wait longer. If a holder hangs, the 1,024 calls that
-may queue for it are not answered, and neither is `/metrics`, until `/livez` has the gate restarted.
+A thief can still keep a holder busy, and calls that must wait for units then wait longer. If a holder hangs, calls give up on it in time and [so does `/metrics`](../bugs/hung-holder-holds-metrics.md), until `/livez` has the gate restarted.

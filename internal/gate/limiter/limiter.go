@@ -108,6 +108,9 @@ type Limiter struct {
 	queuedCalls, queuedMarks atomic.Int32
 	crowdedUntil             atomic.Int64 // see await
 
+	queuedScrapes atomic.Int32 // metrics.go
+	figures       atomic.Pointer[holderFigures]
+
 	// mu guards the rest. Nothing that holds it blocks, and a call that finds units never takes it.
 	mu         sync.Mutex
 	holder     *holder.Holder

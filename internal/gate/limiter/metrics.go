@@ -1,7 +1,12 @@
 package limiter
 
 import (
+	"cmp"
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tollgate/tollgate/internal/quota/holder"
 )
 
 var (
@@ -22,16 +27,35 @@ func quotaMetric(name, help string, labels ...string) *prometheus.Desc {
 	return prometheus.NewDesc("tollgate_quota_"+name, help, labels, nil)
 }
 
+// A scrape waits for the holder for scrapeWait at most, and then reports its last figures: a gate that is stuck needs its metrics most.
+const scrapeWait, maxQueuedScrapes = time.Second, 16
+
+// holderFigures are the metrics that need the holder's lock.
+type holderFigures struct {
+	stats    holder.Stats
+	unlinked int
+}
+
+func (q *Limiter) readFigures() holderFigures {
+	askAside(&q.queuedScrapes, maxQueuedScrapes, time.After(scrapeWait), func() <-chan struct{} {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		f := &holderFigures{stats: q.holder.Stats()}
+		for _, g := range q.holder.Neighbours() {
+			if !q.neighbours.linked(g.Incarnation) {
+				f.unlinked++
+			}
+		}
+		q.figures.Store(f)
+		return nil
+	})
+	return *cmp.Or(q.figures.Load(), new(holderFigures))
+}
+
 // Collect reports the metrics of quota.
 func (q *Limiter) Collect(counter func(*prometheus.Desc, uint64, ...string), gauge func(*prometheus.Desc, float64, ...string)) {
-	q.mu.Lock()
-	stats, missing := q.holder.Stats(), 0
-	for _, g := range q.holder.Neighbours() {
-		if !q.neighbours.linked(g.Incarnation) {
-			missing++
-		}
-	}
-	q.mu.Unlock()
+	figures := q.readFigures()
+	stats := figures.stats
 	counter(waitsMetric, q.waits.Load())
 	counter(markWaitsMetric, q.markWaits.Load())
 	counter(servedMetric, stats.Served+q.lent.Load())
@@ -45,7 +69,7 @@ func (q *Limiter) Collect(counter func(*prometheus.Desc, uint64, ...string), gau
 	gauge(subjectBytesMetric, float64(subjects.Bytes))
 	gauge(dealtMetric, oneIf(q.dealt.Load()))
 	gauge(ownedMetric, float64(q.table.Deal().Latest().OwnedBy(q.table.Incarnation())))
-	gauge(unlinkedMetric, float64(missing))
+	gauge(unlinkedMetric, float64(figures.unlinked))
 }
 
 func oneIf(b bool) float64 {
