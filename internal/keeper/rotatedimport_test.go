@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/tollgate/tollgate/internal/wire/link"
-	"github.com/tollgate/tollgate/lab/knownbug"
 	"github.com/tollgate/tollgate/lab/virtual"
 )
 
@@ -48,9 +47,6 @@ func TestAnImportOfRotatedKeysMakesNoGateLoadASnapshot(t *testing.T) {
 	}
 	t.Run("new keys", func(t *testing.T) { virtual.Test(t, func(t *testing.T) { play(t, false) }) })
 	t.Run("rotated keys", func(t *testing.T) {
-		if knownbug.Shows(t, "ST4", "is sent a snapshot") {
-			return
-		}
 		virtual.Test(t, func(t *testing.T) { play(t, true) })
 	})
 }

@@ -1,6 +1,6 @@
 # ST4: a small import makes every gate load a snapshot
 
-**Open.**
+**Fixed, from format 10.**
 
 **Found by** an outside test of large edits.
 
@@ -8,6 +8,10 @@
 
 **Cause.** `keepFormerIDs` makes a profile with all the scopes for each such key, which `Cost` does not count. The update passes 16 MiB, so the tail drops it.
 
-**Suggested fix, untried.** Count those profiles before the batch is proposed, and split it. Or let a profile refer to another's scopes.
+**Fix.** In the update, such a profile names the one whose scopes it has (`Profile.scopes_of`), so each takes some 30 bytes.
 
-**Test.** `TestAnImportOfRotatedKeysMakesNoGateLoadASnapshot`, in internal/keeper, is expected to fail.
+**Not chosen.** A keeper could split the batch. But an import that was cut off between the parts would have saved a digest that its client never made, and could not go on.
+
+**Tests.** `TestAnImportOfRotatedKeysMakesNoGateLoadASnapshot`, in internal/keeper, failed before. `TestAProfileCanHaveTheScopesOfAnEarlierOne` is in internal/policy.
+
+**What is left.** The store and its snapshots still hold the scopes once for each such key, and `Cost` does not count writing them.

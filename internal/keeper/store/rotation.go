@@ -195,8 +195,11 @@ func (t *txn) keepFormerIDs(u *nodev1.Update, order []uint64) {
 			continue
 		}
 		if former, found := t.get(formerIDs.row(id)); found {
-			p := t.Profile(u.Keys.Profiles[i])
+			p, known := t.Profile(u.Keys.Profiles[i]), len(u.Profiles)
 			u.Keys.Profiles[i] = t.profile(p.Tenant, p.Scopes, former, u)
+			if len(u.Profiles) > known && !t.beforeFormat10() { // a copy of the scopes for each key could outgrow a message
+				u.Profiles[known].Scopes, u.Profiles[known].ScopesOf = nil, p.Number
+			}
 		}
 	}
 	t.check(it.Close())

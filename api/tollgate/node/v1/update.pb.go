@@ -205,7 +205,9 @@ type Profile struct {
 	Tenant string                 `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	Scopes []string               `protobuf:"bytes,3,rep,name=scopes,proto3" json:"scopes,omitempty"`
 	// Ids of replaced keys, 16 bytes each. A rule or a limit that names one binds these keys too.
-	FormerIds     []byte `protobuf:"bytes,4,opt,name=former_ids,json=formerIds,proto3" json:"former_ids,omitempty"`
+	FormerIds []byte `protobuf:"bytes,4,opt,name=former_ids,json=formerIds,proto3" json:"former_ids,omitempty"`
+	// In an update, the number of an earlier profile whose scopes this one has, in place of `scopes`. Since format 10.
+	ScopesOf      uint32 `protobuf:"varint,1420,opt,name=scopes_of,json=scopesOf,proto3" json:"scopes_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -266,6 +268,13 @@ func (x *Profile) GetFormerIds() []byte {
 		return x.FormerIds
 	}
 	return nil
+}
+
+func (x *Profile) GetScopesOf() uint32 {
+	if x != nil {
+		return x.ScopesOf
+	}
+	return 0
 }
 
 // Keys holds columns of equal length. The last mention of an id wins.
@@ -477,13 +486,14 @@ const file_tollgate_node_v1_update_proto_rawDesc = "" +
 	"\x11IssuersSinceEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\t\x10\n" +
-	"\"p\n" +
+	"\"\x8e\x01\n" +
 	"\aProfile\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x16\n" +
 	"\x06scopes\x18\x03 \x03(\tR\x06scopes\x12\x1d\n" +
 	"\n" +
-	"former_ids\x18\x04 \x01(\fR\tformerIds\"P\n" +
+	"former_ids\x18\x04 \x01(\fR\tformerIds\x12\x1c\n" +
+	"\tscopes_of\x18\x8c\v \x01(\rR\bscopesOf\"P\n" +
 	"\x04Keys\x12\x10\n" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\x12\x1a\n" +
 	"\bprofiles\x18\x02 \x03(\rR\bprofiles\x12\x1a\n" +
