@@ -283,6 +283,7 @@ func (ps *proposals) applied(b *replica.Batch, values []any, nonce uint64) {
 			ps.unconfirmed++
 		}
 	}
+	ps.pass(b.GivesUp)
 	// A snapshot takes us past proposals without telling what came of them.
 	for _, m := range b.Position.Members {
 		if m.Nonce == nonce {

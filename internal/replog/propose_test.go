@@ -49,3 +49,13 @@ func TestAProposalThatIsOvertakenGetsItsOwnOutcome(t *testing.T) {
 		}
 	}
 }
+
+func TestCallersLearnAtOnceThatAnEndedIncarnationsProposalsAreOfUnknownFate(t *testing.T) {
+	ended, next := &Pending{seq: 7, done: make(chan struct{})}, &Pending{seq: 9, done: make(chan struct{})}
+	ps := proposals{queue: []*Pending{ended, next}}
+	ps.applied(&replica.Batch{Position: new(nodev1.Position), GivesUp: 7}, nil, 1)
+	ps.confirm(func() uint64 { return 0 })
+	if !errors.Is(ended.err, ErrUnknown) || len(ps.queue) != 1 || ps.queue[0] != next {
+		t.Errorf("the old proposal got %v, and %d wait", ended.err, len(ps.queue))
+	}
+}

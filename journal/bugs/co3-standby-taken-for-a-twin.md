@@ -1,6 +1,6 @@
 # CO3: a standby takes itself for a twin
 
-**Fixed, unless a caller awaits one of its proposals.**
+**Fixed, from format 9.**
 
 **Found by** an outside test of the log.
 
@@ -8,10 +8,10 @@
 
 **Cause.** `Replica.hand` looks only at the end of a batch. If one batch or snapshot has both changes, the member is there with no nonce, which it takes for a twin's.
 
-**Fix.** A keeper whose incarnation has ended, with no other process in its place, begins a new one (`rejoin`). If a caller awaits one of its proposals, or the cluster is in format 8, it still stops, and now says truly that it was removed.
+**Fix.** A keeper whose incarnation has ended, with no other process in its place, begins a new one (`rejoin`). Callers who await its old proposals are told that the outcome is unknown (`Batch.GivesUp`). In format 8 it still stops, and now says truly that it was removed.
 
-**What failed.** We first passed over awaited proposals too. Seed 77100039 of the plot `members` caught that.
+**What failed.** We first passed over awaited proposals without telling the driver, which seed 77100039 of the plot `members` caught. For a while the keeper then stopped if it had any. The simulation now lets only a keeper that was removed give some up.
 
 **Test.** `TestAStandbyThatIsAddedAgainInACutGoesOn`, in internal/replog/replica, failed before.
 
-**Cost.** In those cases the keeper must be started again.
+**Cost.** In format 8 the keeper must be started again.

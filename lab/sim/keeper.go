@@ -261,6 +261,10 @@ func (k *keeper) apply(b *replica.Batch) {
 			k.unconfirmed = append(k.unconfirmed, e.Index)
 		}
 	}
+	if b.GivesUp != 0 && !k.ousted {
+		k.w.fail("saved: %s has given up its proposals, though nobody removed it", k.name)
+	}
+	k.awaited = slices.DeleteFunc(k.awaited, func(a awaited) bool { return *a.seq <= b.GivesUp })
 	if k.quota != nil {
 		k.applyToLedger(b)
 	}

@@ -47,6 +47,8 @@ type Batch struct {
 	Entries  []Entry
 	Install  bool
 	Position *nodev1.Position
+	// GivesUp, unless zero, is the last proposal of an incarnation that has ended. Callers who still await those must be told that their fate is unknown.
+	GivesUp uint64
 
 	to   place         // Position, with its configuration decoded
 	then []*pb.Message // for Raft, once the batch is applied
@@ -108,7 +110,8 @@ func (r *Replica) hand(b *Batch, at place) {
 	r.out.Batches = append(r.out.Batches, b)
 
 	me := at.member(r.Name)
-	if r.wasAddedAgain(me) && r.mayRejoin() {
+	if r.wasAddedAgain(me) && r.mayPass() {
+		b.GivesUp = r.outbox.lastSeq
 		r.rejoin()
 	}
 	switch {
@@ -134,11 +137,6 @@ func (r *Replica) hand(b *Batch, at place) {
 func (r *Replica) wasAddedAgain(me *nodev1.Member) bool {
 	hasEnded := me != nil && r.incarnation != 0 && me.Incarnation != r.incarnation
 	return hasEnded && (me.Incarnation == 0 || me.Nonce == r.Nonce)
-}
-
-// mayRejoin reports whether our proposals can all be passed over. The log never does that to one that a caller awaits.
-func (r *Replica) mayRejoin() bool {
-	return r.mayPass() && !slices.ContainsFunc(r.outbox.unapplied, func(s submission) bool { return !s.abandoned })
 }
 
 // rejoin has this process wait for a new incarnation, as if it had just started. What it proposed in the last may

@@ -21,11 +21,11 @@ func (w changingWorld) savesAChange(via string) bool {
 
 func TestAStandbyThatIsAddedAgainInACutGoesOn(t *testing.T) {
 	t.Parallel()
-	play := func(t *testing.T, isAddedAgain bool) {
+	play := func(t *testing.T, isAddedAgain bool, meanwhile ...string) {
 		w := startChangingWorld(t, "a b c")
 		w.add("a", "c/2")
 		w.play("cut c/2", "run 2s")
-		if isAddedAgain {
+		if w.play(meanwhile...); isAddedAgain {
 			w.submit("a", &nodev1.Proposal{Kind: &nodev1.Proposal_Remove{Remove: "c/2"}})
 			w.play("run 2s")
 			w.submit("a", &nodev1.Proposal{Kind: &nodev1.Proposal_Add{Add: &nodev1.Member{Name: "c/2"}}})
@@ -38,6 +38,7 @@ func TestAStandbyThatIsAddedAgainInACutGoesOn(t *testing.T) {
 		}
 	}
 	t.Run("only cut off", func(t *testing.T) { play(t, false) })
+	t.Run("with a write waiting", func(t *testing.T) { play(t, true, "propose c/2 waiting") })
 	t.Run("removed and added", func(t *testing.T) {
 		play(t, true)
 	})
@@ -107,8 +108,8 @@ func TestFourVotersThatWaitForAVouchSaySo(t *testing.T) {
 	})
 }
 
-// To join afresh, it would have to pass over a proposal whose caller still awaits the outcome.
-func TestAStandbyThatIsAddedAgainPassesOverNoAwaitedProposal(t *testing.T) {
+// To join afresh, it must pass over a proposal whose caller still awaits the outcome.
+func TestAStandbyThatIsAddedAgainPassesOverNoAwaitedProposalInSilence(t *testing.T) {
 	w := startChangingWorld(t, "a b c")
 	w.add("a", "c/2")
 	w.play("cut c/2", "run 2s", "propose c/2 awaited")
@@ -117,9 +118,9 @@ func TestAStandbyThatIsAddedAgainPassesOverNoAwaitedProposal(t *testing.T) {
 	w.submit("a", &nodev1.Proposal{Kind: &nodev1.Proposal_Add{Add: &nodev1.Member{Name: "c/2"}}})
 	w.play("run 2s")
 	standby := w.node("c/2")
-	standby.hand(new(Batch), w.node("a").decided) // not by healing the cut, since the world fails if a keeper stops
-	if err := standby.Output().Fatal; err == nil || !strings.Contains(err.Error(), "was removed") {
-		t.Errorf("it must stop as removed, and got %v", err)
+	b, awaited := new(Batch), standby.outbox.unapplied[0].seq
+	if standby.hand(b, w.node("a").decided); b.GivesUp < awaited {
+		t.Errorf("proposal %d is awaited, and only those up to %d are given up", awaited, b.GivesUp)
 	}
 }
 
