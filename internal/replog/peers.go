@@ -129,7 +129,10 @@ func (l *Log) tendPeers(ctx context.Context, g *errgroup.Group) {
 		for name, lane := range map[link.Lane]*lane{controlLane: &p.control, entriesLane: &p.entries} {
 			lane.queue = make(chan *nodev1.PeerMessage, laneDepth)
 			g.Go(func() error {
-				link.Redial(ctx, l.Credentials, m.Name, p.address, name, lane.pump)
+				link.Redial(ctx, l.Credentials, m.Name, p.address, name, func(ctx context.Context, c *link.Conn) {
+					go l.receive(ctx, c) // nothing comes back but word of a removal
+					lane.pump(ctx, c)
+				})
 				return nil
 			})
 		}
@@ -156,7 +159,6 @@ func weight(m *nodev1.PeerMessage) int64 {
 }
 
 func (ln *lane) pump(ctx context.Context, c *link.Conn) {
-	go c.Drain()
 	ln.up.Store(true)
 	var together []proto.Message
 	_ = each(ctx, ln.queue, func(m *nodev1.PeerMessage) error { // Redial tries again
@@ -184,8 +186,10 @@ func (l *Log) receive(_ context.Context, c *link.Conn) {
 		if c.Recv(m) != nil {
 			return
 		}
+		var reply *nodev1.PeerMessage
 		l.do(func(r *replica.Replica) {
 			r.Receive(from, m)
+			reply = r.Disowns(from, m)
 			if report, p := m.GetReport(), l.peers[from]; p != nil && report.GetEchoNonce() == l.nonce {
 				p.clock = clock.Sample{
 					Sent: time.Duration(report.EchoRound), Received: l.Clock.Now().Mono,
@@ -193,6 +197,9 @@ func (l *Log) receive(_ context.Context, c *link.Conn) {
 				}
 			}
 		})
+		if reply != nil && c.Send(reply) != nil {
+			return
+		}
 	}
 }
 

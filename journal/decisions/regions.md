@@ -79,5 +79,5 @@ It [also asks](../../lab/verify/README.md#which-429-is-right) whether the region
 - A gate's latest calls could count twice (history 6371). [That is fixed](../bugs/counted-twice-on-return.md).
 - **The judge is stricter than the docs about quick lowerings** (history 4464). A limit went from 2,500 to 100, 1,000 and 100 in one millisecond, and a region died 0.2 s later, having settled only some of those edits.
   Its loss counted under 2,500, which is [the price of a lowering](lowerings-hold.md). The judge expects the last settled limit. We left it so, since the same rule judges every other history.
-- A keeper that was cut off when it was removed never hears of it, and runs on alone until it is stopped.
+- A keeper that was cut off when it was removed [hears of it only when the cut heals](../bugs/removed-in-a-cut.md).
 - Kubernetes starts a retired region's gates again each time that they exit, until the chart is uninstalled.

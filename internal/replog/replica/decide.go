@@ -126,7 +126,7 @@ func (r *Replica) hand(b *Batch, at place) {
 		r.observeTaken(me.Seq)
 		r.outbox.dropThrough(me.Seq, r.watch.hedged, r.now.Mono)
 	case me.GetIncarnation() == 0 && r.incarnation != 0:
-		r.fail("%s was removed from the cluster; to bring it back, add it as a member and start it again", r.Name)
+		r.failAsRemoved()
 	case r.incarnation != 0:
 		r.fail("another process has started as %s; make sure that only one runs under that name", r.Name)
 	}

@@ -187,6 +187,10 @@ func (r *Replica) Receive(from string, m *nodev1.PeerMessage) {
 		p.report, p.echoed = nil, 0 // we may have heard it while we had no history
 		return
 	}
+	if index := m.GetNoMemberAt(); index != 0 { // which is on no lane of the peer's, and so echoes nothing
+		r.hearNoMember(p, index)
+		return
+	}
 	if !slices.ContainsFunc(r.Members(), named(from)) {
 		// It may as well have been removed as added. So we only fetch from it, and only if it hears a leader or has a better log.
 		if report := m.GetReport(); report != nil && report.Leader == "" && r.log.last.compare(EntryID{report.LastTerm, report.LastIndex}) >= 0 {

@@ -36,6 +36,7 @@ type peer struct {
 	name    string
 	id      uint64
 	foreign bool // it is of another history
+	disowns bool // it has said that we are no member, and has not reported since
 	excused bool // an operator has said that we can do without it, and it has been silent since
 
 	report   *nodev1.Report // its latest; nil if there is none, or if it is foreign
@@ -255,7 +256,7 @@ func (r *Replica) receiveReport(p *peer, report *nodev1.Report) {
 	if report.EchoNonce == r.Nonce && report.EchoRound != p.report.GetEchoRound() && r.now.Mono-time.Duration(report.EchoRound) < usefulEcho {
 		p.heard = r.watch.clock
 	}
-	p.report, p.received = report, r.now.Mono
+	p.report, p.received, p.disowns = report, r.now.Mono, false
 	p.echoed = 0
 	if report.EchoNonce != r.Nonce {
 		return

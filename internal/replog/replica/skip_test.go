@@ -274,3 +274,22 @@ func TestASecondVouchForOneDiskClosesTheWindowsAgain(t *testing.T) {
 		t.Error("the others never went on without it")
 	}
 }
+
+func TestARestoredFolderThatIsPutBackAtOnceUsesNoVersionAgain(t *testing.T) {
+	w := startChangingWorld(t, "a b c")
+	backup, reached := w.node("a").disk.position, w.version("a")
+	for range 3 {
+		w.play("kill a b c", "wipe a b c")
+		clear(w.decided)
+		w.node("a").disk.position = Refound(history+1, backup, 0, w.founders)
+		w.applies = func(e Entry) {
+			if version := e.Index + e.Skipped; version <= reached {
+				t.Fatalf("version %d had been reached, and %d is used", reached, version)
+			}
+		}
+		if w.play("start a b c", "run 5s"); !w.proves("b") {
+			t.Fatalf("it is %s", w.node("b").describe())
+		}
+		reached = w.version("b")
+	}
+}

@@ -1181,6 +1181,7 @@ type PeerMessage struct {
 	//	*PeerMessage_Report
 	//	*PeerMessage_Fetch
 	//	*PeerMessage_Fetched
+	//	*PeerMessage_NoMemberAt
 	//	*PeerMessage_Forward
 	Kind isPeerMessage_Kind `protobuf_oneof:"kind"`
 	// Counts the sender's bulk messages to this receiver. Zero on others.
@@ -1271,6 +1272,15 @@ func (x *PeerMessage) GetFetched() []byte {
 	return nil
 }
 
+func (x *PeerMessage) GetNoMemberAt() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*PeerMessage_NoMemberAt); ok {
+			return x.NoMemberAt
+		}
+	}
+	return 0
+}
+
 func (x *PeerMessage) GetForward() *Forward {
 	if x != nil {
 		if x, ok := x.Kind.(*PeerMessage_Forward); ok {
@@ -1316,6 +1326,11 @@ type PeerMessage_Fetched struct {
 	Fetched []byte `protobuf:"bytes,5,opt,name=fetched,proto3,oneof"`
 }
 
+type PeerMessage_NoMemberAt struct {
+	// The sender has applied this index, at which the receiver is no member. It comes back on the receiver's own lane.
+	NoMemberAt uint64 `protobuf:"varint,1420,opt,name=no_member_at,json=noMemberAt,proto3,oneof"`
+}
+
 type PeerMessage_Forward struct {
 	Forward *Forward `protobuf:"bytes,6,opt,name=forward,proto3,oneof"`
 }
@@ -1327,6 +1342,8 @@ func (*PeerMessage_Report) isPeerMessage_Kind() {}
 func (*PeerMessage_Fetch) isPeerMessage_Kind() {}
 
 func (*PeerMessage_Fetched) isPeerMessage_Kind() {}
+
+func (*PeerMessage_NoMemberAt) isPeerMessage_Kind() {}
 
 func (*PeerMessage_Forward) isPeerMessage_Kind() {}
 
@@ -1830,13 +1847,15 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\x10TimeConfirmation\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\x19\n" +
 	"\bput_back\x18\x02 \x01(\bR\aputBack\x12\x18\n" +
-	"\aattests\x182 \x01(\bR\aattests\"\xb6\x02\n" +
+	"\aattests\x182 \x01(\bR\aattests\"\xdb\x02\n" +
 	"\vPeerMessage\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12\x14\n" +
 	"\x04raft\x18\x02 \x01(\fH\x00R\x04raft\x122\n" +
 	"\x06report\x18\x03 \x01(\v2\x18.tollgate.node.v1.ReportH\x00R\x06report\x12/\n" +
 	"\x05fetch\x18\x04 \x01(\v2\x17.tollgate.node.v1.FetchH\x00R\x05fetch\x12\x1a\n" +
-	"\afetched\x18\x05 \x01(\fH\x00R\afetched\x125\n" +
+	"\afetched\x18\x05 \x01(\fH\x00R\afetched\x12#\n" +
+	"\fno_member_at\x18\x8c\v \x01(\x04H\x00R\n" +
+	"noMemberAt\x125\n" +
 	"\aforward\x18\x06 \x01(\v2\x19.tollgate.node.v1.ForwardH\x00R\aforward\x12\x16\n" +
 	"\x06number\x18\a \x01(\x04R\x06number\x12\x1f\n" +
 	"\vecho_number\x18\b \x01(\x04R\n" +
@@ -1973,6 +1992,7 @@ func file_tollgate_node_v1_replog_proto_init() {
 		(*PeerMessage_Report)(nil),
 		(*PeerMessage_Fetch)(nil),
 		(*PeerMessage_Fetched)(nil),
+		(*PeerMessage_NoMemberAt)(nil),
 		(*PeerMessage_Forward)(nil),
 	}
 	type x struct{}
