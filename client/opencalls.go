@@ -56,7 +56,8 @@ type openCall struct {
 	version      uint64    // that allowed the call
 	vouched      time.Time // when a gate last said that the credential works
 	answer       atomic.Int32
-	hasLength    bool // set before the answer is begun
+	hasLength    bool         // set before the answer is begun
+	body         *watchedBody // nil if there is none
 	bodyIsCut    atomic.Bool
 	doubt        hold
 
@@ -82,7 +83,8 @@ func (c *Client) serveWatched(next http.Handler, w http.ResponseWriter, r *http.
 func (o *openCall) wrap(w http.ResponseWriter, r *http.Request) http.ResponseWriter {
 	ctx, cancel := context.WithCancelCause(r.Context())
 	if *r = *r.WithContext(ctx); r.Body != nil && r.Body != http.NoBody {
-		r.Body = watchedBody{r.Body, o}
+		o.body = watchBody(r, o)
+		r.Body = o.body
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -146,7 +148,17 @@ func (o *openCall) release() {
 	o.cancel(nil)
 }
 
+// isServing reports whether the handler may yet read the request's body.
+func (o *openCall) isServing() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.writer != nil && o.hijacked == nil
+}
+
 func (o *openCall) verify() {
+	if o.isServing() {
+		o.body.readAhead()
+	}
 	said := make(chan standing, 1)
 	go func() { said <- o.ask() }()
 	var s standing
@@ -255,15 +267,10 @@ func (o *openCall) askOne(g *gate) standing {
 	}
 }
 
-// A watchedBody gives the handler nothing that comes after the call was cut.
-type watchedBody struct {
-	io.ReadCloser
-	call *openCall
-}
-
-func (b watchedBody) Read(p []byte) (int, error) {
-	n, err := b.ReadCloser.Read(p)
-	if b.call.doubt.await(); b.call.bodyIsCut.Load() {
+// read gives nothing that comes after the call was cut.
+func (o *openCall) read(from io.Reader, p []byte) (int, error) {
+	n, err := from.Read(p)
+	if o.doubt.await(); o.bodyIsCut.Load() {
 		return 0, errWithdrawn
 	}
 	return n, err
@@ -299,7 +306,7 @@ func (c *watchedConn) rebuffer(old *bufio.ReadWriter) *bufio.ReadWriter {
 	return bufio.NewReadWriter(in, bufio.NewWriter(c))
 }
 
-func (c *watchedConn) Read(p []byte) (int, error) { return watchedBody{c.Conn, c.call}.Read(p) }
+func (c *watchedConn) Read(p []byte) (int, error) { return c.call.read(c.Conn, p) }
 
 func (c *watchedConn) Write(p []byte) (int, error) {
 	c.call.doubt.await()

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/api/batch"
+	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 func TestHungGatesHideNoRevocationFromAnOpenCall(t *testing.T) {
@@ -135,8 +136,63 @@ func TestNothingPassesWhileNoGateVouches(t *testing.T) {
 						})
 					}
 					both.Wait()
-				}), httptest.NewRecorder(), httptest.NewRequest("PUT", "/", strings.NewReader("body")), &Call{Key: "key"}, 0)
+				}), httptest.NewRecorder(), httptest.NewRequest("PUT", "/", lateReader{began.Add(2 * time.Second), strings.NewReader("body")}), &Call{Key: "key"}, 0)
 			})
 		}
 	}
+}
+
+func TestABodyIsJudgedByWhenItCame(t *testing.T) {
+	const refusedFrom = 2 * time.Second
+	body := strings.Repeat("x", 60<<10)
+	for _, reason := range []batch.Reason{batch.KeyExpired, batch.KeyRevoked} {
+		for _, endsAfter := range []time.Duration{0, refusedFrom / 2, refusedFrom + time.Second} {
+			for _, readAtOnce := range []int{0, 1, len(body) - 1} {
+				synctest.Test(t, func(t *testing.T) {
+					began := time.Now()
+					client := &Client{gates: []*gate{scripted(t, func(*batch.Call) batch.Answer {
+						if time.Since(began) < refusedFrom {
+							return batch.Answer{Reason: batch.Allowed}
+						}
+						return batch.Answer{Reason: reason}
+					})}}
+					r := httptest.NewRequest("PUT", "/", io.MultiReader(strings.NewReader(body[1:]), lateReader{began.Add(endsAfter), strings.NewReader("x")}))
+					client.serveWatched(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+						start := make([]byte, readAtOnce)
+						io.ReadFull(r.Body, start)
+						time.Sleep(2 * refusedFrom)
+						rest, err := io.ReadAll(r.Body)
+						if isWhole := string(start)+string(rest) == body; isWhole != (endsAfter < refusedFrom) || isWhole != (err == nil) {
+							t.Errorf("%q, a body that ends after %v, %d bytes read at once: %d more came, and %v", reason, endsAfter, readAtOnce, len(rest), err)
+						}
+					}), httptest.NewRecorder(), r, &Call{Key: "key"}, 0)
+				})
+			}
+		}
+	}
+}
+
+type lateReader struct {
+	at time.Time
+	io.Reader
+}
+
+func (r lateReader) Read(p []byte) (int, error) {
+	time.Sleep(time.Until(r.at))
+	return r.Reader.Read(p)
+}
+
+func TestALongBodyThatHadComeIsNotWithheld(t *testing.T) {
+	if knownbug.Shows(t, "TQ5", "the body was withheld") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		client := &Client{gates: []*gate{scripted(t, func(*batch.Call) batch.Answer { return batch.Answer{Reason: batch.KeyExpired} })}}
+		client.serveWatched(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+			time.Sleep(time.Second)
+			if _, err := io.ReadAll(r.Body); err != nil {
+				t.Errorf("the body was withheld: %v", err)
+			}
+		}), httptest.NewRecorder(), httptest.NewRequest("PUT", "/", strings.NewReader(strings.Repeat("x", 2*aheadBytes))), &Call{Key: "key"}, 0)
+	})
 }
