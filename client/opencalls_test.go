@@ -6,8 +6,10 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -194,5 +196,30 @@ func TestALongBodyThatHadComeIsNotWithheld(t *testing.T) {
 				t.Errorf("the body was withheld: %v", err)
 			}
 		}), httptest.NewRecorder(), httptest.NewRequest("PUT", "/", strings.NewReader(strings.Repeat("x", 2*aheadBytes))), &Call{Key: "key"}, 0)
+	})
+}
+
+func TestAnIdleCallIsNotVerifiedWhileNothingChanges(t *testing.T) {
+	if knownbug.Shows(t, "TQ6", "was sent to a gate") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		const calls = 20
+		var sent atomic.Int64
+		client := &Client{gates: []*gate{scripted(t, func(*batch.Call) batch.Answer {
+			sent.Add(1)
+			return batch.Answer{Reason: batch.Allowed, Version: 1}
+		})}}
+		idles := http.HandlerFunc(func(http.ResponseWriter, *http.Request) { time.Sleep(10 * time.Second) })
+		var all sync.WaitGroup
+		for i := range calls {
+			time.Sleep(time.Millisecond) // a scripted gate takes one call at a time
+			all.Go(func() {
+				client.serveWatched(idles, httptest.NewRecorder(), httptest.NewRequest("GET", "/", nil), &Call{Key: strconv.Itoa(i)}, 1)
+			})
+		}
+		if all.Wait(); sent.Load() > 5*calls {
+			t.Errorf("in 10 s each credential was sent to a gate %d times", sent.Load()/calls)
+		}
 	})
 }

@@ -10,6 +10,8 @@ const verifyEveryMs = 500;
 const longestDoubtMs = 5000;
 /** A gate takes a body of 16 KiB. */
 const maxBodyBytes = (16 << 10) - "[]".length;
+/** So many calls are verified in one step, which then keeps the server's other work waiting for a few milliseconds. */
+const callsInRound = 250;
 const undecided = new Set([undefined, "version_ahead", "session_ahead", "overloaded"]);
 
 interface OpenCall {
@@ -26,6 +28,8 @@ interface OpenCall {
   lasting?: boolean;
   /** Its session has expired, and is no longer presented. Gates soon forget it, and could then not tell it from one that was ended. */
   lapsed?: boolean;
+  /** What gates are asked, once it has been needed. */
+  credential?: string;
   /** Gates have yet to answer its last verification. */
   asking?: boolean;
   inward?: Hold;
@@ -33,16 +37,37 @@ interface OpenCall {
 }
 
 export class OpenCalls {
-  readonly #calls = new Set<OpenCall>();
-  #running = false;
+  readonly #rounds: Round[] = [];
 
   constructor(private readonly gates: Gates) {}
 
   add(request: IncomingMessage, response: ServerResponse, call: Call, version = 0n): void {
     if (authorizationOf(call) === undefined) return; // there is nothing to revoke
-    const open = { request, response, socket: request.socket, call, version, vouchedAt: performance.now() };
+    let round = this.#rounds.find((round) => round.hasRoom);
+    if (!round) this.#rounds.push((round = new Round(this.gates, headStartOf(this.#rounds.length))));
+    round.add({ request, response, socket: request.socket, call, version, vouchedAt: performance.now() });
+  }
+}
+
+/** Multiples of the golden ratio spread any number of rounds evenly over the period. */
+function headStartOf(round: number): number {
+  return ((round * 0.618) % 1) * verifyEveryMs;
+}
+
+/** Some calls that are verified together. */
+class Round {
+  readonly #calls = new Set<OpenCall>();
+  #running = false;
+
+  constructor(private readonly gates: Gates, private readonly headStartMs: number) {}
+
+  get hasRoom(): boolean {
+    return this.#calls.size < callsInRound;
+  }
+
+  add(open: OpenCall): void {
     this.#calls.add(open);
-    response.once("close", () => isOver(open) && this.#forget(open));
+    open.response.once("close", () => isOver(open) && this.#forget(open));
     if (!this.#running) void this.#run();
   }
 
@@ -53,9 +78,9 @@ export class OpenCalls {
 
   async #run(): Promise<void> {
     this.#running = true;
-    while (this.#calls.size > 0) {
+    for (let at = performance.now() + verifyEveryMs - this.headStartMs; this.#calls.size > 0; at = nextTurn(at)) {
       const due = [...this.#calls];
-      await sleep(verifyEveryMs, undefined, { ref: false });
+      await sleep(Math.max(1, at - performance.now()), undefined, { ref: false });
       for (const open of due.filter(isOver)) this.#forget(open);
       const left = due.filter((open) => this.#calls.has(open));
       left.filter((open) => open.asking).forEach(hold);
@@ -66,7 +91,7 @@ export class OpenCalls {
 
   async #verify(calls: OpenCall[]): Promise<void> {
     for (const open of calls) open.asking = true;
-    const credentials = calls.map(credentialOf);
+    const credentials = calls.map((open) => (open.credential ??= credentialOf(open)));
     const reasons = new Map<string, string | undefined>();
     const ask = async (batch: string[]) => {
       const said = await this.gates.verify(batch);
@@ -80,10 +105,16 @@ export class OpenCalls {
       else if (undecided.has(reason)) hold(open);
       else release(open);
       open.asking = false;
-      open.lapsed ||= reason === "key_expired" && Boolean(open.call.session);
+      if (reason === "key_expired" && open.call.session && !open.lapsed) [open.lapsed, open.credential] = [true, undefined];
       open.lasting = open.response.headersSent;
     });
   }
+}
+
+/** Keeps a round's place in the period, or each stall of the process would bring more rounds together. */
+function nextTurn(last: number): number {
+  const missed = Math.max(0, Math.round((performance.now() - last) / verifyEveryMs));
+  return last + (missed + 1) * verifyEveryMs;
 }
 
 function isOver(open: OpenCall): boolean {

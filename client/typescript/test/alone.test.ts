@@ -693,3 +693,21 @@ test("a socket that is then run through the app, as by express-ws, is charged on
   assert.equal(await raw(await portOf(t, server), upgrade("/Events")), "opened for acme");
   assert.deepEqual(asked, ["/Events", "/events"]);
 });
+
+test("many open calls are not all verified at one moment", async (t) => {
+  const count = 2000;
+  const unasked = new Set(Array.from({ length: count }, (_, i) => `Bearer ${i}`));
+  let [inThisStep, most] = [0, 0];
+  const verify = async (all: string[]) => {
+    most = Math.max(most, (inThisStep += all.length));
+    queueMicrotask(() => (inThisStep = 0));
+    for (const one of all) unasked.delete(JSON.parse(one).authorization);
+    return all.map(() => "allowed");
+  };
+  const calls = new OpenCalls({ verify } as unknown as Gates);
+  const request = Object.assign(new http.IncomingMessage(new net.Socket()), { upgrade: true });
+  t.after(() => request.socket.destroy());
+  for (let i = 0; i < count; i++) calls.add(request, new http.ServerResponse(request), { ...get, key: `${i}` });
+  while (unasked.size > 0) await new Promise((wake) => setTimeout(wake, 50));
+  assert.ok(most <= count / 4, `${most} were verified at once`);
+});
