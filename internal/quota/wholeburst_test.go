@@ -9,12 +9,12 @@ import (
 )
 
 // See journal/decisions/own-costs.md, "Retries starved a bucket".
-func TestACallThatCostsAWholeBurstPassesInTheEnd(t *testing.T) {
-	if knownbug.Shows(t, "own-costs", "no call of 300 was paid") {
+func TestACallThatCostsNearlyAWholeBurstPassesInTheEnd(t *testing.T) {
+	if knownbug.Shows(t, "own-costs", "no call of 295 was paid") {
 		return
 	}
 	p := product{100, 1, 300}
-	for _, cost := range []float64{255, 285, 300} {
+	for _, cost := range []float64{255, 285, 295} {
 		m := worldFor(p, 2).newcomer(p)
 		for m.try(1, cost) != grant.Paid {
 			if m.runTo(m.now + time.Second - *costRetry); m.now > 2*time.Minute {
@@ -22,5 +22,18 @@ func TestACallThatCostsAWholeBurstPassesInTheEnd(t *testing.T) {
 				break
 			}
 		}
+	}
+}
+
+func TestACallThatNoBucketCanHoldIsToldSoAndHoldsNoUnits(t *testing.T) {
+	p := product{100, 1, 300}
+	m := worldFor(p, 2).newcomer(p)
+	for range 3 {
+		if got := m.try(1, 296); got != grant.Reached {
+			t.Errorf("a cost of 296, where 295 is the most that passes at once, came to %v", got)
+		}
+	}
+	if got := m.try(2, 15); got != grant.Paid {
+		t.Errorf("a cheap call in another region came to %v", got)
 	}
 }

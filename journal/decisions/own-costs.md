@@ -43,6 +43,7 @@ A later measurement found where that begins. These are the calls paid in two min
 
 So a call starves once it costs more than the burst less about a second's refill. By our reading it then needs every gate's early units within one second, and a gathering that fails uses those up.
 A holder could fetch the next second's units and spend them early itself. That changes rule 1 of `grant/early.go`, and was not built. It would still leave the last 50 ms of refill, which the clocks' tolerance keeps from any call.
+A call that costs more than that allows is now told `limit_reached` at once, and gathers no units (`TestACallThatNoBucketCanHoldIsToldSoAndHoldsNoUnits`). [TK3](../bugs/tk3-large-calls-lock-a-bucket.md) has since changed when a region gathers.
 
 ## Steady calls
 
