@@ -8,6 +8,6 @@
 
 **Cause.** After [TJ1's fix](tj1-second-guard-is-skipped.md), a guard that added no facts seemed to ask about another call. [TJ6's](tj6-socket-io-hides-the-app.md) put the app's guard before Socket.IO's upgrades too.
 
-**Fix.** A second guard is also skipped if it asks about the call just as it was sent. An app that guards Socket.IO by itself must set `webSockets: false`.
+**Fix.** The app's guards stand aside for a listener that has the recipe's own steps and a guard of its own. Our first fix, to skip a second guard that asked about the call as it was sent, [let sockets past a forbid](tq3-second-guard-is-skipped.md). An app that guards Socket.IO by itself must set `webSockets: false`.
 
 **Test.** "an app's middleware decides the upgrades under its path, once", in `alone.test.ts`.
