@@ -89,36 +89,27 @@ func TestANewForbidInARoutersSyntaxIsFound(t *testing.T) {
 	}
 }
 
-func TestALimitChargesEverySpelling(t *testing.T) {
+func TestALimitMatchesOnlyTheSpellingThatIsWritten(t *testing.T) {
 	// Calls that are charged in every format, only since format 10, and never.
 	for _, c := range []struct {
 		limit                *tollgatev1.Limit
 		always, since, never string
 	}{
-		{&tollgatev1.Limit{Path: "/v1/charges"}, "GET /v1/charges, GET /v1/charges/", "GET /V1/Charges, GET /v1/charges.json, GET /v1/charges.tar.gz/, GET /v1/charges/.json, GET /v1/charge%C5%BF", "GET /v1/charges2, GET /v1/charges/1, GET /v1.0/charges, GET /v1/charges/.git"},
-		{&tollgatev1.Limit{Path: "/Keys/*/Roll"}, "GET /Keys/1/Roll", "GET /keys/1.2/roll.xml, GET /%E2%84%AAeys/1/ROLL/", "GET /keys/roll, GET /keys/1/rolls"},
-		{&tollgatev1.Limit{Path: "/files/**"}, "GET /files, GET /files/a/b", "GET /FILES/a, GET /files.zip", "GET /files.zip/a"},
-		{&tollgatev1.Limit{Path: "/files/*/**"}, "GET /files/1, GET /files/.json", "GET /Files/1", "GET /files, GET /files/"},
-		{&tollgatev1.Limit{Path: "/a.pdf"}, "GET /a.pdf", "GET /A.PDF", "GET /a, GET /a.txt"},
-		{&tollgatev1.Limit{Path: "/"}, "GET /", "GET /.json", "GET /a"},
-		{&tollgatev1.Limit{PathPrefix: "/v1/Charge"}, "GET /v1/Charges", "GET /V1/charges", "GET /v1/charg"},
-		{&tollgatev1.Limit{PathPrefix: "/export/"}, "GET /export/, GET /export/1", "GET /EXPORT/1, GET /export, GET /Export.csv", "GET /exports, GET /expor, GET /"},
-		{&tollgatev1.Limit{Method: "GET"}, "GET /", "HEAD /, POST /?_method=GET", "POST /"},
-		{&tollgatev1.Limit{Method: "HEAD"}, "HEAD /", "", "GET /"},
+		{&tollgatev1.Limit{Path: "/users/ann"}, "GET /users/ann, GET /users/ann/", "", "GET /users/Ann, GET /users/ann.lee"},
+		{&tollgatev1.Limit{PathPrefix: "/files/"}, "GET /files/, GET /files/1", "", "GET /FILES/1, GET /files"},
+		{&tollgatev1.Limit{Method: "GET"}, "GET /", "POST /?_method=GET", "HEAD /, POST /"},
 		{&tollgatev1.Limit{Method: "POST"}, "POST /, POST /?_method=PUT", "", "PUT /"},
 		{&tollgatev1.Limit{Methods: []string{"PUT", "DELETE"}}, "DELETE /", "POST /?_method=delete", "POST /, GET /?_method=PUT"},
 	} {
-		for _, fromPlan := range []bool{false, true} {
-			c.limit.Name, c.limit.Per = "it", "key"
-			p, v := withLimits(t, fromPlan, c.limit), new(Verdict)
-			for _, format := range []uint32{0, 10} {
-				advance(t, p, &nodev1.Update{Format: format})
-				for calls, isCharged := range map[string]bool{c.always: true, c.since: format == 10, c.never: false} {
-					for line := range strings.FieldsFuncSeq(calls, func(r rune) bool { return r == ',' }) {
-						words := strings.Fields(line)
-						if p.Decide(call("a", words[1], method(words[0])), now, v); v.Reason != Allowed || (len(v.Limits) == 1) != isCharged {
-							t.Errorf("in format %d, with %v, %s gets %q and is charged %d times", format, c.limit, words, v.Reason, len(v.Limits))
-						}
+		c.limit.Name, c.limit.Per = "it", "key"
+		p, v := withLimits(t, false, c.limit), new(Verdict)
+		for _, format := range []uint32{0, 10} {
+			advance(t, p, &nodev1.Update{Format: format})
+			for calls, isCharged := range map[string]bool{c.always: true, c.since: format == 10, c.never: false} {
+				for line := range strings.FieldsFuncSeq(calls, func(r rune) bool { return r == ',' }) {
+					words := strings.Fields(line)
+					if p.Decide(call("a", words[1], method(words[0])), now, v); v.Reason != Allowed || (len(v.Limits) == 1) != isCharged {
+						t.Errorf("in format %d, with %v, %s gets %q and is charged %d times", format, c.limit, words, v.Reason, len(v.Limits))
 					}
 				}
 			}

@@ -504,7 +504,7 @@ Each page says how a bug showed, what caused it, how it was fixed, which test sh
 - [`_method` in a body passed a forbid](method-in-a-body.md)
 - [Behind a proxy written in Go, a refused import waited out its timeout](refused-import-behind-a-proxy.md)
 - [A call that is retried at another gate is billed twice](retried-call-counts-twice.md)
-- [Another spelling escaped a limit on a path or a method](spelling-escapes-a-limit.md)
+- [Another spelling escapes a limit on a path or a method](spelling-escapes-a-limit.md)
 - [A stolen admin token can push its own early records out of the audit trail](thief-trims-its-own-trail.md)
 - [TS1: after `replay` or `undo`, `key rotate` passed on a grace period](ts1-replayed-grace-is-passed-on.md)
 - [TS2: revoked JWTs worked again when a trail of format 9 was replayed in format 10](ts2-replay-of-an-older-trail-spares.md)

@@ -227,7 +227,7 @@ func (w *Sweep) deriveRarer(used *shapes, f *Facts) (steps int) {
 		n := lowest(sizes)
 		w.guards = append(w.guards, guardOf(byPrefix, n, hashOf(path[:n])))
 	}
-	for path := range f.Paths {
+	for path := range f.paths {
 		for sizes := used.sizes(bySuffix) & fits(path); sizes != 0; sizes &= sizes - 1 {
 			n := lowest(sizes)
 			w.guards = append(w.guards, guardOf(bySuffix, n, hashOf(path[len(path)-n:])))
@@ -271,7 +271,7 @@ func (w *Sweep) deriveKind(k kind, f *Facts) (steps int) {
 			w.guards = append(w.guards, tagGuard(t))
 		}
 	case byPath:
-		for path := range f.Paths {
+		for path := range f.paths {
 			add(path)
 		}
 	case bySegment:

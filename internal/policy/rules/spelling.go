@@ -25,12 +25,12 @@ type MethodSet uint16
 // With returns the set with one more method.
 func (s MethodSet) With(m Method) MethodSet { return s | 1<<m }
 
-// namedMethods are those that the call itself names.
-func (f *Facts) namedMethods() MethodSet { return f.Spellings.Overrides.With(f.Method) }
+// NamedMethods are those that the call itself names.
+func (f *Facts) NamedMethods() MethodSet { return f.Spellings.Overrides.With(f.Method) }
 
-// ServedMethods are those whose handlers the call may reach.
-func (f *Facts) ServedMethods() MethodSet {
-	named := f.namedMethods()
+// servedMethods are those whose handlers the call may reach.
+func (f *Facts) servedMethods() MethodSet {
+	named := f.NamedMethods()
 	if f.Spellings.Heeded && named.With(methodHead) == named {
 		return named.With(methodGet)
 	}
@@ -59,16 +59,13 @@ func (f *Facts) idlePathTag() string {
 // foldRune gives one rune for all that some server takes for the same letter.
 func foldRune(r rune) rune { return unicode.ToLower(unicode.ToUpper(r)) }
 
-// Fold returns a text in the one case that Facts.Paths has.
-func Fold(text string) string { return strings.Map(foldRune, text) }
-
 func foldPattern(pattern string) string {
 	if isFolded(pattern) {
 		return pattern
 	}
 	literals := strings.Split(pattern, wildcard)
 	for i, literal := range literals {
-		literals[i] = Fold(literal)
+		literals[i] = strings.Map(foldRune, literal)
 	}
 	return strings.Join(literals, wildcard)
 }
@@ -107,9 +104,9 @@ func (f *Facts) foldedPath() string {
 // folderFormats ask for a folder itself, in the routers of Rails and of Django's REST framework. Any other such name is a hidden file's.
 var folderFormats = []string{".json", ".xml", ".html", ".csv", ".api"}
 
-// Paths yields the folded path, and then each start of it that a server may take it for: without a last slash, without
+// paths yields the folded path, and then each start of it that a server may take it for: without a last slash, without
 // a last extension, and without any, as Spring's suffix patterns have it.
-func (f *Facts) Paths(yield func(string) bool) {
+func (f *Facts) paths(yield func(string) bool) {
 	path := f.foldedPath()
 	if len(path) > 1 && path[len(path)-1] == '/' {
 		if !yield(path) {
@@ -137,7 +134,7 @@ func (o op) holdsOfSomePath(f *Facts, arg string) bool {
 	case o == opLike:
 		return f.hasPathLike(arg)
 	}
-	for path := range f.Paths {
+	for path := range f.paths {
 		if o.holdsOfText(f, path, arg) {
 			return true
 		}
@@ -145,15 +142,14 @@ func (o op) holdsOfSomePath(f *Facts, arg string) bool {
 	return false
 }
 
-// DepthOf returns the depth of one of the Paths.
-func DepthOf(path string) int { return strings.Count(strings.TrimSuffix(path, "/"), "/") }
+func depthOf(path string) int { return strings.Count(strings.TrimSuffix(path, "/"), "/") }
 
 func (f *Facts) hasDepthBetween(bounds string) bool {
 	if asWritten := isBetween(f.Depth, bounds); asWritten || !f.Spellings.Heeded {
 		return asWritten
 	}
-	for path := range f.Paths {
-		if isBetween(int64(DepthOf(path)), bounds) {
+	for path := range f.paths {
+		if isBetween(int64(depthOf(path)), bounds) {
 			return true
 		}
 	}
@@ -167,7 +163,7 @@ func (f *Facts) hasPathLike(pattern string) bool {
 		return false
 	}
 	used := len(f.foldedPath()) - len(rest)
-	for path := range f.Paths {
+	for path := range f.paths {
 		if len(path) >= used && strings.HasSuffix(path[used:], end) {
 			return true
 		}

@@ -35,29 +35,9 @@ func ParsePattern(text string) (Pattern, error) {
 	}
 	packed := []byte{depth}
 	for piece := range strings.SplitSeq(text, "*") {
-		packed = appendPiece(packed, piece)
+		packed = append(binary.LittleEndian.AppendUint16(packed, uint16(len(piece))), piece...)
 	}
 	return Pattern(packed), nil
-}
-
-// Map returns the pattern with each text between its stars replaced. The function must keep slashes as they are.
-func (p Pattern) Map(replace func(string) string) Pattern {
-	packed := []byte{p[0]}
-	for rest := string(p[1:]); rest != ""; {
-		var piece string
-		piece, rest = cutPiece(rest)
-		packed = appendPiece(packed, replace(piece))
-	}
-	return Pattern(packed)
-}
-
-func appendPiece(packed []byte, piece string) []byte {
-	return append(binary.LittleEndian.AppendUint16(packed, uint16(len(piece))), piece...)
-}
-
-func cutPiece(packed string) (piece, rest string) {
-	end := 2 + int(binary.LittleEndian.Uint16([]byte(packed[:2])))
-	return packed[2:end], packed[end:]
 }
 
 // Literal returns the normalised path that is written just so, if there is one.
@@ -73,10 +53,9 @@ func (p Pattern) Matches(path string, depth int) bool {
 		return false
 	}
 	for rest := string(p[1:]); ; {
-		var piece string
-		piece, rest = cutPiece(rest)
-		after, found := strings.CutPrefix(path, piece)
-		if !found || rest == "" {
+		end := 2 + int(binary.LittleEndian.Uint16([]byte(rest[:2])))
+		after, found := strings.CutPrefix(path, rest[2:end])
+		if rest = rest[end:]; !found || rest == "" {
 			return found && (after == "" || after[0] == '/')
 		}
 		path = ""
