@@ -206,14 +206,17 @@ func (g *Gate) takesLateCount(item *grant.Item, now clock.Instant) bool {
 	return item.PerSubject || terms.Period.Long() || table.AwaitsArrears(item.Account, g.region, now)
 }
 
-// awaitsArrears reports whether a call has a limit for each subject that was enforced while counts were owed, and still are.
-func (g *Gate) awaitsArrears(items []grant.Item, now clock.Instant) bool {
+// linesAwaitingArrears returns a line for each of a call's limits for each subject that was enforced while counts were owed, and still are.
+func (g *Gate) linesAwaitingArrears(items []grant.Item, now clock.Instant) (lines []grant.Line) {
 	for i := range items {
 		if item := &items[i]; item.PerSubject && !item.Shadow && g.quota.Table().AwaitsArrears(item.Account, g.region, now) {
-			return true
+			var terms grant.SubjectTerms
+			if g.quota.Table().SubjectTerms(item, &terms) { // or else the limit has just gone, and the charge fails by itself
+				lines = append(lines, terms.EmptyLine(i, account.TimeOf(now.Wall)))
+			}
 		}
 	}
-	return false
+	return lines
 }
 
 // newInstallment returns one that counts as unanswered until its last receipt.

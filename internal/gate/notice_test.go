@@ -67,7 +67,9 @@ func TestAnEnforcedShadowLeavesRoomForWhatIsOwed(t *testing.T) {
 			b.prove(1, 12, 0)
 		}
 		r.owner.beginCounting()
-		r.owner.callTaking(policy.ShareEmpty, 0, 0)
+		if a := r.owner.callTaking(policy.ShareEmpty, 0, 0); len(a.Windows) != 1 || a.Windows[0].Limit != 3 {
+			t.Errorf("the refusal does not name its limit: %v", a.Windows)
+		}
 		if time.Sleep(2 * hop.Timeout); r.note(r.front) != nil || !r.front.payRound() || !r.note(r.front).GetPaid() {
 			t.Fatal("the front did not call its arrears paid just when they were")
 		}

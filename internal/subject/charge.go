@@ -262,10 +262,7 @@ func refuse(s *shard, debits []debit, bill *grant.Bill) {
 
 // addLine adds the limit's line, with nothing remaining, so that the lines are in the order of the items.
 func (d *debit) addLine(s *shard, bill *grant.Bill) *grant.Line {
-	line := grant.Line{Index: d.index, Window: d.terms.Period.At(s.clock.time()), Limit: d.terms.Limit}
-	if b := d.terms.Bucket; b.Burst != 0 {
-		line.Limit, line.RefillSeconds = b.Burst/b.Unit(), b.Seconds
-	}
+	line := d.terms.EmptyLine(d.index, s.clock.time())
 	i := len(bill.Lines)
 	for i > 0 && bill.Lines[i-1].Index > d.index {
 		i--

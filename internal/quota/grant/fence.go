@@ -83,3 +83,12 @@ func (t *Table) AwaitsArrears(id uint32, region string, now clock.Instant) bool 
 	}
 	return terms.EnforcedIn(account.Window{Start: from}) && deal.AwaitsArrears(id, terms.TightenedIn(), from, region)
 }
+
+// EmptyLine returns the line of a limit for each subject, with nothing remaining.
+func (terms *SubjectTerms) EmptyLine(index int, at account.Time) Line {
+	line := Line{Index: index, Window: terms.Period.At(at), Limit: terms.Limit}
+	if b := terms.Bucket; b.Burst != 0 {
+		line.Limit, line.RefillSeconds = b.Burst/b.Unit(), b.Seconds
+	}
+	return line
+}
