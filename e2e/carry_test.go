@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tollgate/tollgate/lab/knownbug"
+
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
@@ -105,7 +107,7 @@ func (s shipped) http2(w world, api http.HandlerFunc) (p proxy, url string, h2 *
 func TestProxiesLetAPreflightCarryNothing(t *testing.T) {
 	eachProxy(t, func(w world, s shipped) {
 		api := func(rw http.ResponseWriter, r *http.Request) {
-			if n, _ := io.Copy(io.Discard, r.Body); n > 1 || r.ContentLength > 1 || r.Header["Upgrade"] != nil {
+			if n, _ := io.Copy(io.Discard, r.Body); n > 0 || r.ContentLength > 0 || r.Header["Upgrade"] != nil {
 				w.Errorf("the API got %d bytes, with %v", n, r.Header)
 			}
 			io.WriteString(rw, r.Method+" "+r.RequestURI)
@@ -115,6 +117,7 @@ func TestProxiesLetAPreflightCarryNothing(t *testing.T) {
 		if a := plain.raw("OPTIONS", "/a%20b?c", preflight, ""); a.body != "OPTIONS /a%20b?c" {
 			w.Errorf("an honest one got %v", a)
 		}
+		plain.raw("OPTIONS", "/", preflight, "x") // nginx passes it on with no body, and the others refuse it
 		upgrade := preflight.with("Connection", "upgrade").with("Upgrade", "websocket").with("Sec-WebSocket-Key", "a2V5")
 		if a := plain.raw("OPTIONS", "/", upgrade, ""); a.status != http.StatusOK && a.status != http.StatusBadRequest {
 			w.Errorf("with an upgrade, it got %v", a)
@@ -285,6 +288,33 @@ func TestProxiesPassOnAnAnswerAsItComes(t *testing.T) {
 		defer response.Body.Close()
 		if line, err := bufio.NewReader(response.Body).ReadString('\n'); line != "data: first\n" || response.Close {
 			w.Errorf("got %q, %v, with %v", line, err, response.Header)
+		}
+	})
+}
+
+// New JWTs take turns by the caller's address, for a session as for a check.
+func TestProxiesTellTheGateWhoAsksForASession(t *testing.T) {
+	eachProxy(t, func(w world, s shipped) {
+		p := s.between(w, func(rw http.ResponseWriter, r *http.Request) {
+			if allowAll(rw, r); r.URL.Path == "/v1/sessions" {
+				rw.WriteHeader(http.StatusCreated)
+				io.WriteString(rw, r.Header.Get("X-Forwarded-For"))
+			}
+		}, readsTheBody)
+		if a := p.raw("POST", "/tollgate/sessions", as("key").from("10.0.0.1"), "{}"); a.body != clientAddress {
+			w.Errorf("the gate was told %v", a)
+		}
+	})
+}
+
+func TestProxiesRemoveACallersUnknownHeadersOfOurs(t *testing.T) {
+	eachProxy(t, func(w world, s shipped) {
+		if isAmong(s.name, "nginx") && knownbug.Shows(w.T, "unknown-headers", "the API got") {
+			return
+		}
+		p := s.before(w, func(rw http.ResponseWriter, r *http.Request) { io.WriteString(rw, "ran"+r.Header.Get("Tollgate-Role")) })
+		if a := p.raw("GET", "/", as("key").with("Tollgate-Role", " forged"), ""); a.body != "ran" {
+			w.Errorf("the API got %v", a)
 		}
 	})
 }

@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"regexp"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	bootstrapv3 "github.com/envoyproxy/go-control-plane/envoy/config/bootstrap/v3"
 	clusterv3 "github.com/envoyproxy/go-control-plane/envoy/config/cluster/v3"
 	extauthzv3 "github.com/envoyproxy/go-control-plane/envoy/extensions/filters/http/ext_authz/v3"
+	luav3 "github.com/envoyproxy/go-control-plane/envoy/extensions/filters/http/lua/v3"
 	_ "github.com/envoyproxy/go-control-plane/envoy/extensions/filters/http/router/v3"
 	hcmv3 "github.com/envoyproxy/go-control-plane/envoy/extensions/filters/network/http_connection_manager/v3"
 	_ "github.com/envoyproxy/go-control-plane/envoy/extensions/load_balancing_policies/maglev/v3"
@@ -78,13 +80,46 @@ func TestEnvoySampleHasEachSettingWhereEnvoyReadsIt(t *testing.T) {
 			t.Errorf("it is not so that %s", what)
 		}
 	}
-	// Envoy sets these itself, or the gate has it do so.
-	replaced := []string{"x-forwarded-for", "x-forwarded-proto", "tollgate-tenant", "tollgate-session-id", "tollgate-key-id", "tollgate-scopes"}
+	// Envoy sets these itself, or the gate has it do so. The script removes the rest of ours.
+	replaced := []string{"x-forwarded-for", "x-forwarded-proto"}
 	plain := regexp.MustCompile(`^[a-z-]+$`)
 	for name := range (call{}).forging() {
-		if name = strings.ToLower(name); plain.MatchString(name) && !slices.Contains(replaced, name) && !slices.Contains(host.RequestHeadersToRemove, name) {
+		if name = strings.ToLower(name); plain.MatchString(name) && !strings.HasPrefix(name, "tollgate-") && !slices.Contains(replaced, name) && !slices.Contains(host.RequestHeadersToRemove, name) {
 			t.Errorf("the API would get a client's %s", name)
 		}
+	}
+}
+
+// HAProxy is the Lua that every machine with these tests has. It runs the script on a stand-in for Envoy's call.
+func TestEnvoySamplesScriptRemovesACallersHeadersOfOursAndTrailers(t *testing.T) {
+	w := world{T: t}
+	text, err := os.ReadFile("../deploy/envoy/envoy.yaml")
+	w.must(err)
+	manager, script := new(hcmv3.HttpConnectionManager), new(luav3.Lua)
+	w.must(w.fitsEnvoysSchema(string(text)).StaticResources.Listeners[0].FilterChains[0].Filters[0].GetTypedConfig().UnmarshalTo(manager))
+	w.must(manager.HttpFilters[1].GetTypedConfig().UnmarshalTo(script))
+	const standIn = `
+		local function fields(list)
+			local all = {}
+			for name in list:gmatch("%S+") do all[name] = "x" end
+			return setmetatable(all, {__index = {remove = function(self, name) self[name] = nil end}})
+		end
+		local headers = fields(":path accept tollgate-tenant tollgate-session-id tollgate-key-id tollgate-scopes tollgate-role tollgate-attr-a tollgate-cost")
+		for _, trailers in ipairs({false, fields("tollgate-tenant x-forwarded-for")}) do
+			envoy_on_request({headers = function() return headers end, trailers = function() return trailers or nil end})
+			local left = {}
+			for name in pairs(headers) do left[#left + 1] = name end
+			for name in pairs(trailers or {}) do left[#left + 1] = name end
+			table.sort(left)
+			print("left " .. table.concat(left, " "))
+		end
+		os.exit(0)`
+	dir := t.TempDir()
+	w.must(os.WriteFile(dir+"/script.lua", []byte(script.DefaultSourceCode.GetInlineString()+standIn), 0o644))
+	w.must(os.WriteFile(dir+"/haproxy.cfg", []byte("global\n lua-load "+dir+"/script.lua\n"), 0o644))
+	got, err := exec.Command(installed("haproxy"), "-c", "-f", dir+"/haproxy.cfg").CombinedOutput()
+	if want := "left :path accept tollgate-key-id tollgate-scopes tollgate-session-id tollgate-tenant\n"; err != nil || strings.Count(string(got), want) != 2 {
+		t.Errorf("got %s, %v", got, err)
 	}
 }
 

@@ -397,6 +397,7 @@ func (c call) forging() call {
 		"Forwarded", "X-Real-Ip", "Tollgate.Tenant", "X.Forwarded.For", "Tollgate-Key-Id", "Tollgate-Scopes", "X-Forwarded-Host",
 		"X-Forwarded-Prefix", "X-Forwarded-Server", "X-Forwarded-Proto", "X-Forwarded-Port", "X-Forwarded-Protocol", "X-Forwarded-Scheme",
 		"X-Forwarded-Ssl", "X-Client-Ip", "True-Client-Ip", "X-Original-URI", "Tollgate-Cost", "Tollgate-Amount",
+		"Tollgate-Address", "Tollgate-Decision", "Tollgate-Decision-Id", "Tollgate-Reason", "Tollgate-Version", "Tollgate-Window",
 	} {
 		c = c.with(name, "forged", "forged")
 	}

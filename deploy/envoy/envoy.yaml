@@ -134,6 +134,28 @@ static_resources:
                           #key_header - safe_regex: {regex: 'x[^0-9a-z]api[^0-9a-z]key'}
                       # Repeated headers stay apart, so that the gate can refuse them.
                       encode_raw_headers: true
+                  # Envoy's own settings remove headers only by name. The gate has set or removed the four that stay. Trailers come
+                  # after the decision, and an API that merges them with the headers could be told a false tenant.
+                  - name: envoy.filters.http.lua
+                    typed_config:
+                      "@type": type.googleapis.com/envoy.extensions.filters.http.lua.v3.Lua
+                      default_source_code:
+                        inline_string: |
+                          local from_gate = {["tollgate-tenant"] = true, ["tollgate-session-id"] = true, ["tollgate-key-id"] = true, ["tollgate-scopes"] = true}
+
+                          local function remove(fields, is_unwanted)
+                            local names = {} -- Envoy allows no change during a loop
+                            for name in pairs(fields) do names[#names + 1] = name end
+                            for _, name in ipairs(names) do
+                              if is_unwanted(name) then fields:remove(name) end
+                            end
+                          end
+
+                          function envoy_on_request(call)
+                            remove(call:headers(), function(name) return name:find("^tollgate") and not from_gate[name] end)
+                            local trailers = call:trailers() -- the call goes on meanwhile
+                            if trailers then remove(trailers, function() return true end) end
+                          end
                   - name: envoy.filters.http.router
                     typed_config:
                       "@type": type.googleapis.com/envoy.extensions.filters.http.router.v3.Router

@@ -220,7 +220,7 @@ end)
 
 -- Repeating a POST at another gate is safe: a session whose token nobody got just expires.
 core.register_action("tollgate_sessions", { "http-req" }, function(txn)
-  pass_on(txn, ask_at_highest(txn, txn.sf:method() .. " /v1/sessions", {}, txn.sf:req_body()) or NO_ANSWER)
+  pass_on(txn, ask_at_highest(txn, txn.sf:method() .. " /v1/sessions", { "x-forwarded-for: " .. txn.sf:src() }, txn.sf:req_body()) or NO_ANSWER)
 end)
 
 -- A call takes a second connection, and for a moment a third, while the one that it had before is closing.

@@ -31,6 +31,7 @@ Traefik's rules cannot see the protocol either, so it asks to close an HTTP/2 co
 
 Two things failed on the way. Reading Caddy's `{http.request.body}` after the check took the body from the API, since the handlers then have a copy of the request. And Caddy 2.6 treats each `handle` inside a `route` as if it stood alone, so every answer closed its connection.
 
-**nginx** stops sending a body once the answer's head has come. The bodies in the test fit a socket's buffers and arrive whole. With 20 MB, both 1.22 and 1.31 left the API waiting for the rest of its `Content-Length`. We know of no setting for that.
+**nginx** stops sending a body once the answer's head has come. The bodies in the test fit a socket's buffers and arrive whole. With 20 MB, both 1.22 and 1.31 left the API waiting for the rest of its `Content-Length`. Of those 20 MB the API got about 4, which is what the sockets hold, and so under nginx's default bound of 1 MB it takes small buffers.
+It was the same in both versions with `proxy_buffering off`, with `proxy_request_buffering off`, with both and `proxy_ignore_client_abort`, and with `sendfile`. Neither version has a setting for that socket's buffer.
 
 `TestProxiesKeepAnUploadWholeIfTheAnswerBeginsEarly` compares the bytes through every proxy, and `TestProxiesPassOnNoBrokenUploadAsWhole` guards the reading.

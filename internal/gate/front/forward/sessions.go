@@ -68,6 +68,7 @@ func (h *handler) sessions(e *http1.Exchange) {
 	method, body := original(r)
 	start, end := string(method) == http.MethodPost, string(method) == http.MethodDelete
 	h.read(r)
+	h.request.Locate() // new JWTs take turns by address, so that one caller's flood holds up no other
 	switch {
 	case !start && !end:
 		w.Status(http.StatusMethodNotAllowed)

@@ -242,10 +242,13 @@ func (r *Request) markPreflight() {
 func (r *Request) Forwarded() {
 	r.require(r.described == nil, r.described)
 	r.require(len(r.Method) > 0 && len(r.URI) > 0 && len(r.forwarded) > 0, errForwarded)
-	r.IP = r.trust.client(r.forwarded)
+	r.Locate()
 	r.Relayed = len(r.trust.Proxies) > 0 && bytes.IndexByte(r.forwarded, ',') >= 0
 	r.markPreflight()
 }
+
+// Locate sets the caller's address from a proxy's X-Forwarded-For. Without that header it is empty.
+func (r *Request) Locate() { r.IP = r.trust.client(r.forwarded) }
 
 // Direct completes a call whose request line and peer are known, whatever its headers claim.
 func (r *Request) Direct(method, host, uri, peer []byte) {
