@@ -49,6 +49,8 @@ var oddCalls = []oddCall{
 	},
 }
 
+const switching = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Accept: s3pPLMBiTxaQ9kYGzzhZRbK+xOo=\r\n\r\n"
+
 // ServeHTTP misbehaves as the path says. The query names the call.
 func (api *oddAPI) ServeHTTP(rw http.ResponseWriter, r *http.Request) {
 	if r.URL.Path == "/" {
@@ -77,7 +79,7 @@ func (api *oddAPI) ServeHTTP(rw http.ResponseWriter, r *http.Request) {
 		say("HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\nX-Accel-Buffering: no\r\n" + chunked + "\r\n6\r\n{{1}}\n\r\n")
 		io.Copy(io.Discard, buffered)
 	case "/socket":
-		say("HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Accept: s3pPLMBiTxaQ9kYGzzhZRbK+xOo=\r\n\r\n")
+		say(switching)
 		io.Copy(conn, buffered)
 	case "/accept":
 		words := r.Header.Get("Answer")

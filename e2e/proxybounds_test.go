@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -17,8 +18,8 @@ import (
 // briefBounds turns each config's bounds on an open call into 2 s.
 var briefBounds = strings.NewReplacer(
 	`~^[1-5]?\d\.`, `~^[01]\.`, "read_timeout 60s", "read_timeout 2s", "{1,5} 60s", "{1,5} 2s", "~^[0-9.]+[nµm]?s ", "~^([0-9.]+[nµm]|1[.][0-9]+)s ",
-	"stream_timeout 10m", "stream_timeout 2s", "limit: 10m", "limit: 2s", "limit: 60s", "limit: 2s", "STRETCH_BYTES = 60,", "STRETCH_BYTES = 2,",
-	"GRPC_SECONDS = 600", "GRPC_SECONDS = 2",
+	"limit: 10m", "limit: 2s", "limit: 60s", "limit: 2s", "STRETCH_BYTES = 60,", "STRETCH_BYTES = 2,",
+	"GRPC_SECONDS = 600", "GRPC_SECONDS = 2", "SOCKET_SECONDS = 600", "SOCKET_SECONDS = 2", "_timeout 10m", "_timeout 2s",
 ).Replace
 
 // briefly applies briefBounds to all of the proxy's files.
@@ -115,6 +116,89 @@ func TestProxiesBoundTheLifeOfAWebSocket(t *testing.T) {
 		l := s.briefly().before(w, new(oddAPI).ServeHTTP).open().say("GET /socket", "Connection: Upgrade\r\nUpgrade: websocket\r\n\r\n")
 		if got, err := io.ReadAll(l.answers); err != nil || !strings.HasPrefix(string(got), "HTTP/1.1 101") {
 			w.Errorf("got %q, %v", got, err)
+		}
+	})
+}
+
+// A timeout that counts silence does not end a WebSocket that keeps talking, in either direction.
+func TestProxiesEndABusyWebSocketInTime(t *testing.T) {
+	eachProxy(t, func(w world, s shipped) {
+		if w.Parallel(); isAmong(s.name, "nginx|^caddy$") && knownbug.Shows(w.T, "open-streams", "past its bound") {
+			return
+		}
+		stillHeard := func(from io.Reader, since time.Time) {
+			first := make([]byte, 1)
+			if _, err := from.Read(first); err != nil {
+				w.Errorf("control: nothing came: %v", err)
+			}
+			for _, err := from.Read(first); err == nil; _, err = from.Read(first) {
+				if time.Since(since) > 2*pastTheBound {
+					w.Error("a WebSocket carries messages past its bound")
+					return
+				}
+			}
+			if time.Since(since) > 3*pastTheBound {
+				w.Error("a WebSocket was left open and silent")
+			}
+		}
+		talk := func(to io.Writer) {
+			for _, err := to.Write([]byte("x")); err == nil; _, err = to.Write([]byte("x")) {
+				time.Sleep(100 * time.Millisecond)
+			}
+		}
+		heard := make(chan bool, 1)
+		p := s.briefly().before(w, func(rw http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/" {
+				return
+			}
+			conn, buffered, _ := http.NewResponseController(rw).Hijack()
+			defer conn.Close()
+			conn.SetDeadline(time.Now().Add(4 * pastTheBound))
+			if io.WriteString(conn, switching); r.URL.Path == "/down" {
+				talk(conn)
+				return
+			}
+			stillHeard(buffered, time.Now())
+			heard <- true
+		})
+		open := func(call string) line {
+			l := p.open().say(call, "Connection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\n\r\n")
+			l.SetDeadline(time.Now().Add(4 * pastTheBound))
+			if response, err := http.ReadResponse(l.answers, nil); err != nil || response.StatusCode != http.StatusSwitchingProtocols {
+				w.Fatalf("control: got %v, %v", response, err)
+			}
+			return l
+		}
+		go talk(open("GET /up"))
+		stillHeard(open("GET /down").answers, time.Now())
+		<-heard
+	})
+}
+
+func TestProxiesEndABusyGRPCStreamInTime(t *testing.T) {
+	eachProxy(t, func(w world, s shipped) {
+		if w.Parallel(); isAmong(s.name, "nginx|^caddy$") && knownbug.Shows(w.T, "open-streams", "past its bound") {
+			return
+		}
+		_, url, h2 := s.briefly().http2(w, func(rw http.ResponseWriter, r *http.Request) {
+			rw.Header().Set("Content-Type", "application/grpc")
+			for r.Method == http.MethodPost && r.Context().Err() == nil {
+				io.WriteString(rw, "\x00\x00\x00\x00\x00")
+				http.NewResponseController(rw).Flush()
+				time.Sleep(100 * time.Millisecond)
+			}
+		})
+		ctx, cancel := context.WithTimeout(w.Context(), 2*pastTheBound)
+		defer cancel()
+		r, _ := http.NewRequestWithContext(ctx, "POST", url+"/shop.Ledger/Watch", strings.NewReader("\x00\x00\x00\x00\x00"))
+		r.Header.Set("Content-Type", "application/grpc")
+		response, err := h2.RoundTrip(r)
+		w.must(err)
+		defer response.Body.Close()
+		if n, _ := io.Copy(io.Discard, response.Body); n == 0 || response.StatusCode != http.StatusOK || response.Trailer.Get("Grpc-Status") == "0" {
+			w.Errorf("got %d bytes of %v", n, response)
+		} else if ctx.Err() != nil {
+			w.Error("a gRPC stream carries messages past its bound")
 		}
 	})
 }

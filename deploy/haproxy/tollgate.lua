@@ -243,7 +243,9 @@ function Trailers:new() return setmetatable({}, Trailers) end
 -- It also ends a body that is held back, which could otherwise be written long after its key was revoked.
 -- Each stretch of a body has its own time, so one that keeps up 5 KB a second is never cut.
 local STRETCH_SECONDS, STRETCH_BYTES = 60, 300000
-local GRPC_SECONDS = 600 -- for all that a stream sends
+-- A gRPC stream or a WebSocket is checked only when it opens, so it must open again this often.
+local GRPC_SECONDS = 600
+local SOCKET_SECONDS = 600
 local PASSES_SLOW_BODIES = os.getenv("TOLLGATE_SLOW_BODIES") == "passed"
 
 function Trailers:begin_stretch(at)
@@ -251,13 +253,27 @@ function Trailers:begin_stretch(at)
 end
 
 function Trailers:http_headers(txn, message)
-  if message:is_resp() then return end
+  if message:is_resp() then
+    self.is_socket = txn.f:status() == 101
+    if self.is_socket then self.deadline = core.now().sec + SOCKET_SECONDS end
+    if self.is_socket or self.is_grpc then filter.register_data_filter(self, message.channel) end
+    return
+  end
   self.is_grpc = txn.sf:be_name() == "api_grpc"
   self:begin_stretch(txn:get_var("txn.tollgate_allowed_at"))
   filter.register_data_filter(self, message.channel)
 end
 
+-- HAProxy calls this one for the bytes of a WebSocket.
+function Trailers:tcp_payload()
+  if self.is_socket and core.now().sec > self.deadline then error("ended a WebSocket that was open for too long") end
+end
+
 function Trailers:http_payload(txn, message)
+  if message:is_resp() then
+    if core.now().sec > self.deadline then error("ended a gRPC stream that was open for too long") end
+    return
+  end
   -- The input counts trailers, and one byte for their end. The body counts neither. Only an error makes HAProxy answer 400 from here.
   local arrived = #(message:body() or "")
   if message:input() > arrived + 1 then error("refused a call that has trailers") end
