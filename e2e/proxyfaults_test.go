@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // A line is one client's connection to a proxy.
@@ -177,6 +179,74 @@ func TestAFullHAProxyStillReachesItsGates(t *testing.T) {
 			if a := startSession(); a.status != http.StatusCreated {
 				w.Fatalf("at maxconn, a request for a session got %v", a)
 			}
+		}
+	})
+}
+
+// Calls in HTTP/2 are many to a client, and each takes a connection within HAProxy.
+func TestCallsInHTTP2CannotFillHAProxy(t *testing.T) {
+	eachOf(t, "haproxy", func(w world, s shipped) {
+		const maxconn = 20
+		settled := make(chan bool, 3*maxconn)
+		p := s.between(w, func(rw http.ResponseWriter, r *http.Request) {
+			if allowAll(rw, r); r.URL.Path == "/v1/sessions" {
+				rw.WriteHeader(http.StatusCreated)
+			}
+		}, func(_ http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/poll" {
+				settled <- true
+				<-w.Context().Done()
+			}
+		}, func(config string) string { return fmt.Sprintf("global\n    maxconn %d\n%s", maxconn, config) })
+		h2 := &http.Transport{Protocols: new(http.Protocols), MaxConnsPerHost: 1}
+		h2.Protocols.SetUnencryptedHTTP2(true)
+		defer h2.CloseIdleConnections()
+		first, err := (&http.Client{Transport: h2}).Get("http://" + p.address) // so that the rest share its connection
+		w.must(err)
+		first.Body.Close()
+		for range cap(settled) {
+			go func() {
+				r, _ := http.NewRequestWithContext(w.Context(), "GET", "http://"+p.address+"/poll", nil)
+				if response, err := h2.RoundTrip(r); err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusServiceUnavailable {
+					settled <- true
+				}
+			}()
+		}
+		for range cap(settled) {
+			select {
+			case <-settled:
+			case <-time.After(patience):
+				w.Fatal("a call neither reached the API nor was refused")
+			}
+		}
+		if a := p.open().say("POST /tollgate/sessions", "Authorization: Bearer key\r\n"+smallBody).hear(); a.status != http.StatusCreated {
+			w.Errorf("a request for a session got %v", a)
+		}
+	})
+}
+
+func TestARefusedUploadGetsItsRefusalBehindAProxy(t *testing.T) {
+	eachProxy(t, func(w world, s shipped) {
+		if isAmong(s.name, "caddy") && knownbug.Shows(w.T, "PX8", "could not be sent") {
+			return
+		}
+		p := s.between(w, func(rw http.ResponseWriter, r *http.Request) {
+			rw.Header().Set("Tollgate-Decision", "limit")
+			rw.WriteHeader(http.StatusTooManyRequests)
+			io.WriteString(rw, "{}")
+		}, readsTheBody, strings.NewReplacer("proxy_http_version 1.1;", "proxy_http_version 1.1; client_max_body_size 30m;").Replace)
+		const size = 20 << 20
+		body, sized := strings.Repeat("x", size), fmt.Sprintf("Content-Length: %d\r\n\r\n", size)
+		for _, rest := range []string{sized + body, "Connection: close\r\n" + sized + body, fmt.Sprintf("%s\r\n%x\r\n%s\r\n0\r\n\r\n", chunked, size, body)} {
+			l := p.open().say("POST /", "Authorization: Bearer key\r\n")
+			if _, err := io.WriteString(l, rest); err != nil {
+				w.Errorf("%.30q could not be sent: %v", rest, err)
+			} else if a := l.hear(); a.status != http.StatusTooManyRequests {
+				w.Errorf("%.30q got %v", rest, a)
+			}
+		}
+		if a := p.open().say("POST /", "Authorization: Bearer key\r\n"+sized).hear(); a.status != http.StatusTooManyRequests {
+			w.Errorf("a caller that reads before it sends got %v", a)
 		}
 	})
 }

@@ -10,7 +10,7 @@ http:
       entryPoints: [web]
       rule: "!Method(`CONNECT`)" # a tunnel could carry unchecked calls
       priority: 1
-      middlewares: [prepare, present-version, tollgate, no-secrets]
+      middlewares: [prepare, present-version, linger, tollgate, no-secrets]
     # ForwardAuth takes any 2xx for an allow, even that of another server at a gate's address. Such a call gets 503.
     undecided:
       parentRefs: [checked]
@@ -96,6 +96,8 @@ http:
     # For this long after a gate has answered at a version, other gates are asked for it too. By then each has it or has lost its
     # lease. And if the cluster was made anew, with lower versions, no call waits for the old ones for longer than this.
     present-version: {plugin: {tollgate: {step: present-version, limit: 5s}}}
+    # Many callers send all of a body before they read. After a refusal, it is read and dropped for this long, so that they get no reset.
+    linger: {plugin: {tollgate: {step: linger, limit: 10s}}}
     finish-upload: {plugin: {tollgate: {step: finish-upload}}}
     find-empty-body: {plugin: {tollgate: {step: find-empty-body}}}
     no-body: {plugin: {tollgate: {step: no-body}}}

@@ -1,6 +1,6 @@
 # PX15: a full HAProxy cannot reach its gates
 
-Fixed for clients in HTTP/1.1.
+**Fixed.**
 
 **Found by** an outside test of the connectors.
 
@@ -9,7 +9,9 @@ Fixed for clients in HTTP/1.1.
 **Cause.** `ask_gate`, in tollgate.lua, dials `abns@tollgate`, which counts against the same `maxconn`.
 
 **Fix.** Clients may have two fifths of the global `maxconn`, whatever that is, and any more are turned away as they connect. The rest is for the inner listeners.
+One client in HTTP/2 could still use up the sockets with 60 calls at a `maxconn` of 20. So a stick table counts the calls in progress, and one past the same two fifths gets 503, before it is charged.
+Counting the backends' connections failed, since a burst has taken its sockets for checks before it reaches a backend.
 
-**Test.** `TestAFullHAProxyStillReachesItsGates`.
+**Test.** `TestAFullHAProxyStillReachesItsGates` and `TestCallsInHTTP2CannotFillHAProxy`.
 
-**Cost.** Those clients no longer queue. A client in HTTP/2 takes an inner connection for each call in progress, so many of those can still fill HAProxy.
+**Cost.** Those clients no longer queue. Open gRPC streams count among the calls.

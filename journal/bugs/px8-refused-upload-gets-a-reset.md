@@ -1,6 +1,6 @@
 # PX8: a refused upload gets a reset, and not its refusal
 
-Fixed at the gate's proxy. Nothing was tried for Caddy and Traefik.
+Fixed at the gate's proxy and behind Traefik. Open behind Caddy.
 
 **Found by** an outside test of the connectors.
 
@@ -8,6 +8,6 @@ Fixed at the gate's proxy. Nothing was tried for Caddy and Traefik.
 
 **Cause.** `serveStock`, in proxy/stock.go, closes with the body unread.
 
-**Fix.** After a refusal, the gate's or the API's, the gate closes its sending half and drops what comes for up to 10 s.
+**Fix.** After a refusal, the gate's or the API's, the gate closes its sending half and drops what comes for up to 10 s. Traefik's plugin sends a gate's refusal, and then does the same.
 
-**Test.** `TestARefusedUploadGetsItsRefusal`.
+**Test.** `TestARefusedUploadGetsItsRefusal`, and `TestARefusedUploadGetsItsRefusalBehindAProxy`, which is expected to fail at Caddy.

@@ -16,7 +16,7 @@ import (
 type Config struct {
 	Step    string   `json:"step"`
 	Headers []string `json:"headers"` // for tell
-	Limit   string   `json:"limit"`   // for time-limit, no-slow-body and present-version
+	Limit   string   `json:"limit"`   // for time-limit, no-slow-body, linger and present-version
 }
 
 // CreateConfig returns the default settings.
@@ -36,6 +36,8 @@ func New(_ context.Context, next http.Handler, config *Config, _ string) (http.H
 		return http.HandlerFunc(s.presentVersion), nil
 	case "finish-upload":
 		return http.HandlerFunc(s.finishUpload), nil
+	case "linger":
+		return http.HandlerFunc(s.linger), nil
 	case "no-slow-body":
 		return http.HandlerFunc(s.refuseSlowBody), nil
 	case "no-unsized":

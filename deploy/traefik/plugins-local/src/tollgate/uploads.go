@@ -21,6 +21,27 @@ func (s *step) finishUpload(w http.ResponseWriter, r *http.Request) {
 	s.next.ServeHTTP(&heldAnswer{out: w, upload: body}, r)
 }
 
+// linger sends a refusal at once, and then drops the call's body as it comes. Go's server would close with that body unread.
+// A caller that waits for "100 Continue" sends none, and HTTP/2 can end a call early by itself.
+func (s *step) linger(w http.ResponseWriter, r *http.Request) {
+	body := r.Body
+	mayBeReset := r.ProtoMajor == 1 && r.ContentLength != 0 && r.Header.Get("Expect") == ""
+	s.next.ServeHTTP(w, r)
+	if !mayBeReset || wasAllowed(r) {
+		return
+	}
+	noteVersion(w.Header()) // before the client can call again
+	if flusher, ok := w.(http.Flusher); ok {
+		flusher.Flush()
+	}
+	buffer := make([]byte, 16384)
+	for began := time.Now(); time.Since(began) < s.limit; {
+		if _, err := body.Read(buffer); err != nil {
+			return
+		}
+	}
+}
+
 type upload struct {
 	body        io.ReadCloser
 	moved, over chan bool

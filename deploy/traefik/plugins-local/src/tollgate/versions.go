@@ -40,6 +40,12 @@ func (s *step) presentVersion(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+// wasAllowed is for the steps after presentVersion.
+func wasAllowed(r *http.Request) bool {
+	allowed, ok := r.Context().Value(allowedKey).(chan bool)
+	return ok && len(allowed) > 0
+}
+
 func noteAllow(r *http.Request) {
 	if allowed, ok := r.Context().Value(allowedKey).(chan bool); ok && len(allowed) == 0 {
 		allowed <- true
