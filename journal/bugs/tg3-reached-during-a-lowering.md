@@ -1,6 +1,6 @@
 # TG3: after a lowering, `limit_reached` was said and then taken back
 
-**Fixed, for windows of 5 s to under an hour,** which are those whose lowerings are fenced. We did not look at the others.
+**Fixed, for windows of 5 s to under an hour,** which are those whose lowerings are fenced. Shorter ones are [TP1](tp1-reached-taken-back-in-a-lowering.md).
 
 **Found by** an outside check of clients' records against the promises.
 

@@ -30,13 +30,19 @@ func (a *book) isFenced(b *balance, now clock.Instant) bool {
 	return now.Mono >= a.fencedFrom && a.period.Window(b.number).End <= a.fencedThrough
 }
 
-// othersMayPay reports whether a lowering is so recent that another gate's fence may have yet to close. It may hear of the edit a lease later than this one.
+// othersMayPay reports whether a lowering is so recent that another gate may still allow calls in a window that is spent.
 func (t *Table) othersMayPay(d *debit, b *balance, now clock.Instant) bool {
-	if !d.hasFence || now.Mono >= d.fencedFrom+lease.Length || d.cost > d.limit {
+	isRecent := b.number <= d.unsettledThrough || d.awaitsOthersFences(b, now)
+	return isRecent && d.cost <= d.limit && len(t.deal.Load().Latest().Gates) > 1
+}
+
+// awaitsOthersFences reports whether another gate's fence may have yet to close on a lowered window. It may hear of the edit a lease later than this one.
+func (a *book) awaitsOthersFences(b *balance, now clock.Instant) bool {
+	if !a.hasFence || now.Mono >= a.fencedFrom+lease.Length {
 		return false
 	}
-	w := d.period.Window(b.number)
-	return w.End <= d.fencedThrough && d.terms.LoweredIn(w) && len(t.deal.Load().Latest().Gates) > 1
+	w := a.period.Window(b.number)
+	return w.End <= a.fencedThrough && a.terms.LoweredIn(w)
 }
 
 // UnknownDebt stands for a debt of any size.

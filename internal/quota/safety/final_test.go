@@ -37,6 +37,24 @@ func TestLimitReachedIsFinalJustAfterALowering(t *testing.T) {
 	}
 }
 
+// Windows of under 5 s have no fence, so west keeps its part of the new limit though east has spent all of that.
+func TestLimitReachedIsFinalInABriefWindowThatIsLowered(t *testing.T) {
+	c, east, west := twoRegions(t, perSecond)
+	east.call(perSecond, 20)
+	c.put(perSecond, limit{units: 20})
+	east.catchUp()
+	west.catchUp()
+	if east.answer(perSecond) == grant.Reached && west.answer(perSecond) == grant.Paid {
+		t.Error("east said limit_reached, and west then allowed a call")
+	}
+
+	c.run(loweringHoldsAfter)
+	east.allows(perSecond, 20, "a later window has the new limit")
+	if got := east.answer(perSecond); got != grant.Reached {
+		t.Errorf("once that window is spent, the outcome is %d", got)
+	}
+}
+
 // A link is so slow that its frames are lost, or overtaken, and then it works again.
 func TestNoWindowIsCalledSpentWhileItsUnitsAreOnTheirWay(t *testing.T) {
 	for _, name := range []int{perTenSeconds, perMinute} {
