@@ -32,7 +32,7 @@ type debit struct {
 	place            place
 	unit             int64 // one of the operator's
 	most, cost, debt int64
-	inTable          int64 // the part of debt that is in that table
+	inTable          int64 // the subject's row in that table
 	outcome          grant.Outcome
 }
 
@@ -150,7 +150,7 @@ func (c *Counter) read(s *shard, item *grant.Item, d *debit) bool {
 		}
 	}
 	d.place, d.inTable = d.table.rows.find(d.subject)
-	d.debt = d.inTable + beside
+	d.debt = d.table.owed(d.subject, d.inTable) + beside
 	return true
 }
 
@@ -219,17 +219,26 @@ func (d *debit) record(s *shard) {
 	if d.table.window == 0 && !d.table.isTab() { // before format 10 there are no tabs, so the row takes in what is feared
 		d.inTable = d.debt
 	}
-	d.table.rows.set(d.place, d.subject, min(d.inTable+d.cost, mostDebt))
+	inRow := min(d.inTable+d.cost, mostDebt)
+	if d.table.isTab() {
+		inRow = d.afterCall(d.inTable)
+	}
+	d.table.rows.set(d.place, d.subject, inRow)
+	d.raiseCeiling(inRow)
 	s.noteChange(d.table, d.subject)
 	if wasFull := d.debt < min(d.table.rate.present, d.cost); wasFull && d.isLate {
 		d.table.begunLate = append(d.table.begunLate, d.subject)
 	}
 }
 
+// afterCall returns the most that a bucket's debt can be after the call, since no call is counted that would take it over the burst.
+func (d *debit) afterCall(debt int64) int64 { return max(min(debt+d.cost, d.most), debt) }
+
 // countShadow also counts the calls over a window's limit, since it may be enforced with a higher one.
+// It counts those over a bucket in doubt, up to the burst, since the debts that they were over may prove to be outdated copies.
 func (d *debit) countShadow(s *shard) {
 	hasRoom := d.outcome == grant.Paid
-	if d.outcome == grant.Reached && d.table.window != 0 {
+	if d.outcome == grant.Reached && (d.table.window != 0 || d.table.isTab() && d.cost <= d.most) {
 		d.place, hasRoom = d.table.rows.makeRoom(d.place, d.subject, false)
 	}
 	if hasRoom {

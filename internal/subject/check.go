@@ -14,7 +14,9 @@ func (c *Counter) Check() error {
 			return fmt.Errorf("shard %d: %w", i, err)
 		}
 		for _, t := range s.tables {
-			size += t.rows.size
+			if size += t.rows.size; t.overlaps != nil {
+				size += t.overlaps.size
+			}
 		}
 	}
 	if used := c.memory.used.Load(); used != size {

@@ -43,7 +43,7 @@ func (c *Counter) fearedDebt(s *shard, d *debit) int64 {
 	if d.table.window == 0 {
 		feared := c.fearedOfBucket(s, &d.terms, &d.table.rate)
 		if d.table.isTab() {
-			feared += d.inTable
+			feared = max(feared, min(feared+d.table.owed(d.subject, d.inTable), d.table.ceilingOf(d.subject, d.inTable)))
 		}
 		return feared
 	}

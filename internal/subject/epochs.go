@@ -23,7 +23,7 @@ func (s *shard) enter(deal *ledger.Deal, now moment) {
 	}
 	for _, t := range old {
 		if !outlivesEpoch(t.window, t.at, now) {
-			t.rows.free()
+			t.free()
 			continue
 		}
 		t.id.doubter = s.admitDoubter(keptUnder(t.id.doubter, ended, deal))

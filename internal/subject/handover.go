@@ -287,9 +287,12 @@ func (sc *shardCopy) fill(part *nodev1.SubjectShard, room int) (seen int) {
 		})
 		return part.Rows[len(part.Rows)-1]
 	}
-	add := func(list *nodev1.SubjectRows, subject uint64, debt int64) {
-		if debt > 0 {
-			list.Subjects, list.Debts = append(list.Subjects, subject), append(list.Debts, debt)
+	add := func(t *table, list *nodev1.SubjectRows, subject uint64, debt int64) {
+		if debt <= 0 {
+			return
+		}
+		if list.Subjects, list.Debts = append(list.Subjects, subject), append(list.Debts, debt); t.overlaps != nil {
+			list.Overlaps = append(list.Overlaps, t.overlapOf(subject))
 		}
 	}
 	for lists := (map[*table]*nodev1.SubjectRows{}); len(sc.changes) > 0 && seen < room; sc.changes, seen = sc.changes[1:], seen+1 {
@@ -298,14 +301,14 @@ func (sc *shardCopy) fill(part *nodev1.SubjectShard, room int) (seen int) {
 			lists[t] = begin(t)
 		}
 		_, debt := t.rows.find(subject)
-		add(lists[t], subject, debt)
+		add(t, lists[t], subject, debt)
 	}
 	for len(sc.tables) > 0 && seen < room {
 		t := sc.tables[0]
 		s, list := &t.rows.segments[sc.segment], begin(t)
 		list.Subjects, list.Debts = slices.Grow(list.Subjects, int(s.used)), slices.Grow(list.Debts, int(s.used))
 		for i := range s.rows {
-			add(list, s.rows[i].subject, t.rows.debtOf(&s.rows[i]))
+			add(t, list, s.rows[i].subject, t.rows.debtOf(&s.rows[i]))
 		}
 		seen += len(s.rows)
 		if sc.segment++; sc.segment == len(t.rows.segments) {

@@ -1,6 +1,7 @@
 package subject
 
 import (
+	"cmp"
 	"math/bits"
 	"sync/atomic"
 	"unsafe"
@@ -181,6 +182,9 @@ func (r *rows) set(p place, subject uint64, debt int64) {
 	*p.row = row{subject, r.paid + uint64(debt)}
 	r.top = r.paid + uint64(max(debt, r.highest()))
 }
+
+// clear forgives the debt in a place.
+func (r *rows) clear(p place) { p.row.mark = cmp.Or(r.paid, r.paid-1) }
 
 // all yields each subject that has a debt.
 func (r *rows) all(yield func(subject uint64, debt int64) bool) {

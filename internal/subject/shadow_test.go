@@ -1,6 +1,8 @@
 package subject
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -93,9 +95,6 @@ func TestNoEditEndsTheWaitForArrears(t *testing.T) {
 
 func TestAShadowBucketOwesOneBurstAtMostAfterACrash(t *testing.T) {
 	knownbug.WithControl(t, func(t *testing.T, crashes bool) {
-		if crashes && knownbug.Shows(t, "TJ7", "of 40 had the outcome") {
-			return
-		}
 		r := newRegion(t, 1)
 		call := item(r.limit(perKey("acme", 1, 1, 40)), 1)
 		if crashes {
@@ -107,4 +106,61 @@ func TestAShadowBucketOwesOneBurstAtMostAfterACrash(t *testing.T) {
 		r.run(44 * time.Second)
 		r.mustPay(40, call)
 	})
+}
+
+// The bucket is enforced while the crash is still feared, and its tab has passed to another gate.
+func TestAShadowBucketRefillsFromItsLastCallAfterACrash(t *testing.T) {
+	r := newRegion(t, 1)
+	call := item(r.limit(perKey("acme", 1, 1, 40)), 1)
+	r.gates[0].kill()
+	r.start("eu/again")
+	r.run(6 * time.Second)
+	r.mustPay(40, inShadow(call))
+	charged := r.now
+	r.start("eu/heir")
+	r.gates[0].stop()
+	r.run(charged + 20500*time.Millisecond - r.now)
+	r.mustSpend(20, grant.Empty, call)
+	r.check()
+}
+
+// One counter would count each call of the shadow that its bucket has room for. No gate may find more left than that would.
+func TestNoFaultLeavesAShadowBucketMoreThanOneCounterWould(t *testing.T) {
+	const burst = 40
+	for seed := *firstHistory; seed < *firstHistory+*histories; seed++ {
+		random, r := rand.New(rand.NewPCG(seed, 7)), newRegion(t, 2)
+		id := r.limit(perKey("acme", 1, 1, burst))
+		var fullAt [3]time.Duration // by subject
+		for range 60 {
+			switch g := r.gates[random.IntN(len(r.gates))]; random.IntN(12) {
+			case 0:
+				g.kill()
+				r.start(fmt.Sprint("eu/gate-", r.starts))
+			case 1:
+				g.paused = false
+				r.restart(fmt.Sprint("eu/gate-", r.starts), g.stop())
+			case 2, 3:
+				g.paused, g.listed = !g.paused, g.paused
+				r.announce()
+			}
+			r.run(time.Duration(random.IntN(6000)) * time.Millisecond)
+			for subject := range uint64(len(fullAt)) {
+				g, owed := r.owner(id), max(fullAt[subject]-r.now, 0)
+				if g == nil || g.paused {
+					break
+				}
+				// A call that is over the shadow at a gate may fit at the one counter, by less than a token.
+				if _, left, _ := g.Look(id, subject, g.clock()); time.Duration(left-1)*time.Second > burst*time.Second-owed {
+					t.Fatalf("history %d: %d are left of a bucket that lacks %v", seed, left, owed)
+				}
+				for range random.IntN(3) / 2 * random.IntN(burst) {
+					if counted := len(g.charge(inShadow(item(id, subject))).Uncounted) == 0; counted && owed <= (burst-1)*time.Second {
+						owed += time.Second
+					}
+				}
+				fullAt[subject] = r.now + owed
+			}
+		}
+		r.check()
+	}
 }

@@ -148,7 +148,7 @@ func (c *Counter) tableOf(s *shard, id limitID, seed uint64) *table {
 }
 
 func (s *shard) remove(t *table) {
-	t.rows.free()
+	t.free()
 	delete(s.tables, t.id)
 	if rest := slices.DeleteFunc(s.tabs[t.id.limit()], func(tab *table) bool { return tab == t }); len(rest) > 0 {
 		s.tabs[t.id.limit()] = rest

@@ -19,6 +19,14 @@ type table struct {
 	// These are for a tab.
 	held       int64  // how much refill must go to earlier debts before its own fall
 	lastCharge moment // none of its charges is later
+	overlaps   *rows  // nil if no subject has one (overlaps.go)
+}
+
+// free gives the table's memory back.
+func (t *table) free() {
+	if t.rows.free(); t.overlaps != nil {
+		t.overlaps.free()
+	}
 }
 
 func (t *table) isTab() bool { return t.id.tab != 0 }

@@ -48,6 +48,8 @@ func (c *Counter) tabFor(s *shard, own *table, terms *grant.SubjectTerms) *table
 // settle adds a tab to another table, and drops it.
 func (c *Counter) settle(s *shard, tab, into *table) {
 	tab.follow(s)
+	tab.applyOverlaps()
+	into.applyOverlaps()
 	if into.rows.highest() == 0 { // as after a crash, when a tab can have millions
 		into.rows, tab.rows = tab.rows, into.rows
 	}
@@ -81,7 +83,7 @@ func (s *shard) owedBefore(tab, own *table, subject uint64) int64 {
 	_, owed := own.rows.find(subject)
 	for _, t := range s.tabs[own.id] {
 		if _, debt := t.rows.find(subject); t != tab {
-			owed = min(owed+debt, mostDebt)
+			owed = min(owed+t.owed(subject, debt), mostDebt)
 		}
 	}
 	return owed

@@ -163,7 +163,8 @@ func isSound(part *nodev1.SubjectShard) bool {
 		isOneKind := list.Seconds == 0 && list.Refill > 0 || list.Seconds > 0 && list.Refill == 0
 		isSoundTab := list.DoubtFrom == 0 || list.Seconds == 0 && !isAstray(list.DoubtFrom) && !isAstray(list.DoubtUntil)
 		isSoundDrop := list.DroppedUntil == 0 || !isAstray(list.DroppedUntil-1)
-		return !(isOneKind && isSoundTab && isSoundDrop) || isAstray(list.At) || len(list.Subjects) != len(list.Debts)
+		hasSoundOverlaps := len(list.Overlaps) == 0 || list.DoubtFrom != 0 && len(list.Overlaps) == len(list.Subjects)
+		return !(isOneKind && isSoundTab && isSoundDrop && hasSoundOverlaps) || isAstray(list.At) || len(list.Subjects) != len(list.Debts)
 	}
 	hasSoundTimes := len(part.Known)%2 == 0 && !slices.ContainsFunc(part.Known, isAstray) && !isAstray(part.Awaited.GetSince())
 	return hasSoundTimes && !slices.ContainsFunc(part.Rows, isMalformed)
@@ -185,21 +186,36 @@ func (c *Counter) takeRows(s *shard, id limitID, list *nodev1.SubjectRows, arriv
 		}
 		at = min(at+c.skew(), arrived) // this gate's clock may be ahead of the sender's, but the rows were sent before they arrived
 	}
-	paid := t.paidBetween(at, t.at)
+	paid, heldThere := t.paidBetween(at, t.at), int64(0)
 	if t.isTab() {
 		held := min(max(list.Held, 0), mostDebt)
-		t.held, paid = max(t.held, held-paid), max(paid-held, 0)
+		heldThere, paid = max(held-paid, 0), max(paid-held, 0)
+		t.held = max(t.held, heldThere)
 		t.lastCharge = max(t.lastCharge, moment(list.DoubtUntil))
 	}
 	t.rows.expect(list.Subjects)
 	for i, subject := range list.Subjects {
 		p, debt := t.rows.find(subject)
-		if theirs := min(min(max(list.Debts[i], 0), mostDebt)-paid, mostDebt); theirs > debt {
+		theirs := min(min(max(list.Debts[i], 0), mostDebt)-paid, mostDebt)
+		if theirs > debt {
 			p, _ = t.rows.makeRoom(p, subject, true)
 			t.rows.set(p, subject, theirs)
+		}
+		hasCeiling := theirs > 0 && (len(list.Overlaps) > 0 || t.overlaps != nil)
+		if hasCeiling {
+			t.takeCeiling(subject, debt, theirs, max(heldThere+theirs-overlapIn(list, i), 0))
+		}
+		if theirs > debt || hasCeiling {
 			s.noteChange(t, subject)
 		}
 	}
+}
+
+func overlapIn(list *nodev1.SubjectRows, i int) int64 {
+	if len(list.Overlaps) == 0 {
+		return 0
+	}
+	return min(max(list.Overlaps[i], 0), mostDebt)
 }
 
 // succeed has the gate know all the turns of one that has stopped, whose rows it has taken. Some of those turns may be yet to come.

@@ -10,4 +10,4 @@
 
 **The test.** `TestWhatAShadowBucketCountsInDoubtIsAddedToWhatComesLater` failed first.
 
-**The cost.** The two debts together can be above the burst, and all of that must refill.
+**The cost.** The two debts together can be above the burst, and all of that must refill. That no longer holds of [a debt that is only feared](tj7-a-shadow-owes-two-bursts.md).

@@ -285,7 +285,9 @@ type SubjectRows struct {
 	// How much of the refill must go to earlier debts before those charges fall.
 	Held int64 `protobuf:"varint,12,opt,name=held,proto3" json:"held,omitempty"`
 	// Set if rows from before this time were dropped for lack of memory. Since format 10.
-	DroppedUntil  int64 `protobuf:"varint,13,opt,name=dropped_until,json=droppedUntil,proto3" json:"dropped_until,omitempty"`
+	DroppedUntil int64 `protobuf:"varint,13,opt,name=dropped_until,json=droppedUntil,proto3" json:"dropped_until,omitempty"`
+	// Empty, or one for each of those charges: how much of it and of held cannot both be owed. Since format 10.
+	Overlaps      []int64 `protobuf:"varint,14,rep,packed,name=overlaps,proto3" json:"overlaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -411,6 +413,13 @@ func (x *SubjectRows) GetDroppedUntil() int64 {
 	return 0
 }
 
+func (x *SubjectRows) GetOverlaps() []int64 {
+	if x != nil {
+		return x.Overlaps
+	}
+	return nil
+}
+
 var File_tollgate_node_v1_subject_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_subject_proto_rawDesc = "" +
@@ -433,7 +442,7 @@ const file_tollgate_node_v1_subject_proto_rawDesc = "" +
 	"\x05gates\x18\x01 \x01(\rR\x05gates\x12#\n" +
 	"\rcounted_until\x18\x02 \x01(\x03R\fcountedUntil\x12\x14\n" +
 	"\x05since\x18\x03 \x01(\x03R\x05since\x12\x14\n" +
-	"\x05heard\x18\x04 \x03(\x06R\x05heard\"\xdc\x02\n" +
+	"\x05heard\x18\x04 \x03(\x06R\x05heard\"\xf8\x02\n" +
 	"\vSubjectRows\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x18\n" +
 	"\acreated\x18\x02 \x01(\x04R\acreated\x12\x18\n" +
@@ -450,7 +459,8 @@ const file_tollgate_node_v1_subject_proto_rawDesc = "" +
 	"\vdoubt_until\x18\v \x01(\x03R\n" +
 	"doubtUntil\x12\x12\n" +
 	"\x04held\x18\f \x01(\x03R\x04held\x12#\n" +
-	"\rdropped_until\x18\r \x01(\x03R\fdroppedUntilB:Z8github.com/tollgate/tollgate/api/tollgate/node/v1;nodev1b\x06proto3"
+	"\rdropped_until\x18\r \x01(\x03R\fdroppedUntil\x12\x1a\n" +
+	"\boverlaps\x18\x0e \x03(\x03R\boverlapsB:Z8github.com/tollgate/tollgate/api/tollgate/node/v1;nodev1b\x06proto3"
 
 var (
 	file_tollgate_node_v1_subject_proto_rawDescOnce sync.Once
