@@ -1,12 +1,16 @@
 # `limit_reached` is said with nothing spent, after a smaller loss
 
-**Open.** The broker's adversary found it, in history 7750161. That now passes, but 4 of 12,000 fresh histories show the like. No fix has been tried.
+**Fixed in format 10, where the window never had the higher limit.** The rest is [a lowering after a death](lowered-after-a-death.md).
 
-**How it shows.** Gates and keepers die amid quick edits, near a window's edge. A gate later says `limit_reached` with 0 of 100 units spent, where the judge accepts a loss of only 62.
+**Found by** the broker's adversary, in history 7750161, and then in 4 of 12,000 fresh histories.
 
-**Cause.** In the three that we read, a region loses power, and its [loss is counted under a higher limit](lowered-after-a-death.md). Where it had not settled the lowering, it may truly have spent that much, so no fix keeps the bound.
-But in history 8900738 the window never had the higher limit. The region had left a lowering of the month before unsettled, and the tenant left its plan 4 s before the edge. An account has one ceiling for both of its windows in use (`rememberCeiling`), so by our reading the new month took over the old one's.
+**How it showed.** Gates and keepers die amid quick edits, near a window's edge. A gate later says `limit_reached` with 0 of 100 units spent, where the judge accepts a loss of only 62.
 
-**Suggested fix, untried.** Keep a ceiling for each of the two windows.
+**Cause.** In the three that we read, a region loses power, and its loss is counted under a higher limit. Where it had not settled the lowering, it may truly have spent that much, so no fix keeps the bound.
+But in history 8900738 the window never had the higher limit. The region had left a lowering of the month before unsettled, and the tenant left its plan 4 s before the edge. An account had one ceiling for both of its windows in use, so the new month took over the old one's.
 
-**Test.** `TestAnUnspentWindowIsNotReachedAfterASmallerLoss`, in `internal/quota/broker`, plays that history, and is expected to fail.
+**Fix.** A lowering within 5 s of an edge records the later window's ceiling apart, if that is lower (`noteLowering`).
+
+**Tests.** `TestAnUnspentWindowIsNotReachedAfterASmallerLoss`, in `internal/quota/broker`, plays that history, and failed first. `TestAWindowHasTheCeilingOfItsOwnLimits`, in `internal/quota/long`, has the cases on each side of an edge.
+
+**Cost.** Three more numbers in the row of such a lowering.

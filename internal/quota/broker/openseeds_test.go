@@ -31,9 +31,6 @@ func TestALossAmidQuickEditsTakesNoMoreThanWasLost(t *testing.T) {
 }
 
 func TestAnUnspentWindowIsNotReachedAfterASmallerLoss(t *testing.T) {
-	if knownbug.MayShow(t, "reached-with-nothing-spent", `limit_reached, with 0 of \d+ units spent and [1-9]\d* lost`) {
-		return
-	}
 	playMoves(t, 8900738, func(string) {}, true)
 }
 

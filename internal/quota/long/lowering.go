@@ -42,8 +42,18 @@ func (l *Writer) noteJoining(a *Account) {
 func ceilingOf(row *nodev1.LongTermsRow, w account.Window) int64 {
 	if account.Time(row.GetLowered()) < w.Start.Add(-BrokerLead) {
 		return 0
+	} else if later := laterCeilingOf(row, w); later != nil {
+		return later.Ceiling
 	}
 	return row.GetCeiling()
+}
+
+// laterCeilingOf returns nil unless a row keeps a window's ceiling apart from that of the window before.
+func laterCeilingOf(row *nodev1.LongTermsRow, w account.Window) *nodev1.LaterCeiling {
+	if later := row.GetLater(); account.Time(later.GetStart()) == w.Start {
+		return later
+	}
+	return nil
 }
 
 // oldestWindow returns the earlier of the account's windows that are in use. Its ceiling holds for the later one too.
@@ -54,9 +64,7 @@ func (l *Writer) rememberCeiling(a *Account, next *account.Account) {
 	ceiling := l.ceiling(a, l.oldestWindow(a))
 	l.rememberRaise(a, next, ceiling)
 	if next.Limit < a.Limit || next.Slot != a.Slot && next.Limit < ceiling {
-		l.editTerms(a, func(t *nodev1.LongTermsRow) {
-			l.noteLowering(t, ceiling, l.highestInUse(a, a.terms, l.slotLowering(a)))
-		})
+		l.editTerms(a, func(t *nodev1.LongTermsRow) { l.noteLowering(t, a, a.terms, l.slotLowering(a)) })
 	}
 }
 
@@ -86,7 +94,7 @@ func (l *Writer) RememberSlots(slots account.Slots) (raises account.Slots) {
 		}
 		switch {
 		case lowered:
-			l.noteLowering(row, ceiling, l.highestInUse(a, old))
+			l.noteLowering(row, a, old)
 		case missed:
 			row.Raises = l.neededOf(l.withRaise(row.Raises, ceiling))
 		case capped:
@@ -104,10 +112,23 @@ func (l *Writer) putSlot(row *nodev1.LongTermsRow) {
 	l.dirty[Key{SlotRow, uint64(row.Slot)}] = true
 }
 
-// noteLowering records in a row that this entry has lowered its limit.
-func (l *Writer) noteLowering(row *nodev1.LongTermsRow, ceiling, from int64) {
-	row.Lowered, row.Ceiling = int64(l.Time), ceiling
+// noteLowering records in a row that this entry has lowered an account's limit. earlier has the rows of the lowerings before.
+func (l *Writer) noteLowering(row *nodev1.LongTermsRow, a *Account, earlier ...*nodev1.LongTermsRow) {
+	limitsOf := func(w account.Window) (ceiling, inUse int64) {
+		ceiling = a.Limit
+		for _, row := range earlier {
+			ceiling = max(ceiling, ceilingOf(row, w))
+		}
+		return ceiling, l.highestInUse(a, w, earlier)
+	}
+	oldest := l.oldestWindow(a)
+	ceiling, inUse := limitsOf(oldest)
+	laterCeiling, laterInUse := limitsOf(a.Period.At(oldest.End))
+	row.Lowered, row.Ceiling, row.Later = int64(l.Time), ceiling, nil
 	if !l.Deal.InFormat8() {
-		row.LoweredIn, row.LoweredFrom = l.index, from
+		row.LoweredIn, row.LoweredFrom = l.index, inUse
+	}
+	if isNearEdge := l.Time >= oldest.End.Add(-BrokerLead); isNearEdge && laterCeiling < ceiling && !l.Deal.BeforeFormat10() {
+		row.Later = &nodev1.LaterCeiling{Start: int64(oldest.End), Ceiling: laterCeiling, LoweredFrom: laterInUse}
 	}
 }

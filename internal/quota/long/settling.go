@@ -29,7 +29,7 @@ func (l *Record) unsettledLimit(row *nodev1.LongTermsRow, w account.Window, regi
 	if ceilingOf(row, w) == 0 || loweredIn(row) <= l.regions[region].GetSettled() {
 		return 0
 	}
-	return cmp.Or(row.LoweredFrom, row.Ceiling)
+	return cmp.Or(laterCeilingOf(row, w).GetLoweredFrom(), row.LoweredFrom, row.Ceiling)
 }
 
 // ceilingIn is ceiling, for one region.
@@ -37,13 +37,13 @@ func (l *Record) ceilingIn(a *Account, w account.Window, region int) int64 {
 	return max(a.Limit, l.unsettledLimit(a.terms, w, region), l.unsettledLimit(l.slotLowering(a), w, region))
 }
 
-// highestInUse returns an account's limit, or the highest that any region's gates may still go by because of some rows.
-func (l *Record) highestInUse(a *Account, rows ...*nodev1.LongTermsRow) int64 {
+// highestInUse returns an account's limit, or the highest that any region's gates may still go by in a window because of some rows.
+func (l *Record) highestInUse(a *Account, w account.Window, rows []*nodev1.LongTermsRow) int64 {
 	limit := a.Limit
 	for region, r := range l.regions {
 		for _, row := range rows {
 			if len(r.GetSpenders()) > 0 {
-				limit = max(limit, l.unsettledLimit(row, l.oldestWindow(a), region))
+				limit = max(limit, l.unsettledLimit(row, w, region))
 			}
 		}
 	}

@@ -995,7 +995,9 @@ type LongTermsRow struct {
 	// The reopening of the account's other window in use, if that came before the one of `reopened_end`. Since format 10.
 	OtherReopening *ReopenedWindow `protobuf:"bytes,408,opt,name=other_reopening,json=otherReopening,proto3" json:"other_reopening,omitempty"`
 	// The entry in which the account began to follow a slot that had been lowered in the same window. Since format 10.
-	JoinedIn      uint64 `protobuf:"varint,409,opt,name=joined_in,json=joinedIn,proto3" json:"joined_in,omitempty"`
+	JoinedIn uint64 `protobuf:"varint,409,opt,name=joined_in,json=joinedIn,proto3" json:"joined_in,omitempty"`
+	// Set if the lowering came near an edge, and the later window never had the limits of the earlier. Since format 10.
+	Later         *LaterCeiling `protobuf:"bytes,410,opt,name=later,proto3" json:"later,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1261,6 +1263,74 @@ func (x *LongTermsRow) GetJoinedIn() uint64 {
 	return 0
 }
 
+func (x *LongTermsRow) GetLater() *LaterCeiling {
+	if x != nil {
+		return x.Later
+	}
+	return nil
+}
+
+// LaterCeiling takes the place of two fields of LongTermsRow, in the window that begins at `start`.
+type LaterCeiling struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         int64                  `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
+	Ceiling       int64                  `protobuf:"varint,2,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
+	LoweredFrom   int64                  `protobuf:"varint,3,opt,name=lowered_from,json=loweredFrom,proto3" json:"lowered_from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LaterCeiling) Reset() {
+	*x = LaterCeiling{}
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LaterCeiling) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LaterCeiling) ProtoMessage() {}
+
+func (x *LaterCeiling) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LaterCeiling.ProtoReflect.Descriptor instead.
+func (*LaterCeiling) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *LaterCeiling) GetStart() int64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *LaterCeiling) GetCeiling() int64 {
+	if x != nil {
+		return x.Ceiling
+	}
+	return 0
+}
+
+func (x *LaterCeiling) GetLoweredFrom() int64 {
+	if x != nil {
+		return x.LoweredFrom
+	}
+	return 0
+}
+
 // ReopenedWindow has the fields of LongTermsRow whose names begin with `reopened`.
 type ReopenedWindow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1274,7 +1344,7 @@ type ReopenedWindow struct {
 
 func (x *ReopenedWindow) Reset() {
 	*x = ReopenedWindow{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[11]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1286,7 +1356,7 @@ func (x *ReopenedWindow) String() string {
 func (*ReopenedWindow) ProtoMessage() {}
 
 func (x *ReopenedWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[11]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1299,7 +1369,7 @@ func (x *ReopenedWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReopenedWindow.ProtoReflect.Descriptor instead.
 func (*ReopenedWindow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{11}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReopenedWindow) GetEnd() int64 {
@@ -1341,7 +1411,7 @@ type Raise struct {
 
 func (x *Raise) Reset() {
 	*x = Raise{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[12]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1353,7 +1423,7 @@ func (x *Raise) String() string {
 func (*Raise) ProtoMessage() {}
 
 func (x *Raise) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[12]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1366,7 +1436,7 @@ func (x *Raise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Raise.ProtoReflect.Descriptor instead.
 func (*Raise) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{12}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Raise) GetTime() int64 {
@@ -1418,7 +1488,7 @@ type ShareRow struct {
 
 func (x *ShareRow) Reset() {
 	*x = ShareRow{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[13]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1430,7 +1500,7 @@ func (x *ShareRow) String() string {
 func (*ShareRow) ProtoMessage() {}
 
 func (x *ShareRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[13]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1443,7 +1513,7 @@ func (x *ShareRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareRow.ProtoReflect.Descriptor instead.
 func (*ShareRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{13}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ShareRow) GetAccount() uint32 {
@@ -1619,7 +1689,7 @@ type Doubt struct {
 
 func (x *Doubt) Reset() {
 	*x = Doubt{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[14]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1631,7 +1701,7 @@ func (x *Doubt) String() string {
 func (*Doubt) ProtoMessage() {}
 
 func (x *Doubt) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[14]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1644,7 +1714,7 @@ func (x *Doubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
 func (*Doubt) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{14}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Doubt) GetMark() int64 {
@@ -1705,7 +1775,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[15]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +1787,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[15]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +1800,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{15}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Grant) GetUnits() int64 {
@@ -1792,7 +1862,7 @@ type BrokerCommand struct {
 
 func (x *BrokerCommand) Reset() {
 	*x = BrokerCommand{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[16]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1804,7 +1874,7 @@ func (x *BrokerCommand) String() string {
 func (*BrokerCommand) ProtoMessage() {}
 
 func (x *BrokerCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[16]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1817,7 +1887,7 @@ func (x *BrokerCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BrokerCommand.ProtoReflect.Descriptor instead.
 func (*BrokerCommand) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{16}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *BrokerCommand) GetSender() uint64 {
@@ -1941,7 +2011,7 @@ type ShareChange struct {
 
 func (x *ShareChange) Reset() {
 	*x = ShareChange{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[17]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1953,7 +2023,7 @@ func (x *ShareChange) String() string {
 func (*ShareChange) ProtoMessage() {}
 
 func (x *ShareChange) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[17]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1966,7 +2036,7 @@ func (x *ShareChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareChange.ProtoReflect.Descriptor instead.
 func (*ShareChange) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{17}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ShareChange) GetAccount() uint32 {
@@ -2072,7 +2142,7 @@ type Closing struct {
 
 func (x *Closing) Reset() {
 	*x = Closing{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[18]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2084,7 +2154,7 @@ func (x *Closing) String() string {
 func (*Closing) ProtoMessage() {}
 
 func (x *Closing) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[18]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2097,7 +2167,7 @@ func (x *Closing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closing.ProtoReflect.Descriptor instead.
 func (*Closing) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{18}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Closing) GetSpenders() []uint32 {
@@ -2166,7 +2236,7 @@ type FinalUse struct {
 
 func (x *FinalUse) Reset() {
 	*x = FinalUse{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[19]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2178,7 +2248,7 @@ func (x *FinalUse) String() string {
 func (*FinalUse) ProtoMessage() {}
 
 func (x *FinalUse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[19]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2191,7 +2261,7 @@ func (x *FinalUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalUse.ProtoReflect.Descriptor instead.
 func (*FinalUse) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{19}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FinalUse) GetAccount() uint32 {
@@ -2277,7 +2347,7 @@ type BrokerVote struct {
 
 func (x *BrokerVote) Reset() {
 	*x = BrokerVote{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[20]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2289,7 +2359,7 @@ func (x *BrokerVote) String() string {
 func (*BrokerVote) ProtoMessage() {}
 
 func (x *BrokerVote) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[20]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2302,7 +2372,7 @@ func (x *BrokerVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BrokerVote.ProtoReflect.Descriptor instead.
 func (*BrokerVote) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{20}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BrokerVote) GetVoter() uint64 {
@@ -2356,7 +2426,7 @@ type MarkRequest struct {
 
 func (x *MarkRequest) Reset() {
 	*x = MarkRequest{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[21]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2368,7 +2438,7 @@ func (x *MarkRequest) String() string {
 func (*MarkRequest) ProtoMessage() {}
 
 func (x *MarkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[21]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2381,7 +2451,7 @@ func (x *MarkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkRequest.ProtoReflect.Descriptor instead.
 func (*MarkRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{21}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MarkRequest) GetEpoch() uint64 {
@@ -2491,7 +2561,7 @@ type HandOvers struct {
 
 func (x *HandOvers) Reset() {
 	*x = HandOvers{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[22]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2503,7 +2573,7 @@ func (x *HandOvers) String() string {
 func (*HandOvers) ProtoMessage() {}
 
 func (x *HandOvers) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[22]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2516,7 +2586,7 @@ func (x *HandOvers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOvers.ProtoReflect.Descriptor instead.
 func (*HandOvers) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{22}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *HandOvers) GetRequests() []*MarkRequest {
@@ -2578,7 +2648,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[23]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2590,7 +2660,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[23]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2603,7 +2673,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{23}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Mark) GetAccount() uint32 {
@@ -2693,7 +2763,7 @@ type MarkReply struct {
 
 func (x *MarkReply) Reset() {
 	*x = MarkReply{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[24]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2705,7 +2775,7 @@ func (x *MarkReply) String() string {
 func (*MarkReply) ProtoMessage() {}
 
 func (x *MarkReply) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[24]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2718,7 +2788,7 @@ func (x *MarkReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkReply.ProtoReflect.Descriptor instead.
 func (*MarkReply) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{24}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MarkReply) GetTenure() uint64 {
@@ -2772,7 +2842,7 @@ type MarkGrant struct {
 
 func (x *MarkGrant) Reset() {
 	*x = MarkGrant{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[25]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2784,7 +2854,7 @@ func (x *MarkGrant) String() string {
 func (*MarkGrant) ProtoMessage() {}
 
 func (x *MarkGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[25]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2797,7 +2867,7 @@ func (x *MarkGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkGrant.ProtoReflect.Descriptor instead.
 func (*MarkGrant) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{25}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *MarkGrant) GetUnits() int64 {
@@ -2855,7 +2925,7 @@ type UnlistedUse struct {
 
 func (x *UnlistedUse) Reset() {
 	*x = UnlistedUse{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[26]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2867,7 +2937,7 @@ func (x *UnlistedUse) String() string {
 func (*UnlistedUse) ProtoMessage() {}
 
 func (x *UnlistedUse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[26]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2880,7 +2950,7 @@ func (x *UnlistedUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnlistedUse.ProtoReflect.Descriptor instead.
 func (*UnlistedUse) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{26}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *UnlistedUse) GetSender() string {
@@ -2950,7 +3020,7 @@ type UnlistedRow struct {
 
 func (x *UnlistedRow) Reset() {
 	*x = UnlistedRow{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[27]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2962,7 +3032,7 @@ func (x *UnlistedRow) String() string {
 func (*UnlistedRow) ProtoMessage() {}
 
 func (x *UnlistedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[27]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2975,7 +3045,7 @@ func (x *UnlistedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnlistedRow.ProtoReflect.Descriptor instead.
 func (*UnlistedRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{27}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *UnlistedRow) GetIncarnation() uint64 {
@@ -3104,7 +3174,7 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\brecorded\x18\x05 \x01(\rR\brecorded\x12\x14\n" +
 	"\x05voted\x18\x06 \x01(\x03R\x05voted\x12\x18\n" +
 	"\adoubted\x18_ \x01(\x04R\adoubted\x122\n" +
-	"\awitness\x18` \x01(\v2\x18.tollgate.node.v1.TenureR\awitness\"\xc7\b\n" +
+	"\awitness\x18` \x01(\v2\x18.tollgate.node.v1.TenureR\awitness\"\xfe\b\n" +
 	"\fLongTermsRow\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12\x18\n" +
@@ -3146,7 +3216,12 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\x0ewritten_off_in\x18\x96\x03 \x01(\x04R\fwrittenOffIn\x12(\n" +
 	"\x0frestarted_under\x18\x97\x03 \x01(\x03R\x0erestartedUnder\x12J\n" +
 	"\x0fother_reopening\x18\x98\x03 \x01(\v2 .tollgate.node.v1.ReopenedWindowR\x0eotherReopening\x12\x1c\n" +
-	"\tjoined_in\x18\x99\x03 \x01(\x04R\bjoinedIn\"b\n" +
+	"\tjoined_in\x18\x99\x03 \x01(\x04R\bjoinedIn\x125\n" +
+	"\x05later\x18\x9a\x03 \x01(\v2\x1e.tollgate.node.v1.LaterCeilingR\x05later\"a\n" +
+	"\fLaterCeiling\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x18\n" +
+	"\aceiling\x18\x02 \x01(\x03R\aceiling\x12!\n" +
+	"\flowered_from\x18\x03 \x01(\x03R\vloweredFrom\"b\n" +
 	"\x0eReopenedWindow\x12\x10\n" +
 	"\x03end\x18\x01 \x01(\x03R\x03end\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
@@ -3330,7 +3405,7 @@ func file_tollgate_node_v1_long_proto_rawDescGZIP() []byte {
 }
 
 var file_tollgate_node_v1_long_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tollgate_node_v1_long_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_tollgate_node_v1_long_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_tollgate_node_v1_long_proto_goTypes = []any{
 	(Shortage)(0),          // 0: tollgate.node.v1.Shortage
 	(*LongUpdate)(nil),     // 1: tollgate.node.v1.LongUpdate
@@ -3344,29 +3419,30 @@ var file_tollgate_node_v1_long_proto_goTypes = []any{
 	(*Broker)(nil),         // 9: tollgate.node.v1.Broker
 	(*SpenderRow)(nil),     // 10: tollgate.node.v1.SpenderRow
 	(*LongTermsRow)(nil),   // 11: tollgate.node.v1.LongTermsRow
-	(*ReopenedWindow)(nil), // 12: tollgate.node.v1.ReopenedWindow
-	(*Raise)(nil),          // 13: tollgate.node.v1.Raise
-	(*ShareRow)(nil),       // 14: tollgate.node.v1.ShareRow
-	(*Doubt)(nil),          // 15: tollgate.node.v1.Doubt
-	(*Grant)(nil),          // 16: tollgate.node.v1.Grant
-	(*BrokerCommand)(nil),  // 17: tollgate.node.v1.BrokerCommand
-	(*ShareChange)(nil),    // 18: tollgate.node.v1.ShareChange
-	(*Closing)(nil),        // 19: tollgate.node.v1.Closing
-	(*FinalUse)(nil),       // 20: tollgate.node.v1.FinalUse
-	(*BrokerVote)(nil),     // 21: tollgate.node.v1.BrokerVote
-	(*MarkRequest)(nil),    // 22: tollgate.node.v1.MarkRequest
-	(*HandOvers)(nil),      // 23: tollgate.node.v1.HandOvers
-	(*Mark)(nil),           // 24: tollgate.node.v1.Mark
-	(*MarkReply)(nil),      // 25: tollgate.node.v1.MarkReply
-	(*MarkGrant)(nil),      // 26: tollgate.node.v1.MarkGrant
-	(*UnlistedUse)(nil),    // 27: tollgate.node.v1.UnlistedUse
-	(*UnlistedRow)(nil),    // 28: tollgate.node.v1.UnlistedRow
+	(*LaterCeiling)(nil),   // 12: tollgate.node.v1.LaterCeiling
+	(*ReopenedWindow)(nil), // 13: tollgate.node.v1.ReopenedWindow
+	(*Raise)(nil),          // 14: tollgate.node.v1.Raise
+	(*ShareRow)(nil),       // 15: tollgate.node.v1.ShareRow
+	(*Doubt)(nil),          // 16: tollgate.node.v1.Doubt
+	(*Grant)(nil),          // 17: tollgate.node.v1.Grant
+	(*BrokerCommand)(nil),  // 18: tollgate.node.v1.BrokerCommand
+	(*ShareChange)(nil),    // 19: tollgate.node.v1.ShareChange
+	(*Closing)(nil),        // 20: tollgate.node.v1.Closing
+	(*FinalUse)(nil),       // 21: tollgate.node.v1.FinalUse
+	(*BrokerVote)(nil),     // 22: tollgate.node.v1.BrokerVote
+	(*MarkRequest)(nil),    // 23: tollgate.node.v1.MarkRequest
+	(*HandOvers)(nil),      // 24: tollgate.node.v1.HandOvers
+	(*Mark)(nil),           // 25: tollgate.node.v1.Mark
+	(*MarkReply)(nil),      // 26: tollgate.node.v1.MarkReply
+	(*MarkGrant)(nil),      // 27: tollgate.node.v1.MarkGrant
+	(*UnlistedUse)(nil),    // 28: tollgate.node.v1.UnlistedUse
+	(*UnlistedRow)(nil),    // 29: tollgate.node.v1.UnlistedRow
 }
 var file_tollgate_node_v1_long_proto_depIdxs = []int32{
 	5,  // 0: tollgate.node.v1.LongUpdate.regions:type_name -> tollgate.node.v1.RegionRow
 	11, // 1: tollgate.node.v1.LongUpdate.terms:type_name -> tollgate.node.v1.LongTermsRow
-	14, // 2: tollgate.node.v1.LongUpdate.shares:type_name -> tollgate.node.v1.ShareRow
-	28, // 3: tollgate.node.v1.LongUpdate.unlisted:type_name -> tollgate.node.v1.UnlistedRow
+	15, // 2: tollgate.node.v1.LongUpdate.shares:type_name -> tollgate.node.v1.ShareRow
+	29, // 3: tollgate.node.v1.LongUpdate.unlisted:type_name -> tollgate.node.v1.UnlistedRow
 	3,  // 4: tollgate.node.v1.LongUpdate.weighings:type_name -> tollgate.node.v1.Weighings
 	2,  // 5: tollgate.node.v1.LongUpdate.arrears:type_name -> tollgate.node.v1.ArrearsRow
 	4,  // 6: tollgate.node.v1.Weighings.changes:type_name -> tollgate.node.v1.Weighing
@@ -3376,31 +3452,32 @@ var file_tollgate_node_v1_long_proto_depIdxs = []int32{
 	6,  // 10: tollgate.node.v1.RegionRow.absentees:type_name -> tollgate.node.v1.AbsenteeRow
 	9,  // 11: tollgate.node.v1.Tenure.broker:type_name -> tollgate.node.v1.Broker
 	8,  // 12: tollgate.node.v1.SpenderRow.witness:type_name -> tollgate.node.v1.Tenure
-	13, // 13: tollgate.node.v1.LongTermsRow.raises:type_name -> tollgate.node.v1.Raise
-	12, // 14: tollgate.node.v1.LongTermsRow.other_reopening:type_name -> tollgate.node.v1.ReopenedWindow
-	15, // 15: tollgate.node.v1.ShareRow.doubt:type_name -> tollgate.node.v1.Doubt
-	16, // 16: tollgate.node.v1.ShareRow.grant:type_name -> tollgate.node.v1.Grant
-	7,  // 17: tollgate.node.v1.ShareRow.holdings:type_name -> tollgate.node.v1.Holding
-	18, // 18: tollgate.node.v1.BrokerCommand.changes:type_name -> tollgate.node.v1.ShareChange
-	19, // 19: tollgate.node.v1.BrokerCommand.closing:type_name -> tollgate.node.v1.Closing
-	9,  // 20: tollgate.node.v1.BrokerCommand.successor:type_name -> tollgate.node.v1.Broker
-	8,  // 21: tollgate.node.v1.BrokerCommand.earlier:type_name -> tollgate.node.v1.Tenure
-	27, // 22: tollgate.node.v1.BrokerCommand.unlisted:type_name -> tollgate.node.v1.UnlistedUse
-	15, // 23: tollgate.node.v1.ShareChange.doubt:type_name -> tollgate.node.v1.Doubt
-	20, // 24: tollgate.node.v1.Closing.uses:type_name -> tollgate.node.v1.FinalUse
-	7,  // 25: tollgate.node.v1.FinalUse.holdings:type_name -> tollgate.node.v1.Holding
-	9,  // 26: tollgate.node.v1.BrokerVote.nominee:type_name -> tollgate.node.v1.Broker
-	24, // 27: tollgate.node.v1.MarkRequest.marks:type_name -> tollgate.node.v1.Mark
-	22, // 28: tollgate.node.v1.HandOvers.requests:type_name -> tollgate.node.v1.MarkRequest
-	26, // 29: tollgate.node.v1.MarkReply.grants:type_name -> tollgate.node.v1.MarkGrant
-	24, // 30: tollgate.node.v1.MarkReply.recalls:type_name -> tollgate.node.v1.Mark
-	0,  // 31: tollgate.node.v1.MarkGrant.shortage:type_name -> tollgate.node.v1.Shortage
-	24, // 32: tollgate.node.v1.UnlistedUse.marks:type_name -> tollgate.node.v1.Mark
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	14, // 13: tollgate.node.v1.LongTermsRow.raises:type_name -> tollgate.node.v1.Raise
+	13, // 14: tollgate.node.v1.LongTermsRow.other_reopening:type_name -> tollgate.node.v1.ReopenedWindow
+	12, // 15: tollgate.node.v1.LongTermsRow.later:type_name -> tollgate.node.v1.LaterCeiling
+	16, // 16: tollgate.node.v1.ShareRow.doubt:type_name -> tollgate.node.v1.Doubt
+	17, // 17: tollgate.node.v1.ShareRow.grant:type_name -> tollgate.node.v1.Grant
+	7,  // 18: tollgate.node.v1.ShareRow.holdings:type_name -> tollgate.node.v1.Holding
+	19, // 19: tollgate.node.v1.BrokerCommand.changes:type_name -> tollgate.node.v1.ShareChange
+	20, // 20: tollgate.node.v1.BrokerCommand.closing:type_name -> tollgate.node.v1.Closing
+	9,  // 21: tollgate.node.v1.BrokerCommand.successor:type_name -> tollgate.node.v1.Broker
+	8,  // 22: tollgate.node.v1.BrokerCommand.earlier:type_name -> tollgate.node.v1.Tenure
+	28, // 23: tollgate.node.v1.BrokerCommand.unlisted:type_name -> tollgate.node.v1.UnlistedUse
+	16, // 24: tollgate.node.v1.ShareChange.doubt:type_name -> tollgate.node.v1.Doubt
+	21, // 25: tollgate.node.v1.Closing.uses:type_name -> tollgate.node.v1.FinalUse
+	7,  // 26: tollgate.node.v1.FinalUse.holdings:type_name -> tollgate.node.v1.Holding
+	9,  // 27: tollgate.node.v1.BrokerVote.nominee:type_name -> tollgate.node.v1.Broker
+	25, // 28: tollgate.node.v1.MarkRequest.marks:type_name -> tollgate.node.v1.Mark
+	23, // 29: tollgate.node.v1.HandOvers.requests:type_name -> tollgate.node.v1.MarkRequest
+	27, // 30: tollgate.node.v1.MarkReply.grants:type_name -> tollgate.node.v1.MarkGrant
+	25, // 31: tollgate.node.v1.MarkReply.recalls:type_name -> tollgate.node.v1.Mark
+	0,  // 32: tollgate.node.v1.MarkGrant.shortage:type_name -> tollgate.node.v1.Shortage
+	25, // 33: tollgate.node.v1.UnlistedUse.marks:type_name -> tollgate.node.v1.Mark
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_long_proto_init() }
@@ -3408,14 +3485,14 @@ func file_tollgate_node_v1_long_proto_init() {
 	if File_tollgate_node_v1_long_proto != nil {
 		return
 	}
-	file_tollgate_node_v1_long_proto_msgTypes[17].OneofWrappers = []any{}
+	file_tollgate_node_v1_long_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_node_v1_long_proto_rawDesc), len(file_tollgate_node_v1_long_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
