@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tollgate/tollgate/lab/knownbug"
 	"github.com/tollgate/tollgate/lab/port"
 )
 
@@ -41,6 +42,19 @@ func TestTheChartOnAControlPlane(t *testing.T) {
 			c.want(gates, "{.spec.replicas}", "9")
 		})
 	}
+
+	t.Run("applying a template keeps the gates that run", func(t *testing.T) {
+		if knownbug.Shows(t, "chart-dropped-values", "spec.replicas") {
+			return
+		}
+		c := c.namespace(t, "templates")
+		for _, values := range []string{"gate: {replicas: 6}", "gate: {autoscaling: {enabled: true}}"} {
+			objects, err := c.command(helm, "template", "tollgate", "helm/tollgate", "--values", write(t, "values.yaml", values))
+			must(t, err)
+			c.kubectl("apply", "--filename", write(t, "objects.yaml", objects))
+			c.want(gates, "{.spec.replicas}", "6")
+		}
+	})
 
 	t.Run("gates that have no spare volume are upgraded and can be given one", func(t *testing.T) {
 		const claims, volumes = "{.spec.volumeClaimTemplates[*].metadata.name}", `{.spec.volumes[?(@.name=="tollgate-spare")].persistentVolumeClaim.claimName}`

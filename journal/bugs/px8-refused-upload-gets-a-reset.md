@@ -10,4 +10,7 @@ Fixed at the gate's proxy and behind Traefik. Open behind Caddy.
 
 **Fix.** After a refusal, the gate's or the API's, the gate closes its sending half and drops what comes for up to 10 s. Traefik's plugin sends a gate's refusal, and then does the same.
 
+**What failed.** Caddy has no handler that drops a body. Reading `{http.request.body}` before passing on a 429 did get the refusal to callers that had sent 20 MB, in 2.6 and 2.11.
+But it holds all of the body in memory, and a caller that read before it sent got no answer, so we left it out.
+
 **Test.** `TestARefusedUploadGetsItsRefusal`, and `TestARefusedUploadGetsItsRefusalBehindAProxy`, which is expected to fail at Caddy.

@@ -42,3 +42,6 @@ So a gate that is not ready declines new calls, and disconnects once it owes no 
 
 **A wrong guess.** We expected a call to fail at once when no server is left. HAProxy 2.6.12 instead dials in a loop until that call's 3 s have passed, and we saw it take a whole core meanwhile.
 Only calls that came before the health check failed do that. For the same reason the backend does not use `leastconn`, to which a dead gate looks best.
+
+`maxconnrate 100` does not help: 32 calls of 1,000 still waited, against 40. With `maxerrrate 1`, up to 2 waited in six runs of seven, and 27 in the other.
+We left that out, since it is no cure, and one error would send every call to the costlier script for a second.
