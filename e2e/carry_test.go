@@ -81,10 +81,12 @@ func TestProxiesKeepTheAPIsOwnRateLimit(t *testing.T) {
 			rw.Header().Set("RateLimit-Policy", `"exports";q=1`)
 		})
 		for _, c := range []call{as("key"), as("key").with("Expect", "100-continue")} {
-			a := send("POST", "http://"+p.address, c, strings.Repeat("x", 200_000))
-			both := fmt.Sprint(a.Values("RateLimit"), a.Values("RateLimit-Policy"))
-			if strings.Count(both, `"api"`) != 2 || strings.Count(both, `"exports"`) != 2 {
-				w.Errorf("with %v, the client got %v with %v", c, a, a.Header)
+			for _, size := range []int{0, 2, 200_000, 1_000_000} {
+				a := send("POST", "http://"+p.address, c, strings.Repeat("x", size))
+				both := fmt.Sprint(a.Values("RateLimit"), a.Values("RateLimit-Policy"))
+				if strings.Count(both, `"api"`) != 2 || strings.Count(both, `"exports"`) != 2 {
+					w.Errorf("with %v and %d bytes, the client got %v with %v", c, size, a, a.Header)
+				}
 			}
 		}
 	})

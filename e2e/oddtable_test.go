@@ -35,12 +35,14 @@ var oddCalls = []oddCall{
 	{name: "an interim answer comes with the final one", check: front.earlyHints, notAt: middlewares + "|^nginx$"}, // 1.22 knows no 103
 	{name: "the API breaks its answer off", check: func(f front) { f.brokenAnswer("1.1", "^caddy$", newerCaddy) }, notAt: "express"},
 	{name: "the API breaks its answer off in HTTP 1.0", check: func(f front) { f.brokenAnswer("1.0", othersCode, newerHTTP) }, notAt: middlewares},
+	{name: "the API accepts an upload and then reads it", check: func(f front) { f.acceptedUpload("queued", 8000) }, notAt: middlewares},
+	{name: "the API accepts an upload with an empty answer", check: func(f front) { f.acceptedUpload("", 8000) }, notAt: middlewares},
 	{
-		name: "the API accepts an upload and then reads it", check: func(f front) { f.acceptedUpload("queued") }, notAt: middlewares,
+		name: "the API accepts a long upload and then reads it", check: func(f front) { f.acceptedUpload("queued", 150_000) }, notAt: middlewares + "|nginx", // which takes 1 MB
 		bug: "PX4", openAt: "caddy", symptom: "the API got only",
 	},
 	{
-		name: "the API accepts an upload with an empty answer", check: func(f front) { f.acceptedUpload("") }, notAt: middlewares,
+		name: "the API accepts a long upload with an empty answer", check: func(f front) { f.acceptedUpload("", 150_000) }, notAt: middlewares + "|nginx",
 		bug: "PX4", openAt: "caddy|traefik", symptom: "the API got only",
 	},
 	{
@@ -177,8 +179,8 @@ func (f front) brokenAnswer(version, refusedAt, advice string) {
 	}
 }
 
-func (f front) acceptedUpload(words string) {
-	const pieces, each = 20, 8000
+func (f front) acceptedUpload(words string, each int) {
+	const pieces = 20
 	id := rand.Text()
 	l := f.open().say("POST /accept?"+id, fmt.Sprintf("%sAnswer: %s\r\nContent-Length: %d\r\n\r\n", f.head, words, pieces*each))
 	for range pieces {
@@ -187,7 +189,7 @@ func (f front) acceptedUpload(words string) {
 	}
 	select {
 	case n := <-f.api.bodiesOf(id):
-		if a := l.hear(); n < pieces*each {
+		if a := l.hear(); n < int64(pieces*each) {
 			f.Errorf("the API got only %d bytes, and the client got %v", n, a)
 		} else if a.status != http.StatusAccepted || a.body != words {
 			f.Errorf("the client got %v", a)

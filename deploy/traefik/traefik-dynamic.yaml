@@ -43,13 +43,21 @@ http:
       middlewares: [no-upgrade, time-limit]
       service: api-grpc
     # Over HTTP/1, Traefik throws away a part of a body that is still on its way when the API begins its answer, unless
-    # the connection is to end with that answer. So a body of under 100 KB is read first, and any other ends its connection.
+    # the connection is to end with that answer. So a body of under 100 KB is read first, as is one of under 1 MB with a length, and any other ends its connection.
     # A rule cannot tell a chunked body from none, so one of a GET or the like must be under 100 KB.
     short:
       parentRefs: [allowed]
       priority: 10
       rule: HeaderRegexp(`Content-Length`, `^[0-9]{1,5}$`) || (!HeaderRegexp(`Content-Length`, `^`) && (Method(`GET`) || Method(`HEAD`) || Method(`OPTIONS`) || Method(`DELETE`)))
-      middlewares: [no-upgrade, no-slow-body, find-empty-body, read-first]
+      middlewares: [no-upgrade, no-slow-body, find-empty-body, read-first, tell-again]
+      service: api
+    # Traefik also stops sending a body when an empty answer comes, though the API may have accepted it first to read it later.
+    # So one of under 1 MB is read first too.
+    middling:
+      parentRefs: [allowed]
+      priority: 8
+      rule: HeaderRegexp(`Content-Length`, `^[0-9]{6}$`)
+      middlewares: [no-upgrade, no-slow-body, read-more-first, tell-again, finish-upload]
       service: api
     long:
       parentRefs: [allowed]
@@ -109,6 +117,7 @@ http:
     # A WebSocket or a gRPC stream is checked only when it opens, so it must open again this often.
     time-limit: {plugin: {tollgate: {step: time-limit, limit: 10m}}}
     tell-the-client: {plugin: {tollgate: {step: tell, headers: [Tollgate-Decision, Tollgate-Version, Tollgate-Window, RateLimit, RateLimit-Policy]}}}
+    tell-again: {plugin: {tollgate: {step: tell-again}}}
     no-secrets:
       headers:
         customRequestHeaders:
@@ -144,6 +153,8 @@ http:
     # This never repeats a call, since no answer has that status. It is here for its buffer: "buffering" would hold back answers too.
     read-first:
       retry: {attempts: 2, status: ["1"], disableRetryOnNetworkError: true, retryNonIdempotentMethod: true, maxRequestBodyBytes: 100000}
+    read-more-first:
+      retry: {attempts: 2, status: ["1"], disableRetryOnNetworkError: true, retryNonIdempotentMethod: true, maxRequestBodyBytes: 1000000}
     then-close:
       headers:
         customResponseHeaders: {Connection: close}

@@ -44,6 +44,8 @@ func New(_ context.Context, next http.Handler, config *Config, _ string) (http.H
 		return http.HandlerFunc(s.refuseUnsized), nil
 	case "tell":
 		return http.HandlerFunc(s.tell), nil
+	case "tell-again":
+		return http.HandlerFunc(s.tellAgain), nil
 	case "find-empty-body":
 		return http.HandlerFunc(s.findEmptyBody), nil
 	case "no-body":
@@ -75,11 +77,28 @@ func (s *step) prepare(w http.ResponseWriter, r *http.Request) {
 // tell gives the client the headers of an allow that are meant for it. ForwardAuth has put them on the request.
 func (s *step) tell(w http.ResponseWriter, r *http.Request) {
 	noteAllow(r)
+	told := http.Header{}
 	for _, name := range s.headers {
 		for _, value := range r.Header.Values(name) {
 			w.Header().Add(name, value)
+			told.Add(name, value)
 		}
 		r.Header.Del(name)
+	}
+	s.next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), toldKey, told)))
+}
+
+const toldKey contextKey = "tollgate-told"
+
+// tellAgain follows Traefik's retry, whose answer has headers of its own. The API's RateLimit would replace ours.
+func (s *step) tellAgain(w http.ResponseWriter, r *http.Request) {
+	if told, ok := r.Context().Value(toldKey).(http.Header); ok {
+		for name := range told {
+			w.Header().Del(name)
+			for _, value := range told.Values(name) {
+				w.Header().Add(name, value)
+			}
+		}
 	}
 	s.next.ServeHTTP(w, r)
 }
