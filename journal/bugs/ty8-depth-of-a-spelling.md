@@ -12,4 +12,4 @@
 
 **Test.** A row of the table in `internal/policy/spelling_test.go`.
 
-**Cost.** Such a test walks the spellings of the path. It was not timed.
+**Cost.** At first each such test searched the path, [which held up other tenants](tz1-spellings-searched-for-each-test.md).

@@ -60,11 +60,12 @@ type Facts struct {
 
 	Unreadable *Unreadable // nil unless the call is judged with facts that are malformed
 
-	folded     []byte  // the path in one case; empty if Path is so already
-	folders    uint64  // bit n is set if the folded path's first n bytes end in a slash
-	address    address // the same as IP
-	translated address // the IPv6 address that IP came as, or zero
-	stack      []int64 // working space for arithmetic
+	folded     []byte   // the path in one case; empty if Path is so already
+	ends       pathEnds // of the folded path
+	folders    uint64   // bit n is set if the folded path's first n bytes end in a slash
+	address    address  // the same as IP
+	translated address  // the IPv6 address that IP came as, or zero
+	stack      []int64  // working space for arithmetic
 }
 
 // SetPath sets the path, and what follows from it.
@@ -72,6 +73,7 @@ func (f *Facts) SetPath(p urlpath.Path) {
 	f.Path = p.Text
 	f.Depth = int64(p.Depth)
 	f.folders = p.Slashes << 1
+	f.ends.count = 0
 	f.foldPath()
 }
 

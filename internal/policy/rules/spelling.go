@@ -104,25 +104,50 @@ func (f *Facts) foldedPath() string {
 // folderFormats ask for a folder itself, in the routers of Rails and of Django's REST framework. Any other such name is a hidden file's.
 var folderFormats = []string{".json", ".xml", ".html", ".csv", ".api"}
 
-// paths yields the folded path, and then each start of it that a server may take it for: without a last slash, without
+// pathEnds has where each spelling of the folded path ends. It is found once for a call, since a test is reckoned to take one step.
+type pathEnds struct {
+	at          [4]int
+	count       int  // zero until they are found
+	namesFolder bool // the last spelling is one segment shorter
+}
+
+func (e *pathEnds) add(end int) { e.at[e.count], e.count = end, e.count+1 }
+
+// findEnds finds the whole path, and then each start of it that a server may take it for: without a last slash, without
 // a last extension, and without any, as Spring's suffix patterns have it.
-func (f *Facts) paths(yield func(string) bool) {
-	path := f.foldedPath()
-	if len(path) > 1 && path[len(path)-1] == '/' {
-		if !yield(path) {
-			return
-		}
+func findEnds(path string) (e pathEnds) {
+	if e.add(len(path)); len(path) > 1 && path[len(path)-1] == '/' {
 		path = path[:len(path)-1]
+		e.add(len(path))
 	}
 	name := strings.LastIndexByte(path, '/') + 1
-	if !yield(path) || name == len(path) {
-		return
+	if name == len(path) {
+		return e
 	}
-	if path[name] == '.' && slices.Contains(folderFormats, path[name:]) {
-		yield(path[:max(name-1, 1)])
+	if e.namesFolder = slices.Contains(folderFormats, path[name:]); e.namesFolder {
+		e.add(max(name-1, 1))
 	} else if dot := strings.IndexByte(path[name+1:], '.'); dot >= 0 {
-		if first, last := name+1+dot, strings.LastIndexByte(path, '.'); yield(path[:last]) && first < last {
-			yield(path[:first])
+		first, last := name+1+dot, strings.LastIndexByte(path, '.')
+		if e.add(last); first < last {
+			e.add(first)
+		}
+	}
+	return e
+}
+
+func (f *Facts) pathEnds() *pathEnds {
+	if f.ends.count == 0 {
+		f.ends = findEnds(f.foldedPath())
+	}
+	return &f.ends
+}
+
+// paths yields each spelling of the folded path.
+func (f *Facts) paths(yield func(string) bool) {
+	path, ends := f.foldedPath(), f.pathEnds()
+	for _, end := range ends.at[:ends.count] {
+		if !yield(path[:end]) {
+			return
 		}
 	}
 }
@@ -142,18 +167,8 @@ func (o op) holdsOfSomePath(f *Facts, arg string) bool {
 	return false
 }
 
-func depthOf(path string) int { return strings.Count(strings.TrimSuffix(path, "/"), "/") }
-
 func (f *Facts) hasDepthBetween(bounds string) bool {
-	if asWritten := isBetween(f.Depth, bounds); asWritten || !f.Spellings.Heeded {
-		return asWritten
-	}
-	for path := range f.paths {
-		if isBetween(int64(depthOf(path)), bounds) {
-			return true
-		}
-	}
-	return false
+	return isBetween(f.Depth, bounds) || f.Spellings.Heeded && f.pathEnds().namesFolder && isBetween(f.Depth-1, bounds)
 }
 
 // hasPathLike searches once for all spellings, since they differ only in where they end.
