@@ -5,9 +5,11 @@ import (
 	"testing"
 	"time"
 
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/grant"
+	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
@@ -122,9 +124,6 @@ func TestAFullBucketPassesABurstAtEitherGateOfItsHome(t *testing.T) {
 // Both terms allow ten calls a second.
 func TestABucketIsStillDealtToEveryRegionAfterItsCostFalls(t *testing.T) {
 	knownbug.WithControl(t, func(t *testing.T, wasCostly bool) {
-		if wasCostly && knownbug.Shows(t, "BU10", " 0 of 15 calls were allowed") {
-			return
-		}
 		last := bucket{10, 1, 100}.limitAt(1)
 		first := last
 		if wasCostly {
@@ -138,6 +137,21 @@ func TestABucketIsStillDealtToEveryRegionAfterItsCostFalls(t *testing.T) {
 			m.mustPass(t, region, 15)
 		}
 	})
+}
+
+// An edit of a plan announces nothing, so the first call has its gate ask for a finer grain.
+func TestAPlansBucketIsDealtToEveryRegionAgainAfterItsCostFalls(t *testing.T) {
+	for region := range regions {
+		slot := &nodev1.Slot{Number: 1, Limit: bucket{500, 1, 1500}.limitAt(50)}
+		m := newMerchant(account.SlotTerms(slot, 0))
+		m.rest(3 * time.Second)
+		slot = &nodev1.Slot{Number: 1, Limit: bucket{10, 1, 100}.limitAt(1)}
+		m.commit(func(l *ledger.Ledger, _ ledger.Entry) { l.EditSlots([]*nodev1.Slot{slot}) })
+		m.rest(3 * time.Second)
+		m.burst((region+1)%regions, 1)
+		m.rest(17 * time.Second)
+		m.mustPass(t, region, 10) // that call may have moved the weights, which leaves a region a ninth
+	}
 }
 
 // In the control the bucket is enforced, and the calls that it refuses are counted.

@@ -59,6 +59,23 @@ func (t *Terms) grain() int64 {
 	return max(min(cost*1000/max(seconds, 1)+1, cost, t.Limit), 1)
 }
 
+// manyCalls is a burst so large that a part of a call at each gate matters little.
+const manyCalls = 50
+
+// BucketGrain returns the grain that suits a bucket's present terms. A large burst gets the finest, so that no other rate moves its rooms.
+func (a *Account) BucketGrain() int64 {
+	if a.Bucket.Burst/max(a.Cost, 1) > manyCalls {
+		return 1
+	}
+	return (&Terms{Limit: a.Limit, Cost: a.Cost, Bucket: a.Bucket}).grain()
+}
+
+// HasCoarseGrain reports whether edits have left a bucket to be dealt in too few pieces.
+func (a *Account) HasCoarseGrain() bool {
+	grain := a.GrainBy(a.Latest())
+	return a.Bucket.Burst != 0 && !a.PerSubject && a.Limit/grain < manyCalls && grain > 2*a.BucketGrain()
+}
+
 // Most returns the most that one window of an account can hold.
 func (a *Account) Most() int64 { return max(a.Limit, a.Bucket.Burst) }
 

@@ -1,6 +1,9 @@
 package holder
 
 import (
+	"bytes"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/custody"
 	"github.com/tollgate/tollgate/internal/quota/tuning"
@@ -142,4 +145,11 @@ func spareFor(terms *account.Account, has int64, demand tuning.Demand, askerHas 
 // fullPart returns what a gate or a region holds of a full bucket, given its part of the refill.
 func fullPart(terms *account.Account, opening int64) int64 {
 	return int64(float64(opening) * (float64(terms.Bucket.Burst)/float64(terms.Limit) - 1))
+}
+
+// askForFinerGrain has the log look at a bucket that is in use, if an edit of its plan has left it with too coarse a grain.
+func (h *Holder) askForFinerGrain(terms *account.Account) {
+	if s := terms.Latest(); terms.HasCoarseGrain() && s.Sealed() && !h.table.Deal().BeforeFormat10() {
+		h.RequestStanding(&nodev1.StandingRequest{Account: terms.ID, Weights: bytes.Clone(s.Weights[:]), Bursts: uint32(s.Bursts)})
+	}
 }

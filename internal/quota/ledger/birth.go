@@ -30,6 +30,9 @@ func (l *Ledger) Create(id uint32, t account.Terms) {
 	t.Aside = false // it has no other terms
 	sized := *a
 	sized.Take(t)
+	if t.Bucket.Burst != 0 && !l.deal.BeforeFormat10() {
+		a.Grain = sized.BucketGrain()
+	}
 	if home, declared := a.DeclaredHome(); declared && !a.Period.Long() {
 		a.BeginWith(l.atHome(&sized, home))
 	}

@@ -122,13 +122,14 @@ func TestASurplusAndARateThatIsRaisedKeepTheBound(t *testing.T) {
 
 // At one call a second, one gate is dealt the whole refill and has all the room. At a higher rate the others have most of it.
 func TestRoomThatARaiseMovesIsNotFilledTwice(t *testing.T) {
-	c := &bucketCluster{cluster: newCluster(t), seconds: 1}
+	c := &bucketCluster{cluster: newClusterIn(t, 8), seconds: 1}
 	for i := range 8 {
 		c.start(fmt.Sprintf("r%d/gate", i)).loading = true
 	}
 	c.run(5 * time.Second)
 	c.putBucket(7, 14) // so that it is dealt in whole calls
-	c.putBucket(1, 40)
+	c.putBucket(1, 40) // in format 10 this would bring a finer grain
+	c.inFormat8 = false
 	deaf := c.gates[slices.IndexFunc(c.gates, func(g *gate) bool {
 		units, _ := c.Ledger.Deal().Opening(c.Ledger.Account(c.account), account.Period(1).At(c.now), g.Table.Incarnation())
 		return units > 0
