@@ -1,6 +1,13 @@
 # C31: a bucket that is added while gates are stopping is not full
 
-**Fixed in format 9, but for a bucket that is also edited before its gates are back.** [Another page](../decisions/births.md) has the fix. The rest of this page is from before that.
+**Fixed in format 9, and in format 10 for a bucket that is raised while no gate runs.** [Another page](../decisions/births.md) has the first fix.
+By reading, a bucket still lacks the part of a gate that stops out of touch, if it is edited before an heir has taken that part (`AdoptFill`).
+
+A raise adds no units, and nobody kept the first burst, so a bucket that was raised before any gate had it began empty. Its toll now keeps the part of the burst that the first fill lacks (`KeepFirstFill`).
+Filling it to the raised burst was tried first, and allowed 3,999 calls of a bucket that was made with 10. The next attempt also ran as a bucket was made, with a burst of zero, and so emptied every bucket that was made while no gate ran.
+`TestABucketThatIsRaisedBeforeAnyGateRunsHasItsFirstBurst` shows the fix. `TestNoEditBeforeAnyGateRunsOverspendsABucket` found nothing in 4,000 histories, and 25 of 500 overspend if the fill does not shrink.
+
+## Before format 9
 
 In [the eighth audit](../audits/audit-8.md), buckets of 100 that gain a unit a day were added at each moment of a restart. Those added while no gate was running gave no call, and said `limit_reached`.
 Those added while a region's gates stopped during a cut, or with their keeper dead, gave 80. No gate was killed.

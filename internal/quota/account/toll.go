@@ -51,7 +51,7 @@ func (t Toll) after(edit Toll) Toll {
 	return t.plus(edit)
 }
 
-// Toll returns a bucket's toll. It never falls within an epoch.
+// Toll returns a bucket's toll. It never falls within an epoch, once the bucket has units.
 func (a *Account) Toll() Toll {
 	if a.slotEdits.toll.Full() {
 		return Toll{Units: fullToll}
@@ -103,4 +103,19 @@ func (a *Account) TolledFrom(editsFrom Time) Time {
 		return a.UneditedFrom(editsFrom)
 	}
 	return new(Account).UneditedFrom(editsFrom)
+}
+
+// KeepFirstFill is RecordEdit for a bucket that no gate has been dealt. A raise adds no units, so the toll keeps the part of the new burst
+// that the first fill lacks. That part may fall, since no units exist yet that have paid any of it.
+func (a *Account) KeepFirstFill(t Terms) {
+	edited := Account{Bucket: t.Bucket}
+	a.edits.toll.Shrink = edited.ShrinkTo(a.FirstFillOf(a.Bucket.Burst))
+}
+
+// FirstFillOf returns how much of some room a new bucket begins with.
+func (a *Account) FirstFillOf(room int64) int64 {
+	if !a.HasFirstTerms() {
+		return room
+	}
+	return a.edits.toll.Shrunk(room)
 }

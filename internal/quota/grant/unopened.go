@@ -84,6 +84,6 @@ func (t *Table) AdoptFill(id uint32, r Reach, incarnation uint64) Lot {
 	}
 	at, _ := deal.FirstFill(terms)
 	opening, _ := deal.Opening(terms, second.At(at), incarnation)
-	units := partOf(max(t.maxCarryBy(terms), 0), opening, terms.Limit)
+	units := terms.FirstFillOf(partOf(max(t.maxCarryBy(terms), 0), opening, terms.Limit))
 	return Lot{Window: second.At(min(at, account.TimeOf(t.holderTime.Wall))), Units: units, Paid: terms.Toll()}
 }

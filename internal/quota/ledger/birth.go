@@ -83,9 +83,11 @@ func (d *Deal) FirstFill(a *account.Account) (t account.Time, known bool) {
 }
 
 // keepsFirstFill reports whether some terms can stand as those that a bucket was made with, since no gate has been dealt any of it yet.
-// A higher burst cannot, because a raise adds no units.
+// A raise adds no units, so before format 10 a higher burst cannot.
 func (l *Ledger) keepsFirstFill(a *account.Account, t account.Terms) bool {
 	latest := l.deal.Latest()
 	unfilled := a.FillPassesOn() && len(latest.Gates) == 0 && latest.Sealed() && latest.From <= a.Born
-	return unfilled && a.Slot == 0 && t.Slot == 0 && t.Bucket.Burst <= a.Bucket.Burst
+	canShrinkFill := a.Bucket.Burst != 0 && a.HasFirstTerms() && !l.deal.BeforeFormat10()
+	burstMayStand := t.Bucket.Burst <= a.Bucket.Burst || canShrinkFill
+	return unfilled && a.Slot == 0 && t.Slot == 0 && burstMayStand
 }

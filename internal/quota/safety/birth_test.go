@@ -41,6 +41,13 @@ func TestNoStagedBirthOverspendsABucket(t *testing.T) {
 	playScenes(t, *histories, func(t quotasim.Tester, scene uint64) { playBirth(t, scene, *bucketRun, true) })
 }
 
+// editedUnseen begins the histories in which a bucket is made and edited while no gate runs.
+const editedUnseen = 1 << 40
+
+func TestNoEditBeforeAnyGateRunsOverspendsABucket(t *testing.T) {
+	playScenes(t, *histories, func(t quotasim.Tester, scene uint64) { playBirth(t, scene, editedUnseen+*bucketRun, false) })
+}
+
 func playBirth(t quotasim.Tester, scene, history uint64, staged bool) {
 	a := &adversary{Rand: rand.New(rand.NewPCG(scene, history)), names: []int{perSecond}}
 	var stopped []string
@@ -91,6 +98,14 @@ func playBirth(t quotasim.Tester, scene, history uint64, staged bool) {
 	create := put
 	if staged { // the next put brings it into force
 		c.plan, create = 1, func() { c.closes = 1; put(); c.closes = 0 }
+	}
+	if history >= editedUnseen {
+		stopAll()
+		for range 1 + a.IntN(3) {
+			put()
+			wait()
+			one(a, []func(){wait, wait, a.restartKeeper, a.lagLog, start})()
+		}
 	}
 	create()
 	a.accounts[perSecond] = c.account

@@ -9,7 +9,6 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
-	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // restartSomehow restarts gates cleanly in one of several ways, and calls during, unless that is nil, while some are stopped. It returns how it did.
@@ -114,19 +113,19 @@ func TestCountOverspentHistoriesOfClosedLimitsInAnUpgrade(t *testing.T) {
 	countOverspentFrom(t, 8, movesInHistory/50, restage, restage, restage, revive, revive, finishing((*adversary).slip))
 }
 
-// Nobody remembers the terms by which the first gates should be filled.
 func TestABucketThatIsRaisedBeforeAnyGateRunsHasItsFirstBurst(t *testing.T) {
-	if knownbug.Shows(t, "C31", "allowed 0 calls") {
-		return
-	}
-	c := &bucketCluster{cluster: newCluster(t), seconds: 86400}
-	c.putBucket(10, 100)
-	c.run(5 * time.Second)
-	c.putBucket(10, 200)
-	c.start("east/gate").catchUp()
-	c.run(10 * time.Second)
-	if allowed := c.spendAll(); allowed < 95 {
-		t.Errorf("a bucket that was made with 100 allowed %d calls", allowed)
+	for _, bursts := range [][]uint64{{200}, {200, 400, 4000}, {200, 100}, {200, 50, 300}} {
+		c := &bucketCluster{cluster: newCluster(t), seconds: 86400}
+		c.putBucket(10, 100)
+		for _, burst := range bursts {
+			c.run(5 * time.Second)
+			c.putBucket(10, burst)
+		}
+		c.start("east/gate").catchUp()
+		c.run(10 * time.Second)
+		if allowed, want := c.spendAll(), min(100, int(slices.Min(bursts))); allowed < want-2 || allowed > want {
+			t.Errorf("a bucket that was made with 100, and then had bursts of %v, allowed %d calls", bursts, allowed)
+		}
 	}
 }
 
