@@ -24,28 +24,43 @@ func TestAFirstBurstPassesThoughItIsOverItsRegionsShare(t *testing.T) {
 	})
 }
 
-func TestAWaitPassesABucketsWholeBurst(t *testing.T) {
+// wantHeldBurstPaid sends 90% of a full bucket's burst to one region, some way into a second, with a wait of 800 ms.
+func wantHeldBurstPaid(t *testing.T, b bucket, into time.Duration) {
+	m, calls, paid := newMerchant(b.atHome(false)), int(b.burst)*9/10, 0
+	m.holdFor = 800 * time.Millisecond
+	m.runTo(m.now.Truncate(time.Second) + 6*time.Second + into)
+	for i := range calls {
+		m.gates[1][i%2].call(m.account, func(o grant.Outcome) {
+			if o == grant.Paid {
+				paid++
+			}
+		})
+	}
+	if m.rest(2 * time.Second); paid != calls {
+		t.Errorf("%v into a second, %d of %d held calls were paid by a full bucket of %v", into, paid, calls, product(b))
+	}
+}
+
+var shallowBuckets = []bucket{{100, 1, 200}, {100, 1, 250}, {20, 1, 40}, {1000, 1, 2000}}
+
+func TestAWaitPassesAShallowBucketsBurst(t *testing.T) {
+	for _, b := range shallowBuckets {
+		for _, millis := range []time.Duration{10, 110, 410, 710} {
+			wantHeldBurstPaid(t, b, millis*time.Millisecond)
+		}
+	}
+}
+
+func TestAWaitPassesABucketsBurstAsASecondEnds(t *testing.T) {
 	knownbug.WithControl(t, func(t *testing.T, shallow bool) {
-		if shallow && knownbug.Shows(t, "wait-passes-half", "of 95 held calls were paid") {
+		if shallow && knownbug.Shows(t, "wait-passes-half", "held calls were paid") {
 			return
 		}
-		b := bucket{10, 1, 100}
+		b := bucket{100, 1, 300}
 		if shallow {
-			b.limit = 100
+			b.burst = 250
 		}
-		m, paid := newMerchant(b.atHome(false)), 0
-		m.holdFor = 800 * time.Millisecond
-		m.rest(5 * time.Second)
-		for i := range 95 {
-			m.gates[1][i%2].call(m.account, func(o grant.Outcome) {
-				if o == grant.Paid {
-					paid++
-				}
-			})
-		}
-		if m.rest(2 * time.Second); paid != 95 {
-			t.Errorf("%d of 95 held calls were paid by a full bucket of 100", paid)
-		}
+		wantHeldBurstPaid(t, b, 910*time.Millisecond)
 	})
 }
 

@@ -98,7 +98,7 @@ It does not hold the calls of a tenant that keeps using up its windows: one that
 
 This adds to [the manual](../../docs/limits.md), and is true of 0.2.0.
 
-With a wait of 800 ms, a tenant can send a whole window's limit at once in one region, or 90% of it spread over several, even as a new tenant's first burst. Of a bucket, 90% of its burst passes in one region, or 50% if that is under three seconds' refill. Spread over several, such a burst can lose about 1% of its calls.
+With a wait of 800 ms, a tenant can send a whole window's limit at once in one region, or 90% of it spread over several, even as a new tenant's first burst. Of a bucket, 90% of its burst passes in one region. If that is under three seconds' refill, [a little less passes as a second ends](../bugs/wait-passes-half.md). Spread over several, such a burst can lose about 1% of its calls.
 
 ## How exact the count of refusals is
 
