@@ -178,3 +178,22 @@ func TestAShadowBucketCountsTheCallsThatItWouldRefuse(t *testing.T) {
 		}
 	})
 }
+
+// Two regions have spent most of their parts, so the other three hold more than their parts of the new burst.
+func TestACalmLoweringKeepsTheUnitsThatFit(t *testing.T) {
+	for _, millis := range []time.Duration{10, 310, 710} {
+		m, held := newMerchant(bucket{1000, 86400, 1000}.atHome(false)), 0.0
+		m.rest(5 * time.Second)
+		m.mustPass(t, 1, 150)
+		m.mustPass(t, 2, 150)
+		m.runTo(m.now.Truncate(time.Second) + 90*time.Second + millis*time.Millisecond)
+		m.edit(m.account, bucket{1000, 86400, 500}.atHome(false))
+		m.rest(20 * time.Second)
+		for _, calls := range m.callsInHand(m.account) {
+			held += calls
+		}
+		if held < 499 || held > 500 {
+			t.Errorf("a bucket that had 700 was lowered to 500, %d ms into a second, and kept %.0f", millis, held)
+		}
+	}
+}

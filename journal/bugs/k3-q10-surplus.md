@@ -67,6 +67,10 @@ with two gates a region, a bucket of 1,000 whose 700 units lay unevenly kept 312
 1. Shrink only the units that are on the move. Then 28 of 300 histories overspend, since a gate that is half full keeps all that it has.
 2. Shrink at every lowering, so that no lot ever pays. That is safe, but it takes units from every bucket that is partly spent: `TestAHalfEmptyBucketThatIsHalvedWhileAllIsCalmKeepsItsUnits` fails.
 
+A third attempt is kept, for a calm cluster. A gate spills what no longer fits as soon as it hears of the lower burst (`spillAtLowering`), and units that find room within that second pay nothing.
+A bucket of 1,000 with 700 left in uneven parts kept 434 when it was halved, and now keeps 500 (`TestACalmLoweringKeepsTheUnitsThatFit`). It still keeps 434 if the edit comes in a second's last 100 ms.
+An edit of a plan does not do this, since the surplus of each full bucket goes round every gate, and a plan may have very many.
+
 No rule can be exact unless gates count the whole bucket first. Halve a burst of 100 that is in two lots. Of 25 and 25, each must keep 25. Of 75 and 0, the first must keep 50. But neither lot can tell those from 75 and 25, which would then keep 75.
 A count would have to hold every lot back until every gate had answered, which in a cut is until it heals. That refuses more calls than the loss does.
 

@@ -178,11 +178,15 @@ func (c *Custody) Apply(u *nodev1.LedgerUpdate, now clock.Instant) {
 	}
 	c.table.SetNew(c.isNew())
 	var edits []edit
+	var lowerBursts []uint32
 	tightened := map[uint32]edit{}
 	for _, row := range u.Accounts {
 		terms := c.table.Terms(row.Id)
 		if terms == nil {
 			continue
+		}
+		if row.Burst < terms.Bucket.Burst {
+			lowerBursts = append(lowerBursts, row.Id)
 		}
 		edited := terms.Limit != row.Limit || terms.Shadow != row.Shadow
 		if edited {
@@ -224,6 +228,9 @@ func (c *Custody) Apply(u *nodev1.LedgerUpdate, now clock.Instant) {
 		if n := len(row.Standings); n > 0 && c.time().Sub(account.Time(row.Standings[n-1].From)) < time.Minute {
 			c.WatchSurplus(row.Id)
 		}
+	}
+	for _, id := range lowerBursts {
+		c.spillAtLowering(c.table.Terms(id))
 	}
 	for _, d := range u.Awards {
 		if d.Gate == c.table.Incarnation() {

@@ -51,6 +51,13 @@ func (c *Custody) TendSurplus(terms *account.Account, areAwaited func() bool) {
 	}
 }
 
+// spillAtLowering is called as the gate hears of a lower burst. Units that find room within this second need not pay for the lowering.
+func (c *Custody) spillAtLowering(terms *account.Account) {
+	if terms != nil && !terms.PerSubject {
+		c.TendSurplus(terms, func() bool { return false })
+	}
+}
+
 // hops returns how often a surplus is passed on, so that it comes to every gate once.
 func (c *Custody) hops() int64 { return int64(len(c.roster.Gates)) }
 
