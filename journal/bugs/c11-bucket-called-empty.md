@@ -1,6 +1,6 @@
 # C11: a bucket said `limit_reached` while it had units
 
-**Fixed.**
+**Fixed,** but a `Retry-After` can still be too long, as the end of this page says.
 
 **Found by** [the sixth audit](../audits/audit-6.md).
 
@@ -38,3 +38,10 @@ At first no count could end on slow links, if the client called only once a seco
 Older gates never say that they have counted, so no bucket is called empty during an upgrade. Cells of the table of buckets moved by up to about a point, which is noise: after the first of these changes, their means over eight other seeds had moved by -0.24 to +0.40.
 
 **A fourth reader** found that a count moves no unit by itself, and that an older holder's answer never passes for one. Each of the three tests passed 1,500 new histories.
+
+**Parts of a call that slip past the count are partly mended.** With clients that kept calling a bucket that gains a call in 29 s, a call passed over 4 s before a `Retry-After` had run out in 11 of 60 histories, by up to 26 s.
+
+The first attempt had a gate give no count for 2 s after it had sent any part above a second's refill, or above three. Parts move all the time while calls are refused, so some tenants were then never told `limit_reached`. It was not kept.
+
+The second is kept. A holder takes the bucket to have at least the largest part that it has heard of in the last 4 s (`notePart`). That leaves 3 of the 60, and 14% fewer refusals say `limit_reached`. By reading, the part then moves between other gates.
+`TestABucketsRetryAfterIsSeldomTooLong` shows the gain, and `TestABucketsRetryAfterIsNeverTooLong` is expected to fail.

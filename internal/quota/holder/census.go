@@ -39,6 +39,29 @@ type census struct {
 	emptyUntil time.Duration             // the bucket has no call until then
 	found      int64                     // what the census that showed this found, at foundAt
 	foundAt    time.Duration
+
+	part   int64 // the largest part of a call that the holder has lately heard of, at partAt
+	partAt time.Duration
+}
+
+// notePart remembers a part of a call that a message brings or tells of. Parts move all the time while calls are refused, so a
+// census can miss one. It takes the bucket to have at least that part, since a Retry-After that is too short does less harm.
+func (h *Holder) notePart(terms *account.Account, m *custody.Message) {
+	s := h.accounts[terms.ID].share
+	if s == nil || !custody.NeedsCensus(terms) {
+		return
+	}
+	c, now := h.censusOf(s), h.Now().Mono
+	if part := max(m.Units, m.Has); part < terms.Cost && part >= c.recentPart(now) {
+		c.part, c.partAt = part, now
+	}
+}
+
+func (c *census) recentPart(now time.Duration) int64 {
+	if now-c.partAt > 2*censusAge {
+		return 0
+	}
+	return c.part
 }
 
 // A gateCount is what a gate last said that it has of a bucket.
@@ -159,6 +182,7 @@ func (h *Holder) countBucket(s *shareView, w account.Window, place int) {
 			return
 		}
 	}
+	total = max(total, c.recentPart(now))
 	empty := total < s.terms.Cost && !c.unsure && !h.HidesUnits(s.terms, s.terms.Period.At(h.time()))
 	c.askedAt, c.nextAt = 0, now+censusPause
 	if lasts := staysEmpty(s.terms, total); empty && (lasts <= 0 || c.wasEmpty && c.gains == c.lastGains) {

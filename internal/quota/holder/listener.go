@@ -89,6 +89,7 @@ func (h listener) Prefetch(accounts []uint32, next int) { h.fetchAhead(accounts,
 func (h listener) Take(from *ledger.Gate, terms *account.Account, w account.Window, m *custody.Message) {
 	n := h.asNeighbour(from)
 	h.reportStrayUnits(n, terms, w, m)
+	h.notePart(terms, m)
 	switch inRegion := m.Kind == custody.Report || m.Kind == custody.Order; {
 	case m.Kind == custody.Report && n != nil:
 		h.takeReport(n, terms, w, m)
