@@ -9,7 +9,7 @@
 **The cause.** A gate kept units beyond its room if it had had a call in the last 3 s. `refill` (`grant/bucket.go`) takes the whole bucket's refill from each such gate every second.
 
 **The fix.** A gate sends those units round the others in the last second in which it has room for them, and each keeps what it will have room for (`Overhang`, and `custody/surplus.go`).
-Units that arrive within their second cost nothing. They stay only if calls are waiting for them. No rule of the bound changed, so it needs no new format. On real processes, 997 to 1,006 calls passed after the restart.
+Units that arrive within their second cost nothing. They stay only if calls are waiting for them. No rule of the bound changed, so it needs no new format. On real processes, 963 to 1,006 calls passed after the restart.
 
 **What failed.** Spilling a surplus as soon as it exists does not cure it, since each lot has paid a second's refill by then.
 

@@ -14,6 +14,9 @@ Units that turn out to be too few are sent back.
 **What failed.** At first a holder passed the units on to the waiting gate as they came. That gate spilled them as too few, and a call of 90% of a burst never passed. The holder now keeps them until a call fits.
 Having that gate keep them instead also worked, but left 40 of 100 histories of the test below failing, against 34.
 
+On real processes the longest gap fell to 52 s, and 23 of 24 tenants had none over 30 s, where one region alone has 24.
+
 **Still open.** In those 34 histories, no call passes for 5 s although one fits.
+Gathering only with one or two seconds' refill to spare left 35 and 50. Believing another region's answer for longer, or yielding to any large call there, changed nothing.
 
 **Test.** `TestSomeRetriedCallThatFitsABucketPassesWithinFiveSeconds`, in `internal/quota`, is expected to fail.
