@@ -15,6 +15,9 @@ import (
 // scoutAfter is how many of a lane's handshakes may time out before that. It outlasts a short cut, which following would prolong by a handshake.
 const scoutAfter = 8
 
+// scoutAtStartAfter takes its place for a lane that has never been up. After a full stop, every lane of every node dials at once.
+const scoutAtStartAfter = 1
+
 // A trail is what the lanes from one node to one address have in common.
 type trail struct {
 	scout chan struct{} // has a value while a lane is scouting

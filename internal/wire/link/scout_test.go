@@ -60,3 +60,23 @@ func TestOneLaneScoutsAPeerWhoseHandshakesTimeOut(t *testing.T) {
 		t.Errorf("%d of %d lanes have come back", got, lanes)
 	}
 }
+
+// After a full stop every lane of every node dials at once, and the handshakes starve each other.
+func TestLanesThatHaveNeverBeenUpFollowAScoutAfterOneTimeout(t *testing.T) {
+	if runsVirtually(t, TestLanesThatHaveNeverBeenUpFollowAScoutAfterOneTimeout) {
+		return
+	}
+	port := &starvedPort{Listener: listen(t), t: t}
+	port.starved.Store(true)
+	var all sync.WaitGroup
+	t.Cleanup(all.Wait)
+	all.Go(func() { NewServer(keeper).Serve(t.Context(), port) })
+	const lanes, watched = 6, 10 * time.Second
+	for range lanes {
+		all.Go(func() { Redial(t.Context(), gate, server, port.Addr().String(), Feed, func(context.Context, *Conn) {}) })
+	}
+	time.Sleep(watched)
+	if got, most := port.hellos.Load(), int32(lanes+watched/maxSilence); got > most {
+		t.Errorf("the peer was sent %d hellos, where a first try of each lane and one scout send %d", got, most)
+	}
+}
