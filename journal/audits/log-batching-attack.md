@@ -27,6 +27,8 @@ It finds 9 of 200 with the fix, 49 of 190 without the rest, and 58 of 201 with n
 
 So the fix works, but **does nothing for a flood of revocations**, which gets no rest. We expect that a rare seed of that would still take over 10 s, though we found none. We left it, since a rest would hold back revocations.
 
+We later tried that rest, whenever a full window held nothing but revocations. In 16 seeds of the urgent flood, 67 of 189 then took over 3 s, against 76 of 197 without it, and none took 10 s either way. That is no clear gain, so we did not keep it.
+
 **The simulation checked only a proposal's number,** and stopped following that after a snapshot. It now follows every proposal that the snapshot does not hold, and compares the payload. It catches a planted swap of two payloads.
 
 The test of a corrupt disk has the same assertions, and damages the file that they are about.

@@ -82,6 +82,7 @@ Format 8 has new fields in the position, in a leader's first entry and in a chap
 
 That reader saw two more limits by reading, and tried nothing for them. A leader goes by the format of its state, so disks that are rolled back to before they had applied `upgrade finish` skip no versions, as in format 7, even if the raise is in their logs.
 And neither does a restored folder that is put back as it was before its first start, within a minute of the restore.
+Both have since gone. Every format that still runs skips at each recovery, and a restored history's first leader always skips (`TestARestoredFolderThatIsPutBackAtOnceUsesNoVersionAgain`).
 
 **A second reader** saw each of the four tests fail without its fix. That reader repeated the second vouch with five voters and one or two survivors, cut off at 16 moments of the first. The windows closed every time, where
 two moments had failed before, and a later power cut never closed them again. By reading, nothing adds to the count of losses, no honest feed can end in a gap, and a call is judged again only before it is charged.

@@ -20,3 +20,17 @@ The old lanes go on carrying their copies, and all of them share the uplink. In 
 
 **The test.** `TestCopiesOfABacklogDoNotCrowdOutARevocationOnANarrowUplink` is expected to fail. It passes at bea300c.
 A second reader ran it 150 times under the race detector on a busy machine, and it always failed as expected.
+
+## A second attempt, which we did not keep
+
+A keeper kept its route, and sent no hedge, while the log took at least 64 KiB a second of its edits. We measured the time until its last edit was in the log, in the test's model.
+
+| Uplink and load | Now | Only if the backlog would clear in 8.5 s | Whatever the backlog |
+|---|---|---|---|
+| 150 kB/s, 30 edits, as in the test | 20.5 s | 6.3 s | 6.3 s |
+| 150 kB/s, 40 edits | 28.5 s | 28.5 s | 8.3 s |
+| 150 kB/s, 60 edits | 44.5 s | 44.5 s | 12.3 s |
+| 80 kB/s, 15 edits | 19.1 s | 19.1 s | 19.1 s |
+| 70% of 150 kB/s, for 25 s, of which the first 10 are a cut | 113 s | 113 s | 113 s |
+
+The first form passes the test and mends little else. By reading, the second keeps an import, and any revocation behind it, on one slow lane where a relay would be quick, which undoes L9. Neither helps after a cut.

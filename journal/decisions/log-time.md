@@ -50,3 +50,8 @@ those stay closed. It does not go back by itself, because closing a month's wind
 
 A backup cannot know of future windows that were used after it was taken. A session made while the gates' clocks were ahead keeps its late expiry.
 Clocks that gain less than 1% are followed for ever.
+
+A step of under a minute deletes nothing at once, since the settled time follows it only at 1% (`TestASmallStepDeletesNothingEarlyIfItIsSoonPutRight`).
+
+No rule can catch the rest. Stop every node for a day, or stop them for a second and put every clock a day ahead: no monotonic clock spans the stop, so all hold and hear the same.
+In the first case calls must be billed on the new day, sessions must last from then, and the expired ones must go before they fill the memory. In the second each of those is wrong. Only the length of the probation is a choice.

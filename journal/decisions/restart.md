@@ -35,6 +35,9 @@ the best of theirs. With at most two disks lost, that log has every committed en
 gone for good, `tollgate vouch` stands in for hearing from it, and only from those that are
 silent at that moment.
 
+No rule can do with fewer. Say that four are heard, two of which have restarted. A change may have been saved by just those two and the silent one, and their two disks may be old, which is within the promise.
+The four then hold and hear what they would if there had been no such change. With three heard, one old disk is enough. So a recovery without every voter could lose a saved change.
+
 ## When most disks are empty
 
 That is outside the promise, and the cluster used to go on from the best disk left without a word. The hard part is that an empty

@@ -169,4 +169,4 @@ Reading the code for those found the rows marked "Review" in [bugs.md](../bugs/e
 - A leader whose state stops applying, with no error, stays leader. Changes stop once 64 MiB are
   waiting. It now leaves the cluster after a minute, as one whose log's disk stalls does.
 - A snapshot must arrive before its source has compacted the log behind it, or it is pulled again.
-  During a long import over a slow link, that can repeat until the import ends.
+  Peers keep up to 256 MiB more for a keeper that joins (`TestOneSnapshotWillDoHoweverMuchIsSavedMeanwhile`), so that takes an import which outruns the link by more. No bounded log can serve such a keeper.

@@ -213,3 +213,10 @@ func TestNoTimeIsSpentTwice(t *testing.T) {
 func (spans Spans) Overlap(from, to int64) bool {
 	return slices.ContainsFunc(spans, func(s *nodev1.Span) bool { return s.From <= to && from <= s.To })
 }
+
+func TestASmallStepDeletesNothingEarlyIfItIsSoonPutRight(t *testing.T) {
+	w := newWorld()
+	w.skew = MaxStep - second
+	w.pass(minute)
+	w.want(t, false, w.clocks(), w.now)
+}
