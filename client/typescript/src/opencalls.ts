@@ -2,6 +2,7 @@
 import type { IncomingMessage, ServerResponse } from "node:http";
 import type { Socket } from "node:net";
 import { setTimeout as sleep } from "node:timers/promises";
+import { contain } from "./contain.js";
 import { authorizationOf, type Call, type Gates } from "./gates.js";
 import { Hold } from "./hold.js";
 
@@ -15,10 +16,12 @@ const callsInRound = 250;
 const undecided = new Set([undefined, "version_ahead", "session_ahead", "overloaded"]);
 
 interface OpenCall {
-  /** It has a stream of its own in HTTP/2. */
-  request: IncomingMessage & { upgrade?: boolean; stream?: object };
+  request: IncomingMessage;
   response: ServerResponse;
   socket: Socket;
+  /** The socket, or the call's own stream in HTTP/2. Like `isUpgrade` it is read at the start, since handlers may reuse the request's names. */
+  output: object;
+  isUpgrade: boolean;
   call: Call;
   /** That allowed it. */
   version: bigint;
@@ -45,7 +48,9 @@ export class OpenCalls {
     if (authorizationOf(call) === undefined) return; // there is nothing to revoke
     let round = this.#rounds.find((round) => round.hasRoom);
     if (!round) this.#rounds.push((round = new Round(this.gates, headStartOf(this.#rounds.length))));
-    round.add({ request, response, socket: request.socket, call, version, vouchedAt: performance.now() });
+    const { socket, stream, upgrade } = request as IncomingMessage & { stream: object; upgrade?: unknown };
+    const output = request.httpVersionMajor === 2 ? stream : socket;
+    round.add({ request, response, socket, output, isUpgrade: upgrade === true, call, version, vouchedAt: performance.now() });
   }
 }
 
@@ -67,13 +72,16 @@ class Round {
 
   add(open: OpenCall): void {
     this.#calls.add(open);
-    open.response.once("close", () => isOver(open) && this.#forget(open));
+    open.response.once("close", () => this.#forgetIfOver(open));
     if (!this.#running) void this.#run();
   }
 
-  #forget(open: OpenCall): void {
-    this.#calls.delete(open);
-    release(open); // its connection may carry another call
+  #forgetIfOver(open: OpenCall): void {
+    contain(open.socket, () => {
+      if (!isOver(open)) return;
+      this.#calls.delete(open);
+      release(open); // its connection may carry another call
+    });
   }
 
   async #run(): Promise<void> {
@@ -81,9 +89,9 @@ class Round {
     for (let at = performance.now() + verifyEveryMs - this.headStartMs; this.#calls.size > 0; at = nextTurn(at)) {
       const due = [...this.#calls];
       await sleep(Math.max(1, at - performance.now()), undefined, { ref: false });
-      for (const open of due.filter(isOver)) this.#forget(open);
+      for (const open of due) this.#forgetIfOver(open);
       const left = due.filter((open) => this.#calls.has(open));
-      left.filter((open) => open.asking).forEach(hold);
+      for (const open of left) if (open.asking) contain(open.socket, () => hold(open));
       void this.#verify(left.filter((open) => !open.asking));
     }
     this.#running = false;
@@ -91,24 +99,26 @@ class Round {
 
   async #verify(calls: OpenCall[]): Promise<void> {
     for (const open of calls) open.asking = true;
-    const credentials = calls.map((open) => (open.credential ??= credentialOf(open)));
+    const credentials = calls.map((open) => (open.credential ??= contain(open.socket, () => credentialOf(open)) ?? "{}"));
     const reasons = new Map<string, string | undefined>();
     const ask = async (batch: string[]) => {
       const said = await this.gates.verify(batch);
       batch.forEach((credential, i) => reasons.set(credential, said?.[i]));
     };
     await Promise.all(inBatches(new Set(credentials)).map(ask));
-    calls.forEach((open, i) => {
-      const said = reasons.get(credentials[i]!);
-      const reason = said === "allowed" && open.lapsed ? "key_expired" : said;
-      if (mustEnd(open, reason)) open.socket.destroy();
-      else if (undecided.has(reason)) hold(open);
-      else release(open);
-      open.asking = false;
-      if (reason === "key_expired" && open.call.session && !open.lapsed) [open.lapsed, open.credential] = [true, undefined];
-      open.lasting = open.response.headersSent;
-    });
+    calls.forEach((open, i) => contain(open.socket, () => heed(open, reasons.get(credentials[i]!))));
   }
+}
+
+/** Acts on what a gate said of a call's credential, if any did. */
+function heed(open: OpenCall, said: string | undefined): void {
+  const reason = said === "allowed" && open.lapsed ? "key_expired" : said;
+  if (mustEnd(open, reason)) open.socket.destroy();
+  else if (undecided.has(reason)) hold(open);
+  else release(open);
+  open.asking = false;
+  if (reason === "key_expired" && open.call.session && !open.lapsed) [open.lapsed, open.credential] = [true, undefined];
+  open.lasting = open.response.headersSent;
 }
 
 /** Keeps a round's place in the period, or each stall of the process would bring more rounds together. */
@@ -121,16 +131,16 @@ function isOver(open: OpenCall): boolean {
   return open.socket.destroyed || (!isReceiving(open) && open.response.writableFinished);
 }
 
-function isReceiving({ request, inward }: OpenCall): boolean {
-  return Boolean(request.upgrade || !request.complete || inward?.hasBytes);
+function isReceiving({ request, isUpgrade, inward }: OpenCall): boolean {
+  return Boolean(isUpgrade || !request.complete || inward?.hasBytes);
 }
 
 /** Holds back all that a revocation would cut. */
 function hold(open: OpenCall): void {
   if (isOver(open)) return;
-  const { request, socket } = open;
-  if (isReceiving(open)) (open.inward ??= new Hold(request.upgrade ? socket : request, "push")).begin();
-  if (request.upgrade || open.lasting) (open.outward ??= new Hold(request.stream ?? socket, "_write", "_writev")).begin();
+  const { request, socket, output, isUpgrade } = open;
+  if (isReceiving(open)) (open.inward ??= new Hold(isUpgrade ? socket : request, "push")).begin();
+  if (isUpgrade || open.lasting) (open.outward ??= new Hold(output, "_write", "_writev")).begin();
 }
 
 function release({ socket, inward, outward }: OpenCall): void {
