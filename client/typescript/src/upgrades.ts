@@ -1,13 +1,15 @@
 // Node gives a WebSocket's request to a server's `upgrade` listeners, and Express never sees it.
 // This puts the guards of the server's Express app before those listeners.
 //
-// A guard that no app shows is hidden: some function calls it, for paths that nobody can know. It is taken to guard them all.
+// A guard is hidden in a server if some function calls it there, for paths that nobody can know. It is taken to guard them all.
 import { subscribe } from "node:diagnostics_channel";
 import { type IncomingMessage, ServerResponse } from "node:http";
 import { Server, type Socket } from "node:net";
 import { isDeepStrictEqual } from "node:util";
-import { type App, atRoot, handlersOf, type Mounted, usedAt } from "./express.js";
+import { contain } from "./contain.js";
+import { type App, atRoot, handlersOf, isApp, isOnRoute, type Mounted, routerOf, usedAt } from "./express.js";
 import type { Gates } from "./gates.js";
+import { followsRecipe, isWrapper, mayPassOn } from "./sources.js";
 import { WeakList } from "./weaklist.js";
 
 type Guard = (request: IncomingMessage, response: ServerResponse, next: () => void) => void;
@@ -15,8 +17,9 @@ type Guard = (request: IncomingMessage, response: ServerResponse, next: () => vo
 /** What has been seen of a guard. */
 interface Use {
   gates: Gates;
-  /** Those whose plain calls it has had, if it has had any. */
-  servers?: WeakSet<Server>;
+  hasHadPlainCall?: boolean;
+  /** The servers that have given it a plain call which their app's routers do not explain. */
+  hiddenIn: WeakSet<Server>;
   /** An `upgrade` listener has called it. */
   byListener?: boolean;
 }
@@ -24,13 +27,17 @@ interface Use {
 const uses = new WeakMap<object, Use>();
 const guards = new WeakList<object>();
 const apps = new WeakList<App>();
+const servers = new WeakList<Server>();
 const appOf = new WeakMap<Server, App>();
 const intercepted = new WeakSet<Server>();
 /** The upgrades that have been given to their listeners. */
 const opened = new WeakSet<IncomingMessage>();
 
 // A server's first request may be an upgrade, so a middleware cannot wait to be called before it finds the server.
-subscribe("net.server.socket", (message) => intercept((message as { socket: { server: Server } }).socket.server));
+subscribe("net.server.socket", (message) => {
+  const { socket } = message as { socket: Socket & { server: Server } };
+  contain(socket, () => intercept(socket.server));
+});
 
 // An app must be known before another server's first upgrade, and before Socket.IO or its like takes it off its own. No event tells of either.
 for (const name of ["listen", "removeAllListeners"] as const) {
@@ -44,26 +51,37 @@ for (const name of ["listen", "removeAllListeners"] as const) {
 /** Has a middleware decide the upgrades to every path at which it may be in use. */
 export function guardUpgrades(guard: object, gates: Gates): void {
   guards.add(guard);
-  uses.set(guard, { gates });
+  uses.set(guard, { gates, hiddenIn: new WeakSet() });
 }
 
 /** Learns what it can from a request that has reached a guard. */
 export function noteCall(guard: object, request: IncomingMessage): void {
-  const { app, socket, upgrade } = request as { app?: App; socket: { server?: Server }; upgrade?: boolean };
-  const use = uses.get(guard);
-  if (!use || !socket.server) return;
-  if (upgrade) {
+  const { app, socket, upgrade } = request as { app?: unknown; socket: { server?: Server }; upgrade?: unknown };
+  const [use, server] = [uses.get(guard), socket.server];
+  if (!use || !(server instanceof Server)) return;
+  if (upgrade === true) {
     use.byListener ||= opened.has(request);
     return;
   }
-  (use.servers ??= new WeakSet()).add(socket.server);
-  noteApp(socket.server, app && outermost(app));
-  intercept(socket.server);
+  use.hasHadPlainCall = true;
+  noteApp(server, isApp(app) ? outermost(app) : undefined);
+  intercept(server);
+  if (!use.hiddenIn.has(server) && isHiddenFor(request, guard, appOf.get(server))) use.hiddenIn.add(server);
 }
 
-const outermost = (app: App): App => (app.parent ? outermost(app.parent) : app);
+/** Reports whether an app's routers do not show how a plain call came to a guard. */
+function isHiddenFor(request: IncomingMessage & { originalUrl?: string; route?: unknown }, guard: object, app?: App): boolean {
+  if (!app) return true;
+  if (isOnRoute(guard, request.route)) return false;
+  const target = request.originalUrl ?? request.url!;
+  const isPlain = URL.canParse(target, "http://host") && new Set(spellingsOf(target)).size === 1;
+  if (!isPlain) return !handlersOf([routerOf(app)]).has(guard); // or a caller could close the public sockets with one odd path
+  return !usedAt(app, spellingsOf(target)[0]).some(({ handler }) => handler === guard);
+}
 
-function noteApp(server: Server, app = (server.listeners("request") as App[]).find((listener) => listener.request)): void {
+const outermost = (app: App): App => (isApp(app.parent) ? outermost(app.parent) : app);
+
+function noteApp(server: Server, app = (server.listeners("request") as unknown[]).find(isApp)): void {
   if (!app || appOf.has(server)) return;
   appOf.set(server, app);
   apps.add(app);
@@ -72,7 +90,6 @@ function noteApp(server: Server, app = (server.listeners("request") as App[]).fi
 function intercept(server: Server): void {
   noteApp(server);
   if (intercepted.has(server)) return;
-  intercepted.add(server);
   const emit: (event: string, ...args: unknown[]) => boolean = server.emit.bind(server);
   server.emit = (event: string, ...args: unknown[]) => {
     if (event !== "upgrade") return emit(event, ...args);
@@ -83,12 +100,14 @@ function intercept(server: Server): void {
     });
     return true;
   };
+  intercepted.add(server);
+  servers.add(server);
 }
 
 function decide(server: Server, request: IncomingMessage, socket: Socket, open: () => void): void {
-  const response = new ServerResponse(request).on("finish", () => socket.destroySoon());
-  let due: Mounted[];
+  let [due, response]: [Mounted[], ServerResponse?] = [[]];
   try {
+    response = new ServerResponse(request).on("finish", () => socket.end(() => socket.destroy()));
     due = guardsFor(server, request.url!);
     if (due.length > 0) response.assignSocket(socket);
   } catch {
@@ -97,15 +116,19 @@ function decide(server: Server, request: IncomingMessage, socket: Socket, open: 
   if (due.length === 0) return open();
   socket.on("error", () => socket.destroy());
   const target = request.url!;
-  const next = (): void => {
-    const mounted = due.shift();
-    if (mounted?.app) Object.setPrototypeOf(request, mounted.app.request!); // as Express does, so that the address follows `trust proxy`
-    if (mounted) return (mounted.handler as Guard)(Object.assign(request, asExpressHasIt(mounted, target)), response, next);
+  const ask = (mounted: Mounted): void => {
+    if (mounted.app) Object.setPrototypeOf(request, mounted.app.request!); // as Express does, so that the address follows `trust proxy`
+    (mounted.handler as Guard)(Object.assign(request, asExpressHasIt(mounted, target)), response, next);
+  };
+  const restore = (): void => {
     request.url = target;
     for (const name of ["originalUrl", "baseUrl"]) Reflect.deleteProperty(request, name); // a listener may change the URL, and then call a guard
-    if (socket.destroyed) return;
     response.detachSocket(socket);
-    open();
+  };
+  const next = (): void => {
+    const mounted = due.shift();
+    contain(socket, mounted ? () => ask(mounted) : restore);
+    if (!mounted && !socket.destroyed) open();
   };
   next();
 }
@@ -119,25 +142,49 @@ function asExpressHasIt({ path: mount, params }: Mounted, target: string): objec
 }
 
 function guardsFor(server: Server, target: string): Mounted[] {
-  const [app, shown] = [appOf.get(server), handlersOf(apps.all())];
-  const hidden = guards.all().filter((guard) => !shown.has(guard) && !uses.get(guard)!.gates.closed);
-  if (hidden.length > 0 && server.listeners("upgrade").every(followsRecipe)) return [];
-  const found = app ? spellingsOf(target).flatMap((path) => usedAt(app, path).filter(({ handler }) => uses.has(handler))) : [];
-  if (found.length > 0) return found.filter((one, i) => found.findIndex((other) => isDeepStrictEqual(one, other)) === i);
-  const handler = hidden.find((guard) => mayServe(uses.get(guard)!, server));
-  return handler ? [{ ...atRoot, handler, app }] : [];
+  const shown = handlersOf(apps.all().map(routerOf));
+  const unshown = guards.all().filter((guard) => isLive(guard) && !shown.has(guard));
+  if (server.listeners("upgrade").every(followsRecipe)) return unshown.length > 0 ? [] : guardsAmong(handlersAt(server, target));
+  const guardsOf = (one: Server): Mounted[] => {
+    const used = handlersAt(one, target);
+    const [found, app] = [guardsAmong(used), appOf.get(one)];
+    const handler = found.length === 0 && hiddenGuard(one, used, unshown);
+    return handler ? [{ ...atRoot, handler, app }] : found;
+  };
+  const own = guardsOf(server);
+  if (own.length > 0 || appOf.has(server)) return own;
+  // Servers whose listeners have one text are taken for one API, on HTTP and HTTPS, say.
+  const twins = servers.all().filter((other) => String(other.listeners("request")) === String(server.listeners("request")));
+  return twins.map((twin) => guardsOf(twin).filter(({ handler }) => isLive(handler))).find((due) => due.length > 0) ?? [];
 }
 
-/** Reports whether a listener makes a response for its socket, as one must that calls a guard itself. To run it and see would open the socket. */
-function followsRecipe(listener: Function): boolean {
-  return [".assignSocket(", ".detachSocket("].every((step) => String(listener).includes(step));
+const isLive = (guard: object): boolean => !uses.get(guard)!.gates.closed;
+
+function handlersAt(server: Server, target: string): Mounted[] {
+  const app = appOf.get(server);
+  return app ? spellingsOf(target).flatMap((path) => usedAt(app, path)) : [];
 }
 
-function mayServe({ servers, byListener }: Use, server: Server): boolean {
-  return servers ? servers.has(server) || appOf.has(server) : !byListener;
+function guardsAmong(used: Mounted[]): Mounted[] {
+  const found = used.filter(({ handler }) => uses.has(handler));
+  return found.filter((one, i) => found.findIndex((other) => isDeepStrictEqual(one, other)) === i);
+}
+
+/** Returns the guard that is most surely hidden in a server, given the handlers that it has for a path and the guards that no app shows. */
+function hiddenGuard(server: Server, used: Mounted[], unshown: object[]): object | undefined {
+  const [app, live] = [appOf.get(server), guards.all().filter(isLive)];
+  const ofSameApp = app ? servers.all().filter((other) => appOf.get(other) === app) : [server];
+  const own = handlersOf(app ? [routerOf(app)] : []);
+  const wasCalledHere = (guard: object) => ofSameApp.some((one) => uses.get(guard)!.hiddenIn.has(one));
+  const mayBeCalledHere = (guard: object) => {
+    const { hasHadPlainCall, byListener } = uses.get(guard)!;
+    return hasHadPlainCall ? [...own].some(mayPassOn) : !byListener;
+  };
+  const mayBeWrappedToo = (guard: object) => own.has(guard) && used.some(({ handler }) => isWrapper(handler));
+  return live.find(wasCalledHere) ?? unshown.find(mayBeCalledHere) ?? live.find(mayBeWrappedToo);
 }
 
 /** A listener may read the path as it came, or through URL, which resolves dots and drops a host. */
-function spellingsOf(target: string): string[] {
+function spellingsOf(target: string): [string, string] {
   return [target.replace(/\?.*/s, ""), new URL(target, "http://host").pathname];
 }

@@ -711,3 +711,129 @@ test("many open calls are not all verified at one moment", async (t) => {
   while (unasked.size > 0) await new Promise((wake) => setTimeout(wake, 50));
   assert.ok(most <= count / 4, `${most} were verified at once`);
 });
+
+type Guard = ReturnType<typeof middleware>;
+const denying = async (t: TestContext) => middleware(await standIn(t, () => ({ "tollgate-decision": "deny" })));
+const withSockets = (t: TestContext, handler: http.RequestListener) => portOf(t, http.createServer(handler).on("upgrade", (_, socket) => socket.end("opened")));
+const wrapped = (guard: Guard): express.RequestHandler => (request, response, next) => guard(request, response, next);
+const deeplyWrapped = (guard: Guard): express.RequestHandler => (request, response, next) => guard(request, response, () => next());
+const plainCall = "GET /api HTTP/1.1\r\nHost: a";
+
+/** Marks an assertion as expected to fail, because it shows a bug in docs/known-issues.md. */
+function failsAsKnown(id: string, assertion: () => void): void {
+  assert.throws(assertion, assert.AssertionError, `${id} is fixed: remove this mark`);
+}
+
+for (const [where, serve] of Object.entries<(guard: Guard) => express.Express>({
+  "wrapped, and on a route": (guard) => express().use(wrapped(guard)).get("/other", guard),
+  "wrapped, and in use elsewhere": (guard) => express().use(wrapped(guard)).use("/other", guard),
+  "in a router on a route": (guard) => express().all("/*all", express.Router().use(guard)),
+  "beside a handler that has a stack of its own": (guard) => express().use(Object.assign(wrapped((_, __, next) => next()), { stack: [{}], request: "" }), guard),
+})) {
+  test(`a middleware that is ${where} decides the first upgrade`, async (t) => {
+    assert.match(await raw(await withSockets(t, serve(await denying(t))), upgrade("/api")), /decision: deny/);
+  });
+}
+
+for (const [where, serve] of Object.entries<(guard: Guard) => express.Express>({
+  "wrapped in an unusual way, and on a route": (guard) => express().use(deeplyWrapped(guard)).get("/other", guard),
+  "behind a rewrite": (guard) => express().use((request, _, next) => ((request.url = `/v1${request.url}`), next())).use("/v1", guard),
+})) {
+  test(`a middleware that is ${where} decides upgrades once it has had a plain call`, async (t) => {
+    const port = await withSockets(t, serve(await denying(t)));
+    for (const head of [plainCall, upgrade("/api")]) assert.match(await raw(port, head), /decision: deny/);
+  });
+  test(`a middleware that is ${where} decides the upgrades before that too`, async (t) => {
+    const answer = await raw(await withSockets(t, serve(await denying(t))), upgrade("/api"));
+    failsAsKnown("TY3", () => assert.match(answer, /decision: deny/));
+  });
+}
+
+test("a second server of the same function is guarded before its first plain call", async (t) => {
+  for (const throughApp of [true, false]) {
+    const guard = await denying(t);
+    const app = express().use(guard);
+    const handler = (): http.RequestListener => (throughApp ? (request, response) => app(request, response) : (request, response) => guard(request, response, () => {}));
+    await raw(await withSockets(t, handler()), plainCall);
+    assert.match(await raw(await withSockets(t, handler()), upgrade("/api")), /decision: deny/);
+  }
+});
+
+test("a wrapped middleware decides the upgrades of the apps that wrap it, and of no other", async (t) => {
+  const guard = await denying(t);
+  await raw(await withSockets(t, express().use(wrapped(guard))), plainCall);
+  assert.match(await raw(await withSockets(t, express().use(deeplyWrapped(guard))), upgrade("/api")), /decision: deny/);
+  const open = express().use(express.json()).get("/", (_, response) => void response.end());
+  assert.equal(await raw(await withSockets(t, open), upgrade("/api")), "opened");
+});
+
+test("a wrapped middleware that has had no plain call leaves another server's upgrades alone", async (t) => {
+  const app = express().use(wrapped(await denying(t)));
+  await withSockets(t, app);
+  const answer = await raw(await withSockets(t, express()), upgrade("/"));
+  failsAsKnown("TY6", () => assert.equal(answer, "opened"));
+});
+
+test("no plain call closes a public path's sockets", async (t) => {
+  const guard = await denying(t);
+  const port = await withSockets(t, express().use(express.json()).use("/api", guard).post("/charges", guard));
+  for (const call of ["GET /api", "GET /API/a?b", "GET http://a/api/../b", "GET /api/../b", "POST /charges"]) {
+    assert.match(await raw(port, `${call} HTTP/1.1\r\nHost: a`), /decision: deny/, call);
+  }
+  assert.equal(await raw(port, upgrade("/public")), "opened");
+});
+
+test("an app whose requests cannot be set up loses only the socket", async (t) => {
+  const app = express().use(await denying(t));
+  Object.defineProperty(app.request, "body", { get: () => "fixed" });
+  assert.equal(await raw(await withSockets(t, app), upgrade("/")), "");
+});
+
+test("a mounted app may hand a request back in a later turn, as Express 4's does", async (t) => {
+  const inner = express();
+  const handedBack = new EventEmitter();
+  function mounted_app(request: express.Request, response: express.Response, next: () => void) {
+    const outer = request.app as express.Express;
+    setImmediate(() => {
+      Object.setPrototypeOf(request, outer.request);
+      Object.setPrototypeOf(response, outer.response);
+      next();
+      handedBack.emit("done");
+    });
+    Object.setPrototypeOf(request, inner.request);
+  }
+  const done = once(handedBack, "done");
+  assert.match(await raw(await withSockets(t, express().use(await denying(t), mounted_app)), upgrade("/")), /decision: deny/);
+  await done;
+});
+
+for (const [what, change, isHeld] of [
+  ["keeps a name in request.stream", (request) => Object.assign(request, { stream: "news" }), true],
+  ["keeps an object in request.stream", (request) => Object.assign(request, { stream: {} }), true],
+  ["makes its socket impossible to hold", ({ socket }) => Object.defineProperty(socket, "_write", { value: socket._write }), false],
+] as [string, (request: http.IncomingMessage) => void, boolean][]) {
+  test(`no byte passes in a gate's pause if a handler ${what}`, async (t) => {
+    const gate = new EventEmitter();
+    const calls = new OpenCalls({ verify: () => new Promise((answer) => gate.emit("asked", answer)) } as unknown as Gates);
+    const answer = async (...reasons: string[]) => (await once(gate, "asked"))[0](reasons);
+    let [heard, send] = ["", () => {}];
+    const port = await listen(t, (request, response) => {
+      change(request);
+      calls.add(request, response, get);
+      response.write("early");
+      send = () => response.end("late");
+    });
+    const caller = net.connect(port, "127.0.0.1").on("data", (bytes) => (heard += bytes));
+    const closed = once(caller, "close");
+    caller.write(`${plainCall}\r\nConnection: close\r\n\r\n`);
+    await answer("allowed");
+    await answer();
+    await new Promise(setImmediate);
+    send();
+    if (isHeld) await answer();
+    assert.ok(!heard.includes("late"));
+    if (isHeld) await answer("allowed");
+    await closed;
+    assert.equal(heard.includes("late"), isHeld);
+  });
+}
