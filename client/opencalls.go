@@ -318,6 +318,9 @@ func (c *watchedConn) Close() error {
 	return c.Conn.Close()
 }
 
+// NetConn returns the server's own connection, as tls.Conn's does. It is for options: its bytes are not held back, and its Close goes unnoticed.
+func (c *watchedConn) NetConn() net.Conn { return c.Conn }
+
 // CloseWrite is how a reverse proxy passes on that one side has finished.
 func (c *watchedConn) CloseWrite() error {
 	if half, ok := c.Conn.(interface{ CloseWrite() error }); ok {

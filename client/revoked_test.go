@@ -22,6 +22,9 @@ func openCalls(w world, c *client.Client) {
 		switch r.URL.Path {
 		case "/socket":
 			conn, _, _ := out.(http.Hijacker).Hijack()
+			if _, ok := conn.(interface{ NetConn() net.Conn }).NetConn().(*net.TCPConn); !ok {
+				w.Errorf("the handler cannot reach its TCP connection")
+			}
 			go func() { defer conn.Close(); io.CopyN(conn, conn, 4) }()
 		case "/stream":
 			out.(http.Flusher).Flush()
