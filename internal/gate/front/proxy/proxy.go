@@ -102,13 +102,15 @@ type call struct {
 }
 
 func (c *call) findMethods() *reply.MethodFinder {
-	var types []string
+	var types, codings []string
 	for _, h := range c.headers {
 		if h.Is("content-type") {
 			types = append(types, string(h.Value))
+		} else if h.Is("content-encoding") {
+			codings = append(codings, string(h.Value))
 		}
 	}
-	return reply.FindMethods(string(c.method), types...)
+	return reply.FindMethods(string(c.method), types...).Compressed(codings...)
 }
 
 // An exchange is the working space for one call.
