@@ -157,9 +157,6 @@ func TestAPlansBucketIsDealtToEveryRegionAgainAfterItsCostFalls(t *testing.T) {
 // In the control the bucket is enforced, and the calls that it refuses are counted.
 func TestAShadowBucketCountsTheCallsThatItWouldRefuse(t *testing.T) {
 	knownbug.WithControl(t, func(t *testing.T, shadow bool) {
-		if shadow && knownbug.Shows(t, "BU13", `only \d+ of 450 calls were over`) {
-			return
-		}
 		terms := bucket{10, 1, 100}.atHome(false)
 		terms.Shadow = shadow
 		m, over := newMerchant(terms), 0
