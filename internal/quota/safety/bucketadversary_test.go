@@ -32,6 +32,7 @@ const (
 	withOutages                       // times with no gate in the roster
 	withRestores                      // restores, which gates may outlive
 	withRegions                       // regions are weighed and retired
+	withSlowing                       // lower rates, which gates hear of one by one
 )
 
 var bucketRun = flag.Uint64("bucket-run", 0, "which set of histories TestCountOverspentHistoriesOfBuckets plays")
@@ -42,6 +43,7 @@ func TestNoLoweringDuringADeployOverspendsABucket(t *testing.T) { playBuckets(t,
 func TestNoStopOfEveryGateOverspendsABucket(t *testing.T)       { playBuckets(t, withOutages) }
 func TestNoRestoreOverspendsABucket(t *testing.T)               { playBuckets(t, withRestores) }
 func TestNoChangeOfRegionsOverspendsABucket(t *testing.T)       { playBuckets(t, withRegions) }
+func TestNoLowerRateOverspendsABucket(t *testing.T)             { playBuckets(t, withSlowing) }
 
 func playBuckets(t *testing.T, kind uint64) {
 	playScenes(t, *histories/2, func(t quotasim.Tester, scene uint64) { playBucket(t, scene, kind+*bucketRun) })
@@ -88,7 +90,10 @@ func playBucket(t quotasim.Tester, scene, history uint64) {
 		}
 	}
 	length := 120
-	if history >= withRegions {
+	if history >= withSlowing {
+		a.inFormat8 = false
+		moves, length = append(moves, slices.Repeat([]func(){a.slow}, 2*len(moves))...), 5
+	} else if history >= withRegions {
 		a.inFormat8 = false
 		moves, length = append(moves, slices.Repeat([]func(){a.setRegion}, len(moves)/2)...), 40
 	} else if history >= withRestores {
@@ -589,5 +594,31 @@ func (a *bucketAdversary) rewind() {
 	for range 4 {
 		a.run(a.upTo(6 * time.Second))
 		c.spendAll()
+	}
+}
+
+// slow lowers the rate of a full bucket. Units move and are spent while gates hear of it, and all are drained at any moment after.
+func (a *bucketAdversary) slow() {
+	c, burst := a.bucket, one(a, []uint64{200, 300, 1000})
+	c.putBucket(100*uint64(c.seconds), burst)
+	a.settle()
+	a.pass(time.Hour + a.upTo(time.Second))
+	a.settle()
+	lower := func() { c.putBucket(one(a, []uint64{1, 10, 60})*uint64(c.seconds), burst-one(a, []uint64{0, 0, 80})) }
+	if a.IntN(2) == 0 { // so that gates hear of the edit under different weights
+		a.stand()
+		a.run(a.upTo(3 * time.Second))
+	}
+	lower()
+	give := func() { c.giveWithoutRoom(one(a, a.gates), one(a, a.gates)) }
+	hear := func() { one(a, a.gates).catchUp() }
+	for range a.IntN(24) {
+		a.pass(a.upTo(500 * time.Millisecond))
+		one(a, []func(){hear, hear, hear, a.settle, give, a.withdraw, a.receive, a.skewClock, a.rarely(a.stand), a.rarely(lower)})()
+	}
+	for range 8 {
+		c.spendAll()
+		a.pass(a.upTo(time.Second))
+		a.settle()
 	}
 }

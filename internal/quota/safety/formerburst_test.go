@@ -33,9 +33,6 @@ func TestABucketThatIsPutBackSmallerAllowsOnlyItsOwnBurst(t *testing.T) {
 
 func TestALowerRateLeavesAFullBucketFull(t *testing.T) {
 	knownbug.WithControl(t, func(t *testing.T, wasFaster bool) {
-		if wasFaster && knownbug.Shows(t, "TI4", "a full bucket of 300 allowed") {
-			return
-		}
 		c := &bucketCluster{cluster: newCluster(t, "a/gate", "b/gate"), seconds: 1}
 		if wasFaster {
 			c.putBucket(100, 300)

@@ -63,7 +63,7 @@ var rules = []rule{
 	{"a pin is as high as any earlier limit", "account/edits.go", "return e.ceiling\n", "return 0\n"},
 	{"a kept frame is received once", "custody/resend.go", "if found || sequence < in.oldestKept {", "if false && found {"},
 	{"what a bucket spends early comes out of its next window", "grant/early.go", "next.units -= units", "_ = next"},
-	{"it is no more than overflowed", "grant/bucket.go", "min(uncut-level, a.limit)", "min(uncut-level, 1) * a.limit"},
+	{"it is no more than overflowed", "grant/bucket.go", "min(overflow, a.limit)", "min(overflow, 1) * a.limit"},
 	{"with the part of the second that has passed", "grant/early.go", "partOf(b.issued, passed, ", "partOf(b.issued, passed+100, "},
 	{"and each unit of that is spent early once", "grant/early.go", "next.issued) - k.early", "next.issued)"},
 	{"a shallow bucket sets aside what is late", "grant/early.go", "k.late > 0 || t.maxCarry(a) < 0", "false"},
