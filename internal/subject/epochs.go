@@ -15,10 +15,13 @@ import (
 func (s *shard) enter(deal *ledger.Deal, now moment) {
 	old, ended := s.list(), s.epoch
 	wasLastToCount := s.doubtUntil() < s.countsUntil && !s.awaitsFirstWord(s.clock)
+	gapEnd, lacksATurn := s.doubtUntil(), s.doubtUntil() > s.clock-longestWindow
 	s.epoch, s.clock, s.countsUntil, s.lastTaken, s.firstWordDue = deal.Epoch, 0, 0, 0, 0
 	s.known, s.tables, s.tabs, s.dropped, s.copying = nil, nil, nil, nil, nil
 	s.told, s.awaited = s.learnt, s.awaited.inNextEpoch(now)
-	if wasLastToCount { // its rows are as good as a disk that knows the shard whole
+	if wasLastToCount && lacksATurn { // which another gate's disk may have
+		s.awaited = s.awaited.join(awaitedDisks{gates: 2, countedUntil: gapEnd})
+	} else if wasLastToCount { // its rows are as good as a disk that knows the shard whole
 		s.awaited.gates = max(s.awaited.gates, 1)
 	}
 	for _, t := range old {
@@ -49,7 +52,11 @@ func keptUnder(doubter, ended uint64, deal *ledger.Deal) uint64 {
 // takeFromEpoch takes the rows that a gate left on its disk in an epoch that has since ended.
 func (c *Counter) takeFromEpoch(s *shard, part *nodev1.SubjectShard, of *nodev1.SubjectParcel, now moment) error {
 	// A shard's last part has the spans, and any wait that an earlier restore began.
-	s.awaited = s.awaited.join(awaitedDisks{gates: int(of.Gates), since: now})
+	gates := int(of.Gates)
+	if gates > 0 && spansOf(part).lackOldTurn(moment(part.Clock)) {
+		gates++
+	}
+	s.awaited = s.awaited.join(awaitedDisks{gates: gates, since: now})
 	earlier := awaitedOf(part.Awaited).inNextEpoch(now)
 	s.awaited.gates = max(s.awaited.gates, earlier.gates)
 	s.awaited.countedUntil = max(spansOf(part).wholeFrom(moment(part.Clock)), earlier.countedUntil)

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 )
 
@@ -20,6 +21,9 @@ const (
 	maxHeard = 256
 	// stoppedTogether is how long before a gate stops another may have, and still count.
 	stoppedTogether = 60 * second
+	// turnChangesWithin is how long after a roster's end the next turn may begin.
+	turnChangesWithin = 5 * second
+	longestWindow     = 31 * 24 * 60 * 60 * second
 )
 
 // awaitedDisks is a shard's wait. It goes wherever the shard's rows do, to the next gate or to the disk.
@@ -107,16 +111,39 @@ func (c *Counter) gatesListed(since moment) int {
 
 // gatesToAwait returns how many gates' disks to wait for, should this epoch end. It is zero if that is unknown, since earlier disks are still awaited.
 func (c *Counter) gatesToAwait(now moment) int {
+	var lastTurnEnd moment
+	var latest [account.Shards]span
 	for i := range c.shards {
 		s := &c.shards[i]
 		s.mu.Lock()
 		awaits := s.awaitsFirstWord(now)
+		lastTurnEnd, latest[i] = max(lastTurnEnd, min(s.countsUntil, now)), s.known.last()
 		s.mu.Unlock()
 		if awaits {
 			return 0
 		}
 	}
-	return c.gatesListed(now - stoppedTogether)
+	// A gate that left before this one's last turn ended has handed over, unless a gap shows that it has not.
+	since := lastTurnEnd
+	for _, known := range latest {
+		if wasCountedLast := known.until >= lastTurnEnd-turnChangesWithin; wasCountedLast && known.from > now-stoppedTogether {
+			since = min(since, known.from)
+		}
+	}
+	return c.gatesListed(max(since-turnChangesWithin, now-stoppedTogether))
+}
+
+func (all spans) last() span {
+	if len(all) == 0 {
+		return span{}
+	}
+	return all[len(all)-1]
+}
+
+// lackOldTurn reports whether a gate, which counted a shard until about now, never had the counts of one that left too long ago for gatesToAwait.
+func (all spans) lackOldTurn(now moment) bool {
+	known := all.last()
+	return known.until > now-stoppedTogether && known.from > now-longestWindow && known.from < now-stoppedTogether+turnChangesWithin
 }
 
 // awaitsFirstWord reports whether no gate of the ended epoch has said how many there were, and one may yet.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/lab/knownbug"
 )
@@ -287,4 +288,68 @@ func TestAReopeningWaitsForGatesThatShareAName(t *testing.T) {
 	for _, id := range ids {
 		r.mustPay(1, item(id, 2))
 	}
+}
+
+func TestAReopeningWaitsForAGateThatWasLongAway(t *testing.T) {
+	for _, runsThrough := range []bool{false, true} {
+		r := newRegion(t, 2)
+		ids := r.dailyLimits()
+		for _, id := range ids {
+			r.spend(item(id, 1))
+		}
+		away := r.gates[1].bequeath()
+		r.announce()
+		r.run(2 * stoppedTogetherFor)
+		var disk []*nodev1.SubjectParcel
+		if !runsThrough {
+			disk = r.gates[0].bequeath()
+		}
+		r.restore()
+		r.run(time.Minute)
+		r.commit(func() { r.ledger.Apply(r.entry, &nodev1.QuotaCommand{ReopenNew: true}) })
+		if !runsThrough {
+			r.restart("eu/gate-0", disk)
+		}
+		r.wantNothingMore(ids)
+		r.restart("eu/gate-1", away)
+		r.wantNothingMore(ids)
+		for _, id := range ids {
+			r.mustPay(1, item(id, 2))
+		}
+	}
+}
+
+const stoppedTogetherFor = time.Duration(stoppedTogether/second) * time.Second
+
+func TestAReopeningDoesNotWaitForAGateThatHandedOver(t *testing.T) {
+	r := newRegion(t, 3)
+	ids := r.dailyLimits()
+	for _, id := range ids {
+		r.spend(item(id, 1))
+	}
+	if r.gates[0].stop() != nil {
+		t.Fatal("the hand-over did not end")
+	}
+	r.run(10 * time.Second)
+	first, second := r.gates[0].bequeath(), r.gates[0].bequeath()
+	r.restore()
+	r.run(time.Minute)
+	r.commit(func() { r.ledger.Apply(r.entry, &nodev1.QuotaCommand{ReopenNew: true}) })
+	r.restart("eu/gate-1", first)
+	r.wantNothingMore(ids)
+	r.restart("eu/gate-2", second)
+	r.wantNothingMore(ids)
+	for _, id := range ids {
+		r.mustPay(1, item(id, 2))
+	}
+}
+
+func TestAStopBeforeAGateHasAnEpochDoesNotEndTheWait(t *testing.T) {
+	r, ids, disks := spentAndRestored(t)
+	blank := &nodev1.SubjectParcel{Region: "eu"} // what such a stop adds to the file
+	for number := range uint32(account.Shards) {
+		blank.Shards = append(blank.Shards, &nodev1.SubjectShard{Number: number})
+	}
+	r.restart("eu/gate-0", append(disks[0], blank))
+	r.wantNothingMore(ids)
 }

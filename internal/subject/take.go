@@ -61,6 +61,8 @@ func (c *Counter) takeShard(s *shard, part *nodev1.SubjectShard, of *nodev1.Subj
 		return errStopped
 	case !isSound(part):
 		return errMalformed
+	case of.Epoch == 0 && of.To == 0: // its gate stopped before it had counted anything
+		return nil
 	case c.accounts.Deal().Epoch != of.Epoch && of.To == 0:
 		c.endedEpoch.Store(of.Epoch)
 		c.advance(s, momentOf(now), now.Mono)
