@@ -195,3 +195,29 @@ func TestNoHistoryLeavesUnitsWithARetiredRegion(t *testing.T) {
 		}
 	})
 }
+
+// A cut-off region's index is the only one that is free, so a thirteenth takes it. The gate must be able to tell that it has to start afresh.
+func TestAHealedGateSeesThatItsRegionHasLostItsIndex(t *testing.T) {
+	w := newWorld(t, 1, day, 1, 1)
+	for region := range account.MaxRegions - 1 {
+		w.startGate(fmt.Sprintf("region-%d/gate-0", region))
+		w.run(time.Second)
+	}
+	w.cut["region-3"] = true
+	w.run(10 * time.Second)
+	w.setRegion("region-3", 1, quotasim.Retired)
+	wantDisplaced := func(want string) {
+		t.Helper()
+		w.run(5 * time.Second)
+		for _, g := range w.gates {
+			if got := w.Ledger.Deal().IsDisplaced(g.Self().Incarnation); got != (g.region == want) {
+				t.Fatalf("%s is displaced: %v", g.Self().Name, got)
+			}
+		}
+	}
+	wantDisplaced("")
+	thirteenth := w.startGate("thirteenth/gate-0")
+	wantDisplaced("region-3")
+	thirteenth.stop()
+	wantDisplaced("region-3")
+}

@@ -9,6 +9,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/quota/account"
+	"github.com/tollgate/tollgate/internal/quota/long"
 )
 
 // A Deal is the part of the ledger that all accounts share: the epoch, and the rosters of gates.
@@ -123,6 +124,20 @@ func (d *Deal) Known(incarnation uint64) *Gate {
 		}
 	}
 	return nil
+}
+
+// IsDisplaced reports whether the index of a gate's region has gone to another region. No roster will list that incarnation again (heardGates).
+func (d *Deal) IsDisplaced(incarnation uint64) bool {
+	own := d.Known(incarnation)
+	if own == nil {
+		return false
+	}
+	for _, r := range slices.Backward(d.rosters) {
+		if gates := r.Regions[own.Region]; len(gates) > 0 {
+			return long.RegionName(gates[0].Name) != long.RegionName(own.Name)
+		}
+	}
+	return false
 }
 
 // Closed reports whether an earlier epoch may have used a window. Nobody knows what it spent, so nothing is dealt.
