@@ -17,3 +17,6 @@ so it also sees a move between plans, the deletion of an own limit over a plan's
 **A count that died in format 8** was unknown to the log, and a long shadow that was enforced after the upgrade allowed 1,700 of 1,000 in simulation. [No count from before format 10](ti1-shadow-from-before-an-upgrade.md) is now taken for whole (`TestACountThatDiedInFormat8DoesNotPassAnEnforcedShadow`).
 
 **What no later release can reach.** An old keeper still takes these edits, and applies those that race past the check, so no new keeper may apply them differently.
+Nor can `upgrade finish` mend such a window. Older gates leave no trace of the counts that they drop, so a limit that was enforced with a whole count looks just like one that was not, and the extra calls may all come before the finish.
+To close every window that might have been enforced would shut tenants out for up to a month at each upgrade, and take back no call. A gate's death under an older release matters only in this case, since any other shadow is noted at the finish.
+`TestAShadowThatAnOldKeeperEnforcesIsNotPassed`, in `internal/quota/broker`, is expected to fail.
