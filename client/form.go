@@ -34,7 +34,7 @@ type form struct {
 
 // watchForm replaces the request's body, if that could name a method.
 func watchForm(r *http.Request) *form {
-	methods, body := reply.FindMethods(r.Method, r.Header.Values("Content-Type")...).Compressed(r.Header.Values("Content-Encoding")...), r.Body
+	methods, body := reply.FindMethods(r.Method, r.Header.Values("Content-Type")...), r.Body
 	if methods == nil || body == nil || r.ContentLength == 0 {
 		return nil
 	}

@@ -2,7 +2,6 @@ package client
 
 import (
 	"bytes"
-	"compress/gzip"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -36,28 +35,6 @@ func TestAMethodInABodyIsDecided(t *testing.T) {
 			}), nil).ServeHTTP(httptest.NewRecorder(), httptest.NewRequest("POST", "/", strings.NewReader(body)))
 			if arrived != want.arrives || checks != want.checks {
 				t.Errorf("%d bytes that end in %q: arrived is %v after %d checks", len(body), body[len(body)-9:], arrived, checks)
-			}
-		})
-	}
-}
-
-func TestACompressedMethodIsDecided(t *testing.T) {
-	for method, want := range map[string]int{"PUT": http.StatusOK, "DELETE": http.StatusForbidden} {
-		synctest.Test(t, func(t *testing.T) {
-			client := &Client{gates: []*gate{scripted(t, func(call *batch.Call) batch.Answer {
-				if bytes.Contains(call.URI, []byte("_method=DELETE")) {
-					return batch.Answer{Reason: batch.Rule}
-				}
-				return batch.Answer{Reason: batch.Allowed, Tenant: []byte("acme")}
-			})}}
-			var body bytes.Buffer
-			zip := gzip.NewWriter(&body)
-			io.WriteString(zip, strings.Repeat("a=1&", 99)+"_method="+method)
-			zip.Close()
-			w, r := httptest.NewRecorder(), httptest.NewRequest("POST", "/", &body)
-			r.Header.Set("Content-Encoding", "gzip")
-			if client.Middleware(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}), nil).ServeHTTP(w, r); w.Code != want {
-				t.Errorf("%s got %d", method, w.Code)
 			}
 		})
 	}

@@ -16,8 +16,6 @@ type MethodFinder struct {
 	found   methodList
 	readers []fieldReader
 
-	contentTypes []string
-
 	isForm bool
 	isWide bool   // a type names UTF-16 or UTF-32
 	start  []byte // the body's first bytes, up to widestUnit
@@ -49,7 +47,7 @@ func FindMethods(method string, contentTypes ...string) *MethodFinder {
 	if !isUntyped && !containsAny(types, "form", "multipart", "json") {
 		return nil
 	}
-	f := &MethodFinder{contentTypes: contentTypes, isForm: isUntyped || strings.Contains(types, "urlencoded")}
+	f := &MethodFinder{isForm: isUntyped || strings.Contains(types, "urlencoded")}
 	if containsAny(types, "multipart", "form-data") {
 		boundary := boundaryIn(all)
 		f.readers = append(f.readers, &partsReader{delimiter: []byte("--" + boundary)})
@@ -135,18 +133,10 @@ func (l *methodList) add(value *word) {
 	}
 }
 
-func (l *methodList) merge(other methodList) {
-	for _, method := range other {
-		if !slices.Contains(*l, method) {
-			*l = append(*l, method)
-		}
-	}
-}
-
 // addAll is for a value that cannot be read.
 func (l *methodList) addAll() { *l = slices.Clone(overrides) }
 
-// unreadable reads a body in a charset or a coding such as UTF-7, EBCDIC or Brotli, which could spell any method.
+// unreadable reads a body in a charset such as UTF-7 or EBCDIC, which could spell any method.
 type unreadable struct{}
 
 func (unreadable) read(piece []byte, found *methodList) {

@@ -16,7 +16,8 @@ The Express middleware searches nothing, since it can see the very moment at whi
 **Cost.** Each byte of such a body is read once more, which we did not time. The Go middleware waits up to 250 ms for a short body, and charges twice for a long one that names a method. An Express app with `method-override` for bodies must put our middleware after it.
 
 **What is left.** Other proxies send a gate only the head, which is the same with and without the field. To refuse one a gate would have to refuse every form that is posted where any method is forbidden.
-nginx's `auth_request` cannot send a body. HAProxy's script and Traefik's plugin could search one, which we did not try. At the gate's proxy a long body is charged only as a `POST`.
+nginx's `auth_request` cannot send a body. HAProxy's script and Traefik's plugin could search one, which we did not try. A compressed body is not searched, and at the gate's proxy a long one is charged only as a `POST`.
 
-**Compressed bodies** passed at first. `gzip` and `deflate` are now inflated and searched, within bounds that keep a bomb cheap (`api/reply/bodycoding.go`). A body beyond them, or in another coding, is decided for every method, so it is refused where any is forbidden.
-We did not time that. The tests are `TestAMethodIsFoundInACompressedBody`, `TestACompressedMethodIsDecided` and `TestACompressedMethodDoesNotPassAForbid`.
+**Compressed bodies: an attempt that was undone.** Commit 31de5772 inflated `gzip` and `deflate` and searched them. To keep a bomb cheap it stopped at 64 KiB, and decided any longer body, or one in Brotli or zstd, for every method.
+That refused ordinary large uploads wherever any method is not allowed, which is most policies. To let those through unsearched would have left the hole to anybody who pads a body.
+The hole needs an API that both inflates bodies and takes its method from them, so we judged the refusals worse.

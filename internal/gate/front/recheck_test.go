@@ -1,7 +1,6 @@
 package front_test
 
 import (
-	"compress/gzip"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -181,33 +180,6 @@ func TestAMethodInABodyDoesNotPassAForbid(t *testing.T) {
 			}
 			if (string(said) == "ran "+method) != wantRun {
 				t.Errorf("%s after %d bytes got %q, %v", method, padding, said, err)
-			}
-		}
-	}
-}
-
-func TestACompressedMethodDoesNotPassAForbid(t *testing.T) {
-	t.Parallel()
-	s := before(t, func(_ http.ResponseWriter, r *http.Request) { io.Copy(io.Discard, r.Body) }, nil)
-	s.apply(forbid("no-deletes", `action == Action::"DELETE"`))
-	time.Sleep(2 * time.Second) // the bound on a change
-	for _, isChunked := range []bool{false, true} {
-		for method, wantRun := range map[string]bool{"PUT": true, "DELETE": false} {
-			var body strings.Builder
-			zip := gzip.NewWriter(&body)
-			io.WriteString(zip, strings.Repeat("a=1&", 99)+"_method="+method+"&b=1")
-			zip.Close()
-			r, _ := http.NewRequest("POST", "http://"+s.gate.Proxy.Listen, strings.NewReader(body.String()))
-			r.Header = http.Header{"Authorization": {"Bearer " + key}, "Content-Type": {"application/x-www-form-urlencoded"}, "Content-Encoding": {"gzip"}}
-			if isChunked {
-				r.ContentLength = -1
-			}
-			got, err := web.Do(r)
-			if err == nil {
-				got.Body.Close()
-			}
-			if ran := err == nil && got.StatusCode == http.StatusOK; ran != wantRun {
-				t.Errorf("%s, chunked %v, got %v, %v", method, isChunked, got, err)
 			}
 		}
 	}

@@ -102,15 +102,13 @@ type call struct {
 }
 
 func (c *call) findMethods() *reply.MethodFinder {
-	var types, codings []string
+	var types []string
 	for _, h := range c.headers {
 		if h.Is("content-type") {
 			types = append(types, string(h.Value))
-		} else if h.Is("content-encoding") {
-			codings = append(codings, string(h.Value))
 		}
 	}
-	return reply.FindMethods(string(c.method), types...).Compressed(codings...)
+	return reply.FindMethods(string(c.method), types...)
 }
 
 // An exchange is the working space for one call.
