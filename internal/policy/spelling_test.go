@@ -19,6 +19,8 @@ func TestAForbidHoldsInEverySpellingAndNothingThatAllowsIsWider(t *testing.T) {
 		{"forbid", `resource.path like "*/refund"`, "GET /1/refund", "GET /1/Refund/, GET /1/refund.json", "GET /1/refunds"},
 		{"forbid", `resource.path like "*/"`, "GET /a/", "", "GET /a"},
 		{"forbid", `resource.path like "/users/*" && resource.depth == 2`, "GET /users/1", "GET /USERS/1.json, GET /users/1/.json", "GET /users/1/orders, GET /users/1/.env"},
+		{"forbid", `resource.path like "/users*" && resource.depth < 2`, "GET /users", "GET /users/.json", "GET /users/1"},
+		{"forbid", `resource.path like "/users*" && 2 > resource.depth`, "GET /users", "GET /users/.json", "GET /users/1"},
 		{"forbid", `resource.path == "/"`, "GET /", "GET /.json", "GET /a, GET /.well-known"},
 		{"forbid", `resource.path == "/v1.0"`, "GET /v1.0", "GET /v1.0.json", "GET /v1, GET /v1.1"},
 		{"forbid", `resource.path like "/*.b*b"`, "GET /a.bb", "GET /a.bb.c/", "GET /ab.b, GET /a.b.c"},

@@ -9,6 +9,7 @@
 **Cause.** A forbid's tests of the path held for every spelling, and its tests of the depth only for the written one.
 
 **Fix.** A test of the depth that makes a forbid match holds if any spelling has that depth. An exception stays exact.
+At first `depth < 2` was still passed (TZ5), since it was compiled as a negation, and so taken for an exception.
 
 **Test.** A row of the table in `internal/policy/spelling_test.go`.
 

@@ -119,8 +119,14 @@ func compare(operator string, a, b *value) *expr {
 	case ">=":
 		return compare("<=", b, a)
 	case ">":
-		return not(compare("<=", a, b))
+		return compare("<", b, a)
 	case "<":
+		// A test of the depth is not negated, since a forbid would take that for an exception, which holds of only one spelling.
+		if a == theDepth && b.source == literal && b.number > math.MinInt64 {
+			return between(a, math.MinInt64, b.number-1)
+		} else if b == theDepth && a.source == literal && a.number < math.MaxInt64 {
+			return between(b, a.number+1, math.MaxInt64)
+		}
 		return not(compare("<=", b, a))
 	}
 	switch equal := operator == "=="; {
