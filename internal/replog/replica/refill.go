@@ -53,8 +53,19 @@ func (f refill) appendTo(fields []byte) []byte {
 }
 
 // awaitsVouch reports whether this keeper's disk is one of too many that are lost. Like an empty one, it then helps to elect
-// nobody. An operator's word reaches it from a voter that no longer withholds its state, or that is to close the open windows.
+// nobody. An operator's word reaches it from a voter that is to close the open windows. If it only cannot tell that most
+// disks remain, a voter that no longer withholds its state will do too. Otherwise that voter may just have missed a loss.
 func (r *Replica) awaitsVouch() bool {
 	releases := func(p *peer) bool { return !r.unheard(p) && !p.empty() && !p.report.Withholds }
-	return r.isRefilled() && r.withholds() && r.restart.losses == 0 && len(r.voters(releases)) == 0
+	return r.isRefilled() && r.withholds() && r.restart.losses == 0 && (r.mostDisksAreLost() || len(r.voters(releases)) == 0)
+}
+
+// mostDisksAreLost reports whether a majority of voters is known to have had a disk, and lost it.
+func (r *Replica) mostDisksAreLost() bool {
+	return r.majority(func(p *peer) bool {
+		if p == nil {
+			return r.decided.member(r.Name).GetIncarnation() != 0 && r.isRefilled()
+		}
+		return r.decided.member(p.name).GetIncarnation() != 0 && !r.unheard(p) && p.lostDisk()
+	})
 }

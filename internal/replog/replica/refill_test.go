@@ -52,3 +52,29 @@ func TestAPowerCutAtAnyMomentOfAFoundingNeedsNoVouch(t *testing.T) {
 		}
 	}
 }
+
+// d has not heard that c's disk is lost too, so it withholds nothing. That is no operator's word.
+func TestAVoterThatMissedALossReleasesNoRefilledDisks(t *testing.T) {
+	w := startChangingWorld(t, "a b c d e")
+	runWithout := func(d time.Duration, isLost func(letter) bool) {
+		for range d / messageDelay {
+			w.inFlight = slices.DeleteFunc(w.inFlight, isLost)
+			w.step()
+		}
+	}
+	w.play("kill d e", "run 3s", "propose b revocation", "run 1s", "kill a b c", "wipe a b", "start a b c d e")
+	runWithout(5*time.Second, func(l letter) bool { return l.from.name == "c" && l.Bulk })
+	w.play("kill c", "wipe c", "start c")
+	clear(w.decided)
+	runWithout(10*time.Second, func(l letter) bool {
+		return l.from.name == "c" && l.To == "d" || l.from.name == "d" && l.To == "c"
+	})
+	for _, n := range w.nodes {
+		if w.proves(n.name) && !slices.Contains(n.disk.payloads, "revocation") {
+			t.Fatalf("%s lacks the revocation: %s", n.name, n.describe())
+		}
+	}
+	if w.play("run 3s", "vouch d", "run 8s"); !w.proves("a") {
+		t.Errorf("after a vouch it is %s", w.node("a").describe())
+	}
+}
