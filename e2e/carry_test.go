@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"bufio"
+	"bytes"
+	"compress/gzip"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -80,13 +82,39 @@ func TestProxiesKeepTheAPIsOwnRateLimit(t *testing.T) {
 			rw.Header().Set("RateLimit", `"exports";r=0`)
 			rw.Header().Set("RateLimit-Policy", `"exports";q=1`)
 		})
+		wantBoth := func(method string, c call, size int) {
+			a := send(method, "http://"+p.address, c, strings.Repeat("x", size))
+			both := fmt.Sprint(a.Values("RateLimit"), a.Values("RateLimit-Policy"))
+			if strings.Count(both, `"api"`) != 2 || strings.Count(both, `"exports"`) != 2 {
+				w.Errorf("for a %s with %v and %d bytes, the client got %v with %v", method, c, size, a, a.Header)
+			}
+		}
+		wantBoth("GET", as("key"), 0)
 		for _, c := range []call{as("key"), as("key").with("Expect", "100-continue")} {
 			for _, size := range []int{0, 2, 200_000, 1_000_000} {
-				a := send("POST", "http://"+p.address, c, strings.Repeat("x", size))
-				both := fmt.Sprint(a.Values("RateLimit"), a.Values("RateLimit-Policy"))
-				if strings.Count(both, `"api"`) != 2 || strings.Count(both, `"exports"`) != 2 {
-					w.Errorf("with %v and %d bytes, the client got %v with %v", c, size, a, a.Header)
-				}
+				wantBoth("POST", c, size)
+			}
+		}
+	})
+}
+
+// A proxy that asked for gzip by itself would unpack the answer, and lose its length.
+func TestProxiesAskForNoCompressionThatTheClientDidNot(t *testing.T) {
+	eachProxy(t, func(w world, s shipped) {
+		p := s.between(w, allowAcme, func(rw http.ResponseWriter, r *http.Request) {
+			body := bytes.NewBufferString("plain")
+			if strings.Contains(r.Header.Get("Accept-Encoding"), "gzip") {
+				body.Reset()
+				packer := gzip.NewWriter(body)
+				io.WriteString(packer, "plain")
+				packer.Close()
+				rw.Header().Set("Content-Encoding", "gzip")
+			}
+			rw.Write(body.Bytes())
+		})
+		for _, method := range []string{"GET", "POST"} {
+			if a := p.raw(method, "/", as("key"), ""); a.status != http.StatusOK || a.body != "plain" {
+				w.Errorf("a %s got %v", method, a)
 			}
 		}
 	})
