@@ -520,3 +520,30 @@ Each page says how a bug showed, what caused it, how it was fixed, which test sh
 - [TV1: a POST that only mentions a method is refused](tv1-mentioned-method-is-refused.md)
 - [TV2: an encoded `_method` passes a forbid](tv2-encoded-method-passes.md)
 - [TV3: the Go middleware leaves uploads on disk](tv3-uploads-stay-on-disk.md)
+- [A bucket that is in use can lack several seconds' refill](bucket-lacks-seconds.md)
+- [A gate whose machine was frozen decides on its old policy for up to 1.9 s](frozen-machine.md)
+- [`Hijack` behind the Go middleware no longer gives a `*net.TCPConn`](hijack-gives-no-tcpconn.md)
+- [A holder that hung held up `/metrics`](hung-holder-holds-metrics.md)
+- [A TypeScript import saved batches that it did not acknowledge](import-input-throws.md)
+- [A disk that was refilled from a laggard hid the loss of most disks](refill-from-a-laggard.md)
+- [A keeper that was removed while it was cut off ran on alone](removed-in-a-cut.md)
+- [One address could stop everybody's sessions for new JWTs](sessions-share-one-line.md)
+- [Behind Traefik, the API's `RateLimit` replaced ours](traefik-drops-our-ratelimit.md)
+- [TU2: with two standbys down, a restart of three voters left every gate `stale`](tu2-wait-for-standbys.md)
+- [TW1: a limit charged calls that it did not match](tw1-limit-charges-other-paths.md)
+- [TW2: a 429 had no `RateLimit`, and `why` blamed sessions](tw2-refusal-names-no-limit.md)
+- [TX1: a gate that ran through a restore waited for nobody](tx1-running-gate-waits-for-nobody.md)
+- [TX2: after a restore, subjects got 503 for five minutes with every gate back](tx2-wait-for-a-gate-that-handed-over.md)
+- [TX3: a stop while a gate loaded its snapshot ended the wait](tx3-stop-while-loading-ends-the-wait.md)
+- [TX4: a gate that was cut off for over a minute before a restore was not waited for](tx4-long-absent-gate-is-not-awaited.md)
+- [TY1: behind Caddy 2.6, an API that compresses got 502](ty1-caddy-asks-for-gzip.md)
+- [TY2: behind Caddy 2.6, a GET got the API's `RateLimit` twice, and not ours](ty2-caddy-loses-our-ratelimit.md)
+- [A revoked key opened WebSockets past a wrapped Express middleware](ty3-wrapped-and-shown-guard.md)
+- [A gate's pause killed an Express app that used `request.stream`](ty4-request-stream-kills-node.md)
+- [An upgrade killed an Express 4 app that mounted an app with no routes](ty5-mounted-app-kills-node.md)
+- [A wrapped middleware refused the WebSockets of other servers](ty6-wrapped-guard-refuses-other-servers.md)
+- [TY7: after `replay` of an `undo`, `key rotate` passed on a grace period](ty7-replayed-undo-passes-a-grace-on.md)
+- [TY8: `/users/1/.json` passed a forbid that tests the depth](ty8-depth-of-a-spelling.md)
+- [TZ1: one tenant's forbids held up every other tenant](tz1-spellings-searched-for-each-test.md)
+- [TZ4: a voter that had missed a loss was taken to have been vouched for](tz4-missed-loss-is-taken-for-a-vouch.md)
+- [nginx and Envoy passed on a caller's own `Tollgate-*` headers](unknown-headers.md)
