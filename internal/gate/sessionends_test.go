@@ -44,3 +44,18 @@ func TestASessionThatItsKeeperShedsIsKnownNotToBeSaved(t *testing.T) {
 		}
 	})
 }
+
+func TestAnEndOfASessionThatAnotherHasJustEndedIsRefused(t *testing.T) {
+	inVirtualTime(t, func(b bench) {
+		s, answers := &SessionChange{End: true}, make(sessionsTo, 1)
+		s.Answer.Reason, s.Answer.SessionID = policy.Allowed, policy.NewSessionSecret().ID()
+		b.sessions.add(s, answers)
+		batch := b.sessions.take()
+		b.must(b.update(&nodev1.Update{Version: 11, Ended: s.Answer.SessionID[:]}))
+		b.must(b.update(&nodev1.Update{Version: 12}))
+		b.takeSessionResult(batch, &nodev1.SessionResult{Version: 12})
+		if a := &(<-answers).Answer; a.Reason != policy.SessionInvalid || a.Version != 12 {
+			b.Errorf("got %q at version %d", a.Reason, a.Version)
+		}
+	})
+}

@@ -131,10 +131,12 @@ func (g *Gate) answerSessions(b *sessionBatch, result *nodev1.SessionResult) {
 	for to, changes := range b.changes {
 		for _, s := range changes {
 			s.place.release()
-			version := result.GetVersion()
+			version, hadEnded := result.GetVersion(), false
 			if s.End {
 				if endedAt := g.sessions.ends.release(s.Answer.SessionID); b.second && version != 0 {
 					version = endedAt
+				} else {
+					hadEnded = endedAt != 0 && endedAt < version // by another request, of which this gate had not heard
 				}
 			}
 			switch a := &s.Answer; {
@@ -142,6 +144,9 @@ func (g *Gate) answerSessions(b *sessionBatch, result *nodev1.SessionResult) {
 				g.refuseSession(a, policy.Overloaded, errBacklog)
 			case version == 0:
 				g.refuseSession(a, policy.Overloaded, errUnknown)
+			case hadEnded:
+				a.Version = version
+				g.refuseSession(a, policy.SessionInvalid, nil)
 			case a.SessionExpiry < result.LogTime:
 				g.refuseSession(a, policy.Overloaded, errExpired)
 			default:

@@ -547,3 +547,4 @@ Each page says how a bug showed, what caused it, how it was fixed, which test sh
 - [TZ1: one tenant's forbids held up every other tenant](tz1-spellings-searched-for-each-test.md)
 - [TZ4: a voter that had missed a loss was taken to have been vouched for](tz4-missed-loss-is-taken-for-a-vouch.md)
 - [nginx and Envoy passed on a caller's own `Tollgate-*` headers](unknown-headers.md)
+- [TW3: a second end of a session got 204](tw3-second-end-gets-204.md)

@@ -273,7 +273,7 @@ func (q *inquiry) explainLimits() {
 		q.Summary = fmt.Sprintf("This caller of tenant %q had nothing left of %s. `tollgate quota %s --subject` shows what one has left now.", q.tenant, which, q.tenant)
 		if q.id.Reason == batch.ShareEmpty {
 			q.Summary = fmt.Sprintf("Nobody knew what this caller of tenant %q had left of %s. A gate's crash or a restore had lost the counts, "+
-				"or else the limit had no memory for another subject.", q.tenant, which)
+				"or the limit had just been enforced and a gate still owed it some, or else it had no memory for another subject.", q.tenant, which)
 		}
 	}
 	for _, l := range q.Limits {
