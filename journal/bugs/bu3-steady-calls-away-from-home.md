@@ -9,7 +9,7 @@
 **The cause.** `KeepingHome` leaves the other regions 17% of the refill and the room, and `trade` fetched only for the rest of the second. The home's refill overflowed meanwhile.
 
 **The fix.** A region whose steady calls outrun its part of the refill asks before it is empty, and fuller regions give until both are equally full (`holder/evenout.go`).
-A giver lends only the room that the asker lacks, since it cannot refill room that it has lent. On real processes the same tenants got 96.4 to 100%, and 95.0 to 100% in a run on a crowded machine.
+A giver lends only the room that the asker lacks, since it cannot refill room that it has lent. On real processes the same tenants got 95.0 to 100%.
 
 **The cost.** Such a region sends requests while it still has units. Their number was not measured. [BU4's page](bu4-deploy-drains-a-bucket.md) has the cells of the table of buckets that moved.
 
