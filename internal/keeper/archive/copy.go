@@ -125,7 +125,7 @@ func (c *copier) follow(ctx context.Context, conn *link.Conn) {
 		}
 		conn.Close()
 	})
-	list := new(nodev1.ArchiveList)
+	list, hasUses := new(nodev1.ArchiveList), false
 	for after := uint64(0); conn.Send(&nodev1.ArchiveRequest{After: after}) == nil && conn.Recv(list) == nil; {
 		listed := time.Now()
 		sheets, buckets := parseList(list.Names, c.Settled())
@@ -138,6 +138,11 @@ func (c *copier) follow(ctx context.Context, conn *link.Conn) {
 				peer.sums[f.number] = f.sum
 			}
 		})
+		if !hasUses && slices.Contains(list.Names, pendingFile) {
+			if hasUses = c.fetchWaitingUses(ctx, conn); !hasUses {
+				return
+			}
+		}
 		if !c.fetchAll(ctx, conn, sheets) || !c.fetchAll(ctx, conn, buckets) {
 			return
 		}
@@ -277,6 +282,8 @@ func (c *copier) serve(ctx context.Context, conn *link.Conn) {
 		case r := <-requests:
 			if f, ok := parseFile(r.File); ok {
 				err = c.sendFile(conn, f.key)
+			} else if r.File == pendingFile {
+				err = sendChunks(conn, pendingFile, c.keys.unspread())
 			} else {
 				err = c.sendList(ctx, conn, r.After)
 			}
@@ -300,6 +307,9 @@ func (c *copier) sendList(ctx context.Context, conn *link.Conn, after uint64) er
 	list := &nodev1.ArchiveList{Generation: p.generation, Incomplete: p.incomplete, Unsaved: p.unsaved}
 	for _, f := range files {
 		list.Names = append(list.Names, f.String())
+	}
+	if after == 0 { // an older release passes over this name
+		list.Names = append(list.Names, pendingFile)
 	}
 	return conn.Send(list)
 }

@@ -2,16 +2,19 @@ package archive
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/usage"
+	"github.com/tollgate/tollgate/internal/wire/link"
 )
 
 // A last use may wait an hour for its bucket's turn. So a keeper passes its gates' uses to the others at once.
-// Each can then show them, and they outlast a crash of the one that took them.
+// Each can then show them, and they outlast a crash of the one that took them. A keeper that has crashed, or is back on an
+// old disk, has forgotten those that it was passed. So each lane of the copier fetches them again before it counts as level.
 
 // maxSharedUses bounds those that wait to be sent to one keeper. None are passed on while
 // more than that wait for their turns, so that most of each keeper's room is for its own gates.
@@ -113,4 +116,54 @@ func (a *Archive) shareWith(ctx context.Context, m *nodev1.Member, packed []byte
 
 func (a *Archive) offerUses(ctx context.Context, to *nodev1.Member, packed []byte) (taken bool) {
 	return a.offer(ctx, to, []offering{{pendingFile, packed}}) == nil
+}
+
+// fetchWaitingUses takes the uses that another keeper has, and that the files in its first list may lack.
+func (c *copier) fetchWaitingUses(ctx context.Context, conn *link.Conn) (ok bool) {
+	if conn.Send(&nodev1.ArchiveRequest{File: pendingFile}) != nil {
+		return false
+	}
+	_, packed, err := receiveChunks(conn, func(bytes int) error { return c.pace.WaitN(ctx, bytes) })
+	if err == nil {
+		c.keys.addLacking(packed)
+	}
+	return err == nil
+}
+
+// unspread returns up to maxSharedUses of the uses that wait, and of those that were saved too lately to be in a list.
+func (u *lastUses) unspread() (packed []byte) {
+	u.mu.Lock()
+	lists := slices.Clone(u.pending[:]) // each is only ever appended to or replaced
+	for _, s := range u.saved {
+		lists = append(lists, s.uses)
+	}
+	u.mu.Unlock()
+	for _, uses := range lists {
+		for _, use := range uses {
+			if len(packed) < maxSharedUses*usage.KeyUseSize {
+				packed = append(packed, use[:]...)
+			}
+		}
+	}
+	return packed
+}
+
+// addLacking takes those of some uses that are not waiting already, while there is room. Every lane brings much the same.
+func (u *lastUses) addLacking(packed []byte) {
+	var offered [keyBuckets][]usage.KeyUse
+	for _, use := range splitUses(packed) {
+		number := bucketOf(use).number
+		offered[number] = append(offered[number], use)
+	}
+	for number, uses := range offered {
+		u.mu.Lock()
+		if len(uses) > 0 && u.size < maxPendingUses {
+			isWaiting := map[usage.KeyUse]bool{}
+			for _, use := range u.pending[number] {
+				isWaiting[use] = true
+			}
+			u.hold(slices.DeleteFunc(uses, func(use usage.KeyUse) bool { return isWaiting[use] }))
+		}
+		u.mu.Unlock()
+	}
 }

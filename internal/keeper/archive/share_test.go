@@ -47,3 +47,19 @@ func TestAUseShowsAtEveryKeeperBeforeItsBucketIsSaved(t *testing.T) {
 		}
 	}
 }
+
+func TestALaneThatBeginsBringsEachWaitingUseOnce(t *testing.T) {
+	from, to := openAt(t, t.TempDir(), time.Now()).keys, openAt(t, t.TempDir(), time.Now()).keys
+	for id := range byte(3) {
+		use := usage.NewKeyUse([16]byte{id}, 100)
+		from.add(use[:])
+	}
+	_, err := from.saveNext() // after the list was made, which so lacks that bucket
+	check(t, err)
+	for range 4 {
+		to.addLacking(from.unspread())
+	}
+	if to.waiting() != 3 {
+		t.Errorf("%d uses wait, and not 3", to.waiting())
+	}
+}
