@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strconv"
 	"time"
 
 	"connectrpc.com/connect"
@@ -47,8 +48,12 @@ func (s *Service) Status(ctx context.Context, _ *connect.Request[v1.StatusReques
 func (s *Service) AddMember(ctx context.Context, req *connect.Request[v1.AddMemberRequest]) (*connect.Response[v1.AddMemberResponse], error) {
 	name, address := req.Msg.Name, req.Msg.Address
 	const longestAddress = 300 // a DNS name and a port
-	if _, _, err := net.SplitHostPort(address); err != nil || len(address) > longestAddress {
+	_, port, err := net.SplitHostPort(address)
+	if err != nil || len(address) > longestAddress {
 		return nil, invalid("address: write host:port, as in 10.0.0.1:7400")
+	}
+	if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 {
+		return nil, invalid("address: give a port from 1 to 65535, at which the other keepers can reach this one, as in 10.0.0.1:7400")
 	}
 	if err := s.refuseIfRetired(ctx, name); err != nil {
 		return nil, err
