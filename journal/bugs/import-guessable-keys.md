@@ -13,7 +13,7 @@ so one customer's calls could become another's. `0` as an expiry expired the key
 A test must pass 40M random keys, so one that fails a real key once in a million is useless. That ruled out "has no digit", which is true of 6% of keys of 16 characters in base62.
 "Is made of words" is true of roughly one key in ten million in base64url, by an estimate. So that test stands alone only on a list's first line, and elsewhere stock words such as `key` and `secret` must also make up all but eight letters.
 The rest are length, separators, masks and fillers. A fixed set, such as `NULL`, is refused even with the flag, since somebody with short keys has null cells too.
-These are guesses about text: a stray line that looks random still becomes a key.
+These are guesses about text: a stray line that looks random still becomes a key, so `TestAStrayLineThatLooksRandomDoesNotBecomeAKey` is expected to fail.
 
 ### Real keys that were refused
 

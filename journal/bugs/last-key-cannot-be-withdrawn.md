@@ -13,5 +13,6 @@ Keepers also tell the log each hour that they still find the set. One that has f
 A timer in each keeper would have begun again at every restart, and would not know that another keeper reaches the provider.
 
 **Tests.** `TestAProviderCanWithdrawItsLastKey`, `TestAKeeperConfirmsKeysOrReportsALastingOutage` and `TestFetchedKeysOutlastTheirLastSightingByADay`. The day has not been waited out on real processes.
+`TestAKeyThatItsProviderWithdrewAnHourAgoIsNotTrusted` shows that day of trust, and is expected to fail.
 
 **Cost.** An outage of over a day refuses the issuer's tokens. Each issuer adds about one entry an hour to the log.

@@ -20,4 +20,4 @@ nginx's `auth_request` cannot send a body. HAProxy's script and Traefik's plugin
 
 **Compressed bodies: an attempt that was undone.** Commit 31de5772 inflated `gzip` and `deflate` and searched them. To keep a bomb cheap it stopped at 64 KiB, and decided any longer body, or one in Brotli or zstd, for every method.
 That refused ordinary large uploads wherever any method is not allowed, which is most policies. To let those through unsearched would have left the hole to anybody who pads a body.
-The hole needs an API that both inflates bodies and takes its method from them, so we judged the refusals worse.
+The hole needs an API that both inflates bodies and takes its method from them, so we judged the refusals worse. `TestAMethodInACompressedBodyDoesNotPassAForbid` is expected to fail.

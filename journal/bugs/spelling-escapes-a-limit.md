@@ -13,4 +13,4 @@ A limit on `/users/ann` charged and refused `/users/ann.lee`, and one on `/l/aB3
 
 The gate sees the same call and the same limit whichever way the API reads it, so no default is right for both. We kept the one that programs were promised. A limit with no path or method meets every call.
 
-**Test.** `TestALimitMatchesOnlyTheSpellingThatIsWritten` holds the promise.
+**Test.** `TestALimitMatchesOnlyTheSpellingThatIsWritten` holds the promise. `TestNoOtherSpellingEscapesALimit` shows the harm, and is expected to fail.

@@ -13,4 +13,5 @@
 **A cache that lasts.** One that sends no `Age`, and has a set from before the log's history, used to win once after 10 minutes. Now, while a set is disputed, keepers that still find it tell the log each minute, and the dissenter then needs most keepers
 (`TestALastingStaleCacheDoesNotOutvoteKeepersThatUpholdTheSet`).
 
-**What is left.** Before format 10 the log cannot count keepers, so such a cache wins at once, for up to 10 minutes. One that tells its `Age` is ignored there until it has asked the provider again. We worked these cases out from the code, and did not run them.
+**What is left.** Before format 10 the log cannot count keepers, so such a cache wins at once, for up to 10 minutes. One that tells its `Age` is ignored there until it has asked the provider again. We did not run these cases on real processes.
+`TestAStaleCacheBringsBackNoWithdrawnKeyBeforeFormat10` has both, and is expected to fail for the first.

@@ -12,4 +12,4 @@
 
 **Tests.** `TestBeforeFormat10OneKeeperMayRotateKeysButNotEmptyThem`.
 
-**Cost.** Until the upgrade is finished, a provider cannot withdraw its last key, as in 0.2.0.
+**Cost.** Until the upgrade is finished, a provider cannot withdraw its last key, as in 0.2.0. `TestAProviderCanWithdrawItsLastKeyBeforeFormat10` is expected to fail.

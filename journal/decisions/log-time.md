@@ -55,3 +55,4 @@ A step of under a minute deletes nothing at once, since the settled time follows
 
 No rule can catch the rest. Stop every node for a day, or stop them for a second and put every clock a day ahead: no monotonic clock spans the stop, so all hold and hear the same.
 In the first case calls must be billed on the new day, sessions must last from then, and the expired ones must go before they fill the memory. In the second each of those is wrong. Only the length of the probation is a choice.
+`TestClocksThatAreWrongTogetherDeleteNothingEarly` plays the second case, and is expected to fail.

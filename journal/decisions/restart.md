@@ -37,6 +37,7 @@ silent at that moment.
 
 No rule can do with fewer. Say that four are heard, two of which have restarted. A change may have been saved by just those two and the silent one, and their two disks may be old, which is within the promise.
 The four then hold and hear what they would if there had been no such change. With three heard, one old disk is enough. So a recovery without every voter could lose a saved change.
+`TestFourVotersOfFiveGoOnThoughThreeWereDownAtOnce` shows the wait, and is expected to fail.
 
 ## When most disks are empty
 
