@@ -15,3 +15,4 @@ The last round also offered its uses to only one keeper, though its claim went t
 **Cost.** A report of uses takes up to a quarter of a second and a visit to another keeper longer, and that round's counts wait behind it. A keeper that is alone syncs a file for each report of uses.
 
 **Test.** `TestALastRoundRepeatsTheUsesThatAKeeperMayHaveLost` and `TestAUseShowsAtEveryKeeperBeforeItsBucketIsSaved`. `TestAUseOutlastsACrashJustAfterItsReceipt` has a lone keeper, and failed before the file.
+`TestAUseOutlastsACrashThoughAMillionWait` is expected to fail.

@@ -1,0 +1,40 @@
+package archive
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/policy"
+	"github.com/tollgate/tollgate/internal/usage"
+	"github.com/tollgate/tollgate/internal/wire/pki"
+	"github.com/tollgate/tollgate/lab/knownbug"
+)
+
+// No other keeper takes the use, so only this one's disk can keep it.
+func TestAUseOutlastsACrashThoughAMillionWait(t *testing.T) {
+	knownbug.WithControl(t, func(t *testing.T, crowded bool) {
+		if crowded && knownbug.Shows(t, "TM6", "the use had its receipt, and is lost") {
+			return
+		}
+		dir, use := t.TempDir(), usage.NewKeyUse(policy.KeyID{1}, 100)
+		a := openAt(t, dir, time.Now())
+		ca, err := pki.NewAuthority()
+		check(t, err)
+		a.Credentials, err = ca.Issue(pki.Identity{Name: "a/keeper", Role: pki.Keeper})
+		check(t, err)
+		a.Members = func() []*nodev1.Member { return []*nodev1.Member{{Name: "a/keeper"}, {Name: "b/keeper"}} }
+		a.unshared.packed = map[string][]byte{"b/keeper": nil} // which has taken all that it was offered so far
+		if crowded {
+			a.keys.add(make([]byte, maxSharedUses*usage.KeyUseSize))
+		}
+		if !a.takeUses(use[:]) {
+			t.Fatal("the use was refused")
+		}
+		a.secureUses(use[:])
+		if !slices.Contains(waiting(openAt(t, dir, time.Now())), use) {
+			t.Error("the use had its receipt, and is lost")
+		}
+	})
+}
