@@ -7,6 +7,7 @@ import (
 	"mime/quotedprintable"
 	"regexp"
 	"strings"
+	"unicode"
 )
 
 const (
@@ -17,7 +18,7 @@ const (
 )
 
 var (
-	boundaryParameter = regexp.MustCompile(`(?i)boundary([^=]*)=\s*"?([\w'()+./:=?-]{0,70})`)
+	boundaryParameter = regexp.MustCompile(`(?i)boundary([^=]*)=\s*"?([\w'()+./:=?*{}$~#!&^|-]{0,70})`)
 	oddBoundary       = regexp.MustCompile(`(?i)boundary=|=\?`)
 
 	// namesMethod matches a head without its quotes. Rack falls back on Content-ID.
@@ -92,9 +93,17 @@ func (r *partsReader) takeHead(b byte, found *methodList) {
 		r.inValue, r.encoded = true, true
 		return
 	}
-	head := unquote(string(r.head))
+	head := strings.Map(plainSpace, unquote(string(r.head)))
 	r.inValue = mayNameMethod(head) || mayNameMethod(unfold(head))
 	r.encoded = r.inValue && isEncoded.MatchString(unfold(head))
+}
+
+// plainSpace turns a space of any kind, as Go's parser skips them, into the usual one.
+func plainSpace(c rune) rune {
+	if c != '\r' && c != '\n' && unicode.IsSpace(c) {
+		return ' '
+	}
+	return c
 }
 
 // mayNameMethod spares most heads the slow match.
