@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -115,6 +116,34 @@ func TestProxiesBoundTheLifeOfAWebSocket(t *testing.T) {
 		w.Parallel()
 		l := s.briefly().before(w, new(oddAPI).ServeHTTP).open().say("GET /socket", "Connection: Upgrade\r\nUpgrade: websocket\r\n\r\n")
 		if got, err := io.ReadAll(l.answers); err != nil || !strings.HasPrefix(string(got), "HTTP/1.1 101") {
+			w.Errorf("got %q, %v", got, err)
+		}
+	})
+}
+
+func TestHAProxyKeepsAQuietWebSocket(t *testing.T) {
+	eachOf(t, "haproxy", func(w world, s shipped) {
+		w.Parallel()
+		usual := s.program
+		s.program = func(w world, dir, config string) *exec.Cmd {
+			cmd := usual(w, dir, config)
+			text, err := os.ReadFile(config)
+			w.must(err)
+			w.must(os.WriteFile(config, regexp.MustCompile(`(timeout (client|server) +)60s`).ReplaceAll(text, []byte("${1}2s")), 0o644))
+			return cmd
+		}
+		p := s.before(w, func(rw http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/socket" {
+				conn, _, _ := http.NewResponseController(rw).Hijack()
+				defer conn.Close()
+				io.WriteString(conn, switching)
+				io.CopyN(conn, conn, int64(len("late")))
+			}
+		})
+		l := p.open().say("GET /socket", "Connection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\n\r\n")
+		time.Sleep(5 * time.Second)
+		io.WriteString(l, "late")
+		if got, err := io.ReadAll(l.answers); !strings.HasSuffix(string(got), "late") {
 			w.Errorf("got %q, %v", got, err)
 		}
 	})
