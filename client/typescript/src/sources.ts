@@ -5,10 +5,10 @@ export function followsRecipe(listener: Function): boolean {
   return [".assignSocket(", ".detachSocket("].every((step) => String(listener).includes(step));
 }
 
-/** Reports whether a handler gives another function just its own three arguments, as most wrappers do and few libraries. */
+/** Reports whether a handler gives another function just its own three arguments, as most wrappers do. Libraries that do so also catch its errors. */
 export function isWrapper(handler: object): boolean {
   const { parameters, body } = read(handler);
-  return (parameters.length === 3 || parameters[0]!.startsWith("...")) && body.includes(`(${parameters})`);
+  return (parameters.length === 3 || parameters[0]!.startsWith("...")) && body.includes(`(${parameters})`) && !body.includes(".catch(");
 }
 
 /** Reports whether a handler gives its request and response to another function, or its text does not say. */

@@ -774,6 +774,14 @@ test("a wrapped middleware that has had no plain call leaves another server's up
   failsAsKnown("TY6", () => assert.equal(answer, "opened"));
 });
 
+test("a library's catcher of errors is not taken for a wrapper of the middleware", async (t) => {
+  const catching = (handler: express.RequestHandler): express.RequestHandler => async (request, response, next) => {
+    await Promise.resolve(handler(request, response, next)).catch(next);
+  };
+  const app = express().use(catching((_, __, next) => next())).use("/api", await denying(t));
+  assert.equal(await raw(await withSockets(t, app), upgrade("/public")), "opened");
+});
+
 test("no plain call closes a public path's sockets", async (t) => {
   const guard = await denying(t);
   const port = await withSockets(t, express().use(express.json()).use("/api", guard).post("/charges", guard));
