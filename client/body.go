@@ -18,7 +18,8 @@ const (
 // Only a read tells when bytes came, so it reads ahead of a handler that is not reading.
 type watchedBody struct {
 	io.ReadCloser
-	call *openCall
+	call     *openCall
+	isStream bool // its length is unknown
 
 	reading      sync.Mutex // is held during each Read, and guards the rest
 	mayReadAhead bool
@@ -34,7 +35,7 @@ type piece struct {
 
 func watchBody(r *http.Request, call *openCall) *watchedBody {
 	awaitsContinue := r.Header.Get("Expect") != "" // which a read would send, in the handler's place
-	return &watchedBody{ReadCloser: r.Body, call: call, mayReadAhead: r.ContentLength <= aheadBytes && !awaitsContinue}
+	return &watchedBody{ReadCloser: r.Body, call: call, isStream: r.ContentLength < 0, mayReadAhead: r.ContentLength <= aheadBytes && !awaitsContinue}
 }
 
 // readAhead begins once at most, and returns when it has what has come. The body may be nil.
@@ -78,6 +79,9 @@ func (b *watchedBody) takeOver() chan<- piece {
 func (b *watchedBody) Read(p []byte) (int, error) {
 	b.reading.Lock()
 	defer b.reading.Unlock()
+	if b.isStream { // its handler may set a deadline for each read, which one of ours would meet
+		b.mayReadAhead = false
+	}
 	for len(b.bytes) == 0 && b.err == nil && b.ahead != nil {
 		var more bool
 		if b.piece, more = <-b.ahead; !more {

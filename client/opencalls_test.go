@@ -159,6 +159,9 @@ func TestABodyIsJudgedByWhenItCame(t *testing.T) {
 						return batch.Answer{Reason: reason}
 					})}}
 					r := httptest.NewRequest("PUT", "/", io.MultiReader(strings.NewReader(body[1:]), lateReader{began.Add(endsAfter), strings.NewReader("x")}))
+					if readAtOnce > 0 { // a stream that the handler has begun is left to it
+						r.ContentLength = int64(len(body))
+					}
 					client.serveWatched(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 						start := make([]byte, readAtOnce)
 						io.ReadFull(r.Body, start)
@@ -172,6 +175,41 @@ func TestABodyIsJudgedByWhenItCame(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Such a read would meet the deadline that the handler had set for its own last one.
+func TestAStreamThatItsHandlerHasBegunIsNotReadAhead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := &Client{gates: []*gate{scripted(t, func(*batch.Call) batch.Answer { return batch.Answer{Reason: batch.Allowed} })}}
+		rest := strings.NewReader("second")
+		client.serveWatched(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+			io.ReadFull(r.Body, make([]byte, len("first")))
+			time.Sleep(2 * time.Second)
+		}), httptest.NewRecorder(), httptest.NewRequest("PUT", "/", io.MultiReader(strings.NewReader("first"), rest)), &Call{Key: "key"}, 0)
+		if rest.Len() == 0 {
+			t.Error("it was read ahead")
+		}
+	})
+}
+
+func TestALateHijackFindsTheBody(t *testing.T) {
+	if knownbug.Shows(t, "UB3", "the body is gone") {
+		return
+	}
+	client := &Client{gates: []*gate{scripted(t, func(*batch.Call) batch.Answer { return batch.Answer{Reason: batch.Allowed} })}}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		client.serveWatched(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			time.Sleep(3 * time.Second)
+			conn, buffered, _ := http.NewResponseController(w).Hijack()
+			defer conn.Close()
+			conn.SetDeadline(time.Now().Add(time.Second))
+			if _, err := io.ReadFull(buffered, make([]byte, len("hello"))); err != nil {
+				t.Errorf("the body is gone: %v", err)
+			}
+		}), w, r, &Call{Key: "key"}, 0)
+	}))
+	defer server.Close()
+	http.Post(server.URL, "text/plain", strings.NewReader("hello"))
 }
 
 type lateReader struct {

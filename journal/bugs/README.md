@@ -548,3 +548,8 @@ Each page says how a bug showed, what caused it, how it was fixed, which test sh
 - [TZ4: a voter that had missed a loss was taken to have been vouched for](tz4-missed-loss-is-taken-for-a-vouch.md)
 - [nginx and Envoy passed on a caller's own `Tollgate-*` headers](unknown-headers.md)
 - [TW3: a second end of a session got 204](tw3-second-end-gets-204.md)
+- [UB1: an upload with the boundary `*****` was refused](ub1-boundary-of-stars.md)
+- [UB2: HAProxy closed a quiet WebSocket after 60 s](ub2-haproxy-closes-a-quiet-socket.md)
+- [UB3: the Go middleware's reading ahead broke slow handlers](ub3-read-ahead-meets-the-handler.md)
+- [UB4: express-rate-limit got an app's public WebSockets refused](ub4-library-taken-for-a-wrapper.md)
+- [UB5: a no-break space hid a multipart `_method`](ub5-odd-space-hides-a-method.md)
