@@ -553,3 +553,5 @@ Each page says how a bug showed, what caused it, how it was fixed, which test sh
 - [UB3: the Go middleware's reading ahead broke slow handlers](ub3-read-ahead-meets-the-handler.md)
 - [UB4: express-rate-limit got an app's public WebSockets refused](ub4-library-taken-for-a-wrapper.md)
 - [UB5: a no-break space hid a multipart `_method`](ub5-odd-space-hides-a-method.md)
+- [CK1: a keeper that came back showed used keys as not seen](ck1-restart-forgets-waiting-uses.md)
+- [`member add` took a port that cannot be dialled](member-at-port-zero.md)
