@@ -177,3 +177,24 @@ func TestADeletedBucketDoesNotFillAtARateThatIsOnlyStaged(t *testing.T) {
 		}
 	}
 }
+
+// A gate that starts with its folder sees each edit, where a new one sees only the last terms.
+func TestAGateThatReplaysTheEditsOfAnUnfilledBucketHasItsFirstBurst(t *testing.T) {
+	for _, bursts := range [][]uint64{{50}, {1000}, {200, 50, 300}} {
+		c := &bucketCluster{cluster: newCluster(t), seconds: 86400}
+		c.putBucket(10, 100)
+		g := c.start("east/gate")
+		g.takeSnapshot()
+		g.kill() // so that the log does not list it yet
+		for _, burst := range bursts {
+			c.run(5 * time.Second)
+			c.putBucket(10, burst)
+		}
+		c.gates = append(c.gates, g)
+		g.catchUp()
+		c.run(10 * time.Second)
+		if allowed, want := c.spendAll(), min(100, int(slices.Min(bursts))); allowed < want-2 || allowed > want {
+			t.Errorf("a bucket that was made with 100, and then had bursts of %v, allowed %d calls", bursts, allowed)
+		}
+	}
+}
