@@ -44,6 +44,10 @@ type Balances interface {
 	Sleep(id uint32)
 	SetNeighbours(linked bool)
 	Advise(id uint32, w account.Window, advice Advice)
+
+	// These are for a shadow bucket's debt. The second may forgive some of it, but never leaves the gate with units.
+	AsksForDebt(id uint32) bool
+	ReviewDebt(id uint32) (askAgain bool)
 }
 
 // These let a holder use Balances without importing package grant.
