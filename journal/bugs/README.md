@@ -555,3 +555,6 @@ Each page says how a bug showed, what caused it, how it was fixed, which test sh
 - [UB5: a no-break space hid a multipart `_method`](ub5-odd-space-hides-a-method.md)
 - [CK1: a keeper that came back showed used keys as not seen](ck1-restart-forgets-waiting-uses.md)
 - [`member add` took a port that cannot be dialled](member-at-port-zero.md)
+- [UA1: one spike leaves a shadow bucket owing a burst at every gate](ua1-shadow-bucket-owes-many-bursts.md)
+- [UA2: a bucket that is added and edited while no gate runs begins empty, if the gates kept their folders](ua2-first-fill-with-a-folder.md)
+- [UA3: an enforced shadow bucket forgets what it had counted](ua3-enforced-shadow-bucket-forgets.md)
