@@ -59,6 +59,8 @@ func TestAMethodIsFoundHoweverABodyIsWrittenAndCut(t *testing.T) {
 		{asParts, part("name=a", "PUT") + part("name=\"_me\\thod\"\r\nContent-Type: text/plain", "DELETE") + part("name=c", "GET"), "DELETE"},
 		{asParts, part("name\u00a0=\u2003\"_method\"", "DELETE"), "DELETE"},
 		{"multipart/form-data; boundary=*****", "--*****\r\nContent-Disposition: form-data; name=a\r\n\r\n--:" + strings.Repeat("x", 5000) + "\n\n" + strings.Repeat("y", 200), ""},
+		{asParts + "{x", part("name=_method", "DELETE"), "DELETE"},
+		{asParts + "/x", part("name=_method", "DELETE"), "DELETE"},
 		{asParts, part(`name*0="_me"; name*1="thod"`, "DELETE"), "DELETE"},
 		{asParts, part(`name*=utf-8''%5Fmethod`, "DELETE"), "DELETE"},
 		{asParts, part("name=\"_me\r\nthod\"", "DELETE"), "DELETE"},

@@ -18,7 +18,7 @@ const (
 )
 
 var (
-	boundaryParameter = regexp.MustCompile(`(?i)boundary([^=]*)=\s*"?([\w'()+./:=?*{}$~#!&^|-]{0,70})`)
+	boundaryParameter = regexp.MustCompile(`(?i)boundary([^=]*)=\s*(?:"([\w'()+./:=?*{}$~#!&^|-]{0,70})|([\w'+.*$~#!&^|-]{0,70}))`) // some servers end a bare one as a token ends
 	oddBoundary       = regexp.MustCompile(`(?i)boundary=|=\?`)
 
 	// namesMethod matches a head without its quotes. Rack falls back on Content-ID.
@@ -35,7 +35,7 @@ func boundaryIn(types string) string {
 	if len(all) != 1 || all[0][1] != "" || oddBoundary.MatchString(all[0][2]) {
 		return ""
 	}
-	return all[0][2]
+	return all[0][2] + all[0][3]
 }
 
 // A partsReader reads multipart/form-data. Servers disagree on where a head begins and ends, so it may be in a head and a value at once.
