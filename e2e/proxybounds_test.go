@@ -121,18 +121,25 @@ func TestProxiesBoundTheLifeOfAWebSocket(t *testing.T) {
 	})
 }
 
+const socketHandshake = "Connection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\n\r\n"
+
+// withBriefSilences turns HAProxy's timeouts of a minute into 2 s.
+func (s shipped) withBriefSilences() shipped {
+	usual := s.program
+	s.program = func(w world, dir, config string) *exec.Cmd {
+		cmd := usual(w, dir, config)
+		text, err := os.ReadFile(config)
+		w.must(err)
+		w.must(os.WriteFile(config, regexp.MustCompile(`(timeout (client|server) +)60s`).ReplaceAll(text, []byte("${1}2s")), 0o644))
+		return cmd
+	}
+	return s
+}
+
 func TestHAProxyKeepsAQuietWebSocket(t *testing.T) {
 	eachOf(t, "haproxy", func(w world, s shipped) {
 		w.Parallel()
-		usual := s.program
-		s.program = func(w world, dir, config string) *exec.Cmd {
-			cmd := usual(w, dir, config)
-			text, err := os.ReadFile(config)
-			w.must(err)
-			w.must(os.WriteFile(config, regexp.MustCompile(`(timeout (client|server) +)60s`).ReplaceAll(text, []byte("${1}2s")), 0o644))
-			return cmd
-		}
-		p := s.before(w, func(rw http.ResponseWriter, r *http.Request) {
+		p := s.withBriefSilences().before(w, func(rw http.ResponseWriter, r *http.Request) {
 			if r.URL.Path == "/socket" {
 				conn, _, _ := http.NewResponseController(rw).Hijack()
 				defer conn.Close()
@@ -140,11 +147,35 @@ func TestHAProxyKeepsAQuietWebSocket(t *testing.T) {
 				io.CopyN(conn, conn, int64(len("late")))
 			}
 		})
-		l := p.open().say("GET /socket", "Connection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\n\r\n")
+		l := p.open().say("GET /socket", socketHandshake)
 		time.Sleep(5 * time.Second)
 		io.WriteString(l, "late")
 		if got, err := io.ReadAll(l.answers); !strings.HasSuffix(string(got), "late") {
 			w.Errorf("got %q, %v", got, err)
+		}
+	})
+}
+
+func TestHAProxyLetsGoOfAHandshakeThatItsClientHasLeft(t *testing.T) {
+	eachOf(t, "haproxy", func(w world, s shipped) {
+		w.Parallel()
+		came, wasLeft := make(chan bool, 1), make(chan bool, 1)
+		p := s.withBriefSilences().before(w, func(_ http.ResponseWriter, r *http.Request) {
+			if r.URL.Path != "/socket" {
+				return
+			}
+			came <- true
+			select {
+			case <-r.Context().Done():
+				wasLeft <- true
+			case <-time.After(20 * time.Second):
+				wasLeft <- false
+			}
+		})
+		l := p.open().say("GET /socket", socketHandshake)
+		<-came
+		if l.Close(); !<-wasLeft {
+			w.Error("the API still has the handshake")
 		}
 	})
 }
@@ -191,7 +222,7 @@ func TestProxiesEndABusyWebSocketInTime(t *testing.T) {
 			heard <- true
 		})
 		open := func(call string) line {
-			l := p.open().say(call, "Connection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\n\r\n")
+			l := p.open().say(call, socketHandshake)
 			l.SetDeadline(time.Now().Add(4 * pastTheBound))
 			if response, err := http.ReadResponse(l.answers, nil); err != nil || response.StatusCode != http.StatusSwitchingProtocols {
 				w.Fatalf("control: got %v, %v", response, err)

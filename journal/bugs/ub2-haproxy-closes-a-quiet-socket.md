@@ -8,8 +8,8 @@
 
 **Cause.** Where a filter sees a tunnel's bytes, the client's and the server's timeouts apply in place of the tunnel's.
 
-**Fix.** The filter has a frontend of its own, whose timeouts are an hour. A first try gave it a whole extra hop, which would have taken three connections for each socket from a `maxconn` that allows for two.
+**Fix.** The filter has a listener of its own, whose timeouts are an hour. A first try gave it a whole extra hop, which would have taken three connections for each socket from a `maxconn` that allows for two.
 
 **Test.** `TestHAProxyKeepsAQuietWebSocket` failed before.
 
-**Cost.** None.
+**Cost.** At first it [held unanswered handshakes](uc2-haproxy-holds-a-handshake.md).
