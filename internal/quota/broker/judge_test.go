@@ -157,7 +157,12 @@ func (w *world) checkBound(k tenantWindow, r *windowRecord, cost int64) {
 
 // grantedUnder returns what the log shows a window's grants to be worth under some limit.
 func (w *world) grantedUnder(k tenantWindow, limit int64) int64 {
-	a := *w.Ledger.Long().Account(w.policy().limits[k.tenant].account)
+	known := w.Ledger.Long().Account(w.policy().limits[k.tenant].account)
+	if known == nil { // the limit has just been deleted, so all that is known is what was granted
+		r := w.record(k.tenant, k.Window)
+		return r.granted + r.grantedEarlier
+	}
+	a := *known
 	a.Limit = limit
 	return w.Ledger.Long().Divide(&a, k.Window).Granted
 }
