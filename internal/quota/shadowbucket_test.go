@@ -112,3 +112,14 @@ func TestAShadowBucketFillsAgainAfterASpikeAtEveryGate(t *testing.T) {
 		t.Errorf("a bucket of 40 that fills in 20 s allowed %d calls after 35 s", allowed)
 	}
 }
+
+func TestAShadowBucketThatIsEnforcedWithALowerBurstKeepsWhatFits(t *testing.T) {
+	if knownbug.Shows(t, "UC4", "was lowered to 200") {
+		return
+	}
+	m := newShadowMerchant(bucket{1, 60, 1000})
+	m.shadowSpike(m.gates[1][0], 500, 0)
+	if allowed := m.enforceAndEmpty(bucket{1, 60, 200}); allowed < 180 {
+		t.Errorf("a bucket that had 500 was lowered to 200, and allowed %d", allowed)
+	}
+}

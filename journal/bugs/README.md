@@ -558,3 +558,7 @@ Each page says how a bug showed, what caused it, how it was fixed, which test sh
 - [UA1: one spike leaves a shadow bucket owing a burst at every gate](ua1-shadow-bucket-owes-many-bursts.md)
 - [UA2: a bucket that is added and edited while no gate runs begins empty, if the gates kept their folders](ua2-first-fill-with-a-folder.md)
 - [UA3: an enforced shadow bucket forgets what it had counted](ua3-enforced-shadow-bucket-forgets.md)
+- [UC1: a sign in a multipart boundary hid `_method`](uc1-sign-in-a-boundary.md)
+- [UC2: HAProxy held an unanswered WebSocket handshake for an hour](uc2-haproxy-holds-a-handshake.md)
+- [UC3: a shadow bucket's debt is forgiven while gates cannot reach each other](uc3-debt-forgiven-in-a-cut.md)
+- [UC4: a shadow bucket that is enforced with a lower burst comes out nearly empty](uc4-enforced-with-a-lower-burst.md)
