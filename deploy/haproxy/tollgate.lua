@@ -57,8 +57,10 @@ local function now_ms()
 end
 
 -- Notes the time that a gate took to say 503. That of a gate that gave no answer does not count, since the next may need it.
-local function note_wait(txn, began)
-  txn:set_var("txn.tollgate_waited", (txn:get_var("txn.tollgate_waited") or 0) + math.max(0, now_ms() - began))
+-- One that says version_ahead has had all that was left, whatever HAProxy's clock says, since that loses time when it is starved.
+local function note_wait(txn, began, reason)
+  local took = reason == "version_ahead" and LONGEST_WAIT_MS or math.max(0, now_ms() - began)
+  txn:set_var("txn.tollgate_waited", (txn:get_var("txn.tollgate_waited") or 0) + took)
 end
 
 -- Returns the line that gives a gate what is left of the client's Tollgate-Max-Wait. Once that is spent it is empty, and the
@@ -124,7 +126,7 @@ local function ask(txn, start_line, lines, body)
   for _, gate in ipairs(gates_for(txn)) do
     local waits, began = from_client["tollgate-max-wait"], now_ms()
     local answer = ask_gate(gate.name, start_line, (waits and wait_line(txn, waits) or "") .. rest)
-    if answer and answer.status == 503 then note_wait(txn, began) end
+    if answer and answer.status == 503 then note_wait(txn, began, answer.headers["tollgate-reason"]) end
     last = answer or last
     if last and last.status ~= 503 then break end
     some_gate_lags = some_gate_lags or last and last.headers["tollgate-reason"] == "version_ahead"

@@ -15,3 +15,5 @@ A wait that is spent is left out, and not set to zero, so that the next gate can
 **What is left.** nginx's `proxy_next_upstream` sends the next gate the bytes that it sent the first. Traefik's plugin relies on its ten tries to outlast a lease. We changed neither.
 
 **Tests.** `TestProxiesGiveAllGatesOneWaitBetweenThem`, which is expected to fail at nginx and Traefik, and `TestHAProxysScriptAsksLastAGateThatSPOEFoundDown`.
+
+**On a crowded machine** HAProxy's script once gave gates 304 ms of a wait of 200. By reading, it had timed the first gate by HAProxy's clock, which loses time when it is starved. An answer of `version_ahead` to the script now counts as having used all of the wait.
