@@ -39,11 +39,11 @@ var oddCalls = []oddCall{
 	{name: "the API accepts an upload with an empty answer", check: func(f front) { f.acceptedUpload("", 8000) }, notAt: middlewares},
 	{
 		name: "the API accepts a long upload and then reads it", check: func(f front) { f.acceptedUpload("queued", 150_000) }, notAt: middlewares + "|nginx", // which takes 1 MB
-		bug: "PX4", openAt: "caddy", symptom: "the API got only",
+		bug: "PX4", openAt: "caddy|haproxy", symptom: "the API got only",
 	},
 	{
 		name: "the API accepts a long upload with an empty answer", check: func(f front) { f.acceptedUpload("", 150_000) }, notAt: middlewares + "|nginx",
-		bug: "PX4", openAt: "caddy|traefik", symptom: "the API got only",
+		bug: "PX4", openAt: "caddy|traefik|haproxy", symptom: "the API got only",
 	},
 	{
 		name: "the key of a WebSocket is revoked", check: front.revokedSocket, notAt: middlewares,
