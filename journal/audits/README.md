@@ -36,4 +36,5 @@ Each checks the promises against a record of real processes, or tries to break t
 | [regions-endpoints-and-costs](regions-endpoints-and-costs.md) | Retiring regions, path patterns and costs, attacked; and a bill that was short without saying so |
 | [subjects-and-costs](subjects-and-costs.md) | Subjects, costs, fronts and retirements, from outside |
 | [format-10-first-fixes](format-10-first-fixes.md) | Outside tests of the first fixes of format 10, the tests that those changed, and leads |
+| [promises-of-format-10](promises-of-format-10.md) | Held, broken or not checked, for each promise of 0.2.0 |
 | [excuses](excuses.md) | What each checker excuses, and which of those excuses were narrowed |

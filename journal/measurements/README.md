@@ -32,3 +32,4 @@ These pages only record runs. [Performance](../../docs/performance.md) has the l
 | [format-9-beside-c367350c](format-9-beside-c367350c.md) | Three events at full size, bursts and the main benchmark, on a quiet machine |
 | [format-10-beside-b16d4dae](format-10-beside-b16d4dae.md) | What the first fixes of format 10 cost the main benchmark |
 | [format-10-at-full-size](format-10-at-full-size.md) | What the fixes of format 10 cost at 2M calls a second, beside b16d4dae |
+| [format-10-last-checks](format-10-last-checks.md) | Planted bugs, faults, fresh seeds, outside reproductions and three events at full size |

@@ -29,3 +29,23 @@ What follows leaves out the first row.
 - The median p99.9 went from 20.0 to 33.3 ms, and from 11.3 to 12.6 when warm. Those ranges overlap too. In every run the lab warned that its generator could not keep up.
 - Traffic between regions rose by 0.4 to 0.5 MiB/s, and quota's part of it did not rise. A keeper took 8% more memory at the median. A gate's memory and the refusals are about the same.
 - Every run counts, and none answered `stale`. All missed both bars on p99.9, and that of 99.85% first time over the whole run. The first pair also missed the bar on `edge_p99_excess`, which b16d4dae's last run did not measure.
+
+## Merchants
+
+Every run kept every promise, and exited with 0. **8cdbc77c met 47 or 48 of the 48 bars, and b16d4dae 44 to 47.** The 48 are 47 on bursts, and one on `stale`.
+
+```sh
+bin/tollgate-lab run merchants --gates 2 --promises-only --out /tmp/run
+```
+
+| Build | Seed | Bars met | `everywhere/minute`, % (the bar is 95) | Other misses | The floor's p99.9, ms | Waited, s |
+|---|---|---|---|---|---|---|
+| b16d4dae | 919772559962 | 47 | **92.6** | None | 1.3 | 1 |
+| 8cdbc77c | 205228692374 | 48 | Met | None | 5.5 | 201 |
+| b16d4dae | 870046170054 | 47 | **92.3** | None | 1.7 | 63 |
+| 8cdbc77c | 221507859686 | 47 | **88.3** | None | 1.3 | 5 |
+| b16d4dae | 539904736127 | 44 | **85.3** | Three, below | 99.3 | 2,165 |
+| 8cdbc77c | 200529693138 | 47 | **89.9** | None | 1.4 | 2 |
+
+- Bursts to all regions at once missed their bar on windows of a minute in five runs of six. The newer build's two misses are deeper than those of b16d4dae's two calm runs, but it also met the bar once. Each run had its own seed, so these runs do not say which build is better.
+- The machine paused for 17% of b16d4dae's last run. That run also missed `declared/minute` (99.786% against 99.99%), the second burst of `learnt/slow-bucket` (98.566% against 99%) and `waiting/day` (99.978% against 99.99%).

@@ -1,0 +1,41 @@
+# The last checks of format 10
+
+All but the three events ran side by side on one machine of 32 cores, with load averages of 30 to 130. [The promises](../audits/promises-of-format-10.md) and [the costs](format-10-at-full-size.md) have pages of their own.
+Each row names its commit. After 4b8b04d9 came fixes of shadow buckets, of last uses, of a multipart boundary and of HAProxy's config.
+
+| Check | Commit | Result |
+|---|---|---|
+| `make plant` | 4b8b04d9 | All 48 bugs were caught, and all 16 controls passed. The tests that take out each rule passed. |
+| The 40 scenarios of `make faults`, on four cores each | 4b8b04d9 | 39 passed on each network. `mixed-callers`, which wants eight cores, missed its bars on time in three runs of four: 3 to 10% of calls took over 5 ms in the two that we read. |
+| 320 outside reproductions | 4b8b04d9 | 311 passed. Six still show, and are known issues: CL11, EV10, EV11, EV20, LE7 and P2. Three gave no verdict: see below. |
+| Fresh seeds from 41,000,000 | b04bd32c | Subjects (150), the simulation (1,000) and the adversaries of package `safety` passed. The broker's judge crashed at seed 41000142, on a limit that had just been deleted. |
+| The broker's adversaries, with that judge mended | 0330c124 | 600 histories passed, that seed among them. For a deleted limit the judge now goes by what was granted. Nobody has read that change a second time. |
+| `make test` in a fresh clone | 0330c124 | Two tests of 7,601 failed, both behind HAProxy: [a wait was repeated](../bugs/tg1-tg2-haproxy-waits-again.md), which is mended, and [an accepted upload was cut](../bugs/px4-accepted-upload-is-cut.md), which is a known issue. |
+
+N8 needs an earlier hour in the same day, and passed an hour later. LE12 found its two cores too busy to begin. PX5 wants a whole answer with no length to arrive, and our configs now [refuse those](../../docs/proxies.md#what-is-refused) where a cut would not show.
+Behind Caddy 2.6, that refusal seems also to be why the project's recorder reports failed uploads, since its API sends no length.
+
+## Tests that fixes eased
+
+Outside readers found these less strict than before. None was made strict again.
+
+| Commit | Change |
+|---|---|
+| 62fa38eb | A wait must pass 90% of a bucket's burst, where it was 95% of a burst that no keeper accepts. |
+| 13b28a83 | The call that should pass in the end costs 295 of 300, and not all. That test is still expected to fail. |
+| 220409ca | A gate stops with a disk where it was killed, since without one the next now waits five minutes. |
+| 97c7ac14 | A test's coarse bucket is set up in format 8. It passes with its rule taken out, as it did before. |
+| 32cf7972 | A late try now sends its condition, so one with none is not tested. |
+| 13455a82 | The simulation lets a removed keeper give up proposals that are awaited. |
+
+## Three events at full size
+
+Each ran once on 0330c124, for its whole length at 2M calls a second, with `--warm-up 20s --promises-only`. They shared one set of data, [as before](format-9-beside-c367350c.md#three-events-at-full-size).
+
+| Scenario | Seed | Promises | Thousand decisions a CPU-second | Bars missed |
+|---|---|---|---|---|
+| `revocation-storm` | 221448646795 | All held | 233 | Both on latency. The others' p99.9 was 14.8 ms. |
+| `hot-tenant` | 883281411686 | All held | 248 | Both on latency. The others' p99.9 was 6.8 ms. |
+| `region-dies` | 32928951903 | All held | 198 | All on latency, with a p99.9 of 6.2 to 8.3 ms in the other regions. The shop got 96.95% of a later window, where the bar is 98% and 0.2.0's run had 98.8%. |
+
+The run that seeded the data then played 2 s from cold, at low priority on 16 crowded cores, and broke *local*.
