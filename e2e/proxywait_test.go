@@ -16,32 +16,46 @@ func TestProxiesGiveAllGatesOneWaitBetweenThem(t *testing.T) {
 		if isAmong(s.name, "nginx|traefik") && knownbug.Shows(w.T, "TG2", "gates were given") {
 			return
 		}
-		var given, asked atomic.Int64
-		lagging := func(rw http.ResponseWriter, r *http.Request) {
-			if r.Header.Get("Tollgate-Min-Version") != "99" {
-				allowAll(rw, r)
-				return
-			}
-			ms, _ := strconv.ParseInt(r.Header.Get("Tollgate-Max-Wait"), 10, 64)
-			given.Add(ms)
-			asked.Add(1)
-			time.Sleep(time.Duration(ms) * time.Millisecond)
-			rw.Header().Set("Tollgate-Decision", "retry")
-			rw.Header().Set("Tollgate-Reason", "version_ahead")
-			rw.WriteHeader(http.StatusServiceUnavailable)
-		}
-		p := s.start(w, []string{w.standIn(lagging), w.standIn(lagging)}, withoutFailover)
-		for _, call := range []string{"GET /", "POST /tollgate/sessions"} {
-			given.Store(0)
-			asked.Store(0)
-			a := p.open().say(call, "Authorization: Bearer key\r\nTollgate-Min-Version: 99\r\nTollgate-Max-Wait: 200\r\nContent-Length: 0\r\n\r\n").hear()
-			if a.status != http.StatusServiceUnavailable || asked.Load() < 2 {
-				w.Fatalf("%s got %v, after %d tries", call, a, asked.Load())
-			} else if given.Load() != 200 {
-				w.Errorf("for %s, gates were given %d ms of a wait of 200", call, given.Load())
-			}
+		w.wantOneWait(s, "version_ahead", time.Sleep)
+	})
+}
+
+// A proxy's clock can lose time when it is starved, so a gate that has waited in full can seem to have answered at once.
+func TestProxiesTellASpentWaitByItsReason(t *testing.T) {
+	eachOf(t, "haproxy|caddy", func(w world, s shipped) {
+		for _, reason := range []string{"version_ahead", "session_ahead"} {
+			w.wantOneWait(s, reason, func(time.Duration) {})
 		}
 	})
+}
+
+// wantOneWait puts a proxy before two gates that each wait as they are told, and then give 503 for that reason.
+func (w world) wantOneWait(s shipped, reason string, wait func(time.Duration)) {
+	var given, asked atomic.Int64
+	lagging := func(rw http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Tollgate-Min-Version") != "99" {
+			allowAll(rw, r)
+			return
+		}
+		ms, _ := strconv.ParseInt(r.Header.Get("Tollgate-Max-Wait"), 10, 64)
+		given.Add(ms)
+		asked.Add(1)
+		wait(time.Duration(ms) * time.Millisecond)
+		rw.Header().Set("Tollgate-Decision", "retry")
+		rw.Header().Set("Tollgate-Reason", reason)
+		rw.WriteHeader(http.StatusServiceUnavailable)
+	}
+	p := s.start(w, []string{w.standIn(lagging), w.standIn(lagging)}, withoutFailover)
+	for _, call := range []string{"GET /", "POST /tollgate/sessions"} {
+		given.Store(0)
+		asked.Store(0)
+		a := p.open().say(call, "Authorization: Bearer key\r\nTollgate-Min-Version: 99\r\nTollgate-Max-Wait: 200\r\nContent-Length: 0\r\n\r\n").hear()
+		if a.status != http.StatusServiceUnavailable || asked.Load() < 2 {
+			w.Fatalf("%s got %v, after %d tries", call, a, asked.Load())
+		} else if given.Load() != 200 {
+			w.Errorf("for %s and %s, gates were given %d ms of a wait of 200", call, reason, given.Load())
+		}
+	}
 }
 
 func TestHAProxysScriptPassesOnAWaitThatItCannotRead(t *testing.T) {

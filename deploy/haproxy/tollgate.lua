@@ -57,9 +57,11 @@ local function now_ms()
 end
 
 -- Notes the time that a gate took to say 503. That of a gate that gave no answer does not count, since the next may need it.
--- One that says version_ahead has had all that was left, whatever HAProxy's clock says, since that loses time when it is starved.
-local function note_wait(txn, began, reason)
-  local took = reason == "version_ahead" and LONGEST_WAIT_MS or math.max(0, now_ms() - began)
+-- One that lacks the version or the session has had all that was left, whatever HAProxy's clock says, since that loses time when it is starved.
+local function note_wait(txn, began, headers)
+  local reason = headers["tollgate-reason"]
+  local waited_in_vain = reason == "version_ahead" or reason == "session_ahead"
+  local took = waited_in_vain and LONGEST_WAIT_MS or math.max(0, now_ms() - began)
   txn:set_var("txn.tollgate_waited", (txn:get_var("txn.tollgate_waited") or 0) + took)
 end
 
@@ -85,9 +87,12 @@ end
 -- Returns the refusal that came through SPOE, unless another gate or a newer version might give a better answer.
 local function final_refusal(txn)
   local status = tonumber(txn:get_var("txn.tollgate.status") or "")
-  if status == 503 then note_wait(txn, txn:get_var("txn.tollgate_spoe_began")) end
-  if not status or status == 503 then return nil end
+  if not status then return nil end
   local headers = parse_headers(txn:get_var("txn.tollgate.headers"))
+  if status == 503 then
+    note_wait(txn, txn:get_var("txn.tollgate_spoe_began"), headers)
+    return nil
+  end
   if headers["tollgate-reason"] == "version_lost" and txn:get_var("txn.tollgate_presented") then return nil end
   return { status = status, headers = headers, body = txn:get_var("txn.tollgate.body") or "" }
 end
@@ -126,7 +131,7 @@ local function ask(txn, start_line, lines, body)
   for _, gate in ipairs(gates_for(txn)) do
     local waits, began = from_client["tollgate-max-wait"], now_ms()
     local answer = ask_gate(gate.name, start_line, (waits and wait_line(txn, waits) or "") .. rest)
-    if answer and answer.status == 503 then note_wait(txn, began, answer.headers["tollgate-reason"]) end
+    if answer and answer.status == 503 then note_wait(txn, began, answer.headers) end
     last = answer or last
     if last and last.status ~= 503 then break end
     some_gate_lags = some_gate_lags or last and last.headers["tollgate-reason"] == "version_ahead"

@@ -8,7 +8,7 @@
 
 **Cause.** SPOE and the script each have a health check of a gate, so a call could wait for it in both. And each gate was given the caller's whole wait.
 
-**Fix.** After SPOE, the script ranks a gate behind the others if its SPOE server is down. It gives each gate only what earlier gates' 503s have left of the wait. Caddy drops the header once a gate has said `version_ahead`.
+**Fix.** After SPOE, the script ranks a gate behind the others if its SPOE server is down. It gives each gate only what earlier gates' 503s have left of the wait. Caddy drops the header once a gate has said `version_ahead` or `session_ahead`.
 
 A wait that is spent is left out, and not set to zero, so that the next gate can still borrow units. Time at a gate that hung does not count, since the healthy one may need the whole wait.
 
@@ -16,4 +16,4 @@ A wait that is spent is left out, and not set to zero, so that the next gate can
 
 **Tests.** `TestProxiesGiveAllGatesOneWaitBetweenThem`, which is expected to fail at nginx and Traefik, and `TestHAProxysScriptAsksLastAGateThatSPOEFoundDown`.
 
-**On a crowded machine** HAProxy's script once gave gates 304 ms of a wait of 200. By reading, it had timed the first gate by HAProxy's clock, which loses time when it is starved. An answer of `version_ahead` to the script now counts as having used all of the wait.
+**On a crowded machine** HAProxy [still gave the wait twice](haproxy-times-a-wait-by-a-lossy-clock.md).
