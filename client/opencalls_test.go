@@ -144,36 +144,65 @@ func TestNothingPassesWhileNoGateVouches(t *testing.T) {
 	}
 }
 
+const refusedFrom, uploadBytes = 2 * time.Second, 60 << 10
+
+// A slowUpload is a short body whose handler reads some at once, and the rest long after gates have begun to refuse its key.
+type slowUpload struct {
+	reason     batch.Reason
+	endsAfter  time.Duration
+	readAtOnce int
+	hasLength  bool
+}
+
+// arrivesWhole also fails the test unless the handler gets an error exactly when it lacks a part.
+func (u slowUpload) arrivesWhole(t *testing.T) (isWhole bool) {
+	synctest.Test(t, func(t *testing.T) {
+		body, began := strings.Repeat("x", uploadBytes), time.Now()
+		client := &Client{gates: []*gate{scripted(t, func(*batch.Call) batch.Answer {
+			if time.Since(began) < refusedFrom {
+				return batch.Answer{Reason: batch.Allowed}
+			}
+			return batch.Answer{Reason: u.reason}
+		})}}
+		r := httptest.NewRequest("PUT", "/", io.MultiReader(strings.NewReader(body[1:]), lateReader{began.Add(u.endsAfter), strings.NewReader("x")}))
+		if u.hasLength {
+			r.ContentLength = uploadBytes
+		}
+		client.serveWatched(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+			start := make([]byte, u.readAtOnce)
+			io.ReadFull(r.Body, start)
+			time.Sleep(2 * refusedFrom)
+			rest, err := io.ReadAll(r.Body)
+			if isWhole = string(start)+string(rest) == body; isWhole != (err == nil) {
+				t.Errorf("%+v: %d more bytes came, and %v", u, len(rest), err)
+			}
+		}), httptest.NewRecorder(), r, &Call{Key: "key"}, 0)
+	})
+	return isWhole
+}
+
 func TestABodyIsJudgedByWhenItCame(t *testing.T) {
-	const refusedFrom = 2 * time.Second
-	body := strings.Repeat("x", 60<<10)
 	for _, reason := range []batch.Reason{batch.KeyExpired, batch.KeyRevoked} {
 		for _, endsAfter := range []time.Duration{0, refusedFrom / 2, refusedFrom + time.Second} {
-			for _, readAtOnce := range []int{0, 1, len(body) - 1} {
-				synctest.Test(t, func(t *testing.T) {
-					began := time.Now()
-					client := &Client{gates: []*gate{scripted(t, func(*batch.Call) batch.Answer {
-						if time.Since(began) < refusedFrom {
-							return batch.Answer{Reason: batch.Allowed}
-						}
-						return batch.Answer{Reason: reason}
-					})}}
-					r := httptest.NewRequest("PUT", "/", io.MultiReader(strings.NewReader(body[1:]), lateReader{began.Add(endsAfter), strings.NewReader("x")}))
-					if readAtOnce > 0 { // a stream that the handler has begun is left to it
-						r.ContentLength = int64(len(body))
+			for _, readAtOnce := range []int{0, 1, uploadBytes - 1} {
+				for _, hasLength := range []bool{false, true} {
+					u, cameInTime := slowUpload{reason, endsAfter, readAtOnce, hasLength}, endsAfter < refusedFrom
+					mayBeWithheld := cameInTime && !hasLength && readAtOnce > 0 // see the next test
+					if isWhole := u.arrivesWhole(t); isWhole != cameInTime && !mayBeWithheld {
+						t.Errorf("%+v: the handler got it whole: %v", u, isWhole)
 					}
-					client.serveWatched(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-						start := make([]byte, readAtOnce)
-						io.ReadFull(r.Body, start)
-						time.Sleep(2 * refusedFrom)
-						rest, err := io.ReadAll(r.Body)
-						if isWhole := string(start)+string(rest) == body; isWhole != (endsAfter < refusedFrom) || isWhole != (err == nil) {
-							t.Errorf("%q, a body that ends after %v, %d bytes read at once: %d more came, and %v", reason, endsAfter, readAtOnce, len(rest), err)
-						}
-					}), httptest.NewRecorder(), r, &Call{Key: "key"}, 0)
-				})
+				}
 			}
 		}
+	}
+}
+
+func TestABegunStreamThatHadComeIsNotWithheld(t *testing.T) {
+	if knownbug.Shows(t, "TQ5", "the body was withheld") {
+		return
+	}
+	if !(slowUpload{reason: batch.KeyExpired, readAtOnce: 1}).arrivesWhole(t) {
+		t.Error("the body was withheld")
 	}
 }
 

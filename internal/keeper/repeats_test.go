@@ -7,6 +7,7 @@ import (
 	"time"
 
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/lab/knownbug"
 	"github.com/tollgate/tollgate/lab/virtual"
 )
 
@@ -76,6 +77,28 @@ func TestALateTryOfARevocationSparesTheNextTokenOfThatName(t *testing.T) {
 		next := n.token(description)
 		expect(t, n.call(root, "RevokeToken", revocation, nil), "failed_precondition")
 		must(t, n.call(next, "ListTenants", `{}`, nil))
+	})
+}
+
+// A command of 0.2.0 sends no condition. The keeper cannot tell its late try from a new request.
+func TestALateTryWithNoConditionSparesTheNextTokenOfThatName(t *testing.T) {
+	knownbug.WithControl(t, func(t *testing.T, arrives bool) {
+		if arrives && knownbug.Shows(t, "LE5", "the new token gets 401") {
+			return
+		}
+		virtual.Test(t, func(t *testing.T) {
+			const description, revocation = `{"name":"ci","role":"ROLE_ADMIN"}`, `{"name":"ci"}`
+			n := alone(t)
+			n.token(description)
+			must(t, n.call(root, "RevokeToken", revocation, nil))
+			next := n.token(description)
+			if arrives {
+				_ = n.call(root, "RevokeToken", revocation, nil) // nobody waits for its answer
+			}
+			if err := n.call(next, "ListTenants", `{}`, nil); err != nil {
+				t.Errorf("the new token gets %v", err)
+			}
+		})
 	})
 }
 

@@ -24,9 +24,9 @@ func TestAFirstBurstPassesThoughItIsOverItsRegionsShare(t *testing.T) {
 	})
 }
 
-// wantHeldBurstPaid sends 90% of a full bucket's burst to one region, some way into a second, with a wait of 800 ms.
+// wantHeldBurstPaid sends 95% of a full bucket's burst to one region, some way into a second, with a wait of 800 ms.
 func wantHeldBurstPaid(t *testing.T, b bucket, into time.Duration) {
-	m, calls, paid := newMerchant(b.atHome(false)), int(b.burst)*9/10, 0
+	m, calls, paid := newMerchant(b.atHome(false)), int(b.burst)*95/100, 0
 	m.holdFor = 800 * time.Millisecond
 	m.runTo(m.now.Truncate(time.Second) + 6*time.Second + into)
 	for i := range calls {
@@ -41,11 +41,9 @@ func wantHeldBurstPaid(t *testing.T, b bucket, into time.Duration) {
 	}
 }
 
-var shallowBuckets = []bucket{{100, 1, 200}, {100, 1, 250}, {20, 1, 40}, {1000, 1, 2000}}
-
-func TestAWaitPassesAShallowBucketsBurst(t *testing.T) {
-	for _, b := range shallowBuckets {
-		for _, millis := range []time.Duration{10, 110, 410, 710} {
+func TestAWaitPassesABucketsBurst(t *testing.T) {
+	for _, b := range []bucket{{100, 1, 200}, {100, 1, 250}, {20, 1, 40}, {1000, 1, 2000}, {10, 1, 100}} {
+		for _, millis := range []time.Duration{0, 10, 110, 410, 710} {
 			wantHeldBurstPaid(t, b, millis*time.Millisecond)
 		}
 	}

@@ -28,9 +28,9 @@ func TestACallThatCostsNearlyAWholeBurstPassesInTheEnd(t *testing.T) {
 func TestACallThatNoBucketCanHoldIsToldSoAndHoldsNoUnits(t *testing.T) {
 	p := product{100, 1, 300}
 	m := worldFor(p, 2).newcomer(p)
-	for range 3 {
-		if got := m.try(1, 296); got != grant.Reached {
-			t.Errorf("a cost of 296, where 295 is the most that passes at once, came to %v", got)
+	for _, cost := range []float64{296, 296, 296, 300} {
+		if got := m.try(1, cost); got != grant.Reached {
+			t.Errorf("a cost of %v, where 295 is the most that passes at once, came to %v", cost, got)
 		}
 	}
 	if got := m.try(2, 15); got != grant.Paid {

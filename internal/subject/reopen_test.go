@@ -51,6 +51,24 @@ func TestAReopeningOpensSubjectsThoughAnOldListNamesAStoppedGate(t *testing.T) {
 	})
 }
 
+// The gate was killed, so the next one has no counts, and waits for any that have. The old list must not lengthen that wait.
+func TestAReopeningOpensSubjectsThoughAnOldListNamesAKilledGate(t *testing.T) {
+	knownbug.WithControl(t, func(t *testing.T, oldList bool) {
+		r := newRegion(t, 1)
+		id, killed := r.limit(perKey("acme", 100, 86400, 0)), r.gates[0]
+		r.mustPay(1, item(id, 1))
+		killed.paused, killed.listed = true, oldList
+		r.restore()
+		r.run(2 * time.Second)
+		killed.kill()
+		r.start("eu/gate-0")
+		r.run(10 * time.Second)
+		r.commit(func() { r.ledger.Apply(r.entry, &nodev1.QuotaCommand{Reopen: []uint32{id}, ReopenNew: true}) })
+		r.run(5*time.Minute - 9*time.Second)
+		r.mustPay(99, item(id, 1))
+	})
+}
+
 func TestAListOfGatesFromAnEarlierEpochIsIgnored(t *testing.T) {
 	r := newRegion(t, 0)
 	r.restore()

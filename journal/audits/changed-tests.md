@@ -110,3 +110,18 @@ With the old helper, 17 of 400 seeds of `TestALoweringAfterAKillCostsNoMoreThanT
 
 **Two planted bugs that no story caught** were "it settles only once the log knows what it has spent" and "or of a limit that was raised beyond it". Nor had the histories caught them when we stopped those, after over five minutes.
 `TestALoweringIsNotSettledWhileTheLogLacksADeadGatesSeat` and `TestARegionThatIsPastItsHorizonLendsNoneOfARaise` now overspend without those rules, so all 49 of the broker's are caught.
+
+## The tests that the last fixes eased
+
+**Four of these eight had lost something, and are mended. The product passes them as it is.** The reader wrote none of the changes.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| 56c0b2fe | For a deleted limit, the broker's judge allowed all that had ever been granted. | **Too loose, and mended.** After a lowering a grant is worth less than that. The log keeps a deleted account until it retires, so the judge asks it as for any other. The wider bound is left only where a restore has undone the limit, and the judge used to crash. |
+| 4b8b04d9 | `TestABodyIsJudgedByWhenItCame` gave a length to each body that its handler begins. | **Was weaker.** Nothing checked that the late end of a begun stream is withheld. Every case now runs with a length and without. That such a stream may lose an end that came in time is a known issue, and now has a test that is expected to fail. |
+| 62fa38eb | A wait had to pass 90% of a bucket's burst, and not 95%. The old control was dropped. | **Was weaker.** It is 95% again, for every bucket and moment, and the control is back. |
+| 32cf7972 | A late try sent its condition, so one with none was not tested. | **Was weaker.** The old test is back beside the new, and is still expected to fail. |
+| 13b28a83 | The call that should pass in the end costs 295 of 300, and not all. | As strict on what passed: 255 and 285 still must. The promise changed, so that a cost over 295 is told `limit_reached`. That is now checked for 300 too. |
+| 220409ca | A gate stops with a disk, where it was killed. | Forced, since a gate with no counts now waits five minutes. It still catches a reopening that lifts no doubt. The killed gate is back as a second test, with that wait, and catches it too. |
+| 97c7ac14 | A coarse bucket is set up in format 8. | As strict: the raise, the calls and the judge are the same. It was weak before. With its rule taken out, 48 variations of it kept the bound too, and `TestALowerRateLeavesAFullBucketFull` is what fails. |
+| 13455a82 | The simulation lets a removed keeper give up proposals that are awaited. | As strict. The same keepers were allowed to stop, which left the same proposals unanswered, and any other fails the run. The replica's test now wants the exact last proposal. |

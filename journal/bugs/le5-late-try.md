@@ -16,6 +16,6 @@ The log refuses the try if the token was made, or the region put, after that. Be
 **Not chosen.** Ids and receipts would need a new format, and a second kind of receipt for the changes that the log carries out itself. This holds with keepers of every release.
 
 **Test.** `TestALateTryOfARevocationSparesTheNextTokenOfThatName` and `TestALateTryOfARegionsWeightUndoesNoLaterOne`, in internal/keeper. The first used to send no condition, but such a try is the same as a new request, and must take effect. Also `TestARevocationIsNotCalledSavedWhileATryMayYetArrive`, in internal/cli/adminclient, and `TestOnlyAWriteThatHasAnIDOrAddsNothingIsRepeated`.
-`TestALateTryOfAddingAKeeperUndoesNoLaterRemoval` shows what is left for members, and is expected to fail.
+`TestALateTryOfAddingAKeeperUndoesNoLaterRemoval` shows what is left for members, and `TestALateTryWithNoConditionSparesTheNextTokenOfThatName` for a try with no condition. Both are expected to fail.
 
 **Cost.** If its keeper dies in the middle, such a command exits with 2, where it used to turn to another. A command of 0.2.0 still repeats these requests.

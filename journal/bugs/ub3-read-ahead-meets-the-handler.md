@@ -10,6 +10,6 @@
 
 **Fix.** A body of unknown length is left to a handler that has begun it. The hijack is still open: what was read ahead has lost its framing, and a read may be in progress.
 
-**Test.** `TestAStreamThatItsHandlerHasBegunIsNotReadAhead` failed before. `TestALateHijackFindsTheBody` is expected to fail. `TestABodyIsJudgedByWhenItCame` now gives a length to the bodies that its handler begins.
+**Test.** `TestAStreamThatItsHandlerHasBegunIsNotReadAhead` failed before. `TestALateHijackFindsTheBody` is expected to fail. `TestABegunStreamThatHadComeIsNotWithheld` shows the cost, and is expected to fail too.
 
 **Cost.** The rest of such a stream counts as arriving when it is read.

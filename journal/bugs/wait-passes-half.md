@@ -19,5 +19,5 @@
 
 **Still open.** By reading, units cannot cross between regions in what is left of that second, and a bucket that has been drawn on spends less of the next one early. Looking ahead only as the second ends gave the same figures, or one call fewer. Spending early twice was tried and left out.
 
-**The tests.** `TestAWaitPassesAShallowBucketsBurst`, in `internal/quota`, shows the fix. `TestAWaitPassesABucketsBurstAsASecondEnds` is expected to fail.
+**The tests.** `TestAWaitPassesABucketsBurst`, in `internal/quota`, shows the fix. `TestAWaitPassesABucketsBurstAsASecondEnds` is expected to fail.
 They replace a test with a burst of one second's refill, which no keeper accepts.

@@ -9,7 +9,7 @@ Each row names its commit. After 4b8b04d9 came fixes of shadow buckets, of last 
 | The 40 scenarios of `make faults`, on four cores each | 4b8b04d9 | 39 passed on each network. `mixed-callers`, which wants eight cores, missed its bars on time in three runs of four: 3 to 10% of calls took over 5 ms in the two that we read. |
 | 320 outside reproductions | 4b8b04d9 | 311 passed. Six still show, and are known issues: CL11, EV10, EV11, EV20, LE7 and P2. Three gave no verdict: see below. |
 | Fresh seeds from 41,000,000 | b04bd32c | Subjects (150), the simulation (1,000) and the adversaries of package `safety` passed. The broker's judge crashed at seed 41000142, on a limit that had just been deleted. |
-| The broker's adversaries, with that judge mended | 0330c124 | 600 histories passed, that seed among them. For a deleted limit the judge now goes by what was granted. Nobody has read that change a second time. |
+| The broker's adversaries, with that judge mended | 0330c124 | 600 histories passed, that seed among them. That mend was too loose, and [has been replaced](../audits/changed-tests.md#the-tests-that-the-last-fixes-eased). |
 | `make test` in a fresh clone | 0330c124 | Two tests of 7,601 failed, both behind HAProxy: [a wait was repeated](../bugs/tg1-tg2-haproxy-waits-again.md), which is mended, and [an accepted upload was cut](../bugs/px4-accepted-upload-is-cut.md), which is a known issue. |
 
 N8 needs an earlier hour in the same day, and passed an hour later. LE12 found its two cores too busy to begin. PX5 wants a whole answer with no length to arrive, and our configs now [refuse those](../../docs/proxies.md#what-is-refused) where a cut would not show.
@@ -17,16 +17,7 @@ Behind Caddy 2.6, that refusal seems also to be why the project's recorder repor
 
 ## Tests that fixes eased
 
-Outside readers found these less strict than before. None was made strict again.
-
-| Commit | Change |
-|---|---|
-| 62fa38eb | A wait must pass 90% of a bucket's burst, where it was 95% of a burst that no keeper accepts. |
-| 13b28a83 | The call that should pass in the end costs 295 of 300, and not all. That test is still expected to fail. |
-| 220409ca | A gate stops with a disk where it was killed, since without one the next now waits five minutes. |
-| 97c7ac14 | A test's coarse bucket is set up in format 8. It passes with its rule taken out, as it did before. |
-| 32cf7972 | A late try now sends its condition, so one with none is not tested. |
-| 13455a82 | The simulation lets a removed keeper give up proposals that are awaited. |
+Outside readers found six tests less strict than before. [A second reading](../audits/changed-tests.md#the-tests-that-the-last-fixes-eased) says what became of each.
 
 ## Three events at full size
 

@@ -157,8 +157,10 @@ func (w *world) checkBound(k tenantWindow, r *windowRecord, cost int64) {
 
 // grantedUnder returns what the log shows a window's grants to be worth under some limit.
 func (w *world) grantedUnder(k tenantWindow, limit int64) int64 {
-	known := w.Ledger.Long().Account(w.policy().limits[k.tenant].account)
-	if known == nil { // the limit has just been deleted, so all that is known is what was granted
+	l := w.policy().limits[k.tenant]
+	known := w.Ledger.Long().Account(max(l.account, l.deleted)) // a gate may not yet have heard of a deletion
+	if known == nil {
+		// A restore has undone the limit, so all that is known is what was granted.
 		r := w.record(k.tenant, k.Window)
 		return r.granted + r.grantedEarlier
 	}

@@ -119,8 +119,8 @@ func TestAStandbyThatIsAddedAgainPassesOverNoAwaitedProposalInSilence(t *testing
 	w.play("run 2s")
 	standby := w.node("c/2")
 	b, awaited := new(Batch), standby.outbox.unapplied[0].seq
-	if standby.hand(b, w.node("a").decided); b.GivesUp < awaited {
-		t.Errorf("proposal %d is awaited, and only those up to %d are given up", awaited, b.GivesUp)
+	if standby.hand(b, w.node("a").decided); b.GivesUp != awaited {
+		t.Errorf("proposal %d is the last, and is awaited, but those up to %d are given up", awaited, b.GivesUp)
 	}
 }
 
