@@ -227,8 +227,14 @@ func TestALateHijackFindsTheBody(t *testing.T) {
 	}
 	client := &Client{gates: []*gate{scripted(t, func(*batch.Call) batch.Answer { return batch.Answer{Reason: batch.Allowed} })}}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body := &notedBody{ReadCloser: r.Body}
+		r.Body = body
 		client.serveWatched(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-			time.Sleep(3 * time.Second)
+			for range 3000 { // by steps, since one long sleep could end in the same stall as the middleware's timer
+				if !body.wasRead.Load() {
+					time.Sleep(10 * time.Millisecond)
+				}
+			}
 			conn, buffered, _ := http.NewResponseController(w).Hijack()
 			defer conn.Close()
 			conn.SetDeadline(time.Now().Add(time.Second))
@@ -239,6 +245,16 @@ func TestALateHijackFindsTheBody(t *testing.T) {
 	}))
 	defer server.Close()
 	http.Post(server.URL, "text/plain", strings.NewReader("hello"))
+}
+
+type notedBody struct {
+	io.ReadCloser
+	wasRead atomic.Bool
+}
+
+func (b *notedBody) Read(p []byte) (int, error) {
+	defer b.wasRead.Store(true)
+	return b.ReadCloser.Read(p)
 }
 
 type lateReader struct {
