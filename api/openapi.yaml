@@ -607,7 +607,7 @@ components:
         compare:
           description: |-
             Compare the batch with the keys that are saved, at the cost of a read for each. If one belongs to another tenant, the batch
-            fails with `failed_precondition`, and a `KeyRef` in the error's details. Batches that are still on their way are not seen.
+            fails with `failed_precondition`, and a `KeyRef` in the error's details. Before format 10, changes that are still on their way are not seen.
           type: boolean
         digest:
           description: Any digest, of up to 64 bytes, of the input up to the end of

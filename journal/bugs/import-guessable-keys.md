@@ -38,9 +38,9 @@ The last stays, since a key that a tool has cut short looks the same, and to tak
 | Hold every id in the command | Rejected at first for its memory, and now done as well as the last: [see below](#rows-that-are-far-apart). It cannot see what is saved. |
 | Check as the log is applied | Exact, but every keeper would read for each key while revocations wait, and it needs a format. |
 | As the log is applied, check only the edits since the comparison | The audit trail has those, but not the keys of another import, and it drops old records. Not exact. |
-| **The keeper that receives a batch compares it, and the command remembers the last 260,000 to 520,000 keys,** which covers those in flight | Chosen at first. It misses only a write that races with the import. Rows further apart that differ only in scopes or expiry got a warning and no refusal. |
+| **The keeper that receives a batch compares it, and the command remembers the last 260,000 to 520,000 keys,** which covers those in flight | Chosen at first. It missed a write that races with the import: [see below](#a-write-that-races-with-the-import). Rows further apart that differ only in scopes or expiry got a warning and no refusal. |
 
-The exact check was weighed again, and not built. The store reckons 120 µs to read a key among tens of millions, and 1.5 µs to import one. So a batch of 20,000 keys that are saved already could hold
+Reading every key in the log was weighed again, and not built. The store reckons 120 µs to read a key among tens of millions, and 1.5 µs to import one. So a batch of 20,000 keys that are saved already could hold
 every keeper for 2.4 s, longer than a lease. The race needs two writers who give one secret to two tenants while a batch is on its way.
 
 Keys from a table, into `tollgate dev`, with the command and both nodes on three cores of a busy machine. One or two runs each:
@@ -52,6 +52,23 @@ Keys from a table, into `tollgate dev`, with the command and both nodes on three
 | **Through the Bloom filters** | 4.7 s, beside a compiler | 4.8 s | 24 s | 32 s | 150 MB |
 
 The last row also has a cheaper test for separators, which saved the command about 0.4 s a million. 40M keys were not timed. `--allow-moves` skips the keeper's reads.
+
+### A write that races with the import
+
+**Fixed from format 10.** A review of the known issues named it. Two imports gave the same 5,000 keys to two tenants at once, through two of three real keepers. Both said "saved" in 16 of 20 rounds, and now in none.
+
+**Fix.** A batch carries the version at which it was compared, and the log refuses it if a key has since become another tenant's. Only a key that was put since can have, so each keeper remembers
+the first four bytes of the last four million ids that were put, and reads only those that match. That memory only saves reads. A keeper that lacks it, as after a start, reads the whole batch and decides the same.
+Older keepers would apply the batch, so the race remains until `upgrade finish`.
+
+**What the test found.** With two keepers, of which one forgets, the first try gave two answers. The comparison itself had a hole: a batch numbers its new profiles from the last that it knows, and took a profile that was saved a moment later under that number for its own. That is mended in every format.
+
+**Not chosen.** A table of recent keys would put 16 MiB in each backup, and a row in each edit. Refusing a batch after any other put would starve an import wherever keys are being made.
+
+**Cost.** Up to about 20 MiB for each keeper. A million keys, with three keepers and the command on three busy cores, one run each: 5.3 s before and 5.9 s after when new, and 9.9 s and 8.8 s when saved already.
+A keeper that has just started reads every key of the few batches that were compared before that.
+
+**Tests.** `TestOfTwoImportsThatRaceForAKeyOneIsRefused`, in internal/keeper, and `TestABatchThatWasComparedMovesNoKey`, in its store.
 
 ### Rows that are far apart
 

@@ -365,7 +365,7 @@ type ImportRequest struct {
 	// saved other keys than those, the batch fails with `already_exists`. That keeps two inputs under one id apart.
 	PreviousDigest []byte `protobuf:"bytes,80,opt,name=previous_digest,json=previousDigest,proto3,oneof" json:"previous_digest,omitempty"`
 	// Compare the batch with the keys that are saved, at the cost of a read for each. If one belongs to another tenant, the batch
-	// fails with `failed_precondition`, and a `KeyRef` in the error's details. Batches that are still on their way are not seen.
+	// fails with `failed_precondition`, and a `KeyRef` in the error's details. Before format 10, changes that are still on their way are not seen.
 	Compare bool `protobuf:"varint,700,opt,name=compare,proto3" json:"compare,omitempty"`
 	// With `compare`: a key that belongs to another tenant is moved, and does not fail the batch.
 	AllowMoves    bool `protobuf:"varint,701,opt,name=allow_moves,json=allowMoves,proto3" json:"allow_moves,omitempty"`

@@ -61,7 +61,7 @@ func (s *Service) Import(ctx context.Context, stream *importStream) error {
 			err = stream.Send(answer)
 		}
 		if err != nil && failed == nil {
-			failed = s.nameKeyWithoutTenant(err, w.command.GetImport())
+			failed = s.nameRefusedKey(err, w.command.GetImport())
 			cancel()
 			stopReading(ctx)
 		}
@@ -70,6 +70,16 @@ func (s *Service) Import(ctx context.Context, stream *importStream) error {
 		return failed
 	}
 	return <-read
+}
+
+// nameRefusedKey adds to the store's refusal of a batch the key that is to blame, if it can be found.
+func (s *Service) nameRefusedKey(err error, batch *nodev1.Import) error {
+	if batch.ComparedAt != nil && connect.CodeOf(err) == connect.CodeFailedPrecondition {
+		if _, named := s.compareBatch(batch, false); connect.CodeOf(named) == connect.CodeFailedPrecondition {
+			return named
+		}
+	}
+	return s.nameKeyWithoutTenant(err, batch)
 }
 
 // nameKeyWithoutTenant adds to the store's refusal of a batch the first key whose tenant is unknown, if there is one.
@@ -128,6 +138,9 @@ func (s *Service) readImport(ctx context.Context, stream *importStream, writes c
 			if compared, err = s.compareBatch(batch, req.AllowMoves); err != nil {
 				return err
 			}
+			if !req.AllowMoves && !s.Store.BeforeFormat10() {
+				batch.ComparedAt = &compared.Version
+			}
 		}
 		for s.Store.Backlogged() && ctx.Err() == nil {
 			time.Sleep(50 * time.Millisecond)
@@ -141,14 +154,14 @@ func (s *Service) readImport(ctx context.Context, stream *importStream, writes c
 	}
 }
 
-// compareBatch refuses a batch that would give one tenant's key to another unasked. It reads the store as the batch arrives, and not as
-// it is applied, where every keeper would make the reads while revocations waited.
+// compareBatch refuses a batch that would give one tenant's key to another unasked. It reads every key as the batch arrives,
+// so that the log, where revocations would wait, need read only those that have been put since.
 func (s *Service) compareBatch(batch *nodev1.Import, allowMoves bool) (c store.Comparison, _ error) {
 	if err := s.read(func(v *store.View) { c = v.CompareImport(batch) }); err != nil || c.Moved < 0 || allowMoves {
 		return c, err
 	}
-	id := policy.KeyID(batch.Keys.Ids[c.Moved*policy.IDSize:]).String()
-	return c, refuseKey(connect.CodeFailedPrecondition, fmt.Errorf("the key with the id %s belongs to tenant %q", id, c.Owner), batch, c.Moved)
+	id := batch.Keys.Ids[c.Moved*policy.IDSize:][:policy.IDSize]
+	return c, refuseKey(connect.CodeFailedPrecondition, store.BelongsTo(id, c.Owner), batch, c.Moved)
 }
 
 // packBatch checks a batch, and replaces the profiles that the store knows by their numbers. That

@@ -118,6 +118,7 @@ type txn struct {
 	retiring    *retirementQueue // likewise
 	absent      *absentRows      // likewise
 	seen        *seenSessions    // likewise
+	recent      *recentKeys      // likewise
 	ledgerEntry ledger.Entry     // the present entry, as the ledger takes it
 	published   *nodev1.Update   // by the present entry, if it has made a version
 	homes       *homeSources     // nil until the present entry needs them
@@ -127,7 +128,7 @@ type txn struct {
 }
 
 func (s *Store) begin() *txn {
-	t := &txn{batch: s.db.NewIndexedBatch(), head: proto.CloneOf(s.head.Load()), ledger: s.ledger, retiring: s.retiring, absent: &s.absent, seen: s.seen, meter: s.meter}
+	t := &txn{batch: s.db.NewIndexedBatch(), head: proto.CloneOf(s.head.Load()), ledger: s.ledger, retiring: s.retiring, absent: &s.absent, seen: s.seen, recent: &s.recent, meter: s.meter}
 	t.allWeight = s.allWeight.Load()
 	t.lookup = func(key []byte) ([]byte, bool, error) {
 		if t.absent.has(key) {
@@ -223,6 +224,7 @@ func (t *txn) publish(u *nodev1.Update) Result {
 	t.head.Version = t.entry.Index
 	u.Version, u.LogTime, u.Format = t.entry.Index, t.entry.Settled, formatInUpdates(t.head)
 	t.published = u
+	t.recent.add(u.Version, u.Keys.GetIds())
 	return Result{Version: u.Version}
 }
 

@@ -38,6 +38,9 @@ func (t *txn) importKeys(author *nodev1.Author, batch *nodev1.Import) Result {
 	}
 
 	skip, k := saved-batch.Offset, batch.Keys
+	if r := t.vetOwners(batch, int(skip)); r.Refusal != nil {
+		return r
+	}
 	u := &nodev1.Update{Keys: &nodev1.Keys{Ids: k.Ids[skip*idSize:], Profiles: k.Profiles[skip:], Expiries: k.Expiries[skip:]}}
 	fresh := make([]uint32, len(batch.Fresh))
 	for i, p := range batch.Fresh {

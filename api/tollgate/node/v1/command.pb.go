@@ -912,8 +912,10 @@ type Import struct {
 	Digest         []byte `protobuf:"bytes,7,opt,name=digest,proto3" json:"digest,omitempty"`
 	Finish         bool   `protobuf:"varint,8,opt,name=finish,proto3" json:"finish,omitempty"`
 	PreviousDigest []byte `protobuf:"bytes,80,opt,name=previous_digest,json=previousDigest,proto3,oneof" json:"previous_digest,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A version at which no key of the batch was another tenant's. The batch is refused if one has become so. Since format 10.
+	ComparedAt    *uint64 `protobuf:"varint,1500,opt,name=compared_at,json=comparedAt,proto3,oneof" json:"compared_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Import) Reset() {
@@ -1007,6 +1009,13 @@ func (x *Import) GetPreviousDigest() []byte {
 		return x.PreviousDigest
 	}
 	return nil
+}
+
+func (x *Import) GetComparedAt() uint64 {
+	if x != nil && x.ComparedAt != nil {
+		return *x.ComparedAt
+	}
+	return 0
 }
 
 type NewToken struct {
@@ -1731,7 +1740,7 @@ const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	"\vRevocations\x12\x14\n" +
 	"\x05known\x18\x01 \x01(\rR\x05known\x12\x18\n" +
 	"\aunknown\x18\x02 \x01(\rR\aunknown\x12%\n" +
-	"\x0eunknown_before\x18\x03 \x01(\x04R\runknownBefore\"\xa9\x02\n" +
+	"\x0eunknown_before\x18\x03 \x01(\x04R\runknownBefore\"\xe0\x02\n" +
 	"\x06Import\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x14\n" +
@@ -1741,8 +1750,11 @@ const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	"\x05round\x18\x06 \x01(\x04R\x05round\x12\x16\n" +
 	"\x06digest\x18\a \x01(\fR\x06digest\x12\x16\n" +
 	"\x06finish\x18\b \x01(\bR\x06finish\x12,\n" +
-	"\x0fprevious_digest\x18P \x01(\fH\x00R\x0epreviousDigest\x88\x01\x01B\x12\n" +
-	"\x10_previous_digest\"H\n" +
+	"\x0fprevious_digest\x18P \x01(\fH\x00R\x0epreviousDigest\x88\x01\x01\x12%\n" +
+	"\vcompared_at\x18\xdc\v \x01(\x04H\x01R\n" +
+	"comparedAt\x88\x01\x01B\x12\n" +
+	"\x10_previous_digestB\x0e\n" +
+	"\f_compared_at\"H\n" +
 	"\bNewToken\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12(\n" +
 	"\x05token\x18\x02 \x01(\v2\x12.tollgate.v1.TokenR\x05token\"\x99\a\n" +

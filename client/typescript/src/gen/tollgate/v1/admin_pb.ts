@@ -231,7 +231,7 @@ export type ImportRequest = Message<"tollgate.v1.ImportRequest"> & {
 
   /**
    * Compare the batch with the keys that are saved, at the cost of a read for each. If one belongs to another tenant, the batch
-   * fails with `failed_precondition`, and a `KeyRef` in the error's details. Batches that are still on their way are not seen.
+   * fails with `failed_precondition`, and a `KeyRef` in the error's details. Before format 10, changes that are still on their way are not seen.
    *
    * @generated from field: bool compare = 700;
    */
