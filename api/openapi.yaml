@@ -126,6 +126,12 @@ components:
         address:
           description: Where it listens for other nodes.
           type: string
+        ifUnchangedSince:
+          description: |-
+            A version that you have just read. The request fails with `failed_precondition` if the keeper was added, moved, promoted or
+            removed after it. So a try that arrives late undoes no later one. It is ignored before format 10.
+          format: uint64
+          type: string
         name:
           description: '"region/name".'
           type: string
@@ -1369,6 +1375,11 @@ components:
       type: object
     PromoteMemberRequest:
       properties:
+        ifUnchangedSince:
+          description: As in an AddMemberRequest. It also covers the keeper that has
+            the region's vote.
+          format: uint64
+          type: string
         name:
           type: string
       type: object
@@ -1668,6 +1679,10 @@ components:
       type: object
     RemoveMemberRequest:
       properties:
+        ifUnchangedSince:
+          description: As in an AddMemberRequest.
+          format: uint64
+          type: string
         name:
           type: string
       type: object

@@ -9,19 +9,15 @@ import (
 	"time"
 
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
-	"github.com/tollgate/tollgate/lab/knownbug"
 	"github.com/tollgate/tollgate/lab/virtual"
 )
 
 // A try of `member add` is held up, so the operator runs it again, and later removes that keeper. The first try arrives after all.
 func TestALateTryOfAddingAKeeperUndoesNoLaterRemoval(t *testing.T) {
-	knownbug.WithControl(t, func(t *testing.T, arrives bool) {
-		if arrives && knownbug.Shows(t, "LE5", "the keeper that was removed is a member again") {
-			return
-		}
+	play := func(t *testing.T, arrives bool) {
 		virtual.Test(t, func(t *testing.T) {
 			n := alone(t)
-			addition := fmt.Sprintf(`{"name":"a/standby","address":%q}`, freeAddress(t))
+			addition := fmt.Sprintf(`{"name":"a/standby","address":%q,"ifUnchangedSince":%d}`, freeAddress(t), n.apply(`{"putTenant":{"id":"a"}}`))
 			body, network := io.Pipe()
 			first := get(http.NewRequest("POST", n.url("/tollgate.v1.AdminService/AddMember"), body))(t)
 			first.Header = http.Header{"Authorization": {"Bearer " + root}, "Content-Type": {"application/json"}}
@@ -46,6 +42,10 @@ func TestALateTryOfAddingAKeeperUndoesNoLaterRemoval(t *testing.T) {
 			if slices.ContainsFunc(status.Keepers, func(k *v1.KeeperStatus) bool { return k.Name == "a/standby" }) {
 				t.Error("the keeper that was removed is a member again")
 			}
+			anew := fmt.Sprintf(`{"name":"a/standby","address":%q,"ifUnchangedSince":%d}`, freeAddress(t), n.apply(`{"putTenant":{"id":"a"}}`))
+			must(t, n.call(root, "AddMember", anew, nil))
 		})
-	})
+	}
+	t.Run("it is lost", func(t *testing.T) { play(t, false) })
+	t.Run("it arrives", func(t *testing.T) { play(t, true) })
 }

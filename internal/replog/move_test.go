@@ -24,7 +24,7 @@ func TestAKeeperThatTheConfigsListCanBeMoved(t *testing.T) {
 	c := newCluster(t, 3)
 	c.awaitCurrent(c.keepers...)
 	moved := c.move(2)
-	c.check(c.keepers[0].Add(c.ctx, moved.Name, moved.peer.Address))
+	c.check(c.keepers[0].Add(c.ctx, moved.Name, moved.peer.Address, nil))
 	c.start(moved)
 	c.save(moved, 1)
 }
@@ -40,11 +40,11 @@ func TestAKeeperThatIsRemovedCanBeAddedAgainAtANewAddress(t *testing.T) {
 	c.halt(c.keepers[:3]...)
 	c.start(c.keepers[:3]...) // so that their configs list it
 	c.awaitCurrent(c.keepers[:3]...)
-	c.check(via.Add(c.ctx, standby.peer.Name, standby.peer.Address))
-	c.check(via.Remove(c.ctx, standby.peer.Name))
+	c.check(via.Add(c.ctx, standby.peer.Name, standby.peer.Address, nil))
+	c.check(via.Remove(c.ctx, standby.peer.Name, nil))
 
 	c.move(3)
-	c.check(via.Add(c.ctx, standby.peer.Name, standby.peer.Address))
+	c.check(via.Add(c.ctx, standby.peer.Name, standby.peer.Address, nil))
 	c.start(standby)
 	c.awaitCurrent(standby)
 }
@@ -57,7 +57,7 @@ func TestAMovedKeeperIsStillFoundAtTheAddressInTheConfig(t *testing.T) {
 	c := newCluster(t, 3)
 	c.awaitCurrent(c.keepers...)
 	nowhere := c.newPort()
-	c.check(c.keepers[0].Add(c.ctx, c.keepers[2].Name, nowhere.Addr().String()))
+	c.check(c.keepers[0].Add(c.ctx, c.keepers[2].Name, nowhere.Addr().String(), nil))
 	c.halt(c.keepers...)
 	c.start(c.keepers...)
 	c.save(c.keepers[2], 1)
@@ -74,14 +74,14 @@ func TestAKeeperThatIsAddedAgainIsDialledThoughOnlyTheAskedKeepersConfigIsNew(t 
 	c.halt(c.keepers[:3]...)
 	c.start(c.keepers[:3]...) // so that their configs list it
 	c.awaitCurrent(c.keepers[:3]...)
-	c.check(via.Add(c.ctx, standby.peer.Name, standby.peer.Address))
-	c.check(via.Remove(c.ctx, standby.peer.Name))
+	c.check(via.Add(c.ctx, standby.peer.Name, standby.peer.Address, nil))
+	c.check(via.Remove(c.ctx, standby.peer.Name, nil))
 
 	c.move(3)
 	c.halt(via)
 	c.start(via) // with the new address in its config
 	c.awaitCurrent(via)
-	c.check(via.Add(c.ctx, standby.peer.Name, standby.peer.Address))
+	c.check(via.Add(c.ctx, standby.peer.Name, standby.peer.Address, nil))
 	c.save(other, 1) // by which it has applied that
 	other.mu.Lock()
 	defer other.mu.Unlock()

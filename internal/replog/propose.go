@@ -106,8 +106,16 @@ func (l *Log) Propose(ctx context.Context, payload []byte) (Outcome, error) {
 	return p.Wait(ctx)
 }
 
+// changeMember makes a change of one member. Without an order, or before format 10, it takes effect however late it arrives.
+func (l *Log) changeMember(ctx context.Context, order *nodev1.MemberOrder, p *nodev1.Proposal) error {
+	if l.hasFormat10() {
+		p.Order = order
+	}
+	return l.change(ctx, p)
+}
+
 // Add makes a keeper a standby, or moves a member to a new address.
-func (l *Log) Add(ctx context.Context, name, address string) error {
+func (l *Log) Add(ctx context.Context, name, address string, order *nodev1.MemberOrder) error {
 	if err := pki.CheckName(name); err != nil {
 		return fmt.Errorf("%w: %w", ErrRefused, err)
 	}
@@ -117,18 +125,18 @@ func (l *Log) Add(ctx context.Context, name, address string) error {
 		known = members[i].Address
 	}
 	member := &nodev1.Member{Name: name, Address: address, Moved: known != "" && known != address}
-	return l.change(ctx, &nodev1.Proposal{Kind: &nodev1.Proposal_Add{Add: member}})
+	return l.changeMember(ctx, order, &nodev1.Proposal{Kind: &nodev1.Proposal_Add{Add: member}})
 }
 
 // Promote gives a standby its region's vote. The keeper that had it becomes a standby.
 // The log saves the wish first and Raft's configuration follows, so Promote waits for both.
-func (l *Log) Promote(ctx context.Context, name string) error {
+func (l *Log) Promote(ctx context.Context, name string, order *nodev1.MemberOrder) error {
 	if !slices.ContainsFunc(l.Status().Members, func(m replica.MemberStatus) bool {
 		return m.Name == name && m.InTouch && m.Standing == nodev1.Standing_STANDING_CURRENT
 	}) {
 		return fmt.Errorf("%w: %s is not a member that is up and current; add it, start it and let it catch up first", ErrRefused, name)
 	}
-	if err := l.change(ctx, &nodev1.Proposal{Kind: &nodev1.Proposal_Promote{Promote: name}}); err != nil {
+	if err := l.changeMember(ctx, order, &nodev1.Proposal{Kind: &nodev1.Proposal_Promote{Promote: name}}); err != nil {
 		return err
 	}
 	return l.awaitVoter(ctx, pki.Region(name), name)
@@ -214,11 +222,11 @@ func (l *Log) IsMember(name string) bool {
 }
 
 // Remove takes a standby out of the cluster.
-func (l *Log) Remove(ctx context.Context, name string) error {
+func (l *Log) Remove(ctx context.Context, name string, order *nodev1.MemberOrder) error {
 	if name == l.Name {
 		return fmt.Errorf("%w: a keeper cannot remove itself; ask another", ErrRefused)
 	}
-	return l.change(ctx, &nodev1.Proposal{Kind: &nodev1.Proposal_Remove{Remove: name}, Remembers: l.hasFormat10()})
+	return l.changeMember(ctx, order, &nodev1.Proposal{Kind: &nodev1.Proposal_Remove{Remove: name}, Remembers: l.hasFormat10()})
 }
 
 // ConfirmTime takes an operator's word that the time is about now, and moves the log's time to the

@@ -105,8 +105,8 @@ func TestAKeeperIsReplaced(t *testing.T) {
 	old, via := c.keepers[0], c.keepers[1]
 	c.save(via, 3)
 	next := c.prepare("r0/next", true)
-	c.check(via.Add(c.ctx, next.peer.Name, next.peer.Address))
-	for _, err := range []error{via.Promote(c.ctx, next.peer.Name), via.Remove(c.ctx, old.Name)} {
+	c.check(via.Add(c.ctx, next.peer.Name, next.peer.Address, nil))
+	for _, err := range []error{via.Promote(c.ctx, next.peer.Name, nil), via.Remove(c.ctx, old.Name, nil)} {
 		if !errors.Is(err, ErrRefused) {
 			t.Errorf("before the new keeper was up: %v", err)
 		}
@@ -121,9 +121,9 @@ func TestAKeeperIsReplaced(t *testing.T) {
 	c.await(via, "saw it catch up", member(next.Name, func(m replica.MemberStatus) bool {
 		return m.InTouch && m.Standing == nodev1.Standing_STANDING_CURRENT
 	}))
-	c.check(via.Promote(c.ctx, next.Name))
+	c.check(via.Promote(c.ctx, next.Name, nil))
 	c.await(via, "moved the vote", member(old.Name, func(m replica.MemberStatus) bool { return !m.Voter }))
-	c.check(via.Remove(c.ctx, old.Name))
+	c.check(via.Remove(c.ctx, old.Name, nil))
 
 	_ = old.stop() // it may have learnt that it was removed
 	c.halt(c.keepers[2])

@@ -4323,9 +4323,12 @@ type AddMemberRequest struct {
 	// "region/name".
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Where it listens for other nodes.
-	Address       string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	// A version that you have just read. The request fails with `failed_precondition` if the keeper was added, moved, promoted or
+	// removed after it. So a try that arrives late undoes no later one. It is ignored before format 10.
+	IfUnchangedSince *uint64 `protobuf:"varint,3,opt,name=if_unchanged_since,json=ifUnchangedSince,proto3,oneof" json:"if_unchanged_since,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AddMemberRequest) Reset() {
@@ -4372,6 +4375,13 @@ func (x *AddMemberRequest) GetAddress() string {
 	return ""
 }
 
+func (x *AddMemberRequest) GetIfUnchangedSince() uint64 {
+	if x != nil && x.IfUnchangedSince != nil {
+		return *x.IfUnchangedSince
+	}
+	return 0
+}
+
 type AddMemberResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -4409,10 +4419,12 @@ func (*AddMemberResponse) Descriptor() ([]byte, []int) {
 }
 
 type PromoteMemberRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// As in an AddMemberRequest. It also covers the keeper that has the region's vote.
+	IfUnchangedSince *uint64 `protobuf:"varint,2,opt,name=if_unchanged_since,json=ifUnchangedSince,proto3,oneof" json:"if_unchanged_since,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PromoteMemberRequest) Reset() {
@@ -4452,6 +4464,13 @@ func (x *PromoteMemberRequest) GetName() string {
 	return ""
 }
 
+func (x *PromoteMemberRequest) GetIfUnchangedSince() uint64 {
+	if x != nil && x.IfUnchangedSince != nil {
+		return *x.IfUnchangedSince
+	}
+	return 0
+}
+
 type PromoteMemberResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -4489,10 +4508,12 @@ func (*PromoteMemberResponse) Descriptor() ([]byte, []int) {
 }
 
 type RemoveMemberRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// As in an AddMemberRequest.
+	IfUnchangedSince *uint64 `protobuf:"varint,2,opt,name=if_unchanged_since,json=ifUnchangedSince,proto3,oneof" json:"if_unchanged_since,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RemoveMemberRequest) Reset() {
@@ -4530,6 +4551,13 @@ func (x *RemoveMemberRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *RemoveMemberRequest) GetIfUnchangedSince() uint64 {
+	if x != nil && x.IfUnchangedSince != nil {
+		return *x.IfUnchangedSince
+	}
+	return 0
 }
 
 type RemoveMemberResponse struct {
@@ -6082,16 +6110,22 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\x04role\x18\x02 \x01(\x0e2\x11.tollgate.v1.RoleR\x04role\x12\x16\n" +
 	"\x06tenant\x18\x03 \x01(\tR\x06tenant\x12\x1f\n" +
 	"\vproves_keys\x18\x04 \x01(\bR\n" +
-	"provesKeys\"@\n" +
+	"provesKeys\"\x8a\x01\n" +
 	"\x10AddMemberRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x13\n" +
-	"\x11AddMemberResponse\"*\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x121\n" +
+	"\x12if_unchanged_since\x18\x03 \x01(\x04H\x00R\x10ifUnchangedSince\x88\x01\x01B\x15\n" +
+	"\x13_if_unchanged_since\"\x13\n" +
+	"\x11AddMemberResponse\"t\n" +
 	"\x14PromoteMemberRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x17\n" +
-	"\x15PromoteMemberResponse\")\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x121\n" +
+	"\x12if_unchanged_since\x18\x02 \x01(\x04H\x00R\x10ifUnchangedSince\x88\x01\x01B\x15\n" +
+	"\x13_if_unchanged_since\"\x17\n" +
+	"\x15PromoteMemberResponse\"s\n" +
 	"\x13RemoveMemberRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x16\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x121\n" +
+	"\x12if_unchanged_since\x18\x02 \x01(\x04H\x00R\x10ifUnchangedSince\x88\x01\x01B\x15\n" +
+	"\x13_if_unchanged_since\"\x16\n" +
 	"\x14RemoveMemberResponse\"\x0e\n" +
 	"\fVouchRequest\"7\n" +
 	"\rVouchResponse\x12&\n" +
@@ -6514,6 +6548,9 @@ func file_tollgate_v1_admin_proto_init() {
 	file_tollgate_v1_admin_proto_msgTypes[10].OneofWrappers = []any{}
 	file_tollgate_v1_admin_proto_msgTypes[32].OneofWrappers = []any{}
 	file_tollgate_v1_admin_proto_msgTypes[53].OneofWrappers = []any{}
+	file_tollgate_v1_admin_proto_msgTypes[59].OneofWrappers = []any{}
+	file_tollgate_v1_admin_proto_msgTypes[61].OneofWrappers = []any{}
+	file_tollgate_v1_admin_proto_msgTypes[63].OneofWrappers = []any{}
 	file_tollgate_v1_admin_proto_msgTypes[80].OneofWrappers = []any{}
 	file_tollgate_v1_admin_proto_msgTypes[82].OneofWrappers = []any{}
 	type x struct{}

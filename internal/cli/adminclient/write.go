@@ -9,6 +9,7 @@ import (
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/wire/known"
@@ -132,17 +133,13 @@ func writeOnce[Request, Response any](ctx context.Context, c *Client, method Met
 
 // asOf returns a copy of a request that undoes nothing done after a version, however late it arrives, or the request itself if it has no place for that.
 func asOf[Request any](request *Request, version uint64) *Request {
-	switch r := any(request).(type) {
-	case *tollgatev1.RevokeTokenRequest:
-		r = proto.CloneOf(r)
-		r.IfUnchangedSince = &version
-		return any(r).(*Request)
-	case *tollgatev1.PutRegionRequest:
-		r = proto.CloneOf(r)
-		r.IfUnchangedSince = &version
-		return any(r).(*Request)
+	m := proto.Clone(any(request).(proto.Message)).ProtoReflect()
+	condition := m.Descriptor().Fields().ByName("if_unchanged_since")
+	if _, isEdit := any(request).(*tollgatev1.ApplyRequest); isEdit || condition == nil { // an edit's is for its maker to set
+		return request
 	}
-	return request
+	m.Set(condition, protoreflect.ValueOfUint64(version))
+	return any(m.Interface()).(*Request)
 }
 
 // IsUnknown reports whether err is that of a write that may yet be saved.

@@ -59,8 +59,10 @@ func (s *Service) AddMember(ctx context.Context, req *connect.Request[v1.AddMemb
 		return nil, err
 	}
 	s.Archive.Expect(ctx, name)
-	return respond(new(v1.AddMemberResponse), s.changeMember(ctx, name, fmt.Sprintf("add keeper %s at %s", name, address),
-		func(ctx context.Context) error { return s.Log.Add(ctx, name, address) }))
+	return respond(new(v1.AddMemberResponse), s.changeMember(ctx, name, fmt.Sprintf("add keeper %s at %s", name, address), req.Msg.IfUnchangedSince,
+		func(ctx context.Context, order *nodev1.MemberOrder) error {
+			return s.Log.Add(ctx, name, address, order)
+		}))
 }
 
 // PromoteMember gives a standby its region's vote.
@@ -72,8 +74,8 @@ func (s *Service) PromoteMember(ctx context.Context, req *connect.Request[v1.Pro
 	if err := s.awaitCurrentStandby(ctx, name); err != nil {
 		return nil, err
 	}
-	return respond(new(v1.PromoteMemberResponse), s.changeMember(ctx, name, "promote keeper "+name,
-		func(ctx context.Context) error { return s.Log.Promote(ctx, name) }))
+	return respond(new(v1.PromoteMemberResponse), s.changeMember(ctx, name, "promote keeper "+name, req.Msg.IfUnchangedSince,
+		func(ctx context.Context, order *nodev1.MemberOrder) error { return s.Log.Promote(ctx, name, order) }))
 }
 
 // awaitCurrentStandby fails if a standby may lack the history of usage, since the keeper that it replaces is removed next.
@@ -103,25 +105,33 @@ func (s *Service) RemoveMember(ctx context.Context, req *connect.Request[v1.Remo
 	if !s.Log.IsMember(name) {
 		return nil, failure(connect.CodeNotFound, "there is no keeper %s: `tollgate status` lists them", name)
 	}
-	return respond(new(v1.RemoveMemberResponse), s.changeMember(ctx, name, "remove keeper "+name,
-		func(ctx context.Context) error { return s.Log.Remove(ctx, name) }))
+	return respond(new(v1.RemoveMemberResponse), s.changeMember(ctx, name, "remove keeper "+name, req.Msg.IfUnchangedSince,
+		func(ctx context.Context, order *nodev1.MemberOrder) error { return s.Log.Remove(ctx, name, order) }))
 }
 
-func (s *Service) changeMember(ctx context.Context, name, what string, change func(context.Context) error) error {
+// changeMember makes a change that undoes none asked for after it, nor any after the version since, if that is given.
+func (s *Service) changeMember(ctx context.Context, name, what string, since *uint64, change func(context.Context, *nodev1.MemberOrder) error) error {
 	if err := pki.CheckName(name); err != nil {
 		return invalid("name: %w", err)
 	}
-	return s.changeLog(ctx, what, change)
+	return s.changeLog(ctx, what, func(ctx context.Context, askedAt uint64) error {
+		order := &nodev1.MemberOrder{Version: askedAt, UnchangedSince: askedAt}
+		if since != nil {
+			order.UnchangedSince = min(askedAt, *since)
+		}
+		return change(ctx, order)
+	})
 }
 
 // changeLog makes a change to the log itself. It records the attempt first, so that none is missing from the audit trail.
-func (s *Service) changeLog(ctx context.Context, what string, change func(context.Context) error) error {
-	if err := s.addToAudit(ctx, "ask to "+what); err != nil {
+func (s *Service) changeLog(ctx context.Context, what string, change func(ctx context.Context, askedAt uint64) error) error {
+	asked, err := s.commit(ctx, note("ask to "+what))
+	if err != nil {
 		return err
 	}
 	ctx, cancel := clock.WithTimeoutAwake(ctx, 2*majorityTimeout)
 	defer cancel()
-	err := change(ctx)
+	err = change(ctx, asked.Version)
 	if errors.Is(err, replog.ErrRefused) {
 		return connect.NewError(connect.CodeFailedPrecondition, err)
 	} else if err != nil {
@@ -131,8 +141,12 @@ func (s *Service) changeLog(ctx context.Context, what string, change func(contex
 }
 
 func (s *Service) addToAudit(ctx context.Context, what string) error {
-	_, err := s.commit(ctx, &nodev1.Command{Kind: &nodev1.Command_Note{Note: what}})
+	_, err := s.commit(ctx, note(what))
 	return err
+}
+
+func note(what string) *nodev1.Command {
+	return &nodev1.Command{Kind: &nodev1.Command_Note{Note: what}}
 }
 
 // Vouch ends this keeper's wait for other voters. There is no log to record that in yet.

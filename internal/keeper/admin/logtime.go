@@ -24,7 +24,7 @@ func (s *Service) ConfirmTime(ctx context.Context, req *connect.Request[v1.Confi
 	if putBack {
 		what += ", and to put the log's time back"
 	}
-	err := s.changeLog(ctx, what, func(ctx context.Context) error { return s.Log.ConfirmTime(ctx, now, putBack) })
+	err := s.changeLog(ctx, what, func(ctx context.Context, _ uint64) error { return s.Log.ConfirmTime(ctx, now, putBack) })
 	return respond(&v1.ConfirmTimeResponse{Time: DescribeTime(s.Store.Position())}, err)
 }
 

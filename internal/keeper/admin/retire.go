@@ -110,7 +110,7 @@ func (s *Service) takeVote(ctx context.Context, region string) error {
 	if !s.votes(region) {
 		return nil
 	}
-	return s.changeLog(ctx, "take the vote of region "+region, func(ctx context.Context) error { return s.Log.Demote(ctx, region) })
+	return s.changeLog(ctx, "take the vote of region "+region, func(ctx context.Context, _ uint64) error { return s.Log.Demote(ctx, region) })
 }
 
 // finishRetirement marks a region as retired, unless it may yet hand something over.
@@ -172,7 +172,7 @@ func (s *Service) RemoveRetiredKeepers(ctx context.Context) {
 		for _, name := range retired {
 			if slices.Contains(due, name) {
 				attempt, cancel := clock.WithTimeoutAwake(ctx, majorityTimeout)
-				_ = s.Log.Remove(attempt, name) // it is tried again while the keeper is listed
+				_ = s.Log.Remove(attempt, name, nil) // it is tried again while the keeper is listed
 				cancel()
 			}
 		}

@@ -200,7 +200,7 @@ func (at place) take(p *nodev1.Proposal) (Entry, bool) {
 		Fresh:  at.voters().Reached(func(voter uint64) int64 { return int64(at.memberByID(voter).GetTerm()) }) >= int64(at.Term),
 		Term:   at.Term, Stamp: p.Stamp,
 	})
-	refused := at.changeMembers(p)
+	refused := at.changeMembersInOrder(p)
 	if c := p.GetConfirmTime(); c != nil {
 		refused = logtime.Confirm(at.Position, c.Now, c.PutBack)
 		if refused == nil && c.Attests {
@@ -225,6 +225,30 @@ var ErrTooFewVoters = errors.New("that would leave fewer than three voters; add 
 
 // ErrAnotherDemotion refuses a demotion that was judged safe without another, which has since been saved.
 var ErrAnotherDemotion = errors.New("another region is giving up its vote; let it finish, or promote its voter to call that off")
+
+// ErrOvertaken refuses a change of members that would undo a later one.
+var ErrOvertaken = errors.New("another change of that keeper, or of its region's vote, has overtaken this one; look at `tollgate status`, and try again")
+
+// changeMembersInOrder is changeMembers, unless the change has been overtaken.
+func (at place) changeMembersInOrder(p *nodev1.Proposal) error {
+	if p.Order == nil {
+		return at.changeMembers(p)
+	}
+	name := cmp.Or(p.GetAdd().GetName(), p.GetPromote(), p.GetRemove())
+	for _, m := range slices.Concat(at.Members, at.Removed) {
+		losesVote := p.GetPromote() != "" && m.Voter && region(m.Name) == region(name)
+		if (m.Name == name || losesVote) && m.ChangedAt > p.Order.UnchangedSince {
+			return ErrOvertaken
+		}
+	}
+	if err := at.changeMembers(p); err != nil {
+		return err
+	}
+	if m := find(slices.Concat(at.Members, at.Removed), named(name)); m != nil {
+		m.ChangedAt = max(m.ChangedAt, p.Order.Version)
+	}
+	return nil
+}
 
 // changeMembers says who is meant to vote. The leader brings Raft's configuration along.
 func (at place) changeMembers(proposal *nodev1.Proposal) error {
@@ -269,7 +293,7 @@ func (at place) changeMembers(proposal *nodev1.Proposal) error {
 			return errors.New("that keeper votes; promote another in its region first")
 		}
 		if m := at.member(p.Remove); m != nil && proposal.Remembers { // configs may go on listing its address
-			at.Removed = append(at.Removed[max(len(at.Removed)+1-maxMembers, 0):], &nodev1.Member{Name: m.Name, Address: m.Address, Moved: m.Moved})
+			at.Removed = append(at.Removed[max(len(at.Removed)+1-maxMembers, 0):], &nodev1.Member{Name: m.Name, Address: m.Address, Moved: m.Moved, ChangedAt: m.ChangedAt})
 		}
 		at.Members = slices.DeleteFunc(at.Members, named(p.Remove))
 	}

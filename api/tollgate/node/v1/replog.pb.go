@@ -672,7 +672,9 @@ type Member struct {
 	Time int64  `protobuf:"varint,7,opt,name=time,proto3" json:"time,omitempty"`
 	Term uint64 `protobuf:"varint,8,opt,name=term,proto3" json:"term,omitempty"`
 	// An operator has given it a new address, so keepers whose configs list another try both. Since format 8.
-	Moved         bool `protobuf:"varint,50,opt,name=moved,proto3" json:"moved,omitempty"`
+	Moved bool `protobuf:"varint,50,opt,name=moved,proto3" json:"moved,omitempty"`
+	// `MemberOrder.version` of the last change that named it. Since format 10.
+	ChangedAt     uint64 `protobuf:"varint,1500,opt,name=changed_at,json=changedAt,proto3" json:"changed_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -770,6 +772,13 @@ func (x *Member) GetMoved() bool {
 	return false
 }
 
+func (x *Member) GetChangedAt() uint64 {
+	if x != nil {
+		return x.ChangedAt
+	}
+	return 0
+}
+
 // Proposal is the content of a log entry.
 type Proposal struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -804,7 +813,9 @@ type Proposal struct {
 	// With `demote_region`: how many regions voted when the proposer judged it safe. It is refused if fewer are meant to. Since format 10.
 	VotingRegions uint32 `protobuf:"varint,1310,opt,name=voting_regions,json=votingRegions,proto3" json:"voting_regions,omitempty"`
 	// With `remove`: the keeper is to be listed in `Position.removed`. Since format 10.
-	Remembers     bool `protobuf:"varint,1320,opt,name=remembers,proto3" json:"remembers,omitempty"`
+	Remembers bool `protobuf:"varint,1320,opt,name=remembers,proto3" json:"remembers,omitempty"`
+	// With `add`, `promote` and `remove`. Since format 10.
+	Order         *MemberOrder `protobuf:"bytes,1500,opt,name=order,proto3" json:"order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -995,6 +1006,13 @@ func (x *Proposal) GetRemembers() bool {
 	return false
 }
 
+func (x *Proposal) GetOrder() *MemberOrder {
+	if x != nil {
+		return x.Order
+	}
+	return nil
+}
+
 type isProposal_Kind interface {
 	isProposal_Kind()
 }
@@ -1053,6 +1071,61 @@ func (*Proposal_Witness) isProposal_Kind() {}
 
 func (*Proposal_DemoteRegion) isProposal_Kind() {}
 
+// MemberOrder places a change of members among the others, so that one which arrives late undoes none.
+type MemberOrder struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version at which the audit trail says that it was asked for. The change itself makes no version.
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// It is refused if a keeper that it affects has had a change with a later version than this.
+	UnchangedSince uint64 `protobuf:"varint,2,opt,name=unchanged_since,json=unchangedSince,proto3" json:"unchanged_since,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *MemberOrder) Reset() {
+	*x = MemberOrder{}
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberOrder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberOrder) ProtoMessage() {}
+
+func (x *MemberOrder) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberOrder.ProtoReflect.Descriptor instead.
+func (*MemberOrder) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *MemberOrder) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *MemberOrder) GetUnchangedSince() uint64 {
+	if x != nil {
+		return x.UnchangedSince
+	}
+	return 0
+}
+
 // Recovery says that most voters have restarted, so that the entries before it may not be all that there were.
 type Recovery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1066,7 +1139,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[6]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1078,7 +1151,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[6]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1091,7 +1164,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{6}
+	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Recovery) GetTime() int64 {
@@ -1122,7 +1195,7 @@ type TimeConfirmation struct {
 
 func (x *TimeConfirmation) Reset() {
 	*x = TimeConfirmation{}
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[7]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1134,7 +1207,7 @@ func (x *TimeConfirmation) String() string {
 func (*TimeConfirmation) ProtoMessage() {}
 
 func (x *TimeConfirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[7]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1147,7 +1220,7 @@ func (x *TimeConfirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeConfirmation.ProtoReflect.Descriptor instead.
 func (*TimeConfirmation) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{7}
+	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TimeConfirmation) GetNow() int64 {
@@ -1194,7 +1267,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[8]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1279,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[8]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1292,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{8}
+	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PeerMessage) GetHistory() uint64 {
@@ -1408,7 +1481,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[9]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1493,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[9]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1506,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{9}
+	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Report) GetNonce() uint64 {
@@ -1656,7 +1729,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[10]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1741,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[10]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1754,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{10}
+	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Fetch) GetAfter() uint64 {
@@ -1705,7 +1778,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[11]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +1790,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[11]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +1803,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{11}
+	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Forward) GetProposal() []byte {
@@ -1805,7 +1878,7 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\twitnessed\x18\xdc\x01 \x01(\bR\twitnessed\"*\n" +
 	"\x04Span\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x03R\x02to\"\xd4\x01\n" +
+	"\x02to\x18\x02 \x01(\x03R\x02to\"\xf4\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
@@ -1815,7 +1888,9 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\x03seq\x18\x06 \x01(\x04R\x03seq\x12\x12\n" +
 	"\x04time\x18\a \x01(\x03R\x04time\x12\x12\n" +
 	"\x04term\x18\b \x01(\x04R\x04term\x12\x14\n" +
-	"\x05moved\x182 \x01(\bR\x05moved\"\xfa\x04\n" +
+	"\x05moved\x182 \x01(\bR\x05moved\x12\x1e\n" +
+	"\n" +
+	"changed_at\x18\xdc\v \x01(\x04R\tchangedAt\"\xb0\x05\n" +
 	"\bProposal\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x10\n" +
@@ -1839,8 +1914,12 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\x0evoting_regions\x18\x9e\n" +
 	" \x01(\rR\rvotingRegions\x12\x1d\n" +
 	"\tremembers\x18\xa8\n" +
-	" \x01(\bR\tremembersB\x06\n" +
-	"\x04kind\"6\n" +
+	" \x01(\bR\tremembers\x124\n" +
+	"\x05order\x18\xdc\v \x01(\v2\x1d.tollgate.node.v1.MemberOrderR\x05orderB\x06\n" +
+	"\x04kind\"P\n" +
+	"\vMemberOrder\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
+	"\x0funchanged_since\x18\x02 \x01(\x04R\x0eunchangedSince\"6\n" +
 	"\bRecovery\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x16\n" +
 	"\x06losses\x18\x02 \x01(\rR\x06losses\"Y\n" +
@@ -1931,7 +2010,7 @@ func file_tollgate_node_v1_replog_proto_rawDescGZIP() []byte {
 }
 
 var file_tollgate_node_v1_replog_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_tollgate_node_v1_replog_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_tollgate_node_v1_replog_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_tollgate_node_v1_replog_proto_goTypes = []any{
 	(Standing)(0),            // 0: tollgate.node.v1.Standing
 	(Service)(0),             // 1: tollgate.node.v1.Service
@@ -1942,12 +2021,13 @@ var file_tollgate_node_v1_replog_proto_goTypes = []any{
 	(*Span)(nil),             // 6: tollgate.node.v1.Span
 	(*Member)(nil),           // 7: tollgate.node.v1.Member
 	(*Proposal)(nil),         // 8: tollgate.node.v1.Proposal
-	(*Recovery)(nil),         // 9: tollgate.node.v1.Recovery
-	(*TimeConfirmation)(nil), // 10: tollgate.node.v1.TimeConfirmation
-	(*PeerMessage)(nil),      // 11: tollgate.node.v1.PeerMessage
-	(*Report)(nil),           // 12: tollgate.node.v1.Report
-	(*Fetch)(nil),            // 13: tollgate.node.v1.Fetch
-	(*Forward)(nil),          // 14: tollgate.node.v1.Forward
+	(*MemberOrder)(nil),      // 9: tollgate.node.v1.MemberOrder
+	(*Recovery)(nil),         // 10: tollgate.node.v1.Recovery
+	(*TimeConfirmation)(nil), // 11: tollgate.node.v1.TimeConfirmation
+	(*PeerMessage)(nil),      // 12: tollgate.node.v1.PeerMessage
+	(*Report)(nil),           // 13: tollgate.node.v1.Report
+	(*Fetch)(nil),            // 14: tollgate.node.v1.Fetch
+	(*Forward)(nil),          // 15: tollgate.node.v1.Forward
 }
 var file_tollgate_node_v1_replog_proto_depIdxs = []int32{
 	7,  // 0: tollgate.node.v1.Position.members:type_name -> tollgate.node.v1.Member
@@ -1956,20 +2036,21 @@ var file_tollgate_node_v1_replog_proto_depIdxs = []int32{
 	7,  // 3: tollgate.node.v1.Position.removed:type_name -> tollgate.node.v1.Member
 	6,  // 4: tollgate.node.v1.Timekeeping.passed:type_name -> tollgate.node.v1.Span
 	6,  // 5: tollgate.node.v1.Timekeeping.used:type_name -> tollgate.node.v1.Span
-	9,  // 6: tollgate.node.v1.Proposal.recovery:type_name -> tollgate.node.v1.Recovery
+	10, // 6: tollgate.node.v1.Proposal.recovery:type_name -> tollgate.node.v1.Recovery
 	7,  // 7: tollgate.node.v1.Proposal.add:type_name -> tollgate.node.v1.Member
-	10, // 8: tollgate.node.v1.Proposal.confirm_time:type_name -> tollgate.node.v1.TimeConfirmation
-	12, // 9: tollgate.node.v1.PeerMessage.report:type_name -> tollgate.node.v1.Report
-	13, // 10: tollgate.node.v1.PeerMessage.fetch:type_name -> tollgate.node.v1.Fetch
-	14, // 11: tollgate.node.v1.PeerMessage.forward:type_name -> tollgate.node.v1.Forward
-	0,  // 12: tollgate.node.v1.Report.standing:type_name -> tollgate.node.v1.Standing
-	1,  // 13: tollgate.node.v1.Report.service:type_name -> tollgate.node.v1.Service
-	2,  // 14: tollgate.node.v1.Forward.haste:type_name -> tollgate.node.v1.Haste
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	11, // 8: tollgate.node.v1.Proposal.confirm_time:type_name -> tollgate.node.v1.TimeConfirmation
+	9,  // 9: tollgate.node.v1.Proposal.order:type_name -> tollgate.node.v1.MemberOrder
+	13, // 10: tollgate.node.v1.PeerMessage.report:type_name -> tollgate.node.v1.Report
+	14, // 11: tollgate.node.v1.PeerMessage.fetch:type_name -> tollgate.node.v1.Fetch
+	15, // 12: tollgate.node.v1.PeerMessage.forward:type_name -> tollgate.node.v1.Forward
+	0,  // 13: tollgate.node.v1.Report.standing:type_name -> tollgate.node.v1.Standing
+	1,  // 14: tollgate.node.v1.Report.service:type_name -> tollgate.node.v1.Service
+	2,  // 15: tollgate.node.v1.Forward.haste:type_name -> tollgate.node.v1.Haste
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_replog_proto_init() }
@@ -1987,7 +2068,7 @@ func file_tollgate_node_v1_replog_proto_init() {
 		(*Proposal_Witness)(nil),
 		(*Proposal_DemoteRegion)(nil),
 	}
-	file_tollgate_node_v1_replog_proto_msgTypes[8].OneofWrappers = []any{
+	file_tollgate_node_v1_replog_proto_msgTypes[9].OneofWrappers = []any{
 		(*PeerMessage_Raft)(nil),
 		(*PeerMessage_Report)(nil),
 		(*PeerMessage_Fetch)(nil),
@@ -2001,7 +2082,7 @@ func file_tollgate_node_v1_replog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_node_v1_replog_proto_rawDesc), len(file_tollgate_node_v1_replog_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
