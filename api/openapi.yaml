@@ -459,6 +459,9 @@ components:
         sessionId:
           description: The session's id, never its token.
           type: string
+        sha256:
+          description: As in a GetKeyRequest.
+          type: string
         uri:
           type: string
       type: object
@@ -586,6 +589,10 @@ components:
     GetKeyRequest:
       properties:
         id:
+          type: string
+        sha256:
+          description: All 64 hex digits of the key's SHA-256. Only a key that is
+            `maybe_revoked` needs it.
           type: string
       type: object
     GetKeyResponse:
@@ -914,6 +921,11 @@ components:
             the key. It may show a day late.
           format: date-time
           type: string
+        maybeRevoked:
+          description: |-
+            Its revocation was voided as resting on a false claim. Gates refuse the key if the claim was true, which its id does not tell.
+            Ask again with `sha256`, and `revoked` has the answer.
+          type: boolean
         revoked:
           type: boolean
       type: object

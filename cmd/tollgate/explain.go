@@ -42,11 +42,12 @@ For a call that was refused in the past, use "tollgate why".`,
 		return exactly(3)(cmd, args)
 	}
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		var key string
 		if !call.Anonymous {
-			if call.KeyId, err = keys.id(cmd.Context(), args[0]); err != nil {
+			key, args = args[0], args[1:]
+			if call.KeyId, err = keys.id(cmd.Context(), key); err != nil {
 				return err
 			}
-			args = args[1:]
 		}
 		call.Method, call.Uri = strings.ToUpper(args[0]), args[1]
 		if f.Changed("amount") {
@@ -61,6 +62,9 @@ For a call that was refused in the past, use "tollgate why".`,
 			return errors.New("that is neither a session's id nor its whole token") // and may hold its secret
 		}
 		answer, err := adminclient.Call(cmd.Context(), c.admin, adminclient.API.Explain, call)
+		if call.Sha256 = sumToSettle(answer.GetKey(), key); call.Sha256 != "" {
+			answer, err = adminclient.Call(cmd.Context(), c.admin, adminclient.API.Explain, call)
+		}
 		if err != nil {
 			return err
 		}

@@ -200,7 +200,11 @@ func (c *cli) getKey(cmd *cobra.Command, keys *keyReader, key string) (*tollgate
 	if err != nil {
 		return nil, err
 	}
-	return adminclient.Call(cmd.Context(), c.admin, adminclient.API.GetKey, &tollgatev1.GetKeyRequest{Id: id})
+	read, err := adminclient.Call(cmd.Context(), c.admin, adminclient.API.GetKey, &tollgatev1.GetKeyRequest{Id: id})
+	if sum := sumToSettle(read.GetKey(), key); sum != "" {
+		return adminclient.Call(cmd.Context(), c.admin, adminclient.API.GetKey, &tollgatev1.GetKeyRequest{Id: id, Sha256: sum})
+	}
+	return read, err
 }
 
 func (c *cli) keyShow() *cobra.Command {
@@ -236,7 +240,7 @@ func (c *cli) printKeys(list adminclient.List[*tollgatev1.KeyInfo]) error {
 	return printList(c, list, 0, []any{"ID", "NAME", "HINT", "CREATED", "TENANT", "STATE", "EXPIRES", "LAST USED", "SCOPES"}, func(info *tollgatev1.KeyInfo) []any {
 		k := info.GetKey()
 		expired := k.GetExpiresAt() != nil && k.ExpiresAt.AsTime().Before(time.Now())
-		state := pick(info.Revoked, "revoked", pick(expired, "expired", "active"))
+		state := pick(info.Revoked, "revoked", pick(expired, "expired", pick(info.MaybeRevoked, "maybe-revoked", "active")))
 		created := pick(info.CreatedAt == nil, "-", when(info.CreatedAt))
 		return []any{k.GetId(), cmp.Or(k.GetName(), "-"), cmp.Or(k.GetHint(), "-"), created, cmp.Or(k.GetTenant(), "-"), state, when(k.GetExpiresAt()), lastUsed(info), strings.Join(k.GetScopes(), " ")}
 	})

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"strings"
@@ -79,6 +80,14 @@ func (k *keyReader) id(ctx context.Context, text string) (string, error) {
 		id = apikey.ID(text)
 	}
 	return id, nil
+}
+
+// sumToSettle returns the SHA-256 of a text, if a keeper needs that to tell whether a key is revoked and the text is that key. Otherwise it returns "".
+func sumToSettle(info *tollgatev1.KeyInfo, text string) string {
+	if !info.GetMaybeRevoked() || info.GetKey().GetId() != apikey.ID(text) {
+		return ""
+	}
+	return fmt.Sprintf("%x", sha256.Sum256([]byte(text)))
 }
 
 // mustBeRevoked refuses digits that are one key's id and another key itself, unless that other key is revoked.

@@ -61,6 +61,33 @@ exec tollgate tenant put acme
 check -await-lease an-honest-key GET / deny key_revoked`)
 }
 
+// The story voids one revocation rightly and one wrongly, and a restore and a replay follow.
+func TestKeyShowAndExplainSayWhatGatesDoWithAVoidedRevocation(t *testing.T) {
+	t.Parallel()
+	runStory(t, "replay", `exec tollgate key import owned.txt --tenant acme --allow-weak-keys
+exec tollgate tenant put acme
+check -await-lease an-owned-key GET / deny key_revoked
+exec tollgate key show --raw an-owned-key
+stdout ' revoked '
+exec tollgate explain --raw an-owned-key GET /
+stdout '^deny .401 key_revoked'
+
+check -await-lease the-real-key GET / allow
+exec tollgate key show --raw the-real-key
+stdout ' active '
+exec tollgate explain --raw the-real-key GET /
+stdout '^allow'
+! stdout revoked
+
+# An id does not tell.
+exec tollgate key show `+apikey.ID("an-owned-key")+`
+stdout ' maybe-revoked '
+exec tollgate explain `+apikey.ID("an-owned-key")+` GET /
+stdout 'may refuse the key as revoked'
+exec tollgate key show `+apikey.ID("plain")+`
+stdout ' active '`)
+}
+
 func TestARotationThatIsRunAgainDoesNotPassOnTheGracePeriod(t *testing.T) {
 	t.Parallel()
 	runStory(t, "rotate", `exec tollgate key show $NEW --json

@@ -19,6 +19,11 @@ func ClaimMark(half []byte) [IDSize]byte {
 // on a false claim. Only a gate sees the key, and so can tell that the claim was true, and that the revocation stands.
 func bearsOutAClaim(key []byte, formerIDs string) bool {
 	sum := sha256.Sum256(key)
-	mark := ClaimMark(sum[IDSize:])
+	return WasClaimed(sum[IDSize:], formerIDs)
+}
+
+// WasClaimed reports whether the mark of the second half of a SHA-256 is among a key's former ids.
+func WasClaimed(half []byte, formerIDs string) bool {
+	mark := ClaimMark(half)
 	return strings.Contains(formerIDs, string(mark[:]))
 }

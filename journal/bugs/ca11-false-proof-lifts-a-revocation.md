@@ -15,4 +15,7 @@
 **For another tenant.** The log holds the same entries whether the tenant or the admin lied, so only a gate can tell. [A hash of the claimed half](tm2-claim-names-another-key.md) now joins the key's former ids, which every put, import, snapshot and copy on disk already keeps. A gate refuses a key whose hash bears the claim out.
 Older formats forget the claim, so a voiding is refused until `upgrade finish`. `TestAFalseProofRevivesNoKeyForAnotherTenant`, in cmd/tollgate, asks a real gate.
 
-That costs two more hashes for each call of a key that has former ids. `key show` and `explain` go by the id, so they call such a key live though gates refuse it. A voiding that a keeper of 0.2.0 took is not checked.
+That costs two more hashes for each call of a key that has former ids. A voiding that a keeper of 0.2.0 took is not checked.
+
+**`key show` and `explain`** went by the id, so they called such a key live though gates refused it. A keeper now says `maybeRevoked` of a key that has a claim's mark. If the command was given the key itself, it then asks again with the whole SHA-256, and the keeper makes the gates' own test.
+No other key's second half is sent. Given only an id, as in `key list`, nobody can tell, so a key whose revocation was rightly voided shows as `maybe-revoked` there too, for good. `TestKeyShowAndExplainSayWhatGatesDoWithAVoidedRevocation`, in cmd/tollgate, compares both with a real gate.

@@ -832,7 +832,9 @@ type ExplainRequest struct {
 	// As in `Tollgate-Cost`.
 	Cost *int64 `protobuf:"varint,9,opt,name=cost,proto3,oneof" json:"cost,omitempty"`
 	// In place of `key_id`: the call has no credential.
-	Anonymous     bool `protobuf:"varint,800,opt,name=anonymous,proto3" json:"anonymous,omitempty"`
+	Anonymous bool `protobuf:"varint,800,opt,name=anonymous,proto3" json:"anonymous,omitempty"`
+	// As in a GetKeyRequest.
+	Sha256        string `protobuf:"bytes,1500,opt,name=sha256,proto3" json:"sha256,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -935,6 +937,13 @@ func (x *ExplainRequest) GetAnonymous() bool {
 		return x.Anonymous
 	}
 	return false
+}
+
+func (x *ExplainRequest) GetSha256() string {
+	if x != nil {
+		return x.Sha256
+	}
+	return ""
 }
 
 type ExplainResponse struct {
@@ -2331,6 +2340,9 @@ type KeyInfo struct {
 	LastUseUnknown bool `protobuf:"varint,65,opt,name=last_use_unknown,json=lastUseUnknown,proto3" json:"last_use_unknown,omitempty"`
 	Key            *Key `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Revoked        bool `protobuf:"varint,2,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	// Its revocation was voided as resting on a false claim. Gates refuse the key if the claim was true, which its id does not tell.
+	// Ask again with `sha256`, and `revoked` has the answer.
+	MaybeRevoked bool `protobuf:"varint,1500,opt,name=maybe_revoked,json=maybeRevoked,proto3" json:"maybe_revoked,omitempty"`
 	// The ids of keys that it has replaced, whose rules and limits bind it too.
 	InheritsFrom []string `protobuf:"bytes,3,rep,name=inherits_from,json=inheritsFrom,proto3" json:"inherits_from,omitempty"`
 	// When it was first put. Unset for a key that came in an import.
@@ -2397,6 +2409,13 @@ func (x *KeyInfo) GetRevoked() bool {
 	return false
 }
 
+func (x *KeyInfo) GetMaybeRevoked() bool {
+	if x != nil {
+		return x.MaybeRevoked
+	}
+	return false
+}
+
 func (x *KeyInfo) GetInheritsFrom() []string {
 	if x != nil {
 		return x.InheritsFrom
@@ -2412,8 +2431,10 @@ func (x *KeyInfo) GetCreatedAt() *timestamppb.Timestamp {
 }
 
 type GetKeyRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// All 64 hex digits of the key's SHA-256. Only a key that is `maybe_revoked` needs it.
+	Sha256        string `protobuf:"bytes,1500,opt,name=sha256,proto3" json:"sha256,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2451,6 +2472,13 @@ func (*GetKeyRequest) Descriptor() ([]byte, []int) {
 func (x *GetKeyRequest) GetId() string {
 	if x != nil {
 		return x.Id
+	}
+	return ""
+}
+
+func (x *GetKeyRequest) GetSha256() string {
+	if x != nil {
+		return x.Sha256
 	}
 	return ""
 }
@@ -5814,7 +5842,7 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\x0fGateEnforcement\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\bR\aapplied\x12\x19\n" +
-	"\bafter_ms\x18\x03 \x01(\rR\aafterMs\"\xf5\x02\n" +
+	"\bafter_ms\x18\x03 \x01(\rR\aafterMs\"\x8e\x03\n" +
 	"\x0eExplainRequest\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\tR\x05keyId\x12\x16\n" +
 	"\x06method\x18\x02 \x01(\tR\x06method\x12\x10\n" +
@@ -5826,7 +5854,8 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\x05attrs\x18\a \x03(\v2&.tollgate.v1.ExplainRequest.AttrsEntryR\x05attrs\x12\x12\n" +
 	"\x04host\x18\b \x01(\tR\x04host\x12\x17\n" +
 	"\x04cost\x18\t \x01(\x03H\x01R\x04cost\x88\x01\x01\x12\x1d\n" +
-	"\tanonymous\x18\xa0\x06 \x01(\bR\tanonymous\x1a8\n" +
+	"\tanonymous\x18\xa0\x06 \x01(\bR\tanonymous\x12\x17\n" +
+	"\x06sha256\x18\xdc\v \x01(\tR\x06sha256\x1a8\n" +
 	"\n" +
 	"AttrsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -5955,18 +5984,20 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\x10ListKeysResponse\x12(\n" +
 	"\x04keys\x18\x01 \x03(\v2\x14.tollgate.v1.KeyInfoR\x04keys\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\x8a\x02\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\xb0\x02\n" +
 	"\aKeyInfo\x127\n" +
 	"\tlast_used\x18\x14 \x01(\v2\x1a.google.protobuf.TimestampR\blastUsed\x12(\n" +
 	"\x10last_use_unknown\x18A \x01(\bR\x0elastUseUnknown\x12\"\n" +
 	"\x03key\x18\x01 \x01(\v2\x10.tollgate.v1.KeyR\x03key\x12\x18\n" +
-	"\arevoked\x18\x02 \x01(\bR\arevoked\x12#\n" +
+	"\arevoked\x18\x02 \x01(\bR\arevoked\x12$\n" +
+	"\rmaybe_revoked\x18\xdc\v \x01(\bR\fmaybeRevoked\x12#\n" +
 	"\rinherits_from\x18\x03 \x03(\tR\finheritsFrom\x129\n" +
 	"\n" +
 	"created_at\x18\n" +
-	" \x01(\v2\x1a.google.protobuf.TimestampR\tcreatedAt\"\x1f\n" +
+	" \x01(\v2\x1a.google.protobuf.TimestampR\tcreatedAt\"8\n" +
 	"\rGetKeyRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\x8a\x01\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x17\n" +
+	"\x06sha256\x18\xdc\v \x01(\tR\x06sha256\"\x8a\x01\n" +
 	"\x0eGetKeyResponse\x12&\n" +
 	"\x03key\x18\x01 \x01(\v2\x14.tollgate.v1.KeyInfoR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x126\n" +

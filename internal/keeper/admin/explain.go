@@ -25,6 +25,10 @@ func (s *Service) Explain(ctx context.Context, req *connect.Request[v1.ExplainRe
 	case err != nil:
 		return nil, invalid("keyId: %w", err)
 	}
+	half, err := secondHalfOf(key, req.Msg.Sha256)
+	if err != nil {
+		return nil, err
+	}
 	session, ok := store.ParseID(req.Msg.SessionId)
 	if !ok && req.Msg.SessionId != "" {
 		return nil, invalid("sessionId: a session's id is 32 hex digits; it is not the token")
@@ -38,10 +42,14 @@ func (s *Service) Explain(ctx context.Context, req *connect.Request[v1.ExplainRe
 			if who.role == roleTenant && who.tenant != v.AnonymousTenant() {
 				return forbidden("tenant %q is not the anonymous one", who.tenant)
 			}
-		} else if r.Key = v.Key(key[:]); !who.maySee(r.Key) {
+		} else if r.Key = v.KeyWithHalf(key[:], half); !who.maySee(r.Key) {
 			return forbidden("key %s is not one of tenant %q", key, who.tenant)
 		}
-		verdict, err := decideOnExcerpt(ctx, v, key, session, callOf(req.Msg), s.Clock.Now().Wall)
+		excerpt := v.Excerpt(key[:], session)
+		if r.Key.GetRevoked() { // which may have taken its SHA-256 to tell
+			excerpt.Revoked = key[:]
+		}
+		verdict, err := decideOnExcerpt(ctx, excerpt, key, session, callOf(req.Msg), s.Clock.Now().Wall)
 		if err != nil {
 			return err
 		}
@@ -75,10 +83,10 @@ func callOf(req *v1.ExplainRequest) *policy.Call {
 }
 
 // decideOnExcerpt loads the part of the policy that bears on a key, as a gate would load the whole, and decides a call by it.
-func decideOnExcerpt(ctx context.Context, v *store.View, key policy.KeyID, session []byte, call *policy.Call, wall clock.UnixNanos) (*policy.Verdict, error) {
+func decideOnExcerpt(ctx context.Context, excerpt *nodev1.Update, key policy.KeyID, session []byte, call *policy.Call, wall clock.UnixNanos) (*policy.Verdict, error) {
 	p := policy.New(policy.Sizes{})
 	defer p.Close()
-	if err := loadExcerpt(ctx, p, v.Excerpt(key[:], session)); err != nil {
+	if err := loadExcerpt(ctx, p, excerpt); err != nil {
 		return nil, err
 	}
 	var sessionID *policy.SessionID
@@ -138,5 +146,8 @@ func describeVerdict(r *v1.ExplainResponse, v *store.View, verdict *policy.Verdi
 		r.Summary = fmt.Sprintf("The rule %q %s %s the call.", verdict.Rule, whose, verb)
 	case reason == policy.Allowed:
 		r.Summary = fmt.Sprintf("No rule forbids the call, and tenant %q allows by default.", verdict.Tenant)
+	}
+	if r.Key.GetMaybeRevoked() {
+		r.Summary += " But gates may refuse the key as revoked: its revocation was voided, and only the key itself shows whether rightly."
 	}
 }

@@ -90,12 +90,16 @@ func (s *Service) GetKey(ctx context.Context, req *connect.Request[v1.GetKeyRequ
 	if err != nil {
 		return nil, invalid("id: %w", err)
 	}
+	half, err := secondHalfOf(id, req.Msg.Sha256)
+	if err != nil {
+		return nil, err
+	}
 	if err := s.prove(ctx); err != nil {
 		return nil, err
 	}
 	r := new(v1.GetKeyResponse)
 	return respond(r, s.Store.View(func(v *store.View) error {
-		r.Key, r.Version = v.Key(id[:]), v.Head.Version
+		r.Key, r.Version = v.KeyWithHalf(id[:], half), v.Head.Version
 		if r.Key == nil || !callerOf(ctx).maySee(r.Key) {
 			return failure(connect.CodeNotFound, "there is no key %s at version %d", id, r.Version)
 		}
@@ -103,6 +107,18 @@ func (s *Service) GetKey(ctx context.Context, req *connect.Request[v1.GetKeyRequ
 		r.OwnExpiry = v.OwnExpiry(id[:])
 		return nil
 	}))
+}
+
+// secondHalfOf returns what a request's sha256 adds to a key's id, or nil if it has none.
+func secondHalfOf(id policy.KeyID, sha256 string) ([]byte, error) {
+	if sha256 == "" {
+		return nil, nil
+	}
+	sum, err := hex.DecodeString(sha256)
+	if err != nil || len(sum) != 2*policy.IDSize || policy.KeyID(sum) != id {
+		return nil, invalid("sha256: give all 64 hex digits of the key's SHA-256, which begin with its id")
+	}
+	return sum[policy.IDSize:], nil
 }
 
 // FindUnknownKeys tells which of some ids name no key that the caller may see.

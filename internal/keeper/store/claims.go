@@ -84,6 +84,16 @@ func (t *txn) addMark(id, mark []byte) []byte {
 	return former
 }
 
+// KeyWithHalf is Key for somebody who may have the second half of its SHA-256, and so can tell what a gate can.
+func (v *View) KeyWithHalf(id, half []byte) *tollgatev1.KeyInfo {
+	info := v.Key(id)
+	if info.GetMaybeRevoked() && half != nil {
+		profile, _ := v.profileOf(id)
+		info.Revoked, info.MaybeRevoked = policy.WasClaimed(half, string(profile.GetFormerIds())), false
+	}
+	return info
+}
+
 // restoreClaims gives keys their marks again, also those that are yet to be put.
 func (t *txn) restoreClaims(author *nodev1.Author, claims []*tollgatev1.VoidedClaim) Result {
 	former := inheritances{}

@@ -162,11 +162,15 @@ func (v *View) Key(id []byte) *tollgatev1.KeyInfo {
 		return nil
 	}
 	profile := v.Profile(k.GetProfile())
+	hasMark := len(profile.FormerIds) > 0 && v.has(voidedClaims.row(id))
 	for id := range slices.Chunk(profile.FormerIds, idSize) {
-		if former, _ := v.profileOf(id); former.GetTenant() == profile.Tenant { // gates heed no other, and its id is not this tenant's to see
+		if former, _ := v.profileOf(id); former == nil { // it is no key's id, and a replay brings back only the mark
+			hasMark = true
+		} else if former.Tenant == profile.Tenant { // gates heed no other, and its id is not this tenant's to see
 			info.InheritsFrom = append(info.InheritsFrom, hex.EncodeToString(id))
 		}
 	}
+	info.MaybeRevoked = hasMark && !info.Revoked
 	if k.GetCreated() != 0 {
 		info.CreatedAt = &timestamppb.Timestamp{Seconds: k.Created}
 	}

@@ -110,9 +110,9 @@ function watchList(panel, method, field, tenant, draw) {
   poll(EVERY, refresh, failed);
 }
 
-function keyRow({ key: { id, name, hint, scopes = [], expiresAt }, revoked, createdAt, lastUsed, lastUseUnknown }) {
+function keyRow({ key: { id, name, hint, scopes = [], expiresAt }, revoked, maybeRevoked, createdAt, lastUsed, lastUseUnknown }) {
   const day = (time) => time?.slice(0, 10);
-  const [tone, state] = revoked ? ["bad", "revoked"] : Date.parse(expiresAt) < Date.now() ? ["warn", "expired"] : ["good", expiresAt ? `until ${day(expiresAt)}` : "active"];
+  const [tone, state] = revoked ? ["bad", "revoked"] : Date.parse(expiresAt) < Date.now() ? ["warn", "expired"] : maybeRevoked ? ["warn", "maybe revoked"] : ["good", expiresAt ? `until ${day(expiresAt)}` : "active"];
   return h("tr",
     h("td.detail", id),
     h("td", h("div.named", h("span", { title: name ?? "" }, name), hint && h("span.detail", ` …${hint}`))),
