@@ -23,5 +23,26 @@ It lists the keys that were revoked or whose last expiry has passed, and the pag
 
 **A third reader** compared the two line by line. `restore.txtar` ends a key in each of the same three ways, and asks for the exact reason where that case took any refusal. It has one keeper where that case had five, which the bug does not depend on.
 
-**Between the restore and `replay`,** a gate that runs allows the keys that were revoked since the backup. A restored keeper holds the same bytes whether or not any was, so it cannot refuse just those.
-It could hold all gates until an operator speaks, but gates are promised to reload by themselves, and there may be no trail to replay. We did not build that. The runbook keeps gates stopped until `replay` has run. `TestAGateThatStartsBeforeTheReplayAllowsNoRevokedKey`, in cmd/tollgate, is expected to fail.
+## Between the restore and `replay`
+
+**Open.** A gate that runs then allows the keys that were revoked since the backup. The runbook keeps gates stopped until `replay` has run. `TestAGateThatStartsBeforeTheReplayAllowsNoRevokedKey`, in cmd/tollgate, is expected to fail.
+
+**What we tried.** A restored keeper gave gates no proofs, so they stayed `stale`. In `serveProofs`, `k.prove` ran only if `View.MayHaveRestoredSessions` was false, which `replay` brings about.
+A second build ended the hold at any write of an operator's. Each ran as a real keeper and a real gate, through the runbook's steps. The cells have the answers to a good key and to a revoked one, 10 s after the gate started. One run each:
+
+| Before starting the gate, the operator | 0.2.0 | Held until `replay` | Held until any write |
+|---|---|---|---|
+| Runs `replay` | 200, 401 | 200, 401 | 200, 401 |
+| Revokes the key with an on-call token, as in "Without replay" | 200, 401 | **503,** 503 | 200, 401 |
+| Has no copy of the trail, and so nothing to replay | 200, 200 | **503,** 503 | **503,** 503 |
+| Repeats an import, and has yet to replay | 200, **200** | 503, 503 | 200, **200** |
+
+The first hold closes the hole, but leaves two operators who follow the manual of 0.2.0 with no service at all, and one of them has no token that could end it. The second strands one of them and does not close the hole. We kept neither.
+
+**Why no keeper can do it.** Take one cluster in which a key was revoked after the backup, and one in which nothing happened. Lose all disks of both, restore, and start a gate. Every keeper holds the same bytes and gets the same requests in both.
+In the second the operator has done all that the manual asks, and gates are promised to reload by themselves, so the key must be allowed. So it is allowed in the first. A hold that runs out only moves that moment, and makes every outage that much longer.
+
+**Gates could tell the two apart,** if they outlive the loss or have a `data` folder. We did not build that. A gate that refused by its own memory would answer unlike one with no copy, at the same version.
+One that handed its revocations to the log would let a stolen gate key revoke any key for ever, and a restore could no longer take back a thief's revocations.
+
+**What would do** is a new step that every restore must take, such as naming a trail or saying that there is none. That breaks every script for 0.2.0, at the worst moment to find out.
