@@ -35,15 +35,20 @@ var oddCalls = []oddCall{
 	{name: "an interim answer comes with the final one", check: front.earlyHints, notAt: middlewares + "|^nginx$"}, // 1.22 knows no 103
 	{name: "the API breaks its answer off", check: func(f front) { f.brokenAnswer("1.1", "^caddy$", newerCaddy) }, notAt: "express"},
 	{name: "the API breaks its answer off in HTTP 1.0", check: func(f front) { f.brokenAnswer("1.0", othersCode, newerHTTP) }, notAt: middlewares},
-	{name: "the API accepts an upload and then reads it", check: func(f front) { f.acceptedUpload("queued", 8000) }, notAt: middlewares},
-	{name: "the API accepts an upload with an empty answer", check: func(f front) { f.acceptedUpload("", 8000) }, notAt: middlewares},
+	{name: "the API accepts an upload and then reads it", check: func(f front) { f.acceptedUpload("queued", 8000, 0) }, notAt: middlewares},
+	{name: "the API accepts an upload with an empty answer", check: func(f front) { f.acceptedUpload("", 8000, 0) }, notAt: middlewares},
 	{
-		name: "the API accepts a long upload and then reads it", check: func(f front) { f.acceptedUpload("queued", 150_000) }, notAt: middlewares + "|nginx", // which takes 1 MB
+		name: "the API accepts a long upload and then reads it", check: func(f front) { f.acceptedUpload("queued", 150_000, 0) }, notAt: middlewares + "|nginx", // which takes 1 MB
 		bug: "PX4", openAt: "caddy|haproxy", symptom: "the API got only",
 	},
 	{
-		name: "the API accepts a long upload with an empty answer", check: func(f front) { f.acceptedUpload("", 150_000) }, notAt: middlewares + "|nginx",
+		name: "the API accepts a long upload with an empty answer", check: func(f front) { f.acceptedUpload("", 150_000, 0) }, notAt: middlewares + "|nginx",
 		bug: "PX4", openAt: "caddy|traefik|haproxy", symptom: "the API got only",
+	},
+	{
+		name: "the API accepts a long upload and reads it slowly", check: func(f front) { f.acceptedUpload("queued", 150_000, slowly) },
+		notAt: middlewares + "|nginx|caddy|traefik", // the rows above show how those fail
+		bug:   "PX4", openAt: "haproxy", symptom: "the API got only",
 	},
 	{
 		name: "the key of a WebSocket is revoked", check: front.revokedSocket, notAt: middlewares,
@@ -86,11 +91,24 @@ func (api *oddAPI) ServeHTTP(rw http.ResponseWriter, r *http.Request) {
 	case "/accept":
 		words := r.Header.Get("Answer")
 		fmt.Fprintf(conn, "HTTP/1.1 202 Accepted\r\nContent-Length: %d\r\n\r\n%s", len(words), words)
+		api.bodiesOf(r.URL.RawQuery + answered) <- 0
 		fallthrough
 	case "/drop":
-		n, _ := io.CopyN(io.Discard, buffered, r.ContentLength)
+		pause, _ := time.ParseDuration(r.Header.Get("Pause"))
+		n, _ := io.CopyN(dawdler(pause), buffered, r.ContentLength)
 		api.bodiesOf(r.URL.RawQuery) <- n
 	}
+}
+
+// A dawdler discards what it is given, and takes this long for each 100 KB.
+type dawdler time.Duration
+
+// slowly keeps the API behind a client that sends a long upload, so that a proxy still has some of it when the client has finished.
+const slowly = 50 * time.Millisecond
+
+func (d dawdler) Write(b []byte) (int, error) {
+	time.Sleep(time.Duration(d) * time.Duration(len(b)) / 100_000)
+	return len(b), nil
 }
 
 func (f front) droppedCall() {
@@ -179,24 +197,36 @@ func (f front) brokenAnswer(version, refusedAt, advice string) {
 	}
 }
 
-func (f front) acceptedUpload(words string, each int) {
+func (f front) acceptedUpload(words string, each int, pause time.Duration) {
 	const pieces = 20
 	id := rand.Text()
-	l := f.open().say("POST /accept?"+id, fmt.Sprintf("%sAnswer: %s\r\nContent-Length: %d\r\n\r\n", f.head, words, pieces*each))
-	for range pieces {
+	l := f.open().say("POST /accept?"+id, fmt.Sprintf("%sAnswer: %s\r\nPause: %v\r\nContent-Length: %d\r\n\r\n", f.head, words, pause, pieces*each))
+	for i := range pieces {
+		// No proxy holds back this much. Without the wait, a slow check would let the rest come at once, in time to arrive.
+		if i*each == 1_500_000 {
+			f.await(id + answered)
+		}
 		io.WriteString(l, strings.Repeat("{", each))
 		time.Sleep(20 * time.Millisecond)
 	}
-	select {
-	case n := <-f.api.bodiesOf(id):
-		if a := l.hear(); n < int64(pieces*each) {
-			f.Errorf("the API got only %d bytes, and the client got %v", n, a)
-		} else if a.status != http.StatusAccepted || a.body != words {
-			f.Errorf("the client got %v", a)
-		}
-	case <-time.After(patience):
-		f.Error("the API is still waiting")
+	if n, a := f.await(id), l.hear(); n < int64(pieces*each) {
+		f.Errorf("the API got only %d bytes, and the client got %v", n, a)
+	} else if a.status != http.StatusAccepted || a.body != words {
+		f.Errorf("the client got %v", a)
 	}
+}
+
+// answered, after a call's name, is the name under which the API notes that it has answered and read nothing yet.
+const answered = "/answered"
+
+// await returns the next size that the API notes under a name.
+func (f front) await(name string) (size int64) {
+	select {
+	case size = <-f.api.bodiesOf(name):
+	case <-time.After(patience):
+		f.Fatal("the API is still waiting")
+	}
+	return size
 }
 
 func (f front) revokedSocket() {
