@@ -82,16 +82,16 @@ func TestLargeGRPCCallsAtOnceEachRunOnce(t *testing.T) {
 			return stream.SendMsg(wrapperspb.Bytes(make([]byte, 5*len(message.Value))))
 		})
 		var calls atomic.Int64
-		load := func(conn *grpc.ClientConn, each int, within time.Duration) error {
-			ctx, cancel := context.WithTimeout(w.Context(), within)
-			defer cancel()
-			callers, ctx := errgroup.WithContext(ctx)
+		load := func(conn *grpc.ClientConn, each int) error {
+			callers, ctx := errgroup.WithContext(w.Context())
 			for range 16 {
 				callers.Go(func() error {
 					for range each {
 						n := calls.Add(1)
 						message := wrapperspb.Bytes(make([]byte, n*7919%60_000))
-						if err := conn.Invoke(ctx, fmt.Sprint("/shop.Echo/Call", n), message, new(wrapperspb.BytesValue)); err != nil {
+						ctx, cancel := context.WithTimeout(ctx, 15*time.Second) // the connection can hang
+						err := conn.Invoke(ctx, fmt.Sprint("/shop.Echo/Call", n), message, new(wrapperspb.BytesValue))
+						if cancel(); err != nil {
 							return err
 						} else if repeated.Load() {
 							return errors.New("a call ran twice")
@@ -102,10 +102,10 @@ func TestLargeGRPCCallsAtOnceEachRunOnce(t *testing.T) {
 			}
 			return callers.Wait()
 		}
-		if err := load(direct, 10, patience); err != nil {
+		if err := load(direct, 10); err != nil {
 			w.Fatalf("control: with no proxy: %v", err)
 		}
-		if err := load(proxied, 50, 15*time.Second); err != nil { // the connection can hang
+		if err := load(proxied, 50); err != nil {
 			w.Errorf("through the proxy: %v", err)
 		}
 	})

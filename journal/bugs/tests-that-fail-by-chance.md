@@ -72,3 +72,8 @@ The machine has 32 cores, and its load average was 47 to 277, with a median of 1
 That commit has the four causes above mended, but not the floods beside each other, nor the change to `tollgate dev`. One pass does not show that no test fails by chance.
 
 `TestProxiesFailOver` and `TestAlone_NoEditsCostALeaseOrDelayARevocation` have failed on starved cores before. Both passed here, the second with 493 ms of its 1 s. We changed neither, and found no further cause for those failures.
+
+## The tests of real proxies
+
+**`TestLargeGRPCCallsAtOnceEachRunOnce` ran out of time, and the test was wrong.** To notice a hang, it gave 800 calls 15 s between them. With half of two cores withheld, it failed five runs of five.
+Each call now has the 15 s, which a hang still uses up. Without `max-reuse 0` in the config, it failed three runs of three.
