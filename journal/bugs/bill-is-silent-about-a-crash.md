@@ -19,3 +19,5 @@ Retired gates are now left to the bill's own word on retirements, and an hour is
 
 **Cost and limits.** Each day with a crash keeps a small row. A gate that stopped with no keeper in reach may be named too, though it lost nothing. A crash in the minutes before its region is retired is not named.
 In format 8 the warning ends when the start's row goes. A bill does not name what an admin has written off: the audit trail does.
+
+**The test of what is open.** `TestABillThatMayLackCallsDoesNotSucceed`, in `cmd/tollgate`, is expected to fail. It shows the exit status, with a stand-in for the keeper.

@@ -17,3 +17,5 @@ In the same moment of a raise, a call can be allowed by the new limit and name t
 A call is now held to its own version's limit too, by all that the gate knows to be spent (`grant.Item.Limit`), and otherwise gets `share_empty`. `TestAnAllowNamesAVersionWhoseLimitHasRoom`, in `internal/gate`, failed first.
 
 **What is left.** The old limit may have been spent at other gates that have yet to say so, and a charge that is sent to another gate names no limit. A gate could rule out the first only by asking every other, or by refusing all calls while a raise reaches its policy.
+
+**The test of what is open.** `TestAnAllowNamesNoVersionWhoseLimitWasSpentElsewhere`, in `internal/gate`, is expected to fail.

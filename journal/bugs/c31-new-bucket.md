@@ -31,3 +31,5 @@ An edited bucket still lacked its units, since a raise must not fill it and nobo
 **The tests.** `TestABucketThatIsAddedWhileNoGateRunsIsFull` is expected to fail after a stop, and so are the three tests in `internal/quota/safety/birth_test.go` whose names end in `IsFull`. The two adversaries there remain, and pass.
 `TestABucketThatIsAddedJustAfterAStopIsFull` is expected to fail too: a plain stop is enough, and [C28's fix](c28-added-after-a-stop.md) covers only windows.
 So is `TestABucketThatIsStagedDuringADeployIsFull`. No gate counts a large plan's new bucket until it is in force, so one that stops before then hands none of it over ([T12](t12-staged-limit.md)).
+
+**The test of what is open.** `TestABucketThatIsAddedAndEditedWhileAGateStopsDuringACutIsFull`, in `internal/quota/safety`, is expected to fail: the bucket allows 49 calls of 100. The tests that the section above calls expected to fail now pass.

@@ -25,3 +25,5 @@ A keeper that is not ready still blocks a drain, since the cluster may be short 
 The service account and the PodMonitors are off by default: the first would take the default account's pull secrets from an installation that has them, and the second needs an operator.
 
 **Tests.** `TestRelease`, and `make kubernetes`.
+
+**The test of what is open.** A part of `TestTheChartOnAControlPlane`, in `deploy`, is expected to fail.

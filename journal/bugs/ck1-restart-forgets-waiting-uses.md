@@ -17,3 +17,5 @@ Older releases pass over that name, and are never asked for it. The same runs th
 **Cost.** Each time a lane begins, it takes one more round trip and up to 10 MB. We did not time it with that many.
 
 **What is left.** A keeper sends at most a million uses, and one of an older release sends none. The rest show once their buckets have been saved.
+
+**The test of what is open.** `TestALaneThatBeginsBringsAUseThoughAMillionWait`, in `internal/keeper/archive`, is expected to fail.

@@ -15,3 +15,5 @@
 **Test.** `TestAStandbyThatIsAddedAgainInACutGoesOn`, in internal/replog/replica, failed before.
 
 **Cost.** In format 8 the keeper must be started again.
+
+**The test of what is open.** `TestAStandbyThatIsAddedAgainInACutGoesOnInFormat8` is expected to fail.

@@ -14,3 +14,5 @@
 
 **Cost.** Nobody knows which subjects owed. So a crash soon after a lowering, or soon before one, refuses all of them until the old burst could have refilled.
 With a huge old burst or a very low new rate, that is long. To put the limit under a new name ends it.
+
+**The test of what is open.** `TestACrashAfterALoweredBurstRefusesNoIdleSubjectForLong`, in `internal/subject`, shows that cost, and is expected to fail.

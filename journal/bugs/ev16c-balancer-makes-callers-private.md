@@ -14,3 +14,5 @@ So the claim can only refuse. A public peer's claim is ignored as before, since 
 **What is left.** A balancer that has a public address, or sends no such header, cannot be told from a caller. Other proxies must still be told of their balancer.
 
 **Test.** `TestABalancerDoesNotMakeEveryCallerPrivateInSilence`.
+
+**The test of what is open.** `TestABalancerWithAnotherHeaderMakesNoCallerPrivate`, in `internal/gate/front`, is expected to fail. Its balancer names the caller only in `Forwarded`.

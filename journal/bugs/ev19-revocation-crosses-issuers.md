@@ -15,3 +15,5 @@
 **Cost.** An edit with such revocations reads all issuers once, and a token has six ids to look up in place of four. Neither was measured.
 
 **What is left.** A revocation still holds for the whole `iss` past the bounds on sparing, if its issuer may name any tenant, if its edit also changes an issuer, or if the other provider is put later. That only refuses.
+
+**The test of what is open.** `TestARevocationRefusesNoSubjectOfALaterProvider`, in `internal/keeper/admin`, is expected to fail.

@@ -13,3 +13,6 @@
 **The test.** `TestAGateThatIsBackLateKeepsItsCountsThoughAnotherRegionDeploys` failed first.
 
 **The cost.** Up to 2 MiB more in each snapshot. More changes of gates than that within the hour would still show the bug.
+
+**The test of what is open.** `TestAGateKeepsItsCountsThoughHundredsComeAndGoWhileItIsAway`, in `internal/subject`, is expected to fail. A gate stops out of touch while its neighbour stays up, and 600 others come and go.
+Time alone did not show the bug in that simulation: with ten others, a gate that was five hours late kept its counts. So did one whose whole region had stopped, even with 600.

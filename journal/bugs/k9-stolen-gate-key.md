@@ -25,3 +25,5 @@ A browser and `curl` know no such block, so a keeper's stolen key still calls fo
 
 **A third reader** followed the page's steps by hand, on three keepers and four gates, for a gate's own certificate and for a shared one. Both thieves were `stale` 2 s after the SIGHUP, and stayed out after restarts.
 The honest gates, one of which had shared the stolen certificate, allowed all of 204 calls meanwhile.
+
+**The test of what is open.** `TestAStandardClientRefusesAKeepersRevokedKey`, in `internal/wire/link`, is expected to fail. It makes the standard checks with Go's `x509`, and runs no browser.

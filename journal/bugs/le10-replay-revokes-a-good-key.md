@@ -13,3 +13,5 @@
 **Test.** A part of `TestARestoreAndAReplayLeaveCredentialsAsTheyWere`, in cmd/tollgate, failed before.
 
 **Cost.** A read for each of a tenant's revocations that is listed. A copy of the record from before the voiding lacks the mark, so `replay` still revokes that key.
+
+**The test of what is open.** `TestAnEarlyCopyOfAVoidedRevocationRevokesNoKey`, in `internal/cli/replay`, is expected to fail.

@@ -13,3 +13,5 @@
 **Test.** `TestUndoingAVoidingDoesNotGiveTheKeyToTheTenantThatLied`, in internal/keeper.
 
 **Cost.** A spoilt key stays dead during an upgrade. A voiding that a keeper of 0.2.0 took can still be undone in this way.
+
+**The test of what is open.** `TestAVoidingFromBeforeFormat10GivesNoKeyBackToItsRevoker`, in `internal/keeper/store`, is expected to fail.

@@ -16,3 +16,5 @@ If no gate vouches for a call within half a second, its bytes are held back both
 **Cost.** A stream now ends when its JWT or session expires. A Go handler gets a wrapped writer with the same methods, and `Hijack` returns a wrapped connection. The CPU was not measured.
 
 **What is left.** Bytes pass for up to a second after a gate last vouched for them, so behind a gate that is cut off the 2 s can be 3. Gates of 0.2.0 cannot verify, so calls stay open behind them.
+
+**The test of what is open.** `TestNoBytePassesTwoSecondsAfterARevocation`, in `client`, is expected to fail: a byte passes 2.84 s after the revocation.

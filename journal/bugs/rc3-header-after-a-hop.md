@@ -13,3 +13,5 @@
 **The test.** `TestRateLimitIsExactAtOneGateThoughACallHops`, in `internal/gate`, failed first.
 
 **The cost.** Such a receipt takes the lock of each of its ordinary limits.
+
+**The test of what is open.** `TestTheFirstRateLimitAfterARestartIsExact`, in `internal/quota/safety`, is expected to fail: 998 are said to remain, when 848 do.

@@ -14,3 +14,5 @@ But in history 8900738 the window never had the higher limit. The region had lef
 **Tests.** `TestAnUnspentWindowIsNotReachedAfterASmallerLoss`, in `internal/quota/broker`, plays that history, and failed first. `TestAWindowHasTheCeilingOfItsOwnLimits`, in `internal/quota/long`, has the cases on each side of an edge.
 
 **Cost.** Three more numbers in the row of such a lowering.
+
+**The test of what is open.** `TestALossShrinksWithALoweredLimit` and `TestALossAmidQuickEditsTakesNoMoreThanWasLost`, in `internal/quota/broker`, show the lowering after a death, and are expected to fail.

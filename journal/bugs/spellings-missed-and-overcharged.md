@@ -14,3 +14,5 @@ One search now serves all spellings, and of a pattern's written and folded forms
 **Tests.** `TestAForbidHoldsInEverySpellingAndNothingThatAllowsIsWider` and `TestSpellingsTakeNoMoreSteps`.
 
 **Cost.** A forbid that tests the path or the method in the condition of an `if`, or compares two conditions, is still run twice. A rule's weight does not count its second form.
+
+**The test of what is open.** `TestAForbidThatTestsThePathInAnIfIsRunOnce`, in `internal/policy/rules`, is expected to fail: the forbid takes 516 steps, and 258 as it is written.

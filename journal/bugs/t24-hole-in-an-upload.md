@@ -35,3 +35,5 @@ Two things failed on the way. Reading Caddy's `{http.request.body}` after the ch
 It was the same in both versions with `proxy_buffering off`, with `proxy_request_buffering off`, with both and `proxy_ignore_client_abort`, and with `sendfile`. Neither version has a setting for that socket's buffer.
 
 `TestProxiesKeepAnUploadWholeIfTheAnswerBeginsEarly` compares the bytes through every proxy, and `TestProxiesPassOnNoBrokenUploadAsWhole` guards the reading.
+
+**The test of what is open.** `TestNginxPassesOnALargeUploadThoughTheAnswerBeginsEarly`, in `e2e`, is expected to fail. It may pass, if nginx stalls and sends all before it sees the answer.

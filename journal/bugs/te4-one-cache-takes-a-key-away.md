@@ -11,3 +11,5 @@
 **The test.** `TestAKeeperAloneWithdrawsAKeyOnlyOnce`. On real processes 7 of 530 calls then got 401, which we did not trace. Behind caches with an `Age` all did, so the tester's script still fails.
 
 **The cost.** If most keepers have stale caches that send no `Age`, a withdrawn new key works until those expire.
+
+**The test of what is open.** `TestOneKeepersCacheTakesNoNewKeyAway`, in `internal/keeper/jwks`, is expected to fail.

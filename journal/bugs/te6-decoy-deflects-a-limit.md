@@ -14,3 +14,5 @@
 
 **Why the rejection stays.** In one history the operator means the digits as an id, and the tenant has put a decoy. In the other the tenant really has a key of those 32 digits, and the operator has pasted it. The log and the request are the same in both.
 To take the digits for an id would publish a key in the second, and to take them for a key would miss the limit in the first. Only a rejection is wrong in neither.
+
+**The test of what is open.** `TestATenantsDecoyHoldsUpNoLimit`, in `internal/keeper/admin`, is expected to fail.

@@ -23,3 +23,5 @@ A second edit, or a change of the roster or the weights, within those seconds ta
 | Saved units come back one second after the room grows | 6 |
 | Two seconds after | 17 |
 | They outlast a change of the deal | 0, so that rule rests on reasoning |
+
+**The test of what is open.** `TestALowerRateLeavesABucketFullThroughADeploy` and `TestALowerRateLeavesASmallBucketFull` are expected to fail. Their buckets allow 54 calls of 300, and 3 of 40.

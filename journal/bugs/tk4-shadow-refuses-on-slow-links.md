@@ -15,3 +15,5 @@
 **Cost.** Up to seven more entries wait in a keeper's queue during an outage.
 
 **What stays.** If neither the counting gate nor the log answers in time, the call gets 503. To allow it would leave a count that no enforcement could wait for.
+
+**The test of what is open.** `TestAShadowRefusesNoCallThoughTheLogHasNoLeader`, in `internal/gate`, is expected to fail.

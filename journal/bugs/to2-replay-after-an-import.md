@@ -12,3 +12,5 @@ We first had `replay` exit with 3 after any import. That failed the runbook's ow
 **The test.** A part of `TestARestoreAndAReplayLeaveCredentialsAsTheyWere` failed before.
 
 **The cost.** Listing the trail reads each key that a record put or expired. A copy of the record from before the import lacks the mark. `replay` then still takes the time or the scope, names the key, and says to repeat the import.
+
+**The test of what is open.** `TestAnEarlyCopyOfAnExpiryTakesBackNoImport`, in `internal/cli/replay`, is expected to fail.

@@ -15,3 +15,5 @@
 **The cost.** One more message to each gate of the region, for each such account with a window of over two minutes.
 
 **The test.** `TestRateLimitKeepsWhatWasSpentThroughARestartInACut`, in `internal/quota/safety`, failed first.
+
+**The test of what is open.** `TestRateLimitIsExactBeforeAHandOverFromACutArrives` is expected to fail.

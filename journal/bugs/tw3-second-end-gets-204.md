@@ -14,3 +14,5 @@ After a second try it cannot tell another's end from its own first, so that stil
 **Test.** `TestAnEndOfASessionThatAnotherHasJustEndedIsRefused` failed before.
 
 **Cost.** None.
+
+**The test of what is open.** `TestASecondEndIsRefusedThoughItIsSentTwice`, in `internal/gate`, is expected to fail.

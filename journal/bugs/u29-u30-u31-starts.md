@@ -104,3 +104,5 @@ Each has a test in `archive/samples_test.go` that is expected to fail.
   So a stolen key could have stopped every bill of a restored cluster, with no write-off to be had. And a keeper that restarts would forget the loss, and give the short bill again. We took that fix out.
 - **A needless write-off.** A gate is off from before a write-off until after the next restore or restart of most voters, and its sample is from the day of that one's backup. Bills then wait for a second write-off, which loses nothing.
   A sample has only its day for a date, so it looks just like one that the second event lost. A finer date would change the protocol with no data at stake. The same follows if over 128 samples were written off.
+
+**The test of what is open.** `TestABillWaitsForASilentGateThatBeganAfterEveryCopyOfTheFolder`, in `internal/keeper/archive`, is expected to fail.

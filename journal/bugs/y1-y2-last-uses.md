@@ -77,3 +77,5 @@ A review of the known issues found three more ways for a used key to show as "no
 | A stop took only 250,000. | It takes all, and saves those that it cannot send. | None at that size |
 
 **Cost.** After one crash of any gate, no older key is ever "not seen" again. A snapshot's load walks the old table once.
+
+**The test of what is open.** `TestAUseThatIsLostEverywhereAtOnceIsNotShownAsNotSeen`, in `internal/keeper`, is expected to fail. It loses every copy before the next turn. The stop with a full disk has no such test.

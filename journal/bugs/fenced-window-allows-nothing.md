@@ -1,0 +1,13 @@
+# A window that was just tightened allows nothing while a gate is silent
+
+**Open.**
+
+**Found by** the design of [fences](../decisions/fences.md), whose cost it is.
+
+**How it shows.** An unused shadow of 1,000 is enforced while one gate of three hears nothing from the log. Nine seconds later another gate allows none of ten calls.
+
+**The cause.** Nobody spends what another gate may owe until that gate has answered, and a shadow may have allowed any number.
+
+**The fix.** None is known that keeps the bound.
+
+**The test.** `TestAnEnforcedWindowAllowsCallsThoughAGateIsSilent`, in `internal/quota/safety`, is expected to fail. Its control passes.
