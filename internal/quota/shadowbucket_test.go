@@ -73,11 +73,8 @@ func TestWhatAShadowBucketCountedStaysSpentOnceItIsEnforced(t *testing.T) {
 	checkStaysSpent(t, 15*time.Second)
 }
 
-// Other gates may spend the units that are still being fetched.
+// The units are still being fetched as it is enforced.
 func TestWhatAShadowBucketHasJustCountedStaysSpent(t *testing.T) {
-	if knownbug.Shows(t, "UA3", "and allowed") {
-		return
-	}
 	checkStaysSpent(t, 0)
 }
 

@@ -8,11 +8,11 @@
 
 **The cause.** Each gate may owe the whole burst, since it cannot tell at once what the others have. All those debts were paid from the refill, though one central bucket would have refused the calls and owed nothing.
 
-**The fix.** When 5 s of asking have brought no more than the refill, the gate takes the bucket to be empty, and forgives all but one call of its debt (`ReviewDebt`). It may then owe only what the bucket can have gained since.
+**The fix.** When a debt has stood for 5 s and the bucket is empty, the gate forgives all but one call of it (`ForgiveBeyond`). It may then owe only what the bucket can have gained since.
 Nothing is forgiven while the gate is out of touch, or while a gate that stopped or went silent may have units (`MayHideFromBucket`), since that would bring [UA3](ua3-enforced-shadow-bucket-forgets.md) back.
 Forgiving after 2.5 s was tried first. A bucket at three times its rate then counted 266 calls as over, where a central one refuses 300.
 
 **The cost.** After such a spike the bucket is full some 5 s, and the refill of a call for each gate, later than a central one. The calls that are forgiven are never counted as over.
-Five seconds without units are evidence and not proof: if holders are too busy to trade for so long, a debt that could have been paid is forgiven.
+At first five seconds without units were taken for an empty bucket. That caused [UC3](uc3-debt-forgiven-in-a-cut.md), and it now takes a count of every gate.
 
 **The test.** `TestAShadowBucketFillsAgainAfterASpikeAtEveryGate`, in `internal/quota`, allowed 8 calls before the fix.

@@ -1,7 +1,7 @@
 # Answers in place of timers, after a limit is tightened
 
 **Decision, which stands.** After a lowering or an enforcement, nobody spends what another gate may owe until that gate has answered, or its worst case has been counted.
-Short windows have a fence from format 10 (`custody/fence.go`, `custody/statements.go`). Long windows have lost [their 2 s of grace](../bugs/mo2-enforced-long-shadow.md).
+Short windows have a fence from format 10 (`custody/fence.go`, `custody/statements.go`). So have [enforced buckets](../bugs/ua3-enforced-shadow-bucket-forgets.md#the-second-fix). Long windows have lost [their 2 s of grace](../bugs/mo2-enforced-long-shadow.md).
 
 ## The problem
 

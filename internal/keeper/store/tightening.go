@@ -133,7 +133,7 @@ func (t *tightenings) inLimit(tenant string, l *tollgatev1.Limit) string {
 func (t *tightenings) between(old *account.Account, l *tollgatev1.Limit) string {
 	next := account.TermsOf(l)
 	isBucket := next.Bucket.Burst != 0
-	enforces := old.Shadow && !next.Shadow && (next.PerSubject || !isBucket)
+	enforces := old.Shadow && !next.Shadow
 	switch {
 	case enforces && t.mayLackCounts(old):
 		return fmt.Sprintf("enforces the shadow limit %q", l.Name)

@@ -62,6 +62,7 @@ func TestAShadowFromBeforeFormat10IsNotEnforcedInThatWindow(t *testing.T) {
 	for _, form := range []string{
 		`{"putLimit":{"tenant":"a","name":%q,"limit":9,"windowSeconds":86400,"shadow":%t}}`,
 		`{"putLimit":{"tenant":"a","name":%q,"limit":9,"windowSeconds":86400,"per":"key","scope":"region","shadow":%t}}`,
+		`{"putLimit":{"tenant":"a","name":%q,"limit":9,"windowSeconds":86400,"burst":9,"shadow":%t}}`,
 		`{"putPlan":{"id":"pro","limits":[{"name":%q,"limit":9,"windowSeconds":86400,"shadow":%t}]}}`,
 	} {
 		r := open(t, vfs.NewMem())

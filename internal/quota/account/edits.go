@@ -99,15 +99,15 @@ func (a *Account) IndebtedAt() Time {
 	return max(a.edits.lowered, a.slotEdits.lowered, a.edits.enforced, a.slotEdits.enforced)
 }
 
-// TightenedIn returns the last entry that may have lowered or enforced the limit, if its windows are short, or that enforced one for each subject.
+// TightenedIn returns the last entry that may have lowered or enforced the limit, if its windows are short, or that enforced a bucket or one for each subject.
 // It is zero before format 10.
 func (a *Account) TightenedIn() uint64 { return a.tightenedIn }
 
 // isTightenedBy reports whether gates must answer for an edit. The terms of a staged account say nothing of its slot's other accounts.
 func (a *Account) isTightenedBy(l Log, t Terms) bool {
-	if a.PerSubject && !l.BeforeFormat10() {
+	if (a.PerSubject || a.Bucket.Burst != 0) && !l.BeforeFormat10() {
 		return a.Shadow && !t.Shadow
-	} else if l.BeforeFormat10() || a.Period.Long() || a.Bucket.Burst != 0 {
+	} else if l.BeforeFormat10() || a.Period.Long() {
 		return false
 	}
 	w := a.Period.At(l.Now())
@@ -224,7 +224,9 @@ func (e Edits) afterEdit(l Log, a *Account, t Terms, ceiling int64) Edits {
 // afterBriefEdit is afterEdit for a period that is too short to keep a ceiling.
 func (e Edits) afterBriefEdit(l Log, a *Account, t Terms) Edits {
 	if a.Shadow && !t.Shadow && a.isTightenedBy(l, t) {
-		e.enforced = l.Now()
+		if e.enforced = l.Now(); a.Bucket.Burst != 0 && !a.PerSubject {
+			l.NoteDebts()
+		}
 	}
 	return e
 }

@@ -4,7 +4,7 @@
 // received at most once, however often it is repeated (resend.go, deposits.go).
 //
 // Most moves are chosen by package holder, which calls Send. The rest follow from the ledger, and are made here: for a limit
-// that is lowered (debts.go, pledge.go), a gate that stops (leave.go, unopened.go), and a bucket that has lost room (surplus.go).
+// that is lowered (debts.go, pledge.go), a shadow bucket (bucketdebts.go), a gate that stops (leave.go, unopened.go), and a bucket that has lost room (surplus.go).
 package custody
 
 import (
@@ -44,10 +44,6 @@ type Balances interface {
 	Sleep(id uint32)
 	SetNeighbours(linked bool)
 	Advise(id uint32, w account.Window, advice Advice)
-
-	// These are for a shadow bucket's debt. The second may forgive some of it, but never leaves the gate with units.
-	AsksForDebt(id uint32) bool
-	ReviewDebt(id uint32) (askAgain bool)
 }
 
 // These let a holder use Balances without importing package grant.
@@ -139,6 +135,7 @@ type Custody struct {
 type accountState struct {
 	kept               int32         // how many of its messages are in kept frames
 	gaveAt             tuning.Moment // when it last sent a whole call of a bucket; see hidesFromCensus
+	movedAt            tuning.Moment // when it last sent more than a second's refill of one; see hidesFromCount
 	settled, settledIn uint32        // the steps that Settle has taken, and Custody.rosterNews when it began
 }
 

@@ -35,6 +35,10 @@ func (c *Custody) keepSettling(id uint32) {
 	if terms == nil || terms.PerSubject {
 		return
 	}
+	if terms.Bucket.Burst != 0 {
+		c.WatchDebt(terms)
+		return
+	}
 	doubt := c.doubtOf(terms)
 	if c.mustPledge(terms, doubt) {
 		open := terms.Period.At(c.time())
@@ -54,20 +58,21 @@ func (c *Custody) isUnsettled(terms *account.Account) bool {
 
 // Settle takes one step.
 func (c *Custody) Settle(terms *account.Account) {
-	state, doubt := c.accounts[terms.ID], c.doubtOf(terms)
 	if terms.ID < c.handedOver {
 		return
 	}
+	if terms.Bucket.Burst != 0 {
+		c.settleBucket(terms)
+		return
+	}
+	state, doubt := c.accounts[terms.ID], c.doubtOf(terms)
 	if !c.mustPledge(terms, doubt) && !c.isUnsettled(terms) {
 		if state.settled = 0; doubt != ledger.NoDoubt { // the next roster may give it a part to play
 			c.holder.Schedule(Settling, terms.ID)
 		}
 		return
 	}
-	if step := c.now.Mono / SettleEvery; step != c.collectStep {
-		c.collectStep, c.collects = step, 0
-	}
-	if c.collects >= collectsInStep {
+	if !c.mayCollect() {
 		c.holder.Schedule(Settling, terms.ID)
 		return
 	}
@@ -103,6 +108,14 @@ func (c *Custody) Settle(terms *account.Account) {
 		}
 	}
 	c.holder.Schedule(Settling, terms.ID)
+}
+
+// mayCollect reports whether the gate has any of this step's requests left.
+func (c *Custody) mayCollect() bool {
+	if step := c.now.Mono / SettleEvery; step != c.collectStep {
+		c.collectStep, c.collects = step, 0
+	}
+	return c.collects < collectsInStep
 }
 
 // isUnclaimed counts a step, and reports whether the debtors that are there have left a raise's units alone for as long as they are given.
@@ -175,7 +188,7 @@ func (c *Custody) payDebt(debtor *ledger.Gate, terms *account.Account, w account
 		c.table.NoteAsked(terms.ID, w, askSteps)
 	}
 	holding := c.table.Holding(terms.ID, w)
-	if debtor == nil || debt <= 0 || holding.Units+holding.Withheld <= 0 || terms.Bucket.Burst != 0 || c.Overdue(debtor) {
+	if debtor == nil || debt <= 0 || holding.Units+holding.Withheld <= 0 || c.Overdue(debtor) {
 		return
 	}
 	c.send(debtor, Message{Note: Note{Kind: gift, Account: terms.ID}}, w, debt)

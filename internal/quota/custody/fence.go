@@ -27,7 +27,7 @@ type fence struct {
 	created uint64 // the account's, since its ID may be used again
 	// The entries that have tightened the limit come after one index, and end with lastEdit. A snapshot shows only the last.
 	after, lastEdit uint64
-	// through is the end of the last window that a gate may have used without those edits.
+	// through is the end of the last window that a gate may have used without those edits. For a bucket, it is a fill time later.
 	through account.Time
 	// closesAt is when calls begin to be refused, unless the fence is open by then.
 	closesAt time.Duration
@@ -43,6 +43,8 @@ type fence struct {
 	vouched bool
 	// awaitsArrears is set while the gate may yet be sent counts of the shadow that was enforced.
 	awaitsArrears bool
+	// hasWorstCase is set once the gate has taken on all that a bucket's lost debts can be.
+	hasWorstCase bool
 	// census is nil until all the gates have said what they owe, and again after an enforcement.
 	census *census
 	// lost is the most of the census's debts that missing gates can have. It falls only once every gate has heard of the present roster.
@@ -64,7 +66,7 @@ func (c *Custody) fenceIfTightened(id uint32, before edit, inSnapshot bool) {
 		return
 	}
 	c.lastEdit = max(c.lastEdit, terms.TightenedIn())
-	enforced := before.shadow && !terms.Shadow || inSnapshot && terms.MayHaveBeenEnforcedIn(open)
+	enforced := before.shadow && !terms.Shadow || inSnapshot && terms.MayHaveBeenEnforcedIn(account.Window{Start: open.Start.Add(-terms.FillTime())})
 	// The log also marks edits that make no new debts, such as a limit put back as it was. A snapshot may have skipped any edit.
 	sawAllEdits := !inSnapshot && before.created == terms.Created
 	lowered := !sawAllEdits || terms.Limit < before.limit
@@ -84,7 +86,7 @@ func (c *Custody) fenceIfTightened(id uint32, before edit, inSnapshot bool) {
 	}
 	switch {
 	case enforced || !sawAllEdits:
-		f.census, f.lost = nil, 0
+		f.census, f.lost, f.hasWorstCase = nil, 0, false
 	case hadNoDebts:
 		f.census = &census{loweredSince: true}
 	case lowered && f.census != nil:
@@ -92,7 +94,7 @@ func (c *Custody) fenceIfTightened(id uint32, before edit, inSnapshot bool) {
 	}
 	f.lastEdit, f.enforced = terms.TightenedIn(), f.enforced || enforced
 	leasesEnd := max(c.time().Add(account.Lead), terms.IndebtedAt().Add(account.Lead), c.table.Horizon().Deal)
-	f.through = max(f.through, terms.Period.At(leasesEnd).End)
+	f.through = max(f.through, terms.Period.At(leasesEnd.Add(terms.FillTime())).End)
 	f.witnessed = f.witnessed || !inSnapshot || c.table.Deal().DoubtOf(terms, open, c.time()) != ledger.NoDoubt
 	f.vouched = f.witnessed
 	c.closeFence(f, closesAt)
@@ -195,6 +197,9 @@ func (c *Custody) awaitsPledge(f *fence, terms *account.Account, others *answers
 
 // owesForOthers reports whether this gate cannot yet answer for the gates that have left, and whether the answers of those that are there are only a part.
 func (c *Custody) owesForOthers(f *fence, terms *account.Account, w account.Window, others *answers) (owes, partial bool) {
+	if terms.Bucket.Burst != 0 {
+		return c.owesBucketForOthers(f, terms, others), false
+	}
 	if f.census.isWhole() {
 		return f.lost > 0 && c.owesPledge(f, terms, w, others), f.lost > 0
 	}

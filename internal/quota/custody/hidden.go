@@ -31,9 +31,24 @@ func (c *Custody) HidesUnits(terms *account.Account, w account.Window) bool {
 // hidesFromCensus reports whether the gate may have more of a bucket than its balance of a window shows.
 // So it does for a while after it has sent a whole call away. Gates are not counted at one instant, and units could otherwise slip past them all.
 func (c *Custody) hidesFromCensus(terms *account.Account, w account.Window) bool {
-	present, _, inTouch := c.table.Surplus(terms.ID)
 	gaveAt := c.accounts[terms.ID].gaveAt
-	return !inTouch || present != w || gaveAt != 0 && c.moment().Since(gaveAt) < CountLasts || c.parked[terms.ID].Units > 0
+	return c.cannotCount(terms, w) || gaveAt != 0 && c.moment().Since(gaveAt) < CountLasts
+}
+
+// cannotCount reports whether the gate keeps units of a bucket anywhere but in its balance of a window.
+func (c *Custody) cannotCount(terms *account.Account, w account.Window) bool {
+	present, _, inTouch := c.table.Surplus(terms.ID)
+	return !inTouch || present != w || c.parked[terms.ID].Units > 0
+}
+
+// noteLotSent is called when units of a bucket have gone into a message.
+func (c *Custody) noteLotSent(terms *account.Account, units int64) {
+	if NeedsCensus(terms) && units >= terms.Cost {
+		c.accounts[terms.ID].gaveAt = c.moment()
+	}
+	if units > terms.Limit && (terms.Shadow || c.fenceOf(terms) != nil) {
+		c.accounts[terms.ID].movedAt = c.moment()
+	}
 }
 
 // NeedsCensus reports whether an account is a bucket that takes long enough to gain a call for a count to be of use.

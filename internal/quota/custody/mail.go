@@ -105,8 +105,8 @@ func (c *Custody) send(to *ledger.Gate, m Message, w account.Window, units int64
 	m.End = w.End
 	if units > 0 && (m.Kind == handover || !c.Overdue(to)) {
 		c.load(&m, w, units)
-		if terms := c.table.Terms(m.Account); terms != nil && NeedsCensus(terms) && m.Units >= terms.Cost {
-			c.accounts[m.Account].gaveAt = c.moment()
+		if terms := c.table.Terms(m.Account); terms != nil && terms.Bucket.Burst != 0 {
+			c.noteLotSent(terms, m.Units)
 		}
 	}
 	if m.Kind != handover {
@@ -308,11 +308,8 @@ func (c *Custody) receive(from *ledger.Gate, messages []byte, most int) {
 		if !ok || terms.Predates(w) {
 			continue
 		}
-		if terms.Bucket.Burst != 0 && m.Units > 0 {
-			if m.Kind == handover {
-				c.table.NoteSettled(m.Account, w, m.Serial)
-			}
-			c.receiveLot(terms, grant.Lot{Window: w, Units: m.Units, Paid: m.paid}, m.room)
+		if terms.Bucket.Burst != 0 {
+			c.receiveOfBucket(terms, w, m)
 		} else if m.Kind == handover {
 			if m.withheldUnder > 0 {
 				c.table.InheritAsked(m.Account, w, m.withheldUnder)
@@ -333,7 +330,10 @@ func (c *Custody) receive(from *ledger.Gate, messages []byte, most int) {
 		if m.Account < c.handedOver && (m.Units > 0 || m.Kind == handover) {
 			c.passOn(terms, w, m, &deposit)
 		}
-		if m.Kind == collect { // a debt may be far above the limit
+		if m.Kind == collect && terms.Bucket.Burst != 0 {
+			c.takeCollect(from, terms, m)
+			continue
+		} else if m.Kind == collect { // a debt may be far above the limit
 			c.payDebt(from, terms, w, m.Want)
 			continue
 		}

@@ -27,10 +27,11 @@ const (
 	// Reply answers a request or a poll, or tells that a region's calls have stopped.
 	Reply
 	// handover brings the units of a gate that is stopping. spent is what that gate has spent.
-	// want, has, serial, room and seats carry its grant.Handoff. For a bucket, serial is its grant.Table.SettledEdition.
+	// want, has, serial, room and seats carry its grant.Handoff. For a bucket, serial is its grant.Table.SettledEdition, and spent what it owes.
 	// One for account zero is about the windows that a gate could not open (unopened.go).
 	handover
 	// collect goes from a gate that a lowering has put in debt to any other. want is what it asks for.
+	// For a bucket, serial names a count (bucketdebts.go), and the answer is a collect too.
 	collect
 	// gift brings units, and says nothing of its sender.
 	// For a bucket, serial is how many more times any that find no room may be passed on.
@@ -61,6 +62,9 @@ const (
 	Unsettled
 	// staying, in a handover, says that it brings only draws, from a gate that is not stopping.
 	staying
+
+	// counted, in a collect, makes it the answer to one. has is then what the sender has left, unless it is Unsettled.
+	counted = Dry
 )
 
 // A Note is the part of a message that a holder writes. In the kinds that a holder sends, all of it is advice.

@@ -89,6 +89,9 @@ func (c *Custody) forgetKept(out *outbox, done func(*keptFrame) bool) {
 		for _, id := range k.accounts {
 			c.accounts[id].kept--
 			c.keptInAll--
+			if c.isSlow(k) { // it may have only just arrived
+				c.accounts[id].movedAt = c.moment()
+			}
 		}
 		return true
 	})
@@ -141,9 +144,16 @@ func (c *Custody) awaitsAck(orStopped bool, match func(*keptFrame) bool) bool {
 
 // sending reports whether units of an account may still be on their way to a gate of the roster, to the log, or from a stopped gate to this one.
 func (c *Custody) sending(id uint32) bool {
-	isKept := c.keptInAll > 0 && c.accounts[id].kept > 0
-	return len(c.untaken)+len(c.unopened) > 0 || isKept && c.awaitsAck(true, func(k *keptFrame) bool { return slices.Contains(k.accounts, id) })
+	return c.sendingIn(id, func(*keptFrame) bool { return true })
 }
+
+// sendingIn is sending, for the frames that pass a test.
+func (c *Custody) sendingIn(id uint32, match func(*keptFrame) bool) bool {
+	isKept := c.keptInAll > 0 && c.accounts[id].kept > 0
+	return len(c.untaken)+len(c.unopened) > 0 || isKept && c.awaitsAck(true, func(k *keptFrame) bool { return match(k) && slices.Contains(k.accounts, id) })
+}
+
+func (c *Custody) isSlow(k *keptFrame) bool { return c.now.Mono-k.sentAt > slowFrame }
 
 // takeAcks forgets the frames that another gate has had.
 func (c *Custody) takeAcks(f *nodev1.Frame) {

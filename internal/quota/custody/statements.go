@@ -44,10 +44,13 @@ type fencing struct {
 	askPause time.Duration
 	// heardAll is set if the last review had every statement that its fences needed.
 	heardAll bool
+
+	counts      map[uint32]*count // the latest of each bucket that the gate owes, by account
+	countSerial int64             // of the latest of all
 }
 
 func newFencing() fencing {
-	return fencing{fences: map[uint32]*fence{}, statements: map[uint32]*nodev1.DebtStatement{}}
+	return fencing{fences: map[uint32]*fence{}, statements: map[uint32]*nodev1.DebtStatement{}, counts: map[uint32]*count{}}
 }
 
 // A review is one pass over all fences, which ends in a statement.

@@ -110,11 +110,27 @@ func (c *Custody) handOverBucket(terms *account.Account, deposit *encoder) {
 			c.addToDeposit(&m, deposit)
 		}
 	}
+	c.handOverDebt(terms, deposit)
 }
 
 // keepsBooks reports whether gates account for a bucket now. They do unless its limit was deleted long ago.
 func (c *Custody) keepsBooks(terms *account.Account) bool {
 	return c.table.Deal().KeepsBooks(terms, terms.Period.At(c.time()))
+}
+
+// receiveOfBucket takes in a message's units of a bucket, and any debt that it hands over.
+func (c *Custody) receiveOfBucket(terms *account.Account, w account.Window, m *Message) {
+	if m.Kind == handover && m.Spent > 0 {
+		c.table.Owe(terms.ID, m.Spent)
+		c.WatchDebt(terms)
+	}
+	if m.Units <= 0 {
+		return
+	}
+	if m.Kind == handover {
+		c.table.NoteSettled(terms.ID, w, m.Serial)
+	}
+	c.receiveLot(terms, grant.Lot{Window: w, Units: m.Units, Paid: m.paid}, m.room)
 }
 
 // receiveLot takes in units of a bucket, with the room that was lent for them.

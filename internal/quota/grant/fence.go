@@ -51,6 +51,10 @@ const UnknownDebt = math.MaxInt64
 // Debt returns the most that the gate may owe in any window of an account that has yet to end.
 func (t *Table) Debt(id uint32) (units int64) {
 	a := t.book(id)
+	if a.terms.Bucket.Burst != 0 {
+		debt := t.BucketDebt(id)
+		return debt.Overdraft + debt.Excess
+	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	open := a.period.Number(account.TimeOf(t.holderTime.Wall))

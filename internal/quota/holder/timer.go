@@ -9,7 +9,7 @@ const (
 	followUpTimer                  // other regions should have answered
 	reviewTimer                    // the account's steady demand is due to be considered
 	settleTimer                    // the gate is in debt, or withholds units
-	spillTimer                     // a bucket may have a surplus, or a shadow's debt
+	spillTimer                     // a bucket may have a surplus
 	tellTimer                      // the gate knows of spending that others may not
 	timerKinds
 )

@@ -81,6 +81,11 @@ func (d *Deal) MayHideFromBucket(a *account.Account, now account.Time) bool {
 	})
 }
 
+// MissesGateAfter reports whether a gate is missing that left after some time.
+func (d *Deal) MissesGateAfter(t account.Time) bool {
+	return slices.ContainsFunc(d.Latest().departures, func(m departure) bool { return m.fate.isMissing() && m.since > t })
+}
+
 func (l *Ledger) overdue(a absence) bool {
 	return l.time.Sub(a.since) > longestAbsence || l.retires(a.region)
 }

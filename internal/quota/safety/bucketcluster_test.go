@@ -19,6 +19,7 @@ type bucketCluster struct {
 	cost    uint32 // that the next edit gives it; no call may be made unless that is one
 	plan    int    // whose slot the next edit makes it follow; zero for none
 	closes  int64  // of that slot
+	shadow  bool   // that the next edit gives it
 	edits   []bucketEdit
 	allows  []allows
 	parcels []parcel
@@ -44,7 +45,7 @@ type parcel struct {
 }
 
 func (c *bucketCluster) putBucket(limit, burst uint64) {
-	put := &tollgatev1.Limit{Tenant: "t", Limit: limit, WindowSeconds: c.seconds, Burst: burst, Cost: c.cost}
+	put := &tollgatev1.Limit{Tenant: "t", Limit: limit, WindowSeconds: c.seconds, Burst: burst, Cost: c.cost, Shadow: c.shadow}
 	terms, fresh := account.TermsOf(put), c.account == 0
 	var slot *nodev1.Slot
 	if c.plan != 0 {
