@@ -142,12 +142,18 @@ func TestADownloadMayBeginAfterItsSessionIsForgotten(t *testing.T) {
 	_, session := briefCredentials["session"](s)
 	awaitForgetting <- func() {
 		time.Sleep(briefLife + 10*time.Second)
-		s.eventually("the gate forgets the session", func() bool {
+		// An update sweeps one of the table's 64 shards, if the last sweep was 500 ms ago, and the session's shard is random.
+		// So the wait is counted in sweeps, of which this is two rounds.
+		for range 2 * 64 {
 			var said []string
 			s.apply(forbid("other", `resource.path == "/other"`))
 			s.post("/v1/credentials", fmt.Sprintf(`[{"authorization": "Bearer %s", "session": %q}]`, key, session), &said)
-			return said[0] == "session_invalid"
-		})
+			if said[0] == "session_invalid" {
+				return
+			}
+			time.Sleep(500 * time.Millisecond)
+		}
+		t.Error("the gate has not forgotten the session")
 	}
 	if got, err := io.ReadAll(s.visit("GET /", bearer, "Tollgate-Session: "+session).answer.Body); len(got) != 40_000 {
 		t.Errorf("got %d bytes, and %v", len(got), err)
