@@ -298,6 +298,7 @@ Each page says how a bug showed, what caused it, how it was fixed, which test sh
 - [EV29: a short JWT that was revoked as a key passed with its last letter changed](ev29-jwt-revoked-as-a-key.md)
 - [A window that was spent ahead of time is dealt again after a restore](future-windows.md)
 - [H3: a bucket that is put back smaller allows its old burst for a moment](h3-a-deleted-bucket-lends-its-burst.md)
+- [A starved HAProxy gave gates a caller's wait twice](haproxy-times-a-wait-by-a-lossy-clock.md)
 - [A call that gets 503 at a front stays charged](hop-503-stays-charged.md)
 - [HP1: one call during a pause costs a subject its whole bucket](hp1-call-in-a-pause-empties-a-bucket.md)
 - [HP2: a raise of a subject's rate applied to a whole cut](hp2-raise-backdated-in-a-cut.md)
