@@ -16,3 +16,5 @@ Forgiving after 2.5 s was tried first. A bucket at three times its rate then cou
 At first five seconds without units were taken for an empty bucket. That caused [UC3](uc3-debt-forgiven-in-a-cut.md), and it now takes a count of every gate.
 
 **The test.** `TestAShadowBucketFillsAgainAfterASpikeAtEveryGate`, in `internal/quota`, allowed 8 calls before the fix.
+
+**The test of what is open.** `TestAShadowBucketFillsAgainAfterASpikeThoughAGateHasDied`, in `internal/quota`, is expected to fail: the bucket allows 19 calls, and 36 with no death.
