@@ -77,3 +77,7 @@ That commit has the four causes above mended, but not the floods beside each oth
 
 **`TestLargeGRPCCallsAtOnceEachRunOnce` ran out of time, and the test was wrong.** To notice a hang, it gave 800 calls 15 s between them. With half of two cores withheld, it failed five runs of five.
 Each call now has the 15 s, which a hang still uses up. Without `max-reuse 0` in the config, it failed three runs of three.
+
+**`TestProxiesFailOver` can still fail, and we did not establish why.** Its nodes had the race detector and seven cores. With half of those withheld, one run had 11 calls get `quota_unavailable` in the rolling upgrade, where one gate serves alone.
+We then ran that step with 12 restarts in place of 4. It passed with nothing withheld, and with half. With 60%, one call got that answer after 515 ms, before any gate of its region had stopped, and the witness of stalls did not excuse it.
+That fits a call's 100 ms for units running out on a starved node, but a race in a gate's start is not ruled out. On cores that were far more crowded, it and `TestCurrentProxiesFailOver` also got `stale` and `overloaded`. Neither test was changed.
