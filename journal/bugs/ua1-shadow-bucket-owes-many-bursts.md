@@ -17,4 +17,4 @@ At first five seconds without units were taken for an empty bucket. That caused 
 
 **The test.** `TestAShadowBucketFillsAgainAfterASpikeAtEveryGate`, in `internal/quota`, allowed 8 calls before the fix.
 
-**The test of what is open.** `TestAShadowBucketFillsAgainAfterASpikeThoughAGateHasDied`, in `internal/quota`, is expected to fail: the bucket allows 19 calls, and 36 with no death.
+**The test of what is open.** `TestAShadowBucketFillsAgainAfterASpikeThoughAGateHasDied`, in `internal/quota`, is expected to fail: the bucket allows under 30 calls of 40. Its control passes.
