@@ -15,13 +15,16 @@ const maxBodyBytes = (16 << 10) - "[]".length;
 const callsInRound = 250;
 const undecided = new Set([undefined, "version_ahead", "session_ahead", "overloaded"]);
 
+/** A server with no `upgrade` listener gets a WebSocket's handshake as a plain call. That is an offer, which a handler may accept or answer. */
+type Kind = "plain" | "offer" | "upgrade";
+
 interface OpenCall {
   request: IncomingMessage;
   response: ServerResponse;
   socket: Socket;
-  /** The socket, or the call's own stream in HTTP/2. Like `isUpgrade` it is read at the start, since handlers may reuse the request's names. */
+  /** The socket, or the call's own stream in HTTP/2. Like `kind` it is read at the start, since handlers may reuse the request's names. */
   output: object;
-  isUpgrade: boolean;
+  kind: Kind;
   call: Call;
   /** That allowed it. */
   version: bigint;
@@ -35,7 +38,8 @@ interface OpenCall {
   credential?: string;
   /** Gates have yet to answer its last verification. */
   asking?: boolean;
-  inward?: Hold;
+  body?: Hold;
+  frames?: Hold;
   outward?: Hold;
 }
 
@@ -50,7 +54,8 @@ export class OpenCalls {
     if (!round) this.#rounds.push((round = new Round(this.gates, headStartOf(this.#rounds.length))));
     const { socket, stream, upgrade } = request as IncomingMessage & { stream: object; upgrade?: unknown };
     const output = request.httpVersionMajor === 2 ? stream : socket;
-    round.add({ request, response, socket, output, isUpgrade: upgrade === true, call, version, vouchedAt: performance.now() });
+    const kind = upgrade === true ? "upgrade" : /websocket/i.test(request.headers.upgrade ?? "") ? "offer" : "plain";
+    round.add({ request, response, socket, output, kind, call, version, vouchedAt: performance.now() });
   }
 }
 
@@ -131,22 +136,33 @@ function isOver(open: OpenCall): boolean {
   return open.socket.destroyed || (!isReceiving(open) && open.response.writableFinished);
 }
 
-function isReceiving({ request, isUpgrade, inward }: OpenCall): boolean {
-  return Boolean(isUpgrade || !request.complete || inward?.hasBytes);
+/** A handler may accept an offer by writing to the socket, of which the response knows nothing. */
+function isUpgrade({ kind, response }: OpenCall): boolean {
+  return kind === "upgrade" || (kind === "offer" && (!response.headersSent || response.statusCode === 101));
+}
+
+function isReceiving(open: OpenCall): boolean {
+  return isUpgrade(open) || isReceivingBody(open);
+}
+
+function isReceivingBody({ request, body }: OpenCall): boolean {
+  return Boolean(!request.complete || body?.hasBytes);
 }
 
 /** Holds back all that a revocation would cut. */
 function hold(open: OpenCall): void {
   if (isOver(open)) return;
-  const { request, socket, output, isUpgrade } = open;
-  if (isReceiving(open)) (open.inward ??= new Hold(isUpgrade ? socket : request, "push")).begin();
-  if (isUpgrade || open.lasting) (open.outward ??= new Hold(output, "_write", "_writev")).begin();
+  const { request, socket, output } = open;
+  if (isReceivingBody(open)) (open.body ??= new Hold(request, "push")).begin();
+  if (isUpgrade(open)) (open.frames ??= new Hold(socket, "push")).begin();
+  if (isUpgrade(open) || open.lasting) (open.outward ??= new Hold(output, "_write", "_writev")).begin();
 }
 
-function release({ socket, inward, outward }: OpenCall): void {
+function release({ socket, body, frames, outward }: OpenCall): void {
   if (socket.destroyed) return;
   outward?.release();
-  inward?.release();
+  body?.release();
+  frames?.release();
 }
 
 /** An answer that is awaited or has just begun is never cut. The handler may itself have revoked the key, and its caller must hear how that went. */

@@ -845,3 +845,67 @@ for (const [what, change, isHeld] of [
     assert.equal(heard.includes("late"), isHeld);
   });
 }
+
+/** Returns open calls whose gate waits for the test, and a function that answers its next question and lets that take effect. */
+function scriptedCalls(): [OpenCalls, (...reasons: string[]) => Promise<void>] {
+  const waiting: ((reasons: string[]) => void)[] = [];
+  const gate = new EventEmitter();
+  const verify = () => new Promise((answer) => gate.emit("asked", waiting.push(answer)));
+  const answer = async (...reasons: string[]) => {
+    if (waiting.length === 0) await once(gate, "asked");
+    waiting.shift()!(reasons);
+    await new Promise(setImmediate);
+  };
+  return [new OpenCalls({ verify } as unknown as Gates), answer];
+}
+
+/** Sends a request to a new server, and returns the call as the server has it, and the caller's socket. */
+async function openCall(t: TestContext, head: string): Promise<[http.IncomingMessage, http.ServerResponse, net.Socket]> {
+  const server = http.createServer();
+  const caller = net.connect(await portOf(t, server), "127.0.0.1").on("error", () => {});
+  t.after(() => caller.destroy());
+  caller.write(`${head}\r\n\r\n`);
+  const [request, response] = await once(server, "request");
+  return [request, response, caller];
+}
+
+for (const [how, accept] of Object.entries<(response: http.ServerResponse) => unknown>({
+  "on the socket": ({ socket }) => socket!.write("HTTP/1.1 101 Switching Protocols\r\n\r\n"),
+  "through its response": (response) => response.writeHead(101).end(),
+})) {
+  test(`a revocation closes a WebSocket that a route accepted ${how}`, async (t) => {
+    const [calls, answer] = scriptedCalls();
+    const [request, response] = await openCall(t, upgrade("/"));
+    calls.add(request, response, get);
+    accept(response);
+    await answer("key_revoked");
+    assert.ok(request.socket.destroyed);
+  });
+}
+
+test("no frame of a route's WebSocket is received while no gate vouches for it", async (t) => {
+  const now = performance.now();
+  t.mock.method(performance, "now", () => now); // so that the doubt stays brief on a slow machine
+  const [calls, answer] = scriptedCalls();
+  const [request, response] = await openCall(t, upgrade("/"));
+  calls.add(request, response, get);
+  let received = "";
+  request.socket.removeAllListeners("data").on("data", (bytes) => (received += bytes));
+  await answer();
+  request.socket.push("frame");
+  await new Promise(setImmediate);
+  assert.equal(received, "");
+  await answer("allowed");
+  assert.equal(received, "frame");
+});
+
+test("a call that offers an upgrade and gets a plain answer is a plain call", async (t) => {
+  for (const protocol of ["websocket", "h2c"]) {
+    const [calls, answer] = scriptedCalls();
+    const [request, response] = await openCall(t, upgrade("/").replace("websocket", protocol));
+    calls.add(request, response, get);
+    if (protocol === "websocket") response.write("just begun");
+    await answer("key_revoked");
+    assert.ok(!request.socket.destroyed, protocol);
+  }
+});
