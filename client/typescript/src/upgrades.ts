@@ -3,7 +3,8 @@
 //
 // A guard is hidden in a server if some function calls it there, for paths that nobody can know. It is taken to guard them all.
 import { subscribe } from "node:diagnostics_channel";
-import { type IncomingMessage, ServerResponse } from "node:http";
+import { Server as HttpServer, type IncomingMessage, ServerResponse } from "node:http";
+import { Server as HttpsServer } from "node:https";
 import { Server, type Socket } from "node:net";
 import { isDeepStrictEqual } from "node:util";
 import { contain } from "./contain.js";
@@ -39,13 +40,21 @@ subscribe("net.server.socket", (message) => {
   contain(socket, () => intercept(socket.server));
 });
 
+// That channel does not name a server which is handed its connections. Tracers may have given the subclasses an `emit` that skips Server's.
+for (const { prototype } of [Server, HttpServer, HttpsServer]) before(prototype, "emit", (server, event) => event === "connection" && intercept(server));
+
 // An app must be known before another server's first upgrade, and before Socket.IO or its like takes it off its own. No event tells of either.
-for (const name of ["listen", "removeAllListeners"] as const) {
-  const original = Server.prototype[name];
-  Server.prototype[name] = function (this: Server, ...args: unknown[]) {
-    noteApp(this);
-    return Reflect.apply(original, this, args);
-  };
+for (const name of ["listen", "removeAllListeners"] as const) before(Server.prototype, name, (server) => noteApp(server));
+for (const name of ["on", "addListener"] as const) before(Server.prototype, name, (server, event, listener) => event === "request" && isApp(listener) && noteApp(server, listener));
+
+/** Runs a step before each call of a method. An inherited one is looked up each time, since others may yet replace it. */
+function before(prototype: Server, name: keyof Server, step: (server: Server, ...args: unknown[]) => unknown): void {
+  const own = Object.hasOwn(prototype, name) ? prototype[name] : undefined;
+  function value(this: Server, ...args: unknown[]): unknown {
+    step(this, ...args);
+    return Reflect.apply(own ?? Object.getPrototypeOf(prototype)[name], this, args);
+  }
+  Object.assign(prototype, { [name]: value });
 }
 
 /** Has a middleware decide the upgrades to every path at which it may be in use. */

@@ -909,3 +909,21 @@ test("a call that offers an upgrade and gets a plain answer is a plain call", as
     assert.ok(!request.socket.destroyed, protocol);
   }
 });
+
+/** Returns the port of a listener that hands each connection to a server in a later turn, as a multiplexer does. */
+async function handingTo(t: TestContext, server: http.Server): Promise<number> {
+  server.on("upgrade", (_, socket) => socket.end("opened"));
+  const outer = net.createServer({ pauseOnConnect: true }, (socket) => setImmediate(() => server.emit("connection", socket) && socket.resume()));
+  t.after(() => outer.close());
+  await once(outer.listen(0, "127.0.0.1"), "listening");
+  return (outer.address() as AddressInfo).port;
+}
+
+test("a server that is handed its connections has its first upgrade decided, and no other server has", async (t) => {
+  const guarded = await handingTo(t, http.createServer(express().use("/api", await denying(t))));
+  for (const other of [await handingTo(t, http.createServer(express())), await handingTo(t, http.createServer()), await withSockets(t, express())]) {
+    assert.equal(await raw(other, upgrade("/api")), "opened");
+  }
+  assert.match(await raw(guarded, upgrade("/api")), /decision: deny/);
+  assert.equal(await raw(guarded, upgrade("/public")), "opened");
+});
