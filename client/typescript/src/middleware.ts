@@ -63,7 +63,7 @@ export function middleware<R extends ServerRequest = ServerRequest>(gates: Gates
     noteCall(guard, request);
     const earlier = allowedUpgrades.get(request);
     if (earlier && "wsHandled" in request) request.originalUrl = earlier.target; // express-ws has added /.websocket to the path
-    const headers = earlier?.headers ?? (request.upgrade ? { ...request.headersDistinct } : request.headersDistinct);
+    const headers = earlier?.headers ?? { ...sentTokens.get(request), ...request.headersDistinct };
     const sent = readCall(request, headers, options.keyHeader);
     if ("allowed" in sent) return respond(sent, request, response, false, options);
     const call = { ...sent, ...(await options.describe?.(request)) };
@@ -71,6 +71,7 @@ export function middleware<R extends ServerRequest = ServerRequest>(gates: Gates
     const relayed = isRelayed(request, call);
     const answer = await decide(gates, call);
     if (!respond(answer, request, response, relayed, options)) return false;
+    sentTokens.set(request, { "tollgate-session": headers["tollgate-session"], "tollgate-min-version": headers["tollgate-min-version"] });
     if (request.upgrade) allowedUpgrades.set(request, { target: earlier?.target ?? request.originalUrl ?? request.url, headers, checks: [...(earlier?.checks ?? []), { gates, call }] });
     openCalls.add(request, response, call, answer.version);
     return true;
@@ -87,6 +88,9 @@ export function middleware<R extends ServerRequest = ServerRequest>(gates: Gates
 
 /** An `upgrade` listener may call a middleware for a request that the app's has allowed. It must not be charged twice for the same call, or lose the headers that were removed. */
 const allowedUpgrades = new WeakMap<ServerRequest, { target?: string; headers: SentHeaders; checks: { gates: Gates; call: Call }[] }>();
+
+/** The session and the version token of each allowed request. Handlers do not get them, but a later middleware must. */
+const sentTokens = new WeakMap<ServerRequest, SentHeaders>();
 
 type SentHeaders = IncomingMessage["headersDistinct"];
 

@@ -927,3 +927,16 @@ test("a server that is handed its connections has its first upgrade decided, and
   assert.match(await raw(guarded, upgrade("/api")), /decision: deny/);
   assert.equal(await raw(guarded, upgrade("/public")), "opened");
 });
+
+test("a second middleware presents the session and the version that the caller sent", async (t) => {
+  const asked: string[] = [];
+  const guard = async () =>
+    middleware(await standIn(t, ({ url, headers }) => {
+      if (url === "/v1/check") asked.push(`${headers["tollgate-session"]} ${headers["tollgate-min-version"]}`);
+      return { "tollgate-session-id": headers["tollgate-session"] ? "id" : "" };
+    }));
+  const app = express().use(await guard(), await guard(), await guard(), ({ headers }, response) => void response.end(`${headers["tollgate-session-id"]} ${headers["tollgate-session"]}`));
+  const answer = await raw(await listen(t, app), `${plainCall}\r\nAuthorization: Bearer k\r\nTollgate-Session: s\r\nTollgate-Min-Version: 7`);
+  assert.deepEqual(asked, ["s 7", "s 7", "s 7"]);
+  assert.match(answer, /\nid undefined$/);
+});
