@@ -118,12 +118,28 @@ class Round {
 /** Acts on what a gate said of a call's credential, if any did. */
 function heed(open: OpenCall, said: string | undefined): void {
   const reason = said === "allowed" && open.lapsed ? "key_expired" : said;
-  if (mustEnd(open, reason)) open.socket.destroy();
+  if (mustEnd(open, reason)) cut(open);
   else if (undecided.has(reason)) hold(open);
   else release(open);
   open.asking = false;
   if (reason === "key_expired" && open.call.session && !open.lapsed) [open.lapsed, open.credential] = [true, undefined];
   open.lasting = open.response.headersSent;
+}
+
+/** Ends a call so that its answer does not look whole. One that is not in chunks may end with its connection, as in HTTP/1.0, so that is reset. */
+function cut(open: OpenCall): void {
+  const { socket, response } = open;
+  if (!isUpgrade(open) && response.headersSent && response.chunkedEncoding === false) reset(socket);
+  socket.destroy();
+}
+
+function reset(socket: Socket & { _parent?: Socket | null }): void {
+  if (socket.writableEnded) return; // Node would fail to reset it, and then never close it
+  try {
+    (socket._parent ?? socket).resetAndDestroy(); // the parent is the connection under TLS
+  } catch {
+    // Only TCP has a reset.
+  }
 }
 
 /** Keeps a round's place in the period, or each stall of the process would bring more rounds together. */

@@ -6,6 +6,7 @@ import http2 from "node:http2";
 import https from "node:https";
 import { syncBuiltinESMExports } from "node:module";
 import net, { type AddressInfo } from "node:net";
+import { tmpdir } from "node:os";
 import { text } from "node:stream/consumers";
 import { test, type TestContext } from "node:test";
 import { Code } from "@connectrpc/connect";
@@ -939,4 +940,31 @@ test("a second middleware presents the session and the version that the caller s
   const answer = await raw(await listen(t, app), `${plainCall}\r\nAuthorization: Bearer k\r\nTollgate-Session: s\r\nTollgate-Min-Version: 7`);
   assert.deepEqual(asked, ["s 7", "s 7", "s 7"]);
   assert.match(answer, /\nid undefined$/);
+});
+
+/** Cuts an answer in HTTP/1.0 once its first part has arrived, and returns what its caller saw of the end. */
+async function endOfCutAnswer(t: TestContext, where: net.ListenOptions): Promise<string> {
+  const [calls, answer] = scriptedCalls();
+  const server = http.createServer((request, response) => {
+    calls.add(request, response, get);
+    response.write("half");
+  });
+  t.after(() => server.close().closeAllConnections());
+  await once(server.listen(where), "listening");
+  const caller = where.path ? net.connect(where.path) : net.connect((server.address() as AddressInfo).port, "127.0.0.1");
+  const end = once(caller, "end").then(() => "whole", ({ code }) => code);
+  caller.write("GET / HTTP/1.0\r\n\r\n");
+  await once(caller, "data");
+  await answer("allowed");
+  await answer("key_revoked");
+  return end;
+}
+
+test("an answer that is cut in HTTP/1.0 does not look whole", async (t) => {
+  assert.equal(await endOfCutAnswer(t, { port: 0, host: "127.0.0.1" }), "ECONNRESET");
+});
+
+test("an answer that is cut in HTTP/1.0 does not look whole on a Unix socket", async (t) => {
+  const end = await endOfCutAnswer(t, { path: `${tmpdir()}/tollgate-${crypto.randomUUID().slice(0, 8)}` });
+  failsAsKnown("UE3", () => assert.notEqual(end, "whole"));
 });
