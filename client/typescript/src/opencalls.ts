@@ -187,8 +187,13 @@ function mustEnd(open: OpenCall, reason: string | undefined): boolean {
   const isInBriefDoubt = undecided.has(reason) && performance.now() - open.vouchedAt < longestDoubtMs;
   if (reason === "allowed" || isInBriefDoubt || isOver(open)) return false;
   if (isReceiving(open)) return true;
-  const outlastsExpiry = reason === "key_expired" && open.response.hasHeader("content-length"); // or a download that takes longer than a JWT lives could never end
+  const outlastsExpiry = reason === "key_expired" && hasLength(open.response); // or a download that takes longer than a JWT lives could never end
   return open.lasting === true && !outlastsExpiry;
+}
+
+/** A length that Node adds by itself is only in the head that it has sent. */
+function hasLength(response: ServerResponse & { _header?: string | null }): boolean {
+  return response.hasHeader("content-length") || /^content-length:/im.test(response._header ?? "");
 }
 
 function credentialOf({ call, version, lapsed }: OpenCall): string {

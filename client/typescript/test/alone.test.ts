@@ -968,3 +968,15 @@ test("an answer that is cut in HTTP/1.0 does not look whole on a Unix socket", a
   const end = await endOfCutAnswer(t, { path: `${tmpdir()}/tollgate-${crypto.randomUUID().slice(0, 8)}` });
   failsAsKnown("UE3", () => assert.notEqual(end, "whole"));
 });
+
+test("a download whose length Node added outlasts an expiry, but not a revocation", async (t) => {
+  const [calls, answer] = scriptedCalls();
+  const [request, response] = await openCall(t, plainCall);
+  calls.add(request, response, get);
+  response.end(Buffer.alloc(64 << 20)); // more than the kernel takes for a caller that does not read
+  await answer("allowed");
+  await answer("key_expired");
+  assert.ok(!request.socket.destroyed);
+  await answer("key_revoked");
+  assert.ok(request.socket.destroyed);
+});
