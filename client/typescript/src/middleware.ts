@@ -1,5 +1,6 @@
 import { isUtf8 } from "node:buffer";
 import type { IncomingMessage, ServerResponse } from "node:http";
+import type { Http2ServerRequest } from "node:http2";
 import { isDeepStrictEqual } from "node:util";
 import { type Answer, type Call, type Gates, isPlainHost, ownRefusal, UnreachableError } from "./gates.js";
 import { OpenCalls } from "./opencalls.js";
@@ -61,6 +62,7 @@ export function middleware<R extends ServerRequest = ServerRequest>(gates: Gates
   const openCalls = new OpenCalls(gates);
   const admit = async (request: R, response: ServerResponse): Promise<boolean> => {
     noteCall(guard, request);
+    request.headersDistinct ??= distinct(request.rawHeaders); // Node leaves it out in HTTP/2
     const earlier = allowedUpgrades.get(request);
     if (earlier && "wsHandled" in request) request.originalUrl = earlier.target; // express-ws has added /.websocket to the path
     const headers = earlier?.headers ?? { ...sentTokens.get(request), ...request.headersDistinct };
@@ -93,6 +95,12 @@ const allowedUpgrades = new WeakMap<ServerRequest, { target?: string; headers: S
 const sentTokens = new WeakMap<ServerRequest, SentHeaders>();
 
 type SentHeaders = IncomingMessage["headersDistinct"];
+
+function distinct(raw: string[]): SentHeaders {
+  const headers: SentHeaders = Object.create(null);
+  for (let i = 0; i < raw.length; i += 2) (headers[raw[i]!.toLowerCase()] ??= []).push(raw[i + 1]!);
+  return headers;
+}
 
 function isSameCall(a: Call, b: Call): boolean {
   return (Object.keys({ ...a, ...b }) as (keyof Call)[]).every((part) => isDeepStrictEqual(a[part], b[part]));
@@ -129,21 +137,23 @@ function readCall(request: ServerRequest, headers: SentHeaders, keyHeader?: stri
   const [sessions, tokens] = [all("tollgate-session"), all("tollgate-min-version")];
   if ([all("authorization"), keys, sessions, tokens].some((values) => values.length > 1)) return ownRefusal(400, "bad_request", "Send one key, and at most one session and one version token.");
   if (tokens[0] && !/^\d{1,20}$/.test(tokens[0])) return ownRefusal(400, "bad_request", "Tollgate-Min-Version is not a version: send back a Tollgate-Version as it came.");
+  const hosts = [...all("host"), ...all(":authority").filter((name) => name !== all("host")[0])];
   // Express cuts a host at its first colon, so the gate would not see all that a later handler may read.
-  if (all("host").length > 1 || !isPlainHost(all("host")[0])) return ownRefusal(400, "bad_request", "Send one Host, with one name or one address.");
+  if (hosts.length > 1 || !isPlainHost(hosts[0])) return ownRefusal(400, "bad_request", "Send one Host, with one name or one address.");
   const inHeader = Buffer.from(all(keyHeader)[0] ?? "", "latin1"); // as Node has read it
   if (!isUtf8(inHeader)) return ownRefusal(400, "bad_request", "The key is not printable.");
   const uri = Buffer.from(request.originalUrl ?? request.url ?? "", "latin1"); // Express takes the path of a mount off request.url
   if (!isUtf8(uri)) return ownRefusal(400, "bad_request", "The URI is not UTF-8.");
   // A browser's preflight has no body and asks for no upgrade. The gate must not take a call that does for one.
-  const isBare = !Number(all("content-length")[0] ?? 0) && all("transfer-encoding").length + all("upgrade").length === 0;
+  const hasFrames = request.httpVersionMajor === 2 && !(request as unknown as Http2ServerRequest).stream.endAfterHeaders;
+  const isBare = !hasFrames && !Number(all("content-length")[0] ?? 0) && all("transfer-encoding").length + all("upgrade").length === 0;
   return {
     key: all(keyHeader).length > 0 ? inHeader.toString() : undefined,
     authorization: all("authorization")[0],
     method: request.method ?? "",
     uri: uri.toString(),
     ip: request.ip ?? request.socket.remoteAddress ?? "",
-    host: request.hostname ?? request.headers.host,
+    host: request.hostname ?? request.headers.host ?? hosts[0],
     session: sessions[0],
     minVersion: tokens[0] ? BigInt(tokens[0]) : undefined,
     headers: { origin: all("origin")[0], "access-control-request-method": isBare ? all("access-control-request-method")[0] : undefined, traceparent: all("traceparent")[0] },
@@ -171,7 +181,8 @@ function respond(answer: Answer, request: ServerRequest, response: ServerRespons
   for (const headers of [request.headers, request.headersDistinct]) {
     for (const name of Object.keys(headers)) if (isHidden(name)) delete headers[name];
   }
-  request.rawHeaders = request.rawHeaders.filter((_, i, raw) => !isHidden(raw[i - (i % 2)]!)); // names and values alternate
+  const kept = request.rawHeaders.filter((_, i, raw) => !isHidden(raw[i - (i % 2)]!)); // names and values alternate
+  request.rawHeaders.splice(0, Infinity, ...kept); // in HTTP/2 it cannot be assigned
   for (const name of forApi) {
     const value = answer.headers[name] as string | undefined;
     if (!value) continue;
@@ -187,7 +198,8 @@ function respond(answer: Answer, request: ServerRequest, response: ServerRespons
 
 /** Adds a header to those of the server's own limits, whether it has set them already or sets them later. */
 function keepBeside(response: ServerResponse, name: string, ours: string | string[]): void {
-  const { setHeader } = response.appendHeader(name, ours);
+  response.appendHeader(name, ours);
+  const { setHeader } = response;
   response.setHeader = (other, value) => {
     const lost = other.toLowerCase() === name ? [ours].flat().filter((line) => !String(value).includes(line)) : [];
     return setHeader.call(response, other, lost.length > 0 ? [...lost, ...[value].flat().map(String)] : value);

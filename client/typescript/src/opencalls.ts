@@ -1,5 +1,6 @@
 // Ends allowed calls that are still open when their credentials stop working.
 import type { IncomingMessage, ServerResponse } from "node:http";
+import type { Http2Stream } from "node:http2";
 import type { Socket } from "node:net";
 import { setTimeout as sleep } from "node:timers/promises";
 import { contain } from "./contain.js";
@@ -128,7 +129,8 @@ function heed(open: OpenCall, said: string | undefined): void {
 
 /** Ends a call so that its answer does not look whole. One that is not in chunks may end with its connection, as in HTTP/1.0, so that is reset. */
 function cut(open: OpenCall): void {
-  const { socket, response } = open;
+  const { request, response, socket } = open;
+  if (request.httpVersionMajor === 2) return void socket.destroy(new Error("No gate vouches for the call's credentials.")); // or the stream would end with NO_ERROR
   if (!isUpgrade(open) && response.headersSent && response.chunkedEncoding === false) reset(socket);
   socket.destroy();
 }
@@ -161,8 +163,10 @@ function isReceiving(open: OpenCall): boolean {
   return isUpgrade(open) || isReceivingBody(open);
 }
 
-function isReceivingBody({ request, body }: OpenCall): boolean {
-  return Boolean(!request.complete || body?.hasBytes);
+function isReceivingBody({ request, output, body }: OpenCall): boolean {
+  // In HTTP/2 a request is complete only once a handler has read it.
+  const hasCome = request.complete || (request.httpVersionMajor === 2 && (output as Http2Stream).state.remoteClose === 1);
+  return Boolean(!hasCome || body?.hasBytes);
 }
 
 /** Holds back all that a revocation would cut. */

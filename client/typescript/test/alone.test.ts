@@ -980,3 +980,49 @@ test("a download whose length Node added outlasts an expiry, but not a revocatio
   await answer("key_revoked");
   assert.ok(request.socket.destroyed);
 });
+
+async function overHttp2(t: TestContext, handler: http.RequestListener): Promise<http2.ClientHttp2Session> {
+  const server = http2.createServer(handler as never);
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  const session = http2.connect(`http://127.0.0.1:${(server.address() as AddressInfo).port}`);
+  t.after(() => (session.destroy(), server.close()));
+  return session;
+}
+
+test("a call in HTTP/2 is decided, and its handler gets no forged header", async (t) => {
+  const guard = middleware(await standIn(t, ({ headers }) => ({ ratelimit: "ours", "tollgate-seen": `${headers.authorization} ${headers["x-forwarded-host"]}` })));
+  const session = await overHttp2(t, (request, response) => guard(request, response, () => response.end(JSON.stringify([request.headers, request.rawHeaders]))));
+  const sent = { ":authority": "shop.example", authorization: "Bearer k", "tollgate-tenant": "forged", "x-real-ip": "forged" };
+  const call = session.request(sent);
+  const [headers] = await once(call, "response");
+  assert.deepEqual([headers[":status"], headers["tollgate-seen"], headers.ratelimit], [200, "Bearer k shop.example", "ours"]);
+  const seen = await text(call);
+  assert.match(seen, /acme.*acme/);
+  assert.doesNotMatch(seen, /forged/);
+  for (const odd of [{ host: "admin.example" }, { "tollgate-session": ["a", "b"] }]) {
+    assert.equal((await once(session.request({ ...sent, ...odd }).resume(), "response"))[0][":status"], 400);
+  }
+});
+
+for (const method of ["GET", "POST"]) {
+  test(`a revocation spares the awaited answer to a ${method} in HTTP/2, and visibly cuts a long one`, async (t) => {
+    const [calls, answer] = scriptedCalls();
+    const served = new EventEmitter();
+    const session = await overHttp2(t, (request, response) => {
+      calls.add(request, response, get);
+      served.emit("call", response, request.socket);
+    });
+    const call = session.request({ ":method": method }).on("error", () => {}).end().resume();
+    const closed = new Promise((done) => call.on("close", done));
+    const [response, socket] = await once(served, "call");
+    await answer("allowed");
+    await new Promise((done) => session.ping(done)); // so the server has all that was sent
+    await answer("key_revoked");
+    assert.ok(!socket.destroyed);
+    response.write("half");
+    await answer("key_revoked");
+    await answer("key_revoked");
+    await closed;
+    assert.equal(call.rstCode, http2.constants.NGHTTP2_INTERNAL_ERROR);
+  });
+}
