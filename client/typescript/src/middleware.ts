@@ -44,6 +44,8 @@ const forCaller = /^(tollgate-|ratelimit|retry-after$|www-authenticate$|access-c
 const reserved = /^(tollgate-|x-http-method|x-method-override$|x-original-ur[il]$|x-rewrite-url$|script-name$|path-info$|x-forwarded-(method|uri|prefix)$)/;
 /** A proxy's word on where a call came from. Any caller can write these too. */
 const claimsAddress = /^(x-forwarded-|(forwarded|x-real-ip|x-client-ip|true-client-ip)$)/;
+/** How long the rest of a refused upload is read and dropped, as at a gate's proxy. */
+const longestDrainMs = 10_000;
 /** Some servers read _, . and every other sign as -. */
 const fold = (name: string) => name.toLowerCase().replace(/[^a-z0-9]/g, "-");
 
@@ -170,6 +172,7 @@ function respond(answer: Answer, request: ServerRequest, response: ServerRespons
   }
   if (!answer.allowed) {
     response.writeHead(answer.status, { "content-type": "application/problem+json" }).end(answer.body);
+    if (response.shouldKeepAlive === false && !request.complete) closeAfterBody(request);
     return false;
   }
   const isUnchecked = Boolean(request.headers[keyHeader.toLowerCase()]) && !keepAuthorization;
@@ -194,6 +197,18 @@ function respond(answer: Answer, request: ServerRequest, response: ServerRespons
   if (request.method === "POST") pinMethod(request);
   request.tollgate = answer;
   return true;
+}
+
+/** Node closes a connection after its last answer. With a body unread that sends a reset, which a caller that is still sending gets in place of the answer. */
+function closeAfterBody(request: ServerRequest): void {
+  const { socket } = request;
+  const { destroySoon } = socket;
+  socket.destroySoon = () => {
+    if (request.complete) return destroySoon.call(socket);
+    const timer = setTimeout(() => socket.destroy(), longestDrainMs).unref();
+    socket.end().once("close", () => clearTimeout(timer));
+    request.once("end", () => destroySoon.call(socket)).resume();
+  };
 }
 
 /** Adds a header to those of the server's own limits, whether it has set them already or sets them later. */

@@ -1026,3 +1026,27 @@ for (const method of ["GET", "POST"]) {
     assert.equal(call.rstCode, http2.constants.NGHTTP2_INTERNAL_ERROR);
   });
 }
+
+test("a caller that sends all of a refused upload before it reads gets the refusal", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] }); // so that no slow machine runs into the limit
+  const [server, size] = [http.createServer(express().use(await denying(t))), 32 << 20];
+  const caller = net.connect(await portOf(t, server), "127.0.0.1").pause().on("error", () => {});
+  const [socket] = await once(server, "connection");
+  const closed = once(socket, "close");
+  caller.write(`PUT / HTTP/1.1\r\nHost: a\r\nConnection: close\r\nContent-Length: ${size}\r\n\r\n`);
+  assert.ifError(await new Promise((done) => caller.write(Buffer.alloc(size), done)));
+  assert.match(await text(caller), /decision: deny/);
+  await closed;
+});
+
+test("a refused upload that never ends loses its connection", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const server = http.createServer(express().use(await denying(t)));
+  const caller = net.connect({ port: await portOf(t, server), host: "127.0.0.1", allowHalfOpen: true });
+  t.after(() => caller.destroy());
+  const [socket] = await once(server, "connection");
+  caller.write("PUT / HTTP/1.1\r\nHost: a\r\nConnection: close\r\nContent-Length: 9\r\n\r\n");
+  await once(caller.resume(), "end");
+  t.mock.timers.tick(10_000);
+  assert.ok(socket.destroyed);
+});
