@@ -13,3 +13,4 @@
 **Test.** "a server that is handed its connections has its first upgrade decided, and no other server has", in `alone.test.ts`. We tried an HTTPS server by hand.
 
 **Cost.** Importing the client now also wraps `emit`, `on` and `addListener` of Node's servers. We did not time that. A server that is handed its connections now shares the limits of TY3 and TY6 with those that listen.
+By reading, an app that is given to a server which never listens now counts as known, so another server that wraps that app is guarded only from its first plain call, as in TY3.
