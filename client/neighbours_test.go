@@ -1,0 +1,87 @@
+package client
+
+import (
+	"bufio"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tollgate/tollgate/api/batch"
+)
+
+// These tests are of the middleware among other handlers and proxies.
+
+// revocable returns a client whose gate allows every call, and vouches for none once revoked is set.
+func revocable(t *testing.T) (_ *Client, revoked *atomic.Bool) {
+	revoked = new(atomic.Bool)
+	return &Client{cfg: Config{Timeout: time.Minute}, gates: []*gate{scripted(t, func(call *batch.Call) batch.Answer {
+		if call.Action == batch.Verify && revoked.Load() {
+			return batch.Answer{Reason: batch.KeyRevoked}
+		}
+		return batch.Answer{Reason: batch.Allowed, Tenant: []byte("acme")}
+	})}}, revoked
+}
+
+func keyed(method string, body io.Reader) *http.Request {
+	r := httptest.NewRequest(method, "/", body)
+	r.Header.Set("Authorization", "Bearer key")
+	return r
+}
+
+// A loggersWriter is written as net/http advises: it has Unwrap, and neither Flush nor Hijack.
+type loggersWriter struct{ http.ResponseWriter }
+
+func (w loggersWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+type pipedWriter struct {
+	*httptest.ResponseRecorder
+	conn net.Conn
+}
+
+func (w pipedWriter) Hijack() (net.Conn, *bufio.ReadWriter, error) {
+	return w.conn, bufio.NewReadWriter(bufio.NewReader(w.conn), bufio.NewWriter(w.conn)), nil
+}
+
+func TestASocketIsCutBehindALogger(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, revoked := revocable(t)
+		caller, served := net.Pipe()
+		defer caller.Close()
+		client.Middleware(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			if _, _, err := http.NewResponseController(w).Hijack(); err != nil {
+				t.Error(err)
+			}
+		}), nil).ServeHTTP(loggersWriter{loggersWriter{pipedWriter{httptest.NewRecorder(), served}}}, keyed("GET", nil))
+		revoked.Store(true)
+		caller.SetDeadline(time.Now().Add(2 * verifyEvery))
+		if _, err := caller.Read(make([]byte, 1)); err != io.EOF {
+			t.Errorf("the socket is still open: %v", err)
+		}
+	})
+}
+
+func TestAStreamThatOnlyFlushedIsCutBehindALogger(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, revoked := revocable(t)
+		revoked.Store(true)
+		recorder := httptest.NewRecorder()
+		defer func() {
+			if recover() != http.ErrAbortHandler || !recorder.Flushed || recorder.Body.Len() > 0 {
+				t.Errorf("it was flushed (%v), and then carried %q", recorder.Flushed, recorder.Body)
+			}
+		}()
+		client.Middleware(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			if _, hijacks := w.(http.Hijacker); hijacks {
+				t.Error("the handler is offered a Hijack that cannot work")
+			}
+			http.NewResponseController(w).Flush()
+			time.Sleep(time.Minute)
+			io.WriteString(w, "event")
+		}), nil).ServeHTTP(loggersWriter{recorder}, keyed("GET", nil))
+	})
+}
