@@ -39,6 +39,7 @@ func watchForm(r *http.Request) *form {
 		return nil
 	}
 	f := &form{Closer: body, methods: methods, ready: make(chan struct{}), rest: body}
+	f.named = methods.ReadFields(r.PostForm) // which a handler further out may have taken from the body, multipart or not
 	r.Body = f
 	if r.ContentLength < 0 || r.ContentLength > shortForm || r.Header.Get("Expect") != "" {
 		close(f.ready)
@@ -55,7 +56,7 @@ func watchForm(r *http.Request) *form {
 	}()
 	select {
 	case <-f.ready:
-		f.isRead, f.named = true, methods.Read(start, true)
+		f.isRead, f.named = true, methods.Read(start, true) || f.named
 	case <-time.After(formWithin):
 	}
 	return f

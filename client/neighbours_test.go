@@ -2,10 +2,13 @@ package client
 
 import (
 	"bufio"
+	"bytes"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -84,4 +87,30 @@ func TestAStreamThatOnlyFlushedIsCutBehindALogger(t *testing.T) {
 			io.WriteString(w, "event")
 		}), nil).ServeHTTP(loggersWriter{recorder}, keyed("GET", nil))
 	})
+}
+
+func TestAMethodInAFormThatWasReadFurtherOutIsDecided(t *testing.T) {
+	const parts = "--b\r\nContent-Disposition: form-data; name=_method\r\n\r\n%s\r\n--b--\r\n"
+	for _, c := range []struct{ contentType, body string }{
+		{"application/x-www-form-urlencoded", "_method=%s"},
+		{"application/x-www-form-urlencoded", strings.Repeat("a", shortForm) + "=1&_method=%s"},
+		{"multipart/form-data; boundary=b", parts},
+	} {
+		for method, want := range map[string]int{"delete": 403, "PUT": 404} {
+			synctest.Test(t, func(t *testing.T) {
+				client := &Client{gates: []*gate{scripted(t, func(call *batch.Call) batch.Answer {
+					if bytes.Contains(call.URI, []byte("_method=DELETE")) {
+						return batch.Answer{Reason: batch.Rule}
+					}
+					return batch.Answer{Reason: batch.Allowed, Tenant: []byte("acme")}
+				})}}
+				r, w := keyed("POST", strings.NewReader(fmt.Sprintf(c.body, method))), httptest.NewRecorder()
+				r.Header.Set("Content-Type", c.contentType)
+				r.PostFormValue("csrf_token")
+				if client.Middleware(http.NotFoundHandler(), nil).ServeHTTP(w, r); w.Code != want {
+					t.Errorf("%s in %d bytes of %s got %d, want %d", method, r.ContentLength, c.contentType, w.Code, want)
+				}
+			})
+		}
+	}
 }
