@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"net/netip"
@@ -101,6 +102,7 @@ func (c *Client) decide(r *http.Request, describe func(*http.Request, *Call), fo
 	if hasCredential := call.Key != "" || call.BadCredential; c.cfg.AllowPreflights && !hasCredential && isPreflight(r) {
 		return Answer{Reason: batch.Allowed}, "", false
 	}
+	carrySession(r, call)
 	peer := call.IP
 	if describe != nil {
 		describe(r, call)
@@ -110,6 +112,25 @@ func (c *Client) decide(r *http.Request, describe func(*http.Request, *Call), fo
 		return Answer{Reason: batch.Stale, RetryAfter: time.Second}, "No gate answered.", false
 	}
 	return a, a.Detail, call.IP != peer
+}
+
+// sent is what a call's headers said before a middleware removed ours.
+type sent struct {
+	key, session string
+	minVersion   uint64
+}
+
+type sentKey struct{}
+
+// carrySession gives a call the session and the version token that a middleware further out took from the headers,
+// and changes r in place to keep them for the next. A call with another key is another call, and gets neither.
+func carrySession(r *http.Request, call *Call) {
+	if outer, ok := r.Context().Value(sentKey{}).(sent); ok && outer.key == call.Key {
+		call.Session, call.MinVersion = cmp.Or(call.Session, outer.session), max(call.MinVersion, outer.minVersion)
+	}
+	if call.Session != "" || call.MinVersion != 0 {
+		*r = *r.WithContext(context.WithValue(r.Context(), sentKey{}, sent{call.Key, call.Session, call.MinVersion}))
+	}
 }
 
 func isPreflight(r *http.Request) bool {

@@ -114,3 +114,34 @@ func TestAMethodInAFormThatWasReadFurtherOutIsDecided(t *testing.T) {
 		}
 	}
 }
+
+func TestASecondMiddlewareSeesTheSessionAndTheToken(t *testing.T) {
+	for name, c := range map[string]struct {
+		between http.Header
+		session string
+		version uint64
+	}{
+		"the same call":   {nil, "live", 7},
+		"another session": {http.Header{"Tollgate-Session": {"other"}}, "other", 7},
+		"another key":     {http.Header{"Authorization": {"Bearer other"}}, "", 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			client, _ := revocable(t)
+			var got Call
+			third := client.Middleware(http.NotFoundHandler(), func(_ *http.Request, call *Call) { got = *call })
+			second := client.Middleware(third, nil)
+			r := keyed("GET", nil)
+			r.Header.Set("Tollgate-Session", "live")
+			r.Header.Set("Tollgate-Min-Version", "7")
+			client.Middleware(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				for name, values := range c.between {
+					r.Header[name] = values
+				}
+				second.ServeHTTP(w, r)
+			}), nil).ServeHTTP(httptest.NewRecorder(), r)
+			if got.Key == "" || got.Session != c.session || got.MinVersion != c.version {
+				t.Errorf("%s: the last middleware read %+v", name, got)
+			}
+		})
+	}
+}
