@@ -3,6 +3,8 @@ package client
 import (
 	"bufio"
 	"bytes"
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -10,11 +12,15 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/net/netutil"
+
 	"github.com/tollgate/tollgate/api/batch"
+	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // These tests are of the middleware among other handlers and proxies.
@@ -144,4 +150,69 @@ func TestASecondMiddlewareSeesTheSessionAndTheToken(t *testing.T) {
 			}
 		})
 	}
+}
+
+// In HTTP/1.0, which nginx speaks by default, an answer with no length ends with its connection.
+func TestACutAnswerDoesNotLookWholeInHTTP10(t *testing.T) {
+	for name, goOn := range map[string]func(http.ResponseWriter, context.Context){
+		"returns": func(_ http.ResponseWriter, ctx context.Context) { <-ctx.Done() },
+		"aborts":  func(_ http.ResponseWriter, ctx context.Context) { <-ctx.Done(); panic(http.ErrAbortHandler) },
+		"is in a long write": func(w http.ResponseWriter, _ context.Context) {
+			for long, err := make([]byte, 32<<20), error(nil); err == nil; {
+				_, err = w.Write(long)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			client, revoked := revocable(t)
+			revoked.Store(true)
+			served := make(chan context.Context, 1)
+			server := httptest.NewServer(client.Middleware(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				served <- r.Context()
+				io.WriteString(w, "row")
+				http.NewResponseController(w).Flush()
+				goOn(w, r.Context())
+			}), nil))
+			defer server.Close()
+			conn := dialled(t, server)
+			defer conn.Close()
+			io.WriteString(conn, "GET / HTTP/1.0\r\nAuthorization: Bearer key\r\n\r\n")
+			<-(<-served).Done()
+			if n, err := io.Copy(io.Discard, conn); !errors.Is(err, syscall.ECONNRESET) || n > 24<<20 {
+				t.Errorf("the answer ended after %d bytes with %v, and not with a reset", n, err)
+			}
+		})
+	}
+}
+
+func TestACutAnswerDoesNotLookWholeOnAHiddenSocket(t *testing.T) {
+	if knownbug.Shows(t, "UE3b", "the answer looks whole") {
+		return
+	}
+	client, revoked := revocable(t)
+	revoked.Store(true)
+	server := httptest.NewUnstartedServer(client.Middleware(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		io.WriteString(w, "row")
+		http.NewResponseController(w).Flush()
+		<-r.Context().Done()
+	}), nil))
+	server.Listener = netutil.LimitListener(server.Listener, 1)
+	server.Start()
+	defer server.Close()
+	conn := dialled(t, server)
+	defer conn.Close()
+	io.WriteString(conn, "GET / HTTP/1.0\r\nAuthorization: Bearer key\r\n\r\n")
+	if _, err := io.Copy(io.Discard, conn); err == nil {
+		t.Error("the answer looks whole")
+	}
+}
+
+func dialled(t *testing.T, server *httptest.Server) net.Conn {
+	conn, err := net.Dial("tcp", server.Listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	conn.SetDeadline(time.Now().Add(2 * time.Minute))
+	return conn
 }

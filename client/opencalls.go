@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,6 +23,8 @@ const (
 	askNextAfter = 100 * time.Millisecond
 	// longestDoubt is how long a call's bytes are held back while no gate vouches for it, so that a gate's restart ends no stream.
 	longestDoubt = 5 * time.Second
+	// pieceBytes is how much of a write may still go out after a cut, where no deadline can end it.
+	pieceBytes = 32 << 10
 )
 
 var errWithdrawn = errors.New("tollgate: the call's key or session no longer works, or no gate can say that it does")
@@ -56,6 +59,7 @@ type openCall struct {
 	version      uint64    // that allowed the call
 	vouched      time.Time // when a gate last said that the credential works
 	answer       atomic.Int32
+	isHTTP10     bool
 	hasLength    bool         // set before the answer is begun
 	body         *watchedBody // nil if there is none
 	bodyIsCut    atomic.Bool
@@ -70,14 +74,32 @@ type openCall struct {
 
 // serveWatched serves a call that was allowed at a version.
 func (c *Client) serveWatched(next http.Handler, w http.ResponseWriter, r *http.Request, call *Call, version uint64) {
-	o := &openCall{client: c, key: call.Key, session: call.Session, version: version, vouched: time.Now()}
-	w = o.wrap(w, r)
+	o := &openCall{client: c, key: call.Key, session: call.Session, version: version, vouched: time.Now(), isHTTP10: !r.ProtoAtLeast(1, 1)}
+	defer func() { // also if the handler aborts
+		if answerState(o.answer.Load()) == cutOff && o.endsWithConn() {
+			reset(w)
+		}
+	}()
+	watched := o.wrap(w, r)
 	defer o.release()
-	next.ServeHTTP(w, r)
-	if answerState(o.answer.Swap(int32(whole))) == cutOff {
+	next.ServeHTTP(watched, r)
+	if o.finish() == cutOff {
 		panic(http.ErrAbortHandler) // so that it does not look whole
 	}
 }
+
+// finish returns the last state of the answer.
+func (o *openCall) finish() answerState {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if answerState(o.answer.Load()) != cutOff {
+		o.answer.Store(int32(whole))
+	}
+	return answerState(o.answer.Load())
+}
+
+// endsWithConn reports whether the answer, which has begun, would look whole after a plain close.
+func (o *openCall) endsWithConn() bool { return o.isHTTP10 && !o.hasLength }
 
 // wrap changes r in place, and returns the writer to give the handler, which has just the methods that w has.
 func (o *openCall) wrap(w http.ResponseWriter, r *http.Request) http.ResponseWriter {
@@ -94,6 +116,9 @@ func (o *openCall) wrap(w http.ResponseWriter, r *http.Request) http.ResponseWri
 			return func(b []byte) (int, error) {
 				if !o.mayWrite(w) {
 					return 0, errWithdrawn
+				}
+				if o.endsWithConn() && len(b) > pieceBytes {
+					return o.writeInPieces(next, b)
 				}
 				return next(b)
 			}
@@ -137,6 +162,19 @@ func (o *openCall) mayWrite(w http.ResponseWriter) bool {
 		o.doubt.await()
 	}
 	return answerState(o.answer.Load()) != cutOff
+}
+
+func (o *openCall) writeInPieces(write httpsnoop.WriteFunc, b []byte) (written int, _ error) {
+	for piece := range slices.Chunk(b, pieceBytes) {
+		if !o.mayWrite(nil) { // the answer has begun, so its writer is not needed
+			return written, errWithdrawn
+		}
+		n, err := write(piece)
+		if written += n; err != nil {
+			return written, err
+		}
+	}
+	return written, nil
 }
 
 func (o *openCall) release() {
@@ -222,7 +260,9 @@ func (o *openCall) cut(s standing) {
 	case s == expired && o.hasLength: // or a download that takes longer than a JWT lives could never end
 	default:
 		o.answer.Store(int32(cutOff))
-		http.NewResponseController(o.writer).SetWriteDeadline(time.Now().Add(-time.Second)) // if it can, that ends a write in progress
+		if !o.endsWithConn() { // net/http answers a failed write with a plain close
+			http.NewResponseController(o.writer).SetWriteDeadline(time.Now().Add(-time.Second)) // if it can, that ends a write in progress
+		}
 		o.cancel(errWithdrawn)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"net"
 	"net/http"
+	"time"
 )
 
 // uncover returns a writer that has Flush and Hijack itself if w has them only through Unwrap.
@@ -46,4 +47,27 @@ type hijacker struct{ flusher }
 
 func (w hijacker) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	return http.NewResponseController(w.ResponseWriter).Hijack()
+}
+
+// reset ends the connection of an answer with a TCP reset, if it can reach the socket.
+func reset(w http.ResponseWriter) {
+	answer := http.NewResponseController(w)
+	_ = answer.SetWriteDeadline(time.Now().Add(-time.Second)) // Hijack flushes, and must not wait for the caller
+	conn, _, err := answer.Hijack()
+	if err != nil {
+		return
+	}
+	defer conn.Close()
+	for under := conn; ; {
+		switch c := under.(type) {
+		case interface{ SetLinger(int) error }:
+			_ = c.SetLinger(0) // this fails only if the connection has
+			under.Close()      // before TLS can say that all is well
+			return
+		case interface{ NetConn() net.Conn }:
+			under = c.NetConn()
+		default:
+			return
+		}
+	}
 }
