@@ -216,3 +216,31 @@ func dialled(t *testing.T, server *httptest.Server) net.Conn {
 	conn.SetDeadline(time.Now().Add(2 * time.Minute))
 	return conn
 }
+
+func TestARefusedUploadGetsItsRefusalFromTheMiddleware(t *testing.T) {
+	const size = 16 << 20 // more than the sockets hold
+	server := httptest.NewServer(new(Client).Middleware(http.NotFoundHandler(), nil))
+	defer server.Close()
+	for name, c := range map[string]struct {
+		headers string
+		sends   int
+	}{
+		"sends all first":  {"", size},
+		"reads first":      {"", 0},
+		"waits for a word": {"Expect: 100-continue\r\n", 0},
+	} {
+		conn := dialled(t, server)
+		defer conn.Close()
+		fmt.Fprintf(conn, "PUT / HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n%s\r\n", size, c.headers)
+		if _, err := conn.Write(make([]byte, c.sends)); err != nil {
+			t.Fatalf("a caller that %s: %v", name, err)
+		}
+		answer, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		if err != nil {
+			t.Fatalf("a caller that %s: %v", name, err)
+		}
+		if body, err := io.ReadAll(answer.Body); err != nil || answer.StatusCode != 503 || answer.ContentLength != int64(len(body)) {
+			t.Errorf("a caller that %s got %d, with the length %d and %q (%v)", name, answer.StatusCode, answer.ContentLength, body, err)
+		}
+	}
+}
