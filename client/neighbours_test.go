@@ -244,3 +244,32 @@ func TestARefusedUploadGetsItsRefusalFromTheMiddleware(t *testing.T) {
 		}
 	}
 }
+
+func TestReadingAheadMeetsNoDeadlineOfTheHandler(t *testing.T) {
+	if knownbug.Shows(t, "UE9", "the second piece was lost") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		client, _ := revocable(t)
+		caller, served := net.Pipe()
+		defer caller.Close()
+		go func() {
+			io.WriteString(caller, "1")
+			time.Sleep(time.Second)
+			io.WriteString(caller, "2")
+		}()
+		r := keyed("PUT", served)
+		r.ContentLength = 2
+		client.Middleware(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			for range 2 {
+				http.NewResponseController(w).SetReadDeadline(time.Now().Add(300 * time.Millisecond))
+				if _, err := r.Body.Read(make([]byte, 1)); err != nil {
+					t.Errorf("the second piece was lost: %v", err)
+				}
+				time.Sleep(1500 * time.Millisecond)
+			}
+		}), nil).ServeHTTP(pipedWriter{httptest.NewRecorder(), served}, r)
+	})
+}
+
+func (w pipedWriter) SetReadDeadline(at time.Time) error { return w.conn.SetReadDeadline(at) }
