@@ -27,7 +27,13 @@ func (c *Client) refuse(w http.ResponseWriter, r *http.Request, a *batch.Answer,
 		w.Header().Set("Content-Length", strconv.Itoa(len(refusal.Problem(a, detail)))) // so that it is whole before we return
 	}
 	refusal.Refuse(w, a, time.Now().Unix(), detail)
-	if drops && answer.Flush() == nil && answer.SetReadDeadline(time.Now().Add(patienceFor(r))) == nil {
+	if !drops {
+		return
+	}
+	if flusher, ok := w.(http.Flusher); ok { // to go past a writer that holds the refusal back would send a 200
+		flusher.Flush()
+	}
+	if answer.SetReadDeadline(time.Now().Add(patienceFor(r))) == nil {
 		_, _ = io.Copy(io.Discard, r.Body) // however it ends, the connection is closed
 	}
 }

@@ -12,4 +12,4 @@
 
 **Tests.** `TestASocketIsCutBehindALogger` and `TestAStreamThatOnlyFlushedIsCutBehindALogger` failed before.
 
-**Cost.** Behind such a writer, the handler is not offered its `ReadFrom`, `Push` or `CloseNotify`. A failed `Flush` shows only at the next write, as it does without the logger.
+**Cost.** Behind such a writer, the handler is now offered `Flush`, and not the writer's `ReadFrom`, `Push` or `CloseNotify`. A failed `Flush` shows only at the next write, as it does without the logger.

@@ -13,3 +13,4 @@
 **Test.** `TestARefusedUploadGetsItsRefusalFromTheMiddleware` failed before.
 
 **Cost.** A refused caller can hold a connection and send for that long. A refused chunked call is the last on its connection.
+Behind a writer with no `Flush` of its own, the refusal is sent only after the body or that time, since a flush through `Unwrap` could pass a writer that holds the status back.
