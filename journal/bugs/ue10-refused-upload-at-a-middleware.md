@@ -1,6 +1,6 @@
 # UE10: behind the middlewares, a refused upload gets a reset
 
-**Fixed in Go.**
+**Fixed.** This page is about Go. Express has its own, UE10b.
 
 **Found by** an outside test of the middlewares, on real processes.
 
