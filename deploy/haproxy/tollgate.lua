@@ -255,38 +255,44 @@ local GRPC_SECONDS = 600
 local SOCKET_SECONDS = 600
 local PASSES_SLOW_BODIES = os.getenv("TOLLGATE_SLOW_BODIES") == "passed"
 
-function Trailers:begin_stretch(at)
-  self.deadline, self.bytes = (at or core.now().sec) + (self.is_grpc and GRPC_SECONDS or STRETCH_SECONDS), 0
+-- HAProxy's own clock leaves out its stalls, and the date can be set back. So time is up once either says so.
+function Trailers:give_time(txn, seconds) self.last_second, self.last_date = core.now().sec + seconds, txn.f:date() + seconds end
+function Trailers:is_late(txn) return core.now().sec > self.last_second or txn.f:date() > self.last_date end
+
+function Trailers:begin_stretch(txn, seconds_gone)
+  self:give_time(txn, (self.is_grpc and GRPC_SECONDS or STRETCH_SECONDS) - seconds_gone)
+  self.bytes = 0
 end
 
 function Trailers:http_headers(txn, message)
   if message:is_resp() then
     self.is_socket = txn.f:status() == 101
-    if self.is_socket then self.deadline = core.now().sec + SOCKET_SECONDS end
+    if self.is_socket then self:give_time(txn, SOCKET_SECONDS) end
     if self.is_socket or self.is_grpc then filter.register_data_filter(self, message.channel) end
     return
   end
   self.is_grpc = txn.sf:be_name() == "api_grpc"
-  self:begin_stretch(txn:get_var("txn.tollgate_allowed_at"))
+  local allowed_at = txn:get_var("txn.tollgate_allowed_at")
+  self:begin_stretch(txn, allowed_at and math.max(0, txn.f:date() - allowed_at) or 0)
   filter.register_data_filter(self, message.channel)
 end
 
 -- HAProxy calls this one for the bytes of a WebSocket.
-function Trailers:tcp_payload()
-  if self.is_socket and core.now().sec > self.deadline then error("ended a WebSocket that was open for too long") end
+function Trailers:tcp_payload(txn)
+  if self.is_socket and self:is_late(txn) then error("ended a WebSocket that was open for too long") end
 end
 
 function Trailers:http_payload(txn, message)
   if message:is_resp() then
-    if core.now().sec > self.deadline then error("ended a gRPC stream that was open for too long") end
+    if self:is_late(txn) then error("ended a gRPC stream that was open for too long") end
     return
   end
   -- The input counts trailers, and one byte for their end. The body counts neither. Only an error makes HAProxy answer 400 from here.
   local arrived = #(message:body() or "")
   if message:input() > arrived + 1 then error("refused a call that has trailers") end
-  if not PASSES_SLOW_BODIES and core.now().sec > self.deadline then error("refused a call whose body came too slowly") end
+  if not PASSES_SLOW_BODIES and self:is_late(txn) then error("refused a call whose body came too slowly") end
   self.bytes = self.bytes + arrived
-  if self.bytes >= STRETCH_BYTES and not self.is_grpc then self:begin_stretch() end
+  if self.bytes >= STRETCH_BYTES and not self.is_grpc then self:begin_stretch(txn, 0) end
 end
 
 core.register_filter("tollgate_trailers", Trailers, function(class) return class end)

@@ -1,0 +1,78 @@
+package e2e
+
+import (
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// stalling starts HAProxy with briefBounds before an API, and returns a function that stops it for longer than those.
+// HAProxy leaves out of its own clock whatever makes it late for a timer, so it gets a health check, as it has when shipped.
+func (s shipped) stalling(w world, api http.HandlerFunc) (p proxy, stall func()) {
+	var cmd *exec.Cmd
+	usual := s.briefly().program
+	s.program = func(w world, dir, config string) *exec.Cmd {
+		cmd = usual(w, dir, config)
+		text, err := os.ReadFile(config)
+		w.must(err)
+		ticking := "backend ticking\n    server any " + w.unusedAddress() + " check inter 100ms\n"
+		w.must(os.WriteFile(config, []byte(strings.Replace(string(text), "nbthread 2", "nbthread 1", 1)+ticking), 0o644))
+		return cmd
+	}
+	p = s.before(w, api)
+	return p, func() {
+		w.must(cmd.Process.Signal(syscall.SIGSTOP))
+		time.Sleep(pastTheBound + time.Second)
+		w.must(cmd.Process.Signal(syscall.SIGCONT))
+		p.raw("GET", "/", call{}, "") // after which its only thread has read the date anew
+	}
+}
+
+func TestAStallOfHAProxyGivesNoBodyMoreTime(t *testing.T) {
+	eachOf(t, "haproxy", func(w world, s shipped) {
+		begun := make(chan bool, 2)
+		p, stall := s.stalling(w, func(_ http.ResponseWriter, r *http.Request) {
+			if r.Method != http.MethodPost {
+				return
+			}
+			begun <- true
+			if _, err := io.ReadAll(r.Body); err == nil {
+				w.Errorf("a body that was held back %s looked whole to the API", r.URL.RawQuery)
+			}
+		})
+		for _, c := range []struct {
+			when string
+			wait func()
+		}{{"during-a-stall", stall}, {"after-a-stall", func() { time.Sleep(pastTheBound + time.Second) }}} {
+			l := p.open().say("POST /?"+c.when, "Content-Length: 3\r\n\r\np")
+			select {
+			case <-begun:
+			case <-time.After(patience):
+				w.Fatal("the API did not get the call")
+			}
+			c.wait()
+			io.WriteString(l, "ay")
+			l.hear()
+		}
+	})
+}
+
+func TestAStallOfHAProxyGivesNoWebSocketMoreTime(t *testing.T) {
+	eachOf(t, "haproxy", func(w world, s shipped) {
+		p, stall := s.stalling(w, new(oddAPI).ServeHTTP)
+		l := p.open().say("GET /socket", socketHandshake)
+		if response, err := http.ReadResponse(l.answers, nil); err != nil || response.StatusCode != http.StatusSwitchingProtocols {
+			w.Fatalf("control: got %v, %v", response, err)
+		}
+		stall()
+		io.WriteString(l, "pay\n")
+		if got, _ := l.answers.ReadString('\n'); got != "" {
+			w.Errorf("%q reached the API past the bound", got)
+		}
+	})
+}
