@@ -19,13 +19,13 @@ import (
 )
 
 // grpcAPI starts a gRPC API behind the proxy, and returns a client of each.
-func (s shipped) grpcAPI(w world, handler grpc.StreamHandler) (direct, proxied *grpc.ClientConn) {
+func (s shipped) grpcAPI(w world, handler grpc.StreamHandler, edits ...func(string) string) (direct, proxied *grpc.ClientConn) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	w.must(err)
 	api := grpc.NewServer(grpc.UnknownServiceHandler(handler))
 	go api.Serve(listener)
 	w.Cleanup(api.Stop)
-	p := s.start(w, []string{w.standIn(allowAll)}, withoutFailover, strings.NewReplacer("127.0.0.1:9000", listener.Addr().String()).Replace)
+	p := s.start(w, []string{w.standIn(allowAll)}, append(edits, withoutFailover, strings.NewReplacer("127.0.0.1:9000", listener.Addr().String()).Replace)...)
 	dial := func(address string) *grpc.ClientConn {
 		conn, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy())
 		w.must(err)

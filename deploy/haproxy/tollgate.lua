@@ -230,6 +230,13 @@ core.register_action("tollgate_sessions", { "http-req" }, function(txn)
   pass_on(txn, ask_at_highest(txn, txn.sf:method() .. " /v1/sessions", { "x-forwarded-for: " .. txn.sf:src() }, txn.sf:req_body()) or NO_ANSWER)
 end)
 
+-- Gives a body a moment to begin. "wait-for-body" would refuse one that did not.
+local BODY_BEGINS_MS = 250
+core.register_action("tollgate_await_body", { "http-req" }, function(txn)
+  local began = now_ms()
+  while txn.f:req_body_len() == 0 and now_ms() - began < BODY_BEGINS_MS do core.msleep(1) end
+end)
+
 -- A call takes a second connection, and for a moment a third, while the one that it had before is closing.
 core.register_fetches("tollgate_most_clients", function() return core.get_info().Maxconn * 2 // 5 end)
 
