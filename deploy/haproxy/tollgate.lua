@@ -51,17 +51,15 @@ local function gates_for(txn)
   return gates
 end
 
-local function now_ms()
-  local now = core.now()
-  return now.sec * 1000 + now.usec // 1000
-end
+-- This is the clock that haproxy.cfg reads. core.now() falls behind it at each stall.
+local function now_ms(txn) return txn.f:date(0, "ms") end
 
 -- Notes the time that a gate took to say 503. That of a gate that gave no answer does not count, since the next may need it.
--- One that lacks the version or the session has had all that was left, whatever HAProxy's clock says, since that loses time when it is starved.
+-- One that lacks the version or the session has had all that was left, whatever the clock says.
 local function note_wait(txn, began, headers)
   local reason = headers["tollgate-reason"]
   local waited_in_vain = reason == "version_ahead" or reason == "session_ahead"
-  local took = waited_in_vain and LONGEST_WAIT_MS or math.max(0, now_ms() - began)
+  local took = waited_in_vain and LONGEST_WAIT_MS or math.max(0, now_ms(txn) - began)
   txn:set_var("txn.tollgate_waited", (txn:get_var("txn.tollgate_waited") or 0) + took)
 end
 
@@ -129,7 +127,7 @@ local function ask(txn, start_line, lines, body)
   lines[#lines + 1] = "content-length: " .. #body
   local rest, last, some_gate_lags = table.concat(lines, "\r\n") .. "\r\n\r\n" .. body, nil, false
   for _, gate in ipairs(gates_for(txn)) do
-    local waits, began = from_client["tollgate-max-wait"], now_ms()
+    local waits, began = from_client["tollgate-max-wait"], now_ms(txn)
     local answer = ask_gate(gate.name, start_line, (waits and wait_line(txn, waits) or "") .. rest)
     if answer and answer.status == 503 then note_wait(txn, began, answer.headers) end
     last = answer or last
@@ -233,8 +231,8 @@ end)
 -- Gives a body a moment to begin. "wait-for-body" would refuse one that did not.
 local BODY_BEGINS_MS = 250
 core.register_action("tollgate_await_body", { "http-req" }, function(txn)
-  local began = now_ms()
-  while txn.f:req_body_len() == 0 and now_ms() - began < BODY_BEGINS_MS do core.msleep(1) end
+  local began = now_ms(txn)
+  while txn.f:req_body_len() == 0 and now_ms(txn) - began < BODY_BEGINS_MS do core.msleep(1) end
 end)
 
 -- A call takes a second connection, and for a moment a third, while the one that it had before is closing.

@@ -10,9 +10,10 @@
 
 **Fix.** A gate that says `version_ahead` or `session_ahead` counts as having used all of the wait, through SPOE as over HTTP. The same runs then passed 60 times of 60.
 Caddy went by the reason already, but knew only `version_ahead`, so it gave each gate the whole wait for a session. It now knows both.
+Other 503s are now timed by the system's clock alone. One through SPOE had begun on that clock and ended on HAProxy's, so after a stall it counted for nothing.
 
 **What failed.** The first fix, in 9f5017e8, mended only the script's own requests, and was made by reading. The first try goes through SPOE, so the test failed again in the same way. Stalling HAProxy on purpose would have shown that in a minute.
 
-**Test.** `TestProxiesTellASpentWaitByItsReason` has gates answer at once, so it fails without the fix on any machine.
+**Test.** `TestProxiesTellASpentWaitByItsReason` has gates answer at once, so it fails without the fix on any machine. `TestAStallOfHAProxyGivesNoLaterCallMoreWait` failed before too.
 
 **Cost.** A gate with no place left for a waiting call gives those reasons at once. The next gate then waits only its usual 5 ms, and the caller may have to retry.
