@@ -154,6 +154,9 @@ func (a *Archive) Finish(ctx context.Context) {
 	await(ctx, exchangeLinger, func() bool { return a.inbox.isEmpty() || !a.entersParts() })
 	a.warn(a.inbox.save())
 	a.view(a.promoteNamed)
+	if a.entersParts() { // or a restore would take the gates that have stopped since the last turn for crashed
+		a.warn(a.writer.saveRoster())
+	}
 	handing.Wait()
 }
 

@@ -13,10 +13,12 @@ import (
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/sys/atomicfile"
 	"github.com/tollgate/tollgate/internal/sys/clock"
+	"github.com/tollgate/tollgate/internal/usage"
 )
 
 // A restore or a rollback makes the store forget the gates that began in the past which it loses, though they may still hold counts.
 // So each keeper lists in its folder the gates that bills wait for. If it finds a list from a lost past, it gives those gates rows again.
+// The list also has the hours in which gates crashed, since the folder has the counts that those left short.
 
 // rosterPrefix is followed by the history, so a restored keeper's list does not replace one that is put back.
 const rosterPrefix = "gates."
@@ -25,9 +27,10 @@ const rosterPrefix = "gates."
 const rosterGrain = time.Hour
 
 type rosters struct {
-	left leftover
+	left   leftover
+	saving sync.Mutex // held from making a list until it is written
 
-	mu    sync.Mutex                // guards files, which only the writer changes once they are read
+	mu    sync.Mutex                // guards files
 	files map[string]*nodev1.Roster // by path
 }
 
@@ -78,23 +81,28 @@ func (a *Archive) lostRosters(v *store.View) map[string]*nodev1.Roster {
 	return lost
 }
 
-// recallGates gives rows to the gates of lost pasts, and reports whether none is left.
+// recallGates gives rows to the gates and the crashes of lost pasts, and reports whether none is left.
 func (w *writer) recallGates(ctx context.Context) bool {
 	var lost map[string]*nodev1.Roster
-	var gates []*nodev1.UsageReporter
+	c := new(nodev1.UsageCommand)
 	if !w.view(func(v *store.View) {
 		lost = w.lostRosters(v)
+		var crashes []usage.Hour
 		for _, r := range lost {
+			for _, h := range r.CrashHours {
+				crashes = append(crashes, usage.Hour(h))
+			}
 			for _, g := range r.Gates {
 				if !v.UsageGate(g.Name, g.Start).GetDone() && !v.HasLetGoSince(g) { // with no history, its row holds up every later period, as a backup's does
-					gates = append(gates, &nodev1.UsageReporter{Name: g.Name, Start: g.Start, Began: g.Through, Leased: max(g.Through, g.Leased), Shared: g.Shared, Owed: g.Owed, Sample: undated(g.Sample)})
+					c.Reporters = append(c.Reporters, &nodev1.UsageReporter{Name: g.Name, Start: g.Start, Began: g.Through, Leased: max(g.Through, g.Leased), Shared: g.Shared, Owed: g.Owed, Sample: undated(g.Sample)})
 				}
 			}
 		}
+		addCrashHours(c, v, crashes)
 	}) {
 		return false
 	}
-	for some := range slices.Chunk(gates, maxRows) {
+	for some := range slices.Chunk(c.Reporters, maxRows) {
 		if w.propose(ctx, &nodev1.UsageCommand{Reporters: some}) != nil {
 			return false
 		}
@@ -113,18 +121,26 @@ func (w *writer) saveRoster() error {
 	if err := w.rosters.left.take(); err != nil {
 		return err
 	}
+	w.rosters.saving.Lock()
+	defer w.rosters.saving.Unlock()
 	r, isLost := new(nodev1.Roster), true
 	w.view(func(v *store.View) {
 		past, index := w.Store.Tail().Past()
 		r.History, r.Chapter, r.Index, isLost = v.Head.Position.History, past.Chapter(), index, len(w.lostRosters(v)) > 0
 		r.Gates = slices.DeleteFunc(v.UsageGates(), func(g *nodev1.UsageReporter) bool { return v.IsOver(g, v.Head.Position.Time) })
+		for _, h := range allCrashHours(v) {
+			r.CrashHours = append(r.CrashHours, int64(h))
+		}
 	})
 	path := w.rosterPath(r.History)
+	w.rosters.mu.Lock()
+	last := w.rosters.files[path]
+	w.rosters.mu.Unlock()
 	isSame := func(a, b *nodev1.UsageReporter) bool {
 		return a.Name == b.Name && a.Start == b.Start && a.Shared == b.Shared && a.Through/rosterGrain.Milliseconds() == b.Through/rosterGrain.Milliseconds() &&
 			!slices.ContainsFunc(a.Owed, func(p *nodev1.OwedPart) bool { return !store.Owes(b, p) })
 	}
-	if isLost || slices.EqualFunc(r.Gates, w.rosters.files[path].GetGates(), isSame) {
+	if isLost || slices.EqualFunc(r.Gates, last.GetGates(), isSame) && slices.Equal(r.CrashHours, last.GetCrashHours()) {
 		return nil
 	}
 	err := atomicfile.XXHash.Write(path, r)

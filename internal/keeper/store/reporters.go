@@ -27,6 +27,11 @@ func (r *reader) UsageKeeper(name string) *nodev1.UsageReporter {
 	return r.usageReporter(&nodev1.UsageReporter{Name: name, Keeper: true})
 }
 
+// UsageKeepers returns the rows among the keepers' whose names begin with a prefix.
+func (v *View) UsageKeepers(prefix string) []*nodev1.UsageReporter {
+	return v.reporters(reporterRow(&nodev1.UsageReporter{Name: prefix, Keeper: true}))
+}
+
 // UsageGate returns the row of one start of a gate, or nil.
 func (r *reader) UsageGate(name string, start uint64) *nodev1.UsageReporter {
 	return r.usageReporter(&nodev1.UsageReporter{Name: name, Start: start})

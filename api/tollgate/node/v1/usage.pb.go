@@ -1791,11 +1791,13 @@ func (x *HeldUsage) GetStopped() []*LastClaim {
 
 // A Roster is a keeper's copy, in its folder, of the rows of the gates that bills were waiting for at one place in the log.
 type Roster struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	History       uint64                 `protobuf:"fixed64,1,opt,name=history,proto3" json:"history,omitempty"`
-	Chapter       uint64                 `protobuf:"fixed64,2,opt,name=chapter,proto3" json:"chapter,omitempty"`
-	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
-	Gates         []*UsageReporter       `protobuf:"bytes,4,rep,name=gates,proto3" json:"gates,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	History uint64                 `protobuf:"fixed64,1,opt,name=history,proto3" json:"history,omitempty"`
+	Chapter uint64                 `protobuf:"fixed64,2,opt,name=chapter,proto3" json:"chapter,omitempty"`
+	Index   uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	Gates   []*UsageReporter       `protobuf:"bytes,4,rep,name=gates,proto3" json:"gates,omitempty"`
+	// The hours in which bills then said that a gate had crashed, in order.
+	CrashHours    []int64 `protobuf:"varint,5,rep,packed,name=crash_hours,json=crashHours,proto3" json:"crash_hours,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1854,6 +1856,13 @@ func (x *Roster) GetIndex() uint64 {
 func (x *Roster) GetGates() []*UsageReporter {
 	if x != nil {
 		return x.Gates
+	}
+	return nil
+}
+
+func (x *Roster) GetCrashHours() []int64 {
+	if x != nil {
+		return x.CrashHours
 	}
 	return nil
 }
@@ -2103,12 +2112,14 @@ const file_tollgate_node_v1_usage_proto_rawDesc = "" +
 	"\x02at\x18\x03 \x01(\x03R\x02at\"u\n" +
 	"\tHeldUsage\x121\n" +
 	"\x05parts\x18\x01 \x03(\v2\x1b.tollgate.node.v1.UsagePartR\x05parts\x125\n" +
-	"\astopped\x18\x02 \x03(\v2\x1b.tollgate.node.v1.LastClaimR\astopped\"\x89\x01\n" +
+	"\astopped\x18\x02 \x03(\v2\x1b.tollgate.node.v1.LastClaimR\astopped\"\xaa\x01\n" +
 	"\x06Roster\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12\x18\n" +
 	"\achapter\x18\x02 \x01(\x06R\achapter\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x125\n" +
-	"\x05gates\x18\x04 \x03(\v2\x1f.tollgate.node.v1.UsageReporterR\x05gates\"\xcc\x01\n" +
+	"\x05gates\x18\x04 \x03(\v2\x1f.tollgate.node.v1.UsageReporterR\x05gates\x12\x1f\n" +
+	"\vcrash_hours\x18\x05 \x03(\x03R\n" +
+	"crashHours\"\xcc\x01\n" +
 	"\tLastClaim\x12\x12\n" +
 	"\x04gate\x18\x01 \x01(\tR\x04gate\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x03R\athrough\x125\n" +
