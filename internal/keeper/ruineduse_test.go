@@ -27,7 +27,7 @@ func TestAUseThatIsLostEverywhereAtOnceIsNotShownAsNotSeen(t *testing.T) {
 				n.stop()
 			}
 			for _, n := range nodes {
-				for _, path := range n.usageFiles("*key*") {
+				for _, path := range append(n.usageFiles("*key*"), n.usageFiles("uses-taken.*")...) {
 					if everywhere || n != nodes[2] {
 						must(t, os.Remove(path))
 					}

@@ -1,6 +1,6 @@
 # TM6: a used key is not seen if a keeper dies just as its gate stops
 
-**Fixed,** unless the keeper has over a million uses waiting, or reaches no other and cannot write to its disk.
+**Fixed,** unless the keeper cannot write to its disk, and reaches no other or has over a million uses waiting. Since [UF1](uf1-uses-lost-with-every-keeper.md) it writes the file in every case.
 
 **Found by** an outside test of the fixes to keys and restores.
 
@@ -15,4 +15,4 @@ The last round also offered its uses to only one keeper, though its claim went t
 **Cost.** A report of uses takes up to a quarter of a second and a visit to another keeper longer, and that round's counts wait behind it. A keeper that is alone syncs a file for each report of uses.
 
 **Test.** `TestALastRoundRepeatsTheUsesThatAKeeperMayHaveLost` and `TestAUseShowsAtEveryKeeperBeforeItsBucketIsSaved`. `TestAUseOutlastsACrashJustAfterItsReceipt` has a lone keeper, and failed before the file.
-`TestAUseOutlastsACrashThoughAMillionWait` is expected to fail.
+`TestAUseOutlastsACrashThoughAMillionWait` failed until UF1 was fixed.

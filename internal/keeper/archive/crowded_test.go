@@ -2,6 +2,7 @@ package archive
 
 import (
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -15,9 +16,6 @@ import (
 // No other keeper takes the use, so only this one's disk can keep it.
 func TestAUseOutlastsACrashThoughAMillionWait(t *testing.T) {
 	knownbug.WithControl(t, func(t *testing.T, crowded bool) {
-		if crowded && knownbug.Shows(t, "TM6", "the use had its receipt, and is lost") {
-			return
-		}
 		dir, use := t.TempDir(), usage.NewKeyUse(policy.KeyID{1}, 100)
 		a := openAt(t, dir, time.Now())
 		ca, err := pki.NewAuthority()
@@ -32,7 +30,9 @@ func TestAUseOutlastsACrashThoughAMillionWait(t *testing.T) {
 		if !a.takeUses(use[:]) {
 			t.Fatal("the use was refused")
 		}
-		a.secureUses(use[:])
+		var saving sync.WaitGroup
+		a.secureUses(use[:], &saving)
+		saving.Wait() // a disk that is slow for a second does not hold up the receipt
 		if !slices.Contains(waiting(openAt(t, dir, time.Now())), use) {
 			t.Error("the use had its receipt, and is lost")
 		}

@@ -10,8 +10,8 @@ import (
 	"github.com/tollgate/tollgate/internal/sys/atomicfile"
 )
 
-// A gate that has a receipt for some uses may stop, and never report them again. So those that no other keeper
-// has taken are written to a file before the receipt, which stays until their buckets have had their turns.
+// A gate that has a receipt for some uses may stop, and never report them again. Other keepers have them only in memory.
+// So they are written to a file before the receipt, which is their only copy on a disk until their buckets have had their turns.
 
 // onlyCopyPrefix and then the sum of its uses is the name of such a file.
 const onlyCopyPrefix = "uses-taken."

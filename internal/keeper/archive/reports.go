@@ -64,6 +64,8 @@ func newIntake(isTenant func([]byte) bool) *intake {
 // serveGate takes one gate's reports.
 func (a *Archive) serveGate(ctx context.Context, conn *link.Conn) {
 	conn.LimitMessages(maxReportBytes)
+	var saving sync.WaitGroup
+	defer saving.Wait()
 	name := conn.Peer().Name
 	gate := a.intake.enter(name, conn.Certificate().Name)
 	defer func() { a.intake.leave(gate, a.Clock.Now().Mono) }()
@@ -97,7 +99,7 @@ func (a *Archive) serveGate(ctx context.Context, conn *link.Conn) {
 		uses := notAfter(a.today(), report.KeyUses)
 		taken := a.takeUses(uses) && (len(report.Rows) == 0 || a.fileOldReport(conn.Certificate().Name, &report))
 		if taken && len(uses) > 0 {
-			a.secureUses(uses)
+			a.secureUses(uses, &saving)
 		}
 		conn.Send(&nodev1.UsageReceipt{Refused: !taken}) // a failure closes conn
 	}

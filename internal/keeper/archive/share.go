@@ -52,12 +52,22 @@ func (a *Archive) takeUses(packed []byte) bool {
 // copyWait bounds the wait for a second copy, since a gate's counts come behind its uses.
 const copyWait = time.Second
 
-// secureUses returns once some uses that were just taken would outlast this keeper's crash. A gate that stops cannot report them again.
-func (a *Archive) secureUses(packed []byte) {
-	if a.unshared.awaitCopy() {
-		return
-	} else if err := a.keys.saveOnlyCopy(packed); err != nil {
-		a.keys.folder.log.Warn("cannot save some last uses, which no other keeper has", "error", err)
+// secureUses returns once some uses that were just taken are on this disk, which outlasts a crash of every keeper, and at
+// another keeper, which outlasts this disk. One will do if the other is slow. A gate that stops cannot report them again.
+func (a *Archive) secureUses(packed []byte, saving *sync.WaitGroup) {
+	saved, late := make(chan struct{}), time.After(copyWait)
+	saving.Go(func() {
+		defer close(saved)
+		if err := a.keys.saveOnlyCopy(packed); err != nil {
+			a.warnings.Do(func() { a.Logger.Warn("cannot save some last uses, which a crash may lose", "error", err) })
+		}
+	})
+	if !a.unshared.awaitCopy() {
+		late = nil
+	}
+	select {
+	case <-saved:
+	case <-late:
 	}
 }
 
