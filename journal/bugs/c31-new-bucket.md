@@ -2,6 +2,7 @@
 
 **Fixed in format 9, and in format 10 for a bucket that is raised while no gate runs.** [Another page](../decisions/births.md) has the first fix.
 By reading, a bucket still lacks the part of a gate that stops out of touch, if it is edited before an heir has taken that part (`AdoptFill`).
+A bucket in a plan still [begins empty](uf5-plans-bucket-begins-empty.md) if it is edited while no gate runs.
 
 A raise adds no units, and nobody kept the first burst, so a bucket that was raised before any gate had it began empty. Its toll now keeps the part of the burst that the first fill lacks (`KeepFirstFill`).
 Filling it to the raised burst was tried first, and allowed 3,999 calls of a bucket that was made with 10. The next attempt also ran as a bucket was made, with a burst of zero, and so emptied every bucket that was made while no gate ran.

@@ -15,3 +15,5 @@
 **The cost.** Such a receipt takes the lock of each of its ordinary limits.
 
 **The test of what is open.** `TestTheFirstRateLimitAfterARestartIsExact`, in `internal/quota/safety`, is expected to fail: 998 are said to remain, when 848 do.
+
+[UD7](ud7-header-rises-at-a-front.md) is the same fault at a front whose gate only pauses.
