@@ -14,6 +14,6 @@ Other 503s are now timed by the system's clock alone. One through SPOE had begun
 
 **What failed.** The first fix, in 9f5017e8, mended only the script's own requests, and was made by reading. The first try goes through SPOE, so the test failed again in the same way. Stalling HAProxy on purpose would have shown that in a minute.
 
-**Test.** `TestProxiesTellASpentWaitByItsReason` has gates answer at once, so it fails without the fix on any machine. `TestAStallOfHAProxyGivesNoLaterCallMoreWait` failed before too.
+**Test.** `TestProxiesTellASpentWaitByItsReason` has gates answer at once, so it fails without the fix on any machine. `TestAStallOfHAProxyGivesNoLaterCallMoreWait` showed the mix of clocks in only one run of five before its fix.
 
 **Cost.** A gate with no place left for a waiting call gives those reasons at once. The next gate then waits only its usual 5 ms, and the caller may have to retry.
