@@ -7,7 +7,9 @@ import (
 	"testing"
 	"time"
 
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/quota/account"
+	"github.com/tollgate/tollgate/lab/quotasim"
 )
 
 var months = flag.Uint64("months", 1, "how many months of each length of window TestAMonthOfDeploys plays")
@@ -55,6 +57,9 @@ func (a *adversary) playDay(today int) {
 		calls()
 		p.stop()
 		a.runUntil(time.Minute, func() bool { return p.ended })
+		if p.IsGate() { // its last deposit says this, and these gates make none
+			a.commit(a.keepers[0], quotasim.Applying(&nodev1.QuotaCommand{Farewells: []uint64{p.Self().Incarnation}}))
+		}
 		a.startNamed(p.name)
 		a.run(time.Second)
 	}

@@ -56,6 +56,7 @@ func (d longDeal) Find(incarnation uint64) (long.Gate, bool) {
 }
 
 func (d longDeal) IsDead(incarnation uint64) bool { return d.Latest().FateOf(incarnation) == Dead }
+func (d longDeal) IsGone(incarnation uint64) bool { return d.Latest().FateOf(incarnation) == Gone }
 
 func (g *Gate) long() long.Gate {
 	return long.Gate{Incarnation: g.Incarnation, Region: g.Region, Name: g.Name, Address: g.Address}

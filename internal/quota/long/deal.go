@@ -36,6 +36,8 @@ type Deal interface {
 	Find(incarnation uint64) (g Gate, up bool)
 	// IsDead reports whether a gate that has left the roster is known not to return.
 	IsDead(incarnation uint64) bool
+	// IsGone reports whether a gate is neither in the roster nor missed. Once it has said its farewell, it is never listed again.
+	IsGone(incarnation uint64) bool
 }
 
 // A Gate is one incarnation of a gate.
