@@ -29,3 +29,6 @@ The first replaces `TestFactsAreIgnoredUnlessTrusted`, which asserted the bug.
 **Cost.** A call with claims runs its rules twice. A deployment that sent needed facts to such a gate now sees 400 until it sets `trust_facts`.
 
 **What it does not do.** A fact that nobody sends is absent, as at any gate. Shadows and usage go without claims. A gate of an older release neither refuses nor reports its setting.
+
+**UD9 is this fix, at the gate's own proxy.** An outside check of clients' records against the promises found it. Under a limit with `costFromCall`, a caller's `Tollgate-Cost: 50` gets 400 there, and no setting lifts that, since that listener never believes facts.
+0.2.0 promised to ignore the header, and nginx, HAProxy, Caddy and Traefik drop it and have the call charged 1. We have not changed it: to ignore the header would bring the silent undercharge back at that listener, and the caller can leave it out.
