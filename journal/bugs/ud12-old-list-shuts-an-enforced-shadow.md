@@ -32,6 +32,10 @@ On real processes we held the race open. The keeper was paused across the heal, 
 | Before, with an old list that does not name that gate | 70, and then `limit_reached` |
 | After | 70, and then `limit_reached` |
 
+We also had the broker's adversary send an old list within 15 s of every stop, for 300 histories from seed 8,420,000. None overspent.
+Nine wrote off units that no fault excused before the fix, so the bug cost ordinary limits too if a broker was replaced. One does so still (8,420,203), and we have not traced it.
+Those gates make no deposits, so nothing bars an old list there. That move is not committed.
+
 **Cost.** A gate keeps a record of a few bytes for longer, usually by a second.
 
 **What failed.**
