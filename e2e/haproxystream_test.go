@@ -3,11 +3,13 @@ package e2e
 import (
 	"context"
 	"io"
+	"net"
 	"regexp"
 	"testing"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 )
 
@@ -36,5 +38,40 @@ func TestHAProxyKeepsAGRPCStreamThatIsAnsweredAtItsEnd(t *testing.T) {
 		}
 		stream.CloseSend()
 		w.must(stream.RecvMsg(new(wrapperspb.StringValue)))
+	})
+}
+
+func TestHAProxyLetsGoOfAGRPCCallThatItsClientHasLeft(t *testing.T) {
+	eachOf(t, "haproxy", func(w world, s shipped) {
+		came, wasLeft := make(chan bool, 1), make(chan bool, 1)
+		_, proxied := s.grpcAPI(w, func(_ any, stream grpc.ServerStream) error {
+			for stream.RecvMsg(new(wrapperspb.StringValue)) == nil {
+			}
+			came <- true
+			<-stream.Context().Done()
+			wasLeft <- true
+			return nil
+		})
+		// This client's connection can end with no word, as when its process dies.
+		conn, err := net.Dial("tcp", proxied.Target())
+		w.must(err)
+		dying, err := grpc.NewClient(proxied.Target(), grpc.WithTransportCredentials(insecure.NewCredentials()),
+			grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) { return conn, nil }))
+		w.must(err)
+		defer dying.Close()
+		stream, err := dying.NewStream(w.Context(), &grpc.StreamDesc{ServerStreams: true}, "/shop.Ledger/Watch")
+		w.must(err)
+		w.must(stream.SendMsg(wrapperspb.String("all")))
+		select {
+		case <-came:
+		case <-time.After(patience):
+			w.Fatal("the API did not get the call")
+		}
+		conn.Close()
+		select {
+		case <-wasLeft:
+		case <-time.After(patience / 2):
+			w.Error("the API still has the call")
+		}
 	})
 }

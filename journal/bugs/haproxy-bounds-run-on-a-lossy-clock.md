@@ -13,4 +13,4 @@ Worse, a body's first deadline was reckoned from `date`, which is the system's c
 
 **Tests.** `TestAStallOfHAProxyGivesNoBodyMoreTime` and `TestAStallOfHAProxyGivesNoWebSocketMoreTime` stop HAProxy for 5 s. Both failed in every run before.
 
-**Cost.** If the system's clock is set forward past a deadline, the uploads and streams that are open are ended. Each piece of a body costs one more fetch, which we did not time.
+**Cost.** If the system's clock is set forward past a deadline, the uploads and streams that are open are ended, as an outside test confirmed (UI5). We kept that, since to trust only the other clock lets a revoked key write. Each piece of a body costs one more fetch, which we did not time.

@@ -9,7 +9,7 @@ Fixed. At the gate's proxy, a call with a body is the last on its connection to 
 **Cause.** Both paths shared a connection after a `POST`, and the stock path after any body. Only the API knows whether it read a body.
 
 **Fix.** No call follows a body on a connection, so the stock path shares none, and the fast path no longer keeps any for 90 s.
-If the body begins like a call or has `HTTP/` in it, the API is also told to close, so that it runs nothing more. The stock path judges by its first read, of up to 1 KiB.
+If the body [begins like a call](ui3-close-hides-a-broken-answer.md) or has `HTTP/` in it, the API is also told to close, so that it runs nothing more. The stock path judges by its first read, of up to 1 KiB.
 It says "close" unseen if the call has `Expect`, or if its body does not begin within 250 ms. A call with a body gets no upgrade.
 
 **What failed on the way.**

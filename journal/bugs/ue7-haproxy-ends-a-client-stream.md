@@ -12,4 +12,4 @@
 
 **Test.** `TestHAProxyKeepsAGRPCStreamThatIsAnsweredAtItsEnd` failed before.
 
-**Cost.** A gRPC API that stays silent holds a call for 11 minutes, and not one, unless the client has a deadline.
+**Cost.** A gRPC API that stays silent holds a call for 11 minutes, and not one, unless the client has a deadline. At first it did so [even if the client had died](ui4-haproxy-keeps-dead-clients-calls.md).

@@ -10,15 +10,19 @@ import (
 	"github.com/tollgate/tollgate/api/reply"
 )
 
-var leadingMethod = regexp.MustCompile(`^[^!-~]*([A-Za-z][\w-]*([^!-~]|$)|$)`)
+var (
+	methodAndPath = regexp.MustCompile(`^[^!-~]*[A-Za-z-]{1,20}[^!-~\n]+[^ \n/]*/`)
+	startOfACall  = regexp.MustCompile(`^[^!-~]*[A-Za-z-]{0,20}([^!-~\n]+[^ \n/]* *H?T?T?P?)?$`) // which breaks off before it shows
+)
 
 // isLikeACall reports whether a server might take a body, or the start of one, for a call: it begins
-// with what could be a method, or it names the protocol. JSON, XML and forms do not begin so.
+// with what could be a method and a path, or it names the protocol. JSON, forms and most text do not.
 //
-// Only such a body is sent with "Connection: close". A server that is told to close does not first
-// read the rest of a body, and the reset that follows can cut a long answer short.
+// Only such a body is sent with "Connection: close". A server that is told to close may drop the rest
+// of a body, cut a long answer short, or end an answer in a way that makes half of it look whole.
 func isLikeACall(body []byte) bool {
-	return leadingMethod.Match(body[:min(len(body), 64)]) || bytes.Contains(body, []byte("HTTP/"))
+	start := body[:min(len(body), 64)]
+	return methodAndPath.Match(start) || startOfACall.Match(start) || bytes.Contains(body, []byte("HTTP/"))
 }
 
 // An upload is a call's body on the stock path. It reads its start ahead, and knows whether it has been read to its end.
