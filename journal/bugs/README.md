@@ -234,6 +234,7 @@ Each page says how a bug showed, what caused it, how it was fixed, which test sh
 - [CA10: one tenant's slow rules get another's calls refused](ca10-slow-rules-take-the-turns.md)
 - [CA11: an admin's made-up `sha256` lifted an honest tenant's revocation](ca11-false-proof-lifts-a-revocation.md)
 - [CA12: an undo does not bring an issuer's keys back](ca12-undo-loses-fetched-keys.md)
+- [A call that costs nearly a whole burst is refused however often it is retried](call-of-nearly-a-whole-burst.md)
 - [CL1 and CL16: a keeper's GOAWAY ended a Node server](cl1-goaway-ends-node.md)
 - [CL2 and EV6: the Python recipe ignored sessions and version tokens](cl2-python-recipe.md)
 - [CL3: a body of 35 bytes stopped an Express app for 8 s](cl3-length-freezes-node.md)
@@ -298,7 +299,9 @@ Each page says how a bug showed, what caused it, how it was fixed, which test sh
 - [EV29: a short JWT that was revoked as a key passed with its last letter changed](ev29-jwt-revoked-as-a-key.md)
 - [A window that was spent ahead of time is dealt again after a restore](future-windows.md)
 - [H3: a bucket that is put back smaller allows its old burst for a moment](h3-a-deleted-bucket-lends-its-burst.md)
+- [Each stall of HAProxy gave held-back bodies more time](haproxy-bounds-run-on-a-lossy-clock.md)
 - [A starved HAProxy gave gates a caller's wait twice](haproxy-times-a-wait-by-a-lossy-clock.md)
+- [A new signing key is refused until a keeper has fetched it](hasty-rotation.md)
 - [A call that gets 503 at a front stays charged](hop-503-stays-charged.md)
 - [HP1: one call during a pause costs a subject its whole bucket](hp1-call-in-a-pause-empties-a-bucket.md)
 - [HP2: a raise of a subject's rate applied to a whole cut](hp2-raise-backdated-in-a-cut.md)
@@ -421,9 +424,13 @@ Each page says how a bug showed, what caused it, how it was fixed, which test sh
 - [The log writes off a seat that no fault explains](unexcused-write-off.md)
 - [Unlisted gate: a shadow's count died with a gate that the log had never heard of](unlisted-gate.md)
 - [A wait does not pass the whole burst of a shallow bucket](wait-passes-half.md)
+- [Some whole answers are refused by the shipped configs](whole-answers-are-refused.md)
 - [FE1: an enforced short window leaves out what an unlisted gate had counted](fe1-unlisted-gates-count.md)
 - [FE2: a raise leaves out a debt that every gate has died with](fe2-debt-that-all-died-with.md)
 - [FE3: one fast clock shut every window that was tightened later](fe3-fast-clock-shuts-later-edits.md)
+- [A window that was just tightened allows nothing while a gate is silent](fenced-window-allows-nothing.md)
+- [A flood with very many credentials gets other tenants `overloaded`](flood-of-many-credentials.md)
+- [Forged JWTs from many addresses crowd out good new ones](forged-tokens-crowd-out-new-ones.md)
 - [TD1: after an overspent shadow was enforced, any gate's death made a raise worthless](td1-fence-shuts-out-a-raise.md)
 - [TD4: a limit that was put back allowed nothing, after a lowering and a gate's death](td4-put-back-stays-fenced.md)
 - [TD5: a gate was ready while its fences still refused calls](td5-ready-but-fenced.md)
@@ -441,6 +448,7 @@ Each page says how a bug showed, what caused it, how it was fixed, which test sh
 - [TF3: an unbelieved attribute after 32 others passed a forbid](tf3-attribute-after-too-many.md)
 - [CL9: a WebSocket opened with no key behind the Express middleware](cl9-websockets-pass-express.md)
 - [A damaged part that was not a gate's last gave a short bill](damaged-middle-part.md)
+- [A test gave a gate 30 s for a sweep that can take 32](download-test-waits-too-briefly.md)
 - [A call behind a middleware outlived its key's revocation](open-calls-at-a-middleware.md)
 - [Edits of a plan can bring back the fear of a crash](plan-edits-after-a-move.md)
 - [Calls made while a gate is paused are refilled late](tab-refills-late.md)
@@ -461,6 +469,7 @@ Each page says how a bug showed, what caused it, how it was fixed, which test sh
 - [TJ6: Socket.IO turned off the guard of a server's other WebSockets](tj6-socket-io-hides-the-app.md)
 - [A crash forgave what a subject owed above a lowered burst](crash-forgives-a-lowered-burst.md)
 - [A plan's earlier limit was held against a tenant that joined later](late-joiner-bears-a-plans-lowering.md)
+- [LE5's rest: a late try undoes a change of members](le5-late-change-of-members.md)
 - [`limit_reached` is said with nothing spent, after a smaller loss](reached-with-nothing-spent.md)
 - [TG1 and TG2: behind HAProxy, a check waits more than once](tg1-tg2-haproxy-waits-again.md)
 - [TI1: a shadow that was used before an upgrade was passed once it was enforced](ti1-shadow-from-before-an-upgrade.md)
@@ -522,11 +531,13 @@ Each page says how a bug showed, what caused it, how it was fixed, which test sh
 - [TV2: an encoded `_method` passes a forbid](tv2-encoded-method-passes.md)
 - [TV3: the Go middleware leaves uploads on disk](tv3-uploads-stay-on-disk.md)
 - [A bucket that is in use can lack several seconds' refill](bucket-lacks-seconds.md)
+- [The first burst after a raise gets only its region's old share](burst-after-a-raise.md)
 - [A gate whose machine was frozen decides on its old policy for up to 1.9 s](frozen-machine.md)
 - [`Hijack` behind the Go middleware no longer gives a `*net.TCPConn`](hijack-gives-no-tcpconn.md)
 - [A holder that hung held up `/metrics`](hung-holder-holds-metrics.md)
 - [A TypeScript import saved batches that it did not acknowledge](import-input-throws.md)
 - [A disk that was refilled from a laggard hid the loss of most disks](refill-from-a-laggard.md)
+- [An allowed call gets 502 if the API reloads just as it arrives](reload-costs-a-call.md)
 - [A keeper that was removed while it was cut off ran on alone](removed-in-a-cut.md)
 - [One address could stop everybody's sessions for new JWTs](sessions-share-one-line.md)
 - [Behind Traefik, the API's `RateLimit` replaced ours](traefik-drops-our-ratelimit.md)
@@ -555,6 +566,7 @@ Each page says how a bug showed, what caused it, how it was fixed, which test sh
 - [UB4: express-rate-limit got an app's public WebSockets refused](ub4-library-taken-for-a-wrapper.md)
 - [UB5: a no-break space hid a multipart `_method`](ub5-odd-space-hides-a-method.md)
 - [CK1: a keeper that came back showed used keys as not seen](ck1-restart-forgets-waiting-uses.md)
+- [Clocks that are wrong together delete sessions and usage early](clocks-wrong-together.md)
 - [`member add` took a port that cannot be dialled](member-at-port-zero.md)
 - [UA1: one spike leaves a shadow bucket owing a burst at every gate](ua1-shadow-bucket-owes-many-bursts.md)
 - [UA2: a bucket that is added and edited while no gate runs begins empty, if the gates kept their folders](ua2-first-fill-with-a-folder.md)
@@ -563,3 +575,31 @@ Each page says how a bug showed, what caused it, how it was fixed, which test sh
 - [UC2: HAProxy held an unanswered WebSocket handshake for an hour](uc2-haproxy-holds-a-handshake.md)
 - [UC3: a shadow bucket's debt is forgiven while gates cannot reach each other](uc3-debt-forgiven-in-a-cut.md)
 - [UC4: a shadow bucket that is enforced with a lower burst comes out nearly empty](uc4-enforced-with-a-lower-burst.md)
+- [UD12: an enforced shadow forfeited its window, though no gate was killed](ud12-old-list-shuts-an-enforced-shadow.md)
+- [UD4: a call with only a shadow limit waits for other regions](ud4-shadow-waits-for-the-log.md)
+- [UD7: `RateLimit` goes back up at a front when a gate behind it pauses](ud7-header-rises-at-a-front.md)
+- [UE1: behind a logger, a WebSocket outlives a revocation](ue1-socket-behind-a-logger.md)
+- [UE10: behind the middlewares, a refused upload gets a reset](ue10-refused-upload-at-a-middleware.md)
+- [UE10b: behind the Express middleware, a refused upload got a reset](ue10b-refused-upload-behind-express.md)
+- [UE11: the TypeScript middleware answered 500 to every call in HTTP/2](ue11-middleware-in-http2.md)
+- [UE12: an expiry cut a download whose Content-Length Node had added](ue12-length-that-node-added.md)
+- [UE2: a second Express middleware took a live session for none](ue2-second-middleware-loses-the-session.md)
+- [UE2b: a second Go middleware takes a live session for none](ue2b-second-go-middleware-loses-the-session.md)
+- [UE3: an answer that the Express middleware cut looked whole behind nginx](ue3-cut-answer-looks-whole.md)
+- [UE3b: an answer that the Go middleware cuts looks whole behind nginx](ue3b-cut-go-answer-looks-whole.md)
+- [UE4: `_method` passes the Go middleware in a form that was read further out](ue4-method-in-a-parsed-form.md)
+- [UE5: behind nginx, HAProxy and Caddy, a body ran as another tenant's call](ue5-body-runs-as-a-call-behind-proxies.md)
+- [UE6: a server that is handed its connections opened WebSockets with no key](ue6-server-that-is-handed-connections.md)
+- [UE7: behind HAProxy, a gRPC stream that kept sending got 504 after 60 s](ue7-haproxy-ends-a-client-stream.md)
+- [UE8: a WebSocket that an Express route opened outlived a revocation](ue8-socket-that-a-route-opens.md)
+- [UE9: reading ahead meets the handler's deadline, for a body with a length](ue9-read-ahead-of-a-sized-body.md)
+- [UF1: used keys went back to "not seen" when every keeper crashed after the gates had restarted](uf1-uses-lost-with-every-keeper.md)
+- [UF2: after a restore, bills said that a gate had crashed though none did](uf2-restore-makes-up-a-crash.md)
+- [UF3: a shadow bucket from 0.2.0 was enforced with no refusal, and allowed 176 of 100](uf3-old-shadow-bucket-enforced.md)
+- [UF4: a restore forgot a real crash, so a short bill gave no warning](uf4-restore-forgets-a-crash.md)
+- [UF5: a plan's bucket that is added and edited while no gate runs begins empty](uf5-plans-bucket-begins-empty.md)
+- [UI1: an upload that a Node API had accepted was lost](ui1-close-loses-an-upload.md)
+- [UI2: nginx spent 40 ms of CPU on each MB of a body](ui2-nginx-searches-every-byte.md)
+- [UI3: told to close, Jetty's broken answer arrived as a whole 200](ui3-close-hides-a-broken-answer.md)
+- [UI4: behind HAProxy, dead clients' gRPC calls kept their places](ui4-haproxy-keeps-dead-clients-calls.md)
+- [Every token with no `aud` is refused](no-audience.md)
