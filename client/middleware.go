@@ -39,7 +39,7 @@ func (c *Client) Middleware(next http.Handler, describe func(*http.Request, *Cal
 			DecisionID: []byte(a.DecisionID), KeyID: []byte(a.KeyID), Scopes: reply.AppendScopes(nil, a.Scopes),
 		}
 		if !a.Allowed() {
-			c.refuse(w, r, public, detail)
+			reply.Writer{ForPages: c.cfg.AllowPreflights}.Refuse(w, public, time.Now().Unix(), detail)
 			return
 		}
 		w = uncover(w)

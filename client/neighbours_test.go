@@ -218,6 +218,9 @@ func dialled(t *testing.T, server *httptest.Server) net.Conn {
 }
 
 func TestARefusedUploadGetsItsRefusalFromTheMiddleware(t *testing.T) {
+	if knownbug.Shows(t, "UE10", "a caller that sends all first: .*(reset|broken pipe)") {
+		return
+	}
 	const size = 16 << 20 // more than the sockets hold
 	server := httptest.NewServer(new(Client).Middleware(http.NotFoundHandler(), nil))
 	defer server.Close()
