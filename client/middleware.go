@@ -42,7 +42,6 @@ func (c *Client) Middleware(next http.Handler, describe func(*http.Request, *Cal
 			reply.Writer{ForPages: c.cfg.AllowPreflights}.Refuse(w, public, time.Now().Unix(), detail)
 			return
 		}
-		w = uncover(w)
 		ctx := r.Context()
 		if a.Tenant != "" { // a preflight is nobody's, and no gate has decided it
 			now := time.Now()

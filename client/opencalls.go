@@ -101,7 +101,7 @@ func (o *openCall) finish() answerState {
 // endsWithConn reports whether the answer, which has begun, would look whole after a plain close.
 func (o *openCall) endsWithConn() bool { return o.isHTTP10 && !o.hasLength }
 
-// wrap changes r in place, and returns the writer to give the handler, which has just the methods that w has.
+// wrap changes r in place, and returns the writer to give the handler, which has no method that w lacks.
 func (o *openCall) wrap(w http.ResponseWriter, r *http.Request) http.ResponseWriter {
 	ctx, cancel := context.WithCancelCause(r.Context())
 	if *r = *r.WithContext(ctx); r.Body != nil && r.Body != http.NoBody {
@@ -111,7 +111,7 @@ func (o *openCall) wrap(w http.ResponseWriter, r *http.Request) http.ResponseWri
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.writer, o.cancel, o.timer = w, cancel, time.AfterFunc(verifyEvery, o.verify)
-	return httpsnoop.Wrap(w, httpsnoop.Hooks{
+	return httpsnoop.Wrap(o.underlay(w), httpsnoop.Hooks{
 		Write: func(next httpsnoop.WriteFunc) httpsnoop.WriteFunc {
 			return func(b []byte) (int, error) {
 				if !o.mayWrite(w) {
@@ -139,18 +139,20 @@ func (o *openCall) wrap(w http.ResponseWriter, r *http.Request) http.ResponseWri
 			}
 		},
 		Hijack: func(next httpsnoop.HijackFunc) httpsnoop.HijackFunc {
-			return func() (net.Conn, *bufio.ReadWriter, error) {
-				o.mu.Lock()
-				defer o.mu.Unlock()
-				conn, buffer, err := next()
-				if err != nil {
-					return nil, nil, err
-				}
-				o.hijacked = &watchedConn{Conn: conn, call: o}
-				return o.hijacked, o.hijacked.rebuffer(buffer), nil
-			}
+			return func() (net.Conn, *bufio.ReadWriter, error) { return o.hijack(next) }
 		},
 	})
+}
+
+func (o *openCall) hijack(next httpsnoop.HijackFunc) (net.Conn, *bufio.ReadWriter, error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	conn, buffer, err := next()
+	if err != nil {
+		return nil, nil, err
+	}
+	o.hijacked = &watchedConn{Conn: conn, call: o}
+	return o.hijacked, o.hijacked.rebuffer(buffer), nil
 }
 
 func (o *openCall) mayWrite(w http.ResponseWriter) bool {

@@ -4,10 +4,13 @@ import (
 	"bufio"
 	"compress/gzip"
 	"encoding/json"
+	"errors"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"testing/synctest"
 )
 
 // These tests are of what the middleware must leave as it is for the handlers around it.
@@ -59,3 +62,84 @@ func TestARefusalBehindACompressorIsWholeAndWaitsForNoUpload(t *testing.T) {
 type readerFunc func([]byte) (int, error)
 
 func (f readerFunc) Read(p []byte) (int, error) { return f(p) }
+
+// A holdingWriter keeps an answer back, as one that computes an ETag does.
+type holdingWriter struct {
+	loggersWriter
+	status int
+}
+
+func (w *holdingWriter) WriteHeader(status int) { w.status = status }
+
+func TestAHandlersOptionalFlushDoesNotPassAWriterThatHoldsBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, _ := revocable(t)
+		recorder := httptest.NewRecorder()
+		held := &holdingWriter{loggersWriter: loggersWriter{recorder}}
+		client.Middleware(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.WriteHeader(http.StatusPaymentRequired)
+			if flusher, ok := w.(http.Flusher); ok {
+				flusher.Flush()
+			}
+		}), nil).ServeHTTP(held, keyed("POST", nil))
+		if recorder.WriteHeader(held.status); recorder.Code != http.StatusPaymentRequired {
+			t.Errorf("the handler's 402 arrived as %d", recorder.Code)
+		}
+	})
+}
+
+type notifier struct{}
+
+func (notifier) CloseNotify() <-chan bool { return nil }
+
+func TestAHandlerIsOfferedWhatTheOuterWriterHas(t *testing.T) {
+	methods := func(w http.ResponseWriter) (has [3]bool) {
+		_, has[0] = w.(http.Flusher)
+		_, has[1] = w.(http.Hijacker)
+		_, has[2] = w.(closeNotifier)
+		return has
+	}
+	server := pipedWriter{ResponseRecorder: httptest.NewRecorder()}
+	logger := loggersWriter{server}
+	for _, outer := range []http.ResponseWriter{
+		logger,
+		struct {
+			loggersWriter
+			http.Flusher
+			notifier
+		}{logger, server, notifier{}},
+		struct {
+			loggersWriter
+			http.Hijacker
+		}{logger, server},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			client, _ := revocable(t)
+			var got [3]bool
+			client.Middleware(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { got = methods(w) }), nil).ServeHTTP(outer, keyed("GET", nil))
+			if got != methods(outer) {
+				t.Errorf("Flush, Hijack and CloseNotify are %v behind a writer with %v", got, methods(outer))
+			}
+		})
+	}
+}
+
+type deserted struct{ http.ResponseWriter }
+
+func (deserted) FlushError() error { return net.ErrClosed }
+
+func TestAFailedFlushIsToldBehindALogger(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, _ := revocable(t)
+		var err error
+		client.Middleware(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			err = http.NewResponseController(w).Flush()
+		}), nil).ServeHTTP(loggersWriter{struct {
+			deserted
+			http.Flusher
+		}{deserted{httptest.NewRecorder()}, httptest.NewRecorder()}}, keyed("GET", nil))
+		if !errors.Is(err, net.ErrClosed) {
+			t.Errorf("the flush gave %v", err)
+		}
+	})
+}

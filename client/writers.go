@@ -7,46 +7,88 @@ import (
 	"time"
 )
 
-// uncover returns a writer that has Flush and Hijack itself if w has them only through Unwrap.
+type closeNotifier interface{ CloseNotify() <-chan bool }
+
+// underlay returns a writer whose Unwrap leads through the call's hooks, if w has Flush or Hijack only through Unwrap.
 // A wrapper can hook only the methods that it sees, and http.ResponseController would go past it to the others.
-func uncover(w http.ResponseWriter) http.ResponseWriter {
-	flush, hijack := depthOf[http.Flusher](w), depthOf[http.Hijacker](w)
-	switch {
-	case flush <= 0 && hijack <= 0:
+// The result offers neither method unless w does: a writer that holds an answer back lacks Flush on purpose.
+func (o *openCall) underlay(w http.ResponseWriter) http.ResponseWriter {
+	if !hides[http.Flusher](w) && !hides[http.Hijacker](w) {
 		return w
-	case hijack < 0:
-		return flusher{w}
+	}
+	plain := overlay{w, o}
+	flusher, flushes := w.(http.Flusher)
+	hijacker, hijacks := w.(http.Hijacker)
+	notifier, notifies := w.(closeNotifier) // which some routers take for granted
+	switch {
+	case flushes && notifies:
+		return struct {
+			overlay
+			http.Flusher
+			closeNotifier
+		}{plain, flusher, notifier}
+	case hijacks && notifies:
+		return struct {
+			overlay
+			http.Hijacker
+			closeNotifier
+		}{plain, hijacker, notifier}
+	case flushes:
+		return struct {
+			overlay
+			http.Flusher
+		}{plain, flusher}
+	case hijacks:
+		return struct {
+			overlay
+			http.Hijacker
+		}{plain, hijacker}
+	case notifies:
+		return struct {
+			overlay
+			closeNotifier
+		}{plain, notifier}
 	default:
-		return hijacker{flusher{w}}
+		return plain
 	}
 }
 
-// depthOf returns how often w must be unwrapped to find a T, or -1 if there is none.
-func depthOf[T any](w http.ResponseWriter) int {
+// hides reports whether w is no T, but unwraps to one.
+func hides[T any](w http.ResponseWriter) bool {
 	for depth := 0; ; depth++ {
 		if _, ok := w.(T); ok {
-			return depth
+			return depth > 0
 		}
 		wrapper, ok := w.(interface{ Unwrap() http.ResponseWriter })
 		if !ok {
-			return -1
+			return false
 		}
 		w = wrapper.Unwrap()
 	}
 }
 
-type flusher struct{ http.ResponseWriter }
-
-func (w flusher) Unwrap() http.ResponseWriter { return w.ResponseWriter }
-
-func (w flusher) Flush() {
-	_ = http.NewResponseController(w.ResponseWriter).Flush() // if that fails, so will the next write
+// An overlay adds nothing to a writer but a step on the way of Unwrap.
+type overlay struct {
+	http.ResponseWriter
+	call *openCall
 }
 
-type hijacker struct{ flusher }
+func (w overlay) Unwrap() http.ResponseWriter { return hooked(w) }
 
-func (w hijacker) Hijack() (net.Conn, *bufio.ReadWriter, error) {
-	return http.NewResponseController(w.ResponseWriter).Hijack()
+// hooked is that step, where http.ResponseController finds what the writer hides.
+type hooked overlay
+
+func (w hooked) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func (w hooked) FlushError() error {
+	if !w.call.mayWrite(w) {
+		return errWithdrawn
+	}
+	return http.NewResponseController(w.ResponseWriter).Flush()
+}
+
+func (w hooked) Hijack() (net.Conn, *bufio.ReadWriter, error) {
+	return w.call.hijack(http.NewResponseController(w.ResponseWriter).Hijack)
 }
 
 // reset ends the connection of an answer with a TCP reset, if it can reach the socket.

@@ -8,8 +8,8 @@
 
 **Cause.** The middleware hooked only the methods that the writer had itself. `http.ResponseController` unwrapped past the hooks to the server's `Hijack`. It did so for `Flush` too, so a stream that had sent only its headers counted as not begun.
 
-**Fix.** If a writer has either method only through `Unwrap`, the middleware first gives it one of its own (`uncover`, in `client/writers.go`).
+**Fix.** If a writer has either method only through `Unwrap`, the middleware puts its hooks on that way too (`underlay`, in `client/writers.go`). A first fix gave the handler both methods outright, and caused [UH2](uh2-flush-passes-a-holding-writer.md).
 
 **Tests.** `TestASocketIsCutBehindALogger` and `TestAStreamThatOnlyFlushedIsCutBehindALogger` failed before.
 
-**Cost.** Behind such a writer, the handler is now offered `Flush`, and not the writer's `ReadFrom`, `Push` or `CloseNotify`. A failed `Flush` shows only at the next write, as it does without the logger.
+**Cost.** Behind such a writer, the handler is not offered the writer's `ReadFrom` or `Push`.
