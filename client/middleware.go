@@ -101,16 +101,17 @@ func (c *Client) decide(r *http.Request, describe func(*http.Request, *Call), fo
 	if hasCredential := call.Key != "" || call.BadCredential; c.cfg.AllowPreflights && !hasCredential && isPreflight(r) {
 		return Answer{Reason: batch.Allowed}, "", false
 	}
+	read := *call
 	carrySession(r, call)
-	peer := call.IP
-	if describe != nil {
+	if carried := *call; describe != nil {
 		describe(r, call)
+		takeBack(call, &read, &carried)
 	}
 	a, err := c.Check(r.Context(), form.amend(*call))
 	if err != nil {
 		return Answer{Reason: batch.Stale, RetryAfter: time.Second}, "No gate answered.", false
 	}
-	return a, a.Detail, call.IP != peer
+	return a, a.Detail, call.IP != read.IP
 }
 
 // sent is what a call's headers said before a middleware removed ours.
@@ -129,6 +130,19 @@ func carrySession(r *http.Request, call *Call) {
 	}
 	if call.Session != "" || call.MinVersion != 0 {
 		*r = *r.WithContext(context.WithValue(r.Context(), sentKey{}, sent{call.Key, call.Session, call.MinVersion}))
+	}
+}
+
+// takeBack undoes carrySession if describe has since named another key. What describe itself set stays.
+func takeBack(call, read, carried *Call) {
+	if call.Key == read.Key {
+		return
+	}
+	if call.Session == carried.Session {
+		call.Session = read.Session
+	}
+	if call.MinVersion == carried.MinVersion {
+		call.MinVersion = read.MinVersion
 	}
 }
 

@@ -143,3 +143,27 @@ func TestAFailedFlushIsToldBehindALogger(t *testing.T) {
 		}
 	})
 }
+
+func TestASecondMiddlewareGivesAnotherKeyNoSession(t *testing.T) {
+	for name, c := range map[string]struct {
+		describe func(*http.Request, *Call)
+		want     sent
+	}{
+		"the same key":          {func(*http.Request, *Call) {}, sent{"key", "live", 7}},
+		"another key":           {func(_ *http.Request, c *Call) { c.Key = "other" }, sent{"other", "", 0}},
+		"another, with its own": {func(_ *http.Request, c *Call) { c.Key, c.Session, c.MinVersion = "other", "own", 9 }, sent{"other", "own", 9}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			client, _ := revocable(t)
+			var asked *Call
+			inner := client.Middleware(http.NotFoundHandler(), func(r *http.Request, call *Call) { c.describe(r, call); asked = call })
+			r := keyed("GET", nil)
+			r.Header.Set("Tollgate-Session", "live")
+			r.Header.Set("Tollgate-Min-Version", "7")
+			client.Middleware(inner, nil).ServeHTTP(httptest.NewRecorder(), r)
+			if got := (sent{asked.Key, asked.Session, asked.MinVersion}); got != c.want {
+				t.Errorf("%s: asked about %+v, want %+v", name, got, c.want)
+			}
+		})
+	}
+}

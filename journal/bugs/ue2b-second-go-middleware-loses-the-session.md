@@ -8,7 +8,7 @@
 
 **Cause.** The first middleware removes every `Tollgate-*` header, and the second read the call from what was left. It lost `Tollgate-Min-Version` in the same way.
 
-**Fix.** The request's context keeps the session and the token as they were sent. A later middleware takes them from there if the call still has the same key (`carrySession`).
+**Fix.** The request's context keeps the session and the token as they were sent. A later middleware takes them from there if the call still has the same key (`carrySession`), also after its `describe` ([UH8](uh8-session-goes-with-another-key.md)).
 
 **Test.** `TestASecondMiddlewareSeesTheSessionAndTheToken` failed before.
 
