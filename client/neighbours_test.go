@@ -152,6 +152,16 @@ func TestASecondMiddlewareSeesTheSessionAndTheToken(t *testing.T) {
 	}
 }
 
+// A patientWriter heeds only a deadline that has passed, so a stall of the test is not taken for a caller that does not read.
+type patientWriter struct{ loggersWriter }
+
+func (w patientWriter) SetWriteDeadline(at time.Time) error {
+	if time.Until(at) > 0 {
+		return nil
+	}
+	return http.NewResponseController(w.ResponseWriter).SetWriteDeadline(at)
+}
+
 // In HTTP/1.0, which nginx speaks by default, an answer with no length ends with its connection.
 func TestACutAnswerDoesNotLookWholeInHTTP10(t *testing.T) {
 	for name, goOn := range map[string]func(http.ResponseWriter, context.Context){
@@ -168,12 +178,15 @@ func TestACutAnswerDoesNotLookWholeInHTTP10(t *testing.T) {
 			client, revoked := revocable(t)
 			revoked.Store(true)
 			served := make(chan context.Context, 1)
-			server := httptest.NewServer(client.Middleware(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			guarded := client.Middleware(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 				served <- r.Context()
 				io.WriteString(w, "row")
 				http.NewResponseController(w).Flush()
 				goOn(w, r.Context())
-			}), nil))
+			}), nil)
+			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				guarded.ServeHTTP(patientWriter{loggersWriter{w}}, r)
+			}))
 			defer server.Close()
 			conn := dialled(t, server)
 			defer conn.Close()
@@ -199,6 +212,32 @@ func TestACutAnswerDoesNotLookWholeOnAHiddenSocket(t *testing.T) {
 	}), nil))
 	server.Listener = netutil.LimitListener(server.Listener, 1)
 	server.Start()
+	defer server.Close()
+	conn := dialled(t, server)
+	defer conn.Close()
+	io.WriteString(conn, "GET / HTTP/1.0\r\nAuthorization: Bearer key\r\n\r\n")
+	if _, err := io.Copy(io.Discard, conn); err == nil {
+		t.Error("the answer looks whole")
+	}
+}
+
+func TestACutAnswerDoesNotLookWholeBehindAWriterWithNoUnwrap(t *testing.T) {
+	if knownbug.Shows(t, "UH5", "the answer looks whole") {
+		return
+	}
+	client, revoked := revocable(t)
+	revoked.Store(true)
+	guarded := client.Middleware(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		io.WriteString(w, "row")
+		http.NewResponseController(w).Flush()
+		<-r.Context().Done()
+	}), nil)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		guarded.ServeHTTP(struct {
+			http.ResponseWriter
+			http.Flusher
+		}{w, w.(http.Flusher)}, r)
+	}))
 	defer server.Close()
 	conn := dialled(t, server)
 	defer conn.Close()

@@ -23,8 +23,10 @@ const (
 	askNextAfter = 100 * time.Millisecond
 	// longestDoubt is how long a call's bytes are held back while no gate vouches for it, so that a gate's restart ends no stream.
 	longestDoubt = 5 * time.Second
-	// pieceBytes is how much of a write may still go out after a cut, where no deadline can end it.
+	// pieceBytes is how much of a write may still go out after a cut, where no deadline ends it at once.
 	pieceBytes = 32 << 10
+	// pieceWithin is how long the caller has to take that piece. One that does gets a reset, and any other a plain close.
+	pieceWithin = 5 * time.Second
 )
 
 var errWithdrawn = errors.New("tollgate: the call's key or session no longer works, or no gate can say that it does")
@@ -262,9 +264,11 @@ func (o *openCall) cut(s standing) {
 	case s == expired && o.hasLength: // or a download that takes longer than a JWT lives could never end
 	default:
 		o.answer.Store(int32(cutOff))
-		if !o.endsWithConn() { // net/http answers a failed write with a plain close
-			http.NewResponseController(o.writer).SetWriteDeadline(time.Now().Add(-time.Second)) // if it can, that ends a write in progress
+		deadline := time.Now().Add(-time.Second)
+		if o.endsWithConn() { // net/http answers a failed write with a plain close
+			deadline = time.Now().Add(pieceWithin)
 		}
+		http.NewResponseController(o.writer).SetWriteDeadline(deadline) // if it can, that ends a write in progress
 		o.cancel(errWithdrawn)
 	}
 }

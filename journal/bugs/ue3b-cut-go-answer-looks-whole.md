@@ -9,10 +9,11 @@
 **Cause.** nginx spoke HTTP/1.0, in which an answer with no length ends with its connection. net/http answers `ErrAbortHandler` with a plain close. [PX5's reset](px5-cut-answer-looks-whole.md) was only in the gate's proxy.
 
 **Fix.** When the handler of such an answer returns or aborts after a cut, the middleware hijacks the connection and resets it.
-A hijack alone would not do: the cut ended a write in progress by a deadline, and net/http closes the connection itself when a write fails. So these answers get no deadline, and are written in pieces of 32 KiB, none of which begins after the cut.
+A hijack alone would not do: the cut ended a write in progress by a deadline, and net/http closes the connection itself when a write fails. So these answers get a deadline only 5 s after the cut, and are written in pieces of 32 KiB, none of which begins after the cut.
 
 **Test.** `TestACutAnswerDoesNotLookWholeInHTTP10` failed before in all three cases.
 
-**Cost.** A handler that is blocked in writing such an answer stays so until its caller reads or leaves, and that caller gets the rest of one piece.
+**Cost.** A handler that is blocked in writing such an answer stays so for up to 5 s more, and its caller may get the rest of one piece. At first there was no deadline, which caused [UH7](uh7-handler-is-held-in-http-10.md).
 
 **What is left.** A Unix socket has no reset, and a listener's wrapper with neither `SetLinger` nor `NetConn` hides it. There the proxy must speak HTTP/1.1. `TestACutAnswerDoesNotLookWholeOnAHiddenSocket` is expected to fail.
+A writer further out with neither `Unwrap` nor `Hijack` hides the socket too ([UH5](uh5-writer-without-unwrap.md)). And a caller that blocks a write for those 5 s gets a plain close.
