@@ -40,6 +40,9 @@ func TestARefusalBehindACompressorIsWholeAndWaitsForNoUpload(t *testing.T) {
 					return 0, io.EOF
 				}))
 				new(Client).Middleware(http.NotFoundHandler(), nil).ServeHTTP(zippingWriter{loggersWriter{w}, zip}, r)
+				if length := w.Header().Get("Content-Length"); length != "" {
+					t.Errorf("the refusal claims %s bytes before it is compressed", length)
+				}
 			}))
 			defer server.Close()
 			conn := dialled(t, server)
