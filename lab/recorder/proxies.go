@@ -118,6 +118,7 @@ func (c *cluster) startProxy(name string, gates []node) (address string, stop fu
 	case "traefik":
 		traefik, err := filepath.Abs(traefikProgram)
 		must(err)
+		must(os.CopyFS(filepath.Join(dir, "plugins-local"), os.DirFS("deploy/traefik/plugins-local")))
 		cmd = exec.Command(traefik, "--configFile=traefik.yaml")
 	}
 	cmd.Dir = dir
