@@ -9,15 +9,19 @@ import (
 	"time"
 
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/lab/knownbug"
 	"github.com/tollgate/tollgate/lab/virtual"
 )
 
 // A try of `member add` is held up, so the operator runs it again, and later removes that keeper. The first try arrives after all.
 func TestALateTryOfAddingAKeeperUndoesNoLaterRemoval(t *testing.T) {
-	play := func(t *testing.T, arrives bool) {
+	play := func(t *testing.T, arrives, hasCondition bool) {
 		virtual.Test(t, func(t *testing.T) {
 			n := alone(t)
 			addition := fmt.Sprintf(`{"name":"a/standby","address":%q,"ifUnchangedSince":%d}`, freeAddress(t), n.apply(`{"putTenant":{"id":"a"}}`))
+			if !hasCondition {
+				addition = fmt.Sprintf(`{"name":"a/standby","address":%q}`, freeAddress(t))
+			}
 			body, network := io.Pipe()
 			first := get(http.NewRequest("POST", n.url("/tollgate.v1.AdminService/AddMember"), body))(t)
 			first.Header = http.Header{"Authorization": {"Bearer " + root}, "Content-Type": {"application/json"}}
@@ -46,6 +50,11 @@ func TestALateTryOfAddingAKeeperUndoesNoLaterRemoval(t *testing.T) {
 			must(t, n.call(root, "AddMember", anew, nil))
 		})
 	}
-	t.Run("it is lost", func(t *testing.T) { play(t, false) })
-	t.Run("it arrives", func(t *testing.T) { play(t, true) })
+	t.Run("it is lost", func(t *testing.T) { play(t, false, true) })
+	t.Run("it arrives", func(t *testing.T) { play(t, true, true) })
+	t.Run("it arrives with no condition", func(t *testing.T) {
+		if !knownbug.Shows(t, "LE5", "is a member again") {
+			play(t, true, false)
+		}
+	})
 }

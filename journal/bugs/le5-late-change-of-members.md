@@ -18,4 +18,4 @@ The log remembers only the last 32 keepers that were removed. A retirement's tak
 
 **Cost.** Of two changes of one keeper at once, one can be rejected, and must be run again.
 
-**Tests.** `TestALateTryOfAddingAKeeperUndoesNoLaterRemoval`, in internal/keeper, now sends the condition as the command does. `TestALateChangeOfMembersUndoesNoLaterOne`, in internal/replog/replica, has the other pairs.
+**Tests.** `TestALateTryOfAddingAKeeperUndoesNoLaterRemoval`, in internal/keeper, now sends the condition as the command does. Its case with none is expected to fail. `TestALateChangeOfMembersUndoesNoLaterOne`, in internal/replog/replica, has the other pairs.

@@ -1,6 +1,6 @@
 # LE5: a late try undoes a later command
 
-**Fixed for tokens, and from format 10 for regions' weights.** A change of members, or of the time, that ended as `unknown` can still arrive after a later one.
+**Fixed for tokens, and from format 10 for regions' weights and [members](le5-late-change-of-members.md).** A change of the time that ended as `unknown` can still arrive after a later one.
 
 **Found by** an outside test that followed other tests' leads.
 
@@ -16,6 +16,6 @@ The log refuses the try if the token was made, or the region put, after that. Be
 **Not chosen.** Ids and receipts would need a new format, and a second kind of receipt for the changes that the log carries out itself. This holds with keepers of every release.
 
 **Test.** `TestALateTryOfARevocationSparesTheNextTokenOfThatName` and `TestALateTryOfARegionsWeightUndoesNoLaterOne`, in internal/keeper. The first used to send no condition, but such a try is the same as a new request, and must take effect. Also `TestARevocationIsNotCalledSavedWhileATryMayYetArrive`, in internal/cli/adminclient, and `TestOnlyAWriteThatHasAnIDOrAddsNothingIsRepeated`.
-`TestALateTryOfAddingAKeeperUndoesNoLaterRemoval` shows what is left for members, and `TestALateTryWithNoConditionSparesTheNextTokenOfThatName` for a try with no condition. Both are expected to fail.
+`TestALateTryWithNoConditionSparesTheNextTokenOfThatName` shows what is left for a try with no condition, and is expected to fail.
 
 **Cost.** If its keeper dies in the middle, such a command exits with 2, where it used to turn to another. A command of 0.2.0 still repeats these requests.
