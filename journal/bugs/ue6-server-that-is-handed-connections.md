@@ -8,7 +8,7 @@
 
 **Cause.** `upgrades.ts` found a server only when it accepted a connection itself, or at a plain call.
 
-**Fix.** A server is also found at its `connection` event, and its app as soon as that becomes a `request` listener. The second half protects other servers: a middleware in an app that nobody knows is taken for a wrapped one, and [decides the upgrades of them all](ty6-wrapped-guard-refuses-other-servers.md).
+**Fix.** A server is also found at its `connection` event, and its app as soon as that becomes a `request` listener. The second half protects other servers: a middleware in an app that nobody knows is taken for a wrapped one, and [decides the upgrades of them all](ty6-wrapped-guard-refuses-other-servers.md). That half caused [UH6](uh6-spare-server-opens-sockets.md), and now protects only servers that are handed their connections too.
 
 **Test.** "a server that is handed its connections has its first upgrade decided, and no other server has", in `alone.test.ts`. We tried an HTTPS server by hand.
 

@@ -30,6 +30,10 @@ const guards = new WeakList<object>();
 const apps = new WeakList<App>();
 const servers = new WeakList<Server>();
 const appOf = new WeakMap<Server, App>();
+/** The apps that are known to be served. Any other may belong to a spare server, and really be called by a function in another. */
+const servedApps = new WeakSet<App>();
+/** The servers that have accepted a connection themselves, or given a guard a plain call. */
+const serving = new WeakSet<Server>();
 const intercepted = new WeakSet<Server>();
 /** The upgrades that have been given to their listeners. */
 const opened = new WeakSet<IncomingMessage>();
@@ -37,15 +41,15 @@ const opened = new WeakSet<IncomingMessage>();
 // A server's first request may be an upgrade, so a middleware cannot wait to be called before it finds the server.
 subscribe("net.server.socket", (message) => {
   const { socket } = message as { socket: Socket & { server: Server } };
-  contain(socket, () => intercept(socket.server));
+  contain(socket, () => noteServing(socket.server));
 });
 
 // That channel does not name a server which is handed its connections. Tracers may have given the subclasses an `emit` that skips Server's.
 for (const { prototype } of [Server, HttpServer, HttpsServer]) before(prototype, "emit", (server, event) => event === "connection" && intercept(server));
 
 // An app must be known before another server's first upgrade, and before Socket.IO or its like takes it off its own. No event tells of either.
-for (const name of ["listen", "removeAllListeners"] as const) before(Server.prototype, name, (server) => noteApp(server));
-for (const name of ["on", "addListener"] as const) before(Server.prototype, name, (server, event, listener) => event === "request" && isApp(listener) && noteApp(server, listener));
+for (const name of ["listen", "removeAllListeners"] as const) before(Server.prototype, name, (server) => noteServedApp(server));
+for (const name of ["on", "addListener"] as const) before(Server.prototype, name, (_, event, listener) => event === "request" && isApp(listener) && apps.add(listener));
 
 /** Runs a step before each call of a method. An inherited one is looked up each time, since others may yet replace it. */
 function before(prototype: Server, name: keyof Server, step: (server: Server, ...args: unknown[]) => unknown): void {
@@ -74,7 +78,7 @@ export function noteCall(guard: object, request: IncomingMessage): void {
   }
   use.hasHadPlainCall = true;
   noteApp(server, isApp(app) ? outermost(app) : undefined);
-  intercept(server);
+  noteServing(server);
   if (!use.hiddenIn.has(server) && isHiddenFor(request, guard, appOf.get(server))) use.hiddenIn.add(server);
 }
 
@@ -94,6 +98,18 @@ function noteApp(server: Server, app = (server.listeners("request") as unknown[]
   if (!app || appOf.has(server)) return;
   appOf.set(server, app);
   apps.add(app);
+}
+
+function noteServedApp(server: Server): void {
+  noteApp(server);
+  const app = appOf.get(server);
+  if (app) servedApps.add(app);
+}
+
+function noteServing(server: Server): void {
+  noteServedApp(server);
+  serving.add(server);
+  intercept(server);
 }
 
 function intercept(server: Server): void {
@@ -151,7 +167,8 @@ function asExpressHasIt({ path: mount, params }: Mounted, target: string): objec
 }
 
 function guardsFor(server: Server, target: string): Mounted[] {
-  const shown = handlersOf(apps.all().map(routerOf));
+  // Beside a server that is only handed connections, an app that is not served yet is likely to be waiting for its own.
+  const shown = handlersOf(apps.all().filter((app) => servedApps.has(app) || !serving.has(server)).map(routerOf));
   const unshown = guards.all().filter((guard) => isLive(guard) && !shown.has(guard));
   if (server.listeners("upgrade").every(followsRecipe)) return unshown.length > 0 ? [] : guardsAmong(handlersAt(server, target));
   const guardsOf = (one: Server): Mounted[] => {

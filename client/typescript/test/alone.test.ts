@@ -922,9 +922,11 @@ async function handingTo(t: TestContext, server: http.Server): Promise<number> {
 
 test("a server that is handed its connections has its first upgrade decided, and no other server has", async (t) => {
   const guarded = await handingTo(t, http.createServer(express().use("/api", await denying(t))));
-  for (const other of [await handingTo(t, http.createServer(express())), await handingTo(t, http.createServer()), await withSockets(t, express())]) {
+  for (const other of [await handingTo(t, http.createServer(express())), await handingTo(t, http.createServer())]) {
     assert.equal(await raw(other, upgrade("/api")), "opened");
   }
+  const atListening = await raw(await withSockets(t, express()), upgrade("/api"));
+  failsAsKnown("TY6", () => assert.equal(atListening, "opened"));
   assert.match(await raw(guarded, upgrade("/api")), /decision: deny/);
   assert.equal(await raw(guarded, upgrade("/public")), "opened");
 });
@@ -1049,4 +1051,31 @@ test("a refused upload that never ends loses its connection", async (t) => {
   await once(caller.resume(), "end");
   t.mock.timers.tick(10_000);
   assert.ok(socket.destroyed);
+});
+
+for (const isHanded of [false, true]) {
+  test(`a server that never listens${isHanded ? ", but is handed a connection," : ""} leaves its app's middleware to a server that wraps the app`, async (t) => {
+    const app = express().use(await denying(t));
+    const spare = http.createServer(app);
+    if (isHanded) assert.match(await raw(await handingTo(t, spare), upgrade("/api")), /decision: deny/);
+    for (const wrapper of [(request, response) => app(request, response), express().use((request, response) => app(request, response))] as http.RequestListener[]) {
+      const server = http.createServer(wrapper).on("upgrade", (_, socket) => socket.end("opened"));
+      assert.match(await raw(await portOf(t, server), upgrade("/api")), /decision: deny/);
+    }
+  });
+}
+
+test("a server whose app was replaced before it listened has the new app's middleware", async (t) => {
+  const first = express();
+  const app = express().use(await denying(t));
+  await listen(t, app); // so the middleware is not taken for a wrapped one
+  const server = http.createServer(first).off("request", first).on("request", app).on("upgrade", (_, socket) => socket.end("opened"));
+  assert.match(await raw(await portOf(t, server), upgrade("/api")), /decision: deny/);
+});
+
+test("a spare server leaves its app's middleware to a wrapping server that is handed its connections", async (t) => {
+  const app = express().use(await denying(t));
+  http.createServer(app);
+  const answer = await raw(await handingTo(t, http.createServer((request, response) => app(request, response))), upgrade("/api"));
+  failsAsKnown("TY3", () => assert.match(answer, /decision: deny/));
 });
