@@ -6,7 +6,8 @@ export class Hold {
   constructor(stream: object, ...names: string[]) {
     const methods = stream as Record<string, (...args: unknown[]) => unknown>;
     for (const name of names) {
-      const original = methods[name]!;
+      const original = methods[name];
+      if (!original) continue; // a stream need not have `_writev`
       methods[name] = (...args) => {
         if (!this.#putOff) return original.apply(stream, args);
         this.#putOff.push(() => original.apply(stream, args));

@@ -203,6 +203,7 @@ function respond(answer: Answer, request: ServerRequest, response: ServerRespons
 function closeAfterBody(request: ServerRequest): void {
   const { socket } = request;
   const { destroySoon } = socket;
+  if (typeof destroySoon !== "function") return; // a connection may be any Duplex, of which Node ends only the sending half
   socket.destroySoon = () => {
     if (request.complete) return destroySoon.call(socket);
     const timer = setTimeout(() => socket.destroy(), longestDrainMs).unref();

@@ -7,11 +7,13 @@ import https from "node:https";
 import { syncBuiltinESMExports } from "node:module";
 import net, { type AddressInfo } from "node:net";
 import { tmpdir } from "node:os";
+import { Duplex } from "node:stream";
 import { text } from "node:stream/consumers";
 import { test, type TestContext } from "node:test";
 import { Code } from "@connectrpc/connect";
 import express from "express";
 import { createAdmin, Gates, middleware } from "../src/index.js";
+import { Hold } from "../src/hold.js";
 import { OpenCalls } from "../src/opencalls.js";
 
 const get = { method: "GET", uri: "/", ip: "192.0.2.1", key: "k" };
@@ -1078,4 +1080,32 @@ test("a spare server leaves its app's middleware to a wrapping server that is ha
   http.createServer(app);
   const answer = await raw(await handingTo(t, http.createServer((request, response) => app(request, response))), upgrade("/api"));
   failsAsKnown("TY3", () => assert.match(answer, /decision: deny/));
+});
+
+/** Returns a connection that has only what every Duplex has, and what has been written to it. */
+function bareConnection(): [Duplex, string[]] {
+  const written: string[] = [];
+  return [new Duplex({ read() {}, write: (bytes, _, done) => (written.push(`${bytes}`), done()) }), written];
+}
+
+test("an upload can be refused on a connection that is no socket", async (t) => {
+  const [connection, written] = bareConnection();
+  http.createServer(express().use(await denying(t))).emit("connection", connection);
+  t.after(() => connection.destroy());
+  connection.push("PUT / HTTP/1.1\r\nHost: a\r\nConnection: close\r\nContent-Length: 4\r\n\r\n");
+  await once(connection, "finish");
+  connection.push("body");
+  await new Promise(setImmediate);
+  assert.match(written.join(""), /^HTTP\/1.1 .*tollgate-decision: deny/s);
+  assert.ok(!("destroySoon" in connection));
+});
+
+test("a connection that is no socket can be written to after a hold", () => {
+  const [connection, written] = bareConnection();
+  const hold = new Hold(connection, "_write", "_writev");
+  hold.begin();
+  for (const part of "abc") connection.write(part);
+  assert.deepEqual(written, []);
+  hold.release();
+  assert.deepEqual(written, ["a", "b", "c"]);
 });
