@@ -17,4 +17,4 @@
 
 **Tests.** In `alone.test.ts`: "a call in HTTP/2 is decided, and its handler gets no forged header" and "a revocation spares the awaited answer to a … in HTTP/2, and visibly cuts a long one".
 
-**Cost.** None that we know of.
+**Cost.** It caused [UH9](uh9-cut-upload-in-http2-looks-whole.md), which is fixed.

@@ -130,9 +130,16 @@ function heed(open: OpenCall, said: string | undefined): void {
 /** Ends a call so that its answer does not look whole. One that is not in chunks may end with its connection, as in HTTP/1.0, so that is reset. */
 function cut(open: OpenCall): void {
   const { request, response, socket } = open;
-  if (request.httpVersionMajor === 2) return void socket.destroy(new Error("No gate vouches for the call's credentials.")); // or the stream would end with NO_ERROR
+  if (request.httpVersionMajor === 2) return cutStream(request, open.output as Http2Stream);
   if (!isUpgrade(open) && response.headersSent && response.chunkedEncoding === false) reset(socket);
   socket.destroy();
+}
+
+/** Without an error, Node would tell the caller NO_ERROR, and give the handler an `end` after half of a body. */
+function cutStream(request: IncomingMessage, stream: Http2Stream): void {
+  const error = new Error("No gate vouches for the call's credentials.");
+  if (!stream.endAfterHeaders && !request.readableEnded) request.on("error", () => {}).destroy(error); // as in HTTP/1, a handler need not listen
+  stream.destroy(error);
 }
 
 function reset(socket: Socket & { _parent?: Socket | null }): void {

@@ -1109,3 +1109,21 @@ test("a connection that is no socket can be written to after a hold", () => {
   hold.release();
   assert.deepEqual(written, ["a", "b", "c"]);
 });
+
+for (const hearsErrors of [true, false]) {
+  test(`an upload that is cut in HTTP/2 does not end, for a handler ${hearsErrors ? "with" : "without"} an error listener`, async (t) => {
+    const [calls, answer] = scriptedCalls();
+    const served = new EventEmitter();
+    const seen: string[] = [];
+    const session = await overHttp2(t, (request, response) => {
+      calls.add(request, response, get);
+      request.on("data", () => served.emit("data", response)).on("end", () => seen.push("end"));
+      if (hearsErrors) request.on("error", () => seen.push("error"));
+    });
+    session.request({ ":method": "PUT", "content-length": 8 }).on("error", () => {}).write("half");
+    const [response] = await once(served, "data");
+    await Promise.all([once(response, "close"), answer("key_expired")]);
+    await new Promise(setImmediate);
+    assert.deepEqual(seen, hearsErrors ? ["error"] : []);
+  });
+}
