@@ -125,3 +125,18 @@ With the old helper, 17 of 400 seeds of `TestALoweringAfterAKillCostsNoMoreThanT
 | 220409ca | A gate stops with a disk, where it was killed. | Forced, since a gate with no counts now waits five minutes. It still catches a reopening that lifts no doubt. The killed gate is back as a second test, with that wait, and catches it too. |
 | 97c7ac14 | A coarse bucket is set up in format 8. | As strict: the raise, the calls and the judge are the same. It was weak before. With its rule taken out, 48 variations of it kept the bound too, and `TestALowerRateLeavesAFullBucketFull` is what fails. |
 | 13455a82 | The simulation lets a removed keeper give up proposals that are awaited. | As strict. The same keepers were allowed to stop, which left the same proposals unanswered, and any other fails the run. The replica's test now wants the exact last proposal. |
+
+## Tests that changed with the fixes of proxies, middlewares and last uses
+
+In each case the reader did not write the change.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| 9e91f88f | `TestLargeGRPCCallsAtOnceEachRunOnce` times each call, and not all 800 together. | As strict on repeats and hangs, and looser on speed. |
+| 5335d8f2 | The long uploads wait halfway for the API's answer, and a new one shows PX4 behind HAProxy. | Slightly stricter. |
+| d9a88d87, f21604a7 | A download counts sweeps and not seconds, and a late hijack waits for the read. | As strict. |
+| e10bb30b, 9f3cc254 | The eased tests above, and the waits of proxies. | Stricter. |
+| 2c572d2f | A late `member add` sends its condition. | **Was weaker.** The case with none is back, and is expected to fail. |
+| bb7651d2 | A test of last uses waited for the write. Another deletes a new kind of file too. | **The first hid a bug,** which [is mended](../bugs/tm6-use-lost-as-a-gate-stops.md). The second is as strict. |
+| 18b3521c | `TestACutAnswerDoesNotLookWholeInHTTP10` runs behind a writer that ignores future deadlines. | The same assertions, but it no longer has net/http's bare writer, or a caller that reads nothing for 5 s. |
+| 3d3462bc | A test of servers that are handed connections expects TY6 at a third server. | **Weaker.** That server's sockets are now refused until the first plain call, which the known issues say. |

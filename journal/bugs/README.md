@@ -598,12 +598,15 @@ Each page says how a bug showed, what caused it, how it was fixed, which test sh
 - [UF3: a shadow bucket from 0.2.0 was enforced with no refusal, and allowed 176 of 100](uf3-old-shadow-bucket-enforced.md)
 - [UF4: a restore forgot a real crash, so a short bill gave no warning](uf4-restore-forgets-a-crash.md)
 - [UF5: a plan's bucket that is added and edited while no gate runs begins empty](uf5-plans-bucket-begins-empty.md)
+- [UH1: one refused POST crashed a Node server whose connections are Duplex streams](uh1-refusal-on-a-duplex-crashes.md)
 - [UH2: behind a writer that holds answers back, a handler's 402 arrived as a 200](uh2-flush-passes-a-holding-writer.md)
 - [UH3: behind a compressor or a logger, the refusal of an upload was late or lost](uh3-refusal-is-late-behind-a-wrapper.md)
 - [UH4: behind a simple gzip wrapper, a refusal had a wrong length](uh4-refusal-has-a-wrong-length.md)
 - [UH5: behind a writer with no `Unwrap`, a cut answer looks whole](uh5-writer-without-unwrap.md)
+- [UH6: a server that never listens made another open WebSockets with no key](uh6-spare-server-opens-sockets.md)
 - [UH7: in HTTP/1.0, a revocation did not free a handler whose caller does not read](uh7-handler-is-held-in-http-10.md)
 - [UH8: a second Go middleware sent the first key's session with another key](uh8-session-goes-with-another-key.md)
+- [UH9: in HTTP/2, an upload that the TypeScript middleware cut looked whole to its handler](uh9-cut-upload-in-http2-looks-whole.md)
 - [UI1: an upload that a Node API had accepted was lost](ui1-close-loses-an-upload.md)
 - [UI2: nginx spent 40 ms of CPU on each MB of a body](ui2-nginx-searches-every-byte.md)
 - [UI3: told to close, Jetty's broken answer arrived as a whole 200](ui3-close-hides-a-broken-answer.md)

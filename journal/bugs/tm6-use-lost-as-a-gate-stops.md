@@ -15,4 +15,4 @@ The last round also offered its uses to only one keeper, though its claim went t
 **Cost.** A report of uses takes up to a quarter of a second and a visit to another keeper longer, and that round's counts wait behind it. A keeper that is alone syncs a file for each report of uses.
 
 **Test.** `TestALastRoundRepeatsTheUsesThatAKeeperMayHaveLost` and `TestAUseShowsAtEveryKeeperBeforeItsBucketIsSaved`. `TestAUseOutlastsACrashJustAfterItsReceipt` has a lone keeper, and failed before the file.
-`TestAUseOutlastsACrashThoughAMillionWait` failed until UF1 was fixed.
+`TestAUseOutlastsACrashThoughAMillionWait` failed until UF1 was fixed. A second reader found that it had then been made to wait for the write, which hid a slow disk: with a million waiting, an empty queue was taken for another keeper's copy, and the receipt went after a second. Uses that are not passed on now wait for the disk, and the test has a slow one.

@@ -27,12 +27,15 @@ func TestAUseOutlastsACrashThoughAMillionWait(t *testing.T) {
 		if crowded {
 			a.keys.add(make([]byte, maxSharedUses*usage.KeyUseSize))
 		}
-		if !a.takeUses(use[:]) {
+		isTaken, isPassedOn := a.takeUses(use[:])
+		if !isTaken {
 			t.Fatal("the use was refused")
 		}
 		var saving sync.WaitGroup
-		a.secureUses(use[:], &saving)
-		saving.Wait() // a disk that is slow for a second does not hold up the receipt
+		defer saving.Wait()
+		a.keys.writing.Lock() // the disk is slow
+		time.AfterFunc(2*copyWait, a.keys.writing.Unlock)
+		a.secureUses(use[:], isPassedOn, &saving)
 		if !slices.Contains(waiting(openAt(t, dir, time.Now())), use) {
 			t.Error("the use had its receipt, and is lost")
 		}

@@ -97,9 +97,10 @@ func (a *Archive) serveGate(ctx context.Context, conn *link.Conn) {
 			continue
 		}
 		uses := notAfter(a.today(), report.KeyUses)
-		taken := a.takeUses(uses) && (len(report.Rows) == 0 || a.fileOldReport(conn.Certificate().Name, &report))
+		hasRoom, isPassedOn := a.takeUses(uses)
+		taken := hasRoom && (len(report.Rows) == 0 || a.fileOldReport(conn.Certificate().Name, &report))
 		if taken && len(uses) > 0 {
-			a.secureUses(uses, &saving)
+			a.secureUses(uses, isPassedOn, &saving)
 		}
 		conn.Send(&nodev1.UsageReceipt{Refused: !taken}) // a failure closes conn
 	}

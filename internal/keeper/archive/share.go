@@ -27,12 +27,12 @@ type unshared struct {
 	sending map[string]bool
 }
 
-// takeUses takes uses from a gate, if there is room.
-func (a *Archive) takeUses(packed []byte) bool {
+// takeUses takes uses from a gate, if there is room, and says whether they are being passed on.
+func (a *Archive) takeUses(packed []byte) (isTaken, isPassedOn bool) {
 	if !a.keys.add(packed) {
-		return false
+		return false, false
 	} else if len(packed) == 0 || a.keys.waiting() > maxSharedUses {
-		return true
+		return true, false
 	}
 	u, members, queues := &a.unshared, a.Members(), map[string][]byte{} // made anew, so that a removed keeper's goes
 	u.mu.Lock()
@@ -46,7 +46,7 @@ func (a *Archive) takeUses(packed []byte) bool {
 		}
 	}
 	u.packed = queues
-	return true
+	return true, true
 }
 
 // copyWait bounds the wait for a second copy, since a gate's counts come behind its uses.
@@ -54,7 +54,7 @@ const copyWait = time.Second
 
 // secureUses returns once some uses that were just taken are on this disk, which outlasts a crash of every keeper, and at
 // another keeper, which outlasts this disk. One will do if the other is slow. A gate that stops cannot report them again.
-func (a *Archive) secureUses(packed []byte, saving *sync.WaitGroup) {
+func (a *Archive) secureUses(packed []byte, isPassedOn bool, saving *sync.WaitGroup) {
 	saved, late := make(chan struct{}), time.After(copyWait)
 	saving.Go(func() {
 		defer close(saved)
@@ -62,7 +62,7 @@ func (a *Archive) secureUses(packed []byte, saving *sync.WaitGroup) {
 			a.warnings.Do(func() { a.Logger.Warn("cannot save some last uses, which a crash may lose", "error", err) })
 		}
 	})
-	if !a.unshared.awaitCopy() {
+	if !isPassedOn || !a.unshared.awaitCopy() {
 		late = nil
 	}
 	select {
