@@ -152,7 +152,7 @@ func (c *Custody) owesBucketForOthers(f *fence, terms *account.Account, others *
 	since := c.time().Add(-lostDebtFills*terms.FillTime() - 2*account.Lead)
 	isLost := deal.MissesGateAfter(max(since, terms.Born.Add(-2*account.Lead))) || !FillsSlowly(terms) && deal.GateStoppedSince(max(since, terms.Born))
 	switch {
-	case f.hasWorstCase, !f.witnessed && f.vouched:
+	case f.hasWorstCase, !f.witnessed && others.anyClears(f): // a gate that still waits vouches for nothing
 		return false
 	case terms.Shadow, deal.MayHideFromBucket(terms, c.time()):
 		return true

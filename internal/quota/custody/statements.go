@@ -92,6 +92,14 @@ func (a *answers) vouchFor(f *fence) bool {
 	})
 }
 
+// anyClears reports whether another gate has answered for a fence, and so for the gates that are missing from the present roster.
+func (a *answers) anyClears(f *fence) bool {
+	return slices.ContainsFunc(a.current, func(s *nodev1.DebtStatement) bool {
+		_, owes := slices.BinarySearch(s.Owing, f.id)
+		return f.lastEdit <= s.EditsThrough && !owes && (s.OwingFrom == 0 || f.id < s.OwingFrom)
+	})
+}
+
 // knowOnlyLowerings reports whether another gate knows that a fence's enforcement has left no debt.
 func (a *answers) knowOnlyLowerings(f *fence) bool {
 	return slices.ContainsFunc(a.current, func(s *nodev1.DebtStatement) bool {
