@@ -79,7 +79,7 @@ func (t *tightenings) inPlan(p *tollgatev1.Plan) string {
 		if s != nil {
 			old := account.Account{Period: next.Period}
 			old.Take(account.TermsOf(s.Limit))
-			if what := t.between(&old, l); what != "" && (t.lost == nil || t.followerMayLackCounts(s)) {
+			if what := t.between(&old, l); what != "" && (t.lost == nil || t.followerMayLackCounts(s, next)) {
 				return what
 			}
 		}
@@ -135,7 +135,7 @@ func (t *tightenings) between(old *account.Account, l *tollgatev1.Limit) string 
 	isBucket := next.Bucket.Burst != 0
 	enforces := old.Shadow && !next.Shadow
 	switch {
-	case enforces && t.mayLackCounts(old):
+	case enforces && t.mayLackCounts(old, next):
 		return fmt.Sprintf("enforces the shadow limit %q", l.Name)
 	case next.PerSubject || t.Head.Format >= 10:
 	case isBucket && next.Limit > old.Limit && t.Head.Format < 9:
@@ -148,19 +148,22 @@ func (t *tightenings) between(old *account.Account, l *tollgatev1.Limit) string 
 }
 
 // mayLackCounts reports whether a shadow's open window may have allowed calls that it will never count. An ID of zero stands for any.
-func (t *tightenings) mayLackCounts(a *account.Account) bool {
+// Gates look back by the fill time of a bucket's next terms, so that counts too.
+func (t *tightenings) mayLackCounts(a *account.Account, next account.Terms) bool {
 	if t.lost == nil {
 		return true
 	}
-	from := a.CountsFrom(a.Period.At(account.Time(t.Head.Position.GetTime())))
+	open, edited := a.Period.At(account.Time(t.Head.Position.GetTime())), *a
+	edited.Take(next)
+	from := min(a.CountsFrom(open), edited.CountsFrom(open))
 	return from < account.Time(t.lost.Until) && (a.ID == 0 || ledger.NamesAccount(t.lost.Accounts, a.ID))
 }
 
 // followerMayLackCounts is mayLackCounts for the accounts that follow a slot, which may all be younger than the loss.
-func (t *tightenings) followerMayLackCounts(s *nodev1.Slot) bool {
+func (t *tightenings) followerMayLackCounts(s *nodev1.Slot, next account.Terms) bool {
 	row := new(nodev1.LedgerRow)
 	for id := uint32(1); t.read(ledgerRows.row(ledger.AccountKey(id)), row); id++ {
-		if row.GetAccount().GetSlot() == s.Number && t.mayLackCounts(t.accountIn(row)) {
+		if row.GetAccount().GetSlot() == s.Number && t.mayLackCounts(t.accountIn(row), next) {
 			return true
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -51,6 +52,30 @@ func TestAnEditWhoseBoundNeedsFormat10IsRefusedBeforeIt(t *testing.T) {
 				refusal := v.VetTightenings(edit("", "%s", change).GetEdit().Changes)
 				if refused := refusal != nil && strings.Contains(refusal.Error(), "upgrade finish"); refused != (format < from) {
 					t.Errorf("in format %d, %s got %v", format, change, refusal)
+				}
+			})
+		}
+	}
+}
+
+func TestAShadowBucketFromBeforeFormat10WaitsForTheLongerOfItsTwoFillTimes(t *testing.T) {
+	t.Parallel()
+	for _, form := range []string{
+		`{"putLimit":{"tenant":"a","name":"api","limit":%d,"windowSeconds":60,"burst":%d,"shadow":%t}}`,
+		`{"putPlan":{"id":"pro","limits":[{"name":"api","limit":%d,"windowSeconds":60,"burst":%d,"shadow":%t}]}}`,
+	} {
+		r := open(t, vfs.NewMem())
+		r.setFormat(9)
+		r.saves(edit("", `{"putPlan":{"id":"pro"}},{"putTenant":{"id":"a","plan":"pro"}}`))
+		r.saves(edit("", form, 600, 100, true))
+		r.setFormat(10)
+		r.saves(edit("", `{"putTenant":{"id":"b"}}`))
+		r.pass(time.Minute)
+		r.saves(edit("", `{"putTenant":{"id":"c"}}`))
+		for terms, want := range map[[2]int]bool{{600, 100}: false, {600, 3000}: true, {20, 100}: true} {
+			r.view(func(v *View) {
+				if refusal := v.VetTightenings(edit("", form, terms[0], terms[1], false).GetEdit().Changes); want != (refusal != nil) {
+					t.Errorf("%s got %v", fmt.Sprintf(form, terms[0], terms[1], false), refusal)
 				}
 			})
 		}
