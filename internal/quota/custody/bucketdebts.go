@@ -150,11 +150,13 @@ func (c *Custody) handOverDebt(terms *account.Account, deposit *encoder) {
 func (c *Custody) owesBucketForOthers(f *fence, terms *account.Account, others *answers) bool {
 	deal := c.table.Deal()
 	since := c.time().Add(-lostDebtFills*terms.FillTime() - 2*account.Lead)
-	isLost := deal.MissesGateAfter(max(since, terms.Born.Add(-2*account.Lead))) || !FillsSlowly(terms) && deal.GateStoppedSince(max(since, terms.Born))
+	made := terms.Born.Add(-2 * account.Lead) // a gate that left before this can have counted calls only under a notice of arrears
+	mayReturn := deal.MayHideFromBucket(terms, c.time()) && deal.MayReturnFrom(made)
+	isLost := deal.MissesGateAfter(max(since, made)) || !FillsSlowly(terms) && deal.GateStoppedSince(max(since, terms.Born))
 	switch {
 	case f.hasWorstCase, !f.witnessed && others.anyClears(f): // a gate that still waits vouches for nothing
 		return false
-	case terms.Shadow, deal.MayHideFromBucket(terms, c.time()):
+	case terms.Shadow, mayReturn:
 		return true
 	case isLost && f.lastEdit <= others.editsThrough: // until then, another gate may know that all had answered
 		f.hasWorstCase = true

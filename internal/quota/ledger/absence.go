@@ -75,7 +75,12 @@ func (d *Deal) MayHoldDeposit(w account.Window) bool {
 
 // MayHideFromBucket is MayHideUnits for a bucket. Units that have no room dwindle, so none last for longer than it takes to fill.
 func (d *Deal) MayHideFromBucket(a *account.Account, now account.Time) bool {
-	latest, since := d.Latest(), now.Add(-a.FillTime()-2*account.Lead)
+	return d.MayReturnFrom(now.Add(-a.FillTime() - 2*account.Lead))
+}
+
+// MayReturnFrom reports whether a gate that fell silent after some time is still so, or a deposit from after it still waits.
+func (d *Deal) MayReturnFrom(since account.Time) bool {
+	latest := d.Latest()
 	return latest.deposited != 0 && latest.deposited > since || slices.ContainsFunc(latest.departures, func(m departure) bool {
 		return m.fate == Silent && m.since > since
 	})

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/custody"
 	"github.com/tollgate/tollgate/lab/quotasim"
 )
 
@@ -24,11 +26,18 @@ func (c *trial) silence(g *gate) {
 	g.loading, g.leaving = true, true
 }
 
-// newTrialWithDebtor has r1's only gate owe 80 calls, and no frame reach it. The bucket was enforced 20 s ago.
+// isolate has the network drop every frame to or from a gate.
+func (c *trial) isolate(g *gate) {
+	c.note("%s is isolated", g.name)
+	number := c.Ledger.Deal().Known(g.Table.Incarnation()).Number
+	c.loses = func(p custody.Parcel) bool { return p.To.Number == number || p.Frame.From == number }
+}
+
+// newTrialWithDebtor has an isolated gate owe 80 calls. The bucket was enforced 20 s ago.
 func newTrialWithDebtor(t *testing.T, isSilent bool) (*trial, *gate) {
 	c := newTrial(t, 6, 3600, 100, "r0/gate-0", "r0/gate-1", "r1/gate-0", "r2/gate-0", "r2/gate-1")
-	debtor := c.gates[2]
-	c.cutOff("r1")
+	debtor := c.gates[3]
+	c.isolate(debtor)
 	if c.call(debtor, 80); isSilent {
 		c.silence(debtor)
 	}
@@ -74,7 +83,9 @@ func playAftermath(t quotasim.Tester, seed uint64) {
 	r := rand.New(rand.NewPCG(seed, 54))
 	c := newTrial(t, 6, 3600, 100, drawGates(r)...)
 	debtor := one(r, c.gates)
-	c.cutOff(regionOf(debtor.name))
+	if c.cutOff(regionOf(debtor.name)); seed%2 == 1 {
+		c.isolate(debtor)
+	}
 	c.call(debtor, 50+r.IntN(51))
 	moves := []func(){
 		func() { c.silence(debtor) }, func() { c.deploy(debtor) }, func() { c.deploy(debtor) }, func() { c.run(20 * time.Second) },
@@ -91,4 +102,34 @@ func playAftermath(t quotasim.Tester, seed uint64) {
 	}
 	c.loses = nil
 	c.drainFor(5 * time.Second)
+}
+
+// newTrialAfterSilence makes the shadow bucket 25 s after a gate has fallen silent.
+func newTrialAfterSilence(t *testing.T) (c *trial, silent *gate) {
+	gates := &bucketCluster{cluster: newCluster(t, "r0/gate-0", "r0/gate-1", "r1/gate-0", "r2/gate-0"), seconds: 3600}
+	c = &trial{bucketCluster: gates, limit: 6, burst: 100, level: 100}
+	silent = c.gates[3]
+	c.silence(silent)
+	c.run(25 * time.Second)
+	c.edit(true)
+	c.run(5 * time.Second)
+	return c, silent
+}
+
+func TestAGateThatFellSilentBeforeAShadowBucketWasMadeDoesNotShutIt(t *testing.T) {
+	c, _ := newTrialAfterSilence(t)
+	c.mustLeave(100)
+}
+
+// A gate that the roster lacks allows a shadow's calls only once the log has its notice.
+func TestAShadowBucketWaitsForASilentGateThatWasBackTooBrieflyToBeListed(t *testing.T) {
+	c, silent := newTrialAfterSilence(t)
+	c.cutOff("r2")
+	notice := &nodev1.ArrearsRow{Incarnation: silent.Table.Incarnation(), Name: silent.name, Until: int64(c.now.Add(6 * time.Second))}
+	c.command(&nodev1.QuotaCommand{Arrears: []*nodev1.ArrearsRow{notice}})
+	silent.catchUp()
+	silent.work()
+	c.call(silent, 100)
+	c.run(5 * time.Second)
+	c.mustLeave(0)
 }
