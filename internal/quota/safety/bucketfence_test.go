@@ -8,6 +8,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/quota/custody"
+	"github.com/tollgate/tollgate/lab/knownbug"
 	"github.com/tollgate/tollgate/lab/quotasim"
 )
 
@@ -132,4 +133,64 @@ func TestAShadowBucketWaitsForASilentGateThatWasBackTooBrieflyToBeListed(t *test
 	c.call(silent, 100)
 	c.run(5 * time.Second)
 	c.mustLeave(0)
+}
+
+// restartAll stops every gate before it starts any. One of them, unless that is nil, crashes instead.
+func (c *trial) restartAll(crashes *gate) {
+	c.note("all gates restart")
+	all := slices.Clone(c.gates)
+	for _, g := range all {
+		g.leaving = true
+	}
+	c.settle()
+	for _, g := range all {
+		if g == crashes {
+			g.crash()
+		} else {
+			g.stop()
+		}
+	}
+	for _, g := range all {
+		c.start(g.name)
+	}
+	c.run(5 * time.Second)
+}
+
+func TestRestartingAllGatesAfterACrashDoesNotEmptyABucketWhoseFenceHadOpened(t *testing.T) {
+	if knownbug.Shows(t, "UG4", "stranded") {
+		return
+	}
+	c := newSlowTrial(t)
+	c.edit(false)
+	c.run(20 * time.Second)
+	c.replace(c.gates[2])
+	c.restartAll(nil)
+	c.mustLeave(50)
+}
+
+func TestRestartingAllGatesDoesNotForgiveADebtorThatDiedLongAfterABucketWasEnforced(t *testing.T) {
+	c, debtor := newTrialWithDebtor(t, false)
+	c.restartAll(debtor)
+	c.loses = nil
+	c.mustLeave(0)
+}
+
+// A gate that no frame reaches stands for one of 0.2.0, which answers no count.
+func TestAShadowBucketThatHasFilledAmongOlderGatesIsFullOnceEnforced(t *testing.T) {
+	if knownbug.Shows(t, "UG6", "stranded") {
+		return
+	}
+	gates := &bucketCluster{cluster: newClusterIn(t, 8, "r0/gate-0", "r1/gate-0", "r2/gate-0"), seconds: 1}
+	c := &trial{bucketCluster: gates, limit: 5, burst: 50, level: 50}
+	c.edit(true)
+	c.run(3 * time.Second)
+	c.isolate(c.gates[2])
+	c.call(c.gates[0], 150)
+	c.call(c.gates[1], 150)
+	c.run(40 * time.Second)
+	c.edit(false)
+	c.run(time.Second)
+	if allowed := c.drainFor(1 * time.Second); allowed < 30 {
+		t.Fatalf("stranded: it allowed %d calls%s", allowed, c.story)
+	}
 }
