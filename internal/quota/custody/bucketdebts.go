@@ -19,6 +19,8 @@ const (
 	slowFrame = 750 * time.Millisecond
 	// shadowCountPause is the time between a shadow's counts, while they find nothing to collect.
 	shadowCountPause = 3 * time.Second
+	// longestCountPause bounds that time, which doubles while some gate's silence keeps the counts from ending.
+	longestCountPause = 8 * shadowCountPause
 	// lostDebtFills is for how many of a bucket's fill times a lost debt is taken to bear on it. By then it has been full, at up to 90% of its rate.
 	lostDebtFills = 10
 )
@@ -27,6 +29,8 @@ const (
 type count struct {
 	serial     int64
 	askedAt    time.Duration
+	pause      time.Duration // until a shadow's next count
+	overdraft  int64         // as it began
 	rosterNews uint32
 	awaited    map[uint32]bool  // the gates that have yet to answer, by number
 	has        map[uint32]int64 // what the others have answered
@@ -67,15 +71,22 @@ func (c *Custody) settleBucket(terms *account.Account) {
 	}
 	age, found := c.now.Mono-last.askedAt, last.total()
 	isWorthCollecting := debt.Overdraft > 0 && found > terms.Limit
+	pause, nextPause := shadowCountPause, shadowCountPause
+	isStuck := len(last.awaited) > 0 || c.table.Deal().MayHideFromBucket(terms, c.time())
+	if isStuck && last.rosterNews == c.rosterNews && debt.Overdraft <= last.overdraft {
+		pause = max(last.pause, pause)
+		nextPause = min(2*pause, longestCountPause)
+	}
 	switch {
 	case !debt.IsDue, len(last.awaited) > 0 && age < countTimeout, !c.mayCollect():
 		return
-	case terms.Shadow && !isWorthCollecting && age < shadowCountPause:
+	case terms.Shadow && !isWorthCollecting && age < pause:
 		return
 	}
 	c.unpark(terms)
 	c.countSerial++
 	n := &count{serial: c.countSerial, askedAt: c.now.Mono, rosterNews: c.rosterNews, awaited: map[uint32]bool{}, has: map[uint32]int64{}}
+	n.pause, n.overdraft = nextPause, debt.Overdraft
 	c.counts[terms.ID] = n
 	for _, g := range c.table.Deal().Latest().Gates {
 		if c.mustAnswer(g) {

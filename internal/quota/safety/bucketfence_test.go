@@ -194,3 +194,31 @@ func TestAShadowBucketThatHasFilledAmongOlderGatesIsFullOnceEnforced(t *testing.
 		t.Fatalf("stranded: it allowed %d calls%s", allowed, c.story)
 	}
 }
+
+func TestCountsOfAShadowBucketThatCannotEndGrowRare(t *testing.T) {
+	for name, fault := range map[string]func(*trial){
+		"a gate is silent":       func(c *trial) { c.silence(c.gates[5]) },
+		"a gate does not answer": func(*trial) {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newSlowTrial(t)
+			debtor, bystander, mute, frames := c.gates[0], c.gates[2], c.gates[5], 0
+			fault(c)
+			c.loses = func(p custody.Parcel) bool {
+				if p.To.Name == bystander.name && len(p.Frame.Messages) > 0 {
+					frames++
+				}
+				return p.To.Name == mute.name
+			}
+			c.run(5 * time.Second)
+			c.call(debtor, 150)
+			c.run(time.Minute)
+			frames = 0
+			if c.run(2 * time.Minute); frames > 12 { // two for each count
+				t.Errorf("a gate was sent %d frames in two minutes with no calls", frames)
+			}
+			mute.loading, mute.leaving, c.loses = false, false, nil
+			c.mustLeave(0)
+		})
+	}
+}
