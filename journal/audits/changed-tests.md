@@ -140,3 +140,13 @@ In each case the reader did not write the change.
 | bb7651d2 | A test of last uses waited for the write. Another deletes a new kind of file too. | **The first hid a bug,** which [is mended](../bugs/tm6-use-lost-as-a-gate-stops.md). The second is as strict. |
 | 18b3521c | `TestACutAnswerDoesNotLookWholeInHTTP10` runs behind a writer that ignores future deadlines. | The same assertions, but it no longer has net/http's bare writer, or a caller that reads nothing for 5 s. |
 | 3d3462bc | A test of servers that are handed connections expects TY6 at a third server. | **Weaker.** That server's sockets are now refused until the first plain call, which the known issues say. |
+
+## The month of deploys says farewells
+
+**The change to `TestAMonthOfDeploys` in cf32bcdc is forced, and its limits are as strict.** The reader did not write it.
+
+- Each gate of the daily deploy now has its farewell committed. The log does that for a real gate once it has its last deposit (`recordTaken`), and this world's gates make none.
+- The old test fails on the new code for one reason only, on all 62 days: each of six gates keeps one clean stop, where none was allowed. That number does not grow, and the judge of calls finds nothing.
+- With clean stops never dropped, the new test fails from the first day.
+
+It covers a little less. The farewell always comes before the successor starts, so the month no longer has a deploy whose farewell is late or lost. `TestAnOldListThatNamesAStoppedGateCostsAnEnforcedShadowNothing` has stops with no farewell.
