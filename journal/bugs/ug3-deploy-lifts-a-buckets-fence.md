@@ -13,6 +13,6 @@
 The tester suggested that a new gate count as a witness if some gate has been missing since before the edit. We did not try that. By reading, it misses a debtor that no frame reaches and that falls silent later, which is the test's second case.
 
 **Tests.** In `internal/quota/safety/bucketfence_test.go`. Both cases of `TestADeployDoesNotLiftABucketsFenceWhileItsDebtorIsSilent` overspent before the fix, as did 11 of the first 100 histories of `TestNoFaultsAfterABucketIsEnforcedLeaveItMoreThanACentralOne`.
-The older adversary restarts too few gates after the edit to find it.
+The older adversary restarts too few gates after the edit to find it. On real processes the buckets now stay at 100.
 
 **Cost.** The bucket stays shut through a deploy, as was promised. A gate that starts while a dead gate's worst case is being collected may take that on too.
