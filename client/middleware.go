@@ -105,8 +105,12 @@ func (c *Client) decide(r *http.Request, describe func(*http.Request, *Call), fo
 	carrySession(r, call)
 	if carried := *call; describe != nil {
 		describe(r, call)
-		takeBack(call, &read, &carried)
+		if call.Key != read.Key {
+			takeBack(call, &read, &carried)
+			carrySession(r, call)
+		}
 	}
+	keepSent(r, call)
 	a, err := c.Check(r.Context(), form.amend(*call))
 	if err != nil {
 		return Answer{Reason: batch.Stale, RetryAfter: time.Second}, "No gate answered.", false
@@ -114,7 +118,7 @@ func (c *Client) decide(r *http.Request, describe func(*http.Request, *Call), fo
 	return a, a.Detail, call.IP != read.IP
 }
 
-// sent is what a call's headers said before a middleware removed ours.
+// sent is what a middleware presented, before it removed our headers.
 type sent struct {
 	key, session string
 	minVersion   uint64
@@ -122,22 +126,23 @@ type sent struct {
 
 type sentKey struct{}
 
-// carrySession gives a call the session and the version token that a middleware further out took from the headers,
-// and changes r in place to keep them for the next. A call with another key is another call, and gets neither.
+// carrySession gives a call the session and the version token that a middleware further out took from the headers.
+// A call with another key is another call, and gets neither.
 func carrySession(r *http.Request, call *Call) {
 	if outer, ok := r.Context().Value(sentKey{}).(sent); ok && outer.key == call.Key {
 		call.Session, call.MinVersion = cmp.Or(call.Session, outer.session), max(call.MinVersion, outer.minVersion)
 	}
+}
+
+// keepSent changes r in place, to keep a call's session and version token for the next middleware.
+func keepSent(r *http.Request, call *Call) {
 	if call.Session != "" || call.MinVersion != 0 {
 		*r = *r.WithContext(context.WithValue(r.Context(), sentKey{}, sent{call.Key, call.Session, call.MinVersion}))
 	}
 }
 
-// takeBack undoes carrySession if describe has since named another key. What describe itself set stays.
+// takeBack undoes carrySession, once describe has named another key. What describe itself set stays.
 func takeBack(call, read, carried *Call) {
-	if call.Key == read.Key {
-		return
-	}
 	if call.Session == carried.Session {
 		call.Session = read.Session
 	}

@@ -196,3 +196,20 @@ func TestARevocationFreesAHandlerWhoseCallerDoesNotReadInHTTP10(t *testing.T) {
 		}), nil).ServeHTTP(unreadWriter{pipedWriter{httptest.NewRecorder(), served}}, r)
 	})
 }
+
+func TestTwoMiddlewaresThatDescribeOneKeyShareItsSession(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, _ := revocable(t)
+		var asked *Call
+		fromCookie := func(_ *http.Request, c *Call) { c.Key, asked = "cookie", c }
+		r := httptest.NewRequest("GET", "/", nil)
+		r.Header.Set("Tollgate-Session", "live")
+		r.Header.Set("Tollgate-Min-Version", "7")
+		served := false
+		inner := client.Middleware(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { served = true }), fromCookie)
+		client.Middleware(inner, fromCookie).ServeHTTP(httptest.NewRecorder(), r)
+		if got, want := (sent{asked.Key, asked.Session, asked.MinVersion}), (sent{"cookie", "live", 7}); !served || got != want {
+			t.Errorf("asked about %+v, want %+v; served: %v", got, want, served)
+		}
+	})
+}
