@@ -36,6 +36,8 @@ func TestProxiesLetNoBodyRunAsACall(t *testing.T) {
 			{name: "a body with a whole URL", call: "POST /careless", rest: withLength(strings.Replace(hiddenCall, "/", "http://api/", 1))},
 			{name: "a padded body", call: "POST /careless", rest: withLength(hiddenCall + strings.Repeat(" ", 50_000))},
 			{name: "a chunked body", call: "POST /careless", rest: fmt.Sprintf("%s\r\n%x\r\n%s\r\n0\r\n\r\n", chunked, len(hiddenCall), hiddenCall)},
+			{name: "a body in tiny chunks", call: "POST /careless", rest: fmt.Sprintf("%s\r\n%x\r\n%s\r\n%s0\r\n\r\n", chunked, len(hiddenCall), hiddenCall, strings.Repeat("1\r\n \r\n", 200_000)), late: 1_200_000},
+			{name: "a body with odd spaces", call: "POST /careless", rest: withLength(strings.Replace(hiddenCall, " ", "\x1c\xa0", 1))},
 			{name: "a late body", call: "POST /careless", rest: withLength(hiddenCall), late: len(hiddenCall), pause: pause},
 			{name: "a body whose first byte came alone", call: "POST /careless", rest: withLength(hiddenCall), late: len(hiddenCall) - 1, pause: pause},
 			{name: "a body whose method came alone", call: "POST /careless", rest: withLength(hiddenCall), late: len(hiddenCall) - len("DELETE "), pause: pause},
@@ -66,8 +68,8 @@ func (w world) wantNoHiddenCall(s shipped, disguises []disguise) {
 		conn.SetDeadline(time.Now().Add(patience))
 		ran := false
 		if !r.Close {
-			_, err := http.ReadRequest(buffered.Reader)
-			ran = err == nil
+			line, _ := buffered.ReadString('\n')
+			ran = strings.HasPrefix(line, "DELETE")
 		}
 		io.WriteString(conn, "HTTP/1.1 204 No Content\r\n\r\n")
 		ranHidden <- ran
@@ -99,7 +101,7 @@ func TestProxiesSayNoCloseWithAnOrdinaryBody(t *testing.T) {
 		})
 		for _, body := range []string{"", `{"note": "a b"}`, "a=b c", "--boundary\r\n", "{\xff\x00{env.HOME}", "select * from payments", "SELECT * FROM payments",
 			`10.0.0.1 "GET / HTTP/1.1" 200`, "[" + strings.Repeat("1, ", 20_000), "[" + strings.Repeat("1, ", 100_000), strings.Repeat("a b c\n", 50_000),
-			"\x89PNG\r\n\x1a\n" + strings.Repeat("\x00", 300_000), strings.Repeat("\x00", 300_000)} {
+			"PK\x03\x04\x14payouts/a", "\x89PNG\r\n\x1a\n" + strings.Repeat("\x00", 300_000), strings.Repeat("\x00", 300_000)} {
 			a := p.open().say("POST /", withLength(body)).hear()
 			if a.status != http.StatusOK || a.body != "[] []" {
 				w.Errorf("for %.20q, got %v", body, a)

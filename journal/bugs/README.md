@@ -611,4 +611,8 @@ Each page says how a bug showed, what caused it, how it was fixed, which test sh
 - [UI2: nginx spent 40 ms of CPU on each MB of a body](ui2-nginx-searches-every-byte.md)
 - [UI3: told to close, Jetty's broken answer arrived as a whole 200](ui3-close-hides-a-broken-answer.md)
 - [UI4: behind HAProxy, dead clients' gRPC calls kept their places](ui4-haproxy-keeps-dead-clients-calls.md)
+- [UJ1: the proxies said "close" with protobuf, gzip and ZIP](uj1-binary-bodies-say-close.md)
+- [UJ2: behind nginx, a body in tiny chunks ran as a call](uj2-tiny-chunks-hide-a-call.md)
+- [UJ3: two Go middlewares that described one key lost its session](uj3-described-key-loses-the-session.md)
+- [UJ4: a server that wraps an Express app opens WebSockets with no key, if another serves that app directly](uj4-app-in-two-servers.md)
 - [Every token with no `aud` is refused](no-audience.md)

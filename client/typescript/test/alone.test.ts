@@ -1127,3 +1127,11 @@ for (const hearsErrors of [true, false]) {
     assert.deepEqual(seen, hearsErrors ? ["error"] : []);
   });
 }
+
+test("a server that wraps an app is guarded though another serves that app directly", async (t) => {
+  const app = express().use(await denying(t));
+  await listen(t, app);
+  const server = http.createServer((request, response) => app(request, response)).on("upgrade", (_, socket) => socket.end("opened"));
+  const answer = await raw(await portOf(t, server), upgrade("/api"));
+  failsAsKnown("UJ4", () => assert.match(answer, /decision: deny/));
+});

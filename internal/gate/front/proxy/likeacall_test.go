@@ -15,6 +15,8 @@ func TestTextThatIsNoCallDoesNotTellTheAPIToClose(t *testing.T) {
 	}, func(s *site) {
 		for body, want := range map[string]bool{
 			"select * from payments": false, "name\nAnn\nBob\n": false, "Thank you for your order.": false, "\x89PNG\r\n\x1a\n": false,
+			"\ufeff{\"a\":1}": false, "\x08\x01\x12\x03abc": false, "\x1f\x8b\x08\x00": false, "PK\x03\x04\x14\x00payouts/a": false,
+			"GET\xa0/": true, "\x85GET\x1c/": true,
 			"GET /": true, "\r\ndelete\t/a": true, "GET http://api/": true, "GET ?a HTTP": true, "DELETE ": true, "D": true, " ": true,
 		} {
 			if _, got := s.dial().ask(fmt.Sprintf("POST / HTTP/1.1\r\nHost: g\r\nContent-Length: %d\r\n\r\n%s", len(body), body)); got != fmt.Sprint(want) {

@@ -10,9 +10,16 @@ import (
 	"github.com/tollgate/tollgate/api/reply"
 )
 
+// spaces are what servers may split a call's first line at. Some take 0x85 and 0xA0, which a pattern sees only as bytes that are not UTF-8.
+const (
+	spaces     = `\t\v\f\r \x1c-\x1f\x{fffd}`
+	methodWord = `[A-Za-z-]{1,20}`
+)
+
 var (
-	methodAndPath = regexp.MustCompile(`^[^!-~]*[A-Za-z-]{1,20}[^!-~\n]+[^ \n/]*/`)
-	startOfACall  = regexp.MustCompile(`^[^!-~]*[A-Za-z-]{0,20}([^!-~\n]+[^ \n/]* *H?T?T?P?)?$`) // which breaks off before it shows
+	methodAndPath = regexp.MustCompile(`^[\n` + spaces + `]*` + methodWord + `[` + spaces + `]+[^ \n/]*/`)
+	// startOfACall matches what breaks off before it shows whether it is one.
+	startOfACall = regexp.MustCompile(`^[\n` + spaces + `]*(` + methodWord + `([` + spaces + `]+[^ \n/]* *H?T?T?P?)?)?$`)
 )
 
 // isLikeACall reports whether a server might take a body, or the start of one, for a call: it begins
