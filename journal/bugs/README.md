@@ -598,6 +598,13 @@ Each page says how a bug showed, what caused it, how it was fixed, which test sh
 - [UF3: a shadow bucket from 0.2.0 was enforced with no refusal, and allowed 176 of 100](uf3-old-shadow-bucket-enforced.md)
 - [UF4: a restore forgot a real crash, so a short bill gave no warning](uf4-restore-forgets-a-crash.md)
 - [UF5: a plan's bucket that is added and edited while no gate runs begins empty](uf5-plans-bucket-begins-empty.md)
+- [UG1: after an upgrade, a bucket that was enforced with a longer fill time allowed nothing](ug1-enforced-with-a-longer-fill-time.md)
+- [UG2: a gate that fell silent before a shadow bucket was made shut it once it was enforced](ug2-silent-before-the-bucket-was-made.md)
+- [UG3: a deploy lifted a bucket's fence while its debtor was cut off](ug3-deploy-lifts-a-buckets-fence.md)
+- [UG4: after a crash, a restart of all gates empties a bucket that was once a shadow](ug4-restart-of-all-gates-empties-a-bucket.md)
+- [UG5: while a gate was silent or older, each shadow bucket that had been over was counted every 3 s](ug5-counts-that-cannot-end.md)
+- [UG6: among gates of two releases a shadow bucket's debt never ends](ug6-debt-among-older-gates.md)
+- [UG7: a large plan's shadow bucket that is enforced after a crash stays shut for minutes](ug7-large-plan-enforced-after-a-crash.md)
 - [UH1: one refused POST crashed a Node server whose connections are Duplex streams](uh1-refusal-on-a-duplex-crashes.md)
 - [UH2: behind a writer that holds answers back, a handler's 402 arrived as a 200](uh2-flush-passes-a-holding-writer.md)
 - [UH3: behind a compressor or a logger, the refusal of an upload was late or lost](uh3-refusal-is-late-behind-a-wrapper.md)
