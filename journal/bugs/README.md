@@ -622,4 +622,5 @@ Each page says how a bug showed, what caused it, how it was fixed, which test sh
 - [UJ2: behind nginx, a body in tiny chunks ran as a call](uj2-tiny-chunks-hide-a-call.md)
 - [UJ3: two Go middlewares that described one key lost its session](uj3-described-key-loses-the-session.md)
 - [UJ4: a server that wraps an Express app opens WebSockets with no key, if another serves that app directly](uj4-app-in-two-servers.md)
+- [UJ5: in HTTP/2, a request that the TypeScript middleware cuts emits `close` twice](uj5-close-comes-twice.md)
 - [Every token with no `aud` is refused](no-audience.md)

@@ -1135,3 +1135,18 @@ test("a server that wraps an app is guarded though another serves that app direc
   const answer = await raw(await portOf(t, server), upgrade("/api"));
   failsAsKnown("UJ4", () => assert.match(answer, /decision: deny/));
 });
+
+test("an upload that is cut in HTTP/2 closes once", async (t) => {
+  const [calls, answer] = scriptedCalls();
+  const served = new EventEmitter();
+  let closes = 0;
+  const session = await overHttp2(t, (request, response) => {
+    calls.add(request, response, get);
+    request.on("data", () => served.emit("data", response)).on("close", () => closes++);
+  });
+  session.request({ ":method": "PUT", "content-length": 8 }).on("error", () => {}).write("half");
+  const [response] = await once(served, "data");
+  await Promise.all([once(response, "close"), answer("key_expired")]);
+  await new Promise(setImmediate);
+  failsAsKnown("UJ5", () => assert.equal(closes, 1));
+});
