@@ -106,6 +106,7 @@ func (c *Client) decide(r *http.Request, describe func(*http.Request, *Call), fo
 	if carried := *call; describe != nil {
 		describe(r, call)
 		if call.Key != read.Key {
+			keepSent(r, &carried)
 			takeBack(call, &read, &carried)
 			carrySession(r, call)
 		}
@@ -124,12 +125,13 @@ type sent struct {
 	minVersion   uint64
 }
 
-type sentKey struct{}
+// sentKey names in a context what was sent with one API key.
+type sentKey struct{ key string }
 
 // carrySession gives a call the session and the version token that a middleware further out took from the headers.
 // A call with another key is another call, and gets neither.
 func carrySession(r *http.Request, call *Call) {
-	if outer, ok := r.Context().Value(sentKey{}).(sent); ok && outer.key == call.Key {
+	if outer, ok := r.Context().Value(sentKey{call.Key}).(sent); ok {
 		call.Session, call.MinVersion = cmp.Or(call.Session, outer.session), max(call.MinVersion, outer.minVersion)
 	}
 }
@@ -137,7 +139,7 @@ func carrySession(r *http.Request, call *Call) {
 // keepSent changes r in place, to keep a call's session and version token for the next middleware.
 func keepSent(r *http.Request, call *Call) {
 	if call.Session != "" || call.MinVersion != 0 {
-		*r = *r.WithContext(context.WithValue(r.Context(), sentKey{}, sent{call.Key, call.Session, call.MinVersion}))
+		*r = *r.WithContext(context.WithValue(r.Context(), sentKey{call.Key}, sent{call.Key, call.Session, call.MinVersion}))
 	}
 }
 

@@ -213,3 +213,18 @@ func TestTwoMiddlewaresThatDescribeOneKeyShareItsSession(t *testing.T) {
 		}
 	})
 }
+
+func TestAnOuterMiddlewareThatNamesAnotherKeyLeavesTheCallersSession(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, _ := revocable(t)
+		var asked *Call
+		inner := client.Middleware(http.NotFoundHandler(), func(_ *http.Request, c *Call) { asked = c })
+		r := keyed("GET", nil)
+		r.Header.Set("Tollgate-Session", "live")
+		r.Header.Set("Tollgate-Min-Version", "7")
+		client.Middleware(inner, func(_ *http.Request, c *Call) { c.Key, c.Session = "site", "" }).ServeHTTP(httptest.NewRecorder(), r)
+		if got, want := (sent{asked.Key, asked.Session, asked.MinVersion}), (sent{"key", "live", 7}); got != want {
+			t.Errorf("asked about %+v, want %+v", got, want)
+		}
+	})
+}
