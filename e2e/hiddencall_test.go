@@ -36,8 +36,9 @@ func TestProxiesLetNoBodyRunAsACall(t *testing.T) {
 			{name: "a body with a whole URL", call: "POST /careless", rest: withLength(strings.Replace(hiddenCall, "/", "http://api/", 1))},
 			{name: "a padded body", call: "POST /careless", rest: withLength(hiddenCall + strings.Repeat(" ", 50_000))},
 			{name: "a chunked body", call: "POST /careless", rest: fmt.Sprintf("%s\r\n%x\r\n%s\r\n0\r\n\r\n", chunked, len(hiddenCall), hiddenCall)},
-			{name: "a body in tiny chunks", call: "POST /careless", rest: fmt.Sprintf("%s\r\n%x\r\n%s\r\n%s0\r\n\r\n", chunked, len(hiddenCall), hiddenCall, strings.Repeat("1\r\n \r\n", 200_000)), late: 1_200_000},
+			{name: "a body in tiny chunks", call: "POST /careless", rest: fmt.Sprintf("%s\r\n%x\r\n%s\r\n%s0\r\n\r\n", chunked, len(hiddenCall), hiddenCall, strings.Repeat("1\r\n \r\n", 500_000)), late: 3_000_000},
 			{name: "a body with odd spaces", call: "POST /careless", rest: withLength(strings.Replace(hiddenCall, " ", "\x1c\xa0", 1))},
+			{name: "a body with no slash in its path", call: "POST /careless", rest: withLength(strings.Replace(hiddenCall, "/hidden ", "%2Fhidden \t", 1))},
 			{name: "a late body", call: "POST /careless", rest: withLength(hiddenCall), late: len(hiddenCall), pause: pause},
 			{name: "a body whose first byte came alone", call: "POST /careless", rest: withLength(hiddenCall), late: len(hiddenCall) - 1, pause: pause},
 			{name: "a body whose method came alone", call: "POST /careless", rest: withLength(hiddenCall), late: len(hiddenCall) - len("DELETE "), pause: pause},
@@ -106,6 +107,20 @@ func TestProxiesSayNoCloseWithAnOrdinaryBody(t *testing.T) {
 			if a.status != http.StatusOK || a.body != "[] []" {
 				w.Errorf("for %.20q, got %v", body, a)
 			}
+		}
+	})
+}
+
+func TestNginxSaysNoCloseWithALongBodyInLines(t *testing.T) {
+	eachOf(t, "nginx", func(w world, s shipped) {
+		p := s.before(w, func(rw http.ResponseWriter, r *http.Request) {
+			readsTheBody(rw, r)
+			fmt.Fprint(rw, r.Close)
+		})
+		const row = `{"id": 1, "amount": 100}` + "\n"
+		chunks := strings.Repeat(fmt.Sprintf("%x\r\n%s\r\n", len(row), row), 1_000_000/len(row))
+		if a := p.open().say("POST /", chunked+"\r\n"+chunks+"0\r\n\r\n").hear(); a.body != "false" {
+			w.Errorf("got %v", a)
 		}
 	})
 }

@@ -21,7 +21,7 @@ A chunked body reaches the API from HAProxy and Caddy behind its chunk's size, w
 [lost uploads](ui1-close-loses-an-upload.md), [stalled nginx](ui2-nginx-searches-every-byte.md) and [made half of an answer look whole](ui3-close-hides-a-broken-answer.md), all with correct APIs. We judged those worse.
 HAProxy's `wait-for-body` gives 408 to a body that is late, so the script waits instead. Caddy does not try a matcher's conditions in order, so a search of a body that it had not read failed the call.
 
-**What is left** besides is an API that ignores "close", reads a part of a body, or takes a method in small letters.
+**What is left** besides is an API that ignores "close", reads a part of a body, takes a method in small letters, or [routes a path with no slash and a zero byte](uk2-hidden-call-with-no-slash.md).
 
 **Traefik** removes `Connection` after every plugin and middleware, and no setting of its transport adds it. That is from reading: we tried nothing there. Its plugin could only refuse such a body, which a correct API must get.
 

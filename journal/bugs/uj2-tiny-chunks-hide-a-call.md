@@ -12,4 +12,4 @@
 
 **Test.** `TestProxiesLetNoBodyRunAsACall` has the case, and failed before.
 
-**Cost.** If you allow bodies of over 1 MB and do not raise `client_body_buffer_size`, every such chunked one says "close".
+**Cost.** So is an honest one [whose framing fills the buffer](uk1-close-with-lines-and-messagepack.md). If you allow bodies of over 1 MB and do not raise `client_body_buffer_size`, every such chunked one says "close".

@@ -16,6 +16,7 @@ func TestTextThatIsNoCallDoesNotTellTheAPIToClose(t *testing.T) {
 		for body, want := range map[string]bool{
 			"select * from payments": false, "name\nAnn\nBob\n": false, "Thank you for your order.": false, "\x89PNG\r\n\x1a\n": false,
 			"\ufeff{\"a\":1}": false, "\x08\x01\x12\x03abc": false, "\x1f\x8b\x08\x00": false, "PK\x03\x04\x14\x00payouts/a": false,
+			"\x82\xa4type\xa7payouts": false, "GET %2F \t\t": true,
 			"GET\xa0/": true, "\x85GET\x1c/": true,
 			"GET /": true, "\r\ndelete\t/a": true, "GET http://api/": true, "GET ?a HTTP": true, "DELETE ": true, "D": true, " ": true,
 		} {

@@ -6,20 +6,21 @@ import (
 	"regexp"
 	"sync/atomic"
 	"time"
+	"unicode/utf8"
 
 	"github.com/tollgate/tollgate/api/reply"
 )
 
-// spaces are what servers may split a call's first line at. Some take 0x85 and 0xA0, which a pattern sees only as bytes that are not UTF-8.
+// spaces are what servers may split a call's first line at. Some read it as Latin-1, and so do these patterns.
 const (
-	spaces     = `\t\v\f\r \x1c-\x1f\x{fffd}`
+	spaces     = `\t\v\f\r \x1c-\x1f\x85\xa0`
 	methodWord = `[A-Za-z-]{1,20}`
 )
 
 var (
 	methodAndPath = regexp.MustCompile(`^[\n` + spaces + `]*` + methodWord + `[` + spaces + `]+[^ \n/]*/`)
 	// startOfACall matches what breaks off before it shows whether it is one.
-	startOfACall = regexp.MustCompile(`^[\n` + spaces + `]*(` + methodWord + `([` + spaces + `]+[^ \n/]* *H?T?T?P?)?)?$`)
+	startOfACall = regexp.MustCompile(`^[\n` + spaces + `]*(` + methodWord + `([` + spaces + `]+[^ \n/]*[` + spaces + `]*H?T?T?P?)?)?$`)
 )
 
 // isLikeACall reports whether a server might take a body, or the start of one, for a call: it begins
@@ -28,7 +29,10 @@ var (
 // Only such a body is sent with "Connection: close". A server that is told to close may drop the rest
 // of a body, cut a long answer short, or end an answer in a way that makes half of it look whole.
 func isLikeACall(body []byte) bool {
-	start := body[:min(len(body), 64)]
+	start := make([]byte, 0, 128)
+	for _, b := range body[:min(len(body), 64)] {
+		start = utf8.AppendRune(start, rune(b))
+	}
 	return methodAndPath.Match(start) || startOfACall.Match(start) || bytes.Contains(body, []byte("HTTP/"))
 }
 
