@@ -623,4 +623,9 @@ Each page says how a bug showed, what caused it, how it was fixed, which test sh
 - [UJ3: two Go middlewares that described one key lost its session](uj3-described-key-loses-the-session.md)
 - [UJ4: a server that wraps an Express app opens WebSockets with no key, if another serves that app directly](uj4-app-in-two-servers.md)
 - [UJ5: in HTTP/2, a request that the TypeScript middleware cuts emits `close` twice](uj5-close-comes-twice.md)
+- [UK1: "close" was said with chunked lines near 1 MB, and with MessagePack](uk1-close-with-lines-and-messagepack.md)
+- [UK2: a hidden call with no slash in its path passed the proxies' patterns](uk2-hidden-call-with-no-slash.md)
+- [UK3: an outer Go middleware that named another key took the session from the inner one](uk3-outer-key-takes-the-session.md)
+- [UK4: a later edit let an enforced bucket's fence run out while its debtor was cut off](uk4-later-edit-outlasts-a-fence.md)
+- [UK5: with one gate silent, a restart of the others shuts buckets that were enforced in calm](uk5-restart-beside-a-silent-gate.md)
 - [Every token with no `aud` is refused](no-audience.md)

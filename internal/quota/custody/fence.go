@@ -62,6 +62,9 @@ func (c *Custody) fenceIfTightened(id uint32, before edit, inSnapshot bool) {
 		if f != nil && f.isUndone(terms, open) {
 			c.table.Fence(id, 0, 0)
 			f.open = true
+		} else if f != nil && !f.open && terms.Bucket.Burst != 0 { // it may now take longer to fill
+			c.prolong(f, terms)
+			c.closeFence(f, f.closesAt)
 		}
 		return
 	}
@@ -93,11 +96,16 @@ func (c *Custody) fenceIfTightened(id uint32, before edit, inSnapshot bool) {
 		f.census.loweredSince = true
 	}
 	f.lastEdit, f.enforced = terms.TightenedIn(), f.enforced || enforced
-	leasesEnd := max(c.time().Add(account.Lead), terms.IndebtedAt().Add(account.Lead), c.table.Horizon().Deal)
-	f.through = max(f.through, terms.Period.At(leasesEnd.Add(terms.FillTime())).End)
+	c.prolong(f, terms)
 	f.witnessed = f.witnessed || !inSnapshot || c.table.Deal().DoubtOf(terms, open, c.time()) != ledger.NoDoubt
 	f.vouched = f.witnessed
 	c.closeFence(f, closesAt)
+}
+
+// prolong makes a fence last for as long as a debt can matter under the account's present terms.
+func (c *Custody) prolong(f *fence, terms *account.Account) {
+	leasesEnd := max(c.time().Add(account.Lead), terms.IndebtedAt().Add(account.Lead), c.table.Horizon().Deal)
+	f.through = max(f.through, terms.Period.At(leasesEnd.Add(terms.FillTime())).End)
 }
 
 // ownDebt returns the most that the gate may come to owe of a fence's account.

@@ -222,3 +222,45 @@ func TestCountsOfAShadowBucketThatCannotEndGrowRare(t *testing.T) {
 		})
 	}
 }
+
+func TestALowerRateKeepsABucketsFenceWhileItsDebtorIsSilent(t *testing.T) {
+	c := newTrial(t, 100, 60, 100, "r0/gate-0", "r0/gate-1", "r1/gate-0", "r2/gate-0", "r2/gate-1")
+	debtor := c.gates[2]
+	c.cutOff("r1")
+	c.call(debtor, 100)
+	c.silence(debtor)
+	c.edit(false)
+	c.drainFor(time.Second)
+	c.limit = 1
+	c.edit(false)
+	c.drainFor(90 * time.Second) // by when it would have filled at the old rate
+	debtor.loading, debtor.leaving, c.loses = false, false, nil
+	c.drainFor(10 * time.Second)
+	c.run(10 * time.Minute)
+	c.mustLeave(10)
+}
+
+func TestRestartingAllButASilentGateDoesNotShutABucketWhoseFenceHadOpened(t *testing.T) {
+	if knownbug.Shows(t, "UK5", "stranded") {
+		return
+	}
+	c := newSlowTrial(t)
+	c.edit(false)
+	c.run(20 * time.Second)
+	silent := c.gates[2]
+	c.silence(silent)
+	c.run(10 * time.Second)
+	others := slices.DeleteFunc(slices.Clone(c.gates), func(g *gate) bool { return g == silent })
+	for _, g := range others {
+		g.leaving = true
+	}
+	c.settle()
+	for _, g := range others {
+		g.stop()
+	}
+	for _, g := range others {
+		c.start(g.name)
+	}
+	c.run(5 * time.Second)
+	c.mustLeave(50)
+}
