@@ -30,6 +30,24 @@ What follows leaves out the first row.
 - Traffic between regions rose by 0.4 to 0.5 MiB/s, and quota's part of it did not rise. A keeper took 8% more memory at the median. A gate's memory and the refusals are about the same.
 - Every run counts, and none answered `stale`. All missed both bars on p99.9, and that of 99.85% first time over the whole run. The first pair also missed the bar on `edge_p99_excess`, which b16d4dae's last run did not measure.
 
+## The main benchmark again, on 0125673f
+
+This has the fence for buckets and a synced file for each report of last uses. The command was the same, and every run kept every promise and exited with 0.
+**It made 8% fewer decisions a CPU-second at the median, much as before, and the ranges do not overlap.** It also waited longer for the host in every pair.
+
+| Build | Seed | Thousand decisions a CPU-second | p99.9, ms | The floor's | First time, % | Of an exceeded limit, % | Waited, s |
+|---|---|---|---|---|---|---|---|
+| b16d4dae, after seeding | 388014941472 | 192; 251 | 108; 126 | 9.3; 6.5 | 99.673; 99.948 | 93.5; 95.5 | 94 |
+| 0125673f, to warm up | 698592042124 | 185; 239 | 19.7; 9.9 | 6.4; 4.6 | 99.670; 99.949 | 93.5; 95.4 | 6 |
+| b16d4dae | 92440188009 | 202; 263 | 23.4; 29.7 | 7.2; 9.0 | 99.656; 99.948 | 93.7; 95.6 | 22 |
+| 0125673f | 481724481826 | 181; 246 | late; 7.2 | 19.2; 5.4 | 99.481; 99.949 | 93.2; 95.3 | 107 |
+| b16d4dae | 498122560283 | 210; 273 | 41.2; 37.9 | 10.6; 10.2 | 99.666; 99.948 | 93.6; 95.4 | 13 |
+| 0125673f | 388994445241 | 193; 249 | 28.0; 7.4 | 6.7; 3.8 | 99.663; 99.950 | 93.5; 95.4 | 24 |
+| b16d4dae | 690768789709 | 209; 271 | 12.2; 7.0 | 6.0; 3.6 | 99.662; 99.947 | 93.7; 95.4 | 22 |
+| 0125673f | 777943810501 | 192; 254 | 38.7; 9.6 | 9.1; 4.3 | 99.659; 99.948 | 93.4; 95.5 | 110 |
+
+The medians leave out the first two rows. In the fourth, 0.157% of the calls were late, against 0.005% in every other, and the p99 was 104 ms. We did not trace that. The generator could not keep up in any run.
+
 ## Merchants
 
 Every run kept every promise, and exited with 0. **8cdbc77c met 47 or 48 of the 48 bars, and b16d4dae 44 to 47.** The 48 are 47 on bursts, and one on `stale`.
