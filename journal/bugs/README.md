@@ -184,6 +184,7 @@ Each page says how a bug showed, what caused it, how it was fixed, which test sh
 - [A write-off of one hour gave up the counts of others](write-off-of-another-hour.md)
 - [An heir dropped the places of a second region](heir-dropped-places.md)
 - [A bucket passed its burst just after its rate was raised](raised-rate.md)
+- [A shadow that was enforced and then raised passed its limit by one call](raised-shadow-passes-by-one.md)
 - [A gate that stopped with no limits was dealt one later](stop-with-no-limits.md)
 - [A migration trusted a keeper that missed the last run](migrating-a-stale-keeper.md)
 - [Caddy's health checks grow with the square of the gates](caddy-health-checks.md)
