@@ -15,6 +15,19 @@ Each row names its commit. After 4b8b04d9 came fixes of shadow buckets, of last 
 N8 needs an earlier hour in the same day, and passed an hour later. LE12 found its two cores too busy to begin. PX5 wants a whole answer with no length to arrive, and our configs now [refuse those](../../docs/proxies.md#what-is-refused) where a cut would not show.
 Behind Caddy 2.6, that refusal seems also to be why the project's recorder reports failed uploads, since its API sends no length.
 
+## After the product's last change
+
+These ran side by side, on 110d5016 unless they say otherwise.
+
+| Check | Result |
+|---|---|
+| `tollgate-lab plant` | All 48 bugs were caught, and all 16 controls passed. The tests that take out each rule passed on ddb369b2. |
+| The scenarios of `make faults`, on four cores each | We ran 30 of the 40 on the normal network and 26 on the harsh one, and all of those passed. |
+| 76 outside reproductions, of bursts, months, bills, clients and proxies | 68 passed. CL11 shows, as is known. BU3 showed on four crowded cores: one of four tenants with a declared home got 93.9% of its steady calls. CL8 and PX5 gave no verdict, and four did not finish. |
+| Fresh seeds from 52,000,000 | Package `safety` passed, with 200 histories of each kind. Of 500 seeds of the simulation, one [passed a limit by a call](../bugs/raised-shadow-passes-by-one.md). The broker's and the subjects' adversaries had no fresh seeds. |
+
+The three events below were not run again.
+
 ## Tests that fixes eased
 
 Outside readers found six tests less strict than before. [A second reading](../audits/changed-tests.md#the-tests-that-the-last-fixes-eased) says what became of each.
