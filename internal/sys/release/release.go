@@ -12,7 +12,7 @@ var Version = "dev"
 // every node keeps to that one, whatever else it knows. docs/formats.md says how a release adds a format.
 const (
 	// Format is the newest that this release knows. A new cluster begins in it.
-	Format = 10
+	Format = 11
 	// OldestFormat is the oldest in which this release can run. It is at most the last release's Format.
 	OldestFormat = 8
 )
