@@ -30,10 +30,7 @@ func (f *Findings) WarnOfLimits(changes []*tollgatev1.Change) {
 var routeSyntax = regexp.MustCompile(`[*{<[(]|/:|\$$`)
 
 func doubtLimit(l *tollgatev1.Limit) (doubts []string) {
-	switch methods := MethodsOf(l); {
-	case slices.Contains(methods, "GET") && !slices.Contains(methods, "HEAD"):
-		doubts = append(doubts, "it charges GET and not HEAD, and most servers run the same handler for both: limit HEAD too")
-	case slices.Equal(methods, []string{"CONNECT"}):
+	if slices.Equal(MethodsOf(l), []string{"CONNECT"}) {
 		doubts = append(doubts, "it charges no call, since CONNECT is always refused")
 	}
 	if prefix := l.GetPathPrefix(); routeSyntax.MatchString(prefix) {

@@ -9,14 +9,14 @@ import (
 
 func TestALimitThatMissesWhatWasMeantIsWarnedOf(t *testing.T) {
 	for limit, want := range map[*tollgatev1.Limit]string{
-		{Method: "GET"}:                     "HEAD",
+		{Method: "GET"}:                     "",
 		{Method: "CONNECT"}:                 "charges no call",
 		{PathPrefix: "/v1/refunds/*"}:       "not a pattern",
 		{PathPrefix: "/v1/{id}/capture"}:    "not a pattern",
 		{PathPrefix: "/v1/:id"}:             "not a pattern",
 		{PathPrefix: "/v1/refunds$"}:        "not a pattern",
 		{PathPrefix: "/v1/refunds "}:        "space",
-		{Methods: []string{"POST", "GET"}}:  "HEAD",
+		{Methods: []string{"POST", "GET"}}:  "",
 		{Methods: []string{"HEAD", "GET"}}:  "",
 		{Path: "/v1/{id}/capture"}:          "only * and **",
 		{Path: "/v1/*/capture/**"}:          "",

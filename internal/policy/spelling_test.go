@@ -91,28 +91,41 @@ func TestANewForbidInARoutersSyntaxIsFound(t *testing.T) {
 	}
 }
 
-func TestALimitMatchesOnlyTheSpellingThatIsWritten(t *testing.T) {
-	// Calls that are charged in every format, only since format 10, and never.
+func TestALimitChargesTheSpellingsThatAForbidRefuses(t *testing.T) {
 	for _, c := range []struct {
-		limit                *tollgatev1.Limit
-		always, since, never string
+		limit                   *tollgatev1.Limit
+		forbid, charged, spared string
 	}{
-		{&tollgatev1.Limit{Path: "/users/ann"}, "GET /users/ann, GET /users/ann/", "", "GET /users/Ann, GET /users/ann.lee"},
-		{&tollgatev1.Limit{PathPrefix: "/files/"}, "GET /files/, GET /files/1", "", "GET /FILES/1, GET /files"},
-		{&tollgatev1.Limit{Method: "GET"}, "GET /", "POST /?_method=GET", "HEAD /, POST /"},
-		{&tollgatev1.Limit{Method: "POST"}, "POST /, POST /?_method=PUT", "", "PUT /"},
-		{&tollgatev1.Limit{Methods: []string{"PUT", "DELETE"}}, "DELETE /", "POST /?_method=delete", "POST /, GET /?_method=PUT"},
+		{&tollgatev1.Limit{Path: "/v1/payouts"}, `resource.path == "/v1/payouts"`,
+			"GET /v1/payouts, GET /v1/payouts/, GET /V1/Payouts, GET /v1/payouts.json, GET /v1/payouts.tar.gz/, GET /v1/payouts/.json, GET /v1/payout%C5%BF",
+			"GET /v1/payouts2, GET /v1/payouts/1, GET /v1.0/payouts, GET /v1/payouts/.git"},
+		{&tollgatev1.Limit{Path: "/Keys/*/Roll/"}, `resource.path like "/Keys/*/Roll/"`,
+			"GET /Keys/1/Roll, GET /keys/1.2/roll.xml, GET /%E2%84%AAeys/1/ROLL/", "GET /keys/roll, GET /keys/1/rolls"},
+		{&tollgatev1.Limit{Path: "/users/*"}, `resource.path like "/users/*" && resource.depth == 2`,
+			"GET /USERS/1, GET /users/1/.json, GET /users/.json", "GET /users, GET /users/, GET /users/1/a.json"},
+		{&tollgatev1.Limit{Path: "/files/**"}, `resource.path == "/files" || resource.path like "/files/*"`,
+			"GET /files, GET /FILES/a/b, GET /files.zip", "GET /files.zip/a"},
+		{&tollgatev1.Limit{Path: "/a.pdf"}, `resource.path == "/a.pdf"`, "GET /A.PDF, GET /a.pdf.gz", "GET /a, GET /a.txt"},
+		{&tollgatev1.Limit{Path: "/"}, `resource.path == "/"`, "GET /, GET /.json", "GET /a"},
+		{&tollgatev1.Limit{PathPrefix: "/v1/Charge"}, `resource.path like "/v1/Charge*"`, "GET /v1/Charges, GET /V1/charges", "GET /v1/charg"},
+		{&tollgatev1.Limit{PathPrefix: "/export/"}, `resource.path like "/export/*"`, "GET /export/, GET /EXPORT/1", "GET /export, GET /exports"},
+		{&tollgatev1.Limit{Method: "GET"}, `action == Action::"GET"`, "GET /, HEAD /, POST /?_method=GET, POST /?_method=HEAD", "POST /"},
+		{&tollgatev1.Limit{Method: "HEAD"}, `action == Action::"HEAD"`, "HEAD /", "GET /"},
+		{&tollgatev1.Limit{Method: "POST"}, `action == Action::"POST"`, "POST /, POST /?_method=PUT", "PUT /"},
+		{&tollgatev1.Limit{Methods: []string{"PUT", "DELETE"}}, `action in [Action::"PUT", Action::"DELETE"]`, "DELETE /, POST /?_method=delete", "POST /, GET /?_method=PUT"},
 	} {
 		c.limit.Name, c.limit.Per = "it", "key"
-		p, v := withLimits(t, false, c.limit), new(Verdict)
-		for _, format := range []uint32{0, 10} {
-			advance(t, p, &nodev1.Update{Format: format})
-			for calls, isCharged := range map[string]bool{c.always: true, c.since: format == 10, c.never: false} {
-				for line := range strings.FieldsFuncSeq(calls, func(r rune) bool { return r == ',' }) {
-					words := strings.Fields(line)
-					if p.Decide(call("a", words[1], method(words[0])), now, v); v.Reason != Allowed || (len(v.Limits) == 1) != isCharged {
-						t.Errorf("in format %d, with %v, %s gets %q and is charged %d times", format, c.limit, words, v.Reason, len(v.Limits))
-					}
+		limited, forbidden := withLimits(t, false, c.limit), withIssuer(t)
+		advance(t, limited, &nodev1.Update{Format: 10})
+		advance(t, forbidden, &nodev1.Update{Format: 10, Changes: changes{putRule("acme", "it", rule("forbid", c.forbid))}})
+		for calls, matches := range map[string]bool{c.charged: true, c.spared: false} {
+			for line := range strings.SplitSeq(calls, ", ") {
+				verb, path, _ := strings.Cut(line, " ")
+				if v := decide(limited, call("a", path, method(verb))); v.Reason != Allowed || (len(v.Limits) == 1) != matches {
+					t.Errorf("with %v, %s gets %q and is charged %d times", c.limit, line, v.Reason, len(v.Limits))
+				}
+				if v := decide(forbidden, call("key", path, method(verb))); (v.Reason == Rule) != matches {
+					t.Errorf("with a forbid when %s, %s gets %q", c.forbid, line, v.Reason)
 				}
 			}
 		}

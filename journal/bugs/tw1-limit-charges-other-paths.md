@@ -1,6 +1,6 @@
 # TW1: a limit charged calls that it did not match
 
-**Fixed, and never released.**
+**Intended since 0.4.0,** for [the reasons here](spelling-escapes-a-limit.md).
 
 **Found by** an outside record of requests, checked against every promise.
 
@@ -8,8 +8,4 @@
 
 **Cause.** [A fix](spelling-escapes-a-limit.md) had limits match every spelling.
 
-**Fix.** That is undone, but for a method that a call names itself in `_method`.
-
-**Test.** `TestALimitMatchesOnlyTheSpellingThatIsWritten`.
-
-**Cost.** The older bug is back.
+**Fix.** That was undone for 0.3.0, but for a method that a call names itself in `_method`.

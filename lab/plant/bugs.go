@@ -291,7 +291,7 @@ var Bugs = []Bug{
 	{
 		Name: "ignore-patterns", Promise: verify.SameAnswer, Scenario: "costs",
 		About: "a limit with a pattern meets every path",
-		Edits: []Edit{{"internal/policy/limit.go", "return urlpath.Pattern(path)", "return true || urlpath.Pattern(path)"}},
+		Edits: []Edit{{"internal/policy/limit.go", "return f.PathFits(", "return true || f.PathFits("}},
 	},
 	{
 		Name: "bill-refused-costs", Promise: verify.Counted, Scenario: "units",

@@ -184,9 +184,9 @@ func (o op) holds(f *Facts, tag, arg string) bool {
 	case opAnySubject:
 		return f.IsSubject && string(f.Key[:]) == arg || f.IsAlias(arg)
 	case opAnyMethod:
-		return f.servedMethods()&MethodSet(read16(arg)) != 0
+		return f.ServedMethods()&MethodSet(read16(arg)) != 0
 	case opEveryMethod:
-		return f.NamedMethods()&^MethodSet(read16(arg)) == 0
+		return f.namedMethods()&^MethodSet(read16(arg)) == 0
 	case opTenant:
 		return f.Tenant == arg
 	case opScope:

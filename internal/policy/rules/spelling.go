@@ -3,13 +3,14 @@ package rules
 import (
 	"slices"
 	"strings"
-	"unicode"
 	"unicode/utf8"
 	"unsafe"
+
+	"github.com/tollgate/tollgate/internal/policy/urlpath"
 )
 
 // Servers run one handler for many spellings of a call: HEAD for GET, and /ADMIN, /admin/ or /admin.json for /admin.
-// A gate cannot know which its API does. So a test that makes a forbid match is true of every spelling, and
+// A gate cannot know which its API does. So a test that makes a forbid or a limit match is true of every spelling, and
 // a test that lets a call through, in a permit or in a forbid's exception, only of the one that is written.
 
 // Spellings are the other ways in which an API may read a call. With the zero value, rules take the call just as it is.
@@ -25,12 +26,12 @@ type MethodSet uint16
 // With returns the set with one more method.
 func (s MethodSet) With(m Method) MethodSet { return s | 1<<m }
 
-// NamedMethods are those that the call itself names.
-func (f *Facts) NamedMethods() MethodSet { return f.Spellings.Overrides.With(f.Method) }
+// namedMethods are those that the call itself names.
+func (f *Facts) namedMethods() MethodSet { return f.Spellings.Overrides.With(f.Method) }
 
-// servedMethods are those whose handlers the call may reach.
-func (f *Facts) servedMethods() MethodSet {
-	named := f.NamedMethods()
+// ServedMethods are those whose handlers the call may reach.
+func (f *Facts) ServedMethods() MethodSet {
+	named := f.namedMethods()
 	if f.Spellings.Heeded && named.With(methodHead) == named {
 		return named.With(methodGet)
 	}
@@ -56,16 +57,13 @@ func (f *Facts) idlePathTag() string {
 	return otherPathTag
 }
 
-// foldRune gives one rune for all that some server takes for the same letter.
-func foldRune(r rune) rune { return unicode.ToLower(unicode.ToUpper(r)) }
-
 func foldPattern(pattern string) string {
 	if isFolded(pattern) {
 		return pattern
 	}
 	literals := strings.Split(pattern, wildcard)
 	for i, literal := range literals {
-		literals[i] = strings.Map(foldRune, literal)
+		literals[i] = urlpath.Fold(literal)
 	}
 	return strings.Join(literals, wildcard)
 }
@@ -87,7 +85,7 @@ func (f *Facts) foldPath() {
 	}
 	f.folders = 0
 	for _, r := range f.Path {
-		if f.folded = utf8.AppendRune(f.folded, foldRune(r)); r == '/' {
+		if f.folded = utf8.AppendRune(f.folded, urlpath.FoldRune(r)); r == '/' {
 			f.folders |= 1 << len(f.folded)
 		}
 	}
@@ -151,6 +149,23 @@ func (f *Facts) paths(yield func(string) bool) {
 		}
 	}
 }
+
+// PathFits reports whether any spelling of the path fits a limit's pattern.
+func (f *Facts) PathFits(pattern urlpath.Pattern) bool {
+	path, ends, depth := f.foldedPath(), f.pathEnds(), int(f.Depth)
+	for i, end := range ends.at[:ends.count] {
+		if ends.namesFolder && i == ends.count-1 {
+			depth--
+		}
+		if pattern.Matches(path[:end], depth) {
+			return true
+		}
+	}
+	return false
+}
+
+// PathBegins reports whether any spelling of the path begins with a folded prefix. Each is a start of the folded path.
+func (f *Facts) PathBegins(prefix string) bool { return strings.HasPrefix(f.foldedPath(), prefix) }
 
 func (o op) holdsOfSomePath(f *Facts, arg string) bool {
 	switch {

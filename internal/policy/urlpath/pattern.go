@@ -4,9 +4,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"strings"
+	"unicode"
 )
 
-// A Pattern stands for some whole paths. It is a byte with its depth and perhaps anyDeeper, and then the texts between its stars,
+// A Pattern stands for some whole paths. It is a byte with its depth and perhaps anyDeeper, and then the folded texts between its stars,
 // each after two bytes of length, without a last "/**" or "/". It is a string so that it can be stored within another.
 type Pattern string
 
@@ -34,11 +35,17 @@ func ParsePattern(text string) (Pattern, error) {
 		}
 	}
 	packed := []byte{depth}
-	for piece := range strings.SplitSeq(text, "*") {
+	for piece := range strings.SplitSeq(Fold(text), "*") {
 		packed = append(binary.LittleEndian.AppendUint16(packed, uint16(len(piece))), piece...)
 	}
 	return Pattern(packed), nil
 }
+
+// FoldRune gives one rune for all that some server takes for the same letter.
+func FoldRune(r rune) rune { return unicode.ToLower(unicode.ToUpper(r)) }
+
+// Fold returns a text in one case.
+func Fold(text string) string { return strings.Map(FoldRune, text) }
 
 // Literal returns the normalised path that is written just so, if there is one.
 func Literal(text string) (Path, bool) {
@@ -46,7 +53,7 @@ func Literal(text string) (Path, bool) {
 	return path, err == nil && path.Text == text
 }
 
-// Matches reports whether a normalised path of some depth fits the pattern. It reads each byte of the two at most once.
+// Matches reports whether a normalised, folded path of some depth fits the pattern. It reads each byte of the two at most once.
 // It ignores a slash at the end of the path, since many servers do, and a caller could escape a limit by adding one.
 func (p Pattern) Matches(path string, depth int) bool {
 	if want := int(p[0] &^ anyDeeper); depth < want || depth > want && p[0]&anyDeeper == 0 {
