@@ -140,6 +140,9 @@ type Proxy struct {
 	// KeepAuthorization passes on an Authorization header of another scheme, beside a key in key_header, for an API that signs
 	// its calls there. It is off because no gate checks that header. See journal/bugs/ev16b-unchecked-key-reaches-the-api.md.
 	KeepAuthorization bool `yaml:"keep_authorization,omitempty"`
+	// KeepKey passes on the key or the JWT by which a call was allowed, for an API that reads a JWT's claims. It is off because
+	// an API that has no keys cannot leak them. See journal/decisions/off-by-default.md.
+	KeepKey bool `yaml:"keep_key,omitempty"`
 }
 
 // IsUpstream reports whether a gate can pass calls to a URL.

@@ -1,7 +1,7 @@
 // Package proxy puts a gate in front of an upstream, for those who have no proxy of their own.
 //
 // Its callers are strangers, so it never believes their facts, and the upstream sees no header
-// of theirs that claims an identity or an address.
+// of theirs that claims an identity or an address, nor their keys.
 //
 // A call takes one of two paths. The fast path (caller.go) takes one that is short, has come whole, and can be read
 // in only one way. It writes the call anew (outbound.go) to a connection of its own (links.go), and relays any answer
@@ -20,6 +20,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/url"
+	"strings"
 	"sync"
 	"time"
 
@@ -66,6 +67,8 @@ type Decider interface {
 type Proxy struct {
 	// KeepsAuthorization passes on an Authorization of a scheme that no gate checks.
 	KeepsAuthorization bool
+	// KeepsKey passes on the key or the JWT by which a call was allowed.
+	KeepsKey bool
 
 	gate      Decider
 	backlog   *backlog.Backlog
@@ -195,8 +198,14 @@ func (p *Proxy) decide(c *conn, x *exchange) {
 func (p *Proxy) withholds(name string, value []byte) bool {
 	if name == "Authorization" {
 		var decoded []byte
-		unchecked := len(apikey.InAuthorization(value, &decoded)) == 0 // so the call passed by the key in another header
-		return unchecked && !p.KeepsAuthorization || apikey.Ambiguous(value)
+		keeps := p.KeepsKey
+		if len(apikey.InAuthorization(value, &decoded)) == 0 { // so the call passed by the key in another header
+			keeps = p.KeepsAuthorization
+		}
+		return !keeps || apikey.Ambiguous(value)
+	}
+	if strings.EqualFold(name, p.trust.KeyHeader) {
+		return !p.KeepsKey
 	}
 	return reply.Reserved(name) || reply.ClaimsAddress(name) || reply.IsLookalike(name, p.trust.KeyHeader)
 }

@@ -57,15 +57,19 @@ func TestEveryCallTakesATurnBeforeItIsAnswered(t *testing.T) {
 	}
 }
 
-func TestTheUpstreamGetsNoOtherSpellingOfTheKeysHeader(t *testing.T) {
-	upstream := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { r.Header.Write(w) }))
-	defer upstream.Close()
-	address, _ := url.Parse(upstream.URL)
-	r, w := httptest.NewRequest("GET", "/", nil), httptest.NewRecorder()
-	r.Header = http.Header{"X-Api-Key": {"own"}, "X_api_key": {"STOLEN"}}
-	New(new(lenientGate), request.Trust{KeyHeader: "x-api-key"}, address, slog.New(slog.DiscardHandler)).pass(w, r, new(exchange), anyCaller())
-	if got := w.Body.String(); !strings.Contains(got, "X-Api-Key: own") || strings.Contains(got, "STOLEN") {
-		t.Errorf("the upstream got %q", got)
+func TestTheUpstreamGetsAKeyOnlyIfItIsToBeKept(t *testing.T) {
+	for _, keeps := range []bool{false, true} {
+		s := newSite(t, false, func(w http.ResponseWriter, r *http.Request) { r.Header.Write(w) }, func(p *Proxy) {
+			p.trust.KeyHeader, p.KeepsKey = "x-api-key", keeps
+		})
+		for _, key := range []string{"X-Api-Key: own", "Authorization: Bearer own", "Authorization: Basic b3duOg=="} {
+			for _, more := range []string{"", "TE: trailers\r\n"} {
+				status, got := s.dial().ask("GET / HTTP/1.1\r\nHost: g\r\nX_api_key: STOLEN\r\n" + key + "\r\n" + more + "\r\n")
+				if status != http.StatusOK || strings.Contains(got, key) != keeps || strings.Contains(got, "STOLEN") {
+					t.Errorf("with KeepsKey %v, the upstream got %q", keeps, got)
+				}
+			}
+		}
 	}
 }
 

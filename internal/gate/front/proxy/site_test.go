@@ -86,7 +86,7 @@ type roundTripper func(*http.Request) (*http.Response, error)
 func (f roundTripper) RoundTrip(r *http.Request) (*http.Response, error) { return f(r) }
 
 // newSite has TLS on both sides of the proxy, or on neither.
-func newSite(t *testing.T, secure bool, api http.HandlerFunc) *site {
+func newSite(t *testing.T, secure bool, api http.HandlerFunc, settings ...func(*Proxy)) *site {
 	s := &site{T: t, api: httptest.NewUnstartedServer(api)}
 	s.api.Config.ConnState = func(_ net.Conn, state http.ConnState) {
 		if state == http.StateNew {
@@ -101,6 +101,9 @@ func newSite(t *testing.T, secure bool, api http.HandlerFunc) *site {
 	}
 	t.Cleanup(s.api.Close)
 	p := allowing(s.api.URL, request.Trust{})
+	for _, set := range settings {
+		set(p)
+	}
 	p.log = slog.New(slog.NewTextHandler(failOnWrite{t}, &slog.HandlerOptions{Level: slog.LevelError}))
 	s.lenientGate = p.gate.(*lenientGate)
 	stock := p.transport.(*transport)
