@@ -53,6 +53,7 @@ SCENARIO is a YAML file (see lab/scenario/README.md), or one of:
 	// scenario.Scenario's CheckUsage says what this gains, why it is off and when to turn it on.
 	flags.BoolVar(&f.checkUsage, "check-usage", false, "wait for usage to settle, and compare it with the record")
 	flags.IntVar(&f.gates, "gates", 0, "gates in each region")
+	flags.IntVar(&f.large, "large", 0, "give --gates only to this many `regions`, the busiest first, and one gate to each other")
 	flags.IntVar(&f.fronts, "fronts", 0, "fronts in each region, beside its gates")
 	flags.IntVar(&f.keepers, "keepers", 0, "keepers in each region")
 
@@ -155,7 +156,7 @@ type runFlags struct {
 	protocol, wan      string
 	sessions           string
 	gates, keepers     int
-	fronts             int
+	large, fronts      int
 	affinity, noFaults bool
 	checkUsage         bool
 }
@@ -195,6 +196,7 @@ func (f *runFlags) scenario(name string) (*scenario.Scenario, error) {
 	override(&s.Clients.Sessions, f.sessions)
 	override(&s.Cluster.WAN, wan.Profile(f.wan))
 	override(&s.Cluster.Gates, f.gates)
+	override(&s.Cluster.Large, f.large)
 	override(&s.Cluster.Fronts, f.fronts)
 	override(&s.Cluster.Keepers, f.keepers)
 	if s.Shrink(f.scale); f.duration != 0 {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/lab/scenario"
 )
@@ -112,5 +113,32 @@ func TestOnlyActiveTenantsCallAndAllAreOnThePriceList(t *testing.T) {
 	idle := d.Plans()[0].GetPutPlan()
 	if len(members) != 3 || members[idle.Id] != 9700 || idle.Limits[0].Burst != 75 || !idle.Limits[1].CalendarMonth {
 		t.Errorf("the plans have %v, and the least is %v", members, idle)
+	}
+}
+
+func TestSomeLimitsOfAPriceListBind(t *testing.T) {
+	d := set(t, "{keys: 1M, tenants: 120k, plans: [25, 100, 1k, 10k, 100k, 1M], price_list: true, tight_buckets: 2%, small_months: 10%}")
+	var tight, small, spentInAMinute int
+	for rank := range d.Ranks() {
+		limits, rate := d.LimitsOf(rank), 2e6*d.Share(rank)
+		bucket, month := float64(limits[0].Limit), float64(limits[1].Limit)
+		if rate > 1.4*bucket {
+			tight++
+		} else if rate >= 0.8*bucket {
+			t.Fatalf("rank %d sends %.1f a second on a bucket of %v, which is neither within it nor over it", rank, rate, bucket)
+		}
+		if 1000 <= month && month <= 100_000 {
+			small++
+		}
+		if 60*rate > month {
+			spentInAMinute++
+		}
+	}
+	if tight < 2380 || tight > 2420 || small < 11_900 || small > 12_100 || spentInAMinute < 100 || spentInAMinute > small/10 {
+		t.Errorf("%d tenants exceed their buckets, and %d have small months, of which %d are spent in a minute", tight, small, spentInAMinute)
+	}
+	own := slices.DeleteFunc(d.Limits(), func(c *tollgatev1.Change) bool { return c.GetPutLimit() == nil })
+	if err := policy.Validate(own); err != nil || len(own) != 3+tight+small {
+		t.Errorf("%d limits are put: %v", len(own), err)
 	}
 }

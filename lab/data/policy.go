@@ -180,6 +180,9 @@ func (d *Set) Limits() (all record.Edits) {
 		if d.s.Data.PriceList {
 			plan := d.Prefix() + planName(d.plan(rank))
 			all = append(all, putTenant(&tollgatev1.Tenant{Id: d.Tenant(rank), AllowByDefault: !d.needsPermit(rank), Plan: &plan}))
+			for _, l := range d.ownLimits(rank) {
+				all = append(all, PutLimit(NamedLimit(d.Tenant(rank), l)))
+			}
 			continue
 		}
 		for _, l := range d.LimitsOf(rank) {
@@ -211,7 +214,10 @@ const smallest = 10
 
 // Over reports whether a tenant of the crowd sends more than its limit.
 func (d *Set) Over(rank int) bool {
-	return d.s.Data.Plans == nil && d.Limited(rank) && spread(rank, 3) < float64(d.s.Data.Over)
+	if d.s.Data.Plans != nil {
+		return spread(rank, 3) < float64(d.s.Data.TightBuckets)
+	}
+	return d.Limited(rank) && spread(rank, 3) < float64(d.s.Data.Over)
 }
 
 // Limited reports whether a tenant of the crowd has a limit.
@@ -227,6 +233,13 @@ func (d *Set) LimitsOf(rank int) []*tollgatev1.Limit {
 	}
 	if d.s.Data.PriceList {
 		bucket, month := sold(d.plan(rank))
+		for _, own := range d.ownLimits(rank) {
+			if own.Month {
+				month = own
+			} else {
+				bucket = own
+			}
+		}
 		return []*tollgatev1.Limit{NamedLimit(d.Tenant(rank), bucket), NamedLimit(d.Tenant(rank), month)}
 	}
 	if d.s.Data.Plans != nil {
@@ -238,10 +251,10 @@ func (d *Set) LimitsOf(rank int) []*tollgatev1.Limit {
 		return all
 	}
 	window, _ := time.ParseDuration(d.s.Data.Windows.Picker()(spread(rank, 5)))
-	rate, use := d.s.Traffic.Peak(wan.Regions...)*d.Share(rank), d.s.Data.Use
+	rate, use := d.peak(rank), d.s.Data.Use
 	units := max(smallest, rate*window.Seconds()/float64(use[0]+(use[1]-use[0])*scenario.Number(spread(rank, 7))))
 	if d.Over(rank) {
-		units = rate * min(window, d.s.Duration).Seconds() * (0.2 + 0.5*spread(rank, 7))
+		units = rate * min(window, d.s.Duration).Seconds() * tightness(rank)
 	}
 	limit := func(name string, units float64, window time.Duration) *tollgatev1.Limit {
 		return &tollgatev1.Limit{Tenant: d.Tenant(rank), Name: name, Limit: uint64(math.Ceil(units)), WindowSeconds: uint32(window.Seconds())}
@@ -260,25 +273,11 @@ func (d *Set) LimitsOf(rank int) []*tollgatev1.Limit {
 	return all
 }
 
-// plan is the least plan that has room for a tenant of the crowd, or the greatest if none has.
-func (d *Set) plan(rank int) (limit scenario.Number) {
-	rate := d.s.Traffic.Peak(wan.Regions...) * d.Share(rank)
-	for _, limit = range d.s.Data.Plans {
-		if rate < scenario.PlanUse*float64(limit) {
-			break
-		}
-	}
-	return limit
-}
+// peak is the most calls a second that a tenant of the crowd sends.
+func (d *Set) peak(rank int) float64 { return d.s.Traffic.Peak(wan.Regions...) * d.Share(rank) }
 
-func planName(perSecond scenario.Number) string { return fmt.Sprint("plan-", perSecond.Int()) }
-
-// sold gives the limits of a price list's plan.
-func sold(perSecond scenario.Number) (bucket, month scenario.Limit) {
-	const longestMonth = 31 * 24 * 60 * 60
-	return scenario.Limit{Name: "api", Limit: perSecond, Window: time.Second, Burst: scenario.PlanBurst * perSecond},
-		scenario.Limit{Name: "month", Limit: perSecond * longestMonth, Month: true}
-}
+// tightness is the limit of a tenant that is over it, as a share of what the tenant sends.
+func tightness(rank int) float64 { return 0.2 + 0.5*spread(rank, 7) }
 
 // Samples names two tenants of the crowd whose spending is worth a chart: the
 // busiest that keeps within its limit, and the busiest that does not.

@@ -86,7 +86,7 @@ func (o *operator) editLimit(rank int, key uint32) (series []aimed) {
 	l := limits[o.rand.IntN(len(limits))]
 	l.Limit += o.rand.Uint64N(l.Limit/2 + 2)
 	if l.Burst > 0 {
-		l.Burst = scenario.PlanBurst * l.Limit
+		l.Burst = max(l.Burst, scenario.PlanBurst*l.Limit)
 	}
 	if o.rand.IntN(10) == 0 {
 		ref := &tollgatev1.LimitRef{Tenant: l.Tenant, Name: l.Name}

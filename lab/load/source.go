@@ -25,6 +25,7 @@ type seat struct {
 // clump or burst go to different gates, and so are sent by different clients, perhaps on different
 // machines. Those clients draw the same clumps from the same seed, and each keeps the calls for its gate.
 // So all that a source draws must depend on the seed alone, and never on when the client woke.
+// A clump that stays at one gate needs no agreement either.
 //
 // With affinity the calls are drawn in the same way, and each is then sent to its tenant's gate (affinity.go).
 type source struct {
@@ -84,7 +85,9 @@ func (c *client) addSource(p *data.Population, group *data.Group, number int) {
 		return
 	}
 	s := &source{Population: p, group: group, rand: c.rand, gates: 1, portion: 1 / float64(c.each*c.neighbours), drawn: c.Start, slotEnd: c.Start}
-	if p.Clump > 1 {
+	if p.OneGate {
+		s.portion /= float64(p.Clump)
+	} else if p.Clump > 1 {
 		s.rand, s.gate, s.gates, s.portion = c.shared(forClumps, number), c.gate, c.neighbours, 1/float64(c.each)/float64(p.Clump)
 	}
 	if group == nil && c.own != nil {

@@ -57,11 +57,14 @@ func near(t *testing.T, what string, got, want, tolerance float64) {
 }
 
 // Each of 10,000 tenants sends a clump every 10 s, so two calls in a row of one tenant are nearly always of one clump.
-func TestAClumpGoesToRandomGatesOfOneRegion(t *testing.T) {
+func TestAClumpGoesToRandomGatesOfOneRegion(t *testing.T) { checkClumps(t, "false", 0.5, 0.03) }
+func TestAClumpCanStayAtOneGate(t *testing.T)             { checkClumps(t, "true", 0, 0.004) }
+
+func checkClumps(t *testing.T, oneGate string, wantOtherGate, tolerance float64) {
 	t.Parallel()
 	calls := everywhere(t, idle(t), `
 duration: 2s
-tenants: [{name: a, count: 10k, keys: 1, traffic: [{rate: 0.4}], shape: {home: 90%, homes: {eu-west: 1}, clump: 4, gap: 1ms}}]`)
+tenants: [{name: a, count: 10k, keys: 1, traffic: [{rate: 0.4}], shape: {home: 90%, homes: {eu-west: 1}, clump: 4, gap: 1ms, one_gate: `+oneGate+`}}]`)
 	var home, followers, otherGate, otherRegion float64
 	last := map[uint32]record.Call{}
 	for _, c := range calls {
@@ -81,7 +84,7 @@ tenants: [{name: a, count: 10k, keys: 1, traffic: [{rate: 0.4}], shape: {home: 9
 	near(t, "calls", all, 8000, 800)
 	near(t, "the share at home", home/all, 0.9, 0.03)
 	near(t, "calls in a clump", all/(all-followers), 4, 0.3)
-	near(t, "the share of followers at another gate", otherGate/followers, 0.5, 0.03)
+	near(t, "the share of followers at another gate", otherGate/followers, wantOtherGate, tolerance)
 	near(t, "the share of followers in another region", otherRegion/followers, 0, 0.002)
 }
 

@@ -50,7 +50,7 @@ const (
 	worstCalmSecond = "worst_calm_second_p99"
 )
 
-var windowNames = map[int64]string{1: "1s", 10: "10s", 60: "1m", 3600: "1h", 86400: "24h"}
+var windowNames = map[int64]string{1: "1s", 10: "10s", 60: "1m", 3600: "1h", 86400: "24h", 31 * 86400: "month"}
 
 // catalogue lists every figure that a run of a scenario can have.
 func catalogue(s *scenario.Scenario) map[string]func(float64) string {
@@ -67,6 +67,7 @@ func catalogue(s *scenario.Scenario) map[string]func(float64) string {
 	add(floor, ofCalls)
 	add(warm, ofCalls, ofAdmission, ofWarmth)
 	add(scoped(warm, floor), ofCalls)
+	add(warmSeconds, ofAdmission)
 	for _, region := range wan.Regions {
 		add(region, ofCalls, ofLoad)
 		all[scoped(region, worstSecond)], all[scoped(region, worstCalmSecond)] = duration, duration

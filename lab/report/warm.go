@@ -4,11 +4,16 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/lab/scenario"
+	"github.com/tollgate/tollgate/lab/verify"
 )
 
 // A cluster that has just started does not yet know where each tenant's calls land, so it works harder and refuses more.
 // The main figures are therefore given twice: for the whole run, and under this prefix for the time after the warm-up.
 const warm = "warm"
+
+// warmSeconds is the scope of buckets and of windows of a second. A month that was spent would hide what those gave,
+// since it overlaps every span, and is nearly always given whole in the end.
+const warmSeconds = warm + ".1s"
 
 // ofWarmth lists the figures that have a warm twin, beside those of calls and of admission.
 var ofWarmth = map[string]func(float64) string{"rate": Count, "per_cpu_second": Count, "cores": cores, "allowed_tail": duration}
@@ -67,10 +72,12 @@ func (u Usage) coresAfter(from float64) float64 {
 func (r *run) measureAdmissionSpans(f figures) {
 	v := r.Input.Verdict
 	for suffix, span := range r.spans() {
-		a := v.Admission
+		a, bySecond := v.Admission, verify.Admission{}
 		for w, of := range v.ByTime {
 			if begins, ends := time.Duration(w.Start*1e9-r.start), time.Duration(w.End*1e9-r.start); begins >= span.To || span.From > 0 && ends <= span.From {
 				a = plus(a, of, -1)
+			} else if w.End-w.Start == 1 {
+				bySecond = plus(bySecond, of, 1)
 			}
 		}
 		if suffix != "" {
@@ -82,6 +89,7 @@ func (r *run) measureAdmissionSpans(f figures) {
 			continue
 		}
 		f.admission(warm, a)
+		f.admission(warmSeconds, bySecond)
 		if f["counts"] = 0; a.FirstTime() >= countsFirstTime && a.OverShare() >= countsOverShare {
 			f["counts"] = 1
 		}

@@ -67,6 +67,10 @@ func (r *Report) Print(w io.Writer) {
 	fmt.Fprintf(table, "quota: %s of what one central counter allows; %s of decisions waited, and the busiest holder served %s its part\n",
 		r.Text("of_central"), r.Text("waited"), r.Text("busiest_holder"))
 	fmt.Fprintf(table, "acknowledged, p99: a change in %s, a revocation in %s, a session in %s\n\n", r.Text("change_p99"), r.Text("revocation_p99"), r.Text("session_p99"))
+	if _, months := r.Figures["month.over_share"]; months {
+		fmt.Fprintf(table, "tenants over their limit got %s of their buckets (%s after the warm-up), and %s of their months\n\n",
+			r.Text("1s.over_share"), r.Text(warmSeconds+".over_share"), r.Text("month.over_share"))
+	}
 	printBars(table, r.Bars)
 	table.Flush()
 	for _, warning := range r.Warnings {

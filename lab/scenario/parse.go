@@ -164,6 +164,7 @@ func (f *flaws) data(s *Scenario) {
 	f.require(slices.IsSorted(d.Plans), "data: write the plans in rising order")
 	f.require(d.Active <= d.Tenants, "data: more tenants are active than there are")
 	f.require(!d.PriceList || d.Plans != nil, "data: price_list needs plans")
+	f.require(d.PriceList || d.TightBuckets+d.SmallMonths == 0, "data: tight_buckets and small_months need price_list")
 	f.require(d.LongLimit == 0 || d.Plans != nil && d.LongLimit >= time.Second, "data: long_limit is a window, as in 24h, and needs plans")
 	f.weights("region", d.SessionsIn, wan.Regions...)
 	f.weights("window", d.Windows, "1s", "10s", "1m", "1h", "24h")

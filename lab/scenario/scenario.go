@@ -169,9 +169,13 @@ type Data struct {
 	// the plan would allow in that time, so it is never reached.
 	LongLimit time.Duration `yaml:"long_limit"`
 	// PriceList makes the plans like those of a real API. Each is one plan that its tenants are put on, with a token
-	// bucket of PlanBurst and a limit on the calendar month that is never reached. It measures what such plans cost, and
-	// is off so that the benchmark plans stays comparable across commits. See journal/decisions/scale-lab.md.
+	// bucket of PlanBurst and a limit on the calendar month that is never reached. The benchmark real has it. It is
+	// off so that the benchmark plans stays comparable across commits. See journal/decisions/scale-lab.md.
 	PriceList bool `yaml:"price_list"`
+	// TightBuckets is the share of a price list's tenants that have a bucket of their own, which they exceed.
+	TightBuckets Number `yaml:"tight_buckets"`
+	// SmallMonths is the share that have a month of their own, of 1,000 to 100,000 calls. The busier of them spend it.
+	SmallMonths Number `yaml:"small_months"`
 }
 
 // PlanBurst is the seconds of refill that a bucket of a price list holds.

@@ -25,6 +25,8 @@ type Shape struct {
 	Clump Number `yaml:"clump"`
 	// Gap is the mean time between the calls of a clump.
 	Gap time.Duration `yaml:"gap"`
+	// OneGate sends all of a clump to one gate, as a caller does that keeps its connection.
+	OneGate bool `yaml:"one_gate"`
 }
 
 // Plain reports whether the shape changes nothing.

@@ -16,6 +16,9 @@ type bucket struct {
 	// The central bucket starts full, so it is kept as what it lacks.
 	lacks   float64
 	lacksAt int64
+	// ranDry is set from when it refuses a call until it is full again. Meanwhile, whether a call fits hangs on which
+	// earlier ones were refused, so two sound buckets can disagree on it, and only their sums can be compared.
+	ranDry bool
 }
 
 type allow struct{ sent, answered, cost int64 }
@@ -23,7 +26,9 @@ type allow struct{ sent, answered, cost int64 }
 // holds refills the central bucket up to a time, and reports whether it can pay for a call.
 func (l charge) holds(now int64) bool {
 	l.lacks, l.lacksAt = max(l.lacks-l.rate()*float64(now-l.lacksAt), 0), now
-	return l.lacks+float64(l.cost) <= float64(l.Burst)
+	holds := l.lacks+float64(l.cost) <= float64(l.Burst)
+	l.ranDry = !holds || l.ranDry && l.lacks > 0
+	return holds
 }
 
 // rate is in units a nanosecond.

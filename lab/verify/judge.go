@@ -49,6 +49,9 @@ func (j *judge) call(c *record.Call) {
 		return
 	}
 	if j.tally.Calls++; c.Sent == 0 {
+		if !j.model.malformed(c) {
+			j.countUndecided(c, s)
+		}
 		return
 	}
 	decided := c.Status != 0 && c.Status != 400 && c.Status != 503
@@ -251,13 +254,8 @@ func (j *judge) explain(c *record.Call, s *session) {
 }
 
 // checkRetry deals with a 503, or with no answer at all. Either is always safe.
-// But a gate that says that it is behind must be, and a call that the policy
-// would have allowed counts against admission.
+// But a gate that says that it is behind must be.
 func (j *judge) checkRetry(c *record.Call, s *session) {
-	needs := c.Token
-	if s != nil {
-		needs = max(needs, s.Version)
-	}
 	switch {
 	case c.Reason == record.VersionAhead && c.Token == 0, c.Reason == record.SessionAhead && s == nil:
 		j.countWrong(c)
@@ -267,7 +265,16 @@ func (j *judge) checkRetry(c *record.Call, s *session) {
 	case c.Reason == record.SessionAhead && !s.Forged:
 		j.watchers[c.Gate].saw(c, c.Sent, s.Version-1, true)
 	}
-	version := max(j.setup.Version, j.changes.latest(c.Sent))
+	j.countUndecided(c, s)
+}
+
+// countUndecided counts a call against admission if the policy would have allowed it, even if it could never be sent.
+func (j *judge) countUndecided(c *record.Call, s *session) {
+	needs := c.Token
+	if s != nil {
+		needs = max(needs, s.Version)
+	}
+	version := max(j.setup.Version, j.changes.latest(c.Time()))
 	if needs > version && j.changes.firstAbove(needs-1) == nil {
 		return // a token from the future, which nobody could have served
 	}
