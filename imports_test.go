@@ -17,7 +17,7 @@ const module = "github.com/tollgate/tollgate/"
 
 // A name stands for a package and all below it; "=name" for that package alone.
 var (
-	cores   = []string{"internal/policy", "internal/quota", "internal/subject", "internal/hop", "internal/lease", "internal/usage"}
+	cores   = []string{"internal/policy", "internal/bank/book", "internal/quota", "internal/subject", "internal/hop", "internal/lease", "internal/usage"}
 	product = []string{"api", "client", "internal", "cmd/tollgate"}
 
 	// layers lists the product from the top down.

@@ -1,0 +1,112 @@
+package book
+
+import (
+	"slices"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+)
+
+// A Line is an unbroken succession of banks in one region, each of which has the rows of the last. Lines own units.
+// They are numbered from 1, and no number is used twice.
+type Line uint32
+
+// A NodeID names one incarnation of a gate or a keeper.
+type NodeID uint64
+
+// A Node is one incarnation of a gate or a keeper. The zero value is nobody.
+type Node struct {
+	ID            NodeID
+	Name, Address string
+	Keeper        bool
+}
+
+// NodeOf reads a message, which may be nil.
+func NodeOf(n *nodev1.BankNode) Node {
+	return Node{NodeID(n.GetId()), n.GetName(), n.GetAddress(), n.GetKeeper()}
+}
+
+// Proto returns the node as a message.
+func (n Node) Proto() *nodev1.BankNode {
+	return &nodev1.BankNode{Id: uint64(n.ID), Name: n.Name, Address: n.Address, Keeper: n.Keeper}
+}
+
+// A Post says who is a region's bank. It is replaced and never edited.
+type Post struct {
+	// Number rises by one at every change, and Tenure at every appointment. Both are zero until the epoch's first.
+	Number, Tenure uint32
+	Line           Line
+	Bank           Node
+	Backups        []Node
+	// Continues is set if the line goes on from the tenure before.
+	Continues bool
+}
+
+// maxBackups bounds a post's size. A bank needs two, and more only while it replaces them.
+const maxBackups = 8
+
+// Lists reports whether a node is one of the post's backups.
+func (p *Post) Lists(id NodeID) bool {
+	return slices.ContainsFunc(p.Backups, func(n Node) bool { return n.ID == id })
+}
+
+var noPost = new(Post)
+
+// Post returns a region's post. That is empty if it has had no bank, or if no region has the index.
+func (b *Book) Post(region int) *Post {
+	if region < 0 || region >= MaxRegions || b.posts[region] == nil {
+		return noPost
+	}
+	return b.posts[region]
+}
+
+// appoint begins a tenure. Only an heir that has the line's rows may continue it.
+func (l *Ledger) appoint(name string, a *nodev1.Appointment) {
+	region, _ := l.book.Region(name)
+	old, heir := l.book.Post(region), NodeOf(a.Heir)
+	continues := old.Lists(heir.ID) || old.Tenure != 0 && a.FileTenure == old.Tenure
+	if a.Post != old.Number || heir.ID == 0 || !continues && !a.NewLine {
+		return
+	}
+	if region = l.indexRegion(name); region < 0 {
+		return
+	}
+	p := &Post{Number: old.Number + 1, Tenure: old.Tenure + 1, Line: old.Line, Bank: heir, Continues: continues}
+	if !continues {
+		l.lastLine++
+		p.Line = l.lastLine
+		l.publish(headRow, 0)
+	}
+	l.setPost(region, p)
+	l.redeal(l.isDealt) // a new line takes the place of the old
+}
+
+// list adds or drops a backup. Even if that changes nothing else, the post's number rises, so no earlier listing can follow it.
+func (l *Ledger) list(region int, sender NodeID, listing *nodev1.Listing) {
+	p, backup := *l.book.Post(region), NodeOf(listing.Backup)
+	if p.Number == 0 || listing.Post != p.Number || sender != p.Bank.ID {
+		return
+	}
+	p.Number++
+	p.Backups = slices.DeleteFunc(slices.Clone(p.Backups), func(n Node) bool { return n.ID == backup.ID })
+	if !listing.Drop && backup.ID != 0 && backup.ID != sender && len(p.Backups) < maxBackups {
+		p.Backups = append(p.Backups, backup)
+	}
+	l.setPost(region, &p)
+}
+
+func (l *Ledger) setPost(region int, p *Post) {
+	l.book.posts[region] = p
+	l.publish(postRow, uint32(region))
+}
+
+// indexRegion returns a region's index, giving it one if it has none. It returns -1 for "", and if none is free.
+func (l *Ledger) indexRegion(name string) int {
+	b := l.book
+	region, known := b.Region(name)
+	if known || name == "" || len(b.regions) == MaxRegions {
+		return region
+	}
+	b.regions = append(b.regions, name)
+	l.publish(headRow, 0)
+	return len(b.regions) - 1
+}

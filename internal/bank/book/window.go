@@ -1,0 +1,166 @@
+package book
+
+import (
+	"slices"
+	"time"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+)
+
+// A window's units are dealt as it opens, or else lie in its reserve:
+//
+//	reserve = limit - dealt - drawn + deposited
+//
+// The log grants a draw only as far as the reserve goes. An edit changes the limit and nothing else, so the reserve takes
+// the difference. A lowering can leave it negative, and then nobody spends until banks have deposited enough.
+
+const (
+	// lastOrders is how near its end a window is left alone by a lowering, since deposits would come too late.
+	lastOrders = 2 * time.Second
+	// drawAhead is how long before a window starts its reserve may move. It is within Lead, so no later edit can change what is dealt.
+	drawAhead = time.Second
+	// earliestUse is how long before an account's birth a window may end, and still be dealt. See Ledger.Delete.
+	earliestUse = 2 * time.Minute
+	// closedMargin is how far from the log's time an earlier epoch may have opened windows.
+	closedMargin = Lead + 3*time.Second
+)
+
+// A move is the totals of one line in one window.
+type move struct {
+	end              Time
+	line             Line
+	drawn, deposited int64
+}
+
+// Opening returns the regime that deals a window, and the time as of which it does. That is the window's start or the account's
+// birth, whichever is later. If no line was dealt then, it is the start of the window's first deal that has any.
+// The result is the same at every node for as long as the window is open, but for Until.
+//
+// It fails as RegimeAt does, and while the window has no such deal. A window that is closed has a Whole of zero.
+func (b *Book) Opening(id uint32, w Window) (r Regime, dealtAt Time, ok bool) {
+	dealtAt, ok = b.opening(&r, id, w)
+	return r, dealtAt, ok && dealtAt <= b.horizon
+}
+
+// opening is Opening with no horizon.
+func (b *Book) opening(r *Regime, id uint32, w Window) (dealtAt Time, ok bool) {
+	a := b.Account(id)
+	if a == nil || len(b.deals) == 0 {
+		return 0, false
+	}
+	dealtAt = max(w.Start, a.Born)
+	for i := b.dealIndex(dealtAt); b.deals[i].Empty(); i++ {
+		if i+1 == len(b.deals) || b.deals[i+1].From >= w.End {
+			return 0, false
+		}
+		dealtAt = b.deals[i+1].From
+	}
+	var scratch [1]step
+	ok = b.regime(r, id, b.steps(id, &scratch), dealtAt) && !r.Deal.Empty()
+	if b.isClosed(a, w) {
+		r.Whole = Share{}
+	}
+	return dealtAt, ok
+}
+
+// isClosed reports whether nobody knows what has been spent of a window: it is forgotten, or an earlier account
+// of the same limit or an earlier epoch may have used it.
+func (b *Book) isClosed(a *Account, w Window) bool {
+	return w.End <= b.forgotten() || w.End <= a.Born.Add(-earliestUse) || b.UsedEarlier(w)
+}
+
+// UsedEarlier reports whether an earlier epoch may have used a window, which is then closed.
+func (b *Book) UsedEarlier(w Window) bool {
+	for i := 0; i+1 < len(b.closed); i += 2 {
+		if Time(b.closed[i]) < w.End.Add(closedMargin) && w.Start.Add(-closedMargin) <= Time(b.closed[i+1]) {
+			return true
+		}
+	}
+	return false
+}
+
+// Reserve returns what a window's reserve holds at t. Nobody may spend while that is negative. At Never, it is what may be drawn.
+//
+// A raise counts at once. A lowering counts from its time, which until the seal is the announced one, unless the window
+// ends within 2 s of that. A window that is closed, or whose opening is not yet known, has no reserve.
+func (b *Book) Reserve(id uint32, w Window, t Time) int64 {
+	limit, out := b.balance(id, w, t)
+	return limit - out
+}
+
+// balance returns the limit that holds for a window at t, and how much has left its reserve.
+func (b *Book) balance(id uint32, w Window, t Time) (limit, out int64) {
+	var r Regime
+	dealtAt, ok := b.opening(&r, id, w)
+	if a := b.Account(id); !ok || a.Bucket || a.PerSubject || b.isClosed(a, w) {
+		return 0, 0
+	}
+	out = int64(r.Whole.Flow)
+	for _, m := range b.moves(id) {
+		if m.end == w.End {
+			out += m.drawn - m.deposited
+		}
+	}
+	return b.highestLimit(id, max(min(t, w.End.Add(-lastOrders)-1), dealtAt)), out
+}
+
+// highestLimit returns the highest limit that an account has at t or later.
+func (b *Book) highestLimit(id uint32, t Time) (limit int64) {
+	var scratch [1]step
+	steps := b.steps(id, &scratch)
+	for i := steps.at(t); i < len(steps); i++ {
+		limit = max(limit, steps[i].limit)
+		if steps[i].slot == 0 {
+			continue
+		}
+		slot := b.slots[steps[i].slot]
+		for j := slot.at(max(t, steps[i].from)); j < len(slot) && slot[j].from <= steps.until(i); j++ {
+			limit = max(limit, slot[j].limit)
+		}
+	}
+	return limit
+}
+
+func (b *Book) moves(id uint32) []move {
+	if a := b.Account(id); a == nil || !a.hasPast {
+		return nil
+	}
+	return b.pasts[id].moves
+}
+
+// Granted returns what the log has put in a line's hands beyond its base share, and what the line has put back.
+// Both are totals, which never fall while the window is open.
+func (b *Book) Granted(id uint32, w Window, l Line) (drawn, deposited int64) {
+	for _, m := range b.moves(id) {
+		if m.end == w.End && m.line == l {
+			return m.drawn, m.deposited
+		}
+	}
+	return 0, 0
+}
+
+// move applies a line's totals. A draw is granted as far as the reserve goes, and no more can be deposited than has left it.
+func (l *Ledger) move(m *nodev1.Move) {
+	b, id, line := l.book, m.Account, Line(m.Line)
+	a := b.Account(id)
+	if a == nil || m.Created != 0 && m.Created != a.Created || m.WindowEnd <= 0 {
+		return
+	}
+	w := a.Period.At(Time(m.WindowEnd) - 1)
+	if w.End != Time(m.WindowEnd) || w.Start > b.time.Add(drawAhead) {
+		return
+	}
+	limit, out := b.balance(id, w, Never)
+	drawn, deposited := b.Granted(id, w, line)
+	deposit := min(max(m.Deposited, deposited)-deposited, out)
+	draw := min(max(m.Drawn, drawn)-drawn, max(limit-out+deposit, 0))
+	if deposit == 0 && draw == 0 {
+		return
+	}
+	p := b.past(id)
+	p.moves = slices.DeleteFunc(p.moves, func(old move) bool {
+		return old.end <= b.forgotten() || old.end == w.End && old.line == line
+	})
+	p.moves = append(p.moves, move{w.End, line, drawn + draw, deposited + deposit})
+	l.setAccount(id, *a, p)
+}
