@@ -15,6 +15,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/tollgate/tollgate/internal/sys/prefetch"
 	"github.com/tollgate/tollgate/lab/record"
 	"github.com/tollgate/tollgate/lab/scenario"
 )
@@ -106,6 +107,9 @@ func (d *Set) Key(r *rand.Rand, rank int) uint32 {
 	u := r.Float64()
 	return d.first[rank] + uint32(u*u*float64(d.first[rank+1]-d.first[rank]))
 }
+
+// PrefetchKeys starts to bring into the cache what Key will read.
+func (d *Set) PrefetchKeys(rank int) { prefetch.Line(&d.first[rank]) }
 
 // Ranks is the number of tenants in the crowd.
 func (d *Set) Ranks() int { return d.tenants }

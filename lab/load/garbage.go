@@ -1,10 +1,13 @@
 package load
 
 import (
+	"os"
 	"runtime"
 	"runtime/debug"
+	"unsafe"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 )
 
 // Garbage is what the generator's process allocated during the traffic.
@@ -25,6 +28,27 @@ func HoldCollector() (release func() Garbage) {
 		debug.SetGCPercent(percent)
 		debug.SetMemoryLimit(limit)
 		return Garbage{after.TotalAlloc - before.TotalAlloc, after.NumGC - before.NumGC}
+	}
+}
+
+// WarmHeap leaves the heap with free memory that has been touched, in proportion to a rate of calls. A virtual
+// machine's host can take milliseconds to supply a new page, and the generator's tables grow in a run's first second.
+func WarmHeap(callsPerSecond float64) {
+	const bytesEach = 512
+	room := make([]byte, min(uint64(bytesEach*callsPerSecond), freeMemory()/16))
+	for i := 0; i < len(room); i += os.Getpagesize() {
+		room[i] = 1
+	}
+	preferHugePages(room)
+}
+
+// preferHugePages moves a table to huge pages, if the kernel will. In a virtual machine, finding a small page costs more than reading it.
+func preferHugePages[T any](table []T) {
+	const hugePage = 2 << 20
+	first := unsafe.Pointer(unsafe.SliceData(table))
+	bytes, before := unsafe.Slice((*byte)(first), uintptr(len(table))*unsafe.Sizeof(table[0])), int(-uintptr(first)%hugePage)
+	if len(bytes) >= before+hugePage {
+		unix.Madvise(bytes[before:][:(len(bytes)-before)/hugePage*hugePage], unix.MADV_COLLAPSE) // failure costs only speed
 	}
 }
 

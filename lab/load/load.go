@@ -75,7 +75,8 @@ type Driver struct {
 	tags   *tags // nil without affinity
 	end    int64
 
-	firstSession []int // see indexSessions; only if the crowd has a shape
+	firstSession []uint32         // see indexSessions; only if the crowd has a shape
+	lotteries    map[int]*lottery // by region; only if the crowd has a shape, and its tenants do not move
 
 	// What one part of the load tells the others, as users do.
 	latest  highest       // version
@@ -110,6 +111,13 @@ func NewDriver(job Job) (d *Driver, err error) {
 	if job.Scenario.DrawsTenants() {
 		d.firstSession = indexSessions(job.Data, job.Sessions)
 	}
+	d.lotteries = map[int]*lottery{}
+	for _, home := range d.homes {
+		region, shape := slices.Index(wan.Regions, pki.Region(d.gates[home].Name)), job.Scenario.Shape
+		if !shape.Plain() && shape.MovesEvery+shape.MovesAt == 0 && d.lotteries[region] == nil {
+			d.lotteries[region] = regionLottery(job.Data, region)
+		}
+	}
 	if job.Scenario.Clients.Affinity {
 		d.tags = newTags(job.Data)
 	}
@@ -121,6 +129,14 @@ func NewDriver(job Job) (d *Driver, err error) {
 
 // Name tells this process's files from those of the others.
 func (d *Driver) Name() string { return strings.ReplaceAll(d.gates[d.homes[0]].Name, "/", ".") }
+
+// Gates names the gates whose clients this process plays.
+func (d *Driver) Gates() (names []string) {
+	for _, home := range d.homes {
+		names = append(names, d.gates[home].Name)
+	}
+	return names
+}
 
 // Leads reports whether this is the process that does what must be done once in a run.
 func (d *Driver) Leads() bool { return d.homes[0] == 0 }

@@ -2,7 +2,6 @@ package load
 
 import (
 	"math/rand/v2"
-	"slices"
 	"time"
 )
 
@@ -15,14 +14,9 @@ import (
 // routerTaught is the time at which a router stands still, once it has counted enough calls to know the busy tenants.
 const routerTaught = time.Minute
 
-// ownTenants are the tenants of the crowd whose calls are routed to one gate.
-type ownTenants struct {
-	ranks []int
-	upTo  []float64 // the running sum of their calls, as a part of what the region is offered
-}
-
-// findOwnTenants teaches the client's router a sample of the region's calls, and then asks it about every tenant.
-func (c *client) findOwnTenants() *ownTenants {
+// findOwnTenants weighs the crowd's tenants by their calls that are routed to the client's gate, as a part of what the region is offered.
+// It teaches the client's router a sample of the region's calls, and then asks it about every tenant.
+func (c *client) findOwnTenants() *lottery {
 	const sample = 200_000
 	crowd, r := c.Data.Crowd, rand.New(rand.NewPCG(c.Scenario.Seed, uint64(c.region))) // the same at every gate
 	for taught := 0; taught < sample; {
@@ -31,7 +25,7 @@ func (c *client) findOwnTenants() *ownTenants {
 			taught++
 		}
 	}
-	own, sum := new(ownTenants), 0.0
+	weights := make([]float64, len(c.tags.crowd))
 	for rank, tag := range c.tags.crowd {
 		first, calls := c.router.Route(tag, routerTaught)[0], c.Data.Share(rank)*crowd.Chance(rank, 0, c.region)
 		if c.router.Spreads(tag) {
@@ -39,21 +33,7 @@ func (c *client) findOwnTenants() *ownTenants {
 		} else if c.routed[first] != c.links[0] {
 			continue
 		}
-		sum += calls
-		own.ranks, own.upTo = append(own.ranks, rank), append(own.upTo, sum)
+		weights[rank] = calls
 	}
-	return own
-}
-
-// portion is the part of what the region is offered that reaches this gate.
-func (o *ownTenants) portion() float64 {
-	if len(o.upTo) == 0 {
-		return 0
-	}
-	return o.upTo[len(o.upTo)-1]
-}
-
-func (o *ownTenants) draw(r *rand.Rand) (rank int) {
-	i, _ := slices.BinarySearch(o.upTo, r.Float64()*o.portion())
-	return o.ranks[i]
+	return newLottery(weights)
 }

@@ -1,7 +1,6 @@
 package load
 
 import (
-	"container/heap"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -32,7 +31,8 @@ type source struct {
 	*data.Population
 	group *data.Group // nil for the crowd
 	rand  *rand.Rand
-	own   *ownTenants // nil unless its calls are routed in advance
+	// tickets, if it has them, give just the tenants that call here. Otherwise it draws any, and drops most.
+	tickets *tickets
 
 	gate, gates int     // it keeps the calls that draw this gate, of so many
 	portion     float64 // of the region's arrivals, which are calls or clumps
@@ -91,13 +91,15 @@ func (c *client) addSource(p *data.Population, group *data.Group, number int) {
 		s.rand, s.gate, s.gates, s.portion = c.shared(forClumps, number), c.gate, c.neighbours, 1/float64(c.each)/float64(p.Clump)
 	}
 	if group == nil && c.own != nil {
-		s.own, s.portion = c.own, c.own.portion()/float64(c.each)
+		s.tickets, s.portion = &tickets{lottery: c.own}, c.own.total/float64(c.each)
+	} else if l := c.lotteries[c.region]; group == nil && l != nil {
+		s.tickets, s.portion = &tickets{lottery: l}, s.portion*l.total
 	}
 	s.gap = s.rand.ExpFloat64()
 	c.sources = append(c.sources, s)
 }
 
-// drawFrom issues the calls of a source up to a time, and puts later calls of their clumps on the agenda.
+// drawFrom draws the arrivals of a source up to a time. The calls of clumps go on the agenda.
 func (c *client) drawFrom(s *source, to int64) {
 	for s.drawn <= to {
 		switch left := s.rate * float64(s.slotEnd-s.drawn); {
@@ -117,19 +119,19 @@ func (c *client) drawFrom(s *source, to int64) {
 
 func (c *client) arrive(s *source) {
 	a := arrival{at: s.drawn, group: s.group, tenant: anyTenant}
-	if s.own != nil {
-		a.tenant = s.own.draw(s.rand)
+	if s.tickets != nil {
+		a.tenant = s.tickets.draw(s.rand)
 	} else if !s.Plain() {
 		if a.tenant = s.Draw(s.rand); !s.Arrives(s.rand, a.tenant, time.Duration(a.at-c.Start), c.region) {
 			return
 		}
 	}
 	if s.Clump <= 1 {
-		c.issue(a)
+		c.due = append(c.due, a)
 		return
 	}
 	for more := true; more; more = s.rand.Float64()*float64(s.Clump) >= 1 {
-		if s.rand.IntN(s.gates) == s.gate && a.at < c.end {
+		if (s.gates == 1 || s.rand.IntN(s.gates) == s.gate) && a.at < c.end {
 			c.agenda.add(a)
 		}
 		a.at += int64(s.rand.ExpFloat64() * float64(s.Gap))
@@ -146,38 +148,17 @@ func (c *client) retryLater(p *pending, a *answer) {
 	c.agenda.add(again)
 }
 
-// An agenda holds arrivals that are yet to come, in a heap. It never calls Push and Pop, which would allocate.
-type agenda []arrival
-
-func (g *agenda) Len() int           { return len(*g) }
-func (g *agenda) Less(i, j int) bool { return (*g)[i].at < (*g)[j].at }
-func (g *agenda) Swap(i, j int)      { (*g)[i], (*g)[j] = (*g)[j], (*g)[i] }
-func (g *agenda) Push(any)           { panic("use add") }
-func (g *agenda) Pop() any           { panic("use takeFirst") }
-
-func (g *agenda) add(a arrival) {
-	*g = append(*g, a)
-	heap.Fix(g, len(*g)-1)
-}
-
-func (g *agenda) takeFirst() arrival {
-	first, last := (*g)[0], len(*g)-1
-	if (*g)[0], *g = (*g)[last], (*g)[:last]; last > 0 {
-		heap.Fix(g, 0)
-	}
-	return first
-}
-
-// SortSessions orders sessions by key, as a Job needs them if its crowd has a shape.
+// SortSessions orders sessions by key, as a Job needs them if its crowd has a shape, and makes them quick to draw.
 func SortSessions(sessions []Session) {
 	slices.SortFunc(sessions, func(a, b Session) int { return int(a.Key) - int(b.Key) })
+	preferHugePages(sessions)
 }
 
 // indexSessions returns, for each rank of the crowd and then for the end, where its sorted sessions begin.
-func indexSessions(d *data.Set, sessions []Session) (first []int) {
+func indexSessions(d *data.Set, sessions []Session) (first []uint32) {
 	for rank := range d.Ranks() + 1 {
 		i, _ := slices.BinarySearchFunc(sessions, d.FirstKey(rank), func(s Session, key uint32) int { return int(s.Key) - int(key) })
-		first = append(first, i)
+		first = append(first, uint32(i))
 	}
 	return first
 }
