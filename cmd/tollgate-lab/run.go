@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"time"
 
@@ -58,7 +59,9 @@ SCENARIO is a YAML file (see lab/scenario/README.md), or one of:
 	flags.IntVar(&f.keepers, "keepers", 0, "keepers in each region")
 
 	// ShareCores in package run says what this gains, why it is off and when to turn it on.
-	flags.BoolVar(&f.ShareCores, "share-cores", false, "do not keep the keepers to cores of their own")
+	flags.BoolVar(&f.ShareCores, "share-cores", false, "let every process use every core")
+	flags.IntSliceVar(&f.Cores, "cores", nil, "give these `counts` of cores to the keepers, the generator, and then all gates, each region's or each gate")
+	cmd.MarkFlagsMutuallyExclusive("share-cores", "cores")
 	flags.StringVar(&f.wan, "wan", "", "normal or harsh")
 	flags.StringVar(&f.Data, "data", "", "save the seeded data in this `folder`, or reuse what is there")
 	flags.StringVar(&f.Binary, "binary", "", "the `program` to test, if not the tollgate beside this one")
@@ -146,6 +149,19 @@ func idleCommand() *cobra.Command {
 	}
 }
 
+// carryCommand is the network between a run's regions, which is kept out of the generator's process.
+func carryCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    "carry",
+		Short:  "Carry the network between regions, until standard input ends",
+		Hidden: true,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			runtime.GOMAXPROCS(2) // it takes a fifth of a core, and more would only wake each other
+			return wan.Carry(cmd.InOrStdin(), cmd.OutOrStdout())
+		},
+	}
+}
+
 // runFlags are the flags of a run and of its parts. Zero leaves a thing as the scenario has it.
 type runFlags struct {
 	run.Options
@@ -217,7 +233,7 @@ func override[T comparable](setting *T, flag T) {
 
 func (f *runFlags) settle(cmd *cobra.Command) error {
 	self, err := os.Executable()
-	f.Idle, f.Log = []string{self, "idle"}, cmd.ErrOrStderr()
+	f.Idle, f.Carrier, f.Log = []string{self, "idle"}, []string{self, "carry"}, cmd.ErrOrStderr()
 	if err == nil && f.cluster != "" {
 		f.Cluster, err = cluster.Open(f.cluster)
 	}

@@ -99,20 +99,42 @@ func (c *Cluster) Gates() (all []Gate) {
 // WaitReady returns once every gate has been seen to hold a lease.
 func (c *Cluster) WaitReady(ctx context.Context) error {
 	for _, g := range c.Gates() {
-		for !g.Ready(ctx) {
-			if !clock.Sleep(ctx, 25*time.Millisecond) {
-				return fmt.Errorf("%s is not ready: %w", g.Name, context.Cause(ctx))
-			}
+		if err := AwaitReady(ctx, g.HTTP, 25*time.Millisecond); err != nil {
+			return fmt.Errorf("%s is not ready: %w", g.Name, err)
+		}
+	}
+	return nil
+}
+
+// URLs gives each node's address for /readyz and /metrics, by its name.
+func (c *Cluster) URLs() map[string]string {
+	urls := map[string]string{}
+	for _, k := range c.Keepers() {
+		urls[k.Name] = k.Admin
+	}
+	for _, g := range c.Gates() {
+		urls[g.Name] = g.HTTP
+	}
+	return urls
+}
+
+// AwaitReady asks the node at a URL at intervals, until it passes /readyz or ctx ends.
+func AwaitReady(ctx context.Context, url string, every time.Duration) error {
+	for !ready(ctx, url) {
+		if !clock.Sleep(ctx, every) {
+			return context.Cause(ctx)
 		}
 	}
 	return nil
 }
 
 // Ready reports whether the gate holds a lease.
-func (g Gate) Ready(ctx context.Context) bool {
+func (g Gate) Ready(ctx context.Context) bool { return ready(ctx, g.HTTP) }
+
+func ready(ctx context.Context, url string) bool {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, g.HTTP+"/readyz", nil)
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/readyz", nil)
 	if err != nil {
 		return false
 	}

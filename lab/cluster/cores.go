@@ -5,24 +5,33 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"slices"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/tollgate/tollgate/internal/wire/pki"
+	"github.com/tollgate/tollgate/lab/wan"
 )
 
-// Cores keeps the keepers, which in production would have machines of their own, from the cores
-// of the gates and the lab. Their work comes in bursts, at all five at once, and a gate that wakes
-// would wait milliseconds behind it. Nor may each process collect garbage as if every core were its
-// own. The zero value divides nothing.
-type Cores struct{ front, keepers []int }
+// Cores keeps apart the keepers, the generator and the gates, which in production would have machines of their own.
+// Otherwise a gate that wakes waits milliseconds behind another's burst of work, and each process collects garbage
+// as if every core were its own. The zero value divides nothing.
+type Cores struct {
+	keepers   []int // and the network between regions
+	generator []int
+	gates     [][]int // one set for all of them, one for each region, or one for each gate
+}
 
-// Divide gives the keepers a quarter of this process's cores, if it has enough to divide.
-func Divide() Cores {
+// leastToDivide is the fewest cores that are divided without being asked.
+const leastToDivide = 16
+
+// Divide deals this process's cores by counts: the keepers', the generator's, and then the gates'.
+// With no counts, and enough cores to divide, the keepers get 6 in 32 and the generator the share given.
+func Divide(counts []int, generatorShare float64) (Cores, error) {
 	var allowed unix.CPUSet
-	if unix.SchedGetaffinity(0, &allowed) != nil || allowed.Count() < 16 {
-		return Cores{}
+	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
+		return Cores{}, err
 	}
 	var all []int
 	for core := 0; len(all) < allowed.Count(); core++ {
@@ -30,41 +39,87 @@ func Divide() Cores {
 			all = append(all, core)
 		}
 	}
-	front := len(all) - len(all)/4
-	return Cores{all[:front], all[front:]}
+	return divide(all, counts, generatorShare)
 }
 
-// of returns the cores that the nodes of a role share, and how many of them one may use at a time.
-func (c Cores) of(role pki.Role) (cores []int, each int) {
-	if role == pki.Keeper {
-		return c.keepers, len(c.keepers) / 2
+func divide(all, counts []int, generatorShare float64) (Cores, error) {
+	if len(counts) == 0 {
+		if len(all) < leastToDivide {
+			return Cores{}, nil
+		}
+		keepers, generator := len(all)*6/32, int(float64(len(all))*generatorShare)
+		counts = []int{keepers, generator, len(all) - keepers - generator}
 	}
-	return c.front, len(c.front) / 3
+	if len(counts) < 3 || slices.Min(counts) < 1 {
+		return Cores{}, errors.New("give cores to the keepers, the generator and the gates, as in 6,6,20")
+	}
+	var sets [][]int
+	rest := all
+	for _, n := range counts {
+		if n > len(rest) {
+			return Cores{}, fmt.Errorf("the cores %v come to more than the %d that there are", counts, len(all))
+		}
+		sets, rest = append(sets, rest[:n]), rest[n:]
+	}
+	return Cores{sets[0], sets[1], sets[2:]}, nil
 }
 
-func (c Cores) env(role pki.Role) []string {
-	if _, each := c.of(role); each > 0 {
-		return []string{fmt.Sprint("GOMAXPROCS=", each)}
+// fit checks that the gates' sets can be dealt to a cluster.
+func (c Cores) fit(gates []Gate) error {
+	if n := len(c.gates); n > 1 && n != len(wan.Regions) && n != len(gates) {
+		return fmt.Errorf("the gates' cores are in %d sets: give one for all, %d for the regions, or %d for the gates", n, len(wan.Regions), len(gates))
 	}
 	return nil
 }
 
+// of returns a node's cores, or none if it may use any, and how many of them it may use at a time.
+func (c Cores) of(name string, gates []Gate) (cores []int, procs int) {
+	const mostProcs = 8 // with fewer, the busiest gate falls behind while it collects garbage
+	nth := slices.IndexFunc(gates, func(g Gate) bool { return g.Name == name })
+	switch {
+	case len(c.gates) == 0:
+		return nil, 0
+	case nth < 0:
+		return c.keepers, max(2, len(c.keepers)*2/3)
+	case len(c.gates) == len(gates):
+		cores = c.gates[nth]
+	case len(c.gates) == 1:
+		cores = c.gates[0]
+	default:
+		cores = c.gates[slices.Index(wan.Regions, pki.Region(name))]
+	}
+	return cores, min(len(cores), mostProcs)
+}
+
+// StartBesideGates starts a process on the last gate's cores, so that it meets what that gate does.
+func (c Cores) StartBesideGates(start func() error) error {
+	if len(c.gates) == 0 {
+		return start()
+	}
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	return inherit(c.gates[len(c.gates)-1], start)
+}
+
 // Confine keeps each node to its cores from now on, and this process until release.
 func (l *Lab) Confine() (release func(), err error) {
-	own, each := l.opts.Cores.of(pki.Gate)
-	if each == 0 {
+	cores := l.opts.Cores
+	if len(cores.gates) == 0 {
 		return func() {}, nil
 	}
 	var before unix.CPUSet
 	err = unix.SchedGetaffinity(os.Getpid(), &before)
 	for _, p := range l.processes {
 		p.acting.Lock()
-		p.cores, _ = l.opts.Cores.of(p.role)
+		p.cores, _ = cores.of(p.Name, l.Gates())
 		err = errors.Join(err, moveThreads(p.latest.Load().Process.Pid, cpuSet(p.cores)))
 		p.acting.Unlock()
 	}
-	procs := runtime.GOMAXPROCS(len(own) / 4) // and each client brings one
-	return func() { moveThreads(os.Getpid(), &before); runtime.GOMAXPROCS(procs) }, errors.Join(err, moveThreads(os.Getpid(), cpuSet(own)))
+	if apart, ok := l.network.(*wan.Apart); ok {
+		err = errors.Join(err, moveThreads(apart.PID(), cpuSet(cores.keepers)))
+	}
+	procs := runtime.GOMAXPROCS(max(2, len(cores.generator)/2)) // and each client brings one
+	return func() { moveThreads(os.Getpid(), &before); runtime.GOMAXPROCS(procs) }, errors.Join(err, moveThreads(os.Getpid(), cpuSet(cores.generator)))
 }
 
 func moveThreads(pid int, to *unix.CPUSet) error {

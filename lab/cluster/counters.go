@@ -17,16 +17,9 @@ type Counters map[string]map[string]float64
 func (c *Cluster) Counters(ctx context.Context) Counters {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	urls := map[string]string{}
-	for _, k := range c.Keepers() {
-		urls[k.Name] = k.Admin
-	}
-	for _, g := range c.Gates() {
-		urls[g.Name] = g.HTTP
-	}
 	all := Counters{}
 	var scrapes sync.WaitGroup
-	for name, url := range urls {
+	for name, url := range c.URLs() {
 		totals := map[string]float64{}
 		all[name] = totals
 		scrapes.Go(func() { scrape(ctx, url+"/metrics", totals) })

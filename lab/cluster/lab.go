@@ -36,11 +36,11 @@ type Options struct {
 	Tune  Tuning
 	Cores Cores
 	Env   []string // added to each node's environment
-	// Carrier, if set, is a build of lab/wan/carrier. The network between the regions then runs there, and not in this process.
+	// Carrier, if set, is a command that calls wan.Carry. The network between the regions then runs there, and not in this process.
 	// A test's process with the race detector stood still for over 100 ms 20 times, and its network with it, and one
-	// without never did. It is off here because it needs that build, and clustertest.Up always sets it. Set it when this
-	// process has the detector. See "The network has its own process" in journal/decisions/busy-tests.md.
-	Carrier string
+	// without never did. It is off here because it needs that program. clustertest.Up and `tollgate-lab run` always set it. Set it when this
+	// process has the detector, or generates load. See "The network has its own process" in journal/decisions/busy-tests.md.
+	Carrier []string
 	// Clocks allows the fault Skew. Binary must then come from skew.Build, and by default is built now.
 	// It lets one machine test wrong clocks, a gain that was not measured. It is off because the shipped program cannot
 	// fake its clock, and the copy that can needs Go and the source. Turn it on to step a clock. See
@@ -51,6 +51,8 @@ type Options struct {
 	// needs Go and the source. Turn it on to rehearse an upgrade. See journal/decisions/upgrades.md.
 	Upgrades bool
 	Next     string
+	// TimeStarts has the lab ask each node until it is ready, to give NodeUsage.Ready.
+	TimeStarts bool
 	// Crashed, if set, is told at once of a node that ends though no fault told it to.
 	Crashed func(error)
 	// Retiring lists the regions that the caller will retire without the fault Retire. Their nodes may then end.
@@ -96,6 +98,7 @@ func Up(ctx context.Context, opts Options) (*Lab, error) {
 	for _, step := range []func() error{
 		l.claim,
 		l.configure,
+		func() error { return opts.Cores.fit(l.Gates()) },
 		func() error { return l.prepareClocks(ctx) },
 		func() error { return l.prepareNext(ctx) },
 		l.migrate,
@@ -125,11 +128,13 @@ func (l *Lab) Close() {
 }
 
 func (l *Lab) openNetwork() (err error) {
-	if l.opts.Carrier == "" {
+	if l.opts.Carrier == nil {
 		l.network = wan.New(l.opts.WAN)
 		return nil
 	}
-	l.network, err = wan.NewApart(exec.Command(l.opts.Carrier), l.opts.WAN, l.noteCrash)
+	carrier := exec.Command(l.opts.Carrier[0], l.opts.Carrier[1:]...)
+	carrier.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // after a Ctrl-C, the nodes need it to stop cleanly
+	l.network, err = wan.NewApart(carrier, l.opts.WAN, l.noteCrash)
 	return err
 }
 
@@ -251,7 +256,10 @@ func (l *Lab) launch(abort func(error)) error {
 		}
 	}
 	add := func(n Node, role pki.Role, data string) {
-		env := l.opts.Cores.env(role)
+		var env []string
+		if _, procs := l.opts.Cores.of(n.Name, l.Gates()); procs > 0 {
+			env = append(env, fmt.Sprint("GOMAXPROCS=", procs))
+		}
 		if l.opts.Clocks {
 			env = append(env, skew.Env+"="+n.skewFile())
 		}
@@ -269,6 +277,9 @@ func (l *Lab) launch(abort func(error)) error {
 		return err
 	}
 	l.Regions = l.withPIDs().Regions
+	if l.opts.TimeStarts {
+		l.timeStarts()
+	}
 	return nil
 }
 
@@ -286,6 +297,20 @@ func (l *Lab) await(ctx context.Context) error {
 	l.WaitCurrent(moment)
 	l.confirmTime(moment)
 	return context.Cause(ctx)
+}
+
+// timeStarts notes how long each node takes to be ready.
+func (l *Lab) timeStarts() {
+	ctx, cancel := context.WithCancel(context.Background())
+	l.release = append(l.release, cancel)
+	began, urls := time.Now(), l.URLs()
+	for _, p := range l.processes {
+		go func() {
+			if AwaitReady(ctx, urls[p.Name], 100*time.Millisecond) == nil {
+				p.tookToBeReady.Store(int64(time.Since(began)))
+			}
+		}()
+	}
 }
 
 func (l *Lab) listen() error {

@@ -41,6 +41,8 @@ type process struct {
 	relief  func()     // ends a starving or a stall, while there is one
 	latest  atomic.Pointer[run]
 
+	tookToBeReady atomic.Int64 // see NodeUsage.Ready
+
 	mayLeave atomic.Bool // somebody has asked for its region to be retired
 }
 

@@ -3,8 +3,7 @@ package cluster
 import (
 	"time"
 
-	"github.com/prometheus/procfs"
-
+	"github.com/tollgate/tollgate/lab/host"
 	"github.com/tollgate/tollgate/lab/wan"
 )
 
@@ -17,38 +16,32 @@ type Usage struct {
 
 // NodeUsage is what one node has used.
 type NodeUsage struct {
-	Name    string        `json:"name"`
-	Running bool          `json:"running"`      // paused counts too
-	CPU     time.Duration `json:"cpu_ns"`       // over all of its runs
-	Memory  uint64        `json:"memory_bytes"` // resident now
+	Name    string `json:"name"`
+	Running bool   `json:"running"` // paused counts too
+	// Ready is how long its first run took to pass /readyz, if the lab waited for that.
+	Ready    time.Duration `json:"ready_ns"`
+	host.Use               // its CPU is that of all of its runs
 }
 
 func (l *Lab) usage() Usage {
-	u := Usage{Traffic: l.network.Traffic()}
+	u, meter := Usage{Traffic: l.network.Traffic()}, host.NewMeter()
 	for _, p := range l.processes {
-		u.Nodes = append(u.Nodes, p.usage())
+		u.Nodes = append(u.Nodes, p.usage(meter))
 	}
 	return u
 }
 
-func (p *process) usage() NodeUsage {
-	r := p.latest.Load()
-	if stat, err := r.stat(); err == nil && !r.ended() {
-		cpu := time.Duration(stat.CPUTime() * float64(time.Second))
-		return NodeUsage{Name: p.Name, Running: true, CPU: r.before + cpu, Memory: uint64(stat.ResidentMemory())}
+func (p *process) usage(meter host.Meter) NodeUsage {
+	r, u := p.latest.Load(), NodeUsage{Name: p.Name, Running: true, Ready: time.Duration(p.tookToBeReady.Load())}
+	var err error
+	if u.Use, err = meter.Of(r.Process.Pid); err == nil && !r.ended() {
+		u.CPU += r.before
+	} else if r.endsWithin(time.Second) {
+		u.Running, u.Use = false, host.Use{CPU: r.cpu()}
+	} else {
+		u.CPU = r.before // /proc is out of reach
 	}
-	if !r.endsWithin(time.Second) {
-		return NodeUsage{Name: p.Name, Running: true, CPU: r.before} // /proc is out of reach
-	}
-	return NodeUsage{Name: p.Name, CPU: r.cpu()}
-}
-
-func (r *run) stat() (procfs.ProcStat, error) {
-	proc, err := procfs.NewProc(r.Process.Pid)
-	if err != nil {
-		return procfs.ProcStat{}, err
-	}
-	return proc.Stat()
+	return u
 }
 
 // cpu is the time of all runs up to the end of this one.

@@ -50,6 +50,8 @@ const (
 	worstCalmSecond = "worst_calm_second_p99"
 )
 
+var percentiles = map[string]float64{"p50": 50, "p99": 99, "p99.9": 99.9}
+
 var windowNames = map[int64]string{1: "1s", 10: "10s", 60: "1m", 3600: "1h", 86400: "24h", 31 * 86400: "month"}
 
 // catalogue lists every figure that a run of a scenario can have.
@@ -68,6 +70,9 @@ func catalogue(s *scenario.Scenario) map[string]func(float64) string {
 	add(warm, ofCalls, ofAdmission, ofWarmth)
 	add(scoped(warm, floor), ofCalls)
 	add(warmSeconds, ofAdmission)
+	for name := range percentiles {
+		all[scoped(warmSockets, name)] = duration
+	}
 	for _, region := range wan.Regions {
 		add(region, ofCalls, ofLoad)
 		all[scoped(region, worstSecond)], all[scoped(region, worstCalmSecond)] = duration, duration
@@ -158,7 +163,7 @@ func (r *run) measure() {
 // calls sets the latencies of the worst of some cells, and the late share of them all.
 func (f figures) calls(scope string, cells ...cell) {
 	for _, c := range cells {
-		for name, percentile := range map[string]float64{"p50": 50, "p99": 99, "p99.9": 99.9} {
+		for name, percentile := range percentiles {
 			if name = scoped(scope, name); c.latencies != nil {
 				f[name] = max(f[name], c.at(percentile))
 			}

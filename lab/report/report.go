@@ -38,6 +38,8 @@ type Input struct {
 
 // Process is what one process of the generator leaves beside its calls.
 type Process struct {
+	Name    string
+	Gates   []string // whose clients it played
 	Start   int64
 	Effort  load.Effort
 	Usage   []Sample
@@ -56,7 +58,7 @@ type Process struct {
 type Sample struct {
 	At int64
 	cluster.Usage
-	Lab time.Duration // the CPU of the generator's own process
+	Lab host.Use // of the generator's own process
 }
 
 // Report is the result of a run. Times in it are seconds from Start, unless they are the verifier's.
@@ -86,6 +88,7 @@ type Report struct {
 	Floor         *Timeline      `json:"floor,omitempty"`
 	Spending      []Spending     `json:"spending"`
 	Usage         Usage          `json:"usage"`
+	Time          TimeTable      `json:"time"`
 }
 
 // Bar is how one of the scenario's bars fared.
@@ -139,6 +142,7 @@ type run struct {
 	Input
 	*Report
 	start                       int64
+	gates                       []string
 	calls, floor                *tally
 	events                      *record.Events
 	changes, revocations, visit *latencies // how long an acknowledgement took
@@ -154,16 +158,15 @@ func Build(in Input) (*Report, error) {
 	r.Start = time.Unix(0, r.start).UTC()
 	for _, p := range in.Processes {
 		r.Generator.Add(p.Effort)
-		if len(p.Usage) > 1 {
-			r.Usage = usageOf(p.Usage, r.start)
-		}
 	}
+	r.Usage = usageOf(in.Processes, r.start)
 	if err := r.read(); err != nil {
 		return nil, err
 	}
 	r.Spending, r.Faults = r.spending(), r.marks()
 	r.Report.Verdict.Windows = nil // Spending has their sums, and thousands of tenants would swell the files
 	r.measure()
+	r.Time = r.timeTable()
 	r.judge()
 	return r.Report, nil
 }
@@ -180,7 +183,7 @@ func (r *run) read() error {
 	if r.calls, err = r.count(setup.Gates, r.Record); err != nil {
 		return err
 	}
-	r.Regions, r.Answers = r.calls.timelines(), r.calls.answers()
+	r.gates, r.Regions, r.Answers = setup.Gates, r.calls.timelines(), r.calls.answers()
 	if len(r.Floors) > 0 {
 		if r.floor, err = r.count([]string{"floor/idle"}, r.Floors...); err != nil {
 			return err

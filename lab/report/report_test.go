@@ -49,7 +49,7 @@ func input(t *testing.T, retries int, bars string) Input {
 	return Input{
 		Scenario: s, Data: data.New(s, 1), Record: dir,
 		Processes: []Process{{Start: start, Usage: []Sample{
-			usage(start, cluster.NodeUsage{Name: "us-east/gate-0", CPU: 7e9}), usage(start+2e9, cluster.NodeUsage{Name: "us-east/gate-0", CPU: 11e9}),
+			usage(start, cluster.NodeUsage{Name: "us-east/gate-0", Use: host.Use{CPU: 7e9}}), usage(start+2e9, cluster.NodeUsage{Name: "us-east/gate-0", Use: host.Use{CPU: 11e9}}),
 		}}},
 		Verdict: &verify.Report{
 			Decided: 1, Windows: []verify.WindowUse{{Tenant: "a", Name: "api", Start: start / 1e9, Seconds: 1, Limit: 5}},

@@ -112,6 +112,8 @@ type tally struct {
 	reasons  [record.Other + 1]int64
 	unsent   int64
 	refusals []refusals // by group
+	legs     []legs     // by gate, after the warm-up
+	warmUp   int64
 }
 
 // refusals marks each tenth of a second of the run in which a call was sent that got a 429, a 503 or nothing.
@@ -119,8 +121,8 @@ type refusals map[int64]bool
 
 const tenth = int64(100 * time.Millisecond)
 
-func (r *run) newTally(regions []string) *tally {
-	t := &tally{regions: regions}
+func (r *run) newTally(regions []string, gates int) *tally {
+	t := &tally{regions: regions, legs: make([]legs, gates), warmUp: int64(r.Input.Scenario.WarmUp.Truncate(time.Second))}
 	for range len(r.Data.Groups) + 1 {
 		t.refusals = append(t.refusals, refusals{})
 	}
@@ -152,7 +154,7 @@ func (r *run) count(gates []string, records ...string) (*tally, error) {
 	var all errgroup.Group
 	var parts []*tally
 	for stretch := range slices.Chunk(blocks, 1+len(blocks)/runtime.GOMAXPROCS(0)) {
-		t := r.newTally(regions)
+		t := r.newTally(regions, len(gates))
 		parts = append(parts, t)
 		all.Go(func() (err error) {
 			for i := 0; i < len(stretch) && err == nil; i++ {
@@ -163,7 +165,7 @@ func (r *run) count(gates []string, records ...string) (*tally, error) {
 			return err
 		})
 	}
-	err, total := all.Wait(), r.newTally(regions)
+	err, total := all.Wait(), r.newTally(regions, len(gates))
 	for _, t := range parts {
 		total.merge(t)
 	}
@@ -174,6 +176,9 @@ func (t *tally) add(c *record.Call, region int, at int64, group int) {
 	seconds := t.bySecond[region]
 	seconds[min(max(int(at/1e9), 0), len(seconds)-1)].add(c)
 	t.byGroup[region][group].add(c)
+	if at >= t.warmUp {
+		t.legs[c.Gate].add(c)
+	}
 	if kindOf(c.Status) >= limit {
 		t.refusals[group][at/tenth] = true
 	}
@@ -198,6 +203,9 @@ func (t *tally) merge(other *tally) {
 	}
 	for group, tenths := range other.refusals {
 		maps.Copy(t.refusals[group], tenths)
+	}
+	for gate := range other.legs {
+		t.legs[gate].merge(&other.legs[gate])
 	}
 	t.unsent += other.unsent
 }

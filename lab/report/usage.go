@@ -20,27 +20,41 @@ type Usage struct {
 	bytes    uint64
 }
 
-func usageOf(samples []Sample, start int64) Usage {
+// usageOf joins the samples of every process. Each takes them at the same times, and of its own nodes.
+func usageOf(processes []Process, start int64) Usage {
 	u := Usage{Cores: map[string][]float64{}, Memory: map[string][]float64{}, Sent: map[string][]float64{}}
-	for i, now := range samples[1:] {
-		before := samples[i]
-		seconds := time.Duration(now.At - before.At).Seconds()
-		u.At = append(u.At, time.Duration(now.At-start).Seconds())
-		for j, node := range now.Nodes {
-			spent := max(0, node.CPU-before.Nodes[j].CPU)
-			u.cpu += spent
-			u.Cores[node.Name] = append(u.Cores[node.Name], spent.Seconds()/seconds)
-			u.Memory[node.Name] = append(u.Memory[node.Name], float64(node.Memory))
-		}
-		u.lab += now.Lab - before.Lab
-		u.Cores["lab"] = append(u.Cores["lab"], (now.Lab-before.Lab).Seconds()/seconds)
-		earlier := sentBy(before)
-		for region, total := range sentBy(now) {
-			u.bytes += total - earlier[region]
-			u.Sent[region] = append(u.Sent[region], float64(total-earlier[region])/seconds)
+	for _, p := range processes {
+		for i := 1; i < len(p.Usage); i++ {
+			if i > len(u.At) {
+				u.At = append(u.At, time.Duration(p.Usage[i].At-start).Seconds())
+			}
+			u.add(i-1, p.Usage[i-1], p.Usage[i])
 		}
 	}
+	for name, series := range u.Cores {
+		u.Cores[name] = append(series, make([]float64, len(u.At)-len(series))...) // if a machine took fewer
+	}
 	return u
+}
+
+func (u *Usage) add(interval int, before, now Sample) {
+	seconds := time.Duration(now.At - before.At).Seconds()
+	for j, node := range now.Nodes {
+		spent := max(0, node.CPU-before.Nodes[j].CPU)
+		u.cpu += spent
+		u.Cores[node.Name] = append(u.Cores[node.Name], spent.Seconds()/seconds)
+		u.Memory[node.Name] = append(u.Memory[node.Name], float64(node.Memory))
+	}
+	if len(u.Cores["lab"]) == interval {
+		u.Cores["lab"] = append(u.Cores["lab"], 0)
+	}
+	u.lab += now.Lab.CPU - before.Lab.CPU
+	u.Cores["lab"][interval] += (now.Lab.CPU - before.Lab.CPU).Seconds() / seconds
+	earlier := sentBy(before)
+	for region, total := range sentBy(now) {
+		u.bytes += total - earlier[region]
+		u.Sent[region] = append(u.Sent[region], float64(total-earlier[region])/seconds)
+	}
 }
 
 func sentBy(s Sample) map[string]uint64 {

@@ -15,6 +15,9 @@ const warm = "warm"
 // since it overlaps every span, and is nearly always given whole in the end.
 const warmSeconds = warm + ".1s"
 
+// warmSockets is the scope of latencies from the write of a call to the read of its answer. They leave out the generator's lateness.
+const warmSockets = warm + ".socket"
+
 // ofWarmth lists the figures that have a warm twin, beside those of calls and of admission.
 var ofWarmth = map[string]func(float64) string{"rate": Count, "per_cpu_second": Count, "cores": cores, "allowed_tail": duration}
 
@@ -25,6 +28,13 @@ func (r *run) measureWarm(f figures) {
 		regions = append(regions, sum(within(cells, span)))
 	}
 	f.calls(warm, regions...)
+	for _, region := range r.calls.regions {
+		if l := r.legsIn(region); l.answered != nil {
+			for name, percentile := range percentiles {
+				f.most(scoped(warmSockets, name), l.answered.at(percentile))
+			}
+		}
+	}
 	if r.floor != nil {
 		f.floor(scoped(warm, floor), sum(within(r.floor.bySecond[0], span)))
 	}

@@ -19,6 +19,7 @@ import (
 const (
 	JSON = "report.json"
 	HTML = "report.html"
+	Time = "time.md"
 )
 
 //go:embed page
@@ -35,14 +36,15 @@ func embedded[T ~string](name string) (T, error) {
 	return T(b), err
 }
 
-// Write writes the report into dir, as JSON and as a page that needs no other file.
+// Write writes the report into dir, as JSON and as a page that needs no other file, and its table of time as Markdown.
 func (r *Report) Write(dir string) error {
 	text, err := json.MarshalIndent(r, "", " ")
 	var html bytes.Buffer
 	if err := errors.Join(err, page.Execute(&html, r)); err != nil {
 		return err
 	}
-	return errors.Join(os.WriteFile(filepath.Join(dir, JSON), text, 0o644), os.WriteFile(filepath.Join(dir, HTML), html.Bytes(), 0o644))
+	write := func(name string, content []byte) error { return os.WriteFile(filepath.Join(dir, name), content, 0o644) }
+	return errors.Join(write(JSON, text), write(HTML, html.Bytes()), write(Time, r.Time.Markdown()))
 }
 
 // Text is a figure as a person would write it, or a dash if it was not measured.
@@ -51,6 +53,7 @@ func (r *Report) Text(figure string) string { return cmp.Or(r.Figures[figure].Te
 // Print writes a summary for a terminal. Its last three lines are the benchmark's, for the whole run.
 // A void run has none of those, and ends with the reason.
 func (r *Report) Print(w io.Writer) {
+	r.Time.Print(w)
 	fmt.Fprintln(w)
 	r.Verdict.Print(w)
 	table := tabwriter.NewWriter(w, 0, 0, 3, ' ', 0)

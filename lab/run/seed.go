@@ -99,7 +99,7 @@ func sizes(s *scenario.Scenario) string {
 // reuse copies saved data into the run's directory, making it first if there is
 // none. It returns what is left of seeding once a cluster is up on the copy.
 func (o Options) reuse(ctx context.Context, s *scenario.Scenario) (func(context.Context, *scenario.Scenario, *cluster.Cluster) error, error) {
-	store, have := Options{Out: o.Data, Cluster: o.Cluster, Binary: o.Binary, ShareCores: true, Log: o.Log}, saved{}
+	store, have := Options{Out: o.Data, Cluster: o.Cluster, Binary: o.Binary, Carrier: o.Carrier, Log: o.Log}, saved{}
 	err := readJSON(store.path(savedFile), &have)
 	if errors.Is(err, fs.ErrNotExist) {
 		have = saved{s.Seed, sizes(s), time.Now()}

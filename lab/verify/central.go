@@ -51,3 +51,40 @@ func (k *counter) replay(d *demand, fits bool) {
 		}
 	}
 }
+
+// GateSecond is the calls that one gate was sent in one second.
+type GateSecond struct {
+	Gate   uint32 // in the record's Setup.Gates
+	Second int64  // Unix
+}
+
+// Service counts the calls that the central counter allowed, and those of them that the cluster did not.
+type Service struct{ Due, Failed int64 }
+
+// serve notes whether a gate allowed a call that the central counter did. Calls come in order of time.
+func (k *counter) serve(v *verifier, d *demand) {
+	if second := d.sent / 1e9; len(k.served) == 0 || k.served[len(k.served)-1].second != second {
+		k.served = append(k.served, servedIn{second, make([]Service, len(v.gates))})
+	}
+	s := &k.served[len(k.served)-1].byGate[d.gate]
+	if s.Due++; d.status != 200 {
+		s.Failed++
+	}
+}
+
+type servedIn struct {
+	second int64
+	byGate []Service
+}
+
+func (k *counter) report(r *Report) {
+	for at, replay := range k.replays {
+		r.Replays[at] = r.Replays[at].Plus(*replay)
+	}
+	for _, in := range k.served {
+		for gate, s := range in.byGate {
+			at := GateSecond{uint32(gate), in.second}
+			r.Served[at] = Service{r.Served[at].Due + s.Due, r.Served[at].Failed + s.Failed}
+		}
+	}
+}

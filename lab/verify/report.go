@@ -44,12 +44,13 @@ type Report struct {
 	UnexplainedAllows int64 `json:"unexplained_allows"`
 	UnknownChanges    int   `json:"unknown_changes"`
 
-	Admission Admission            `json:"admission"`
-	ByWindow  map[int64]Admission  `json:"admission_by_window"` // by length in seconds; a call counts under its shortest
-	ByTenant  map[string]Admission `json:"admission_by_tenant"` // of Options.Watch
-	ByTime    map[Period]Admission `json:"-"`                   // calls that no limit matches are in none
-	Windows   []WindowUse          `json:"windows"`             // of Options.Watch, in order of time
-	Replays   map[Moment]Replay    `json:"-"`
+	Admission Admission              `json:"admission"`
+	ByWindow  map[int64]Admission    `json:"admission_by_window"` // by length in seconds; a call counts under its shortest
+	ByTenant  map[string]Admission   `json:"admission_by_tenant"` // of Options.Watch
+	ByTime    map[Period]Admission   `json:"-"`                   // calls that no limit matches are in none
+	Windows   []WindowUse            `json:"windows"`             // of Options.Watch, in order of time
+	Replays   map[Moment]Replay      `json:"-"`
+	Served    map[GateSecond]Service `json:"-"`
 
 	Usage *UsageTotals `json:"usage,omitempty"` // if the record has usage
 

@@ -82,11 +82,9 @@ func Run(ctx context.Context, dir string, opts Options) (*Report, error) {
 		return nil, err
 	}
 
-	r := &Report{Replays: map[Moment]Replay{}}
-	for _, k := range v.counters {
-		for at, replay := range k.replays {
-			r.Replays[at] = r.Replays[at].Plus(*replay)
-		}
+	r := &Report{Replays: map[Moment]Replay{}, Served: map[GateSecond]Service{}}
+	for i := range v.counters {
+		v.counters[i].report(r)
 	}
 	var riddles []riddle
 	for _, j := range judges {

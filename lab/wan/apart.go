@@ -52,6 +52,9 @@ func NewApart(carrier *exec.Cmd, p Profile, failed func(error)) (*Apart, error) 
 	return a, nil
 }
 
+// PID is that of the process.
+func (a *Apart) PID() int { return a.carrier.Process.Pid }
+
 func (a *Apart) do(o order) (r reply) {
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -40,7 +40,7 @@ func Up(t testing.TB, opts cluster.Options) *cluster.Lab {
 	} else if opts.Binary == "" {
 		opts.Binary = Binary(t, "tollgate")
 	}
-	opts.Carrier = carrier(t)
+	opts.Carrier = []string{carrier(t)}
 	opts.Env = append(opts.Env, "GORACE=halt_on_error=1 atexit_sleep_ms=0")
 	if opts.Dir == "" {
 		opts.Dir = t.TempDir()
