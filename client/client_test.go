@@ -181,7 +181,7 @@ func TestAlone_ACostlyNeighbourDoesNotEndTheStream(t *testing.T) {
 	costly := client.Call{Key: "costly", Method: "GET", URI: "/" + strings.Repeat("a", 8000), IP: call.IP}
 	changes := `{"putTenant": {"id": "costly"}}, {"putKey": {"tenant": "costly", "id": "` + policy.HashKey([]byte(costly.Key)).String() + `"}}`
 	for i := range 60 {
-		rule := "permit (principal, action, resource) when { " + strings.Repeat(`resource.path like "*aab*" || `, 500) + "false };"
+		rule := "permit (principal, action, resource) unless { !(" + strings.Repeat(`resource.path like "*aab*" || `, 500) + "false) };" // which no index covers
 		changes += fmt.Sprintf(`, {"putRule": {"tenant": "costly", "id": "%d", "cedar": %q}}`, i, rule)
 	}
 	c, err := client.New(client.Config{Gates: []client.Gate{{GRPC: w.Gates()[0].GRPC}}, MaxWait: 200 * time.Millisecond, Timeout: 600 * time.Millisecond})

@@ -12,7 +12,7 @@ import (
 // aside and take turns on a quarter of the cores, so they get the same answer, later. Tenants
 // share those by time (turns.go), so one with slow rules gets no more of them than another.
 
-var errCostly = errors.New("the rules for this call take too long to run: make them fewer, or have each require a path, a key or an address")
+var errCostly = errors.New("the rules for this call take too long to run: make them fewer, or have each require a key, an address or some text")
 
 // costly is also true of a call whose JWT has yet to be verified.
 func (a *Answer) costly() bool {

@@ -91,9 +91,9 @@ func (c *Call) readOptional(b []byte, at int) (next int) {
 		c.ParsedAmount, c.HasParsedAmount = int64(n), true
 	}
 	for attrs := 0; attrs < policy.MaxAttrs && has(b, at, 10<<3|isBytes); attrs++ {
-		attr, next := shortField(b, at, 10<<3|isBytes)
+		attr, next := longField(b, at, 10<<3|isBytes)
 		name, end := shortField(attr, 0, 1<<3|isBytes)
-		value, end := shortField(attr, end, 2<<3|isBytes)
+		value, end := longField(attr, end, 2<<3|isBytes)
 		if next == at || end != len(attr) {
 			return at
 		}

@@ -94,7 +94,7 @@ func (view *view) judgeAlone(budget int, v *Verdict, w *Workspace) Reason {
 	}
 	w.sweep.Reset()
 	w.sweep.Add(&own, &v.facts, budget)
-	w.sweep.Add(&view.forAll, &v.facts, budget)
+	w.sweep.Add(&view.forAll, &v.facts, quickBudgetForAll)
 	searches := w.sweep.Run()
 	return view.weigh(searches[0].Judgement, searches[1].Judgement, v)
 }

@@ -15,8 +15,9 @@ func TestEveryGateNamesTheFirstRuleThatForbids(t *testing.T) {
 	checkFirstForbid(t, "/", "context has amount && context.amount == %d", 100, 3000)
 }
 
+// No index looks through a negation, even a double one.
 func TestEveryGateNamesTheFirstRuleThatForbidsAmongRulesThatTakeTooLong(t *testing.T) {
-	checkFirstForbid(t, "/"+strings.Repeat("a", 8000), `!context.session && resource.path like "*aaaaaaaaaaaaaaaa%d*"`, 3000)
+	checkFirstForbid(t, "/"+strings.Repeat("a", 8000), `!context.session && !(!(resource.path like "*aaaaaaaaaaaaaaaa%d*"))`, 3000)
 }
 
 // Two gates have the same rules, and too many to sort. One was sent the forbid that matches by itself, and so tries it first.
@@ -28,7 +29,7 @@ func TestEveryGateGivesOneAnswerAmongTooManyRulesToSort(t *testing.T) {
 	call := &Call{Key: key, Method: []byte("POST"), URI: []byte("/" + strings.Repeat("a", 8000)), IP: []byte("192.0.2.1")}
 	var changes []*tollgatev1.Change
 	for i := range many + more {
-		changes = append(changes, forbidWhen(fmt.Sprint("other-", i), fmt.Sprintf(`!context.session && resource.path like "*aaaaaaaaaaaaaaaa%d*"`, i)))
+		changes = append(changes, forbidWhen(fmt.Sprint("other-", i), fmt.Sprintf(`!context.session && !(!(resource.path like "*aaaaaaaaaaaaaaaa%d*"))`, i)))
 	}
 	changes = append(changes, forbidWhen("a", "!context.session"))
 	answer := func(parts ...[]*tollgatev1.Change) string {

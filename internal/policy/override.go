@@ -11,6 +11,9 @@ import (
 // It does not use url.ParseQuery, which drops the pairs that it finds malformed and other servers read.
 func overridesIn(uri string) (methods rules.MethodSet) {
 	_, query, _ := strings.Cut(uri, "?")
+	if !maySpellMethod(query) {
+		return 0
+	}
 	for pair := range strings.FieldsFuncSeq(query, func(r rune) bool { return r == '&' || r == ';' }) {
 		name, value, _ := strings.Cut(pair, "=")
 		name, _, _ = strings.Cut(unescaped(name), "[") // it may be a list
@@ -22,6 +25,11 @@ func overridesIn(uri string) (methods rules.MethodSet) {
 		}
 	}
 	return methods
+}
+
+// maySpellMethod is false if a query has neither the word nor any of its letters as an escape, which is nearly always.
+func maySpellMethod(query string) bool {
+	return query != "" && (strings.Contains(query, "method") || strings.Contains(query, "%6") || strings.Contains(query, "%74"))
 }
 
 func unescaped(part string) string {

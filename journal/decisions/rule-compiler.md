@@ -69,13 +69,13 @@ only, a page changed without a copy) were each caught in about a second.
 
 ## How steps are counted
 
-This adds to [the manual](../../docs/rules.md), and is true of 0.2.0.
+This adds to [the manual](../../docs/rules.md).
 
 A gate counts the steps that a call's rules take, with more for a search of a long path or attribute. A step is at most about 10 ns.
 
 | Steps | The call |
 |---|---|
-| Up to 4,096, or some 600 simple rules | is decided at once. |
+| Up to 4,096, or some 600 simple rules, and 65,536 more for the rules of all tenants | is decided at once. |
 | Up to 2,097,152, or 100,000 rules of a dozen tests | is put in a queue, so that it holds up no other call, and then gets the same answer. Such calls take turns, tenant by tenant, on a quarter of a gate's cores. One that finds no turn within 250 ms, or 1,024 of its tenant's already waiting, gets 503 `overloaded`. |
 | More | is stopped, and gets 503 `overloaded`. |
 

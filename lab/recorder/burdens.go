@@ -23,7 +23,7 @@ func (p *player) callCostlyRules() {
 		var rules []object
 		for i := range 1000 {
 			n := 1000*part + i
-			rules = append(rules, object{"putRule": object{"tenant": "heavy", "id": fmt.Sprint("r", n), "cedar": fmt.Sprintf(`forbid (principal, action, resource) when { resource.path like "*x%dy*" };`, n)}})
+			rules = append(rules, object{"putRule": object{"tenant": "heavy", "id": fmt.Sprint("r", n), "cedar": fmt.Sprintf(`forbid (principal, action, resource) unless { !(resource.path like "*x%dy*") };`, n)}})
 		}
 		p.persist(nil, rules...)
 	}

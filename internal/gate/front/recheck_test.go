@@ -24,7 +24,7 @@ func TestAForbidEndsAWebSocketWhoseRulesAreCostly(t *testing.T) {
 	}, nil)
 	var costly []string
 	for i := range 20 {
-		costly = append(costly, forbid(fmt.Sprint("secret", i), fmt.Sprintf(`resource.path like "*secret%d*"`, i)))
+		costly = append(costly, forbid(fmt.Sprint("secret", i), fmt.Sprintf(`!(!(resource.path like "*secret%d*"))`, i))) // no index looks through a negation
 	}
 	s.apply(costly...)
 	socket := s.visit("GET /"+strings.Repeat("s", 2000), bearer, "Connection: Upgrade\r\nUpgrade: websocket")

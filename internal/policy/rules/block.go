@@ -10,7 +10,7 @@ import (
 // A Block is some rules with their indexes, as one string that never changes:
 //
 //	the shapes of its guards(36) guard entries(4) where its records end(4) rules(4)
-//	an index by guard, the records, an index by id
+//	an index by guard, the records, an index by id, and a windowTable if it has that shape
 //
 // It holds no pointer and no address, so the collector never looks into it, and it can be copied
 // into a larger record. Most calls read only its first line or two. The empty string has no rules.
@@ -70,22 +70,31 @@ func newBlock(records []record) Block {
 		return ""
 	}
 	var used shapeSet
-	guards := 0
+	guards, windows, tableSize := 0, 0, 0
 	for _, r := range records {
 		guards += r.guardCount()
+		for g := range r.guards {
+			windows += oneIf(g.kind() == byWindow)
+		}
+	}
+	if windows > fewWindows {
+		tableSize = windowTableSize(windows)
 	}
 	byGuard, byID := make([]entry, 0, guards), make([]entry, 0, len(records))
 	start := blockHeader + indexSize(guards)
 	end := start
 	for _, r := range records {
 		for g := range r.guards {
+			if tableSize == 0 && g.kind() == byWindow {
+				g = unguarded
+			}
 			used.add(g)
 			byGuard = append(byGuard, entry{g, uint32(end)})
 		}
 		byID = append(byID, entry{idGuard(r.program().id()), uint32(end)})
 		end += len(r)
 	}
-	b := used.append(make([]byte, 0, end+indexSize(len(byID))))
+	b := used.append(make([]byte, 0, end+indexSize(len(byID))+tableSize))
 	for _, n := range [...]int{len(byGuard), end, len(records)} {
 		b = binary.LittleEndian.AppendUint32(b, uint32(n))
 	}
@@ -95,6 +104,9 @@ func newBlock(records []record) Block {
 		b = append(b, r...)
 	}
 	writeIndex(b[len(b):cap(b)], byID)
+	if tableSize > 0 {
+		writeWindowTable(b[cap(b)-tableSize:cap(b)], byGuard)
+	}
 	return Block(unsafe.String(&b[0], cap(b)))
 }
 
@@ -103,6 +115,16 @@ func (b Block) number(at int) int { return int(read32(string(b[at:]))) }
 // word reads four bytes at an offset that the block's own header or index gave, and so checks no bounds.
 func (b Block) word(at uint32) uint32 {
 	return binary.LittleEndian.Uint32((*[4]byte)(unsafe.Add(unsafe.Pointer(unsafe.StringData(string(b))), at))[:])
+}
+
+// long is word for eight bytes.
+func (b Block) long(at int) uint64 {
+	return binary.LittleEndian.Uint64((*[8]byte)(unsafe.Add(unsafe.Pointer(unsafe.StringData(string(b))), at))[:])
+}
+
+// text is likewise for any number. It never points past the block's end, where the collector might find another object.
+func (b Block) text(at, size uint32) string {
+	return unsafe.String((*byte)(unsafe.Add(unsafe.Pointer(unsafe.StringData(string(b))), at*min(size, 1))), size)
 }
 
 // entriesOf returns where the entries begin and end, of the bucket by guard that is at an offset.
@@ -115,6 +137,10 @@ func (b Block) byGuard() index {
 }
 
 func (b Block) byID() index { return index{string(b[b.number(endAt):]), bucketsFor(b.number(rulesAt))} }
+
+func (b Block) windows() windowTable {
+	return windowTable(b[b.number(endAt)+indexSize(b.number(rulesAt)):])
+}
 
 // span returns where the records begin and end.
 func (b Block) span() (start, end uint32) {
@@ -131,24 +157,27 @@ func (b Block) recordAt(offset uint32) record {
 // A Segment is a block that is too large to rebuild for every edit, less the rules that have been deleted from it.
 type Segment struct {
 	block   Block
-	deleted string // a bit for each record, by its offset; empty if none is set
-	living  int    // bytes of records
+	deleted deletions
+	living  int // bytes of records
 }
 
 // Parts returns the segment's bytes, so that its owner can put equal copies in their place.
-func (s *Segment) Parts() [2]*string { return [2]*string{(*string)(&s.block), &s.deleted} }
+func (s *Segment) Parts() [2]*string { return [2]*string{(*string)(&s.block), (*string)(&s.deleted)} }
 
 // leastRecord is a size that no record is under, so each has its own bit.
 const leastRecord = recordHeader + headerSize
 
-func (s *Segment) isDeleted(offset uint32) bool {
+// deletions have a bit for each record of a block, by its offset. They are empty if none is set.
+type deletions string
+
+func (d deletions) has(offset uint32) bool {
 	bit := offset / leastRecord
-	return s.deleted != "" && s.deleted[bit/8]>>(bit%8)&1 != 0
+	return d != "" && d[bit/8]>>(bit%8)&1 != 0
 }
 
-func (s *Segment) prefetchDeleted(offset uint32) {
-	if s.deleted != "" {
-		prefetch.Byte(s.deleted, int(offset/leastRecord/8))
+func (d deletions) prefetch(offset uint32) {
+	if d != "" {
+		prefetch.Byte(string(d), int(offset/leastRecord/8))
 	}
 }
 
@@ -156,7 +185,7 @@ func (s *Segment) prefetchDeleted(offset uint32) {
 func (s *Segment) all(yield func(record) bool) {
 	for offset, end := s.block.span(); offset < end; {
 		r := s.block.recordAt(offset)
-		if !s.isDeleted(offset) && !yield(r) {
+		if !s.deleted.has(offset) && !yield(r) {
 			return
 		}
 		offset += uint32(len(r))
@@ -166,7 +195,7 @@ func (s *Segment) all(yield func(record) bool) {
 func (s *Segment) find(id string) (offset uint32, ok bool) {
 	byID := s.block.byID()
 	for offset := range byID.offsets(idGuard(id)) {
-		if !s.isDeleted(offset) && s.block.recordAt(offset).program().id() == id {
+		if !s.deleted.has(offset) && s.block.recordAt(offset).program().id() == id {
 			return offset, true
 		}
 	}

@@ -149,6 +149,8 @@ func like(tag, pattern string) *expr {
 		e.guards = pathGuards(strings.Split(foldPattern(pattern), wildcard))
 	} else if e.op == opEqual {
 		e.guards = []guard{tagGuard(Tag{tag, pattern})}
+	} else {
+		e.guards = appendWindows(nil, tag, literals)
 	}
 	e.guardCount = len(e.guards)
 	return e

@@ -60,9 +60,11 @@ type Facts struct {
 
 	Unreadable *Unreadable // nil unless the call is judged with facts that are malformed
 
-	folded     []byte   // the path in one case; empty if Path is so already
+	folding    folding
+	folded     []byte   // the path in one case, once it has been folded; empty if Path is so already
 	ends       pathEnds // of the folded path
 	folders    uint64   // bit n is set if the folded path's first n bytes end in a slash
+	ranges     uint64   // the sizes of range that are of IP's family
 	address    address  // the same as IP
 	translated address  // the IPv6 address that IP came as, or zero
 	stack      []int64  // working space for arithmetic
@@ -74,15 +76,24 @@ func (f *Facts) SetPath(p urlpath.Path) {
 	f.Depth = int64(p.Depth)
 	f.folders = p.Slashes << 1
 	f.ends.count = 0
-	f.foldPath()
+	if f.folding = unfolded; !p.IsASCII {
+		f.foldRunes()
+	}
 }
 
 // SetIP sets the client's address.
-func (f *Facts) SetIP(ip netip.Addr) { f.IP, f.address, f.translated = ip, addressOf(ip), address{} }
+func (f *Facts) SetIP(ip netip.Addr) {
+	f.IP, f.address, f.translated = ip, addressOf(ip), address{}
+	if f.ranges = ipv4Sizes; !ip.Is4() {
+		f.ranges = ^f.ranges
+	}
+}
 
 // SetTranslatedIP says which IPv4 address the one that was set stands for. A range within the translator's prefix still holds the call.
 func (f *Facts) SetTranslatedIP(ip netip.Addr) {
-	f.IP, f.address, f.translated = ip, addressOf(ip), f.address
+	cameAs := f.address
+	f.SetIP(ip)
+	f.translated = cameAs
 }
 
 // translatorBits is the length of 64:ff9b::, the shortest range that can be meant for translated addresses alone.

@@ -14,6 +14,8 @@ import (
 // a hash, whose low 16 bits are its shape: its kind and its size. A collision costs a wasted run of a rule, no more.
 type guard uint64
 
+func (g guard) kind() kind { return kind(g >> 8) }
+
 type kind uint8
 
 const (
@@ -31,6 +33,7 @@ const (
 	byPlan
 	byPath
 	bySegment // with a slash on each side
+	byWindow  // window.go
 	byID      // of a rule; only for editing
 
 	sizedKinds = byNothing
@@ -42,7 +45,7 @@ const (
 	rangeStep  = 4                // bits
 	firstIPv6  = 32/rangeStep + 1 // the sizes before it are IPv4's
 	ipv4Sizes  = 1<<firstIPv6 - 1 // as a set
-	maxChoices = 16               // of a segment to file one pattern under
+	maxChoices = 16               // of a segment or a window to file one pattern under
 )
 
 // A shapeSet is the ways to derive guards from a call that a block needs. So judging costs a probe
@@ -55,7 +58,7 @@ type shapeSet struct {
 const shapesSize = 8*int(sizedKinds) + 4
 
 func (s *shapeSet) add(g guard) {
-	if k := kind(g >> 8); k < sizedKinds {
+	if k := g.kind(); k < sizedKinds {
 		s.sizes[k] |= 1 << uint8(g)
 	} else {
 		s.kinds |= 1 << k
@@ -89,23 +92,47 @@ func mix(a, b uint64) uint64 {
 	return high ^ low
 }
 
-func hashOf(s string) uint64 {
+// ASCII's two cases differ in one bit. A hash that sets it in every byte is the same for both, and so needs no folded copy of a text.
+const caseBit, anyCase = 0x20, 0x2020202020202020
+
+func hashOf(s string) uint64 { return hashWith(s, 0) }
+
+// hashWith hashes a text with some bits set in each word.
+func hashWith(s string, set uint64) uint64 {
 	n := len(s)
 	switch {
 	case n > 16:
 		h := uint64(n)
 		for rest := s; len(rest) > 16; rest = rest[16:] {
-			h = mix(read64(rest)^mix(h, 0), read64(rest[8:]))
+			h = mix((read64(rest)|set)^mix(h, 0), read64(rest[8:])|set)
 		}
-		return mix(read64(s[n-16:])^h, read64(s[n-8:]))
+		return mix((read64(s[n-16:])|set)^h, read64(s[n-8:])|set)
 	case n >= 8:
-		return mix(read64(s), read64(s[n-8:])) + uint64(n)
+		return mix(read64(s)|set, read64(s[n-8:])|set) + uint64(n)
 	case n >= 4:
-		return mix(uint64(read32(s))<<32|uint64(read32(s[n-4:])), uint64(n))
+		return mix(uint64(read32(s))<<32|uint64(read32(s[n-4:]))|set, uint64(n))
 	case n > 0:
-		return mix(uint64(s[0])<<16|uint64(s[n/2])<<8|uint64(s[n-1]), uint64(n))
+		return mix(uint64(s[0])<<16|uint64(s[n/2])<<8|uint64(s[n-1])|set, uint64(n))
 	}
 	return 0
+}
+
+// headGuard is for the first n bytes of a path, in any case. It takes no branch on the usual lengths, which no core could guess.
+func headGuard(k kind, path string, n int) guard {
+	const word = 8
+	if len(path) < word {
+		var padded [word]byte
+		copy(padded[:], path)
+		path = unsafe.String(&padded[0], word)
+	}
+	last, beyond := max(n-word, 0), uint(max(word-n, 0))*8&63
+	head := Block(path[:last+word])
+	h := mix((head.long(0)|anyCase)<<beyond, (head.long(last/2)|anyCase)<<beyond)
+	for at := word; last > 2*word && at < last; at += word {
+		h = mix(h, head.long(at)|anyCase)
+	}
+	shape := uint64(k)<<8 | uint64(n)
+	return guard(mix(h+shape, (head.long(last)|anyCase)<<beyond)&^math.MaxUint16 | shape)
 }
 
 func guardOf(k kind, size int, hash uint64) guard {
@@ -114,6 +141,9 @@ func guardOf(k kind, size int, hash uint64) guard {
 }
 
 func newGuard(k kind, size int, s string) guard { return guardOf(k, size, hashOf(s)) }
+
+// pathGuard is newGuard for a part of a path, in any case.
+func pathGuard(k kind, size int, s string) guard { return guardOf(k, size, hashWith(s, anyCase)) }
 
 var unguarded = newGuard(byNothing, 0, "")
 
@@ -143,21 +173,28 @@ func (a address) first(n uint) address {
 	return address{a.high &^ (ones >> n), a.low & (ones << (128 - n))}
 }
 
-// guard4 is for an IPv4 address, and guard6 for any other.
-func (a address) guard4(size int) guard {
-	return guardOf(byRange, size, mix(a.high>>32>>((32-size*rangeStep)&63), 0))
-}
+// rangeMasks has the bits of an address that each size of range keeps.
+var rangeMasks = func() (masks [64]address) {
+	for size := range masks {
+		steps := size
+		if size >= firstIPv6 {
+			steps -= firstIPv6
+		}
+		masks[size] = address{math.MaxUint64, math.MaxUint64}.first(uint(min(steps*rangeStep, 128)))
+	}
+	return masks
+}()
 
-func (a address) guard6(size int) guard {
-	network := a.first(uint(size-firstIPv6) * rangeStep)
-	return guardOf(byRange, size, mix(network.high, network.low))
+func (a address) guard(size int) guard {
+	mask := &rangeMasks[size&63]
+	return guardOf(byRange, size, mix(a.high&mask.high, a.low&mask.low))
 }
 
 func rangeGuard(p netip.Prefix) guard {
 	if p.Addr().Is4() {
-		return addressOf(p.Addr()).guard4(p.Bits() / rangeStep)
+		return addressOf(p.Addr()).guard(p.Bits() / rangeStep)
 	}
-	return addressOf(p.Addr()).guard6(firstIPv6 + p.Bits()/rangeStep)
+	return addressOf(p.Addr()).guard(firstIPv6 + p.Bits()/rangeStep)
 }
 
 // pathGuards returns guards that are each true of every path that matches a pattern.
@@ -165,11 +202,11 @@ func pathGuards(literals []string) (guards []guard) {
 	head, tail := literals[0], literals[len(literals)-1]
 	switch n := min(len(head), maxAffix); {
 	case len(literals) == 1:
-		return []guard{newGuard(byPath, 0, head)}
+		return []guard{pathGuard(byPath, 0, head)}
 	case strings.HasSuffix(head[:n], "/"):
-		guards = append(guards, newGuard(byFolder, n, head[:n]))
+		guards = append(guards, headGuard(byFolder, head, n))
 	case n > 0:
-		guards = append(guards, newGuard(byPrefix, n, head[:n]))
+		guards = append(guards, headGuard(byPrefix, head, n))
 	}
 	if len(head) > maxAffix { // long heads may differ only in a later segment
 		guards = appendSegments(guards, head[max(0, strings.LastIndexByte(head[:maxAffix], '/')):])
@@ -178,9 +215,9 @@ func pathGuards(literals []string) (guards []guard) {
 		guards = appendSegments(guards, literal)
 	}
 	if n := min(len(tail), maxAffix); n > 0 {
-		guards = append(guards, newGuard(bySuffix, n, tail[len(tail)-n:]))
+		guards = append(guards, pathGuard(bySuffix, n, tail[len(tail)-n:]))
 	}
-	return guards
+	return appendWindows(guards, "", innerLiterals(literals))
 }
 
 func appendSegments(guards []guard, literal string) []guard {
@@ -189,98 +226,10 @@ func appendSegments(guards []guard, literal string) []guard {
 		var segment string
 		segment, rest, more = strings.Cut(rest, "/")
 		if more {
-			guards = append(guards, newGuard(bySegment, 0, segment))
+			guards = append(guards, pathGuard(bySegment, 0, segment))
 		}
 	}
 	return guards
-}
-
-// deriveGuards sets w.guards to those of some shapes that are true of a call, and returns the steps that it takes to look for them.
-func (w *Sweep) deriveGuards(used *shapes, f *Facts) (steps int) {
-	w.guards = w.guards[:0]
-	path := f.foldedPath()
-	for sizes := used.sizes(byFolder) & f.folders; sizes != 0; sizes &= sizes - 1 {
-		n := lowest(sizes)
-		w.guards = append(w.guards, guardOf(byFolder, n, hashOf(path[:n])))
-	}
-	if f.IP.Is4() {
-		for sizes := used.sizes(byRange) & ipv4Sizes; sizes != 0; sizes &= sizes - 1 {
-			w.guards = append(w.guards, f.address.guard4(lowest(sizes)))
-		}
-	}
-	if ip, ok := f.address6(128); ok {
-		for sizes := used.sizes(byRange) &^ ipv4Sizes; sizes != 0; sizes &= sizes - 1 {
-			w.guards = append(w.guards, ip.guard6(lowest(sizes)))
-		}
-	}
-	if used.sizes(byPrefix)|used.sizes(bySuffix)|uint64(used.kinds()) != 0 {
-		steps = w.deriveRarer(used, f)
-	}
-	return steps + probeSteps*len(w.guards)
-}
-
-// deriveRarer adds the guards of the shapes that most blocks lack. It returns the steps that hashing took.
-func (w *Sweep) deriveRarer(used *shapes, f *Facts) (steps int) {
-	path := f.foldedPath()
-	fits := func(path string) uint64 { return 2<<min(uint(len(path)), maxAffix) - 1 }
-	for sizes := used.sizes(byPrefix) & fits(path); sizes != 0; sizes &= sizes - 1 {
-		n := lowest(sizes)
-		w.guards = append(w.guards, guardOf(byPrefix, n, hashOf(path[:n])))
-	}
-	for path := range f.paths {
-		for sizes := used.sizes(bySuffix) & fits(path); sizes != 0; sizes &= sizes - 1 {
-			n := lowest(sizes)
-			w.guards = append(w.guards, guardOf(bySuffix, n, hashOf(path[len(path)-n:])))
-		}
-	}
-	for kinds := uint64(used.kinds()); kinds != 0; kinds &= kinds - 1 {
-		steps += w.deriveKind(kind(lowest(kinds)), f)
-	}
-	return steps
-}
-
-// deriveKind adds each guard that is true of a call, of a kind that has no size. It returns the steps that hashing took.
-func (w *Sweep) deriveKind(k kind, f *Facts) (steps int) {
-	add := func(text string) {
-		steps += len(text) / bytesPerStep
-		w.guards = append(w.guards, newGuard(k, 0, text))
-	}
-	switch k {
-	case byNothing:
-		w.guards = append(w.guards, unguarded)
-	case byKey:
-		add(unsafe.String(&f.Key[0], len(f.Key)))
-		for _, rest := range [...]string{f.FormerKeys, f.Spellings.Subjects} {
-			for ; len(rest) >= len(f.Key); rest = rest[len(f.Key):] {
-				add(rest[:len(f.Key)])
-			}
-		}
-	case byTenant:
-		add(f.Tenant)
-	case byPlan:
-		add(f.Plan)
-	case byScope:
-		for _, scope := range f.Scopes {
-			add(scope)
-		}
-	case byTag:
-		steps += len(f.Host) / bytesPerStep
-		w.guards = append(w.guards, tagGuard(Tag{hostTag, f.Host}))
-		for _, t := range f.Tags {
-			steps += (len(t.Name) + len(t.Value)) / bytesPerStep
-			w.guards = append(w.guards, tagGuard(t))
-		}
-	case byPath:
-		for path := range f.paths {
-			add(path)
-		}
-	case bySegment:
-		segment, rest, more := strings.Cut(f.foldedPath()[1:], "/")
-		for ; more; segment, rest, more = strings.Cut(rest, "/") {
-			add(segment)
-		}
-	}
-	return steps
 }
 
 // noCover is the crowd of a condition that no guards cover.
@@ -326,7 +275,7 @@ func (e *expr) cover(effect Effect, crowdOf func(guard) int) (guards *guardTree,
 	}
 	crowd = noCover
 	for _, g := range e.guards {
-		if n := crowdOf(g); n < crowd {
+		if n := crowdOf(g) + windowCrowd*oneIf(g.kind() == byWindow); n < crowd {
 			guards, crowd = &guardTree{leaf: g}, n
 		}
 	}

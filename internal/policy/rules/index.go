@@ -36,16 +36,8 @@ func (g guard) check() check         { return check(g >> 16) }
 // A check is the part of a guard that an entry holds.
 type check uint32
 
-func (c check) filter() uint32 { return filters[uint8(c)] }
-
-// filters are the sets of three bits that a guard may have in its bucket's filter. No two are the same.
-var filters = func() (all [256]uint32) {
-	for i := range all {
-		gap := 1 + i/32
-		all[i] = bits.RotateLeft32(1|1<<gap|1<<(2*gap+7), i)
-	}
-	return all
-}()
+// filter returns the three bits that a guard has in its bucket's filter. Two are from above a window's gram, which many may share.
+func (c check) filter() uint32 { return 1<<(c>>11&31) | 1<<(c>>16&31) | 1<<(c>>21&31) }
 
 // passes is false for nearly every guard that a bucket with this filter does not hold.
 func (c check) passes(filter uint32) bool { return c.filter()&^filter == 0 }

@@ -24,7 +24,8 @@ type Sweep struct {
 	searches []Search
 	blocks   []sweptBlock
 	probes   []probe
-	guards   []guard            // of the call, for the block that Add has come to
+	hits     []hit
+	whole    []uint32           // the blocks that are in for hearTagWindows
 	wanted   []prefetch.Address // what the next pass will read
 }
 
@@ -40,22 +41,31 @@ func (s *Search) GaveUp() bool { return s.budget < 0 }
 
 // A sweptBlock is a block that a search has probes in.
 type sweptBlock struct {
-	Segment
-	search int
+	block   Block
+	deleted deletions
+	buckets uint32
+	search  uint32
 }
 
-// A probe is a guard of a call that a block may hold.
+// A probe is a guard of a call, to be looked for in a block.
 type probe struct {
-	block   uint32 // in Sweep.blocks
+	guard guard
+	block uint32 // in Sweep.blocks
+	at    uint32 // where its bucket is, once Run has begun
+}
+
+// A hit is a probe that its bucket's filter has let through.
+type hit struct {
+	block   uint32
 	check   check
-	at, end uint32 // in the block: first where the guard's bucket is, and after narrow where its entries are
+	at, end uint32 // of the bucket's entries
 }
 
 // Reset forgets all searches, and their sets, whose memory need not outlast them.
 func (w *Sweep) Reset() {
 	clear(w.searches)
 	clear(w.blocks)
-	w.searches, w.blocks, w.probes, w.wanted = w.searches[:0], w.blocks[:0], w.probes[:0], w.wanted[:0]
+	w.searches, w.blocks, w.probes, w.whole = w.searches[:0], w.blocks[:0], w.probes[:0], w.whole[:0]
 }
 
 // Add begins a search, which gives up after a budget of steps, each at most some 10 ns: valid rules can add up to seconds for one call.
@@ -71,49 +81,46 @@ func (w *Sweep) Add(set *Set, f *Facts, budget int) {
 	w.searches[n].facts, w.searches[n].budget = f, budget
 }
 
-// nearBuckets is how many buckets come into the cache with a block's header.
-const nearBuckets = 8
-
 // probe notes the call's guards that a block may hold, for the search that is being added.
-func (w *Sweep) probe(b Block, deleted string, f *Facts) (steps int) {
-	steps = w.deriveGuards(b.shapes(), f)
-	if len(w.guards) == 0 {
-		return steps
-	}
-	had, block, buckets := len(w.probes), len(w.blocks), bucketsFor(int(b.word(uint32(entriesAt))))
-	w.probes = slices.Grow(w.probes, len(w.guards))
-	fresh, n := w.probes[had:had+len(w.guards)], 0
-	for _, g := range w.guards {
-		at := uint32(blockHeader + g.bucket(buckets)*cellSize)
-		fresh[n] = probe{block: uint32(block), check: g.check(), at: at}
-		if buckets > nearBuckets {
-			n++
-		} else {
-			n += oneIf(g.check().passes(b.word(at)))
+func (w *Sweep) probe(b Block, deleted deletions, f *Facts) (steps int) {
+	had, n := len(w.probes), len(w.blocks)
+	if steps = w.deriveGuards(b.shapes(), f); b.shapes().kinds()&(1<<byWindow) != 0 {
+		steps += w.deriveWindows(b.windows(), f)
+		if f.hasEveryTagWindow() {
+			w.whole = append(w.whole, uint32(n))
 		}
 	}
-	if n > 0 {
-		w.probes, w.blocks = w.probes[:had+n], slices.Grow(w.blocks, 1)[:block+1]
-		swept := &w.blocks[block]
-		swept.block, swept.deleted, swept.search = b, deleted, len(w.searches)
-	}
-	return steps
+	w.blocks = slices.Grow(w.blocks, 1)[:n+1]
+	swept := &w.blocks[n]
+	swept.block, swept.deleted = b, deleted
+	swept.buckets, swept.search = bucketsFor(int(b.word(uint32(entriesAt)))), uint32(len(w.searches))
+	return steps + probeSteps*(len(w.probes)-had)
 }
 
 // Run ends the searches, and returns them in the order in which they were added. They are good until Reset.
 // Each forbids if any rule does, and otherwise permits if any rule does.
 func (w *Sweep) Run() []Search {
 	w.narrow()
+	return w.hearAll()
+}
+
+func (w *Sweep) hearAll() []Search {
 	w.fetchRules()
-	for _, p := range w.probes {
-		b := &w.blocks[p.block]
+	for _, h := range w.hits {
+		b := &w.blocks[h.block]
 		s := &w.searches[b.search]
-		for at := p.at; at < p.end && s.budget >= 0; at += cellSize {
+		if h.cannotEndWithin(s.budget, b.block) {
+			s.budget = -1
+		}
+		for at := h.at; at < h.end && s.budget >= 0; at += cellSize {
 			s.budget--
-			if offset := b.block.word(at + 4); check(b.block.word(at)) == p.check && !b.isDeleted(offset) {
+			if offset := b.block.word(at + 4); check(b.block.word(at)) == h.check && !b.deleted.has(offset) {
 				s.hear(record(b.block[offset:]).program())
 			}
 		}
+	}
+	for _, n := range w.whole {
+		w.searches[w.blocks[n].search].hearTagWindows(&w.blocks[n])
 	}
 	for i := range w.searches {
 		if s := &w.searches[i]; s.GaveUp() && s.Effect != Forbid {
@@ -123,24 +130,35 @@ func (w *Sweep) Run() []Search {
 	return w.searches
 }
 
+// cannotEndWithin spares a search the steps that it would spend before it gave up. It goes by the middle entry, which is a crowd's if any is.
+func (h hit) cannotEndWithin(budget int, b Block) bool {
+	entries := (h.end - h.at) / cellSize
+	return int(entries)*ruleSteps > budget && check(b.word(h.at+entries/2*cellSize)) == h.check
+}
+
 // narrow drops the guards that the filters rule out, and takes the rest from their buckets to their entries.
 func (w *Sweep) narrow() {
-	probes, blocks, wanted, kept := w.probes, w.blocks, slices.Grow(w.wanted[:0], len(w.probes))[:len(w.probes)], 0
+	probes, blocks := w.probes, w.blocks
+	wanted, hits := slices.Grow(w.wanted[:0], len(probes))[:len(probes)], slices.Grow(w.hits[:0], len(probes))[:len(probes)]
 	for i := range probes {
-		wanted[i] = prefetch.In(string(blocks[probes[i].block].block), probes[i].at)
+		p := &probes[i]
+		b := &blocks[p.block]
+		p.at = uint32(blockHeader + p.guard.bucket(b.buckets)*cellSize)
+		wanted[i] = prefetch.In(string(b.block), p.at)
 	}
 	prefetch.Each(wanted, 1)
+	kept := 0
 	for _, p := range probes { // every probe is written, and then kept or not, so that there is no branch to guess
-		probes[kept] = p
-		kept += oneIf(p.check.passes(blocks[p.block].block.word(p.at)))
+		hits[kept] = hit{block: p.block, check: p.guard.check(), at: p.at}
+		kept += oneIf(p.guard.check().passes(blocks[p.block].block.word(p.at)))
 	}
-	for i := range probes[:kept] {
-		p := &probes[i]
-		b := blocks[p.block].block
-		p.at, p.end = b.entriesOf(p.at)
-		wanted[i] = prefetch.In(string(b), p.at)
+	for i := range hits[:kept] {
+		h := &hits[i]
+		b := blocks[h.block].block
+		h.at, h.end = b.entriesOf(h.at)
+		wanted[i] = prefetch.In(string(b), h.at)
 	}
-	w.probes, w.wanted = probes[:kept], wanted[:kept]
+	w.hits, w.wanted = hits[:kept], wanted[:kept]
 }
 
 func oneIf(b bool) (n int) {
@@ -155,13 +173,13 @@ func (w *Sweep) fetchRules() {
 	const few, linesOfRule = 4, 2
 	prefetch.Each(w.wanted, 1)
 	w.wanted = w.wanted[:0]
-	for _, p := range w.probes {
-		b := &w.blocks[p.block]
-		for at := p.at; at < min(p.end, p.at+few*cellSize); at += cellSize {
-			if check(b.block.word(at)) == p.check {
+	for _, h := range w.hits {
+		b := &w.blocks[h.block]
+		for at := h.at; at < min(h.end, h.at+few*cellSize); at += cellSize {
+			if check(b.block.word(at)) == h.check {
 				offset := b.block.word(at + 4)
 				w.wanted = append(w.wanted, prefetch.In(string(b.block), offset))
-				b.prefetchDeleted(offset)
+				b.deleted.prefetch(offset)
 			}
 		}
 	}

@@ -12,7 +12,7 @@ import (
 // whichever of its guards was least crowded when it came. So a Sweep takes more steps at one gate than at another.
 // This file counts steps in a way that depends only on the rules and the call, so that all gates give up on the same calls.
 
-// maxInOrder is the most rules that JudgeInOrder sorts without first trying to do without, which takes about 3 ms.
+// maxInOrder is the most rules that JudgeInOrder sorts before it has tried for a whole budget to do without. That takes about 3 ms.
 const maxInOrder = 1 << 14
 
 // JudgeInOrder is a search for a call's last try. It tries the forbids and then the permits, each by id, and leaves out
@@ -22,16 +22,17 @@ func (s *Set) JudgeInOrder(f *Facts, budget int) Judgement {
 	var w Sweep
 	defer w.Reset()
 	w.Add(s, f, budget)
+	w.narrow()
 	most := 0
-	for _, p := range w.probes {
-		at, end := w.blocks[p.block].block.entriesOf(p.at)
-		most += int(end-at) / cellSize
+	for _, h := range w.hits {
+		most += int(h.end-h.at) / cellSize
 	}
-	if most > maxInOrder {
-		// If the sweep ends, it has paid for every rule that the loop below would try.
-		if quick := w.Run()[0]; !quick.GaveUp() {
-			return quick.Judgement
-		}
+	if most <= maxInOrder {
+		w.searches[0].budget -= budget - budget/4 // so that a call which must be stopped takes little longer for this try
+	}
+	// If the sweep ends, it has paid for every rule that the loop below would try.
+	if quick := w.hearAll()[0]; !quick.GaveUp() {
+		return quick.Judgement
 	}
 	programs := s.applicable(f, most)
 	slices.SortFunc(programs, func(a, b program) int {
@@ -70,15 +71,23 @@ func (s *Set) applicable(f *Facts, about int) (programs []program) {
 		if b == "" {
 			continue
 		}
+		if held.everyTagWindow {
+			for r := range segment.all {
+				if r.appliesTo(held) {
+					programs = append(programs, r.program())
+				}
+			}
+			continue
+		}
 		byGuard := b.byGuard()
 		var seen []byte // a bit for each record, as in a Segment
-		for g := range held {
+		for g := range held.listed {
 			for offset := range byGuard.offsets(g) {
 				if seen == nil {
 					seen = make([]byte, len(b)/leastRecord/8+1)
 				}
 				bit := offset / leastRecord
-				if seen[bit/8]>>(bit%8)&1 != 0 || segment.isDeleted(offset) {
+				if seen[bit/8]>>(bit%8)&1 != 0 || segment.deleted.has(offset) {
 					continue
 				}
 				seen[bit/8] |= 1 << (bit % 8)
@@ -96,21 +105,30 @@ var everyShape = (*shapes)((&shapeSet{
 	kinds: 1<<byID - 1<<byNothing,
 }).append(nil))
 
+// A guardSet is the guards that are true of a call.
+type guardSet struct {
+	listed         map[guard]bool
+	everyTagWindow bool
+}
+
+func (s guardSet) has(g guard) bool { return s.listed[g] || s.everyTagWindow && g.isTagWindow() }
+
 // guardsOf returns every guard that is true of a call.
-func guardsOf(f *Facts) map[guard]bool {
+func guardsOf(f *Facts) guardSet {
 	var w Sweep
 	w.deriveGuards(everyShape, f)
-	held := make(map[guard]bool, len(w.guards))
-	for _, g := range w.guards {
-		held[g] = true
+	w.deriveWindows(everyWindow, f)
+	held := guardSet{make(map[guard]bool, len(w.probes)), f.hasEveryTagWindow()}
+	for _, p := range w.probes {
+		held.listed[p.guard] = true
 	}
 	return held
 }
 
 // appliesTo reports whether a call with some guards would find the rule, however it was filed.
-func (r record) appliesTo(held map[guard]bool) bool {
+func (r record) appliesTo(held guardSet) bool {
 	for g := range r.guards {
-		if held[g] {
+		if held.has(g) {
 			met, _ := r.needs().metBy(held)
 			return met
 		}
@@ -129,7 +147,7 @@ const (
 )
 
 // metBy evaluates the last formula in n, and returns what comes before that.
-func (n needs) metBy(held map[guard]bool) (met bool, rest needs) {
+func (n needs) metBy(held guardSet) (met bool, rest needs) {
 	if n == "" {
 		return true, ""
 	}
@@ -137,7 +155,7 @@ func (n needs) metBy(held map[guard]bool) (met bool, rest needs) {
 	switch last {
 	case needsGuard:
 		at := len(rest) - 8
-		return held[guard(read64(string(rest[at:])))], rest[:at]
+		return held.has(guard(read64(string(rest[at:])))), rest[:at]
 	case needsBoth, needsEither:
 		b, rest := rest.metBy(held)
 		a, rest := rest.metBy(held)

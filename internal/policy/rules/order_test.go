@@ -14,7 +14,7 @@ func TestACostlyRuleGivesOneAnswerHoweverItWasFiled(t *testing.T) {
 	after := func(deleted string) *Set {
 		return edited(Set{}, func(e *Editor) {
 			e.Put(Compile("deleted", when(deleted)))
-			e.Put(Compile("costly", when(`resource.path like "*aab*" && `+byPath+" && "+byAddress)))
+			e.Put(Compile("costly", when(`!(resource.path like "*aab*") && resource.depth == 0 && `+byPath+" && "+byAddress)))
 			e.Delete("deleted")
 		})
 	}

@@ -124,35 +124,37 @@ func (p program) id() string     { return string(p[headerSize:][:read16(string(p
 func (p program) matches(f *Facts, budget *int) bool {
 	const mask = 1<<24 - 1
 	f.stack = f.stack[:0]
-	at := int(read32(string(p)) >> 8)
+	code, left := Block(p), *budget
+	at := code.word(0) >> 8
 	for at >= headerSize {
-		step := string(p[at:])
-		links, lengths := read64(step), read32(step[7:])
-		o, rest := op(links), step[stepSize:]
-		tag, arg := rest[:uint16(lengths)], rest[uint16(lengths):][:lengths>>16]
-		if tag != "" && tag == f.idlePathTag() {
-			at = int(links >> 32 & mask)
+		links, lengths := code.long(int(at)), code.word(at+7)
+		o, tagSize, argSize := op(links), lengths&0xffff, lengths>>16
+		tag, arg := code.text(at+stepSize, tagSize), code.text(at+stepSize+tagSize, argSize)
+		if at = uint32(links >> 32 & mask); len(tag) == 1 && tag[0] == f.idlePathTag() {
 			continue
 		}
-		*budget -= 1 + len(arg)/bytesPerStep
-		if tag != "" || o >= firstDearOp && o < opPush {
-			*budget -= o.extraCost(f, tag, arg)
+		left -= 1 + len(arg)/bytesPerStep
+		if o >= firstDearOp && o < opPush {
+			left -= o.extraCost(f, tag, arg)
+		} else if tag != "" && !isSpelledPath(tag) {
+			left -= len(f.Tags)
 		}
-		if *budget < 0 {
+		if left < 0 {
+			*budget = left
 			return false
 		}
-		at = int(links >> 32 & mask)
 		if o.holds(f, tag, arg) {
-			at = int(links >> 8 & mask)
+			at = uint32(links >> 8 & mask)
 		}
 	}
+	*budget = left
 	return at == matched
 }
 
 // bytesPerStep is how many bytes can be compared or hashed in the time of one simple test.
 const bytesPerStep = 32
 
-// extraCost is the most that a test can take on this call, beyond one reading of its argument, in steps.
+// extraCost is the most that a dear test can take on this call, beyond one reading of its argument, in steps.
 func (o op) extraCost(f *Facts, tag, arg string) int {
 	comparisons := bits.Len(uint(len(f.Scopes))) // to find a scope
 	switch o {
@@ -161,16 +163,12 @@ func (o op) extraCost(f *Facts, tag, arg string) int {
 	case opScope:
 		return comparisons * (1 + len(arg)/bytesPerStep)
 	case opLike:
-		// A search may compare a literal at every position, and starts anew for each literal.
-		return len(f.Tags) + 2*strings.Count(arg, wildcard) + f.bytesSearched(tag)*(1+len(arg)/(8*bytesPerStep))/4
-	case opSameText, opTextIsScope:
-		s, _ := f.text(tag)
-		return 3*len(f.Tags) + (1+len(s)/bytesPerStep)*(1+comparisons)
+		// A search may compare a literal at every position, and starts anew for each literal. One wildcard needs no search.
+		wildcards := strings.Count(arg, wildcard)
+		return len(f.Tags) + 2*wildcards + oneIf(wildcards > 1)*f.bytesSearched(tag)*(1+len(arg)/(8*bytesPerStep))/4
 	}
-	if isSpelledPath(tag) {
-		return 0
-	}
-	return len(f.Tags)
+	s, _ := f.text(tag)
+	return 3*len(f.Tags) + (1+len(s)/bytesPerStep)*(1+comparisons)
 }
 
 func (o op) holds(f *Facts, tag, arg string) bool {

@@ -5,7 +5,7 @@
 //
 //	text → syntax (parse.go) → a tree of tests (lower.go, compare.go) → a program (program.go)
 //
-// and is filed in a Set under guards (guard.go): facts that a call must have for
+// and is filed in a Set under guards (guard.go, window.go): facts that a call must have for
 // the rule to match. Judging a call runs only the rules filed under its facts, and
 // counts its steps as it goes. What compiling makes is counted too, as the rule's weight (weight.go).
 //

@@ -102,7 +102,7 @@ func (s *editedSegment) delete(offset uint32) {
 	if s.bitmap == nil {
 		s.bitmap = make([]byte, len(s.block)/leastRecord/8+1)
 		copy(s.bitmap, s.deleted)
-		s.deleted = unsafe.String(&s.bitmap[0], len(s.bitmap))
+		s.deleted = deletions(unsafe.String(&s.bitmap[0], len(s.bitmap)))
 	}
 	bit := offset / leastRecord
 	s.bitmap[bit/8] |= 1 << (bit % 8)

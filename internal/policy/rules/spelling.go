@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"encoding/binary"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -46,15 +47,15 @@ const (
 )
 
 func isSpelledPath(tag string) bool {
-	return tag == anyPathTag || tag == otherPathTag || tag == writtenPathTag
+	return len(tag) == 1 && tag[0]-writtenPathTag[0] <= anyPathTag[0]-writtenPathTag[0]
 }
 
 // idlePathTag returns the one whose tests are false. They take no steps, so a rule costs what it did as it was written.
-func (f *Facts) idlePathTag() string {
+func (f *Facts) idlePathTag() byte {
 	if f.Spellings.Heeded {
-		return writtenPathTag
+		return writtenPathTag[0]
 	}
-	return otherPathTag
+	return otherPathTag[0]
 }
 
 func foldPattern(pattern string) string {
@@ -78,25 +79,80 @@ func isFolded(s string) bool {
 	return true
 }
 
-// foldPath sets f.folded, and moves f.folders to it, since a letter's length can change with its case.
-func (f *Facts) foldPath() {
-	if f.folded = f.folded[:0]; isFolded(f.Path) {
-		return
-	}
-	f.folders = 0
+// A folding says how far a call's path has been put in one case. Most calls run no rule that needs that.
+type folding uint8
+
+const (
+	unfolded    folding = iota // it is ASCII, and Facts.folded is not yet set
+	foldedASCII                // each byte is where it was
+	foldedRunes                // a letter's length may have changed with its case
+)
+
+func (f *Facts) foldRunes() {
+	f.folding, f.folded, f.folders = foldedRunes, f.folded[:0], 0
 	for _, r := range f.Path {
-		if f.folded = utf8.AppendRune(f.folded, urlpath.FoldRune(r)); r == '/' {
+		if r >= utf8.RuneSelf {
+			f.folded = utf8.AppendRune(f.folded, urlpath.FoldRune(r))
+			continue
+		}
+		if f.folded = append(f.folded, lowerCase(byte(r))); r == '/' {
 			f.folders |= 1 << len(f.folded)
 		}
 	}
 }
 
-// foldedPath returns the path in one case. All guards go by that.
+func lowerCase(b byte) byte         { return byte(lowerCases(uint64(b))) }
+func lowerCases(word uint64) uint64 { return word | capitalsIn(word) }
+
+// capitalsIn returns the caseBit of each capital in a word of ASCII.
+func capitalsIn(word uint64) uint64 {
+	const each = 0x0101010101010101
+	return (word + each*(0x80-'A')) &^ (word + each*(0x7f-'Z')) >> 2 & anyCase
+}
+
+// foldASCII takes eight bytes at a time, and copies nothing if there is no capital.
+func (f *Facts) foldASCII() {
+	const word = 8
+	path, at := Block(f.Path), 0
+	f.folding, f.folded = foldedASCII, f.folded[:0]
+	if len(path) < word {
+		for i := range len(path) {
+			f.folded = append(f.folded, lowerCase(path[i]))
+		}
+		return
+	}
+	last := len(path) - word
+	for at < last && capitalsIn(path.long(at)) == 0 {
+		at += word
+	}
+	if at >= last && capitalsIn(path.long(last)) == 0 {
+		return
+	}
+	folded := append(f.folded, path...)
+	for ; at < last; at += word {
+		binary.LittleEndian.PutUint64(folded[at:at+word], lowerCases(path.long(at)))
+	}
+	binary.LittleEndian.PutUint64(folded[last:], lowerCases(path.long(last)))
+	f.folded = folded
+}
+
+// foldedPath returns the path in one case.
 func (f *Facts) foldedPath() string {
+	if f.folding == unfolded {
+		f.foldASCII()
+	}
 	if len(f.folded) == 0 {
 		return f.Path
 	}
 	return unsafe.String(&f.folded[0], len(f.folded))
+}
+
+// guardedPath will do in place of foldedPath where ASCII's case does not matter, as in a guard's hash.
+func (f *Facts) guardedPath() string {
+	if f.folding == foldedRunes {
+		return unsafe.String(unsafe.SliceData(f.folded), len(f.folded))
+	}
+	return f.Path
 }
 
 // folderFormats ask for a folder itself, in the routers of Rails and of Django's REST framework. Any other such name is a hidden file's.
@@ -122,7 +178,8 @@ func findEnds(path string) (e pathEnds) {
 	if name == len(path) {
 		return e
 	}
-	if e.namesFolder = slices.Contains(folderFormats, path[name:]); e.namesFolder {
+	isFormat := func(format string) bool { return strings.EqualFold(format, path[name:]) }
+	if e.namesFolder = path[name] == '.' && slices.ContainsFunc(folderFormats, isFormat); e.namesFolder {
 		e.add(max(name-1, 1))
 	} else if dot := strings.IndexByte(path[name+1:], '.'); dot >= 0 {
 		first, last := name+1+dot, strings.LastIndexByte(path, '.')
@@ -135,7 +192,7 @@ func findEnds(path string) (e pathEnds) {
 
 func (f *Facts) pathEnds() *pathEnds {
 	if f.ends.count == 0 {
-		f.ends = findEnds(f.foldedPath())
+		f.ends = findEnds(f.guardedPath())
 	}
 	return &f.ends
 }
@@ -165,7 +222,25 @@ func (f *Facts) PathFits(pattern urlpath.Pattern) bool {
 }
 
 // PathBegins reports whether any spelling of the path begins with a folded prefix. Each is a start of the folded path.
-func (f *Facts) PathBegins(prefix string) bool { return strings.HasPrefix(f.foldedPath(), prefix) }
+func (f *Facts) PathBegins(prefix string) bool {
+	const word = 8
+	path, last := Block(f.Path), len(prefix)-word
+	switch {
+	case f.folding != unfolded || len(path) < word:
+		return strings.HasPrefix(f.foldedPath(), prefix)
+	case len(prefix) > len(path):
+		return false
+	case last < 0:
+		var head [word]byte
+		binary.LittleEndian.PutUint64(head[:], lowerCases(path.long(0)))
+		return string(head[:len(prefix)]) == prefix
+	}
+	differs := lowerCases(path.long(last)) ^ Block(prefix).long(last)
+	for at := 0; at < last; at += word {
+		differs |= lowerCases(path.long(at)) ^ Block(prefix).long(at)
+	}
+	return differs == 0
+}
 
 func (o op) holdsOfSomePath(f *Facts, arg string) bool {
 	switch {
@@ -173,6 +248,8 @@ func (o op) holdsOfSomePath(f *Facts, arg string) bool {
 		return o.holdsOfText(f, f.Path, arg)
 	case o == opLike:
 		return f.hasPathLike(arg)
+	case o == opPrefix:
+		return f.PathBegins(arg)
 	}
 	for path := range f.paths {
 		if o.holdsOfText(f, path, arg) {

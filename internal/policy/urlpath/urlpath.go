@@ -12,7 +12,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"math/bits"
-	"unicode"
 	"unicode/utf8"
 	"unsafe"
 )
@@ -75,6 +74,7 @@ type Path struct {
 	Text    string // a part of the URI or of the scratch space, and good only as long as they are
 	Depth   int    // its segments
 	Slashes uint64 // bit n is set if byte n is a slash
+	IsASCII bool
 }
 
 // Normalize returns the URI's path, decoded. If it needs decoding, *scratch is overwritten and grown as needed.
@@ -121,21 +121,36 @@ var spreadClass = func() (spread [256]uint32) {
 	return spread
 }()
 
-// plain reads, in one pass, a URI whose path is short and has nothing to decode or to refuse.
+// scanFrom is scan for the bytes from an offset on, of which there must be some.
+func scanFrom(text []byte, from int) (slashes, dots, others uint64) {
+	piece := text[from:min(len(text), from+scanned)]
+	if hasWide {
+		return scanWide(piece)
+	}
+	return scan(piece)
+}
+
+// plain reads, in one pass, a URI whose path has nothing to decode or to refuse.
 func plain(uri []byte) (p Path, ok bool) {
-	var slashes, dots, others uint64
-	if head := uri[:min(len(uri), scanned)]; hasWide {
-		slashes, dots, others = scanWide(head)
-	} else {
-		slashes, dots, others = scan(head)
+	var n int
+	var doubtful, afterSlash uint64
+	for from := 0; from == n && from < len(uri); from += scanned {
+		slashes, dots, others := scanFrom(uri, from)
+		inPath := (others - 1) &^ others
+		n, slashes = min(from+bits.TrailingZeros64(others), len(uri)), slashes&inPath
+		doubtful |= (slashes<<1 | afterSlash) & (slashes | dots)
+		if p.Depth, afterSlash = p.Depth+bits.OnesCount64(slashes), slashes>>(scanned-1); from == 0 {
+			p.Slashes = slashes
+		}
 	}
-	n, inPath := min(bits.TrailingZeros64(others), len(uri)), (others-1)&^others
-	slashes &= inPath
-	if n < len(uri) && (uri[n] != '?' || bytes.IndexByte(uri[n:], '#') >= 0) || slashes<<1&(slashes|dots) != 0 {
-		return p, false
+	if uri[n-1] == '/' { // which begins no segment
+		p.Depth--
 	}
-	lastByte := uint64(1) << (n - 1) // a slash there begins no segment
-	return Path{unsafe.String(&uri[0], n), bits.OnesCount64(slashes &^ lastByte), slashes}, true
+	if doubtful != 0 || p.Depth > MaxDepth || n < len(uri) && (uri[n] != '?' || bytes.IndexByte(uri[n:], '#') >= 0) {
+		return Path{}, false
+	}
+	p.Text, p.IsASCII = unsafe.String(&uri[0], n), true
+	return p, true
 }
 
 // careful reads any URI that begins with a slash.
@@ -145,49 +160,65 @@ func careful(uri []byte, scratch *[]byte) (p Path, err error) {
 	}
 	path, _, _ := bytes.Cut(uri, []byte("?"))
 	var seen uint8
-	for _, b := range path {
-		seen |= class[b]
+	for from := 0; from < len(path); from += scanned {
+		for _, _, others := scanFrom(path, from); others != 0; others &= others - 1 {
+			seen |= class[path[from+bits.TrailingZeros64(others)]]
+		}
 	}
 	if seen&badRaw != 0 {
 		return p, errRaw
 	}
 	if seen&escape != 0 {
-		if *scratch, err = decode((*scratch)[:0], path); err != nil {
+		var decoded uint8
+		if *scratch, decoded, err = decode((*scratch)[:0], path); err != nil {
 			return p, err
 		}
-		path = *scratch
+		path, seen = *scratch, seen|decoded&nonASCII
 	}
-	if seen&(escape|nonASCII) != 0 && (!utf8.Valid(path) || bytes.ContainsFunc(path, unicode.IsControl)) {
-		return p, errText
+	if p.IsASCII = seen&nonASCII == 0; !p.IsASCII && (!utf8.Valid(path) || hasWideControl(path)) {
+		return Path{}, errText
 	}
 	if p.Depth, err = segments(path); err != nil {
 		return Path{}, err
 	}
-	for n, b := range path[:min(len(path), 64)] {
-		p.Slashes |= uint64(class[b]&slash) << n
-	}
+	p.Slashes, _, _ = scanFrom(path, 0)
 	p.Text = unsafe.String(&path[0], len(path))
 	return p, nil
 }
 
-func decode(dst, path []byte) ([]byte, error) {
-	for i := 0; i < len(path); i++ {
-		b := [1]byte{path[i]}
-		if b[0] == '%' {
-			if i+3 > len(path) {
-				return dst, errEscape
-			}
-			if _, err := hex.Decode(b[:], path[i+1:i+3]); err != nil {
-				return dst, errEscape
-			}
-			if class[b[0]]&badEncoded != 0 {
-				return dst, errEncoded
-			}
-			i += 2
+// hasWideControl reports whether UTF-8 has a control character that is not ASCII. Those are U+0080 to U+009F.
+func hasWideControl(text []byte) bool {
+	for {
+		at := bytes.IndexByte(text, 0xc2)
+		if at < 0 || text[at+1] < 0xa0 {
+			return at >= 0
 		}
-		dst = append(dst, b[0])
+		text = text[at+2:]
 	}
-	return dst, nil
+}
+
+// decode appends a path with its escapes decoded, and returns the classes of the bytes that they stood for.
+func decode(dst, path []byte) (_ []byte, decoded uint8, err error) {
+	for len(path) > 0 {
+		if path[0] != '%' {
+			run := bytes.IndexByte(path, '%')
+			if run < 0 {
+				run = len(path)
+			}
+			dst, path = append(dst, path[:run]...), path[run:]
+			continue
+		}
+		var b [1]byte
+		if len(path) < 3 {
+			return dst, 0, errEscape
+		} else if _, err := hex.Decode(b[:], path[1:3]); err != nil {
+			return dst, 0, errEscape
+		} else if decoded |= class[b[0]]; decoded&badEncoded != 0 {
+			return dst, 0, errEncoded
+		}
+		dst, path = append(dst, b[0]), path[3:]
+	}
+	return dst, decoded, nil
 }
 
 // segments counts a path's segments. Each needs more than dots and spaces,
@@ -200,13 +231,14 @@ func segments(path []byte) (n int, err error) {
 		if i == len(path) || path[i] == '/' {
 			return 0, errSegment
 		}
-		for i < len(path) && path[i] != '/' {
-			i++
-		}
-		n++
-		if n > MaxDepth {
+		if n++; n > MaxDepth {
 			return 0, errDeep
 		}
+		rest := bytes.IndexByte(path[i:], '/')
+		if rest < 0 {
+			break
+		}
+		i += rest
 	}
 	return n, nil
 }

@@ -46,6 +46,24 @@ func TestNormalize(t *testing.T) {
 	}
 }
 
+// A long path is read in pieces, and nothing may be missed where two of them meet.
+func TestAPathIsReadAlikeWhereverItsPiecesEnd(t *testing.T) {
+	for n := 1; n < 3*scanned+2; n++ {
+		head := "/" + strings.Repeat("a", n)
+		for _, c := range accepted {
+			got, err := Normalize([]byte(head+c.uri), new([]byte))
+			if slow, _ := careful([]byte(head+c.uri), new([]byte)); err != nil || got.Text != head+c.path || got.Depth != c.depth+1 || got != slow {
+				t.Fatalf("%q is %+v, %v", head+c.uri, got, err)
+			}
+		}
+		for _, uri := range refused {
+			if got, err := Normalize([]byte(head+uri), new([]byte)); err == nil && strings.HasPrefix(uri, "/") {
+				t.Fatalf("%q is %+v; want it refused", head+uri, got)
+			}
+		}
+	}
+}
+
 // Whatever is accepted must be the path that Go's own server would see, and
 // must stay the same if a server decodes it again or cleans it.
 func FuzzNormalize(f *testing.F) {
@@ -74,6 +92,9 @@ func FuzzNormalize(f *testing.F) {
 		}
 		if strings.ContainsAny(got, `%\;?#`) || strings.ContainsFunc(got, unicode.IsControl) || !utf8.ValidString(got) {
 			t.Fatalf("%q became %q, which can be read in two ways", uri, got)
+		}
+		if isASCII := !strings.ContainsFunc(got, func(r rune) bool { return r >= utf8.RuneSelf }); normal.IsASCII != isASCII {
+			t.Fatalf("%q became %+v", uri, normal)
 		}
 		if clean := path.Clean(got); got != clean && (got != clean+"/" || clean == "/") {
 			t.Fatalf("%q became %q, which cleans to %q", uri, got, clean)
