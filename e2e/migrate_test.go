@@ -11,7 +11,7 @@ import (
 
 // The disks are real ones. The lab runs `tollgate migrate` on them as the docs say to. Package saved checks their content whole.
 func TestDisksOfOldFormatsComeAcross(t *testing.T) {
-	for _, format := range []string{"4", "5", "7"} {
+	for _, format := range []string{"4", "5", "7", "10-keepers-first"} {
 		t.Run("format "+format, func(t *testing.T) {
 			t.Parallel()
 			w, dir := world{T: t}, t.TempDir()
@@ -34,7 +34,11 @@ func TestDisksOfOldFormatsComeAcross(t *testing.T) {
 			w.must(err)
 			w.must(os.CopyFS(k.Data, os.DirFS(old.Data(k.Name))))
 			w.refused(w.command("tollgate", "keeper", "--config", k.Config), "tollgate migrate --help")
-			w.refused(w.command("tollgate", "migrate", "--follow", "7", "--config", k.Config), "migrate this one instead")
+			advice := "migrate this one instead"
+			if format == "10-keepers-first" {
+				advice = "leave out --follow"
+			}
+			w.refused(w.command("tollgate", "migrate", "--follow", "7", "--config", k.Config), advice)
 		})
 	}
 }

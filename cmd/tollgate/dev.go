@@ -21,6 +21,7 @@ import (
 	"github.com/tollgate/tollgate/internal/gate/front"
 	"github.com/tollgate/tollgate/internal/keeper"
 	"github.com/tollgate/tollgate/internal/keeper/console"
+	"github.com/tollgate/tollgate/internal/keeper/migrate"
 )
 
 const welcome = `Tollgate is running: one keeper and one gate. Ctrl-C stops it.
@@ -78,6 +79,9 @@ func (c *cli) dev() *cobra.Command {
 			return err
 		}
 		defer d.close()
+		if _, err := migrate.Disk(d.keeper); err != nil && !errors.Is(err, migrate.ErrNothingToMigrate) {
+			return err
+		}
 		return unlessStopped(cmd.Context(), d.run(cmd.Context(), logger(), func() error {
 			admin, gate := "http://"+d.keeper.Admin, "http://"+d.gate.HTTP
 			about := object{"admin": admin, "token": d.token, "http": gate, "grpc": d.gate.GRPC, "spoe": d.gate.SPOE}

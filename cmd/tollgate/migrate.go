@@ -10,6 +10,10 @@ import (
 	"github.com/tollgate/tollgate/internal/keeper/migrate"
 )
 
+const migratedInPlace = `migrated version %d in %s
+
+Run the same command on every other keeper. Then start all the keepers, and then the gates.`
+
 const migrated = `migrated version %s in %s
 
 On every other keeper, run: tollgate migrate --follow %[1]s --config FILE
@@ -25,24 +29,25 @@ func (c *cli) migrate() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "migrate --config FILE",
 		Short: "Bring a stopped cluster across from a format that is too old for this release",
-		Long: `Convert a keeper's disk from format 4, 5, 6 or 7. This release does not run in those, so the cluster stops once.
-A cluster in a later format needs neither this command nor a stop: see "tollgate upgrade finish".
+		Long: `Convert a keeper's disk from formats 4 to 10, which include releases 0.1.0 to 0.3.0. This release does not run in
+those, so the cluster stops once. A later format needs neither this command nor a stop: see "tollgate upgrade finish".
 
-  1. Stop every gate. Wait ten seconds, and then stop every keeper, cleanly.
-  2. On one voting keeper, run this command. It prints a version.
-  3. On every other keeper, run it with --follow and that version. It fails if that keeper knows of later changes or spending.
-  4. Start all the keepers, and then the gates.
+  1. Stop every gate, and then every keeper, cleanly.
+  2. Run this command on every keeper. Gates need none.
+  3. Start all the keepers, and then the gates, with their data folders.
 
 Each keeper's old data is kept in its data folder, under ` + migrate.OldDataDir + `. Leave the folder "usage" where it is.
-If only one keeper is that old, and the cluster has gone on without it, just empty its data folder.
 
-With --backup, step 2 reads a backup into an empty data folder. The backup must have been taken after every gate
-had stopped, or what they spent later can be spent again. For any other backup, use "tollgate restore".`,
-		Example: "  tollgate migrate --config /etc/tollgate/keeper/keeper.yaml\n  tollgate migrate --follow 5120-9007-3fa85f64c1d2 --config /etc/tollgate/keeper/keeper.yaml",
+Builds before 0.1.0 (formats 4 to 7) differ. Wait ten seconds before you stop the keepers. Run this command on one voting
+keeper only. It prints a version: on every other keeper, give that to --follow.
+
+With --backup, one keeper reads a backup into an empty data folder, and the others start empty. The backup must have been
+taken after every gate had stopped, or what they spent later can be spent again. For any other backup, use "tollgate restore".`,
+		Example: "  tollgate migrate --config /etc/tollgate/keeper/keeper.yaml",
 		Args:    cobra.NoArgs,
 	}
 	path := configFlag(cmd)
-	cmd.Flags().StringVar(&follow, "follow", "", "set this keeper's data aside, so that it copies the keeper that was migrated at this `version`")
+	cmd.Flags().StringVar(&follow, "follow", "", "for formats 4 to 7: set this keeper's data aside, so that it copies the keeper that was migrated at this `version`")
 	cmd.Flags().StringVar(&backup, "backup", "", "migrate this backup `file`, which was taken after every gate had stopped")
 	cmd.MarkFlagsMutuallyExclusive("follow", "backup")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -65,6 +70,9 @@ had stopped, or what they spent later can be spent again. For any other backup, 
 			return c.print(object{}, "nothing to do: %v", err)
 		} else if err != nil {
 			return err
+		}
+		if r.InPlace {
+			return c.print(object{"in_place": true, "version": fmt.Sprint(r.Version)}, migratedInPlace, r.Version, cfg.Data)
 		}
 		var closed string
 		if r.ClosedWindows > 0 {

@@ -12,6 +12,7 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/replog/replica"
 	"github.com/tollgate/tollgate/internal/sys/clock"
+	"github.com/tollgate/tollgate/internal/sys/release"
 	"github.com/tollgate/tollgate/internal/wire/link"
 	"github.com/tollgate/tollgate/internal/wire/pki"
 )
@@ -50,8 +51,8 @@ const (
 
 // Register opens the server to other keepers, and to them only.
 func (l *Log) Register(s *link.Server) {
-	s.Handle(controlLane, pki.Keeper, l.receive)
-	s.Handle(entriesLane, pki.Keeper, l.receive)
+	s.Handle(controlLane, pki.Keeper, l.serveLane)
+	s.Handle(entriesLane, pki.Keeper, l.serveLane)
 	s.Handle(snapshotLane, pki.Keeper, l.serveSnapshot)
 }
 
@@ -131,7 +132,9 @@ func (l *Log) tendPeers(ctx context.Context, g *errgroup.Group) {
 			g.Go(func() error {
 				link.Redial(ctx, l.Credentials, m.Name, p.address, name, func(ctx context.Context, c *link.Conn) {
 					go l.receive(ctx, c) // nothing comes back but word of a removal
-					lane.pump(ctx, c)
+					if c.Send(&nodev1.PeerMessage{Format: release.Format}) == nil {
+						lane.pump(ctx, c)
+					}
 				})
 				return nil
 			})
@@ -176,6 +179,19 @@ func (ln *lane) pump(ctx context.Context, c *link.Conn) {
 	ln.up.Store(false)
 	for len(ln.queue) > 0 {
 		ln.bytes.Add(-weight(<-ln.queue))
+	}
+}
+
+// serveLane hears no keeper that has yet to be migrated. It is of the same history, but this one would apply its entries differently.
+func (l *Log) serveLane(ctx context.Context, c *link.Conn) {
+	hello := new(nodev1.PeerMessage)
+	switch {
+	case c.Recv(hello) != nil:
+	case hello.Format >= release.OldestFormat:
+		l.receive(ctx, c)
+	default:
+		l.Logger.Warn("ignoring a keeper whose release is too old: stop it, and read `tollgate migrate --help`", "keeper", c.Peer().Name)
+		c.Drain() // or it would dial again at once
 	}
 }
 

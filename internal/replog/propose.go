@@ -56,9 +56,6 @@ func (l *Log) Submit(payload []byte) (*Pending, error) { return l.SubmitWith(Ord
 // SubmitWith is Submit for a payload that may wait less than others to be appended, or longer.
 // While the log is clogged, an urgent one may take effect before earlier ones that are not.
 func (l *Log) SubmitWith(haste Haste, payload []byte) (*Pending, error) {
-	if haste == Bulk && l.InFormat8 != nil && l.InFormat8() {
-		haste = Ordinary // an older keeper's revocations pass for ordinary, and would wait as long as bulk does
-	}
 	if len(payload) > MaxPayload {
 		return nil, fmt.Errorf("%d bytes is more than the log takes in one entry (%d); split it", len(payload), MaxPayload)
 	}
@@ -106,11 +103,9 @@ func (l *Log) Propose(ctx context.Context, payload []byte) (Outcome, error) {
 	return p.Wait(ctx)
 }
 
-// changeMember makes a change of one member. Without an order, or before format 10, it takes effect however late it arrives.
+// changeMember makes a change of one member. Without an order, it takes effect however late it arrives.
 func (l *Log) changeMember(ctx context.Context, order *nodev1.MemberOrder, p *nodev1.Proposal) error {
-	if l.hasFormat10() {
-		p.Order = order
-	}
+	p.Order = order
 	return l.change(ctx, p)
 }
 
@@ -195,13 +190,9 @@ func (l *Log) proposeDemotion(ctx context.Context, members []replica.MemberStatu
 		}
 	}
 	p := &nodev1.Proposal{Kind: &nodev1.Proposal_DemoteRegion{DemoteRegion: region}}
-	if l.hasFormat10() {
-		p.VotingRegions = uint32(len(voting))
-	}
+	p.VotingRegions = uint32(len(voting))
 	return l.change(ctx, p)
 }
-
-func (l *Log) hasFormat10() bool { return l.BeforeFormat10 == nil || !l.BeforeFormat10() }
 
 // awaitVoter waits until Raft's configuration has no voter in a region but the named one.
 func (l *Log) awaitVoter(ctx context.Context, region, name string) error {
@@ -226,7 +217,7 @@ func (l *Log) Remove(ctx context.Context, name string, order *nodev1.MemberOrder
 	if name == l.Name {
 		return fmt.Errorf("%w: a keeper cannot remove itself; ask another", ErrRefused)
 	}
-	return l.changeMember(ctx, order, &nodev1.Proposal{Kind: &nodev1.Proposal_Remove{Remove: name}, Remembers: l.hasFormat10()})
+	return l.changeMember(ctx, order, &nodev1.Proposal{Kind: &nodev1.Proposal_Remove{Remove: name}, Remembers: true})
 }
 
 // ConfirmTime takes an operator's word that the time is about now, and moves the log's time to the

@@ -14,17 +14,21 @@ func (l *Lab) migrate() error {
 	if _, err := os.Stat(keepers[0].Data); err != nil || exec.Command(l.opts.Binary, "migrate", "--help").Run() != nil {
 		return nil
 	}
-	var first struct{ Version string }
+	var follow []string
 	for i, k := range keepers {
-		cmd := exec.Command(l.opts.Binary, "migrate", "--json", "--config", k.Config)
-		if i > 0 {
-			cmd.Args = append(cmd.Args, "--follow", first.Version)
-		}
+		cmd := exec.Command(l.opts.Binary, append([]string{"migrate", "--json", "--config", k.Config}, follow...)...)
 		said, err := cmd.Output()
-		if i == 0 && (json.Unmarshal(said, &first) != nil || first.Version == "") {
+		var migrated struct {
+			Version string
+			InPlace bool `json:"in_place"`
+		}
+		switch {
+		case i == 0 && (json.Unmarshal(said, &migrated) != nil || migrated.Version == ""):
 			return nil // if anything is wrong with its disk, the keeper will say so
-		} else if err != nil {
+		case err != nil:
 			return fmt.Errorf("%s has data from an old build, which cannot be migrated (%w): %s", k.Name, err, said)
+		case i == 0 && !migrated.InPlace:
+			follow = []string{"--follow", migrated.Version}
 		}
 	}
 	return nil

@@ -1,6 +1,11 @@
 package saved
 
-import "github.com/tollgate/tollgate/internal/policy"
+import (
+	"strings"
+	"time"
+
+	"github.com/tollgate/tollgate/internal/policy"
+)
 
 // This file checks the things that only clusters of format 9 or later have.
 
@@ -31,5 +36,12 @@ func (w *world) wantWhatWasLeftOfLaterKinds(c savedCase) {
 		if allowed[tenant] > left || c.opening == whole && allowed[tenant] != left {
 			w.Errorf("%s had %d left, and was allowed %d", tenant, left, allowed[tenant])
 		}
+	}
+	// Gates of format 9 did not count all of a shadow's calls, so the edit may be refused.
+	err := w.call(root, "Apply", `{"changes":[{"putLimit":{"tenant":"shadowed","name":"daily","limit":100,"windowSeconds":86400}}]}`, new(any))
+	if time.Sleep(5 * time.Second); err != nil && !strings.Contains(err.Error(), "next window") {
+		w.Error(err)
+	} else if left := 100 - w.Allowed["shadowed"]; err == nil && w.drain("shadowed")["shadowed"] != left {
+		w.Errorf("a shadow was enforced, and did not allow the %d that it had left", left)
 	}
 }

@@ -9,26 +9,28 @@
 set -euo pipefail
 name=$1 format=${1%%-*} programs=$2 later=${3:-}
 archive=$(cd "$(dirname "$0")" && pwd)/clusters/$name.tar.zst
-lab=$(mktemp -d) out=$(mktemp -d) running=
+lab=$(mktemp -d) out=$(mktemp -d) running= gatesInRegion=1
+[ "$name" != 10 ] || gatesInRegion=2
 trap 'down; rm -rf "$lab" "$out"' EXIT
 
 ask() { jq -r "$1" "$lab/cluster.json"; }
 up() {
 	PATH=$1:$PATH
 	rm -f "$lab/cluster.json"
-	tollgate-lab up --dir "$lab" >/dev/null &
+	tollgate-lab up --dir "$lab" --gates $gatesInRegion >/dev/null &
 	running=$!
 	until [ -e "$lab/cluster.json" ]; do kill -0 $running; sleep 0.2; done
 	regions=$(ask '.regions[].name')
 	mapfile -t gates < <(ask '.regions[].gates[0].http')
+	mapfile -t lastGates < <(ask '.regions[].gates[-1].http')
 	TOLLGATE_ADMIN=$(ask '.regions[0].keepers[0].admin') TOLLGATE_TOKEN=$(ask .admin_token)
 	export TOLLGATE_ADMIN TOLLGATE_TOKEN
 }
 down() { [ -z "$running" ] || { kill "$running" && wait "$running"; running=; }; }
 fault() { tollgate-lab fault --dir "$lab" "$@"; }
-every() { # VERB NODE
-	local region asked=()
-	for region in $regions; do fault "$1" "$region/$2" & asked+=($!); done
+every() { # VERB KIND
+	local node asked=()
+	for node in $(ask ".regions[].$2s[].name"); do fault "$1" "$node" & asked+=($!); done
 	wait "${asked[@]}"
 }
 admin() {
@@ -41,21 +43,23 @@ tenant() { put '{"putTenant": {"id": "'"$1"'", "allowByDefault": true'"${2:-}"'}
 limit() { put '{"putLimit": {"tenant": "'"$1"'", "name": "'"$2"'", "limit": '"$3"', '"$4"'}}'; }
 
 # spend has a tenant's key allowed so many calls, over so many regions, and records every answer. Other arguments are for curl.
+# The variables key, ip and first, which is the number of a region, may be set for it.
 spend() {
-	local allowed=0 i status
+	local allowed=0 i status gate
 	for ((i = 0; allowed < $2; i++)); do
 		((i < 20 * $2)) || { echo "$1 was allowed only $allowed of $2" >&2 && exit 1; }
-		status=$(curl -s -o /dev/null -w '%{http_code}' "${gates[i % $3]}/v1/check" -H "Authorization: Bearer $1-key" \
-			-H 'X-Forwarded-Method: GET' -H 'X-Forwarded-Uri: /' -H 'X-Forwarded-For: 192.0.2.1' "${@:4}")
+		if ((i / $3 % 2)); then gate=${lastGates[${first:-0} + i % $3]}; else gate=${gates[${first:-0} + i % $3]}; fi
+		status=$(curl -s -o /dev/null -w '%{http_code}' "$gate/v1/check" -H "Authorization: Bearer ${key:-$1-key}" \
+			-H 'X-Forwarded-Method: GET' -H 'X-Forwarded-Uri: /' -H "X-Forwarded-For: ${ip:-192.0.2.1}" "${@:4}")
 		echo "$1 $status" >>"$lab/calls"
 		if [ "$status" = 200 ]; then allowed=$((allowed + 1)); else sleep 0.1; fi
 	done
 }
 session() { curl -sf "${gates[0]}/v1/sessions" -H 'Authorization: Bearer large-key' -d '{"ttl_seconds": 86400}' | jq -r .token; }
 base64url() { basenc --base64url -w0 | tr -d =; }
-jwt() { # SUBJECT JTI
+jwt() { # SUBJECT JTI [ISSUER TENANT]
 	local claims now=$(($(date +%s) - 5))
-	claims='{"iss": "https://login.example", "aud": "api", "org": "large", "sub": "'$1'", "jti": "'$2'", "iat": '$now', "exp": '$((now + 86400))'}'
+	claims='{"iss": "https://'${3:-login}'.example", "aud": "api", "org": "'${4:-large}'", "sub": "'$1'", "jti": "'$2'", "iat": '$now', "exp": '$((now + 86400))'}'
 	printf %s.%s "$(printf '{"alg": "EdDSA"}' | base64url)" "$(printf %s "$claims" | base64url)" >"$lab/signed"
 	printf %s.%s "$(cat "$lab/signed")" "$(openssl pkeyutl -sign -rawin -inkey "$lab/signer.pem" -in "$lab/signed" | base64url)"
 }
@@ -97,7 +101,7 @@ put '{"deleteLimit": {"tenant": "deleted", "name": "daily"}}'
 
 if [ -n "$later" ]; then
 	spend bucket 20 1 # in format 6, the gates lose the rest when they stop
-	every stop gate-0
+	every stop gate
 	down
 	up "$later"
 	sleep 5
@@ -141,6 +145,125 @@ if ((format >= 9)); then
 	spend each 15 1
 fi
 
+# amount notes how much of a limit's open window, or of its bucket, the calls above have used. saved.go describes the fields.
+amount() { # TENANT LIMIT SIZE USED [FIELDS]
+	echo '{"tenant": "'"$1"'", "limit": "'"$2"'", "size": '"$3"', "used": '"$4"', "key": "'"${key:-$1-key}"'", "ip": "'"${ip:-192.0.2.1}"'"'"${5:+, $5}"'}' >>"$lab/amounts"
+}
+# subject spends some of what one subject has in one region.
+subject() { # TENANT LIMIT SIZE USED REGION FIELDS [ARGUMENTS OF CURL]
+	first=$5 spend "$1" "$4" 1 "${@:7}"
+	amount "$1" "$2" "$3" "$4" '"region": "'"$(ask ".regions[$5].name")"'", '"$6"
+}
+if ((format >= 10)); then
+	month='"calendarMonth": true' hour='"windowSeconds": 3600' half='"windowSeconds": 1800' quarter='"windowSeconds": 900'
+	slow="$day"', "burst": 60' each='"scope": "region", "per"'
+	for t in hourly monthly monthly-full reserved brief-full raised pricey keyed bucket-spread bucket-low bucket-idle bucket-deleted \
+		shadow-over shadow-brief shadow-bucket by-ip by-attr by-jwt by-shadow; do tenant $t; done
+	tenant brief-homed ', "home": "us-west"'
+	tenant bucket-homed ', "home": "us-west"'
+	tenant monthly-homed ', "home": "us-west"'
+	put '{"putPlan": {"id": "silver", "limits": [{"name": "monthly", "limit": 300, '"$month"'}]}},
+		{"putPlan": {"id": "slow", "limits": [{"name": "slow", "limit": 24, '"$slow"'}]}},
+		{"putPlan": {"id": "brief", "limits": [{"name": "quarter", "limit": 100, '"$quarter"'}]}},
+		{"putPlan": {"id": "keys", "limits": [{"name": "each", "limit": 30, '"$hour, $each"': "key"}]}}'
+	tenant moved ', "plan": "silver"'
+	tenant plan-bucket ', "plan": "slow"'
+	tenant plan-brief ', "plan": "brief"'
+	tenant plan-keys ', "plan": "keys"'
+	put '{"putKey": {"id": "'"$(id second-key)"'", "tenant": "plan-keys"}},
+		{"putIssuer": {"id": "users", "issuer": "https://users.example", "audience": "api", "tenantClaim": "org", "tenants": ["by-jwt"], "jwks": '"$jwks"'}}'
+	limit hourly hourly 400 "$hour"
+	limit monthly monthly 20000 "$month"
+	limit monthly-full monthly 40 "$month"
+	limit monthly-homed monthly 3000 "$month"
+	limit reserved half 5000 "$half"
+	limit brief-full quarter 30 "$quarter"
+	limit brief-homed quarter 200 "$quarter"
+	limit raised daily 50 "$day"
+	limit pricey daily 500 "$day"', "cost": 5'
+	limit keyed daily 80 "$day"', "key": "'"$(id keyed-key)"'"'
+	for t in bucket-spread bucket-low bucket-idle bucket-deleted bucket-homed; do limit $t slow 24 "$slow"; done
+	limit shadow-over daily 50 "$day"', "shadow": true'
+	limit shadow-brief quarter 100 "$quarter"', "shadow": true'
+	limit shadow-bucket slow 24 "$slow"', "shadow": true'
+	limit by-ip each 25 "$quarter, $each"': "ip"'
+	limit by-attr each 24 "$slow, $each"': "attr:account"'
+	limit by-jwt each 20 "$day, $each"': "key"'
+	limit by-shadow each 20 "$day, $each"': "ip", "shadow": true'
+	sleep 8
+	spend hourly 130 5
+	spend monthly 250 4
+	spend monthly-full 40 2
+	first=1 spend monthly-homed 90 2
+	spend reserved 260 3
+	spend brief-full 30 3
+	first=1 spend brief-homed 70 2
+	spend raised 45 2
+	limit raised daily 150 "$day"
+	spend pricey 22 3
+	spend keyed 33 2
+	spend moved 110 3
+	put '{"putTenant": {"id": "moved", "allowByDefault": true, "plan": "gold"}}'
+	spend bucket-spread 25 5
+	spend bucket-low 55 1
+	spend bucket-deleted 18 1
+	put '{"deleteLimit": {"tenant": "bucket-deleted", "name": "slow"}}'
+	first=1 spend bucket-homed 35 1
+	spend plan-bucket 12 2
+	spend plan-brief 27 3
+	spend shadow-over 65 3
+	spend shadow-brief 45 3
+	spend shadow-bucket 21 2
+	while read -r line; do eval "amount $line"; done <<-'END'
+		large daily 100000 500 "$day"
+		medium daily 1000 300 "$day"
+		small daily 100 40 "$day"
+		full daily 50 50 "$day"
+		idle daily 1000 0 "$day"
+		lowered daily 400 200 "$day"
+		deleted daily 100 30 "$day"', "deleted": true'
+		homed daily 300 50 "$day"
+		costly daily 200 30 "$day"
+		raised daily 150 45 "$day"
+		pricey daily 500 110 "$day"', "cost": 5'
+		keyed daily 80 33 "$day"
+		hourly hourly 400 130 "$hour"
+		planned monthly 500 120 "$month"
+		moved monthly 500 110 "$month"
+		monthly monthly 20000 250 "$month"
+		monthly-full monthly 40 40 "$month"
+		monthly-homed monthly 3000 90 "$month"
+		brief quarter 100 40 "$quarter"
+		brief-full quarter 30 30 "$quarter"
+		brief-homed quarter 200 70 "$quarter"
+		plan-brief quarter 100 27 "$quarter"
+		reserved half 5000 260 "$half"
+		bucket slow 60 20 "$day"', "refill": 100'
+		bucket-spread slow 60 25 "$day"', "refill": 24'
+		bucket-low slow 60 55 "$day"', "refill": 24'
+		bucket-idle slow 60 0 "$day"', "refill": 24'
+		bucket-deleted slow 60 18 "$day"', "refill": 24, "deleted": true'
+		bucket-homed slow 60 35 "$day"', "refill": 24'
+		plan-bucket slow 60 12 "$day"', "refill": 24'
+		shadowed daily 100 70 "$day"', "shadow": true'
+		shadow-over daily 50 65 "$day"', "shadow": true'
+		shadow-brief quarter 100 45 "$quarter"', "shadow": true'
+		shadow-bucket slow 60 21 "$day"', "refill": 24, "shadow": true'
+		each each 20 15 "$day"', "per": "key", "region": "us-east"'
+	END
+	subject each each 20 4 2 "$day"', "per": "key"'
+	subject each each 20 0 3 "$day"', "per": "key"'
+	subject plan-keys each 30 11 0 "$hour"', "per": "key"'
+	key=second-key subject plan-keys each 30 30 0 "$hour"', "per": "key"'
+	ip=198.51.100.7 subject by-ip each 25 9 0 "$quarter"', "per": "ip"'
+	ip=198.51.100.7 subject by-ip each 25 17 4 "$quarter"', "per": "ip"'
+	ip=2001:db8::1 subject by-ip each 25 6 0 "$quarter"', "per": "ip"'
+	subject by-attr each 60 23 1 "$day"', "refill": 24, "per": "attr:account", "account": "a1"' -H 'Tollgate-Attr-account: a1'
+	subject by-attr each 60 60 1 "$day"', "refill": 24, "per": "attr:account", "account": "a2"' -H 'Tollgate-Attr-account: a2'
+	key=$(jwt cat 4 users by-jwt) subject by-jwt each 20 7 2 "$day"', "per": "key"'
+	subject by-shadow each 20 8 3 "$day"', "per": "ip", "shadow": true'
+fi
+
 # record saves a backup, and what this build says of all that it holds.
 record() {
 	mkdir "$out/answers"
@@ -158,10 +281,10 @@ record() {
 if [[ $name == *keepers-first ]]; then
 	record
 	spend small 40 1
-	if ((format >= 8)); then every kill keeper-0; else every stop keeper-0; fi
+	if ((format == 8 || format == 9)); then every kill keeper; else every stop keeper; fi
 else
 	spend small 40 1
-	every stop gate-0
+	every stop gate
 	sleep 5
 	record
 	for region in $regions; do # so that each keeper of format 4 reports what it has spent, and gives back the rest
@@ -178,4 +301,5 @@ jq -Rn --arg stopped "$(date -u +%FT%TZ)" --arg token "$token" --arg open "$open
 	{stopped: $stopped, token: $token, session: $open, endedSession: $ended, jwts: $jwts, allowed: count("200"), limited: count("429")}' <"$lab/calls" >"$out/facts.json"
 mkdir -p "$(dirname "$archive")"
 (cd "$lab" && cp -a --parents -- */*/data "$out")
+((format < 10)) || jq -c . "$lab/amounts" >"${archive%.tar.zst}.amounts.jsonl"
 tar -C "$out" --sort name --owner 0 --group 0 --numeric-owner -c . | zstd -q -f -19 --long=23 -o "$archive"

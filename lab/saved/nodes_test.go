@@ -70,8 +70,11 @@ func newWorld(t *testing.T, name string, regions ...string) *world {
 			Name: p.Name, Data: w.Data(p.Name), Listen: p.Address, Admin: address(i, 2), Keepers: peers,
 			AdminTokenSHA256: config.HashToken(root), TLS: credentials(p.Name, pki.Keeper),
 		})
-		name := regions[i] + "/gate-0"
-		w.gateConfigs = append(w.gateConfigs, config.Gate{Name: name, Data: w.Data(name), Listen: address(i, 3), Keepers: peers, TLS: credentials(name, pki.Gate)})
+		saved, _ := filepath.Glob(w.Data(regions[i] + "/gate-*"))
+		for n := range max(len(saved), 1) {
+			name := fmt.Sprint(regions[i], "/gate-", n)
+			w.gateConfigs = append(w.gateConfigs, config.Gate{Name: name, Data: w.Data(name), Listen: address(i, 3+n), Keepers: peers, TLS: credentials(name, pki.Gate)})
+		}
 	}
 	return w
 }

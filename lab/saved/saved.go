@@ -3,6 +3,7 @@ package saved
 
 import (
 	"archive/tar"
+	"bytes"
 	"embed"
 	"encoding/json"
 	"errors"
@@ -29,7 +30,32 @@ type Cluster struct {
 	JWTs struct{ Good, Revoked, Dismissed string }
 	// Allowed and Limited count the answers that each tenant got.
 	Allowed, Limited map[string]uint64
+	// Amounts is empty before format 10.
+	Amounts []Amount `json:"-"`
 }
+
+// An Amount says how much of one limit its callers had used when the cluster stopped. It was counted from the answers
+// that they got, so it holds however quota is stored. Each is a line of NAME.amounts.jsonl, beside the archive.
+type Amount struct {
+	Tenant, Limit string
+	// Size is the units of a window, or a bucket's burst. Used is above it only in a shadow.
+	Size, Used uint64
+	// The limit is a window unless it has Refill, the units that a bucket gains in WindowSeconds. None gains one within
+	// ten minutes of its first call. The window is the one that was open at the stop.
+	WindowSeconds, Refill uint64
+	CalendarMonth         bool
+	// Cost is what a call spends, if not one.
+	Cost uint64
+	// A shadow must be enforced, and a limit that was deleted put back, to see what it has left.
+	Shadow, Deleted bool
+	// With Per, the amount is that of one subject in Region.
+	Per, Region string
+	// These make a call that is charged to it: the credential, the client's address, and the attribute "account".
+	Key, IP, Account string
+}
+
+// CallsLeft returns how many more calls the limit must allow.
+func (a Amount) CallsLeft() uint64 { return (a.Size - min(a.Used, a.Size)) / max(a.Cost, 1) }
 
 // Unpack writes the files of a saved cluster, such as "7", into a folder.
 func Unpack(name, dir string) (*Cluster, error) {
@@ -47,6 +73,14 @@ func Unpack(name, dir string) (*Cluster, error) {
 		return nil, err
 	}
 	c := &Cluster{Dir: dir}
+	amounts, _ := clusters.ReadFile("clusters/" + name + ".amounts.jsonl")
+	for line := range bytes.Lines(amounts) {
+		var a Amount
+		if err := json.Unmarshal(line, &a); err != nil {
+			return nil, err
+		}
+		c.Amounts = append(c.Amounts, a)
+	}
 	facts, err := os.ReadFile(filepath.Join(dir, "facts.json"))
 	return c, errors.Join(err, json.Unmarshal(facts, c))
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tollgate/tollgate/internal/config"
 	"github.com/tollgate/tollgate/internal/keeper"
 	"github.com/tollgate/tollgate/internal/keeper/migrate"
 	"github.com/tollgate/tollgate/internal/keeper/store"
@@ -38,7 +39,6 @@ type opening int
 const (
 	whole  opening = iota
 	nearly         // less what the keepers of format 4 may have held
-	partly         // less what may have been spent unseen
 	closed
 )
 
@@ -56,13 +56,15 @@ var savedCases = []savedCase{
 	{"7-keepers-first", 7, closed},
 	{"8", 8, whole},
 	{"8-from-6", 8, whole},
-	{"8-keepers-first", 8, partly},
 	{"9", 9, whole},
 	{"9-from-8", 9, whole},
-	{"9-keepers-first", 9, partly},
+	{"10", 10, whole},
+	{"10-from-9", 10, whole},
+	{"10-keepers-first", 10, whole},
 }
 
-func (c savedCase) isOld() bool { return c.format < release.OldestFormat }
+// isEarly reports whether a cluster is from before the first release, so that its migration founds a new history.
+func (c savedCase) isEarly() bool { return c.format < 8 }
 
 // each runs a test in virtual time for each saved cluster that it applies to.
 func each(t *testing.T, applies func(savedCase) bool, test func(*testing.T, savedCase)) {
@@ -82,65 +84,84 @@ func all(savedCase) bool { return true }
 func TestDisksOpenWhole(t *testing.T) {
 	each(t, all, func(t *testing.T, c savedCase) {
 		w := newWorld(t, c.name, wan.Regions[:]...)
-		if c.isOld() {
-			w.wantRefusedAndUntouched()
-			m, err := migrate.Disk(w.keepers[0])
-			w.must(err)
-			if c.format > 4 && (m.ClosedWindows > 0) != (c.opening == closed) {
-				t.Errorf("the operator is told that %d windows stay closed", m.ClosedWindows)
-			}
-			for _, k := range w.keepers[1:] {
-				w.must(migrate.SetAside(k, m.Mark))
-			}
-		} else if _, err := migrate.Disk(w.keepers[0]); !errors.Is(err, migrate.ErrNothingToMigrate) {
-			t.Fatalf("a migration that is not needed says %v", err)
-		}
+		w.wantRefusedAndUntouched()
+		w.migrate(c)
 		w.start()
-		w.wantFormat(c)
+		w.wantNewestFormat()
 		w.wantTheSameAnswers()
 		if c.format >= 6 {
 			w.wantTheSameUsage()
 		}
 		w.wantTheSameDecisions()
 		w.wantTheSameCallers(c)
-		w.wantWhatWasLeft(c)
-		w.wantWhatWasLeftOfLaterKinds(c)
+		if c.format >= 10 {
+			w.wantTheAmountsLeft(w.Amounts, func(Amount) bool { return true })
+		} else {
+			w.wantWhatWasLeft(c)
+			w.wantWhatWasLeftOfLaterKinds(c)
+		}
 		w.wantLaterLimitsToOpen(c)
 	})
 }
 
-func TestDisksComeWholeThroughTheEndOfAnUpgrade(t *testing.T) {
-	each(t, func(c savedCase) bool { return !c.isOld() }, func(t *testing.T, c savedCase) {
-		w := newWorld(t, c.name, wan.Regions[:]...)
-		w.start()
-		w.eventually(func() error {
-			return w.call(root, "RaiseFormat", fmt.Sprintf(`{"format":%d}`, release.Format), new(any))
-		})
-		w.wantTheSameAnswers()
-		w.wantTheSameUsage()
-		w.wantTheSameDecisions()
-		w.wantTheSameCallers(c)
-		w.wantWhatWasLeft(c)
-		w.wantWhatWasLeftOfLaterKinds(c)
-		w.wantLaterLimitsToOpen(c)
-	})
+// migrate does as docs/upgrades.md says.
+func (w *world) migrate(c savedCase) {
+	m, err := migrate.Disk(w.keepers[0])
+	w.must(err)
+	if c.format > 4 && (m.ClosedWindows > 0) != (c.opening == closed) {
+		w.Errorf("the operator is told that %d windows stay closed", m.ClosedWindows)
+	}
+	for _, k := range w.keepers[1:] {
+		if c.isEarly() {
+			err = migrate.SetAside(k, m.Mark)
+		} else {
+			_, err = migrate.Disk(k)
+		}
+		w.must(err)
+	}
+	if _, err := migrate.Disk(w.keepers[0]); !errors.Is(err, migrate.ErrNothingToMigrate) {
+		w.Fatalf("a second migration says %v", err)
+	}
+}
+
+// Only the release that wrote a log can apply the end of it.
+func TestKeepersThatWereKilledAreLeftForTheirOwnRelease(t *testing.T) {
+	for _, name := range []string{"8-keepers-first", "9-keepers-first"} {
+		c, err := Unpack(name, t.TempDir())
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, region := range wan.Regions {
+			data := c.Data(region + "/keeper-0")
+			_, err := migrate.Disk(config.Keeper{Data: data})
+			left, _ := os.ReadDir(data)
+			if !errors.Is(err, migrate.ErrNotStopped) || len(left) != 3 {
+				t.Errorf("%s of %s says %v, and then holds %v", region, name, err, left)
+			}
+		}
+	}
 }
 
 func TestABackupIsMigrated(t *testing.T) {
-	each(t, func(c savedCase) bool { return c.isOld() }, func(t *testing.T, c savedCase) {
+	each(t, func(c savedCase) bool { return c.name != "10-keepers-first" }, func(t *testing.T, c savedCase) {
 		w := newWorld(t, c.name, elsewhere)
 		_, err := migrate.Backup(w.keepers[0], w.openBackup())
 		w.must(err)
 		w.start()
-		w.wantFormat(c)
+		w.wantNewestFormat()
 		w.wantTheSameAnswers()
 		w.wantTheSameDecisions()
 		w.wantTheSameCallers(c)
-		if c.format == 4 { // its backup was taken before the keepers gave back what they held
+		switch {
+		case c.format == 4: // its backup was taken before the keepers gave back what they held
 			w.wantTheReservesOfFormat4()
-			return
+		case c.format >= 10:
+			noSubjects := slices.DeleteFunc(w.Amounts, func(a Amount) bool { return a.Per != "" })
+			w.wantTheAmountsLeft(noSubjects, func(a Amount) bool { return a.Refill == 0 && (a.CalendarMonth || a.WindowSeconds >= 3600) })
+		default:
+			c.format = min(c.format, 7) // whose short windows stay closed
+			w.wantWhatWasLeft(c)
 		}
-		w.wantWhatWasLeft(c)
 	})
 }
 
@@ -150,7 +171,7 @@ func TestABackupIsRestoredWithEveryOpenWindowClosed(t *testing.T) {
 		_, err := migrate.Restore(w.keepers[0], w.openBackup(), 0)
 		w.must(err)
 		w.start()
-		w.wantFormat(c)
+		w.wantNewestFormat()
 		w.wantTheSameAnswers()
 		w.wantTheSameDecisions()
 		w.wantTheSameCallers(c)
@@ -176,7 +197,7 @@ func TestARestoreClosesAWindowThatBeganAfterItsBackup(t *testing.T) {
 }
 
 func TestAWindowThatBeganDuringTheStopIsWhole(t *testing.T) {
-	each(t, func(c savedCase) bool { return c.isOld() }, func(t *testing.T, c savedCase) {
+	each(t, all, func(t *testing.T, c savedCase) {
 		w := newWorld(t, c.name, elsewhere)
 		time.Sleep(24 * time.Hour)
 		_, err := migrate.Backup(w.keepers[0], w.openBackup())
@@ -243,15 +264,10 @@ func (w *world) wantRefusedAndUntouched() {
 	}
 }
 
-// A cluster in a format that this release runs in must be able to go back. A migrated one must not be joined by an older node.
-func (w *world) wantFormat(c savedCase) {
-	want := c.format
-	if c.isOld() {
-		want = release.Format
-	}
+func (w *world) wantNewestFormat() {
 	var status struct{ Format int }
-	if w.must(w.call(root, "Status", `{}`, &status)); status.Format != want {
-		w.Errorf("the cluster is in format %d, and not %d", status.Format, want)
+	if w.must(w.call(root, "Status", `{}`, &status)); status.Format != release.Format {
+		w.Errorf("the cluster is in format %d", status.Format)
 	}
 }
 
@@ -385,8 +401,6 @@ func (w *world) wantWhatWasLeft(c savedCase) {
 		switch c.opening {
 		case nearly:
 			least -= min(max(limit/14, 5), left)
-		case partly:
-			least -= min(limit/2, left)
 		case closed:
 			least, most = 0, 0
 		}
@@ -406,7 +420,7 @@ func (w *world) wantNoMoreOfShortLimits(c savedCase) {
 		w.Fatal("this cluster was saved too near the edge of a window to show anything")
 	}
 	for tenant, most := range map[string]uint64{"brief": 100, "bucket": 61} {
-		isKept := !c.isOld() && c.opening == whole && (tenant != "bucket" || c.name != "8-from-6")
+		isKept := !c.isEarly() && c.opening == whole && (tenant != "bucket" || c.name != "8-from-6")
 		if got := w.Allowed[tenant] + allowed[tenant]; got > most || isKept && got < most*9/10 {
 			w.Errorf("%s was allowed %d and then %d, of %d", tenant, w.Allowed[tenant], allowed[tenant], most)
 		}
@@ -447,7 +461,11 @@ func (w *world) wantLaterLimitsToOpen(c savedCase) {
 	if allowed["later"] != 20 || allowed["suspended"] != 30 {
 		w.Errorf("a new tenant was allowed %d of 20, and a new limit of an old one %d of 30", allowed["later"], allowed["suspended"])
 	}
-	if left := 100 - w.Allowed["deleted"]; allowed["deleted"] > left || c.opening == whole && allowed["deleted"] != left || allowed["full"] > 0 {
+	left := 100 - w.Allowed["deleted"]
+	if c.format >= 10 { // it has been spent to its end already
+		left = 0
+	}
+	if allowed["deleted"] > left || c.opening == whole && allowed["deleted"] != left || allowed["full"] > 0 {
 		w.Errorf("limits that were put back had %d and 0 left, and were allowed %d and %d", left, allowed["deleted"], allowed["full"])
 	}
 }

@@ -71,12 +71,6 @@ func (s *Service) save(ctx context.Context, edit *nodev1.Edit) (*connect.Respons
 		if err := s.dropFalseProofs(callerOf(ctx), changes); err != nil {
 			return err
 		}
-		if err := s.refuseEarlyVoiding(ctx, changes); err != nil {
-			return err
-		}
-		if err := s.testConditionForLog(ctx, command); err != nil {
-			return err
-		}
 		for _, vet := range []func([]*v1.Change) error{s.vetHomes, s.vetTightenings} {
 			if err := s.vetOnProvenState(ctx, command, vet); err != nil {
 				return err

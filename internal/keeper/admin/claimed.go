@@ -5,8 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"connectrpc.com/connect"
-
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/keeper/store"
@@ -56,25 +54,6 @@ func (s *Service) dropFalseProofs(who caller, changes []*v1.Change) error {
 	})
 }
 
-// refuseEarlyVoiding refuses to void a revocation until an upgrade is finished. An older format forgets the claim behind it, so
-// no gate could check that, and the key could go back to its revoker.
-func (s *Service) refuseEarlyVoiding(ctx context.Context, changes []*v1.Change) error {
-	if !s.Store.BeforeFormat10() || !callerOf(ctx).mayVoid(changes) {
-		return nil
-	}
-	if err := s.prove(ctx); err != nil || !s.Store.BeforeFormat10() {
-		return err
-	}
-	at := -1
-	err := s.read(func(v *store.View) {
-		at = slices.IndexFunc(changes, func(c *v1.Change) bool { return v.VoidedBy(c.GetPutKey()) != "" })
-	})
-	if err != nil || at < 0 {
-		return err
-	}
-	return failure(connect.CodeFailedPrecondition, "changes[%d]: this would void a tenant's revocation, which is not safe during an upgrade: run `tollgate upgrade finish` first", at)
-}
-
 // mayVoid reports whether some changes have an operator's proof of a key.
 func (who caller) mayVoid(changes []*v1.Change) bool {
 	return who.role != roleTenant && slices.ContainsFunc(changes, func(c *v1.Change) bool { return c.GetPutKey().GetSha256() != "" })
@@ -98,9 +77,11 @@ func (s *Service) endSessionsOfVoided(ctx context.Context, changes []*v1.Change)
 			batches = slices.Collect(v.SessionsOf(func(id []byte) bool { return voided[string(id)] }, endedAtOnce))
 		}
 	})
-	if err != nil {
-		return err
+	for i := 0; i < len(batches) && err == nil; i++ {
+		_, err = s.commit(ctx, &nodev1.Command{Kind: &nodev1.Command_Sessions{Sessions: &nodev1.SessionBatch{End: batches[i]}}})
 	}
-	_, err = s.endSessions(ctx, batches)
 	return err
 }
+
+// endedAtOnce is how many sessions take a few milliseconds of the log.
+const endedAtOnce = 500

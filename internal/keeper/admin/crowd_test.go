@@ -18,7 +18,7 @@ func TestAKeeperThatIsNotCurrentWorksOnFewEditsAndLosesNone(t *testing.T) {
 		return
 	}
 	const edits = 100
-	s, run := withIdleLog(t, nil)
+	s, run := withIdleLog(t)
 	var submitted atomic.Int64
 	s.Log.Check = func([]byte) error {
 		submitted.Add(1)

@@ -87,22 +87,14 @@ func (s *Service) forgottenGates(v *store.View, cluster *v1.StatusResponse) (obs
 
 // checkFormat refuses a command that uses what the cluster's format lacks.
 func (s *Service) checkFormat(ctx context.Context, c *nodev1.Command) error {
-	if s.Store.Format() == release.Format || fitsFormat(s.Store.Format(), c) == nil {
+	if s.Store.Format() == release.Format || known.CheckIn(s.Store.Format(), c) == nil {
 		return nil
 	}
 	if err := s.prove(ctx); err != nil { // the format may have been raised a moment ago, in another region
 		return err
 	}
-	if err := fitsFormat(s.Store.Format(), c); err != nil {
+	if err := known.CheckIn(s.Store.Format(), c); err != nil {
 		return connect.NewError(connect.CodeFailedPrecondition, err)
 	}
 	return nil
-}
-
-// fitsFormat is known.CheckIn, and also knows of an old field that has gained a meaning.
-func fitsFormat(format uint32, c *nodev1.Command) error {
-	if format < 9 && slices.ContainsFunc(c.GetEdit().GetChanges(), limitsSubject) {
-		return &known.TooNewError{Part: "a limit for the subject of a JWT", Format: format}
-	}
-	return known.CheckIn(format, c)
 }

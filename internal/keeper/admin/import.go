@@ -138,7 +138,7 @@ func (s *Service) readImport(ctx context.Context, stream *importStream, writes c
 			if compared, err = s.compareBatch(batch, req.AllowMoves); err != nil {
 				return err
 			}
-			if !req.AllowMoves && !s.Store.BeforeFormat10() {
+			if !req.AllowMoves {
 				batch.ComparedAt = &compared.Version
 			}
 		}

@@ -100,7 +100,7 @@ func (s *Service) keySources() (sources []jwks.Source, _ error) {
 				source.SavedAt = v.AuditRecord(i.Version).GetTime().AsTime() // 1970, if the trail no longer has it
 				history := v.KeySetHistory(i.Id)
 				source.Retired = string(slices.Concat(history.Retired...))
-				if i.Keys != "" && !s.Store.BeforeFormat10() {
+				if i.Keys != "" {
 					age := time.UnixMilli(v.Head.Position.GetTime()).Sub(time.UnixMilli(history.ConfirmedAt))
 					source.NeedsConfirming, source.MayBeOutlasted = age.Abs() >= confirmEvery, age >= store.KeysOutlast
 					if isDisputed := len(history.Sightings) > 0; isDisputed {
@@ -125,15 +125,8 @@ func (s *Service) saveKeys(ctx context.Context, from jwks.Source, c jwks.Change)
 	fetched := &nodev1.FetchedKeys{Issuer: from.ID, Jwks: c.Keys.String(), Follows: from.Version, Names: c.Keys.Names()}
 	keepers := uint32(len(s.Log.RecentStatus().Members))
 	isPresent := fetched.Jwks == from.Keys
-	switch {
-	case !s.Store.BeforeFormat10():
-		fetched.Retires, fetched.Unreachable = c.Retires, c.IsUnreachable
-		fetched.Witnesses = map[jwks.Agreement]uint32{jwks.MostKeepers: keepers/2 + 1, jwks.EveryKeeper: keepers}[c.Needs]
-	case isPresent:
-		return nil
-	case keepers > 1 && !c.IsSafeUncounted():
-		return jwks.ErrUnconfirmed
-	}
+	fetched.Retires, fetched.Unreachable = c.Retires, c.IsUnreachable
+	fetched.Witnesses = map[jwks.Agreement]uint32{jwks.MostKeepers: keepers/2 + 1, jwks.EveryKeeper: keepers}[c.Needs]
 	r, err := s.commit(ctx, &nodev1.Command{Kind: &nodev1.Command_FetchedKeys{FetchedKeys: fetched}})
 	if connect.CodeOf(err) == connect.CodeFailedPrecondition {
 		return jwks.ErrOutdated
@@ -235,6 +228,3 @@ func (s *Service) warnOfTwinIssuers(changes []*v1.Change, warn func(format strin
 		}
 	}
 }
-
-// limitsSubject reports whether a change limits the subject of a JWT. A gate of format 8 would charge that limit for every key.
-func limitsSubject(c *v1.Change) bool { return jwt.IsPrincipal(c.GetPutLimit().GetKey()) }

@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"context"
 	"testing"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -37,25 +36,5 @@ func TestTheRevocationOfAJWTGoesFirst(t *testing.T) {
 	w := &write{command: editOf(changeOf(t, `{"revokeJwt": {"issuer": "main", "jti": "a"}}`), changeOf(t, `{"revokeKey": {}}`))}
 	if class := (caller{role: roleAdmin}).queueEntryFor(w, 0).Class; class != fair.OperatorRevocation {
 		t.Errorf("it waits in class %v", class)
-	}
-}
-
-func TestKeylessCallersNeedFormat9(t *testing.T) {
-	s, _ := withStore(t)
-	for text, isNew := range map[string]bool{
-		`{"putIssuer": {"id": "main"}}`:                    true,
-		`{"revokeJwt": {"issuer": "main", "jti": "a"}}`:    true,
-		`{"putTenant": {"id": "acme", "anonymous": true}}`: true,
-		`{"putLimit": {"key": "main/alice"}}`:              true,
-		`{"putRule": {"id": "r", "cedar": "forbid (principal, action, resource) when { principal has plan };"}}`:               true,
-		`{"putRule": {"id": "r", "readsPlan": true, "cedar": "forbid (principal == Key::\"main/alice\", action, resource);"}}`: false,
-	} {
-		w := &write{command: editOf(changeOf(t, text))}
-		if _, err := s.weigh(context.WithValue(t.Context(), callerKey{}, caller{role: roleAdmin}), w); err != nil {
-			t.Fatal(err)
-		}
-		if err := fitsFormat(8, w.command); (err != nil) != isNew || fitsFormat(9, w.command) != nil {
-			t.Errorf("%s, in format 8: %v", text, err)
-		}
 	}
 }

@@ -24,9 +24,6 @@ func (s *Service) PutRegion(ctx context.Context, req *connect.Request[v1.PutRegi
 	if req.Msg.GetWeight() > maxRegionWeight {
 		return nil, invalid("weight: is %d, and must be from 0 to %d", req.Msg.GetWeight(), maxRegionWeight)
 	}
-	if s.Store.BeforeFormat10() { // which does not record when a region was put
-		req.Msg.IfUnchangedSince = nil
-	}
 	saved, err := s.commit(ctx, &nodev1.Command{Kind: &nodev1.Command_PutRegion{PutRegion: req.Msg}})
 	summary := s.Store.Ledger()
 	r := &v1.PutRegionResponse{Version: saved.Version, Region: summary.Settings.Of(name)}

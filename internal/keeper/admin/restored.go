@@ -12,61 +12,20 @@ import (
 
 // This file has what `tollgate replay` needs after a restore, and no edit can do.
 
-const (
-	endedAtOnce   = 500 // sessions, which take a few milliseconds of the log
-	batchesAtOnce = 100 // of those, to hold in memory
-	maxClaims     = 100 // each is a cold read of a key, while proofs wait
-)
+const maxClaims = 100 // each is a cold read of a key, while proofs wait
 
 // EndRestoredSessions ends every session, unless that has been done since the last restore.
 func (s *Service) EndRestoredSessions(ctx context.Context, _ *connect.Request[v1.EndRestoredSessionsRequest]) (*connect.Response[v1.EndRestoredSessionsResponse], error) {
 	if err := s.prove(ctx); err != nil {
 		return nil, err
 	}
-	answer, last := new(v1.EndRestoredSessionsResponse), &nodev1.Command{Kind: &nodev1.Command_EndRestoredSessions{EndRestoredSessions: true}}
-	endsEachByName := s.Store.BeforeFormat10()
-	if endsEachByName {
-		last.Kind = &nodev1.Command_Note{Note: store.SessionsEndedSummary}
+	answer, isDue := new(v1.EndRestoredSessionsResponse), false
+	if err := s.read(func(v *store.View) { answer.Version, isDue = v.Head.Version, v.MayHaveRestoredSessions() }); err != nil || !isDue {
+		return respond(answer, err)
 	}
-	for hasMore := true; hasMore; {
-		var batches []*nodev1.Sessions
-		isDue := false
-		err := s.read(func(v *store.View) {
-			if answer.Version, isDue = v.Head.Version, v.MayHaveRestoredSessions(); isDue && endsEachByName {
-				batches = firstSessions(v)
-			}
-		})
-		if err != nil || !isDue {
-			return respond(answer, err)
-		}
-		ended, err := s.endSessions(ctx, batches)
-		if err != nil {
-			return nil, err
-		}
-		answer.Ended, hasMore = answer.Ended+ended, len(batches) == batchesAtOnce
-	}
-	r, err := s.commit(ctx, last)
-	answer.Version, answer.Ended = r.Version, answer.Ended+r.Ended
+	r, err := s.commit(ctx, &nodev1.Command{Kind: &nodev1.Command_EndRestoredSessions{EndRestoredSessions: true}})
+	answer.Version, answer.Ended = r.Version, r.Ended
 	return respond(answer, err)
-}
-
-func firstSessions(v *store.View) (batches []*nodev1.Sessions) {
-	for batch := range v.SessionsOf(func([]byte) bool { return true }, endedAtOnce) {
-		if batches = append(batches, batch); len(batches) == batchesAtOnce {
-			break
-		}
-	}
-	return batches
-}
-
-func (s *Service) endSessions(ctx context.Context, batches []*nodev1.Sessions) (ended uint64, _ error) {
-	for _, batch := range batches {
-		if _, err := s.commit(ctx, &nodev1.Command{Kind: &nodev1.Command_Sessions{Sessions: &nodev1.SessionBatch{End: batch}}}); err != nil {
-			return ended, err
-		}
-		ended += uint64(len(batch.Expiries))
-	}
-	return ended, nil
 }
 
 // RestoreClaims has gates check the claims behind some voided revocations again.

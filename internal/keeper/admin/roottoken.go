@@ -36,7 +36,7 @@ func (s *Service) DeclareRootToken(ctx context.Context) {
 }
 
 func (s *Service) declareRootToken(ctx context.Context) (isDeclared bool) {
-	if !s.isCurrent() || s.Store.BeforeFormat10() {
+	if !s.isCurrent() {
 		return false
 	}
 	if s.read(func(v *store.View) { isDeclared = v.HasRootToken(s.rootFingerprint(), s.Keeper.Name) }) != nil {

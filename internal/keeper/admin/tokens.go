@@ -46,9 +46,6 @@ func (s *Service) RevokeToken(ctx context.Context, req *connect.Request[v1.Revok
 		return nil, invalid("name: write the token's name, not the token")
 	}
 	command := &nodev1.Command{Kind: &nodev1.Command_RevokeToken{RevokeToken: req.Msg.Name}, TokenMadeBy: req.Msg.IfUnchangedSince}
-	if err := s.testTokensAgeForLog(ctx, command); err != nil {
-		return nil, err
-	}
 	r, err := s.commit(ctx, command)
 	return respond(&v1.RevokeTokenResponse{Version: r.Version}, err)
 }

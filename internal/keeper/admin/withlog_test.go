@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"encoding/base64"
 	"fmt"
-	"io"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -32,15 +31,11 @@ import (
 	"github.com/tollgate/tollgate/internal/replog"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/wire/pki"
-	"github.com/tollgate/tollgate/lab/saved"
 )
 
 // withLog returns the service of a keeper that is its cluster's only one, and a function that saves a command there.
-func withLog(t *testing.T) (*Service, func(*nodev1.Command)) { return withLogFrom(t, nil) }
-
-// withLogFrom is withLog for a cluster that is restored from a backup, unless that is nil.
-func withLogFrom(t *testing.T, backup io.Reader) (*Service, func(*nodev1.Command)) {
-	s, run := withIdleLog(t, backup)
+func withLog(t *testing.T) (*Service, func(*nodev1.Command)) {
+	s, run := withIdleLog(t)
 	run()
 	return s, func(c *nodev1.Command) {
 		c.Author = &nodev1.Author{Actor: "root"}
@@ -52,7 +47,7 @@ func withLogFrom(t *testing.T, backup io.Reader) (*Service, func(*nodev1.Command
 }
 
 // withIdleLog returns such a service before its log runs. run starts that, and waits for its first proof.
-func withIdleLog(t *testing.T, backup io.Reader) (_ *Service, run func()) {
+func withIdleLog(t *testing.T) (_ *Service, run func()) {
 	check := func(err error) {
 		t.Helper()
 		if err != nil {
@@ -68,10 +63,6 @@ func withIdleLog(t *testing.T, backup io.Reader) (_ *Service, run func()) {
 	state, err := store.Open(vfs.NewMem(), "state", logger)
 	check(err)
 	keepers := []replog.Peer{{Name: name, Address: "127.0.0.1:1"}}
-	if backup != nil {
-		_, err := state.Restore(backup, func(old *nodev1.Head) *nodev1.Position { return replog.Refound(old.Position, 0, keepers) })
-		check(err)
-	}
 	log, err := replog.Open(replog.Config{
 		Name: name, Dir: t.TempDir(), Keepers: keepers, Credentials: credentials, Clock: now, Logger: logger,
 	}, state)
@@ -242,47 +233,5 @@ func TestTheRepeatOfAnUndoIsAnsweredOnceTheUndoneRecordIsGone(t *testing.T) {
 	}
 	if _, err := ask("u", 1<<62); connect.CodeOf(err) != connect.CodeNotFound {
 		t.Errorf("an undo of another version got %v", err)
-	}
-}
-
-func TestAReopeningFromZeroThatIsTooNewChangesNothing(t *testing.T) {
-	old, err := saved.Unpack("8", t.TempDir()) // which has daily limits, in a format whose reopenings have no id
-	if err != nil {
-		t.Fatal(err)
-	}
-	backup, err := os.Open(old.Backup())
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer backup.Close()
-	s, _ := withLogFrom(t, backup)
-	s.Long = func(look func(*long.Record)) {
-		record := ledger.NewLong()
-		_ = s.read(func(v *store.View) { // if it fails, so does the test
-			for part := range v.LedgerParts {
-				record.Apply(part)
-			}
-		})
-		look(record)
-	}
-	ctx := context.WithValue(t.Context(), callerKey{}, caller{actor: "root", role: roleAdmin})
-	for {
-		_, err := s.ReopenLimits(ctx, connect.NewRequest(&v1.ReopenLimitsRequest{All: true, FromZero: true, Id: "once"}))
-		if connect.CodeOf(err) == connect.CodeUnavailable { // the disk is slow
-			continue
-		}
-		if connect.CodeOf(err) != connect.CodeFailedPrecondition {
-			t.Errorf("in format %d it ended with %v", s.Store.Format(), err)
-		}
-		if err := s.read(func(v *store.View) {
-			for back := range uint64(1000) {
-				if r := v.AuditRecord(v.Head.Version - back); strings.Contains(r.GetSummary(), "reopen") {
-					t.Errorf("it was refused only after its first commit: %q", r.Summary)
-				}
-			}
-		}); err != nil {
-			t.Error(err)
-		}
-		return
 	}
 }

@@ -168,9 +168,6 @@ func (a *Archive) format() uint32 {
 	return a.Store.Format()
 }
 
-// inFormat8 reports whether some keeper may stop at a command that has a field of format 9.
-func inFormat8(v *store.View) bool { return v.Head.Format < 9 }
-
 // view calls use with the store's state, if this keeper has one yet, and reports whether that was read.
 // A failure of the store stops the keeper, which says why.
 func (a *Archive) view(use func(*store.View)) bool {

@@ -54,9 +54,6 @@ func (a *Archive) mayHaveLostUses(number int64, created time.Time) (may bool) {
 
 // addBuckets adds the buckets that have grown in a majority of regions, and those that are lost.
 func (w *writer) addBuckets(c *nodev1.UsageCommand, v *store.View) {
-	if inFormat8(v) {
-		return
-	}
 	members := w.Members()
 	level, busy := w.level(w.folder.progress())
 	isLevel := !busy && isMajority(members, func(m *nodev1.Member) bool { _, ok := level[m.Name]; return ok })

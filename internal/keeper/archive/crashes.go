@@ -64,7 +64,7 @@ func addCrashHours(c *nodev1.UsageCommand, v *store.View, hours []usage.Hour) {
 	rows := map[usage.Day]*nodev1.UsageReporter{}
 	for _, h := range hours {
 		saved := crashRow(v, h.Day())
-		if spans(saved.WrittenOff).haveHour(h) || inFormat8(v) { // whose rows have no spans
+		if spans(saved.WrittenOff).haveHour(h) {
 			continue
 		} else if rows[h.Day()] == nil {
 			rows[h.Day()], c.Reporters = saved, append(c.Reporters, saved)

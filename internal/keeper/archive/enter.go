@@ -206,9 +206,8 @@ type turn struct {
 	deaths  []gateStart          // those that it records
 	dropped []*nodev1.UsagePart  // those of its parts that tell of dropped counts
 
-	inTouchSince   time.Duration
-	itemBytes      int
-	skippedFormat9 bool
+	inTouchSince time.Duration
+	itemBytes    int
 }
 
 // enter takes one turn, and returns how long to pause. adopted says that the store names every file in the folder.
@@ -221,7 +220,6 @@ func (w *writer) enter(ctx context.Context, adopted bool) (pause time.Duration) 
 	t := &turn{command: new(nodev1.UsageCommand), sheets: map[period]*openSheet{}, inTouchSince: w.inTouchSince()}
 	if !w.view(func(v *store.View) {
 		t.command.Epoch, t.command.Deadline = v.Epoch(), v.Head.Position.Time+draftLife.Milliseconds()
-		t.skippedFormat9 = v.SkippedFormat9()
 		streams, claims := w.inbox.waiting(v)
 		for _, held := range streams {
 			w.addParts(t, held)
@@ -380,10 +378,8 @@ func (w *writer) addClaims(t *turn, v *store.View, claims map[gateStart]*claim) 
 			news := &nodev1.UsageReporter{
 				Name: gate.name, Start: gate.start, Through: c.through, Claimed: c.through, Done: c.last, Stopped: c.last && gate.start != 0, History: v.Head.Position.History,
 			}
-			if t.command.Reporters = append(t.command.Reporters, news); !inFormat8(v) {
-				news.Made = c.made
-				addAnswered(t.command, v, gate.name, c.answersFor)
-			}
+			news.Made, t.command.Reporters = c.made, append(t.command.Reporters, news)
+			addAnswered(t.command, v, gate.name, c.answersFor)
 		}
 	}
 }
@@ -427,13 +423,7 @@ func (w *writer) draft(ctx context.Context, t *turn) (rows int, err error) {
 		if s.version == itemized {
 			plain = &s.items
 		}
-		var data []byte
-		if t.skippedFormat9 {
-			data = packShardsForFormat8(plain, s.version == itemized)
-		} else {
-			data = packShards(plain)
-		}
-		data = appendRuns(data, s.runs)
+		data := appendRuns(packShards(plain), s.runs)
 		dr := draft{newFile(s.key, s.version, data), t.command.Epoch, t.command.Deadline}
 		if err := w.folder.putDraft(dr, data); err != nil {
 			return 0, err

@@ -1,18 +1,15 @@
 package archive
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
-	"os"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"google.golang.org/protobuf/proto"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
@@ -48,19 +45,6 @@ func newRig(t *testing.T) *rig {
 	r.history.checked.Store(true)
 	r.intake.enter("a/gate", "a/gates")
 	r.pass(0)
-	return r
-}
-
-// newRigInFormat8 begins from the backup of an empty cluster of that format. Any command that its keepers would stop at fails the test.
-func newRigInFormat8(t *testing.T) *rig {
-	r := newRig(t)
-	backup, err := os.ReadFile("testdata/empty-in-format-8.backup")
-	check(t, err)
-	r.position.Index += 1000
-	_, err = r.Store.Restore(bytes.NewReader(backup), func(*nodev1.Head) *nodev1.Position { return proto.CloneOf(&r.position) })
-	if check(t, err); !r.Store.InFormat8() {
-		t.Fatal("the restore has raised the format")
-	}
 	return r
 }
 

@@ -229,7 +229,7 @@ func (w *writer) addDeaths(t *turn, v *store.View) {
 				Name: gate.name, Start: gate.start, Through: max(at, through), Done: true, Died: true, History: v.Head.Position.History,
 			})
 			t.deaths = append(t.deaths, gate)
-		case row != nil && !row.Ended && !inFormat8(v): // the death is kept, since another keeper may yet enter a later claim
+		case row != nil && !row.Ended: // the death is kept, since another keeper may yet enter a later claim
 			t.command.Reporters = append(t.command.Reporters, &nodev1.UsageReporter{Name: gate.name, Start: gate.start, Ended: true})
 		}
 	}

@@ -148,9 +148,7 @@ func (a *Archive) nextSample(v *store.View, r *nodev1.UsageReport) *nodev1.Sheet
 		return nil
 	}
 	sample := undated(latest)
-	if !inFormat8(v) {
-		sample.NamedAt = versionOf(v)
-	}
+	sample.NamedAt = versionOf(v)
 	return sample
 }
 

@@ -48,14 +48,12 @@ func shardRows(tenants []string, counts []usage.Counts) (plain *[shards][]byte, 
 	return plain, rows
 }
 
-func packShards(plain *[shards][]byte) []byte { return packShardsWith(plain, compressor.EncodeAll) }
-
-func packShardsWith(plain *[shards][]byte, appendPacked func(shard, data []byte) []byte) []byte {
+func packShards(plain *[shards][]byte) []byte {
 	data := make([]byte, headerBytes)
 	for i, shard := range plain {
 		binary.BigEndian.PutUint32(data[4*i:], uint32(len(data)))
 		if len(shard) > 0 {
-			data = appendPacked(shard, data)
+			data = compressor.EncodeAll(shard, data)
 		}
 	}
 	binary.BigEndian.PutUint32(data[4*shards:], uint32(len(data)))
@@ -89,6 +87,16 @@ func unpackShard(r checkedFile, shard int) ([]byte, error) {
 		return nil, errDamaged
 	}
 	return plain, nil
+}
+
+// frameWithUnits returns the part of a packed shard that counts. A cluster that went from format 8 straight to 10 wrote each shard
+// twice: whole, in a frame that a decompressor skips, and then without units. The log names files by their sums, so they stay as they are.
+func frameWithUnits(packed []byte) []byte {
+	var h zstd.Header
+	if rest, err := h.DecodeAndStrip(packed); err == nil && h.Skippable && int(h.SkippableSize) <= len(rest) {
+		return rest[:h.SkippableSize]
+	}
+	return packed
 }
 
 const runBytes = 24

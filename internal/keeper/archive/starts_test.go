@@ -29,12 +29,6 @@ func (r *rig) expectWait() {
 	}
 }
 
-// inEachFormat is for a test of two starts that run side by side. Only in format 8 could the later one alone end the wait for the other.
-func inEachFormat(t *testing.T, test func(*rig)) {
-	t.Run("format 8", func(t *testing.T) { test(newRigInFormat8(t)) })
-	t.Run("newest format", func(t *testing.T) { test(newRig(t)) })
-}
-
 // runs has a start come, and make a claim a moment later.
 func (r *rig) runs(start uint64) {
 	r.came("a/gate", start)
@@ -133,48 +127,45 @@ func TestAnOwedPartIsNotedHoweverLongTheLogTakesNothing(t *testing.T) {
 
 // The first is cut off with its last counts. The second stops cleanly, and so does a third that follows it.
 func TestABillWaitsForEachOfTwoGatesUnderOneName(t *testing.T) {
-	inEachFormat(t, func(r *rig) {
-		for _, c := range []*nodev1.UsageClaim{{Start: 1}, {Start: 2}, {Start: 1}, {Start: 2, Last: true}} {
-			r.pass(5 * time.Second)
-			r.claim("a/gate", c)
-			r.turn()
-		}
-		r.expectAwaited("after the second", 1)
-		r.runs(3)
-		r.stops(3)
-		r.expectAwaited("after the third", 1)
-		r.stops(1)
-		r.expectAwaited("once the first is back")
-	})
+	r := newRig(t)
+	for _, c := range []*nodev1.UsageClaim{{Start: 1}, {Start: 2}, {Start: 1}, {Start: 2, Last: true}} {
+		r.pass(5 * time.Second)
+		r.claim("a/gate", c)
+		r.turn()
+	}
+	r.expectAwaited("after the second", 1)
+	r.runs(3)
+	r.stops(3)
+	r.expectAwaited("after the third", 1)
+	r.stops(1)
+	r.expectAwaited("once the first is back")
 }
 
 // The first has made no claim since the second began, but it still asks for proofs.
 func TestAGateThatIsStillHeardHasNotBeenReplaced(t *testing.T) {
-	inEachFormat(t, func(r *rig) {
-		r.runs(1)
-		r.pass(time.Minute)
-		r.runs(2)
-		for range 5 {
-			r.pass(2 * time.Second)
-			r.came("a/gate", 1)
-			if r.writer.noteUrgent(t.Context()); !slices.Equal(r.awaitedStarts(), []uint64{1}) {
-				r.t.Fatalf("bills wait for the starts %v", r.awaitedStarts())
-			}
+	r := newRig(t)
+	r.runs(1)
+	r.pass(time.Minute)
+	r.runs(2)
+	for range 5 {
+		r.pass(2 * time.Second)
+		r.came("a/gate", 1)
+		if r.writer.noteUrgent(t.Context()); !slices.Equal(r.awaitedStarts(), []uint64{1}) {
+			r.t.Fatalf("bills wait for the starts %v", r.awaitedStarts())
 		}
-	})
+	}
 }
 
 // The second has only just begun, so the first's ask does not yet show that they ran side by side.
 func TestAGateThatWasHeardAMomentAgoHasNotBeenReplaced(t *testing.T) {
-	inEachFormat(t, func(r *rig) {
-		r.runs(1)
-		r.pass(time.Minute)
-		r.runs(2)
-		r.came("a/gate", 1)
-		if r.writer.noteUrgent(t.Context()); !slices.Contains(r.awaitedStarts(), 1) {
-			r.t.Errorf("bills wait for the starts %v", r.awaitedStarts())
-		}
-	})
+	r := newRig(t)
+	r.runs(1)
+	r.pass(time.Minute)
+	r.runs(2)
+	r.came("a/gate", 1)
+	if r.writer.noteUrgent(t.Context()); !slices.Contains(r.awaitedStarts(), 1) {
+		r.t.Errorf("bills wait for the starts %v", r.awaitedStarts())
+	}
 }
 
 // One of the two asks for proofs while the other is running, and is cut off before it makes a claim. The other stops cleanly.
@@ -183,24 +174,23 @@ func TestABillWaitsForAGateThatWasHeardBesideAnotherAndMadeNoClaim(t *testing.T)
 		cutOff, other uint64
 		apart         time.Duration
 	}{{1, 2, time.Minute}, {2, 1, time.Minute}, {2, 1, time.Second}} {
-		inEachFormat(t, func(r *rig) {
-			r.runs(1)
-			r.pass(c.apart - time.Second)
-			r.came("a/gate", 2)
+		r := newRig(t)
+		r.runs(1)
+		r.pass(c.apart - time.Second)
+		r.came("a/gate", 2)
+		r.writer.noteUrgent(t.Context())
+		r.pass(time.Millisecond)
+		r.claim("a/gate", &nodev1.UsageClaim{Start: c.other})
+		r.turn()
+		for range 5 {
+			r.pass(time.Second)
+			r.came("a/gate", c.cutOff)
 			r.writer.noteUrgent(t.Context())
-			r.pass(time.Millisecond)
-			r.claim("a/gate", &nodev1.UsageClaim{Start: c.other})
-			r.turn()
-			for range 5 {
-				r.pass(time.Second)
-				r.came("a/gate", c.cutOff)
-				r.writer.noteUrgent(t.Context())
-			}
-			r.stops(c.other)
-			r.expectAwaited("with one cut off", c.cutOff)
-			r.stops(c.cutOff)
-			r.expectAwaited("once it is back")
-		})
+		}
+		r.stops(c.other)
+		r.expectAwaited("with one cut off", c.cutOff)
+		r.stops(c.cutOff)
+		r.expectAwaited("once it is back")
 	}
 }
 
@@ -250,33 +240,6 @@ func TestAGateThatOnceSharedItsNameCanBeReplaced(t *testing.T) {
 	r.dies(2)
 	r.runs(3)
 	r.stops(3)
-	r.expectAwaited("at the end")
-}
-
-// The same in format 8, where nothing need show that the second has ended.
-func TestInFormat8AGateThatOnceSharedItsNameCanBeReplaced(t *testing.T) {
-	r := newRigInFormat8(t)
-	for _, start := range []uint64{1, 2, 1} {
-		r.runs(start)
-	}
-	r.stops(1)
-	r.runs(2)
-	r.runs(3)
-	r.stops(3)
-	r.expectAwaited("at the end")
-}
-
-// A crash loop leaves more starts than a gate has rows, and no keeper sees any of them end.
-func TestInFormat8StartsThatAreKilledUnseenNeedNoWriteOff(t *testing.T) {
-	r := newRigInFormat8(t)
-	const last = 2 * store.MaxStarts
-	for start := uint64(1); start < last; start++ {
-		r.came("a/gate", start)
-		r.writer.noteUrgent(t.Context())
-		r.pass(10 * time.Second)
-	}
-	r.runs(last)
-	r.stops(last)
 	r.expectAwaited("at the end")
 }
 
@@ -663,20 +626,6 @@ func TestAStartThatClaimsAfterItsLifelineEndedHasNotEnded(t *testing.T) {
 	r.runs(2)
 	r.stops(2)
 	r.expectAwaited("with the first cut off", 1)
-}
-
-// No keeper that can tell of a start's end is known to be there.
-func TestInFormat8ALaterStartAnswersForAnEarlierOne(t *testing.T) {
-	r := newRigInFormat8(t)
-	r.runs(1)
-	r.pass(time.Minute)
-	r.dies(1)
-	r.came("a/gate", 2)
-	r.turn()
-	r.pass(time.Minute)
-	r.claim("a/gate", &nodev1.UsageClaim{Start: 2, Last: true, Made: proto.Uint64(0), AnswersFor: []uint64{1}})
-	r.turn()
-	r.expectAwaited("at the end")
 }
 
 // The only copy of the folder is from before the gate began, and no gate returns with its disk.

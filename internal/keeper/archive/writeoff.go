@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -97,10 +96,10 @@ type writeOff struct {
 	// For nodes, until is forEver if the hours reach the present, since a silent node has nothing later.
 	from, until clock.UnixMillis
 
-	command        *nodev1.UsageCommand
-	recent         spans    // to add to that list
-	what           []string // that is given up, in words
-	heard, tooLong []string // that is left out
+	command *nodev1.UsageCommand
+	recent  spans    // to add to that list
+	what    []string // that is given up, in words
+	heard   []string // that is left out
 }
 
 // WriteOff returns the command that gives up what the bills for some hours are waiting for, and says in words what that is.
@@ -170,15 +169,12 @@ func (w *writeOff) addFiles(present clock.UnixMillis) {
 	}
 }
 
-// giveUp adds a node to the command, for all time if nothing that it may have is left. It returns the row there, or nil.
+// giveUp adds a node to the command, for all time if nothing that it may have is left. It returns the row there.
 func (w *writeOff) giveUp(node *nodev1.UsageReporter, what string) *nodev1.UsageReporter {
 	from, until := unreported(w.v, node)
 	from, node = max(from, keptSince(w.v)), proto.CloneOf(node)
 	if node.WrittenOff = spans(node.WrittenOff).with(w.from, w.until); spans(node.WrittenOff).cover(from, until) {
 		node.WrittenOff = nil
-	} else if inFormat8(w.v) { // whose rows have no spans
-		w.tooLong = append(w.tooLong, fmt.Sprintf("%s (from %s)", node.Name, time.UnixMilli(from).UTC().Format(hourLayout)))
-		return nil
 	} else {
 		what += ", for these hours only"
 	}
@@ -188,7 +184,7 @@ func (w *writeOff) giveUp(node *nodev1.UsageReporter, what string) *nodev1.Usage
 
 func (w *writeOff) addKeeper(name string) {
 	node := w.giveUp(cmp.Or(w.v.UsageKeeper(name), &nodev1.UsageReporter{Name: name, Keeper: true}), "whatever only "+name+" has")
-	if node != nil && len(node.WrittenOff) == 0 {
+	if len(node.WrittenOff) == 0 {
 		node.History = w.v.Head.Position.History
 	}
 }
@@ -202,7 +198,6 @@ func (w *writeOff) addGate(gate *nodev1.UsageReporter) {
 	node := w.giveUp(gate, store.Unreported(gate))
 	isRestoresLoss := gate.Name == sinceBackup || gate.Name == sinceCopy
 	switch {
-	case node == nil:
 	case isRestoresLoss && gate.Through <= w.backupTime(w.v): // it reaches back to the first loss, so no later sample may undo this
 		given := &nodev1.WrittenOff{From: w.from, Until: w.until, LostBefore: versionOf(w.v)}
 		if len(node.WrittenOff) == 0 {
@@ -216,26 +211,18 @@ func (w *writeOff) addGate(gate *nodev1.UsageReporter) {
 }
 
 func (w *writeOff) addRecent() {
-	if len(w.recent) > 0 && !inFormat8(w.v) {
+	if len(w.recent) > 0 {
 		all := slices.Concat(w.v.UsageKeeper(recentWriteOffs).GetWrittenOff(), w.recent)
 		w.command.Reporters = append(w.command.Reporters, &nodev1.UsageReporter{Name: recentWriteOffs, Keeper: true, WrittenOff: all[max(len(all)-maxRecent, 0):]})
 	}
 }
 
 func (w *writeOff) leftOut() error {
-	var why []string
-	if len(w.heard) > 0 {
-		why = append(why, fmt.Sprintf("it is too soon to write off %s: ask again after %.0f s of silence, or bills could wait again",
-			some(slices.Compact(w.heard)), (sightsKept+noteEvery).Seconds()))
-	}
-	if len(w.tooLong) > 0 {
-		why = append(why, fmt.Sprintf("other hours may lack counts of %s too: write off all from then until now, or first run `tollgate upgrade finish`",
-			some(slices.Compact(w.tooLong))))
-	}
-	if len(why) == 0 {
+	if len(w.heard) == 0 {
 		return nil
 	}
-	return fmt.Errorf("%w, since %s", ErrLeftOut, strings.Join(why, "; and "))
+	return fmt.Errorf("%w, since it is too soon to write off %s: ask again after %.0f s of silence, or bills could wait again",
+		ErrLeftOut, some(slices.Compact(w.heard)), (sightsKept + noteEvery).Seconds())
 }
 
 // mayBeRemembered reports whether a keeper may still have an ask of a gate's, which it would take for its return from a write-off.

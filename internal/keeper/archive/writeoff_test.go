@@ -1,9 +1,7 @@
 package archive
 
 import (
-	"errors"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -70,19 +68,6 @@ func TestAGateThatReturnsAfterAWriteOffOfThePresentIsWaitedForAgain(t *testing.T
 	r.turn()
 	r.pass(time.Hour)
 	r.expectHours("once it has held another lease", back, true)
-}
-
-func TestInFormat8AWriteOffOfSomeOfAGatesHoursIsRefused(t *testing.T) {
-	r := newRigInFormat8(t)
-	first := r.fallsBehind()
-	r.view(func(v *store.View) {
-		_, what, err := r.WriteOff(v, (first + 1).Start(), (first + 2).Start())
-		if len(what) > 0 || !errors.Is(err, ErrLeftOut) || !strings.Contains(err.Error(), "a/gate (from "+first.Start().Format(hourLayout)) {
-			t.Errorf("it gives up %v, and says %v", what, err)
-		}
-	})
-	r.writeOffHours(first, first+2)
-	r.expectAwaited("after a write-off of them all")
 }
 
 func TestAWriteOffOfAnHourLeavesItsDaysMissingFile(t *testing.T) {

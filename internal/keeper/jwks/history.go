@@ -23,11 +23,6 @@ type Change struct {
 	IsUnreachable bool // it has found no set to save, and the present one is to go if it is outlasted
 }
 
-// IsSafeUncounted reports whether one of several keepers may save the set before format 10, when the log cannot count them.
-func (c Change) IsSafeUncounted() bool {
-	return c.Needs != EveryKeeper && !c.IsHearsay && len(c.Keys) > 0
-}
-
 // An Agreement is how many keepers must have found a set before it is saved.
 type Agreement int
 

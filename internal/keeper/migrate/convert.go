@@ -15,19 +15,20 @@ import (
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/policy/rules"
-	"github.com/tollgate/tollgate/internal/quota/account"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
-	"github.com/tollgate/tollgate/internal/replog"
 )
 
-// This file rewrites the rows of formats 3 to 7 as rows of format 8. None of those will ever change, so it has its own
-// copy of their layout. Formats 6 and 7 need only a new head. The earlier ones also lack the key index and the weights
-// of rules, and their accounts are made anew.
+// This file rewrites the rows of formats 3 to 10 as rows of format 11. The old ones will never change, so it has its own
+// copy of their layout. Formats 3 to 5 lack the key index and the weights of rules.
+//
+// Keepers convert their own disks and must still agree, so the result may depend on nothing but the rows: not on the
+// clock, the config, the keeper's other files or the order of a map.
 const (
 	oldestFormat = 3
 	// firstWithShares is the first format that stored what each region had spent of a long window.
 	firstWithShares = 6
-	convertedFormat = 8
+	// firstWithStamps is the first format that noted which version last changed each tenant, plan and issuer.
+	firstWithStamps = 10
+	convertedFormat = 11
 )
 
 // The first byte of a row's key is its table. store/rows.go describes them.
@@ -42,10 +43,17 @@ const (
 	limits       = 'l'
 	counts       = 'n'
 	ruleRows     = 'r'
+	sectionEdits = 'S'
+
+	// skippedFormat9 is a row that said which release the cluster could go back to.
+	skippedFormat9 = "zs"
 
 	weightMark  = 1 // in counts
 	versionSize = 8 // before the change, in the row of a rule or a limit
 )
+
+// readTables lists, in rising order, all that convert looks at from format 8 on. So a migration in place never reads the keys.
+var readTables = []byte{accountNames, ledgerRows, limits}
 
 var errCorrupt = errors.New("a row of the old state is corrupt")
 
@@ -57,8 +65,11 @@ type state struct {
 	oldLedger, ledger [][]byte          // the values of those tables
 	accounts          map[string]uint32 // by name
 
-	added map[string][]byte // rows that are new, or take the place of old ones
-	index []uint64          // the key index: a profile's number, and then the start of a key's id
+	limits []*tollgatev1.Limit // those that tenants have of their own
+
+	dropped []byte            // the tables whose old rows all go
+	added   map[string][]byte // rows that are new, or take the place of old ones; nil deletes one
+	index   []uint64          // the key index: a profile's number, and then the start of a key's id
 }
 
 // readHead returns nil if there are no rows.
@@ -83,7 +94,6 @@ func convert(rows store.Rows, head *nodev1.Head) (*state, error) {
 	}
 	s := &state{rows: rows, head: head, accounts: map[string]uint32{}, added: map[string][]byte{}}
 	weights := map[string]uint64{}
-	var inForce []*tollgatev1.Limit
 	err := rows(func(key, value []byte) (err error) {
 		switch table := key[0]; {
 		case table == oldLedger:
@@ -94,7 +104,7 @@ func convert(rows store.Rows, head *nodev1.Head) (*state, error) {
 			s.accounts[string(key[1:])] = uint32(binary.BigEndian.Uint64(value))
 		case table == limits:
 			c, err := changeIn(value)
-			inForce = append(inForce, c.GetPutLimit())
+			s.limits = append(s.limits, c.GetPutLimit())
 			return err
 		case table == keys && s.isEarly():
 			return s.indexKey(key[1:], value)
@@ -114,10 +124,13 @@ func convert(rows store.Rows, head *nodev1.Head) (*state, error) {
 
 	converted := proto.CloneOf(head)
 	converted.Format = convertedFormat
-	if s.added[string(heads)], err = proto.Marshal(converted); err != nil || !s.isEarly() {
-		return s, err
+	if s.added[string(heads)], err = proto.Marshal(converted); err != nil {
+		return nil, err
 	}
-	return s, s.makeAccounts(inForce)
+	if s.added[skippedFormat9] = nil; head.Format < firstWithStamps {
+		s.added[string(sectionEdits)] = number(head.Version) // edits up to here left no stamps
+	}
+	return s, s.convertQuota()
 }
 
 func (s *state) isEarly() bool { return s.head.Format < firstWithShares }
@@ -155,34 +168,8 @@ func (s *state) weighRule(key, value []byte, weights map[string]uint64) error {
 	return err
 }
 
-// accountName names the account of a limit from before format 6, which had neither buckets nor calendar months.
-func accountName(tenant, limit string, seconds uint64) string {
-	return tenant + "\x00" + limit + "\x00" + string(number(seconds))
-}
-
-// makeAccounts gives each limit an account in a new ledger, as if that had been done in the old history's last entry.
-func (s *state) makeAccounts(inForce []*tollgatev1.Limit) error {
-	at, l := s.head.Position, ledger.New()
-	l.Begin(ledger.Entry{Index: at.Index, Time: account.Time(at.Time), Epoch: replog.Epoch(at.History, at.GetTimekeeping().GetEra()), InFormat8: true})
-	for _, limit := range inForce {
-		id := l.NextID()
-		l.Create(id, account.TermsOf(limit))
-		s.added[string(accountNames)+accountName(limit.GetTenant(), limit.GetName(), uint64(limit.GetWindowSeconds()))] = number(uint64(id))
-	}
-	l.End()
-	return l.Save(func(key, value []byte) {
-		if value != nil {
-			s.added[string(ledgerRows)+string(key)] = value
-		}
-	})
-}
-
-// converted is the [store.Rows] of the state in format 8.
+// converted is the [store.Rows] of the state in format 11.
 func (s *state) converted(visit func(key, value []byte) error) error {
-	dropped := []byte{oldLedger}
-	if s.isEarly() {
-		dropped = append(dropped, ledgerRows, accountNames, retirements)
-	}
 	next, stop := iter.Pull2(s.newRows)
 	defer stop()
 	newKey, newValue, more := next()
@@ -194,7 +181,7 @@ func (s *state) converted(visit func(key, value []byte) error) error {
 	}
 	err := s.rows(func(key, value []byte) error {
 		_, replaced := s.added[string(key)]
-		if err := visitNewRowsThrough(key); err != nil || replaced || slices.Contains(dropped, key[0]) {
+		if err := visitNewRowsThrough(key); err != nil || replaced || slices.Contains(s.dropped, key[0]) {
 			return err
 		}
 		return visit(key, value)
@@ -212,7 +199,8 @@ func (s *state) newRows(yield func(key, value []byte) bool) {
 		if len(index) > 0 && (len(added) == 0 || added[0][0] > keyIndex) {
 			more, index = yield(append([]byte{keyIndex}, number(index[0])...), nil), index[1:]
 		} else {
-			more, added = yield([]byte(added[0]), s.added[added[0]]), added[1:]
+			value := s.added[added[0]]
+			more, added = value == nil || yield([]byte(added[0]), value), added[1:]
 		}
 	}
 }

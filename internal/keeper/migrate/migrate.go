@@ -1,8 +1,11 @@
 // Package migrate brings across the data of a format in which this release does not run. No running node imports it.
 //
 // The builds with those formats applied the same entries differently, so their state is not raised by the log. Instead the cluster
-// stops once. One keeper's state is converted (convert.go) and founds a new history, as a backup does, and the other keepers copy
-// that. What open windows had spent comes across too (spent.go). Files of usage stay where they are, and the new history adopts them.
+// stops once, and its rows are converted (convert.go, and quota.go for those of quota).
+//
+// From format 8, each keeper converts its own disk, and the cluster goes on as after any stop (inplace.go). Before that, and from
+// a backup, one keeper founds a new history, as a restore does, and the others copy it. What open windows had spent is then
+// carried into the new history (spent.go). Files of usage stay where they are, and the new history adopts them.
 package migrate
 
 import (
@@ -32,17 +35,22 @@ const OldDataDir = "before-migration"
 // ErrNothingToMigrate says that a keeper's disk is empty, or in a format in which this release runs.
 var ErrNothingToMigrate = errors.New("the data folder holds nothing that is too old for this release")
 
+// ErrNotStopped says that a keeper was killed, and that only the program which wrote its log can apply the end of that.
+var ErrNotStopped = errors.New("this keeper's log has changes that its state lacks: start it with the old program, and stop it cleanly")
+
 // Migrated says how a migration went.
 type Migrated struct {
 	keeper.Restored
+	// InPlace is set if the history goes on. Every other keeper must then run Disk too, and the fields below are not set.
+	InPlace bool
 	// Mark is what the other keepers must give SetAside.
 	Mark Mark
 	// ClosedWindows counts the open windows of an hour or more that stay closed, since it is not known what they had spent.
 	ClosedWindows int
 }
 
-// Disk converts the disk of a stopped keeper. It founds a new history, so it is for one keeper only. The others run SetAside.
-func Disk(cfg config.Keeper) (Migrated, error) {
+// Disk converts the disk of a stopped keeper. Before format 8 that founds a new history, so it is for one keeper only, and the others run SetAside.
+func Disk(cfg config.Keeper) (m Migrated, err error) {
 	if err := takeBackUnfinished(cfg); err != nil {
 		return Migrated{}, err
 	}
@@ -50,8 +58,17 @@ func Disk(cfg config.Keeper) (Migrated, error) {
 	if err != nil {
 		return Migrated{}, err
 	}
-	m, err := migrate(cfg, old.Rows, head, func() error { return moveAside(cfg) })
-	return m, errors.Join(err, old.Close())
+	defer func() { err = errors.Join(err, old.Close()) }()
+	if exists(cfg, OldDataDir) {
+		return m, fmt.Errorf("an earlier migration left %s: delete it, or move it elsewhere", filepath.Join(cfg.Data, OldDataDir))
+	}
+	if head.Format >= firstInPlace {
+		return Migrated{Restored: keeper.Restored{Version: head.Version}, InPlace: true}, migrateInPlace(cfg, old, head)
+	}
+	if err := refuseUnappliedChanges(cfg, head); err != nil {
+		return m, err
+	}
+	return migrate(cfg, old.Rows, head, func() error { return moveAside(cfg) })
 }
 
 // Backup is Disk for a backup that was taken after every gate had stopped. The data folder must be empty.
@@ -147,24 +164,31 @@ func withRows(cfg config.Keeper, backup io.Reader, use func(store.Rows) error) e
 	})
 }
 
+// exists reports whether the data folder has something.
+func exists(cfg config.Keeper, names ...string) bool {
+	_, err := os.Stat(filepath.Join(cfg.Data, filepath.Join(names...)))
+	return err == nil
+}
+
 // takeBackUnfinished puts back the old data of a migration that was killed before its new state was in place.
 func takeBackUnfinished(cfg config.Keeper) error {
-	exists := func(names ...string) bool {
-		_, err := os.Stat(filepath.Join(cfg.Data, filepath.Join(names...)))
-		return err == nil
-	}
 	switch {
-	case !exists(OldDataDir):
+	case !exists(cfg, OldDataDir):
 		return nil
-	case !exists(keeper.ScratchDir) && !exists(keeper.StateDir):
+	case !exists(cfg, keeper.ScratchDir) && !exists(cfg, keeper.StateDir):
 		return fmt.Errorf("this keeper's data has been set aside, and not migrated: if another keeper was migrated, start this one; "+
 			"if none was, put back what is in %s", filepath.Join(cfg.Data, OldDataDir))
-	case !exists(keeper.ScratchDir):
+	case !exists(cfg, keeper.ScratchDir):
 		return nil
 	}
 	for _, name := range []string{keeper.StateDir, keeper.LogDir} { // the state first, for the reason that moveAside gives
-		if !exists(OldDataDir, name) {
+		if !exists(cfg, OldDataDir, name) {
 			continue
+		}
+		if name == keeper.LogDir { // the old state is back, so a log beside it can only be the one that was being made
+			if err := os.RemoveAll(filepath.Join(cfg.Data, name)); err != nil {
+				return err
+			}
 		}
 		if err := os.Rename(filepath.Join(cfg.Data, OldDataDir, name), filepath.Join(cfg.Data, name)); err != nil {
 			return fmt.Errorf("an earlier migration was cut short, and its old data cannot be put back: %w", err)
@@ -192,6 +216,12 @@ func markOf(cfg config.Keeper) (m Mark, err error) {
 		return m, err
 	}
 	defer func() { err = errors.Join(err, old.Close()) }()
+	if head.Format >= firstInPlace {
+		return m, fmt.Errorf("this keeper is in format %d, in which each keeper migrates its own disk: leave out --follow", head.Format)
+	}
+	if err := refuseUnappliedChanges(cfg, head); err != nil {
+		return m, err
+	}
 	s, err := convert(old.Rows, head)
 	if err != nil {
 		return m, err
@@ -214,9 +244,6 @@ func openOld(cfg config.Keeper) (*store.Stopped, *nodev1.Head, error) {
 		return nil, nil, err
 	}
 	head, err := readHead(old.Rows)
-	if err == nil && head.GetFormat() < release.OldestFormat {
-		err = refuseUnappliedChanges(cfg, head)
-	}
 	if err == nil && (head == nil || head.Format >= release.OldestFormat) {
 		err = ErrNothingToMigrate
 	}
@@ -231,10 +258,10 @@ func openOld(cfg config.Keeper) (*store.Stopped, *nodev1.Head, error) {
 // Commands about quota may be left out, as may those of format 4, which read as commands of no kind. They matter only
 // if a gate was running, and then either the state shows that gate, or the operator has not followed the steps.
 func refuseUnappliedChanges(cfg config.Keeper, head *nodev1.Head) error {
-	payloads, err := replog.PayloadsAfter(filepath.Join(cfg.Data, keeper.LogDir), head.GetPosition().GetIndex())
-	for _, payload := range payloads {
+	log, err := replog.ReadStopped(filepath.Join(cfg.Data, keeper.LogDir))
+	for _, payload := range log.PayloadsAfter(head.Position.Index) {
 		if c := new(nodev1.Command); proto.Unmarshal(payload, c) != nil || c.Kind != nil && c.GetQuota() == nil {
-			return errors.New("this keeper's log has changes that its state lacks: start the cluster with the old program, and stop it cleanly")
+			return ErrNotStopped
 		}
 	}
 	return err

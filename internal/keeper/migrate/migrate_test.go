@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,6 +20,7 @@ import (
 	"github.com/tollgate/tollgate/internal/config"
 	"github.com/tollgate/tollgate/internal/keeper"
 	"github.com/tollgate/tollgate/internal/keeper/store"
+	"github.com/tollgate/tollgate/internal/replog"
 	"github.com/tollgate/tollgate/lab/saved"
 )
 
@@ -127,8 +129,9 @@ func TestFormat3IsReadOnlyByARestore(t *testing.T) {
 
 func TestABadBackupLeavesOnlyTheMarkOfAnUnfinishedRestore(t *testing.T) {
 	_, old := unpack(t, "7")
-	_, current := unpack(t, "8")
-	for want, backup := range map[string][]byte{"cut short": old[:len(old)-1], "not a copy": []byte("some file that is no backup"), "needs no migration": current} {
+	current := new(bytes.Buffer)
+	must(t, restore(t, old).WriteSnapshot(current))
+	for want, backup := range map[string][]byte{"cut short": old[:len(old)-1], "not a copy": []byte("some file that is no backup"), "needs no migration": current.Bytes()} {
 		cfg := keeperAt(t.TempDir())
 		_, err := Backup(cfg, bytes.NewReader(backup))
 		left, _ := filepath.Glob(filepath.Join(cfg.Data, "*"))
@@ -186,6 +189,58 @@ func TestAMigrationThatWasKilledGetsItsOldDataBack(t *testing.T) {
 	for _, kept := range []string{keeper.LogDir, keeper.StateDir} {
 		_, err := os.Stat(filepath.Join(cfg.Data, OldDataDir, kept))
 		must(t, err)
+	}
+}
+
+func TestAMigrationInPlaceCanBeKilledAfterAnyStep(t *testing.T) {
+	var want map[string]string
+	for steps := range 5 {
+		cfg, _ := unpack(t, "10")
+		in := func(names ...string) string { return filepath.Join(cfg.Data, filepath.Join(names...)) }
+		old := rowsIn(t, in(keeper.StateDir))
+		for _, step := range []func() error{
+			func() error { return os.MkdirAll(in(keeper.ScratchDir, "half"), 0o700) },
+			func() error {
+				return errors.Join(os.Mkdir(in(OldDataDir), 0o700), os.Rename(in(keeper.LogDir), in(OldDataDir, keeper.LogDir)))
+			},
+			func() error { return os.Rename(in(keeper.StateDir), in(OldDataDir, keeper.StateDir)) },
+			func() error { return os.MkdirAll(in(keeper.LogDir, "half"), 0o700) },
+		}[:steps] {
+			must(t, step())
+		}
+		m, err := Disk(cfg)
+		must(t, err)
+		got := rowsIn(t, in(keeper.StateDir))
+		if want == nil {
+			want = got
+		}
+		if !m.InPlace || len(got) != len(old) || !maps.Equal(got, want) || !maps.Equal(rowsIn(t, in(OldDataDir, keeper.StateDir)), old) {
+			t.Errorf("after %d steps, the new state or the old one is not as it should be", steps)
+		}
+		for folder, isEmptied := range map[string]bool{in(keeper.LogDir): true, in(OldDataDir, keeper.LogDir): false} {
+			log, err := replog.ReadStopped(folder)
+			if must(t, err); log.Committed() == 0 || isEmptied != (len(log.PayloadsAfter(0)) == 0) {
+				t.Errorf("after %d steps, %s has %d payloads, and has committed %d", steps, folder, len(log.PayloadsAfter(0)), log.Committed())
+			}
+		}
+	}
+}
+
+func rowsIn(t *testing.T, dir string) map[string]string {
+	state, err := store.OpenStopped(vfs.Default, dir)
+	must(t, err)
+	rows := map[string]string{}
+	must(t, errors.Join(state.Rows(func(key, value []byte) error { rows[string(key)] = string(value); return nil }), state.Close()))
+	return rows
+}
+
+func TestWhatAnEarlierMigrationLeftIsNeverReplaced(t *testing.T) {
+	cfg, _ := unpack(t, "10")
+	must(t, os.MkdirAll(filepath.Join(cfg.Data, OldDataDir, keeper.LogDir), 0o700))
+	for range 2 {
+		if _, err := Disk(cfg); !strings.Contains(fmt.Sprint(err), "an earlier migration left") || !exists(cfg, keeper.LogDir) {
+			t.Errorf("it says %v", err)
+		}
 	}
 }
 

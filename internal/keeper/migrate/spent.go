@@ -79,7 +79,7 @@ func periodIn(name string) account.Period {
 	return max(account.Period(binary.BigEndian.Uint32(padded[len(name):])), 1)
 }
 
-// spentOfShares is for formats 6 and 7. The log records what a gate has spent, or may have, once that gate has stopped or died.
+// spentOfShares is for formats 6 to 10. The log records what a gate has spent, or may have, once that gate has stopped or died.
 // While any gate's record is still open, that gate may have spent all that was left, in entries that this keeper never saw.
 func (s *state) spentOfShares(c *store.Carried) error {
 	l := ledger.New()

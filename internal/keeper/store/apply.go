@@ -222,7 +222,7 @@ func (t *txn) carryOut(c *nodev1.Command) Result {
 // publish makes the present entry a new version of the policy. u is the update that brings a gate to it.
 func (t *txn) publish(u *nodev1.Update) Result {
 	t.head.Version = t.entry.Index
-	u.Version, u.LogTime, u.Format = t.entry.Index, t.entry.Settled, formatInUpdates(t.head)
+	u.Version, u.LogTime, u.Format = t.entry.Index, t.entry.Settled, t.head.Format
 	t.published = u
 	t.recent.add(u.Version, u.Keys.GetIds())
 	return Result{Version: u.Version}

@@ -79,11 +79,9 @@ func (t *txn) record(author *nodev1.Author, r *tollgatev1.AuditRecord, detail *n
 // the log's is early after it has stood still. The later of them puts a change among those that were saved with it.
 func (t *txn) date(r *tollgatev1.AuditRecord, author *nodev1.Author) {
 	at := cmp.Or(author.GetTime(), t.entry.Time)
-	if !t.inFormat8() {
-		at = max(at, t.entry.Time)
-		t.head.AuditLatest = max(t.head.AuditLatest, at)
-		r.LatestTime = timestamppb.New(time.UnixMilli(t.head.AuditLatest))
-	}
+	at = max(at, t.entry.Time)
+	t.head.AuditLatest = max(t.head.AuditLatest, at)
+	r.LatestTime = timestamppb.New(time.UnixMilli(t.head.AuditLatest))
 	r.Time = timestamppb.New(time.UnixMilli(at))
 }
 

@@ -70,8 +70,8 @@ func (v *View) HasLost(version uint64) bool {
 	return slices.ContainsFunc(v.lost(), func(r *nodev1.VersionRange) bool { return r.After < version && version < r.Before })
 }
 
-// wasFoundedEmpty reports whether no restore or migration began a history. It is false before format 10, whose gates cannot be told.
-func wasFoundedEmpty(head *nodev1.Head) bool { return len(head.Lost) == 0 && head.Format >= 10 }
+// wasFoundedEmpty reports whether no restore or migration began a history.
+func wasFoundedEmpty(head *nodev1.Head) bool { return len(head.Lost) == 0 }
 
 // Origin names the history, and says whether it began on empty disks.
 func (s *Store) Origin() (history uint64, foundedEmpty bool) {

@@ -65,10 +65,8 @@ func (t *txn) noteProof(onlyTenant string, id []byte, k *tollgatev1.Key, u *node
 			voided := t.claimBehindRevocation(id)
 			t.delete(revocations.row(id))
 			u.Reinstated = append(u.Reinstated, id...)
-			if !t.beforeFormat10() {
-				t.set(voidedClaims.row(id), voided)
-				t.addMark(id, voided.mark())
-			}
+			t.set(voidedClaims.row(id), voided)
+			t.addMark(id, voided.mark())
 		}
 		t.delete(keyClaims.row(id)) // an operator has vouched for the key, so any later revocation is final
 	}
@@ -168,7 +166,7 @@ func (r *reader) claimBehindRevocation(id []byte) claim {
 
 // claimOfRevoker returns the claim on which a new revocation rests, or nil if it is to be final.
 func (t *txn) claimOfRevoker(onlyTenant string, id []byte) claim {
-	if onlyTenant == "" || t.inFormat8() {
+	if onlyTenant == "" {
 		return nil
 	}
 	c, claimed := t.get(keyClaims.row(id))

@@ -41,57 +41,20 @@ func stampRow(section Thing, byTenant bool) []byte {
 	return sectionEdits.row([]byte(section))
 }
 
-// beginStamps notes the version before which edits left no stamps.
-func (t *txn) beginStamps() { t.set(sectionEdits.row(), number(t.entry.Index)) }
-
 // vetCondition refuses an edit that has been overtaken. It runs in the log, so no change can slip in between.
 func (t *txn) vetCondition(onlyTenant string, e *nodev1.Edit) Result {
 	if e.IfUnchangedSince == nil {
 		return Result{}
 	}
 	if began := t.readNumber(sectionEdits.row()); began > e.GetIfUnchangedSince() {
-		return refuse(Precondition, "the cluster's upgrade was finished at version %d, after the policy was read for this edit: try again", began)
+		return refuse(Precondition, "the cluster was migrated at version %d, after the policy was read for this edit: try again", began)
 	}
-	return overtaken(e, func(section Thing) uint64 {
-		latest := t.readNumber(stampRow(section, false))
-		if onlyTenant != "" {
-			latest = max(latest, t.readNumber(stampRow(section, true)))
-		}
-		return latest
-	})
-}
-
-func (t *txn) stampSections(onlyTenant string, changes []*tollgatev1.Change) {
-	if t.beforeFormat10() {
-		return
-	}
-	for _, section := range sectionsOf(changes) {
-		t.set(stampRow(section, onlyTenant != ""), number(t.entry.Index))
-	}
-}
-
-// VetCondition is for a cluster before format 10, whose log cannot test an edit's condition. It searches the past, which is too slow for the log.
-func (v *View) VetCondition(onlyTenant string, e *nodev1.Edit) *Refusal {
-	since := e.GetIfUnchangedSince()
-	return overtaken(e, func(section Thing) uint64 {
-		latest := v.At(section, since).Next
-		if section.table() != tenants {
-			return latest
-		}
-		for _, owned := range []table{rules, limits} {
-			for _, version := range v.edits(owned.named(string(section.id()), "")) {
-				if version > max(latest, since) && (onlyTenant != "" || v.AuditRecord(version).GetActorTenant() == "") {
-					latest = version
-				}
-			}
-		}
-		return latest
-	}).Refusal
-}
-
-func overtaken(e *nodev1.Edit, changedAt func(section Thing) uint64) Result {
 	for _, section := range sectionsOf(e.Changes) {
-		if version := changedAt(section); version > e.GetIfUnchangedSince() {
+		version := t.readNumber(stampRow(section, false))
+		if onlyTenant != "" {
+			version = max(version, t.readNumber(stampRow(section, true)))
+		}
+		if version > e.GetIfUnchangedSince() {
 			if section == TenantThing("") {
 				section = TenantThing("*")
 			}
@@ -99,4 +62,10 @@ func overtaken(e *nodev1.Edit, changedAt func(section Thing) uint64) Result {
 		}
 	}
 	return Result{}
+}
+
+func (t *txn) stampSections(onlyTenant string, changes []*tollgatev1.Change) {
+	for _, section := range sectionsOf(changes) {
+		t.set(stampRow(section, onlyTenant != ""), number(t.entry.Index))
+	}
 }

@@ -14,7 +14,7 @@ func TestClocksThatAreAllAheadKeepNoSubjectOut(t *testing.T) {
 		return
 	}
 	now := time.Now()
-	held := &txn{head: &nodev1.Head{Format: 10}, entry: replog.Entry{Time: now.UnixMilli(), Steady: now.UnixMilli()}}
+	held := &txn{entry: replog.Entry{Time: now.UnixMilli(), Steady: now.UnixMilli()}}
 	author := &nodev1.Author{Time: now.AddDate(0, 0, 30).UnixMilli()}
 	if over := time.UnixMilli(held.latestNow(author)).Sub(now); over > time.Minute {
 		t.Errorf("the revocation reaches %v past the log's time", over)

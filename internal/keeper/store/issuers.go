@@ -139,7 +139,7 @@ func countJWTRevocations(changes []*tollgatev1.Change) (n uint64) {
 // and one of a subject with the time that it reaches, so that the audit trail can repeat it.
 func (t *txn) writeIssuers(author *nodev1.Author, e *nodev1.Edit, u *nodev1.Update) {
 	changes, others := e.Changes, namesakes{t: t, spared: map[string]map[string]bool{}}
-	maySpare := !t.beforeFormat10() && !slices.ContainsFunc(changes, func(c *tollgatev1.Change) bool { return issuerIn(c) != "" })
+	maySpare := !slices.ContainsFunc(changes, func(c *tollgatev1.Change) bool { return issuerIn(c) != "" })
 	issOf := map[string]string{} // by id, as of the change that is being written; one that this edit has deleted is still there
 	for _, c := range changes {
 		id := cmp.Or(issuerIn(c), c.GetRevokeJwt().GetIssuer())
@@ -173,7 +173,7 @@ func (t *txn) changeIssuer(id string, c *tollgatev1.Change, undoes uint64, u *no
 		t.moveFetchedKeys(id, from, to, undoes)
 	}
 	// The row outlasts its issuer, so that an undo of the deletion gives the issuer its place back.
-	if isNew := old.Issuer == nil && c.GetPutIssuer() != nil && undoes == 0; isNew && !t.beforeFormat10() {
+	if isNew := old.Issuer == nil && c.GetPutIssuer() != nil && undoes == 0; isNew {
 		t.set(issuerSinceRow(id), number(t.entry.Index))
 	}
 	if c.GetPutIssuer() == nil {
@@ -196,10 +196,8 @@ func (t *txn) revokeJWT(author *nodev1.Author, r *tollgatev1.JwtRevocation, iss 
 		through = min(max(through, 0), math.MaxUint32)
 		r.IssuedThrough = &timestamppb.Timestamp{Seconds: through}
 	}
-	if !t.beforeFormat10() {
-		iss = cmp.Or(r.Iss, iss)
-		r.Iss = iss
-	}
+	iss = cmp.Or(r.Iss, iss)
+	r.Iss = iss
 	ids := jwt.RevocationIDs(r, iss)
 	if strangers != nil && strangers.fileSparing(r, through, u) {
 		ids = jwt.RevocationIDs(r, "")
@@ -211,7 +209,7 @@ func (t *txn) revokeJWT(author *nodev1.Author, r *tollgatev1.JwtRevocation, iss 
 
 func (t *txn) fileJWTRevocation(id [idSize]byte, through int64, u *nodev1.Update) {
 	row := jwtRevocations.row(id[:], number(through))
-	if _, isRepeat := t.get(row); !isRepeat || t.beforeFormat10() { // the first is why calls were refused
+	if _, isRepeat := t.get(row); !isRepeat { // the first is why calls were refused
 		t.set(row, number(t.entry.Index))
 	}
 	addJWTRevocation(nil, u, row[1:], nil)
@@ -221,8 +219,6 @@ func (t *txn) fileJWTRevocation(id [idSize]byte, through int64, u *nodev1.Update
 // But one clock that is far ahead of a majority's is wrong, and would keep a subject out until its time came.
 func (t *txn) latestNow(author *nodev1.Author) clock.UnixMillis {
 	switch e := t.entry; {
-	case t.beforeFormat10():
-		return max(e.Time, author.GetTime())
 	case e.IsSure && author.GetTime() > e.Time+logtime.MaxStep:
 		return max(e.Time, e.Steady)
 	default:

@@ -21,9 +21,6 @@ func (r *reader) KeySetHistory(issuer string) *nodev1.KeySetHistory {
 
 // agreeOnKeys notes which set a keeper has found, and reports whether that is now to replace the present one.
 func (t *txn) agreeOnKeys(f *nodev1.FetchedKeys, present string) bool {
-	if t.beforeFormat10() {
-		return true
-	}
 	h, set := t.KeySetHistory(f.Issuer), hash(f.Jwks)
 	defer t.put(keySetHistories.row([]byte(f.Issuer)), h)
 	h.Sightings = slices.DeleteFunc(h.Sightings, func(s *nodev1.KeySetSighting) bool { return s.Keeper == t.entry.Member })
@@ -74,10 +71,6 @@ func asideRow(of table, id, address string) []byte { return of.row([]byte(id+"\x
 func (t *txn) moveFetchedKeys(id, from, to string, undoes uint64) {
 	for _, table := range []table{fetchedKeys, keySetHistories} {
 		row := table.row([]byte(id))
-		if t.beforeFormat10() {
-			t.delete(row)
-			continue
-		}
 		if value, found := t.get(row); found && to != "" {
 			t.set(asideRow(table, id, from), append(number(t.entry.Index), value...))
 		}

@@ -23,7 +23,6 @@ func (t *txn) beginEntry(history uint64) {
 	e := t.entry
 	t.ledgerEntry = ledger.Entry{Index: e.Index, Time: account.Time(e.Time), Keeper: e.Member, Incarnation: e.Incarnation, Epoch: replog.Epoch(history, e.Era)}
 	t.ledgerEntry.Settled, t.ledgerEntry.OpensNew = account.Time(e.Settled), e.Witnessed
-	t.ledgerEntry.InFormat8, t.ledgerEntry.BeforeFormat10 = t.inFormat8(), t.beforeFormat10()
 	for _, span := range e.Used {
 		t.ledgerEntry.Closed = append(t.ledgerEntry.Closed, span.From, span.To)
 	}
@@ -37,7 +36,9 @@ func (t *txn) beginEntry(history uint64) {
 // endEntry puts what an entry changed in the feed, as one message.
 func (t *txn) endEntry() {
 	m := &nodev1.Feed{Ledger: t.ledger.End(), Time: t.entry.Time, Format: t.raised, Chapter: t.beginChapter()}
-	t.raised = 0
+	if t.raised = 0; m.Chapter != nil { // so that a gate which ran all through a migration finds out
+		m.Format = t.head.Format
+	}
 	if t.published != nil {
 		m.Kind = &nodev1.Feed_Update{Update: t.published}
 	} else if m.Ledger != nil || m.Chapter != nil {

@@ -70,9 +70,6 @@ func (v *View) feed(id uint64, send func([]byte) error, rows ...source) (err err
 			err = send(data)
 		}
 	}
-	if v.Head.Format < 9 {
-		id = 0
-	}
 	totals := v.Totals()
 	write(&nodev1.Feed{Index: v.FeedIndex(), Time: v.Head.FeedTime, Format: v.Head.Format, Kind: &nodev1.Feed_SnapshotStart{SnapshotStart: &nodev1.SnapshotStart{
 		History: v.Head.Position.GetHistory(), Version: v.Head.Version, Lost: v.lost(), Chapters: v.past(),
@@ -154,7 +151,7 @@ func (v *View) packParts(ctx context.Context, s source, queue chan<- []byte) err
 
 // packPart returns the part that begins at a key, if any does, and the key at which the next one begins.
 func (v *View) packPart(s source, from []byte) (message, next []byte, err error) {
-	u := &nodev1.Update{Version: v.Head.Version, LogTime: logtime.Settled(v.Head.Position), Format: formatInUpdates(v.Head)}
+	u := &nodev1.Update{Version: v.Head.Version, LogTime: logtime.Settled(v.Head.Position), Format: v.Head.Format}
 	size := 0
 	for key, value := range v.between(from, s.to) {
 		if size >= s.most {

@@ -279,7 +279,7 @@ func (t *txn) putPlan(row *nodev1.PlanRow, p *tollgatev1.Plan, u *nodev1.Update,
 
 func (t *txn) addSlot(row *nodev1.PlanRow, l *tollgatev1.Limit, closes int64, u *nodev1.Update) {
 	t.head.Slots++
-	s := &nodev1.Slot{Number: t.head.Slots, Limit: l, Closes: closes, Aside: closes == staged && !t.inFormat8()}
+	s := &nodev1.Slot{Number: t.head.Slots, Limit: l, Closes: closes, Aside: closes == staged}
 	row.Slots = append(row.Slots, s)
 	u.Slots = append(u.Slots, s)
 }

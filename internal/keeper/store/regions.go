@@ -44,9 +44,7 @@ func (t *txn) putRegion(author *nodev1.Author, put *tollgatev1.PutRegionRequest)
 		return refuse(Precondition, "weights have changed %d times in a month, which is the most: try again in some days", long.MaxWeighings)
 	}
 	t.setRegion(next)
-	if !t.beforeFormat10() {
-		t.saveReceipt(regionReceipt, put.Name, &nodev1.Receipt{Version: t.entry.Index})
-	}
+	t.saveReceipt(regionReceipt, put.Name, &nodev1.Receipt{Version: t.entry.Index})
 	what := fmt.Sprintf("put region %s with weight %d", next.Name, next.Weight)
 	if old.State == RegionRetired {
 		what += ", under the name of a retired one"

@@ -10,7 +10,6 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/quota/long"
-	"github.com/tollgate/tollgate/internal/wire/known"
 )
 
 func weighing(name string, weight uint32, reuse bool) *nodev1.Command {
@@ -19,14 +18,6 @@ func weighing(name string, weight uint32, reuse bool) *nodev1.Command {
 
 func retiring(name string, state tollgatev1.RegionState) *nodev1.Command {
 	return &nodev1.Command{Kind: &nodev1.Command_RetireRegion{RetireRegion: &tollgatev1.Region{Name: name, State: state}}}
-}
-
-func TestFormat8HasNoCommandAboutRegions(t *testing.T) {
-	for _, c := range []*nodev1.Command{weighing("east", 0, false), retiring("", 0)} {
-		if known.CheckIn(8, c) == nil {
-			t.Errorf("format 8 takes %v", c)
-		}
-	}
 }
 
 func TestALateStepOfARetirementChangesNothing(t *testing.T) {

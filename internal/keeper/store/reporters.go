@@ -102,7 +102,7 @@ func endOf(gate *nodev1.UsageReporter) uint64 { return numberIn(hash(string(repo
 // letGo deletes the row of a start that is over, and remembers that it was.
 func (t *txn) letGo(gate *nodev1.UsageReporter) {
 	t.delete(reporterRow(gate))
-	if isGate := pki.CheckName(gate.Name) == nil; isGate && !t.beforeFormat10() {
+	if isGate := pki.CheckName(gate.Name) == nil; isGate {
 		t.advanceStream(endOf(gate), uint64(t.entry.Time), t.entry.Time/(24*time.Hour).Milliseconds())
 	}
 }
@@ -140,7 +140,7 @@ func (t *txn) noteReporter(news *nodev1.UsageReporter) {
 	}
 	row, owed := t.usageReporter(news), news.Owed
 	if news.Ended || news.Answered { // such news says nothing else
-		if news.Answered && !t.beforeFormat10() {
+		if news.Answered {
 			t.noteHandOver(news)
 		}
 		if row != nil {
@@ -256,7 +256,7 @@ func (t *txn) compareStarts(gate string) {
 // mayBeReplaced reports whether a later start may answer for one. Silence will not do, since a start that is cut off still has its last counts.
 func (t *txn) mayBeReplaced(start *nodev1.UsageReporter) bool {
 	isGate := pki.CheckName(start.Name) == nil
-	return start.Ended || !isGate || t.inFormat8()
+	return start.Ended || !isGate
 }
 
 // dropStart deletes a row that is over, or else the oldest that a later start may answer for. The next oldest then stands for that too.

@@ -197,7 +197,7 @@ func (t *txn) keepFormerIDs(u *nodev1.Update, order []uint64) {
 		if former, found := t.get(formerIDs.row(id)); found {
 			p, known := t.Profile(u.Keys.Profiles[i]), len(u.Profiles)
 			u.Keys.Profiles[i] = t.profile(p.Tenant, p.Scopes, former, u)
-			if len(u.Profiles) > known && !t.beforeFormat10() { // a copy of the scopes for each key could outgrow a message
+			if len(u.Profiles) > known { // a copy of the scopes for each key could outgrow a message
 				u.Profiles[known].Scopes, u.Profiles[known].ScopesOf = nil, p.Number
 			}
 		}

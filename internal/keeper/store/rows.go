@@ -65,7 +65,7 @@ const (
 	revocations     table = 'x' // key id → version, and perhaps a claim; apart from keys, so that putting one needs no read
 	usageSheets     table = 'y' // 'h' or 'd', hour or day, id → SheetName
 	usageStreams    table = 'Y' // stream → the last part that is entered, the latest day of any
-	usageNodes      table = 'z' // 'k', name; or 'g', name, zero, start; or 'r', such a key, time → UsageReporter. 'b', number → UsesBucket; or 's' → 1, if format 9 was skipped
+	usageNodes      table = 'z' // 'k', name; or 'g', name, zero, start; or 'r', such a key, time → UsageReporter. 'b', number → UsesBucket
 	endOfTables     table = 0x7f
 )
 

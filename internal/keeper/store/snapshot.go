@@ -22,6 +22,9 @@ import (
 // stagedBytes is the size of each file of a staged snapshot.
 const stagedBytes = 32 << 20
 
+// stagedFolder has them, within the state's own.
+const stagedFolder = "staged"
+
 // stagedCategory marks those files, which are never written slowly (pace.go).
 const stagedCategory vfs.DiskWriteCategory = "staged"
 
@@ -121,7 +124,7 @@ func checkRow(key, value []byte) error {
 	return nil
 }
 
-func (s *Store) stagingDir() string { return s.opts.FS.PathJoin(s.dir, "staged") }
+func (s *Store) stagingDir() string { return s.opts.FS.PathJoin(s.dir, stagedFolder) }
 
 func (s *Store) discardStaged() error {
 	s.staged = nil

@@ -10,16 +10,13 @@ import (
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 )
 
-// Before format 10 a cluster may have gates and brokers that do not answer for their debts, so some edits would let a tenant pass its limit.
-// Those are refused before they reach the log. Keepers of older releases apply the same entries, so applying one cannot refuse it.
-//
-// Older gates also left shadows' counts incomplete. If such a shadow is enforced later, the ledger lets that window allow nothing.
-// That could shut a tenant out for a month, so the edit is refused too, until the window has ended.
+// A shadow's count may be incomplete, as it is after a migration from format 8 or 9. If such a shadow is enforced, the ledger lets that window allow nothing.
+// That could shut a tenant out for a month, so the edit is refused before it reaches the log, until the window has ended.
 
 // VetTightenings returns a refusal if some changes have such an edit, and otherwise nil.
 func (v *View) VetTightenings(changes []*tollgatev1.Change) *Refusal {
 	lost := new(nodev1.LedgerRow)
-	if v.Head.Format >= 10 && !v.read(ledgerRows.row(ledger.LostCountsKey()), lost) {
+	if !v.read(ledgerRows.row(ledger.LostCountsKey()), lost) {
 		return nil
 	}
 	t := tightenings{View: v, lost: lost.GetArrears(), edit: v.planEditOf(changes), own: map[Thing]*tollgatev1.Limit{}, stored: map[string]*tollgatev1.Plan{}}
@@ -29,12 +26,9 @@ func (v *View) VetTightenings(changes []*tollgatev1.Change) *Refusal {
 		}
 	}
 	for i, c := range changes {
-		if what := t.inChange(c); what != "" && t.lost != nil {
+		if what := t.inChange(c); what != "" {
 			const message = "changes[%d]: this %s, whose count may lack calls from before %s, as it does after an upgrade: enforce it in its next window, or put a limit with a new name, which counts from zero"
 			return refuse(Precondition, message, i, what, time.UnixMilli(t.lost.Until).UTC().Format(time.RFC3339)).Refusal
-		} else if what != "" {
-			const message = "changes[%d]: this %s, and a cluster in format %d could then let a tenant exceed it: upgrade every node, and run `tollgate upgrade finish` first"
-			return refuse(Precondition, message, i, what, v.Head.Format).Refusal
 		}
 	}
 	return nil
@@ -43,7 +37,7 @@ func (v *View) VetTightenings(changes []*tollgatev1.Change) *Refusal {
 // tightenings finds such edits. Each method describes the first that it finds, or returns "".
 type tightenings struct {
 	*View
-	lost      *nodev1.ArrearsRow // the counts that are lost; nil before format 10
+	lost      *nodev1.ArrearsRow // the counts that are lost
 	edit      planEdit
 	own       map[Thing]*tollgatev1.Limit // the tenants' own limits that the edit puts, or nil for those that it deletes
 	stored    map[string]*tollgatev1.Plan // the plans that have been read
@@ -69,17 +63,12 @@ func (t *tightenings) inPlan(p *tollgatev1.Plan) string {
 	if row.GetTenants() == 0 {
 		return ""
 	}
-	isStaged := countUnready(row, p.Limits)*int(row.Tenants) > inlineAccounts
 	for _, l := range p.Limits {
 		s, next := slotFor(row, l), account.TermsOf(l)
-		hasReserve := next.Period > account.ShortPeriod && !next.Period.Long() && !next.PerSubject
-		if s == nil && isStaged && hasReserve && t.Head.Format < 9 { // gates of that format draw on terms that are only staged
-			return fmt.Sprintf("adds the limit %q to a large plan", l.Name)
-		}
 		if s != nil {
 			old := account.Account{Period: next.Period}
 			old.Take(account.TermsOf(s.Limit))
-			if what := t.between(&old, l); what != "" && (t.lost == nil || t.followerMayLackCounts(s, next)) {
+			if what := t.between(&old, l); what != "" && t.followerMayLackCounts(s, next) {
 				return what
 			}
 		}
@@ -132,17 +121,8 @@ func (t *tightenings) inLimit(tenant string, l *tollgatev1.Limit) string {
 
 func (t *tightenings) between(old *account.Account, l *tollgatev1.Limit) string {
 	next := account.TermsOf(l)
-	isBucket := next.Bucket.Burst != 0
-	enforces := old.Shadow && !next.Shadow
-	switch {
-	case enforces && t.mayLackCounts(old, next):
+	if old.Shadow && !next.Shadow && t.mayLackCounts(old, next) {
 		return fmt.Sprintf("enforces the shadow limit %q", l.Name)
-	case next.PerSubject || t.Head.Format >= 10:
-	case isBucket && next.Limit > old.Limit && t.Head.Format < 9:
-		return fmt.Sprintf("raises the rate of the limit %q", l.Name)
-	case isBucket:
-	case next.Limit < old.Limit && !next.Shadow:
-		return fmt.Sprintf("lowers the limit %q", l.Name)
 	}
 	return ""
 }
@@ -150,9 +130,6 @@ func (t *tightenings) between(old *account.Account, l *tollgatev1.Limit) string 
 // mayLackCounts reports whether a shadow's open window may have allowed calls that it will never count. An ID of zero stands for any.
 // Gates look back by the fill time of a bucket's next terms, so that counts too.
 func (t *tightenings) mayLackCounts(a *account.Account, next account.Terms) bool {
-	if t.lost == nil {
-		return true
-	}
 	open, edited := a.Period.At(account.Time(t.Head.Position.GetTime())), *a
 	edited.Take(next)
 	from := min(a.CountsFrom(open), edited.CountsFrom(open))

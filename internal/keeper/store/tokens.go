@@ -23,8 +23,8 @@ func (t *txn) createToken(author *nodev1.Author, n *nodev1.NewToken) Result {
 	return t.addToAudit(author, tenant, fmt.Sprintf("create admin token %q with %s", name, n.Token.Role))
 }
 
-// VetTokenRevocation refuses a revocation that was meant for an earlier token of the same name.
-func (r *reader) VetTokenRevocation(c *nodev1.Command) *Refusal {
+// vetTokenRevocation refuses a revocation that was meant for an earlier token of the same name.
+func (r *reader) vetTokenRevocation(c *nodev1.Command) *Refusal {
 	hash, found := r.get(tokenNames.row([]byte(c.GetRevokeToken())))
 	if !found || c.TokenMadeBy == nil || r.Token(hash).GetVersion() <= *c.TokenMadeBy {
 		return nil
@@ -33,7 +33,7 @@ func (r *reader) VetTokenRevocation(c *nodev1.Command) *Refusal {
 }
 
 func (t *txn) revokeToken(c *nodev1.Command) Result {
-	if refusal := t.VetTokenRevocation(c); refusal != nil {
+	if refusal := t.vetTokenRevocation(c); refusal != nil {
 		return Result{Refusal: refusal}
 	}
 	author, name := c.Author, c.GetRevokeToken()

@@ -180,7 +180,7 @@ func (v *View) Key(id []byte) *tollgatev1.KeyInfo {
 // Excerpt returns all of the policy that bears on the calls of one key, with one session or
 // none. Nothing else looks for a session by its id, so that takes a walk through them all.
 func (v *View) Excerpt(keyID, sessionID []byte) *nodev1.Update {
-	u := &nodev1.Update{Version: v.Head.Version, LogTime: logtime.Settled(v.Head.Position), Format: formatInUpdates(v.Head)}
+	u := &nodev1.Update{Version: v.Head.Version, LogTime: logtime.Settled(v.Head.Position), Format: v.Head.Format}
 	if v.has(revocations.row(keyID)) {
 		u.Revoked = keyID
 	}

@@ -110,7 +110,7 @@ func (r *Replica) hand(b *Batch, at place) {
 	r.out.Batches = append(r.out.Batches, b)
 
 	me := at.member(r.Name)
-	if r.wasAddedAgain(me) && r.mayPass() {
+	if r.wasAddedAgain(me) {
 		b.GivesUp = r.outbox.lastSeq
 		r.rejoin()
 	}

@@ -170,13 +170,11 @@ func firstSeq(p *nodev1.Proposal) uint64 { return p.Seq - p.Passes }
 // follows reports whether p is next, once the log has taken its incarnation's proposals up to seq.
 func follows(p *nodev1.Proposal, seq uint64) bool { return firstSeq(p) <= seq+1 && seq < p.Seq }
 
-func (r *Replica) mayPass() bool { return r.MayPass == nil || r.MayPass() }
-
 // passAbandoned has each unsent proposal stand for the unsent marks just before it, if any of those was abandoned.
 func (r *Replica) passAbandoned() {
 	o := &r.outbox
 	kept := len(o.sent)
-	if len(o.queue)-kept < 2 || !r.mayPass() {
+	if len(o.queue)-kept < 2 {
 		return
 	}
 	unsent := o.queue[kept].Seq
@@ -230,7 +228,7 @@ func (r *Replica) considerClog() {
 			abandoned++
 		}
 	}
-	if r.mayPass() && (abandoned >= clogCount || r.lately(o.clogged) && r.watch.lag >= clogLag) {
+	if abandoned >= clogCount || r.lately(o.clogged) && r.watch.lag >= clogLag {
 		o.window, o.clogged = clogCount, r.watch.clock
 	} else if !r.lately(o.clogged) {
 		o.window = 0

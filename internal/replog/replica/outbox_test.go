@@ -89,22 +89,6 @@ func TestAbandonedProposalsCostALeaderLittle(t *testing.T) {
 	}
 }
 
-// A keeper of the release before would stop at a proposal that passes others.
-func TestNoProposalPassesAnotherUntilTheFormatAllowsIt(t *testing.T) {
-	w, voters := startSlowWorld(t, false)
-	n := w.node(voters[1])
-	n.MayPass = func() bool { return false }
-	n.abandon(n.submit(t, 2*clogCount))
-	w.lose(func(_ string, s Send) bool {
-		p := new(nodev1.Proposal)
-		if w.check(proto.Unmarshal(s.Message.GetForward().GetProposal(), p)); p.Member == n.name && p.Passes != 0 {
-			t.Fatalf("it sent %v", p)
-		}
-		return false
-	})
-	w.saves("change", n.name)
-}
-
 // The leader has a first copy of some that were abandoned, and has lost one in their midst.
 func TestAProposalFollowsAnyOfThoseThatItPasses(t *testing.T) {
 	w, voters := startSlowWorld(t, false)

@@ -30,9 +30,7 @@ type Config struct {
 	Founders []*nodev1.Member
 	// RetainBytes is roughly how much applied log is kept for keepers that lag.
 	RetainBytes int
-	// MayPass, if set, reports whether the cluster's format lets one proposal stand for abandoned ones (outbox.go). Otherwise it does.
-	MayPass func() bool
-	Logger  *slog.Logger
+	Logger      *slog.Logger
 }
 
 // Now is the driver's time.

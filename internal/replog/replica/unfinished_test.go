@@ -8,7 +8,6 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
-	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // These tests are about changes of members that meet a fault.
@@ -80,12 +79,6 @@ func TestADemotionThatCannotBeCarriedOutLeavesNothingBehind(t *testing.T) {
 	}
 	t.Run("one", func(t *testing.T) { play(t, false, 5) })
 	t.Run("two at once", func(t *testing.T) { play(t, true, 5) })
-	t.Run("two at once before format 10", func(t *testing.T) {
-		if knownbug.Shows(t, "CO4", "the voters are a d e") {
-			return
-		}
-		play(t, true, 0)
-	})
 }
 
 func TestFourVotersThatWaitForAVouchSaySo(t *testing.T) {

@@ -13,6 +13,6 @@ var Version = "dev"
 const (
 	// Format is the newest that this release knows. A new cluster begins in it.
 	Format = 11
-	// OldestFormat is the oldest in which this release can run. It is at most the last release's Format.
-	OldestFormat = 8
+	// OldestFormat is the oldest in which this release can run. Older ones need `tollgate migrate`.
+	OldestFormat = 11
 )

@@ -40,6 +40,27 @@ func TestAReleasedFormatNeverChanges(t *testing.T) {
 	}
 }
 
+// A migration decodes the rows of format 10 with today's messages. A field may go, but its number may never mean something else.
+func TestNoNumberOfFormat10HasANewMeaning(t *testing.T) {
+	then, err := os.ReadFile("formats/10.txt")
+	if err != nil {
+		t.Fatal(err)
+	}
+	place := func(line string) string { // the message, and the number
+		words := strings.Fields(line)
+		return words[0][:strings.LastIndex(words[0], ".")] + " " + words[1]
+	}
+	gone := map[string]string{}
+	for _, line := range missing(string(then), Fields()) {
+		gone[place(line)] = line
+	}
+	for _, line := range missing(Fields(), string(then)) {
+		if old := gone[place(line)]; old != "" && strings.Count(line, " ") > 1 { // enums of one package share a scope
+			t.Errorf("%q has the number of %q", line, old)
+		}
+	}
+}
+
 // missing returns the lines of a that b lacks.
 func missing(a, b string) (lines []string) {
 	for line := range strings.Lines(a) {

@@ -1260,7 +1260,9 @@ type PeerMessage struct {
 	// Counts the sender's bulk messages to this receiver. Zero on others.
 	Number uint64 `protobuf:"varint,7,opt,name=number,proto3" json:"number,omitempty"`
 	// The number on the last bulk message that the sender had from the receiver.
-	EchoNumber    uint64 `protobuf:"varint,8,opt,name=echo_number,json=echoNumber,proto3" json:"echo_number,omitempty"`
+	EchoNumber uint64 `protobuf:"varint,8,opt,name=echo_number,json=echoNumber,proto3" json:"echo_number,omitempty"`
+	// The newest format that the sender knows. The first message on a lane has only this. Since format 11.
+	Format        uint32 `protobuf:"varint,9,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1373,6 +1375,13 @@ func (x *PeerMessage) GetNumber() uint64 {
 func (x *PeerMessage) GetEchoNumber() uint64 {
 	if x != nil {
 		return x.EchoNumber
+	}
+	return 0
+}
+
+func (x *PeerMessage) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
 	}
 	return 0
 }
@@ -1926,7 +1935,7 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\x10TimeConfirmation\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\x19\n" +
 	"\bput_back\x18\x02 \x01(\bR\aputBack\x12\x18\n" +
-	"\aattests\x182 \x01(\bR\aattests\"\xdb\x02\n" +
+	"\aattests\x182 \x01(\bR\aattests\"\xf3\x02\n" +
 	"\vPeerMessage\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12\x14\n" +
 	"\x04raft\x18\x02 \x01(\fH\x00R\x04raft\x122\n" +
@@ -1938,7 +1947,8 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\aforward\x18\x06 \x01(\v2\x19.tollgate.node.v1.ForwardH\x00R\aforward\x12\x16\n" +
 	"\x06number\x18\a \x01(\x04R\x06number\x12\x1f\n" +
 	"\vecho_number\x18\b \x01(\x04R\n" +
-	"echoNumberB\x06\n" +
+	"echoNumber\x12\x16\n" +
+	"\x06format\x18\t \x01(\rR\x06formatB\x06\n" +
 	"\x04kind\"\xc3\x06\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
