@@ -1,0 +1,290 @@
+package bank
+
+import (
+	"slices"
+	"time"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/bank/book"
+)
+
+// The bank sends its backups numbered flushes, each with the rows that have changed. It has one gate and one keeper as backups if it can:
+// a gate takes over sooner, and a keeper does not die of the same bug or the same deploy.
+
+type replication struct {
+	backups    []*backup
+	dirty      []uint32
+	reseated   bool // the seatings have changed since the last flush
+	wantsFlush bool
+	// flushed is the number of the last flush, and every backup that is waited for has those up to backed.
+	flushed, backed uint64
+	promises        queue[promise]
+	maySellUntil    book.Time // the sellsUntil that they all have
+	flushing        draft
+
+	retires     bool // its node is stopping, and has given back its purse
+	closing     closing
+	nextToClose uint32
+	closedBy    uint64 // the flush that says so
+
+	proposedAt, askedHeirAt time.Duration
+}
+
+type promise struct {
+	flush      uint64
+	sellsUntil book.Time
+}
+
+type backup struct {
+	book.Node
+	state   backupState
+	acked   uint64
+	heardAt time.Duration
+	next    uint32 // while copying: the first row that it lacks
+	flush   uint64 // the one that takes it to its next state
+	post    uint32 // the number of the post under which its listing has been asked for
+	isLost  bool   // it has missed a flush
+}
+
+// A backupState says how far a backup is from being listed. The bank waits for it in every state but the first.
+type backupState uint8
+
+const (
+	copying    backupState = iota
+	catchingUp             // it has every row, and may lack the latest flushes
+	proposed               // the log may list it at any time, until the post changes
+	listed
+)
+
+// closing says how far a bank has come in handing over.
+type closing uint8
+
+const (
+	open     closing = iota
+	emptying         // every sale waits for the backups, and the fleeting rows are being sent
+	closed           // they have been, so an heir loses nothing
+)
+
+const (
+	// sellsAhead outlasts the dropping of a backup that has died. It is also for how long after a crash an heir's pools stay empty.
+	sellsAhead book.Time = 800
+	// dropAfter is how long a backup may keep the bank waiting.
+	dropAfter = 300 * time.Millisecond
+	// proposeEvery is how often a proposal about the post is repeated.
+	proposeEvery = 250 * time.Millisecond
+	// manyDirty rows are flushed though nothing waits for them.
+	manyDirty = 512
+)
+
+// flush sends the backups what has changed. While one flush is on its way, the next gathers.
+func (b *bank) flush() {
+	if b.wantsFlush && b.flushed == b.backed || len(b.dirty) >= manyDirty {
+		b.flushNow()
+	}
+}
+
+func (b *bank) flushNow() {
+	b.flushed++
+	b.wantsFlush, b.sellsUntil = false, max(b.sellsUntil, b.reach()+sellsAhead)
+	b.promises.push(promise{b.flushed, b.sellsUntil})
+	m := &b.flushing
+	for _, id := range b.dirty {
+		if b.rows.at(id).isDirty = false; len(b.backups) > 0 {
+			b.codeRow(m.add(rowKind), id)
+		}
+	}
+	if b.dirty = b.dirty[:0]; b.reseated {
+		b.reseated = false
+		b.codeSeatings(m.add(seatingsKind))
+	}
+	b.sealGifts(m)
+	number(m.add(flushKind), &b.flushed)
+	b.codeHead(&m.coder)
+	msg := m.take(b.head(forBackup))
+	for _, to := range b.backups {
+		if to.acked == b.flushed-1 {
+			to.heardAt = b.awake // its time to answer begins now
+		}
+		if !to.isLost {
+			b.host.Send(to.ID, msg)
+		}
+	}
+	b.countBacked()
+}
+
+func (b *bank) countBacked() {
+	backed := b.flushed
+	for _, to := range b.backups {
+		if to.state != copying {
+			backed = min(backed, to.acked)
+		}
+	}
+	for b.backed = max(b.backed, backed); b.promises.len() > 0 && b.promises.front().flush <= b.backed; {
+		b.maySellUntil = b.promises.pop().sellsUntil
+	}
+}
+
+func (b *bank) backup(id book.NodeID) *backup {
+	if i := slices.IndexFunc(b.backups, func(to *backup) bool { return to.ID == id }); i >= 0 {
+		return b.backups[i]
+	}
+	return nil
+}
+
+func (b *bank) takeBacked(from book.NodeID, flush uint64) {
+	to := b.backup(from)
+	if to == nil || to.isLost || flush > b.flushed || flush <= to.acked {
+		return
+	}
+	to.acked, to.heardAt = flush, b.awake
+	b.countBacked()
+}
+
+func (b *bank) loseBackup(id book.NodeID) {
+	if to := b.backup(id); to != nil {
+		to.isLost, b.proposedAt = true, 0
+		b.tendListings()
+	}
+}
+
+// followListings makes the bank's backups agree with the log's.
+func (b *bank) followListings() {
+	post := b.book.Post(b.region)
+	b.backups = slices.DeleteFunc(b.backups, func(to *backup) bool {
+		switch {
+		case post.Lists(to.ID):
+			to.state = listed
+		case to.state == proposed && to.post != post.Number:
+			to.state = catchingUp
+		case to.state == listed:
+			return true
+		}
+		return false
+	})
+	b.proposedAt = 0
+	b.countBacked()
+	b.tendListings()
+}
+
+// tendBackups reports whether there is more to do at once.
+func (b *bank) tendBackups() (more bool) {
+	b.enlist(true)
+	b.enlist(false)
+	for _, to := range b.backups {
+		g := b.guest(to.ID)
+		to.isLost = to.isLost || g == nil || to.acked < b.flushed && b.awake-to.heardAt > dropAfter
+		if to.state == copying && !to.isLost {
+			b.copyTo(to)
+			more = true
+		}
+	}
+	b.tendListings()
+	return b.handOver() || more
+}
+
+// enlist begins a copy for a keeper, or for a gate, if the bank has no such backup.
+func (b *bank) enlist(keeper bool) {
+	if slices.ContainsFunc(b.backups, func(to *backup) bool { return to.Keeper == keeper }) {
+		return
+	}
+	for _, g := range b.guests {
+		if g.Keeper != keeper || g.ID == b.self.ID || g.front || g.leaving || b.awake-g.heardAt > 2*heartbeat {
+			continue
+		}
+		b.flushNow() // so that the copy begins with whole batches
+		b.backups = append(b.backups, &backup{Node: g.Node, acked: b.flushed, heardAt: b.awake})
+		m := &b.flushing
+		m.add(beginKind)
+		b.codeSeatings(m.add(seatingsKind))
+		for region := range b.peers {
+			for _, unacked := range b.peers[region].unacked {
+				b.codeBatch(m.add(batchKind), region, unacked)
+			}
+		}
+		b.host.Send(g.ID, m.take(b.head(forBackup)))
+		return
+	}
+}
+
+// copyTo sends a new backup its next rows, once it has taken the last. Flushes bring it those that change.
+func (b *bank) copyTo(to *backup) {
+	if to.acked < to.flush {
+		return
+	}
+	if to.next >= b.rows.size() && to.flush != 0 {
+		to.state, to.flush, b.wantsFlush = catchingUp, b.flushed+1, true
+		return
+	}
+	m := &b.flushing
+	for visited := 0; to.next < b.rows.size() && visited < 8*sweepStep && len(m.b) < 8*fullMessage; to.next, visited = to.next+1, visited+1 {
+		if r := b.rows.find(to.next); r != nil && r.created != 0 {
+			b.codeRow(m.add(rowKind), to.next)
+		}
+	}
+	if !m.empty() {
+		b.host.Send(to.ID, m.take(b.head(forBackup)))
+	}
+	b.flushNow()
+	to.flush = b.flushed
+}
+
+// tendListings asks the log to drop a backup that is lost or leaving, or else to list one that is ready.
+func (b *bank) tendListings() {
+	b.backups = slices.DeleteFunc(b.backups, func(to *backup) bool { return to.isLost && to.state < proposed })
+	if b.countBacked(); b.proposedAt != 0 && b.awake-b.proposedAt < proposeEvery {
+		return
+	}
+	post := b.book.Post(b.region)
+	i := slices.IndexFunc(b.backups, func(to *backup) bool {
+		g := b.guest(to.ID)
+		return to.state >= proposed && (to.isLost || g == nil || g.leaving)
+	})
+	drop := i >= 0
+	if !drop {
+		i = slices.IndexFunc(b.backups, func(to *backup) bool { return to.state == proposed || to.state == catchingUp && to.acked >= to.flush })
+	}
+	if i < 0 {
+		return
+	}
+	if to := b.backups[i]; !drop {
+		to.state, to.post = proposed, post.Number
+	}
+	b.proposedAt = max(b.awake, 1)
+	b.propose(&nodev1.BankCommand{Listing: &nodev1.Listing{Post: post.Number, Backup: b.backups[i].Proto(), Drop: drop}})
+}
+
+// heir returns the backup to hand over to, or nil. A gate is preferred.
+func (b *bank) heir() (heir *backup) {
+	for _, to := range b.backups {
+		if g := b.guest(to.ID); to.state == listed && !to.isLost && g != nil && !g.leaving && (heir == nil || heir.Keeper) {
+			heir = to
+		}
+	}
+	return heir
+}
+
+// handOver takes a step towards being replaced, if the bank's node is stopping or is a keeper. The bank serves until it is.
+func (b *bank) handOver() (more bool) {
+	heir := b.heir()
+	if heir == nil || !b.retires && (!b.self.Keeper || heir.Keeper) {
+		return false
+	}
+	if b.closing == closed {
+		if b.backed >= b.closedBy && b.awake-b.askedHeirAt >= heartbeat {
+			b.askedHeirAt = b.awake
+			b.flushing.add(takeOverKind)
+			b.host.Send(heir.ID, b.flushing.take(b.head(forBackup)))
+		}
+		return false
+	}
+	b.closing = emptying
+	for end := min(b.nextToClose+4*sweepStep, b.rows.size()); b.flushed == b.backed && b.nextToClose < end; b.nextToClose++ {
+		if r := b.rows.find(b.nextToClose); r != nil && r.created != 0 {
+			b.touch(entry{id: b.nextToClose, row: r})
+		}
+	}
+	if b.wantsFlush = true; b.nextToClose >= b.rows.size() {
+		b.closing, b.exact, b.closedBy = closed, true, b.flushed+1
+	}
+	return true
+}

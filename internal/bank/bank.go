@@ -1,0 +1,257 @@
+package bank
+
+import (
+	"slices"
+	"time"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/bank/book"
+)
+
+// A bank is one tenure of a line. The node's lock guards it. Each thing that it is told is acted on, and then
+// settle sends what may leave.
+type bank struct {
+	*vault
+	host      Host
+	book      *book.Book
+	self      book.Node
+	region    int
+	line      book.Line
+	tenure    uint32
+	tolerance book.Time
+
+	time       book.Time // never falls, and never passes the horizon; zero until there is one
+	awake      time.Duration
+	began      time.Duration
+	generation uint32 // rises when every row must look at its reserve again; never zero
+	guests     []*guest
+	beatAt     time.Duration
+
+	replication // backups.go
+	notices     // notices.go
+	sales       // sales.go
+	stocking    // seats.go
+	trade       // mail.go
+	reserves    // reserve.go
+}
+
+// A guest is a node of the region that has a session with the bank.
+type guest struct {
+	book.Node
+	session uint32
+	front   bool
+	leaving bool
+	heardAt time.Duration
+
+	acked   ack
+	leased  book.Time // the end of the last span that it has been sent
+	stock   stockState
+	noticed bool // it is sent notices, since it may hold units
+
+	out   draft            // leaves at once
+	later draft            // leaves once the backups have the next flush
+	held  queue[heldDraft] // in order
+	spare [][]byte
+}
+
+type heldDraft struct {
+	draft
+	flush uint64
+}
+
+func newBank(n *Node, v *vault, post *book.Post) *bank {
+	b := &bank{
+		vault: v, host: (*loopback)(n), book: n.book, self: n.self, region: n.region, line: post.Line, tenure: post.Tenure,
+		tolerance: n.purse.tolerance, generation: 1, began: n.awake, awake: n.awake,
+	}
+	if !v.exact {
+		v.blank = max(v.blank, v.sellsUntil)
+	}
+	v.exact = false
+	b.lastNotice = uint64(post.Tenure) << 40 // a recall's number may have reached gates and no backup
+	b.inheritNotices()
+	b.inheritMail()
+	b.sweepReserves()
+	return b
+}
+
+func (b *bank) setTime(now Instant) {
+	b.time, b.awake = max(b.time, min(now.Wall, b.book.Horizon())), now.Awake
+}
+
+func (b *bank) head(to party) head { return head{to: to, epoch: b.book.Epoch(), tenure: b.tenure} }
+
+func (b *bank) guest(id book.NodeID) *guest {
+	if i := slices.IndexFunc(b.guests, func(g *guest) bool { return g.ID == id }); i >= 0 {
+		return b.guests[i]
+	}
+	return nil
+}
+
+// receive takes a message from a node of the region.
+func (b *bank) receive(from book.Node, records []byte) error {
+	g, c := b.guest(from.ID), reader(records)
+	for k := c.next(); k != 0; k = c.next() {
+		if k == helloKind {
+			var h hello
+			if h.code(&c); !c.failed && (g == nil || g.session != h.session) {
+				g = b.welcome(from, &h)
+			}
+			continue
+		} else if k == backedKind {
+			var flush uint64
+			number(&c, &flush)
+			b.takeBacked(from.ID, flush)
+			continue
+		} else if g == nil {
+			break
+		}
+		switch k {
+		case ackKind:
+			g.acked.code(&c)
+		case reportKind:
+			var r report
+			r.code(&c)
+			b.takeReport(&r)
+		case hopKind:
+			if b.hop.code(&c); !c.failed {
+				b.takeHop(g, &b.hop)
+			}
+		case refundKind:
+			var r refund
+			if r.code(&c); g.noticed {
+				b.takeRefund(&r)
+			}
+		case leavingKind:
+			g.leaving = true
+		case goodbyeKind:
+			g.later.add(farewellKind)
+		default:
+			c.fail()
+		}
+	}
+	if g != nil {
+		g.heardAt = b.awake
+		b.topUp(g)
+	}
+	return c.err()
+}
+
+func (b *bank) welcome(from book.Node, h *hello) *guest {
+	b.dismiss(from.ID)
+	g := &guest{Node: from, session: h.session, front: h.front, heardAt: b.awake, noticed: !from.Keeper && !h.front}
+	if h.stocked {
+		g.stock = stocked
+	}
+	b.guests = append(b.guests, g)
+	number(g.out.add(welcomeKind), &h.session)
+	if h.line != b.line {
+		h.lastNotice, h.leaseEnds = 0, 0
+	}
+	if g.leased = h.leaseEnds; g.noticed {
+		b.repeatNotices(g, h.lastNotice)
+	}
+	b.beatAt = 0
+	return g
+}
+
+// dismiss ends a node's session. Its seat lasts as long as its lease.
+func (b *bank) dismiss(id book.NodeID) {
+	if g := b.guest(id); g != nil {
+		b.guests = slices.DeleteFunc(b.guests, func(other *guest) bool { return other == g })
+		b.forgetHops(g)
+		b.doubtRecalls()
+	}
+}
+
+func (b *bank) linkDown(id book.NodeID) {
+	b.dismiss(id)
+	b.loseBackup(id)
+}
+
+// follow acts on a change of the book.
+func (b *bank) follow(changes book.Changes) {
+	if changes.Posts {
+		b.followListings()
+		b.followPeers()
+	}
+	b.followReserves(changes)
+}
+
+// tick reports whether there is more to do at once.
+func (b *bank) tick() (more bool) {
+	if b.time == 0 {
+		return false
+	}
+	if b.beatAt == 0 || b.awake-b.beatAt >= heartbeat-heartbeat/10 {
+		b.beatAt = max(b.awake, 1)
+		b.tendSeats()
+		b.wantsFlush = true
+	}
+	b.retries = true
+	more = b.tendBackups()
+	more = b.stock() || more
+	more = b.tendReserves() || more
+	b.tendMail()
+	return more
+}
+
+// settle finishes what can be finished, and sends what may leave.
+func (b *bank) settle() {
+	b.endRounds()
+	if b.retries {
+		b.retries = false
+		b.retryAsks()
+		b.retryHops()
+	}
+	b.sendNotices()
+	for _, g := range b.guests {
+		b.hold(g)
+	}
+	b.flush()
+	for _, g := range b.guests {
+		b.release(g)
+	}
+	b.sendMail()
+	b.sendMoves()
+}
+
+// hold puts what a guest is to have later behind the next flush.
+func (b *bank) hold(g *guest) {
+	if g.later.empty() {
+		return
+	}
+	g.held.push(heldDraft{g.later, b.flushed + 1})
+	if g.later, b.wantsFlush = (draft{}), true; len(g.spare) > 0 {
+		g.later.b, g.spare = g.spare[len(g.spare)-1], g.spare[:len(g.spare)-1]
+	}
+}
+
+func (b *bank) release(g *guest) {
+	const mostSpare = 4
+	for g.held.len() > 0 && g.held.front().flush <= b.backed {
+		if g.out.full() {
+			b.host.Send(g.ID, g.out.take(b.head(forPurse)))
+		}
+		held := g.held.pop()
+		if g.out.join(&held.draft); len(g.spare) < mostSpare {
+			g.spare = append(g.spare, held.b[:0])
+		}
+	}
+	if !g.out.empty() {
+		b.host.Send(g.ID, g.out.take(b.head(forPurse)))
+	}
+}
+
+// to returns where a record for a guest goes.
+func (g *guest) to(waits bool) *draft {
+	if waits {
+		return &g.later
+	}
+	return &g.out
+}
+
+func (b *bank) propose(c *nodev1.BankCommand) {
+	c.Epoch = b.book.Epoch()
+	b.host.Propose(c)
+}

@@ -1,0 +1,64 @@
+package bank
+
+import "github.com/tollgate/tollgate/internal/bank/book"
+
+// A bucket is the sum of smaller ones: each gate and each pool has some of its flow and some of its room, and fills by itself.
+// Together they never hold more than the burst, and never gain more than the refill.
+
+// crumb is far less than a unit, and more than the rounding of parts that should add up to a whole one.
+const crumb = 1e-6
+
+// A level is what one holder has of a bucket.
+type level struct {
+	asOf book.Time // zero if it has never been looked at
+	left float64
+}
+
+// A tap is how a level fills, up to some time.
+type tap struct {
+	book.Share
+	most  float64 // it may hold more than its Room, up to this, in room that others have given up and that nobody fills yet
+	until book.Time
+}
+
+// pour fills the level up to a time.
+func (l *level) pour(s book.Share, t book.Time) {
+	if l.left < s.Room {
+		l.left = min(l.left+s.Flow*float64(t-l.asOf), s.Room)
+	}
+	l.asOf = t
+}
+
+// fill brings a level up to a time, through every change since it was last looked at, and returns the tap and the regime of that time.
+// If the book cannot say that much it fails, and the level is good as of an earlier time.
+func (l *level) fill(bk *book.Book, id uint32, t book.Time, tapAt func(book.Regime, book.Time) tap) (now tap, r book.Regime, ok bool) {
+	born := bk.Account(id).Born
+	isNew := l.asOf == 0 && (born != 0 || !bk.FollowsAnEpoch())
+	at := max(l.asOf, born, 1)
+	for t = max(t, at); ; {
+		if r, ok = bk.RegimeAt(id, at); !ok || r.Since > t {
+			return now, r, false
+		}
+		if r.Since > at { // what came before is forgotten, so it gained nothing
+			at, isNew = r.Since, false
+		}
+		now = tapAt(r, at)
+		now.until = min(now.until, r.Until)
+		if isNew && !r.Deal.Empty() {
+			l.left, isNew = now.Room, false // a bucket is full when it is first dealt
+		}
+		if !isNew {
+			l.asOf, l.left = at, min(l.left, now.most)
+			l.pour(now.Share, min(t, now.until))
+		}
+		if at = now.until; at > t {
+			return now, r, true
+		}
+	}
+}
+
+// credit adds units that were set aside for the level some time ago. Had they come then, the level might have been
+// full and lost them, so it ends no higher than its room less what has been taken since (rule 3).
+func (l *level) credit(units, room, takenSince float64) {
+	l.left = max(l.left, min(l.left+units, room-takenSince))
+}

@@ -1,0 +1,59 @@
+package bank
+
+import (
+	"time"
+
+	"github.com/tollgate/tollgate/internal/bank/book"
+)
+
+// An Outcome is what came of a charge.
+type Outcome uint8
+
+const (
+	Paid        Outcome = iota // every limit that is not a shadow has been charged
+	Hops                       // the gate has too little: pass the charge to Hop
+	Empty                      // the region has too little, and more may come
+	Reached                    // a limit has too little in all regions together
+	Unavailable                // the gate cannot tell; after a hop, the call may have been charged
+)
+
+// A Charge is what one call owes. It is paid whole or not at all. Reuse one.
+type Charge struct {
+	Items []Item
+	// Again is set if the call has been refused before and held, so that it does not count as more demand.
+	Again bool
+	// Done is called once a hop has its outcome. It must neither block nor call the node.
+	Done func()
+
+	Outcome Outcome
+	At      book.Time     // the time by which it was charged
+	RetryIn time.Duration // of a refusal: when units may have come, or when the limit has room again
+	// AtEdge is set if only a window that has just ended refused it. It may pass after RetryIn.
+	AtEdge bool
+
+	id   uint64        // of its hop
+	ends time.Duration // when that is given up
+}
+
+// An Item is what a call owes to one limit.
+type Item struct {
+	Account uint32
+	Shadow  bool
+	Cost    int64 // at least 1
+	Limit   int64 // of a window, as the call's policy has it
+
+	Refused   bool        // it had too little; for a shadow that changes nothing else
+	Window    book.Window // that of At; for a bucket, the second
+	Remaining int64       // in all regions, as far as the gate knows, so it may be too high
+	Period    book.Period // of a bucket, and otherwise zero
+	RefillIn  book.Time   // until a bucket that is not full gains such a call
+
+	cell    *cell
+	lots    [2]*lot // those of a window that it is charged to; the second is nil except at an edge
+	has     float64 // what the purse has for it
+	brought float64 // what its hop has taken from the purse
+	mark    float64 // the cell's, after that
+}
+
+// HopTimeout is the longest that a hop takes.
+const HopTimeout = 100 * time.Millisecond

@@ -1,0 +1,417 @@
+package bank
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/bank/book"
+	"github.com/tollgate/tollgate/internal/bank/tuning"
+)
+
+// An Instant is a reading of a node's clocks.
+type Instant struct {
+	Wall  book.Time
+	Awake time.Duration // monotonic, less the process's own stalls, so that a node which wakes from a pause blames nobody
+}
+
+// A Config says who a node is.
+type Config struct {
+	Self   book.Node
+	Region string
+	// Front is set for a gate that is never a bank or a backup, and holds no units.
+	Front     bool
+	Tolerance time.Duration // of clocks
+}
+
+// A Host carries a node's messages. Its methods must neither block nor call the node, and the bytes are only lent.
+type Host interface {
+	// Send sends on the link to a node of the region. Messages arrive in order, and are lost only with the link.
+	Send(to book.NodeID, msg []byte)
+	// Mail sends to another region's bank. It may be lost, late or repeated, and so may a proposal.
+	Mail(region int, msg []byte)
+	Propose(*nodev1.BankCommand)
+}
+
+// A Node is one process's part in quota: a gate's purse and, when the log says so, the region's bank or a backup.
+// It is safe for concurrent use. A call that the purse can pay for takes only the purse's lock.
+type Node struct {
+	purse  purse
+	isBank atomic.Bool
+
+	mu         sync.Mutex // guards the rest, and is taken before the purse's
+	host       Host
+	self       book.Node
+	regionName string
+	front      bool
+
+	book   *book.Book // changed only with both locks
+	region int        // −1 until the book has it
+	post   *book.Post // as last acted on
+	awake  time.Duration
+
+	links  []*link
+	inbox  queue[[]byte] // from the node to itself
+	spare  [][]byte
+	teller teller
+	bank   *bank
+	standby
+	stopping bool
+}
+
+// A link is to another node of the region.
+type link struct {
+	book.Node
+	early queue[[]byte] // messages that wait for the book to have their accounts
+}
+
+// mostEarly is how many messages may wait on one link. A node whose feed is so far behind is better off without the link.
+const mostEarly = 4096
+
+var errBehind = errors.New("this node's feed is too far behind its peer's")
+
+var noPost = new(book.Post)
+
+// NewNode returns a node with an empty book.
+func NewNode(cfg Config, host Host) *Node {
+	n := &Node{host: host, self: cfg.Self, regionName: cfg.Region, front: cfg.Front, book: book.New(), region: -1, post: noPost}
+	n.purse.book, n.purse.tolerance, n.purse.generation = n.book, book.Time((cfg.Tolerance+time.Millisecond-1)/time.Millisecond), 1
+	n.teller = teller{purse: &n.purse, front: cfg.Front}
+	return n
+}
+
+// do runs f with the node's lock, and then sends all that may leave.
+func (n *Node) do(now Instant, f func(now Instant)) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.awake = max(n.awake, now.Awake)
+	if now.Awake = n.awake; n.bank != nil {
+		n.bank.setTime(now)
+	}
+	f(now)
+	for {
+		if n.bank != nil {
+			n.bank.settle()
+		}
+		if !n.teller.out.empty() {
+			(*loopback)(n).Send(n.post.Bank.ID, n.teller.out.take(head{to: forBank, epoch: n.book.Epoch(), tenure: n.post.Tenure}))
+		}
+		if n.inbox.len() == 0 {
+			break
+		}
+		for n.inbox.len() > 0 {
+			msg := n.inbox.pop()
+			if err := n.dispatch(n.self, msg, now); err != nil {
+				panic("bank: a node cannot read its own message")
+			}
+			n.spare = append(n.spare, msg[:0])
+		}
+	}
+	for i, ch := range n.teller.done {
+		if n.teller.done[i] = nil; ch.ends != 0 {
+			ch.Done()
+		}
+	}
+	n.teller.done = n.teller.done[:0]
+}
+
+// withPurse runs f with the purse's lock too.
+func (n *Node) withPurse(f func()) {
+	n.purse.mu.Lock()
+	defer n.purse.mu.Unlock()
+	f()
+}
+
+// loopback is a node as the host of its own bank.
+type loopback Node
+
+func (l *loopback) Send(to book.NodeID, msg []byte) {
+	if to != l.self.ID {
+		l.host.Send(to, msg)
+		return
+	}
+	var room []byte
+	if last := len(l.spare) - 1; last >= 0 {
+		room, l.spare = l.spare[last], l.spare[:last]
+	}
+	l.inbox.push(append(room, msg...))
+}
+
+func (l *loopback) Mail(region int, msg []byte)   { l.host.Mail(region, msg) }
+func (l *loopback) Propose(c *nodev1.BankCommand) { l.host.Propose(c) }
+
+// Fetch starts to bring what charges of some accounts will touch into the cache.
+func (n *Node) Fetch(accounts []uint32) {
+	n.purse.mu.Lock()
+	n.purse.fetch(accounts)
+	n.purse.mu.Unlock()
+}
+
+// Charge pays for a call or refuses it, unless the outcome is Hops. It never waits for another process, and needs only now.Wall.
+func (n *Node) Charge(ch *Charge, now Instant) {
+	n.purse.mu.Lock()
+	n.purse.charge(ch, now.Wall)
+	n.purse.mu.Unlock()
+	if ch.Outcome == Hops && n.isBank.Load() {
+		ch.ends = 0
+		n.do(now, func(now Instant) {
+			if n.bank != nil && n.teller.session == welcomed {
+				n.withPurse(func() { n.teller.send(ch, now, true) })
+			}
+		})
+	}
+}
+
+// Hop asks the bank to pay for some charges, in one message. Each one's Done is called once, within HopTimeout, and perhaps before Hop returns.
+// Until then it belongs to the node.
+func (n *Node) Hop(charges []*Charge, now Instant) {
+	n.do(now, func(now Instant) {
+		n.withPurse(func() {
+			for _, ch := range charges {
+				ch.ends = now.Awake + HopTimeout
+				n.teller.send(ch, now, false)
+			}
+		})
+	})
+}
+
+// Apply takes in an update of the book.
+func (n *Node) Apply(u *nodev1.BookUpdate, now Instant) {
+	n.do(now, func(now Instant) {
+		var changes book.Changes
+		n.withPurse(func() { changes = n.book.Apply(u); n.purse.forget(changes) })
+		n.follow(changes, now)
+	})
+}
+
+// Install replaces the book with a later one.
+func (n *Node) Install(b *book.Book, now Instant) {
+	n.do(now, func(now Instant) {
+		changes := book.Changes{All: true, Posts: true, Lowered: true, Epoch: b.Epoch() != n.book.Epoch()}
+		n.withPurse(func() {
+			b.SetHorizon(n.book.Epoch(), n.book.Horizon())
+			n.book, n.purse.book = b, b
+			n.purse.forget(changes)
+		})
+		if n.bank != nil {
+			n.bank.book = b
+		}
+		n.follow(changes, now)
+	})
+}
+
+// SetHorizon lets the node act up to a time, on the book that it has.
+func (n *Node) SetHorizon(epoch uint64, t book.Time) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.withPurse(func() {
+		n.book.SetHorizon(epoch, t)
+		n.purse.horizon = n.book.Horizon()
+	})
+}
+
+// SetAddress says where the region's other gates reach this one.
+func (n *Node) SetAddress(address string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.self.Address = address
+}
+
+func (n *Node) follow(changes book.Changes, now Instant) {
+	if changes.Epoch {
+		n.enterEpoch()
+	}
+	if region, ok := n.book.Region(n.regionName); ok {
+		n.region = region
+		n.withPurse(func() { n.purse.region = region })
+		if post := n.book.Post(region); post.Tenure != n.post.Tenure {
+			n.enterTenure(post, now)
+		} else {
+			n.post = post
+		}
+	}
+	if n.bank != nil {
+		n.bank.follow(changes)
+	}
+	for _, l := range n.links {
+		for l.early.len() > 0 && !n.isEarly(*l.early.front()) {
+			_ = n.dispatch(l.Node, l.early.pop(), now) // a peer that sends nonsense will again
+		}
+	}
+}
+
+// enterEpoch drops every unit. The log has closed the windows that they were of.
+func (n *Node) enterEpoch() {
+	n.bank, n.standby, n.region, n.post = nil, standby{}, -1, noPost
+	n.isBank.Store(false)
+	n.withPurse(func() {
+		p, t := &n.purse, &n.teller
+		t.endSession(false)
+		t.stocked, t.lastNotice = false, 0
+		p.cells, p.asides, p.used, p.low = paged[cell]{}, paged[aside]{}, queue[uint32]{}, nil
+		p.line, p.spans, p.leaseEnds, p.latest = 0, nil, 0, 0
+	})
+}
+
+func (n *Node) enterTenure(post *book.Post, now Instant) {
+	inherited := n.copy
+	if n.post, n.bank = post, nil; post.Bank.ID == n.self.ID {
+		if !post.Continues {
+			n.bank = newBank(n, new(vault), post)
+		} else if inherited != nil && n.copyTenure == post.Tenure-1 {
+			n.bank = newBank(n, inherited, post)
+		}
+	}
+	n.standby = standby{}
+	if n.isBank.Store(n.bank != nil); n.bank != nil {
+		n.bank.setTime(now)
+	}
+	n.restartSession(now)
+}
+
+func (n *Node) restartSession(now Instant) {
+	n.withPurse(func() {
+		n.teller.endSession(n.bank != nil || n.link(n.post.Bank.ID) != nil)
+		n.teller.greet(now)
+	})
+}
+
+func (n *Node) link(id book.NodeID) *link {
+	if i := slices.IndexFunc(n.links, func(l *link) bool { return l.ID == id }); i >= 0 {
+		return n.links[i]
+	}
+	return nil
+}
+
+// Bank returns the node that the host should keep a link to. Its ID is zero if there is none.
+func (n *Node) Bank() book.Node {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.post.Bank
+}
+
+// LinkUp says that there is a new link to a node of the region, in place of any other.
+func (n *Node) LinkUp(peer book.Node, now Instant) {
+	n.do(now, func(now Instant) {
+		n.dropLink(peer.ID, now)
+		if n.links = append(n.links, &link{Node: peer}); peer.ID == n.post.Bank.ID {
+			n.restartSession(now)
+		}
+	})
+}
+
+// LinkDown says that a link has ended.
+func (n *Node) LinkDown(peer book.NodeID, now Instant) {
+	n.do(now, func(now Instant) { n.dropLink(peer, now) })
+}
+
+func (n *Node) dropLink(peer book.NodeID, now Instant) {
+	if n.link(peer) == nil {
+		return
+	}
+	n.links = slices.DeleteFunc(n.links, func(l *link) bool { return l.ID == peer })
+	if n.bank != nil {
+		n.bank.linkDown(peer)
+	} else if peer == n.post.Bank.ID {
+		n.restartSession(now)
+		n.loseBank(now)
+	}
+}
+
+// Receive takes a message from a link. If it fails, the host should close that link.
+func (n *Node) Receive(from book.NodeID, msg []byte, now Instant) (err error) {
+	n.do(now, func(now Instant) {
+		switch l := n.link(from); {
+		case l == nil:
+		case l.early.len() == 0 && !n.isEarly(msg):
+			err = n.dispatch(l.Node, msg, now)
+		case l.early.len() < mostEarly:
+			l.early.push(slices.Clone(msg))
+		default:
+			err = errBehind
+		}
+	})
+	return err
+}
+
+func (n *Node) isEarly(msg []byte) bool {
+	h, _, _ := readHead(msg)
+	return h.epoch == n.book.Epoch() && h.needs > n.book.Latest()
+}
+
+func (n *Node) dispatch(from book.Node, msg []byte, now Instant) (err error) {
+	h, records, err := readHead(msg)
+	switch isBank := from.ID == n.post.Bank.ID; {
+	case err != nil || h.epoch != n.book.Epoch() || h.tenure != n.post.Tenure:
+	case h.to == forBank && n.bank != nil:
+		err = n.bank.receive(from, records)
+	case h.to == forPurse && isBank:
+		n.withPurse(func() { err = n.teller.receive(records, n.post.Line, now) })
+	case h.to == forBackup && isBank && n.bank == nil:
+		err = n.receiveFlush(records, now)
+	}
+	return err
+}
+
+// ReceiveMail takes a message from the bank of another region.
+func (n *Node) ReceiveMail(fromRegion int, msg []byte, now Instant) (err error) {
+	h, records, err := readHead(msg)
+	n.do(now, func(Instant) {
+		if err == nil && n.bank != nil && h.epoch == n.book.Epoch() && !n.isEarly(msg) && uint(fromRegion) < book.MaxRegions {
+			err = n.bank.receiveMail(fromRegion, h, records)
+		}
+	})
+	return err
+}
+
+// Tick does what is due, and returns how long after it the next should come.
+func (n *Node) Tick(now Instant) (next time.Duration) {
+	more := false
+	n.do(now, func(now Instant) {
+		n.withPurse(func() { more = n.teller.tick(now) })
+		if n.bank != nil {
+			n.bank.retires = n.teller.departure == departed
+			more = n.bank.tick() || more
+		}
+		n.tendPost(now)
+		if next = tuning.Beat; n.self.Keeper && n.bank == nil {
+			next = heartbeat / 2
+		}
+	})
+	if more {
+		return time.Millisecond
+	}
+	return next - time.Duration(now.Wall)%(next/time.Millisecond)*time.Millisecond // all nodes tick together
+}
+
+// Serves reports whether the node is its region's bank, and has gates.
+func (n *Node) Serves() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.bank != nil && n.bank.serves()
+}
+
+// Ready reports whether a gate has ever had its part of the region's units.
+func (n *Node) Ready() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.teller.stocked || n.front && n.teller.session == welcomed
+}
+
+// Stop has the node give back its units, and hand over if it is the bank or a backup. Call it after the last charge.
+func (n *Node) Stop(now Instant) {
+	n.do(now, func(Instant) {
+		n.stopping = true
+		n.withPurse(n.teller.leave)
+	})
+}
+
+// Stopped reports whether the process can end with no loss.
+func (n *Node) Stopped() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.teller.departure == departed && n.bank == nil && !n.isListed() || n.stopping && n.post.Tenure == 0
+}

@@ -1,0 +1,59 @@
+package bank
+
+// pageSize keeps a page of the largest rows under a few hundred kilobytes.
+const pageSize = 1024
+
+// A paged is an array that grows without moving. Its items hold no pointers, so the collector never reads them.
+type paged[T any] struct{ pages []*[pageSize]T }
+
+// at returns an item, which is zero at first.
+func (p *paged[T]) at(i uint32) *T {
+	if item := p.find(i); item != nil {
+		return item
+	}
+	if more := int(i/pageSize) + 1 - len(p.pages); more > 0 {
+		p.pages = append(p.pages, make([]*[pageSize]T, more)...)
+	}
+	p.pages[i/pageSize] = new([pageSize]T)
+	return p.find(i)
+}
+
+// find returns nil in place of making a page.
+func (p *paged[T]) find(i uint32) *T {
+	if page := int(i / pageSize); page < len(p.pages) && p.pages[page] != nil {
+		return &p.pages[page][i%pageSize]
+	}
+	return nil
+}
+
+// size is above the index of every item that there is.
+func (p *paged[T]) size() uint32 { return uint32(len(p.pages)) * pageSize }
+
+// A queue is first in, first out, and reuses its memory.
+type queue[T any] struct {
+	items []T
+	first int
+}
+
+func (q *queue[T]) len() int { return len(q.items) - q.first }
+
+func (q *queue[T]) all() []T { return q.items[q.first:] }
+
+func (q *queue[T]) front() *T { return &q.items[q.first] }
+
+func (q *queue[T]) push(item T) {
+	if len(q.items) == cap(q.items) && q.first > len(q.items)/2 {
+		n := copy(q.items, q.all())
+		clear(q.items[n:])
+		q.items, q.first = q.items[:n], 0
+	}
+	q.items = append(q.items, item)
+}
+
+func (q *queue[T]) pop() (item T) {
+	item, *q.front() = *q.front(), item
+	if q.first++; q.len() == 0 {
+		q.items, q.first = q.items[:0], 0
+	}
+	return item
+}

@@ -1,0 +1,427 @@
+package bank
+
+import (
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tollgate/tollgate/internal/bank/book"
+	"github.com/tollgate/tollgate/internal/bank/tuning"
+	"github.com/tollgate/tollgate/internal/sys/prefetch"
+)
+
+// A purse is what one gate may spend without asking. Nobody else needs anything in it: if the gate dies, that much is lost.
+// This file charges calls. teller.go talks to the bank.
+type purse struct {
+	mu sync.Mutex // guards the rest, and the book for those who do not hold the node's lock
+
+	book      *book.Book
+	tolerance book.Time
+	horizon   book.Time // the book's
+	leaseEnds book.Time // of the last span
+	latest    book.Time // the gate has used no time after this, but for the tolerance
+	// generation rises when something changes that any cell may have noted. It is never zero.
+	generation uint32
+
+	cells   paged[cell]
+	asides  paged[aside]
+	used    queue[uint32] // the cells that have something to report, by when they first had
+	low     []uint32      // those that want a top-up
+	fetches []prefetch.Address
+
+	region int
+	line   book.Line // whose floats and leases these are
+	spans  []span    // in order
+}
+
+// A cell is a gate's part of one account, in two cache lines.
+type cell struct {
+	// What the cell has noted of the book and the leases is good while generation is the purse's, and before until.
+	generation uint32
+	period     book.Period
+	until      book.Time
+
+	// Of a window: the latest that has been opened, and the one before. A bucket has only the latest, whose end is the time of its level.
+	earlier, latest lot
+	tap             book.Share // of a bucket
+	taken           float64    // from a bucket, ever
+
+	low           float32 // below this it asks for a top-up; zero if it has asked
+	flow, burst   float32 // of the whole bucket, for what callers are told
+	used, refused float32 // since the last report
+	inLot         uint32  // how much of used was of the latest window
+	seconds       uint32  // the length of the latest window
+	since         uint32  // the low bits of when it joined the queue of used cells
+
+	bucket, frozen, dry, isUsed, isLow bool
+}
+
+// A lot is a gate's part of one window.
+type lot struct {
+	level         // asOf is the window's end, and zero if there is no such window
+	spent float64 // so much is known to be gone in all regions; for a bucket, that less the refill since
+}
+
+// An aside is the part of a cell that calls seldom need.
+type aside struct {
+	created uint64
+	float   float
+	line    book.Line // that set the float
+	// A cell that is dry refuses calls of dryCost or more by itself, until dryUntil.
+	dryUntil book.Time
+	dryCost  float64
+}
+
+// fetch starts to bring the cells of some accounts into the cache.
+func (p *purse) fetch(accounts []uint32) {
+	p.fetches = p.fetches[:0]
+	for _, id := range accounts {
+		if c := p.cells.find(id); c != nil {
+			p.fetches = append(p.fetches, prefetch.At(c))
+		}
+	}
+	prefetch.EachToWrite(p.fetches, 2)
+}
+
+// charge pays for a call if the purse has enough, and refuses it if the bank has lately said that it has too little.
+func (p *purse) charge(ch *Charge, t book.Time) {
+	ch.At, ch.Outcome, ch.AtEdge = t, Paid, false
+	p.reach(t)
+	lacks := false
+	for i := range ch.Items {
+		item := &ch.Items[i]
+		switch item.Refused = false; {
+		case !p.look(item, t):
+			if !item.Shadow {
+				ch.Outcome = Unavailable
+				return
+			}
+		case item.has+crumb >= float64(item.Cost):
+		case !p.isDry(item, t):
+			lacks = true
+		default:
+			if item.Refused = true; !item.Shadow {
+				ch.Outcome = Empty
+			}
+		}
+	}
+	if lacks && ch.Outcome == Paid {
+		ch.Outcome = Hops
+		return
+	}
+	p.finish(ch, t)
+}
+
+// reach notes that the gate is about to use a time. A clock that leaps past the horizon and comes back leaves no trace.
+func (p *purse) reach(t book.Time) { p.latest = max(p.latest, min(t, p.horizon)) }
+
+// finish pays for a call that needs no hop, or refuses it.
+func (p *purse) finish(ch *Charge, t book.Time) {
+	for i := range ch.Items {
+		item := &ch.Items[i]
+		switch c, cost := item.cell, float64(item.Cost); {
+		case c == nil:
+			continue
+		case item.Refused && !ch.Again:
+			c.refused += float32(cost)
+			p.noteUse(item.Account, c, t)
+		case !item.Refused && ch.Outcome == Paid:
+			p.take(item, cost)
+			p.count(item, t)
+		}
+		item.describe(t)
+	}
+	if ch.Outcome == Empty {
+		p.explain(ch, t)
+	}
+}
+
+// look finds what the purse has for an item. It fails if the gate may not use that time.
+func (p *purse) look(item *Item, t book.Time) bool {
+	c := p.cells.find(item.Account)
+	item.cell, item.lots, item.has = nil, [2]*lot{}, 0
+	last := t + p.tolerance
+	if c == nil || c.generation != p.generation || last >= c.until || last > p.horizon || c.bucket && t > p.leaseEnds {
+		if c = p.review(item.Account, t); c == nil {
+			return false
+		}
+	}
+	if c.bucket {
+		if t > c.latest.asOf {
+			c.latest.spent = max(c.latest.spent-float64(c.flow)*float64(t-c.latest.asOf), 0)
+			c.latest.pour(c.tap, t)
+		}
+		item.cell, item.lots[0], item.has = c, &c.latest, c.latest.left
+		return true
+	}
+	// A call near an edge may really be on either side of it, so it pays both windows.
+	switch first, start := t-p.tolerance, c.latest.asOf-c.length(); {
+	case first >= start:
+		item.lots[0], item.has = &c.latest, c.latest.left
+	case c.earlier.asOf != start || c.period.At(first).End != start:
+		return false
+	case last < start:
+		item.lots[0], item.has = &c.earlier, c.earlier.left
+	default:
+		item.lots, item.has = [2]*lot{&c.latest, &c.earlier}, min(c.latest.left, c.earlier.left)
+	}
+	if item.cell = c; c.frozen {
+		item.has = 0
+	}
+	return true
+}
+
+func (c *cell) length() book.Time { return book.Time(c.seconds) * 1000 }
+
+// take removes units from the lots that look has found.
+func (p *purse) take(item *Item, units float64) {
+	c := item.cell
+	c.taken += units
+	if item.lots[0].left -= units; item.lots[1] != nil {
+		item.lots[1].left -= units
+	}
+	if c.latest.left < float64(c.low) && !c.isLow {
+		c.low, c.isLow, p.low = 0, true, append(p.low, item.Account)
+	}
+}
+
+// count notes a call that the purse has paid for, for the next report.
+func (p *purse) count(item *Item, t book.Time) {
+	c := item.cell
+	c.used += float32(item.Cost)
+	if item.lots[0].spent += float64(item.Cost); item.lots[0] == &c.latest {
+		c.inLot = uint32(min(int64(c.inLot)+item.Cost, math.MaxUint32))
+	}
+	p.noteUse(item.Account, c, t)
+}
+
+func (p *purse) noteUse(id uint32, c *cell, t book.Time) {
+	if !c.isUsed {
+		c.isUsed, c.since = true, uint32(t)
+		p.used.push(id)
+	}
+}
+
+// describe fills in what the caller is told of a limit.
+func (item *Item) describe(t book.Time) {
+	c := item.cell
+	if c.bucket {
+		left := max(float64(c.burst)-c.latest.spent, 0)
+		item.Window, item.Period = book.Window{Start: t - t%1000, End: t - t%1000 + 1000}, c.period
+		item.Remaining, item.RefillIn = int64(left+crumb), 0
+		if c.latest.spent > 0 {
+			item.RefillIn = book.Time(max(float64(item.Cost)-left, float64(item.Remaining)+1-left)/float64(c.flow)) + 1
+		}
+		return
+	}
+	l, start := &c.latest, c.latest.asOf-c.length()
+	if item.Window, item.Period, item.RefillIn = (book.Window{Start: start, End: l.asOf}), 0, 0; t < start {
+		l, item.Window = &c.earlier, c.period.At(t)
+	}
+	item.Remaining = max(item.Limit-int64(l.spent), 0)
+}
+
+func (p *purse) isDry(item *Item, t book.Time) bool {
+	if !item.cell.dry {
+		return false
+	}
+	a := p.asides.at(item.Account)
+	return t < a.dryUntil && float64(item.Cost) >= a.dryCost
+}
+
+// explain says which kind of refusal a charge has had, and when to try again.
+func (p *purse) explain(ch *Charge, t book.Time) {
+	var emptyFor, reachedFor book.Time
+	ch.AtEdge = true
+	for i := range ch.Items {
+		item := &ch.Items[i]
+		if !item.Refused || item.Shadow {
+			continue
+		}
+		c, cost := item.cell, float64(item.Cost)
+		r, ok := p.book.RegimeAt(item.Account, t)
+		wait := max(p.asides.at(item.Account).dryUntil-t, tuning.UnitsComeIn)
+		atEdge := !c.bucket && item.lots[1] != nil && t >= item.Window.Start && c.refused <= tuning.FewRefusals*float32(cost)
+		switch {
+		case atEdge:
+			wait = item.Window.Start + p.tolerance - t
+		case !ok:
+		case c.bucket && cost > r.Whole.Room+crumb:
+			reachedFor = max(reachedFor, book.Time(time.Hour.Milliseconds()))
+		case c.bucket && item.Remaining < item.Cost && item.RefillIn > tuning.UnitsComeIn:
+			reachedFor = max(reachedFor, item.RefillIn)
+		case !c.bucket && item.Remaining < item.Cost && item.Limit >= r.Limit:
+			reachedFor = max(reachedFor, item.Window.End-t)
+		}
+		emptyFor, ch.AtEdge = max(emptyFor, wait), ch.AtEdge && atEdge
+	}
+	if reachedFor > 0 {
+		ch.Outcome, ch.AtEdge, emptyFor = Reached, false, reachedFor
+	}
+	ch.RetryIn = time.Duration(min(emptyFor, math.MaxInt32)) * time.Millisecond
+}
+
+// review brings a cell up to a time, and notes for how long that holds. It returns nil if the gate may not use that time.
+func (p *purse) review(id uint32, t book.Time) *cell {
+	c, a := p.cell(id)
+	if c == nil {
+		return nil
+	}
+	if c.generation != p.generation {
+		c.dry = false
+	}
+	c.generation = 0
+	if c.bucket {
+		was := c.latest.asOf
+		now, r, ok := c.latest.fill(p.book, id, t, func(r book.Regime, t book.Time) tap {
+			part, until := p.part(id, a, &r, t)
+			return tap{part, part.Room, until}
+		})
+		if !ok || c.latest.asOf == 0 {
+			return nil
+		}
+		if now.Share != c.tap {
+			c.low = tuning.LowWater(now.Room)
+		}
+		c.tap, c.until, c.flow, c.burst = now.Share, now.until, float32(r.Whole.Flow), float32(r.Burst)
+		c.latest.spent = max(c.latest.spent-r.Whole.Flow*float64(c.latest.asOf-was), 0)
+	} else {
+		last := t + p.tolerance
+		r, ok := p.book.RegimeAt(id, last)
+		if !ok || !p.open(id, c, a, last) {
+			return nil
+		}
+		w := a.Period.At(last)
+		c.until, c.frozen = min(r.Until, w.End), p.book.Reserve(id, w, last) < 0
+		if first := t - p.tolerance; first < w.Start && p.book.Reserve(id, a.Period.At(first), last) < 0 {
+			c.frozen, c.until = true, min(c.until, w.Start+2*p.tolerance)
+		}
+	}
+	c.generation = p.generation
+	return c
+}
+
+// cell returns an account's cell, emptied if it was an earlier account's, or nil.
+func (p *purse) cell(id uint32) (*cell, *book.Account) {
+	a := p.book.Account(id)
+	if a == nil || a.PerSubject {
+		return nil, nil
+	}
+	c := p.cells.at(id)
+	if aside := p.asides.at(id); aside.created != a.Created || c.period == 0 {
+		*c = cell{period: a.Period, bucket: a.Bucket, isUsed: c.isUsed, isLow: c.isLow}
+		aside.created, aside.float = a.Created, float{}
+	}
+	return c, a
+}
+
+// part returns the gate's part of an account's float at a time, and when its seat next changes.
+func (p *purse) part(id uint32, a *book.Account, r *book.Regime, t book.Time) (_ book.Share, until book.Time) {
+	seats, until := p.seatsAt(t)
+	if seats == 0 || r.Deal.Lines[p.region] != p.line {
+		return book.Share{}, until
+	}
+	var f float
+	var base book.Share
+	if aside := p.asides.at(id); aside.line == p.line {
+		f = aside.float
+	}
+	if f.from == 0 {
+		base = baseOf(r, p.region, p.line)
+	}
+	return seatPart(f.at(t, a, r, base), seats, a, r), until
+}
+
+// seatsAt returns among how many seats the gate has one at a time, or zero, and when that changes.
+// The last span is taken to go on, and look checks that it has.
+func (p *purse) seatsAt(t book.Time) (seats int, until book.Time) {
+	i, _ := slices.BinarySearchFunc(p.spans, t, func(s span, t book.Time) int { return int(s.until - t) })
+	switch {
+	case i == len(p.spans):
+		return 0, book.Never
+	case t < p.spans[i].from:
+		return 0, p.spans[i].from
+	case i == len(p.spans)-1 && p.latest <= p.leaseEnds:
+		return p.spans[i].seats, book.Never
+	}
+	return p.spans[i].seats, p.spans[i].until + 1
+}
+
+// open makes the window of a time the cell's latest, unless that or a later one is.
+func (p *purse) open(id uint32, c *cell, a *book.Account, t book.Time) bool {
+	if t < c.latest.asOf {
+		return true
+	}
+	w := a.Period.At(t)
+	opened, ok := p.opening(id, a, w)
+	if !ok {
+		return false
+	}
+	if c.earlier = c.latest; c.earlier.asOf != w.Start {
+		if c.earlier = (lot{}); t-w.Start <= edgeReach*p.tolerance {
+			c.earlier, _ = p.opening(id, a, a.Period.At(w.Start-1))
+		}
+	}
+	c.latest, c.seconds, c.inLot = opened, uint32((w.End-w.Start)/1000), 0
+	c.low = tuning.LowWater(opened.left)
+	return true
+}
+
+// edgeReach is for how many tolerances after an edge somebody may still use the window before it.
+const edgeReach = 6
+
+func (p *purse) opening(id uint32, a *book.Account, w book.Window) (l lot, ok bool) {
+	r, dealtAt, ok := p.book.Opening(id, w)
+	if !ok {
+		return l, false
+	}
+	part, _ := p.part(id, a, &r, dealtAt)
+	l.asOf, l.left = w.End, part.Flow
+	return l, true
+}
+
+// lot returns a cell's part of the window that ends at a time, or nil.
+func (c *cell) lot(end book.Time) *lot {
+	switch {
+	case c.bucket || end == 0:
+	case end == c.latest.asOf:
+		return &c.latest
+	case end == c.earlier.asOf:
+		return &c.earlier
+	}
+	return nil
+}
+
+// forget has cells look at the book again.
+func (p *purse) forget(changes book.Changes) {
+	p.horizon = p.book.Horizon()
+	if changes.All {
+		p.forgetAll()
+	}
+	for _, id := range changes.Accounts {
+		if c := p.cells.find(id); c != nil {
+			c.generation = 0
+		}
+	}
+}
+
+func (p *purse) forgetAll() { p.generation = max(p.generation+1, 1) }
+
+// addSpan takes in a lease.
+func (p *purse) addSpan(s span) {
+	const mostSpans = 1024 // a window that was dealt before them all has no float
+	if s.from = max(s.from, p.leaseEnds+1); s.until < s.from {
+		return
+	}
+	last := len(p.spans) - 1
+	if last >= 0 && s.from == p.leaseEnds+1 && s.seats == p.spans[last].seats {
+		if p.spans[last].until = s.until; p.latest > p.leaseEnds {
+			p.forgetAll()
+		}
+	} else {
+		p.spans = append(p.spans[max(len(p.spans)-mostSpans, 0):], s)
+		p.forgetAll()
+	}
+	p.leaseEnds = s.until
+}

@@ -1,0 +1,282 @@
+package bank
+
+import (
+	"github.com/tollgate/tollgate/internal/bank/book"
+	"github.com/tollgate/tollgate/internal/bank/tuning"
+)
+
+// This file has every record that nodes send each other, but for a backup's rows (vault.go).
+
+type kind uint8
+
+const (
+	// From any node to its bank.
+	helloKind kind = iota + 1
+	ackKind
+	reportKind
+	hopKind
+	refundKind
+	leavingKind // it wants no more leases
+	goodbyeKind // it has given back all that it had
+	backedKind  // a backup has the flush of this number
+
+	// From a bank to a purse.
+	welcomeKind // and the number of the session
+	leaseKind
+	noticeKind
+	noticedKind // ends the notices of this number
+	topUpKind
+	receiptKind
+	stockedKind
+	farewellKind
+
+	// From a bank to a backup.
+	beginKind // a new copy
+	rowKind
+	seatingsKind
+	batchKind
+	flushKind    // the head of the vault, which ends a flush
+	takeOverKind // the bank asks to be replaced
+
+	// Between banks.
+	giftsKind
+	askKind
+	spentKind
+)
+
+// A hello opens a session. It is repeated until it is welcomed.
+type hello struct {
+	session uint32
+	front   bool
+	stocked bool
+	// The node has these of the line that it last had a session with.
+	line       book.Line
+	lastNotice uint64
+	leaseEnds  book.Time
+}
+
+func (h *hello) code(c *coder) {
+	number(c, &h.session)
+	c.flags(&h.front, &h.stocked)
+	number(c, &h.line)
+	number(c, &h.lastNotice)
+	number(c, &h.leaseEnds)
+}
+
+// An ack says that a gate has acted on the notices up to a number, and that its clock had not passed a time. It is also the heartbeat.
+type ack struct {
+	notice uint64
+	at     book.Time
+}
+
+func (a *ack) code(c *coder) {
+	number(c, &a.notice)
+	number(c, &a.at)
+}
+
+// A report says what a gate has seen of an account since its last.
+type report struct {
+	account uint32
+	tuning.Report
+	low bool // it wants a top-up
+
+	lot   book.Time // a window's end
+	inLot float64   // how much of Used was of that window
+	mark  float64   // all that it has ever taken from a bucket (rule 3)
+}
+
+func (r *report) code(c *coder) {
+	number(c, &r.account)
+	c.flags(&r.low)
+	c.units(&r.Used)
+	c.units(&r.Refused)
+	number(c, &r.Span)
+	if number(c, &r.lot); r.lot != 0 {
+		c.units(&r.inLot)
+	}
+	if r.low {
+		c.units(&r.Left)
+		c.units(&r.Space)
+		c.units(&r.mark)
+	}
+}
+
+// mostItems is above the number of limits that can match one call.
+const mostItems = 1 << 12
+
+// A hop asks the bank to pay for a call.
+type hop struct {
+	id     uint64
+	at     book.Time
+	again  bool // the call has been refused before, so it is no new demand
+	atOnce bool // it comes from the bank's own gate, and may not wait
+	items  []hopItem
+}
+
+type hopItem struct {
+	account       uint32
+	shadow        bool
+	cost, brought float64 // the gate has taken so much of the cost from its own purse
+}
+
+func (h *hop) code(c *coder) {
+	number(c, &h.id)
+	number(c, &h.at)
+	c.flags(&h.again, &h.atOnce)
+	length(c, &h.items, mostItems)
+	for i := range h.items {
+		item := &h.items[i]
+		number(c, &item.account)
+		c.flags(&item.shadow)
+		c.units(&item.cost)
+		c.units(&item.brought)
+	}
+}
+
+// A receipt answers a hop.
+type receipt struct {
+	id      uint64
+	outcome Outcome // Paid, Empty, Unavailable, or Hops if it could not be answered at once
+	kept    bool    // the bank has kept the windows' units that the hop brought, though it may not be paid
+	items   []receiptItem
+}
+
+type receiptItem struct {
+	refused bool
+	spent   float64   // so much of the window, at least, is gone in all regions
+	dryFor  book.Time // the gate should refuse such calls by itself for so long
+}
+
+func (r *receipt) code(c *coder) {
+	number(c, &r.id)
+	number(c, &r.outcome)
+	c.flags(&r.kept)
+	length(c, &r.items, mostItems)
+	for i := range r.items {
+		item := &r.items[i]
+		c.flags(&item.refused)
+		c.units(&item.spent)
+		number(c, &item.dryFor)
+	}
+}
+
+// A refund gives units back to the pool.
+type refund struct {
+	account uint32
+	lot     book.Time // a window's end
+	notice  uint64    // that which took a bucket's room from the gate
+	units   float64
+}
+
+func (r *refund) code(c *coder) {
+	number(c, &r.account)
+	number(c, &r.lot)
+	number(c, &r.notice)
+	c.units(&r.units)
+}
+
+// A span is a time for which a gate has one of so many seats. Both ends are in it.
+type span struct {
+	from, until book.Time
+	seats       int
+}
+
+func (s *span) code(c *coder) {
+	number(c, &s.from)
+	number(c, &s.until)
+	number(c, &s.seats)
+}
+
+// A notice changes an account's float, or recalls a window's units, or both.
+type notice struct {
+	account uint32
+	number  uint64
+	float   float   // its time is zero if it does not change
+	units   float64 // of a bucket, that come to each seat with its new room
+	// Unless recall is zero, each gate gives back all but keep of the windows up to that time.
+	recall book.Time
+	keep   float64
+}
+
+func (n *notice) code(c *coder) {
+	number(c, &n.account)
+	number(c, &n.number)
+	n.float.code(c)
+	c.units(&n.units)
+	number(c, &n.recall)
+	c.units(&n.keep)
+}
+
+// A topUp sells a gate units before it needs them. With none, it only says that the pool is worth asking again.
+type topUp struct {
+	account uint32
+	lot     book.Time // a window's end
+	units   float64
+	spent   float64 // as in a receiptItem
+	mark    float64 // of the report that asked, for a bucket
+}
+
+func (t *topUp) code(c *coder) {
+	number(c, &t.account)
+	number(c, &t.lot)
+	c.units(&t.units)
+	c.units(&t.spent)
+	c.units(&t.mark)
+}
+
+// An ask tells the other regions that one is short.
+type ask struct {
+	account uint32
+	tuning.Ask
+	lot   book.Time // a window's end
+	dry   bool      // calls are being refused, so the asker wants to know whether the window is spent
+	spent float64   // in the asker's region
+}
+
+func (a *ask) code(c *coder) {
+	number(c, &a.account)
+	c.units(&a.Rate)
+	c.share(&a.Held)
+	c.share(&a.Wanted)
+	c.units(&a.Units)
+	c.units(&a.Cost)
+	number(c, &a.lot)
+	c.flags(&a.dry, &a.Urgent)
+	c.units(&a.spent)
+}
+
+// A spending says how much of a window is gone in one region.
+type spending struct {
+	account uint32
+	lot     book.Time
+	spent   float64
+}
+
+func (s *spending) code(c *coder) {
+	number(c, &s.account)
+	number(c, &s.lot)
+	c.units(&s.spent)
+}
+
+// A gift passes shares, or units, or both, to another region.
+type gift struct {
+	account uint32
+	at      book.Time // the shares count from this time on
+	deal    uint32    // that was then in force
+	lent    parts     // of the giver's base
+	repaid  parts     // of the receiver's
+	onward  uint8     // if not zero, one more than the region that the receiver should lend those to
+	lot     book.Time // a window's end
+	units   float64
+}
+
+func (g *gift) code(c *coder) {
+	number(c, &g.account)
+	number(c, &g.at)
+	number(c, &g.deal)
+	g.lent.code(c)
+	g.repaid.code(c)
+	number(c, &g.onward)
+	number(c, &g.lot)
+	c.units(&g.units)
+}

@@ -1,0 +1,257 @@
+package bank
+
+import (
+	"fmt"
+
+	"github.com/tollgate/tollgate/internal/bank/book"
+	"github.com/tollgate/tollgate/internal/bank/tuning"
+)
+
+// A row is brought up to date only when it is used, so an idle account costs nothing. That is exact because whatever
+// changes a row's loans or its float first brings it up to the time from which the change counts.
+
+// An entry is an account with its row, which is up to date.
+type entry struct {
+	id uint32
+	*book.Account
+	*row
+}
+
+// entry returns an account's row as of now. It fails if there is no such account, or if the book cannot say that much.
+func (b *bank) entry(id uint32) (e entry, ok bool) {
+	a := b.book.Account(id)
+	if a == nil || a.PerSubject || b.time == 0 {
+		return e, false
+	}
+	e = entry{id, a, b.rows.at(id)}
+	if e.created != a.Created {
+		b.reuse(e)
+	}
+	if e.blank != b.blank {
+		b.wipe(e)
+	}
+	if a.Bucket {
+		return e, b.fill(e, b.time)
+	}
+	return e, b.open(e, b.reach())
+}
+
+// reach is the latest time that a gate with a good clock can be using.
+func (b *bank) reach() book.Time { return b.time + 3*b.tolerance }
+
+// reuse empties the row of an earlier account.
+func (b *bank) reuse(e entry) {
+	if l := b.loansOf(e.row); l != nil {
+		*l = loans{}
+	}
+	*e.row = row{created: e.Created, loans: e.loans, news: e.news, isDirty: e.isDirty, isOverdrawn: e.isOverdrawn}
+	if e.news != 0 {
+		*b.news.at(e.news) = news{}
+	}
+}
+
+// wipe takes away what an earlier bank may have sold unknown to its backups (rule 8).
+func (b *bank) wipe(e entry) {
+	if e.blank = b.blank; !e.Period.Fleeting() || e.Born > b.blank {
+		return
+	}
+	if e.Bucket {
+		e.latest.level = level{asOf: max(e.latest.asOf, min(b.blank, b.time))}
+		return
+	}
+	for _, p := range e.piles() {
+		if p.asOf != 0 && p.dealtAt <= b.blank {
+			p.left, p.isBlank = 0, true
+		}
+	}
+}
+
+func (r *row) piles() [2]*pile { return [2]*pile{&r.earlier, &r.latest} }
+
+// pile returns the pool of the window that ends at a time, or nil.
+func (e entry) pile(end book.Time) *pile {
+	for _, p := range e.piles() {
+		if p.asOf == end && end != 0 && !e.Bucket {
+			return p
+		}
+	}
+	return nil
+}
+
+// present returns the pool that calls are paid from now, or nil.
+func (b *bank) present(e entry) *pile {
+	if e.Bucket {
+		return &e.latest
+	}
+	return e.pile(e.Period.At(b.time).End)
+}
+
+// changesFrom returns the earliest time from which a row's loans or float can change.
+func (b *bank) changesFrom(e entry) book.Time {
+	if e.Bucket {
+		return max(e.latest.asOf, b.time)
+	}
+	return max(b.reach(), e.latest.dealtAt) + 1
+}
+
+// A division is how an account is divided under one regime.
+type division struct {
+	book.Regime
+	bases [book.MaxRegions]book.Share
+	held  book.Share // by this region
+}
+
+func (b *bank) divide(e entry, d *division) {
+	if d.Bases(&d.bases); d.Deal.Lines[b.region] != b.line {
+		d.bases[b.region], d.held = book.Share{}, book.Share{}
+	} else {
+		d.held = b.loansOf(e.row).held(d.Deal, &d.bases, b.region, e.Bucket)
+	}
+}
+
+func (b *bank) divideAt(e entry, t book.Time, d *division) (ok bool) {
+	if d.Regime, ok = b.book.RegimeAt(e.id, t); ok {
+		b.divide(e, d)
+	}
+	return ok
+}
+
+// floated returns what so many seats have together of a float.
+func (b *bank) floated(e entry, f *float, t book.Time, d *division, seats int) book.Share {
+	if d.Deal.Lines[b.region] != b.line {
+		return book.Share{}
+	}
+	return times(seatPart(f.at(t, e.Account, &d.Regime, d.bases[b.region]), seats, e.Account, &d.Regime), seats)
+}
+
+// pooled returns the pool's share: what the region holds, less the most that its gates can have (rule 4).
+func (b *bank) pooled(e entry, t book.Time, d *division) tap {
+	seats, until := b.seatsAt(t)
+	now := b.floated(e, &e.float, t, d, seats)
+	out := now
+	if e.isFloating() {
+		out = larger(now, b.floated(e, &e.was, t, d, seats))
+	}
+	if over := less(out, d.held); over.Flow > crumb*(1+d.held.Flow) || over.Room > crumb*(1+d.held.Room) {
+		panic(fmt.Sprintf("bank: the gates have %v of account %d, and the region only %v", out, e.id, d.held))
+	}
+	return tap{less(d.held, out), less(d.held, now).Room, until}
+}
+
+// isFloating reports whether a notice of a new float is on its way.
+func (r *row) isFloating() bool { return r.float != r.was }
+
+func (b *bank) fill(e entry, t book.Time) bool {
+	_, _, ok := e.latest.fill(b.book, e.id, t, func(r book.Regime, t book.Time) tap {
+		d := division{Regime: r}
+		b.divide(e, &d)
+		pool := b.pooled(e, t, &d)
+		if e.Period.Fleeting() && t < b.blank && e.Born <= b.blank {
+			pool.Flow, pool.until = 0, min(pool.until, b.blank)
+		}
+		return pool
+	})
+	return ok
+}
+
+// open makes the window of a time the row's latest, unless that or a later one is.
+func (b *bank) open(e entry, t book.Time) bool {
+	if t >= e.latest.asOf {
+		w := e.Period.At(t)
+		opened, ok := b.opening(e, w)
+		if !ok {
+			return false
+		}
+		if e.earlier = e.latest; e.earlier.asOf != w.Start {
+			if e.earlier = (pile{}); b.time-w.Start <= edgeReach*b.tolerance {
+				e.earlier, _ = b.opening(e, e.Period.At(w.Start-1))
+			}
+		}
+		e.latest, e.generation = opened, 0
+	}
+	if e.generation != b.generation {
+		b.followReserve(e)
+	}
+	return true
+}
+
+func (b *bank) opening(e entry, w book.Window) (p pile, ok bool) {
+	var d division
+	if d.Regime, p.dealtAt, ok = b.book.Opening(e.id, w); !ok {
+		return pile{}, false
+	}
+	b.divide(e, &d)
+	p.asOf, p.had, p.left = w.End, d.held.Flow, b.pooled(e, p.dealtAt, &d).Flow
+	if p.left == p.had {
+		p.gates = holdNone
+	}
+	if e.Period.Fleeting() && p.dealtAt <= b.blank {
+		p.left, p.isBlank = 0, true
+	}
+	return p, true
+}
+
+// touch has a row sent to the backups.
+func (b *bank) touch(e entry) {
+	if !e.isDirty {
+		e.isDirty, b.dirty = true, append(b.dirty, e.id)
+	}
+}
+
+// changed notes a change of a pool's units, and reports whether what is sold from it must wait for the backups (rule 8).
+func (b *bank) changed(e entry, p *pile) (waits bool) {
+	usedAt := p.dealtAt
+	if e.Bucket {
+		usedAt = p.asOf
+	}
+	if waits = !e.Period.Fleeting() || b.closing != open || usedAt > b.maySellUntil; waits {
+		b.touch(e)
+	}
+	return waits
+}
+
+// view shows package tuning an account as it is now.
+func (b *bank) view(e entry, v *tuning.View) bool {
+	var d division
+	p, from := b.present(e), b.changesFrom(e)
+	if p == nil || !b.divideAt(e, from, &d) {
+		return false
+	}
+	seats, _ := b.seatsAt(from)
+	*v = tuning.View{
+		Now: b.time, Bucket: e.Bucket, Fleeting: e.Period.Fleeting(), Cost: float64(max(d.Cost, 1)), Limit: float64(d.Limit),
+		Whole: d.Whole, Base: d.bases[b.region], Held: d.held, Pool: p.left, Seats: seats,
+		Float: e.float.at(from, e.Account, &d.Regime, d.bases[b.region]), Usual: usualFloat(e.Account, &d.Regime, d.held),
+	}
+	v.Floated = times(seatPart(v.Float, seats, e.Account, &d.Regime), seats)
+	for _, line := range d.Deal.Lines {
+		if line != 0 {
+			v.Regions++
+		}
+	}
+	if !e.Bucket {
+		v.Window = e.Period.At(b.time)
+		if v.Reserve = float64(b.book.Reserve(e.id, v.Window, book.Never)); p.gates != holdNone && !p.isBlank {
+			v.AtGates = max(p.had-p.left-p.used, 0)
+		}
+	}
+	return true
+}
+
+// review acts on what tuning makes of an account. lacks is the cost of a call that has just been refused, or zero.
+func (b *bank) review(e entry, lacks float64) {
+	var v tuning.View
+	if !b.view(e, &v) {
+		return
+	}
+	plan := e.demand.Review(&v, lacks)
+	if plan.ChangesFloat {
+		b.setFloat(e, plan.Float)
+	}
+	if plan.Draw > 0 {
+		b.draw(e, plan.Draw)
+	}
+	if plan.Asks {
+		b.ask(e, plan.Ask, lacks > 0)
+	}
+}

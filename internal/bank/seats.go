@@ -1,0 +1,149 @@
+package bank
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tollgate/tollgate/internal/bank/book"
+)
+
+// A gate that joins or goes changes no row. Its seat's part of every float passes to the others at a time after every lease.
+// Their buckets grow then, and begin to fill, and the windows that are dealt from then on are divided among them.
+
+const (
+	// leaseTime outlasts a takeover, so that gates go on using their floats through one.
+	leaseTime book.Time = 1500
+	// A gate that has been silent for unseatAfter gets no more of its lease. It may have another seat when it returns.
+	unseatAfter = 600 * time.Millisecond
+)
+
+func (b *bank) seatOf(id book.NodeID) *seat {
+	if i := slices.IndexFunc(b.seats, func(s seat) bool { return s.gate == id && !s.ends }); i >= 0 {
+		return &b.seats[i]
+	}
+	return nil
+}
+
+func (b *bank) wantsSeat(g *guest) bool {
+	return g != nil && g.noticed && !g.leaving && b.awake-g.heardAt < unseatAfter
+}
+
+// tendSeats seats and unseats gates, and renews their leases.
+func (b *bank) tendSeats() {
+	b.seats = slices.DeleteFunc(b.seats, func(s seat) bool { return s.until < b.time })
+	from, taken := max(b.leasesEnd, b.sellsUntil, b.reach())+1, 0
+	for i := range b.seats {
+		s := &b.seats[i]
+		g := b.guest(s.gate)
+		isAwaited := g == nil && b.awake-b.began < unseatAfter // by an heir
+		if s.ends = s.ends || !isAwaited && !b.wantsSeat(g); !s.ends {
+			taken++
+		}
+	}
+	for _, g := range b.guests {
+		if b.wantsSeat(g) && b.seatOf(g.ID) == nil && len(b.seats) < mostSeats {
+			b.seats, b.leasesEnd, taken = append(b.seats, seat{gate: g.ID, from: from, until: from}), from, taken+1
+		}
+	}
+	if seats, _ := b.seatsAt(book.Never); seats != taken {
+		if len(b.seatings) == mostSeatings {
+			b.seatings = b.seatings[1:]
+			b.seatings[0] = seating{0, 1}
+		}
+		b.seatings, b.leasesEnd, b.reseated = append(b.seatings, seating{from, taken}), from, true
+	}
+	for i := range b.seats {
+		if s := &b.seats[i]; !s.ends {
+			b.renew(s, b.guest(s.gate))
+		}
+	}
+}
+
+func (b *bank) renew(s *seat, g *guest) {
+	if g == nil {
+		return
+	}
+	s.until = max(s.until, b.time+leaseTime)
+	b.leasesEnd = max(b.leasesEnd, s.until)
+	for from := max(s.from, g.leased+1); from <= s.until; from = g.leased + 1 {
+		seats, until := b.seatsAt(from)
+		g.leased = min(until-1, s.until)
+		(&span{from, g.leased, seats}).code(g.later.add(leaseKind))
+	}
+}
+
+// serves reports whether the region should be dealt units.
+func (b *bank) serves() bool {
+	return slices.ContainsFunc(b.guests, func(g *guest) bool { return !g.Keeper && !g.leaving && b.awake-g.heardAt < unseatAfter })
+}
+
+// A gate that is seated in the middle of a long window has none of it. So the bank sells it a little of each, before its first call.
+
+type stockState uint8
+
+const (
+	unstocked stockState = iota
+	beingStocked
+	stocked
+)
+
+type stocking struct {
+	isStocking  bool
+	nextToStock uint32
+}
+
+// stock takes a step in stocking the gates that are new, and reports whether it can take another at once.
+func (b *bank) stock() (more bool) {
+	if !b.isStocking && !b.beginStocking() || b.flushed > b.backed {
+		return b.isStocking
+	}
+	var gates []*guest
+	var seated []book.Time
+	for _, g := range b.guests {
+		if s := b.seatOf(g.ID); g.stock == beingStocked && s != nil && !g.leaving {
+			gates, seated = append(gates, g), append(seated, s.from)
+		} else if g.stock == beingStocked {
+			g.stock = unstocked
+		}
+	}
+	for end := min(b.nextToStock+sweepStep, b.book.Size()); b.nextToStock < end; b.nextToStock++ {
+		if a := b.book.Account(b.nextToStock); a != nil && !a.Bucket && !a.Period.Fleeting() {
+			b.stockWith(b.nextToStock, gates, seated)
+		}
+	}
+	if b.isStocking = b.nextToStock < b.book.Size() && len(gates) > 0; !b.isStocking {
+		for _, g := range gates {
+			g.stock = stocked
+			g.later.add(stockedKind)
+		}
+	}
+	return b.isStocking
+}
+
+func (b *bank) beginStocking() bool {
+	if b.book.DealAt(b.time).Lines[b.region] != b.line {
+		return false
+	}
+	for _, g := range b.guests {
+		if s := b.seatOf(g.ID); g.stock == unstocked && s != nil && s.from <= b.time {
+			g.stock, b.isStocking, b.nextToStock = beingStocked, true, 0
+		}
+	}
+	return b.isStocking
+}
+
+func (b *bank) stockWith(id uint32, gates []*guest, seated []book.Time) {
+	e, ok := b.entry(id)
+	r, hasTerms := b.book.RegimeAt(id, b.time)
+	if !ok || !hasTerms {
+		return
+	}
+	p := &e.latest
+	seats, _ := b.seatsAt(b.time)
+	units := seatPart(usualFloat(e.Account, &r, book.Share{Flow: p.left}), seats, e.Account, &r).Flow
+	for i, g := range gates {
+		if units > 0 && units <= p.left && seated[i] > p.dealtAt {
+			b.sell(g, e, p, units, 0)
+		}
+	}
+}

@@ -1,0 +1,113 @@
+package bank
+
+import (
+	"time"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/bank/book"
+)
+
+// This file is a node's part while it is not the bank: it may keep a copy of the vault, and asks to be appointed if the bank is gone.
+// Every proposal names the post that it would change, so of a bank and a backup that suspect each other only one prevails.
+
+// standby is emptied when a tenure begins.
+type standby struct {
+	copy       *vault // nil unless the bank has begun one
+	copyTenure uint32
+	heardAt    time.Duration // from the bank, as a backup
+	lostAt     time.Duration // when the link to the bank broke, if it has not been heard since
+	isAsked    bool          // to take over
+	undealtAt  time.Duration // since when the region has had neither a bank in reach nor a part in the deal
+	proposedAt time.Duration
+	reply      draft
+}
+
+const (
+	// A backup asks to take over when the bank has been silent for so long. A gate that has stalled goes on as the bank if it wakes sooner.
+	suspectAfter = 400 * time.Millisecond
+	// A broken link is better evidence. If the bank is alive, it has this long to drop the backup first.
+	suspectLostAfter = 40 * time.Millisecond
+	// keeperYields is how much longer a keeper waits, if a gate can take over.
+	keeperYields = time.Second
+	// abandonAfter is how long a region that is no longer dealt waits for an heir, before it begins a new line and forfeits the old one's units.
+	abandonAfter = 1500 * time.Millisecond
+)
+
+func (n *Node) isListed() bool { return n.post.Lists(n.self.ID) }
+
+func (n *Node) loseBank(now Instant) { n.lostAt = max(now.Awake, 1) }
+
+// receiveFlush applies a message to the copy. If that fails the copy is gone, so the node can never go on from a part of one.
+func (n *Node) receiveFlush(records []byte, now Instant) error {
+	n.heardAt, n.lostAt = now.Awake, 0
+	c := reader(records)
+	for k := c.next(); k != 0; k = c.next() {
+		if k == beginKind {
+			n.copy, n.copyTenure, n.isAsked = new(vault), n.post.Tenure, false
+			continue
+		} else if n.copy == nil {
+			return nil
+		}
+		switch k {
+		case rowKind:
+			n.copy.codeRow(&c, 0)
+		case seatingsKind:
+			n.copy.codeSeatings(&c)
+		case batchKind:
+			n.copy.codeBatch(&c, 0, batch{})
+		case flushKind:
+			var flush uint64
+			number(&c, &flush)
+			if n.copy.codeHead(&c); !c.failed {
+				number(n.reply.add(backedKind), &flush)
+				n.host.Send(n.post.Bank.ID, n.reply.take(head{to: forBank, epoch: n.book.Epoch(), tenure: n.post.Tenure}))
+			}
+		case takeOverKind:
+			n.isAsked = true
+			n.tendPost(now)
+		default:
+			c.fail()
+		}
+	}
+	if c.failed {
+		n.copy = nil
+	}
+	return c.err()
+}
+
+// tendPost asks for the node to be appointed, if it should be.
+func (n *Node) tendPost(now Instant) {
+	hasHorizon := n.book.Horizon() >= now.Wall
+	if n.bank != nil || n.front || !hasHorizon || n.proposedAt != 0 && now.Awake-n.proposedAt < proposeEvery {
+		return
+	}
+	isHeir := n.isListed() && n.copy != nil
+	if isHeir && (n.isAsked || n.suspects(now)) || !isHeir && n.abandons(now) {
+		n.proposedAt = max(now.Awake, 1)
+		appointment := &nodev1.Appointment{Post: n.post.Number, Heir: n.self.Proto(), NewLine: !isHeir}
+		n.host.Propose(&nodev1.BankCommand{Epoch: n.book.Epoch(), Appointment: appointment})
+	}
+}
+
+func (n *Node) suspects(now Instant) bool {
+	var yields time.Duration
+	if n.self.Keeper && len(n.post.Backups) > 1 {
+		yields = keeperYields
+	}
+	return now.Awake-n.heardAt > suspectAfter+yields || n.lostAt != 0 && now.Awake-n.lostAt > suspectLostAfter+yields
+}
+
+// abandons reports whether a gate should begin a new line. A bank that keepers can hear is never deposed by a gate that cannot.
+func (n *Node) abandons(now Instant) bool {
+	switch {
+	case n.self.Keeper || n.stopping:
+		return false
+	case n.post.Tenure == 0:
+		return true
+	case n.teller.session == welcomed || n.book.DealAt(book.Never).Lines[n.region] != 0:
+		n.undealtAt = 0
+	case n.undealtAt == 0:
+		n.undealtAt = max(now.Awake, 1)
+	}
+	return n.undealtAt != 0 && now.Awake-n.undealtAt > abandonAfter
+}

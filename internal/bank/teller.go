@@ -1,0 +1,469 @@
+package bank
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tollgate/tollgate/internal/bank/book"
+	"github.com/tollgate/tollgate/internal/bank/tuning"
+)
+
+// A teller is a node's end of its session with the bank. It sends hops and reports, and puts what comes back in the purse.
+// Both the node's lock and the purse's are held for every method.
+type teller struct {
+	*purse
+	front bool
+
+	session    sessionState
+	number     uint32 // of the session
+	out        draft
+	spokeAt    time.Duration
+	lastNotice uint64
+	stocked    bool
+
+	lastHop uint64
+	sent    queue[*Charge] // by id; nil for those that have been answered
+	unsent  []*Charge      // that wait for a session
+	done    []*Charge      // whose Done is yet to be called
+
+	departure departure
+	swept     uint32 // in givingBack: the accounts below this have been
+
+	hop     hop // room to work in
+	receipt receipt
+}
+
+type sessionState uint8
+
+const (
+	unlinked sessionState = iota
+	greeting
+	welcomed
+)
+
+// A departure is how far a gate has come in stopping.
+type departure uint8
+
+const (
+	staying     departure = iota
+	endingLease           // windows that are yet to be dealt may still have a part for it
+	givingBack
+	saidGoodbye
+	departed
+)
+
+const (
+	// heartbeat is how often a node that has nothing else to say speaks to its bank, and a bank to its backups and gates.
+	heartbeat = 100 * time.Millisecond
+	// helloEvery is short, since an heir may hear that it is the bank only after its gates do.
+	helloEvery = 15 * time.Millisecond
+	// sweepStep is how many accounts are visited at once, in work that covers them all.
+	sweepStep = 1024
+)
+
+// endSession gives up the hops that were sent. The bank may have paid for them.
+func (t *teller) endSession(linked bool) {
+	for t.sent.len() > 0 {
+		if ch := t.sent.pop(); ch != nil {
+			t.giveUp(ch)
+		}
+	}
+	t.out.reset()
+	t.number++
+	t.spokeAt, t.session = 0, unlinked
+	if linked {
+		t.session = greeting
+	}
+	if t.departure == saidGoodbye {
+		t.departure = givingBack
+	}
+}
+
+// tick reports whether there is more to do at once.
+func (t *teller) tick(now Instant) (more bool) {
+	t.reach(now.Wall)
+	t.expire(now)
+	t.greet(now)
+	if t.session != welcomed {
+		return false
+	}
+	for _, id := range t.low {
+		t.report(id, true, now.Wall)
+	}
+	for t.low = t.low[:0]; t.used.len() > 0 && !t.out.full(); {
+		c := t.cells.at(*t.used.front())
+		if book.Time(uint32(now.Wall)-c.since) < tuning.ReportAfter {
+			break
+		}
+		c.isUsed = false
+		t.report(t.used.pop(), false, now.Wall)
+	}
+	more = t.depart(now.Wall) || t.out.full()
+	if !t.out.empty() || now.Awake-t.spokeAt >= heartbeat {
+		t.ack()
+		t.spokeAt = now.Awake
+	}
+	return more
+}
+
+func (t *teller) greet(now Instant) {
+	if t.session == greeting && (t.spokeAt == 0 || now.Awake-t.spokeAt >= helloEvery) {
+		(&hello{t.number, t.front, t.stocked, t.line, t.lastNotice, t.leaseEnds}).code(t.out.add(helloKind))
+		t.spokeAt = now.Awake
+	}
+}
+
+func (t *teller) ack() { (&ack{t.lastNotice, t.latest}).code(t.out.add(ackKind)) }
+
+// report tells the bank what a cell has seen, if that is anything or if it is low.
+func (t *teller) report(id uint32, low bool, now book.Time) {
+	c, a := t.cell(id)
+	if c == nil {
+		return
+	}
+	c.isLow = c.isLow && !low
+	if !low && c.used+c.refused == 0 {
+		return
+	}
+	r := report{account: id, low: low && !t.front && t.departure == staying, mark: c.taken}
+	r.Used, r.Refused, r.Left = float64(c.used), float64(c.refused), c.latest.left
+	if c.used+c.refused > 0 {
+		r.Span = max(book.Time(int32(uint32(now)-c.since)), 0)
+	}
+	if c.bucket {
+		if r.Space = max(c.tap.Room-c.latest.left, 0); !low {
+			c.low = tuning.LowWater(c.tap.Room)
+		}
+	} else {
+		r.lot, r.inLot = c.latest.asOf, float64(c.inLot)
+	}
+	r.code(t.out.about(a, reportKind))
+	c.used, c.refused, c.inLot, c.since = 0, 0, 0, uint32(now)
+}
+
+// send asks the bank to pay for a charge, unless the purse can now answer it. A hop that is atOnce is for the node's own bank.
+func (t *teller) send(ch *Charge, now Instant, atOnce bool) {
+	if t.charge(ch, now.Wall); ch.Outcome != Hops {
+		t.done = append(t.done, ch)
+		return
+	}
+	if t.session != welcomed {
+		if !t.payWithoutShadows(ch) {
+			t.unsent = append(t.unsent, ch)
+		}
+		return
+	}
+	t.lastHop++
+	ch.id = t.lastHop
+	t.hop = hop{ch.id, ch.At, ch.Again, atOnce, t.hop.items[:0]}
+	for i := range ch.Items {
+		item := &ch.Items[i]
+		if item.brought = 0; item.cell == nil || item.Refused {
+			continue // a shadow, which goes uncounted
+		}
+		cost := float64(item.Cost)
+		if item.brought = cost; item.has+crumb < cost {
+			if t.report(item.Account, true, ch.At); item.cell.bucket {
+				item.brought = 0 // it would lose them if the call were refused
+			} else {
+				item.brought = item.has
+			}
+		}
+		t.take(item, item.brought)
+		item.mark = item.cell.taken
+		t.out.needs = max(t.out.needs, t.asides.at(item.Account).created)
+		t.hop.items = append(t.hop.items, hopItem{item.Account, item.Shadow, cost, item.brought})
+	}
+	t.hop.code(t.out.add(hopKind))
+	t.sent.push(ch)
+}
+
+// payWithoutShadows pays for a charge that lacks only units of shadows, which then go uncounted.
+func (t *teller) payWithoutShadows(ch *Charge) bool {
+	lacks := func(item *Item) bool { return item.cell != nil && item.has+crumb < float64(item.Cost) }
+	for i := range ch.Items {
+		if item := &ch.Items[i]; lacks(item) && !item.Shadow {
+			return false
+		}
+	}
+	for i := range ch.Items {
+		if item := &ch.Items[i]; lacks(item) {
+			item.cell = nil
+		}
+	}
+	ch.Outcome = Paid
+	t.finish(ch, ch.At)
+	t.done = append(t.done, ch)
+	return true
+}
+
+// expire gives up the hops that would be too late by the next tick.
+func (t *teller) expire(now Instant) {
+	isLate := func(ch *Charge) bool { return now.Awake+tuning.Beat >= ch.ends }
+	for i, ch := range t.sent.all() {
+		if ch != nil && isLate(ch) {
+			t.sent.all()[i] = nil
+			t.giveUp(ch)
+		}
+	}
+	t.trimSent()
+	t.unsent = slices.DeleteFunc(t.unsent, func(ch *Charge) bool {
+		if !isLate(ch) {
+			return false
+		}
+		if t.charge(ch, now.Wall); ch.Outcome == Hops {
+			ch.Outcome = Unavailable
+		}
+		t.done = append(t.done, ch)
+		return true
+	})
+}
+
+func (t *teller) trimSent() {
+	for t.sent.len() > 0 && *t.sent.front() == nil {
+		t.sent.pop()
+	}
+}
+
+// giveUp ends a hop that has no receipt. What it brought is lost. A shadow refuses nothing, so a call that has only those passes.
+func (t *teller) giveUp(ch *Charge) {
+	if ch.Outcome = Paid; slices.ContainsFunc(ch.Items, func(item Item) bool { return !item.Shadow }) {
+		ch.Outcome = Unavailable
+	}
+	t.done = append(t.done, ch)
+}
+
+// receive takes a message from the bank of a line.
+func (t *teller) receive(records []byte, line book.Line, now Instant) error {
+	t.reach(now.Wall)
+	c := reader(records)
+	for k := c.next(); k != 0; k = c.next() {
+		if k == welcomeKind {
+			var session uint32
+			if number(&c, &session); session == t.number && t.session == greeting {
+				t.welcome(line, now)
+			}
+		}
+		if t.session != welcomed {
+			return c.err() // it is of an earlier session
+		}
+		switch k {
+		case welcomeKind:
+		case leaseKind:
+			var s span
+			s.code(&c)
+			t.addSpan(s)
+		case noticeKind:
+			var n notice
+			n.code(&c)
+			t.takeNotice(&n, now.Wall)
+		case noticedKind:
+			number(&c, &t.lastNotice)
+			t.ack()
+		case topUpKind:
+			var u topUp
+			u.code(&c)
+			t.takeTopUp(&u, now.Wall)
+		case receiptKind:
+			if t.receipt.code(&c); !c.failed {
+				t.takeReceipt(&t.receipt, now.Wall)
+			}
+		case stockedKind:
+			t.stocked = true
+		case farewellKind:
+			t.departure = departed
+		default:
+			c.fail()
+		}
+	}
+	return c.err()
+}
+
+func (t *teller) welcome(line book.Line, now Instant) {
+	if t.session = welcomed; line != t.line {
+		t.line, t.lastNotice, t.spans, t.leaseEnds = line, 0, nil, 0
+		t.forgetAll()
+	}
+	if t.departure != staying {
+		t.out.add(leavingKind)
+	}
+	unsent := t.unsent
+	t.unsent = nil
+	for _, ch := range unsent {
+		t.send(ch, now, false)
+	}
+}
+
+// takeNotice uses the old float up to the new one's time, and gives back what the bank asks for.
+func (t *teller) takeNotice(n *notice, now book.Time) {
+	c, a := t.cell(n.account)
+	if c == nil {
+		return
+	}
+	aside := t.asides.at(n.account)
+	if from := n.float.from; from != 0 && c.bucket {
+		t.changeRoom(n, c, a, now)
+	} else if from != 0 {
+		t.open(n.account, c, a, from-1) // if that fails, those windows open with nothing
+		aside.float, aside.line, c.generation = n.float, t.line, 0
+	}
+	if n.recall != 0 && !c.bucket {
+		t.report(n.account, false, now)
+		t.open(n.account, c, a, n.recall)
+		t.giveBack(n.account, c, a, now, n.keep)
+	}
+}
+
+func (t *teller) changeRoom(n *notice, c *cell, a *book.Account, now book.Time) {
+	at := max(now, n.float.from, c.latest.asOf)
+	t.reach(at)
+	if t.review(n.account, at) == nil {
+		c.latest.level = level{asOf: at}
+	}
+	had, aside := c.latest.left, t.asides.at(n.account)
+	aside.float, aside.line = n.float, t.line
+	if t.review(n.account, at) == nil {
+		return
+	}
+	if extra := had - c.latest.left; extra > 0 {
+		(&refund{account: n.account, notice: n.number, units: extra}).code(t.out.about(a, refundKind))
+	} else if seats, until := t.seatsAt(n.float.from); seats > 0 && until > at {
+		c.latest.left = min(had+n.units, c.tap.Room) // nobody has been filling that room
+	}
+}
+
+// giveBack refunds what a cell has of its windows beyond some units.
+func (t *teller) giveBack(id uint32, c *cell, a *book.Account, now book.Time, keep float64) {
+	t.open(id, c, a, now+t.tolerance)
+	for _, l := range [...]*lot{&c.earlier, &c.latest} {
+		if l.left > keep && l.asOf > now-t.tolerance {
+			(&refund{account: id, lot: l.asOf, units: l.left - keep}).code(t.out.about(a, refundKind))
+			l.left = keep
+		}
+	}
+	c.low = min(c.low, tuning.LowWater(keep))
+}
+
+func (t *teller) takeTopUp(u *topUp, now book.Time) {
+	c, a := t.cell(u.account)
+	if c == nil {
+		return
+	}
+	c.dry = false
+	if c.bucket {
+		if u.units > 0 && t.review(u.account, now) != nil {
+			c.latest.credit(u.units, c.tap.Room, max(c.taken-u.mark, 0))
+			c.low = tuning.LowWater(c.latest.left)
+		}
+		return
+	}
+	if t.open(u.account, c, a, now+t.tolerance); u.lot > c.latest.asOf && u.lot <= a.Period.At(now+edgeReach*t.tolerance).End {
+		t.open(u.account, c, a, u.lot-1) // the bank's clock is ahead
+	}
+	if l := c.lot(u.lot); l != nil {
+		l.left, l.spent = l.left+u.units, max(l.spent, u.spent)
+		if u.units > 0 {
+			c.low = tuning.LowWater(c.latest.left)
+		}
+	}
+	if t.departure >= givingBack {
+		t.giveBack(u.account, c, a, now, 0)
+	}
+}
+
+func (t *teller) takeReceipt(r *receipt, now book.Time) {
+	back := t.lastHop - r.id
+	if back >= uint64(t.sent.len()) {
+		return
+	}
+	place := &t.sent.all()[t.sent.len()-1-int(back)]
+	ch := *place
+	if ch == nil {
+		return
+	}
+	*place = nil
+	t.trimSent()
+	t.done, ch.Outcome = append(t.done, ch), r.outcome
+	answers := r.items
+	for i := range ch.Items {
+		item := &ch.Items[i]
+		if item.cell == nil || item.Refused {
+			continue
+		}
+		var answer receiptItem
+		if len(answers) > 0 {
+			answer, answers = answers[0], answers[1:]
+		}
+		if !t.settle(item, ch, r, answer, now) && ch.Outcome != Hops && !item.Shadow {
+			ch.Outcome = Unavailable
+		}
+	}
+	if ch.Outcome == Empty {
+		t.explain(ch, ch.At)
+	}
+}
+
+// settle applies a receipt to one item. It fails if the cell has moved on, so that it cannot say what was charged.
+func (t *teller) settle(item *Item, ch *Charge, r *receipt, answer receiptItem, now book.Time) bool {
+	item.Refused = answer.refused
+	if !t.look(item, ch.At) {
+		return false
+	}
+	c, l := item.cell, item.lots[0]
+	if isPaid := r.outcome == Paid && !item.Refused; isPaid {
+		l.spent += float64(item.Cost)
+	} else if c.bucket && t.review(item.Account, now) != nil {
+		l.credit(item.brought, c.tap.Room, c.taken-item.mark)
+	} else if !c.bucket && !r.kept {
+		if l.left += item.brought; item.lots[1] != nil {
+			item.lots[1].left += item.brought
+		}
+	}
+	if !c.bucket {
+		if item.lots[1] != nil && ch.At < c.latest.asOf-c.length() {
+			l = item.lots[1]
+		}
+		l.spent = max(l.spent, answer.spent)
+	}
+	if item.Refused {
+		aside := t.asides.at(item.Account)
+		c.dry, aside.dryUntil, aside.dryCost = true, now+answer.dryFor, float64(item.Cost)
+		if !c.bucket {
+			aside.dryUntil = min(aside.dryUntil, c.period.At(ch.At-t.tolerance).End+t.tolerance)
+		}
+	}
+	item.describe(ch.At)
+	return true
+}
+
+// leave begins a gate's stop.
+func (t *teller) leave() {
+	if t.departure == staying {
+		if t.departure = endingLease; t.session == welcomed {
+			t.out.add(leavingKind)
+		}
+	}
+}
+
+// depart gives back the units of every window, once no more can be dealt to the gate. It reports whether there are more.
+func (t *teller) depart(now book.Time) (more bool) {
+	if t.departure == endingLease && now > t.leaseEnds {
+		t.departure = givingBack
+	}
+	if t.departure != givingBack {
+		return false
+	}
+	for end := min(t.swept+sweepStep, t.book.Size()); t.swept < end; t.swept++ {
+		if a := t.book.Account(t.swept); a != nil && !a.Bucket && !a.PerSubject {
+			c, _ := t.cell(t.swept)
+			t.report(t.swept, false, now)
+			t.giveBack(t.swept, c, a, now, 0)
+		}
+	}
+	if t.swept < t.book.Size() {
+		return true
+	}
+	t.departure = saidGoodbye
+	t.out.add(goodbyeKind)
+	return false
+}

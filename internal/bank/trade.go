@@ -1,0 +1,277 @@
+package bank
+
+import (
+	"math"
+	"slices"
+
+	"github.com/tollgate/tollgate/internal/bank/book"
+	"github.com/tollgate/tollgate/internal/bank/tuning"
+)
+
+// A region that is short asks all the others, and each gives what tuning says. mail.go carries both.
+
+// A waitingAsk waits for the gates to give up what the bank means to pass on.
+type waitingAsk struct {
+	ask
+	from  int
+	round uint64
+	ends  book.Time
+}
+
+// askWait is how long an ask waits for a slow gate, before it is given what the pool has.
+const askWait book.Time = 100
+
+// news is what the other regions have said of their spending in one window.
+type news struct {
+	lot   book.Time
+	spent [book.MaxRegions]float64
+}
+
+// spentHere returns units of a window that this region will never spend again. Once the gates have none, that includes what dead ones had.
+func (b *bank) spentHere(e entry, p *pile) float64 {
+	if p.gates == holdNone && !e.Period.Fleeting() {
+		return max(p.had-p.left, p.used)
+	}
+	return p.used
+}
+
+// spent returns how much of a window is gone in all regions, at least.
+func (b *bank) spent(e entry, p *pile) float64 {
+	if b.book.FollowsAnEpoch() && b.book.UsedEarlier(b.window(e, p)) {
+		return mostUnits
+	}
+	spent := b.spentHere(e, p)
+	if n := b.news.find(e.news); n != nil && n.lot == p.asOf {
+		for _, units := range n.spent {
+			spent += units
+		}
+	}
+	return spent
+}
+
+func (b *bank) takeSpending(from int, s *spending) {
+	e, ok := b.entry(s.account)
+	if !ok || e.pile(s.lot) == nil || s.spent == 0 {
+		return
+	}
+	if e.news == 0 {
+		b.madeNews++
+		e.news = b.madeNews
+	}
+	n := b.news.at(e.news)
+	if n.lot < s.lot {
+		*n = news{lot: s.lot}
+	}
+	if n.lot == s.lot {
+		n.spent[from] = max(n.spent[from], s.spent)
+	}
+}
+
+func (b *bank) ask(e entry, wish tuning.Ask, dry bool) {
+	a := ask{account: e.id, Ask: wish, dry: dry}
+	if p := b.present(e); !e.Bucket {
+		a.lot, a.spent = p.asOf, b.spentHere(e, p)
+	}
+	a.code(b.asks.about(e.Account, askKind))
+}
+
+func (b *bank) takeAsk(from int, a *ask) {
+	if a.dry {
+		b.takeSpending(from, &spending{a.account, a.lot, a.spent})
+	}
+	if round := b.answerAsk(from, a, len(b.waitingAsks) < mostWaiting); round != 0 {
+		b.waitingAsks = append(b.waitingAsks, waitingAsk{*a, from, round, b.time + askWait})
+	}
+}
+
+func (b *bank) retryAsks() {
+	b.waitingAsks = slices.DeleteFunc(b.waitingAsks, func(w waitingAsk) bool {
+		isAwaited := w.round > b.lastNotice || b.rounds.len() > 0 && b.rounds.front().number <= w.round
+		if isAwaited && b.time < w.ends {
+			return false
+		}
+		b.answerAsk(w.from, &w.ask, false)
+		return true
+	})
+}
+
+// answerAsk gives what can be spared, or returns the round of notices to wait for first.
+func (b *bank) answerAsk(from int, a *ask, mayWait bool) (round uint64) {
+	var v tuning.View
+	e, ok := b.entry(a.account)
+	if !ok || !b.view(e, &v) || !b.mayGive(from) {
+		return 0
+	}
+	offer, p := e.demand.Give(&v, &a.Ask), b.present(e)
+	if offer.Share = smaller(offer.Share, v.Held); !e.Bucket && p.asOf != a.lot {
+		offer.Units = 0
+	}
+	if mayWait {
+		kept := less(v.Held, offer.Share)
+		fits := e.float.from != 0 && less(v.Float, kept) == book.Share{}
+		if offer.Share != (book.Share{}) && !fits && b.setFloat(e, smaller(offer.Float, kept)) || e.isFloating() {
+			round = e.notice
+		}
+		if !e.Bucket && p.gates != holdNone && (offer.Units > p.left || a.dry && p.left < a.Cost) {
+			if round = b.lastNotice + 1; p.gates == recalled {
+				round = max(p.recall, e.notice)
+			} else if a.dry && p.left+v.AtGates-offer.Units < a.Cost*float64(v.Seats+1) {
+				b.recall(e, 0)
+			} else {
+				b.recall(e, max(p.left+v.AtGates-offer.Units, 0)/float64(v.Seats+1))
+			}
+		}
+		if round != 0 {
+			return round
+		}
+	}
+	b.give(from, e, offer)
+	if a.dry && !e.Bucket && p.asOf == a.lot {
+		(&spending{e.id, p.asOf, b.spentHere(e, p)}).code(b.routes[from].loose.about(e.Account, spentKind))
+	}
+	return 0
+}
+
+// give passes as much of an offer as the pool has to another region.
+func (b *bank) give(to int, e entry, offer tuning.Offer) {
+	var d division
+	at := b.changesFrom(e)
+	if p := b.present(e); !e.Bucket {
+		if units := math.Floor(min(offer.Units, p.left)); units > 0 {
+			p.left, p.had = p.left-units, p.had-units
+			b.send(to, e, &gift{at: b.time, lot: p.asOf, units: units})
+		}
+		offer.Units = 0
+	}
+	if offer.Share == (book.Share{}) || !b.divideAt(e, at, &d) || !b.mayLend(e, at, &d, to) {
+		return
+	}
+	l := b.makeLoans(e.row)
+	l.follow(d.Deal, b.region)
+	wanted := smaller(offer.Share, less(d.held, e.float.at(at, e.Account, &d.Regime, d.bases[b.region])))
+	// The asker's own base goes home first, and then this region's. Any other's must go by way of its owner.
+	owners := [book.MaxRegions + 2]int{to, b.region}
+	for i := range book.MaxRegions {
+		owners[i+2] = i
+	}
+	for i, owner := range owners {
+		if i >= 2 && (owner == to || owner == b.region || !b.mayGive(owner)) || wanted == (book.Share{}) {
+			continue
+		}
+		g, receiver, base := gift{at: at}, to, d.bases[owner]
+		if owner == b.region {
+			lent := l.lent[to]
+			g.lent = partsFor(sum(lent.of(base, e.Bucket), wanted), base, lent.plus(l.unlent()))
+			g.lent = parts{max(g.lent.flow, lent.flow), max(g.lent.room, lent.room)}.minus(lent)
+			if base.Flow == 0 || wanted.Flow == 0 {
+				g.lent.flow = 0
+			}
+			if base.Room == 0 || wanted.Room == 0 {
+				g.lent.room = 0
+			}
+		} else {
+			had := l.borrowed[owner]
+			g.repaid, receiver = had.minus(partsFor(less(had.of(base, e.Bucket), wanted), base, had)), owner
+			if wanted.Flow == 0 {
+				g.repaid.flow = 0
+			}
+			if owner != to {
+				g.onward = uint8(to + 1)
+			}
+		}
+		moved := b.lend(receiver, e, &d, &g, offer.Units)
+		wanted, offer.Units = less(wanted, moved), offer.Units-g.units
+	}
+}
+
+// mayLend reports whether a share can pass to another region from a time on (rule 5).
+func (b *bank) mayLend(e entry, at book.Time, d *division, to int) bool {
+	isDealt := d.Deal.Lines[b.region] == b.line && d.Deal.Lines[to] != 0 && d.Deal.Lines[to] == b.peers[to].line
+	return isDealt && e.float.from != 0 && !e.isFloating() && !b.isBlank(e, at) // the usual float assumes that nothing is lent
+}
+
+// lend sends a gift's parts, with up to so many of a bucket's units, unless the float needs them. It returns the share that has gone.
+func (b *bank) lend(to int, e entry, d *division, g *gift, units float64) (moved book.Share) {
+	l := b.loansOf(e.row)
+	if g.lent == (parts{}) && g.repaid == (parts{}) || !b.mayLend(e, g.at, d, to) || !l.unlent().covers(g.lent) {
+		return moved
+	}
+	was, held := *l, d.held
+	l.lent[to], l.borrowed[to] = l.lent[to].plus(g.lent), l.borrowed[to].minus(g.repaid)
+	if b.divide(e, d); less(e.float.at(g.at, e.Account, &d.Regime, d.bases[b.region]), d.held) != (book.Share{}) {
+		*l, d.held = was, held
+		return moved
+	}
+	if moved = less(held, d.held); e.Bucket {
+		p, room := &e.latest, b.pooled(e, g.at, d).Room
+		g.units = max(min(max(units, p.left-room), p.left, moved.Room), 0)
+		p.left = min(p.left-g.units, room)
+	}
+	g.deal = d.Deal.Number
+	b.send(to, e, g)
+	return moved
+}
+
+func (b *bank) send(to int, e entry, g *gift) {
+	g.account = e.id
+	g.code(b.routes[to].gifts.about(e.Account, giftsKind))
+	b.touch(e)
+	b.wantsFlush = true
+}
+
+// mostAhead is how far ahead of the bank's clock a gift may be dated. One that is further waits to be repeated.
+const mostAhead book.Time = 200
+
+// prepare brings a gift's row up to its time. It fails if the gift must wait, and returns no row if the gift is of no use.
+func (b *bank) prepare(g *gift) (e entry, d division, ok bool) {
+	if a := b.book.Account(g.account); a == nil || a.PerSubject || g.at < a.Born-mostAhead {
+		return e, d, true
+	}
+	if e, ok = b.entry(g.account); !ok || g.at > b.reach()+mostAhead {
+		return e, d, false
+	}
+	ok = e.Bucket && b.fill(e, g.at) || !e.Bucket && b.open(e, g.at-1)
+	return e, d, ok && b.divideAt(e, max(b.changesFrom(e), g.at), &d)
+}
+
+func (b *bank) takeGift(from int, g *gift) {
+	e, d, _ := b.prepare(g)
+	if e.row == nil {
+		return
+	}
+	b.touch(e)
+	b.retries = true
+	mayBeSold := b.isBlank(e, g.at) // by an earlier bank that took this gift
+	if p := e.pile(g.lot); p != nil && !mayBeSold {
+		p.left, p.had = p.left+g.units, p.had+g.units
+	}
+	if (g.lent != parts{} || g.repaid != parts{}) && d.Deal.Lines[b.region] == b.line && stands(d.Deal, g.deal, b.region, from) {
+		b.takeShare(from, e, &d, g, mayBeSold)
+	}
+	e.demand.Received()
+	b.review(e, 0)
+}
+
+func (b *bank) takeShare(from int, e entry, d *division, g *gift, mayBeSold bool) {
+	l := b.makeLoans(e.row)
+	if l.follow(d.Deal, b.region); !l.lent[from].covers(g.repaid) || !(parts{wholeBase, wholeBase}).minus(l.borrowed[from]).covers(g.lent) {
+		return // no honest bank sends that
+	}
+	held := d.held
+	l.borrowed[from], l.lent[from] = l.borrowed[from].plus(g.lent), l.lent[from].minus(g.repaid)
+	b.divide(e, d)
+	gained, at := less(d.held, held), max(b.changesFrom(e), g.at)
+	units := 0.0
+	if e.Bucket && !mayBeSold {
+		units = min(g.units, gained.Room)
+		e.latest.left += units
+	}
+	for _, p := range e.piles() {
+		if !e.Bucket && p.dealtAt >= max(g.at, d.Since) && !p.isBlank { // the giver opened it without this share
+			p.left, p.had = p.left+gained.Flow, p.had+gained.Flow
+		}
+	}
+	if to := int(g.onward) - 1; to >= 0 && to < book.MaxRegions && to != b.region && b.mayGive(to) {
+		b.lend(to, e, d, &gift{at: at, lent: g.repaid}, units)
+	}
+}

@@ -1,0 +1,215 @@
+package bank
+
+import (
+	"slices"
+
+	"github.com/tollgate/tollgate/internal/bank/book"
+	"github.com/tollgate/tollgate/internal/bank/tuning"
+)
+
+// A vault is all that a line knows which is not in the log. A backup has a copy, and an heir goes on from that.
+type vault struct {
+	rows  paged[row]
+	loans paged[loans] // from 1
+	made  uint32       // how many loans
+
+	seatings []seating // in order
+	seats    []seat
+	peers    [book.MaxRegions]peer
+
+	lastFloat uint64 // the latest notice that changed a float
+	leasesEnd book.Time
+	// The bank may sell from fleeting pools up to sellsUntil, and tell no backup. If exact is set it does not.
+	sellsUntil book.Time
+	exact      bool
+	// blank is the latest sellsUntil of any earlier bank. Fleeting pools have nothing from before it.
+	blank book.Time
+}
+
+// A row is a line's part of one account.
+type row struct {
+	created uint64 // as in the account; zero if it has never been used
+	// Of a window: the latest that has been opened, and the one before. A bucket has only the latest's level.
+	earlier, latest pile
+	// The gates have either of these floats. They differ only while a notice is on its way.
+	float, was float
+	notice     uint64 // that which set the float
+	loans      uint32
+	blank      book.Time // the vault's, when the row was last used
+
+	// Backups do not have the rest.
+	generation  uint32 // the bank's, when the row last had what the log has granted
+	news        uint32
+	isDirty     bool
+	isOverdrawn bool
+	demand      tuning.Demand
+}
+
+// A pile is the pool of one window.
+type pile struct {
+	level             // asOf is the window's end, and zero if there is no such window
+	dealtAt book.Time // as book.Opening has it
+	// had is all that the line has been dealt, drawn and been given, less what it has given and deposited. What is not left has gone to gates.
+	had              float64
+	used             float64 // by the gates' reports, and by hops
+	drawn, deposited int64   // totals
+	isBlank          bool    // an earlier bank may have sold all that the line had, or was yet to take in
+
+	// Backups do not have these.
+	gates  holding
+	recall uint64 // the notice, while they are being recalled
+}
+
+// holding says whether gates have units of a window.
+type holding uint8
+
+const (
+	mayHold holding = iota
+	recalled
+	holdNone
+)
+
+// A seating says how many seats there are from a time on.
+type seating struct {
+	from  book.Time
+	seats int
+}
+
+// A seat is a gate's right to its part of every float, for a time.
+type seat struct {
+	gate        book.NodeID
+	from, until book.Time
+	ends        bool // it is never renewed
+}
+
+// A peer is another region's line.
+type peer struct {
+	line     book.Line
+	received uint64  // the number of the last batch of gifts that has been taken from it
+	sent     uint64  // and made for it
+	unacked  []batch // the last so many of those
+}
+
+type batch struct {
+	gifts []byte
+	needs uint64
+	flush uint64 // it leaves once the backups have this one
+}
+
+// mostAccounts bounds what a damaged message can make a backup allocate.
+const mostAccounts = 1 << 28
+
+func (v *vault) loansOf(r *row) *loans {
+	if r.loans == 0 {
+		return nil
+	}
+	return v.loans.at(r.loans)
+}
+
+func (v *vault) makeLoans(r *row) *loans {
+	if r.loans == 0 {
+		v.made++
+		r.loans = v.made
+	}
+	return v.loans.at(r.loans)
+}
+
+func (v *vault) codeRow(c *coder, id uint32) {
+	if number(c, &id); id >= mostAccounts {
+		c.fail()
+		return
+	}
+	r := v.rows.at(id)
+	number(c, &r.created)
+	r.earlier.code(c)
+	r.latest.code(c)
+	r.float.code(c)
+	r.was.code(c)
+	number(c, &r.notice)
+	number(c, &r.blank)
+	hasLoans := r.loans != 0
+	if c.flags(&hasLoans); hasLoans {
+		v.makeLoans(r).code(c)
+	} else if r.loans != 0 {
+		*v.loansOf(r) = loans{}
+	}
+}
+
+func (p *pile) code(c *coder) {
+	if number(c, &p.asOf); p.asOf == 0 {
+		*p = pile{}
+		return
+	}
+	c.units(&p.left)
+	number(c, &p.dealtAt)
+	c.units(&p.had)
+	c.units(&p.used)
+	number(c, &p.drawn)
+	number(c, &p.deposited)
+	c.flags(&p.isBlank)
+}
+
+// mostSeatings bounds a line's memory of its seats. Of the time before them it assumes that every float was taken.
+const mostSeatings = 4096
+
+func (v *vault) codeSeatings(c *coder) {
+	length(c, &v.seatings, mostSeatings)
+	for i := range v.seatings {
+		number(c, &v.seatings[i].from)
+		number(c, &v.seatings[i].seats)
+	}
+}
+
+// codeBatch adds a batch to a backup's copy. The head that follows says how many are still unacknowledged.
+func (v *vault) codeBatch(c *coder, region int, b batch) {
+	if number(c, &region); region >= book.MaxRegions {
+		c.fail()
+		return
+	}
+	number(c, &b.needs)
+	if c.bytes(&b.gifts); c.reading {
+		v.peers[region].unacked = append(v.peers[region].unacked, batch{gifts: slices.Clone(b.gifts), needs: b.needs})
+	}
+}
+
+const mostSeats = 1 << 12
+
+func (v *vault) codeHead(c *coder) {
+	number(c, &v.lastFloat)
+	number(c, &v.leasesEnd)
+	number(c, &v.sellsUntil)
+	number(c, &v.blank)
+	c.flags(&v.exact)
+	length(c, &v.seats, mostSeats)
+	for i := range v.seats {
+		s := &v.seats[i]
+		number(c, &s.gate)
+		number(c, &s.from)
+		number(c, &s.until)
+		c.flags(&s.ends)
+	}
+	for i := range v.peers {
+		p := &v.peers[i]
+		unacked := len(p.unacked)
+		number(c, &p.line)
+		number(c, &p.received)
+		number(c, &p.sent)
+		if number(c, &unacked); unacked > len(p.unacked) {
+			c.fail()
+			return
+		}
+		p.unacked = slices.Delete(p.unacked, 0, len(p.unacked)-unacked)
+	}
+}
+
+// seatsAt returns how many seats there are at a time, and when that changes.
+func (v *vault) seatsAt(t book.Time) (seats int, until book.Time) {
+	until = book.Never
+	for _, s := range slices.Backward(v.seatings) {
+		if s.from <= t {
+			return s.seats, until
+		}
+		until = s.from
+	}
+	return 0, until
+}

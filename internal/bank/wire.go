@@ -1,0 +1,212 @@
+package bank
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+
+	"github.com/tollgate/tollgate/internal/bank/book"
+)
+
+// A message is a head and then records, each of which begins with its kind. Hops are on the path of calls and reports come
+// by the hundred thousand, so neither is a protobuf. Each record has one method that both writes it and reads it.
+
+var errDamaged = errors.New("a message about quota is damaged")
+
+// A party says which role of a node a message is for.
+type party uint8
+
+const (
+	forBank party = iota + 1
+	forPurse
+	forBackup
+)
+
+type head struct {
+	to     party
+	epoch  uint64
+	tenure uint32 // in mail, the sender's line
+	// needs is the latest Created of the accounts that the message names. It is not read until the book has that one.
+	needs uint64
+}
+
+const headSize = 21
+
+func (h head) put(b []byte) {
+	b[0] = byte(h.to)
+	binary.LittleEndian.PutUint64(b[1:], h.epoch)
+	binary.LittleEndian.PutUint32(b[9:], h.tenure)
+	binary.LittleEndian.PutUint64(b[13:], h.needs)
+}
+
+func readHead(msg []byte) (h head, records []byte, err error) {
+	if len(msg) < headSize {
+		return h, nil, errDamaged
+	}
+	le := binary.LittleEndian
+	return head{party(msg[0]), le.Uint64(msg[1:]), le.Uint32(msg[9:]), le.Uint64(msg[13:])}, msg[headSize:], nil
+}
+
+// A coder appends values to b, or takes them from it. Once it has failed it reads only zeros.
+type coder struct {
+	b               []byte
+	reading, failed bool
+}
+
+func reader(b []byte) coder { return coder{b: b, reading: true} }
+
+func (c *coder) fail() { c.b, c.failed = nil, true }
+
+func (c *coder) err() error {
+	if c.failed {
+		return errDamaged
+	}
+	return nil
+}
+
+// next returns the kind of the next record, or zero at the end.
+func (c *coder) next() (k kind) {
+	if len(c.b) > 0 {
+		if number(c, &k); k == 0 {
+			c.fail()
+		}
+	}
+	return k
+}
+
+func number[T ~int | ~int64 | ~uint8 | ~uint16 | ~uint32 | ~uint64](c *coder, n *T) {
+	if !c.reading {
+		c.b = binary.AppendUvarint(c.b, uint64(*n))
+		return
+	}
+	value, size := binary.Uvarint(c.b)
+	if *n = T(value); size <= 0 || *n < 0 || uint64(*n) != value {
+		*n = 0
+		c.fail()
+		return
+	}
+	c.b = c.b[size:]
+}
+
+// mostUnits is above any limit, and low enough that whole numbers of units add up exactly.
+const mostUnits = 1 << 52
+
+// units codes an amount, which is never negative. Whole ones are short.
+func (c *coder) units(u *float64) {
+	const fraction = 1
+	var n uint64
+	if !c.reading {
+		amount := min(max(*u, 0), mostUnits)
+		if n = uint64(amount); float64(n) == amount {
+			c.b = binary.AppendUvarint(c.b, n<<1)
+		} else {
+			c.b = binary.LittleEndian.AppendUint64(append(c.b, fraction), math.Float64bits(amount))
+		}
+		return
+	}
+	if number(c, &n); n != fraction {
+		*u = float64(n >> 1)
+	} else if len(c.b) >= 8 {
+		*u, c.b = math.Float64frombits(binary.LittleEndian.Uint64(c.b)), c.b[8:]
+	} else {
+		*u = -1
+	}
+	if !(*u >= 0 && *u <= mostUnits) {
+		*u = 0
+		c.fail()
+	}
+}
+
+func (c *coder) share(s *book.Share) {
+	c.units(&s.Flow)
+	c.units(&s.Room)
+}
+
+func (c *coder) flags(flags ...*bool) {
+	var bits uint8
+	for i, f := range flags {
+		if *f {
+			bits |= 1 << i
+		}
+	}
+	if number(c, &bits); c.reading {
+		for i, f := range flags {
+			*f = bits>>i&1 != 0
+		}
+	}
+}
+
+// bytes reads a view of the message.
+func (c *coder) bytes(b *[]byte) {
+	size := len(*b)
+	switch number(c, &size); {
+	case !c.reading:
+		c.b = append(c.b, *b...)
+	case size > len(c.b):
+		c.fail()
+	default:
+		*b, c.b = c.b[:size:size], c.b[size:]
+	}
+}
+
+// length codes that of a list, and in reading gives the list that many zero items.
+func length[T any](c *coder, list *[]T, most int) {
+	n := len(*list)
+	if number(c, &n); !c.reading {
+		return
+	}
+	if n > most || n > len(c.b) {
+		n = 0
+		c.fail()
+	}
+	*list = append((*list)[:0], make([]T, n)...)
+}
+
+// A draft is a message that is being written. The zero value is empty.
+type draft struct {
+	coder
+	needs uint64
+}
+
+// add begins a record.
+func (d *draft) add(k kind) *coder {
+	if len(d.b) == 0 {
+		d.b = append(d.b, make([]byte, headSize)...)
+	}
+	number(&d.coder, &k)
+	return &d.coder
+}
+
+// about begins a record that names an account.
+func (d *draft) about(a *book.Account, k kind) *coder {
+	d.needs = max(d.needs, a.Created)
+	return d.add(k)
+}
+
+// join appends the records of another.
+func (d *draft) join(other *draft) {
+	if d.empty() {
+		d.b = append(d.b, other.b...)
+	} else if !other.empty() {
+		d.b = append(d.b, other.b[headSize:]...)
+	}
+	d.needs = max(d.needs, other.needs)
+}
+
+func (d *draft) empty() bool { return len(d.b) == 0 }
+
+// fullMessage is the size at which a long run of records is broken, so that no message keeps its reader for over about 100 µs.
+const fullMessage = 8 << 10
+
+func (d *draft) full() bool { return len(d.b) >= fullMessage }
+
+// take returns the message and empties the draft. The bytes are good until the next record.
+func (d *draft) take(h head) []byte {
+	msg := d.b
+	h.needs = d.needs
+	h.put(msg)
+	d.reset()
+	return msg
+}
+
+func (d *draft) reset() { d.b, d.needs = d.b[:0], 0 }
