@@ -22,7 +22,7 @@ type Charge struct {
 	Items []Item
 	// Again is set if the call has been refused before and held, so that it does not count as more demand.
 	Again bool
-	// Done is called once a hop has its outcome. It must neither block nor call the node.
+	// Done is called once a hop has its outcome. It must not block.
 	Done func()
 
 	Outcome Outcome

@@ -60,6 +60,7 @@ type Node struct {
 	bank   *bank
 	standby
 	stopping bool
+	stats    Stats
 }
 
 // A link is to another node of the region.
@@ -83,8 +84,15 @@ func NewNode(cfg Config, host Host) *Node {
 	return n
 }
 
-// do runs f with the node's lock, and then sends all that may leave.
+// do runs f with the node's lock, sends all that may leave, and then tells the charges that have their outcomes.
 func (n *Node) do(now Instant, f func(now Instant)) {
+	var room [64]*Charge
+	for _, ch := range n.doLocked(now, f, room[:0]) {
+		ch.Done()
+	}
+}
+
+func (n *Node) doLocked(now Instant, f func(now Instant), done []*Charge) []*Charge {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.awake = max(n.awake, now.Awake)
@@ -112,10 +120,11 @@ func (n *Node) do(now Instant, f func(now Instant)) {
 	}
 	for i, ch := range n.teller.done {
 		if n.teller.done[i] = nil; ch.ends != 0 {
-			ch.Done()
+			done = append(done, ch)
 		}
 	}
 	n.teller.done = n.teller.done[:0]
+	return done
 }
 
 // withPurse runs f with the purse's lock too.
@@ -130,6 +139,7 @@ type loopback Node
 
 func (l *loopback) Send(to book.NodeID, msg []byte) {
 	if to != l.self.ID {
+		l.stats.Sent.add(msg)
 		l.host.Send(to, msg)
 		return
 	}
@@ -140,7 +150,11 @@ func (l *loopback) Send(to book.NodeID, msg []byte) {
 	l.inbox.push(append(room, msg...))
 }
 
-func (l *loopback) Mail(region int, msg []byte)   { l.host.Mail(region, msg) }
+func (l *loopback) Mail(region int, msg []byte) {
+	l.stats.Mailed.add(msg)
+	l.host.Mail(region, msg)
+}
+
 func (l *loopback) Propose(c *nodev1.BankCommand) { l.host.Propose(c) }
 
 // Fetch starts to bring what charges of some accounts will touch into the cache.
@@ -170,6 +184,7 @@ func (n *Node) Charge(ch *Charge, now Instant) {
 func (n *Node) Hop(charges []*Charge, now Instant) {
 	n.do(now, func(now Instant) {
 		n.withPurse(func() {
+			n.stats.Hops += uint64(len(charges))
 			for _, ch := range charges {
 				ch.ends = now.Awake + HopTimeout
 				n.teller.send(ch, now, false)
@@ -258,6 +273,7 @@ func (n *Node) enterEpoch() {
 
 func (n *Node) enterTenure(post *book.Post, now Instant) {
 	inherited := n.copy
+	n.stats.Tenures++
 	if n.post, n.bank = post, nil; post.Bank.ID == n.self.ID {
 		if !post.Continues {
 			n.bank = newBank(n, new(vault), post)

@@ -60,7 +60,7 @@ func (n *Node) receiveFlush(records []byte, now Instant) error {
 			number(&c, &flush)
 			if n.copy.codeHead(&c); !c.failed {
 				number(n.reply.add(backedKind), &flush)
-				n.host.Send(n.post.Bank.ID, n.reply.take(head{to: forBank, epoch: n.book.Epoch(), tenure: n.post.Tenure}))
+				(*loopback)(n).Send(n.post.Bank.ID, n.reply.take(head{to: forBank, epoch: n.book.Epoch(), tenure: n.post.Tenure}))
 			}
 		case takeOverKind:
 			n.isAsked = true
