@@ -242,6 +242,12 @@ components:
             which its later ones pushed out.
           format: uint64
           type: string
+        replaced:
+          description: For each thing that `changes` touched and that existed before,
+            the change that would put it as it was.
+          items:
+            $ref: '#/components/schemas/Change'
+          type: array
         summary:
           description: In words, such as "revoke 3 keys".
           type: string
@@ -395,6 +401,21 @@ components:
       - limit
       - retry
       type: string
+    DryRunRequest:
+      properties:
+        changes:
+          items:
+            $ref: '#/components/schemas/Change'
+          type: array
+      type: object
+    DryRunResponse:
+      properties:
+        warnings:
+          description: Those of Apply's warnings that can be known beforehand.
+          items:
+            type: string
+          type: array
+      type: object
     EndRestoredSessionsRequest:
       type: object
     EndRestoredSessionsResponse:
@@ -532,6 +553,24 @@ components:
             format: int64
             type: integer
           type: array
+        version:
+          format: uint64
+          type: string
+      type: object
+    FinishRestoreRequest:
+      properties:
+        replayed:
+          description: |-
+            The latest version of the audit trail that was replayed. Unless the restore lost that version, the trail is
+            the wrong one, and the request fails with `failed_precondition`. Zero is your word that no revocation is missing.
+          format: uint64
+          type: string
+      type: object
+    FinishRestoreResponse:
+      properties:
+        finished:
+          description: Whether gates were waiting for this.
+          type: boolean
         version:
           format: uint64
           type: string
@@ -1978,6 +2017,9 @@ components:
       type: object
     StatusResponse:
       properties:
+        awaitsReplay:
+          description: The cluster was restored, and no gate decides until FinishRestore.
+          type: boolean
         closedFrom:
           description: The next span of time that the log passed through before its
             time was put back, unless it has been reopened. Its windows allow nothing.
@@ -2476,6 +2518,29 @@ paths:
       summary: CreateToken
       tags:
       - admin
+  /tollgate.v1.AdminService/DryRun:
+    post:
+      description: DryRun changes nothing, and fails as Apply would now. A reader
+        may call it, and is answered as an admin would be.
+      operationId: DryRun
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/DryRunRequest'
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/DryRunResponse'
+          description: A successful response.
+        default:
+          $ref: '#/components/responses/AdminError'
+      summary: DryRun
+      tags:
+      - admin
   /tollgate.v1.AdminService/EndRestoredSessions:
     post:
       description: EndRestoredSessions ends every session, once for each restore.
@@ -2566,6 +2631,29 @@ paths:
         default:
           $ref: '#/components/responses/AdminError'
       summary: FindUnknownKeys
+      tags:
+      - admin
+  /tollgate.v1.AdminService/FinishRestore:
+    post:
+      description: FinishRestore lets gates decide again, once no revocation is missing
+        from a restored cluster. At any other time it does nothing.
+      operationId: FinishRestore
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/FinishRestoreRequest'
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/FinishRestoreResponse'
+          description: A successful response.
+        default:
+          $ref: '#/components/responses/AdminError'
+      summary: FinishRestore
       tags:
       - admin
   /tollgate.v1.AdminService/GetKey:

@@ -226,7 +226,7 @@ func restore(w world, c *client.Client) {
 	for _, k := range w.Keepers() {
 		w.fault(cluster.Wipe, k.Name)
 	}
-	run("restore", file, "--config", keeper.Config)
+	run("restore", file, "--none-missing", "--config", keeper.Config)
 	w.fault(cluster.Start, cluster.All)
 	w.must(w.WaitCurrent(w.Context()))
 	for restored := w.apply("restored", ""); c.Version() < restored; time.Sleep(50 * time.Millisecond) {

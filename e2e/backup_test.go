@@ -32,7 +32,7 @@ func TestBackupAndRestoreUnderTraffic(t *testing.T) {
 	for _, k := range w.Keepers() {
 		w.fault(cluster.Wipe, k.Name)
 	}
-	if said := w.output(w.command("tollgate", "restore", file, "--config", w.keeper("ap-east").Config)); !strings.Contains(said, "is lost") {
+	if said := w.output(w.command("tollgate", "restore", file, "--none-missing", "--config", w.keeper("ap-east").Config)); !strings.Contains(said, "is lost") {
 		t.Errorf("a restore does not say what it loses:\n%s", said)
 	}
 	restored := time.Now()

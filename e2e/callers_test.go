@@ -331,9 +331,12 @@ func revocationsOfJWTsLast(w world) {
 	}
 	w.output(w.command("tollgate", "restore", backup, "--config", w.keeper("ap-east").Config))
 	w.fault(cluster.Start, cluster.All)
-	w.whole()
-	check()
+	w.must(w.WaitCurrent(w.Context()))
+	for _, g := range w.Gates() {
+		w.eventually(func() error { return w.check(g, as(signer.Sign(token("carol")))).unless("stale") })
+	}
 	w.output(w.operator("eu-west", "replay", trail))
+	w.whole()
 	expect("key_revoked", token("carol"))
 	expect(allow, signedInAgain)
 	expect("key_unknown", claims("doomed", tenant, "dave"))

@@ -223,7 +223,7 @@ func TestABackupFromTheFutureIsPutBack(t *testing.T) {
 
 	w.fault(cluster.Wipe, cluster.All)
 	w.skew(0)
-	w.output(w.command("tollgate", "restore", file, "--config", w.keeper("ap-east").Config))
+	w.output(w.command("tollgate", "restore", file, "--none-missing", "--config", w.keeper("ap-east").Config))
 	w.fault(cluster.Start, cluster.All)
 	w.whole()
 	w.statusSays("AHEAD")

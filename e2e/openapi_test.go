@@ -111,6 +111,8 @@ func (c conformance) keepers(key, refusal string) {
 		c.admin(method, 200, request)
 	}
 	c.admin("EndRestoredSessions", 200, object{})
+	c.admin("DryRun", 200, object{"changes": []object{putTenant("rehearsed", true)}})
+	c.admin("FinishRestore", 200, object{})
 	c.admin("RestoreClaims", 200, object{"claims": []object{{"id": "00000000000000000000000000000001", "mark": "00000000000000000000000000000002"}}})
 	c.admin("RevokeToken", 200, object{"name": "reader"})
 	c.admin("AddMember", 200, object{"name": "us-east/keeper-9", "address": "127.0.0.1:1"})

@@ -116,7 +116,7 @@ func TestACopyOfAnotherPastIsThrownAway(t *testing.T) {
 	for name, replaceKeepers := range map[string]func(w world, backup string){
 		"a restore": func(w world, backup string) {
 			w.fault(cluster.Wipe, cluster.All)
-			w.output(w.command("tollgate", "restore", backup, "--config", w.keeper("ap-east").Config))
+			w.output(w.command("tollgate", "restore", backup, "--none-missing", "--config", w.keeper("ap-east").Config))
 		},
 		newCluster:              func(w world, _ string) { w.fault(cluster.Wipe, cluster.All) },
 		"all disks rolled back": func(w world, _ string) { w.fault(cluster.Restore, cluster.All) }, // the history is the same

@@ -172,7 +172,7 @@ func (w world) restoreAndReuse() {
 	w.output(w.operator("eu-west", "backup", file))
 	w.fault(cluster.Wipe, cluster.AllKeepers)
 	w.refused(w.command("tollgate", "restore", file, "--config", w.keeper("ap-east").Config), "was retired")
-	w.output(w.command("tollgate", "restore", file, "--config", w.keeper("us-west").Config)) // which still lists all five
+	w.output(w.command("tollgate", "restore", file, "--none-missing", "--config", w.keeper("us-west").Config)) // which still lists all five
 	w.fault(cluster.Start, rest.besides()...)
 	rest.whole()
 

@@ -13,7 +13,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tollgate/tollgate/internal/cli/manifest"
-	"github.com/tollgate/tollgate/internal/policy"
 )
 
 func (c *cli) apply() *cobra.Command {
@@ -50,7 +49,8 @@ or else some plans and issuers:
     main: {issuer: "https://login.example", audience: api, tenant_claim: org, tenants: ["*"], jwks_url: "https://login.example/jwks.json"}
 
 Rules and limits that a file leaves out are deleted. Tenants, plans and issuers with no file are left
-alone, and so are keys and suspensions. With a tenant's token, so are the rules that an operator wrote.
+alone, and so are keys, suspensions and the rules that a tenant wrote with its own token.
+With a tenant's token, it is the operator's rules that are left alone.
 
 It is all one change, unless that would be too large. Then the plans and the rules for all are saved
 first, and the tenants follow in parts. If that stops, running it again finishes it.
@@ -59,7 +59,7 @@ It stops if somebody edits a tenant, a plan or an issuer that it is about to cha
 		Args:    cobra.NoArgs,
 	}
 	dir := cmd.Flags().StringP("file", "f", "", "a YAML file, or a folder of them")
-	dry := cmd.Flags().Bool("dry-run", false, "show the difference, and change nothing")
+	dry := cmd.Flags().Bool("dry-run", false, "show the difference, fail if the cluster would reject it, and change nothing")
 	cmd.MarkFlagRequired("file")
 	c.stopEnforcingFlag(cmd, "let a tenant's new shadow limit take the place of one that its plan enforces")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -82,13 +82,13 @@ It stops if somebody edits a tenant, a plan or an issuer that it is about to cha
 		answer := object{"changes": shown}
 		if len(steps) == 0 {
 			return c.print(answer, "nothing to change")
-		} else if *dry {
-			c.warn(answer, policy.Warnings(changesOf(groups)))
-			return c.print(answer, "dry run: %s not made", count(len(steps), "change"))
 		}
-		a := &applier{admin: c.admin, readAt: c.readAt}
+		a := &applier{admin: c.admin, readAt: c.readAt, isDryRun: *dry}
 		if err := a.save(cmd.Context(), groups); err != nil {
 			return err
+		} else if *dry {
+			c.warn(answer, a.warnings)
+			return c.print(answer, "dry run: %s not made", count(len(steps), "change"))
 		}
 		what := count(len(steps), "change")
 		c.warnings = a.warnings

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -35,6 +36,9 @@ type applier struct {
 	readAt *uint64      // a version from before the steps were worked out
 	saved  atomic.Int64 // steps
 
+	isDryRun bool
+	unsaved  map[string]*tollgatev1.Change // in a dry run of parts: the puts of plans, by id, which tenants' parts would have found saved
+
 	mu       sync.Mutex // guards the rest
 	version  uint64     // the highest
 	parts    int
@@ -48,6 +52,15 @@ func (a *applier) save(ctx context.Context, groups [][]manifest.Step) error {
 		if err := a.send(ctx, changes); !isTooLarge(err) {
 			return err
 		}
+	}
+	if a.isDryRun {
+		a.unsaved = map[string]*tollgatev1.Change{}
+		for _, c := range changes {
+			if plan := c.GetPutPlan(); plan != nil {
+				a.unsaved[plan.Id] = c
+			}
+		}
+		return a.saveInParts(ctx, groups)
 	}
 	fmt.Fprintf(os.Stderr, "%s are too many for one version: saving them in parts, with each tenant in one part\n", count(len(changes), "change"))
 	defer reportProgress(func() string { return fmt.Sprintf("saved %d of %d changes", a.saved.Load(), len(changes)) })()
@@ -136,7 +149,11 @@ func blame(err error, groups [][]manifest.Step) error {
 }
 
 func (a *applier) send(ctx context.Context, changes []*tollgatev1.Change) error {
-	answer, err := a.admin.Apply(ctx, &tollgatev1.ApplyRequest{Id: strings.ToLower(rand.Text()), Changes: changes, IfUnchangedSince: a.readAt})
+	submit := a.apply
+	if a.isDryRun {
+		submit = a.dryRun
+	}
+	answer, err := submit(ctx, changes)
 	if err != nil {
 		return err
 	}
@@ -149,6 +166,24 @@ func (a *applier) send(ctx context.Context, changes []*tollgatev1.Change) error 
 		a.warnings = append(a.warnings, answer.Warnings...)
 	}
 	return nil
+}
+
+func (a *applier) apply(ctx context.Context, changes []*tollgatev1.Change) (*tollgatev1.ApplyResponse, error) {
+	return a.admin.Apply(ctx, &tollgatev1.ApplyRequest{Id: strings.ToLower(rand.Text()), Changes: changes, IfUnchangedSince: a.readAt})
+}
+
+func (a *applier) dryRun(ctx context.Context, changes []*tollgatev1.Change) (*tollgatev1.ApplyResponse, error) {
+	needed := map[string]*tollgatev1.Change{}
+	for _, c := range changes {
+		if id := c.GetPutTenant().GetPlan(); a.unsaved[id] != nil {
+			needed[id] = a.unsaved[id]
+		}
+	}
+	answer, err := adminclient.Call(ctx, a.admin, adminclient.API.DryRun, &tollgatev1.DryRunRequest{Changes: slices.AppendSeq(slices.Clip(changes), maps.Values(needed))})
+	if err != nil {
+		return nil, &adminclient.WriteError{Outcome: adminclient.Rejected, Err: err}
+	}
+	return &tollgatev1.ApplyResponse{Warnings: answer.Warnings}, nil
 }
 
 func isTooLarge(err error) bool {

@@ -64,10 +64,7 @@ func (c *cli) differences(ctx context.Context, wanted manifest.Manifest) (groups
 		return nil, err
 	}
 	for _, want := range wanted.Tenants {
-		state := *have[want.ID]
-		if who.Role == tollgatev1.Role_ROLE_TENANT {
-			state = state.ForTenant(want)
-		}
+		state := have[want.ID].ForAuthor(who.Role == tollgatev1.Role_ROLE_TENANT, want)
 		if steps := manifest.Diff(state, want); len(steps) > 0 {
 			// A file asks for any change of the tenant's own limits, and the difference shows it. Neither shows the plan's.
 			if err := c.keepEnforcing(ofPlan[state.Tenant.GetPlan()], addedLimits(steps)...); err != nil {

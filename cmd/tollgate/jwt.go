@@ -71,8 +71,8 @@ A subject can sign in again. Clocks may differ, so the tokens that it is issued 
 		isKnown, err := exists(issuer)
 		if err != nil {
 			c.warnings = append(c.warnings, fmt.Sprintf("could not find out whether there is an issuer %q: %v", issuer, err))
-		} else if !isKnown { // of which the keeper has warned
-			what += ", of an issuer that does not exist"
+		} else if !isKnown {
+			what += ", of an issuer that has been deleted"
 		}
 		return c.printRevoked(version, what, object{}, enforced, isKnown)
 	}

@@ -14,10 +14,14 @@ import (
 
 const restored = `restored version %d into %s
 
-Every change made after that version is lost, revocations among them: repeat those with "tollgate replay".
+Every change made after that version is lost, revocations among them.
+%s
 Versions go on from far above %d, and a client that sends one from the lost range gets version_lost.
 %s
 Empty the data folder of every other keeper, and only then start them all.`
+
+const awaitsReplay = `Gates refuse every call until "tollgate replay FILE" has repeated the lost revocations,
+or "tollgate replay --none-missing" has said that there are none.`
 
 const closedByRestore = `Every window that is open now stays closed: its calls get 429 until it ends, which may be a month away.
 That holds even for the tenants and limits that you add later. To reopen those of an hour or more,
@@ -30,9 +34,9 @@ func (c *cli) restore() *cobra.Command {
 		Short: "Put a backup on a stopped keeper's disk, losing what came after it",
 		Long: `Take the whole cluster back to a backup. Every change made since is lost.
 
-Stop every gate, since keys that were revoked after the backup will work again. Stop every keeper, and move
-its data folder aside. Restore on one voting keeper only. Then start all the keepers: the others copy it.
-Run "tollgate replay" and "tollgate limit reopen --all" before you start the gates. See docs/runbook.md.
+Stop every gate and every keeper, and move each keeper's data folder aside. Restore on one voting keeper only.
+Then start all the keepers: the others copy it. Gates refuse every call until "tollgate replay" has repeated
+the lost revocations. Run "tollgate limit reopen --all" before that. See docs/runbook.md.
 
 Versions go on from a number that the keepers' clocks give. If most of those were ever wrong, give
 --above with the highest version that the old cluster reached, so that no version is used again.
@@ -43,6 +47,7 @@ This is not for one lost disk. A keeper that starts empty catches up by itself.`
 	}
 	path, above := configFlag(cmd), uint64(0)
 	cmd.Flags().Var(decimal[uint64]{&above}, "above", "go on from above this `version`, whatever the keepers' clocks say")
+	noneMissing := cmd.Flags().Bool("none-missing", false, "let gates decide at once, since nothing was revoked after the backup")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		cfg, err := config.LoadKeeper(*path)
 		if err != nil {
@@ -53,14 +58,15 @@ This is not for one lost disk. A keeper that starts empty catches up by itself.`
 			return err
 		}
 		defer backup.Close()
-		r, err := migrate.Restore(cfg, backup, above)
+		r, err := migrate.Restore(cfg, backup, keeper.Founding{Above: above, AwaitsReplay: !*noneMissing})
 		if err != nil {
 			return err
 		}
+		next := pick(*noneMissing, `If there were any, repeat them with "tollgate replay".`, awaitsReplay)
 		if c.json {
-			fmt.Fprintln(os.Stderr, closedByRestore)
+			fmt.Fprintln(os.Stderr, next+"\n"+closedByRestore)
 		}
-		return c.print(object{"version": fmt.Sprint(r.Version), "next": fmt.Sprint(r.Next)}, restored, r.Version, cfg.Data, r.Next, closedByRestore)
+		return c.print(object{"version": fmt.Sprint(r.Version), "next": fmt.Sprint(r.Next)}, restored, r.Version, cfg.Data, next, r.Next, closedByRestore)
 	}
 	return cmd
 }

@@ -49,6 +49,9 @@ func printStatus(s *tollgatev1.StatusResponse) error {
 	if n := s.Totals.GetUnknownRevocations(); n > 0 {
 		fmt.Printf("%s named no key when revoked. Every gate keeps them for ever.\n", count(n, "revoked id"))
 	}
+	if s.AwaitsReplay {
+		fmt.Println("The cluster was RESTORED.", awaitsReplay)
+	}
 	if s.ForfeitedLimits > 0 {
 		fmt.Printf("Crashes or a restore have forfeited units of %s. See `tollgate quota TENANT` and `tollgate limit reopen`.\n", count(s.ForfeitedLimits, "limit"))
 	}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/tollgate/tollgate/api/apikey"
 	"github.com/tollgate/tollgate/lab/host"
-	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // runStory runs a script of testdata/stories, and then some more lines. So tests that differ only in their ends share the rest.
@@ -138,15 +137,11 @@ func TestAReplayKeepsARevocationThatWasFalselyVoided(t *testing.T) {
 	})
 }
 
-// The runbook starts gates only after the replay. journal/bugs/u20-restore.md says why no keeper can hold them to that.
 func TestAGateThatStartsBeforeTheReplayAllowsNoRevokedKey(t *testing.T) {
 	t.Parallel()
-	if knownbug.Shows(t, "U20", "unexpected match for .status 200.") {
-		return
-	}
 	runEditedStory(t, "replay", strings.NewReplacer(beforeTheReplay, `exec tollgate gate --config c/a/g/gate.yaml &gate&
-await 'status 200' curl -s -w 'status %{http_code}' $GATE/readyz
-await 'status (200|401)' curl -s -w 'status %{http_code}' $GATE/v1/check -H 'Authorization: Bearer leaked' -H 'X-Forwarded-Method: GET' -H 'X-Forwarded-Uri: /' -H 'X-Forwarded-For: 192.0.2.1'
-! stdout 'status 200'
+await '(?m)a/g +a/k0 .* none: it refuses' tollgate status
+exec curl -s -w 'status %{http_code}' $GATE/v1/check -H 'Authorization: Bearer leaked' -H 'X-Forwarded-Method: GET' -H 'X-Forwarded-Uri: /' -H 'X-Forwarded-For: 192.0.2.1'
+stdout 'status 503'
 stop`))
 }

@@ -106,7 +106,7 @@ func (k *keeper) prove(conn *link.Conn, leases *status.GateLeases, a ask) {
 	proof := &nodev1.Proof{
 		Asked: a.asked, Version: version, History: history, Wall: now.Wall, HeldNanos: int64(held), Sessions: k.store.Sessions(),
 		Chapter: past.Chapter(), FeedIndex: index, Epoch: horizons.Epoch, Horizon: horizons.Applied,
-		Retired: k.store.Ledger().Settings.Retires(pki.Region(conn.Peer().Name)),
+		Retired: k.store.Ledger().Settings.Retires(pki.Region(conn.Peer().Name)), Withheld: version < k.store.ServesFrom(),
 	}
 	if confirmed := k.store.Tail().IndexThrough(horizons.ConfirmedIndex); confirmed < index {
 		proof.ConfirmedIndex, proof.ConfirmedHorizon = confirmed, horizons.Confirmed

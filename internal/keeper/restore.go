@@ -80,6 +80,8 @@ const MaxAbove = 1 << 52
 type Founding struct {
 	// Above is a version that the new history is to stay above, whatever the clocks say.
 	Above uint64
+	// AwaitsReplay keeps gates from deciding until the revocations that the backup lacks are back.
+	AwaitsReplay bool
 	// Amend may change the new state, before it is put in place.
 	Amend func(*store.Store) error
 	// MakeRoom moves the old data away, once the new state is complete. Without it, the data folder must be empty.
@@ -124,6 +126,9 @@ func found(cfg config.Keeper, backup io.Reader, steps Founding) (Restored, error
 	isRetired := func(p replog.Peer) bool { return slices.Contains(retired, pki.Region(p.Name)) }
 	lost, err := s.Restore(backup, func(head *nodev1.Head) *nodev1.Position {
 		retired = head.RetiredRegions
+		if steps.AwaitsReplay {
+			head.ServesFrom = store.AwaitingReplay
+		}
 		return replog.Refound(head.Position, steps.Above, slices.DeleteFunc(peers(cfg), isRetired))
 	})
 	if err == nil && isRetired(replog.Peer{Name: cfg.Name}) {

@@ -3,6 +3,7 @@ package policy
 import (
 	"strings"
 	"testing"
+	"time"
 
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 )
@@ -29,9 +30,15 @@ func TestALimitThatMissesWhatWasMeantIsWarnedOf(t *testing.T) {
 		own := &tollgatev1.Change{Kind: &tollgatev1.Change_PutLimit{PutLimit: limit}}
 		ofPlan := &tollgatev1.Change{Kind: &tollgatev1.Change_PutPlan{PutPlan: &tollgatev1.Plan{Limits: []*tollgatev1.Limit{limit}}}}
 		for _, change := range []*tollgatev1.Change{own, ofPlan} {
-			if got := strings.Join(Warnings([]*tollgatev1.Change{change}), "\n"); !strings.Contains(got, want) || want == "" && got != "" {
+			if got := strings.Join(warningsOf([]*tollgatev1.Change{change}), "\n"); !strings.Contains(got, want) || want == "" && got != "" {
 				t.Errorf("%v: the warnings are %q", change, got)
 			}
 		}
 	}
+}
+
+func warningsOf(changes []*tollgatev1.Change) []string {
+	found, _ := Review(changes, time.Second)
+	found.WarnOfLimits(changes)
+	return found.Warnings
 }

@@ -84,8 +84,8 @@ func TestANewForbidInARoutersSyntaxIsFound(t *testing.T) {
 			if found, err := Review(changes{putRule("acme", "it", rule("forbid", "resource.path "+test))}, time.Second); err != nil || (found.Rules[0].Misses != nil) != isRoute {
 				t.Errorf("a forbid on a path %s: %v, %v", test, err, found.Rules[0].Misses)
 			}
-			if permit := (changes{putRule("acme", "it", rule("permit", "resource.path "+test))}); Validate(permit) != nil || (Warnings(permit) != nil) != isRoute {
-				t.Errorf("a permit for a path %s: %v, %q", test, Validate(permit), Warnings(permit))
+			if permit := (changes{putRule("acme", "it", rule("permit", "resource.path "+test))}); Validate(permit) != nil || (warningsOf(permit) != nil) != isRoute {
+				t.Errorf("a permit for a path %s: %v, %q", test, Validate(permit), warningsOf(permit))
 			}
 		}
 	}

@@ -96,18 +96,6 @@ func (f *Findings) Warn(format string, args ...any) {
 	}
 }
 
-// Warnings says which of some valid changes are likely to miss what their author means.
-func Warnings(changes []*tollgatev1.Change) []string {
-	f := Findings{Rules: map[int]rules.Report{}}
-	for i, c := range changes {
-		if r := c.GetPutRule(); r != nil {
-			_ = f.addRule(i, r) // it is valid
-		}
-	}
-	f.WarnOfLimits(changes)
-	return f.Warnings
-}
-
 // ValidateSize is the part of Validate that takes no time.
 func ValidateSize(changes []*tollgatev1.Change) error {
 	if len(changes) > MaxChanges {

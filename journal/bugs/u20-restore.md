@@ -25,7 +25,7 @@ It lists the keys that were revoked or whose last expiry has passed, and the pag
 
 ## Between the restore and `replay`
 
-**Open.** A gate that runs then allows the keys that were revoked since the backup. The runbook keeps gates stopped until `replay` has run. `TestAGateThatStartsBeforeTheReplayAllowsNoRevokedKey`, in cmd/tollgate, is expected to fail.
+**Fixed in 0.4.0,** by the last option below. A gate that ran then allowed the keys that were revoked since the backup. `TestAGateThatStartsBeforeTheReplayAllowsNoRevokedKey` and `restore.txtar` are the tests.
 
 **What we tried.** A restored keeper gave gates no proofs, so they stayed `stale`. In `serveProofs`, `k.prove` ran only if `View.MayHaveRestoredSessions` was false, which `replay` brings about.
 A second build ended the hold at any write of an operator's. Each ran as a real keeper and a real gate, through the runbook's steps. The cells have the answers to a good key and to a revoked one, 10 s after the gate started. One run each:
@@ -45,4 +45,8 @@ In the second the operator has done all that the manual asks, and gates are prom
 **Gates could tell the two apart,** if they outlive the loss or have a `data` folder. We did not build that. A gate that refused by its own memory would answer unlike one with no copy, at the same version.
 One that handed its revocations to the log would let a stolen gate key revoke any key for ever, and a restore could no longer take back a thief's revocations.
 
-**What would do** is a new step that every restore must take, such as naming a trail or saying that there is none. That breaks every script for 0.2.0, at the worst moment to find out.
+**What does** is a new step that every restore must take, such as naming a trail or saying that there is none. That breaks every script for 0.2.0, at the worst moment to find out.
+We took that cost for 0.4.0, since `restore` and `status` both name the step, and a revoked key that works is worse than an outage that lasts one command longer.
+`replay` ends the hold only if its trail has no gap and ends at a lost version. So an empty file, or a trail taken after the restore, leaves gates refusing.
+
+Keepers first sent no proofs at all meanwhile. Gates took that for dead keepers, and moved to another about every 1.5 s, which could interrupt a large snapshot. Now the proof is sent, marked `withheld`.

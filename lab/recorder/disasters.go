@@ -258,7 +258,7 @@ func (s *survivor) restoreBackup(times int) {
 		usage, restored := fmt.Sprint(s.dir, "/usage", s.ids.Add(1)), pick(s.keepers)
 		must(os.CopyFS(usage, os.DirFS(restored.Data+"/usage")))
 		s.fault("wipe", s.keeperNames()...)
-		out, err := exec.Command(program, "restore", file, "--config", restored.Config).CombinedOutput()
+		out, err := exec.Command(program, "restore", file, "--none-missing", "--config", restored.Config).CombinedOutput()
 		expect("D75 a backup can be restored", err == nil, &Event{Text: string(out)})
 		must(os.CopyFS(restored.Data+"/usage", os.DirFS(usage)))
 		s.fault("start", s.keeperNames()...)

@@ -168,7 +168,7 @@ func TestABackupIsMigrated(t *testing.T) {
 func TestABackupIsRestoredWithEveryOpenWindowClosed(t *testing.T) {
 	each(t, all, func(t *testing.T, c savedCase) {
 		w := newWorld(t, c.name, elsewhere)
-		_, err := migrate.Restore(w.keepers[0], w.openBackup(), 0)
+		_, err := migrate.Restore(w.keepers[0], w.openBackup(), keeper.Founding{})
 		w.must(err)
 		w.start()
 		w.wantNewestFormat()
@@ -187,7 +187,7 @@ func TestARestoreClosesAWindowThatBeganAfterItsBackup(t *testing.T) {
 	each(t, func(c savedCase) bool { return c.name == "4" || c.name == "7" }, func(t *testing.T, c savedCase) {
 		w := newWorld(t, c.name, elsewhere)
 		time.Sleep(24 * time.Hour)
-		_, err := migrate.Restore(w.keepers[0], w.openBackup(), 0)
+		_, err := migrate.Restore(w.keepers[0], w.openBackup(), keeper.Founding{})
 		w.must(err)
 		w.start()
 		if allowed := w.drain("medium", "idle"); len(allowed) > 0 {
@@ -219,7 +219,7 @@ func TestARestoreAfterAMigrationClosesWindowsAsUsual(t *testing.T) {
 		w.must(err)
 		backup := w.dumpOf(w.keepers[0].Data)
 		w.must(os.RemoveAll(w.keepers[0].Data))
-		_, err = migrate.Restore(w.keepers[0], backup, 0)
+		_, err = migrate.Restore(w.keepers[0], backup, keeper.Founding{})
 		w.must(err)
 		w.start()
 		w.addTenant("later", 20)

@@ -204,6 +204,95 @@ func (x *ApplyResponse) GetWarnings() []string {
 	return nil
 }
 
+type DryRunRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Changes       []*Change              `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DryRunRequest) Reset() {
+	*x = DryRunRequest{}
+	mi := &file_tollgate_v1_admin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DryRunRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DryRunRequest) ProtoMessage() {}
+
+func (x *DryRunRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_admin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DryRunRequest.ProtoReflect.Descriptor instead.
+func (*DryRunRequest) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *DryRunRequest) GetChanges() []*Change {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+type DryRunResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those of Apply's warnings that can be known beforehand.
+	Warnings      []string `protobuf:"bytes,1,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DryRunResponse) Reset() {
+	*x = DryRunResponse{}
+	mi := &file_tollgate_v1_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DryRunResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DryRunResponse) ProtoMessage() {}
+
+func (x *DryRunResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DryRunResponse.ProtoReflect.Descriptor instead.
+func (*DryRunResponse) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *DryRunResponse) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
 type UndoRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The version of the edit to reverse.
@@ -218,7 +307,7 @@ type UndoRequest struct {
 
 func (x *UndoRequest) Reset() {
 	*x = UndoRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[2]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -230,7 +319,7 @@ func (x *UndoRequest) String() string {
 func (*UndoRequest) ProtoMessage() {}
 
 func (x *UndoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[2]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -243,7 +332,7 @@ func (x *UndoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoRequest.ProtoReflect.Descriptor instead.
 func (*UndoRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{2}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *UndoRequest) GetVersion() uint64 {
@@ -283,7 +372,7 @@ type UndoResponse struct {
 
 func (x *UndoResponse) Reset() {
 	*x = UndoResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[3]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -295,7 +384,7 @@ func (x *UndoResponse) String() string {
 func (*UndoResponse) ProtoMessage() {}
 
 func (x *UndoResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[3]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -308,7 +397,7 @@ func (x *UndoResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoResponse.ProtoReflect.Descriptor instead.
 func (*UndoResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *UndoResponse) GetVersion() uint64 {
@@ -375,7 +464,7 @@ type ImportRequest struct {
 
 func (x *ImportRequest) Reset() {
 	*x = ImportRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[4]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -387,7 +476,7 @@ func (x *ImportRequest) String() string {
 func (*ImportRequest) ProtoMessage() {}
 
 func (x *ImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[4]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -400,7 +489,7 @@ func (x *ImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRequest.ProtoReflect.Descriptor instead.
 func (*ImportRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ImportRequest) GetId() string {
@@ -498,7 +587,7 @@ type KeyProfile struct {
 
 func (x *KeyProfile) Reset() {
 	*x = KeyProfile{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[5]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +599,7 @@ func (x *KeyProfile) String() string {
 func (*KeyProfile) ProtoMessage() {}
 
 func (x *KeyProfile) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[5]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +612,7 @@ func (x *KeyProfile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyProfile.ProtoReflect.Descriptor instead.
 func (*KeyProfile) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *KeyProfile) GetTenant() string {
@@ -564,7 +653,7 @@ type ImportResponse struct {
 
 func (x *ImportResponse) Reset() {
 	*x = ImportResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[6]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -576,7 +665,7 @@ func (x *ImportResponse) String() string {
 func (*ImportResponse) ProtoMessage() {}
 
 func (x *ImportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[6]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -589,7 +678,7 @@ func (x *ImportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportResponse.ProtoReflect.Descriptor instead.
 func (*ImportResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ImportResponse) GetSaved() uint64 {
@@ -657,7 +746,7 @@ type EnforceRequest struct {
 
 func (x *EnforceRequest) Reset() {
 	*x = EnforceRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[7]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +758,7 @@ func (x *EnforceRequest) String() string {
 func (*EnforceRequest) ProtoMessage() {}
 
 func (x *EnforceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[7]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +771,7 @@ func (x *EnforceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnforceRequest.ProtoReflect.Descriptor instead.
 func (*EnforceRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *EnforceRequest) GetVersion() uint64 {
@@ -705,7 +794,7 @@ type EnforceResponse struct {
 
 func (x *EnforceResponse) Reset() {
 	*x = EnforceResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[8]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +806,7 @@ func (x *EnforceResponse) String() string {
 func (*EnforceResponse) ProtoMessage() {}
 
 func (x *EnforceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[8]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +819,7 @@ func (x *EnforceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnforceResponse.ProtoReflect.Descriptor instead.
 func (*EnforceResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *EnforceResponse) GetGates() []*GateEnforcement {
@@ -767,7 +856,7 @@ type GateEnforcement struct {
 
 func (x *GateEnforcement) Reset() {
 	*x = GateEnforcement{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[9]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +868,7 @@ func (x *GateEnforcement) String() string {
 func (*GateEnforcement) ProtoMessage() {}
 
 func (x *GateEnforcement) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[9]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +881,7 @@ func (x *GateEnforcement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateEnforcement.ProtoReflect.Descriptor instead.
 func (*GateEnforcement) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GateEnforcement) GetName() string {
@@ -841,7 +930,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[10]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +942,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[10]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +955,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ExplainRequest) GetKeyId() string {
@@ -971,7 +1060,7 @@ type ExplainResponse struct {
 
 func (x *ExplainResponse) Reset() {
 	*x = ExplainResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[11]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1072,7 @@ func (x *ExplainResponse) String() string {
 func (*ExplainResponse) ProtoMessage() {}
 
 func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[11]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1085,7 @@ func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainResponse.ProtoReflect.Descriptor instead.
 func (*ExplainResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ExplainResponse) GetVersion() uint64 {
@@ -1086,7 +1175,7 @@ type WhyRequest struct {
 
 func (x *WhyRequest) Reset() {
 	*x = WhyRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[12]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1187,7 @@ func (x *WhyRequest) String() string {
 func (*WhyRequest) ProtoMessage() {}
 
 func (x *WhyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[12]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1200,7 @@ func (x *WhyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhyRequest.ProtoReflect.Descriptor instead.
 func (*WhyRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WhyRequest) GetId() string {
@@ -1151,7 +1240,7 @@ type WhyResponse struct {
 
 func (x *WhyResponse) Reset() {
 	*x = WhyResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[13]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1252,7 @@ func (x *WhyResponse) String() string {
 func (*WhyResponse) ProtoMessage() {}
 
 func (x *WhyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[13]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1265,7 @@ func (x *WhyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhyResponse.ProtoReflect.Descriptor instead.
 func (*WhyResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WhyResponse) GetVersion() uint64 {
@@ -1274,7 +1363,7 @@ type RefusingLimit struct {
 
 func (x *RefusingLimit) Reset() {
 	*x = RefusingLimit{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[14]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1286,7 +1375,7 @@ func (x *RefusingLimit) String() string {
 func (*RefusingLimit) ProtoMessage() {}
 
 func (x *RefusingLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[14]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1299,7 +1388,7 @@ func (x *RefusingLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusingLimit.ProtoReflect.Descriptor instead.
 func (*RefusingLimit) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RefusingLimit) GetLimit() *Limit {
@@ -1332,7 +1421,7 @@ type Cause struct {
 
 func (x *Cause) Reset() {
 	*x = Cause{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[15]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1344,7 +1433,7 @@ func (x *Cause) String() string {
 func (*Cause) ProtoMessage() {}
 
 func (x *Cause) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[15]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1357,7 +1446,7 @@ func (x *Cause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cause.ProtoReflect.Descriptor instead.
 func (*Cause) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Cause) GetWhat() string {
@@ -1396,7 +1485,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[16]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1408,7 +1497,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[16]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1421,7 +1510,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 type StatusResponse struct {
@@ -1448,14 +1537,16 @@ type StatusResponse struct {
 	ClosedFrom  *timestamppb.Timestamp `protobuf:"bytes,95,opt,name=closed_from,json=closedFrom,proto3" json:"closed_from,omitempty"`
 	ClosedUntil *timestamppb.Timestamp `protobuf:"bytes,96,opt,name=closed_until,json=closedUntil,proto3" json:"closed_until,omitempty"`
 	// In order of name, with those that are retired.
-	Regions       []*Region `protobuf:"bytes,97,rep,name=regions,proto3" json:"regions,omitempty"`
+	Regions []*Region `protobuf:"bytes,97,rep,name=regions,proto3" json:"regions,omitempty"`
+	// The cluster was restored, and no gate decides until FinishRestore.
+	AwaitsReplay  bool `protobuf:"varint,1700,opt,name=awaits_replay,json=awaitsReplay,proto3" json:"awaits_replay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[17]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1467,7 +1558,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[17]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1480,7 +1571,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StatusResponse) GetName() string {
@@ -1581,6 +1672,13 @@ func (x *StatusResponse) GetRegions() []*Region {
 	return nil
 }
 
+func (x *StatusResponse) GetAwaitsReplay() bool {
+	if x != nil {
+		return x.AwaitsReplay
+	}
+	return false
+}
+
 // Release is the program that a node runs.
 type Release struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1594,7 +1692,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[18]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1606,7 +1704,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[18]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1619,7 +1717,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Release) GetName() string {
@@ -1655,7 +1753,7 @@ type LogTime struct {
 
 func (x *LogTime) Reset() {
 	*x = LogTime{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[19]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1667,7 +1765,7 @@ func (x *LogTime) String() string {
 func (*LogTime) ProtoMessage() {}
 
 func (x *LogTime) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[19]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1680,7 +1778,7 @@ func (x *LogTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogTime.ProtoReflect.Descriptor instead.
 func (*LogTime) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LogTime) GetLog() *timestamppb.Timestamp {
@@ -1753,7 +1851,7 @@ type KeeperStatus struct {
 
 func (x *KeeperStatus) Reset() {
 	*x = KeeperStatus{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[20]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1765,7 +1863,7 @@ func (x *KeeperStatus) String() string {
 func (*KeeperStatus) ProtoMessage() {}
 
 func (x *KeeperStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[20]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1778,7 +1876,7 @@ func (x *KeeperStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeeperStatus.ProtoReflect.Descriptor instead.
 func (*KeeperStatus) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *KeeperStatus) GetName() string {
@@ -1896,7 +1994,7 @@ type GateStatus struct {
 
 func (x *GateStatus) Reset() {
 	*x = GateStatus{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[21]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +2006,7 @@ func (x *GateStatus) String() string {
 func (*GateStatus) ProtoMessage() {}
 
 func (x *GateStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[21]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +2019,7 @@ func (x *GateStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateStatus.ProtoReflect.Descriptor instead.
 func (*GateStatus) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GateStatus) GetName() string {
@@ -2012,7 +2110,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[22]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2024,7 +2122,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[22]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2037,7 +2135,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Totals) GetTenants() uint64 {
@@ -2101,7 +2199,7 @@ type ListTenantsRequest struct {
 
 func (x *ListTenantsRequest) Reset() {
 	*x = ListTenantsRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[23]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2113,7 +2211,7 @@ func (x *ListTenantsRequest) String() string {
 func (*ListTenantsRequest) ProtoMessage() {}
 
 func (x *ListTenantsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[23]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2126,7 +2224,7 @@ func (x *ListTenantsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTenantsRequest.ProtoReflect.Descriptor instead.
 func (*ListTenantsRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListTenantsRequest) GetPageSize() uint32 {
@@ -2161,7 +2259,7 @@ type ListTenantsResponse struct {
 
 func (x *ListTenantsResponse) Reset() {
 	*x = ListTenantsResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[24]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2173,7 +2271,7 @@ func (x *ListTenantsResponse) String() string {
 func (*ListTenantsResponse) ProtoMessage() {}
 
 func (x *ListTenantsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[24]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2186,7 +2284,7 @@ func (x *ListTenantsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTenantsResponse.ProtoReflect.Descriptor instead.
 func (*ListTenantsResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListTenantsResponse) GetTenants() []*Tenant {
@@ -2222,7 +2320,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[25]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2234,7 +2332,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[25]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2247,7 +2345,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListKeysRequest) GetPageSize() uint32 {
@@ -2282,7 +2380,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[26]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2294,7 +2392,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[26]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2307,7 +2405,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListKeysResponse) GetKeys() []*KeyInfo {
@@ -2353,7 +2451,7 @@ type KeyInfo struct {
 
 func (x *KeyInfo) Reset() {
 	*x = KeyInfo{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[27]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2365,7 +2463,7 @@ func (x *KeyInfo) String() string {
 func (*KeyInfo) ProtoMessage() {}
 
 func (x *KeyInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[27]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2378,7 +2476,7 @@ func (x *KeyInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyInfo.ProtoReflect.Descriptor instead.
 func (*KeyInfo) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *KeyInfo) GetLastUsed() *timestamppb.Timestamp {
@@ -2441,7 +2539,7 @@ type GetKeyRequest struct {
 
 func (x *GetKeyRequest) Reset() {
 	*x = GetKeyRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[28]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2453,7 +2551,7 @@ func (x *GetKeyRequest) String() string {
 func (*GetKeyRequest) ProtoMessage() {}
 
 func (x *GetKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[28]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2466,7 +2564,7 @@ func (x *GetKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetKeyRequest.ProtoReflect.Descriptor instead.
 func (*GetKeyRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetKeyRequest) GetId() string {
@@ -2495,7 +2593,7 @@ type GetKeyResponse struct {
 
 func (x *GetKeyResponse) Reset() {
 	*x = GetKeyResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[29]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2507,7 +2605,7 @@ func (x *GetKeyResponse) String() string {
 func (*GetKeyResponse) ProtoMessage() {}
 
 func (x *GetKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[29]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2520,7 +2618,7 @@ func (x *GetKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetKeyResponse.ProtoReflect.Descriptor instead.
 func (*GetKeyResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetKeyResponse) GetKey() *KeyInfo {
@@ -2554,7 +2652,7 @@ type FindUnknownKeysRequest struct {
 
 func (x *FindUnknownKeysRequest) Reset() {
 	*x = FindUnknownKeysRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[30]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2566,7 +2664,7 @@ func (x *FindUnknownKeysRequest) String() string {
 func (*FindUnknownKeysRequest) ProtoMessage() {}
 
 func (x *FindUnknownKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[30]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2579,7 +2677,7 @@ func (x *FindUnknownKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindUnknownKeysRequest.ProtoReflect.Descriptor instead.
 func (*FindUnknownKeysRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *FindUnknownKeysRequest) GetIds() []string {
@@ -2603,7 +2701,7 @@ type FindUnknownKeysResponse struct {
 
 func (x *FindUnknownKeysResponse) Reset() {
 	*x = FindUnknownKeysResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[31]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2615,7 +2713,7 @@ func (x *FindUnknownKeysResponse) String() string {
 func (*FindUnknownKeysResponse) ProtoMessage() {}
 
 func (x *FindUnknownKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[31]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2628,7 +2726,7 @@ func (x *FindUnknownKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindUnknownKeysResponse.ProtoReflect.Descriptor instead.
 func (*FindUnknownKeysResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *FindUnknownKeysResponse) GetPositions() []uint32 {
@@ -2664,7 +2762,7 @@ type ListRulesRequest struct {
 
 func (x *ListRulesRequest) Reset() {
 	*x = ListRulesRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[32]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2676,7 +2774,7 @@ func (x *ListRulesRequest) String() string {
 func (*ListRulesRequest) ProtoMessage() {}
 
 func (x *ListRulesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[32]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2689,7 +2787,7 @@ func (x *ListRulesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRulesRequest.ProtoReflect.Descriptor instead.
 func (*ListRulesRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListRulesRequest) GetPageSize() uint32 {
@@ -2724,7 +2822,7 @@ type ListRulesResponse struct {
 
 func (x *ListRulesResponse) Reset() {
 	*x = ListRulesResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[33]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2736,7 +2834,7 @@ func (x *ListRulesResponse) String() string {
 func (*ListRulesResponse) ProtoMessage() {}
 
 func (x *ListRulesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[33]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2749,7 +2847,7 @@ func (x *ListRulesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRulesResponse.ProtoReflect.Descriptor instead.
 func (*ListRulesResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListRulesResponse) GetRules() []*Rule {
@@ -2787,7 +2885,7 @@ type ListLimitsRequest struct {
 
 func (x *ListLimitsRequest) Reset() {
 	*x = ListLimitsRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[34]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2799,7 +2897,7 @@ func (x *ListLimitsRequest) String() string {
 func (*ListLimitsRequest) ProtoMessage() {}
 
 func (x *ListLimitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[34]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2812,7 +2910,7 @@ func (x *ListLimitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLimitsRequest.ProtoReflect.Descriptor instead.
 func (*ListLimitsRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListLimitsRequest) GetPageSize() uint32 {
@@ -2854,7 +2952,7 @@ type ListLimitsResponse struct {
 
 func (x *ListLimitsResponse) Reset() {
 	*x = ListLimitsResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[35]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2866,7 +2964,7 @@ func (x *ListLimitsResponse) String() string {
 func (*ListLimitsResponse) ProtoMessage() {}
 
 func (x *ListLimitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[35]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2879,7 +2977,7 @@ func (x *ListLimitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLimitsResponse.ProtoReflect.Descriptor instead.
 func (*ListLimitsResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListLimitsResponse) GetLimits() []*Limit {
@@ -2913,7 +3011,7 @@ type ListPlansRequest struct {
 
 func (x *ListPlansRequest) Reset() {
 	*x = ListPlansRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[36]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2925,7 +3023,7 @@ func (x *ListPlansRequest) String() string {
 func (*ListPlansRequest) ProtoMessage() {}
 
 func (x *ListPlansRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[36]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2938,7 +3036,7 @@ func (x *ListPlansRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPlansRequest.ProtoReflect.Descriptor instead.
 func (*ListPlansRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListPlansRequest) GetPageSize() uint32 {
@@ -2966,7 +3064,7 @@ type ListPlansResponse struct {
 
 func (x *ListPlansResponse) Reset() {
 	*x = ListPlansResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[37]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2978,7 +3076,7 @@ func (x *ListPlansResponse) String() string {
 func (*ListPlansResponse) ProtoMessage() {}
 
 func (x *ListPlansResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[37]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2991,7 +3089,7 @@ func (x *ListPlansResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPlansResponse.ProtoReflect.Descriptor instead.
 func (*ListPlansResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListPlansResponse) GetPlans() []*PlanInfo {
@@ -3027,7 +3125,7 @@ type PlanInfo struct {
 
 func (x *PlanInfo) Reset() {
 	*x = PlanInfo{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[38]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3039,7 +3137,7 @@ func (x *PlanInfo) String() string {
 func (*PlanInfo) ProtoMessage() {}
 
 func (x *PlanInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[38]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3052,7 +3150,7 @@ func (x *PlanInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanInfo.ProtoReflect.Descriptor instead.
 func (*PlanInfo) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *PlanInfo) GetPlan() *Plan {
@@ -3079,7 +3177,7 @@ type ListIssuersRequest struct {
 
 func (x *ListIssuersRequest) Reset() {
 	*x = ListIssuersRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[39]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3091,7 +3189,7 @@ func (x *ListIssuersRequest) String() string {
 func (*ListIssuersRequest) ProtoMessage() {}
 
 func (x *ListIssuersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[39]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3104,7 +3202,7 @@ func (x *ListIssuersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListIssuersRequest.ProtoReflect.Descriptor instead.
 func (*ListIssuersRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListIssuersRequest) GetPageSize() uint32 {
@@ -3132,7 +3230,7 @@ type ListIssuersResponse struct {
 
 func (x *ListIssuersResponse) Reset() {
 	*x = ListIssuersResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[40]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3144,7 +3242,7 @@ func (x *ListIssuersResponse) String() string {
 func (*ListIssuersResponse) ProtoMessage() {}
 
 func (x *ListIssuersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[40]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3157,7 +3255,7 @@ func (x *ListIssuersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListIssuersResponse.ProtoReflect.Descriptor instead.
 func (*ListIssuersResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListIssuersResponse) GetIssuers() []*IssuerInfo {
@@ -3197,7 +3295,7 @@ type IssuerInfo struct {
 
 func (x *IssuerInfo) Reset() {
 	*x = IssuerInfo{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[41]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3209,7 +3307,7 @@ func (x *IssuerInfo) String() string {
 func (*IssuerInfo) ProtoMessage() {}
 
 func (x *IssuerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[41]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3222,7 +3320,7 @@ func (x *IssuerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssuerInfo.ProtoReflect.Descriptor instead.
 func (*IssuerInfo) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *IssuerInfo) GetIssuer() *Issuer {
@@ -3261,7 +3359,7 @@ type ListReservedScopesRequest struct {
 
 func (x *ListReservedScopesRequest) Reset() {
 	*x = ListReservedScopesRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[42]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3273,7 +3371,7 @@ func (x *ListReservedScopesRequest) String() string {
 func (*ListReservedScopesRequest) ProtoMessage() {}
 
 func (x *ListReservedScopesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[42]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3286,7 +3384,7 @@ func (x *ListReservedScopesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReservedScopesRequest.ProtoReflect.Descriptor instead.
 func (*ListReservedScopesRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 type ListReservedScopesResponse struct {
@@ -3300,7 +3398,7 @@ type ListReservedScopesResponse struct {
 
 func (x *ListReservedScopesResponse) Reset() {
 	*x = ListReservedScopesResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[43]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3312,7 +3410,7 @@ func (x *ListReservedScopesResponse) String() string {
 func (*ListReservedScopesResponse) ProtoMessage() {}
 
 func (x *ListReservedScopesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[43]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3325,7 +3423,7 @@ func (x *ListReservedScopesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReservedScopesResponse.ProtoReflect.Descriptor instead.
 func (*ListReservedScopesResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListReservedScopesResponse) GetScopes() []string {
@@ -3354,7 +3452,7 @@ type ListSessionsRequest struct {
 
 func (x *ListSessionsRequest) Reset() {
 	*x = ListSessionsRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[44]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3366,7 +3464,7 @@ func (x *ListSessionsRequest) String() string {
 func (*ListSessionsRequest) ProtoMessage() {}
 
 func (x *ListSessionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[44]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3379,7 +3477,7 @@ func (x *ListSessionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSessionsRequest.ProtoReflect.Descriptor instead.
 func (*ListSessionsRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListSessionsRequest) GetPageSize() uint32 {
@@ -3414,7 +3512,7 @@ type ListSessionsResponse struct {
 
 func (x *ListSessionsResponse) Reset() {
 	*x = ListSessionsResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[45]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3426,7 +3524,7 @@ func (x *ListSessionsResponse) String() string {
 func (*ListSessionsResponse) ProtoMessage() {}
 
 func (x *ListSessionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[45]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3439,7 +3537,7 @@ func (x *ListSessionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSessionsResponse.ProtoReflect.Descriptor instead.
 func (*ListSessionsResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListSessionsResponse) GetSessions() []*SessionInfo {
@@ -3475,7 +3573,7 @@ type SessionInfo struct {
 
 func (x *SessionInfo) Reset() {
 	*x = SessionInfo{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[46]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3487,7 +3585,7 @@ func (x *SessionInfo) String() string {
 func (*SessionInfo) ProtoMessage() {}
 
 func (x *SessionInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[46]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3500,7 +3598,7 @@ func (x *SessionInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionInfo.ProtoReflect.Descriptor instead.
 func (*SessionInfo) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{46}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *SessionInfo) GetId() string {
@@ -3540,7 +3638,7 @@ type ListAuditRequest struct {
 
 func (x *ListAuditRequest) Reset() {
 	*x = ListAuditRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[47]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3552,7 +3650,7 @@ func (x *ListAuditRequest) String() string {
 func (*ListAuditRequest) ProtoMessage() {}
 
 func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[47]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3565,7 +3663,7 @@ func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditRequest.ProtoReflect.Descriptor instead.
 func (*ListAuditRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{47}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListAuditRequest) GetPageSize() uint32 {
@@ -3613,7 +3711,7 @@ type ListAuditResponse struct {
 
 func (x *ListAuditResponse) Reset() {
 	*x = ListAuditResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[48]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3625,7 +3723,7 @@ func (x *ListAuditResponse) String() string {
 func (*ListAuditResponse) ProtoMessage() {}
 
 func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[48]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3638,7 +3736,7 @@ func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{48}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ListAuditResponse) GetRecords() []*AuditRecord {
@@ -3691,14 +3789,16 @@ type AuditRecord struct {
 	// The keys that `changes` put or expired, and that an import has put since, as they are now.
 	ImportedSince []*Key `protobuf:"bytes,1310,rep,name=imported_since,json=importedSince,proto3" json:"imported_since,omitempty"`
 	// The revocations among `changes` that an operator has voided since.
-	VoidedSince   []*VoidedClaim `protobuf:"bytes,1311,rep,name=voided_since,json=voidedSince,proto3" json:"voided_since,omitempty"`
+	VoidedSince []*VoidedClaim `protobuf:"bytes,1311,rep,name=voided_since,json=voidedSince,proto3" json:"voided_since,omitempty"`
+	// For each thing that `changes` touched and that existed before, the change that would put it as it was.
+	Replaced      []*Change `protobuf:"bytes,1700,rep,name=replaced,proto3" json:"replaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[49]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3710,7 +3810,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[49]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3723,7 +3823,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{49}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *AuditRecord) GetVersion() uint64 {
@@ -3852,6 +3952,13 @@ func (x *AuditRecord) GetVoidedSince() []*VoidedClaim {
 	return nil
 }
 
+func (x *AuditRecord) GetReplaced() []*Change {
+	if x != nil {
+		return x.Replaced
+	}
+	return nil
+}
+
 // Token describes an admin token.
 type Token struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3872,7 +3979,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[50]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3884,7 +3991,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[50]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3897,7 +4004,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{50}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Token) GetName() string {
@@ -3951,7 +4058,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[51]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3963,7 +4070,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[51]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3976,7 +4083,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{51}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *CreateTokenRequest) GetToken() *Token {
@@ -3997,7 +4104,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[52]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4009,7 +4116,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[52]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4022,7 +4129,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{52}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *CreateTokenResponse) GetSecret() string {
@@ -4051,7 +4158,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[53]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4063,7 +4170,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[53]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4076,7 +4183,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{53}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *RevokeTokenRequest) GetName() string {
@@ -4102,7 +4209,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[54]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4114,7 +4221,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[54]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4127,7 +4234,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{54}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *RevokeTokenResponse) GetVersion() uint64 {
@@ -4147,7 +4254,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[55]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4159,7 +4266,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[55]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4172,7 +4279,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{55}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ListTokensRequest) GetPageSize() uint32 {
@@ -4199,7 +4306,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[56]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4211,7 +4318,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[56]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4224,7 +4331,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{56}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -4249,7 +4356,7 @@ type WhoAmIRequest struct {
 
 func (x *WhoAmIRequest) Reset() {
 	*x = WhoAmIRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[57]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4261,7 +4368,7 @@ func (x *WhoAmIRequest) String() string {
 func (*WhoAmIRequest) ProtoMessage() {}
 
 func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[57]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4274,7 +4381,7 @@ func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhoAmIRequest.ProtoReflect.Descriptor instead.
 func (*WhoAmIRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{57}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{59}
 }
 
 type WhoAmIResponse struct {
@@ -4290,7 +4397,7 @@ type WhoAmIResponse struct {
 
 func (x *WhoAmIResponse) Reset() {
 	*x = WhoAmIResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[58]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4302,7 +4409,7 @@ func (x *WhoAmIResponse) String() string {
 func (*WhoAmIResponse) ProtoMessage() {}
 
 func (x *WhoAmIResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[58]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4315,7 +4422,7 @@ func (x *WhoAmIResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhoAmIResponse.ProtoReflect.Descriptor instead.
 func (*WhoAmIResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{58}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *WhoAmIResponse) GetActor() string {
@@ -4361,7 +4468,7 @@ type AddMemberRequest struct {
 
 func (x *AddMemberRequest) Reset() {
 	*x = AddMemberRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[59]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4373,7 +4480,7 @@ func (x *AddMemberRequest) String() string {
 func (*AddMemberRequest) ProtoMessage() {}
 
 func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[59]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4386,7 +4493,7 @@ func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberRequest.ProtoReflect.Descriptor instead.
 func (*AddMemberRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{59}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *AddMemberRequest) GetName() string {
@@ -4418,7 +4525,7 @@ type AddMemberResponse struct {
 
 func (x *AddMemberResponse) Reset() {
 	*x = AddMemberResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[60]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4430,7 +4537,7 @@ func (x *AddMemberResponse) String() string {
 func (*AddMemberResponse) ProtoMessage() {}
 
 func (x *AddMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[60]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4443,7 +4550,7 @@ func (x *AddMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberResponse.ProtoReflect.Descriptor instead.
 func (*AddMemberResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{60}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{62}
 }
 
 type PromoteMemberRequest struct {
@@ -4457,7 +4564,7 @@ type PromoteMemberRequest struct {
 
 func (x *PromoteMemberRequest) Reset() {
 	*x = PromoteMemberRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[61]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4469,7 +4576,7 @@ func (x *PromoteMemberRequest) String() string {
 func (*PromoteMemberRequest) ProtoMessage() {}
 
 func (x *PromoteMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[61]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4482,7 +4589,7 @@ func (x *PromoteMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromoteMemberRequest.ProtoReflect.Descriptor instead.
 func (*PromoteMemberRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{61}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *PromoteMemberRequest) GetName() string {
@@ -4507,7 +4614,7 @@ type PromoteMemberResponse struct {
 
 func (x *PromoteMemberResponse) Reset() {
 	*x = PromoteMemberResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[62]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4519,7 +4626,7 @@ func (x *PromoteMemberResponse) String() string {
 func (*PromoteMemberResponse) ProtoMessage() {}
 
 func (x *PromoteMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[62]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4532,7 +4639,7 @@ func (x *PromoteMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromoteMemberResponse.ProtoReflect.Descriptor instead.
 func (*PromoteMemberResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{62}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{64}
 }
 
 type RemoveMemberRequest struct {
@@ -4546,7 +4653,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[63]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4558,7 +4665,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[63]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4571,7 +4678,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{63}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *RemoveMemberRequest) GetName() string {
@@ -4596,7 +4703,7 @@ type RemoveMemberResponse struct {
 
 func (x *RemoveMemberResponse) Reset() {
 	*x = RemoveMemberResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[64]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4608,7 +4715,7 @@ func (x *RemoveMemberResponse) String() string {
 func (*RemoveMemberResponse) ProtoMessage() {}
 
 func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[64]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4621,7 +4728,7 @@ func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberResponse.ProtoReflect.Descriptor instead.
 func (*RemoveMemberResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{64}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{66}
 }
 
 type VouchRequest struct {
@@ -4632,7 +4739,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[65]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4644,7 +4751,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[65]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4657,7 +4764,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{65}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{67}
 }
 
 type VouchResponse struct {
@@ -4670,7 +4777,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[66]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4682,7 +4789,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[66]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4695,12 +4802,111 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{66}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *VouchResponse) GetClosesWindows() bool {
 	if x != nil {
 		return x.ClosesWindows
+	}
+	return false
+}
+
+type FinishRestoreRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The latest version of the audit trail that was replayed. Unless the restore lost that version, the trail is
+	// the wrong one, and the request fails with `failed_precondition`. Zero is your word that no revocation is missing.
+	Replayed      uint64 `protobuf:"varint,1,opt,name=replayed,proto3" json:"replayed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinishRestoreRequest) Reset() {
+	*x = FinishRestoreRequest{}
+	mi := &file_tollgate_v1_admin_proto_msgTypes[69]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishRestoreRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishRestoreRequest) ProtoMessage() {}
+
+func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_admin_proto_msgTypes[69]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishRestoreRequest.ProtoReflect.Descriptor instead.
+func (*FinishRestoreRequest) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{69}
+}
+
+func (x *FinishRestoreRequest) GetReplayed() uint64 {
+	if x != nil {
+		return x.Replayed
+	}
+	return 0
+}
+
+type FinishRestoreResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// Whether gates were waiting for this.
+	Finished      bool `protobuf:"varint,2,opt,name=finished,proto3" json:"finished,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinishRestoreResponse) Reset() {
+	*x = FinishRestoreResponse{}
+	mi := &file_tollgate_v1_admin_proto_msgTypes[70]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishRestoreResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishRestoreResponse) ProtoMessage() {}
+
+func (x *FinishRestoreResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_admin_proto_msgTypes[70]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishRestoreResponse.ProtoReflect.Descriptor instead.
+func (*FinishRestoreResponse) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{70}
+}
+
+func (x *FinishRestoreResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *FinishRestoreResponse) GetFinished() bool {
+	if x != nil {
+		return x.Finished
 	}
 	return false
 }
@@ -4713,7 +4919,7 @@ type EndRestoredSessionsRequest struct {
 
 func (x *EndRestoredSessionsRequest) Reset() {
 	*x = EndRestoredSessionsRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[67]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4725,7 +4931,7 @@ func (x *EndRestoredSessionsRequest) String() string {
 func (*EndRestoredSessionsRequest) ProtoMessage() {}
 
 func (x *EndRestoredSessionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[67]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4738,7 +4944,7 @@ func (x *EndRestoredSessionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndRestoredSessionsRequest.ProtoReflect.Descriptor instead.
 func (*EndRestoredSessionsRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{67}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{71}
 }
 
 type EndRestoredSessionsResponse struct {
@@ -4752,7 +4958,7 @@ type EndRestoredSessionsResponse struct {
 
 func (x *EndRestoredSessionsResponse) Reset() {
 	*x = EndRestoredSessionsResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[68]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4764,7 +4970,7 @@ func (x *EndRestoredSessionsResponse) String() string {
 func (*EndRestoredSessionsResponse) ProtoMessage() {}
 
 func (x *EndRestoredSessionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[68]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4777,7 +4983,7 @@ func (x *EndRestoredSessionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndRestoredSessionsResponse.ProtoReflect.Descriptor instead.
 func (*EndRestoredSessionsResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{68}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *EndRestoredSessionsResponse) GetVersion() uint64 {
@@ -4807,7 +5013,7 @@ type VoidedClaim struct {
 
 func (x *VoidedClaim) Reset() {
 	*x = VoidedClaim{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[69]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4819,7 +5025,7 @@ func (x *VoidedClaim) String() string {
 func (*VoidedClaim) ProtoMessage() {}
 
 func (x *VoidedClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[69]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4832,7 +5038,7 @@ func (x *VoidedClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoidedClaim.ProtoReflect.Descriptor instead.
 func (*VoidedClaim) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{69}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *VoidedClaim) GetId() string {
@@ -4859,7 +5065,7 @@ type RestoreClaimsRequest struct {
 
 func (x *RestoreClaimsRequest) Reset() {
 	*x = RestoreClaimsRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[70]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4871,7 +5077,7 @@ func (x *RestoreClaimsRequest) String() string {
 func (*RestoreClaimsRequest) ProtoMessage() {}
 
 func (x *RestoreClaimsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[70]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4884,7 +5090,7 @@ func (x *RestoreClaimsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreClaimsRequest.ProtoReflect.Descriptor instead.
 func (*RestoreClaimsRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{70}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *RestoreClaimsRequest) GetClaims() []*VoidedClaim {
@@ -4903,7 +5109,7 @@ type RestoreClaimsResponse struct {
 
 func (x *RestoreClaimsResponse) Reset() {
 	*x = RestoreClaimsResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[71]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4915,7 +5121,7 @@ func (x *RestoreClaimsResponse) String() string {
 func (*RestoreClaimsResponse) ProtoMessage() {}
 
 func (x *RestoreClaimsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[71]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4928,7 +5134,7 @@ func (x *RestoreClaimsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreClaimsResponse.ProtoReflect.Descriptor instead.
 func (*RestoreClaimsResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{71}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *RestoreClaimsResponse) GetVersion() uint64 {
@@ -4950,7 +5156,7 @@ type ConfirmTimeRequest struct {
 
 func (x *ConfirmTimeRequest) Reset() {
 	*x = ConfirmTimeRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[72]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4962,7 +5168,7 @@ func (x *ConfirmTimeRequest) String() string {
 func (*ConfirmTimeRequest) ProtoMessage() {}
 
 func (x *ConfirmTimeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[72]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4975,7 +5181,7 @@ func (x *ConfirmTimeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmTimeRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmTimeRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{72}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ConfirmTimeRequest) GetNow() *timestamppb.Timestamp {
@@ -5001,7 +5207,7 @@ type ConfirmTimeResponse struct {
 
 func (x *ConfirmTimeResponse) Reset() {
 	*x = ConfirmTimeResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[73]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5013,7 +5219,7 @@ func (x *ConfirmTimeResponse) String() string {
 func (*ConfirmTimeResponse) ProtoMessage() {}
 
 func (x *ConfirmTimeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[73]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5026,7 +5232,7 @@ func (x *ConfirmTimeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmTimeResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmTimeResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{73}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *ConfirmTimeResponse) GetTime() *LogTime {
@@ -5047,7 +5253,7 @@ type RaiseFormatRequest struct {
 
 func (x *RaiseFormatRequest) Reset() {
 	*x = RaiseFormatRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[74]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5059,7 +5265,7 @@ func (x *RaiseFormatRequest) String() string {
 func (*RaiseFormatRequest) ProtoMessage() {}
 
 func (x *RaiseFormatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[74]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5072,7 +5278,7 @@ func (x *RaiseFormatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseFormatRequest.ProtoReflect.Descriptor instead.
 func (*RaiseFormatRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{74}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *RaiseFormatRequest) GetFormat() uint32 {
@@ -5100,7 +5306,7 @@ type RaiseFormatResponse struct {
 
 func (x *RaiseFormatResponse) Reset() {
 	*x = RaiseFormatResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[75]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5112,7 +5318,7 @@ func (x *RaiseFormatResponse) String() string {
 func (*RaiseFormatResponse) ProtoMessage() {}
 
 func (x *RaiseFormatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[75]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5125,7 +5331,7 @@ func (x *RaiseFormatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseFormatResponse.ProtoReflect.Descriptor instead.
 func (*RaiseFormatResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{75}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *RaiseFormatResponse) GetVersion() uint64 {
@@ -5150,7 +5356,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[76]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5162,7 +5368,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[76]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5175,7 +5381,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{76}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{80}
 }
 
 type BackupResponse struct {
@@ -5189,7 +5395,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[77]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5201,7 +5407,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[77]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5214,7 +5420,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{77}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *BackupResponse) GetChunk() []byte {
@@ -5249,7 +5455,7 @@ type ReopenLimitsRequest struct {
 
 func (x *ReopenLimitsRequest) Reset() {
 	*x = ReopenLimitsRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[78]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5261,7 +5467,7 @@ func (x *ReopenLimitsRequest) String() string {
 func (*ReopenLimitsRequest) ProtoMessage() {}
 
 func (x *ReopenLimitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[78]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5274,7 +5480,7 @@ func (x *ReopenLimitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReopenLimitsRequest.ProtoReflect.Descriptor instead.
 func (*ReopenLimitsRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{78}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *ReopenLimitsRequest) GetTenant() string {
@@ -5328,7 +5534,7 @@ type ReopenLimitsResponse struct {
 
 func (x *ReopenLimitsResponse) Reset() {
 	*x = ReopenLimitsResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[79]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5340,7 +5546,7 @@ func (x *ReopenLimitsResponse) String() string {
 func (*ReopenLimitsResponse) ProtoMessage() {}
 
 func (x *ReopenLimitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[79]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5353,7 +5559,7 @@ func (x *ReopenLimitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReopenLimitsResponse.ProtoReflect.Descriptor instead.
 func (*ReopenLimitsResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{79}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *ReopenLimitsResponse) GetGranted() int64 {
@@ -5395,7 +5601,7 @@ type QuotaRequest struct {
 
 func (x *QuotaRequest) Reset() {
 	*x = QuotaRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[80]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5407,7 +5613,7 @@ func (x *QuotaRequest) String() string {
 func (*QuotaRequest) ProtoMessage() {}
 
 func (x *QuotaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[80]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5420,7 +5626,7 @@ func (x *QuotaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaRequest.ProtoReflect.Descriptor instead.
 func (*QuotaRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{80}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *QuotaRequest) GetTenant() string {
@@ -5447,7 +5653,7 @@ type QuotaResponse struct {
 
 func (x *QuotaResponse) Reset() {
 	*x = QuotaResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[81]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5459,7 +5665,7 @@ func (x *QuotaResponse) String() string {
 func (*QuotaResponse) ProtoMessage() {}
 
 func (x *QuotaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[81]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5472,7 +5678,7 @@ func (x *QuotaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaResponse.ProtoReflect.Descriptor instead.
 func (*QuotaResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{81}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *QuotaResponse) GetWindows() []*QuotaWindow {
@@ -5526,7 +5732,7 @@ type QuotaWindow struct {
 
 func (x *QuotaWindow) Reset() {
 	*x = QuotaWindow{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[82]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5538,7 +5744,7 @@ func (x *QuotaWindow) String() string {
 func (*QuotaWindow) ProtoMessage() {}
 
 func (x *QuotaWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[82]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5551,7 +5757,7 @@ func (x *QuotaWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaWindow.ProtoReflect.Descriptor instead.
 func (*QuotaWindow) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{82}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *QuotaWindow) GetName() string {
@@ -5706,7 +5912,7 @@ type QuotaShare struct {
 
 func (x *QuotaShare) Reset() {
 	*x = QuotaShare{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[83]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5718,7 +5924,7 @@ func (x *QuotaShare) String() string {
 func (*QuotaShare) ProtoMessage() {}
 
 func (x *QuotaShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[83]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5731,7 +5937,7 @@ func (x *QuotaShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaShare.ProtoReflect.Descriptor instead.
 func (*QuotaShare) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{83}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *QuotaShare) GetRegion() string {
@@ -5795,7 +6001,11 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\x13_if_unchanged_since\"E\n" +
 	"\rApplyResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1a\n" +
-	"\bwarnings\x18\x02 \x03(\tR\bwarnings\"P\n" +
+	"\bwarnings\x18\x02 \x03(\tR\bwarnings\">\n" +
+	"\rDryRunRequest\x12-\n" +
+	"\achanges\x18\x01 \x03(\v2\x13.tollgate.v1.ChangeR\achanges\",\n" +
+	"\x0eDryRunResponse\x12\x1a\n" +
+	"\bwarnings\x18\x01 \x03(\tR\bwarnings\"P\n" +
 	"\vUndoRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x17\n" +
@@ -5900,7 +6110,7 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12.\n" +
 	"\x04time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x14\n" +
 	"\x05actor\x18\x04 \x01(\tR\x05actor\"\x0f\n" +
-	"\rStatusRequest\"\xcb\x04\n" +
+	"\rStatusRequest\"\xf1\x04\n" +
 	"\x0eStatusResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x18\n" +
@@ -5916,7 +6126,8 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\vclosed_from\x18_ \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"closedFrom\x12=\n" +
 	"\fclosed_until\x18` \x01(\v2\x1a.google.protobuf.TimestampR\vclosedUntil\x12-\n" +
-	"\aregions\x18a \x03(\v2\x13.tollgate.v1.RegionR\aregions\"5\n" +
+	"\aregions\x18a \x03(\v2\x13.tollgate.v1.RegionR\aregions\x12$\n" +
+	"\rawaits_replay\x18\xa4\r \x01(\bR\fawaitsReplay\"5\n" +
 	"\aRelease\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06format\x18\x02 \x01(\rR\x06format\"\xa3\x02\n" +
@@ -6084,7 +6295,7 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"maxChanges\"o\n" +
 	"\x11ListAuditResponse\x122\n" +
 	"\arecords\x18\x01 \x03(\v2\x18.tollgate.v1.AuditRecordR\arecords\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xa8\x05\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xda\x05\n" +
 	"\vAuditRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12.\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x14\n" +
@@ -6107,7 +6318,8 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\x0eimported_since\x18\x9e\n" +
 	" \x03(\v2\x10.tollgate.v1.KeyR\rimportedSince\x12<\n" +
 	"\fvoided_since\x18\x9f\n" +
-	" \x03(\v2\x18.tollgate.v1.VoidedClaimR\vvoidedSince\"\xd0\x01\n" +
+	" \x03(\v2\x18.tollgate.v1.VoidedClaimR\vvoidedSince\x120\n" +
+	"\breplaced\x18\xa4\r \x03(\v2\x13.tollgate.v1.ChangeR\breplaced\"\xd0\x01\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x11.tollgate.v1.RoleR\x04role\x12\x16\n" +
@@ -6160,7 +6372,12 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\x14RemoveMemberResponse\"\x0e\n" +
 	"\fVouchRequest\"7\n" +
 	"\rVouchResponse\x12&\n" +
-	"\x0ecloses_windows\x18\xc3\x01 \x01(\bR\rclosesWindows\"\x1c\n" +
+	"\x0ecloses_windows\x18\xc3\x01 \x01(\bR\rclosesWindows\"2\n" +
+	"\x14FinishRestoreRequest\x12\x1a\n" +
+	"\breplayed\x18\x01 \x01(\x04R\breplayed\"M\n" +
+	"\x15FinishRestoreResponse\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1a\n" +
+	"\bfinished\x18\x02 \x01(\bR\bfinished\"\x1c\n" +
 	"\x1aEndRestoredSessionsRequest\"M\n" +
 	"\x1bEndRestoredSessionsResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
@@ -6245,9 +6462,10 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\vROLE_TENANT\x10\x03\x12\x0e\n" +
 	"\n" +
 	"ROLE_ADMIN\x10\x04\x12\x10\n" +
-	"\fROLE_ON_CALL\x10\x052\xe4\x17\n" +
+	"\fROLE_ON_CALL\x10\x052\xff\x18\n" +
 	"\fAdminService\x12>\n" +
-	"\x05Apply\x12\x19.tollgate.v1.ApplyRequest\x1a\x1a.tollgate.v1.ApplyResponse\x12E\n" +
+	"\x05Apply\x12\x19.tollgate.v1.ApplyRequest\x1a\x1a.tollgate.v1.ApplyResponse\x12A\n" +
+	"\x06DryRun\x12\x1a.tollgate.v1.DryRunRequest\x1a\x1b.tollgate.v1.DryRunResponse\x12E\n" +
 	"\x06Import\x12\x1a.tollgate.v1.ImportRequest\x1a\x1b.tollgate.v1.ImportResponse(\x010\x01\x12D\n" +
 	"\aEnforce\x12\x1b.tollgate.v1.EnforceRequest\x1a\x1c.tollgate.v1.EnforceResponse\x12;\n" +
 	"\x04Undo\x12\x18.tollgate.v1.UndoRequest\x1a\x19.tollgate.v1.UndoResponse\x12D\n" +
@@ -6284,7 +6502,8 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\fRetireRegion\x12 .tollgate.v1.RetireRegionRequest\x1a!.tollgate.v1.RetireRegionResponse\x12>\n" +
 	"\x05Vouch\x12\x19.tollgate.v1.VouchRequest\x1a\x1a.tollgate.v1.VouchResponse\x12h\n" +
 	"\x13EndRestoredSessions\x12'.tollgate.v1.EndRestoredSessionsRequest\x1a(.tollgate.v1.EndRestoredSessionsResponse\x12V\n" +
-	"\rRestoreClaims\x12!.tollgate.v1.RestoreClaimsRequest\x1a\".tollgate.v1.RestoreClaimsResponse\x12P\n" +
+	"\rRestoreClaims\x12!.tollgate.v1.RestoreClaimsRequest\x1a\".tollgate.v1.RestoreClaimsResponse\x12V\n" +
+	"\rFinishRestore\x12!.tollgate.v1.FinishRestoreRequest\x1a\".tollgate.v1.FinishRestoreResponse\x12P\n" +
 	"\vConfirmTime\x12\x1f.tollgate.v1.ConfirmTimeRequest\x1a .tollgate.v1.ConfirmTimeResponse\x12P\n" +
 	"\vRaiseFormat\x12\x1f.tollgate.v1.RaiseFormatRequest\x1a .tollgate.v1.RaiseFormatResponse\x12C\n" +
 	"\x06Backup\x12\x1a.tollgate.v1.BackupRequest\x1a\x1b.tollgate.v1.BackupResponse0\x01B9Z7github.com/tollgate/tollgate/api/tollgate/v1;tollgatev1b\x06proto3"
@@ -6302,267 +6521,277 @@ func file_tollgate_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_tollgate_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tollgate_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 85)
+var file_tollgate_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 89)
 var file_tollgate_v1_admin_proto_goTypes = []any{
 	(Role)(0),                           // 0: tollgate.v1.Role
 	(*ApplyRequest)(nil),                // 1: tollgate.v1.ApplyRequest
 	(*ApplyResponse)(nil),               // 2: tollgate.v1.ApplyResponse
-	(*UndoRequest)(nil),                 // 3: tollgate.v1.UndoRequest
-	(*UndoResponse)(nil),                // 4: tollgate.v1.UndoResponse
-	(*ImportRequest)(nil),               // 5: tollgate.v1.ImportRequest
-	(*KeyProfile)(nil),                  // 6: tollgate.v1.KeyProfile
-	(*ImportResponse)(nil),              // 7: tollgate.v1.ImportResponse
-	(*EnforceRequest)(nil),              // 8: tollgate.v1.EnforceRequest
-	(*EnforceResponse)(nil),             // 9: tollgate.v1.EnforceResponse
-	(*GateEnforcement)(nil),             // 10: tollgate.v1.GateEnforcement
-	(*ExplainRequest)(nil),              // 11: tollgate.v1.ExplainRequest
-	(*ExplainResponse)(nil),             // 12: tollgate.v1.ExplainResponse
-	(*WhyRequest)(nil),                  // 13: tollgate.v1.WhyRequest
-	(*WhyResponse)(nil),                 // 14: tollgate.v1.WhyResponse
-	(*RefusingLimit)(nil),               // 15: tollgate.v1.RefusingLimit
-	(*Cause)(nil),                       // 16: tollgate.v1.Cause
-	(*StatusRequest)(nil),               // 17: tollgate.v1.StatusRequest
-	(*StatusResponse)(nil),              // 18: tollgate.v1.StatusResponse
-	(*Release)(nil),                     // 19: tollgate.v1.Release
-	(*LogTime)(nil),                     // 20: tollgate.v1.LogTime
-	(*KeeperStatus)(nil),                // 21: tollgate.v1.KeeperStatus
-	(*GateStatus)(nil),                  // 22: tollgate.v1.GateStatus
-	(*Totals)(nil),                      // 23: tollgate.v1.Totals
-	(*ListTenantsRequest)(nil),          // 24: tollgate.v1.ListTenantsRequest
-	(*ListTenantsResponse)(nil),         // 25: tollgate.v1.ListTenantsResponse
-	(*ListKeysRequest)(nil),             // 26: tollgate.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),            // 27: tollgate.v1.ListKeysResponse
-	(*KeyInfo)(nil),                     // 28: tollgate.v1.KeyInfo
-	(*GetKeyRequest)(nil),               // 29: tollgate.v1.GetKeyRequest
-	(*GetKeyResponse)(nil),              // 30: tollgate.v1.GetKeyResponse
-	(*FindUnknownKeysRequest)(nil),      // 31: tollgate.v1.FindUnknownKeysRequest
-	(*FindUnknownKeysResponse)(nil),     // 32: tollgate.v1.FindUnknownKeysResponse
-	(*ListRulesRequest)(nil),            // 33: tollgate.v1.ListRulesRequest
-	(*ListRulesResponse)(nil),           // 34: tollgate.v1.ListRulesResponse
-	(*ListLimitsRequest)(nil),           // 35: tollgate.v1.ListLimitsRequest
-	(*ListLimitsResponse)(nil),          // 36: tollgate.v1.ListLimitsResponse
-	(*ListPlansRequest)(nil),            // 37: tollgate.v1.ListPlansRequest
-	(*ListPlansResponse)(nil),           // 38: tollgate.v1.ListPlansResponse
-	(*PlanInfo)(nil),                    // 39: tollgate.v1.PlanInfo
-	(*ListIssuersRequest)(nil),          // 40: tollgate.v1.ListIssuersRequest
-	(*ListIssuersResponse)(nil),         // 41: tollgate.v1.ListIssuersResponse
-	(*IssuerInfo)(nil),                  // 42: tollgate.v1.IssuerInfo
-	(*ListReservedScopesRequest)(nil),   // 43: tollgate.v1.ListReservedScopesRequest
-	(*ListReservedScopesResponse)(nil),  // 44: tollgate.v1.ListReservedScopesResponse
-	(*ListSessionsRequest)(nil),         // 45: tollgate.v1.ListSessionsRequest
-	(*ListSessionsResponse)(nil),        // 46: tollgate.v1.ListSessionsResponse
-	(*SessionInfo)(nil),                 // 47: tollgate.v1.SessionInfo
-	(*ListAuditRequest)(nil),            // 48: tollgate.v1.ListAuditRequest
-	(*ListAuditResponse)(nil),           // 49: tollgate.v1.ListAuditResponse
-	(*AuditRecord)(nil),                 // 50: tollgate.v1.AuditRecord
-	(*Token)(nil),                       // 51: tollgate.v1.Token
-	(*CreateTokenRequest)(nil),          // 52: tollgate.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),         // 53: tollgate.v1.CreateTokenResponse
-	(*RevokeTokenRequest)(nil),          // 54: tollgate.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),         // 55: tollgate.v1.RevokeTokenResponse
-	(*ListTokensRequest)(nil),           // 56: tollgate.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),          // 57: tollgate.v1.ListTokensResponse
-	(*WhoAmIRequest)(nil),               // 58: tollgate.v1.WhoAmIRequest
-	(*WhoAmIResponse)(nil),              // 59: tollgate.v1.WhoAmIResponse
-	(*AddMemberRequest)(nil),            // 60: tollgate.v1.AddMemberRequest
-	(*AddMemberResponse)(nil),           // 61: tollgate.v1.AddMemberResponse
-	(*PromoteMemberRequest)(nil),        // 62: tollgate.v1.PromoteMemberRequest
-	(*PromoteMemberResponse)(nil),       // 63: tollgate.v1.PromoteMemberResponse
-	(*RemoveMemberRequest)(nil),         // 64: tollgate.v1.RemoveMemberRequest
-	(*RemoveMemberResponse)(nil),        // 65: tollgate.v1.RemoveMemberResponse
-	(*VouchRequest)(nil),                // 66: tollgate.v1.VouchRequest
-	(*VouchResponse)(nil),               // 67: tollgate.v1.VouchResponse
-	(*EndRestoredSessionsRequest)(nil),  // 68: tollgate.v1.EndRestoredSessionsRequest
-	(*EndRestoredSessionsResponse)(nil), // 69: tollgate.v1.EndRestoredSessionsResponse
-	(*VoidedClaim)(nil),                 // 70: tollgate.v1.VoidedClaim
-	(*RestoreClaimsRequest)(nil),        // 71: tollgate.v1.RestoreClaimsRequest
-	(*RestoreClaimsResponse)(nil),       // 72: tollgate.v1.RestoreClaimsResponse
-	(*ConfirmTimeRequest)(nil),          // 73: tollgate.v1.ConfirmTimeRequest
-	(*ConfirmTimeResponse)(nil),         // 74: tollgate.v1.ConfirmTimeResponse
-	(*RaiseFormatRequest)(nil),          // 75: tollgate.v1.RaiseFormatRequest
-	(*RaiseFormatResponse)(nil),         // 76: tollgate.v1.RaiseFormatResponse
-	(*BackupRequest)(nil),               // 77: tollgate.v1.BackupRequest
-	(*BackupResponse)(nil),              // 78: tollgate.v1.BackupResponse
-	(*ReopenLimitsRequest)(nil),         // 79: tollgate.v1.ReopenLimitsRequest
-	(*ReopenLimitsResponse)(nil),        // 80: tollgate.v1.ReopenLimitsResponse
-	(*QuotaRequest)(nil),                // 81: tollgate.v1.QuotaRequest
-	(*QuotaResponse)(nil),               // 82: tollgate.v1.QuotaResponse
-	(*QuotaWindow)(nil),                 // 83: tollgate.v1.QuotaWindow
-	(*QuotaShare)(nil),                  // 84: tollgate.v1.QuotaShare
-	nil,                                 // 85: tollgate.v1.ExplainRequest.AttrsEntry
-	(*Change)(nil),                      // 86: tollgate.v1.Change
-	(*Tenant)(nil),                      // 87: tollgate.v1.Tenant
-	(*Rule)(nil),                        // 88: tollgate.v1.Rule
-	(*Limit)(nil),                       // 89: tollgate.v1.Limit
-	(*timestamppb.Timestamp)(nil),       // 90: google.protobuf.Timestamp
-	(*Key)(nil),                         // 91: tollgate.v1.Key
-	(*Region)(nil),                      // 92: tollgate.v1.Region
-	(*durationpb.Duration)(nil),         // 93: google.protobuf.Duration
-	(*KeyExpiry)(nil),                   // 94: tollgate.v1.KeyExpiry
-	(*Plan)(nil),                        // 95: tollgate.v1.Plan
-	(*Issuer)(nil),                      // 96: tollgate.v1.Issuer
-	(*ListUsageRequest)(nil),            // 97: tollgate.v1.ListUsageRequest
-	(*WriteOffUsageRequest)(nil),        // 98: tollgate.v1.WriteOffUsageRequest
-	(*TrafficRequest)(nil),              // 99: tollgate.v1.TrafficRequest
-	(*ShadowRulesRequest)(nil),          // 100: tollgate.v1.ShadowRulesRequest
-	(*PutRegionRequest)(nil),            // 101: tollgate.v1.PutRegionRequest
-	(*RetireRegionRequest)(nil),         // 102: tollgate.v1.RetireRegionRequest
-	(*ListUsageResponse)(nil),           // 103: tollgate.v1.ListUsageResponse
-	(*WriteOffUsageResponse)(nil),       // 104: tollgate.v1.WriteOffUsageResponse
-	(*TrafficResponse)(nil),             // 105: tollgate.v1.TrafficResponse
-	(*ShadowRulesResponse)(nil),         // 106: tollgate.v1.ShadowRulesResponse
-	(*PutRegionResponse)(nil),           // 107: tollgate.v1.PutRegionResponse
-	(*RetireRegionResponse)(nil),        // 108: tollgate.v1.RetireRegionResponse
+	(*DryRunRequest)(nil),               // 3: tollgate.v1.DryRunRequest
+	(*DryRunResponse)(nil),              // 4: tollgate.v1.DryRunResponse
+	(*UndoRequest)(nil),                 // 5: tollgate.v1.UndoRequest
+	(*UndoResponse)(nil),                // 6: tollgate.v1.UndoResponse
+	(*ImportRequest)(nil),               // 7: tollgate.v1.ImportRequest
+	(*KeyProfile)(nil),                  // 8: tollgate.v1.KeyProfile
+	(*ImportResponse)(nil),              // 9: tollgate.v1.ImportResponse
+	(*EnforceRequest)(nil),              // 10: tollgate.v1.EnforceRequest
+	(*EnforceResponse)(nil),             // 11: tollgate.v1.EnforceResponse
+	(*GateEnforcement)(nil),             // 12: tollgate.v1.GateEnforcement
+	(*ExplainRequest)(nil),              // 13: tollgate.v1.ExplainRequest
+	(*ExplainResponse)(nil),             // 14: tollgate.v1.ExplainResponse
+	(*WhyRequest)(nil),                  // 15: tollgate.v1.WhyRequest
+	(*WhyResponse)(nil),                 // 16: tollgate.v1.WhyResponse
+	(*RefusingLimit)(nil),               // 17: tollgate.v1.RefusingLimit
+	(*Cause)(nil),                       // 18: tollgate.v1.Cause
+	(*StatusRequest)(nil),               // 19: tollgate.v1.StatusRequest
+	(*StatusResponse)(nil),              // 20: tollgate.v1.StatusResponse
+	(*Release)(nil),                     // 21: tollgate.v1.Release
+	(*LogTime)(nil),                     // 22: tollgate.v1.LogTime
+	(*KeeperStatus)(nil),                // 23: tollgate.v1.KeeperStatus
+	(*GateStatus)(nil),                  // 24: tollgate.v1.GateStatus
+	(*Totals)(nil),                      // 25: tollgate.v1.Totals
+	(*ListTenantsRequest)(nil),          // 26: tollgate.v1.ListTenantsRequest
+	(*ListTenantsResponse)(nil),         // 27: tollgate.v1.ListTenantsResponse
+	(*ListKeysRequest)(nil),             // 28: tollgate.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),            // 29: tollgate.v1.ListKeysResponse
+	(*KeyInfo)(nil),                     // 30: tollgate.v1.KeyInfo
+	(*GetKeyRequest)(nil),               // 31: tollgate.v1.GetKeyRequest
+	(*GetKeyResponse)(nil),              // 32: tollgate.v1.GetKeyResponse
+	(*FindUnknownKeysRequest)(nil),      // 33: tollgate.v1.FindUnknownKeysRequest
+	(*FindUnknownKeysResponse)(nil),     // 34: tollgate.v1.FindUnknownKeysResponse
+	(*ListRulesRequest)(nil),            // 35: tollgate.v1.ListRulesRequest
+	(*ListRulesResponse)(nil),           // 36: tollgate.v1.ListRulesResponse
+	(*ListLimitsRequest)(nil),           // 37: tollgate.v1.ListLimitsRequest
+	(*ListLimitsResponse)(nil),          // 38: tollgate.v1.ListLimitsResponse
+	(*ListPlansRequest)(nil),            // 39: tollgate.v1.ListPlansRequest
+	(*ListPlansResponse)(nil),           // 40: tollgate.v1.ListPlansResponse
+	(*PlanInfo)(nil),                    // 41: tollgate.v1.PlanInfo
+	(*ListIssuersRequest)(nil),          // 42: tollgate.v1.ListIssuersRequest
+	(*ListIssuersResponse)(nil),         // 43: tollgate.v1.ListIssuersResponse
+	(*IssuerInfo)(nil),                  // 44: tollgate.v1.IssuerInfo
+	(*ListReservedScopesRequest)(nil),   // 45: tollgate.v1.ListReservedScopesRequest
+	(*ListReservedScopesResponse)(nil),  // 46: tollgate.v1.ListReservedScopesResponse
+	(*ListSessionsRequest)(nil),         // 47: tollgate.v1.ListSessionsRequest
+	(*ListSessionsResponse)(nil),        // 48: tollgate.v1.ListSessionsResponse
+	(*SessionInfo)(nil),                 // 49: tollgate.v1.SessionInfo
+	(*ListAuditRequest)(nil),            // 50: tollgate.v1.ListAuditRequest
+	(*ListAuditResponse)(nil),           // 51: tollgate.v1.ListAuditResponse
+	(*AuditRecord)(nil),                 // 52: tollgate.v1.AuditRecord
+	(*Token)(nil),                       // 53: tollgate.v1.Token
+	(*CreateTokenRequest)(nil),          // 54: tollgate.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),         // 55: tollgate.v1.CreateTokenResponse
+	(*RevokeTokenRequest)(nil),          // 56: tollgate.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),         // 57: tollgate.v1.RevokeTokenResponse
+	(*ListTokensRequest)(nil),           // 58: tollgate.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),          // 59: tollgate.v1.ListTokensResponse
+	(*WhoAmIRequest)(nil),               // 60: tollgate.v1.WhoAmIRequest
+	(*WhoAmIResponse)(nil),              // 61: tollgate.v1.WhoAmIResponse
+	(*AddMemberRequest)(nil),            // 62: tollgate.v1.AddMemberRequest
+	(*AddMemberResponse)(nil),           // 63: tollgate.v1.AddMemberResponse
+	(*PromoteMemberRequest)(nil),        // 64: tollgate.v1.PromoteMemberRequest
+	(*PromoteMemberResponse)(nil),       // 65: tollgate.v1.PromoteMemberResponse
+	(*RemoveMemberRequest)(nil),         // 66: tollgate.v1.RemoveMemberRequest
+	(*RemoveMemberResponse)(nil),        // 67: tollgate.v1.RemoveMemberResponse
+	(*VouchRequest)(nil),                // 68: tollgate.v1.VouchRequest
+	(*VouchResponse)(nil),               // 69: tollgate.v1.VouchResponse
+	(*FinishRestoreRequest)(nil),        // 70: tollgate.v1.FinishRestoreRequest
+	(*FinishRestoreResponse)(nil),       // 71: tollgate.v1.FinishRestoreResponse
+	(*EndRestoredSessionsRequest)(nil),  // 72: tollgate.v1.EndRestoredSessionsRequest
+	(*EndRestoredSessionsResponse)(nil), // 73: tollgate.v1.EndRestoredSessionsResponse
+	(*VoidedClaim)(nil),                 // 74: tollgate.v1.VoidedClaim
+	(*RestoreClaimsRequest)(nil),        // 75: tollgate.v1.RestoreClaimsRequest
+	(*RestoreClaimsResponse)(nil),       // 76: tollgate.v1.RestoreClaimsResponse
+	(*ConfirmTimeRequest)(nil),          // 77: tollgate.v1.ConfirmTimeRequest
+	(*ConfirmTimeResponse)(nil),         // 78: tollgate.v1.ConfirmTimeResponse
+	(*RaiseFormatRequest)(nil),          // 79: tollgate.v1.RaiseFormatRequest
+	(*RaiseFormatResponse)(nil),         // 80: tollgate.v1.RaiseFormatResponse
+	(*BackupRequest)(nil),               // 81: tollgate.v1.BackupRequest
+	(*BackupResponse)(nil),              // 82: tollgate.v1.BackupResponse
+	(*ReopenLimitsRequest)(nil),         // 83: tollgate.v1.ReopenLimitsRequest
+	(*ReopenLimitsResponse)(nil),        // 84: tollgate.v1.ReopenLimitsResponse
+	(*QuotaRequest)(nil),                // 85: tollgate.v1.QuotaRequest
+	(*QuotaResponse)(nil),               // 86: tollgate.v1.QuotaResponse
+	(*QuotaWindow)(nil),                 // 87: tollgate.v1.QuotaWindow
+	(*QuotaShare)(nil),                  // 88: tollgate.v1.QuotaShare
+	nil,                                 // 89: tollgate.v1.ExplainRequest.AttrsEntry
+	(*Change)(nil),                      // 90: tollgate.v1.Change
+	(*Tenant)(nil),                      // 91: tollgate.v1.Tenant
+	(*Rule)(nil),                        // 92: tollgate.v1.Rule
+	(*Limit)(nil),                       // 93: tollgate.v1.Limit
+	(*timestamppb.Timestamp)(nil),       // 94: google.protobuf.Timestamp
+	(*Key)(nil),                         // 95: tollgate.v1.Key
+	(*Region)(nil),                      // 96: tollgate.v1.Region
+	(*durationpb.Duration)(nil),         // 97: google.protobuf.Duration
+	(*KeyExpiry)(nil),                   // 98: tollgate.v1.KeyExpiry
+	(*Plan)(nil),                        // 99: tollgate.v1.Plan
+	(*Issuer)(nil),                      // 100: tollgate.v1.Issuer
+	(*ListUsageRequest)(nil),            // 101: tollgate.v1.ListUsageRequest
+	(*WriteOffUsageRequest)(nil),        // 102: tollgate.v1.WriteOffUsageRequest
+	(*TrafficRequest)(nil),              // 103: tollgate.v1.TrafficRequest
+	(*ShadowRulesRequest)(nil),          // 104: tollgate.v1.ShadowRulesRequest
+	(*PutRegionRequest)(nil),            // 105: tollgate.v1.PutRegionRequest
+	(*RetireRegionRequest)(nil),         // 106: tollgate.v1.RetireRegionRequest
+	(*ListUsageResponse)(nil),           // 107: tollgate.v1.ListUsageResponse
+	(*WriteOffUsageResponse)(nil),       // 108: tollgate.v1.WriteOffUsageResponse
+	(*TrafficResponse)(nil),             // 109: tollgate.v1.TrafficResponse
+	(*ShadowRulesResponse)(nil),         // 110: tollgate.v1.ShadowRulesResponse
+	(*PutRegionResponse)(nil),           // 111: tollgate.v1.PutRegionResponse
+	(*RetireRegionResponse)(nil),        // 112: tollgate.v1.RetireRegionResponse
 }
 var file_tollgate_v1_admin_proto_depIdxs = []int32{
-	86,  // 0: tollgate.v1.ApplyRequest.changes:type_name -> tollgate.v1.Change
-	86,  // 1: tollgate.v1.UndoResponse.changes:type_name -> tollgate.v1.Change
-	50,  // 2: tollgate.v1.UndoResponse.undone:type_name -> tollgate.v1.AuditRecord
-	6,   // 3: tollgate.v1.ImportRequest.profiles:type_name -> tollgate.v1.KeyProfile
-	10,  // 4: tollgate.v1.EnforceResponse.gates:type_name -> tollgate.v1.GateEnforcement
-	85,  // 5: tollgate.v1.ExplainRequest.attrs:type_name -> tollgate.v1.ExplainRequest.AttrsEntry
-	28,  // 6: tollgate.v1.ExplainResponse.key:type_name -> tollgate.v1.KeyInfo
-	87,  // 7: tollgate.v1.ExplainResponse.tenant:type_name -> tollgate.v1.Tenant
-	88,  // 8: tollgate.v1.ExplainResponse.rule:type_name -> tollgate.v1.Rule
-	89,  // 9: tollgate.v1.ExplainResponse.limits:type_name -> tollgate.v1.Limit
-	83,  // 10: tollgate.v1.ExplainResponse.windows:type_name -> tollgate.v1.QuotaWindow
-	88,  // 11: tollgate.v1.ExplainResponse.shadow_rules:type_name -> tollgate.v1.Rule
-	90,  // 12: tollgate.v1.WhyResponse.time:type_name -> google.protobuf.Timestamp
-	91,  // 13: tollgate.v1.WhyResponse.key:type_name -> tollgate.v1.Key
-	88,  // 14: tollgate.v1.WhyResponse.rule:type_name -> tollgate.v1.Rule
-	15,  // 15: tollgate.v1.WhyResponse.limits:type_name -> tollgate.v1.RefusingLimit
-	16,  // 16: tollgate.v1.WhyResponse.causes:type_name -> tollgate.v1.Cause
-	16,  // 17: tollgate.v1.WhyResponse.since:type_name -> tollgate.v1.Cause
-	89,  // 18: tollgate.v1.RefusingLimit.limit:type_name -> tollgate.v1.Limit
-	90,  // 19: tollgate.v1.Cause.time:type_name -> google.protobuf.Timestamp
-	21,  // 20: tollgate.v1.StatusResponse.keepers:type_name -> tollgate.v1.KeeperStatus
-	22,  // 21: tollgate.v1.StatusResponse.gates:type_name -> tollgate.v1.GateStatus
-	23,  // 22: tollgate.v1.StatusResponse.totals:type_name -> tollgate.v1.Totals
-	20,  // 23: tollgate.v1.StatusResponse.time:type_name -> tollgate.v1.LogTime
-	90,  // 24: tollgate.v1.StatusResponse.closed_from:type_name -> google.protobuf.Timestamp
-	90,  // 25: tollgate.v1.StatusResponse.closed_until:type_name -> google.protobuf.Timestamp
-	92,  // 26: tollgate.v1.StatusResponse.regions:type_name -> tollgate.v1.Region
-	90,  // 27: tollgate.v1.LogTime.log:type_name -> google.protobuf.Timestamp
-	90,  // 28: tollgate.v1.LogTime.clocks:type_name -> google.protobuf.Timestamp
-	93,  // 29: tollgate.v1.LogTime.ahead:type_name -> google.protobuf.Duration
-	93,  // 30: tollgate.v1.LogTime.unsettled:type_name -> google.protobuf.Duration
-	93,  // 31: tollgate.v1.LogTime.settles_in:type_name -> google.protobuf.Duration
-	19,  // 32: tollgate.v1.KeeperStatus.release:type_name -> tollgate.v1.Release
-	19,  // 33: tollgate.v1.GateStatus.release:type_name -> tollgate.v1.Release
-	87,  // 34: tollgate.v1.ListTenantsResponse.tenants:type_name -> tollgate.v1.Tenant
-	28,  // 35: tollgate.v1.ListKeysResponse.keys:type_name -> tollgate.v1.KeyInfo
-	90,  // 36: tollgate.v1.KeyInfo.last_used:type_name -> google.protobuf.Timestamp
-	91,  // 37: tollgate.v1.KeyInfo.key:type_name -> tollgate.v1.Key
-	90,  // 38: tollgate.v1.KeyInfo.created_at:type_name -> google.protobuf.Timestamp
-	28,  // 39: tollgate.v1.GetKeyResponse.key:type_name -> tollgate.v1.KeyInfo
-	94,  // 40: tollgate.v1.GetKeyResponse.own_expiry:type_name -> tollgate.v1.KeyExpiry
-	88,  // 41: tollgate.v1.ListRulesResponse.rules:type_name -> tollgate.v1.Rule
-	89,  // 42: tollgate.v1.ListLimitsResponse.limits:type_name -> tollgate.v1.Limit
-	39,  // 43: tollgate.v1.ListPlansResponse.plans:type_name -> tollgate.v1.PlanInfo
-	95,  // 44: tollgate.v1.PlanInfo.plan:type_name -> tollgate.v1.Plan
-	42,  // 45: tollgate.v1.ListIssuersResponse.issuers:type_name -> tollgate.v1.IssuerInfo
-	96,  // 46: tollgate.v1.IssuerInfo.issuer:type_name -> tollgate.v1.Issuer
-	47,  // 47: tollgate.v1.ListSessionsResponse.sessions:type_name -> tollgate.v1.SessionInfo
-	90,  // 48: tollgate.v1.SessionInfo.expires_at:type_name -> google.protobuf.Timestamp
-	50,  // 49: tollgate.v1.ListAuditResponse.records:type_name -> tollgate.v1.AuditRecord
-	90,  // 50: tollgate.v1.AuditRecord.time:type_name -> google.protobuf.Timestamp
-	86,  // 51: tollgate.v1.AuditRecord.changes:type_name -> tollgate.v1.Change
-	90,  // 52: tollgate.v1.AuditRecord.latest_time:type_name -> google.protobuf.Timestamp
-	91,  // 53: tollgate.v1.AuditRecord.imported_since:type_name -> tollgate.v1.Key
-	70,  // 54: tollgate.v1.AuditRecord.voided_since:type_name -> tollgate.v1.VoidedClaim
-	0,   // 55: tollgate.v1.Token.role:type_name -> tollgate.v1.Role
-	90,  // 56: tollgate.v1.Token.expires_at:type_name -> google.protobuf.Timestamp
-	51,  // 57: tollgate.v1.CreateTokenRequest.token:type_name -> tollgate.v1.Token
-	51,  // 58: tollgate.v1.ListTokensResponse.tokens:type_name -> tollgate.v1.Token
-	0,   // 59: tollgate.v1.WhoAmIResponse.role:type_name -> tollgate.v1.Role
-	70,  // 60: tollgate.v1.RestoreClaimsRequest.claims:type_name -> tollgate.v1.VoidedClaim
-	90,  // 61: tollgate.v1.ConfirmTimeRequest.now:type_name -> google.protobuf.Timestamp
-	20,  // 62: tollgate.v1.ConfirmTimeResponse.time:type_name -> tollgate.v1.LogTime
-	83,  // 63: tollgate.v1.QuotaResponse.windows:type_name -> tollgate.v1.QuotaWindow
-	84,  // 64: tollgate.v1.QuotaWindow.shares:type_name -> tollgate.v1.QuotaShare
-	1,   // 65: tollgate.v1.AdminService.Apply:input_type -> tollgate.v1.ApplyRequest
-	5,   // 66: tollgate.v1.AdminService.Import:input_type -> tollgate.v1.ImportRequest
-	8,   // 67: tollgate.v1.AdminService.Enforce:input_type -> tollgate.v1.EnforceRequest
-	3,   // 68: tollgate.v1.AdminService.Undo:input_type -> tollgate.v1.UndoRequest
-	11,  // 69: tollgate.v1.AdminService.Explain:input_type -> tollgate.v1.ExplainRequest
-	13,  // 70: tollgate.v1.AdminService.Why:input_type -> tollgate.v1.WhyRequest
-	17,  // 71: tollgate.v1.AdminService.Status:input_type -> tollgate.v1.StatusRequest
-	24,  // 72: tollgate.v1.AdminService.ListTenants:input_type -> tollgate.v1.ListTenantsRequest
-	26,  // 73: tollgate.v1.AdminService.ListKeys:input_type -> tollgate.v1.ListKeysRequest
-	29,  // 74: tollgate.v1.AdminService.GetKey:input_type -> tollgate.v1.GetKeyRequest
-	31,  // 75: tollgate.v1.AdminService.FindUnknownKeys:input_type -> tollgate.v1.FindUnknownKeysRequest
-	33,  // 76: tollgate.v1.AdminService.ListRules:input_type -> tollgate.v1.ListRulesRequest
-	35,  // 77: tollgate.v1.AdminService.ListLimits:input_type -> tollgate.v1.ListLimitsRequest
-	37,  // 78: tollgate.v1.AdminService.ListPlans:input_type -> tollgate.v1.ListPlansRequest
-	40,  // 79: tollgate.v1.AdminService.ListIssuers:input_type -> tollgate.v1.ListIssuersRequest
-	43,  // 80: tollgate.v1.AdminService.ListReservedScopes:input_type -> tollgate.v1.ListReservedScopesRequest
-	45,  // 81: tollgate.v1.AdminService.ListSessions:input_type -> tollgate.v1.ListSessionsRequest
-	81,  // 82: tollgate.v1.AdminService.Quota:input_type -> tollgate.v1.QuotaRequest
-	97,  // 83: tollgate.v1.AdminService.ListUsage:input_type -> tollgate.v1.ListUsageRequest
-	98,  // 84: tollgate.v1.AdminService.WriteOffUsage:input_type -> tollgate.v1.WriteOffUsageRequest
-	99,  // 85: tollgate.v1.AdminService.Traffic:input_type -> tollgate.v1.TrafficRequest
-	100, // 86: tollgate.v1.AdminService.ShadowRules:input_type -> tollgate.v1.ShadowRulesRequest
-	79,  // 87: tollgate.v1.AdminService.ReopenLimits:input_type -> tollgate.v1.ReopenLimitsRequest
-	48,  // 88: tollgate.v1.AdminService.ListAudit:input_type -> tollgate.v1.ListAuditRequest
-	52,  // 89: tollgate.v1.AdminService.CreateToken:input_type -> tollgate.v1.CreateTokenRequest
-	54,  // 90: tollgate.v1.AdminService.RevokeToken:input_type -> tollgate.v1.RevokeTokenRequest
-	56,  // 91: tollgate.v1.AdminService.ListTokens:input_type -> tollgate.v1.ListTokensRequest
-	58,  // 92: tollgate.v1.AdminService.WhoAmI:input_type -> tollgate.v1.WhoAmIRequest
-	60,  // 93: tollgate.v1.AdminService.AddMember:input_type -> tollgate.v1.AddMemberRequest
-	62,  // 94: tollgate.v1.AdminService.PromoteMember:input_type -> tollgate.v1.PromoteMemberRequest
-	64,  // 95: tollgate.v1.AdminService.RemoveMember:input_type -> tollgate.v1.RemoveMemberRequest
-	101, // 96: tollgate.v1.AdminService.PutRegion:input_type -> tollgate.v1.PutRegionRequest
-	102, // 97: tollgate.v1.AdminService.RetireRegion:input_type -> tollgate.v1.RetireRegionRequest
-	66,  // 98: tollgate.v1.AdminService.Vouch:input_type -> tollgate.v1.VouchRequest
-	68,  // 99: tollgate.v1.AdminService.EndRestoredSessions:input_type -> tollgate.v1.EndRestoredSessionsRequest
-	71,  // 100: tollgate.v1.AdminService.RestoreClaims:input_type -> tollgate.v1.RestoreClaimsRequest
-	73,  // 101: tollgate.v1.AdminService.ConfirmTime:input_type -> tollgate.v1.ConfirmTimeRequest
-	75,  // 102: tollgate.v1.AdminService.RaiseFormat:input_type -> tollgate.v1.RaiseFormatRequest
-	77,  // 103: tollgate.v1.AdminService.Backup:input_type -> tollgate.v1.BackupRequest
-	2,   // 104: tollgate.v1.AdminService.Apply:output_type -> tollgate.v1.ApplyResponse
-	7,   // 105: tollgate.v1.AdminService.Import:output_type -> tollgate.v1.ImportResponse
-	9,   // 106: tollgate.v1.AdminService.Enforce:output_type -> tollgate.v1.EnforceResponse
-	4,   // 107: tollgate.v1.AdminService.Undo:output_type -> tollgate.v1.UndoResponse
-	12,  // 108: tollgate.v1.AdminService.Explain:output_type -> tollgate.v1.ExplainResponse
-	14,  // 109: tollgate.v1.AdminService.Why:output_type -> tollgate.v1.WhyResponse
-	18,  // 110: tollgate.v1.AdminService.Status:output_type -> tollgate.v1.StatusResponse
-	25,  // 111: tollgate.v1.AdminService.ListTenants:output_type -> tollgate.v1.ListTenantsResponse
-	27,  // 112: tollgate.v1.AdminService.ListKeys:output_type -> tollgate.v1.ListKeysResponse
-	30,  // 113: tollgate.v1.AdminService.GetKey:output_type -> tollgate.v1.GetKeyResponse
-	32,  // 114: tollgate.v1.AdminService.FindUnknownKeys:output_type -> tollgate.v1.FindUnknownKeysResponse
-	34,  // 115: tollgate.v1.AdminService.ListRules:output_type -> tollgate.v1.ListRulesResponse
-	36,  // 116: tollgate.v1.AdminService.ListLimits:output_type -> tollgate.v1.ListLimitsResponse
-	38,  // 117: tollgate.v1.AdminService.ListPlans:output_type -> tollgate.v1.ListPlansResponse
-	41,  // 118: tollgate.v1.AdminService.ListIssuers:output_type -> tollgate.v1.ListIssuersResponse
-	44,  // 119: tollgate.v1.AdminService.ListReservedScopes:output_type -> tollgate.v1.ListReservedScopesResponse
-	46,  // 120: tollgate.v1.AdminService.ListSessions:output_type -> tollgate.v1.ListSessionsResponse
-	82,  // 121: tollgate.v1.AdminService.Quota:output_type -> tollgate.v1.QuotaResponse
-	103, // 122: tollgate.v1.AdminService.ListUsage:output_type -> tollgate.v1.ListUsageResponse
-	104, // 123: tollgate.v1.AdminService.WriteOffUsage:output_type -> tollgate.v1.WriteOffUsageResponse
-	105, // 124: tollgate.v1.AdminService.Traffic:output_type -> tollgate.v1.TrafficResponse
-	106, // 125: tollgate.v1.AdminService.ShadowRules:output_type -> tollgate.v1.ShadowRulesResponse
-	80,  // 126: tollgate.v1.AdminService.ReopenLimits:output_type -> tollgate.v1.ReopenLimitsResponse
-	49,  // 127: tollgate.v1.AdminService.ListAudit:output_type -> tollgate.v1.ListAuditResponse
-	53,  // 128: tollgate.v1.AdminService.CreateToken:output_type -> tollgate.v1.CreateTokenResponse
-	55,  // 129: tollgate.v1.AdminService.RevokeToken:output_type -> tollgate.v1.RevokeTokenResponse
-	57,  // 130: tollgate.v1.AdminService.ListTokens:output_type -> tollgate.v1.ListTokensResponse
-	59,  // 131: tollgate.v1.AdminService.WhoAmI:output_type -> tollgate.v1.WhoAmIResponse
-	61,  // 132: tollgate.v1.AdminService.AddMember:output_type -> tollgate.v1.AddMemberResponse
-	63,  // 133: tollgate.v1.AdminService.PromoteMember:output_type -> tollgate.v1.PromoteMemberResponse
-	65,  // 134: tollgate.v1.AdminService.RemoveMember:output_type -> tollgate.v1.RemoveMemberResponse
-	107, // 135: tollgate.v1.AdminService.PutRegion:output_type -> tollgate.v1.PutRegionResponse
-	108, // 136: tollgate.v1.AdminService.RetireRegion:output_type -> tollgate.v1.RetireRegionResponse
-	67,  // 137: tollgate.v1.AdminService.Vouch:output_type -> tollgate.v1.VouchResponse
-	69,  // 138: tollgate.v1.AdminService.EndRestoredSessions:output_type -> tollgate.v1.EndRestoredSessionsResponse
-	72,  // 139: tollgate.v1.AdminService.RestoreClaims:output_type -> tollgate.v1.RestoreClaimsResponse
-	74,  // 140: tollgate.v1.AdminService.ConfirmTime:output_type -> tollgate.v1.ConfirmTimeResponse
-	76,  // 141: tollgate.v1.AdminService.RaiseFormat:output_type -> tollgate.v1.RaiseFormatResponse
-	78,  // 142: tollgate.v1.AdminService.Backup:output_type -> tollgate.v1.BackupResponse
-	104, // [104:143] is the sub-list for method output_type
-	65,  // [65:104] is the sub-list for method input_type
-	65,  // [65:65] is the sub-list for extension type_name
-	65,  // [65:65] is the sub-list for extension extendee
-	0,   // [0:65] is the sub-list for field type_name
+	90,  // 0: tollgate.v1.ApplyRequest.changes:type_name -> tollgate.v1.Change
+	90,  // 1: tollgate.v1.DryRunRequest.changes:type_name -> tollgate.v1.Change
+	90,  // 2: tollgate.v1.UndoResponse.changes:type_name -> tollgate.v1.Change
+	52,  // 3: tollgate.v1.UndoResponse.undone:type_name -> tollgate.v1.AuditRecord
+	8,   // 4: tollgate.v1.ImportRequest.profiles:type_name -> tollgate.v1.KeyProfile
+	12,  // 5: tollgate.v1.EnforceResponse.gates:type_name -> tollgate.v1.GateEnforcement
+	89,  // 6: tollgate.v1.ExplainRequest.attrs:type_name -> tollgate.v1.ExplainRequest.AttrsEntry
+	30,  // 7: tollgate.v1.ExplainResponse.key:type_name -> tollgate.v1.KeyInfo
+	91,  // 8: tollgate.v1.ExplainResponse.tenant:type_name -> tollgate.v1.Tenant
+	92,  // 9: tollgate.v1.ExplainResponse.rule:type_name -> tollgate.v1.Rule
+	93,  // 10: tollgate.v1.ExplainResponse.limits:type_name -> tollgate.v1.Limit
+	87,  // 11: tollgate.v1.ExplainResponse.windows:type_name -> tollgate.v1.QuotaWindow
+	92,  // 12: tollgate.v1.ExplainResponse.shadow_rules:type_name -> tollgate.v1.Rule
+	94,  // 13: tollgate.v1.WhyResponse.time:type_name -> google.protobuf.Timestamp
+	95,  // 14: tollgate.v1.WhyResponse.key:type_name -> tollgate.v1.Key
+	92,  // 15: tollgate.v1.WhyResponse.rule:type_name -> tollgate.v1.Rule
+	17,  // 16: tollgate.v1.WhyResponse.limits:type_name -> tollgate.v1.RefusingLimit
+	18,  // 17: tollgate.v1.WhyResponse.causes:type_name -> tollgate.v1.Cause
+	18,  // 18: tollgate.v1.WhyResponse.since:type_name -> tollgate.v1.Cause
+	93,  // 19: tollgate.v1.RefusingLimit.limit:type_name -> tollgate.v1.Limit
+	94,  // 20: tollgate.v1.Cause.time:type_name -> google.protobuf.Timestamp
+	23,  // 21: tollgate.v1.StatusResponse.keepers:type_name -> tollgate.v1.KeeperStatus
+	24,  // 22: tollgate.v1.StatusResponse.gates:type_name -> tollgate.v1.GateStatus
+	25,  // 23: tollgate.v1.StatusResponse.totals:type_name -> tollgate.v1.Totals
+	22,  // 24: tollgate.v1.StatusResponse.time:type_name -> tollgate.v1.LogTime
+	94,  // 25: tollgate.v1.StatusResponse.closed_from:type_name -> google.protobuf.Timestamp
+	94,  // 26: tollgate.v1.StatusResponse.closed_until:type_name -> google.protobuf.Timestamp
+	96,  // 27: tollgate.v1.StatusResponse.regions:type_name -> tollgate.v1.Region
+	94,  // 28: tollgate.v1.LogTime.log:type_name -> google.protobuf.Timestamp
+	94,  // 29: tollgate.v1.LogTime.clocks:type_name -> google.protobuf.Timestamp
+	97,  // 30: tollgate.v1.LogTime.ahead:type_name -> google.protobuf.Duration
+	97,  // 31: tollgate.v1.LogTime.unsettled:type_name -> google.protobuf.Duration
+	97,  // 32: tollgate.v1.LogTime.settles_in:type_name -> google.protobuf.Duration
+	21,  // 33: tollgate.v1.KeeperStatus.release:type_name -> tollgate.v1.Release
+	21,  // 34: tollgate.v1.GateStatus.release:type_name -> tollgate.v1.Release
+	91,  // 35: tollgate.v1.ListTenantsResponse.tenants:type_name -> tollgate.v1.Tenant
+	30,  // 36: tollgate.v1.ListKeysResponse.keys:type_name -> tollgate.v1.KeyInfo
+	94,  // 37: tollgate.v1.KeyInfo.last_used:type_name -> google.protobuf.Timestamp
+	95,  // 38: tollgate.v1.KeyInfo.key:type_name -> tollgate.v1.Key
+	94,  // 39: tollgate.v1.KeyInfo.created_at:type_name -> google.protobuf.Timestamp
+	30,  // 40: tollgate.v1.GetKeyResponse.key:type_name -> tollgate.v1.KeyInfo
+	98,  // 41: tollgate.v1.GetKeyResponse.own_expiry:type_name -> tollgate.v1.KeyExpiry
+	92,  // 42: tollgate.v1.ListRulesResponse.rules:type_name -> tollgate.v1.Rule
+	93,  // 43: tollgate.v1.ListLimitsResponse.limits:type_name -> tollgate.v1.Limit
+	41,  // 44: tollgate.v1.ListPlansResponse.plans:type_name -> tollgate.v1.PlanInfo
+	99,  // 45: tollgate.v1.PlanInfo.plan:type_name -> tollgate.v1.Plan
+	44,  // 46: tollgate.v1.ListIssuersResponse.issuers:type_name -> tollgate.v1.IssuerInfo
+	100, // 47: tollgate.v1.IssuerInfo.issuer:type_name -> tollgate.v1.Issuer
+	49,  // 48: tollgate.v1.ListSessionsResponse.sessions:type_name -> tollgate.v1.SessionInfo
+	94,  // 49: tollgate.v1.SessionInfo.expires_at:type_name -> google.protobuf.Timestamp
+	52,  // 50: tollgate.v1.ListAuditResponse.records:type_name -> tollgate.v1.AuditRecord
+	94,  // 51: tollgate.v1.AuditRecord.time:type_name -> google.protobuf.Timestamp
+	90,  // 52: tollgate.v1.AuditRecord.changes:type_name -> tollgate.v1.Change
+	94,  // 53: tollgate.v1.AuditRecord.latest_time:type_name -> google.protobuf.Timestamp
+	95,  // 54: tollgate.v1.AuditRecord.imported_since:type_name -> tollgate.v1.Key
+	74,  // 55: tollgate.v1.AuditRecord.voided_since:type_name -> tollgate.v1.VoidedClaim
+	90,  // 56: tollgate.v1.AuditRecord.replaced:type_name -> tollgate.v1.Change
+	0,   // 57: tollgate.v1.Token.role:type_name -> tollgate.v1.Role
+	94,  // 58: tollgate.v1.Token.expires_at:type_name -> google.protobuf.Timestamp
+	53,  // 59: tollgate.v1.CreateTokenRequest.token:type_name -> tollgate.v1.Token
+	53,  // 60: tollgate.v1.ListTokensResponse.tokens:type_name -> tollgate.v1.Token
+	0,   // 61: tollgate.v1.WhoAmIResponse.role:type_name -> tollgate.v1.Role
+	74,  // 62: tollgate.v1.RestoreClaimsRequest.claims:type_name -> tollgate.v1.VoidedClaim
+	94,  // 63: tollgate.v1.ConfirmTimeRequest.now:type_name -> google.protobuf.Timestamp
+	22,  // 64: tollgate.v1.ConfirmTimeResponse.time:type_name -> tollgate.v1.LogTime
+	87,  // 65: tollgate.v1.QuotaResponse.windows:type_name -> tollgate.v1.QuotaWindow
+	88,  // 66: tollgate.v1.QuotaWindow.shares:type_name -> tollgate.v1.QuotaShare
+	1,   // 67: tollgate.v1.AdminService.Apply:input_type -> tollgate.v1.ApplyRequest
+	3,   // 68: tollgate.v1.AdminService.DryRun:input_type -> tollgate.v1.DryRunRequest
+	7,   // 69: tollgate.v1.AdminService.Import:input_type -> tollgate.v1.ImportRequest
+	10,  // 70: tollgate.v1.AdminService.Enforce:input_type -> tollgate.v1.EnforceRequest
+	5,   // 71: tollgate.v1.AdminService.Undo:input_type -> tollgate.v1.UndoRequest
+	13,  // 72: tollgate.v1.AdminService.Explain:input_type -> tollgate.v1.ExplainRequest
+	15,  // 73: tollgate.v1.AdminService.Why:input_type -> tollgate.v1.WhyRequest
+	19,  // 74: tollgate.v1.AdminService.Status:input_type -> tollgate.v1.StatusRequest
+	26,  // 75: tollgate.v1.AdminService.ListTenants:input_type -> tollgate.v1.ListTenantsRequest
+	28,  // 76: tollgate.v1.AdminService.ListKeys:input_type -> tollgate.v1.ListKeysRequest
+	31,  // 77: tollgate.v1.AdminService.GetKey:input_type -> tollgate.v1.GetKeyRequest
+	33,  // 78: tollgate.v1.AdminService.FindUnknownKeys:input_type -> tollgate.v1.FindUnknownKeysRequest
+	35,  // 79: tollgate.v1.AdminService.ListRules:input_type -> tollgate.v1.ListRulesRequest
+	37,  // 80: tollgate.v1.AdminService.ListLimits:input_type -> tollgate.v1.ListLimitsRequest
+	39,  // 81: tollgate.v1.AdminService.ListPlans:input_type -> tollgate.v1.ListPlansRequest
+	42,  // 82: tollgate.v1.AdminService.ListIssuers:input_type -> tollgate.v1.ListIssuersRequest
+	45,  // 83: tollgate.v1.AdminService.ListReservedScopes:input_type -> tollgate.v1.ListReservedScopesRequest
+	47,  // 84: tollgate.v1.AdminService.ListSessions:input_type -> tollgate.v1.ListSessionsRequest
+	85,  // 85: tollgate.v1.AdminService.Quota:input_type -> tollgate.v1.QuotaRequest
+	101, // 86: tollgate.v1.AdminService.ListUsage:input_type -> tollgate.v1.ListUsageRequest
+	102, // 87: tollgate.v1.AdminService.WriteOffUsage:input_type -> tollgate.v1.WriteOffUsageRequest
+	103, // 88: tollgate.v1.AdminService.Traffic:input_type -> tollgate.v1.TrafficRequest
+	104, // 89: tollgate.v1.AdminService.ShadowRules:input_type -> tollgate.v1.ShadowRulesRequest
+	83,  // 90: tollgate.v1.AdminService.ReopenLimits:input_type -> tollgate.v1.ReopenLimitsRequest
+	50,  // 91: tollgate.v1.AdminService.ListAudit:input_type -> tollgate.v1.ListAuditRequest
+	54,  // 92: tollgate.v1.AdminService.CreateToken:input_type -> tollgate.v1.CreateTokenRequest
+	56,  // 93: tollgate.v1.AdminService.RevokeToken:input_type -> tollgate.v1.RevokeTokenRequest
+	58,  // 94: tollgate.v1.AdminService.ListTokens:input_type -> tollgate.v1.ListTokensRequest
+	60,  // 95: tollgate.v1.AdminService.WhoAmI:input_type -> tollgate.v1.WhoAmIRequest
+	62,  // 96: tollgate.v1.AdminService.AddMember:input_type -> tollgate.v1.AddMemberRequest
+	64,  // 97: tollgate.v1.AdminService.PromoteMember:input_type -> tollgate.v1.PromoteMemberRequest
+	66,  // 98: tollgate.v1.AdminService.RemoveMember:input_type -> tollgate.v1.RemoveMemberRequest
+	105, // 99: tollgate.v1.AdminService.PutRegion:input_type -> tollgate.v1.PutRegionRequest
+	106, // 100: tollgate.v1.AdminService.RetireRegion:input_type -> tollgate.v1.RetireRegionRequest
+	68,  // 101: tollgate.v1.AdminService.Vouch:input_type -> tollgate.v1.VouchRequest
+	72,  // 102: tollgate.v1.AdminService.EndRestoredSessions:input_type -> tollgate.v1.EndRestoredSessionsRequest
+	75,  // 103: tollgate.v1.AdminService.RestoreClaims:input_type -> tollgate.v1.RestoreClaimsRequest
+	70,  // 104: tollgate.v1.AdminService.FinishRestore:input_type -> tollgate.v1.FinishRestoreRequest
+	77,  // 105: tollgate.v1.AdminService.ConfirmTime:input_type -> tollgate.v1.ConfirmTimeRequest
+	79,  // 106: tollgate.v1.AdminService.RaiseFormat:input_type -> tollgate.v1.RaiseFormatRequest
+	81,  // 107: tollgate.v1.AdminService.Backup:input_type -> tollgate.v1.BackupRequest
+	2,   // 108: tollgate.v1.AdminService.Apply:output_type -> tollgate.v1.ApplyResponse
+	4,   // 109: tollgate.v1.AdminService.DryRun:output_type -> tollgate.v1.DryRunResponse
+	9,   // 110: tollgate.v1.AdminService.Import:output_type -> tollgate.v1.ImportResponse
+	11,  // 111: tollgate.v1.AdminService.Enforce:output_type -> tollgate.v1.EnforceResponse
+	6,   // 112: tollgate.v1.AdminService.Undo:output_type -> tollgate.v1.UndoResponse
+	14,  // 113: tollgate.v1.AdminService.Explain:output_type -> tollgate.v1.ExplainResponse
+	16,  // 114: tollgate.v1.AdminService.Why:output_type -> tollgate.v1.WhyResponse
+	20,  // 115: tollgate.v1.AdminService.Status:output_type -> tollgate.v1.StatusResponse
+	27,  // 116: tollgate.v1.AdminService.ListTenants:output_type -> tollgate.v1.ListTenantsResponse
+	29,  // 117: tollgate.v1.AdminService.ListKeys:output_type -> tollgate.v1.ListKeysResponse
+	32,  // 118: tollgate.v1.AdminService.GetKey:output_type -> tollgate.v1.GetKeyResponse
+	34,  // 119: tollgate.v1.AdminService.FindUnknownKeys:output_type -> tollgate.v1.FindUnknownKeysResponse
+	36,  // 120: tollgate.v1.AdminService.ListRules:output_type -> tollgate.v1.ListRulesResponse
+	38,  // 121: tollgate.v1.AdminService.ListLimits:output_type -> tollgate.v1.ListLimitsResponse
+	40,  // 122: tollgate.v1.AdminService.ListPlans:output_type -> tollgate.v1.ListPlansResponse
+	43,  // 123: tollgate.v1.AdminService.ListIssuers:output_type -> tollgate.v1.ListIssuersResponse
+	46,  // 124: tollgate.v1.AdminService.ListReservedScopes:output_type -> tollgate.v1.ListReservedScopesResponse
+	48,  // 125: tollgate.v1.AdminService.ListSessions:output_type -> tollgate.v1.ListSessionsResponse
+	86,  // 126: tollgate.v1.AdminService.Quota:output_type -> tollgate.v1.QuotaResponse
+	107, // 127: tollgate.v1.AdminService.ListUsage:output_type -> tollgate.v1.ListUsageResponse
+	108, // 128: tollgate.v1.AdminService.WriteOffUsage:output_type -> tollgate.v1.WriteOffUsageResponse
+	109, // 129: tollgate.v1.AdminService.Traffic:output_type -> tollgate.v1.TrafficResponse
+	110, // 130: tollgate.v1.AdminService.ShadowRules:output_type -> tollgate.v1.ShadowRulesResponse
+	84,  // 131: tollgate.v1.AdminService.ReopenLimits:output_type -> tollgate.v1.ReopenLimitsResponse
+	51,  // 132: tollgate.v1.AdminService.ListAudit:output_type -> tollgate.v1.ListAuditResponse
+	55,  // 133: tollgate.v1.AdminService.CreateToken:output_type -> tollgate.v1.CreateTokenResponse
+	57,  // 134: tollgate.v1.AdminService.RevokeToken:output_type -> tollgate.v1.RevokeTokenResponse
+	59,  // 135: tollgate.v1.AdminService.ListTokens:output_type -> tollgate.v1.ListTokensResponse
+	61,  // 136: tollgate.v1.AdminService.WhoAmI:output_type -> tollgate.v1.WhoAmIResponse
+	63,  // 137: tollgate.v1.AdminService.AddMember:output_type -> tollgate.v1.AddMemberResponse
+	65,  // 138: tollgate.v1.AdminService.PromoteMember:output_type -> tollgate.v1.PromoteMemberResponse
+	67,  // 139: tollgate.v1.AdminService.RemoveMember:output_type -> tollgate.v1.RemoveMemberResponse
+	111, // 140: tollgate.v1.AdminService.PutRegion:output_type -> tollgate.v1.PutRegionResponse
+	112, // 141: tollgate.v1.AdminService.RetireRegion:output_type -> tollgate.v1.RetireRegionResponse
+	69,  // 142: tollgate.v1.AdminService.Vouch:output_type -> tollgate.v1.VouchResponse
+	73,  // 143: tollgate.v1.AdminService.EndRestoredSessions:output_type -> tollgate.v1.EndRestoredSessionsResponse
+	76,  // 144: tollgate.v1.AdminService.RestoreClaims:output_type -> tollgate.v1.RestoreClaimsResponse
+	71,  // 145: tollgate.v1.AdminService.FinishRestore:output_type -> tollgate.v1.FinishRestoreResponse
+	78,  // 146: tollgate.v1.AdminService.ConfirmTime:output_type -> tollgate.v1.ConfirmTimeResponse
+	80,  // 147: tollgate.v1.AdminService.RaiseFormat:output_type -> tollgate.v1.RaiseFormatResponse
+	82,  // 148: tollgate.v1.AdminService.Backup:output_type -> tollgate.v1.BackupResponse
+	108, // [108:149] is the sub-list for method output_type
+	67,  // [67:108] is the sub-list for method input_type
+	67,  // [67:67] is the sub-list for extension type_name
+	67,  // [67:67] is the sub-list for extension extendee
+	0,   // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_v1_admin_proto_init() }
@@ -6575,22 +6804,22 @@ func file_tollgate_v1_admin_proto_init() {
 	file_tollgate_v1_shadow_proto_init()
 	file_tollgate_v1_usage_proto_init()
 	file_tollgate_v1_admin_proto_msgTypes[0].OneofWrappers = []any{}
-	file_tollgate_v1_admin_proto_msgTypes[4].OneofWrappers = []any{}
-	file_tollgate_v1_admin_proto_msgTypes[10].OneofWrappers = []any{}
-	file_tollgate_v1_admin_proto_msgTypes[32].OneofWrappers = []any{}
-	file_tollgate_v1_admin_proto_msgTypes[53].OneofWrappers = []any{}
-	file_tollgate_v1_admin_proto_msgTypes[59].OneofWrappers = []any{}
+	file_tollgate_v1_admin_proto_msgTypes[6].OneofWrappers = []any{}
+	file_tollgate_v1_admin_proto_msgTypes[12].OneofWrappers = []any{}
+	file_tollgate_v1_admin_proto_msgTypes[34].OneofWrappers = []any{}
+	file_tollgate_v1_admin_proto_msgTypes[55].OneofWrappers = []any{}
 	file_tollgate_v1_admin_proto_msgTypes[61].OneofWrappers = []any{}
 	file_tollgate_v1_admin_proto_msgTypes[63].OneofWrappers = []any{}
-	file_tollgate_v1_admin_proto_msgTypes[80].OneofWrappers = []any{}
-	file_tollgate_v1_admin_proto_msgTypes[82].OneofWrappers = []any{}
+	file_tollgate_v1_admin_proto_msgTypes[65].OneofWrappers = []any{}
+	file_tollgate_v1_admin_proto_msgTypes[84].OneofWrappers = []any{}
+	file_tollgate_v1_admin_proto_msgTypes[86].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_v1_admin_proto_rawDesc), len(file_tollgate_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   85,
+			NumMessages:   89,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -94,20 +94,23 @@ func markPlanless(saved []*tollgatev1.Rule) []*tollgatev1.Rule {
 	return saved
 }
 
-// ForTenant returns the state as a tenant's token should compare it with want. It leaves out the
-// operator's rules that want does not mention, since that token cannot delete them.
-func (s State) ForTenant(want State) State {
+// ForAuthor returns the state as an operator or the tenant should compare it with want. It leaves out the rules that the
+// other of the two wrote, unless want mentions them: a tenant cannot delete an operator's, and an operator's files do not know a tenant's.
+func (s State) ForAuthor(isTenant bool, want State) State {
 	mentioned := map[string]bool{}
 	for _, r := range want.Rules {
 		mentioned[r.Id] = true
 	}
 	var kept []*tollgatev1.Rule
 	for _, r := range s.Rules {
-		if r.ByTenant || mentioned[r.Id] {
+		if r.ByTenant != isTenant && !mentioned[r.Id] {
+			continue
+		}
+		if isTenant {
 			r = proto.CloneOf(r)
 			r.ByTenant = false
-			kept = append(kept, r)
 		}
+		kept = append(kept, r)
 	}
 	s.Rules = kept
 	return s

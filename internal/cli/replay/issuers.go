@@ -51,7 +51,7 @@ func (r *replayer) revokeJWTs(ctx context.Context) error {
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(unsure)) {
-		r.addGap("JWTs were revoked under issuer %s, which may no longer have their iss: revoke them again under each issuer that has it, or is given it", id)
+		r.addLack("JWTs were revoked under issuer %s, which may no longer have their iss: revoke them again under each issuer that has it, or is given it", id)
 	}
 	return r.save(ctx, changes)
 }

@@ -50,7 +50,7 @@ func (r *replayer) restoreClaims(ctx context.Context) error {
 		answer, err := adminclient.Write(ctx, r.admin, adminclient.API.RestoreClaims, &v1.RestoreClaimsRequest{Claims: part})
 		if r.Version = max(r.Version, answer.GetVersion()); err != nil {
 			for _, claim := range part {
-				r.addGap("key %s may work though its revocation was wrongly voided: revoke it, or finish any upgrade and run this again: %v", claim.Id, err)
+				r.addLack("key %s may work though its revocation was wrongly voided: revoke it, or finish any upgrade and run this again: %v", claim.Id, err)
 			}
 		}
 	}

@@ -25,6 +25,7 @@ import (
 type Outcome struct {
 	Version         uint64
 	Changes, Tokens int
+	Finished        bool // gates had been waiting for this replay
 	// Gaps name the protections that were not restored. Notes are what else the operator should know.
 	Gaps, Notes []string
 }
@@ -32,9 +33,11 @@ type Outcome struct {
 type replayer struct {
 	*Trail
 	Outcome
-	admin     *adminclient.Client
-	forgotten []string // the revoked ids that now name no key
-	firstRead sync.Map // by id, the *v1.KeyInfo of each key that the trail put, as this replay found it
+	admin            *adminclient.Client
+	awaited          bool     // gates decide nothing until this replay is done
+	lacksRevocations bool     // or may, so gates must go on waiting
+	forgotten        []string // the revoked ids that now name no key
+	firstRead        sync.Map // by id, the *v1.KeyInfo of each key that the trail put, as this replay found it
 }
 
 // Run replays a trail, the most urgent kinds of change first. It fails only if it cannot revoke the keys: any later failure is a gap.
@@ -43,6 +46,9 @@ func Run(ctx context.Context, admin *adminclient.Client, t *Trail) (Outcome, err
 	if err := r.revokeKeys(ctx); err != nil {
 		return Outcome{}, err
 	}
+	status, err := admin.Status(ctx) // after a write, so the keeper is current
+	r.awaited = err != nil || status.AwaitsReplay
+	r.lacksRevocations = len(t.gaps) > 0 || t.last == 0
 	for _, step := range []struct {
 		what string
 		run  func(context.Context) error
@@ -59,8 +65,11 @@ func Run(ctx context.Context, admin *adminclient.Client, t *Trail) (Outcome, err
 		{"revoke admin tokens", r.revokeTokens}, // last, in case the command is using one of them
 	} {
 		if err := step.run(ctx); err != nil {
-			r.addGap("could not %s: %v", step.what, err)
+			r.addLack("could not %s: %v", step.what, err)
 		}
+	}
+	if err := r.finish(ctx); err != nil {
+		r.addGap("gates still refuse every call, since %v: replay a whole trail, or revoke the rest by hand and run `tollgate replay --none-missing`", err)
 	}
 	if r.lastImport != 0 {
 		r.Notes = append(r.Notes, "a trail does not list the keys of an import: unless you have, repeat the imports since the backup")
@@ -68,8 +77,26 @@ func Run(ctx context.Context, admin *adminclient.Client, t *Trail) (Outcome, err
 	return r.Outcome, nil
 }
 
+// finish lets the gates of a restored cluster decide again, unless revocations may still be missing.
+func (r *replayer) finish(ctx context.Context) error {
+	if !r.awaited {
+		return nil
+	} else if r.lacksRevocations {
+		return errors.New("revocations may be missing")
+	}
+	answer, err := adminclient.Write(ctx, r.admin, adminclient.API.FinishRestore, &v1.FinishRestoreRequest{Replayed: r.last})
+	r.Version, r.Finished = max(r.Version, answer.GetVersion()), err == nil
+	return err
+}
+
 func (o *Outcome) addGap(format string, args ...any) {
 	o.Gaps = append(o.Gaps, fmt.Sprintf(format, args...))
+}
+
+// addLack is addGap for one that may hide a revocation.
+func (r *replayer) addLack(format string, args ...any) {
+	r.lacksRevocations = true
+	r.addGap(format, args...)
 }
 
 func (r *replayer) reserveScopes(ctx context.Context) error {
@@ -127,6 +154,7 @@ func (r *replayer) saveInParts(ctx context.Context, idPrefix string, changes []*
 		case !isRefusalOfAChange(err):
 			return err
 		case len(part) == 1:
+			r.lacksRevocations = r.lacksRevocations || part[0].GetRevokeKey() != nil || part[0].GetRevokeJwt() != nil
 			r.addGap("could not repeat %v: %v", part[0], err)
 		default:
 			if err := r.saveInParts(ctx, idPrefix, part, (len(part)+1)/2); err != nil {

@@ -3,6 +3,7 @@ package replay
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -32,6 +33,7 @@ type Trail struct {
 	fetchedKeys map[string]string // by issuer, the names of the signing keys that were last fetched, joined by ", "
 	reserved    map[string]bool
 
+	last       uint64   // the latest record's version
 	lastImport uint64   // its version, or zero
 	gaps       []string // in sentences, what the records lack
 }
@@ -73,6 +75,9 @@ func Read(text io.Reader) (*Trail, error) {
 		}
 		records = append(records, record)
 	}
+	if len(records) == 0 {
+		return nil, errors.New("it holds no record, so the command that wrote it may have failed; if nothing was revoked since the backup, run `tollgate replay --none-missing`")
+	}
 	slices.SortFunc(records, func(a, b *v1.AuditRecord) int { return cmp.Compare(a.Version, b.Version) })
 	for _, r := range records {
 		t.addRecord(r)
@@ -89,6 +94,7 @@ func newTrail() *Trail {
 }
 
 func (t *Trail) addRecord(r *v1.AuditRecord) {
+	t.last = r.Version
 	if r.RecordsDropped > 0 || r.ChangesOmitted > 0 {
 		t.gaps = append(t.gaps, fmt.Sprintf("the trail lacks changes by %s up to version %d, so keys that those ended may work again", r.Actor, r.Version))
 	}

@@ -33,6 +33,7 @@ var openTo = map[string][]v1.Role{
 	rpc.AdminServiceWhoAmIProcedure:             {roleRead, roleRevoke, roleTenant},
 	rpc.AdminServiceStatusProcedure:             {roleRead, roleRevoke},
 	rpc.AdminServiceApplyProcedure:              {roleRevoke, roleTenant},
+	rpc.AdminServiceDryRunProcedure:             {roleRead, roleTenant},
 	rpc.AdminServiceEnforceProcedure:            {roleRevoke, roleTenant},
 	rpc.AdminServiceExplainProcedure:            {roleRead, roleTenant},
 	rpc.AdminServiceWhyProcedure:                {roleRead, roleTenant},

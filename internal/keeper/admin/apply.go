@@ -12,6 +12,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/keeper/fair"
 	"github.com/tollgate/tollgate/internal/keeper/status"
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/policy"
@@ -58,44 +59,17 @@ func (s *Service) save(ctx context.Context, edit *nodev1.Edit) (*connect.Respons
 	digest := sha256.Sum256(canonical)
 	edit.Digest = digest[:]
 	callerOf(ctx).doneReading()
-	w := &write{command: command, check: func(ctx context.Context) error {
-		if !slices.ContainsFunc(changes, isOfRule) { // weigh has already validated an edit of rules
-			if err := policy.Validate(changes); err != nil {
-				return invalid("%w", err)
-			}
-		}
-		keepUsableKeysIn(changes)
-		if err := s.refuseCredentials(callerOf(ctx), edit); err != nil {
-			return err
-		}
-		if err := s.dropFalseProofs(callerOf(ctx), changes); err != nil {
-			return err
-		}
-		for _, vet := range []func([]*v1.Change) error{s.vetHomes, s.vetTightenings} {
-			if err := s.vetOnProvenState(ctx, command, vet); err != nil {
-				return err
-			}
-		}
-		return s.countRevocations(ctx, command)
-	}}
+	w := &write{command: command, check: func(ctx context.Context) error { return s.checkEdit(ctx, command) }}
 	proven, err := s.giveWayToLog(ctx)
 	if err != nil {
 		return nil, err
 	}
 	s.editing.Add(1)
 	defer s.editing.Add(-1)
-	written := writtenRules(edit)
-	found, err := s.weighOnProvenState(ctx, w)
+	found, err := s.review(ctx, w)
 	if err != nil {
 		return nil, err
 	}
-	if err := s.refuseNewRoutes(ctx, command, written, found); err != nil {
-		return nil, err
-	}
-	if err := s.warnOfScopes(ctx, changes, &found); err != nil {
-		return nil, err
-	}
-	warnOfUnusableKeys(changes, found.Warn)
 	r, err := s.savedBefore(ctx, w, proven)
 	if err != nil {
 		return nil, err
@@ -114,15 +88,91 @@ func (s *Service) save(ctx context.Context, edit *nodev1.Edit) (*connect.Respons
 	s.warnOfRevoked(changes, r.Version, found.Warn)
 	s.warnOfUnenforced(changes, r.Version, found.Warn)
 	s.warnOfStrayLimits(changes, found.Warn)
-	s.warnOfUnknownIssuers(changes, found.Warn)
 	s.warnOfTwinIssuers(changes, found.Warn)
 	s.fetchFirstKeys(ctx, changes, found.Warn)
 	s.warnOfLimitNames(changes, found.Warn)
 	s.warnOfHomesPrice(changes, found.Warn)
 	s.warnOfLostCounts(changes, found.Warn)
 	s.warnOfIgnoredFacts(ctx, changes, &found)
-	found.WarnOfLimits(changes)
 	return respond(&v1.ApplyResponse{Version: r.Version, Warnings: found.Warnings}, nil)
+}
+
+// review weighs an edit before it queues, and finds the warnings that go by the state before it.
+func (s *Service) review(ctx context.Context, w *write) (policy.Findings, error) {
+	command, edit, changes := w.command, w.command.GetEdit(), w.command.GetEdit().Changes
+	written := writtenRules(edit)
+	found, err := s.weighOnProvenState(ctx, w)
+	if err != nil {
+		return found, err
+	}
+	if err := s.refuseNewRoutes(ctx, command, written, found); err != nil {
+		return found, err
+	}
+	if err := s.warnOfScopes(ctx, changes, &found); err != nil {
+		return found, err
+	}
+	warnOfUnusableKeys(changes, found.Warn)
+	s.warnOfUnknownNames(callerOf(ctx), changes, &found)
+	found.WarnOfLimits(changes)
+	return found, nil
+}
+
+// checkEdit runs once an edit has left the queue. It may refuse the edit, or add to it.
+func (s *Service) checkEdit(ctx context.Context, command *nodev1.Command) error {
+	edit, changes := command.GetEdit(), command.GetEdit().Changes
+	if !slices.ContainsFunc(changes, isOfRule) { // weigh has already validated an edit of rules
+		if err := policy.Validate(changes); err != nil {
+			return invalid("%w", err)
+		}
+	}
+	keepUsableKeysIn(changes)
+	if err := s.refuseCredentials(callerOf(ctx), edit); err != nil {
+		return err
+	}
+	if err := s.dropFalseProofs(callerOf(ctx), changes); err != nil {
+		return err
+	}
+	for _, vet := range []func([]*v1.Change) error{s.vetHomes, s.vetRevokedIssuers, s.vetTightenings} {
+		if err := s.vetOnProvenState(ctx, command, vet); err != nil {
+			return err
+		}
+	}
+	return s.countRevocations(ctx, command)
+}
+
+// DryRun takes an edit through the checks of save and of the log, and no further.
+func (s *Service) DryRun(ctx context.Context, req *connect.Request[v1.DryRunRequest]) (*connect.Response[v1.DryRunResponse], error) {
+	changes := req.Msg.Changes
+	if who := callerOf(ctx); who.role == roleTenant { // any other caller may read all that a refusal can tell
+		if err := who.mayApply(changes); err != nil {
+			return nil, err
+		}
+	}
+	if err := policy.ValidateSize(changes); err != nil {
+		return nil, invalid("%w", err)
+	}
+	if err := s.prove(ctx); err != nil {
+		return nil, err
+	}
+	w := &write{command: &nodev1.Command{Author: s.author(ctx), Kind: &nodev1.Command_Edit{Edit: &nodev1.Edit{Changes: changes}}}}
+	found, err := s.review(ctx, w)
+	if err != nil {
+		return nil, err
+	} else if callerOf(ctx).role == roleTenant && w.cost > fair.TenantBurst {
+		return nil, errTenantTooLarge()
+	}
+	if err := s.checkEdit(ctx, w.command); err != nil {
+		return nil, err
+	}
+	err = s.scan(ctx, func(*store.View) error {
+		refusal, err := s.Store.DryRun(w.command)
+		if refusal != nil {
+			return connect.NewError(refusalCodes[refusal.Kind], refusal)
+		}
+		return err
+	})
+	s.warnOfIgnoredFacts(ctx, changes, &found)
+	return respond(&v1.DryRunResponse{Warnings: found.Warnings}, err)
 }
 
 // vetOnProvenState lets a check that reads the state refuse an edit only once that state is proved current, and the edit

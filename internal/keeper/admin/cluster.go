@@ -30,6 +30,7 @@ func (s *Service) Status(ctx context.Context, _ *connect.Request[v1.StatusReques
 	r.Current = s.isCurrent()
 	r.Time = DescribeTime(s.Store.Position())
 	r.Format = s.Store.Format()
+	r.AwaitsReplay = s.Store.ServesFrom() == store.AwaitingReplay
 	s.describeRegions(r)
 	return respond(r, s.Store.View(func(v *store.View) error {
 		r.Totals = v.Totals()

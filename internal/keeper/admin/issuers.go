@@ -185,25 +185,6 @@ func (s *Service) useKeysInReserve(ctx context.Context, i store.Issuer, waited <
 	return keys
 }
 
-// warnOfUnknownIssuers warns of a saved revocation whose issuer does not exist. It holds if that is put later, but is more likely a slip.
-func (s *Service) warnOfUnknownIssuers(changes []*v1.Change, warn func(format string, args ...any)) {
-	const most = 20 // issuers to look up
-	seen := map[string]bool{"": true}
-	for i, c := range changes {
-		id := c.GetRevokeJwt().GetIssuer()
-		if seen[id] || len(seen) > most {
-			continue
-		}
-		seen[id] = true
-		_ = s.Store.View(func(v *store.View) error { // the edit is saved, whatever the disk says now
-			if v.Issuer(id).Issuer == nil {
-				warn("changes[%d].revokeJwt: there is no issuer %q, so this refuses nothing until one is put with that id: see `tollgate issuer list`", i, id)
-			}
-			return nil
-		})
-	}
-}
-
 // warnOfTwinIssuers warns of a saved issuer that could take another's tokens, or lose its own to it.
 func (s *Service) warnOfTwinIssuers(changes []*v1.Change, warn func(format string, args ...any)) {
 	if !slices.ContainsFunc(changes, func(c *v1.Change) bool { return c.GetPutIssuer() != nil }) || slices.ContainsFunc(changes, store.Revokes) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/hex"
+	"slices"
 	"strings"
 	"time"
 
@@ -225,7 +226,7 @@ func (s *Service) ListAudit(ctx context.Context, req *connect.Request[v1.ListAud
 	return respond(r, s.servePage(ctx, req.Msg, &r.NextPageToken, func(v *store.View, p store.Page) (next []byte) {
 		r.Records, next = v.Audit(query, p)
 		for _, record := range r.Records {
-			for _, c := range record.Changes {
+			for _, c := range slices.Concat(record.Changes, record.Replaced) {
 				hideSecretKeys(c.GetPutIssuer())
 			}
 		}

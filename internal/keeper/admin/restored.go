@@ -42,3 +42,16 @@ func (s *Service) RestoreClaims(ctx context.Context, req *connect.Request[v1.Res
 	r, err := s.commit(ctx, &nodev1.Command{Kind: &nodev1.Command_RestoreClaims{RestoreClaims: req.Msg}})
 	return respond(&v1.RestoreClaimsResponse{Version: r.Version}, err)
 }
+
+// FinishRestore lets gates decide again.
+func (s *Service) FinishRestore(ctx context.Context, req *connect.Request[v1.FinishRestoreRequest]) (*connect.Response[v1.FinishRestoreResponse], error) {
+	if err := s.prove(ctx); err != nil {
+		return nil, err
+	}
+	if s.Store.ServesFrom() != store.AwaitingReplay {
+		_, version := s.Store.Tail().Latest()
+		return respond(&v1.FinishRestoreResponse{Version: version}, nil)
+	}
+	r, err := s.commit(ctx, &nodev1.Command{Kind: &nodev1.Command_FinishRestore{FinishRestore: req.Msg}})
+	return respond(&v1.FinishRestoreResponse{Version: r.Version, Finished: true}, err)
+}

@@ -72,8 +72,8 @@ func TestNoEditSavesACredential(t *testing.T) {
 		`{"putKey":{"id":"%s","tenant":"a"}}`,
 	}, apikey.ID("not yet known"), key, capitals, strings.ToLower(capitals))
 	try([]string{
-		`{"revokeJwt":{"issuer":"main","jti":"Bearer %s"}}`,
-		`{"revokeJwt":{"issuer":"main","subject":"%s"}}`,
+		`{"revokeJwt":{"issuer":"main","iss":"https://login.example","jti":"Bearer %s"}}`,
+		`{"revokeJwt":{"issuer":"main","iss":"https://login.example","subject":"%s"}}`,
 		`{"putLimit":{"tenant":"a","name":"l","limit":1,"windowSeconds":1,"key":"main/%s"}}`,
 		`{"putKey":{"id":"` + apikey.ID(key) + `","tenant":"a","scopes":["%s"]}}`,
 		`{"putTenant":{"id":"%s"}}`,

@@ -86,18 +86,18 @@ func Backup(cfg config.Keeper, backup io.Reader) (m Migrated, err error) {
 	return m, err
 }
 
-// Restore is keeper.Restore for a backup of any format. Versions go on from over the one called above.
-func Restore(cfg config.Keeper, backup io.Reader, above uint64) (r keeper.Restored, err error) {
+// Restore is keeper.Found for a backup of any format.
+func Restore(cfg config.Keeper, backup io.Reader, steps keeper.Founding) (r keeper.Restored, err error) {
 	head, backup, err := beginReading(cfg, backup)
 	if err != nil {
 		return r, err
 	} else if head.Format >= release.OldestFormat {
-		return keeper.Found(cfg, backup, keeper.Founding{Above: above})
+		return keeper.Found(cfg, backup, steps)
 	}
 	err = withRows(cfg, backup, func(rows store.Rows) error {
 		s, err := convert(rows, head)
 		if err == nil {
-			r, err = s.found(cfg, nil, keeper.Founding{Above: above})
+			r, err = s.found(cfg, nil, steps)
 		}
 		return err
 	})

@@ -48,7 +48,7 @@ func unpack(t *testing.T, name string) (cfg config.Keeper, backup []byte) {
 // restore opens what a backup is restored as.
 func restore(t *testing.T, backup []byte) *store.Store {
 	cfg := keeperAt(t.TempDir())
-	_, err := Restore(cfg, bytes.NewReader(backup), 0)
+	_, err := Restore(cfg, bytes.NewReader(backup), keeper.Founding{})
 	must(t, err)
 	s, err := store.Open(vfs.Default, filepath.Join(cfg.Data, keeper.StateDir), slog.New(slog.DiscardHandler))
 	must(t, err)
@@ -159,13 +159,13 @@ func TestAKeeperDoesNotStartFromARestoresFirstReadUntilItSucceeds(t *testing.T) 
 				t.Fatalf("format %s: a keeper would take its disk for empty", format)
 			}
 		}
-		if _, err := Restore(cfg, watchedReader{bytes.NewReader(backup[:len(backup)*3/4]), wantMarked}, 0); err == nil {
+		if _, err := Restore(cfg, watchedReader{bytes.NewReader(backup[:len(backup)*3/4]), wantMarked}, keeper.Founding{}); err == nil {
 			t.Fatal("a part of a backup was restored")
 		}
 		wantMarked()
-		_, err := Restore(cfg, watchedReader{bytes.NewReader(backup), wantMarked}, 0)
+		_, err := Restore(cfg, watchedReader{bytes.NewReader(backup), wantMarked}, keeper.Founding{})
 		must(t, err)
-		if _, err := Restore(cfg, bytes.NewReader(backup), 0); err == nil {
+		if _, err := Restore(cfg, bytes.NewReader(backup), keeper.Founding{}); err == nil {
 			t.Error("a backup was restored over a keeper's data")
 		}
 		if _, err := os.Stat(filepath.Join(cfg.Data, keeper.ScratchDir)); err == nil {

@@ -113,6 +113,7 @@ type txn struct {
 	newPast lease.Past   // likewise; nil unless one of them has begun a chapter
 
 	allWeight uint64 // like head
+	isDryRun  bool   // an edit stops after its checks, and the fields below are not set
 
 	ledger      *ledger.Ledger   // the store's own, changed in place; that is safe since a failed txn stops the keeper
 	retiring    *retirementQueue // likewise
@@ -130,21 +131,23 @@ type txn struct {
 func (s *Store) begin() *txn {
 	t := &txn{batch: s.db.NewIndexedBatch(), head: proto.CloneOf(s.head.Load()), ledger: s.ledger, retiring: s.retiring, absent: &s.absent, seen: s.seen, recent: &s.recent, meter: s.meter}
 	t.allWeight = s.allWeight.Load()
-	t.lookup = func(key []byte) ([]byte, bool, error) {
-		if t.absent.has(key) {
-			return nil, false, nil
-		}
-		value, closer, err := t.batch.Get(key)
-		if errors.Is(err, pebble.ErrNotFound) {
-			t.absent.add(key)
-			return nil, false, nil
-		} else if err != nil {
-			return nil, false, err
-		}
-		defer closer.Close()
-		return slices.Clone(value), true, nil
-	}
+	t.lookup = t.lookUpInBatch
 	return t
+}
+
+func (t *txn) lookUpInBatch(key []byte) ([]byte, bool, error) {
+	if t.absent.has(key) {
+		return nil, false, nil
+	}
+	value, closer, err := t.batch.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		t.absent.add(key)
+		return nil, false, nil
+	} else if err != nil {
+		return nil, false, err
+	}
+	defer closer.Close()
+	return slices.Clone(value), true, nil
 }
 
 // dropExpired deletes the receipts and sessions that have expired by the log's time.
@@ -184,6 +187,8 @@ func (t *txn) carryOut(c *nodev1.Command) Result {
 		return t.sessions(kind.Sessions)
 	case *nodev1.Command_EndRestoredSessions:
 		return t.endRestoredSessions(c.Author)
+	case *nodev1.Command_FinishRestore:
+		return t.finishRestore(c.Author, kind.FinishRestore.GetReplayed())
 	case *nodev1.Command_RestoreClaims:
 		return t.restoreClaims(c.Author, kind.RestoreClaims.GetClaims())
 	case *nodev1.Command_CreateToken:

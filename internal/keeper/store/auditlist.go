@@ -46,6 +46,7 @@ func (v *View) Audit(q AuditQuery, p Page) (records []*tollgatev1.AuditRecord, n
 				abridge(r, q)
 			}
 			search.addSequels(r)
+			search.addReplaced(r)
 			records = append(records, r)
 			size += proto.Size(r)
 		}
@@ -137,6 +138,24 @@ func (s *auditSearch) addSequels(r *tollgatev1.AuditRecord) {
 			}
 		} else if value, found := s.get(keys.row(id)); found && hasImportedMark(value) {
 			r.ImportedSince = append(r.ImportedSince, s.keyOf(id, s.keyRecord(id)))
+		}
+	}
+}
+
+// addReplaced tells what the things that a record's changes touched were before.
+func (s *auditSearch) addReplaced(r *tollgatev1.AuditRecord) {
+	seen := map[Thing]bool{}
+	for i, c := range r.Changes {
+		if Revokes(c) {
+			continue
+		} else if _, keyID := Subject(c); keyID != "" && !readsKey(r.ActorTenant, i, c) {
+			continue
+		}
+		if thing := ThingOf(c); !seen[thing] {
+			seen[thing] = true
+			if before, _ := s.get(thing.pastRow(r.Version)); len(before) > 0 {
+				r.Replaced = append(r.Replaced, s.putOf(thing, before))
+			}
 		}
 	}
 }

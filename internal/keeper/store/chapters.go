@@ -53,9 +53,11 @@ func (r *reader) chapters() *nodev1.Chapters {
 }
 
 // lost returns the versions that restores and recoveries have skipped, in rising order.
-func (v *View) lost() []*nodev1.VersionRange {
-	row := v.chapters()
-	lost := slices.Concat(v.Head.Lost, row.Lost)
+func (v *View) lost() []*nodev1.VersionRange { return v.lostBy(v.Head) }
+
+func (r *reader) lostBy(head *nodev1.Head) []*nodev1.VersionRange {
+	row := r.chapters()
+	lost := slices.Concat(head.Lost, row.Lost)
 	for _, c := range row.Chapters {
 		if c.Lost != nil {
 			lost = append(append(lost, c.Gaps...), c.Lost)
@@ -66,8 +68,10 @@ func (v *View) lost() []*nodev1.VersionRange {
 }
 
 // HasLost reports whether a restore or a recovery has skipped a version. If it was ever used, its change is gone.
-func (v *View) HasLost(version uint64) bool {
-	return slices.ContainsFunc(v.lost(), func(r *nodev1.VersionRange) bool { return r.After < version && version < r.Before })
+func (v *View) HasLost(version uint64) bool { return isAmong(version, v.lost()) }
+
+func isAmong(version uint64, ranges []*nodev1.VersionRange) bool {
+	return slices.ContainsFunc(ranges, func(r *nodev1.VersionRange) bool { return r.After < version && version < r.Before })
 }
 
 // wasFoundedEmpty reports whether no restore or migration began a history.

@@ -65,7 +65,7 @@ func (t *txn) edit(author *nodev1.Author, e *nodev1.Edit) Result {
 		return r
 	}
 	// recount is the last check, because it writes the new counts if they pass.
-	if r := t.recount(author.GetTenant(), e.Changes); r.Refusal != nil {
+	if r := t.recount(author.GetTenant(), e.Changes); r.Refusal != nil || t.isDryRun {
 		return r
 	}
 

@@ -88,6 +88,11 @@ func (r *reader) sendIssuer(u *nodev1.Update, i Issuer) {
 // IssuerSince returns the version that first put an issuer, or zero if that was before format 10.
 func (r *reader) IssuerSince(id string) uint64 { return r.readNumber(issuerSinceRow(id)) }
 
+// HasHadIssuer reports whether an issuer exists, or is known to have existed.
+func (v *View) HasHadIssuer(id string) bool {
+	return v.IssuerSince(id) != 0 || v.At(IssuerThing(id), v.Head.Version).Version != 0
+}
+
 func issuerSinceRow(id string) []byte { return counts.row([]byte{byte(issuers)}, []byte(id)) }
 
 func (v *View) addIssuer(u *nodev1.Update, _, value []byte) { v.sendIssuer(u, v.issuerOf(value)) }

@@ -119,6 +119,9 @@ func (r *reader) valueOf(t Thing) []byte {
 	return value
 }
 
+// Exists reports whether a thing does now.
+func (v *View) Exists(t Thing) bool { return v.valueOf(t) != nil }
+
 // readsKey reports whether the change at some place in an edit may look at its key.
 func readsKey(onlyTenant string, place int, c *tollgatev1.Change) bool {
 	_, keyID := Subject(c)

@@ -62,3 +62,31 @@ var entityLiteral = regexp.MustCompile(`(Key|Tenant)(\s|//.*|/\*(?s:.*)\*/)*::`)
 
 // NamesAnybody reports whether a rule's text names a key or a tenant.
 func NamesAnybody(text string) bool { return entityLiteral.MatchString(text) }
+
+// Named has the ids that a rule compares its caller with. A misspelt one matches nobody.
+type Named struct{ Plans, Tenants, Issuers []string }
+
+var subjectLiteral = regexp.MustCompile(`Key\s*::\s*"([\w.-]+)/`)
+
+func (c *compiled) named(text string) (n Named) {
+	c.condition.addNames(&n)
+	if strings.Contains(text, "/") && strings.Contains(text, "Key") {
+		for _, match := range subjectLiteral.FindAllStringSubmatch(text, -1) {
+			n.Issuers = append(n.Issuers, match[1])
+		}
+	}
+	return n
+}
+
+func (e *expr) addNames(n *Named) {
+	switch {
+	case e.cond != nil:
+		e.cond.addNames(n)
+		e.then.addNames(n)
+		e.otherwise.addNames(n)
+	case e.op == opTenant:
+		n.Tenants = append(n.Tenants, e.arg)
+	case e.op == opEqual && e.tag == planTag && e.arg != "":
+		n.Plans = append(n.Plans, e.arg)
+	}
+}

@@ -41,6 +41,7 @@ type Report struct {
 	Misses error
 	// Trusted are the scopes that can get a call allowed: those that a permit asks for, or that a forbid exempts.
 	Trusted []string
+	Named   Named
 	// ReadsPlan is set if the rule names principal.plan. Any other has the same meaning with CompileWithoutPlan.
 	ReadsPlan bool
 	// ReadsOptional is set if the rule asks for the amount or a tag, which only some listeners believe.
@@ -54,7 +55,7 @@ func Check(text string) (Report, error) {
 	if c.err != nil {
 		return Report{Weight: c.weight()}, c.err
 	}
-	r := Report{Weight: c.weight(), Trusted: c.trustedScopes(), ReadsPlan: c.readsPlan, ReadsOptional: c.readsOptional}
+	r := Report{Weight: c.weight(), Trusted: c.trustedScopes(), Named: c.named(text), ReadsPlan: c.readsPlan, ReadsOptional: c.readsOptional}
 	if doubt := cmp.Or(c.route, c.doubt); doubt != nil {
 		r.Warning = doubt.Error()
 	}

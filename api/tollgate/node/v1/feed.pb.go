@@ -46,9 +46,11 @@ type Ask struct {
 	// One of the gate's listeners does not believe facts: it lacks `trust_facts`, or has a proxy of its own.
 	IgnoresFacts bool `protobuf:"varint,310,opt,name=ignores_facts,json=ignoresFacts,proto3" json:"ignores_facts,omitempty"`
 	// What the gate wants the log to note of its arrears, until it has. From format 10.
-	Arrears       *ArrearsRow `protobuf:"bytes,520,opt,name=arrears,proto3" json:"arrears,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Arrears *ArrearsRow `protobuf:"bytes,520,opt,name=arrears,proto3" json:"arrears,omitempty"`
+	// A few issuers that lacked the signing key of a JWT since the last ask. Their providers may have just published it.
+	IssuersLackingKeys []string `protobuf:"bytes,1700,rep,name=issuers_lacking_keys,json=issuersLackingKeys,proto3" json:"issuers_lacking_keys,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Ask) Reset() {
@@ -172,6 +174,13 @@ func (x *Ask) GetArrears() *ArrearsRow {
 	return nil
 }
 
+func (x *Ask) GetIssuersLackingKeys() []string {
+	if x != nil {
+		return x.IssuersLackingKeys
+	}
+	return nil
+}
+
 // Proof names a version that covers every change acknowledged before the ask.
 type Proof struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -195,7 +204,9 @@ type Proof struct {
 	ConfirmedIndex   uint64 `protobuf:"varint,250,opt,name=confirmed_index,json=confirmedIndex,proto3" json:"confirmed_index,omitempty"`
 	ConfirmedHorizon int64  `protobuf:"varint,251,opt,name=confirmed_horizon,json=confirmedHorizon,proto3" json:"confirmed_horizon,omitempty"`
 	// The gate's region is being retired, or has been. The gate is to hand over its units and its usage, and stop.
-	Retired       bool `protobuf:"varint,260,opt,name=retired,proto3" json:"retired,omitempty"`
+	Retired bool `protobuf:"varint,260,opt,name=retired,proto3" json:"retired,omitempty"`
+	// The version may lack revocations that a restore has lost. The gate gets no lease, and only knows that the keeper is alive.
+	Withheld      bool `protobuf:"varint,1700,opt,name=withheld,proto3" json:"withheld,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -317,6 +328,13 @@ func (x *Proof) GetConfirmedHorizon() int64 {
 func (x *Proof) GetRetired() bool {
 	if x != nil {
 		return x.Retired
+	}
+	return false
+}
+
+func (x *Proof) GetWithheld() bool {
+	if x != nil {
+		return x.Withheld
 	}
 	return false
 }
@@ -1495,7 +1513,7 @@ var File_tollgate_node_v1_feed_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x1btollgate/node/v1/feed.proto\x12\x10tollgate.node.v1\x1a\x1btollgate/node/v1/long.proto\x1a\x1ctollgate/node/v1/quota.proto\x1a\x1dtollgate/node/v1/update.proto\"\xa8\x03\n" +
+	"\x1btollgate/node/v1/feed.proto\x12\x10tollgate.node.v1\x1a\x1btollgate/node/v1/long.proto\x1a\x1ctollgate/node/v1/quota.proto\x1a\x1dtollgate/node/v1/update.proto\"\xdb\x03\n" +
 	"\x03Ask\x12\x14\n" +
 	"\x05asked\x18\x01 \x01(\x03R\x05asked\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1f\n" +
@@ -1514,9 +1532,10 @@ const file_tollgate_node_v1_feed_proto_rawDesc = "" +
 	"\n" +
 	"feed_index\x18\xdd\x01 \x01(\x04R\tfeedIndex\x12$\n" +
 	"\rignores_facts\x18\xb6\x02 \x01(\bR\fignoresFacts\x127\n" +
-	"\aarrears\x18\x88\x04 \x01(\v2\x1c.tollgate.node.v1.ArrearsRowR\aarrearsB\n" +
+	"\aarrears\x18\x88\x04 \x01(\v2\x1c.tollgate.node.v1.ArrearsRowR\aarrears\x121\n" +
+	"\x14issuers_lacking_keys\x18\xa4\r \x03(\tR\x12issuersLackingKeysB\n" +
 	"\n" +
-	"\b_chapter\"\xfc\x02\n" +
+	"\b_chapter\"\x99\x03\n" +
 	"\x05Proof\x12\x14\n" +
 	"\x05asked\x18\x01 \x01(\x03R\x05asked\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x18\n" +
@@ -1533,7 +1552,8 @@ const file_tollgate_node_v1_feed_proto_rawDesc = "" +
 	"\achapter\x18< \x01(\x06R\achapter\x12(\n" +
 	"\x0fconfirmed_index\x18\xfa\x01 \x01(\x04R\x0econfirmedIndex\x12,\n" +
 	"\x11confirmed_horizon\x18\xfb\x01 \x01(\x03R\x10confirmedHorizon\x12\x19\n" +
-	"\aretired\x18\x84\x02 \x01(\bR\aretired\"\xdf\x01\n" +
+	"\aretired\x18\x84\x02 \x01(\bR\aretired\x12\x1b\n" +
+	"\bwithheld\x18\xa4\r \x01(\bR\bwithheld\"\xdf\x01\n" +
 	"\x06Follow\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12 \n" +

@@ -35,6 +35,8 @@ const (
 const (
 	// AdminServiceApplyProcedure is the fully-qualified name of the AdminService's Apply RPC.
 	AdminServiceApplyProcedure = "/tollgate.v1.AdminService/Apply"
+	// AdminServiceDryRunProcedure is the fully-qualified name of the AdminService's DryRun RPC.
+	AdminServiceDryRunProcedure = "/tollgate.v1.AdminService/DryRun"
 	// AdminServiceImportProcedure is the fully-qualified name of the AdminService's Import RPC.
 	AdminServiceImportProcedure = "/tollgate.v1.AdminService/Import"
 	// AdminServiceEnforceProcedure is the fully-qualified name of the AdminService's Enforce RPC.
@@ -120,6 +122,9 @@ const (
 	// AdminServiceRestoreClaimsProcedure is the fully-qualified name of the AdminService's
 	// RestoreClaims RPC.
 	AdminServiceRestoreClaimsProcedure = "/tollgate.v1.AdminService/RestoreClaims"
+	// AdminServiceFinishRestoreProcedure is the fully-qualified name of the AdminService's
+	// FinishRestore RPC.
+	AdminServiceFinishRestoreProcedure = "/tollgate.v1.AdminService/FinishRestore"
 	// AdminServiceConfirmTimeProcedure is the fully-qualified name of the AdminService's ConfirmTime
 	// RPC.
 	AdminServiceConfirmTimeProcedure = "/tollgate.v1.AdminService/ConfirmTime"
@@ -134,6 +139,8 @@ const (
 type AdminServiceClient interface {
 	// Apply commits all of its changes or none.
 	Apply(context.Context, *connect.Request[v1.ApplyRequest]) (*connect.Response[v1.ApplyResponse], error)
+	// DryRun changes nothing, and fails as Apply would now. A reader may call it, and is answered as an admin would be.
+	DryRun(context.Context, *connect.Request[v1.DryRunRequest]) (*connect.Response[v1.DryRunResponse], error)
 	// Import loads keys in bulk, and answers every request in order, once it is saved. Send and
 	// receive at the same time. It needs HTTP/2.
 	Import(context.Context) *connect.BidiStreamForClient[v1.ImportRequest, v1.ImportResponse]
@@ -199,6 +206,8 @@ type AdminServiceClient interface {
 	EndRestoredSessions(context.Context, *connect.Request[v1.EndRestoredSessionsRequest]) (*connect.Response[v1.EndRestoredSessionsResponse], error)
 	// RestoreClaims has gates check the claims behind some voided revocations again, after a restore has lost them.
 	RestoreClaims(context.Context, *connect.Request[v1.RestoreClaimsRequest]) (*connect.Response[v1.RestoreClaimsResponse], error)
+	// FinishRestore lets gates decide again, once no revocation is missing from a restored cluster. At any other time it does nothing.
+	FinishRestore(context.Context, *connect.Request[v1.FinishRestoreRequest]) (*connect.Response[v1.FinishRestoreResponse], error)
 	// ConfirmTime says that the keepers' clocks are right, and moves the log's time to them.
 	ConfirmTime(context.Context, *connect.Request[v1.ConfirmTimeRequest]) (*connect.Response[v1.ConfirmTimeResponse], error)
 	// RaiseFormat ends an upgrade: the new release's kinds of change can be used, and no node can go back.
@@ -223,6 +232,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+AdminServiceApplyProcedure,
 			connect.WithSchema(adminServiceMethods.ByName("Apply")),
+			connect.WithClientOptions(opts...),
+		),
+		dryRun: connect.NewClient[v1.DryRunRequest, v1.DryRunResponse](
+			httpClient,
+			baseURL+AdminServiceDryRunProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("DryRun")),
 			connect.WithClientOptions(opts...),
 		),
 		_import: connect.NewClient[v1.ImportRequest, v1.ImportResponse](
@@ -435,6 +450,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("RestoreClaims")),
 			connect.WithClientOptions(opts...),
 		),
+		finishRestore: connect.NewClient[v1.FinishRestoreRequest, v1.FinishRestoreResponse](
+			httpClient,
+			baseURL+AdminServiceFinishRestoreProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("FinishRestore")),
+			connect.WithClientOptions(opts...),
+		),
 		confirmTime: connect.NewClient[v1.ConfirmTimeRequest, v1.ConfirmTimeResponse](
 			httpClient,
 			baseURL+AdminServiceConfirmTimeProcedure,
@@ -459,6 +480,7 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 // adminServiceClient implements AdminServiceClient.
 type adminServiceClient struct {
 	apply               *connect.Client[v1.ApplyRequest, v1.ApplyResponse]
+	dryRun              *connect.Client[v1.DryRunRequest, v1.DryRunResponse]
 	_import             *connect.Client[v1.ImportRequest, v1.ImportResponse]
 	enforce             *connect.Client[v1.EnforceRequest, v1.EnforceResponse]
 	undo                *connect.Client[v1.UndoRequest, v1.UndoResponse]
@@ -494,6 +516,7 @@ type adminServiceClient struct {
 	vouch               *connect.Client[v1.VouchRequest, v1.VouchResponse]
 	endRestoredSessions *connect.Client[v1.EndRestoredSessionsRequest, v1.EndRestoredSessionsResponse]
 	restoreClaims       *connect.Client[v1.RestoreClaimsRequest, v1.RestoreClaimsResponse]
+	finishRestore       *connect.Client[v1.FinishRestoreRequest, v1.FinishRestoreResponse]
 	confirmTime         *connect.Client[v1.ConfirmTimeRequest, v1.ConfirmTimeResponse]
 	raiseFormat         *connect.Client[v1.RaiseFormatRequest, v1.RaiseFormatResponse]
 	backup              *connect.Client[v1.BackupRequest, v1.BackupResponse]
@@ -502,6 +525,11 @@ type adminServiceClient struct {
 // Apply calls tollgate.v1.AdminService.Apply.
 func (c *adminServiceClient) Apply(ctx context.Context, req *connect.Request[v1.ApplyRequest]) (*connect.Response[v1.ApplyResponse], error) {
 	return c.apply.CallUnary(ctx, req)
+}
+
+// DryRun calls tollgate.v1.AdminService.DryRun.
+func (c *adminServiceClient) DryRun(ctx context.Context, req *connect.Request[v1.DryRunRequest]) (*connect.Response[v1.DryRunResponse], error) {
+	return c.dryRun.CallUnary(ctx, req)
 }
 
 // Import calls tollgate.v1.AdminService.Import.
@@ -679,6 +707,11 @@ func (c *adminServiceClient) RestoreClaims(ctx context.Context, req *connect.Req
 	return c.restoreClaims.CallUnary(ctx, req)
 }
 
+// FinishRestore calls tollgate.v1.AdminService.FinishRestore.
+func (c *adminServiceClient) FinishRestore(ctx context.Context, req *connect.Request[v1.FinishRestoreRequest]) (*connect.Response[v1.FinishRestoreResponse], error) {
+	return c.finishRestore.CallUnary(ctx, req)
+}
+
 // ConfirmTime calls tollgate.v1.AdminService.ConfirmTime.
 func (c *adminServiceClient) ConfirmTime(ctx context.Context, req *connect.Request[v1.ConfirmTimeRequest]) (*connect.Response[v1.ConfirmTimeResponse], error) {
 	return c.confirmTime.CallUnary(ctx, req)
@@ -698,6 +731,8 @@ func (c *adminServiceClient) Backup(ctx context.Context, req *connect.Request[v1
 type AdminServiceHandler interface {
 	// Apply commits all of its changes or none.
 	Apply(context.Context, *connect.Request[v1.ApplyRequest]) (*connect.Response[v1.ApplyResponse], error)
+	// DryRun changes nothing, and fails as Apply would now. A reader may call it, and is answered as an admin would be.
+	DryRun(context.Context, *connect.Request[v1.DryRunRequest]) (*connect.Response[v1.DryRunResponse], error)
 	// Import loads keys in bulk, and answers every request in order, once it is saved. Send and
 	// receive at the same time. It needs HTTP/2.
 	Import(context.Context, *connect.BidiStream[v1.ImportRequest, v1.ImportResponse]) error
@@ -763,6 +798,8 @@ type AdminServiceHandler interface {
 	EndRestoredSessions(context.Context, *connect.Request[v1.EndRestoredSessionsRequest]) (*connect.Response[v1.EndRestoredSessionsResponse], error)
 	// RestoreClaims has gates check the claims behind some voided revocations again, after a restore has lost them.
 	RestoreClaims(context.Context, *connect.Request[v1.RestoreClaimsRequest]) (*connect.Response[v1.RestoreClaimsResponse], error)
+	// FinishRestore lets gates decide again, once no revocation is missing from a restored cluster. At any other time it does nothing.
+	FinishRestore(context.Context, *connect.Request[v1.FinishRestoreRequest]) (*connect.Response[v1.FinishRestoreResponse], error)
 	// ConfirmTime says that the keepers' clocks are right, and moves the log's time to them.
 	ConfirmTime(context.Context, *connect.Request[v1.ConfirmTimeRequest]) (*connect.Response[v1.ConfirmTimeResponse], error)
 	// RaiseFormat ends an upgrade: the new release's kinds of change can be used, and no node can go back.
@@ -783,6 +820,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		AdminServiceApplyProcedure,
 		svc.Apply,
 		connect.WithSchema(adminServiceMethods.ByName("Apply")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceDryRunHandler := connect.NewUnaryHandler(
+		AdminServiceDryRunProcedure,
+		svc.DryRun,
+		connect.WithSchema(adminServiceMethods.ByName("DryRun")),
 		connect.WithHandlerOptions(opts...),
 	)
 	adminServiceImportHandler := connect.NewBidiStreamHandler(
@@ -995,6 +1038,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("RestoreClaims")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceFinishRestoreHandler := connect.NewUnaryHandler(
+		AdminServiceFinishRestoreProcedure,
+		svc.FinishRestore,
+		connect.WithSchema(adminServiceMethods.ByName("FinishRestore")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceConfirmTimeHandler := connect.NewUnaryHandler(
 		AdminServiceConfirmTimeProcedure,
 		svc.ConfirmTime,
@@ -1017,6 +1066,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		switch r.URL.Path {
 		case AdminServiceApplyProcedure:
 			adminServiceApplyHandler.ServeHTTP(w, r)
+		case AdminServiceDryRunProcedure:
+			adminServiceDryRunHandler.ServeHTTP(w, r)
 		case AdminServiceImportProcedure:
 			adminServiceImportHandler.ServeHTTP(w, r)
 		case AdminServiceEnforceProcedure:
@@ -1087,6 +1138,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceEndRestoredSessionsHandler.ServeHTTP(w, r)
 		case AdminServiceRestoreClaimsProcedure:
 			adminServiceRestoreClaimsHandler.ServeHTTP(w, r)
+		case AdminServiceFinishRestoreProcedure:
+			adminServiceFinishRestoreHandler.ServeHTTP(w, r)
 		case AdminServiceConfirmTimeProcedure:
 			adminServiceConfirmTimeHandler.ServeHTTP(w, r)
 		case AdminServiceRaiseFormatProcedure:
@@ -1104,6 +1157,10 @@ type UnimplementedAdminServiceHandler struct{}
 
 func (UnimplementedAdminServiceHandler) Apply(context.Context, *connect.Request[v1.ApplyRequest]) (*connect.Response[v1.ApplyResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tollgate.v1.AdminService.Apply is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) DryRun(context.Context, *connect.Request[v1.DryRunRequest]) (*connect.Response[v1.DryRunResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tollgate.v1.AdminService.DryRun is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) Import(context.Context, *connect.BidiStream[v1.ImportRequest, v1.ImportResponse]) error {
@@ -1244,6 +1301,10 @@ func (UnimplementedAdminServiceHandler) EndRestoredSessions(context.Context, *co
 
 func (UnimplementedAdminServiceHandler) RestoreClaims(context.Context, *connect.Request[v1.RestoreClaimsRequest]) (*connect.Response[v1.RestoreClaimsResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tollgate.v1.AdminService.RestoreClaims is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) FinishRestore(context.Context, *connect.Request[v1.FinishRestoreRequest]) (*connect.Response[v1.FinishRestoreResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tollgate.v1.AdminService.FinishRestore is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) ConfirmTime(context.Context, *connect.Request[v1.ConfirmTimeRequest]) (*connect.Response[v1.ConfirmTimeResponse], error) {
