@@ -63,7 +63,8 @@
 //     comes before that MsgStorageAppend in the same Ready, or it will be dropped.
 //
 //  9. An append is not sent again while its first copy may be on its way (sendRaft, lane.go), and a leader that hears
-//     no majority sends nothing. To Raft both look like loss. Check that it still repeats a probe of its own accord.
+//     no majority sends nothing. A busy follower is sent one heartbeat in four. To Raft all of these look like loss.
+//     Check that it still repeats a probe of its own accord.
 //
 //  10. Voters change only through an explicit joint configuration, which is left later than Raft would leave it
 //     (considerReconfiguring in election.go). The configuration is kept with the state, and is given to Raft at a

@@ -4,6 +4,9 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 )
 
@@ -32,25 +35,25 @@ func (g *gatherer) wait(d time.Duration) uint64 {
 
 func TestChangesGoWithBulkOnlyWhileThatKeepsComing(t *testing.T) {
 	g := &gatherer{solo: elected(t)}
-	if g.wait(gatherBulkFor); g.offer(Bulk) != 1 {
+	bulkWait := g.gathering.beat() * 11 / 10
+	if g.wait(bulkWait); g.offer(Bulk) != 1 {
 		t.Fatal("an idle leader kept bulk waiting")
 	}
-	if g.offer(Bulk)+g.offer(Ordinary)+g.wait(gatherBulkFor-1) != 0 || g.wait(1) != 2 {
+	if g.offer(Bulk)+g.offer(Ordinary)+g.wait(bulkWait-1) != 0 || g.wait(1) != 2 {
 		t.Fatal("bulk and a change were not appended together")
 	}
-	if g.offer(Ordinary) != 0 || g.wait(gatherFor) != 1 {
+	if g.wait(bulkWait); g.offer(Ordinary) != 1 || g.offer(Ordinary) != 0 || g.wait(gatherFor) != 1 {
 		t.Error("a change waited for bulk that had stopped")
 	}
 }
 
 func TestAnUrgentProposalWaitsForNoOther(t *testing.T) {
 	g := &gatherer{solo: elected(t)}
-	g.offer(Urgent)
 	for i := range 3 * urgentBurst {
-		if g.offer(Bulk)+g.offer(Ordinary) != 0 || g.offer(Urgent) != 3 || g.offer(Urgent) != 1 {
+		g.wait(2 * urgentEvery)
+		if g.offer(Bulk) != 1 || g.offer(Bulk)+g.offer(Ordinary) != 0 || g.offer(Urgent) != 3 || g.offer(Urgent) != 1 {
 			t.Fatalf("pair %d did not go at once, and take the others along", i)
 		}
-		g.wait(2 * gatherFor)
 	}
 }
 
@@ -108,5 +111,30 @@ func TestVotersThatAreAllBehindAreSentFewAppends(t *testing.T) {
 		if got, most := appendsInASecond(), i == 2; got <= few != most {
 			t.Errorf("with %d voters behind, there were %d appends in a second", i+1, got)
 		}
+	}
+}
+
+func TestBulkTravelsWithTheNewsOfCommits(t *testing.T) {
+	w, voters := startSlowWorld(t, false)
+	leader := w.node(voters[0])
+	sentAt, withEntries := map[time.Duration]bool{}, map[time.Duration]bool{}
+	w.delay = func(from string, s Send) time.Duration {
+		if m := new(pb.Message); from == voters[0] && s.To == voters[1] && proto.Unmarshal(s.Message.GetRaft(), m) == nil && m.GetType() == pb.MsgApp {
+			if sentAt[w.now] = true; len(m.Entries) > 0 {
+				withEntries[w.now] = true
+			}
+		}
+		return 0
+	}
+	for range 2 { // the first time only finds the beat
+		clear(sentAt)
+		clear(withEntries)
+		for end := w.now + 2*time.Second; w.now < end; w.run(1) {
+			_, err := leader.SubmitWith(Bulk, &nodev1.Proposal{Kind: &nodev1.Proposal_Payload{Payload: []byte("x")}})
+			w.check(err)
+		}
+	}
+	if probes := int(2 * time.Second / busyHeartbeat); len(sentAt) > len(withEntries)+probes || len(withEntries) < int(2*time.Second/longestBeat) {
+		t.Errorf("in 2 s the leader wrote to a follower %d times, and %d of those were appends", len(sentAt), len(withEntries))
 	}
 }

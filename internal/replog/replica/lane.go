@@ -6,7 +6,11 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 )
 
-const nudgeAfter = 200 * time.Millisecond
+const (
+	nudgeAfter = 200 * time.Millisecond
+	// A follower is busy while it is sent an append, and stores one, in every busyWithin. It is then sent a heartbeat only in every busyHeartbeat.
+	busyWithin, busyHeartbeat = longestBeat, 175 * time.Millisecond
+)
 
 // lane is what we know of the bulk messages between us and a peer.
 //
@@ -23,6 +27,20 @@ type lane struct {
 	fetched uint64  // the number of our latest answer to a fetch
 	append  uint64  // the number of our latest append that had entries
 	from    EntryID // that append's term, and the index that it follows
+
+	stored      uint64        // the last index that the peer has said it stored, while we led
+	storedAt    time.Duration // when it first said so
+	heartbeatAt time.Duration // when we last sent it one
+}
+
+// needsHeartbeat reports whether to send one of Raft's heartbeats. Appends that are being answered do the same job, and
+// while any is in flight a heartbeat costs four messages: Raft follows its answer with an empty append, which is answered too.
+func (l *lane) needsHeartbeat(now time.Duration) bool {
+	if now-min(l.at, l.storedAt) < busyWithin && now-l.heartbeatAt < busyHeartbeat {
+		return false
+	}
+	l.heartbeatAt = now
+	return true
 }
 
 // carries reports whether a message may be on its way. If not, it has arrived or is lost.

@@ -161,7 +161,7 @@ func (r *Replica) Tick() {
 	r.forgetStrangers()
 	r.considerRestart()
 	r.measureLag()
-	r.gathering.lag = r.CommonLag()
+	r.timeCommits()
 	r.considerGap()
 	r.considerClog()
 	r.judgeRoute()
@@ -316,6 +316,7 @@ func (r *Replica) sendRaft(p *peer, m *pb.Message) {
 	}
 	l, from := &p.lane, EntryID{m.GetTerm(), m.GetIndex()}
 	switch {
+	case m.GetType() == pb.MsgHeartbeat && !l.needsHeartbeat(r.now.Mono):
 	case m.GetType() != pb.MsgApp:
 		r.send(p, wrap())
 	case len(m.Entries) == 0:
@@ -338,6 +339,9 @@ func (r *Replica) receiveRaft(p *peer, data []byte) {
 	}
 	if len(m.Entries) > 0 && r.backlogged() || !r.heedsPoll(p, m) {
 		return
+	}
+	if m.GetType() == pb.MsgAppResp && !m.GetReject() && m.GetIndex() != p.lane.stored {
+		p.lane.stored, p.lane.storedAt = m.GetIndex(), r.now.Mono
 	}
 	before := r.committed()
 	r.step(m)

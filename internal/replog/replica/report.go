@@ -28,7 +28,7 @@ const (
 	// a change, before we ask it to save them for its ticks. It is enough that jitter never decides.
 	patientAfter = 32
 	// A report at the tick is left out if one went less than this long ago.
-	recentReport = 20 * time.Millisecond
+	recentReport = 40 * time.Millisecond
 )
 
 // peer is what we know of another member.
