@@ -16,7 +16,8 @@ const (
 	// a process which is always late still gives up on a dead peer in the end.
 	stallFrom = 100 * time.Millisecond
 	// longestWait is how long a Countdown goes between readings. A stall that ends before the next is due goes unseen.
-	longestWait = 500 * time.Millisecond
+	// It outlasts the time between a link's pings, or the reader of every idle lane would wake twice for each.
+	longestWait = 750 * time.Millisecond
 	// maxStalls is how many stalls are remembered. They span longer awake than any silence that is judged by Awake.At.
 	maxStalls = 256
 )

@@ -17,7 +17,7 @@ const (
 	// paceBurst is how long a Pace saves up what is not used.
 	paceBurst = 40 * time.Millisecond
 
-	// An honest peer sends four pings a second, and some minutes' worth may have piled up while nobody read.
+	// An honest peer sends two pings a second, and some minutes' worth may have piled up while nobody read.
 	pingsPerSecond, pingBurst = 100, 1000
 
 	// A gate's reader gives way once it has had both so many bytes and so much time. Small messages
