@@ -1,6 +1,6 @@
 // Package diskcopy keeps a copy of a gate's policy on its disk, so that a gate which restarts needs no snapshot.
 //
-// A copy is a checkpoint and a journal. The journal holds the feed's messages, appended a few times a
+// A copy is a checkpoint and a journal. The journal holds the feed's messages, appended once a
 // second (journal.go). When it has grown too long to replay quickly, a new checkpoint replaces it
 // (checkpoint.go). A checkpoint has two parts:
 //
@@ -184,7 +184,7 @@ func (c *Copy) keep(ctx context.Context, j *journal) error {
 		select {
 		case <-j.grown:
 			clock.AwaitBeat(ctx, writeEvery)
-			if err := j.flush(); err != nil {
+			if err := j.sync(); err != nil {
 				stop(err)
 			}
 		case <-c.tracked:

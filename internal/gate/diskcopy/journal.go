@@ -18,9 +18,9 @@ import (
 )
 
 const (
-	// A crash of the gate loses up to writeEvery of the journal, and one of its machine up to syncEvery. The keeper sends that again.
-	writeEvery = 200 * time.Millisecond
-	syncEvery  = time.Second
+	// A crash loses up to writeEvery of the journal, and the keeper sends that again. Each wait for the
+	// disk has the runtime's monitor wake about sixty times, so the journal is written only when it is synced.
+	writeEvery = time.Second
 	// maxPending bounds the bytes that wait for a slow disk. An import brings that many in five seconds.
 	maxPending = 32 << 20
 )
@@ -45,11 +45,10 @@ type journal struct {
 	sessions *nodev1.Feed // messages that only start and end sessions, merged; they follow pending
 	ended    map[policy.SessionID]bool
 
-	writing  sync.Mutex // guards the rest, and is taken before mu
-	file     *recordWriter
-	spare    []byte
-	syncedAt time.Time
-	sizes    sizes
+	writing sync.Mutex // guards the rest, and is taken before mu
+	file    *recordWriter
+	spare   []byte
+	sizes   sizes
 }
 
 func newJournal(c *Contents) *journal {
@@ -171,17 +170,6 @@ func (j *journal) write() (index uint64, err error) {
 		signal(j.long)
 	}
 	return index, j.file.flush()
-}
-
-// flush writes what is pending, and syncs it if that is due.
-func (j *journal) flush() error {
-	j.writing.Lock()
-	defer j.writing.Unlock()
-	if _, err := j.write(); err != nil || time.Since(j.syncedAt) < syncEvery {
-		return err
-	}
-	j.syncedAt = time.Now()
-	return j.file.sync()
 }
 
 // sync makes every message that has been appended durable.

@@ -2,6 +2,7 @@ package hugeheap
 
 import (
 	"context"
+	"maps"
 	"os"
 	"runtime"
 	"time"
@@ -21,6 +22,8 @@ const (
 	// The pause between two searches doubles while they move nothing.
 	shortestPause, longestPause = time.Second, 8 * time.Second
 	betweenMoves                = 10 * time.Millisecond
+	// A span that comes apart after it was moved holds memory that comes and goes, such as a growing table's. Moving it at each search would cost more than it gains.
+	moveAgainAfter = 2 * time.Minute
 )
 
 // Keep moves what there is, and what it grows by, until ctx ends. It needs Linux 6.7, and failure costs only speed.
@@ -43,14 +46,19 @@ func Keep(ctx context.Context) {
 	if unix.Madvise(m.borrowed, unix.MADV_HUGEPAGE) != nil {
 		return
 	}
+	moved := map[uint64]time.Time{}
 	for pause := shortestPause; clock.Sleep(ctx, clock.UntilBeat(pause)); {
 		pause = min(2*pause, longestPause)
+		maps.DeleteFunc(moved, func(_ uint64, at time.Time) bool { return time.Since(at) > moveAgainAfter })
 		for _, span := range m.search() {
+			if _, lately := moved[span]; lately {
+				continue
+			}
 			if !clock.Sleep(ctx, betweenMoves) || !m.borrow() {
 				break
 			}
 			if _, _, errno := unix.Syscall(unix.SYS_MADVISE, uintptr(span), hugePage, unix.MADV_COLLAPSE); errno == 0 {
-				pause = shortestPause
+				pause, moved[span] = shortestPause, time.Now()
 			}
 		}
 	}
