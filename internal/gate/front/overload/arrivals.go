@@ -7,8 +7,9 @@ import (
 	"github.com/tollgate/tollgate/internal/sys/socket"
 )
 
-// askEvery is how many bytes are read between two questions to the kernel, which cost about what a decision does.
-const askEvery = 8 << 10
+// Between two questions to the kernel, askEvery bytes are read and askGap passes. With cold caches a question costs as much as ten
+// decisions, and nobody heeds a wait that is shorter than the gap.
+const askEvery, askGap = 8 << 10, 4 * time.Millisecond
 
 // rest is a time between two reads that shows a reader to be keeping up, unless the second is large.
 const rest = 500 * time.Microsecond
@@ -20,6 +21,7 @@ type Arrivals struct {
 
 	read, asked int64 // bytes so far, and when unread was last called or the reader rested
 	lastRead    time.Duration
+	nextAsk     time.Duration
 	marks       []mark // in order
 }
 
@@ -45,7 +47,8 @@ func (a *Arrivals) Read(bytes int, now time.Duration) (arrived time.Duration) {
 		a.asked = a.read
 	}
 	a.lastRead = now
-	if a.read += int64(bytes); a.read-a.asked >= askEvery {
+	if a.read += int64(bytes); a.read-a.asked >= askEvery && now >= a.nextAsk {
+		a.nextAsk = now + askGap
 		left, quiet := a.unread()
 		a.asked, a.marks = a.read, append(a.marks, mark{a.read + int64(left), now - quiet})
 	}

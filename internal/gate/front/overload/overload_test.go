@@ -197,7 +197,7 @@ func BenchmarkSheds(b *testing.B) {
 }
 
 func TestArrivalsAgeWhatLayInTheSocket(t *testing.T) {
-	const chunk, step = 4 * askEvery, time.Millisecond
+	const chunk, step = 4 * askEvery, askGap
 	unread, quiet := 0, time.Duration(0)
 	a := Arrivals{unread: func() (int, time.Duration) { return unread, quiet }}
 	for i := range time.Duration(100) { // two chunks come for each that is read

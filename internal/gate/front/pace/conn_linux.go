@@ -24,7 +24,7 @@ func Conn(c net.Conn) net.Conn {
 	if err != nil {
 		return c
 	}
-	p := &conn{Conn: socket.Quiet(c), raw: raw, pacer: Pacer{Interval: Interval}, opened: time.Now()}
+	p := &conn{Conn: socket.Quiet(c), raw: raw, pacer: Pacer{Interval: Interval}, opened: time.Now(), beforeWait: func() {}}
 	p.try = p.receive
 	return p
 }
@@ -35,6 +35,8 @@ type conn struct {
 	pacer  Pacer
 	opened time.Time
 	timer  atomic.Pointer[Timer] // nil until the first pause, since most connections never have one
+
+	beforeWait func()
 
 	drained bool          // the last read left nothing behind
 	read    time.Duration // when the reads since the last pause began
@@ -51,11 +53,25 @@ type conn struct {
 // NetConn returns the socket.
 func (c *conn) NetConn() net.Conn { return c.Conn }
 
+// BeforeWait has the reader of a paced connection, or of a wrapper of one, call f whenever a read is about to pause or to wait for
+// the peer. A server can then answer many reads with one write. It reports whether c is such a connection.
+func BeforeWait(c net.Conn, f func()) bool {
+	switch c := c.(type) {
+	case *conn:
+		c.beforeWait = f
+		return true
+	case interface{ NetConn() net.Conn }:
+		return BeforeWait(c.NetConn(), f)
+	}
+	return false
+}
+
 func (c *conn) Read(b []byte) (int, error) {
 	if len(b) == 0 {
 		return 0, nil
 	}
 	if c.drained {
+		c.beforeWait()
 		if pause := c.pacer.Pause(c.read, time.Since(c.opened), c.amount); pause > 0 {
 			c.pause(pause)
 		}
@@ -78,14 +94,13 @@ func (c *conn) Read(b []byte) (int, error) {
 }
 
 func (c *conn) pause(d time.Duration) {
-	procs.Pulse()
 	if !c.muted {
 		_ = c.raw.Control(func(fd uintptr) { c.mute(fd, true) }) // if it is closed, the read will say
 	}
 	if c.timer.Load() == nil {
 		c.timer.Store(NewTimer())
 	}
-	c.timer.Load().Sleep(d)
+	c.timer.Load().sleep(d, procs.Pulse)
 }
 
 // Close also closes the timer. If the reader makes one just afterwards, the collector closes that.
@@ -99,6 +114,9 @@ func (c *conn) receive(fd uintptr) (done bool) {
 	if c.errno == unix.EAGAIN && c.muted {
 		c.mute(fd, false)
 		return c.receive(fd) // for what came before that took effect
+	}
+	if c.errno == unix.EAGAIN {
+		c.beforeWait()
 	}
 	return c.errno != unix.EAGAIN
 }

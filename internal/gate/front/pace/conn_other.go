@@ -21,3 +21,6 @@ func (*Timer) Sleep(d time.Duration) { time.Sleep(d) }
 
 // Close does nothing here.
 func (*Timer) Close() {}
+
+// BeforeWait reports that c is not paced.
+func BeforeWait(net.Conn, func()) bool { return false }

@@ -23,6 +23,7 @@ type Timer struct {
 	step  func(fd uintptr) (done bool)
 	spec  unix.ItimerSpec
 	armed bool
+	then  func()
 }
 
 // NewTimer returns nil if the process has no file descriptor to spare. A nil Timer does not sleep.
@@ -38,9 +39,13 @@ func NewTimer() *Timer {
 }
 
 // Sleep returns after d, which must be positive, or when the timer is closed.
-func (t *Timer) Sleep(d time.Duration) {
+func (t *Timer) Sleep(d time.Duration) { t.sleep(d, func() {}) }
+
+// sleep calls then once the timer is set. The kernel programs the hardware whenever its earliest timer
+// changes, which is dear in a virtual machine, so that is the moment to set a later one.
+func (t *Timer) sleep(d time.Duration, then func()) {
 	if t != nil {
-		t.spec.Value, t.armed = unix.NsecToTimespec(int64(d)), false
+		t.spec.Value, t.armed, t.then = unix.NsecToTimespec(int64(d)), false, then
 		_ = t.raw.Read(t.step)
 	}
 }
@@ -52,6 +57,7 @@ func (t *Timer) arm(fd uintptr) (done bool) {
 	}
 	t.armed = true
 	_, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, fd, 0, uintptr(unsafe.Pointer(&t.spec)), 0, 0, 0)
+	t.then()
 	return errno != 0
 }
 

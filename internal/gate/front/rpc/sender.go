@@ -89,6 +89,12 @@ func trim(b *bytes.Buffer) {
 
 func (s *sender) full() bool { return s.queued.Len() > maxUnsent }
 
+func (s *sender) halfFull() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.queued.Len() > maxUnsent/2
+}
+
 // awaitRoom keeps the reader from a peer that does not read. The flusher's deadline bounds the wait.
 func (s *sender) awaitRoom() {
 	s.mu.Lock()
