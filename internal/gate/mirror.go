@@ -27,6 +27,8 @@ type mirror struct {
 	// extended is told of each new horizon and end of the lease, before checks can see that lease.
 	extended func(epoch uint64, horizon clock.UnixMillis, until time.Duration)
 
+	applyBook func(*nodev1.BookUpdate) // is given each update of the book, before checks can see that entry's version
+
 	// deadline, if set, is called as an update is begun. What it returns, unless that is nil, says when the update has become late.
 	deadline func() (late func() bool)
 
@@ -144,6 +146,9 @@ func (r *mirror) apply(m *nodev1.Feed, applyLedger func(u *nodev1.LedgerUpdate, 
 	if m.Ledger != nil {
 		applyLedger(m.Ledger, u != nil)
 	}
+	if m.Book != nil {
+		r.applyBook(m.Book)
+	}
 	if u != nil {
 		v := r.view.Load()
 		if err := r.applyTo(v.policy, u); err != nil {
@@ -157,6 +162,9 @@ func (r *mirror) apply(m *nodev1.Feed, applyLedger func(u *nodev1.LedgerUpdate, 
 	defer r.mu.Unlock()
 	if epoch := m.Ledger.GetEpoch(); epoch != nil {
 		r.enterEpoch(epoch.Epoch)
+	}
+	if head := m.Book.GetHead(); head != nil {
+		r.enterEpoch(head.Epoch)
 	}
 	r.enterChapter(m.Chapter)
 	r.advance(max(r.applied, u.GetVersion()), index)

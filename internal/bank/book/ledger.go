@@ -124,6 +124,36 @@ func (l *Ledger) applySeal(s *nodev1.BookSeal) {
 	}
 }
 
+// A Summary is what a keeper needs of the ledger to seal changes, report presence and carry mail.
+// It never changes, so it can be read while the ledger moves on.
+type Summary struct {
+	Epoch   uint64
+	Regions []string // by index, like Posts
+	Posts   []*Post
+	Deal    *Deal // the latest
+	// These are as Ledger.Unsealed returns them.
+	FirstUnsealed, LastUnsealed uint64
+}
+
+// Summary returns the ledger's present summary.
+func (l *Ledger) Summary() *Summary {
+	b := l.book
+	s := &Summary{Epoch: b.epoch, Regions: b.Regions(), Deal: b.DealAt(Never)}
+	for region := range b.regions {
+		s.Posts = append(s.Posts, b.Post(region))
+	}
+	s.FirstUnsealed, s.LastUnsealed = l.Unsealed()
+	return s
+}
+
+// Post returns a region's index and its post, or -1 and an empty post.
+func (s *Summary) Post(region string) (index int, p *Post) {
+	if index = slices.Index(s.Regions, region); index < 0 {
+		return index, noPost
+	}
+	return index, s.Posts[index]
+}
+
 // Unsealed returns the indexes of the first and last entries whose changes wait for a seal, or zeros.
 func (l *Ledger) Unsealed() (first, last uint64) {
 	include := func(index uint64) {

@@ -18,11 +18,13 @@ type Node struct {
 	ID            NodeID
 	Name, Address string
 	Keeper        bool
+	// Front is set for a gate whose certificate lets it hold no units. Only a link says so, and no post does.
+	Front bool
 }
 
 // NodeOf reads a message, which may be nil.
 func NodeOf(n *nodev1.BankNode) Node {
-	return Node{NodeID(n.GetId()), n.GetName(), n.GetAddress(), n.GetKeeper()}
+	return Node{ID: NodeID(n.GetId()), Name: n.GetName(), Address: n.GetAddress(), Keeper: n.GetKeeper()}
 }
 
 // Proto returns the node as a message.

@@ -28,6 +28,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/bank/book"
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 )
@@ -52,6 +53,7 @@ type Contents struct {
 	Index  uint64                // of the last entry
 	Time   int64                 // of that entry, if the contents came from disk
 	Policy *policy.Policy
+	Book   *book.Book
 	// Ledger holds the parts of a snapshot of the ledger, and LedgerUpdates the changes to it since, in order.
 	Ledger, LedgerUpdates []*nodev1.LedgerUpdate
 

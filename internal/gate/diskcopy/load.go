@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/bank/book"
 	"github.com/tollgate/tollgate/internal/lease"
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/sys/release"
@@ -235,6 +236,7 @@ func (l *loader) readJournalFile(ctx context.Context, r *recordReader, index uin
 
 // apply loads the outline, and then replays what follows it in the journal. It passes on the keys and sessions.
 func (l *loader) apply(ctx context.Context, messages <-chan []message, rows chan<- func()) error {
+	l.Book = book.New()
 	replaying := false
 	for some := range messages {
 		for _, m := range some {
@@ -259,6 +261,7 @@ func (l *loader) apply(ctx context.Context, messages <-chan []message, rows chan
 					}
 				}
 			}
+			l.Book.Apply(m.Book)
 			if m.Ledger != nil && replaying {
 				l.LedgerUpdates = append(l.LedgerUpdates, m.Ledger)
 			} else if m.Ledger != nil {

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/bank/book"
 	"github.com/tollgate/tollgate/internal/lease"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/replog"
@@ -83,6 +84,7 @@ func (s *Store) Apply(entries []replog.Entry, at *nodev1.Position) ([]any, error
 		}
 	}
 	t.saveLedger()
+	t.saveBook()
 	t.head.Position = proto.CloneOf(at)
 	t.put(heads.row(), t.head)
 	rows := t.batch.Count()
@@ -94,9 +96,8 @@ func (s *Store) Apply(entries []replog.Entry, at *nodev1.Position) ([]any, error
 	}
 	s.considerFlush(rows, at.GetTime())
 	s.head.Store(t.head)
-	s.summary.Store(s.ledger.Summary())
+	s.summarize()
 	s.allWeight.Store(t.allWeight)
-	s.accounts.Store(s.ledger.NextID())
 	s.tail.extend(at.GetHistory(), t.newPast, t.updates)
 	return results, nil
 }
@@ -116,6 +117,7 @@ type txn struct {
 	isDryRun  bool   // an edit stops after its checks, and the fields below are not set
 
 	ledger      *ledger.Ledger   // the store's own, changed in place; that is safe since a failed txn stops the keeper
+	book        *book.Ledger     // likewise
 	retiring    *retirementQueue // likewise
 	absent      *absentRows      // likewise
 	seen        *seenSessions    // likewise
@@ -129,7 +131,7 @@ type txn struct {
 }
 
 func (s *Store) begin() *txn {
-	t := &txn{batch: s.db.NewIndexedBatch(), head: proto.CloneOf(s.head.Load()), ledger: s.ledger, retiring: s.retiring, absent: &s.absent, seen: s.seen, recent: &s.recent, meter: s.meter}
+	t := &txn{batch: s.db.NewIndexedBatch(), head: proto.CloneOf(s.head.Load()), ledger: s.ledger, book: s.book, retiring: s.retiring, absent: &s.absent, seen: s.seen, recent: &s.recent, meter: s.meter}
 	t.allWeight = s.allWeight.Load()
 	t.lookup = t.lookUpInBatch
 	return t
@@ -209,6 +211,8 @@ func (t *txn) carryOut(c *nodev1.Command) Result {
 		return t.admitRevocation(c.Author, time.Duration(kind.AdmitRevocationNanos))
 	case *nodev1.Command_Quota:
 		return Result{Version: t.head.Version, Granted: t.ledger.Apply(t.ledgerEntry, kind.Quota)}
+	case *nodev1.Command_Bank:
+		t.book.Apply(kind.Bank)
 	case *nodev1.Command_RaiseFormat:
 		return t.raiseFormat(c.Author, kind.RaiseFormat)
 	case *nodev1.Command_PutRegion:

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/sys/release"
 )
 
 // A tenant's declared home is its own, or else its plan's. A new account is born with it. When it changes, the tenant
@@ -152,8 +153,12 @@ func (t *txn) moveHomes(prefix []byte, after string, most int) (last string, vis
 func (t *txn) moveHome(tenant string) (visited int) {
 	home := t.homeAfterEntry(tenant)
 	t.scanPrefix(accountNames.named(tenant, ""), func(_, value []byte) bool {
-		if deleted := numberIn(afterNumber(value)) != 0; !deleted { // putAccount sees to one that comes back
-			t.ledger.SetHome(uint32(numberIn(value)), home)
+		switch id, deleted := uint32(numberIn(value)), numberIn(afterNumber(value)) != 0; {
+		case deleted: // putAccount sees to one that comes back
+		case release.Banks:
+			t.book.SetHome(id, t.activeHome(home))
+		default:
+			t.ledger.SetHome(id, home)
 		}
 		visited++
 		return true

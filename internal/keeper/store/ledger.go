@@ -7,16 +7,25 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/bank/book"
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/replog"
+	"github.com/tollgate/tollgate/internal/sys/release"
 )
 
 // This file applies the log to the quota ledger, and gives each limit its account.
 
 // Ledger returns what a keeper needs to know of the ledger, as of the last Apply.
 func (s *Store) Ledger() *ledger.Summary { return s.summary.Load() }
+
+// summarize publishes what other goroutines may know of quota.
+func (s *Store) summarize() {
+	s.summary.Store(s.ledger.Summary())
+	s.bookSummary.Store(s.book.Summary())
+	s.accounts.Store(max(s.ledger.NextID(), s.book.NextID()))
+}
 
 // beginEntry tells the ledger of an entry, before the entry's command is applied.
 func (t *txn) beginEntry(history uint64) {
@@ -28,6 +37,9 @@ func (t *txn) beginEntry(history uint64) {
 	}
 	last := t.ledger.Deal().Epoch
 	t.ledger.Begin(t.ledgerEntry)
+	if release.Banks {
+		t.book.Begin(book.Entry{Index: e.Index, Time: book.Time(e.Time), Epoch: t.ledgerEntry.Epoch, Closed: t.ledgerEntry.Closed})
+	}
 	if last != t.ledgerEntry.Epoch {
 		t.enterEpochWithCarried(history)
 	}
@@ -39,9 +51,12 @@ func (t *txn) endEntry() {
 	if t.raised = 0; m.Chapter != nil { // so that a gate which ran all through a migration finds out
 		m.Format = t.head.Format
 	}
+	if release.Banks {
+		m.Ledger, m.Book = nil, t.book.End()
+	}
 	if t.published != nil {
 		m.Kind = &nodev1.Feed_Update{Update: t.published}
-	} else if m.Ledger != nil || m.Chapter != nil {
+	} else if m.Ledger != nil || m.Book != nil || m.Chapter != nil {
 		m.Index = t.entry.Index // an update would have carried it as its version
 	} else {
 		return
@@ -92,13 +107,21 @@ func (t *txn) putLimit(l *tollgatev1.Limit, u *nodev1.Update) {
 	if old := t.Limit(l.Tenant, l.Name); old != nil && !shareAccount(old, l) {
 		t.retireAccount(old)
 	}
-	u.LimitAccounts = append(u.LimitAccounts, t.putAccount(accountName(l.Tenant, l), account.TermsOf(l)))
+	u.LimitAccounts = append(u.LimitAccounts, t.putAccount(l.Tenant, l, nil))
 }
 
 // putAccount makes or edits a limit's account. One whose limit was deleted comes back with all that it had spent.
-func (t *txn) putAccount(name []byte, terms account.Terms) uint32 {
+// slot is nil for a tenant's own limit.
+func (t *txn) putAccount(tenant string, l *tollgatev1.Limit, slot *nodev1.Slot) uint32 {
+	if release.Banks {
+		return t.putBookAccount(tenant, l, slot.GetNumber())
+	}
+	name, terms := accountName(tenant, l), account.TermsOf(l)
+	if slot != nil {
+		terms = account.SlotTerms(slot, t.ledger.Deal().Epoch)
+	}
 	id, retires := t.accountNamed(name)
-	terms.Home = t.homeAfterEntry(terms.Tenant)
+	terms.Tenant, terms.Home = tenant, t.homeAfterEntry(tenant)
 	switch {
 	case id == 0:
 		id = t.unusedAccount()
@@ -129,7 +152,12 @@ func (t *txn) retireAccount(l *tollgatev1.Limit) {
 }
 
 func (t *txn) retire(id uint32, name []byte) {
-	r := retirement{uint64(t.ledger.Delete(id)), id}
+	r := retirement{account: id}
+	if release.Banks {
+		r.at = uint64(t.book.Delete(id))
+	} else {
+		r.at = uint64(t.ledger.Delete(id))
+	}
 	t.set(name, append(number(id), number(r.at)...))
 	t.set(r.row(), name)
 	t.retiring.add(r)
@@ -151,7 +179,7 @@ func (t *txn) trustedTime() account.Time { return t.ledger.Trusted(account.Time(
 func (t *txn) unusedAccount() uint32 {
 	r, found := t.retiring.firstBefore(uint64(t.trustedTime()))
 	if !found {
-		return t.ledger.NextID()
+		return max(t.ledger.NextID(), t.book.NextID()) // one of them has no accounts
 	}
 	name, found := t.get(r.row())
 	if !found {
@@ -184,6 +212,19 @@ func (v *View) loadLedger() *ledger.Ledger {
 	}
 	l.ResolveSlots(v.slots(l.Deal().Epoch))
 	return l
+}
+
+// quotaParts writes the part of a snapshot that is about quota.
+func (v *View) quotaParts(write func(*nodev1.Feed)) {
+	if release.Banks {
+		for part := range v.BookParts {
+			write(&nodev1.Feed{Book: part})
+		}
+		return
+	}
+	for part := range v.LedgerParts {
+		write(&nodev1.Feed{Ledger: part})
+	}
 }
 
 // LedgerParts yields the ledger for a snapshot.

@@ -75,9 +75,7 @@ func (v *View) feed(id uint64, send func([]byte) error, rows ...source) (err err
 		History: v.Head.Position.GetHistory(), Version: v.Head.Version, Lost: v.lost(), Chapters: v.past(),
 		Keys: totals.Keys, Sessions: totals.Sessions, Id: id, FoundedEmpty: wasFoundedEmpty(v.Head),
 	}}})
-	for part := range v.LedgerParts {
-		write(&nodev1.Feed{Ledger: part})
-	}
+	v.quotaParts(write)
 	for _, stage := range [][]source{
 		{wholeTable(tenants, rulePartBytes, (*View).addChange), wholeTable(plans, rulePartBytes, (*View).addSlots)},
 		{wholeTable(issuers, rulePartBytes, (*View).addIssuer), wholeTable(jwtRevocations, partBytes, addJWTRevocation)},

@@ -10,6 +10,7 @@ import (
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/quota/account"
+	"github.com/tollgate/tollgate/internal/sys/release"
 )
 
 // Each limit of a plan is a slot (see nodev1.Slot), and each tenant on the plan has an account that follows
@@ -184,7 +185,7 @@ func (t *txn) editPlans(e planEdit, u *nodev1.Update) {
 			rows.rows[id], edited = t.putPlan(rows.get(id), p, u, edited)
 		}
 	}
-	t.ledger.EditSlots(edited)
+	t.editSlots(edited)
 
 	// Tenants leave before the sweeps and join after them, so a sweep visits only those that stay.
 	for tenant, m := range e.moves {
@@ -282,6 +283,18 @@ func (t *txn) addSlot(row *nodev1.PlanRow, l *tollgatev1.Limit, closes int64, u 
 	s := &nodev1.Slot{Number: t.head.Slots, Limit: l, Closes: closes, Aside: closes == staged}
 	row.Slots = append(row.Slots, s)
 	u.Slots = append(u.Slots, s)
+	if release.Banks {
+		t.putBookSlots(s)
+	}
+}
+
+// editSlots gives some slots' terms to the accounts that follow them.
+func (t *txn) editSlots(slots []*nodev1.Slot) {
+	if release.Banks {
+		t.putBookSlots(slots...)
+	} else {
+		t.ledger.EditSlots(slots)
+	}
 }
 
 // removeSlot closes a slot as Ledger.Delete does an account. It is never in force again.
@@ -311,9 +324,7 @@ func (t *txn) matchAccounts(tenant string, plan *nodev1.PlanRow, edited map[Thin
 		if i >= 0 && t.follows(had.Accounts[i], s.Number) {
 			id = had.Accounts[i]
 		} else {
-			terms := account.SlotTerms(s, t.ledger.Deal().Epoch)
-			terms.Tenant = tenant
-			id = t.putAccount(accountName(tenant, s.Limit), terms)
+			id = t.putAccount(tenant, s.Limit, s)
 		}
 		has.Slots = append(has.Slots, s.Number)
 		has.Accounts = append(has.Accounts, id)
@@ -339,6 +350,9 @@ func (t *txn) matchAccounts(tenant string, plan *nodev1.PlanRow, edited map[Thin
 
 // follows reports whether an account takes its terms from a slot.
 func (t *txn) follows(account, slot uint32) bool {
+	if release.Banks {
+		return t.book.Follows(account) == slot
+	}
 	a := t.ledger.Account(account)
 	return a != nil && a.Slot == slot
 }

@@ -139,7 +139,7 @@ func (t *txn) tidyPlans() {
 				abandoned = append(abandoned, s)
 			}
 		}
-		t.ledger.EditSlots(abandoned) // all at once, since each call passes every account
+		t.editSlots(abandoned) // all at once, since each call passes every account
 		t.sweep(id, row, min(tidyTenants, sweepStep(row)), nil, new(nodev1.Update))
 		t.put(planRow(id), row)
 		return

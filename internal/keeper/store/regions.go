@@ -12,6 +12,7 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/quota/long"
+	"github.com/tollgate/tollgate/internal/sys/release"
 )
 
 // A region goes through these states in order. Only an operator who reuses its name takes it from the last to the first.
@@ -80,5 +81,7 @@ func (t *txn) setRegion(r *tollgatev1.Region) {
 	if r.State == RegionRetired {
 		t.head.RetiredRegions = append(t.head.RetiredRegions, r.Name)
 	}
-	t.ledger.SetRegion(r)
+	if t.ledger.SetRegion(r); release.Banks {
+		t.book.SetWeight(r.Name, uint8(r.Weight))
+	}
 }

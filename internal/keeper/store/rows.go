@@ -25,6 +25,7 @@ const (
 	audit           table = 'a' // version → AuditRecord
 	auditAccounts   table = 'A' // account → AuditAccount; and account, version → the size of that record
 	overfull        table = 'B' // account → its Author; only while it has records left to drop
+	bookRows        table = 'b' // as book.Ledger.Save has it → BookUpdate
 	chapters        table = 'C' // → Chapters
 	auditDetails    table = 'd' // version → AuditDetail, compressed
 	carried         table = 'e' // → what carried.go says of a migrated cluster; and an account's name → a window's start, what it had spent

@@ -73,6 +73,20 @@ func (c *conn) Write(b []byte) (n int, err error) {
 	return n, err
 }
 
+// WriteNow writes as much as a Quiet connection takes without waiting. It writes nothing to any other, and leaves errors for Write to report.
+func WriteNow(c net.Conn, b []byte) (n int) {
+	q, ok := c.(*conn)
+	if !ok || len(b) == 0 {
+		return 0
+	}
+	q.out.Lock()
+	defer q.out.Unlock()
+	q.out.once = true
+	n, _ = q.out.move(b)
+	q.out.once = false
+	return n
+}
+
 // A direction holds what a closure would, so that a call allocates nothing.
 type direction struct {
 	sync.Mutex
@@ -83,13 +97,14 @@ type direction struct {
 	moved int
 	errno syscall.Errno
 	tries int
+	once  bool // it is not to wait and try again
 }
 
 func (d *direction) init(call uintptr, await func(func(uintptr) bool) error) {
 	d.await, d.try = await, func(fd uintptr) bool {
 		d.tries++
 		d.moved, d.errno = Transfer(call, fd, d.buf)
-		return d.errno != unix.EAGAIN
+		return d.errno != unix.EAGAIN || d.once
 	}
 }
 

@@ -33,3 +33,6 @@ func Untouched(net.Conn) bool { return false }
 
 // Unacknowledged cannot tell on this system.
 func Unacknowledged(net.Conn) int { return 0 }
+
+// WriteNow writes nothing here.
+func WriteNow(net.Conn, []byte) int { return 0 }

@@ -85,11 +85,12 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 				}
 				return nil, nil
 			}
-			under := &yielding{Conn: watched{socket.Quiet(socket.TolerateLoss(raw))}}
+			spill := newSpilling(raw)
+			under := &yielding{Conn: spill}
 			c, err := completeHandshake(ctx, turns.Server(under, config))
 			leave()
 			if err == nil {
-				c.raw = raw
+				c.raw, c.spill = raw, spill
 				strangers.Remember(raw)
 				knocked.Remember(raw)
 				go c.closeIfRevoked(s.creds)

@@ -194,6 +194,78 @@ func (x *BankNode) GetKeeper() bool {
 	return false
 }
 
+// BankHello begins a gate's lane to a keeper or a bank, from both ends. A gate repeats it to keepers while it serves, and when it changes.
+type BankHello struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Where it listens for the gates of its region.
+	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	// It is its region's bank, and has gates.
+	Serves bool `protobuf:"varint,3,opt,name=serves,proto3" json:"serves,omitempty"`
+	// It is about to stop, so a keeper that is stopping too should stay for it.
+	Stopping      bool `protobuf:"varint,4,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BankHello) Reset() {
+	*x = BankHello{}
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BankHello) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BankHello) ProtoMessage() {}
+
+func (x *BankHello) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BankHello.ProtoReflect.Descriptor instead.
+func (*BankHello) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *BankHello) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *BankHello) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *BankHello) GetServes() bool {
+	if x != nil {
+		return x.Serves
+	}
+	return false
+}
+
+func (x *BankHello) GetStopping() bool {
+	if x != nil {
+		return x.Stopping
+	}
+	return false
+}
+
 // Appointment makes a node the bank of the sender's region.
 type Appointment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -210,7 +282,7 @@ type Appointment struct {
 
 func (x *Appointment) Reset() {
 	*x = Appointment{}
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[2]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -222,7 +294,7 @@ func (x *Appointment) String() string {
 func (*Appointment) ProtoMessage() {}
 
 func (x *Appointment) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[2]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -235,7 +307,7 @@ func (x *Appointment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Appointment.ProtoReflect.Descriptor instead.
 func (*Appointment) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{2}
+	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Appointment) GetPost() uint32 {
@@ -278,7 +350,7 @@ type Listing struct {
 
 func (x *Listing) Reset() {
 	*x = Listing{}
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[3]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -290,7 +362,7 @@ func (x *Listing) String() string {
 func (*Listing) ProtoMessage() {}
 
 func (x *Listing) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[3]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -303,7 +375,7 @@ func (x *Listing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listing.ProtoReflect.Descriptor instead.
 func (*Listing) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{3}
+	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Listing) GetPost() uint32 {
@@ -343,7 +415,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[4]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -355,7 +427,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[4]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -368,7 +440,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{4}
+	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Move) GetAccount() uint32 {
@@ -424,7 +496,7 @@ type BookSeal struct {
 
 func (x *BookSeal) Reset() {
 	*x = BookSeal{}
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[5]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -436,7 +508,7 @@ func (x *BookSeal) String() string {
 func (*BookSeal) ProtoMessage() {}
 
 func (x *BookSeal) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[5]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -449,7 +521,7 @@ func (x *BookSeal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BookSeal.ProtoReflect.Descriptor instead.
 func (*BookSeal) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{5}
+	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BookSeal) GetThrough() uint64 {
@@ -466,7 +538,7 @@ func (x *BookSeal) GetHorizon() int64 {
 	return 0
 }
 
-// BankPresence lists, by index, all the regions whose banks serve gates.
+// BankPresence lists, by index, all the regions whose banks serve gates. Between keepers, it lists those that the sender hears.
 type BankPresence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Regions       []uint32               `protobuf:"varint,1,rep,packed,name=regions,proto3" json:"regions,omitempty"`
@@ -476,7 +548,7 @@ type BankPresence struct {
 
 func (x *BankPresence) Reset() {
 	*x = BankPresence{}
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[6]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -488,7 +560,7 @@ func (x *BankPresence) String() string {
 func (*BankPresence) ProtoMessage() {}
 
 func (x *BankPresence) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[6]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -501,7 +573,7 @@ func (x *BankPresence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BankPresence.ProtoReflect.Descriptor instead.
 func (*BankPresence) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{6}
+	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BankPresence) GetRegions() []uint32 {
@@ -528,7 +600,7 @@ type BookUpdate struct {
 
 func (x *BookUpdate) Reset() {
 	*x = BookUpdate{}
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[7]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +612,7 @@ func (x *BookUpdate) String() string {
 func (*BookUpdate) ProtoMessage() {}
 
 func (x *BookUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[7]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +625,7 @@ func (x *BookUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BookUpdate.ProtoReflect.Descriptor instead.
 func (*BookUpdate) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{7}
+	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BookUpdate) GetHead() *BookHead {
@@ -622,7 +694,7 @@ type BookHead struct {
 
 func (x *BookHead) Reset() {
 	*x = BookHead{}
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[8]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +706,7 @@ func (x *BookHead) String() string {
 func (*BookHead) ProtoMessage() {}
 
 func (x *BookHead) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[8]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +719,7 @@ func (x *BookHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BookHead.ProtoReflect.Descriptor instead.
 func (*BookHead) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{8}
+	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BookHead) GetEpoch() uint64 {
@@ -701,7 +773,7 @@ type BookDeal struct {
 
 func (x *BookDeal) Reset() {
 	*x = BookDeal{}
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[9]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -713,7 +785,7 @@ func (x *BookDeal) String() string {
 func (*BookDeal) ProtoMessage() {}
 
 func (x *BookDeal) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[9]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -726,7 +798,7 @@ func (x *BookDeal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BookDeal.ProtoReflect.Descriptor instead.
 func (*BookDeal) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{9}
+	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BookDeal) GetNumber() uint32 {
@@ -787,7 +859,7 @@ type BookPost struct {
 
 func (x *BookPost) Reset() {
 	*x = BookPost{}
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[10]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -799,7 +871,7 @@ func (x *BookPost) String() string {
 func (*BookPost) ProtoMessage() {}
 
 func (x *BookPost) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[10]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -812,7 +884,7 @@ func (x *BookPost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BookPost.ProtoReflect.Descriptor instead.
 func (*BookPost) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{10}
+	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BookPost) GetRegion() uint32 {
@@ -887,7 +959,7 @@ type BookStep struct {
 
 func (x *BookStep) Reset() {
 	*x = BookStep{}
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[11]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +971,7 @@ func (x *BookStep) String() string {
 func (*BookStep) ProtoMessage() {}
 
 func (x *BookStep) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[11]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +984,7 @@ func (x *BookStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BookStep.ProtoReflect.Descriptor instead.
 func (*BookStep) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{11}
+	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BookStep) GetFrom() int64 {
@@ -991,7 +1063,7 @@ type BookSlot struct {
 
 func (x *BookSlot) Reset() {
 	*x = BookSlot{}
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[12]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1003,7 +1075,7 @@ func (x *BookSlot) String() string {
 func (*BookSlot) ProtoMessage() {}
 
 func (x *BookSlot) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[12]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1016,7 +1088,7 @@ func (x *BookSlot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BookSlot.ProtoReflect.Descriptor instead.
 func (*BookSlot) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{12}
+	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BookSlot) GetNumber() uint32 {
@@ -1061,7 +1133,7 @@ type BookAccount struct {
 
 func (x *BookAccount) Reset() {
 	*x = BookAccount{}
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[13]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1145,7 @@ func (x *BookAccount) String() string {
 func (*BookAccount) ProtoMessage() {}
 
 func (x *BookAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[13]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1158,7 @@ func (x *BookAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BookAccount.ProtoReflect.Descriptor instead.
 func (*BookAccount) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{13}
+	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BookAccount) GetId() uint32 {
@@ -1177,7 +1249,12 @@ const file_tollgate_node_v1_bank_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x16\n" +
-	"\x06keeper\x18\x04 \x01(\bR\x06keeper\"\x8d\x01\n" +
+	"\x06keeper\x18\x04 \x01(\bR\x06keeper\"i\n" +
+	"\tBankHello\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
+	"\x06serves\x18\x03 \x01(\bR\x06serves\x12\x1a\n" +
+	"\bstopping\x18\x04 \x01(\bR\bstopping\"\x8d\x01\n" +
 	"\vAppointment\x12\x12\n" +
 	"\x04post\x18\x01 \x01(\rR\x04post\x12.\n" +
 	"\x04heir\x18\x02 \x01(\v2\x1a.tollgate.node.v1.BankNodeR\x04heir\x12\x1f\n" +
@@ -1274,44 +1351,45 @@ func file_tollgate_node_v1_bank_proto_rawDescGZIP() []byte {
 	return file_tollgate_node_v1_bank_proto_rawDescData
 }
 
-var file_tollgate_node_v1_bank_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_tollgate_node_v1_bank_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_tollgate_node_v1_bank_proto_goTypes = []any{
 	(*BankCommand)(nil),  // 0: tollgate.node.v1.BankCommand
 	(*BankNode)(nil),     // 1: tollgate.node.v1.BankNode
-	(*Appointment)(nil),  // 2: tollgate.node.v1.Appointment
-	(*Listing)(nil),      // 3: tollgate.node.v1.Listing
-	(*Move)(nil),         // 4: tollgate.node.v1.Move
-	(*BookSeal)(nil),     // 5: tollgate.node.v1.BookSeal
-	(*BankPresence)(nil), // 6: tollgate.node.v1.BankPresence
-	(*BookUpdate)(nil),   // 7: tollgate.node.v1.BookUpdate
-	(*BookHead)(nil),     // 8: tollgate.node.v1.BookHead
-	(*BookDeal)(nil),     // 9: tollgate.node.v1.BookDeal
-	(*BookPost)(nil),     // 10: tollgate.node.v1.BookPost
-	(*BookStep)(nil),     // 11: tollgate.node.v1.BookStep
-	(*BookSlot)(nil),     // 12: tollgate.node.v1.BookSlot
-	(*BookAccount)(nil),  // 13: tollgate.node.v1.BookAccount
-	nil,                  // 14: tollgate.node.v1.BookHead.WeightsEntry
+	(*BankHello)(nil),    // 2: tollgate.node.v1.BankHello
+	(*Appointment)(nil),  // 3: tollgate.node.v1.Appointment
+	(*Listing)(nil),      // 4: tollgate.node.v1.Listing
+	(*Move)(nil),         // 5: tollgate.node.v1.Move
+	(*BookSeal)(nil),     // 6: tollgate.node.v1.BookSeal
+	(*BankPresence)(nil), // 7: tollgate.node.v1.BankPresence
+	(*BookUpdate)(nil),   // 8: tollgate.node.v1.BookUpdate
+	(*BookHead)(nil),     // 9: tollgate.node.v1.BookHead
+	(*BookDeal)(nil),     // 10: tollgate.node.v1.BookDeal
+	(*BookPost)(nil),     // 11: tollgate.node.v1.BookPost
+	(*BookStep)(nil),     // 12: tollgate.node.v1.BookStep
+	(*BookSlot)(nil),     // 13: tollgate.node.v1.BookSlot
+	(*BookAccount)(nil),  // 14: tollgate.node.v1.BookAccount
+	nil,                  // 15: tollgate.node.v1.BookHead.WeightsEntry
 }
 var file_tollgate_node_v1_bank_proto_depIdxs = []int32{
-	2,  // 0: tollgate.node.v1.BankCommand.appointment:type_name -> tollgate.node.v1.Appointment
-	3,  // 1: tollgate.node.v1.BankCommand.listing:type_name -> tollgate.node.v1.Listing
-	4,  // 2: tollgate.node.v1.BankCommand.moves:type_name -> tollgate.node.v1.Move
-	5,  // 3: tollgate.node.v1.BankCommand.seal:type_name -> tollgate.node.v1.BookSeal
-	6,  // 4: tollgate.node.v1.BankCommand.presence:type_name -> tollgate.node.v1.BankPresence
+	3,  // 0: tollgate.node.v1.BankCommand.appointment:type_name -> tollgate.node.v1.Appointment
+	4,  // 1: tollgate.node.v1.BankCommand.listing:type_name -> tollgate.node.v1.Listing
+	5,  // 2: tollgate.node.v1.BankCommand.moves:type_name -> tollgate.node.v1.Move
+	6,  // 3: tollgate.node.v1.BankCommand.seal:type_name -> tollgate.node.v1.BookSeal
+	7,  // 4: tollgate.node.v1.BankCommand.presence:type_name -> tollgate.node.v1.BankPresence
 	1,  // 5: tollgate.node.v1.Appointment.heir:type_name -> tollgate.node.v1.BankNode
 	1,  // 6: tollgate.node.v1.Listing.backup:type_name -> tollgate.node.v1.BankNode
-	8,  // 7: tollgate.node.v1.BookUpdate.head:type_name -> tollgate.node.v1.BookHead
-	5,  // 8: tollgate.node.v1.BookUpdate.seal:type_name -> tollgate.node.v1.BookSeal
-	9,  // 9: tollgate.node.v1.BookUpdate.deals:type_name -> tollgate.node.v1.BookDeal
-	10, // 10: tollgate.node.v1.BookUpdate.posts:type_name -> tollgate.node.v1.BookPost
-	12, // 11: tollgate.node.v1.BookUpdate.slots:type_name -> tollgate.node.v1.BookSlot
-	13, // 12: tollgate.node.v1.BookUpdate.accounts:type_name -> tollgate.node.v1.BookAccount
-	14, // 13: tollgate.node.v1.BookHead.weights:type_name -> tollgate.node.v1.BookHead.WeightsEntry
+	9,  // 7: tollgate.node.v1.BookUpdate.head:type_name -> tollgate.node.v1.BookHead
+	6,  // 8: tollgate.node.v1.BookUpdate.seal:type_name -> tollgate.node.v1.BookSeal
+	10, // 9: tollgate.node.v1.BookUpdate.deals:type_name -> tollgate.node.v1.BookDeal
+	11, // 10: tollgate.node.v1.BookUpdate.posts:type_name -> tollgate.node.v1.BookPost
+	13, // 11: tollgate.node.v1.BookUpdate.slots:type_name -> tollgate.node.v1.BookSlot
+	14, // 12: tollgate.node.v1.BookUpdate.accounts:type_name -> tollgate.node.v1.BookAccount
+	15, // 13: tollgate.node.v1.BookHead.weights:type_name -> tollgate.node.v1.BookHead.WeightsEntry
 	1,  // 14: tollgate.node.v1.BookPost.bank:type_name -> tollgate.node.v1.BankNode
 	1,  // 15: tollgate.node.v1.BookPost.backups:type_name -> tollgate.node.v1.BankNode
-	11, // 16: tollgate.node.v1.BookSlot.steps:type_name -> tollgate.node.v1.BookStep
-	11, // 17: tollgate.node.v1.BookAccount.steps:type_name -> tollgate.node.v1.BookStep
-	4,  // 18: tollgate.node.v1.BookAccount.moves:type_name -> tollgate.node.v1.Move
+	12, // 16: tollgate.node.v1.BookSlot.steps:type_name -> tollgate.node.v1.BookStep
+	12, // 17: tollgate.node.v1.BookAccount.steps:type_name -> tollgate.node.v1.BookStep
+	5,  // 18: tollgate.node.v1.BookAccount.moves:type_name -> tollgate.node.v1.Move
 	19, // [19:19] is the sub-list for method output_type
 	19, // [19:19] is the sub-list for method input_type
 	19, // [19:19] is the sub-list for extension type_name
@@ -1330,7 +1408,7 @@ func file_tollgate_node_v1_bank_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_node_v1_bank_proto_rawDesc), len(file_tollgate_node_v1_bank_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -506,7 +506,9 @@ type Feed struct {
 	// The cluster's format. It is set at the start of a snapshot, when a copy is accepted, and by the entry that raises it.
 	Format uint32 `protobuf:"varint,15,opt,name=format,proto3" json:"format,omitempty"`
 	// Set if the entry begins a chapter. It may come alone.
-	Chapter       *Chapter `protobuf:"bytes,60,opt,name=chapter,proto3" json:"chapter,omitempty"`
+	Chapter *Chapter `protobuf:"bytes,60,opt,name=chapter,proto3" json:"chapter,omitempty"`
+	// What the entry changed in the book of quota, or a part of the book in a snapshot. It may come alone.
+	Book          *BookUpdate `protobuf:"bytes,9,opt,name=book,proto3" json:"book,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -624,6 +626,13 @@ func (x *Feed) GetFormat() uint32 {
 func (x *Feed) GetChapter() *Chapter {
 	if x != nil {
 		return x.Chapter
+	}
+	return nil
+}
+
+func (x *Feed) GetBook() *BookUpdate {
+	if x != nil {
+		return x.Book
 	}
 	return nil
 }
@@ -803,6 +812,7 @@ func (x *Chapters) GetGaps() []*VersionRange {
 type LedgerFeed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ledger        *LedgerUpdate          `protobuf:"bytes,5,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	Book          *BookUpdate            `protobuf:"bytes,9,opt,name=book,proto3" json:"book,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -840,6 +850,13 @@ func (*LedgerFeed) Descriptor() ([]byte, []int) {
 func (x *LedgerFeed) GetLedger() *LedgerUpdate {
 	if x != nil {
 		return x.Ledger
+	}
+	return nil
+}
+
+func (x *LedgerFeed) GetBook() *BookUpdate {
+	if x != nil {
+		return x.Book
 	}
 	return nil
 }
@@ -1513,7 +1530,7 @@ var File_tollgate_node_v1_feed_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x1btollgate/node/v1/feed.proto\x12\x10tollgate.node.v1\x1a\x1btollgate/node/v1/long.proto\x1a\x1ctollgate/node/v1/quota.proto\x1a\x1dtollgate/node/v1/update.proto\"\xdb\x03\n" +
+	"\x1btollgate/node/v1/feed.proto\x12\x10tollgate.node.v1\x1a\x1btollgate/node/v1/bank.proto\x1a\x1btollgate/node/v1/long.proto\x1a\x1ctollgate/node/v1/quota.proto\x1a\x1dtollgate/node/v1/update.proto\"\xdb\x03\n" +
 	"\x03Ask\x12\x14\n" +
 	"\x05asked\x18\x01 \x01(\x03R\x05asked\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1f\n" +
@@ -1567,7 +1584,7 @@ const file_tollgate_node_v1_feed_proto_rawDesc = "" +
 	"\b_chapter\"@\n" +
 	"\x06Resume\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x06R\bsnapshot\x12\x1a\n" +
-	"\bmessages\x18\x02 \x01(\x04R\bmessages\"\xe1\x03\n" +
+	"\bmessages\x18\x02 \x01(\x04R\bmessages\"\x93\x04\n" +
 	"\x04Feed\x12H\n" +
 	"\x0esnapshot_start\x18\x01 \x01(\v2\x1f.tollgate.node.v1.SnapshotStartH\x00R\rsnapshotStart\x12B\n" +
 	"\fsnapshot_end\x18\x02 \x01(\v2\x1d.tollgate.node.v1.SnapshotEndH\x00R\vsnapshotEnd\x122\n" +
@@ -1578,7 +1595,8 @@ const file_tollgate_node_v1_feed_proto_rawDesc = "" +
 	"\x05index\x18\x06 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04time\x18\a \x01(\x03R\x04time\x12\x16\n" +
 	"\x06format\x18\x0f \x01(\rR\x06format\x123\n" +
-	"\achapter\x18< \x01(\v2\x19.tollgate.node.v1.ChapterR\achapterB\x06\n" +
+	"\achapter\x18< \x01(\v2\x19.tollgate.node.v1.ChapterR\achapter\x120\n" +
+	"\x04book\x18\t \x01(\v2\x1c.tollgate.node.v1.BookUpdateR\x04bookB\x06\n" +
 	"\x04kind\"\x98\x01\n" +
 	"\aChapter\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
@@ -1588,10 +1606,11 @@ const file_tollgate_node_v1_feed_proto_rawDesc = "" +
 	"\bChapters\x125\n" +
 	"\bchapters\x18\x01 \x03(\v2\x19.tollgate.node.v1.ChapterR\bchapters\x123\n" +
 	"\x04lost\x18\xc3\x01 \x03(\v2\x1e.tollgate.node.v1.VersionRangeR\x04lost\x123\n" +
-	"\x04gaps\x18\xdc\x01 \x03(\v2\x1e.tollgate.node.v1.VersionRangeR\x04gaps\"D\n" +
+	"\x04gaps\x18\xdc\x01 \x03(\v2\x1e.tollgate.node.v1.VersionRangeR\x04gaps\"v\n" +
 	"\n" +
 	"LedgerFeed\x126\n" +
-	"\x06ledger\x18\x05 \x01(\v2\x1e.tollgate.node.v1.LedgerUpdateR\x06ledger\"\xe7\x02\n" +
+	"\x06ledger\x18\x05 \x01(\v2\x1e.tollgate.node.v1.LedgerUpdateR\x06ledger\x120\n" +
+	"\x04book\x18\t \x01(\v2\x1c.tollgate.node.v1.BookUpdateR\x04book\"\xe7\x02\n" +
 	"\x04Part\x12\x12\n" +
 	"\x04rest\x18\x01 \x01(\fR\x04rest\x12\x1b\n" +
 	"\tkey_tails\x18\x02 \x01(\fR\bkeyTails\x123\n" +
@@ -1675,7 +1694,8 @@ var file_tollgate_node_v1_feed_proto_goTypes = []any{
 	(*ArrearsRow)(nil),      // 18: tollgate.node.v1.ArrearsRow
 	(*Update)(nil),          // 19: tollgate.node.v1.Update
 	(*LedgerUpdate)(nil),    // 20: tollgate.node.v1.LedgerUpdate
-	(*Sessions)(nil),        // 21: tollgate.node.v1.Sessions
+	(*BookUpdate)(nil),      // 21: tollgate.node.v1.BookUpdate
+	(*Sessions)(nil),        // 22: tollgate.node.v1.Sessions
 }
 var file_tollgate_node_v1_feed_proto_depIdxs = []int32{
 	18, // 0: tollgate.node.v1.Ask.arrears:type_name -> tollgate.node.v1.ArrearsRow
@@ -1687,26 +1707,28 @@ var file_tollgate_node_v1_feed_proto_depIdxs = []int32{
 	3,  // 6: tollgate.node.v1.Feed.resume:type_name -> tollgate.node.v1.Resume
 	20, // 7: tollgate.node.v1.Feed.ledger:type_name -> tollgate.node.v1.LedgerUpdate
 	5,  // 8: tollgate.node.v1.Feed.chapter:type_name -> tollgate.node.v1.Chapter
-	12, // 9: tollgate.node.v1.Chapter.lost:type_name -> tollgate.node.v1.VersionRange
-	12, // 10: tollgate.node.v1.Chapter.gaps:type_name -> tollgate.node.v1.VersionRange
-	5,  // 11: tollgate.node.v1.Chapters.chapters:type_name -> tollgate.node.v1.Chapter
-	12, // 12: tollgate.node.v1.Chapters.lost:type_name -> tollgate.node.v1.VersionRange
-	12, // 13: tollgate.node.v1.Chapters.gaps:type_name -> tollgate.node.v1.VersionRange
-	20, // 14: tollgate.node.v1.LedgerFeed.ledger:type_name -> tollgate.node.v1.LedgerUpdate
-	9,  // 15: tollgate.node.v1.Part.key_gaps:type_name -> tollgate.node.v1.Column
-	9,  // 16: tollgate.node.v1.Part.key_profiles:type_name -> tollgate.node.v1.Column
-	9,  // 17: tollgate.node.v1.Part.key_expiries:type_name -> tollgate.node.v1.Column
-	9,  // 18: tollgate.node.v1.Part.session_gaps:type_name -> tollgate.node.v1.Column
-	12, // 19: tollgate.node.v1.SnapshotStart.lost:type_name -> tollgate.node.v1.VersionRange
-	5,  // 20: tollgate.node.v1.SnapshotStart.chapters:type_name -> tollgate.node.v1.Chapter
-	17, // 21: tollgate.node.v1.SavedTail.entries:type_name -> tollgate.node.v1.SavedTail.Entry
-	21, // 22: tollgate.node.v1.SessionBatch.start:type_name -> tollgate.node.v1.Sessions
-	21, // 23: tollgate.node.v1.SessionBatch.end:type_name -> tollgate.node.v1.Sessions
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	21, // 9: tollgate.node.v1.Feed.book:type_name -> tollgate.node.v1.BookUpdate
+	12, // 10: tollgate.node.v1.Chapter.lost:type_name -> tollgate.node.v1.VersionRange
+	12, // 11: tollgate.node.v1.Chapter.gaps:type_name -> tollgate.node.v1.VersionRange
+	5,  // 12: tollgate.node.v1.Chapters.chapters:type_name -> tollgate.node.v1.Chapter
+	12, // 13: tollgate.node.v1.Chapters.lost:type_name -> tollgate.node.v1.VersionRange
+	12, // 14: tollgate.node.v1.Chapters.gaps:type_name -> tollgate.node.v1.VersionRange
+	20, // 15: tollgate.node.v1.LedgerFeed.ledger:type_name -> tollgate.node.v1.LedgerUpdate
+	21, // 16: tollgate.node.v1.LedgerFeed.book:type_name -> tollgate.node.v1.BookUpdate
+	9,  // 17: tollgate.node.v1.Part.key_gaps:type_name -> tollgate.node.v1.Column
+	9,  // 18: tollgate.node.v1.Part.key_profiles:type_name -> tollgate.node.v1.Column
+	9,  // 19: tollgate.node.v1.Part.key_expiries:type_name -> tollgate.node.v1.Column
+	9,  // 20: tollgate.node.v1.Part.session_gaps:type_name -> tollgate.node.v1.Column
+	12, // 21: tollgate.node.v1.SnapshotStart.lost:type_name -> tollgate.node.v1.VersionRange
+	5,  // 22: tollgate.node.v1.SnapshotStart.chapters:type_name -> tollgate.node.v1.Chapter
+	17, // 23: tollgate.node.v1.SavedTail.entries:type_name -> tollgate.node.v1.SavedTail.Entry
+	22, // 24: tollgate.node.v1.SessionBatch.start:type_name -> tollgate.node.v1.Sessions
+	22, // 25: tollgate.node.v1.SessionBatch.end:type_name -> tollgate.node.v1.Sessions
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_feed_proto_init() }
@@ -1714,6 +1736,7 @@ func file_tollgate_node_v1_feed_proto_init() {
 	if File_tollgate_node_v1_feed_proto != nil {
 		return
 	}
+	file_tollgate_node_v1_bank_proto_init()
 	file_tollgate_node_v1_long_proto_init()
 	file_tollgate_node_v1_quota_proto_init()
 	file_tollgate_node_v1_update_proto_init()
