@@ -7,7 +7,7 @@
 //     so an edit of a plan visits no account.
 //   - Deals: which regions share every limit, and by what weights (deal.go).
 //   - Posts: who is each region's bank, and who backs it up (post.go).
-//   - Moves: what banks have drawn from the reserves of windows, and deposited in them (window.go).
+//   - Moves: what banks have drawn from the reserves of windows, and deposited in them (window.go, late.go).
 //
 // Terms and a deal make a Regime, from which any node works out each region's base share with no message (regime.go).
 // That is safe only if all nodes agree on the regime at any time that they use, however far behind their books are.
@@ -67,6 +67,7 @@ type Book struct {
 	pasts    map[uint32]*past
 	slots    []timeline // by number
 	deals    []*Deal    // in order, with no number missing
+	arrivals []uint32   // the numbers of those that have new lines, in order
 	posts    [MaxRegions]*Post
 
 	// These hold the IDs and numbers of exactly the accounts and slots whose last step is unsealed.
@@ -144,7 +145,8 @@ func (b *Book) enterEpoch(epoch uint64) {
 	clear(b.pasts)
 	clear(b.unsealedAccounts)
 	clear(b.unsealedSlots)
-	b.epoch, b.time, b.horizon, b.deals, b.posts = epoch, 0, 0, nil, [MaxRegions]*Post{}
+	b.epoch, b.time, b.horizon = epoch, 0, 0
+	b.deals, b.arrivals, b.posts = nil, nil, [MaxRegions]*Post{}
 }
 
 // seal fixes the time of every change that entries up to through have announced, and names what it has changed.

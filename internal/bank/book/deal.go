@@ -16,6 +16,7 @@ type Deal struct {
 	Weights [MaxRegions]uint8
 
 	unsealed uint64 // as in step
+	newLines uint16 // a bit for each region whose line has never been dealt before
 }
 
 // Sealed reports whether From is final.
@@ -66,10 +67,10 @@ func (b *Book) dealingResumes(from, until Time) bool {
 
 // setDeal adds a deal, or replaces the one with its number.
 func (b *Book) setDeal(d *Deal) {
-	if b.Deal(d.Number) == nil {
-		b.deals = append(b.deals, d)
-	} else {
+	if b.Deal(d.Number) != nil {
 		b.deals[d.Number-b.deals[0].Number] = d
+	} else if b.deals = append(b.deals, d); d.newLines != 0 {
+		b.arrivals = append(b.arrivals, d.Number)
 	}
 }
 
@@ -103,6 +104,7 @@ func (b *Book) advance(t Time) (forgotten []*Deal) {
 	old := min(b.dealIndex(b.forgotten().Add(-longestMemory)), max(len(b.deals)-len(b.unsealedDeals())-1, 0))
 	if forgotten = b.deals[:old]; old > 0 {
 		b.deals = slices.Clone(b.deals[old:])
+		b.arrivals = slices.DeleteFunc(b.arrivals, func(number uint32) bool { return b.Deal(number) == nil })
 	}
 	return forgotten
 }
@@ -117,6 +119,8 @@ func (l *Ledger) redeal(dealt func(region int) bool) {
 			d.Lines[region], d.Since[region], d.Weights[region] = line, d.Number, l.weight(name)
 			if line == last.Lines[region] {
 				d.Since[region] = last.Since[region]
+			} else if !slices.ContainsFunc(b.deals, func(old *Deal) bool { return old.Lines[region] == line }) {
+				d.newLines |= 1 << region
 			}
 		}
 	}

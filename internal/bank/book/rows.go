@@ -67,7 +67,7 @@ func (l *Ledger) addRow(u *nodev1.BookUpdate, k rowKey) bool {
 		if d == nil {
 			return false
 		}
-		row := &nodev1.BookDeal{Number: d.Number, From: int64(d.From), Unsealed: d.unsealed}
+		row := &nodev1.BookDeal{Number: d.Number, From: int64(d.From), Unsealed: d.unsealed, NewLines: uint32(d.newLines)}
 		for region := range b.regions {
 			row.Lines, row.Since, row.Weights = append(row.Lines, uint32(d.Lines[region])), append(row.Since, d.Since[region]), append(row.Weights, d.Weights[region])
 		}
@@ -91,7 +91,7 @@ func (l *Ledger) addRow(u *nodev1.BookUpdate, k rowKey) bool {
 			Period: uint32(a.Period), Bucket: a.Bucket, PerSubject: a.PerSubject, Deleted: a.deleted, Steps: p.steps.rows(),
 		}
 		for _, m := range p.moves {
-			row.Moves = append(row.Moves, &nodev1.Move{WindowEnd: int64(m.end), Line: uint32(m.line), Drawn: m.drawn, Deposited: m.deposited})
+			row.Moves = append(row.Moves, &nodev1.Move{WindowEnd: int64(m.end), Line: uint32(m.line), Drawn: m.drawn, Deposited: m.deposited, Deal: m.deal})
 		}
 		u.Accounts = append(u.Accounts, row)
 	}
@@ -103,7 +103,7 @@ func (tl timeline) rows() []*nodev1.BookStep {
 	for i, s := range tl {
 		rows[i] = &nodev1.BookStep{
 			From: int64(s.from), Unsealed: s.unsealed, Limit: s.limit, Burst: s.burst, Cost: s.cost,
-			Slot: s.slot, Home: uint32(s.home), Births: s.births, Relic: s.relic,
+			Slot: s.slot, Home: uint32(s.home), Births: s.births, Relic: s.relic, LoweredBefore: s.loweredBefore,
 		}
 	}
 	return rows
@@ -113,7 +113,7 @@ func (tl timeline) rows() []*nodev1.BookStep {
 func (b *Book) timelineOf(rows []*nodev1.BookStep, epoch uint64) timeline {
 	tl := make(timeline, len(rows))
 	for i, s := range rows {
-		tl[i] = step{stage{Time(s.From), terms{s.Limit, s.Burst, s.Cost}, s.Slot, uint8(s.Home), s.Births, s.Relic}, s.Unsealed}
+		tl[i] = step{stage{Time(s.From), terms{s.Limit, s.Burst, s.Cost}, s.Slot, uint8(s.Home), s.Births, s.Relic}, s.Unsealed, s.LoweredBefore}
 	}
 	if epoch != b.epoch {
 		return tl.timeless()
@@ -150,7 +150,7 @@ func (b *Book) Apply(u *nodev1.BookUpdate) (c Changes) {
 		c.Accounts, c.All = accounts, c.All || len(slots)+len(deals) > 0
 	}
 	for _, row := range u.Deals {
-		d := &Deal{Number: row.Number, From: Time(row.From), unsealed: row.Unsealed}
+		d := &Deal{Number: row.Number, From: Time(row.From), unsealed: row.Unsealed, newLines: uint16(row.NewLines)}
 		for region, line := range row.Lines {
 			d.Lines[region], d.Since[region], d.Weights[region] = Line(line), row.Since[region], row.Weights[region]
 		}
@@ -191,7 +191,7 @@ func (b *Book) applyAccount(row *nodev1.BookAccount, c *Changes) {
 	if row.Epoch == b.epoch {
 		a.Born = Time(row.Born)
 		for _, m := range row.Moves {
-			p.moves = append(p.moves, move{Time(m.WindowEnd), Line(m.Line), m.Drawn, m.Deposited})
+			p.moves = append(p.moves, move{Time(m.WindowEnd), Line(m.Line), m.Deal, m.Drawn, m.Deposited})
 		}
 	}
 	b.setAccount(row.Id, a, p)

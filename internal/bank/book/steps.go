@@ -1,6 +1,7 @@
 package book
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -25,6 +26,8 @@ type step struct {
 	stage
 	// unsealed is the index of the entry that announced the step, and zero once it is sealed. The seal may make from later.
 	unsealed uint64
+	// loweredBefore is zero until a later step may have a lower limit. It is then the number of the first deal to follow that edit.
+	loweredBefore uint32
 }
 
 // A timeline is in order of time, and its first step is sealed. Relics come first, and unsealed steps last.
@@ -80,6 +83,13 @@ func (tl timeline) seal(through uint64, horizon Time) (sealed bool) {
 		}
 	}
 	return sealed
+}
+
+// noteLowering is called before a step is added that may lower the limit.
+func (tl timeline) noteLowering(nextDeal uint32) {
+	for i := range tl {
+		tl[i].loweredBefore = cmp.Or(tl[i].loweredBefore, nextDeal)
+	}
 }
 
 // noteBirth marks the steps that may turn out to be in force at t, and reports whether that is news.

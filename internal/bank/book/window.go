@@ -29,6 +29,7 @@ const (
 type move struct {
 	end              Time
 	line             Line
+	deal             uint32 // the latest when it was written; see late.go
 	drawn, deposited int64
 }
 
@@ -84,23 +85,28 @@ func (b *Book) UsedEarlier(w Window) bool {
 // A raise counts at once. A lowering counts from its time, which until the seal is the announced one, unless the window
 // ends within 2 s of that. A window that is closed, or whose opening is not yet known, has no reserve.
 func (b *Book) Reserve(id uint32, w Window, t Time) int64 {
-	limit, out := b.balance(id, w, t)
+	limit, out := b.balance(id, w, t, func(Line, int64) {})
 	return limit - out
 }
 
 // balance returns the limit that holds for a window at t, and how much has left its reserve.
-func (b *Book) balance(id uint32, w Window, t Time) (limit, out int64) {
+// It tells late of the late openings that are in no row yet.
+func (b *Book) balance(id uint32, w Window, t Time, late func(Line, int64)) (limit, out int64) {
 	var r Regime
 	dealtAt, ok := b.opening(&r, id, w)
 	if a := b.Account(id); !ok || a.Bucket || a.PerSubject || b.isClosed(a, w) {
 		return 0, 0
 	}
-	out = int64(r.Whole.Flow)
+	out, through := int64(r.Whole.Flow), r.Deal.Number
 	for _, m := range b.moves(id) {
 		if m.end == w.End {
-			out += m.drawn - m.deposited
+			out, through = out+m.drawn-m.deposited, max(through, m.deal)
 		}
 	}
+	b.lateOpenings(id, &r, dealtAt, through, r.Limit-out, func(l Line, units int64) {
+		out += units
+		late(l, units)
+	})
 	return b.highestLimit(id, max(min(t, w.End.Add(-lastOrders)-1), dealtAt)), out
 }
 
@@ -129,14 +135,21 @@ func (b *Book) moves(id uint32) []move {
 }
 
 // Granted returns what the log has put in a line's hands beyond its base share, and what the line has put back.
-// Both are totals, which never fall while the window is open.
+// Both are totals, which never fall while the window is open. What is drawn includes any late opening.
 func (b *Book) Granted(id uint32, w Window, l Line) (drawn, deposited int64) {
 	for _, m := range b.moves(id) {
 		if m.end == w.End && m.line == l {
-			return m.drawn, m.deposited
+			drawn, deposited = m.drawn, m.deposited
 		}
 	}
-	return 0, 0
+	if a := b.Account(id); a != nil && b.hasArrivalAfter(max(w.Start, a.Born)) {
+		b.balance(id, w, Never, func(late Line, units int64) {
+			if late == l {
+				drawn += units
+			}
+		})
+	}
+	return drawn, deposited
 }
 
 // move applies a line's totals. A draw is granted as far as the reserve goes, and no more can be deposited than has left it.
@@ -150,7 +163,8 @@ func (l *Ledger) move(m *nodev1.Move) {
 	if w.End != Time(m.WindowEnd) || w.Start > b.time.Add(drawAhead) {
 		return
 	}
-	limit, out := b.balance(id, w, Never)
+	var changes []move
+	limit, out := b.balance(id, w, Never, func(late Line, units int64) { changes = append(changes, move{line: late, drawn: units}) })
 	drawn, deposited := b.Granted(id, w, line)
 	deposit := min(max(m.Deposited, deposited)-deposited, out)
 	draw := min(max(m.Drawn, drawn)-drawn, max(limit-out+deposit, 0))
@@ -158,9 +172,14 @@ func (l *Ledger) move(m *nodev1.Move) {
 		return
 	}
 	p := b.past(id)
-	p.moves = slices.DeleteFunc(p.moves, func(old move) bool {
-		return old.end <= b.forgotten() || old.end == w.End && old.line == line
-	})
-	p.moves = append(p.moves, move{w.End, line, drawn + draw, deposited + deposit})
+	p.moves = slices.DeleteFunc(p.moves, func(old move) bool { return old.end <= b.forgotten() })
+	for _, c := range append(changes, move{line: line, drawn: draw, deposited: deposit}) {
+		i := slices.IndexFunc(p.moves, func(old move) bool { return old.end == w.End && old.line == c.line })
+		if i < 0 {
+			i, p.moves = len(p.moves), append(p.moves, move{end: w.End, line: c.line})
+		}
+		total := &p.moves[i]
+		total.deal, total.drawn, total.deposited = b.DealAt(Never).Number, total.drawn+c.drawn, total.deposited+c.deposited
+	}
 	l.setAccount(id, *a, p)
 }

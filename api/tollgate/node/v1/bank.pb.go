@@ -408,7 +408,9 @@ type Move struct {
 	Drawn     int64                  `protobuf:"varint,4,opt,name=drawn,proto3" json:"drawn,omitempty"`
 	Deposited int64                  `protobuf:"varint,5,opt,name=deposited,proto3" json:"deposited,omitempty"`
 	// Unless it is zero, the move is only for the account that this entry made.
-	Created       uint64 `protobuf:"varint,6,opt,name=created,proto3" json:"created,omitempty"`
+	Created uint64 `protobuf:"varint,6,opt,name=created,proto3" json:"created,omitempty"`
+	// Only in a row: the latest deal when it was written. The window's rows include the late openings of deals up to that.
+	Deal          uint32 `protobuf:"varint,7,opt,name=deal,proto3" json:"deal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -481,6 +483,13 @@ func (x *Move) GetDeposited() int64 {
 func (x *Move) GetCreated() uint64 {
 	if x != nil {
 		return x.Created
+	}
+	return 0
+}
+
+func (x *Move) GetDeal() uint32 {
+	if x != nil {
+		return x.Deal
 	}
 	return 0
 }
@@ -763,10 +772,12 @@ type BookDeal struct {
 	Number uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	From   int64                  `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
 	// The index of the entry that announced it, and zero once it is sealed.
-	Unsealed      uint64   `protobuf:"varint,3,opt,name=unsealed,proto3" json:"unsealed,omitempty"`
-	Lines         []uint32 `protobuf:"varint,4,rep,packed,name=lines,proto3" json:"lines,omitempty"`
-	Since         []uint32 `protobuf:"varint,5,rep,packed,name=since,proto3" json:"since,omitempty"`
-	Weights       []byte   `protobuf:"bytes,6,opt,name=weights,proto3" json:"weights,omitempty"`
+	Unsealed uint64   `protobuf:"varint,3,opt,name=unsealed,proto3" json:"unsealed,omitempty"`
+	Lines    []uint32 `protobuf:"varint,4,rep,packed,name=lines,proto3" json:"lines,omitempty"`
+	Since    []uint32 `protobuf:"varint,5,rep,packed,name=since,proto3" json:"since,omitempty"`
+	Weights  []byte   `protobuf:"bytes,6,opt,name=weights,proto3" json:"weights,omitempty"`
+	// A bit for each region whose line has never been dealt before.
+	NewLines      uint32 `protobuf:"varint,7,opt,name=new_lines,json=newLines,proto3" json:"new_lines,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -841,6 +852,13 @@ func (x *BookDeal) GetWeights() []byte {
 		return x.Weights
 	}
 	return nil
+}
+
+func (x *BookDeal) GetNewLines() uint32 {
+	if x != nil {
+		return x.NewLines
+	}
+	return 0
 }
 
 // BookPost is a book.Post.
@@ -952,7 +970,9 @@ type BookStep struct {
 	// Some account may have been born during this step.
 	Births bool `protobuf:"varint,8,opt,name=births,proto3" json:"births,omitempty"`
 	// The step is over, and is kept only because it dealt a window. Steps that followed it may be missing.
-	Relic         bool `protobuf:"varint,9,opt,name=relic,proto3" json:"relic,omitempty"`
+	Relic bool `protobuf:"varint,9,opt,name=relic,proto3" json:"relic,omitempty"`
+	// Unless it is zero, a later step may have a lower limit, and this was the number of the next deal when it was announced.
+	LoweredBefore uint32 `protobuf:"varint,10,opt,name=lowered_before,json=loweredBefore,proto3" json:"lowered_before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1048,6 +1068,13 @@ func (x *BookStep) GetRelic() bool {
 		return x.Relic
 	}
 	return false
+}
+
+func (x *BookStep) GetLoweredBefore() uint32 {
+	if x != nil {
+		return x.LoweredBefore
+	}
+	return 0
 }
 
 // BookSlot is one limit of a plan.
@@ -1264,7 +1291,7 @@ const file_tollgate_node_v1_bank_proto_rawDesc = "" +
 	"\aListing\x12\x12\n" +
 	"\x04post\x18\x01 \x01(\rR\x04post\x122\n" +
 	"\x06backup\x18\x02 \x01(\v2\x1a.tollgate.node.v1.BankNodeR\x06backup\x12\x12\n" +
-	"\x04drop\x18\x03 \x01(\bR\x04drop\"\xa1\x01\n" +
+	"\x04drop\x18\x03 \x01(\bR\x04drop\"\xb5\x01\n" +
 	"\x04Move\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x1d\n" +
 	"\n" +
@@ -1272,7 +1299,8 @@ const file_tollgate_node_v1_bank_proto_rawDesc = "" +
 	"\x04line\x18\x03 \x01(\rR\x04line\x12\x14\n" +
 	"\x05drawn\x18\x04 \x01(\x03R\x05drawn\x12\x1c\n" +
 	"\tdeposited\x18\x05 \x01(\x03R\tdeposited\x12\x18\n" +
-	"\acreated\x18\x06 \x01(\x04R\acreated\">\n" +
+	"\acreated\x18\x06 \x01(\x04R\acreated\x12\x12\n" +
+	"\x04deal\x18\a \x01(\rR\x04deal\">\n" +
 	"\bBookSeal\x12\x18\n" +
 	"\athrough\x18\x01 \x01(\x04R\athrough\x12\x18\n" +
 	"\ahorizon\x18\x02 \x01(\x03R\ahorizon\"(\n" +
@@ -1295,14 +1323,15 @@ const file_tollgate_node_v1_bank_proto_rawDesc = "" +
 	"\tlast_line\x18\x05 \x01(\rR\blastLine\x1a:\n" +
 	"\fWeightsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x98\x01\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xb5\x01\n" +
 	"\bBookDeal\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x1a\n" +
 	"\bunsealed\x18\x03 \x01(\x04R\bunsealed\x12\x14\n" +
 	"\x05lines\x18\x04 \x03(\rR\x05lines\x12\x14\n" +
 	"\x05since\x18\x05 \x03(\rR\x05since\x12\x18\n" +
-	"\aweights\x18\x06 \x01(\fR\aweights\"\xea\x01\n" +
+	"\aweights\x18\x06 \x01(\fR\aweights\x12\x1b\n" +
+	"\tnew_lines\x18\a \x01(\rR\bnewLines\"\xea\x01\n" +
 	"\bBookPost\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\rR\x06region\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\x12\x16\n" +
@@ -1310,7 +1339,7 @@ const file_tollgate_node_v1_bank_proto_rawDesc = "" +
 	"\x04line\x18\x04 \x01(\rR\x04line\x12.\n" +
 	"\x04bank\x18\x05 \x01(\v2\x1a.tollgate.node.v1.BankNodeR\x04bank\x124\n" +
 	"\abackups\x18\x06 \x03(\v2\x1a.tollgate.node.v1.BankNodeR\abackups\x12\x1c\n" +
-	"\tcontinues\x18\a \x01(\bR\tcontinues\"\xd0\x01\n" +
+	"\tcontinues\x18\a \x01(\bR\tcontinues\"\xf7\x01\n" +
 	"\bBookStep\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x1a\n" +
 	"\bunsealed\x18\x02 \x01(\x04R\bunsealed\x12\x14\n" +
@@ -1320,7 +1349,9 @@ const file_tollgate_node_v1_bank_proto_rawDesc = "" +
 	"\x04slot\x18\x06 \x01(\rR\x04slot\x12\x12\n" +
 	"\x04home\x18\a \x01(\rR\x04home\x12\x16\n" +
 	"\x06births\x18\b \x01(\bR\x06births\x12\x14\n" +
-	"\x05relic\x18\t \x01(\bR\x05relic\"j\n" +
+	"\x05relic\x18\t \x01(\bR\x05relic\x12%\n" +
+	"\x0elowered_before\x18\n" +
+	" \x01(\rR\rloweredBefore\"j\n" +
 	"\bBookSlot\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x120\n" +
