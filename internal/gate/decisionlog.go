@@ -15,6 +15,8 @@ import (
 	"github.com/tollgate/tollgate/internal/config"
 	"github.com/tollgate/tollgate/internal/gate/otlp"
 	"github.com/tollgate/tollgate/internal/policy"
+	"github.com/tollgate/tollgate/internal/policy/jwt"
+	"github.com/tollgate/tollgate/internal/policy/rules"
 	"github.com/tollgate/tollgate/internal/sys/reload"
 	"github.com/tollgate/tollgate/internal/sys/slowdisk"
 )
@@ -98,7 +100,8 @@ func describe(c *Call, a *Answer) *decision {
 		d.Trace = d.traceparent[len("00-"):][:32]
 	}
 	if a.isMalformed() {
-		return d // nothing in the call is known to be what it claims
+		d.addSoundParts(c)
+		return d
 	}
 	path, _, _ := bytes.Cut(c.URI[:min(len(c.URI), logPathMax)], []byte("?"))
 	d.Method = string(c.Method)
@@ -124,6 +127,27 @@ func describe(c *Call, a *Answer) *decision {
 		d.Session = a.SessionID.String()
 	}
 	return d
+}
+
+// addSoundParts names who sent a malformed call, by the parts of it that are well formed. Any other part could hold a secret.
+func (d *decision) addSoundParts(c *Call) {
+	if c.Addr.IsValid() {
+		d.IP = c.Addr.String()
+	} else if addr, ok := policy.ParseAddress(c.IP); ok {
+		d.IP = addr.String()
+	}
+	if len(c.Key) > 0 && policy.CheckKey(c.Key) == nil && !jwt.Resembles(c.Key) {
+		d.Key = policy.HashKey(c.Key).String()
+	}
+	if _, ok := rules.ParseMethod(string(c.Method)); ok {
+		d.Method = string(c.Method)
+	}
+	if path := c.URI[:min(len(c.URI), logPathMax)]; bytes.HasPrefix(path, []byte("/")) {
+		if end := bytes.IndexAny(path, "?#; "); end >= 0 {
+			path = path[:end+1] // with the mark, which may be the fault
+		}
+		d.Path = string(bytes.TrimSuffix(path, []byte("?")))
+	}
 }
 
 // run is write, except that a disk which hangs does not hold up the gate's stop.

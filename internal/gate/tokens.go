@@ -50,6 +50,14 @@ func (g *Gate) verify(test test, c *Call, a *Answer) {
 	}
 }
 
+// takeIssuersLackingKeys returns those whose keys a keeper should fetch now, as OpenID Connect has a verifier do for an unknown kid.
+func (g *Gate) takeIssuersLackingKeys() []string {
+	if p := g.mirror.view.Load().policy; p != nil {
+		return p.TakeIssuersLackingKeys()
+	}
+	return nil
+}
+
 // source names where a call came from: its address, or in IPv6 its /64. It is empty if the call has none, as a change of a session need not.
 func (c *Call) source() string {
 	addr := c.Addr.Unmap()

@@ -18,7 +18,7 @@ import (
 const maxAsks = 32
 
 const (
-	// maxRequestBytes bounds an Ask or a Follow, which take about 30. The status tracker keeps each gate's latest Ask.
+	// maxRequestBytes bounds an Ask or a Follow, which mostly take about 30. The status tracker keeps each gate's latest Ask.
 	maxRequestBytes = 1 << 10
 	// asksPerSecond is ten times what a gate sends. Each ask takes the lock that every gate's proofs need.
 	// Reading one late is safe: it is then answered by a later proof.
@@ -88,6 +88,7 @@ func (k *keeper) readAsks(ctx context.Context, conn *link.Conn, leases *status.G
 			k.archive.GateAsked(conn.Peer().Name, start, m.OwedStream, m.OwedNumber)
 		}
 		k.quota.hearArrears(conn.Peer().Name, m.Arrears)
+		k.hastenFetch(m.IssuersLackingKeys)
 		select {
 		case asks <- ask{asked: m.Asked, arrived: leases.Heard(m), history: m.History, index: m.FeedIndex}:
 		case <-ctx.Done():

@@ -86,6 +86,14 @@ func (p *Policy) verifyBy(verify func(*jwt.Issuers, []byte) (*jwt.Token, jwt.Fla
 	}
 }
 
+// TakeIssuersLackingKeys returns a few issuers that have lacked the signing key of a JWT since it was last called.
+func (p *Policy) TakeIssuersLackingKeys() []string {
+	if view := p.view.Load(); view != nil {
+		return view.issuers.TakeLacking()
+	}
+	return nil
+}
+
 // readKeyless finds the tenants of the callers that have no key. Their keys have been looked up already.
 func (p *Policy) readKeyless(view *view, calls []*Call, verdicts []*Verdict, w *Workspace) {
 	var room [MaxBatch]*Verdict

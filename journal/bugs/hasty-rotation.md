@@ -1,6 +1,6 @@
 # A new signing key is refused until a keeper has fetched it
 
-**Open.**
+**Fixed in 0.4.0.**
 
 **Found by** somebody who was not recorded.
 
@@ -8,6 +8,6 @@
 
 **The cause.** Keepers fetch on a timer, and gates never call out, so a token with an unknown key causes no fetch.
 
-**The fix.** None was tried. A lower `jwks.refresh` shortens the wait.
+**The fix.** A gate names such issuers when it next asks for a proof, and that keeper fetches their keys within a second. Forged tokens can make a keeper fetch only every 3 s.
 
-**The test.** `TestANewSigningKeyIsSavedBeforeItsFirstToken`, in `internal/keeper/jwks`, is expected to fail. Its control passes.
+**The test.** `TestAnUnknownKeyIsFetchedAtOnceAndAFloodOfThemSeldom`.

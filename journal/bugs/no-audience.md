@@ -1,6 +1,6 @@
 # Every token with no `aud` is refused
 
-**Open.**
+**Fixed in 0.4.0,** for Cognito.
 
 **Found by** somebody who was not recorded.
 
@@ -8,6 +8,6 @@
 
 **The cause.** A token must name its issuer's audience in `aud`.
 
-**The fix.** None was tried. To ignore the claim would accept tokens that are meant for other services, so an issuer would need a new setting that names another claim.
+**The fix.** To ignore the claim would accept tokens that are meant for other services. So `client_id` stands for it, and only in a token with no `aud` whose `token_use` is `access`.
 
-**The test.** `TestAnIssuerCanTakeTokensWithNoAudience`, in `internal/keeper/admin`, is expected to fail. Its control passes.
+**The test.** `TestOnlyAnAccessTokenWithNoAudienceGoesByItsClient`.

@@ -81,6 +81,9 @@ func (s *Service) FollowIssuers(ctx context.Context) {
 	running.Wait()
 }
 
+// HastenFetch has some issuers' keys fetched soon, since a gate has met a token that none of them verifies.
+func (s *Service) HastenFetch(issuers []string) { s.keySets.Hasten(issuers) }
+
 func (s *Service) newFollower() *jwks.Follower {
 	f := &jwks.Follower{Fetch: s.FetchKeys, Sources: s.keySources, Save: s.saveKeys, Every: s.Keeper.JWKS.Refresh, Log: s.Logger}
 	promauto.With(s.Metrics).NewGaugeFunc(prometheus.GaugeOpts{

@@ -3,14 +3,12 @@ package admin
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/tollgate/tollgate/api/apikey"
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
-	"github.com/tollgate/tollgate/internal/policy/jwt/jwttest"
 	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
@@ -33,25 +31,6 @@ func TestARevocationRefusesNoSubjectOfALaterProvider(t *testing.T) {
 			}
 			if !t.allows(token) {
 				t.Error("the other provider's token is refused")
-			}
-		})
-	})
-}
-
-// Cognito's access tokens name their client in client_id.
-func TestAnIssuerCanTakeTokensWithNoAudience(t *testing.T) {
-	knownbug.WithControl(t, func(t *testing.T, lacksIt bool) {
-		claim := "aud"
-		if lacksIt {
-			if claim = "client_id"; knownbug.Shows(t, "no-audience", "the token is refused") {
-				return
-			}
-		}
-		inTrial(t, func(t trial) {
-			l, now := newLogin("https://login.example"), time.Now()
-			t.edit("%s", l.put("main", "acme"))
-			if !t.allows(l.key.Sign(jwttest.Claims{"iss": l.iss, claim: "main", "sub": "alice", "iat": now.Unix(), "exp": now.Unix() + 3600})) {
-				t.Error("the token is refused")
 			}
 		})
 	})

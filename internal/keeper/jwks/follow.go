@@ -50,7 +50,7 @@ type Follower struct {
 type progress struct {
 	url          string
 	busy         bool // Run is fetching it
-	due          time.Time
+	due, fetched time.Time
 	failures     int // in a row
 	failingSince time.Time
 	err          error
@@ -60,7 +60,9 @@ type progress struct {
 
 const (
 	lookEvery = time.Second // for issuers that are new or due
-	atOnce    = 64          // fetches that have a place
+	// leastGap is the least time between fetches that Hasten brings about. Anybody can forge a token, and providers limit their callers.
+	leastGap = 3 * time.Second
+	atOnce   = 64 // fetches that have a place
 	// placeHeld is how long a fetch keeps its place. A slower one goes on without, so a thousand that hang hold the rest up for 4 s.
 	placeHeld = 250 * time.Millisecond
 )
@@ -86,6 +88,20 @@ func (f *Follower) Run(ctx context.Context) {
 				defer f.mu.Unlock()
 				p.busy = false
 			})
+		}
+	}
+}
+
+// Hasten makes some issuers due, or due soon if they have just been fetched. One whose address fails keeps its own pace.
+func (f *Follower) Hasten(ids []string) {
+	if len(ids) == 0 {
+		return
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, id := range ids {
+		if p := f.progress[id]; p != nil && p.failures == 0 && p.due.Sub(p.fetched) > leastGap {
+			p.due = p.fetched.Add(leastGap)
 		}
 	}
 }
@@ -136,6 +152,7 @@ func (f *Follower) Refresh(ctx context.Context, s Source) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	p := f.progressOf(s)
+	p.fetched = time.Now()
 	switch {
 	case errors.Is(err, ErrOutdated): // most likely another keeper saved the same keys first
 		p.due = time.Time{}

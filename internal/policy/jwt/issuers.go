@@ -61,6 +61,8 @@ type Issuers struct {
 	byHolding map[secretDigest]holder
 	contests  map[secretDigest]secretDigest // the sum of the holdings in each
 
+	lacking *lacks
+
 	inFormat10 bool // until then, tokens are read just as the gates of older releases read them
 }
 
@@ -96,7 +98,7 @@ func index(byID map[string]*Issuer) *Issuers {
 	for _, issuer := range byID {
 		keys += len(issuer.keys)
 	}
-	s := &Issuers{byID: byID, byIss: map[string][]*Issuer{}, byHolding: make(map[secretDigest]holder, keys), contests: map[secretDigest]secretDigest{}}
+	s := &Issuers{lacking: new(lacks), byID: byID, byIss: map[string][]*Issuer{}, byHolding: make(map[secretDigest]holder, keys), contests: map[secretDigest]secretDigest{}}
 	byAge := func(a, b *Issuer) int {
 		return cmp.Or(cmp.Compare(a.since, b.since), cmp.Compare(a.spec.Id, b.spec.Id))
 	}

@@ -12,9 +12,12 @@ func TestOnlyATokenThatSaysSoIsOfAnotherKind(t *testing.T) {
 		Sound: {
 			{"JWT", `{}`}, {"at+jwt", `{}`}, {"access+jwt", `{}`}, {"application/vnd.example+jwt", `{}`},
 			{"", `{"cnf": {"x5t#S256": "x"}}`}, {"", `{"events": {"read": true}}`}, {"", `{"scp": 7}`},
+			{"", `{"type": "access", "fresh": false}`}, {"", `{"type": "offline"}`}, {"", `{"type": ["a"], "refresh": {"in": 60}}`}, {"", `{"token_type": "Bearer", "refresh": false}`},
 		},
 		OtherKind: {
 			{"logout+jwt", `{}`}, {"application/SecEvent+JWT", `{}`}, {"rt+jwt", `{}`}, {"refresh+jwt", `{}`}, {"", `{"token_use": "refresh"}`},
+			{"", `{"type": "refresh"}`}, {"", `{"token_type": "REFRESH_TOKEN"}`}, {"", `{"tokenType": "refreshToken"}`}, {"", `{"refresh": true}`},
+			{"", `{"type": "resetPassword"}`}, {"", `{"purpose": "verify-email"}`}, {"token-introspection+jwt", `{}`},
 			{"", `{"cnf": {"jkt": "x"}}`}, {"", `{"cnf": {"x5t#S256": "x", "jkt": "x"}}`}, {"", `{"events": {"urn:example:logout": {}}}`},
 		},
 	} {

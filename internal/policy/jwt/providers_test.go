@@ -103,3 +103,33 @@ func BenchmarkRotationAmongNamesakes(b *testing.B) {
 		all.With(rotated)
 	}
 }
+
+func TestOnlyAnAccessTokenWithNoAudienceGoesByItsClient(t *testing.T) {
+	s := (*Issuers)(nil).put(issuerWith("main", ed))
+	for claims, want := range map[string]Flaw{
+		`"token_use": "access", "client_id": "api"`:                 Sound,
+		`"token_use": "access", "client_id": "other"`:               WrongAudience,
+		`"token_use": "access", "client_id": "api", "aud": "other"`: WrongAudience,
+		`"token_use": "id", "client_id": "api"`:                     WrongAudience,
+		`"token_use": ["access"], "client_id": "api"`:               WrongAudience,
+		`"client_id": 7, "aud": "api"`:                              Sound,
+	} {
+		if _, flaw := s.Verify([]byte(ed.SignText(`{"iss": "https://login.example", "sub": "alice", "org": "acme", "iat": 1, "exp": 2, ` + claims + `}`))); flaw != want {
+			t.Errorf("%s: %v", claims, flaw)
+		}
+	}
+}
+
+func TestAnIssuerThatLacksATokensKeyIsNamedOnce(t *testing.T) {
+	s := (*Issuers)(nil).put(issuerWith("a", ed)).put(issuerWith("b", es))
+	for _, step := range []struct {
+		signer jwttest.Key
+		want   []string
+	}{{rs, []string{"a", "b"}}, {es, nil}} {
+		s.Verify([]byte(step.signer.Sign(usual)))
+		s.Verify([]byte(step.signer.Sign(usual)))
+		if got := s.TakeLacking(); !slices.Equal(got, step.want) {
+			t.Errorf("a token by %s names %q", step.signer.Algorithm, got)
+		}
+	}
+}

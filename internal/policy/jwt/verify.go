@@ -55,7 +55,7 @@ var flaws = [...]string{
 	BadClaims:        "it lacks exp, iat, sub or its issuer's tenant claim, or one of its claims has the wrong form",
 	BadTenant:        "it names a tenant that does not exist, or that its issuer may not name",
 	Early:            "its iat or its nbf is in the future",
-	OtherKind:        "it is not a bearer's access token: its typ, its events or its cnf says that it is of another kind, or needs a proof",
+	OtherKind:        "it is not a bearer's access token: a claim such as typ, type, events or cnf says that it is of another kind, or needs a proof",
 	NoKeyID:          "no kid names its key, and there are too many keys to try",
 	UncheckedBinding: "it is bound to a certificate, and the gate's config does not say with allow_bound_jwts that something checks that",
 }
@@ -121,6 +121,7 @@ func hasCrowdedHeader(token []byte) bool {
 type claims struct {
 	Issuer    string           `json:"iss"`
 	Audience  josejwt.Audience `json:"aud"`
+	Client    any              `json:"client_id"`
 	Subject   string           `json:"sub"`
 	ID        string           `json:"jti"`
 	Expires   *float64         `json:"exp"`
@@ -176,6 +177,9 @@ func (s *Issuers) verify(token []byte, guesses int) (*Token, Flaw) {
 	if json.Unmarshal(payload, &c) != nil {
 		return nil, BadClaims
 	}
+	if client, isText := c.Client.(string); isText && len(c.Audience) == 0 && c.Use == "access" { // as Cognito writes its access tokens
+		c.Audience = josejwt.Audience{client}
+	}
 	if s == nil || s.byIss[c.Issuer] == nil {
 		return nil, UnknownIssuer
 	}
@@ -189,6 +193,7 @@ func (s *Issuers) verify(token []byte, guesses int) (*Token, Flaw) {
 		if search.flaw == NoKeyID { // a later issuer must not take what may be this one's
 			break
 		} else if n < 0 {
+			search.lacking = append(search.lacking, issuer.spec.Id)
 			continue
 		}
 		if s.inFormat10 {
@@ -203,6 +208,7 @@ func (s *Issuers) verify(token []byte, guesses int) (*Token, Flaw) {
 		}
 		return t, flaw
 	}
+	s.lacking.note(search.lacking)
 	return nil, search.flaw
 }
 
@@ -210,6 +216,7 @@ func (s *Issuers) verify(token []byte, guesses int) (*Token, Flaw) {
 type keySearch struct {
 	signed      *jose.JSONWebSignature
 	tried       map[string]bool // namesakes mostly have the same keys, and a forger can list every audience
+	lacking     []string        // the issuers that have its audience and not its key
 	guessesLeft int
 	flaw        Flaw // the furthest that the token has come
 }
