@@ -26,7 +26,7 @@ func TestEachRoleSeesAndDoesItsPart(t *testing.T) {
 		quota, changes, explain string
 		key, revoke             string
 	}{
-		{&tollgatev1.Token{Name: "reader", Role: tollgatev1.Role_ROLE_READ}, units, "globex", "allow · 200", leaked, "Rejected: token:reader"},
+		{&tollgatev1.Token{Name: "reader", Role: tollgatev1.Role_ROLE_READ}, units, "globex", "allow · 200", leaked, ""},
 		{&tollgatev1.Token{Name: "acme", Role: tollgatev1.Role_ROLE_TENANT, Tenant: "acme"}, "^$", "^$", "allow · 200", leaked, "Rejected: .*not one of tenant"},
 		{&tollgatev1.Token{Name: "scanner", Role: tollgatev1.Role_ROLE_REVOKE}, refused, refused, refused, stolen, enforced},
 		{&tollgatev1.Token{Name: "on-call", Role: tollgatev1.Role_ROLE_ON_CALL}, units, "token:scanner", "allow · 200", leaked, enforced},
@@ -42,6 +42,10 @@ func TestEachRoleSeesAndDoesItsPart(t *testing.T) {
 		b.see("#changes .result", c.changes)
 		b.fill("#explain [name=key]", busy+"\r")
 		b.see("#explain .result", c.explain)
+		if c.revoke == "" {
+			b.see("#revoke, #revoke-jwt", "^$")
+			continue
+		}
 		b.fill("#revoke [name=key]", c.key+"\r")
 		b.click("#revoke .danger")
 		b.see("#revoke .result", c.revoke)
@@ -75,7 +79,7 @@ func TestAKeeperThatIsCutOffSaysSo(t *testing.T) {
 	b.see("#regions.old [data-region=ap-south]", "refusing")
 	b.fill("#revoke [name=key]", stolen+"\r") // it cannot be looked up here, and may be a key or an id
 	b.click("#revoke .danger")
-	b.see("#revoke .result", "^Unknown: ")
+	b.see("#revoke .result", "^Nothing was sent")
 
 	inject(t, lab, cluster.Heal)
 	b.see("#health", "All 5 regions deciding")

@@ -19,7 +19,7 @@ func TestAFailedSuspensionStaysOnThePage(t *testing.T) {
 	s.see("#tenant", "cut off")
 	s.poll("ListTenants")
 	s.seeNow("#tenant", "Try again.*cut off")
-	s.answer("Apply", `{}`)
+	s.answer("Apply", `{"version":"7"}`)
 	s.answer("ListTenants", `{"tenants":[{"id":"acme","suspended":true}]}`)
 	s.press("#tenant button:first-of-type")
 	s.see("#tenant", "acme suspended.*Resume")

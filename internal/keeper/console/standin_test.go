@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"regexp"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -21,9 +22,10 @@ type standIn struct {
 	tab
 	url string
 
-	mu      sync.Mutex        // guards the rest
-	answers map[string]string // by method; any other is refused, as in a cut
-	calls   map[string]int
+	mu       sync.Mutex        // guards the rest
+	answers  map[string]string // by method; one may begin with a status, and any other is refused, as in a cut
+	requests map[string]string // the last of each
+	calls    map[string]int
 }
 
 const heldTimers = "window.due = []; window.setTimeout = (wake) => due.push(wake);\n"
@@ -33,7 +35,7 @@ func newStandIn(t *testing.T) *standIn {
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := &standIn{calls: map[string]int{}, answers: map[string]string{
+	s := &standIn{calls: map[string]int{}, requests: map[string]string{}, answers: map[string]string{
 		"WhoAmI": `{"actor":"root","role":"ROLE_ADMIN"}`, "Status": `{}`, "ListTenants": `{"tenants":[{"id":"acme"}]}`,
 	}}
 	mux := http.NewServeMux()
@@ -53,7 +55,13 @@ func (s *standIn) serve(w http.ResponseWriter, r *http.Request) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.calls[r.PathValue("method")]++
+	request, _ := io.ReadAll(r.Body)
+	s.requests[r.PathValue("method")] = string(request)
 	if answer := s.answers[r.PathValue("method")]; answer != "" {
+		if status, err := strconv.Atoi(answer[:min(3, len(answer))]); err == nil {
+			w.WriteHeader(status)
+			answer = answer[3:]
+		}
 		io.WriteString(w, answer)
 	} else {
 		http.Error(w, `{"code":"unavailable","message":"cut off"}`, http.StatusServiceUnavailable)
@@ -72,6 +80,12 @@ func (s *standIn) callsOf(method string) int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.calls[method]
+}
+
+func (s *standIn) requestOf(method string) string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.requests[method]
 }
 
 func (s *standIn) open(path string) {

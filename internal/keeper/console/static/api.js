@@ -13,10 +13,26 @@ export async function call(method, request = {}, timeoutMs = 6000) {
     });
     body = await response.json();
   } catch {
-    body = { code: "unavailable", message: "This keeper does not answer." };
+    body = undefined;
   }
-  if (response?.ok && !body.code) return body;
-  throw Object.assign(new Error(body.message ?? body.code), { code: body.code });
+  if (response?.ok && body) return body;
+  // Something between the page and the keeper may have answered, in JSON of its own.
+  const { code, message } = typeof body?.code === "string" ? body : { code: "unavailable", message: "This keeper does not answer." };
+  throw Object.assign(new Error(message ?? code), { code });
+}
+
+const REJECTIONS = ["invalid_argument", "already_exists", "permission_denied", "unauthenticated", "not_found", "failed_precondition"];
+
+// apply saves an edit, and returns its version. If it fails, edit.mayBeSaved says whether this try or an earlier one may have been.
+export async function apply(edit) {
+  try {
+    const { version } = await call("Apply", { id: edit.id, changes: edit.changes });
+    if (!version) throw new Error("The answer was not a keeper's.");
+    return version;
+  } catch (error) {
+    edit.mayBeSaved ||= !REJECTIONS.includes(error.code);
+    throw error;
+  }
 }
 
 // poll runs step for ever, one at a time, while the tab can be seen. A token that has lapsed signs the user out.

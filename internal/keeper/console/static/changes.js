@@ -17,9 +17,8 @@ function subject(change) {
 function row({ version, time, actor, summary, tenants = [], changes = [] }) {
   const age = Date.now() - Date.parse(time);
   return h("tr",
-    h("td.detail", `v${version}`),
-    h("td.wide", summary, " ", h("span.detail", changes.slice(0, 3).map(subject).join(", "))),
-    h("td", tenants.slice(0, 2).join(", "), tenants.length > 2 && " …"),
-    h("td.hint", actor),
+    h("td.wrap",
+      h("p", summary, " ", h("span.detail", changes.slice(0, 3).map(subject).join(", "))),
+      h("p.hint", [`v${version}`, tenants.slice(0, 2).join(", ") + (tenants.length > 2 ? " …" : ""), actor].filter(Boolean).join(" · "))),
     h("td.detail", { title: time }, age < 60e3 ? "just now" : `${span(age)} ago`));
 }

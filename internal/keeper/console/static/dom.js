@@ -52,3 +52,18 @@ export function bar(fractions) {
     return piece;
   }));
 }
+
+// answerForm shows what ask makes of a form when that is sent. An answer stays only while the form shows what it is for.
+export function answerForm(form, ask) {
+  let turn = 0;
+  form.oninput = () => {
+    turn++;
+    show(form);
+  };
+  form.onsubmit = async (event) => {
+    event.preventDefault();
+    const mine = ++turn, isLatest = () => mine === turn;
+    const answer = await ask(Object.fromEntries(new FormData(form)), isLatest).catch(failure);
+    if (isLatest()) show(form, answer);
+  };
+}

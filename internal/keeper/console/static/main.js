@@ -31,13 +31,13 @@ signOut.onclick = () => {
 };
 
 try {
-  // A keeper that is cut off answers nothing but Status, and that is when the page is needed most.
-  const me = await call("WhoAmI", {}, 2000).catch(() => call("Status").then(() => ({})));
+  const me = await signIn();
   completeIdentity(me);
   // A tenant's token has only its own page. The keeper would refuse it all else.
   const tenant = me.tenant ?? new URLSearchParams(location.search).get("tenant");
   for (const part of document.querySelectorAll(`[data-page=${tenant ? "cluster" : "tenant"}]`)) part.hidden = true;
   signOut.hidden = $("main").hidden = false;
+  form.hidden = true;
   if (!me.tenant) {
     watchRegions();
     setUpFind();
@@ -54,9 +54,28 @@ try {
   setUpRevoke();
   setUpExplain();
 } catch (error) {
-  $(".error", form).textContent = sessionStorage.token ? error.message : "";
-  form.hidden = false;
+  askForToken(error.code !== "unauthenticated" ? error.message : sessionStorage.token && "That token is wrong, or has expired or been revoked.");
   form.elements.token.focus();
+}
+
+function askForToken(why = "") {
+  $(".error", form).textContent = why;
+  form.hidden = false;
+}
+
+// signIn returns who has the token. A keeper that is cut off answers nothing but Status, and that is when the page is needed most.
+// A tenant's token may not call Status, and so waits for the cut to end.
+async function signIn() {
+  for (;; await sleep(1000)) {
+    try {
+      return await call("WhoAmI", {}, 2000);
+    } catch (error) {
+      const refusal = await call("Status").then(() => undefined, (refusal) => refusal);
+      if (!refusal) return {};
+      if (refusal.code === "unauthenticated") throw refusal;
+      askForToken(`${error.message.replace(/\.?$/, ".")} It may be cut off. This page will keep trying.`);
+    }
+  }
 }
 
 // completeIdentity asks who is signed in until a keeper says.
@@ -68,6 +87,7 @@ async function completeIdentity(me) {
     if (me.tenant) location.reload(); // the page was laid out for an operator
   }
   signOut.textContent = `${me.actor} · sign out`;
+  document.body.dataset.role = me.role;
 }
 
 function setUpFind() {

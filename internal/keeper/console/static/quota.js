@@ -38,12 +38,13 @@ async function refresh() {
 }
 
 // tally adds a window's shares up, by region and in all.
-function tally({ name, limit, windowSeconds, start, reserve, spent, forfeited, unreachable = 0, home, homeDeclared, shares = [] }) {
+function tally({ name, limit, windowSeconds, start, reserve, spent, forfeited, unreachable = 0, granted, home, homeDeclared, shares = [] }) {
   const sum = (some, part) => some.reduce((total, s) => total + Number(s[part] ?? 0), 0);
   const held = (some) => ({ spent: sum(some, "spent"), share: sum(some, "share") });
   const regions = Map.groupBy(shares, (s) => s.region);
   return {
     name, limit: Number(limit ?? 0), seconds: windowSeconds, start: Number(start),
+    granted: granted ? `, with ${number(granted)} granted back` : "",
     home: home ? ` · ${homeDeclared ? "declared" : "learnt"} home: ${home}` : "",
     whole: { share: Math.max(held(shares).share - unreachable, 0), unreachable: Number(unreachable), spent: Number(spent ?? 0), reserve: Number(reserve ?? 0), forfeited: Number(forfeited ?? 0) },
     regions: new Map(Array.from(regions, ([region, some]) => [region, held(some)])),
@@ -63,7 +64,7 @@ function draw({ regions }) {
 
   return (w) => {
     const left = Math.max(0, (w.start + w.seconds) * 1000 - Date.now());
-    caption.textContent = `of ${number(w.limit)} · resets in ${span(Math.ceil(left / 1000) * 1000)}${w.home}`;
+    caption.textContent = `of ${number(w.limit)}${w.granted} · resets in ${span(Math.ceil(left / 1000) * 1000)}${w.home}`;
     legend.replaceChildren(...Object.entries(PARTS).filter(([part]) => USUAL.includes(part) || w.whole[part])
       .map(([part, label]) => h(`li.${part}`, h("i.dot"), h("strong", number(w.whole[part])), label)));
     whole.update(w.whole, w.limit);

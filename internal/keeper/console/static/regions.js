@@ -47,12 +47,15 @@ function judge({ keepers, gates, lease: least, retiring }) {
 
 function draw(status) {
   regions = group(status);
+  // A keeper that cannot hear the leader sends its changes through one that can.
+  status.leader ??= status.keepers?.find((k) => k.standing === "current" && k.leader)?.leader;
   const weakest = regions.toSorted((a, b) => b.harm - a.harm || a.usual - b.usual)[0];
   $("#regions").replaceChildren(...regions.map((r) => card(r, status, regions.length > 1 && r === weakest)));
   $("#regions").classList.toggle("old", !status.current);
 
   const deciding = regions.filter((r) => r.harm < 3).length, totals = status.totals ?? {};
   if (!status.current) announce("bad", `${status.name} cannot prove that it is current. Ask another region's keeper.`);
+  else if (status.awaitsReplay) announce("bad", "Restored: gates refuse every call until `tollgate replay`");
   else if (!status.leader) announce("warn", "No leader: changes wait, decisions go on");
   else if (weakest.harm) announce(weakest.tone, `${deciding} of ${count(regions.length, "region")} deciding · ${weakest.name}: ${weakest.state}`);
   else announce("good", regions.length > 1 ? `All ${regions.length} regions deciding` : "Deciding");

@@ -1,6 +1,6 @@
 // Revoking takes two steps, since it is for good, and since revoking a mistyped id would succeed.
 
-import { call, findKey, hex, sleep } from "./api.js";
+import { apply, call, findKey, hex, sleep } from "./api.js";
 import { $, failure, h, show, span } from "./dom.js";
 import { regions } from "./regions.js";
 
@@ -17,6 +17,7 @@ export function setUpRevoke() {
       box.value = key.id; // so that a key is not left on the screen
       offerRevocation(form, () => targetOf(key), describe(key), key.tenant ? "Revoke for good" : "Revoke anyway");
     } else if (key.error.code) { // the keeper may do better by the time of the click
+      box.value = "";
       offerRevocation(form, () => findKey(text).then(targetOf), h("p.error", `Not looked up: ${key.error.message}`), "Revoke anyway");
     } else {
       show(form, failure(key.error));
@@ -54,16 +55,16 @@ function offer(revocation, note, label) {
 }
 
 async function revoke(revocation) {
-  const { form, findTarget, id } = revocation;
+  const { form, findTarget } = revocation;
   form.inert = true;
   show(form, h("p", "Saving…"));
   try {
-    const { changes } = (revocation.target ??= await findTarget());
-    const { version } = await call("Apply", { id, changes });
-    await follow(revocation, version);
+    revocation.changes = (revocation.target ??= await findTarget()).changes;
+    await follow(revocation, await apply(revocation));
   } catch (error) {
-    const unknown = ["unavailable", "deadline_exceeded", "canceled"].includes(error.code);
-    offer(revocation, h("p.error", unknown ? "Unknown: it may be saved. Trying again is safe." : `Rejected: ${error.message}`), "Try again");
+    const outcome = !revocation.target ? "Nothing was sent, since the key could not be looked up:"
+      : revocation.mayBeSaved ? "Unknown: it may be saved, and trying again is safe." : "Rejected:";
+    offer(revocation, h("p.error", `${outcome} ${error.message}`), "Try again");
   }
   form.inert = false;
 }

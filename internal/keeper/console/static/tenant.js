@@ -1,6 +1,6 @@
 // One tenant's page: its plan, usage, limits, keys and rules. It is all that the tenant's own token sees.
 
-import { call, hex, poll } from "./api.js";
+import { apply, call, hex, poll } from "./api.js";
 import { $, bar, failure, h, number, show, table } from "./dom.js";
 import { ruleText, terms } from "./policy.js";
 import { watchUsage } from "./usage.js";
@@ -12,7 +12,7 @@ export function showTenant(tenant, me) {
   watchHeading(tenant, me);
   watchUsage(tenant);
   watchLimits(tenant);
-  watchList($("#keys"), "ListKeys", "keys", tenant, (keys) => table(["Id", "Name", "Scopes", "State", "Made", "Last used"], keys.map(keyRow)));
+  watchList($("#keys"), "ListKeys", "keys", tenant, (keys) => table(["Id, name and scopes", "State", "Made", "Last used"], keys.map(keyRow)));
   watchList($("#rules"), "ListRules", "rules", tenant, (rules) => rules.map(ruleText));
 }
 
@@ -37,7 +37,7 @@ function watchHeading(id, me) {
   async function save(request) {
     become({ state: "saving" });
     try {
-      await call("Apply", request);
+      await apply(request);
     } catch (error) {
       return become({ state: "failed", request, error });
     }
@@ -54,7 +54,7 @@ function watchHeading(id, me) {
   function draw() {
     const maySuspend = ["ROLE_ADMIN", "ROLE_ON_CALL"].includes(me.role);
     show(panel, h("div.title", h("h2", id), !unread && standing(tenant), maySuspend && controls[edit.state]()),
-      edit.error && h("p.error", edit.error.code === "unavailable" ? "The change may not be saved: " : "The change was refused: ", edit.error.message),
+      edit.error && h("p.error", edit.request.mayBeSaved ? "The change may or may not be saved: " : "The change was refused: ", edit.error.message),
       unread && failure(unread));
   }
   poll(EVERY, refresh, failed);
@@ -86,7 +86,8 @@ function limitRow(l, window) {
     h("td.wrap", terms(l)),
     h("td.hint", l.plan ? `plan ${l.plan}` : "its own"),
     h("td", known && bar({ share: spent / window.limit, forfeited: lostUnits / window.limit })),
-    h("td", known ? number(spent) : "–", lost.map((part) => h("p.error", `${number(window[part])} ${part}`))),
+    h("td", known ? number(spent) : "–", lost.map((part) => h("p.error", `${number(window[part])} ${part}`)),
+      known && window.granted && h("p.hint", `${number(window.granted)} granted back`)),
     h("td", window ? number(Number(window.refusedWithRoomToday ?? 0)) : "–"));
 }
 
@@ -114,10 +115,8 @@ function keyRow({ key: { id, name, hint, scopes = [], expiresAt }, revoked, mayb
   const day = (time) => time?.slice(0, 10);
   const [tone, state] = revoked ? ["bad", "revoked"] : Date.parse(expiresAt) < Date.now() ? ["warn", "expired"] : maybeRevoked ? ["warn", "maybe revoked"] : ["good", expiresAt ? `until ${day(expiresAt)}` : "active"];
   return h("tr",
-    h("td.detail", id),
-    h("td", h("div.named", h("span", { title: name ?? "" }, name), hint && h("span.detail", ` …${hint}`))),
-    h("td.wide.detail", { title: scopes.join(" ") }, scopes.join(" ")),
+    h("td.wrap", h("p.detail", id), h("p", name, hint && h("span.detail", ` …${hint}`)), h("p.detail", scopes.join(" "))),
     h("td", h(`span.pill.${tone}`, state)),
-    h("td.hint", day(createdAt) ?? "–"),
-    h("td.hint", day(lastUsed) ?? (lastUseUnknown ? "unknown" : "not seen")));
+    h("td.hint.day", day(createdAt) ?? "–"),
+    h("td.hint.day", day(lastUsed) ?? (lastUseUnknown ? "unknown" : "not seen")));
 }

@@ -18,16 +18,17 @@ export function watchUsage(tenant) {
   async function refresh() {
     const name = choice.value, { columns, digits, start } = PERIODS[name], now = new Date();
     const starts = Array.from({ length: columns }, (_, i) => new Date(start(now, columns - 1 - i)));
-    const rows = new Map();
+    const rows = new Map(), crashes = new Set();
     let pageToken, partial = false;
     do {
       const page = await call("ListUsage", { tenant, period: `USAGE_PERIOD_${name.toUpperCase()}`, from: starts[0], pageToken, allowPartial: true });
       partial ||= page.partial || page.missing?.length > 0;
+      for (const hour of page.crashHours ?? []) crashes.add(hour.slice(0, 16).replace("T", " "));
       for (const row of page.usage ?? []) rows.set(Date.parse(row.start), row);
       pageToken = page.nextPageToken;
     } while (pageToken);
     const label = (time) => time.toISOString().slice(0, digits).replace("T", " ");
-    if (name === choice.value) show(panel, chart(starts.map((time) => ({ ...rows.get(+time), label: label(time) })), name, partial));
+    if (name === choice.value) show(panel, chart(starts.map((time) => ({ ...rows.get(+time), label: label(time) })), name), doubts(partial, [...crashes]));
   }
   choice.onchange = () => refresh().catch(failed);
   poll(EVERY, refresh, failed);
@@ -36,7 +37,12 @@ export function watchUsage(tenant) {
 const calls = (column, part) => Number(column[part] ?? 0);
 const total = (column) => Object.keys(PARTS).reduce((sum, part) => sum + calls(column, part), 0);
 
-function chart(columns, period, partial) {
+const doubts = (partial, crashes) => [
+  partial && h("p.error", "This is partial: some counts may be missing."),
+  crashes.length > 0 && h("p.error", `This may lack the last 15 s of calls at a gate that crashed, in the ${crashes.length > 1 ? "hours" : "hour"} from ${crashes.join(", ")} UTC.`),
+];
+
+function chart(columns, period) {
   const peak = Math.max(...columns.map(total));
   return [
     h("div.title",
@@ -45,7 +51,7 @@ function chart(columns, period, partial) {
       h("p.hint", `${number(columns.reduce((sum, c) => sum + calls(c, "units"), 0))} units · ${number(peak)} calls in the busiest ${period}`)),
     svg("svg.columns", { viewBox: `0 0 ${columns.length} ${HEIGHT}`, preserveAspectRatio: "none", role: "img", "aria-label": `Calls by ${period}` },
       columns.map((c, x) => column(c, x, peak || 1))),
-    h("p.axis.hint", h("span", columns[0].label), h("span", partial ? "This is partial: some counts may be missing." : "A call shows within a minute."), h("span", `${columns.at(-1).label} UTC`)),
+    h("p.axis.hint", h("span", columns[0].label), h("span", "A call shows within a minute."), h("span", `${columns.at(-1).label} UTC`)),
   ];
 }
 

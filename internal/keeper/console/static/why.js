@@ -1,17 +1,9 @@
 import { call } from "./api.js";
-import { $, failure, h, show, tenantLink } from "./dom.js";
+import { $, answerForm, h, tenantLink } from "./dom.js";
 import { ruleText, terms } from "./policy.js";
 
 export function setUpWhy() {
-  const form = $("#why");
-  form.onsubmit = async (event) => {
-    event.preventDefault();
-    try {
-      show(form, story(await call("Why", { id: form.elements.decision.value.trim() })));
-    } catch (error) {
-      show(form, failure(error));
-    }
-  };
+  answerForm($("#why"), async ({ decision }) => story(await call("Why", { id: decision.trim() })));
 }
 
 const when = (time) => `${time.slice(0, 19).replace("T", " ")} UTC`;
@@ -22,7 +14,7 @@ function story({ decision, status, reason, version, time, gate, summary, key, ru
   return [
     h("div.title", h(`span.pill.${decision}`, `${decision} · ${status} ${reason}`), h("span.detail", `at v${version ?? 0}`)),
     h("p", summary),
-    h("p.hint", when(time), gate && ` at ${gate}`, key && ` · key ${key.name ?? key.id}`, key?.tenant && [" of ", tenantLink(key.tenant)]),
+    h("p.hint", when(time), gate && ` at ${gate}`, key && ` · key ${key.name ? `${key.name}, id ` : ""}${key.id}`, key?.tenant && [" of ", tenantLink(key.tenant)]),
     rule && ruleText(rule),
     limits.map(({ limit, plan }) => h("p", h("strong", limit.name), ": ", terms(limit), plan && `, from the plan ${plan}`)),
     causes && [h("strong", "Because"), h("ul", causes.map(change))],
