@@ -40,7 +40,7 @@ type backup struct {
 	state   backupState
 	acked   uint64
 	heardAt time.Duration
-	next    uint32 // while copying: the first row that it lacks
+	next    cursor // while copying: the first that it lacks
 	flush   uint64 // the one that takes it to its next state
 	post    uint32 // the number of the post under which its listing has been asked for
 	isLost  bool   // it has missed a flush
@@ -78,7 +78,7 @@ const (
 
 // flush sends the backups what has changed. While one flush is on its way, the next gathers.
 func (b *bank) flush() {
-	if b.wantsFlush && b.flushed == b.backed || len(b.dirty) >= manyDirty {
+	if b.wantsFlush && b.flushed == b.backed || len(b.dirty)+b.changedSubjects/4 >= manyDirty {
 		b.flushNow()
 	}
 }
@@ -97,6 +97,7 @@ func (b *bank) flushNow() {
 		b.reseated = false
 		b.codeSeatings(m.add(seatingsKind))
 	}
+	b.flushSubjects(m)
 	b.sealGifts(m)
 	number(m.add(flushKind), &b.flushed)
 	b.codeHead(&m.coder)
@@ -195,12 +196,7 @@ func (b *bank) enlist(keeper bool) {
 		b.backups = append(b.backups, &backup{Node: g.Node, acked: b.flushed, heardAt: b.awake})
 		m := &b.flushing
 		m.add(beginKind)
-		b.codeSeatings(m.add(seatingsKind))
-		for region := range b.peers {
-			for _, unacked := range b.peers[region].unacked {
-				b.codeBatch(m.add(batchKind), region, unacked)
-			}
-		}
+		b.writeBeginning(m)
 		b.host.Send(g.ID, m.take(b.head(forBackup)))
 		return
 	}
@@ -211,16 +207,12 @@ func (b *bank) copyTo(to *backup) {
 	if to.acked < to.flush {
 		return
 	}
-	if to.next >= b.rows.size() && to.flush != 0 {
+	if to.next.account >= b.size() && to.flush != 0 {
 		to.state, to.flush, b.wantsFlush = catchingUp, b.flushed+1, true
 		return
 	}
 	m := &b.flushing
-	for visited := 0; to.next < b.rows.size() && visited < 8*sweepStep && len(m.b) < 8*fullMessage; to.next, visited = to.next+1, visited+1 {
-		if r := b.rows.find(to.next); r != nil && r.created != 0 {
-			b.codeRow(m.add(rowKind), to.next)
-		}
-	}
+	b.writeNext(m, &to.next, 8*fullMessage)
 	if !m.empty() {
 		b.host.Send(to.ID, m.take(b.head(forBackup)))
 	}
@@ -280,6 +272,7 @@ func (b *bank) handOver() (more bool) {
 	b.closing = emptying
 	for end := min(b.nextToClose+4*sweepStep, b.rows.size()); b.flushed == b.backed && b.nextToClose < end; b.nextToClose++ {
 		if r := b.rows.find(b.nextToClose); r != nil && r.created != 0 {
+			r.earlier.till, r.latest.till = 0, 0
 			b.touch(entry{id: b.nextToClose, row: r})
 		}
 	}

@@ -33,6 +33,7 @@ type bank struct {
 	stocking    // seats.go
 	trade       // mail.go
 	reserves    // reserve.go
+	counting    // subjects.go
 }
 
 // A guest is a node of the region that has a session with the bank.
@@ -64,8 +65,11 @@ func newBank(n *Node, v *vault, post *book.Post) *bank {
 		vault: v, host: (*loopback)(n), book: n.book, self: n.self, region: n.region, line: post.Line, tenure: post.Tenure,
 		tolerance: n.purse.tolerance, generation: 1, began: n.awake, awake: n.awake,
 	}
-	if !v.exact {
-		v.blank = max(v.blank, v.sellsUntil)
+	if !v.exact && v.sellsUntil > v.blank {
+		v.blank, v.crashes = v.sellsUntil, append(v.crashes[max(len(v.crashes)+1-mostCrashes, 0):], v.sellsUntil)
+	}
+	for i := range v.holders {
+		v.holders[i].heardAt = n.awake
 	}
 	v.exact = false
 	b.lastNotice = uint64(post.Tenure) << 40 // a recall's number may have reached gates and no backup
@@ -77,6 +81,12 @@ func newBank(n *Node, v *vault, post *book.Post) *bank {
 
 func (b *bank) setTime(now Instant) {
 	b.time, b.awake = max(b.time, min(now.Wall, b.book.Horizon())), now.Awake
+	if b.tookOver == 0 && b.countsFrom != 0 && b.flushed == 0 {
+		b.tookOver = b.time
+	}
+	if b.micros = max(b.micros, micros(b.time)*1000); now.Wall == b.time {
+		b.micros = max(b.micros, micros(b.time)*1000+micros(now.Micros))
+	}
 }
 
 func (b *bank) head(to party) head { return head{to: to, epoch: b.book.Epoch(), tenure: b.tenure} }
@@ -125,6 +135,7 @@ func (b *bank) receive(from book.Node, records []byte) error {
 		case leavingKind:
 			g.leaving = true
 		case goodbyeKind:
+			b.release(g.ID)
 			g.later.add(farewellKind)
 		default:
 			c.fail()
@@ -140,14 +151,18 @@ func (b *bank) receive(from book.Node, records []byte) error {
 func (b *bank) welcome(from book.Node, h *hello) *guest {
 	b.dismiss(from.ID)
 	g := &guest{Node: from, session: h.session, front: h.front, heardAt: b.awake, noticed: !from.Keeper && !h.front}
+	stranger := h.line != b.line || g.noticed && !b.holds(from.ID)
+	if stranger {
+		h.lastNotice, h.leaseEnds, h.stocked = 0, 0, false
+		b.unseat(from.ID)
+	}
 	if h.stocked {
 		g.stock = stocked
 	}
-	b.guests = append(b.guests, g)
-	number(g.out.add(welcomeKind), &h.session)
-	if h.line != b.line {
-		h.lastNotice, h.leaseEnds = 0, 0
+	if b.guests = append(b.guests, g); g.noticed {
+		b.addHolder(from)
 	}
+	(&welcome{h.session, stranger}).code(g.out.add(welcomeKind))
 	if g.leased = h.leaseEnds; g.noticed {
 		b.repeatNotices(g, h.lastNotice)
 	}
@@ -186,6 +201,8 @@ func (b *bank) tick() (more bool) {
 	if b.beatAt == 0 || b.awake-b.beatAt >= heartbeat-heartbeat/10 {
 		b.beatAt = max(b.awake, 1)
 		b.tendSeats()
+		b.tendHolders()
+		b.tendSubjects()
 		b.wantsFlush = true
 	}
 	b.retries = true
@@ -210,7 +227,7 @@ func (b *bank) settle() {
 	}
 	b.flush()
 	for _, g := range b.guests {
-		b.release(g)
+		b.sendHeld(g)
 	}
 	b.sendMail()
 	b.sendMoves()
@@ -227,7 +244,7 @@ func (b *bank) hold(g *guest) {
 	}
 }
 
-func (b *bank) release(g *guest) {
+func (b *bank) sendHeld(g *guest) {
 	const mostSpare = 4
 	for g.held.len() > 0 && g.held.front().flush <= b.backed {
 		if g.out.full() {

@@ -41,6 +41,9 @@ type Item struct {
 	Shadow  bool
 	Cost    int64 // at least 1
 	Limit   int64 // of a window, as the call's policy has it
+	// PerSubject is set if each subject has the limit for itself. Only the bank counts those.
+	PerSubject bool
+	Subject    uint64
 
 	Refused   bool        // it had too little; for a shadow that changes nothing else
 	Window    book.Window // that of At; for a bucket, the second
@@ -48,12 +51,19 @@ type Item struct {
 	Period    book.Period // of a bucket, and otherwise zero
 	RefillIn  book.Time   // until a bucket that is not full gains such a call
 
+	isSpent bool // its subject has too little, for RefillIn
 	cell    *cell
 	lots    [2]*lot // those of a window that it is charged to; the second is nil except at an edge
 	has     float64 // what the purse has for it
 	brought float64 // what its hop has taken from the purse
 	mark    float64 // the cell's, after that
 }
+
+// isCounted reports whether a hop names an item. It leaves out a shadow that cannot be charged, or has just been refused.
+func (item *Item) isCounted() bool { return item.PerSubject || item.cell != nil && !item.Refused }
+
+// lacks reports whether the purse has too little for an item that is counted.
+func (item *Item) lacks() bool { return item.isCounted() && item.has+crumb < float64(item.Cost) }
 
 // HopTimeout is the longest that a hop takes.
 const HopTimeout = 100 * time.Millisecond

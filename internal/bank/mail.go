@@ -29,6 +29,7 @@ type route struct {
 	progressAt, repeatedAt time.Duration
 	// The peer may be told of the batches up to saved, and up to saving once the backups have savingFlush.
 	saved, saving, savingFlush uint64
+	begunAt                    book.Time // the gifts
 	owesAck                    bool
 }
 
@@ -75,7 +76,7 @@ func (b *bank) sealGifts(flush *draft) {
 		if len(p.unacked) == 0 {
 			r.progressAt = b.awake
 		}
-		sealed := batch{slices.Clone(r.gifts.b[headSize:]), r.gifts.needs, b.flushed}
+		sealed := batch{slices.Clone(r.gifts.b[headSize:]), r.gifts.needs, r.begunAt, b.flushed}
 		p.unacked, p.sent = append(p.unacked, sealed), p.sent+1
 		r.gifts.reset()
 		b.codeBatch(flush.add(batchKind), region, sealed)

@@ -1,6 +1,7 @@
 package bank
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync"
@@ -14,8 +15,9 @@ import (
 
 // An Instant is a reading of a node's clocks.
 type Instant struct {
-	Wall  book.Time
-	Awake time.Duration // monotonic, less the process's own stalls, so that a node which wakes from a pause blames nobody
+	Wall   book.Time
+	Micros int           // that the wall clock has gone past Wall, for subjects' buckets
+	Awake  time.Duration // monotonic, less the process's own stalls, so that a node which wakes from a pause blames nobody
 }
 
 // A Config says who a node is.
@@ -25,6 +27,9 @@ type Config struct {
 	// Front is set for a gate that is never a bank or a backup, and holds no units.
 	Front     bool
 	Tolerance time.Duration // of clocks
+	// SubjectBytes bounds the counts of subjects that a bank takes in. Seed must be unknown to callers.
+	SubjectBytes int64
+	Seed         uint64
 }
 
 // A Host carries a node's messages. Its methods must neither block nor call the node, and the bytes are only lent.
@@ -42,11 +47,13 @@ type Node struct {
 	purse  purse
 	isBank atomic.Bool
 
-	mu         sync.Mutex // guards the rest, and is taken before the purse's
-	host       Host
-	self       book.Node
-	regionName string
-	front      bool
+	mu           sync.Mutex // guards the rest, and is taken before the purse's
+	host         Host
+	self         book.Node
+	regionName   string
+	front        bool
+	subjectBytes int64
+	seed         uint64
 
 	book   *book.Book // changed only with both locks
 	region int        // −1 until the book has it
@@ -60,6 +67,8 @@ type Node struct {
 	bank   *bank
 	standby
 	stopping bool
+	closed   bool
+	will     *will // what the node's last stop left, until it is of no use
 	stats    Stats
 }
 
@@ -78,7 +87,7 @@ var noPost = new(book.Post)
 
 // NewNode returns a node with an empty book.
 func NewNode(cfg Config, host Host) *Node {
-	n := &Node{host: host, self: cfg.Self, regionName: cfg.Region, front: cfg.Front, book: book.New(), region: -1, post: noPost}
+	n := &Node{host: host, self: cfg.Self, regionName: cfg.Region, front: cfg.Front, subjectBytes: cmp.Or(cfg.SubjectBytes, 1<<30), seed: cfg.Seed, book: book.New(), region: -1, post: noPost}
 	n.purse.book, n.purse.tolerance, n.purse.generation = n.book, book.Time((cfg.Tolerance+time.Millisecond-1)/time.Millisecond), 1
 	n.teller = teller{purse: &n.purse, front: cfg.Front}
 	return n
@@ -263,23 +272,18 @@ func (n *Node) enterEpoch() {
 	n.bank, n.standby, n.region, n.post = nil, standby{}, -1, noPost
 	n.isBank.Store(false)
 	n.withPurse(func() {
-		p, t := &n.purse, &n.teller
+		t := &n.teller
 		t.endSession(false)
-		t.stocked, t.lastNotice = false, 0
-		p.cells, p.asides, p.used, p.low = paged[cell]{}, paged[aside]{}, queue[uint32]{}, nil
-		p.line, p.spans, p.leaseEnds, p.latest = 0, nil, 0, 0
+		t.empty()
+		t.stocked, t.lastNotice, t.latest = false, 0, 0
 	})
 }
 
 func (n *Node) enterTenure(post *book.Post, now Instant) {
-	inherited := n.copy
 	n.stats.Tenures++
-	if n.post, n.bank = post, nil; post.Bank.ID == n.self.ID {
-		if !post.Continues {
-			n.bank = newBank(n, new(vault), post)
-		} else if inherited != nil && n.copyTenure == post.Tenure-1 {
-			n.bank = newBank(n, inherited, post)
-		}
+	inherited := n.inheritance(post)
+	if n.post, n.bank = post, nil; inherited != nil && !n.closed {
+		n.bank = newBank(n, inherited, post)
 	}
 	n.standby = standby{}
 	if n.isBank.Store(n.bank != nil); n.bank != nil {
@@ -361,7 +365,7 @@ func (n *Node) isEarly(msg []byte) bool {
 func (n *Node) dispatch(from book.Node, msg []byte, now Instant) (err error) {
 	h, records, err := readHead(msg)
 	switch isBank := from.ID == n.post.Bank.ID; {
-	case err != nil || h.epoch != n.book.Epoch() || h.tenure != n.post.Tenure:
+	case err != nil || n.closed || h.epoch != n.book.Epoch() || h.tenure != n.post.Tenure:
 	case h.to == forBank && n.bank != nil:
 		err = n.bank.receive(from, records)
 	case h.to == forPurse && isBank:

@@ -161,7 +161,10 @@ func (b *bank) heard(r *round) (at book.Time, ok bool) {
 			at = max(at, g.acked.at)
 		case b.awake-g.heardAt < unseatAfter:
 			return 0, false
-		default:
+		}
+	}
+	for _, h := range b.holders {
+		if g := b.guest(h.gate); g == nil || g.acked.notice < r.number {
 			r.doubted = true
 		}
 	}

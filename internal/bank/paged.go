@@ -3,7 +3,7 @@ package bank
 // pageSize keeps a page of the largest rows under a few hundred kilobytes.
 const pageSize = 1024
 
-// A paged is an array that grows without moving. Its items hold no pointers, so the collector never reads them.
+// A paged is an array that grows without moving. If its items hold no pointers, the collector never reads them.
 type paged[T any] struct{ pages []*[pageSize]T }
 
 // at returns an item, which is zero at first.

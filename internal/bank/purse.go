@@ -67,7 +67,6 @@ type lot struct {
 type aside struct {
 	created uint64
 	float   float
-	line    book.Line // that set the float
 	// A cell that is dry refuses calls of dryCost or more by itself, until dryUntil.
 	dryUntil book.Time
 	dryCost  float64
@@ -92,6 +91,8 @@ func (p *purse) charge(ch *Charge, t book.Time) {
 	for i := range ch.Items {
 		item := &ch.Items[i]
 		switch item.Refused = false; {
+		case item.PerSubject:
+			item.cell, item.has, lacks = nil, 0, true
 		case !p.look(item, t):
 			if !item.Shadow {
 				ch.Outcome = Unavailable
@@ -239,6 +240,12 @@ func (p *purse) explain(ch *Charge, t book.Time) {
 		if !item.Refused || item.Shadow {
 			continue
 		}
+		if item.PerSubject {
+			if emptyFor, ch.AtEdge = max(emptyFor, 1000), false; item.isSpent {
+				reachedFor = max(reachedFor, item.RefillIn, 1)
+			}
+			continue
+		}
 		c, cost := item.cell, float64(item.Cost)
 		r, ok := p.book.RegimeAt(item.Account, t)
 		wait := max(p.asides.at(item.Account).dryUntil-t, tuning.UnitsComeIn)
@@ -322,11 +329,8 @@ func (p *purse) part(id uint32, a *book.Account, r *book.Regime, t book.Time) (_
 	if seats == 0 || r.Deal.Lines[p.region] != p.line {
 		return book.Share{}, until
 	}
-	var f float
 	var base book.Share
-	if aside := p.asides.at(id); aside.line == p.line {
-		f = aside.float
-	}
+	f := p.asides.at(id).float
 	if f.from == 0 {
 		base = baseOf(r, p.region, p.line)
 	}
@@ -404,6 +408,12 @@ func (p *purse) forget(changes book.Changes) {
 			c.generation = 0
 		}
 	}
+}
+
+// empty drops every unit and float. With no lease of the past, no window can be opened again with what it was dealt.
+func (p *purse) empty() {
+	p.cells, p.asides, p.used, p.low = paged[cell]{}, paged[aside]{}, queue[uint32]{}, nil
+	p.line, p.spans, p.leaseEnds = 0, nil, 0
 }
 
 func (p *purse) forgetAll() { p.generation = max(p.generation+1, 1) }

@@ -21,7 +21,7 @@ const (
 	backedKind  // a backup has the flush of this number
 
 	// From a bank to a purse.
-	welcomeKind // and the number of the session
+	welcomeKind
 	leaseKind
 	noticeKind
 	noticedKind // ends the notices of this number
@@ -33,6 +33,7 @@ const (
 	// From a bank to a backup.
 	beginKind // a new copy
 	rowKind
+	subjectsKind
 	seatingsKind
 	batchKind
 	flushKind    // the head of the vault, which ends a flush
@@ -61,6 +62,18 @@ func (h *hello) code(c *coder) {
 	number(c, &h.line)
 	number(c, &h.lastNotice)
 	number(c, &h.leaseEnds)
+}
+
+// A welcome answers a hello.
+type welcome struct {
+	session uint32
+	// A stranger has units that the line does not know of, or has written off. It must drop them.
+	stranger bool
+}
+
+func (w *welcome) code(c *coder) {
+	number(c, &w.session)
+	c.flags(&w.stranger)
 }
 
 // An ack says that a gate has acted on the notices up to a number, and that its clock had not passed a time. It is also the heartbeat.
@@ -117,6 +130,10 @@ type hopItem struct {
 	account       uint32
 	shadow        bool
 	cost, brought float64 // the gate has taken so much of the cost from its own purse
+
+	perSubject bool
+	subject    uint64
+	limit      int64 // of a subject's window, by the call's policy
 }
 
 func (h *hop) code(c *coder) {
@@ -127,9 +144,13 @@ func (h *hop) code(c *coder) {
 	for i := range h.items {
 		item := &h.items[i]
 		number(c, &item.account)
-		c.flags(&item.shadow)
-		c.units(&item.cost)
-		c.units(&item.brought)
+		c.flags(&item.shadow, &item.perSubject)
+		if c.units(&item.cost); item.perSubject {
+			c.word(&item.subject)
+			number(c, &item.limit)
+		} else {
+			c.units(&item.brought)
+		}
 	}
 }
 
@@ -137,26 +158,37 @@ func (h *hop) code(c *coder) {
 type receipt struct {
 	id      uint64
 	outcome Outcome // Paid, Empty, Unavailable, or Hops if it could not be answered at once
-	kept    bool    // the bank has kept the windows' units that the hop brought, though it may not be paid
 	items   []receiptItem
 }
 
 type receiptItem struct {
 	refused bool
+	kept    bool      // the bank has what the hop brought of a window, though it may not have paid
 	spent   float64   // so much of the window, at least, is gone in all regions
 	dryFor  book.Time // the gate should refuse such calls by itself for so long
+
+	// For a subject, these take the place of spent and dryFor.
+	perSubject bool
+	isSpent    bool
+	left       int64
+	at         book.Time // by the bank's clock
+	refillIn   book.Time
 }
 
 func (r *receipt) code(c *coder) {
 	number(c, &r.id)
 	number(c, &r.outcome)
-	c.flags(&r.kept)
 	length(c, &r.items, mostItems)
 	for i := range r.items {
 		item := &r.items[i]
-		c.flags(&item.refused)
-		c.units(&item.spent)
-		number(c, &item.dryFor)
+		if c.flags(&item.refused, &item.kept, &item.perSubject, &item.isSpent); item.perSubject {
+			number(c, &item.left)
+			number(c, &item.at)
+			number(c, &item.refillIn)
+		} else {
+			c.units(&item.spent)
+			number(c, &item.dryFor)
+		}
 	}
 }
 
@@ -226,23 +258,19 @@ func (t *topUp) code(c *coder) {
 
 // An ask tells the other regions that one is short.
 type ask struct {
-	account uint32
+	spending // of which only the account and the lot are set, unless it is dry
 	tuning.Ask
-	lot   book.Time // a window's end
-	dry   bool      // calls are being refused, so the asker wants to know whether the window is spent
-	spent float64   // in the asker's region
+	dry bool // calls are being refused, so the asker wants to know whether the window is spent
 }
 
 func (a *ask) code(c *coder) {
-	number(c, &a.account)
+	a.spending.code(c)
 	c.units(&a.Rate)
 	c.share(&a.Held)
 	c.share(&a.Wanted)
 	c.units(&a.Units)
 	c.units(&a.Cost)
-	number(c, &a.lot)
 	c.flags(&a.dry, &a.Urgent)
-	c.units(&a.spent)
 }
 
 // A spending says how much of a window is gone in one region.
@@ -250,12 +278,17 @@ type spending struct {
 	account uint32
 	lot     book.Time
 	spent   float64
+	// It is settled if no gate of the region has units of the window, and none are on their way from it. left is then all that it has.
+	settled bool
+	left    float64
 }
 
 func (s *spending) code(c *coder) {
 	number(c, &s.account)
 	number(c, &s.lot)
 	c.units(&s.spent)
+	c.flags(&s.settled)
+	c.units(&s.left)
 }
 
 // A gift passes shares, or units, or both, to another region.

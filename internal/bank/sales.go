@@ -33,6 +33,11 @@ type payment struct {
 	piles [2]*pile // the second is nil except at an edge
 	owed  float64
 	short *pile // one that has too little
+	count count // in place of all those, for a subject
+}
+
+func (p *payment) isShort() bool {
+	return p.short != nil || p.count.subjects != nil && p.count.isShort()
 }
 
 const (
@@ -108,22 +113,29 @@ func (b *bank) sell(g *guest, e entry, p *pile, units, mark float64) {
 }
 
 func (b *bank) takeHop(g *guest, h *hop) {
+	for i := 0; !g.noticed && i < len(h.items); i++ {
+		h.items[i].brought = 0 // a front has nothing
+	}
 	if !b.price(h) {
-		b.answer(g, h, Unavailable, false, false)
+		b.decline(g, h, Unavailable)
 		return
 	}
-	isShort := slices.ContainsFunc(b.payments, func(p payment) bool { return p.short != nil })
-	if h.atOnce && (isShort || slices.ContainsFunc(b.payments, b.waits)) {
-		b.answer(g, h, Hops, false, false)
+	isShort, isAnswered := false, true
+	for i := range b.payments {
+		p := &b.payments[i]
+		isShort, isAnswered = isShort || p.isShort(), isAnswered && p.short == nil && !(h.atOnce && b.waits(p))
+	}
+	if h.atOnce && !isAnswered {
+		b.decline(g, h, Hops)
 		return
 	}
-	for i, p := range b.payments {
-		item := &h.items[i]
+	for i := range b.payments {
+		p, item := &b.payments[i], &h.items[i]
 		if p.owed > 0 && !h.again {
 			p.demand.Observe(b.time, tuning.Report{Used: item.cost}, 0)
 		}
-		// Units that waited with a hop would be in neither the pool nor a purse, and a recall would miss them.
-		if isShort && !p.Bucket && item.brought > 0 {
+		// A recall would miss units that wait with a hop, or that are on their way back to its gate.
+		if isShort && item.brought > 0 && !p.Bucket && (!isAnswered || p.piles[0].gates != mayHold) {
 			for _, pile := range p.piles {
 				if pile != nil {
 					pile.left += item.brought
@@ -146,8 +158,32 @@ func (b *bank) takeHop(g *guest, h *hop) {
 	}
 }
 
-func (b *bank) waits(p payment) bool {
-	return p.owed > 0 && (b.changed(p.entry, p.piles[0]) || p.piles[1] != nil && b.changed(p.entry, p.piles[1]))
+// waits reports whether a payment must wait for the backups.
+func (b *bank) waits(p *payment) (waits bool) {
+	if p.count.subjects != nil {
+		return !p.count.isShort() && b.countWaits(&p.count)
+	}
+	for _, pile := range p.piles {
+		if pile != nil && p.owed > 0 && (pile.till < p.owed || pile.tillFrom > b.backed) {
+			waits = b.changed(p.entry, pile) || waits
+		}
+	}
+	return waits
+}
+
+// pay takes what a payment owes. A front has no purse, so the bank keeps a till for its calls.
+func (b *bank) pay(g *guest, p *payment, cost float64) {
+	for _, pile := range p.piles {
+		if pile == nil {
+			continue
+		}
+		pile.left, pile.till, pile.used = pile.left-p.owed, max(pile.till-p.owed, 0), pile.used+cost
+		var v tuning.View
+		if g.front && !p.Period.Fleeting() && !p.Bucket && b.closing == open && pile.till <= 8*cost && b.view(p.entry, &v) {
+			pile.till, pile.tillFrom = min(v.Usual.Flow, math.Floor(pile.left/4)), b.flushed+1
+			b.touch(p.entry)
+		}
+	}
 }
 
 // price fills in the payments for a hop. It fails if the bank cannot use the hop's time.
@@ -157,9 +193,19 @@ func (b *bank) price(h *hop) bool {
 	if last > b.reach() || b.time-first > book.Time(HopTimeout.Milliseconds())+3*b.tolerance {
 		return false // a clock is wrong, or the gate has given the hop up
 	}
-	for _, item := range h.items {
+	for i := range h.items {
+		item := &h.items[i]
+		if slices.ContainsFunc(h.items[:i], func(earlier hopItem) bool { return earlier.account == item.account }) {
+			return false
+		} else if item.perSubject {
+			c, ok := b.priceSubject(item)
+			if b.payments = append(b.payments, payment{count: c}); !ok {
+				return false
+			}
+			continue
+		}
 		e, ok := b.entry(item.account)
-		if !ok || slices.ContainsFunc(b.payments, func(p payment) bool { return p.id == e.id }) {
+		if !ok {
 			return false
 		}
 		p := payment{entry: e, piles: [2]*pile{&e.latest}, owed: max(item.cost-item.brought, 0)}
@@ -187,10 +233,10 @@ func (b *bank) price(h *hop) bool {
 // try pays for a hop that has been priced, or refuses it, unless it should wait for a recall.
 func (b *bank) try(g *guest, h *hop, mayWait bool) (answered bool) {
 	outcome, isAwaited := Paid, false
-	for i, p := range b.payments {
-		switch {
-		case p.short == nil:
-		case mayWait && b.gather(p):
+	for i := range b.payments {
+		switch p := &b.payments[i]; {
+		case !p.isShort():
+		case mayWait && p.short != nil && b.gather(p):
 			isAwaited = true
 		case !h.items[i].shadow:
 			outcome = Empty
@@ -200,23 +246,32 @@ func (b *bank) try(g *guest, h *hop, mayWait bool) (answered bool) {
 		return false
 	}
 	waits := false
-	for i, p := range b.payments {
-		if outcome != Paid || p.short != nil {
+	for i := 0; outcome == Paid && i < len(b.payments); i++ {
+		waits = !b.payments[i].isShort() && b.waits(&b.payments[i]) || waits
+	}
+	b.receipt = receipt{h.id, outcome, b.receipt.items[:0]}
+	for i := range b.payments {
+		p, item := &b.payments[i], &h.items[i]
+		isShort := p.isShort()
+		refused := isShort && (outcome == Paid || !item.shadow)
+		if item.perSubject {
+			if outcome == Paid && !isShort {
+				b.chargeSubject(&p.count, waits)
+			}
+			b.receipt.items = append(b.receipt.items, p.count.answer(b.time, refused))
 			continue
 		}
-		waits = b.waits(p) || waits
-		for _, pile := range p.piles {
-			if pile != nil {
-				pile.left, pile.used = pile.left-p.owed, pile.used+h.items[i].cost
-			}
+		if outcome == Paid && !isShort {
+			b.pay(g, p, item.cost)
 		}
+		b.receipt.items = append(b.receipt.items, b.answer(p, h.at, item, refused))
 	}
-	b.answer(g, h, outcome, true, waits)
+	b.receipt.code(g.to(waits).add(receiptKind))
 	return true
 }
 
 // gather recalls units for a payment if gates may have some, and reports whether any may be on their way.
-func (b *bank) gather(p payment) bool {
+func (b *bank) gather(p *payment) bool {
 	if p.Bucket && p.isFloating() || p.short.gates == recalled {
 		return true
 	}
@@ -231,21 +286,25 @@ func (b *bank) gather(p payment) bool {
 	return true
 }
 
-func (b *bank) answer(g *guest, h *hop, outcome Outcome, isPriced, waits bool) {
-	b.receipt = receipt{h.id, outcome, isPriced, b.receipt.items[:0]}
-	for i := 0; isPriced && i < len(b.payments); i++ {
-		p := b.payments[i]
-		item := receiptItem{refused: p.short != nil && (outcome == Paid || !h.items[i].shadow)}
-		if pile := p.pile(p.Period.At(h.at).End); pile != nil {
-			item.spent = b.spent(p.entry, pile)
-		}
-		if item.refused {
-			item.dryFor = p.demand.Refuse(b.time, h.items[i].cost)
-			b.review(p.entry, h.items[i].cost)
-		}
-		b.receipt.items = append(b.receipt.items, item)
+func (b *bank) answer(p *payment, at book.Time, item *hopItem, refused bool) receiptItem {
+	answer := receiptItem{refused: refused, kept: item.brought == 0}
+	if pile := p.pile(p.Period.At(at).End); pile != nil {
+		answer.spent = b.spent(p.entry, pile)
 	}
-	b.receipt.code(g.to(waits).add(receiptKind))
+	if refused {
+		answer.dryFor = p.demand.Refuse(b.time, item.cost)
+		b.review(p.entry, item.cost)
+	}
+	return answer
+}
+
+// decline answers a hop that the bank has taken nothing for.
+func (b *bank) decline(g *guest, h *hop, outcome Outcome) {
+	b.receipt = receipt{h.id, outcome, b.receipt.items[:0]}
+	for _, item := range h.items {
+		b.receipt.items = append(b.receipt.items, receiptItem{kept: item.brought == 0})
+	}
+	b.receipt.code(g.out.add(receiptKind))
 }
 
 func (b *bank) retryHops() {
@@ -253,8 +312,7 @@ func (b *bank) retryHops() {
 	b.waiting = slices.DeleteFunc(b.waiting, func(w waitingHop) bool {
 		b.hop = hop{w.id, w.at, w.again, false, append(b.hop.items[:0], w.items...)}
 		if !b.price(&b.hop) {
-			b.receipt = receipt{w.id, Unavailable, true, b.receipt.items[:0]}
-			b.receipt.code(w.from.out.add(receiptKind))
+			b.decline(w.from, &b.hop, Unavailable)
 		} else if !b.try(w.from, &b.hop, b.time < w.ends) {
 			return false
 		}

@@ -24,6 +24,13 @@ func (b *bank) seatOf(id book.NodeID) *seat {
 	return nil
 }
 
+// unseat sees to it that a gate gets no more of the lease that it has, nor that lease again.
+func (b *bank) unseat(id book.NodeID) {
+	if s := b.seatOf(id); s != nil {
+		s.ends = true
+	}
+}
+
 func (b *bank) wantsSeat(g *guest) bool {
 	return g != nil && g.noticed && !g.leaving && b.awake-g.heardAt < unseatAfter
 }

@@ -5,6 +5,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/bank/book"
+	"github.com/tollgate/tollgate/internal/bank/debts"
 )
 
 // This file is a node's part while it is not the bank: it may keep a copy of the vault, and asks to be appointed if the bank is gone.
@@ -43,18 +44,12 @@ func (n *Node) receiveFlush(records []byte, now Instant) error {
 	c := reader(records)
 	for k := c.next(); k != 0; k = c.next() {
 		if k == beginKind {
-			n.copy, n.copyTenure, n.isAsked = new(vault), n.post.Tenure, false
+			n.copy, n.copyTenure, n.isAsked = n.newVault(), n.post.Tenure, false
 			continue
 		} else if n.copy == nil {
 			return nil
 		}
 		switch k {
-		case rowKind:
-			n.copy.codeRow(&c, 0)
-		case seatingsKind:
-			n.copy.codeSeatings(&c)
-		case batchKind:
-			n.copy.codeBatch(&c, 0, batch{})
 		case flushKind:
 			var flush uint64
 			number(&c, &flush)
@@ -66,7 +61,7 @@ func (n *Node) receiveFlush(records []byte, now Instant) error {
 			n.isAsked = true
 			n.tendPost(now)
 		default:
-			c.fail()
+			n.copy.read(k, &c)
 		}
 	}
 	if c.failed {
@@ -78,16 +73,47 @@ func (n *Node) receiveFlush(records []byte, now Instant) error {
 // tendPost asks for the node to be appointed, if it should be.
 func (n *Node) tendPost(now Instant) {
 	hasHorizon := n.book.Horizon() >= now.Wall
-	if n.bank != nil || n.front || !hasHorizon || n.proposedAt != 0 && now.Awake-n.proposedAt < proposeEvery {
+	if n.bank != nil || n.front || n.closed || !hasHorizon || n.proposedAt != 0 && now.Awake-n.proposedAt < proposeEvery {
 		return
 	}
 	isHeir := n.isListed() && n.copy != nil
-	if isHeir && (n.isAsked || n.suspects(now)) || !isHeir && n.abandons(now) {
-		n.proposedAt = max(now.Awake, 1)
-		appointment := &nodev1.Appointment{Post: n.post.Number, Heir: n.self.Proto(), NewLine: !isHeir}
-		n.host.Propose(&nodev1.BankCommand{Epoch: n.book.Epoch(), Appointment: appointment})
+	var fileTenure uint32
+	isNew := false
+	switch {
+	case isHeir && (n.isAsked || n.suspects(now)):
+	case n.will.isFor(n.book.Epoch(), n.post):
+		fileTenure = n.will.tenure
+	case !isHeir && n.abandons(now):
+		isNew = true
+	default:
+		return
 	}
+	n.proposedAt = max(now.Awake, 1)
+	appointment := &nodev1.Appointment{Post: n.post.Number, Heir: n.self.Proto(), FileTenure: fileTenure, NewLine: isNew}
+	n.host.Propose(&nodev1.BankCommand{Epoch: n.book.Epoch(), Appointment: appointment})
 }
+
+// inheritance returns the vault with which the node is the bank of a new tenure, or nil if it is not.
+func (n *Node) inheritance(post *book.Post) *vault {
+	will := n.will
+	if will != nil && (will.epoch == n.book.Epoch() && will.tenure < post.Tenure) {
+		n.will = nil
+	}
+	switch {
+	case post.Bank.ID != n.self.ID:
+	case !post.Continues:
+		v := n.newVault()
+		v.followsALine = post.Tenure > 1
+		return v
+	case n.copy != nil && n.copyTenure == post.Tenure-1:
+		return n.copy
+	case will != nil && will.epoch == n.book.Epoch() && will.tenure == post.Tenure-1:
+		return will.vault
+	}
+	return nil
+}
+
+func (n *Node) newVault() *vault { return &vault{memory: debts.NewMemory(n.subjectBytes, n.seed)} }
 
 func (n *Node) suspects(now Instant) bool {
 	var yields time.Duration

@@ -158,11 +158,17 @@ func (t *teller) send(ch *Charge, now Instant, atOnce bool) {
 	t.hop = hop{ch.id, ch.At, ch.Again, atOnce, t.hop.items[:0]}
 	for i := range ch.Items {
 		item := &ch.Items[i]
-		if item.brought = 0; item.cell == nil || item.Refused {
-			continue // a shadow, which goes uncounted
-		}
 		cost := float64(item.Cost)
-		if item.brought = cost; item.has+crumb < cost {
+		if item.brought = 0; !item.isCounted() {
+			continue
+		} else if item.PerSubject {
+			if a := t.book.Account(item.Account); a != nil {
+				t.out.needs = max(t.out.needs, a.Created)
+			}
+			t.hop.items = append(t.hop.items, hopItem{account: item.Account, shadow: item.Shadow, cost: cost, perSubject: true, subject: item.Subject, limit: item.Limit})
+			continue
+		}
+		if item.brought = cost; item.lacks() {
 			if t.report(item.Account, true, ch.At); item.cell.bucket {
 				item.brought = 0 // it would lose them if the call were refused
 			} else {
@@ -172,7 +178,7 @@ func (t *teller) send(ch *Charge, now Instant, atOnce bool) {
 		t.take(item, item.brought)
 		item.mark = item.cell.taken
 		t.out.needs = max(t.out.needs, t.asides.at(item.Account).created)
-		t.hop.items = append(t.hop.items, hopItem{item.Account, item.Shadow, cost, item.brought})
+		t.hop.items = append(t.hop.items, hopItem{account: item.Account, shadow: item.Shadow, cost: cost, brought: item.brought})
 	}
 	t.hop.code(t.out.add(hopKind))
 	t.sent.push(ch)
@@ -180,14 +186,13 @@ func (t *teller) send(ch *Charge, now Instant, atOnce bool) {
 
 // payWithoutShadows pays for a charge that lacks only units of shadows, which then go uncounted.
 func (t *teller) payWithoutShadows(ch *Charge) bool {
-	lacks := func(item *Item) bool { return item.cell != nil && item.has+crumb < float64(item.Cost) }
 	for i := range ch.Items {
-		if item := &ch.Items[i]; lacks(item) && !item.Shadow {
+		if item := &ch.Items[i]; item.lacks() && !item.Shadow {
 			return false
 		}
 	}
 	for i := range ch.Items {
-		if item := &ch.Items[i]; lacks(item) {
+		if item := &ch.Items[i]; item.lacks() {
 			item.cell = nil
 		}
 	}
@@ -239,9 +244,9 @@ func (t *teller) receive(records []byte, line book.Line, now Instant) error {
 	c := reader(records)
 	for k := c.next(); k != 0; k = c.next() {
 		if k == welcomeKind {
-			var session uint32
-			if number(&c, &session); session == t.number && t.session == greeting {
-				t.welcome(line, now)
+			var w welcome
+			if w.code(&c); w.session == t.number && t.session == greeting {
+				t.welcome(line, w.stranger, now)
 			}
 		}
 		if t.session != welcomed {
@@ -279,13 +284,17 @@ func (t *teller) receive(records []byte, line book.Line, now Instant) error {
 	return c.err()
 }
 
-func (t *teller) welcome(line book.Line, now Instant) {
-	if t.session = welcomed; line != t.line {
-		t.line, t.lastNotice, t.spans, t.leaseEnds = line, 0, nil, 0
-		t.forgetAll()
+func (t *teller) welcome(line book.Line, stranger bool, now Instant) {
+	if t.session = welcomed; stranger {
+		t.empty()
+		t.stocked, t.lastNotice = false, 0
 	}
+	t.line = line
 	if t.departure != staying {
 		t.out.add(leavingKind)
+	}
+	if t.departure == departed {
+		t.out.add(goodbyeKind)
 	}
 	unsent := t.unsent
 	t.unsent = nil
@@ -305,7 +314,7 @@ func (t *teller) takeNotice(n *notice, now book.Time) {
 		t.changeRoom(n, c, a, now)
 	} else if from != 0 {
 		t.open(n.account, c, a, from-1) // if that fails, those windows open with nothing
-		aside.float, aside.line, c.generation = n.float, t.line, 0
+		aside.float, c.generation = n.float, 0
 	}
 	if n.recall != 0 && !c.bucket {
 		t.report(n.account, false, now)
@@ -321,7 +330,7 @@ func (t *teller) changeRoom(n *notice, c *cell, a *book.Account, now book.Time) 
 		c.latest.level = level{asOf: at}
 	}
 	had, aside := c.latest.left, t.asides.at(n.account)
-	aside.float, aside.line = n.float, t.line
+	aside.float = n.float
 	if t.review(n.account, at) == nil {
 		return
 	}
@@ -387,14 +396,16 @@ func (t *teller) takeReceipt(r *receipt, now book.Time) {
 	answers := r.items
 	for i := range ch.Items {
 		item := &ch.Items[i]
-		if item.cell == nil || item.Refused {
+		if !item.isCounted() {
 			continue
 		}
 		var answer receiptItem
 		if len(answers) > 0 {
 			answer, answers = answers[0], answers[1:]
 		}
-		if !t.settle(item, ch, r, answer, now) && ch.Outcome != Hops && !item.Shadow {
+		if item.PerSubject {
+			t.describeSubject(item, answer)
+		} else if !t.settle(item, ch, r, answer, now) && ch.Outcome != Hops && !item.Shadow {
 			ch.Outcome = Unavailable
 		}
 	}
@@ -414,7 +425,7 @@ func (t *teller) settle(item *Item, ch *Charge, r *receipt, answer receiptItem, 
 		l.spent += float64(item.Cost)
 	} else if c.bucket && t.review(item.Account, now) != nil {
 		l.credit(item.brought, c.tap.Room, c.taken-item.mark)
-	} else if !c.bucket && !r.kept {
+	} else if !c.bucket && !answer.kept {
 		if l.left += item.brought; item.lots[1] != nil {
 			item.lots[1].left += item.brought
 		}
@@ -436,6 +447,15 @@ func (t *teller) settle(item *Item, ch *Charge, r *receipt, answer receiptItem, 
 	return true
 }
 
+func (t *teller) describeSubject(item *Item, answer receiptItem) {
+	item.Refused, item.isSpent, item.Remaining, item.RefillIn, item.Period = answer.refused, answer.isSpent, answer.left, answer.refillIn, 0
+	if a := t.book.Account(item.Account); a != nil && a.Bucket {
+		item.Window, item.Period = book.Period(1).At(answer.at), a.Period
+	} else if a != nil {
+		item.Window = a.Period.At(answer.at)
+	}
+}
+
 // leave begins a gate's stop.
 func (t *teller) leave() {
 	if t.departure == staying {
@@ -452,6 +472,8 @@ func (t *teller) depart(now book.Time) (more bool) {
 	}
 	if t.departure != givingBack {
 		return false
+	} else if len(t.spans) == 0 && t.cells.size() == 0 {
+		t.swept = t.book.Size()
 	}
 	for end := min(t.swept+sweepStep, t.book.Size()); t.swept < end; t.swept++ {
 		if a := t.book.Account(t.swept); a != nil && !a.Bucket && !a.PerSubject {

@@ -23,8 +23,35 @@ const askWait book.Time = 100
 
 // news is what the other regions have said of their spending in one window.
 type news struct {
-	lot   book.Time
-	spent [book.MaxRegions]float64
+	lot        book.Time
+	last       [book.MaxRegions]spending
+	heardAt    [book.MaxRegions]book.Time
+	stillSince book.Time // nothing has been heard to change since
+}
+
+// stillFor outlasts a gift's journey.
+const stillFor book.Time = 500
+
+func (b *bank) spending(e entry, p *pile) spending {
+	isDelivered := b.time-e.gaveAt > stillFor && !slices.ContainsFunc(b.peers[:], func(p peer) bool { return len(p.unacked) > 0 && p.unacked[0].madeAt <= e.gaveAt })
+	isDrawing := b.time-e.drewAt < 2*depositEvery
+	return spending{e.id, p.asOf, b.spentHere(e, p), p.gates == holdNone && isDelivered && !isDrawing, p.left}
+}
+
+// leftEverywhere returns all that a window has left, if every line has said twice that nothing of it is moving. Adding up what has
+// been spent would not do after a fault, since nobody speaks for what was lost with a line.
+func (b *bank) leftEverywhere(e entry, p *pile, n *news) (left float64, ok bool) {
+	own := b.spending(e, p)
+	if own != n.last[b.region] {
+		n.last[b.region], n.stillSince = own, b.time
+	}
+	left, ok = own.left, own.settled
+	for region, peer := range b.peers {
+		if peer.line != 0 {
+			left, ok = left+n.last[region].left, ok && n.last[region].settled && n.heardAt[region] > n.stillSince+stillFor
+		}
+	}
+	return left + float64(max(b.book.Reserve(e.id, b.window(e, p), book.Never), 0)), ok
 }
 
 // spentHere returns units of a window that this region will never spend again. Once the gates have none, that includes what dead ones had.
@@ -41,9 +68,18 @@ func (b *bank) spent(e entry, p *pile) float64 {
 		return mostUnits
 	}
 	spent := b.spentHere(e, p)
-	if n := b.news.find(e.news); n != nil && n.lot == p.asOf {
-		for _, units := range n.spent {
-			spent += units
+	n := b.news.find(e.news)
+	if n == nil || n.lot != p.asOf {
+		return spent
+	}
+	for region, last := range n.last {
+		if region != b.region {
+			spent += last.spent
+		}
+	}
+	if r, ok := b.book.RegimeAt(e.id, b.time); ok && !e.Period.Fleeting() && r.Until == book.Never {
+		if left, ok := b.leftEverywhere(e, p, n); ok && !b.isFrozen(e, p, b.time) {
+			spent = max(spent, float64(r.Limit)-left)
 		}
 	}
 	return spent
@@ -51,7 +87,7 @@ func (b *bank) spent(e entry, p *pile) float64 {
 
 func (b *bank) takeSpending(from int, s *spending) {
 	e, ok := b.entry(s.account)
-	if !ok || e.pile(s.lot) == nil || s.spent == 0 {
+	if !ok || e.pile(s.lot) == nil {
 		return
 	}
 	if e.news == 0 {
@@ -63,21 +99,26 @@ func (b *bank) takeSpending(from int, s *spending) {
 		*n = news{lot: s.lot}
 	}
 	if n.lot == s.lot {
-		n.spent[from] = max(n.spent[from], s.spent)
+		if s.spent = max(s.spent, n.last[from].spent); *s != n.last[from] {
+			n.stillSince = b.time
+		}
+		n.last[from], n.heardAt[from] = *s, b.time
 	}
 }
 
 func (b *bank) ask(e entry, wish tuning.Ask, dry bool) {
-	a := ask{account: e.id, Ask: wish, dry: dry}
-	if p := b.present(e); !e.Bucket {
-		a.lot, a.spent = p.asOf, b.spentHere(e, p)
+	a := ask{spending: spending{account: e.id}, Ask: wish, dry: dry}
+	if p := b.present(e); !e.Bucket && dry {
+		a.spending = b.spending(e, p)
+	} else if !e.Bucket {
+		a.lot = p.asOf
 	}
 	a.code(b.asks.about(e.Account, askKind))
 }
 
 func (b *bank) takeAsk(from int, a *ask) {
-	if a.dry {
-		b.takeSpending(from, &spending{a.account, a.lot, a.spent})
+	if a.dry && a.lot != 0 {
+		b.takeSpending(from, &a.spending)
 	}
 	if round := b.answerAsk(from, a, len(b.waitingAsks) < mostWaiting); round != 0 {
 		b.waitingAsks = append(b.waitingAsks, waitingAsk{*a, from, round, b.time + askWait})
@@ -127,7 +168,8 @@ func (b *bank) answerAsk(from int, a *ask, mayWait bool) (round uint64) {
 	}
 	b.give(from, e, offer)
 	if a.dry && !e.Bucket && p.asOf == a.lot {
-		(&spending{e.id, p.asOf, b.spentHere(e, p)}).code(b.routes[from].loose.about(e.Account, spentKind))
+		s := b.spending(e, p)
+		s.code(b.routes[from].loose.about(e.Account, spentKind))
 	}
 	return 0
 }
@@ -213,7 +255,10 @@ func (b *bank) lend(to int, e entry, d *division, g *gift, units float64) (moved
 }
 
 func (b *bank) send(to int, e entry, g *gift) {
-	g.account = e.id
+	g.account, e.gaveAt = e.id, b.time
+	if b.routes[to].gifts.empty() {
+		b.routes[to].begunAt = b.time
+	}
 	g.code(b.routes[to].gifts.about(e.Account, giftsKind))
 	b.touch(e)
 	b.wantsFlush = true

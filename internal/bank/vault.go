@@ -2,8 +2,10 @@ package bank
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tollgate/tollgate/internal/bank/book"
+	"github.com/tollgate/tollgate/internal/bank/debts"
 	"github.com/tollgate/tollgate/internal/bank/tuning"
 )
 
@@ -13,6 +15,10 @@ type vault struct {
 	loans paged[loans] // from 1
 	made  uint32       // how many loans
 
+	subjects paged[*subjects]
+	memory   *debts.Memory
+
+	holders  []holder
 	seatings []seating // in order
 	seats    []seat
 	peers    [book.MaxRegions]peer
@@ -23,7 +29,20 @@ type vault struct {
 	sellsUntil book.Time
 	exact      bool
 	// blank is the latest sellsUntil of any earlier bank. Fleeting pools have nothing from before it.
-	blank book.Time
+	blank   book.Time
+	crashes []book.Time // every blank that there has been, up to mostCrashes, in order
+
+	// If the line follows another, nobody knows what subjects spent before countsFrom, when it was first dealt.
+	followsALine bool
+	countsFrom   book.Time
+}
+
+// A holder is a gate that may have units of the line's.
+type holder struct {
+	gate book.NodeID
+	name uint64 // a hash. A later gate of the same name shows that this one has died.
+
+	heardAt time.Duration // backups do not have this
 }
 
 // A row is a line's part of one account.
@@ -38,11 +57,12 @@ type row struct {
 	blank      book.Time // the vault's, when the row was last used
 
 	// Backups do not have the rest.
-	generation  uint32 // the bank's, when the row last had what the log has granted
-	news        uint32
-	isDirty     bool
-	isOverdrawn bool
-	demand      tuning.Demand
+	generation     uint32 // the bank's, when the row last had what the log has granted
+	news           uint32
+	isDirty        bool
+	isOverdrawn    bool
+	gaveAt, drewAt book.Time
+	demand         tuning.Demand
 }
 
 // A pile is the pool of one window.
@@ -58,6 +78,9 @@ type pile struct {
 	// Backups do not have these.
 	gates  holding
 	recall uint64 // the notice, while they are being recalled
+	// Backups take till to be gone from left, once they have the flush tillFrom. So the bank can sell that much and not wait for them.
+	till     float64
+	tillFrom uint64
 }
 
 // holding says whether gates have units of a window.
@@ -91,9 +114,10 @@ type peer struct {
 }
 
 type batch struct {
-	gifts []byte
-	needs uint64
-	flush uint64 // it leaves once the backups have this one
+	gifts  []byte
+	needs  uint64
+	madeAt book.Time // no gift of it is earlier; zero for an heir
+	flush  uint64    // it leaves once the backups have this one
 }
 
 // mostAccounts bounds what a damaged message can make a backup allocate.
@@ -140,7 +164,11 @@ func (p *pile) code(c *coder) {
 		*p = pile{}
 		return
 	}
-	c.units(&p.left)
+	p.till = min(p.till, max(p.left, 0))
+	left := p.left - p.till
+	if c.units(&left); c.reading {
+		p.left = left
+	}
 	number(c, &p.dealtAt)
 	c.units(&p.had)
 	c.units(&p.used)
@@ -172,6 +200,59 @@ func (v *vault) codeBatch(c *coder, region int, b batch) {
 	}
 }
 
+// read applies a record to a copy.
+func (v *vault) read(k kind, c *coder) {
+	switch k {
+	case rowKind:
+		v.codeRow(c, 0)
+	case subjectsKind:
+		v.readSubjects(c)
+	case seatingsKind:
+		v.codeSeatings(c)
+	case batchKind:
+		v.codeBatch(c, 0, batch{})
+	default:
+		c.fail()
+	}
+}
+
+// writeBeginning writes what a copy needs before its first flush.
+func (v *vault) writeBeginning(m *draft) {
+	v.codeSeatings(m.add(seatingsKind))
+	for region := range v.peers {
+		for _, unacked := range v.peers[region].unacked {
+			v.codeBatch(m.add(batchKind), region, unacked)
+		}
+	}
+}
+
+// A cursor is how far a copy has come.
+type cursor struct {
+	account           uint32
+	segment, segments int // of that account's subjects
+}
+
+func (v *vault) size() uint32 { return max(v.rows.size(), v.subjects.size()) }
+
+// writeNext writes the next accounts of a copy, until the message has so many bytes.
+func (v *vault) writeNext(m *draft, at *cursor, bytes int) {
+	for end := min(at.account+8*sweepStep, v.size()); at.account < end && len(m.b) < bytes; {
+		if r := v.rows.find(at.account); r != nil && r.created != 0 && at.segment == 0 {
+			v.codeRow(m.add(rowKind), at.account)
+		}
+		if s := v.subjects.find(at.account); s != nil && *s != nil {
+			if segments := (*s).debts.Segments(); segments != at.segments {
+				at.segment, at.segments = 0, segments
+			}
+			(*s).writeSegment(m, at.segment)
+			if at.segment++; at.segment < at.segments {
+				continue
+			}
+		}
+		*at = cursor{account: at.account + 1}
+	}
+}
+
 const mostSeats = 1 << 12
 
 func (v *vault) codeHead(c *coder) {
@@ -179,7 +260,17 @@ func (v *vault) codeHead(c *coder) {
 	number(c, &v.leasesEnd)
 	number(c, &v.sellsUntil)
 	number(c, &v.blank)
-	c.flags(&v.exact)
+	number(c, &v.countsFrom)
+	c.flags(&v.exact, &v.followsALine)
+	length(c, &v.crashes, mostCrashes)
+	for i := range v.crashes {
+		number(c, &v.crashes[i])
+	}
+	length(c, &v.holders, mostSeats)
+	for i := range v.holders {
+		number(c, &v.holders[i].gate)
+		c.word(&v.holders[i].name)
+	}
 	length(c, &v.seats, mostSeats)
 	for i := range v.seats {
 		s := &v.seats[i]

@@ -117,6 +117,18 @@ func (c *coder) units(u *float64) {
 	}
 }
 
+// word codes a number whose bits are random.
+func (c *coder) word(n *uint64) {
+	switch {
+	case !c.reading:
+		c.b = binary.LittleEndian.AppendUint64(c.b, *n)
+	case len(c.b) < 8:
+		c.fail()
+	default:
+		*n, c.b = binary.LittleEndian.Uint64(c.b), c.b[8:]
+	}
+}
+
 func (c *coder) share(s *book.Share) {
 	c.units(&s.Flow)
 	c.units(&s.Room)

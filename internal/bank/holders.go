@@ -1,0 +1,41 @@
+package bank
+
+import (
+	"hash/fnv"
+	"slices"
+	"time"
+
+	"github.com/tollgate/tollgate/internal/bank/book"
+)
+
+// A gate's units of a long window outlast its lease, since nobody else is dealt them. While the gate may come back, no window is
+// said to be spent without its word. Then they are written off, and if it does come back it is told to drop them.
+
+// writeOffAfter is how long a gate may be silent and keep its units.
+const writeOffAfter = 30 * time.Second
+
+func (b *bank) holds(id book.NodeID) bool {
+	return slices.ContainsFunc(b.holders, func(h holder) bool { return h.gate == id })
+}
+
+func (b *bank) addHolder(gate book.Node) {
+	hash := fnv.New64a()
+	hash.Write([]byte(gate.Name))
+	name := hash.Sum64()
+	b.holders = slices.DeleteFunc(b.holders, func(h holder) bool { return h.gate == gate.ID || h.name == name && b.guest(h.gate) == nil })
+	b.holders = append(b.holders[max(len(b.holders)+1-mostSeats, 0):], holder{gate.ID, name, b.awake})
+}
+
+// release forgets a holder.
+func (b *bank) release(id book.NodeID) {
+	b.holders = slices.DeleteFunc(b.holders, func(h holder) bool { return h.gate == id })
+}
+
+func (b *bank) tendHolders() {
+	for i := range b.holders {
+		if g := b.guest(b.holders[i].gate); g != nil {
+			b.holders[i].heardAt = g.heardAt
+		}
+	}
+	b.holders = slices.DeleteFunc(b.holders, func(h holder) bool { return b.awake-h.heardAt > writeOffAfter && b.guest(h.gate) == nil })
+}

@@ -1,0 +1,402 @@
+package bank
+
+import (
+	"math"
+	"math/bits"
+
+	"github.com/tollgate/tollgate/internal/bank/book"
+	"github.com/tollgate/tollgate/internal/bank/debts"
+)
+
+// A limit that each subject has for itself, in each region, is not divided: every call hops, and the bank keeps each subject's debt.
+// In a window that is what the subject has spent, and in a bucket what it lacks of being full.
+//
+// A charge need not wait for the backups while its subject has only a little, the slack, that they lack.
+// So after a crash every subject owes one slack more, and nobody is shut out.
+
+// micros are microseconds of wall time.
+type micros int64
+
+// subjects are the debts of one account's subjects. A bucket's are in units so fine that a microsecond refills a whole number of them.
+type subjects struct {
+	id      uint32
+	created uint64
+	debts   debts.Table
+	asOf    micros
+	paid    uint64 // how much every debt has been lowered by, ever; it wraps round
+	// Every subject owes this much beside its debt. None of it is refilled before owedUntil.
+	owed      int64
+	owedUntil book.Time
+	crash     book.Time // the latest that is in owed
+
+	changed []uint64 // since the last flush
+	isDirty bool
+}
+
+type counting struct {
+	micros          micros // the bank's time
+	dirtySubjects   []*subjects
+	changedSubjects int
+	nextToTidy      uint32
+	tookOver        book.Time  // zero if the line began with this bank
+	unbacked        []unbacked // by a hash of the account and the subject; nil until it is needed
+}
+
+// unbacked is how much of their slack some subjects have used that the backups may lack.
+type unbacked struct {
+	older, newer           float32
+	olderFlush, newerFlush uint32
+}
+
+const (
+	unbackedBits = 17
+	// mostCrashes is how many a line remembers. So many in one window would have taken all of it.
+	mostCrashes = 64
+	// mostDebt is above any burst in fine units, and a few of it can be added without overflow.
+	mostDebt = 1 << 60
+)
+
+// slack returns how many units of a subject's the backups may lack: two seconds' worth, but from a 64th to a quarter of the limit.
+func slack(a *book.Account, r *book.Regime) int64 {
+	most := r.Limit
+	if a.Bucket {
+		most = r.Burst
+	}
+	return max(min(2*r.Limit/int64(a.Period), most/4), (most+mostCrashes-1)/mostCrashes-1)
+}
+
+// fine returns how many units of a debt make one of the operator's.
+func fine(a *book.Account) int64 {
+	if a.Bucket {
+		return int64(a.Period) * 1e6
+	}
+	return 1
+}
+
+// product multiplies two numbers that are not negative, up to mostDebt.
+func product(a, b int64) int64 {
+	if high, low := bits.Mul64(uint64(a), uint64(b)); high == 0 && low < mostDebt {
+		return int64(low)
+	}
+	return mostDebt
+}
+
+func (v *vault) subjectsOf(id uint32, created uint64) *subjects {
+	s := v.subjects.at(id)
+	if *s != nil && (*s).created != created {
+		(*s).debts.Free()
+		*s = nil
+	}
+	if *s == nil {
+		*s = &subjects{id: id, created: created, debts: debts.New(v.memory)}
+	}
+	return *s
+}
+
+func (s *subjects) forgive(units int64) {
+	units = min(units, s.debts.Highest())
+	s.debts.Forgive(units)
+	s.paid += uint64(units)
+}
+
+// counts reports whether the line may count subjects now. Only one of a region's lines is dealt at any time.
+func (b *bank) counts(r *book.Regime) bool {
+	if r.Deal.Lines[b.region] != b.line {
+		return false
+	}
+	if b.countsFrom == 0 {
+		b.countsFrom = max(r.Deal.From, 1)
+	}
+	return true
+}
+
+// mayHaveBeenCounted reports whether an account's subjects may have been charged before the line began to count.
+func (b *bank) mayHaveBeenCounted(a *book.Account) bool {
+	return b.followsALine && a.Born < b.countsFrom || a.Born == 0 && b.book.FollowsAnEpoch()
+}
+
+// crashSlack returns the most that a bank which crashed can have let a subject spend unknown to its backups.
+func (b *bank) crashSlack(id uint32, a *book.Account, crash book.Time) (most int64, ok bool) {
+	for t := crash - sellsAhead - 4*b.tolerance; t <= crash; {
+		r, ok := b.book.RegimeAt(id, t)
+		if !ok {
+			return 0, false
+		}
+		most, t = max(most, slack(a, &r)), r.Until
+	}
+	return product(most, fine(a)), true
+}
+
+// openSubjects brings a window's debts up to the bank's time.
+func (b *bank) openSubjects(s *subjects, a *book.Account) bool {
+	if w := a.Period.At(b.time); s.asOf < micros(w.Start)*1000 {
+		s.forgive(math.MaxInt64)
+		s.asOf, s.owed, s.crash = micros(w.Start)*1000, 0, w.Start-1
+		if b.followsALine && w.Start < b.countsFrom && a.Born < b.countsFrom || b.book.UsedEarlier(w) {
+			s.owed = mostDebt
+		}
+	}
+	for _, crash := range b.crashes {
+		if crash > s.crash && crash >= a.Born {
+			slack, ok := b.crashSlack(s.id, a, crash)
+			if !ok {
+				return false
+			}
+			s.owed, s.crash = min(s.owed+slack, mostDebt), crash
+		}
+	}
+	return true
+}
+
+// refillSubjects brings a bucket's debts up to the bank's time.
+func (b *bank) refillSubjects(s *subjects, a *book.Account) bool {
+	if s.asOf == 0 {
+		if s.asOf = micros(max(a.Born, b.countsFrom)) * 1000; b.mayHaveBeenCounted(a) {
+			r, ok := b.book.RegimeAt(s.id, b.countsFrom)
+			if !ok {
+				s.asOf = 0
+				return false
+			}
+			s.owed = product(r.Burst, fine(a))
+		}
+	}
+	for _, crash := range b.crashes {
+		if crash > s.crash && crash >= a.Born {
+			slack, ok := b.crashSlack(s.id, a, crash)
+			if !ok || !b.refillTo(s, min(micros(crash)*1000, b.micros)) {
+				return false
+			}
+			s.owed, s.owedUntil, s.crash = min(s.owed+slack, mostDebt), crash, crash
+		}
+	}
+	return b.refillTo(s, b.micros)
+}
+
+func (b *bank) refillTo(s *subjects, to micros) bool {
+	for s.asOf < to && (s.owed > 0 || s.debts.Highest() > 0) {
+		t := book.Time(s.asOf / 1000)
+		r, ok := b.book.RegimeAt(s.id, t)
+		if !ok {
+			return false
+		}
+		until, rate := min(r.Until, book.Time(to/1000)+1), r.Limit
+		switch {
+		case r.Since > t && r.Since > b.book.Account(s.id).Born: // the rate is forgotten
+			until, rate = min(until, r.Since), 0
+		case t < b.tookOver:
+			until = min(until, b.tookOver)
+		case t < b.tookOver+2*b.tolerance: // the last bank's clock may have been behind this one's
+			until, rate = min(until, b.tookOver+2*b.tolerance), 0
+		}
+		if t < s.owedUntil {
+			until = min(until, s.owedUntil)
+		}
+		end := min(micros(until)*1000, to)
+		gain := product(int64(end-s.asOf), rate)
+		if t >= s.owedUntil {
+			first := min(gain, s.owed)
+			s.owed, gain = s.owed-first, gain-first
+		}
+		s.forgive(gain)
+		s.asOf = end
+	}
+	s.asOf = max(s.asOf, to)
+	return true
+}
+
+// A count is what one item of a hop asks of its subject.
+type count struct {
+	*subjects
+	account          *book.Account
+	subject          uint64
+	cost, debt, most int64 // in fine units; the debt does not include what every subject owes
+	rate, slack      int64 // in the operator's
+	place            debts.Place
+	isFull           bool // the table has no room for a new subject
+}
+
+func (c *count) isShort() bool { return c.isFull || c.debt+c.owed+c.cost > c.most }
+
+// priceSubject fails if the bank cannot count an item now.
+func (b *bank) priceSubject(item *hopItem) (c count, ok bool) {
+	a := b.book.Account(item.account)
+	r, ok := b.book.RegimeAt(item.account, b.time)
+	if !ok || !a.PerSubject || !b.counts(&r) {
+		return c, false
+	}
+	s := b.subjectsOf(item.account, a.Created)
+	c = count{subjects: s, account: a, subject: item.subject, cost: product(int64(item.cost), fine(a)), rate: r.Limit, slack: slack(a, &r)}
+	if a.Bucket {
+		c.most, ok = product(r.Burst, fine(a)), b.refillSubjects(s, a)
+	} else {
+		c.most, ok = min(item.limit, mostDebt), b.openSubjects(s, a)
+	}
+	if c.place, c.debt = s.debts.Find(item.subject); ok && !c.isShort() {
+		var hasRoom bool
+		c.place, hasRoom = s.debts.MakeRoom(c.place, item.subject, false)
+		c.isFull = !hasRoom
+	}
+	return c, ok
+}
+
+// used returns what a count's subject has used of its slack, and what the count would add to that.
+func (b *bank) used(c *count) (u *unbacked, part float32) {
+	if b.unbacked == nil {
+		b.unbacked = make([]unbacked, 1<<unbackedBits)
+	}
+	u = &b.unbacked[(c.subject^uint64(c.id)<<32^uint64(c.id))*0x9e3779b97f4a7c15>>(64-unbackedBits)]
+	isBacked := func(flush uint32) bool { return int32(flush-uint32(b.backed)) <= 0 }
+	if isBacked(u.olderFlush) {
+		u.older = 0
+	}
+	if next := uint32(b.flushed + 1); u.newerFlush != next {
+		if !isBacked(u.newerFlush) {
+			u.older, u.olderFlush = u.older+u.newer, u.newerFlush
+		}
+		u.newer, u.newerFlush = 0, next
+	}
+	return u, float32(c.cost/fine(c.account)) / (float32(c.slack) + 0.5)
+}
+
+// countWaits reports whether a count must wait for the backups.
+func (b *bank) countWaits(c *count) bool {
+	u, part := b.used(c)
+	return b.closing != open || b.time > b.maySellUntil || u.older+u.newer+part > 1
+}
+
+func (b *bank) chargeSubject(c *count, waits bool) {
+	if u, part := b.used(c); !waits {
+		u.newer += part
+	}
+	c.debt += c.cost
+	c.debts.Set(c.place, c.subject, c.debt)
+	c.changed = append(c.changed, c.subject)
+	b.changedSubjects++
+	b.touchSubjects(c.subjects)
+}
+
+func (b *bank) touchSubjects(s *subjects) {
+	if !s.isDirty {
+		s.isDirty, b.dirtySubjects = true, append(b.dirtySubjects, s)
+	}
+}
+
+// answer says what a subject has left, and when it can make such a call or has gained another unit.
+func (c *count) answer(now book.Time, refused bool) receiptItem {
+	unit, left := fine(c.account), c.most-c.debt-c.owed
+	item := receiptItem{perSubject: true, refused: refused, left: max(left, 0) / unit, at: now}
+	item.isSpent = refused && !c.isFull && (c.owed < c.most/2 || c.debt+c.cost > c.most)
+	switch {
+	case !c.account.Bucket:
+		if item.at = max(now, book.Time(c.asOf/1000)); refused {
+			item.refillIn = c.account.Period.At(item.at).End - now
+		}
+	case c.cost > c.most:
+		item.refillIn = 60 * 60 * 1000
+	case left < c.most && c.rate > 0:
+		item.refillIn = book.Time(max(c.cost-left, (item.left+1)*unit-left)/c.rate/1000) + 1
+	}
+	return item
+}
+
+func (s *subjects) writeHead(m *draft) *coder {
+	c := m.add(subjectsKind)
+	number(c, &s.id)
+	number(c, &s.created)
+	s.codeState(c)
+	return c
+}
+
+func (s *subjects) codeState(c *coder) {
+	number(c, &s.asOf)
+	number(c, &s.paid)
+	number(c, &s.owed)
+	number(c, &s.owedUntil)
+	number(c, &s.crash)
+}
+
+// A subject's record is its debt and then itself. A debt of zero ends them.
+func writeDebt(c *coder, subject uint64, debt int64) {
+	if number(c, &debt); debt > 0 {
+		c.word(&subject)
+	}
+}
+
+func (s *subjects) writeSegment(m *draft, segment int) {
+	c := s.writeHead(m)
+	s.debts.Each(segment, func(subject uint64, debt int64) { writeDebt(c, subject, debt) })
+	writeDebt(c, 0, 0)
+}
+
+func (b *bank) flushSubjects(m *draft) {
+	for i, s := range b.dirtySubjects {
+		if isGone := *b.subjects.at(s.id) != s; len(b.backups) > 0 && (!isGone || *b.subjects.at(s.id) == nil) {
+			if isGone {
+				s.created = 0
+			}
+			c := s.writeHead(m)
+			for _, subject := range s.changed {
+				if _, debt := s.debts.Find(subject); debt > 0 {
+					writeDebt(c, subject, debt)
+				}
+			}
+			writeDebt(c, 0, 0)
+		}
+		s.changed, s.isDirty, b.dirtySubjects[i] = s.changed[:0], false, nil
+	}
+	b.dirtySubjects, b.changedSubjects = b.dirtySubjects[:0], 0
+}
+
+func (v *vault) readSubjects(c *coder) {
+	var id uint32
+	var created uint64
+	number(c, &id)
+	if number(c, &created); id >= mostAccounts {
+		c.fail()
+		return
+	}
+	s := v.subjectsOf(id, created)
+	paid := s.paid
+	s.codeState(c)
+	s.debts.Forgive(int64(min(s.paid-paid, math.MaxInt64)))
+	for {
+		var subject uint64
+		var debt int64
+		if number(c, &debt); debt == 0 {
+			break
+		}
+		c.word(&subject)
+		place, _ := s.debts.Find(subject)
+		place, _ = s.debts.MakeRoom(place, subject, true)
+		s.debts.Set(place, subject, min(debt, mostDebt))
+	}
+	if s.debts.Tidy(); created == 0 {
+		s.debts.Free()
+		*v.subjects.at(id) = nil
+	}
+}
+
+// tendSubjects gives back the memory of some of the tables whose debts have been paid.
+func (b *bank) tendSubjects() {
+	if b.nextToTidy >= b.subjects.size() {
+		b.nextToTidy = 0
+	}
+	for end := min(b.nextToTidy+sweepStep, b.subjects.size()); b.nextToTidy < end; b.nextToTidy++ {
+		place := b.subjects.find(b.nextToTidy)
+		if place == nil || *place == nil || (*place).isDirty {
+			continue
+		}
+		s, a := *place, b.book.Account(b.nextToTidy)
+		isUsed := a != nil && a.Created == s.created
+		if isUsed && !(a.Bucket && b.refillSubjects(s, a) || !a.Bucket && b.openSubjects(s, a)) {
+			continue
+		}
+		if isUsed && (s.debts.Highest() > 0 || s.owed > 0) {
+			s.debts.Tidy()
+			continue
+		}
+		s.debts.Free()
+		*place = nil
+		b.touchSubjects(s)
+	}
+}
