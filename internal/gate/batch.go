@@ -70,6 +70,10 @@ func (g *Gate) fetch(b *Batch, view *view, now clock.Instant) grant.Fetcher {
 		}
 	}
 	b.accounts = accounts
+	if g.bank != nil {
+		g.bank.Node.Fetch(accounts)
+		accounts = nil
+	}
 	fetcher := g.quota.Table().Fetch(accounts, now)
 	if g.quota.Subjects().IsLarge() {
 		g.fetchSubjects(b)

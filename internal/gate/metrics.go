@@ -125,8 +125,12 @@ func (g *Gate) Collect(out chan<- prometheus.Metric) {
 		counter(decisionsMetric, checks.ByReason[r], r.Decision(), reason)
 		counter(sessionsMetric, g.tallies.sessions.byReason[r].Load(), r.Decision(), reason)
 	}
-	g.quota.Collect(counter, gauge)
-	g.courier.Collect(g.quota.Table().Deal(), counter, gauge)
+	if g.bank != nil {
+		g.collectBank(counter, gauge)
+	} else {
+		g.quota.Collect(counter, gauge)
+		g.courier.Collect(g.quota.Table().Deal(), counter, gauge)
+	}
 	counter(shadowMetric, g.tallies.shadowLimited.Load())
 	var shadowed, withRoom uint64
 	for i := range g.tallies.checks {

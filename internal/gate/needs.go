@@ -4,6 +4,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/tollgate/tollgate/internal/bank"
 	"github.com/tollgate/tollgate/internal/gate/courier"
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/quota/grant"
@@ -13,7 +14,9 @@ import (
 
 // Borrows reports whether a check that is not done needs only a neighbour's answer: a loan, or an owner's receipt.
 // In place of Wait, the caller may then add it to some Needs, and call Borrow and Resume.
-func (a *Answer) Borrows() bool { return a.state == dueAtOwner || a.state == lacksLoan }
+func (a *Answer) Borrows() bool {
+	return a.state == dueAtOwner || a.state == lacksLoan || a.state == dueAtBank
+}
 
 // Needs is what some checks lack. It can be reused.
 type Needs struct {
@@ -21,11 +24,15 @@ type Needs struct {
 	borrowers uint64
 	charges   []*Answer
 	bag       courier.Bag
+	hops      []*bank.Charge
 }
 
 // Add adds a check that Borrows.
 func (n *Needs) Add(a *Answer) {
-	if a.state == dueAtOwner {
+	if a.state == dueAtBank {
+		n.hops = append(n.hops, &a.payment.Charge)
+		return
+	} else if a.state == dueAtOwner {
 		n.charges = append(n.charges, a)
 		return
 	}
@@ -65,7 +72,15 @@ func (p *party) countDown() {
 // Borrow asks neighbours for some needs, in one message to each, and empties them.
 // It calls then once, within hop.Timeout. then must not block.
 func (g *Gate) Borrow(n *Needs, then func()) {
-	p := newParty(len(n.charges)+1, then)
+	p := newParty(len(n.charges)+len(n.hops)+1, then)
+	if len(n.hops) > 0 {
+		for _, charge := range n.hops {
+			charge.Done = p.release
+		}
+		g.bank.Node.Hop(n.hops, g.bank.Now())
+		clear(n.hops)
+		n.hops = n.hops[:0]
+	}
 	if len(n.charges) > 0 {
 		now := g.clock.Now()
 		for _, a := range n.charges {
@@ -88,7 +103,9 @@ func (g *Gate) Borrow(n *Needs, then func()) {
 
 // Resume goes on with a call, after Borrow. If it returns false the caller must go on to Wait.
 func (g *Gate) Resume(c *Call, a *Answer) (done bool) {
-	if a.away() && a.errand.leftParty {
+	if a.state == dueAtBank {
+		g.endHop(c, a)
+	} else if a.away() && a.errand.leftParty {
 		return false
 	} else if a.away() {
 		g.takeReceipt(a)

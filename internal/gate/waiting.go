@@ -23,6 +23,8 @@ const (
 	held                      // units of other regions, or the edge of a window (hold.go)
 	dueAtOwner                // the sending of its charge to another gate (errand.go)
 	lacksReceipt              // that gate's receipt; meanwhile its bill belongs to the courier
+	dueAtBank                 // its hop (pay.go)
+	onHold                    // as held, with banks
 )
 
 // stateAfter has the state in which each outcome of a charge leaves a call.
@@ -77,6 +79,10 @@ func (g *Gate) await(c *Call, a *Answer) {
 			g.hold(c, a)
 		case dueAtOwner, lacksReceipt:
 			g.awaitOwner(c, a)
+		case dueAtBank:
+			g.awaitBank(c, a)
+		case onHold:
+			g.awaitHold(c, a)
 		}
 	}
 }
