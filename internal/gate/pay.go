@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/internal/bank"
-	"github.com/tollgate/tollgate/internal/bank/book"
 	"github.com/tollgate/tollgate/internal/policy"
+	"github.com/tollgate/tollgate/internal/wire/banklink"
 )
 
 // This file pays for a call from the gate's purse, or has the region's bank pay for it (package bank).
@@ -40,8 +40,9 @@ func (g *Gate) pay(a *Answer, mayWait bool) {
 	for i := range a.Limits {
 		l, item := &a.Limits[i], &p.Items[i]
 		item.Account, item.Shadow, item.Cost, item.Limit = l.Account, l.Shadow, max(l.Cost, 1), int64(l.Units)
+		item.PerSubject, item.Subject = l.PerSubject, l.Subject
 	}
-	switch g.bank.Node.Charge(&p.Charge, bank.Instant{Wall: book.Time(a.At.Wall / 1e6)}); {
+	switch g.bank.Node.Charge(&p.Charge, banklink.Wall(a.At)); {
 	case p.Outcome != bank.Hops:
 		g.takeOutcome(a, mayWait)
 	case mayWait:

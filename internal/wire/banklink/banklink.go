@@ -10,6 +10,7 @@ package banklink
 import (
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -69,7 +70,7 @@ func NewDriver(cfg bank.Config, out Outlet, c *clock.Clock, log *slog.Logger) *D
 	d := &Driver{self: cfg.Self, region: cfg.Region, clock: c, log: log, links: map[book.NodeID]*peerLink{}}
 	d.warnings.Interval = 10 * time.Second
 	d.awake.Store(new(clock.Awake))
-	d.Node = bank.NewNode(cfg, host{d, out})
+	d.Node = bank.NewNode(seeded(cfg), host{d, out})
 	return d
 }
 
@@ -81,7 +82,20 @@ func (d *Driver) Now() bank.Instant { return d.At(d.clock.Now()) }
 
 // At converts a recent reading of the clock. It takes no lock.
 func (d *Driver) At(now clock.Instant) bank.Instant {
-	return bank.Instant{Wall: book.Time(now.Wall / int64(time.Millisecond)), Awake: d.awake.Load().At(now.Mono)}
+	at := Wall(now)
+	at.Awake = d.awake.Load().At(now.Mono)
+	return at
+}
+
+func seeded(cfg bank.Config) bank.Config {
+	cfg.Seed = rand.Uint64()
+	return cfg
+}
+
+// Wall is At for a charge, which needs only the wall time.
+func Wall(now clock.Instant) bank.Instant {
+	micros := now.Wall / int64(time.Microsecond)
+	return bank.Instant{Wall: book.Time(micros / 1000), Micros: int(micros % 1000)}
 }
 
 // Run ticks the node until ctx ends, and calls ticked after each tick.
