@@ -54,7 +54,7 @@ func putKey(k *tollgatev1.Key) *tollgatev1.Change {
 	return &tollgatev1.Change{Kind: &tollgatev1.Change_PutKey{PutKey: k}}
 }
 
-// proofOf returns a new key's SHA-256 if the token must send that. A cluster in format 8 would refuse it.
+// proofOf returns a new key's SHA-256 if the token must send that.
 func (c *cli) proofOf(cmd *cobra.Command, key policy.Key) string {
 	who, _ := adminclient.Call(cmd.Context(), c.admin, adminclient.API.WhoAmI, new(tollgatev1.WhoAmIRequest)) // the edit reports any failure
 	if who.GetProvesKeys() {

@@ -9,19 +9,15 @@ import (
 	"github.com/tollgate/tollgate/internal/usage"
 )
 
-// A keeper of format 8 would take a row with costs for malformed, and have the gate drop every tenant's counts.
-func TestUsageHasCostsOnlyFromFormat9(t *testing.T) {
+func TestUsageHasACallsCost(t *testing.T) {
 	inVirtualTime(t, func(b bench) {
-		for format, want := range map[uint32]usage.Counts{8: {Allowed: 1}, 9: {Allowed: 1, Extra: 6}} {
-			b.format.Store(format)
-			c := callWith(0, 0)
-			c.Cost = 7
-			b.Decide(c, new(Answer))
-			var got usage.Counts
-			host{b.Gate}.Meters().Drain(b.Now(), func(_ usage.Hour, _ string, t *usage.Tally) { got.Add(t.Counts()) })
-			if got != want {
-				t.Errorf("in format %d the call counts as %+v", format, got)
-			}
+		c := callWith(0, 0)
+		c.Cost = 7
+		b.Decide(c, new(Answer))
+		var got usage.Counts
+		host{b.Gate}.Meters().Drain(b.Now(), func(_ usage.Hour, _ string, t *usage.Tally) { got.Add(t.Counts()) })
+		if got != (usage.Counts{Allowed: 1, Extra: 6}) {
+			t.Errorf("the call counts as %+v", got)
 		}
 	})
 }
@@ -29,7 +25,6 @@ func TestUsageHasCostsOnlyFromFormat9(t *testing.T) {
 // An edit reaches the table before the policy. One that only adds costFromCall takes the account's cost down to 1.
 func TestACallPaysItsVersionsCostThoughTheAccountHasALowerOne(t *testing.T) {
 	withEmptyShare(t, 0, func(b bench) {
-		b.format.Store(9)
 		limit := &tollgatev1.Limit{Tenant: "acme", Name: "api", Limit: 100_000, WindowSeconds: 10, Cost: 100_001}
 		b.must(b.update(&nodev1.Update{Version: 12, LimitAccounts: []uint32{1}, Changes: []*tollgatev1.Change{{Kind: &tollgatev1.Change_PutLimit{PutLimit: limit}}}}))
 		var a Answer

@@ -20,7 +20,6 @@ import (
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/grant"
-	"github.com/tollgate/tollgate/internal/sys/release"
 	"github.com/tollgate/tollgate/internal/sys/socket"
 	"github.com/tollgate/tollgate/internal/wire/link"
 	"github.com/tollgate/tollgate/internal/wire/pki"
@@ -59,7 +58,6 @@ func newRegion(t testing.TB, limit *tollgatev1.Limit) *region {
 	row.Shadow, row.PerSubject, row.Shard = limit.Shadow, limit.Per != "", uint32(account.ShardOf("acme"))
 	for _, b := range all {
 		b.load(1, 10)
-		b.format.Store(release.Format)
 		b.must(b.update(&nodev1.Update{Version: 11, LimitAccounts: []uint32{1}, Changes: []*tollgatev1.Change{{Kind: &tollgatev1.Change_PutLimit{PutLimit: limit}}}}))
 		table, at := b.quota.Table(), account.TimeOf(b.Now().Wall)
 		b.quota.Apply(&nodev1.LedgerUpdate{
@@ -268,20 +266,6 @@ func TestAFrontHasItsCallsChargedByAnotherGate(t *testing.T) {
 			time.AfterFunc(70*moment, func() { revoke(r.front); r.owner.gain(1) })
 			r.call(policy.KeyRevoked, 70*moment, 71*moment)
 			r.wantSpent(0, 0)
-		}},
-		"and in format 9": {&tollgatev1.Limit{WaitMs: 800}, func(r *region) {
-			r.owner.format.Store(9)
-			time.AfterFunc(40*moment, func() { revoke(r.front); r.owner.gain(1) })
-			r.call(policy.KeyRevoked, 40*moment, 41*moment)
-			r.wantSpent(0, 0)
-		}},
-		"where one that is paid for late is allowed or gets 503": {&tollgatev1.Limit{WaitMs: 800}, func(r *region) {
-			r.owner.format.Store(9)
-			time.AfterFunc(60*moment, func() { r.owner.gain(1) })
-			r.call(policy.Allowed, 60*moment, 61*moment)
-			time.AfterFunc(60*moment, func() { revoke(r.front); r.owner.gain(5) })
-			r.call(policy.QuotaUnavailable, 60*moment, 61*moment)
-			r.wantSpent(2, 0)
 		}},
 		"an edit does not have a held call paid for twice": {&tollgatev1.Limit{WaitMs: 800}, func(r *region) {
 			time.AfterFunc(30*moment, func() { putAgain(r.front); putAgain(r.owner); r.owner.gain(5) })

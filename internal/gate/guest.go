@@ -146,12 +146,6 @@ func (g *Gate) receive(v *guest, d *courier.Desk) (stays bool) {
 	return stays
 }
 
-// maySendBack reports whether a guest's sender would decide it again, and send it again. Before format 10 that may
-// be a gate which does so only within hop.Patience. A later guest is then paid for, and gets 503 if it is no longer allowed.
-func (g *Gate) maySendBack(a *Answer) bool {
-	return !g.BeforeFormat10() || a.At.Mono-a.arrived < hop.Patience-hop.Timeout/2
-}
-
 // hasEnforced reports whether a guest was decided under a shadow that is no longer one.
 // It must be decided again: this gate may have told the others all that it owes for the shadow's calls.
 func (g *Gate) hasEnforced(items []grant.Item) bool {

@@ -81,7 +81,7 @@ func (g *Gate) hold(c *Call, a *Answer) {
 // chargeHeld charges a call that has been held, or leaves it held if the units that have come are meant for guests ahead of it.
 // A guest is not charged but sent back, since only its sender can decide it again.
 func (g *Gate) chargeHeld(a *Answer, items []grant.Item, mayWait bool) {
-	b, now, goesBack := &a.bill, a.At.Mono, a.isGuest() && g.maySendBack(a)
+	b, now, goesBack := &a.bill, a.At.Mono, a.isGuest()
 	if !goesBack && !g.holds.expectsGuests(a.turn, now) {
 		g.quota.Subjects().Charge(items, a.At, mayWait, b)
 		return

@@ -50,8 +50,6 @@ func (h host) Meters() *usage.Meters { return &h.g.mirror.meters }
 
 func (h host) Totals() reporter.Totals { return h.g.tallies.totals() }
 
-func (h host) InFormat8() bool { return h.g.InFormat8() }
-
 func (h host) IsOtherCluster(history uint64, foundedEmpty bool) bool {
 	return h.g.isOtherCluster(history, foundedEmpty)
 }

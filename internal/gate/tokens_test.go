@@ -66,7 +66,6 @@ func TestABoundTokenPassesOnlyWhereSomethingChecksItsCertificate(t *testing.T) {
 			key, claims, a := jwttest.NewKey("ES256", "one"), claimsOf(1), new(Answer)
 			claims["cnf"] = map[string]string{"x5t#S256": "x"}
 			b.trust(key)
-			b.must(b.update(&nodev1.Update{Version: 12, Format: 10}))
 			if b.Decide(callFrom("192.0.2.1", key.Sign(claims)), a); a.Reason != want {
 				t.Errorf("with allow_bound_jwts: %v, it got %q", isChecked, a.Reason)
 			}

@@ -10,7 +10,7 @@ import (
 
 func TestRulesSeeTheScopesInScp(t *testing.T) {
 	p := withIssuer(t)
-	advance(t, p, &nodev1.Update{Format: 10, Changes: changes{putRule("acme", "no-writes", rule("forbid", `action == Action::"POST" && principal.scopes.contains("read-only")`))}})
+	advance(t, p, &nodev1.Update{Changes: changes{putRule("acme", "no-writes", rule("forbid", `action == Action::"POST" && principal.scopes.contains("read-only")`))}})
 	for _, claim := range []string{"scope", "scp"} { // the first is the control
 		if v := decideFully(p, bearing(alice.With("scope", nil).With(claim, []string{"read-only"}), method("POST"))); v.Reason != Rule {
 			t.Fatalf("with read-only in %s, a POST got %d", claim, v.Reason.Status())
@@ -27,8 +27,6 @@ func TestOnlyABearersAccessTokenOpensTheAPI(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			p := withIssuer(t)
 			c := bearing(claims)
-			want(t, p, c, Allowed) // as at an older gate; it is now in the cache
-			advance(t, p, &nodev1.Update{Format: 10})
 			if v := decideFully(p, bearing(alice)); v.Reason != Allowed {
 				t.Fatalf("control: an access token got %q", v.Reason)
 			}

@@ -10,8 +10,8 @@ import (
 )
 
 func TestAForbidHoldsInEverySpellingAndNothingThatAllowsIsWider(t *testing.T) {
-	// Calls that are refused in every format, only since format 10, and never.
-	for _, c := range []struct{ effect, condition, always, since, never string }{
+	// Calls that are refused as they are written, only in another spelling, and never.
+	for _, c := range []struct{ effect, condition, always, respelt, never string }{
 		{"forbid", `resource.path == "/admin"`, "GET /admin", "GET /ADMIN, GET /admin/, GET /%41dmin.JSON/, GET /admin., GET /admın, GET /admin.tar.gz, GET /admin/.json, GET /Admin/.XML/", "GET /admin/.gitignore, GET /admins, GET /admin/x, GET /admin.d/x, GET /"},
 		{"forbid", `resource.path == "/Keys/"`, "GET /Keys/", "GET /keys, GET /KEYS/, GET /%E2%84%AAeys", "GET /keys/1"},
 		{"forbid", `resource.path like "/k/*"`, "GET /k/, GET /k/1", "GET /K/1, GET /%E2%84%AA/1", "GET /k, GET /ka/1"},
@@ -41,16 +41,13 @@ func TestAForbidHoldsInEverySpellingAndNothingThatAllowsIsWider(t *testing.T) {
 	} {
 		p := withIssuer(t)
 		advance(t, p, &nodev1.Update{Changes: changes{putTenant(&tollgatev1.Tenant{Id: "acme", AllowByDefault: c.effect == "forbid"}), putRule("acme", "it", rule(c.effect, c.condition))}})
-		for _, format := range []uint32{0, 10} {
-			advance(t, p, &nodev1.Update{Format: format})
-			for calls, isRefused := range map[string]bool{c.always: true, c.since: format == 10, c.never: false} {
-				for line := range strings.FieldsFuncSeq(calls, func(r rune) bool { return r == ',' }) {
-					words := strings.Fields(line)
-					one, slow := call("key", words[1], method(words[0])), new(Verdict)
-					p.DecideSlowly(one, now, slow)
-					if quick := decide(p, one); quick.Fault != nil || quick.Reason != slow.Reason || (quick.Reason != Allowed) != isRefused {
-						t.Errorf("in format %d, with %s when %s, %s gets %q, and slowly %q", format, c.effect, c.condition, words, quick.Reason, slow.Reason)
-					}
+		for calls, isRefused := range map[string]bool{c.always: true, c.respelt: true, c.never: false} {
+			for line := range strings.FieldsFuncSeq(calls, func(r rune) bool { return r == ',' }) {
+				words := strings.Fields(line)
+				one, slow := call("key", words[1], method(words[0])), new(Verdict)
+				p.DecideSlowly(one, now, slow)
+				if quick := decide(p, one); quick.Fault != nil || quick.Reason != slow.Reason || (quick.Reason != Allowed) != isRefused {
+					t.Errorf("with %s when %s, %s gets %q, and slowly %q", c.effect, c.condition, words, quick.Reason, slow.Reason)
 				}
 			}
 		}
@@ -60,7 +57,7 @@ func TestAForbidHoldsInEverySpellingAndNothingThatAllowsIsWider(t *testing.T) {
 func TestAForbidOnAnAddressHoldsBehindATranslator(t *testing.T) {
 	for _, network := range []string{"203.0.113.0/24", "64:ff9b::cb00:7100/120"} {
 		p := withIssuer(t)
-		advance(t, p, &nodev1.Update{Format: 10, Changes: changes{putRule("acme", "no", rule("forbid", `context.ip.isInRange(ip("`+network+`"))`))}})
+		advance(t, p, &nodev1.Update{Changes: changes{putRule("acme", "no", rule("forbid", `context.ip.isInRange(ip("`+network+`"))`))}})
 		want(t, p, call("key", "/", address("64:ff9b::203.0.113.9")), Rule)
 		want(t, p, call("key", "/", address("64:ff9b::203.0.114.9")), Allowed)
 	}
@@ -69,7 +66,7 @@ func TestAForbidOnAnAddressHoldsBehindATranslator(t *testing.T) {
 func TestATranslatorGivesNobodyAPrivateAddress(t *testing.T) {
 	p := withIssuer(t)
 	outside := rule("forbid", `!context.ip.isLoopback() && !context.ip.isInRange(ip("10.0.0.0/8"))`)
-	advance(t, p, &nodev1.Update{Format: 10, Changes: changes{putRule("acme", "no", outside)}})
+	advance(t, p, &nodev1.Update{Changes: changes{putRule("acme", "no", outside)}})
 	want(t, p, call("key", "/", address("10.0.0.1")), Allowed)
 	want(t, p, call("key", "/", address("64:ff9b::10.0.0.1")), Rule)
 	want(t, p, call("key", "/", address("64:ff9b::127.0.0.1")), Rule)
@@ -116,8 +113,7 @@ func TestALimitChargesTheSpellingsThatAForbidRefuses(t *testing.T) {
 	} {
 		c.limit.Name, c.limit.Per = "it", "key"
 		limited, forbidden := withLimits(t, false, c.limit), withIssuer(t)
-		advance(t, limited, &nodev1.Update{Format: 10})
-		advance(t, forbidden, &nodev1.Update{Format: 10, Changes: changes{putRule("acme", "it", rule("forbid", c.forbid))}})
+		advance(t, forbidden, &nodev1.Update{Changes: changes{putRule("acme", "it", rule("forbid", c.forbid))}})
 		for calls, matches := range map[string]bool{c.charged: true, c.spared: false} {
 			for line := range strings.SplitSeq(calls, ", ") {
 				verb, path, _ := strings.Cut(line, " ")

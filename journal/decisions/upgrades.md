@@ -2,7 +2,7 @@
 
 **Decision, which stands:** the log holds one number, the cluster's format. A keeper keeps out of the log any field that was not on that format's
 list when it was released. `tollgate upgrade finish` raises the number once every node knows the next one, and rows are migrated in that entry.
-Builds from before the first release come across in one stop, by converting one keeper's disk. [The guide](../../docs/upgrades.md) has the steps.
+Builds from before the first release come across in one stop, by converting one keeper's disk. Formats 8 to 10 [now take a stop too](format-11.md). [The guide](../../docs/upgrades.md) has the steps.
 
 ## The problem
 

@@ -209,7 +209,7 @@ var Bugs = []Bug{
 	{
 		Name: "remember-a-withdrawn-key", Promise: verify.SameAnswer, Scenario: "keyless",
 		About: "a gate goes on accepting a JWT that it has seen, after its issuer has withdrawn the key",
-		Edits: []Edit{{"internal/policy/jwt/issuers.go", "s := index(all)", "s := index(all)\nfor d, h := range cmp.Or(old, s).byHolding {\nfor _, k := range h.digests {\nif _, kept := s.byHolding[d]; !kept && k.holding == d {\nh.siblings += s.contests[k.contest] - old.contests[k.contest]\ns.byHolding[d] = h\n}\n}\n}"}},
+		Edits: []Edit{{"internal/policy/jwt/issuers.go", "return index(all)", "s := index(all)\nfor d, h := range cmp.Or(old, s).byHolding {\nfor _, k := range h.digests {\nif _, kept := s.byHolding[d]; !kept && k.holding == d {\nh.siblings += s.contests[k.contest] - old.contests[k.contest]\ns.byHolding[d] = h\n}\n}\n}\nreturn s"}},
 	},
 	{
 		Name: "forget-revoked-jwts", Promise: verify.Revoked, Scenario: "keyless",

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tollgate/tollgate/api/apikey"
@@ -38,9 +37,6 @@ func (c *Client) Read(ctx context.Context, texts []string) ([]Reading, error) {
 		beginnings[i], hashes[i] = text[:policy.IDPrefixDigits], apikey.ID(text)
 	}
 	notIDs, err := c.UnknownKeys(ctx, beginnings)
-	if connect.CodeOf(err) == connect.CodeInvalidArgument { // a keeper of an older release takes only whole ids
-		notIDs, err = c.UnknownKeys(ctx, texts)
-	}
 	if err != nil {
 		return nil, err
 	}
@@ -85,7 +81,7 @@ func (c *Client) UnknownKeys(ctx context.Context, ids []string) (positions []int
 func (c *Client) lookUp(ctx context.Context, ids []string) ([]Reading, error) {
 	readings := slices.Repeat([]Reading{AKey}, len(ids))
 	err := inParts(ctx, ids, idsPerRequest, 4, func(ctx context.Context, from int, part []string) error {
-		answer, err := Call(ctx, c, findUnknownKeys, &tollgatev1.FindUnknownKeysRequest{Ids: part})
+		answer, err := Call(ctx, c, API.FindUnknownKeys, &tollgatev1.FindUnknownKeysRequest{Ids: part})
 		for _, i := range answer.GetPositions() {
 			readings[from+int(i)] = Neither
 		}
@@ -94,31 +90,10 @@ func (c *Client) lookUp(ctx context.Context, ids []string) ([]Reading, error) {
 		}
 		return err
 	})
-	if connect.CodeOf(err) == connect.CodeUnimplemented { // a keeper of an older release
-		err = inParts(ctx, ids, 1, 64, func(ctx context.Context, i int, _ []string) error {
-			answer, err := Call(ctx, c, API.GetKey, &tollgatev1.GetKeyRequest{Id: ids[i]})
-			if err != nil && connect.CodeOf(err) != connect.CodeNotFound {
-				return err
-			}
-			if answer.GetKey().GetKey().GetTenant() == "" {
-				readings[i] = Neither
-			}
-			return nil
-		})
-	}
 	if err != nil {
 		return nil, err
 	}
 	return readings, nil
-}
-
-// findUnknownKeys takes a 404 for the keeper's own answer. An older keeper sends that as plain HTTP, which Call would retry until its timeout.
-func findUnknownKeys(keeper API, ctx context.Context, r *connect.Request[tollgatev1.FindUnknownKeysRequest]) (*connect.Response[tollgatev1.FindUnknownKeysResponse], error) {
-	answer, err := keeper.FindUnknownKeys(ctx, r)
-	if connect.CodeOf(err) == connect.CodeUnimplemented {
-		err = connect.NewWireError(connect.CodeUnimplemented, err)
-	}
-	return answer, err
 }
 
 // inParts calls do for each part of a list, a few at once.

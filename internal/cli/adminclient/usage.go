@@ -27,9 +27,6 @@ func (c *Client) Usage(ctx context.Context, query *tollgatev1.ListUsageRequest, 
 		if err == nil {
 			note(page)
 		}
-		for _, u := range page.GetUsage() {
-			u.Units = max(u.Units, u.Allowed) // a keeper of format 8 gives none, and there each call is one
-		}
 		return page, err
 	}))
 }

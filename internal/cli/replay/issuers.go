@@ -33,22 +33,9 @@ func (r *replayer) revokeJWTs(ctx context.Context) error {
 		}
 		lost.Iss = cmp.Or(lost.Iss, issOf[lost.Issuer])
 	}
-	takesIss, err := r.takesIss(ctx)
-	if err != nil {
-		return err
-	}
 	var changes []*v1.Change
 	for _, lost := range r.revokedJWTs {
-		repeats, isWhole := []*v1.JwtRevocation{lost}, true
-		if lost.Iss != "" && !takesIss {
-			repeats, isWhole = withoutIss(lost, present)
-		}
-		if !isWhole {
-			unsure[lost.Issuer] = true
-		}
-		for _, repeat := range repeats {
-			changes = append(changes, jwtRevocation(repeat))
-		}
+		changes = append(changes, jwtRevocation(lost))
 	}
 	for _, id := range slices.Sorted(maps.Keys(unsure)) {
 		r.addLack("JWTs were revoked under issuer %s, which may no longer have their iss: revoke them again under each issuer that has it, or is given it", id)
@@ -58,35 +45,6 @@ func (r *replayer) revokeJWTs(ctx context.Context) error {
 
 func jwtRevocation(r *v1.JwtRevocation) *v1.Change {
 	return &v1.Change{Kind: &v1.Change_RevokeJwt{RevokeJwt: r}}
-}
-
-// takesIss reports whether a revocation may name its iss. A token that may only revoke is not told the format, so it tries one.
-func (r *replayer) takesIss(ctx context.Context) (bool, error) {
-	if status, err := r.admin.Status(ctx); err == nil {
-		return status.Format >= 10, nil
-	}
-	i := slices.IndexFunc(r.revokedJWTs, func(lost *v1.JwtRevocation) bool { return lost.Iss != "" })
-	if i < 0 {
-		return false, nil
-	}
-	trial := replayer{admin: r.admin} // whose change is not counted
-	if err := trial.send(ctx, []*v1.Change{jwtRevocation(r.revokedJWTs[i])}); !isRefusalOfAChange(err) {
-		return true, err
-	}
-	return false, nil
-}
-
-// withoutIss returns revocations that an older format takes. They can reach the iss only through an issuer that has it.
-func withoutIss(lost *v1.JwtRevocation, present []*v1.IssuerInfo) (repeats []*v1.JwtRevocation, reachesIss bool) {
-	ids := []string{lost.Issuer}
-	holder := slices.IndexFunc(present, func(info *v1.IssuerInfo) bool { return info.Issuer.GetIssuer() == lost.Iss })
-	if holder >= 0 {
-		ids = slices.Compact(append(ids, present[holder].Issuer.Id))
-	}
-	for _, id := range ids {
-		repeats = append(repeats, &v1.JwtRevocation{Issuer: id, Jti: lost.Jti, Subject: lost.Subject, IssuedThrough: lost.IssuedThrough})
-	}
-	return repeats, holder >= 0
 }
 
 // deleteIssuers only names an issuer that had been replaced, since that may have gained as well as lost.

@@ -34,13 +34,11 @@ type fakeGate struct {
 	meters   usage.Meters
 	meter    *usage.Meter
 	allowed  atomic.Uint64
-	format   atomic.Uint32
 	keepers  []config.Peer
 }
 
 func (g *fakeGate) Policy() *policy.Policy { return g.policy }
 func (g *fakeGate) Meters() *usage.Meters  { return &g.meters }
-func (g *fakeGate) InFormat8() bool        { return g.format.Load() < 9 }
 
 const otherHistory = 2
 

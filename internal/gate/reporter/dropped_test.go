@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -18,7 +17,6 @@ import (
 	"github.com/tollgate/tollgate/internal/keeper/archive"
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/replog"
-	"github.com/tollgate/tollgate/internal/sys/release"
 	"github.com/tollgate/tollgate/internal/sys/socket"
 	"github.com/tollgate/tollgate/internal/usage"
 	"github.com/tollgate/tollgate/internal/wire/link"
@@ -130,7 +128,6 @@ func (k *biller) writeOff() {
 // startFrom returns the reporter of a start.
 func startFrom(b bench, dir string) *Reporter {
 	r := b.newReporter(dir)
-	b.format.Store(release.Format)
 	r.backlog.load()
 	r.takenAt = b.clock.Now().Mono
 	r.awaited.Store(true)
@@ -265,27 +262,4 @@ func TestAGateMakesNoClaimBeforeItsDropsAreParts(t *testing.T) {
 		}
 		return nil
 	}))
-}
-
-// A keeper of format 8 would enter such a part as an empty one, and so would a gate of that format send it.
-func TestADropInFormat8WaitsOnTheDiskUntilTheFormatIsRaised(t *testing.T) {
-	b, dir := newLoadedBench(t), t.TempDir()
-	for start := range 2 {
-		r := startFrom(b, dir)
-		if b.format.Store(8); start == 0 {
-			dropCall(b, r)
-		}
-		r.sealRows(true)
-		b.must(r.backlog.write())
-		seenByFormat8, _ := os.ReadDir(filepath.Join(dir, backlogDir))
-		if report, _ := r.backlog.next("home/keeper"); len(report.Parts)+len(seenByFormat8) > 0 {
-			t.Errorf("the gate sends %v, and keeps %v", report, seenByFormat8)
-		}
-		if !r.hasSealedAll(8) || r.hasSealedAll(9) {
-			t.Error("the gate must make claims in format 8, and none in format 9 before it has sent the drop")
-		}
-	}
-	k := newBiller(b)
-	k.hearsOut(startFrom(b, dir))
-	k.expectDoubt("after the next start", awaitsDrops)
 }

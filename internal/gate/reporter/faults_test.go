@@ -123,7 +123,6 @@ func TestAStartWhoseDiskCannotSayThatItLacksPartsOwesItsNextPart(t *testing.T) {
 	dir := t.TempDir()
 	b := newBench(t, config.Gate{Data: dir})
 	r := b.reporter
-	b.format.Store(9)
 	b.must(r.backlog.write())
 	r.backlog.starts.release() // so that its file cannot be emptied
 	mend := atomicfile.Inject(dir, func(string, string) error { return syscall.EROFS })

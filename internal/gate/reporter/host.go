@@ -27,8 +27,6 @@ type Gate interface {
 	Totals() Totals
 	// Keepers returns them all, best first.
 	Keepers() []Keeper
-	// InFormat8 reports whether the cluster may have nodes that know nothing of format 9.
-	InFormat8() bool
 	// IsOtherCluster reports whether the gate refuses to follow a history.
 	IsOtherCluster(history uint64, foundedEmpty bool) bool
 }

@@ -22,7 +22,7 @@ import (
 const (
 	// backlogDir has a file for each part, followed by a checksum.
 	backlogDir = "unentered-usage"
-	// dropsDir has the parts that tell of dropped counts, where a release of format 8 does not look.
+	// dropsDir has the parts that tell of dropped counts.
 	dropsDir = "dropped-usage"
 	// sampleFile, beside those folders, has the gate's sample, followed by a checksum.
 	sampleFile = "usage-sample"
@@ -354,7 +354,7 @@ func (r *Reporter) offer(ctx context.Context, v *visit) (taken bool) {
 		}
 		loading := r.backlog.loading.Load()
 		report, whole := r.backlog.next(keeper)
-		if whole && !loading && r.hasSealedAll(ticket.Format) {
+		if whole && !loading && r.hasSealedAll() {
 			report.Claim = r.claim(last)
 		}
 		var receipt nodev1.UsageReceipt
@@ -375,9 +375,9 @@ func (r *Reporter) offer(ctx context.Context, v *visit) (taken bool) {
 	}
 }
 
-// hasSealedAll reports whether the parts that may be sent have every count, and tell of every drop if the cluster's format can.
-func (r *Reporter) hasSealedAll(format uint32) bool {
-	owesDrops := len(r.droppedIn) > 0 || format >= 9 && r.backlog.hasUnsealedDrops()
+// hasSealedAll reports whether the parts that may be sent have every count, and tell of every drop.
+func (r *Reporter) hasSealedAll() bool {
+	owesDrops := len(r.droppedIn) > 0 || r.backlog.hasUnsealedDrops()
 	return len(r.unreported) == 0 && !owesDrops && !slices.ContainsFunc(r.queue, hasOldCounts)
 }
 

@@ -111,8 +111,7 @@ func (r *Reporter) Start() uint64 { return r.backlog.stream }
 
 // Owes returns the part that asks for proofs are to name, so that the log can tell if it is lost; or nil.
 func (r *Reporter) Owes() *nodev1.UsageMark {
-	// Format 8 would take the next claim to say that a promised part is lost.
-	if r.backlog.misleads.Load() && !r.backlog.hasDropped() && !r.gate.InFormat8() {
+	if r.backlog.misleads.Load() && !r.backlog.hasDropped() {
 		return r.backlog.promise()
 	}
 	return r.backlog.owes()
@@ -345,7 +344,7 @@ func (r *Reporter) sealRows(last bool) {
 	}
 	r.backlog.keepDrops(r.droppedIn)
 	clear(r.droppedIn)
-	if !full && !r.gate.InFormat8() { // a keeper of format 8 would take them for empty parts
+	if !full {
 		r.backlog.sealDrops()
 	}
 	r.backlog.sealedAt = r.backlog.now()

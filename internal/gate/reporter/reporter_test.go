@@ -49,7 +49,7 @@ func TestCountsThatAnOlderReleaseLeftCountOnceAndHoldUpTheGatesClaim(t *testing.
 	for _, file := range [][]byte{damaged, left, left} {
 		b.must(os.WriteFile(path, file, 0o600))
 		r := startFrom(b, dir)
-		if r.load(); r.hasSealedAll(release.Format) != (len(r.queue) == 0) {
+		if r.load(); r.hasSealedAll() != (len(r.queue) == 0) {
 			t.Error("the gate would claim to have nothing left")
 		}
 		for r.round(t.Context(), false); len(r.queue) > 0; time.Sleep(enteredPoll) {
@@ -93,7 +93,6 @@ func TestACrashLosesOnlyTheLastSecondsOfAGateThatIsCutOff(t *testing.T) {
 	inVirtualTime(t, func(b bench) {
 		dir := b.TempDir()
 		b.reporter = b.newReporter(dir)
-		b.format.Store(release.Format)
 		ctx, stop := context.WithCancel(b.Context())
 		var running sync.WaitGroup
 		running.Go(func() { b.reporter.Run(ctx) })

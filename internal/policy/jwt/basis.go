@@ -67,7 +67,7 @@ func (s *Issuers) rivalsOf(b *basis, h holder) (sum secretDigest) {
 
 // Backing returns the issuer of a token that was verified earlier, or nil if Verify might not give the same result now.
 func (s *Issuers) Backing(t *Token) *Issuer {
-	if s == nil || s.inFormat10 != t.inFormat10 {
+	if s == nil {
 		return nil
 	}
 	if h := s.byHolding[t.basis.holding]; s.rivalsOf(&t.basis, h) == t.basis.rivals {

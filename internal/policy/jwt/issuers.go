@@ -62,18 +62,6 @@ type Issuers struct {
 	contests  map[secretDigest]secretDigest // the sum of the holdings in each
 
 	lacking *lacks
-
-	inFormat10 bool // until then, tokens are read just as the gates of older releases read them
-}
-
-// InFormat10 returns the issuers as they are once the cluster has reached that format.
-func (s *Issuers) InFormat10() *Issuers {
-	if s == nil || s.inFormat10 {
-		return s
-	}
-	raised := *s
-	raised.inFormat10 = true
-	return &raised
 }
 
 // With returns the issuers after some changes, by id. A nil one is deleted.
@@ -87,9 +75,7 @@ func (old *Issuers) With(changes map[string]*Issuer) *Issuers {
 	if len(all) == 0 {
 		return nil
 	}
-	s := index(all)
-	s.inFormat10 = old != nil && old.inFormat10
-	return s
+	return index(all)
 }
 
 // index hashes nothing, since one rotation can take a version for each of a thousand issuers.

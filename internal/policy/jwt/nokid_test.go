@@ -16,7 +16,7 @@ func TestAForgeryWithNoKidIsTriedAgainstFewKeys(t *testing.T) {
 	for _, kid := range []string{"key-0", ""} { // the first is the control
 		forged := []byte(jwttest.NewKey("ES256", kid).Sign(usual))
 		work := func(keys []jwttest.Key) float64 {
-			s := (*Issuers)(nil).put(issuerWith("main", keys...)).InFormat10()
+			s := (*Issuers)(nil).put(issuerWith("main", keys...))
 			return testing.AllocsPerRun(5, func() { s.VerifyBriefly(forged) })
 		}
 		if few, all := work(keys[:4]), work(keys); all > 2*few {
@@ -40,7 +40,7 @@ func TestATokenWithNoKidMayBeSignedByAnyKey(t *testing.T) {
 	for range MaxKeys {
 		keys = append(keys, jwttest.NewKey("EdDSA", ""))
 	}
-	s := (*Issuers)(nil).put(issuerWith("main", keys...)).InFormat10()
+	s := (*Issuers)(nil).put(issuerWith("main", keys...))
 	for i, key := range keys {
 		if _, flaw := s.Verify([]byte(key.Sign(usual))); flaw != Sound {
 			t.Fatalf("a token by key %d: %v", i, flaw)

@@ -80,7 +80,6 @@ type Token struct {
 	TenantNumber uint32
 	bytes        uint16 // that it counts for in a cache
 	hasJTI       bool
-	inFormat10   bool
 
 	Scopes    []string    // sorted
 	revokedBy [2]ClaimIDs // the ids of the revocations that can refuse it; its subject's come first
@@ -196,14 +195,12 @@ func (s *Issuers) verify(token []byte, guesses int) (*Token, Flaw) {
 			search.lacking = append(search.lacking, issuer.spec.Id)
 			continue
 		}
-		if s.inFormat10 {
-			if flaw := c.heedPurpose(header); flaw != Sound {
-				return nil, flaw
-			}
+		if flaw := c.heedPurpose(header); flaw != Sound {
+			return nil, flaw
 		}
 		t, flaw := issuer.read(&c, payload, issuer.keys[n], s.basisOf(&c, header, issuer, n))
-		if t != nil && s.inFormat10 {
-			t.inFormat10, t.Aliases = true, c.aliasesAt(namesakes[at+1:], issuer.keys[n])
+		if t != nil {
+			t.Aliases = c.aliasesAt(namesakes[at+1:], issuer.keys[n])
 			t.NeedsCertificate = c.needsCertificate()
 		}
 		return t, flaw

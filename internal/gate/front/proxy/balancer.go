@@ -14,7 +14,7 @@ var errUntrustedBalancer = errors.New("the rules refuse the address in this call
 // previewClaim reports whether a call would pass only because it has the address of a load balancer that the gate was not told of.
 // The address that the call claims is not believed, so it can get the call refused and never allowed.
 func (p *Proxy) previewClaim(r *request.Request) (borrowsAddress, undecided bool) {
-	if r.ClaimedIP == nil || p.gate.BeforeFormat10() { // until then some gates would allow it
+	if r.ClaimedIP == nil {
 		return false, false
 	}
 	a := spareAnswers.Get().(*gate.Answer)

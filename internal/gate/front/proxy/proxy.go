@@ -60,7 +60,6 @@ type Decider interface {
 	Preview(*gate.Call, *gate.Answer) policy.Reason
 	Recheck(*gate.OpenCall, *gate.Answer) policy.Reason
 	WatchLapse(*gate.Call, *gate.Answer) *gate.Lapse
-	BeforeFormat10() bool
 }
 
 // A Proxy passes allowed calls to an upstream, and refuses the rest. A Server brings it the calls.

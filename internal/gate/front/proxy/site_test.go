@@ -74,8 +74,6 @@ func (g *lenientGate) Recheck(o *gate.OpenCall, _ *gate.Answer) policy.Reason {
 }
 
 func (*lenientGate) Preview(*gate.Call, *gate.Answer) policy.Reason { return policy.Allowed }
-func (*lenientGate) BeforeFormat10() bool                           { return false }
-
 func (*lenientGate) Refuse(reason policy.Reason, _ error, a *gate.Answer) {
 	*a = gate.Answer{}
 	a.Reason = reason
