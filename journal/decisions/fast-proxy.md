@@ -2,7 +2,7 @@
 
 **Decision, which stands.** A call that is short, has come whole and can be read in only one way is passed on by our own code, over a shared connection. For any other call the caller's connection is lent to `net/http`.
 At 6,000 `GET`s a second that takes 0.43 of c367350c's CPU, so **the bar of 0.4 is narrowly missed there.** It takes 0.35 for `POST`s, and 0.26 flat out.
-One part no longer stands: a call with a body now [ends its connection](../bugs/px14-anothers-answer.md), so the figures for `POST`s are those of 0.2.0.
+One part no longer stands: a call with a body now [ends its connection](../bugs/px14-anothers-answer.md), unless the API [is known to drain it](sharing-after-a-body.md), so the figures for `POST`s are those of 0.2.0.
 
 **The problem.** The proxy took over four times nginx's CPU. `net/http` hands each call among four goroutines. And since c367350c, a call with no body had been given [a connection of its own](../bugs/t3-one-call-many-times.md).
 The least that a proxy can do is two reads, two writes and, at a low rate, two wake-ups. nginx does about that, so it stands for the roofline.

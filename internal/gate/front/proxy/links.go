@@ -43,6 +43,8 @@ type links struct {
 	host    []byte // for the header
 	tls     *tls.Config
 
+	drainage drainage
+
 	mu       sync.Mutex // guards the rest
 	idle     []*link    // with the one that was used longest ago first
 	letDown  time.Time  // when the upstream was last found to have closed a warm link

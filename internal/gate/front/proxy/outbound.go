@@ -55,7 +55,7 @@ func isPlainPath(path []byte) bool {
 
 // spell writes an allowed call for the upstream. The length is counted anew from the body that is sent,
 // so the upstream cannot take the call to end anywhere else.
-func (p *Proxy) spell(x *exchange) {
+func (p *Proxy) spell(x *exchange) (saysClose bool) {
 	r, out := &x.parsed, &x.out
 	*out = append(append(append(append((*out)[:0], r.Method...), ' '), r.Target...), " HTTP/1.1\r\n"...)
 	out.header("Host", p.links.host)
@@ -65,13 +65,14 @@ func (p *Proxy) spell(x *exchange) {
 		}
 	}
 	x.vouch(out.header)
-	if len(r.Body) > 0 && isLikeACall(r.Body) {
+	if saysClose = len(r.Body) > 0 && isLikeACall(r.Body); saysClose {
 		out.text("Connection: close\r\n")
 	}
 	if len(r.Body) > 0 || expectsBody(view(r.Method)) {
 		out.length(int64(len(r.Body)))
 	}
 	*out = append(append(*out, "\r\n"...), r.Body...)
+	return saysClose
 }
 
 // expectsBody reports whether some servers want a length even if it is zero.

@@ -8,9 +8,10 @@
 // (relay.go). For every other call the connection is lent (loan.go) to net/http, which is the stock path (stock.go).
 // The choice is made before the call is decided. What both paths decide, withhold and add is in this file.
 //
-// On both paths a call with a body is the last on its connection to the upstream. Some servers take a body
-// that their handler did not read for the next call. They would run it undecided, and its answer would go to another caller.
-// If the body could be taken for a call (upload.go), the upstream is also told that nothing follows.
+// Some servers take a body that their handler did not read for the next call. They would run it undecided, and its answer
+// would go to another caller. So a call with a body is the last on its connection to the upstream, unless it takes the fast
+// path to one that is known not to do that (drains.go). If the body could be taken for a call (upload.go), it is the last
+// all the same, and the upstream is told that nothing follows.
 //
 // A call that stays open is checked again for as long as it lasts (permit.go).
 package proxy
@@ -68,6 +69,8 @@ type Proxy struct {
 	KeepsAuthorization bool
 	// KeepsKey passes on the key or the JWT by which a call was allowed.
 	KeepsKey bool
+	// DrainsBodies is the operator's word that the upstream never takes an unread body for the next call.
+	DrainsBodies bool
 
 	gate      Decider
 	backlog   *backlog.Backlog

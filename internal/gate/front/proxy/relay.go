@@ -42,8 +42,8 @@ type relay struct {
 // pass sends an allowed call to the upstream, and its answer to the caller. If it fails, the caller's connection is spoilt.
 func (r *relay) pass() error {
 	p := r.caller.server.Proxy
-	r.muddled = len(r.parsed.Body) > 0
-	p.spell(r.exchange)
+	saysClose := p.spell(r.exchange)
+	r.muddled = saysClose || len(r.parsed.Body) > 0 && !p.sharesAfterBody(view(r.parsed.Method))
 	r.answer.Own(&r.request.Call.Call) // for a permit
 	defer p.watchLapse(r.exchange).Stop()
 	err := errMissed

@@ -9,7 +9,7 @@ import (
 // A transport gives each call of the stock path a connection of its own, in HTTP/1.1.
 //
 // If a connection that was used before ends with no answer, net/http may send a call again, though the upstream may have
-// done the work. And a call with a body must be its connection's last, as the package's comment says.
+// done the work. And a call with a body is its connection's last, as the package's comment says.
 // In HTTP/2 net/http repeats a call whose stream is reset, and keeps 4 MiB of each answer that is read slowly.
 type transport struct {
 	// single resets each connection when its call is over, so that it does not hold a port for a minute more.
