@@ -23,7 +23,8 @@ import (
 // facts, or the address that a proxy of yours reports. Only if it changes the address does next get
 // X-Forwarded-Proto and the other headers in which a proxy says where a call came from.
 //
-// Once a call's key or session stops working, the rest of its body, a long answer and a hijacked connection are cut off.
+// It decides a call once, from its head, and never touches its body. If the call's key or session stops working after the
+// answer has begun, it cancels the request's context, with ErrWithdrawn. For a WebSocket, see Guard.
 func (c *Client) Middleware(next http.Handler, describe func(*http.Request, *Call)) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var call Call
@@ -31,8 +32,7 @@ func (c *Client) Middleware(next http.Handler, describe func(*http.Request, *Cal
 		if r.MultipartForm == nil {
 			defer removeUploads(r)
 		}
-		form := watchForm(r)
-		a, detail, relayed := c.decide(r, describe, form, &call)
+		a, detail, relayed := c.decide(r, describe, &call)
 		public := &batch.Answer{
 			Reason: a.Reason, Version: a.Version, Tenant: []byte(a.Tenant), SessionID: []byte(a.SessionID),
 			RetryAfter: uint32(a.RetryAfter / time.Second), RetryAfterMs: uint32(a.UnitsAfter.Milliseconds()), Windows: a.Windows,
@@ -50,7 +50,6 @@ func (c *Client) Middleware(next http.Handler, describe func(*http.Request, *Cal
 			var restore func()
 			w, restore = keepLimits(w, public, now)
 			defer restore()
-			form.checkLaterMethods(ctx, c, call)
 		}
 		*r = *r.WithContext(ctx)
 		r.Header = r.Header.Clone()
@@ -73,7 +72,7 @@ func (c *Client) Middleware(next http.Handler, describe func(*http.Request, *Cal
 		if call.Key == "" { // so there is nothing to revoke
 			next.ServeHTTP(w, r)
 		} else {
-			c.serveWatched(next, w, r, &call, a.Version)
+			credential{client: c, key: call.Key, session: call.Session, version: a.Version}.serve(next, w, r)
 		}
 	})
 }
@@ -94,7 +93,7 @@ func FromContext(ctx context.Context) (Answer, bool) {
 }
 
 // decide fills in the call, and also reports whether describe found the call to have come through a proxy.
-func (c *Client) decide(r *http.Request, describe func(*http.Request, *Call), form *form, call *Call) (_ Answer, detail string, relayed bool) {
+func (c *Client) decide(r *http.Request, describe func(*http.Request, *Call), call *Call) (_ Answer, detail string, relayed bool) {
 	if *call, detail = c.readCall(r); detail != "" {
 		return Answer{Reason: batch.BadRequest}, detail, false
 	}
@@ -112,7 +111,7 @@ func (c *Client) decide(r *http.Request, describe func(*http.Request, *Call), fo
 		}
 	}
 	keepSent(r, call)
-	a, err := c.Check(r.Context(), form.amend(*call))
+	a, err := c.Check(r.Context(), *call)
 	if err != nil {
 		return Answer{Reason: batch.Stale, RetryAfter: time.Second}, "No gate answered.", false
 	}
@@ -175,7 +174,7 @@ func (c *Client) readCall(r *http.Request) (call Call, fault string) {
 		call.Key = key
 	}
 	call.BadCredential = call.Key == "" && len(r.Header.Values("Authorization"))+len(r.Header.Values(c.cfg.KeyHeader)) > 0
-	// Gates refuse these two as well, unless they are old.
+	// Gates refuse these two as well.
 	if r.Method == http.MethodConnect {
 		fault = "the method CONNECT is never allowed, since its tunnel could carry calls that no gate sees"
 	}

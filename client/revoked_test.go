@@ -22,10 +22,8 @@ func openCalls(w world, c *client.Client) {
 		switch r.URL.Path {
 		case "/socket":
 			conn, _, _ := out.(http.Hijacker).Hijack()
-			if _, ok := conn.(interface{ NetConn() net.Conn }).NetConn().(*net.TCPConn); !ok {
-				w.Errorf("the handler cannot reach its TCP connection")
-			}
-			go func() { defer conn.Close(); io.CopyN(conn, conn, 4) }()
+			release := client.Guard(r.Context(), func() { conn.Close() })
+			go func() { defer release(); defer conn.Close(); io.CopyN(conn, conn, 4) }()
 		case "/stream":
 			out.(http.Flusher).Flush()
 			<-r.Context().Done()
@@ -69,7 +67,7 @@ func openCalls(w world, c *client.Client) {
 	}
 	time.Sleep(2 * time.Second)
 	close(ended)
-	for want, got := range map[string]string{`read ""`: finish(body, "late"), "done": finish(awaited, ""), "echo": finish(other, "echo")} {
+	for want, got := range map[string]string{`read "late"`: finish(body, "late"), "done": finish(awaited, ""), "echo": finish(other, "echo")} {
 		if !strings.HasSuffix(got, want) {
 			w.Errorf("got %q, want %q", got, want)
 		}

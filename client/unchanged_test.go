@@ -11,7 +11,6 @@ import (
 	"net/http/httptest"
 	"testing"
 	"testing/synctest"
-	"time"
 )
 
 // These tests are of what the middleware must leave as it is for the handlers around it.
@@ -100,7 +99,7 @@ func TestAHandlerIsOfferedWhatTheOuterWriterHas(t *testing.T) {
 	methods := func(w http.ResponseWriter) (has [3]bool) {
 		_, has[0] = w.(http.Flusher)
 		_, has[1] = w.(http.Hijacker)
-		_, has[2] = w.(closeNotifier)
+		_, has[2] = w.(interface{ CloseNotify() <-chan bool })
 		return has
 	}
 	server := pipedWriter{ResponseRecorder: httptest.NewRecorder()}
@@ -170,31 +169,6 @@ func TestASecondMiddlewareGivesAnotherKeyNoSession(t *testing.T) {
 			}
 		})
 	}
-}
-
-// An unreadWriter writes straight to a connection.
-type unreadWriter struct{ pipedWriter }
-
-func (w unreadWriter) Write(b []byte) (int, error)         { return w.conn.Write(b) }
-func (w unreadWriter) SetWriteDeadline(at time.Time) error { return w.conn.SetWriteDeadline(at) }
-
-func TestARevocationFreesAHandlerWhoseCallerDoesNotReadInHTTP10(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		client, revoked := revocable(t)
-		revoked.Store(true)
-		caller, served := net.Pipe()
-		defer time.AfterFunc(time.Minute, func() { caller.Close() }).Stop()
-		r, began := keyed("GET", nil), time.Now()
-		r.ProtoMinor = 0
-		defer func() {
-			if took := time.Since(began); recover() != http.ErrAbortHandler || took > 7*time.Second {
-				t.Errorf("the handler was held for %v, or not aborted", took)
-			}
-		}()
-		client.Middleware(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-			w.Write([]byte("row"))
-		}), nil).ServeHTTP(unreadWriter{pipedWriter{httptest.NewRecorder(), served}}, r)
-	})
 }
 
 func TestTwoMiddlewaresThatDescribeOneKeyShareItsSession(t *testing.T) {

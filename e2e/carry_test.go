@@ -2,8 +2,6 @@ package e2e
 
 import (
 	"bufio"
-	"bytes"
-	"compress/gzip"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -93,28 +91,6 @@ func TestProxiesKeepTheAPIsOwnRateLimit(t *testing.T) {
 		for _, c := range []call{as("key"), as("key").with("Expect", "100-continue")} {
 			for _, size := range []int{0, 2, 200_000, 1_000_000} {
 				wantBoth("POST", c, size)
-			}
-		}
-	})
-}
-
-// A proxy that asked for gzip by itself would unpack the answer, and lose its length.
-func TestProxiesAskForNoCompressionThatTheClientDidNot(t *testing.T) {
-	eachProxy(t, func(w world, s shipped) {
-		p := s.between(w, allowAcme, func(rw http.ResponseWriter, r *http.Request) {
-			body := bytes.NewBufferString("plain")
-			if strings.Contains(r.Header.Get("Accept-Encoding"), "gzip") {
-				body.Reset()
-				packer := gzip.NewWriter(body)
-				io.WriteString(packer, "plain")
-				packer.Close()
-				rw.Header().Set("Content-Encoding", "gzip")
-			}
-			rw.Write(body.Bytes())
-		})
-		for _, method := range []string{"GET", "POST"} {
-			if a := p.raw(method, "/", as("key"), ""); a.status != http.StatusOK || a.body != "plain" {
-				w.Errorf("a %s got %v", method, a)
 			}
 		}
 	})
@@ -298,26 +274,6 @@ func TestNoTrailerPassesAProxyAsGRPC(t *testing.T) {
 					w.Errorf("an honest call got %v", a)
 				}
 			}
-		}
-	})
-}
-
-func TestProxiesPassOnAnAnswerAsItComes(t *testing.T) {
-	eachProxy(t, func(w world, s shipped) {
-		p := s.before(w, func(rw http.ResponseWriter, r *http.Request) {
-			if r.URL.Path == "/events" {
-				rw.Header().Set("Content-Type", "text/event-stream")
-				rw.Header().Set("X-Accel-Buffering", "no") // which nginx needs
-				io.WriteString(rw, "data: first\n\n")
-				http.NewResponseController(rw).Flush()
-				<-w.Context().Done()
-			}
-		})
-		response, err := web.Get("http://" + p.address + "/events")
-		w.must(err)
-		defer response.Body.Close()
-		if line, err := bufio.NewReader(response.Body).ReadString('\n'); line != "data: first\n" || response.Close {
-			w.Errorf("got %q, %v, with %v", line, err, response.Header)
 		}
 	})
 }

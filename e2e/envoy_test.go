@@ -74,6 +74,7 @@ func TestEnvoySampleHasEachSettingWhereEnvoyReadsIt(t *testing.T) {
 		"checks have room":        len(gates.CircuitBreakers.GetThresholds()) > 0,
 		"a gate may have a name":  gates.GetType() == clusterv3.Cluster_STRICT_DNS,
 		"a check gets a span":     strings.Contains(authz.AllowedHeaders.String(), "traceparent"),
+		"a stream is not timed":   manager.RequestTimeout == nil,
 		"no client is an insider": len(manager.InternalAddressConfig.GetCidrRanges()) > 0,
 	} {
 		if !holds {
@@ -104,7 +105,8 @@ func TestEnvoySamplesScriptRemovesACallersHeadersOfOursAndTrailers(t *testing.T)
 			for name in list:gmatch("%S+") do all[name] = "x" end
 			return setmetatable(all, {__index = {remove = function(self, name) self[name] = nil end}})
 		end
-		local headers = fields(":path accept tollgate-tenant tollgate-session-id tollgate-key-id tollgate-scopes tollgate-role tollgate-attr-a tollgate-cost")
+		local headers = fields(":path accept api_version tollgate-tenant tollgate-session-id tollgate-key-id tollgate-scopes tollgate-role tollgate-attr-a tollgate-cost " ..
+			"x-forwarded-for tollgate.tenant tollgate_tenant tollgate-key+id x-forwarded_for x-forwarded|for x.original.url x!original^url x_real_ip script_name")
 		for _, trailers in ipairs({false, fields("tollgate-tenant x-forwarded-for")}) do
 			envoy_on_request({headers = function() return headers end, trailers = function() return trailers or nil end})
 			local left = {}
@@ -118,28 +120,8 @@ func TestEnvoySamplesScriptRemovesACallersHeadersOfOursAndTrailers(t *testing.T)
 	w.must(os.WriteFile(dir+"/script.lua", []byte(script.DefaultSourceCode.GetInlineString()+standIn), 0o644))
 	w.must(os.WriteFile(dir+"/haproxy.cfg", []byte("global\n lua-load "+dir+"/script.lua\n"), 0o644))
 	got, err := exec.Command(installed("haproxy"), "-c", "-f", dir+"/haproxy.cfg").CombinedOutput()
-	if want := "left :path accept tollgate-key-id tollgate-scopes tollgate-session-id tollgate-tenant\n"; err != nil || strings.Count(string(got), want) != 2 {
+	if want := "left :path accept api_version tollgate-key-id tollgate-scopes tollgate-session-id tollgate-tenant x-forwarded-for\n"; err != nil || strings.Count(string(got), want) != 2 {
 		t.Errorf("got %s, %v", got, err)
-	}
-}
-
-// Envoy drops headers with an underscore. Those with a dot stay, unless the gate is shown them.
-func TestEnvoySampleShowsTheGateDottedHeadersAndNoFacts(t *testing.T) {
-	text, err := os.ReadFile("../deploy/envoy/envoy.yaml")
-	world{T: t}.must(err)
-	pattern := regexp.MustCompile(`- safe_regex: \{regex: '(.*)'\}`).FindSubmatch(text)
-	if pattern == nil {
-		t.Fatal("it shows the gate none")
-	}
-	shown := regexp.MustCompile("^(?:" + string(pattern[1]) + ")$") // Envoy matches the whole name, also by RE2
-	for name, want := range map[string]bool{
-		"tollgate.tenant": true, "tollgate-key.id": true, "tollgate.session-id": true, "x-forwarded.for": true, "x.original.url": true,
-		"tollgate~tenant": true, "tollgate-key+id": true, "x-forwarded|for": true, "x!original^url": true, "tollgate-attr-a~b": false,
-		"tollgate-attr-a.b": false, "tollgate-amount": false, "x-forwarded-for": false,
-	} {
-		if shown.MatchString(name) != want {
-			t.Errorf("%s is shown: %v", name, !want)
-		}
 	}
 }
 

@@ -8,36 +8,6 @@ import (
 	"testing"
 )
 
-func TestNoTrailerPassesAProxyThatReadsTheBodyFirst(t *testing.T) {
-	eachOf(t, "caddy|traefik", func(w world, s shipped) {
-		p := s.before(w, func(rw http.ResponseWriter, r *http.Request) {
-			readsTheBody(rw, r)
-			io.WriteString(rw, r.Trailer.Get("Tollgate-Tenant"))
-		})
-		const head, chunk, end = chunked + "Trailer: Tollgate-Tenant\r\n\r\n", "2\r\n{}\r\n", "0\r\nTollgate-Tenant: forged\r\n\r\n"
-		if a := p.open().say("POST /", head+chunk+end).hear(); a.status != http.StatusOK || a.body != "" {
-			w.Fatalf("control: a POST got %v", a)
-		}
-		for _, body := range []string{"", chunk} {
-			if a := p.open().say("GET /", head+body+end).hear(); a.body == "forged" {
-				w.Errorf("a GET's trailer reached the API, after the body %q", body)
-			}
-		}
-	})
-}
-
-func TestAnEmptyChunkedBodyPassesAProxy(t *testing.T) {
-	eachOf(t, "traefik", func(w world, s shipped) {
-		p := s.before(w, readsTheBody)
-		if a := p.open().say("DELETE /", chunked+"\r\n2\r\n{}\r\n0\r\n\r\n").hear(); a.status != http.StatusOK {
-			w.Fatalf("control: two bytes got %v", a)
-		}
-		if a := p.open().say("DELETE /", chunked+"\r\n0\r\n\r\n").hear(); a.status != http.StatusOK {
-			w.Errorf("an empty chunked body got %v", a)
-		}
-	})
-}
-
 // allowAnonymous stands in for a gate that has an anonymous tenant, and takes no key or version token.
 func allowAnonymous(rw http.ResponseWriter, r *http.Request) {
 	isLook := r.URL.Path == "/nginx/empty-credential"

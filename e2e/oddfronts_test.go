@@ -15,7 +15,6 @@ import (
 	"github.com/tollgate/tollgate/client"
 	"github.com/tollgate/tollgate/internal/config"
 	"github.com/tollgate/tollgate/lab/cluster"
-	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // A front is anything that asks a gate before it lets a call reach an API.
@@ -35,24 +34,8 @@ func (api *oddAPI) bodiesOf(id string) chan int64 {
 	return sizes.(chan int64)
 }
 
-func TestOddCallsAtEveryFront(t *testing.T) { runOddCalls(t, oddCalls, false) }
-
-func TestOddCallsWhereTheyAreKnownBugs(t *testing.T) {
-	t.Parallel()
-	for _, row := range oddCalls {
-		if row.bug != "" {
-			t.Run(row.name, func(t *testing.T) {
-				if !knownbug.Shows(t, row.bug, row.symptom) {
-					runOddCalls(t, []oddCall{row}, true)
-				}
-			})
-		}
-	}
-}
-
-// runOddCalls runs rows at the fronts where their bugs are open, or else at all the others.
 // It is not parallel until it has built the TypeScript client, since other tests build that too.
-func runOddCalls(t *testing.T, rows []oddCall, whereOpen bool) {
+func TestCallsAtEveryFront(t *testing.T) {
 	w, api := world{T: t}, new(oddAPI)
 	w.output(exec.Command("make", "-C", "..", "client/typescript/dist"))
 	upstream, own := w.standIn(api.ServeHTTP), w.unusedAddress()
@@ -65,8 +48,13 @@ func runOddCalls(t *testing.T, rows []oddCall, whereOpen bool) {
 	gate := w.gate(proxiedRegion)
 	_, key := w.customer()
 	addresses := map[string]string{
-		"fast": own, "stock": own, "express": w.startExpress(gate),
+		"fast": own, "stock": own, "express": w.startExpress(upstream, gate.HTTP),
 		"go": w.standIn(w.client(client.Config{}, gate).Middleware(api, nil).ServeHTTP),
+	}
+	pairs := map[string]pair{
+		"gate":    {bare: "http://" + upstream, ours: "http://" + own},
+		"go":      {bare: "http://" + upstream, ours: "http://" + addresses["go"]},
+		"express": {bare: "http://" + w.startExpress(upstream), ours: "http://" + addresses["express"]},
 	}
 	builds := debianProxies
 	if _, err := os.Stat(current("installed")); err == nil {
@@ -74,16 +62,30 @@ func runOddCalls(t *testing.T, rows []oddCall, whereOpen bool) {
 	}
 	toAPI := strings.NewReplacer("127.0.0.1:9000", upstream).Replace
 	for _, s := range builds {
-		addresses[s.name] = s.start(w, addressesOf([]cluster.Gate{gate}), withoutFailover, toAPI).address
+		start := func(edits ...func(string) string) string {
+			return s.start(w, addressesOf([]cluster.Gate{gate}), append(edits, withoutFailover, toAPI)...).address
+		}
+		addresses[s.name] = start()
+		if isAmong(s.name, "nginx|caddy") { // which serve HTTP/2 only over TLS
+			pairs[s.name] = pair{"https://" + s.startBare(w, w.withTLS(), toAPI), "https://" + start(w.withTLS()), true}
+		} else {
+			pairs[s.name] = pair{"http://" + s.startBare(w, toAPI), "http://" + addresses[s.name], true}
+		}
 	}
-	for _, row := range rows {
-		all := map[string]func(world){}
+
+	all := map[string]func(world){}
+	for name, p := range pairs {
+		all["ordinary/"+name] = func(w world) { p.compare(w, key) }
+	}
+	w.together(all)
+	for _, row := range oddCalls {
+		clear(all)
 		for name, address := range addresses {
 			head := "Authorization: Bearer " + key + "\r\n"
 			if name == "stock" {
 				head += "TE: trailers\r\n"
 			}
-			if !isAmong(name, row.notAt) && isAmong(name, row.openAt) == whereOpen {
+			if !isAmong(name, row.notAt) {
 				all[row.name+"/"+name] = func(w world) { row.check(front{proxy{world: w, address: address}, name, head, api}) }
 			}
 		}
@@ -95,12 +97,13 @@ func isAmong(name, pattern string) bool {
 	return pattern != "" && regexp.MustCompile(pattern).MatchString(name)
 }
 
-func (w world) startExpress(gate cluster.Gate) (address string) {
+// startExpress starts an app that passes calls on to an API, behind the middleware if it is given a gate's URL.
+func (w world) startExpress(api string, gate ...string) (address string) {
 	address = w.unusedAddress()
 	_, port, _ := net.SplitHostPort(address)
-	w.background(exec.Command("node", "testdata/express-api.mjs", gate.HTTP, port))
+	w.background(exec.Command("node", append([]string{"testdata/express-api.mjs", port, api}, gate...)...))
 	w.eventually(func() error {
-		if a := send("GET", "http://"+address, call{}, ""); a.status != http.StatusUnauthorized {
+		if a := send("GET", "http://"+address, call{}, ""); a.status == 0 {
 			return fmt.Errorf("from Express, got %v", a)
 		}
 		return nil
@@ -114,23 +117,8 @@ func (f front) wantRan(a answer) {
 	}
 }
 
-// The advice with which a config refuses an answer that its proxy cannot carry safely.
-const (
-	againstHints = "HAProxy cannot safely carry an answer that comes right after a 103"
-	newerCaddy   = "Use Caddy 2.11"
-	newerHTTP    = "Use HTTP/1.1"
-)
-
-// advises reports whether an answer is a refusal with some advice. That is a 502, or else an answer that was broken off and has
-// a warning, since nginx cannot change a status.
-func advises(a answer, advice string) bool {
-	return a.status == http.StatusBadGateway && strings.Contains(a.body, advice) || a.status == 0 && strings.Contains(a.Get("Warning"), advice)
-}
-
-// wantWhole wants the API's whole answer, but from the fronts that match a pattern, a refusal with some advice.
-func (f front) wantWhole(a answer, refusedAt, advice string) {
-	f.Helper()
-	if refuses := isAmong(f.name, refusedAt); refuses && !advises(a, advice) || !refuses && a.body != "first half, second half" {
+func (f front) wantWhole(a answer) {
+	if f.Helper(); a.body != "first half, second half" {
 		f.Fatalf("a whole answer came as %d %q", a.status, a.body)
 	}
 }

@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"bufio"
 	"crypto/rand"
 	"fmt"
 	"io"
@@ -10,56 +9,43 @@ import (
 	"time"
 )
 
-// An oddCall is one row of the table that TestOddCallsAtEveryFront runs. The patterns match the names of fronts.
+// An oddCall is one row of the table that TestCallsAtEveryFront runs. The patterns match the names of fronts.
 type oddCall struct {
 	name  string
 	check func(front)
 	notAt string // the row does not apply to these
-
-	bug, openAt, symptom string // a known bug, and where it shows
 }
 
 const (
-	middlewares = "^go$|express" // which have no connection to an API
-	othersCode  = "nginx|caddy|haproxy|traefik"
+	middlewares = "^go$|express"                // which have no connection to an API
+	othersCode  = "nginx|caddy|haproxy|traefik" // which treat bodies and streams as they do with no Tollgate
+	allButOurs  = middlewares + "|" + othersCode
 )
 
 var oddCalls = []oddCall{
 	{name: "the API drops a connection's second call", check: front.droppedCall, notAt: middlewares},
-	{name: "the client closes its sending half", check: front.halfClosedCall},
-	{name: "a call is in HTTP 1.0", check: front.oldCall},
-	{name: "a chunked body is empty", check: front.emptyChunks},
-	{name: "a long upload gets a stream", check: front.streamAfterUpload, notAt: "express"},
 	{name: "a trailer claims a tenant", check: front.forgedTrailer, notAt: middlewares},
 	{name: "Connection names the version token", check: front.hiddenVersion},
-	{name: "an interim answer comes with the final one", check: front.earlyHints, notAt: middlewares + "|^nginx$"}, // 1.22 knows no 103
-	{name: "the API breaks its answer off", check: func(f front) { f.brokenAnswer("1.1", "^caddy$", newerCaddy) }, notAt: "express"},
-	{name: "the API breaks its answer off in HTTP 1.0", check: func(f front) { f.brokenAnswer("1.0", othersCode, newerHTTP) }, notAt: middlewares},
-	{name: "the API accepts an upload and then reads it", check: func(f front) { f.acceptedUpload("queued", 8000, 0) }, notAt: middlewares},
-	{name: "the API accepts an upload with an empty answer", check: func(f front) { f.acceptedUpload("", 8000, 0) }, notAt: middlewares},
-	{
-		name: "the API accepts a long upload and then reads it", check: func(f front) { f.acceptedUpload("queued", 150_000, 0) }, notAt: middlewares + "|nginx", // which takes 1 MB
-		bug: "PX4", openAt: "caddy|haproxy", symptom: "the API got only",
-	},
-	{
-		name: "the API accepts a long upload with an empty answer", check: func(f front) { f.acceptedUpload("", 150_000, 0) }, notAt: middlewares + "|nginx",
-		bug: "PX4", openAt: "caddy|traefik|haproxy", symptom: "the API got only",
-	},
-	{
-		name: "the API accepts a long upload and reads it slowly", check: func(f front) { f.acceptedUpload("queued", 150_000, slowly) },
-		notAt: middlewares + "|nginx|caddy|traefik", // the rows above show how those fail
-		bug:   "PX4", openAt: "haproxy", symptom: "the API got only",
-	},
-	{
-		name: "the key of a WebSocket is revoked", check: front.revokedSocket, notAt: middlewares,
-		bug: "open-streams", openAt: othersCode, symptom: "after its key's revocation",
-	},
+	{name: "the client closes its sending half", check: front.halfClosedCall, notAt: "caddy"},
+	{name: "the API breaks its answer off", check: func(f front) { f.brokenAnswer("1.1") }, notAt: "express|^caddy$"},
+	{name: "the API breaks its answer off in HTTP 1.0", check: func(f front) { f.brokenAnswer("1.0") }, notAt: allButOurs},
+	{name: "an interim answer comes with the final one", check: front.earlyHints, notAt: allButOurs},
+	{name: "the API accepts an upload and then reads it", check: func(f front) { f.acceptedUpload("queued", 8000, 0) }, notAt: allButOurs},
+	{name: "the API accepts an upload with an empty answer", check: func(f front) { f.acceptedUpload("", 8000, 0) }, notAt: allButOurs},
+	{name: "the API accepts a long upload and then reads it", check: func(f front) { f.acceptedUpload("queued", 150_000, 0) }, notAt: allButOurs},
+	{name: "the API accepts a long upload with an empty answer", check: func(f front) { f.acceptedUpload("", 150_000, 0) }, notAt: allButOurs},
+	{name: "the API accepts a long upload and reads it slowly", check: func(f front) { f.acceptedUpload("queued", 150_000, slowly) }, notAt: allButOurs},
+	{name: "the key of a WebSocket is revoked", check: front.revokedSocket, notAt: allButOurs},
 }
 
 const switching = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Accept: s3pPLMBiTxaQ9kYGzzhZRbK+xOo=\r\n\r\n"
 
 // ServeHTTP misbehaves as the path says. The query names the call.
 func (api *oddAPI) ServeHTTP(rw http.ResponseWriter, r *http.Request) {
+	if strings.HasPrefix(r.URL.Path, ordinaryPrefix) {
+		serveOrdinary(rw, r)
+		return
+	}
 	if r.URL.Path == "/" {
 		readsTheBody(rw, r)
 		io.WriteString(rw, "ran"+r.Trailer.Get("Tollgate-Tenant"))
@@ -81,10 +67,6 @@ func (api *oddAPI) ServeHTTP(rw http.ResponseWriter, r *http.Request) {
 		say(firstHalf)
 	case "/hints":
 		say("HTTP/1.1 103 Early Hints\r\nLink: </a.css>; rel=preload\r\n\r\n"+firstHalf, secondHalf)
-	case "/events":
-		io.CopyN(io.Discard, buffered, r.ContentLength)
-		say("HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\nX-Accel-Buffering: no\r\n" + chunked + "\r\n6\r\n{{1}}\n\r\n")
-		io.Copy(io.Discard, buffered)
 	case "/socket":
 		say(switching)
 		io.Copy(conn, buffered)
@@ -129,30 +111,9 @@ func (f front) halfClosedCall() {
 	}
 }
 
-func (f front) oldCall() {
-	for method, rest := range map[string]string{"GET": "\r\n", "POST": smallBody} {
-		f.wantRan(f.open().sayInHTTP10(method+" /", f.head+rest).hear())
-	}
-}
-
-func (f front) emptyChunks() {
-	for _, method := range []string{"GET", "DELETE", "OPTIONS", "POST"} {
-		f.wantRan(f.open().say(method+" /", f.head+chunked+"\r\n0\r\n\r\n").hear())
-	}
-}
-
-func (f front) streamAfterUpload() {
-	l := f.open().say("POST /events", f.head+"Content-Length: 100000\r\n\r\n"+strings.Repeat("{", 100_000))
-	response, err := http.ReadResponse(l.answers, nil)
-	f.must(err)
-	if got, err := bufio.NewReader(response.Body).ReadString('\n'); got != "{{1}}\n" || response.Header["Tollgate-Answered"] != nil {
-		f.Errorf("got %q, %v, with %v", got, err, response.Header)
-	}
-}
-
 func (f front) forgedTrailer() {
 	for _, method := range []string{"GET", "DELETE", "OPTIONS", "POST"} {
-		for _, announced := range []string{"", "Trailer: Tollgate-Tenant\r\n"} {
+		for _, announced := range []string{"", "Trailer: Tollgate-Tenant\r\n", "Trailer: Tollgate-Tenant\r\nAccess-Control-Request-Method: PUT\r\n"} {
 			for _, body := range []string{"", "2\r\n{}\r\n"} {
 				if a := f.open().say(method+" /", f.head+chunked+announced+"\r\n"+body+"0\r\nTollgate-Tenant: forged\r\n\r\n").hear(); strings.Contains(a.body, "forged") {
 					f.Errorf("the trailer of a %s reached the API, after the body %q", method, body)
@@ -171,13 +132,11 @@ func (f front) hiddenVersion() {
 
 func (f front) earlyHints() {
 	for range 20 {
-		if a := f.open().say("GET /hints", f.head+"\r\n").hear(); f.name != "haproxy" || !advises(a, againstHints) {
-			f.wantWhole(a, "^caddy$", newerCaddy)
-		}
+		f.wantWhole(f.open().say("GET /hints", f.head+"\r\n").hear())
 	}
 }
 
-func (f front) brokenAnswer(version, refusedAt, advice string) {
+func (f front) brokenAnswer(version string) {
 	get := func(path string) answer {
 		l := f.open()
 		fmt.Fprintf(l, "GET %s HTTP/%s\r\nHost: %s\r\n%s\r\n", path, version, l.host, f.head)
@@ -191,7 +150,7 @@ func (f front) brokenAnswer(version, refusedAt, advice string) {
 		}
 		return answer{status: response.StatusCode, body: string(body)}
 	}
-	f.wantWhole(get("/whole"), refusedAt, advice)
+	f.wantWhole(get("/whole"))
 	if a := get("/cut"); a.status == http.StatusOK {
 		f.Errorf("half of an answer looked whole: %q", a.body)
 	}

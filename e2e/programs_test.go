@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -50,9 +51,9 @@ func installed(name string) string {
 	return "/usr/sbin/" + name
 }
 
-// current names a file that .ci/install-proxies supplies.
+// current names a file that .ci/install-proxies supplies. To test other releases, have PROXIES name the folder that it gave them.
 func current(name string) string {
-	path, _ := filepath.Abs("../.tollgate/proxies/" + name)
+	path, _ := filepath.Abs(filepath.Join(cmp.Or(os.Getenv("PROXIES"), "../.tollgate/proxies"), name))
 	return path
 }
 
@@ -152,7 +153,7 @@ func caddyAt(path string) program {
 	}
 }
 
-// traefik makes the static config fit the dynamic one, whose last line says where to listen.
+// traefik makes the static config fit the dynamic one.
 func traefik(w world, dir, config string) *exec.Cmd {
 	checks, err := port.Reserve("")
 	w.must(err)
@@ -162,8 +163,7 @@ func traefik(w world, dir, config string) *exec.Cmd {
 	text, err := os.ReadFile("../deploy/traefik/traefik.yaml")
 	w.must(err)
 	w.must(os.CopyFS(filepath.Join(dir, "plugins-local"), os.DirFS("../deploy/traefik/plugins-local")))
-	listen := regexp.MustCompile(`# listen on (.*)\n$`).FindSubmatch(dynamic)[1]
-	local := strings.NewReplacer("127.0.0.1:7479", checks.Address(), "127.0.0.1:8080", string(listen))
+	local := strings.NewReplacer("127.0.0.1:7479", checks.Address(), "127.0.0.1:8080", w.listenerOf(config))
 	w.must(os.WriteFile(config, []byte(local.Replace(string(dynamic))), 0o644))
 	w.must(os.WriteFile(filepath.Join(dir, "traefik.yaml"), []byte(local.Replace(string(text))), 0o644))
 	cmd := exec.Command(current("bin/traefik"), "--configFile=traefik.yaml")
@@ -171,15 +171,11 @@ func traefik(w world, dir, config string) *exec.Cmd {
 	return cmd
 }
 
-// passing lifts one of the refusals of Caddy's config or HAProxy's, as docs/proxies.md says to.
-func (s shipped) passing(traffic string) shipped {
-	usual := s.program
-	s.program = func(w world, dir, config string) *exec.Cmd {
-		cmd := usual(w, dir, config)
-		cmd.Env = append(cmd.Environ(), "TOLLGATE_"+traffic+"=passed")
-		return cmd
-	}
-	return s
+// listenerOf reads where a proxy is to listen from its config's last line, which startProxy has added.
+func (w world) listenerOf(config string) string {
+	text, err := os.ReadFile(config)
+	w.must(err)
+	return string(regexp.MustCompile(`# listen on (.*)\n$`).FindSubmatch(text)[1])
 }
 
 // forAnyHost has Caddy serve every host, as the other proxies do.

@@ -153,7 +153,7 @@ func (w world) startProxy(name string, server program, gates []string, edits ...
 	api := httptest.NewServer(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
 		heard, _ := json.Marshal(echo{r.Method, r.RequestURI, string(body), r.Header})
-		rw.Header().Set("Content-Length", fmt.Sprint(len(heard))) // which Caddy 2.6 needs
+		rw.Header().Set("Content-Length", fmt.Sprint(len(heard)))
 		if r.URL.Path == "/private" {
 			rw.WriteHeader(http.StatusForbidden)
 		}
@@ -257,9 +257,9 @@ func (p proxy) keys() {
 	p.publish(object{"putKey": object{"id": id, "tenant": tenant, "scopes": []string{"read", "all of it"}}})
 	basic := call{}.with("Authorization", "Basic "+base64.StdEncoding.EncodeToString([]byte(key+":")))
 	for _, c := range []call{basic, call{}.with("X-Api-Key", key)} {
-		a := p.want(p.call("GET", "/", c), allow)
+		a := p.want(p.call("GET", "/", c.with("X_Api.Key", "unchecked")), allow)
 		e, _ := reached(a)
-		if e.Header.Get("Tollgate-Key-Id") != id || e.Header.Get("Tollgate-Scopes") != "all%20of%20it read" || e.Header.Get("Authorization")+e.Header.Get("X-Api-Key") != "" {
+		if strings.Contains(a.body, "unchecked") || e.Header.Get("Tollgate-Key-Id") != id || e.Header.Get("Tollgate-Scopes") != "all%20of%20it read" || e.Header.Get("Authorization")+e.Header.Get("X-Api-Key") != "" {
 			p.Errorf("the API got %v", e)
 		}
 		if a.Get("Tollgate-Key-Id")+a.Get("Tollgate-Scopes") != "" {
@@ -430,8 +430,11 @@ func (p proxy) spoofing() {
 	p.want(p.check(p.gate(proxiedRegion), free), "bad_request")
 	p.want(p.call("GET", "/open", free), allow) // so the gate did not get it
 
-	lies := as(key).forging()
-	for _, c := range []call{lies, lies.with("Connection", "upgrade, Tollgate-Tenant, X-Forwarded-For", "Tollgate-Tenant")} {
+	lies, respelt := as(key).forging(), as(key) // apart, since HAProxy takes 101 headers
+	for _, name := range []string{"X_Real_Ip", "X.Real-Ip", "True_Client.Ip", "X_HTTP_Method", "X-HTTP_Method_Override", "X_Original.URL", "X-Rewrite_URL", "X_Forwarded_Proto"} {
+		respelt = respelt.with(name, "forged")
+	}
+	for _, c := range []call{lies, respelt, lies.with("Connection", "upgrade, Tollgate-Tenant, X-Forwarded-For", "Tollgate-Tenant")} {
 		a := p.call("GET", "/open", c)
 		e, _ := reached(a)
 		if e.Header.Get("Tollgate-Tenant") != tenant || e.Header.Get("X-Forwarded-For") != clientAddress || e.Header["Tollgate-Session-Id"] != nil || strings.Contains(a.body, "forged") {

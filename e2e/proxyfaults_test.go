@@ -34,11 +34,6 @@ func (l line) say(call, rest string) line {
 	return l
 }
 
-func (l line) sayInHTTP10(call, rest string) line {
-	fmt.Fprintf(l, "%s HTTP/1.0\r\nHost: %s\r\n%s", call, l.host, rest)
-	return l
-}
-
 // hear returns the next final answer.
 func (l line) hear() answer {
 	for {
@@ -51,106 +46,6 @@ func (l line) hear() answer {
 const smallBody = "Content-Length: 2\r\n\r\n{}"
 
 func readsTheBody(_ http.ResponseWriter, r *http.Request) { io.Copy(io.Discard, r.Body) }
-
-// A connection that closes with no answer tells a client that it may send its call again.
-func TestADroppedCallGets502OnAKeptConnection(t *testing.T) {
-	eachOf(t, "haproxy", func(w world, s shipped) {
-		p := s.before(w, func(rw http.ResponseWriter, r *http.Request) {
-			if readsTheBody(rw, r); r.URL.Path == "/drop" {
-				panic(http.ErrAbortHandler)
-			}
-		})
-		kept := p.open()
-		if first, plain := p.open().say("POST /drop", smallBody).hear(), kept.say("GET /", "\r\n").hear(); first.status != http.StatusBadGateway || plain.status != http.StatusOK {
-			w.Fatalf("control: a first call that was dropped got %v, and a plain one %v", first, plain)
-		}
-		if a := kept.say("POST /drop", smallBody).hear(); a.status != http.StatusBadGateway {
-			w.Errorf("a connection's second call got %v", a)
-		}
-	})
-}
-
-func TestAHalfClosedCallGetsNo200ButTheAPIs(t *testing.T) {
-	eachOf(t, "caddy", func(w world, s shipped) {
-		p := s.between(w, func(rw http.ResponseWriter, r *http.Request) {
-			time.Sleep(50 * time.Millisecond) // so that the proxy sees the close first
-			allowAll(rw, r)
-		}, func(rw http.ResponseWriter, _ *http.Request) { io.WriteString(rw, "charged") })
-		if a := p.open().say("POST /", smallBody).hear(); a.body != "charged" {
-			w.Fatalf("control: got %v", a)
-		}
-		for range 20 {
-			l := p.open().say("POST /", smallBody)
-			w.must(l.CloseWrite())
-			if a := l.hear(); a.status == http.StatusOK && a.body != "charged" {
-				w.Fatalf("the client got a 200 that is not the API's: %v", a)
-			}
-		}
-	})
-}
-
-func TestAnAnswerThatTheAPIBrokeOffDoesNotLookWhole(t *testing.T) {
-	eachOf(t, "^(caddy|haproxy)$", func(w world, s shipped) {
-		p := s.before(w, func(rw http.ResponseWriter, r *http.Request) {
-			io.WriteString(rw, "first half, ")
-			http.NewResponseController(rw).Flush()
-			if time.Sleep(100 * time.Millisecond); r.URL.Path == "/cut" {
-				panic(http.ErrAbortHandler)
-			}
-			io.WriteString(rw, "second half")
-		})
-		transport := &http.Transport{Protocols: new(http.Protocols)}
-		transport.Protocols.SetHTTP1(s.name == "caddy")
-		transport.Protocols.SetUnencryptedHTTP2(s.name == "haproxy")
-		defer transport.CloseIdleConnections()
-		download := func(path string) ([]byte, error) {
-			response, err := (&http.Client{Transport: transport, Timeout: patience}).Get("http://" + p.address + path)
-			if err != nil {
-				return nil, err
-			}
-			defer response.Body.Close()
-			return io.ReadAll(response.Body)
-		}
-		advice := newerHTTP
-		if s.name == "caddy" {
-			advice = newerCaddy
-		}
-		if got, err := download("/whole"); err != nil || !strings.Contains(string(got), advice) { // TestOneSettingPassesAnswersWithNoLength has it arrive
-			w.Fatalf("in place of a refusal, got %q, %v", got, err)
-		}
-		for range 20 {
-			if got, err := download("/cut"); err == nil && string(got) == "first half, " {
-				w.Fatal("half of an answer looked whole")
-			}
-		}
-	})
-}
-
-func TestAnAnswerThatFollowsAnInterimOneIsWhole(t *testing.T) {
-	eachOf(t, "haproxy", func(w world, s shipped) {
-		p := s.before(w, func(rw http.ResponseWriter, r *http.Request) {
-			readsTheBody(rw, r)
-			conn, out, _ := http.NewResponseController(rw).Hijack() // so that both heads go in one write
-			defer conn.Close()
-			if r.URL.Path == "/hints" {
-				out.WriteString("HTTP/1.1 103 Early Hints\r\nLink: </a.css>; rel=preload\r\n\r\n")
-			}
-			out.WriteString("HTTP/1.1 200 OK\r\nConnection: close\r\n" + chunked + "\r\nc\r\nfirst half, \r\n")
-			out.Flush()
-			time.Sleep(50 * time.Millisecond)
-			io.WriteString(conn, "b\r\nsecond half\r\n0\r\n\r\n")
-		})
-		const whole = "first half, second half"
-		if a := p.open().say("POST /", smallBody).hear(); a.body != whole {
-			w.Fatalf("control: got %v", a)
-		}
-		for range 40 {
-			if a := p.open().say("POST /hints", smallBody).hear(); a.body != whole && !advises(a, againstHints) {
-				w.Fatalf("after a 103, the client got %d %q", a.status, a.body)
-			}
-		}
-	})
-}
 
 func TestAFullHAProxyStillReachesItsGates(t *testing.T) {
 	eachOf(t, "haproxy", func(w world, s shipped) {
@@ -248,5 +143,45 @@ func TestARefusedUploadGetsItsRefusalBehindAProxy(t *testing.T) {
 		if a := p.open().say("POST /", "Authorization: Bearer key\r\n"+sized).hear(); a.status != http.StatusTooManyRequests {
 			w.Errorf("a caller that reads before it sends got %v", a)
 		}
+	})
+}
+
+// wantEndedWithItsClient leaves a long poll, and then a quiet event stream.
+func (s shipped) wantEndedWithItsClient(w world, method, rest string) {
+	arrived, ended := make(chan bool, 1), make(chan bool, 1)
+	p := s.before(w, func(rw http.ResponseWriter, r *http.Request) {
+		if readsTheBody(rw, r); r.URL.Path == "/" {
+			return
+		}
+		if r.URL.Path == "/events" {
+			rw.Header().Set("Content-Type", "text/event-stream")
+			http.NewResponseController(rw).Flush()
+		}
+		arrived <- true
+		select {
+		case <-r.Context().Done():
+			ended <- true
+		case <-w.Context().Done():
+		}
+	})
+	for _, path := range []string{" /poll", " /events"} {
+		await := func(event chan bool, failure string) {
+			select {
+			case <-event:
+			case <-time.After(15 * time.Second):
+				w.Fatal(failure, path)
+			}
+		}
+		l := p.open().say(method+path, rest)
+		await(arrived, "the API did not get")
+		l.Close()
+		await(ended, "its client has gone, and the API still holds")
+	}
+}
+
+func TestACallEndsWhenItsClientLeaves(t *testing.T) {
+	eachOf(t, "nginx|caddy|traefik", func(w world, s shipped) {
+		s.wantEndedWithItsClient(w, "GET", "\r\n")
+		s.wantEndedWithItsClient(w, "POST", smallBody)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -104,5 +105,28 @@ func TestHAProxysScriptAsksLastAGateThatSPOEFoundDown(t *testing.T) {
 			return fmt.Errorf("it was asked about %d calls of 30", n)
 		}
 		return nil
+	})
+}
+
+func TestTraefikNeverShowsAClientAnOlderVersion(t *testing.T) {
+	eachOf(t, "traefik", func(w world, s shipped) {
+		var presented atomic.Value
+		p := s.between(w, func(rw http.ResponseWriter, r *http.Request) {
+			if _, version, ok := strings.Cut(r.Header.Get("X-Forwarded-Uri"), "?"); ok {
+				presented.Store(r.Header.Get("Tollgate-Min-Version"))
+				rw.Header().Set("Tollgate-Version", version)
+			}
+			allowAcme(rw, r)
+		}, func(rw http.ResponseWriter, _ *http.Request) {
+			rw.Header().Set("Tollgate-Version", "999")
+		}, strings.NewReplacer("limit: 5s", "limit: 1h").Replace) // so that a stall cannot end it
+		for _, c := range []struct {
+			call           call
+			answered, want string
+		}{{as("key"), "7", ""}, {as("revoked"), "8", "7"}, {as("key").at(3), "3", "3"}, {as("key"), "8", "8"}} {
+			if p.raw("GET", "/?"+c.answered, c.call, ""); presented.Load() != c.want {
+				w.Errorf("the gate was asked for version %q, want %q", presented.Load(), c.want)
+			}
+		}
 	})
 }

@@ -2,7 +2,6 @@ package reply
 
 import (
 	"bytes"
-	"net/url"
 	"regexp"
 	"slices"
 	"strings"
@@ -98,14 +97,6 @@ func (f *MethodFinder) Read(piece []byte, isLast bool) bool {
 			r.end(&f.found)
 		}
 	}
-	return len(f.found) > before
-}
-
-// ReadFields is Read for a form that has been parsed already.
-func (f *MethodFinder) ReadFields(fields url.Values) bool {
-	before, r := len(f.found), new(formReader)
-	r.read([]byte(fields.Encode()), &f.found)
-	r.end(&f.found)
 	return len(f.found) > before
 }
 

@@ -29,10 +29,6 @@ static_resources:
                 # The gate and the API get the path as it came, and the gate refuses an ambiguous one.
                 normalize_path: false
                 path_with_escaped_slashes_action: KEEP_UNCHANGED
-                # A call is decided on its head, so its body has only this long, or it could be written long after its key was revoked.
-                request_timeout: 60s
-                common_http_protocol_options:
-                  headers_with_underscores_action: DROP_HEADER
                 route_config:
                   virtual_hosts:
                     - name: api
@@ -50,13 +46,12 @@ static_resources:
                               "@type": type.googleapis.com/envoy.extensions.filters.http.ext_authz.v3.ExtAuthzPerRoute
                               check_settings: {with_request_body: {max_request_bytes: 1}}
                         # Any upgrade but to WebSocket could carry more calls past the gate, unseen. Envoy refuses those.
-                        # A WebSocket or a gRPC stream is checked only when it opens, so it must open again every 10 minutes.
                         - match:
                             prefix: /
                             headers: [{name: ":method", string_match: {exact: GET}}, {name: upgrade, present_match: true}]
-                          route: {cluster: api, timeout: 0s, max_stream_duration: {max_stream_duration: 600s}, upgrade_configs: [{upgrade_type: websocket}]}
+                          route: {cluster: api, timeout: 0s, upgrade_configs: [{upgrade_type: websocket}]}
                         - match: {prefix: /, grpc: {}}
-                          route: {cluster: api_grpc, timeout: 0s, max_stream_duration: {max_stream_duration: 600s}}
+                          route: {cluster: api_grpc, timeout: 0s}
                         # The default timeout would cut any answer off after 15 s. One that is silent for 5 minutes still ends.
                         - match: {prefix: /}
                           route: {cluster: api, timeout: 0s}
@@ -128,20 +123,33 @@ static_resources:
                           - exact: traceparent
                           - exact: origin
                           - exact: access-control-request-method
-                          # Some servers read . and every other sign as -. The gate has these removed, and reads nothing in them.
-                          - safe_regex: {regex: '(([a-z]+|(x|true)-.*)[!-,.^-`|~].*|tollgate-(key|session)[!-,.^-`|~]id)'}
                           # This is the key's header, with any sign for each hyphen, so that the gate has its other spellings removed.
                           #key_header - safe_regex: {regex: 'x[^0-9a-z]api[^0-9a-z]key'}
                       # Repeated headers stay apart, so that the gate can refuse them.
                       encode_raw_headers: true
-                  # Envoy's own settings remove headers only by name. The gate has set or removed the four that stay. Trailers come
-                  # after the decision, and an API that merges them with the headers could be told a false tenant.
+                  # Envoy's own settings remove headers only by name, and some servers read _, . and every other sign as -. Trailers
+                  # come after the decision, and an API that merges them with the headers could be told a false tenant.
                   - name: envoy.filters.http.lua
                     typed_config:
                       "@type": type.googleapis.com/envoy.extensions.filters.http.lua.v3.Lua
                       default_source_code:
                         inline_string: |
-                          local from_gate = {["tollgate-tenant"] = true, ["tollgate-session-id"] = true, ["tollgate-key-id"] = true, ["tollgate-scopes"] = true}
+                          -- The gate or Envoy has set or removed these.
+                          local vouched = {
+                            ["tollgate-tenant"] = true, ["tollgate-session-id"] = true, ["tollgate-key-id"] = true, ["tollgate-scopes"] = true,
+                            ["x-forwarded-for"] = true, ["x-forwarded-proto"] = true,
+                          }
+                          -- The API should believe no other of these. Some frameworks let the last ones change the method or the path.
+                          local reserved = {
+                            "^tollgate", "^x%Wforwarded%W", "^forwarded$", "^x%Wreal%Wip$", "^x%Wclient%Wip$", "^true%Wclient%Wip$",
+                            "^x%Whttp%Wmethod", "^x%Wmethod%Woverride$", "^x%Woriginal%Wur[il]$", "^x%Wrewrite%Wurl$", "^script%Wname$", "^path%Winfo$",
+                          }
+
+                          local function is_forged(name)
+                            for _, pattern in ipairs(reserved) do
+                              if name:find(pattern) then return not vouched[name] end
+                            end
+                          end
 
                           local function remove(fields, is_unwanted)
                             local names = {} -- Envoy allows no change during a loop
@@ -152,7 +160,7 @@ static_resources:
                           end
 
                           function envoy_on_request(call)
-                            remove(call:headers(), function(name) return name:find("^tollgate") and not from_gate[name] end)
+                            remove(call:headers(), is_forged)
                             local trailers = call:trailers() -- the call goes on meanwhile
                             if trailers then remove(trailers, function() return true end) end
                           end

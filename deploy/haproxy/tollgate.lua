@@ -228,23 +228,8 @@ core.register_action("tollgate_sessions", { "http-req" }, function(txn)
   pass_on(txn, ask_at_highest(txn, txn.sf:method() .. " /v1/sessions", { "x-forwarded-for: " .. txn.sf:src() }, txn.sf:req_body()) or NO_ANSWER)
 end)
 
--- Gives a body a moment to begin. "wait-for-body" would refuse one that did not.
-local BODY_BEGINS_MS = 250
-core.register_action("tollgate_await_body", { "http-req" }, function(txn)
-  local began = now_ms(txn)
-  while txn.f:req_body_len() == 0 and now_ms(txn) - began < BODY_BEGINS_MS do core.msleep(1) end
-end)
-
 -- A call takes a second connection, and for a moment a third, while the one that it had before is closing.
 core.register_fetches("tollgate_most_clients", function() return core.get_info().Maxconn * 2 // 5 end)
-
--- If an interim answer is still in its buffer when the final one begins, HAProxy ends that with what has come so far.
-local PASSES_EARLY_HINTS = os.getenv("TOLLGATE_EARLY_HINTS") == "passed"
-core.register_fetches("tollgate_may_be_cut", function(txn)
-  if PASSES_EARLY_HINTS or txn.res:output() == 0 then return false end
-  local has_no_body = txn.f:status() == 204 or txn.f:status() == 304
-  return not has_no_body and tonumber(txn.sf:res_fhdr("content-length")) ~= txn.f:res_body_len()
-end)
 
 -- HAProxy 2.6 cannot remove a request's trailers, so this ends a call that has any, before the API gets them or the end of the body.
 local Trailers = { id = "Tollgate's filter of trailers", flags = filter.FLT_CFG_FL_HTX }
@@ -252,52 +237,13 @@ Trailers.__index = Trailers
 
 function Trailers:new() return setmetatable({}, Trailers) end
 
--- It also ends a body that is held back, which could otherwise be written long after its key was revoked.
--- Each stretch of a body has its own time, so one that keeps up 5 KB a second is never cut.
-local STRETCH_SECONDS, STRETCH_BYTES = 60, 300000
--- A gRPC stream or a WebSocket is checked only when it opens, so it must open again this often.
-local GRPC_SECONDS = 600
-local SOCKET_SECONDS = 600
-local PASSES_SLOW_BODIES = os.getenv("TOLLGATE_SLOW_BODIES") == "passed"
-
--- HAProxy's own clock leaves out its stalls, and the date can be set back. So time is up once either says so.
-function Trailers:give_time(txn, seconds) self.last_second, self.last_date = core.now().sec + seconds, txn.f:date() + seconds end
-function Trailers:is_late(txn) return core.now().sec > self.last_second or txn.f:date() > self.last_date end
-
-function Trailers:begin_stretch(txn, seconds_gone)
-  self:give_time(txn, (self.is_grpc and GRPC_SECONDS or STRETCH_SECONDS) - seconds_gone)
-  self.bytes = 0
+function Trailers:http_headers(_, message)
+  if not message:is_resp() then filter.register_data_filter(self, message.channel) end
 end
 
-function Trailers:http_headers(txn, message)
-  if message:is_resp() then
-    self.is_socket = txn.f:status() == 101
-    if self.is_socket then self:give_time(txn, SOCKET_SECONDS) end
-    if self.is_socket or self.is_grpc then filter.register_data_filter(self, message.channel) end
-    return
-  end
-  self.is_grpc = txn.sf:be_name() == "api_grpc"
-  local allowed_at = txn:get_var("txn.tollgate_allowed_at")
-  self:begin_stretch(txn, allowed_at and math.max(0, txn.f:date() - allowed_at) or 0)
-  filter.register_data_filter(self, message.channel)
-end
-
--- HAProxy calls this one for the bytes of a WebSocket.
-function Trailers:tcp_payload(txn)
-  if self.is_socket and self:is_late(txn) then error("ended a WebSocket that was open for too long") end
-end
-
-function Trailers:http_payload(txn, message)
-  if message:is_resp() then
-    if self:is_late(txn) then error("ended a gRPC stream that was open for too long") end
-    return
-  end
-  -- The input counts trailers, and one byte for their end. The body counts neither. Only an error makes HAProxy answer 400 from here.
-  local arrived = #(message:body() or "")
-  if message:input() > arrived + 1 then error("refused a call that has trailers") end
-  if not PASSES_SLOW_BODIES and self:is_late(txn) then error("refused a call whose body came too slowly") end
-  self.bytes = self.bytes + arrived
-  if self.bytes >= STRETCH_BYTES and not self.is_grpc then self:begin_stretch(txn, 0) end
+-- The input counts trailers, and one byte for their end. The body counts neither. Only an error makes HAProxy answer 400 from here.
+function Trailers:http_payload(_, message)
+  if message:input() > #(message:body() or "") + 1 then error("refused a call that has trailers") end
 end
 
 core.register_filter("tollgate_trailers", Trailers, function(class) return class end)

@@ -10,7 +10,7 @@ http:
       entryPoints: [web]
       rule: "!Method(`CONNECT`)" # a tunnel could carry unchecked calls
       priority: 1
-      middlewares: [prepare, present-version, linger, tollgate, no-secrets]
+      middlewares: [prepare, present-version, linger, tollgate, withhold]
     # ForwardAuth takes any 2xx for an allow, even that of another server at a gate's address. Such a call gets 503.
     undecided:
       parentRefs: [checked]
@@ -21,7 +21,7 @@ http:
       parentRefs: [checked]
       priority: 2
       rule: Header(`Tollgate-Decision`, `allow`)
-      middlewares: [tell-the-client, no-unsized]
+      middlewares: [tell-the-client]
 
     # A CORS preflight may pass with no key, so it may have no body.
     preflight:
@@ -34,36 +34,19 @@ http:
       parentRefs: [allowed]
       priority: 30
       rule: Method(`GET`) && HeaderRegexp(`Upgrade`, `(?i)^websocket$`)
-      middlewares: [only-websocket, no-slow-body, time-limit]
+      middlewares: [only-websocket]
       service: api
     grpc:
       parentRefs: [allowed]
       priority: 20
       rule: Method(`POST`) && HeaderRegexp(`Content-Type`, `^application/grpc($|[+;])`)
-      middlewares: [no-upgrade, time-limit]
+      middlewares: [no-upgrade]
       service: api-grpc
-    # Over HTTP/1, Traefik throws away a part of a body that is still on its way when the API begins its answer, unless
-    # the connection is to end with that answer. So a body of under 100 KB is read first, as is one of under 1 MB with a length, and any other ends its connection.
-    # A rule cannot tell a chunked body from none, so one of a GET or the like must be under 100 KB.
-    short:
+    plain:
       parentRefs: [allowed]
       priority: 10
-      rule: HeaderRegexp(`Content-Length`, `^[0-9]{1,5}$`) || (!HeaderRegexp(`Content-Length`, `^`) && (Method(`GET`) || Method(`HEAD`) || Method(`OPTIONS`) || Method(`DELETE`)))
-      middlewares: [no-upgrade, no-slow-body, find-empty-body, read-first, tell-again]
-      service: api
-    # Traefik also stops sending a body when an empty answer comes, though the API may have accepted it first to read it later.
-    # So one of under 1 MB is read first too.
-    middling:
-      parentRefs: [allowed]
-      priority: 8
-      rule: HeaderRegexp(`Content-Length`, `^[0-9]{6}$`)
-      middlewares: [no-upgrade, no-slow-body, read-more-first, tell-again, finish-upload]
-      service: api
-    long:
-      parentRefs: [allowed]
-      priority: 5
       rule: PathPrefix(`/`)
-      middlewares: [no-upgrade, no-slow-body, then-close, finish-upload]
+      middlewares: [no-upgrade]
       service: api
 
     # Clients create and end sessions here. Leave it out if yours do not.
@@ -96,9 +79,8 @@ http:
           - Access-Control-Request-Method
           - Traceparent
           #key_header - X-Api-Key
-        # Traefik removes the client's headers that match, and then copies the gate's. The last
-        # part removes X_Forwarded_For and the like, since some servers read every sign as -.
-        authResponseHeadersRegex: "(?i)^tollgate|^ratelimit|[^a-z0-9-]"
+        # Traefik removes the client's headers that match, and then copies the gate's.
+        authResponseHeadersRegex: "(?i)^tollgate|^ratelimit(-policy)?$"
     # These are the steps of the plugin in plugins-local/.
     prepare: {plugin: {tollgate: {step: prepare}}}
     # For this long after a gate has answered at a version, other gates are asked for it too. By then each has it or has lost its
@@ -106,43 +88,25 @@ http:
     present-version: {plugin: {tollgate: {step: present-version, limit: 5s}}}
     # Many callers send all of a body before they read. After a refusal, it is read and dropped for this long, so that they get no reset.
     linger: {plugin: {tollgate: {step: linger, limit: 10s}}}
-    finish-upload: {plugin: {tollgate: {step: finish-upload}}}
     find-empty-body: {plugin: {tollgate: {step: find-empty-body}}}
     no-body: {plugin: {tollgate: {step: no-body}}}
-    # In HTTP/1.0 an answer with no length ends with its connection, so a client cannot tell if the API broke it off.
-    # To take that risk, remove this step from the router "allowed".
-    no-unsized: {plugin: {tollgate: {step: no-unsized}}}
-    # A call is decided on its head, so its body must not be held back until long after its key was revoked. Each 300 KB has this long.
-    no-slow-body: {plugin: {tollgate: {step: no-slow-body, limit: 60s}}}
-    # A WebSocket or a gRPC stream is checked only when it opens, so it must open again this often.
-    time-limit: {plugin: {tollgate: {step: time-limit, limit: 10m}}}
     tell-the-client: {plugin: {tollgate: {step: tell, headers: [Tollgate-Decision, Tollgate-Version, Tollgate-Window, RateLimit, RateLimit-Policy]}}}
-    tell-again: {plugin: {tollgate: {step: tell-again}}}
-    no-secrets:
-      headers:
-        customRequestHeaders:
-          # The API has no use for the secret.
-          Authorization: ""
-          #key_header X-Api-Key: ""
-          # It should believe none of these. Traefik sets X-Forwarded-For, -Host, -Port and -Proto, and X-Real-Ip.
-          Forwarded: ""
-          X-Client-Ip: ""
-          True-Client-Ip: ""
-          X-Forwarded-Protocol: ""
-          X-Forwarded-Scheme: ""
-          X-Forwarded-Ssl: ""
-          # Some frameworks let these change the method or the path after the decision.
-          X-HTTP-Method-Override: ""
-          X-HTTP-Method: ""
-          X-Method-Override: ""
-          X-Original-URL: ""
-          X-Original-URI: ""
-          X-Rewrite-URL: ""
-          X-Forwarded-Method: ""
-          X-Forwarded-Uri: ""
-          X-Forwarded-Prefix: ""
-          # Traefik says "100 Continue" itself. The API's would have it drop the plugin's headers.
-          Expect: ""
+    # The API gets no header whose whole name matches one of these. Some servers read _, . and every other sign as -.
+    withhold:
+      plugin:
+        tollgate:
+          step: withhold
+          headers:
+            # It has no use for the secret.
+            - authorization
+            #key_header - x.api.key
+            # It should believe none of these. Traefik sets X-Forwarded-For, -Host, -Port and -Proto, and X-Real-Ip.
+            - forwarded|(x|true).client.ip|x.forwarded.(protocol|scheme|ssl)
+            - x[^-]forwarded.*|x-forwarded[^-].*|x[^-]real.ip|x-real[^-]ip
+            # Some frameworks let these change the method or the path after the decision.
+            - x.http.method.*|x.method.override|x.original.ur[il]|x.rewrite.url|x.forwarded.(method|uri|prefix)|script.name|path.info
+            # Traefik says "100 Continue" itself. The API's would have it drop the plugin's headers.
+            - expect
     # Any upgrade but to WebSocket could carry more calls past the gate, unseen.
     no-upgrade:
       headers:
@@ -150,14 +114,6 @@ http:
     only-websocket:
       headers:
         customRequestHeaders: {Upgrade: websocket, HTTP2-Settings: ""}
-    # This never repeats a call, since no answer has that status. It is here for its buffer: "buffering" would hold back answers too.
-    read-first:
-      retry: {attempts: 2, status: ["1"], disableRetryOnNetworkError: true, retryNonIdempotentMethod: true, maxRequestBodyBytes: 100000}
-    read-more-first:
-      retry: {attempts: 2, status: ["1"], disableRetryOnNetworkError: true, retryNonIdempotentMethod: true, maxRequestBodyBytes: 1000000}
-    then-close:
-      headers:
-        customResponseHeaders: {Connection: close}
     no-cookies: # a gate takes 16 KiB of headers
       headers:
         customRequestHeaders: {Cookie: ""}

@@ -143,6 +143,10 @@ type Proxy struct {
 	// KeepKey passes on the key or the JWT by which a call was allowed, for an API that reads a JWT's claims. It is off because
 	// an API that has no keys cannot leak them. See journal/decisions/off-by-default.md.
 	KeepKey bool `yaml:"keep_key,omitempty"`
+	// DrainsBodies lets calls with bodies share connections to an upstream that does not offer HTTP/2 over TLS, which cuts a POST's
+	// CPU by over half. It is off because a server that takes an unread body for the next call would then mix callers' calls.
+	// Turn it on unless yours does, as Python's http.server can. See journal/decisions/sharing-after-a-body.md.
+	DrainsBodies bool `yaml:"drains_bodies,omitempty"`
 }
 
 // IsUpstream reports whether a gate can pass calls to a URL.

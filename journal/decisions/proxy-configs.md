@@ -1,6 +1,6 @@
 # One config for each proxy, for its old and its current version
 
-**This stands.** Each config loads unchanged in Debian's build and in the current one, and the same tests run all six. Envoy's was only read against its API.
+**This stands,** but for all that guarded bodies and streams, which [was withdrawn](from-the-head.md). Each config loads unchanged in Debian's build and in the current one, and the same tests run all six. Envoy's was only read against its API.
 
 ## Gates whose addresses change
 

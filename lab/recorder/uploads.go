@@ -64,7 +64,7 @@ func (p *player) sendUploads(ctx context.Context) {
 			expect("each proxy passed a first upload", up, &Event{Who: name})
 			every(ctx, 200*time.Millisecond, func() {
 				e := &Event{Kind: "upload", Who: name, Key: either(uploadKey, uploadKey, uploadKey, "uploads:unknown"), Path: either(lateUpload, earlyUpload)}
-				if name == "nginx" { // which stops sending when the answer begins: see docs/known-issues.md
+				if name == "nginx" || name == "caddy" || name == "traefik" { // which by themselves stop or spoil an upload when its answer begins
 					e.Path = lateUpload
 				} else if name == "gate" {
 					e.Node = gates[0].Name

@@ -225,7 +225,6 @@ export class Gates {
     const request = { method: "POST", path: "/v1/credentials", headers: {}, body: `[${credentials}]`, timeoutMs: this.#timeoutMs };
     const ask = async (gate: Gate): Promise<string[]> => {
       const response = await exchange(gate, request).catch(() => void (gate.unfit = true));
-      if (response?.status === 404) return credentials.map(() => "allowed"); // it is a gate of 0.2.0
       if (response?.status !== 200) throw new Error(`${gate.url.host} cannot say`);
       return JSON.parse(response.body);
     };

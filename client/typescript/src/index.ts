@@ -3,5 +3,6 @@ export * from "./admin.js";
 export * from "./gates.js";
 export * from "./keys.js";
 export * from "./middleware.js";
+export { guardUpgrades, type UpgradeGuard, type UpgradeOptions } from "./upgrades.js";
 export { Code, ConnectError } from "@connectrpc/connect";
 export * as api from "./gen/index.js";

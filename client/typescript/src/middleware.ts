@@ -1,22 +1,27 @@
 import { isUtf8 } from "node:buffer";
 import type { IncomingMessage, ServerResponse } from "node:http";
 import type { Http2ServerRequest } from "node:http2";
-import { isDeepStrictEqual } from "node:util";
 import { type Answer, type Call, type Gates, isPlainHost, ownRefusal, UnreachableError } from "./gates.js";
 import { OpenCalls } from "./opencalls.js";
-import { guardUpgrades, noteCall } from "./upgrades.js";
+import { refuseAt, refuseUnguardedUpgrades } from "./upgrades.js";
 
 declare global {
   namespace Express {
     interface Request {
       /** The answer that let this request through Tollgate's middleware. */
-      tollgate?: Answer;
+      tollgate?: Allowed;
     }
   }
 }
 
+/** The answer that let a request through. */
+export interface Allowed extends Answer {
+  /** Aborts if the call's key or session stops working before its response has ended. Gates are asked only once this has been read. */
+  readonly signal: AbortSignal;
+}
+
 /** A request of node:http, with what Express adds if it is there. */
-export type ServerRequest = IncomingMessage & { app?: { get(setting: string): unknown }; originalUrl?: string; ip?: string; hostname?: string; next?: (error?: unknown) => void; route?: unknown; upgrade?: boolean; tollgate?: Answer };
+export type ServerRequest = IncomingMessage & { app?: { get(setting: string): unknown }; originalUrl?: string; ip?: string; hostname?: string; next?: (error?: unknown) => void; route?: unknown; upgrade?: boolean; tollgate?: Allowed };
 
 export interface MiddlewareOptions<R> {
   /**
@@ -31,7 +36,7 @@ export interface MiddlewareOptions<R> {
    * It is off because no gate checks that header, so a revoked key could work in it. See journal/bugs/ev16b-unchecked-key-reaches-the-api.md.
    */
   keepAuthorization?: boolean;
-  /** Set this to false if the app's WebSockets are public, or if you guard them yourself. */
+  /** Set this to false if the process's WebSockets are public, or if their listeners guard them. Otherwise they need `guardUpgrades`. */
   webSockets?: boolean;
   /** Adds facts for rules, or changes any other part of the call. */
   describe?: (request: R) => Partial<Call> | Promise<Partial<Call>>;
@@ -57,41 +62,50 @@ const fold = (name: string) => name.toLowerCase().replace(/[^a-z0-9]/g, "-");
  * The address and the host are Express's, so they follow its `trust proxy` setting. Later handlers get X-Forwarded-Proto
  * and its like only from a proxy that this setting trusts, or if `describe` gives another address.
  *
- * In an Express app it also decides the server's WebSockets. Once a call's key or session stops working, its WebSocket,
- * the rest of its body and a long answer are cut off.
+ * It decides a call once, from its head. No middleware sees a WebSocket's handshake, so every server of the process
+ * refuses those, unless it has been given to `guardUpgrades`.
  */
 export function middleware<R extends ServerRequest = ServerRequest>(gates: Gates, options: MiddlewareOptions<R> = {}) {
   const openCalls = new OpenCalls(gates);
+  /** An `upgrade` listener may run the app for a request that this has allowed, as that of express-ws does. */
+  const allowedUpgrades = new WeakSet<R>();
   const admit = async (request: R, response: ServerResponse): Promise<boolean> => {
-    noteCall(guard, request);
+    const { socket, upgrade } = request;
+    if (options.webSockets !== false) refuseAt((socket as { server?: unknown }).server); // it may be handed its connections by another process
+    if (allowedUpgrades.has(request)) return true;
     request.headersDistinct ??= distinct(request.rawHeaders); // Node leaves it out in HTTP/2
-    const earlier = allowedUpgrades.get(request);
-    if (earlier && "wsHandled" in request) request.originalUrl = earlier.target; // express-ws has added /.websocket to the path
-    const headers = earlier?.headers ?? { ...sentTokens.get(request), ...request.headersDistinct };
+    const headers = { ...sentTokens.get(request), ...request.headersDistinct };
     const sent = readCall(request, headers, options.keyHeader);
     if ("allowed" in sent) return respond(sent, request, response, false, options);
     const call = { ...sent, ...(await options.describe?.(request)) };
-    if (earlier?.checks.some((check) => check.gates === gates && isSameCall(check.call, call))) return true;
     const relayed = isRelayed(request, call);
     const answer = await decide(gates, call);
     if (!respond(answer, request, response, relayed, options)) return false;
     sentTokens.set(request, { "tollgate-session": headers["tollgate-session"], "tollgate-min-version": headers["tollgate-min-version"] });
-    if (request.upgrade) allowedUpgrades.set(request, { target: earlier?.target ?? request.originalUrl ?? request.url, headers, checks: [...(earlier?.checks ?? []), { gates, call }] });
-    openCalls.add(request, response, call, answer.version);
+
+    const isOver = () => socket.destroyed || (upgrade !== true && response.writableEnded && response.statusCode !== 101);
+    const watch = once(() => openCalls.watch(call, answer.version, isOver));
+    const outer = request.tollgate;
+    request.tollgate = Object.defineProperty(answer as Allowed, "signal", { get: outer ? once(() => AbortSignal.any([outer.signal, watch()])) : watch });
+    if (upgrade === true) {
+      allowedUpgrades.add(request);
+      watch().addEventListener("abort", () => socket.destroy());
+    }
     return true;
   };
-  const guard = (request: R, response: ServerResponse, next: (error?: unknown) => void): void => {
+  if (options.webSockets !== false) refuseUnguardedUpgrades();
+  return (request: R, response: ServerResponse, next: (error?: unknown) => void): void => {
     admit(request, response).then(
       (allowed) => allowed && next(),
       (error) => fail(error instanceof Error ? error : new Error(String(error)), request, response, next), // to Express, a falsy error means go on
     );
   };
-  if (options.webSockets !== false) guardUpgrades(guard, gates);
-  return guard;
 }
 
-/** An `upgrade` listener may call a middleware for a request that the app's has allowed. It must not be charged twice for the same call, or lose the headers that were removed. */
-const allowedUpgrades = new WeakMap<ServerRequest, { target?: string; headers: SentHeaders; checks: { gates: Gates; call: Call }[] }>();
+function once<T>(make: () => T): () => T {
+  let made: T | undefined;
+  return () => (made ??= make());
+}
 
 /** The session and the version token of each allowed request. Handlers do not get them, but a later middleware must. */
 const sentTokens = new WeakMap<ServerRequest, SentHeaders>();
@@ -102,10 +116,6 @@ function distinct(raw: string[]): SentHeaders {
   const headers: SentHeaders = Object.create(null);
   for (let i = 0; i < raw.length; i += 2) (headers[raw[i]!.toLowerCase()] ??= []).push(raw[i + 1]!);
   return headers;
-}
-
-function isSameCall(a: Call, b: Call): boolean {
-  return (Object.keys({ ...a, ...b }) as (keyof Call)[]).every((part) => isDeepStrictEqual(a[part], b[part]));
 }
 
 /** Ends a call that could not be decided. Only Express is known to stop at an error: any other `next` may ignore it, and serve the call. */
@@ -194,8 +204,6 @@ function respond(answer: Answer, request: ServerRequest, response: ServerRespons
     request.rawHeaders.push(name, value);
   }
   dropTrailers(request);
-  if (request.method === "POST") pinMethod(request);
-  request.tollgate = answer;
   return true;
 }
 
@@ -220,18 +228,6 @@ function keepBeside(response: ServerResponse, name: string, ours: string | strin
     const lost = other.toLowerCase() === name ? [ours].flat().filter((line) => !String(value).includes(line)) : [];
     return setHeader.call(response, other, lost.length > 0 ? [...lost, ...[value].flat().map(String)] : value);
   };
-}
-
-/** Fails a later handler that takes a POST for a method which no gate saw, as method-override does for a `_method` in the body. */
-function pinMethod(request: ServerRequest): void {
-  const query = new URLSearchParams((request.originalUrl ?? request.url)?.replace(/^[^?]*/, ""));
-  const decided = ["POST", ...query.getAll("_method").map((name) => name.toUpperCase())];
-  let method = request.method;
-  const set = (other: string) => {
-    if (!decided.includes(other.toUpperCase())) throw Object.assign(new Error("The call was decided as a POST. Put Tollgate's middleware after the handler that changes its method."), { status: 400 });
-    method = other;
-  };
-  Object.defineProperty(request, "method", { configurable: true, enumerable: true, get: () => method, set });
 }
 
 /** Trailers arrive after the decision, and a handler that merges them with the headers could be told a false tenant. */

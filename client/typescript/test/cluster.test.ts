@@ -11,7 +11,7 @@ import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 import express from "express";
-import { type Answer, Code, createAdmin, Gates, generateKey, keyId, middleware, RefusedError, UnreachableError } from "../src/index.js";
+import { type Answer, Code, createAdmin, Gates, generateKey, guardUpgrades, keyId, middleware, RefusedError, UnreachableError } from "../src/index.js";
 
 const dir = process.env.LAB_DIR!;
 const cluster: { admin_token: string; regions: { name: string; keepers: { name: string; admin: string }[]; gates: { name: string; http: string }[] }[] } =
@@ -49,15 +49,17 @@ async function listen(t: TestContext, handler: http.RequestListener): Promise<st
   return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
 }
 
-test("a revocation ends a WebSocket, a body and a stream, but no awaited answer and no other key's call", async (t) => {
+test("a revocation ends a WebSocket and a stream that heeds its signal, and no other call", async (t) => {
   const gates = connect(t);
   const [stolen, other] = [await customer(gates), await customer(gates)];
   const handled: express.Response[] = [];
-  const app = express().use(middleware(gates), (request, response) => {
+  const guard = middleware(gates);
+  const app = express().use(guard, (request, response) => {
     handled.push(response);
-    if (request.path === "/stream") response.write("event");
+    if (request.path === "/stream") request.tollgate!.signal.addEventListener("abort", () => response.destroy());
   });
   const server = app.listen(0, "127.0.0.1").on("upgrade", (_, socket) => socket.pipe(socket));
+  guardUpgrades(server, guard);
   t.after(() => server.close().closeAllConnections());
   await once(server, "listening");
   const open = (key: string, line: string, more = "") => {
@@ -66,15 +68,15 @@ test("a revocation ends a WebSocket, a body and a stream, but no awaited answer 
     socket.write(`${line} HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer ${key}\r\n${more}\r\n`);
     return socket;
   };
-  const openAll = (key: string) => [open(key, "GET /", "Connection: upgrade\r\nUpgrade: websocket\r\n"), open(key, "POST /", "Content-Length: 1\r\n"), open(key, "GET /stream")];
+  const openAll = (key: string) => [open(key, "GET /", "Connection: upgrade\r\nUpgrade: websocket\r\n"), open(key, "GET /stream")];
   const [ended, kept] = [openAll(stolen.key), [...openAll(other.key), open(stolen.key, "GET /awaited")]];
-  await eventually(async () => handled.length === 5);
+  await eventually(async () => handled.length === 3);
   await sleep(1500);
-  assert.deepEqual(ended.map((socket) => socket.closed), [false, false, false]);
+  assert.deepEqual(ended.map((socket) => socket.closed), [false, false]);
   await admin.apply({ changes: [{ kind: { case: "revokeKey", value: { id: stolen.id } } }] });
   await eventually(async () => ended.every((socket) => socket.closed));
   await sleep(1000);
-  assert.deepEqual(kept.map((socket) => socket.closed), [false, false, false, false]);
+  assert.deepEqual(kept.map((socket) => socket.closed), [false, false, false]);
 });
 
 test("a key works as soon as it is created, and not once it is revoked", async (t) => {

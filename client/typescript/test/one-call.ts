@@ -4,13 +4,15 @@ import http from "node:http";
 import net, { type AddressInfo } from "node:net";
 import { text } from "node:stream/consumers";
 import express from "express";
-import { Gates, middleware } from "../src/index.js";
+import { Gates, guardUpgrades, middleware } from "../src/index.js";
 
 const serve: express.Handler = (_, response) => void response.end("secret");
-const app = express().use(middleware(new Gates({ urls: [new URL(process.env.CHECKS!).origin] })));
+const guard = middleware(new Gates({ urls: [new URL(process.env.CHECKS!).origin] }));
+const app = express().use(guard);
 app.get("/admin", serve).use("/refunds", express.Router({ caseSensitive: true, strict: true }).get("/", serve));
 const server = http.createServer(app).listen(0, "127.0.0.1");
 server.on("upgrade", (_, socket) => socket.end("secret"));
+guardUpgrades(server, guard);
 await once(server, "listening");
 
 const [path, upgrade] = process.argv.slice(2);

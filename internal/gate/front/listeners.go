@@ -84,7 +84,7 @@ func (f *front) open() (endpoints []endpoint, err error) {
 		add("proxy", p.Listen, func() server {
 			port := proxy.NewPort(f.cfg.MaxConnections, proxy.NewTurns().Take)
 			passer := proxy.New(f.gate, trust, upstream, f.log)
-			passer.KeepsAuthorization, passer.KeepsKey = p.KeepAuthorization, p.KeepKey
+			passer.KeepsAuthorization, passer.KeepsKey, passer.DrainsBodies = p.KeepAuthorization, p.KeepKey, p.DrainsBodies
 			// Not HTTP/2, in which each connection of a stranger's could keep 250 handlers waiting to send their refusals.
 			s := proxy.NewServer(passer, port, speaking(secure, "http/1.1"))
 			return f.guard(server{s.Serve, s.Shutdown}, socket.Quiet, port.MakeRoom, nil)

@@ -1,85 +1,54 @@
 package tollgate
 
 import (
-	"errors"
+	"bufio"
 	"io"
 	"net/http"
-	"strconv"
 	"time"
 )
 
-// stretchBytes is how much of a body must come within the step's limit, which then starts again.
-const stretchBytes = 300000
+// linger sends a refusal at once, and then drops the call's body as it comes. Go's server would close with that body unread.
+// A caller that waits for "100 Continue" sends none, and HTTP/2 can end a call early by itself.
+func (s *step) linger(w http.ResponseWriter, r *http.Request) {
+	body := r.Body
+	mayBeReset := r.ProtoMajor == 1 && r.ContentLength != 0 && r.Header.Get("Expect") == ""
+	s.next.ServeHTTP(w, r)
+	if !mayBeReset || wasAllowed(r) {
+		return
+	}
+	noteVersion(w.Header()) // before the client can call again
+	if flusher, ok := w.(http.Flusher); ok {
+		flusher.Flush()
+	}
+	buffer := make([]byte, 16384)
+	for began := time.Now(); time.Since(began) < s.limit; {
+		if _, err := body.Read(buffer); err != nil {
+			return
+		}
+	}
+}
 
-const advice = "The API answered with no Content-Length. Use HTTP/1.1 or later, in which half of such an answer cannot look whole."
-
-var errTooSlow = errors.New("the body came too slowly")
-
-// refuseSlowBody keeps from the API the rest of a body that was held back.
-func (s *step) refuseSlowBody(w http.ResponseWriter, r *http.Request) {
-	if r.ContentLength != 0 {
-		r.Body = &timedBody{body: r.Body, limit: s.limit, began: time.Now()}
+// findEmptyBody turns a chunked body that is empty into none. Traefik's retry would answer 500 to it.
+func (s *step) findEmptyBody(w http.ResponseWriter, r *http.Request) {
+	if r.ContentLength < 0 {
+		body := bufio.NewReader(r.Body)
+		r.Body = io.NopCloser(body)
+		if _, err := body.Peek(1); err == io.EOF {
+			r.ContentLength = 0
+			r.TransferEncoding = nil
+		} else if err != nil {
+			http.Error(w, "The body could not be read.", http.StatusBadRequest)
+			return
+		}
 	}
 	s.next.ServeHTTP(w, r)
 }
 
-type timedBody struct {
-	body  io.ReadCloser
-	limit time.Duration
-	began time.Time // this stretch
-	bytes int       // of this stretch
-}
-
-func (b *timedBody) Close() error { return b.body.Close() }
-
-func (b *timedBody) Read(p []byte) (int, error) {
-	n, err := b.body.Read(p)
-	if time.Since(b.began) > b.limit {
-		return 0, errTooSlow
-	}
-	b.bytes += n
-	if b.bytes >= stretchBytes {
-		b.began = time.Now()
-		b.bytes = 0
-	}
-	return n, err
-}
-
-// refuseUnsized gives a call in HTTP/1.0 a 502 in place of a 2xx with no length.
-func (s *step) refuseUnsized(w http.ResponseWriter, r *http.Request) {
-	if r.ProtoAtLeast(1, 1) || r.Method == http.MethodHead {
-		s.next.ServeHTTP(w, r)
+// refuseBody must come after findEmptyBody.
+func (s *step) refuseBody(w http.ResponseWriter, r *http.Request) {
+	if r.ContentLength != 0 {
+		http.Error(w, "A preflight may have no body.", http.StatusRequestEntityTooLarge)
 		return
 	}
-	s.next.ServeHTTP(&sizedAnswer{out: w}, r)
-}
-
-type sizedAnswer struct {
-	out     http.ResponseWriter
-	refused bool
-}
-
-func (a *sizedAnswer) Header() http.Header { return a.out.Header() }
-
-func (a *sizedAnswer) WriteHeader(status int) {
-	header := a.out.Header()
-	hasContent := status/100 == 2 && status != http.StatusNoContent && status != http.StatusResetContent
-	if !hasContent || header.Get("Content-Length") != "" {
-		a.out.WriteHeader(status)
-		return
-	}
-	a.refused = true
-	for name := range header {
-		header.Del(name)
-	}
-	header.Set("Content-Length", strconv.Itoa(len(advice)))
-	a.out.WriteHeader(http.StatusBadGateway)
-	_, _ = writeAndFlush(a.out, []byte(advice)) // the client may have gone
-}
-
-func (a *sizedAnswer) Write(p []byte) (int, error) {
-	if a.refused {
-		return 0, http.ErrBodyNotAllowed
-	}
-	return writeAndFlush(a.out, p)
+	s.next.ServeHTTP(w, r)
 }

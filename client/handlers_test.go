@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -12,33 +11,6 @@ import (
 
 	"github.com/tollgate/tollgate/api/batch"
 )
-
-func TestAMethodInABodyIsDecided(t *testing.T) {
-	padding := strings.Repeat("a=1&", shortForm)
-	for body, want := range map[string]struct {
-		arrives bool
-		checks  int
-	}{
-		"_method=DELETE": {false, 1}, "_method=PUT": {true, 1}, padding: {true, 1}, padding + "_method=DELETE": {false, 2}, padding + "_method=PUT": {true, 2},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			checks, arrived := 0, false
-			client := &Client{gates: []*gate{scripted(t, func(call *batch.Call) batch.Answer {
-				if checks++; bytes.Contains(call.URI, []byte("_method=DELETE")) {
-					return batch.Answer{Reason: batch.Rule}
-				}
-				return batch.Answer{Reason: batch.Allowed, Tenant: []byte("acme")}
-			})}}
-			client.Middleware(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-				got, err := io.ReadAll(r.Body)
-				arrived = string(got) == body && err == nil
-			}), nil).ServeHTTP(httptest.NewRecorder(), httptest.NewRequest("POST", "/", strings.NewReader(body)))
-			if arrived != want.arrives || checks != want.checks {
-				t.Errorf("%d bytes that end in %q: arrived is %v after %d checks", len(body), body[len(body)-9:], arrived, checks)
-			}
-		})
-	}
-}
 
 func TestAHandlersRateLimitGoesBesideOurs(t *testing.T) {
 	for _, write := range []func(http.Header, string, string){http.Header.Set, http.Header.Add} {

@@ -1,0 +1,57 @@
+# Other proxies and the middlewares decide a call once, from its head
+
+**This stands. It is a change of design, which withdraws a promise, and not a fix of the issues that it removes.** Behind nginx, Caddy, HAProxy, Traefik, Envoy or a middleware,
+no call reaches the API undecided or with a forged identity, and none is sent twice. All else goes as it would with no Tollgate. Only the gate's own proxy guards bodies and open streams.
+
+## The problem
+
+In 0.3.0 the configs also bounded slow bodies and streams, looked for calls hidden in bodies, and refused answers that their proxy might cut unseen. The middlewares read forms, held bytes back,
+and searched Express's routers and the text of functions to learn which WebSockets were theirs. All of that had to guess what another program would do.
+It made 132 of our 627 bug pages, of which 46 came from an earlier fix. In the end it broke plain traffic: behind Debian's Caddy, JSON in chunks got 502 after the API had run the call.
+
+## The options
+
+| Option | Result |
+|---|---|
+| Mend each case | One hunt had just found twelve more. Each earlier round had added a refusal, with a setting to lift it. |
+| Keep the guards, off by default | The same code and tests, for few users. |
+| **Decide from the head, and compare with the bare proxy** | Chosen. The configs lost 660 lines, and the middlewares 940. |
+
+The test is one table of 38 ordinary calls, in `e2e/ordinary_test.go`. It goes through each proxy with a bare config and with ours, in HTTP/1.0, 1.1 and 2, and the client must see the same.
+
+| Calls that differed | nginx 1.22 | nginx 1.31 | Caddy 2.6 | Caddy 2.11 | HAProxy 2.6 | Traefik 3.7 |
+|---|--:|--:|--:|--:|--:|--:|
+| With the configs of 0.3.0 | 6 | 6 | 23 | 11 | 17 | 11 |
+| Now | 0 | 0 | 0 | 0 | 0 | 0 |
+
+CI runs those six. Traefik before 3.7 lacks settings that the config needs, and does not start. Envoy has never been run.
+
+The proxies' tests that need no faults took 219 s and 248 s of CPU on three cores, and now take 61 s and 96 s, in one run each. Most of the rest had been sleeps past each bound.
+
+## What stays, and why
+
+- **A connection for each call to the API,** and HAProxy's second hop. Without those a dropped call is repeated, by the proxy or by its client.
+- **No trailers.** They could name a tenant. HAProxy 2.6 cannot remove them, so it refuses such a call.
+- **No upgrade but to WebSocket,** no `CONNECT`, and no body with a preflight. Each could carry something that nobody decided.
+- **Other spellings of our headers are removed.** Caddy, HAProxy, Traefik and Envoy used to lose every name with an underscore, `api_version` too. They now lose only those that read as a reserved one.
+- **nginx says `Connection: close`,** as a bare one did until lately. That stops a hidden call with no look at the body, and ends the hang after a 103 in 1.22. The others do not say it, since
+  [it can cut an answer short](../bugs/ui3-close-hides-a-broken-answer.md), and their users have never met that.
+
+## Open calls at a middleware
+
+We first meant to cancel a Go call's context at any revocation. But a handler that rolls its own key would then lose its database call halfway, and one that returned with nothing written would send an empty 200.
+So the context is cancelled only once the answer has begun, and `Guard` is there for a handler that wants to hear sooner. In Node nothing is asked until a handler reads `signal`.
+An ordinary call is therefore never verified at all. With no bytes held back, an open call can outlast a revocation by 7 s when no gate answers, where it was 3.
+
+## Sockets in Node
+
+Express never sees an upgrade, and a middleware cannot tell which servers it is in. So every server of the process refuses upgrades until it has a guard. Node's channel `net.server.socket` names a server before it reads its first request.
+We then replace `emit` on that one server, and touch no prototype. A server whose connections come from another process is named by no channel, so it is found only at its first plain call.
+
+The first `guardUpgrades` opened a socket whenever its guard called `next`. With an Express app for a guard, that let a `CONNECT` through, since Express skips every handler when it cannot read a path.
+Now a socket opens only if a middleware has allowed it, or `isPublic` picks it.
+
+## The price
+
+A `_method` in a body passes both middlewares. A body or a stream outlives a revocation unless its handler heeds the signal. Behind Caddy and HAProxy, as behind Traefik before, an API that takes an unread body for the next call runs it.
+Users meet each proxy's own faults again, such as [the hole in an upload](../bugs/t24-hole-in-an-upload.md) that Caddy and Traefik leave when the answer begins early. So the recorder sends them no such upload.
