@@ -30,7 +30,7 @@ func (f *float) at(t book.Time, a *book.Account, r *book.Regime, base book.Share
 	switch {
 	case f.from == 0:
 		return usualFloat(a, r, base)
-	case r.Since <= f.from && f.from <= t:
+	case r.Since <= f.from && f.from <= t && r.Whole.Flow > 0: // a closed window has none
 		return f.Share
 	}
 	return book.Share{}
@@ -93,6 +93,18 @@ func larger(a, b book.Share) book.Share {
 
 func smaller(a, b book.Share) book.Share {
 	return book.Share{Flow: min(a.Flow, b.Flow), Room: min(a.Room, b.Room)}
+}
+
+// upTo cuts an amount that tuning has chosen down to what there is. It may be anything, even not a number.
+func upTo(units, most float64) float64 {
+	if units > 0 {
+		return max(min(units, most), 0)
+	}
+	return 0
+}
+
+func within(s, most book.Share) book.Share {
+	return book.Share{Flow: upTo(s.Flow, most.Flow), Room: upTo(s.Room, most.Room)}
 }
 
 func times(s book.Share, n int) book.Share {

@@ -35,7 +35,7 @@ func (b *bank) setFloat(e entry, share book.Share) (changed bool) {
 	if e.isFloating() || !b.divideAt(e, from, &d) || !e.Bucket && !e.Period.Fleeting() && e.latest.asOf-from < edgeMargin {
 		return false
 	}
-	if share = smaller(share, d.held); !e.Bucket {
+	if share = within(share, d.held); !e.Bucket {
 		share = book.Share{Flow: math.Floor(share.Flow)}
 	}
 	if b.isBlank(e, from) { // an earlier bank may still be selling all that is not in the float

@@ -89,7 +89,7 @@ func (b *bank) followReserve(e entry) {
 func (b *bank) draw(e entry, units float64) {
 	if p := b.present(e); !p.isBlank {
 		e.drewAt = b.time
-		b.move(e, p, p.drawn+int64(units))
+		b.move(e, p, p.drawn+int64(upTo(units, mostUnits)))
 	}
 }
 

@@ -88,7 +88,7 @@ func (b *bank) topUp(g *guest) {
 		var v tuning.View
 		p := b.present(e)
 		if g.noticed && !g.leaving && b.view(e, &v) && p.gates != recalled && (e.Bucket || p.asOf == r.lot) {
-			units := min(e.demand.TopUp(&v, r.Report), p.left)
+			units := upTo(e.demand.TopUp(&v, r.Report), p.left)
 			if e.Bucket {
 				units = min(units, r.Space)
 			} else {
@@ -148,7 +148,7 @@ func (b *bank) takeHop(g *guest, h *hop) {
 	if isShort {
 		b.price(h)
 	}
-	if !b.try(g, h, len(b.waiting) < mostWaiting) {
+	if !b.try(g, h, len(b.waiting) < mostWaiting, true) {
 		w := waitingHop{*h, g, b.time + recallWait}
 		if w.items = nil; len(b.spare) > 0 {
 			w.items, b.spare = b.spare[len(b.spare)-1], b.spare[:len(b.spare)-1]
@@ -231,12 +231,13 @@ func (b *bank) price(h *hop) bool {
 }
 
 // try pays for a hop that has been priced, or refuses it, unless it should wait for a recall.
-func (b *bank) try(g *guest, h *hop, mayWait bool) (answered bool) {
+// It makes a recall only if it is new, since one that ends in doubt would be followed by another at once.
+func (b *bank) try(g *guest, h *hop, mayWait, isNew bool) (answered bool) {
 	outcome, isAwaited := Paid, false
 	for i := range b.payments {
 		switch p := &b.payments[i]; {
 		case !p.isShort():
-		case mayWait && p.short != nil && b.gather(p):
+		case mayWait && p.short != nil && (p.Bucket && p.isFloating() || p.short.gates == recalled || isNew && b.gather(p)):
 			isAwaited = true
 		case !h.items[i].shadow:
 			outcome = Empty
@@ -270,11 +271,8 @@ func (b *bank) try(g *guest, h *hop, mayWait bool) (answered bool) {
 	return true
 }
 
-// gather recalls units for a payment if gates may have some, and reports whether any may be on their way.
+// gather recalls units for a payment if gates may have some, and reports whether it has.
 func (b *bank) gather(p *payment) bool {
-	if p.Bucket && p.isFloating() || p.short.gates == recalled {
-		return true
-	}
 	var v tuning.View
 	if !b.view(p.entry, &v) || p.Bucket && v.Floated.Room == 0 || !p.Bucket && p.short.gates == holdNone || !p.demand.Recalls(&v) {
 		return false
@@ -313,7 +311,7 @@ func (b *bank) retryHops() {
 		b.hop = hop{w.id, w.at, w.again, false, append(b.hop.items[:0], w.items...)}
 		if !b.price(&b.hop) {
 			b.decline(w.from, &b.hop, Unavailable)
-		} else if !b.try(w.from, &b.hop, b.time < w.ends) {
+		} else if !b.try(w.from, &b.hop, b.time < w.ends, false) {
 			return false
 		}
 		if len(b.spare) < mostSpare {

@@ -422,7 +422,9 @@ func (t *teller) settle(item *Item, ch *Charge, r *receipt, answer receiptItem, 
 	}
 	c, l := item.cell, item.lots[0]
 	if isPaid := r.outcome == Paid && !item.Refused; isPaid {
-		l.spent += float64(item.Cost)
+		if c.bucket { // a window's receipt has counted the call, and an earlier one may have too
+			l.spent += float64(item.Cost)
+		}
 	} else if c.bucket && t.review(item.Account, now) != nil {
 		l.credit(item.brought, c.tap.Room, c.taken-item.mark)
 	} else if !c.bucket && !answer.kept {

@@ -144,7 +144,7 @@ func (b *bank) answerAsk(from int, a *ask, mayWait bool) (round uint64) {
 		return 0
 	}
 	offer, p := e.demand.Give(&v, &a.Ask), b.present(e)
-	if offer.Share = smaller(offer.Share, v.Held); !e.Bucket && p.asOf != a.lot {
+	if offer.Share, offer.Units = within(offer.Share, v.Held), upTo(offer.Units, mostUnits); !e.Bucket && p.asOf != a.lot {
 		offer.Units = 0
 	}
 	if mayWait {

@@ -1,0 +1,87 @@
+package bank
+
+// A Record is one that a message has, for whoever traces messages or counts what tuning costs.
+type Record struct {
+	Kind    string
+	Account uint32 // zero if it is not about one
+	Fields  any    // to be printed
+}
+
+// Inspect passes on a message's records, but for heartbeats and what a backup is sent.
+func Inspect(msg []byte, isMail bool, see func(Record)) {
+	h, records, _ := readHead(msg)
+	c := reader(records)
+	if isMail {
+		var line, acked uint64
+		number(&c, &line)
+		number(&c, &acked)
+	}
+	if h.to != forBackup {
+		inspect(c, isMail, see)
+	}
+}
+
+func inspect(c coder, isMail bool, see func(Record)) {
+	var n uint64
+	for k := c.next(); k != 0; k = c.next() {
+		switch k {
+		case reportKind:
+			r := read[report](&c)
+			see(Record{either(r.low, "low", "report"), r.account, r})
+		case refundKind:
+			r := read[refund](&c)
+			see(Record{"refund", r.account, r})
+		case topUpKind:
+			r := read[topUp](&c)
+			see(Record{"top-up", r.account, r})
+		case noticeKind:
+			r := read[notice](&c)
+			see(Record{either(r.float.from == 0, "recall", "float"), r.account, r})
+		case askKind:
+			r := read[ask](&c)
+			see(Record{"ask", r.account, r})
+		case spentKind:
+			r := read[spending](&c)
+			see(Record{"spending", r.account, r})
+		case giftsKind:
+			if isMail {
+				var gifts []byte
+				number(&c, &n)
+				c.bytes(&gifts)
+				inspect(reader(gifts), false, see)
+			} else {
+				r := read[gift](&c)
+				see(Record{"gift", r.account, r})
+			}
+		case helloKind:
+			see(Record{"hello", 0, read[hello](&c)})
+		case hopKind:
+			see(Record{"hop", 0, read[hop](&c)})
+		case receiptKind:
+			see(Record{"receipt", 0, read[receipt](&c)})
+		case leaseKind:
+			see(Record{"lease", 0, read[span](&c)})
+		case ackKind:
+			read[ack](&c)
+		case welcomeKind:
+			see(Record{"welcome", 0, read[welcome](&c)})
+		case backedKind, noticedKind:
+			number(&c, &n)
+		}
+	}
+}
+
+func either(is bool, yes, no string) string {
+	if is {
+		return yes
+	}
+	return no
+}
+
+func read[T any, P interface {
+	*T
+	code(*coder)
+}](c *coder) (record T) {
+	P(&record).code(c)
+	return record
+}
