@@ -39,7 +39,8 @@ const (
 type loops struct {
 	*Server
 	epoll  int
-	marker int // an eventfd, which is always ready; its id is zero
+	marker int     // an eventfd, which is always ready; its id is zero
+	sharer *sharer // nil unless the process has one core
 
 	help    chan struct{}
 	done    atomic.Bool
@@ -50,7 +51,11 @@ func startLoops(s *Server) (*loops, error) {
 	epoll, err1 := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	marker, err2 := unix.Eventfd(0, unix.EFD_CLOEXEC)
 	l := &loops{Server: s, epoll: epoll, marker: marker, help: make(chan struct{})}
-	if err := errors.Join(err1, err2, l.watch(unix.EPOLL_CTL_ADD, marker, 0, readyAtAll)); err != nil {
+	err := errors.Join(err1, err2, l.watch(unix.EPOLL_CTL_ADD, marker, 0, readyAtAll))
+	if err == nil && cap(s.turns) == 1 {
+		l.sharer, err = newSharer(epoll)
+	}
+	if err != nil {
 		l.release()
 		return nil, os.NewSyscallError("epoll", err)
 	}
@@ -72,6 +77,7 @@ func (l *loops) stop() {
 }
 
 func (l *loops) release() {
+	l.sharer.close()
 	unix.Close(l.epoll)
 	unix.Close(l.marker)
 }
@@ -95,11 +101,20 @@ func (l *loops) requeue(fd int, id int32) {
 func (l *loops) lead() {
 	var yielded, began time.Duration
 	sweeping := false // the last round was full, and so has every one since began
-	for events, together := make([]unix.EpollEvent, round), make([]*Exchange, round); !l.done.Load(); {
-		var n int
-		if sweeping {
+	events, together, n := make([]unix.EpollEvent, round), make([]*Exchange, round), 0
+	found := func(uintptr) bool {
+		if n = l.poll(events, 0); n <= 0 {
+			yielded = l.now()
+		}
+		return n > 0
+	}
+	for !l.done.Load() {
+		switch {
+		case sweeping:
 			n = l.poll(events, 0)
-		} else {
+		case l.sharer != nil:
+			l.sharer.await(found)
+		default:
 			n = l.await(events)
 		}
 		now := l.now()
@@ -108,9 +123,13 @@ func (l *loops) lead() {
 		}
 		sweeping = n == round
 		l.serve(events[:max(n, 0)], together, now-began >= alone)
-		if now-yielded > yieldEvery {
+		switch {
+		case l.sharer == nil && now-yielded > yieldEvery:
 			yielded = now
 			runtime.Gosched()
+		case l.sharer != nil && now-yielded > shareEvery:
+			l.sharer.yield()
+			yielded = l.now()
 		}
 	}
 }
@@ -190,6 +209,8 @@ func (l *loops) fallBehind() {
 	select {
 	case l.help <- struct{}{}:
 	default:
-		runtime.Gosched()
+		if l.sharer == nil { // or one long task would leave the only loop a round in every 10 ms
+			runtime.Gosched()
+		}
 	}
 }

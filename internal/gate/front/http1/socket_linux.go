@@ -27,10 +27,9 @@ type socket struct {
 func (s *socket) tryAcquire() (holds bool) { return s.attempts.Add(1) == 1 }
 
 // adopt takes a connection away from the runtime's poller, which would wake for its every request.
-// With one core it does not: the runtime would then look at its own sockets only every 10 ms.
 func (l *loops) adopt(peer net.Conn) bool {
 	file, ok := peer.(syscall.Conn)
-	if !ok || cap(l.turns) == 1 {
+	if !ok {
 		return false
 	}
 	c := new(conn)
