@@ -18,6 +18,17 @@ func (a *Answer) Borrows() bool {
 	return a.state == dueAtOwner || a.state == lacksLoan || a.state == dueAtBank
 }
 
+// Neighbour tells apart the gates that checks which borrow wait for. It is zero for the region's bank.
+func (a *Answer) Neighbour() uint64 {
+	switch {
+	case a.state == dueAtOwner:
+		return a.errand.to.Incarnation
+	case a.state == lacksLoan && len(a.bill.Needs) > 0:
+		return a.bill.Needs[0].Lender
+	}
+	return 0
+}
+
 // Needs is what some checks lack. It can be reused.
 type Needs struct {
 	loans     []grant.Need
