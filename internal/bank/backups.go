@@ -12,10 +12,11 @@ import (
 // a gate takes over sooner, and a keeper does not die of the same bug or the same deploy.
 
 type replication struct {
-	backups    []*backup
-	dirty      []uint32
-	reseated   bool // the seatings have changed since the last flush
-	wantsFlush bool
+	backups  []*backup
+	dirty    []uint32
+	reseated bool // the seatings have changed since the last flush
+	// A flush wakes both backups and then the bank, so it waits for the next tick unless a call is waiting for it.
+	wantsFlush, isHurried bool
 	// flushed is the number of the last flush, and every backup that is waited for has those up to backed.
 	flushed, backed uint64
 	promises        queue[promise]
@@ -78,14 +79,14 @@ const (
 
 // flush sends the backups what has changed. While one flush is on its way, the next gathers.
 func (b *bank) flush() {
-	if b.wantsFlush && b.flushed == b.backed || len(b.dirty)+b.changedSubjects/4 >= manyDirty {
+	if b.isHurried = b.isHurried && b.wantsFlush; b.isHurried && b.flushed == b.backed || len(b.dirty)+b.changedSubjects/4 >= manyDirty {
 		b.flushNow()
 	}
 }
 
 func (b *bank) flushNow() {
 	b.flushed++
-	b.wantsFlush, b.sellsUntil = false, max(b.sellsUntil, b.reach()+sellsAhead)
+	b.wantsFlush, b.isHurried, b.sellsUntil = false, false, max(b.sellsUntil, b.reach()+sellsAhead)
 	b.promises.push(promise{b.flushed, b.sellsUntil})
 	m := &b.flushing
 	for _, id := range b.dirty {

@@ -166,7 +166,7 @@ func (b *bank) welcome(from book.Node, h *hello) *guest {
 	if g.leased = h.leaseEnds; g.noticed {
 		b.repeatNotices(g, h.lastNotice)
 	}
-	b.beatAt = 0
+	b.beatAt, b.isHurried = 0, true
 	return g
 }
 
@@ -205,7 +205,9 @@ func (b *bank) tick() (more bool) {
 		b.tendSubjects()
 		b.wantsFlush = true
 	}
-	b.retries = true
+	b.retries, b.isHurried = true, true
+	b.changeFloats()
+	b.answerAsks()
 	more = b.tendBackups()
 	more = b.stock() || more
 	more = b.tendReserves() || more

@@ -12,14 +12,14 @@ import (
 // them in order, so each is taken exactly once, whoever the banks are by then. Asks go beside them, and may be lost.
 
 type trade struct {
-	routes      [book.MaxRegions]route
-	asks        draft // for every region
-	waitingAsks []waitingAsk
-	news        paged[news] // from 1
-	madeNews    uint32
-	mailedAt    book.Time
-	mailDue     bool
-	letter      draft
+	routes               [book.MaxRegions]route
+	asks                 draft // for every region
+	newAsks, waitingAsks []waitingAsk
+	news                 paged[news] // from 1
+	madeNews             uint32
+	mailedAt             book.Time
+	mailDue, isOverdue   bool
+	letter               draft
 }
 
 // A route is what the bank has on its way to another region, beside the vault's peer.
@@ -86,12 +86,22 @@ func (b *bank) sealGifts(flush *draft) {
 // tendMail lets mail go once in each beat, on which all regions agree, so that it wakes the keepers that carry it together.
 func (b *bank) tendMail() {
 	if beat := b.time - b.time%tuning.MailEvery; beat != b.mailedAt {
-		b.mailedAt, b.mailDue = beat, true
+		b.mailedAt, b.mailDue, b.isOverdue = beat, true, b.mailDue
 	}
 }
 
+// isGiving reports whether the answers to this beat's asks are yet to be made, or to reach the backups.
+func (b *bank) isGiving() bool {
+	for region := range b.routes {
+		if unacked := b.peers[region].unacked; !b.routes[region].gifts.empty() || len(unacked) > 0 && unacked[len(unacked)-1].flush > b.backed {
+			return true
+		}
+	}
+	return len(b.waitingAsks) > 0
+}
+
 func (b *bank) sendMail() {
-	if !b.mailDue {
+	if !b.mailDue || !b.isOverdue && b.isGiving() {
 		return
 	}
 	for region := range b.routes {

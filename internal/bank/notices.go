@@ -15,12 +15,27 @@ type notices struct {
 	next       round // is being made
 	written    draft // its notices
 	rounds     queue[round]
+	wishes     []wish // wait for the next tick, so that they share a round
+}
+
+type wish struct {
+	account uint32
+	float   book.Share
+}
+
+func (b *bank) changeFloats() {
+	for _, w := range b.wishes {
+		if e, ok := b.entry(w.account); ok {
+			b.setFloat(e, w.float)
+		}
+	}
+	b.wishes = b.wishes[:0]
 }
 
 type round struct {
 	number   uint64
 	accounts []uint32
-	floats   bool // it changes some, so it waits for the backups
+	raises   bool // some float, so it waits for the backups. An heir that missed a lowering would only keep back too much.
 	doubted  bool // a gate may have missed its recalls
 }
 
@@ -38,8 +53,9 @@ func (b *bank) setFloat(e entry, share book.Share) (changed bool) {
 	if share = within(share, d.held); !e.Bucket {
 		share = book.Share{Flow: math.Floor(share.Flow)}
 	}
+	old := e.float.at(from, e.Account, &d.Regime, d.bases[b.region])
 	if b.isBlank(e, from) { // an earlier bank may still be selling all that is not in the float
-		share = smaller(share, e.float.at(from, e.Account, &d.Regime, d.bases[b.region]))
+		share = smaller(share, old)
 	}
 	n := notice{float: float{share, from}}
 	if n.float == e.float {
@@ -55,7 +71,7 @@ func (b *bank) setFloat(e entry, share book.Share) (changed bool) {
 			e.latest.left, n.units = min(e.latest.left-moved, after.most), moved/float64(seats)
 		}
 	}
-	b.lastFloat, b.next.floats = e.notice, true
+	b.lastFloat, b.next.raises = e.notice, b.next.raises || less(share, old) != book.Share{}
 	b.touch(e)
 	b.notify(e, &n)
 	return true
@@ -91,7 +107,7 @@ func (b *bank) sendNotices() {
 	number(b.written.add(noticedKind), &b.lastNotice)
 	for _, g := range b.guests {
 		if g.noticed {
-			g.to(b.next.floats || g.held.len() > 0 || !g.later.empty()).join(&b.written)
+			g.to(b.next.raises || g.held.len() > 0 || !g.later.empty()).join(&b.written)
 		}
 	}
 	b.rounds.push(b.next)

@@ -246,7 +246,7 @@ func (b *bank) review(e entry, lacks float64) {
 	}
 	plan := e.demand.Review(&v, lacks)
 	if plan.ChangesFloat {
-		b.setFloat(e, plan.Float)
+		b.wishes = append(b.wishes, wish{e.id, plan.Float})
 	}
 	if plan.Draw > 0 {
 		b.draw(e, plan.Draw)

@@ -244,6 +244,7 @@ func (b *bank) try(g *guest, h *hop, mayWait, isNew bool) (answered bool) {
 		}
 	}
 	if isAwaited && outcome == Paid {
+		b.isHurried = true // the notice may be behind something that waits for the backups
 		return false
 	}
 	waits := false
@@ -268,6 +269,7 @@ func (b *bank) try(g *guest, h *hop, mayWait, isNew bool) (answered bool) {
 		b.receipt.items = append(b.receipt.items, b.answer(p, h.at, item, refused))
 	}
 	b.receipt.code(g.to(waits).add(receiptKind))
+	b.isHurried = b.isHurried || waits
 	return true
 }
 

@@ -120,9 +120,22 @@ func (b *bank) takeAsk(from int, a *ask) {
 	if a.dry && a.lot != 0 {
 		b.takeSpending(from, &a.spending)
 	}
-	if round := b.answerAsk(from, a, len(b.waitingAsks) < mostWaiting); round != 0 {
-		b.waitingAsks = append(b.waitingAsks, waitingAsk{*a, from, round, b.time + askWait})
+	if len(b.newAsks) < mostNewAsks {
+		b.newAsks = append(b.newAsks, waitingAsk{ask: *a, from: from})
 	}
+}
+
+const mostNewAsks = 1 << 16
+
+// answerAsks answers those that have come since the last tick, so that they share one round of notices and one flush.
+func (b *bank) answerAsks() {
+	for _, w := range b.newAsks {
+		if w.round = b.answerAsk(w.from, &w.ask, len(b.waitingAsks) < mostWaiting); w.round != 0 {
+			w.ends = b.time + askWait
+			b.waitingAsks = append(b.waitingAsks, w)
+		}
+	}
+	b.newAsks = b.newAsks[:0]
 }
 
 func (b *bank) retryAsks() {
@@ -261,7 +274,7 @@ func (b *bank) send(to int, e entry, g *gift) {
 	}
 	g.code(b.routes[to].gifts.about(e.Account, giftsKind))
 	b.touch(e)
-	b.wantsFlush = true
+	b.wantsFlush, b.isHurried = true, true
 }
 
 // mostAhead is how far ahead of the bank's clock a gift may be dated. One that is further waits to be repeated.
