@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tollgate/tollgate/internal/cli/manifest"
 )
@@ -101,15 +102,32 @@ It stops if somebody edits a tenant, a plan or an issuer that it is about to cha
 }
 
 func (c *cli) readAndCompare(ctx context.Context, dir string) ([][]manifest.Step, error) {
-	var files atomic.Int64
-	stop := reportProgress(func() string { return fmt.Sprintf("read %d files", files.Load()) })
-	wanted, err := manifest.Read(dir, &files)
-	stop()
+	paths, err := manifest.Find(dir)
 	if err != nil {
 		return nil, err
 	}
-	defer reportProgress(func() string { return "comparing " + count(len(wanted.Tenants), "tenant") + " with the cluster" })()
-	return c.differences(ctx, wanted)
+	var files atomic.Int64
+	defer reportProgress(func() string { return fmt.Sprintf("read %d of %d files", files.Load(), len(paths)) })()
+	if len(paths) <= fewTenants {
+		wanted, err := manifest.Read(paths, &files)
+		if err != nil {
+			return nil, err
+		}
+		have, err := c.readSome(ctx, wanted)
+		if err != nil {
+			return nil, err
+		}
+		return c.differences(have, wanted)
+	}
+	var wanted manifest.Manifest
+	var have *clusterState
+	both, ctx := errgroup.WithContext(ctx)
+	both.Go(func() (err error) { wanted, err = manifest.Read(paths, &files); return err })
+	both.Go(func() (err error) { have, err = c.readAll(ctx); return err })
+	if err := both.Wait(); err != nil {
+		return nil, err
+	}
+	return c.differences(have, wanted)
 }
 
 func printStep(out io.Writer, s manifest.Step) {

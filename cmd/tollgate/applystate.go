@@ -16,66 +16,138 @@ import (
 // between regions. For more, it is quicker to list all that the cluster has.
 const fewTenants = 100
 
-// differences returns the steps that make the cluster match the files, in groups: one for the plans, and then one
-// for each issuer and each tenant. A group that has no steps is left out.
-func (c *cli) differences(ctx context.Context, wanted manifest.Manifest) (groups [][]manifest.Step, err error) {
+// A clusterState is as much of a cluster's policy as has been read.
+type clusterState struct {
+	isTenant bool // it was read with a tenant's token
+	plans    []*tollgatev1.PlanInfo
+	issuers  []*tollgatev1.IssuerInfo
+	tenants  map[string]*manifest.State // by id; "" has the rules for all
+}
+
+func (s *clusterState) tenant(id string) *manifest.State {
+	if s.tenants[id] == nil {
+		s.tenants[id] = &manifest.State{ID: id}
+	}
+	return s.tenants[id]
+}
+
+// beginState reads the version that the rest is no older than, and who is asking.
+func (c *cli) beginState(ctx context.Context) (*clusterState, error) {
 	who, err := adminclient.Call(ctx, c.admin, adminclient.API.WhoAmI, &tollgatev1.WhoAmIRequest{})
 	if err != nil {
 		return nil, err
 	}
-	if err := c.beginReading(ctx); err != nil {
-		return nil, err
-	}
-	limits := map[string]int{} // by plan
-	ofPlan := map[string][]*tollgatev1.Limit{}
-	hasShadow := func(s manifest.State) bool { return slices.ContainsFunc(s.Limits, (*tollgatev1.Limit).GetShadow) }
-	if len(wanted.Plans) > 0 || len(wanted.Tenants) > fewTenants || slices.ContainsFunc(wanted.Tenants, hasShadow) {
-		plans, err := adminclient.Collect(c.admin.Plans(ctx))
-		if err != nil {
-			return nil, err
-		} else if steps := manifest.DiffPlans(plans, wanted.Plans); len(steps) > 0 {
-			groups = append(groups, steps)
-		}
-		for _, info := range plans {
-			ofPlan[info.Plan.GetId()] = info.Plan.GetLimits()
-			limits[info.Plan.GetId()] = len(info.Plan.GetLimits())
-		}
-		for _, p := range wanted.Plans {
-			limits[p.Id] += len(p.Limits) // the accounts of its old limits may not have retired yet
-		}
-	}
-	if len(wanted.Issuers) > 0 {
-		issuers, err := adminclient.Collect(c.admin.Issuers(ctx))
-		if err != nil {
-			return nil, err
-		}
-		groups = slices.AppendSeq(groups, slices.Chunk(manifest.DiffIssuers(issuers, wanted.Issuers), 1))
-	}
-	have := make(map[string]*manifest.State, len(wanted.Tenants))
-	for _, want := range wanted.Tenants {
-		have[want.ID] = &manifest.State{ID: want.ID}
-	}
-	if len(have) <= fewTenants {
-		err = c.readEach(ctx, have)
-	} else {
-		err = c.readAll(ctx, have)
-	}
+	return &clusterState{isTenant: who.Role == tollgatev1.Role_ROLE_TENANT, tenants: map[string]*manifest.State{}}, c.beginReading(ctx)
+}
+
+func collectInto[Item any](readers *errgroup.Group, items *[]Item, list adminclient.List[Item]) {
+	readers.Go(func() (err error) {
+		*items, err = adminclient.Collect(list)
+		return err
+	})
+}
+
+// readSome reads what a few files describe.
+func (c *cli) readSome(ctx context.Context, wanted manifest.Manifest) (*clusterState, error) {
+	have, err := c.beginState(ctx)
 	if err != nil {
 		return nil, err
 	}
+	readers, ctx := errgroup.WithContext(ctx)
+	readers.SetLimit(32)
+	collectInto(readers, &have.plans, c.admin.Plans(ctx))
+	if len(wanted.Issuers) > 0 {
+		collectInto(readers, &have.issuers, c.admin.Issuers(ctx))
+	}
 	for _, want := range wanted.Tenants {
-		state := have[want.ID].ForAuthor(who.Role == tollgatev1.Role_ROLE_TENANT, want)
-		if steps := manifest.Diff(state, want); len(steps) > 0 {
-			// A file asks for any change of the tenant's own limits, and the difference shows it. Neither shows the plan's.
-			if err := c.keepEnforcing(ofPlan[state.Tenant.GetPlan()], addedLimits(steps)...); err != nil {
-				return nil, fmt.Errorf("tenant %s: %w", want.ID, err)
+		s := have.tenant(want.ID)
+		readers.Go(func() (err error) {
+			if s.ID != "" {
+				if s.Tenant, err = c.admin.Tenant(ctx, s.ID); s.Tenant == nil {
+					return err
+				}
+				if s.Limits, err = adminclient.Collect(c.admin.Limits(ctx, s.ID)); err != nil {
+					return err
+				}
 			}
-			steps[0].MovesAnonymous = state.Tenant.GetAnonymous() != want.Tenant.GetAnonymous()
-			if from, to := state.Tenant.GetPlan(), steps[0].Change.GetPutTenant(); to != nil && to.Plan != nil && *to.Plan != from {
-				steps[0].Accounts = limits[from] + limits[*to.Plan]
-			}
-			groups = append(groups, steps)
+			s.Rules, err = adminclient.Collect(c.admin.Rules(ctx, &s.ID))
+			return err
+		})
+	}
+	return have, readers.Wait()
+}
+
+// readAll reads all of the policy that the token may, but for keys.
+func (c *cli) readAll(ctx context.Context) (*clusterState, error) {
+	have, err := c.beginState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var tenants []*tollgatev1.Tenant
+	var rules []*tollgatev1.Rule
+	var limits []*tollgatev1.Limit
+	readers, ctx := errgroup.WithContext(ctx)
+	collectInto(readers, &have.plans, c.admin.Plans(ctx))
+	if !have.isTenant {
+		collectInto(readers, &have.issuers, c.admin.Issuers(ctx))
+	}
+	collectInto(readers, &tenants, c.admin.Tenants(ctx, ""))
+	collectInto(readers, &rules, c.admin.Rules(ctx, nil))
+	collectInto(readers, &limits, c.admin.Limits(ctx, ""))
+	if err := readers.Wait(); err != nil {
+		return nil, err
+	}
+	for _, t := range tenants {
+		have.tenant(t.Id).Tenant = t
+	}
+	for _, r := range rules {
+		s := have.tenant(r.Tenant)
+		s.Rules = append(s.Rules, r)
+	}
+	for _, l := range limits {
+		s := have.tenant(l.Tenant)
+		s.Limits = append(s.Limits, l)
+	}
+	return have, nil
+}
+
+// differences returns the steps that make the cluster match the files, in groups: one for the plans, and then one
+// for each issuer and each tenant. A group that has no steps is left out.
+func (c *cli) differences(have *clusterState, wanted manifest.Manifest) (groups [][]manifest.Step, err error) {
+	if steps := manifest.DiffPlans(have.plans, wanted.Plans); len(steps) > 0 {
+		groups = append(groups, steps)
+	}
+	groups = slices.AppendSeq(groups, slices.Chunk(manifest.DiffIssuers(have.issuers, wanted.Issuers), 1))
+	limits := map[string]int{} // by plan
+	ofPlan := map[string][]*tollgatev1.Limit{}
+	for _, info := range have.plans {
+		ofPlan[info.Plan.GetId()] = info.Plan.GetLimits()
+		limits[info.Plan.GetId()] = len(info.Plan.GetLimits())
+	}
+	for _, p := range wanted.Plans {
+		limits[p.Id] += len(p.Limits) // the accounts of its old limits may not have retired yet
+	}
+	states, diffs := make([]*manifest.State, len(wanted.Tenants)), make([][]manifest.Step, len(wanted.Tenants))
+	for i, want := range wanted.Tenants {
+		states[i] = have.tenant(want.ID)
+	}
+	manifest.InParallel(len(diffs), func(i int) {
+		diffs[i] = manifest.Diff(states[i].ForAuthor(have.isTenant, wanted.Tenants[i]), wanted.Tenants[i])
+	})
+	for i, steps := range diffs {
+		if len(steps) == 0 {
+			continue
 		}
+		old, want := states[i].Tenant, wanted.Tenants[i]
+		// A file asks for any change of the tenant's own limits, and the difference shows it. Neither shows the plan's.
+		if err := c.keepEnforcing(ofPlan[old.GetPlan()], addedLimits(steps)...); err != nil {
+			return nil, fmt.Errorf("tenant %s: %w", want.ID, err)
+		}
+		steps[0].MovesAnonymous = old.GetAnonymous() != want.Tenant.GetAnonymous()
+		if from, to := old.GetPlan(), steps[0].Change.GetPutTenant(); to != nil && to.Plan != nil && *to.Plan != from {
+			steps[0].Accounts = limits[from] + limits[*to.Plan]
+		}
+		groups = append(groups, steps)
 	}
 	return groups, nil
 }
@@ -87,50 +159,4 @@ func addedLimits(steps []manifest.Step) (added []*tollgatev1.Limit) {
 		}
 	}
 	return added
-}
-
-func (c *cli) readEach(ctx context.Context, states map[string]*manifest.State) error {
-	readers, ctx := errgroup.WithContext(ctx)
-	readers.SetLimit(32)
-	for id, s := range states {
-		readers.Go(func() (err error) {
-			if id != "" {
-				if s.Tenant, err = c.admin.Tenant(ctx, id); s.Tenant == nil {
-					return err
-				}
-				if s.Limits, err = adminclient.Collect(c.admin.Limits(ctx, id)); err != nil {
-					return err
-				}
-			}
-			s.Rules, err = adminclient.Collect(c.admin.Rules(ctx, &id))
-			return err
-		})
-	}
-	return readers.Wait()
-}
-
-func (c *cli) readAll(ctx context.Context, states map[string]*manifest.State) error {
-	readers, ctx := errgroup.WithContext(ctx)
-	readers.Go(func() error {
-		return distribute(c.admin.Tenants(ctx, ""), states, (*tollgatev1.Tenant).GetId, func(s *manifest.State, t *tollgatev1.Tenant) { s.Tenant = t })
-	})
-	readers.Go(func() error {
-		return distribute(c.admin.Rules(ctx, nil), states, (*tollgatev1.Rule).GetTenant, func(s *manifest.State, r *tollgatev1.Rule) { s.Rules = append(s.Rules, r) })
-	})
-	readers.Go(func() error {
-		return distribute(c.admin.Limits(ctx, ""), states, (*tollgatev1.Limit).GetTenant, func(s *manifest.State, l *tollgatev1.Limit) { s.Limits = append(s.Limits, l) })
-	})
-	return readers.Wait()
-}
-
-// distribute adds each item of a list to the state of its tenant, if that is among those wanted.
-func distribute[Item any](list adminclient.List[Item], states map[string]*manifest.State, tenant func(Item) string, add func(*manifest.State, Item)) error {
-	for item, err := range list {
-		if err != nil {
-			return err
-		} else if s := states[tenant(item)]; s != nil {
-			add(s, item)
-		}
-	}
-	return nil
 }

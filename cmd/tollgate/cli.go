@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime/debug"
 	"strings"
 	"time"
 
@@ -58,6 +59,7 @@ func (c *cli) remote(commands ...*cobra.Command) []*cobra.Command {
 			if c.timeout <= 0 {
 				return errors.New("--timeout: write a time above zero, as in 30s")
 			}
+			debug.SetGCPercent(400) // long lists and many files make far more garbage than they keep
 			return c.connect()
 		}
 	}

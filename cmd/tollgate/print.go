@@ -1,9 +1,12 @@
 package main
 
 import (
+	"bufio"
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"net"
 	"os"
@@ -18,6 +21,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tollgate/tollgate/internal/cli/adminclient"
+	"github.com/tollgate/tollgate/internal/cli/manifest"
 )
 
 // An object is a JSON object of our own making. As in the API, versions are strings.
@@ -32,7 +36,9 @@ func (c *cli) print(v any, format string, args ...any) error {
 	return err
 }
 
-func printJSON(v any) error {
+func printJSON(v any) error { return writeJSON(os.Stdout, v) }
+
+func writeJSON(w io.Writer, v any) error {
 	if m, ok := v.(proto.Message); ok {
 		v = asJSON(m)
 	}
@@ -42,13 +48,16 @@ func printJSON(v any) error {
 	if err := out.Encode(v); err != nil {
 		return err
 	}
-	_, err := fmt.Print(visible(line.String()))
+	_, err := io.WriteString(w, visible(line.String()))
 	return err
 }
 
 // visible spells out the characters that would steer a terminal or reorder a line. Tenants write rules, and callers
 // write paths, and neither may hide anything from an operator. The escapes are JSON's, so JSON keeps its meaning.
 func visible(text string) string {
+	if !strings.ContainsFunc(text, func(r rune) bool { return r > '~' || r < ' ' && r != '\n' }) {
+		return text
+	}
 	var shown strings.Builder
 	for _, r := range strings.ReplaceAll(text, "\r\n", "\n") {
 		if r != '\n' && r != '\t' && (unicode.IsControl(r) || r > unicode.MaxLatin1 && unicode.In(r, unicode.Bidi_Control, unicode.Zl, unicode.Zp)) {
@@ -122,52 +131,76 @@ func (c *cli) printError(err error) {
 }
 
 // A table aligns its rows on standard output when flushed.
-type table struct{ *tabwriter.Writer }
+type table struct {
+	cells *tabwriter.Writer
+	out   *bufio.Writer
+}
+
+func (t table) Flush() error { return errors.Join(t.cells.Flush(), t.out.Flush()) }
 
 func newTable(header ...any) table {
-	t := table{tabwriter.NewWriter(os.Stdout, 0, 0, 3, ' ', 0)}
+	out := bufio.NewWriterSize(os.Stdout, 64<<10)
+	t := table{tabwriter.NewWriter(out, 0, 0, 3, ' ', 0), out}
 	if len(header) > 0 {
 		t.row(header...)
 	}
 	return t
 }
 
-func (t table) row(cells ...any) {
+func (t table) row(cells ...any) { writeRow(t.cells, cells) }
+
+func writeRow(w io.Writer, cells []any) {
 	line := make([]string, len(cells))
 	for i, cell := range cells {
 		line[i] = strings.Join(strings.Fields(visible(fmt.Sprint(cell))), " ")
 	}
-	fmt.Fprintln(t, strings.TrimRight(strings.Join(line, "\t"), "\t"))
+	fmt.Fprintln(w, strings.TrimRight(strings.Join(line, "\t"), "\t"))
 }
 
 // printList writes a list as it arrives, as JSON lines or a table. It stops after most items, unless that is zero.
+// row is called for several items at once.
 func printList[Item proto.Message](c *cli, list adminclient.List[Item], most int, header []any, row func(Item) []any) error {
 	t := newTable()
-	defer t.Flush()
+	to := io.Writer(t.cells)
+	if c.json {
+		to = t.out
+	}
+	var batch []Item
+	flush := func() error {
+		lines := make([]bytes.Buffer, len(batch))
+		manifest.InParallel(len(batch), func(i int) {
+			if c.json {
+				_ = writeJSON(&lines[i], batch[i]) // a message, into memory
+			} else {
+				writeRow(&lines[i], row(batch[i]))
+			}
+		})
+		for i := range lines {
+			lines[i].WriteTo(to)
+		}
+		batch = batch[:0]
+		return t.Flush()
+	}
 	n := 0
 	for item, err := range list {
-		switch {
-		case err != nil:
+		if err != nil {
+			_ = flush() // the list's failure says more
 			return err
-		case c.json:
-			err = printJSON(item)
-		case n == 0:
+		} else if n == 0 && !c.json {
 			t.row(header...)
-			fallthrough
-		default:
-			t.row(row(item)...)
 		}
-		n++
-		if err != nil || n == most {
-			return err
-		} else if n%1000 == 0 {
-			t.Flush()
+		if batch, n = append(batch, item), n+1; n == most {
+			break
+		} else if len(batch) == 1000 {
+			if err := flush(); err != nil {
+				return err
+			}
 		}
 	}
 	if n == 0 && !c.json {
 		fmt.Fprintln(os.Stderr, "none")
 	}
-	return nil
+	return flush()
 }
 
 func when(t *timestamppb.Timestamp) string {

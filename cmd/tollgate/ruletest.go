@@ -36,7 +36,11 @@ would change the answer. The command fails if a test does, if a rule is invalid,
 	}
 	strict := cmd.Flags().Bool("strict", false, "fail if a rule has a warning, too")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
-		files, err := manifest.Read(args[0], new(atomic.Int64))
+		paths, err := manifest.Find(args[0])
+		if err != nil {
+			return err
+		}
+		files, err := manifest.Read(paths, new(atomic.Int64))
 		if err != nil {
 			return err
 		}

@@ -34,8 +34,9 @@ func Decode(source []byte, v any) error {
 	if err != nil {
 		return err
 	}
-	err = decodeText(string(text), v)
-	if at := falseSpace.FindIndex(text); err != nil && at != nil {
+	if err = decodeText(string(text), v); err == nil {
+		return nil
+	} else if at := falseSpace.FindIndex(text); at != nil {
 		line := 1 + bytes.Count(text[:at[0]], []byte{'\n'})
 		return fmt.Errorf("line %d has a tab or a no-break space where YAML wants plain spaces, which may be the cause of this: %w", line, err)
 	}

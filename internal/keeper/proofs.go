@@ -88,7 +88,9 @@ func (k *keeper) readAsks(ctx context.Context, conn *link.Conn, leases *status.G
 			k.archive.GateAsked(conn.Peer().Name, start, m.OwedStream, m.OwedNumber)
 		}
 		k.quota.hearArrears(conn.Peer().Name, m.Arrears)
-		k.hastenFetch(m.IssuersLackingKeys)
+		if len(m.IssuersLackingKeys) > 0 {
+			k.hastenFetch(m.IssuersLackingKeys)
+		}
 		select {
 		case asks <- ask{asked: m.Asked, arrived: leases.Heard(m), history: m.History, index: m.FeedIndex}:
 		case <-ctx.Done():

@@ -102,6 +102,9 @@ type bearer struct {
 func (b bearer) RoundTrip(r *http.Request) (*http.Response, error) {
 	r = r.Clone(r.Context())
 	r.Header.Set("Authorization", "Bearer "+b.token)
+	if version, _ := r.Context().Value(minVersionKey{}).(uint64); version != 0 {
+		r.Header.Set("Tollgate-Min-Version", fmt.Sprint(version))
+	}
 	if body := r.Body; body != nil && r.GetBody == nil {
 		// While the transport waits for a stream's next message, it does not notice that the context has ended.
 		context.AfterFunc(r.Context(), func() { body.Close() })

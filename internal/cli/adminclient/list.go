@@ -7,7 +7,7 @@ import (
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 )
 
-const pageSize = 1000
+const pageSize = 10_000
 
 // A List yields items, fetching pages as they are needed. An error ends it.
 type List[Item any] = iter.Seq2[Item, error]
@@ -23,66 +23,95 @@ func Collect[Item any](list List[Item]) (items []Item, err error) {
 	return items, nil
 }
 
-func pages[Item any, Page interface{ GetNextPageToken() string }](items func(Page) []Item, fetch func(token string) (Page, error)) List[Item] {
+// minVersionKey finds, in a request's context, the version that will do for its page.
+type minVersionKey struct{}
+
+// pages fetches each page while the one before is being used. Only the first waits for a proof: the others need only be no older than that.
+func pages[Item any, Page interface{ GetNextPageToken() string }](ctx context.Context, items func(Page) []Item, fetch func(ctx context.Context, token string) (Page, error)) List[Item] {
+	type fetched struct {
+		page Page
+		err  error
+	}
 	return func(yield func(Item, error) bool) {
-		for token, more := "", true; more; more = token != "" {
-			page, err := fetch(token)
-			if err != nil {
-				yield(*new(Item), err)
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		next := make(chan fetched, 1)
+		start := func(ctx context.Context, token string) {
+			page, err := fetch(ctx, token)
+			next <- fetched{page, err}
+		}
+		start(ctx, "")
+		for more := true; more; {
+			got := <-next
+			if got.err != nil {
+				yield(*new(Item), got.err)
 				return
 			}
-			for _, item := range items(page) {
+			if more = got.page.GetNextPageToken() != ""; more {
+				go start(context.WithValue(ctx, minVersionKey{}, versionOf(got.page)), got.page.GetNextPageToken())
+			}
+			for _, item := range items(got.page) {
 				if !yield(item, nil) {
 					return
 				}
 			}
-			token = page.GetNextPageToken()
 		}
 	}
 }
 
+// versionOf returns a version at which a keeper has all that follows a page, or zero.
+func versionOf(page any) uint64 {
+	switch page := page.(type) {
+	case interface{ GetVersion() uint64 }:
+		return page.GetVersion()
+	case *tollgatev1.ListAuditResponse:
+		if len(page.Records) > 0 {
+			return page.Records[0].Version
+		}
+	}
+	return 0
+}
+
 // Tenants lists the tenants whose ids begin with prefix, in order.
 func (c *Client) Tenants(ctx context.Context, prefix string) List[*tollgatev1.Tenant] {
-	return pages((*tollgatev1.ListTenantsResponse).GetTenants, func(token string) (*tollgatev1.ListTenantsResponse, error) {
+	return pages(ctx, (*tollgatev1.ListTenantsResponse).GetTenants, func(ctx context.Context, token string) (*tollgatev1.ListTenantsResponse, error) {
 		return Call(ctx, c, API.ListTenants, &tollgatev1.ListTenantsRequest{PageSize: pageSize, PageToken: token, Prefix: prefix})
 	})
 }
 
 // Tenant returns a tenant, or nil if there is none.
 func (c *Client) Tenant(ctx context.Context, id string) (*tollgatev1.Tenant, error) {
-	for tenant, err := range c.Tenants(ctx, id) {
-		if err != nil || tenant.Id == id {
-			return tenant, err
-		}
-		break // an id comes before all that begin with it
+	answer, err := Call(ctx, c, API.ListTenants, &tollgatev1.ListTenantsRequest{PageSize: 1, Prefix: id})
+	if first := answer.GetTenants(); len(first) > 0 && first[0].Id == id { // an id comes before all that begin with it
+		return first[0], nil
 	}
-	return nil, nil
+	return nil, err
 }
 
 // Keys lists a tenant's keys, or with no tenant all keys.
 func (c *Client) Keys(ctx context.Context, tenant string) List[*tollgatev1.KeyInfo] {
-	return pages((*tollgatev1.ListKeysResponse).GetKeys, func(token string) (*tollgatev1.ListKeysResponse, error) {
+	return pages(ctx, (*tollgatev1.ListKeysResponse).GetKeys, func(ctx context.Context, token string) (*tollgatev1.ListKeysResponse, error) {
 		return Call(ctx, c, API.ListKeys, &tollgatev1.ListKeysRequest{PageSize: pageSize, PageToken: token, Tenant: tenant})
 	})
 }
 
 // Rules lists a tenant's rules. The empty tenant has the rules for every tenant, and nil means all rules.
 func (c *Client) Rules(ctx context.Context, tenant *string) List[*tollgatev1.Rule] {
-	return pages((*tollgatev1.ListRulesResponse).GetRules, func(token string) (*tollgatev1.ListRulesResponse, error) {
+	return pages(ctx, (*tollgatev1.ListRulesResponse).GetRules, func(ctx context.Context, token string) (*tollgatev1.ListRulesResponse, error) {
 		return Call(ctx, c, API.ListRules, &tollgatev1.ListRulesRequest{PageSize: pageSize, PageToken: token, Tenant: tenant})
 	})
 }
 
 // Plans lists the plans.
 func (c *Client) Plans(ctx context.Context) List[*tollgatev1.PlanInfo] {
-	return pages((*tollgatev1.ListPlansResponse).GetPlans, func(token string) (*tollgatev1.ListPlansResponse, error) {
+	return pages(ctx, (*tollgatev1.ListPlansResponse).GetPlans, func(ctx context.Context, token string) (*tollgatev1.ListPlansResponse, error) {
 		return Call(ctx, c, API.ListPlans, &tollgatev1.ListPlansRequest{PageSize: pageSize, PageToken: token})
 	})
 }
 
 // Issuers lists the issuers of JWTs.
 func (c *Client) Issuers(ctx context.Context) List[*tollgatev1.IssuerInfo] {
-	return pages((*tollgatev1.ListIssuersResponse).GetIssuers, func(token string) (*tollgatev1.ListIssuersResponse, error) {
+	return pages(ctx, (*tollgatev1.ListIssuersResponse).GetIssuers, func(ctx context.Context, token string) (*tollgatev1.ListIssuersResponse, error) {
 		return Call(ctx, c, API.ListIssuers, &tollgatev1.ListIssuersRequest{PageSize: pageSize, PageToken: token})
 	})
 }
@@ -98,14 +127,14 @@ func (c *Client) LimitsInForce(ctx context.Context, tenant string) List[*tollgat
 }
 
 func (c *Client) limits(ctx context.Context, tenant string, includePlan bool) List[*tollgatev1.Limit] {
-	return pages((*tollgatev1.ListLimitsResponse).GetLimits, func(token string) (*tollgatev1.ListLimitsResponse, error) {
+	return pages(ctx, (*tollgatev1.ListLimitsResponse).GetLimits, func(ctx context.Context, token string) (*tollgatev1.ListLimitsResponse, error) {
 		return Call(ctx, c, API.ListLimits, &tollgatev1.ListLimitsRequest{PageSize: pageSize, PageToken: token, Tenant: tenant, IncludePlan: includePlan})
 	})
 }
 
 // Sessions lists the live sessions of a key, by its id, or of all if it is empty.
 func (c *Client) Sessions(ctx context.Context, key string) List[*tollgatev1.SessionInfo] {
-	return pages((*tollgatev1.ListSessionsResponse).GetSessions, func(token string) (*tollgatev1.ListSessionsResponse, error) {
+	return pages(ctx, (*tollgatev1.ListSessionsResponse).GetSessions, func(ctx context.Context, token string) (*tollgatev1.ListSessionsResponse, error) {
 		return Call(ctx, c, API.ListSessions, &tollgatev1.ListSessionsRequest{PageSize: pageSize, PageToken: token, Key: key})
 	})
 }
@@ -113,14 +142,14 @@ func (c *Client) Sessions(ctx context.Context, key string) List[*tollgatev1.Sess
 // Audit lists the audit trail, newest first. An empty tenant or actor matches any. Each
 // record comes with at most maxChanges of its changes, or with all if that is zero.
 func (c *Client) Audit(ctx context.Context, tenant, actor string, maxChanges uint32) List[*tollgatev1.AuditRecord] {
-	return pages((*tollgatev1.ListAuditResponse).GetRecords, func(token string) (*tollgatev1.ListAuditResponse, error) {
+	return pages(ctx, (*tollgatev1.ListAuditResponse).GetRecords, func(ctx context.Context, token string) (*tollgatev1.ListAuditResponse, error) {
 		return Call(ctx, c, API.ListAudit, &tollgatev1.ListAuditRequest{PageToken: token, Tenant: tenant, Actor: actor, MaxChanges: maxChanges})
 	})
 }
 
 // Tokens lists the admin tokens.
 func (c *Client) Tokens(ctx context.Context) List[*tollgatev1.Token] {
-	return pages((*tollgatev1.ListTokensResponse).GetTokens, func(token string) (*tollgatev1.ListTokensResponse, error) {
+	return pages(ctx, (*tollgatev1.ListTokensResponse).GetTokens, func(ctx context.Context, token string) (*tollgatev1.ListTokensResponse, error) {
 		return Call(ctx, c, API.ListTokens, &tollgatev1.ListTokensRequest{PageSize: pageSize, PageToken: token})
 	})
 }

@@ -14,7 +14,11 @@ import (
 // Usage lists usage, oldest first and then by tenant. Each page is first shown to note, since it may say that it lacks counts.
 // Unless the query allows a partial page, the list fails instead. An older keeper does not refuse such a page itself.
 func (c *Client) Usage(ctx context.Context, query *tollgatev1.ListUsageRequest, note func(*tollgatev1.ListUsageResponse)) List[*tollgatev1.Usage] {
-	return byTenant(pages((*tollgatev1.ListUsageResponse).GetUsage, func(token string) (*tollgatev1.ListUsageResponse, error) {
+	rows := func(page *tollgatev1.ListUsageResponse) []*tollgatev1.Usage {
+		note(page)
+		return page.Usage
+	}
+	return byTenant(pages(ctx, rows, func(ctx context.Context, token string) (*tollgatev1.ListUsageResponse, error) {
 		request := proto.CloneOf(query)
 		request.PageToken = token
 		page, err := Call(ctx, c, API.ListUsage, request)
@@ -23,9 +27,6 @@ func (c *Client) Usage(ctx context.Context, query *tollgatev1.ListUsageRequest, 
 				return nil, fmt.Errorf("some counts of usage may be missing, since there is no word from %s", strings.Join(page.SilentKeepers, ", "))
 			}
 			page.Partial = true
-		}
-		if err == nil {
-			note(page)
 		}
 		return page, err
 	}))

@@ -12,9 +12,8 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
-
-	"golang.org/x/sync/errgroup"
 
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/config"
@@ -59,23 +58,13 @@ type file struct {
 	Issuers map[string]issuer `yaml:"issuers"`
 }
 
-// Read reads a file, or every YAML file under a folder. It adds to done for each that it has read.
-func Read(root string, done *atomic.Int64) (Manifest, error) {
-	paths, err := find(root)
-	if err != nil {
-		return Manifest{}, err
-	}
+// Read reads the files that Find has returned. It adds to done for each that it has read.
+func Read(paths []string, done *atomic.Int64) (Manifest, error) {
 	parts, faults := make([]Manifest, len(paths)), make([]error, len(paths))
-	var readers errgroup.Group
-	readers.SetLimit(runtime.GOMAXPROCS(0))
-	for i, path := range paths {
-		readers.Go(func() error {
-			parts[i], faults[i] = readFile(path)
-			done.Add(1)
-			return nil
-		})
-	}
-	readers.Wait()
+	InParallel(len(paths), func(i int) {
+		parts[i], faults[i] = readFile(paths[i])
+		done.Add(1)
+	})
 
 	var all Manifest
 	described := map[string]string{} // the file of each tenant and plan
@@ -96,6 +85,20 @@ func Read(root string, done *atomic.Int64) (Manifest, error) {
 	return all, nil
 }
 
+// InParallel calls do with each number below n, on every core.
+func InParallel(n int, do func(i int)) {
+	var workers sync.WaitGroup
+	var taken atomic.Int64
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for i := taken.Add(1); i <= int64(n); i = taken.Add(1) {
+				do(int(i - 1))
+			}
+		})
+	}
+	workers.Wait()
+}
+
 func (m Manifest) names() (names []string) {
 	for _, p := range m.Plans {
 		names = append(names, "plan "+p.Id)
@@ -109,19 +112,23 @@ func (m Manifest) names() (names []string) {
 	return names
 }
 
-// find follows symbolic links, and visits each folder once. It leaves out files and folders whose names begin
+// Find returns a file, or every YAML file under a folder. It follows symbolic links, and visits each folder once. It leaves out files and folders whose names begin
 // with a dot, which are other tools'. A root that is a file is taken whatever its name.
-func find(root string) (paths []string, err error) {
+func Find(root string) (paths []string, err error) {
 	seen := map[string]bool{}
-	var visit func(path string) error
-	visit = func(path string) error {
+	var visit func(path string, isPlainFile bool) error
+	visit = func(path string, isPlainFile bool) error {
 		if path != root && filepath.Base(path)[0] == '.' {
 			return nil
 		}
-		info, err := os.Stat(path)
-		if err != nil { // a link that leads nowhere may have been meant for a folder
-			return err
-		} else if !info.IsDir() {
+		if !isPlainFile {
+			info, err := os.Stat(path)
+			if err != nil { // a link that leads nowhere may have been meant for a folder
+				return err
+			}
+			isPlainFile = !info.IsDir()
+		}
+		if isPlainFile {
 			if ext := strings.ToLower(filepath.Ext(path)); path == root || ext == ".yaml" || ext == ".yml" {
 				paths = append(paths, path)
 			}
@@ -137,11 +144,11 @@ func find(root string) (paths []string, err error) {
 		seen[folder] = true
 		entries, err := os.ReadDir(path)
 		for i := 0; i < len(entries) && err == nil; i++ {
-			err = visit(filepath.Join(path, entries[i].Name()))
+			err = visit(filepath.Join(path, entries[i].Name()), entries[i].Type().IsRegular())
 		}
 		return err
 	}
-	err = visit(root)
+	err = visit(root, false)
 	if err == nil && len(paths) == 0 {
 		err = fmt.Errorf("%s holds no .yaml file", root)
 	}

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -67,6 +68,8 @@ type caller struct {
 	provesKeys bool      // as its named token has it
 	expires    time.Time // of an ID token; zero for any other caller
 
+	minVersion uint64 // from Tollgate-Min-Version, or zero
+
 	// doneReading lets the caller's next request be read. Call it once this one is decoded; a second call does nothing.
 	doneReading func()
 }
@@ -102,6 +105,7 @@ func (s *Service) authorize(r *http.Request) (caller, error) {
 	}
 	claimConnection(r.Context(), who, s.mortalOf(who, secret))
 	who.secret = secret
+	who.minVersion, _ = strconv.ParseUint(r.Header.Get("Tollgate-Min-Version"), 10, 64) // without one, a list waits for a proof
 	if !who.mayCall(r.URL.Path) {
 		return caller{}, forbidden("%s has %s, which may not do this", who.actor, who.role)
 	}

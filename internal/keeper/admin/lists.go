@@ -19,6 +19,8 @@ import (
 const (
 	defaultPageSize = 100
 	maxPageSize     = 1000
+	// maxOperatorsPage spares an operator who is far away most of the round trips of a long list.
+	maxOperatorsPage = 10_000
 )
 
 type pageRequest interface {
@@ -26,17 +28,23 @@ type pageRequest interface {
 	GetPageToken() string
 }
 
-// servePage calls list for the page asked for, and sets the token of the next. Every page waits for a proof of
-// its own, since the page before may have come from another keeper.
+// servePage calls list for the page asked for, and sets the token of the next. A page waits for a proof, which takes a
+// round trip between regions, unless its caller has said which version will do.
 func (s *Service) servePage(ctx context.Context, req pageRequest, nextToken *string, list func(*store.View, store.Page) (next []byte)) error {
 	from, err := base64.RawURLEncoding.DecodeString(req.GetPageToken())
 	if err != nil {
 		return invalid("pageToken: give the nextPageToken of the page before")
 	}
-	if err := s.prove(ctx); err != nil {
-		return err
+	who := callerOf(ctx)
+	if _, version := s.Store.Tail().Latest(); who.minVersion == 0 || version < who.minVersion || !s.isCurrent() {
+		if err := s.prove(ctx); err != nil {
+			return err
+		}
 	}
-	p := store.Page{From: from, Size: int(min(cmp.Or(req.GetPageSize(), defaultPageSize), maxPageSize))}
+	p := store.Page{From: from, Size: int(min(cmp.Or(req.GetPageSize(), defaultPageSize), maxOperatorsPage))}
+	if who.role == roleTenant {
+		p.Size = min(p.Size, maxPageSize)
+	}
 	return s.scan(ctx, func(v *store.View) error {
 		*nextToken = base64.RawURLEncoding.EncodeToString(list(v, p))
 		return nil

@@ -149,11 +149,15 @@ func (s *Service) Traffic(ctx context.Context, _ *connect.Request[v1.TrafficRequ
 
 // addLastUse says when keys were last used. A key can be looked up, and so revoked, even if that cannot be read.
 func (s *Service) addLastUse(keys ...*v1.KeyInfo) {
-	for _, k := range keys {
-		id, _ := policy.ParseKeyID(k.GetKey().GetId())
-		day, used, err := s.Archive.LastUse(id, k.GetCreatedAt().AsTime())
-		if k.LastUseUnknown = err != nil; used && err == nil {
-			k.LastUsed = timestamppb.New(day.Start())
+	queries := make([]archive.UseQuery, len(keys))
+	for i, k := range keys {
+		queries[i].ID, _ = policy.ParseKeyID(k.GetKey().GetId())
+		queries[i].Created = k.GetCreatedAt().AsTime()
+	}
+	s.Archive.FindLastUses(queries)
+	for i, q := range queries {
+		if keys[i].LastUseUnknown = q.Err != nil; q.Used && q.Err == nil {
+			keys[i].LastUsed = timestamppb.New(q.Day.Start())
 		}
 	}
 }

@@ -2,18 +2,15 @@ package archive
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
-	"sort"
 	"strings"
 	"sync"
 	"time"
 
-	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/sys/atomicfile"
 	"github.com/tollgate/tollgate/internal/usage"
 )
@@ -237,19 +234,6 @@ func (u *lastUses) waiting() int {
 	return u.size
 }
 
-// lastPending returns the last day of a key's uses that wait for their bucket's turn.
-func (u *lastUses) lastPending(of usage.KeyUse) (day usage.Day, used bool) {
-	u.mu.Lock()
-	pending := u.pending[bucketOf(of).number] // only ever appended to or replaced
-	u.mu.Unlock()
-	for _, use := range pending {
-		if use.Key() == of.Key() {
-			day, used = max(day, use.Day()), true
-		}
-	}
-	return day, used
-}
-
 // saveNext merges the pending uses of the next bucket that has any into its file, and returns the size of that.
 // It passes over some buckets, whose uses go on waiting.
 func (u *lastUses) saveNext(passOver ...int64) (size int, err error) {
@@ -359,34 +343,4 @@ func (u *lastUses) markUnsaved() {
 			_ = atomicfile.WriteSynced(u.folder.path(file{key: bucketOf(uses[0])})+damagedSuffix, nil) // the caller reports the first failure
 		}
 	}
-}
-
-var errUsesUnknown = errors.New("this keeper may lack some keys' last uses")
-
-// LastUse returns the last day on which a key is known to have been used. It fails rather than say that a key
-// is unused, if the use may be in a file that is damaged or has not been copied, or that was lost after the key was created.
-func (a *Archive) LastUse(id policy.KeyID, created time.Time) (day usage.Day, used bool, err error) {
-	want, losses := usage.NewKeyUse(id, 0), a.Losses()
-	whole := a.hasCaughtUp() && len(a.Silent()) == 0 && !slices.ContainsFunc(a.folder.unmended(), func(f file) bool { return f.key == bucketOf(want) })
-	whole = whole && !a.mayHaveLostUses(bucketOf(want).number, created)
-	day, used = a.keys.lastPending(want) // first, since they may be moving to the file
-	err = a.folder.use(bucketOf(want), func(_ file, r checkedFile) (err error) {
-		sort.Search(int(r.size/usage.KeyUseSize), func(i int) bool {
-			var use usage.KeyUse
-			if err == nil {
-				err = r.readAt(use[:], int64(i)*usage.KeyUseSize)
-			}
-			if err == nil && use.Key() == want.Key() {
-				day, used = max(day, use.Day()), true
-			}
-			return use.Key() >= want.Key()
-		})
-		return err
-	})
-	if err == nil && used && day > a.today()+1 { // a wrong clock wrote it, and it hides every use since
-		return 0, false, errUsesUnknown
-	} else if err == nil && !used && (!whole || a.Losses() != losses) {
-		err = errUsesUnknown
-	}
-	return day, used, err
 }

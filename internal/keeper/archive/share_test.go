@@ -63,3 +63,10 @@ func TestALaneThatBeginsBringsEachWaitingUseOnce(t *testing.T) {
 		t.Errorf("%d uses wait, and not 3", to.waiting())
 	}
 }
+
+// LastUse is FindLastUses for one key.
+func (a *Archive) LastUse(id policy.KeyID, created time.Time) (usage.Day, bool, error) {
+	q := []UseQuery{{ID: id, Created: created}}
+	a.FindLastUses(q)
+	return q[0].Day, q[0].Used, q[0].Err
+}

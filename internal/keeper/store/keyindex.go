@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 )
 
@@ -45,7 +46,59 @@ func writeInOrder(entries []indexEntry, write func(row []byte)) {
 //
 // A page's token is one of the tenant's ids, or the start of one. Where a page ends depends on no stranger's keys.
 func (v *View) Keys(tenant string, p Page) (found []*tollgatev1.KeyInfo, next []byte) {
-	wanted, size := v.profilesOf(tenant), 0
+	rows, next := v.keyRows(tenant, p)
+	numbers := make([]uint32, len(rows))
+	for i, row := range rows {
+		numbers[i] = row.record.Profile
+	}
+	profiles, size := v.readProfiles(numbers), 0
+	for _, row := range rows {
+		if size >= pageBytes {
+			return found, row.id[:]
+		}
+		profile := profiles[row.record.Profile]
+		if profile == nil { // they are large
+			profile = v.Profile(row.record.Profile)
+		}
+		info := v.infoOf(row.id[:], row.record, profile)
+		found, size = append(found, info), size+proto.Size(info)
+	}
+	return found, next
+}
+
+// readProfiles reads some profiles in one walk, until it has a page's bytes of them.
+func (v *View) readProfiles(numbers []uint32) map[uint32]*nodev1.Profile {
+	const stepsPerSeek = 30 // by their cost
+	slices.Sort(numbers)
+	found, size := make(map[uint32]*nodev1.Profile, len(numbers)), 0
+	v.iterate(profiles.row(), prefixEnd(profiles.row()), func(it *pebble.Iterator) {
+		at := func() uint32 { return uint32(numberIn(it.Key()[1:])) }
+		for _, n := range slices.Compact(numbers) {
+			if !it.Valid() || at()+stepsPerSeek < n {
+				it.SeekGE(profiles.row(number(n)))
+			}
+			for it.Valid() && at() < n {
+				it.Next()
+			}
+			if !it.Valid() || size >= pageBytes {
+				return
+			} else if at() == n {
+				found[n], size = new(nodev1.Profile), size+len(it.Value())
+				v.decode(it.Value(), found[n])
+			}
+		}
+	})
+	return found
+}
+
+type listedKey struct {
+	id     [idSize]byte
+	record keyRecord
+}
+
+// keyRows finds the keys of a page.
+func (v *View) keyRows(tenant string, p Page) (found []listedKey, next []byte) {
+	wanted := v.profilesOf(tenant)
 	// take adds the wanted keys whose ids begin with a prefix, and sets next if the page is full.
 	take := func(prefix []byte) {
 		from := slices.MaxFunc([][]byte{prefix, p.From}, bytes.Compare)
@@ -53,12 +106,13 @@ func (v *View) Keys(tenant string, p Page) (found []*tollgatev1.KeyInfo, next []
 			if profile, _ := keyValueIn(value); tenant != "" && !wanted[profile] {
 				continue
 			}
-			if len(found) >= p.Size || size >= pageBytes {
+			if len(found) >= p.Size {
 				next = slices.Clone(key[1:])
 				return
 			}
-			info := v.Key(key[1:])
-			found, size = append(found, info), size+proto.Size(info)
+			row := listedKey{record: v.recordOf(key[1:], value)}
+			copy(row.id[:], key[1:])
+			found = append(found, row)
 		}
 	}
 	if tenant == "" {

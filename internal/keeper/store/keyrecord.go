@@ -24,6 +24,11 @@ func (r *reader) keyRecord(id []byte) keyRecord {
 	if !found {
 		return keyRecord{}
 	}
+	return r.recordOf(id, value)
+}
+
+// recordOf is keyRecord, given the value of the key's row.
+func (r *reader) recordOf(id, value []byte) keyRecord {
 	saved, _ := r.get(keyRecords.row(id))
 	k := r.keyRecordIn(saved)
 	if profile, expiry := keyValueIn(value); profile != k.Profile || expiry != k.Expiry || hasImportedMark(value) {
@@ -69,7 +74,10 @@ func (k keyRecord) value() []byte {
 }
 
 func (r *reader) keyOf(id []byte, k keyRecord) *tollgatev1.Key {
-	profile := r.Profile(k.GetProfile())
+	return k.key(id, r.Profile(k.GetProfile()))
+}
+
+func (k keyRecord) key(id []byte, profile *nodev1.Profile) *tollgatev1.Key {
 	key := &tollgatev1.Key{Id: hex.EncodeToString(id), Tenant: profile.Tenant, Scopes: profile.Scopes, Name: k.GetName(), Hint: k.GetHint()}
 	if k.GetExpiry() != 0 {
 		key.ExpiresAt = &timestamppb.Timestamp{Seconds: int64(k.Expiry)}

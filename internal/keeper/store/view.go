@@ -157,11 +157,14 @@ func (v *View) Totals() *tollgatev1.Totals {
 // Key returns a key as it stands, or nil if it was neither put nor revoked.
 func (v *View) Key(id []byte) *tollgatev1.KeyInfo {
 	k := v.keyRecord(id)
-	info := &tollgatev1.KeyInfo{Key: v.keyOf(id, k), Revoked: v.has(revocations.row(id))}
-	if k.KeyRecord == nil && !info.Revoked {
-		return nil
+	if info := v.infoOf(id, k, v.Profile(k.GetProfile())); k.KeyRecord != nil || info.Revoked {
+		return info
 	}
-	profile := v.Profile(k.GetProfile())
+	return nil
+}
+
+func (v *View) infoOf(id []byte, k keyRecord, profile *nodev1.Profile) *tollgatev1.KeyInfo {
+	info := &tollgatev1.KeyInfo{Key: k.key(id, profile), Revoked: v.has(revocations.row(id))}
 	hasMark := len(profile.FormerIds) > 0 && v.has(voidedClaims.row(id))
 	for id := range slices.Chunk(profile.FormerIds, idSize) {
 		if former, _ := v.profileOf(id); former == nil { // it is no key's id, and a replay brings back only the mark
