@@ -86,6 +86,11 @@ func (b *banks) serveKeeper(_ context.Context, conn *link.Conn) {
 			err := f.Decode(p)
 			b.hearPeer(conn.Peer().Name, p.Regions)
 			return err
+		case banklink.Survey:
+			s := new(nodev1.Survey)
+			err := f.Decode(s)
+			b.passOnSurvey(s, false)
+			return err
 		}
 		return banklink.ErrOutOfPlace
 	}

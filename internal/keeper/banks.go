@@ -22,7 +22,7 @@ import (
 
 // A keeper does four things for quota. It runs a bank.Node, which backs up its region's bank (this file). It puts banks' commands
 // in the log (bankcommands.go), and carries their mail (bankmail.go). While it leads, it seals changes, and says which regions
-// are dealt (bankdeals.go).
+// are dealt (bankdeals.go). The same lanes carry operators' questions to gates (banksurveys.go).
 
 type banks struct {
 	*keeper
@@ -30,9 +30,10 @@ type banks struct {
 	commands bankCommands
 	woken    chan struct{}
 
-	mu    sync.Mutex // guards the rest; nothing that holds it waits
-	gates []*bankGate
-	peers map[string]*bankPeer // by name
+	mu      sync.Mutex // guards the rest; nothing that holds it waits
+	gates   []*bankGate
+	peers   map[string]*bankPeer           // by name
+	surveys map[uint64]chan *nodev1.Survey // by id, for those that this keeper is making
 }
 
 // A bankGate is a lane from a gate. banks.mu guards the fields that change.
@@ -44,7 +45,7 @@ type bankGate struct {
 }
 
 func newBanks(k *keeper) *banks {
-	b := &banks{keeper: k, woken: make(chan struct{}, 1), peers: map[string]*bankPeer{}}
+	b := &banks{keeper: k, woken: make(chan struct{}, 1), peers: map[string]*bankPeer{}, surveys: map[uint64]chan *nodev1.Survey{}}
 	b.commands.regions = map[string]*regionCommands{}
 	self := book.Node{ID: book.NodeID(rand.Uint64() | 1), Name: k.cfg.Name, Keeper: true}
 	cfg := bank.Config{Self: self, Region: pki.Region(k.cfg.Name), Tolerance: k.cfg.ClockTolerance}
@@ -92,6 +93,11 @@ func (b *banks) serveGate(_ context.Context, conn *link.Conn) {
 			if err = f.Decode(c); err == nil {
 				b.enqueue(peer, c)
 			}
+		case kind == banklink.Survey:
+			s := new(nodev1.Survey)
+			if err = f.Decode(s); err == nil && s.Answered && s.Front == peer.Name && !oversized(s) {
+				b.passOnSurvey(s, true)
+			}
 		default:
 			err = banklink.ErrOutOfPlace
 		}
@@ -125,6 +131,7 @@ func (b *banks) run(ctx context.Context) {
 	running.Go(func() { b.driver.Run(ctx, func() {}) })
 	var dealer dealer
 	var told []uint32
+	logged := b.store.Book()
 	beat := time.NewTimer(0)
 	defer beat.Stop()
 	for {
@@ -145,7 +152,29 @@ func (b *banks) run(ctx context.Context) {
 			told = heard
 		}
 		b.lead(&dealer, heard)
+		logged = b.logChanges(logged)
 	}
+}
+
+// logChanges tells the operator of a new deal, and of a new bank in this keeper's region. It returns the summary that it has read.
+func (b *banks) logChanges(before *book.Summary) *book.Summary {
+	now, region := b.store.Book(), pki.Region(b.cfg.Name)
+	if now.Deal.Number != before.Deal.Number {
+		var dealt []string
+		for i, name := range now.Regions {
+			if now.Deal.Lines[i] != 0 {
+				dealt = append(dealt, name)
+			}
+		}
+		b.logger.Info("limits are dealt anew", "regions", dealt)
+	}
+	_, was := before.Post(region)
+	if _, post := now.Post(region); post.Tenure != was.Tenure && post.Tenure > 1 && !post.Continues {
+		b.logger.Warn("this region's bank was lost with its backups, and so were their units of open windows", "heir", post.Bank.Name)
+	} else if post.Tenure != was.Tenure && post.Tenure != 0 {
+		b.logger.Info("this region has a new bank", "bank", post.Bank.Name, "tenure", post.Tenure)
+	}
+	return now
 }
 
 // follow feeds the book to the keeper's node until ctx ends. The node has a copy of its own, so that it never waits for the store.

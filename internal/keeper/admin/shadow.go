@@ -12,6 +12,7 @@ import (
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/sys/clock"
+	"github.com/tollgate/tollgate/internal/sys/release"
 )
 
 const (
@@ -49,11 +50,11 @@ func (s *Service) ShadowRules(ctx context.Context, req *connect.Request[v1.Shado
 		return respond(r, err)
 	}
 
-	release, err := awaitSlowWork(ctx, s.surveys)
+	leave, err := awaitSlowWork(ctx, s.surveys)
 	if err != nil {
 		return nil, failure(connect.CodeUnavailable, "%s is busy with other surveys of the gates: try again, or ask another keeper", s.Keeper.Name)
 	}
-	defer release()
+	defer leave()
 	next := time.Now().Add(max(surveyEvery, time.Duration(len(r.Rules))*surveyPerRule))
 	defer func() { clock.Sleep(context.WithoutCancel(ctx), time.Until(next)) }() // even if the caller has hung up
 
@@ -61,7 +62,7 @@ func (s *Service) ShadowRules(ctx context.Context, req *connect.Request[v1.Shado
 	var answers map[uint32]*nodev1.Survey
 	var asking sync.WaitGroup
 	asking.Go(func() { answers = s.AskGates(ctx, gates, &nodev1.Survey{Shadows: question}) })
-	fronts := slices.DeleteFunc(s.Cluster.Status(ctx).Gates, func(g *v1.GateStatus) bool { return !g.Front || g.Keeper == "" })
+	fronts := slices.DeleteFunc(s.Cluster.Status(ctx).Gates, func(g *v1.GateStatus) bool { return !g.Front && !release.Banks || g.Keeper == "" })
 	ofFronts := s.AskFronts(ctx, fronts, question)
 	asking.Wait()
 	for _, g := range gates {

@@ -19,6 +19,7 @@ import (
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/policy"
+	"github.com/tollgate/tollgate/internal/sys/release"
 	"github.com/tollgate/tollgate/internal/wire/refusal"
 )
 
@@ -96,7 +97,7 @@ func (s *Service) gateNamed(short uint32) string {
 		}
 	}
 	for _, g := range s.Cluster.LastHeard() {
-		if g.Front && refusal.GateName(g.Name) == short {
+		if (g.Front || release.Banks) && refusal.GateName(g.Name) == short {
 			return g.Name
 		}
 	}

@@ -24,6 +24,7 @@ const (
 	Hello         // a BankHello
 	Command       // a BankCommand
 	Presence      // a BankPresence
+	Survey        // a Survey, or the answer to one
 )
 
 const (

@@ -131,7 +131,8 @@ func (g *Gate) hello() *nodev1.BankHello {
 }
 
 // KeeperLane runs a lane to a keeper until it fails. It is silent until the gate has a book and an address.
-func (g *Gate) KeeperLane(ctx context.Context, conn *link.Conn) {
+// answer fills in an operator's survey.
+func (g *Gate) KeeperLane(ctx context.Context, conn *link.Conn, answer func(*nodev1.Survey)) {
 	g.learnHost(conn.LocalAddr())
 	select {
 	case <-g.listening:
@@ -148,11 +149,21 @@ func (g *Gate) KeeperLane(ctx context.Context, conn *link.Conn) {
 	})
 	Send(conn, Hello, g.hello()) // it may have changed while the lane was not listed
 	g.Serve(conn, keeper, func(f Frame) error {
-		if f.Kind() != Mail {
+		switch f.Kind() {
+		case Mail:
+			from, _, msg := f.Mail()
+			g.Deliver(from, msg)
+		case Survey:
+			s := new(nodev1.Survey)
+			if err := f.Decode(s); err != nil {
+				return err
+			}
+			answer(s)
+			s.Answered = true
+			Send(conn, Survey, s)
+		default:
 			return ErrOutOfPlace
 		}
-		from, _, msg := f.Mail()
-		g.Deliver(from, msg)
 		return nil
 	})
 }

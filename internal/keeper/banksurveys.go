@@ -1,0 +1,76 @@
+package keeper
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/sys/clock"
+	"github.com/tollgate/tollgate/internal/wire/banklink"
+)
+
+// askGates asks some gates about shadow rules, each by way of the keeper that feeds it. It returns the answers that come in time, by name.
+func (b *banks) askGates(ctx context.Context, gates []*tollgatev1.GateStatus, question *tollgatev1.ShadowRulesRequest) map[string]*nodev1.Survey {
+	id, answered := rand.Uint64(), make(chan *nodev1.Survey, len(gates))
+	b.mu.Lock()
+	b.surveys[id] = answered
+	for _, g := range gates {
+		if s := (&nodev1.Survey{Keeper: b.cfg.Name, Id: id, Front: g.Name, Shadows: question}); !b.surveyGate(s) {
+			b.surveyKeeper(g.Keeper, s)
+		}
+	}
+	b.mu.Unlock()
+	defer func() {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		delete(b.surveys, id)
+	}()
+
+	ctx, cancel := clock.WithTimeoutAwake(ctx, surveyWithin)
+	defer cancel()
+	answers := map[string]*nodev1.Survey{}
+	for len(answers) < len(gates) && ctx.Err() == nil {
+		select {
+		case s := <-answered:
+			answers[s.Front] = s
+		case <-ctx.Done():
+		}
+	}
+	return answers
+}
+
+// passOnSurvey takes a question on to its gate, or an answer back. What a keeper has sent goes to no other, so nothing goes round in circles.
+func (b *banks) passOnSurvey(s *nodev1.Survey, fromGate bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	switch {
+	case !s.Answered:
+		b.surveyGate(s)
+	case s.Keeper == b.cfg.Name:
+		select {
+		case b.surveys[s.Id] <- s:
+		default:
+		}
+	case fromGate:
+		b.surveyKeeper(s.Keeper, s)
+	}
+}
+
+// surveyGate reports whether there is a lane on which to send a question. The caller holds mu, as for surveyKeeper.
+func (b *banks) surveyGate(s *nodev1.Survey) bool {
+	for _, g := range slices.Backward(b.gates) {
+		if g.Name == s.Front {
+			banklink.Send(g.conn, banklink.Survey, s)
+			return true
+		}
+	}
+	return false
+}
+
+func (b *banks) surveyKeeper(name string, s *nodev1.Survey) {
+	if p := b.peers[name]; p != nil && p.conn != nil {
+		banklink.Send(p.conn, banklink.Survey, s)
+	}
+}
