@@ -72,7 +72,8 @@ type line struct {
 	// extra is as in Counts. A call adds to it before it adds itself, and a drain takes it only after taking some allowed call.
 	// So none is left behind, and counts that have changed always have more calls, by which cumulative parts are numbered.
 	extra atomic.Uint64
-	_     [13 - len(counted)]uint32
+	hint  uint32 // as in Taken
+	_     [12 - len(counted)]uint32
 	seen  atomic.Bool // a call has been here before, so there is no need to look at naming
 }
 
@@ -142,6 +143,14 @@ func (t *Tally) Counts() Counts {
 	return c
 }
 
+// Add adds more to t.
+func (t *Tally) Add(more *Tally) {
+	for i, n := range more.calls {
+		t.calls[i] += n
+	}
+	t.extra += more.extra
+}
+
 // Refusals returns the calls that were not allowed, by the names of their reasons.
 func (t *Tally) Refusals() map[string]uint64 {
 	reasons := map[string]uint64{}
@@ -153,10 +162,34 @@ func (t *Tally) Refusals() map[string]uint64 {
 	return reasons
 }
 
+// A Taken is what a drain has found for one tenant.
+type Taken struct {
+	Hour   Hour
+	Tenant string
+	Tally
+	// Hint is a word that the drainer may keep beside the tenant's counts, where it costs no cache miss.
+	Hint *uint32
+}
+
+// TakenAtOnce is the most that a drain gives its visitor together, so that their cache misses can overlap.
+const TakenAtOnce = 64
+
+func oneByOne(visit func(hour Hour, tenant string, t *Tally)) func([]Taken) {
+	return func(batch []Taken) {
+		for i := range batch {
+			visit(batch[i].Hour, batch[i].Tenant, &batch[i].Tally)
+		}
+	}
+}
+
 // Drain takes out all that has been counted. A call that is counted meanwhile is taken now or next time, and
 // never both.
 func (m *Meter) Drain(wall clock.UnixNanos, visit func(hour Hour, tenant string, t *Tally)) {
-	var t Tally
+	m.drain(wall, true, oneByOne(visit))
+}
+
+func (m *Meter) drain(wall clock.UnixNanos, isThorough bool, visit func([]Taken)) {
+	var batch [TakenAtOnce]Taken
 	var hours [2]Hour
 	var isIdle [2]bool // no call has left an hour since the last drain
 	for i := range Hour(2) {
@@ -169,15 +202,20 @@ func (m *Meter) Drain(wall clock.UnixNanos, visit func(hour Hour, tenant string,
 	for n := range m.chunks {
 		c := m.chunks[n].Load()
 		for h := 0; c != nil && h < len(hours); h++ {
-			hour := hours[h]
-			for i := range chunkTenants {
-				if c.naming[i].Load() == named && c.lines[hour&1][i].take(&t) {
+			hour, size := hours[h], 0
+			for i := 0; i < chunkTenants && (isThorough || !isIdle[h]); i++ {
+				if l, t := &c.lines[hour&1][i], &batch[size]; c.naming[i].Load() == named && l.take(&t.Tally) {
 					if isIdle[h] { // the call may have come during this drain, and it then left its hour before its count
 						hour = cmp.Or(Hour(m.hours[hour&1].Load()), hour)
 					}
-					visit(hour, c.names[i], &t)
+					t.Hour, t.Tenant, t.Hint = hour, c.names[i], &l.hint
+					if size++; size == TakenAtOnce {
+						visit(batch[:])
+						size = 0
+					}
 				}
 			}
+			visit(batch[:size])
 		}
 		runtime.KeepAlive(c)
 	}
@@ -209,15 +247,20 @@ func (ms *Meters) New() *Meter {
 
 // Drain drains every meter, and lets go of those that can count nothing more. One goroutine may call it.
 func (ms *Meters) Drain(now clock.Instant, visit func(hour Hour, tenant string, t *Tally)) {
+	ms.DrainBatches(now, true, oneByOne(visit))
+}
+
+// DrainBatches is Drain for a visitor that is in a hurry. Unless it is thorough, it may leave a call that the last drain just missed.
+func (ms *Meters) DrainBatches(now clock.Instant, isThorough bool, visit func([]Taken)) {
 	ms.mu.Lock()
 	all := slices.Clone(ms.all)
 	for _, m := range all[:max(len(all)-1, 0)] {
 		m.replaced = cmp.Or(m.replaced, now.Mono)
 	}
-	ms.all = slices.DeleteFunc(ms.all, func(m *lingering) bool { return m.replaced != 0 && now.Mono-m.replaced > lingerFor })
+	ms.all = slices.DeleteFunc(ms.all, func(m *lingering) bool { return isThorough && m.replaced != 0 && now.Mono-m.replaced > lingerFor })
 	ms.mu.Unlock()
 	for _, m := range all {
-		m.Drain(now.Wall, visit)
+		m.drain(now.Wall, isThorough, visit)
 	}
 }
 

@@ -22,7 +22,7 @@ const StartsInClaim = 32
 // DroppedStream names a stream that is never entered. A start's asks name it while that has counts with no room.
 func DroppedStream(start uint64) uint64 { return ^start }
 
-// CrashLoss is how much of its last counts a gate's crash may lose.
+// CrashLoss is how much of its last counts a gate's crash may lose if no keeper has its interims. Otherwise it loses under a second.
 const CrashLoss = 15 * time.Second
 
 // How long a period's files are kept after it has ended. A day is promised for 400 days, and is shown only with

@@ -22,7 +22,7 @@ import (
 
 const (
 	// The pause between two rounds of reports grows with the number of tenants that called, so a small gate
-	// is prompt and a busy one spends little on reporting. A crash loses what was counted since the last round.
+	// is prompt and a busy one spends little on reporting. Interims cover the calls between two rounds (interim.go).
 	shortestReportPause, reportPausePerTenant, longestReportPause = 2 * time.Second, 2 * time.Millisecond, 14 * time.Second
 
 	// roundTime bounds a round's time with a keeper that takes nothing, and lastRoundTime all of the round of a gate that is stopping.
@@ -46,7 +46,7 @@ const (
 )
 
 // A Reporter takes what the gate has counted to a keeper. Counts become numbered parts, which any keeper may be sent at any
-// time (parts.go). Last uses and activity wait in a queue. Only Run's goroutine uses the fields that are not atomic.
+// time (parts.go). Last uses and activity wait in a queue. Only Run's goroutine uses the fields that are neither atomic nor guarded.
 type Reporter struct {
 	gate     Gate
 	clock    *clock.Clock
@@ -71,14 +71,18 @@ type Reporter struct {
 	due       bool          // this round has yet to find a keeper for the backlog
 	takenAt   time.Duration // when the meters were last emptied
 	claimedAt time.Duration // when a keeper last took the backlog; or zero
-	tenants   int           // how many have been taken from the meters since the last report of activity
-	refused   usage.Ranking // of those
+	tenants   int           // how many rows have been sealed or summed since the last report of activity
 
-	unreported map[tenantHour]usage.Counts  // drained, and in no part yet
-	droppedIn  map[usage.Hour]bool          // the hours of counts that had no room there, until the backlog is told
-	queue      []*nodev1.UsageReport        // all that is not a part; each may safely arrive twice
-	left       chan *nodev1.UnreportedUsage // gives what the last stop left on the disk; nil unless that is being read
-	onDisk     bool                         // the disk has reports, which the queue may have too
+	// counting is held to drain the meters, to change this group or backlog.made, and by interim to read them.
+	counting   sync.Mutex
+	open       openParts
+	unreported map[tenantHour]usage.Counts // drained while the backlog was full, and in no part yet
+	refusals   map[string]*usage.Tally     // of the tenants that have had any since the last report of activity
+
+	droppedIn map[usage.Hour]bool          // the hours of counts that had no room there, until the backlog is told
+	queue     []*nodev1.UsageReport        // all that is not a part; each may safely arrive twice
+	left      chan *nodev1.UnreportedUsage // gives what the last stop left on the disk; nil unless that is being read
+	onDisk    bool                         // the disk has reports, which the queue may have too
 
 	last    Totals // as of the last round
 	lastAt  time.Duration
@@ -101,6 +105,7 @@ func New(dir string, host Host) *Reporter {
 		stopping: make(chan struct{}), alive: context.Background(), backlog: newBacklog(dir, host.Log), unreported: map[tenantHour]usage.Counts{},
 	}
 	r.droppedIn, r.mayAsk = map[usage.Hour]bool{}, make(chan struct{})
+	r.open.places, r.refusals = map[tenantHour]uint32{}, map[string]*usage.Tally{}
 	r.backlog.spare = newSpare(host.TempDir, host.Credentials)
 	r.backlog.now = func() time.Duration { return r.clock.Now().Mono }
 	return r
@@ -161,11 +166,12 @@ func (r *Reporter) StuckFor() time.Duration {
 // Run reports until ctx ends, and then once more.
 func (r *Reporter) Run(ctx context.Context) {
 	lasting, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	var announcing sync.WaitGroup
-	defer announcing.Wait()
+	var running sync.WaitGroup
+	defer running.Wait()
 	defer cancel()
 	context.AfterFunc(ctx, func() { time.AfterFunc(lastRoundTime, cancel) })
-	announcing.Go(func() { r.holdKeeper(lasting) })
+	running.Go(func() { r.holdKeeper(lasting) })
+	running.Go(func() { r.sendInterims(lasting) })
 
 	r.alive = ctx
 	r.load()
@@ -206,9 +212,7 @@ func (r *Reporter) holdKeeper(ctx context.Context) {
 	case <-ctx.Done():
 		return
 	}
-	keepers := r.gate.Keepers()
-	if i := slices.IndexFunc(keepers, func(k Keeper) bool { return k.Chosen }); i >= 0 {
-		k := keepers[i]
+	if k, isFollowed := r.followed(); isFollowed {
 		if conn, err := link.Dial(ctx, r.creds, k.Name, k.Address, link.Usage); err == nil {
 			defer context.AfterFunc(ctx, func() { conn.Close() })()
 			conn.Drain()
@@ -276,8 +280,8 @@ func (r *Reporter) drain(now clock.Instant) (activity *nodev1.Activity, tenants 
 	}
 	r.takeCounts(now)
 
-	activity = &nodev1.Activity{SpanNanos: int64(now.Mono - r.lastAt), Decisions: map[string]uint64{}, MostRefused: r.refused.List()}
-	tenants, r.tenants, r.refused = r.tenants, 0, usage.Ranking{}
+	activity = &nodev1.Activity{SpanNanos: int64(now.Mono - r.lastAt), Decisions: map[string]uint64{}, MostRefused: r.mostRefused().List()}
+	tenants, r.tenants = r.tenants, 0
 	for reason, n := range r.last.ByReason {
 		activity.Decisions[policy.Reason(reason).Decision()] += n - before.ByReason[reason]
 	}
@@ -287,15 +291,45 @@ func (r *Reporter) drain(now clock.Instant) (activity *nodev1.Activity, tenants 
 	return activity, tenants
 }
 
-// takeCounts moves what the meters have into unreported.
+// noteRefusals returns a tally's counts. The caller holds counting.
+func (r *Reporter) noteRefusals(tenant string, t *usage.Tally) usage.Counts {
+	c := t.Counts()
+	if c.Denied+c.Limited > 0 {
+		if r.refusals[tenant] == nil {
+			r.refusals[tenant] = new(usage.Tally)
+		}
+		r.refusals[tenant].Add(t)
+	}
+	return c
+}
+
+// mostRefused ranks the tenants by their refusals since it was last called.
+func (r *Reporter) mostRefused() *usage.Ranking {
+	r.counting.Lock()
+	defer r.counting.Unlock()
+	ranking := new(usage.Ranking)
+	for tenant, t := range r.refusals {
+		ranking.Offer(tenant, t)
+	}
+	clear(r.refusals)
+	return ranking
+}
+
+// takeCounts moves what the meters have into the open parts, or else into unreported.
 func (r *Reporter) takeCounts(now clock.Instant) {
-	dropped := 0
+	r.counting.Lock()
+	defer r.counting.Unlock()
 	r.takenAt = now.Mono
+	if r.mayOpenParts() {
+		r.drainToOpenParts(now, true, func(*openRow) {})
+		r.tenants += len(r.open.rows)
+		return
+	}
+	dropped := 0
 	r.gate.Meters().Drain(now, func(hour usage.Hour, tenant string, t *usage.Tally) {
 		r.tenants++
-		r.refused.Offer(tenant, t)
 		c, known := r.unreported[tenantHour{tenant, hour}]
-		c.Add(t.Counts())
+		c.Add(r.noteRefusals(tenant, t))
 		if known || len(r.unreported) < maxUnreported {
 			r.unreported[tenantHour{tenant, hour}] = c
 		} else {
@@ -311,24 +345,12 @@ func (r *Reporter) takeCounts(now clock.Instant) {
 	}
 }
 
-// packRows empties unreported into parts that have no numbers yet.
-func (r *Reporter) packRows() (parts []*nodev1.UsagePart) {
-	filling := map[usage.Hour]*nodev1.UsagePart{}
-	for row, c := range r.unreported {
-		p := filling[row.hour]
-		if p == nil || len(p.Rows) >= reportBytes {
-			p = &nodev1.UsagePart{Hour: int64(row.hour)}
-			filling[row.hour], parts = p, append(parts, p)
-		}
-		p.Rows = usage.AppendRow(p.Rows, row.tenant, c)
-	}
-	clear(r.unreported)
-	return parts
-}
-
-// sealRows makes parts of unreported. While the backlog is full the rows stay where they are, and take less room, since they add up there.
+// sealRows makes parts of the open ones, and of unreported. While the backlog is full those rows stay where they are, and take less room, since they add up there.
 func (r *Reporter) sealRows(last bool) {
+	r.counting.Lock()
+	defer r.counting.Unlock()
 	full := r.backlog.isFull() && !last
+	r.backlog.add(r.open.seal()) // first, since interims have given them their numbers
 	switch {
 	case full:
 		r.backlog.keepSums(r.unreported)
@@ -337,7 +359,11 @@ func (r *Reporter) sealRows(last bool) {
 		r.backlog.sealSums()
 		clear(r.unreported)
 	default:
-		r.backlog.add(r.packRows())
+		for row, c := range r.unreported {
+			r.open.add(row, c, new(uint32))
+		}
+		r.backlog.add(r.open.seal())
+		clear(r.unreported)
 	}
 	if last || !r.backlog.misleads.Load() {
 		r.backlog.keepPromise(usage.HourOf(r.clock.Now().Wall))

@@ -12,6 +12,7 @@
 // plain name always counts, wherever it came from, and the log adopts any that it does not know. The store's names
 // say what a bill must have, and its rows for gates say how far each has reported (doubt.go, gone.go, roster.go, samples.go, writeoff.go).
 // A part that a lost past may have entered is kept apart from the sums, so that it counts once if that past's files return (items.go).
+// So is what a gate had said of a part that it never came to send (interim.go).
 //
 // Counts that a release from before parts left on a disk become plain files too (journal.go, oldreports.go).
 //
@@ -102,6 +103,7 @@ func Open(cfg Config) (*Archive, error) {
 // Register takes gates' reports, and serves files to other keepers.
 func (a *Archive) Register(s *link.Server) {
 	s.Handle(link.Usage, pki.Gate, a.serveGate)
+	s.Handle(link.Interims, pki.Gate, a.serveInterims)
 	s.Handle(link.Lifeline, pki.Gate, a.serveLifeline)
 	s.Handle(lane, pki.Keeper, a.copier.serve)
 	s.Handle(draftLane, pki.Keeper, a.serveDrafts)

@@ -63,6 +63,12 @@ type openSheet struct {
 	runs    runs
 }
 
+func (s *openSheet) addItems(items [shards][]byte) {
+	for shard, item := range items {
+		s.items[shard] = append(s.items[shard], item...)
+	}
+}
+
 func newWriter(a *Archive) *writer {
 	return &writer{
 		Archive: a, wake: make(chan struct{}, 1), hurries: rate.NewLimiter(rate.Every(shortestSavePause), 16), sheets: map[period]*openSheet{},
@@ -206,6 +212,9 @@ type turn struct {
 	deaths  []gateStart          // those that it records
 	dropped []*nodev1.UsagePart  // those of its parts that tell of dropped counts
 
+	orphans    map[*nodev1.UsagePart]bool // the interims that it saves
+	unfinished map[gateStart]bool         // starts that may have more, so that their deaths must wait
+
 	inTouchSince time.Duration
 	itemBytes    int
 }
@@ -220,10 +229,13 @@ func (w *writer) enter(ctx context.Context, adopted bool) (pause time.Duration) 
 	t := &turn{command: new(nodev1.UsageCommand), sheets: map[period]*openSheet{}, inTouchSince: w.inTouchSince()}
 	if !w.view(func(v *store.View) {
 		t.command.Epoch, t.command.Deadline = v.Epoch(), v.Head.Position.Time+draftLife.Milliseconds()
+		orphans, linked := w.inbox.interimsLeft(v)
+		t.orphans, t.unfinished = map[*nodev1.UsagePart]bool{}, linked
 		streams, claims := w.inbox.waiting(v)
 		for _, held := range streams {
 			w.addParts(t, held)
 		}
+		w.addOrphans(t, orphans)
 		addDropped(t, v)
 		w.addClaims(t, v, claims)
 		w.addNodes(t, v, adopted)
@@ -232,7 +244,7 @@ func (w *writer) enter(ctx context.Context, adopted bool) (pause time.Duration) 
 		return shortestSavePause
 	}
 	c := t.command
-	if len(c.Runs)+len(c.Reporters)+len(c.Gone)+len(c.Merged)+len(c.Buckets) == 0 {
+	if len(t.orphans)+len(c.Runs)+len(c.Reporters)+len(c.Gone)+len(c.Merged)+len(c.Buckets) == 0 {
 		w.failing.Store(false)
 		return shortestSavePause
 	}
@@ -252,6 +264,7 @@ func (w *writer) enter(ctx context.Context, adopted bool) (pause time.Duration) 
 		maps.DeleteFunc(t.sheets, func(_ period, s *openSheet) bool { return s.version == itemized })
 		maps.Copy(w.sheets, t.sheets)
 		w.inbox.met(t.claims)
+		w.inbox.savedOrphans(t.orphans)
 		w.lanes.recorded(t.deaths)
 		w.view(func(v *store.View) {
 			w.promoteNamed(v)
@@ -300,9 +313,7 @@ func (w *writer) addParts(t *turn, held []heldPart) {
 			}
 			s := w.sheetIn(t, at)
 			if s.runs.add(p.Stream, p.Number); isItem {
-				for shard, item := range items {
-					s.items[shard] = append(s.items[shard], item...)
-				}
+				s.addItems(items)
 				continue
 			}
 			s.counts = append(s.counts, make([]usage.Counts, len(tenants)-len(s.counts))...)

@@ -223,7 +223,7 @@ func (w *writer) addDeaths(t *turn, v *store.View) {
 			through = max(through, claim.through)
 		}
 		switch {
-		case len(t.command.Reporters) >= 2*maxRows:
+		case len(t.command.Reporters) >= 2*maxRows, t.unfinished[gate]:
 		case at+lag-through <= usage.CrashLoss.Milliseconds():
 			t.command.Reporters = append(t.command.Reporters, &nodev1.UsageReporter{
 				Name: gate.name, Start: gate.start, Through: max(at, through), Done: true, Died: true, History: v.Head.Position.History,

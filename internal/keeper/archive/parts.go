@@ -16,6 +16,7 @@ import (
 	"github.com/tollgate/tollgate/internal/sys/atomicfile"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/usage"
+	"github.com/tollgate/tollgate/internal/wire/link"
 )
 
 const (
@@ -45,6 +46,9 @@ type inbox struct {
 	streams map[uint64][]heldPart // each in order, and never empty
 	claims  byStart[*claim]       // the latest of each
 	senders map[string]*sender    // by certificate
+
+	lanes   map[*interimLane]bool    // that are open
+	orphans map[gateStart][]heldPart // the interims of lanes that have ended
 }
 
 type heldPart struct {
@@ -61,11 +65,15 @@ type sender struct {
 	heldBytes  int
 	newStreams *rate.Limiter
 	extraRuns  *rate.Limiter
+
+	interimPace  link.Pace
+	interimBytes int
+	orphanBytes  *rate.Limiter // apart from the allowance for late parts, which bills may be waiting for
 }
 
 func newSender() *sender {
 	daily := func(n int) *rate.Limiter { return rate.NewLimiter(rate.Every(24*time.Hour/time.Duration(n)), n) }
-	return &sender{newStreams: daily(streamsPerDay), extraRuns: daily(extraRunsPerDay)}
+	return &sender{newStreams: daily(streamsPerDay), extraRuns: daily(extraRunsPerDay), orphanBytes: daily(untimelyBytesPerDay), interimPace: link.NewPace(interimCores)}
 }
 
 // A claim says that a gate has nothing left from before a time, once its streams are entered up to some marks.
@@ -81,6 +89,7 @@ type claim struct {
 
 func openInbox(a *Archive) *inbox {
 	in := &inbox{Archive: a, streams: map[uint64][]heldPart{}, claims: byStart[*claim]{}, senders: map[string]*sender{}}
+	in.lanes, in.orphans = map[*interimLane]bool{}, map[gateStart][]heldPart{}
 	in.left.read = in.readHeld
 	_ = in.left.take() // takeLeftovers reports a failure
 	return in
@@ -134,6 +143,7 @@ func (in *inbox) take(gate, certificate string, r *nodev1.UsageReport) *nodev1.U
 			receipt.Refused = true
 		}
 	}
+	in.dropInterims(func(stream uint64) uint64 { return entered[stream] })
 	for stream, upTo := range entered {
 		receipt.Entered = append(receipt.Entered, &nodev1.UsageMark{Stream: stream, Number: upTo})
 		receipt.Held = append(receipt.Held, &nodev1.UsageMark{Stream: stream, Number: in.heldUpTo(stream, upTo)})
@@ -161,12 +171,16 @@ func (in *inbox) heldUpTo(stream, entered uint64) uint64 {
 	return entered
 }
 
-// hold keeps the next part of a stream, if its certificate has room for that.
-func (in *inbox) hold(certificate string, p *nodev1.UsagePart, isNewStream bool) bool {
+func (in *inbox) sender(certificate string) *sender {
 	if in.senders[certificate] == nil {
 		in.senders[certificate] = newSender()
 	}
-	part := heldPart{UsagePart: p, from: in.senders[certificate], came: time.Now()}
+	return in.senders[certificate]
+}
+
+// hold keeps the next part of a stream, if its certificate has room for that.
+func (in *inbox) hold(certificate string, p *nodev1.UsagePart, isNewStream bool) bool {
+	part := heldPart{UsagePart: p, from: in.sender(certificate), came: time.Now()}
 	if p.AgeNanos > 0 {
 		part.made = in.Clock.Now().Mono - time.Duration(p.AgeNanos)
 	}
@@ -231,7 +245,7 @@ func (in *inbox) met(claims map[gateStart]*claim) {
 func (in *inbox) isEmpty() bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	return len(in.streams)+len(in.claims) == 0
+	return len(in.streams)+len(in.claims)+len(in.orphans) == 0
 }
 
 func (in *inbox) close() {

@@ -76,9 +76,7 @@ func (a *Archive) serveGate(ctx context.Context, conn *link.Conn) {
 		}
 		var report nodev1.UsageReport
 		asked := a.Clock.Now().Mono
-		ticket := &nodev1.UsageTicket{Format: a.format()}
-		ticket.History, ticket.FoundedEmpty = a.Store.Origin()
-		if conn.Send(ticket) != nil || conn.Recv(&report) != nil {
+		if conn.Send(a.ticket()) != nil || conn.Recv(&report) != nil {
 			return
 		}
 		if report.Activity != nil {
@@ -104,6 +102,12 @@ func (a *Archive) serveGate(ctx context.Context, conn *link.Conn) {
 		}
 		conn.Send(&nodev1.UsageReceipt{Refused: !taken}) // a failure closes conn
 	}
+}
+
+func (a *Archive) ticket() *nodev1.UsageTicket {
+	ticket := &nodev1.UsageTicket{Format: a.format()}
+	ticket.History, ticket.FoundedEmpty = a.Store.Origin()
+	return ticket
 }
 
 func (in *intake) enter(gate, certificate string) *gatePace {
