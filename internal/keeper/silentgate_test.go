@@ -12,10 +12,13 @@ import (
 )
 
 func TestASilentGateOfAnOlderReleaseKeepsTheFormatBack(t *testing.T) {
-	play := func(t *testing.T, keeperRestarts bool) {
+	play := func(t *testing.T, keeperRestarts bool, asks int) {
 		n := alone(t)
 		conn := n.dial("a/old-gate", link.Proof)
-		for range 20 {
+		for i := range asks {
+			if i%100 == 99 {
+				n.send("a/old-gate", &nodev1.UsageClaim{Start: 1})
+			}
 			must(t, conn.Send(&nodev1.Ask{Asked: 1, Start: 1, LeaseNanos: int64(time.Second), Release: "old", Format: release.Format}))
 			must(t, conn.Recv(new(nodev1.Proof)))
 			time.Sleep(100 * time.Millisecond)
@@ -31,8 +34,11 @@ func TestASilentGateOfAnOlderReleaseKeepsTheFormatBack(t *testing.T) {
 		}
 		expect(t, err, "failed_precondition", "a/old-gate")
 	}
-	t.Run("the keeper runs on", func(t *testing.T) { virtual.Test(t, func(t *testing.T) { play(t, false) }) })
+	t.Run("the keeper runs on", func(t *testing.T) { virtual.Test(t, func(t *testing.T) { play(t, false, 20) }) })
 	t.Run("the keeper restarts", func(t *testing.T) {
-		virtual.Test(t, func(t *testing.T) { play(t, true) })
+		virtual.Test(t, func(t *testing.T) { play(t, true, 20) })
+	})
+	t.Run("after a quarter of an hour of reports", func(t *testing.T) {
+		virtual.Test(t, func(t *testing.T) { play(t, true, 9000) })
 	})
 }

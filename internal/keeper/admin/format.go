@@ -75,7 +75,8 @@ func obstaclesTo(format uint32, cluster *v1.StatusResponse, ignoreSilent bool) (
 // An upgrade restarts every keeper, so none remembers a gate that has been silent throughout.
 func (s *Service) forgottenGates(v *store.View, cluster *v1.StatusResponse) (obstacles []string) {
 	for _, start := range v.UsageGates() {
-		silence := time.Duration(v.Head.Position.GetTime()-start.Leased) * time.Millisecond
+		lastHeard := max(start.Began, start.Leased, start.Through) // the log is told of leases only while a gate makes no claims
+		silence := time.Duration(v.Head.Position.GetTime()-lastHeard) * time.Millisecond
 		mayRun := !start.Done && !start.Ended && !start.Answered
 		isRemembered := slices.ContainsFunc(cluster.Gates, func(g *v1.GateStatus) bool { return g.Name == start.Name })
 		if isRecent := silence < status.Remembered && !s.isRetired(start.Name); mayRun && isRecent && !isRemembered {
