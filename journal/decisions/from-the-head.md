@@ -24,9 +24,10 @@ The test is one table of 38 ordinary calls, in `e2e/ordinary_test.go`. It goes t
 | With the configs of 0.3.0 | 6 | 6 | 23 | 11 | 17 | 11 |
 | Now | 0 | 0 | 0 | 0 | 0 | 0 |
 
-CI runs those six. Traefik before 3.7 lacks settings that the config needs, and does not start. Envoy has never been run.
+CI runs those six. The table was also run once, with no difference, on the other eleven releases of nginx in conda-forge (1.21.3 to 1.30.0), and on Caddy 2.7.6, 2.8.4 and 2.11.1.
+Traefik before 3.7 lacks settings that the config needs, and does not start. Envoy has never been run.
 
-The proxies' tests that need no faults took 219 s and 248 s of CPU on three cores, and now take 61 s and 96 s, in one run each. Most of the rest had been sleeps past each bound.
+The proxies' tests that need no faults took 219 s and 248 s of CPU on three cores, and now take 59 s and 92 s, in one run each. Most of the rest had been sleeps past each bound.
 
 ## What stays, and why
 

@@ -15,6 +15,8 @@ A user who needs one of these and has not set it sees calls or commands refused,
 | `trusted_proxies` | Rules see the client's address, and not a load balancer's. | With private networks as the default, any host in one could name any address. | Such a hop is in `X-Forwarded-For`. |
 | `allow_preflights`, and the Go middleware's `AllowPreflights` | Pages of other origins can call the API. | Anybody could reach the API with no key, rule or quota. | Browsers call the API, and it only answers a preflight with CORS headers. |
 | `tenant put --allow-by-default` | The tenant needs no rule that permits. | A forgotten rule would allow everything. | The tenant needs only limits and forbids. |
+| `proxy.keep_key` | The API can read a JWT's claims. | An API that logs its headers would log keys. | The API needs the credential itself. |
+| `proxy.drains_bodies` | A `POST` to an API in the clear takes [under half the CPU](sharing-after-a-body.md). | A server that takes an unread body for the next call would mix callers' calls. | Yours is no such server. |
 | Envoy's `failure_mode_allow` | Calls go on when no gate answers. | Revoked keys would pass too, and [a flood could bring that about](full-port.md). | You would rather serve those than refuse good calls. |
 | `--allow-weak-keys` and `--allow-moves`, of an import | A file with short keys, or with another tenant's, is taken. | A wrong column would become keys that anybody can guess, and a wrong tenant would get another's callers. | You have read the refusal, and the file is right. |
 | `debug` | Go's profiler | Any user of the machine could profile a gate, since it asks for no token. | You need a profile. |

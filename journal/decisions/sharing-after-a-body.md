@@ -32,3 +32,5 @@ The evidence misleads if a balancer sends HTTP/2 to one server and HTTP/1.1 to a
 | Now | 93, 102, 95 | 96, 111, 114 | All | 0.6 to 0.7 ms |
 
 So a `POST` costs 1.02, 1.09 and 1.19 times a `GET`. The slowest 1% took 6 to 99 ms, for `GET`s as for `POST`s, which we put down to the machine.
+
+An API in the clear shows no offer, so by default its `POST`s are as before: 202, 222 and 208 µs, beside 88, 82 and 76 for a `GET`. With `proxy.drains_bodies` they took 88, 97 and 89.
