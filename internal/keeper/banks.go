@@ -50,6 +50,7 @@ func newBanks(k *keeper) *banks {
 	self := book.Node{ID: book.NodeID(rand.Uint64() | 1), Name: k.cfg.Name, Keeper: true}
 	cfg := bank.Config{Self: self, Region: pki.Region(k.cfg.Name), Tolerance: k.cfg.ClockTolerance}
 	b.driver = banklink.NewDriver(cfg, bankOutlet{b}, k.clock, k.logger)
+	b.driver.Inherit(k.cfg.Data)
 	return b
 }
 

@@ -43,6 +43,7 @@ type Driver struct {
 
 	self   book.Node
 	region string
+	folder string // for the will; empty if the node has none
 	clock  *clock.Clock
 	log    *slog.Logger
 	awake  atomic.Pointer[clock.Awake] // as of the last tick; replaced and never edited
@@ -118,15 +119,15 @@ func (d *Driver) Run(ctx context.Context, ticked func()) {
 	}
 }
 
-// Stop has the node give back its units, and hand over if it is the bank. It waits for that while patient says to, and reports whether it is done.
+// Stop has the node give back its units, and hand over if it is the bank. It waits for that while patient says to.
+// A bank that finds no heir saves its units instead. Stop reports whether they are safe in either way.
 func (d *Driver) Stop(patient func() bool) bool {
 	const lookEvery = 10 * time.Millisecond
-	for d.Node.Stop(d.Now()); !d.Node.Stopped(); time.Sleep(lookEvery) {
-		if !patient() {
-			return false
-		}
+	for d.Node.Stop(d.Now()); !d.Node.Stopped() && !d.Node.IsLast() && patient(); {
+		time.Sleep(lookEvery)
 	}
-	return true
+	stopped := d.Node.Stopped()
+	return d.close() || stopped
 }
 
 func (h host) Send(to book.NodeID, msg []byte) {

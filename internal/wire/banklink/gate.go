@@ -60,6 +60,7 @@ func NewGate(cfg config.Gate, id book.NodeID, creds *pki.Credentials, chosen fun
 	g.noteInstalled = sync.OnceFunc(func() { close(g.installed) })
 	self := book.Node{ID: id, Name: cfg.Name, Front: cfg.Front}
 	g.Driver = NewDriver(bank.Config{Self: self, Region: pki.Region(cfg.Name), Front: cfg.Front, Tolerance: cfg.ClockTolerance, SubjectBytes: int64(cfg.SubjectMemoryMiB) << 20}, outlet{g}, c, log)
+	g.Inherit(cfg.Data)
 	return g
 }
 

@@ -1,0 +1,47 @@
+package banklink
+
+import (
+	"errors"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/tollgate/tollgate/internal/sys/atomicfile"
+)
+
+// willFile is where, in its data folder, a bank that stops with no heir leaves its region's units.
+const willFile = "bank"
+
+// Inherit gives the node what its last stop left in a folder, if anything. Call it before the node has a book.
+// The file stays until the next stop: the log takes it only once.
+func (d *Driver) Inherit(folder string) {
+	if d.folder = folder; folder == "" {
+		return
+	}
+	path := filepath.Join(folder, willFile)
+	_, err := atomicfile.Read(path, func(file []byte) bool { return d.Node.Inherit(file) == nil })
+	if err != nil && atomicfile.StateOf(err) != atomicfile.Absent {
+		d.log.Error("cannot read the units that this node kept when it stopped, so they may be forfeited", "file", path, "error", err)
+	}
+}
+
+// close ends the node's part in quota, and saves what it alone has.
+func (d *Driver) close() (saved bool) {
+	file := d.Node.Close(d.Now())
+	if d.folder == "" {
+		if file != nil {
+			d.log.Warn("this region's units of open windows are forfeited, unless a backup takes over: give this gate a data folder")
+		}
+		return false
+	}
+	path := filepath.Join(d.folder, willFile)
+	var err error
+	if file == nil {
+		err = atomicfile.RemoveSynced(path)
+	} else if err = atomicfile.WriteSynced(path, file); err == nil {
+		d.log.Info("no other node has taken this region's units, so they are kept for this node's next start", "file", path)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		d.log.Error("cannot save this region's units, so they may be forfeited", "file", path, "error", err)
+	}
+	return file != nil && err == nil
+}
