@@ -13,6 +13,7 @@ import (
 type bank struct {
 	*vault
 	host      Host
+	broken    func(error)
 	book      *book.Book
 	self      book.Node
 	region    int
@@ -62,7 +63,7 @@ type heldDraft struct {
 
 func newBank(n *Node, v *vault, post *book.Post) *bank {
 	b := &bank{
-		vault: v, host: (*loopback)(n), book: n.book, self: n.self, region: n.region, line: post.Line, tenure: post.Tenure,
+		vault: v, host: (*loopback)(n), broken: n.broken, book: n.book, self: n.self, region: n.region, line: post.Line, tenure: post.Tenure,
 		tolerance: n.purse.tolerance, generation: 1, began: n.awake, awake: n.awake,
 	}
 	if !v.exact && v.sellsUntil > v.blank {
@@ -132,6 +133,8 @@ func (b *bank) receive(from book.Node, records []byte) error {
 			if r.code(&c); g.noticed {
 				b.takeRefund(&r)
 			}
+		case legacyKind:
+			b.takeLegacy(g, &c)
 		case leavingKind:
 			g.leaving = true
 		case goodbyeKind:
@@ -160,7 +163,7 @@ func (b *bank) welcome(from book.Node, h *hello) *guest {
 		g.stock = stocked
 	}
 	if b.guests = append(b.guests, g); g.noticed {
-		b.addHolder(from)
+		b.addHolder(from, h.heirOf)
 	}
 	(&welcome{h.session, stranger}).code(g.out.add(welcomeKind))
 	if g.leased = h.leaseEnds; g.noticed {

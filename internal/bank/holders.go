@@ -18,12 +18,19 @@ func (b *bank) holds(id book.NodeID) bool {
 	return slices.ContainsFunc(b.holders, func(h holder) bool { return h.gate == id })
 }
 
-func (b *bank) addHolder(gate book.Node) {
+func (b *bank) addHolder(gate book.Node, heirOf book.NodeID) {
 	hash := fnv.New64a()
 	hash.Write([]byte(gate.Name))
 	name := hash.Sum64()
-	b.holders = slices.DeleteFunc(b.holders, func(h holder) bool { return h.gate == gate.ID || h.name == name && b.guest(h.gate) == nil })
-	b.holders = append(b.holders[max(len(b.holders)+1-mostSeats, 0):], holder{gate.ID, name, b.awake})
+	for i := range b.holders {
+		if h := &b.holders[i]; h.gate == heirOf && h.name == name && h.heir == 0 {
+			h.heir, h.heardAt = gate.ID, b.awake
+		}
+	}
+	b.holders = slices.DeleteFunc(b.holders, func(h holder) bool {
+		return h.gate == gate.ID || h.name == name && h.heir != gate.ID && b.guest(h.gate) == nil
+	})
+	b.holders = append(b.holders[max(len(b.holders)+1-mostSeats, 0):], holder{gate: gate.ID, name: name, heardAt: b.awake})
 }
 
 // release forgets a holder.

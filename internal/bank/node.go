@@ -30,6 +30,8 @@ type Config struct {
 	// SubjectBytes bounds the counts of subjects that a bank takes in. Seed must be unknown to callers.
 	SubjectBytes int64
 	Seed         uint64
+	// Broken is told when an account does not balance, which is a bug or a forgery. Its pool is then empty. If it is nil, the node panics.
+	Broken func(error)
 }
 
 // A Host carries a node's messages. Its methods must neither block nor call the node, and the bytes are only lent.
@@ -54,6 +56,7 @@ type Node struct {
 	front        bool
 	subjectBytes int64
 	seed         uint64
+	broken       func(error)
 
 	book   *book.Book // changed only with both locks
 	region int        // −1 until the book has it
@@ -89,6 +92,9 @@ var noPost = new(book.Post)
 func NewNode(cfg Config, host Host) *Node {
 	n := &Node{host: host, self: cfg.Self, regionName: cfg.Region, front: cfg.Front, subjectBytes: cmp.Or(cfg.SubjectBytes, 1<<30), seed: cfg.Seed, book: book.New(), region: -1, post: noPost}
 	n.purse.book, n.purse.tolerance, n.purse.generation = n.book, book.Time((cfg.Tolerance+time.Millisecond-1)/time.Millisecond), 1
+	if n.broken = cfg.Broken; n.broken == nil {
+		n.broken = func(err error) { panic(err) }
+	}
 	n.teller = teller{purse: &n.purse, front: cfg.Front}
 	return n
 }

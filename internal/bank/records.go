@@ -18,6 +18,7 @@ const (
 	refundKind
 	leavingKind // it wants no more leases
 	goodbyeKind // it has given back all that it had
+	legacyKind  // units of its last start
 	backedKind  // a backup has the flush of this number
 
 	// From a bank to a purse.
@@ -54,6 +55,7 @@ type hello struct {
 	line       book.Line
 	lastNotice uint64
 	leaseEnds  book.Time
+	heirOf     book.NodeID // an earlier start of the gate, whose purse it brings
 }
 
 func (h *hello) code(c *coder) {
@@ -62,6 +64,7 @@ func (h *hello) code(c *coder) {
 	number(c, &h.line)
 	number(c, &h.lastNotice)
 	number(c, &h.leaseEnds)
+	number(c, &h.heirOf)
 }
 
 // A welcome answers a hello.

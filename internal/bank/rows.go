@@ -133,7 +133,7 @@ func (b *bank) pooled(e entry, t book.Time, d *division) tap {
 		out = larger(now, b.floated(e, &e.was, t, d, seats))
 	}
 	if over := less(out, d.held); over.Flow > crumb*(1+d.held.Flow) || over.Room > crumb*(1+d.held.Room) {
-		panic(fmt.Sprintf("bank: the gates have %v of account %d, and the region only %v", out, e.id, d.held))
+		b.broken(fmt.Errorf("the gates have %v of account %d, and the region only %v", out, e.id, d.held))
 	}
 	return tap{less(d.held, out), less(d.held, now).Room, until}
 }
@@ -198,8 +198,17 @@ func (b *bank) touch(e entry) {
 	}
 }
 
+// audit empties a pool that holds less than nothing, or more of a window than the line has had. No honest peer can cause either.
+func (b *bank) audit(e entry, p *pile) {
+	if !(p.left >= -2*crumb) || !e.Bucket && !e.Period.Fleeting() && p.left > p.had {
+		b.broken(fmt.Errorf("the pool of account %d has %v units, of the %v that the region has had", e.id, p.left, p.had))
+		p.left = 0
+	}
+}
+
 // changed notes a change of a pool's units, and reports whether what is sold from it must wait for the backups (rule 8).
 func (b *bank) changed(e entry, p *pile) (waits bool) {
+	b.audit(e, p)
 	usedAt := p.dealtAt
 	if e.Bucket {
 		usedAt = p.asOf

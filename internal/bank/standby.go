@@ -96,7 +96,7 @@ func (n *Node) tendPost(now Instant) {
 // inheritance returns the vault with which the node is the bank of a new tenure, or nil if it is not.
 func (n *Node) inheritance(post *book.Post) *vault {
 	will := n.will
-	if will != nil && (will.epoch == n.book.Epoch() && will.tenure < post.Tenure) {
+	if will != nil && will.epoch == n.book.Epoch() && will.tenure <= post.Tenure && !will.isFor(will.epoch, post) {
 		n.will = nil
 	}
 	switch {

@@ -27,7 +27,8 @@ type teller struct {
 	done    []*Charge      // whose Done is yet to be called
 
 	departure departure
-	swept     uint32 // in givingBack: the accounts below this have been
+	swept     uint32  // in givingBack: the accounts below this have been
+	legacy    *legacy // what the last start could not give back
 
 	hop     hop // room to work in
 	receipt receipt
@@ -98,7 +99,7 @@ func (t *teller) tick(now Instant) (more bool) {
 		c.isUsed = false
 		t.report(t.used.pop(), false, now.Wall)
 	}
-	more = t.depart(now.Wall) || t.out.full()
+	more = t.sendLegacy() || t.depart(now.Wall) || t.out.full()
 	if !t.out.empty() || now.Awake-t.spokeAt >= heartbeat {
 		t.ack()
 		t.spokeAt = now.Awake
@@ -108,7 +109,11 @@ func (t *teller) tick(now Instant) (more bool) {
 
 func (t *teller) greet(now Instant) {
 	if t.session == greeting && (t.spokeAt == 0 || now.Awake-t.spokeAt >= helloEvery) {
-		(&hello{t.number, t.front, t.stocked, t.line, t.lastNotice, t.leaseEnds}).code(t.out.add(helloKind))
+		h := hello{session: t.number, front: t.front, stocked: t.stocked, line: t.line, lastNotice: t.lastNotice, leaseEnds: t.leaseEnds}
+		if t.legacy != nil {
+			h.heirOf = t.legacy.gate
+		}
+		h.code(t.out.add(helloKind))
 		t.spokeAt = now.Awake
 	}
 }
@@ -474,8 +479,18 @@ func (t *teller) depart(now book.Time) (more bool) {
 	}
 	if t.departure != givingBack {
 		return false
-	} else if len(t.spans) == 0 && t.cells.size() == 0 {
-		t.swept = t.book.Size()
+	} else if t.sweep(now) {
+		return true
+	}
+	t.departure = saidGoodbye
+	t.out.add(goodbyeKind)
+	return false
+}
+
+// sweep gives back the units of the next accounts, and reports whether there are more.
+func (t *teller) sweep(now book.Time) (more bool) {
+	if len(t.spans) == 0 && t.cells.size() == 0 {
+		return false
 	}
 	for end := min(t.swept+sweepStep, t.book.Size()); t.swept < end; t.swept++ {
 		if a := t.book.Account(t.swept); a != nil && !a.Bucket && !a.PerSubject {
@@ -484,10 +499,5 @@ func (t *teller) depart(now book.Time) (more bool) {
 			t.giveBack(t.swept, c, a, now, 0)
 		}
 	}
-	if t.swept < t.book.Size() {
-		return true
-	}
-	t.departure = saidGoodbye
-	t.out.add(goodbyeKind)
-	return false
+	return t.swept < t.book.Size()
 }

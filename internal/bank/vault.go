@@ -40,7 +40,8 @@ type vault struct {
 // A holder is a gate that may have units of the line's.
 type holder struct {
 	gate book.NodeID
-	name uint64 // a hash. A later gate of the same name shows that this one has died.
+	name uint64      // a hash. A later gate of the same name shows that this one has died.
+	heir book.NodeID // such a gate, if it is giving this one's units back
 
 	heardAt time.Duration // backups do not have this
 }
@@ -270,6 +271,7 @@ func (v *vault) codeHead(c *coder) {
 	for i := range v.holders {
 		number(c, &v.holders[i].gate)
 		c.word(&v.holders[i].name)
+		number(c, &v.holders[i].heir)
 	}
 	length(c, &v.seats, mostSeats)
 	for i := range v.seats {

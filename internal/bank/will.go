@@ -4,72 +4,190 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"slices"
 
 	"github.com/tollgate/tollgate/internal/bank/book"
 )
 
-// A bank that stops with no heir leaves its vault in a file. The log takes that file only while no other tenure has begun,
-// and the bank had stopped before it was written. So a copy of it, or an old disk, can never bring spent units back.
+// A node that stops, and finds nobody to take what it has, leaves that in a file for its next start. It has stopped using all of it
+// by then, and each part can be taken up only once. So a copy of the file, or an old disk, can never bring spent units back.
 
+// A will is a vault. The log takes it only while the tenure that it names is the latest.
 type will struct {
 	*vault
 	epoch  uint64
 	tenure uint32
+	// heir is set if the node was a backup that had asked to take over. The will is good only if the log then appointed it.
+	heir book.NodeID
 }
 
 func (w *will) isFor(epoch uint64, post *book.Post) bool {
-	return w != nil && w.epoch == epoch && w.tenure == post.Tenure
+	return w != nil && w.epoch == epoch && w.tenure == post.Tenure && (w.heir == 0 || w.heir == post.Bank.ID)
 }
 
-var errWill = errors.New("the file of a bank's units is damaged")
+// A legacy is a purse, as the messages that would have given it back. A bank takes them only while it counts that gate as a holder.
+type legacy struct {
+	epoch    uint64
+	gate     book.NodeID
+	needs    uint64
+	messages [][]byte
+}
 
-// Close ends the node's part in quota. If it was the bank, it returns what the next start should be given through Inherit.
+var errWill = errors.New("the file of a node's units is damaged")
+
+// Close ends the node's part in quota. It returns what the next start should be given through Inherit, if anything.
 func (n *Node) Close(now Instant) (file []byte) {
-	n.do(now, func(Instant) {
-		b := n.bank
-		n.closed, n.bank, n.copy = true, nil, nil
-		n.isBank.Store(false)
-		n.withPurse(func() { n.teller.endSession(false) })
-		if b != nil {
+	n.do(now, func(now Instant) {
+		w, l := n.will, n.teller.legacy // those of the last stop, unless they have been taken up
+		if b := n.bank; b != nil {
 			b.backups = nil
 			b.flushNow()
-			file = (&will{b.vault, n.book.Epoch(), b.tenure}).write()
-		} else if n.will != nil {
-			file = n.will.write() // it was never appointed
+			b.exact = true
+			w = &will{vault: b.vault, epoch: n.book.Epoch(), tenure: b.tenure}
+		} else if n.copy != nil && n.proposedAt != 0 && n.isListed() {
+			w = &will{n.copy, n.book.Epoch(), n.post.Tenure + 1, n.self.ID}
+		}
+		n.closed, n.bank, n.copy = true, nil, nil
+		n.isBank.Store(false)
+		n.withPurse(func() {
+			if n.teller.endSession(false); n.teller.line != 0 && n.teller.departure != departed {
+				l = n.teller.bequeath(n.self.ID, now.Wall)
+			}
+		})
+		if w != nil || l != nil {
+			file = writeWill(w, l)
 		}
 	})
 	return file
 }
 
-func (w *will) write() []byte {
-	var m draft
-	w.writeBeginning(&m)
-	for id := range w.rows.size() {
-		if r := w.rows.find(id); r != nil {
-			r.earlier.till, r.latest.till = 0, 0
+// bequeath empties the purse.
+func (t *teller) bequeath(gate book.NodeID, now book.Time) *legacy {
+	l := &legacy{epoch: t.book.Epoch(), gate: gate}
+	t.departure, t.swept = givingBack, 0
+	for more := true; more; {
+		if more = t.sweep(now); !t.out.empty() {
+			l.needs, l.messages = max(l.needs, t.out.needs), append(l.messages, slices.Clone(t.out.b[headSize:]))
+			t.out.reset()
 		}
 	}
-	for at := (cursor{}); at.account < w.size(); {
-		w.writeNext(&m, &at, len(m.b)+fullMessage)
+	return l
+}
+
+// sendLegacy writes the next message of the last start's purse, and reports whether there was one.
+func (t *teller) sendLegacy() bool {
+	l := t.legacy
+	if l == nil || l.epoch != t.book.Epoch() {
+		t.legacy = nil
+		return false
 	}
-	w.exact = true
-	w.codeHead(m.add(flushKind))
-	file := m.take(head{to: forBackup, epoch: w.epoch, tenure: w.tenure})
+	var records []byte
+	if len(l.messages) > 0 {
+		records, l.messages = l.messages[0], l.messages[1:]
+	}
+	isLast := len(l.messages) == 0
+	c := t.out.add(legacyKind)
+	number(c, &l.gate)
+	c.flags(&isLast)
+	c.bytes(&records)
+	if t.out.needs = max(t.out.needs, l.needs); isLast {
+		t.legacy = nil
+	}
+	return true
+}
+
+// takeLegacy takes back the units of a gate's earlier start. Only one later start may bring them.
+func (b *bank) takeLegacy(g *guest, c *coder) {
+	var gate book.NodeID
+	var isLast bool
+	var records []byte
+	number(c, &gate)
+	c.flags(&isLast)
+	c.bytes(&records)
+	i := slices.IndexFunc(b.holders, func(h holder) bool { return h.gate == gate && h.heir == g.ID })
+	if i < 0 {
+		return
+	}
+	for inner := reader(records); len(inner.b) > 0; {
+		switch inner.next() {
+		case reportKind:
+			var r report
+			r.code(&inner)
+			b.takeReport(&r)
+		case refundKind:
+			var r refund
+			r.code(&inner)
+			b.takeRefund(&r)
+		default:
+			inner.fail()
+			c.fail()
+		}
+	}
+	if isLast {
+		b.release(gate)
+	}
+}
+
+func writeWill(w *will, l *legacy) []byte {
+	var m draft
+	if w != nil {
+		c := m.add(beginKind)
+		number(c, &w.epoch)
+		number(c, &w.tenure)
+		number(c, &w.heir)
+		w.writeBeginning(&m)
+		for id := uint32(0); w.exact && id < w.rows.size(); id++ {
+			if r := w.rows.find(id); r != nil {
+				r.earlier.till, r.latest.till = 0, 0
+			}
+		}
+		for at := (cursor{}); at.account < w.size(); {
+			w.writeNext(&m, &at, len(m.b)+fullMessage)
+		}
+		w.codeHead(m.add(flushKind))
+	}
+	if l != nil {
+		l.code(m.add(legacyKind))
+	}
+	file := m.take(head{})
 	return binary.LittleEndian.AppendUint32(file, crc32.ChecksumIEEE(file))
 }
 
-// Inherit gives the node what Close returned at an earlier stop. If that is still the region's latest, the node asks to go on from it.
+func (l *legacy) code(c *coder) {
+	number(c, &l.epoch)
+	number(c, &l.gate)
+	number(c, &l.needs)
+	length(c, &l.messages, mostAccounts)
+	for i := range l.messages {
+		c.bytes(&l.messages[i])
+	}
+}
+
+// Inherit gives the node what Close returned at an earlier stop. It keeps the bytes.
 func (n *Node) Inherit(file []byte) error {
 	body := file[:max(len(file)-crc32.Size, 0)]
-	h, records, err := readHead(body)
+	_, records, err := readHead(body)
 	if err != nil || binary.LittleEndian.Uint32(file[len(body):]) != crc32.ChecksumIEEE(body) {
 		return errWill
 	}
-	w, c := &will{n.newVault(), h.epoch, h.tenure}, reader(records)
+	var w *will
+	var l *legacy
+	c := reader(records)
 	for k := c.next(); k != 0; k = c.next() {
-		if k == flushKind {
+		switch {
+		case k == legacyKind:
+			l = new(legacy)
+			l.code(&c)
+		case k == beginKind:
+			w = &will{vault: n.newVault()}
+			number(&c, &w.epoch)
+			number(&c, &w.tenure)
+			number(&c, &w.heir)
+		case w == nil:
+			c.fail()
+		case k == flushKind:
 			w.codeHead(&c)
-		} else {
+		default:
 			w.read(k, &c)
 		}
 	}
@@ -78,7 +196,7 @@ func (n *Node) Inherit(file []byte) error {
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.will = w
+	n.will, n.teller.legacy = w, l
 	return nil
 }
 
@@ -89,10 +207,5 @@ func (n *Node) IsLast() bool {
 	if n.bank == nil || n.teller.departure != departed {
 		return false
 	}
-	for _, g := range n.bank.guests {
-		if !g.front && (!g.leaving || n.bank.holds(g.ID)) {
-			return false
-		}
-	}
-	return true
+	return !slices.ContainsFunc(n.bank.guests, func(g *guest) bool { return !g.front && (!g.leaving || n.bank.holds(g.ID)) })
 }

@@ -71,7 +71,13 @@ func NewDriver(cfg bank.Config, out Outlet, c *clock.Clock, log *slog.Logger) *D
 	d := &Driver{self: cfg.Self, region: cfg.Region, clock: c, log: log, links: map[book.NodeID]*peerLink{}}
 	d.warnings.Interval = 10 * time.Second
 	d.awake.Store(new(clock.Awake))
-	d.Node = bank.NewNode(seeded(cfg), host{d, out})
+	cfg.Seed = rand.Uint64()
+	cfg.Broken = func(err error) {
+		d.warnings.Do(func() {
+			log.Error("a limit's units do not add up, so this region has dropped them; please report this", "error", err)
+		})
+	}
+	d.Node = bank.NewNode(cfg, host{d, out})
 	return d
 }
 
@@ -86,11 +92,6 @@ func (d *Driver) At(now clock.Instant) bank.Instant {
 	at := Wall(now)
 	at.Awake = d.awake.Load().At(now.Mono)
 	return at
-}
-
-func seeded(cfg bank.Config) bank.Config {
-	cfg.Seed = rand.Uint64()
-	return cfg
 }
 
 // Wall is At for a charge, which needs only the wall time.

@@ -8,7 +8,7 @@ import (
 	"github.com/tollgate/tollgate/internal/sys/atomicfile"
 )
 
-// willFile is where, in its data folder, a bank that stops with no heir leaves its region's units.
+// willFile is where, in its data folder, a node that stops with no heir leaves its units.
 const willFile = "bank"
 
 // Inherit gives the node what its last stop left in a folder, if anything. Call it before the node has a book.
@@ -29,7 +29,7 @@ func (d *Driver) close() (saved bool) {
 	file := d.Node.Close(d.Now())
 	if d.folder == "" {
 		if file != nil {
-			d.log.Warn("this region's units of open windows are forfeited, unless a backup takes over: give this gate a data folder")
+			d.log.Warn("this gate's units of open windows may be forfeited: give it a data folder")
 		}
 		return false
 	}
@@ -38,10 +38,10 @@ func (d *Driver) close() (saved bool) {
 	if file == nil {
 		err = atomicfile.RemoveSynced(path)
 	} else if err = atomicfile.WriteSynced(path, file); err == nil {
-		d.log.Info("no other node has taken this region's units, so they are kept for this node's next start", "file", path)
+		d.log.Info("no other node has taken this one's units, so they are kept for this node's next start", "file", path)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		d.log.Error("cannot save this region's units, so they may be forfeited", "file", path, "error", err)
+		d.log.Error("cannot save this node's units, so they may be forfeited", "file", path, "error", err)
 	}
 	return file != nil && err == nil
 }
