@@ -2,12 +2,15 @@ package gate
 
 import (
 	"net/netip"
+	"sync"
 
 	"github.com/tollgate/tollgate/internal/policy"
+	"github.com/tollgate/tollgate/internal/sys/procs"
 )
 
 // Verifying a JWT takes a hundred times as long as a check, and anybody can ask for it. So a call with a token that the
-// gate has not seen steps aside, as a costly call does, and such calls take turns on a quarter of the cores.
+// gate has not seen steps aside, as a costly call does, and such calls take turns on a quarter of the cores. They have
+// three quarters while most of their tokens prove good, as after a crash or a rotation of keys.
 //
 // Nothing in a token can be believed before it is verified, so the turns and the places go by the caller's address. A flood
 // from one address delays another's first call by one token. A flood from many delays only calls with new tokens.
@@ -33,6 +36,11 @@ const longSearches, longSearchPlaces = "long searches", 64
 func (g *Gate) verify(test test, c *Call, a *Answer) {
 	const tries = 3 // an issuer may change between the two steps
 	isLong, token := false, &policy.Call{Key: c.Key, BindingIsChecked: g.allowsBoundTokens}
+	if saved := g.savedTokens.earlier.Load(); saved != nil && g.mirror.view.Load().policy.Revive(saved, token, g.clock.Now().Wall, g.cachedTokens, &a.Verdict) {
+		if g.judge(test, c, g.clock.Now(), a); !a.unverified() {
+			return
+		}
+	}
 	search := func() {
 		for try := 0; try < tries && a.unverified(); try++ {
 			if p, now := g.mirror.view.Load().policy, g.clock.Now().Wall; isLong {
@@ -42,11 +50,41 @@ func (g *Gate) verify(test test, c *Call, a *Answer) {
 			}
 			g.tallies.verified.Add(1)
 			g.judge(test, c, g.clock.Now(), a)
+			g.noteToken(a.Reason != policy.KeyUnknown && a.Reason != policy.KeyExpired)
 		}
 	}
 	g.tokenTurns.take(c.source(), search)
 	if isLong && g.tokenTurns.line(longSearches).waiting.Load() < longSearchPlaces {
 		g.tokenTurns.take(longSearches, search)
+	}
+}
+
+// tokenTrust says whether most new tokens have lately been good.
+type tokenTrust struct {
+	mu      sync.Mutex // guards the rest
+	lead    int        // of good tokens over others, from zero to twice trustedLead
+	further int        // the cores that the turns have been given for that
+}
+
+// trustedLead is some milliseconds' worth of tokens, so a flood loses the further cores within that time.
+const trustedLead = 128
+
+func (g *Gate) noteToken(isGood bool) {
+	t := &g.tokenTrust
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if isGood {
+		t.lead = min(t.lead+1, 2*trustedLead)
+	} else {
+		t.lead = max(t.lead-1, 0)
+	}
+	further := 0
+	if most := procs.Most(); t.lead >= trustedLead {
+		further = max(most*3/4, 1) - max(most/4, 1)
+	}
+	if further != t.further {
+		g.tokenTurns.addCores(further - t.further)
+		t.further = further
 	}
 }
 

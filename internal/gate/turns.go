@@ -105,6 +105,14 @@ func (t *costlyTurns) end(line *costlyLine, began time.Time) {
 	t.deal()
 }
 
+// addCores adds to the cores that are shared, or takes some away as their calls end.
+func (t *costlyTurns) addCores(n int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.freeCores += n
+	t.deal()
+}
+
 // deal gives out the free cores. It and unready need t.mu to be held.
 func (t *costlyTurns) deal() {
 	for ; t.freeCores > 0 && len(t.ready) > 0; t.freeCores-- {

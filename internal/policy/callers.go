@@ -2,6 +2,7 @@ package policy
 
 import (
 	"errors"
+	"io"
 
 	"github.com/tollgate/tollgate/internal/policy/jwt"
 	"github.com/tollgate/tollgate/internal/policy/table"
@@ -56,6 +57,28 @@ func (p *Policy) VerifyBriefly(call *Call, wall clock.UnixNanos, cacheTokens int
 		return false
 	}
 	return true
+}
+
+// Revive is Verify for a token that an earlier process has verified, and takes a few microseconds. It reports false for any other.
+func (p *Policy) Revive(saved *jwt.Saved, call *Call, wall clock.UnixNanos, cacheTokens int, v *Verdict) bool {
+	p.verifyBy(func(s *jwt.Issuers, token []byte) (*jwt.Token, jwt.Flaw) { return saved.Revive(s, token), jwt.Sound }, call, wall, cacheTokens, v)
+	if v.verified.token == nil && v.verified.flaw == jwt.Sound {
+		v.verified = verified{}
+		return false
+	}
+	return true
+}
+
+// HasTokens reports whether any JWT has been presented.
+func (p *Policy) HasTokens() bool { return p.tokens.Load() != nil }
+
+// SaveTokens writes the JWTs that have been verified, and those that earlier still has, for jwt.Load.
+func (p *Policy) SaveTokens(w io.Writer, earlier *jwt.Saved, most int, wall clock.UnixNanos) error {
+	var issuers *jwt.Issuers
+	if view := p.view.Load(); view != nil {
+		issuers = view.issuers
+	}
+	return issuers.Save(w, p.tokens.Load(), earlier, most, wall/1e6)
 }
 
 func (p *Policy) verifyBy(verify func(*jwt.Issuers, []byte) (*jwt.Token, jwt.Flaw), call *Call, wall clock.UnixNanos, cacheTokens int, v *Verdict) {

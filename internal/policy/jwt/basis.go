@@ -35,15 +35,22 @@ func contestOf(iss, audience, algorithm string) secretDigest {
 
 type keyDigests struct {
 	contest  secretDigest
+	family   secretDigest // a contest of all keys with its iss
 	holding  secretDigest // of the key, with its kid, and of this issuer's terms
 	siblings secretDigest // the sum of this issuer's holdings in that contest
 }
 
+// terms has all of an issuer, but for its keys, that a Token depends on.
+func (i *Issuer) terms() string {
+	spec := i.spec
+	return fmt.Sprintf("%q %q %q %q %q %d", spec.GetId(), spec.GetIssuer(), spec.GetAudience(), spec.GetTenantClaim(), i.soleTenant(), i.since)
+}
+
 func (i *Issuer) digestKeys() []keyDigests {
 	spec, all, sums := i.spec, make([]keyDigests, len(i.keys)), map[string]secretDigest{}
-	terms := fmt.Sprintf("%q %q %q %q %q %d", spec.GetId(), spec.GetIssuer(), spec.GetAudience(), spec.GetTenantClaim(), i.soleTenant(), i.since)
+	terms, family := i.terms(), contestOf(spec.GetIssuer(), "", "")
 	for n, k := range i.keys {
-		all[n] = keyDigests{contest: contestOf(spec.GetIssuer(), spec.GetAudience(), k.Algorithm), holding: secretDigestOf(terms + k.text)}
+		all[n] = keyDigests{family: family, contest: contestOf(spec.GetIssuer(), spec.GetAudience(), k.Algorithm), holding: secretDigestOf(terms + k.text)}
 		sums[k.Algorithm] += all[n].holding
 	}
 	for n, k := range i.keys {

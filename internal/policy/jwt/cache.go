@@ -129,6 +129,19 @@ func (c *Cache) Get(f *Fingerprint) *Token {
 	return nil
 }
 
+// all yields every token. A nil cache has none.
+func (c *Cache) all(yield func(*Token) bool) {
+	if c == nil {
+		return
+	}
+	slots := *c.table.Load()
+	for i := range slots {
+		if t := slots[i].token.Load(); t != nil && !yield(t) {
+			return
+		}
+	}
+}
+
 // Add keeps a token that nobody else has seen yet, in place of any with its fingerprint. If there is no room
 // it drops others, at random. now is in Unix milliseconds.
 func (c *Cache) Add(f *Fingerprint, t *Token, now int64) {

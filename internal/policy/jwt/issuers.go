@@ -92,6 +92,7 @@ func index(byID map[string]*Issuer) *Issuers {
 		for _, k := range issuer.digests {
 			s.byHolding[k.holding] = holder{issuer, k.siblings}
 			s.contests[k.contest] += k.holding
+			s.contests[k.family] += k.holding
 		}
 		s.byIss[issuer.spec.Issuer] = append(s.byIss[issuer.spec.Issuer], issuer)
 	}

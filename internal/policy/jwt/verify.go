@@ -88,6 +88,8 @@ type Token struct {
 	Aliases   string // the subject's PrincipalID at each later issuer that accepts the token too, one after another
 
 	NeedsCertificate bool // it is good only from the holder of one
+
+	digest [digest.Size]byte // of its text, by which it is saved
 }
 
 // IsExpired takes Unix milliseconds.
@@ -201,7 +203,7 @@ func (s *Issuers) verify(token []byte, guesses int) (*Token, Flaw) {
 		t, flaw := issuer.read(&c, payload, issuer.keys[n], s.basisOf(&c, header, issuer, n))
 		if t != nil {
 			t.Aliases = c.aliasesAt(namesakes[at+1:], issuer.keys[n])
-			t.NeedsCertificate = c.needsCertificate()
+			t.NeedsCertificate, t.digest = c.needsCertificate(), digest.Of(token)
 		}
 		return t, flaw
 	}
