@@ -33,8 +33,11 @@ type BankCommand struct {
 	Region string `protobuf:"bytes,5,opt,name=region,proto3" json:"region,omitempty"`
 	Sender uint64 `protobuf:"fixed64,6,opt,name=sender,proto3" json:"sender,omitempty"`
 	// Only the leading keeper says these.
-	Seal          *BookSeal     `protobuf:"bytes,7,opt,name=seal,proto3" json:"seal,omitempty"`
-	Presence      *BankPresence `protobuf:"bytes,8,opt,name=presence,proto3" json:"presence,omitempty"`
+	Seal     *BookSeal     `protobuf:"bytes,7,opt,name=seal,proto3" json:"seal,omitempty"`
+	Presence *BankPresence `protobuf:"bytes,8,opt,name=presence,proto3" json:"presence,omitempty"`
+	Ending   *Ending       `protobuf:"bytes,20,opt,name=ending,proto3" json:"ending,omitempty"`
+	// Only an operator says this.
+	Grants        *Grants `protobuf:"bytes,21,opt,name=grants,proto3" json:"grants,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -121,6 +124,20 @@ func (x *BankCommand) GetSeal() *BookSeal {
 func (x *BankCommand) GetPresence() *BankPresence {
 	if x != nil {
 		return x.Presence
+	}
+	return nil
+}
+
+func (x *BankCommand) GetEnding() *Ending {
+	if x != nil {
+		return x.Ending
+	}
+	return nil
+}
+
+func (x *BankCommand) GetGrants() *Grants {
+	if x != nil {
+		return x.Grants
 	}
 	return nil
 }
@@ -399,7 +416,510 @@ func (x *Listing) GetDrop() bool {
 	return false
 }
 
-// Move is what a line has drawn from one window's reserve, and deposited in it. Both are running totals.
+// Ending is a step in winding up a line of the sender's region.
+type Ending struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unless it is zero, the bank of the post with this number ends its line, because its region is being retired.
+	Post uint32 `protobuf:"varint,1,opt,name=post,proto3" json:"post,omitempty"`
+	// Unless it is zero, the last bank of this ended line has deposited all that it had.
+	Settled       uint32 `protobuf:"varint,2,opt,name=settled,proto3" json:"settled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ending) Reset() {
+	*x = Ending{}
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ending) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ending) ProtoMessage() {}
+
+func (x *Ending) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ending.ProtoReflect.Descriptor instead.
+func (*Ending) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Ending) GetPost() uint32 {
+	if x != nil {
+		return x.Post
+	}
+	return 0
+}
+
+func (x *Ending) GetSettled() uint32 {
+	if x != nil {
+		return x.Settled
+	}
+	return 0
+}
+
+// Grants reopen windows.
+type Grants struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Grants []*WindowGrant         `protobuf:"bytes,1,rep,name=grants,proto3" json:"grants,omitempty"`
+	// Subjects count afresh, and each grant's `forgiven` holds.
+	FromZero bool `protobuf:"varint,2,opt,name=from_zero,json=fromZero,proto3" json:"from_zero,omitempty"`
+	// An earlier epoch closes no account that is made from now on, and no window that is yet to begin.
+	Later         bool `protobuf:"varint,3,opt,name=later,proto3" json:"later,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Grants) Reset() {
+	*x = Grants{}
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Grants) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Grants) ProtoMessage() {}
+
+func (x *Grants) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Grants.ProtoReflect.Descriptor instead.
+func (*Grants) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Grants) GetGrants() []*WindowGrant {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
+}
+
+func (x *Grants) GetFromZero() bool {
+	if x != nil {
+		return x.FromZero
+	}
+	return false
+}
+
+func (x *Grants) GetLater() bool {
+	if x != nil {
+		return x.Later
+	}
+	return false
+}
+
+// WindowGrant reopens one window. Its amounts are totals, so it can be repeated.
+type WindowGrant struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Account   uint32                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	Created   uint64                 `protobuf:"varint,2,opt,name=created,proto3" json:"created,omitempty"`
+	WindowEnd int64                  `protobuf:"varint,3,opt,name=window_end,json=windowEnd,proto3" json:"window_end,omitempty"`
+	// In place of what died with gates whose lines went on.
+	Lost int64 `protobuf:"varint,4,opt,name=lost,proto3" json:"lost,omitempty"`
+	// In place of what is known to be spent.
+	Forgiven int64 `protobuf:"varint,5,opt,name=forgiven,proto3" json:"forgiven,omitempty"`
+	// For each line that has ended or is silent: `replaced`, and what it had `deposited` when that was worked out.
+	Lines         []*Move `protobuf:"bytes,6,rep,name=lines,proto3" json:"lines,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WindowGrant) Reset() {
+	*x = WindowGrant{}
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WindowGrant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WindowGrant) ProtoMessage() {}
+
+func (x *WindowGrant) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WindowGrant.ProtoReflect.Descriptor instead.
+func (*WindowGrant) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *WindowGrant) GetAccount() uint32 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *WindowGrant) GetCreated() uint64 {
+	if x != nil {
+		return x.Created
+	}
+	return 0
+}
+
+func (x *WindowGrant) GetWindowEnd() int64 {
+	if x != nil {
+		return x.WindowEnd
+	}
+	return 0
+}
+
+func (x *WindowGrant) GetLost() int64 {
+	if x != nil {
+		return x.Lost
+	}
+	return 0
+}
+
+func (x *WindowGrant) GetForgiven() int64 {
+	if x != nil {
+		return x.Forgiven
+	}
+	return 0
+}
+
+func (x *WindowGrant) GetLines() []*Move {
+	if x != nil {
+		return x.Lines
+	}
+	return nil
+}
+
+// BankSurvey asks a gate or a keeper what it has of some windows, and is sent back filled in.
+type BankSurvey struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Balances []*Balance             `protobuf:"bytes,1,rep,name=balances,proto3" json:"balances,omitempty"`
+	Node     uint64                 `protobuf:"fixed64,2,opt,name=node,proto3" json:"node,omitempty"`
+	// Whose units the node's purse has.
+	PurseLine uint32 `protobuf:"varint,3,opt,name=purse_line,json=purseLine,proto3" json:"purse_line,omitempty"`
+	// The rest is set by a bank: its line, the gates that may have its units, and when it last lost some with a gate or a bank.
+	BankLine      uint32   `protobuf:"varint,4,opt,name=bank_line,json=bankLine,proto3" json:"bank_line,omitempty"`
+	Holders       []uint64 `protobuf:"fixed64,5,rep,packed,name=holders,proto3" json:"holders,omitempty"`
+	LostAt        int64    `protobuf:"varint,6,opt,name=lost_at,json=lostAt,proto3" json:"lost_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BankSurvey) Reset() {
+	*x = BankSurvey{}
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BankSurvey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BankSurvey) ProtoMessage() {}
+
+func (x *BankSurvey) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BankSurvey.ProtoReflect.Descriptor instead.
+func (*BankSurvey) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *BankSurvey) GetBalances() []*Balance {
+	if x != nil {
+		return x.Balances
+	}
+	return nil
+}
+
+func (x *BankSurvey) GetNode() uint64 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *BankSurvey) GetPurseLine() uint32 {
+	if x != nil {
+		return x.PurseLine
+	}
+	return 0
+}
+
+func (x *BankSurvey) GetBankLine() uint32 {
+	if x != nil {
+		return x.BankLine
+	}
+	return 0
+}
+
+func (x *BankSurvey) GetHolders() []uint64 {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
+}
+
+func (x *BankSurvey) GetLostAt() int64 {
+	if x != nil {
+		return x.LostAt
+	}
+	return 0
+}
+
+// Balance is what one node has of one window or bucket.
+type Balance struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Account   uint32                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	Created   uint64                 `protobuf:"varint,2,opt,name=created,proto3" json:"created,omitempty"`
+	WindowEnd int64                  `protobuf:"varint,3,opt,name=window_end,json=windowEnd,proto3" json:"window_end,omitempty"`
+	// Whose count to give, of a limit that each subject has for itself.
+	Subject *uint64 `protobuf:"fixed64,4,opt,name=subject,proto3,oneof" json:"subject,omitempty"`
+	// The node could not look in its purse, because it lacks the account or a lease.
+	Unopened bool    `protobuf:"varint,5,opt,name=unopened,proto3" json:"unopened,omitempty"`
+	InPurse  float64 `protobuf:"fixed64,6,opt,name=in_purse,json=inPurse,proto3" json:"in_purse,omitempty"`
+	// Spent from the purse, and not yet told to the bank.
+	Unreported int64 `protobuf:"varint,7,opt,name=unreported,proto3" json:"unreported,omitempty"`
+	// As in a QuotaWindow.
+	Refused              int64 `protobuf:"varint,8,opt,name=refused,proto3" json:"refused,omitempty"`
+	RefusedWithRoom      int64 `protobuf:"varint,9,opt,name=refused_with_room,json=refusedWithRoom,proto3" json:"refused_with_room,omitempty"`
+	RefusedWithRoomToday int64 `protobuf:"varint,10,opt,name=refused_with_room_today,json=refusedWithRoomToday,proto3" json:"refused_with_room_today,omitempty"`
+	// Only a bank sets this, and only if it can tell.
+	Pool          *Pool `protobuf:"bytes,11,opt,name=pool,proto3" json:"pool,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Balance) Reset() {
+	*x = Balance{}
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Balance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Balance) ProtoMessage() {}
+
+func (x *Balance) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Balance.ProtoReflect.Descriptor instead.
+func (*Balance) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Balance) GetAccount() uint32 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *Balance) GetCreated() uint64 {
+	if x != nil {
+		return x.Created
+	}
+	return 0
+}
+
+func (x *Balance) GetWindowEnd() int64 {
+	if x != nil {
+		return x.WindowEnd
+	}
+	return 0
+}
+
+func (x *Balance) GetSubject() uint64 {
+	if x != nil && x.Subject != nil {
+		return *x.Subject
+	}
+	return 0
+}
+
+func (x *Balance) GetUnopened() bool {
+	if x != nil {
+		return x.Unopened
+	}
+	return false
+}
+
+func (x *Balance) GetInPurse() float64 {
+	if x != nil {
+		return x.InPurse
+	}
+	return 0
+}
+
+func (x *Balance) GetUnreported() int64 {
+	if x != nil {
+		return x.Unreported
+	}
+	return 0
+}
+
+func (x *Balance) GetRefused() int64 {
+	if x != nil {
+		return x.Refused
+	}
+	return 0
+}
+
+func (x *Balance) GetRefusedWithRoom() int64 {
+	if x != nil {
+		return x.RefusedWithRoom
+	}
+	return 0
+}
+
+func (x *Balance) GetRefusedWithRoomToday() int64 {
+	if x != nil {
+		return x.RefusedWithRoomToday
+	}
+	return 0
+}
+
+func (x *Balance) GetPool() *Pool {
+	if x != nil {
+		return x.Pool
+	}
+	return nil
+}
+
+// Pool is what a bank knows of one window, bucket or subject.
+type Pool struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Left  float64                `protobuf:"fixed64,1,opt,name=left,proto3" json:"left,omitempty"`
+	Spent int64                  `protobuf:"varint,2,opt,name=spent,proto3" json:"spent,omitempty"`
+	// The line's base share and what it has been given, less what it has given. The log has its draws and deposits.
+	Held int64 `protobuf:"varint,3,opt,name=held,proto3" json:"held,omitempty"`
+	// Sold to gates, and not reported as spent.
+	Sold int64 `protobuf:"varint,4,opt,name=sold,proto3" json:"sold,omitempty"`
+	// Every gate has since given back what it had, so those are lost.
+	Recalled      bool `protobuf:"varint,5,opt,name=recalled,proto3" json:"recalled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pool) Reset() {
+	*x = Pool{}
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pool) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pool) ProtoMessage() {}
+
+func (x *Pool) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pool.ProtoReflect.Descriptor instead.
+func (*Pool) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Pool) GetLeft() float64 {
+	if x != nil {
+		return x.Left
+	}
+	return 0
+}
+
+func (x *Pool) GetSpent() int64 {
+	if x != nil {
+		return x.Spent
+	}
+	return 0
+}
+
+func (x *Pool) GetHeld() int64 {
+	if x != nil {
+		return x.Held
+	}
+	return 0
+}
+
+func (x *Pool) GetSold() int64 {
+	if x != nil {
+		return x.Sold
+	}
+	return 0
+}
+
+func (x *Pool) GetRecalled() bool {
+	if x != nil {
+		return x.Recalled
+	}
+	return false
+}
+
+// Move is what a line has drawn from one window's reserve, deposited in it, and spent. All are running totals.
 type Move struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Account   uint32                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
@@ -410,14 +930,19 @@ type Move struct {
 	// Unless it is zero, the move is only for the account that this entry made.
 	Created uint64 `protobuf:"varint,6,opt,name=created,proto3" json:"created,omitempty"`
 	// Only in a row: the latest deal when it was written. The window's rows include the late openings of deals up to that.
-	Deal          uint32 `protobuf:"varint,7,opt,name=deal,proto3" json:"deal,omitempty"`
+	Deal  uint32 `protobuf:"varint,7,opt,name=deal,proto3" json:"deal,omitempty"`
+	Spent int64  `protobuf:"varint,20,opt,name=spent,proto3" json:"spent,omitempty"`
+	// What the line has had from other lines, less what they have had from it. It only helps to estimate what a dead line has lost.
+	Traded *int64 `protobuf:"zigzag64,21,opt,name=traded,proto3,oneof" json:"traded,omitempty"`
+	// Only in a row or a WindowGrant: what an operator has granted in place of the line's units. Its deposits pay that off.
+	Replaced      int64 `protobuf:"varint,22,opt,name=replaced,proto3" json:"replaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[5]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -429,7 +954,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[5]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -442,7 +967,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{5}
+	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Move) GetAccount() uint32 {
@@ -494,6 +1019,27 @@ func (x *Move) GetDeal() uint32 {
 	return 0
 }
 
+func (x *Move) GetSpent() int64 {
+	if x != nil {
+		return x.Spent
+	}
+	return 0
+}
+
+func (x *Move) GetTraded() int64 {
+	if x != nil && x.Traded != nil {
+		return *x.Traded
+	}
+	return 0
+}
+
+func (x *Move) GetReplaced() int64 {
+	if x != nil {
+		return x.Replaced
+	}
+	return 0
+}
+
 // BookSeal fixes the times of the changes that entries up to `through` have announced. They all come after the horizon.
 type BookSeal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -505,7 +1051,7 @@ type BookSeal struct {
 
 func (x *BookSeal) Reset() {
 	*x = BookSeal{}
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[6]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +1063,7 @@ func (x *BookSeal) String() string {
 func (*BookSeal) ProtoMessage() {}
 
 func (x *BookSeal) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[6]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +1076,7 @@ func (x *BookSeal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BookSeal.ProtoReflect.Descriptor instead.
 func (*BookSeal) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{6}
+	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BookSeal) GetThrough() uint64 {
@@ -557,7 +1103,7 @@ type BankPresence struct {
 
 func (x *BankPresence) Reset() {
 	*x = BankPresence{}
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[7]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -569,7 +1115,7 @@ func (x *BankPresence) String() string {
 func (*BankPresence) ProtoMessage() {}
 
 func (x *BankPresence) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[7]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -582,7 +1128,7 @@ func (x *BankPresence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BankPresence.ProtoReflect.Descriptor instead.
 func (*BankPresence) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{7}
+	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BankPresence) GetRegions() []uint32 {
@@ -609,7 +1155,7 @@ type BookUpdate struct {
 
 func (x *BookUpdate) Reset() {
 	*x = BookUpdate{}
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[8]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -621,7 +1167,7 @@ func (x *BookUpdate) String() string {
 func (*BookUpdate) ProtoMessage() {}
 
 func (x *BookUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[8]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -634,7 +1180,7 @@ func (x *BookUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BookUpdate.ProtoReflect.Descriptor instead.
 func (*BookUpdate) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{8}
+	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BookUpdate) GetHead() *BookHead {
@@ -695,15 +1241,20 @@ type BookHead struct {
 	// Regions' names, by index.
 	Regions []string `protobuf:"bytes,3,rep,name=regions,proto3" json:"regions,omitempty"`
 	// By name. A region that is not here has weight 1.
-	Weights       map[string]uint32 `protobuf:"bytes,4,rep,name=weights,proto3" json:"weights,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	LastLine      uint32            `protobuf:"varint,5,opt,name=last_line,json=lastLine,proto3" json:"last_line,omitempty"`
+	Weights  map[string]uint32 `protobuf:"bytes,4,rep,name=weights,proto3" json:"weights,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	LastLine uint32            `protobuf:"varint,5,opt,name=last_line,json=lastLine,proto3" json:"last_line,omitempty"`
+	// The regions that are retired, or being retired.
+	Retiring []string `protobuf:"bytes,20,rep,name=retiring,proto3" json:"retiring,omitempty"`
+	// Set by the epoch's first Grants with `later`: its index, and the time after which no window that begins is closed.
+	ReopenedBy    uint64 `protobuf:"varint,21,opt,name=reopened_by,json=reopenedBy,proto3" json:"reopened_by,omitempty"`
+	ReopenedAfter int64  `protobuf:"varint,22,opt,name=reopened_after,json=reopenedAfter,proto3" json:"reopened_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BookHead) Reset() {
 	*x = BookHead{}
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[9]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +1266,7 @@ func (x *BookHead) String() string {
 func (*BookHead) ProtoMessage() {}
 
 func (x *BookHead) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[9]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +1279,7 @@ func (x *BookHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BookHead.ProtoReflect.Descriptor instead.
 func (*BookHead) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{9}
+	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BookHead) GetEpoch() uint64 {
@@ -766,6 +1317,27 @@ func (x *BookHead) GetLastLine() uint32 {
 	return 0
 }
 
+func (x *BookHead) GetRetiring() []string {
+	if x != nil {
+		return x.Retiring
+	}
+	return nil
+}
+
+func (x *BookHead) GetReopenedBy() uint64 {
+	if x != nil {
+		return x.ReopenedBy
+	}
+	return 0
+}
+
+func (x *BookHead) GetReopenedAfter() int64 {
+	if x != nil {
+		return x.ReopenedAfter
+	}
+	return 0
+}
+
 // BookDeal is a book.Deal. Its three columns are by region.
 type BookDeal struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -784,7 +1356,7 @@ type BookDeal struct {
 
 func (x *BookDeal) Reset() {
 	*x = BookDeal{}
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[10]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +1368,7 @@ func (x *BookDeal) String() string {
 func (*BookDeal) ProtoMessage() {}
 
 func (x *BookDeal) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[10]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +1381,7 @@ func (x *BookDeal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BookDeal.ProtoReflect.Descriptor instead.
 func (*BookDeal) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{10}
+	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BookDeal) GetNumber() uint32 {
@@ -871,13 +1443,14 @@ type BookPost struct {
 	Bank          *BankNode              `protobuf:"bytes,5,opt,name=bank,proto3" json:"bank,omitempty"`
 	Backups       []*BankNode            `protobuf:"bytes,6,rep,name=backups,proto3" json:"backups,omitempty"`
 	Continues     bool                   `protobuf:"varint,7,opt,name=continues,proto3" json:"continues,omitempty"`
+	Ended         []*EndedLine           `protobuf:"bytes,20,rep,name=ended,proto3" json:"ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BookPost) Reset() {
 	*x = BookPost{}
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[11]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -889,7 +1462,7 @@ func (x *BookPost) String() string {
 func (*BookPost) ProtoMessage() {}
 
 func (x *BookPost) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[11]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -902,7 +1475,7 @@ func (x *BookPost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BookPost.ProtoReflect.Descriptor instead.
 func (*BookPost) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{11}
+	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *BookPost) GetRegion() uint32 {
@@ -954,6 +1527,82 @@ func (x *BookPost) GetContinues() bool {
 	return false
 }
 
+func (x *BookPost) GetEnded() []*EndedLine {
+	if x != nil {
+		return x.Ended
+	}
+	return nil
+}
+
+// EndedLine is a book.EndedLine.
+type EndedLine struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Line          uint32                 `protobuf:"varint,1,opt,name=line,proto3" json:"line,omitempty"`
+	Tenure        uint32                 `protobuf:"varint,2,opt,name=tenure,proto3" json:"tenure,omitempty"`
+	At            int64                  `protobuf:"varint,3,opt,name=at,proto3" json:"at,omitempty"`
+	Settled       bool                   `protobuf:"varint,4,opt,name=settled,proto3" json:"settled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndedLine) Reset() {
+	*x = EndedLine{}
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndedLine) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndedLine) ProtoMessage() {}
+
+func (x *EndedLine) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndedLine.ProtoReflect.Descriptor instead.
+func (*EndedLine) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *EndedLine) GetLine() uint32 {
+	if x != nil {
+		return x.Line
+	}
+	return 0
+}
+
+func (x *EndedLine) GetTenure() uint32 {
+	if x != nil {
+		return x.Tenure
+	}
+	return 0
+}
+
+func (x *EndedLine) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *EndedLine) GetSettled() bool {
+	if x != nil {
+		return x.Settled
+	}
+	return false
+}
+
 // BookStep is the terms of an account or a slot from some time on.
 type BookStep struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -979,7 +1628,7 @@ type BookStep struct {
 
 func (x *BookStep) Reset() {
 	*x = BookStep{}
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[12]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1640,7 @@ func (x *BookStep) String() string {
 func (*BookStep) ProtoMessage() {}
 
 func (x *BookStep) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[12]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1653,7 @@ func (x *BookStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BookStep.ProtoReflect.Descriptor instead.
 func (*BookStep) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{12}
+	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BookStep) GetFrom() int64 {
@@ -1090,7 +1739,7 @@ type BookSlot struct {
 
 func (x *BookSlot) Reset() {
 	*x = BookSlot{}
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[13]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1751,7 @@ func (x *BookSlot) String() string {
 func (*BookSlot) ProtoMessage() {}
 
 func (x *BookSlot) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[13]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1764,7 @@ func (x *BookSlot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BookSlot.ProtoReflect.Descriptor instead.
 func (*BookSlot) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{13}
+	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *BookSlot) GetNumber() uint32 {
@@ -1153,14 +1802,15 @@ type BookAccount struct {
 	Deleted    bool        `protobuf:"varint,8,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	Steps      []*BookStep `protobuf:"bytes,9,rep,name=steps,proto3" json:"steps,omitempty"`
 	// They name no account.
-	Moves         []*Move `protobuf:"bytes,10,rep,name=moves,proto3" json:"moves,omitempty"`
+	Moves         []*Move          `protobuf:"bytes,10,rep,name=moves,proto3" json:"moves,omitempty"`
+	Reopenings    []*BookReopening `protobuf:"bytes,20,rep,name=reopenings,proto3" json:"reopenings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BookAccount) Reset() {
 	*x = BookAccount{}
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[14]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1172,7 +1822,7 @@ func (x *BookAccount) String() string {
 func (*BookAccount) ProtoMessage() {}
 
 func (x *BookAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[14]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +1835,7 @@ func (x *BookAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BookAccount.ProtoReflect.Descriptor instead.
 func (*BookAccount) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{14}
+	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BookAccount) GetId() uint32 {
@@ -1258,11 +1908,127 @@ func (x *BookAccount) GetMoves() []*Move {
 	return nil
 }
 
+func (x *BookAccount) GetReopenings() []*BookReopening {
+	if x != nil {
+		return x.Reopenings
+	}
+	return nil
+}
+
+// BookReopening is a book.Reopening.
+type BookReopening struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	WindowEnd     int64                  `protobuf:"varint,1,opt,name=window_end,json=windowEnd,proto3" json:"window_end,omitempty"`
+	SpentEarlier  int64                  `protobuf:"varint,2,opt,name=spent_earlier,json=spentEarlier,proto3" json:"spent_earlier,omitempty"`
+	At            int64                  `protobuf:"varint,3,opt,name=at,proto3" json:"at,omitempty"`
+	Deal          uint32                 `protobuf:"varint,4,opt,name=deal,proto3" json:"deal,omitempty"`
+	Again         int64                  `protobuf:"varint,5,opt,name=again,proto3" json:"again,omitempty"`
+	Lost          int64                  `protobuf:"varint,6,opt,name=lost,proto3" json:"lost,omitempty"`
+	Forgiven      int64                  `protobuf:"varint,7,opt,name=forgiven,proto3" json:"forgiven,omitempty"`
+	ZeroedAt      int64                  `protobuf:"varint,8,opt,name=zeroed_at,json=zeroedAt,proto3" json:"zeroed_at,omitempty"`
+	ZeroedBy      uint64                 `protobuf:"varint,9,opt,name=zeroed_by,json=zeroedBy,proto3" json:"zeroed_by,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BookReopening) Reset() {
+	*x = BookReopening{}
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BookReopening) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BookReopening) ProtoMessage() {}
+
+func (x *BookReopening) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BookReopening.ProtoReflect.Descriptor instead.
+func (*BookReopening) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *BookReopening) GetWindowEnd() int64 {
+	if x != nil {
+		return x.WindowEnd
+	}
+	return 0
+}
+
+func (x *BookReopening) GetSpentEarlier() int64 {
+	if x != nil {
+		return x.SpentEarlier
+	}
+	return 0
+}
+
+func (x *BookReopening) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *BookReopening) GetDeal() uint32 {
+	if x != nil {
+		return x.Deal
+	}
+	return 0
+}
+
+func (x *BookReopening) GetAgain() int64 {
+	if x != nil {
+		return x.Again
+	}
+	return 0
+}
+
+func (x *BookReopening) GetLost() int64 {
+	if x != nil {
+		return x.Lost
+	}
+	return 0
+}
+
+func (x *BookReopening) GetForgiven() int64 {
+	if x != nil {
+		return x.Forgiven
+	}
+	return 0
+}
+
+func (x *BookReopening) GetZeroedAt() int64 {
+	if x != nil {
+		return x.ZeroedAt
+	}
+	return 0
+}
+
+func (x *BookReopening) GetZeroedBy() uint64 {
+	if x != nil {
+		return x.ZeroedBy
+	}
+	return 0
+}
+
 var File_tollgate_node_v1_bank_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_bank_proto_rawDesc = "" +
 	"\n" +
-	"\x1btollgate/node/v1/bank.proto\x12\x10tollgate.node.v1\"\xe3\x02\n" +
+	"\x1btollgate/node/v1/bank.proto\x12\x10tollgate.node.v1\"\xc7\x03\n" +
 	"\vBankCommand\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12?\n" +
 	"\vappointment\x18\x02 \x01(\v2\x1d.tollgate.node.v1.AppointmentR\vappointment\x123\n" +
@@ -1271,7 +2037,9 @@ const file_tollgate_node_v1_bank_proto_rawDesc = "" +
 	"\x06region\x18\x05 \x01(\tR\x06region\x12\x16\n" +
 	"\x06sender\x18\x06 \x01(\x06R\x06sender\x12.\n" +
 	"\x04seal\x18\a \x01(\v2\x1a.tollgate.node.v1.BookSealR\x04seal\x12:\n" +
-	"\bpresence\x18\b \x01(\v2\x1e.tollgate.node.v1.BankPresenceR\bpresence\"`\n" +
+	"\bpresence\x18\b \x01(\v2\x1e.tollgate.node.v1.BankPresenceR\bpresence\x120\n" +
+	"\x06ending\x18\x14 \x01(\v2\x18.tollgate.node.v1.EndingR\x06ending\x120\n" +
+	"\x06grants\x18\x15 \x01(\v2\x18.tollgate.node.v1.GrantsR\x06grants\"`\n" +
 	"\bBankNode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -1291,7 +2059,55 @@ const file_tollgate_node_v1_bank_proto_rawDesc = "" +
 	"\aListing\x12\x12\n" +
 	"\x04post\x18\x01 \x01(\rR\x04post\x122\n" +
 	"\x06backup\x18\x02 \x01(\v2\x1a.tollgate.node.v1.BankNodeR\x06backup\x12\x12\n" +
-	"\x04drop\x18\x03 \x01(\bR\x04drop\"\xb5\x01\n" +
+	"\x04drop\x18\x03 \x01(\bR\x04drop\"6\n" +
+	"\x06Ending\x12\x12\n" +
+	"\x04post\x18\x01 \x01(\rR\x04post\x12\x18\n" +
+	"\asettled\x18\x02 \x01(\rR\asettled\"r\n" +
+	"\x06Grants\x125\n" +
+	"\x06grants\x18\x01 \x03(\v2\x1d.tollgate.node.v1.WindowGrantR\x06grants\x12\x1b\n" +
+	"\tfrom_zero\x18\x02 \x01(\bR\bfromZero\x12\x14\n" +
+	"\x05later\x18\x03 \x01(\bR\x05later\"\xbe\x01\n" +
+	"\vWindowGrant\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x18\n" +
+	"\acreated\x18\x02 \x01(\x04R\acreated\x12\x1d\n" +
+	"\n" +
+	"window_end\x18\x03 \x01(\x03R\twindowEnd\x12\x12\n" +
+	"\x04lost\x18\x04 \x01(\x03R\x04lost\x12\x1a\n" +
+	"\bforgiven\x18\x05 \x01(\x03R\bforgiven\x12,\n" +
+	"\x05lines\x18\x06 \x03(\v2\x16.tollgate.node.v1.MoveR\x05lines\"\xc6\x01\n" +
+	"\n" +
+	"BankSurvey\x125\n" +
+	"\bbalances\x18\x01 \x03(\v2\x19.tollgate.node.v1.BalanceR\bbalances\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\x06R\x04node\x12\x1d\n" +
+	"\n" +
+	"purse_line\x18\x03 \x01(\rR\tpurseLine\x12\x1b\n" +
+	"\tbank_line\x18\x04 \x01(\rR\bbankLine\x12\x18\n" +
+	"\aholders\x18\x05 \x03(\x06R\aholders\x12\x17\n" +
+	"\alost_at\x18\x06 \x01(\x03R\x06lostAt\"\x87\x03\n" +
+	"\aBalance\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x18\n" +
+	"\acreated\x18\x02 \x01(\x04R\acreated\x12\x1d\n" +
+	"\n" +
+	"window_end\x18\x03 \x01(\x03R\twindowEnd\x12\x1d\n" +
+	"\asubject\x18\x04 \x01(\x06H\x00R\asubject\x88\x01\x01\x12\x1a\n" +
+	"\bunopened\x18\x05 \x01(\bR\bunopened\x12\x19\n" +
+	"\bin_purse\x18\x06 \x01(\x01R\ainPurse\x12\x1e\n" +
+	"\n" +
+	"unreported\x18\a \x01(\x03R\n" +
+	"unreported\x12\x18\n" +
+	"\arefused\x18\b \x01(\x03R\arefused\x12*\n" +
+	"\x11refused_with_room\x18\t \x01(\x03R\x0frefusedWithRoom\x125\n" +
+	"\x17refused_with_room_today\x18\n" +
+	" \x01(\x03R\x14refusedWithRoomToday\x12*\n" +
+	"\x04pool\x18\v \x01(\v2\x16.tollgate.node.v1.PoolR\x04poolB\n" +
+	"\n" +
+	"\b_subject\"t\n" +
+	"\x04Pool\x12\x12\n" +
+	"\x04left\x18\x01 \x01(\x01R\x04left\x12\x14\n" +
+	"\x05spent\x18\x02 \x01(\x03R\x05spent\x12\x12\n" +
+	"\x04held\x18\x03 \x01(\x03R\x04held\x12\x12\n" +
+	"\x04sold\x18\x04 \x01(\x03R\x04sold\x12\x1a\n" +
+	"\brecalled\x18\x05 \x01(\bR\brecalled\"\x8f\x02\n" +
 	"\x04Move\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x1d\n" +
 	"\n" +
@@ -1300,7 +2116,11 @@ const file_tollgate_node_v1_bank_proto_rawDesc = "" +
 	"\x05drawn\x18\x04 \x01(\x03R\x05drawn\x12\x1c\n" +
 	"\tdeposited\x18\x05 \x01(\x03R\tdeposited\x12\x18\n" +
 	"\acreated\x18\x06 \x01(\x04R\acreated\x12\x12\n" +
-	"\x04deal\x18\a \x01(\rR\x04deal\">\n" +
+	"\x04deal\x18\a \x01(\rR\x04deal\x12\x14\n" +
+	"\x05spent\x18\x14 \x01(\x03R\x05spent\x12\x1b\n" +
+	"\x06traded\x18\x15 \x01(\x12H\x00R\x06traded\x88\x01\x01\x12\x1a\n" +
+	"\breplaced\x18\x16 \x01(\x03R\breplacedB\t\n" +
+	"\a_traded\">\n" +
 	"\bBookSeal\x12\x18\n" +
 	"\athrough\x18\x01 \x01(\x04R\athrough\x12\x18\n" +
 	"\ahorizon\x18\x02 \x01(\x03R\ahorizon\"(\n" +
@@ -1314,13 +2134,17 @@ const file_tollgate_node_v1_bank_proto_rawDesc = "" +
 	"\x05deals\x18\x04 \x03(\v2\x1a.tollgate.node.v1.BookDealR\x05deals\x120\n" +
 	"\x05posts\x18\x05 \x03(\v2\x1a.tollgate.node.v1.BookPostR\x05posts\x120\n" +
 	"\x05slots\x18\x06 \x03(\v2\x1a.tollgate.node.v1.BookSlotR\x05slots\x129\n" +
-	"\baccounts\x18\a \x03(\v2\x1d.tollgate.node.v1.BookAccountR\baccounts\"\xee\x01\n" +
+	"\baccounts\x18\a \x03(\v2\x1d.tollgate.node.v1.BookAccountR\baccounts\"\xd2\x02\n" +
 	"\bBookHead\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x16\n" +
 	"\x06closed\x18\x02 \x03(\x03R\x06closed\x12\x18\n" +
 	"\aregions\x18\x03 \x03(\tR\aregions\x12A\n" +
 	"\aweights\x18\x04 \x03(\v2'.tollgate.node.v1.BookHead.WeightsEntryR\aweights\x12\x1b\n" +
-	"\tlast_line\x18\x05 \x01(\rR\blastLine\x1a:\n" +
+	"\tlast_line\x18\x05 \x01(\rR\blastLine\x12\x1a\n" +
+	"\bretiring\x18\x14 \x03(\tR\bretiring\x12\x1f\n" +
+	"\vreopened_by\x18\x15 \x01(\x04R\n" +
+	"reopenedBy\x12%\n" +
+	"\x0ereopened_after\x18\x16 \x01(\x03R\rreopenedAfter\x1a:\n" +
 	"\fWeightsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xb5\x01\n" +
@@ -1331,7 +2155,7 @@ const file_tollgate_node_v1_bank_proto_rawDesc = "" +
 	"\x05lines\x18\x04 \x03(\rR\x05lines\x12\x14\n" +
 	"\x05since\x18\x05 \x03(\rR\x05since\x12\x18\n" +
 	"\aweights\x18\x06 \x01(\fR\aweights\x12\x1b\n" +
-	"\tnew_lines\x18\a \x01(\rR\bnewLines\"\xea\x01\n" +
+	"\tnew_lines\x18\a \x01(\rR\bnewLines\"\x9d\x02\n" +
 	"\bBookPost\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\rR\x06region\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\x12\x16\n" +
@@ -1339,7 +2163,13 @@ const file_tollgate_node_v1_bank_proto_rawDesc = "" +
 	"\x04line\x18\x04 \x01(\rR\x04line\x12.\n" +
 	"\x04bank\x18\x05 \x01(\v2\x1a.tollgate.node.v1.BankNodeR\x04bank\x124\n" +
 	"\abackups\x18\x06 \x03(\v2\x1a.tollgate.node.v1.BankNodeR\abackups\x12\x1c\n" +
-	"\tcontinues\x18\a \x01(\bR\tcontinues\"\xf7\x01\n" +
+	"\tcontinues\x18\a \x01(\bR\tcontinues\x121\n" +
+	"\x05ended\x18\x14 \x03(\v2\x1b.tollgate.node.v1.EndedLineR\x05ended\"a\n" +
+	"\tEndedLine\x12\x12\n" +
+	"\x04line\x18\x01 \x01(\rR\x04line\x12\x16\n" +
+	"\x06tenure\x18\x02 \x01(\rR\x06tenure\x12\x0e\n" +
+	"\x02at\x18\x03 \x01(\x03R\x02at\x12\x18\n" +
+	"\asettled\x18\x04 \x01(\bR\asettled\"\xf7\x01\n" +
 	"\bBookStep\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x1a\n" +
 	"\bunsealed\x18\x02 \x01(\x04R\bunsealed\x12\x14\n" +
@@ -1355,7 +2185,7 @@ const file_tollgate_node_v1_bank_proto_rawDesc = "" +
 	"\bBookSlot\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x120\n" +
-	"\x05steps\x18\x03 \x03(\v2\x1a.tollgate.node.v1.BookStepR\x05steps\"\xac\x02\n" +
+	"\x05steps\x18\x03 \x03(\v2\x1a.tollgate.node.v1.BookStepR\x05steps\"\xed\x02\n" +
 	"\vBookAccount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12\x18\n" +
@@ -1368,7 +2198,21 @@ const file_tollgate_node_v1_bank_proto_rawDesc = "" +
 	"\adeleted\x18\b \x01(\bR\adeleted\x120\n" +
 	"\x05steps\x18\t \x03(\v2\x1a.tollgate.node.v1.BookStepR\x05steps\x12,\n" +
 	"\x05moves\x18\n" +
-	" \x03(\v2\x16.tollgate.node.v1.MoveR\x05movesB:Z8github.com/tollgate/tollgate/api/tollgate/node/v1;nodev1b\x06proto3"
+	" \x03(\v2\x16.tollgate.node.v1.MoveR\x05moves\x12?\n" +
+	"\n" +
+	"reopenings\x18\x14 \x03(\v2\x1f.tollgate.node.v1.BookReopeningR\n" +
+	"reopenings\"\xf7\x01\n" +
+	"\rBookReopening\x12\x1d\n" +
+	"\n" +
+	"window_end\x18\x01 \x01(\x03R\twindowEnd\x12#\n" +
+	"\rspent_earlier\x18\x02 \x01(\x03R\fspentEarlier\x12\x0e\n" +
+	"\x02at\x18\x03 \x01(\x03R\x02at\x12\x12\n" +
+	"\x04deal\x18\x04 \x01(\rR\x04deal\x12\x14\n" +
+	"\x05again\x18\x05 \x01(\x03R\x05again\x12\x12\n" +
+	"\x04lost\x18\x06 \x01(\x03R\x04lost\x12\x1a\n" +
+	"\bforgiven\x18\a \x01(\x03R\bforgiven\x12\x1b\n" +
+	"\tzeroed_at\x18\b \x01(\x03R\bzeroedAt\x12\x1b\n" +
+	"\tzeroed_by\x18\t \x01(\x04R\bzeroedByB:Z8github.com/tollgate/tollgate/api/tollgate/node/v1;nodev1b\x06proto3"
 
 var (
 	file_tollgate_node_v1_bank_proto_rawDescOnce sync.Once
@@ -1382,50 +2226,66 @@ func file_tollgate_node_v1_bank_proto_rawDescGZIP() []byte {
 	return file_tollgate_node_v1_bank_proto_rawDescData
 }
 
-var file_tollgate_node_v1_bank_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_tollgate_node_v1_bank_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_tollgate_node_v1_bank_proto_goTypes = []any{
-	(*BankCommand)(nil),  // 0: tollgate.node.v1.BankCommand
-	(*BankNode)(nil),     // 1: tollgate.node.v1.BankNode
-	(*BankHello)(nil),    // 2: tollgate.node.v1.BankHello
-	(*Appointment)(nil),  // 3: tollgate.node.v1.Appointment
-	(*Listing)(nil),      // 4: tollgate.node.v1.Listing
-	(*Move)(nil),         // 5: tollgate.node.v1.Move
-	(*BookSeal)(nil),     // 6: tollgate.node.v1.BookSeal
-	(*BankPresence)(nil), // 7: tollgate.node.v1.BankPresence
-	(*BookUpdate)(nil),   // 8: tollgate.node.v1.BookUpdate
-	(*BookHead)(nil),     // 9: tollgate.node.v1.BookHead
-	(*BookDeal)(nil),     // 10: tollgate.node.v1.BookDeal
-	(*BookPost)(nil),     // 11: tollgate.node.v1.BookPost
-	(*BookStep)(nil),     // 12: tollgate.node.v1.BookStep
-	(*BookSlot)(nil),     // 13: tollgate.node.v1.BookSlot
-	(*BookAccount)(nil),  // 14: tollgate.node.v1.BookAccount
-	nil,                  // 15: tollgate.node.v1.BookHead.WeightsEntry
+	(*BankCommand)(nil),   // 0: tollgate.node.v1.BankCommand
+	(*BankNode)(nil),      // 1: tollgate.node.v1.BankNode
+	(*BankHello)(nil),     // 2: tollgate.node.v1.BankHello
+	(*Appointment)(nil),   // 3: tollgate.node.v1.Appointment
+	(*Listing)(nil),       // 4: tollgate.node.v1.Listing
+	(*Ending)(nil),        // 5: tollgate.node.v1.Ending
+	(*Grants)(nil),        // 6: tollgate.node.v1.Grants
+	(*WindowGrant)(nil),   // 7: tollgate.node.v1.WindowGrant
+	(*BankSurvey)(nil),    // 8: tollgate.node.v1.BankSurvey
+	(*Balance)(nil),       // 9: tollgate.node.v1.Balance
+	(*Pool)(nil),          // 10: tollgate.node.v1.Pool
+	(*Move)(nil),          // 11: tollgate.node.v1.Move
+	(*BookSeal)(nil),      // 12: tollgate.node.v1.BookSeal
+	(*BankPresence)(nil),  // 13: tollgate.node.v1.BankPresence
+	(*BookUpdate)(nil),    // 14: tollgate.node.v1.BookUpdate
+	(*BookHead)(nil),      // 15: tollgate.node.v1.BookHead
+	(*BookDeal)(nil),      // 16: tollgate.node.v1.BookDeal
+	(*BookPost)(nil),      // 17: tollgate.node.v1.BookPost
+	(*EndedLine)(nil),     // 18: tollgate.node.v1.EndedLine
+	(*BookStep)(nil),      // 19: tollgate.node.v1.BookStep
+	(*BookSlot)(nil),      // 20: tollgate.node.v1.BookSlot
+	(*BookAccount)(nil),   // 21: tollgate.node.v1.BookAccount
+	(*BookReopening)(nil), // 22: tollgate.node.v1.BookReopening
+	nil,                   // 23: tollgate.node.v1.BookHead.WeightsEntry
 }
 var file_tollgate_node_v1_bank_proto_depIdxs = []int32{
 	3,  // 0: tollgate.node.v1.BankCommand.appointment:type_name -> tollgate.node.v1.Appointment
 	4,  // 1: tollgate.node.v1.BankCommand.listing:type_name -> tollgate.node.v1.Listing
-	5,  // 2: tollgate.node.v1.BankCommand.moves:type_name -> tollgate.node.v1.Move
-	6,  // 3: tollgate.node.v1.BankCommand.seal:type_name -> tollgate.node.v1.BookSeal
-	7,  // 4: tollgate.node.v1.BankCommand.presence:type_name -> tollgate.node.v1.BankPresence
-	1,  // 5: tollgate.node.v1.Appointment.heir:type_name -> tollgate.node.v1.BankNode
-	1,  // 6: tollgate.node.v1.Listing.backup:type_name -> tollgate.node.v1.BankNode
-	9,  // 7: tollgate.node.v1.BookUpdate.head:type_name -> tollgate.node.v1.BookHead
-	6,  // 8: tollgate.node.v1.BookUpdate.seal:type_name -> tollgate.node.v1.BookSeal
-	10, // 9: tollgate.node.v1.BookUpdate.deals:type_name -> tollgate.node.v1.BookDeal
-	11, // 10: tollgate.node.v1.BookUpdate.posts:type_name -> tollgate.node.v1.BookPost
-	13, // 11: tollgate.node.v1.BookUpdate.slots:type_name -> tollgate.node.v1.BookSlot
-	14, // 12: tollgate.node.v1.BookUpdate.accounts:type_name -> tollgate.node.v1.BookAccount
-	15, // 13: tollgate.node.v1.BookHead.weights:type_name -> tollgate.node.v1.BookHead.WeightsEntry
-	1,  // 14: tollgate.node.v1.BookPost.bank:type_name -> tollgate.node.v1.BankNode
-	1,  // 15: tollgate.node.v1.BookPost.backups:type_name -> tollgate.node.v1.BankNode
-	12, // 16: tollgate.node.v1.BookSlot.steps:type_name -> tollgate.node.v1.BookStep
-	12, // 17: tollgate.node.v1.BookAccount.steps:type_name -> tollgate.node.v1.BookStep
-	5,  // 18: tollgate.node.v1.BookAccount.moves:type_name -> tollgate.node.v1.Move
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	11, // 2: tollgate.node.v1.BankCommand.moves:type_name -> tollgate.node.v1.Move
+	12, // 3: tollgate.node.v1.BankCommand.seal:type_name -> tollgate.node.v1.BookSeal
+	13, // 4: tollgate.node.v1.BankCommand.presence:type_name -> tollgate.node.v1.BankPresence
+	5,  // 5: tollgate.node.v1.BankCommand.ending:type_name -> tollgate.node.v1.Ending
+	6,  // 6: tollgate.node.v1.BankCommand.grants:type_name -> tollgate.node.v1.Grants
+	1,  // 7: tollgate.node.v1.Appointment.heir:type_name -> tollgate.node.v1.BankNode
+	1,  // 8: tollgate.node.v1.Listing.backup:type_name -> tollgate.node.v1.BankNode
+	7,  // 9: tollgate.node.v1.Grants.grants:type_name -> tollgate.node.v1.WindowGrant
+	11, // 10: tollgate.node.v1.WindowGrant.lines:type_name -> tollgate.node.v1.Move
+	9,  // 11: tollgate.node.v1.BankSurvey.balances:type_name -> tollgate.node.v1.Balance
+	10, // 12: tollgate.node.v1.Balance.pool:type_name -> tollgate.node.v1.Pool
+	15, // 13: tollgate.node.v1.BookUpdate.head:type_name -> tollgate.node.v1.BookHead
+	12, // 14: tollgate.node.v1.BookUpdate.seal:type_name -> tollgate.node.v1.BookSeal
+	16, // 15: tollgate.node.v1.BookUpdate.deals:type_name -> tollgate.node.v1.BookDeal
+	17, // 16: tollgate.node.v1.BookUpdate.posts:type_name -> tollgate.node.v1.BookPost
+	20, // 17: tollgate.node.v1.BookUpdate.slots:type_name -> tollgate.node.v1.BookSlot
+	21, // 18: tollgate.node.v1.BookUpdate.accounts:type_name -> tollgate.node.v1.BookAccount
+	23, // 19: tollgate.node.v1.BookHead.weights:type_name -> tollgate.node.v1.BookHead.WeightsEntry
+	1,  // 20: tollgate.node.v1.BookPost.bank:type_name -> tollgate.node.v1.BankNode
+	1,  // 21: tollgate.node.v1.BookPost.backups:type_name -> tollgate.node.v1.BankNode
+	18, // 22: tollgate.node.v1.BookPost.ended:type_name -> tollgate.node.v1.EndedLine
+	19, // 23: tollgate.node.v1.BookSlot.steps:type_name -> tollgate.node.v1.BookStep
+	19, // 24: tollgate.node.v1.BookAccount.steps:type_name -> tollgate.node.v1.BookStep
+	11, // 25: tollgate.node.v1.BookAccount.moves:type_name -> tollgate.node.v1.Move
+	22, // 26: tollgate.node.v1.BookAccount.reopenings:type_name -> tollgate.node.v1.BookReopening
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_bank_proto_init() }
@@ -1433,13 +2293,15 @@ func file_tollgate_node_v1_bank_proto_init() {
 	if File_tollgate_node_v1_bank_proto != nil {
 		return
 	}
+	file_tollgate_node_v1_bank_proto_msgTypes[9].OneofWrappers = []any{}
+	file_tollgate_node_v1_bank_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_node_v1_bank_proto_rawDesc), len(file_tollgate_node_v1_bank_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

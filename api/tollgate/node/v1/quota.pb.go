@@ -3185,7 +3185,9 @@ type Survey struct {
 	Shadows     *v1.ShadowRulesRequest `protobuf:"bytes,20,opt,name=shadows,proto3" json:"shadows,omitempty"`
 	ShadowRules []*v1.ShadowRule       `protobuf:"bytes,21,rep,name=shadow_rules,json=shadowRules,proto3" json:"shadow_rules,omitempty"`
 	// In place of gate, which a front has no number for.
-	Front         string `protobuf:"bytes,22,opt,name=front,proto3" json:"front,omitempty"`
+	Front string `protobuf:"bytes,22,opt,name=front,proto3" json:"front,omitempty"`
+	// In place of lines and shadows.
+	Bank          *BankSurvey `protobuf:"bytes,23,opt,name=bank,proto3" json:"bank,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3274,6 +3276,13 @@ func (x *Survey) GetFront() string {
 		return x.Front
 	}
 	return ""
+}
+
+func (x *Survey) GetBank() *BankSurvey {
+	if x != nil {
+		return x.Bank
+	}
+	return nil
 }
 
 type SurveyLine struct {
@@ -3390,7 +3399,7 @@ var File_tollgate_node_v1_quota_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctollgate/node/v1/quota.proto\x12\x10tollgate.node.v1\x1a\x1btollgate/node/v1/long.proto\x1a\x1btollgate/node/v1/plan.proto\x1a\x18tollgate/v1/region.proto\x1a\x18tollgate/v1/shadow.proto\"\xb6\x05\n" +
+	"\x1ctollgate/node/v1/quota.proto\x12\x10tollgate.node.v1\x1a\x1btollgate/node/v1/bank.proto\x1a\x1btollgate/node/v1/long.proto\x1a\x1btollgate/node/v1/plan.proto\x1a\x18tollgate/v1/region.proto\x1a\x18tollgate/v1/shadow.proto\"\xb6\x05\n" +
 	"\fQuotaCommand\x126\n" +
 	"\bpresence\x18\x01 \x01(\v2\x1a.tollgate.node.v1.PresenceR\bpresence\x12*\n" +
 	"\x04seal\x18\x02 \x01(\v2\x16.tollgate.node.v1.SealR\x04seal\x12?\n" +
@@ -3677,7 +3686,7 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\x06likely\x18\x04 \x01(\x03R\x06likely\x12\x14\n" +
 	"\x05spent\x18\x05 \x01(\x03R\x05spent\x12\x14\n" +
 	"\x05empty\x18\x06 \x01(\bR\x05empty\x12\x18\n" +
-	"\areached\x18\a \x01(\bR\areached\"\xa1\x02\n" +
+	"\areached\x18\a \x01(\bR\areached\"\xd3\x02\n" +
 	"\x06Survey\x12\x16\n" +
 	"\x06keeper\x18\x01 \x01(\tR\x06keeper\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -3686,7 +3695,8 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\x05lines\x18\x05 \x03(\v2\x1c.tollgate.node.v1.SurveyLineR\x05lines\x129\n" +
 	"\ashadows\x18\x14 \x01(\v2\x1f.tollgate.v1.ShadowRulesRequestR\ashadows\x12:\n" +
 	"\fshadow_rules\x18\x15 \x03(\v2\x17.tollgate.v1.ShadowRuleR\vshadowRules\x12\x14\n" +
-	"\x05front\x18\x16 \x01(\tR\x05front\"\xb0\x02\n" +
+	"\x05front\x18\x16 \x01(\tR\x05front\x120\n" +
+	"\x04bank\x18\x17 \x01(\v2\x1c.tollgate.node.v1.BankSurveyR\x04bank\"\xb0\x02\n" +
 	"\n" +
 	"SurveyLine\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x10\n" +
@@ -3766,6 +3776,7 @@ var file_tollgate_node_v1_quota_proto_goTypes = []any{
 	(*ShareChange)(nil),           // 48: tollgate.node.v1.ShareChange
 	(*v1.ShadowRulesRequest)(nil), // 49: tollgate.v1.ShadowRulesRequest
 	(*v1.ShadowRule)(nil),         // 50: tollgate.v1.ShadowRule
+	(*BankSurvey)(nil),            // 51: tollgate.node.v1.BankSurvey
 }
 var file_tollgate_node_v1_quota_proto_depIdxs = []int32{
 	1,  // 0: tollgate.node.v1.QuotaCommand.presence:type_name -> tollgate.node.v1.Presence
@@ -3832,11 +3843,12 @@ var file_tollgate_node_v1_quota_proto_depIdxs = []int32{
 	32, // 61: tollgate.node.v1.Survey.lines:type_name -> tollgate.node.v1.SurveyLine
 	49, // 62: tollgate.node.v1.Survey.shadows:type_name -> tollgate.v1.ShadowRulesRequest
 	50, // 63: tollgate.node.v1.Survey.shadow_rules:type_name -> tollgate.v1.ShadowRule
-	64, // [64:64] is the sub-list for method output_type
-	64, // [64:64] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	51, // 64: tollgate.node.v1.Survey.bank:type_name -> tollgate.node.v1.BankSurvey
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_quota_proto_init() }
@@ -3844,6 +3856,7 @@ func file_tollgate_node_v1_quota_proto_init() {
 	if File_tollgate_node_v1_quota_proto != nil {
 		return
 	}
+	file_tollgate_node_v1_bank_proto_init()
 	file_tollgate_node_v1_long_proto_init()
 	file_tollgate_node_v1_plan_proto_init()
 	file_tollgate_node_v1_quota_proto_msgTypes[19].OneofWrappers = []any{
