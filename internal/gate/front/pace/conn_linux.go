@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -41,7 +42,7 @@ type conn struct {
 	drained bool          // the last read left nothing behind
 	read    time.Duration // when the reads since the last pause began
 	amount  int           // bytes in those reads
-	muted   bool          // see mute
+	mark    int           // the socket's low-water mark; zero while that is as usual
 
 	// One read's arguments and results, which a closure would have to allocate.
 	try   func(fd uintptr) (done bool)
@@ -93,14 +94,19 @@ func (c *conn) Read(b []byte) (int, error) {
 	return c.n, nil
 }
 
+// grace is how long a pause may overrun, for the message that would end it.
+const grace = Interval / 4
+
+// pause returns when enough has arrived, or a little after d.
 func (c *conn) pause(d time.Duration) {
-	if !c.muted {
-		_ = c.raw.Control(func(fd uintptr) { c.mute(fd, true) }) // if it is closed, the read will say
+	if enough := c.pacer.Enough(); enough != c.mark {
+		_ = c.raw.Control(func(fd uintptr) { // if it is closed, the read will say
+			if c.setMark(fd, enough); c.timer.Load() == nil {
+				c.timer.Store(newTimerFor(int(fd)))
+			}
+		})
 	}
-	if c.timer.Load() == nil {
-		c.timer.Store(NewTimer())
-	}
-	c.timer.Load().sleep(d, procs.Pulse)
+	c.timer.Load().sleep(d+grace, procs.Pulse)
 }
 
 // Close also closes the timer. If the reader makes one just afterwards, the collector closes that.
@@ -111,8 +117,8 @@ func (c *conn) Close() error {
 
 func (c *conn) receive(fd uintptr) (done bool) {
 	c.n, c.errno = socket.Transfer(unix.SYS_RECVFROM, fd, c.buf)
-	if c.errno == unix.EAGAIN && c.muted {
-		c.mute(fd, false)
+	if c.errno == unix.EAGAIN && c.mark != 0 {
+		c.setMark(fd, 0)
 		return c.receive(fd) // for what came before that took effect
 	}
 	if c.errno == unix.EAGAIN {
@@ -121,14 +127,14 @@ func (c *conn) receive(fd uintptr) (done bool) {
 	return c.errno != unix.EAGAIN
 }
 
-// mute keeps arriving bytes from waking the runtime's poller while the reader pauses, which would cost
-// what the pause is there to save. It raises the socket's low-water mark, which a read that cannot block ignores.
-func (c *conn) mute(fd uintptr, muted bool) {
-	mark := 1
-	if muted {
-		mark = 64 << 10
-	}
-	if unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, mark) == nil {
-		c.muted = muted
-	}
+// setMark keeps fewer bytes than the mark from waking the runtime's poller, which would cost what a pause
+// is there to save. A read that cannot block ignores the mark.
+func (c *conn) setMark(fd uintptr, bytes int) {
+	c.mark = bytes
+	mark := int32(min(bytes, mostMark)) // the kernel takes zero for one
+	// It fails only for a socket that is not one, and would wake the runtime's monitor if that were told.
+	unix.RawSyscall6(unix.SYS_SETSOCKOPT, fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, uintptr(unsafe.Pointer(&mark)), unsafe.Sizeof(mark), 0)
 }
+
+// mostMark bounds the buffer that the kernel sets aside to reach a mark.
+const mostMark = 256 << 10

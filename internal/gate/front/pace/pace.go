@@ -2,7 +2,8 @@
 //
 // Waking a thread costs as much as deciding twenty calls, and so does writing to a socket. A reader
 // that wakes for every message spends more on those than on deciding. So once messages come close
-// together it reads only once an Interval, which delays a call by half of that on average.
+// together it reads only about once an Interval. It wakes for the message that completes an Interval's
+// worth, and not at a fixed time, so that message does not wait at all and the others wait less.
 //
 // That is a bad trade for a caller who waits for each answer before it asks again: the pause would
 // cap its rate. No message says which kind of caller sent it, so a Pacer finds out by experiment. It
@@ -33,6 +34,8 @@ type Pacer struct {
 	amount int           // since began
 
 	promptRate float64       // the amount a nanosecond, just before this stretch
+	message    float64       // the amount in one read, likewise
+	enough     int           // as Enough returns it
 	off        time.Duration // how long to go without pauses after the next failed try, less a window
 	retry      time.Duration // no stretch begins before this
 }
@@ -53,14 +56,19 @@ func (p *Pacer) Pause(read, now time.Duration, amount int) time.Duration {
 	return read + p.Interval - now
 }
 
+// Enough returns the amount for which a pause may end early, such that reads are still an Interval apart on average.
+func (p *Pacer) Enough() int { return p.enough }
+
 func (p *Pacer) review(now time.Duration) {
 	elapsed := float64(now - p.began)
 	rate := float64(p.amount) / elapsed
 	p.due = now + window
+	// The message that brings the amount there overshoots it by half of its size, on average.
+	defer func() { p.enough = max(int(rate*float64(p.Interval)-p.message/2), 1) }()
 	switch {
 	case !p.pacing:
 		p.pacing = float64(p.reads)*float64(p.Interval) >= crowded*elapsed && now >= p.retry
-		p.promptRate = rate
+		p.promptRate, p.message = rate, float64(p.amount)/float64(max(p.reads, 1))
 	case rate < tolerance*p.promptRate:
 		p.pacing, p.retry = false, now+p.off
 		p.off = min(4*p.off+window, longestOff)

@@ -1,6 +1,7 @@
 package pace
 
 import (
+	"errors"
 	"os"
 	"syscall"
 	"time"
@@ -16,8 +17,10 @@ import (
 //
 // So this is a timer of the kernel's, which the poller watches as it does a socket.
 type Timer struct {
-	file *os.File
-	raw  syscall.RawConn
+	timer *os.File
+	fd    uintptr         // the timer's
+	queue *os.File        // nil, or an epoll queue of the timer and a socket
+	raw   syscall.RawConn // what a sleep waits for: the queue if there is one, or else the timer
 
 	// One sleep's state, which a closure would have to allocate.
 	step  func(fd uintptr) (done bool)
@@ -32,9 +35,31 @@ func NewTimer() *Timer {
 	if err != nil {
 		return nil
 	}
-	t := &Timer{file: os.NewFile(uintptr(fd), "timer")}
-	t.raw, _ = t.file.SyscallConn() // it is open
+	t := &Timer{timer: os.NewFile(uintptr(fd), "timer"), fd: uintptr(fd)}
+	t.raw, _ = t.timer.SyscallConn() // it is open
 	t.step = t.arm
+	return t
+}
+
+// newTimerFor returns a timer whose sleeps also end when a socket becomes readable.
+func newTimerFor(socket int) *Timer {
+	t := NewTimer()
+	if t == nil {
+		return nil
+	}
+	queue, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return t
+	}
+	for _, fd := range []int{int(t.fd), socket} {
+		err = errors.Join(err, unix.EpollCtl(queue, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: unix.EPOLLIN}))
+	}
+	if errors.Join(err, unix.SetNonblock(queue, true)) != nil { // which has the runtime watch it
+		unix.Close(queue)
+		return t
+	}
+	t.queue = os.NewFile(uintptr(queue), "epoll")
+	t.raw, _ = t.queue.SyscallConn()
 	return t
 }
 
@@ -51,12 +76,12 @@ func (t *Timer) sleep(d time.Duration, then func()) {
 }
 
 // arm is called once before the wait and once after. Setting a timer clears its last expiry, so it never needs to be read.
-func (t *Timer) arm(fd uintptr) (done bool) {
+func (t *Timer) arm(uintptr) (done bool) {
 	if t.armed {
 		return true
 	}
 	t.armed = true
-	_, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, fd, 0, uintptr(unsafe.Pointer(&t.spec)), 0, 0, 0)
+	_, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, t.fd, 0, uintptr(unsafe.Pointer(&t.spec)), 0, 0, 0)
 	t.then()
 	return errno != 0
 }
@@ -64,6 +89,7 @@ func (t *Timer) arm(fd uintptr) (done bool) {
 // Close gives back the file descriptor.
 func (t *Timer) Close() {
 	if t != nil {
-		t.file.Close()
+		t.queue.Close() // first, since that waits for a sleep which is setting the timer; it may be nil
+		t.timer.Close()
 	}
 }
