@@ -26,6 +26,8 @@ Each page opens with its decision and whether that still stands.
 | [keepers-waking](keepers-waking.md) | Fewer wake-ups, and one thread until a keeper is busy |
 | [gates-waking](gates-waking.md) | A gate takes as few threads as its load needs, and nodes move their heaps to huge pages |
 | [longer-turns](longer-turns.md) | Reading a busy stream every 1.5 ms saved too little, and was undone |
+| [fewer-rounds](fewer-rounds.md) | Each commit carries the next append, and what else an idle cluster was spared |
+| [turns](turns.md) | A turn ends with a message and has one write; the curve of its length; HTTP on one core |
 | [log-beat](log-beat.md) | Sessions every 50 ms, and revocations at once |
 | [churn](churn.md) | Keeping sessions and changes from rewriting 40M keys |
 | [operator](operator.md) | A command and a console that say no more than is known |

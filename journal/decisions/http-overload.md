@@ -4,6 +4,8 @@
 They also [spare most calls](#whom-to-spare): those of a burst, and those that have queued for under 250 ms and are no flood beside other tenants.
 **So the rate is kept, and the bar of a p99 under 50 ms is missed** once there are thousands of connections. Neither refuses at once.
 
+A gate with one core has since been given [the event loop](turns.md#http-on-one-core), which ends the loss that is described below for it.
+
 **The problem.** Past its capacity the listener refused every second call, and so made half as many decisions. The proxy refused nothing, and its calls took up to a second.
 
 **Why refusals cannot be prompt.** Deciding is about a sixth of what the listener spends on a check, and the rest is the same for a refusal. At twice its capacity, merely refusing every call would take 170% of its time.

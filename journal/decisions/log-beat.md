@@ -1,6 +1,6 @@
 # Sessions are appended every 50 ms, and revocations at once
 
-**The decision stands.** A proposal says how long it may wait. A revocation is appended at once. While sessions flow, everything else goes with them every 50 ms.
+**The beat and the rule for revocations [have since changed](fewer-rounds.md), and the rest stands.** A proposal says how long it may wait. A revocation is appended at once. While sessions flow, everything else goes with them every 50 ms.
 Ten gates and five keepers with almost no calls now take about two thirds of the cores of c367350c. **The bar was half, and these runs miss it.** They have too few keys to show [what compaction saves](churn.md), which is about 0.3 of a core more.
 
 ## The problem
