@@ -88,7 +88,8 @@ func (v *Verdict) readClaims(c *Claims) {
 
 // judgeAlone runs the rules for one call, after those of its batch have been run.
 func (view *view) judgeAlone(budget int, v *Verdict, w *Workspace) Reason {
-	own := v.caller.tenant.ruleSet()
+	var own rules.Set
+	v.caller.tenant.readRules(&own)
 	if budget == slowBudget {
 		return view.weigh(own.JudgeInOrder(&v.facts, budget), view.forAll.JudgeInOrder(&v.facts, budget), v)
 	}

@@ -27,13 +27,17 @@ const (
 	// Each update moves twice what it wrote, so that a move ends however fast the edits come, and this much more.
 	leastMove = 32 << 10
 	idChunk   = 16 << 10
+	cacheLine = 64
 )
 
 func (s *storage) keepID(id string) string {
-	if n := len(s.ids); n == 0 || len(s.ids[n-1])+len(id) > idChunk {
+	if n := len(s.ids); n == 0 || len(s.ids[n-1])+len(id)+cacheLine > idChunk {
 		s.ids = append(s.ids, make([]byte, 0, max(idChunk, len(id))))
 	}
 	chunk := &s.ids[len(s.ids)-1]
+	if left := cacheLine - len(*chunk)%cacheLine; left < len(id) && len(id) <= cacheLine { // so that an answer needs only one line of it
+		*chunk = (*chunk)[:len(*chunk)+left]
+	}
 	*chunk = append(*chunk, id...)
 	return unsafe.String(unsafe.SliceData((*chunk)[len(*chunk)-len(id):]), len(id))
 }

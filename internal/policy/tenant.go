@@ -122,6 +122,8 @@ func (t *tenant) footprint() int {
 	return n
 }
 
-func (t *tenant) ruleSet() rules.Set {
-	return rules.Set{Newest: t.newestRules(), Older: t.olderRules()}
+// readRules fills in a set. To return one would copy what has just been written, which stalls the core.
+func (t *tenant) readRules(to *rules.Set) {
+	to.Newest = rules.Block(unsafe.String((*byte)(unsafe.Add(unsafe.Pointer(t), t.blockAt()*int(min(t.blockBytes, 1)))), t.blockBytes))
+	to.Older = unsafe.Slice((*rules.Segment)(unsafe.Add(unsafe.Pointer(t), tenantSize*int(min(t.segments, 1)))), t.segments)
 }

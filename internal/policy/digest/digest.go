@@ -27,11 +27,11 @@ const (
 )
 
 // A Batch collects secrets, and has written all of their ids by the time that Flush returns.
-// The secrets must not change until then. The zero Batch is empty.
+// The zero Batch is empty, and one that has been flushed is too.
 type Batch struct {
-	secrets [lanes][]byte
-	ids     [lanes]*[Size]byte
-	n       int
+	blocks [lanes][blockSize]byte // each secret, padded
+	ids    [lanes]*[Size]byte
+	n      int
 }
 
 // Add asks for a secret's id to be written.
@@ -40,9 +40,12 @@ func (b *Batch) Add(secret []byte, id *[Size]byte) {
 		*id = Of(secret)
 		return
 	}
-	b.secrets[b.n], b.ids[b.n] = secret, id
-	b.n++
-	if b.n == lanes {
+	block := &b.blocks[b.n%lanes]
+	*block = [blockSize]byte{}
+	block[copy(block[:], secret)] = 0x80
+	binary.BigEndian.PutUint16(block[blockSize-2:], uint16(8*len(secret)))
+	b.ids[b.n%lanes] = id
+	if b.n++; b.n == lanes {
 		b.Flush()
 	}
 }
@@ -50,26 +53,16 @@ func (b *Batch) Add(secret []byte, id *[Size]byte) {
 // Flush writes the ids that are still owed.
 func (b *Batch) Flush() {
 	if b.n >= leastLanes {
-		b.hashInLanes()
+		var words [Size / 4][lanes]uint32
+		hashBlocks(&b.blocks, &words)
+		for i, id := range b.ids[:b.n] {
+			binary.BigEndian.PutUint64(id[:], uint64(words[0][i])<<32|uint64(words[1][i]))
+			binary.BigEndian.PutUint64(id[8:], uint64(words[2][i])<<32|uint64(words[3][i]))
+		}
 	} else {
-		for i, secret := range b.secrets[:b.n] {
-			*b.ids[i] = Of(secret)
+		for i, id := range b.ids[:b.n] {
+			*id = Of(b.blocks[i][:binary.BigEndian.Uint16(b.blocks[i][blockSize-2:])/8])
 		}
 	}
 	b.n = 0
-}
-
-func (b *Batch) hashInLanes() {
-	var blocks [lanes][blockSize]byte
-	for i, secret := range b.secrets[:b.n] {
-		block := &blocks[i]
-		block[copy(block[:], secret)] = 0x80
-		binary.BigEndian.PutUint16(block[blockSize-2:], uint16(8*len(secret)))
-	}
-	var words [Size / 4][lanes]uint32
-	hashBlocks(&blocks, &words)
-	for i, id := range b.ids[:b.n] {
-		binary.BigEndian.PutUint64(id[:], uint64(words[0][i])<<32|uint64(words[1][i]))
-		binary.BigEndian.PutUint64(id[8:], uint64(words[2][i])<<32|uint64(words[3][i]))
-	}
 }

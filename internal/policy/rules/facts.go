@@ -16,7 +16,10 @@ var methodList = strings.Join(Methods, ", ")
 // A Method is a position in Methods.
 type Method uint8
 
-const methodGet, methodPost, methodHead Method = 0, 1, 5
+const methodGet, methodHead Method = 0, 5
+
+// MethodPost is the one that a call may ask to have taken for another.
+const MethodPost Method = 1
 
 // MethodConnect is refused before any rule runs. It stays an action so that saved rules which name it still compile.
 const MethodConnect Method = 7
@@ -26,15 +29,34 @@ const MaxTagName = 64
 
 // ParseMethod finds a method by its name, in upper case.
 func ParseMethod(name string) (Method, bool) {
-	switch name { // nearly every call has one of these
-	case "GET":
-		return methodGet, true
-	case "POST":
-		return methodPost, true
+	if len(name) < len("GET") || len(name) > len("OPTIONS") {
+		return 0, false
 	}
-	i := slices.Index(Methods, name)
-	return Method(i), i >= 0
+	letters := lettersOf(name)
+	slot := &methodSlots[methodSlot(letters)]
+	return slot.method, slot.letters == letters
 }
+
+// lettersOf packs a word of three to seven bytes, and its length, with no branch: a call's method cannot be guessed.
+func lettersOf(word string) uint64 {
+	n := len(word)
+	head, tail := uint64(read16(word))|uint64(word[2])<<16, uint64(read16(word[n-3:]))|uint64(word[n-1])<<16
+	return head | tail<<24 | uint64(word[n/2])<<48 | uint64(n)<<56
+}
+
+// methodSlot is different for each method.
+func methodSlot(letters uint64) uint64 { return letters * 0x7af027bc08d6af57 >> 60 }
+
+var methodSlots = func() (slots [16]struct {
+	letters uint64
+	method  Method
+}) {
+	for m, name := range Methods {
+		slot := &slots[methodSlot(lettersOf(name))]
+		slot.letters, slot.method = lettersOf(name), Method(m)
+	}
+	return slots
+}()
 
 func (m Method) String() string { return Methods[m] }
 
@@ -83,9 +105,10 @@ func (f *Facts) SetPath(p urlpath.Path) {
 
 // SetIP sets the client's address.
 func (f *Facts) SetIP(ip netip.Addr) {
-	f.IP, f.address, f.translated = ip, addressOf(ip), address{}
-	if f.ranges = ipv4Sizes; !ip.Is4() {
-		f.ranges = ^f.ranges
+	if f.IP, f.translated = ip, (address{}); ip.Is4() {
+		f.address, f.ranges = addressOf4(ip), ipv4Sizes
+	} else {
+		f.address, f.ranges = addressOf(ip), ^uint64(ipv4Sizes)
 	}
 }
 

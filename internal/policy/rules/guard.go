@@ -117,7 +117,7 @@ func hashWith(s string, set uint64) uint64 {
 	return 0
 }
 
-// headGuard is for the first n bytes of a path, in any case. It takes no branch on the usual lengths, which no core could guess.
+// headGuard is for the first n bytes of a path, which must have them, in any case. It takes no branch on the usual lengths, which no core could guess.
 func headGuard(k kind, path string, n int) guard {
 	const word = 8
 	if len(path) < word {
@@ -125,8 +125,8 @@ func headGuard(k kind, path string, n int) guard {
 		copy(padded[:], path)
 		path = unsafe.String(&padded[0], word)
 	}
-	last, beyond := max(n-word, 0), uint(max(word-n, 0))*8&63
-	head := Block(path[:last+word])
+	short := (n - word) >> 63 // all ones if it is; the compiler would make a branch of max
+	head, last, beyond := Block(path), (n-word)&^short, uint((word-n)&short)*8&63
 	h := mix((head.long(0)|anyCase)<<beyond, (head.long(last/2)|anyCase)<<beyond)
 	for at := word; last > 2*word && at < last; at += word {
 		h = mix(h, head.long(at)|anyCase)
@@ -160,11 +160,16 @@ func tagGuard(t Tag) guard {
 type address struct{ high, low uint64 }
 
 func addressOf(ip netip.Addr) address {
-	b := ip.As16()
 	if ip.Is4() {
-		return address{high: binary.BigEndian.Uint64(b[8:]) << 32}
+		return addressOf4(ip)
 	}
+	b := ip.As16()
 	return address{binary.BigEndian.Uint64(b[:]), binary.BigEndian.Uint64(b[8:])}
+}
+
+func addressOf4(ip netip.Addr) address {
+	b := ip.As4()
+	return address{high: uint64(binary.BigEndian.Uint32(b[:])) << 32}
 }
 
 // first returns an address with all but its first n bits cleared.

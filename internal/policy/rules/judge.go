@@ -21,12 +21,13 @@ const probeSteps, ruleSteps = 2, 4
 // In a large set the way to a rule is three cache misses: a bucket, an entry and the rule. So the guards of all
 // searches go in one list, and each pass over it drops those that lead nowhere, and fetches what the next will read.
 type Sweep struct {
-	searches []Search
-	blocks   []sweptBlock
-	probes   []probe
-	hits     []hit
-	whole    []uint32           // the blocks that are in for hearTagWindows
-	wanted   []prefetch.Address // what the next pass will read
+	searches   []Search
+	blocks     []sweptBlock
+	probes     []probe
+	hits       []hit
+	candidates []candidate
+	whole      []uint32           // the blocks that are in for hearTagWindows
+	wanted     []prefetch.Address // what the next pass will read
 }
 
 // A Search is one call's way through one set.
@@ -60,6 +61,9 @@ type hit struct {
 	check   check
 	at, end uint32 // of the bucket's entries
 }
+
+// A candidate is a rule that is filed under a guard of a call.
+type candidate struct{ block, offset uint32 }
 
 // Reset forgets all searches, and their sets, whose memory need not outlast them.
 func (w *Sweep) Reset() {
@@ -100,12 +104,20 @@ func (w *Sweep) probe(b Block, deleted deletions, f *Facts) (steps int) {
 // Run ends the searches, and returns them in the order in which they were added. They are good until Reset.
 // Each forbids if any rule does, and otherwise permits if any rule does.
 func (w *Sweep) Run() []Search {
-	w.narrow()
-	return w.hearAll()
+	w.Narrow()
+	w.FetchRules()
+	return w.Finish()
 }
 
-func (w *Sweep) hearAll() []Search {
-	w.fetchRules()
+// Finish is the last of Run's three steps. Each of the others ends by starting to fetch what the next reads,
+// so a caller that has other work can take the steps itself, and do that between them.
+func (w *Sweep) Finish() []Search {
+	for _, c := range w.candidates {
+		b := &w.blocks[c.block]
+		if s := &w.searches[b.search]; s.budget >= 0 && !b.deleted.has(c.offset) {
+			s.hear(program(b.block[c.offset+recordHeader:]))
+		}
+	}
 	for _, h := range w.hits {
 		b := &w.blocks[h.block]
 		s := &w.searches[b.search]
@@ -113,9 +125,10 @@ func (w *Sweep) hearAll() []Search {
 			s.budget = -1
 		}
 		for at := h.at; at < h.end && s.budget >= 0; at += cellSize {
-			s.budget--
 			if offset := b.block.word(at + 4); check(b.block.word(at)) == h.check && !b.deleted.has(offset) {
-				s.hear(record(b.block[offset:]).program())
+				s.hear(program(b.block[offset+recordHeader:]))
+			} else {
+				s.budget--
 			}
 		}
 	}
@@ -136,8 +149,8 @@ func (h hit) cannotEndWithin(budget int, b Block) bool {
 	return int(entries)*ruleSteps > budget && check(b.word(h.at+entries/2*cellSize)) == h.check
 }
 
-// narrow drops the guards that the filters rule out, and takes the rest from their buckets to their entries.
-func (w *Sweep) narrow() {
+// Narrow drops the guards that the filters rule out, and takes the rest from their buckets to their entries.
+func (w *Sweep) Narrow() {
 	probes, blocks := w.probes, w.blocks
 	wanted, hits := slices.Grow(w.wanted[:0], len(probes))[:len(probes)], slices.Grow(w.hits[:0], len(probes))[:len(probes)]
 	for i := range probes {
@@ -158,7 +171,8 @@ func (w *Sweep) narrow() {
 		h.at, h.end = b.entriesOf(h.at)
 		wanted[i] = prefetch.In(string(b), h.at)
 	}
-	w.hits, w.wanted = hits[:kept], wanted[:kept]
+	w.hits, w.wanted = hits[:kept], wanted
+	prefetch.Each(wanted[:kept], 1)
 }
 
 func oneIf(b bool) (n int) {
@@ -168,27 +182,36 @@ func oneIf(b bool) (n int) {
 	return n
 }
 
-// fetchRules fetches the first few rules under each guard.
-func (w *Sweep) fetchRules() {
+// FetchRules takes the first few entries from each hit, which for most is all, and keeps those that are its guard's.
+// To read a few too many is quicker than to guess where a bucket ends, and a block always has room after its entries.
+func (w *Sweep) FetchRules() {
 	const few, linesOfRule = 4, 2
-	prefetch.Each(w.wanted, 1)
-	w.wanted = w.wanted[:0]
-	for _, h := range w.hits {
-		b := &w.blocks[h.block]
-		for at := h.at; at < min(h.end, h.at+few*cellSize); at += cellSize {
-			if check(b.block.word(at)) == h.check {
-				offset := b.block.word(at + 4)
-				w.wanted = append(w.wanted, prefetch.In(string(b.block), offset))
-				b.deleted.prefetch(offset)
-			}
+	hits, found, left := w.hits, 0, 0
+	candidates := slices.Grow(w.candidates[:0], few*len(hits))[:few*len(hits)]
+	for _, h := range hits {
+		b := w.blocks[h.block].block
+		for range few {
+			entry := b.long(int(h.at))
+			candidates[found] = candidate{h.block, uint32(entry >> 32)}
+			found += oneIf(check(entry) == h.check) & oneIf(h.at < h.end)
+			h.at += cellSize
 		}
+		hits[left] = h
+		left += oneIf(h.at < h.end)
 	}
-	prefetch.Each(w.wanted, linesOfRule)
+	wanted := slices.Grow(w.wanted[:0], found)[:found]
+	for i, c := range candidates[:found] {
+		b := &w.blocks[c.block]
+		wanted[i] = prefetch.In(string(b.block), c.offset)
+		b.deleted.prefetch(c.offset)
+	}
+	prefetch.Each(wanted, linesOfRule)
+	w.hits, w.candidates, w.wanted = hits[:left], candidates[:found], wanted
 }
 
 // hear runs a rule, unless it could not change the judgement.
 func (s *Search) hear(p program) {
-	s.budget -= ruleSteps
+	s.budget -= 1 + ruleSteps
 	effect := p.effect()
 	if effect < s.Effect || effect == s.Effect && p.id() >= s.Rule {
 		return

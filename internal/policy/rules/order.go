@@ -22,7 +22,7 @@ func (s *Set) JudgeInOrder(f *Facts, budget int) Judgement {
 	var w Sweep
 	defer w.Reset()
 	w.Add(s, f, budget)
-	w.narrow()
+	w.Narrow()
 	most := 0
 	for _, h := range w.hits {
 		most += int(h.end-h.at) / cellSize
@@ -31,7 +31,8 @@ func (s *Set) JudgeInOrder(f *Facts, budget int) Judgement {
 		w.searches[0].budget -= budget - budget/4 // so that a call which must be stopped takes little longer for this try
 	}
 	// If the sweep ends, it has paid for every rule that the loop below would try.
-	if quick := w.hearAll()[0]; !quick.GaveUp() {
+	w.FetchRules()
+	if quick := w.Finish()[0]; !quick.GaveUp() {
 		return quick.Judgement
 	}
 	programs := s.applicable(f, most)

@@ -196,6 +196,10 @@ func (o op) holds(f *Facts, tag, arg string) bool {
 	case opHasAmount:
 		f.Unreadable.needAmount()
 		return f.HasAmount
+	case opPrefix:
+		if tag == "" {
+			return strings.HasPrefix(f.Path, arg)
+		}
 	case opHasTag:
 		f.Unreadable.NeedTag(tag)
 	case opAmount:

@@ -454,6 +454,20 @@ func TestABugInTheCompilerMakesOnlyThatRuleInvalid(t *testing.T) {
 	}
 }
 
+func TestAMethodIsKnownOnlyByItsExactName(t *testing.T) {
+	for want, name := range Methods {
+		near := []string{name, "", name + "\x00", name + name[len(name)-1:], name[1:], name[:len(name)-1], strings.ToLower(name)}
+		for i := range len(name) * 256 {
+			near = append(near, name[:i/256]+string([]byte{byte(i)})+name[i/256+1:])
+		}
+		for _, text := range near {
+			if got, ok := ParseMethod(text); ok != slices.Contains(Methods, text) || text == name && got != Method(want) {
+				t.Errorf("%q is %d, %v", text, got, ok)
+			}
+		}
+	}
+}
+
 func TestEveryMethodIsAnAction(t *testing.T) {
 	if !strings.Contains(schemaText, "action "+strings.Join(Methods, ", ")+" appliesTo") {
 		t.Errorf("the schema's actions are not %v", Methods)

@@ -39,11 +39,11 @@ type Row interface{ ~[1]uint64 | ~[3]uint64 }
 
 const shardCount = 64
 
-// A Table is a map from ID to R. Only Get, Locate, Prefetch, Find and the methods for marks may be called beside the writer.
+// A Table is a map from ID to R. Only Get, Prefetch and the methods for batches and marks may be called beside the writer.
 type Table[R Row] struct {
 	seed   [3]uint64 // ids may be chosen to collide
 	shards [shardCount]atomic.Pointer[shard[R]]
-	// extents repeats where each shard's slots lie, as a hint for Locate. The shards themselves are strewn over the heap, and each would be one more miss.
+	// extents repeats where each shard's slots lie, as a hint for locate. The shards themselves are strewn over the heap, and each would be one more miss.
 	extents [shardCount]struct{ first, slots atomic.Uintptr }
 
 	_     [64]byte // keeps the writer's fields off the readers' cache lines
@@ -89,21 +89,15 @@ func (t *Table[R]) hash(id *ID) uint64 {
 
 // Get returns the row of an id, or the zero row. A row of several words that is
 // being overwritten at that moment may come back mixed.
-func (t *Table[R]) Get(id ID) R { return t.Find(Hash(t.hash(&id)), &id) }
+func (t *Table[R]) Get(id ID) R { return t.find(t.hash(&id), &id) }
 
-// A Hash says where an id belongs in one table.
-type Hash uint64
-
-// Locate returns an id's hash, and where Find will begin to read. In a large table, fetching that is nearly all of the cost.
-func (t *Table[R]) Locate(id *ID) (Hash, prefetch.Address) {
+// locate returns an id's hash, and where find will begin to read.
+func (t *Table[R]) locate(id *ID) (uint64, prefetch.Address) {
 	hash := t.hash(id)
 	extent := &t.extents[hash%shardCount]
 	home := uintptr(homeAmong(int(extent.slots.Load()), hash))
-	return Hash(hash), prefetch.Address(extent.first.Load() + home*unsafe.Sizeof(slot[R]{}))
+	return hash, prefetch.Address(extent.first.Load() + home*unsafe.Sizeof(slot[R]{}))
 }
-
-// ProbeLines is how many cache lines from there hold the slots among which most rows are found.
-const ProbeLines = 3
 
 // FetchedTogether is how many ids' cache misses are made to overlap.
 const FetchedTogether = 32
@@ -114,15 +108,13 @@ func (t *Table[R]) Prefetch(ids []byte) {
 	const linesToEmpty = 8
 	homes := make([]prefetch.Address, 0, FetchedTogether)
 	for ; len(homes) < cap(homes) && len(ids) >= idSize; ids = ids[idSize:] {
-		_, home := t.Locate((*ID)(ids))
+		_, home := t.locate((*ID)(ids))
 		homes = append(homes, home)
 	}
 	prefetch.Each(homes, linesToEmpty)
 }
 
-// Find is Get, after Locate.
-func (t *Table[R]) Find(hash Hash, id *ID) (row R) {
-	h := uint64(hash)
+func (t *Table[R]) find(h uint64, id *ID) (row R) {
 	at := &t.shards[h%shardCount]
 	for {
 		s := at.Load()
@@ -184,12 +176,12 @@ func (t *Table[R]) updatePart(part, parts int, ids []byte, change func(i int, ol
 	for i := 0; i < len(ids)/idSize; {
 		n := 0
 		for ; n < len(batch) && i < len(ids)/idSize; i++ {
-			if h, home := t.Locate((*ID)(ids[i*idSize:])); int(h%shardCount)*parts/shardCount == part {
-				batch[n].i, batch[n].hash, homes[n] = i, uint64(h), home
+			if h, home := t.locate((*ID)(ids[i*idSize:])); int(h%shardCount)*parts/shardCount == part {
+				batch[n].i, batch[n].hash, homes[n] = i, h, home
 				n++
 			}
 		}
-		prefetch.Each(homes[:n], ProbeLines)
+		prefetch.Each(homes[:n], probeLines)
 		for _, b := range batch[:n] {
 			t.update(b.hash, ID(ids[b.i*idSize:]), func(old R) R { return change(b.i, old) })
 		}

@@ -19,6 +19,46 @@ func id(n uint64) (id ID) {
 
 func never(uint64) bool { return false }
 
+// findAll takes some ids through all the steps of a batch.
+func findAll[R Row](table *Table[R], ids ...ID) []R {
+	b := &Batch[R]{Len: len(ids)}
+	copy(b.IDs[:], ids)
+	table.LocateAll(b)
+	table.FindNear(b)
+	table.FindFar(b)
+	return b.Rows[:b.Len]
+}
+
+func TestABatchFindsWhatGetDoes(t *testing.T) {
+	t.Run("narrow", testBatch[[1]uint64])
+	t.Run("wide", testBatch[wide])
+}
+
+// Half of the ids share their first word, by which FindNear tells slots apart, with each other and with an empty slot.
+func testBatch[R Row](t *testing.T) {
+	table := New[R](0, never)
+	draw := func() ID {
+		n := rand.Uint64N(20_000)
+		key := id(n)
+		binary.BigEndian.PutUint64(key[:], n*(n%2))
+		return key
+	}
+	for n := range uint64(20_000) {
+		ids := make([]ID, rand.N(FetchedTogether+1))
+		for i := range ids {
+			ids[i] = draw()
+		}
+		for i, got := range findAll(table, ids...) {
+			if want := table.Get(ids[i]); got != want {
+				t.Fatalf("%x has the row %v; want %v", ids[i], got, want)
+			}
+		}
+		var row R
+		row[len(row)-1], row[0] = n, n+1
+		table.Put(draw(), row)
+	}
+}
+
 func TestAgreesWithAMap(t *testing.T) {
 	table, twin := New[wide](0, never), map[ID]wide{}
 	for range 100_000 {
@@ -63,7 +103,7 @@ func TestReadersNeverMissARowWhileShardsAreSwapped(t *testing.T) {
 	for range 2 {
 		readers.Go(func() {
 			for n := uint64(0); n < rows; n = written.Load() {
-				if i := rand.Uint64N(n + 1); i > 0 && table.Get(id(i)) != (wide{i, i, i}) {
+				if i := rand.Uint64N(n + 1); i > 0 && (table.Get(id(i)) != wide{i, i, i} || findAll(table, id(i))[0] != wide{i, i, i}) {
 					t.Errorf("row %d of %d was missed", i, n)
 					return
 				}

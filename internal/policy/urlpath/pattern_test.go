@@ -17,7 +17,7 @@ func fits(t *testing.T, pattern, uri string) bool {
 	if err != nil {
 		t.Fatalf("%s: %v", uri, err)
 	}
-	return p.Matches(path.Text, path.Depth)
+	return p.Matches(path.Text, int(path.Depth))
 }
 
 func TestNoSpellingOfAPathEscapesAPattern(t *testing.T) {

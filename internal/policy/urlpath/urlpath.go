@@ -69,11 +69,11 @@ var class = func() (c [256]uint8) {
 	return c
 }()
 
-// A Path is what rules see of a URI.
+// A Path is what rules see of a URI. It is just small enough for the compiler to keep in registers.
 type Path struct {
 	Text    string // a part of the URI or of the scratch space, and good only as long as they are
-	Depth   int    // its segments
 	Slashes uint64 // bit n is set if byte n is a slash
+	Depth   int32  // its segments
 	IsASCII bool
 }
 
@@ -135,11 +135,16 @@ func plain(uri []byte) (p Path, ok bool) {
 	var n int
 	var doubtful, afterSlash uint64
 	for from := 0; from == n && from < len(uri); from += scanned {
-		slashes, dots, others := scanFrom(uri, from)
+		var slashes, dots, others uint64
+		if piece := uri[from:min(len(uri), from+scanned)]; hasWide { // scanFrom, which is too large to be inlined
+			slashes, dots, others = scanWide(piece)
+		} else {
+			slashes, dots, others = scan(piece)
+		}
 		inPath := (others - 1) &^ others
 		n, slashes = min(from+bits.TrailingZeros64(others), len(uri)), slashes&inPath
 		doubtful |= (slashes<<1 | afterSlash) & (slashes | dots)
-		if p.Depth, afterSlash = p.Depth+bits.OnesCount64(slashes), slashes>>(scanned-1); from == 0 {
+		if p.Depth, afterSlash = p.Depth+int32(bits.OnesCount64(slashes)), slashes>>(scanned-1); from == 0 {
 			p.Slashes = slashes
 		}
 	}
@@ -223,7 +228,7 @@ func decode(dst, path []byte) (_ []byte, decoded uint8, err error) {
 
 // segments counts a path's segments. Each needs more than dots and spaces,
 // since some servers trim spaces and would then read ".. " as "..".
-func segments(path []byte) (n int, err error) {
+func segments(path []byte) (n int32, err error) {
 	for i := 1; i < len(path); i++ {
 		for i < len(path) && (path[i] == '.' || path[i] == ' ') {
 			i++

@@ -11,7 +11,7 @@ import (
 
 var accepted = []struct {
 	uri, path string
-	depth     int
+	depth     int32
 }{
 	{"/", "/", 0},
 	{"/?a=/../%zz;", "/", 0},
@@ -99,7 +99,7 @@ func FuzzNormalize(f *testing.F) {
 		if clean := path.Clean(got); got != clean && (got != clean+"/" || clean == "/") {
 			t.Fatalf("%q became %q, which cleans to %q", uri, got, clean)
 		}
-		if want := len(strings.FieldsFunc(got, func(r rune) bool { return r == '/' })); depth != want {
+		if want := len(strings.FieldsFunc(got, func(r rune) bool { return r == '/' })); int(depth) != want {
 			t.Fatalf("%q has depth %d; want %d", got, depth, want)
 		}
 	})

@@ -33,6 +33,11 @@ func At[T any](p *T) Address { return Address(unsafe.Pointer(p)) }
 // In returns the address of s[i].
 func In(s string, i uint32) Address { return At(unsafe.StringData(s)) + Address(i) }
 
+// Element returns where s[i] is, or would be.
+func Element[T any](s []T, i uint32) Address {
+	return At(unsafe.SliceData(s)) + Address(i)*Address(unsafe.Sizeof(s[0]))
+}
+
 // Each fetches so many cache lines from each address on. A core overlaps only the misses that it sees
 // close together, so this is several times as fast as a call for each, unless there is much to do between those.
 func Each(addresses []Address, lines uintptr) { each(addresses, lines*line) }
