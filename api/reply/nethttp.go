@@ -107,7 +107,9 @@ func Fold(name string) string { return string(appendFolded(make([]byte, 0, 64), 
 
 func appendFolded(b []byte, name string) []byte {
 	for _, r := range name {
-		if unicode.IsLetter(r) || unicode.IsDigit(r) {
+		if 'a' <= r && r <= 'z' || r == '-' { // as nearly all are
+			b = append(b, byte(r))
+		} else if unicode.IsLetter(r) || unicode.IsDigit(r) {
 			b = utf8.AppendRune(b, unicode.ToLower(r))
 		} else {
 			b = append(b, '-')

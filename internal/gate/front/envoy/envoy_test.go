@@ -83,3 +83,21 @@ func (l *lastAnswer) Answer(_ int, answer []byte) { *l = slices.Clone(answer) }
 func (l *lastAnswer) Hold(int, int) (int, bool)   { panic("a gate with no lease holds no call") }
 func (l *lastAnswer) AnswerHeld(int, []byte)      {}
 func (l *lastAnswer) Flush()                      {}
+
+// BenchmarkRead has the headers of a call from an API's usual client, as Envoy passes them on.
+func BenchmarkRead(b *testing.B) {
+	var headers []*corev3.HeaderValue
+	for h := range slices.Chunk([]string{
+		":authority", "api.example.com", ":path", "/v1/charges", ":method", "POST", ":scheme", "https",
+		"authorization", "Bearer sk_live_0123456789abcdef01234567", "tollgate-min-version", "1234567", "user-agent", "Payments/v1 GoBindings/81.2.0",
+		"accept-encoding", "gzip", "content-type", "application/json", "content-length", "312", "idempotency-key", "5f0c9a1e-77f2-4b0e-9d53-0d1c7e6b8a44",
+		"x-forwarded-for", "203.0.113.7", "x-forwarded-proto", "https", "x-request-id", "0b7d2c9e-3f41-4a86-b5d0-6e8f1a2c4d97", "x-envoy-external-address", "203.0.113.7",
+	}, 2) {
+		headers = append(headers, &corev3.HeaderValue{Key: h[0], RawValue: []byte(h[1])})
+	}
+	msg, _ := encode("POST", "/v1/charges", "203.0.113.7", nil, headers...)
+	c, r, notes := newCodec(new(request.Trust)), new(request.Request), []byte(nil)
+	for b.Loop() {
+		notes = c.Read(msg, r, notes[:0])
+	}
+}

@@ -33,6 +33,14 @@ type response struct {
 	scratch, http, done []byte
 }
 
+// Envoy looks after the addresses in headers, but not in those whose names have one of these signs.
+var signs = func() (is [256]bool) {
+	for _, c := range ".!#$%&'*+^`|~" {
+		is[c] = true
+	}
+	return is
+}()
+
 // mustBeRemoved reports whether an allow is to keep one of the caller's headers from the upstream.
 // Envoy removes after it sets, so those that an allow may set are left to it.
 func mustBeRemoved(name []byte, keyHeader string) bool {
@@ -40,7 +48,7 @@ func mustBeRemoved(name []byte, keyHeader string) bool {
 		return false
 	}
 	isIt := func(ours string) bool { return bytes.EqualFold(name, []byte(ours)) }
-	hasSign := bytes.ContainsAny(name, ".!#$%&'*+^`|~")                                      // Envoy looks after the addresses in headers, but not in those spelled so
+	hasSign := slices.ContainsFunc(name, func(c byte) bool { return signs[c] })
 	isLookalike := len(name) == len(keyHeader) && reply.IsLookalike(string(name), keyHeader) // the length spares most names a copy
 	return isLookalike || reply.Reserved(string(name)) && !slices.ContainsFunc(reply.Identity[:], isIt) || hasSign && reply.ClaimsAddress(string(name))
 }

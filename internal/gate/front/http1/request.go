@@ -97,7 +97,7 @@ func (r *Request) head(b []byte) (n int, err error) {
 
 // cutLine takes a line that ends in CR LF, and has no other control character than the tab.
 func cutLine(b []byte, malformed error) (line, rest []byte, err error) {
-	n := span(b, text)
+	n := spanText(b)
 	switch end := b[n:]; {
 	case len(end) >= 2 && end[0] == '\r' && end[1] == '\n':
 		return b[:n], end[2:], nil

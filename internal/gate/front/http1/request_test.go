@@ -126,3 +126,23 @@ func BenchmarkParse(b *testing.B) {
 		r.parse(sent)
 	}
 }
+
+func TestTextEndsAtTheSameByteHoweverItIsScanned(t *testing.T) {
+	for _, around := range []byte{' ', 'a', 0x7e, 0x80, 0xff} {
+		for c := range 256 {
+			for at := range 20 {
+				b := bytes.Repeat([]byte{around}, 20)
+				if b[at] = byte(c); spanText(b) != span(b, text) {
+					t.Fatalf("%q has %d bytes of text, and not %d", b, span(b, text), spanText(b))
+				}
+			}
+		}
+	}
+}
+
+func BenchmarkParseLongHeaders(b *testing.B) {
+	in := []byte("GET /v1/check HTTP/1.1\r\nHost: gate\r\nAuthorization: Bearer " + strings.Repeat("j", 900) + "\r\nCookie: " + strings.Repeat("c", 600) + "\r\n\r\n")
+	for r := new(Request); b.Loop(); {
+		r.parse(in)
+	}
+}

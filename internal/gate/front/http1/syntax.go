@@ -1,6 +1,10 @@
 package http1
 
-import "strings"
+import (
+	"encoding/binary"
+	"math/bits"
+	"strings"
+)
 
 // A class is a set of bytes from RFC 9110.
 type class uint8
@@ -39,6 +43,20 @@ func span(b []byte, of class) int {
 		}
 	}
 	return len(b)
+}
+
+// spanText is span for text. It passes eight bytes at a time while none is a control character, since cookies and JWTs are long.
+func spanText(b []byte) (n int) {
+	const ones, highs = 0x0101010101010101, 0x8080808080808080
+	for ; len(b)-n >= 8; n += 8 {
+		word := binary.LittleEndian.Uint64(b[n:])
+		// Subtracting from each byte sets the high bit of the first that is below a space, or is 0x7f, and of none before it.
+		if odd := ((word - ' '*ones) | ((word ^ 0x7f*ones) - ones)) &^ word & highs; odd != 0 {
+			n += bits.TrailingZeros64(odd) / 8
+			break
+		}
+	}
+	return n + span(b[n:], text)
 }
 
 func trim(b []byte) []byte {

@@ -74,6 +74,14 @@ var names = [...]string{
 	requestMethod: "access-control-request-method",
 }
 
+// ofLength sorts the headers by the lengths of their names.
+var ofLength = func() (all [32][]header) {
+	for h, name := range names {
+		all[len(name)] = append(all[len(name)], header(h))
+	}
+	return all
+}()
+
 const (
 	attrPrefix  = "tollgate-attr-"
 	traceparent = "traceparent"
@@ -102,9 +110,9 @@ func (r *Request) Reset(trust *Trust) {
 
 // Add takes in one header line.
 func (r *Request) Add(name, value []byte) {
-	for h := range names {
+	for _, h := range ofLength[min(len(name), len(ofLength)-1)] {
 		if isNamed(name, names[h]) {
-			r.add(header(h), value)
+			r.add(h, value)
 			return
 		}
 	}
@@ -333,6 +341,9 @@ func (t *Trust) proxy(address []byte) bool {
 func hasPrefix(b []byte, prefix string) bool {
 	if len(b) < len(prefix) {
 		return false
+	}
+	if string(b[:len(prefix)]) == prefix { // as in HTTP/2
+		return true
 	}
 	for i := range len(prefix) {
 		if c := b[i]; c != prefix[i] && (c < 'A' || c > 'Z' || c+'a'-'A' != prefix[i]) {
