@@ -1,7 +1,7 @@
 # A keeper that may have forgotten
 
 **Decision, which stands.** After every start, a keeper takes no part in Raft until the others have committed an entry for it, and it has fetched that entry. So an empty disk, an old disk and an ordinary restart all take one path.
-If most disks are empty, the cluster waits for an operator. What this page calls a *run* is now called an incarnation.
+After a clean stop it may [resume on its sponsors' word](#after-a-clean-stop). If most disks are empty, the cluster waits for an operator. What this page calls a *run* is now called an incarnation.
 
 **Problem.** Raft assumes that a disk never goes back. In a prototype, a wiped voter voted and a
 committed revocation was lost. A keeper cannot tell that its disk is old, so the rule has to apply
@@ -38,6 +38,26 @@ silent at that moment.
 No rule can do with fewer. Say that four are heard, two of which have restarted. A change may have been saved by just those two and the silent one, and their two disks may be old, which is within the promise.
 The four then hold and hear what they would if there had been no such change. With three heard, one old disk is enough. So a recovery without every voter could lose a saved change.
 `TestFourVotersOfFiveGoOnThoughThreeWereDownAtOnce` shows the wait, and is expected to fail.
+
+## After a clean stop
+
+With two of five dead, a clean restart of a third stopped every region until one of the dead returned. A mark on the disk cannot show that the disk is the latest, since a copy has the mark too.
+
+| Who speaks for the mark | Result |
+|---|---|
+| Any two other voters | Unsafe. The keeper resumes with two, is rolled back, and resumes with the other two. |
+| One named voter | Unsafe. The other three can commit a later start without it. |
+| Two named voters, by what they have heard | Unsafe. One may hold the entry of a start that it never heard, and not know that it is committed. |
+| The same, by their logs too, and only for the first process that they hear | Chosen. They must be the same processes, so they store nothing, and the stop sends no message. |
+
+`lab/model/resume.pml` holds over 34M states with three terms, and `sponsors.pml` over 31M with four runs. The tests check smaller ones. Each of five rules, left out, gives a counterexample.
+The plot `resumes` passed 400 seeds with 2,287 resumptions. **But in 150 seeds it caught none of three rules left out,** so each has a direct test in `resume_test.go`.
+With two regions dead, nine restarts on real processes had every gate ready again 1.2 to 2.7 s after the start.
+
+We first forgot the horizon. A keeper that cannot hear every voter has no floor after a boot, so no edit of a limit could be sealed. The mark now carries it.
+
+**What it does not cover:** a crash, a sponsor that has restarted, or a second start before the first has begun its incarnation. It also assumes that voters which a `vouch` did without were really down,
+and that no two processes run under one name.
 
 ## When most disks are empty
 

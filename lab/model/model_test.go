@@ -13,6 +13,8 @@ func TestModels(t *testing.T) {
 	for _, c := range []struct{ model, without string }{
 		{"proof", ""}, {"proof", "SECOND_PHASE"}, {"proof", "RESTART_RULE"}, {"proof", "HANDOVER"},
 		{"restart", ""}, {"restart", "RESTART_RULE"}, {"restart", "FLOOR"}, {"restart", "NEW_TERM"},
+		{"resume", ""}, {"resume", "ONCE"}, {"resume", "TAIL"},
+		{"sponsors", ""}, {"sponsors", "NAMES"}, {"sponsors", "SAME_PROCESS"}, {"sponsors", "MAJORITY"},
 		{"horizon", ""}, {"horizon", "HORIZON"}, {"horizon", "COVER"}, {"horizon", "RATCHET"},
 		{"horizon", "MAJORITY"}, {"horizon", "SEAL"}, {"horizon", "LOWER"},
 		{"handover", ""}, {"handover", "WITHDRAWAL"}, {"handover", "SEQUENCE"}, {"handover", "ADDRESS"},

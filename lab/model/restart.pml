@@ -10,10 +10,14 @@
  *   -DNO_RESTART_RULE   take part straight after a start
  *   -DNO_FLOOR          when recovering, support any candidate
  *   -DNO_NEW_TERM       when recovering, stay in the highest term heard of
+ *
+ * resume.pml plays this model with a clean stop.
  */
 
 #define N       3
+#ifndef TERMS
 #define TERMS   3
+#endif
 #define ENTRIES 3
 
 /* A log is a number with a digit for each entry, the last one lowest. A digit is the entry's term,
@@ -40,6 +44,13 @@ bool  oldVoted;
 short oldLog;
 mtype standing = current;
 byte  heard, floor, highest;
+
+#ifdef CLEAN_STOP
+bool  rolledBack;      /* keeper 0 is in its third run, on the disk that its first left */
+bool  heardSecond;     /* its sponsor, keeper 1, has heard the second */
+#else
+#define rolledBack false
+#endif
 
 short committed;
 byte  committedIn, led; /* led has a bit for each term that has had a leader */
@@ -88,7 +99,7 @@ end: do
             led = led | bit(term[me]); role[me] = leader; backers[me] = bit(me) }
 
     :: d_step { role[me] == leader && length(log[me]) < ENTRIES -> append(2 * term[me]) }
-    :: d_step { role[me] == leader && length(log[me]) < ENTRIES && standing != current -> append(2 * term[me] + 1) }
+    :: d_step { role[me] == leader && length(log[me]) < ENTRIES && standing != current && !rolledBack -> append(2 * term[me] + 1) }
     :: d_step { accepts(left)  -> copy(left) }
     :: d_step { accepts(right) -> copy(right) }
     :: d_step { role[me] == leader && majority(backers[me]) && lastTerm(log[me]) == term[me] ->
@@ -103,7 +114,7 @@ end: do
     :: d_step { role[me] != leader && committed != 0 ->
             reach(me, committedIn); take(me, committed);
             if
-            :: me == 0 && begins(committed) -> standing = current; heard = 0; floor = 0; highest = 0
+            :: me == 0 && begins(committed) && !rolledBack -> standing = current; heard = 0; floor = 0; highest = 0
             :: else
             fi
         }
@@ -112,12 +123,28 @@ end: do
 
 inline hear(k) {
     heard = heard | bit(k);
+#ifdef CLEAN_STOP
+    heardSecond = heardSecond || k == 1;
+#endif
     floor = (merit(log[k]) > floor -> merit(log[k]) : floor);
     highest = (term[k] > highest -> term[k] : highest)
 }
 
 active proctype disk() {
 end: do
+#ifdef CLEAN_STOP
+    :: d_step { !restarted ->
+            oldTerm = term[0]; oldVoted = voted[0]; oldLog = log[0];
+            restarted = true; role[0] = follower; backers[0] = 0; standing = waiting
+        }
+    :: d_step { restarted && !rolledBack ->
+            term[0] = oldTerm; voted[0] = oldVoted; log[0] = oldLog; role[0] = follower; backers[0] = 0;
+            rolledBack = true; oldTerm = 0; oldVoted = false; oldLog = 0; standing = waiting; heard = 0; floor = 0; highest = 0
+        }
+    :: d_step { standing == waiting && (!rolledBack || SPONSORS_THIRD) ->
+            heardSecond = true; standing = recovering; heard = 0; floor = 0; highest = 0
+        }
+#else
     :: d_step { !copied && !restarted -> copied = true; oldTerm = term[0]; oldVoted = voted[0]; oldLog = log[0] }
     :: d_step { !restarted ->
             term[0] = oldTerm; voted[0] = oldVoted; log[0] = oldLog; role[0] = follower; backers[0] = 0;
@@ -126,8 +153,9 @@ end: do
             standing = waiting
 #endif
         }
-    :: d_step { standing == waiting -> hear(1) }
-    :: d_step { standing == waiting -> hear(2) }
+#endif
+    :: d_step { standing == waiting && !rolledBack -> hear(1) }
+    :: d_step { standing == waiting && !rolledBack -> hear(2) }
     :: d_step { standing == waiting && heard == 6 && highest < TERMS ->
 #ifndef NO_NEW_TERM
             highest++;

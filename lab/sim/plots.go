@@ -50,6 +50,7 @@ var Plots = []Plot{
 		"restarts cost no subject a call", "a parcel of counts is taken", "counts are read from a disk", "a subject is in doubt",
 	}, (*world).playSubjects},
 	{"shadows", []string{"an allow follows a shadow's", "lowering"}, (*world).playShadows},
+	{"resumes", []string{resumption, "the disk of a clean stop"}, (*world).playResumes},
 }
 
 func (w *world) playStorm() { w.rage(stormTime) }

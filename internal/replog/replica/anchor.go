@@ -140,7 +140,9 @@ func (r *Replica) Stop() *Write {
 	} else { // it may have crashed before, and after a boot the uptime no longer tells how long ago
 		a.next.ceiling = min(a.next.ceiling, a.claim.time)
 	}
-	return &Write{Hard: r.anchored(again(a.saved))}
+	hard := r.anchored(again(a.saved))
+	r.markCleanStop(hard)
+	return &Write{Hard: hard}
 }
 
 func again(hard *pb.HardState) *pb.HardState {

@@ -144,6 +144,7 @@ func (r *Replica) wasAddedAgain(me *nodev1.Member) bool {
 func (r *Replica) rejoin() {
 	r.Logger.Info("this keeper was removed and added again, and is joining afresh")
 	r.incarnation, r.restart.began = 0, 0
+	r.restart.cleanStop, r.restart.resumed = nil, false
 	r.outbox = outbox{lastSeq: r.outbox.lastSeq}
 	_, _ = r.SubmitWith(Urgent, &nodev1.Proposal{Passes: r.outbox.lastSeq}) // an empty outbox has room
 	r.listPeers()

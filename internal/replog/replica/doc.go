@@ -51,7 +51,7 @@
 //  5. A keeper may come back with less than it had acknowledged, which Raft takes to be impossible. A heartbeat
 //     with a commit index beyond the log would make it panic. So a waiting keeper's Raft sees no message from a peer
 //     until it has fetched past all that it can have acknowledged, or has moved to a term in which no leader knows
-//     it (restart.go). Check that a new leader still starts with no knowledge of its followers.
+//     it (restart.go), or has shown that it has lost nothing (resume.go). Check that a new leader still starts with no knowledge of its followers.
 //
 //  6. Only the types of message in mayTakePart reach Raft, so there is no transfer of leadership, no ReadIndex and
 //     no forwarding. A type that a new version needs must be added there. Proofs and proposals have messages of their own.

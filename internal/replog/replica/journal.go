@@ -78,7 +78,9 @@ func (r *Replica) openJournal(s Stored) {
 	leadsToState := at == s.Base || at.Index > s.Base.Index && offset <= uint64(len(s.Entries)) && idOf(s.Entries[offset-1]) == at
 
 	hard := &pb.HardState{Term: new(max(s.Hard.GetTerm(), at.Term)), Vote: new(s.Hard.GetVote()), Commit: new(max(s.Hard.GetCommit(), at.Index))}
-	if !leadsToState {
+	if leadsToState {
+		r.restart.cleanStop = cleanStopIn(s.Hard)
+	} else {
 		s, hard.Commit = Stored{Base: at}, new(at.Index)
 		r.out.Writes = append(r.out.Writes, &Write{Clear: true, Base: &at, Hard: r.anchored(hard)})
 	}

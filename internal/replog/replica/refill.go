@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"iter"
 	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -21,13 +22,9 @@ const (
 
 // loadRefill reads the mark from the hard state on disk, or begins one if there is no log.
 func (r *Replica) loadRefill(hard *pb.HardState) {
-	for rest := hard.ProtoReflect().GetUnknown(); len(rest) > 0; {
-		field, _, length := protowire.ConsumeField(rest) // decoding the hard state has checked it
-		if field == refillField {
-			nonce, _ := protowire.ConsumeFixed64(rest[protowire.SizeTag(field):])
-			r.refill = append(r.refill, nonce)
-		}
-		rest = rest[length:]
+	for value := range extraFields(hard, refillField) {
+		nonce, _ := protowire.ConsumeFixed64(value)
+		r.refill = append(r.refill, nonce)
 	}
 	if r.isRefilled() || hard.GetCommit() == 0 {
 		r.refill = append(r.refill[max(len(r.refill)+1-maxRefill, 0):], r.Nonce)
@@ -68,4 +65,17 @@ func (r *Replica) mostDisksAreLost() bool {
 		}
 		return r.decided.member(p.name).GetIncarnation() != 0 && !r.unheard(p) && p.lostDisk()
 	})
+}
+
+// extraFields yields what follows the tag of each of a hard state's fields with some number.
+func extraFields(hard *pb.HardState, number protowire.Number) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for rest := hard.ProtoReflect().GetUnknown(); len(rest) > 0; {
+			field, _, length := protowire.ConsumeField(rest) // decoding the hard state has checked it
+			if field == number && !yield(rest[protowire.SizeTag(field):length]) {
+				return
+			}
+			rest = rest[length:]
+		}
+	}
 }

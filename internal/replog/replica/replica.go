@@ -159,6 +159,7 @@ func (r *Replica) Tick() {
 	r.considerLostDisks()
 	r.considerLeftBehind()
 	r.forgetStrangers()
+	r.considerResuming()
 	r.considerRestart()
 	r.measureLag()
 	r.timeCommits()

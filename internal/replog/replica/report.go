@@ -46,6 +46,7 @@ type peer struct {
 	// currentAt is the commit index in the first answer of its present incarnation, or zero. stranded.go uses it.
 	currentAt uint64
 	differs   bool // its present incarnation has committed another entry than we have, at some index
+	heir      heir
 
 	awaits uint64        // the index of the latest entry with a payload; it cannot acknowledge that, or show it to gates, without reports
 	told   uint64        // the pledge that we last reported to it
@@ -243,11 +244,14 @@ func (r *Replica) report(p *peer) {
 		Version:   r.decided.GetIndex() + r.decided.GetSkipped(),
 		Stranded:  r.stranded,
 		Refilled:  r.isRefilled(),
+
+		Sponsors:      r.sponsorship(p),
+		SponsorsAmong: r.decided.GetConfIndex(),
 	}}})
 }
 
 func (r *Replica) receiveReport(p *peer, report *nodev1.Report) {
-	if report.Nonce != p.report.GetNonce() {
+	if r.noteHeir(p, report.Nonce); report.Nonce != p.report.GetNonce() {
 		r.restart.since, p.currentAt, p.differs = r.now.Mono, 0, false
 	} else if report.Round < p.report.GetRound() {
 		return

@@ -26,12 +26,17 @@ const (
 // If too few voters are current to commit anything, it needs to hear from every voter. Then it is
 // recovering: it moves past the highest term that any has seen, and supports only a log as good as
 // the best of theirs. While only a minority of disks is lost, that log holds every committed entry.
+//
+// After a clean stop it may resume instead, on the word of fewer voters (resume.go). It then counts as recovering too.
 type restart struct {
 	started time.Duration // when this process did
 
 	began time.Duration // when it began to recover, if it has
 	floor EntryID       // the best log of any voter
 	since time.Duration // when a peer last restarted; it may have lost what older reports relied on
+
+	cleanStop *nodev1.CleanStop // the mark on its disk, until it resumes; or nil
+	resumed   bool              // its disk is known to be the latest, so it needs no floor
 
 	// empty.go explains these three.
 	losses  uint32 // what the position's count of losses is to become, or zero
@@ -68,7 +73,7 @@ func (r *Replica) mayTakePart(m *pb.Message) bool {
 
 // maySupport reports whether this keeper may help a log to lead.
 func (r *Replica) maySupport(last EntryID) bool {
-	return r.standing() == current || r.standing() == recovering && last.compare(r.restart.floor) >= 0 && !r.awaitsVouch()
+	return r.standing() == current || r.standing() == recovering && (r.restart.resumed || last.compare(r.restart.floor) >= 0) && !r.awaitsVouch()
 }
 
 // Vouch takes an operator's word that the disks of the voters now up hold every saved change.

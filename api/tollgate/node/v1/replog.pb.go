@@ -1483,7 +1483,11 @@ type Report struct {
 	Version  uint64 `protobuf:"varint,220,opt,name=version,proto3" json:"version,omitempty"`
 	Stranded bool   `protobuf:"varint,221,opt,name=stranded,proto3" json:"stranded,omitempty"`
 	// The sender's disk was empty, and it has not caught up since. So it may lack changes that it helped to save.
-	Refilled      bool `protobuf:"varint,1320,opt,name=refilled,proto3" json:"refilled,omitempty"`
+	Refilled bool `protobuf:"varint,1320,opt,name=refilled,proto3" json:"refilled,omitempty"`
+	// The nonce of the receiver's latest incarnation, if the sender knows of no later process but the one that it echoes.
+	// And the sender's `Position.conf_index`. Since format 11.
+	Sponsors      uint64 `protobuf:"fixed64,22,opt,name=sponsors,proto3" json:"sponsors,omitempty"`
+	SponsorsAmong uint64 `protobuf:"varint,23,opt,name=sponsors_among,json=sponsorsAmong,proto3" json:"sponsors_among,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1728,6 +1732,99 @@ func (x *Report) GetRefilled() bool {
 	return false
 }
 
+func (x *Report) GetSponsors() uint64 {
+	if x != nil {
+		return x.Sponsors
+	}
+	return 0
+}
+
+func (x *Report) GetSponsorsAmong() uint64 {
+	if x != nil {
+		return x.SponsorsAmong
+	}
+	return 0
+}
+
+// CleanStop is the mark that a voter leaves on its disk, by which its next process may resume (replica/resume.go).
+type CleanStop struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Nonce     uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	ConfIndex uint64                 `protobuf:"varint,2,opt,name=conf_index,json=confIndex,proto3" json:"conf_index,omitempty"`
+	// Only their names and nonces are set.
+	Sponsors []*Member `protobuf:"bytes,3,rep,name=sponsors,proto3" json:"sponsors,omitempty"`
+	// No gate has used a time after this, in this era, on the word of any process of this keeper. It is zero if that is not known.
+	Horizon       int64  `protobuf:"varint,4,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	Era           uint32 `protobuf:"varint,5,opt,name=era,proto3" json:"era,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CleanStop) Reset() {
+	*x = CleanStop{}
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CleanStop) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CleanStop) ProtoMessage() {}
+
+func (x *CleanStop) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CleanStop.ProtoReflect.Descriptor instead.
+func (*CleanStop) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *CleanStop) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *CleanStop) GetConfIndex() uint64 {
+	if x != nil {
+		return x.ConfIndex
+	}
+	return 0
+}
+
+func (x *CleanStop) GetSponsors() []*Member {
+	if x != nil {
+		return x.Sponsors
+	}
+	return nil
+}
+
+func (x *CleanStop) GetHorizon() int64 {
+	if x != nil {
+		return x.Horizon
+	}
+	return 0
+}
+
+func (x *CleanStop) GetEra() uint32 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
 // Fetch asks for the committed entries that follow an index.
 type Fetch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1738,7 +1835,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[11]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1750,7 +1847,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[11]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1763,7 +1860,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{11}
+	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Fetch) GetAfter() uint64 {
@@ -1787,7 +1884,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[12]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1799,7 +1896,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[12]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1812,7 +1909,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{12}
+	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Forward) GetProposal() []byte {
@@ -1949,7 +2046,7 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\vecho_number\x18\b \x01(\x04R\n" +
 	"echoNumber\x12\x16\n" +
 	"\x06format\x18\t \x01(\rR\x06formatB\x06\n" +
-	"\x04kind\"\xc3\x06\n" +
+	"\x04kind\"\x86\a\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x03R\x05round\x12\x1d\n" +
@@ -1985,7 +2082,16 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\aversion\x18\xdc\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\bstranded\x18\xdd\x01 \x01(\bR\bstranded\x12\x1b\n" +
 	"\brefilled\x18\xa8\n" +
-	" \x01(\bR\brefilled\"\x1d\n" +
+	" \x01(\bR\brefilled\x12\x1a\n" +
+	"\bsponsors\x18\x16 \x01(\x06R\bsponsors\x12%\n" +
+	"\x0esponsors_among\x18\x17 \x01(\x04R\rsponsorsAmong\"\xa2\x01\n" +
+	"\tCleanStop\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1d\n" +
+	"\n" +
+	"conf_index\x18\x02 \x01(\x04R\tconfIndex\x124\n" +
+	"\bsponsors\x18\x03 \x03(\v2\x18.tollgate.node.v1.MemberR\bsponsors\x12\x18\n" +
+	"\ahorizon\x18\x04 \x01(\x03R\ahorizon\x12\x10\n" +
+	"\x03era\x18\x05 \x01(\rR\x03era\"\x1d\n" +
 	"\x05Fetch\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\"n\n" +
 	"\aForward\x12\x1a\n" +
@@ -2020,7 +2126,7 @@ func file_tollgate_node_v1_replog_proto_rawDescGZIP() []byte {
 }
 
 var file_tollgate_node_v1_replog_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_tollgate_node_v1_replog_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_tollgate_node_v1_replog_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_tollgate_node_v1_replog_proto_goTypes = []any{
 	(Standing)(0),            // 0: tollgate.node.v1.Standing
 	(Service)(0),             // 1: tollgate.node.v1.Service
@@ -2036,8 +2142,9 @@ var file_tollgate_node_v1_replog_proto_goTypes = []any{
 	(*TimeConfirmation)(nil), // 11: tollgate.node.v1.TimeConfirmation
 	(*PeerMessage)(nil),      // 12: tollgate.node.v1.PeerMessage
 	(*Report)(nil),           // 13: tollgate.node.v1.Report
-	(*Fetch)(nil),            // 14: tollgate.node.v1.Fetch
-	(*Forward)(nil),          // 15: tollgate.node.v1.Forward
+	(*CleanStop)(nil),        // 14: tollgate.node.v1.CleanStop
+	(*Fetch)(nil),            // 15: tollgate.node.v1.Fetch
+	(*Forward)(nil),          // 16: tollgate.node.v1.Forward
 }
 var file_tollgate_node_v1_replog_proto_depIdxs = []int32{
 	7,  // 0: tollgate.node.v1.Position.members:type_name -> tollgate.node.v1.Member
@@ -2051,16 +2158,17 @@ var file_tollgate_node_v1_replog_proto_depIdxs = []int32{
 	11, // 8: tollgate.node.v1.Proposal.confirm_time:type_name -> tollgate.node.v1.TimeConfirmation
 	9,  // 9: tollgate.node.v1.Proposal.order:type_name -> tollgate.node.v1.MemberOrder
 	13, // 10: tollgate.node.v1.PeerMessage.report:type_name -> tollgate.node.v1.Report
-	14, // 11: tollgate.node.v1.PeerMessage.fetch:type_name -> tollgate.node.v1.Fetch
-	15, // 12: tollgate.node.v1.PeerMessage.forward:type_name -> tollgate.node.v1.Forward
+	15, // 11: tollgate.node.v1.PeerMessage.fetch:type_name -> tollgate.node.v1.Fetch
+	16, // 12: tollgate.node.v1.PeerMessage.forward:type_name -> tollgate.node.v1.Forward
 	0,  // 13: tollgate.node.v1.Report.standing:type_name -> tollgate.node.v1.Standing
 	1,  // 14: tollgate.node.v1.Report.service:type_name -> tollgate.node.v1.Service
-	2,  // 15: tollgate.node.v1.Forward.haste:type_name -> tollgate.node.v1.Haste
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	7,  // 15: tollgate.node.v1.CleanStop.sponsors:type_name -> tollgate.node.v1.Member
+	2,  // 16: tollgate.node.v1.Forward.haste:type_name -> tollgate.node.v1.Haste
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_replog_proto_init() }
@@ -2092,7 +2200,7 @@ func file_tollgate_node_v1_replog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_node_v1_replog_proto_rawDesc), len(file_tollgate_node_v1_replog_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
