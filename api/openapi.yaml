@@ -170,6 +170,11 @@ components:
           items:
             $ref: '#/components/schemas/Change'
           type: array
+        fromFiles:
+          description: The changes come from files, as with `tollgate apply`. ListFiled
+            then lists what they put, until another edit changes that. Only an admin's
+            word counts.
+          type: boolean
         id:
           description: |-
             For 24 hours, the same id returns the first answer, or `already_exists` if the changes
@@ -526,6 +531,20 @@ components:
           items:
             $ref: '#/components/schemas/QuotaWindow'
           type: array
+      type: object
+    Filed:
+      description: Filed names one thing that files made.
+      properties:
+        issuer:
+          type: string
+        limit:
+          $ref: '#/components/schemas/LimitRef'
+        plan:
+          type: string
+        rule:
+          $ref: '#/components/schemas/RuleRef'
+        tenant:
+          type: string
       type: object
     FindUnknownKeysRequest:
       properties:
@@ -1094,6 +1113,26 @@ components:
           items:
             $ref: '#/components/schemas/AuditRecord'
           type: array
+      type: object
+    ListFiledRequest:
+      properties:
+        pageSize:
+          format: int64
+          type: integer
+        pageToken:
+          type: string
+      type: object
+    ListFiledResponse:
+      properties:
+        filed:
+          items:
+            $ref: '#/components/schemas/Filed'
+          type: array
+        nextPageToken:
+          type: string
+        version:
+          format: uint64
+          type: string
       type: object
     ListIssuersRequest:
       properties:
@@ -2697,6 +2736,29 @@ paths:
         default:
           $ref: '#/components/responses/AdminError'
       summary: ListAudit
+      tags:
+      - admin
+  /tollgate.v1.AdminService/ListFiled:
+    post:
+      description: ListFiled lists the tenants, rules, limits, plans and issuers that
+        an Apply with `from_files` last put.
+      operationId: ListFiled
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/ListFiledRequest'
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/ListFiledResponse'
+          description: A successful response.
+        default:
+          $ref: '#/components/responses/AdminError'
+      summary: ListFiled
       tags:
       - admin
   /tollgate.v1.AdminService/ListIssuers:

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -13,8 +14,12 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tollgate/tollgate/internal/cli/adminclient"
 	"github.com/tollgate/tollgate/internal/cli/manifest"
 )
+
+// errDrift only sets the exit status. The difference has been printed.
+var errDrift = errors.New("the cluster differs from the files")
 
 func (c *cli) apply() *cobra.Command {
 	cmd := &cobra.Command{
@@ -53,18 +58,23 @@ Rules and limits that a file leaves out are deleted. Tenants, plans and issuers 
 alone, and so are keys, suspensions and the rules that a tenant wrote with its own token.
 With a tenant's token, it is the operator's rules that are left alone.
 
+With --prune, name all of your files. It deletes each plan, issuer, rule and limit that apply was the last to put,
+and that no file has now. Such a tenant stays, but stops allowing by default and being anonymous.
+
 It is all one change, unless that would be too large. Then the plans and the rules for all are saved
 first, and the tenants follow in parts. If that stops, running it again finishes it.
 It stops if somebody edits a tenant, a plan or an issuer that it is about to change.`,
-		Example: "  tollgate apply -f policy/ --dry-run\n  tollgate apply -f policy/",
+		Example: "  tollgate apply -f policy/ --dry-run\n  tollgate apply -f policy/\n  tollgate apply -f policy/ --prune --check",
 		Args:    cobra.NoArgs,
 	}
 	dir := cmd.Flags().StringP("file", "f", "", "a YAML file, or a folder of them")
 	dry := cmd.Flags().Bool("dry-run", false, "show the difference, fail if the cluster would reject it, and change nothing")
+	check := cmd.Flags().Bool("check", false, "like --dry-run, and exit with 3 if something would change")
+	prune := cmd.Flags().Bool("prune", false, "also remove what files made, if no file has it any more")
 	cmd.MarkFlagRequired("file")
 	c.stopEnforcingFlag(cmd, "let a tenant's new shadow limit take the place of one that its plan enforces")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		groups, err := c.readAndCompare(cmd.Context(), *dir)
+		groups, err := c.readAndCompare(cmd.Context(), *dir, *prune)
 		if err != nil {
 			return err
 		}
@@ -84,12 +94,15 @@ It stops if somebody edits a tenant, a plan or an issuer that it is about to cha
 		if len(steps) == 0 {
 			return c.print(answer, "nothing to change")
 		}
-		a := &applier{admin: c.admin, readAt: c.readAt, isDryRun: *dry}
+		a := &applier{admin: c.admin, readAt: c.readAt, isDryRun: *dry || *check}
 		if err := a.save(cmd.Context(), groups); err != nil {
 			return err
-		} else if *dry {
+		} else if a.isDryRun {
 			c.warn(answer, a.warnings)
-			return c.print(answer, "dry run: %s not made", count(len(steps), "change"))
+			if err := c.print(answer, "dry run: %s not made", count(len(steps), "change")); err != nil || !*check {
+				return err
+			}
+			return errDrift
 		}
 		what := count(len(steps), "change")
 		c.warnings = a.warnings
@@ -101,14 +114,14 @@ It stops if somebody edits a tenant, a plan or an issuer that it is about to cha
 	return cmd
 }
 
-func (c *cli) readAndCompare(ctx context.Context, dir string) ([][]manifest.Step, error) {
+func (c *cli) readAndCompare(ctx context.Context, dir string, prune bool) ([][]manifest.Step, error) {
 	paths, err := manifest.Find(dir)
 	if err != nil {
 		return nil, err
 	}
 	var files atomic.Int64
 	defer reportProgress(func() string { return fmt.Sprintf("read %d of %d files", files.Load(), len(paths)) })()
-	if len(paths) <= fewTenants {
+	if len(paths) <= fewTenants && !prune {
 		wanted, err := manifest.Read(paths, &files)
 		if err != nil {
 			return nil, err
@@ -123,7 +136,12 @@ func (c *cli) readAndCompare(ctx context.Context, dir string) ([][]manifest.Step
 	var have *clusterState
 	both, ctx := errgroup.WithContext(ctx)
 	both.Go(func() (err error) { wanted, err = manifest.Read(paths, &files); return err })
-	both.Go(func() (err error) { have, err = c.readAll(ctx); return err })
+	both.Go(func() (err error) {
+		if have, err = c.readAll(ctx); err == nil && prune {
+			have.filed, err = adminclient.Collect(c.admin.Filed(ctx))
+		}
+		return err
+	})
 	if err := both.Wait(); err != nil {
 		return nil, err
 	}

@@ -72,6 +72,13 @@ func (a *applier) save(ctx context.Context, groups [][]manifest.Step) error {
 }
 
 func (a *applier) saveInParts(ctx context.Context, groups [][]manifest.Step) error {
+	// A plan can be deleted only once its tenants have left it, which in a dry run they have not.
+	if last := len(groups) - 1; last >= 0 && groups[last][0].Change.GetDeletePlan() != nil {
+		if err := a.saveInParts(ctx, groups[:last]); err != nil || a.isDryRun {
+			return err
+		}
+		return a.sendOrSplit(ctx, slices.Collect(slices.Chunk(groups[last], 1)))
+	}
 	// Tenants need their plans, and a new tenant must never be without the rules for all. Those groups come first.
 	for len(groups) > 0 && groups[0][0].IsShared() {
 		shared := groups[:1]
@@ -169,7 +176,7 @@ func (a *applier) send(ctx context.Context, changes []*tollgatev1.Change) error 
 }
 
 func (a *applier) apply(ctx context.Context, changes []*tollgatev1.Change) (*tollgatev1.ApplyResponse, error) {
-	return a.admin.Apply(ctx, &tollgatev1.ApplyRequest{Id: strings.ToLower(rand.Text()), Changes: changes, IfUnchangedSince: a.readAt})
+	return a.admin.Apply(ctx, &tollgatev1.ApplyRequest{Id: strings.ToLower(rand.Text()), Changes: changes, IfUnchangedSince: a.readAt, FromFiles: true})
 }
 
 func (a *applier) dryRun(ctx context.Context, changes []*tollgatev1.Change) (*tollgatev1.ApplyResponse, error) {

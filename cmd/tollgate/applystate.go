@@ -19,8 +19,9 @@ const fewTenants = 100
 // A clusterState is as much of a cluster's policy as has been read.
 type clusterState struct {
 	isTenant bool // it was read with a tenant's token
-	plans    []*tollgatev1.PlanInfo
-	issuers  []*tollgatev1.IssuerInfo
+	plans    []*tollgatev1.Plan
+	issuers  []*tollgatev1.Issuer
+	filed    []*tollgatev1.Filed        // only what is to be pruned if no file has it
 	tenants  map[string]*manifest.State // by id; "" has the rules for all
 }
 
@@ -47,6 +48,12 @@ func collectInto[Item any](readers *errgroup.Group, items *[]Item, list admincli
 	})
 }
 
+func mapped[From, To any](list adminclient.List[From], part func(From) To) adminclient.List[To] {
+	return func(yield func(To, error) bool) {
+		list(func(item From, err error) bool { return yield(part(item), err) })
+	}
+}
+
 // readSome reads what a few files describe.
 func (c *cli) readSome(ctx context.Context, wanted manifest.Manifest) (*clusterState, error) {
 	have, err := c.beginState(ctx)
@@ -55,9 +62,9 @@ func (c *cli) readSome(ctx context.Context, wanted manifest.Manifest) (*clusterS
 	}
 	readers, ctx := errgroup.WithContext(ctx)
 	readers.SetLimit(32)
-	collectInto(readers, &have.plans, c.admin.Plans(ctx))
+	collectInto(readers, &have.plans, mapped(c.admin.Plans(ctx), (*tollgatev1.PlanInfo).GetPlan))
 	if len(wanted.Issuers) > 0 {
-		collectInto(readers, &have.issuers, c.admin.Issuers(ctx))
+		collectInto(readers, &have.issuers, mapped(c.admin.Issuers(ctx), (*tollgatev1.IssuerInfo).GetIssuer))
 	}
 	for _, want := range wanted.Tenants {
 		s := have.tenant(want.ID)
@@ -87,9 +94,9 @@ func (c *cli) readAll(ctx context.Context) (*clusterState, error) {
 	var rules []*tollgatev1.Rule
 	var limits []*tollgatev1.Limit
 	readers, ctx := errgroup.WithContext(ctx)
-	collectInto(readers, &have.plans, c.admin.Plans(ctx))
+	collectInto(readers, &have.plans, mapped(c.admin.Plans(ctx), (*tollgatev1.PlanInfo).GetPlan))
 	if !have.isTenant {
-		collectInto(readers, &have.issuers, c.admin.Issuers(ctx))
+		collectInto(readers, &have.issuers, mapped(c.admin.Issuers(ctx), (*tollgatev1.IssuerInfo).GetIssuer))
 	}
 	collectInto(readers, &tenants, c.admin.Tenants(ctx, ""))
 	collectInto(readers, &rules, c.admin.Rules(ctx, nil))
@@ -111,18 +118,19 @@ func (c *cli) readAll(ctx context.Context) (*clusterState, error) {
 	return have, nil
 }
 
-// differences returns the steps that make the cluster match the files, in groups: one for the plans, and then one
-// for each issuer and each tenant. A group that has no steps is left out.
+// differences returns the steps that make the cluster match the files, in groups: one for the plans, then one
+// for each issuer and each tenant, and last one for the plans that are deleted. A group that has no steps is left out.
 func (c *cli) differences(have *clusterState, wanted manifest.Manifest) (groups [][]manifest.Step, err error) {
 	if steps := manifest.DiffPlans(have.plans, wanted.Plans); len(steps) > 0 {
 		groups = append(groups, steps)
 	}
 	groups = slices.AppendSeq(groups, slices.Chunk(manifest.DiffIssuers(have.issuers, wanted.Issuers), 1))
+	tenants, issuersGone, plansGone := manifest.Prune(have.filed, manifest.Manifest{Plans: have.plans, Issuers: have.issuers}, have.tenant, wanted)
+	wanted.Tenants, groups = tenants, slices.AppendSeq(groups, slices.Chunk(issuersGone, 1))
 	limits := map[string]int{} // by plan
 	ofPlan := map[string][]*tollgatev1.Limit{}
-	for _, info := range have.plans {
-		ofPlan[info.Plan.GetId()] = info.Plan.GetLimits()
-		limits[info.Plan.GetId()] = len(info.Plan.GetLimits())
+	for _, p := range have.plans {
+		ofPlan[p.Id], limits[p.Id] = p.Limits, len(p.Limits)
 	}
 	for _, p := range wanted.Plans {
 		limits[p.Id] += len(p.Limits) // the accounts of its old limits may not have retired yet
@@ -148,6 +156,9 @@ func (c *cli) differences(have *clusterState, wanted manifest.Manifest) (groups 
 			steps[0].Accounts = limits[from] + limits[*to.Plan]
 		}
 		groups = append(groups, steps)
+	}
+	if len(plansGone) > 0 {
+		groups = append(groups, plansGone)
 	}
 	return groups, nil
 }

@@ -19,7 +19,7 @@ import (
 const (
 	exitFailed  = 1
 	exitUnknown = 2
-	exitMissed  = 3 // a list of keys was revoked, and some of its lines may name no key
+	exitMissed  = 3 // a list of keys was revoked, and some of its lines may name no key; or the cluster differs from its files
 )
 
 func main() {
@@ -30,7 +30,7 @@ func main() {
 	if err == nil {
 		return
 	}
-	if errors.Is(err, errMissedKeys) {
+	if errors.Is(err, errMissedKeys) || errors.Is(err, errDrift) {
 		os.Exit(exitMissed)
 	}
 	if c.admin.Wrote() && !adminclient.IsUnknown(err) { // it is no longer true that nothing changed
@@ -81,7 +81,7 @@ A command that changes something ends in one of three ways:
 	}
 	cobra.EnableCommandSorting = false
 	group("Run:", c.dev(), c.initialize(), c.keeper(), c.gate())
-	group("Set policy:", c.remote(c.tenant(), c.key(), c.issuer(), c.jwt(), c.scope(), c.rule(), c.limit(), c.plan(), c.quota(), c.apply(), c.undo())...)
+	group("Set policy:", c.remote(c.tenant(), c.key(), c.issuer(), c.jwt(), c.scope(), c.rule(), c.limit(), c.plan(), c.quota(), c.apply(), c.export(), c.undo())...)
 	group("Look:", c.remote(c.status(), c.explain(), c.why(), c.usage(), c.session(), c.audit())...)
 	group("Operate:", append(c.remote(c.token(), c.member(), c.region(), c.vouch(), c.logTime(), c.upgrade(), c.backup(), c.replay()), c.restore(), c.certificate(), c.migrate())...)
 	refuseSlips(root)

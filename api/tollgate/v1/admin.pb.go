@@ -96,8 +96,10 @@ type ApplyRequest struct {
 	// A version from before you read what the changes are based on. The edit fails with `failed_precondition` if a later one
 	// has changed a plan or an issuer that it touches, or the settings, rules or limits of a tenant whose own it touches.
 	IfUnchangedSince *uint64 `protobuf:"varint,3,opt,name=if_unchanged_since,json=ifUnchangedSince,proto3,oneof" json:"if_unchanged_since,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The changes come from files, as with `tollgate apply`. ListFiled then lists what they put, until another edit changes that. Only an admin's word counts.
+	FromFiles     bool `protobuf:"varint,1700,opt,name=from_files,json=fromFiles,proto3" json:"from_files,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ApplyRequest) Reset() {
@@ -149,6 +151,13 @@ func (x *ApplyRequest) GetIfUnchangedSince() uint64 {
 		return *x.IfUnchangedSince
 	}
 	return 0
+}
+
+func (x *ApplyRequest) GetFromFiles() bool {
+	if x != nil {
+		return x.FromFiles
+	}
+	return false
 }
 
 type ApplyResponse struct {
@@ -2308,6 +2317,249 @@ func (x *ListTenantsResponse) GetVersion() uint64 {
 	return 0
 }
 
+type ListFiledRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PageSize      uint32                 `protobuf:"varint,1,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken     string                 `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListFiledRequest) Reset() {
+	*x = ListFiledRequest{}
+	mi := &file_tollgate_v1_admin_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListFiledRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListFiledRequest) ProtoMessage() {}
+
+func (x *ListFiledRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_admin_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListFiledRequest.ProtoReflect.Descriptor instead.
+func (*ListFiledRequest) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *ListFiledRequest) GetPageSize() uint32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+func (x *ListFiledRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+type ListFiledResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Filed         []*Filed               `protobuf:"bytes,1,rep,name=filed,proto3" json:"filed,omitempty"`
+	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListFiledResponse) Reset() {
+	*x = ListFiledResponse{}
+	mi := &file_tollgate_v1_admin_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListFiledResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListFiledResponse) ProtoMessage() {}
+
+func (x *ListFiledResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_admin_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListFiledResponse.ProtoReflect.Descriptor instead.
+func (*ListFiledResponse) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *ListFiledResponse) GetFiled() []*Filed {
+	if x != nil {
+		return x.Filed
+	}
+	return nil
+}
+
+func (x *ListFiledResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+func (x *ListFiledResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+// Filed names one thing that files made.
+type Filed struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Kind:
+	//
+	//	*Filed_Tenant
+	//	*Filed_Rule
+	//	*Filed_Limit
+	//	*Filed_Plan
+	//	*Filed_Issuer
+	Kind          isFiled_Kind `protobuf_oneof:"kind"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Filed) Reset() {
+	*x = Filed{}
+	mi := &file_tollgate_v1_admin_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Filed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Filed) ProtoMessage() {}
+
+func (x *Filed) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_admin_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Filed.ProtoReflect.Descriptor instead.
+func (*Filed) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *Filed) GetKind() isFiled_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return nil
+}
+
+func (x *Filed) GetTenant() string {
+	if x != nil {
+		if x, ok := x.Kind.(*Filed_Tenant); ok {
+			return x.Tenant
+		}
+	}
+	return ""
+}
+
+func (x *Filed) GetRule() *RuleRef {
+	if x != nil {
+		if x, ok := x.Kind.(*Filed_Rule); ok {
+			return x.Rule
+		}
+	}
+	return nil
+}
+
+func (x *Filed) GetLimit() *LimitRef {
+	if x != nil {
+		if x, ok := x.Kind.(*Filed_Limit); ok {
+			return x.Limit
+		}
+	}
+	return nil
+}
+
+func (x *Filed) GetPlan() string {
+	if x != nil {
+		if x, ok := x.Kind.(*Filed_Plan); ok {
+			return x.Plan
+		}
+	}
+	return ""
+}
+
+func (x *Filed) GetIssuer() string {
+	if x != nil {
+		if x, ok := x.Kind.(*Filed_Issuer); ok {
+			return x.Issuer
+		}
+	}
+	return ""
+}
+
+type isFiled_Kind interface {
+	isFiled_Kind()
+}
+
+type Filed_Tenant struct {
+	Tenant string `protobuf:"bytes,1,opt,name=tenant,proto3,oneof"`
+}
+
+type Filed_Rule struct {
+	Rule *RuleRef `protobuf:"bytes,2,opt,name=rule,proto3,oneof"`
+}
+
+type Filed_Limit struct {
+	Limit *LimitRef `protobuf:"bytes,3,opt,name=limit,proto3,oneof"`
+}
+
+type Filed_Plan struct {
+	Plan string `protobuf:"bytes,4,opt,name=plan,proto3,oneof"`
+}
+
+type Filed_Issuer struct {
+	Issuer string `protobuf:"bytes,5,opt,name=issuer,proto3,oneof"`
+}
+
+func (*Filed_Tenant) isFiled_Kind() {}
+
+func (*Filed_Rule) isFiled_Kind() {}
+
+func (*Filed_Limit) isFiled_Kind() {}
+
+func (*Filed_Plan) isFiled_Kind() {}
+
+func (*Filed_Issuer) isFiled_Kind() {}
+
 type ListKeysRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	PageSize  uint32                 `protobuf:"varint,1,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
@@ -2320,7 +2572,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[27]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2332,7 +2584,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[27]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2345,7 +2597,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListKeysRequest) GetPageSize() uint32 {
@@ -2380,7 +2632,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[28]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2392,7 +2644,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[28]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2405,7 +2657,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListKeysResponse) GetKeys() []*KeyInfo {
@@ -2451,7 +2703,7 @@ type KeyInfo struct {
 
 func (x *KeyInfo) Reset() {
 	*x = KeyInfo{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[29]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2463,7 +2715,7 @@ func (x *KeyInfo) String() string {
 func (*KeyInfo) ProtoMessage() {}
 
 func (x *KeyInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[29]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2476,7 +2728,7 @@ func (x *KeyInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyInfo.ProtoReflect.Descriptor instead.
 func (*KeyInfo) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *KeyInfo) GetLastUsed() *timestamppb.Timestamp {
@@ -2539,7 +2791,7 @@ type GetKeyRequest struct {
 
 func (x *GetKeyRequest) Reset() {
 	*x = GetKeyRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[30]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2551,7 +2803,7 @@ func (x *GetKeyRequest) String() string {
 func (*GetKeyRequest) ProtoMessage() {}
 
 func (x *GetKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[30]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2564,7 +2816,7 @@ func (x *GetKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetKeyRequest.ProtoReflect.Descriptor instead.
 func (*GetKeyRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetKeyRequest) GetId() string {
@@ -2593,7 +2845,7 @@ type GetKeyResponse struct {
 
 func (x *GetKeyResponse) Reset() {
 	*x = GetKeyResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[31]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2605,7 +2857,7 @@ func (x *GetKeyResponse) String() string {
 func (*GetKeyResponse) ProtoMessage() {}
 
 func (x *GetKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[31]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2618,7 +2870,7 @@ func (x *GetKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetKeyResponse.ProtoReflect.Descriptor instead.
 func (*GetKeyResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetKeyResponse) GetKey() *KeyInfo {
@@ -2652,7 +2904,7 @@ type FindUnknownKeysRequest struct {
 
 func (x *FindUnknownKeysRequest) Reset() {
 	*x = FindUnknownKeysRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[32]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2664,7 +2916,7 @@ func (x *FindUnknownKeysRequest) String() string {
 func (*FindUnknownKeysRequest) ProtoMessage() {}
 
 func (x *FindUnknownKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[32]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2677,7 +2929,7 @@ func (x *FindUnknownKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindUnknownKeysRequest.ProtoReflect.Descriptor instead.
 func (*FindUnknownKeysRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *FindUnknownKeysRequest) GetIds() []string {
@@ -2701,7 +2953,7 @@ type FindUnknownKeysResponse struct {
 
 func (x *FindUnknownKeysResponse) Reset() {
 	*x = FindUnknownKeysResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[33]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2713,7 +2965,7 @@ func (x *FindUnknownKeysResponse) String() string {
 func (*FindUnknownKeysResponse) ProtoMessage() {}
 
 func (x *FindUnknownKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[33]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2726,7 +2978,7 @@ func (x *FindUnknownKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindUnknownKeysResponse.ProtoReflect.Descriptor instead.
 func (*FindUnknownKeysResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *FindUnknownKeysResponse) GetPositions() []uint32 {
@@ -2762,7 +3014,7 @@ type ListRulesRequest struct {
 
 func (x *ListRulesRequest) Reset() {
 	*x = ListRulesRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[34]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2774,7 +3026,7 @@ func (x *ListRulesRequest) String() string {
 func (*ListRulesRequest) ProtoMessage() {}
 
 func (x *ListRulesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[34]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2787,7 +3039,7 @@ func (x *ListRulesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRulesRequest.ProtoReflect.Descriptor instead.
 func (*ListRulesRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListRulesRequest) GetPageSize() uint32 {
@@ -2822,7 +3074,7 @@ type ListRulesResponse struct {
 
 func (x *ListRulesResponse) Reset() {
 	*x = ListRulesResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[35]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2834,7 +3086,7 @@ func (x *ListRulesResponse) String() string {
 func (*ListRulesResponse) ProtoMessage() {}
 
 func (x *ListRulesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[35]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2847,7 +3099,7 @@ func (x *ListRulesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRulesResponse.ProtoReflect.Descriptor instead.
 func (*ListRulesResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListRulesResponse) GetRules() []*Rule {
@@ -2885,7 +3137,7 @@ type ListLimitsRequest struct {
 
 func (x *ListLimitsRequest) Reset() {
 	*x = ListLimitsRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[36]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2897,7 +3149,7 @@ func (x *ListLimitsRequest) String() string {
 func (*ListLimitsRequest) ProtoMessage() {}
 
 func (x *ListLimitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[36]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2910,7 +3162,7 @@ func (x *ListLimitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLimitsRequest.ProtoReflect.Descriptor instead.
 func (*ListLimitsRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListLimitsRequest) GetPageSize() uint32 {
@@ -2952,7 +3204,7 @@ type ListLimitsResponse struct {
 
 func (x *ListLimitsResponse) Reset() {
 	*x = ListLimitsResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[37]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2964,7 +3216,7 @@ func (x *ListLimitsResponse) String() string {
 func (*ListLimitsResponse) ProtoMessage() {}
 
 func (x *ListLimitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[37]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2977,7 +3229,7 @@ func (x *ListLimitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLimitsResponse.ProtoReflect.Descriptor instead.
 func (*ListLimitsResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListLimitsResponse) GetLimits() []*Limit {
@@ -3011,7 +3263,7 @@ type ListPlansRequest struct {
 
 func (x *ListPlansRequest) Reset() {
 	*x = ListPlansRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[38]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3023,7 +3275,7 @@ func (x *ListPlansRequest) String() string {
 func (*ListPlansRequest) ProtoMessage() {}
 
 func (x *ListPlansRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[38]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3036,7 +3288,7 @@ func (x *ListPlansRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPlansRequest.ProtoReflect.Descriptor instead.
 func (*ListPlansRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListPlansRequest) GetPageSize() uint32 {
@@ -3064,7 +3316,7 @@ type ListPlansResponse struct {
 
 func (x *ListPlansResponse) Reset() {
 	*x = ListPlansResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[39]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3076,7 +3328,7 @@ func (x *ListPlansResponse) String() string {
 func (*ListPlansResponse) ProtoMessage() {}
 
 func (x *ListPlansResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[39]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3089,7 +3341,7 @@ func (x *ListPlansResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPlansResponse.ProtoReflect.Descriptor instead.
 func (*ListPlansResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListPlansResponse) GetPlans() []*PlanInfo {
@@ -3125,7 +3377,7 @@ type PlanInfo struct {
 
 func (x *PlanInfo) Reset() {
 	*x = PlanInfo{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[40]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3137,7 +3389,7 @@ func (x *PlanInfo) String() string {
 func (*PlanInfo) ProtoMessage() {}
 
 func (x *PlanInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[40]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3150,7 +3402,7 @@ func (x *PlanInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanInfo.ProtoReflect.Descriptor instead.
 func (*PlanInfo) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *PlanInfo) GetPlan() *Plan {
@@ -3177,7 +3429,7 @@ type ListIssuersRequest struct {
 
 func (x *ListIssuersRequest) Reset() {
 	*x = ListIssuersRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[41]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3189,7 +3441,7 @@ func (x *ListIssuersRequest) String() string {
 func (*ListIssuersRequest) ProtoMessage() {}
 
 func (x *ListIssuersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[41]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3202,7 +3454,7 @@ func (x *ListIssuersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListIssuersRequest.ProtoReflect.Descriptor instead.
 func (*ListIssuersRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListIssuersRequest) GetPageSize() uint32 {
@@ -3230,7 +3482,7 @@ type ListIssuersResponse struct {
 
 func (x *ListIssuersResponse) Reset() {
 	*x = ListIssuersResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[42]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3242,7 +3494,7 @@ func (x *ListIssuersResponse) String() string {
 func (*ListIssuersResponse) ProtoMessage() {}
 
 func (x *ListIssuersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[42]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3255,7 +3507,7 @@ func (x *ListIssuersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListIssuersResponse.ProtoReflect.Descriptor instead.
 func (*ListIssuersResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListIssuersResponse) GetIssuers() []*IssuerInfo {
@@ -3295,7 +3547,7 @@ type IssuerInfo struct {
 
 func (x *IssuerInfo) Reset() {
 	*x = IssuerInfo{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[43]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3307,7 +3559,7 @@ func (x *IssuerInfo) String() string {
 func (*IssuerInfo) ProtoMessage() {}
 
 func (x *IssuerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[43]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3320,7 +3572,7 @@ func (x *IssuerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssuerInfo.ProtoReflect.Descriptor instead.
 func (*IssuerInfo) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *IssuerInfo) GetIssuer() *Issuer {
@@ -3359,7 +3611,7 @@ type ListReservedScopesRequest struct {
 
 func (x *ListReservedScopesRequest) Reset() {
 	*x = ListReservedScopesRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[44]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3371,7 +3623,7 @@ func (x *ListReservedScopesRequest) String() string {
 func (*ListReservedScopesRequest) ProtoMessage() {}
 
 func (x *ListReservedScopesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[44]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3384,7 +3636,7 @@ func (x *ListReservedScopesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReservedScopesRequest.ProtoReflect.Descriptor instead.
 func (*ListReservedScopesRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 type ListReservedScopesResponse struct {
@@ -3398,7 +3650,7 @@ type ListReservedScopesResponse struct {
 
 func (x *ListReservedScopesResponse) Reset() {
 	*x = ListReservedScopesResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[45]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3410,7 +3662,7 @@ func (x *ListReservedScopesResponse) String() string {
 func (*ListReservedScopesResponse) ProtoMessage() {}
 
 func (x *ListReservedScopesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[45]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3423,7 +3675,7 @@ func (x *ListReservedScopesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReservedScopesResponse.ProtoReflect.Descriptor instead.
 func (*ListReservedScopesResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ListReservedScopesResponse) GetScopes() []string {
@@ -3452,7 +3704,7 @@ type ListSessionsRequest struct {
 
 func (x *ListSessionsRequest) Reset() {
 	*x = ListSessionsRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[46]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3464,7 +3716,7 @@ func (x *ListSessionsRequest) String() string {
 func (*ListSessionsRequest) ProtoMessage() {}
 
 func (x *ListSessionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[46]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3477,7 +3729,7 @@ func (x *ListSessionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSessionsRequest.ProtoReflect.Descriptor instead.
 func (*ListSessionsRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{46}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListSessionsRequest) GetPageSize() uint32 {
@@ -3512,7 +3764,7 @@ type ListSessionsResponse struct {
 
 func (x *ListSessionsResponse) Reset() {
 	*x = ListSessionsResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[47]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3524,7 +3776,7 @@ func (x *ListSessionsResponse) String() string {
 func (*ListSessionsResponse) ProtoMessage() {}
 
 func (x *ListSessionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[47]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3537,7 +3789,7 @@ func (x *ListSessionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSessionsResponse.ProtoReflect.Descriptor instead.
 func (*ListSessionsResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{47}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ListSessionsResponse) GetSessions() []*SessionInfo {
@@ -3573,7 +3825,7 @@ type SessionInfo struct {
 
 func (x *SessionInfo) Reset() {
 	*x = SessionInfo{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[48]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3585,7 +3837,7 @@ func (x *SessionInfo) String() string {
 func (*SessionInfo) ProtoMessage() {}
 
 func (x *SessionInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[48]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3598,7 +3850,7 @@ func (x *SessionInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionInfo.ProtoReflect.Descriptor instead.
 func (*SessionInfo) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{48}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *SessionInfo) GetId() string {
@@ -3638,7 +3890,7 @@ type ListAuditRequest struct {
 
 func (x *ListAuditRequest) Reset() {
 	*x = ListAuditRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[49]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3650,7 +3902,7 @@ func (x *ListAuditRequest) String() string {
 func (*ListAuditRequest) ProtoMessage() {}
 
 func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[49]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3663,7 +3915,7 @@ func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditRequest.ProtoReflect.Descriptor instead.
 func (*ListAuditRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{49}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListAuditRequest) GetPageSize() uint32 {
@@ -3711,7 +3963,7 @@ type ListAuditResponse struct {
 
 func (x *ListAuditResponse) Reset() {
 	*x = ListAuditResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[50]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3723,7 +3975,7 @@ func (x *ListAuditResponse) String() string {
 func (*ListAuditResponse) ProtoMessage() {}
 
 func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[50]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3736,7 +3988,7 @@ func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{50}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ListAuditResponse) GetRecords() []*AuditRecord {
@@ -3798,7 +4050,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[51]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3810,7 +4062,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[51]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3823,7 +4075,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{51}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *AuditRecord) GetVersion() uint64 {
@@ -3979,7 +4231,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[52]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3991,7 +4243,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[52]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4004,7 +4256,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{52}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Token) GetName() string {
@@ -4058,7 +4310,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[53]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4070,7 +4322,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[53]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4083,7 +4335,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{53}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *CreateTokenRequest) GetToken() *Token {
@@ -4104,7 +4356,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[54]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4116,7 +4368,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[54]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4129,7 +4381,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{54}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *CreateTokenResponse) GetSecret() string {
@@ -4158,7 +4410,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[55]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4170,7 +4422,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[55]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4183,7 +4435,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{55}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *RevokeTokenRequest) GetName() string {
@@ -4209,7 +4461,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[56]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4221,7 +4473,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[56]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4234,7 +4486,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{56}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *RevokeTokenResponse) GetVersion() uint64 {
@@ -4254,7 +4506,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[57]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4266,7 +4518,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[57]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4279,7 +4531,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{57}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ListTokensRequest) GetPageSize() uint32 {
@@ -4306,7 +4558,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[58]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4318,7 +4570,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[58]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4331,7 +4583,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{58}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -4356,7 +4608,7 @@ type WhoAmIRequest struct {
 
 func (x *WhoAmIRequest) Reset() {
 	*x = WhoAmIRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[59]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4368,7 +4620,7 @@ func (x *WhoAmIRequest) String() string {
 func (*WhoAmIRequest) ProtoMessage() {}
 
 func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[59]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4381,7 +4633,7 @@ func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhoAmIRequest.ProtoReflect.Descriptor instead.
 func (*WhoAmIRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{59}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{62}
 }
 
 type WhoAmIResponse struct {
@@ -4397,7 +4649,7 @@ type WhoAmIResponse struct {
 
 func (x *WhoAmIResponse) Reset() {
 	*x = WhoAmIResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[60]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4409,7 +4661,7 @@ func (x *WhoAmIResponse) String() string {
 func (*WhoAmIResponse) ProtoMessage() {}
 
 func (x *WhoAmIResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[60]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4422,7 +4674,7 @@ func (x *WhoAmIResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhoAmIResponse.ProtoReflect.Descriptor instead.
 func (*WhoAmIResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{60}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *WhoAmIResponse) GetActor() string {
@@ -4468,7 +4720,7 @@ type AddMemberRequest struct {
 
 func (x *AddMemberRequest) Reset() {
 	*x = AddMemberRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[61]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4480,7 +4732,7 @@ func (x *AddMemberRequest) String() string {
 func (*AddMemberRequest) ProtoMessage() {}
 
 func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[61]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4493,7 +4745,7 @@ func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberRequest.ProtoReflect.Descriptor instead.
 func (*AddMemberRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{61}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *AddMemberRequest) GetName() string {
@@ -4525,7 +4777,7 @@ type AddMemberResponse struct {
 
 func (x *AddMemberResponse) Reset() {
 	*x = AddMemberResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[62]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4537,7 +4789,7 @@ func (x *AddMemberResponse) String() string {
 func (*AddMemberResponse) ProtoMessage() {}
 
 func (x *AddMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[62]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4550,7 +4802,7 @@ func (x *AddMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberResponse.ProtoReflect.Descriptor instead.
 func (*AddMemberResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{62}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{65}
 }
 
 type PromoteMemberRequest struct {
@@ -4564,7 +4816,7 @@ type PromoteMemberRequest struct {
 
 func (x *PromoteMemberRequest) Reset() {
 	*x = PromoteMemberRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[63]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4576,7 +4828,7 @@ func (x *PromoteMemberRequest) String() string {
 func (*PromoteMemberRequest) ProtoMessage() {}
 
 func (x *PromoteMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[63]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4589,7 +4841,7 @@ func (x *PromoteMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromoteMemberRequest.ProtoReflect.Descriptor instead.
 func (*PromoteMemberRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{63}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *PromoteMemberRequest) GetName() string {
@@ -4614,7 +4866,7 @@ type PromoteMemberResponse struct {
 
 func (x *PromoteMemberResponse) Reset() {
 	*x = PromoteMemberResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[64]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4626,7 +4878,7 @@ func (x *PromoteMemberResponse) String() string {
 func (*PromoteMemberResponse) ProtoMessage() {}
 
 func (x *PromoteMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[64]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4639,7 +4891,7 @@ func (x *PromoteMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromoteMemberResponse.ProtoReflect.Descriptor instead.
 func (*PromoteMemberResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{64}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{67}
 }
 
 type RemoveMemberRequest struct {
@@ -4653,7 +4905,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[65]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4665,7 +4917,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[65]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4678,7 +4930,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{65}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *RemoveMemberRequest) GetName() string {
@@ -4703,7 +4955,7 @@ type RemoveMemberResponse struct {
 
 func (x *RemoveMemberResponse) Reset() {
 	*x = RemoveMemberResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[66]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4715,7 +4967,7 @@ func (x *RemoveMemberResponse) String() string {
 func (*RemoveMemberResponse) ProtoMessage() {}
 
 func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[66]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4728,7 +4980,7 @@ func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberResponse.ProtoReflect.Descriptor instead.
 func (*RemoveMemberResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{66}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{69}
 }
 
 type VouchRequest struct {
@@ -4739,7 +4991,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[67]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4751,7 +5003,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[67]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4764,7 +5016,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{67}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{70}
 }
 
 type VouchResponse struct {
@@ -4777,7 +5029,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[68]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4789,7 +5041,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[68]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4802,7 +5054,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{68}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *VouchResponse) GetClosesWindows() bool {
@@ -4823,7 +5075,7 @@ type FinishRestoreRequest struct {
 
 func (x *FinishRestoreRequest) Reset() {
 	*x = FinishRestoreRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[69]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4835,7 +5087,7 @@ func (x *FinishRestoreRequest) String() string {
 func (*FinishRestoreRequest) ProtoMessage() {}
 
 func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[69]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4848,7 +5100,7 @@ func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreRequest.ProtoReflect.Descriptor instead.
 func (*FinishRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{69}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *FinishRestoreRequest) GetReplayed() uint64 {
@@ -4869,7 +5121,7 @@ type FinishRestoreResponse struct {
 
 func (x *FinishRestoreResponse) Reset() {
 	*x = FinishRestoreResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[70]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4881,7 +5133,7 @@ func (x *FinishRestoreResponse) String() string {
 func (*FinishRestoreResponse) ProtoMessage() {}
 
 func (x *FinishRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[70]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4894,7 +5146,7 @@ func (x *FinishRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreResponse.ProtoReflect.Descriptor instead.
 func (*FinishRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{70}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *FinishRestoreResponse) GetVersion() uint64 {
@@ -4919,7 +5171,7 @@ type EndRestoredSessionsRequest struct {
 
 func (x *EndRestoredSessionsRequest) Reset() {
 	*x = EndRestoredSessionsRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[71]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4931,7 +5183,7 @@ func (x *EndRestoredSessionsRequest) String() string {
 func (*EndRestoredSessionsRequest) ProtoMessage() {}
 
 func (x *EndRestoredSessionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[71]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4944,7 +5196,7 @@ func (x *EndRestoredSessionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndRestoredSessionsRequest.ProtoReflect.Descriptor instead.
 func (*EndRestoredSessionsRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{71}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{74}
 }
 
 type EndRestoredSessionsResponse struct {
@@ -4958,7 +5210,7 @@ type EndRestoredSessionsResponse struct {
 
 func (x *EndRestoredSessionsResponse) Reset() {
 	*x = EndRestoredSessionsResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[72]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4970,7 +5222,7 @@ func (x *EndRestoredSessionsResponse) String() string {
 func (*EndRestoredSessionsResponse) ProtoMessage() {}
 
 func (x *EndRestoredSessionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[72]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4983,7 +5235,7 @@ func (x *EndRestoredSessionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndRestoredSessionsResponse.ProtoReflect.Descriptor instead.
 func (*EndRestoredSessionsResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{72}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *EndRestoredSessionsResponse) GetVersion() uint64 {
@@ -5013,7 +5265,7 @@ type VoidedClaim struct {
 
 func (x *VoidedClaim) Reset() {
 	*x = VoidedClaim{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[73]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5025,7 +5277,7 @@ func (x *VoidedClaim) String() string {
 func (*VoidedClaim) ProtoMessage() {}
 
 func (x *VoidedClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[73]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5038,7 +5290,7 @@ func (x *VoidedClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoidedClaim.ProtoReflect.Descriptor instead.
 func (*VoidedClaim) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{73}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *VoidedClaim) GetId() string {
@@ -5065,7 +5317,7 @@ type RestoreClaimsRequest struct {
 
 func (x *RestoreClaimsRequest) Reset() {
 	*x = RestoreClaimsRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[74]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5077,7 +5329,7 @@ func (x *RestoreClaimsRequest) String() string {
 func (*RestoreClaimsRequest) ProtoMessage() {}
 
 func (x *RestoreClaimsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[74]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5090,7 +5342,7 @@ func (x *RestoreClaimsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreClaimsRequest.ProtoReflect.Descriptor instead.
 func (*RestoreClaimsRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{74}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *RestoreClaimsRequest) GetClaims() []*VoidedClaim {
@@ -5109,7 +5361,7 @@ type RestoreClaimsResponse struct {
 
 func (x *RestoreClaimsResponse) Reset() {
 	*x = RestoreClaimsResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[75]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5121,7 +5373,7 @@ func (x *RestoreClaimsResponse) String() string {
 func (*RestoreClaimsResponse) ProtoMessage() {}
 
 func (x *RestoreClaimsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[75]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5134,7 +5386,7 @@ func (x *RestoreClaimsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreClaimsResponse.ProtoReflect.Descriptor instead.
 func (*RestoreClaimsResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{75}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *RestoreClaimsResponse) GetVersion() uint64 {
@@ -5156,7 +5408,7 @@ type ConfirmTimeRequest struct {
 
 func (x *ConfirmTimeRequest) Reset() {
 	*x = ConfirmTimeRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[76]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5168,7 +5420,7 @@ func (x *ConfirmTimeRequest) String() string {
 func (*ConfirmTimeRequest) ProtoMessage() {}
 
 func (x *ConfirmTimeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[76]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5181,7 +5433,7 @@ func (x *ConfirmTimeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmTimeRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmTimeRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{76}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *ConfirmTimeRequest) GetNow() *timestamppb.Timestamp {
@@ -5207,7 +5459,7 @@ type ConfirmTimeResponse struct {
 
 func (x *ConfirmTimeResponse) Reset() {
 	*x = ConfirmTimeResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[77]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5219,7 +5471,7 @@ func (x *ConfirmTimeResponse) String() string {
 func (*ConfirmTimeResponse) ProtoMessage() {}
 
 func (x *ConfirmTimeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[77]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5232,7 +5484,7 @@ func (x *ConfirmTimeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmTimeResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmTimeResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{77}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *ConfirmTimeResponse) GetTime() *LogTime {
@@ -5253,7 +5505,7 @@ type RaiseFormatRequest struct {
 
 func (x *RaiseFormatRequest) Reset() {
 	*x = RaiseFormatRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[78]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5265,7 +5517,7 @@ func (x *RaiseFormatRequest) String() string {
 func (*RaiseFormatRequest) ProtoMessage() {}
 
 func (x *RaiseFormatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[78]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5278,7 +5530,7 @@ func (x *RaiseFormatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseFormatRequest.ProtoReflect.Descriptor instead.
 func (*RaiseFormatRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{78}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *RaiseFormatRequest) GetFormat() uint32 {
@@ -5306,7 +5558,7 @@ type RaiseFormatResponse struct {
 
 func (x *RaiseFormatResponse) Reset() {
 	*x = RaiseFormatResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[79]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5318,7 +5570,7 @@ func (x *RaiseFormatResponse) String() string {
 func (*RaiseFormatResponse) ProtoMessage() {}
 
 func (x *RaiseFormatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[79]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5331,7 +5583,7 @@ func (x *RaiseFormatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseFormatResponse.ProtoReflect.Descriptor instead.
 func (*RaiseFormatResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{79}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *RaiseFormatResponse) GetVersion() uint64 {
@@ -5356,7 +5608,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[80]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5368,7 +5620,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[80]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5381,7 +5633,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{80}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{83}
 }
 
 type BackupResponse struct {
@@ -5395,7 +5647,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[81]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5407,7 +5659,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[81]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5420,7 +5672,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{81}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *BackupResponse) GetChunk() []byte {
@@ -5455,7 +5707,7 @@ type ReopenLimitsRequest struct {
 
 func (x *ReopenLimitsRequest) Reset() {
 	*x = ReopenLimitsRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[82]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5467,7 +5719,7 @@ func (x *ReopenLimitsRequest) String() string {
 func (*ReopenLimitsRequest) ProtoMessage() {}
 
 func (x *ReopenLimitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[82]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5480,7 +5732,7 @@ func (x *ReopenLimitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReopenLimitsRequest.ProtoReflect.Descriptor instead.
 func (*ReopenLimitsRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{82}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *ReopenLimitsRequest) GetTenant() string {
@@ -5534,7 +5786,7 @@ type ReopenLimitsResponse struct {
 
 func (x *ReopenLimitsResponse) Reset() {
 	*x = ReopenLimitsResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[83]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5546,7 +5798,7 @@ func (x *ReopenLimitsResponse) String() string {
 func (*ReopenLimitsResponse) ProtoMessage() {}
 
 func (x *ReopenLimitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[83]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5559,7 +5811,7 @@ func (x *ReopenLimitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReopenLimitsResponse.ProtoReflect.Descriptor instead.
 func (*ReopenLimitsResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{83}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *ReopenLimitsResponse) GetGranted() int64 {
@@ -5601,7 +5853,7 @@ type QuotaRequest struct {
 
 func (x *QuotaRequest) Reset() {
 	*x = QuotaRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[84]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5613,7 +5865,7 @@ func (x *QuotaRequest) String() string {
 func (*QuotaRequest) ProtoMessage() {}
 
 func (x *QuotaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[84]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5626,7 +5878,7 @@ func (x *QuotaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaRequest.ProtoReflect.Descriptor instead.
 func (*QuotaRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{84}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *QuotaRequest) GetTenant() string {
@@ -5653,7 +5905,7 @@ type QuotaResponse struct {
 
 func (x *QuotaResponse) Reset() {
 	*x = QuotaResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[85]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5665,7 +5917,7 @@ func (x *QuotaResponse) String() string {
 func (*QuotaResponse) ProtoMessage() {}
 
 func (x *QuotaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[85]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5678,7 +5930,7 @@ func (x *QuotaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaResponse.ProtoReflect.Descriptor instead.
 func (*QuotaResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{85}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *QuotaResponse) GetWindows() []*QuotaWindow {
@@ -5732,7 +5984,7 @@ type QuotaWindow struct {
 
 func (x *QuotaWindow) Reset() {
 	*x = QuotaWindow{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[86]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5744,7 +5996,7 @@ func (x *QuotaWindow) String() string {
 func (*QuotaWindow) ProtoMessage() {}
 
 func (x *QuotaWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[86]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5757,7 +6009,7 @@ func (x *QuotaWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaWindow.ProtoReflect.Descriptor instead.
 func (*QuotaWindow) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{86}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *QuotaWindow) GetName() string {
@@ -5912,7 +6164,7 @@ type QuotaShare struct {
 
 func (x *QuotaShare) Reset() {
 	*x = QuotaShare{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[87]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5924,7 +6176,7 @@ func (x *QuotaShare) String() string {
 func (*QuotaShare) ProtoMessage() {}
 
 func (x *QuotaShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[87]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5937,7 +6189,7 @@ func (x *QuotaShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaShare.ProtoReflect.Descriptor instead.
 func (*QuotaShare) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{87}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *QuotaShare) GetRegion() string {
@@ -5993,11 +6245,13 @@ var File_tollgate_v1_admin_proto protoreflect.FileDescriptor
 
 const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x17tollgate/v1/admin.proto\x12\vtollgate.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18tollgate/v1/change.proto\x1a\x18tollgate/v1/region.proto\x1a\x18tollgate/v1/shadow.proto\x1a\x17tollgate/v1/usage.proto\"\x97\x01\n" +
+	"\x17tollgate/v1/admin.proto\x12\vtollgate.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18tollgate/v1/change.proto\x1a\x18tollgate/v1/region.proto\x1a\x18tollgate/v1/shadow.proto\x1a\x17tollgate/v1/usage.proto\"\xb7\x01\n" +
 	"\fApplyRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12-\n" +
 	"\achanges\x18\x02 \x03(\v2\x13.tollgate.v1.ChangeR\achanges\x121\n" +
-	"\x12if_unchanged_since\x18\x03 \x01(\x04H\x00R\x10ifUnchangedSince\x88\x01\x01B\x15\n" +
+	"\x12if_unchanged_since\x18\x03 \x01(\x04H\x00R\x10ifUnchangedSince\x88\x01\x01\x12\x1e\n" +
+	"\n" +
+	"from_files\x18\xa4\r \x01(\bR\tfromFilesB\x15\n" +
 	"\x13_if_unchanged_since\"E\n" +
 	"\rApplyResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1a\n" +
@@ -6186,7 +6440,22 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\x13ListTenantsResponse\x12-\n" +
 	"\atenants\x18\x01 \x03(\v2\x13.tollgate.v1.TenantR\atenants\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"e\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"N\n" +
+	"\x10ListFiledRequest\x12\x1b\n" +
+	"\tpage_size\x18\x01 \x01(\rR\bpageSize\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x02 \x01(\tR\tpageToken\"\x7f\n" +
+	"\x11ListFiledResponse\x12(\n" +
+	"\x05filed\x18\x01 \x03(\v2\x12.tollgate.v1.FiledR\x05filed\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\xb4\x01\n" +
+	"\x05Filed\x12\x18\n" +
+	"\x06tenant\x18\x01 \x01(\tH\x00R\x06tenant\x12*\n" +
+	"\x04rule\x18\x02 \x01(\v2\x14.tollgate.v1.RuleRefH\x00R\x04rule\x12-\n" +
+	"\x05limit\x18\x03 \x01(\v2\x15.tollgate.v1.LimitRefH\x00R\x05limit\x12\x14\n" +
+	"\x04plan\x18\x04 \x01(\tH\x00R\x04plan\x12\x18\n" +
+	"\x06issuer\x18\x05 \x01(\tH\x00R\x06issuerB\x06\n" +
+	"\x04kind\"e\n" +
 	"\x0fListKeysRequest\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
@@ -6462,10 +6731,11 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\vROLE_TENANT\x10\x03\x12\x0e\n" +
 	"\n" +
 	"ROLE_ADMIN\x10\x04\x12\x10\n" +
-	"\fROLE_ON_CALL\x10\x052\xff\x18\n" +
+	"\fROLE_ON_CALL\x10\x052\xcb\x19\n" +
 	"\fAdminService\x12>\n" +
 	"\x05Apply\x12\x19.tollgate.v1.ApplyRequest\x1a\x1a.tollgate.v1.ApplyResponse\x12A\n" +
-	"\x06DryRun\x12\x1a.tollgate.v1.DryRunRequest\x1a\x1b.tollgate.v1.DryRunResponse\x12E\n" +
+	"\x06DryRun\x12\x1a.tollgate.v1.DryRunRequest\x1a\x1b.tollgate.v1.DryRunResponse\x12J\n" +
+	"\tListFiled\x12\x1d.tollgate.v1.ListFiledRequest\x1a\x1e.tollgate.v1.ListFiledResponse\x12E\n" +
 	"\x06Import\x12\x1a.tollgate.v1.ImportRequest\x1a\x1b.tollgate.v1.ImportResponse(\x010\x01\x12D\n" +
 	"\aEnforce\x12\x1b.tollgate.v1.EnforceRequest\x1a\x1c.tollgate.v1.EnforceResponse\x12;\n" +
 	"\x04Undo\x12\x18.tollgate.v1.UndoRequest\x1a\x19.tollgate.v1.UndoResponse\x12D\n" +
@@ -6521,7 +6791,7 @@ func file_tollgate_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_tollgate_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tollgate_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 89)
+var file_tollgate_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 92)
 var file_tollgate_v1_admin_proto_goTypes = []any{
 	(Role)(0),                           // 0: tollgate.v1.Role
 	(*ApplyRequest)(nil),                // 1: tollgate.v1.ApplyRequest
@@ -6551,247 +6821,257 @@ var file_tollgate_v1_admin_proto_goTypes = []any{
 	(*Totals)(nil),                      // 25: tollgate.v1.Totals
 	(*ListTenantsRequest)(nil),          // 26: tollgate.v1.ListTenantsRequest
 	(*ListTenantsResponse)(nil),         // 27: tollgate.v1.ListTenantsResponse
-	(*ListKeysRequest)(nil),             // 28: tollgate.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),            // 29: tollgate.v1.ListKeysResponse
-	(*KeyInfo)(nil),                     // 30: tollgate.v1.KeyInfo
-	(*GetKeyRequest)(nil),               // 31: tollgate.v1.GetKeyRequest
-	(*GetKeyResponse)(nil),              // 32: tollgate.v1.GetKeyResponse
-	(*FindUnknownKeysRequest)(nil),      // 33: tollgate.v1.FindUnknownKeysRequest
-	(*FindUnknownKeysResponse)(nil),     // 34: tollgate.v1.FindUnknownKeysResponse
-	(*ListRulesRequest)(nil),            // 35: tollgate.v1.ListRulesRequest
-	(*ListRulesResponse)(nil),           // 36: tollgate.v1.ListRulesResponse
-	(*ListLimitsRequest)(nil),           // 37: tollgate.v1.ListLimitsRequest
-	(*ListLimitsResponse)(nil),          // 38: tollgate.v1.ListLimitsResponse
-	(*ListPlansRequest)(nil),            // 39: tollgate.v1.ListPlansRequest
-	(*ListPlansResponse)(nil),           // 40: tollgate.v1.ListPlansResponse
-	(*PlanInfo)(nil),                    // 41: tollgate.v1.PlanInfo
-	(*ListIssuersRequest)(nil),          // 42: tollgate.v1.ListIssuersRequest
-	(*ListIssuersResponse)(nil),         // 43: tollgate.v1.ListIssuersResponse
-	(*IssuerInfo)(nil),                  // 44: tollgate.v1.IssuerInfo
-	(*ListReservedScopesRequest)(nil),   // 45: tollgate.v1.ListReservedScopesRequest
-	(*ListReservedScopesResponse)(nil),  // 46: tollgate.v1.ListReservedScopesResponse
-	(*ListSessionsRequest)(nil),         // 47: tollgate.v1.ListSessionsRequest
-	(*ListSessionsResponse)(nil),        // 48: tollgate.v1.ListSessionsResponse
-	(*SessionInfo)(nil),                 // 49: tollgate.v1.SessionInfo
-	(*ListAuditRequest)(nil),            // 50: tollgate.v1.ListAuditRequest
-	(*ListAuditResponse)(nil),           // 51: tollgate.v1.ListAuditResponse
-	(*AuditRecord)(nil),                 // 52: tollgate.v1.AuditRecord
-	(*Token)(nil),                       // 53: tollgate.v1.Token
-	(*CreateTokenRequest)(nil),          // 54: tollgate.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),         // 55: tollgate.v1.CreateTokenResponse
-	(*RevokeTokenRequest)(nil),          // 56: tollgate.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),         // 57: tollgate.v1.RevokeTokenResponse
-	(*ListTokensRequest)(nil),           // 58: tollgate.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),          // 59: tollgate.v1.ListTokensResponse
-	(*WhoAmIRequest)(nil),               // 60: tollgate.v1.WhoAmIRequest
-	(*WhoAmIResponse)(nil),              // 61: tollgate.v1.WhoAmIResponse
-	(*AddMemberRequest)(nil),            // 62: tollgate.v1.AddMemberRequest
-	(*AddMemberResponse)(nil),           // 63: tollgate.v1.AddMemberResponse
-	(*PromoteMemberRequest)(nil),        // 64: tollgate.v1.PromoteMemberRequest
-	(*PromoteMemberResponse)(nil),       // 65: tollgate.v1.PromoteMemberResponse
-	(*RemoveMemberRequest)(nil),         // 66: tollgate.v1.RemoveMemberRequest
-	(*RemoveMemberResponse)(nil),        // 67: tollgate.v1.RemoveMemberResponse
-	(*VouchRequest)(nil),                // 68: tollgate.v1.VouchRequest
-	(*VouchResponse)(nil),               // 69: tollgate.v1.VouchResponse
-	(*FinishRestoreRequest)(nil),        // 70: tollgate.v1.FinishRestoreRequest
-	(*FinishRestoreResponse)(nil),       // 71: tollgate.v1.FinishRestoreResponse
-	(*EndRestoredSessionsRequest)(nil),  // 72: tollgate.v1.EndRestoredSessionsRequest
-	(*EndRestoredSessionsResponse)(nil), // 73: tollgate.v1.EndRestoredSessionsResponse
-	(*VoidedClaim)(nil),                 // 74: tollgate.v1.VoidedClaim
-	(*RestoreClaimsRequest)(nil),        // 75: tollgate.v1.RestoreClaimsRequest
-	(*RestoreClaimsResponse)(nil),       // 76: tollgate.v1.RestoreClaimsResponse
-	(*ConfirmTimeRequest)(nil),          // 77: tollgate.v1.ConfirmTimeRequest
-	(*ConfirmTimeResponse)(nil),         // 78: tollgate.v1.ConfirmTimeResponse
-	(*RaiseFormatRequest)(nil),          // 79: tollgate.v1.RaiseFormatRequest
-	(*RaiseFormatResponse)(nil),         // 80: tollgate.v1.RaiseFormatResponse
-	(*BackupRequest)(nil),               // 81: tollgate.v1.BackupRequest
-	(*BackupResponse)(nil),              // 82: tollgate.v1.BackupResponse
-	(*ReopenLimitsRequest)(nil),         // 83: tollgate.v1.ReopenLimitsRequest
-	(*ReopenLimitsResponse)(nil),        // 84: tollgate.v1.ReopenLimitsResponse
-	(*QuotaRequest)(nil),                // 85: tollgate.v1.QuotaRequest
-	(*QuotaResponse)(nil),               // 86: tollgate.v1.QuotaResponse
-	(*QuotaWindow)(nil),                 // 87: tollgate.v1.QuotaWindow
-	(*QuotaShare)(nil),                  // 88: tollgate.v1.QuotaShare
-	nil,                                 // 89: tollgate.v1.ExplainRequest.AttrsEntry
-	(*Change)(nil),                      // 90: tollgate.v1.Change
-	(*Tenant)(nil),                      // 91: tollgate.v1.Tenant
-	(*Rule)(nil),                        // 92: tollgate.v1.Rule
-	(*Limit)(nil),                       // 93: tollgate.v1.Limit
-	(*timestamppb.Timestamp)(nil),       // 94: google.protobuf.Timestamp
-	(*Key)(nil),                         // 95: tollgate.v1.Key
-	(*Region)(nil),                      // 96: tollgate.v1.Region
-	(*durationpb.Duration)(nil),         // 97: google.protobuf.Duration
-	(*KeyExpiry)(nil),                   // 98: tollgate.v1.KeyExpiry
-	(*Plan)(nil),                        // 99: tollgate.v1.Plan
-	(*Issuer)(nil),                      // 100: tollgate.v1.Issuer
-	(*ListUsageRequest)(nil),            // 101: tollgate.v1.ListUsageRequest
-	(*WriteOffUsageRequest)(nil),        // 102: tollgate.v1.WriteOffUsageRequest
-	(*TrafficRequest)(nil),              // 103: tollgate.v1.TrafficRequest
-	(*ShadowRulesRequest)(nil),          // 104: tollgate.v1.ShadowRulesRequest
-	(*PutRegionRequest)(nil),            // 105: tollgate.v1.PutRegionRequest
-	(*RetireRegionRequest)(nil),         // 106: tollgate.v1.RetireRegionRequest
-	(*ListUsageResponse)(nil),           // 107: tollgate.v1.ListUsageResponse
-	(*WriteOffUsageResponse)(nil),       // 108: tollgate.v1.WriteOffUsageResponse
-	(*TrafficResponse)(nil),             // 109: tollgate.v1.TrafficResponse
-	(*ShadowRulesResponse)(nil),         // 110: tollgate.v1.ShadowRulesResponse
-	(*PutRegionResponse)(nil),           // 111: tollgate.v1.PutRegionResponse
-	(*RetireRegionResponse)(nil),        // 112: tollgate.v1.RetireRegionResponse
+	(*ListFiledRequest)(nil),            // 28: tollgate.v1.ListFiledRequest
+	(*ListFiledResponse)(nil),           // 29: tollgate.v1.ListFiledResponse
+	(*Filed)(nil),                       // 30: tollgate.v1.Filed
+	(*ListKeysRequest)(nil),             // 31: tollgate.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),            // 32: tollgate.v1.ListKeysResponse
+	(*KeyInfo)(nil),                     // 33: tollgate.v1.KeyInfo
+	(*GetKeyRequest)(nil),               // 34: tollgate.v1.GetKeyRequest
+	(*GetKeyResponse)(nil),              // 35: tollgate.v1.GetKeyResponse
+	(*FindUnknownKeysRequest)(nil),      // 36: tollgate.v1.FindUnknownKeysRequest
+	(*FindUnknownKeysResponse)(nil),     // 37: tollgate.v1.FindUnknownKeysResponse
+	(*ListRulesRequest)(nil),            // 38: tollgate.v1.ListRulesRequest
+	(*ListRulesResponse)(nil),           // 39: tollgate.v1.ListRulesResponse
+	(*ListLimitsRequest)(nil),           // 40: tollgate.v1.ListLimitsRequest
+	(*ListLimitsResponse)(nil),          // 41: tollgate.v1.ListLimitsResponse
+	(*ListPlansRequest)(nil),            // 42: tollgate.v1.ListPlansRequest
+	(*ListPlansResponse)(nil),           // 43: tollgate.v1.ListPlansResponse
+	(*PlanInfo)(nil),                    // 44: tollgate.v1.PlanInfo
+	(*ListIssuersRequest)(nil),          // 45: tollgate.v1.ListIssuersRequest
+	(*ListIssuersResponse)(nil),         // 46: tollgate.v1.ListIssuersResponse
+	(*IssuerInfo)(nil),                  // 47: tollgate.v1.IssuerInfo
+	(*ListReservedScopesRequest)(nil),   // 48: tollgate.v1.ListReservedScopesRequest
+	(*ListReservedScopesResponse)(nil),  // 49: tollgate.v1.ListReservedScopesResponse
+	(*ListSessionsRequest)(nil),         // 50: tollgate.v1.ListSessionsRequest
+	(*ListSessionsResponse)(nil),        // 51: tollgate.v1.ListSessionsResponse
+	(*SessionInfo)(nil),                 // 52: tollgate.v1.SessionInfo
+	(*ListAuditRequest)(nil),            // 53: tollgate.v1.ListAuditRequest
+	(*ListAuditResponse)(nil),           // 54: tollgate.v1.ListAuditResponse
+	(*AuditRecord)(nil),                 // 55: tollgate.v1.AuditRecord
+	(*Token)(nil),                       // 56: tollgate.v1.Token
+	(*CreateTokenRequest)(nil),          // 57: tollgate.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),         // 58: tollgate.v1.CreateTokenResponse
+	(*RevokeTokenRequest)(nil),          // 59: tollgate.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),         // 60: tollgate.v1.RevokeTokenResponse
+	(*ListTokensRequest)(nil),           // 61: tollgate.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),          // 62: tollgate.v1.ListTokensResponse
+	(*WhoAmIRequest)(nil),               // 63: tollgate.v1.WhoAmIRequest
+	(*WhoAmIResponse)(nil),              // 64: tollgate.v1.WhoAmIResponse
+	(*AddMemberRequest)(nil),            // 65: tollgate.v1.AddMemberRequest
+	(*AddMemberResponse)(nil),           // 66: tollgate.v1.AddMemberResponse
+	(*PromoteMemberRequest)(nil),        // 67: tollgate.v1.PromoteMemberRequest
+	(*PromoteMemberResponse)(nil),       // 68: tollgate.v1.PromoteMemberResponse
+	(*RemoveMemberRequest)(nil),         // 69: tollgate.v1.RemoveMemberRequest
+	(*RemoveMemberResponse)(nil),        // 70: tollgate.v1.RemoveMemberResponse
+	(*VouchRequest)(nil),                // 71: tollgate.v1.VouchRequest
+	(*VouchResponse)(nil),               // 72: tollgate.v1.VouchResponse
+	(*FinishRestoreRequest)(nil),        // 73: tollgate.v1.FinishRestoreRequest
+	(*FinishRestoreResponse)(nil),       // 74: tollgate.v1.FinishRestoreResponse
+	(*EndRestoredSessionsRequest)(nil),  // 75: tollgate.v1.EndRestoredSessionsRequest
+	(*EndRestoredSessionsResponse)(nil), // 76: tollgate.v1.EndRestoredSessionsResponse
+	(*VoidedClaim)(nil),                 // 77: tollgate.v1.VoidedClaim
+	(*RestoreClaimsRequest)(nil),        // 78: tollgate.v1.RestoreClaimsRequest
+	(*RestoreClaimsResponse)(nil),       // 79: tollgate.v1.RestoreClaimsResponse
+	(*ConfirmTimeRequest)(nil),          // 80: tollgate.v1.ConfirmTimeRequest
+	(*ConfirmTimeResponse)(nil),         // 81: tollgate.v1.ConfirmTimeResponse
+	(*RaiseFormatRequest)(nil),          // 82: tollgate.v1.RaiseFormatRequest
+	(*RaiseFormatResponse)(nil),         // 83: tollgate.v1.RaiseFormatResponse
+	(*BackupRequest)(nil),               // 84: tollgate.v1.BackupRequest
+	(*BackupResponse)(nil),              // 85: tollgate.v1.BackupResponse
+	(*ReopenLimitsRequest)(nil),         // 86: tollgate.v1.ReopenLimitsRequest
+	(*ReopenLimitsResponse)(nil),        // 87: tollgate.v1.ReopenLimitsResponse
+	(*QuotaRequest)(nil),                // 88: tollgate.v1.QuotaRequest
+	(*QuotaResponse)(nil),               // 89: tollgate.v1.QuotaResponse
+	(*QuotaWindow)(nil),                 // 90: tollgate.v1.QuotaWindow
+	(*QuotaShare)(nil),                  // 91: tollgate.v1.QuotaShare
+	nil,                                 // 92: tollgate.v1.ExplainRequest.AttrsEntry
+	(*Change)(nil),                      // 93: tollgate.v1.Change
+	(*Tenant)(nil),                      // 94: tollgate.v1.Tenant
+	(*Rule)(nil),                        // 95: tollgate.v1.Rule
+	(*Limit)(nil),                       // 96: tollgate.v1.Limit
+	(*timestamppb.Timestamp)(nil),       // 97: google.protobuf.Timestamp
+	(*Key)(nil),                         // 98: tollgate.v1.Key
+	(*Region)(nil),                      // 99: tollgate.v1.Region
+	(*durationpb.Duration)(nil),         // 100: google.protobuf.Duration
+	(*RuleRef)(nil),                     // 101: tollgate.v1.RuleRef
+	(*LimitRef)(nil),                    // 102: tollgate.v1.LimitRef
+	(*KeyExpiry)(nil),                   // 103: tollgate.v1.KeyExpiry
+	(*Plan)(nil),                        // 104: tollgate.v1.Plan
+	(*Issuer)(nil),                      // 105: tollgate.v1.Issuer
+	(*ListUsageRequest)(nil),            // 106: tollgate.v1.ListUsageRequest
+	(*WriteOffUsageRequest)(nil),        // 107: tollgate.v1.WriteOffUsageRequest
+	(*TrafficRequest)(nil),              // 108: tollgate.v1.TrafficRequest
+	(*ShadowRulesRequest)(nil),          // 109: tollgate.v1.ShadowRulesRequest
+	(*PutRegionRequest)(nil),            // 110: tollgate.v1.PutRegionRequest
+	(*RetireRegionRequest)(nil),         // 111: tollgate.v1.RetireRegionRequest
+	(*ListUsageResponse)(nil),           // 112: tollgate.v1.ListUsageResponse
+	(*WriteOffUsageResponse)(nil),       // 113: tollgate.v1.WriteOffUsageResponse
+	(*TrafficResponse)(nil),             // 114: tollgate.v1.TrafficResponse
+	(*ShadowRulesResponse)(nil),         // 115: tollgate.v1.ShadowRulesResponse
+	(*PutRegionResponse)(nil),           // 116: tollgate.v1.PutRegionResponse
+	(*RetireRegionResponse)(nil),        // 117: tollgate.v1.RetireRegionResponse
 }
 var file_tollgate_v1_admin_proto_depIdxs = []int32{
-	90,  // 0: tollgate.v1.ApplyRequest.changes:type_name -> tollgate.v1.Change
-	90,  // 1: tollgate.v1.DryRunRequest.changes:type_name -> tollgate.v1.Change
-	90,  // 2: tollgate.v1.UndoResponse.changes:type_name -> tollgate.v1.Change
-	52,  // 3: tollgate.v1.UndoResponse.undone:type_name -> tollgate.v1.AuditRecord
+	93,  // 0: tollgate.v1.ApplyRequest.changes:type_name -> tollgate.v1.Change
+	93,  // 1: tollgate.v1.DryRunRequest.changes:type_name -> tollgate.v1.Change
+	93,  // 2: tollgate.v1.UndoResponse.changes:type_name -> tollgate.v1.Change
+	55,  // 3: tollgate.v1.UndoResponse.undone:type_name -> tollgate.v1.AuditRecord
 	8,   // 4: tollgate.v1.ImportRequest.profiles:type_name -> tollgate.v1.KeyProfile
 	12,  // 5: tollgate.v1.EnforceResponse.gates:type_name -> tollgate.v1.GateEnforcement
-	89,  // 6: tollgate.v1.ExplainRequest.attrs:type_name -> tollgate.v1.ExplainRequest.AttrsEntry
-	30,  // 7: tollgate.v1.ExplainResponse.key:type_name -> tollgate.v1.KeyInfo
-	91,  // 8: tollgate.v1.ExplainResponse.tenant:type_name -> tollgate.v1.Tenant
-	92,  // 9: tollgate.v1.ExplainResponse.rule:type_name -> tollgate.v1.Rule
-	93,  // 10: tollgate.v1.ExplainResponse.limits:type_name -> tollgate.v1.Limit
-	87,  // 11: tollgate.v1.ExplainResponse.windows:type_name -> tollgate.v1.QuotaWindow
-	92,  // 12: tollgate.v1.ExplainResponse.shadow_rules:type_name -> tollgate.v1.Rule
-	94,  // 13: tollgate.v1.WhyResponse.time:type_name -> google.protobuf.Timestamp
-	95,  // 14: tollgate.v1.WhyResponse.key:type_name -> tollgate.v1.Key
-	92,  // 15: tollgate.v1.WhyResponse.rule:type_name -> tollgate.v1.Rule
+	92,  // 6: tollgate.v1.ExplainRequest.attrs:type_name -> tollgate.v1.ExplainRequest.AttrsEntry
+	33,  // 7: tollgate.v1.ExplainResponse.key:type_name -> tollgate.v1.KeyInfo
+	94,  // 8: tollgate.v1.ExplainResponse.tenant:type_name -> tollgate.v1.Tenant
+	95,  // 9: tollgate.v1.ExplainResponse.rule:type_name -> tollgate.v1.Rule
+	96,  // 10: tollgate.v1.ExplainResponse.limits:type_name -> tollgate.v1.Limit
+	90,  // 11: tollgate.v1.ExplainResponse.windows:type_name -> tollgate.v1.QuotaWindow
+	95,  // 12: tollgate.v1.ExplainResponse.shadow_rules:type_name -> tollgate.v1.Rule
+	97,  // 13: tollgate.v1.WhyResponse.time:type_name -> google.protobuf.Timestamp
+	98,  // 14: tollgate.v1.WhyResponse.key:type_name -> tollgate.v1.Key
+	95,  // 15: tollgate.v1.WhyResponse.rule:type_name -> tollgate.v1.Rule
 	17,  // 16: tollgate.v1.WhyResponse.limits:type_name -> tollgate.v1.RefusingLimit
 	18,  // 17: tollgate.v1.WhyResponse.causes:type_name -> tollgate.v1.Cause
 	18,  // 18: tollgate.v1.WhyResponse.since:type_name -> tollgate.v1.Cause
-	93,  // 19: tollgate.v1.RefusingLimit.limit:type_name -> tollgate.v1.Limit
-	94,  // 20: tollgate.v1.Cause.time:type_name -> google.protobuf.Timestamp
+	96,  // 19: tollgate.v1.RefusingLimit.limit:type_name -> tollgate.v1.Limit
+	97,  // 20: tollgate.v1.Cause.time:type_name -> google.protobuf.Timestamp
 	23,  // 21: tollgate.v1.StatusResponse.keepers:type_name -> tollgate.v1.KeeperStatus
 	24,  // 22: tollgate.v1.StatusResponse.gates:type_name -> tollgate.v1.GateStatus
 	25,  // 23: tollgate.v1.StatusResponse.totals:type_name -> tollgate.v1.Totals
 	22,  // 24: tollgate.v1.StatusResponse.time:type_name -> tollgate.v1.LogTime
-	94,  // 25: tollgate.v1.StatusResponse.closed_from:type_name -> google.protobuf.Timestamp
-	94,  // 26: tollgate.v1.StatusResponse.closed_until:type_name -> google.protobuf.Timestamp
-	96,  // 27: tollgate.v1.StatusResponse.regions:type_name -> tollgate.v1.Region
-	94,  // 28: tollgate.v1.LogTime.log:type_name -> google.protobuf.Timestamp
-	94,  // 29: tollgate.v1.LogTime.clocks:type_name -> google.protobuf.Timestamp
-	97,  // 30: tollgate.v1.LogTime.ahead:type_name -> google.protobuf.Duration
-	97,  // 31: tollgate.v1.LogTime.unsettled:type_name -> google.protobuf.Duration
-	97,  // 32: tollgate.v1.LogTime.settles_in:type_name -> google.protobuf.Duration
+	97,  // 25: tollgate.v1.StatusResponse.closed_from:type_name -> google.protobuf.Timestamp
+	97,  // 26: tollgate.v1.StatusResponse.closed_until:type_name -> google.protobuf.Timestamp
+	99,  // 27: tollgate.v1.StatusResponse.regions:type_name -> tollgate.v1.Region
+	97,  // 28: tollgate.v1.LogTime.log:type_name -> google.protobuf.Timestamp
+	97,  // 29: tollgate.v1.LogTime.clocks:type_name -> google.protobuf.Timestamp
+	100, // 30: tollgate.v1.LogTime.ahead:type_name -> google.protobuf.Duration
+	100, // 31: tollgate.v1.LogTime.unsettled:type_name -> google.protobuf.Duration
+	100, // 32: tollgate.v1.LogTime.settles_in:type_name -> google.protobuf.Duration
 	21,  // 33: tollgate.v1.KeeperStatus.release:type_name -> tollgate.v1.Release
 	21,  // 34: tollgate.v1.GateStatus.release:type_name -> tollgate.v1.Release
-	91,  // 35: tollgate.v1.ListTenantsResponse.tenants:type_name -> tollgate.v1.Tenant
-	30,  // 36: tollgate.v1.ListKeysResponse.keys:type_name -> tollgate.v1.KeyInfo
-	94,  // 37: tollgate.v1.KeyInfo.last_used:type_name -> google.protobuf.Timestamp
-	95,  // 38: tollgate.v1.KeyInfo.key:type_name -> tollgate.v1.Key
-	94,  // 39: tollgate.v1.KeyInfo.created_at:type_name -> google.protobuf.Timestamp
-	30,  // 40: tollgate.v1.GetKeyResponse.key:type_name -> tollgate.v1.KeyInfo
-	98,  // 41: tollgate.v1.GetKeyResponse.own_expiry:type_name -> tollgate.v1.KeyExpiry
-	92,  // 42: tollgate.v1.ListRulesResponse.rules:type_name -> tollgate.v1.Rule
-	93,  // 43: tollgate.v1.ListLimitsResponse.limits:type_name -> tollgate.v1.Limit
-	41,  // 44: tollgate.v1.ListPlansResponse.plans:type_name -> tollgate.v1.PlanInfo
-	99,  // 45: tollgate.v1.PlanInfo.plan:type_name -> tollgate.v1.Plan
-	44,  // 46: tollgate.v1.ListIssuersResponse.issuers:type_name -> tollgate.v1.IssuerInfo
-	100, // 47: tollgate.v1.IssuerInfo.issuer:type_name -> tollgate.v1.Issuer
-	49,  // 48: tollgate.v1.ListSessionsResponse.sessions:type_name -> tollgate.v1.SessionInfo
-	94,  // 49: tollgate.v1.SessionInfo.expires_at:type_name -> google.protobuf.Timestamp
-	52,  // 50: tollgate.v1.ListAuditResponse.records:type_name -> tollgate.v1.AuditRecord
-	94,  // 51: tollgate.v1.AuditRecord.time:type_name -> google.protobuf.Timestamp
-	90,  // 52: tollgate.v1.AuditRecord.changes:type_name -> tollgate.v1.Change
-	94,  // 53: tollgate.v1.AuditRecord.latest_time:type_name -> google.protobuf.Timestamp
-	95,  // 54: tollgate.v1.AuditRecord.imported_since:type_name -> tollgate.v1.Key
-	74,  // 55: tollgate.v1.AuditRecord.voided_since:type_name -> tollgate.v1.VoidedClaim
-	90,  // 56: tollgate.v1.AuditRecord.replaced:type_name -> tollgate.v1.Change
-	0,   // 57: tollgate.v1.Token.role:type_name -> tollgate.v1.Role
-	94,  // 58: tollgate.v1.Token.expires_at:type_name -> google.protobuf.Timestamp
-	53,  // 59: tollgate.v1.CreateTokenRequest.token:type_name -> tollgate.v1.Token
-	53,  // 60: tollgate.v1.ListTokensResponse.tokens:type_name -> tollgate.v1.Token
-	0,   // 61: tollgate.v1.WhoAmIResponse.role:type_name -> tollgate.v1.Role
-	74,  // 62: tollgate.v1.RestoreClaimsRequest.claims:type_name -> tollgate.v1.VoidedClaim
-	94,  // 63: tollgate.v1.ConfirmTimeRequest.now:type_name -> google.protobuf.Timestamp
-	22,  // 64: tollgate.v1.ConfirmTimeResponse.time:type_name -> tollgate.v1.LogTime
-	87,  // 65: tollgate.v1.QuotaResponse.windows:type_name -> tollgate.v1.QuotaWindow
-	88,  // 66: tollgate.v1.QuotaWindow.shares:type_name -> tollgate.v1.QuotaShare
-	1,   // 67: tollgate.v1.AdminService.Apply:input_type -> tollgate.v1.ApplyRequest
-	3,   // 68: tollgate.v1.AdminService.DryRun:input_type -> tollgate.v1.DryRunRequest
-	7,   // 69: tollgate.v1.AdminService.Import:input_type -> tollgate.v1.ImportRequest
-	10,  // 70: tollgate.v1.AdminService.Enforce:input_type -> tollgate.v1.EnforceRequest
-	5,   // 71: tollgate.v1.AdminService.Undo:input_type -> tollgate.v1.UndoRequest
-	13,  // 72: tollgate.v1.AdminService.Explain:input_type -> tollgate.v1.ExplainRequest
-	15,  // 73: tollgate.v1.AdminService.Why:input_type -> tollgate.v1.WhyRequest
-	19,  // 74: tollgate.v1.AdminService.Status:input_type -> tollgate.v1.StatusRequest
-	26,  // 75: tollgate.v1.AdminService.ListTenants:input_type -> tollgate.v1.ListTenantsRequest
-	28,  // 76: tollgate.v1.AdminService.ListKeys:input_type -> tollgate.v1.ListKeysRequest
-	31,  // 77: tollgate.v1.AdminService.GetKey:input_type -> tollgate.v1.GetKeyRequest
-	33,  // 78: tollgate.v1.AdminService.FindUnknownKeys:input_type -> tollgate.v1.FindUnknownKeysRequest
-	35,  // 79: tollgate.v1.AdminService.ListRules:input_type -> tollgate.v1.ListRulesRequest
-	37,  // 80: tollgate.v1.AdminService.ListLimits:input_type -> tollgate.v1.ListLimitsRequest
-	39,  // 81: tollgate.v1.AdminService.ListPlans:input_type -> tollgate.v1.ListPlansRequest
-	42,  // 82: tollgate.v1.AdminService.ListIssuers:input_type -> tollgate.v1.ListIssuersRequest
-	45,  // 83: tollgate.v1.AdminService.ListReservedScopes:input_type -> tollgate.v1.ListReservedScopesRequest
-	47,  // 84: tollgate.v1.AdminService.ListSessions:input_type -> tollgate.v1.ListSessionsRequest
-	85,  // 85: tollgate.v1.AdminService.Quota:input_type -> tollgate.v1.QuotaRequest
-	101, // 86: tollgate.v1.AdminService.ListUsage:input_type -> tollgate.v1.ListUsageRequest
-	102, // 87: tollgate.v1.AdminService.WriteOffUsage:input_type -> tollgate.v1.WriteOffUsageRequest
-	103, // 88: tollgate.v1.AdminService.Traffic:input_type -> tollgate.v1.TrafficRequest
-	104, // 89: tollgate.v1.AdminService.ShadowRules:input_type -> tollgate.v1.ShadowRulesRequest
-	83,  // 90: tollgate.v1.AdminService.ReopenLimits:input_type -> tollgate.v1.ReopenLimitsRequest
-	50,  // 91: tollgate.v1.AdminService.ListAudit:input_type -> tollgate.v1.ListAuditRequest
-	54,  // 92: tollgate.v1.AdminService.CreateToken:input_type -> tollgate.v1.CreateTokenRequest
-	56,  // 93: tollgate.v1.AdminService.RevokeToken:input_type -> tollgate.v1.RevokeTokenRequest
-	58,  // 94: tollgate.v1.AdminService.ListTokens:input_type -> tollgate.v1.ListTokensRequest
-	60,  // 95: tollgate.v1.AdminService.WhoAmI:input_type -> tollgate.v1.WhoAmIRequest
-	62,  // 96: tollgate.v1.AdminService.AddMember:input_type -> tollgate.v1.AddMemberRequest
-	64,  // 97: tollgate.v1.AdminService.PromoteMember:input_type -> tollgate.v1.PromoteMemberRequest
-	66,  // 98: tollgate.v1.AdminService.RemoveMember:input_type -> tollgate.v1.RemoveMemberRequest
-	105, // 99: tollgate.v1.AdminService.PutRegion:input_type -> tollgate.v1.PutRegionRequest
-	106, // 100: tollgate.v1.AdminService.RetireRegion:input_type -> tollgate.v1.RetireRegionRequest
-	68,  // 101: tollgate.v1.AdminService.Vouch:input_type -> tollgate.v1.VouchRequest
-	72,  // 102: tollgate.v1.AdminService.EndRestoredSessions:input_type -> tollgate.v1.EndRestoredSessionsRequest
-	75,  // 103: tollgate.v1.AdminService.RestoreClaims:input_type -> tollgate.v1.RestoreClaimsRequest
-	70,  // 104: tollgate.v1.AdminService.FinishRestore:input_type -> tollgate.v1.FinishRestoreRequest
-	77,  // 105: tollgate.v1.AdminService.ConfirmTime:input_type -> tollgate.v1.ConfirmTimeRequest
-	79,  // 106: tollgate.v1.AdminService.RaiseFormat:input_type -> tollgate.v1.RaiseFormatRequest
-	81,  // 107: tollgate.v1.AdminService.Backup:input_type -> tollgate.v1.BackupRequest
-	2,   // 108: tollgate.v1.AdminService.Apply:output_type -> tollgate.v1.ApplyResponse
-	4,   // 109: tollgate.v1.AdminService.DryRun:output_type -> tollgate.v1.DryRunResponse
-	9,   // 110: tollgate.v1.AdminService.Import:output_type -> tollgate.v1.ImportResponse
-	11,  // 111: tollgate.v1.AdminService.Enforce:output_type -> tollgate.v1.EnforceResponse
-	6,   // 112: tollgate.v1.AdminService.Undo:output_type -> tollgate.v1.UndoResponse
-	14,  // 113: tollgate.v1.AdminService.Explain:output_type -> tollgate.v1.ExplainResponse
-	16,  // 114: tollgate.v1.AdminService.Why:output_type -> tollgate.v1.WhyResponse
-	20,  // 115: tollgate.v1.AdminService.Status:output_type -> tollgate.v1.StatusResponse
-	27,  // 116: tollgate.v1.AdminService.ListTenants:output_type -> tollgate.v1.ListTenantsResponse
-	29,  // 117: tollgate.v1.AdminService.ListKeys:output_type -> tollgate.v1.ListKeysResponse
-	32,  // 118: tollgate.v1.AdminService.GetKey:output_type -> tollgate.v1.GetKeyResponse
-	34,  // 119: tollgate.v1.AdminService.FindUnknownKeys:output_type -> tollgate.v1.FindUnknownKeysResponse
-	36,  // 120: tollgate.v1.AdminService.ListRules:output_type -> tollgate.v1.ListRulesResponse
-	38,  // 121: tollgate.v1.AdminService.ListLimits:output_type -> tollgate.v1.ListLimitsResponse
-	40,  // 122: tollgate.v1.AdminService.ListPlans:output_type -> tollgate.v1.ListPlansResponse
-	43,  // 123: tollgate.v1.AdminService.ListIssuers:output_type -> tollgate.v1.ListIssuersResponse
-	46,  // 124: tollgate.v1.AdminService.ListReservedScopes:output_type -> tollgate.v1.ListReservedScopesResponse
-	48,  // 125: tollgate.v1.AdminService.ListSessions:output_type -> tollgate.v1.ListSessionsResponse
-	86,  // 126: tollgate.v1.AdminService.Quota:output_type -> tollgate.v1.QuotaResponse
-	107, // 127: tollgate.v1.AdminService.ListUsage:output_type -> tollgate.v1.ListUsageResponse
-	108, // 128: tollgate.v1.AdminService.WriteOffUsage:output_type -> tollgate.v1.WriteOffUsageResponse
-	109, // 129: tollgate.v1.AdminService.Traffic:output_type -> tollgate.v1.TrafficResponse
-	110, // 130: tollgate.v1.AdminService.ShadowRules:output_type -> tollgate.v1.ShadowRulesResponse
-	84,  // 131: tollgate.v1.AdminService.ReopenLimits:output_type -> tollgate.v1.ReopenLimitsResponse
-	51,  // 132: tollgate.v1.AdminService.ListAudit:output_type -> tollgate.v1.ListAuditResponse
-	55,  // 133: tollgate.v1.AdminService.CreateToken:output_type -> tollgate.v1.CreateTokenResponse
-	57,  // 134: tollgate.v1.AdminService.RevokeToken:output_type -> tollgate.v1.RevokeTokenResponse
-	59,  // 135: tollgate.v1.AdminService.ListTokens:output_type -> tollgate.v1.ListTokensResponse
-	61,  // 136: tollgate.v1.AdminService.WhoAmI:output_type -> tollgate.v1.WhoAmIResponse
-	63,  // 137: tollgate.v1.AdminService.AddMember:output_type -> tollgate.v1.AddMemberResponse
-	65,  // 138: tollgate.v1.AdminService.PromoteMember:output_type -> tollgate.v1.PromoteMemberResponse
-	67,  // 139: tollgate.v1.AdminService.RemoveMember:output_type -> tollgate.v1.RemoveMemberResponse
-	111, // 140: tollgate.v1.AdminService.PutRegion:output_type -> tollgate.v1.PutRegionResponse
-	112, // 141: tollgate.v1.AdminService.RetireRegion:output_type -> tollgate.v1.RetireRegionResponse
-	69,  // 142: tollgate.v1.AdminService.Vouch:output_type -> tollgate.v1.VouchResponse
-	73,  // 143: tollgate.v1.AdminService.EndRestoredSessions:output_type -> tollgate.v1.EndRestoredSessionsResponse
-	76,  // 144: tollgate.v1.AdminService.RestoreClaims:output_type -> tollgate.v1.RestoreClaimsResponse
-	71,  // 145: tollgate.v1.AdminService.FinishRestore:output_type -> tollgate.v1.FinishRestoreResponse
-	78,  // 146: tollgate.v1.AdminService.ConfirmTime:output_type -> tollgate.v1.ConfirmTimeResponse
-	80,  // 147: tollgate.v1.AdminService.RaiseFormat:output_type -> tollgate.v1.RaiseFormatResponse
-	82,  // 148: tollgate.v1.AdminService.Backup:output_type -> tollgate.v1.BackupResponse
-	108, // [108:149] is the sub-list for method output_type
-	67,  // [67:108] is the sub-list for method input_type
-	67,  // [67:67] is the sub-list for extension type_name
-	67,  // [67:67] is the sub-list for extension extendee
-	0,   // [0:67] is the sub-list for field type_name
+	94,  // 35: tollgate.v1.ListTenantsResponse.tenants:type_name -> tollgate.v1.Tenant
+	30,  // 36: tollgate.v1.ListFiledResponse.filed:type_name -> tollgate.v1.Filed
+	101, // 37: tollgate.v1.Filed.rule:type_name -> tollgate.v1.RuleRef
+	102, // 38: tollgate.v1.Filed.limit:type_name -> tollgate.v1.LimitRef
+	33,  // 39: tollgate.v1.ListKeysResponse.keys:type_name -> tollgate.v1.KeyInfo
+	97,  // 40: tollgate.v1.KeyInfo.last_used:type_name -> google.protobuf.Timestamp
+	98,  // 41: tollgate.v1.KeyInfo.key:type_name -> tollgate.v1.Key
+	97,  // 42: tollgate.v1.KeyInfo.created_at:type_name -> google.protobuf.Timestamp
+	33,  // 43: tollgate.v1.GetKeyResponse.key:type_name -> tollgate.v1.KeyInfo
+	103, // 44: tollgate.v1.GetKeyResponse.own_expiry:type_name -> tollgate.v1.KeyExpiry
+	95,  // 45: tollgate.v1.ListRulesResponse.rules:type_name -> tollgate.v1.Rule
+	96,  // 46: tollgate.v1.ListLimitsResponse.limits:type_name -> tollgate.v1.Limit
+	44,  // 47: tollgate.v1.ListPlansResponse.plans:type_name -> tollgate.v1.PlanInfo
+	104, // 48: tollgate.v1.PlanInfo.plan:type_name -> tollgate.v1.Plan
+	47,  // 49: tollgate.v1.ListIssuersResponse.issuers:type_name -> tollgate.v1.IssuerInfo
+	105, // 50: tollgate.v1.IssuerInfo.issuer:type_name -> tollgate.v1.Issuer
+	52,  // 51: tollgate.v1.ListSessionsResponse.sessions:type_name -> tollgate.v1.SessionInfo
+	97,  // 52: tollgate.v1.SessionInfo.expires_at:type_name -> google.protobuf.Timestamp
+	55,  // 53: tollgate.v1.ListAuditResponse.records:type_name -> tollgate.v1.AuditRecord
+	97,  // 54: tollgate.v1.AuditRecord.time:type_name -> google.protobuf.Timestamp
+	93,  // 55: tollgate.v1.AuditRecord.changes:type_name -> tollgate.v1.Change
+	97,  // 56: tollgate.v1.AuditRecord.latest_time:type_name -> google.protobuf.Timestamp
+	98,  // 57: tollgate.v1.AuditRecord.imported_since:type_name -> tollgate.v1.Key
+	77,  // 58: tollgate.v1.AuditRecord.voided_since:type_name -> tollgate.v1.VoidedClaim
+	93,  // 59: tollgate.v1.AuditRecord.replaced:type_name -> tollgate.v1.Change
+	0,   // 60: tollgate.v1.Token.role:type_name -> tollgate.v1.Role
+	97,  // 61: tollgate.v1.Token.expires_at:type_name -> google.protobuf.Timestamp
+	56,  // 62: tollgate.v1.CreateTokenRequest.token:type_name -> tollgate.v1.Token
+	56,  // 63: tollgate.v1.ListTokensResponse.tokens:type_name -> tollgate.v1.Token
+	0,   // 64: tollgate.v1.WhoAmIResponse.role:type_name -> tollgate.v1.Role
+	77,  // 65: tollgate.v1.RestoreClaimsRequest.claims:type_name -> tollgate.v1.VoidedClaim
+	97,  // 66: tollgate.v1.ConfirmTimeRequest.now:type_name -> google.protobuf.Timestamp
+	22,  // 67: tollgate.v1.ConfirmTimeResponse.time:type_name -> tollgate.v1.LogTime
+	90,  // 68: tollgate.v1.QuotaResponse.windows:type_name -> tollgate.v1.QuotaWindow
+	91,  // 69: tollgate.v1.QuotaWindow.shares:type_name -> tollgate.v1.QuotaShare
+	1,   // 70: tollgate.v1.AdminService.Apply:input_type -> tollgate.v1.ApplyRequest
+	3,   // 71: tollgate.v1.AdminService.DryRun:input_type -> tollgate.v1.DryRunRequest
+	28,  // 72: tollgate.v1.AdminService.ListFiled:input_type -> tollgate.v1.ListFiledRequest
+	7,   // 73: tollgate.v1.AdminService.Import:input_type -> tollgate.v1.ImportRequest
+	10,  // 74: tollgate.v1.AdminService.Enforce:input_type -> tollgate.v1.EnforceRequest
+	5,   // 75: tollgate.v1.AdminService.Undo:input_type -> tollgate.v1.UndoRequest
+	13,  // 76: tollgate.v1.AdminService.Explain:input_type -> tollgate.v1.ExplainRequest
+	15,  // 77: tollgate.v1.AdminService.Why:input_type -> tollgate.v1.WhyRequest
+	19,  // 78: tollgate.v1.AdminService.Status:input_type -> tollgate.v1.StatusRequest
+	26,  // 79: tollgate.v1.AdminService.ListTenants:input_type -> tollgate.v1.ListTenantsRequest
+	31,  // 80: tollgate.v1.AdminService.ListKeys:input_type -> tollgate.v1.ListKeysRequest
+	34,  // 81: tollgate.v1.AdminService.GetKey:input_type -> tollgate.v1.GetKeyRequest
+	36,  // 82: tollgate.v1.AdminService.FindUnknownKeys:input_type -> tollgate.v1.FindUnknownKeysRequest
+	38,  // 83: tollgate.v1.AdminService.ListRules:input_type -> tollgate.v1.ListRulesRequest
+	40,  // 84: tollgate.v1.AdminService.ListLimits:input_type -> tollgate.v1.ListLimitsRequest
+	42,  // 85: tollgate.v1.AdminService.ListPlans:input_type -> tollgate.v1.ListPlansRequest
+	45,  // 86: tollgate.v1.AdminService.ListIssuers:input_type -> tollgate.v1.ListIssuersRequest
+	48,  // 87: tollgate.v1.AdminService.ListReservedScopes:input_type -> tollgate.v1.ListReservedScopesRequest
+	50,  // 88: tollgate.v1.AdminService.ListSessions:input_type -> tollgate.v1.ListSessionsRequest
+	88,  // 89: tollgate.v1.AdminService.Quota:input_type -> tollgate.v1.QuotaRequest
+	106, // 90: tollgate.v1.AdminService.ListUsage:input_type -> tollgate.v1.ListUsageRequest
+	107, // 91: tollgate.v1.AdminService.WriteOffUsage:input_type -> tollgate.v1.WriteOffUsageRequest
+	108, // 92: tollgate.v1.AdminService.Traffic:input_type -> tollgate.v1.TrafficRequest
+	109, // 93: tollgate.v1.AdminService.ShadowRules:input_type -> tollgate.v1.ShadowRulesRequest
+	86,  // 94: tollgate.v1.AdminService.ReopenLimits:input_type -> tollgate.v1.ReopenLimitsRequest
+	53,  // 95: tollgate.v1.AdminService.ListAudit:input_type -> tollgate.v1.ListAuditRequest
+	57,  // 96: tollgate.v1.AdminService.CreateToken:input_type -> tollgate.v1.CreateTokenRequest
+	59,  // 97: tollgate.v1.AdminService.RevokeToken:input_type -> tollgate.v1.RevokeTokenRequest
+	61,  // 98: tollgate.v1.AdminService.ListTokens:input_type -> tollgate.v1.ListTokensRequest
+	63,  // 99: tollgate.v1.AdminService.WhoAmI:input_type -> tollgate.v1.WhoAmIRequest
+	65,  // 100: tollgate.v1.AdminService.AddMember:input_type -> tollgate.v1.AddMemberRequest
+	67,  // 101: tollgate.v1.AdminService.PromoteMember:input_type -> tollgate.v1.PromoteMemberRequest
+	69,  // 102: tollgate.v1.AdminService.RemoveMember:input_type -> tollgate.v1.RemoveMemberRequest
+	110, // 103: tollgate.v1.AdminService.PutRegion:input_type -> tollgate.v1.PutRegionRequest
+	111, // 104: tollgate.v1.AdminService.RetireRegion:input_type -> tollgate.v1.RetireRegionRequest
+	71,  // 105: tollgate.v1.AdminService.Vouch:input_type -> tollgate.v1.VouchRequest
+	75,  // 106: tollgate.v1.AdminService.EndRestoredSessions:input_type -> tollgate.v1.EndRestoredSessionsRequest
+	78,  // 107: tollgate.v1.AdminService.RestoreClaims:input_type -> tollgate.v1.RestoreClaimsRequest
+	73,  // 108: tollgate.v1.AdminService.FinishRestore:input_type -> tollgate.v1.FinishRestoreRequest
+	80,  // 109: tollgate.v1.AdminService.ConfirmTime:input_type -> tollgate.v1.ConfirmTimeRequest
+	82,  // 110: tollgate.v1.AdminService.RaiseFormat:input_type -> tollgate.v1.RaiseFormatRequest
+	84,  // 111: tollgate.v1.AdminService.Backup:input_type -> tollgate.v1.BackupRequest
+	2,   // 112: tollgate.v1.AdminService.Apply:output_type -> tollgate.v1.ApplyResponse
+	4,   // 113: tollgate.v1.AdminService.DryRun:output_type -> tollgate.v1.DryRunResponse
+	29,  // 114: tollgate.v1.AdminService.ListFiled:output_type -> tollgate.v1.ListFiledResponse
+	9,   // 115: tollgate.v1.AdminService.Import:output_type -> tollgate.v1.ImportResponse
+	11,  // 116: tollgate.v1.AdminService.Enforce:output_type -> tollgate.v1.EnforceResponse
+	6,   // 117: tollgate.v1.AdminService.Undo:output_type -> tollgate.v1.UndoResponse
+	14,  // 118: tollgate.v1.AdminService.Explain:output_type -> tollgate.v1.ExplainResponse
+	16,  // 119: tollgate.v1.AdminService.Why:output_type -> tollgate.v1.WhyResponse
+	20,  // 120: tollgate.v1.AdminService.Status:output_type -> tollgate.v1.StatusResponse
+	27,  // 121: tollgate.v1.AdminService.ListTenants:output_type -> tollgate.v1.ListTenantsResponse
+	32,  // 122: tollgate.v1.AdminService.ListKeys:output_type -> tollgate.v1.ListKeysResponse
+	35,  // 123: tollgate.v1.AdminService.GetKey:output_type -> tollgate.v1.GetKeyResponse
+	37,  // 124: tollgate.v1.AdminService.FindUnknownKeys:output_type -> tollgate.v1.FindUnknownKeysResponse
+	39,  // 125: tollgate.v1.AdminService.ListRules:output_type -> tollgate.v1.ListRulesResponse
+	41,  // 126: tollgate.v1.AdminService.ListLimits:output_type -> tollgate.v1.ListLimitsResponse
+	43,  // 127: tollgate.v1.AdminService.ListPlans:output_type -> tollgate.v1.ListPlansResponse
+	46,  // 128: tollgate.v1.AdminService.ListIssuers:output_type -> tollgate.v1.ListIssuersResponse
+	49,  // 129: tollgate.v1.AdminService.ListReservedScopes:output_type -> tollgate.v1.ListReservedScopesResponse
+	51,  // 130: tollgate.v1.AdminService.ListSessions:output_type -> tollgate.v1.ListSessionsResponse
+	89,  // 131: tollgate.v1.AdminService.Quota:output_type -> tollgate.v1.QuotaResponse
+	112, // 132: tollgate.v1.AdminService.ListUsage:output_type -> tollgate.v1.ListUsageResponse
+	113, // 133: tollgate.v1.AdminService.WriteOffUsage:output_type -> tollgate.v1.WriteOffUsageResponse
+	114, // 134: tollgate.v1.AdminService.Traffic:output_type -> tollgate.v1.TrafficResponse
+	115, // 135: tollgate.v1.AdminService.ShadowRules:output_type -> tollgate.v1.ShadowRulesResponse
+	87,  // 136: tollgate.v1.AdminService.ReopenLimits:output_type -> tollgate.v1.ReopenLimitsResponse
+	54,  // 137: tollgate.v1.AdminService.ListAudit:output_type -> tollgate.v1.ListAuditResponse
+	58,  // 138: tollgate.v1.AdminService.CreateToken:output_type -> tollgate.v1.CreateTokenResponse
+	60,  // 139: tollgate.v1.AdminService.RevokeToken:output_type -> tollgate.v1.RevokeTokenResponse
+	62,  // 140: tollgate.v1.AdminService.ListTokens:output_type -> tollgate.v1.ListTokensResponse
+	64,  // 141: tollgate.v1.AdminService.WhoAmI:output_type -> tollgate.v1.WhoAmIResponse
+	66,  // 142: tollgate.v1.AdminService.AddMember:output_type -> tollgate.v1.AddMemberResponse
+	68,  // 143: tollgate.v1.AdminService.PromoteMember:output_type -> tollgate.v1.PromoteMemberResponse
+	70,  // 144: tollgate.v1.AdminService.RemoveMember:output_type -> tollgate.v1.RemoveMemberResponse
+	116, // 145: tollgate.v1.AdminService.PutRegion:output_type -> tollgate.v1.PutRegionResponse
+	117, // 146: tollgate.v1.AdminService.RetireRegion:output_type -> tollgate.v1.RetireRegionResponse
+	72,  // 147: tollgate.v1.AdminService.Vouch:output_type -> tollgate.v1.VouchResponse
+	76,  // 148: tollgate.v1.AdminService.EndRestoredSessions:output_type -> tollgate.v1.EndRestoredSessionsResponse
+	79,  // 149: tollgate.v1.AdminService.RestoreClaims:output_type -> tollgate.v1.RestoreClaimsResponse
+	74,  // 150: tollgate.v1.AdminService.FinishRestore:output_type -> tollgate.v1.FinishRestoreResponse
+	81,  // 151: tollgate.v1.AdminService.ConfirmTime:output_type -> tollgate.v1.ConfirmTimeResponse
+	83,  // 152: tollgate.v1.AdminService.RaiseFormat:output_type -> tollgate.v1.RaiseFormatResponse
+	85,  // 153: tollgate.v1.AdminService.Backup:output_type -> tollgate.v1.BackupResponse
+	112, // [112:154] is the sub-list for method output_type
+	70,  // [70:112] is the sub-list for method input_type
+	70,  // [70:70] is the sub-list for extension type_name
+	70,  // [70:70] is the sub-list for extension extendee
+	0,   // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_v1_admin_proto_init() }
@@ -6806,20 +7086,27 @@ func file_tollgate_v1_admin_proto_init() {
 	file_tollgate_v1_admin_proto_msgTypes[0].OneofWrappers = []any{}
 	file_tollgate_v1_admin_proto_msgTypes[6].OneofWrappers = []any{}
 	file_tollgate_v1_admin_proto_msgTypes[12].OneofWrappers = []any{}
-	file_tollgate_v1_admin_proto_msgTypes[34].OneofWrappers = []any{}
-	file_tollgate_v1_admin_proto_msgTypes[55].OneofWrappers = []any{}
-	file_tollgate_v1_admin_proto_msgTypes[61].OneofWrappers = []any{}
-	file_tollgate_v1_admin_proto_msgTypes[63].OneofWrappers = []any{}
-	file_tollgate_v1_admin_proto_msgTypes[65].OneofWrappers = []any{}
-	file_tollgate_v1_admin_proto_msgTypes[84].OneofWrappers = []any{}
-	file_tollgate_v1_admin_proto_msgTypes[86].OneofWrappers = []any{}
+	file_tollgate_v1_admin_proto_msgTypes[29].OneofWrappers = []any{
+		(*Filed_Tenant)(nil),
+		(*Filed_Rule)(nil),
+		(*Filed_Limit)(nil),
+		(*Filed_Plan)(nil),
+		(*Filed_Issuer)(nil),
+	}
+	file_tollgate_v1_admin_proto_msgTypes[37].OneofWrappers = []any{}
+	file_tollgate_v1_admin_proto_msgTypes[58].OneofWrappers = []any{}
+	file_tollgate_v1_admin_proto_msgTypes[64].OneofWrappers = []any{}
+	file_tollgate_v1_admin_proto_msgTypes[66].OneofWrappers = []any{}
+	file_tollgate_v1_admin_proto_msgTypes[68].OneofWrappers = []any{}
+	file_tollgate_v1_admin_proto_msgTypes[87].OneofWrappers = []any{}
+	file_tollgate_v1_admin_proto_msgTypes[89].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_v1_admin_proto_rawDesc), len(file_tollgate_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   89,
+			NumMessages:   92,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -153,3 +153,10 @@ func (c *Client) Tokens(ctx context.Context) List[*tollgatev1.Token] {
 		return Call(ctx, c, API.ListTokens, &tollgatev1.ListTokensRequest{PageSize: pageSize, PageToken: token})
 	})
 }
+
+// Filed lists what an operator's files made.
+func (c *Client) Filed(ctx context.Context) List[*tollgatev1.Filed] {
+	return pages(ctx, (*tollgatev1.ListFiledResponse).GetFiled, func(ctx context.Context, token string) (*tollgatev1.ListFiledResponse, error) {
+		return Call(ctx, c, API.ListFiled, &tollgatev1.ListFiledRequest{PageSize: pageSize, PageToken: token})
+	})
+}

@@ -29,14 +29,14 @@ type Step struct {
 // IsShared reports whether a step bears on many tenants: it is of a plan, of an issuer, or of a rule for all.
 func (s Step) IsShared() bool {
 	c := s.Change
-	return c.GetPutPlan() != nil || c.GetPutIssuer() != nil || c.GetPutRule() != nil && c.GetPutRule().Tenant == "" || c.GetDeleteRule() != nil && c.GetDeleteRule().Tenant == ""
+	return c.GetPutPlan() != nil || c.GetPutIssuer() != nil || c.GetDeleteIssuer() != nil || c.GetPutRule() != nil && c.GetPutRule().Tenant == "" || c.GetDeleteRule() != nil && c.GetDeleteRule().Tenant == ""
 }
 
 // DiffPlans returns the steps that put the wanted plans. Any other plan is left alone.
-func DiffPlans(have []*tollgatev1.PlanInfo, want []*tollgatev1.Plan) (steps []Step) {
+func DiffPlans(have, want []*tollgatev1.Plan) (steps []Step) {
 	texts := map[string]string{}
-	for _, info := range have {
-		texts[info.Plan.GetId()] = DescribePlan(info.Plan)
+	for _, p := range have {
+		texts[p.Id] = DescribePlan(p)
 	}
 	for _, p := range want {
 		if text := DescribePlan(p); text != texts[p.Id] {
@@ -170,10 +170,13 @@ func (s State) limits() map[string]thing {
 	return things
 }
 
+var withoutZeros = strings.NewReplacer("h0m0s", "h", "m0s", "m")
+
+func windowText(length time.Duration) string { return withoutZeros.Replace(length.String()) }
+
 // DescribeLimit puts all that a limit means into words.
 func DescribeLimit(l *tollgatev1.Limit) string {
-	window := (time.Duration(l.WindowSeconds) * time.Second).String()
-	text := fmt.Sprintf("%d every %s", l.Limit, strings.NewReplacer("h0m0s", "h", "m0s", "m").Replace(window))
+	text := fmt.Sprintf("%d every %s", l.Limit, windowText(time.Duration(l.WindowSeconds)*time.Second))
 	if l.CalendarMonth {
 		text = fmt.Sprintf("%d every calendar month", l.Limit)
 	}

@@ -32,10 +32,10 @@ func (f file) issuers() (issuers []*tollgatev1.Issuer) {
 }
 
 // DiffIssuers returns the steps that put the wanted issuers. Any other issuer is left alone.
-func DiffIssuers(have []*tollgatev1.IssuerInfo, want []*tollgatev1.Issuer) (steps []Step) {
+func DiffIssuers(have, want []*tollgatev1.Issuer) (steps []Step) {
 	texts := map[string]string{}
-	for _, info := range have {
-		texts[info.Issuer.GetId()] = DescribeIssuer(info.Issuer)
+	for _, i := range have {
+		texts[i.Id] = DescribeIssuer(i)
 	}
 	for _, i := range want {
 		if text := DescribeIssuer(i); text != texts[i.Id] {

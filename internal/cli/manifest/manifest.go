@@ -160,29 +160,43 @@ func readFile(path string) (m Manifest, err error) {
 	if err != nil {
 		return m, err
 	}
-	var f file
-	if err := config.Decode(source, &f); err != nil {
+	if m, err = parse(source); err != nil {
 		return m, err
 	}
-	var steps []Step
-	if f.Plans != nil || f.Issuers != nil {
-		m.Plans, err = f.plans()
-		m.Issuers = f.issuers()
-		steps = append(DiffPlans(nil, m.Plans), DiffIssuers(nil, m.Issuers)...)
-	} else {
-		m.Tenants = make([]State, 1)
-		m.Tenants[0], err = f.state()
-		steps = Diff(State{}, m.Tenants[0])
-	}
-	if err != nil {
-		return m, err
-	}
-	for _, step := range steps {
+	for _, step := range diffFile(Manifest{}, m) {
 		if err := policy.Validate([]*tollgatev1.Change{step.Change}); err != nil {
 			return m, fmt.Errorf("%s: %w", step.Name, err)
 		}
 	}
 	return m, nil
+}
+
+func parse(source []byte) (m Manifest, err error) {
+	var f file
+	if err := config.Decode(source, &f); err != nil {
+		return m, err
+	}
+	if f.Plans != nil || f.Issuers != nil {
+		m.Plans, err = f.plans()
+		m.Issuers = f.issuers()
+	} else {
+		m.Tenants = make([]State, 1)
+		m.Tenants[0], err = f.state()
+	}
+	return m, err
+}
+
+// diffFile returns the steps that turn what one file describes into what another does.
+func diffFile(have, want Manifest) []Step {
+	steps := append(DiffPlans(have.Plans, want.Plans), DiffIssuers(have.Issuers, want.Issuers)...)
+	for i, tenant := range want.Tenants {
+		var old State
+		if i < len(have.Tenants) {
+			old = have.Tenants[i]
+		}
+		steps = append(steps, Diff(old, tenant)...)
+	}
+	return steps
 }
 
 // hasMoreThanRules reports whether a file sets anything that only one tenant can have.

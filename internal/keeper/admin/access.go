@@ -54,6 +54,7 @@ var openTo = map[string][]v1.Role{
 	rpc.AdminServiceShadowRulesProcedure:        {roleRead, roleTenant},
 	rpc.AdminServiceListSessionsProcedure:       {roleRead},
 	rpc.AdminServiceListAuditProcedure:          {roleRead},
+	rpc.AdminServiceListFiledProcedure:          {roleRead},
 	rpc.AdminServiceListTokensProcedure:         {roleRead},
 }
 

@@ -78,6 +78,16 @@ func (s *Service) ListTenants(ctx context.Context, req *connect.Request[v1.ListT
 	}))
 }
 
+// ListFiled lists what files made.
+func (s *Service) ListFiled(ctx context.Context, req *connect.Request[v1.ListFiledRequest]) (*connect.Response[v1.ListFiledResponse], error) {
+	r := new(v1.ListFiledResponse)
+	return respond(r, s.servePage(ctx, req.Msg, &r.NextPageToken, func(v *store.View, p store.Page) (next []byte) {
+		r.Version = v.Head.Version
+		r.Filed, next = v.Filed(p)
+		return next
+	}))
+}
+
 // ListKeys lists keys by id.
 func (s *Service) ListKeys(ctx context.Context, req *connect.Request[v1.ListKeysRequest]) (*connect.Response[v1.ListKeysResponse], error) {
 	tenant, err := callerOf(ctx).tenantToRead(req.Msg.Tenant)

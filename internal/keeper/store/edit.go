@@ -82,6 +82,7 @@ func (t *txn) edit(author *nodev1.Author, e *nodev1.Edit) Result {
 	t.restoreVoided(u)
 	t.stampSections(author.GetTenant(), e.Changes)
 	t.editPlans(planned, u)
+	t.markFiled(e.Changes, e.FromFiles && author.GetTenant() == "")
 	t.saveAnonymous(anonymousTenant)
 	t.writeIssuers(author, e, u)
 	t.recordKeys(author, e.Changes, u.Keys, before)

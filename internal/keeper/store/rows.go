@@ -27,6 +27,7 @@ const (
 	overfull        table = 'B' // account → its Author; only while it has records left to drop
 	bookRows        table = 'b' // as book.Ledger.Save has it → BookUpdate
 	chapters        table = 'C' // → Chapters
+	filed           table = 'D' // a Thing → nothing; only while an operator's files were the last to put it
 	auditDetails    table = 'd' // version → AuditDetail, compressed
 	carried         table = 'e' // → what carried.go says of a migrated cluster; and an account's name → a window's start, what it had spent
 	ledgerRows      table = 'g' // as package ledger has it

@@ -37,6 +37,8 @@ const (
 	AdminServiceApplyProcedure = "/tollgate.v1.AdminService/Apply"
 	// AdminServiceDryRunProcedure is the fully-qualified name of the AdminService's DryRun RPC.
 	AdminServiceDryRunProcedure = "/tollgate.v1.AdminService/DryRun"
+	// AdminServiceListFiledProcedure is the fully-qualified name of the AdminService's ListFiled RPC.
+	AdminServiceListFiledProcedure = "/tollgate.v1.AdminService/ListFiled"
 	// AdminServiceImportProcedure is the fully-qualified name of the AdminService's Import RPC.
 	AdminServiceImportProcedure = "/tollgate.v1.AdminService/Import"
 	// AdminServiceEnforceProcedure is the fully-qualified name of the AdminService's Enforce RPC.
@@ -141,6 +143,8 @@ type AdminServiceClient interface {
 	Apply(context.Context, *connect.Request[v1.ApplyRequest]) (*connect.Response[v1.ApplyResponse], error)
 	// DryRun changes nothing, and fails as Apply would now. A reader may call it, and is answered as an admin would be.
 	DryRun(context.Context, *connect.Request[v1.DryRunRequest]) (*connect.Response[v1.DryRunResponse], error)
+	// ListFiled lists the tenants, rules, limits, plans and issuers that an Apply with `from_files` last put.
+	ListFiled(context.Context, *connect.Request[v1.ListFiledRequest]) (*connect.Response[v1.ListFiledResponse], error)
 	// Import loads keys in bulk, and answers every request in order, once it is saved. Send and
 	// receive at the same time. It needs HTTP/2.
 	Import(context.Context) *connect.BidiStreamForClient[v1.ImportRequest, v1.ImportResponse]
@@ -238,6 +242,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+AdminServiceDryRunProcedure,
 			connect.WithSchema(adminServiceMethods.ByName("DryRun")),
+			connect.WithClientOptions(opts...),
+		),
+		listFiled: connect.NewClient[v1.ListFiledRequest, v1.ListFiledResponse](
+			httpClient,
+			baseURL+AdminServiceListFiledProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("ListFiled")),
 			connect.WithClientOptions(opts...),
 		),
 		_import: connect.NewClient[v1.ImportRequest, v1.ImportResponse](
@@ -481,6 +491,7 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 type adminServiceClient struct {
 	apply               *connect.Client[v1.ApplyRequest, v1.ApplyResponse]
 	dryRun              *connect.Client[v1.DryRunRequest, v1.DryRunResponse]
+	listFiled           *connect.Client[v1.ListFiledRequest, v1.ListFiledResponse]
 	_import             *connect.Client[v1.ImportRequest, v1.ImportResponse]
 	enforce             *connect.Client[v1.EnforceRequest, v1.EnforceResponse]
 	undo                *connect.Client[v1.UndoRequest, v1.UndoResponse]
@@ -530,6 +541,11 @@ func (c *adminServiceClient) Apply(ctx context.Context, req *connect.Request[v1.
 // DryRun calls tollgate.v1.AdminService.DryRun.
 func (c *adminServiceClient) DryRun(ctx context.Context, req *connect.Request[v1.DryRunRequest]) (*connect.Response[v1.DryRunResponse], error) {
 	return c.dryRun.CallUnary(ctx, req)
+}
+
+// ListFiled calls tollgate.v1.AdminService.ListFiled.
+func (c *adminServiceClient) ListFiled(ctx context.Context, req *connect.Request[v1.ListFiledRequest]) (*connect.Response[v1.ListFiledResponse], error) {
+	return c.listFiled.CallUnary(ctx, req)
 }
 
 // Import calls tollgate.v1.AdminService.Import.
@@ -733,6 +749,8 @@ type AdminServiceHandler interface {
 	Apply(context.Context, *connect.Request[v1.ApplyRequest]) (*connect.Response[v1.ApplyResponse], error)
 	// DryRun changes nothing, and fails as Apply would now. A reader may call it, and is answered as an admin would be.
 	DryRun(context.Context, *connect.Request[v1.DryRunRequest]) (*connect.Response[v1.DryRunResponse], error)
+	// ListFiled lists the tenants, rules, limits, plans and issuers that an Apply with `from_files` last put.
+	ListFiled(context.Context, *connect.Request[v1.ListFiledRequest]) (*connect.Response[v1.ListFiledResponse], error)
 	// Import loads keys in bulk, and answers every request in order, once it is saved. Send and
 	// receive at the same time. It needs HTTP/2.
 	Import(context.Context, *connect.BidiStream[v1.ImportRequest, v1.ImportResponse]) error
@@ -826,6 +844,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		AdminServiceDryRunProcedure,
 		svc.DryRun,
 		connect.WithSchema(adminServiceMethods.ByName("DryRun")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceListFiledHandler := connect.NewUnaryHandler(
+		AdminServiceListFiledProcedure,
+		svc.ListFiled,
+		connect.WithSchema(adminServiceMethods.ByName("ListFiled")),
 		connect.WithHandlerOptions(opts...),
 	)
 	adminServiceImportHandler := connect.NewBidiStreamHandler(
@@ -1068,6 +1092,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceApplyHandler.ServeHTTP(w, r)
 		case AdminServiceDryRunProcedure:
 			adminServiceDryRunHandler.ServeHTTP(w, r)
+		case AdminServiceListFiledProcedure:
+			adminServiceListFiledHandler.ServeHTTP(w, r)
 		case AdminServiceImportProcedure:
 			adminServiceImportHandler.ServeHTTP(w, r)
 		case AdminServiceEnforceProcedure:
@@ -1161,6 +1187,10 @@ func (UnimplementedAdminServiceHandler) Apply(context.Context, *connect.Request[
 
 func (UnimplementedAdminServiceHandler) DryRun(context.Context, *connect.Request[v1.DryRunRequest]) (*connect.Response[v1.DryRunResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tollgate.v1.AdminService.DryRun is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) ListFiled(context.Context, *connect.Request[v1.ListFiledRequest]) (*connect.Response[v1.ListFiledResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tollgate.v1.AdminService.ListFiled is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) Import(context.Context, *connect.BidiStream[v1.ImportRequest, v1.ImportResponse]) error {
