@@ -79,6 +79,9 @@ const (
 
 // flush sends the backups what has changed. While one flush is on its way, the next gathers.
 func (b *bank) flush() {
+	if b.closing == closed && len(b.dirty) > 0 { // the heir may take over at any moment, and units that came in since would be lost
+		b.wantsFlush, b.isHurried = true, true
+	}
 	if b.isHurried = b.isHurried && b.wantsFlush; b.isHurried && b.flushed == b.backed || len(b.dirty)+b.changedSubjects/4 >= manyDirty {
 		b.flushNow()
 	}

@@ -214,6 +214,7 @@ func (b *bank) tick() (more bool) {
 	more = b.tendBackups()
 	more = b.stock() || more
 	more = b.tendReserves() || more
+	b.tendReviews()
 	b.tendMail()
 	return more
 }

@@ -3,8 +3,9 @@ package bank
 // A Record is one that a message has, for whoever traces messages or counts what tuning costs.
 type Record struct {
 	Kind    string
-	Account uint32 // zero if it is not about one
-	Fields  any    // to be printed
+	Account uint32  // zero if it is not about one
+	Units   float64 // that it moves between a gate and its bank
+	Fields  any     // to be printed
 }
 
 // Inspect passes on a message's records, but for heartbeats and what a backup is sent.
@@ -27,22 +28,22 @@ func inspect(c coder, isMail bool, see func(Record)) {
 		switch k {
 		case reportKind:
 			r := read[report](&c)
-			see(Record{either(r.low, "low", "report"), r.account, r})
+			see(Record{either(r.low, "low", "report"), r.account, 0, r})
 		case refundKind:
 			r := read[refund](&c)
-			see(Record{"refund", r.account, r})
+			see(Record{"refund", r.account, r.units, r})
 		case topUpKind:
 			r := read[topUp](&c)
-			see(Record{"top-up", r.account, r})
+			see(Record{"top-up", r.account, r.units, r})
 		case noticeKind:
 			r := read[notice](&c)
-			see(Record{either(r.float.from == 0, "recall", "float"), r.account, r})
+			see(Record{either(r.float.from == 0, "recall", "float"), r.account, 0, r})
 		case askKind:
 			r := read[ask](&c)
-			see(Record{"ask", r.account, r})
+			see(Record{"ask", r.account, 0, r})
 		case spentKind:
 			r := read[spending](&c)
-			see(Record{"spending", r.account, r})
+			see(Record{"spending", r.account, 0, r})
 		case giftsKind:
 			if isMail {
 				var gifts []byte
@@ -51,20 +52,22 @@ func inspect(c coder, isMail bool, see func(Record)) {
 				inspect(reader(gifts), false, see)
 			} else {
 				r := read[gift](&c)
-				see(Record{"gift", r.account, r})
+				see(Record{"gift", r.account, 0, r})
 			}
 		case helloKind:
-			see(Record{"hello", 0, read[hello](&c)})
+			see(Record{"hello", 0, 0, read[hello](&c)})
 		case hopKind:
-			see(Record{"hop", 0, read[hop](&c)})
+			see(Record{"hop", 0, 0, read[hop](&c)})
 		case receiptKind:
-			see(Record{"receipt", 0, read[receipt](&c)})
+			see(Record{"receipt", 0, 0, read[receipt](&c)})
 		case leaseKind:
-			see(Record{"lease", 0, read[span](&c)})
+			see(Record{"lease", 0, 0, read[span](&c)})
+		case legacyKind:
+			return
 		case ackKind:
 			read[ack](&c)
 		case welcomeKind:
-			see(Record{"welcome", 0, read[welcome](&c)})
+			see(Record{"welcome", 0, 0, read[welcome](&c)})
 		case backedKind, noticedKind:
 			number(&c, &n)
 		}

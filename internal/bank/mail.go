@@ -13,7 +13,7 @@ import (
 
 type trade struct {
 	routes               [book.MaxRegions]route
-	asks                 draft // for every region
+	due                  queue[dueReview]
 	newAsks, waitingAsks []waitingAsk
 	news                 paged[news] // from 1
 	madeNews             uint32
@@ -109,7 +109,6 @@ func (b *bank) sendMail() {
 			b.mailTo(region)
 		}
 	}
-	b.asks.reset()
 	b.mailDue = false
 }
 
@@ -138,7 +137,6 @@ func (b *bank) mailTo(region int) {
 		m.needs = max(m.needs, next.needs)
 	}
 	m.join(&r.loose)
-	m.join(&b.asks)
 	if r.loose.reset(); len(m.b) > bare || r.owesAck {
 		r.owesAck = false
 		b.host.Mail(region, m.take(head{to: forBank, epoch: b.book.Epoch(), tenure: uint32(b.line)}))

@@ -398,7 +398,11 @@ func (n *Node) Tick(now Instant) (next time.Duration) {
 	more := false
 	n.do(now, func(now Instant) {
 		n.withPurse(func() { more = n.teller.tick(now) })
-		if n.bank != nil {
+	})
+	var lead book.Time
+	n.do(now, func(now Instant) {
+		if lead = tuning.ReportLead; n.bank != nil {
+			lead = 0
 			n.bank.retires = n.teller.departure == departed
 			more = n.bank.tick() || more
 		}
@@ -410,7 +414,7 @@ func (n *Node) Tick(now Instant) (next time.Duration) {
 	if more {
 		return time.Millisecond
 	}
-	return next - time.Duration(now.Wall)%(next/time.Millisecond)*time.Millisecond // all nodes tick together
+	return next - time.Duration(now.Wall+lead)%(next/time.Millisecond)*time.Millisecond // all gates tick together, just before their bank
 }
 
 // Serves reports whether the node is its region's bank, and has gates.

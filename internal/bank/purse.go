@@ -26,8 +26,8 @@ type purse struct {
 
 	cells   paged[cell]
 	asides  paged[aside]
-	used    queue[uint32] // the cells that have something to report, by when they first had
-	low     []uint32      // those that want a top-up
+	used    queue[use] // the cells that have something to report, in order
+	low     []uint32   // those that want a top-up
 	fetches []prefetch.Address
 
 	region int
@@ -52,10 +52,13 @@ type cell struct {
 	used, refused float32 // since the last report
 	inLot         uint32  // how much of used was of the latest window
 	seconds       uint32  // the length of the latest window
-	since         uint32  // the low bits of when it joined the queue of used cells
+	since         uint32  // the low bits of when used began
 
 	bucket, frozen, dry, isUsed, isLow bool
 }
+
+// A use is a cell's place in the queue for reports. It keeps its own time, since a cell that runs low reports out of turn.
+type use struct{ account, since uint32 }
 
 // A lot is a gate's part of one window.
 type lot struct {
@@ -70,6 +73,7 @@ type aside struct {
 	// A cell that is dry refuses calls of dryCost or more by itself, until dryUntil.
 	dryUntil book.Time
 	dryCost  float64
+	spaceAt  book.Time // when it last asked for a bucket to be topped up
 }
 
 // fetch starts to bring the cells of some accounts into the cache.
@@ -200,7 +204,7 @@ func (p *purse) count(item *Item, t book.Time) {
 func (p *purse) noteUse(id uint32, c *cell, t book.Time) {
 	if !c.isUsed {
 		c.isUsed, c.since = true, uint32(t)
-		p.used.push(id)
+		p.used.push(use{id, c.since})
 	}
 }
 
@@ -226,6 +230,9 @@ func (item *Item) describe(t book.Time) {
 func (p *purse) isDry(item *Item, t book.Time) bool {
 	if !item.cell.dry {
 		return false
+	}
+	if !item.cell.bucket && item.lots[1] == nil && item.lots[0].spent+float64(item.Cost) > float64(item.Limit) {
+		return true // the window is spent, and the bank need not be asked until the account changes
 	}
 	a := p.asides.at(item.Account)
 	return t < a.dryUntil && float64(item.Cost) >= a.dryCost
@@ -289,7 +296,7 @@ func (p *purse) review(id uint32, t book.Time) *cell {
 			return nil
 		}
 		if now.Share != c.tap {
-			c.low = tuning.LowWater(now.Room)
+			c.low = tuning.LowLevel(now.Room)
 		}
 		c.tap, c.until, c.flow, c.burst = now.Share, now.until, float32(r.Whole.Flow), float32(r.Burst)
 		c.latest.spent = max(c.latest.spent-r.Whole.Flow*float64(c.latest.asOf-was), 0)
@@ -412,7 +419,7 @@ func (p *purse) forget(changes book.Changes) {
 
 // empty drops every unit and float. With no lease of the past, no window can be opened again with what it was dealt.
 func (p *purse) empty() {
-	p.cells, p.asides, p.used, p.low = paged[cell]{}, paged[aside]{}, queue[uint32]{}, nil
+	p.cells, p.asides, p.used, p.low = paged[cell]{}, paged[aside]{}, queue[use]{}, nil
 	p.line, p.spans, p.leaseEnds = 0, nil, 0
 }
 

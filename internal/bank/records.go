@@ -270,10 +270,14 @@ func (a *ask) code(c *coder) {
 	a.spending.code(c)
 	c.units(&a.Rate)
 	c.share(&a.Held)
-	c.share(&a.Wanted)
-	c.units(&a.Units)
+	c.units(&a.Units.Has)
+	c.units(&a.Units.Mean)
 	c.units(&a.Cost)
-	c.flags(&a.dry, &a.Urgent)
+	c.flags(&a.dry, &a.IsSteady, &a.IsSole)
+	if c.units(&a.Size); a.Size > 0 {
+		c.units(&a.Burst)
+		number(c, &a.At)
+	}
 }
 
 // A spending says how much of a window is gone in one region.

@@ -193,7 +193,7 @@ func (b *bank) opening(e entry, w book.Window) (p pile, ok bool) {
 
 // touch has a row sent to the backups.
 func (b *bank) touch(e entry) {
-	if !e.isDirty {
+	if e.flush = b.flushed + 1; !e.isDirty {
 		e.isDirty, b.dirty = true, append(b.dirty, e.id)
 	}
 }
@@ -204,6 +204,11 @@ func (b *bank) audit(e entry, p *pile) {
 		b.broken(fmt.Errorf("the pool of account %d has %v units, of the %v that the region has had", e.id, p.left, p.had))
 		p.left = 0
 	}
+}
+
+// isUnbacked reports whether an heir might find more in a window than the bank has. The bank must not yet say that it is spent.
+func (b *bank) isUnbacked(e entry) bool {
+	return !e.Bucket && e.flush > b.backed
 }
 
 // changed notes a change of a pool's units, and reports whether what is sold from it must wait for the backups (rule 8).
@@ -228,9 +233,12 @@ func (b *bank) view(e entry, v *tuning.View) bool {
 	}
 	seats, _ := b.seatsAt(from)
 	*v = tuning.View{
-		Now: b.time, Bucket: e.Bucket, Fleeting: e.Period.Fleeting(), Cost: float64(max(d.Cost, 1)), Limit: float64(d.Limit),
+		Now: b.time, Bucket: e.Bucket, Fleeting: e.Period.Fleeting(), Cost: float64(max(d.Cost, 1)),
 		Whole: d.Whole, Base: d.bases[b.region], Held: d.held, Pool: p.left, Seats: seats,
 		Float: e.float.at(from, e.Account, &d.Regime, d.bases[b.region]), Usual: usualFloat(e.Account, &d.Regime, d.held),
+	}
+	if home, ok := d.Home(); ok && d.Deal.Lines[home] != 0 {
+		v.HasHome, v.IsHome = true, home == b.region
 	}
 	v.Floated = times(seatPart(v.Float, seats, e.Account, &d.Regime), seats)
 	for _, line := range d.Deal.Lines {
@@ -247,20 +255,46 @@ func (b *bank) view(e entry, v *tuning.View) bool {
 	return true
 }
 
-// review acts on what tuning makes of an account. lacks is the cost of a call that has just been refused, or zero.
-func (b *bank) review(e entry, lacks float64) {
+// review acts on what tuning makes of an account.
+func (b *bank) review(e entry) {
 	var v tuning.View
 	if !b.view(e, &v) {
 		return
 	}
-	plan := e.demand.Review(&v, lacks)
+	plan := e.demand.Review(&v)
 	if plan.ChangesFloat {
 		b.wishes = append(b.wishes, wish{e.id, plan.Float})
 	}
 	if plan.Draw > 0 {
 		b.draw(e, plan.Draw)
 	}
-	if plan.Asks {
-		b.ask(e, plan.Ask, lacks > 0)
+	if plan.Asks != 0 {
+		b.ask(e, plan.Ask, plan.Asks)
+	}
+	if plan.Again {
+		b.reviewLater(e)
+	}
+}
+
+func (b *bank) reviewLater(e entry) {
+	if !e.isDue {
+		e.isDue = true
+		b.due.push(dueReview{e.id, b.time + tuning.AskEvery})
+	}
+}
+
+// A dueReview is of an account that wanted to ask too soon after its last ask.
+type dueReview struct {
+	account uint32
+	at      book.Time
+}
+
+func (b *bank) tendReviews() {
+	for b.due.len() > 0 && b.due.front().at <= b.time {
+		id := b.due.pop().account
+		b.rows.at(id).isDue = false
+		if e, ok := b.entry(id); ok {
+			b.review(e)
+		}
 	}
 }

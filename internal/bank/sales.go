@@ -59,8 +59,7 @@ func (b *bank) takeReport(r *report) {
 			return
 		}
 	}
-	seats, _ := b.seatsAt(b.time)
-	due := e.demand.Observe(b.time, r.Report, seats)
+	due := e.demand.Observe(b.time, r.Report, r.low)
 	if due && !r.low {
 		if _, ok := b.entry(r.account); !ok {
 			return
@@ -73,7 +72,7 @@ func (b *bank) takeReport(r *report) {
 		p.used += r.inLot
 	}
 	if due && !r.low {
-		b.review(e, 0)
+		b.review(e)
 	}
 }
 
@@ -98,7 +97,7 @@ func (b *bank) topUp(g *guest) {
 				b.sell(g, e, p, units, r.mark)
 			}
 		}
-		b.review(e, 0)
+		b.review(e)
 	}
 	b.lows = b.lows[:0]
 }
@@ -132,7 +131,7 @@ func (b *bank) takeHop(g *guest, h *hop) {
 	for i := range b.payments {
 		p, item := &b.payments[i], &h.items[i]
 		if p.owed > 0 && !h.again {
-			p.demand.Observe(b.time, tuning.Report{Used: item.cost}, 0)
+			p.demand.Observe(b.time, tuning.Report{Used: item.cost}, false)
 		}
 		// A recall would miss units that wait with a hop, or that are on their way back to its gate.
 		if isShort && item.brought > 0 && !p.Bucket && (!isAnswered || p.piles[0].gates != mayHold) {
@@ -266,7 +265,8 @@ func (b *bank) try(g *guest, h *hop, mayWait, isNew bool) (answered bool) {
 		if outcome == Paid && !isShort {
 			b.pay(g, p, item.cost)
 		}
-		b.receipt.items = append(b.receipt.items, b.answer(p, h.at, item, refused))
+		waits = waits || refused && b.isUnbacked(p.entry)
+		b.receipt.items = append(b.receipt.items, b.answer(p, h, item, refused))
 	}
 	b.receipt.code(g.to(waits).add(receiptKind))
 	b.isHurried = b.isHurried || waits
@@ -286,14 +286,14 @@ func (b *bank) gather(p *payment) bool {
 	return true
 }
 
-func (b *bank) answer(p *payment, at book.Time, item *hopItem, refused bool) receiptItem {
+func (b *bank) answer(p *payment, h *hop, item *hopItem, refused bool) receiptItem {
 	answer := receiptItem{refused: refused, kept: item.brought == 0}
-	if pile := p.pile(p.Period.At(at).End); pile != nil {
+	if pile := p.pile(p.Period.At(h.at).End); pile != nil {
 		answer.spent = b.spent(p.entry, pile)
 	}
 	if refused {
-		answer.dryFor = p.demand.Refuse(b.time, item.cost)
-		b.review(p.entry, item.cost)
+		answer.dryFor = p.demand.Refuse(b.time, item.cost, h.again)
+		b.review(p.entry)
 	}
 	return answer
 }

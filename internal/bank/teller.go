@@ -58,6 +58,8 @@ const (
 	heartbeat = 100 * time.Millisecond
 	// helloEvery is short, since an heir may hear that it is the bank only after its gates do.
 	helloEvery = 15 * time.Millisecond
+	// topUpWithin is how long a gate waits for a top-up before it offers a bucket's empty room again. Of two for the same room, one is lost.
+	topUpWithin book.Time = 10
 	// sweepStep is how many accounts are visited at once, in work that covers them all.
 	sweepStep = 1024
 )
@@ -89,15 +91,17 @@ func (t *teller) tick(now Instant) (more bool) {
 		return false
 	}
 	for _, id := range t.low {
-		t.report(id, true, now.Wall)
+		if c := t.cells.at(id); c.isLow { // unless a hop has said so since
+			t.report(id, true, now.Wall)
+		}
 	}
 	for t.low = t.low[:0]; t.used.len() > 0 && !t.out.full(); {
-		c := t.cells.at(*t.used.front())
-		if book.Time(uint32(now.Wall)-c.since) < tuning.ReportAfter {
+		if book.Time(uint32(now.Wall)-t.used.front().since) < tuning.ReportAfter {
 			break
 		}
-		c.isUsed = false
-		t.report(t.used.pop(), false, now.Wall)
+		id := t.used.pop().account
+		t.cells.at(id).isUsed = false
+		t.report(id, false, now.Wall)
 	}
 	more = t.sendLegacy() || t.depart(now.Wall) || t.out.full()
 	if !t.out.empty() || now.Awake-t.spokeAt >= heartbeat {
@@ -137,7 +141,11 @@ func (t *teller) report(id uint32, low bool, now book.Time) {
 	}
 	if c.bucket {
 		if r.Space = max(c.tap.Room-c.latest.left, 0); !low {
-			c.low = tuning.LowWater(c.tap.Room)
+			c.low = tuning.LowLevel(c.tap.Room)
+		} else if aside := t.asides.at(id); now-aside.spaceAt < topUpWithin {
+			r.Space = 0
+		} else {
+			aside.spaceAt = now
 		}
 	} else {
 		r.lot, r.inLot = c.latest.asOf, float64(c.inLot)
@@ -367,7 +375,7 @@ func (t *teller) takeTopUp(u *topUp, now book.Time) {
 	if c.bucket {
 		if u.units > 0 && t.review(u.account, now) != nil {
 			c.latest.credit(u.units, c.tap.Room, max(c.taken-u.mark, 0))
-			c.low = tuning.LowWater(c.latest.left)
+			c.low = tuning.LowLevel(c.latest.left)
 		}
 		return
 	}

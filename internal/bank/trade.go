@@ -8,7 +8,7 @@ import (
 	"github.com/tollgate/tollgate/internal/bank/tuning"
 )
 
-// A region that is short asks all the others, and each gives what tuning says. mail.go carries both.
+// A region that is short asks others, and each gives what tuning says. mail.go carries both.
 
 // A waitingAsk waits for the gates to give up what the bank means to pass on.
 type waitingAsk struct {
@@ -33,6 +33,9 @@ type news struct {
 const stillFor book.Time = 500
 
 func (b *bank) spending(e entry, p *pile) spending {
+	if b.isUnbacked(e) {
+		return spending{account: e.id, lot: p.asOf}
+	}
 	isDelivered := b.time-e.gaveAt > stillFor && !slices.ContainsFunc(b.peers[:], func(p peer) bool { return len(p.unacked) > 0 && p.unacked[0].madeAt <= e.gaveAt })
 	isDrawing := b.time-e.drewAt < 2*depositEvery
 	return spending{e.id, p.asOf, b.spentHere(e, p), p.gates == holdNone && isDelivered && !isDrawing, p.left}
@@ -106,14 +109,19 @@ func (b *bank) takeSpending(from int, s *spending) {
 	}
 }
 
-func (b *bank) ask(e entry, wish tuning.Ask, dry bool) {
+func (b *bank) ask(e entry, wish tuning.Ask, whom tuning.Regions) {
+	dry := wish.Cost > 0
 	a := ask{spending: spending{account: e.id}, Ask: wish, dry: dry}
 	if p := b.present(e); !e.Bucket && dry {
 		a.spending = b.spending(e, p)
 	} else if !e.Bucket {
 		a.lot = p.asOf
 	}
-	a.code(b.asks.about(e.Account, askKind))
+	for region := range b.routes {
+		if whom>>region&1 != 0 && b.peers[region].line != 0 {
+			a.code(b.routes[region].loose.about(e.Account, askKind))
+		}
+	}
 }
 
 func (b *bank) takeAsk(from int, a *ask) {
@@ -156,7 +164,7 @@ func (b *bank) answerAsk(from int, a *ask, mayWait bool) (round uint64) {
 	if !ok || !b.view(e, &v) || !b.mayGive(from) {
 		return 0
 	}
-	offer, p := e.demand.Give(&v, &a.Ask), b.present(e)
+	offer, p := e.demand.Give(&v, from, &a.Ask), b.present(e)
 	if offer.Share, offer.Units = within(offer.Share, v.Held), upTo(offer.Units, mostUnits); !e.Bucket && p.asOf != a.lot {
 		offer.Units = 0
 	}
@@ -179,7 +187,9 @@ func (b *bank) answerAsk(from int, a *ask, mayWait bool) (round uint64) {
 			return round
 		}
 	}
-	b.give(from, e, offer)
+	if b.give(from, e, offer); offer.Again {
+		b.reviewLater(e)
+	}
 	if a.dry && !e.Bucket && p.asOf == a.lot {
 		s := b.spending(e, p)
 		s.code(b.routes[from].loose.about(e.Account, spentKind))
@@ -236,6 +246,9 @@ func (b *bank) give(to int, e entry, offer tuning.Offer) {
 		}
 		moved := b.lend(receiver, e, &d, &g, offer.Units)
 		wanted, offer.Units = less(wanted, moved), offer.Units-g.units
+		if dust := d.Whole; wanted.Flow < dust.Flow/wholeBase && wanted.Room <= dust.Room/wholeBase {
+			return
+		}
 	}
 }
 
@@ -307,7 +320,7 @@ func (b *bank) takeGift(from int, g *gift) {
 		b.takeShare(from, e, &d, g, mayBeSold)
 	}
 	e.demand.Received()
-	b.review(e, 0)
+	b.review(e)
 }
 
 func (b *bank) takeShare(from int, e entry, d *division, g *gift, mayBeSold bool) {
@@ -325,7 +338,10 @@ func (b *bank) takeShare(from int, e entry, d *division, g *gift, mayBeSold bool
 		e.latest.left += units
 	}
 	for _, p := range e.piles() {
-		if !e.Bucket && p.dealtAt >= max(g.at, d.Since) && !p.isBlank { // the giver opened it without this share
+		if e.Bucket || p.dealtAt < max(g.at, d.Since) || p.isBlank {
+			continue
+		}
+		if r, _, ok := b.book.Opening(e.id, b.window(e, p)); ok && r.Whole.Flow > 0 { // the giver opened it without this share
 			p.left, p.had = p.left+gained.Flow, p.had+gained.Flow
 		}
 	}

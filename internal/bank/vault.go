@@ -61,8 +61,10 @@ type row struct {
 	generation     uint32 // the bank's, when the row last had what the log has granted
 	news           uint32
 	isDirty        bool
+	isDue          bool // for a review
 	isOverdrawn    bool
 	gaveAt, drewAt book.Time
+	flush          uint64 // that which has its last change
 	demand         tuning.Demand
 }
 

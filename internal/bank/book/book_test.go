@@ -198,7 +198,7 @@ func TestANewEpochClosesTheWindowsThatTheLastMayHaveUsed(t *testing.T) {
 	r.found("a")
 	r.deal(1)
 	r.sealAll()
-	for _, want := range [][2]int64{{0, 0}, {4000, 6000}} {
+	for _, want := range [][2]int64{{0, 0}, {10_000, 0}} {
 		r.wait(40 * time.Second)
 		w := Period(60).At(r.Time)
 		opening, _, ok := r.b.Opening(1, w)

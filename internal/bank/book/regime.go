@@ -77,14 +77,11 @@ func (b *Book) regime(r *Regime, id uint32, steps timeline, t Time) (sealed bool
 // dealt returns how much of a window is dealt. The rest is its reserve. What a region is dealt it can spend
 // with no message, and forfeits if it dies, so the longer the window, the smaller that part.
 func (t *terms) dealt(p Period) int64 {
-	const leastCalls, mediumPeriod = 1200, 120
-	if p.Fleeting() {
-		return t.limit
+	const leastCalls, shortPeriod = 1200, 120
+	if p <= shortPeriod {
+		return t.limit // a home must be able to spend most of it at once
 	}
 	part := t.limit / 1000 * 35
-	if p <= mediumPeriod {
-		part = t.limit / 5 * 2
-	}
 	return min(max(part-part%t.cost, leastCalls*t.cost), t.limit)
 }
 

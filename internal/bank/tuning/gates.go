@@ -1,0 +1,66 @@
+package tuning
+
+import (
+	"math"
+
+	"github.com/tollgate/tollgate/internal/bank/book"
+)
+
+const (
+	// A gate says that it is low with this part of a bucket left. Its bank learns of a clump only so, and units from afar take six calls to come.
+	lowPart = 0.7
+	// lowOfWindow is the same for a window.
+	lowOfWindow = 0.45
+	// topPart is the most of a bucket's pool that one top-up takes.
+	topPart = 0.3
+	// A bucket of a tenant that is over its limit stays with the gates if each has room for so many calls. A smaller one would spill.
+	ample = 5
+	// refloat is how many milliseconds after a recall the gates get their float back.
+	refloat = 450
+	// farBy is by what part a float must be wrong to be worth a notice.
+	farBy = 0.2
+)
+
+// LowWater returns below how many units of a window a gate asks for more, if it has just been given so many.
+func LowWater(units float64) float32 { return float32(units * lowOfWindow) }
+
+// LowLevel is LowWater for a bucket.
+func LowLevel(units float64) float32 { return float32(units * lowPart) }
+
+// TopUp returns how many units to sell a gate that is low.
+func (d *Demand) TopUp(v *View, r Report) float64 {
+	seats := float64(max(v.Seats, 1))
+	rate := max(d.rate()/seats, (r.Used+r.Refused)/float64(max(r.Span, 200)))
+	switch left := float64(v.Window.End - v.Now); {
+	case v.Bucket:
+		return min(r.Space, v.Pool*topPart)
+	case d.refusing(v.Now) > v.Pool: // a dear call is gathering units
+		return 0
+	case v.Fleeting:
+		return min(v.need(rate*left, 2)-r.Left, v.Pool/seats)
+	default:
+		return min(max(v.need(rate*min(left, 8000), 2), 8*v.Cost, v.Usual.Flow/seats)-r.Left, v.Pool/(seats+1))
+	}
+}
+
+// Recalls reports whether a call that would be refused should wait for the gates' units.
+func (d *Demand) Recalls(v *View) bool {
+	if d.isStarved(v.Now) && (v.Bucket && v.isAmple(v.Floated) || !v.Bucket && v.Now-d.recalledAt < UnitsComeIn) {
+		return false
+	}
+	d.recalledAt = v.Now
+	return true
+}
+
+func (v *View) isAmple(float book.Share) bool { return float.Room > ample*v.Cost*float64(v.Seats) }
+
+// float returns the float that the gates should have, and whether it is worth a notice.
+func (d *Demand) float(v *View) (float book.Share, changes bool) {
+	if float = v.Usual; v.Bucket && d.isStarved(v.Now) {
+		if float.Flow = v.Held.Flow; !v.isAmple(float) {
+			return float, false
+		}
+	}
+	far := func(a, b float64) bool { return math.Abs(a-b) > max(a, b)*farBy }
+	return float, float64(v.Now-d.recalledAt) > refloat && (far(v.Float.Flow, float.Flow) || far(v.Float.Room, float.Room))
+}

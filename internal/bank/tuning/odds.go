@@ -1,0 +1,121 @@
+package tuning
+
+import (
+	"math"
+
+	"github.com/tollgate/tollgate/internal/bank/book"
+)
+
+// Trading compares what one more unit is worth to two regions, in calls that it would save from being refused.
+
+// A Need is how many units a region has now, and how many it expects its calls to take.
+type Need struct{ Has, Mean float64 }
+
+const (
+	// Whoever has chosen a bucket expects calls to come together: about so many, or this part of a small one's burst.
+	clumpCalls  = 3.4
+	clumpOfRoom = 0.06
+	// doubling is the chance that a rate is twice its forecast. It has a busy region take room to grow, if nobody else wants that.
+	doubling = 0.025
+	// roomStays is for how many times its time to fill a bucket's room stays where it is put.
+	roomStays = 2.5
+)
+
+// clump returns how many calls are taken to come together.
+func (v *View) clump() float64 {
+	if v.Bucket {
+		return min(max(v.Whole.Room/v.Cost*clumpOfRoom, 1), clumpCalls)
+	}
+	return 1
+}
+
+// clumping returns the variance of the number of calls, over its mean.
+func (v *View) clumping() float64 { return 2*v.clump() - 1 }
+
+// need returns how many units calls take, with z standard deviations to spare.
+func (v *View) need(mean, z float64) float64 { return mean + z*math.Sqrt(mean*v.Cost*v.clumping()) }
+
+// odds returns the chance that the region would use one more call, if it had so many more units.
+func (v *View) odds(n Need, more float64) float64 {
+	has, mean := max(n.Has+more, 0)/v.Cost, max(n.Mean/v.Cost, 1e-6)
+	if v.Bucket {
+		has, mean = has/v.clump(), mean/v.clump()
+		return min(mean, 1) * math.Erfc(math.Sqrt(has)-math.Sqrt(mean)) / 2
+	}
+	return (1-doubling)*poisson(has, mean) + doubling*poisson(has, 2*mean)
+}
+
+const continuity = 0.3
+
+// poisson returns about the chance of more than so many calls, by the signed root of the deviance.
+func poisson(calls, mean float64) float64 {
+	k := calls + continuity
+	return math.Erfc(math.Copysign(math.Sqrt(max(k*math.Log(k/mean)-k+mean, 0)), k-mean)) / 2
+}
+
+// loss returns the units a millisecond that a share of a bucket refuses, by the formula for a dam with exponential inputs.
+func (v *View) loss(s book.Share, rate float64) float64 {
+	dam := func(rate float64) float64 {
+		load, clumps := rate/max(s.Flow, rate/1e6, 1e-18), s.Room/(v.Cost*v.clump())
+		if math.Abs(1-load) < 1e-6 {
+			return rate / (1 + clumps)
+		}
+		return rate * (1 - load) / (math.Exp(min((1-load)*clumps, 50)) - load)
+	}
+	return (1-doubling)*dam(rate) + doubling*dam(2*rate)
+}
+
+// flowWorth returns the chance that more Flow would be used, if the region had so much more.
+// A bucket's flow is worthless without room, and its room without flow, so each is judged as if there were some of the other.
+func (v *View) flowWorth(a *Ask, more float64) float64 {
+	if !v.Bucket {
+		return v.odds(Need{a.Held.Flow, a.Rate * v.length()}, more)
+	}
+	s, step := book.Share{Flow: max(a.Held.Flow+more, 0), Room: max(a.Held.Room, min(2*v.clump()*v.Cost, v.Whole.Room))}, v.flowGrain()
+	return (v.loss(s, a.Rate) - v.loss(book.Share{Flow: s.Flow + step, Room: s.Room}, a.Rate)) / step
+}
+
+// roomWorth returns how often a unit of a bucket's room would save a call before it next moves, if the region had so much more.
+func (v *View) roomWorth(a *Ask, more float64) float64 {
+	s, step := book.Share{Flow: max(a.Held.Flow, min(a.Rate, v.Whole.Flow)/2), Room: max(a.Held.Room+more, 0)}, v.roomGrain()
+	return (v.loss(s, a.Rate) - v.loss(book.Share{Flow: s.Flow, Room: s.Room + step}, a.Rate)) / step * roomStays * v.length()
+}
+
+// flowGrain and roomGrain return the least that is worth moving.
+func (v *View) flowGrain() float64 {
+	if v.Bucket {
+		return v.Whole.Flow / 100
+	}
+	return v.Cost
+}
+
+func (v *View) roomGrain() float64 { return min(v.Cost, v.Whole.Room/20) }
+
+// A bargain is between a giver and an asker, who is taken to get as much from each of so many givers.
+type bargain struct {
+	has, grain, givers float64
+	// The last grain must be worth margin times as much to the asker as to the giver, and gain more.
+	margin, gain float64
+}
+
+// strike returns how much to give. Each side says what a grain would be worth to it, if it had so much more.
+func (b bargain) strike(own, asker func(more float64) float64) float64 {
+	isWorth := func(grains float64) bool {
+		return asker(((grains-1)*b.givers+(b.givers-1)*rank)*b.grain) > b.margin*own(-grains*b.grain)+b.gain
+	}
+	least, most := 1.0, math.Floor(b.has/b.grain+1e-6)
+	if !(most >= 1) || !isWorth(1) {
+		return 0
+	}
+	for most-least >= max(1, least/64) {
+		if middle := min(math.Ceil(math.Sqrt(least*(most+0.5))), most); isWorth(middle) {
+			least = middle
+		} else {
+			most = middle - 1
+		}
+	}
+	return least * b.grain
+}
+
+// rank is the part of the other givers that each takes to have given before it.
+const rank = 0.3

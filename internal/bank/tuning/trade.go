@@ -1,0 +1,223 @@
+package tuning
+
+import (
+	"github.com/tollgate/tollgate/internal/bank/book"
+)
+
+// An Ask is how one region stands, for others to judge.
+type Ask struct {
+	Rate  float64 // of its calls, in units a millisecond
+	Held  book.Share
+	Units Need    // of the open window, or in a bucket
+	Cost  float64 // of the dearest call that it has just refused, or else zero
+	// IsSteady is set if it is refusing calls, or they have gone on for longer than one burst would.
+	IsSteady bool
+	IsSole   bool // only one region has been asked
+	Claim
+}
+
+// An Offer is what one region gives another.
+type Offer struct {
+	book.Share
+	Units float64
+	Float book.Share // that suits what it keeps
+	Again bool       // as in a Plan
+}
+
+type dealings struct {
+	price       float32 // as of the last ask
+	busiestRate float32
+	busiest     Regions // of those that have asked
+	borrowers   Regions // that have been given room for a moment
+	wasShort    bool    // of units, at the last ask
+	// The region asks for no share until reclaimAt, and then for what it has just given.
+	askedAt, reclaimAt, drewAt book.Time
+}
+
+// A region asks when one more unit would be worth this much, and is given until it is worth only this much more than to the giver.
+const (
+	askShare  = 0.03 // of a window
+	gainShare = 0.0025
+	askUnits  = 0.2 // of the open window
+	gainUnits = 0.015
+	askFlow   = 0.08
+	gainFlow  = 0.009
+	askRoom   = 0.05
+	askLevel  = 0.12 // of a bucket
+	gainRoom  = 0.007
+)
+
+// The margins of bargains. A window's share stays put, since its units can move.
+// A bucket leans towards whoever asks, who is the likelier to have the next calls, unless the tenant wants more than there is.
+const (
+	marginShare = 1.7
+	marginUnits = 1.04
+	marginDry   = 0.9 // a refused call counts for more than one that an idle region forecasts
+	marginFlow  = 0.8
+	marginRoom  = 0.7
+	marginOver  = 1.1
+)
+
+const (
+	lastAsk      = 60  // an ask so near a window's end, in milliseconds, is too late
+	reclaimAfter = 600 // a clump is over by then
+	starvedPause = 600
+	sooner       = 35  // after an ask for a share, one for units may follow so soon
+	priceRise    = 0.8 // an ask for a share is repeated only when the price is so much of the last one above 1
+	priceHigh    = 3   // or when it was above this, and brought something
+	urgentGivers = 0.4 // the part of the givers that a region which is refusing calls counts on
+	roams        = 0.8 // the part of its base that a region keeps from one burst elsewhere, since the next may come to it
+)
+
+// price returns what more of a share would be worth, as a multiple of the least that is worth an ask.
+func (v *View) price(a *Ask) float64 {
+	switch {
+	case v.Bucket:
+		return max(v.flowWorth(a, 0)/askFlow, v.roomWorth(a, 0)/askRoom)
+	case v.lends():
+		return v.flowWorth(a, 0) / askShare
+	}
+	return 0
+}
+
+// isShort reports whether the region should ask others for units.
+func (d *Demand) isShort(v *View, a *Ask) bool {
+	switch isLogAnswering := d.drewAt == 0 || v.Now-d.drewAt < 3*AskEvery; {
+	case v.Bucket:
+		return a.Cost > 0 || v.odds(a.Units, 0) > askLevel
+	case v.Reserve > a.Cost && isLogAnswering || float64(v.Window.End-v.Now) <= lastAsk:
+		return false
+	}
+	return a.Cost > 0 || v.odds(a.Units, 0) > askUnits
+}
+
+// asks returns whom to ask now, or whether to look again soon.
+func (d *Demand) asks(v *View, a *Ask) (whom Regions, later bool) {
+	price, claims, isShort := 0.0, false, d.isShort(v, a)
+	if v.Now >= d.reclaimAt {
+		price, claims = v.price(a), d.claims(v, a)
+	}
+	pause, isStarved := float64(AskEvery), d.isStarved(v.Now)
+	if isStarved {
+		pause = starvedPause
+	} else if isShort && !d.wasShort {
+		pause = sooner
+	}
+	if wants := isShort || claims || price > 1+priceRise*float64(d.price); !wants || float64(v.Now-d.askedAt) < pause {
+		return 0, wants && (claims || a.Cost > 0) && !isStarved
+	}
+	if d.askedAt, d.price, d.wasShort = v.Now, float32(price), isShort; claims {
+		d.claimedAt = v.Now
+	}
+	switch whom = everybody; {
+	case claims || a.Cost > 0:
+	case d.borrowers != 0 && !isShort:
+		whom, d.borrowers = d.borrowers, 0
+	case float64(d.busiestRate) > 2*a.Rate:
+		whom = d.busiest
+	}
+	a.IsSole = whom&(whom-1) == 0
+	return whom, false
+}
+
+// Received notes that a gift has come.
+func (d *Demand) Received() {
+	if float64(d.price) > priceHigh {
+		d.price = 0
+	}
+}
+
+// Give returns what to give a region that asks.
+func (d *Demand) Give(v *View, from int, a *Ask) (o Offer) {
+	d.follow(v)
+	if d.busiest == 1<<from || a.Rate > float64(d.busiestRate) {
+		d.busiest, d.busiestRate = 1<<from, float32(a.Rate)
+	}
+	own := d.describe(v)
+	if v.lends() {
+		o.Flow = v.spareFlow(&own, a)
+	}
+	if !v.Bucket {
+		o.Units = v.spareUnits(&own, a, v.Now-d.runAt > 2*ReportAfter)
+	} else if o.Room = v.spareRoom(&own, a); o.Room > 0 && v.odds(a.Units, 0) > askLevel/2 {
+		o.Again, d.reclaimAt, d.price, d.borrowers = true, v.Now+reclaimAfter, 0, d.borrowers|1<<from
+	}
+	if !a.IsSteady {
+		o.Flow, o.Room = min(o.Flow, max(v.Held.Flow-roams*v.Base.Flow, 0)), min(o.Room, max(v.Held.Room-roams*v.Base.Room, 0))
+		o.Units = min(o.Units, max(own.Units.Has-roams*v.Base.Flow, 0))
+	}
+	d.defend(v, &own, a, &o)
+	if d.yield(v, &own, a, &o); v.Bucket {
+		o.Units = o.Room
+	}
+	o.Again = o.Again || o.Units > 0 && v.Reserve > 0 // to draw as much
+	if v.Held.Flow > 0 {
+		o.Float.Flow = v.Usual.Flow * (1 - o.Flow/v.Held.Flow)
+	}
+	if v.Held.Room > 0 {
+		o.Float.Room = v.Usual.Room * (1 - o.Room/v.Held.Room)
+	}
+	return o
+}
+
+// givers returns how many regions like this one would have all of something that the asker lacks.
+func (v *View) givers(a *Ask, held, theirs, whole float64) float64 {
+	givers := float64(v.Regions - 1)
+	if v.lends() {
+		givers = min((whole-theirs)/max(held, 1e-15), 3*givers)
+	}
+	if a.IsSole {
+		return 1
+	} else if a.Cost > 0 {
+		givers *= urgentGivers
+	}
+	return max(givers, 1)
+}
+
+// leaning returns a bucket's margin.
+func (v *View) leaning(own, a *Ask, margin float64) float64 {
+	if max(own.Rate, a.Rate) > 0.9*v.Whole.Flow || own.Rate > own.Held.Flow && own.Rate > 4*v.strays() {
+		return marginOver
+	}
+	return margin
+}
+
+func (v *View) spareFlow(own, a *Ask) float64 {
+	b := bargain{v.Held.Flow, v.flowGrain(), v.givers(a, v.Held.Flow, a.Held.Flow, v.Whole.Flow), marginShare, gainShare}
+	if v.Bucket {
+		b.margin, b.gain = v.leaning(own, a, marginFlow), gainFlow
+	}
+	return b.strike(func(more float64) float64 { return v.flowWorth(own, more) }, func(more float64) float64 { return v.flowWorth(a, more) })
+}
+
+// spareRoom weighs a bucket's room together with the units in it, since those cannot move alone.
+func (v *View) spareRoom(own, a *Ask) float64 {
+	b := bargain{v.Held.Room, v.roomGrain(), v.givers(a, v.Held.Room, a.Held.Room, v.Whole.Room), v.leaning(own, a, marginRoom), gainRoom}
+	worth := func(a *Ask, more float64) float64 { return v.roomWorth(a, more) + v.odds(a.Units, more) }
+	return b.strike(func(more float64) float64 { return worth(own, more) }, func(more float64) float64 { return worth(a, more) })
+}
+
+func (v *View) spareUnits(own, a *Ask, isIdle bool) float64 {
+	b := bargain{own.Units.Has, v.Cost, v.givers(a, v.Held.Flow, a.Held.Flow, v.Whole.Flow), marginUnits, gainUnits}
+	if b.has < b.grain {
+		b.grain = 1
+	}
+	if a.Cost > 0 && isIdle {
+		b.margin = marginDry
+	}
+	return b.strike(func(more float64) float64 { return v.odds(own.Units, more) }, func(more float64) float64 { return v.odds(a.Units, more) })
+}
+
+// draw returns what to draw from a window's reserve. A region that dies forfeits it, so it goes by what calls have taken, and no forecast.
+func (d *Demand) draw(v *View, has float64) float64 {
+	const repeatAfter = 1500 // a proposal may be lost
+	floor := max(v.Base.Flow/2, min(0.85*v.Base.Flow, usualCalls*v.Cost), float64(d.slow)/2, float64(d.fast), d.owed(v.Now))
+	if has >= floor || v.Now-d.drewAt < repeatAfter {
+		return 0
+	}
+	d.drewAt = v.Now
+	return min(max(v.Base.Flow, 2*(floor-has), 20*v.Cost), v.Reserve)
+}
+
+// Drew notes that the log has granted units.
+func (d *Demand) Drew() { d.drewAt = 0 }
