@@ -6,7 +6,7 @@ TYPESCRIPT := client/typescript
 packages = $(filter-out %/clustertest,$(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | grep $(1) clustertest | cut -d' ' -f1))
 
 # The tests of these packages only compute, so a busy machine can slow them but not fail them.
-SIMULATIONS = $(shell go list ./lab/saved ./lab/sim ./internal/replog/replica ./internal/quota ./internal/quota/broker ./internal/quota/safety)
+SIMULATIONS = $(shell go list ./lab/banksim ./lab/saved ./lab/sim ./internal/replog/replica ./internal/quota ./internal/quota/broker ./internal/quota/safety)
 COMPUTING = $(filter-out $(SIMULATIONS),$(shell go list . ./internal/keeper/store/... ./internal/policy/... ./internal/quota/... \
 	./internal/subject ./internal/gate/diskcopy ./internal/keeper/fair ./internal/wire/outbox ./lab/model ./lab/spendable ./lab/verify))
 
@@ -57,6 +57,7 @@ plant: build
 	@bin/tollgate-lab plant
 	go test ./internal/quota/broker -run TestEveryRuleIsNeeded -rules -timeout 60m
 	go test ./lab/sim -run TestEveryRuleOfTheHopIsNeeded -rules
+	go test ./lab/banksim -run 'TestEveryRuleIsNeeded|TestTuningCannot' -rules -timeout 120m
 
 # Every scenario of faults but the half-hour mix, one at a time: about 20 minutes. WAN=harsh for the other network.
 WAN ?= normal

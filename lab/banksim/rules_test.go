@@ -1,0 +1,142 @@
+package main
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"github.com/tollgate/tollgate/lab/plant/overlay"
+)
+
+// takeOut shows that the adversary and the judge notice each broken rule. It is off because it builds the simulation again for
+// each. `make plant` turns it on; do so after a change to internal/bank. See journal/decisions/bank-simulation.md.
+var takeOut = flag.Bool("rules", false, "take each rule of the banks out in turn, and look for a seed that fails")
+
+type patch struct{ file, with, without string }
+
+// rules has the clauses of the rules in internal/bank/doc.go, how to break each, and the failure that should follow.
+var rules = []struct {
+	name, failure string
+	patches       []patch
+}{
+	{"1 nobody acts past the horizon", "overspent", []patch{{"book/book.go", "b.horizon = max(b.horizon, t)", "b.horizon = max(b.horizon, t+60_000)"}}},
+	{"1 a change holds after every horizon that lacks it", "overspent|panic", []patch{
+		{"book/steps.go", "0, max(s.from, horizon+1), true", "0, s.from-1900, true"}, {"book/deal.go", "0, max(d.From, horizon+1)", "0, d.From-1900"}}},
+	{"1 a float ends with its lease", "overspent", []patch{{"purse.go", "if s.from = max(s.from, p.leaseEnds+1); s.until < s.from {",
+		"if s.from, s.until = max(s.from, p.leaseEnds+1), s.until+60_000; s.until < s.from {"}}},
+
+	{"2 a gift stays in its window", "overspent", []patch{{"trade.go", "p := e.pile(g.lot); p != nil", "p := &e.latest; g.lot != 0"}}},
+	{"2 a top-up stays in its window", "overspent", []patch{{"teller.go", "l := c.lot(u.lot); l != nil", "l := &c.latest; l != nil"}}},
+	{"2 a window that is forgotten stays shut", "overspent", []patch{{"purse.go", "if t < c.latest.asOf {", "if t < c.latest.asOf && t >= c.latest.asOf-c.length() {"}}},
+	{"2 a call at an edge pays both windows", "overspent", []patch{{"purse.go", "item.lots, item.has = [2]*lot{&c.latest, &c.earlier}, min(c.latest.left, c.earlier.left)",
+		"if item.lots[0] = &c.latest; t < start {\nitem.lots[0] = &c.earlier\n}\nitem.has = item.lots[0].left"}}},
+
+	{"3 units are credited only where there is room", "overspent", []patch{{"bucket.go", "max(l.left, min(l.left+units, room-takenSince))", "l.left + units"}}},
+	{"3 units leave with the room that is lent", "overspent", []patch{{"trade.go", "p.left = min(p.left-g.units, room)", "_ = room"}}},
+	{"3 a bucket's room allows for the clocks", "overspent", []patch{{"book/regime.go", "return Share{flow, burst - margin}", "return Share{flow, burst}"}}},
+
+	{"4 an old float is kept back", "overspent", []patch{{"rows.go", "out = larger(now, b.floated(e, &e.was, t, d, seats))", "out = now"}}},
+	{"4 a round waits for every seat", "overspent", []patch{{"notices.go", "at, heard := b.heard(r)", "at, heard := b.time, true"}}},
+	{"4 seats change after every lease", "overspent", []patch{{"seats.go", "max(b.leasesEnd, b.sellsUntil, b.reach())+1, 0", "b.reach()+1, 0"}}},
+	{"4 a closed window has no float", "panic", []patch{{"floats.go", " && r.Whole.Flow > 0:", ":"}}},
+
+	{"5 what is in a float is not lent", "overspent|panic", []patch{{"trade.go", "return isDealt && e.float.from != 0 && !e.isFloating() &&", "return isDealt &&"}}},
+	{"5 a loan ends when a region stops being dealt", "overspent|panic", []patch{{"loans.go", " && d.Since[a] <= madeUnder && d.Since[b] <= madeUnder", ""}}},
+
+	{"6 a gift is taken once", "overspent|panic", []patch{{"mail.go", "serial <= r.saved {", "serial <= r.saved {\nb.takeBatch(from, gifts)"}}},
+	{"6 what a hop has brought is kept or returned", "overspent", []patch{{"teller.go", "!c.bucket && !answer.kept {", "!c.bucket {"}}},
+	{"6 a gift is repeated", "stranded", []patch{{"mail.go", "r.mailed, r.repeatedAt = first-1, b.awake", "r.repeatedAt = b.awake"}}},
+	{"6 a gate that stops gives back its units", "stranded", []patch{{"teller.go", "t.giveBack(t.swept, c, a, now, 0)", "_ = c"}}},
+
+	{"7 a gate spends nothing of an overdrawn window", "overspent", []patch{{"purse.go", "if item.cell = c; c.frozen {", "if item.cell = c; false {"}}},
+	{"7 nor does a bank", "overspent", []patch{{"sales.go", " || b.isFrozen(e, pile, last)", ""}}},
+	{"7 a draw goes only as far as the reserve", "overspent|stranded", []patch{{"book/window.go", "max(limit-out+deposit, 0))", "max(limit-out+deposit, 100))"}}},
+	{"7 banks deposit in an overdrawn reserve", "stranded|never reached", []patch{{"reserve.go", "units := math.Floor(min(lacking, p.left))", "units := 0.0"}}},
+
+	{"8 a sale waits for the backups", "overspent", []patch{{"bank.go", "g.held.front().flush <= b.backed", "g.held.front().flush <= b.flushed+1"}}},
+	{"8 so does a gift", "overspent|panic", []patch{{"mail.go", "if next.flush > b.backed {", "if false {"}}},
+	{"8 for every backup", "overspent", []patch{{"backups.go", "if to.state != copying {", "if to.state != copying && !to.isLost {"}}},
+	{"8 an heir's fleeting pools are empty", "overspent", []patch{{"bank.go", "if !v.exact && v.sellsUntil > v.blank {", "if false {"}}},
+	{"8 a window is said to be spent only once the backups know", "reached early", []patch{{"rows.go", "!e.Bucket && e.flush > b.backed", "false"}}},
+	{"8 and only with the word of every gate that may have units", "reached early", []patch{{"notices.go", "r.doubted = true\n\t\t}\n\t}\n\treturn at", "_ = r\n\t\t}\n\t}\n\treturn at"}}},
+
+	{"9 a backup has every row", "overspent|panic", []patch{{"backups.go", "b.writeNext(m, &to.next, 8*fullMessage)", "to.next.account = b.size()"}}},
+	{"9 a stranger begins a new line", "overspent", []patch{{"book/post.go", "p.Line = l.lastLine", "p.Line = max(old.Line, l.lastLine*Line(1-min(old.Line, 1)))"}}},
+	{"9 a file goes on only from the latest tenure", "overspent|panic", []patch{
+		{"will.go", "w.tenure == post.Tenure", "post.Tenure != 0"}, {"standby.go", "fileTenure = n.will.tenure", "fileTenure = n.post.Tenure"},
+		{"standby.go", "will.tenure == post.Tenure-1:", "true:"}}},
+	{"9 a restore closes the open windows", "overspent", []patch{{"book/window.go", "for i := 0; i+1 < len(b.closed); i += 2 {", "for i := 0; false; i += 2 {"}}},
+
+	{"a hop ends", "endless", []patch{{"teller.go", "if ch != nil && isLate(ch) {", "if false {"}}},
+}
+
+func plant(t *testing.T, patches []patch) *overlay.Overlay {
+	edited := overlay.New(t.TempDir())
+	for _, p := range patches {
+		if err := errors.Join(edited.Replace(filepath.Join("../../internal/bank", p.file), p.with, p.without), edited.Save()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return edited
+}
+
+// playWith builds the tests from edited source, and returns a function that plays some seeds and returns what that printed.
+func playWith(t *testing.T, edited *overlay.Overlay) func(from, seeds int) []byte {
+	binary := filepath.Join(t.TempDir(), "banksim.test")
+	if out, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-o", binary, "-overlay", edited.Path(), "-vet=off").CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	return func(from, seeds int) []byte {
+		out, _ := exec.CommandContext(t.Context(), binary, "-test.run=TestSeeds$", "-test.timeout=5m", fmt.Sprint("-from=", from), fmt.Sprint("-seeds=", seeds)).CombinedOutput()
+		return out
+	}
+}
+
+func TestEveryRuleIsNeeded(t *testing.T) {
+	if !*takeOut {
+		t.Skip("needs -rules")
+	}
+	for _, rule := range rules {
+		t.Run(rule.name, func(t *testing.T) {
+			edited := plant(t, rule.patches)
+			const step, most = 96, 6000
+			play, failure := playWith(t, edited), regexp.MustCompile(`seed \d+ .*\): (`+rule.failure+`).*`)
+			for from := 1; from < most; from += step {
+				if failures := failure.FindAll(play(from, step), -1); len(failures) > 0 {
+					t.Logf("%d of %d seeds fail, such as %s", len(failures), from+step-1, failures[0])
+					return
+				}
+			}
+			t.Error("no seed fails without this rule")
+		})
+	}
+}
+
+// Whatever package tuning returns, even amounts that are negative or not numbers, no limit is exceeded.
+func TestTuningCannotBreakTheBound(t *testing.T) {
+	if !*takeOut {
+		t.Skip("needs -rules")
+	}
+	const mad = `
+var lastMad uint64
+func mad(x float64) float64 {
+	lastMad = lastMad*6364136223846793005 + 1442695040888963407
+	return [...]float64{0, x, x, x / 3, x * 3, x + 0.5, x + 7, -x - 1, 1e18, math.NaN(), math.Inf(1)}[lastMad>>33%11]
+}
+func madShare(s book.Share) book.Share { return book.Share{Flow: mad(s.Flow), Room: mad(s.Room)} }
+`
+	edited := plant(t, []patch{
+		{"floats.go", "func times(", mad + "func times("},
+		{"rows.go", "if plan.ChangesFloat {", "plan.Float, plan.Draw = madShare(plan.Float), mad(plan.Draw)\nif mad(1) > 2 {"},
+		{"sales.go", "e.demand.TopUp(&v, r.Report)", "mad(e.demand.TopUp(&v, r.Report))"},
+		{"trade.go", "if offer.Share, offer.Units = within(", "offer.Share, offer.Units, offer.Float = madShare(offer.Share), mad(offer.Units), madShare(offer.Float)\nif offer.Share, offer.Units = within("},
+	})
+	out := playWith(t, edited)(1, 1000)
+	if failure := regexp.MustCompile(`.*(overspent|panic|endless|reached early).*`).Find(out); failure != nil {
+		t.Errorf("%s", failure)
+	}
+}

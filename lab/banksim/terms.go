@@ -1,0 +1,93 @@
+package main
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tollgate/tollgate/internal/bank/book"
+)
+
+// An account is a limit as its operator knows it, with all that has been paid from it.
+type account struct {
+	id      uint32
+	created uint64 // the entry that made it
+	epoch   uint64 // of that entry
+	period  book.Period
+	bucket  bool
+	shadow  bool
+	steps   []step
+	slot    *plan // nil if it has its own terms
+
+	windows  map[book.Time]*tally // by end
+	usedFrom book.Time            // when a call was first decided by it. A bucket is full until then, whatever its edits.
+	allows   []allow              // of a bucket, in order of their answers
+}
+
+// A plan is one limit of a plan.
+type plan struct {
+	number uint32
+	terms
+}
+
+type terms struct{ limit, burst, cost int64 }
+
+// A step is an edit. It replaces the one before at its sealed time, which the judge works out by itself.
+type step struct {
+	terms
+	index  uint64
+	known  book.Time // when it was committed
+	from   book.Time
+	sealed bool
+}
+
+func (a *account) String() string {
+	t := a.steps[len(a.steps)-1]
+	return fmt.Sprintf("account %d (%d every %d s, burst %d)", a.id, t.limit, a.period, t.burst)
+}
+
+func (a *account) latest() terms { return a.steps[len(a.steps)-1].terms }
+
+func (a *account) spec(t terms) book.Spec {
+	return book.Spec{Period: a.period, Limit: t.limit, Burst: t.burst, Cost: t.cost}
+}
+
+// announce notes an edit that the log is applying.
+func (a *account) announce(l *log, t terms) {
+	a.steps = append(a.steps, step{terms: t, index: l.index(), known: l.wall(), from: l.time.Add(book.Lead)})
+}
+
+func (a *account) seal(through uint64, horizon book.Time) {
+	for i := range a.steps {
+		if s := &a.steps[i]; !s.sealed && s.index <= through {
+			s.sealed, s.from = true, max(s.from, horizon+1, a.steps[i-1].from)
+		}
+	}
+}
+
+// until returns when a step is replaced.
+func (a *account) until(i int) book.Time {
+	if i+1 == len(a.steps) || !a.steps[i+1].sealed && a.bucket {
+		return book.Never
+	}
+	return a.steps[i+1].from
+}
+
+// highest returns the highest limit that has not been replaced by some time.
+func (a *account) highest(t book.Time) (limit int64) {
+	for i, s := range a.steps {
+		if a.until(i) > t || !a.steps[i+1].sealed {
+			limit = max(limit, s.limit)
+		}
+	}
+	return limit
+}
+
+// most returns the highest burst, and refill a millisecond, of any step that may hold at a true time.
+func (a *account) most(t book.Time) (burst, flow float64) {
+	for i, s := range a.steps {
+		if s.from.Add(-tolerance) <= t && t.Add(-tolerance) < a.until(i) {
+			burst, flow = max(burst, float64(s.burst)), max(flow, float64(s.limit)/float64(a.period.Duration()/time.Millisecond))
+		}
+	}
+	return burst, flow
+}
