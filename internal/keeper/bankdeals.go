@@ -16,6 +16,9 @@ import (
 const (
 	// undealAfter is how long a region stays dealt once no keeper hears its bank. It outlasts a takeover.
 	undealAfter = 2 * time.Second
+	// undealSilentAfter holds in its place if the region's keepers are silent too. It is then most likely dead or cut off,
+	// and its tenants are calling elsewhere. A gate that is left has this long to be appointed, which counts as being heard.
+	undealSilentAfter = time.Second
 	// settleFor is how long a new leader undeals nobody, since its lanes may be as new.
 	settleFor = time.Second
 	// gatherFirstFor is how long the first region to serve waits for the others. It would get the whole of every open window and new bucket.
@@ -25,9 +28,12 @@ const (
 // A dealer is what the leader remembers. Only banks.run uses it, but for the two flags.
 type dealer struct {
 	// These are times awake.
-	heardAt     [book.MaxRegions]time.Duration
-	leadsSince  time.Duration // zero unless this keeper leads
-	firstServed time.Duration // zero unless nobody is dealt, and some region serves
+	heardAt     [book.MaxRegions]time.Duration // until when the last word of each region's bank held
+	leadsSince  time.Duration                  // zero unless this keeper leads
+	firstServed time.Duration                  // zero unless nobody is dealt, and some region serves
+
+	tenures [book.MaxRegions]uint32 // as last seen
+	silent  [book.MaxRegions]bool   // the region has keepers, and none is heard
 
 	// The log keeps trying with what it has been given, so there is never more than one of each in it.
 	sealInLog, presenceInLog atomic.Bool
@@ -38,7 +44,13 @@ func (b *banks) lead(d *dealer, heard []uint32) {
 	now, status, summary := b.clock.Awake(), b.log.RecentStatus(), b.store.Book()
 	serving := b.heardAnywhere(heard, now)
 	for _, region := range serving {
-		d.heardAt[region] = now
+		d.heardAt[region] = max(d.heardAt[region], now)
+	}
+	for region, post := range summary.Posts {
+		if post.Tenure != d.tenures[region] {
+			d.tenures[region], d.heardAt[region] = post.Tenure, now+heardFor
+		}
+		d.silent[region] = keepersAreSilent(status, summary.Regions[region])
 	}
 	if status.Leader != b.cfg.Name {
 		d.leadsSince, d.firstServed = 0, 0
@@ -64,6 +76,17 @@ func (b *banks) lead(d *dealer, heard []uint32) {
 		c := &nodev1.BankCommand{Epoch: summary.Epoch, Presence: &nodev1.BankPresence{Regions: regions}}
 		b.submit(c, replog.Urgent, func() { d.presenceInLog.Store(false) })
 	}
+}
+
+func keepersAreSilent(status *replog.Status, region string) (silent bool) {
+	for _, m := range status.Members {
+		if pki.Region(m.Name) != region {
+			continue
+		} else if silent = m.Silent > heardFor; !silent {
+			break
+		}
+	}
+	return silent
 }
 
 // heardAnywhere returns the regions whose banks this keeper hears, or any other that it hears from.
@@ -93,7 +116,11 @@ func (d *dealer) choose(latest *book.Deal, serving []uint32, allServe bool, now 
 		return nil, false
 	}
 	for region, line := range latest.Lines {
-		isMissed := now-d.heardAt[region] > undealAfter-heardFor && now-d.leadsSince > settleFor
+		patience := undealAfter
+		if d.silent[region] {
+			patience = undealSilentAfter
+		}
+		isMissed := now-d.heardAt[region] > patience-heardFor && now-d.leadsSince > settleFor
 		deal := slices.Contains(serving, uint32(region)) || line != 0 && !isMissed
 		if changed = changed || deal != (line != 0); deal {
 			regions = append(regions, uint32(region))

@@ -160,6 +160,9 @@ func (b *banks) run(ctx context.Context) {
 // logChanges tells the operator of a new deal, and of a new bank in this keeper's region. It returns the summary that it has read.
 func (b *banks) logChanges(before *book.Summary) *book.Summary {
 	now, region := b.store.Book(), pki.Region(b.cfg.Name)
+	if b.log.RecentStatus().Standing != nodev1.Standing_STANDING_CURRENT {
+		return now // it is replaying old news
+	}
 	if now.Deal.Number != before.Deal.Number {
 		var dealt []string
 		for i, name := range now.Regions {

@@ -28,14 +28,17 @@ func TestARegionStaysDealtThroughATakeoverOrAnElection(t *testing.T) {
 	both := &book.Deal{Lines: [book.MaxRegions]book.Line{1, 2}}
 	for _, c := range []struct {
 		leadsSince, now time.Duration
+		silent          bool
 		want            []uint32
 	}{
-		{time.Second, lastHello + 1500*time.Millisecond, []uint32{0, 1}},
-		{time.Second, lastHello + 2100*time.Millisecond, []uint32{0}},
-		{lastHello + 2*time.Second, lastHello + 2100*time.Millisecond, []uint32{0, 1}},
+		{time.Second, lastHello + 1500*time.Millisecond, false, []uint32{0, 1}},
+		{time.Second, lastHello + 2100*time.Millisecond, false, []uint32{0}},
+		{lastHello + 2*time.Second, lastHello + 2100*time.Millisecond, false, []uint32{0, 1}},
+		{time.Second, lastHello + 900*time.Millisecond, true, []uint32{0, 1}},
+		{time.Second, lastHello + 1100*time.Millisecond, true, []uint32{0}},
 	} {
 		d := &dealer{leadsSince: c.leadsSince}
-		d.heardAt[1] = lastHello + heardFor
+		d.heardAt[1], d.silent[1] = lastHello+heardFor, c.silent
 		if regions, changed := d.choose(both, []uint32{0}, false, c.now); !slices.Equal(regions, c.want) || changed != (len(c.want) == 1) {
 			t.Errorf("%+v: %v are dealt, and changed is %v", c, regions, changed)
 		}

@@ -35,6 +35,22 @@ So the first deal with that line gives it its base share from every reserve that
 
 At most twelve deals make late openings in one window, so a bank that keeps crashing with its backups cannot drain idle months.
 
+## How soon a dead region is undealt
+
+A region stays dealt for 2 s after its bank was last heard, so that a takeover costs no deal. With the seal, others then had a dead region's share only after 4.4 s.
+So the wait is 1 s if the region's keepers are silent too, and an appointment counts as being heard.
+
+| One run of each, on two cores | 2 s always | 1 s if silent |
+|---|---|---|
+| From a kill to the new deal; from a cut; from a kill of the leader's region | 2.1 s; 2.3 s; 2.7 s | 1.2 s; 1.4 s; 2.6 s |
+| Calls told `share_empty`, of 258,000 at 85% of their limits, through those and two pauses | 10,200 | 8,633 |
+| Deals caused by pausing a keeper together with its region's bank | 0 | 0 |
+
+## Sealing sooner gained nothing
+
+A seal that reaches a gate after the announced time has calls refused. The leader looks for something to seal five times a second, and we guessed that this used up much of the margin.
+It does not. On the harsh network, seals reached keepers 929 ms before that time at the median, and 761 ms at the least. Waking at each announcement and trying every 20 ms gave 962 and 744 ms, so we did not keep it.
+
 ## The wire
 
 A hop is on a call's path, so the goroutine that makes a message writes it to the socket. TLS cannot resume a write that was cut short, so the buffer for a full socket lies under it (`link/spill.go`).
@@ -55,6 +71,7 @@ A message of 100 bytes and its answer take 21 µs over loopback (`BenchmarkSendA
 ## What it leaves open
 
 - While a deal is announced and not sealed, every limit stops at the announced time. A leader that dies in those 200 ms stops quota until the next is elected.
+- An edit just after an election is announced by a log time that stood still. We saw what looked like that: limits got 503 for 250 ms, 1 s after an edit.
 - Deals are kept for 32 days, at about 100 bytes each. A region that flaps every 4 s for all that time would make 700,000.
 - A retired region keeps its index, so a cluster can have had only twelve.
 - A restore closes windows, and nothing reopens them yet.
