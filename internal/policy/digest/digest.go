@@ -1,7 +1,7 @@
 // Package digest turns secrets into ids, many at a time. An id is the first half of a SHA-256.
 //
-// Keys are short, so a call's hash is one block, and its time is the latency of 64 dependent
-// rounds. With AVX-512, sixteen blocks go through those rounds together, one in each lane.
+// Keys are short, so a call's hash is a block or two, and its time is the latency of 64 dependent
+// rounds for each. With AVX-512, sixteen blocks go through those rounds together, one in each lane.
 package digest
 
 import (
@@ -21,48 +21,62 @@ func Of(secret []byte) [Size]byte {
 const (
 	lanes      = 16
 	blockSize  = 64
-	maxInBlock = blockSize - 1 - 8 // bytes of a message that leave room for its padding and its length
+	padding    = 1 + 8 // bytes at least, with the message's length
+	maxInBlock = blockSize - padding
+	maxInTwo   = 2*blockSize - padding
 	// leastLanes is how many secrets are needed for the lanes to beat hashing each by itself.
 	leastLanes = 4
 )
 
 // A Batch collects secrets, and has written all of their ids by the time that Flush returns.
 // The zero Batch is empty, and one that has been flushed is too.
-type Batch struct {
-	blocks [lanes][blockSize]byte // each secret, padded
+type Batch struct{ short, long group } // of one block, and of two
+
+// A group is secrets that have as many blocks as each other.
+type group struct {
+	blocks [lanes][2 * blockSize]byte // each secret, padded
 	ids    [lanes]*[Size]byte
-	n      int
+	n      uint
 }
 
 // Add asks for a secret's id to be written.
 func (b *Batch) Add(secret []byte, id *[Size]byte) {
-	if !hasLanes || len(secret) > maxInBlock {
+	g, size := &b.short, blockSize
+	if len(secret) > maxInBlock {
+		g, size = &b.long, 2*blockSize
+	}
+	if !hasLanes || len(secret) > maxInTwo {
 		*id = Of(secret)
 		return
 	}
-	block := &b.blocks[b.n%lanes]
-	*block = [blockSize]byte{}
-	block[copy(block[:], secret)] = 0x80
-	binary.BigEndian.PutUint16(block[blockSize-2:], uint16(8*len(secret)))
-	b.ids[b.n%lanes] = id
-	if b.n++; b.n == lanes {
-		b.Flush()
+	padded := &g.blocks[g.n%lanes]
+	*padded = [2 * blockSize]byte{}
+	padded[copy(padded[:], secret)] = 0x80
+	binary.BigEndian.PutUint16(padded[size-2:], uint16(8*len(secret)))
+	g.ids[g.n%lanes] = id
+	if g.n++; g.n == lanes {
+		g.flush(size)
 	}
 }
 
 // Flush writes the ids that are still owed.
 func (b *Batch) Flush() {
-	if b.n >= leastLanes {
-		var words [Size / 4][lanes]uint32
-		hashBlocks(&b.blocks, &words)
-		for i, id := range b.ids[:b.n] {
-			binary.BigEndian.PutUint64(id[:], uint64(words[0][i])<<32|uint64(words[1][i]))
-			binary.BigEndian.PutUint64(id[8:], uint64(words[2][i])<<32|uint64(words[3][i]))
+	b.short.flush(blockSize)
+	b.long.flush(2 * blockSize)
+}
+
+func (g *group) flush(size int) {
+	if g.n >= leastLanes {
+		var state [8][lanes]uint32
+		hashBlocks(&g.blocks, size, &state)
+		for i, id := range g.ids[:g.n] {
+			binary.BigEndian.PutUint64(id[:], uint64(state[0][i])<<32|uint64(state[1][i]))
+			binary.BigEndian.PutUint64(id[8:], uint64(state[2][i])<<32|uint64(state[3][i]))
 		}
 	} else {
-		for i, id := range b.ids[:b.n] {
-			*id = Of(b.blocks[i][:binary.BigEndian.Uint16(b.blocks[i][blockSize-2:])/8])
+		for i, id := range g.ids[:g.n] {
+			*id = Of(g.blocks[i][:binary.BigEndian.Uint16(g.blocks[i][size-2:])/8])
 		}
 	}
-	b.n = 0
+	g.n = 0
 }

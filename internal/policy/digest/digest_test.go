@@ -11,7 +11,7 @@ import (
 func TestABatchAgreesWithTheStandardLibrary(t *testing.T) {
 	t.Log("AVX-512:", hasLanes)
 	secret := rapid.Custom(func(t *rapid.T) []byte {
-		n := rapid.SampledFrom([]int{0, 1, 16, 37, maxInBlock, maxInBlock + 1, rapid.IntRange(0, 256).Draw(t, "any")}).Draw(t, "length")
+		n := rapid.SampledFrom([]int{0, 1, 16, 37, maxInBlock, maxInBlock + 1, blockSize, maxInTwo, maxInTwo + 1, rapid.IntRange(0, 256).Draw(t, "any")}).Draw(t, "length")
 		return rapid.SliceOfN(rapid.Byte(), n, n).Draw(t, "bytes")
 	})
 	rapid.Check(t, func(t *rapid.T) {

@@ -4,10 +4,10 @@ import "golang.org/x/sys/cpu"
 
 var hasLanes = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW
 
-// hashBlocks hashes sixteen messages of one padded block each, and gives the first four words of each hash.
+// hashBlocks hashes sixteen messages that are padded to a size of one block or two, and gives the words of each hash.
 //
 //go:noescape
-func hashBlocks(blocks *[lanes][blockSize]byte, words *[Size / 4][lanes]uint32)
+func hashBlocks(blocks *[lanes][2 * blockSize]byte, size int, state *[8][lanes]uint32)
 
 // The assembly reads these. The first two are from FIPS 180-4.
 

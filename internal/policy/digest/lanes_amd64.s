@@ -32,8 +32,8 @@
 
 // LOAD makes a register of the same sixteen bytes of blocks i, i+4, i+8 and i+12.
 #define LOAD(at, i, z) \
-	VBROADCASTI32X4 (at+64*i)(AX), z; VINSERTI32X4 $1, (at+64*i+256)(AX), z, z; \
-	VINSERTI32X4 $2, (at+64*i+512)(AX), z, z; VINSERTI32X4 $3, (at+64*i+768)(AX), z, z; \
+	VBROADCASTI32X4 (at+128*i)(AX), z; VINSERTI32X4 $1, (at+128*i+512)(AX), z, z; \
+	VINSERTI32X4 $2, (at+128*i+1024)(AX), z, z; VINSERTI32X4 $3, (at+128*i+1536)(AX), z, z; \
 	VPSHUFB Z12, z, z
 
 // WORDS reads four words of every block, and transposes them so that lane n has block n's.
@@ -42,28 +42,28 @@
 	VPUNPCKLDQ w1, w0, Z8; VPUNPCKHDQ w1, w0, Z9; VPUNPCKLDQ w3, w2, Z10; VPUNPCKHDQ w3, w2, Z11; \
 	VPUNPCKLQDQ Z10, Z8, w0; VPUNPCKHQDQ Z10, Z8, w1; VPUNPCKLQDQ Z11, Z9, w2; VPUNPCKHQDQ Z11, Z9, w3
 
-// func hashBlocks(blocks *[16][64]byte, words *[4][16]uint32)
-TEXT ·hashBlocks(SB), NOSPLIT, $0-16
+// BEGIN starts a word of the state, and END adds to one what it was before this block. Both keep it at DI.
+#define BEGIN(i, z) VPBROADCASTD (4*i)(SI), z; VMOVDQU32 z, (64*i)(DI)
+#define END(i, z)   VPADDD (64*i)(DI), z, z; VMOVDQU32 z, (64*i)(DI)
+
+// func hashBlocks(blocks *[16][128]byte, size int, state *[8][16]uint32)
+TEXT ·hashBlocks(SB), NOSPLIT, $0-24
 	MOVQ blocks+0(FP), AX
-	MOVQ words+8(FP), DI
+	MOVQ size+8(FP), DX
+	MOVQ state+16(FP), DI
 	LEAQ ·initial(SB), SI
-	LEAQ ·roundConstants(SB), BX
-	MOVQ $4, CX
 
 	VBROADCASTI32X4 ·byteSwap(SB), Z12
+	BEGIN(0, Z0); BEGIN(1, Z1); BEGIN(2, Z2); BEGIN(3, Z3)
+	BEGIN(4, Z4); BEGIN(5, Z5); BEGIN(6, Z6); BEGIN(7, Z7)
+
+block:
+	LEAQ ·roundConstants(SB), BX
+	MOVQ $4, CX
 	WORDS(0, Z16, Z17, Z18, Z19)
 	WORDS(16, Z20, Z21, Z22, Z23)
 	WORDS(32, Z24, Z25, Z26, Z27)
 	WORDS(48, Z28, Z29, Z30, Z31)
-
-	VPBROADCASTD 0(SI), Z0
-	VPBROADCASTD 4(SI), Z1
-	VPBROADCASTD 8(SI), Z2
-	VPBROADCASTD 12(SI), Z3
-	VPBROADCASTD 16(SI), Z4
-	VPBROADCASTD 20(SI), Z5
-	VPBROADCASTD 24(SI), Z6
-	VPBROADCASTD 28(SI), Z7
 
 	// The last pass extends the schedule for nothing, which is cheaper than a second copy of the rounds.
 sixteenRounds:
@@ -87,9 +87,11 @@ sixteenRounds:
 	DECQ CX
 	JNZ  sixteenRounds
 
-	VPADDD.BCST 0(SI), Z0, Z0; VMOVDQU32 Z0, 0(DI)
-	VPADDD.BCST 4(SI), Z1, Z1; VMOVDQU32 Z1, 64(DI)
-	VPADDD.BCST 8(SI), Z2, Z2; VMOVDQU32 Z2, 128(DI)
-	VPADDD.BCST 12(SI), Z3, Z3; VMOVDQU32 Z3, 192(DI)
+	END(0, Z0); END(1, Z1); END(2, Z2); END(3, Z3)
+	END(4, Z4); END(5, Z5); END(6, Z6); END(7, Z7)
+	ADDQ $64, AX
+	SUBQ $64, DX
+	JNZ  block
+
 	VZEROUPPER
 	RET

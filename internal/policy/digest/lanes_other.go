@@ -4,4 +4,4 @@ package digest
 
 const hasLanes = false
 
-func hashBlocks(*[lanes][blockSize]byte, *[Size / 4][lanes]uint32) { panic("no lanes") }
+func hashBlocks(*[lanes][2 * blockSize]byte, int, *[8][lanes]uint32) { panic("no lanes") }
