@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -23,6 +24,9 @@ type cliff struct {
 	condition func(n int) string // of the nth forbid
 	own       bool               // the rules are the tenant's, and not for all tenants
 	uri       string             // in place of a usual one
+	key       string             // likewise
+	limits    int                // each on a path of its own, which no call has
+	doubted   bool               // the listener does not believe the call's attributes
 }
 
 func tagLike(name, pattern string) string {
@@ -62,6 +66,18 @@ func cliffs() []cliff {
 		{name: "2KB-query", rules: 1, condition: route, uri: usual + "?" + strings.Repeat("expand%5B%5D=customer&", 90)},
 		{name: "2KB-suffix", rules: 1, condition: func(int) string { return `resource.path like "*/refund"` }, uri: long},
 		{name: "2KB-words", rules: 5000, condition: word, uri: long},
+		{name: "2KB-not-ASCII", rules: 1, condition: route, uri: usual + strings.Repeat("/"+strings.Repeat("%E6%96%87%D0%96", 4), 33)},
+		{name: "long-key", rules: 1, condition: route, key: "sk_live_" + strings.Repeat("aB3", 33)},
+		{name: "doubted", rules: 1, condition: route, doubted: true},
+		{name: "limits=8", rules: 1, condition: route, limits: 8},
+		{name: "limits=250", rules: 1, condition: route, limits: 250},
+		{name: "lists", rules: 50, condition: func(n int) string {
+			list := `resource.hasTag("agent") && (false`
+			for i := range 100 {
+				list += fmt.Sprintf(` || resource.getTag("agent") like "*%s*"`, madeUpName(100*n+i))
+			}
+			return list + ")"
+		}},
 	}
 	for _, own := range []bool{false, true} {
 		for _, n := range []int{250, 500, 1000, 2000, 5000, 20_000} {
@@ -69,20 +85,23 @@ func cliffs() []cliff {
 		}
 	}
 	for i := range all {
-		if all[i].uri == "" {
-			all[i].uri = usual
-		}
+		all[i].uri, all[i].key = cmp.Or(all[i].uri, usual), cmp.Or(all[i].key, testKey)
 	}
 	return all
 }
 
-// BenchmarkCliffs times a call from its bytes to its answer's, with any stepping aside, in a hot loop and with no limits.
+// BenchmarkCliffs times a call from its bytes to its answer's, with any stepping aside, in a hot loop and with nothing to charge.
 func BenchmarkCliffs(t *testing.B) {
 	for _, c := range cliffs() {
 		t.Run(c.name, func(t *testing.B) {
 			b := newBench(t, config.Gate{})
 			b.load(1, 10)
-			u := &nodev1.Update{Version: 11, Format: release.Format}
+			key := policy.HashKey([]byte(c.key))
+			u := &nodev1.Update{Version: 11, Format: release.Format, Keys: &nodev1.Keys{Ids: key[:], Profiles: []uint32{1}, Expiries: []uint32{0}}}
+			for n := range c.limits {
+				limit := &tollgatev1.Limit{Tenant: "acme", Name: fmt.Sprint("route-", n), Limit: 1, Path: fmt.Sprintf("/v1/accounts/*/r%d/**", n)}
+				u.Changes, u.LimitAccounts = append(u.Changes, &tollgatev1.Change{Kind: &tollgatev1.Change_PutLimit{PutLimit: limit}}), append(u.LimitAccounts, uint32(n+1))
+			}
 			for n := range c.rules {
 				rule := &tollgatev1.Rule{Id: fmt.Sprint(n), Cedar: "forbid (principal, action, resource) when { " + c.condition(n) + " };"}
 				if c.own {
@@ -102,7 +121,7 @@ func (c *cliff) time(t *testing.B, g *Gate) {
 	for i := range MaxBatch {
 		agent := fmt.Sprintf("Mozilla/5.0 (Windows NT 10.0; Win64; x64) AppleWebKit/537.36 (KHTML, like Gecko) Chrome/%d.0.0.0 Safari/537.36", 100+i)
 		msg = batch.AppendCall(msg, &batch.Call{
-			ID: uint64(i + 1), Key: []byte(testKey), Method: []byte("POST"), URI: []byte(c.uri), IP: netip.MustParseAddr("192.0.2.1"), Host: []byte("api.example.com"),
+			ID: uint64(i + 1), Key: []byte(c.key), Method: []byte("POST"), URI: []byte(c.uri), IP: netip.MustParseAddr("192.0.2.1"), Host: []byte("api.example.com"),
 			Attrs: []batch.Attr{{Name: []byte("agent"), Value: []byte(agent)}, {Name: []byte("user"), Value: fmt.Appendf(nil, "customer%d@mail.example", i)}},
 		})
 	}
@@ -117,7 +136,7 @@ func (c *cliff) time(t *testing.B, g *Gate) {
 	for calls := 0; calls < t.N; calls += MaxBatch {
 		began, rest := g.Now(), msg
 		for _, check := range b.Checks {
-			_, size := check.Call.ReadUsual(rest, true)
+			_, size := check.Call.ReadUsual(rest, !c.doubted)
 			rest = rest[size:]
 		}
 		g.CheckAll(&b, began)

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"encoding/binary"
 	"net/url"
 	"strings"
 
@@ -27,9 +28,18 @@ func overridesIn(uri string) (methods rules.MethodSet) {
 	return methods
 }
 
-// maySpellMethod is false if a query has neither the word nor any of its letters as an escape, which is nearly always.
+// maySpellMethod is false if a query has no "th" and no escape that begins with 6 or 7, as those of the word's letters do.
+// It takes eight places at a time: a library's search is slow among many escapes.
 func maySpellMethod(query string) bool {
-	return query != "" && (strings.Contains(query, "method") || strings.Contains(query, "%6") || strings.Contains(query, "%74"))
+	const each = 0x0101010101010101
+	hasZero := func(word uint64) bool { return (word-each)&^word&(each*0x80) != 0 }
+	for ; len(query) > 8; query = query[8:] {
+		first, second := binary.LittleEndian.Uint64([]byte(query[:8])), binary.LittleEndian.Uint64([]byte(query[1:9]))
+		if hasZero((first^each*'t')|(second^each*'h')) || hasZero((first^each*'%')|((second|each)^each*'7')) {
+			return true
+		}
+	}
+	return strings.Contains(query, "th") || strings.Contains(query, "%6") || strings.Contains(query, "%7")
 }
 
 func unescaped(part string) string {

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"encoding/binary"
 	"math/bits"
 	"strings"
 	"unsafe"
@@ -13,8 +14,11 @@ import (
 // the sizes of the windows that begin with it. Most places in a text find none there, and cost under a nanosecond.
 // The rest become probes like any other. Aho-Corasick would need a hundred times the memory, at each merge of segments.
 
-// windowSizes grow by at most twice, so the first and the last window of a literal hold all of it between them.
-var windowSizes = [8]int{1, 2, 3, 4, 6, 8, 16, 32}
+// windowSizes let most literals be windows by themselves. A part of one would also be found in texts that lack the whole.
+var windowSizes = [16]int{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 14, 16, 22, 32}
+
+// A sizeSet has a bit for each of windowSizes.
+type sizeSet = uint16
 
 const (
 	longestGram = 4 // which is also the number of sizes that are their own grams
@@ -24,9 +28,9 @@ const (
 	// fewWindows are not worth a pass over a text, so a block with no more runs their rules for every call.
 	fewWindows = 4
 
-	textNumbers       = 32
+	textNumbers       = 16
 	firstTag          = 3  // the numbers before it are the path's, the host's and the plan's
-	slotsPerWindow    = 32 // so that at most one place in so many is probed for nothing, until the table has mostSlots
+	slotsPerWindow    = 16 // so that at most one place in so many is probed for nothing, until the table has mostSlots
 	mostSlots         = 1 << 16
 	placesPerStep     = 16
 	recentWindowCount = 16
@@ -76,11 +80,11 @@ func firstWord(s string) (word uint32) {
 func (k textKey) window(s string, sizeNumber int) guard {
 	s = s[:windowSizes[sizeNumber]]
 	gram := k.hasherOf(min(len(s), longestGram)).hash(firstWord(s))
-	g := guardOf(byWindow, int(k.number)<<3|sizeNumber, hashWith(s, anyCase)^k.salt)
+	g := guardOf(byWindow, int(k.number)<<4|sizeNumber, hashWith(s, anyCase)^k.salt)
 	return g&^0xffff_0000 | guard(gram&0xffff_0000)
 }
 
-func (g guard) isTagWindow() bool { return g.kind() == byWindow && uint8(g)>>3 >= firstTag }
+func (g guard) isTagWindow() bool { return g.kind() == byWindow && uint8(g)>>4 >= firstTag }
 
 // hasEveryTagWindow is true of a call with a malformed tag, so that patterns' rules still run, and note that they need that tag.
 func (f *Facts) hasEveryTagWindow() bool { return f.Unreadable != nil && len(f.Unreadable.Tags) > 0 }
@@ -125,11 +129,13 @@ func innerLiterals(literals []string) (inner []string) {
 	return inner
 }
 
-// A windowTable has a set of windowSizes in each byte: first for each text's number, and then for each slot of grams.
+// A windowTable has a sizeSet for each text's number, and then for each slot of grams.
 type windowTable string
 
+func (t windowTable) sizes(n int) sizeSet { return sizeSet(read16(string(t[2*n:]))) }
+
 func windowTableSize(windows int) int {
-	return textNumbers + min(1<<bits.Len(uint(windows*slotsPerWindow-1)), mostSlots)
+	return 2 * (textNumbers + min(1<<bits.Len(uint(windows*slotsPerWindow-1)), mostSlots))
 }
 
 // slotShift takes a gram's hash to one of so many slots, which is a power of two above 1.
@@ -137,22 +143,22 @@ func slotShift(slots int) int { return bits.LeadingZeros32(uint32(slots-1)) & 31
 
 // writeWindowTable fills windowTableSize bytes, which must be zero.
 func writeWindowTable(to []byte, entries []entry) {
-	slots := to[textNumbers:]
+	shift := slotShift(len(to)/2 - textNumbers)
 	for _, e := range entries {
 		if g := e.guard; g.kind() == byWindow {
-			size := uint8(1) << (g & 7)
-			to[uint8(g)>>3] |= size
-			slots[uint32(g)>>slotShift(len(slots))] |= size
+			for _, n := range [...]uint32{uint32(uint8(g) >> 4), textNumbers + uint32(g)>>shift} {
+				binary.LittleEndian.PutUint16(to[2*n:], binary.LittleEndian.Uint16(to[2*n:])|1<<(g&15))
+			}
 		}
 	}
 }
 
 // everyWindow is the table of a block that has them all.
-var everyWindow = windowTable(strings.Repeat("\xff", textNumbers+2))
+var everyWindow = windowTable(strings.Repeat("\xff", 2*(textNumbers+2)))
 
 // deriveWindows adds the call's windows that a table may hold. It returns the steps that it took.
 func (w *Sweep) deriveWindows(t windowTable, f *Facts) (steps int) {
-	if t[0]|t[1]|t[2] != 0 {
+	if t.sizes(0)|t.sizes(1)|t.sizes(2) != 0 {
 		steps = w.scan(t, "", f.guardedPath()) + w.scan(t, hostTag, f.Host) + w.scan(t, planTag, f.Plan)
 	}
 	for _, tag := range f.Tags {
@@ -164,21 +170,22 @@ func (w *Sweep) deriveWindows(t windowTable, f *Facts) (steps int) {
 // scan makes one pass over a text for each length of gram that the table has for it, which is seldom more than one.
 func (w *Sweep) scan(t windowTable, name, text string) (steps int) {
 	key := keyOfText(name)
-	if t[key.number] == 0 {
+	used := t.sizes(int(key.number))
+	if used == 0 {
 		return 1
 	}
 	var recent [recentWindowCount]guard // so that a text which repeats itself does not have a rule run for each repeat
 	for length := 1; length <= min(longestGram, len(text)); length++ {
-		sizes := t[key.number] & (1 << (length - 1))
+		sizes := used & (1 << (length - 1))
 		if length == longestGram {
-			sizes = t[key.number] &^ (1<<(longestGram-1) - 1)
+			sizes = used &^ (1<<(longestGram-1) - 1)
 		}
 		if sizes == 0 {
 			continue
 		}
 		steps += 1 + len(text)/placesPerStep
 		for at := 0; ; at++ {
-			var found uint8
+			var found sizeSet
 			if at, found = t.nextGram(text, at, key.hasherOf(length), sizes); found == 0 {
 				break
 			}
@@ -195,10 +202,12 @@ func (w *Sweep) scan(t windowTable, name, text string) (steps int) {
 }
 
 // nextGram finds the first place from some one on at which windows of some sizes may begin, and returns which.
-func (t windowTable) nextGram(text string, at int, h gramHasher, sizes uint8) (_ int, found uint8) {
+func (t windowTable) nextGram(text string, at int, h gramHasher, sizes sizeSet) (_ int, found sizeSet) {
 	const together = 4 // places, which share a branch
-	slots, shift := unsafe.Pointer(unsafe.StringData(string(t[textNumbers:]))), slotShift(len(t)-textNumbers)
-	slotOf := func(word uint32) uint8 { return *(*uint8)(unsafe.Add(slots, h.hash(word)>>shift)) }
+	slots, shift := unsafe.Pointer(unsafe.StringData(string(t[2*textNumbers:]))), slotShift(len(t)/2-textNumbers)
+	slotOf := func(word uint32) sizeSet {
+		return binary.LittleEndian.Uint16((*[2]byte)(unsafe.Add(slots, 2*uintptr(h.hash(word)>>shift)))[:])
+	}
 	for b := Block(text); at+together+longestGram <= len(b); at += together {
 		words := b.long(at)
 		if (slotOf(uint32(words))|slotOf(uint32(words>>8))|slotOf(uint32(words>>16))|slotOf(uint32(words>>24)))&sizes != 0 {

@@ -42,7 +42,25 @@ func ParsePattern(text string) (Pattern, error) {
 }
 
 // FoldRune gives one rune for all that some server takes for the same letter.
-func FoldRune(r rune) rune { return unicode.ToLower(unicode.ToUpper(r)) }
+func FoldRune(r rune) rune {
+	switch {
+	case uint32(r) < uint32(len(foldedRunes)):
+		return rune(foldedRunes[r])
+	case r < 0x10a0, 0x2e00 <= r && r < 0xa640, 0xac00 <= r && r < 0xff00: // the scripts of most of Asia have no case
+		return r
+	}
+	return foldBySearch(r)
+}
+
+func foldBySearch(r rune) rune { return unicode.ToLower(unicode.ToUpper(r)) }
+
+// foldedRunes has most of Latin, and Greek, Cyrillic and Armenian.
+var foldedRunes = func() (folded [0x590]uint16) {
+	for r := range folded {
+		folded[r] = uint16(foldBySearch(rune(r)))
+	}
+	return folded
+}()
 
 // Fold returns a text in one case.
 func Fold(text string) string { return strings.Map(FoldRune, text) }

@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"unicode"
 )
 
 func fits(t *testing.T, pattern, uri string) bool {
@@ -57,6 +58,14 @@ func TestPatternsAgreeWithRegularExpressions(t *testing.T) {
 		}
 		if want := regexp.MustCompile(expression + "/?$").MatchString(path); fits(t, pattern, path) != want {
 			t.Fatalf("whether %s fits %s should be %v", path, pattern, want)
+		}
+	}
+}
+
+func TestEveryRuneIsFoldedAsUnicodeHasIt(t *testing.T) {
+	for r := range unicode.MaxRune + 1 {
+		if got, want := FoldRune(r), unicode.ToLower(unicode.ToUpper(r)); got != want {
+			t.Fatalf("%U becomes %U; want %U", r, got, want)
 		}
 	}
 }

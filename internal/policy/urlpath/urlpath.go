@@ -9,9 +9,9 @@ package urlpath
 
 import (
 	"bytes"
-	"encoding/hex"
 	"errors"
 	"math/bits"
+	"strings"
 	"unicode/utf8"
 	"unsafe"
 )
@@ -164,21 +164,9 @@ func careful(uri []byte, scratch *[]byte) (p Path, err error) {
 		return p, errFragment
 	}
 	path, _, _ := bytes.Cut(uri, []byte("?"))
-	var seen uint8
-	for from := 0; from < len(path); from += scanned {
-		for _, _, others := scanFrom(path, from); others != 0; others &= others - 1 {
-			seen |= class[path[from+bits.TrailingZeros64(others)]]
-		}
-	}
-	if seen&badRaw != 0 {
-		return p, errRaw
-	}
-	if seen&escape != 0 {
-		var decoded uint8
-		if *scratch, decoded, err = decode((*scratch)[:0], path); err != nil {
-			return p, err
-		}
-		path, seen = *scratch, seen|decoded&nonASCII
+	path, seen, err := decode(path, scratch)
+	if err != nil {
+		return p, err
 	}
 	if p.IsASCII = seen&nonASCII == 0; !p.IsASCII && (!utf8.Valid(path) || hasWideControl(path)) {
 		return Path{}, errText
@@ -202,29 +190,44 @@ func hasWideControl(text []byte) bool {
 	}
 }
 
-// decode appends a path with its escapes decoded, and returns the classes of the bytes that they stood for.
-func decode(dst, path []byte) (_ []byte, decoded uint8, err error) {
-	for len(path) > 0 {
-		if path[0] != '%' {
-			run := bytes.IndexByte(path, '%')
-			if run < 0 {
-				run = len(path)
+// decode returns a path with its escapes decoded, and the classes of its unusual bytes. It visits only those, and copies what lies between.
+func decode(path []byte, scratch *[]byte) (_ []byte, seen uint8, err error) {
+	decoded, copied := (*scratch)[:0], 0
+	for from := 0; from < len(path); from += scanned {
+		for _, _, others := scanFrom(path, from); others != 0; others &= others - 1 {
+			at := from + bits.TrailingZeros64(others)
+			if seen |= class[path[at]]; seen&badRaw != 0 {
+				return nil, 0, errRaw
+			} else if path[at] != '%' {
+				continue
 			}
-			dst, path = append(dst, path[:run]...), path[run:]
-			continue
+			if at+3 > len(path) || digits[path[at+1]]|digits[path[at+2]] > 15 {
+				return nil, 0, errEscape
+			}
+			b := digits[path[at+1]]<<4 | digits[path[at+2]]
+			if class[b]&badEncoded != 0 {
+				return nil, 0, errEncoded
+			}
+			if copied < at {
+				decoded = append(decoded, path[copied:at]...)
+			}
+			decoded, copied, seen = append(decoded, b), at+3, seen|class[b]&nonASCII
 		}
-		var b [1]byte
-		if len(path) < 3 {
-			return dst, 0, errEscape
-		} else if _, err := hex.Decode(b[:], path[1:3]); err != nil {
-			return dst, 0, errEscape
-		} else if decoded |= class[b[0]]; decoded&badEncoded != 0 {
-			return dst, 0, errEncoded
-		}
-		dst, path = append(dst, b[0]), path[3:]
 	}
-	return dst, decoded, nil
+	if copied == 0 {
+		return path, seen, nil
+	}
+	*scratch = append(decoded, path[copied:]...)
+	return *scratch, seen, nil
 }
+
+// digits has the value of each hex digit, and 255 for any other byte.
+var digits = func() (values [256]byte) {
+	for b := range values {
+		values[b] = byte(strings.IndexByte("0123456789abcdef", strings.ToLower(string(rune(b)))[0]))
+	}
+	return values
+}()
 
 // segments counts a path's segments. Each needs more than dots and spaces,
 // since some servers trim spaces and would then read ".. " as "..".
