@@ -145,8 +145,9 @@ func (w *Sweep) Finish() []Search {
 
 // cannotEndWithin spares a search the steps that it would spend before it gave up. It goes by the middle entry, which is a crowd's if any is.
 func (h hit) cannotEndWithin(budget int, b Block) bool {
+	const leastSteps = 1 + ruleSteps + 1 // of a rule that is run
 	entries := (h.end - h.at) / cellSize
-	return int(entries)*ruleSteps > budget && check(b.word(h.at+entries/2*cellSize)) == h.check
+	return int(entries)*leastSteps > budget && check(b.word(h.at+entries/2*cellSize)) == h.check
 }
 
 // Narrow drops the guards that the filters rule out, and takes the rest from their buckets to their entries.
