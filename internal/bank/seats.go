@@ -38,6 +38,9 @@ func (b *bank) wantsSeat(g *guest) bool {
 // tendSeats seats and unseats gates, and renews their leases.
 func (b *bank) tendSeats() {
 	b.seats = slices.DeleteFunc(b.seats, func(s seat) bool { return s.until < b.time })
+	if seats, _ := b.seatsAt(book.Never); seats > 0 && b.leasesEnd < b.time { // the bank was cut off or stalled, and no gate had a float
+		b.reseat(b.leasesEnd+1, 0)
+	}
 	from, taken := max(b.leasesEnd, b.sellsUntil, b.reach())+1, 0
 	for i := range b.seats {
 		s := &b.seats[i]
@@ -53,17 +56,22 @@ func (b *bank) tendSeats() {
 		}
 	}
 	if seats, _ := b.seatsAt(book.Never); seats != taken {
-		if len(b.seatings) == mostSeatings {
-			b.seatings = b.seatings[1:]
-			b.seatings[0] = seating{0, 1}
-		}
-		b.seatings, b.leasesEnd, b.reseated = append(b.seatings, seating{from, taken}), from, true
+		b.reseat(from, taken)
 	}
 	for i := range b.seats {
 		if s := &b.seats[i]; !s.ends {
 			b.renew(s, b.guest(s.gate))
 		}
 	}
+}
+
+// reseat changes the number of seats, from a time after every lease.
+func (b *bank) reseat(from book.Time, seats int) {
+	if len(b.seatings) == mostSeatings {
+		b.seatings = b.seatings[1:]
+		b.seatings[0] = seating{0, 1}
+	}
+	b.seatings, b.leasesEnd, b.reseated = append(b.seatings, seating{from, seats}), from, true
 }
 
 func (b *bank) renew(s *seat, g *guest) {

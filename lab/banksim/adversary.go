@@ -25,6 +25,7 @@ type history struct {
 	backup *backup
 	// forfeits is set once something has happened that may lose units.
 	forfeits bool
+	lastStop time.Duration // when a stop last began
 	carried  []carried
 }
 
@@ -165,6 +166,7 @@ func (h *history) create(int) {
 	h.log.submit(func() {
 		a.id, a.created, a.epoch = h.log.ledger.NextID(), h.log.index(), h.log.epoch
 		a.steps = []step{{terms: t, index: a.created, sealed: true}}
+		a.unswept = h.lastStop > h.log.time.Sub(h.origin)-book.Lead
 		spec := a.spec(t)
 		if spec.Home = home; planned {
 			a.slot = &plan{a.id, t}
@@ -365,6 +367,7 @@ func (h *history) stopCleanly(p *process, restarts bool) {
 	if p.stopping || p.dead {
 		return
 	}
+	h.lastStop = h.now
 	down := pick(h.world, 0, h.spell()/2)
 	p.stop(20*time.Second, func(cleanly bool) {
 		if !cleanly && !h.forfeits {

@@ -143,7 +143,7 @@ func (j *judge) pay(c *call, a *account, item *bank.Item) {
 	j.mayHavePaid(c, a, item.Cost, w)
 	for i := range t.reached {
 		r := &t.reached[i]
-		if c.sent <= r.at || a.editedSince(r.applied) {
+		if c.sent <= r.at || c.gate.epoch < r.by.epoch || a.editedSince(r.applied) {
 			continue
 		}
 		if r.left -= item.Cost; r.left < 0 {
@@ -229,11 +229,16 @@ func (j *judge) checkSpans(a *account) {
 		burst, _ := a.most(t)
 		excess[i] = refill[i] - burst
 	}
+	// A slow bucket allows for the clocks as if every call had the usual cost, so a cheaper one may come up to 50 ms early.
+	slack := 1e-3
+	for _, s := range a.steps {
+		slack = max(slack, float64(s.cost-1)/100)
+	}
 	for _, c := range a.allows {
 		first, _ := slices.BinarySearch(times, c.sent)
 		last, _ := slices.BinarySearch(times, c.answered+1)
 		for i := range first + 1 {
-			if excess[i] += c.cost; excess[i]-refill[last] > 1e-3 {
+			if excess[i] += c.cost; excess[i]-refill[last] > slack {
 				j.failf("overspent: %v paid %.3f more than its burst and refill from %v to %v", a, excess[i]-refill[last], times[i].Sub(j.origin), c.answered.Sub(j.origin))
 				return
 			}

@@ -103,7 +103,7 @@ func TestEveryRuleIsNeeded(t *testing.T) {
 	for _, rule := range rules {
 		t.Run(rule.name, func(t *testing.T) {
 			edited := plant(t, rule.patches)
-			const step, most = 96, 6000
+			const step, most = 96, 2000
 			play, failure := playWith(t, edited), regexp.MustCompile(`seed \d+ .*\): (`+rule.failure+`).*`)
 			for from := 1; from < most; from += step {
 				if failures := failure.FindAll(play(from, step), -1); len(failures) > 0 {

@@ -14,6 +14,8 @@ type account struct {
 	epoch   uint64 // of that entry
 	period  book.Period
 	bucket  bool
+	// unswept is set if a gate stopped before it had heard of the account, though it had a seat at its birth. Its part is lost.
+	unswept bool
 	shadow  bool
 	steps   []step
 	slot    *plan // nil if it has its own terms
