@@ -34,6 +34,7 @@ image: {tag: 1, pullSecrets: [{name: registry}]}
 separateMachines: false
 keeper:
   config: {log_retain_bytes: 268435456}
+  migrate: true
   env: [{name: GOMEMLIMIT, value: 1GiB}]
   storage: {className: fast}
   service:

@@ -35,7 +35,7 @@ func (s schema) leaves(t *testing.T, path string) map[string]schema {
 // checkEveryValueHasAnEffect changes each value of the schema in turn, and wants other objects.
 func checkEveryValueHasAnEffect(t *testing.T, chart string) {
 	const base = `
-keeper: {service: {type: LoadBalancer, loadBalancerSourceRanges: [192.168.0.0/16]}}
+keeper: {migrate: true, service: {type: LoadBalancer, loadBalancerSourceRanges: [192.168.0.0/16]}}
 gate:
   config: {spoe: ":7482", proxy: {listen: ":8080", upstream: "http://api"}}
   autoscaling: {enabled: true}

@@ -11,9 +11,12 @@ import (
 	"testing/synctest"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/replog/replica"
 	"github.com/tollgate/tollgate/internal/sys/clock"
+	"github.com/tollgate/tollgate/internal/sys/release"
 	"github.com/tollgate/tollgate/internal/sys/socket"
 	"github.com/tollgate/tollgate/internal/wire/link"
 	"github.com/tollgate/tollgate/internal/wire/pki"
@@ -332,4 +335,33 @@ func TestTwoRestoresOfOneBackupShareNoVersion(t *testing.T) {
 			}
 		}
 	})
+}
+
+// A keeper that has not been migrated is of the same history, and sends no hello.
+func TestAKeeperOfAFormatThatIsTooOldIsNotHeard(t *testing.T) {
+	if virtual.Runs(t, TestAKeeperOfAFormatThatIsTooOldIsNotHeard) {
+		return
+	}
+	c := newCluster(t, 3)
+	c.awaitCurrent(c.keepers...)
+	k, old := c.keepers[0], c.keepers[2]
+	c.halt(old)
+	tell := func(commit uint64, hello ...proto.Message) {
+		conn := must(link.Dial(c.ctx, old.Credentials, k.peer.Name, k.peer.Address, controlLane))
+		go conn.Drain()
+		report := &nodev1.PeerMessage{Kind: &nodev1.PeerMessage_Report{Report: &nodev1.Report{Nonce: commit, Commit: commit}}}
+		c.check(conn.Send(append(hello, report, report)...))
+		conn.Finish()
+		conn.Close()
+	}
+	heard := func(commit uint64) func(Status) bool {
+		return func(s Status) bool {
+			return slices.ContainsFunc(s.Members, func(m replica.MemberStatus) bool { return m.Name == old.peer.Name && m.Committed == commit })
+		}
+	}
+	tell(1000, &nodev1.PeerMessage{Format: release.OldestFormat})
+	c.await(k, "heard a keeper that is not too old", heard(1000))
+	if tell(2000); heard(2000)(k.Status()) {
+		t.Error("a keeper that sent no hello was heard")
+	}
 }

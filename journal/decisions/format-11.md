@@ -18,6 +18,7 @@ since keepers of two releases must apply entries alike. A stop is cheaper, but o
 
 The last needs no agreement of its own. The conversion is a function of the rows, so keepers that stopped at one entry still have one state. One that stopped earlier
 finds no entries to fetch, and copies a snapshot. After a stop every voter must be heard, so the best state wins, as after a power cut. The new state shares Pebble's files with the old one, and no key is read.
+With 40M made-up keys, in 850 MB, one run of `migrate` took 0.1 s, and one of `restore` 17 s against 15 s in 0.3.0. The whole stop, with its snapshots, has not been timed at that size.
 
 Three things had to be added:
 

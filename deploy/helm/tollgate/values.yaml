@@ -35,6 +35,9 @@ separateMachines: true
 keeper:
   # More settings, as in docs/config.md, such as admin_oidc.
   config: {}
+  # Runs `tollgate migrate` before each keeper starts. It is off because a migrated keeper cannot rejoin the old ones, so
+  # set it only for an upgrade that takes a stop: see docs/kubernetes.md and journal/decisions/format-11.md.
+  migrate: false
   env: []
   storage:
     size: 50Gi

@@ -1,3 +1,24 @@
+{{- define "tollgate.keeperSettings" -}}
+env:
+  - name: POD_INDEX
+    valueFrom:
+      fieldRef: {fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']"}
+  - {name: TOLLGATE_KEEPER_NAME, value: "{{ .Values.region }}/keeper-$(POD_INDEX)"}
+  - {name: TOLLGATE_KEEPER_TLS_CA, value: /etc/tollgate/tls/keeper-$(POD_INDEX)/ca.pem}
+  - {name: TOLLGATE_KEEPER_TLS_CERT, value: /etc/tollgate/tls/keeper-$(POD_INDEX)/cert.pem}
+  - {name: TOLLGATE_KEEPER_TLS_KEY, value: /etc/tollgate/tls/keeper-$(POD_INDEX)/key.pem}
+  - {name: TOLLGATE_KEEPER_ADMIN_TLS_CERT, value: $(TOLLGATE_KEEPER_TLS_CERT)}
+  - {name: TOLLGATE_KEEPER_ADMIN_TLS_KEY, value: $(TOLLGATE_KEEPER_TLS_KEY)}
+  - name: TOLLGATE_KEEPER_ADMIN_TOKEN_SHA256
+    valueFrom:
+      secretKeyRef: {name: {{ .Values.secrets.admin }}, key: token-sha256}
+  {{- with .Values.keeper.env }}{{ toYaml . | nindent 2 }}{{ end }}
+volumeMounts:
+  - {name: config, mountPath: /etc/tollgate/config, readOnly: true}
+  - {name: tls, mountPath: /etc/tollgate/tls, readOnly: true}
+  - {name: data, mountPath: /var/lib/tollgate}
+  {{- with .Values.keeper.extraVolumeMounts }}{{ toYaml . | nindent 2 }}{{ end }}
+{{- end }}
 {{- if not .Values.gatesOnly }}
 {{- $name := printf "%s-keeper" (include "tollgate.name" .) }}
 {{- $role := list . "keeper" }}
@@ -28,22 +49,14 @@ spec:
   template: {{- include "tollgate.pod" $role | nindent 4 }}
       # It stays for gates that are stopping too, to take their quota.
       terminationGracePeriodSeconds: 60
+      {{- if .Values.keeper.migrate }}
+      initContainers:
+        - {{- merge (dict "name" "migrate" "args" (list "migrate" "--config" "/etc/tollgate/config/keeper.yaml")) (include "tollgate.container" $role | fromYaml) | toYaml | nindent 10 }}
+          {{- include "tollgate.keeperSettings" . | nindent 10 }}
+      {{- end }}
       containers:
         - {{- include "tollgate.container" $role | nindent 10 }}
-          env:
-            - name: POD_INDEX
-              valueFrom:
-                fieldRef: {fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']"}
-            - {name: TOLLGATE_KEEPER_NAME, value: "{{ .Values.region }}/keeper-$(POD_INDEX)"}
-            - {name: TOLLGATE_KEEPER_TLS_CA, value: /etc/tollgate/tls/keeper-$(POD_INDEX)/ca.pem}
-            - {name: TOLLGATE_KEEPER_TLS_CERT, value: /etc/tollgate/tls/keeper-$(POD_INDEX)/cert.pem}
-            - {name: TOLLGATE_KEEPER_TLS_KEY, value: /etc/tollgate/tls/keeper-$(POD_INDEX)/key.pem}
-            - {name: TOLLGATE_KEEPER_ADMIN_TLS_CERT, value: $(TOLLGATE_KEEPER_TLS_CERT)}
-            - {name: TOLLGATE_KEEPER_ADMIN_TLS_KEY, value: $(TOLLGATE_KEEPER_TLS_KEY)}
-            - name: TOLLGATE_KEEPER_ADMIN_TOKEN_SHA256
-              valueFrom:
-                secretKeyRef: {name: {{ .Values.secrets.admin }}, key: token-sha256}
-            {{- with .Values.keeper.env }}{{ toYaml . | nindent 12 }}{{ end }}
+          {{- include "tollgate.keeperSettings" . | nindent 10 }}
           ports:
             - {name: nodes, containerPort: 7400}
             - {name: admin, containerPort: 7401}
@@ -60,11 +73,6 @@ spec:
           readinessProbe:
             httpGet: {path: /readyz, port: admin, scheme: HTTPS}
             periodSeconds: 2
-          volumeMounts:
-            - {name: config, mountPath: /etc/tollgate/config, readOnly: true}
-            - {name: tls, mountPath: /etc/tollgate/tls, readOnly: true}
-            - {name: data, mountPath: /var/lib/tollgate}
-            {{- with .Values.keeper.extraVolumeMounts }}{{ toYaml . | nindent 12 }}{{ end }}
       volumes:
         - name: config
           configMap: {name: {{ $name }}}
