@@ -35,6 +35,7 @@ type bank struct {
 	trade       // mail.go
 	reserves    // reserve.go
 	counting    // subjects.go
+	reporting   // reports.go
 }
 
 // A guest is a node of the region that has a session with the bank.
@@ -206,6 +207,8 @@ func (b *bank) tick() (more bool) {
 		b.tendSeats()
 		b.tendHolders()
 		b.tendSubjects()
+		b.tendReports()
+		b.tendRetirement()
 		b.wantsFlush = true
 	}
 	b.retries, b.isHurried = true, true

@@ -48,6 +48,7 @@ type Item struct {
 	Refused   bool        // it had too little; for a shadow that changes nothing else
 	Window    book.Window // that of At; for a bucket, the second
 	Remaining int64       // in all regions, as far as the gate knows, so it may be too high
+	Raise     int64       // of Limit, that operators have granted this window
 	Period    book.Period // of a bucket, and otherwise zero
 	RefillIn  book.Time   // until a bucket that is not full gains such a call
 

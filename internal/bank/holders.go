@@ -27,9 +27,8 @@ func (b *bank) addHolder(gate book.Node, heirOf book.NodeID) {
 			h.heir, h.heardAt = gate.ID, b.awake
 		}
 	}
-	b.holders = slices.DeleteFunc(b.holders, func(h holder) bool {
-		return h.gate == gate.ID || h.name == name && h.heir != gate.ID && b.guest(h.gate) == nil
-	})
+	b.release(gate.ID)
+	b.writeOff(func(h holder) bool { return h.name == name && h.heir != gate.ID })
 	b.holders = append(b.holders[max(len(b.holders)+1-mostSeats, 0):], holder{gate: gate.ID, name: name, heardAt: b.awake})
 }
 
@@ -44,5 +43,13 @@ func (b *bank) tendHolders() {
 			b.holders[i].heardAt = g.heardAt
 		}
 	}
-	b.holders = slices.DeleteFunc(b.holders, func(h holder) bool { return b.awake-h.heardAt > writeOffAfter && b.guest(h.gate) == nil })
+	b.writeOff(func(h holder) bool { return b.awake-h.heardAt > writeOffAfter })
+}
+
+// writeOff forgets those of some holders that have no session.
+func (b *bank) writeOff(isDead func(holder) bool) {
+	had := len(b.holders)
+	if b.holders = slices.DeleteFunc(b.holders, func(h holder) bool { return isDead(h) && b.guest(h.gate) == nil }); len(b.holders) < had {
+		b.lostGateAt = b.time
+	}
 }

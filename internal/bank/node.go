@@ -72,6 +72,7 @@ type Node struct {
 	stopping bool
 	closed   bool
 	will     *will // what the node's last stop left, until it is of no use
+	estate   *estate
 	stats    Stats
 }
 
@@ -275,7 +276,7 @@ func (n *Node) follow(changes book.Changes, now Instant) {
 
 // enterEpoch drops every unit. The log has closed the windows that they were of.
 func (n *Node) enterEpoch() {
-	n.bank, n.standby, n.region, n.post = nil, standby{}, -1, noPost
+	n.bank, n.estate, n.standby, n.region, n.post = nil, nil, standby{}, -1, noPost
 	n.isBank.Store(false)
 	n.withPurse(func() {
 		t := &n.teller
@@ -287,6 +288,7 @@ func (n *Node) enterEpoch() {
 
 func (n *Node) enterTenure(post *book.Post, now Instant) {
 	n.stats.Tenures++
+	n.findEstate(post)
 	inherited := n.inheritance(post)
 	if n.post, n.bank = post, nil; inherited != nil && !n.closed {
 		n.bank = newBank(n, inherited, post)
@@ -407,6 +409,7 @@ func (n *Node) Tick(now Instant) (next time.Duration) {
 			more = n.bank.tick() || more
 		}
 		n.tendPost(now)
+		n.tendEstate(now)
 		if next = tuning.Beat; n.self.Keeper && n.bank == nil {
 			next = heartbeat / 2
 		}
@@ -443,5 +446,5 @@ func (n *Node) Stop(now Instant) {
 func (n *Node) Stopped() bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.teller.departure == departed && n.bank == nil && !n.isListed() || n.stopping && n.post.Tenure == 0
+	return n.estate == nil && (n.teller.departure == departed && n.bank == nil && !n.isListed() || n.stopping && n.post.Line == 0)
 }

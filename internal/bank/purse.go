@@ -24,11 +24,12 @@ type purse struct {
 	// generation rises when something changes that any cell may have noted. It is never zero.
 	generation uint32
 
-	cells   paged[cell]
-	asides  paged[aside]
-	used    queue[use] // the cells that have something to report, in order
-	low     []uint32   // those that want a top-up
-	fetches []prefetch.Address
+	cells    paged[cell]
+	asides   paged[aside]
+	refusals paged[refusals]
+	used     queue[use] // the cells that have something to report, in order
+	low      []uint32   // those that want a top-up
+	fetches  []prefetch.Address
 
 	region int
 	line   book.Line // whose floats and leases these are
@@ -54,7 +55,7 @@ type cell struct {
 	seconds       uint32  // the length of the latest window
 	since         uint32  // the low bits of when used began
 
-	bucket, frozen, dry, isUsed, isLow bool
+	bucket, frozen, dry, isUsed, isLow, isRaised bool
 }
 
 // A use is a cell's place in the queue for reports. It keeps its own time, since a cell that runs low reports out of turn.
@@ -96,7 +97,7 @@ func (p *purse) charge(ch *Charge, t book.Time) {
 		item := &ch.Items[i]
 		switch item.Refused = false; {
 		case item.PerSubject:
-			item.cell, item.has, lacks = nil, 0, true
+			item.cell, item.has, item.Raise, lacks = nil, 0, 0, true
 		case !p.look(item, t):
 			if !item.Shadow {
 				ch.Outcome = Unavailable
@@ -145,7 +146,7 @@ func (p *purse) finish(ch *Charge, t book.Time) {
 // look finds what the purse has for an item. It fails if the gate may not use that time.
 func (p *purse) look(item *Item, t book.Time) bool {
 	c := p.cells.find(item.Account)
-	item.cell, item.lots, item.has = nil, [2]*lot{}, 0
+	item.cell, item.lots, item.has, item.Raise = nil, [2]*lot{}, 0, 0
 	last := t + p.tolerance
 	if c == nil || c.generation != p.generation || last >= c.until || last > p.horizon || c.bucket && t > p.leaseEnds {
 		if c = p.review(item.Account, t); c == nil {
@@ -171,7 +172,7 @@ func (p *purse) look(item *Item, t book.Time) bool {
 	default:
 		item.lots, item.has = [2]*lot{&c.latest, &c.earlier}, min(c.latest.left, c.earlier.left)
 	}
-	if item.cell = c; c.frozen {
+	if item.cell, item.Raise = c, p.raise(item.Account, c, t); c.frozen {
 		item.has = 0
 	}
 	return true
@@ -224,14 +225,14 @@ func (item *Item) describe(t book.Time) {
 	if item.Window, item.Period, item.RefillIn = (book.Window{Start: start, End: l.asOf}), 0, 0; t < start {
 		l, item.Window = &c.earlier, c.period.At(t)
 	}
-	item.Remaining = max(item.Limit-int64(l.spent), 0)
+	item.Remaining = max(item.Limit+item.Raise-int64(l.spent), 0)
 }
 
 func (p *purse) isDry(item *Item, t book.Time) bool {
 	if !item.cell.dry {
 		return false
 	}
-	if !item.cell.bucket && item.lots[1] == nil && item.lots[0].spent+float64(item.Cost) > float64(item.Limit) {
+	if !item.cell.bucket && item.lots[1] == nil && item.lots[0].spent+float64(item.Cost) > float64(item.Limit+item.Raise) {
 		return true // the window is spent, and the bank need not be asked until the account changes
 	}
 	a := p.asides.at(item.Account)
@@ -308,6 +309,7 @@ func (p *purse) review(id uint32, t book.Time) *cell {
 		}
 		w := a.Period.At(last)
 		c.until, c.frozen = min(r.Until, w.End), p.book.Reserve(id, w, last) < 0
+		c.isRaised = a.IsLong() && p.book.Raise(id, w) > 0
 		if first := t - p.tolerance; first < w.Start && p.book.Reserve(id, a.Period.At(first), last) < 0 {
 			c.frozen, c.until = true, min(c.until, w.Start+2*p.tolerance)
 		}
@@ -413,6 +415,7 @@ func (p *purse) forget(changes book.Changes) {
 	for _, id := range changes.Accounts {
 		if c := p.cells.find(id); c != nil {
 			c.generation = 0
+			p.doubtSpending(id, c)
 		}
 	}
 }

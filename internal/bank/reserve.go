@@ -83,7 +83,7 @@ func (b *bank) followReserve(e entry) {
 			b.changed(e, p)
 			e.demand.Drew()
 		}
-		if !e.isOverdrawn && (deposited < p.deposited || b.book.Reserve(e.id, w, book.Never) < 0) {
+		if isUnpaid := b.repay(e, p); !e.isOverdrawn && (isUnpaid || deposited < p.deposited || b.book.Reserve(e.id, w, book.Never) < 0) {
 			e.isOverdrawn, b.overdrawn = true, append(b.overdrawn, overdraft{account: e.id})
 		}
 	}
@@ -141,10 +141,12 @@ func (b *bank) deposit(o *overdraft) {
 		w := b.window(e, p)
 		_, logged := b.book.Granted(e.id, w, b.line)
 		lacking := float64(-b.book.Reserve(e.id, w, book.Never) - (p.deposited - logged))
-		if isOwed = isOwed || lacking > 0 || logged < p.deposited; lacking > 0 {
+		unpaid := b.unpaid(e, p)
+		if isOwed = isOwed || max(lacking, unpaid) > 0 || logged < p.deposited; max(lacking, unpaid) > 0 {
 			if r, _, ok := b.book.Opening(e.id, w); ok && o.tries == 0 && r.Whole.Flow > 0 {
 				lacking = math.Ceil(lacking * min(p.had/r.Whole.Flow, 1))
 			}
+			lacking = max(lacking, 0) + unpaid
 			if lacking > p.left && p.gates == mayHold {
 				b.recall(e, 0)
 				o.due = b.time + recallWait

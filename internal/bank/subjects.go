@@ -28,6 +28,7 @@ type subjects struct {
 	owed      int64
 	owedUntil book.Time
 	crash     book.Time // the latest that is in owed
+	reopened  book.Time // the latest reopening that has been acted on
 
 	changed []uint64 // since the last flush
 	isDirty bool
@@ -129,13 +130,15 @@ func (b *bank) crashSlack(id uint32, a *book.Account, crash book.Time) (most int
 
 // openSubjects brings a window's debts up to the bank's time.
 func (b *bank) openSubjects(s *subjects, a *book.Account) bool {
-	if w := a.Period.At(b.time); s.asOf < micros(w.Start)*1000 {
+	w := a.Period.At(b.time)
+	if s.asOf < micros(w.Start)*1000 {
 		s.forgive(math.MaxInt64)
 		s.asOf, s.owed, s.crash = micros(w.Start)*1000, 0, w.Start-1
-		if b.followsALine && w.Start < b.countsFrom && a.Born < b.countsFrom || b.book.UsedEarlier(w) {
+		if b.isShut(s, a, w) {
 			s.owed = mostDebt
 		}
 	}
+	b.reopenSubjects(s, a, w)
 	for _, crash := range b.crashes {
 		if crash > s.crash && crash >= a.Born {
 			slack, ok := b.crashSlack(s.id, a, crash)
@@ -313,6 +316,7 @@ func (s *subjects) codeState(c *coder) {
 	number(c, &s.owed)
 	number(c, &s.owedUntil)
 	number(c, &s.crash)
+	number(c, &s.reopened)
 }
 
 // A subject's record is its debt and then itself. A debt of zero ends them.

@@ -50,7 +50,7 @@ func (b *bank) leftEverywhere(e entry, p *pile, n *news) (left float64, ok bool)
 	}
 	left, ok = own.left, own.settled
 	for region, peer := range b.peers {
-		if peer.line != 0 {
+		if peer.line != 0 && b.book.Replaced(e.id, b.window(e, p), peer.line) == 0 { // or else all that it has is owed to the log
 			left, ok = left+n.last[region].left, ok && n.last[region].settled && n.heardAt[region] > n.stillSince+stillFor
 		}
 	}
@@ -67,10 +67,7 @@ func (b *bank) spentHere(e entry, p *pile) float64 {
 
 // spent returns how much of a window is gone in all regions, at least.
 func (b *bank) spent(e entry, p *pile) float64 {
-	if b.book.FollowsAnEpoch() && b.book.UsedEarlier(b.window(e, p)) {
-		return mostUnits
-	}
-	spent := b.spentHere(e, p)
+	spent := b.spentHere(e, p) + b.goneEarlier(e, p)
 	n := b.news.find(e.news)
 	if n == nil || n.lot != p.asOf {
 		return spent
@@ -82,7 +79,7 @@ func (b *bank) spent(e entry, p *pile) float64 {
 	}
 	if r, ok := b.book.RegimeAt(e.id, b.time); ok && !e.Period.Fleeting() && r.Until == book.Never {
 		if left, ok := b.leftEverywhere(e, p, n); ok && !b.isFrozen(e, p, b.time) {
-			spent = max(spent, float64(r.Limit)-left)
+			spent = max(spent, float64(r.Limit+b.book.Raise(e.id, b.window(e, p)))-left)
 		}
 	}
 	return spent

@@ -18,10 +18,11 @@ type vault struct {
 	subjects paged[*subjects]
 	memory   *debts.Memory
 
-	holders  []holder
-	seatings []seating // in order
-	seats    []seat
-	peers    [book.MaxRegions]peer
+	holders    []holder
+	lostGateAt book.Time // when one was last written off
+	seatings   []seating // in order
+	seats      []seat
+	peers      [book.MaxRegions]peer
 
 	lastFloat uint64 // the latest notice that changed a float
 	leasesEnd book.Time
@@ -264,6 +265,7 @@ func (v *vault) codeHead(c *coder) {
 	number(c, &v.sellsUntil)
 	number(c, &v.blank)
 	number(c, &v.countsFrom)
+	number(c, &v.lostGateAt)
 	c.flags(&v.exact, &v.followsALine)
 	length(c, &v.crashes, mostCrashes)
 	for i := range v.crashes {

@@ -46,8 +46,10 @@ func (n *Node) Close(now Instant) (file []byte) {
 			w = &will{vault: b.vault, epoch: n.book.Epoch(), tenure: b.tenure}
 		} else if n.copy != nil && n.proposedAt != 0 && n.isListed() {
 			w = &will{n.copy, n.book.Epoch(), n.post.Tenure + 1, n.self.ID}
+		} else if e := n.estate; e != nil && w == nil {
+			w = &will{vault: e.vault, epoch: n.book.Epoch(), tenure: e.tenure}
 		}
-		n.closed, n.bank, n.copy = true, nil, nil
+		n.closed, n.bank, n.copy, n.estate = true, nil, nil, nil
 		n.isBank.Store(false)
 		n.withPurse(func() {
 			if n.teller.endSession(false); n.teller.line != 0 && n.teller.departure != departed {
@@ -204,7 +206,7 @@ func (n *Node) Inherit(file []byte) error {
 func (n *Node) IsLast() bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.bank == nil || n.teller.departure != departed {
+	if n.bank == nil || n.teller.departure != departed || n.bank.isRetiring() {
 		return false
 	}
 	return !slices.ContainsFunc(n.bank.guests, func(g *guest) bool { return !g.front && (!g.leaving || n.bank.holds(g.ID)) })

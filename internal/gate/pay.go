@@ -71,10 +71,11 @@ func (g *Gate) takeOutcome(a *Answer, mayWait bool) {
 			a.RetryAfter = uint32((p.RetryIn + time.Second - 1) / time.Second)
 		}
 	}
+	refused := false
 	a.Windows = slices.Grow(a.Windows[:0], len(p.Items))
 	for i := range p.Items {
 		item := &p.Items[i]
-		if item.Shadow && item.Refused && p.Outcome == bank.Paid {
+		if refused = refused || item.Refused; item.Shadow && item.Refused && p.Outcome == bank.Paid {
 			g.tallies.shadowLimited.Add(1)
 		}
 		if item.Shadow || p.Outcome != bank.Paid && !item.Refused {
@@ -82,13 +83,16 @@ func (g *Gate) takeOutcome(a *Answer, mayWait bool) {
 		}
 		a.Windows = a.Windows[:len(a.Windows)+1]
 		w := &a.Windows[len(a.Windows)-1]
-		w.Name, w.Start, w.Limit, w.NextRefill = a.Limits[i].Name, int64(item.Window.Start/1000), uint64(item.Limit), uint32((item.RefillIn+999)/1000)
+		w.Name, w.Start, w.Limit, w.NextRefill = a.Limits[i].Name, int64(item.Window.Start/1000), uint64(item.Limit+item.Raise), uint32((item.RefillIn+999)/1000)
 		if w.Seconds, w.Remaining = uint32(item.Period), uint64(item.Remaining); item.Period == 0 {
 			w.Seconds = uint32((item.Window.End - item.Window.Start) / 1000)
 		}
 		if item.Refused {
 			w.Remaining = 0
 		}
+	}
+	if refused {
+		g.bank.Node.CountRefusals(&p.Charge)
 	}
 }
 

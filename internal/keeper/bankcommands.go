@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -63,6 +64,7 @@ func (b *banks) enqueue(from book.Node, c *nodev1.BankCommand) {
 	if l := c.Listing; l != nil && l.Post >= post.Number && (l.Drop && fits(l.Backup) || isOf(l.Backup, region)) {
 		change.Listing = l
 	}
+	change.Ending = c.Ending
 
 	q := &b.commands
 	q.mu.Lock()
@@ -71,7 +73,7 @@ func (b *banks) enqueue(from book.Node, c *nodev1.BankCommand) {
 		q.regions[region] = &regionCommands{queued: map[moveKey]*nodev1.Move{}}
 	}
 	r := q.regions[region]
-	if change.Appointment != nil || change.Listing != nil {
+	if change.Appointment != nil || change.Listing != nil || change.Ending != nil {
 		r.addChange(change)
 	}
 	r.addMoves(c.Epoch, c.Moves)
@@ -101,6 +103,7 @@ func (r *regionCommands) addMoves(epoch uint64, moves []*nodev1.Move) {
 	for _, m := range moves {
 		if old := r.queued[keyOf(m)]; old != nil {
 			old.Drawn, old.Deposited = max(old.Drawn, m.Drawn), max(old.Deposited, m.Deposited)
+			old.Spent, old.Traded = max(old.Spent, m.Spent), cmp.Or(m.Traded, old.Traded)
 		} else if len(r.moves) < maxQueuedMoves {
 			r.moves, r.queued[keyOf(m)] = append(r.moves, m), m
 		}

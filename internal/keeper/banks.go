@@ -5,8 +5,10 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/protobuf/proto"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
@@ -29,6 +31,7 @@ type banks struct {
 	driver   *banklink.Driver
 	commands bankCommands
 	woken    chan struct{}
+	followed atomic.Uint64 // the index up to which the node has the feed
 
 	mu      sync.Mutex // guards the rest; nothing that holds it waits
 	gates   []*bankGate
@@ -51,6 +54,7 @@ func newBanks(k *keeper) *banks {
 	cfg := bank.Config{Self: self, Region: pki.Region(k.cfg.Name), Tolerance: k.cfg.ClockTolerance}
 	b.driver = banklink.NewDriver(cfg, bankOutlet{b}, k.clock, k.logger)
 	b.driver.Inherit(k.cfg.Data)
+	k.metrics.registry.MustRegister(prometheus.CollectorFunc(b.collect))
 	return b
 }
 
@@ -208,6 +212,7 @@ func (b *banks) follow(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		b.followed.Store(index)
 	}
 	return nil
 }

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/sys/clock"
@@ -13,11 +15,19 @@ import (
 
 // askGates asks some gates about shadow rules, each by way of the keeper that feeds it. It returns the answers that come in time, by name.
 func (b *banks) askGates(ctx context.Context, gates []*tollgatev1.GateStatus, question *tollgatev1.ShadowRulesRequest) map[string]*nodev1.Survey {
+	return b.Survey(ctx, gates, &nodev1.Survey{Shadows: question})
+}
+
+// Survey is admin.Banks'. A keeper that is a bank is asked like a gate.
+func (b *banks) Survey(ctx context.Context, gates []*tollgatev1.GateStatus, question *nodev1.Survey) map[string]*nodev1.Survey {
 	id, answered := rand.Uint64(), make(chan *nodev1.Survey, len(gates))
 	b.mu.Lock()
 	b.surveys[id] = answered
 	for _, g := range gates {
-		if s := (&nodev1.Survey{Keeper: b.cfg.Name, Id: id, Front: g.Name, Shadows: question}); !b.surveyGate(s) {
+		s := &nodev1.Survey{Keeper: b.cfg.Name, Id: id, Front: g.Name, Shadows: question.Shadows, Bank: question.Bank}
+		if g.Name == b.cfg.Name {
+			go b.passOnSurvey(proto.CloneOf(s), false)
+		} else if !b.surveyGate(s) {
 			b.surveyKeeper(g.Keeper, s)
 		}
 	}
@@ -43,6 +53,10 @@ func (b *banks) askGates(ctx context.Context, gates []*tollgatev1.GateStatus, qu
 
 // passOnSurvey takes a question on to its gate, or an answer back. What a keeper has sent goes to no other, so nothing goes round in circles.
 func (b *banks) passOnSurvey(s *nodev1.Survey, fromGate bool) {
+	if !s.Answered && s.Front == b.cfg.Name && s.Bank != nil {
+		b.driver.Node.Survey(s.Bank, b.driver.Now())
+		s.Answered, fromGate = true, true
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	switch {

@@ -18,6 +18,7 @@ import (
 	"github.com/tollgate/tollgate/internal/quota/broker"
 	"github.com/tollgate/tollgate/internal/quota/long"
 	"github.com/tollgate/tollgate/internal/sys/clock"
+	"github.com/tollgate/tollgate/internal/sys/release"
 	"github.com/tollgate/tollgate/internal/wire/brokerlink"
 	"github.com/tollgate/tollgate/internal/wire/pki"
 )
@@ -54,6 +55,9 @@ func newLongWindows(q *quota) *longWindows {
 	node := broker.NewKeeper(q.cfg.Name, rand.Uint64()|1)
 	l := &longWindows{quota: q, self: node.Self(), paces: map[string]*rate.Limiter{}}
 	l.Driver = brokerlink.New(brokerlink.Config{Node: node, Clock: q.clock, Submit: l.submit})
+	if release.Banks {
+		return l
+	}
 	gauge := func(name, help string, read func(*broker.Node) float64) {
 		promauto.With(q.metrics.registry).NewGaugeFunc(prometheus.GaugeOpts{Name: "tollgate_quota_" + name, Help: help}, func() (value float64) {
 			l.Read(func(n *broker.Node) { value = read(n) })

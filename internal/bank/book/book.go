@@ -8,6 +8,7 @@
 //   - Deals: which regions share every limit, and by what weights (deal.go).
 //   - Posts: who is each region's bank, and who backs it up (post.go).
 //   - Moves: what banks have drawn from the reserves of windows, and deposited in them (window.go, late.go).
+//     With them are reports of spending, and operators' grants (reopen.go).
 //
 // Terms and a deal make a Regime, from which any node works out each region's base share with no message (regime.go).
 // That is safe only if all nodes agree on the regime at any time that they use, however far behind their books are.
@@ -50,8 +51,9 @@ type Account struct {
 
 // A past is what only an account that has been edited, or whose reserve has moved, needs.
 type past struct {
-	steps timeline
-	moves []move
+	steps      timeline
+	moves      []move
+	reopenings []Reopening
 }
 
 // A Book is not safe for concurrent use, but its reading methods write nothing, so readers may share it.
@@ -62,6 +64,11 @@ type Book struct {
 	time    Time     // the log's, at the latest update
 	horizon Time
 	latest  uint64
+
+	retiring []string // regions; replaced and never edited
+	// The entry reopenedBy has opened later accounts, and windows that begin after reopenedAfter. It is zero if there is none.
+	reopenedBy    uint64
+	reopenedAfter Time
 
 	accounts []Account // by ID; one whose Period is zero does not exist
 	pasts    map[uint32]*past
@@ -134,7 +141,7 @@ func (b *Book) forgotten() Time { return b.time.Add(-lateUse) }
 // enterEpoch forgets every time, since an epoch may begin earlier than the last one ended.
 func (b *Book) enterEpoch(epoch uint64) {
 	for id, p := range b.pasts {
-		b.accounts[id].only, b.accounts[id].hasPast = p.steps.last().stage, false
+		b.setAccount(id, b.accounts[id], p.inLaterEpoch())
 	}
 	for i := range b.accounts {
 		b.accounts[i].Born, b.accounts[i].only.from = 0, 0
@@ -142,10 +149,9 @@ func (b *Book) enterEpoch(epoch uint64) {
 	for number, steps := range b.slots {
 		b.slots[number] = steps.timeless()
 	}
-	clear(b.pasts)
 	clear(b.unsealedAccounts)
 	clear(b.unsealedSlots)
-	b.epoch, b.time, b.horizon = epoch, 0, 0
+	b.epoch, b.time, b.horizon, b.reopenedBy, b.reopenedAfter = epoch, 0, 0, 0, 0
 	b.deals, b.arrivals, b.posts = nil, nil, [MaxRegions]*Post{}
 }
 
@@ -179,9 +185,9 @@ func note(unsealed map[uint32]bool, key uint32, steps timeline) {
 // setAccount stores an account with its past.
 func (b *Book) setAccount(id uint32, a Account, p past) {
 	b.accounts = grown(b.accounts, id)
-	a.only, a.hasPast = p.steps[0].stage, len(p.steps) > 1 || len(p.moves) > 0
+	a.only, a.hasPast = p.steps[0].stage, len(p.steps) > 1 || len(p.moves)+len(p.reopenings) > 0
 	if a.hasPast {
-		b.pasts[id] = &past{p.steps, p.moves}
+		b.pasts[id] = &past{p.steps, p.moves, p.reopenings}
 	} else {
 		delete(b.pasts, id)
 	}

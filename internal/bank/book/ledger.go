@@ -105,9 +105,12 @@ func (l *Ledger) Apply(c *nodev1.BankCommand) {
 		l.list(region, NodeID(c.Sender), c.Listing)
 	}
 	for _, m := range c.Moves {
-		if m.Line != 0 && Line(m.Line) == l.book.Post(region).Line {
-			l.move(m)
+		if p, line := l.book.Post(region), Line(m.Line); line != 0 && (line == p.Line || p.ended(line) >= 0) {
+			l.move(m, line == p.Line)
 		}
+	}
+	if c.Ending != nil {
+		l.windUp(c.Region, NodeID(c.Sender), c.Ending)
 	}
 	if c.Presence != nil {
 		l.redeal(func(region int) bool { return slices.Contains(c.Presence.Regions, uint32(region)) })

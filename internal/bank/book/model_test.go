@@ -204,7 +204,7 @@ func (w *world) pass() {
 				}
 			}
 			window := b.Account(id).Period.At(at)
-			if r, dealtAt, ok := b.Opening(id, window); ok && !b.isClosed(b.Account(id), window) {
+			if r, dealtAt, ok := b.Opening(id, window); ok && !b.isForgotten(b.Account(id), window) && !b.IsClosed(id, window) {
 				w.answers = append(w.answers, answer{id, dealtAt, window, r})
 				w.seen["a window that waited for a line"] += oneIf(dealtAt > max(window.Start, w.accounts[id].born))
 				reserves[lot{id, window, 0}] = w.checkReserve(b, id, window, &r)

@@ -41,6 +41,8 @@ type Post struct {
 	Backups        []Node
 	// Continues is set if the line goes on from the tenure before.
 	Continues bool
+	// Ended has the region's earlier lines, in order. If Line is zero too, the region has been retired.
+	Ended []EndedLine
 }
 
 // maxBackups bounds a post's size. A bank needs two, and more only while it replaces them.
@@ -65,17 +67,17 @@ func (b *Book) Post(region int) *Post {
 func (l *Ledger) appoint(name string, a *nodev1.Appointment) {
 	region, _ := l.book.Region(name)
 	old, heir := l.book.Post(region), NodeOf(a.Heir)
-	continues := old.Lists(heir.ID) || old.Tenure != 0 && a.FileTenure == old.Tenure
-	if a.Post != old.Number || heir.ID == 0 || !continues && !a.NewLine {
+	continues := old.Lists(heir.ID) || old.Line != 0 && a.FileTenure == old.Tenure
+	if a.Post != old.Number || heir.ID == 0 || !continues && (!a.NewLine || l.book.IsRetiring(name)) {
 		return
 	}
 	if region = l.indexRegion(name); region < 0 {
 		return
 	}
-	p := &Post{Number: old.Number + 1, Tenure: old.Tenure + 1, Line: old.Line, Bank: heir, Continues: continues}
+	p := &Post{Number: old.Number + 1, Tenure: old.Tenure + 1, Line: old.Line, Bank: heir, Continues: continues, Ended: old.Ended}
 	if !continues {
 		l.lastLine++
-		p.Line = l.lastLine
+		p.Line, p.Ended = l.lastLine, l.endedAfter(old)
 		l.publish(headRow, 0)
 	}
 	l.setPost(region, p)
@@ -85,7 +87,7 @@ func (l *Ledger) appoint(name string, a *nodev1.Appointment) {
 // list adds or drops a backup. Even if that changes nothing else, the post's number rises, so no earlier listing can follow it.
 func (l *Ledger) list(region int, sender NodeID, listing *nodev1.Listing) {
 	p, backup := *l.book.Post(region), NodeOf(listing.Backup)
-	if p.Number == 0 || listing.Post != p.Number || sender != p.Bank.ID {
+	if p.Line == 0 || listing.Post != p.Number || sender != p.Bank.ID {
 		return
 	}
 	p.Number++

@@ -60,6 +60,7 @@ func (l *Ledger) addRow(u *nodev1.BookUpdate, k rowKey) bool {
 	switch b := l.book; k.kind {
 	case headRow:
 		u.Head = &nodev1.BookHead{Epoch: b.epoch, Closed: b.closed, Regions: b.Regions(), Weights: maps.Clone(l.weights), LastLine: uint32(l.lastLine)}
+		u.Head.Retiring, u.Head.ReopenedBy, u.Head.ReopenedAfter = b.retiring, b.reopenedBy, int64(b.reopenedAfter)
 	case timeRow:
 		u.Time = int64(b.time)
 	case dealRow:
@@ -81,6 +82,9 @@ func (l *Ledger) addRow(u *nodev1.BookUpdate, k rowKey) bool {
 		for _, n := range p.Backups {
 			row.Backups = append(row.Backups, n.Proto())
 		}
+		for _, e := range p.Ended {
+			row.Ended = append(row.Ended, &nodev1.EndedLine{Line: uint32(e.Line), Tenure: e.Tenure, At: int64(e.At), Settled: e.Settled})
+		}
 		u.Posts = append(u.Posts, row)
 	case slotRow:
 		u.Slots = append(u.Slots, &nodev1.BookSlot{Number: k.number, Epoch: b.epoch, Steps: b.slots[k.number].rows()})
@@ -91,7 +95,12 @@ func (l *Ledger) addRow(u *nodev1.BookUpdate, k rowKey) bool {
 			Period: uint32(a.Period), Bucket: a.Bucket, PerSubject: a.PerSubject, Deleted: a.deleted, Steps: p.steps.rows(),
 		}
 		for _, m := range p.moves {
-			row.Moves = append(row.Moves, &nodev1.Move{WindowEnd: int64(m.end), Line: uint32(m.line), Drawn: m.drawn, Deposited: m.deposited, Deal: m.deal})
+			row.Moves = append(row.Moves, &nodev1.Move{
+				WindowEnd: int64(m.end), Line: uint32(m.line), Drawn: m.drawn, Deposited: m.deposited, Deal: m.deal, Spent: m.spent, Traded: &m.traded, Replaced: m.replaced,
+			})
+		}
+		for _, r := range p.reopenings {
+			row.Reopenings = append(row.Reopenings, r.row())
 		}
 		u.Accounts = append(u.Accounts, row)
 	}
@@ -143,6 +152,7 @@ func (b *Book) Apply(u *nodev1.BookUpdate) (c Changes) {
 			b.enterEpoch(h.Epoch)
 		}
 		b.closed, b.regions = slices.Clone(h.Closed), slices.Clone(h.Regions)
+		b.retiring, b.reopenedBy, b.reopenedAfter = slices.Clone(h.Retiring), h.ReopenedBy, Time(h.ReopenedAfter)
 	}
 	c.All, c.Posts = c.Epoch || len(u.Deals) > 0, u.Head != nil || len(u.Posts) > 0
 	if u.Seal != nil {
@@ -161,6 +171,9 @@ func (b *Book) Apply(u *nodev1.BookUpdate) (c Changes) {
 		p := &Post{Number: row.Number, Tenure: row.Tenure, Line: Line(row.Line), Bank: NodeOf(row.Bank), Continues: row.Continues}
 		for _, n := range row.Backups {
 			p.Backups = append(p.Backups, NodeOf(n))
+		}
+		for _, e := range row.Ended {
+			p.Ended = append(p.Ended, EndedLine{Line(e.Line), e.Tenure, Time(e.At), e.Settled})
 		}
 		b.posts[row.Region] = p
 	}
@@ -188,11 +201,14 @@ func (b *Book) applyAccount(row *nodev1.BookAccount, c *Changes) {
 	}
 	a := Account{Created: row.Created, Period: Period(row.Period), Bucket: row.Bucket, PerSubject: row.PerSubject, deleted: row.Deleted}
 	p := past{steps: b.timelineOf(row.Steps, row.Epoch)}
-	if row.Epoch == b.epoch {
-		a.Born = Time(row.Born)
-		for _, m := range row.Moves {
-			p.moves = append(p.moves, move{Time(m.WindowEnd), Line(m.Line), m.Deal, m.Drawn, m.Deposited})
-		}
+	for _, m := range row.Moves {
+		p.moves = append(p.moves, move{Time(m.WindowEnd), Line(m.Line), m.Deal, m.Drawn, m.Deposited, m.Spent, m.GetTraded(), m.Replaced})
+	}
+	for _, r := range row.Reopenings {
+		p.reopenings = append(p.reopenings, reopeningOf(r))
+	}
+	if a.Born = Time(row.Born); row.Epoch != b.epoch {
+		a.Born, p = 0, p.inLaterEpoch()
 	}
 	b.setAccount(row.Id, a, p)
 	c.Accounts, c.Lowered = append(c.Accounts, row.Id), c.Lowered || b.latestTerms(row.Id).lowers(before)

@@ -9,7 +9,7 @@ import (
 
 // A window's units are dealt as it opens, or else lie in its reserve:
 //
-//	reserve = limit - dealt - drawn + deposited
+//	reserve = limit + raise - dealt - drawn + deposited
 //
 // The log grants a draw only as far as the reserve goes. An edit changes the limit and nothing else, so the reserve takes
 // the difference. A lowering can leave it negative, and then nobody spends until banks have deposited enough.
@@ -31,6 +31,8 @@ type move struct {
 	line             Line
 	deal             uint32 // the latest when it was written; see late.go
 	drawn, deposited int64
+	spent, traded    int64 // as last reported; neither bears on the bound
+	replaced         int64 // see reopen.go
 }
 
 // Opening returns the regime that deals a window, and the time as of which it does. That is the window's start or the account's
@@ -58,20 +60,21 @@ func (b *Book) opening(r *Regime, id uint32, w Window) (dealtAt Time, ok bool) {
 	}
 	var scratch [1]step
 	ok = b.regime(r, id, b.steps(id, &scratch), dealtAt) && !r.Deal.Empty()
-	if b.isClosed(a, w) {
+	if b.isForgotten(a, w) {
 		r.Whole = Share{}
+	} else if b.wasClosed(id, w) {
+		b.dealClosed(r, id, w)
 	}
 	return dealtAt, ok
 }
 
-// isClosed reports whether nobody knows what has been spent of a window: it is forgotten, or an earlier account
-// of the same limit or an earlier epoch may have used it.
-func (b *Book) isClosed(a *Account, w Window) bool {
-	return w.End <= b.forgotten() || w.End <= a.Born.Add(-earliestUse) || b.UsedEarlier(w)
+// isForgotten reports whether nobody knows what has been spent of a window: it is over, or an earlier account of the same limit may have used it.
+func (b *Book) isForgotten(a *Account, w Window) bool {
+	return w.End <= b.forgotten() || w.End <= a.Born.Add(-earliestUse)
 }
 
-// UsedEarlier reports whether an earlier epoch may have used a window, which is then closed.
-func (b *Book) UsedEarlier(w Window) bool {
+// usedEarlier reports whether an earlier epoch may have used a window.
+func (b *Book) usedEarlier(w Window) bool {
 	for i := 0; i+1 < len(b.closed); i += 2 {
 		if Time(b.closed[i]) < w.End.Add(closedMargin) && w.Start.Add(-closedMargin) <= Time(b.closed[i+1]) {
 			return true
@@ -89,12 +92,13 @@ func (b *Book) Reserve(id uint32, w Window, t Time) int64 {
 	return limit - out
 }
 
-// balance returns the limit that holds for a window at t, and how much has left its reserve.
+// balance returns the limit that holds for a window at t, with its raise, and how much has left its reserve.
 // It tells late of the late openings that are in no row yet.
 func (b *Book) balance(id uint32, w Window, t Time, late func(Line, int64)) (limit, out int64) {
 	var r Regime
 	dealtAt, ok := b.opening(&r, id, w)
-	if a := b.Account(id); !ok || a.Bucket || a.PerSubject || b.isClosed(a, w) {
+	a := b.Account(id)
+	if !ok || a.Bucket || a.PerSubject || b.isForgotten(a, w) || b.IsClosed(id, w) {
 		return 0, 0
 	}
 	out, through := int64(r.Whole.Flow), r.Deal.Number
@@ -103,11 +107,16 @@ func (b *Book) balance(id uint32, w Window, t Time, late func(Line, int64)) (lim
 			out, through = out+m.drawn-m.deposited, max(through, m.deal)
 		}
 	}
+	var again int64
+	if a.hasPast {
+		re := b.Reopening(id, w)
+		limit, again, out = b.Raise(id, w), re.Again, out+re.SpentEarlier
+	}
 	b.lateOpenings(id, &r, dealtAt, through, r.Limit-out, func(l Line, units int64) {
 		out += units
 		late(l, units)
 	})
-	return b.highestLimit(id, max(min(t, w.End.Add(-lastOrders)-1), dealtAt)), out
+	return limit + b.highestLimit(id, max(min(t, w.End.Add(-lastOrders)-1), dealtAt)), out + again
 }
 
 // highestLimit returns the highest limit that an account has at t or later.
@@ -134,14 +143,21 @@ func (b *Book) moves(id uint32) []move {
 	return b.pasts[id].moves
 }
 
+// moveOf returns a line's totals in a window, without any late opening that is in no row yet.
+func (b *Book) moveOf(id uint32, w Window, l Line) move {
+	for _, m := range b.moves(id) {
+		if m.end == w.End && m.line == l {
+			return m
+		}
+	}
+	return move{}
+}
+
 // Granted returns what the log has put in a line's hands beyond its base share, and what the line has put back.
 // Both are totals, which never fall while the window is open. What is drawn includes any late opening.
 func (b *Book) Granted(id uint32, w Window, l Line) (drawn, deposited int64) {
-	for _, m := range b.moves(id) {
-		if m.end == w.End && m.line == l {
-			drawn, deposited = m.drawn, m.deposited
-		}
-	}
+	m := b.moveOf(id, w, l)
+	drawn, deposited = m.drawn, m.deposited
 	if a := b.Account(id); a != nil && b.hasArrivalAfter(max(w.Start, a.Born)) {
 		b.balance(id, w, Never, func(late Line, units int64) {
 			if late == l {
@@ -153,7 +169,7 @@ func (b *Book) Granted(id uint32, w Window, l Line) (drawn, deposited int64) {
 }
 
 // move applies a line's totals. A draw is granted as far as the reserve goes, and no more can be deposited than has left it.
-func (l *Ledger) move(m *nodev1.Move) {
+func (l *Ledger) move(m *nodev1.Move, mayDraw bool) {
 	b, id, line := l.book, m.Account, Line(m.Line)
 	a := b.Account(id)
 	if a == nil || m.Created != 0 && m.Created != a.Created || m.WindowEnd <= 0 {
@@ -163,23 +179,44 @@ func (l *Ledger) move(m *nodev1.Move) {
 	if w.End != Time(m.WindowEnd) || w.Start > b.time.Add(drawAhead) {
 		return
 	}
-	var changes []move
-	limit, out := b.balance(id, w, Never, func(late Line, units int64) { changes = append(changes, move{line: late, drawn: units}) })
-	drawn, deposited := b.Granted(id, w, line)
-	deposit := min(max(m.Deposited, deposited)-deposited, out)
-	draw := min(max(m.Drawn, drawn)-drawn, max(limit-out+deposit, 0))
-	if deposit == 0 && draw == 0 {
+	limit, out := b.balance(id, w, Never, func(Line, int64) {})
+	if limit == 0 && out == 0 {
 		return
 	}
+	old := b.moveOf(id, w, line)
+	drawn, _ := b.Granted(id, w, line)
+	deposit := min(max(m.Deposited, old.deposited)-old.deposited, out)
+	repaid, draw, spent, traded := min(deposit, old.replaced), int64(0), old.spent, old.traded
+	if mayDraw {
+		draw = min(max(m.Drawn, drawn)-drawn, max(limit-repaid-out+deposit, 0))
+	}
+	if a.IsLong() && m.Traded != nil {
+		spent, traded = max(spent, bounded(m.Spent)), min(max(*m.Traded, -mostGranted), mostGranted)
+	}
+	if deposit != 0 || draw != 0 || spent != old.spent || traded != old.traded {
+		l.editMove(id, w, line, func(total *move) {
+			total.drawn, total.deposited, total.replaced = total.drawn+draw, total.deposited+deposit, total.replaced-repaid
+			total.spent, total.traded = spent, traded
+		})
+	}
+}
+
+// editMove changes a line's totals in a window that is dealt. It first writes the window's late openings into its rows.
+func (l *Ledger) editMove(id uint32, w Window, line Line, edit func(*move)) {
+	b := l.book
+	var late []move
+	b.balance(id, w, Never, func(l Line, units int64) { late = append(late, move{line: l, drawn: units}) })
 	p := b.past(id)
 	p.moves = slices.DeleteFunc(p.moves, func(old move) bool { return old.end <= b.forgotten() })
-	for _, c := range append(changes, move{line: line, drawn: draw, deposited: deposit}) {
+	var total *move
+	for _, c := range append(late, move{line: line}) {
 		i := slices.IndexFunc(p.moves, func(old move) bool { return old.end == w.End && old.line == c.line })
 		if i < 0 {
 			i, p.moves = len(p.moves), append(p.moves, move{end: w.End, line: c.line})
 		}
-		total := &p.moves[i]
-		total.deal, total.drawn, total.deposited = b.DealAt(Never).Number, total.drawn+c.drawn, total.deposited+c.deposited
+		total = &p.moves[i]
+		total.deal, total.drawn = b.DealAt(Never).Number, total.drawn+c.drawn
 	}
-	l.setAccount(id, *a, p)
+	edit(total)
+	l.setAccount(id, b.accounts[id], p)
 }

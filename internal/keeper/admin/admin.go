@@ -50,6 +50,8 @@ type Config struct {
 	AskGates func(context.Context, []*ledger.Gate, *nodev1.Survey) map[uint32]*nodev1.Survey
 	// AskFronts does the same for fronts, by their names. They know only of shadow rules.
 	AskFronts func(context.Context, []*v1.GateStatus, *v1.ShadowRulesRequest) map[string]*nodev1.Survey
+	// Banks is nil unless release.Banks is set.
+	Banks Banks
 	// Long runs a function on the log's record of long windows.
 	Long func(func(*long.Record))
 	// FetchKeys fetches an issuer's key set.

@@ -21,6 +21,7 @@ import (
 	"github.com/tollgate/tollgate/internal/quota/long"
 	"github.com/tollgate/tollgate/internal/replog"
 	"github.com/tollgate/tollgate/internal/sys/clock"
+	"github.com/tollgate/tollgate/internal/sys/release"
 	"github.com/tollgate/tollgate/internal/wire/pki"
 )
 
@@ -34,6 +35,10 @@ func (s *Service) Status(ctx context.Context, _ *connect.Request[v1.StatusReques
 	s.describeRegions(r)
 	return respond(r, s.Store.View(func(v *store.View) error {
 		r.Totals = v.Totals()
+		if release.Banks {
+			s.Banks.Losses().describe(r)
+			return nil
+		}
 		r.ForfeitedLimits = uint64(long.CountForfeited(s.Long))
 		if from, until, ok := s.Store.Ledger().Deal.NextClosed(account.TimeOf(s.Clock.Now().Wall)); ok {
 			r.ClosedFrom, r.ClosedUntil = timestamppb.New(time.UnixMilli(int64(from))), timestamppb.New(time.UnixMilli(int64(until)))

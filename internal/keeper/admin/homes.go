@@ -8,6 +8,7 @@ import (
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/long"
+	"github.com/tollgate/tollgate/internal/sys/release"
 )
 
 // vetHomes refuses a home that is no region of the cluster, or is retired.
@@ -41,7 +42,11 @@ func (s *Service) warnOfHomesPrice(changes []*v1.Change, warn func(format string
 			home, limits = homeAndLimits(v, c)
 			return nil
 		})
-		if at := slices.IndexFunc(limits, hasLongWindow); home != "" && at >= 0 {
+		if at := slices.IndexFunc(limits, hasLongWindow); home != "" && at >= 0 && release.Banks {
+			warn("changes[%d]: as the home, %s holds about 84%% of what is dealt of %q, which is 1,200 calls or 3.5%% of a larger limit. If that region loses power, those units are forfeited until the window ends, or until you reopen the limit",
+				i, home, limits[at].Name)
+			return
+		} else if home != "" && at >= 0 {
 			warn("changes[%d]: as the home, %s holds about %d%% of what is left of %q, up to %d calls. If that region loses power, those units are forfeited until the window ends, or until you reopen the limit",
 				i, home, long.HomePercent, limits[at].Name, long.MostAtHome)
 			return

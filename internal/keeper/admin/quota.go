@@ -16,6 +16,7 @@ import (
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/quota/long"
 	"github.com/tollgate/tollgate/internal/sys/clock"
+	"github.com/tollgate/tollgate/internal/sys/release"
 	"github.com/tollgate/tollgate/internal/wire/pki"
 )
 
@@ -52,11 +53,14 @@ func (s *Service) quota(ctx context.Context, tenant string, subject *string) (*v
 	if err := s.prove(ctx); err != nil {
 		return nil, err
 	}
-	release, err := awaitSlowWork(ctx, s.surveys)
+	leave, err := awaitSlowWork(ctx, s.surveys)
 	if err != nil {
 		return nil, failure(connect.CodeUnavailable, "%s is busy with other surveys of quota: try again, or ask another keeper", s.Keeper.Name)
 	}
-	defer release()
+	defer leave()
+	if release.Banks {
+		return s.askBanks(ctx, tenant, subject)
+	}
 
 	deal := s.Store.Ledger().Deal
 	var accounts []store.LimitAccount

@@ -10,6 +10,7 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/keeper/store"
+	"github.com/tollgate/tollgate/internal/sys/release"
 	"github.com/tollgate/tollgate/internal/wire/pki"
 )
 
@@ -25,9 +26,13 @@ func (s *Service) PutRegion(ctx context.Context, req *connect.Request[v1.PutRegi
 		return nil, invalid("weight: is %d, and must be from 0 to %d", req.Msg.GetWeight(), maxRegionWeight)
 	}
 	saved, err := s.commit(ctx, &nodev1.Command{Kind: &nodev1.Command_PutRegion{PutRegion: req.Msg}})
+	if err == nil && release.Banks {
+		s.awaitDeal(ctx)
+	}
 	summary := s.Store.Ledger()
 	r := &v1.PutRegionResponse{Version: saved.Version, Region: summary.Settings.Of(name)}
-	if !slices.Contains(summary.RegionNames, name) && len(s.keepersIn(name)) == 0 {
+	_, post := s.Store.Book().Post(name)
+	if hasHadBank := post.Tenure != 0; !slices.Contains(summary.RegionNames, name) && !hasHadBank && len(s.keepersIn(name)) == 0 {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("%s has had no keeper or gate yet. If the name is a slip, retire it", name))
 	}
 	if !slices.ContainsFunc(s.activeRegions(), func(name string) bool { return summary.Settings.Of(name).Weight > 0 }) {
@@ -46,7 +51,7 @@ func checkRegionName(name string) error {
 // regionNames lists the regions that have a keeper, have had a gate, or have been put.
 func (s *Service) regionNames() []string {
 	summary := s.Store.Ledger()
-	names := slices.Clone(summary.RegionNames)
+	names := slices.Concat(summary.RegionNames, s.Store.Book().Regions)
 	for _, m := range s.Log.RecentStatus().Members {
 		names = append(names, pki.Region(m.Name))
 	}

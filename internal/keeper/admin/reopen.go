@@ -17,6 +17,7 @@ import (
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/quota/long"
 	"github.com/tollgate/tollgate/internal/sys/clock"
+	"github.com/tollgate/tollgate/internal/sys/release"
 )
 
 const (
@@ -44,7 +45,7 @@ func (s *Service) ReopenLimits(ctx context.Context, req *connect.Request[v1.Reop
 	if !req.Msg.All {
 		what = "reopen the long windows of tenant " + tenant
 		var err error
-		if accounts, err = s.longAccountsOf(tenant); err != nil {
+		if accounts, err = s.longAccountsOf(ctx, tenant); err != nil {
 			return nil, err
 		}
 	}
@@ -64,7 +65,12 @@ func (s *Service) ReopenLimits(ctx context.Context, req *connect.Request[v1.Reop
 	if err := s.addToAudit(ctx, "ask to "+what); err != nil {
 		return nil, err
 	}
-	if req.Msg.All {
+	var err error
+	if req.Msg.All && release.Banks {
+		if accounts, r.Next, err = steps.nextLongAccounts(ctx, req.Msg.From); err != nil {
+			return nil, err
+		}
+	} else if req.Msg.All {
 		if req.Msg.From == 0 {
 			if err := s.reopenNew(ctx, steps.name); err != nil {
 				return nil, err
@@ -72,7 +78,6 @@ func (s *Service) ReopenLimits(ctx context.Context, req *connect.Request[v1.Reop
 		}
 		accounts, r.Next = s.longAccountsFrom(req.Msg.From)
 	}
-	var err error
 	r.Limits = uint64(len(accounts))
 	if r.Granted, err = steps.grant(ctx, accounts); r.Granted > 0 {
 		what += fmt.Sprintf(", granting %d units", r.Granted)
@@ -117,9 +122,19 @@ func (r *reopening) command(accounts []uint32) *nodev1.Command {
 func (r *reopening) grant(ctx context.Context, accounts []uint32) (granted int64, err error) {
 	var commits errgroup.Group
 	var mu sync.Mutex // guards granted
-	for part := range slices.Chunk(accounts, accountsInReopening) {
-		commits.Go(func() error {
-			result, err := r.commit(ctx, r.command(part))
+	inStep := accountsInReopening
+	if release.Banks {
+		inStep = accountsInSurvey
+	}
+	for part := range slices.Chunk(accounts, inStep) {
+		commits.Go(func() (err error) {
+			command := r.command(part)
+			if release.Banks {
+				if command, err = r.surveyGrants(ctx, part); err != nil {
+					return err
+				}
+			}
+			result, err := r.commit(ctx, command)
 			mu.Lock()
 			defer mu.Unlock()
 			if r.name != nil { // the log keeps the sum
@@ -165,7 +180,10 @@ func (s *Service) longAccountsFrom(first uint32) (accounts []uint32, next uint32
 }
 
 // longAccountsOf returns a tenant's accounts of long windows.
-func (s *Service) longAccountsOf(tenant string) (accounts []uint32, err error) {
+func (s *Service) longAccountsOf(ctx context.Context, tenant string) (accounts []uint32, err error) {
+	if release.Banks {
+		return s.tenantsLongAccounts(ctx, tenant)
+	}
 	err = s.Store.View(func(v *store.View) error {
 		if v.Tenant(tenant) == nil {
 			return errNoTenant(tenant)

@@ -15,6 +15,7 @@ import (
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/replog/replica"
 	"github.com/tollgate/tollgate/internal/sys/clock"
+	"github.com/tollgate/tollgate/internal/sys/release"
 	"github.com/tollgate/tollgate/internal/wire/pki"
 )
 
@@ -56,8 +57,16 @@ func (s *Service) RetireRegion(ctx context.Context, req *connect.Request[v1.Reti
 		r.WaitingFor = "the removal of " + strings.Join(keepers, ", ")
 	}
 	r.Region = region()
-	r.ForfeitedQuota = r.Region.State == store.RegionRetired && s.Store.Ledger().Spenders(name) > 0
+	r.ForfeitedQuota = r.Region.State == store.RegionRetired && s.hasUnits(name)
 	return respond(r, err)
+}
+
+// hasUnits reports whether a region may have units that it has not handed over.
+func (s *Service) hasUnits(region string) bool {
+	if _, post := s.Store.Book().Post(region); release.Banks {
+		return post.HasUnits()
+	}
+	return s.Store.Ledger().Spenders(region) > 0
 }
 
 func retirementStep(r *v1.Region) *nodev1.Command {
@@ -92,7 +101,7 @@ func (s *Service) vetRetirement(ctx context.Context, name string) error {
 
 func (s *Service) warnOfRetirement(ctx context.Context, name string) (warnings []string) {
 	cluster, summary := s.Cluster.Status(ctx), s.Store.Ledger()
-	if _, gateHeard := heardIn(cluster, name); !gateHeard && summary.Spenders(name) > 0 && !summary.Settings.Retires(name) {
+	if _, gateHeard := heardIn(cluster, name); !gateHeard && s.hasUnits(name) && !summary.Settings.Retires(name) {
 		warnings = append(warnings, "no gate of "+name+" answers, so its unreported usage will be missing from bills, and its part of each open window will be forfeited. If it can be brought back, do that first")
 	}
 	voters := slices.DeleteFunc(cluster.Keepers, func(k *v1.KeeperStatus) bool { return !k.Voter || k.Region == name })
@@ -119,7 +128,7 @@ func (s *Service) finishRetirement(ctx context.Context, region *v1.Region) (wait
 	if err := s.Store.View(func(v *store.View) error { awaited, lost = s.Archive.OwedBy(v, region.Name); return nil }); err != nil {
 		return "", err
 	}
-	if s.Store.Ledger().Spenders(region.Name) > 0 {
+	if s.hasUnits(region.Name) {
 		waitingFor = "its gates to stop and hand over their units"
 	} else if len(awaited) > 0 {
 		waitingFor = "its last counts of usage"

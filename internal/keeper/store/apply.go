@@ -212,7 +212,7 @@ func (t *txn) carryOut(c *nodev1.Command) Result {
 	case *nodev1.Command_Quota:
 		return Result{Version: t.head.Version, Granted: t.ledger.Apply(t.ledgerEntry, kind.Quota)}
 	case *nodev1.Command_Bank:
-		t.book.Apply(kind.Bank)
+		return t.applyBank(kind.Bank)
 	case *nodev1.Command_RaiseFormat:
 		return t.raiseFormat(c.Author, kind.RaiseFormat)
 	case *nodev1.Command_PutRegion:

@@ -82,6 +82,6 @@ func (t *txn) setRegion(r *tollgatev1.Region) {
 		t.head.RetiredRegions = append(t.head.RetiredRegions, r.Name)
 	}
 	if t.ledger.SetRegion(r); release.Banks {
-		t.book.SetWeight(r.Name, uint8(r.Weight))
+		t.putBookRegion(r)
 	}
 }

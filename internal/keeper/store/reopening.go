@@ -25,7 +25,9 @@ func (t *txn) reopen(c *nodev1.Command) Result {
 	case finished:
 		return Result{Version: receipt.Version, Granted: receipt.Granted}
 	}
-	if step := c.GetQuota(); step != nil {
+	if grants := c.GetBank().GetGrants(); grants != nil {
+		receipt.Granted = account.Bounded(receipt.Granted + t.book.Grant(grants, receipt.Began))
+	} else if step := c.GetQuota(); step != nil {
 		step.Restart = slices.DeleteFunc(step.Restart, func(id uint32) bool { return t.countsFromZeroSince(id, receipt.Began) })
 		receipt.Granted = account.Bounded(receipt.Granted + t.ledger.Apply(t.ledgerEntry, step))
 	} else {

@@ -159,7 +159,9 @@ func (g *Gate) KeeperLane(ctx context.Context, conn *link.Conn, answer func(*nod
 			if err := f.Decode(s); err != nil {
 				return err
 			}
-			answer(s)
+			if answer(s); s.Bank != nil {
+				g.Node.Survey(s.Bank, g.Now())
+			}
 			s.Answered = true
 			Send(conn, Survey, s)
 		default:
@@ -204,9 +206,9 @@ func (o outlet) Mail(region int, msg []byte) {
 
 // Propose sends a change of the post to every keeper. Calls wait for it, and it is often the chosen keeper that has failed.
 func (o outlet) Propose(c *nodev1.BankCommand) {
-	if c.Appointment != nil || c.Listing != nil {
+	if c.Appointment != nil || c.Listing != nil || c.Ending != nil {
 		for _, conn := range o.keeperLanes() {
-			Send(conn, Command, &nodev1.BankCommand{Epoch: c.Epoch, Appointment: c.Appointment, Listing: c.Listing})
+			Send(conn, Command, &nodev1.BankCommand{Epoch: c.Epoch, Appointment: c.Appointment, Listing: c.Listing, Ending: c.Ending})
 		}
 	}
 	for moves := range slices.Chunk(c.Moves, movesInCommand) {
