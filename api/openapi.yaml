@@ -186,6 +186,10 @@ components:
             has changed a plan or an issuer that it touches, or the settings, rules or limits of a tenant whose own it touches.
           format: uint64
           type: string
+        keepAuthors:
+          description: A rule that is put with `by_tenant` is its tenant's own, and
+            is not taken over. `tollgate replay` sets it.
+          type: boolean
       type: object
     ApplyResponse:
       properties:

@@ -97,7 +97,9 @@ type ApplyRequest struct {
 	// has changed a plan or an issuer that it touches, or the settings, rules or limits of a tenant whose own it touches.
 	IfUnchangedSince *uint64 `protobuf:"varint,3,opt,name=if_unchanged_since,json=ifUnchangedSince,proto3,oneof" json:"if_unchanged_since,omitempty"`
 	// The changes come from files, as with `tollgate apply`. ListFiled then lists what they put, until another edit changes that. Only an admin's word counts.
-	FromFiles     bool `protobuf:"varint,1700,opt,name=from_files,json=fromFiles,proto3" json:"from_files,omitempty"`
+	FromFiles bool `protobuf:"varint,1700,opt,name=from_files,json=fromFiles,proto3" json:"from_files,omitempty"`
+	// A rule that is put with `by_tenant` is its tenant's own, and is not taken over. `tollgate replay` sets it.
+	KeepAuthors   bool `protobuf:"varint,1701,opt,name=keep_authors,json=keepAuthors,proto3" json:"keep_authors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -156,6 +158,13 @@ func (x *ApplyRequest) GetIfUnchangedSince() uint64 {
 func (x *ApplyRequest) GetFromFiles() bool {
 	if x != nil {
 		return x.FromFiles
+	}
+	return false
+}
+
+func (x *ApplyRequest) GetKeepAuthors() bool {
+	if x != nil {
+		return x.KeepAuthors
 	}
 	return false
 }
@@ -6245,13 +6254,14 @@ var File_tollgate_v1_admin_proto protoreflect.FileDescriptor
 
 const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x17tollgate/v1/admin.proto\x12\vtollgate.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18tollgate/v1/change.proto\x1a\x18tollgate/v1/region.proto\x1a\x18tollgate/v1/shadow.proto\x1a\x17tollgate/v1/usage.proto\"\xb7\x01\n" +
+	"\x17tollgate/v1/admin.proto\x12\vtollgate.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18tollgate/v1/change.proto\x1a\x18tollgate/v1/region.proto\x1a\x18tollgate/v1/shadow.proto\x1a\x17tollgate/v1/usage.proto\"\xdb\x01\n" +
 	"\fApplyRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12-\n" +
 	"\achanges\x18\x02 \x03(\v2\x13.tollgate.v1.ChangeR\achanges\x121\n" +
 	"\x12if_unchanged_since\x18\x03 \x01(\x04H\x00R\x10ifUnchangedSince\x88\x01\x01\x12\x1e\n" +
 	"\n" +
-	"from_files\x18\xa4\r \x01(\bR\tfromFilesB\x15\n" +
+	"from_files\x18\xa4\r \x01(\bR\tfromFiles\x12\"\n" +
+	"\fkeep_authors\x18\xa5\r \x01(\bR\vkeepAuthorsB\x15\n" +
 	"\x13_if_unchanged_since\"E\n" +
 	"\rApplyResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1a\n" +

@@ -175,7 +175,7 @@ func (r *replayer) send(ctx context.Context, changes []*v1.Change) error {
 }
 
 func (r *replayer) sendAs(ctx context.Context, idPrefix string, changes []*v1.Change) error {
-	answer, err := adminclient.Write(ctx, r.admin, adminclient.API.Apply, &v1.ApplyRequest{Id: idPrefix + strings.ToLower(rand.Text()), Changes: changes})
+	answer, err := adminclient.Write(ctx, r.admin, adminclient.API.Apply, &v1.ApplyRequest{Id: idPrefix + strings.ToLower(rand.Text()), Changes: changes, KeepAuthors: true})
 	if err == nil {
 		r.Version, r.Changes = max(r.Version, answer.Version), r.Changes+len(changes)
 	}

@@ -130,9 +130,10 @@ func (r *restriction) compareRules(present, last *v1.Rule) {
 		r.changes = append(r.changes, &v1.Change{Kind: &v1.Change_DeleteRule{DeleteRule: &v1.RuleRef{Tenant: present.Tenant, Id: present.Id}}})
 	case was > is, wasTakenOver:
 		rule := &v1.Rule{Tenant: last.Tenant, Id: last.Id, Cedar: last.Cedar, Shadow: last.Shadow}
-		rule.Weight = max(last.Weight, 1) // which tells the keeper that it was saved before
+		rule.Weight = max(last.Weight, 1)                                     // which tells the keeper that it was saved before
+		rule.ByTenant = last.ByTenant && (present == nil || present.ByTenant) // a tenant is given no rule that is now an operator's
 		r.changes = append(r.changes, &v1.Change{Kind: &v1.Change_PutRule{PutRule: rule}})
-		if last.ByTenant {
+		if last.ByTenant && !rule.ByTenant {
 			r.Notes = append(r.Notes, fmt.Sprintf("rule %s was its tenant's own, and now only an operator can change it", name))
 		}
 	case was == is && was != nothing && !hasSameText:

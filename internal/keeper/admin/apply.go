@@ -29,7 +29,7 @@ const (
 // Apply commits all of its changes or none.
 func (s *Service) Apply(ctx context.Context, req *connect.Request[v1.ApplyRequest]) (*connect.Response[v1.ApplyResponse], error) {
 	found := takeZeroCosts(req.Msg.Changes)
-	r, err := s.save(ctx, &nodev1.Edit{Id: req.Msg.Id, Changes: req.Msg.Changes, IfUnchangedSince: req.Msg.IfUnchangedSince, FromFiles: req.Msg.FromFiles})
+	r, err := s.save(ctx, &nodev1.Edit{Id: req.Msg.Id, Changes: req.Msg.Changes, IfUnchangedSince: req.Msg.IfUnchangedSince, FromFiles: req.Msg.FromFiles, KeepAuthors: req.Msg.KeepAuthors})
 	if err == nil {
 		r.Msg.Warnings = append(r.Msg.Warnings, found.Warnings...)
 	}

@@ -121,14 +121,15 @@ func (t *txn) vetReservations(changes []*tollgatev1.Change) Result {
 	return Result{}
 }
 
-// withAuthor makes a putRule say who wrote it, whatever the request claimed. The exception is an undo, which gives a rule
-// back to its first author. That is safe because a keeper works out an undo's changes, and no client can supply them.
+// withAuthor makes a putRule say who wrote it, whatever the rule claims. The exceptions give a rule back to its first author:
+// an undo, whose changes a keeper works out, and an operator's edit that asks for that, as a replay does.
 func withAuthor(c *tollgatev1.Change, author *nodev1.Author, e *nodev1.Edit) *tollgatev1.Change {
 	if c.GetPutRule() == nil {
 		return c
 	}
 	c = proto.CloneOf(c)
-	c.GetPutRule().ByTenant = author.GetTenant() != "" || e.Undoes != 0 && c.GetPutRule().ByTenant
+	rule := c.GetPutRule()
+	rule.ByTenant = author.GetTenant() != "" || rule.ByTenant && rule.Tenant != "" && (e.Undoes != 0 || e.KeepAuthors)
 	return c
 }
 

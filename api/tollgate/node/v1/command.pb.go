@@ -789,6 +789,7 @@ type Edit struct {
 	// As in an ApplyRequest.
 	IfUnchangedSince *uint64 `protobuf:"varint,1040,opt,name=if_unchanged_since,json=ifUnchangedSince,proto3,oneof" json:"if_unchanged_since,omitempty"`
 	FromFiles        bool    `protobuf:"varint,1700,opt,name=from_files,json=fromFiles,proto3" json:"from_files,omitempty"`
+	KeepAuthors      bool    `protobuf:"varint,1701,opt,name=keep_authors,json=keepAuthors,proto3" json:"keep_authors,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -868,6 +869,13 @@ func (x *Edit) GetIfUnchangedSince() uint64 {
 func (x *Edit) GetFromFiles() bool {
 	if x != nil {
 		return x.FromFiles
+	}
+	return false
+}
+
+func (x *Edit) GetKeepAuthors() bool {
+	if x != nil {
+		return x.KeepAuthors
 	}
 	return false
 }
@@ -1778,7 +1786,7 @@ const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\fR\x05token\x12\x16\n" +
-	"\x06tenant\x18\x04 \x01(\tR\x06tenant\"\xa1\x02\n" +
+	"\x06tenant\x18\x04 \x01(\tR\x06tenant\"\xc5\x02\n" +
 	"\x04Edit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12-\n" +
@@ -1788,7 +1796,8 @@ const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	" \x01(\x04R\x06undoes\x122\n" +
 	"\x12if_unchanged_since\x18\x90\b \x01(\x04H\x00R\x10ifUnchangedSince\x88\x01\x01\x12\x1e\n" +
 	"\n" +
-	"from_files\x18\xa4\r \x01(\bR\tfromFilesB\x15\n" +
+	"from_files\x18\xa4\r \x01(\bR\tfromFiles\x12\"\n" +
+	"\fkeep_authors\x18\xa5\r \x01(\bR\vkeepAuthorsB\x15\n" +
 	"\x13_if_unchanged_since\"d\n" +
 	"\vRevocations\x12\x14\n" +
 	"\x05known\x18\x01 \x01(\rR\x05known\x12\x18\n" +
