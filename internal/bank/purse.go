@@ -309,7 +309,9 @@ func (p *purse) review(id uint32, t book.Time) *cell {
 		}
 		w := a.Period.At(last)
 		c.until, c.frozen = min(r.Until, w.End), p.book.Reserve(id, w, last) < 0
-		c.isRaised = a.IsLong() && p.book.Raise(id, w) > 0
+		if c.isRaised = a.IsLong() && p.book.Raise(id, w) > 0; c.isRaised && p.book.Replaced(id, w, p.line) > 0 {
+			c.frozen = true // the line's units are owed to the log
+		}
 		if first := t - p.tolerance; first < w.Start && p.book.Reserve(id, a.Period.At(first), last) < 0 {
 			c.frozen, c.until = true, min(c.until, w.Start+2*p.tolerance)
 		}

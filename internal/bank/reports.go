@@ -82,6 +82,9 @@ func (b *bank) traded(p *pile, r *book.Regime) int64 {
 
 // unpaid returns how much more the line must deposit of a window, since an operator has granted units in place of its own.
 func (b *bank) unpaid(e entry, p *pile) float64 {
+	if p.asOf == 0 {
+		return 0
+	}
 	w := b.window(e, p)
 	replaced := b.book.Replaced(e.id, w, b.line)
 	if replaced == 0 {

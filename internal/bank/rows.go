@@ -171,6 +171,9 @@ func (b *bank) open(e entry, t book.Time) bool {
 	}
 	if e.generation != b.generation {
 		b.followReserve(e)
+	} else if e.isOverdrawn {
+		b.repay(e, &e.earlier)
+		b.repay(e, &e.latest)
 	}
 	return true
 }

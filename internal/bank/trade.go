@@ -70,7 +70,10 @@ func (b *bank) spent(e entry, p *pile) float64 {
 	spent := b.spentHere(e, p) + b.goneEarlier(e, p)
 	n := b.news.find(e.news)
 	if n == nil || n.lot != p.asOf {
-		return spent
+		if p.gates != holdNone || e.Period.Fleeting() {
+			return spent
+		}
+		n = new(news) // there may be no other line to hear from
 	}
 	for region, last := range n.last {
 		if region != b.region {
