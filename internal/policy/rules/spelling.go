@@ -209,6 +209,24 @@ func (f *Facts) paths(yield func(string) bool) {
 
 // PathFits reports whether any spelling of the path fits a limit's pattern.
 func (f *Facts) PathFits(pattern urlpath.Pattern) bool {
+	return !f.lacksClue(pattern.Clue()) && f.someSpellingFits(pattern)
+}
+
+// lacksClue rules out most patterns with one comparison, and no folding. It knows only the segments that begin in a path's first 64 bytes.
+func (f *Facts) lacksClue(segment int, word, mask uint64) bool {
+	const size = 8
+	starts, path := f.folders, Block(f.guardedPath())
+	for range segment {
+		starts &= starts - 1
+	}
+	if starts == 0 || len(path) < size {
+		return false
+	}
+	from := min(lowest(starts), len(path)-size)
+	return (path.long(from)>>(8*uint(lowest(starts)-from))^word)&^anyCase&mask != 0
+}
+
+func (f *Facts) someSpellingFits(pattern urlpath.Pattern) bool {
 	path, ends, depth := f.foldedPath(), f.pathEnds(), int(f.Depth)
 	for i, end := range ends.at[:ends.count] {
 		if ends.namesFolder && i == ends.count-1 {

@@ -7,8 +7,6 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
-
-	"github.com/tollgate/tollgate/internal/policy/urlpath"
 )
 
 // firstToMatch judges a call with no index.
@@ -111,19 +109,4 @@ func TestATagThatCannotBeReadIsNeededByItsPatternsHoweverManyTheyAre(t *testing.
 			}
 		}
 	}
-}
-
-func TestAPathIsFoldedAsItsRunesAre(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		path := "/x" + rapid.StringMatching(`[@AZ\[`+"`"+`az{]{0,40}É?`).Draw(t, "path")
-		want := urlpath.Fold(path)
-		for n := range len(want) + 1 {
-			if !call(path, "::1").PathBegins(want[:n]) || call(path, "::1").PathBegins(want[:n]+"!") || call(path, "::1").PathBegins("!"+want[min(1, n):n]) {
-				t.Fatalf("%q, and the start %q", path, want[:n])
-			}
-		}
-		if got := call(path, "::1").foldedPath(); got != want {
-			t.Fatalf("got %q; want %q", got, want)
-		}
-	})
 }

@@ -7,11 +7,22 @@ import (
 	"unicode"
 )
 
-// A Pattern stands for some whole paths. It is a byte with its depth and perhaps anyDeeper, and then the folded texts between its stars,
+// A Pattern stands for some whole paths. It is a byte with its depth and perhaps anyDeeper, its Clue, and then the folded texts between its stars,
 // each after two bytes of length, without a last "/**" or "/". It is a string so that it can be stored within another.
 type Pattern string
 
-const anyDeeper = 0x80
+const (
+	anyDeeper   = 0x80
+	clueBytes   = 8
+	patternHead = 3 + clueBytes // with the clue's segment and size
+)
+
+// Clue returns how a segment begins in every path that fits, as a word with its first byte lowest, and which bits of that count.
+// It is the last segment that is no star, in which a tenant's patterns differ most. The first has the number zero.
+func (p Pattern) Clue() (segment int, word, mask uint64) {
+	head := (*[patternHead]byte)([]byte(p[:patternHead]))
+	return int(head[1]), binary.LittleEndian.Uint64(head[3:]), 1<<(8*uint(head[2])) - 1
+}
 
 var (
 	errPattern = errors.New("no normalised path fits it; write it decoded and with no query, as in /v1/charges/*/capture")
@@ -34,7 +45,13 @@ func ParsePattern(text string) (Pattern, error) {
 			return "", errStar
 		}
 	}
-	packed := []byte{depth}
+	packed := make([]byte, patternHead)
+	packed[0] = depth
+	for n, segment := range strings.Split(Fold(text), "/")[1:] {
+		if segment != "*" {
+			packed[1], packed[2] = byte(n), byte(copy(packed[3:], segment))
+		}
+	}
 	for piece := range strings.SplitSeq(Fold(text), "*") {
 		packed = append(binary.LittleEndian.AppendUint16(packed, uint16(len(piece))), piece...)
 	}
@@ -77,7 +94,7 @@ func (p Pattern) Matches(path string, depth int) bool {
 	if want := int(p[0] &^ anyDeeper); depth < want || depth > want && p[0]&anyDeeper == 0 {
 		return false
 	}
-	for rest := string(p[1:]); ; {
+	for rest := string(p[patternHead:]); ; {
 		end := 2 + int(binary.LittleEndian.Uint16([]byte(rest[:2])))
 		after, found := strings.CutPrefix(path, rest[2:end])
 		if rest = rest[end:]; !found || rest == "" {
