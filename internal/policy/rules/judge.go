@@ -120,17 +120,7 @@ func (w *Sweep) Finish() []Search {
 	}
 	for _, h := range w.hits {
 		b := &w.blocks[h.block]
-		s := &w.searches[b.search]
-		if h.cannotEndWithin(s.budget, b.block) {
-			s.budget = -1
-		}
-		for at := h.at; at < h.end && s.budget >= 0; at += cellSize {
-			if offset := b.block.word(at + 4); check(b.block.word(at)) == h.check && !b.deleted.has(offset) {
-				s.hear(program(b.block[offset+recordHeader:]))
-			} else {
-				s.budget--
-			}
-		}
+		w.searches[b.search].hearRest(h, b)
 	}
 	for _, n := range w.whole {
 		w.searches[w.blocks[n].search].hearTagWindows(&w.blocks[n])
@@ -143,11 +133,20 @@ func (w *Sweep) Finish() []Search {
 	return w.searches
 }
 
-// cannotEndWithin spares a search the steps that it would spend before it gave up. It goes by the middle entry, which is a crowd's if any is.
-func (h hit) cannotEndWithin(budget int, b Block) bool {
-	const leastSteps = 1 + ruleSteps + 1 // of a rule that is run
-	entries := (h.end - h.at) / cellSize
-	return int(entries)*leastSteps > budget && check(b.word(h.at+entries/2*cellSize)) == h.check
+// hearRest runs the rules that FetchRules has left of a hit. Among a crowd it gives up as soon as the first few
+// show that the budget will not last, since a call that must step aside would take all those steps again.
+func (s *Search) hearRest(h hit, b *sweptBlock) {
+	const sample = 32
+	had := s.budget
+	for at := h.at; at < h.end && s.budget >= 0; at += cellSize {
+		if at == h.at+sample*cellSize && (had-s.budget)*int((h.end-at)/cellSize)/sample > s.budget {
+			s.budget = -1
+		} else if offset := b.block.word(at + 4); check(b.block.word(at)) == h.check && !b.deleted.has(offset) {
+			s.hear(program(b.block[offset+recordHeader:]))
+		} else {
+			s.budget--
+		}
+	}
 }
 
 // Narrow drops the guards that the filters rule out, and takes the rest from their buckets to their entries.
