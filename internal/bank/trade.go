@@ -177,7 +177,8 @@ func (b *bank) answerAsk(from int, a *ask, mayWait bool) (round uint64) {
 		if !e.Bucket && p.gates != holdNone && (offer.Units > p.left || a.dry && p.left < a.Cost) {
 			if round = b.lastNotice + 1; p.gates == recalled {
 				round = max(p.recall, e.notice)
-			} else if a.dry && p.left+v.AtGates-offer.Units < a.Cost*float64(v.Seats+1) {
+			} else if a.dry && (p.left+v.AtGates-offer.Units < a.Cost*float64(v.Seats+1) || p.left < a.Cost && !v.Fleeting) {
+				// Reports cannot show that the gates have none, since a dead gate's units look like theirs.
 				b.recall(e, 0)
 			} else {
 				b.recall(e, max(p.left+v.AtGates-offer.Units, 0)/float64(v.Seats+1))
