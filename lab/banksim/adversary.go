@@ -50,6 +50,7 @@ var moves = []move{
 	{"call", 600, harmless, (*history).callOnce},
 	{"clump", 120, harmless, (*history).clump},
 	{"sweep", 12, harmless, (*history).sweep},
+	{"lull", 4, harmless, (*history).lull},
 	{"shift", 8, harmless, (*history).shift},
 	{"edit", 10, harmless, (*history).edit},
 	{"edit a plan", 4, harmless, (*history).editPlan},
@@ -69,6 +70,7 @@ var moves = []move{
 	{"kill", 4, lossy, (*history).killOne},
 	{"kill all", 1, lossy, (*history).killAll},
 	{"separate", 5, lossy, (*history).separateTwo},
+	{"ambush", 6, lossy, (*history).ambush},
 	{"isolate", 3, lossy, (*history).isolateOne},
 	{"reset a link", 5, lossy, (*history).resetLink},
 	{"depose", 4, lossy, (*history).depose},
@@ -315,6 +317,31 @@ func (h *history) sweep(int) {
 		return // it would have nothing left to lose
 	}
 	h.after(pick(h.world, 0, 0, time.Second-h.now%time.Second-30*time.Millisecond+h.upTo(60*time.Millisecond)), func() { h.sweepNow(a) })
+}
+
+// lull lets buckets fill, and then sweeps them.
+func (h *history) lull(int) {
+	h.runFor(h.spell())
+	for _, a := range h.accounts {
+		if a.bucket {
+			h.sweepNow(a)
+		}
+	}
+}
+
+// ambush holds up what a bank sends to a gate that has just run low, until both may have filled again.
+func (h *history) ambush(region int) {
+	p, accounts := h.drawCall(region)
+	if len(accounts) == 0 || h.find(p.bank) == nil || p.bank == p.self.ID {
+		return
+	}
+	held, t := h.upTo(2*time.Second), accounts[0].latest()
+	h.find(p.bank).separate(p, held, false)
+	for range 4 {
+		h.call(p, accounts[:1], []int64{max(max(t.limit, t.burst)/int64(10*len(h.gates)*h.gates[p.region]), 1)}, nil)
+	}
+	h.runFor(held + 5*time.Millisecond)
+	h.sweepNow(accounts[0])
 }
 
 // longestLinkDelay is that of a harmless history.

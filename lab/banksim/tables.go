@@ -89,6 +89,12 @@ var merchants = []merchant{
 	{name: "roams", parts: []float64{0.12, 0.12, 0.12, 0.12}, away: []int{0, 1, 2, 3}},
 }
 
+// fits reports whether the merchant's bursts keep within a limit.
+func (m merchant) fits(l limit) bool {
+	isLong := l.period == month || l.period > 2*time.Minute
+	return !isLong || m.parts[0] <= 0.2 || len(m.parts) == 1
+}
+
 // passes returns the percent of the last bursts' calls that are paid.
 func (m merchant) passes(seed uint64, gates int, l limit) float64 {
 	const apart, over = 2 * time.Minute, 100 * time.Millisecond
@@ -158,8 +164,8 @@ func printBursts(seed uint64, gates int) {
 		rows = append(rows, func() string {
 			row := fmt.Sprintf("%-24v", l)
 			for _, m := range merchants {
-				if long := l.period == month || l.period > 2*time.Minute; long && m.parts[0] > 0.2 && len(m.parts) > 1 {
-					row += fmt.Sprintf(" %8s", "") // its bursts would exceed the limit
+				if !m.fits(l) {
+					row += fmt.Sprintf(" %8s", "")
 				} else {
 					row += fmt.Sprintf(" %8.1f", m.passes(seed, gates, l))
 				}

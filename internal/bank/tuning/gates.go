@@ -8,13 +8,16 @@ import (
 
 const (
 	// A gate says that it is low with this part of a bucket left. Its bank learns of a clump only so, and units from afar take six calls to come.
-	lowPart = 0.7
+	lowPart = 0.55
 	// lowOfWindow is the same for a window.
 	lowOfWindow = 0.45
 	// topPart is the most of a bucket's pool that one top-up takes.
-	topPart = 0.3
+	topPart  = 0.3
+	leastTop = 0.4 // calls
 	// A bucket of a tenant that is over its limit stays with the gates if each has room for so many calls. A smaller one would spill.
 	ample = 5
+	// leastSeat is the fewest calls that a float must give each gate.
+	leastSeat = 1.5
 	// refloat is how many milliseconds after a recall the gates get their float back.
 	refloat = 450
 	// farBy is by what part a float must be wrong to be worth a notice.
@@ -32,6 +35,8 @@ func (d *Demand) TopUp(v *View, r Report) float64 {
 	seats := float64(max(v.Seats, 1))
 	rate := max(d.rate()/seats, (r.Used+r.Refused)/float64(max(r.Span, 200)))
 	switch left := float64(v.Window.End - v.Now); {
+	case v.Bucket && min(r.Space, v.Pool*topPart) < leastTop*v.Cost:
+		return 0
 	case v.Bucket:
 		return min(r.Space, v.Pool*topPart)
 	case d.refusing(v.Now) > v.Pool: // a dear call is gathering units
@@ -54,9 +59,17 @@ func (d *Demand) Recalls(v *View) bool {
 
 func (v *View) isAmple(float book.Share) bool { return float.Room > ample*v.Cost*float64(v.Seats) }
 
+// worthFloating returns a float, or none if it would give each gate too little to save more messages than it costs.
+func (v *View) worthFloating(float book.Share) book.Share {
+	if v.size(float) < leastSeat*v.Cost*float64(v.Seats) {
+		return book.Share{}
+	}
+	return float
+}
+
 // float returns the float that the gates should have, and whether it is worth a notice.
 func (d *Demand) float(v *View) (float book.Share, changes bool) {
-	if float = v.Usual; v.Bucket && d.isStarved(v.Now) {
+	if float = v.worthFloating(v.Usual); v.Bucket && d.isStarved(v.Now) {
 		if float.Flow = v.Held.Flow; !v.isAmple(float) {
 			return float, false
 		}

@@ -157,6 +157,7 @@ func (d *Demand) Give(v *View, from int, a *Ask) (o Offer) {
 	if v.Held.Room > 0 {
 		o.Float.Room = v.Usual.Room * (1 - o.Room/v.Held.Room)
 	}
+	o.Float = v.worthFloating(o.Float)
 	return o
 }
 

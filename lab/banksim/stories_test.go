@@ -1,0 +1,128 @@
+package main
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tollgate/tollgate/internal/bank"
+	"github.com/tollgate/tollgate/internal/bank/book"
+)
+
+// These are bugs that seeds have found, told directly, since a seed plays differently once the code changes.
+
+// story starts regions of so many gates, and a tenant for each limit.
+func story(gates []int, limits ...limit) *run {
+	var tenants []tenant
+	for _, l := range limits {
+		tenants = append(tenants, tenant{limits: []limit{l}})
+	}
+	return newRun(1, gates, tenants)
+}
+
+// call has a gate decide a tenant's call, and waits for the outcome.
+func (r *run) call(p *process, tenant int, cost int64) bank.Outcome {
+	c := &bank.Charge{Items: []bank.Item{{Account: r.accounts[tenant][0], Cost: cost, Limit: r.tenants[tenant].limits[0].units}}}
+	done := false
+	p.charge(c, func(bool) { done = true })
+	for !done {
+		r.runFor(time.Millisecond)
+	}
+	return c.Outcome
+}
+
+// spend calls one gate until the limit is said to be reached, or for ten seconds, and returns how many calls were paid.
+func (r *run) spend(p *process, tenant int) (paid int64, reached bool) {
+	for end := r.now + 10*time.Second; r.now < end; {
+		switch r.call(p, tenant, 1) {
+		case bank.Paid:
+			paid++
+		case bank.Reached:
+			return paid, true
+		default:
+			r.runFor(50 * time.Millisecond)
+		}
+	}
+	return paid, false
+}
+
+func (r *run) bankOf(region int) *process { return r.find(r.log.post(region).Bank.ID) }
+
+func (r *run) otherGate(region int) *process {
+	return r.seated[region][slices.IndexFunc(r.seated[region], func(p *process) bool { return p != r.bankOf(region) })]
+}
+
+func TestAHopRecallsOnlyOnceWhileAGateIsMissing(t *testing.T) {
+	r, recalls := story([]int{3}, window(100_000, time.Hour)), 0
+	r.otherGate(0).kill(true)
+	r.runFor(5 * time.Second)
+	r.watch = func(_ *process, _ string, mail bool, msg []byte) {
+		bank.Inspect(msg, mail, func(record bank.Record) {
+			if record.Kind == "recall" {
+				recalls++
+			}
+		})
+	}
+	// With no third gate to wait for, each recall would follow the last at once, and the call would never return.
+	if got := r.call(r.bankOf(0), 0, 50_000); got != bank.Empty || recalls != 1 {
+		t.Errorf("a call of more than the region has got outcome %d, after %d recalls", got, recalls)
+	}
+}
+
+func TestAQuietAccountIsReportedBehindABusyOne(t *testing.T) {
+	r := story([]int{2}, bucket(10, time.Second, 30), window(100_000, month))
+	p, reported := r.otherGate(0), false
+	r.watch = func(_ *process, _ string, mail bool, msg []byte) {
+		bank.Inspect(msg, mail, func(record bank.Record) {
+			reported = reported || record.Kind == "report" && record.Account == r.accounts[1][0]
+		})
+	}
+	r.call(p, 0, 1)
+	r.call(p, 1, 1)
+	for range 100 {
+		r.call(p, 0, 1)
+		r.runFor(20 * time.Millisecond)
+	}
+	if !reported {
+		t.Error("the bank has not heard of a call after two seconds")
+	}
+}
+
+func TestTopUpsLoseNothingOfASlowBucket(t *testing.T) {
+	r := story([]int{2}, bucket(300, time.Minute, 100))
+	for i := range 99 {
+		if got := r.call(r.seated[0][i%2], 0, 1); got != bank.Paid {
+			t.Fatalf("call %d got outcome %d", i+1, got)
+		}
+	}
+}
+
+func TestARaiseThatAnotherRegionHasDrawnIsNotReached(t *testing.T) {
+	r := story([]int{6, 1}, window(40, month))
+	here, there := r.bankOf(0), r.bankOf(1)
+	r.spend(here, 0)
+	for _, p := range r.seated[0] { // until it has heard twice that nothing is left anywhere
+		r.call(p, 0, 1)
+		r.runFor(time.Second)
+	}
+	r.tenants[0].limits[0].units = 60
+	r.log.submit(func() { r.log.ledger.Edit(r.accounts[0][0], book.Spec{Period: book.Month, Limit: 60}) })
+	r.runFor(time.Second)
+	r.call(there, 0, 1)
+	r.runFor(10 * time.Second)
+	if paid, reached := r.spend(here, 0); paid != 20 || !reached {
+		t.Errorf("%d of the new 20 units were paid, and reached is %v", paid, reached)
+	}
+}
+
+func TestAWindowThatOpensInACutLosesNoFloat(t *testing.T) {
+	r := story([]int{2}, window(1200, time.Minute))
+	r.runUntil(r.start + 57*time.Second + 500*time.Millisecond)
+	for _, p := range r.processes {
+		p.pause(4*time.Second, true)
+	}
+	r.runFor(10 * time.Second)
+	if paid, reached := r.spend(r.otherGate(0), 0); paid != 1200 || !reached {
+		t.Errorf("%d of 1,200 were paid, and reached is %v", paid, reached)
+	}
+}
