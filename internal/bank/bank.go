@@ -13,6 +13,7 @@ import (
 type bank struct {
 	*vault
 	host      Host
+	stats     *Stats // the node's
 	broken    func(error)
 	book      *book.Book
 	self      book.Node
@@ -64,7 +65,7 @@ type heldDraft struct {
 
 func newBank(n *Node, v *vault, post *book.Post) *bank {
 	b := &bank{
-		vault: v, host: (*loopback)(n), broken: n.broken, book: n.book, self: n.self, region: n.region, line: post.Line, tenure: post.Tenure,
+		vault: v, host: (*loopback)(n), stats: &n.stats, broken: n.broken, book: n.book, self: n.self, region: n.region, line: post.Line, tenure: post.Tenure,
 		tolerance: n.purse.tolerance, generation: 1, began: n.awake, awake: n.awake,
 	}
 	if !v.exact && v.sellsUntil > v.blank {
@@ -127,7 +128,9 @@ func (b *bank) receive(from book.Node, records []byte) error {
 			b.takeReport(&r)
 		case hopKind:
 			if b.hop.code(&c); !c.failed {
-				b.takeHop(g, &b.hop)
+				if b.takeHop(g, &b.hop); g.ID != b.self.ID {
+					b.stats.HopsAnswered++
+				}
 			}
 		case refundKind:
 			var r refund

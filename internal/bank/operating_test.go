@@ -52,7 +52,7 @@ func (g *deskGate) Propose(c *nodev1.BankCommand) {
 }
 
 func newDesk(t *testing.T, spec book.Spec) (d *desk, a, b *deskGate) {
-	d = &desk{T: t, ledger: book.NewLedger(), entry: book.Entry{Epoch: 1, Time: book.Time(time.Date(2027, 1, 15, 0, 0, 0, 0, time.UTC).UnixMilli())}}
+	d = &desk{T: t, ledger: book.NewLedger(), entry: book.Entry{Epoch: 1, Time: book.Time(time.Date(2027, 1, 2, 0, 0, 0, 0, time.UTC).UnixMilli())}}
 	d.commit(func() {})
 	a, b = d.start("a", nil), d.start("b", nil)
 	d.run(5 * time.Second)
@@ -193,7 +193,9 @@ func TestASurveyAccountsForEveryUnitAndRefusal(t *testing.T) {
 			t.Errorf("after %v, %d are spent and %d left", wait, spent, left)
 		}
 	}
-	a.mustDrain(870)
+	if last := a.mustDrain(870); last.RetryIn != d.window().End.Sub(last.At) {
+		t.Errorf("the call may be tried again in %v, which is not when the month ends", last.RetryIn)
+	}
 	a.call()
 	if q := a.balance(); q.Refused != 2 || b.balance().Refused != 0 {
 		t.Errorf("two calls were over the limit, and the gate says %v", q)
@@ -316,6 +318,16 @@ func (d *desk) restore() {
 	d.run(10 * time.Second)
 }
 
+func TestAClosedWindowIsReachedBeforeItsRegionIsDealt(t *testing.T) {
+	d, a, _ := newDesk(t, book.Spec{Limit: 100})
+	d.entry.Epoch, d.entry.Closed = 2, []int64{int64(d.entry.Time) - 1000, int64(d.entry.Time)}
+	d.commit(func() {})
+	d.run(10 * time.Millisecond)
+	if ch := a.call(); ch.Outcome != Reached || ch.RetryIn != d.window().End.Sub(ch.At) {
+		t.Errorf("the call is %+v", ch)
+	}
+}
+
 func TestARestoredWindowOpensLessWhatWasReported(t *testing.T) {
 	d, a, b := newDesk(t, book.Spec{Limit: 100})
 	a.spend(30)
@@ -343,6 +355,9 @@ func TestSubjectsCountAfreshOnlyFromZero(t *testing.T) {
 	d.restore()
 	if a.call().Outcome == Paid {
 		t.Error("a window that a restore has closed pays for a call")
+	}
+	if s := a.Stats(); s.SubjectsInDoubt != 1 || s.SubjectsCrowdedOut != 0 || !s.IsLinked {
+		t.Errorf("only that call may have had room, and the node says %+v", s)
 	}
 	d.reopen(new(nodev1.WindowGrant), false)
 	a.mustDrain(10)

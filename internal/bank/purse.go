@@ -100,7 +100,7 @@ func (p *purse) charge(ch *Charge, t book.Time) {
 			item.cell, item.has, item.Raise, lacks = nil, 0, 0, true
 		case !p.look(item, t):
 			if !item.Shadow {
-				ch.Outcome = Unavailable
+				p.refuseUnopened(ch, item, t)
 				return
 			}
 		case item.has+crumb >= float64(item.Cost):
@@ -239,6 +239,9 @@ func (p *purse) isDry(item *Item, t book.Time) bool {
 	return t < a.dryUntil && float64(item.Cost) >= a.dryCost
 }
 
+// longestRetry is above the longest window, and keeps the wait for a slow bucket from overflowing.
+const longestRetry book.Time = 366 * 24 * 60 * 60 * 1000
+
 // explain says which kind of refusal a charge has had, and when to try again.
 func (p *purse) explain(ch *Charge, t book.Time) {
 	var emptyFor, reachedFor book.Time
@@ -274,7 +277,7 @@ func (p *purse) explain(ch *Charge, t book.Time) {
 	if reachedFor > 0 {
 		ch.Outcome, ch.AtEdge, emptyFor = Reached, false, reachedFor
 	}
-	ch.RetryIn = time.Duration(min(emptyFor, math.MaxInt32)) * time.Millisecond
+	ch.RetryIn = time.Duration(min(emptyFor, longestRetry)) * time.Millisecond
 }
 
 // review brings a cell up to a time, and notes for how long that holds. It returns nil if the gate may not use that time.

@@ -16,6 +16,21 @@ func (p *purse) raise(id uint32, c *cell, t book.Time) int64 {
 	return p.book.Raise(id, c.period.At(t))
 }
 
+// refuseUnopened ends a charge that has an item which the gate cannot open. After a restore that lasts until the region is dealt
+// again, but a window that is closed will have nothing then either.
+func (p *purse) refuseUnopened(ch *Charge, item *Item, t book.Time) {
+	ch.Outcome = Unavailable
+	a := p.book.Account(item.Account)
+	if a == nil || a.Bucket || t > p.horizon || !p.book.IsClosed(item.Account, a.Period.At(t)) {
+		return
+	}
+	for i := range ch.Items {
+		ch.Items[i].Refused = false
+	}
+	item.Refused, item.Window, item.Remaining, item.Period, item.RefillIn = true, a.Period.At(t), 0, 0, 0
+	ch.Outcome, ch.RetryIn = Reached, item.Window.End.Sub(t)
+}
+
 // doubtSpending lowers what a cell takes to be gone, if the reserve shows that units have come back from a line that had been given up.
 func (p *purse) doubtSpending(id uint32, c *cell) {
 	if a := p.book.Account(id); a == nil || a.Bucket || a.Period.Fleeting() || c.latest.spent == 0 {

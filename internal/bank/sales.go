@@ -260,6 +260,7 @@ func (b *bank) try(g *guest, h *hop, mayWait, isNew bool) (answered bool) {
 				b.chargeSubject(&p.count, waits)
 			}
 			b.receipt.items = append(b.receipt.items, p.count.answer(b.time, refused))
+			b.stats.countSubject(&p.count, b.receipt.items[i])
 			continue
 		}
 		if outcome == Paid && !isShort {

@@ -25,10 +25,12 @@ type refusals struct {
 const day = book.Period(24 * time.Hour / time.Second)
 
 // CountRefusals notes a call's final outcome, if any of its limits refused it or, in shadow, would have.
-func (n *Node) CountRefusals(ch *Charge) {
+// It reports whether the call was refused though its limits seem to have had room.
+func (n *Node) CountRefusals(ch *Charge) (hadRoom bool) {
 	p := &n.purse
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	hadRoom = ch.Outcome == Empty
 	for i := range ch.Items {
 		item := &ch.Items[i]
 		a := p.book.Account(item.Account)
@@ -50,9 +52,10 @@ func (n *Node) CountRefusals(ch *Charge) {
 		case item.Remaining >= item.Cost && (r.reached == 0 || !a.Period.Fleeting()):
 			r.empty, r.withRoom, r.today = r.empty+1, r.withRoom+1, r.today+1
 		default:
-			r.empty++
+			r.empty, hadRoom = r.empty+1, false
 		}
 	}
+	return hadRoom
 }
 
 // Survey fills in what the node has of some windows.
@@ -108,14 +111,14 @@ func (b *bank) survey(q *nodev1.Balance) *nodev1.Pool {
 	if !ok {
 		return nil
 	} else if e.Bucket {
-		return &nodev1.Pool{Left: e.latest.left}
+		return &nodev1.Pool{Left: e.latest.left, HomeSince: int64(e.demand.HomeSince(b.time))}
 	}
 	p := e.pile(book.Time(q.WindowEnd))
 	if p == nil {
 		return nil
 	}
 	sold := int64(math.Round(max(p.had-p.left-p.used, 0)))
-	return &nodev1.Pool{Left: p.left, Spent: int64(p.used), Held: p.held(), Sold: sold, Recalled: p.gates == holdNone}
+	return &nodev1.Pool{Left: p.left, Spent: int64(p.used), Held: p.held(), Sold: sold, Recalled: p.gates == holdNone, HomeSince: int64(e.demand.HomeSince(b.time))}
 }
 
 func (b *bank) surveySubject(q *nodev1.Balance) *nodev1.Pool {

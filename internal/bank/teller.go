@@ -22,6 +22,7 @@ type teller struct {
 	stocked    bool
 
 	lastHop uint64
+	lost    uint64         // hops that have been given up
 	sent    queue[*Charge] // by id; nil for those that have been answered
 	unsent  []*Charge      // that wait for a session
 	done    []*Charge      // whose Done is yet to be called
@@ -245,6 +246,7 @@ func (t *teller) trimSent() {
 
 // giveUp ends a hop that has no receipt. What it brought is lost. A shadow refuses nothing, so a call that has only those passes.
 func (t *teller) giveUp(ch *Charge) {
+	t.lost++
 	if ch.Outcome = Paid; slices.ContainsFunc(ch.Items, func(item Item) bool { return !item.Shadow }) {
 		ch.Outcome = Unavailable
 	}

@@ -35,7 +35,7 @@ func (p *patience) HasWaited() bool { return p.place.of != nil }
 
 // chargeAtOnce is charge, for a call that has found no place to wait in.
 func (g *Gate) chargeAtOnce(a *Answer) {
-	if a.state == held {
+	if a.state == held || a.state == onHold {
 		g.holds.crowdedOut.Add(1)
 	}
 	a.attempt = withNoPlace

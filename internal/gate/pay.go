@@ -17,10 +17,11 @@ type payment struct {
 	bank.Charge
 	items [policy.UsualLimits]bank.Item // behind Items until that outgrows them
 
-	heldUntil  time.Duration // in onHold: when it is tried again
-	heldAtEdge bool
-	hopped     chan struct{} // for a call that hops by itself
-	wake       func()        // sends on that
+	heldUntil      time.Duration // in onHold: when it is tried again
+	heldAtEdge     bool
+	lastHeldAtEdge bool          // and not for units
+	hopped         chan struct{} // for a call that hops by itself
+	wake           func()        // sends on that
 }
 
 // lookAgainIn is how often a call that is held for units is tried again.
@@ -66,7 +67,6 @@ func (g *Gate) takeOutcome(a *Answer, mayWait bool) {
 			return
 		case bank.Empty:
 			a.bill.RetryIn = min(p.RetryIn, time.Second)
-			g.tallies.of(a).withRoom.Add(1)
 		case bank.Reached:
 			a.RetryAfter = uint32((p.RetryIn + time.Second - 1) / time.Second)
 		}
@@ -91,8 +91,11 @@ func (g *Gate) takeOutcome(a *Answer, mayWait bool) {
 			w.Remaining = 0
 		}
 	}
-	if refused {
-		g.bank.Node.CountRefusals(&p.Charge)
+	if refused && g.bank.Node.CountRefusals(&p.Charge) {
+		g.tallies.of(a).withRoom.Add(1)
+	}
+	if p.Again {
+		g.countHold(p)
 	}
 }
 
@@ -101,6 +104,7 @@ func (g *Gate) takeOutcome(a *Answer, mayWait bool) {
 func (a *Answer) holdsOn() bool {
 	p := &a.payment
 	if p.AtEdge && !p.heldAtEdge {
+		p.lastHeldAtEdge = true
 		p.heldAtEdge, p.heldUntil = true, a.At.Mono+p.RetryIn+time.Millisecond
 		return true
 	}
@@ -111,7 +115,9 @@ func (a *Answer) holdsOn() bool {
 		}
 	}
 	p.heldUntil = min(a.At.Mono+lookAgainIn, a.arrived+wait)
-	return a.At.Mono < p.heldUntil
+	holds := a.At.Mono < p.heldUntil
+	p.lastHeldAtEdge = p.lastHeldAtEdge && !holds
+	return holds
 }
 
 // awaitHold decides a held call again from the start.

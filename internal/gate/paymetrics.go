@@ -1,6 +1,10 @@
 package gate
 
-import "github.com/prometheus/client_golang/prometheus"
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tollgate/tollgate/internal/bank"
+)
 
 var (
 	hopsMetric     = quotaMetric("waits_total", "Checks that waited for the region's bank.")
@@ -9,6 +13,12 @@ var (
 	tenuresMetric  = quotaMetric("tenures_total", "Banks of its region that this gate has seen appointed.")
 	dealtMetric    = quotaMetric("dealt", "1 while this gate has a part of each limit, which it spends without asking the bank.")
 	roleMetric     = quotaMetric("role", "1 while this gate is its region's bank, or a backup.", "role")
+
+	hopsLostMetric        = quotaMetric("charges_lost_total", "Checks that waited for the region's bank, and got no receipt in time.")
+	hopsAnsweredMetric    = quotaMetric("charges_answered_total", "Checks of other gates that this one has answered, as their bank.")
+	noBankMetric          = quotaMetric("unlinked_owners", "1 while this gate cannot reach its region's bank.")
+	subjectBytesMetric    = quotaMetric("subject_bytes", "The memory that the counts of subjects take.")
+	subjectRefusalsMetric = quotaMetric("subject_refusals_total", "Calls that were refused though their subject may have had room.", "cause")
 )
 
 func quotaMetric(name, help string, labels ...string) *prometheus.Desc {
@@ -26,4 +36,23 @@ func (g *Gate) collectBank(counter func(*prometheus.Desc, uint64, ...string), ga
 	gauge(dealtMetric, oneIf(s.IsSeated))
 	gauge(roleMetric, oneIf(s.IsBank), "bank")
 	gauge(roleMetric, oneIf(s.IsBackup), "backup")
+	counter(hopsLostMetric, s.HopsLost)
+	counter(hopsAnsweredMetric, s.HopsAnswered)
+	gauge(noBankMetric, oneIf(!s.IsLinked))
+	gauge(subjectBytesMetric, float64(s.SubjectBytes))
+	counter(subjectRefusalsMetric, s.SubjectsInDoubt, "counts_lost")
+	counter(subjectRefusalsMetric, s.SubjectsCrowdedOut, "table_full")
+}
+
+// countHold counts a call that has been held, and has its outcome.
+func (g *Gate) countHold(p *payment) {
+	counts := &g.holds.forUnits
+	if p.lastHeldAtEdge {
+		counts = &g.holds.atEdge
+	}
+	if p.Outcome == bank.Paid {
+		counts.allowed.Add(1)
+	} else {
+		counts.refused.Add(1)
+	}
 }

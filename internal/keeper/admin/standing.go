@@ -60,7 +60,11 @@ func newStanding(s *book.Statement, answers map[string][]nodeAnswer, i int) *sta
 	default:
 		st.addShort(regions)
 	}
+	var homeSince int64
 	for _, name := range slices.Sorted(maps.Keys(regions)) {
+		if since := regions[name].pool.GetHomeSince(); since > homeSince && !st.HomeDeclared {
+			st.Home, homeSince = name, since
+		}
 		share := regions[name].QuotaShare
 		if st.Spent += share.Spent; name != "" {
 			st.Shares = append(st.Shares, share)

@@ -849,7 +849,9 @@ type Pool struct {
 	// Sold to gates, and not reported as spent.
 	Sold int64 `protobuf:"varint,4,opt,name=sold,proto3" json:"sold,omitempty"`
 	// Every gate has since given back what it had, so those are lost.
-	Recalled      bool `protobuf:"varint,5,opt,name=recalled,proto3" json:"recalled,omitempty"`
+	Recalled bool `protobuf:"varint,5,opt,name=recalled,proto3" json:"recalled,omitempty"`
+	// When a burst made the region the account's home, if one has.
+	HomeSince     int64 `protobuf:"varint,6,opt,name=home_since,json=homeSince,proto3" json:"home_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -917,6 +919,13 @@ func (x *Pool) GetRecalled() bool {
 		return x.Recalled
 	}
 	return false
+}
+
+func (x *Pool) GetHomeSince() int64 {
+	if x != nil {
+		return x.HomeSince
+	}
+	return 0
 }
 
 // Move is what a line has drawn from one window's reserve, deposited in it, and spent. All are running totals.
@@ -2101,13 +2110,15 @@ const file_tollgate_node_v1_bank_proto_rawDesc = "" +
 	" \x01(\x03R\x14refusedWithRoomToday\x12*\n" +
 	"\x04pool\x18\v \x01(\v2\x16.tollgate.node.v1.PoolR\x04poolB\n" +
 	"\n" +
-	"\b_subject\"t\n" +
+	"\b_subject\"\x93\x01\n" +
 	"\x04Pool\x12\x12\n" +
 	"\x04left\x18\x01 \x01(\x01R\x04left\x12\x14\n" +
 	"\x05spent\x18\x02 \x01(\x03R\x05spent\x12\x12\n" +
 	"\x04held\x18\x03 \x01(\x03R\x04held\x12\x12\n" +
 	"\x04sold\x18\x04 \x01(\x03R\x04sold\x12\x1a\n" +
-	"\brecalled\x18\x05 \x01(\bR\brecalled\"\x8f\x02\n" +
+	"\brecalled\x18\x05 \x01(\bR\brecalled\x12\x1d\n" +
+	"\n" +
+	"home_since\x18\x06 \x01(\x03R\thomeSince\"\x8f\x02\n" +
 	"\x04Move\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x1d\n" +
 	"\n" +
