@@ -39,7 +39,7 @@ func rootCommand() *cobra.Command {
 	root.AddCommand(plantCommand())
 	root.AddCommand(compareCommand(), summaryCommand())
 	root.AddCommand(spendableCommand())
-	root.AddCommand(runCommand(), seedCommand(), driveCommand(), reportCommand(), idleCommand(), carryCommand())
+	root.AddCommand(runCommand(), playCommand(), seedCommand(), driveCommand(), reportCommand(), idleCommand(), carryCommand())
 	readDecimals(root)
 	warnOfRepeats(root)
 	return root

@@ -47,6 +47,8 @@ func (r *run) phases(used []use) Table {
 		half, last, cause := at(0.5), at(1), "None stood out."
 		if math.IsInf(half.took, 1) {
 			cause = "Most never did."
+		} else if never := slices.IndexFunc(all, func(f finish) bool { return math.IsInf(f.took, 1) }); never >= 0 && never < len(all)-1 {
+			cause = fmt.Sprintf("%d never did, such as %s%s", len(all)-never, last.name, why(last.use, half.use))
 		} else if last.took > 1.25*half.took {
 			cause = last.name + why(last.use, half.use)
 		}

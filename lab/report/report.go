@@ -38,7 +38,6 @@ type Input struct {
 
 // Process is what one process of the generator leaves beside its calls.
 type Process struct {
-	Name    string
 	Gates   []string // whose clients it played
 	Start   int64
 	Effort  load.Effort
