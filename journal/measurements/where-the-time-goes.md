@@ -1,7 +1,7 @@
 # Where the time goes in 526698ad
 
 **`plans` takes five to seven times the CPU that the hardware needs, and the build is fast only in the shape that it was tuned on:** two gates a region, one window a second, and even traffic.
-A real price list with clumped calls costs 1.9 times as much, and refuses 12% of good calls for the first ten seconds. Thirty-eight gates in a region make half of its calls miss the 5 ms. The two together collapse.
+`real` costs 2.3 times as much, and refuses 21 to 38% of good calls for the first ten seconds. Thirty-eight gates in a region make half of its calls miss the 5 ms. The two together collapse.
 
 The machines mostly waited, and for each other's units. So the first thing to change is how gates coordinate on quota, and the second is the cost that does not follow the rate of calls.
 
@@ -21,6 +21,62 @@ A model in C that decodes, hashes, looks up, probes six guards, charges and enco
 
 A request for each call raises the 0.21 µs to 8.5 over HTTP, of which 8.1 is the kernel's, and to 4.5 over a Unix socket. For Envoy's protocol at ten calls a read we estimate 6.5.
 The lab's table counts the limit of any run from these, and divides the last three rows evenly among the nodes.
+
+## On one machine
+
+These ran on 32 cores of a virtual AMD EPYC that did nothing else, with the lab of d4945fd2. No run is left out, and every promise held in each.
+
+```sh
+tollgate-lab run real --duration 40s --warm-up 20s --cores 5,8,19 --promises-only --binary 526698ad/bin/tollgate --data seeded --out out
+```
+
+**Only the first two rows have all of the data.** Seeding it took 12 minutes, so the other six had 4M keys and 300,000 old sessions, with all tenants, rules and traffic.
+
+| Scenario, and its cores | Thousand a CPU-second: whole; warm | First try: first 10 s; warm | Of exceeded buckets: whole; warm | Of spent months | Warm p50, p99 and p99.9 in the worst region, ms | The floor's p99.9 | The generator was behind for |
+|---|---|---|---|---|---|---|---|
+| `real`, full size, 60 s, 6,6,20 | 95; 107 | 71.7%; 99.43% | 92.6%; 96.4% | 99.7% | 2.5, 18, 57 | 7.4 | 6.7% |
+| `real`, full size, 5,5 and each region its own | 96; 111 | 78.8%; 99.37% | 91.5%; 96.3% | 99.4% | 3.4, 45, late | 10.5 | 35% |
+| `real`, 5,8,19 | 97; 112 | 69.6%; 99.57% | 90.4%; 96.7% | 99.4% | 2.0, 5.7, 23 | 6.2 | 0.7% |
+| | 91; 106 | 62.0%; 99.37% | 88.2%; 95.9% | 99.3% | 2.2, 20, 54 | 6.5 | 3.0% |
+| | 96; 113 | 65.5%; 99.49% | 90.0%; 96.4% | 99.3% | 2.4, 30, 71 | 7.5 | 2.6% |
+| `real-one-gate`, 5,8,19 | 88; 106 | 58.8%; 99.35% | 87.1%; 96.1% | 97.9% | 2.0, 13, 50 | 5.4 | 1.1% |
+| | 90; 108 | 55.9%; 99.42% | 86.7%; 96.2% | 98.7% | 2.2, 9.6, late | 6.1 | 3.8% |
+| | 94; 111 | 64.5%; 99.49% | 89.1%; 96.4% | 99.1% | 2.1, 15, 106 | 5.9 | 1.0% |
+| `plans`, full size, 6,6,20 | 200; 255 | Not measured; 99.95% | 93.6%; 95.2% | | 1.7, 4.2, 8.5 | 4.6 | 0.03% |
+| | 196; 250 | Not measured; 99.95% | 93.4%; 95.3% | | 1.7, 4.4, 8.7 | 4.6 | 0.2% |
+
+**A decision of `real` costs 2.3 times one of `plans`.** Tenants over their buckets get 96% of them when warm. Before limits were made to bind that figure was 73%. It was of the few tenants that emptied a bucket by chance, and only of the seconds in which they did, so it does not compare.
+[Another page](../decisions/cores-of-their-own.md) has two more runs of `plans`, with other layouts of cores.
+
+The rest of this section is the lab's table for the first row of `real` and the first of `plans`. When warm they took **18.6 and 7.9 cores, or 13 and 5.6 times the limit.**
+
+| Phase | Half of the nodes | 90% | The last | Why the last were last |
+|---|---|---|---|---|
+| A keeper is ready, in either | 8 to 9 s | 9 s | 9 s | None stood out. |
+| An empty gate is ready, in either | 15 s | 15 s | 15 s | None stood out. |
+| `plans`: a gate refuses under 1% for 3 s | 6 s | 6 s | 6 s | None stood out. |
+| `real`: the same | 25 s | Never | Never | Two gates or more never did, and one of ap-east was among them in all eight runs. It had no more work, fault or want of cores. We guess that it is because more of a small region's calls are away from home. |
+| `plans`: a gate has answered 99.9% of its warm calls | 5.9 ms | 7.2 ms | 10.1 ms | It had twice the median gate's calls. |
+| `real`: the same | 28 ms | 57 ms | 58 ms | Not by its calls, a fault or its cores |
+
+| A warm call at any gate, in ms: `plans`; `real` | Typical | Slowest 1% | Slowest 0.1% |
+|---|---|---|---|
+| From when it was due | 1.58; 2.33 | 4.0; 15 | 6.3; 52 |
+| The generator was late by | 0.27; 0.44 | 0.9; 7.4 | 1.6; 41 |
+| From socket to socket | 1.32; 1.78 | 3.7; 9.3 | 6.0; 23 |
+| The floor, from when it was due | 0.62; 0.72 | 2.8; 4.4 | 4.6; 7.4 |
+
+In `plans`, 0.31% of warm calls took 5 ms or more, and the generator made a thirtieth of those. In `real` 10% did, and it made under a third. With eight cores it made a twentieth to a seventh.
+
+| Cores, warm: `plans`; `real` | Computing | In the kernel | Queued for a core | Its cores on disk | Its cores idle |
+|---|---|---|---|---|---|
+| A gate at 400,000 a second | 0.99; 1.80 | 0.15; 0.42 | 0.24; 0.91 | 0; 0.07 | 12.8; 4.0, of the gates' 20 |
+| A gate at 200,000 | 0.55; 1.19 | 0.10; 0.32 | 0.17; 0.70 | | |
+| A gate at 100,000 | 0.38; 0.90 | 0.10; 0.30 | 0.20; 0.64 | | |
+| A keeper | 0.16; 0.52 | 0.06; 0.15 | 0.13; 0.44 | 0.07; 0.15 | 4.5; 2.1, of the keepers' 6 |
+| The generator | 3.14; 4.19 | 1.21; 1.08 | 2.32; 5.23 | 0 | 1.4; 0.6, of its 6 |
+
+The host withheld at most 0.11 of a core in these two. In `real` a gate with a quarter of the calls costs half as much, so about 0.9 of a core at each gate does not follow the rate.
 
 ## On separate machines
 

@@ -16,7 +16,7 @@ import (
 
 // Cores keeps apart the keepers, the generator and the gates, which in production would have machines of their own.
 // Otherwise a gate that wakes waits milliseconds behind another's burst of work, and each process collects garbage
-// as if every core were its own. The zero value divides nothing.
+// as if every core were its own. The zero value divides nothing. See journal/decisions/cores-of-their-own.md.
 type Cores struct {
 	keepers   []int // and the network between regions
 	generator []int
@@ -27,7 +27,7 @@ type Cores struct {
 const leastToDivide = 16
 
 // Divide deals this process's cores by counts: the keepers', the generator's, and then the gates'.
-// With no counts, and enough cores to divide, the keepers get 6 in 32 and the generator the share given.
+// With no counts, and enough cores to divide, the keepers get 5 in 32 and the generator the share given.
 func Divide(counts []int, generatorShare float64) (Cores, error) {
 	var allowed unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
@@ -47,11 +47,11 @@ func divide(all, counts []int, generatorShare float64) (Cores, error) {
 		if len(all) < leastToDivide {
 			return Cores{}, nil
 		}
-		keepers, generator := len(all)*6/32, int(float64(len(all))*generatorShare)
+		keepers, generator := (len(all)*5+16)/32, int(float64(len(all))*generatorShare)
 		counts = []int{keepers, generator, len(all) - keepers - generator}
 	}
 	if len(counts) < 3 || slices.Min(counts) < 1 {
-		return Cores{}, errors.New("give cores to the keepers, the generator and the gates, as in 6,6,20")
+		return Cores{}, errors.New("give cores to the keepers, the generator and the gates, as in 5,8,19")
 	}
 	var sets [][]int
 	rest := all

@@ -14,11 +14,11 @@ func TestCoresAreDealtToEachPart(t *testing.T) {
 	site := Site{Keepers: make([]string, 1), Gates: make([]string, 2)}
 	gates := layOut("", slices.Repeat([]Site{site}, 5), func(string, string) string { return "" }).Gates()
 	for want, counts := range map[string][]int{
-		"keeper 100-105, generator 106-111, gate 112-131": nil,
+		"keeper 100-104, generator 105-112, gate 113-131": nil,
 		"keeper 100-103, generator 104-108, gate 115-117": {4, 5, 6, 3, 3, 2, 2},
 		"keeper 100-103, generator 104-108, gate 115-116": {4, 5, 2, 2, 2, 2, 2, 2, 2, 2, 2, 2},
 	} {
-		c, err := divide(all, counts, 0.2)
+		c, err := divide(all, counts, 0.25)
 		if err != nil || c.fit(gates) != nil {
 			t.Fatal(err, c.fit(gates))
 		}
@@ -30,11 +30,11 @@ func TestCoresAreDealtToEachPart(t *testing.T) {
 		}
 	}
 	for _, counts := range [][]int{{6, 6}, {6, 0, 20}, {6, 6, 21}, {6, 6, 10, 10}} {
-		if c, err := divide(all, counts, 0.2); err == nil && c.fit(gates) == nil {
+		if c, err := divide(all, counts, 0.25); err == nil && c.fit(gates) == nil {
 			t.Errorf("%v was accepted", counts)
 		}
 	}
-	if c, _ := divide(all[:15], nil, 0.2); c.gates != nil {
+	if c, _ := divide(all[:15], nil, 0.25); c.gates != nil {
 		t.Errorf("a small machine was divided: %v", c)
 	}
 }
