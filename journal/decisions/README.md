@@ -59,6 +59,7 @@ Each page opens with its decision and whether that still stands.
 | [sessions](sessions.md) | Making sessions in batches, with no goroutine for each |
 | [session-window](session-window.md) | Keeping sessions from holding up a revocation |
 | [stream-speed](stream-speed.md) | The way to 2M decisions a second, and what keeps the tail long |
+| [cores-of-their-own](cores-of-their-own.md) | How the lab divides a machine, a cheaper generator, and why the floor is still over 3 ms |
 | [tail](tail.md) | Four causes of stalls, and a gRPC server of our own |
 | [full-port](full-port.md) | What Envoy and streams get when the gRPC port has no room |
 | [http-server](http-server.md) | Plain HTTP from event loops |
