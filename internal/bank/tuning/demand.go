@@ -22,7 +22,8 @@ type forecast struct {
 	recent, fast, slow float32
 	refused            float32
 	age                float32 // the milliseconds that slow covers
-	pace               float32 // by which the memories of fast and slow are stretched, for a slow limit
+	memory             float32 // of slow
+	pace               float32 // by which the other memories are stretched, for a slow limit
 	lacks, flow        float32 // about how far the region's part of a bucket is from full, and its refill
 	lows               float32 // gates that have just said that they are low
 	calm               float32 // so many more units may be reported before the account is reviewed
@@ -32,6 +33,7 @@ type forecast struct {
 const (
 	recentMemory  = 180  // a clump
 	fastMemory    = 1500 // longer than gates take to report
+	bucketMemory  = 6000 // of slow, for a bucket: its level remembers calls for about so long
 	slowMemory    = 15000
 	refusedMemory = 1500 // a client retries after a second
 	lowsMemory    = 300
@@ -59,8 +61,9 @@ func (d *Demand) decay(now book.Time) {
 		d.at = max(d.at, now)
 		return
 	}
-	slowly := fade(elapsed / (slowMemory * pace))
-	d.at, d.age = now, d.age*slowly+(1-slowly)*float32(slowMemory*pace)
+	memory := max(d.memory, float32(bucketMemory))
+	slowly := fade(elapsed / float64(memory))
+	d.at, d.age = now, d.age*slowly+(1-slowly)*memory
 	d.slow, d.price, d.busiestRate = d.slow*slowly, d.price*slowly, d.busiestRate*slowly
 	d.recent *= fade(elapsed / recentMemory)
 	d.fast *= fade(elapsed / (fastMemory * pace))
@@ -94,7 +97,8 @@ func (d *Demand) follow(v *View) {
 	if v.lends() {
 		pace = min(max(v.length()/usualLength, 1), 100)
 	}
-	if d.pace = float32(pace); v.Bucket {
+	if d.pace, d.memory = float32(pace), float32(slowMemory*pace); v.Bucket {
+		d.memory = float32(bucketMemory * pace)
 		d.flow, d.lacks = float32(v.Held.Flow), min(d.lacks, float32(v.Held.Room))
 	}
 	span := pace * max(fastMemory*float64(1-fade(float64(d.age)/(fastMemory*pace))), leastFastAge)
@@ -121,7 +125,7 @@ func (d *Demand) rate() float64 {
 
 // A region that has had few calls may yet have some, so these parts of the limit's rate are added to its own.
 const (
-	strayOfBucket = 0.022
+	strayOfBucket = 0.023
 	strayOfWindow = 0.007
 )
 
@@ -136,10 +140,10 @@ func (v *View) strays() float64 {
 }
 
 const (
-	unseen      = 1.4  // gates have taken so much more of a bucket than those that are low have said
+	unseen      = 1.3  // gates have taken so much more of a bucket than those that are low have said
 	bucketAhead = 100  // the milliseconds for which its level must last
-	goesOn      = 0.8  // the part of a clump that is yet to come, once a few calls have shown it
-	surgeShows  = 2.5  // how quickly they show it
+	goesOn      = 2.2  // the part of a clump that is yet to come, once a few calls have shown it
+	surgeShows  = 2    // how quickly they show it
 	surgeGoesOn = 1.5  // a window's calls beyond the usual foretell so many more
 	longAhead   = 5000 // the milliseconds that a long window's units must last
 )

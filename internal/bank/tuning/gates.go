@@ -8,20 +8,20 @@ import (
 
 const (
 	// A gate says that it is low with this part of a bucket left. Its bank learns of a clump only so, and units from afar take six calls to come.
-	lowPart = 0.55
+	lowPart = 0.7
 	// lowOfWindow is the same for a window.
 	lowOfWindow = 0.45
 	// topPart is the most of a bucket's pool that one top-up takes.
-	topPart  = 0.3
+	topPart  = 0.25
 	leastTop = 0.4 // calls
 	// A bucket of a tenant that is over its limit stays with the gates if each has room for so many calls. A smaller one would spill.
 	ample = 5
 	// leastSeat is the fewest calls that a float must give each gate.
 	leastSeat = 1.5
 	// refloat is how many milliseconds after a recall the gates get their float back.
-	refloat = 450
+	refloat = 600
 	// farBy is by what part a float must be wrong to be worth a notice.
-	farBy = 0.2
+	farBy = 0.15
 )
 
 // LowWater returns below how many units of a window a gate asks for more, if it has just been given so many.

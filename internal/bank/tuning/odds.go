@@ -13,12 +13,12 @@ type Need struct{ Has, Mean float64 }
 
 const (
 	// Whoever has chosen a bucket expects calls to come together: about so many, or this part of a small one's burst.
-	clumpCalls  = 3.4
+	clumpCalls  = 2.8
 	clumpOfRoom = 0.06
 	// doubling is the chance that a rate is twice its forecast. It has a busy region take room to grow, if nobody else wants that.
 	doubling = 0.025
 	// roomStays is for how many times its time to fill a bucket's room stays where it is put.
-	roomStays = 2.5
+	roomStays = 2.3
 )
 
 // clump returns how many calls are taken to come together.
@@ -118,4 +118,4 @@ func (b bargain) strike(own, asker func(more float64) float64) float64 {
 }
 
 // rank is the part of the other givers that each takes to have given before it.
-const rank = 0.3
+const rank = 0.2

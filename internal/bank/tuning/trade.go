@@ -40,11 +40,11 @@ const (
 	gainShare = 0.0025
 	askUnits  = 0.2 // of the open window
 	gainUnits = 0.015
-	askFlow   = 0.08
-	gainFlow  = 0.009
+	askFlow   = 0.15
+	gainFlow  = 0.0075
 	askRoom   = 0.05
 	askLevel  = 0.12 // of a bucket
-	gainRoom  = 0.007
+	gainRoom  = 0.0065
 )
 
 // The margins of bargains. A window's share stays put, since its units can move.
@@ -54,7 +54,7 @@ const (
 	marginUnits = 1.04
 	marginDry   = 0.9 // a refused call counts for more than one that an idle region forecasts
 	marginFlow  = 0.8
-	marginRoom  = 0.7
+	marginRoom  = 0.9
 	marginOver  = 1.1
 )
 
@@ -62,11 +62,11 @@ const (
 	lastAsk      = 60  // an ask so near a window's end, in milliseconds, is too late
 	reclaimAfter = 600 // a clump is over by then
 	starvedPause = 600
-	sooner       = 35  // after an ask for a share, one for units may follow so soon
-	priceRise    = 0.8 // an ask for a share is repeated only when the price is so much of the last one above 1
-	priceHigh    = 3   // or when it was above this, and brought something
-	urgentGivers = 0.4 // the part of the givers that a region which is refusing calls counts on
-	roams        = 0.8 // the part of its base that a region keeps from one burst elsewhere, since the next may come to it
+	sooner       = 35   // after an ask for a share, one for units may follow so soon
+	priceRise    = 0.8  // an ask for a share is repeated only when the price is so much of the last one above 1
+	priceHigh    = 2.5  // or when it was above this, and brought something
+	urgentGivers = 0.45 // the part of the givers that a region which is refusing calls counts on
+	roams        = 0.8  // the part of its base that a region keeps from one burst elsewhere, since the next may come to it
 )
 
 // price returns what more of a share would be worth, as a multiple of the least that is worth an ask.

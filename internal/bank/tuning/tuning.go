@@ -107,7 +107,7 @@ func (d *Demand) Review(v *View) (p Plan) {
 		p.Asks, p.Again = d.asks(v, &p.Ask)
 		p.Again = p.Again || v.Now < d.reclaimAt || d.peak > 0
 	}
-	p.Again = p.Again || p.Draw > 0 && p.Ask.Cost > 0
+	p.Again = p.Again || v.Reserve > 0 && p.Ask.Units.Has+v.Cost <= d.owed(v.Now)
 	d.calm = float32(d.calmFor(v))
 	return p
 }
