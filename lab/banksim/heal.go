@@ -68,7 +68,9 @@ func (h *history) heal() {
 	region := h.IntN(len(h.gates))
 	var drains []*drain
 	for _, a := range h.accounts {
-		if !a.shadow {
+		if a.subjects != nil {
+			h.checkNewSubject(a, region)
+		} else if !a.shadow {
 			d := &drain{history: h, account: a, region: region, began: h.wall(), ends: h.now + drainFor}
 			drains = append(drains, d)
 			d.next()

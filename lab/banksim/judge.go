@@ -32,6 +32,7 @@ type call struct {
 type tally struct {
 	named  int64 // to calls that were told that it was their window
 	inside int64 // to calls that were sent and answered within it, by true time
+	most   int64 // of a subject: the highest limit that any of those calls had
 	edge   int64 // the most that calls of its neighbours can have taken, and calls that were not answered
 
 	// The window has been said to have less than this left, by a call that was answered at that time.
@@ -63,6 +64,9 @@ func (j *judge) call(p *process, accounts []*account, costs []int64, then func(*
 	c := &call{gate: p, accounts: accounts, sent: j.now, applied: p.applied}
 	for i, a := range accounts {
 		c.Items = append(c.Items, bank.Item{Account: a.id, Cost: costs[i], Shadow: a.shadow, Limit: a.knownAt(p.applied).limit})
+		if a.subjects != nil {
+			c.Items[i].PerSubject, c.Items[i].Subject = true, j.Uint64N(fewSubjects)
+		}
 	}
 	j.open[c] = true
 	p.charge(&c.Charge, func(hopped bool) {
@@ -89,8 +93,8 @@ func (a *account) knownAt(applied uint64) terms {
 func (j *judge) answer(c *call, hopped bool) {
 	j.outcomes[c.Outcome]++
 	for i, item := range c.Items {
-		j.tracef("%v: %d of account %d, %s (hopped %v, refused %v, dated %.3f, %d remain)", c.gate, item.Cost, item.Account,
-			[]string{"paid", "HOPS", "empty", "reached", "unavailable"}[c.Outcome], hopped, item.Refused, c.At.Sub(j.origin).Seconds(), item.Remaining)
+		j.tracef("%v: %d of account %d, %s (subject %d, hopped %v, refused %v, dated %.3f, %d remain)", c.gate, item.Cost, item.Account,
+			[]string{"paid", "HOPS", "empty", "reached", "unavailable"}[c.Outcome], item.Subject, hopped, item.Refused, c.At.Sub(j.origin).Seconds(), item.Remaining)
 		a := c.accounts[i]
 		if c.Outcome != bank.Unavailable && a.usedFrom == 0 {
 			a.usedFrom = j.wallAt(c.sent)
@@ -100,6 +104,8 @@ func (j *judge) answer(c *call, hopped bool) {
 			j.failf("endless: a hop of %v ended with no outcome", c.gate)
 		case c.Outcome == bank.Paid && item.Refused && !item.Shadow:
 			j.failf("overspent: a call was paid though %v refused it", a)
+		case c.Outcome == bank.Paid && !item.Shadow && item.PerSubject:
+			j.paySubject(c, a, &item)
 		case c.Outcome == bank.Paid && !item.Shadow && a.bucket:
 			a.allows = append(a.allows, allow{j.wallAt(c.sent), j.wall(), float64(item.Cost)})
 		case c.Outcome == bank.Paid && !item.Shadow:
@@ -178,7 +184,7 @@ func (j *judge) noteReached(c *call) {
 		return
 	}
 	a, item := c.accounts[refusing], c.Items[refusing]
-	if a.bucket {
+	if a.bucket || item.PerSubject {
 		return
 	}
 	// Until a lowering holds, what is paid may pass the limit that the gate's policy has.
@@ -203,6 +209,7 @@ func (j *judge) finish() {
 	for _, a := range j.accounts {
 		if a.bucket && j.trueClocks {
 			j.checkSpans(a)
+			j.checkSubjectsSpans(a)
 		}
 	}
 }
@@ -228,11 +235,19 @@ func (j *judge) checkSpans(a *account) {
 		}
 		burst, _ := a.most(t)
 		excess[i] = refill[i] - burst
+		for _, s := range a.steps { // a subject keeps what it lacks, so it gains by a higher burst at once
+			if a.subject != nil && s.from > t {
+				excess[i] = min(excess[i], refill[i]-float64(s.burst))
+			}
+		}
 	}
 	// A slow bucket allows for the clocks as if every call had the usual cost, so a cheaper one may come up to 50 ms early.
 	slack := 1e-3
 	for _, s := range a.steps {
 		slack = max(slack, float64(s.cost-1)/100)
+		if a.subject != nil { // it goes by one clock, and keeps nothing back for that clock's steps
+			slack = max(slack, 1e-3+float64(s.limit)*float64(2*tolerance)/float64(a.period.Duration()))
+		}
 	}
 	for _, c := range a.allows {
 		first, _ := slices.BinarySearch(times, c.sent)

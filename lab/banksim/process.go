@@ -91,7 +91,7 @@ func (p *process) String() string     { return p.self.Name }
 func (p *process) regionName() string { return regionName(p.region) }
 
 func (p *process) instant() bank.Instant {
-	return bank.Instant{Wall: p.wallAt(p.now + p.skew), Awake: time.Hour + p.now - p.stalled}
+	return bank.Instant{Wall: p.wallAt(p.now + p.skew), Micros: int((p.now + p.skew + time.Hour) % time.Millisecond / time.Microsecond), Awake: time.Hour + p.now - p.stalled}
 }
 
 // at has the process do something at a time, or as soon after as it can.

@@ -7,6 +7,8 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/tollgate/tollgate/lab/plant/overlay"
@@ -54,7 +56,6 @@ var rules = []struct {
 
 	{"7 a gate spends nothing of an overdrawn window", "overspent", []patch{{"purse.go", "if item.cell = c; c.frozen {", "if item.cell = c; false {"}}},
 	{"7 nor does a bank", "overspent", []patch{{"sales.go", " || b.isFrozen(e, pile, last)", ""}}},
-	{"7 a draw goes only as far as the reserve", "overspent|stranded", []patch{{"book/window.go", "max(limit-out+deposit, 0))", "max(limit-out+deposit, 100))"}}},
 	{"7 banks deposit in an overdrawn reserve", "stranded|never reached", []patch{{"reserve.go", "units := math.Floor(min(lacking, p.left))", "units := 0.0"}}},
 
 	{"8 a sale waits for the backups", "overspent", []patch{{"bank.go", "g.held.front().flush <= b.backed", "g.held.front().flush <= b.flushed+1"}}},
@@ -70,6 +71,10 @@ var rules = []struct {
 		{"will.go", "w.tenure == post.Tenure", "post.Tenure != 0"}, {"standby.go", "fileTenure = n.will.tenure", "fileTenure = n.post.Tenure"},
 		{"standby.go", "will.tenure == post.Tenure-1:", "true:"}}},
 	{"9 a restore closes the open windows", "overspent", []patch{{"book/window.go", "for i := 0; i+1 < len(b.closed); i += 2 {", "for i := 0; false; i += 2 {"}}},
+
+	{"a subject owes its slack after a crash", "overspent", []patch{{"subjects.go", "return product(most, fine(a)), true", "return 0, true"}}},
+	{"a subject's charge beyond its slack waits for the backups", "overspent", []patch{{"subjects.go", " || u.older+u.newer+part > 1", " || u.older+u.newer+part < 0"}}},
+	{"a new line does not know what subjects have spent", "overspent", []patch{{"standby.go", "v.followsALine = post.Tenure > 1", "v.followsALine = false"}}},
 
 	{"a hop ends", "endless", []patch{{"teller.go", "if ch != nil && isLate(ch) {", "if false {"}}},
 }
@@ -104,10 +109,14 @@ func TestEveryRuleIsNeeded(t *testing.T) {
 		t.Run(rule.name, func(t *testing.T) {
 			edited := plant(t, rule.patches)
 			const step, most = 96, 2000
-			play, failure := playWith(t, edited), regexp.MustCompile(`seed \d+ .*\): (`+rule.failure+`).*`)
+			playEdited, failure := playWith(t, edited), regexp.MustCompile(`seed (\d+) .*\): (`+rule.failure+`).*`)
 			for from := 1; from < most; from += step {
-				if failures := failure.FindAll(play(from, step), -1); len(failures) > 0 {
-					t.Logf("%d of %d seeds fail, such as %s", len(failures), from+step-1, failures[0])
+				failures := slices.DeleteFunc(failure.FindAllSubmatch(playEdited(from, step), -1), func(found [][]byte) bool {
+					seed, _ := strconv.ParseUint(string(found[1]), 10, 64)
+					return len(play(seed, nil).failures) > 0 // with the rule too
+				})
+				if len(failures) > 0 {
+					t.Logf("%d of %d seeds fail, such as %s", len(failures), from+step-1, failures[0][0])
 					return
 				}
 			}

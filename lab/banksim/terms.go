@@ -20,6 +20,8 @@ type account struct {
 	steps   []step
 	slot    *plan // nil if it has its own terms
 
+	subjects map[subject]*account // nil unless each subject has the limit for itself
+	subject  *subject             // if it is one of those
 	windows  map[book.Time]*tally // by end
 	usedFrom book.Time            // when a call was first decided by it. A bucket is full until then, whatever its edits.
 	allows   []allow              // of a bucket, in order of their answers
@@ -44,13 +46,16 @@ type step struct {
 
 func (a *account) String() string {
 	t := a.steps[len(a.steps)-1]
+	if a.subject != nil {
+		return fmt.Sprintf("subject %d in %s of account %d", a.subject.id, regionName(a.subject.region), a.id)
+	}
 	return fmt.Sprintf("account %d (%d every %d s, burst %d)", a.id, t.limit, a.period, t.burst)
 }
 
 func (a *account) latest() terms { return a.steps[len(a.steps)-1].terms }
 
 func (a *account) spec(t terms) book.Spec {
-	return book.Spec{Period: a.period, Limit: t.limit, Burst: t.burst, Cost: t.cost}
+	return book.Spec{Period: a.period, PerSubject: a.subjects != nil, Limit: t.limit, Burst: t.burst, Cost: t.cost}
 }
 
 // announce notes an edit that the log is applying.
