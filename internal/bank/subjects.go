@@ -288,7 +288,8 @@ func (b *bank) touchSubjects(s *subjects) {
 func (c *count) answer(now book.Time, refused bool) receiptItem {
 	unit, left := fine(c.account), c.most-c.debt-c.owed
 	item := receiptItem{perSubject: true, refused: refused, left: max(left, 0) / unit, at: now}
-	item.isSpent = refused && !c.isFull && (c.owed < c.most/2 || c.debt+c.cost > c.most)
+	// What every subject owes after a crash may not have been spent, so it never makes a window count as spent.
+	item.isSpent = refused && !c.isFull && (c.account.Bucket && c.owed < c.most/2 || c.debt+c.cost > c.most)
 	switch {
 	case !c.account.Bucket:
 		if item.at = max(now, book.Time(c.asOf/1000)); refused {
