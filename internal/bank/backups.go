@@ -19,6 +19,7 @@ type replication struct {
 	wantsFlush, isHurried bool
 	// flushed is the number of the last flush, and every backup that is waited for has those up to backed.
 	flushed, backed uint64
+	flushedAt       time.Duration
 	promises        queue[promise]
 	maySellUntil    book.Time // the sellsUntil that they all have
 	flushing        draft
@@ -77,18 +78,20 @@ const (
 	manyDirty = 512
 )
 
-// flush sends the backups what has changed. While one flush is on its way, the next gathers.
+// flush sends the backups what has changed. While one flush is on its way, the next gathers. But flushes are also the backups'
+// only sign of life, so one that has died must not stop them: the other would take over.
 func (b *bank) flush() {
 	if b.closing == closed && len(b.dirty) > 0 { // the heir may take over at any moment, and units that came in since would be lost
 		b.wantsFlush, b.isHurried = true, true
 	}
-	if b.isHurried = b.isHurried && b.wantsFlush; b.isHurried && b.flushed == b.backed || len(b.dirty)+b.changedSubjects/4 >= manyDirty {
+	mayGo := b.flushed == b.backed || b.awake-b.flushedAt >= heartbeat
+	if b.isHurried = b.isHurried && b.wantsFlush; b.isHurried && mayGo || len(b.dirty)+b.changedSubjects/4 >= manyDirty {
 		b.flushNow()
 	}
 }
 
 func (b *bank) flushNow() {
-	b.flushed++
+	b.flushed, b.flushedAt = b.flushed+1, b.awake
 	b.wantsFlush, b.isHurried, b.sellsUntil = false, false, max(b.sellsUntil, b.reach()+sellsAhead)
 	b.promises.push(promise{b.flushed, b.sellsUntil})
 	m := &b.flushing

@@ -55,6 +55,7 @@ func (g *Gate) meetNeighbours(ctx context.Context) {
 	dialer, dialled, hangUp := link.NewDialer(g.creds), book.Node{}, func() {}
 	for ctx.Err() == nil {
 		if b := g.Node.Bank(); b != dialled {
+			g.log.Info("following a bank", "bank", b.Name)
 			hangUp()
 			wanted, cancel := context.WithCancel(ctx)
 			if dialled, hangUp = b, cancel; b.ID != 0 && b.ID != g.self.ID && !b.Keeper {
