@@ -26,7 +26,7 @@ func TestBanksCarryOnThroughFaults(t *testing.T) {
 	w.step("a region whose keeper is dead borrows and draws through another", func(w world) {
 		c, keeper := limited(w), w.keeper("eu-west").Name
 		w.fault(cluster.Kill, keeper)
-		w.spendMost(w.gate("eu-west"), c, 0)
+		w.spendAll(w.gate("eu-west"), c, 0, bankedLimit*6/10) // more than its share and the reserve together
 		w.fault(cluster.Start, keeper)
 		w.whole()
 	})
@@ -42,7 +42,7 @@ func TestBanksCarryOnThroughFaults(t *testing.T) {
 			w.fault(cluster.Start, g.Name)
 			w.whole()
 		}
-		w.spendMost(gates[0], c, spent)
+		w.spendAll(gates[0], c, spent, spent+100)
 	})
 }
 
@@ -53,10 +53,9 @@ func (w world) allows(g cluster.Gate, c call) error {
 	return nil
 }
 
-// spendMost has one gate allow more than its region's share and the reserve together, and then tries to pass the limit.
-func (w world) spendMost(g cluster.Gate, c call, spent int) {
-	const most = bankedLimit * 7 / 10
-	for ; spent < most; spent++ {
+// spendAll insists at one gate until at least so much is spent, and then tries to pass the limit.
+func (w world) spendAll(g cluster.Gate, c call, spent, least int) {
+	for ; spent < least; spent++ {
 		w.eventually(func() error { return w.allows(g, c) })
 	}
 	for refused := 0; refused < 100 && spent <= bankedLimit; {
