@@ -48,6 +48,8 @@ Each page opens with its decision and whether that still stands.
 | [jwts](jwts.md) | JWTs are verified once, aside, and tested against the policy at every call |
 | [subjects](subjects.md) | One gate counts a tenant's subjects at a time, and hands over only knowledge |
 | [flat-policy](flat-policy.md) | Tenants and rules outside the heap, and half the time for a decision |
+| [patterns](patterns.md) | Any number of patterns in one pass, long paths, and rules past their budget |
+| [call-path](call-path.md) | What a call costs outside quota, and why that is not less |
 | [flat-passes](flat-passes.md) | One path from a read's bytes to the answers' bytes, and why there is no second |
 | [gate-failover](gate-failover.md) | Changing keeper without going stale |
 | [opentelemetry](opentelemetry.md) | Spans that an unsampled call does not pay for |
