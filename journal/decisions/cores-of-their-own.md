@@ -40,3 +40,5 @@ We guess that the guest's scheduler passes over virtual cores that have halted, 
 
 Together the first three took the generator from 2.26 and 2.56 cores to 1.84 and 2.09 in `plans`, and from 2.67 and 2.82 to 2.08 and 2.21 in `real`. That was at 1M calls a second against a server that does nothing, on a busy machine.
 *Wrong guess:* that drawing was most of the cost. A third is system calls, three for each client's tick, and fewer ticks or clients would change what the gates are sent.
+
+Seeding sessions waited on round trips between regions. With 20,000 in flight over the stream, in place of 6,144, half a million took 10 s and not 27, in one run each.

@@ -30,7 +30,7 @@ These ran on 32 cores of a virtual AMD EPYC that did nothing else, with the lab 
 tollgate-lab run real --duration 40s --warm-up 20s --cores 5,8,19 --promises-only --binary 526698ad/bin/tollgate --data seeded --out out
 ```
 
-**Only the first two rows have all of the data.** Seeding it took 12 minutes, so the other six had 4M keys and 300,000 old sessions, with all tenants, rules and traffic.
+**Of the runs of `real`, only the first two had all of the data.** Seeding it took about ten minutes, so the other six had 4M keys and 300,000 old sessions, with all tenants, rules and traffic.
 
 | Scenario, and its cores | Thousand a CPU-second: whole; warm | First try: first 10 s; warm | Of exceeded buckets: whole; warm | Of spent months | Warm p50, p99 and p99.9 in the worst region, ms | The floor's p99.9 | The generator was behind for |
 |---|---|---|---|---|---|---|---|

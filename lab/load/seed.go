@@ -219,7 +219,12 @@ func (s *Seeder) Sessions(ctx context.Context, dir string) (sessions []Session, 
 	advance, region := s.Step("sessions", len(sessions)), s.Scenario.Data.SessionsIn.Picker()
 	all, ctx := errgroup.WithContext(ctx)
 	var numbers atomic.Uint32
-	visitors := min(maxVisits*3/4, (len(sessions)+9)/10)
+	// Each visitor makes about three a second. Over the stream, more of them would put the busiest tenant over its allowance.
+	most := maxVisits * 3 / 4
+	if s.Scenario.Clients.SessionProtocol() == scenario.Stream {
+		most = 20_000
+	}
+	visitors := min(most, (len(sessions)+9)/10)
 	for v := range visitors {
 		all.Go(func() error {
 			r := rand.New(rand.NewPCG(s.Data.Seed, uint64(v)+1))
