@@ -299,14 +299,22 @@ func TestARegionThatIsRetiredWhileUpLosesNothing(t *testing.T) {
 	a.spend(7)
 	d.commit(func() { d.ledger.SetRetiring("a", true) })
 	d.run(time.Second)
+	d.commit(func() {
+		for id := range uint32(30_000) { // which take longer to deposit than a gate waits to stop
+			d.ledger.Create(id+2, book.Spec{Period: book.Month, Limit: 1000})
+		}
+	})
 	a.Stop(d.now())
 	for i := 0; !a.Stopped(); i++ {
-		if d.run(10 * time.Millisecond); a.IsLast() || i == 500 {
+		if d.run(10 * time.Millisecond); a.IsLast() || i >= 500 && !a.Stopped() && !a.IsWindingUp(d.now()) || i == 5000 {
 			t.Fatal("the bank would stop without having deposited its units")
 		}
 	}
 	a.isPaused = true
 	b.mustDrain(993)
+	if s := d.ledger.Book().Statement(30_001, d.window()); s.Reserve != 500 {
+		t.Errorf("the last account has %+v", s)
+	}
 	if h := d.holding("a"); h.Spent != 7 || h.Left() != 0 {
 		t.Errorf("the line has %+v", h)
 	}

@@ -156,7 +156,9 @@ func (s *Service) isWorthWaitingFor(ctx context.Context, region *v1.Region) bool
 		return true
 	}
 	keeperHeard, gateHeard := heardIn(s.Cluster.Status(ctx), region.Name)
-	return keeperHeard && waited < liveKeeperWait || gateHeard && waited < liveGateWait
+	_, post := s.Store.Book().Post(region.Name)
+	isDepositing := keeperHeard && post.Line == 0 && post.HasUnits() // which takes a second for every few thousand limits
+	return keeperHeard && waited < liveKeeperWait || (gateHeard || isDepositing) && waited < liveGateWait
 }
 
 func heardIn(cluster *v1.StatusResponse, region string) (keeper, gate bool) {

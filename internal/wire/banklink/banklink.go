@@ -124,7 +124,7 @@ func (d *Driver) Run(ctx context.Context, ticked func()) {
 // A bank that finds no heir saves its units instead. Stop reports whether they are safe in either way.
 func (d *Driver) Stop(patient func() bool) bool {
 	const lookEvery = 10 * time.Millisecond
-	for d.Node.Stop(d.Now()); !d.Node.Stopped() && !d.Node.IsLast() && patient(); {
+	for d.Node.Stop(d.Now()); !d.Node.Stopped() && !d.Node.IsLast() && (patient() || d.Node.IsWindingUp(d.Now())); {
 		time.Sleep(lookEvery)
 	}
 	stopped := d.Node.Stopped()
