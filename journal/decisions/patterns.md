@@ -69,4 +69,6 @@ Such calls have a quarter of the cores, here one, so at 1,600 rules 8% were shed
 
 - **That a rule which cannot match need not run.** A claim that cannot be read must be refused if a rule needs it, and the rule found that out by running. So such a call runs every rule that is filed under a tag's window.
   Filing those under one more guard was tried first. It made a crowd in one bucket, which by chance could make every call of a gate slow.
+- **That a pass over a text is too cheap to bound.** A tenant can make every place begin a window of every size, so a pass now stops at the budget.
+  A last try needs all of a call's windows, which for the largest call took 110 to 120 ms in a map. A flat table takes 17 to 27, and is made only if a rule has a window.
 - **That the tests of costly calls would fail.** One did, and two passed with rules that had become cheap. All now negate their patterns.

@@ -31,6 +31,7 @@ var hostile = map[string]string{
 	"patterns":   "(" + repeat(`if context.session then resource.path else `, 180) + `"") like "` + repeat("*/a/", 2000) + `"`,
 	"stars":      `resource.path like "` + repeat("*a", 8000) + `b*"`,
 	"searches":   repeat(`resource.path like "*aab*" || `, 500) + "false",
+	"windows":    numbered(`resource.path like "*aaaa%d*"||resource.path like "*aaaaaaaa%[1]d*"||`, 200) + "false",
 	"long words": repeat(`resource.path like "*`+repeat("a", 62)+`b*" || `, 150) + "false",
 	"one word":   `resource.path like "*` + repeat("a", 4000) + `b*"`,
 	"scopes":     repeat(`principal.scopes.contains("`+repeat("0", 255)+`x") || `, 50) + "false",

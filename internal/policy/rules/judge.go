@@ -75,10 +75,10 @@ func (w *Sweep) Reset() {
 // Add begins a search, which gives up after a budget of steps, each at most some 10 ns: valid rules can add up to seconds for one call.
 func (w *Sweep) Add(set *Set, f *Facts, budget int) {
 	if set.Newest != "" {
-		budget -= w.probe(set.Newest, "", f)
+		budget -= w.probe(set.Newest, "", f, budget)
 	}
 	for i := 0; i < len(set.Older) && budget >= 0; i++ {
-		budget -= w.probe(set.Older[i].block, set.Older[i].deleted, f)
+		budget -= w.probe(set.Older[i].block, set.Older[i].deleted, f, budget)
 	}
 	n := len(w.searches)
 	w.searches = slices.Grow(w.searches, 1)[:n+1] // Reset has left it zero
@@ -86,10 +86,10 @@ func (w *Sweep) Add(set *Set, f *Facts, budget int) {
 }
 
 // probe notes the call's guards that a block may hold, for the search that is being added.
-func (w *Sweep) probe(b Block, deleted deletions, f *Facts) (steps int) {
+func (w *Sweep) probe(b Block, deleted deletions, f *Facts, budget int) (steps int) {
 	had, n := len(w.probes), len(w.blocks)
 	if steps = w.deriveGuards(b.shapes(), f); b.shapes().kinds()&(1<<byWindow) != 0 {
-		steps += w.deriveWindows(b.windows(), f)
+		steps += w.deriveWindows(b.windows(), f, budget)
 		if f.hasEveryTagWindow() {
 			w.whole = append(w.whole, uint32(n))
 		}

@@ -35,7 +35,7 @@ func (s *Set) JudgeInOrder(f *Facts, budget int) Judgement {
 	if quick := w.Finish()[0]; !quick.GaveUp() {
 		return quick.Judgement
 	}
-	programs := s.applicable(f, most)
+	programs := s.applicable(f)
 	slices.SortFunc(programs, func(a, b program) int {
 		if c := cmp.Compare(b.effect(), a.effect()); c != 0 {
 			return c
@@ -56,45 +56,13 @@ func (s *Set) JudgeInOrder(f *Facts, budget int) Judgement {
 	return Judgement{}
 }
 
-// applicable returns, once each, the rules that the call would find under whichever guards they were filed.
-func (s *Set) applicable(f *Facts, about int) (programs []program) {
-	if s.Newest == "" && len(s.Older) == 0 {
-		return nil
-	}
-	programs = make([]program, 0, min(about, maxInOrder))
+// applicable returns the rules that the call would find under whichever guards they were filed.
+func (s *Set) applicable(f *Facts) (programs []program) {
 	held := guardsOf(f)
-	for i := -1; i < len(s.Older); i++ {
-		segment := Segment{block: s.Newest}
-		if i >= 0 {
-			segment = s.Older[i]
-		}
-		b := segment.block
-		if b == "" {
-			continue
-		}
-		if held.everyTagWindow {
-			for r := range segment.all {
-				if r.appliesTo(held) {
-					programs = append(programs, r.program())
-				}
-			}
-			continue
-		}
-		byGuard := b.byGuard()
-		var seen []byte // a bit for each record, as in a Segment
-		for g := range held.listed {
-			for offset := range byGuard.offsets(g) {
-				if seen == nil {
-					seen = make([]byte, len(b)/leastRecord/8+1)
-				}
-				bit := offset / leastRecord
-				if seen[bit/8]>>(bit%8)&1 != 0 || segment.deleted.has(offset) {
-					continue
-				}
-				seen[bit/8] |= 1 << (bit % 8)
-				if r := b.recordAt(offset); r.appliesTo(held) {
-					programs = append(programs, r.program())
-				}
+	for _, segment := range append([]Segment{{block: s.Newest}}, s.Older...) {
+		for r := range segment.all {
+			if r.appliesTo(held) {
+				programs = append(programs, r.program())
 			}
 		}
 	}
@@ -106,28 +74,61 @@ var everyShape = (*shapes)((&shapeSet{
 	kinds: 1<<byID - 1<<byNothing,
 }).append(nil))
 
-// A guardSet is the guards that are true of a call.
+// A guardSet is the guards that are true of a call. Its windows may be half a million, so they are found only if one is asked for.
 type guardSet struct {
-	listed         map[guard]bool
-	everyTagWindow bool
+	facts           *Facts
+	others, windows guardTable
 }
 
-func (s guardSet) has(g guard) bool { return s.listed[g] || s.everyTagWindow && g.isTagWindow() }
-
-// guardsOf returns every guard that is true of a call.
-func guardsOf(f *Facts) guardSet {
+func guardsOf(f *Facts) *guardSet {
 	var w Sweep
 	w.deriveGuards(everyShape, f)
-	w.deriveWindows(everyWindow, f)
-	held := guardSet{make(map[guard]bool, len(w.probes)), f.hasEveryTagWindow()}
-	for _, p := range w.probes {
-		held.listed[p.guard] = true
+	return &guardSet{facts: f, others: tableOf(w.probes)}
+}
+
+func (s *guardSet) has(g guard) bool {
+	switch {
+	case g.kind() != byWindow:
+		return s.others.has(g)
+	case g.isTagWindow() && s.facts.hasEveryTagWindow():
+		return true
+	case s.windows == nil:
+		bytes := len(s.facts.guardedPath()) + len(s.facts.Host) + len(s.facts.Plan)
+		for _, tag := range s.facts.Tags {
+			bytes += len(tag.Value)
+		}
+		w := Sweep{probes: make([]probe, 0, bytes*len(windowSizes))}
+		w.deriveWindows(everyWindow, s.facts, math.MaxInt)
+		s.windows = tableOf(w.probes)
 	}
-	return held
+	return s.windows.has(g)
+}
+
+// A guardTable is a hash table in which zero, which is no guard, marks a free slot. A map takes five times as long to fill.
+type guardTable []guard
+
+func tableOf(probes []probe) guardTable {
+	t := make(guardTable, 2*len(probes)+1)
+	for _, p := range probes {
+		*t.slot(p.guard) = p.guard
+	}
+	return t
+}
+
+func (t guardTable) has(g guard) bool { return *t.slot(g) == g }
+
+func (t guardTable) slot(g guard) *guard {
+	i := g.bucket(uint32(len(t)))
+	for t[i] != g && t[i] != 0 {
+		if i++; i == len(t) {
+			i = 0
+		}
+	}
+	return &t[i]
 }
 
 // appliesTo reports whether a call with some guards would find the rule, however it was filed.
-func (r record) appliesTo(held guardSet) bool {
+func (r record) appliesTo(held *guardSet) bool {
 	for g := range r.guards {
 		if held.has(g) {
 			met, _ := r.needs().metBy(held)
@@ -148,7 +149,7 @@ const (
 )
 
 // metBy evaluates the last formula in n, and returns what comes before that.
-func (n needs) metBy(held guardSet) (met bool, rest needs) {
+func (n needs) metBy(held *guardSet) (met bool, rest needs) {
 	if n == "" {
 		return true, ""
 	}

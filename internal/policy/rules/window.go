@@ -32,6 +32,7 @@ const (
 	firstTag          = 3  // the numbers before it are the path's, the host's and the plan's
 	slotsPerWindow    = 16 // so that at most one place in so many is probed for nothing, until the table has mostSlots
 	mostSlots         = 1 << 16
+	windowSteps       = 2 // to hash one
 	placesPerStep     = 16
 	recentWindowCount = 16
 )
@@ -156,19 +157,21 @@ func writeWindowTable(to []byte, entries []entry) {
 // everyWindow is the table of a block that has them all.
 var everyWindow = windowTable(strings.Repeat("\xff", 2*(textNumbers+2)))
 
-// deriveWindows adds the call's windows that a table may hold. It returns the steps that it took.
-func (w *Sweep) deriveWindows(t windowTable, f *Facts) (steps int) {
+// deriveWindows adds the call's windows that a table may hold. It returns the steps that it took, and stops once those pass a budget.
+func (w *Sweep) deriveWindows(t windowTable, f *Facts, budget int) (steps int) {
 	if t.sizes(0)|t.sizes(1)|t.sizes(2) != 0 {
-		steps = w.scan(t, "", f.guardedPath()) + w.scan(t, hostTag, f.Host) + w.scan(t, planTag, f.Plan)
+		steps += w.scan(t, "", f.guardedPath(), budget)
+		steps += w.scan(t, hostTag, f.Host, budget-steps)
+		steps += w.scan(t, planTag, f.Plan, budget-steps)
 	}
 	for _, tag := range f.Tags {
-		steps += w.scan(t, tag.Name, tag.Value)
+		steps += w.scan(t, tag.Name, tag.Value, budget-steps)
 	}
 	return steps
 }
 
 // scan makes one pass over a text for each length of gram that the table has for it, which is seldom more than one.
-func (w *Sweep) scan(t windowTable, name, text string) (steps int) {
+func (w *Sweep) scan(t windowTable, name, text string, budget int) (steps int) {
 	key := keyOfText(name)
 	used := t.sizes(int(key.number))
 	if used == 0 {
@@ -184,13 +187,13 @@ func (w *Sweep) scan(t windowTable, name, text string) (steps int) {
 			continue
 		}
 		steps += 1 + len(text)/placesPerStep
-		for at := 0; ; at++ {
+		for at := 0; steps <= budget; at++ {
 			var found sizeSet
 			if at, found = t.nextGram(text, at, key.hasherOf(length), sizes); found == 0 {
 				break
 			}
 			for ; found != 0 && at+windowSizes[lowest(uint64(found))] <= len(text); found &= found - 1 {
-				steps++
+				steps += windowSteps
 				if g := key.window(text[at:], lowest(uint64(found))); recent[g>>32%recentWindowCount] != g {
 					recent[g>>32%recentWindowCount] = g
 					w.look(g)

@@ -56,7 +56,7 @@ func TestAnIndexFindsEveryPatternThatMatches(t *testing.T) {
 				if tables += oneIf(s.Newest != "" && s.Newest.shapes().kinds()&(1<<byWindow) != 0); want.Effect == Silent {
 					break
 				}
-				if !slices.ContainsFunc(s.applicable(f, 0), func(p program) bool { return p.id() == want.Rule }) {
+				if !slices.ContainsFunc(s.applicable(f), func(p program) bool { return p.id() == want.Rule }) {
 					t.Fatalf("%+v: rule %s would not be tried in order", f, want.Rule)
 				}
 				matched++
@@ -96,6 +96,22 @@ func TestACallRunsFewOfManyPatterns(t *testing.T) {
 	}
 }
 
+// Every place in these texts begins a window of every size.
+func TestASearchForWindowsStopsAtItsBudget(t *testing.T) {
+	s := numberedSet(40, func(i int) string {
+		return fmt.Sprintf(`resource.hasTag("t") && resource.getTag("t") like "*aaaa%sb*"`, strings.Repeat("a", i))
+	})
+	f := call("/", "::1")
+	f.Tags = []Tag{{"t", strings.Repeat("a", 1000) + "b"}}
+	const budget = 100
+	if search := s.search(f, budget); search.Effect != Unjudged || search.budget < -budget {
+		t.Errorf("it says %v, with %d steps left of %d", search.Judgement, search.budget, budget)
+	}
+	if j := s.JudgeInOrder(f, 1000); j.Rule != "0" {
+		t.Errorf("in order, it says %v", j)
+	}
+}
+
 func TestATagThatCannotBeReadIsNeededByItsPatternsHoweverManyTheyAre(t *testing.T) {
 	for _, n := range []int{1, 100} {
 		s := numberedSet(n, func(i int) string {
@@ -104,7 +120,7 @@ func TestATagThatCannotBeReadIsNeededByItsPatternsHoweverManyTheyAre(t *testing.
 		for name, want := range map[string]bool{"t": true, "other": false} {
 			f := call("/", "::1")
 			f.Tags, f.Unreadable = []Tag{{name, "cut short"}}, &Unreadable{Tags: []string{name}}
-			if s.Judge(f, ample); f.Unreadable.Needed != want || len(s.applicable(f, 0)) != n {
+			if s.Judge(f, ample); f.Unreadable.Needed != want || len(s.applicable(f)) != n {
 				t.Errorf("%d rules need the tag %s: %v", n, name, f.Unreadable.Needed)
 			}
 		}
