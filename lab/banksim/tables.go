@@ -30,7 +30,7 @@ func (l limit) String() string {
 func (l limit) size() int64 { return cmp.Or(l.burst, l.units) }
 
 // steady returns the percent that tenants get of what one central counter would allow, when they send some part of the limit's rate.
-func steady(seed uint64, gates int, l limit, use, atHome, clump float64) float64 {
+func steady(seed uint64, gates int, l limit, use, atHome, clump float64, moves bool) float64 {
 	warmUp, lasts := 30*time.Second, 90*time.Second
 	if l.period > time.Second {
 		warmUp, lasts = 3*l.period, 8*l.period
@@ -39,6 +39,9 @@ func steady(seed uint64, gates int, l limit, use, atHome, clump float64) float64
 	tenants := make([]tenant, max(5, int(20_000/rate/lasts.Seconds())))
 	for i := range tenants {
 		tenants[i] = tenant{limits: []limit{l}, weight: 1, seed: seed<<32 | uint64(i), rate: rate, home: i % regions, atHome: atHome, clump: clump}
+		if moves {
+			tenants[i].stays = max(10*time.Second, 2*l.period) + time.Duration(i)*137*time.Millisecond
+		}
 	}
 	r := newRun(seed, slices.Repeat([]int{gates}, regions), tenants)
 	r.play(r.draw(lasts))
@@ -46,7 +49,7 @@ func steady(seed uint64, gates int, l limit, use, atHome, clump float64) float64
 }
 
 func printSteady(seed uint64, gates int) {
-	fmt.Printf("%-20s %8s %8s %8s %8s %8s %8s\n", "% of central", "even 50%", "80%", "150%", "home 80%", "150%", "clumps")
+	fmt.Printf("%-20s %8s %8s %8s %8s %8s %8s %8s\n", "% of central", "even 50%", "80%", "150%", "home 80%", "150%", "clumps", "moving")
 	var rows []func() string
 	for _, l := range []limit{
 		window(1000, time.Second), window(100, time.Second), window(25, time.Second), window(10, time.Second), window(600, time.Minute), window(20, time.Minute),
@@ -55,9 +58,9 @@ func printSteady(seed uint64, gates int) {
 		rows = append(rows, func() string {
 			row := fmt.Sprintf("%-20v", l)
 			for _, c := range [][3]float64{{0.5, 0.2, 1}, {0.8, 0.2, 1}, {1.5, 0.2, 1}, {0.8, 0.9, 1}, {1.5, 0.9, 1}, {0.8, 0.9, 4}} {
-				row += fmt.Sprintf(" %8.1f", steady(seed, gates, l, c[0], c[1], c[2]))
+				row += fmt.Sprintf(" %8.1f", steady(seed, gates, l, c[0], c[1], c[2], false))
 			}
-			return row
+			return row + fmt.Sprintf(" %8.1f", steady(seed, gates, l, 0.8, 1, 1, true))
 		})
 	}
 	printRows(rows)

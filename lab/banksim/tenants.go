@@ -30,6 +30,7 @@ type tenant struct {
 
 	rate     float64 // calls a second
 	home     int
+	stays    time.Duration // unless it is zero, its home moves so often
 	declared bool
 	atHome   float64 // the part of its calls that go there; the rest are spread evenly
 	clump    float64 // the mean calls of a clump, which are 20 ms apart
@@ -54,8 +55,11 @@ func (t *tenant) arrivals(id int, until time.Duration) (calls []arrival) {
 	wait := func(mean float64) time.Duration { return time.Duration(r.ExpFloat64() * mean) }
 	for at := wait(1e9 * clump / t.rate); at < until; at += wait(1e9 * clump / t.rate) {
 		region, gate := t.home, r.Uint32()
+		if t.stays > 0 {
+			region = (t.home + int(at/t.stays)) % regions
+		}
 		if r.Float64() >= t.atHome {
-			region = (t.home + 1 + r.IntN(regions-1)) % regions
+			region = (region + 1 + r.IntN(regions-1)) % regions
 		}
 		for next, more := at, true; more && next < until; next += wait(float64(clumpGap)) {
 			if more = r.Float64()*clump >= 1; !t.oneGate {

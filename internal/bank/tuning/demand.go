@@ -34,7 +34,7 @@ const (
 	recentMemory  = 180  // a clump
 	fastMemory    = 1500 // longer than gates take to report
 	bucketMemory  = 6000 // of slow, for a bucket: its level remembers calls for about so long
-	slowMemory    = 15000
+	slowMemory    = 20000
 	refusedMemory = 1500 // a client retries after a second
 	lowsMemory    = 300
 	// A rate is taken over at least so long, or the first call would be a flood.
@@ -46,10 +46,10 @@ const (
 
 // The rate has changed if the fast count is so many standard deviations from it, and beyond these factors, since reports come in lumps.
 const (
-	changeZ      = 5
+	changeZ      = 4
 	lowSlack     = 0.8
 	highSlack    = 2.5
-	silentClumps = 5 // or if so many should have come since the last
+	silentClumps = 1.5 // or if so many should have come since the last
 )
 
 // fade is near enough to e to the −x.
@@ -140,22 +140,23 @@ func (v *View) strays() float64 {
 }
 
 const (
-	unseen      = 1.3  // gates have taken so much more of a bucket than those that are low have said
-	bucketAhead = 100  // the milliseconds for which its level must last
 	goesOn      = 2.2  // the part of a clump that is yet to come, once a few calls have shown it
 	surgeShows  = 2    // how quickly they show it
-	surgeGoesOn = 1.5  // a window's calls beyond the usual foretell so many more
+	surgeGoesOn = 1.2  // a window's calls beyond the usual foretell so many more
 	longAhead   = 5000 // the milliseconds that a long window's units must last
 )
 
 // describe says how the region stands.
 func (d *Demand) describe(v *View) Ask {
 	a := Ask{Rate: d.rate() + v.strays(), Held: v.Held, Cost: d.refusing(v.Now), Claim: d.claim(v)}
+	if a.Cost > 0 && v.Bucket && d.refusedAt-d.starvedAt > AskEvery { // it is no clump, so the tenant may have moved here
+		a.Rate = max(a.Rate, float64(d.fast)/(fastMemory*float64(d.pace)))
+	}
 	a.IsSteady = a.Cost > 0 || d.isSteady()
 	surge := max(float64(d.recent)-v.need(d.rate()*recentMemory, 0.75)-v.Cost, 0)
 	if v.Bucket {
-		has := max(min(v.Held.Room-unseen*float64(d.lacks), v.Pool+v.Floated.Room), v.Pool)
-		a.Units = Need{has, d.rate()*bucketAhead + min(surge*surgeShows, goesOn*v.clump()*v.Cost) + d.owed(v.Now)}
+		has := max(min(v.Held.Room-float64(d.lacks), v.Pool+v.Floated.Room), v.Pool)
+		a.Units = Need{has, min(surge*surgeShows, goesOn*v.clump()*v.Cost) + d.owed(v.Now)}
 		return a
 	}
 	ahead := float64(v.Window.End - v.Now)

@@ -10,10 +10,9 @@ const (
 	// A gate says that it is low with this part of a bucket left. Its bank learns of a clump only so, and units from afar take six calls to come.
 	lowPart = 0.7
 	// lowOfWindow is the same for a window.
-	lowOfWindow = 0.45
+	lowOfWindow = 0.35
 	// topPart is the most of a bucket's pool that one top-up takes.
-	topPart  = 0.25
-	leastTop = 0.4 // calls
+	topPart = 0.25
 	// A bucket of a tenant that is over its limit stays with the gates if each has room for so many calls. A smaller one would spill.
 	ample = 5
 	// leastSeat is the fewest calls that a float must give each gate.
@@ -35,8 +34,6 @@ func (d *Demand) TopUp(v *View, r Report) float64 {
 	seats := float64(max(v.Seats, 1))
 	rate := max(d.rate()/seats, (r.Used+r.Refused)/float64(max(r.Span, 200)))
 	switch left := float64(v.Window.End - v.Now); {
-	case v.Bucket && min(r.Space, v.Pool*topPart) < leastTop*v.Cost:
-		return 0
 	case v.Bucket:
 		return min(r.Space, v.Pool*topPart)
 	case d.refusing(v.Now) > v.Pool: // a dear call is gathering units

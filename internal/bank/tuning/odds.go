@@ -16,7 +16,7 @@ const (
 	clumpCalls  = 2.8
 	clumpOfRoom = 0.06
 	// doubling is the chance that a rate is twice its forecast. It has a busy region take room to grow, if nobody else wants that.
-	doubling = 0.025
+	doubling = 0.04
 	// roomStays is for how many times its time to fill a bucket's room stays where it is put.
 	roomStays = 2.3
 )
@@ -45,7 +45,7 @@ func (v *View) odds(n Need, more float64) float64 {
 	return (1-doubling)*poisson(has, mean) + doubling*poisson(has, 2*mean)
 }
 
-const continuity = 0.3
+const continuity = 0.2
 
 // poisson returns about the chance of more than so many calls, by the signed root of the deviance.
 func poisson(calls, mean float64) float64 {

@@ -36,9 +36,9 @@ type dealings struct {
 
 // A region asks when one more unit would be worth this much, and is given until it is worth only this much more than to the giver.
 const (
-	askShare  = 0.03 // of a window
+	askShare  = 0.02 // of a window
 	gainShare = 0.0025
-	askUnits  = 0.2 // of the open window
+	askUnits  = 0.4 // of the open window
 	gainUnits = 0.015
 	askFlow   = 0.15
 	gainFlow  = 0.0075
@@ -47,26 +47,20 @@ const (
 	gainRoom  = 0.0065
 )
 
-// The margins of bargains. A window's share stays put, since its units can move.
-// A bucket leans towards whoever asks, who is the likelier to have the next calls, unless the tenant wants more than there is.
 const (
-	marginShare = 1.7
-	marginUnits = 1.04
-	marginDry   = 0.9 // a refused call counts for more than one that an idle region forecasts
-	marginFlow  = 0.8
-	marginRoom  = 0.9
-	marginOver  = 1.1
+	// margin is how many times as much a unit must be worth to the asker, so that two regions do not pass it to and fro.
+	margin = 1.04
+	// marginDry lets a refused call count for more than one that an idle region forecasts, so that one region can spend a whole window.
+	marginDry = 0.9
 )
 
 const (
-	lastAsk      = 60  // an ask so near a window's end, in milliseconds, is too late
 	reclaimAfter = 600 // a clump is over by then
-	starvedPause = 600
-	sooner       = 35   // after an ask for a share, one for units may follow so soon
-	priceRise    = 0.8  // an ask for a share is repeated only when the price is so much of the last one above 1
-	priceHigh    = 2.5  // or when it was above this, and brought something
-	urgentGivers = 0.45 // the part of the givers that a region which is refusing calls counts on
-	roams        = 0.8  // the part of its base that a region keeps from one burst elsewhere, since the next may come to it
+	sooner       = 35  // after an ask for a share, one for units may follow so soon
+	priceRise    = 0.8 // an ask for a share is repeated only when the price is so much of the last one above 1
+	priceHigh    = 2.5 // or when it was above this, and brought something
+	dryGivers    = 0.5 // the part of the givers that a bucket which is refusing calls counts on
+	roams        = 0.8 // the part of its base that a region keeps from one burst elsewhere, since the next may come to it
 )
 
 // price returns what more of a share would be worth, as a multiple of the least that is worth an ask.
@@ -85,7 +79,7 @@ func (d *Demand) isShort(v *View, a *Ask) bool {
 	switch isLogAnswering := d.drewAt == 0 || v.Now-d.drewAt < 3*AskEvery; {
 	case v.Bucket:
 		return a.Cost > 0 || v.odds(a.Units, 0) > askLevel
-	case v.Reserve > a.Cost && isLogAnswering || float64(v.Window.End-v.Now) <= lastAsk:
+	case v.Reserve > a.Cost && isLogAnswering:
 		return false
 	}
 	return a.Cost > 0 || v.odds(a.Units, 0) > askUnits
@@ -97,14 +91,12 @@ func (d *Demand) asks(v *View, a *Ask) (whom Regions, later bool) {
 	if v.Now >= d.reclaimAt {
 		price, claims = v.price(a), d.claims(v, a)
 	}
-	pause, isStarved := float64(AskEvery), d.isStarved(v.Now)
-	if isStarved {
-		pause = starvedPause
-	} else if isShort && !d.wasShort {
+	pause := float64(AskEvery)
+	if isShort && !d.wasShort {
 		pause = sooner
 	}
 	if wants := isShort || claims || price > 1+priceRise*float64(d.price); !wants || float64(v.Now-d.askedAt) < pause {
-		return 0, wants && (claims || a.Cost > 0) && !isStarved
+		return 0, wants && (claims || a.Cost > 0) && !d.isStarved(v.Now)
 	}
 	if d.askedAt, d.price, d.wasShort = v.Now, float32(price), isShort; claims {
 		d.claimedAt = v.Now
@@ -163,43 +155,36 @@ func (d *Demand) Give(v *View, from int, a *Ask) (o Offer) {
 
 // givers returns how many regions like this one would have all of something that the asker lacks.
 func (v *View) givers(a *Ask, held, theirs, whole float64) float64 {
-	givers := float64(v.Regions - 1)
-	if v.lends() {
-		givers = min((whole-theirs)/max(held, 1e-15), 3*givers)
-	}
-	if a.IsSole {
+	others := float64(max(v.Regions-1, 1))
+	switch {
+	case a.IsSole:
 		return 1
-	} else if a.Cost > 0 {
-		givers *= urgentGivers
+	case v.lends():
+		return min(max((whole-theirs)/max(held, 1e-15), 1), 3*others)
 	}
-	return max(givers, 1)
-}
-
-// leaning returns a bucket's margin.
-func (v *View) leaning(own, a *Ask, margin float64) float64 {
-	if max(own.Rate, a.Rate) > 0.9*v.Whole.Flow || own.Rate > own.Held.Flow && own.Rate > 4*v.strays() {
-		return marginOver
-	}
-	return margin
+	return others
 }
 
 func (v *View) spareFlow(own, a *Ask) float64 {
-	b := bargain{v.Held.Flow, v.flowGrain(), v.givers(a, v.Held.Flow, a.Held.Flow, v.Whole.Flow), marginShare, gainShare}
+	b := bargain{v.Held.Flow, v.flowGrain(), v.givers(a, v.Held.Flow, a.Held.Flow, v.Whole.Flow), margin, gainShare}
 	if v.Bucket {
-		b.margin, b.gain = v.leaning(own, a, marginFlow), gainFlow
+		b.gain = gainFlow
 	}
 	return b.strike(func(more float64) float64 { return v.flowWorth(own, more) }, func(more float64) float64 { return v.flowWorth(a, more) })
 }
 
 // spareRoom weighs a bucket's room together with the units in it, since those cannot move alone.
 func (v *View) spareRoom(own, a *Ask) float64 {
-	b := bargain{v.Held.Room, v.roomGrain(), v.givers(a, v.Held.Room, a.Held.Room, v.Whole.Room), v.leaning(own, a, marginRoom), gainRoom}
+	b := bargain{v.Held.Room, v.roomGrain(), v.givers(a, v.Held.Room, a.Held.Room, v.Whole.Room), margin, gainRoom}
+	if a.Cost > 0 {
+		b.givers = max(b.givers*dryGivers, 1) // held calls have time for few asks
+	}
 	worth := func(a *Ask, more float64) float64 { return v.roomWorth(a, more) + v.odds(a.Units, more) }
 	return b.strike(func(more float64) float64 { return worth(own, more) }, func(more float64) float64 { return worth(a, more) })
 }
 
 func (v *View) spareUnits(own, a *Ask, isIdle bool) float64 {
-	b := bargain{own.Units.Has, v.Cost, v.givers(a, v.Held.Flow, a.Held.Flow, v.Whole.Flow), marginUnits, gainUnits}
+	b := bargain{own.Units.Has, v.Cost, v.givers(a, v.Held.Flow, a.Held.Flow, v.Whole.Flow), margin, gainUnits}
 	if b.has < b.grain {
 		b.grain = 1
 	}
