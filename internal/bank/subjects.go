@@ -151,16 +151,29 @@ func (b *bank) openSubjects(s *subjects, a *book.Account) bool {
 	return true
 }
 
+// mostOwed returns what a subject of a bucket could lack when the line began to count. After a lowering, that is more than the burst.
+func (b *bank) mostOwed(id uint32, a *book.Account) (owed int64, ok bool) {
+	for t := a.Born; ; {
+		r, ok := b.book.RegimeAt(id, t)
+		if !ok {
+			return 0, false
+		}
+		refill := product(int64(max(min(r.Until, b.countsFrom)-r.Since, 0))*1000, r.Limit)
+		if owed, t = max(owed-refill, product(r.Burst, fine(a))), r.Until; t > b.countsFrom {
+			return owed, true
+		}
+	}
+}
+
 // refillSubjects brings a bucket's debts up to the bank's time.
 func (b *bank) refillSubjects(s *subjects, a *book.Account) bool {
 	if s.asOf == 0 {
 		if s.asOf = micros(max(a.Born, b.countsFrom)) * 1000; b.mayHaveBeenCounted(a) {
-			r, ok := b.book.RegimeAt(s.id, b.countsFrom)
-			if !ok {
+			var ok bool
+			if s.owed, ok = b.mostOwed(s.id, a); !ok {
 				s.asOf = 0
 				return false
 			}
-			s.owed = product(r.Burst, fine(a))
 		}
 	}
 	for _, crash := range b.crashes {

@@ -126,3 +126,40 @@ func TestAWindowThatOpensInACutLosesNoFloat(t *testing.T) {
 		t.Errorf("%d of 1,200 were paid, and reached is %v", paid, reached)
 	}
 }
+
+func TestABankHandsOverOnSlowLinks(t *testing.T) {
+	r, stopped := story([]int{3}, window(100, time.Minute)), false
+	r.call(r.bankOf(0), 0, 50)
+	r.weather.linkDelay = 40 * time.Millisecond
+	r.bankOf(0).stop(5*time.Second, func(cleanly bool) { stopped = cleanly })
+	if r.runFor(6 * time.Second); !stopped {
+		t.Error("the bank has not stopped")
+	}
+}
+
+func TestALostLineForgivesNoSubjectWhatItSpentOfAHigherBurst(t *testing.T) {
+	r, spec := story([]int{1}), book.Spec{Period: 3600, PerSubject: true, Limit: 1, Burst: 100}
+	put := func(put func(uint32, book.Spec), burst int64) {
+		spec.Burst = burst
+		r.log.submit(func() { put(1, spec) })
+		r.runFor(5 * time.Second)
+	}
+	call := func(cost int64) bank.Outcome {
+		c := &bank.Charge{Items: []bank.Item{{Account: 1, Cost: cost, Limit: 1, PerSubject: true}}}
+		r.bankOf(0).charge(c, func(bool) {})
+		r.runFor(time.Second)
+		return c.Outcome
+	}
+	if put(r.log.ledger.Create, 100); call(100) != bank.Paid {
+		t.Fatal("a new subject cannot spend its burst")
+	}
+	put(r.log.ledger.Edit, 10)
+	for _, p := range slices.Clone(r.processes) {
+		p.kill(false)
+		p.restart()
+	}
+	r.runFor(15 * time.Second)
+	if put(r.log.ledger.Edit, 100); call(50) == bank.Paid {
+		t.Error("the subject has spent 150 of a burst of 100")
+	}
+}
