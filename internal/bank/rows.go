@@ -91,7 +91,7 @@ func (b *bank) changesFrom(e entry) book.Time {
 	if e.Bucket {
 		return max(e.latest.asOf, b.time)
 	}
-	return max(b.reach(), e.latest.dealtAt) + 1
+	return max(b.reach()+1, e.latest.dealtAt+1, e.float.from) // an earlier bank's clock may have been ahead
 }
 
 // A division is how an account is divided under one regime.

@@ -338,12 +338,14 @@ func (b *bank) takeShare(from int, e entry, d *division, g *gift, mayBeSold bool
 		units = min(g.units, gained.Room)
 		e.latest.left += units
 	}
+	// Each gift is rounded down by itself, since the totals of the two sides differ while gifts cross.
+	late := g.lent.of(d.bases[from], false).Flow + g.repaid.of(d.bases[b.region], false).Flow
 	for _, p := range e.piles() {
 		if e.Bucket || p.dealtAt < max(g.at, d.Since) || p.isBlank {
 			continue
 		}
 		if r, _, ok := b.book.Opening(e.id, b.window(e, p)); ok && r.Whole.Flow > 0 { // the giver opened it without this share
-			p.left, p.had = p.left+gained.Flow, p.had+gained.Flow
+			p.left, p.had = p.left+late, p.had+late
 		}
 	}
 	if to := int(g.onward) - 1; to >= 0 && to < book.MaxRegions && to != b.region && b.mayGive(to) {

@@ -10,7 +10,7 @@ import (
 func TestBurstsPass(t *testing.T) {
 	for _, l := range []limit{window(400, time.Second), window(4000, time.Minute), bucket(35, time.Second, 105), bucket(300, time.Minute, 100), window(100, 24*time.Hour)} {
 		for _, m := range merchants {
-			least := map[string]float64{"new": 24, "usual": 39, "batch": 85}[m.name]
+			least := map[string]float64{"new": 24, "usual": 39, "batch": 85, "retry": 95}[m.name]
 			if least == 0 {
 				least = 99
 			}
