@@ -3,7 +3,14 @@
 **The decision stands.** While sessions flow, the leader appends on a beat that divides its round trip to a majority, and so sends new entries together with the news that earlier ones are committed.
 A revocation goes at once, unless more than 16 have come faster than one a second. A busy follower gets a quarter of the heartbeats, and an idle lane half of the pings.
 
-**Keepers take about 0.7 of the CPU that they did, and gates with almost no calls 0.8. The aim was to lose most of both, and that is missed.**
+**Keepers take about 0.8 of the CPU that they did, and gates with almost no calls 0.9. The aim was to lose most of both, and that is missed.**
+
+| Against 526698ad, on a machine with far too much other work | Keepers | Gates |
+|---|---|---|
+| Both clusters at once on the same five cores, three times | 0.85, 0.81, 0.81 | 0.91, 0.90, 0.88 |
+| One after the other, three times | 0.87, 0.75, 0.93 | 1.00, 0.86, 1.01 |
+
+With both at once, the cores were full. A session's p99 was then 403 to 432 ms before and 418 to 451 after, and a revocation's 358 to 362 and 385 to 434.
 
 ## The problem
 
@@ -21,7 +28,7 @@ An append was two rounds. The first stores the entries. The second tells followe
 
 ## Options
 
-Each row is one run of 12 s, on five cores of a busy virtual EPYC, with 2M keys, 40,000 tenants and no limits. The same build differs by a tenth between runs, so trust the counts more than the cores. The leader was 105 ms from its majority.
+Each row is one run of 12 s, on five cores of a busy virtual EPYC, with 2M keys, 40,000 tenants and no limits. The same build differs by a tenth between runs, and the first row's run was among the dearest, so trust the counts more than the cores. The leader was 105 ms from its majority.
 
 | | Keepers, cores | Gates | Syncs at a keeper | p99 in ms: a change | A revocation | A session |
 |---|---|---|---|---|---|---|

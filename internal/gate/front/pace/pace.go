@@ -34,7 +34,6 @@ type Pacer struct {
 	amount int           // since began
 
 	promptRate float64       // the amount a nanosecond, just before this stretch
-	message    float64       // the amount in one read, likewise
 	enough     int           // as Enough returns it
 	off        time.Duration // how long to go without pauses after the next failed try, less a window
 	retry      time.Duration // no stretch begins before this
@@ -56,19 +55,17 @@ func (p *Pacer) Pause(read, now time.Duration, amount int) time.Duration {
 	return read + p.Interval - now
 }
 
-// Enough returns the amount for which a pause may end early, such that reads are still an Interval apart on average.
+// Enough returns the amount for which a pause may end early, which is what has lately come in an Interval.
 func (p *Pacer) Enough() int { return p.enough }
 
 func (p *Pacer) review(now time.Duration) {
 	elapsed := float64(now - p.began)
 	rate := float64(p.amount) / elapsed
-	p.due = now + window
-	// The message that brings the amount there overshoots it by half of its size, on average.
-	defer func() { p.enough = max(int(rate*float64(p.Interval)-p.message/2), 1) }()
+	p.due, p.enough = now+window, max(int(rate*float64(p.Interval)), 1)
 	switch {
 	case !p.pacing:
 		p.pacing = float64(p.reads)*float64(p.Interval) >= crowded*elapsed && now >= p.retry
-		p.promptRate, p.message = rate, float64(p.amount)/float64(max(p.reads, 1))
+		p.promptRate = rate
 	case rate < tolerance*p.promptRate:
 		p.pacing, p.retry = false, now+p.off
 		p.off = min(4*p.off+window, longestOff)
