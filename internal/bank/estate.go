@@ -81,7 +81,7 @@ func (e *estate) depositOf(id uint32) *nodev1.Move {
 	p := e.present(row)
 	w, total := e.window(row, p), p.deposited+int64(math.Floor(p.left))
 	_, logged := e.book.Granted(id, w, e.line)
-	if spent, _ := e.book.Reported(id, w, e.line); logged >= total && (!row.IsLong() || spent >= int64(p.used)) {
+	if logged >= total && (!row.IsLong() || e.book.Reported(id, w, e.line).Spent >= int64(p.used)) {
 		return nil
 	}
 	r, _, _ := e.book.Opening(id, w)

@@ -11,7 +11,7 @@ import (
 // The bank goes round its rows and compares them with the log. So no call does anything for a report, and one that is lost is made again.
 
 const (
-	// reportPercent of the limit must have been spent or traded since a window's last report.
+	// reportPercent of the limit must have been spent, traded or lost since a window's last report.
 	reportPercent = 1
 	// A heartbeat looks at sweepStep accounts, and makes at most mostReports. So 240,000 take 24 s, and a region adds at most 500 rows a second.
 	mostReports = 50
@@ -64,13 +64,18 @@ func (b *bank) reportOf(id uint32) *nodev1.Move {
 	if !ok || !hasTerms {
 		return nil
 	}
-	spent, traded := int64(p.used), b.traded(p, &r)
-	loggedSpent, loggedTraded := b.book.Reported(id, w, b.line)
-	if max(spent-loggedSpent, traded-loggedTraded, loggedTraded-traded) < max(now.Limit*reportPercent/100, 1) {
+	is, logged := book.Report{Spent: int64(p.used), Traded: b.traded(p, &r)}, b.book.Reported(id, w, b.line)
+	if p.gates == holdNone {
+		is.Lost = p.sold()
+	}
+	if max(is.Spent-logged.Spent, is.Lost-logged.Lost, is.Traded-logged.Traded, logged.Traded-is.Traded) < max(now.Limit*reportPercent/100, 1) {
 		return nil
 	}
-	return &nodev1.Move{Account: id, Created: e.Created, WindowEnd: int64(w.End), Line: uint32(b.line), Spent: spent, Traded: &traded}
+	return &nodev1.Move{Account: id, Created: e.Created, WindowEnd: int64(w.End), Line: uint32(b.line), Spent: is.Spent, Traded: new(is.Traded), Lost: is.Lost}
 }
+
+// sold returns what has gone to gates, and is not known to be spent.
+func (p *pile) sold() int64 { return int64(math.Round(max(p.had-p.left-p.used, 0))) }
 
 // held returns what the line has had of a window other than by draws and deposits.
 func (p *pile) held() int64 { return int64(math.Round(p.had)) - p.drawn + p.deposited }

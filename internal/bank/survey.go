@@ -1,7 +1,6 @@
 package bank
 
 import (
-	"math"
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
@@ -117,8 +116,7 @@ func (b *bank) survey(q *nodev1.Balance) *nodev1.Pool {
 	if p == nil {
 		return nil
 	}
-	sold := int64(math.Round(max(p.had-p.left-p.used, 0)))
-	return &nodev1.Pool{Left: p.left, Spent: int64(p.used), Held: p.held(), Sold: sold, Recalled: p.gates == holdNone, HomeSince: int64(e.demand.HomeSince(b.time))}
+	return &nodev1.Pool{Left: p.left, Spent: int64(p.used), Held: p.held(), Sold: p.sold(), Recalled: p.gates == holdNone, HomeSince: int64(e.demand.HomeSince(b.time))}
 }
 
 func (b *bank) surveySubject(q *nodev1.Balance) *nodev1.Pool {

@@ -114,7 +114,8 @@ func (t *teller) tick(now Instant) (more bool) {
 
 func (t *teller) greet(now Instant) {
 	if t.session == greeting && (t.spokeAt == 0 || now.Awake-t.spokeAt >= helloEvery) {
-		h := hello{session: t.number, front: t.front, stocked: t.stocked, line: t.line, lastNotice: t.lastNotice, leaseEnds: t.leaseEnds}
+		// One that has given back its units may exit before its next goodbye, so an heir must not take it for a holder.
+		h := hello{session: t.number, front: t.front || t.departure == departed, stocked: t.stocked, line: t.line, lastNotice: t.lastNotice, leaseEnds: t.leaseEnds}
 		if t.legacy != nil {
 			h.heirOf = t.legacy.gate
 		}

@@ -103,7 +103,7 @@ func (r *regionCommands) addMoves(epoch uint64, moves []*nodev1.Move) {
 	for _, m := range moves {
 		if old := r.queued[keyOf(m)]; old != nil {
 			old.Drawn, old.Deposited = max(old.Drawn, m.Drawn), max(old.Deposited, m.Deposited)
-			old.Spent, old.Traded = max(old.Spent, m.Spent), cmp.Or(m.Traded, old.Traded)
+			old.Spent, old.Lost, old.Traded = max(old.Spent, m.Spent), max(old.Lost, m.Lost), cmp.Or(m.Traded, old.Traded)
 		} else if len(r.moves) < maxQueuedMoves {
 			r.moves, r.queued[keyOf(m)] = append(r.moves, m), m
 		}

@@ -177,7 +177,9 @@ func (b *banks) logChanges(before *book.Summary) *book.Summary {
 		b.logger.Info("limits are dealt anew", "regions", dealt)
 	}
 	_, was := before.Post(region)
-	if _, post := now.Post(region); post.Tenure != was.Tenure && post.Tenure > 1 && !post.Continues {
+	if _, post := now.Post(region); post.Tenure != was.Tenure && post.Tenure != 0 && post.Line == 0 {
+		b.logger.Info("this region is retired, and has no bank")
+	} else if post.Tenure != was.Tenure && was.Line != 0 && post.Tenure > 1 && !post.Continues {
 		b.logger.Warn("this region's bank was lost with its backups, and so were their units of open windows", "heir", post.Bank.Name)
 	} else if post.Tenure != was.Tenure && post.Tenure != 0 {
 		b.logger.Info("this region has a new bank", "bank", post.Bank.Name, "tenure", post.Tenure)

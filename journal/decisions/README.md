@@ -89,6 +89,7 @@ Each page opens with its decision and whether that still stands.
 | Quota | |
 |---|---|
 | [book](book.md) | What the log decides for banks: terms, deals, posts and reserves |
+| [operating-banks](operating-banks.md) | Seeing where units are, reports of spending, reopening, and retiring a region |
 | [quota-second-design](quota-second-design.md) | Gates derive their own openings, and units travel as messages |
 | [learnt-homes](learnt-homes.md) | A home is learnt from one burst, and gets what other regions do not need |
 | [early-refill](early-refill.md) | A full bucket spends its next second early, and so passes its whole burst |

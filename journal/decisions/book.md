@@ -74,4 +74,3 @@ A message of 100 bytes and its answer take 21 µs over loopback (`BenchmarkSendA
 - An edit just after an election is announced by a log time that stood still. We saw what looked like that: limits got 503 for 250 ms, 1 s after an edit.
 - Deals are kept for 32 days, at about 100 bytes each. A region that flaps every 4 s for all that time would make 700,000.
 - A retired region keeps its index, so a cluster can have had only twelve.
-- A restore closes windows, and nothing reopens them yet.

@@ -105,7 +105,7 @@ func (p past) inLaterEpoch() past {
 		add(r.end, r.SpentEarlier)
 	}
 	for _, m := range p.moves {
-		add(m.end, m.spent)
+		add(m.end, m.Spent)
 	}
 	return later
 }
@@ -202,7 +202,7 @@ func (l *Ledger) replace(id uint32, w Window, g *nodev1.WindowGrant, fromZero bo
 		replaced := max(h.Replaced, bounded(g.Lines[i].Replaced)-(h.Deposited-g.Lines[i].Deposited))
 		if replaced != h.Replaced || h.Left() > replaced {
 			// The keeper has asked every other bank, so it knows better than the line's own reports what the line had.
-			l.editMove(id, w, h.Line, func(m *move) { m.replaced, m.traded = replaced, m.traded-max(h.Left()-replaced, 0) })
+			l.editMove(id, w, h.Line, func(m *move) { m.replaced, m.Traded = replaced, m.Traded-max(h.Left()-replaced, 0) })
 		}
 	}
 }

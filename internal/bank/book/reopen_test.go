@@ -52,8 +52,7 @@ func TestAReportIsARunningTotalAndMovesNoUnit(t *testing.T) {
 	equal(t, "rows for a report that is repeated", len(r.send("a", 1, &nodev1.Move{Spent: 1000, Traded: new(int64(-7))}).Accounts), 0)
 	r.send("a", 1, &nodev1.Move{Drawn: 10})
 	r.send("b", 1, &nodev1.Move{Spent: 9000, Traded: new(int64(0))})
-	spent, traded := r.b.Reported(1, w, 1)
-	equal(t, "after a draw, and another region's word", [2]int64{spent, traded}, [2]int64{1500, -7})
+	equal(t, "after a draw, and another region's word", r.b.Reported(1, w, 1), Report{Spent: 1500, Traded: -7})
 	equal(t, "reserve", r.b.Reserve(1, w, Never), 96_490)
 }
 
@@ -75,6 +74,16 @@ func TestAGrantForALostLineIsMadeOnceAndItsDepositsPayItOff(t *testing.T) {
 	r.send("a", 1, &nodev1.Move{Deposited: 26, Drawn: 5})
 	equal(t, "raise and reserve after its deposit", [2]int64{r.b.Raise(1, w), r.b.Reserve(1, w, Never)}, [2]int64{4, 30})
 	equal(t, "granted by a survey from before the deposit", r.reopen(grant(), false, math.MaxUint64), 0)
+}
+
+func TestWhatGatesHaveLostIsForfeitedUntilItIsGranted(t *testing.T) {
+	r, w := newMonth(100)
+	r.send("a", 1, &nodev1.Move{Lost: 3, Traded: new(int64(0))})
+	equal(t, "forfeited by 3%", r.hasForfeited(w), false)
+	r.send("b", 2, &nodev1.Move{Lost: 1, Traded: new(int64(0))})
+	equal(t, "forfeited by 4%", r.hasForfeited(w), true)
+	equal(t, "granted", r.reopen(&nodev1.WindowGrant{Lost: 4}, false, math.MaxUint64), 4)
+	equal(t, "forfeited after that", r.hasForfeited(w), false)
 }
 
 func TestADepositThatPaysOffAGrantCannotBeDrawnAgain(t *testing.T) {

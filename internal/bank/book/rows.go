@@ -96,7 +96,8 @@ func (l *Ledger) addRow(u *nodev1.BookUpdate, k rowKey) bool {
 		}
 		for _, m := range p.moves {
 			row.Moves = append(row.Moves, &nodev1.Move{
-				WindowEnd: int64(m.end), Line: uint32(m.line), Drawn: m.drawn, Deposited: m.deposited, Deal: m.deal, Spent: m.spent, Traded: &m.traded, Replaced: m.replaced,
+				WindowEnd: int64(m.end), Line: uint32(m.line), Drawn: m.drawn, Deposited: m.deposited, Deal: m.deal, Replaced: m.replaced,
+				Spent: m.Spent, Traded: &m.Traded, Lost: m.Lost,
 			})
 		}
 		for _, r := range p.reopenings {
@@ -202,7 +203,7 @@ func (b *Book) applyAccount(row *nodev1.BookAccount, c *Changes) {
 	a := Account{Created: row.Created, Period: Period(row.Period), Bucket: row.Bucket, PerSubject: row.PerSubject, deleted: row.Deleted}
 	p := past{steps: b.timelineOf(row.Steps, row.Epoch)}
 	for _, m := range row.Moves {
-		p.moves = append(p.moves, move{Time(m.WindowEnd), Line(m.Line), m.Deal, m.Drawn, m.Deposited, m.Spent, m.GetTraded(), m.Replaced})
+		p.moves = append(p.moves, move{Time(m.WindowEnd), Line(m.Line), m.Deal, m.Drawn, m.Deposited, Report{m.Spent, m.GetTraded(), m.Lost}, m.Replaced})
 	}
 	for _, r := range row.Reopenings {
 		p.reopenings = append(p.reopenings, reopeningOf(r))

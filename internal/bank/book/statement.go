@@ -17,13 +17,21 @@ type Statement struct {
 	Holdings          []Holding
 }
 
-// A Holding is what the log knows of one line's part of a window. Spent and Traded lag by up to a hundredth of the limit.
+// A Holding is what the log knows of one line's part of a window.
 type Holding struct {
 	Line   Line
 	Region string // "" if the line is forgotten
 	Ended  bool
 
-	Base, Traded, Drawn, Deposited, Spent, Replaced int64
+	Report
+	Base, Drawn, Deposited, Replaced int64
+}
+
+// A Report is what a line has said of a window. It lags by up to a hundredth of the limit, and has no bearing on the bound.
+type Report struct {
+	Spent  int64
+	Traded int64 // what it has had from other lines, less what they have had from it
+	Lost   int64 // with its gates
 }
 
 // Left estimates what the line has not spent.
@@ -50,7 +58,7 @@ func (b *Book) Statement(id uint32, w Window) Statement {
 	}
 	add := func(line Line, region int, ended bool) {
 		m := b.moveOf(id, w, line)
-		h := Holding{Line: line, Ended: ended, Traded: m.traded, Spent: m.spent, Replaced: m.replaced}
+		h := Holding{Line: line, Ended: ended, Report: m.Report, Replaced: m.replaced}
 		if h.Drawn, h.Deposited = b.Granted(id, w, line); region >= 0 {
 			if h.Region = b.regions[region]; s.IsDealt && r.Deal.Lines[region] == line {
 				h.Base = int64(bases[region].Flow)
@@ -78,23 +86,22 @@ func (b *Book) Statement(id uint32, w Window) Statement {
 }
 
 // Reported returns what a line has last said of a window.
-func (b *Book) Reported(id uint32, w Window, l Line) (spent, traded int64) {
-	m := b.moveOf(id, w, l)
-	return m.spent, m.traded
-}
+func (b *Book) Reported(id uint32, w Window, l Line) Report { return b.moveOf(id, w, l).Report }
 
 // expectedLossPercent of a limit may go with a crash, and nobody need be told.
 const expectedLossPercent = 3
 
-// HasForfeited reports whether the window is closed, or has lost much with lines that have ended and has not been granted as much.
+// HasForfeited reports whether the window is closed, or has lost much with lines or gates and has not been granted as much.
 func (s *Statement) HasForfeited() bool {
-	var lost int64
+	var lost, atGates int64
 	for _, h := range s.Holdings {
 		if h.Ended {
 			lost += h.Left() - h.Replaced
+		} else {
+			atGates += h.Lost
 		}
 	}
-	return s.IsClosed || lost > s.Limit*expectedLossPercent/100
+	return s.IsClosed || lost+max(atGates-s.Lost, 0) > s.Limit*expectedLossPercent/100
 }
 
 // InUse reports whether the account's limit has not been deleted.

@@ -31,7 +31,7 @@ type move struct {
 	line             Line
 	deal             uint32 // the latest when it was written; see late.go
 	drawn, deposited int64
-	spent, traded    int64 // as last reported; neither bears on the bound
+	Report                 // the last
 	replaced         int64 // see reopen.go
 }
 
@@ -186,17 +186,17 @@ func (l *Ledger) move(m *nodev1.Move, mayDraw bool) {
 	old := b.moveOf(id, w, line)
 	drawn, _ := b.Granted(id, w, line)
 	deposit := min(max(m.Deposited, old.deposited)-old.deposited, out)
-	repaid, draw, spent, traded := min(deposit, old.replaced), int64(0), old.spent, old.traded
+	repaid, draw, report := min(deposit, old.replaced), int64(0), old.Report
 	if mayDraw {
 		draw = min(max(m.Drawn, drawn)-drawn, max(limit-repaid-out+deposit, 0))
 	}
 	if a.IsLong() && m.Traded != nil {
-		spent, traded = max(spent, bounded(m.Spent)), min(max(*m.Traded, -mostGranted), mostGranted)
+		report = Report{max(old.Spent, bounded(m.Spent)), min(max(*m.Traded, -mostGranted), mostGranted), max(old.Lost, bounded(m.Lost))}
 	}
-	if deposit != 0 || draw != 0 || spent != old.spent || traded != old.traded {
+	if deposit != 0 || draw != 0 || report != old.Report {
 		l.editMove(id, w, line, func(total *move) {
 			total.drawn, total.deposited, total.replaced = total.drawn+draw, total.deposited+deposit, total.replaced-repaid
-			total.spent, total.traded = spent, traded
+			total.Report = report
 		})
 	}
 }

@@ -162,7 +162,8 @@ func (st *standing) addLong(regions map[string]*regionSum) {
 		r.Spent += h.Spent
 	}
 	if len(st.absent) > 0 {
-		st.withAbsent = max(missing, 0)
+		granted := min(max(s.Lost-st.lostAtGates, 0), max(missing, 0)) // for their gates, while they were present
+		st.lostAtGates, st.withAbsent = st.lostAtGates+granted, max(missing, 0)-granted
 	}
 	st.Forfeited = s.Again + st.lostAtGates
 	for i, units := range st.split() {

@@ -32,6 +32,7 @@ func TestOnlyWhatHasDiedOrIsSilentIsGrantedAgain(t *testing.T) {
 	for name, c := range map[string]struct {
 		a, b     []nodeAnswer
 		inTheLog book.Holding // of region b
+		lost     int64        // that has been granted
 		want     figures
 	}{
 		"all is well":                     {a: gateOf(1, nil), b: gateOf(2, nil), want: figures{spent: 10}},
@@ -39,19 +40,20 @@ func TestOnlyWhatHasDiedOrIsSilentIsGrantedAgain(t *testing.T) {
 		"a top-up is on its way":          {a: soldMore(0), b: gateOf(2, nil), want: figures{spent: 10}},
 		"a gate has died":                 {a: soldMore(5000), b: gateOf(2, nil), want: figures{10, 3, 0, 3}},
 		"a gate may yet return":           {a: soldMore(5000, 9), b: gateOf(2, nil), want: figures{spent: 10}},
-		"a region is silent":              {a: gateOf(1, nil), inTheLog: book.Holding{Spent: 4}, want: figures{14, 0, 46, 46}},
+		"a region is silent":              {a: gateOf(1, nil), inTheLog: book.Holding{Report: book.Report{Spent: 4}}, want: figures{14, 0, 46, 46}},
 		"it has been granted again":       {a: gateOf(1, nil), inTheLog: book.Holding{Replaced: 50}, want: figures{10, 50, 0, 50}},
+		"its gate had died earlier":       {a: gateOf(1, nil), inTheLog: book.Holding{Ended: true}, lost: 4, want: figures{10, 50, 0, 50}},
 		"a line gave, and then was ended": {a: given(20), inTheLog: book.Holding{Ended: true}, want: figures{10, 30, 0, 30}},
 	} {
 		h := c.inTheLog
 		h.Line, h.Region, h.Base = 2, "b", 50
 		s := &book.Statement{
-			Account: book.Account{Period: book.Month}, Window: book.Window{Start: 1000, End: 9000}, Limit: 100, Raise: h.Replaced, Reserve: h.Replaced,
-			IsDealt: true, Holdings: []book.Holding{{Line: 1, Region: "a", Base: 50}, h},
+			Account: book.Account{Period: book.Month}, Window: book.Window{Start: 1000, End: 9000}, Limit: 100, Raise: h.Replaced + c.lost, Reserve: h.Replaced + c.lost,
+			Reopening: book.Reopening{Lost: c.lost}, IsDealt: true, Holdings: []book.Holding{{Line: 1, Region: "a", Base: 50}, h},
 		}
 		st := newStanding(s, map[string][]nodeAnswer{"a": c.a, "b": c.b}, 0)
 		g := st.grant(1)
-		got := figures{st.Spent, st.Forfeited, st.Unreachable, g.Lost}
+		got := figures{st.Spent, st.Forfeited, st.Unreachable, max(g.Lost, c.lost)}
 		for _, m := range g.Lines {
 			got.granted += m.Replaced
 		}

@@ -944,7 +944,9 @@ type Move struct {
 	// What the line has had from other lines, less what they have had from it. It only helps to estimate what a dead line has lost.
 	Traded *int64 `protobuf:"zigzag64,21,opt,name=traded,proto3,oneof" json:"traded,omitempty"`
 	// Only in a row or a WindowGrant: what an operator has granted in place of the line's units. Its deposits pay that off.
-	Replaced      int64 `protobuf:"varint,22,opt,name=replaced,proto3" json:"replaced,omitempty"`
+	Replaced int64 `protobuf:"varint,22,opt,name=replaced,proto3" json:"replaced,omitempty"`
+	// What has died with the line's gates. A bank knows that only once it has recalled the others' units.
+	Lost          int64 `protobuf:"varint,23,opt,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1045,6 +1047,13 @@ func (x *Move) GetTraded() int64 {
 func (x *Move) GetReplaced() int64 {
 	if x != nil {
 		return x.Replaced
+	}
+	return 0
+}
+
+func (x *Move) GetLost() int64 {
+	if x != nil {
+		return x.Lost
 	}
 	return 0
 }
@@ -2118,7 +2127,7 @@ const file_tollgate_node_v1_bank_proto_rawDesc = "" +
 	"\x04sold\x18\x04 \x01(\x03R\x04sold\x12\x1a\n" +
 	"\brecalled\x18\x05 \x01(\bR\brecalled\x12\x1d\n" +
 	"\n" +
-	"home_since\x18\x06 \x01(\x03R\thomeSince\"\x8f\x02\n" +
+	"home_since\x18\x06 \x01(\x03R\thomeSince\"\xa3\x02\n" +
 	"\x04Move\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x1d\n" +
 	"\n" +
@@ -2130,7 +2139,8 @@ const file_tollgate_node_v1_bank_proto_rawDesc = "" +
 	"\x04deal\x18\a \x01(\rR\x04deal\x12\x14\n" +
 	"\x05spent\x18\x14 \x01(\x03R\x05spent\x12\x1b\n" +
 	"\x06traded\x18\x15 \x01(\x12H\x00R\x06traded\x88\x01\x01\x12\x1a\n" +
-	"\breplaced\x18\x16 \x01(\x03R\breplacedB\t\n" +
+	"\breplaced\x18\x16 \x01(\x03R\breplaced\x12\x12\n" +
+	"\x04lost\x18\x17 \x01(\x03R\x04lostB\t\n" +
 	"\a_traded\">\n" +
 	"\bBookSeal\x12\x18\n" +
 	"\athrough\x18\x01 \x01(\x04R\athrough\x12\x18\n" +
