@@ -68,8 +68,15 @@ A message of 100 bytes and its answer take 21 µs over loopback (`BenchmarkSendA
 
 `TestBooksAgreeWithAModelThatForgetsNothing` asks a follower, a fresh snapshot and the ledger after every entry of a random log, and checks each answer once all is sealed.
 
+## A keeper's death deposed a bank
+
+In `faults/subjects.yaml`, a region whose keeper had been killed refused subjects that had room. Its bank seems to have been replaced. While the bank waited for the dead backup it sent the other no flushes, which are its only sign of life.
+The other then asked to take over, and raced the bank's request to drop the keeper. Five faults of keepers on real processes did not repeat it, but the simulation did, in three of ten lengths of election. Flushes now go every 100 ms regardless.
+
 ## What it leaves open
 
+- **A slow log makes edited limits unavailable.** From the announced time until the seal arrives, their calls get 503. On a machine so busy that changes took 4.8 s at p99, `faults/both-keepers.yaml` gave that answer to 13% of its calls, half of them of its busiest tenant.
+  We infer the cause from who was refused, and that they were refused at once. The old design used the lower of both terms meanwhile. A window could keep going on its old opening, since its reserve already takes any difference.
 - While a deal is announced and not sealed, every limit stops at the announced time. A leader that dies in those 200 ms stops quota until the next is elected.
 - An edit just after an election is announced by a log time that stood still. We saw what looked like that: limits got 503 for 250 ms, 1 s after an edit.
 - Deals are kept for 32 days, at about 100 bytes each. A region that flaps every 4 s for all that time would make 700,000.
