@@ -23,6 +23,7 @@ type bank struct {
 	tolerance book.Time
 
 	time       book.Time // never falls, and never passes the horizon; zero until there is one
+	notBefore  book.Time // the last bank's time, so that an heir whose clock is behind opens no window again
 	awake      time.Duration
 	began      time.Duration
 	generation uint32 // rises when every row must look at its reserve again; never zero
@@ -74,7 +75,7 @@ func newBank(n *Node, v *vault, post *book.Post) *bank {
 	for i := range v.holders {
 		v.holders[i].heardAt = n.awake
 	}
-	v.exact = false
+	v.exact, b.notBefore = false, v.sellsUntil-sellsAhead-3*b.tolerance
 	b.lastNotice = uint64(post.Tenure) << 40 // a recall's number may have reached gates and no backup
 	b.inheritNotices()
 	b.inheritMail()
@@ -83,7 +84,7 @@ func newBank(n *Node, v *vault, post *book.Post) *bank {
 }
 
 func (b *bank) setTime(now Instant) {
-	b.time, b.awake = max(b.time, min(now.Wall, b.book.Horizon())), now.Awake
+	b.time, b.awake = max(b.time, min(max(now.Wall, b.notBefore), b.book.Horizon())), now.Awake
 	if b.tookOver == 0 && b.countsFrom != 0 && b.flushed == 0 {
 		b.tookOver = b.time
 	}

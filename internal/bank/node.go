@@ -446,5 +446,5 @@ func (n *Node) Stop(now Instant) {
 func (n *Node) Stopped() bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.estate == nil && (n.teller.departure == departed && n.bank == nil && !n.isListed() || n.stopping && n.teller.line == 0 && n.bank == nil && !n.isListed())
+	return n.estate == nil && (n.teller.departure == departed && n.bank == nil && !n.isListed() || n.stopping && n.teller.line == 0 && n.will == nil && n.bank == nil && !n.isListed())
 }

@@ -33,7 +33,7 @@ const (
 	homeLasts   = 25 * 3600_000
 	claimEvery  = 30_000
 
-	// leastClaimed is the fewest calls that a limit must hold for claims. In a smaller one, any clump looks like a burst.
+	// leastClaimed is the fewest calls that a limit must hold to have a home, or a bucket a usual region. Below that, any clump looks like a burst.
 	leastClaimed = 90
 	homePart     = 0.92 // a little over the 90% that a home is promised
 	awayPart     = 0.02 // what every other region keeps beside a home
@@ -93,7 +93,7 @@ func (d *Demand) claim(v *View) Claim {
 // usual returns what the usual region claims.
 func (v *View) usual() float64 {
 	size := v.size(v.Whole)
-	if v.lends() && size < leastClaimed*v.Cost || v.Reserve > 0 {
+	if v.Bucket && size < leastClaimed*v.Cost || v.Reserve > 0 {
 		return 0
 	}
 	return min(usualPart*size, usualCalls*v.Cost)

@@ -15,9 +15,9 @@ const (
 	topPart = 0.25
 	// A bucket of a tenant that is over its limit stays with the gates if each has room for so many calls. A smaller one would spill.
 	ample = 5
-	// leastSeat is the fewest calls that a float must give each gate.
+	// leastSeat is the fewest calls that a bucket's float must give each gate.
 	leastSeat = 1.5
-	// refloat is how many milliseconds after a recall the gates get their float back.
+	// refloat is how many milliseconds after a recall the gates get a bucket's float back.
 	refloat = 600
 	// farBy is by what part a float must be wrong to be worth a notice.
 	farBy = 0.15
@@ -58,7 +58,7 @@ func (v *View) isAmple(float book.Share) bool { return float.Room > ample*v.Cost
 
 // worthFloating returns a float, or none if it would give each gate too little to save more messages than it costs.
 func (v *View) worthFloating(float book.Share) book.Share {
-	if v.size(float) < leastSeat*v.Cost*float64(v.Seats) {
+	if v.Bucket && float.Room < leastSeat*v.Cost*float64(v.Seats) {
 		return book.Share{}
 	}
 	return float
@@ -72,5 +72,5 @@ func (d *Demand) float(v *View) (float book.Share, changes bool) {
 		}
 	}
 	far := func(a, b float64) bool { return math.Abs(a-b) > max(a, b)*farBy }
-	return float, float64(v.Now-d.recalledAt) > refloat && (far(v.Float.Flow, float.Flow) || far(v.Float.Room, float.Room))
+	return float, (!v.Bucket || float64(v.Now-d.recalledAt) > refloat) && (far(v.Float.Flow, float.Flow) || far(v.Float.Room, float.Room))
 }
