@@ -331,19 +331,27 @@ func (h *history) lull(int) {
 	}
 }
 
-// ambush holds up what a bank sends to a gate that has just run low, until both may have filled again.
+// ambush lets a fast bucket fill, and then holds up what a bank sends to a gate that has run low, until both have filled again.
 func (h *history) ambush(region int) {
-	p, accounts := h.drawCall(region)
-	if len(accounts) == 0 || h.find(p.bank) == nil || p.bank == p.self.ID {
+	const fills = 3 * time.Second
+	i := slices.IndexFunc(h.accounts, func(a *account) bool { return a.bucket && a.latest().burst*int64(a.period) <= 3*a.latest().limit })
+	if i < 0 {
 		return
 	}
-	held, t := h.upTo(2*time.Second), accounts[0].latest()
+	h.runFor(fills)
+	p := h.some(func(p *process) bool {
+		return p.region == region && p.takesCalls() && p.bank != p.self.ID && h.find(p.bank) != nil
+	})
+	if p == nil || i >= len(h.accounts) || !h.knows(p, h.accounts[i]) {
+		return
+	}
+	a, held := h.accounts[i], fills/3+h.upTo(fills/8)
 	h.find(p.bank).separate(p, held, false)
 	for range 4 {
-		h.call(p, accounts[:1], []int64{max(max(t.limit, t.burst)/int64(10*len(h.gates)*h.gates[p.region]), 1)}, nil)
+		h.call(p, []*account{a}, []int64{max(a.latest().burst/int64(12*len(h.gates)*h.gates[region]), 1)}, nil)
 	}
-	h.runFor(held + 5*time.Millisecond)
-	h.sweepNow(accounts[0])
+	h.runFor(held + time.Millisecond)
+	h.sweepNow(a)
 }
 
 // longestLinkDelay is that of a harmless history.
@@ -493,7 +501,9 @@ func (h *history) restore() {
 		*p = h.backup.plans[i]
 	}
 	for i, a := range h.accounts {
-		a.slot = h.backup.accounts[i].slot
+		if a.slot = h.backup.accounts[i].slot; a.bucket {
+			clear(a.subjects) // a new epoch does not remember a higher burst that they may have spent
+		}
 		a.announce(h.log, h.backup.accounts[i].latest())
 		a.seal(h.log.index(), h.log.horizon)
 	}

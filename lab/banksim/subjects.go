@@ -48,7 +48,8 @@ func (j *judge) checkSubjectsSpans(a *account) {
 
 // checkNewSubject has a subject that has never called spend all its limit at once. Only a fault may have taken some.
 func (h *history) checkNewSubject(a *account, region int) {
-	if t := a.latest(); !h.forfeits || !a.bucket && a.period.Fleeting() {
+	isFirstLine := int(h.log.post(region).Line) <= len(h.gates) // a gate begins another if the node with the file is slow to start
+	if t := a.latest(); !h.forfeits && isFirstLine || !a.bucket && a.period.Fleeting() {
 		item := bank.Item{Account: a.id, Cost: cmp.Or(t.burst, t.limit), Limit: t.limit, PerSubject: true, Subject: fewSubjects}
 		c := &bank.Charge{Items: []bank.Item{item}}
 		pick(h.world, h.running(region, gate)...).charge(c, func(bool) {
