@@ -370,3 +370,20 @@ func TestSubjectsCountAfreshOnlyFromZero(t *testing.T) {
 	d.reopen(new(nodev1.WindowGrant), false)
 	a.mustDrain(10)
 }
+
+func TestACallerThatObeysRetryAfterIsToldThatAWindowIsSpentAfterALineIsLost(t *testing.T) {
+	for _, pause := range []time.Duration{50 * time.Millisecond, time.Second, 2 * time.Second} {
+		d, a, b := newDesk(t, book.Spec{Limit: 100})
+		a.isPaused = true
+		heir := d.start("a", nil)
+		d.run(10 * time.Second)
+		b.spend(50)
+		for _, g := range []*deskGate{heir, b} {
+			for calls := 0; g.call().Outcome != Reached; calls++ {
+				if d.run(pause); time.Duration(calls)*pause > 10*time.Second {
+					t.Fatalf("%s is still told to try again, every %v", g.self.Name, pause)
+				}
+			}
+		}
+	}
+}

@@ -30,6 +30,7 @@ Only the chosen option of each was built. The others were rejected by reasoning.
 
 - A region that returned set aside its pool, but deposited only every 700 ms. In between, it gave its gate's units to another region and was given them back: 23 calls too many, of 100. It now sets aside whatever comes, each time that it looks at the row.
 - `limit_reached` waited to hear from every line, so it never came while a region that had been replaced stayed silent.
+- After a line was lost, half of `spendable`'s tenants were never told `limit_reached`. A caller that came once a second always set off a routine ask just before it was refused, and that held back the ask which finds out what is left.
 - A retiring region's last gate stopped after its usual 5 s. Of 20,000 months, 8,799 forfeited that region's share. It now hands over to a keeper, or stays.
 - A bank that had handed over greeted its heir and exited, and the heir took it for a holder. A retirement waited 30 s for that gate to be written off.
 

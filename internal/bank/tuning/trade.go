@@ -30,6 +30,7 @@ type dealings struct {
 	busiest     Regions // of those that have asked
 	borrowers   Regions // that have been given room for a moment
 	wasShort    bool    // of units, at the last ask
+	wasRefusing bool
 	// The region asks for no share until reclaimAt, and then for what it has just given.
 	askedAt, reclaimAt, drewAt book.Time
 }
@@ -95,10 +96,13 @@ func (d *Demand) asks(v *View, a *Ask) (whom Regions, later bool) {
 	if isShort && !d.wasShort {
 		pause = sooner
 	}
+	if a.Cost > 0 && !d.wasRefusing && !v.Bucket && !v.Fleeting {
+		pause = 0 // only such an ask finds out that the window is spent
+	}
 	if wants := isShort || claims || price > 1+priceRise*float64(d.price); !wants || float64(v.Now-d.askedAt) < pause {
 		return 0, wants && (claims || a.Cost > 0) && !d.isStarved(v.Now)
 	}
-	if d.askedAt, d.price, d.wasShort = v.Now, float32(price), isShort; claims {
+	if d.askedAt, d.price, d.wasShort, d.wasRefusing = v.Now, float32(price), isShort, a.Cost > 0; claims {
 		d.claimedAt = v.Now
 	}
 	switch whom = everybody; {
