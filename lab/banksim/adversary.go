@@ -378,8 +378,8 @@ func (h *history) victim(region int) *process {
 	return h.some(func(p *process) bool { return p.region == region })
 }
 
-func (h *history) running(region int, r role) []*process {
-	return h.where(func(p *process) bool { return p.region == region && p.role == r && !p.stopping })
+func (w *world) running(region int, r role) []*process {
+	return w.where(func(p *process) bool { return p.region == region && p.role == r && !p.stopping })
 }
 
 func (h *history) startOne(region int) {

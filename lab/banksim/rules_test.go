@@ -96,7 +96,7 @@ func playWith(t *testing.T, edited *overlay.Overlay) func(from, seeds int) []byt
 		t.Fatalf("%v\n%s", err, out)
 	}
 	return func(from, seeds int) []byte {
-		out, _ := exec.CommandContext(t.Context(), binary, "-test.run=TestSeeds$", "-test.timeout=5m", fmt.Sprint("-from=", from), fmt.Sprint("-seeds=", seeds)).CombinedOutput()
+		out, _ := exec.CommandContext(t.Context(), binary, "-test.run=TestSeeds$|TestALateTopUp", "-test.timeout=5m", fmt.Sprint("-from=", from), fmt.Sprint("-seeds=", seeds)).CombinedOutput()
 		return out
 	}
 }
@@ -109,11 +109,11 @@ func TestEveryRuleIsNeeded(t *testing.T) {
 		t.Run(rule.name, func(t *testing.T) {
 			edited := plant(t, rule.patches)
 			const step, most = 96, 2000
-			playEdited, failure := playWith(t, edited), regexp.MustCompile(`seed (\d+) .*\): (`+rule.failure+`).*`)
+			playEdited, failure := playWith(t, edited), regexp.MustCompile(`(?:seed (\d+) .*\)|stories_test.go:\d+): (`+rule.failure+`).*`)
 			for from := 1; from < most; from += step {
 				failures := slices.DeleteFunc(failure.FindAllSubmatch(playEdited(from, step), -1), func(found [][]byte) bool {
-					seed, _ := strconv.ParseUint(string(found[1]), 10, 64)
-					return len(play(seed, nil).failures) > 0 // with the rule too
+					seed, err := strconv.ParseUint(string(found[1]), 10, 64)
+					return err == nil && len(play(seed, nil).failures) > 0 // with the rule too
 				})
 				if len(failures) > 0 {
 					t.Logf("%d of %d seeds fail, such as %s", len(failures), from+step-1, failures[0][0])

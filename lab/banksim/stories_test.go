@@ -163,3 +163,37 @@ func TestALostLineForgivesNoSubjectWhatItSpentOfAHigherBurst(t *testing.T) {
 		t.Error("the subject has spent 150 of a burst of 100")
 	}
 }
+
+// No seed has found this, since every other part of the bucket must be full.
+func TestALateTopUpFindsNoRoom(t *testing.T) {
+	r := story([]int{3}, bucket(100, time.Second, 300))
+	b := r.bankOf(0)
+	p := r.some(func(p *process) bool { return p.role == gate && p != b && !r.log.post(0).Lists(p.self.ID) })
+	b.separate(p, 1200*time.Millisecond, false)
+	r.call(p, 0, 26)
+	r.runFor(1201 * time.Millisecond)
+	if r.call(p, 0, 92) == bank.Paid && r.call(b, 0, 215) == bank.Paid {
+		t.Error("overspent: 307 were paid at once of a burst of 300")
+	}
+}
+
+func TestAStopJustAfterAStartLosesNoLine(t *testing.T) {
+	r := story([]int{1}, window(100, month))
+	g, k := r.bankOf(0), r.running(0, keeper)[0]
+	for _, p := range []*process{g, k} {
+		p.stop(10*time.Second, func(bool) {})
+		r.runFor(5 * time.Second)
+	}
+	r.log.lastCommit = r.now + time.Second // so that its appointment is on its way as it stops
+	k = k.restart()
+	r.runFor(300 * time.Millisecond)
+	k.stop(10*time.Second, func(bool) {})
+	r.runFor(5 * time.Second)
+	k.restart()
+	r.runFor(time.Second)
+	g = g.restart()
+	r.runFor(10 * time.Second)
+	if paid, _ := r.spend(g, 0); paid != 100 {
+		t.Errorf("%d of 100 were paid", paid)
+	}
+}

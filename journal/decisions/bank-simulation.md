@@ -1,0 +1,64 @@
+# The banks are judged from outside, in virtual time
+
+**Decision.** `lab/banksim` plays the real `bank.Node` and `book.Ledger` on one goroutine, around a model of the log, the links and the mail.
+Its judge sees only the operator's edits and what each call was told. It stands.
+
+## The problem
+
+The protocol had been checked in a model that shares no code with the product. The product differs from it in its buckets, floats, loans and subjects, and an
+overspent unit shows on real processes only if a fault and a full limit meet. A judge that read the banks' balances would repeat their mistakes.
+
+## What is played
+
+A seed picks up to five regions, and limits from a second to a month: windows, buckets, plans, shadows and limits for each subject, with uneven costs and several limits a call.
+For 10 to 40 s an adversary calls, sweeps, edits, declares homes and weighs regions. It starts, stops, kills and pauses nodes, cuts regions and links, starves feeds, deposes live banks,
+offers old files, restores the log and steps clocks. It loses, delays and repeats mail and proposals. Then the faults end, and one region spends all that it can.
+
+| Failure | It means |
+|---|---|
+| overspent | A window paid more than its limit, or a bucket more than its burst and refill in some span. Buckets are not judged when clocks are beyond the tolerance. |
+| reached early | A window paid such a call after it was said to be reached. |
+| endless | A hop took over 100 ms, or was answered twice or never. |
+| stuck | A node could not stop, or a region did not come back. |
+| stranded | One region could not spend what was left. |
+
+A third of the histories have no fault that may lose units, since losses hide a unit too many or too few. In those, a window may lose only: calls that got no answer or paid both sides of an edge; units
+on a link as a bank changed; two units of rounding, if it lends shares; and an unknown amount if it was made while a gate was stopping.
+
+The log is taken as correct, and so is the way of mail through keepers. Reopening, retiring a region and deleting a limit are not played.
+
+```sh
+go test ./lab/banksim -run TestSeeds -seeds 5000   # about 12 CPU-minutes
+go test ./lab/banksim -run TestSeeds -seed 17 -v   # prints each event and message
+go test ./lab/banksim -rules -timeout 120m         # plants each bug
+```
+
+## What it found
+
+| Kind | Bug |
+|---|---|
+| Never returned | A hop whose recall ended in doubt recalled again at once. At the bank's own gate that filled the memory. |
+| Overspent | A negative float from tuning added units to the pool. Every amount is now cut to what there is. |
+| | A window that a restore had closed still had a float, and gained units by a loan. |
+| | Two loans that crossed at a window's edge were rounded on different totals, which made one unit. |
+| | An heir whose clock was behind lent a share that the gates still had, and opened a subject's window again. |
+| | After a line was lost, a subject owed only the present burst, and not the higher one that it had spent. |
+| Reached early | A gate counted a hop twice. A deposed bank counted sales that its heir lacked. A bank went by what others had left before a raise. |
+| Lost | Two top-ups for the same room. The float of a window that was dealt while no gate had a lease. Refunds just before a hand-over. |
+| Stuck | With a round trip of over a millisecond, a bank never began to hand over. A gate's reports waited for ever behind one busy account. |
+
+Some of these took over 2,000 seeds to show. After the fixes, none of seeds 1 to 7,000 overspent.
+
+## Whether it can fail
+
+`rules_test.go` takes out 37 clauses, one at a time. Seeds catch 36, most within 96 seeds and the rarest in 1,536. The other, that a late top-up is credited only where there is room, needs every other part
+of a bucket to be full, and has a direct test. With every amount from package tuning replaced at random, even by ones that are negative or not numbers, none of 1,000 seeds overspent.
+
+We expected a draw beyond the reserve to overspend. It does not, since the entry that grants it also freezes the window. It looked caught at first, by a seed that failed with the rule too, so the test now plays each such seed both ways.
+
+## Still wrong
+
+- If a region's nodes all stop, and a gate starts over 1.5 s before the node that has the bank's file, it begins a new line. Subjects are then shut out as after a crash.
+- An heir that missed the lowering of a float keeps back too much, until the float next changes.
+- A restore forgets a higher burst that a subject has spent.
+- A slow bucket allows for the clocks as if every call had the usual cost, so a cheaper call can come up to 50 ms early.
