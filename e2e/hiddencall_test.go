@@ -8,6 +8,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 const hiddenCall = "DELETE /hidden HTTP/1.1\r\nHost: api\r\nTollgate-Tenant: other\r\n\r\n"
@@ -23,13 +25,17 @@ type disguise struct {
 	pause            time.Duration
 }
 
-// The other proxies do not tell the API that nothing follows a call.
-func TestNginxLetsNoBodyRunAsACall(t *testing.T) {
-	eachOf(t, "nginx", func(w world, s shipped) {
-		const pause = 100 * time.Millisecond
+// Only nginx tells the API that nothing follows a call.
+func TestProxiesLetNoBodyRunAsACall(t *testing.T) {
+	eachProxy(t, func(w world, s shipped) {
+		if !isAmong(s.name, "nginx") && knownbug.Shows(w.T, "UE5", "the API ran a call that was hidden") {
+			return
+		}
+		const pause, padding = 100 * time.Millisecond, 900_000
 		w.wantNoHiddenCall(s, []disguise{
 			{name: "a short body", call: "POST /careless", rest: withLength(hiddenCall)},
 			{name: "a padded body", call: "POST /careless", rest: withLength(hiddenCall + strings.Repeat(" ", 50_000))},
+			{name: "a long body", call: "PUT /careless", rest: withLength(hiddenCall + strings.Repeat(" ", padding)), late: padding},
 			{name: "a chunked body", call: "POST /careless", rest: fmt.Sprintf("%s\r\n%x\r\n%s\r\n0\r\n\r\n", chunked, len(hiddenCall), hiddenCall)},
 			{name: "a late body", call: "POST /careless", rest: withLength(hiddenCall), late: len(hiddenCall), pause: pause},
 			{name: "a handshake's body", call: "GET /careless", rest: "Connection: Upgrade\r\nUpgrade: websocket\r\n" + withLength(hiddenCall)},

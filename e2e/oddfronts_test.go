@@ -75,7 +75,7 @@ func TestCallsAtEveryFront(t *testing.T) {
 
 	all := map[string]func(world){}
 	for name, p := range pairs {
-		all["ordinary/"+name] = func(w world) { p.compare(w, key) }
+		all["ordinary/"+name] = func(w world) { p.compare(w, name, key) }
 	}
 	w.together(all)
 	for _, row := range oddCalls {

@@ -25,6 +25,7 @@ const (
 var oddCalls = []oddCall{
 	{name: "the API drops a connection's second call", check: front.droppedCall, notAt: middlewares},
 	{name: "a trailer claims a tenant", check: front.forgedTrailer, notAt: middlewares},
+	{name: "a WebSocket has no key, or claims a tenant", check: front.forgedSocket, notAt: "express"}, // whose client has its own tests of sockets
 	{name: "Connection names the version token", check: front.hiddenVersion},
 	{name: "the client closes its sending half", check: front.halfClosedCall, notAt: "caddy"},
 	{name: "the API breaks its answer off", check: func(f front) { f.brokenAnswer("1.1") }, notAt: "express|^caddy$"},
@@ -37,6 +38,8 @@ var oddCalls = []oddCall{
 	{name: "the API accepts a long upload and reads it slowly", check: func(f front) { f.acceptedUpload("queued", 150_000, slowly) }, notAt: allButOurs},
 	{name: "the key of a WebSocket is revoked", check: front.revokedSocket, notAt: allButOurs},
 }
+
+const socketHandshake = "Connection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13\r\nSec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\n\r\n"
 
 const switching = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Accept: s3pPLMBiTxaQ9kYGzzhZRbK+xOo=\r\n\r\n"
 
@@ -67,6 +70,8 @@ func (api *oddAPI) ServeHTTP(rw http.ResponseWriter, r *http.Request) {
 		say(firstHalf)
 	case "/hints":
 		say("HTTP/1.1 103 Early Hints\r\nLink: </a.css>; rel=preload\r\n\r\n"+firstHalf, secondHalf)
+	case "/whose":
+		say(switching + r.Header.Get("Tollgate-Tenant") + "\n")
 	case "/socket":
 		say(switching)
 		io.Copy(conn, buffered)
@@ -120,6 +125,19 @@ func (f front) forgedTrailer() {
 				}
 			}
 		}
+	}
+}
+
+func (f front) forgedSocket() {
+	const claim = "Tollgate-Tenant: forged\r\nTollgate-Decision: allow\r\n"
+	if a := f.open().say("GET /whose", claim+socketHandshake).hear(); a.status != http.StatusUnauthorized {
+		f.Errorf("with no key, got %v", a)
+	}
+	l := f.open().say("GET /whose", f.head+claim+socketHandshake)
+	response, err := http.ReadResponse(l.answers, nil)
+	f.must(err)
+	if tenant, err := l.answers.ReadString('\n'); response.StatusCode != http.StatusSwitchingProtocols || err != nil || tenant == "\n" || strings.Contains(tenant, "forged") {
+		f.Errorf("got %s, and the API was told of the tenant %q (%v)", response.Status, tenant, err)
 	}
 }
 
@@ -190,7 +208,7 @@ func (f front) await(name string) (size int64) {
 
 func (f front) revokedSocket() {
 	_, key := f.customer()
-	l := f.open().say("GET /socket", "Authorization: Bearer "+key+"\r\nConnection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13\r\nSec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\n\r\n")
+	l := f.open().say("GET /socket", "Authorization: Bearer "+key+"\r\n"+socketHandshake)
 	_, err := http.ReadResponse(l.answers, nil)
 	f.must(err)
 	echoes := func() bool {

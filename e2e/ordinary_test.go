@@ -65,6 +65,9 @@ var ordinaryCalls = []ordinaryCall{
 	{name: "a DELETE in chunks", method: "DELETE", target: "echo", body: photo[:200_000], inChunks: true},
 	{name: "a GET in chunks", target: "echo", body: "{}", inChunks: true},
 	{name: "an empty body in chunks", method: "POST", target: "echo", inChunks: true},
+	{name: "a DELETE with an empty body in chunks", method: "DELETE", target: "echo", inChunks: true},
+	{name: "a GET with an empty body in chunks", target: "echo", inChunks: true},
+	{name: "an OPTIONS with an empty body in chunks", method: "OPTIONS", target: "echo", inChunks: true},
 	{name: "JSON in chunks", target: "orders"},
 	{name: "JSON in chunks for a POST", method: "POST", target: "orders", header: asJSON, body: "{}"},
 	{name: "a compressed answer", target: "gzip", header: call{}.with("Accept-Encoding", "gzip")},
@@ -157,7 +160,7 @@ type pair struct {
 	hasHTTP2   bool
 }
 
-func (p pair) compare(w world, key string) {
+func (p pair) compare(w world, front, key string) {
 	versions := []string{"1.0", "1.1"}
 	if p.hasHTTP2 {
 		versions = append(versions, "2")
@@ -168,9 +171,8 @@ func (p pair) compare(w world, key string) {
 			if version == "1.0" && (c.inChunks || c.header["Expect"] != nil || c.target == "hints" || c.target == "events") {
 				continue
 			}
-			// A bare Caddy or Traefik itself cuts about one answer in a thousand to a call with a body. What a config breaks fails each time.
 			var err error
-			for range 3 {
+			for range c.triesAt(front) {
 				bare, ours := c.send(w, p.bare, version, key), c.send(w, p.ours, version, key)
 				if err = nil; bare != ours {
 					err = fmt.Errorf("with Tollgate: %v\nwithout it:    %v", ours, bare)
@@ -185,6 +187,15 @@ func (p pair) compare(w world, key string) {
 			}
 		}
 	}
+}
+
+// triesAt is one, so that a config which spoils only some calls is seen, unless the bare proxy's own answer varies.
+// Caddy and Traefik cut about one answer in a thousand to a call with a body, and a proxy's refusal may race with the call.
+func (c ordinaryCall) triesAt(front string) int {
+	if hasBody := c.body != "" || c.inChunks; hasBody && isAmong(front, "caddy|traefik") || c.mayBeRefused && isAmong(front, othersCode) {
+		return 3
+	}
+	return 1
 }
 
 // A sighting is what a client can tell of an answer.

@@ -1,6 +1,6 @@
 # UE5: behind nginx, HAProxy and Caddy, a body ran as another tenant's call
 
-**Fixed behind nginx and HAProxy, and behind Caddy for a body of under 100 KB. Open for longer ones there, and behind Traefik.** Envoy has not been run.
+**Fixed behind nginx. Open behind Caddy, HAProxy and Traefik,** since the configs [no longer look at bodies](../decisions/from-the-head.md). The fix below is that of 0.3.0. Envoy has not been run.
 
 **Found by** an outside test of the connectors.
 
@@ -25,4 +25,4 @@ HAProxy's `wait-for-body` gives 408 to a body that is late, so the script waits 
 
 **Traefik** removes `Connection` after every plugin and middleware, and no setting of its transport adds it. That is from reading: we tried nothing there. Its plugin could only refuse such a body, which a correct API must get.
 
-**Tests.** `TestProxiesLetNoBodyRunAsACall` failed before, and is expected to fail at Traefik, as `TestProxiesLetNoLongBodyRunAsACall` is at Caddy. `TestProxiesSayNoCloseWithAnOrdinaryBody` guards other bodies.
+**Test.** `TestProxiesLetNoBodyRunAsACall` passes at nginx, and is expected to fail at the others.

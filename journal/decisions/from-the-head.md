@@ -17,7 +17,7 @@ It made 132 of our 627 bug pages, of which 46 came from an earlier fix. In the e
 | Keep the guards, off by default | The same code and tests, for few users. |
 | **Decide from the head, and compare with the bare proxy** | Chosen. The configs lost 660 lines, and the middlewares 940. |
 
-The test is one table of 38 ordinary calls, in `e2e/ordinary_test.go`. It goes through each proxy with a bare config and with ours, in HTTP/1.0, 1.1 and 2, and the client must see the same.
+The test is one table of about 40 ordinary calls, in `e2e/ordinary_test.go`. It goes through each proxy with a bare config and with ours, in HTTP/1.0, 1.1 and 2, and the client must see the same.
 
 | Calls that differed | nginx 1.22 | nginx 1.31 | Caddy 2.6 | Caddy 2.11 | HAProxy 2.6 | Traefik 3.7 |
 |---|--:|--:|--:|--:|--:|--:|
