@@ -630,3 +630,4 @@ Each page says how a bug showed, what caused it, how it was fixed, which test sh
 - [UK4: a later edit let an enforced bucket's fence run out while its debtor was cut off](uk4-later-edit-outlasts-a-fence.md)
 - [UK5: with one gate silent, a restart of the others shuts buckets that were enforced in calm](uk5-restart-beside-a-silent-gate.md)
 - [Every token with no `aud` is refused](no-audience.md)
+- [After a migration from format 8, bills wait for gates that outlived their keepers](format-8-gates-awaited.md)

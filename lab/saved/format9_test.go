@@ -2,7 +2,6 @@ package saved
 
 import (
 	"strings"
-	"time"
 
 	"github.com/tollgate/tollgate/internal/policy"
 )
@@ -37,11 +36,9 @@ func (w *world) wantWhatWasLeftOfLaterKinds(c savedCase) {
 			w.Errorf("%s had %d left, and was allowed %d", tenant, left, allowed[tenant])
 		}
 	}
-	// Gates of format 9 did not count all of a shadow's calls, so the edit may be refused.
+	// Gates of format 9 did not count all of a shadow's calls.
 	err := w.call(root, "Apply", `{"changes":[{"putLimit":{"tenant":"shadowed","name":"daily","limit":100,"windowSeconds":86400}}]}`, new(any))
-	if time.Sleep(5 * time.Second); err != nil && !strings.Contains(err.Error(), "next window") {
-		w.Error(err)
-	} else if left := 100 - w.Allowed["shadowed"]; err == nil && w.drain("shadowed")["shadowed"] != left {
-		w.Errorf("a shadow was enforced, and did not allow the %d that it had left", left)
+	if err == nil || !strings.Contains(err.Error(), "next window") {
+		w.Errorf("enforcing a shadow whose count may be short ended with %v", err)
 	}
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/sys/release"
+	"github.com/tollgate/tollgate/lab/knownbug"
 	"github.com/tollgate/tollgate/lab/virtual"
 	"github.com/tollgate/tollgate/lab/wan"
 )
@@ -39,6 +40,7 @@ type opening int
 const (
 	whole  opening = iota
 	nearly         // less what the keepers of format 4 may have held
+	partly         // less what may have been spent unseen
 	closed
 )
 
@@ -56,8 +58,10 @@ var savedCases = []savedCase{
 	{"7-keepers-first", 7, closed},
 	{"8", 8, whole},
 	{"8-from-6", 8, whole},
+	{"8-recovered", 8, partly},
 	{"9", 9, whole},
 	{"9-from-8", 9, whole},
+	{"9-recovered", 9, partly},
 	{"10", 10, whole},
 	{"10-from-9", 10, whole},
 	{"10-keepers-first", 10, whole},
@@ -124,7 +128,7 @@ func (w *world) migrate(c savedCase) {
 	}
 }
 
-// Only the release that wrote a log can apply the end of it.
+// Only the release that wrote a log can apply the end of it. The cases "8-recovered" and "9-recovered" go on from there.
 func TestKeepersThatWereKilledAreLeftForTheirOwnRelease(t *testing.T) {
 	for _, name := range []string{"8-keepers-first", "9-keepers-first"} {
 		c, err := Unpack(name, t.TempDir())
@@ -142,8 +146,22 @@ func TestKeepersThatWereKilledAreLeftForTheirOwnRelease(t *testing.T) {
 	}
 }
 
+// In format 8 a gate's later start answered for an earlier one. This release has no such rule, and the gates' folders do not show those starts' ends.
+func TestABillComesThoughOnlyTheKeepersOfFormat8WereRecovered(t *testing.T) {
+	if knownbug.Shows(t, "format-8-gates-awaited", "it awaits the counts of") {
+		return
+	}
+	virtual.Test(t, func(t *testing.T) {
+		c := savedCase{"8-keepers-recovered", 8, partly}
+		w := newWorld(t, c.name, wan.Regions[:]...)
+		w.migrate(c)
+		w.start()
+		w.wantTheSameUsage()
+	})
+}
+
 func TestABackupIsMigrated(t *testing.T) {
-	each(t, func(c savedCase) bool { return c.name != "10-keepers-first" }, func(t *testing.T, c savedCase) {
+	each(t, func(c savedCase) bool { return c.name != "10-keepers-first" && c.opening != partly }, func(t *testing.T, c savedCase) {
 		w := newWorld(t, c.name, elsewhere)
 		_, err := migrate.Backup(w.keepers[0], w.openBackup())
 		w.must(err)
@@ -401,6 +419,8 @@ func (w *world) wantWhatWasLeft(c savedCase) {
 		switch c.opening {
 		case nearly:
 			least -= min(max(limit/14, 5), left)
+		case partly:
+			least -= min(limit/2, left)
 		case closed:
 			least, most = 0, 0
 		}
