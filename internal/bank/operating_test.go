@@ -387,3 +387,15 @@ func TestACallerThatObeysRetryAfterIsToldThatAWindowIsSpentAfterALineIsLost(t *t
 		}
 	}
 }
+
+func TestAWindowThatIsLoweredBelowWhatALineHasLostIsReached(t *testing.T) {
+	for limit, left := range map[int64]int{10: 0, 70: 20} {
+		d, a, b := newDesk(t, book.Spec{Limit: 100})
+		a.isPaused = true
+		d.start("a", nil)
+		d.run(10 * time.Second)
+		d.commit(func() { d.ledger.Edit(1, book.Spec{Period: book.Month, Limit: limit}) })
+		d.run(3 * time.Second)
+		b.mustDrain(left)
+	}
+}

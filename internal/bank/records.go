@@ -285,7 +285,7 @@ type spending struct {
 	account uint32
 	lot     book.Time
 	spent   float64
-	// It is settled if no gate of the region has units of the window, and none are on their way from it. left is then all that it has.
+	// It is settled if no gate of the region has units of the window, and none are on their way from it. left is then all that it has, or has deposited.
 	settled bool
 	left    float64
 }

@@ -38,7 +38,7 @@ func (b *bank) spending(e entry, p *pile) spending {
 	}
 	isDelivered := b.time-e.gaveAt > stillFor && !slices.ContainsFunc(b.peers[:], func(p peer) bool { return len(p.unacked) > 0 && p.unacked[0].madeAt <= e.gaveAt })
 	isDrawing := b.time-e.drewAt < 2*depositEvery
-	return spending{e.id, p.asOf, b.spentHere(e, p), p.gates == holdNone && isDelivered && !isDrawing, p.left}
+	return spending{e.id, p.asOf, b.spentHere(e, p), p.gates == holdNone && isDelivered && !isDrawing, p.left + float64(p.deposited)}
 }
 
 // leftEverywhere returns all that a window has left, if every line has said twice that nothing of it is moving. Adding up what has
@@ -48,13 +48,19 @@ func (b *bank) leftEverywhere(e entry, p *pile, n *news) (left float64, ok bool)
 	if own != n.last[b.region] {
 		n.last[b.region], n.stillSince = own, b.time
 	}
-	left, ok = own.left, own.settled
+	// Each line's figure includes its deposits, so that one counts once whether or not this book has it yet.
+	logged := func(l book.Line) float64 {
+		_, deposited := b.book.Granted(e.id, b.window(e, p), l)
+		return float64(deposited)
+	}
+	left, ok = own.left-logged(b.line), own.settled
 	for region, peer := range b.peers {
 		if peer.line != 0 && b.book.Replaced(e.id, b.window(e, p), peer.line) == 0 { // or else all that it has is owed to the log
-			left, ok = left+n.last[region].left, ok && n.last[region].settled && n.heardAt[region] > n.stillSince+stillFor
+			left, ok = left+n.last[region].left-logged(peer.line), ok && n.last[region].settled && n.heardAt[region] > n.stillSince+stillFor
 		}
 	}
-	return left + float64(max(b.book.Reserve(e.id, b.window(e, p), book.Never), 0)), ok
+	// A lowering below what a lost line had leaves the reserve negative for good.
+	return max(left+float64(b.book.Reserve(e.id, b.window(e, p), book.Never)), 0), ok
 }
 
 // spentHere returns units of a window that this region will never spend again. Once the gates have none, that includes what dead ones had.
@@ -81,7 +87,7 @@ func (b *bank) spent(e entry, p *pile) float64 {
 		}
 	}
 	if r, ok := b.book.RegimeAt(e.id, b.time); ok && !e.Period.Fleeting() && r.Until == book.Never {
-		if left, ok := b.leftEverywhere(e, p, n); ok && !b.isFrozen(e, p, b.time) {
+		if left, ok := b.leftEverywhere(e, p, n); ok {
 			spent = max(spent, float64(r.Limit+b.book.Raise(e.id, b.window(e, p)))-left)
 		}
 	}
