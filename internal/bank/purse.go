@@ -296,7 +296,7 @@ func (p *purse) review(id uint32, t book.Time) *cell {
 			part, until := p.part(id, a, &r, t)
 			return tap{part, part.Room, until}
 		})
-		if !ok || c.latest.asOf == 0 {
+		if !ok || c.latest.asOf == 0 || t > p.book.Horizon() { // fill asks the book only about the times at which something changes
 			return nil
 		}
 		if now.Share != c.tap {

@@ -122,7 +122,9 @@ func (b *bank) takeHop(g *guest, h *hop) {
 	isShort, isAnswered := false, true
 	for i := range b.payments {
 		p := &b.payments[i]
-		isShort, isAnswered = isShort || p.isShort(), isAnswered && p.short == nil && !(h.atOnce && b.waits(p))
+		// A call whose shadow is short is still paid, and may have to wait once what it has brought is in the pool.
+		mayWait := h.atOnce && isAnswered && p.short == nil && (b.waits(p) || p.isShort() && h.items[i].shadow)
+		isShort, isAnswered = isShort || p.isShort(), isAnswered && p.short == nil && !mayWait
 	}
 	if h.atOnce && !isAnswered {
 		b.decline(g, h, Hops)

@@ -42,12 +42,14 @@ go test ./lab/banksim -rules -timeout 120m         # plants each bug
 | | A window that a restore had closed still had a float, and gained units by a loan. |
 | | Two loans that crossed at a window's edge were rounded on different totals, which made one unit. |
 | | An heir whose clock was behind lent a share that the gates still had, and opened a subject's window again. |
+| | A gate that was cut off paid one call from a bucket past its horizon. |
 | | After a line was lost, a subject owed only the present burst, and not the higher one that it had spent. |
 | Reached early | A gate counted a hop twice. A deposed bank counted sales that its heir lacked. A bank went by what others had left before a raise. |
 | Lost | Two top-ups for the same room. The float of a window that was dealt while no gate had a lease. Refunds just before a hand-over. |
+| Charged twice | At the bank's own gate, a call with a spent shadow for each subject was sent again while its receipt waited. |
 | Stuck | With a round trip of over a millisecond, a bank never began to hand over. A gate's reports waited for ever behind one busy account. |
 
-Some of these took over 2,000 seeds to show. After the fixes, none of seeds 1 to 7,000 overspent.
+Some of these showed in only one seed of several thousand, and each new range has found another, so play more after any change.
 
 ## Whether it can fail
 
@@ -58,6 +60,7 @@ We expected a draw beyond the reserve to overspend. It does not, since the entry
 
 ## Still wrong
 
+- About one seed in 1,500 says "reached" early after a fault, and has not been traced: 30376, 31677, 32205 and 32458 did. Seed 32578 lost three units of 26,141.
 - If a region's nodes all stop, and a gate starts over 1.5 s before the node that has the bank's file, it begins a new line. Subjects are then shut out as after a crash.
 - An heir that missed the lowering of a float keeps back too much, until the float next changes.
 - A restore forgets a higher burst that a subject has spent.

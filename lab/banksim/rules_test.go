@@ -54,7 +54,7 @@ var rules = []struct {
 	{"6 a gift is repeated", "stranded", []patch{{"mail.go", "r.mailed, r.repeatedAt = first-1, b.awake", "r.repeatedAt = b.awake"}}},
 	{"6 a gate that stops gives back its units", "stranded", []patch{{"teller.go", "t.giveBack(t.swept, c, a, now, 0)", "_ = c"}}},
 
-	{"7 a gate spends nothing of an overdrawn window", "overspent", []patch{{"purse.go", "if item.cell = c; c.frozen {", "if item.cell = c; false {"}}},
+	{"7 a gate spends nothing of an overdrawn window", "overspent", []patch{{"purse.go", "; c.frozen {", "; false {"}}},
 	{"7 nor does a bank", "overspent", []patch{{"sales.go", " || b.isFrozen(e, pile, last)", ""}}},
 	{"7 banks deposit in an overdrawn reserve", "stranded|never reached", []patch{{"reserve.go", "units := math.Floor(min(lacking, p.left))", "units := 0.0"}}},
 

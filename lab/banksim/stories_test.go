@@ -197,3 +197,14 @@ func TestAStopJustAfterAStartLosesNoLine(t *testing.T) {
 		t.Errorf("%d of 100 were paid", paid)
 	}
 }
+
+func TestABucketPaysNothingPastTheHorizon(t *testing.T) {
+	r := story([]int{1, 1}, bucket(100, time.Second, 300))
+	p := r.bankOf(0)
+	r.call(p, 0, 1)
+	r.cutUntil[0] = r.now + time.Minute
+	r.runFor(2500 * time.Millisecond)
+	if got := r.call(p, 0, 1); got != bank.Unavailable {
+		t.Errorf("a gate that is cut off gave the outcome %d", got)
+	}
+}
