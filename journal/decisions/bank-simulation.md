@@ -60,6 +60,8 @@ We expected a draw beyond the reserve to overspend. It does not, since the entry
 
 ## Still wrong
 
+- Four of seeds 40,001 to 44,000 fail, and have not been traced. In 40566 a bucket pays 0.36 of a unit too much. In 41239 a month pays past a lowering just after its tenant has rejoined a plan, which may be
+  the judge's mistake, since it does not follow a plan that nobody is on. In 40688 a minute's window loses 15%, and in 43525 a gate cannot stop.
 - About one seed in 1,500 says "reached" early after a fault, and has not been traced: 30376, 31677, 32205 and 32458 did. Seed 32578 lost three units of 26,141.
 - If a region's nodes all stop, and a gate starts over 1.5 s before the node that has the bank's file, it begins a new line. Subjects are then shut out as after a crash.
 - An heir that missed the lowering of a float keeps back too much, until the float next changes.
