@@ -191,7 +191,7 @@ func (b *bank) pay(g *guest, p *payment, cost float64) {
 func (b *bank) price(h *hop) bool {
 	b.payments = b.payments[:0]
 	first, last := h.at-b.tolerance, h.at+b.tolerance
-	if last > b.reach() || b.time-first > book.Time(HopTimeout.Milliseconds())+3*b.tolerance {
+	if last > min(b.reach(), b.book.Horizon()) || b.time-first > book.Time(HopTimeout.Milliseconds())+3*b.tolerance {
 		return false // a clock is wrong, or the gate has given the hop up
 	}
 	for i := range h.items {

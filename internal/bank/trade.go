@@ -340,7 +340,7 @@ func (b *bank) takeShare(from int, e entry, d *division, g *gift, mayBeSold bool
 	b.divide(e, d)
 	gained, at := less(d.held, held), max(b.changesFrom(e), g.at)
 	units := 0.0
-	if e.Bucket && !mayBeSold {
+	if e.Bucket && !mayBeSold && d.Since <= g.at { // under terms that have since come and gone, there may have been no room for them
 		units = min(g.units, gained.Room)
 		e.latest.left += units
 	}

@@ -84,11 +84,8 @@ func (g *Gate) takeOutcome(a *Answer, mayWait bool) {
 		a.Windows = a.Windows[:len(a.Windows)+1]
 		w := &a.Windows[len(a.Windows)-1]
 		w.Name, w.Start, w.Limit, w.NextRefill = a.Limits[i].Name, int64(item.Window.Start/1000), uint64(item.Limit+item.Raise), uint32((item.RefillIn+999)/1000)
-		if w.Seconds, w.Remaining = uint32(item.Period), uint64(item.Remaining); item.Period == 0 {
+		if w.Seconds, w.Remaining = uint32(item.Period), remainingOf(item); item.Period == 0 {
 			w.Seconds = uint32((item.Window.End - item.Window.Start) / 1000)
-		}
-		if item.Refused {
-			w.Remaining = 0
 		}
 	}
 	if refused && g.bank.Node.CountRefusals(&p.Charge) {
@@ -97,6 +94,14 @@ func (g *Gate) takeOutcome(a *Answer, mayWait bool) {
 	if p.Again {
 		g.countHold(p)
 	}
+}
+
+// remainingOf returns what a caller is told is left. If that would have paid for a call that was refused, it is out of reach.
+func remainingOf(item *bank.Item) uint64 {
+	if item.Refused && item.Remaining >= item.Cost {
+		return 0
+	}
+	return uint64(item.Remaining)
 }
 
 // holdsOn reports whether a call that has found its region empty should be tried again, and notes when.

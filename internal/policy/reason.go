@@ -47,7 +47,7 @@ var reasons = [Reasons]struct {
 	TenantSuspended:  {"tenant_suspended", 403, "deny", "The tenant is suspended."},
 	Rule:             {"rule", 403, "deny", "A rule forbids the call."},
 	NoRule:           {"no_rule", 403, "deny", "No rule permits the call."},
-	LimitReached:     {"limit_reached", 429, "limit", "The limit for this window is spent."},
+	LimitReached:     {"limit_reached", 429, "limit", "The limit has too little left for this call."},
 	ShareEmpty:       {"share_empty", 429, "limit", "This region's share of the limit is spent; more may come."},
 	QuotaUnavailable: {"quota_unavailable", 503, "retry", "The gate cannot reach the tenant's quota."},
 	Allowed:          {"", 200, "allow", "The call is allowed."},

@@ -43,6 +43,8 @@ go test ./lab/banksim -rules -timeout 120m         # plants each bug
 | | Two loans that crossed at a window's edge were rounded on different totals, which made one unit. |
 | | An heir whose clock was behind lent a share that the gates still had, and opened a subject's window again. |
 | | A gate that was cut off paid one call from a bucket past its horizon. |
+| | A bank paid for hops that were dated up to 75 ms past its horizon, and so past a lowering that it lacked. |
+| | A bucket's units were in the mail while its burst was lowered and raised again, so nothing cut them down. |
 | | After a line was lost, a subject owed only the present burst, and not the higher one that it had spent. |
 | Reached early | A gate counted a hop twice. A deposed bank counted sales that its heir lacked. A bank went by what others had left before a raise. |
 | Lost | Two top-ups for the same room. The float of a window that was dealt while no gate had a lease. Refunds just before a hand-over. |
@@ -60,9 +62,8 @@ We expected a draw beyond the reserve to overspend. It does not, since the entry
 
 ## Still wrong
 
-- Four of seeds 40,001 to 44,000 fail, and have not been traced. In 40566 a bucket pays 0.36 of a unit too much. In 41239 a month pays past a lowering just after its tenant has rejoined a plan, which may be
-  the judge's mistake, since it does not follow a plan that nobody is on. In 40688 a minute's window loses 15%, and in 43525 a gate cannot stop.
-- About one seed in 1,500 says "reached" early after a fault, and has not been traced: 30376, 31677, 32205 and 32458 did. Seed 32578 lost three units of 26,141.
+- In seed 40688 a minute's window loses 15%, and in 32578 a window loses three units of 26,141. Neither has been traced. In 43525 a gate gives up its hand-over to a slow log, and goes on from its file.
+- About one seed in 1,500 says "reached" early after a fault. In 32205 an ended line's units came back afterwards, which the judge does not allow for. 30376, 31677 and 32458 have not been traced.
 - If a region's nodes all stop, and a gate starts over 1.5 s before the node that has the bank's file, it begins a new line. Subjects are then shut out as after a crash.
 - An heir that missed the lowering of a float keeps back too much, until the float next changes.
 - A restore forgets a higher burst that a subject has spent.

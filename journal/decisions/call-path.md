@@ -44,6 +44,8 @@ Each was added to those above it, with charging left in. There are two sittings,
 | Probes that point at their buckets, with no list of blocks | 200 fewer instructions. −4% with everything cached, −2% in a hot loop, and nothing when paced. |
 | Profile-guided optimisation, and `GOAMD64=v3` | Within the noise. |
 
+The code of these is kept as patches: [the flat loops and the varints](../tried/flat-sizes-and-varints.patch), which is against 0331efd6 and has the changes that were kept too, and [the probes](../tried/no-block-list.patch), against be1a9d04.
+
 ## What stands in the way
 
 | ns a call | |

@@ -33,6 +33,18 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
+// A seed plays differently once the banks change, and may then no longer reach its bug.
+func TestSeedsThatFailed(t *testing.T) {
+	for seed, bug := range map[uint64]string{
+		40566: "a bucket's units were on their way while its burst was lowered and raised again",
+		41239: "a bank paid for a hop that was dated past its horizon",
+	} {
+		if h := play(seed, nil); len(h.failures) > 0 {
+			t.Errorf("seed %d, in which %s: %s", seed, bug, h.failures[0])
+		}
+	}
+}
+
 func TestASeedRepeatsExactly(t *testing.T) {
 	for seed := range uint64(2) {
 		var first, second strings.Builder

@@ -1,0 +1,59 @@
+# One bank in each region
+
+**Decision.** A region's share of every limit is kept by one process, its bank, and gates hold only floats and top-ups. It is to replace the holders, the brokers and the counters of subjects.
+Until it has, both designs are in the program, and `TOLLGATE_QUOTA=bank` chooses this one. The rules are in [the package's comment](../../internal/bank/doc.go).
+
+[The book](book.md), [the tuning](bank-tuning.md), [the simulation](bank-simulation.md) and [what operators see](operating-banks.md) have pages of their own.
+
+## The problem
+
+[On a real price list](../measurements/where-the-time-goes.md) the earlier design refuses a fifth to a third of good calls for ten seconds, and a decision costs 2.3 times what it does on `plans`. With 38 gates in a region it collapses.
+Every gate holds units, so any gate may wait for any other, and each kind of crash and edit needs a mechanism of its own. There are three such designs, in 32,000 lines.
+
+## The comparison
+
+The runs are yet to be recorded.
+
+## What was chosen, and why
+
+The first plan kept each account's weights in the log, made a bucket of 32 lots, and had the bank deal every window ahead and settle it each second. It was checked in a model, and prototyped for windows alone.
+Each row below is where the product differs from it. Only the chosen option was built, so the reasons are by argument, unless they have a figure.
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| How a share follows its calls | A region lends a fraction of its own base to another, bank to bank. That takes one round trip, and no row. A borrower can only repay the owner, so when a region dies both sides of each loan end at one sealed time. | Weights in the log. They take two entries and about 3 s, and every gate applies each. Or loans that can be lent on: the owner could then not take its share back from a dead borrower. |
+| A bucket | The sum of smaller buckets. Each holder has some flow and some room, and fills by itself. The two are lent apart, since a region away from home needs room for a clump and hardly any flow. | Lots, which must be dealt and renewed 32 times in each fill, and spent oldest first |
+| What a gate has | An equal part of a float, by formula or by the bank's last notice, for as long as one lease for all accounts is renewed. An account within its float needs no answer from the bank. | A deal and a settlement for each second. Or credit, which the bank pays off as it is reported: a seat that changes hands then comes with a debt on every account, and never heals by itself. |
+| A gate that joins or dies | The number of seats changes at a time after every lease. No row is touched. | Weights for seats, which needs a list of exceptions for the accounts that are low |
+| The month | The same float, of 0.05% of the limit. A gate that joins in the middle is sold a little of each month before it is ready, by ordinary top-ups. | An allowance by formula, with counts of open and lost deals, and an entry that draws for all accounts when those fill |
+| A float after an edit | It is void from the edit's time, and the next hop brings another. No edit waits for a gate, or visits a row. | Fitting every float to the new terms before any lease is renewed |
+| Backups of a second's spending | None. The backups know until when the bank may sell, and an heir takes those pools as empty until then. | Rows for every sale, so that each hop waits for two more machines. See what this costs, below. |
+| The keeper | It backs everything, and is the bank if it is the last. So a region has one line. | A second line for long windows |
+| A call that lacks one limit's units | It brings the others' from the purse, so a hop for a bucket does not wait for the month's backups. | Paying wholly at the bank |
+| Subjects | A charge waits for the backups only beyond a slack of a 64th to a quarter of the limit. After a crash every subject owes one slack. | Waiting for each, which is six messages a turn. Or none, which shuts subjects out. A slack of an eighth for all would let eight crashes take a day. |
+| A silent gate's units | They are its own for 30 s, and then written off. If it returns later it drops them. | Proofs of death, and absentees |
+
+## Wrong guesses
+
+- **We expected the arithmetic to be the cost.** In a profile of `real` at a fifth of its size, paying from the purse took 1% of all CPU, and the lanes of banks 18%, about half of it in the kernel.
+- **Flushing as soon as anything waited** sent 11,100 messages a second inside regions, in simulation. Letting all but a call's own receipt wait for the beat of 20 ms sent 6,000, and admitted as many calls. That includes not backing up a float that is only lowered.
+- **We thought that few hops would do.** With 100 to 400 calls in a turn, 0.7% of calls is nearly every turn, and each such turn wakes two processes.
+- **Reports cannot show that gates hold nothing.** A dead gate's units look like a live one's, so a region recalled a part again and again, and callers were never told `limit_reached`.
+- **A file for the bank alone was not enough.** With nodes stopped in a random order, a tenant could spend as little as 25% of a lowered limit. A gate that finds no bank, and a backup that has asked to take over, now leave files too, and the worst was 99.9%.
+
+## What is left before the earlier design can go
+
+Wrong or missing, worst first:
+
+1. `migrate` does not put accounts, spending, subjects, weights or retirements in the book, so migrated limits answer 503.
+2. While an edit or a deal waits for its seal, its limits answer 503 from the announced time. With a log that took 4.8 s, 13% of the calls of `both-keepers` failed, and we infer that this was why.
+3. A hop that is given up after 100 ms may stay charged. On starved cores, `costs` then said `limit_reached` with 1,249 units unspent, and `spendable` lost units with no fault. A late receipt could refund them.
+4. A bank's death fails about 44,000 calls in simulation, where the aim is 20,000, because a small bucket is nearly all pool.
+5. `spendable` misses bars after `kill-all-gates`, since top-ups of small limits are large, and after `power-cut`, at 96% against 97%.
+6. [Some seeds of the simulation](bank-simulation.md#still-wrong) still fail, and it plays no reopening, retirement or deletion.
+7. A region that is back from a cut says `share_empty` until it is dealt again, so proxies do not turn to another.
+8. A gate that starts over 1.5 s before the node with the bank's file begins a new line.
+9. Small windows that are spread evenly pass up to 3.6 points fewer calls.
+10. A bucket keeps back 50 ms of refill whatever `clock_tolerance` is. A held call looks for units every 20 ms by itself. `/v1/owners` does not list banks.
+
+For speed, the next step is to read the bank's lane in the gate's own turns, and to answer a hop with the next turn's write. We estimate that to save two thirds of a hop's CPU, for up to 2 ms more on the calls that hop.
