@@ -62,7 +62,7 @@ We expected a draw beyond the reserve to overspend. It does not, since the entry
 
 ## Still wrong
 
-- In seed 40688 a minute's window loses 15%, and in 32578 a window loses three units of 26,141. Neither has been traced. In 43525 a gate gives up its hand-over to a slow log, and goes on from its file.
+- Of seeds 700,001 to 704,000, which were played after the last fix, none overspends. In 702227 a month loses 2%, as a minute's window lost 15% in 40688 and one lost three units in 32578. None of those has been traced. In 43525 a gate gives up its hand-over to a slow log, and goes on from its file.
 - About one seed in 1,500 says "reached" early after a fault. In 32205 an ended line's units came back afterwards, which the judge does not allow for. 30376, 31677 and 32458 have not been traced.
 - If a region's nodes all stop, and a gate starts over 1.5 s before the node that has the bank's file, it begins a new line. Subjects are then shut out as after a crash.
 - An heir that missed the lowering of a float keeps back too much, until the float next changes.

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -64,7 +65,14 @@ func (b tab) fill(selector, text string) {
 
 func (b tab) click(selector string) {
 	b.Helper()
-	b.do(chromedp.Click(chromedp.CSS(selector)))
+	// A panel that is drawn again each second may replace the element between its being found and clicked.
+	err := chromedp.Do(b.ctx, chromedp.Click(chromedp.CSS(selector)))
+	for again := 0; again < 3 && err != nil && strings.Contains(err.Error(), "(-32000)"); again++ {
+		err = chromedp.Do(b.ctx, chromedp.Click(chromedp.CSS(selector)))
+	}
+	if err != nil {
+		b.Fatal(err)
+	}
 }
 
 // see waits until the visible text of what selector matches, one element a line, matches pattern.
