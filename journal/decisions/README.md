@@ -88,7 +88,7 @@ Each page opens with its decision and whether that still stands.
 
 | Quota | |
 |---|---|
-| [banks](banks.md) | One bank in each region, and gates that hold only floats, beside the design that it is to replace |
+| [banks](banks.md) | One bank in each region, and gates that hold only floats, and how that compares with the design that it is meant to replace |
 | [book](book.md) | What the log decides for banks: terms, deals, posts and reserves |
 | [bank-simulation](bank-simulation.md) | The adversary that plays the real banks, and the bugs that it found |
 | [bank-tuning](bank-tuning.md) | Regions trade by what a unit is worth, and how near 99.99% any escrow can come |

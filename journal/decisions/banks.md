@@ -1,7 +1,7 @@
 # One bank in each region
 
-**Decision.** A region's share of every limit is kept by one process, its bank, and gates hold only floats and top-ups. It is to replace the holders, the brokers and the counters of subjects.
-Until it has, both designs are in the program, and `TOLLGATE_QUOTA=bank` chooses this one. The rules are in [the package's comment](../../internal/bank/doc.go).
+**Not decided yet.** A region's share of every limit is kept by one process, its bank, and gates hold only floats and top-ups. It is meant to replace the holders, the brokers and the counters of subjects.
+At 2M calls a second it takes less CPU on `real` than they do, but **admits fewer calls and answers later**. Until one is chosen, both designs are in the program, and `TOLLGATE_QUOTA=bank` chooses this one. The rules are in [the package's comment](../../internal/bank/doc.go).
 
 [The book](book.md), [the tuning](bank-tuning.md), [the simulation](bank-simulation.md) and [what operators see](operating-banks.md) have pages of their own.
 
@@ -12,7 +12,35 @@ Every gate holds units, so any gate may wait for any other, and each kind of cra
 
 ## The comparison
 
-The runs are yet to be recorded.
+Both designs ran from e352ed93, in turn, three times each, on one machine of 32 cores that ran nothing else. Each run had 4M keys, 300,000 sessions, every tenant and 2M calls a second, with `--duration 36s --warm-up 20s --share-cores`.
+"8 gates" is `real` with `--gates 8 --large 1`. Each cell has the three runs in order. The host took cores away during the first pair, for 847 and 473 CPU-seconds against 17 to 141 later, so weigh the second and third.
+
+| | Thousands a CPU-second, warm | First try in the first 10 s, % | First try, warm, % | Over the limit, % | Of those, months | p99.9, warm, ms | The floor's, ms | Calls that waited, % |
+|---|---|---|---|---|---|---|---|---|
+| `plans`, holders | 184, 259, 250 | | 99.16, 99.93, 99.93 | 95.5, 96.5, 96.6 | | late, 7.1, 9.9 | 77, 4.0, 3.8 | 0.35, 0.30, 0.30 |
+| `plans`, banks | 179, 186, 196 | | 96.61, 99.93, 99.92 | 92.8, 94.3, 94.1 | | late, 38, 39 | 20, 4.7, 4.9 | 1.2, 1.2, 1.2 |
+| `real`, holders | 83, 108, 107 | 32, 69, 60 | 77.6, 99.53, 99.51 | 88.7, 96.6, 96.6 | 87, 99, 99 | late, 24, 241 | 61, 9.0, 10 | 1.0, 0.6, 0.6 |
+| `real`, banks | 137, 121, 122 | 37, 47, 45 | 96.6, 88.3, 89.4 | 96.4, 92.2, 88.4 | 74, 73, 73 | late, late, late | 7.0, 6.1, 6.5 | 1.2, 4.4, 3.2 |
+| 8 gates, holders | 83, 95, 93 | 59, 51, 58 | 84.4, 97.7, 98.1 | 88.9, 92.3, 93.1 | 95, 97, 98 | late, 118, late | 40, 25, 13 | 0.8, 0.5, 0.5 |
+| 8 gates, banks | 131, 134, 115 | 54, 54, 52 | 84.1, 90.3, 81.4 | 80.3, 80.3, 78.9 | 77, 77, 76 | late, late, late | 6.1, 7.0, 8.8 | 14.6, 11.3, 17.9 |
+
+"Late" means that over 0.1% of calls got no decision in time. "Over the limit" is how much of its limit a tenant that asks for more could spend.
+
+- **No run overspent.** Holders broke *local* twice, both in the first run. Banks broke it in two runs with 8 gates, and broke *same answer* in all three of `plans`, on 3, 3 and 2 calls of 63M. Those calls are not traced.
+- **Banks spare the log, and load the network.** They wrote 25 rows a second on `plans` and 400 to 530 on `real`, against 460 and 4,700 to 6,700. Between regions they sent 3.6 and 6 to 8 MiB a second, against 0.7 to 1.6.
+- **Banks are late while cores are free.** On `real`, 10 of the 32 were idle. At a fifth of the size, in single runs on a busy machine, banks admitted 99.86% at 104,000 a CPU-second, and holders 98.7% at 79,000.
+
+We infer that a bank saturates, since one lock serves its trades, its backups and its hops. No real process has been profiled at this rate. In a profile of `banksim -every 7 -for 12s real`, nodes took 65% of the CPU:
+
+| Work | Of all CPU |
+|---|---|
+| Coding rows for backups | 15% |
+| Answering other regions' asks | 13% |
+| Making and filling accounts | 11% |
+| Charging calls that hop | 9% |
+| Gifts and other mail | 7% |
+
+Scaled to every tenant, that is about 5 cores over the five regions, for 122,000 asks, 96,000 gifts and 80,000 notices a second.
 
 ## What was chosen, and why
 
@@ -35,6 +63,7 @@ Each row below is where the product differs from it. Only the chosen option was 
 
 ## Wrong guesses
 
+- **We tuned the trades in virtual time, where they cost nothing.** The simulation admits 99.84% of `real` in the first 10 s and 99.9% after. Real processes at the same rate admit under half, and then 88 to 97%.
 - **We expected the arithmetic to be the cost.** In a profile of `real` at a fifth of its size, paying from the purse took 1% of all CPU, and the lanes of banks 18%, about half of it in the kernel.
 - **Flushing as soon as anything waited** sent 11,100 messages a second inside regions, in simulation. Letting all but a call's own receipt wait for the beat of 20 ms sent 6,000, and admitted as many calls. That includes not backing up a float that is only lowered.
 - **We thought that few hops would do.** With 100 to 400 calls in a turn, 0.7% of calls is nearly every turn, and each such turn wakes two processes.
@@ -45,15 +74,17 @@ Each row below is where the product differs from it. Only the chosen option was 
 
 Wrong or missing, worst first:
 
-1. `migrate` does not put accounts, spending, subjects, weights or retirements in the book, so migrated limits answer 503.
-2. While an edit or a deal waits for its seal, its limits answer 503 from the announced time. With a log that took 4.8 s, 13% of the calls of `both-keepers` failed, and we infer that this was why.
-3. A hop that is given up after 100 ms may stay charged. On starved cores, `costs` then said `limit_reached` with 1,249 units unspent, and `spendable` lost units with no fault. A late receipt could refund them.
-4. A bank's death fails about 44,000 calls in simulation, where the aim is 20,000, because a small bucket is nearly all pool.
-5. `spendable` misses bars after `kill-all-gates`, since top-ups of small limits are large, and after `power-cut`, at 96% against 97%.
-6. [Some seeds of the simulation](bank-simulation.md#still-wrong) still fail, and it plays no reopening, retirement or deletion.
-7. A region that is back from a cut says `share_empty` until it is dealt again, so proxies do not turn to another.
-8. A gate that starts over 1.5 s before the node with the bank's file begins a new line.
-9. Small windows that are spread evenly pass up to 3.6 points fewer calls.
-10. A bucket keeps back 50 ms of refill whatever `clock_tolerance` is. A held call looks for units every 20 ms by itself. `/v1/owners` does not list banks.
+1. A bank falls behind at 2M calls a second. Profile one at that rate. Then give trades a budget in each beat, behind the hops, ask far less often, and make rows cheaper to code.
+2. *Same answer* breaks on `plans`. Our guess is that a hop which was given up stays charged, as in the fifth item.
+3. `migrate` does not put accounts, spending, subjects, weights or retirements in the book, so migrated limits answer 503.
+4. While an edit or a deal waits for its seal, its limits answer 503 from the announced time. With a log that took 4.8 s, 13% of the calls of `both-keepers` failed, and we infer that this was why.
+5. A hop that is given up after 100 ms may stay charged. On starved cores, `costs` then said `limit_reached` with 1,249 units unspent, and `spendable` lost units with no fault. A late receipt could refund them.
+6. A bank's death fails about 44,000 calls in simulation, where the aim is 20,000, because a small bucket is nearly all pool.
+7. `spendable` misses bars after `kill-all-gates`, since top-ups of small limits are large, and after `power-cut`, at 96% against 97%.
+8. [Some seeds of the simulation](bank-simulation.md#still-wrong) still fail, and it plays no reopening, retirement or deletion.
+9. A region that is back from a cut says `share_empty` until it is dealt again, so proxies do not turn to another.
+10. A gate that starts over 1.5 s before the node with the bank's file begins a new line.
+11. Small windows that are spread evenly pass up to 3.6 points fewer calls.
+12. A bucket keeps back 50 ms of refill whatever `clock_tolerance` is. A held call looks for units every 20 ms by itself. `/v1/owners` does not list banks.
 
 For speed, the next step is to read the bank's lane in the gate's own turns, and to answer a hop with the next turn's write. We estimate that to save two thirds of a hop's CPU, for up to 2 ms more on the calls that hop.
