@@ -1,7 +1,7 @@
 # One bank in each region
 
 **Not decided yet.** A region's share of every limit is kept by one process, its bank, and gates hold only floats and top-ups. It is meant to replace the holders, the brokers and the counters of subjects.
-At 2M calls a second it takes less CPU on `real` than they do, but **admits fewer calls and answers later**. Until one is chosen, both designs are in the program, and `TOLLGATE_QUOTA=bank` chooses this one. The rules are in [the package's comment](../../internal/bank/doc.go).
+At 2M calls a second it takes less CPU on `real` than they do. On one machine it also admitted more, but on another it **fell behind, and admitted far fewer**. Until one is chosen, both designs are in the program, and `TOLLGATE_QUOTA=bank` chooses this one. The rules are in [the package's comment](../../internal/bank/doc.go).
 
 [The book](book.md), [the tuning](bank-tuning.md), [the simulation](bank-simulation.md) and [what operators see](operating-banks.md) have pages of their own.
 
@@ -30,17 +30,22 @@ Both designs ran from e352ed93, in turn, three times each, on one machine of 32 
 - **Banks spare the log, and load the network.** They wrote 25 rows a second on `plans` and 400 to 530 on `real`, against 460 and 4,700 to 6,700. Between regions they sent 3.6 and 6 to 8 MiB a second, against 0.7 to 1.6.
 - **Banks are late while cores are free.** On `real`, 10 of the 32 were idle. At a fifth of the size, in single runs on a busy machine, banks admitted 99.86% at 104,000 a CPU-second, and holders 98.7% at 79,000.
 
-We infer that a bank saturates, since one lock serves its trades, its backups and its hops. No real process has been profiled at this rate. In a profile of `banksim -every 7 -for 12s real`, nodes took 65% of the CPU:
+### On a second machine, banks kept up
 
-| Work | Of all CPU |
-|---|---|
-| Coding rows for backups | 15% |
-| Answering other regions' asks | 13% |
-| Making and filling accounts | 11% |
-| Charging calls that hop | 9% |
-| Gifts and other mail | 7% |
+These are single runs of e0014504 on another machine of 32 cores, with the same flags, 600,000 keys and 50,000 sessions. Banks on `real` were being profiled.
 
-Scaled to every tenant, that is about 5 cores over the five regions, for 122,000 asks, 96,000 gifts and 80,000 notices a second.
+| | Thousands a CPU-second, warm | First try in the first 10 s, % | First try, warm, % | Over the limit: buckets, months, % | p99.9, warm, ms | The floor's, ms |
+|---|---|---|---|---|---|---|
+| `real`, holders | 128 | 76.8 | 99.61 | 96.5, 99.7 | 18 | 6.5 |
+| `real`, banks | 205 | 91.3 | 99.94 | 97.2, 98.5 | 10 | 6.2 |
+| `plans`, banks | 269 | | 99.91 | | 19 | 5.6 |
+
+The machine, the data and the commit all differ from the first table's, and we have not found which matters. With banks, `plans` started badly: it admitted 90.3% of the whole run, and its last gate took 11 s to refuse under 1%.
+It broke *same answer* on 6 calls of 65M. The three that the report shows were told `limit_reached` with at most 24 of 25 units spent, all within one second.
+
+One lock serves a bank's trades, its backups and its hops. In the profile of `real`, work under those locks took 2.95 of 10.4 cores: **about 0.4 in each of five processes**, which we take for the banks, and 0.06 to 0.14 in the others.
+The five are alike, though one region has four times the calls of another, so this cost does not follow a region's calls. Of the time under the lock, 19% codes rows for backups, and 18% writes to sockets.
+We infer that a slower machine saturates the lock. That has not been profiled. In simulation the banks exchange 122,000 asks, 96,000 gifts and 80,000 notices a second.
 
 ## What was chosen, and why
 
@@ -63,7 +68,7 @@ Each row below is where the product differs from it. Only the chosen option was 
 
 ## Wrong guesses
 
-- **We tuned the trades in virtual time, where they cost nothing.** The simulation admits 99.84% of `real` in the first 10 s and 99.9% after. Real processes at the same rate admit under half, and then 88 to 97%.
+- **We tuned the trades in virtual time, where they cost nothing.** The simulation admits 99.84% of `real` in the first 10 s and 99.9% after. Real processes at the same rate admit 37 to 91% at first, and then 88 to 99.94%.
 - **We expected the arithmetic to be the cost.** In a profile of `real` at a fifth of its size, paying from the purse took 1% of all CPU, and the lanes of banks 18%, about half of it in the kernel.
 - **Flushing as soon as anything waited** sent 11,100 messages a second inside regions, in simulation. Letting all but a call's own receipt wait for the beat of 20 ms sent 6,000, and admitted as many calls. That includes not backing up a float that is only lowered.
 - **We thought that few hops would do.** With 100 to 400 calls in a turn, 0.7% of calls is nearly every turn, and each such turn wakes two processes.
@@ -74,8 +79,8 @@ Each row below is where the product differs from it. Only the chosen option was 
 
 Wrong or missing, worst first:
 
-1. A bank falls behind at 2M calls a second. Profile one at that rate. Then give trades a budget in each beat, behind the hops, ask far less often, and make rows cheaper to code.
-2. *Same answer* breaks on `plans`. Our guess is that a hop which was given up stays charged, as in the fifth item.
+1. A bank can fall behind at 2M calls a second, above all at the start. Profile one where it does. Then write to sockets outside the lock, give trades a budget in each beat, behind the hops, ask far less often, and make rows cheaper to code.
+2. *Same answer* breaks on `plans`, where a few calls are told `limit_reached` with a unit left. Our guess is that a hop which was given up stays charged, as in the fifth item.
 3. `migrate` does not put accounts, spending, subjects, weights or retirements in the book, so migrated limits answer 503.
 4. While an edit or a deal waits for its seal, its limits answer 503 from the announced time. With a log that took 4.8 s, 13% of the calls of `both-keepers` failed, and we infer that this was why.
 5. A hop that is given up after 100 ms may stay charged. On starved cores, `costs` then said `limit_reached` with 1,249 units unspent, and `spendable` lost units with no fault. A late receipt could refund them.
