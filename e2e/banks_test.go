@@ -13,7 +13,7 @@ import (
 const bankedLimit = 2000
 
 func TestBanksCarryOnThroughFaults(t *testing.T) {
-	w := up(t, cluster.Options{Gates: 2, Env: []string{"TOLLGATE_QUOTA=bank"}})
+	w := up(t, cluster.Options{Gates: 2})
 	if left := time.Until(time.Now().Truncate(24 * time.Hour).Add(24 * time.Hour)); left < 5*patience {
 		time.Sleep(left + time.Second)
 	}

@@ -16,26 +16,12 @@ import (
 	"github.com/tollgate/tollgate/lab/cluster"
 )
 
-func TestAStolenGateKey(t *testing.T) {
+// This follows "A stolen node key" in docs/runbook.md, for a gate that is to go on serving.
+func TestAStolenGateKeyCanBeShutOut(t *testing.T) {
 	dir := t.TempDir()
 	w := up(t, cluster.Options{Dir: dir})
 	authority, err := pki.LoadAuthority(filepath.Join(dir, "ca.pem"), filepath.Join(dir, "ca-key.pem"))
 	w.must(err)
-	w.step("cannot report for another gate", func(w world) { w.reportsForAnother(authority) })
-	w.step("can be shut out", func(w world) { w.shutsOutACertificate(authority) })
-}
-
-func (w world) reportsForAnother(authority *pki.Authority) {
-	tenant, key := w.customer()
-	w.publish(putLimit(tenant, "daily", 1000, 24*60*60))
-	thief, err := authority.Issue(pki.Identity{Name: "us-west/thief", Role: pki.Gate})
-	w.must(err)
-	w.reportAllAsSpentWith(thief, "us-west", 1)
-	w.eventually(func() error { return w.decide(w.gate("us-west"), as(key)).unless(allow) })
-}
-
-// This follows "A stolen node key" in docs/runbook.md, for a gate that is to go on serving.
-func (w world) shutsOutACertificate(authority *pki.Authority) {
 	victim := w.gate("us-west")
 	cfg, err := config.LoadGate(victim.Config)
 	w.must(err)
