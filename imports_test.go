@@ -79,14 +79,6 @@ func TestGateKnowsNeitherRaftNorPebble(t *testing.T) {
 		"go.etcd.io/raft", "github.com/cockroachdb/pebble", "internal/replog", "internal/keeper")
 }
 
-// The gate's limiter knows nothing of checks or usage. The rest of the gate only charges the table, and moves no units.
-func TestOnlyTheLimiterWiresAGatesQuota(t *testing.T) {
-	direct := imports(t, ".Imports")
-	forbid(t, direct, []string{"internal/gate/limiter"}, "=internal/gate", "internal/gate/reporter", "internal/usage")
-	delete(direct, "internal/gate/limiter")
-	forbid(t, direct, []string{"internal/gate"}, "internal/quota/holder", "internal/quota/custody", "internal/quota/broker", "internal/wire/brokerlink")
-}
-
 func TestTheReporterTouchesNoQuotaOrLease(t *testing.T) {
 	forbid(t, imports(t, ".Imports"), []string{"internal/gate/reporter"}, "internal/gate", "internal/quota", "internal/lease")
 }

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/internal/policy"
-	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 )
 
@@ -21,7 +20,6 @@ type Batch struct {
 	calls    [MaxBatch]*policy.Call
 	verdicts [MaxBatch]*policy.Verdict
 	accounts []uint32
-	subjects []grant.Item
 }
 
 // A Check is a call and its answer.
@@ -42,9 +40,8 @@ func (g *Gate) CheckAll(b *Batch, now clock.Instant) clock.Instant {
 	view := g.mirror.view.Load() // in the order of judge
 	view.policy.DecideAll(calls, now.Wall, verdicts, &b.space)
 	now = g.clock.Now()
-	accounts := g.fetch(b, view, now)
+	g.fetch(b, view, now)
 	for _, c := range b.Checks {
-		accounts.Reach(len(c.Answer.Limits))
 		if tally := g.tallies.of(&b.Checks[0].Answer); c.Answer.tally != tally {
 			c.Answer.tally = tally
 		}
@@ -62,7 +59,7 @@ func (g *Gate) CheckAll(b *Batch, now clock.Instant) clock.Instant {
 }
 
 // fetch starts to fetch what charging and counting a batch will touch.
-func (g *Gate) fetch(b *Batch, view *view, now clock.Instant) grant.Fetcher {
+func (g *Gate) fetch(b *Batch, view *view, now clock.Instant) {
 	verdicts, accounts := b.verdicts[:len(b.Checks)], b.accounts[:0]
 	for _, v := range verdicts {
 		for i := range v.Limits {
@@ -70,14 +67,6 @@ func (g *Gate) fetch(b *Batch, view *view, now clock.Instant) grant.Fetcher {
 		}
 	}
 	b.accounts = accounts
-	if g.bank != nil {
-		g.bank.Node.Fetch(accounts)
-		accounts = nil
-	}
-	fetcher := g.quota.Table().Fetch(accounts, now)
-	if g.quota.Subjects().IsLarge() {
-		g.fetchSubjects(b)
-	}
+	g.bank.Node.Fetch(accounts)
 	view.meter.Prefetch(verdicts, now.Wall)
-	return fetcher
 }

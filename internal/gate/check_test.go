@@ -75,7 +75,6 @@ func (b bench) start(history, version uint64, lost ...*nodev1.VersionRange) {
 func (b bench) load(history, version uint64, lost ...*nodev1.VersionRange) {
 	b.start(history, version, lost...)
 	b.must(b.install())
-	b.awaitHolder()
 }
 
 func (b bench) prove(history, version uint64, askedAgo time.Duration) {
@@ -128,7 +127,6 @@ func inVirtualTime(t *testing.T, test func(bench)) {
 		b.load(1, 10)
 		b.want(callWith(0, 0), batch.Stale, 0)
 		b.prove(1, 10, 0)
-		synctest.Wait() // for quota's queue, whose horizon would otherwise replace one that the test sets
 		test(b)
 	})
 }

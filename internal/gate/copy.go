@@ -16,12 +16,10 @@ import (
 // keepCopy reads the copy, lets the feed begin, and then keeps the copy current until ctx ends.
 func (g *Gate) keepCopy(ctx context.Context) {
 	began := time.Now()
-	g.stored = g.copy.Load(ctx, func() { g.quota.ExpectLease(true) })
+	g.stored = g.copy.Load(ctx)
 	if g.stored != nil {
 		g.storedHistory.Store(g.stored.Start.History)
 		g.log.Info("read the copy of the policy", "version", g.stored.Start.Version, "took", time.Since(began).Round(time.Millisecond))
-	} else {
-		g.quota.ExpectLease(false)
 	}
 	<-g.feeding
 	g.copy.Run(ctx)
@@ -46,7 +44,6 @@ func (f *follower) rejectStored(s *nodev1.SnapshotStart) {
 	f.log.Info("throwing away the copy of the policy", "reason", reason)
 	f.stored.Policy.Close()
 	f.stored = nil
-	f.quota.ExpectLease(false)
 }
 
 // fetchOutline asks the chosen keeper for a snapshot without keys and sessions, on a lane of its own.

@@ -21,9 +21,7 @@ func (a *Answer) costly() bool {
 
 // judgeAside is judge for a caller that may block.
 func (g *Gate) judgeAside(c *Call, a *Answer) {
-	if a.isGuest() {
-		g.admit(a, g.mirror.view.Load(), g.clock.Now())
-	} else if !a.costly() {
+	if !a.costly() {
 		g.judge((*policy.Policy).Decide, c, g.clock.Now(), a)
 	}
 	if a.unverified() {

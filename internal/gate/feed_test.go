@@ -29,7 +29,7 @@ func FuzzFeed(f *testing.F) {
 	f.Add(end, start, start)
 	b := newBench(f, config.Gate{})
 	f.Fuzz(func(t *testing.T, first, second, third []byte) {
-		b.mirror = newMirror(b.waiters.Reach, b.quota.SetHorizon)
+		b.mirror = newMirror(b.waiters.Reach, b.bank.SetHorizon, b.bank.Apply)
 		b := bench{t, &follower{Gate: b.Gate}}
 		defer b.mirror.drop()
 		defer b.abandon()

@@ -15,14 +15,16 @@ import (
 // tallies counts answers. One counter for all cores would be the only memory that checks share
 // and write, so each Answer, which lives long and stays with a core, counts in one of many.
 type tallies struct {
-	checks        [64]tally
-	dealt         atomic.Uint32
-	sessions      tally
-	snapshots     atomic.Uint64
-	verified      atomic.Uint64 // JWTs
-	copyUsed      atomic.Bool
-	shadowLimited atomic.Uint64 // checks that a shadow limit would have refused
-	started       time.Time     // when counting began
+	checks                   [64]tally
+	dealt                    atomic.Uint32
+	sessions                 tally
+	snapshots                atomic.Uint64
+	verified                 atomic.Uint64 // JWTs
+	copyUsed                 atomic.Bool
+	shadowLimited            atomic.Uint64 // checks that a shadow limit would have refused
+	crowdedOut               atomic.Uint64 // checks that would have been held, and found no place
+	heldForUnits, heldAtEdge struct{ allowed, refused atomic.Uint64 }
+	started                  time.Time // when counting began
 }
 
 type tally struct {
@@ -80,8 +82,6 @@ var (
 	shadowMetric       = metric("quota_shadowed_total", "Checks that were allowed, and that a shadow limit would have refused.")
 	withRoomMetric     = metric("refused_with_room_total", "Checks that got share_empty, apart from those of tenants that seem to be over their limit.")
 	heldMetric         = metric("held_calls_total", "Checks that were held and not refused at once: for units, under a limit's waitMs, or for a window's edge to pass.", "until", "outcome")
-	owedMetric         = metric("shadow_calls_owed", "Calls that a shadow limit has allowed, and has yet to count.")
-	uncountedMetric    = metric("shadow_calls_dropped_total", "Such calls that the gate had no room to remember.")
 	crowdedOutMetric   = metric("holds_refused_total", "Checks that would have been held, but their tenant or the gate had too many calls waiting.")
 	shadowRuleMetric   = metric("rules_shadowed_total", "Checks whose answer a shadow rule would have changed.")
 	verifiedMetric     = metric("jwts_verified_total", "JWTs that were not in the cache and took a turn to be verified, forged ones included.")
@@ -125,12 +125,7 @@ func (g *Gate) Collect(out chan<- prometheus.Metric) {
 		counter(decisionsMetric, checks.ByReason[r], r.Decision(), reason)
 		counter(sessionsMetric, g.tallies.sessions.byReason[r].Load(), r.Decision(), reason)
 	}
-	if g.bank != nil {
-		g.collectBank(counter, gauge)
-	} else {
-		g.quota.Collect(counter, gauge)
-		g.courier.Collect(g.quota.Table().Deal(), counter, gauge)
-	}
+	g.collectBank(counter, gauge)
 	counter(shadowMetric, g.tallies.shadowLimited.Load())
 	var shadowed, withRoom uint64
 	for i := range g.tallies.checks {
@@ -138,11 +133,11 @@ func (g *Gate) Collect(out chan<- prometheus.Metric) {
 		withRoom += g.tallies.checks[i].withRoom.Load()
 	}
 	counter(withRoomMetric, withRoom)
-	counter(heldMetric, g.holds.forUnits.allowed.Load(), "units", "allowed")
-	counter(heldMetric, g.holds.forUnits.refused.Load(), "units", "refused")
-	counter(heldMetric, g.holds.atEdge.allowed.Load(), "edge", "allowed")
-	counter(heldMetric, g.holds.atEdge.refused.Load(), "edge", "refused")
-	counter(crowdedOutMetric, g.holds.crowdedOut.Load())
+	counter(heldMetric, g.tallies.heldForUnits.allowed.Load(), "units", "allowed")
+	counter(heldMetric, g.tallies.heldForUnits.refused.Load(), "units", "refused")
+	counter(heldMetric, g.tallies.heldAtEdge.allowed.Load(), "edge", "allowed")
+	counter(heldMetric, g.tallies.heldAtEdge.refused.Load(), "edge", "refused")
+	counter(crowdedOutMetric, g.tallies.crowdedOut.Load())
 	counter(shadowRuleMetric, shadowed)
 	counter(verifiedMetric, g.tallies.verified.Load())
 	counter(snapshotsMetric, g.tallies.snapshots.Load())
@@ -162,8 +157,6 @@ func (g *Gate) Collect(out chan<- prometheus.Metric) {
 	gauge(readyMetric, oneIf(g.Ready()))
 	gauge(leaseMetric, g.LeaseLeft().Seconds())
 	gauge(versionMetric, float64(g.mirror.version()))
-	gauge(owedMetric, float64(g.arrears.calls.Load()))
-	counter(uncountedMetric, g.arrears.dropped.Load())
 	gauge(waitingMetric, float64(g.waiting.Load()))
 	gauge(savingMetric, float64(g.sessions.saving.Load()))
 	chosen, _ := g.keepers.choice()

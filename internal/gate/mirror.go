@@ -43,13 +43,13 @@ type mirror struct {
 	mu       sync.Mutex
 	history  uint64        // of the policy; zero while the mirror holds none
 	applied  uint64        // the policy's version
-	index    uint64        // of the last entry fed; above applied if the latest entries changed only the quota ledger
+	index    uint64        // of the last entry fed; above applied if the latest entries changed only the book
 	lease    lease.Lease   // counts only proofs of this history, and starts afresh with another
 	proven   uint64        // the version that the newest proof of this history named
 	provenAt time.Duration // when that was asked for
-	epoch    uint64        // of the quota ledger
+	epoch    uint64        // of the book
 	horizon  lease.Horizon // counts only proofs of this epoch, and starts afresh with another
-	// withheld hides the lease from checks, while a gate that has just started joins its neighbours.
+	// withheld hides the lease from checks, while a gate that has just started joins its bank.
 	withheld bool
 
 	lineage // past.go
@@ -82,10 +82,10 @@ func (v *view) hasLostSession(token []byte) bool {
 	return ok && v.hasLost(savedAt)
 }
 
-func newMirror(reached func(uint64), extended func(uint64, int64, time.Duration)) *mirror {
+func newMirror(reached func(uint64), extended func(uint64, int64, time.Duration), applyBook func(*nodev1.BookUpdate)) *mirror {
 	none := policy.New(policy.Sizes{})
 	none.Close()
-	r := &mirror{reached: reached, extended: extended, lineage: lineage{disowned: make(chan struct{})}}
+	r := &mirror{reached: reached, extended: extended, applyBook: applyBook, lineage: lineage{disowned: make(chan struct{})}}
 	r.view.Store(&view{policy: none, meter: new(usage.Meter)})
 	return r
 }
@@ -132,8 +132,8 @@ func (r *mirror) count(p *nodev1.Proof) {
 	}
 }
 
-// apply takes in one entry of the feed. The ledger goes first, so a check never meets a limit that has no account.
-func (r *mirror) apply(m *nodev1.Feed, applyLedger func(u *nodev1.LedgerUpdate, withPolicy bool)) error {
+// apply takes in one entry of the feed. The book goes first, so a check never meets a limit that has no account.
+func (r *mirror) apply(m *nodev1.Feed) error {
 	u := m.GetUpdate()
 	index := max(m.Index, u.GetVersion())
 	if have := r.follow().After; index <= have {
@@ -143,9 +143,6 @@ func (r *mirror) apply(m *nodev1.Feed, applyLedger func(u *nodev1.LedgerUpdate, 
 		r.lose(m.Chapter)
 	}
 	// Outside the lock: a large update must not hold up proofs for the version before it.
-	if m.Ledger != nil {
-		applyLedger(m.Ledger, u != nil)
-	}
 	if m.Book != nil {
 		r.applyBook(m.Book)
 	}
@@ -160,9 +157,6 @@ func (r *mirror) apply(m *nodev1.Feed, applyLedger func(u *nodev1.LedgerUpdate, 
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if epoch := m.Ledger.GetEpoch(); epoch != nil {
-		r.enterEpoch(epoch.Epoch)
-	}
 	if head := m.Book.GetHead(); head != nil {
 		r.enterEpoch(head.Epoch)
 	}
@@ -196,7 +190,7 @@ func (r *mirror) lose(c *nodev1.Chapter) {
 	r.view.Store(&v)
 }
 
-// skipTo records that an entry's change to the ledger has been applied, though its policy could not be.
+// skipTo records that an entry's change to the book has been applied, though its policy could not be.
 // The next snapshot must include that entry, or the feed would bring its units a second time.
 func (r *mirror) skipTo(index uint64, begun *nodev1.Chapter) {
 	r.mu.Lock()

@@ -3,7 +3,6 @@ package gate
 import (
 	"errors"
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -35,9 +34,6 @@ type lineage struct {
 	pastOf uint64 // the history that past belongs to; zero until there has been a policy
 	past   lease.Past
 	early  []*nodev1.Proof // of chapters that the feed has yet to bring
-	// chapteredAt is when the gate first asked for a proof from beyond chapter zero, or zero. A keeper that is still in that
-	// chapter when it answers such an ask has been rolled back to before format 8, and will begin no other.
-	chapteredAt time.Duration
 }
 
 func (l *lineage) isDisowned() bool {
@@ -62,21 +58,13 @@ func (r *mirror) disown() error {
 func (r *mirror) ask(c *clock.Clock) *nodev1.Ask {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	now := c.Now().Mono
-	if r.past.Chapter() == 0 {
-		r.chapteredAt = 0
-	} else if r.chapteredAt == 0 {
-		r.chapteredAt = now
-	}
-	return &nodev1.Ask{Asked: int64(now), Version: r.applied, Chapter: new(r.past.Chapter()), History: r.pastOf, FeedIndex: r.index}
+	return &nodev1.Ask{Asked: int64(c.Now().Mono), Version: r.applied, Chapter: new(r.past.Chapter()), History: r.pastOf, FeedIndex: r.index}
 }
 
 // admits reports whether a proof is of the mirror's past. It keeps one that may yet prove to be. The caller holds mu.
 func (r *mirror) admits(p *nodev1.Proof) bool {
 	switch {
 	case p.History != r.pastOf:
-	case p.Chapter == 0 && r.chapteredAt != 0 && time.Duration(p.Asked) >= r.chapteredAt:
-		r.disown()
 	case r.past.Has(p.Chapter, p.FeedIndex):
 		r.early = slices.DeleteFunc(r.early, func(e *nodev1.Proof) bool { return e.Asked <= p.Asked })
 		return r.history != 0
@@ -131,9 +119,6 @@ func (r *mirror) enterPast(history uint64, past lease.Past) {
 	if history != r.pastOf || r.history == 0 {
 		r.early = nil
 	}
-	if history != r.pastOf {
-		r.chapteredAt = 0
-	}
 	r.pastOf, r.past = history, past
 	r.early = slices.DeleteFunc(r.early, func(p *nodev1.Proof) bool {
 		if past.Has(p.Chapter, p.FeedIndex) {
@@ -148,13 +133,4 @@ func (r *mirror) place() (history, chapter, index uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.pastOf, r.past.Chapter(), r.index
-}
-
-// lacks reports whether an earlier incarnation's place is in a past that the keepers have lost. The mirror can
-// tell once it has come as far, or has had a lease. Another history is not lost in that sense: its epoch tells it apart.
-func (r *mirror) lacks(history, chapter, index uint64) (lost, known bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	known = r.pastOf != 0 && !r.isDisowned() && (r.index >= index || r.lease.Until() != 0)
-	return history == r.pastOf && !r.past.Has(chapter, index), known
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/tollgate/tollgate/api/batch"
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
-	"github.com/tollgate/tollgate/internal/config"
 	"github.com/tollgate/tollgate/internal/lease"
 	"github.com/tollgate/tollgate/internal/policy"
 )
@@ -58,7 +57,6 @@ func TestAProofOfAnotherPastGivesNoLease(t *testing.T) {
 		"a level log":                  {forked, 20, 20, true},
 		"a longer log":                 {forked, 30, 30, false},
 		"a longer log, of old changes": {forked, 12, 30, false},
-		"a log from before format 8":   {earlier, 9, 9, true},
 	} {
 		inAChapter(t, name, func(b bench) {
 			b.proveIn(c.past, c.version, c.index)
@@ -181,22 +179,4 @@ func TestACallThatARecoveryOvertakesIsRefusedItsLostVersion(t *testing.T) {
 		}, callWith(21, 0), b.Now(), a)
 		b.wantAnswer(a, batch.VersionLost, 1000)
 	})
-}
-
-// The limiter asks this of the place at which the gate's last stop left units on the disk.
-func TestAMirrorTellsWhetherAnEarlierStartsPlaceIsLost(t *testing.T) {
-	for index, want := range map[uint64]bool{15: false, 16: true} {
-		before, b := newBench(t, config.Gate{}), newBench(t, config.Gate{})
-		before.load(1, 10)
-		before.must(before.entry(index, shared[1]))
-		if _, known := b.mirror.lacks(before.mirror.place()); known {
-			t.Error("a gate with no policy can tell")
-		}
-		b.load(1, 10)
-		b.must(b.entry(15, forked[1]))
-		b.must(b.entry(30, forked[2]))
-		if lost, known := b.mirror.lacks(before.mirror.place()); !known || lost != want {
-			t.Errorf("the keepers' past has chapter 100 up to 15; entry %d is lost: %v, and that is known: %v", index, lost, known)
-		}
-	}
 }

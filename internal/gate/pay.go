@@ -31,8 +31,19 @@ var outcomeReasons = [...]policy.Reason{
 	bank.Paid: policy.Allowed, bank.Empty: policy.ShareEmpty, bank.Reached: policy.LimitReached, bank.Unavailable: policy.QuotaUnavailable,
 }
 
-// pay is the last test, for a call that has passed the others and has limits. It goes by the instant at which the lease was checked.
-func (g *Gate) pay(a *Answer, mayWait bool) {
+// chargeAtOnce is charge, for a call that has found no place to wait in.
+func (g *Gate) chargeAtOnce(a *Answer) {
+	if a.state == onHold {
+		g.tallies.crowdedOut.Add(1)
+	}
+	g.charge(a, false)
+}
+
+// charge is the last test. It sets the call's state, which is ready unless it may wait. It goes by the instant at which the lease was checked.
+func (g *Gate) charge(a *Answer, mayWait bool) {
+	if a.state = ready; a.Reason != policy.Allowed || len(a.Limits) == 0 {
+		return
+	}
 	p := &a.payment
 	if p.Items == nil {
 		p.Items, a.Windows = p.items[:0], a.windows[:0]
@@ -65,8 +76,6 @@ func (g *Gate) takeOutcome(a *Answer, mayWait bool) {
 		switch p.Outcome {
 		case bank.Unavailable:
 			return
-		case bank.Empty:
-			a.bill.RetryIn = min(p.RetryIn, time.Second)
 		case bank.Reached:
 			a.RetryAfter = uint32((p.RetryIn + time.Second - 1) / time.Second)
 		}

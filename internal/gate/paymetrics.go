@@ -46,9 +46,9 @@ func (g *Gate) collectBank(counter func(*prometheus.Desc, uint64, ...string), ga
 
 // countHold counts a call that has been held, and has its outcome.
 func (g *Gate) countHold(p *payment) {
-	counts := &g.holds.forUnits
+	counts := &g.tallies.heldForUnits
 	if p.lastHeldAtEdge {
-		counts = &g.holds.atEdge
+		counts = &g.tallies.heldAtEdge
 	}
 	if p.Outcome == bank.Paid {
 		counts.allowed.Add(1)

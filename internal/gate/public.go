@@ -1,12 +1,11 @@
 package gate
 
 import (
-	"cmp"
 	"encoding/hex"
+	"time"
 
 	"github.com/tollgate/tollgate/api/batch"
 	"github.com/tollgate/tollgate/api/reply"
-	"github.com/tollgate/tollgate/internal/gate/limiter"
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/wire/refusal"
 )
@@ -48,8 +47,8 @@ func (a *Answer) Public(p *batch.Answer) {
 		}
 	default:
 		p.DecisionID = append(p.DecisionID, a.decisionID()...)
-		if a.Reason == policy.ShareEmpty { // with no time from the table, it is an edit that is on its way
-			p.RetryAfterMs = uint32(cmp.Or(a.bill.RetryIn, limiter.Timeout).Milliseconds())
+		if a.Reason == policy.ShareEmpty {
+			p.RetryAfterMs = uint32(min(a.payment.RetryIn, time.Second).Milliseconds())
 		}
 	}
 }

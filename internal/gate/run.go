@@ -25,17 +25,13 @@ type Front interface {
 // shutdownTimeout outlasts the longest wait of a check. The gate's own stalls do not count, since it can answer nothing in them.
 const shutdownTimeout = LongestWait + time.Second
 
-// errDisplaced ends an incarnation that would never be dealt units again.
-var errDisplaced = errors.New("another region has taken this one's place in the log")
-
 // Run runs a gate until ctx ends or a listener fails, and then shuts it down in order. Pass front.Listen as listen.
 //
 // A gate whose past the keepers have lost is replaced by a new one, as if it had crashed and its copy of the policy were gone.
 // Its policy, its version, and all that it knows of quota came of that past, and so nothing is carried over.
-// One whose region has lost its place in the log stops cleanly, and is replaced too.
 func Run(ctx context.Context, cfg config.Gate, log *slog.Logger, listen func(*Gate, config.Gate, *slog.Logger) (Front, error)) error {
 	for {
-		if err := runOnce(ctx, cfg.WithDefaults(), log, listen); !errors.Is(err, errPastLost) && !errors.Is(err, errDisplaced) {
+		if err := runOnce(ctx, cfg.WithDefaults(), log, listen); !errors.Is(err, errPastLost) {
 			return err
 		} else if ctx.Err() != nil {
 			return nil
@@ -74,12 +70,8 @@ func runOnce(ctx context.Context, cfg config.Gate, log *slog.Logger, listen func
 	case <-serving.Done():
 		err = context.Cause(serving)
 	case <-ctx.Done():
-	case err = <-g.dismissed:
-		if err == nil {
-			log.Warn("this region is retired, so the gate hands over its units and its usage, and stops")
-		} else {
-			log.Warn("the gate hands over its units and its usage, and starts afresh", "reason", err)
-		}
+	case <-g.retired:
+		log.Warn("this region is retired, so the gate hands over its units and its usage, and stops")
 	case <-g.mirror.disowned:
 		log.Error("the keepers have lost changes that this gate had applied, so it drops all that it holds and starts afresh", "version", g.mirror.version())
 		g.copy.Disown()
@@ -91,11 +83,9 @@ func runOnce(ctx context.Context, cfg config.Gate, log *slog.Logger, listen func
 
 	// 1. Fail the health checks, and go on deciding while proxies notice.
 	front.Drain()
-	g.quota.CopySubjectsAhead()
-	delay := g.quota.DrainDelay(cfg.DrainDelay)
-	log.Info("draining", "delay", delay)
-	g.AnnounceStop(delay)
-	time.Sleep(delay)
+	log.Info("draining", "delay", cfg.DrainDelay)
+	g.AnnounceStop()
+	time.Sleep(cfg.DrainDelay)
 
 	// 2. Stop listening, and answer the calls in flight.
 	closeFront()
@@ -104,15 +94,14 @@ func runOnce(ctx context.Context, cfg config.Gate, log *slog.Logger, listen func
 	if !g.mirror.isDisowned() && !cfg.Front {
 		g.HandOver()
 	}
-	g.awaitArrears()
 	return err
 }
 
-// dismiss has the gate stop as it would on SIGTERM. One that has just started first loads the policy, so that it can hand over what its disk holds.
-func (g *Gate) dismiss(why error) {
+// retire has the gate stop as it would on SIGTERM. One that has just started first loads the policy, so that it can hand over what its disk holds.
+func (g *Gate) retire() {
 	if g.mirror.view.Load().until > g.clock.Now().Mono {
 		select {
-		case g.dismissed <- why:
+		case g.retired <- struct{}{}:
 		default:
 		}
 	}

@@ -1,7 +1,10 @@
 package gate
 
 import (
+	"context"
 	"time"
+
+	"github.com/tollgate/tollgate/internal/sys/clock"
 )
 
 // stuckAfter is how long one step of the feed or of quota may take before the gate asks to be restarted.
@@ -14,8 +17,17 @@ func (g *Gate) Stuck() (part string) {
 	switch now := g.Now().Mono; {
 	case g.feedStep.Elapsed(now) > stuckAfter:
 		return "feed"
-	case g.quota.Busy(now) > stuckAfter:
+	case g.bankStep.Elapsed(now) > stuckAfter:
 		return "quota loop"
 	}
 	return ""
+}
+
+// watchBank takes the locks of the gate's node every second, until ctx ends. Any step of quota that never ends holds one of them.
+func (g *Gate) watchBank(ctx context.Context) {
+	for clock.Sleep(ctx, time.Second) {
+		g.bankStep.Start(g.Now().Mono)
+		g.bank.Node.Stats()
+		g.bankStep.Stop()
+	}
 }

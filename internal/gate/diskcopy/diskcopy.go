@@ -4,7 +4,7 @@
 // second (journal.go). When it has grown too long to replay quickly, a new checkpoint replaces it
 // (checkpoint.go). A checkpoint has two parts:
 //
-//   - The outline: tenants, rules, limits and the quota ledger. A gate holds these only in compiled form, so it
+//   - The outline: tenants, rules, limits and the book of quota. A gate holds these only in compiled form, so it
 //     asks its keeper for them. They are few bytes, and are stored as they came, so the next release can read them.
 //   - The rows of the keys and sessions, which are nearly all of the bytes. They come from the gate's own memory,
 //     slowly and while updates go on. Replaying the journal over them makes them whole again (load.go).
@@ -47,15 +47,13 @@ const (
 	diskTimeout = 2 * time.Second
 )
 
-// Contents are a whole policy and quota ledger, at one place in the feed.
+// Contents are a whole policy and book of quota, at one place in the feed.
 type Contents struct {
 	Start  *nodev1.SnapshotStart // the history, the version, the chapters, and the versions that restores have lost
 	Index  uint64                // of the last entry
 	Time   int64                 // of that entry, if the contents came from disk
 	Policy *policy.Policy
 	Book   *book.Book
-	// Ledger holds the parts of a snapshot of the ledger, and LedgerUpdates the changes to it since, in order.
-	Ledger, LedgerUpdates []*nodev1.LedgerUpdate
 
 	onDisk *sizes // nil unless the contents came from disk
 }

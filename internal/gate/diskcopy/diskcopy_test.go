@@ -91,7 +91,7 @@ func (r *rig) grow() {
 	case choice == 1:
 		u.Revoked = id(1 + r.rand.Uint64N(r.keys))
 	case choice == 2:
-		m.Ledger = &nodev1.LedgerUpdate{Accounts: []*nodev1.AccountRow{{Id: 1, Created: n}}}
+		m.Book = &nodev1.BookUpdate{Accounts: []*nodev1.BookAccount{{Id: uint32(n), Created: n, Period: 1, Steps: []*nodev1.BookStep{{}}}}}
 	case choice < 6:
 		u.Ended = id(r.sessions + 2 - r.rand.Uint64N(min(r.sessions+2, 40))) // which may not have started yet
 	default:
@@ -128,8 +128,8 @@ func (r *rig) outline(context.Context, uint64, uint64) ([]*nodev1.Feed, error) {
 	outline, all := []*nodev1.Feed{{Time: 1000 + int64(n), Kind: &nodev1.Feed_SnapshotStart{SnapshotStart: &nodev1.SnapshotStart{History: history, Version: n}}}}, &nodev1.Update{Version: n}
 	for _, m := range r.feed {
 		all.Changes, all.Profiles = append(all.Changes, m.GetUpdate().Changes...), append(all.Profiles, m.GetUpdate().Profiles...)
-		if m.Ledger != nil {
-			outline = append(outline, &nodev1.Feed{Ledger: m.Ledger})
+		if m.Book != nil {
+			outline = append(outline, &nodev1.Feed{Book: m.Book})
 		}
 	}
 	return append(outline, &nodev1.Feed{Kind: &nodev1.Feed_Update{Update: all}}, &nodev1.Feed{Kind: &nodev1.Feed_SnapshotEnd{SnapshotEnd: new(nodev1.SnapshotEnd)}}), nil
@@ -148,23 +148,19 @@ func (r *rig) load(dir string) *Contents {
 	r.Helper()
 	c := New(dir, nil, quiet)
 	defer func() { c.folder.Swap(nil).Close() }()
-	got := c.Load(r.Context(), func() {})
+	got := c.Load(r.Context())
 	if got == nil {
 		return nil
 	}
-	got.Ledger = append(got.Ledger, got.LedgerUpdates...)
-	want, ledger := policy.New(policy.Sizes{}), 0
+	want := policy.New(policy.Sizes{})
 	defer want.Close()
 	for _, m := range r.feed[:got.Index] {
-		if r.must(want.Load(m.GetUpdate())); m.Ledger != nil {
-			if ledger >= len(got.Ledger) || got.Ledger[ledger].Accounts[0].Created != m.Ledger.Accounts[0].Created {
-				r.Fatalf("the copy at %d lacks the ledger's update %d", got.Index, ledger)
-			}
-			ledger++
+		if r.must(want.Load(m.GetUpdate())); m.Book != nil && got.Book.Account(m.Book.Accounts[0].Id) == nil {
+			r.Fatalf("the copy at %d lacks account %d", got.Index, m.Book.Accounts[0].Id)
 		}
 	}
-	if got.Start.Version != got.Index || got.Time != 1000+int64(got.Index) || len(got.Ledger) != ledger {
-		r.Fatalf("the copy at %d has version %d, time %d and %d of %d updates of the ledger", got.Index, got.Start.Version, got.Time, len(got.Ledger), ledger)
+	if got.Start.Version != got.Index || got.Time != 1000+int64(got.Index) || got.Book.Latest() > got.Index {
+		r.Fatalf("the copy at %d has version %d, time %d and an account of entry %d", got.Index, got.Start.Version, got.Time, got.Book.Latest())
 	}
 	compare := func(key uint64, session *policy.SessionID) {
 		var a, b policy.Verdict

@@ -86,7 +86,7 @@ func (j *journal) append(m *nodev1.Feed) {
 // onlySessions reports whether a message does nothing but start and end sessions.
 func onlySessions(m *nodev1.Feed) bool {
 	u := m.GetUpdate()
-	if u == nil || m.Ledger != nil || m.Book != nil || m.Chapter != nil {
+	if u == nil || m.Book != nil || m.Chapter != nil {
 		return false
 	}
 	return proto.Size(u) == proto.Size(&nodev1.Update{Version: u.Version, LogTime: u.LogTime, Started: u.Started, Ended: u.Ended})

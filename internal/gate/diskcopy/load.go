@@ -25,14 +25,13 @@ import (
 )
 
 // Load reads and checks the copy. It returns nil if there is none, and deletes one that is damaged.
-// It calls found as soon as it has seen that there is a copy to read.
-func (c *Copy) Load(ctx context.Context, found func()) *Contents {
+func (c *Copy) Load(ctx context.Context) *Contents {
 	if c == nil {
 		return nil
 	}
 	ctx, giveUp := context.WithCancel(ctx)
 	defer giveUp()
-	l := &loader{Copy: c, found: found}
+	l := &loader{Copy: c}
 	loaded := make(chan *Contents)
 	go func() {
 		contents := l.loadOrDelete(ctx)
@@ -61,7 +60,6 @@ func (c *Copy) Load(ctx context.Context, found func()) *Contents {
 type loader struct {
 	*Copy
 	Contents
-	found func()
 	steps atomic.Int64 // rises while the load makes progress
 	sizes sizes
 	files []string // that belong to the copy
@@ -109,7 +107,6 @@ func (l *loader) load(ctx context.Context) error {
 	} else if known.Unmarshal(data, header) != nil || header.Format != format {
 		return errors.New("another release wrote it, in a format that this one does not read")
 	}
-	l.found()
 	// Compiling rules makes much garbage beside a heap that is still small, and no call is waiting for the collector.
 	// But the garbage is part of the gate's peak: at 400, a full-size gate took 570 MiB more and was ready no sooner.
 	defer debug.SetGCPercent(debug.SetGCPercent(100))
@@ -262,11 +259,6 @@ func (l *loader) apply(ctx context.Context, messages <-chan []message, rows chan
 				}
 			}
 			l.Book.Apply(m.Book)
-			if m.Ledger != nil && replaying {
-				l.LedgerUpdates = append(l.LedgerUpdates, m.Ledger)
-			} else if m.Ledger != nil {
-				l.Ledger = append(l.Ledger, m.Ledger)
-			}
 			if m.part.Update != nil {
 				if loadRows, err := l.Policy.LoadApart(m.part); err != nil {
 					return err

@@ -65,7 +65,7 @@ func (f *front) open() (endpoints []endpoint, err error) {
 	add("grpc", f.cfg.GRPC, func() server {
 		methods := map[string]rpc.Method{
 			batch.Method:       stream.Method(f.gate, trust.Facts),
-			batch.OwnersMethod: rpc.Unary(func(c *rpc.Call, _ []byte) { c.Answer(f.gate.Owners().Proto) }, nil),
+			batch.OwnersMethod: rpc.Unary(func(c *rpc.Call, _ []byte) { c.Answer(nil) }, nil), // no gate owns any tenant
 			envoy.Name:         envoy.Method(f.gate, trust),
 			health.CheckName:   f.readiness.Check(),
 			health.WatchName:   f.readiness.Watch(),

@@ -7,7 +7,7 @@ import (
 	"github.com/tollgate/tollgate/internal/gate/front/http1"
 )
 
-// A party is the checks of one round that wait for the gate's neighbours: for loans, or for their owners' receipts.
+// A party is the checks of one round that wait for the region's bank.
 // No goroutine waits for them. Whichever brings the last answer writes theirs, which never blocks.
 type party struct {
 	handlers []*handler
@@ -47,7 +47,7 @@ func (p *party) resume() {
 	parties.Put(p)
 }
 
-// meet is called when the server has let go of the response, and when the neighbours have answered. The later of the two answers the check.
+// meet is called when the server has let go of the response, and when the bank has answered. The later of the two answers the check.
 func (h *handler) meet() {
 	if h.met.Add(1)%2 == 1 {
 		return

@@ -2,7 +2,7 @@ package gather
 
 import "github.com/tollgate/tollgate/internal/gate"
 
-// A party is the calls of one run that wait for the gate's neighbours: for loans, or for their owners' receipts.
+// A party is the calls of one run that wait for the region's bank.
 // No goroutine waits for them, and their answers share a write.
 type party[Ticket any] struct {
 	reader    *Reader[Ticket]
@@ -20,7 +20,7 @@ func (r *Reader[Ticket]) borrow(t Ticket, x *exchange) {
 	}
 	if r.party == nil {
 		p := new(party[Ticket])
-		// The answers are written by another goroutine, so that a peer who does not read cannot hold up a neighbour's lane.
+		// The answers are written by another goroutine, so that a peer who does not read cannot hold up the bank's lane.
 		r.party, p.answered, p.task = p, func() { go p.task() }, p.resume
 	}
 	p := r.party
