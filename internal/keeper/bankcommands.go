@@ -163,8 +163,8 @@ func (b *banks) submit(c *nodev1.BankCommand, haste replog.Haste, done func()) {
 		done()
 		return
 	}
-	b.quota.entries.Inc()
-	b.quota.records.Add(float64(max(len(c.Moves), 1)))
+	b.metrics.quotaEntries.Inc()
+	b.metrics.quotaRecords.Add(float64(max(len(c.Moves), 1)))
 	go func() {
 		_, _ = pending.Wait(context.Background()) // the log gives up every command when it stops
 		done()

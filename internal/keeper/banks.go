@@ -26,6 +26,10 @@ import (
 // in the log (bankcommands.go), and carries their mail (bankmail.go). While it leads, it seals changes, and says which regions
 // are dealt (bankdeals.go). The same lanes carry operators' questions to gates (banksurveys.go).
 
+// A keeper that is stopping waits noticeWithin for gates to say that they are stopping too, and then up to gatesStopWithin
+// for those to finish, since they need a majority to hand over. Then it waits up to resignWithin for its own heir.
+const noticeWithin, gatesStopWithin, resignWithin = 200 * time.Millisecond, 20 * time.Second, 8 * time.Second
+
 type banks struct {
 	*keeper
 	driver   *banklink.Driver

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -13,9 +14,21 @@ import (
 	"github.com/tollgate/tollgate/internal/wire/banklink"
 )
 
-// askGates asks some gates about shadow rules, each by way of the keeper that feeds it. It returns the answers that come in time, by name.
-func (b *banks) askGates(ctx context.Context, gates []*tollgatev1.GateStatus, question *tollgatev1.ShadowRulesRequest) map[string]*nodev1.Survey {
-	return b.Survey(ctx, gates, &nodev1.Survey{Shadows: question})
+const (
+	// surveyWithin covers a round trip to the furthest gate, on a slow network.
+	surveyWithin = time.Second
+	// An answer to a survey is held until the survey ends, and its samples go into the response. Honest ones have
+	// at most 40 KB, in 100 shadow rules and 10 samples, or in a balance for each of 500 accounts.
+	maxAnswerBytes, maxAnswerItems = 64 << 10, 1024
+)
+
+// oversized reports whether an answer to a survey holds more than an honest gate ever puts in one.
+func oversized(s *nodev1.Survey) bool {
+	items := len(s.Bank.GetBalances()) + len(s.ShadowRules)
+	for _, r := range s.ShadowRules {
+		items += len(r.Samples)
+	}
+	return items > maxAnswerItems || proto.Size(s) > maxAnswerBytes
 }
 
 // Survey is admin.Banks'. A keeper that is a bank is asked like a gate.

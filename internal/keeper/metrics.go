@@ -22,6 +22,8 @@ type metrics struct {
 	registry  *prometheus.Registry
 	proofs    prometheus.Histogram
 	snapshots prometheus.Counter
+
+	quotaEntries, quotaRecords prometheus.Counter
 }
 
 func newMetrics(k *keeper) *metrics {
@@ -29,7 +31,7 @@ func newMetrics(k *keeper) *metrics {
 	r.MustRegister(k.certs, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	r.MustRegister(prometheus.CollectorFunc(func(out chan<- prometheus.Metric) {
 		k.measureSelf(out)
-		isRetired := func(g *tollgatev1.GateStatus) bool { return k.store.Ledger().Settings.Retires(g.Region) }
+		isRetired := func(g *tollgatev1.GateStatus) bool { return k.store.Regions().Retires(g.Region) }
 		measureGates(out, slices.DeleteFunc(k.cluster.Gates(), isRetired))
 	}))
 	return &metrics{
@@ -40,6 +42,12 @@ func newMetrics(k *keeper) *metrics {
 		}),
 		snapshots: promauto.With(r).NewCounter(prometheus.CounterOpts{
 			Name: "tollgate_keeper_snapshots_total", Help: "Snapshots sent to gates.",
+		}),
+		quotaEntries: promauto.With(r).NewCounter(prometheus.CounterOpts{
+			Name: "tollgate_quota_log_entries_total", Help: "Log entries that this keeper has written for quota.",
+		}),
+		quotaRecords: promauto.With(r).NewCounter(prometheus.CounterOpts{
+			Name: "tollgate_quota_log_records_total", Help: "Draws, deposits, reports, seals, deals and appointments in those entries.",
 		}),
 	}
 }

@@ -87,7 +87,6 @@ func (k *keeper) readAsks(ctx context.Context, conn *link.Conn, leases *status.G
 		if first || m.LeaseNanos > 0 || m.OwedNumber != 0 {
 			k.archive.GateAsked(conn.Peer().Name, start, m.OwedStream, m.OwedNumber)
 		}
-		k.quota.hearArrears(conn.Peer().Name, m.Arrears)
 		if len(m.IssuersLackingKeys) > 0 {
 			k.hastenFetch(m.IssuersLackingKeys)
 		}
@@ -109,7 +108,7 @@ func (k *keeper) prove(conn *link.Conn, leases *status.GateLeases, a ask) {
 	proof := &nodev1.Proof{
 		Asked: a.asked, Version: version, History: history, Wall: now.Wall, HeldNanos: int64(held), Sessions: k.store.Sessions(),
 		Chapter: past.Chapter(), FeedIndex: index, Epoch: horizons.Epoch, Horizon: horizons.Applied,
-		Retired: k.store.Ledger().Settings.Retires(pki.Region(conn.Peer().Name)), Withheld: version < k.store.ServesFrom(),
+		Retired: k.store.Regions().Retires(pki.Region(conn.Peer().Name)), Withheld: version < k.store.ServesFrom(),
 	}
 	if confirmed := k.store.Tail().IndexThrough(horizons.ConfirmedIndex); confirmed < index {
 		proof.ConfirmedIndex, proof.ConfirmedHorizon = confirmed, horizons.Confirmed

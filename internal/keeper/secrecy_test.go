@@ -116,7 +116,7 @@ func TestATenantIsToldOfNoRegionOrGate(t *testing.T) {
 		return
 	}
 	n, token := neighbours(t)
-	joins(n, "far-away/gate", 1)
+	joins(n, "far-away/gate", 1).follows()
 	n.apply(`{"putTenant":{"id":"a","allowByDefault":true}}, {"putLimit":{"tenant":"a","name":"api","limit":1000,"windowSeconds":86400}},
 		{"putRule":{"tenant":"a","id":"trial","shadow":true,"cedar":"forbid (principal, action, resource);"}}`)
 	for _, c := range []struct {

@@ -17,7 +17,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
-	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/api/tollgate/v1/tollgatev1connect"
 	"github.com/tollgate/tollgate/internal/config"
 	"github.com/tollgate/tollgate/internal/keeper/archive"
@@ -26,8 +25,6 @@ import (
 	"github.com/tollgate/tollgate/internal/keeper/status"
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/lease"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
-	"github.com/tollgate/tollgate/internal/quota/long"
 	"github.com/tollgate/tollgate/internal/replog"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 )
@@ -46,14 +43,7 @@ type Config struct {
 	Log     *replog.Log
 	Cluster *status.Tracker
 	Archive *archive.Archive
-	// AskGates sends a survey to some gates, and returns the answers that come in time, by the gates' numbers.
-	AskGates func(context.Context, []*ledger.Gate, *nodev1.Survey) map[uint32]*nodev1.Survey
-	// AskFronts does the same for fronts, by their names. They know only of shadow rules.
-	AskFronts func(context.Context, []*v1.GateStatus, *v1.ShadowRulesRequest) map[string]*nodev1.Survey
-	// Banks is nil unless release.Banks is set.
-	Banks Banks
-	// Long runs a function on the log's record of long windows.
-	Long func(func(*long.Record))
+	Banks   Banks
 	// FetchKeys fetches an issuer's key set.
 	FetchKeys func(ctx context.Context, url string) (jwks.Answer, error)
 	Clock     *clock.Clock

@@ -92,7 +92,6 @@ func (s *Service) save(ctx context.Context, edit *nodev1.Edit) (*connect.Respons
 	s.fetchFirstKeys(ctx, changes, found.Warn)
 	s.warnOfLimitNames(changes, found.Warn)
 	s.warnOfHomesPrice(changes, found.Warn)
-	s.warnOfLostCounts(changes, found.Warn)
 	s.warnOfIgnoredFacts(ctx, changes, &found)
 	return respond(&v1.ApplyResponse{Version: r.Version, Warnings: found.Warnings}, nil)
 }
@@ -132,7 +131,7 @@ func (s *Service) checkEdit(ctx context.Context, command *nodev1.Command) error 
 	if err := s.dropFalseProofs(callerOf(ctx), changes); err != nil {
 		return err
 	}
-	for _, vet := range []func([]*v1.Change) error{s.vetHomes, s.vetRevokedIssuers, s.vetTightenings} {
+	for _, vet := range []func([]*v1.Change) error{s.vetHomes, s.vetRevokedIssuers} {
 		if err := s.vetOnProvenState(ctx, command, vet); err != nil {
 			return err
 		}

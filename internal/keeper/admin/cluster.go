@@ -11,17 +11,13 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/types/known/timestamppb"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	rpc "github.com/tollgate/tollgate/api/tollgate/v1/tollgatev1connect"
 	"github.com/tollgate/tollgate/internal/keeper/store"
-	"github.com/tollgate/tollgate/internal/quota/account"
-	"github.com/tollgate/tollgate/internal/quota/long"
 	"github.com/tollgate/tollgate/internal/replog"
 	"github.com/tollgate/tollgate/internal/sys/clock"
-	"github.com/tollgate/tollgate/internal/sys/release"
 	"github.com/tollgate/tollgate/internal/wire/pki"
 )
 
@@ -33,21 +29,8 @@ func (s *Service) Status(ctx context.Context, _ *connect.Request[v1.StatusReques
 	r.Format = s.Store.Format()
 	r.AwaitsReplay = s.Store.ServesFrom() == store.AwaitingReplay
 	s.describeRegions(r)
-	return respond(r, s.Store.View(func(v *store.View) error {
-		r.Totals = v.Totals()
-		if release.Banks {
-			s.Banks.Losses().describe(r)
-			return nil
-		}
-		r.ForfeitedLimits = uint64(long.CountForfeited(s.Long))
-		if from, until, ok := s.Store.Ledger().Deal.NextClosed(account.TimeOf(s.Clock.Now().Wall)); ok {
-			r.ClosedFrom, r.ClosedUntil = timestamppb.New(time.UnixMilli(int64(from))), timestamppb.New(time.UnixMilli(int64(until)))
-		}
-		s.Long(func(record *long.Record) {
-			r.SilentQuotaRegions = record.SilentHolders()
-		})
-		return nil
-	}))
+	s.Banks.Losses().describe(r)
+	return respond(r, s.read(func(v *store.View) { r.Totals = v.Totals() }))
 }
 
 // AddMember adds a standby, or moves a keeper.

@@ -4,10 +4,11 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/bank/book"
 	"github.com/tollgate/tollgate/internal/policy"
-	"github.com/tollgate/tollgate/internal/quota/account"
 )
 
 // explainQuota completes the explanation of a call that the rules allow, from how its limits stand at the gates.
@@ -91,4 +92,6 @@ func isSpent(w *v1.QuotaWindow, cost int64) bool {
 	return left < cost && (w.Limit-w.Spent < cost || refusing || isLong(w) && w.Forfeited > 0)
 }
 
-func isLong(w *v1.QuotaWindow) bool { return w.Burst == 0 && account.Period(w.WindowSeconds).Long() }
+func isLong(w *v1.QuotaWindow) bool {
+	return w.Burst == 0 && book.Period(w.WindowSeconds).Duration() >= time.Hour
+}

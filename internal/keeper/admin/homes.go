@@ -3,12 +3,11 @@ package admin
 import (
 	"slices"
 	"strings"
+	"time"
 
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/bank/book"
 	"github.com/tollgate/tollgate/internal/keeper/store"
-	"github.com/tollgate/tollgate/internal/quota/account"
-	"github.com/tollgate/tollgate/internal/quota/long"
-	"github.com/tollgate/tollgate/internal/sys/release"
 )
 
 // vetHomes refuses a home that is no region of the cluster, or is retired.
@@ -42,13 +41,9 @@ func (s *Service) warnOfHomesPrice(changes []*v1.Change, warn func(format string
 			home, limits = homeAndLimits(v, c)
 			return nil
 		})
-		if at := slices.IndexFunc(limits, hasLongWindow); home != "" && at >= 0 && release.Banks {
+		if at := slices.IndexFunc(limits, hasLongWindow); home != "" && at >= 0 {
 			warn("changes[%d]: as the home, %s holds about 84%% of what is dealt of %q, which is 1,200 calls or 3.5%% of a larger limit. If that region loses power, those units are forfeited until the window ends, or until you reopen the limit",
 				i, home, limits[at].Name)
-			return
-		} else if home != "" && at >= 0 {
-			warn("changes[%d]: as the home, %s holds about %d%% of what is left of %q, up to %d calls. If that region loses power, those units are forfeited until the window ends, or until you reopen the limit",
-				i, home, long.HomePercent, limits[at].Name, long.MostAtHome)
 			return
 		}
 		if left--; left == 0 {
@@ -62,7 +57,7 @@ func mayJoinHomeAndLongLimit(c *v1.Change) bool {
 }
 
 func hasLongWindow(l *v1.Limit) bool {
-	return l != nil && l.Per == "" && account.TermsOf(l).Period.Long()
+	return l != nil && l.Per == "" && l.Burst == 0 && book.SpecOf(l).Period.Duration() >= time.Hour
 }
 
 // homeAndLimits returns the limits that a change puts or moves, and their home.
@@ -77,27 +72,4 @@ func homeAndLimits(v *store.View, c *v1.Change) (string, []*v1.Limit) {
 	tenant := c.GetPutTenant().GetId()
 	own, _ := v.Limits(tenant, store.Page{Size: page})
 	return v.HomeOf(tenant), append(own, v.PlanLimits(tenant)...)
-}
-
-// describeHome adds an account's home to the description of its window.
-func (s *Service) describeHome(w *v1.QuotaWindow, a *store.LimitAccount) {
-	region, found := a.DeclaredHome()
-	if w.HomeDeclared = found; !found {
-		region, found = s.learntHome(a)
-	}
-	if names := s.Store.Ledger().RegionNames; found && region < len(names) {
-		w.Home = names[region]
-	}
-}
-
-func (s *Service) learntHome(a *store.LimitAccount) (region int, found bool) {
-	if !a.Period.Long() {
-		return a.Home()
-	}
-	s.Long(func(record *long.Record) {
-		if a := record.Account(a.ID); a != nil {
-			region, found = a.UsualRegion(), a.UsualRegion() >= 0
-		}
-	})
-	return region, found
 }

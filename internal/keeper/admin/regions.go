@@ -10,7 +10,6 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/keeper/store"
-	"github.com/tollgate/tollgate/internal/sys/release"
 	"github.com/tollgate/tollgate/internal/wire/pki"
 )
 
@@ -26,16 +25,16 @@ func (s *Service) PutRegion(ctx context.Context, req *connect.Request[v1.PutRegi
 		return nil, invalid("weight: is %d, and must be from 0 to %d", req.Msg.GetWeight(), maxRegionWeight)
 	}
 	saved, err := s.commit(ctx, &nodev1.Command{Kind: &nodev1.Command_PutRegion{PutRegion: req.Msg}})
-	if err == nil && release.Banks {
+	if err == nil {
 		s.awaitDeal(ctx)
 	}
-	summary := s.Store.Ledger()
-	r := &v1.PutRegionResponse{Version: saved.Version, Region: summary.Settings.Of(name)}
+	regions := s.Store.Regions()
+	r := &v1.PutRegionResponse{Version: saved.Version, Region: regions.Of(name)}
 	_, post := s.Store.Book().Post(name)
-	if hasHadBank := post.Tenure != 0; !slices.Contains(summary.RegionNames, name) && !hasHadBank && len(s.keepersIn(name)) == 0 {
+	if hasHadBank := post.Tenure != 0; !hasHadBank && len(s.keepersIn(name)) == 0 {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("%s has had no keeper or gate yet. If the name is a slip, retire it", name))
 	}
-	if !slices.ContainsFunc(s.activeRegions(), func(name string) bool { return summary.Settings.Of(name).Weight > 0 }) {
+	if !slices.ContainsFunc(s.activeRegions(), func(name string) bool { return regions.Of(name).Weight > 0 }) {
 		r.Warnings = append(r.Warnings, "every region has weight 0, so limits are dealt evenly")
 	}
 	return respond(r, err)
@@ -50,12 +49,11 @@ func checkRegionName(name string) error {
 
 // regionNames lists the regions that have a keeper, have had a gate, or have been put.
 func (s *Service) regionNames() []string {
-	summary := s.Store.Ledger()
-	names := slices.Concat(summary.RegionNames, s.Store.Book().Regions)
+	names := slices.Clone(s.Store.Book().Regions)
 	for _, m := range s.Log.RecentStatus().Members {
 		names = append(names, pki.Region(m.Name))
 	}
-	for _, r := range summary.Settings {
+	for _, r := range s.Store.Regions() {
 		names = append(names, r.Name)
 	}
 	slices.Sort(names)
@@ -63,7 +61,7 @@ func (s *Service) regionNames() []string {
 }
 
 func (s *Service) activeRegions() []string {
-	return slices.DeleteFunc(s.regionNames(), s.Store.Ledger().Settings.Retires)
+	return slices.DeleteFunc(s.regionNames(), s.Store.Regions().Retires)
 }
 
 func (s *Service) keepersIn(region string) (names []string) {
@@ -77,7 +75,7 @@ func (s *Service) keepersIn(region string) (names []string) {
 
 // describeRegions adds the regions to a status. It drops the gates of retired ones, unless they are still running.
 func (s *Service) describeRegions(r *v1.StatusResponse) {
-	settings := s.Store.Ledger().Settings
+	settings := s.Store.Regions()
 	for _, name := range s.regionNames() {
 		r.Regions = append(r.Regions, settings.Of(name))
 	}
@@ -86,17 +84,17 @@ func (s *Service) describeRegions(r *v1.StatusResponse) {
 
 // isRetired reports whether a node's region has come to the end of its retirement.
 func (s *Service) isRetired(node string) bool {
-	return s.Store.Ledger().Settings.Of(pki.Region(node)).State == store.RegionRetired
+	return s.Store.Regions().Of(pki.Region(node)).State == store.RegionRetired
 }
 
 func (s *Service) isRetiredAndEmpty(share *v1.QuotaShare) bool {
-	return share.Share+share.Spent == 0 && share.Gates == 0 && s.Store.Ledger().Settings.Retires(share.Region)
+	return share.Share+share.Spent == 0 && share.Gates == 0 && s.Store.Regions().Retires(share.Region)
 }
 
 // refuseIfRetired fails if a keeper would join a region that is retired.
 func (s *Service) refuseIfRetired(ctx context.Context, keeper string) error {
 	region := pki.Region(keeper)
-	if err := s.prove(ctx); err != nil || !s.Store.Ledger().Settings.Retires(region) {
+	if err := s.prove(ctx); err != nil || !s.Store.Regions().Retires(region) {
 		return err
 	}
 	return failure(connect.CodeFailedPrecondition, "%s is retired: to start a new region under its name, run `tollgate region put %[1]s --reuse-name` first", region)

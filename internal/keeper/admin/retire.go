@@ -15,7 +15,6 @@ import (
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/replog/replica"
 	"github.com/tollgate/tollgate/internal/sys/clock"
-	"github.com/tollgate/tollgate/internal/sys/release"
 	"github.com/tollgate/tollgate/internal/wire/pki"
 )
 
@@ -24,7 +23,7 @@ import (
 //  1. It gives up its vote. That comes first since only the log can say, of two retirements at once, that three voters are left.
 //  2. It is marked as retiring. Its gates hear that with their next proofs, hand over their units and their usage, and stop.
 //  3. Once they have, or have been silent for too long, it is marked as retired, with a list of the usage that never came.
-//  4. The leader removes its keepers, which have been standbys, and the brokers of its gates.
+//  4. The leader removes its keepers, which have been standbys.
 
 // How long after its retirement began a region is given up.
 const (
@@ -36,7 +35,7 @@ const (
 // RetireRegion takes whichever steps it can, and says what the next waits for.
 func (s *Service) RetireRegion(ctx context.Context, req *connect.Request[v1.RetireRegionRequest]) (*connect.Response[v1.RetireRegionResponse], error) {
 	name, r := req.Msg.Name, new(v1.RetireRegionResponse)
-	region := func() *v1.Region { return s.Store.Ledger().Settings.Of(name) }
+	region := func() *v1.Region { return s.Store.Regions().Of(name) }
 	if err := s.vetRetirement(ctx, name); err != nil {
 		return nil, err
 	}
@@ -63,10 +62,8 @@ func (s *Service) RetireRegion(ctx context.Context, req *connect.Request[v1.Reti
 
 // hasUnits reports whether a region may have units that it has not handed over.
 func (s *Service) hasUnits(region string) bool {
-	if _, post := s.Store.Book().Post(region); release.Banks {
-		return post.HasUnits()
-	}
-	return s.Store.Ledger().Spenders(region) > 0
+	_, post := s.Store.Book().Post(region)
+	return post.HasUnits()
 }
 
 func retirementStep(r *v1.Region) *nodev1.Command {
@@ -78,9 +75,6 @@ func (s *Service) vetRetirement(ctx context.Context, name string) error {
 		return err
 	}
 	if err := s.prove(ctx); err != nil {
-		return err
-	}
-	if err := s.checkFormat(ctx, retirementStep(new(v1.Region))); err != nil {
 		return err
 	}
 	if !slices.Contains(s.regionNames(), name) {
@@ -100,8 +94,8 @@ func (s *Service) vetRetirement(ctx context.Context, name string) error {
 }
 
 func (s *Service) warnOfRetirement(ctx context.Context, name string) (warnings []string) {
-	cluster, summary := s.Cluster.Status(ctx), s.Store.Ledger()
-	if _, gateHeard := heardIn(cluster, name); !gateHeard && s.hasUnits(name) && !summary.Settings.Retires(name) {
+	cluster := s.Cluster.Status(ctx)
+	if _, gateHeard := heardIn(cluster, name); !gateHeard && s.hasUnits(name) && !s.Store.Regions().Retires(name) {
 		warnings = append(warnings, "no gate of "+name+" answers, so its unreported usage will be missing from bills, and its part of each open window will be forfeited. If it can be brought back, do that first")
 	}
 	voters := slices.DeleteFunc(cluster.Keepers, func(k *v1.KeeperStatus) bool { return !k.Voter || k.Region == name })

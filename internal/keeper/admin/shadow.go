@@ -3,7 +3,6 @@ package admin
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -12,7 +11,6 @@ import (
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/sys/clock"
-	"github.com/tollgate/tollgate/internal/sys/release"
 )
 
 const (
@@ -58,18 +56,10 @@ func (s *Service) ShadowRules(ctx context.Context, req *connect.Request[v1.Shado
 	next := time.Now().Add(max(surveyEvery, time.Duration(len(r.Rules))*surveyPerRule))
 	defer func() { clock.Sleep(context.WithoutCancel(ctx), time.Until(next)) }() // even if the caller has hung up
 
-	gates, question := s.Store.Ledger().Deal.Latest().Gates, &v1.ShadowRulesRequest{Tenant: tenant, Id: id}
-	var answers map[uint32]*nodev1.Survey
-	var asking sync.WaitGroup
-	asking.Go(func() { answers = s.AskGates(ctx, gates, &nodev1.Survey{Shadows: question}) })
-	fronts := slices.DeleteFunc(s.Cluster.Status(ctx).Gates, func(g *v1.GateStatus) bool { return !g.Front && !release.Banks || g.Keeper == "" })
-	ofFronts := s.AskFronts(ctx, fronts, question)
-	asking.Wait()
+	gates := slices.DeleteFunc(s.Cluster.Status(ctx).Gates, func(g *v1.GateStatus) bool { return g.Keeper == "" })
+	answers := s.Banks.Survey(ctx, gates, &nodev1.Survey{Shadows: &v1.ShadowRulesRequest{Tenant: tenant, Id: id}})
 	for _, g := range gates {
-		addShadowAnswer(r, g.Name, answers[g.Number])
-	}
-	for _, f := range fronts {
-		addShadowAnswer(r, f.Name, ofFronts[f.Name])
+		addShadowAnswer(r, g.Name, answers[g.Name])
 	}
 	if who.role == roleTenant {
 		hideGates(r)

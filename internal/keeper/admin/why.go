@@ -19,7 +19,6 @@ import (
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/policy"
-	"github.com/tollgate/tollgate/internal/sys/release"
 	"github.com/tollgate/tollgate/internal/wire/refusal"
 )
 
@@ -91,13 +90,8 @@ func (k *idKey) of(history uint64) *refusal.Key {
 
 // gateNamed returns the name of the gate that a decision id abbreviates, or "" if it has gone.
 func (s *Service) gateNamed(short uint32) string {
-	for _, g := range s.Store.Ledger().Deal.Latest().Gates {
-		if refusal.GateName(g.Name) == short {
-			return g.Name
-		}
-	}
 	for _, g := range s.Cluster.LastHeard() {
-		if (g.Front || release.Banks) && refusal.GateName(g.Name) == short {
+		if refusal.GateName(g.Name) == short {
 			return g.Name
 		}
 	}

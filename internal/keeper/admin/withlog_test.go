@@ -26,8 +26,6 @@ import (
 	rpc "github.com/tollgate/tollgate/api/tollgate/v1/tollgatev1connect"
 	"github.com/tollgate/tollgate/internal/config"
 	"github.com/tollgate/tollgate/internal/keeper/store"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
-	"github.com/tollgate/tollgate/internal/quota/long"
 	"github.com/tollgate/tollgate/internal/replog"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/wire/pki"
@@ -76,52 +74,6 @@ func withIdleLog(t *testing.T) (_ *Service, run func()) {
 	return s, func() {
 		running.Go(func() { log.Run(t.Context()) })
 		check(log.Prove(t.Context()))
-	}
-}
-
-// The log reopens the limits that are made after it is told to. Every earlier one must be in the keeper's list.
-func TestReopeningAllMissesNoLimitThatIsMadeMeanwhile(t *testing.T) {
-	s, save := withLog(t)
-	record, made := ledger.NewLong(), uint64(0)
-	makeLimit := func() {
-		made++
-		save(editOf(&v1.Change{Kind: &v1.Change_PutLimit{PutLimit: &v1.Limit{Tenant: "a", Name: fmt.Sprint("l", made), Limit: 10, WindowSeconds: 86400}}}))
-	}
-	catchUp := func() {
-		record = ledger.NewLong()
-		_ = s.read(func(v *store.View) { // if it fails, the list is short
-			for part := range v.LedgerParts {
-				record.Apply(part)
-			}
-		})
-	}
-	save(editOf(&v1.Change{Kind: &v1.Change_PutTenant{PutTenant: &v1.Tenant{Id: "a"}}}))
-	makeLimit()
-	catchUp()
-	makeLimit()
-	// The keeper's record lags behind its store, and somebody makes a limit after each look at it, for as long as that matters.
-	looks := 0
-	s.Long = func(look func(*long.Record)) {
-		look(record)
-		if looks++; looks%3 == 0 {
-			catchUp()
-		}
-		if !s.Store.Ledger().Deal.Reopened() {
-			makeLimit()
-		}
-	}
-	ctx := context.WithValue(t.Context(), callerKey{}, caller{actor: "root", role: roleAdmin})
-	for {
-		answer, err := s.ReopenLimits(ctx, connect.NewRequest(&v1.ReopenLimitsRequest{All: true}))
-		if connect.CodeOf(err) == connect.CodeUnavailable { // the disk is slow
-			continue
-		} else if err != nil {
-			t.Fatal(err)
-		}
-		if answer.Msg.Limits != made {
-			t.Errorf("%d limits were reopened, of %d", answer.Msg.Limits, made)
-		}
-		return
 	}
 }
 

@@ -60,8 +60,6 @@ type Config struct {
 	CatchingUp func() bool
 	// Current reports whether the keeper has caught up with the log, and so knows who the members are.
 	Current func() bool
-	// GateDied, unless it is nil, is told of each start of a gate whose lifeline shows that it has died. It must not block.
-	GateDied func(name string, start uint64)
 
 	Store   *store.Store
 	Propose func(context.Context, []byte) (replog.Outcome, error)

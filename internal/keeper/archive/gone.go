@@ -191,9 +191,6 @@ func (l *proofLanes) setNoted(gate gateStart, owed *nodev1.OwedPart) {
 func (a *Archive) serveLifeline(_ context.Context, conn *link.Conn) {
 	if start, died := conn.WatchLifeline(); died {
 		a.gateDied(conn.Peer().Name, start)
-		if a.GateDied != nil && !conn.Peer().Front { // which has no units, and must not speak for a gate of the same name
-			a.GateDied(conn.Peer().Name, start)
-		}
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/quota/account"
 )
 
@@ -37,7 +36,7 @@ func ParseMark(text string) (m Mark, err error) {
 	return m, nil
 }
 
-func (s *state) mark(c *store.Carried) Mark {
+func (s *state) mark(c *Carried) Mark {
 	digest, at := sha256.New(), s.head.Position
 	for _, name := range slices.Sorted(maps.Keys(c.Accounts)) {
 		fmt.Fprintln(digest, strconv.Quote(name), periodIn(name).At(account.Time(at.Time)), c.Accounts[name])

@@ -109,7 +109,7 @@ func migrate(cfg config.Keeper, rows store.Rows, head *nodev1.Head, makeRoom fun
 	if err != nil {
 		return m, err
 	}
-	var carried *store.Carried
+	var carried *Carried
 	if carried, m.ClosedWindows, err = s.spent(); err == nil {
 		m.Mark = s.mark(carried)
 		m.Restored, err = s.found(cfg, carried, keeper.Founding{MakeRoom: makeRoom})
@@ -118,12 +118,12 @@ func migrate(cfg config.Keeper, rows store.Rows, head *nodev1.Head, makeRoom fun
 }
 
 // found begins a new history with the converted state.
-func (s *state) found(cfg config.Keeper, carried *store.Carried, steps keeper.Founding) (keeper.Restored, error) {
+func (s *state) found(cfg config.Keeper, carried *Carried, steps keeper.Founding) (keeper.Restored, error) {
 	dump, w := io.Pipe()
 	dumped := make(chan struct{})
 	go func() { defer close(dumped); w.CloseWithError(store.WriteDump(w, s.converted)) }()
 	defer func() { dump.Close(); <-dumped }()
-	amend := func(restored *store.Store) error { return restored.FinishMigration(carried) }
+	amend := func(restored *store.Store) error { return restored.FinishMigration() }
 	steps.Amend = amend
 	return keeper.Found(cfg, dump, steps)
 }

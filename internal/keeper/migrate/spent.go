@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/internal/keeper/migrate/format4"
-	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/replog/logtime"
@@ -19,8 +18,8 @@ import (
 const stopMargin = 10 * time.Second
 
 // spent also counts the open windows that will stay closed.
-func (s *state) spent() (c *store.Carried, closed int, err error) {
-	c = &store.Carried{Accounts: map[string]store.Spending{}}
+func (s *state) spent() (c *Carried, closed int, err error) {
+	c = &Carried{Accounts: map[string]Spending{}}
 	for _, span := range logtime.Used(s.head.Position) {
 		if span.To == math.MaxInt64 {
 			return nil, 0, errors.New("this state was restored or migrated, and has not run since: start it once with the old program, or restore the backup with this one")
@@ -46,9 +45,9 @@ func (s *state) spent() (c *store.Carried, closed int, err error) {
 	return c, closed, err
 }
 
-var unknown store.Spending
+var unknown Spending
 
-func (s *state) spentInFormat4(c *store.Carried) error {
+func (s *state) spentInFormat4(c *Carried) error {
 	var l format4.Ledger
 	for _, row := range s.oldLedger {
 		if err := l.Load(row); err != nil {
@@ -58,14 +57,14 @@ func (s *state) spentInFormat4(c *store.Carried) error {
 	c.AllListedAfter = max(c.AllListedAfter, account.Time(l.VoidUntil()))
 	for w := range l.Spent() {
 		if account.Period(w.Seconds).Long() {
-			c.Accounts[accountName(w.Tenant, w.Name, uint64(w.Seconds))] = store.Spending{Start: account.Time(w.Start * 1000), Units: w.Units}
+			c.Accounts[accountName(w.Tenant, w.Name, uint64(w.Seconds))] = Spending{Start: account.Time(w.Start * 1000), Units: w.Units}
 		}
 	}
 	return nil
 }
 
 // spentInFormat5 can only list the accounts, since that format left it to gates to know what they had spent.
-func (s *state) spentInFormat5(c *store.Carried) {
+func (s *state) spentInFormat5(c *Carried) {
 	for name := range s.accounts {
 		if periodIn(name).Long() {
 			c.Accounts[name] = unknown
@@ -81,7 +80,7 @@ func periodIn(name string) account.Period {
 
 // spentOfShares is for formats 6 to 10. The log records what a gate has spent, or may have, once that gate has stopped or died.
 // While any gate's record is still open, that gate may have spent all that was left, in entries that this keeper never saw.
-func (s *state) spentOfShares(c *store.Carried) error {
+func (s *state) spentOfShares(c *Carried) error {
 	l := ledger.New()
 	for _, row := range s.ledger {
 		if err := l.Load(row); err != nil {
@@ -98,7 +97,7 @@ func (s *state) spentOfShares(c *store.Carried) error {
 			continue
 		}
 		w := a.Period.At(account.Time(s.head.Position.Time))
-		spent := store.Spending{Start: w.Start}
+		spent := Spending{Start: w.Start}
 		for _, share := range a.Shares(w) {
 			spent.Units += max(share.Used, share.Spent) + share.Lost
 		}
@@ -108,4 +107,20 @@ func (s *state) spentOfShares(c *store.Carried) error {
 		c.Accounts[name] = spent
 	}
 	return nil
+}
+
+// Carried says what the long windows of a cluster had spent when it stopped.
+type Carried struct {
+	// Accounts has every account that may have spent, by its name in the table accountNames. That includes deleted limits.
+	Accounts map[string]Spending
+	// AllListedAfter is when the cluster last lost changes. An account that is not listed has spent nothing of a window that starts later.
+	AllListedAfter account.Time
+	// UnusedAfter is a little after the stop. No account has spent anything of a window that starts later.
+	UnusedAfter account.Time
+}
+
+// Spending is the most that an account has spent of the window that begins at Start. If that is not known, it is zero.
+type Spending struct {
+	Start account.Time
+	Units int64
 }

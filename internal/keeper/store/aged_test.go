@@ -69,7 +69,7 @@ func (r *rig) accountsFed(apply func()) (n int) {
 	for _, data := range feed {
 		m := new(nodev1.Feed)
 		must(r.t, proto.Unmarshal(data, m))
-		n += len(m.GetLedger().GetAccounts())
+		n += len(m.GetBook().GetAccounts())
 	}
 	return n
 }
@@ -132,8 +132,8 @@ func TestRetiredAccountsAreGivenOutAsFastAsNewOnes(t *testing.T) {
 	r.seal()
 	r.pass(time.Hour)
 	must(t, r.load()) // as after a restart
-	if reused := put("new"); reused > 8*fresh || r.ledger.NextID() != tenants+1 {
-		t.Errorf("new accounts took %v and retired ones %v, and the next is %d", fresh, reused, r.ledger.NextID())
+	if reused := put("new"); reused > 8*fresh || r.book.NextID() != tenants+1 {
+		t.Errorf("new accounts took %v and retired ones %v, and the next is %d", fresh, reused, r.book.NextID())
 	}
 }
 
@@ -182,30 +182,4 @@ func TestALargeRecordPushesOutSmallOnesAFewAtATime(t *testing.T) {
 			t.Error("it is still listed as overfull")
 		}
 	})
-}
-
-func TestALateSealCoversOnlySomeAccounts(t *testing.T) {
-	t.Parallel()
-	const tenants = 600
-	r := open(t, vfs.NewMem())
-	quota := func(c *nodev1.QuotaCommand) { r.saves(&nodev1.Command{Kind: &nodev1.Command_Quota{Quota: c}}) }
-	r.saves(planOf("p", policy.MaxPlanLimits))
-	r.saves(editOfEach(0, tenants, `{"putTenant":{"id":"t%d","plan":"p"}}`))
-	for from := uint32(1); from < r.ledger.NextID(); from += tenants {
-		c := new(nodev1.QuotaCommand)
-		for id := range uint32(tenants) {
-			c.Standings = append(c.Standings, &nodev1.StandingRequest{Account: from + id, Weights: []byte{1, 2}})
-		}
-		quota(c)
-	}
-	sealed := 0
-	for s := r.Ledger(); s.LastUnsealed != 0; s = r.Ledger() {
-		n := r.accountsFed(func() { quota(&nodev1.QuotaCommand{Seal: &nodev1.Seal{Epoch: s.Deal.Epoch, Through: s.LastUnsealed}}) })
-		if sealed += n; n == 0 || n > 10_000 {
-			t.Fatalf("a seal covered %d accounts", n)
-		}
-	}
-	if sealed != tenants*policy.MaxPlanLimits {
-		t.Errorf("%d accounts were sealed", sealed)
-	}
 }

@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -13,7 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
-	"github.com/tollgate/tollgate/internal/quota/account"
+	"github.com/tollgate/tollgate/internal/bank/book"
 	"github.com/tollgate/tollgate/internal/replog"
 	"github.com/tollgate/tollgate/internal/sys/release"
 )
@@ -59,20 +60,29 @@ func (l *planLog) change() string {
 		fmt.Sprintf(`{"putRule":{"tenant":%q,"id":%q,"cedar":"x","weight":%d}}`, tenant, name, l.IntN(1000)))
 }
 
-func (l *planLog) quota() *nodev1.QuotaCommand {
-	s, account := l.calm.Ledger(), l.Uint32N(l.calm.ledger.NextID())
-	switch l.IntN(7) {
-	case 0, 1:
-		gates := []*nodev1.GateRow{{Incarnation: 1 + l.Uint64N(3), Name: "a/gate"}, {Incarnation: 9, Name: "b/gate"}}
-		return &nodev1.QuotaCommand{Presence: &nodev1.Presence{Gates: gates[:1+l.IntN(2)]}}
-	case 2:
-		return &nodev1.QuotaCommand{Standings: []*nodev1.StandingRequest{{Account: account, Weights: []byte{byte(l.Uint32()), 1}}}}
-	case 3:
-		return &nodev1.QuotaCommand{Reopen: []uint32{account}, ReopenNew: l.IntN(4) == 0}
-	case 4:
-		return &nodev1.QuotaCommand{Restart: []uint32{account}}
+func (l *planLog) quota() *nodev1.BankCommand {
+	s, b, id := l.calm.Book(), l.calm.book.Book(), l.Uint32N(l.calm.book.NextID())
+	c := &nodev1.BankCommand{Epoch: s.Epoch, Region: l.oneOf("a", "b")}
+	_, post := s.Post(c.Region)
+	var created uint64
+	var end int64
+	if a := b.Account(id); a != nil {
+		created, end = a.Created, int64(a.Period.At(book.Time(l.calm.time)).End)
 	}
-	return &nodev1.QuotaCommand{Seal: &nodev1.Seal{Epoch: s.Deal.Epoch, Through: s.LastUnsealed, Horizon: l.calm.time + 1000}}
+	switch l.IntN(8) {
+	case 0:
+		c.Appointment = &nodev1.Appointment{Post: post.Number, Heir: &nodev1.BankNode{Id: 1 + l.Uint64N(3), Name: c.Region + "/gate"}, NewLine: true}
+	case 1:
+		c.Presence = &nodev1.BankPresence{Regions: []uint32{0, 1}[:1+l.IntN(2)]}
+	case 2, 3:
+		c.Moves = []*nodev1.Move{{Account: id, WindowEnd: end, Line: uint32(post.Line), Drawn: l.Int64N(2000), Deposited: l.Int64N(1000), Spent: l.Int64N(1000), Traded: new(int64)}}
+	case 4:
+		grant := &nodev1.WindowGrant{Account: id, Created: created, WindowEnd: end, Lost: l.Int64N(100), Forgiven: l.Int64N(100)}
+		c.Grants = &nodev1.Grants{Grants: []*nodev1.WindowGrant{grant}, FromZero: l.IntN(2) == 0, Later: l.IntN(4) == 0}
+	default:
+		c.Seal = &nodev1.BookSeal{Through: s.LastUnsealed, Horizon: l.calm.time + 1000}
+	}
+	return c
 }
 
 // add makes one more entry. raise says whether it may raise the format.
@@ -86,7 +96,7 @@ func (l *planLog) add(raise bool) {
 	case n < 55:
 		c, _ = l.calm.undo(l.calm.head.Load().Version)
 	case n < 85:
-		c.Kind = &nodev1.Command_Quota{Quota: l.quota()}
+		c.Kind = &nodev1.Command_Bank{Bank: l.quota()}
 	case n < 92:
 		leap := []time.Duration{time.Minute, abandonAfter, 2 * time.Hour, 40 * 24 * time.Hour}[l.IntN(4)].Milliseconds()
 		l.calm.time, l.lag = l.calm.time+leap, l.lag+leap*l.Int64N(2)
@@ -114,18 +124,17 @@ func (r *rig) feedSince(index uint64) (all [][]byte) {
 }
 
 // savedAccounts reads the accounts as a gate would from a snapshot. Their rows may differ with the grouping of the log, but not their meaning.
-func (r *rig) savedAccounts() (all []account.Account) {
+func (r *rig) savedAccounts() (all []book.Statement) {
 	r.view(func(v *View) {
-		for part := range v.LedgerParts {
-			for _, row := range part.Accounts {
-				all = append(all, account.FromRow(row, r.Ledger().Deal.Epoch))
-			}
+		b := v.loadBook().Book()
+		for id := uint32(1); id < b.Size(); id++ {
+			all = append(all, b.Statement(id, b.Account(id).Period.At(book.Time(v.Head.Position.Time))))
 		}
 	})
 	return all
 }
 
-// Keepers hold the ledger, its retirements and the weight of all rules in memory. What they tell gates must not depend on
+// Keepers hold the book, its retirements and the weight of all rules in memory. What they tell gates must not depend on
 // when they last read those from disk, or on how the log was grouped, in either format or while it is raised.
 func TestKeepersAgreeOnPlansAndQuotaAcrossRestarts(t *testing.T) {
 	t.Parallel()
@@ -154,7 +163,7 @@ func TestKeepersAgreeOnPlansAndQuotaAcrossRestarts(t *testing.T) {
 					must(t, err)
 					must(t, r.InstallSnapshot())
 				}
-				if r.RuleWeight() != l.calm.RuleWeight() || !slices.Equal(r.savedAccounts(), l.calm.savedAccounts()) {
+				if r.RuleWeight() != l.calm.RuleWeight() || !reflect.DeepEqual(r.savedAccounts(), l.calm.savedAccounts()) {
 					t.Fatalf("after %d entries the weights or the accounts differ", len(l.entries))
 				}
 			}

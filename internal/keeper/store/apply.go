@@ -12,7 +12,6 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/bank/book"
 	"github.com/tollgate/tollgate/internal/lease"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/replog"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/wire/known"
@@ -83,7 +82,6 @@ func (s *Store) Apply(entries []replog.Entry, at *nodev1.Position) ([]any, error
 			return nil, fmt.Errorf("entry %d, from %s: %w; %s", e.Index, e.Member, t.err, replog.UpgradeAdvice)
 		}
 	}
-	t.saveLedger()
 	t.saveBook()
 	t.head.Position = proto.CloneOf(at)
 	t.put(heads.row(), t.head)
@@ -97,6 +95,7 @@ func (s *Store) Apply(entries []replog.Entry, at *nodev1.Position) ([]any, error
 	s.considerFlush(rows, at.GetTime())
 	s.head.Store(t.head)
 	s.summarize()
+	s.regions.Store(new(t.regions))
 	s.allWeight.Store(t.allWeight)
 	s.tail.extend(at.GetHistory(), t.newPast, t.updates)
 	return results, nil
@@ -113,16 +112,15 @@ type txn struct {
 	updates []update     // for the tail, from the entries so far
 	newPast lease.Past   // likewise; nil unless one of them has begun a chapter
 
-	allWeight uint64 // like head
-	isDryRun  bool   // an edit stops after its checks, and the fields below are not set
+	allWeight uint64  // like head
+	regions   Regions // likewise
+	isDryRun  bool    // an edit stops after its checks, and the fields below are not set
 
-	ledger      *ledger.Ledger   // the store's own, changed in place; that is safe since a failed txn stops the keeper
-	book        *book.Ledger     // likewise
+	book        *book.Ledger     // the store's own, changed in place; that is safe since a failed txn stops the keeper
 	retiring    *retirementQueue // likewise
 	absent      *absentRows      // likewise
 	seen        *seenSessions    // likewise
 	recent      *recentKeys      // likewise
-	ledgerEntry ledger.Entry     // the present entry, as the ledger takes it
 	published   *nodev1.Update   // by the present entry, if it has made a version
 	homes       *homeSources     // nil until the present entry needs them
 	lastFed     uint64           // the feed's index before the present entry
@@ -131,8 +129,8 @@ type txn struct {
 }
 
 func (s *Store) begin() *txn {
-	t := &txn{batch: s.db.NewIndexedBatch(), head: proto.CloneOf(s.head.Load()), ledger: s.ledger, book: s.book, retiring: s.retiring, absent: &s.absent, seen: s.seen, recent: &s.recent, meter: s.meter}
-	t.allWeight = s.allWeight.Load()
+	t := &txn{batch: s.db.NewIndexedBatch(), head: proto.CloneOf(s.head.Load()), book: s.book, retiring: s.retiring, absent: &s.absent, seen: s.seen, recent: &s.recent, meter: s.meter}
+	t.allWeight, t.regions = s.allWeight.Load(), s.Regions()
 	t.lookup = t.lookUpInBatch
 	return t
 }
@@ -151,6 +149,37 @@ func (t *txn) lookUpInBatch(key []byte) ([]byte, bool, error) {
 	defer closer.Close()
 	return slices.Clone(value), true, nil
 }
+
+// beginEntry tells the book of an entry, before the entry's command is applied.
+func (t *txn) beginEntry(history uint64) {
+	e := book.Entry{Index: t.entry.Index, Time: book.Time(t.entry.Time), Epoch: replog.Epoch(history, t.entry.Era)}
+	for _, span := range t.entry.Used {
+		e.Closed = append(e.Closed, span.From, span.To)
+	}
+	t.book.Begin(e)
+}
+
+// endEntry puts what an entry changed in the feed, as one message.
+func (t *txn) endEntry() {
+	m := &nodev1.Feed{Book: t.book.End(), Time: t.entry.Time, Format: t.raised, Chapter: t.beginChapter()}
+	if t.raised = 0; m.Chapter != nil { // so that a gate which ran all through a migration finds out
+		m.Format = t.head.Format
+	}
+	if t.published != nil {
+		m.Kind = &nodev1.Feed_Update{Update: t.published}
+	} else if m.Book != nil || m.Chapter != nil {
+		m.Index = t.entry.Index // an update would have carried it as its version
+	} else {
+		return
+	}
+	t.head.FeedIndex = t.entry.Index
+	t.head.FeedTime = t.entry.Time
+	t.published = nil
+	t.updates = append(t.updates, update{index: t.entry.Index, version: t.head.Version, time: t.entry.Time, feed: t.encode(m)})
+}
+
+// feedIndex returns the index of the last entry that gates are told of.
+func feedIndex(head *nodev1.Head) uint64 { return max(head.FeedIndex, head.Version) }
 
 // dropExpired deletes the receipts and sessions that have expired by the log's time.
 func (t *txn) dropExpired() {
@@ -209,8 +238,6 @@ func (t *txn) carryOut(c *nodev1.Command) Result {
 		return t.admit(c.Author, time.Duration(kind.AdmitNanos))
 	case *nodev1.Command_AdmitRevocationNanos:
 		return t.admitRevocation(c.Author, time.Duration(kind.AdmitRevocationNanos))
-	case *nodev1.Command_Quota:
-		return Result{Version: t.head.Version, Granted: t.ledger.Apply(t.ledgerEntry, kind.Quota)}
 	case *nodev1.Command_Bank:
 		return t.applyBank(kind.Bank)
 	case *nodev1.Command_RaiseFormat:

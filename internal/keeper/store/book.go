@@ -1,52 +1,32 @@
 package store
 
 import (
+	"math"
+
 	"google.golang.org/protobuf/proto"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
-	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/bank/book"
 )
 
-// This file keeps the book of quota in step with limits and plans, and saves it.
+// This file applies commands to the book of quota, and saves it.
 
 // Book returns what a keeper needs to know of the book, as of the last Apply.
 func (s *Store) Book() *book.Summary { return s.bookSummary.Load() }
 
-// putBookAccount makes or edits a limit's account. One whose limit was deleted comes back with all that it had spent,
-// unless it has retired. slot is zero for a tenant's own limit.
-func (t *txn) putBookAccount(tenant string, l *tollgatev1.Limit, slot uint32) uint32 {
-	name, spec := accountName(tenant, l), book.SpecOf(l)
-	spec.Slot, spec.Home = slot, t.activeHome(t.homeAfterEntry(tenant))
-	id, retires := t.accountNamed(name)
-	switch {
-	case id == 0:
-		id = t.unusedAccount()
-		t.book.Create(id, spec)
-	case t.hasRetired(retires):
-		t.book.Create(id, spec)
-	default:
-		t.book.Edit(id, spec)
+// applyBank applies a command about quota. A keeper passes on no grants from a gate.
+func (t *txn) applyBank(c *nodev1.BankCommand) Result {
+	if c.Grants != nil {
+		return Result{Version: t.head.Version, Granted: t.book.Grant(c.Grants, math.MaxUint64)}
 	}
-	if retires != 0 {
-		t.forgetRetirement(retirement{retires, id})
-	}
-	t.set(name, number(id))
-	return id
+	t.book.Apply(c)
+	return Result{Version: t.head.Version}
 }
 
-// activeHome returns a declared home, or "" if that region is retired.
-func (t *txn) activeHome(home string) string {
-	if t.ledger.RegionSettings().Retires(home) {
-		return ""
-	}
-	return home
-}
-
-func (t *txn) putBookSlots(slots ...*nodev1.Slot) {
-	for _, s := range slots {
-		t.book.PutSlot(s.Number, book.SpecOf(s.Limit))
-	}
+// summarize publishes what other goroutines may know of the book.
+func (s *Store) summarize() {
+	s.bookSummary.Store(s.book.Summary())
+	s.accounts.Store(s.book.NextID())
 }
 
 func (t *txn) saveBook() {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
-	"github.com/tollgate/tollgate/internal/sys/release"
 )
 
 // A tenant's declared home is its own, or else its plan's. A new account is born with it. When it changes, the tenant
@@ -57,6 +56,14 @@ func (t *txn) openHomeSources() {
 	if t.homes == nil {
 		t.homes = &homeSources{tenants: map[string]*tollgatev1.Tenant{}, plans: map[string]string{}}
 	}
+}
+
+// activeHome returns a declared home, or "" if that region is retired.
+func (t *txn) activeHome(home string) string {
+	if t.regions.Retires(home) {
+		return ""
+	}
+	return home
 }
 
 // NamedHome returns the home that a change declares, or "".
@@ -153,12 +160,8 @@ func (t *txn) moveHomes(prefix []byte, after string, most int) (last string, vis
 func (t *txn) moveHome(tenant string) (visited int) {
 	home := t.homeAfterEntry(tenant)
 	t.scanPrefix(accountNames.named(tenant, ""), func(_, value []byte) bool {
-		switch id, deleted := uint32(numberIn(value)), numberIn(afterNumber(value)) != 0; {
-		case deleted: // putAccount sees to one that comes back
-		case release.Banks:
-			t.book.SetHome(id, t.activeHome(home))
-		default:
-			t.ledger.SetHome(id, home)
+		if isDeleted := numberIn(afterNumber(value)) != 0; !isDeleted { // putAccount sees to one that comes back
+			t.book.SetHome(uint32(numberIn(value)), t.activeHome(home))
 		}
 		visited++
 		return true

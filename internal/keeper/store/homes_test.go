@@ -9,19 +9,15 @@ import (
 	"pgregory.net/rapid"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/bank/book"
 )
 
 // homesOf returns the declared home of each of a tenant's accounts, by the name of its limit.
 func (r *rig) homesOf(tenant string) map[string]string {
 	homes := map[string]string{}
-	r.view(func(v *View) {
-		for _, a := range v.Accounts(tenant, r.ledger.Deal().Epoch) {
-			homes[a.Name] = ""
-			if region, declared := a.DeclaredHome(); declared {
-				homes[a.Name] = r.Ledger().RegionNames[region]
-			}
-		}
-	})
+	for name, a := range r.accounts(tenant) {
+		homes[name] = a.Home
+	}
 	return homes
 }
 
@@ -33,7 +29,7 @@ func TestAccountsHaveTheirTenantsHomeOrElseThePlans(t *testing.T) {
 		do := func(c *nodev1.Command) bool {
 			e := r.entry(c)
 			restarted.apply(e)
-			restarted.view(func(v *View) { restarted.ledger = v.loadLedger() })
+			restarted.view(func(v *View) { restarted.book = v.loadBook() })
 			return r.apply(e)[0].(Result).Refusal == nil
 		}
 		do(edit("", `{"putTenant":{"id":"t0"}}, {"putTenant":{"id":"t1"}}`))
@@ -82,13 +78,11 @@ func TestAccountsHaveTheirTenantsHomeOrElseThePlans(t *testing.T) {
 }
 
 func TestALimitIsBornAtAHomeThatItsEditPutsAfterIt(t *testing.T) {
-	r := open(t, vfs.NewMem())
+	r := openDealt(t)
 	r.saves(putTenant("t"))
-	r.saves(edit("", `{"putLimit":{"tenant":"t","name":"daily","limit":100,"windowSeconds":86400}}, {"putTenant":{"id":"t","home":"east"}}`))
-	record := r.ledger.Long()
-	a := record.Account(1)
-	if shares := record.Divide(a, a.Period.At(record.Time)).Shares; shares[0] < 85 {
-		t.Errorf("its first window has the shares %v", shares)
+	r.saves(edit("", `{"putLimit":{"tenant":"t","name":"daily","limit":100,"windowSeconds":86400}}, {"putTenant":{"id":"t","home":"b"}}`))
+	if s := r.book.Book().Statement(1, book.Period(86400).At(book.Time(r.time))); s.Holdings[1].Base != 84 {
+		t.Errorf("its first window has the shares %+v", s.Holdings)
 	}
 }
 
@@ -99,8 +93,8 @@ func TestALargePlansTenantsFollowItsHomeInSteps(t *testing.T) {
 	r.saves(edit("", planOfOne, 10))
 	r.putOnPlan("pro", 0, tenants)
 	atHome := func() (n int) {
-		for id := uint32(1); id < r.ledger.NextID(); id++ {
-			if _, declared := r.ledger.Account(id).DeclaredHome(); declared {
+		for id := uint32(1); id < r.book.NextID(); id++ {
+			if accountIn(r.book.Book(), id).Home != "" {
 				n++
 			}
 		}
@@ -122,7 +116,6 @@ func TestALargePlansTenantsFollowItsHomeInSteps(t *testing.T) {
 	}
 }
 
-// Such an edit publishes an account twice, and only the second row has lost its home.
 func TestAGateFollowsAnEditThatChangesALimitAndClearsItsHome(t *testing.T) {
 	const limit = `"name":"api","limit":100,"windowSeconds":60`
 	for name, changes := range map[string][2]string{
@@ -134,13 +127,11 @@ func TestAGateFollowsAnEditThatChangesALimitAndClearsItsHome(t *testing.T) {
 	} {
 		r := open(t, vfs.NewMem())
 		r.saves(edit("", `{"putPlan":{"id":"homed","home":"a","limits":[{%s}]}}, {"putPlan":{"id":"plain","limits":[{%[1]s}]}}`, limit))
-		listed := &nodev1.Presence{Gates: []*nodev1.GateRow{{Incarnation: 1, Name: "a/gate"}}}
-		r.saves(&nodev1.Command{Kind: &nodev1.Command_Quota{Quota: &nodev1.QuotaCommand{Presence: listed}}})
 		gate := r.follower()
 		for i, change := range changes {
 			r.saves(edit("", "%s", change))
 			gate.catchUp()
-			if _, declared := gate.table.Terms(1).DeclaredHome(); declared != (i == 0) {
+			if declared := gate.account(1).Home != ""; declared != (i == 0) {
 				t.Errorf("%s: after edit %d, that the gate knows of a home is %v", name, i, declared)
 			}
 		}

@@ -75,7 +75,9 @@ func (v *View) feed(id uint64, send func([]byte) error, rows ...source) (err err
 		History: v.Head.Position.GetHistory(), Version: v.Head.Version, Lost: v.lost(), Chapters: v.past(),
 		Keys: totals.Keys, Sessions: totals.Sessions, Id: id, FoundedEmpty: wasFoundedEmpty(v.Head),
 	}}})
-	v.quotaParts(write)
+	for part := range v.BookParts {
+		write(&nodev1.Feed{Book: part})
+	}
 	for _, stage := range [][]source{
 		{wholeTable(tenants, rulePartBytes, (*View).addChange), wholeTable(plans, rulePartBytes, (*View).addSlots)},
 		{wholeTable(issuers, rulePartBytes, (*View).addIssuer), wholeTable(jwtRevocations, partBytes, addJWTRevocation)},

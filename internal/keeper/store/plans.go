@@ -8,9 +8,8 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/bank/book"
 	"github.com/tollgate/tollgate/internal/policy"
-	"github.com/tollgate/tollgate/internal/quota/account"
-	"github.com/tollgate/tollgate/internal/sys/release"
 )
 
 // Each limit of a plan is a slot (see nodev1.Slot), and each tenant on the plan has an account that follows
@@ -21,10 +20,10 @@ import (
 // retiring an account does write rows, so that is done apart from the edit, by a sweep in small steps (plansweep.go).
 // A new slot is staged, and put in force only once every tenant has its account. A removed one is tidied away afterwards.
 
-// staged is the Closes of a slot that is not in force yet. Closes is zero for a slot in force, and higher for one that has been removed.
-const staged = 1
+// A slot's Closes is zero while it is in force. It is staged before that, and removed or higher afterwards.
+const staged, removed = 1, 2
 
-// maxPlans bounds the plans, since reading a ledger's rows takes the slots of them all.
+// maxPlans bounds the plans, since every node holds the slots of them all.
 const maxPlans = 10_000
 
 // inlineAccounts is how many accounts one edit may make for the tenants that its plans have already, without staging.
@@ -49,7 +48,7 @@ func (r *reader) plan(id string) *nodev1.PlanRow {
 	return row
 }
 
-func isRemoved(s *nodev1.Slot) bool { return s.Closes > staged }
+func isRemoved(s *nodev1.Slot) bool { return s.Closes >= removed }
 
 // slotFor returns the slot, in force or staged, whose accounts are those of a limit. It may return nil.
 func slotFor(row *nodev1.PlanRow, l *tollgatev1.Limit) *nodev1.Slot {
@@ -174,7 +173,6 @@ func (t *txn) editPlans(e planEdit, u *nodev1.Update) {
 		return
 	}
 	rows := t.planRows()
-	var edited []*nodev1.Slot
 	var unswept []string
 	ids := slices.Sorted(maps.Keys(e.plans))
 	for _, id := range ids {
@@ -182,10 +180,9 @@ func (t *txn) editPlans(e planEdit, u *nodev1.Update) {
 			if countUnready(rows.get(id), p.Limits) > 0 {
 				unswept = append(unswept, id)
 			}
-			rows.rows[id], edited = t.putPlan(rows.get(id), p, u, edited)
+			rows.rows[id] = t.putPlan(rows.get(id), p, u)
 		}
 	}
-	t.editSlots(edited)
 
 	// Tenants leave before the sweeps and join after them, so a sweep visits only those that stay.
 	for tenant, m := range e.moves {
@@ -251,8 +248,8 @@ func (p planRows) get(id string) *nodev1.PlanRow {
 	return p.rows[id]
 }
 
-// putPlan brings a plan's slots into line with its limits, and adds to edited those that accounts may follow already.
-func (t *txn) putPlan(row *nodev1.PlanRow, p *tollgatev1.Plan, u *nodev1.Update, edited []*nodev1.Slot) (*nodev1.PlanRow, []*nodev1.Slot) {
+// putPlan brings a plan's slots into line with its limits.
+func (t *txn) putPlan(row *nodev1.PlanRow, p *tollgatev1.Plan, u *nodev1.Update) *nodev1.PlanRow {
 	if row == nil {
 		row = new(nodev1.PlanRow)
 		t.head.Totals.Plans++
@@ -262,45 +259,34 @@ func (t *txn) putPlan(row *nodev1.PlanRow, p *tollgatev1.Plan, u *nodev1.Update,
 		i := slices.IndexFunc(p.Limits, func(l *tollgatev1.Limit) bool { return shareAccount(l, s.Limit) })
 		switch {
 		case i >= 0 && !isRemoved(s) && (s.Closes != 0 || !proto.Equal(s.Limit, p.Limits[i])):
-			s.Limit, s.Closes, s.Aside = p.Limits[i], 0, false
+			s.Limit, s.Closes = p.Limits[i], 0
+			t.book.PutSlot(s.Number, book.SpecOf(s.Limit))
 		case i < 0 && s.Closes == 0:
 			t.removeSlot(p.Id, s)
 		default:
 			continue
 		}
-		edited, u.Slots = append(edited, s), append(u.Slots, s)
+		u.Slots = append(u.Slots, s)
 	}
 	for _, l := range p.Limits {
 		if slotFor(row, l) == nil {
 			t.addSlot(row, l, 0, u)
 		}
 	}
-	return row, edited
+	return row
 }
 
 func (t *txn) addSlot(row *nodev1.PlanRow, l *tollgatev1.Limit, closes int64, u *nodev1.Update) {
 	t.head.Slots++
-	s := &nodev1.Slot{Number: t.head.Slots, Limit: l, Closes: closes, Aside: closes == staged}
+	s := &nodev1.Slot{Number: t.head.Slots, Limit: l, Closes: closes}
 	row.Slots = append(row.Slots, s)
 	u.Slots = append(u.Slots, s)
-	if release.Banks {
-		t.putBookSlots(s)
-	}
+	t.book.PutSlot(s.Number, book.SpecOf(l))
 }
 
-// editSlots gives some slots' terms to the accounts that follow them.
-func (t *txn) editSlots(slots []*nodev1.Slot) {
-	if release.Banks {
-		t.putBookSlots(slots...)
-	} else {
-		t.ledger.EditSlots(slots)
-	}
-}
-
-// removeSlot closes a slot as Ledger.Delete does an account. It is never in force again.
+// removeSlot has a slot's accounts retired. It is never in force again.
 func (t *txn) removeSlot(plan string, s *nodev1.Slot) {
-	s.Closes = t.entry.Time + account.Lead.Milliseconds()
-	s.Epoch = t.ledger.Deal().Epoch
+	s.Closes = removed
 	t.restartSweep(plan)
 }
 
@@ -321,10 +307,10 @@ func (t *txn) matchAccounts(tenant string, plan *nodev1.PlanRow, edited map[Thin
 			continue
 		}
 		var id uint32
-		if i >= 0 && t.follows(had.Accounts[i], s.Number) {
+		if i >= 0 && t.book.Follows(had.Accounts[i]) == s.Number {
 			id = had.Accounts[i]
 		} else {
-			id = t.putAccount(tenant, s.Limit, s)
+			id = t.putAccount(tenant, s.Limit, s.Number)
 		}
 		has.Slots = append(has.Slots, s.Number)
 		has.Accounts = append(has.Accounts, id)
@@ -332,7 +318,7 @@ func (t *txn) matchAccounts(tenant string, plan *nodev1.PlanRow, edited map[Thin
 	}
 	for i, slot := range had.Slots {
 		// An account that another slot has taken over, or the tenant's own limit, no longer follows this one.
-		if !slices.Contains(has.Slots, slot) && t.follows(had.Accounts[i], slot) {
+		if !slices.Contains(has.Slots, slot) && t.book.Follows(had.Accounts[i]) == slot {
 			t.retire(had.Accounts[i], accountNames.named(tenant, string(had.Names[i])))
 		}
 	}
@@ -348,15 +334,6 @@ func (t *txn) matchAccounts(tenant string, plan *nodev1.PlanRow, edited map[Thin
 	u.PlanAccounts = append(u.PlanAccounts, has)
 }
 
-// follows reports whether an account takes its terms from a slot.
-func (t *txn) follows(account, slot uint32) bool {
-	if release.Banks {
-		return t.book.Follows(account) == slot
-	}
-	a := t.ledger.Account(account)
-	return a != nil && a.Slot == slot
-}
-
 // Plans lists the plans, by id.
 func (v *View) Plans(p Page) ([]*tollgatev1.PlanInfo, []byte) {
 	return list(v, plans.row(), p, func(_, value []byte) *tollgatev1.PlanInfo {
@@ -365,9 +342,6 @@ func (v *View) Plans(p Page) ([]*tollgatev1.PlanInfo, []byte) {
 		return &tollgatev1.PlanInfo{Plan: row.Plan, Tenants: row.Tenants}
 	})
 }
-
-// Slots returns a plan's slots.
-func (v *View) Slots(plan string) []*nodev1.Slot { return v.plan(plan).GetSlots() }
 
 // Plan returns a plan, or nil.
 func (r *reader) Plan(id string) *tollgatev1.Plan { return r.plan(id).GetPlan() }
@@ -392,15 +366,6 @@ func (r *reader) LimitInForce(tenant, name string) *tollgatev1.Limit {
 		}
 	}
 	return r.Limit(tenant, name)
-}
-
-// slots returns the terms of every plan's slots.
-func (v *View) slots(epoch uint64) account.Slots {
-	var all nodev1.Update
-	for _, value := range v.under(plans.row()) {
-		v.addSlots(&all, nil, value)
-	}
-	return account.SlotsOf(all.Slots, epoch)
 }
 
 func (v *View) addSlots(u *nodev1.Update, _, value []byte) {

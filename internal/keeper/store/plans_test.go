@@ -15,51 +15,42 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/bank/book"
 	"github.com/tollgate/tollgate/internal/policy"
-	"github.com/tollgate/tollgate/internal/quota/account"
-	"github.com/tollgate/tollgate/internal/quota/broker"
-	"github.com/tollgate/tollgate/internal/quota/custody"
-	"github.com/tollgate/tollgate/internal/quota/grant"
-	"github.com/tollgate/tollgate/internal/quota/holder"
-	"github.com/tollgate/tollgate/internal/quota/tuning"
-	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/wire/snapcodec"
 )
 
-// A follower is a gate's policy and accounts.
+// A follower is a gate's policy and book.
 type follower struct {
 	*rig
 	policy *policy.Policy
-	table  *grant.Table
-	holder *holder.Holder
-	long   *broker.Node
+	book   *book.Book
 	at     uint64
 }
 
 // follower starts a gate from a snapshot.
 func (r *rig) follower() *follower {
-	f := &follower{rig: r, policy: policy.New(policy.Sizes{}), table: grant.New(1, time.Millisecond)}
+	f := &follower{rig: r, policy: policy.New(policy.Sizes{}), book: book.New()}
 	r.t.Cleanup(f.policy.Close)
-	f.holder, f.long = holder.New(custody.New(f.table), &tuning.Default), broker.NewGate("a/gate", f.table, nil)
-	var parts []*nodev1.LedgerUpdate
 	r.view(func(v *View) {
 		f.at = v.FeedIndex()
-		must(r.t, v.Feed(func(data []byte) error {
-			m := f.read(data)
-			if m.Ledger != nil {
-				parts = append(parts, m.Ledger)
-			} else if m.GetPart() != nil {
-				u, err := snapcodec.Unpack(m.GetPart())
-				must(r.t, err)
-				must(r.t, f.policy.Load(u))
-			}
-			return nil
-		}))
+		must(r.t, v.Feed(func(data []byte) error { f.take(data); return nil }))
 	})
-	f.holder.Install(parts, clock.Instant{})
-	f.long.Install(parts, clock.Instant{})
 	return f
 }
+
+func (f *follower) take(data []byte) {
+	m := f.read(data)
+	if f.book.Apply(m.Book); m.GetPart() != nil {
+		u, err := snapcodec.Unpack(m.GetPart())
+		must(f.t, err)
+		must(f.t, f.policy.Load(u))
+	} else if m.GetUpdate() != nil {
+		must(f.t, f.policy.Apply(m.GetUpdate()))
+	}
+}
+
+func (f *follower) account(id uint32) account { return accountIn(f.book, id) }
 
 func (f *follower) read(data []byte) *nodev1.Feed {
 	m := new(nodev1.Feed)
@@ -69,34 +60,19 @@ func (f *follower) read(data []byte) *nodev1.Feed {
 
 // A feeding is what it took a gate to catch up.
 type feeding struct {
-	bytes                  int
-	longestEntry, longStep time.Duration // of the feed, and with the holder's lock
+	bytes        int
+	longestEntry time.Duration
 }
 
 func (f *follower) catchUp() (took feeding) {
-	step := func(do func()) {
-		began := time.Now()
-		do()
-		took.longStep = max(took.longStep, time.Since(began))
-	}
 	for {
 		feed, at, _, err := f.Tail().Since(history, f.at)
 		if must(f.t, err); len(feed) == 0 {
 			return took
 		}
 		for _, data := range feed {
-			began, m := time.Now(), f.read(data)
-			if m.Ledger != nil {
-				step(func() { f.holder.Apply(m.Ledger, clock.Instant{}) })
-				slots := account.SlotsOf(m.Ledger.Slots, f.table.Deal().Epoch)
-				for next, more := uint32(0), len(slots) > 0; more; more = next != 0 {
-					step(func() { next = f.holder.EditSlots(slots, next, clock.Instant{}) })
-				}
-				step(func() { f.long.Apply(m.Ledger, clock.Instant{}) })
-			}
-			if m.GetUpdate() != nil {
-				must(f.t, f.policy.Apply(m.GetUpdate()))
-			}
+			began := time.Now()
+			f.take(data)
 			took.bytes, took.longestEntry = took.bytes+len(data), max(took.longestEntry, time.Since(began))
 		}
 		f.at = at
@@ -104,11 +80,11 @@ func (f *follower) catchUp() (took feeding) {
 }
 
 // charged returns the accounts that a GET with a key is charged to, by the names of their limits.
-func (f *follower) charged(key int) map[string]account.Account {
-	accounts := map[string]account.Account{}
+func (f *follower) charged(key int) map[string]account {
+	accounts := map[string]account{}
 	var names []string
 	for _, l := range decide(f.policy, id(key), nil, f.time).Limits {
-		names, accounts[string(l.Name)] = append(names, string(l.Name)), f.table.Account(l.Account)
+		names, accounts[string(l.Name)] = append(names, string(l.Name)), f.account(l.Account)
 	}
 	if !slices.IsSorted(names) || len(names) != len(accounts) {
 		f.t.Fatalf("a call is charged to %q, which are not in order", names)
@@ -208,15 +184,18 @@ func TestPlansGiveEachTenantItsLimitsAndKeepItsAccounts(t *testing.T) {
 		do := func(c *nodev1.Command) Result {
 			e := r.entry(c)
 			restarted.apply(e)
-			restarted.view(func(v *View) { restarted.ledger = v.loadLedger() })
+			restarted.view(func(v *View) { restarted.book = v.loadBook() })
 			result, _ := r.apply(e)[0].(Result)
 			return result
+		}
+		for _, c := range dealing() {
+			do(c)
 		}
 		for n := range 3 {
 			do(edit("", `{"putTenant":{"id":"t%[1]d","allowByDefault":true}}, {"putKey":{"id":%[2]q,"tenant":"t%[1]d"}}`, n, hexID(n)))
 		}
 		model, early := planModel{map[string]*tollgatev1.Plan{}, map[string]string{}, map[[2]string]*tollgatev1.Limit{}}, r.follower()
-		seen := map[string]account.Account{} // by the account's name, since time last passed
+		seen := map[string]account{} // by the account's name, since time last passed
 		for range rapid.IntRange(1, 30).Draw(t, "steps") {
 			switch kind := rapid.IntRange(0, 9).Draw(t, "step"); kind {
 			case 0:
@@ -238,6 +217,7 @@ func TestPlansGiveEachTenantItsLimitsAndKeepItsAccounts(t *testing.T) {
 					model = next
 				}
 			}
+			do(r.sealing())
 			early.catchUp()
 			for _, f := range []*follower{early, r.follower()} {
 				for n := range 3 {
@@ -251,9 +231,11 @@ func TestPlansGiveEachTenantItsLimitsAndKeepItsAccounts(t *testing.T) {
 						t.Fatalf("%s is charged to %v, and has the limits %v", tenant, charged, limits)
 					}
 					for name, l := range limits {
-						a, want, key := charged[name], account.TermsOf(l), string(accountName(tenant, l))
-						if a.Period != want.Period || a.Limit != want.Limit || a.Cost != want.Cost || a.Bucket != want.Bucket || a.Closes != 0 || a != *r.ledger.Account(a.ID) {
-							t.Fatalf("%s has the limit %v. A gate has the account %+v, and the keeper %+v", tenant, l, a, r.ledger.Account(a.ID))
+						a, want, key := charged[name], book.SpecOf(l), string(accountName(tenant, l))
+						kept, regime := accountIn(r.book.Book(), a.ID), r.regimeIn(f.book, a.ID)
+						got := book.Spec{Period: a.Period, Limit: regime.Limit, Burst: regime.Burst, Cost: regime.Cost}
+						if want.Cost = max(want.Cost, 1); got != want || !a.InUse() || !sameAccount(a, kept) || a.Limit != kept.Limit {
+							t.Fatalf("%s has the limit %v. A gate has the account %+v, and the keeper %+v", tenant, l, a, kept)
 						}
 						if before, ok := seen[key]; ok && !sameAccount(before, a) {
 							t.Fatalf("%s had the account %+v for %v, and now has %+v", tenant, before, l, a)
@@ -271,8 +253,8 @@ func TestPlansGiveEachTenantItsLimitsAndKeepItsAccounts(t *testing.T) {
 		for n := range 3 {
 			inUse += len(model.limits(fmt.Sprint("t", n)))
 		}
-		for id := uint32(1); id < r.ledger.NextID(); id++ {
-			if a := r.ledger.Account(id); a.Closes == 0 || a.Slot != 0 {
+		for id := uint32(1); id < r.book.NextID(); id++ {
+			if r.book.Book().Account(id).InUse() {
 				inUse--
 			}
 		}
@@ -342,8 +324,8 @@ func BenchmarkPlan(b *testing.B) {
 				more, keeper = r.saves(c).Left > 0, max(keeper, time.Since(began))
 			}
 			fed := gate.catchUp()
-			b.Logf("%d tenants, %s: %d entries, %d bytes fed; longest at a keeper %v, at a gate %v, with the holder's lock %v",
-				tenants, what, entries, fed.bytes, keeper, fed.longestEntry, fed.longStep)
+			b.Logf("%d tenants, %s: %d entries, %d bytes fed; longest at a keeper %v, at a gate %v",
+				tenants, what, entries, fed.bytes, keeper, fed.longestEntry)
 		}
 		measure("a raise", edit("", planOfOne, 20))
 		measure("staging a limit", stage(edit("", planOfTwo, 20, 1000)))

@@ -131,15 +131,11 @@ func (t *txn) tidyPlans() {
 		if slices.ContainsFunc(row.GetSlots(), isStaged) && (time.Duration(t.entry.Time-row.StagedAt)*time.Millisecond).Abs() < abandonAfter {
 			continue // only a command may make accounts, since gates must be told of them
 		}
-		var abandoned []*nodev1.Slot
 		for _, s := range row.GetSlots() {
 			if isStaged(s) {
-				s.Closes = staged + 1 // removed, and closed as it always was
-				t.restartSweep(id)
-				abandoned = append(abandoned, s)
+				t.removeSlot(id, s)
 			}
 		}
-		t.editSlots(abandoned) // all at once, since each call passes every account
 		t.sweep(id, row, min(tidyTenants, sweepStep(row)), nil, new(nodev1.Update))
 		t.put(planRow(id), row)
 		return

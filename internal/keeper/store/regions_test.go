@@ -3,13 +3,11 @@ package store
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
-	"github.com/tollgate/tollgate/internal/quota/long"
 )
 
 func weighing(name string, weight uint32, reuse bool) *nodev1.Command {
@@ -36,8 +34,8 @@ func TestALateStepOfARetirementChangesNothing(t *testing.T) {
 		{retiring("east", RegionRetired), RegionActive},
 	} {
 		r.do(step.c)
-		r.view(func(v *View) { r.ledger = v.loadLedger() })
-		if got := r.ledger.RegionSettings().Of("east").State; got != step.want {
+		must(t, r.load())
+		if got := r.Regions().Of("east").State; got != step.want {
 			t.Fatalf("after step %d it is %v, want %v", i, got, step.want)
 		}
 	}
@@ -65,18 +63,4 @@ func TestEveryHomeFollowsARegionThatGoesAndComesBack(t *testing.T) {
 	r.saves(retiring("east", RegionRetired))
 	r.saves(weighing("east", 1, true))
 	wantHomes("east")
-}
-
-func TestWeightsCanChangeOnlySoOftenInAMonth(t *testing.T) {
-	t.Parallel()
-	r := open(t, vfs.NewMem())
-	r.saves(edit("", `{"putTenant":{"id":"t","home":"east"}}, {"putLimit":{"tenant":"t","name":"api","limit":5,"windowSeconds":3600}}`))
-	for i := range uint32(long.MaxWeighings) {
-		r.saves(weighing("east", 2+i%2, false))
-	}
-	if r.do(weighing("east", 7, false)).Refusal == nil {
-		t.Error("one more change was taken")
-	}
-	r.pass(33 * 24 * time.Hour)
-	r.saves(weighing("east", 7, false))
 }

@@ -2,10 +2,9 @@ package store
 
 import (
 	"bytes"
-	"slices"
+	"math"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
-	"github.com/tollgate/tollgate/internal/quota/account"
 )
 
 // reopeningReceipt is a kind of receipt, as importReceipt is.
@@ -26,19 +25,10 @@ func (t *txn) reopen(c *nodev1.Command) Result {
 		return Result{Version: receipt.Version, Granted: receipt.Granted}
 	}
 	if grants := c.GetBank().GetGrants(); grants != nil {
-		receipt.Granted = account.Bounded(receipt.Granted + t.book.Grant(grants, receipt.Began))
-	} else if step := c.GetQuota(); step != nil {
-		step.Restart = slices.DeleteFunc(step.Restart, func(id uint32) bool { return t.countsFromZeroSince(id, receipt.Began) })
-		receipt.Granted = account.Bounded(receipt.Granted + t.ledger.Apply(t.ledgerEntry, step))
+		receipt.Granted = min(receipt.Granted+t.book.Grant(grants, receipt.Began), math.MaxInt64/2)
 	} else {
 		receipt.Version = t.addToAudit(c.Author, "", c.GetNote()).Version
 	}
 	t.saveReceipt(reopeningReceipt, id, receipt)
 	return Result{Version: t.head.Version, Granted: receipt.Granted}
-}
-
-// countsFromZeroSince reports whether an account was made, or made anew, in the entry with some index or a later one.
-func (t *txn) countsFromZeroSince(account uint32, index uint64) bool {
-	a := t.ledger.Account(account)
-	return a != nil && a.Created >= index
 }

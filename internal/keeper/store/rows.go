@@ -29,8 +29,6 @@ const (
 	chapters        table = 'C' // → Chapters
 	filed           table = 'D' // a Thing → nothing; only while an operator's files were the last to put it
 	auditDetails    table = 'd' // version → AuditDetail, compressed
-	carried         table = 'e' // → what carried.go says of a migrated cluster; and an account's name → a window's start, what it had spent
-	ledgerRows      table = 'g' // as package ledger has it
 	accountNames    table = 'G' // tenant, 0, name, 0, kind of window, per → account, and when it retires if its limit is deleted
 	retirements     table = 'h' // time, account → its key in accountNames
 	homesDue        table = 'H' // 'a', tenant → nothing; or 'p', plan or 'z' → the last tenant that has followed its home
@@ -45,7 +43,7 @@ const (
 	keys            table = 'k' // key id → profile number and expiry, as varints, and then perhaps importedMark
 	limits          table = 'l' // tenant, 0, name → version, Change
 	minutes         table = 'm' // minute → how many sessions expire in it
-	counts          table = 'n' // a kind's mark, tenant → how much it has; or '+', tenant → what its tokens have added; or '?', account → the unknown ids that it has revoked; or 'I' → the issuers; or 'I', issuer → the version that first put it, since format 10; or 'I', '*' → the rows of spared keys; or 'J', account → the JWTs that it has revoked
+	counts          table = 'n' // a kind's mark, tenant → how much it has; or '+', tenant → what its tokens have added; or '?', account → the unknown ids that it has revoked; or 'I' → the issuers; or 'I', issuer → the version that first put it; or 'I', '*' → the rows of spared keys; or 'J', account → the JWTs that it has revoked
 	profiles        table = 'p' // number → Profile
 	profileNames    table = 'P' // tenant, 0, hash of scopes and former ids → number
 	receipts        table = 'q' // generation, hash of id → Receipt
@@ -53,6 +51,7 @@ const (
 	planTenants     table = 'M' // plan, 0, tenant → nothing
 	planAccounts    table = 'N' // tenant → PlanAccounts; only if it has any
 	planSweeps      table = 'O' // plan → PlanSweep; only while one is under way, or a slot is staged
+	regionRows      table = 'Q' // name → Region; only for one that has been weighed or retired
 	rules           table = 'r' // tenant, 0, id → version, Change
 	rootTokens      table = 'R' // a root token's fingerprint, keeper → the entry at which it took that token, and perhaps the one at which it replaced it
 	sectionEdits    table = 'S' // a section, as stampRow has it → the version that last changed it; nothing → the version at which stamps began

@@ -15,12 +15,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/bank/book"
 	"github.com/tollgate/tollgate/internal/keeper/fair"
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/policy/jwt"
 	"github.com/tollgate/tollgate/internal/policy/jwt/jwttest"
 	compiler "github.com/tollgate/tollgate/internal/policy/rules"
-	"github.com/tollgate/tollgate/internal/quota/account"
 	"github.com/tollgate/tollgate/internal/sys/procs"
 	"github.com/tollgate/tollgate/internal/sys/release"
 	"github.com/tollgate/tollgate/internal/wire/link"
@@ -166,7 +166,7 @@ func (s *search) operations() map[string]func() {
 		},
 		"a tenant overfills its audit trail":    func() { s.overfill(hostile) },
 		"an operator overfills its audit trail": func() { s.overfill(operator) },
-		"change weights while no seal comes":    s.sealLate,
+		"move reserves, and seal late":          s.sealLate,
 	}
 }
 
@@ -286,19 +286,21 @@ func (s *search) overfill(author *nodev1.Author) {
 	}
 }
 
+// sealLate has a bank draw on many accounts, in entries of the size that a keeper makes, and then seals all that the search has edited.
 func (s *search) sealLate() {
-	quota := func(c *nodev1.QuotaCommand) { s.send(nil, &nodev1.Command{Kind: &nodev1.Command_Quota{Quota: c}}) }
-	weights := []byte{byte(s.random.Uint32()), 1, 2, 3, 4}
-	for from := uint32(1); from < min(s.ledger.NextID(), 200_000); from += 1000 {
-		c := new(nodev1.QuotaCommand)
-		for id := range uint32(1000) {
-			c.Standings = append(c.Standings, &nodev1.StandingRequest{Account: from + id, Weights: weights})
+	for _, c := range dealing() {
+		s.send(nil, c)
+	}
+	b := s.book.Book()
+	for from := uint32(1); from < min(b.Size(), 200_000); from += 1000 {
+		c := &nodev1.BankCommand{Region: "a"}
+		for id := from; id < min(from+1000, b.Size()); id++ {
+			end := b.Account(id).Period.At(book.Time(s.time)).End
+			c.Moves = append(c.Moves, &nodev1.Move{Account: id, WindowEnd: int64(end), Line: 1, Drawn: 1, Deposited: 1})
 		}
-		quota(c)
+		s.send(nil, bankCommand(c))
 	}
-	for s.Ledger().LastUnsealed != 0 {
-		quota(&nodev1.QuotaCommand{Seal: &nodev1.Seal{Epoch: s.Ledger().Deal.Epoch, Through: s.Ledger().LastUnsealed, Horizon: s.time + account.Lead.Milliseconds()}})
-	}
+	s.send(nil, s.sealing())
 }
 
 // wait lets time pass, and then gives the work that time drives some entries.
@@ -331,15 +333,12 @@ func (s *search) send(author *nodev1.Author, c *nodev1.Command) (r Result, sent 
 		s.test.Fatalf("%s: an entry with an estimate of %v made an update that gates cannot be sent", s.doing, f.estimate)
 	}
 	for _, m := range feed {
-		f.bytes, f.rows = f.bytes+len(m), f.rows+len(s.gate.read(m).GetLedger().GetAccounts())
+		f.bytes, f.rows = f.bytes+len(m), f.rows+len(s.gate.read(m).GetBook().GetAccounts())
 	}
 	f.gate = procs.TimeOf(func() { s.gate.catchUp() })
 
-	// Seals and the work that time drives are not estimated, and have bounds of their own.
+	// Moves and the work that time drives are not estimated, and have bounds of their own.
 	unestimated := 2 * stageAccounts
-	if c.GetQuota() != nil {
-		unestimated = 20_000
-	}
 	if times(f.rows-unestimated, rowCost) > f.estimate || f.bytes > link.MaxMessage*3/4 || *searchTenants > 0 && f.keeper+f.gate > time.Second {
 		s.test.Errorf("%s: %+v", s.doing, f)
 	}

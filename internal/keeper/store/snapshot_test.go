@@ -194,7 +194,7 @@ func TestEditsOfManyLimitsLeaveAStateThatCanBeCopied(t *testing.T) {
 		r.saves(&nodev1.Command{Kind: &nodev1.Command_Edit{Edit: e}})
 	}
 	r.view(func(v *View) {
-		for _, row := range v.under(ledgerRows.row()) {
+		for _, row := range v.under(bookRows.row()) {
 			if len(row) > maxFrame/16 {
 				t.Errorf("a row has %d bytes", len(row))
 			}
@@ -204,11 +204,8 @@ func TestEditsOfManyLimitsLeaveAStateThatCanBeCopied(t *testing.T) {
 	_, err := other.StageSnapshot(bytes.NewReader(r.dump()))
 	must(t, errors.Join(err, other.InstallSnapshot()))
 	for n := range limits / 250 {
-		must(t, other.View(func(v *View) error {
-			if accounts := v.Accounts(fmt.Sprint(n), other.Ledger().Deal.Epoch); len(accounts) != 250 || accounts[0].Limit == 10_000 {
-				t.Fatalf("tenant %d has %d limits in the copy, or an old one", n, len(accounts))
-			}
-			return nil
-		}))
+		if accounts := other.accounts(fmt.Sprint(n)); len(accounts) != 250 || accounts[fmt.Sprint(250*n)].Limit <= 10_000 {
+			t.Fatalf("tenant %d has %d limits in the copy, or an old one", n, len(accounts))
+		}
 	}
 }

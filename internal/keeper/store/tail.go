@@ -29,7 +29,7 @@ const (
 var ErrBehind = errors.New("the version is not in the tail")
 
 // A Tail holds the latest updates, marshalled once for all gates. Each has the index of its entry,
-// which is also its version unless it changed only the quota ledger. A gate has only a
+// which is also its version unless it changed only the book of quota. A gate has only a
 // place in it and no queue of its own, so a slow one costs no memory and delays nobody:
 // it falls off the end, and starts again from a snapshot.
 type Tail struct {

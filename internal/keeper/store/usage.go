@@ -98,7 +98,7 @@ func (r *reader) IsUnentered(p *nodev1.OwedPart) bool { return r.UsageEntered(p.
 
 // usage carries out a command about usage. Unless it is an operator's, it makes no version, and gates hear nothing of it.
 func (t *txn) usage(author *nodev1.Author, c *nodev1.UsageCommand) Result {
-	if len(c.Drafts) > 0 && (c.Epoch != t.ledgerEntry.Epoch || t.entry.Time > c.Deadline) {
+	if len(c.Drafts) > 0 && (c.Epoch != t.book.Book().Epoch() || t.entry.Time > c.Deadline) {
 		return refuse(Precondition, "the drafts may have been deleted")
 	}
 	for _, run := range c.Runs {

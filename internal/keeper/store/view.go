@@ -31,7 +31,7 @@ type View struct {
 	// seekers has a clone for each table's look-ups. Tables lie in different files, and one iterator would reopen a file at every turn.
 	seekers map[table]*pebble.Iterator
 
-	accounts int // about how many the ledger holds
+	accounts int // about how many the book holds
 
 	abandoned atomic.Bool // once it is set, every walk through the rows ends early
 }
