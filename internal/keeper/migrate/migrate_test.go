@@ -67,8 +67,8 @@ func TestABackupOfFormat4GetsAnAccountForEachLimit(t *testing.T) {
 	s := restore(t, backup)
 	var got []string
 	must(t, s.View(func(v *store.View) error {
-		for _, a := range append(v.Accounts("acme", v.Epoch()), v.Accounts("bolt", v.Epoch())...) {
-			got = append(got, fmt.Sprintf("%d: %s %d/%ds", a.ID, a.Name, a.Limit, a.Period))
+		for _, a := range append(v.BookedLimits("acme"), v.BookedLimits("bolt")...) {
+			got = append(got, fmt.Sprintf("%d: %s %d/%ds", a.Account, a.Name, a.GetLimit(), a.WindowSeconds))
 		}
 		return nil
 	}))
