@@ -55,8 +55,6 @@ compare: build
 # Shows that the verifier can fail: it must catch a bug planted against each promise.
 plant: build
 	@bin/tollgate-lab plant
-	go test ./internal/quota/broker -run TestEveryRuleIsNeeded -rules -timeout 60m
-	go test ./lab/sim -run TestEveryRuleOfTheHopIsNeeded -rules
 	go test ./lab/banksim -run 'TestEveryRuleIsNeeded|TestTuningCannot' -rules -timeout 120m
 
 # Every scenario of faults but the half-hour mix, one at a time: about 20 minutes. WAN=harsh for the other network.

@@ -19,6 +19,7 @@ func faultCommand() *cobra.Command {
 		Long: `Break or repair the cluster that "up" runs. Returns once the fault is in place.
 
 TARGET is a region (us-east), a node (us-east/gate-0), all, keepers, gates, leader or leader-region.
+us-east/bank, us-east/backup and us-east/other-gate name the node that has that part in the region's quota now.
 
   kill, stop      end its processes, with SIGKILL or cleanly
   start           start those that are down, without waiting for readiness

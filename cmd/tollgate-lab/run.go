@@ -165,16 +165,16 @@ func carryCommand() *cobra.Command {
 // runFlags are the flags of a run and of its parts. Zero leaves a thing as the scenario has it.
 type runFlags struct {
 	run.Options
-	cluster            string
-	scale              float64
-	seed               uint64
-	duration, warmUp   time.Duration
-	protocol, wan      string
-	sessions           string
-	gates, keepers     int
-	large, fronts      int
-	affinity, noFaults bool
-	checkUsage         bool
+	cluster          string
+	scale            float64
+	seed             uint64
+	duration, warmUp time.Duration
+	protocol, wan    string
+	sessions         string
+	gates, keepers   int
+	large, fronts    int
+	noFaults         bool
+	checkUsage       bool
 }
 
 func (f *runFlags) addScenario(flags *pflag.FlagSet) {
@@ -184,9 +184,6 @@ func (f *runFlags) addScenario(flags *pflag.FlagSet) {
 	flags.DurationVar(&f.warmUp, "warm-up", 0, "leave this much out of of_central, and of the cost of quota")
 	flags.StringVar(&f.protocol, "protocol", "", "stream, http, unix or envoy")
 	flags.StringVar(&f.sessions, "sessions", "", "start and end sessions over this protocol: stream or http")
-
-	// scenario.Clients says what this gains, why it is off and when to turn it on.
-	flags.BoolVar(&f.affinity, "affinity", false, "route each call by its tenant, as the Go client can")
 	flags.BoolVar(&f.noFaults, "no-faults", false, "leave out the scenario's faults")
 	flags.DurationVar(&f.ClockError, "clock-error", 0, "how far any machine's clock may be from true time")
 }
@@ -208,7 +205,6 @@ func (f *runFlags) scenario(name string) (*scenario.Scenario, error) {
 	}
 	override(&s.Seed, f.seed)
 	override(&s.Clients.Protocol, f.protocol)
-	override(&s.Clients.Affinity, f.affinity)
 	override(&s.Clients.Sessions, f.sessions)
 	override(&s.Cluster.WAN, wan.Profile(f.wan))
 	override(&s.Cluster.Gates, f.gates)

@@ -37,7 +37,7 @@ raised and a third lowered. Last, each tenant calls one gate, obeys Retry-After,
 spends all that it can. Exits 0 only if every bar was met.
 ` + rows.String(),
 		Example: `  tollgate-lab spendable --out /tmp/spendable rolling kill-all-gates
-  tollgate-lab spendable --out /tmp/spendable --gates 8 --affinity --parallel 2
+  tollgate-lab spendable --out /tmp/spendable --gates 8 --parallel 2
   tollgate-lab spendable --out /tmp/spendable --extra-limits 120000 --load 20000 region-stops`,
 		RunE: func(cmd *cobra.Command, names []string) error {
 			if opts.Cluster.Gates < 1 || opts.Cluster.Keepers < 1 || parallel < 1 {
@@ -74,9 +74,6 @@ spends all that it can. Exits 0 only if every bar was met.
 	flags.IntVar(&opts.Cluster.Keepers, "keepers", 1, "keepers in each region")
 	flags.StringVar((*string)(&opts.Cluster.WAN), "wan", string(wan.Normal), "normal or harsh")
 	flags.StringVar(&opts.Cluster.Binary, "binary", "", "another build of tollgate to measure")
-
-	// spendable.Options says what this gains, why it is off and when to turn it on.
-	flags.BoolVar(&opts.Affinity, "affinity", false, "route each tenant to one gate of a region")
 	flags.IntSliceVar(&opts.Limits, "limits", []int{100, 1000, 20_000}, "the sizes of the limits")
 	flags.DurationVar(&opts.Window, "window", 24*time.Hour, "about how long their windows are; a nearby length is taken if its edges fall better")
 	flags.IntVar(&opts.ExtraLimits, "extra-limits", 0, "how many more tenants have such a limit, and are not measured")

@@ -18,7 +18,7 @@ import (
 // A Fault is something done to a cluster, repairs included.
 type Fault struct {
 	Verb Verb `json:"verb"`
-	// Target is a region, a node, or one of All, Leader and LeaderRegion.
+	// Target is a region, a node, a region with a Role, or one of All, Leader and LeaderRegion.
 	Target string `json:"target"`
 	// Peer narrows a cut or a heal to the link with one other region. For a delay it is the receiver.
 	Peer string `json:"peer,omitempty"`
@@ -163,6 +163,13 @@ func (l *Lab) inject(ctx context.Context, f Fault) (Fault, error) {
 			leader = pki.Region(leader)
 		}
 		f.Target = leader
+	}
+	if region, role, ok := cutRole(f.Target); ok {
+		name, err := l.NodeWithRole(ctx, region, role)
+		if err != nil {
+			return f, err
+		}
+		f.Target = name
 	}
 	if onLinks[f.Verb] != nil {
 		return f, l.injectOnLinks(f)

@@ -36,9 +36,6 @@ func (o *operator) draw() []aimed {
 	case scenario.PutKey:
 		o.spares++
 		key = data.Spare + o.unique(o.spares)
-		if o.tags != nil {
-			o.tags.spares.Store(key, rank)
-		}
 		put := &tollgatev1.Key{Id: record.KeyID(d.Seed, key), Tenant: d.Tenant(rank), Scopes: data.ReadWrite}
 		return []aimed{o.change(key, &tollgatev1.Change{Kind: &tollgatev1.Change_PutKey{PutKey: put}})}
 	case scenario.Keyless:

@@ -72,7 +72,6 @@ type Driver struct {
 	homes  []int // the gates whose clients it plays
 	events *record.EventWriter
 	shapes []shape
-	tags   *tags // nil without affinity
 	end    int64
 
 	firstSession []uint32         // see indexSessions; only if the crowd has a shape
@@ -108,7 +107,7 @@ func NewDriver(job Job) (d *Driver, err error) {
 	if len(d.homes) == 0 {
 		return nil, fmt.Errorf("%v names no region and no gate of the cluster", job.For)
 	}
-	if job.Scenario.DrawsTenants() {
+	if !job.Scenario.Shape.Plain() {
 		d.firstSession = indexSessions(job.Data, job.Sessions)
 	}
 	d.lotteries = map[int]*lottery{}
@@ -117,9 +116,6 @@ func NewDriver(job Job) (d *Driver, err error) {
 		if !shape.Plain() && shape.MovesEvery+shape.MovesAt == 0 && d.lotteries[region] == nil {
 			d.lotteries[region] = regionLottery(job.Data, region)
 		}
-	}
-	if job.Scenario.Clients.Affinity {
-		d.tags = newTags(job.Data)
 	}
 	socket.Reserve(4 * maxVisits)
 	d.operator = newOperator(d)

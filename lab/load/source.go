@@ -25,8 +25,6 @@ type seat struct {
 // machines. Those clients draw the same clumps from the same seed, and each keeps the calls for its gate.
 // So all that a source draws must depend on the seed alone, and never on when the client woke.
 // A clump that stays at one gate needs no agreement either.
-//
-// With affinity the calls are drawn in the same way, and each is then sent to its tenant's gate (affinity.go).
 type source struct {
 	*data.Population
 	group *data.Group // nil for the crowd
@@ -90,9 +88,7 @@ func (c *client) addSource(p *data.Population, group *data.Group, number int) {
 	} else if p.Clump > 1 {
 		s.rand, s.gate, s.gates, s.portion = c.shared(forClumps, number), c.gate, c.neighbours, 1/float64(c.each)/float64(p.Clump)
 	}
-	if group == nil && c.own != nil {
-		s.tickets, s.portion = &tickets{lottery: c.own}, c.own.total/float64(c.each)
-	} else if l := c.lotteries[c.region]; group == nil && l != nil {
+	if l := c.lotteries[c.region]; group == nil && l != nil {
 		s.tickets, s.portion = &tickets{lottery: l}, s.portion*l.total
 	}
 	s.gap = s.rand.ExpFloat64()

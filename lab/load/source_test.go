@@ -26,7 +26,7 @@ func everywhere(t *testing.T, g cluster.Gate, text string) (calls []record.Call)
 	if err != nil {
 		t.Fatal(err)
 	}
-	s.Clients.Stay, s.Clients.Timeout = !s.Clients.Affinity, time.Minute
+	s.Clients.Stay, s.Clients.Timeout = true, time.Minute
 	c := new(cluster.Cluster)
 	for _, name := range wan.Regions {
 		region := cluster.Region{Name: name}
@@ -126,35 +126,4 @@ tenants: [{name: a, shape: {homes: {us-west: 1}}, bursts: [{at: 100ms, calls: 30
 	if len(calls) != 60 || len(gates) != 2 || !gates[2] || !gates[3] {
 		t.Errorf("%d calls went to the gates %v", len(calls), gates)
 	}
-}
-
-func TestCallsRoutedInAdvanceKeepTheirRateAndStayBesideTheirGates(t *testing.T) {
-	t.Parallel()
-	const text = `
-duration: 2s
-data: {tenants: 500, keys: 5k}
-shape: {home: 90%, homes: {us-east: 3, eu-west: 1}}
-mix: {sessions: 0, changed: 0, hops: 0}
-traffic: [{rate: 10k}]
-clients: {affinity: true, routed: true}`
-	calls := everywhere(t, idle(t), text)
-	s, _ := scenario.Parse("test", []byte("seed: 1\n"+text))
-	set, east, gatesOf := data.New(s, 1), 0.0, map[[2]int]uint32{}
-	for _, c := range calls {
-		if c.Gate < gatesEach {
-			east++
-		}
-		if c.Gate != c.Client {
-			t.Fatalf("client %d sent a call to gate %d", c.Client, c.Gate)
-		}
-		if rank := set.RankOf(c.Key); rank >= 200 && rank < set.Ranks() { // too quiet to be spread
-			at := [2]int{rank, int(c.Gate / gatesEach)}
-			if gate, seen := gatesOf[at]; seen && gate != c.Gate {
-				t.Fatalf("tenant %d called gates %d and %d", rank, gate, c.Gate)
-			}
-			gatesOf[at] = c.Gate
-		}
-	}
-	near(t, "calls", float64(len(calls)), 20_000, 600)
-	near(t, "the share in us-east", east/float64(len(calls)), 0.75*0.9+0.25*0.025, 0.02)
 }

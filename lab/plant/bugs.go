@@ -36,12 +36,19 @@ var Bugs = []Bug{
 	{
 		Name: "charge-an-old-verdict", Promise: verify.Forward, Scenario: "held",
 		About: "a held call is only charged again, so a key that is revoked meanwhile passes late",
-		Edits: []Edit{{"internal/gate/hold.go", "g.judgeAside(c, a)", "a.At = g.clock.Now()"}},
+		Edits: []Edit{{"internal/gate/pay.go", "g.judgeAside(c, a)", "a.At = g.clock.Now()"}},
 	},
 	{
 		Name: "hold-and-let-through", Promise: verify.Bounded, Scenario: "held",
 		About: "a call that has been held spends nothing",
-		Edits: []Edit{{"internal/quota/grant/charge.go", "isNew := !bill.isHeldBy(d.id)\n", "isNew := !bill.isHeldBy(d.id)\n\tif !isNew {\n\t\tb.spend(-a.cost)\n\t}\n"}},
+		Edits: []Edit{{
+			"internal/gate/pay.go",
+			"\tif a.state = ready; p.Outcome != bank.Paid {",
+			`	if p.Again {
+		p.Outcome = bank.Paid
+	}
+	if a.state = ready; p.Outcome != bank.Paid {`,
+		}},
 	},
 	{
 		Name: "skip-the-lease", Promise: verify.Revoked, Scenario: "cut",
@@ -54,100 +61,101 @@ var Bugs = []Bug{
 		Edits: []Edit{{"internal/lease/lease.go", "Length = 1900 *", "Length = 2600 *"}},
 	},
 	{
-		Name: "mint-a-share-twice", Promise: verify.Bounded, Scenario: "greedy",
-		About: "a gate that restarts opens the windows that were dealt to its last incarnation",
-		Edits: []Edit{{"internal/gate/limiter/limiter.go", "grant.New(ledger.IncarnationOf(host.Start),", "grant.New(ledger.IncarnationOf(uint64(account.ShardOf(cfg.Name))<<1),"}},
+		Name: "back-up-no-rows", Promise: verify.Bounded, Scenario: "greedy",
+		About: "backups are not sent the rows that change, so an heir opens windows again",
+		Edits: []Edit{{"internal/bank/backups.go", "isDirty = false; len(b.backups) > 0", "isDirty = false; false"}},
 	},
 	{
 		Name: "spend-what-was-given", Promise: verify.Bounded, Scenario: "greedy",
-		About: "a gate goes on spending units that it has sent to another",
-		Edits: []Edit{{"internal/quota/grant/table.go", "b.units -= units\n", "b.units -= 0\n"}},
+		About: "a bank keeps half of the units that it gives another region",
+		Edits: []Edit{{"internal/bank/trade.go", "p.left-units, p.had-units", "p.left-math.Floor(units/2), p.had-math.Floor(units/2)"}},
 	},
 	{
 		Name: "take-back-a-retired-share", Promise: verify.Bounded, Scenario: "retired",
-		About: "the gates of a retired region are taken to have spent only what the log knows of",
-		Edits: []Edit{{"internal/quota/long/regions.go", "l.setDoubted(r, &nodev1.BrokerCommand{Doubted: all, Unheard: all})", "r.Spenders = r.Spenders[len(all):]"}},
+		About: "all that a retired region had goes back to the reserve, though it may have been spent",
+		Edits: []Edit{{
+			"internal/bank/book/window.go",
+			"\tvar again int64\n",
+			`	var again int64
+	var bases [MaxRegions]Share
+	r.Bases(&bases)
+	for region, line := range r.Deal.Lines {
+		if line != b.Post(region).Line {
+			out -= int64(bases[region].Flow) + b.moveOf(id, w, line).drawn
+		}
+	}
+`,
+		}},
 	},
 	{
 		Name: "reweigh-open-windows", Promise: verify.Bounded, Scenario: "weights",
 		About: "new weights also deal the windows that are open",
-		Edits: []Edit{{"internal/quota/ledger/regions.go", "\tl.dirty[rowKey{kind: settingsRow}] = true\n", `	l.dirty[rowKey{kind: settingsRow}] = true
-	for _, old := range l.deal.rosters {
-		row := old.row()
-		row.RegionWeights = weightsRow(l.regionWeights())
-		l.putRoster(row)
-	}
-	for _, a := range l.accounts[1:] {
-		l.publish(a)
-	}
-`}},
+		Edits: []Edit{{
+			"internal/bank/reserve.go",
+			"\t\tif more := float64(drawn",
+			`		if r, _, ok := b.book.Opening(e.id, w); ok {
+			was := baseOf(&r, b.region, b.line)
+			r.Deal = b.book.DealAt(book.Never)
+			drawn += int64(less(baseOf(&r, b.region, b.line), was).Flow)
+		}
+		if more := float64(drawn`,
+		}},
 	},
 	{
 		Name: "issue-again", Promise: verify.Bounded, Scenario: "greedy",
-		About: "a gate takes its opening again whenever the ledger changes the account",
-		Edits: []Edit{{"internal/quota/grant/open.go", "change := due - b.issued", "change := due"}},
+		About: "a bank takes all that it has drawn again, whenever the log changes the account",
+		Edits: []Edit{{"internal/bank/reserve.go", "float64(drawn - p.drawn)", "float64(drawn)"}},
 	},
 	{
 		Name: "overdraw-the-reserve", Promise: verify.Bounded, Scenario: "greedy",
 		// To forget only the earlier draws would do nothing whenever the first took the whole reserve.
 		About: "the ledger remembers only half of each draw from a reserve",
-		Edits: []Edit{{"internal/quota/ledger/ledger.go", "SetDrawn(w, before+units)", "SetDrawn(w, before+(units+1)/2)"}},
+		Edits: []Edit{{"internal/bank/book/window.go", "out+m.drawn-m.deposited", "out+m.drawn/2-m.deposited"}},
 	},
 	{
-		Name: "skip-the-seal", Promise: verify.Bounded, Scenario: "restarts",
-		About: "new rosters and weights come into force at once, in windows that gates have opened",
-		Edits: []Edit{{
-			"internal/quota/ledger/ledger.go",
-			"max(after.From, l.time.Add(account.Lead), l.sealedHorizon+1), Unsealed: l.index}", "max(after.From, l.time.Add(-time.Second))}",
-		}},
+		Name: "skip-the-seal", Promise: verify.Bounded, Scenario: "reweighed",
+		About: "new weights come into force at once, while a region that is cut off still uses the old",
+		Edits: []Edit{{"internal/bank/book/deal.go", "d.From, d.unsealed = l.announce(last.From), l.index", "d.From = max(last.From, b.time)"}},
 	},
 	{
-		Name: "deliver-a-deposit-twice", Promise: verify.Bounded, Scenario: "restarts",
-		About: "the log keeps a deposit that it has delivered",
-		Edits: []Edit{{"internal/quota/ledger/deposit.go", "= true\n\t\treturn true", "= true\n\t\treturn false"}},
+		Name: "keep-a-deposit", Promise: verify.Bounded, Scenario: "lowered",
+		About: "after a lowering, a bank goes on spending what it has deposited",
+		Edits: []Edit{{"internal/bank/reserve.go", "p.left-units, p.had-units,", "p.left, p.had,"}},
 	},
 	{
-		Name: "draw-a-newcomers-seat", Promise: verify.Bounded, Scenario: "restarts",
-		About: "a draw takes the part of a reserve that a new gate has too",
-		Edits: []Edit{
-			{"internal/quota/ledger/reserve.go", "d.leastBeyond(a, w, d.Latest().LastGate+1)", "d.leastBeyond(a, w, 0)"},
-			// Otherwise the seat shrinks by what was drawn of it, and the window may still end at its limit.
-			{"internal/quota/ledger/reserve.go", "max(far, drawn)", "max(far, drawn*0)"},
-		},
+		Name: "stock-a-newcomer-for-free", Promise: verify.Bounded, Scenario: "restarts",
+		About: "the units that a new gate is sold stay in the pool too",
+		Edits: []Edit{{"internal/bank/seats.go", "b.sell(g, e, p, units, 0)", "b.sell(g, e, p, units, 0)\n\t\t\tp.left += units"}},
 	},
 	{
-		Name: "receive-a-frame-twice", Promise: verify.Bounded, Scenario: "greedy",
-		About: "a relay repeats frames, and a gate does not notice",
-		Edits: []Edit{
-			{"internal/keeper/relay.go", "append(batchFor(out).Frames, f)", "append(batchFor(out).Frames, f, f)"},
-			{"internal/quota/custody/mail.go", "if sequence <= *slot ||", "if false &&"},
-			{"internal/quota/custody/resend.go", "if found || sequence < in.oldestKept {", "if found && false {"},
-		},
+		Name: "take-a-gift-twice", Promise: verify.Bounded, Scenario: "greedy",
+		About: "a bank takes each gift from another region twice",
+		Edits: []Edit{{"internal/bank/mail.go", "b.takeGift(from, &g)", "b.takeGift(from, &g)\n\t\tb.takeGift(from, &g)"}},
 	},
 	{
 		Name: "miss-a-plans-edit", Promise: verify.Bounded, Scenario: "sold",
-		About: "gates do not give a plan's new terms to its tenants' accounts",
-		Edits: []Edit{{"internal/quota/grant/table.go", "edited.Take(terms)", "_ = terms"}},
+		About: "a plan's new terms never reach its tenants' accounts",
+		Edits: []Edit{{"internal/bank/book/ledger.go", "\tif changed {\n\t\tl.book.setSlot", "\tif changed && len(steps) == 1 {\n\t\tl.book.setSlot"}},
 	},
 	{
-		Name: "refund-an-early-refill", Promise: verify.Bounded, Scenario: "sold",
-		About: "what a full bucket spends early is added to its next second, and not taken from it",
-		Edits: []Edit{{"internal/quota/grant/early.go", "next.units -= units", "next.units += 2 * units"}},
+		Name: "refill-a-float-twice", Promise: verify.Bounded, Scenario: "sold",
+		About: "a bucket's pool is also refilled by the part that the gates have",
+		Edits: []Edit{{"internal/bank/rows.go", "pool := b.pooled(e, t, &d)", "pool := b.pooled(e, t, &d)\n\t\tpool.Flow = d.held.Flow"}},
 	},
 	{
 		Name: "overfill-a-bucket", Promise: verify.Bounded, Scenario: "sold",
-		About: "a gate carries over twice its room of a token bucket",
-		Edits: []Edit{{"internal/quota/grant/bucket.go", "room := t.room(a, n, opening)", "room := 2 * t.room(a, n, opening)"}},
+		About: "the regions are dealt twice a token bucket's room",
+		Edits: []Edit{{"internal/bank/book/regime.go", "Share{flow, burst - margin}", "Share{flow, 2*burst - margin}"}},
 	},
 	{
-		Name: "grant-what-was-given", Promise: verify.Bounded, Scenario: "daily",
-		About: "the log gives one region units of a long window, and leaves them in the share that they came from",
-		Edits: []Edit{{"internal/quota/long/division.go", "+= s.Moved - lost", "+= max(s.Moved, 0) - lost"}},
+		Name: "top-up-at-half-price", Promise: verify.Bounded, Scenario: "daily",
+		About: "a bank keeps half of the units that it sells a gate",
+		Edits: []Edit{{"internal/bank/sales.go", "\tp.left -= units\n", "\tp.left -= math.Floor(units / 2)\n"}},
 	},
 	{
-		Name: "forget-a-dead-gate", Promise: verify.Bounded, Scenario: "daily",
-		About: "a new broker assumes that a gate which died with the last one had spent nothing",
-		Edits: []Edit{{"internal/quota/broker/view.go", "mark = max(ws.unclaimed, 0)", "mark = 0"}},
+		Name: "inherit-a-dead-line", Promise: verify.Bounded, Scenario: "daily",
+		About: "after a power cut, a new line opens the windows that were dealt to the last",
+		Edits: []Edit{{"internal/bank/rows.go", "d.Bases(&d.bases); d.Deal.Lines[b.region] != b.line", "d.Bases(&d.bases); d.Deal.Lines[b.region] == 0"}},
 	},
 	{
 		Name: "accept-unknown-sessions", Promise: verify.Sessions, Scenario: "calm",
@@ -172,23 +180,23 @@ var Bugs = []Bug{
 	{
 		Name: "give-up-early", Promise: verify.SameAnswer, Scenario: "spent",
 		About: "a region that is out of units says that the window is spent",
-		Edits: []Edit{{"internal/quota/grant/charge.go", "\t}\n\treturn Empty\n", "\t}\n\treturn Reached\n"}},
+		Edits: []Edit{{"internal/bank/purse.go", "case !c.bucket && item.Remaining < item.Cost &&", "case !c.bucket &&"}},
 	},
 	{
 		Name: "never-give-up", Promise: verify.SameAnswer, Scenario: "spent",
 		About: "a window is never said to be spent",
-		Edits: []Edit{{"internal/quota/grant/charge.go", "max(bill.Outcome, t.outcomeOf(d, now, mayWait, bill))", "max(bill.Outcome, min(t.outcomeOf(d, now, mayWait, bill), Empty))"}},
+		Edits: []Edit{{"internal/bank/purse.go", "if reachedFor > 0 {", "if false {"}},
 	},
 	{
 		Name: "prove-each-session", Promise: verify.Local, Scenario: "calm",
 		About: "a call with a session waits for a proof of its own",
 		Edits: []Edit{
 			{"internal/gate/waiting.go", "package gate\n", "package gate\n\nimport \"time\"\n"},
-			{"internal/gate/waiting.go", "\tswitch g.charge(a, mayWaitForUnits); {", `	if a.HasSession && a.place.of == nil {
+			{"internal/gate/waiting.go", "\tswitch g.charge(a, true); {", `	if a.HasSession && a.place.of == nil {
 		a.state = lacksVersion
 		return
 	}
-	switch g.charge(a, mayWaitForUnits); {`},
+	switch g.charge(a, true); {`},
 			{"internal/gate/waiting.go", "\tg.waiters.Await(a.Needs, c.maxWait())", `	for asked := g.clock.Now().Mono; g.Ready() && g.mirror.view.Load().until < asked+1900*time.Millisecond; {
 		time.Sleep(time.Millisecond)
 	}
@@ -233,22 +241,26 @@ var Bugs = []Bug{
 	},
 	{
 		Name: "count-at-every-gate", Promise: verify.Bounded, Scenario: "subjects",
-		About: "every gate counts subjects by itself, so each gives them the whole limit",
-		Edits: []Edit{
-			{"internal/gate/errand.go", "g.counterOf(a); to != nil", "nil; to != nil"},
-			{"internal/subject/charge.go", "; counts && c.read", "; (counts || true) && c.read"},
-			{"internal/subject/doubt.go", "\tif d.shadow {\n\t\treturn 0", "\tif true {\n\t\treturn 0"},
-		},
+		About: "the bank counts subjects apart for each gate, so each gives them the whole limit",
+		Edits: []Edit{{
+			"internal/bank/sales.go",
+			"func (b *bank) takeHop(g *guest, h *hop) {\n",
+			`func (b *bank) takeHop(g *guest, h *hop) {
+	for i := range h.items {
+		h.items[i].subject ^= uint64(g.ID)
+	}
+`,
+		}},
 	},
 	{
 		Name: "forget-a-subjects-window", Promise: verify.Bounded, Scenario: "subjects",
 		About: "after a crash, every subject's window counts from zero",
-		Edits: []Edit{{"internal/subject/doubt.go", "closed || s.doubtsWindow(&d.terms)", "closed"}},
+		Edits: []Edit{{"internal/bank/subjects.go", "s.debts.Find(subject); debt > 0", "s.debts.Find(subject); debt > 0 && b.book.Account(s.id).Bucket"}},
 	},
 	{
 		Name: "refill-a-subjects-bucket", Promise: verify.Bounded, Scenario: "subjects",
 		About: "after a crash, every subject's bucket is full",
-		Edits: []Edit{{"internal/subject/doubt.go", "; until > firstUse(terms) &&", "; false &&"}},
+		Edits: []Edit{{"internal/bank/subjects.go", "s.debts.Find(subject); debt > 0", "s.debts.Find(subject); debt > 0 && !b.book.Account(s.id).Bucket"}},
 	},
 	{
 		Name: "split-a-network", Promise: verify.Bounded, Scenario: "subjects",
@@ -263,25 +275,25 @@ var Bugs = []Bug{
 	{
 		Name: "charge-a-refused-subject", Promise: verify.SameAnswer, Scenario: "subjects",
 		About: "a call that the tenant's limit refuses is still charged to its subject",
-		Edits: []Edit{{"internal/subject/charge.go", "bill.Outcome == grant.Paid && !bill.DryRun {\n\t\tpay(", "true {\n\t\tpay("}},
+		Edits: []Edit{{"internal/bank/sales.go", "outcome == Paid && !isShort {\n\t\t\t\tb.chargeSubject", "!isShort {\n\t\t\t\tb.chargeSubject"}},
 	},
 	{
 		Name: "charge-a-refused-tenant", Promise: verify.SameAnswer, Scenario: "subjects",
 		About: "a call that its subject's limit refuses is still charged to the tenant's",
-		Edits: []Edit{{"internal/subject/charge.go", "\t\trefuse(s, debits, bill)\n", "\t\tc.accounts.ChargeItems(items, now, false, new(grant.Bill))\n\t\trefuse(s, debits, bill)\n"}},
+		Edits: []Edit{
+			{"internal/bank/sales.go", "outcome == Paid && !isShort {\n\t\t\tb.pay", "!isShort {\n\t\t\tb.pay"},
+			{"internal/bank/teller.go", "r.outcome == Paid && !item.Refused", "!item.Refused"},
+		},
 	},
 	{
 		Name: "ignore-costs", Promise: verify.Bounded, Scenario: "costs",
 		About: "a call spends one unit, whatever it costs",
-		Edits: []Edit{{"internal/gate/charge.go", "l.OwnCost, l.Cost", "l.OwnCost, min(l.Cost, 1)"}},
+		Edits: []Edit{{"internal/gate/pay.go", "l.Shadow, max(l.Cost, 1),", "l.Shadow, 1,"}},
 	},
 	{
 		Name: "overdraw-a-subject", Promise: verify.Bounded, Scenario: "costs",
 		About: "a subject with one unit left may make a call of any cost",
-		Edits: []Edit{
-			{"internal/subject/charge.go", "d.debt+d.cost > d.most, ", "d.debt >= d.most, "},
-			{"internal/subject/charge.go", "case d.debt+d.cost > d.most:", "case d.debt >= d.most:"},
-		},
+		Edits: []Edit{{"internal/bank/subjects.go", "c.debt+c.owed+c.cost > c.most", "c.debt+c.owed >= c.most"}},
 	},
 	{
 		Name: "first-method-only", Promise: verify.Bounded, Scenario: "costs",

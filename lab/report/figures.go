@@ -34,7 +34,7 @@ var (
 		"revocation_saved": duration, "revocation_applied": duration, "revocation_enforced": duration,
 		"gate_memory": size, "keeper_memory": size, "wan_bytes_per_second": size,
 		"moves": Count, "log_records_per_second": Count, "region_records_per_second": Count, "world_records_per_second": Count,
-		"quota_wan_bytes_per_second": size, "waited": percent, "busiest_holder": times,
+		"quota_wan_bytes_per_second": size, "waited": percent,
 		"library_calls": Count, "library_failed": Count, "counts": yesOrNo, "edge_p99": duration, "edge_p99_excess": duration,
 	}
 	ofCalls     = map[string]func(float64) string{"p50": duration, "p99": duration, "p99.9": duration, "late": percent}

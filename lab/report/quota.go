@@ -4,7 +4,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tollgate/tollgate/internal/wire/pki"
 	"github.com/tollgate/tollgate/lab/cluster"
 	"github.com/tollgate/tollgate/lab/scenario"
 	"github.com/tollgate/tollgate/lab/verify"
@@ -53,20 +52,13 @@ func (r *run) measureReplays(f figures) {
 	}
 }
 
-// A meter is a counter that nodes export, and what each of its units stands for.
-type meter struct {
-	metric string
-	worth  float64
-}
-
-// quotaMeters says where each cost of quota is read. The second meter is that of the first design
-// (commit 85b82f1), which the lab still runs for comparison. In it each want had one answer.
-var quotaMeters = map[string][]meter{
-	"waits_per_second":           {{"tollgate_quota_waits_total", 1}, {"tollgate_gate_quota_waits_total", 1}},
-	"log_records_per_second":     {{"tollgate_quota_log_records_total", 1}, {"tollgate_keeper_quota_moves_total", 1}},
-	"region_records_per_second":  {{`tollgate_quota_records_total{scope="region"}`, 1}, {"tollgate_gate_quota_wants_total", 2}},
-	"world_records_per_second":   {{`tollgate_quota_records_total{scope="world"}`, 1}},
-	"quota_wan_bytes_per_second": {{`tollgate_quota_bytes_total{scope="world"}`, 1}},
+// quotaMeters names the counter from which each cost of quota is read.
+var quotaMeters = map[string]string{
+	"waits_per_second":           "tollgate_quota_waits_total",
+	"log_records_per_second":     "tollgate_quota_log_records_total",
+	"region_records_per_second":  `tollgate_quota_records_total{scope="region"}`,
+	"world_records_per_second":   `tollgate_quota_records_total{scope="world"}`,
+	"quota_wan_bytes_per_second": `tollgate_quota_bytes_total{scope="world"}`,
 }
 
 func (r *run) measureQuota(f figures) {
@@ -77,12 +69,9 @@ func (r *run) measureQuota(f figures) {
 		}
 	}
 	seconds := r.Seconds - r.Input.Scenario.WarmUp.Seconds()
-	for name, meters := range quotaMeters {
-		for _, m := range meters {
-			if total, found := counters.Sum(m.metric); found {
-				f[name] = total * m.worth / seconds
-				break
-			}
+	for name, metric := range quotaMeters {
+		if total, found := counters.Sum(metric); found {
+			f[name] = total / seconds
 		}
 	}
 	var decided int64
@@ -94,27 +83,5 @@ func (r *run) measureQuota(f figures) {
 	}
 	if records, found := f["log_records_per_second"]; found {
 		f["moves"] = records * seconds
-	}
-	f.busiestHolder(counters)
-}
-
-// busiestHolder finds the process that served the most waiting calls, as a multiple of the mean of
-// those in its region that could have.
-func (f figures) busiestHolder(counters cluster.Counters) {
-	const (
-		metric = "tollgate_quota_requests_served_total"
-		name   = "busiest_holder"
-		tooFew = 50 // for each process; chance alone divides fewer unevenly
-	)
-	type holders struct{ count, sum, most float64 }
-	regions := map[string]holders{}
-	for node, totals := range counters {
-		if served, found := totals[metric]; found {
-			h := regions[pki.Region(node)]
-			regions[pki.Region(node)] = holders{h.count + 1, h.sum + served, max(h.most, served)}
-		}
-	}
-	for _, h := range regions {
-		f[name] = max(f[name], h.most/max(h.sum/h.count, tooFew))
 	}
 }

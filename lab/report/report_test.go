@@ -209,12 +209,10 @@ func TestTheBarOnTheTailGivesWayOnlyToASlowFloor(t *testing.T) {
 }
 
 func TestTheCostOfQuotaLeavesOutTheWarmUp(t *testing.T) {
-	in := input(t, 0, "[waited = 10%, region_records_per_second = 30, busiest_holder = 1.5]")
+	in := input(t, 0, "[waited = 10%, region_records_per_second = 30]")
 	in.Scenario.WarmUp = time.Second
-	gate := func(served float64) map[string]float64 {
-		return map[string]float64{"tollgate_quota_waits_total": 100, `tollgate_quota_records_total{scope="region"}`: 15, "tollgate_quota_requests_served_total": served}
-	}
-	in.Processes[0].Quota = cluster.Counters{"us-east/gate-0": gate(150), "us-east/gate-1": gate(50)}
+	gate := map[string]float64{"tollgate_quota_waits_total": 100, `tollgate_quota_records_total{scope="region"}`: 15}
+	in.Processes[0].Quota = cluster.Counters{"us-east/gate-0": gate, "us-east/gate-1": gate}
 	if r := build(t, in); !r.Passed {
 		t.Error(r.Failures)
 	}

@@ -67,8 +67,8 @@ func (r *Report) Print(w io.Writer) {
 		r.Text("machine_pauses"), r.Text("longest_machine_pause"), r.Text("behind"))
 	fmt.Fprintf(table, "quota, a second: %s records inside regions, %s in the log, and %s (%s) between regions\n",
 		r.Text("region_records_per_second"), r.Text("log_records_per_second"), r.Text("world_records_per_second"), r.Text("quota_wan_bytes_per_second"))
-	fmt.Fprintf(table, "quota: %s of what one central counter allows; %s of decisions waited, and the busiest holder served %s its part\n",
-		r.Text("of_central"), r.Text("waited"), r.Text("busiest_holder"))
+	fmt.Fprintf(table, "quota: %s of what one central counter allows; %s of decisions waited\n",
+		r.Text("of_central"), r.Text("waited"))
 	fmt.Fprintf(table, "acknowledged, p99: a change in %s, a revocation in %s, a session in %s\n\n", r.Text("change_p99"), r.Text("revocation_p99"), r.Text("session_p99"))
 	if _, months := r.Figures["month.over_share"]; months {
 		fmt.Fprintf(table, "tenants over their limit got %s of their buckets (%s after the warm-up), and %s of their months\n\n",

@@ -17,7 +17,7 @@ func (o Options) Replay() (job load.Job, err error) {
 	}
 	s := *p.Scenario
 	s.Changes, s.Traffic = scenario.Changes{}, slices.Clone(s.Traffic)
-	s.Clients.Stay, s.Clients.Affinity = true, false
+	s.Clients.Stay = true
 	for i := range s.Traffic {
 		s.Traffic[i].Sessions = new(scenario.Number)
 	}

@@ -103,8 +103,6 @@ func (s *Scenario) Validate() error {
 	f.oneOf("clients.sessions", s.Clients.SessionProtocol(), Stream, HTTP)
 	f.oneOf("protocol", s.Clients.Protocol, Stream, HTTP, Unix, Envoy)
 	f.require(s.Clients.Tick > 0 && s.Clients.Timeout > 0, "clients: tick and timeout must be above zero")
-	f.require(!s.Clients.Affinity || !s.Clients.Stay, "clients: with affinity they use every gate of a region, and cannot stay at one")
-	f.require(!s.Clients.Routed || s.Shape.MovesEvery+s.Shape.MovesAt == 0 && s.Shape.Clump <= 1, "clients: calls cannot be routed in advance if tenants move or send clumps")
 	f.require(s.WarmUp >= 0 && s.WarmUp < max(s.Duration, 1), "warm_up must end within the run")
 	f.data(s)
 	f.shape(s.Shape)

@@ -98,18 +98,6 @@ type Clients struct {
 	// scenarios of faults do. See journal/decisions/off-by-default.md and lab/scenario/README.md.
 	Stay bool `yaml:"stay"`
 
-	// Affinity sends each call to the gate of the region that its tenant is routed to. With four gates a region, at a
-	// twentieth of full size, 0.033% of calls then waited for units, against 1.454%, and gates exchanged 485 records a
-	// second, against 57,000. It is off, as it is in the proxies and the Go client. Turn it on to measure a routed
-	// region, as one of over eight gates should be. See journal/decisions/affinity.md.
-	Affinity bool `yaml:"affinity"`
-
-	// Routed, with Affinity, has each client draw only the calls that are routed to its own gate. The runs at 10M calls a
-	// second used it, on a network that carried about 70,000 requests a second to a machine. It is off because the
-	// latencies then leave out the hop from a router. Turn it on if the network cannot carry routed calls. See
-	// journal/measurements/ten-million.md.
-	Routed bool `yaml:"routed"`
-
 	Sessions string `yaml:"sessions"` // the protocol in which they are started and ended, if not the usual one
 
 	// Library is further calls a second in each region, through the Go client. They show whether a real client's calls
@@ -291,9 +279,4 @@ var Repairs = map[cluster.Verb]cluster.Verb{
 	cluster.Cut: cluster.Heal, cluster.CutIn: cluster.Heal, cluster.CutOut: cluster.Heal,
 	cluster.Slow: cluster.Heal, cluster.Delay: cluster.Heal,
 	cluster.Skew: cluster.Skew, // by zero
-}
-
-// DrawsTenants reports whether a call of the crowd has its tenant before it has a key or a session.
-func (s *Scenario) DrawsTenants() bool {
-	return !s.Shape.Plain() || s.Clients.Affinity && s.Clients.Routed
 }

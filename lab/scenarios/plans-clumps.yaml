@@ -19,7 +19,6 @@ bars:
   - first_time >= 97.5%
   - warm.first_time >= 97.5%
   - quota_wan_bytes_per_second <= 2M
-  - busiest_holder <= 2
   - stale = 0
   - warm.p99.9 < warm.allowed_tail
   - p99.9 < 5ms

@@ -23,7 +23,6 @@ bars:
   - region_records_per_second <= 250k    # a tenth of the first design's
   - log_records_per_second <= 1000       # likewise
   - quota_wan_bytes_per_second <= 2M
-  - busiest_holder <= 2
   - edge_p99_excess < 0.5ms
   - warm.p99.9 < warm.allowed_tail
   - p99.9 < 5ms

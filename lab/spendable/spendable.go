@@ -27,10 +27,6 @@ type Options struct {
 	Limits []int
 	// Window is about how long their windows are, by default a day. See chooseWindow.
 	Window time.Duration
-	// Affinity sends each call to the gate that its tenant's shard is routed to, and not to a random one.
-	// That shows what a fault costs in a routed region; no gain is recorded for this measure. It is off, as it is in the
-	// proxies. Turn it on if your regions are routed. See journal/decisions/affinity.md, and one such run in journal/measurements/spendable.md.
-	Affinity bool
 	// ExtraLimits is how many more tenants have a limit of 1,000 on the same window. They are not measured.
 	ExtraLimits int
 	// Load is the calls a second that those tenants send, in all.
@@ -40,7 +36,7 @@ type Options struct {
 const (
 	// warmUp is how long tenants call before the fault.
 	warmUp = 5 * time.Second
-	// learning is how long gates take to learn the routes of affinity, or a tenant's usual region.
+	// learning is how long the cluster takes to learn a tenant's usual region.
 	learning = 20 * time.Second
 	// recovery is how long the cluster has after a fault or an edit, before anything is expected of it.
 	recovery = 5 * time.Second
@@ -94,7 +90,7 @@ func (t *trial) play() {
 		t.sleep(recovery)
 	}
 	warm := warmUp
-	if t.opts.Affinity || t.row.loss == lostRegion {
+	if t.row.loss == lostRegion {
 		warm = learning
 	}
 	t.window = chooseWindow(time.Now(), t.opts.Window)

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tollgate/tollgate/api/route"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/lab/cluster"
 	"github.com/tollgate/tollgate/lab/wan"
@@ -18,12 +17,8 @@ import (
 // gatesFor lists a region's gates in the order in which a tenant's proxy tries them.
 func (t *trial) gatesFor(m *tenant, region int) []cluster.Gate {
 	gates := slices.Clone(t.lab.Load().Regions[region].Gates)
-	if !t.opts.Affinity {
-		rand.Shuffle(len(gates), func(i, j int) { gates[i], gates[j] = gates[j], gates[i] })
-		return gates
-	}
-	first := int(route.TagOf(m.id).Shard()) % len(gates)
-	return slices.Concat(gates[first:], gates[:first])
+	rand.Shuffle(len(gates), func(i, j int) { gates[i], gates[j] = gates[j], gates[i] })
+	return gates
 }
 
 // callAtHome sends calls as a proxy would, which moves on from a gate that is down or answers 503.
@@ -134,7 +129,7 @@ func (t *trial) tryEveryGate() {
 // A crowd is the tenants that are not measured.
 type crowd struct {
 	t *trial
-	// busy tenants call often enough for gates to learn whether calls are routed.
+	// busy tenants keep every gate at work.
 	busy []*tenant
 	// extra tenants make the ledger large, and send Options.Load.
 	extra []*tenant

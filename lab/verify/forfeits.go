@@ -43,7 +43,7 @@ func (c charge) expose(v *verifier, d *demand) {
 		c.firstCalls = append(c.firstCalls, firstCall{g.region, d.sent})
 	}
 	for i, s := range v.spells {
-		if c.seconds >= brokeredFrom && v.touches(s, d.sent, d.sent+earnedFor) && g.faultsIn(s, never).kills > 0 {
+		if c.seconds >= longFrom && v.touches(s, d.sent, d.sent+earnedFor) && g.faultsIn(s, never).kills > 0 {
 			if c.nearKills == nil {
 				c.nearKills = map[int]int64{}
 			}
@@ -57,7 +57,7 @@ type gateFaults struct {
 	kills         int64 // of the gate
 	harmed        bool  // the gate suffered any fault
 	keeperCrashed bool
-	keeperHarmed  bool // a keeper suffered any fault, so that a gate may have been the broker
+	keeperHarmed  bool // a keeper suffered any fault, so that the bank may have had no backup left
 }
 
 func (g *gate) faultsIn(s spell, until int64) (f gateFaults) {
@@ -86,7 +86,7 @@ func byUnits(a, b write[*limit]) int { return cmp.Compare(a.value.units, b.value
 
 // mostForfeited returns the most that crashes can have taken from a window by some time. terms are those that it may have had.
 func (v *verifier) mostForfeited(w suspectWindow, terms []write[*limit], until int64) (units int64) {
-	highest, brokered := slices.MaxFunc(terms, byUnits).value.units, w.seconds >= brokeredFrom
+	highest, isLong := slices.MaxFunc(terms, byUnits).value.units, w.seconds >= longFrom
 	var sharesLost, seats int64
 	regions, harmed := map[string]bool{}, map[string]bool{}
 	for i, s := range v.spells {
@@ -100,8 +100,8 @@ func (v *verifier) mostForfeited(w suspectWindow, terms []write[*limit], until i
 		for _, g := range v.gates {
 			f := g.faultsIn(s, until+v.skew)
 			regions[g.region], harmed[g.region] = true, harmed[g.region] || f.harmed
-			switch withBroker := f.kills > 0 && f.keeperHarmed || f.harmed && f.keeperCrashed; {
-			case brokered && withBroker || !brokered && f.kills > 0:
+			switch withKeeper := f.kills > 0 && f.keeperHarmed || f.harmed && f.keeperCrashed; {
+			case isLong && withKeeper || !isLong && f.kills > 0:
 				lostIn[g.region] += max(f.kills, 1) // the region may have been sent more after each
 			case f.kills > 0:
 				seats = highest * seatsPercent / 100

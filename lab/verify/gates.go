@@ -16,8 +16,6 @@ const (
 	tick = int64(10 * time.Millisecond)
 	// trip is a little less than the shortest round trip between regions.
 	trip = int64(50 * time.Millisecond)
-	// ownersFrom is how many gates a region needs to have owners.
-	ownersFrom = 9
 	// behind is how late a call was sent if the generator's own machine was struggling.
 	behind = int64(10 * time.Millisecond)
 )
@@ -26,7 +24,6 @@ const (
 type gate struct {
 	name, region string
 	regionNumber int32    // that of the region's first gate
-	forwards     bool     // it may send any charge to another gate, being a front or in a region with owners
 	outages      []outage // of any node in its region
 	starts       []int64  // when it was told to start
 

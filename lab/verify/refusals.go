@@ -19,8 +19,8 @@ const (
 	afterRepair = int64(10 * time.Second)
 	// resentAbove is the longest window, in seconds, whose units are not sent again when they are lost on their way.
 	resentAbove = 10
-	// brokeredFrom is the shortest window, in seconds, whose units a broker lends to gates.
-	brokeredFrom = 3600
+	// longFrom is the shortest window, in seconds, of which a gate's death may take only a small part.
+	longFrom = 3600
 	// toldWithin is how soon a client that retries must be told that its window is spent.
 	toldWithin = int64(20 * time.Second)
 	// retryGap is the longest pause between two calls of a client that is still retrying.
@@ -140,7 +140,7 @@ func (k *counter) noteRefusals(v *verifier, d *demand) {
 		switch {
 		case c.refillSeconds > 0:
 			c.noteBucketCall(v, d)
-		case d.status == 0, (len(d.subjects) > 0 || v.gates[d.gate].forwards) && d.outcome() == unsure:
+		case d.outcome() == unsure:
 			c.lose(v, d)
 		case d.status == 200:
 			c.allow(v, d)

@@ -22,8 +22,7 @@ var refusalTwins = map[string]func(h *hand, good bool){
 		}
 		h.call(2000, 1).got(record.LimitReached)
 	},
-	"a front's stale may have spent it, unless its lease had long gone": func(h *hand, good bool) {
-		h.Gates[west] = "west/front-0"
+	"a stale may have spent it, unless its lease had long gone": func(h *hand, good bool) {
 		h.call(pick[int64](good, 3900, 2500), 0).at(west).key(revokedKey).got(record.Stale)
 		h.call(4000, 0).at(west).got(record.Stale)
 		h.call(5000, 1).got(record.LimitReached)
@@ -66,7 +65,7 @@ var refusalTwins = map[string]func(h *hand, good bool){
 		h.fault(1500, "restore", pick(good, "north/keeper-0", "west/keeper-1"))
 		h.call(2000, 1).got(record.LimitReached)
 	},
-	"nor has a broker, unless a gate fails with it": func(h *hand, good bool) {
+	"nor has it any of an hour, unless a gate fails with it": func(h *hand, good bool) {
 		h.only(2, 3600)
 		h.fault(1500, "kill", "west/keeper-0")
 		if good {
@@ -117,7 +116,7 @@ var refusalTwins = map[string]func(h *hand, good bool){
 		h.fault(1500, "kill", "west")
 		h.call(2000, 1).got(record.LimitReached)
 	},
-	"a gate whose broker lives loses only its seat of a long window": func(h *hand, good bool) {
+	"a gate whose keeper lives loses only its seat of a long window": func(h *hand, good bool) {
 		h.only(100, 3600)
 		h.allowsAt(pick(good, 96, 95), 1100, east)
 		h.fault(1500, "kill", h.Gates[west])

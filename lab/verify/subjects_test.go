@@ -133,13 +133,12 @@ var subjectTwins = map[Promise]map[string]func(h *hand, good bool){
 			h.fault(2000, "start", h.Gates[eastsOther])
 			h.call(pick[int64](good, 21_000, 23_000), 1).got(record.ShareEmpty)
 		},
-		"a front's charge that timed out may stay spent": func(h *hand, good bool) {
-			h.Gates[eastsOther] = pick(good, "east/front-0", "east/gate-1")
+		"a charge that timed out may stay spent": func(h *hand, good bool) {
 			h.initially(putLimit("api", 1, 60))
-			h.call(1000, 1).at(eastsOther).got(record.QuotaUnavailable)
+			h.call(1000, 1).at(eastsOther).got(pick(good, record.QuotaUnavailable, record.Overloaded))
 			h.call(2000, 1).got(record.LimitReached)
 		},
-		"but its death loses no unit": func(h *hand, good bool) {
+		"a front's death loses no unit": func(h *hand, good bool) {
 			h.Gates[eastsOther] = pick(good, "east/gate-1", "east/front-0")
 			h.initially(putLimit("api", 1, 60))
 			h.fault(1000, "kill", h.Gates[eastsOther])

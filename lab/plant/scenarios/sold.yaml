@@ -1,10 +1,9 @@
-about: >
-  One tenant rests and then presses on a token bucket. Others press on a plan that is lowered. Their calls are
-  spread evenly, since new weights would bring gates an account's whole row, and so put right a missed edit.
+about: Two tenants rest and then press on token buckets. Others press on a plan that is lowered.
 duration: 16s
 data: {tenants: 1, keys: 10, rules: 0}
 tenants:
   - {name: bucket, limits: [{limit: 20, window: 1s, burst: 100}], traffic: [{for: 8s, rate: 5}, {for: 8s, rate: 500}]}
+  - {name: large, limits: [{limit: 500, window: 1s, burst: 1k}], traffic: [{for: 8s, rate: 5}, {for: 8s, rate: 2k}]}
   - name: planned
     count: 5
     plan: true

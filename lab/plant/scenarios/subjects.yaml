@@ -1,4 +1,4 @@
-about: Keys, addresses and users send more than their limits, while one gate is restarted and another is killed.
+about: Keys, addresses and users send more than their limits, while one bank is restarted and another is killed.
 duration: 20s
 cluster: {gates: 2}
 data: {tenants: 20, keys: 2k, rules: 100}
@@ -9,5 +9,5 @@ tenants:
   - {name: both, keys: 2, limits: [{limit: 1k, window: 1h}, {name: reads, limit: 2, window: 1h, per: key, methods: [GET]}], traffic: [{rate: 100}]}
   - {name: nested, keys: 2, limits: [{limit: 200, window: 1h, per: key}, {name: reads, limit: 5, window: 1s, methods: [GET]}], traffic: [{rate: 100}]}
 faults:
-  - {at: 3s, do: stop, target: us-west/gate-0, for: 1s}
-  - {at: 5s, do: kill, target: eu-west/gate-0, for: 1s}
+  - {at: 3s, do: stop, target: us-west/bank, for: 1s}
+  - {at: 5s, do: kill, target: eu-west/bank, for: 1s}

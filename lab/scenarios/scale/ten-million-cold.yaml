@@ -1,6 +1,6 @@
 about: >
   The traffic of plans at ten million calls a second, all at once, for 100 gates on separate machines: 40, 20, 20, 10 and 10 to
-  a region. Keys carry no tag, and each call goes to any gate of its region. For fewer gates, keep 100,000 calls a second for each.
+  a region. Each call goes to any gate of its region. For fewer gates, keep 100,000 calls a second for each.
 duration: 90s
 warm_up: 20s
 

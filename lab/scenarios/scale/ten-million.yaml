@@ -1,9 +1,8 @@
 about: >
   The traffic of plans at ten million calls a second, for 100 gates on separate machines: 40, 20, 20, 10 and 10
-  to a region. The cluster first has to learn the routes and the homes, so the last two minutes are those that count.
+  to a region. The cluster first has to learn the homes, so the last two minutes are those that count.
 duration: 3m
 warm_up: 1m
-clients: {affinity: true, routed: true}
 
 data: {keys: 40M, tenants: 120k, rules: 300k, sessions: 5M, plans: [25, 100, 1k, 10k, 100k, 1M]}
 traffic:

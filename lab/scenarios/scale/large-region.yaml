@@ -1,6 +1,6 @@
 about: >
-  The traffic of plans from cold, with keys that carry no tag, on twenty gates in the busiest region.
-  One of those owners then stops cleanly and starts again, and another is killed and started.
+  The traffic of plans from cold, on twenty gates in the busiest region.
+  One of those gates then stops cleanly and starts again, and another is killed and started.
 duration: 1m
 cluster: {gates: 20, large: 1}
 
