@@ -34,7 +34,6 @@ func TestEnvoySampleFitsItsSchema(t *testing.T) {
 	text, err := os.ReadFile("../deploy/envoy/envoy.yaml")
 	w.must(err)
 	w.fitsEnvoysSchema(string(text))
-	w.fitsEnvoysSchema(withAffinity(string(text)))
 }
 
 func (w world) fitsEnvoysSchema(sample string) *bootstrapv3.Bootstrap {

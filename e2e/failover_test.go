@@ -3,7 +3,6 @@ package e2e
 import (
 	"encoding/json"
 	"fmt"
-	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -20,32 +19,24 @@ import (
 
 // Each proxy is given the two gates of one region and then a gate of another, since only a whole
 // region can be cut off. One of the three is always healthy, so no call may fail.
-func TestProxiesFailOver(t *testing.T) { failOver(t, world.startProxies, 1) }
+func TestProxiesFailOver(t *testing.T) { failOver(t, world.startProxies) }
 
 func TestCurrentProxiesFailOver(t *testing.T) {
 	needCurrentProxies(t)
-	failOver(t, world.startCurrentProxies, 1)
+	failOver(t, world.startCurrentProxies)
 }
 
-// With several keys, each gate is the first choice for some.
-func TestProxiesWithAffinityFailOver(t *testing.T) { failOver(t, world.startRoutingProxies, 16) }
-
-func failOver(t *testing.T, start func(world, ...cluster.Gate) map[string]proxy, keysEach int) {
+func failOver(t *testing.T, start func(world, ...cluster.Gate) map[string]proxy) {
 	w := up(t, cluster.Options{Gates: 2, Tune: withSockets(t)})
 	first, second, distant := w.region(proxiedRegion).Gates[0], w.region(proxiedRegion).Gates[1], w.gate("us-east")
 	proxies := start(w, first, second, distant)
-	unlimited, key := w.customer()
+	_, key := w.customer()
 	tenant, limitedKey := w.customer()
-	keys, limitedKeys, changes := []string{key}, []string{limitedKey}, []object{putLimit(tenant, "api", 1_000_000_000, aDay)}
-	for i := 1; i < keysEach; i++ {
-		keys, limitedKeys = append(keys, newKey()), append(limitedKeys, newKey())
-		changes = append(changes, putKey(unlimited, keys[i]), putKey(tenant, limitedKeys[i]))
-	}
-	w.publish(changes...)
+	w.publish(putLimit(tenant, "api", 1_000_000_000, aDay))
 
 	underLoad := func(name string, faults func(world)) {
 		w.step(name, func(w world) {
-			defer w.callThrough(proxies, keys, limitedKeys)()
+			defer w.callThrough(proxies, key, limitedKey)()
 			time.Sleep(bound / 4)
 			faults(w)
 			w.whole()
@@ -100,27 +91,26 @@ func failOver(t *testing.T, start func(world, ...cluster.Gate) map[string]proxy,
 // callThrough keeps calls of several kinds going through each proxy until stop is called. It fails
 // the test unless every one of them succeeded. Callers keep their connections, or they would use up the
 // ports of the machine.
-func (w world) callThrough(proxies map[string]proxy, keys, limitedKeys []string) (stop func()) {
+func (w world) callThrough(proxies map[string]proxy, key, limitedKey string) (stop func()) {
 	const callers, gap = 3, 5 * time.Millisecond
-	anyOf := func(keys []string) call { return as(keys[rand.IntN(len(keys))]) }
 	passes := func(a answer, body string) bool {
 		e, ok := reached(a)
 		return ok && a.status == http.StatusOK && a.verdict == allow && e.Body == body && a.Get("Retry-After") == ""
 	}
 	kinds := map[string]func(proxy) (answer, bool){
 		"GET": func(p proxy) (answer, bool) {
-			a := send("GET", "http://"+p.address+"/", anyOf(keys), "")
+			a := send("GET", "http://"+p.address+"/", as(key), "")
 			return a, passes(a, "")
 		},
 		"POST with a limit": func(p proxy) (answer, bool) {
-			a := send("POST", "http://"+p.address+"/", anyOf(limitedKeys), "payload")
+			a := send("POST", "http://"+p.address+"/", as(limitedKey), "payload")
 			return a, passes(a, "payload")
 		},
 		"a new session": func(p proxy) (answer, bool) {
 			var s struct {
 				ExpiresAt time.Time `json:"expires_at"`
 			}
-			a := send("POST", "http://"+p.address+"/tollgate/sessions", anyOf(keys), "{\n\"ttl_seconds\": 86400\n}")
+			a := send("POST", "http://"+p.address+"/tollgate/sessions", as(key), "{\n\"ttl_seconds\": 86400\n}")
 			return a, a.status == http.StatusCreated && json.Unmarshal([]byte(a.body), &s) == nil && time.Until(s.ExpiresAt) > time.Hour
 		},
 	}

@@ -72,7 +72,7 @@ func (h haproxyWith) run(w world, dir, config string) *exec.Cmd {
 func TestHAProxyGivesTheAPIThePathThatWasDecided(t *testing.T) {
 	t.Parallel()
 	w := world{T: t}
-	p := w.startProxy("haproxy/haproxy.cfg", haproxy, []string{strings.TrimPrefix(w.standIns(1, func(int) {})[0].HTTP, "http://")})
+	p := w.startProxy("haproxy/haproxy.cfg", haproxy, []string{w.allowingGate()})
 	for _, target := range []string{"admin/open", "http://" + p.address + "/open", "a:b/open"} {
 		a := p.raw("GET", target, as(newKey()), "")
 		if e, _ := reached(a); e.URI != "/open" && (a.status != http.StatusBadRequest || a.verdict == allow) {
@@ -87,7 +87,7 @@ func TestHAProxyLetsOnlyAGatesAllowThrough(t *testing.T) {
 	w := world{T: t}
 	stranger := httptest.NewServer(http.HandlerFunc(func(rw http.ResponseWriter, _ *http.Request) { rw.Header().Set("Tollgate-Tenant", "acme") }))
 	defer stranger.Close()
-	gate := strings.TrimPrefix(w.standIns(1, func(int) {})[0].HTTP, "http://")
+	gate := w.allowingGate()
 	broken, misdirected := haproxyWith{moreScript: brokenScript, spoe: w.unusedAddress()}.run, haproxyWith{spoe: stranger.Listener.Addr().String()}.run
 	for name, p := range map[string]proxy{
 		"another server's 200":   w.startProxy("haproxy/haproxy.cfg", haproxy, []string{stranger.Listener.Addr().String()}),

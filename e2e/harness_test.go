@@ -136,7 +136,7 @@ func keyID(key string) string {
 	return hex.EncodeToString(sum[:16])
 }
 
-// newKey returns a key with the tag of some tenant or other, so that proxies with affinity route it.
+// newKey returns a key with the tag of some tenant or other, as generated keys have.
 func newKey() string { return route.TagOf(rand.Text()).KeyPrefix() + rand.Text() }
 
 func putTenant(id string, allowByDefault bool) object {

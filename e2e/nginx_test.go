@@ -27,18 +27,15 @@ func TestNginxGivesALiveGatesReasonThoughAnotherIsDown(t *testing.T) {
 		rw.WriteHeader(http.StatusServiceUnavailable)
 	})
 	down := w.standIn(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })
-	for _, affinity := range []string{"#affinity ", ""} {
-		edit := func(config string) string { return strings.ReplaceAll(config, "#affinity ", affinity) }
-		p, none := w.startProxy("nginx/tollgate.conf", nginx, []string{ahead, down}, edit), w.startProxy("nginx/tollgate.conf", nginx, []string{down}, edit)
-		for _, path := range []string{"/", "/tollgate/sessions"} {
-			for _, shard := range "0123456789abcdef" {
-				header := as("tg_"+string(shard)+"0000000_key").with("Tollgate-Amount", "0")
-				if a := p.raw("POST", path, header, "{}"); a.status != http.StatusServiceUnavailable || a.Get("Tollgate-Reason") != "version_ahead" || a.Get("Retry-After") != "1" {
-					t.Errorf("%s got %v with %v", path, a, a.Header)
-				}
-				if a := none.raw("POST", path, header, "{}"); a.status != http.StatusBadGateway {
-					t.Errorf("with no gate up, %s got %v", path, a)
-				}
+	p, none := w.startProxy("nginx/tollgate.conf", nginx, []string{ahead, down}), w.startProxy("nginx/tollgate.conf", nginx, []string{down})
+	for _, path := range []string{"/", "/tollgate/sessions"} {
+		for range 16 { // so that each gate is asked first
+			header := as(newKey()).with("Tollgate-Amount", "0")
+			if a := p.raw("POST", path, header, "{}"); a.status != http.StatusServiceUnavailable || a.Get("Tollgate-Reason") != "version_ahead" || a.Get("Retry-After") != "1" {
+				t.Errorf("%s got %v with %v", path, a, a.Header)
+			}
+			if a := none.raw("POST", path, header, "{}"); a.status != http.StatusBadGateway {
+				t.Errorf("with no gate up, %s got %v", path, a)
 			}
 		}
 	}

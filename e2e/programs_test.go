@@ -197,3 +197,19 @@ func (w world) withTLS() func(string) string {
 		"listen 127.0.0.1:8080;", fmt.Sprintf("listen 127.0.0.1:8080 ssl http2; ssl_certificate %s; ssl_certificate_key %s;", cert, key),
 	).Replace
 }
+
+// withoutFailover is for a test in which no gate fails. A check or a health check that is late, as on a
+// busy machine, has the proxy turn to another gate, as it should.
+func withoutFailover(config string) string {
+	config = strings.NewReplacer("health_uri /livez", "", "default-server check ", "default-server ", "healthCheck: {path: /readyz, interval: 100ms, timeout: 1s}", "healthCheck: {path: /readyz, timeout: 60s}",
+		"{dialTimeout: 1s, responseHeaderTimeout: 6s}", "{dialTimeout: 60s}").Replace(config)
+	return regexp.MustCompile(`(timeout(?: connect| server)? +)[13]s\b`).ReplaceAllString(config, "${1}60s")
+}
+
+// allowingGate starts a server that allows every check, as a gate would.
+func (w world) allowingGate() string {
+	return w.standIn(func(rw http.ResponseWriter, _ *http.Request) {
+		rw.Header().Set("Tollgate-Decision", "allow")
+		rw.Header().Set("Tollgate-Version", "1")
+	})
+}

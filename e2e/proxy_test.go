@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"maps"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -42,7 +41,6 @@ const proxiedRegion = "eu-west"
 func TestProxies(t *testing.T) {
 	testProxies(t, func(w world, gate cluster.Gate) map[string]proxy {
 		proxies := w.startProxies(gate)
-		maps.Copy(proxies, w.startRoutingProxies(gate))
 		w.step("haproxy-spoe-alone", func(w world) {
 			p := w.startProxy("haproxy/haproxy.cfg", haproxyWith{moreScript: brokenScript}.run, addressesOf([]cluster.Gate{gate}))
 			_, key := w.customer()
@@ -54,12 +52,18 @@ func TestProxies(t *testing.T) {
 			})
 			w.burstsWait(func(key string) (bool, string) { return p.raw("GET", "/", as(key), "").allowedOrWhen() })
 		})
-		w.step("haproxy-0.1.0", func(w world) {
-			p := w.startProxy("../e2e/testdata/haproxy-0.1.0/haproxy.cfg", releasedHAProxy, addressesOf([]cluster.Gate{gate}))
-			p.allows()
-			p.refusals()
-			p.sessions()
-		})
+		released := func(name, config string, server program, edits ...func(string) string) {
+			w.step(name, func(w world) {
+				p := w.startProxy("../e2e/testdata/"+config, server, addressesOf([]cluster.Gate{gate}), edits...)
+				p.allows()
+				p.refusals()
+				p.sessions()
+			})
+		}
+		released("haproxy-0.1.0", "haproxy-0.1.0/haproxy.cfg", releasedHAProxy)
+		released("haproxy-0.1.0-affinity", "haproxy-0.1.0/haproxy.cfg", releasedHAProxy, switchedOn("affinity"))
+		released("nginx-0.3.0-affinity", "0.3.0/tollgate.conf", nginx, switchedOn("affinity"))
+		released("caddy-0.3.0-affinity", "0.3.0/Caddyfile", caddy, switchedOn("affinity"))
 		return proxies
 	})
 }

@@ -66,7 +66,7 @@ func TestHAProxysScriptPassesOnAWaitThatItCannotRead(t *testing.T) {
 		allowAll(rw, r)
 		rw.Header().Set("Tollgate-Tenant", fmt.Sprintf("%q", r.Header["Tollgate-Max-Wait"]))
 	})
-	p := w.startProxy("haproxy/haproxy.cfg", haproxy, []string{gate}, switchedOn("affinity")) // so that the script takes every call
+	p := w.startProxy("haproxy/haproxy.cfg", haproxyWith{spoe: w.unusedAddress()}.run, []string{gate}) // so that the script takes every call
 	for want, waits := range map[string][]string{
 		`["soon"]`: {"soon"}, `["100" "200"]`: {"100", "200"}, `["0"]`: {"0"}, `[""]`: {""}, `["2000"]`: {"99999999999999999999999"},
 	} {

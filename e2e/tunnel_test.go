@@ -47,7 +47,7 @@ func TestNoTunnelOrOddHostPassesAProxy(t *testing.T) {
 		edit func(string) string
 	}{
 		"an older config":        {gate, older},
-		"a gate that allows all": {w.standIns(1, func(int) {})[0], func(config string) string { return config }},
+		"a gate that allows all": {cluster.Gate{HTTP: "http://" + w.allowingGate()}, func(config string) string { return config }},
 	} {
 		gates := []string{strings.TrimPrefix(setUp.gate.HTTP, "http://")}
 		w.startProxy("nginx/tollgate.conf", nginx, gates, setUp.edit).refusesOddCalls("nginx with "+name, key)
@@ -144,7 +144,7 @@ func noTrailerPasses(w world, s shipped) {
 	toAPI := func(config string) string {
 		return strings.ReplaceAll(config, "127.0.0.1:9000", api.Listener.Addr().String())
 	}
-	gates := []string{strings.TrimPrefix(w.standIns(1, func(int) {})[0].HTTP, "http://")}
+	gates := []string{w.allowingGate()}
 	p := s.start(w, gates, toAPI)
 	send := func(header string, size int, pause time.Duration, trailer string) answer {
 		conn, err := net.Dial("tcp", p.address)
@@ -186,7 +186,7 @@ func TestNoTrailerPassesHAProxyInHTTP2(t *testing.T) {
 		fmt.Fprint(rw, n)
 	}))
 	defer api.Close()
-	p := w.startProxy("haproxy/haproxy.cfg", haproxy, []string{strings.TrimPrefix(w.standIns(1, func(int) {})[0].HTTP, "http://")}, func(config string) string {
+	p := w.startProxy("haproxy/haproxy.cfg", haproxy, []string{w.allowingGate()}, func(config string) string {
 		return strings.ReplaceAll(config, "127.0.0.1:9000", api.Listener.Addr().String())
 	})
 	h2 := &http.Transport{Protocols: new(http.Protocols)}

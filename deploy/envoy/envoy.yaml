@@ -1,11 +1,5 @@
 # Tollgate in front of an API, with Envoy's ext_authz filter. Change the
 # addresses. It has not been run against Envoy itself: see docs/proxies.md.
-# For affinity, remove "#affinity " from the start of each line that has it.
-# With four gates a region, at a twentieth of full size, 0.033% of calls then waited for units, against 1.454%, and
-# gates exchanged 485 records a second, against 57,000. It is left for the operator to choose, and has costs: a gate's
-# crash takes the region's whole share of short windows from its tenants for 2 to 3 s, and with two gates p99.9 was
-# 15 ms against 7. Turn it on beyond eight gates in a region. See journal/decisions/affinity.md. Those figures are from the
-# lab's own clients, and not from Envoy.
 # If the gates have key_header set, remove "#key_header " from the start of each line that has it.
 # That lets callers send the key in a header such as X-Api-Key, a gain that was not measured. It is off because the
 # gates' setting is, and the header's name is your API's own. See journal/decisions/off-by-default.md and docs/proxies.md.
@@ -105,8 +99,6 @@ static_resources:
                                 "@type": type.googleapis.com/envoy.extensions.retry.host.previous_hosts.v3.PreviousHostsPredicate
                           host_selection_retry_max_attempts: 5
                         timeout: 7s # for all tries together
-                        #affinity initial_metadata: # the start of the key, and something random
-                        #affinity   - {key: tollgate-route, value: "%REQ(authorization):19%%REQ(x-request-id)%"}
                       # With true, calls would go on when no gate answers, a gain that was not measured. It is off
                       # because they would go on unchecked, even with revoked keys. Turn it on only if you would
                       # rather serve those than refuse good calls. See journal/decisions/off-by-default.md, and
@@ -190,18 +182,6 @@ static_resources:
       common_lb_config:
         healthy_panic_threshold: {value: 1}
       lb_policy: LEAST_REQUEST
-      #affinity load_balancing_policy: # takes the place of lb_policy
-      #affinity   policies:
-      #affinity     - typed_extension_config:
-      #affinity         name: envoy.load_balancing_policies.maglev
-      #affinity         typed_config:
-      #affinity           "@type": type.googleapis.com/envoy.extensions.load_balancing_policies.maglev.v3.Maglev
-      #affinity           consistent_hashing_lb_config:
-      #affinity             hash_balance_factor: 150 # a busy tenant overflows to other gates
-      #affinity             hash_policy:
-      #affinity               - header: # a tagged key is hashed by its shard alone
-      #affinity                   header_name: tollgate-route
-      #affinity                   regex_rewrite: {pattern: {regex: "^Bearer tg_([0-9a-f]{3})[0-9a-f]{5}_.*"}, substitution: '\1'}
       typed_extension_protocol_options:
         envoy.extensions.upstreams.http.v3.HttpProtocolOptions:
           "@type": type.googleapis.com/envoy.extensions.upstreams.http.v3.HttpProtocolOptions

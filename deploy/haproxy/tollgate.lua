@@ -33,13 +33,12 @@ local function is_up(txn, backend, name)
   return up == true or up == 1
 end
 
--- Lists the gates in the order in which to try them: those that are ready first. Among those, the order
--- is random, or with affinity the same for every call of a shard (by rendezvous hashing).
+-- Lists the gates in the order in which to try them: those that are ready first. Among those, the order is random.
 -- SPOE has its own health check, which may be the first to find that a gate hangs.
 local function gates_for(txn)
-  local shard, tried_spoe, gates = txn:get_var("txn.tollgate_shard"), txn:get_var("txn.tollgate_spoe_began"), {}
+  local tried_spoe, gates = txn:get_var("txn.tollgate_spoe_began"), {}
   for name in pairs(core.backends[GATES].servers) do
-    local rank = shard and txn.c:xxh32(shard .. name) or txn.f:rand()
+    local rank = txn.f:rand()
     if not is_up(txn, GATES, name) then
       rank = rank + (2 << 32)
     elseif tried_spoe and not is_up(txn, SPOE, name) then
