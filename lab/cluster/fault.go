@@ -60,9 +60,9 @@ const (
 
 	Skew Verb = "skew" // step the wall clock to By from true; needs Options.Clocks
 
-	Wipe    Verb = "wipe"    // kill a keeper and empty its disk; it stays down until Start
-	Save    Verb = "save"    // copy a keeper's disk, pausing it meanwhile
-	Restore Verb = "restore" // kill a keeper and put that copy back; it stays down until Start
+	Wipe    Verb = "wipe"    // kill a keeper, or a gate that is named, and empty its disk; it stays down until Start
+	Save    Verb = "save"    // copy such a node's disk, pausing it meanwhile
+	Restore Verb = "restore" // kill it and put that copy back; it stays down until Start
 	Damage  Verb = "damage"  // stop a gate cleanly and corrupt the files on its disk; it stays down until Start
 
 	Promote Verb = "promote" // give a standby its region's vote
@@ -201,11 +201,12 @@ func (l *Lab) injectOnNodes(f Fault) error {
 	if f.Peer != "" {
 		return fmt.Errorf("%s takes one target", f.Verb)
 	}
-	onDisks := f.Verb == Wipe || f.Verb == Save || f.Verb == Restore || f.Verb == Stall
+	onDisks := f.Verb == Wipe || f.Verb == Save || f.Verb == Restore // which strike a gate only if they name it
 	targets := slices.DeleteFunc(slices.Clone(l.processes), func(p *process) bool {
 		named := f.Target == All || f.Target == p.Name || f.Target == pki.Region(p.Name) ||
 			f.Target == AllKeepers && p.role == pki.Keeper || f.Target == AllGates && p.role == pki.Gate
-		return !named || onDisks && p.role != pki.Keeper || f.Verb == Damage && p.role != pki.Gate
+		forKeepers := f.Verb == Stall || onDisks && f.Target != p.Name
+		return !named || forKeepers && p.role != pki.Keeper || f.Verb == Damage && p.role != pki.Gate
 	})
 	if len(targets) == 0 {
 		return fmt.Errorf("there is nothing called %q to %s: name one of %v, or a node such as %s", f.Target, f.Verb, wan.Regions, l.processes[0].Name)
