@@ -53,6 +53,8 @@ type guest struct {
 	stock   stockState
 	noticed bool // it is sent notices, since it may hold units
 
+	sales queue[sale] // that it has yet to confirm
+
 	out   draft            // leaves at once
 	later draft            // leaves once the backups have the next flush
 	held  queue[heldDraft] // in order
@@ -133,6 +135,10 @@ func (b *bank) receive(from book.Node, records []byte) error {
 					b.stats.HopsAnswered++
 				}
 			}
+		case confirmationKind:
+			if b.confirmation.code(&c); !c.failed {
+				b.takeConfirmation(g, &b.confirmation)
+			}
 		case refundKind:
 			var r refund
 			if r.code(&c); g.noticed {
@@ -182,7 +188,8 @@ func (b *bank) welcome(from book.Node, h *hello) *guest {
 func (b *bank) dismiss(id book.NodeID) {
 	if g := b.guest(id); g != nil {
 		b.guests = slices.DeleteFunc(b.guests, func(other *guest) bool { return other == g })
-		b.forgetHops(g)
+		b.dropWaiting(g, func(uint64) bool { return true })
+		b.endSales(g)
 		b.doubtRecalls()
 	}
 }

@@ -58,6 +58,8 @@ func inspect(c coder, isMail bool, see func(Record)) {
 			see(Record{"hello", 0, 0, read[hello](&c)})
 		case hopKind:
 			see(Record{"hop", 0, 0, read[hop](&c)})
+		case confirmationKind:
+			see(Record{"confirmation", 0, 0, read[confirmation](&c)})
 		case receiptKind:
 			see(Record{"receipt", 0, 0, read[receipt](&c)})
 		case leaseKind:

@@ -15,6 +15,7 @@ const (
 	ackKind
 	reportKind
 	hopKind
+	confirmationKind
 	refundKind
 	leavingKind // it wants no more leases
 	goodbyeKind // it has given back all that it had

@@ -15,10 +15,11 @@ type sales struct {
 	retries bool         // something has happened that they, or asks that wait, may be waiting for
 	lows    []report     // of the message that is being read
 
-	hop      hop // room to work in
-	receipt  receipt
-	payments []payment
-	spare    [][]hopItem
+	hop          hop // room to work in
+	receipt      receipt
+	confirmation confirmation
+	payments     []payment
+	spare        [][]hopItem
 }
 
 type waitingHop struct {
@@ -137,13 +138,7 @@ func (b *bank) takeHop(g *guest, h *hop) {
 		}
 		// A recall would miss units that wait with a hop, or that are on their way back to its gate.
 		if isShort && item.brought > 0 && !p.Bucket && (!isAnswered || p.piles[0].gates != mayHold) {
-			for _, pile := range p.piles {
-				if pile != nil {
-					pile.left += item.brought
-					b.changed(p.entry, pile)
-				}
-			}
-			item.brought = 0
+			b.keep(p, item)
 		}
 	}
 	if isShort {
@@ -157,6 +152,17 @@ func (b *bank) takeHop(g *guest, h *hop) {
 		w.items = append(w.items, h.items...)
 		b.waiting = append(b.waiting, w)
 	}
+}
+
+// keep puts what an item has brought of a window in the pool.
+func (b *bank) keep(p *payment, item *hopItem) {
+	for _, pile := range p.piles {
+		if pile != nil {
+			pile.left += item.brought
+			b.changed(p.entry, pile)
+		}
+	}
+	item.brought = 0
 }
 
 // waits reports whether a payment must wait for the backups.
@@ -209,17 +215,9 @@ func (b *bank) price(h *hop) bool {
 		if !ok {
 			return false
 		}
-		p := payment{entry: e, piles: [2]*pile{&e.latest}, owed: max(item.cost-item.brought, 0)}
-		if !e.Bucket {
-			w := e.Period.At(last)
-			if p.piles[0] = e.pile(w.End); first < w.Start {
-				if p.piles[1] = e.pile(w.Start); p.piles[1] == nil {
-					return false
-				}
-			}
-			if p.piles[0] == nil {
-				return false
-			}
+		p := payment{entry: e, owed: max(item.cost-item.brought, 0)}
+		if p.piles, ok = b.pilesAt(e, h.at); !ok {
+			return false
 		}
 		for _, pile := range p.piles {
 			if pile != nil && p.owed > 0 && (pile.left+crumb < p.owed || b.isFrozen(e, pile, last)) {
@@ -231,6 +229,19 @@ func (b *bank) price(h *hop) bool {
 	return true
 }
 
+// pilesAt returns the pools that pay for a call at some time. It fails if one is not open.
+func (b *bank) pilesAt(e entry, t book.Time) (piles [2]*pile, ok bool) {
+	if e.Bucket {
+		return [2]*pile{&e.latest}, true
+	}
+	w := e.Period.At(t + b.tolerance)
+	if piles[0] = e.pile(w.End); t-b.tolerance < w.Start {
+		piles[1] = e.pile(w.Start)
+		return piles, piles[0] != nil && piles[1] != nil
+	}
+	return piles, piles[0] != nil
+}
+
 // try pays for a hop that has been priced, or refuses it, unless it should wait for a recall.
 // It makes a recall only if it is new, since one that ends in doubt would be followed by another at once.
 func (b *bank) try(g *guest, h *hop, mayWait, isNew bool) (answered bool) {
@@ -239,6 +250,8 @@ func (b *bank) try(g *guest, h *hop, mayWait, isNew bool) (answered bool) {
 		switch p := &b.payments[i]; {
 		case !p.isShort():
 		case mayWait && p.short != nil && (p.Bucket && p.isFloating() || p.short.gates == recalled || isNew && b.gather(p)):
+			isAwaited = true
+		case mayWait && p.short != nil && !h.items[i].shadow && b.awaitsConfirmations(p, h.items[i].cost):
 			isAwaited = true
 		case !h.items[i].shadow:
 			outcome = Empty
@@ -257,7 +270,7 @@ func (b *bank) try(g *guest, h *hop, mayWait, isNew bool) (answered bool) {
 		p, item := &b.payments[i], &h.items[i]
 		isShort := p.isShort()
 		refused := isShort && (outcome == Paid || !item.shadow)
-		if item.perSubject {
+		if b.noteSale(g, h, item, p, outcome == Paid && !isShort); item.perSubject {
 			if outcome == Paid && !isShort {
 				b.chargeSubject(&p.count, waits)
 			}
@@ -301,13 +314,29 @@ func (b *bank) answer(p *payment, h *hop, item *hopItem, refused bool) receiptIt
 	return answer
 }
 
-// decline answers a hop that the bank has taken nothing for.
+// decline answers a hop that the bank has not paid for. It keeps what that has brought of windows, since a recall would miss those units.
 func (b *bank) decline(g *guest, h *hop, outcome Outcome) {
 	b.receipt = receipt{h.id, outcome, b.receipt.items[:0]}
-	for _, item := range h.items {
+	for i := range h.items {
+		item := &h.items[i]
+		if item.brought > 0 && outcome != Hops {
+			b.takeBack(g, h, item)
+		}
 		b.receipt.items = append(b.receipt.items, receiptItem{kept: item.brought == 0})
 	}
 	b.receipt.code(g.out.add(receiptKind))
+}
+
+func (b *bank) takeBack(g *guest, h *hop, item *hopItem) {
+	p, ok := payment{}, false
+	if p.entry, _ = b.entry(item.account); p.row != nil {
+		p.piles, ok = b.pilesAt(p.entry, h.at)
+	}
+	if ok && p.Bucket {
+		b.noteSale(g, h, item, &p, false)
+	} else if ok {
+		b.keep(&p, item)
+	}
 }
 
 func (b *bank) retryHops() {
@@ -326,6 +355,13 @@ func (b *bank) retryHops() {
 	})
 }
 
-func (b *bank) forgetHops(g *guest) {
-	b.waiting = slices.DeleteFunc(b.waiting, func(w waitingHop) bool { return w.from == g })
+// dropWaiting declines those of a guest's hops whose receipts it will not read.
+func (b *bank) dropWaiting(g *guest, isDropped func(hop uint64) bool) {
+	b.waiting = slices.DeleteFunc(b.waiting, func(w waitingHop) bool {
+		if w.from != g || !isDropped(w.id) {
+			return false
+		}
+		b.decline(g, &w.hop, Unavailable)
+		return true
+	})
 }

@@ -286,9 +286,13 @@ func (b *bank) chargeSubject(c *count, waits bool) {
 	}
 	c.debt += c.cost
 	c.debts.Set(c.place, c.subject, c.debt)
-	c.changed = append(c.changed, c.subject)
+	b.touchSubject(c.subjects, c.subject)
+}
+
+func (b *bank) touchSubject(s *subjects, subject uint64) {
+	s.changed = append(s.changed, subject)
 	b.changedSubjects++
-	b.touchSubjects(c.subjects)
+	b.touchSubjects(s)
 }
 
 func (b *bank) touchSubjects(s *subjects) {

@@ -26,6 +26,8 @@ type teller struct {
 	sent    queue[*Charge] // by id; nil for those that have been answered
 	unsent  []*Charge      // that wait for a session
 	done    []*Charge      // whose Done is yet to be called
+	// confirmation has the last through that was sent, and the hops that have been given up since.
+	confirmation confirmation
 
 	departure departure
 	swept     uint32  // in givingBack: the accounts below this have been
@@ -73,6 +75,7 @@ func (t *teller) endSession(linked bool) {
 		}
 	}
 	t.out.reset()
+	t.confirmation = confirmation{through: t.lastHop}
 	t.number++
 	t.spokeAt, t.session = 0, unlinked
 	if linked {
@@ -168,6 +171,7 @@ func (t *teller) send(ch *Charge, now Instant, atOnce bool) {
 		}
 		return
 	}
+	t.confirm()
 	t.lastHop++
 	ch.id = t.lastHop
 	t.hop = hop{ch.id, ch.At, ch.Again, atOnce, t.hop.items[:0]}
@@ -227,6 +231,7 @@ func (t *teller) expire(now Instant) {
 		}
 	}
 	t.trimSent()
+	t.confirm()
 	t.unsent = slices.DeleteFunc(t.unsent, func(ch *Charge) bool {
 		if !isLate(ch) {
 			return false
@@ -245,9 +250,9 @@ func (t *teller) trimSent() {
 	}
 }
 
-// giveUp ends a hop that has no receipt. What it brought is lost. A shadow refuses nothing, so a call that has only those passes.
+// giveUp ends a hop that has no receipt. A shadow refuses nothing, so a call that has only those passes.
 func (t *teller) giveUp(ch *Charge) {
-	t.lost++
+	t.lost, t.confirmation.givenUp = t.lost+1, append(t.confirmation.givenUp, ch.id)
 	if ch.Outcome = Paid; slices.ContainsFunc(ch.Items, func(item Item) bool { return !item.Shadow }) {
 		ch.Outcome = Unavailable
 	}
@@ -408,6 +413,11 @@ func (t *teller) takeReceipt(r *receipt, now book.Time) {
 	}
 	*place = nil
 	t.trimSent()
+	if r.outcome != Hops && !t.looksAgain(ch) {
+		t.giveUp(ch)
+		t.confirm()
+		return
+	}
 	t.done, ch.Outcome = append(t.done, ch), r.outcome
 	answers := r.items
 	for i := range ch.Items {
@@ -421,8 +431,8 @@ func (t *teller) takeReceipt(r *receipt, now book.Time) {
 		}
 		if item.PerSubject {
 			t.describeSubject(item, answer)
-		} else if !t.settle(item, ch, r, answer, now) && ch.Outcome != Hops && !item.Shadow {
-			ch.Outcome = Unavailable
+		} else {
+			t.settle(item, ch, r, answer, now)
 		}
 	}
 	if ch.Outcome == Empty {
@@ -430,29 +440,34 @@ func (t *teller) takeReceipt(r *receipt, now book.Time) {
 	}
 }
 
-// settle applies a receipt to one item. It fails if the cell has moved on, so that it cannot say what was charged.
-func (t *teller) settle(item *Item, ch *Charge, r *receipt, answer receiptItem, now book.Time) bool {
-	item.Refused = answer.refused
-	if !t.look(item, ch.At) {
-		return false
+// looksAgain fails if the cell of a charge's limit has moved on, so that it cannot say what was charged.
+func (t *teller) looksAgain(ch *Charge) bool {
+	for _, item := range ch.Items {
+		if !item.PerSubject && !item.Shadow && !t.look(&item, ch.At) {
+			return false
+		}
+	}
+	return true
+}
+
+// settle applies a receipt to one item.
+func (t *teller) settle(item *Item, ch *Charge, r *receipt, answer receiptItem, now book.Time) {
+	if item.Refused = answer.refused; !t.look(item, ch.At) {
+		return
 	}
 	c, l := item.cell, item.lots[0]
-	if isPaid := r.outcome == Paid && !item.Refused; isPaid {
-		if c.bucket { // a window's receipt has counted the call, and an earlier one may have too
-			l.spent += float64(item.Cost)
-		}
+	named := l
+	if item.lots[1] != nil && ch.At < c.latest.asOf-c.length() {
+		named = item.lots[1]
+	}
+	if named.spent = max(named.spent, answer.spent); r.outcome == Paid && !item.Refused {
+		named.spent += float64(item.Cost) // no receipt counts a sale before it is confirmed
 	} else if c.bucket && t.review(item.Account, now) != nil {
 		l.credit(item.brought, c.tap.Room, c.taken-item.mark)
 	} else if !c.bucket && !answer.kept {
 		if l.left += item.brought; item.lots[1] != nil {
 			item.lots[1].left += item.brought
 		}
-	}
-	if !c.bucket {
-		if item.lots[1] != nil && ch.At < c.latest.asOf-c.length() {
-			l = item.lots[1]
-		}
-		l.spent = max(l.spent, answer.spent)
 	}
 	if item.Refused {
 		aside := t.asides.at(item.Account)
@@ -462,7 +477,6 @@ func (t *teller) settle(item *Item, ch *Charge, r *receipt, answer receiptItem, 
 		}
 	}
 	item.describe(ch.At)
-	return true
 }
 
 func (t *teller) describeSubject(item *Item, answer receiptItem) {

@@ -38,7 +38,7 @@ func (b *bank) spending(e entry, p *pile) spending {
 	}
 	isDelivered := b.time-e.gaveAt > stillFor && !slices.ContainsFunc(b.peers[:], func(p peer) bool { return len(p.unacked) > 0 && p.unacked[0].madeAt <= e.gaveAt })
 	isDrawing := b.time-e.drewAt < 2*depositEvery
-	return spending{e.id, p.asOf, b.spentHere(e, p), p.gates == holdNone && isDelivered && !isDrawing, p.left + float64(p.deposited)}
+	return spending{e.id, p.asOf, b.spentHere(e, p), p.gates == holdNone && p.unconfirmed == 0 && isDelivered && !isDrawing, p.left + float64(p.deposited)}
 }
 
 // leftEverywhere returns all that a window has left, if every line has said twice that nothing of it is moving. Adding up what has
@@ -66,9 +66,9 @@ func (b *bank) leftEverywhere(e entry, p *pile, n *news) (left float64, ok bool)
 // spentHere returns units of a window that this region will never spend again. Once the gates have none, that includes what dead ones had.
 func (b *bank) spentHere(e entry, p *pile) float64 {
 	if p.gates == holdNone && !e.Period.Fleeting() {
-		return max(p.had-p.left, p.used)
+		return max(p.had-p.left, p.used) - p.unconfirmed
 	}
-	return p.used
+	return p.used - p.unconfirmed
 }
 
 // spent returns how much of a window is gone in all regions, at least.

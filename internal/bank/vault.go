@@ -82,6 +82,9 @@ type pile struct {
 	// Backups do not have these.
 	gates  holding
 	recall uint64 // the notice, while they are being recalled
+	// unconfirmed is the part of used whose receipts gates may yet give up (receipts.go). A hop has waited for that, if isAwaited is set.
+	unconfirmed float64
+	isAwaited   bool
 	// Backups take till to be gone from left, once they have the flush tillFrom. So the bank can sell that much and not wait for them.
 	till     float64
 	tillFrom uint64

@@ -151,7 +151,7 @@ func (d *drain) check() {
 	case w.End < d.wall() && w.End.Sub(max(w.Start, d.began)) < 10*time.Second:
 	case (d.forfeits || a.unswept) && w.Start < d.began.Add(-5*time.Second):
 	case lost > d.droppedAtHandOvers(a)+roundedAway(a):
-		d.failf("stranded: %v paid %d, and %d at edges or to no answer", a, got.named, got.edge)
+		d.failf("stranded: %v paid %d, and %d at edges", a, got.named, got.edge)
 	case !got.saidReached && got.edge == 0:
 		d.failf("never reached: %v is spent, and nobody says so", a)
 	}
@@ -180,6 +180,12 @@ func (h *history) noteMessage(from *process, to string, mail bool, msg []byte) {
 func (h *history) droppedAtHandOvers(a *account) (units int64) {
 	for _, c := range h.carried {
 		isNear := func(t time.Duration) bool { return c.at <= t && t-c.at < 3*(linkTime+longestLinkDelay) }
+		if c.Account == a.id && slices.ContainsFunc(h.appointed[c.region], isNear) {
+			units += int64(c.Units)
+		}
+	}
+	for _, c := range h.givenUp {
+		isNear := func(t time.Duration) bool { return (t - c.at).Abs() < bank.HopTimeout }
 		if c.Account == a.id && slices.ContainsFunc(h.appointed[c.region], isNear) {
 			units += int64(c.Units)
 		}

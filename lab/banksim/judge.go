@@ -16,6 +16,7 @@ type judge struct {
 	// trueClocks is set if every clock stays within the tolerance. Windows then hold by true time too, and buckets hold at all.
 	trueClocks bool
 	open       map[*call]bool // hops under way
+	givenUp    []carried      // the costs of hops that got no decision
 	outcomes   [bank.Unavailable + 1]int
 }
 
@@ -33,7 +34,7 @@ type tally struct {
 	named  int64 // to calls that were told that it was their window
 	inside int64 // to calls that were sent and answered within it, by true time
 	most   int64 // of a subject: the highest limit that any of those calls had
-	edge   int64 // the most that calls of its neighbours can have taken, and calls that were not answered
+	edge   int64 // the most that calls of its neighbours can have taken
 
 	// The window has been said to have less than this left, by a call that was answered at that time.
 	reached     []claim
@@ -111,7 +112,7 @@ func (j *judge) answer(c *call, hopped bool) {
 		case c.Outcome == bank.Paid && !item.Shadow:
 			j.pay(c, a, &item)
 		case c.Outcome == bank.Unavailable && hopped && !a.bucket:
-			j.mayHavePaid(c, a, item.Cost, book.Window{})
+			j.givenUp = append(j.givenUp, carried{bank.Record{Account: a.id, Units: float64(item.Cost)}, c.gate.region, c.sent})
 		}
 	}
 	if c.Outcome == bank.Reached {
@@ -122,7 +123,7 @@ func (j *judge) answer(c *call, hopped bool) {
 	}
 }
 
-// mayHavePaid notes the windows, other than one, from which a call may have taken units.
+// mayHavePaid notes the windows, other than the one that it was told of, from which a call may have taken units.
 func (j *judge) mayHavePaid(c *call, a *account, cost int64, except book.Window) {
 	for _, w := range slices.Compact([]book.Window{a.period.At(c.At.Add(-tolerance)), a.period.At(c.At.Add(tolerance))}) {
 		if w != except {

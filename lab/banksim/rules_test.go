@@ -51,6 +51,9 @@ var rules = []struct {
 
 	{"6 a gift is taken once", "overspent|panic", []patch{{"mail.go", "serial <= r.saved {", "serial <= r.saved {\nb.takeBatch(from, gifts)"}}},
 	{"6 what a hop has brought is kept or returned", "overspent", []patch{{"teller.go", "!c.bucket && !answer.kept {", "!c.bucket {"}}},
+	{"6 a sale is undone only if its hop was given up", "overspent|panic", []patch{{"receipts.go", "if isGivenUp(s.hop) {", "if true {"}}},
+	{"6 a bucket gets back only what it cannot have refilled", "overspent", []patch{{"receipts.go", "s.units-refilled,", "s.units+0*refilled,"}}},
+	{"6 a sale is not spent until it is confirmed", "reached early", []patch{{"receipts.go", "pile.unconfirmed += s.units", "_ = pile"}, {"receipts.go", "p.unconfirmed -= s.units", ""}}},
 	{"6 a gift is repeated", "stranded", []patch{{"mail.go", "r.mailed, r.repeatedAt = first-1, b.awake", "r.repeatedAt = b.awake"}}},
 	{"6 a gate that stops gives back its units", "stranded", []patch{{"teller.go", "t.giveBack(t.swept, c, a, now, 0)", "_ = c"}}},
 

@@ -2,6 +2,8 @@
 package debts
 
 import (
+	"cmp"
+	"math"
 	"math/bits"
 	"unsafe"
 )
@@ -168,6 +170,15 @@ func (r *Table) Set(p Place, subject uint64, debt int64) {
 	}
 	*p.row = row{subject, r.paid + uint64(debt)}
 	r.top = r.paid + uint64(max(debt, r.Highest()))
+}
+
+// Lower takes some units off one subject's debt.
+func (r *Table) Lower(subject uint64, units int64) {
+	if p, debt := r.Find(subject); debt > units {
+		r.Set(p, subject, debt-units)
+	} else if debt > 0 {
+		p.row.mark = cmp.Or(r.paid, math.MaxUint64) // either has been paid, and zero would mean that the row is unused
+	}
 }
 
 // Segments returns how many segments the table has. That rises once at most, and subjects then move between them.
