@@ -36,7 +36,7 @@ func (l *level) fill(bk *book.Book, id uint32, t book.Time, tapAt func(book.Regi
 	isNew := l.asOf == 0 && (born != 0 || !bk.FollowsAnEpoch())
 	at := max(l.asOf, born, 1)
 	for t = max(t, at); ; {
-		if r, ok = bk.RegimeAt(id, at); !ok || r.Since > t {
+		if r, ok = bk.Outlook(id, at); !ok || r.Since > t {
 			return now, r, false
 		}
 		if r.Since > at { // what came before is forgotten, so it gained nothing

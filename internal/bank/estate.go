@@ -75,6 +75,7 @@ func (e *estate) depositOf(id uint32) *nodev1.Move {
 		return nil
 	}
 	row, ok := e.entry(id)
+	ok = ok && row.advance.lot == 0
 	if e.isOwed = e.isOwed || !ok; !ok || e.present(row) == nil {
 		return nil
 	}

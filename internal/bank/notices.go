@@ -47,7 +47,12 @@ const edgeMargin book.Time = 250
 func (b *bank) setFloat(e entry, share book.Share) (changed bool) {
 	var d division
 	from := b.changesFrom(e)
-	if e.isFloating() || !b.divideAt(e, from, &d) || !e.Bucket && !e.Period.Fleeting() && e.latest.asOf-from < edgeMargin {
+	isLasting := !e.Bucket && !e.Period.Fleeting()
+	if e.isFloating() || isLasting && e.latest.asOf-from < edgeMargin {
+		return false
+	}
+	// No float at all means the same under any terms, so that alone need not wait for a seal. It forfeits the rest of an advance.
+	if !b.divideAt(e, from, &d) && (isLasting || share != book.Share{} || !b.foresee(e, from, &d)) {
 		return false
 	}
 	if share = within(share, d.held); !e.Bucket {
@@ -62,7 +67,7 @@ func (b *bank) setFloat(e entry, share book.Share) (changed bool) {
 		return false
 	}
 	before := b.pooled(e, from, &d)
-	if e.float, e.notice = n.float, b.lastNotice+1; e.Bucket {
+	if e.float, e.notice, e.advance = n.float, b.lastNotice+1, (advance{}); e.Bucket && !d.InDoubt {
 		// The units in the room that the gates gain go with it.
 		seats, _ := b.seatsAt(from)
 		after := b.pooled(e, from, &d)
@@ -200,7 +205,7 @@ func (b *bank) endNotice(id uint32, r *round, at book.Time) (done bool) {
 	}
 	for _, p := range e.piles() {
 		if p.gates == recalled && p.recall == r.number {
-			if p.gates = holdNone; r.doubted {
+			if p.gates = holdNone; r.doubted || e.advance.lot == p.asOf {
 				p.gates = mayHold
 			}
 		}

@@ -56,6 +56,7 @@ type cell struct {
 	since         uint32  // the low bits of when used began
 
 	bucket, frozen, dry, isUsed, isLow, isRaised bool
+	hasAdvance                                   bool // the latest window opened while its regime was in doubt
 }
 
 // A use is a cell's place in the queue for reports. It keeps its own time, since a cell that runs low reports out of turn.
@@ -74,6 +75,7 @@ type aside struct {
 	// A cell that is dry refuses calls of dryCost or more by itself, until dryUntil.
 	dryUntil book.Time
 	dryCost  float64
+	advance  float64   // what the latest window opened with
 	spaceAt  book.Time // when it last asked for a bucket to be topped up
 }
 
@@ -276,6 +278,8 @@ func (p *purse) explain(ch *Charge, t book.Time) {
 	}
 	if reachedFor > 0 {
 		ch.Outcome, ch.AtEdge, emptyFor = Reached, false, reachedFor
+	} else if p.book.DealAt(t).Lines[p.region] == 0 {
+		ch.Outcome, ch.AtEdge = Unavailable, false // other regions have this one's share, so a proxy should try those
 	}
 	ch.RetryIn = time.Duration(min(emptyFor, longestRetry)) * time.Millisecond
 }
@@ -299,6 +303,9 @@ func (p *purse) review(id uint32, t book.Time) *cell {
 		if !ok || c.latest.asOf == 0 || t > p.book.Horizon() { // fill asks the book only about the times at which something changes
 			return nil
 		}
+		if r.InDoubt {
+			p.reportDoubt(id, c)
+		}
 		if now.Share != c.tap {
 			c.low = tuning.LowLevel(now.Room)
 		}
@@ -306,16 +313,18 @@ func (p *purse) review(id uint32, t book.Time) *cell {
 		c.latest.spent = max(c.latest.spent-r.Whole.Flow*float64(c.latest.asOf-was), 0)
 	} else {
 		last := t + p.tolerance
-		r, ok := p.book.RegimeAt(id, last)
+		r, ok := p.book.Outlook(id, last)
 		if !ok || !p.open(id, c, a, last) {
 			return nil
+		} else if r.InDoubt && a.Period.Fleeting() {
+			p.reportDoubt(id, c)
 		}
 		w := a.Period.At(last)
-		c.until, c.frozen = min(r.Until, w.End), p.book.Reserve(id, w, last) < 0
+		c.until, c.frozen = min(r.Until, w.End), p.book.IsFrozen(id, w, last)
 		if c.isRaised = a.IsLong() && p.book.Raise(id, w) > 0; c.isRaised && p.book.Replaced(id, w, p.line) > 0 {
 			c.frozen = true // the line's units are owed to the log
 		}
-		if first := t - p.tolerance; first < w.Start && p.book.Reserve(id, a.Period.At(first), last) < 0 {
+		if first := t - p.tolerance; first < w.Start && p.book.IsFrozen(id, a.Period.At(first), last) {
 			c.frozen, c.until = true, min(c.until, w.Start+2*p.tolerance)
 		}
 	}
@@ -338,7 +347,15 @@ func (p *purse) cell(id uint32) (*cell, *book.Account) {
 }
 
 // part returns the gate's part of an account's float at a time, and when its seat next changes.
-func (p *purse) part(id uint32, a *book.Account, r *book.Regime, t book.Time) (_ book.Share, until book.Time) {
+func (p *purse) part(id uint32, a *book.Account, r *book.Regime, t book.Time) (part book.Share, until book.Time) {
+	if part, until = p.sealedPart(id, a, r, t); r.InDoubt {
+		part = p.leastPart(id, a, t, part)
+	}
+	return part, until
+}
+
+// sealedPart is part, if a regime is taken to hold.
+func (p *purse) sealedPart(id uint32, a *book.Account, r *book.Regime, t book.Time) (_ book.Share, until book.Time) {
 	seats, until := p.seatsAt(t)
 	if seats == 0 || r.Deal.Lines[p.region] != p.line {
 		return book.Share{}, until
@@ -368,35 +385,40 @@ func (p *purse) seatsAt(t book.Time) (seats int, until book.Time) {
 
 // open makes the window of a time the cell's latest, unless that or a later one is.
 func (p *purse) open(id uint32, c *cell, a *book.Account, t book.Time) bool {
+	if c.hasAdvance {
+		p.completeAdvance(id, c, a)
+	}
 	if t < c.latest.asOf {
 		return true
 	}
 	w := a.Period.At(t)
-	opened, ok := p.opening(id, a, w)
+	opened, inDoubt, ok := p.opening(id, a, w)
 	if !ok {
 		return false
 	}
 	if c.earlier = c.latest; c.earlier.asOf != w.Start {
 		if c.earlier = (lot{}); t-w.Start <= edgeReach*p.tolerance {
-			c.earlier, _ = p.opening(id, a, a.Period.At(w.Start-1))
+			c.earlier, _, _ = p.opening(id, a, a.Period.At(w.Start-1))
 		}
 	}
 	c.latest, c.seconds, c.inLot = opened, uint32((w.End-w.Start)/1000), 0
-	c.low = tuning.LowWater(opened.left)
+	if c.low, c.hasAdvance = tuning.LowWater(opened.left), inDoubt; inDoubt {
+		p.asides.at(id).advance = opened.left
+	}
 	return true
 }
 
 // edgeReach is for how many tolerances after an edge somebody may still use the window before it.
 const edgeReach = 6
 
-func (p *purse) opening(id uint32, a *book.Account, w book.Window) (l lot, ok bool) {
-	r, dealtAt, ok := p.book.Opening(id, w)
+func (p *purse) opening(id uint32, a *book.Account, w book.Window) (l lot, inDoubt, ok bool) {
+	r, dealtAt, ok := p.book.OpeningOutlook(id, w)
 	if !ok {
-		return l, false
+		return l, false, false
 	}
 	part, _ := p.part(id, a, &r, dealtAt)
 	l.asOf, l.left = w.End, part.Flow
-	return l, true
+	return l, r.InDoubt, true
 }
 
 // lot returns a cell's part of the window that ends at a time, or nil.

@@ -43,7 +43,7 @@ func (b *bank) window(e entry, p *pile) book.Window { return e.Period.At(p.asOf 
 
 // isFrozen reports whether rule 7 forbids spending from a pool at a time.
 func (b *bank) isFrozen(e entry, p *pile, t book.Time) bool {
-	return !e.Bucket && b.book.Reserve(e.id, b.window(e, p), t) < 0
+	return !e.Bucket && b.book.IsFrozen(e.id, b.window(e, p), t)
 }
 
 func (b *bank) followReserves(changes book.Changes) {

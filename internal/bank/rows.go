@@ -109,11 +109,9 @@ func (b *bank) divide(e entry, d *division) {
 	}
 }
 
+// divideAt fails if the row's loans and float may not change from a time on, since that or the latest window's regime is in doubt.
 func (b *bank) divideAt(e entry, t book.Time, d *division) (ok bool) {
-	if d.Regime, ok = b.book.RegimeAt(e.id, t); ok {
-		b.divide(e, d)
-	}
-	return ok
+	return b.foresee(e, t, d) && !d.InDoubt && e.advance.lot == 0
 }
 
 // floated returns what so many seats have together of a float.
@@ -146,6 +144,9 @@ func (b *bank) fill(e entry, t book.Time) bool {
 		d := division{Regime: r}
 		b.divide(e, &d)
 		pool := b.pooled(e, t, &d)
+		if r.InDoubt {
+			pool, _ = b.leastPool(e, t, pool, d.held)
+		}
 		if e.Period.Fleeting() && t < b.blank && e.Born <= b.blank {
 			pool.Flow, pool.until = 0, min(pool.until, b.blank)
 		}
@@ -156,18 +157,23 @@ func (b *bank) fill(e entry, t book.Time) bool {
 
 // open makes the window of a time the row's latest, unless that or a later one is.
 func (b *bank) open(e entry, t book.Time) bool {
+	if e.advance.lot != 0 {
+		b.completeAdvance(e)
+	}
 	if t >= e.latest.asOf {
 		w := e.Period.At(t)
-		opened, ok := b.opening(e, w)
+		opened, inDoubt, ok := b.opening(e, w)
 		if !ok {
 			return false
 		}
 		if e.earlier = e.latest; e.earlier.asOf != w.Start {
 			if e.earlier = (pile{}); b.time-w.Start <= edgeReach*b.tolerance {
-				e.earlier, _ = b.opening(e, e.Period.At(w.Start-1))
+				e.earlier, _, _ = b.opening(e, e.Period.At(w.Start-1))
 			}
 		}
-		e.latest, e.generation = opened, 0
+		if e.latest, e.generation, e.advance = opened, 0, (advance{}); inDoubt {
+			e.advance = advance{w.End, opened.had, opened.left}
+		}
 	}
 	if e.generation != b.generation {
 		b.followReserve(e)
@@ -178,20 +184,24 @@ func (b *bank) open(e entry, t book.Time) bool {
 	return true
 }
 
-func (b *bank) opening(e entry, w book.Window) (p pile, ok bool) {
+func (b *bank) opening(e entry, w book.Window) (p pile, inDoubt, ok bool) {
 	var d division
-	if d.Regime, p.dealtAt, ok = b.book.Opening(e.id, w); !ok {
-		return pile{}, false
+	if d.Regime, p.dealtAt, ok = b.book.OpeningOutlook(e.id, w); !ok {
+		return pile{}, false, false
 	}
 	b.divide(e, &d)
-	p.asOf, p.had, p.left = w.End, d.held.Flow, b.pooled(e, p.dealtAt, &d).Flow
-	if p.left == p.had {
+	pool := b.pooled(e, p.dealtAt, &d)
+	if d.InDoubt {
+		pool, d.held = b.leastPool(e, p.dealtAt, pool, d.held)
+	}
+	p.asOf, p.had, p.left = w.End, d.held.Flow, pool.Flow
+	if p.left == p.had && !d.InDoubt {
 		p.gates = holdNone
 	}
 	if e.Period.Fleeting() && p.dealtAt <= b.blank {
 		p.left, p.isBlank = 0, true
 	}
-	return p, true
+	return p, d.InDoubt, true
 }
 
 // touch has a row sent to the backups.
@@ -231,7 +241,7 @@ func (b *bank) changed(e entry, p *pile) (waits bool) {
 func (b *bank) view(e entry, v *tuning.View) bool {
 	var d division
 	p, from := b.present(e), b.changesFrom(e)
-	if p == nil || !b.divideAt(e, from, &d) {
+	if p == nil || !b.foresee(e, from, &d) {
 		return false
 	}
 	seats, _ := b.seatsAt(from)
@@ -265,7 +275,9 @@ func (b *bank) review(e entry) {
 		return
 	}
 	plan := e.demand.Review(&v)
-	if plan.ChangesFloat {
+	if b.withdrawsFloat(e) {
+		b.setFloat(e, book.Share{})
+	} else if plan.ChangesFloat {
 		b.wishes = append(b.wishes, wish{e.id, plan.Float})
 	}
 	if plan.Draw > 0 {

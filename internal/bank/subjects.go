@@ -191,7 +191,7 @@ func (b *bank) refillSubjects(s *subjects, a *book.Account) bool {
 func (b *bank) refillTo(s *subjects, to micros) bool {
 	for s.asOf < to && (s.owed > 0 || s.debts.Highest() > 0) {
 		t := book.Time(s.asOf / 1000)
-		r, ok := b.book.RegimeAt(s.id, t)
+		r, ok := b.subjectTerms(s.id, t)
 		if !ok {
 			return false
 		}
@@ -236,7 +236,7 @@ func (c *count) isShort() bool { return c.isFull || c.debt+c.owed+c.cost > c.mos
 // priceSubject fails if the bank cannot count an item now.
 func (b *bank) priceSubject(item *hopItem) (c count, ok bool) {
 	a := b.book.Account(item.account)
-	r, ok := b.book.RegimeAt(item.account, b.time)
+	r, ok := b.subjectTerms(item.account, b.time)
 	if !ok || !a.PerSubject || !b.counts(&r) {
 		return c, false
 	}

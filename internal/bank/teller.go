@@ -335,7 +335,7 @@ func (t *teller) takeNotice(n *notice, now book.Time) {
 		t.changeRoom(n, c, a, now)
 	} else if from != 0 {
 		t.open(n.account, c, a, from-1) // if that fails, those windows open with nothing
-		aside.float, c.generation = n.float, 0
+		aside.float, c.generation, c.hasAdvance = n.float, 0, false
 	}
 	if n.recall != 0 && !c.bucket {
 		t.report(n.account, false, now)

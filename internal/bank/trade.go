@@ -309,7 +309,8 @@ func (b *bank) prepare(g *gift) (e entry, d division, ok bool) {
 		return e, d, false
 	}
 	ok = e.Bucket && b.fill(e, g.at) || !e.Bucket && b.open(e, g.at-1)
-	return e, d, ok && b.divideAt(e, max(b.changesFrom(e), g.at), &d)
+	isUnitsOnly := g.lent == parts{} && g.repaid == parts{} // which need not wait for a seal
+	return e, d, ok && (isUnitsOnly || b.divideAt(e, max(b.changesFrom(e), g.at), &d))
 }
 
 func (b *bank) takeGift(from int, g *gift) {

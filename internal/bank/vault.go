@@ -55,6 +55,7 @@ type row struct {
 	// The gates have either of these floats. They differ only while a notice is on its way.
 	float, was float
 	notice     uint64 // that which set the float
+	advance    advance
 	loans      uint32
 	blank      book.Time // the vault's, when the row was last used
 
@@ -156,6 +157,7 @@ func (v *vault) codeRow(c *coder, id uint32) {
 	r.latest.code(c)
 	r.float.code(c)
 	r.was.code(c)
+	r.advance.code(c)
 	number(c, &r.notice)
 	number(c, &r.blank)
 	hasLoans := r.loans != 0

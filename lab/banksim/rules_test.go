@@ -28,6 +28,9 @@ var rules = []struct {
 	{"1 nobody acts past the horizon", "overspent", []patch{{"book/book.go", "b.horizon = max(b.horizon, t)", "b.horizon = max(b.horizon, t+60_000)"}}},
 	{"1 a change holds after every horizon that lacks it", "overspent|panic", []patch{
 		{"book/steps.go", "0, max(s.from, horizon+1), true", "0, s.from-1900, true"}, {"book/deal.go", "0, max(d.From, horizon+1)", "0, d.From-1900"}}},
+	{"1 a gate has the least of the prospects", "overspent", []patch{{"doubt.go", "part = smaller(part, other)", "_ = other"}}},
+	{"1 so has a pool", "overspent", []patch{{"doubt.go", "smaller(pool.Share, other.Share), min(pool.most, other.most),", "pool.Share, max(pool.most, 0*other.most),"}}},
+	{"1 an advance is part of what is dealt", "overspent|panic", []patch{{"doubt.go", "max(part.Flow-p.asides.at(id).advance, 0)", "part.Flow"}}},
 	{"1 a float ends with its lease", "overspent", []patch{{"purse.go", "if s.from = max(s.from, p.leaseEnds+1); s.until < s.from {",
 		"if s.from, s.until = max(s.from, p.leaseEnds+1), s.until+60_000; s.until < s.from {"}}},
 

@@ -14,7 +14,7 @@
 // That is safe only if all nodes agree on the regime at any time that they use, however far behind their books are.
 // So a node uses no time past its horizon (package lease), and a change takes two entries. The first announces it.
 // The second, the seal, fixes its time after the horizon of every node that lacks the first. In between, a node
-// does not use what is changing from the announced time on.
+// uses only what both the old and the new would give it, from the announced time on (doubt.go).
 package book
 
 import (

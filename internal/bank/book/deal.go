@@ -55,6 +55,14 @@ func (b *Book) dealIndex(t Time) int {
 	return sort.Search(last, func(i int) bool { return b.deals[i+1].From > t })
 }
 
+// dealUntil returns when the deal with some index ends.
+func (b *Book) dealUntil(i int) Time {
+	if i+1 == len(b.deals) {
+		return Never
+	}
+	return b.deals[i+1].From
+}
+
 // dealingResumes reports whether a deal that follows an empty one begins in [from, until).
 func (b *Book) dealingResumes(from, until Time) bool {
 	for i := b.dealIndex(from - 1); i+1 < len(b.deals) && b.deals[i+1].From < until; i++ {

@@ -18,6 +18,8 @@ type Regime struct {
 	// Whole is what is dealt, over all regions.
 	Whole Share
 	Deal  *Deal
+	// InDoubt is set if a change that is not sealed may have replaced the regime (doubt.go).
+	InDoubt bool
 
 	home     uint8  // as in stage
 	rotation uint32 // decides which regions get the calls that do not divide evenly
@@ -38,30 +40,40 @@ func (b *Book) RegimeAt(id uint32, t Time) (r Regime, ok bool) {
 	}
 	var scratch [1]step
 	steps := b.steps(id, &scratch)
+	t = b.remembered(a, steps, t)
+	return r, t <= b.horizon && b.regime(&r, id, steps, t)
+}
+
+// remembered returns the first time, from t on, whose regime the book has.
+func (b *Book) remembered(a *Account, steps timeline, t Time) Time {
 	t = steps.remembered(max(t, a.Born, b.deals[0].From))
 	for i := steps.at(t); steps[i].slot != 0; i = steps.at(t) {
 		if t = min(b.slots[steps[i].slot].remembered(t), steps.until(i)); t < steps.until(i) {
 			break
 		}
 	}
-	return r, t <= b.horizon && b.regime(&r, id, steps, t)
+	return t
 }
 
 // regime fills in the regime at t, and reports whether it is sealed.
 func (b *Book) regime(r *Regime, id uint32, steps timeline, t Time) (sealed bool) {
-	a, i, d := &b.accounts[id], steps.at(t), b.dealIndex(t)
-	s := &steps[i]
-	r.Deal, r.home, r.rotation = b.deals[d], s.home, id
-	r.Since, r.Until = max(a.Born, s.from, r.Deal.From), steps.until(i)
-	if d+1 < len(b.deals) {
-		r.Until = min(r.Until, b.deals[d+1].From)
+	i, j, d := steps.at(t), 0, b.dealIndex(t)
+	r.Until = min(steps.until(i), b.dealUntil(d))
+	if number := steps[i].slot; number != 0 {
+		j = b.slots[number].at(t)
+		r.Until = min(r.Until, b.slots[number].until(j))
 	}
-	sealed = s.unsealed == 0 && r.Deal.Sealed()
+	return b.compose(r, id, &steps[i], j, d)
+}
+
+// compose fills in all but Until from a step, the index of a step of its slot, and that of a deal. It reports whether all are sealed.
+func (b *Book) compose(r *Regime, id uint32, s *step, slotStep, deal int) (sealed bool) {
+	a := &b.accounts[id]
+	r.Deal, r.home, r.rotation = b.deals[deal], s.home, id
+	r.Since, sealed = max(a.Born, s.from, r.Deal.From), s.unsealed == 0 && r.Deal.Sealed()
 	if s.slot != 0 {
-		slot := b.slots[s.slot]
-		i = slot.at(t)
-		s = &slot[i]
-		r.Since, r.Until, sealed = max(r.Since, s.from), min(r.Until, slot.until(i)), sealed && s.unsealed == 0
+		s = &b.slots[s.slot][slotStep]
+		r.Since, sealed = max(r.Since, s.from), sealed && s.unsealed == 0
 	}
 	r.Limit, r.Burst, r.Cost = s.limit, s.burst, s.cost
 	if a.Bucket {
