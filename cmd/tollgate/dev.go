@@ -17,8 +17,6 @@ import (
 
 	"github.com/tollgate/tollgate/internal/cli/setup"
 	"github.com/tollgate/tollgate/internal/config"
-	"github.com/tollgate/tollgate/internal/gate"
-	"github.com/tollgate/tollgate/internal/gate/front"
 	"github.com/tollgate/tollgate/internal/keeper"
 	"github.com/tollgate/tollgate/internal/keeper/console"
 	"github.com/tollgate/tollgate/internal/keeper/migrate"
@@ -79,7 +77,7 @@ func (c *cli) dev() *cobra.Command {
 			return err
 		}
 		defer d.close()
-		if _, err := migrate.Disk(d.keeper); err != nil && !errors.Is(err, migrate.ErrNothingToMigrate) {
+		if _, err := migrate.Disk(d.keeper, false); err != nil && !errors.Is(err, migrate.ErrNothingToMigrate) {
 			return err
 		}
 		return unlessStopped(cmd.Context(), d.run(cmd.Context(), logger(), func() error {
@@ -179,7 +177,7 @@ func (d *dev) close() {
 func (d *dev) run(ctx context.Context, log *slog.Logger, ready func() error) error {
 	nodes, ctx := errgroup.WithContext(ctx)
 	nodes.Go(func() error { return keeper.Run(ctx, d.keeper, log, console.Handler()) })
-	nodes.Go(func() error { return gate.Run(ctx, d.gate, log, front.Listen) })
+	nodes.Go(func() error { return runGate(ctx, d.gate, log) })
 	nodes.Go(func() error {
 		for !answers(ctx, "http://"+d.gate.HTTP+"/readyz") {
 			if ctx.Err() != nil {

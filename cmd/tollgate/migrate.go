@@ -1,18 +1,22 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tollgate/tollgate/internal/config"
+	"github.com/tollgate/tollgate/internal/gate"
+	"github.com/tollgate/tollgate/internal/gate/front"
 	"github.com/tollgate/tollgate/internal/keeper/migrate"
 )
 
 const migratedInPlace = `migrated version %d in %s
 
-Run the same command on every other keeper. Then start all the keepers, and then the gates.`
+Run the same command on every other keeper. Then start all the keepers, and then the gates.%s`
 
 const migrated = `migrated version %s in %s
 
@@ -26,6 +30,7 @@ To reopen them, which may overspend them, run "tollgate limit reopen --all" once
 
 func (c *cli) migrate() *cobra.Command {
 	var follow, backup string
+	var forfeit bool
 	cmd := &cobra.Command{
 		Use:   "migrate --config FILE",
 		Short: "Bring a stopped cluster across from a format that is too old for this release",
@@ -34,7 +39,7 @@ those, so the cluster stops once. A later format needs neither this command nor 
 
   1. Stop every gate, and then every keeper, cleanly.
   2. Run this command on every keeper. Gates need none.
-  3. Start all the keepers, and then the gates, with their data folders.
+  3. Start all the keepers, and then all the gates together, with their data folders.
 
 Each keeper's old data is kept in its data folder, under ` + migrate.OldDataDir + `. Leave the folder "usage" where it is.
 
@@ -49,6 +54,7 @@ taken after every gate had stopped, or what they spent later can be spent again.
 	path := configFlag(cmd)
 	cmd.Flags().StringVar(&follow, "follow", "", "for formats 4 to 7: set this keeper's data aside, so that it copies the keeper that was migrated at this `version`")
 	cmd.Flags().StringVar(&backup, "backup", "", "migrate this backup `file`, which was taken after every gate had stopped")
+	cmd.Flags().BoolVar(&forfeit, "forfeit", false, "go on though gates were running when this keeper stopped, and close the open windows that they could use")
 	cmd.MarkFlagsMutuallyExclusive("follow", "backup")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		cfg, err := config.LoadKeeper(*path)
@@ -64,23 +70,31 @@ taken after every gate had stopped, or what they spent later can be spent again.
 		case backup != "":
 			r, err = migrateBackup(cfg, backup)
 		default:
-			r, err = migrate.Disk(cfg)
+			r, err = migrate.Disk(cfg, forfeit)
 		}
 		if errors.Is(err, migrate.ErrNothingToMigrate) {
 			return c.print(object{}, "nothing to do: %v", err)
 		} else if err != nil {
 			return err
 		}
-		if r.InPlace {
-			return c.print(object{"in_place": true, "version": fmt.Sprint(r.Version)}, migratedInPlace, r.Version, cfg.Data)
-		}
 		var closed string
 		if r.ClosedWindows > 0 {
 			closed = fmt.Sprintf(closedByMigration, r.ClosedWindows)
 		}
+		if r.InPlace {
+			return c.print(object{"in_place": true, "version": fmt.Sprint(r.Version), "closed_windows": r.ClosedWindows}, migratedInPlace, r.Version, cfg.Data, closed)
+		}
 		return c.print(object{"version": r.Mark.String(), "next": fmt.Sprint(r.Next), "closed_windows": r.ClosedWindows}, migrated, r.Mark, cfg.Data, closed)
 	}
 	return cmd
+}
+
+// runGate first converts what an earlier release left in the gate's folder. If that fails, the gate can still decide all other calls.
+func runGate(ctx context.Context, cfg config.Gate, log *slog.Logger) error {
+	if err := migrate.Gate(cfg.Data); err != nil {
+		log.Error("cannot convert the counts of subjects that the last release left, so those may be refused until their windows end", "error", err)
+	}
+	return gate.Run(ctx, cfg, log, front.Listen)
 }
 
 func setAside(cfg config.Keeper, version string) error {

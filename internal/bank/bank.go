@@ -39,6 +39,7 @@ type bank struct {
 	counting    // subjects.go
 	reporting   // reports.go
 	working     // work.go
+	gathering   // carried.go
 }
 
 // A guest is a node of the region that has a session with the bank.
@@ -147,6 +148,10 @@ func (b *bank) receive(from book.Node, records []byte) error {
 			}
 		case legacyKind:
 			b.takeLegacy(g, &c)
+		case carriedDebtsKind:
+			b.takeCarriedDebts(&c)
+		case carriedSpansKind:
+			b.takeCarriedSpans(from.ID, &c)
 		case leavingKind:
 			g.leaving = true
 		case goodbyeKind:
@@ -178,6 +183,7 @@ func (b *bank) welcome(from book.Node, h *hello) *guest {
 		b.addHolder(from, h.heirOf)
 	}
 	(&welcome{h.session, stranger}).code(g.out.add(welcomeKind))
+	b.askForCarried(g)
 	if g.leased = h.leaseEnds; g.noticed {
 		b.repeatNotices(g, h.lastNotice)
 	}

@@ -32,9 +32,9 @@ func (l *level) pour(s book.Share, t book.Time) {
 // fill brings a level up to a time, through every change since it was last looked at, and returns the tap and the regime of that time.
 // If the book cannot say that much it fails, and the level is good as of an earlier time.
 func (l *level) fill(bk *book.Book, id uint32, t book.Time, tapAt func(book.Regime, book.Time) tap) (now tap, r book.Regime, ok bool) {
-	born := bk.Account(id).Born
-	isNew := l.asOf == 0 && (born != 0 || !bk.FollowsAnEpoch())
-	at := max(l.asOf, born, 1)
+	a := bk.Account(id)
+	isNew := l.asOf == 0 && bk.BeginsFull(a)
+	at := max(l.asOf, a.Born, 1)
 	for t = max(t, at); ; {
 		if r, ok = bk.Outlook(id, at); !ok || r.Since > t {
 			return now, r, false

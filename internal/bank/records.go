@@ -47,6 +47,11 @@ const (
 	spentKind
 
 	namesKind // of the rows that a backup is about to be sent
+
+	// After a migration (carried.go): from a bank to a purse, and the two answers.
+	wantsCarriedKind
+	carriedDebtsKind
+	carriedSpansKind
 )
 
 // A hello opens a session. It is repeated until it is welcomed.

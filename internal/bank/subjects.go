@@ -128,9 +128,8 @@ func (b *bank) crashSlack(id uint32, a *book.Account, crash book.Time) (most int
 	return product(most, fine(a)), true
 }
 
-// openSubjects brings a window's debts up to the bank's time.
-func (b *bank) openSubjects(s *subjects, a *book.Account) bool {
-	w := a.Period.At(b.time)
+// enterWindow forgives the debts of any earlier window.
+func (b *bank) enterWindow(s *subjects, a *book.Account, w book.Window) {
 	if s.asOf < micros(w.Start)*1000 {
 		s.forgive(math.MaxInt64)
 		s.asOf, s.owed, s.crash = micros(w.Start)*1000, 0, w.Start-1
@@ -138,6 +137,12 @@ func (b *bank) openSubjects(s *subjects, a *book.Account) bool {
 			s.owed = mostDebt
 		}
 	}
+}
+
+// openSubjects brings a window's debts up to the bank's time.
+func (b *bank) openSubjects(s *subjects, a *book.Account) bool {
+	w := a.Period.At(b.time)
+	b.enterWindow(s, a, w)
 	b.reopenSubjects(s, a, w)
 	for _, crash := range b.crashes {
 		if crash > s.crash && crash >= a.Born {
@@ -229,9 +234,10 @@ type count struct {
 	rate, slack      int64 // in the operator's
 	place            debts.Place
 	isFull           bool // the table has no room for a new subject
+	isUnknown        bool // what was counted before a migration is missing
 }
 
-func (c *count) isShort() bool { return c.isFull || c.debt+c.owed+c.cost > c.most }
+func (c *count) isShort() bool { return c.isFull || c.isUnknown || c.debt+c.owed+c.cost > c.most }
 
 // priceSubject fails if the bank cannot count an item now.
 func (b *bank) priceSubject(item *hopItem) (c count, ok bool) {
@@ -247,6 +253,7 @@ func (b *bank) priceSubject(item *hopItem) (c count, ok bool) {
 	} else {
 		c.most, ok = min(item.limit, mostDebt), b.openSubjects(s, a)
 	}
+	c.isUnknown = ok && b.lacksCarried(s, a, &r)
 	if c.place, c.debt = s.debts.Find(item.subject); ok && !c.isShort() {
 		var hasRoom bool
 		c.place, hasRoom = s.debts.MakeRoom(c.place, item.subject, false)
@@ -304,9 +311,12 @@ func (b *bank) touchSubjects(s *subjects) {
 // answer says what a subject has left, and when it can make such a call or has gained another unit.
 func (c *count) answer(now book.Time, refused bool) receiptItem {
 	unit, left := fine(c.account), c.most-c.debt-c.owed
+	if c.isUnknown {
+		left = 0
+	}
 	item := receiptItem{perSubject: true, refused: refused, left: max(left, 0) / unit, at: now}
 	// What every subject owes after a crash may not have been spent, so it never makes a window count as spent.
-	item.isSpent = refused && !c.isFull && (c.account.Bucket && c.owed < c.most/2 || c.debt+c.cost > c.most)
+	item.isSpent = refused && !c.isFull && !c.isUnknown && (c.account.Bucket && c.owed < c.most/2 || c.debt+c.cost > c.most)
 	switch {
 	case !c.account.Bucket:
 		if item.at = max(now, book.Time(c.asOf/1000)); refused {

@@ -32,6 +32,7 @@ type teller struct {
 	departure departure
 	swept     uint32  // in givingBack: the accounts below this have been
 	legacy    *legacy // what the last start could not give back
+	carried   carriedFile
 
 	hop     hop // room to work in
 	receipt receipt
@@ -107,7 +108,7 @@ func (t *teller) tick(now Instant) (more bool) {
 		t.cells.at(id).isUsed = false
 		t.report(id, false, now.Wall)
 	}
-	more = t.sendLegacy() || t.depart(now.Wall) || t.out.full()
+	more = t.sendLegacy() || t.sendCarried() || t.depart(now.Wall) || t.out.full()
 	if !t.out.empty() || now.Awake-t.spokeAt >= heartbeat {
 		t.ack()
 		t.spokeAt = now.Awake
@@ -294,6 +295,8 @@ func (t *teller) receive(records []byte, line book.Line, now Instant) error {
 			if t.receipt.code(&c); !c.failed {
 				t.takeReceipt(&t.receipt, now.Wall)
 			}
+		case wantsCarriedKind:
+			t.beginCarried()
 		case stockedKind:
 			t.stocked = true
 		case farewellKind:

@@ -37,6 +37,7 @@ type vault struct {
 	// If the line follows another, nobody knows what subjects spent before countsFrom, when it was first dealt.
 	followsALine bool
 	countsFrom   book.Time
+	brought      brought // carried.go
 }
 
 // A holder is a gate that may have units of the line's.
@@ -267,6 +268,7 @@ func (v *vault) codeHead(c *coder) {
 	number(c, &v.countsFrom)
 	number(c, &v.lostGateAt)
 	c.flags(&v.exact, &v.followsALine)
+	v.brought.code(c)
 	length(c, &v.crashes, mostCrashes)
 	for i := range v.crashes {
 		number(c, &v.crashes[i])

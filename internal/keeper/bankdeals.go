@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -23,6 +24,8 @@ const (
 	settleFor = time.Second
 	// gatherFirstFor is how long the first region to serve waits for the others. It would get the whole of every open window and new bucket.
 	gatherFirstFor = 2 * time.Second
+	// gatherCarriedFor holds in its place after a migration, while a region that had gates is missing. A later deal would spill most of what buckets have saved.
+	gatherCarriedFor = 30 * time.Second
 )
 
 // A dealer is what the leader remembers. Only banks.run uses it, but for the two flags.
@@ -72,10 +75,27 @@ func (b *banks) lead(d *dealer, heard []uint32) {
 		region, _ := summary.Post(pki.Region(m.Name))
 		allServe = allServe && slices.Contains(serving, uint32(region))
 	}
+	if d.awaitsCarried(summary, serving, now) {
+		return
+	}
 	if regions, changed := d.choose(summary.Deal, serving, allServe, now); changed && d.presenceInLog.CompareAndSwap(false, true) {
 		c := &nodev1.BankCommand{Epoch: summary.Epoch, Presence: &nodev1.BankPresence{Regions: regions}}
 		b.submit(c, replog.Urgent, func() { d.presenceInLog.Store(false) })
 	}
+}
+
+// awaitsCarried reports whether a migrated cluster's first deal should wait for a region.
+func (d *dealer) awaitsCarried(summary *book.Summary, serving []uint32, now time.Duration) bool {
+	if summary.Deal.Number != 0 || len(serving) == 0 {
+		return false
+	}
+	d.firstServed = cmp.Or(d.firstServed, now)
+	for name := range summary.Carried.GetCountedUntil() {
+		if region, _ := summary.Post(name); !slices.Contains(serving, uint32(region)) {
+			return now-d.firstServed < gatherCarriedFor
+		}
+	}
+	return false
 }
 
 func keepersAreSilent(status *replog.Status, region string) (silent bool) {

@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -82,8 +83,8 @@ type Founding struct {
 	Above uint64
 	// AwaitsReplay keeps gates from deciding until the revocations that the backup lacks are back.
 	AwaitsReplay bool
-	// Amend may change the new state, before it is put in place.
-	Amend func(*store.Store) error
+	// History is the new one, if it has been drawn already.
+	History uint64
 	// MakeRoom moves the old data away, once the new state is complete. Without it, the data folder must be empty.
 	MakeRoom func() error
 }
@@ -129,13 +130,10 @@ func found(cfg config.Keeper, backup io.Reader, steps Founding) (Restored, error
 		if steps.AwaitsReplay {
 			head.ServesFrom = store.AwaitingReplay
 		}
-		return replog.Refound(head.Position, steps.Above, slices.DeleteFunc(peers(cfg), isRetired))
+		return replog.Refound(cmp.Or(steps.History, replog.NewHistory()), head.Position, steps.Above, slices.DeleteFunc(peers(cfg), isRetired))
 	})
 	if err == nil && isRetired(replog.Peer{Name: cfg.Name}) {
 		err = fmt.Errorf("%s was retired before this backup was taken: %w of another region", pki.Region(cfg.Name), errWrongKeeper)
-	}
-	if err == nil && steps.Amend != nil {
-		err = steps.Amend(s)
 	}
 	if err = errors.Join(err, s.Close()); err == nil && steps.MakeRoom != nil {
 		err = steps.MakeRoom()

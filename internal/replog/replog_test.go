@@ -148,7 +148,7 @@ func TestARestoreBeginsANewHistory(t *testing.T) {
 
 	c.wipe(c.keepers[0])
 	c.wipe(restored)
-	restored.tape.synced, c.saved = reel{Refound(backup.at, 0, c.peers), backup.text}, backup.text
+	restored.tape.synced, c.saved = reel{Refound(NewHistory(), backup.at, 0, c.peers), backup.text}, backup.text
 	c.start(restored, forgotten)
 	c.await(restored, "named the keeper with old data", func(s Status) bool { return strings.HasPrefix(s.WaitingFor, forgotten.Name+", which") })
 
@@ -259,7 +259,7 @@ func TestAPullFromAHungKeeperEnds(t *testing.T) {
 
 // resumed returns a restored position at the version to which its first leader would skip now.
 func resumed(backup *nodev1.Position, above uint64, keepers []Peer) *nodev1.Position {
-	at := Refound(backup, above, keepers)
+	at := Refound(NewHistory(), backup, above, keepers)
 	at.Index = replica.VersionAfter(at, time.Now().UnixMilli())
 	return at
 }

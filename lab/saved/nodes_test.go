@@ -17,6 +17,7 @@ import (
 	"github.com/tollgate/tollgate/internal/config"
 	"github.com/tollgate/tollgate/internal/gate"
 	"github.com/tollgate/tollgate/internal/keeper"
+	"github.com/tollgate/tollgate/internal/keeper/migrate"
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/sys/socket"
 	"github.com/tollgate/tollgate/internal/wire/pki"
@@ -110,6 +111,7 @@ func (w *world) start() {
 	}
 	w.eventually(func() error { return w.call(root, "Apply", `{}`, new(any)) })
 	for _, cfg := range w.gateConfigs {
+		w.must(migrate.Gate(cfg.Data))
 		g, err := gate.New(cfg, quiet)
 		w.must(err)
 		w.gates = append(w.gates, g)

@@ -110,7 +110,7 @@ func TestDisksOpenWhole(t *testing.T) {
 
 // migrate does as docs/upgrades.md says.
 func (w *world) migrate(c savedCase) {
-	m, err := migrate.Disk(w.keepers[0])
+	m, err := migrate.Disk(w.keepers[0], false)
 	w.must(err)
 	if c.format > 4 && (m.ClosedWindows > 0) != (c.opening == closed) {
 		w.Errorf("the operator is told that %d windows stay closed", m.ClosedWindows)
@@ -119,11 +119,11 @@ func (w *world) migrate(c savedCase) {
 		if c.isEarly() {
 			err = migrate.SetAside(k, m.Mark)
 		} else {
-			_, err = migrate.Disk(k)
+			_, err = migrate.Disk(k, false)
 		}
 		w.must(err)
 	}
-	if _, err := migrate.Disk(w.keepers[0]); !errors.Is(err, migrate.ErrNothingToMigrate) {
+	if _, err := migrate.Disk(w.keepers[0], false); !errors.Is(err, migrate.ErrNothingToMigrate) {
 		w.Fatalf("a second migration says %v", err)
 	}
 }
@@ -137,7 +137,7 @@ func TestKeepersThatWereKilledAreLeftForTheirOwnRelease(t *testing.T) {
 		}
 		for _, region := range wan.Regions {
 			data := c.Data(region + "/keeper-0")
-			_, err := migrate.Disk(config.Keeper{Data: data})
+			_, err := migrate.Disk(config.Keeper{Data: data}, false)
 			left, _ := os.ReadDir(data)
 			if !errors.Is(err, migrate.ErrNotStopped) || len(left) != 3 {
 				t.Errorf("%s of %s says %v, and then holds %v", region, name, err, left)

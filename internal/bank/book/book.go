@@ -21,6 +21,7 @@ import (
 	"slices"
 	"time"
 
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/lease"
 )
 
@@ -69,6 +70,7 @@ type Book struct {
 	// The entry reopenedBy has opened later accounts, and windows that begin after reopenedAfter. It is zero if there is none.
 	reopenedBy    uint64
 	reopenedAfter Time
+	carried       *nodev1.BookCarried // nil unless the epoch's first accounts were migrated; never edited
 
 	accounts []Account // by ID; one whose Period is zero does not exist
 	pasts    map[uint32]*past
@@ -89,8 +91,8 @@ func New() *Book {
 // Epoch changes when the cluster is restored, or its time is put back. No unit outlives its epoch.
 func (b *Book) Epoch() uint64 { return b.epoch }
 
-// FollowsAnEpoch reports whether an earlier epoch may have spent from the accounts whose Born is zero.
-func (b *Book) FollowsAnEpoch() bool { return len(b.closed) > 0 }
+// FollowsAnEpoch reports whether an earlier epoch may have spent from the accounts whose Born is zero, or that are carried.
+func (b *Book) FollowsAnEpoch() bool { return len(b.closed) > 0 || b.carried != nil }
 
 // SetHorizon takes a horizon that holds for what has been applied. One for another epoch is ignored.
 func (b *Book) SetHorizon(epoch uint64, t Time) {
@@ -152,7 +154,7 @@ func (b *Book) enterEpoch(epoch uint64) {
 	clear(b.unsealedAccounts)
 	clear(b.unsealedSlots)
 	b.epoch, b.time, b.horizon, b.reopenedBy, b.reopenedAfter = epoch, 0, 0, 0, 0
-	b.deals, b.arrivals, b.posts = nil, nil, [MaxRegions]*Post{}
+	b.deals, b.arrivals, b.posts, b.carried = nil, nil, [MaxRegions]*Post{}, nil
 }
 
 // seal fixes the time of every change that entries up to through have announced, and names what it has changed.

@@ -45,7 +45,7 @@ type Entry struct {
 func (l *Ledger) Begin(e Entry) {
 	b := l.book
 	l.index = e.Index
-	if e.Epoch != b.epoch {
+	if e.Epoch != b.epoch && !b.isCarriedPast(e.Epoch) {
 		l.enterEpoch(e)
 	}
 	for _, d := range b.advance(e.Time) {
@@ -136,12 +136,13 @@ type Summary struct {
 	Deal    *Deal // the latest
 	// These are as Ledger.Unsealed returns them.
 	FirstUnsealed, LastUnsealed uint64
+	Carried                     *nodev1.BookCarried // as Book.Carried returns it
 }
 
 // Summary returns the ledger's present summary.
 func (l *Ledger) Summary() *Summary {
 	b := l.book
-	s := &Summary{Epoch: b.epoch, Regions: b.Regions(), Deal: b.DealAt(Never)}
+	s := &Summary{Epoch: b.epoch, Regions: b.Regions(), Deal: b.DealAt(Never), Carried: b.carried}
 	for region := range b.regions {
 		s.Posts = append(s.Posts, b.Post(region))
 	}

@@ -67,10 +67,12 @@ func (b *Book) IsClosed(id uint32, w Window) bool {
 
 // wasClosed is IsClosed, but holds after the account's own reopening too.
 func (b *Book) wasClosed(id uint32, w Window) bool {
-	if !b.usedEarlier(w) {
+	a := &b.accounts[id]
+	if b.IsCarried(a) && !a.PerSubject && w.Start < a.Born {
+		return true
+	} else if !b.usedEarlier(w) {
 		return false
 	}
-	a := &b.accounts[id]
 	return b.reopenedBy == 0 || w.Start <= b.reopenedAfter && (!a.IsLong() || a.Born == 0 || a.Created <= b.reopenedBy)
 }
 
@@ -87,7 +89,7 @@ func (b *Book) NextClosed(t Time) (from, until Time, ok bool) {
 // dealClosed corrects what r deals of a window that was closed. That is nothing if any node may have opened it while it was.
 func (b *Book) dealClosed(r *Regime, id uint32, w Window) {
 	if re := b.Reopening(id, w); re.At != 0 && r.Deal.Number > re.deal {
-		r.Whole.Flow = min(r.Whole.Flow, float64(max(r.Limit-re.SpentEarlier, 0)))
+		r.Whole.Flow = min(r.Whole.Flow, float64(max(r.Limit-re.SpentEarlier-b.moveOf(id, w, carriedLine).drawn, 0)))
 	} else {
 		r.Whole = Share{}
 	}

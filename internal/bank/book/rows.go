@@ -61,6 +61,7 @@ func (l *Ledger) addRow(u *nodev1.BookUpdate, k rowKey) bool {
 	case headRow:
 		u.Head = &nodev1.BookHead{Epoch: b.epoch, Closed: b.closed, Regions: b.Regions(), Weights: maps.Clone(l.weights), LastLine: uint32(l.lastLine)}
 		u.Head.Retiring, u.Head.ReopenedBy, u.Head.ReopenedAfter = b.retiring, b.reopenedBy, int64(b.reopenedAfter)
+		u.Head.Carried = b.carried
 	case timeRow:
 		u.Time = int64(b.time)
 	case dealRow:
@@ -152,7 +153,7 @@ func (b *Book) Apply(u *nodev1.BookUpdate) (c Changes) {
 		if c.Epoch = h.Epoch != b.epoch; c.Epoch {
 			b.enterEpoch(h.Epoch)
 		}
-		b.closed, b.regions = slices.Clone(h.Closed), slices.Clone(h.Regions)
+		b.closed, b.regions, b.carried = slices.Clone(h.Closed), slices.Clone(h.Regions), h.Carried
 		b.retiring, b.reopenedBy, b.reopenedAfter = slices.Clone(h.Retiring), h.ReopenedBy, Time(h.ReopenedAfter)
 	}
 	c.All, c.Posts = c.Epoch || len(u.Deals) > 0, u.Head != nil || len(u.Posts) > 0

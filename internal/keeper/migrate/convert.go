@@ -34,14 +34,17 @@ const (
 // The first byte of a row's key is its table. store/rows.go describes them.
 const (
 	heads        = '!'
-	oldLedger    = 'e' // formats 3 and 4 had their ledger here
+	oldLedger    = 'e' // formats 3 and 4 had their ledger here, and later ones what a migration had carried
+	bookRows     = 'b'
 	ledgerRows   = 'g'
 	accountNames = 'G'
 	retirements  = 'h'
 	keyIndex     = 'i'
 	keys         = 'k'
 	limits       = 'l'
+	plans        = 'L'
 	counts       = 'n'
+	regionRows   = 'Q'
 	ruleRows     = 'r'
 	sectionEdits = 'S'
 
@@ -53,7 +56,10 @@ const (
 )
 
 // readTables lists, in rising order, all that convert looks at from format 8 on. So a migration in place never reads the keys.
-var readTables = []byte{accountNames, ledgerRows, limits}
+var readTables = []byte{accountNames, plans, oldLedger, ledgerRows, limits}
+
+// dropOldFields reads a row that has lost fields since.
+var dropOldFields = proto.UnmarshalOptions{DiscardUnknown: true}
 
 var errCorrupt = errors.New("a row of the old state is corrupt")
 
@@ -62,10 +68,14 @@ type state struct {
 	rows store.Rows
 	head *nodev1.Head
 
-	oldLedger, ledger [][]byte          // the values of those tables
-	accounts          map[string]uint32 // by name
+	oldLedger [][]byte // the values of that table
+	ledger    ledger
+	names     map[string]naming            // the rows of accountNames
+	limits    []*tollgatev1.Limit          // those that tenants have of their own
+	slots     map[uint32]*tollgatev1.Limit // those of plans, by number
 
-	limits []*tollgatev1.Limit // those that tenants have of their own
+	accounts []*account // as they are to be in the book
+	closed   []int64    // the first and last time of each span whose windows a restore has closed
 
 	dropped []byte            // the tables whose old rows all go
 	added   map[string][]byte // rows that are new, or take the place of old ones; nil deletes one
@@ -76,7 +86,7 @@ type state struct {
 func readHead(rows store.Rows) (head *nodev1.Head, err error) {
 	done := errors.New("done")
 	err = rows(func(key, value []byte) error {
-		if head = new(nodev1.Head); !bytes.Equal(key, []byte{heads}) || proto.Unmarshal(value, head) != nil || head.Position == nil {
+		if head = new(nodev1.Head); !bytes.Equal(key, []byte{heads}) || dropOldFields.Unmarshal(value, head) != nil || head.Position == nil {
 			return errCorrupt
 		}
 		return done
@@ -87,21 +97,25 @@ func readHead(rows store.Rows) (head *nodev1.Head, err error) {
 	return head, err
 }
 
-// convert reads an old state once through, and prepares its conversion.
-func convert(rows store.Rows, head *nodev1.Head) (*state, error) {
+// convert reads an old state once through, and prepares its conversion. epoch is for convertQuota.
+func convert(rows store.Rows, head *nodev1.Head, epoch uint64) (*state, error) {
 	if head.Format < oldestFormat {
 		return nil, fmt.Errorf("the state is in format %d, and nothing before format %d can be read", head.Format, oldestFormat)
 	}
-	s := &state{rows: rows, head: head, accounts: map[string]uint32{}, added: map[string][]byte{}}
+	s := &state{rows: rows, head: head, names: map[string]naming{}, slots: map[uint32]*tollgatev1.Limit{}, added: map[string][]byte{}}
 	weights := map[string]uint64{}
 	err := rows(func(key, value []byte) (err error) {
 		switch table := key[0]; {
 		case table == oldLedger:
 			s.oldLedger = append(s.oldLedger, slices.Clone(value))
 		case table == ledgerRows:
-			s.ledger = append(s.ledger, slices.Clone(value))
+			if !s.isEarly() {
+				return s.ledger.load(slices.Clone(value))
+			}
 		case table == accountNames && len(value) >= 8:
-			s.accounts[string(key[1:])] = uint32(binary.BigEndian.Uint64(value))
+			s.names[string(key[1:])] = naming{uint32(binary.BigEndian.Uint64(value)), len(value) > 8}
+		case table == plans:
+			return s.convertPlan(key, value)
 		case table == limits:
 			c, err := changeIn(value)
 			s.limits = append(s.limits, c.GetPutLimit())
@@ -124,13 +138,13 @@ func convert(rows store.Rows, head *nodev1.Head) (*state, error) {
 
 	converted := proto.CloneOf(head)
 	converted.Format = convertedFormat
-	if s.added[string(heads)], err = proto.Marshal(converted); err != nil {
+	if err := s.put(string(heads), converted); err != nil {
 		return nil, err
 	}
 	if s.added[skippedFormat9] = nil; head.Format < firstWithStamps {
 		s.added[string(sectionEdits)] = number(head.Version) // edits up to here left no stamps
 	}
-	return s, s.convertQuota()
+	return s, s.convertQuota(epoch)
 }
 
 func (s *state) isEarly() bool { return s.head.Format < firstWithShares }
@@ -152,6 +166,24 @@ func (s *state) indexKey(id, value []byte) error {
 	}
 	s.index = append(s.index, profile<<32|uint64(binary.BigEndian.Uint32(id)))
 	return nil
+}
+
+// convertPlan notes a plan's slots, and drops what the old ledger kept in them.
+func (s *state) convertPlan(key, value []byte) (err error) {
+	row := new(nodev1.PlanRow)
+	if dropOldFields.Unmarshal(value, row) != nil {
+		return errCorrupt
+	}
+	for i, slot := range row.Slots {
+		s.slots[slot.Number], row.Slots[i] = slot.Limit, &nodev1.Slot{Number: slot.Number, Limit: slot.Limit, Closes: slot.Closes}
+	}
+	return s.put(string(key), row)
+}
+
+// put adds a row. Its bytes are the same on every keeper.
+func (s *state) put(key string, row proto.Message) (err error) {
+	s.added[key], err = proto.MarshalOptions{Deterministic: true}.MarshalAppend([]byte{}, row)
+	return err
 }
 
 // weighRule gives a rule the weight that a keeper now notes when it is put, and adds that to its tenant's.

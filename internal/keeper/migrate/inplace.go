@@ -20,20 +20,28 @@ import (
 // on without it, since after a stop every voter must be heard.
 const firstInPlace = 8
 
-func migrateInPlace(cfg config.Keeper, old *store.Stopped, head *nodev1.Head) error {
+func migrateInPlace(cfg config.Keeper, old *store.Stopped, head *nodev1.Head, forfeit bool) (m Migrated, err error) {
 	log, err := replog.ReadStopped(filepath.Join(cfg.Data, keeper.LogDir))
 	if err != nil {
-		return err
+		return m, err
 	}
 	// An entry that anybody was told of has been applied by some keeper, and is committed on most disks.
 	// So it is in a converted state, unless one of those keepers refuses here.
 	if !old.WasClosed() && log.Committed() > head.Position.Index {
-		return ErrNotStopped
+		return m, ErrNotStopped
 	}
-	s, err := convert(old.Tables(readTables), head)
+	s, err := convert(old.Tables(readTables), head, sameEpoch)
 	if err != nil {
-		return err
+		return m, err
+	} else if s.ledger.gatesRan() && len(s.accounts) > 0 && !forfeit {
+		return m, ErrGatesRan
 	}
+	m = Migrated{Restored: keeper.Restored{Version: head.Version}, InPlace: true, ClosedWindows: s.closedWindows()}
+	return m, s.replace(cfg, old, log)
+}
+
+// replace puts the converted state and an emptied log in the place of the old ones.
+func (s *state) replace(cfg config.Keeper, old *store.Stopped, log replog.Stopped) error {
 	scratch := filepath.Join(cfg.Data, keeper.ScratchDir)
 	if err := errors.Join(os.RemoveAll(scratch), os.Mkdir(scratch, 0o700)); err != nil {
 		return err
@@ -45,7 +53,7 @@ func migrateInPlace(cfg config.Keeper, old *store.Stopped, head *nodev1.Head) er
 	if err := moveAside(cfg); err != nil {
 		return err
 	}
-	if err := log.WriteEmptied(filepath.Join(cfg.Data, keeper.LogDir), head.Position); err != nil {
+	if err := log.WriteEmptied(filepath.Join(cfg.Data, keeper.LogDir), s.head.Position); err != nil {
 		return err
 	}
 	if err := keeper.SyncDir(cfg.Data); err != nil {

@@ -4,12 +4,8 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
-	"maps"
 	"regexp"
-	"slices"
 	"strconv"
-
-	"github.com/tollgate/tollgate/internal/quota/account"
 )
 
 // A Mark says how much the keeper that was migrated knew, so that each of the others can check that it knows no more.
@@ -36,10 +32,12 @@ func ParseMark(text string) (m Mark, err error) {
 	return m, nil
 }
 
-func (s *state) mark(c *Carried) Mark {
+func (s *state) mark() Mark {
 	digest, at := sha256.New(), s.head.Position
-	for _, name := range slices.Sorted(maps.Keys(c.Accounts)) {
-		fmt.Fprintln(digest, strconv.Quote(name), periodIn(name).At(account.Time(at.Time)), c.Accounts[name])
+	for _, a := range s.accounts {
+		if a.isLong() {
+			fmt.Fprintln(digest, a.id, a.Period.At(s.stop()), a.isClosed(s.stop()), a.Windows)
+		}
 	}
 	return Mark{s.head.Version, at.Index, hex.EncodeToString(digest.Sum(nil)[:6])}
 }

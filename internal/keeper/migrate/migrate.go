@@ -1,11 +1,11 @@
 // Package migrate brings across the data of a format in which this release does not run. No running node imports it.
 //
 // The builds with those formats applied the same entries differently, so their state is not raised by the log. Instead the cluster
-// stops once, and its rows are converted (convert.go, and quota.go for those of quota).
+// stops once, and its rows are converted (convert.go). Those of quota become a book (quota.go).
 //
 // From format 8, each keeper converts its own disk, and the cluster goes on as after any stop (inplace.go). Before that, and from
-// a backup, one keeper founds a new history, as a restore does, and the others copy it. What open windows had spent is then
-// carried into the new history (spent.go). Files of usage stay where they are, and the new history adopts them.
+// a backup, one keeper founds a new history, as a restore does, and the others copy it. Files of usage stay where they
+// are, and the new history adopts them. Either way, each gate converts its own counts of subjects as it starts (gate.go).
 package migrate
 
 import (
@@ -26,6 +26,7 @@ import (
 	"github.com/tollgate/tollgate/internal/keeper"
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/replog"
+	"github.com/tollgate/tollgate/internal/replog/logtime"
 	"github.com/tollgate/tollgate/internal/sys/release"
 )
 
@@ -38,10 +39,14 @@ var ErrNothingToMigrate = errors.New("the data folder holds nothing that is too 
 // ErrNotStopped says that a keeper was killed, and that only the program which wrote its log can apply the end of that.
 var ErrNotStopped = errors.New("this keeper's log has changes that its state lacks: start it with the old program, and stop it cleanly")
 
+// ErrGatesRan says that what some gates had spent is not in a keeper's state.
+var ErrGatesRan = errors.New("gates were running when this keeper stopped, so it does not know what they spent: start the keepers and the gates with the old program, " +
+	"and stop the gates first. If that cannot be done, or this keeper stopped long before the others, add --forfeit")
+
 // Migrated says how a migration went.
 type Migrated struct {
 	keeper.Restored
-	// InPlace is set if the history goes on. Every other keeper must then run Disk too, and the fields below are not set.
+	// InPlace is set if the history goes on. Every other keeper must then run Disk too, and Mark is not set.
 	InPlace bool
 	// Mark is what the other keepers must give SetAside.
 	Mark Mark
@@ -50,7 +55,8 @@ type Migrated struct {
 }
 
 // Disk converts the disk of a stopped keeper. Before format 8 that founds a new history, so it is for one keeper only, and the others run SetAside.
-func Disk(cfg config.Keeper) (m Migrated, err error) {
+// From format 8 it fails with ErrGatesRan, unless it may forfeit the open windows that those gates could use.
+func Disk(cfg config.Keeper, forfeit bool) (m Migrated, err error) {
 	if err := takeBackUnfinished(cfg); err != nil {
 		return Migrated{}, err
 	}
@@ -63,7 +69,7 @@ func Disk(cfg config.Keeper) (m Migrated, err error) {
 		return m, fmt.Errorf("an earlier migration left %s: delete it, or move it elsewhere", filepath.Join(cfg.Data, OldDataDir))
 	}
 	if head.Format >= firstInPlace {
-		return Migrated{Restored: keeper.Restored{Version: head.Version}, InPlace: true}, migrateInPlace(cfg, old, head)
+		return migrateInPlace(cfg, old, head, forfeit)
 	}
 	if err := refuseUnappliedChanges(cfg, head); err != nil {
 		return m, err
@@ -95,9 +101,9 @@ func Restore(cfg config.Keeper, backup io.Reader, steps keeper.Founding) (r keep
 		return keeper.Found(cfg, backup, steps)
 	}
 	err = withRows(cfg, backup, func(rows store.Rows) error {
-		s, err := convert(rows, head)
+		s, err := convert(rows, head, sameEpoch) // which the new history ends, and so closes its windows
 		if err == nil {
-			r, err = s.found(cfg, nil, steps)
+			r, err = s.found(cfg, steps)
 		}
 		return err
 	})
@@ -105,26 +111,33 @@ func Restore(cfg config.Keeper, backup io.Reader, steps keeper.Founding) (r keep
 }
 
 func migrate(cfg config.Keeper, rows store.Rows, head *nodev1.Head, makeRoom func() error) (m Migrated, err error) {
-	s, err := convert(rows, head)
+	history := replog.NewHistory()
+	// A new history's first reading of the clocks begins its next era.
+	s, err := convertToGoOn(rows, head, replog.Epoch(history, head.Position.GetTimekeeping().GetEra()+1))
 	if err != nil {
 		return m, err
 	}
-	var carried *Carried
-	if carried, m.ClosedWindows, err = s.spent(); err == nil {
-		m.Mark = s.mark(carried)
-		m.Restored, err = s.found(cfg, carried, keeper.Founding{MakeRoom: makeRoom})
-	}
+	m.Mark, m.ClosedWindows = s.mark(), s.closedWindows()
+	m.Restored, err = s.found(cfg, keeper.Founding{History: history, MakeRoom: makeRoom})
 	return m, err
 }
 
+// convertToGoOn is convert for a state whose open windows are to go on in a new history.
+func convertToGoOn(rows store.Rows, head *nodev1.Head, epoch uint64) (*state, error) {
+	if used := logtime.Used(head.Position); len(used) > 0 && used[len(used)-1].To == math.MaxInt64 {
+		return nil, errors.New("this state was restored or migrated, and has not run since: start it once with the old program, or restore the backup with this one")
+	} else if head.Format == 3 {
+		return nil, errors.New("what was spent in format 3 cannot be known: take a backup with the old program, and use `tollgate restore`")
+	}
+	return convert(rows, head, epoch)
+}
+
 // found begins a new history with the converted state.
-func (s *state) found(cfg config.Keeper, carried *Carried, steps keeper.Founding) (keeper.Restored, error) {
+func (s *state) found(cfg config.Keeper, steps keeper.Founding) (keeper.Restored, error) {
 	dump, w := io.Pipe()
 	dumped := make(chan struct{})
 	go func() { defer close(dumped); w.CloseWithError(store.WriteDump(w, s.converted)) }()
 	defer func() { dump.Close(); <-dumped }()
-	amend := func(restored *store.Store) error { return restored.FinishMigration() }
-	steps.Amend = amend
 	return keeper.Found(cfg, dump, steps)
 }
 
@@ -222,15 +235,11 @@ func markOf(cfg config.Keeper) (m Mark, err error) {
 	if err := refuseUnappliedChanges(cfg, head); err != nil {
 		return m, err
 	}
-	s, err := convert(old.Rows, head)
+	s, err := convertToGoOn(old.Rows, head, sameEpoch)
 	if err != nil {
 		return m, err
 	}
-	carried, _, err := s.spent()
-	if err != nil {
-		return m, err
-	}
-	return s.mark(carried), nil
+	return s.mark(), nil
 }
 
 // openOld opens a state that is to be migrated.
@@ -255,7 +264,7 @@ func openOld(cfg config.Keeper) (*store.Stopped, *nodev1.Head, error) {
 
 // refuseUnappliedChanges fails if the log holds a change that the state lacks, as after a crash.
 //
-// Commands about quota may be left out, as may those of format 4, which read as commands of no kind. They matter only
+// Commands about quota may be left out. Their kind is gone, so they read as commands of none. They matter only
 // if a gate was running, and then either the state shows that gate, or the operator has not followed the steps.
 func refuseUnappliedChanges(cfg config.Keeper, head *nodev1.Head) error {
 	log, err := replog.ReadStopped(filepath.Join(cfg.Data, keeper.LogDir))

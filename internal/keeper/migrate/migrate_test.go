@@ -16,9 +16,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
-	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/config"
 	"github.com/tollgate/tollgate/internal/keeper"
+	"github.com/tollgate/tollgate/internal/keeper/migrate/fields"
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/replog"
 	"github.com/tollgate/tollgate/lab/saved"
@@ -177,13 +177,13 @@ func TestAKeeperDoesNotStartFromARestoresFirstReadUntilItSucceeds(t *testing.T) 
 func TestAMigrationThatWasKilledGetsItsOldDataBack(t *testing.T) {
 	cfg, _ := unpack(t, "7")
 	must(t, moveAside(cfg))
-	if _, err := Disk(cfg); err == nil || errors.Is(err, ErrNothingToMigrate) {
+	if _, err := Disk(cfg, false); err == nil || errors.Is(err, ErrNothingToMigrate) {
 		t.Errorf("with its data set aside: %v", err)
 	}
 	must(t, os.Mkdir(filepath.Join(cfg.Data, keeper.ScratchDir), 0o700))
-	m, err := Disk(cfg)
+	m, err := Disk(cfg, false)
 	must(t, err)
-	if _, err := Disk(cfg); m.Version == 0 || !errors.Is(err, ErrNothingToMigrate) {
+	if _, err := Disk(cfg, false); m.Version == 0 || !errors.Is(err, ErrNothingToMigrate) {
 		t.Errorf("it migrated %+v, and a further run says %v", m, err)
 	}
 	for _, kept := range []string{keeper.LogDir, keeper.StateDir} {
@@ -208,13 +208,13 @@ func TestAMigrationInPlaceCanBeKilledAfterAnyStep(t *testing.T) {
 		}[:steps] {
 			must(t, step())
 		}
-		m, err := Disk(cfg)
+		m, err := Disk(cfg, false)
 		must(t, err)
 		got := rowsIn(t, in(keeper.StateDir))
 		if want == nil {
 			want = got
 		}
-		if !m.InPlace || len(got) != len(old) || !maps.Equal(got, want) || !maps.Equal(rowsIn(t, in(OldDataDir, keeper.StateDir)), old) {
+		if !m.InPlace || !maps.Equal(got, want) || !maps.Equal(rowsIn(t, in(OldDataDir, keeper.StateDir)), old) {
 			t.Errorf("after %d steps, the new state or the old one is not as it should be", steps)
 		}
 		for folder, isEmptied := range map[string]bool{in(keeper.LogDir): true, in(OldDataDir, keeper.LogDir): false} {
@@ -238,7 +238,7 @@ func TestWhatAnEarlierMigrationLeftIsNeverReplaced(t *testing.T) {
 	cfg, _ := unpack(t, "10")
 	must(t, os.MkdirAll(filepath.Join(cfg.Data, OldDataDir, keeper.LogDir), 0o700))
 	for range 2 {
-		if _, err := Disk(cfg); !strings.Contains(fmt.Sprint(err), "an earlier migration left") || !exists(cfg, keeper.LogDir) {
+		if _, err := Disk(cfg, false); !strings.Contains(fmt.Sprint(err), "an earlier migration left") || !exists(cfg, keeper.LogDir) {
 			t.Errorf("it says %v", err)
 		}
 	}
@@ -253,7 +253,7 @@ func TestAKeeperDoesNotFollowOneThatMissedWhatWasSpent(t *testing.T) {
 	var stale bytes.Buffer
 	must(t, store.WriteDump(&stale, func(visit func(key, value []byte) error) error {
 		return state.Rows(func(key, value []byte) error {
-			if row := new(nodev1.LedgerRow); key[0] == ledgerRows && proto.Unmarshal(value, row) == nil && row.GetShare() != nil {
+			if key[0] == ledgerRows && fields.Message(value).Get(22) != nil { // a share
 				return nil
 			}
 			if key[0] == heads {

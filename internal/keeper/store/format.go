@@ -1,10 +1,8 @@
 package store
 
 import (
-	"errors"
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
@@ -63,16 +61,4 @@ func (t *txn) enterFormat(to uint32) {
 			migrate(t)
 		}
 	}
-}
-
-// FinishMigration takes a state that has just been restored to the newest format.
-func (s *Store) FinishMigration() error {
-	t := s.begin()
-	defer t.batch.Close()
-	t.enterFormat(release.Format)
-	t.put(heads.row(), t.head)
-	if t.err != nil {
-		return t.err
-	}
-	return errors.Join(t.batch.Commit(pebble.NoSync), s.Sync(), s.load())
 }

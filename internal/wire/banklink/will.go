@@ -17,6 +17,7 @@ func (d *Driver) Inherit(folder string) {
 	if d.folder = folder; folder == "" {
 		return
 	}
+	d.readCarried()
 	path := filepath.Join(folder, willFile)
 	_, err := atomicfile.Read(path, func(file []byte) bool { return d.Node.Inherit(file) == nil })
 	if err != nil && atomicfile.StateOf(err) != atomicfile.Absent {

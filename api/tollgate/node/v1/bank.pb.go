@@ -1266,6 +1266,8 @@ type BookHead struct {
 	// Set by the epoch's first Grants with `later`: its index, and the time after which no window that begins is closed.
 	ReopenedBy    uint64 `protobuf:"varint,21,opt,name=reopened_by,json=reopenedBy,proto3" json:"reopened_by,omitempty"`
 	ReopenedAfter int64  `protobuf:"varint,22,opt,name=reopened_after,json=reopenedAfter,proto3" json:"reopened_after,omitempty"`
+	// Only in an epoch that a migration has brought accounts into.
+	Carried       *BookCarried `protobuf:"bytes,30,opt,name=carried,proto3" json:"carried,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1356,6 +1358,77 @@ func (x *BookHead) GetReopenedAfter() int64 {
 	return 0
 }
 
+func (x *BookHead) GetCarried() *BookCarried {
+	if x != nil {
+		return x.Carried
+	}
+	return nil
+}
+
+// BookCarried describes the stop in which a cluster was migrated.
+type BookCarried struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The highest `created` of the accounts that were brought across.
+	Through uint64 `protobuf:"varint,1,opt,name=through,proto3" json:"through,omitempty"`
+	// The epoch that ended with the stop.
+	Epoch uint64 `protobuf:"fixed64,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// For each region that has had gates and is not retired: a time after which those counted no call.
+	CountedUntil  map[string]int64 `protobuf:"bytes,3,rep,name=counted_until,json=countedUntil,proto3" json:"counted_until,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BookCarried) Reset() {
+	*x = BookCarried{}
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BookCarried) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BookCarried) ProtoMessage() {}
+
+func (x *BookCarried) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BookCarried.ProtoReflect.Descriptor instead.
+func (*BookCarried) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *BookCarried) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *BookCarried) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *BookCarried) GetCountedUntil() map[string]int64 {
+	if x != nil {
+		return x.CountedUntil
+	}
+	return nil
+}
+
 // BookDeal is a book.Deal. Its three columns are by region.
 type BookDeal struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1374,7 +1447,7 @@ type BookDeal struct {
 
 func (x *BookDeal) Reset() {
 	*x = BookDeal{}
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[16]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1386,7 +1459,7 @@ func (x *BookDeal) String() string {
 func (*BookDeal) ProtoMessage() {}
 
 func (x *BookDeal) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[16]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1399,7 +1472,7 @@ func (x *BookDeal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BookDeal.ProtoReflect.Descriptor instead.
 func (*BookDeal) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{16}
+	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *BookDeal) GetNumber() uint32 {
@@ -1468,7 +1541,7 @@ type BookPost struct {
 
 func (x *BookPost) Reset() {
 	*x = BookPost{}
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[17]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1480,7 +1553,7 @@ func (x *BookPost) String() string {
 func (*BookPost) ProtoMessage() {}
 
 func (x *BookPost) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[17]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1493,7 +1566,7 @@ func (x *BookPost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BookPost.ProtoReflect.Descriptor instead.
 func (*BookPost) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{17}
+	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BookPost) GetRegion() uint32 {
@@ -1565,7 +1638,7 @@ type EndedLine struct {
 
 func (x *EndedLine) Reset() {
 	*x = EndedLine{}
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[18]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +1650,7 @@ func (x *EndedLine) String() string {
 func (*EndedLine) ProtoMessage() {}
 
 func (x *EndedLine) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[18]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1663,7 @@ func (x *EndedLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedLine.ProtoReflect.Descriptor instead.
 func (*EndedLine) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{18}
+	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *EndedLine) GetLine() uint32 {
@@ -1646,7 +1719,7 @@ type BookStep struct {
 
 func (x *BookStep) Reset() {
 	*x = BookStep{}
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[19]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1731,7 @@ func (x *BookStep) String() string {
 func (*BookStep) ProtoMessage() {}
 
 func (x *BookStep) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[19]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1744,7 @@ func (x *BookStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BookStep.ProtoReflect.Descriptor instead.
 func (*BookStep) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{19}
+	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *BookStep) GetFrom() int64 {
@@ -1757,7 +1830,7 @@ type BookSlot struct {
 
 func (x *BookSlot) Reset() {
 	*x = BookSlot{}
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[20]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1769,7 +1842,7 @@ func (x *BookSlot) String() string {
 func (*BookSlot) ProtoMessage() {}
 
 func (x *BookSlot) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[20]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1782,7 +1855,7 @@ func (x *BookSlot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BookSlot.ProtoReflect.Descriptor instead.
 func (*BookSlot) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{20}
+	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BookSlot) GetNumber() uint32 {
@@ -1828,7 +1901,7 @@ type BookAccount struct {
 
 func (x *BookAccount) Reset() {
 	*x = BookAccount{}
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[21]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1840,7 +1913,7 @@ func (x *BookAccount) String() string {
 func (*BookAccount) ProtoMessage() {}
 
 func (x *BookAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[21]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1853,7 +1926,7 @@ func (x *BookAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BookAccount.ProtoReflect.Descriptor instead.
 func (*BookAccount) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{21}
+	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *BookAccount) GetId() uint32 {
@@ -1951,7 +2024,7 @@ type BookReopening struct {
 
 func (x *BookReopening) Reset() {
 	*x = BookReopening{}
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[22]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1963,7 +2036,7 @@ func (x *BookReopening) String() string {
 func (*BookReopening) ProtoMessage() {}
 
 func (x *BookReopening) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[22]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1976,7 +2049,7 @@ func (x *BookReopening) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BookReopening.ProtoReflect.Descriptor instead.
 func (*BookReopening) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{22}
+	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *BookReopening) GetWindowEnd() int64 {
@@ -2155,7 +2228,7 @@ const file_tollgate_node_v1_bank_proto_rawDesc = "" +
 	"\x05deals\x18\x04 \x03(\v2\x1a.tollgate.node.v1.BookDealR\x05deals\x120\n" +
 	"\x05posts\x18\x05 \x03(\v2\x1a.tollgate.node.v1.BookPostR\x05posts\x120\n" +
 	"\x05slots\x18\x06 \x03(\v2\x1a.tollgate.node.v1.BookSlotR\x05slots\x129\n" +
-	"\baccounts\x18\a \x03(\v2\x1d.tollgate.node.v1.BookAccountR\baccounts\"\xd2\x02\n" +
+	"\baccounts\x18\a \x03(\v2\x1d.tollgate.node.v1.BookAccountR\baccounts\"\x8b\x03\n" +
 	"\bBookHead\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x16\n" +
 	"\x06closed\x18\x02 \x03(\x03R\x06closed\x12\x18\n" +
@@ -2165,10 +2238,18 @@ const file_tollgate_node_v1_bank_proto_rawDesc = "" +
 	"\bretiring\x18\x14 \x03(\tR\bretiring\x12\x1f\n" +
 	"\vreopened_by\x18\x15 \x01(\x04R\n" +
 	"reopenedBy\x12%\n" +
-	"\x0ereopened_after\x18\x16 \x01(\x03R\rreopenedAfter\x1a:\n" +
+	"\x0ereopened_after\x18\x16 \x01(\x03R\rreopenedAfter\x127\n" +
+	"\acarried\x18\x1e \x01(\v2\x1d.tollgate.node.v1.BookCarriedR\acarried\x1a:\n" +
 	"\fWeightsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xb5\x01\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xd4\x01\n" +
+	"\vBookCarried\x12\x18\n" +
+	"\athrough\x18\x01 \x01(\x04R\athrough\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12T\n" +
+	"\rcounted_until\x18\x03 \x03(\v2/.tollgate.node.v1.BookCarried.CountedUntilEntryR\fcountedUntil\x1a?\n" +
+	"\x11CountedUntilEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xb5\x01\n" +
 	"\bBookDeal\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x1a\n" +
@@ -2247,7 +2328,7 @@ func file_tollgate_node_v1_bank_proto_rawDescGZIP() []byte {
 	return file_tollgate_node_v1_bank_proto_rawDescData
 }
 
-var file_tollgate_node_v1_bank_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_tollgate_node_v1_bank_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_tollgate_node_v1_bank_proto_goTypes = []any{
 	(*BankCommand)(nil),   // 0: tollgate.node.v1.BankCommand
 	(*BankNode)(nil),      // 1: tollgate.node.v1.BankNode
@@ -2265,14 +2346,16 @@ var file_tollgate_node_v1_bank_proto_goTypes = []any{
 	(*BankPresence)(nil),  // 13: tollgate.node.v1.BankPresence
 	(*BookUpdate)(nil),    // 14: tollgate.node.v1.BookUpdate
 	(*BookHead)(nil),      // 15: tollgate.node.v1.BookHead
-	(*BookDeal)(nil),      // 16: tollgate.node.v1.BookDeal
-	(*BookPost)(nil),      // 17: tollgate.node.v1.BookPost
-	(*EndedLine)(nil),     // 18: tollgate.node.v1.EndedLine
-	(*BookStep)(nil),      // 19: tollgate.node.v1.BookStep
-	(*BookSlot)(nil),      // 20: tollgate.node.v1.BookSlot
-	(*BookAccount)(nil),   // 21: tollgate.node.v1.BookAccount
-	(*BookReopening)(nil), // 22: tollgate.node.v1.BookReopening
-	nil,                   // 23: tollgate.node.v1.BookHead.WeightsEntry
+	(*BookCarried)(nil),   // 16: tollgate.node.v1.BookCarried
+	(*BookDeal)(nil),      // 17: tollgate.node.v1.BookDeal
+	(*BookPost)(nil),      // 18: tollgate.node.v1.BookPost
+	(*EndedLine)(nil),     // 19: tollgate.node.v1.EndedLine
+	(*BookStep)(nil),      // 20: tollgate.node.v1.BookStep
+	(*BookSlot)(nil),      // 21: tollgate.node.v1.BookSlot
+	(*BookAccount)(nil),   // 22: tollgate.node.v1.BookAccount
+	(*BookReopening)(nil), // 23: tollgate.node.v1.BookReopening
+	nil,                   // 24: tollgate.node.v1.BookHead.WeightsEntry
+	nil,                   // 25: tollgate.node.v1.BookCarried.CountedUntilEntry
 }
 var file_tollgate_node_v1_bank_proto_depIdxs = []int32{
 	3,  // 0: tollgate.node.v1.BankCommand.appointment:type_name -> tollgate.node.v1.Appointment
@@ -2290,23 +2373,25 @@ var file_tollgate_node_v1_bank_proto_depIdxs = []int32{
 	10, // 12: tollgate.node.v1.Balance.pool:type_name -> tollgate.node.v1.Pool
 	15, // 13: tollgate.node.v1.BookUpdate.head:type_name -> tollgate.node.v1.BookHead
 	12, // 14: tollgate.node.v1.BookUpdate.seal:type_name -> tollgate.node.v1.BookSeal
-	16, // 15: tollgate.node.v1.BookUpdate.deals:type_name -> tollgate.node.v1.BookDeal
-	17, // 16: tollgate.node.v1.BookUpdate.posts:type_name -> tollgate.node.v1.BookPost
-	20, // 17: tollgate.node.v1.BookUpdate.slots:type_name -> tollgate.node.v1.BookSlot
-	21, // 18: tollgate.node.v1.BookUpdate.accounts:type_name -> tollgate.node.v1.BookAccount
-	23, // 19: tollgate.node.v1.BookHead.weights:type_name -> tollgate.node.v1.BookHead.WeightsEntry
-	1,  // 20: tollgate.node.v1.BookPost.bank:type_name -> tollgate.node.v1.BankNode
-	1,  // 21: tollgate.node.v1.BookPost.backups:type_name -> tollgate.node.v1.BankNode
-	18, // 22: tollgate.node.v1.BookPost.ended:type_name -> tollgate.node.v1.EndedLine
-	19, // 23: tollgate.node.v1.BookSlot.steps:type_name -> tollgate.node.v1.BookStep
-	19, // 24: tollgate.node.v1.BookAccount.steps:type_name -> tollgate.node.v1.BookStep
-	11, // 25: tollgate.node.v1.BookAccount.moves:type_name -> tollgate.node.v1.Move
-	22, // 26: tollgate.node.v1.BookAccount.reopenings:type_name -> tollgate.node.v1.BookReopening
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	17, // 15: tollgate.node.v1.BookUpdate.deals:type_name -> tollgate.node.v1.BookDeal
+	18, // 16: tollgate.node.v1.BookUpdate.posts:type_name -> tollgate.node.v1.BookPost
+	21, // 17: tollgate.node.v1.BookUpdate.slots:type_name -> tollgate.node.v1.BookSlot
+	22, // 18: tollgate.node.v1.BookUpdate.accounts:type_name -> tollgate.node.v1.BookAccount
+	24, // 19: tollgate.node.v1.BookHead.weights:type_name -> tollgate.node.v1.BookHead.WeightsEntry
+	16, // 20: tollgate.node.v1.BookHead.carried:type_name -> tollgate.node.v1.BookCarried
+	25, // 21: tollgate.node.v1.BookCarried.counted_until:type_name -> tollgate.node.v1.BookCarried.CountedUntilEntry
+	1,  // 22: tollgate.node.v1.BookPost.bank:type_name -> tollgate.node.v1.BankNode
+	1,  // 23: tollgate.node.v1.BookPost.backups:type_name -> tollgate.node.v1.BankNode
+	19, // 24: tollgate.node.v1.BookPost.ended:type_name -> tollgate.node.v1.EndedLine
+	20, // 25: tollgate.node.v1.BookSlot.steps:type_name -> tollgate.node.v1.BookStep
+	20, // 26: tollgate.node.v1.BookAccount.steps:type_name -> tollgate.node.v1.BookStep
+	11, // 27: tollgate.node.v1.BookAccount.moves:type_name -> tollgate.node.v1.Move
+	23, // 28: tollgate.node.v1.BookAccount.reopenings:type_name -> tollgate.node.v1.BookReopening
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_bank_proto_init() }
@@ -2322,7 +2407,7 @@ func file_tollgate_node_v1_bank_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_node_v1_bank_proto_rawDesc), len(file_tollgate_node_v1_bank_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

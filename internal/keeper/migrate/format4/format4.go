@@ -8,11 +8,12 @@ package format4
 import (
 	"errors"
 	"iter"
-	"slices"
 	"strconv"
 	"strings"
 
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/tollgate/tollgate/internal/keeper/migrate/fields"
 )
 
 var errCorrupt = errors.New("a row of the old quota ledger is corrupt")
@@ -57,46 +58,42 @@ func (l *Ledger) Spent() iter.Seq[Spending] {
 
 // Load reads the value of one row. Rows must come in the order of their keys.
 func (l *Ledger) Load(value []byte) error {
-	row, err := parse(value)
-	for kind, load := range map[protowire.Number]func(message) error{1: l.loadHead, 2: l.loadRoster, 3: l.loadPage} {
-		for _, b := range row.bytes[kind] {
-			m, parsing := parse(b)
-			err = errors.Join(err, parsing, load(m))
-		}
+	row := fields.Message(value)
+	if !row.IsWhole() {
+		return errCorrupt
+	} else if head := row.Get(1); head != nil {
+		l.time, l.voidUntil = head.Int(2), head.Int(4)
+	} else if roster := row.Get(2); roster != nil {
+		return l.loadRoster(roster)
 	}
-	return err
+	return l.loadPage(row.Get(3))
 }
 
-func (l *Ledger) loadHead(m message) error {
-	l.time, l.voidUntil = m.number[2], m.number[4]
-	return nil
-}
-
-func (l *Ledger) loadRoster(m message) error {
-	bequest, err := parse(slices.Concat(m.bytes[7]...))
-	r := roster{number: m.number[1], since: m.number[2], left: m.number[4], heir: m.number[6], testator: bequest.number[1], horizon: bequest.number[2]}
-	runs, homes := tape{rest: slices.Concat(m.bytes[3]...)}, slices.Concat(m.bytes[5]...)
-	for len(runs.rest) > 0 {
+func (l *Ledger) loadRoster(m fields.Message) error {
+	bequest := m.Get(7)
+	r := roster{number: m.Int(1), since: m.Int(2), left: m.Int(4), heir: m.Int(6), testator: bequest.Int(1), horizon: bequest.Int(2)}
+	runs, homes := tape{fields.Tape{Rest: m.Get(3)}}, m.Get(5)
+	for len(runs.Rest) > 0 {
 		home, n := protowire.ConsumeFixed32(homes)
-		if r.seats = append(r.seats, seat{runs.next(), int64(home)}); n < 0 || runs.torn {
+		if r.seats = append(r.seats, seat{runs.Next(), int64(home)}); n < 0 || runs.Torn {
 			return errCorrupt
 		}
 		homes = homes[n:]
 	}
 	l.rosters = append(l.rosters, r)
-	return err
+	return nil
 }
 
 // loadPage reads the accounts that one entry changed. Each replaces any earlier record of itself.
-func (l *Ledger) loadPage(m message) error {
+func (l *Ledger) loadPage(m fields.Message) error {
 	if l.accounts == nil {
 		l.accounts = map[string]*account{}
 	}
-	t := &tape{rest: slices.Concat(m.bytes[3]...)}
-	for _, id := range m.bytes[2] {
+	t := &tape{fields.Tape{Rest: m.Get(3)}}
+	for _, id := range m.All(2) {
 		a, parts := t.account(), strings.SplitN(string(id), " ", 3)
 		a.seconds, _ = strconv.ParseInt(parts[0], 10, 64)
-		if t.torn || len(parts) != 3 || a.seconds < 1 || a.cost < 1 || a.limit < 0 {
+		if t.Torn || len(parts) != 3 || a.seconds < 1 || a.cost < 1 || a.limit < 0 {
 			return errCorrupt
 		}
 		l.accounts[string(id)] = a
@@ -105,71 +102,31 @@ func (l *Ledger) loadPage(m message) error {
 }
 
 // A tape is a packed run of numbers.
-type tape struct {
-	rest []byte
-	torn bool // it ended too soon
-}
-
-func (t *tape) next() int64 {
-	v, n := protowire.ConsumeVarint(t.rest)
-	if n < 0 {
-		t.torn, t.rest = true, nil
-		return 0
-	}
-	t.rest = t.rest[n:]
-	return int64(v)
-}
+type tape struct{ fields.Tape }
 
 // count reads the length of a list. It is never more than the tape could hold.
-func (t *tape) count() int64 { return min(t.next(), int64(len(t.rest))+1) }
+func (t *tape) count() int64 { return min(t.Next(), int64(len(t.Rest))+1) }
 
 func (t *tape) skip(n int) {
 	for range n {
-		t.next()
+		t.Next()
 	}
 }
 
 func (t *tape) account() *account {
-	a := &account{limit: t.next(), cost: t.next(), deleted: t.next() != 0, born: t.next(), claims: map[int64]int64{}}
+	a := &account{limit: t.Next(), cost: t.Next(), deleted: t.Next() != 0, born: t.Next(), claims: map[int64]int64{}}
 	for range t.count() {
-		home := t.next()
-		a.claims[home] = t.next()
+		home := t.Next()
+		a.claims[home] = t.Next()
 	}
 	for range t.count() {
-		w := window{start: t.next(), reserve: t.next(), roster: t.next()}
+		w := window{start: t.Next(), reserve: t.Next(), roster: t.Next()}
 		t.skip(2) // strict, short
 		for range t.count() {
-			w.shares = append(w.shares, &share{run: t.next(), granted: t.next(), returned: t.next(), target: t.next(), spent: t.next(), sliced: t.next()})
+			w.shares = append(w.shares, &share{run: t.Next(), granted: t.Next(), returned: t.Next(), target: t.Next(), spent: t.Next(), sliced: t.Next()})
 			t.skip(2) // refused, refusing
 		}
 		a.windows = append(a.windows, w)
 	}
 	return a
-}
-
-// A message holds the fields of a protobuf message by their numbers, since its schema is gone.
-type message struct {
-	number map[protowire.Number]int64
-	bytes  map[protowire.Number][][]byte
-}
-
-func parse(b []byte) (message, error) {
-	m := message{map[protowire.Number]int64{}, map[protowire.Number][][]byte{}}
-	for len(b) > 0 {
-		field, kind, size := protowire.ConsumeField(b)
-		if size < 0 {
-			return m, errCorrupt
-		}
-		_, _, tag := protowire.ConsumeTag(b)
-		switch kind {
-		case protowire.VarintType:
-			v, _ := protowire.ConsumeVarint(b[tag:])
-			m.number[field] = int64(v)
-		case protowire.BytesType:
-			v, _ := protowire.ConsumeBytes(b[tag:])
-			m.bytes[field] = append(m.bytes[field], v)
-		}
-		b = b[size:]
-	}
-	return m, nil
 }
