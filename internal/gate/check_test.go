@@ -2,6 +2,7 @@ package gate
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -34,12 +35,12 @@ type bench struct {
 
 func newBench(t testing.TB, cfg config.Gate) bench {
 	dir := t.TempDir()
-	cfg.Name = "home/gate"
+	cfg.Name = cmp.Or(cfg.Name, "home/gate")
 	cfg.TLS = config.TLS{CA: filepath.Join(dir, "ca"), Cert: filepath.Join(dir, "cert"), Key: filepath.Join(dir, "key")}
 	b := bench{TB: t}
 	ca, err := pki.NewAuthority()
 	b.must(err)
-	creds, err := ca.Issue(pki.Identity{Name: cfg.Name, Role: pki.Gate})
+	creds, err := ca.Issue(pki.Identity{Name: cfg.Name, Role: pki.Gate, Front: cfg.Front})
 	b.must(err)
 	b.must(creds.Save(cfg.TLS.CA, cfg.TLS.Cert, cfg.TLS.Key))
 	g, err := New(cfg, slog.New(slog.DiscardHandler))

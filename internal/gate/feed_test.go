@@ -109,7 +109,9 @@ func TestTwoFeedsApplyEachUpdateOnce(t *testing.T) {
 
 // The gate here takes 10 ms over each step of an edit, and so would take 4 s over all of it.
 func TestASlowGateKeepsItsLeaseThroughALargeEditOfRules(t *testing.T) {
-	inVirtualTime(t, func(b bench) {
+	inCluster(t, []string{"home/gate"}, func(c *cluster, gates []*member) {
+		b := gates[0]
+		b.cutOff(true)
 		b.mirror.deadline = func() func() bool {
 			late := b.updateDeadline()
 			return func() bool {
@@ -119,7 +121,7 @@ func TestASlowGateKeepsItsLeaseThroughALargeEditOfRules(t *testing.T) {
 				return late()
 			}
 		}
-		edit := &nodev1.Update{Version: 11}
+		edit := &nodev1.Update{Version: 1000}
 		for i := range 200 {
 			r := &tollgatev1.Rule{Tenant: "acme", Id: fmt.Sprint(i), Cedar: "forbid (principal, action, resource);"}
 			edit.Changes = append(edit.Changes, &tollgatev1.Change{Kind: &tollgatev1.Change_PutRule{PutRule: r}})
@@ -128,7 +130,7 @@ func TestASlowGateKeepsItsLeaseThroughALargeEditOfRules(t *testing.T) {
 			b.Errorf("the edit left %v of the lease", b.LeaseLeft())
 		}
 		synctest.Wait()
-		b.want(callWith(0, 0), batch.Rule, 11)
+		b.want(callWith(0, 0), batch.Rule, 1000)
 	})
 }
 
