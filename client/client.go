@@ -23,7 +23,6 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/api/batch"
-	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 )
 
 // Config describes a Client.
@@ -43,14 +42,9 @@ type Config struct {
 	// A gate is also silent while it holds a call, so the two together must be longer than any limit's waitMs.
 	Timeout time.Duration
 
-	// Affinity sends each tenant's calls to the same gate, where its quota then waits for them. The tenant
-	// is told by the tag in a generated key. Other keys, and the busiest tenants, are spread over the gates.
-	// In a region of nine gates or more, that is the tenant's owner, which the client reads from the gates.
-	// List every gate of the region, by the same addresses in every client, and mark any other as a Backup.
-	// With four gates a region, at a twentieth of full size, 0.033% of calls then waited for units, against 1.454%, and
-	// gates exchanged 485 records a second, against 57,000. It is left for the operator to choose, and has costs: a
-	// gate's crash takes the region's whole share of short windows from its tenants for 2 to 3 s, and with two gates
-	// p99.9 was 15 ms against 7. Turn it on beyond eight gates in a region. See journal/decisions/affinity.md.
+	// Affinity spreads calls evenly over the gates that are not backups, so that Gates is no order of preference.
+	// No gate is better for a tenant than another. It is off because calls then share fewer batches, and the first
+	// gate may be the nearest. Turn it on if one client has more calls than one gate can decide.
 	Affinity bool
 
 	// RetryEmptyFor is how long Check may go on retrying a call that is told share_empty, each time after
@@ -90,13 +84,13 @@ type Gate struct {
 
 // A Client is safe for concurrent use. Share one, so that its calls share batches.
 type Client struct {
-	cfg      Config
-	gates    []*gate
-	backups  []*gate
-	affinity *affinity // nil unless it is configured
-	version  atomic.Uint64
-	stop     context.CancelFunc
-	running  sync.WaitGroup
+	cfg     Config
+	gates   []*gate
+	backups []*gate
+	turns   atomic.Uint32 // counts calls, if they are spread
+	version atomic.Uint64
+	stop    context.CancelFunc
+	running sync.WaitGroup
 }
 
 // ErrUnreachable means that no gate gave an answer. The call must not go through.
@@ -119,11 +113,6 @@ func New(cfg Config) (*Client, error) {
 			c.gates = append(c.gates, g)
 		}
 		c.running.Go(func() { g.connect(ctx, &c.cfg) })
-	}
-	if cfg.Affinity {
-		c.affinity = newAffinity(c.gates)
-		ask := func(gate int) *tollgatev1.OwnersResponse { return c.gates[gate].owners(cfg.Timeout) }
-		c.running.Go(func() { c.affinity.followOwners(ctx, len(c.gates), ask) })
 	}
 	return c, nil
 }
@@ -232,7 +221,7 @@ func (c *Client) check(ctx context.Context, call *Call, token uint64) (last Answ
 		return Answer{Reason: batch.BadRequest}, nil
 	}
 	var faults error
-	for g := range c.inOrder(call.Key) {
+	for g := range c.inOrder() {
 		a, err := g.check(ctx, wire, call.MinVersion, token)
 		c.Observe(a.Version)
 		switch {
@@ -261,11 +250,11 @@ func unfit(r batch.Reason, ownToken bool) bool {
 	return r == batch.Stale || r == batch.VersionAhead && ownToken
 }
 
-// inOrder yields the gates in the order in which to try them for a key. Those that have lately refused come last.
-func (c *Client) inOrder(key string) iter.Seq[*gate] {
+// inOrder yields the gates in the order in which to try them. Those that have lately refused come last.
+func (c *Client) inOrder() iter.Seq[*gate] {
 	return func(yield func(*gate) bool) {
 		var resting []*gate
-		for g := range c.preferred(key) {
+		for g := range c.preferred() {
 			if g.resting() {
 				resting = append(resting, g)
 			} else if !yield(g) {
@@ -276,17 +265,14 @@ func (c *Client) inOrder(key string) iter.Seq[*gate] {
 	}
 }
 
-func (c *Client) preferred(key string) iter.Seq[*gate] {
+func (c *Client) preferred() iter.Seq[*gate] {
 	return func(yield func(*gate) bool) {
-		var order []int
-		if c.affinity != nil {
-			order = c.affinity.order(key)
+		first := 0
+		if c.cfg.Affinity {
+			first = int(c.turns.Add(1) % uint32(len(c.gates)))
 		}
-		for i, g := range c.gates {
-			if order != nil {
-				g = c.gates[order[i]]
-			}
-			if !yield(g) {
+		for i := range c.gates {
+			if !yield(c.gates[(first+i)%len(c.gates)]) {
 				return
 			}
 		}

@@ -112,7 +112,7 @@ func (c credential) ask() standing {
 		}
 		return doubted
 	}
-	for g := range c.client.inOrder(c.key) {
+	for g := range c.client.inOrder() {
 		waiting++
 		go func() { said <- c.askOne(g) }()
 		if s := await(time.After(askNextAfter)); s != doubted {

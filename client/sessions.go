@@ -54,7 +54,7 @@ func (c *Client) changeSession(ctx context.Context, call *batch.Call) (Session, 
 // askGates tries each gate once at most, until one saves the change or refuses it for good.
 func (c *Client) askGates(ctx context.Context, call *batch.Call) (Session, error) {
 	faults := ErrUnreachable
-	for g := range c.inOrder(string(call.Key)) {
+	for g := range c.inOrder() {
 		a, err := g.check(ctx, call, 0, c.Version())
 		c.Observe(a.Version)
 		switch {

@@ -4,7 +4,6 @@ import { text } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { SecureContextOptions } from "node:tls";
 import { Departures } from "./departures.js";
-import { Owners } from "./owners.js";
 
 export interface GatesOptions {
   /** The gates' `http` listeners, such as `http://10.0.0.5:7480`, in order of preference: the nearest first. */
@@ -22,9 +21,8 @@ export interface GatesOptions {
    */
   retryEmptyForMs?: number;
   /**
-   * Sends a generated key's calls to the gate that owns its tenant, and spreads other calls over all gates. That saves a hop between gates.
-   * It is off because `urls` is then no order of preference. Turn it on in a region of nine gates or more, and list
-   * all of that region's gates and no others. See journal/decisions/owners.md.
+   * Spreads calls evenly over the gates. No gate is better for a tenant than another. It is off because `urls` is then
+   * no order of preference. Turn it on if one process has more calls than one gate can decide, and list only one region's gates.
    */
   affinity?: boolean;
 }
@@ -140,7 +138,8 @@ export class Gates {
   readonly #maxWaitMs: number;
   readonly #timeoutMs: number;
   readonly #retryEmptyForMs: number;
-  readonly #owners?: Owners<Gate>;
+  readonly #spreads: boolean;
+  #turn = 0;
   #version = 0n;
 
   constructor({ urls, tls, maxWaitMs = 500, timeoutMs = Math.max(1000, longestHoldMs - maxWaitMs), retryEmptyForMs = 0, affinity }: GatesOptions) {
@@ -155,8 +154,7 @@ export class Gates {
       const agent = url.protocol === "https:" ? new https.Agent({ ...tls, ...options }) : new http.Agent(options);
       return { url, agent, departures: new Departures(), unfit: false, probeAt: 0 };
     });
-    const askOwners = async (gate: Gate) => JSON.parse((await exchange(gate, { method: "GET", path: "/v1/owners", headers: {}, timeoutMs })).body);
-    if (affinity) this.#owners = new Owners(this.#gates, askOwners);
+    this.#spreads = affinity ?? false;
   }
 
   /** The highest version that this client has been told: its token. */
@@ -267,10 +265,10 @@ export class Gates {
   }
 
   /** Returns the gates in the order in which to try them, the unfit ones last. */
-  #inOrder(owner?: Gate): Gate[] {
+  #inOrder(): Gate[] {
     const unfit = this.#gates.filter((gate) => gate.unfit);
     for (const gate of unfit) void this.#probe(gate);
-    const first = Math.max(this.#gates.indexOf(owner!), 0);
+    const first = this.#spreads ? this.#turn++ % this.#gates.length : 0;
     const all = [...this.#gates.slice(first), ...this.#gates.slice(0, first)];
     return [...all.filter((gate) => !gate.unfit), ...unfit];
   }
@@ -279,7 +277,7 @@ export class Gates {
   async #askInTurn(request: Request, callersToken: bigint): Promise<Answer> {
     const failures: unknown[] = [];
     let last: Answer | undefined;
-    for (const gate of this.#inOrder(this.#owners?.choose(request.headers.authorization))) {
+    for (const gate of this.#inOrder()) {
       const ownToken = this.#version >= callersToken;
       try {
         last = await this.#askWith(gate, request, callersToken, this.#version);

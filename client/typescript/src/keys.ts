@@ -14,7 +14,7 @@ export function keyId(key: string): string {
   return createHash("sha256").update(key).digest("hex").slice(0, 32);
 }
 
-// Proxies with affinity route by the tag, so this must agree with TagOf in api/route. The hash is FNV-1a.
+// Proxies may route by the tag, so this must agree with TagOf in api/route. The hash is FNV-1a.
 function tagOf(tenant: string): string {
   const shards = 1024n;
   const restBits = 20n;

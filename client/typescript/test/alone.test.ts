@@ -330,37 +330,23 @@ test("one tenant's unavailable quota sends no other's calls to the next gate", a
   assert.equal((await gates.check(get)).tenant, "near");
 });
 
-test("with affinity a tagged key goes to its shard's owner, and to another gate if that is stale", async (t) => {
-  let numbers = [1, 2, 3];
+test("with affinity calls are spread over the gates, and one that is stale gets none", async (t) => {
   let stale = -1;
-  const shards = Array.from({ length: 1024 }, (_, shard) => 1 + (shard % 3));
-  const ports = numbers.map((_, i) =>
-    listen(t, (request, response) => {
-      const owners = numbers.map((number, gate) => ({ number, gate: `east/gate-${gate}` }));
-      if (request.url === "/v1/owners") response.end(JSON.stringify({ edition: numbers.join(), self: numbers[i], owners, shards }));
-      else if (i === stale) response.writeHead(503, { "tollgate-decision": "retry", "tollgate-reason": "stale" }).end();
+  const ports = [0, 1, 2].map((i) =>
+    listen(t, (_, response) => {
+      if (i === stale) response.writeHead(503, { "tollgate-decision": "retry", "tollgate-reason": "stale" }).end();
       else response.writeHead(200, { "tollgate-decision": "allow", "tollgate-tenant": `${i}` }).end();
     }),
   );
   const gates = new Gates({ urls: (await Promise.all(ports)).map((port) => `http://127.0.0.1:${port}`), timeoutMs: 60_000, affinity: true });
   t.after(() => gates.close());
-  const gatesFor = async (key: string) => {
-    const answers = await Promise.all([1, 2, 3].map(() => gates.check({ ...get, key })));
+  const deciders = async () => {
+    const answers = await Promise.all([1, 2, 3].map(() => gates.check(get)));
     return [...new Set(answers.map((answer) => answer.tenant))].sort().join();
   };
-  const comesTo = async (key: string, gate: string) => {
-    for (let tries = 0; (await gatesFor(key)) !== gate; tries++) {
-      assert.ok(tries < 1000, `${key} never came to gate ${gate}`);
-      await new Promise((resolve) => setTimeout(resolve, 50));
-    }
-  };
-  await comesTo("tg_3fe12345_x", "2");
-  assert.equal(await gatesFor("tg_00112345_x"), "1");
-  assert.equal(await gatesFor("an-imported-key"), "0,1,2");
-  numbers = [3, 1, 2];
-  await comesTo("tg_3fe12345_x", "0");
+  assert.equal(await deciders(), "0,1,2");
   stale = 0;
-  assert.equal(await gatesFor("tg_3fe12345_x"), "1");
+  assert.equal(await deciders(), "1,2");
 });
 
 test("a value that is not a string is refused before it is copied", async (t) => {
