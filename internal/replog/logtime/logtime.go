@@ -198,7 +198,7 @@ func IsSure(at *nodev1.Position) bool {
 }
 
 // Attest notes that an operator has answered for the leaps so far. They stay on probation, but no longer count towards
-// maxOutage, or after a leap of that length the next outage would be held, however short. It needs format 8.
+// maxOutage, or after a leap of that length the next outage would be held, however short.
 func Attest(at *nodev1.Position) {
 	k := at.Timekeeping
 	k.Attested, k.Attests = k.Unsettled, false
@@ -216,7 +216,7 @@ func Restore(at, backup *nodev1.Position) {
 	}
 }
 
-// Lose begins an era because entries may have been lost, and with them what they dealt. It needs format 8.
+// Lose begins an era because entries may have been lost, and with them what they dealt.
 func Lose(at *nodev1.Position, witnessed bool) {
 	if at.Timekeeping == nil {
 		at.Timekeeping = &nodev1.Timekeeping{Steady: at.Time}

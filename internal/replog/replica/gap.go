@@ -9,10 +9,9 @@ import (
 )
 
 // An entry keeps its time however late it is committed, and the first entries after an outage have the time from before it.
-// The ledger takes an edit from over longestLag before a window to have been known to every gate that opened that window.
-// So after a gap in its proofs, a keeper lets gates go no further than that beyond the log's time, until the log has caught up.
+// Accounts are born and retired by that time, and so a gate should not be far beyond it.
+// After a gap in its proofs, a keeper lets gates go no further than longestLag beyond the log's time, until the log has caught up.
 //
-// Gates that have had proofs all along go on with no leader, so the ledger also checks such an edit's date by its seal (ledger/late.go).
 // All this only lowers the horizon in a proof. Voters' answers and seals are the same without it.
 const (
 	longestLag = 4 * time.Minute

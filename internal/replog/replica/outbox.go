@@ -342,9 +342,7 @@ func (r *Replica) wayToLeader() (via *peer, ok bool) {
 		return nil, true
 	}
 	// A keeper that has not shown its own way to work may well have none, and so comes last.
-	fit := func(p *peer) bool {
-		return r.leads(p) || p.report.Service == direct || p.report.Service == unspecified
-	}
+	fit := func(p *peer) bool { return r.leads(p) || p.report.Service == direct }
 	for p := range r.others() {
 		if !r.answers(p) || !r.leads(p) && (p.report.Leader == "" || p.report.Leader == r.Name) {
 			continue

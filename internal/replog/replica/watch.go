@@ -32,8 +32,6 @@ const (
 	fairRate, queueAllowed = 2 << 20, 2 << 20
 	// A keeper lags if it is behind by lagLimit, and lagRatio times as much again as most voters.
 	lagLimit, lagRatio = 2 * time.Second, 3
-	// assumedLag stands for that of a keeper whose release does not report it.
-	assumedLag = time.Second
 
 	// avoidFor is how long a leader, a relay or a source of entries that has failed us comes after the others.
 	avoidFor = 20 * time.Second
@@ -166,11 +164,7 @@ func (r *Replica) lags() bool {
 		if p == nil || !r.inTouch(p) || p.report.Standing != current {
 			return false
 		}
-		theirs := time.Duration(p.report.Lag)
-		if p.report.Service == unspecified {
-			theirs = assumedLag
-		}
-		return r.watch.lag > lagLimit+lagRatio*theirs
+		return r.watch.lag > lagLimit+lagRatio*time.Duration(p.report.Lag)
 	})
 }
 
@@ -244,7 +238,7 @@ func (r *Replica) oldestWaited(t *trial, took moment) time.Duration {
 	}
 	t.inherited = min(t.inherited, r.watch.clock-o.began[0].clock)
 	leader, bytes := r.nearest(r.leads), len(o.queue[0].GetPayload())
-	appended := r.leading() || leader != nil && (leader.report.Appended >= firstSeq(o.queue[0]) || leader.report.Service == unspecified)
+	appended := r.leading() || leader != nil && leader.report.Appended >= firstSeq(o.queue[0])
 	firstSince := later(later(t.moment, took), o.began[0])
 	waited := max(r.waited(firstSince, bytes, appended), r.waited(o.began[0], bytes, appended)-t.inherited)
 	if appended && r.watch.clock-r.watch.moved < stillFor {
@@ -403,8 +397,6 @@ func (r *Replica) judgeLeader() {
 			return w.service
 		case !r.inTouch(p):
 			return unspecified
-		case p.report.Service == unspecified && p.report.Standing == current && w.service == late && w.clock-p.lastTook > patience:
-			return late // its release does not say, but the log has had none of its marks either
 		default:
 			return p.report.Service
 		}
