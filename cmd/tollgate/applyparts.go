@@ -182,8 +182,11 @@ func (a *applier) apply(ctx context.Context, changes []*tollgatev1.Change) (*tol
 func (a *applier) dryRun(ctx context.Context, changes []*tollgatev1.Change) (*tollgatev1.ApplyResponse, error) {
 	needed := map[string]*tollgatev1.Change{}
 	for _, c := range changes {
-		if id := c.GetPutTenant().GetPlan(); a.unsaved[id] != nil {
-			needed[id] = a.unsaved[id]
+		// Any string in a rule may be a plan's id.
+		for _, id := range append(strings.Split(c.GetPutRule().GetCedar(), `"`), c.GetPutTenant().GetPlan()) {
+			if a.unsaved[id] != nil {
+				needed[id] = a.unsaved[id]
+			}
 		}
 	}
 	answer, err := adminclient.Call(ctx, a.admin, adminclient.API.DryRun, &tollgatev1.DryRunRequest{Changes: slices.AppendSeq(slices.Clip(changes), maps.Values(needed))})

@@ -107,6 +107,9 @@ func (s *Service) review(ctx context.Context, w *write) (policy.Findings, error)
 	if err := s.refuseNewRoutes(ctx, command, written, found); err != nil {
 		return found, err
 	}
+	if err := s.refuseUnknownPlans(ctx, command, found); err != nil {
+		return found, err
+	}
 	if err := s.warnOfScopes(ctx, changes, &found); err != nil {
 		return found, err
 	}

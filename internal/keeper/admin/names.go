@@ -1,8 +1,10 @@
 package admin
 
 import (
+	"context"
 	"strings"
 
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/policy"
@@ -43,6 +45,34 @@ func (s *Service) vetRevokedIssuers(changes []*v1.Change) error {
 		}
 	}
 	return nil
+}
+
+// refuseUnknownPlans refuses an operator's rule that is meant to restrict a plan which does not exist, since it would restrict nobody.
+// An undo or a replay puts a rule back as it was, and only gets the warning. A tenant may not learn what exists.
+func (s *Service) refuseUnknownPlans(ctx context.Context, command *nodev1.Command, found policy.Findings) error {
+	if edit := command.GetEdit(); callerOf(ctx).role == roleTenant || edit.Undoes != 0 || edit.KeepAuthors {
+		return nil
+	}
+	return s.vetOnProvenState(ctx, command, func(changes []*v1.Change) error {
+		var exists map[store.Thing]bool
+		for i, c := range changes {
+			for _, id := range found.Rules[i].Named.RestrictedPlans {
+				if exists == nil {
+					exists = thingsPut(changes)
+				}
+				plan := store.PlanThing(id)
+				if exists[plan] {
+					continue
+				}
+				if err := s.read(func(v *store.View) { exists[plan] = v.Exists(plan) }); err != nil {
+					return err
+				} else if !exists[plan] {
+					return invalid("changes[%d]: %s restricts the plan %.64q, which does not exist, so it would let those calls pass: check its spelling, or put the plan first", i, store.ThingOf(c), id)
+				}
+			}
+		}
+		return nil
+	})
 }
 
 // warnOfUnknownNames warns an operator of each rule or limit that names something which does not exist. That may be put later.

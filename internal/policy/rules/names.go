@@ -64,12 +64,17 @@ var entityLiteral = regexp.MustCompile(`(Key|Tenant)(\s|//.*|/\*(?s:.*)\*/)*::`)
 func NamesAnybody(text string) bool { return entityLiteral.MatchString(text) }
 
 // Named has the ids that a rule compares its caller with. A misspelt one matches nobody.
-type Named struct{ Plans, Tenants, Issuers []string }
+type Named struct {
+	Plans, Tenants, Issuers []string
+	// RestrictedPlans are the plans that can get a call refused: those that a forbid asks for, or that a permit exempts.
+	// If one is misspelt, the rule allows calls that it was meant to refuse.
+	RestrictedPlans []string
+}
 
 var subjectLiteral = regexp.MustCompile(`Key\s*::\s*"([\w.-]+)/`)
 
 func (c *compiled) named(text string) (n Named) {
-	c.condition.addNames(&n)
+	c.condition.addNames(&n, sway{helps: c.effect == Permit, harms: c.effect == Forbid})
 	if strings.Contains(text, "/") && strings.Contains(text, "Key") {
 		for _, match := range subjectLiteral.FindAllStringSubmatch(text, -1) {
 			n.Issuers = append(n.Issuers, match[1])
@@ -78,15 +83,17 @@ func (c *compiled) named(text string) (n Named) {
 	return n
 }
 
-func (e *expr) addNames(n *Named) {
+func (e *expr) addNames(n *Named, s sway) {
 	switch {
 	case e.cond != nil:
-		e.cond.addNames(n)
-		e.then.addNames(n)
-		e.otherwise.addNames(n)
+		e.cond.addNames(n, e.swayOfCond(s))
+		e.then.addNames(n, s)
+		e.otherwise.addNames(n, s)
 	case e.op == opTenant:
 		n.Tenants = append(n.Tenants, e.arg)
 	case e.op == opEqual && e.tag == planTag && e.arg != "":
-		n.Plans = append(n.Plans, e.arg)
+		if n.Plans = append(n.Plans, e.arg); s.harms {
+			n.RestrictedPlans = append(n.RestrictedPlans, e.arg)
+		}
 	}
 }

@@ -44,3 +44,24 @@ func TestARuleNamesSomebodyHoweverItIsSpaced(t *testing.T) {
 		}
 	}
 }
+
+func TestAPlanIsRestrictedIfItCanGetACallRefused(t *testing.T) {
+	const a, b = `principal.plan == "a"`, `principal.plan == "b"`
+	for rule, want := range map[string]string{
+		`forbid when {` + a + `}`:                                                            "a",
+		`forbid when { ["a", "b"].contains(principal.plan) }`:                                "a b",
+		`forbid when { resource.path like "/x*" && (` + a + ` || context.ip.isLoopback()) }`: "a",
+		`forbid when {` + a + `} unless {` + b + `}`:                                         "a",
+		`forbid when { principal.plan != "a" }`:                                              "",
+		`forbid unless { principal.plan != "a" }`:                                            "a",
+		`forbid unless { ["a", "b"].contains(principal.plan) }`:                              "",
+		`forbid when { if ` + a + ` then resource.path == "/x" else resource.path == "/y" }`: "a",
+		`permit when {` + a + `}`:                                                            "",
+		`permit when { !(` + a + ` || ` + b + `) }`:                                          "a b",
+	} {
+		report, err := Check(strings.Replace(rule, " ", " (principal, action, resource) ", 1) + ";")
+		if got := strings.Join(report.Named.RestrictedPlans, " "); err != nil || got != want || len(report.Named.Plans) == 0 {
+			t.Errorf("%s restricts %q of %q, and should restrict %q (%v)", rule, got, report.Named.Plans, want, err)
+		}
+	}
+}
