@@ -35,7 +35,6 @@ type cli struct {
 
 	stopEnforcing bool // the user lets the change end a rule or a limit that is in force
 
-	unrepeatable string // what to tell the user of an unknown outcome, if it is not safe to run the command again
 }
 
 // remote makes commands talk to a keeper.

@@ -107,9 +107,6 @@ func (c *cli) importKeys(cmd *cobra.Command, input io.Reader, size int64, option
 		c.warnings = append(c.warnings, fmt.Sprintf("%s had other scopes or another expiry, from before or from an earlier line, which this run has replaced. The first is on line %d",
 			count(run.Changed, "key"), run.FirstChanged))
 	}
-	if run.Uncompared {
-		c.warnings = append(c.warnings, "a keeper of the last release took part, and it does not check whether a key had another tenant, other scopes or another expiry")
-	}
 	const mayBeReplaced = "if any of those existed already, its scopes and expiry may have been replaced with no warning"
 	if run.Unanswered > 0 {
 		c.warnings = append(c.warnings, fmt.Sprintf("the answer for %s was lost: %s", count(run.Unanswered, "key"), mayBeReplaced))

@@ -136,10 +136,6 @@ The rules and limits that name the old key bind the new one too, and a limit kee
 			ExpiresAt: newEnd, Replaces: old.GetId(), Name: old.GetName(), Hint: apikey.Hint(key.Reveal()), Sha256: c.proofOf(cmd, key),
 		}
 		version, err := c.save(cmd, expireKey(expiry), putKey(next))
-		if adminclient.IsTooNew(err) && !adminclient.IsUnknown(err) { // until an upgrade is finished, the log cannot check the scopes
-			next.IfSameScopes = false
-			version, err = c.save(cmd, expireKey(expiry), putKey(next))
-		}
 		if err != nil {
 			return err
 		}

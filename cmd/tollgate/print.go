@@ -117,8 +117,6 @@ func (c *cli) printError(err error) {
 		answer["outcome"] = w.Outcome
 		if w.Outcome == adminclient.Rejected {
 			advice = strings.TrimSpace("Nothing changed. " + advice)
-		} else if c.unrepeatable != "" {
-			advice = "It may be saved, now or later, in whole or in part. " + c.unrepeatable
 		} else if advice = "It may be saved, now or later. It is safe to run the command again"; c.id != "" {
 			advice, answer["id"] = advice+", with --id "+c.id, c.id
 		}

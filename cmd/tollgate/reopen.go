@@ -3,7 +3,6 @@ package main
 import (
 	"bufio"
 	"cmp"
-	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -45,20 +44,14 @@ func (c *cli) limitReopen() *cobra.Command {
 			if err := c.admin.FindCurrent(cmd.Context()); err != nil { // so that a keeper which is down leaves no doubt about the outcome
 				return &adminclient.WriteError{Outcome: adminclient.Rejected, Err: err}
 			}
-			idIsChosen := c.id != ""
 			c.id = cmp.Or(c.id, strings.ToLower(rand.Text()))
 			request.Id = c.id
 			for limits, granted := uint64(0), int64(0); ; {
-				r, err := c.reopen(cmd.Context(), request, idIsChosen)
+				r, err := adminclient.Write(cmd.Context(), c.admin, adminclient.API.ReopenLimits, request)
 				if err != nil {
 					return err
 				}
-				limits, request.From = limits+r.Limits, r.Next
-				if request.Id != "" { // the keepers keep the sum
-					granted = max(granted, r.Granted)
-				} else {
-					granted += r.Granted
-				}
+				limits, granted, request.From = limits+r.Limits, max(granted, r.Granted), r.Next // the keepers keep the sum of the grants
 				if r.Next == 0 {
 					done := "reopened " + count(limits, "limit") + pick(granted > 0, fmt.Sprintf(" with a grant of %d units", granted), "")
 					return c.printSaved(r.Version, done, object{"limits": limits, "granted": granted})
@@ -70,19 +63,6 @@ func (c *cli) limitReopen() *cobra.Command {
 	cmd.Flags().BoolVar(&request.FromZero, "from-zero", false, "also forget what was reported as spent, as after the theft of a gate's key")
 	cmd.Flags().BoolVar(&yes, "yes", false, "do not ask first")
 	return c.repeatable(cmd)
-}
-
-// reopen sends one request. If the cluster is too old to know ids, and the user has chosen none, it takes the id out of the request.
-func (c *cli) reopen(ctx context.Context, request *tollgatev1.ReopenLimitsRequest, idIsChosen bool) (*tollgatev1.ReopenLimitsResponse, error) {
-	r, err := adminclient.Write(ctx, c.admin, adminclient.API.ReopenLimits, request)
-	grantedNothing := request.From == 0 && !adminclient.IsUnknown(err)
-	if idIsChosen || !adminclient.IsTooNew(err) || !grantedNothing {
-		return r, err
-	}
-	if request.Id, c.id = "", ""; request.FromZero {
-		c.unrepeatable = "Running the command again grants each window its whole limit once more, so see first what `tollgate quota` shows."
-	}
-	return adminclient.Write(ctx, c.admin, adminclient.API.ReopenLimits, request)
 }
 
 // agrees asks the operator a question on the terminal.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -14,7 +15,6 @@ import (
 
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/api/tollgate/v1/tollgatev1connect"
-	"github.com/tollgate/tollgate/internal/cli/adminclient"
 )
 
 // A grantingKeeper makes each grant at once, and may then answer late or fail.
@@ -24,7 +24,7 @@ type grantingKeeper struct {
 	delay  time.Duration
 	fails  connect.Code
 	cutOff bool
-	ids    *sync.Map // those that have been granted; nil if the cluster is too old to know ids
+	ids    *sync.Map // those that have been granted
 }
 
 func (k grantingKeeper) ListPlans(context.Context, *connect.Request[tollgatev1.ListPlansRequest]) (*connect.Response[tollgatev1.ListPlansResponse], error) {
@@ -40,8 +40,6 @@ func (k grantingKeeper) ReopenLimits(_ context.Context, req *connect.Request[tol
 	}
 	if id := req.Msg.Id; id == "" {
 		k.grants.Add(1)
-	} else if k.ids == nil {
-		return nil, connect.NewError(connect.CodeFailedPrecondition, errors.New("reopening is newer than the cluster's format"))
 	} else if _, repeat := k.ids.LoadOrStore(id, true); !repeat {
 		k.grants.Add(1)
 	}
@@ -53,7 +51,7 @@ func (k grantingKeeper) ReopenLimits(_ context.Context, req *connect.Request[tol
 }
 
 func (k grantingKeeper) serve(t *testing.T, grants *atomic.Int32) string {
-	k.grants = grants
+	k.grants, k.ids = grants, cmp.Or(k.ids, new(sync.Map))
 	_, handler := tollgatev1connect.NewAdminServiceHandler(k)
 	server := httptest.NewUnstartedServer(handler)
 	server.Config.Protocols = new(http.Protocols)
@@ -76,40 +74,19 @@ func TestAReopeningWaitsForASlowKeeperHoweverManyAreListed(t *testing.T) {
 	}
 }
 
-func TestAReopeningFromZeroIsFinishedAtAnotherKeeperUnderTheSameID(t *testing.T) {
-	grants, ids, root := new(atomic.Int32), new(sync.Map), new(cli).root()
-	keepers := grantingKeeper{fails: connect.CodeUnavailable, ids: ids}.serve(t, grants) + "," + grantingKeeper{ids: ids}.serve(t, grants)
-	root.SetArgs([]string{"limit", "reopen", "acme", "--from-zero", "--yes", "--admin", keepers, "--token", "any"})
-	if err := root.ExecuteContext(t.Context()); err != nil || grants.Load() != 1 {
-		t.Errorf("it made %d grants, and ended with %v", grants.Load(), err)
-	}
-}
-
-func TestAChosenIDIsNotDroppedForAClusterThatIsTooOld(t *testing.T) {
-	grants, root := new(atomic.Int32), new(cli).root()
-	root.SetArgs([]string{"limit", "reopen", "acme", "--from-zero", "--yes", "--id", "mine", "--admin", grantingKeeper{}.serve(t, grants), "--token", "any"})
-	if err := root.ExecuteContext(t.Context()); !adminclient.IsTooNew(err) || grants.Load() != 0 {
-		t.Errorf("it made %d grants, and ended with %v", grants.Load(), err)
-	}
-}
-
-// These keepers know no ids.
 func TestAReopeningFromZeroGrantsOnce(t *testing.T) {
-	for name, c := range map[string]struct {
-		first   grantingKeeper
-		unknown bool
-	}{
-		"slow":     {first: grantingKeeper{delay: 3500 * time.Millisecond}},
-		"cut off":  {first: grantingKeeper{cutOff: true}},
-		"unsure":   {first: grantingKeeper{fails: connect.CodeUnavailable}, unknown: true},
-		"too busy": {first: grantingKeeper{fails: connect.CodeResourceExhausted}, unknown: true},
+	for name, first := range map[string]grantingKeeper{
+		"slow":     {delay: 3500 * time.Millisecond},
+		"cut off":  {cutOff: true},
+		"unsure":   {fails: connect.CodeUnavailable},
+		"too busy": {fails: connect.CodeResourceExhausted},
 	} {
 		t.Run(name, func(t *testing.T) {
 			grants, root := new(atomic.Int32), new(cli).root()
-			keepers := c.first.serve(t, grants) + "," + grantingKeeper{fails: c.first.fails}.serve(t, grants)
+			first.ids = new(sync.Map)
+			keepers := first.serve(t, grants) + "," + grantingKeeper{ids: first.ids}.serve(t, grants)
 			root.SetArgs([]string{"limit", "reopen", "acme", "--from-zero", "--yes", "--admin", keepers, "--token", "any"})
-			err := root.ExecuteContext(t.Context())
-			if grants.Load() != 1 || (err != nil) != c.unknown || adminclient.IsUnknown(err) != c.unknown {
+			if err := root.ExecuteContext(t.Context()); grants.Load() != 1 || err != nil {
 				t.Errorf("it made %d grants, and ended with %v", grants.Load(), err)
 			}
 		})

@@ -7,7 +7,6 @@ import (
 
 	"github.com/tollgate/tollgate/api/route"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
-	"github.com/tollgate/tollgate/internal/cli/adminclient"
 )
 
 func (c *cli) tenant() *cobra.Command {
@@ -59,7 +58,7 @@ func (c *cli) tenantPut() *cobra.Command {
 				return err
 			}
 		}
-		version, err := c.saveTenant(cmd, tenant, old)
+		version, err := c.save(cmd, &tollgatev1.Change{Kind: &tollgatev1.Change_PutTenant{PutTenant: tenant}})
 		if err != nil {
 			return err
 		} else if old != nil && setsOnlyDefault(tenant) {
@@ -86,24 +85,11 @@ func (c *cli) tenantPut() *cobra.Command {
 
 const aboutHomes = `A home is dealt most of each limit, so that the first burst there passes whole. Without one, a home is learnt from calls.
 What a region can spend at once is also what its death forfeits. On a window of an hour or more, a home that loses power
-takes about 85% of what is left with it, up to 100,000 calls, until the window ends or you run ` + "`tollgate limit reopen`."
+takes about 84% of what is dealt with it, which is 1,200 calls or 3.5% of a larger limit, until the window ends or you run ` + "`tollgate limit reopen`."
 
 // setsOnlyDefault reports whether a putTenant leaves every optional field as it is.
 func setsOnlyDefault(t *tollgatev1.Tenant) bool {
 	return t.Plan == nil && t.Anonymous == nil && t.Home == nil
-}
-
-// saveTenant puts a tenant. Until an upgrade is finished the log cannot keep its default, and that of old, which may be nil, must do.
-func (c *cli) saveTenant(cmd *cobra.Command, tenant, old *tollgatev1.Tenant) (uint64, error) {
-	put := &tollgatev1.Change{Kind: &tollgatev1.Change_PutTenant{PutTenant: tenant}}
-	version, err := c.save(cmd, put)
-	if !adminclient.IsTooNew(err) || adminclient.IsUnknown(err) {
-		return version, err
-	} else if old != nil && setsOnlyDefault(tenant) {
-		return c.save(cmd)
-	}
-	tenant.KeepDefault, tenant.AllowByDefault = false, old.GetAllowByDefault()
-	return c.save(cmd, put)
 }
 
 func (c *cli) tenantSuspend(verb, short string, suspended bool) *cobra.Command {
@@ -142,8 +128,8 @@ func (c *cli) tenantTag() *cobra.Command {
 	return &cobra.Command{
 		Use:   "tag TENANT",
 		Short: "Print how a tenant's generated keys begin",
-		Long: `Print how a tenant's generated keys begin. Proxies with affinity route calls by that tag.
-Use it to name a busy tenant in a proxy's config, or to begin keys that you generate yourself.`,
+		Long: `Print how a tenant's generated keys begin.
+Use it to name a tenant in a proxy's config, or to begin keys that you generate yourself.`,
 		Example:           "  tollgate tenant tag acme",
 		Args:              exactly(1),
 		ValidArgsFunction: c.completeTenant,

@@ -63,8 +63,6 @@ type Import struct {
 
 	// Changed counts the keys whose scopes or expiry this run has replaced. If there are any, FirstChanged is the first one's line.
 	Changed, FirstChanged int
-	// Uncompared is set if a keeper was of a release that cannot compare keys with those that it has.
-	Uncompared bool
 	// Unanswered counts the keys whose first answer never came. If they were saved, the next try compared them with themselves, so Changed may be short.
 	Unanswered uint64
 }
@@ -93,11 +91,6 @@ func (c *Client) Import(ctx context.Context, im *Import) (*tollgatev1.ImportResp
 			return im.saved, nil
 		case err == nil:
 			return im.saved, im.inputErr
-		case IsTooNew(err) && !im.Uncompared:
-			im.Uncompared = true
-			for _, batch := range im.unsaved {
-				batch.Compare, batch.AllowMoves = false, false
-			}
 		case !passing(err), connect.CodeOf(err) == connect.CodeAlreadyExists: // the second may be our own finding, and no keeper's refusal
 			return im.saved, im.locate(err)
 		default:
@@ -206,7 +199,7 @@ func (im *Import) nextBatch() *tollgatev1.ImportRequest {
 	im.stalled.Stop() // the keeper has made room, and slow input is not its fault
 	defer im.stalled.Reset(im.timeout)
 	im.skipSaved()
-	batch := &tollgatev1.ImportRequest{Id: im.ID, Round: im.saved.Round, Offset: im.read, PreviousDigest: []byte{}, Compare: !im.Uncompared, AllowMoves: im.AllowMoves && !im.Uncompared}
+	batch := &tollgatev1.ImportRequest{Id: im.ID, Round: im.saved.Round, Offset: im.read, PreviousDigest: []byte{}, Compare: true, AllowMoves: im.AllowMoves}
 	if im.read > 0 {
 		batch.PreviousDigest = im.digest.Sum(nil)
 	}

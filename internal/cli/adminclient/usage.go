@@ -2,7 +2,6 @@ package adminclient
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -12,7 +11,7 @@ import (
 )
 
 // Usage lists usage, oldest first and then by tenant. Each page is first shown to note, since it may say that it lacks counts.
-// Unless the query allows a partial page, the list fails instead. An older keeper does not refuse such a page itself.
+// Unless the query allows a partial page, the keeper refuses it instead.
 func (c *Client) Usage(ctx context.Context, query *tollgatev1.ListUsageRequest, note func(*tollgatev1.ListUsageResponse)) List[*tollgatev1.Usage] {
 	rows := func(page *tollgatev1.ListUsageResponse) []*tollgatev1.Usage {
 		note(page)
@@ -21,14 +20,7 @@ func (c *Client) Usage(ctx context.Context, query *tollgatev1.ListUsageRequest, 
 	return byTenant(pages(ctx, rows, func(ctx context.Context, token string) (*tollgatev1.ListUsageResponse, error) {
 		request := proto.CloneOf(query)
 		request.PageToken = token
-		page, err := Call(ctx, c, API.ListUsage, request)
-		if page.GetPartial() || len(page.GetSilentKeepers()) > 0 {
-			if !query.AllowPartial {
-				return nil, fmt.Errorf("some counts of usage may be missing, since there is no word from %s", strings.Join(page.SilentKeepers, ", "))
-			}
-			page.Partial = true
-		}
-		return page, err
+		return Call(ctx, c, API.ListUsage, request)
 	}))
 }
 

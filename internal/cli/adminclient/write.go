@@ -12,7 +12,6 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
-	"github.com/tollgate/tollgate/internal/wire/known"
 )
 
 // An Outcome is what became of a write.
@@ -55,15 +54,9 @@ func Write[Request, Response any](ctx context.Context, c *Client, method Method[
 	return response, nil
 }
 
-// Apply saves an edit. A keeper of an older release cannot test its condition, and is sent it without.
+// Apply saves an edit.
 func (c *Client) Apply(ctx context.Context, request *tollgatev1.ApplyRequest) (*tollgatev1.ApplyResponse, error) {
-	return Write(ctx, c, func(keeper API, ctx context.Context, r *connect.Request[tollgatev1.ApplyRequest]) (*connect.Response[tollgatev1.ApplyResponse], error) {
-		answer, err := keeper.Apply(ctx, r)
-		if request.IfUnchangedSince != nil && IsTooNew(err) {
-			return keeper.Apply(ctx, connect.NewRequest(&tollgatev1.ApplyRequest{Id: request.Id, Changes: request.Changes}))
-		}
-		return answer, err
-	}, request)
+	return Write(ctx, c, API.Apply, request)
 }
 
 // mayRepeat reports whether a request changes nothing more if it arrives a second time, however late and whatever has been done
@@ -111,9 +104,6 @@ func writeOnce[Request, Response any](ctx context.Context, c *Client, method Met
 		at := c.at.Load()
 		try, cancel := context.WithTimeout(ctx, c.timeout)
 		response, err := method(c.keepers[at], try, connect.NewRequest(sent))
-		if sent != request && IsTooNew(err) {
-			response, err = method(c.keepers[at], try, connect.NewRequest(request))
-		}
 		cancel()
 		switch {
 		case err == nil:
@@ -146,11 +136,6 @@ func asOf[Request any](request *Request, version uint64) *Request {
 func IsUnknown(err error) bool {
 	w, ok := errors.AsType[*WriteError](err)
 	return ok && w.Outcome == Unknown
-}
-
-// IsTooNew reports whether a keeper refused a request for a field that its release, or the cluster's format, does not have yet.
-func IsTooNew(err error) bool {
-	return refusal(err) && (strings.Contains(err.Error(), known.ErrUnknown.Error()) || strings.Contains(err.Error(), "is newer than the cluster's format"))
 }
 
 // checkText refuses a request that cannot be sent. The library's failure to encode one looks like that of a request on its way.

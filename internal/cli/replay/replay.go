@@ -110,12 +110,7 @@ func (r *replayer) reserveScopes(ctx context.Context) error {
 // endSessions ends them all, since a trail does not say which were ended.
 func (r *replayer) endSessions(ctx context.Context) error {
 	answer, err := adminclient.Write(ctx, r.admin, adminclient.API.EndRestoredSessions, &v1.EndRestoredSessionsRequest{})
-	if connect.CodeOf(err) == connect.CodeUnimplemented { // which matters only if there are sessions
-		if status, failure := r.admin.Status(ctx); failure == nil && status.GetTotals().GetSessions() == 0 {
-			return nil
-		}
-		return errors.New("the keeper's release is too old for that, so each works until it expires: revoke its key, or upgrade the keeper and run this again")
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	if r.Version = max(r.Version, answer.Version); answer.Ended > 0 {
