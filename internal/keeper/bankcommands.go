@@ -5,7 +5,9 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
@@ -25,6 +27,14 @@ const (
 	maxNodeText            = 255 // of a name or an address
 )
 
+// A gate's key may be stolen, and every node applies what the thief puts in the log. So a keeper paces each region.
+const (
+	movesPerSecond, postChangesPerSecond = 24_000, 50
+	// Every node remembers for a month the deal that a new line brings. A region begins one only when it has lost its bank
+	// with all of the backups, and may begin so many in so long.
+	maxNewLines, newLinesWithin = 16, 160 * time.Second
+)
+
 // bankCommands holds what nodes want in the log.
 type bankCommands struct {
 	mu      sync.Mutex // guards regions and all that it holds; nothing that holds it waits
@@ -40,6 +50,15 @@ type regionCommands struct {
 	moves      []*nodev1.Move
 	queued     map[moveKey]*nodev1.Move // the same ones
 	movesInLog int
+
+	changePace, movePace *rate.Limiter
+}
+
+func newRegionCommands() *regionCommands {
+	return &regionCommands{
+		queued:     map[moveKey]*nodev1.Move{},
+		changePace: rate.NewLimiter(postChangesPerSecond, postChangesPerSecond), movePace: rate.NewLimiter(movesPerSecond, movesPerSecond),
+	}
 }
 
 type moveKey struct {
@@ -59,7 +78,7 @@ func (b *banks) enqueue(from book.Node, c *nodev1.BankCommand) {
 	_, post := summary.Post(region)
 	change := &nodev1.BankCommand{Epoch: c.Epoch, Region: region, Sender: uint64(from.ID)}
 	if a := c.Appointment; a != nil && a.Post >= post.Number && isOf(a.Heir, region) {
-		change.Appointment = a
+		change.Appointment, a.NewLine = a, a.NewLine && mayBeginLine(post, b.driver.Now().Wall)
 	}
 	if l := c.Listing; l != nil && l.Post >= post.Number && (l.Drop && fits(l.Backup) || isOf(l.Backup, region)) {
 		change.Listing = l
@@ -70,7 +89,7 @@ func (b *banks) enqueue(from book.Node, c *nodev1.BankCommand) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.regions[region] == nil {
-		q.regions[region] = &regionCommands{queued: map[moveKey]*nodev1.Move{}}
+		q.regions[region] = newRegionCommands()
 	}
 	r := q.regions[region]
 	if change.Appointment != nil || change.Listing != nil || change.Ending != nil {
@@ -78,6 +97,10 @@ func (b *banks) enqueue(from book.Node, c *nodev1.BankCommand) {
 	}
 	r.addMoves(c.Epoch, c.Moves)
 	b.wake()
+}
+
+func mayBeginLine(p *book.Post, now book.Time) bool {
+	return len(p.Ended) < maxNewLines || now.Sub(p.Ended[len(p.Ended)-maxNewLines].At).Abs() > newLinesWithin
 }
 
 func fits(n *nodev1.BankNode) bool {
@@ -118,20 +141,23 @@ type bankEntry struct {
 }
 
 // take returns all that there is room for in the log, with changes of posts first.
-func (q *bankCommands) take() (entries []bankEntry) {
+func (q *bankCommands) take(now time.Time) (entries []bankEntry) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for region, r := range q.regions {
-		for _, c := range r.changes[r.changesInLog:] {
+		for ; r.changesInLog < len(r.changes) && r.changePace.AllowN(now, 1); r.changesInLog++ {
+			c := r.changes[r.changesInLog]
 			entries = slices.Insert(entries, 0, bankEntry{c, replog.Urgent, func() {
 				r.changes = slices.DeleteFunc(r.changes, func(other *nodev1.BankCommand) bool { return other == c })
 				r.changesInLog--
 			}})
 		}
-		r.changesInLog = len(r.changes)
 		for len(r.moves) > 0 && r.movesInLog < movesInLog {
 			n := min(len(r.moves), maxMovesInEntry)
 			c, weight := &nodev1.BankCommand{Epoch: r.epoch, Region: region, Moves: r.moves[:n:n]}, max(n, leastMoves)
+			if !r.movePace.AllowN(now, weight) {
+				break
+			}
 			for _, m := range c.Moves {
 				delete(r.queued, keyOf(m))
 			}
@@ -143,7 +169,7 @@ func (q *bankCommands) take() (entries []bankEntry) {
 }
 
 func (b *banks) submitQueued() {
-	for _, e := range b.commands.take() {
+	for _, e := range b.commands.take(time.Now()) {
 		b.submit(e.BankCommand, e.haste, func() {
 			b.commands.mu.Lock()
 			defer b.commands.mu.Unlock()

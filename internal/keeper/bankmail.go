@@ -130,17 +130,20 @@ func (b *banks) heardHere() (regions []uint32) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for region, post := range b.store.Book().Posts {
-		if g := b.laneTo(post.Bank); g.serves(now) || serves && post.Bank.ID == b.driver.Self().ID {
+		if g := b.laneTo(post.Bank); g.serves(now) || serves && b.isSelf(post.Bank) {
 			regions = append(regions, uint32(region))
 		}
 	}
 	return regions
 }
 
+// isSelf goes by the name too, since a gate of any region can claim this keeper's ID.
+func (b *banks) isSelf(n book.Node) bool { return n.ID == b.driver.Self().ID && n.Name == b.cfg.Name }
+
 // laneTo returns the newest lane from a gate, or nil. The caller holds mu.
 func (b *banks) laneTo(n book.Node) *bankGate {
 	for _, g := range slices.Backward(b.gates) {
-		if g.ID == n.ID && g.Name == n.Name {
+		if g.ID == n.ID && g.Name == n.Name && !g.Front {
 			return g
 		}
 	}
@@ -164,7 +167,7 @@ func (b *banks) carry(from, to int, msg []byte, viaKeepers bool) {
 	if to >= len(summary.Posts) {
 		return
 	}
-	if summary.Posts[to].Bank.ID == b.driver.Self().ID {
+	if b.isSelf(summary.Posts[to].Bank) {
 		b.driver.Deliver(from, msg)
 	} else if conn := b.route(summary, to, viaKeepers); conn != nil {
 		banklink.SendMail(conn, from, to, msg)

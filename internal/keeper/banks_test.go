@@ -46,14 +46,14 @@ func TestARegionStaysDealtThroughATakeoverOrAnElection(t *testing.T) {
 }
 
 func TestAFloodOfMovesIsBoundedAndHoldsUpNoAppointment(t *testing.T) {
-	r := &regionCommands{queued: map[moveKey]*nodev1.Move{}}
+	r := newRegionCommands()
 	q := &bankCommands{regions: map[string]*regionCommands{"a": r}}
 	for total := range int64(2) {
 		for account := range uint32(2 * maxQueuedMoves) {
 			r.addMoves(1, []*nodev1.Move{{Account: account, Drawn: 10 - total, Deposited: total}})
 		}
 	}
-	first := q.take()
+	first := q.take(time.Now())
 	if m := first[0].Moves[0]; len(first) != movesInLog/maxMovesInEntry || len(r.moves) != maxQueuedMoves-movesInLog || m.Drawn != 10 || m.Deposited != 1 {
 		t.Fatalf("%d entries are taken, beginning with %v, and %d moves are left", len(first), m, len(r.moves))
 	}
@@ -61,7 +61,7 @@ func TestAFloodOfMovesIsBoundedAndHoldsUpNoAppointment(t *testing.T) {
 		r.addChange(&nodev1.BankCommand{Appointment: &nodev1.Appointment{Post: 1}})
 	}
 	first[0].done()
-	if next := q.take(); len(next) != 2 || next[0].haste != replog.Urgent || len(next[1].Moves) != maxMovesInEntry {
+	if next := q.take(time.Now()); len(next) != 2 || next[0].haste != replog.Urgent || len(next[1].Moves) != maxMovesInEntry {
 		t.Fatalf("next come %d entries, and the first has %v", len(next), next[0].BankCommand)
 	}
 }

@@ -97,7 +97,7 @@ func (g *mockBank) post(b *book.Book) (region int, p *book.Post) {
 // banks begins a line in the gate's region, and returns once that is dealt.
 func (g *mockBank) banks() *mockBank {
 	go func() {
-		for g.conn.SendBytes(helloOfABank) == nil {
+		for g.n.Context().Err() == nil && g.conn.SendBytes(helloOfABank) == nil {
 			time.Sleep(banklink.HelloEvery)
 		}
 	}()

@@ -21,7 +21,7 @@ func TestASnapshotFromBeforeAnOversizedUpdateIsNotShared(t *testing.T) {
 	defer state.Close()
 	putPlans := func(index uint64, limits int) {
 		edit := new(nodev1.Edit)
-		for i := range 36 {
+		for i := range 72 {
 			p := &v1.Plan{Id: fmt.Sprint("p", i)}
 			for n := range limits {
 				p.Limits = append(p.Limits, &v1.Limit{Name: fmt.Sprint("l", n), WindowSeconds: 1, PathPrefix: strings.Repeat("/p", 4000)})
