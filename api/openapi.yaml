@@ -129,7 +129,7 @@ components:
         ifUnchangedSince:
           description: |-
             A version that you have just read. The request fails with `failed_precondition` if the keeper was added, moved, promoted or
-            removed after it. So a try that arrives late undoes no later one. It is ignored before format 10.
+            removed after it. So a try that arrives late undoes no later one.
           format: uint64
           type: string
         name:
@@ -300,6 +300,30 @@ components:
           description: The version that the backup holds.
           format: uint64
           type: string
+      type: object
+    BankStatus:
+      description: BankStatus says which node keeps a region's share of every limit.
+      properties:
+        backups:
+          description: The nodes that have a copy of the bank's rows. One of them
+            takes over if the bank fails.
+          items:
+            type: string
+          type: array
+        bank:
+          description: A gate's name or, if no gate is left, a keeper's.
+          type: string
+        dealt:
+          description: The region gets a share of the windows that open now. It does
+            not while its bank is silent, or has no gate.
+          type: boolean
+        region:
+          type: string
+        tenure:
+          description: How many banks it has had, since the cluster was founded or
+            restored.
+          format: int64
+          type: integer
       type: object
     Cause:
       description: Cause is one change that bears on a refusal.
@@ -614,8 +638,8 @@ components:
     GateStatus:
       properties:
         front:
-          description: 'It is a front: it holds no quota, and has other gates charge
-            its calls.'
+          description: 'It is a front: it holds no quota, and has the region''s bank
+            charge its calls.'
           type: boolean
         heardMs:
           description: How long ago it was heard.
@@ -682,7 +706,7 @@ components:
         compare:
           description: |-
             Compare the batch with the keys that are saved, at the cost of a read for each. If one belongs to another tenant, the batch
-            fails with `failed_precondition`, and a `KeyRef` in the error's details. Before format 10, changes that are still on their way are not seen.
+            fails with `failed_precondition`, and a `KeyRef` in the error's details.
           type: boolean
         digest:
           description: Any digest, of up to 64 bytes, of the input up to the end of
@@ -839,8 +863,7 @@ components:
       properties:
         iss:
           description: The revocation also holds for every issuer with this `iss`.
-            The keeper sets it to that of `issuer`, unless you give one. Since format
-            10.
+            The keeper sets it to that of `issuer`, unless you give one.
           type: string
         issuedThrough:
           description: |-
@@ -1484,7 +1507,7 @@ components:
         ifUnchangedSince:
           description: |-
             A version that you have just read. The request fails with `failed_precondition` if the region has been put since, in the last 24 hours.
-            So a try that arrives late undoes no later one. It is ignored before format 10.
+            So a try that arrives late undoes no later one.
           format: uint64
           type: string
         name:
@@ -1528,8 +1551,15 @@ components:
           type: array
       type: object
     QuotaShare:
-      description: QuotaShare is what one region's gates have of a window.
+      description: QuotaShare is what one region's bank and gates have of a window.
       properties:
+        backups:
+          items:
+            type: string
+          type: array
+        bank:
+          description: As in a BankStatus.
+          type: string
         gates:
           description: How many gates the region has, and how many of them did not
             answer.
@@ -1567,8 +1597,8 @@ components:
           format: int64
           type: string
         forfeited:
-          description: Spent or held by gates that have died or did not answer, lost
-            in a restore, or on its way between two gates.
+          description: Lost with gates or banks that have died, or in a restore. In
+            a window of under an hour, also what is on its way or at a silent node.
           format: int64
           type: string
         granted:
@@ -1621,7 +1651,8 @@ components:
             $ref: '#/components/schemas/QuotaShare'
           type: array
         spent:
-          description: By the gates that answered, and by those that stopped cleanly.
+          description: By what the banks and gates that answered know, and what silent
+            regions last reported.
           format: int64
           type: string
         start:
@@ -1797,7 +1828,7 @@ components:
         id:
           description: |-
             Names the reopening, so that it grants each window once however often it is sent, for at least a day.
-            With `all`, give every request the same id. It needs format 9.
+            With `all`, give every request the same id.
           type: string
         tenant:
           description: Set one of these.
@@ -2063,6 +2094,12 @@ components:
         awaitsReplay:
           description: The cluster was restored, and no gate decides until FinishRestore.
           type: boolean
+        banks:
+          description: In order of region. A region has none before its first gate
+            has started, and once it is retired.
+          items:
+            $ref: '#/components/schemas/BankStatus'
+          type: array
         closedFrom:
           description: The next span of time that the log passed through before its
             time was put back, unless it has been reopened. Its windows allow nothing.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -98,11 +99,11 @@ func printWindow(w *tollgatev1.QuotaWindow) {
 	if len(w.Shares) == 0 { // a tenant's token is not told of regions
 		return
 	}
-	t := newTable("REGION", "GATES", "SPENT", "LEFT", "REFUSED WITH ROOM")
+	t := newTable("REGION", "GATES", "SPENT", "LEFT", "REFUSED WITH ROOM", "BANK", "BACKUPS")
 	for _, s := range w.Shares {
 		gates := pick(s.SilentGates > 0, fmt.Sprintf("%d (%d silent)", s.Gates, s.SilentGates), fmt.Sprint(s.Gates))
 		left := fmt.Sprint(s.Share, pick(s.Unreachable, " (unreachable)", ""))
-		t.row(s.Region, gates, s.Spent, left, s.RefusedWithRoom)
+		t.row(s.Region, gates, s.Spent, left, s.RefusedWithRoom, cmp.Or(s.Bank, "-"), backupsOf(s))
 	}
 	t.Flush()
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -18,8 +19,8 @@ var errNoLeader = errors.New("there is no leader")
 func (c *cli) status() *cobra.Command {
 	return &cobra.Command{
 		Use:     "status",
-		Short:   "Show the leader, and each node's release, version, lag and lease",
-		Long:    "Show the leader, and each node's release, version, lag and lease.\nThe exit status is 1 if no keeper answers, or if the one that does knows of no leader.",
+		Short:   "Show the leader, each node's release, version, lag and lease, and each region's bank",
+		Long:    "Show the leader, each node's release, version, lag and lease, and each region's bank.\nThe exit status is 1 if no keeper answers, or if the one that does knows of no leader.",
 		Example: "  tollgate status\n  tollgate status --json | jq '.gates[] | select(.leaseMs == \"0\")'",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -96,7 +97,19 @@ func printStatus(s *tollgatev1.StatusResponse) error {
 		}
 		t.row(g.Name+pick(g.Front, " (front)", ""), cmp.Or(g.Keeper, "-"), cmp.Or(g.Release.GetName(), "-"), g.Version, millis(g.LagMs), lease)
 	}
+	if err := t.Flush(); err != nil || len(s.Banks) == 0 {
+		return err
+	}
+	fmt.Println()
+	t = newTable("REGION", "BANK", "BACKUPS", "SHARE OF LIMITS")
+	for _, b := range s.Banks {
+		t.row(b.Region, b.Bank, backupsOf(b), pick(b.Dealt, "dealt", "none of new windows: its bank is silent, or has no gate"))
+	}
 	return t.Flush()
+}
+
+func backupsOf(bank interface{ GetBackups() []string }) string {
+	return cmp.Or(strings.Join(bank.GetBackups(), ", "), "-")
 }
 
 func millis(ms int64) string {

@@ -472,7 +472,7 @@ type ImportRequest struct {
 	// saved other keys than those, the batch fails with `already_exists`. That keeps two inputs under one id apart.
 	PreviousDigest []byte `protobuf:"bytes,80,opt,name=previous_digest,json=previousDigest,proto3,oneof" json:"previous_digest,omitempty"`
 	// Compare the batch with the keys that are saved, at the cost of a read for each. If one belongs to another tenant, the batch
-	// fails with `failed_precondition`, and a `KeyRef` in the error's details. Before format 10, changes that are still on their way are not seen.
+	// fails with `failed_precondition`, and a `KeyRef` in the error's details.
 	Compare bool `protobuf:"varint,700,opt,name=compare,proto3" json:"compare,omitempty"`
 	// With `compare`: a key that belongs to another tenant is moved, and does not fail the batch.
 	AllowMoves    bool `protobuf:"varint,701,opt,name=allow_moves,json=allowMoves,proto3" json:"allow_moves,omitempty"`
@@ -1557,7 +1557,9 @@ type StatusResponse struct {
 	// In order of name, with those that are retired.
 	Regions []*Region `protobuf:"bytes,97,rep,name=regions,proto3" json:"regions,omitempty"`
 	// The cluster was restored, and no gate decides until FinishRestore.
-	AwaitsReplay  bool `protobuf:"varint,1700,opt,name=awaits_replay,json=awaitsReplay,proto3" json:"awaits_replay,omitempty"`
+	AwaitsReplay bool `protobuf:"varint,1700,opt,name=awaits_replay,json=awaitsReplay,proto3" json:"awaits_replay,omitempty"`
+	// In order of region. A region has none before its first gate has started, and once it is retired.
+	Banks         []*BankStatus `protobuf:"bytes,32,rep,name=banks,proto3" json:"banks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1697,6 +1699,94 @@ func (x *StatusResponse) GetAwaitsReplay() bool {
 	return false
 }
 
+func (x *StatusResponse) GetBanks() []*BankStatus {
+	if x != nil {
+		return x.Banks
+	}
+	return nil
+}
+
+// BankStatus says which node keeps a region's share of every limit.
+type BankStatus struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Region string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	// A gate's name or, if no gate is left, a keeper's.
+	Bank string `protobuf:"bytes,2,opt,name=bank,proto3" json:"bank,omitempty"`
+	// The nodes that have a copy of the bank's rows. One of them takes over if the bank fails.
+	Backups []string `protobuf:"bytes,3,rep,name=backups,proto3" json:"backups,omitempty"`
+	// The region gets a share of the windows that open now. It does not while its bank is silent, or has no gate.
+	Dealt bool `protobuf:"varint,4,opt,name=dealt,proto3" json:"dealt,omitempty"`
+	// How many banks it has had, since the cluster was founded or restored.
+	Tenure        uint32 `protobuf:"varint,5,opt,name=tenure,proto3" json:"tenure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BankStatus) Reset() {
+	*x = BankStatus{}
+	mi := &file_tollgate_v1_admin_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BankStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BankStatus) ProtoMessage() {}
+
+func (x *BankStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_admin_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BankStatus.ProtoReflect.Descriptor instead.
+func (*BankStatus) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *BankStatus) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *BankStatus) GetBank() string {
+	if x != nil {
+		return x.Bank
+	}
+	return ""
+}
+
+func (x *BankStatus) GetBackups() []string {
+	if x != nil {
+		return x.Backups
+	}
+	return nil
+}
+
+func (x *BankStatus) GetDealt() bool {
+	if x != nil {
+		return x.Dealt
+	}
+	return false
+}
+
+func (x *BankStatus) GetTenure() uint32 {
+	if x != nil {
+		return x.Tenure
+	}
+	return 0
+}
+
 // Release is the program that a node runs.
 type Release struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1710,7 +1800,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[20]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1722,7 +1812,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[20]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1735,7 +1825,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Release) GetName() string {
@@ -1771,7 +1861,7 @@ type LogTime struct {
 
 func (x *LogTime) Reset() {
 	*x = LogTime{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[21]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1783,7 +1873,7 @@ func (x *LogTime) String() string {
 func (*LogTime) ProtoMessage() {}
 
 func (x *LogTime) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[21]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1796,7 +1886,7 @@ func (x *LogTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogTime.ProtoReflect.Descriptor instead.
 func (*LogTime) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LogTime) GetLog() *timestamppb.Timestamp {
@@ -1869,7 +1959,7 @@ type KeeperStatus struct {
 
 func (x *KeeperStatus) Reset() {
 	*x = KeeperStatus{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[22]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1881,7 +1971,7 @@ func (x *KeeperStatus) String() string {
 func (*KeeperStatus) ProtoMessage() {}
 
 func (x *KeeperStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[22]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1894,7 +1984,7 @@ func (x *KeeperStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeeperStatus.ProtoReflect.Descriptor instead.
 func (*KeeperStatus) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *KeeperStatus) GetName() string {
@@ -2002,7 +2092,7 @@ type GateStatus struct {
 	// How long ago it was heard.
 	HeardMs int64    `protobuf:"varint,7,opt,name=heard_ms,json=heardMs,proto3" json:"heard_ms,omitempty"`
 	Release *Release `protobuf:"bytes,20,opt,name=release,proto3" json:"release,omitempty"`
-	// It is a front: it holds no quota, and has other gates charge its calls.
+	// It is a front: it holds no quota, and has the region's bank charge its calls.
 	Front bool `protobuf:"varint,21,opt,name=front,proto3" json:"front,omitempty"`
 	// One of its listeners does not believe facts: it lacks `trust_facts`, or has a proxy of its own.
 	IgnoresFacts  bool `protobuf:"varint,31,opt,name=ignores_facts,json=ignoresFacts,proto3" json:"ignores_facts,omitempty"`
@@ -2012,7 +2102,7 @@ type GateStatus struct {
 
 func (x *GateStatus) Reset() {
 	*x = GateStatus{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[23]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2024,7 +2114,7 @@ func (x *GateStatus) String() string {
 func (*GateStatus) ProtoMessage() {}
 
 func (x *GateStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[23]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2037,7 +2127,7 @@ func (x *GateStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateStatus.ProtoReflect.Descriptor instead.
 func (*GateStatus) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GateStatus) GetName() string {
@@ -2128,7 +2218,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[24]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2140,7 +2230,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[24]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2153,7 +2243,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Totals) GetTenants() uint64 {
@@ -2217,7 +2307,7 @@ type ListTenantsRequest struct {
 
 func (x *ListTenantsRequest) Reset() {
 	*x = ListTenantsRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[25]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2229,7 +2319,7 @@ func (x *ListTenantsRequest) String() string {
 func (*ListTenantsRequest) ProtoMessage() {}
 
 func (x *ListTenantsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[25]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2242,7 +2332,7 @@ func (x *ListTenantsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTenantsRequest.ProtoReflect.Descriptor instead.
 func (*ListTenantsRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListTenantsRequest) GetPageSize() uint32 {
@@ -2277,7 +2367,7 @@ type ListTenantsResponse struct {
 
 func (x *ListTenantsResponse) Reset() {
 	*x = ListTenantsResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[26]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2289,7 +2379,7 @@ func (x *ListTenantsResponse) String() string {
 func (*ListTenantsResponse) ProtoMessage() {}
 
 func (x *ListTenantsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[26]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2302,7 +2392,7 @@ func (x *ListTenantsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTenantsResponse.ProtoReflect.Descriptor instead.
 func (*ListTenantsResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListTenantsResponse) GetTenants() []*Tenant {
@@ -2336,7 +2426,7 @@ type ListFiledRequest struct {
 
 func (x *ListFiledRequest) Reset() {
 	*x = ListFiledRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[27]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2348,7 +2438,7 @@ func (x *ListFiledRequest) String() string {
 func (*ListFiledRequest) ProtoMessage() {}
 
 func (x *ListFiledRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[27]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2361,7 +2451,7 @@ func (x *ListFiledRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFiledRequest.ProtoReflect.Descriptor instead.
 func (*ListFiledRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListFiledRequest) GetPageSize() uint32 {
@@ -2389,7 +2479,7 @@ type ListFiledResponse struct {
 
 func (x *ListFiledResponse) Reset() {
 	*x = ListFiledResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[28]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2401,7 +2491,7 @@ func (x *ListFiledResponse) String() string {
 func (*ListFiledResponse) ProtoMessage() {}
 
 func (x *ListFiledResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[28]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2414,7 +2504,7 @@ func (x *ListFiledResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFiledResponse.ProtoReflect.Descriptor instead.
 func (*ListFiledResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListFiledResponse) GetFiled() []*Filed {
@@ -2455,7 +2545,7 @@ type Filed struct {
 
 func (x *Filed) Reset() {
 	*x = Filed{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[29]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2467,7 +2557,7 @@ func (x *Filed) String() string {
 func (*Filed) ProtoMessage() {}
 
 func (x *Filed) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[29]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2480,7 +2570,7 @@ func (x *Filed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Filed.ProtoReflect.Descriptor instead.
 func (*Filed) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Filed) GetKind() isFiled_Kind {
@@ -2581,7 +2671,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[30]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2593,7 +2683,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[30]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2606,7 +2696,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListKeysRequest) GetPageSize() uint32 {
@@ -2641,7 +2731,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[31]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2653,7 +2743,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[31]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2666,7 +2756,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListKeysResponse) GetKeys() []*KeyInfo {
@@ -2712,7 +2802,7 @@ type KeyInfo struct {
 
 func (x *KeyInfo) Reset() {
 	*x = KeyInfo{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[32]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2724,7 +2814,7 @@ func (x *KeyInfo) String() string {
 func (*KeyInfo) ProtoMessage() {}
 
 func (x *KeyInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[32]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2737,7 +2827,7 @@ func (x *KeyInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyInfo.ProtoReflect.Descriptor instead.
 func (*KeyInfo) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *KeyInfo) GetLastUsed() *timestamppb.Timestamp {
@@ -2800,7 +2890,7 @@ type GetKeyRequest struct {
 
 func (x *GetKeyRequest) Reset() {
 	*x = GetKeyRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[33]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2812,7 +2902,7 @@ func (x *GetKeyRequest) String() string {
 func (*GetKeyRequest) ProtoMessage() {}
 
 func (x *GetKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[33]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2825,7 +2915,7 @@ func (x *GetKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetKeyRequest.ProtoReflect.Descriptor instead.
 func (*GetKeyRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetKeyRequest) GetId() string {
@@ -2854,7 +2944,7 @@ type GetKeyResponse struct {
 
 func (x *GetKeyResponse) Reset() {
 	*x = GetKeyResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[34]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2866,7 +2956,7 @@ func (x *GetKeyResponse) String() string {
 func (*GetKeyResponse) ProtoMessage() {}
 
 func (x *GetKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[34]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2879,7 +2969,7 @@ func (x *GetKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetKeyResponse.ProtoReflect.Descriptor instead.
 func (*GetKeyResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetKeyResponse) GetKey() *KeyInfo {
@@ -2913,7 +3003,7 @@ type FindUnknownKeysRequest struct {
 
 func (x *FindUnknownKeysRequest) Reset() {
 	*x = FindUnknownKeysRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[35]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2925,7 +3015,7 @@ func (x *FindUnknownKeysRequest) String() string {
 func (*FindUnknownKeysRequest) ProtoMessage() {}
 
 func (x *FindUnknownKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[35]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2938,7 +3028,7 @@ func (x *FindUnknownKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindUnknownKeysRequest.ProtoReflect.Descriptor instead.
 func (*FindUnknownKeysRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *FindUnknownKeysRequest) GetIds() []string {
@@ -2962,7 +3052,7 @@ type FindUnknownKeysResponse struct {
 
 func (x *FindUnknownKeysResponse) Reset() {
 	*x = FindUnknownKeysResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[36]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2974,7 +3064,7 @@ func (x *FindUnknownKeysResponse) String() string {
 func (*FindUnknownKeysResponse) ProtoMessage() {}
 
 func (x *FindUnknownKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[36]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2987,7 +3077,7 @@ func (x *FindUnknownKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindUnknownKeysResponse.ProtoReflect.Descriptor instead.
 func (*FindUnknownKeysResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *FindUnknownKeysResponse) GetPositions() []uint32 {
@@ -3023,7 +3113,7 @@ type ListRulesRequest struct {
 
 func (x *ListRulesRequest) Reset() {
 	*x = ListRulesRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[37]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3035,7 +3125,7 @@ func (x *ListRulesRequest) String() string {
 func (*ListRulesRequest) ProtoMessage() {}
 
 func (x *ListRulesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[37]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3048,7 +3138,7 @@ func (x *ListRulesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRulesRequest.ProtoReflect.Descriptor instead.
 func (*ListRulesRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListRulesRequest) GetPageSize() uint32 {
@@ -3083,7 +3173,7 @@ type ListRulesResponse struct {
 
 func (x *ListRulesResponse) Reset() {
 	*x = ListRulesResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[38]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3095,7 +3185,7 @@ func (x *ListRulesResponse) String() string {
 func (*ListRulesResponse) ProtoMessage() {}
 
 func (x *ListRulesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[38]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3108,7 +3198,7 @@ func (x *ListRulesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRulesResponse.ProtoReflect.Descriptor instead.
 func (*ListRulesResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListRulesResponse) GetRules() []*Rule {
@@ -3146,7 +3236,7 @@ type ListLimitsRequest struct {
 
 func (x *ListLimitsRequest) Reset() {
 	*x = ListLimitsRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[39]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3158,7 +3248,7 @@ func (x *ListLimitsRequest) String() string {
 func (*ListLimitsRequest) ProtoMessage() {}
 
 func (x *ListLimitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[39]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3171,7 +3261,7 @@ func (x *ListLimitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLimitsRequest.ProtoReflect.Descriptor instead.
 func (*ListLimitsRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListLimitsRequest) GetPageSize() uint32 {
@@ -3213,7 +3303,7 @@ type ListLimitsResponse struct {
 
 func (x *ListLimitsResponse) Reset() {
 	*x = ListLimitsResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[40]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3225,7 +3315,7 @@ func (x *ListLimitsResponse) String() string {
 func (*ListLimitsResponse) ProtoMessage() {}
 
 func (x *ListLimitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[40]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3238,7 +3328,7 @@ func (x *ListLimitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLimitsResponse.ProtoReflect.Descriptor instead.
 func (*ListLimitsResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListLimitsResponse) GetLimits() []*Limit {
@@ -3272,7 +3362,7 @@ type ListPlansRequest struct {
 
 func (x *ListPlansRequest) Reset() {
 	*x = ListPlansRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[41]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3284,7 +3374,7 @@ func (x *ListPlansRequest) String() string {
 func (*ListPlansRequest) ProtoMessage() {}
 
 func (x *ListPlansRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[41]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3297,7 +3387,7 @@ func (x *ListPlansRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPlansRequest.ProtoReflect.Descriptor instead.
 func (*ListPlansRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListPlansRequest) GetPageSize() uint32 {
@@ -3325,7 +3415,7 @@ type ListPlansResponse struct {
 
 func (x *ListPlansResponse) Reset() {
 	*x = ListPlansResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[42]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3337,7 +3427,7 @@ func (x *ListPlansResponse) String() string {
 func (*ListPlansResponse) ProtoMessage() {}
 
 func (x *ListPlansResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[42]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3350,7 +3440,7 @@ func (x *ListPlansResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPlansResponse.ProtoReflect.Descriptor instead.
 func (*ListPlansResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListPlansResponse) GetPlans() []*PlanInfo {
@@ -3386,7 +3476,7 @@ type PlanInfo struct {
 
 func (x *PlanInfo) Reset() {
 	*x = PlanInfo{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[43]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3398,7 +3488,7 @@ func (x *PlanInfo) String() string {
 func (*PlanInfo) ProtoMessage() {}
 
 func (x *PlanInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[43]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3411,7 +3501,7 @@ func (x *PlanInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanInfo.ProtoReflect.Descriptor instead.
 func (*PlanInfo) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *PlanInfo) GetPlan() *Plan {
@@ -3438,7 +3528,7 @@ type ListIssuersRequest struct {
 
 func (x *ListIssuersRequest) Reset() {
 	*x = ListIssuersRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[44]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3450,7 +3540,7 @@ func (x *ListIssuersRequest) String() string {
 func (*ListIssuersRequest) ProtoMessage() {}
 
 func (x *ListIssuersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[44]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3463,7 +3553,7 @@ func (x *ListIssuersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListIssuersRequest.ProtoReflect.Descriptor instead.
 func (*ListIssuersRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListIssuersRequest) GetPageSize() uint32 {
@@ -3491,7 +3581,7 @@ type ListIssuersResponse struct {
 
 func (x *ListIssuersResponse) Reset() {
 	*x = ListIssuersResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[45]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3503,7 +3593,7 @@ func (x *ListIssuersResponse) String() string {
 func (*ListIssuersResponse) ProtoMessage() {}
 
 func (x *ListIssuersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[45]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3516,7 +3606,7 @@ func (x *ListIssuersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListIssuersResponse.ProtoReflect.Descriptor instead.
 func (*ListIssuersResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListIssuersResponse) GetIssuers() []*IssuerInfo {
@@ -3556,7 +3646,7 @@ type IssuerInfo struct {
 
 func (x *IssuerInfo) Reset() {
 	*x = IssuerInfo{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[46]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3568,7 +3658,7 @@ func (x *IssuerInfo) String() string {
 func (*IssuerInfo) ProtoMessage() {}
 
 func (x *IssuerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[46]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3581,7 +3671,7 @@ func (x *IssuerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssuerInfo.ProtoReflect.Descriptor instead.
 func (*IssuerInfo) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{46}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *IssuerInfo) GetIssuer() *Issuer {
@@ -3620,7 +3710,7 @@ type ListReservedScopesRequest struct {
 
 func (x *ListReservedScopesRequest) Reset() {
 	*x = ListReservedScopesRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[47]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3632,7 +3722,7 @@ func (x *ListReservedScopesRequest) String() string {
 func (*ListReservedScopesRequest) ProtoMessage() {}
 
 func (x *ListReservedScopesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[47]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3645,7 +3735,7 @@ func (x *ListReservedScopesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReservedScopesRequest.ProtoReflect.Descriptor instead.
 func (*ListReservedScopesRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{47}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 type ListReservedScopesResponse struct {
@@ -3659,7 +3749,7 @@ type ListReservedScopesResponse struct {
 
 func (x *ListReservedScopesResponse) Reset() {
 	*x = ListReservedScopesResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[48]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3671,7 +3761,7 @@ func (x *ListReservedScopesResponse) String() string {
 func (*ListReservedScopesResponse) ProtoMessage() {}
 
 func (x *ListReservedScopesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[48]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3684,7 +3774,7 @@ func (x *ListReservedScopesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReservedScopesResponse.ProtoReflect.Descriptor instead.
 func (*ListReservedScopesResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{48}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListReservedScopesResponse) GetScopes() []string {
@@ -3713,7 +3803,7 @@ type ListSessionsRequest struct {
 
 func (x *ListSessionsRequest) Reset() {
 	*x = ListSessionsRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[49]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3725,7 +3815,7 @@ func (x *ListSessionsRequest) String() string {
 func (*ListSessionsRequest) ProtoMessage() {}
 
 func (x *ListSessionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[49]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3738,7 +3828,7 @@ func (x *ListSessionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSessionsRequest.ProtoReflect.Descriptor instead.
 func (*ListSessionsRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{49}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ListSessionsRequest) GetPageSize() uint32 {
@@ -3773,7 +3863,7 @@ type ListSessionsResponse struct {
 
 func (x *ListSessionsResponse) Reset() {
 	*x = ListSessionsResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[50]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3785,7 +3875,7 @@ func (x *ListSessionsResponse) String() string {
 func (*ListSessionsResponse) ProtoMessage() {}
 
 func (x *ListSessionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[50]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3798,7 +3888,7 @@ func (x *ListSessionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSessionsResponse.ProtoReflect.Descriptor instead.
 func (*ListSessionsResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{50}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ListSessionsResponse) GetSessions() []*SessionInfo {
@@ -3834,7 +3924,7 @@ type SessionInfo struct {
 
 func (x *SessionInfo) Reset() {
 	*x = SessionInfo{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[51]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3846,7 +3936,7 @@ func (x *SessionInfo) String() string {
 func (*SessionInfo) ProtoMessage() {}
 
 func (x *SessionInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[51]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3859,7 +3949,7 @@ func (x *SessionInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionInfo.ProtoReflect.Descriptor instead.
 func (*SessionInfo) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{51}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *SessionInfo) GetId() string {
@@ -3899,7 +3989,7 @@ type ListAuditRequest struct {
 
 func (x *ListAuditRequest) Reset() {
 	*x = ListAuditRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[52]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3911,7 +4001,7 @@ func (x *ListAuditRequest) String() string {
 func (*ListAuditRequest) ProtoMessage() {}
 
 func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[52]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3924,7 +4014,7 @@ func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditRequest.ProtoReflect.Descriptor instead.
 func (*ListAuditRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{52}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ListAuditRequest) GetPageSize() uint32 {
@@ -3972,7 +4062,7 @@ type ListAuditResponse struct {
 
 func (x *ListAuditResponse) Reset() {
 	*x = ListAuditResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[53]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3984,7 +4074,7 @@ func (x *ListAuditResponse) String() string {
 func (*ListAuditResponse) ProtoMessage() {}
 
 func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[53]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3997,7 +4087,7 @@ func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{53}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ListAuditResponse) GetRecords() []*AuditRecord {
@@ -4059,7 +4149,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[54]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4071,7 +4161,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[54]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4084,7 +4174,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{54}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *AuditRecord) GetVersion() uint64 {
@@ -4240,7 +4330,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[55]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4252,7 +4342,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[55]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4265,7 +4355,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{55}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Token) GetName() string {
@@ -4319,7 +4409,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[56]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4331,7 +4421,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[56]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4344,7 +4434,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{56}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *CreateTokenRequest) GetToken() *Token {
@@ -4365,7 +4455,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[57]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4377,7 +4467,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[57]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4390,7 +4480,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{57}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *CreateTokenResponse) GetSecret() string {
@@ -4419,7 +4509,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[58]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4431,7 +4521,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[58]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4444,7 +4534,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{58}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *RevokeTokenRequest) GetName() string {
@@ -4470,7 +4560,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[59]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4482,7 +4572,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[59]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4495,7 +4585,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{59}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *RevokeTokenResponse) GetVersion() uint64 {
@@ -4515,7 +4605,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[60]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4527,7 +4617,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[60]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4540,7 +4630,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{60}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ListTokensRequest) GetPageSize() uint32 {
@@ -4567,7 +4657,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[61]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4579,7 +4669,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[61]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4592,7 +4682,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{61}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -4617,7 +4707,7 @@ type WhoAmIRequest struct {
 
 func (x *WhoAmIRequest) Reset() {
 	*x = WhoAmIRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[62]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4629,7 +4719,7 @@ func (x *WhoAmIRequest) String() string {
 func (*WhoAmIRequest) ProtoMessage() {}
 
 func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[62]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4642,7 +4732,7 @@ func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhoAmIRequest.ProtoReflect.Descriptor instead.
 func (*WhoAmIRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{62}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{63}
 }
 
 type WhoAmIResponse struct {
@@ -4658,7 +4748,7 @@ type WhoAmIResponse struct {
 
 func (x *WhoAmIResponse) Reset() {
 	*x = WhoAmIResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[63]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4670,7 +4760,7 @@ func (x *WhoAmIResponse) String() string {
 func (*WhoAmIResponse) ProtoMessage() {}
 
 func (x *WhoAmIResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[63]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4683,7 +4773,7 @@ func (x *WhoAmIResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhoAmIResponse.ProtoReflect.Descriptor instead.
 func (*WhoAmIResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{63}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *WhoAmIResponse) GetActor() string {
@@ -4721,7 +4811,7 @@ type AddMemberRequest struct {
 	// Where it listens for other nodes.
 	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	// A version that you have just read. The request fails with `failed_precondition` if the keeper was added, moved, promoted or
-	// removed after it. So a try that arrives late undoes no later one. It is ignored before format 10.
+	// removed after it. So a try that arrives late undoes no later one.
 	IfUnchangedSince *uint64 `protobuf:"varint,3,opt,name=if_unchanged_since,json=ifUnchangedSince,proto3,oneof" json:"if_unchanged_since,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -4729,7 +4819,7 @@ type AddMemberRequest struct {
 
 func (x *AddMemberRequest) Reset() {
 	*x = AddMemberRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[64]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4741,7 +4831,7 @@ func (x *AddMemberRequest) String() string {
 func (*AddMemberRequest) ProtoMessage() {}
 
 func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[64]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4754,7 +4844,7 @@ func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberRequest.ProtoReflect.Descriptor instead.
 func (*AddMemberRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{64}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *AddMemberRequest) GetName() string {
@@ -4786,7 +4876,7 @@ type AddMemberResponse struct {
 
 func (x *AddMemberResponse) Reset() {
 	*x = AddMemberResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[65]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4798,7 +4888,7 @@ func (x *AddMemberResponse) String() string {
 func (*AddMemberResponse) ProtoMessage() {}
 
 func (x *AddMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[65]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4811,7 +4901,7 @@ func (x *AddMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberResponse.ProtoReflect.Descriptor instead.
 func (*AddMemberResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{65}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{66}
 }
 
 type PromoteMemberRequest struct {
@@ -4825,7 +4915,7 @@ type PromoteMemberRequest struct {
 
 func (x *PromoteMemberRequest) Reset() {
 	*x = PromoteMemberRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[66]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4837,7 +4927,7 @@ func (x *PromoteMemberRequest) String() string {
 func (*PromoteMemberRequest) ProtoMessage() {}
 
 func (x *PromoteMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[66]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4850,7 +4940,7 @@ func (x *PromoteMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromoteMemberRequest.ProtoReflect.Descriptor instead.
 func (*PromoteMemberRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{66}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *PromoteMemberRequest) GetName() string {
@@ -4875,7 +4965,7 @@ type PromoteMemberResponse struct {
 
 func (x *PromoteMemberResponse) Reset() {
 	*x = PromoteMemberResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[67]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4887,7 +4977,7 @@ func (x *PromoteMemberResponse) String() string {
 func (*PromoteMemberResponse) ProtoMessage() {}
 
 func (x *PromoteMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[67]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4900,7 +4990,7 @@ func (x *PromoteMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromoteMemberResponse.ProtoReflect.Descriptor instead.
 func (*PromoteMemberResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{67}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{68}
 }
 
 type RemoveMemberRequest struct {
@@ -4914,7 +5004,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[68]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4926,7 +5016,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[68]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4939,7 +5029,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{68}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *RemoveMemberRequest) GetName() string {
@@ -4964,7 +5054,7 @@ type RemoveMemberResponse struct {
 
 func (x *RemoveMemberResponse) Reset() {
 	*x = RemoveMemberResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[69]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4976,7 +5066,7 @@ func (x *RemoveMemberResponse) String() string {
 func (*RemoveMemberResponse) ProtoMessage() {}
 
 func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[69]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4989,7 +5079,7 @@ func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberResponse.ProtoReflect.Descriptor instead.
 func (*RemoveMemberResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{69}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{70}
 }
 
 type VouchRequest struct {
@@ -5000,7 +5090,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[70]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5012,7 +5102,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[70]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5025,7 +5115,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{70}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{71}
 }
 
 type VouchResponse struct {
@@ -5038,7 +5128,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[71]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5050,7 +5140,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[71]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5063,7 +5153,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{71}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *VouchResponse) GetClosesWindows() bool {
@@ -5084,7 +5174,7 @@ type FinishRestoreRequest struct {
 
 func (x *FinishRestoreRequest) Reset() {
 	*x = FinishRestoreRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[72]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5096,7 +5186,7 @@ func (x *FinishRestoreRequest) String() string {
 func (*FinishRestoreRequest) ProtoMessage() {}
 
 func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[72]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5109,7 +5199,7 @@ func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreRequest.ProtoReflect.Descriptor instead.
 func (*FinishRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{72}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *FinishRestoreRequest) GetReplayed() uint64 {
@@ -5130,7 +5220,7 @@ type FinishRestoreResponse struct {
 
 func (x *FinishRestoreResponse) Reset() {
 	*x = FinishRestoreResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[73]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5142,7 +5232,7 @@ func (x *FinishRestoreResponse) String() string {
 func (*FinishRestoreResponse) ProtoMessage() {}
 
 func (x *FinishRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[73]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5155,7 +5245,7 @@ func (x *FinishRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreResponse.ProtoReflect.Descriptor instead.
 func (*FinishRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{73}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *FinishRestoreResponse) GetVersion() uint64 {
@@ -5180,7 +5270,7 @@ type EndRestoredSessionsRequest struct {
 
 func (x *EndRestoredSessionsRequest) Reset() {
 	*x = EndRestoredSessionsRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[74]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5192,7 +5282,7 @@ func (x *EndRestoredSessionsRequest) String() string {
 func (*EndRestoredSessionsRequest) ProtoMessage() {}
 
 func (x *EndRestoredSessionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[74]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5205,7 +5295,7 @@ func (x *EndRestoredSessionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndRestoredSessionsRequest.ProtoReflect.Descriptor instead.
 func (*EndRestoredSessionsRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{74}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{75}
 }
 
 type EndRestoredSessionsResponse struct {
@@ -5219,7 +5309,7 @@ type EndRestoredSessionsResponse struct {
 
 func (x *EndRestoredSessionsResponse) Reset() {
 	*x = EndRestoredSessionsResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[75]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5231,7 +5321,7 @@ func (x *EndRestoredSessionsResponse) String() string {
 func (*EndRestoredSessionsResponse) ProtoMessage() {}
 
 func (x *EndRestoredSessionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[75]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5244,7 +5334,7 @@ func (x *EndRestoredSessionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndRestoredSessionsResponse.ProtoReflect.Descriptor instead.
 func (*EndRestoredSessionsResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{75}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *EndRestoredSessionsResponse) GetVersion() uint64 {
@@ -5274,7 +5364,7 @@ type VoidedClaim struct {
 
 func (x *VoidedClaim) Reset() {
 	*x = VoidedClaim{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[76]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5286,7 +5376,7 @@ func (x *VoidedClaim) String() string {
 func (*VoidedClaim) ProtoMessage() {}
 
 func (x *VoidedClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[76]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5299,7 +5389,7 @@ func (x *VoidedClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoidedClaim.ProtoReflect.Descriptor instead.
 func (*VoidedClaim) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{76}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *VoidedClaim) GetId() string {
@@ -5326,7 +5416,7 @@ type RestoreClaimsRequest struct {
 
 func (x *RestoreClaimsRequest) Reset() {
 	*x = RestoreClaimsRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[77]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5338,7 +5428,7 @@ func (x *RestoreClaimsRequest) String() string {
 func (*RestoreClaimsRequest) ProtoMessage() {}
 
 func (x *RestoreClaimsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[77]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5351,7 +5441,7 @@ func (x *RestoreClaimsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreClaimsRequest.ProtoReflect.Descriptor instead.
 func (*RestoreClaimsRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{77}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *RestoreClaimsRequest) GetClaims() []*VoidedClaim {
@@ -5370,7 +5460,7 @@ type RestoreClaimsResponse struct {
 
 func (x *RestoreClaimsResponse) Reset() {
 	*x = RestoreClaimsResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[78]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5382,7 +5472,7 @@ func (x *RestoreClaimsResponse) String() string {
 func (*RestoreClaimsResponse) ProtoMessage() {}
 
 func (x *RestoreClaimsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[78]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5395,7 +5485,7 @@ func (x *RestoreClaimsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreClaimsResponse.ProtoReflect.Descriptor instead.
 func (*RestoreClaimsResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{78}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *RestoreClaimsResponse) GetVersion() uint64 {
@@ -5417,7 +5507,7 @@ type ConfirmTimeRequest struct {
 
 func (x *ConfirmTimeRequest) Reset() {
 	*x = ConfirmTimeRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[79]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5429,7 +5519,7 @@ func (x *ConfirmTimeRequest) String() string {
 func (*ConfirmTimeRequest) ProtoMessage() {}
 
 func (x *ConfirmTimeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[79]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5442,7 +5532,7 @@ func (x *ConfirmTimeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmTimeRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmTimeRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{79}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *ConfirmTimeRequest) GetNow() *timestamppb.Timestamp {
@@ -5468,7 +5558,7 @@ type ConfirmTimeResponse struct {
 
 func (x *ConfirmTimeResponse) Reset() {
 	*x = ConfirmTimeResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[80]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5480,7 +5570,7 @@ func (x *ConfirmTimeResponse) String() string {
 func (*ConfirmTimeResponse) ProtoMessage() {}
 
 func (x *ConfirmTimeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[80]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5493,7 +5583,7 @@ func (x *ConfirmTimeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmTimeResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmTimeResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{80}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ConfirmTimeResponse) GetTime() *LogTime {
@@ -5514,7 +5604,7 @@ type RaiseFormatRequest struct {
 
 func (x *RaiseFormatRequest) Reset() {
 	*x = RaiseFormatRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[81]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5526,7 +5616,7 @@ func (x *RaiseFormatRequest) String() string {
 func (*RaiseFormatRequest) ProtoMessage() {}
 
 func (x *RaiseFormatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[81]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5539,7 +5629,7 @@ func (x *RaiseFormatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseFormatRequest.ProtoReflect.Descriptor instead.
 func (*RaiseFormatRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{81}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *RaiseFormatRequest) GetFormat() uint32 {
@@ -5567,7 +5657,7 @@ type RaiseFormatResponse struct {
 
 func (x *RaiseFormatResponse) Reset() {
 	*x = RaiseFormatResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[82]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5579,7 +5669,7 @@ func (x *RaiseFormatResponse) String() string {
 func (*RaiseFormatResponse) ProtoMessage() {}
 
 func (x *RaiseFormatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[82]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5592,7 +5682,7 @@ func (x *RaiseFormatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseFormatResponse.ProtoReflect.Descriptor instead.
 func (*RaiseFormatResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{82}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *RaiseFormatResponse) GetVersion() uint64 {
@@ -5617,7 +5707,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[83]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5629,7 +5719,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[83]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5642,7 +5732,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{83}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{84}
 }
 
 type BackupResponse struct {
@@ -5656,7 +5746,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[84]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5668,7 +5758,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[84]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5681,7 +5771,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{84}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *BackupResponse) GetChunk() []byte {
@@ -5708,7 +5798,7 @@ type ReopenLimitsRequest struct {
 	// Grant each window its whole limit again, whatever was reported as spent. This is for reports that a thief has forged.
 	FromZero bool `protobuf:"varint,95,opt,name=from_zero,json=fromZero,proto3" json:"from_zero,omitempty"`
 	// Names the reopening, so that it grants each window once however often it is sent, for at least a day.
-	// With `all`, give every request the same id. It needs format 9.
+	// With `all`, give every request the same id.
 	Id            string `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -5716,7 +5806,7 @@ type ReopenLimitsRequest struct {
 
 func (x *ReopenLimitsRequest) Reset() {
 	*x = ReopenLimitsRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[85]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5728,7 +5818,7 @@ func (x *ReopenLimitsRequest) String() string {
 func (*ReopenLimitsRequest) ProtoMessage() {}
 
 func (x *ReopenLimitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[85]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5741,7 +5831,7 @@ func (x *ReopenLimitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReopenLimitsRequest.ProtoReflect.Descriptor instead.
 func (*ReopenLimitsRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{85}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *ReopenLimitsRequest) GetTenant() string {
@@ -5795,7 +5885,7 @@ type ReopenLimitsResponse struct {
 
 func (x *ReopenLimitsResponse) Reset() {
 	*x = ReopenLimitsResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[86]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5807,7 +5897,7 @@ func (x *ReopenLimitsResponse) String() string {
 func (*ReopenLimitsResponse) ProtoMessage() {}
 
 func (x *ReopenLimitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[86]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5820,7 +5910,7 @@ func (x *ReopenLimitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReopenLimitsResponse.ProtoReflect.Descriptor instead.
 func (*ReopenLimitsResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{86}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *ReopenLimitsResponse) GetGranted() int64 {
@@ -5862,7 +5952,7 @@ type QuotaRequest struct {
 
 func (x *QuotaRequest) Reset() {
 	*x = QuotaRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[87]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5874,7 +5964,7 @@ func (x *QuotaRequest) String() string {
 func (*QuotaRequest) ProtoMessage() {}
 
 func (x *QuotaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[87]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5887,7 +5977,7 @@ func (x *QuotaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaRequest.ProtoReflect.Descriptor instead.
 func (*QuotaRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{87}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *QuotaRequest) GetTenant() string {
@@ -5914,7 +6004,7 @@ type QuotaResponse struct {
 
 func (x *QuotaResponse) Reset() {
 	*x = QuotaResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[88]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5926,7 +6016,7 @@ func (x *QuotaResponse) String() string {
 func (*QuotaResponse) ProtoMessage() {}
 
 func (x *QuotaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[88]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5939,7 +6029,7 @@ func (x *QuotaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaResponse.ProtoReflect.Descriptor instead.
 func (*QuotaResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{88}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *QuotaResponse) GetWindows() []*QuotaWindow {
@@ -5961,9 +6051,9 @@ type QuotaWindow struct {
 	// What has yet to be drawn. Only a large limit with a long window has a reserve.
 	Reserve int64         `protobuf:"varint,5,opt,name=reserve,proto3" json:"reserve,omitempty"`
 	Shares  []*QuotaShare `protobuf:"bytes,6,rep,name=shares,proto3" json:"shares,omitempty"`
-	// By the gates that answered, and by those that stopped cleanly.
+	// By what the banks and gates that answered know, and what silent regions last reported.
 	Spent int64 `protobuf:"varint,7,opt,name=spent,proto3" json:"spent,omitempty"`
-	// Spent or held by gates that have died or did not answer, lost in a restore, or on its way between two gates.
+	// Lost with gates or banks that have died, or in a restore. In a window of under an hour, also what is on its way or at a silent node.
 	Forfeited int64 `protobuf:"varint,8,opt,name=forfeited,proto3" json:"forfeited,omitempty"`
 	// Calls that were refused because the window was spent, or in shadow would have been.
 	Refused int64 `protobuf:"varint,9,opt,name=refused,proto3" json:"refused,omitempty"`
@@ -5993,7 +6083,7 @@ type QuotaWindow struct {
 
 func (x *QuotaWindow) Reset() {
 	*x = QuotaWindow{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[89]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6005,7 +6095,7 @@ func (x *QuotaWindow) String() string {
 func (*QuotaWindow) ProtoMessage() {}
 
 func (x *QuotaWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[89]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6018,7 +6108,7 @@ func (x *QuotaWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaWindow.ProtoReflect.Descriptor instead.
 func (*QuotaWindow) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{89}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *QuotaWindow) GetName() string {
@@ -6154,7 +6244,7 @@ func (x *QuotaWindow) GetSubject() string {
 	return ""
 }
 
-// QuotaShare is what one region's gates have of a window.
+// QuotaShare is what one region's bank and gates have of a window.
 type QuotaShare struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Region string                 `protobuf:"bytes,6,opt,name=region,proto3" json:"region,omitempty"`
@@ -6166,14 +6256,17 @@ type QuotaShare struct {
 	Spent           int64 `protobuf:"varint,4,opt,name=spent,proto3" json:"spent,omitempty"`
 	RefusedWithRoom int64 `protobuf:"varint,9,opt,name=refused_with_room,json=refusedWithRoom,proto3" json:"refused_with_room,omitempty"`
 	// The region is silent, so no other can have what it has left of a window of an hour or more.
-	Unreachable   bool `protobuf:"varint,10,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
+	Unreachable bool `protobuf:"varint,10,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
+	// As in a BankStatus.
+	Bank          string   `protobuf:"bytes,11,opt,name=bank,proto3" json:"bank,omitempty"`
+	Backups       []string `protobuf:"bytes,12,rep,name=backups,proto3" json:"backups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *QuotaShare) Reset() {
 	*x = QuotaShare{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[90]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6185,7 +6278,7 @@ func (x *QuotaShare) String() string {
 func (*QuotaShare) ProtoMessage() {}
 
 func (x *QuotaShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[90]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6198,7 +6291,7 @@ func (x *QuotaShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaShare.ProtoReflect.Descriptor instead.
 func (*QuotaShare) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{90}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *QuotaShare) GetRegion() string {
@@ -6248,6 +6341,20 @@ func (x *QuotaShare) GetUnreachable() bool {
 		return x.Unreachable
 	}
 	return false
+}
+
+func (x *QuotaShare) GetBank() string {
+	if x != nil {
+		return x.Bank
+	}
+	return ""
+}
+
+func (x *QuotaShare) GetBackups() []string {
+	if x != nil {
+		return x.Backups
+	}
+	return nil
 }
 
 var File_tollgate_v1_admin_proto protoreflect.FileDescriptor
@@ -6374,7 +6481,7 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12.\n" +
 	"\x04time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x14\n" +
 	"\x05actor\x18\x04 \x01(\tR\x05actor\"\x0f\n" +
-	"\rStatusRequest\"\xf1\x04\n" +
+	"\rStatusRequest\"\xa0\x05\n" +
 	"\x0eStatusResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x18\n" +
@@ -6391,7 +6498,15 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"closedFrom\x12=\n" +
 	"\fclosed_until\x18` \x01(\v2\x1a.google.protobuf.TimestampR\vclosedUntil\x12-\n" +
 	"\aregions\x18a \x03(\v2\x13.tollgate.v1.RegionR\aregions\x12$\n" +
-	"\rawaits_replay\x18\xa4\r \x01(\bR\fawaitsReplay\"5\n" +
+	"\rawaits_replay\x18\xa4\r \x01(\bR\fawaitsReplay\x12-\n" +
+	"\x05banks\x18  \x03(\v2\x17.tollgate.v1.BankStatusR\x05banks\"\x80\x01\n" +
+	"\n" +
+	"BankStatus\x12\x16\n" +
+	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
+	"\x04bank\x18\x02 \x01(\tR\x04bank\x12\x18\n" +
+	"\abackups\x18\x03 \x03(\tR\abackups\x12\x14\n" +
+	"\x05dealt\x18\x04 \x01(\bR\x05dealt\x12\x16\n" +
+	"\x06tenure\x18\x05 \x01(\rR\x06tenure\"5\n" +
 	"\aRelease\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06format\x18\x02 \x01(\rR\x06format\"\xa3\x02\n" +
@@ -6723,7 +6838,7 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\x03per\x18! \x01(\tR\x03per\x12\x1d\n" +
 	"\asubject\x18\" \x01(\tH\x00R\asubject\x88\x01\x01B\n" +
 	"\n" +
-	"\b_subject\"\xe9\x01\n" +
+	"\b_subject\"\x97\x02\n" +
 	"\n" +
 	"QuotaShare\x12\x16\n" +
 	"\x06region\x18\x06 \x01(\tR\x06region\x12\x14\n" +
@@ -6733,7 +6848,9 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\x05spent\x18\x04 \x01(\x03R\x05spent\x12*\n" +
 	"\x11refused_with_room\x18\t \x01(\x03R\x0frefusedWithRoom\x12 \n" +
 	"\vunreachable\x18\n" +
-	" \x01(\bR\vunreachableJ\x04\b\x01\x10\x02J\x04\b\x03\x10\x04J\x04\b\x05\x10\x06*o\n" +
+	" \x01(\bR\vunreachable\x12\x12\n" +
+	"\x04bank\x18\v \x01(\tR\x04bank\x12\x18\n" +
+	"\abackups\x18\f \x03(\tR\abackupsJ\x04\b\x01\x10\x02J\x04\b\x03\x10\x04J\x04\b\x05\x10\x06*o\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tROLE_READ\x10\x01\x12\x0f\n" +
@@ -6801,7 +6918,7 @@ func file_tollgate_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_tollgate_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tollgate_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 92)
+var file_tollgate_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 93)
 var file_tollgate_v1_admin_proto_goTypes = []any{
 	(Role)(0),                           // 0: tollgate.v1.Role
 	(*ApplyRequest)(nil),                // 1: tollgate.v1.ApplyRequest
@@ -6824,264 +6941,266 @@ var file_tollgate_v1_admin_proto_goTypes = []any{
 	(*Cause)(nil),                       // 18: tollgate.v1.Cause
 	(*StatusRequest)(nil),               // 19: tollgate.v1.StatusRequest
 	(*StatusResponse)(nil),              // 20: tollgate.v1.StatusResponse
-	(*Release)(nil),                     // 21: tollgate.v1.Release
-	(*LogTime)(nil),                     // 22: tollgate.v1.LogTime
-	(*KeeperStatus)(nil),                // 23: tollgate.v1.KeeperStatus
-	(*GateStatus)(nil),                  // 24: tollgate.v1.GateStatus
-	(*Totals)(nil),                      // 25: tollgate.v1.Totals
-	(*ListTenantsRequest)(nil),          // 26: tollgate.v1.ListTenantsRequest
-	(*ListTenantsResponse)(nil),         // 27: tollgate.v1.ListTenantsResponse
-	(*ListFiledRequest)(nil),            // 28: tollgate.v1.ListFiledRequest
-	(*ListFiledResponse)(nil),           // 29: tollgate.v1.ListFiledResponse
-	(*Filed)(nil),                       // 30: tollgate.v1.Filed
-	(*ListKeysRequest)(nil),             // 31: tollgate.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),            // 32: tollgate.v1.ListKeysResponse
-	(*KeyInfo)(nil),                     // 33: tollgate.v1.KeyInfo
-	(*GetKeyRequest)(nil),               // 34: tollgate.v1.GetKeyRequest
-	(*GetKeyResponse)(nil),              // 35: tollgate.v1.GetKeyResponse
-	(*FindUnknownKeysRequest)(nil),      // 36: tollgate.v1.FindUnknownKeysRequest
-	(*FindUnknownKeysResponse)(nil),     // 37: tollgate.v1.FindUnknownKeysResponse
-	(*ListRulesRequest)(nil),            // 38: tollgate.v1.ListRulesRequest
-	(*ListRulesResponse)(nil),           // 39: tollgate.v1.ListRulesResponse
-	(*ListLimitsRequest)(nil),           // 40: tollgate.v1.ListLimitsRequest
-	(*ListLimitsResponse)(nil),          // 41: tollgate.v1.ListLimitsResponse
-	(*ListPlansRequest)(nil),            // 42: tollgate.v1.ListPlansRequest
-	(*ListPlansResponse)(nil),           // 43: tollgate.v1.ListPlansResponse
-	(*PlanInfo)(nil),                    // 44: tollgate.v1.PlanInfo
-	(*ListIssuersRequest)(nil),          // 45: tollgate.v1.ListIssuersRequest
-	(*ListIssuersResponse)(nil),         // 46: tollgate.v1.ListIssuersResponse
-	(*IssuerInfo)(nil),                  // 47: tollgate.v1.IssuerInfo
-	(*ListReservedScopesRequest)(nil),   // 48: tollgate.v1.ListReservedScopesRequest
-	(*ListReservedScopesResponse)(nil),  // 49: tollgate.v1.ListReservedScopesResponse
-	(*ListSessionsRequest)(nil),         // 50: tollgate.v1.ListSessionsRequest
-	(*ListSessionsResponse)(nil),        // 51: tollgate.v1.ListSessionsResponse
-	(*SessionInfo)(nil),                 // 52: tollgate.v1.SessionInfo
-	(*ListAuditRequest)(nil),            // 53: tollgate.v1.ListAuditRequest
-	(*ListAuditResponse)(nil),           // 54: tollgate.v1.ListAuditResponse
-	(*AuditRecord)(nil),                 // 55: tollgate.v1.AuditRecord
-	(*Token)(nil),                       // 56: tollgate.v1.Token
-	(*CreateTokenRequest)(nil),          // 57: tollgate.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),         // 58: tollgate.v1.CreateTokenResponse
-	(*RevokeTokenRequest)(nil),          // 59: tollgate.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),         // 60: tollgate.v1.RevokeTokenResponse
-	(*ListTokensRequest)(nil),           // 61: tollgate.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),          // 62: tollgate.v1.ListTokensResponse
-	(*WhoAmIRequest)(nil),               // 63: tollgate.v1.WhoAmIRequest
-	(*WhoAmIResponse)(nil),              // 64: tollgate.v1.WhoAmIResponse
-	(*AddMemberRequest)(nil),            // 65: tollgate.v1.AddMemberRequest
-	(*AddMemberResponse)(nil),           // 66: tollgate.v1.AddMemberResponse
-	(*PromoteMemberRequest)(nil),        // 67: tollgate.v1.PromoteMemberRequest
-	(*PromoteMemberResponse)(nil),       // 68: tollgate.v1.PromoteMemberResponse
-	(*RemoveMemberRequest)(nil),         // 69: tollgate.v1.RemoveMemberRequest
-	(*RemoveMemberResponse)(nil),        // 70: tollgate.v1.RemoveMemberResponse
-	(*VouchRequest)(nil),                // 71: tollgate.v1.VouchRequest
-	(*VouchResponse)(nil),               // 72: tollgate.v1.VouchResponse
-	(*FinishRestoreRequest)(nil),        // 73: tollgate.v1.FinishRestoreRequest
-	(*FinishRestoreResponse)(nil),       // 74: tollgate.v1.FinishRestoreResponse
-	(*EndRestoredSessionsRequest)(nil),  // 75: tollgate.v1.EndRestoredSessionsRequest
-	(*EndRestoredSessionsResponse)(nil), // 76: tollgate.v1.EndRestoredSessionsResponse
-	(*VoidedClaim)(nil),                 // 77: tollgate.v1.VoidedClaim
-	(*RestoreClaimsRequest)(nil),        // 78: tollgate.v1.RestoreClaimsRequest
-	(*RestoreClaimsResponse)(nil),       // 79: tollgate.v1.RestoreClaimsResponse
-	(*ConfirmTimeRequest)(nil),          // 80: tollgate.v1.ConfirmTimeRequest
-	(*ConfirmTimeResponse)(nil),         // 81: tollgate.v1.ConfirmTimeResponse
-	(*RaiseFormatRequest)(nil),          // 82: tollgate.v1.RaiseFormatRequest
-	(*RaiseFormatResponse)(nil),         // 83: tollgate.v1.RaiseFormatResponse
-	(*BackupRequest)(nil),               // 84: tollgate.v1.BackupRequest
-	(*BackupResponse)(nil),              // 85: tollgate.v1.BackupResponse
-	(*ReopenLimitsRequest)(nil),         // 86: tollgate.v1.ReopenLimitsRequest
-	(*ReopenLimitsResponse)(nil),        // 87: tollgate.v1.ReopenLimitsResponse
-	(*QuotaRequest)(nil),                // 88: tollgate.v1.QuotaRequest
-	(*QuotaResponse)(nil),               // 89: tollgate.v1.QuotaResponse
-	(*QuotaWindow)(nil),                 // 90: tollgate.v1.QuotaWindow
-	(*QuotaShare)(nil),                  // 91: tollgate.v1.QuotaShare
-	nil,                                 // 92: tollgate.v1.ExplainRequest.AttrsEntry
-	(*Change)(nil),                      // 93: tollgate.v1.Change
-	(*Tenant)(nil),                      // 94: tollgate.v1.Tenant
-	(*Rule)(nil),                        // 95: tollgate.v1.Rule
-	(*Limit)(nil),                       // 96: tollgate.v1.Limit
-	(*timestamppb.Timestamp)(nil),       // 97: google.protobuf.Timestamp
-	(*Key)(nil),                         // 98: tollgate.v1.Key
-	(*Region)(nil),                      // 99: tollgate.v1.Region
-	(*durationpb.Duration)(nil),         // 100: google.protobuf.Duration
-	(*RuleRef)(nil),                     // 101: tollgate.v1.RuleRef
-	(*LimitRef)(nil),                    // 102: tollgate.v1.LimitRef
-	(*KeyExpiry)(nil),                   // 103: tollgate.v1.KeyExpiry
-	(*Plan)(nil),                        // 104: tollgate.v1.Plan
-	(*Issuer)(nil),                      // 105: tollgate.v1.Issuer
-	(*ListUsageRequest)(nil),            // 106: tollgate.v1.ListUsageRequest
-	(*WriteOffUsageRequest)(nil),        // 107: tollgate.v1.WriteOffUsageRequest
-	(*TrafficRequest)(nil),              // 108: tollgate.v1.TrafficRequest
-	(*ShadowRulesRequest)(nil),          // 109: tollgate.v1.ShadowRulesRequest
-	(*PutRegionRequest)(nil),            // 110: tollgate.v1.PutRegionRequest
-	(*RetireRegionRequest)(nil),         // 111: tollgate.v1.RetireRegionRequest
-	(*ListUsageResponse)(nil),           // 112: tollgate.v1.ListUsageResponse
-	(*WriteOffUsageResponse)(nil),       // 113: tollgate.v1.WriteOffUsageResponse
-	(*TrafficResponse)(nil),             // 114: tollgate.v1.TrafficResponse
-	(*ShadowRulesResponse)(nil),         // 115: tollgate.v1.ShadowRulesResponse
-	(*PutRegionResponse)(nil),           // 116: tollgate.v1.PutRegionResponse
-	(*RetireRegionResponse)(nil),        // 117: tollgate.v1.RetireRegionResponse
+	(*BankStatus)(nil),                  // 21: tollgate.v1.BankStatus
+	(*Release)(nil),                     // 22: tollgate.v1.Release
+	(*LogTime)(nil),                     // 23: tollgate.v1.LogTime
+	(*KeeperStatus)(nil),                // 24: tollgate.v1.KeeperStatus
+	(*GateStatus)(nil),                  // 25: tollgate.v1.GateStatus
+	(*Totals)(nil),                      // 26: tollgate.v1.Totals
+	(*ListTenantsRequest)(nil),          // 27: tollgate.v1.ListTenantsRequest
+	(*ListTenantsResponse)(nil),         // 28: tollgate.v1.ListTenantsResponse
+	(*ListFiledRequest)(nil),            // 29: tollgate.v1.ListFiledRequest
+	(*ListFiledResponse)(nil),           // 30: tollgate.v1.ListFiledResponse
+	(*Filed)(nil),                       // 31: tollgate.v1.Filed
+	(*ListKeysRequest)(nil),             // 32: tollgate.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),            // 33: tollgate.v1.ListKeysResponse
+	(*KeyInfo)(nil),                     // 34: tollgate.v1.KeyInfo
+	(*GetKeyRequest)(nil),               // 35: tollgate.v1.GetKeyRequest
+	(*GetKeyResponse)(nil),              // 36: tollgate.v1.GetKeyResponse
+	(*FindUnknownKeysRequest)(nil),      // 37: tollgate.v1.FindUnknownKeysRequest
+	(*FindUnknownKeysResponse)(nil),     // 38: tollgate.v1.FindUnknownKeysResponse
+	(*ListRulesRequest)(nil),            // 39: tollgate.v1.ListRulesRequest
+	(*ListRulesResponse)(nil),           // 40: tollgate.v1.ListRulesResponse
+	(*ListLimitsRequest)(nil),           // 41: tollgate.v1.ListLimitsRequest
+	(*ListLimitsResponse)(nil),          // 42: tollgate.v1.ListLimitsResponse
+	(*ListPlansRequest)(nil),            // 43: tollgate.v1.ListPlansRequest
+	(*ListPlansResponse)(nil),           // 44: tollgate.v1.ListPlansResponse
+	(*PlanInfo)(nil),                    // 45: tollgate.v1.PlanInfo
+	(*ListIssuersRequest)(nil),          // 46: tollgate.v1.ListIssuersRequest
+	(*ListIssuersResponse)(nil),         // 47: tollgate.v1.ListIssuersResponse
+	(*IssuerInfo)(nil),                  // 48: tollgate.v1.IssuerInfo
+	(*ListReservedScopesRequest)(nil),   // 49: tollgate.v1.ListReservedScopesRequest
+	(*ListReservedScopesResponse)(nil),  // 50: tollgate.v1.ListReservedScopesResponse
+	(*ListSessionsRequest)(nil),         // 51: tollgate.v1.ListSessionsRequest
+	(*ListSessionsResponse)(nil),        // 52: tollgate.v1.ListSessionsResponse
+	(*SessionInfo)(nil),                 // 53: tollgate.v1.SessionInfo
+	(*ListAuditRequest)(nil),            // 54: tollgate.v1.ListAuditRequest
+	(*ListAuditResponse)(nil),           // 55: tollgate.v1.ListAuditResponse
+	(*AuditRecord)(nil),                 // 56: tollgate.v1.AuditRecord
+	(*Token)(nil),                       // 57: tollgate.v1.Token
+	(*CreateTokenRequest)(nil),          // 58: tollgate.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),         // 59: tollgate.v1.CreateTokenResponse
+	(*RevokeTokenRequest)(nil),          // 60: tollgate.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),         // 61: tollgate.v1.RevokeTokenResponse
+	(*ListTokensRequest)(nil),           // 62: tollgate.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),          // 63: tollgate.v1.ListTokensResponse
+	(*WhoAmIRequest)(nil),               // 64: tollgate.v1.WhoAmIRequest
+	(*WhoAmIResponse)(nil),              // 65: tollgate.v1.WhoAmIResponse
+	(*AddMemberRequest)(nil),            // 66: tollgate.v1.AddMemberRequest
+	(*AddMemberResponse)(nil),           // 67: tollgate.v1.AddMemberResponse
+	(*PromoteMemberRequest)(nil),        // 68: tollgate.v1.PromoteMemberRequest
+	(*PromoteMemberResponse)(nil),       // 69: tollgate.v1.PromoteMemberResponse
+	(*RemoveMemberRequest)(nil),         // 70: tollgate.v1.RemoveMemberRequest
+	(*RemoveMemberResponse)(nil),        // 71: tollgate.v1.RemoveMemberResponse
+	(*VouchRequest)(nil),                // 72: tollgate.v1.VouchRequest
+	(*VouchResponse)(nil),               // 73: tollgate.v1.VouchResponse
+	(*FinishRestoreRequest)(nil),        // 74: tollgate.v1.FinishRestoreRequest
+	(*FinishRestoreResponse)(nil),       // 75: tollgate.v1.FinishRestoreResponse
+	(*EndRestoredSessionsRequest)(nil),  // 76: tollgate.v1.EndRestoredSessionsRequest
+	(*EndRestoredSessionsResponse)(nil), // 77: tollgate.v1.EndRestoredSessionsResponse
+	(*VoidedClaim)(nil),                 // 78: tollgate.v1.VoidedClaim
+	(*RestoreClaimsRequest)(nil),        // 79: tollgate.v1.RestoreClaimsRequest
+	(*RestoreClaimsResponse)(nil),       // 80: tollgate.v1.RestoreClaimsResponse
+	(*ConfirmTimeRequest)(nil),          // 81: tollgate.v1.ConfirmTimeRequest
+	(*ConfirmTimeResponse)(nil),         // 82: tollgate.v1.ConfirmTimeResponse
+	(*RaiseFormatRequest)(nil),          // 83: tollgate.v1.RaiseFormatRequest
+	(*RaiseFormatResponse)(nil),         // 84: tollgate.v1.RaiseFormatResponse
+	(*BackupRequest)(nil),               // 85: tollgate.v1.BackupRequest
+	(*BackupResponse)(nil),              // 86: tollgate.v1.BackupResponse
+	(*ReopenLimitsRequest)(nil),         // 87: tollgate.v1.ReopenLimitsRequest
+	(*ReopenLimitsResponse)(nil),        // 88: tollgate.v1.ReopenLimitsResponse
+	(*QuotaRequest)(nil),                // 89: tollgate.v1.QuotaRequest
+	(*QuotaResponse)(nil),               // 90: tollgate.v1.QuotaResponse
+	(*QuotaWindow)(nil),                 // 91: tollgate.v1.QuotaWindow
+	(*QuotaShare)(nil),                  // 92: tollgate.v1.QuotaShare
+	nil,                                 // 93: tollgate.v1.ExplainRequest.AttrsEntry
+	(*Change)(nil),                      // 94: tollgate.v1.Change
+	(*Tenant)(nil),                      // 95: tollgate.v1.Tenant
+	(*Rule)(nil),                        // 96: tollgate.v1.Rule
+	(*Limit)(nil),                       // 97: tollgate.v1.Limit
+	(*timestamppb.Timestamp)(nil),       // 98: google.protobuf.Timestamp
+	(*Key)(nil),                         // 99: tollgate.v1.Key
+	(*Region)(nil),                      // 100: tollgate.v1.Region
+	(*durationpb.Duration)(nil),         // 101: google.protobuf.Duration
+	(*RuleRef)(nil),                     // 102: tollgate.v1.RuleRef
+	(*LimitRef)(nil),                    // 103: tollgate.v1.LimitRef
+	(*KeyExpiry)(nil),                   // 104: tollgate.v1.KeyExpiry
+	(*Plan)(nil),                        // 105: tollgate.v1.Plan
+	(*Issuer)(nil),                      // 106: tollgate.v1.Issuer
+	(*ListUsageRequest)(nil),            // 107: tollgate.v1.ListUsageRequest
+	(*WriteOffUsageRequest)(nil),        // 108: tollgate.v1.WriteOffUsageRequest
+	(*TrafficRequest)(nil),              // 109: tollgate.v1.TrafficRequest
+	(*ShadowRulesRequest)(nil),          // 110: tollgate.v1.ShadowRulesRequest
+	(*PutRegionRequest)(nil),            // 111: tollgate.v1.PutRegionRequest
+	(*RetireRegionRequest)(nil),         // 112: tollgate.v1.RetireRegionRequest
+	(*ListUsageResponse)(nil),           // 113: tollgate.v1.ListUsageResponse
+	(*WriteOffUsageResponse)(nil),       // 114: tollgate.v1.WriteOffUsageResponse
+	(*TrafficResponse)(nil),             // 115: tollgate.v1.TrafficResponse
+	(*ShadowRulesResponse)(nil),         // 116: tollgate.v1.ShadowRulesResponse
+	(*PutRegionResponse)(nil),           // 117: tollgate.v1.PutRegionResponse
+	(*RetireRegionResponse)(nil),        // 118: tollgate.v1.RetireRegionResponse
 }
 var file_tollgate_v1_admin_proto_depIdxs = []int32{
-	93,  // 0: tollgate.v1.ApplyRequest.changes:type_name -> tollgate.v1.Change
-	93,  // 1: tollgate.v1.DryRunRequest.changes:type_name -> tollgate.v1.Change
-	93,  // 2: tollgate.v1.UndoResponse.changes:type_name -> tollgate.v1.Change
-	55,  // 3: tollgate.v1.UndoResponse.undone:type_name -> tollgate.v1.AuditRecord
+	94,  // 0: tollgate.v1.ApplyRequest.changes:type_name -> tollgate.v1.Change
+	94,  // 1: tollgate.v1.DryRunRequest.changes:type_name -> tollgate.v1.Change
+	94,  // 2: tollgate.v1.UndoResponse.changes:type_name -> tollgate.v1.Change
+	56,  // 3: tollgate.v1.UndoResponse.undone:type_name -> tollgate.v1.AuditRecord
 	8,   // 4: tollgate.v1.ImportRequest.profiles:type_name -> tollgate.v1.KeyProfile
 	12,  // 5: tollgate.v1.EnforceResponse.gates:type_name -> tollgate.v1.GateEnforcement
-	92,  // 6: tollgate.v1.ExplainRequest.attrs:type_name -> tollgate.v1.ExplainRequest.AttrsEntry
-	33,  // 7: tollgate.v1.ExplainResponse.key:type_name -> tollgate.v1.KeyInfo
-	94,  // 8: tollgate.v1.ExplainResponse.tenant:type_name -> tollgate.v1.Tenant
-	95,  // 9: tollgate.v1.ExplainResponse.rule:type_name -> tollgate.v1.Rule
-	96,  // 10: tollgate.v1.ExplainResponse.limits:type_name -> tollgate.v1.Limit
-	90,  // 11: tollgate.v1.ExplainResponse.windows:type_name -> tollgate.v1.QuotaWindow
-	95,  // 12: tollgate.v1.ExplainResponse.shadow_rules:type_name -> tollgate.v1.Rule
-	97,  // 13: tollgate.v1.WhyResponse.time:type_name -> google.protobuf.Timestamp
-	98,  // 14: tollgate.v1.WhyResponse.key:type_name -> tollgate.v1.Key
-	95,  // 15: tollgate.v1.WhyResponse.rule:type_name -> tollgate.v1.Rule
+	93,  // 6: tollgate.v1.ExplainRequest.attrs:type_name -> tollgate.v1.ExplainRequest.AttrsEntry
+	34,  // 7: tollgate.v1.ExplainResponse.key:type_name -> tollgate.v1.KeyInfo
+	95,  // 8: tollgate.v1.ExplainResponse.tenant:type_name -> tollgate.v1.Tenant
+	96,  // 9: tollgate.v1.ExplainResponse.rule:type_name -> tollgate.v1.Rule
+	97,  // 10: tollgate.v1.ExplainResponse.limits:type_name -> tollgate.v1.Limit
+	91,  // 11: tollgate.v1.ExplainResponse.windows:type_name -> tollgate.v1.QuotaWindow
+	96,  // 12: tollgate.v1.ExplainResponse.shadow_rules:type_name -> tollgate.v1.Rule
+	98,  // 13: tollgate.v1.WhyResponse.time:type_name -> google.protobuf.Timestamp
+	99,  // 14: tollgate.v1.WhyResponse.key:type_name -> tollgate.v1.Key
+	96,  // 15: tollgate.v1.WhyResponse.rule:type_name -> tollgate.v1.Rule
 	17,  // 16: tollgate.v1.WhyResponse.limits:type_name -> tollgate.v1.RefusingLimit
 	18,  // 17: tollgate.v1.WhyResponse.causes:type_name -> tollgate.v1.Cause
 	18,  // 18: tollgate.v1.WhyResponse.since:type_name -> tollgate.v1.Cause
-	96,  // 19: tollgate.v1.RefusingLimit.limit:type_name -> tollgate.v1.Limit
-	97,  // 20: tollgate.v1.Cause.time:type_name -> google.protobuf.Timestamp
-	23,  // 21: tollgate.v1.StatusResponse.keepers:type_name -> tollgate.v1.KeeperStatus
-	24,  // 22: tollgate.v1.StatusResponse.gates:type_name -> tollgate.v1.GateStatus
-	25,  // 23: tollgate.v1.StatusResponse.totals:type_name -> tollgate.v1.Totals
-	22,  // 24: tollgate.v1.StatusResponse.time:type_name -> tollgate.v1.LogTime
-	97,  // 25: tollgate.v1.StatusResponse.closed_from:type_name -> google.protobuf.Timestamp
-	97,  // 26: tollgate.v1.StatusResponse.closed_until:type_name -> google.protobuf.Timestamp
-	99,  // 27: tollgate.v1.StatusResponse.regions:type_name -> tollgate.v1.Region
-	97,  // 28: tollgate.v1.LogTime.log:type_name -> google.protobuf.Timestamp
-	97,  // 29: tollgate.v1.LogTime.clocks:type_name -> google.protobuf.Timestamp
-	100, // 30: tollgate.v1.LogTime.ahead:type_name -> google.protobuf.Duration
-	100, // 31: tollgate.v1.LogTime.unsettled:type_name -> google.protobuf.Duration
-	100, // 32: tollgate.v1.LogTime.settles_in:type_name -> google.protobuf.Duration
-	21,  // 33: tollgate.v1.KeeperStatus.release:type_name -> tollgate.v1.Release
-	21,  // 34: tollgate.v1.GateStatus.release:type_name -> tollgate.v1.Release
-	94,  // 35: tollgate.v1.ListTenantsResponse.tenants:type_name -> tollgate.v1.Tenant
-	30,  // 36: tollgate.v1.ListFiledResponse.filed:type_name -> tollgate.v1.Filed
-	101, // 37: tollgate.v1.Filed.rule:type_name -> tollgate.v1.RuleRef
-	102, // 38: tollgate.v1.Filed.limit:type_name -> tollgate.v1.LimitRef
-	33,  // 39: tollgate.v1.ListKeysResponse.keys:type_name -> tollgate.v1.KeyInfo
-	97,  // 40: tollgate.v1.KeyInfo.last_used:type_name -> google.protobuf.Timestamp
-	98,  // 41: tollgate.v1.KeyInfo.key:type_name -> tollgate.v1.Key
-	97,  // 42: tollgate.v1.KeyInfo.created_at:type_name -> google.protobuf.Timestamp
-	33,  // 43: tollgate.v1.GetKeyResponse.key:type_name -> tollgate.v1.KeyInfo
-	103, // 44: tollgate.v1.GetKeyResponse.own_expiry:type_name -> tollgate.v1.KeyExpiry
-	95,  // 45: tollgate.v1.ListRulesResponse.rules:type_name -> tollgate.v1.Rule
-	96,  // 46: tollgate.v1.ListLimitsResponse.limits:type_name -> tollgate.v1.Limit
-	44,  // 47: tollgate.v1.ListPlansResponse.plans:type_name -> tollgate.v1.PlanInfo
-	104, // 48: tollgate.v1.PlanInfo.plan:type_name -> tollgate.v1.Plan
-	47,  // 49: tollgate.v1.ListIssuersResponse.issuers:type_name -> tollgate.v1.IssuerInfo
-	105, // 50: tollgate.v1.IssuerInfo.issuer:type_name -> tollgate.v1.Issuer
-	52,  // 51: tollgate.v1.ListSessionsResponse.sessions:type_name -> tollgate.v1.SessionInfo
-	97,  // 52: tollgate.v1.SessionInfo.expires_at:type_name -> google.protobuf.Timestamp
-	55,  // 53: tollgate.v1.ListAuditResponse.records:type_name -> tollgate.v1.AuditRecord
-	97,  // 54: tollgate.v1.AuditRecord.time:type_name -> google.protobuf.Timestamp
-	93,  // 55: tollgate.v1.AuditRecord.changes:type_name -> tollgate.v1.Change
-	97,  // 56: tollgate.v1.AuditRecord.latest_time:type_name -> google.protobuf.Timestamp
-	98,  // 57: tollgate.v1.AuditRecord.imported_since:type_name -> tollgate.v1.Key
-	77,  // 58: tollgate.v1.AuditRecord.voided_since:type_name -> tollgate.v1.VoidedClaim
-	93,  // 59: tollgate.v1.AuditRecord.replaced:type_name -> tollgate.v1.Change
-	0,   // 60: tollgate.v1.Token.role:type_name -> tollgate.v1.Role
-	97,  // 61: tollgate.v1.Token.expires_at:type_name -> google.protobuf.Timestamp
-	56,  // 62: tollgate.v1.CreateTokenRequest.token:type_name -> tollgate.v1.Token
-	56,  // 63: tollgate.v1.ListTokensResponse.tokens:type_name -> tollgate.v1.Token
-	0,   // 64: tollgate.v1.WhoAmIResponse.role:type_name -> tollgate.v1.Role
-	77,  // 65: tollgate.v1.RestoreClaimsRequest.claims:type_name -> tollgate.v1.VoidedClaim
-	97,  // 66: tollgate.v1.ConfirmTimeRequest.now:type_name -> google.protobuf.Timestamp
-	22,  // 67: tollgate.v1.ConfirmTimeResponse.time:type_name -> tollgate.v1.LogTime
-	90,  // 68: tollgate.v1.QuotaResponse.windows:type_name -> tollgate.v1.QuotaWindow
-	91,  // 69: tollgate.v1.QuotaWindow.shares:type_name -> tollgate.v1.QuotaShare
-	1,   // 70: tollgate.v1.AdminService.Apply:input_type -> tollgate.v1.ApplyRequest
-	3,   // 71: tollgate.v1.AdminService.DryRun:input_type -> tollgate.v1.DryRunRequest
-	28,  // 72: tollgate.v1.AdminService.ListFiled:input_type -> tollgate.v1.ListFiledRequest
-	7,   // 73: tollgate.v1.AdminService.Import:input_type -> tollgate.v1.ImportRequest
-	10,  // 74: tollgate.v1.AdminService.Enforce:input_type -> tollgate.v1.EnforceRequest
-	5,   // 75: tollgate.v1.AdminService.Undo:input_type -> tollgate.v1.UndoRequest
-	13,  // 76: tollgate.v1.AdminService.Explain:input_type -> tollgate.v1.ExplainRequest
-	15,  // 77: tollgate.v1.AdminService.Why:input_type -> tollgate.v1.WhyRequest
-	19,  // 78: tollgate.v1.AdminService.Status:input_type -> tollgate.v1.StatusRequest
-	26,  // 79: tollgate.v1.AdminService.ListTenants:input_type -> tollgate.v1.ListTenantsRequest
-	31,  // 80: tollgate.v1.AdminService.ListKeys:input_type -> tollgate.v1.ListKeysRequest
-	34,  // 81: tollgate.v1.AdminService.GetKey:input_type -> tollgate.v1.GetKeyRequest
-	36,  // 82: tollgate.v1.AdminService.FindUnknownKeys:input_type -> tollgate.v1.FindUnknownKeysRequest
-	38,  // 83: tollgate.v1.AdminService.ListRules:input_type -> tollgate.v1.ListRulesRequest
-	40,  // 84: tollgate.v1.AdminService.ListLimits:input_type -> tollgate.v1.ListLimitsRequest
-	42,  // 85: tollgate.v1.AdminService.ListPlans:input_type -> tollgate.v1.ListPlansRequest
-	45,  // 86: tollgate.v1.AdminService.ListIssuers:input_type -> tollgate.v1.ListIssuersRequest
-	48,  // 87: tollgate.v1.AdminService.ListReservedScopes:input_type -> tollgate.v1.ListReservedScopesRequest
-	50,  // 88: tollgate.v1.AdminService.ListSessions:input_type -> tollgate.v1.ListSessionsRequest
-	88,  // 89: tollgate.v1.AdminService.Quota:input_type -> tollgate.v1.QuotaRequest
-	106, // 90: tollgate.v1.AdminService.ListUsage:input_type -> tollgate.v1.ListUsageRequest
-	107, // 91: tollgate.v1.AdminService.WriteOffUsage:input_type -> tollgate.v1.WriteOffUsageRequest
-	108, // 92: tollgate.v1.AdminService.Traffic:input_type -> tollgate.v1.TrafficRequest
-	109, // 93: tollgate.v1.AdminService.ShadowRules:input_type -> tollgate.v1.ShadowRulesRequest
-	86,  // 94: tollgate.v1.AdminService.ReopenLimits:input_type -> tollgate.v1.ReopenLimitsRequest
-	53,  // 95: tollgate.v1.AdminService.ListAudit:input_type -> tollgate.v1.ListAuditRequest
-	57,  // 96: tollgate.v1.AdminService.CreateToken:input_type -> tollgate.v1.CreateTokenRequest
-	59,  // 97: tollgate.v1.AdminService.RevokeToken:input_type -> tollgate.v1.RevokeTokenRequest
-	61,  // 98: tollgate.v1.AdminService.ListTokens:input_type -> tollgate.v1.ListTokensRequest
-	63,  // 99: tollgate.v1.AdminService.WhoAmI:input_type -> tollgate.v1.WhoAmIRequest
-	65,  // 100: tollgate.v1.AdminService.AddMember:input_type -> tollgate.v1.AddMemberRequest
-	67,  // 101: tollgate.v1.AdminService.PromoteMember:input_type -> tollgate.v1.PromoteMemberRequest
-	69,  // 102: tollgate.v1.AdminService.RemoveMember:input_type -> tollgate.v1.RemoveMemberRequest
-	110, // 103: tollgate.v1.AdminService.PutRegion:input_type -> tollgate.v1.PutRegionRequest
-	111, // 104: tollgate.v1.AdminService.RetireRegion:input_type -> tollgate.v1.RetireRegionRequest
-	71,  // 105: tollgate.v1.AdminService.Vouch:input_type -> tollgate.v1.VouchRequest
-	75,  // 106: tollgate.v1.AdminService.EndRestoredSessions:input_type -> tollgate.v1.EndRestoredSessionsRequest
-	78,  // 107: tollgate.v1.AdminService.RestoreClaims:input_type -> tollgate.v1.RestoreClaimsRequest
-	73,  // 108: tollgate.v1.AdminService.FinishRestore:input_type -> tollgate.v1.FinishRestoreRequest
-	80,  // 109: tollgate.v1.AdminService.ConfirmTime:input_type -> tollgate.v1.ConfirmTimeRequest
-	82,  // 110: tollgate.v1.AdminService.RaiseFormat:input_type -> tollgate.v1.RaiseFormatRequest
-	84,  // 111: tollgate.v1.AdminService.Backup:input_type -> tollgate.v1.BackupRequest
-	2,   // 112: tollgate.v1.AdminService.Apply:output_type -> tollgate.v1.ApplyResponse
-	4,   // 113: tollgate.v1.AdminService.DryRun:output_type -> tollgate.v1.DryRunResponse
-	29,  // 114: tollgate.v1.AdminService.ListFiled:output_type -> tollgate.v1.ListFiledResponse
-	9,   // 115: tollgate.v1.AdminService.Import:output_type -> tollgate.v1.ImportResponse
-	11,  // 116: tollgate.v1.AdminService.Enforce:output_type -> tollgate.v1.EnforceResponse
-	6,   // 117: tollgate.v1.AdminService.Undo:output_type -> tollgate.v1.UndoResponse
-	14,  // 118: tollgate.v1.AdminService.Explain:output_type -> tollgate.v1.ExplainResponse
-	16,  // 119: tollgate.v1.AdminService.Why:output_type -> tollgate.v1.WhyResponse
-	20,  // 120: tollgate.v1.AdminService.Status:output_type -> tollgate.v1.StatusResponse
-	27,  // 121: tollgate.v1.AdminService.ListTenants:output_type -> tollgate.v1.ListTenantsResponse
-	32,  // 122: tollgate.v1.AdminService.ListKeys:output_type -> tollgate.v1.ListKeysResponse
-	35,  // 123: tollgate.v1.AdminService.GetKey:output_type -> tollgate.v1.GetKeyResponse
-	37,  // 124: tollgate.v1.AdminService.FindUnknownKeys:output_type -> tollgate.v1.FindUnknownKeysResponse
-	39,  // 125: tollgate.v1.AdminService.ListRules:output_type -> tollgate.v1.ListRulesResponse
-	41,  // 126: tollgate.v1.AdminService.ListLimits:output_type -> tollgate.v1.ListLimitsResponse
-	43,  // 127: tollgate.v1.AdminService.ListPlans:output_type -> tollgate.v1.ListPlansResponse
-	46,  // 128: tollgate.v1.AdminService.ListIssuers:output_type -> tollgate.v1.ListIssuersResponse
-	49,  // 129: tollgate.v1.AdminService.ListReservedScopes:output_type -> tollgate.v1.ListReservedScopesResponse
-	51,  // 130: tollgate.v1.AdminService.ListSessions:output_type -> tollgate.v1.ListSessionsResponse
-	89,  // 131: tollgate.v1.AdminService.Quota:output_type -> tollgate.v1.QuotaResponse
-	112, // 132: tollgate.v1.AdminService.ListUsage:output_type -> tollgate.v1.ListUsageResponse
-	113, // 133: tollgate.v1.AdminService.WriteOffUsage:output_type -> tollgate.v1.WriteOffUsageResponse
-	114, // 134: tollgate.v1.AdminService.Traffic:output_type -> tollgate.v1.TrafficResponse
-	115, // 135: tollgate.v1.AdminService.ShadowRules:output_type -> tollgate.v1.ShadowRulesResponse
-	87,  // 136: tollgate.v1.AdminService.ReopenLimits:output_type -> tollgate.v1.ReopenLimitsResponse
-	54,  // 137: tollgate.v1.AdminService.ListAudit:output_type -> tollgate.v1.ListAuditResponse
-	58,  // 138: tollgate.v1.AdminService.CreateToken:output_type -> tollgate.v1.CreateTokenResponse
-	60,  // 139: tollgate.v1.AdminService.RevokeToken:output_type -> tollgate.v1.RevokeTokenResponse
-	62,  // 140: tollgate.v1.AdminService.ListTokens:output_type -> tollgate.v1.ListTokensResponse
-	64,  // 141: tollgate.v1.AdminService.WhoAmI:output_type -> tollgate.v1.WhoAmIResponse
-	66,  // 142: tollgate.v1.AdminService.AddMember:output_type -> tollgate.v1.AddMemberResponse
-	68,  // 143: tollgate.v1.AdminService.PromoteMember:output_type -> tollgate.v1.PromoteMemberResponse
-	70,  // 144: tollgate.v1.AdminService.RemoveMember:output_type -> tollgate.v1.RemoveMemberResponse
-	116, // 145: tollgate.v1.AdminService.PutRegion:output_type -> tollgate.v1.PutRegionResponse
-	117, // 146: tollgate.v1.AdminService.RetireRegion:output_type -> tollgate.v1.RetireRegionResponse
-	72,  // 147: tollgate.v1.AdminService.Vouch:output_type -> tollgate.v1.VouchResponse
-	76,  // 148: tollgate.v1.AdminService.EndRestoredSessions:output_type -> tollgate.v1.EndRestoredSessionsResponse
-	79,  // 149: tollgate.v1.AdminService.RestoreClaims:output_type -> tollgate.v1.RestoreClaimsResponse
-	74,  // 150: tollgate.v1.AdminService.FinishRestore:output_type -> tollgate.v1.FinishRestoreResponse
-	81,  // 151: tollgate.v1.AdminService.ConfirmTime:output_type -> tollgate.v1.ConfirmTimeResponse
-	83,  // 152: tollgate.v1.AdminService.RaiseFormat:output_type -> tollgate.v1.RaiseFormatResponse
-	85,  // 153: tollgate.v1.AdminService.Backup:output_type -> tollgate.v1.BackupResponse
-	112, // [112:154] is the sub-list for method output_type
-	70,  // [70:112] is the sub-list for method input_type
-	70,  // [70:70] is the sub-list for extension type_name
-	70,  // [70:70] is the sub-list for extension extendee
-	0,   // [0:70] is the sub-list for field type_name
+	97,  // 19: tollgate.v1.RefusingLimit.limit:type_name -> tollgate.v1.Limit
+	98,  // 20: tollgate.v1.Cause.time:type_name -> google.protobuf.Timestamp
+	24,  // 21: tollgate.v1.StatusResponse.keepers:type_name -> tollgate.v1.KeeperStatus
+	25,  // 22: tollgate.v1.StatusResponse.gates:type_name -> tollgate.v1.GateStatus
+	26,  // 23: tollgate.v1.StatusResponse.totals:type_name -> tollgate.v1.Totals
+	23,  // 24: tollgate.v1.StatusResponse.time:type_name -> tollgate.v1.LogTime
+	98,  // 25: tollgate.v1.StatusResponse.closed_from:type_name -> google.protobuf.Timestamp
+	98,  // 26: tollgate.v1.StatusResponse.closed_until:type_name -> google.protobuf.Timestamp
+	100, // 27: tollgate.v1.StatusResponse.regions:type_name -> tollgate.v1.Region
+	21,  // 28: tollgate.v1.StatusResponse.banks:type_name -> tollgate.v1.BankStatus
+	98,  // 29: tollgate.v1.LogTime.log:type_name -> google.protobuf.Timestamp
+	98,  // 30: tollgate.v1.LogTime.clocks:type_name -> google.protobuf.Timestamp
+	101, // 31: tollgate.v1.LogTime.ahead:type_name -> google.protobuf.Duration
+	101, // 32: tollgate.v1.LogTime.unsettled:type_name -> google.protobuf.Duration
+	101, // 33: tollgate.v1.LogTime.settles_in:type_name -> google.protobuf.Duration
+	22,  // 34: tollgate.v1.KeeperStatus.release:type_name -> tollgate.v1.Release
+	22,  // 35: tollgate.v1.GateStatus.release:type_name -> tollgate.v1.Release
+	95,  // 36: tollgate.v1.ListTenantsResponse.tenants:type_name -> tollgate.v1.Tenant
+	31,  // 37: tollgate.v1.ListFiledResponse.filed:type_name -> tollgate.v1.Filed
+	102, // 38: tollgate.v1.Filed.rule:type_name -> tollgate.v1.RuleRef
+	103, // 39: tollgate.v1.Filed.limit:type_name -> tollgate.v1.LimitRef
+	34,  // 40: tollgate.v1.ListKeysResponse.keys:type_name -> tollgate.v1.KeyInfo
+	98,  // 41: tollgate.v1.KeyInfo.last_used:type_name -> google.protobuf.Timestamp
+	99,  // 42: tollgate.v1.KeyInfo.key:type_name -> tollgate.v1.Key
+	98,  // 43: tollgate.v1.KeyInfo.created_at:type_name -> google.protobuf.Timestamp
+	34,  // 44: tollgate.v1.GetKeyResponse.key:type_name -> tollgate.v1.KeyInfo
+	104, // 45: tollgate.v1.GetKeyResponse.own_expiry:type_name -> tollgate.v1.KeyExpiry
+	96,  // 46: tollgate.v1.ListRulesResponse.rules:type_name -> tollgate.v1.Rule
+	97,  // 47: tollgate.v1.ListLimitsResponse.limits:type_name -> tollgate.v1.Limit
+	45,  // 48: tollgate.v1.ListPlansResponse.plans:type_name -> tollgate.v1.PlanInfo
+	105, // 49: tollgate.v1.PlanInfo.plan:type_name -> tollgate.v1.Plan
+	48,  // 50: tollgate.v1.ListIssuersResponse.issuers:type_name -> tollgate.v1.IssuerInfo
+	106, // 51: tollgate.v1.IssuerInfo.issuer:type_name -> tollgate.v1.Issuer
+	53,  // 52: tollgate.v1.ListSessionsResponse.sessions:type_name -> tollgate.v1.SessionInfo
+	98,  // 53: tollgate.v1.SessionInfo.expires_at:type_name -> google.protobuf.Timestamp
+	56,  // 54: tollgate.v1.ListAuditResponse.records:type_name -> tollgate.v1.AuditRecord
+	98,  // 55: tollgate.v1.AuditRecord.time:type_name -> google.protobuf.Timestamp
+	94,  // 56: tollgate.v1.AuditRecord.changes:type_name -> tollgate.v1.Change
+	98,  // 57: tollgate.v1.AuditRecord.latest_time:type_name -> google.protobuf.Timestamp
+	99,  // 58: tollgate.v1.AuditRecord.imported_since:type_name -> tollgate.v1.Key
+	78,  // 59: tollgate.v1.AuditRecord.voided_since:type_name -> tollgate.v1.VoidedClaim
+	94,  // 60: tollgate.v1.AuditRecord.replaced:type_name -> tollgate.v1.Change
+	0,   // 61: tollgate.v1.Token.role:type_name -> tollgate.v1.Role
+	98,  // 62: tollgate.v1.Token.expires_at:type_name -> google.protobuf.Timestamp
+	57,  // 63: tollgate.v1.CreateTokenRequest.token:type_name -> tollgate.v1.Token
+	57,  // 64: tollgate.v1.ListTokensResponse.tokens:type_name -> tollgate.v1.Token
+	0,   // 65: tollgate.v1.WhoAmIResponse.role:type_name -> tollgate.v1.Role
+	78,  // 66: tollgate.v1.RestoreClaimsRequest.claims:type_name -> tollgate.v1.VoidedClaim
+	98,  // 67: tollgate.v1.ConfirmTimeRequest.now:type_name -> google.protobuf.Timestamp
+	23,  // 68: tollgate.v1.ConfirmTimeResponse.time:type_name -> tollgate.v1.LogTime
+	91,  // 69: tollgate.v1.QuotaResponse.windows:type_name -> tollgate.v1.QuotaWindow
+	92,  // 70: tollgate.v1.QuotaWindow.shares:type_name -> tollgate.v1.QuotaShare
+	1,   // 71: tollgate.v1.AdminService.Apply:input_type -> tollgate.v1.ApplyRequest
+	3,   // 72: tollgate.v1.AdminService.DryRun:input_type -> tollgate.v1.DryRunRequest
+	29,  // 73: tollgate.v1.AdminService.ListFiled:input_type -> tollgate.v1.ListFiledRequest
+	7,   // 74: tollgate.v1.AdminService.Import:input_type -> tollgate.v1.ImportRequest
+	10,  // 75: tollgate.v1.AdminService.Enforce:input_type -> tollgate.v1.EnforceRequest
+	5,   // 76: tollgate.v1.AdminService.Undo:input_type -> tollgate.v1.UndoRequest
+	13,  // 77: tollgate.v1.AdminService.Explain:input_type -> tollgate.v1.ExplainRequest
+	15,  // 78: tollgate.v1.AdminService.Why:input_type -> tollgate.v1.WhyRequest
+	19,  // 79: tollgate.v1.AdminService.Status:input_type -> tollgate.v1.StatusRequest
+	27,  // 80: tollgate.v1.AdminService.ListTenants:input_type -> tollgate.v1.ListTenantsRequest
+	32,  // 81: tollgate.v1.AdminService.ListKeys:input_type -> tollgate.v1.ListKeysRequest
+	35,  // 82: tollgate.v1.AdminService.GetKey:input_type -> tollgate.v1.GetKeyRequest
+	37,  // 83: tollgate.v1.AdminService.FindUnknownKeys:input_type -> tollgate.v1.FindUnknownKeysRequest
+	39,  // 84: tollgate.v1.AdminService.ListRules:input_type -> tollgate.v1.ListRulesRequest
+	41,  // 85: tollgate.v1.AdminService.ListLimits:input_type -> tollgate.v1.ListLimitsRequest
+	43,  // 86: tollgate.v1.AdminService.ListPlans:input_type -> tollgate.v1.ListPlansRequest
+	46,  // 87: tollgate.v1.AdminService.ListIssuers:input_type -> tollgate.v1.ListIssuersRequest
+	49,  // 88: tollgate.v1.AdminService.ListReservedScopes:input_type -> tollgate.v1.ListReservedScopesRequest
+	51,  // 89: tollgate.v1.AdminService.ListSessions:input_type -> tollgate.v1.ListSessionsRequest
+	89,  // 90: tollgate.v1.AdminService.Quota:input_type -> tollgate.v1.QuotaRequest
+	107, // 91: tollgate.v1.AdminService.ListUsage:input_type -> tollgate.v1.ListUsageRequest
+	108, // 92: tollgate.v1.AdminService.WriteOffUsage:input_type -> tollgate.v1.WriteOffUsageRequest
+	109, // 93: tollgate.v1.AdminService.Traffic:input_type -> tollgate.v1.TrafficRequest
+	110, // 94: tollgate.v1.AdminService.ShadowRules:input_type -> tollgate.v1.ShadowRulesRequest
+	87,  // 95: tollgate.v1.AdminService.ReopenLimits:input_type -> tollgate.v1.ReopenLimitsRequest
+	54,  // 96: tollgate.v1.AdminService.ListAudit:input_type -> tollgate.v1.ListAuditRequest
+	58,  // 97: tollgate.v1.AdminService.CreateToken:input_type -> tollgate.v1.CreateTokenRequest
+	60,  // 98: tollgate.v1.AdminService.RevokeToken:input_type -> tollgate.v1.RevokeTokenRequest
+	62,  // 99: tollgate.v1.AdminService.ListTokens:input_type -> tollgate.v1.ListTokensRequest
+	64,  // 100: tollgate.v1.AdminService.WhoAmI:input_type -> tollgate.v1.WhoAmIRequest
+	66,  // 101: tollgate.v1.AdminService.AddMember:input_type -> tollgate.v1.AddMemberRequest
+	68,  // 102: tollgate.v1.AdminService.PromoteMember:input_type -> tollgate.v1.PromoteMemberRequest
+	70,  // 103: tollgate.v1.AdminService.RemoveMember:input_type -> tollgate.v1.RemoveMemberRequest
+	111, // 104: tollgate.v1.AdminService.PutRegion:input_type -> tollgate.v1.PutRegionRequest
+	112, // 105: tollgate.v1.AdminService.RetireRegion:input_type -> tollgate.v1.RetireRegionRequest
+	72,  // 106: tollgate.v1.AdminService.Vouch:input_type -> tollgate.v1.VouchRequest
+	76,  // 107: tollgate.v1.AdminService.EndRestoredSessions:input_type -> tollgate.v1.EndRestoredSessionsRequest
+	79,  // 108: tollgate.v1.AdminService.RestoreClaims:input_type -> tollgate.v1.RestoreClaimsRequest
+	74,  // 109: tollgate.v1.AdminService.FinishRestore:input_type -> tollgate.v1.FinishRestoreRequest
+	81,  // 110: tollgate.v1.AdminService.ConfirmTime:input_type -> tollgate.v1.ConfirmTimeRequest
+	83,  // 111: tollgate.v1.AdminService.RaiseFormat:input_type -> tollgate.v1.RaiseFormatRequest
+	85,  // 112: tollgate.v1.AdminService.Backup:input_type -> tollgate.v1.BackupRequest
+	2,   // 113: tollgate.v1.AdminService.Apply:output_type -> tollgate.v1.ApplyResponse
+	4,   // 114: tollgate.v1.AdminService.DryRun:output_type -> tollgate.v1.DryRunResponse
+	30,  // 115: tollgate.v1.AdminService.ListFiled:output_type -> tollgate.v1.ListFiledResponse
+	9,   // 116: tollgate.v1.AdminService.Import:output_type -> tollgate.v1.ImportResponse
+	11,  // 117: tollgate.v1.AdminService.Enforce:output_type -> tollgate.v1.EnforceResponse
+	6,   // 118: tollgate.v1.AdminService.Undo:output_type -> tollgate.v1.UndoResponse
+	14,  // 119: tollgate.v1.AdminService.Explain:output_type -> tollgate.v1.ExplainResponse
+	16,  // 120: tollgate.v1.AdminService.Why:output_type -> tollgate.v1.WhyResponse
+	20,  // 121: tollgate.v1.AdminService.Status:output_type -> tollgate.v1.StatusResponse
+	28,  // 122: tollgate.v1.AdminService.ListTenants:output_type -> tollgate.v1.ListTenantsResponse
+	33,  // 123: tollgate.v1.AdminService.ListKeys:output_type -> tollgate.v1.ListKeysResponse
+	36,  // 124: tollgate.v1.AdminService.GetKey:output_type -> tollgate.v1.GetKeyResponse
+	38,  // 125: tollgate.v1.AdminService.FindUnknownKeys:output_type -> tollgate.v1.FindUnknownKeysResponse
+	40,  // 126: tollgate.v1.AdminService.ListRules:output_type -> tollgate.v1.ListRulesResponse
+	42,  // 127: tollgate.v1.AdminService.ListLimits:output_type -> tollgate.v1.ListLimitsResponse
+	44,  // 128: tollgate.v1.AdminService.ListPlans:output_type -> tollgate.v1.ListPlansResponse
+	47,  // 129: tollgate.v1.AdminService.ListIssuers:output_type -> tollgate.v1.ListIssuersResponse
+	50,  // 130: tollgate.v1.AdminService.ListReservedScopes:output_type -> tollgate.v1.ListReservedScopesResponse
+	52,  // 131: tollgate.v1.AdminService.ListSessions:output_type -> tollgate.v1.ListSessionsResponse
+	90,  // 132: tollgate.v1.AdminService.Quota:output_type -> tollgate.v1.QuotaResponse
+	113, // 133: tollgate.v1.AdminService.ListUsage:output_type -> tollgate.v1.ListUsageResponse
+	114, // 134: tollgate.v1.AdminService.WriteOffUsage:output_type -> tollgate.v1.WriteOffUsageResponse
+	115, // 135: tollgate.v1.AdminService.Traffic:output_type -> tollgate.v1.TrafficResponse
+	116, // 136: tollgate.v1.AdminService.ShadowRules:output_type -> tollgate.v1.ShadowRulesResponse
+	88,  // 137: tollgate.v1.AdminService.ReopenLimits:output_type -> tollgate.v1.ReopenLimitsResponse
+	55,  // 138: tollgate.v1.AdminService.ListAudit:output_type -> tollgate.v1.ListAuditResponse
+	59,  // 139: tollgate.v1.AdminService.CreateToken:output_type -> tollgate.v1.CreateTokenResponse
+	61,  // 140: tollgate.v1.AdminService.RevokeToken:output_type -> tollgate.v1.RevokeTokenResponse
+	63,  // 141: tollgate.v1.AdminService.ListTokens:output_type -> tollgate.v1.ListTokensResponse
+	65,  // 142: tollgate.v1.AdminService.WhoAmI:output_type -> tollgate.v1.WhoAmIResponse
+	67,  // 143: tollgate.v1.AdminService.AddMember:output_type -> tollgate.v1.AddMemberResponse
+	69,  // 144: tollgate.v1.AdminService.PromoteMember:output_type -> tollgate.v1.PromoteMemberResponse
+	71,  // 145: tollgate.v1.AdminService.RemoveMember:output_type -> tollgate.v1.RemoveMemberResponse
+	117, // 146: tollgate.v1.AdminService.PutRegion:output_type -> tollgate.v1.PutRegionResponse
+	118, // 147: tollgate.v1.AdminService.RetireRegion:output_type -> tollgate.v1.RetireRegionResponse
+	73,  // 148: tollgate.v1.AdminService.Vouch:output_type -> tollgate.v1.VouchResponse
+	77,  // 149: tollgate.v1.AdminService.EndRestoredSessions:output_type -> tollgate.v1.EndRestoredSessionsResponse
+	80,  // 150: tollgate.v1.AdminService.RestoreClaims:output_type -> tollgate.v1.RestoreClaimsResponse
+	75,  // 151: tollgate.v1.AdminService.FinishRestore:output_type -> tollgate.v1.FinishRestoreResponse
+	82,  // 152: tollgate.v1.AdminService.ConfirmTime:output_type -> tollgate.v1.ConfirmTimeResponse
+	84,  // 153: tollgate.v1.AdminService.RaiseFormat:output_type -> tollgate.v1.RaiseFormatResponse
+	86,  // 154: tollgate.v1.AdminService.Backup:output_type -> tollgate.v1.BackupResponse
+	113, // [113:155] is the sub-list for method output_type
+	71,  // [71:113] is the sub-list for method input_type
+	71,  // [71:71] is the sub-list for extension type_name
+	71,  // [71:71] is the sub-list for extension extendee
+	0,   // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_v1_admin_proto_init() }
@@ -7096,27 +7215,27 @@ func file_tollgate_v1_admin_proto_init() {
 	file_tollgate_v1_admin_proto_msgTypes[0].OneofWrappers = []any{}
 	file_tollgate_v1_admin_proto_msgTypes[6].OneofWrappers = []any{}
 	file_tollgate_v1_admin_proto_msgTypes[12].OneofWrappers = []any{}
-	file_tollgate_v1_admin_proto_msgTypes[29].OneofWrappers = []any{
+	file_tollgate_v1_admin_proto_msgTypes[30].OneofWrappers = []any{
 		(*Filed_Tenant)(nil),
 		(*Filed_Rule)(nil),
 		(*Filed_Limit)(nil),
 		(*Filed_Plan)(nil),
 		(*Filed_Issuer)(nil),
 	}
-	file_tollgate_v1_admin_proto_msgTypes[37].OneofWrappers = []any{}
-	file_tollgate_v1_admin_proto_msgTypes[58].OneofWrappers = []any{}
-	file_tollgate_v1_admin_proto_msgTypes[64].OneofWrappers = []any{}
-	file_tollgate_v1_admin_proto_msgTypes[66].OneofWrappers = []any{}
-	file_tollgate_v1_admin_proto_msgTypes[68].OneofWrappers = []any{}
-	file_tollgate_v1_admin_proto_msgTypes[87].OneofWrappers = []any{}
-	file_tollgate_v1_admin_proto_msgTypes[89].OneofWrappers = []any{}
+	file_tollgate_v1_admin_proto_msgTypes[38].OneofWrappers = []any{}
+	file_tollgate_v1_admin_proto_msgTypes[59].OneofWrappers = []any{}
+	file_tollgate_v1_admin_proto_msgTypes[65].OneofWrappers = []any{}
+	file_tollgate_v1_admin_proto_msgTypes[67].OneofWrappers = []any{}
+	file_tollgate_v1_admin_proto_msgTypes[69].OneofWrappers = []any{}
+	file_tollgate_v1_admin_proto_msgTypes[88].OneofWrappers = []any{}
+	file_tollgate_v1_admin_proto_msgTypes[90].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_v1_admin_proto_rawDesc), len(file_tollgate_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   92,
+			NumMessages:   93,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

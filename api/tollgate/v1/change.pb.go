@@ -1438,7 +1438,7 @@ type JwtRevocation struct {
 	// With `subject`: the latest `iat` that is refused. The keeper sets it to now, plus the clock skew that
 	// is permitted, unless you give an earlier time.
 	IssuedThrough *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=issued_through,json=issuedThrough,proto3" json:"issued_through,omitempty"`
-	// The revocation also holds for every issuer with this `iss`. The keeper sets it to that of `issuer`, unless you give one. Since format 10.
+	// The revocation also holds for every issuer with this `iss`. The keeper sets it to that of `issuer`, unless you give one.
 	Iss           string `protobuf:"bytes,1000,opt,name=iss,proto3" json:"iss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -163,7 +163,7 @@ type PutRegionRequest struct {
 	// Starts a new region under the name of one that is retired.
 	ReuseName bool `protobuf:"varint,3,opt,name=reuse_name,json=reuseName,proto3" json:"reuse_name,omitempty"`
 	// A version that you have just read. The request fails with `failed_precondition` if the region has been put since, in the last 24 hours.
-	// So a try that arrives late undoes no later one. It is ignored before format 10.
+	// So a try that arrives late undoes no later one.
 	IfUnchangedSince *uint64 `protobuf:"varint,4,opt,name=if_unchanged_since,json=ifUnchangedSince,proto3,oneof" json:"if_unchanged_since,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -35,6 +36,32 @@ type Losses struct {
 func (l Losses) describe(r *v1.StatusResponse) {
 	if r.ForfeitedLimits, r.SilentQuotaRegions = uint64(l.ForfeitedLimits), l.SilentRegions; l.ClosedUntil != 0 {
 		r.ClosedFrom, r.ClosedUntil = timestamppb.New(time.UnixMilli(int64(l.ClosedFrom))), timestamppb.New(time.UnixMilli(int64(l.ClosedUntil)))
+	}
+}
+
+// describeBanks lists the regions' banks, in order of region.
+func (s *Service) describeBanks() (banks []*v1.BankStatus) {
+	summary := s.Store.Book()
+	for region, post := range summary.Posts {
+		if post.Line == 0 {
+			continue
+		}
+		b := &v1.BankStatus{Region: summary.Regions[region], Bank: post.Bank.Name, Dealt: summary.Deal.Lines[region] == post.Line, Tenure: post.Tenure}
+		for _, backup := range post.Backups {
+			b.Backups = append(b.Backups, backup.Name)
+		}
+		slices.Sort(b.Backups)
+		banks = append(banks, b)
+	}
+	slices.SortFunc(banks, func(a, b *v1.BankStatus) int { return strings.Compare(a.Region, b.Region) })
+	return banks
+}
+
+func nameBanks(shares []*v1.QuotaShare, banks []*v1.BankStatus) {
+	for _, share := range shares {
+		if i := slices.IndexFunc(banks, func(b *v1.BankStatus) bool { return b.Region == share.Region }); i >= 0 {
+			share.Bank, share.Backups = banks[i].Bank, banks[i].Backups
+		}
 	}
 }
 
@@ -95,7 +122,7 @@ func (s *Service) askBanks(ctx context.Context, tenant string, subject *string) 
 	}
 	next := time.Now().Add(surveyEvery)
 	defer func() { clock.Sleep(context.WithoutCancel(ctx), time.Until(next)) }() // even if the caller has hung up
-	gates := s.Cluster.Status(ctx).Gates
+	gates, banks := s.Cluster.Status(ctx).Gates, s.describeBanks()
 	for part := range slices.Chunk(limits, accountsInSurvey) {
 		accounts, subjects := make([]uint32, len(part)), make([]*uint64, len(part))
 		for i, l := range part {
@@ -116,6 +143,7 @@ func (s *Service) askBanks(ctx context.Context, tenant string, subject *string) 
 			} else if w.Per != "" {
 				w.Shares = nil
 			}
+			nameBanks(w.Shares, banks)
 			r.Windows = append(r.Windows, w)
 		}
 	}

@@ -29,6 +29,7 @@ func (s *Service) Status(ctx context.Context, _ *connect.Request[v1.StatusReques
 	r.Format = s.Store.Format()
 	r.AwaitsReplay = s.Store.ServesFrom() == store.AwaitingReplay
 	s.describeRegions(r)
+	r.Banks = s.describeBanks()
 	s.Banks.Losses().describe(r)
 	return respond(r, s.read(func(v *store.View) { r.Totals = v.Totals() }))
 }

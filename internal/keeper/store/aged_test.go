@@ -96,7 +96,7 @@ func TestLeavingALargePlanIsChargedForAndBounded(t *testing.T) {
 
 func TestAnUpdateThatNoLinkCarriesSendsGatesToASnapshot(t *testing.T) {
 	t.Parallel()
-	const plans = 36
+	const plans = 72
 	var logged bytes.Buffer
 	r := open(t, vfs.NewMem())
 	r.tail.logger = slog.New(slog.NewTextHandler(&logged, nil))

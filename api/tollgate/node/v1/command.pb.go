@@ -27,9 +27,9 @@ type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set if an operator asked for it.
 	Author *Author `protobuf:"bytes,1,opt,name=author,proto3" json:"author,omitempty"`
-	// Set if the command is one step of a reopening that has an id. Its kind is then quota or, for the last step, note.
+	// Set if the command is one step of a reopening that has an id. Its kind is then bank or, for the last step, note.
 	Reopening *Reopening `protobuf:"bytes,400,opt,name=reopening,proto3" json:"reopening,omitempty"`
-	// With revoke_token: a token that was made after this version is spared. Since format 10.
+	// With revoke_token: a token that was made after this version is spared.
 	TokenMadeBy *uint64 `protobuf:"varint,1420,opt,name=token_made_by,json=tokenMadeBy,proto3,oneof" json:"token_made_by,omitempty"`
 	// With none of these, a command changes nothing: its confirmation confirms all before it.
 	//
@@ -378,12 +378,11 @@ type Command_RootToken struct {
 }
 
 type Command_EndRestoredSessions struct {
-	// Ends every session, unless that has been done since the last restore. Since format 10.
+	// Ends every session, unless that has been done since the last restore.
 	EndRestoredSessions bool `protobuf:"varint,1310,opt,name=end_restored_sessions,json=endRestoredSessions,proto3,oneof"`
 }
 
 type Command_RestoreClaims struct {
-	// Since format 10.
 	RestoreClaims *v1.RestoreClaimsRequest `protobuf:"bytes,1311,opt,name=restore_claims,json=restoreClaims,proto3,oneof"`
 }
 
@@ -499,7 +498,7 @@ type FetchedKeys struct {
 	Retires [][]byte `protobuf:"bytes,5,rep,name=retires,proto3" json:"retires,omitempty"`
 	// If this is over one, the set goes back to something retired. It is saved only once so many keepers have found it.
 	Witnesses uint32 `protobuf:"varint,6,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
-	// In place of a set: the address fails, so the keys are to be dropped if no keeper has found them for too long. Since format 10.
+	// In place of a set: the address fails, so the keys are to be dropped if no keeper has found them for too long.
 	Unreachable   bool `protobuf:"varint,1040,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -960,7 +959,7 @@ type Import struct {
 	Digest         []byte `protobuf:"bytes,7,opt,name=digest,proto3" json:"digest,omitempty"`
 	Finish         bool   `protobuf:"varint,8,opt,name=finish,proto3" json:"finish,omitempty"`
 	PreviousDigest []byte `protobuf:"bytes,80,opt,name=previous_digest,json=previousDigest,proto3,oneof" json:"previous_digest,omitempty"`
-	// A version at which no key of the batch was another tenant's. The batch is refused if one has become so. Since format 10.
+	// A version at which no key of the batch was another tenant's. The batch is refused if one has become so.
 	ComparedAt    *uint64 `protobuf:"varint,1500,opt,name=compared_at,json=comparedAt,proto3,oneof" json:"compared_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1138,18 +1137,18 @@ type Head struct {
 	AdmittedUntil int64 `protobuf:"varint,12,opt,name=admitted_until,json=admittedUntil,proto3" json:"admitted_until,omitempty"`
 	// The same, for the turns of tenants' large revocations.
 	RevocationsAdmittedUntil int64 `protobuf:"varint,170,opt,name=revocations_admitted_until,json=revocationsAdmittedUntil,proto3" json:"revocations_admitted_until,omitempty"`
-	// The tenants that have the most of those two lines. Since format 8.
+	// The tenants that have the most of those two lines.
 	HeldTurns []*HeldTurns `protobuf:"bytes,280,rep,name=held_turns,json=heldTurns,proto3" json:"held_turns,omitempty"`
-	// The last entry that gates are told of. It is above `version` if that entry changed only the ledger.
+	// The last entry that gates are told of. It is above `version` if that entry changed only the book of quota.
 	FeedIndex uint64 `protobuf:"varint,20,opt,name=feed_index,json=feedIndex,proto3" json:"feed_index,omitempty"`
 	// The log's time at that entry.
 	FeedTime int64 `protobuf:"varint,21,opt,name=feed_time,json=feedTime,proto3" json:"feed_time,omitempty"`
 	// The highest number of a plan's slot, and the log's time when plans were last tidied.
 	Slots       uint32 `protobuf:"varint,30,opt,name=slots,proto3" json:"slots,omitempty"`
 	PlansTidied int64  `protobuf:"varint,31,opt,name=plans_tidied,json=plansTidied,proto3" json:"plans_tidied,omitempty"`
-	// The log's time when overfull accounts of the audit trail were last trimmed. Since format 8.
+	// The log's time when overfull accounts of the audit trail were last trimmed.
 	AuditTrimmed int64 `protobuf:"varint,55,opt,name=audit_trimmed,json=auditTrimmed,proto3" json:"audit_trimmed,omitempty"`
-	// How far the log's time was ahead of the settled time at the last entry, in milliseconds. Since format 8.
+	// How far the log's time was ahead of the settled time at the last entry, in milliseconds.
 	Unsettled int64 `protobuf:"varint,56,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
 	// The term in which the latest chapter began.
 	ChapterTerm uint64 `protobuf:"varint,60,opt,name=chapter_term,json=chapterTerm,proto3" json:"chapter_term,omitempty"`
@@ -1161,7 +1160,7 @@ type Head struct {
 	HomesDue int64 `protobuf:"varint,71,opt,name=homes_due,json=homesDue,proto3" json:"homes_due,omitempty"`
 	// The regions that are retired, so that a restore gives their keepers no place.
 	RetiredRegions []string `protobuf:"bytes,810,rep,name=retired_regions,json=retiredRegions,proto3" json:"retired_regions,omitempty"`
-	// The version that last ended the sessions which a restore had brought back. Since format 10.
+	// The version that last ended the sessions which a restore had brought back.
 	RestoredSessionsEnded uint64 `protobuf:"varint,1310,opt,name=restored_sessions_ended,json=restoredSessionsEnded,proto3" json:"restored_sessions_ended,omitempty"`
 	// Gates get no lease for an earlier version. A restore sets it above every version, and FinishRestore to its own.
 	ServesFrom    uint64 `protobuf:"varint,1700,opt,name=serves_from,json=servesFrom,proto3" json:"serves_from,omitempty"`

@@ -33,7 +33,6 @@ type Ask struct {
 	Release string `protobuf:"bytes,10,opt,name=release,proto3" json:"release,omitempty"`
 	Format  uint32 `protobuf:"varint,11,opt,name=format,proto3" json:"format,omitempty"`
 	// The chapter that the gate has come to. Its version counts only if the keepers' past has it in that chapter.
-	// A gate of a release before format 8 names none, here or in Follow.
 	Chapter *uint64 `protobuf:"fixed64,60,opt,name=chapter,proto3,oneof" json:"chapter,omitempty"`
 	// In a lane's first ask, a number that tells this start of the gate from others, as its UsageClaim has it.
 	Start uint64 `protobuf:"fixed64,130,opt,name=start,proto3" json:"start,omitempty"`
@@ -1022,11 +1021,11 @@ type SnapshotStart struct {
 	Sessions uint64 `protobuf:"varint,4,opt,name=sessions,proto3" json:"sessions,omitempty"`
 	// Versions that restores have lost.
 	Lost []*VersionRange `protobuf:"bytes,5,rep,name=lost,proto3" json:"lost,omitempty"`
-	// A random name by which the gate can ask this keeper for the rest. It is zero if it cannot, as in format 8.
+	// A random name by which the gate can ask this keeper for the rest. It is zero if it cannot.
 	Id uint64 `protobuf:"fixed64,6,opt,name=id,proto3" json:"id,omitempty"`
 	// The latest chapters, oldest first.
 	Chapters []*Chapter `protobuf:"bytes,60,rep,name=chapters,proto3" json:"chapters,omitempty"`
-	// The history began on empty disks, and not from a backup or a migration. Since format 10.
+	// The history began on empty disks, and not from a backup or a migration.
 	FoundedEmpty  bool `protobuf:"varint,1000,opt,name=founded_empty,json=foundedEmpty,proto3" json:"founded_empty,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

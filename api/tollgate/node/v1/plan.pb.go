@@ -125,12 +125,12 @@ type LimitEdits struct {
 	Toll    int64 `protobuf:"zigzag64,150,opt,name=toll,proto3" json:"toll,omitempty"`
 	Slowing int64 `protobuf:"zigzag64,151,opt,name=slowing,proto3" json:"slowing,omitempty"`
 	Shrink  int64 `protobuf:"zigzag64,250,opt,name=shrink,proto3" json:"shrink,omitempty"`
-	// When the limit last ceased to be a shadow. Since format 9.
+	// When the limit last ceased to be a shadow.
 	Enforced int64 `protobuf:"varint,251,opt,name=enforced,proto3" json:"enforced,omitempty"`
-	// For a bucket that each subject has: see account.Past. Since format 10.
+	// For a bucket that each subject has: see account.Past.
 	Past []*EraRow `protobuf:"bytes,1103,rep,name=past,proto3" json:"past,omitempty"`
 	Paid int64     `protobuf:"varint,1104,opt,name=paid,proto3" json:"paid,omitempty"`
-	// The index of the last entry that may have lowered or enforced a short window. Since format 10.
+	// The index of the last entry that may have lowered or enforced a short window.
 	TightenedIn   uint64 `protobuf:"varint,340,opt,name=tightened_in,json=tightenedIn,proto3" json:"tightened_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

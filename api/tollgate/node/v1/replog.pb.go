@@ -200,13 +200,13 @@ type Position struct {
 	// The log's time, in Unix milliseconds.
 	Time        int64        `protobuf:"varint,7,opt,name=time,proto3" json:"time,omitempty"`
 	Timekeeping *Timekeeping `protobuf:"bytes,8,opt,name=timekeeping,proto3" json:"timekeeping,omitempty"`
-	// From the entry at `skipped_at` on, an entry's version is its index and `skipped`. Since format 8.
+	// From the entry at `skipped_at` on, an entry's version is its index and `skipped`.
 	Skipped   uint64 `protobuf:"varint,120,opt,name=skipped,proto3" json:"skipped,omitempty"`
 	SkippedAt uint64 `protobuf:"varint,121,opt,name=skipped_at,json=skippedAt,proto3" json:"skipped_at,omitempty"`
-	// It rises whenever the log goes on although most disks were known to be lost. Since format 8.
+	// It rises whenever the log goes on although most disks were known to be lost.
 	Losses uint32 `protobuf:"varint,122,opt,name=losses,proto3" json:"losses,omitempty"`
 	// The last recovery skipped the versions between these two. A restore sets only the first, if it leaves
-	// its skip to the first leader. Since format 8, like the rest.
+	// its skip to the first leader.
 	LeftOff uint64 `protobuf:"varint,223,opt,name=left_off,json=leftOff,proto3" json:"left_off,omitempty"`
 	Resumed uint64 `protobuf:"varint,220,opt,name=resumed,proto3" json:"resumed,omitempty"`
 	// The term of the entry at `skipped_at`.
@@ -215,7 +215,7 @@ type Position struct {
 	ClosedAt uint64 `protobuf:"varint,222,opt,name=closed_at,json=closedAt,proto3" json:"closed_at,omitempty"`
 	// What the voters before the last move of a vote had given.
 	PastHorizon *PastHorizon `protobuf:"bytes,224,opt,name=past_horizon,json=pastHorizon,proto3" json:"past_horizon,omitempty"`
-	// The names and addresses of the latest keepers to be removed, oldest first. Since format 10.
+	// The names and addresses of the latest keepers to be removed, oldest first.
 	Removed       []*Member `protobuf:"bytes,1320,rep,name=removed,proto3" json:"removed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -371,7 +371,7 @@ func (x *Position) GetRemoved() []*Member {
 }
 
 // PastHorizon is a time after which no gate can have opened a window on the word of an earlier list of voters.
-// The entry that ends a joint configuration has it as its context. Since format 8.
+// The entry that ends a joint configuration has it as its context.
 type PastHorizon struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Time          int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
@@ -449,13 +449,13 @@ type Timekeeping struct {
 	Passed []*Span `protobuf:"bytes,11,rep,name=passed,proto3" json:"passed,omitempty"`
 	// The times in which earlier eras may have spent quota.
 	Used []*Span `protobuf:"bytes,12,rep,name=used,proto3" json:"used,omitempty"`
-	// How much of `unsettled` an operator has answered for, by a restore or a confirmation. Since format 8.
+	// How much of `unsettled` an operator has answered for, by a restore or a confirmation.
 	Attested int64 `protobuf:"varint,50,opt,name=attested,proto3" json:"attested,omitempty"`
-	// With `restored`: the leap that follows is to count as `attested`. Since format 8.
+	// With `restored`: the leap that follows is to count as `attested`.
 	Attests bool `protobuf:"varint,51,opt,name=attests,proto3" json:"attests,omitempty"`
-	// Entries may have been lost, and the clocks have not been read since. Since format 8.
+	// Entries may have been lost, and the clocks have not been read since.
 	AfterLoss bool `protobuf:"varint,120,opt,name=after_loss,json=afterLoss,proto3" json:"after_loss,omitempty"`
-	// This era began on a witness's word that entries were lost, and not on an operator's. Since format 8.
+	// This era began on a witness's word that entries were lost, and not on an operator's.
 	Witnessed     bool `protobuf:"varint,220,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -671,9 +671,9 @@ type Member struct {
 	Seq  uint64 `protobuf:"varint,6,opt,name=seq,proto3" json:"seq,omitempty"`
 	Time int64  `protobuf:"varint,7,opt,name=time,proto3" json:"time,omitempty"`
 	Term uint64 `protobuf:"varint,8,opt,name=term,proto3" json:"term,omitempty"`
-	// An operator has given it a new address, so keepers whose configs list another try both. Since format 8.
+	// An operator has given it a new address, so keepers whose configs list another try both.
 	Moved bool `protobuf:"varint,50,opt,name=moved,proto3" json:"moved,omitempty"`
-	// `MemberOrder.version` of the last change that named it. Since format 10.
+	// `MemberOrder.version` of the last change that named it.
 	ChangedAt     uint64 `protobuf:"varint,1500,opt,name=changed_at,json=changedAt,proto3" json:"changed_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -786,16 +786,16 @@ type Proposal struct {
 	// It takes effect only while this is the member's incarnation, and only as the incarnation's next proposal.
 	Incarnation uint64 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Seq         uint64 `protobuf:"varint,3,opt,name=seq,proto3" json:"seq,omitempty"`
-	// It also stands for so many proposals just before it, for which nobody waits. Those that have yet to take effect never will. Since format 9.
+	// It also stands for so many proposals just before it, for which nobody waits. Those that have yet to take effect never will.
 	Passes uint64 `protobuf:"varint,600,opt,name=passes,proto3" json:"passes,omitempty"`
 	// The proposer's wall time, in Unix milliseconds, and the term in which it read that.
 	Time int64  `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"`
 	Term uint64 `protobuf:"varint,11,opt,name=term,proto3" json:"term,omitempty"`
 	// The leader's monotonic time as it appended the entry, in milliseconds.
 	Stamp int64 `protobuf:"varint,12,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	// A leader that a recovery has elected adds this to its first entry. Since format 8.
+	// A leader that a recovery has elected adds this to its first entry.
 	Recovery *Recovery `protobuf:"bytes,120,opt,name=recovery,proto3" json:"recovery,omitempty"`
-	// Any other leader adds this to its first entry. Since format 8.
+	// Any other leader adds this to its first entry.
 	OpensTerm bool `protobuf:"varint,221,opt,name=opens_term,json=opensTerm,proto3" json:"opens_term,omitempty"`
 	// With none of these, a proposal only marks the time.
 	//
@@ -810,11 +810,11 @@ type Proposal struct {
 	//	*Proposal_Witness
 	//	*Proposal_DemoteRegion
 	Kind isProposal_Kind `protobuf_oneof:"kind"`
-	// With `demote_region`: how many regions voted when the proposer judged it safe. It is refused if fewer are meant to. Since format 10.
+	// With `demote_region`: how many regions voted when the proposer judged it safe. It is refused if fewer are meant to.
 	VotingRegions uint32 `protobuf:"varint,1310,opt,name=voting_regions,json=votingRegions,proto3" json:"voting_regions,omitempty"`
-	// With `remove`: the keeper is to be listed in `Position.removed`. Since format 10.
+	// With `remove`: the keeper is to be listed in `Position.removed`.
 	Remembers bool `protobuf:"varint,1320,opt,name=remembers,proto3" json:"remembers,omitempty"`
-	// With `add`, `promote` and `remove`. Since format 10.
+	// With `add`, `promote` and `remove`.
 	Order         *MemberOrder `protobuf:"bytes,1500,opt,name=order,proto3" json:"order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1046,12 +1046,12 @@ type Proposal_ConfirmTime struct {
 }
 
 type Proposal_Witness struct {
-	// A node has come to this version in a past that the log has lost. Since format 8.
+	// A node has come to this version in a past that the log has lost.
 	Witness uint64 `protobuf:"varint,220,opt,name=witness,proto3,oneof"`
 }
 
 type Proposal_DemoteRegion struct {
-	// Makes every keeper of this region a standby. Since format 9.
+	// Makes every keeper of this region a standby.
 	DemoteRegion string `protobuf:"bytes,601,opt,name=demote_region,json=demoteRegion,proto3,oneof"`
 }
 
@@ -1187,7 +1187,7 @@ type TimeConfirmation struct {
 	// The time by the operator's own clock, in Unix milliseconds.
 	Now     int64 `protobuf:"varint,1,opt,name=now,proto3" json:"now,omitempty"`
 	PutBack bool  `protobuf:"varint,2,opt,name=put_back,json=putBack,proto3" json:"put_back,omitempty"`
-	// The leap is to count as `Timekeeping.attested`. Since format 8.
+	// The leap is to count as `Timekeeping.attested`.
 	Attests       bool `protobuf:"varint,50,opt,name=attests,proto3" json:"attests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1261,7 +1261,7 @@ type PeerMessage struct {
 	Number uint64 `protobuf:"varint,7,opt,name=number,proto3" json:"number,omitempty"`
 	// The number on the last bulk message that the sender had from the receiver.
 	EchoNumber uint64 `protobuf:"varint,8,opt,name=echo_number,json=echoNumber,proto3" json:"echo_number,omitempty"`
-	// The newest format that the sender knows. The first message on a lane has only this. Since format 11.
+	// The newest format that the sender knows. The first message on a lane has only this.
 	Format        uint32 `protobuf:"varint,9,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1461,7 +1461,7 @@ type Report struct {
 	Era     uint32 `protobuf:"varint,21,opt,name=era,proto3" json:"era,omitempty"`
 	// The sender hears from a majority before it hears from the receiver, so reports ahead of the tick are no use to it.
 	Patient bool `protobuf:"varint,15,opt,name=patient,proto3" json:"patient,omitempty"`
-	// By the rest, keepers judge their leader and their relays. A keeper of format 7 or less neither sends nor reads them.
+	// By the rest, keepers judge their leader and their relays.
 	Service Service `protobuf:"varint,50,opt,name=service,proto3,enum=tollgate.node.v1.Service" json:"service,omitempty"`
 	// How far the sender's own disk or state has lately been behind, in nanoseconds.
 	Lag int64 `protobuf:"varint,51,opt,name=lag,proto3" json:"lag,omitempty"`
@@ -1485,7 +1485,7 @@ type Report struct {
 	// The sender's disk was empty, and it has not caught up since. So it may lack changes that it helped to save.
 	Refilled bool `protobuf:"varint,1320,opt,name=refilled,proto3" json:"refilled,omitempty"`
 	// The nonce of the receiver's latest incarnation, if the sender knows of no later process but the one that it echoes.
-	// And the sender's `Position.conf_index`. Since format 11.
+	// And the sender's `Position.conf_index`.
 	Sponsors      uint64 `protobuf:"fixed64,22,opt,name=sponsors,proto3" json:"sponsors,omitempty"`
 	SponsorsAmong uint64 `protobuf:"varint,23,opt,name=sponsors_among,json=sponsorsAmong,proto3" json:"sponsors_among,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1875,8 +1875,7 @@ type Forward struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Proposal []byte                 `protobuf:"bytes,1,opt,name=proposal,proto3" json:"proposal,omitempty"`
 	// Set by a keeper that passes it on, so that it is passed on only once.
-	Relayed bool `protobuf:"varint,2,opt,name=relayed,proto3" json:"relayed,omitempty"`
-	// A keeper of format 8 neither sends nor reads this.
+	Relayed       bool  `protobuf:"varint,2,opt,name=relayed,proto3" json:"relayed,omitempty"`
 	Haste         Haste `protobuf:"varint,3,opt,name=haste,proto3,enum=tollgate.node.v1.Haste" json:"haste,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

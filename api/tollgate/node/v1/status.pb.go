@@ -79,7 +79,7 @@ type KeeperView struct {
 	Activity []*RegionActivity `protobuf:"bytes,10,rep,name=activity,proto3" json:"activity,omitempty"`
 	// A gate that asks this keeper for proofs has lately had less than half of its lease left.
 	Strained bool `protobuf:"varint,55,opt,name=strained,proto3" json:"strained,omitempty"`
-	// Zero if its disk is empty, or its release is from before format 10.
+	// Zero if its disk is empty.
 	History       uint64 `protobuf:"fixed64,1100,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

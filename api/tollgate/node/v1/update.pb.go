@@ -35,7 +35,7 @@ type Update struct {
 	Keys     *Keys        `protobuf:"bytes,5,opt,name=keys,proto3" json:"keys,omitempty"`
 	// Key ids, 16 bytes each.
 	Revoked []byte `protobuf:"bytes,6,opt,name=revoked,proto3" json:"revoked,omitempty"`
-	// Key ids whose revocations were void, since those who made them never had the keys. They come before `revoked`. Since format 9.
+	// Key ids whose revocations were void, since those who made them never had the keys. They come before `revoked`.
 	Reinstated []byte    `protobuf:"bytes,500,opt,name=reinstated,proto3" json:"reinstated,omitempty"`
 	Started    *Sessions `protobuf:"bytes,7,opt,name=started,proto3" json:"started,omitempty"`
 	// Session ids, 16 bytes each. They end after those in `started` begin.
@@ -48,7 +48,7 @@ type Update struct {
 	Slots        []*Slot         `protobuf:"bytes,30,rep,name=slots,proto3" json:"slots,omitempty"`
 	PlanAccounts []*PlanAccounts `protobuf:"bytes,31,rep,name=plan_accounts,json=planAccounts,proto3" json:"plan_accounts,omitempty"`
 	RevokedJwts  *RevokedJwts    `protobuf:"bytes,800,opt,name=revoked_jwts,json=revokedJwts,proto3" json:"revoked_jwts,omitempty"`
-	// The cluster's format, which says how calls are judged from this version on. Since format 10.
+	// The cluster's format, which says how calls are judged from this version on.
 	Format uint32 `protobuf:"varint,1040,opt,name=format,proto3" json:"format,omitempty"`
 	// For issuers in `changes`, by id: the version that first put each, unless that was before format 10.
 	IssuersSince  map[string]uint64 `protobuf:"bytes,1041,rep,name=issuers_since,json=issuersSince,proto3" json:"issuers_since,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
@@ -206,7 +206,7 @@ type Profile struct {
 	Scopes []string               `protobuf:"bytes,3,rep,name=scopes,proto3" json:"scopes,omitempty"`
 	// Ids of replaced keys, 16 bytes each. A rule or a limit that names one binds these keys too.
 	FormerIds []byte `protobuf:"bytes,4,opt,name=former_ids,json=formerIds,proto3" json:"former_ids,omitempty"`
-	// In an update, the number of an earlier profile whose scopes this one has, in place of `scopes`. Since format 10.
+	// In an update, the number of an earlier profile whose scopes this one has, in place of `scopes`.
 	ScopesOf      uint32 `protobuf:"varint,1420,opt,name=scopes_of,json=scopesOf,proto3" json:"scopes_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

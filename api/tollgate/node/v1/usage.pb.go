@@ -218,7 +218,6 @@ type UsagePart struct {
 	// The part has all that the earlier parts of its stream have, and replaces them.
 	Cumulative bool `protobuf:"varint,131,opt,name=cumulative,proto3" json:"cumulative,omitempty"`
 	// The part has no rows, and says that the gate had no room for some counts of its hour. Bills for that hour must wait for a write-off.
-	// It is sent only from format 9 on.
 	Dropped bool `protobuf:"varint,132,opt,name=dropped,proto3" json:"dropped,omitempty"`
 	// The start of the gate that dropped them.
 	DroppedBy     uint64 `protobuf:"fixed64,500,opt,name=dropped_by,json=droppedBy,proto3" json:"dropped_by,omitempty"`
@@ -1022,8 +1021,7 @@ type UsageCommand struct {
 	Lost          []*SheetName     `protobuf:"bytes,9,rep,name=lost,proto3" json:"lost,omitempty"`
 	LostReporters []*UsageReporter `protobuf:"bytes,10,rep,name=lost_reporters,json=lostReporters,proto3" json:"lost_reporters,omitempty"`
 	// What that is, for the audit trail.
-	Note string `protobuf:"bytes,11,opt,name=note,proto3" json:"note,omitempty"`
-	// Since format 9.
+	Note          string        `protobuf:"bytes,11,opt,name=note,proto3" json:"note,omitempty"`
 	Buckets       []*UsesBucket `protobuf:"bytes,500,rep,name=buckets,proto3" json:"buckets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1303,7 +1301,7 @@ type SheetName struct {
 	Sum     uint64 `protobuf:"fixed64,5,opt,name=sum,proto3" json:"sum,omitempty"`
 	// An operator has written it off, so no bill waits for it.
 	Lost bool `protobuf:"varint,6,opt,name=lost,proto3" json:"lost,omitempty"`
-	// In a gate's sample, a version at which the log named the sheet. Since format 9.
+	// In a gate's sample, a version at which the log named the sheet.
 	NamedAt       uint64 `protobuf:"varint,500,opt,name=named_at,json=namedAt,proto3" json:"named_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1413,13 +1411,12 @@ type UsageReporter struct {
 	// It had begun by this time, and was still running at the time of its latest claim.
 	Began   int64 `protobuf:"varint,231,opt,name=began,proto3" json:"began,omitempty"`
 	Claimed int64 `protobuf:"varint,232,opt,name=claimed,proto3" json:"claimed,omitempty"`
-	// A later start has claimed under its name. From format 9 on, that counts only for a start that has `ended`.
+	// A later start has claimed under its name. That counts only for a start that has `ended`.
 	Replaced bool `protobuf:"varint,233,opt,name=replaced,proto3" json:"replaced,omitempty"`
 	// Another start has run under its name at the same time, so no later start is known to be its own successor.
 	Shared bool `protobuf:"varint,234,opt,name=shared,proto3" json:"shared,omitempty"`
 	// The row stands for all that a restore may have lost, until the store names this sheet again.
 	Sample *SheetName `protobuf:"bytes,295,opt,name=sample,proto3" json:"sample,omitempty"`
-	// The rest are since format 9.
 	// A keeper saw its process die, perhaps with more unreported than a crash may lose.
 	Ended bool `protobuf:"varint,500,opt,name=ended,proto3" json:"ended,omitempty"`
 	// A later start has found in its data folder that this one has ended, and has had all that it left there entered.

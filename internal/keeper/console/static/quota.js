@@ -69,8 +69,8 @@ function draw({ regions }) {
       .map(([part, label]) => h(`li.${part}`, h("i.dot"), h("strong", number(w.whole[part])), label)));
     whole.update(w.whole, w.limit);
     amount.textContent = number(w.whole.reserve);
-    level.style.height = percent(w.whole.reserve, w.limit / 2); // it opens with about half
-    const scale = Math.max(w.limit / 3, ...Array.from(w.regions.values(), total));
+    level.style.height = percent(w.whole.reserve, w.limit);
+    const scale = Math.max((w.limit - w.whole.reserve) / 3, ...Array.from(w.regions.values(), total));
     for (const r of rows) r.update(w.regions.get(r.name), w.start, scale);
   };
 }

@@ -17,12 +17,13 @@ export function watchRegions() {
   });
 }
 
-function group({ keepers = [], gates = [], regions: settings = [] }) {
+function group({ keepers = [], gates = [], regions: settings = [], banks = [] }) {
   return [...new Set([...keepers, ...gates].map((node) => node.region))].sort().map((name) => {
     const region = { name, keepers: keepers.filter((k) => k.region === name), gates: gates.filter((g) => g.region === name) };
     region.gates.sort((a, b) => lease(a) - lease(b) || a.name.localeCompare(b.name));
     const set = settings.find((r) => r.name === name);
     region.weight = set ? set.weight ?? 0 : 1;
+    region.bank = banks.find((b) => b.region === name);
     region.retiring = Boolean(set?.retiredAt);
     region.lease = lease(region.gates[0] ?? {});
     const history = [...(histories.get(name) ?? []), region.lease].slice(-SAMPLES), recent = history.slice(-10);
@@ -79,7 +80,14 @@ function card(region, status, weakest) {
       region.weight !== 1 && h("li.hint", `weight ${region.weight}`),
       region.keepers.map((k) => keeperLine(k, k.name === status.leader)),
       region.gates.slice(0, NODES_SHOWN).toSorted((a, b) => a.name.localeCompare(b.name)).map(gateLine),
-      more > 0 && h("li.hint", `and ${count(more, "stronger gate")}`)));
+      more > 0 && h("li.hint", `and ${count(more, "stronger gate")}`),
+      region.bank && bankLine(region.bank)));
+}
+
+function bankLine({ bank, backups = [], dealt }) {
+  const short = (name) => name.split("/")[1];
+  const backing = backups.length ? `backed up by ${backups.map(short).join(", ")}` : "no backup";
+  return h("li.hint.bank", `bank: ${short(bank)} · ${backing}${dealt ? "" : " · not dealt"}`);
 }
 
 function chart(history) {

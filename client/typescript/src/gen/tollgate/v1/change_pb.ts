@@ -781,7 +781,7 @@ export type JwtRevocation = Message<"tollgate.v1.JwtRevocation"> & {
   issuedThrough?: Timestamp;
 
   /**
-   * The revocation also holds for every issuer with this `iss`. The keeper sets it to that of `issuer`, unless you give one. Since format 10.
+   * The revocation also holds for every issuer with this `iss`. The keeper sets it to that of `issuer`, unless you give one.
    *
    * @generated from field: string iss = 1000;
    */

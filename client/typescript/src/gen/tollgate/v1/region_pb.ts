@@ -84,7 +84,7 @@ export type PutRegionRequest = Message<"tollgate.v1.PutRegionRequest"> & {
 
   /**
    * A version that you have just read. The request fails with `failed_precondition` if the region has been put since, in the last 24 hours.
-   * So a try that arrives late undoes no later one. It is ignored before format 10.
+   * So a try that arrives late undoes no later one.
    *
    * @generated from field: optional uint64 if_unchanged_since = 4;
    */
