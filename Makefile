@@ -6,9 +6,9 @@ TYPESCRIPT := client/typescript
 packages = $(filter-out %/clustertest,$(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | grep $(1) clustertest | cut -d' ' -f1))
 
 # The tests of these packages only compute, so a busy machine can slow them but not fail them.
-SIMULATIONS = $(shell go list ./lab/banksim ./lab/saved ./lab/sim ./internal/replog/replica ./internal/quota ./internal/quota/broker ./internal/quota/safety)
-COMPUTING = $(filter-out $(SIMULATIONS),$(shell go list . ./internal/keeper/store/... ./internal/policy/... ./internal/quota/... \
-	./internal/subject ./internal/gate/diskcopy ./internal/keeper/fair ./internal/wire/outbox ./lab/model ./lab/spendable ./lab/verify))
+SIMULATIONS = $(shell go list ./lab/banksim ./lab/saved ./lab/sim ./internal/replog/replica)
+COMPUTING = $(filter-out $(SIMULATIONS),$(shell go list . ./internal/keeper/store/... ./internal/policy/... \
+	./internal/gate/diskcopy ./internal/keeper/fair ./internal/wire/outbox ./lab/model ./lab/spendable ./lab/verify))
 
 # Where `debs` is asked for too, what needs Debian's packages waits for them.
 DEBS := $(filter debs,$(MAKECMDGOALS))

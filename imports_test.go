@@ -17,7 +17,7 @@ const module = "github.com/tollgate/tollgate/"
 
 // A name stands for a package and all below it; "=name" for that package alone.
 var (
-	cores   = []string{"internal/policy", "internal/bank/book", "internal/quota", "internal/subject", "internal/hop", "internal/lease", "internal/usage"}
+	cores   = []string{"internal/policy", "internal/bank", "internal/lease", "internal/usage"}
 	product = []string{"api", "client", "internal", "cmd/tollgate"}
 
 	// layers lists the product from the top down.
@@ -54,24 +54,11 @@ func TestImportsPointDown(t *testing.T) {
 	}
 }
 
-// An account knows nothing of gates, and long windows see the rest of the ledger only as a long.Deal.
-func TestAccountsAndLongWindowsLieBelowTheLedger(t *testing.T) {
+// Whoever tunes quota must be unable to break its bound. Package tuning sees only a view of an account, and the book knows nothing of banks.
+func TestTuningAndTheBookLieBelowTheBank(t *testing.T) {
 	deps := imports(t, ".Deps")
-	forbid(t, deps, []string{"internal/quota/account"}, "internal/quota")
-	deps["internal/quota/long"] = slices.DeleteFunc(deps["internal/quota/long"], func(dep string) bool { return dep == "internal/quota/account" })
-	forbid(t, deps, []string{"internal/quota/long"}, "internal/quota")
-	for path, code := range sources(t, "internal") {
-		if strings.Contains(code, "long.NewWriter") && filepath.Dir(path) != "internal/quota/ledger" {
-			t.Errorf("%s changes the record of long windows, which only the ledger may do", path)
-		}
-	}
-}
-
-// Whoever tunes quota must be unable to break its bound. A grant.Table moves units, and holder sees one only as custody.Balances.
-func TestOnlyCustodyMovesTheUnitsThatAHolderChooses(t *testing.T) {
-	choosers := []string{"internal/quota/holder", "internal/quota/tuning", "internal/quota/affinity"}
-	forbid(t, imports(t, ".Imports"), choosers, "internal/quota/grant")
-	forbid(t, imports(t, ".Deps"), []string{"internal/quota/custody"}, "internal/quota/holder")
+	forbid(t, deps, []string{"internal/bank/tuning"}, "=internal/bank")
+	forbid(t, deps, []string{"internal/bank/book"}, "=internal/bank", "internal/bank/tuning")
 }
 
 func TestGateKnowsNeitherRaftNorPebble(t *testing.T) {
@@ -80,7 +67,7 @@ func TestGateKnowsNeitherRaftNorPebble(t *testing.T) {
 }
 
 func TestTheReporterTouchesNoQuotaOrLease(t *testing.T) {
-	forbid(t, imports(t, ".Imports"), []string{"internal/gate/reporter"}, "internal/gate", "internal/quota", "internal/lease")
+	forbid(t, imports(t, ".Imports"), []string{"internal/gate/reporter"}, "internal/gate", "internal/bank", "internal/lease")
 }
 
 // Running nodes know nothing of the formats in which they do not run.

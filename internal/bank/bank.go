@@ -89,6 +89,9 @@ func newBank(n *Node, v *vault, post *book.Post) *bank {
 
 func (b *bank) setTime(now Instant) {
 	b.time, b.awake = max(b.time, min(max(now.Wall, b.notBefore), b.book.Horizon())), now.Awake
+	if b.leasesEnd < b.time {
+		b.noteLapse()
+	}
 	if b.tookOver == 0 && b.countsFrom != 0 && b.flushed == 0 {
 		b.tookOver = b.time
 	}

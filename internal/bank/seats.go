@@ -38,9 +38,6 @@ func (b *bank) wantsSeat(g *guest) bool {
 // tendSeats seats and unseats gates, and renews their leases.
 func (b *bank) tendSeats() {
 	b.seats = slices.DeleteFunc(b.seats, func(s seat) bool { return s.until < b.time })
-	if seats, _ := b.seatsAt(book.Never); seats > 0 && b.leasesEnd < b.time { // the bank was cut off or stalled, and no gate had a float
-		b.reseat(b.leasesEnd+1, 0)
-	}
 	from, taken := max(b.leasesEnd, b.sellsUntil, b.reach())+1, 0
 	for i := range b.seats {
 		s := &b.seats[i]
@@ -62,6 +59,14 @@ func (b *bank) tendSeats() {
 		if s := &b.seats[i]; !s.ends {
 			b.renew(s, b.guest(s.gate))
 		}
+	}
+}
+
+// noteLapse is called if the bank's time has passed every lease, as after a cut or a stall. No gate has had a float since.
+// That must be known before any window of that time is opened, or its float would be kept back for nobody.
+func (b *bank) noteLapse() {
+	if seats, _ := b.seatsAt(book.Never); seats > 0 {
+		b.reseat(b.leasesEnd+1, 0)
 	}
 }
 

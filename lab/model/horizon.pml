@@ -1,8 +1,8 @@
 /*
- * A change of the quota roster: announce, seal, and the horizons that come with proofs. Raft is taken on
+ * A change of the deal of quota: announce, seal, and the horizons that come with proofs. Raft is taken on
  * trust, so the log is a count of committed entries. Entry 1 announces the change, and entry 2 seals it.
  *
- * Each window has one unit. The old roster deals it to gate 0, and the new one to gate 1. The voters' clocks
+ * Each window has one unit. The old deal deals it to gate 0, and the new one to gate 1. The voters' clocks
  * are as wrong as they like, and gates open any window that they may. No unit may be spent by both gates.
  *
  * Each of these takes a rule out, and must lead to a counterexample:
@@ -11,7 +11,7 @@
  *   -DNO_RATCHET     a voter's horizon may fall
  *   -DNO_MAJORITY    a seal goes by one voter's answer
  *   -DNO_SEAL        a change comes into force at the time that was announced
- *   -DNO_LOWER       until the seal, a gate goes by the new roster and not by the lower of the two
+ *   -DNO_LOWER       until the seal, a gate goes by the new deal and not by the lower of the two
  */
 
 #define VOTERS  3
@@ -25,7 +25,7 @@
 #define higher(a, b) ((a) > (b) -> (a) : (b))
 
 byte committed;
-byte from[SEALED + 1];       /* when the new roster comes into force, as each entry has it */
+byte from[SEALED + 1];       /* when the new deal comes into force, as each entry has it */
 
 byte disk[VOTERS], horizon[VOTERS];
 /* The highest horizon that each voter gave while it lacked the announcement. */
@@ -95,7 +95,7 @@ active proctype log() {
     fi
 }
 
-/* A proof from the answers of a voter and the next. Gate 1 has nothing of the old roster, so it needs none. */
+/* A proof from the answers of a voter and the next. Gate 1 has nothing of the old deal, so it needs none. */
 inline prove(v) {
     d_step { g == 0 && fed[g] == 0 && proven(v) > may[g] -> may[g] = proven(v) }
 }

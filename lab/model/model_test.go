@@ -1,4 +1,4 @@
-// Package model checks the protocols of the log and of quota with spin, exhaustively for a small cluster.
+// Package model checks the protocols of the log, and its horizons for quota, with spin, exhaustively for a small cluster.
 package model
 
 import (
@@ -17,10 +17,6 @@ func TestModels(t *testing.T) {
 		{"sponsors", ""}, {"sponsors", "NAMES"}, {"sponsors", "SAME_PROCESS"}, {"sponsors", "MAJORITY"},
 		{"horizon", ""}, {"horizon", "HORIZON"}, {"horizon", "COVER"}, {"horizon", "RATCHET"},
 		{"horizon", "MAJORITY"}, {"horizon", "SEAL"}, {"horizon", "LOWER"},
-		{"handover", ""}, {"handover", "WITHDRAWAL"}, {"handover", "SEQUENCE"}, {"handover", "ADDRESS"},
-		{"handover", "INCARNATION"}, {"handover", "ONE_DELIVERY"}, {"handover", "FORFEIT"},
-		{"broker", ""}, {"broker", "LATEST_ANSWER"}, {"broker", "ORDER"}, {"broker", "MARKS"}, {"broker", "GIVING"}, {"broker", "FREEZE"},
-		{"broker", "DOUBT"}, {"broker", "HORIZON"}, {"broker", "TENURE"}, {"broker", "ONCE"}, {"broker", "LOSS"},
 	} {
 		t.Run(c.model+"/"+c.without, func(t *testing.T) {
 			t.Parallel()

@@ -3,9 +3,7 @@ package sim
 import (
 	"time"
 
-	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/lease"
-	"github.com/tollgate/tollgate/internal/quota/account"
 )
 
 // gate asks its own region's keeper and another for proofs, and decides whenever it holds a lease.
@@ -15,14 +13,8 @@ type gate struct {
 	version     uint64
 	lastDecided time.Duration
 
-	quota         *node
-	handOvers     []*nodev1.MarkRequest // on its disk
-	unlinkedUntil time.Duration         // it has no link to its neighbours until then
-
-	front            bool          // it is in no roster, and only sends charges
-	stalledUntil     time.Duration // the charges and receipts that it sends arrive no sooner
-	pausesAfterWrite bool          // of its next charges
-	deafUntil        time.Duration // it asks for no proof and takes no update until then
+	quota *gateQuota
+	file  []byte // that its last stop has left on its disk
 }
 
 func (g *gate) start() {
@@ -40,9 +32,6 @@ func (g *gate) start() {
 
 // ask has the proof and the feed come back by different lanes, so either may be first.
 func (g *gate) ask(k *keeper) {
-	if g.w.now < g.deafUntil {
-		return
-	}
 	net, asked, life := &g.w.net, g.mono(), g.life
 	answer := func(version uint64) {
 		horizon, epoch := k.horizon()
@@ -53,9 +42,8 @@ func (g *gate) ask(k *keeper) {
 				return
 			}
 			if g.lease.Prove(asked, version); g.quota != nil {
-				g.quota.Prove(account.Time(horizon), epoch, feedIndex)
-				g.quota.Prove(account.Time(confirmedHorizon), epoch, confirmed)
-				g.publishHorizon()
+				g.prove(horizon, epoch, feedIndex)
+				g.prove(confirmedHorizon, epoch, confirmed)
 			}
 		})
 		if g.quota != nil {

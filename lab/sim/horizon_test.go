@@ -1,11 +1,11 @@
 package sim
 
 import (
-	"maps"
 	"slices"
 	"testing"
 	"time"
 
+	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
@@ -17,9 +17,7 @@ func TestNoWindowIsDealtTwiceAfterAStallACrashAndAStepBack(t *testing.T) {
 		w.startQuota()
 		w.put(w.working(), 0, 60, 1)
 		w.copyDisk()
-		w.wait(7 * time.Second)
-		earlier := maps.Clone(w.quota.announced)
-		w.wait(time.Second)
+		w.wait(8 * time.Second)
 		stall := w.between(5*time.Second, 25*time.Second)
 		for _, k := range w.keepers {
 			k.writer.free = w.now + time.Minute
@@ -31,14 +29,7 @@ func TestNoWindowIsDealtTwiceAfterAStallACrashAndAStepBack(t *testing.T) {
 				w.fail("%s lets gates open no window of the next second, after a stall of %v", k.name, stall)
 			}
 		}
-		// The next test has the same bar for a change that was announced in the last second before the stall, and not sealed.
-		unsealed := false
-		for c, index := range w.quota.announced {
-			if unsealed = unsealed || index != 0; index != 0 && index == earlier[c] {
-				w.fail("the change in entry %d was not sealed in the second before the stall", index)
-			}
-		}
-		if got := w.quota.named[window{0, w.now.Truncate(time.Second) - time.Second}].all; got == 0 || got < 48 && !unsealed {
+		if got := w.quota.named[window{0, w.now.Truncate(time.Second) - time.Second}].all; got < 48 {
 			w.fail("a flooded tenant got %d of its 60 units after a stall of %v", got, stall)
 		}
 
@@ -196,27 +187,18 @@ func (w *world) stallEveryDisk(stall time.Duration) (allowed uint64) {
 	return w.quota.named[window{0, w.now.Truncate(time.Second) - time.Second}].all
 }
 
-// About one stall in fifteen catches a change of shares unsealed, which TestAStallCostsNothingThoughItCatchesAChangeOfShares is about.
 func TestShortLimitsGoOnThoughEveryDiskStalls(t *testing.T) {
 	t.Parallel()
-	const seeds, stall = 8, 10 * time.Second
-	sealed := 0
+	const stall = 10 * time.Second
 	plot := Plot{Name: t.Name(), play: func(w *world) {
-		got := w.stallEveryDisk(stall)
-		isSealed := slices.Max(slices.Collect(maps.Values(w.quota.announced))) == 0
-		if got == 0 || got < 48 && isSealed {
+		if got := w.stallEveryDisk(stall); got < 48 {
 			w.fail("a flooded tenant got %d of its 60 units after a stall of %v", got, stall)
-		} else if isSealed {
-			sealed++
 		}
 	}}
-	for seed := range uint64(seeds) {
+	for seed := range uint64(8) {
 		if _, err := Run(plot, seed, nil); err != nil {
 			t.Error(err)
 		}
-	}
-	if sealed < seeds/2 {
-		t.Errorf("only %d stalls of %d found every change sealed", sealed, seeds)
 	}
 }
 
@@ -237,24 +219,21 @@ func TestShortLimitsGoOnThoughEveryDiskStallsForLong(t *testing.T) {
 	}
 }
 
-// Until a change of weights is sealed, each gate has only the lower of its old and new parts.
 // One region makes about 40 calls a second, so the limit must be lower than that.
 func TestAStallCostsNothingThoughItCatchesAChangeOfShares(t *testing.T) {
-	if knownbug.Shows(t, "V1", `got \d+ of its 30 units during a stall`) {
-		return
-	}
 	plot := Plot{Name: t.Name(), play: func(w *world) {
 		w.startQuota()
 		w.put(w.working(), 0, 30, 1)
 		w.wait(8 * time.Second)
 		w.quota.busy = [regions]float64{1} // all of the calls move to one region
-		shown := func(k *keeper) bool {    // a real keeper feeds its gates only what is confirmed
-			index := slices.Max(slices.Collect(maps.Values(w.quota.announced)))
-			return index != 0 && k.replica.Confirmed() >= index
+		w.wait(3 * time.Second)
+		w.working().submitTagged(regionTag, &tollgatev1.Region{Name: regionName(0), Weight: 5})
+		shown := func(k *keeper) bool { // a real keeper feeds its gates only what is confirmed
+			return len(w.quota.announced) > 0 && k.replica.Confirmed() >= w.quota.announced[0].announced
 		}
 		for end := w.now + 2*time.Minute; !slices.ContainsFunc(w.keepers, shown); w.wait(10 * time.Millisecond) {
 			if w.now > end {
-				w.fail("the weights did not follow the calls")
+				w.fail("the new weight was not announced")
 			}
 		}
 		for _, k := range w.keepers {

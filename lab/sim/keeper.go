@@ -12,7 +12,6 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/replog/replica"
-	"github.com/tollgate/tollgate/lab/quotasim"
 )
 
 // state stands for all that a keeper has applied: a digest of every entry so far.
@@ -20,8 +19,8 @@ type state struct {
 	at     *nodev1.Position
 	digest uint64
 
-	ledger    quotasim.Rows // the quota ledger's rows; never changed in place
-	feedIndex uint64        // of the last entry that changed what gates know of the ledger
+	ledger    rows   // the quota ledger's rows; never changed in place
+	feedIndex uint64 // of the last entry that changed what gates know of the ledger
 }
 
 // disk is what survives a crash. A copy of it is an old disk.

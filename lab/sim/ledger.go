@@ -2,7 +2,6 @@ package sim
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -12,43 +11,51 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
-	"github.com/tollgate/tollgate/internal/quota/account"
-	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/bank/book"
 	"github.com/tollgate/tollgate/internal/replog/replica"
-	"github.com/tollgate/tollgate/lab/quotasim"
 )
 
-// This file is a keeper's part in quota, wired as packages keeper and store wire it. units.go is a gate's, and host.go carries their messages.
+// This file is a keeper's part in quota, wired as packages keeper and store wire it. units.go is a gate's.
 
 // In a payload, these stand between the serial number and a message.
 const (
-	quotaTag    = "q"
-	editTag     = "e"
-	regionTag   = "r"
-	subjectsTag = "u"
+	quotaTag  = "q"
+	editTag   = "e"
+	regionTag = "r"
 )
 
 const (
 	tendEvery   = 200 * time.Millisecond
-	gateSilence = 600 * time.Millisecond
+	undealAfter = 2 * time.Second
 )
 
 // keeperQuota is what a keeper holds in memory for quota. Only the ledger's rows are on its disk.
 type keeperQuota struct {
-	ledger   *ledger.Ledger
-	node     *node
-	tailFrom uint64 // a gate that has less than this index needs a snapshot
-	heard    []*heardGate
+	ledger   *book.Ledger
+	tailFrom uint64                 // a gate that has less than this index needs a snapshot
+	heardAt  [regions]time.Duration // from each region's bank, that it serves
+	ledSince time.Duration          // zero unless it leads
 
-	// presenceSeq and sealSeq are the places of its latest presence and seal among its proposals. It sends
+	// These are the places of its latest presence, seal and command of each region among its proposals. It sends
 	// no other until it has applied that one.
 	presenceSeq, sealSeq *uint64
+	relayedSeqs          map[string]*uint64
 }
 
-type heardGate struct {
-	gate  *gate
-	hello *nodev1.Hello
-	at    time.Duration
+// rows are what a keeper has of the ledger on its disk, by key.
+type rows map[string]*nodev1.BookUpdate
+
+func (r rows) inOrder(take func(*nodev1.BookUpdate)) {
+	for _, key := range slices.Sorted(maps.Keys(r)) {
+		take(r[key])
+	}
+}
+
+// snapshot returns the book of a gate that is too far behind for updates.
+func (r rows) snapshot() *book.Book {
+	b := book.New()
+	r.inOrder(func(u *nodev1.BookUpdate) { b.Apply(u) })
+	return b
 }
 
 func (k *keeper) submitTagged(tag string, m proto.Message) (seq *uint64) {
@@ -64,16 +71,14 @@ func untag(payload []byte, tag string, m proto.Message) bool {
 }
 
 func (k *keeper) startQuota() {
-	k.quota = new(keeperQuota)
-	k.quota.node = &node{process: &k.process, keeper: k}
-	k.quota.node.run(quotasim.NewKeeper(k.quota.node, k.name, k.w.rand.Uint64()|1))
+	k.quota = &keeperQuota{relayedSeqs: map[string]*uint64{}}
 	k.loadLedger()
 	k.every(tendEvery, tendEvery, k.tendQuota)
 }
 
 func (k *keeper) loadLedger() {
-	k.quota.ledger, k.quota.tailFrom = k.state.ledger.Load(nil), k.state.at.GetIndex()
-	k.quota.node.FeedSnapshot(k.state.ledger.Snapshot(nil))
+	k.quota.ledger, k.quota.tailFrom = book.NewLedger(), k.state.at.GetIndex()
+	k.state.ledger.inOrder(k.quota.ledger.Load)
 }
 
 func (k *keeper) applyToLedger(b *replica.Batch) {
@@ -88,59 +93,51 @@ func (k *keeper) applyToLedger(b *replica.Batch) {
 	for _, e := range b.Entries {
 		k.applyEntry(e, b.Position.History)
 	}
-	rows := quotasim.Rows{} // a new map, since disks and snapshots share the old one
-	maps.Copy(rows, k.state.ledger)
-	rows.Save(k.quota.ledger)
-	k.state.ledger = rows
-	k.w.ledgerAt(k, b.Position.Index)
-	for _, h := range k.quota.heard {
-		if k.state.feedIndex > fed {
-			k.feed(h.gate)
+	saved := rows{} // a new map, since disks and snapshots share the old one
+	maps.Copy(saved, k.state.ledger)
+	k.quota.ledger.Save(func(key []byte, row *nodev1.BookUpdate) {
+		if saved[string(key)] = row; row == nil {
+			delete(saved, string(key))
 		}
+	})
+	k.state.ledger = saved
+	k.w.ledgerAt(k, b.Position.Index)
+	if k.state.feedIndex > fed {
+		k.feed(k.w.gates[k.region])
 	}
 }
 
 func (k *keeper) applyEntry(e replica.Entry, history uint64) {
-	q, entry := k.quota, ledger.Entry{Index: e.Index, Time: account.Time(e.Time), Keeper: e.Member, Incarnation: e.Incarnation, Epoch: history + uint64(e.Era)}
+	l, entry := k.quota.ledger, book.Entry{Index: e.Index, Time: book.Time(e.Time), Epoch: history + uint64(e.Era)}
 	for _, span := range e.Used {
 		entry.Closed = append(entry.Closed, span.From, span.To)
 	}
-	q.ledger.Begin(entry)
-	if c := new(nodev1.QuotaCommand); untag(e.Payload, quotaTag, c) {
-		q.ledger.Apply(entry, c)
+	l.Begin(entry)
+	if c := new(nodev1.BankCommand); untag(e.Payload, quotaTag, c) {
+		l.Apply(c)
 	} else if c := new(tollgatev1.Change); untag(e.Payload, editTag, c) {
 		k.applyEdit(e.Index, c)
 	} else if r := new(tollgatev1.Region); untag(e.Payload, regionTag, r) {
-		q.ledger.SetRegion(r)
-	} else if untag(e.Payload, subjectsTag, c) {
-		k.createSubjectLimits()
+		l.SetWeight(r.Name, uint8(r.Weight))
 	}
-	u := q.ledger.End()
-	if err := q.ledger.Check(u); err != nil {
-		k.w.fail("%s: %v", k.name, err)
-	}
+	u := l.End()
 	if u != nil {
 		k.state.feedIndex = e.Index
-		q.node.Feed(u)
 	}
 	k.w.published(k, e.Index, u)
 }
 
-// applyEdit retires the account of a deleted limit only for passAnIDOn, so a limit that returns finds what it had spent.
+// applyEdit never retires the account of a deleted limit, so a limit that returns finds what it had spent.
 func (k *keeper) applyEdit(index uint64, c *tollgatev1.Change) {
 	l := k.quota.ledger
 	id, put := k.w.edited(index, c, l.NextID()), c.GetPutLimit()
-	if put == nil {
-		if a := l.Account(id); a != nil && a.Closes == 0 {
-			l.Delete(id)
-		}
-		return
-	}
-	terms := account.Terms{Tenant: put.Tenant, Period: account.Period(put.WindowSeconds), Limit: int64(put.Limit), Cost: int64(put.Cost), Shadow: put.Shadow}
-	if a := l.Account(id); a == nil || a.Shard != account.ShardOf(put.Tenant) {
-		l.Create(id, terms)
-	} else {
-		l.Edit(id, terms)
+	switch exists := l.Book().Account(id) != nil; {
+	case put != nil && exists:
+		l.Edit(id, book.SpecOf(put))
+	case put != nil:
+		l.Create(id, book.SpecOf(put))
+	case exists:
+		l.Delete(id)
 	}
 }
 
@@ -150,36 +147,39 @@ func (k *keeper) feed(g *gate) {
 	k.w.net.send(&k.process, &g.process, true, func() { g.follow(state, tailFrom) })
 }
 
-// tendQuota tells the log which gates this keeper hears and, if it leads, seals the ledger's changes.
+// tendQuota has the leader seal the ledger's changes, and tell the log which regions to deal.
 func (k *keeper) tendQuota() {
-	q, c, summary := k.quota, new(nodev1.QuotaCommand), k.quota.ledger.Summary()
-	q.heard = slices.DeleteFunc(q.heard, func(h *heardGate) bool { return k.mono()-h.at >= gateSilence })
-	var serving []*nodev1.GateRow
-	for _, h := range q.heard {
-		if h.hello.Serving {
-			serving = append(serving, &nodev1.GateRow{Incarnation: h.hello.Incarnation, Name: h.gate.name})
-		}
+	q, summary := k.quota, k.quota.ledger.Summary()
+	if !k.leads() {
+		q.ledSince = 0
+		return
+	} else if q.ledSince == 0 {
+		q.ledSince = k.mono()
 	}
-	slices.SortFunc(serving, func(a, b *nodev1.GateRow) int { return cmp.Compare(a.Incarnation, b.Incarnation) })
-	same := func(a, b *nodev1.GateRow) bool { return a.Incarnation == b.Incarnation }
-	if !k.inFlight(q.presenceSeq) && !slices.EqualFunc(serving, summary.Heard[k.name], same) {
-		c.Presence = &nodev1.Presence{Gates: serving}
-	}
-	if !k.inFlight(q.sealSeq) && summary.LastUnsealed != 0 && k.leads() {
+	if !k.inFlight(q.sealSeq) && summary.LastUnsealed != 0 {
 		if through, horizon := k.replica.Seal(summary.LastUnsealed); through >= summary.FirstUnsealed {
 			_, epoch := k.horizon()
-			c.Seal = &nodev1.Seal{Epoch: epoch, Through: through, Horizon: horizon}
+			q.sealSeq = k.submitTagged(quotaTag, &nodev1.BankCommand{Epoch: epoch, Seal: &nodev1.BookSeal{Through: through, Horizon: horizon}})
 		}
 	}
-	if c.Presence == nil && c.Seal == nil {
-		return
+	presence, differs := new(nodev1.BankPresence), false
+	for region, heardAt := range q.heardAt {
+		if index, post := summary.Post(regionName(region)); post.Line != 0 {
+			serves := heardAt != 0 && k.mono()-heardAt < undealAfter
+			if differs = differs || serves != (summary.Deal.Lines[index] != 0); serves {
+				presence.Regions = append(presence.Regions, uint32(index))
+			}
+		}
 	}
-	seq := k.submitTagged(quotaTag, c)
-	if c.Presence != nil {
-		q.presenceSeq = seq
+	if differs && !k.inFlight(q.presenceSeq) && k.mono()-q.ledSince > time.Second {
+		q.presenceSeq = k.submitTagged(quotaTag, &nodev1.BankCommand{Epoch: summary.Epoch, Presence: presence})
 	}
-	if c.Seal != nil {
-		q.sealSeq = seq
+}
+
+// relay submits a bank's command, unless its region's last is still on its way. Banks repeat what is lost.
+func (k *keeper) relay(c *nodev1.BankCommand) {
+	if seqs := k.quota.relayedSeqs; !k.inFlight(seqs[c.Region]) {
+		seqs[c.Region] = k.submitTagged(quotaTag, c)
 	}
 }
 
@@ -193,19 +193,6 @@ func (k *keeper) inFlight(seq *uint64) bool {
 func (k *keeper) horizon() (horizon int64, epoch uint64) {
 	horizon, era := k.replica.Horizon()
 	return horizon, k.replica.History() + uint64(era)
-}
-
-func (k *keeper) hear(g *gate, hello *nodev1.Hello) {
-	q := k.quota
-	q.heard = slices.DeleteFunc(q.heard, func(h *heardGate) bool { return h.hello.Incarnation == hello.Incarnation })
-	q.heard = append(q.heard, &heardGate{g, hello, k.mono()})
-}
-
-// relay passes a frame on to the gate that this keeper's ledger knows by its number.
-func (k *keeper) relay(f *nodev1.Frame) {
-	if to := k.quota.ledger.Deal().Gate(f.To); to != nil {
-		k.w.deliver(&k.process, to, f)
-	}
 }
 
 func must(err error) {

@@ -1,14 +1,16 @@
 package sim
 
 import (
+	"slices"
 	"time"
+
+	"github.com/tollgate/tollgate/internal/bank/book"
 )
 
 // playLongWindow has a tenant spend an hour's limit through a storm, in which the limit is raised and lowered.
 // If no gate is killed, then whatever befalls the keepers, every unit can be spent afterwards.
 func (w *world) playLongWindow() {
 	const account = 3
-	w.addGates(0, 0, 2, w.rand.IntN(regions))
 	w.startQuota()
 	w.quota.calling = nil
 	w.serves("the start", 0, w.keepers)
@@ -35,18 +37,16 @@ func (w *world) playLongWindow() {
 	w.put(w.working(), account, limit, 1)
 	w.quota.busy = [regions]float64{1, 0, 1}
 	spent := func() uint64 { return w.quota.named[window{account, 0}].all }
-	w.until(2*calmTime, func() bool { return spent() == limit })
-	if lost := uint64(w.lost(account)); spent()+lost < limit {
-		w.fail("a tenant got %d of its %d units, and the log has lost only %d", spent(), limit, lost)
-	} else if lost == 0 {
+	w.until(5*calmTime, func() bool { return spent() == limit })
+	switch {
+	case spent() == limit:
 		w.note("a long window is spent whole")
+	case !w.hasLostALine():
+		w.fail("a tenant got %d of its %d units, and no line has ended", spent(), limit)
 	}
 }
 
-// lost returns what the log says that crashes have taken from an account's open window. A gate that is
-// paused or cut off for seconds is taken for dead, so a storm can lose a little though it kills none.
-func (w *world) lost(account int) int64 {
-	long := w.working().quota.ledger.Long()
-	a := long.Account(w.quota.ids[account])
-	return a.Lost(a.Period.At(long.Time))
+// hasLostALine reports whether a bank has been given up for dead. One whose gate stops and stays away for seconds can be, though none is killed.
+func (w *world) hasLostALine() bool {
+	return slices.ContainsFunc(w.working().quota.ledger.Summary().Posts, func(p *book.Post) bool { return len(p.Ended) > 0 })
 }

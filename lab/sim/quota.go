@@ -7,13 +7,12 @@ import (
 
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/replog/logtime"
-	"github.com/tollgate/tollgate/lab/quotasim"
 )
 
-// The plots of quota. They run the real ledger, balances and holders on the real log, and audit.go judges them.
+// The plots of quota. They run the real ledger and banks on the real log, and audit.go judges them.
 
 const (
-	tolerance = quotasim.Tolerance
+	tolerance = 25 * time.Millisecond
 	callEvery = 25 * time.Millisecond // at each gate, for each tenant
 
 	// A flooded tenant must get fairPart of its limit, from settlesWithin after the cluster has recovered.
@@ -25,8 +24,8 @@ const (
 	longestStall = 30 * time.Second
 )
 
-// accounts are the limits that operators edit. The second tenant pays two at once, the third calls only in
-// playHeirs and playLongWindow, the fourth only in playRestarts, and the last two only in playHop.
+// accounts are the limits that operators edit. The second tenant pays two at once, and the third calls only in
+// playRestarts, playLongWindow and playWeights.
 var accounts = [...]struct {
 	tenant  int
 	seconds uint32
@@ -36,9 +35,6 @@ var accounts = [...]struct {
 	{1, 2, []uint64{7, 50, 200}},
 	{1, 30, []uint64{100, 1000, 1500, 5000}},
 	{2, 3600, []uint64{100, 700, 1500}},
-	{3, 1800, []uint64{100, 700, 1500}},
-	retiring:   {4, 1, nil},
-	inheriting: {5, 1, nil},
 }
 
 const stormAccounts = 3
@@ -46,7 +42,6 @@ const stormAccounts = 3
 // playQuota floods two tenants through a storm, in which their limits are edited, their calls move between
 // regions, and gates stop, die and step their clocks.
 func (w *world) playQuota() {
-	w.addGates(w.rand.IntN(regions), w.rand.IntN(regions))
 	w.startQuota()
 	w.quotaStorm()
 }
@@ -54,7 +49,6 @@ func (w *world) playQuota() {
 // playBoots is playQuota on machines that boot.
 func (w *world) playBoots() {
 	w.boots = true
-	w.addGates(w.rand.IntN(regions), w.rand.IntN(regions))
 	w.startQuota()
 	w.quotaStorm(w.powerCut, w.reboot)
 }
@@ -97,71 +91,24 @@ func (w *world) playLimitReturns() {
 	w.wait(5 * time.Second)
 }
 
-// playHeirs has several gates in some regions. It restarts gates cleanly, which must lose no unit. Then gates
-// come and go and lose touch under a flood, first with a sound log and then in a storm.
-func (w *world) playHeirs() {
-	w.addGates(2, 2, 0)
-	w.startQuota()
-	w.restartsLoseNothing(3)
-	w.put(w.working(), 0, 60, 1)
-	w.put(w.working(), 2, 1500, 1)
-	w.quarrel()
-	w.wait(10 * time.Second) // in a storm few windows fill, and a unit that is spent twice seldom shows
-	w.quotaStorm()
-}
-
-// playRestarts is the first part of playHeirs, for a window that is too short to have a broker. Its units go from gate to gate.
+// playRestarts stops the gate of one region cleanly, before a tenant spends all of its limit.
 func (w *world) playRestarts() {
-	w.addGates(2, 2, 0)
+	const account = 3
 	w.startQuota()
-	w.restartsLoseNothing(4)
-}
-
-// restartsLoseNothing stops the gates of one region, one after another, before a tenant spends the limit of an account.
-func (w *world) restartsLoseNothing(account int) {
-	limit, region := pick(w, accounts[account].limits), pick(w, []int{0, 1, 2})
+	limit, g := pick(w, accounts[account].limits), pick(w, w.gates)
 	w.quota.calling = nil
 	w.serves("the start", 0, w.keepers)
-	w.wait(4 * time.Second)
+	w.wait(8 * time.Second)
 	w.put(w.working(), account, limit, 1)
 	w.wait(2 * time.Second)
 	downFor := pick(w, []time.Duration{0, 10 * time.Second})
-	for _, g := range w.gates {
-		if g.region == region {
-			life := g.life
-			g.stop(downFor)
-			w.until(calmTime, func() bool { return g.life > life })
-			w.wait(2 * time.Second)
-		}
-	}
-	w.wait(downFor + 2*time.Second)
+	g.stop(downFor)
+	w.wait(stopWithin + downFor + 2*time.Second)
 	w.quota.calling = []int{accounts[account].tenant}
 	spent := func() uint64 { return w.quota.named[window{account, 0}].all }
 	if !w.until(calmTime, func() bool { return spent() == limit }) {
-		w.fail("a tenant got %d of its %d units, after the gates of region %d restarted cleanly", spent(), limit, region)
+		w.fail("a tenant got %d of its %d units, after %s restarted cleanly", spent(), limit, g.name)
 	}
-	w.wait(time.Second)
-	w.quota.calling = []int{0, 1}
-}
-
-func (w *world) quarrel() {
-	if w.calm {
-		return
-	}
-	switch g := pick(w, w.gates); w.rand.IntN(12) {
-	case 0: // it asks for windows past any horizon
-		g.skew = w.between(0, 3*time.Second)
-		w.after(w.between(0, time.Second), func() { g.skew %= tolerance })
-	case 1, 2:
-		g.unlinkedUntil = w.now + w.between(0, 2*time.Second)
-	case 3:
-		w.stopGate()
-	case 4:
-		w.upsetGate()
-	case 5:
-		w.moveCalls()
-	}
-	w.after(w.between(0, 400*time.Millisecond), w.quarrel)
 }
 
 // playOutage keeps every keeper down for so long that the log's time has to leap. The voters that return
@@ -192,17 +139,9 @@ func (w *world) playOutage() {
 	w.getsItsShare(100)
 }
 
-func (w *world) addGates(inRegions ...int) {
-	for _, region := range inRegions {
-		g := &gate{process: w.newProcess(fmt.Sprintf("r%d/gate%d", region, len(w.gates)), region)}
-		w.gates = append(w.gates, g)
-		g.start()
-	}
-}
-
 // startQuota must come before any keeper has started.
 func (w *world) startQuota() {
-	w.quota, w.nodes = newAudit(), map[uint64]*quotasim.Process{}
+	w.quota = newAudit()
 	for _, g := range w.gates {
 		g.startQuota()
 	}
@@ -217,14 +156,10 @@ func (w *world) working() *keeper {
 }
 
 func (w *world) put(via *keeper, account int, units uint64, cost uint32) {
-	w.putLimit(via, limit{account: account, units: units, cost: uint64(cost)})
-}
-
-func (w *world) putLimit(via *keeper, l limit) {
-	a := accounts[l.account]
-	w.note("limit", l.account, l.units, "cost", l.cost, "shadow", l.shadow)
+	a := accounts[account]
+	w.note("limit", account, units, "cost", cost)
 	via.submitTagged(editTag, &tollgatev1.Change{Kind: &tollgatev1.Change_PutLimit{PutLimit: &tollgatev1.Limit{
-		Tenant: fmt.Sprint(a.tenant), Name: fmt.Sprint(l.account), WindowSeconds: a.seconds, Limit: l.units, Cost: uint32(l.cost), Shadow: l.shadow,
+		Tenant: fmt.Sprint(a.tenant), Name: fmt.Sprint(account), WindowSeconds: a.seconds, Limit: units, Cost: cost,
 	}}})
 }
 
@@ -263,7 +198,7 @@ func (w *world) stepGateClock() {
 	w.after(w.awhile(), func() { g.skew %= tolerance })
 }
 
-// moveCalls gives each region a new rate of calls, so that units and weights have to follow.
+// moveCalls gives each region a new rate of calls, so that shares have to follow.
 func (w *world) moveCalls() {
 	for region := range w.quota.busy {
 		w.quota.busy[region] = pick(w, []float64{0, 0.1, 1, 1})

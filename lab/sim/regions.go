@@ -7,7 +7,6 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/replog/replica"
-	"github.com/tollgate/tollgate/lab/quotasim"
 )
 
 func regionName(region int) string { return fmt.Sprint("r", region) }
@@ -32,28 +31,24 @@ func (w *world) playFewerVoters() {
 	w.rage(stormTime, demote, demote, demote, remove)
 }
 
-// playWeights is playQuota while regions are weighed, retired and brought back. Their gates carry on regardless.
+// playWeights is playQuota while regions are weighed.
 func (w *world) playWeights() {
-	w.addGates(w.rand.IntN(regions), w.rand.IntN(regions))
 	w.startQuota()
-	set := func(via *keeper, region int, weight uint32, state v1.RegionState) {
+	set := func(via *keeper, region int, weight uint32) {
 		via.handle(func() {
-			w.note("set region", region, weight, state)
-			via.submitTagged(regionTag, &v1.Region{Name: regionName(region), Weight: weight, State: state})
+			w.note("set region", region, weight)
+			via.submitTagged(regionTag, &v1.Region{Name: regionName(region), Weight: weight})
 		})
 	}
 	weigh := func() {
-		set(pick(w, w.keepers), w.rand.IntN(regions), pick(w, []uint32{0, 1, 5, 100}), quotasim.Active)
-	}
-	retire := func() {
-		set(pick(w, w.keepers), w.rand.IntN(regions), 1, pick(w, []v1.RegionState{quotasim.Retiring, quotasim.Retired}))
+		set(pick(w, w.keepers), w.rand.IntN(regions), pick(w, []uint32{0, 1, 5, 100}))
 	}
 	via := w.working()
 	for account, a := range accounts[:stormAccounts+1] {
 		w.put(via, account, pick(w, a.limits), 1)
 	}
 	w.quota.calling = []int{0, 1, 2}
-	w.rage(12*time.Second, weigh, weigh, weigh, retire, w.editLimit, w.stopGate, w.killGate, w.moveCalls)
+	w.rage(12*time.Second, weigh, weigh, weigh, w.editLimit, w.stopGate, w.killGate, w.moveCalls)
 	for _, k := range w.keepers {
 		k.skew %= tolerance
 	}
@@ -61,7 +56,7 @@ func (w *world) playWeights() {
 	w.wait(settlesWithin) // for changes that the storm held up
 	via = w.working()
 	for region := range regions {
-		set(via, region, 1, quotasim.Active)
+		set(via, region, 1)
 	}
 	w.getsItsShare(100)
 }

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
-	"github.com/tollgate/tollgate/lab/quotasim"
 )
 
 const (
@@ -29,7 +28,7 @@ type Tally map[string]int
 type world struct {
 	rand   *rand.Rand
 	now    time.Duration
-	agenda quotasim.Agenda
+	agenda agenda
 	serial int // counts events and proposals, and so gives each proposal a payload of its own
 	story  io.Writer
 	tally  Tally
@@ -40,13 +39,11 @@ type world struct {
 	keepers  []*keeper
 	gates    []*gate
 	judge    judge
-	quota    *audit                       // nil unless the plot has limits
-	nodes    map[uint64]*quotasim.Process // every one that there has been, by incarnation
-	retain   int                          // the least log that a keeper retains, in bytes
+	quota    *audit // nil unless the plot has limits
+	retain   int    // the least log that a keeper retains, in bytes
 	calm     bool
 	calmAt   time.Duration
 
-	hops      bool          // gates send their charges to owners
 	fewVoters bool          // there may be only three, so only one disk may be lost at once
 	boots     bool          // a power cut boots the machines, though the plot has limits
 	powerLost time.Duration // when one last did
@@ -76,7 +73,7 @@ func (w *world) until(limit time.Duration, done func() bool) bool {
 		if w.now > limit {
 			return false
 		}
-		at, do := w.agenda.Next()
+		at, do := w.agenda.next()
 		w.now, w.moment = at, moment{}
 		do()
 	}
@@ -148,5 +145,5 @@ func pick[T any](w *world, from []T) T { return from[w.rand.IntN(len(from))] }
 
 func (w *world) after(d time.Duration, do func()) {
 	w.serial++
-	w.agenda.Add(w.now+d, do)
+	w.agenda.add(w.now+d, do)
 }

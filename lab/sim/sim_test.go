@@ -95,7 +95,6 @@ func TestSeedsThatFailed(t *testing.T) {
 	for plot, seeds := range map[string][]uint64{
 		"storm":           {34, 525, 1406, 5854, 6279},
 		"members":         {31, 17092, 20791, 21124, 21308, 44137, 45091, 51355, 53263, 77167, 81766, 91918, 93673, 265933, 77100039, 77100128, 96023866},
-		"subjects":        {96019177},
 		"limit-returns":   {48, 94},
 		"long-window":     {1012438, 1021468},
 		"quota":           {13, 5081214, 9065},
@@ -105,7 +104,6 @@ func TestSeedsThatFailed(t *testing.T) {
 		"slow-everywhere": {27, 56},
 		"narrow-lanes":    {38, 47, 413},
 		"fewer-voters":    {91001868, 92000985},
-		"heirs":           {102, 1006211, 1013861, 2000428, 5005841, 5015216, 5037626, 5071961, 5074796},
 	} {
 		for _, seed := range seeds {
 			if _, err := Run(named(t, plot), seed, nil); err != nil {

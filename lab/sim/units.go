@@ -1,102 +1,132 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
-	"github.com/tollgate/tollgate/internal/quota/broker"
-	"github.com/tollgate/tollgate/internal/quota/grant"
-	"github.com/tollgate/tollgate/internal/quota/tuning"
-	"github.com/tollgate/tollgate/lab/quotasim"
+	"github.com/tollgate/tollgate/internal/bank"
+	"github.com/tollgate/tollgate/internal/bank/book"
+	"github.com/tollgate/tollgate/internal/lease"
 )
 
-// This file says when a gate works on quota, greets its keepers, takes calls and stops.
+// This file is a gate's part in quota. It is its region's bank, and has no backups: what a region's nodes do among themselves
+// needs no real log, and lab/banksim plays that.
 
 const (
-	helloEvery         = 200 * time.Millisecond
-	servesWithoutLease = 2 * time.Second
-	dealtOutWithin     = 6 * time.Second
+	helloEvery = 200 * time.Millisecond
+	stopWithin = 5 * time.Second
 )
 
+// gateQuota is what one start of a gate holds for quota. It is its node's host.
+type gateQuota struct {
+	*bank.Node
+	gate     *gate
+	self     book.Node
+	epoch    uint64
+	horizon  lease.Horizon
+	stopping bool
+}
+
 func (g *gate) startQuota() {
-	q := &node{process: &g.process, gate: g}
-	g.quota = q
-	q.Process = quotasim.NewGate(q, g.name, g.w.rand.Uint64()|1, &tuning.Default, g.handOvers)
-	if !g.front {
-		g.holdUnits()
+	q := &gateQuota{gate: g, self: book.Node{ID: book.NodeID(g.w.rand.Uint64() | 1), Name: g.name}}
+	q.Node, g.quota = bank.NewNode(bank.Config{Self: q.self, Region: regionName(g.region), Tolerance: tolerance}, q), q
+	if g.file != nil {
+		must(q.Inherit(g.file))
 	}
-	if g.w.hops {
-		g.every(callEvery, callEvery, g.expireCharges)
-	}
+	var tick func()
+	tick = func() { g.after(q.Tick(g.instant()), tick) }
+	g.after(0, tick)
+	g.every(helloEvery, helloEvery, g.greet)
 	g.every(0, 2*callEvery, func() {
 		for _, tenant := range g.w.quota.calling {
 			if g.w.chance(g.w.quota.busy[g.region]) {
-				g.call(tenant, true)
+				g.call(tenant)
 			}
 		}
 	})
 }
 
-func (g *gate) holdUnits() {
-	q := g.quota
-	q.run(q.Process)
-	g.every(broker.Heartbeat, broker.Heartbeat, func() { q.SetKeeperAtHome(g.relayKeeper().region == g.region) })
-	g.every(helloEvery, helloEvery, g.greet)
-	g.every(tuning.TickEvery, 3*tuning.TickEvery, func() {
-		g.checkHolder()
-		q.WorkHolder()
-		q.SendFrames()
-		g.checkHolder()
+func (g *gate) instant() bank.Instant {
+	return bank.Instant{Wall: book.Time(g.wall() / int64(time.Millisecond)), Awake: g.mono()}
+}
+
+func (q *gateQuota) Send(book.NodeID, []byte) {
+	panic("a gate that is alone in its region has sent to a neighbour")
+}
+
+// Mail goes by the regions' indexes in the book of the keeper that carries it.
+func (q *gateQuota) Mail(region int, msg []byte) {
+	g, msg := q.gate, slices.Clone(msg)
+	k := g.relayKeeper()
+	g.w.net.send(&g.process, &k.process, false, func() {
+		names := k.quota.ledger.Book().Regions()
+		from := slices.Index(names, regionName(g.region))
+		for _, to := range g.w.gates {
+			if from >= 0 && slices.Index(names, regionName(to.region)) == region {
+				g.w.net.send(&k.process, &to.process, false, func() { must(to.quota.ReceiveMail(from, msg, to.instant())) })
+			}
+		}
 	})
 }
 
-// checkHolder fails the run if the gate's holder, or its custody, has broken an invariant.
-func (g *gate) checkHolder() {
-	const accounts = 32
-	if err := g.quota.Holder.Check(accounts); err != nil {
-		g.w.fail("%s: %v", g.name, err)
-	}
+func (q *gateQuota) Propose(c *nodev1.BankCommand) {
+	g, k, c := q.gate, q.gate.relayKeeper(), proto.CloneOf(c)
+	c.Region, c.Sender = regionName(g.region), uint64(q.self.ID)
+	g.w.net.send(&g.process, &k.process, false, func() { k.relay(c) })
 }
 
 // follow applies what a keeper had when it sent its feed: the updates that the gate lacks, or else a snapshot.
 func (g *gate) follow(s state, tailFrom uint64) {
-	index := s.at.GetIndex()
-	if index <= g.version || g.w.now < g.deafUntil {
+	q, index := g.quota, s.at.GetIndex()
+	if index <= g.version {
 		return
 	}
 	if g.version == 0 || g.version < tailFrom {
 		g.w.tally["a running gate takes a snapshot"] += min(int(g.version), 1)
-		g.quota.FeedSnapshot(s.ledger.Snapshot(nil))
-		g.quota.TendLinks()
+		q.Install(s.ledger.snapshot(), g.instant())
 	} else {
 		for i := g.version + 1; i <= index; i++ {
 			if u := g.w.quota.updates[i]; u != nil {
-				g.quota.Feed(u)
-				g.quota.TendLinks()
+				q.Apply(u, g.instant())
 			}
 		}
 	}
+	q.ReadBook(func(b *book.Book) {
+		if b.Epoch() != q.epoch {
+			q.epoch, q.horizon = b.Epoch(), lease.Horizon{}
+		}
+	})
 	g.version = index
 	g.lease.Apply(index)
-	g.quota.FedTo(index)
+	q.horizon.Apply(index)
 	g.publishHorizon()
 }
 
-func (g *gate) publishHorizon() { g.w.mayOpen(g, g.quota.PublishHorizon(g.lease.Until())) }
+// prove takes in a horizon, which holds once the gate has an index.
+func (g *gate) prove(horizon int64, epoch, index uint64) {
+	if epoch == g.quota.epoch {
+		g.quota.horizon.Prove(horizon, index)
+		g.publishHorizon()
+	}
+}
 
-// greet tells the keepers of this region and the next whether the gate wants to be dealt units.
-func (g *gate) greet() {
+func (g *gate) publishHorizon() {
 	q := g.quota
-	hello := &nodev1.Hello{
-		Incarnation: q.Table.Incarnation(),
-		Serving:     !q.Leaving && g.lease.Until() != 0 && g.mono() < g.lease.Until()+servesWithoutLease,
+	q.SetHorizon(q.epoch, book.Time(q.horizon.Time()))
+	g.w.mayUse(g, book.Time(q.horizon.Time()))
+}
+
+// greet tells the keepers that the gate's region should be dealt units.
+func (g *gate) greet() {
+	if !g.quota.Serves() {
+		return
 	}
 	for _, k := range g.w.keepers {
-		if k.region == g.region || k.region == (g.region+1)%regions {
-			g.w.net.send(&g.process, &k.process, false, func() { k.hear(g, hello) })
-		}
+		g.w.net.send(&g.process, &k.process, false, func() { k.quota.heardAt[g.region] = k.mono() })
 	}
-	q.TendLinks()
 }
 
 // relayKeeper returns the first keeper that has a recent proof, from the gate's own region on.
@@ -111,78 +141,50 @@ func (g *gate) relayKeeper() *keeper {
 	return g.w.keepers[g.region]
 }
 
-func (g *gate) call(tenant int, mayWait bool) {
-	q, limits := g.quota, g.w.quota.limitsAt(tenant, g.version)
-	if q.Leaving || g.mono() >= g.lease.Until() || len(limits) == 0 {
+func (g *gate) call(tenant int) {
+	q, limits, sent := g.quota, g.w.quota.limitsAt(tenant, g.version), g.w.now
+	if q.stopping || g.mono() >= g.lease.Until() || len(limits) == 0 {
 		return
 	}
-	if sent := g.w.hops && mayWait && g.sendCharge(tenant, limits); sent || g.front {
-		return
-	}
-	var ids []uint32
+	ch, onTime := new(bank.Charge), g.skew.Abs() < tolerance
 	for _, l := range limits {
-		ids = append(ids, g.w.quota.ids[l.account])
+		ch.Items = append(ch.Items, bank.Item{Account: g.w.quota.ids[l.account], Cost: int64(l.cost), Limit: int64(l.units)})
 	}
-	var bill grant.Bill
-	q.Table.Charge(ids, q.Now(), mayWait, &bill)
-	for _, id := range ids {
-		if err := q.Table.Check(id); err != nil {
-			g.w.fail("%s: %v", g.name, err)
-		}
-	}
-	switch {
-	case bill.Outcome == grant.Paid:
-		g.w.allowed(g, limits, bill.Lines)
-	case g.askForUnits(&bill):
-		g.after(retryAfter, func() { g.call(tenant, false) })
-	default:
-		g.w.tally["refusal"]++
-	}
-}
-
-// retryAfter is how long a call waits for the units that it has asked for.
-const retryAfter = 15 * time.Millisecond
-
-// askForUnits asks for what a bill lacks, and reports whether its call should be charged again.
-func (g *gate) askForUnits(bill *grant.Bill) bool {
-	switch q := g.quota; bill.Outcome {
-	case grant.Borrow:
-		q.Borrow(bill.Needs[:1], func() {})
-	case grant.Wait:
-		q.Await(bill)
-		if bill.Lacks[len(bill.Lacks)-1].Window.Long() {
-			q.SendMarks()
+	ch.Done = func() {
+		if ch.Outcome == bank.Paid {
+			g.w.allowed(g, limits, ch.Items, sent, onTime)
 		} else {
-			q.SendUrgentFrames()
+			g.w.tally["refusal"]++
 		}
-	default:
-		return false
 	}
-	return true
+	if q.Charge(ch, g.instant()); ch.Outcome == bank.Hops {
+		q.Hop([]*bank.Charge{ch}, g.instant())
+	} else {
+		ch.Done()
+	}
 }
 
-// stop shuts the gate down as Gate.HandOver does, and starts it again after a while.
+// stop shuts the gate down, leaves its units in a file, and starts it again after a while.
 func (g *gate) stop(downFor time.Duration) {
-	q, deadline := g.quota, g.w.now+dealtOutWithin
-	if q.Leaving {
+	q, deadline := g.quota, g.w.now+stopWithin
+	if q.stopping {
 		return
 	}
 	g.w.note("stop", g.name)
-	g.handOvers = q.Leave()
-	g.greet()
+	q.stopping = true
 	var try func()
 	try = func() {
-		q.TendLinks()
-		if (q.Holder.HasSuccessor() && !q.Holder.DealtOut(q.Now()) || q.Needed()) && g.w.now < deadline {
+		if q.Stop(g.instant()); !q.Stopped() && !q.IsLast() && g.w.now < deadline {
 			g.after(20*time.Millisecond, try)
 			return
 		}
-		g.w.note("hand-over", g.name, "to a neighbour:", q.Holder.HasSuccessor())
-		q.HandOver()
-		q.Close()
+		if file := q.Close(g.instant()); file != nil {
+			g.w.note("a gate leaves a file", g.name)
+			g.file = file
+		}
 		g.kill(downFor)
 	}
-	g.after(20*time.Millisecond, try)
+	g.after(bank.HopTimeout, try)
 }
 
 func (g *gate) kill(downFor time.Duration) {

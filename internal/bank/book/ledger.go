@@ -16,6 +16,7 @@ type Ledger struct {
 	book     *Book
 	weights  map[string]uint32 // by region
 	lastLine Line
+	endedAt  Time // the time of the last update. That is what is saved, so that rows do not depend on how often they are.
 
 	index uint64           // of the entry being applied
 	seal  *nodev1.BookSeal // that entry's, if it has sealed anything
@@ -80,7 +81,7 @@ func (l *Ledger) End() *nodev1.BookUpdate {
 	for _, key := range slices.SortedFunc(maps.Keys(l.unpublished), rowKey.compare) {
 		l.addRow(u, key)
 	}
-	l.unsaved[rowKey{kind: timeRow}] = true
+	l.endedAt, l.unsaved[rowKey{kind: timeRow}] = l.book.time, true
 	l.unpublished, l.seal = map[rowKey]bool{}, nil
 	return u
 }

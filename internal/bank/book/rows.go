@@ -63,7 +63,7 @@ func (l *Ledger) addRow(u *nodev1.BookUpdate, k rowKey) bool {
 		u.Head.Retiring, u.Head.ReopenedBy, u.Head.ReopenedAfter = b.retiring, b.reopenedBy, int64(b.reopenedAfter)
 		u.Head.Carried = b.carried
 	case timeRow:
-		u.Time = int64(b.time)
+		u.Time = int64(l.endedAt)
 	case dealRow:
 		d := b.Deal(k.number)
 		if d == nil {

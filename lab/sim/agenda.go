@@ -1,25 +1,22 @@
-package quotasim
+package sim
 
 import "time"
 
-// An Agenda holds what is yet to happen in virtual time. Events of the same time happen in the order in which they were added.
-type Agenda struct {
+// An agenda holds what is yet to happen in virtual time. Events of the same time happen in the order in which they were added.
+type agenda struct {
 	events []event // a binary heap; container/heap would allocate twice for each event
 	added  uint64
 }
 
-// Add puts an event on the agenda.
-func (a *Agenda) Add(at time.Duration, do func()) {
+// add puts an event on the agenda.
+func (a *agenda) add(at time.Duration, do func()) {
 	a.added++
 	a.events = append(a.events, event{})
 	a.fill(len(a.events)-1, event{at, a.added, do})
 }
 
-// Due reports whether any event is to happen by the given time.
-func (a *Agenda) Due(by time.Duration) bool { return len(a.events) > 0 && a.events[0].at <= by }
-
-// Next takes the earliest event off the agenda. The caller sets its clock, and then calls do.
-func (a *Agenda) Next() (at time.Duration, do func()) {
+// next takes the earliest event off the agenda. The caller sets its clock, and then calls do.
+func (a *agenda) next() (at time.Duration, do func()) {
 	first, last, hole := a.events[0], len(a.events)-1, 0
 	for child := 1; child < last; child = 2*hole + 1 {
 		if child+1 < last && a.events[child+1].before(a.events[child]) {
@@ -33,7 +30,7 @@ func (a *Agenda) Next() (at time.Duration, do func()) {
 }
 
 // fill puts an event in a hole at the bottom of the heap, or as far above that as it belongs.
-func (a *Agenda) fill(hole int, e event) {
+func (a *agenda) fill(hole int, e event) {
 	for hole > 0 && e.before(a.events[(hole-1)/2]) {
 		a.events[hole], hole = a.events[(hole-1)/2], (hole-1)/2
 	}
