@@ -251,6 +251,9 @@ func (b *bank) lacksCarried(s *subjects, a *book.Account, r *book.Regime) bool {
 		return false
 	}
 	stop := b.countedUntil()
+	if a.Born > stop {
+		return false
+	}
 	if !a.Bucket {
 		w := a.Period.At(b.time)
 		isBrought := b.brought.from <= max(w.Start, a.Born) && w.Start <= b.brought.until

@@ -22,11 +22,14 @@ func (w *world) wantTheAmountsLeft(amounts []Amount, isKept func(Amount) bool) {
 	time.Sleep(5 * time.Second)
 
 	allowed := make([]uint64, len(amounts))
-	for last := time.Now(); time.Since(last) < 10*time.Second; time.Sleep(250 * time.Millisecond) {
-		for i, a := range amounts {
-			for n, g := range w.gates {
-				for strings.HasPrefix(w.gateConfigs[n].Name, a.Region) && allowed[i] <= a.Size && isAllowed(g, a) {
-					last, allowed[i] = time.Now(), allowed[i]+1
+	// While every region asks, each keeps its fraction of a bucket's next call. So one gate goes on alone, and gathers those.
+	for _, gates := range [][]*gate.Gate{w.gates, w.gates[:1]} {
+		for last := time.Now(); time.Since(last) < 10*time.Second; time.Sleep(250 * time.Millisecond) {
+			for i, a := range amounts {
+				for n, g := range gates {
+					for strings.HasPrefix(w.gateConfigs[n].Name, a.Region) && allowed[i] <= a.Size && isAllowed(g, a) {
+						last, allowed[i] = time.Now(), allowed[i]+1
+					}
 				}
 			}
 		}

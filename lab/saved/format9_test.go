@@ -1,7 +1,7 @@
 package saved
 
 import (
-	"strings"
+	"time"
 
 	"github.com/tollgate/tollgate/internal/policy"
 )
@@ -36,9 +36,9 @@ func (w *world) wantWhatWasLeftOfLaterKinds(c savedCase) {
 			w.Errorf("%s had %d left, and was allowed %d", tenant, left, allowed[tenant])
 		}
 	}
-	// Gates of format 9 did not count all of a shadow's calls.
-	err := w.call(root, "Apply", `{"changes":[{"putLimit":{"tenant":"shadowed","name":"daily","limit":100,"windowSeconds":86400}}]}`, new(any))
-	if err == nil || !strings.Contains(err.Error(), "next window") {
-		w.Errorf("enforcing a shadow whose count may be short ended with %v", err)
+	w.apply(`{"putLimit":{"tenant":"shadowed","name":"daily","limit":100,"windowSeconds":86400}}`)
+	time.Sleep(5 * time.Second)
+	if allowed, left := w.drain("shadowed")["shadowed"], 100-w.Allowed["shadowed"]; allowed > left || c.opening == whole && allowed != left {
+		w.Errorf("a shadow had %d left, and was allowed %d once it was enforced", left, allowed)
 	}
 }

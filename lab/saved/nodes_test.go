@@ -117,7 +117,9 @@ func (w *world) start() {
 		w.gates = append(w.gates, g)
 		running.Go(func() { g.Run(ctx) })
 	}
-	time.Sleep(10 * time.Second)
+	if time.Sleep(10 * time.Second); len(w.keepers) == 1 { // the first deal waits for the regions that the backup had
+		time.Sleep(30 * time.Second)
+	}
 }
 
 // call asks the last keeper, which in a migration is one that has copied another.

@@ -61,14 +61,17 @@ var savedCases = []savedCase{
 	{"8-recovered", 8, partly},
 	{"9", 9, whole},
 	{"9-from-8", 9, whole},
-	{"9-recovered", 9, partly},
+	{"9-recovered", 9, closed},
 	{"10", 10, whole},
 	{"10-from-9", 10, whole},
-	{"10-keepers-first", 10, whole},
+	{"10-keepers-first", 10, closed},
 }
 
 // isEarly reports whether a cluster is from before the first release, so that its migration founds a new history.
 func (c savedCase) isEarly() bool { return c.format < 8 }
+
+// gatesRan reports whether a migration must be told to forfeit, since the keepers lack what some gates had spent.
+func (c savedCase) gatesRan() bool { return !c.isEarly() && c.opening == closed }
 
 // each runs a test in virtual time for each saved cluster that it applies to.
 func each(t *testing.T, applies func(savedCase) bool, test func(*testing.T, savedCase)) {
@@ -99,7 +102,7 @@ func TestDisksOpenWhole(t *testing.T) {
 		w.wantTheSameDecisions()
 		w.wantTheSameCallers(c)
 		if c.format >= 10 {
-			w.wantTheAmountsLeft(w.Amounts, func(Amount) bool { return true })
+			w.wantTheAmountsLeft(w.Amounts, func(a Amount) bool { return c.opening == whole || a.Per != "" })
 		} else {
 			w.wantWhatWasLeft(c)
 			w.wantWhatWasLeftOfLaterKinds(c)
@@ -110,7 +113,15 @@ func TestDisksOpenWhole(t *testing.T) {
 
 // migrate does as docs/upgrades.md says.
 func (w *world) migrate(c savedCase) {
-	m, err := migrate.Disk(w.keepers[0], false)
+	forfeit := c.gatesRan()
+	if forfeit {
+		w.wantUntouchedBy(func() {
+			if _, err := migrate.Disk(w.keepers[0], false); !errors.Is(err, migrate.ErrGatesRan) {
+				w.Fatalf("a migration that would forfeit every open window says %v", err)
+			}
+		})
+	}
+	m, err := migrate.Disk(w.keepers[0], forfeit)
 	w.must(err)
 	if c.format > 4 && (m.ClosedWindows > 0) != (c.opening == closed) {
 		w.Errorf("the operator is told that %d windows stay closed", m.ClosedWindows)
@@ -119,7 +130,7 @@ func (w *world) migrate(c savedCase) {
 		if c.isEarly() {
 			err = migrate.SetAside(k, m.Mark)
 		} else {
-			_, err = migrate.Disk(k, false)
+			_, err = migrate.Disk(k, forfeit)
 		}
 		w.must(err)
 	}
@@ -152,7 +163,7 @@ func TestABillComesThoughOnlyTheKeepersOfFormat8WereRecovered(t *testing.T) {
 		return
 	}
 	virtual.Test(t, func(t *testing.T) {
-		c := savedCase{"8-keepers-recovered", 8, partly}
+		c := savedCase{"8-keepers-recovered", 8, closed}
 		w := newWorld(t, c.name, wan.Regions[:]...)
 		w.migrate(c)
 		w.start()
@@ -161,7 +172,7 @@ func TestABillComesThoughOnlyTheKeepersOfFormat8WereRecovered(t *testing.T) {
 }
 
 func TestABackupIsMigrated(t *testing.T) {
-	each(t, func(c savedCase) bool { return c.name != "10-keepers-first" && c.opening != partly }, func(t *testing.T, c savedCase) {
+	each(t, func(c savedCase) bool { return !c.gatesRan() && c.opening != partly }, func(t *testing.T, c savedCase) {
 		w := newWorld(t, c.name, elsewhere)
 		_, err := migrate.Backup(w.keepers[0], w.openBackup())
 		w.must(err)
@@ -175,9 +186,8 @@ func TestABackupIsMigrated(t *testing.T) {
 			w.wantTheReservesOfFormat4()
 		case c.format >= 10:
 			noSubjects := slices.DeleteFunc(w.Amounts, func(a Amount) bool { return a.Per != "" })
-			w.wantTheAmountsLeft(noSubjects, func(a Amount) bool { return a.Refill == 0 && (a.CalendarMonth || a.WindowSeconds >= 3600) })
+			w.wantTheAmountsLeft(noSubjects, func(Amount) bool { return true })
 		default:
-			c.format = min(c.format, 7) // whose short windows stay closed
 			w.wantWhatWasLeft(c)
 		}
 	})
@@ -263,6 +273,14 @@ func (w *world) openBackup() *os.File {
 }
 
 func (w *world) wantRefusedAndUntouched() {
+	w.wantUntouchedBy(func() {
+		if err := keeper.Run(w.Context(), w.keepers[0], quiet, nil); !strings.Contains(fmt.Sprint(err), "`tollgate migrate --help`") {
+			w.Fatalf("a keeper that meets the disk says %v", err)
+		}
+	})
+}
+
+func (w *world) wantUntouchedBy(refuse func()) {
 	cfg := w.keepers[0]
 	contents := func() map[string][sha256.Size]byte {
 		sums := map[string][sha256.Size]byte{}
@@ -274,11 +292,8 @@ func (w *world) wantRefusedAndUntouched() {
 		return sums
 	}
 	before := contents()
-	if err := keeper.Run(w.Context(), cfg, quiet, nil); !strings.Contains(fmt.Sprint(err), "`tollgate migrate --help`") {
-		w.Fatalf("a keeper that meets the disk says %v", err)
-	}
-	if !maps.Equal(before, contents()) {
-		w.Error("a keeper has changed the disk that it refused")
+	if refuse(); !maps.Equal(before, contents()) {
+		w.Error("a disk that was refused has been changed")
 	}
 }
 
