@@ -2,43 +2,94 @@ package e2e
 
 import (
 	"os"
+	"slices"
+	"strings"
 	"testing"
+	"time"
 
+	"github.com/tollgate/tollgate/internal/config"
+	"github.com/tollgate/tollgate/internal/keeper/migrate"
 	"github.com/tollgate/tollgate/lab/cluster"
 	"github.com/tollgate/tollgate/lab/cluster/clustertest"
 	"github.com/tollgate/tollgate/lab/saved"
+	"github.com/tollgate/tollgate/lab/wan"
 )
 
-// The disks are real ones. The lab runs `tollgate migrate` on them as the docs say to. Package saved checks their content whole.
+// The disks are real ones. The lab runs `tollgate migrate` on them as the docs say to, and sets the nodes' clocks
+// to just after the stop, so that its windows are open. Package saved checks the rest of their content.
 func TestDisksOfOldFormatsComeAcross(t *testing.T) {
-	for _, format := range []string{"4", "5", "7", "10-keepers-first"} {
-		t.Run("format "+format, func(t *testing.T) {
+	for _, c := range saved.Cases {
+		t.Run("format "+c.Name, func(t *testing.T) {
 			t.Parallel()
 			w, dir := world{T: t}, t.TempDir()
-			_, err := saved.Unpack(format, dir)
+			old, err := saved.Unpack(c.Name, dir)
 			w.must(err)
-			w.Cluster = clustertest.Up(t, cluster.Options{Dir: dir}).Cluster
-			w.whole()
+			for _, region := range wan.Regions {
+				if c.GatesRan() {
+					_, err := migrate.Disk(config.Keeper{Data: old.Data(region + "/keeper-0")}, true)
+					w.must(err)
+				}
+			}
+			opts := cluster.Options{Dir: dir, Clocks: true, ClocksAt: old.Stopped.Add(20 * time.Second)}
+			if _, err := os.Stat(old.Data("us-east/gate-1")); err == nil {
+				opts.Gates = 2
+			}
+			w.Cluster = clustertest.Up(t, opts).Cluster
 			w.everywhere(as("revoked-key"), "key_revoked")
 			w.everywhere(as("large-key").to("DELETE", "/"), "rule")
-			if format == "5" { // on the day on which the disks were made, their windows are closed
+			w.spendsWhatWasLeft(c, old.Amounts)
+			if c.Name == "5" || c.GatesRan() { // their windows are closed
 				w.output(w.operator("us-west", "limit", "reopen", "--all", "--yes"))
 			}
 			for _, g := range w.Gates() {
 				w.eventually(func() error { return w.check(g, as("large-key")).unless(allow) })
 			}
-
-			k := w.keeper("ap-east")
-			w.fault(cluster.Wipe, k.Name)
-			old, err := saved.Unpack(format, t.TempDir())
-			w.must(err)
-			w.must(os.CopyFS(k.Data, os.DirFS(old.Data(k.Name))))
-			w.refused(w.command("tollgate", "keeper", "--config", k.Config), "tollgate migrate --help")
-			advice := "migrate this one instead"
-			if format == "10-keepers-first" {
-				advice = "leave out --follow"
-			}
-			w.refused(w.command("tollgate", "migrate", "--follow", "7", "--config", k.Config), advice)
+			w.refusesAnOldDisk(c)
 		})
+	}
+}
+
+// spendsWhatWasLeft leaves the largest limits to package saved, which makes its calls with no sockets.
+func (w world) spendsWhatWasLeft(c saved.Case, amounts []saved.Amount) {
+	amounts = slices.DeleteFunc(amounts, func(a saved.Amount) bool { return a.Size > 1000 })
+	for _, a := range amounts {
+		if change := a.Enforcement(); change != nil {
+			w.publish(change)
+		}
+	}
+	var gates []saved.Gate
+	for _, g := range w.Gates() {
+		gates = append(gates, saved.Gate{Name: g.Name, Allows: func(a saved.Amount) bool {
+			call := as(a.Key).to("GET", "/").from(a.IP)
+			if a.Account != "" {
+				call = call.with("Tollgate-Attr-Account", a.Account)
+			}
+			return w.check(g, call).verdict == allow
+		}})
+	}
+	for i, allowed := range saved.Spend(amounts, gates, 5*time.Second) {
+		if err := c.Judge(amounts[i], allowed); err != nil {
+			w.Error(err)
+		}
+	}
+}
+
+func (w world) refusesAnOldDisk(c saved.Case) {
+	k := w.keeper("ap-east")
+	w.fault(cluster.Wipe, k.Name)
+	old, err := saved.Unpack(c.Name, w.TempDir())
+	w.must(err)
+	w.must(os.CopyFS(k.Data, os.DirFS(old.Data(k.Name))))
+	w.refused(w.command("tollgate", "keeper", "--config", k.Config), "tollgate migrate --help")
+	advice := "leave out --follow"
+	if c.IsEarly() {
+		advice = "migrate this one instead"
+	}
+	w.refused(w.command("tollgate", "migrate", "--follow", "7", "--config", k.Config), advice)
+	if c.GatesRan() {
+		w.refused(w.command("tollgate", "migrate", "--config", k.Config), "stop the gates first")
+		if said := w.output(w.command("tollgate", "migrate", "--forfeit", "--config", k.Config)); !strings.Contains(said, "they stay closed") {
+			w.Errorf("a migration that forfeits says %q", said)
+		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -15,7 +16,7 @@ import (
 // skewFile holds how far the node's clock is from true. It outlasts a restart, as a wrong clock would.
 func (n Node) skewFile() string { return filepath.Join(filepath.Dir(n.Config), "skew") }
 
-// prepareClocks finds a program whose clock can be skewed, and sets every node's clock right.
+// prepareClocks finds a program whose clock can be skewed, and sets every node's clock.
 func (l *Lab) prepareClocks(ctx context.Context) error {
 	if !l.opts.Clocks {
 		return nil
@@ -26,12 +27,16 @@ func (l *Lab) prepareClocks(ctx context.Context) error {
 			return err
 		}
 	}
+	var by time.Duration
+	if !l.opts.ClocksAt.IsZero() {
+		by = time.Until(l.opts.ClocksAt)
+	}
 	err := skew.Check(l.opts.Binary)
 	for _, k := range l.Keepers() {
-		err = errors.Join(err, skew.Set(k.skewFile(), 0))
+		err = errors.Join(err, skew.Set(k.skewFile(), by))
 	}
 	for _, g := range l.Gates() {
-		err = errors.Join(err, skew.Set(g.skewFile(), 0))
+		err = errors.Join(err, skew.Set(g.skewFile(), by))
 	}
 	return err
 }

@@ -46,6 +46,8 @@ type Options struct {
 	// fake its clock, and the copy that can needs Go and the source. Turn it on to step a clock. See
 	// journal/decisions/off-by-default.md and lab/scenario/README.md.
 	Clocks bool
+	// ClocksAt, if set, is what every clock says as the nodes start. It needs Clocks.
+	ClocksAt time.Time
 	// Upgrades allows the faults of an upgrade. Next is the release that they move to, which by default is built now.
 	// It lets a cluster be rolled forward and back under load, a gain that was not measured. It is off because that build
 	// needs Go and the source. Turn it on to rehearse an upgrade. See journal/decisions/upgrades.md.

@@ -34,7 +34,7 @@ type world struct {
 	*Cluster
 	keepers     []config.Keeper
 	gateConfigs []config.Gate
-	gates       []*gate.Gate
+	gates       []runningGate
 	web         *http.Client
 }
 
@@ -97,8 +97,24 @@ func (w *world) eventually(try func() error) {
 	}
 }
 
+type runningGate struct {
+	*gate.Gate
+	name string
+	stop func()
+}
+
 // start runs the keepers and then the gates, until the test ends.
 func (w *world) start() {
+	w.startKeepers()
+	for _, cfg := range w.gateConfigs {
+		w.startGate(cfg)
+	}
+	if time.Sleep(10 * time.Second); len(w.keepers) == 1 { // the first deal waits for the regions that the backup had
+		time.Sleep(30 * time.Second)
+	}
+}
+
+func (w *world) startKeepers() {
 	ctx, stop := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	w.Cleanup(func() { stop(); running.Wait() })
@@ -110,16 +126,31 @@ func (w *world) start() {
 		})
 	}
 	w.eventually(func() error { return w.call(root, "Apply", `{}`, new(any)) })
-	for _, cfg := range w.gateConfigs {
-		w.must(migrate.Gate(cfg.Data))
-		g, err := gate.New(cfg, quiet)
-		w.must(err)
-		w.gates = append(w.gates, g)
-		running.Go(func() { g.Run(ctx) })
-	}
-	if time.Sleep(10 * time.Second); len(w.keepers) == 1 { // the first deal waits for the regions that the backup had
-		time.Sleep(30 * time.Second)
-	}
+}
+
+// A noFront has no listeners, since the tests ask their gates directly.
+type noFront struct{}
+
+func (noFront) Serve(func(error))        {}
+func (noFront) Drain()                   {}
+func (noFront) Shutdown(context.Context) {}
+
+func (w *world) startGate(cfg config.Gate) {
+	w.must(migrate.Gate(cfg.Data))
+	ctx, cancel := context.WithCancel(context.Background())
+	made := make(chan *gate.Gate)
+	var running sync.WaitGroup
+	running.Go(func() {
+		if err := gate.Run(ctx, cfg, quiet, func(g *gate.Gate, _ config.Gate, _ *slog.Logger) (gate.Front, error) {
+			made <- g
+			return noFront{}, nil
+		}); err != nil {
+			w.Error(err)
+		}
+	})
+	stop := func() { cancel(); running.Wait() }
+	w.Cleanup(stop)
+	w.gates = append(w.gates, runningGate{<-made, cfg.Name, stop})
 }
 
 // call asks the last keeper, which in a migration is one that has copied another.
@@ -145,7 +176,7 @@ func (w *world) apply(format string, args ...any) {
 	w.must(w.call(root, "Apply", `{"changes":[`+fmt.Sprintf(format, args...)+`]}`, new(any)))
 }
 
-func decide(g *gate.Gate, key, method, session string) policy.Reason {
+func decide(g runningGate, key, method, session string) policy.Reason {
 	var a gate.Answer
 	g.Decide(&gate.Call{Call: policy.Call{Key: []byte(key), Session: []byte(session), Method: []byte(method), URI: []byte("/"), IP: []byte("192.0.2.1")}}, &a)
 	return a.Reason

@@ -8,8 +8,10 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
@@ -30,7 +32,7 @@ type Cluster struct {
 	JWTs struct{ Good, Revoked, Dismissed string }
 	// Allowed and Limited count the answers that each tenant got.
 	Allowed, Limited map[string]uint64
-	// Amounts is empty before format 10.
+	// Before format 10, Amounts has only some long limits.
 	Amounts []Amount `json:"-"`
 }
 
@@ -82,8 +84,19 @@ func Unpack(name, dir string) (*Cluster, error) {
 		c.Amounts = append(c.Amounts, a)
 	}
 	facts, err := os.ReadFile(filepath.Join(dir, "facts.json"))
-	return c, errors.Join(err, json.Unmarshal(facts, c))
+	if err := errors.Join(err, json.Unmarshal(facts, c)); err != nil || len(c.Amounts) > 0 {
+		return c, err
+	}
+	for _, tenant := range slices.Sorted(maps.Keys(longLimits)) {
+		if tenant != "planned" || c.Allowed[tenant] > 0 {
+			c.Amounts = append(c.Amounts, Amount{Tenant: tenant, Size: longLimits[tenant], Used: c.Allowed[tenant], Key: tenant + "-key", IP: "192.0.2.1"})
+		}
+	}
+	return c, nil
 }
+
+// longLimits has the long limits that make.sh leaves in force. Only the formats with plans have the last.
+var longLimits = map[string]uint64{"large": 100_000, "medium": 1000, "small": 100, "full": 50, "idle": 1000, "lowered": 400, "planned": 500}
 
 func untar(files *tar.Reader, dir string) error {
 	for {

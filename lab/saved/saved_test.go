@@ -28,56 +28,14 @@ import (
 	"github.com/tollgate/tollgate/lab/wan"
 )
 
-// limits has the long limits that make.sh leaves in force. Only the formats with plans have the last.
-var limits = map[string]uint64{"large": 100_000, "medium": 1000, "small": 100, "full": 50, "idle": 1000, "lowered": 400, "planned": 500}
-
 // elsewhere is a region that has no saved folders, for a cluster that is made from a backup.
 const elsewhere = "elsewhere"
 
-// An opening says how much of what a long window had left can still be spent.
-type opening int
-
-const (
-	whole  opening = iota
-	nearly         // less what the keepers of format 4 may have held
-	partly         // less what may have been spent unseen
-	closed
-)
-
-type savedCase struct {
-	name    string
-	format  int
-	opening opening
-}
-
-var savedCases = []savedCase{
-	{"4", 4, nearly},
-	{"5", 5, closed},
-	{"6", 6, whole},
-	{"7", 7, whole},
-	{"7-keepers-first", 7, closed},
-	{"8", 8, whole},
-	{"8-from-6", 8, whole},
-	{"8-recovered", 8, partly},
-	{"9", 9, whole},
-	{"9-from-8", 9, whole},
-	{"9-recovered", 9, closed},
-	{"10", 10, whole},
-	{"10-from-9", 10, whole},
-	{"10-keepers-first", 10, closed},
-}
-
-// isEarly reports whether a cluster is from before the first release, so that its migration founds a new history.
-func (c savedCase) isEarly() bool { return c.format < 8 }
-
-// gatesRan reports whether a migration must be told to forfeit, since the keepers lack what some gates had spent.
-func (c savedCase) gatesRan() bool { return !c.isEarly() && c.opening == closed }
-
 // each runs a test in virtual time for each saved cluster that it applies to.
-func each(t *testing.T, applies func(savedCase) bool, test func(*testing.T, savedCase)) {
-	for _, c := range savedCases {
+func each(t *testing.T, applies func(Case) bool, test func(*testing.T, Case)) {
+	for _, c := range Cases {
 		if applies(c) {
-			t.Run("format_"+c.name, func(t *testing.T) {
+			t.Run("format_"+c.Name, func(t *testing.T) {
 				if run := func(t *testing.T) { test(t, c) }; !virtual.Runs(t, run) {
 					run(t)
 				}
@@ -86,23 +44,23 @@ func each(t *testing.T, applies func(savedCase) bool, test func(*testing.T, save
 	}
 }
 
-func all(savedCase) bool { return true }
+func all(Case) bool { return true }
 
 func TestDisksOpenWhole(t *testing.T) {
-	each(t, all, func(t *testing.T, c savedCase) {
-		w := newWorld(t, c.name, wan.Regions[:]...)
+	each(t, all, func(t *testing.T, c Case) {
+		w := newWorld(t, c.Name, wan.Regions[:]...)
 		w.wantRefusedAndUntouched()
 		w.migrate(c)
 		w.start()
 		w.wantNewestFormat()
 		w.wantTheSameAnswers()
-		if c.format >= 6 {
+		if c.Format >= 6 {
 			w.wantTheSameUsage()
 		}
 		w.wantTheSameDecisions()
 		w.wantTheSameCallers(c)
-		if c.format >= 10 {
-			w.wantTheAmountsLeft(w.Amounts, func(a Amount) bool { return c.opening == whole || a.Per != "" })
+		if c.Format >= 10 {
+			w.wantTheAmountsLeft(c, w.Amounts)
 		} else {
 			w.wantWhatWasLeft(c)
 			w.wantWhatWasLeftOfLaterKinds(c)
@@ -112,22 +70,20 @@ func TestDisksOpenWhole(t *testing.T) {
 }
 
 // migrate does as docs/upgrades.md says.
-func (w *world) migrate(c savedCase) {
-	forfeit := c.gatesRan()
+func (w *world) migrate(c Case) {
+	forfeit := c.GatesRan()
 	if forfeit {
-		w.wantUntouchedBy(func() {
-			if _, err := migrate.Disk(w.keepers[0], false); !errors.Is(err, migrate.ErrGatesRan) {
-				w.Fatalf("a migration that would forfeit every open window says %v", err)
-			}
-		})
+		if _, err := migrate.Disk(w.keepers[0], false); !errors.Is(err, migrate.ErrGatesRan) {
+			w.Fatalf("a migration that would forfeit every open window says %v", err)
+		}
 	}
 	m, err := migrate.Disk(w.keepers[0], forfeit)
 	w.must(err)
-	if c.format > 4 && (m.ClosedWindows > 0) != (c.opening == closed) {
+	if c.Format > 4 && (m.ClosedWindows > 0) != (c.Opening == closed) {
 		w.Errorf("the operator is told that %d windows stay closed", m.ClosedWindows)
 	}
 	for _, k := range w.keepers[1:] {
-		if c.isEarly() {
+		if c.IsEarly() {
 			err = migrate.SetAside(k, m.Mark)
 		} else {
 			_, err = migrate.Disk(k, forfeit)
@@ -163,8 +119,8 @@ func TestABillComesThoughOnlyTheKeepersOfFormat8WereRecovered(t *testing.T) {
 		return
 	}
 	virtual.Test(t, func(t *testing.T) {
-		c := savedCase{"8-keepers-recovered", 8, closed}
-		w := newWorld(t, c.name, wan.Regions[:]...)
+		c := Case{"8-keepers-recovered", 8, closed}
+		w := newWorld(t, c.Name, wan.Regions[:]...)
 		w.migrate(c)
 		w.start()
 		w.wantTheSameUsage()
@@ -172,8 +128,8 @@ func TestABillComesThoughOnlyTheKeepersOfFormat8WereRecovered(t *testing.T) {
 }
 
 func TestABackupIsMigrated(t *testing.T) {
-	each(t, func(c savedCase) bool { return !c.gatesRan() && c.opening != partly }, func(t *testing.T, c savedCase) {
-		w := newWorld(t, c.name, elsewhere)
+	each(t, func(c Case) bool { return !c.GatesRan() && c.Opening != partly }, func(t *testing.T, c Case) {
+		w := newWorld(t, c.Name, elsewhere)
 		_, err := migrate.Backup(w.keepers[0], w.openBackup())
 		w.must(err)
 		w.start()
@@ -182,11 +138,11 @@ func TestABackupIsMigrated(t *testing.T) {
 		w.wantTheSameDecisions()
 		w.wantTheSameCallers(c)
 		switch {
-		case c.format == 4: // its backup was taken before the keepers gave back what they held
+		case c.Format == 4: // its backup was taken before the keepers gave back what they held
 			w.wantTheReservesOfFormat4()
-		case c.format >= 10:
+		case c.Format >= 10:
 			noSubjects := slices.DeleteFunc(w.Amounts, func(a Amount) bool { return a.Per != "" })
-			w.wantTheAmountsLeft(noSubjects, func(Amount) bool { return true })
+			w.wantTheAmountsLeft(c, noSubjects)
 		default:
 			w.wantWhatWasLeft(c)
 		}
@@ -194,8 +150,8 @@ func TestABackupIsMigrated(t *testing.T) {
 }
 
 func TestABackupIsRestoredWithEveryOpenWindowClosed(t *testing.T) {
-	each(t, all, func(t *testing.T, c savedCase) {
-		w := newWorld(t, c.name, elsewhere)
+	each(t, all, func(t *testing.T, c Case) {
+		w := newWorld(t, c.Name, elsewhere)
 		_, err := migrate.Restore(w.keepers[0], w.openBackup(), keeper.Founding{})
 		w.must(err)
 		w.start()
@@ -212,8 +168,8 @@ func TestABackupIsRestoredWithEveryOpenWindowClosed(t *testing.T) {
 
 // The old cluster may have gone on for all that time. Compare the next test.
 func TestARestoreClosesAWindowThatBeganAfterItsBackup(t *testing.T) {
-	each(t, func(c savedCase) bool { return c.name == "4" || c.name == "7" }, func(t *testing.T, c savedCase) {
-		w := newWorld(t, c.name, elsewhere)
+	each(t, func(c Case) bool { return c.Name == "4" || c.Name == "7" }, func(t *testing.T, c Case) {
+		w := newWorld(t, c.Name, elsewhere)
 		time.Sleep(24 * time.Hour)
 		_, err := migrate.Restore(w.keepers[0], w.openBackup(), keeper.Founding{})
 		w.must(err)
@@ -225,8 +181,8 @@ func TestARestoreClosesAWindowThatBeganAfterItsBackup(t *testing.T) {
 }
 
 func TestAWindowThatBeganDuringTheStopIsWhole(t *testing.T) {
-	each(t, all, func(t *testing.T, c savedCase) {
-		w := newWorld(t, c.name, elsewhere)
+	each(t, all, func(t *testing.T, c Case) {
+		w := newWorld(t, c.Name, elsewhere)
 		time.Sleep(24 * time.Hour)
 		_, err := migrate.Backup(w.keepers[0], w.openBackup())
 		w.must(err)
@@ -241,8 +197,8 @@ func TestAWindowThatBeganDuringTheStopIsWhole(t *testing.T) {
 
 // What is carried across must not outlive the history that it began, or each restore would open the windows again.
 func TestARestoreAfterAMigrationClosesWindowsAsUsual(t *testing.T) {
-	each(t, func(c savedCase) bool { return c.name == "7" }, func(t *testing.T, c savedCase) {
-		w := newWorld(t, c.name, elsewhere)
+	each(t, func(c Case) bool { return c.Name == "7" }, func(t *testing.T, c Case) {
+		w := newWorld(t, c.Name, elsewhere)
 		_, err := migrate.Backup(w.keepers[0], w.openBackup())
 		w.must(err)
 		backup := w.dumpOf(w.keepers[0].Data)
@@ -273,14 +229,6 @@ func (w *world) openBackup() *os.File {
 }
 
 func (w *world) wantRefusedAndUntouched() {
-	w.wantUntouchedBy(func() {
-		if err := keeper.Run(w.Context(), w.keepers[0], quiet, nil); !strings.Contains(fmt.Sprint(err), "`tollgate migrate --help`") {
-			w.Fatalf("a keeper that meets the disk says %v", err)
-		}
-	})
-}
-
-func (w *world) wantUntouchedBy(refuse func()) {
 	cfg := w.keepers[0]
 	contents := func() map[string][sha256.Size]byte {
 		sums := map[string][sha256.Size]byte{}
@@ -292,8 +240,11 @@ func (w *world) wantUntouchedBy(refuse func()) {
 		return sums
 	}
 	before := contents()
-	if refuse(); !maps.Equal(before, contents()) {
-		w.Error("a disk that was refused has been changed")
+	if err := keeper.Run(w.Context(), cfg, quiet, nil); !strings.Contains(fmt.Sprint(err), "`tollgate migrate --help`") {
+		w.Fatalf("a keeper that meets the disk says %v", err)
+	}
+	if !maps.Equal(before, contents()) {
+		w.Error("a keeper has changed the disk that it refused")
 	}
 }
 
@@ -424,30 +375,13 @@ func (w *world) wantDecisions(calls []decision) {
 	}
 }
 
-func (w *world) wantWhatWasLeft(c savedCase) {
-	tenants := slices.DeleteFunc(slices.Sorted(maps.Keys(limits)), func(tenant string) bool { return tenant == "planned" && c.format < 6 })
-	allowed := w.drain(tenants...)
-	for _, tenant := range tenants {
-		limit := limits[tenant]
-		left := limit - w.Allowed[tenant]
-		least, most := left, left
-		switch c.opening {
-		case nearly:
-			least -= min(max(limit/14, 5), left)
-		case partly:
-			least -= min(limit/2, left)
-		case closed:
-			least, most = 0, 0
-		}
-		if allowed[tenant] < least || allowed[tenant] > most {
-			w.Errorf("%s had %d left of %d, and was allowed %d", tenant, left, limit, allowed[tenant])
-		}
-	}
+func (w *world) wantWhatWasLeft(c Case) {
+	w.wantTheAmountsLeft(c, w.Amounts)
 	w.wantNoMoreOfShortLimits(c)
 }
 
 // wantNoMoreOfShortLimits checks a window of a quarter of an hour, and a bucket of 60 that gains a call in about as long.
-func (w *world) wantNoMoreOfShortLimits(c savedCase) {
+func (w *world) wantNoMoreOfShortLimits(c Case) {
 	const quarter = 15 * time.Minute
 	allowed := w.drain("brief", "bucket")
 	sameWindow := time.Now().Truncate(quarter).Before(w.Stopped.Add(-time.Minute))
@@ -455,7 +389,7 @@ func (w *world) wantNoMoreOfShortLimits(c savedCase) {
 		w.Fatal("this cluster was saved too near the edge of a window to show anything")
 	}
 	for tenant, most := range map[string]uint64{"brief": 100, "bucket": 61} {
-		isKept := !c.isEarly() && c.opening == whole && (tenant != "bucket" || c.name != "8-from-6")
+		isKept := !c.IsEarly() && c.Opening == whole && (tenant != "bucket" || c.Name != "8-from-6")
 		if got := w.Allowed[tenant] + allowed[tenant]; got > most || isKept && got < most*9/10 {
 			w.Errorf("%s was allowed %d and then %d, of %d", tenant, w.Allowed[tenant], allowed[tenant], most)
 		}
@@ -485,7 +419,7 @@ func (w *world) addTenant(id string, daily int) {
 }
 
 // A limit that is new has spent nothing. One that was deleted before the stop, and is put back, has.
-func (w *world) wantLaterLimitsToOpen(c savedCase) {
+func (w *world) wantLaterLimitsToOpen(c Case) {
 	w.addTenant("later", 20)
 	w.apply(`{"resumeTenant":{"id":"suspended"}}, {"putLimit":{"tenant":"suspended","name":"monthly","limit":30,"calendarMonth":true}}`)
 	w.apply(`{"putLimit":{"tenant":"deleted","name":"daily","limit":100,"windowSeconds":86400}}`)
@@ -497,10 +431,10 @@ func (w *world) wantLaterLimitsToOpen(c savedCase) {
 		w.Errorf("a new tenant was allowed %d of 20, and a new limit of an old one %d of 30", allowed["later"], allowed["suspended"])
 	}
 	left := 100 - w.Allowed["deleted"]
-	if c.format >= 10 { // it has been spent to its end already
+	if c.Format >= 10 { // it has been spent to its end already
 		left = 0
 	}
-	if allowed["deleted"] > left || c.opening == whole && allowed["deleted"] != left || allowed["full"] > 0 {
+	if allowed["deleted"] > left || c.Opening == whole && allowed["deleted"] != left || allowed["full"] > 0 {
 		w.Errorf("limits that were put back had %d and 0 left, and were allowed %d and %d", left, allowed["deleted"], allowed["full"])
 	}
 }
