@@ -321,9 +321,10 @@ func (n *Node) enterEpoch() {
 func (n *Node) enterTenure(post *book.Post, now Instant) {
 	n.stats.Tenures++
 	n.findEstate(post)
-	inherited := n.inheritance(post)
+	inherited, deposed := n.inheritance(post), n.post.Bank.ID
 	if n.post, n.bank = post, nil; inherited != nil && !n.closed {
 		n.bank = newBank(n, inherited, post)
+		n.bank.unseat(deposed) // it is most likely dead, so its seat is not worth waiting for
 	}
 	n.standby = standby{}
 	if n.isBank.Store(n.bank != nil); n.bank != nil {
