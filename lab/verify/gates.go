@@ -16,6 +16,8 @@ const (
 	tick = int64(10 * time.Millisecond)
 	// trip is a little less than the shortest round trip between regions.
 	trip = int64(50 * time.Millisecond)
+	// largeFrom is how many gates make a region large. In a build that the lab compares with, such gates charge each other.
+	largeFrom = 9
 	// behind is how late a call was sent if the generator's own machine was struggling.
 	behind = int64(10 * time.Millisecond)
 )
@@ -24,6 +26,7 @@ const (
 type gate struct {
 	name, region string
 	regionNumber int32    // that of the region's first gate
+	forwards     bool     // it is a front or in a large region, so any charge that times out may stay spent
 	outages      []outage // of any node in its region
 	starts       []int64  // when it was told to start
 

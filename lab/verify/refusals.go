@@ -140,7 +140,7 @@ func (k *counter) noteRefusals(v *verifier, d *demand) {
 		switch {
 		case c.refillSeconds > 0:
 			c.noteBucketCall(v, d)
-		case d.outcome() == unsure:
+		case v.mayStayCharged(d):
 			c.lose(v, d)
 		case d.status == 200:
 			c.allow(v, d)
@@ -148,6 +148,13 @@ func (k *counter) noteRefusals(v *verifier, d *demand) {
 			c.refuse(v, d)
 		}
 	}
+}
+
+// mayStayCharged reports whether a call that got no decision may have spent units. A bank takes back a hop that its gate
+// has given up, unless their session ends first, which takes a fault.
+func (v *verifier) mayStayCharged(d *demand) bool {
+	isTakenBack := d.reason == record.QuotaUnavailable && len(d.subjects) == 0 && !v.gates[d.gate].forwards && !v.troubled(d.sent, d.answered)
+	return d.outcome() == unsure && !isTakenBack
 }
 
 // decidedBy returns the latest time at which a call that got no decision may have been charged.

@@ -118,7 +118,8 @@ func prepare(dir string) (*verifier, error) {
 	}
 	for _, name := range setup.Gates {
 		g := newGate(name, events.Faults)
-		g.regionNumber = int32(slices.IndexFunc(setup.Gates, func(other string) bool { return regionOf(other) == g.region }))
+		region := slices.DeleteFunc(slices.Clone(setup.Gates), func(other string) bool { return regionOf(other) != g.region })
+		g.regionNumber, g.forwards = int32(slices.Index(setup.Gates, region[0])), isFront(name) || len(region) >= largeFrom
 		v.gates = append(v.gates, g)
 	}
 	v.spells, v.skewed = findSpells(v.gates)
