@@ -484,6 +484,54 @@ components:
           format: int64
           type: integer
       type: object
+    EnvoyDescriptor:
+      description: EnvoyDescriptor says which descriptors of Envoy's rate limit protocol
+        a limit is for.
+      properties:
+        entries:
+          description: A descriptor must have these entries, in order. If one can
+            fit several values that are counted apart, the limit needs the `per` "descriptor".
+          items:
+            $ref: '#/components/schemas/EnvoyEntry'
+          type: array
+        kind:
+          description: |-
+            Empty for a limit that counts. "unlimited" and "exempt" count nothing, and differ only in the status that they give.
+            "override" has no entries: it counts the descriptors that bring a limit of their own, with its window for their unit.
+          type: string
+        name:
+          description: Is given in the status, and is what `replaces` names.
+          type: string
+        quotaMode:
+          description: Among a call's descriptors that have this, the call is refused
+            only if those of every backend and model are over their limits.
+          type: boolean
+        replaces:
+          description: A call that has this descriptor is not charged to the limits
+            with these names.
+          items:
+            type: string
+          type: array
+      type: object
+    EnvoyEntry:
+      description: EnvoyEntry fits one entry of a descriptor. An exact value is tried
+        first, then those with `*`, and last an empty one.
+      properties:
+        key:
+          type: string
+        order:
+          description: 'For a value with `*`: of several that fit, the one with the
+            lowest order is taken.'
+          format: int64
+          type: integer
+        shared:
+          description: 'For a value with `*`: all the values that fit it share one
+            count.'
+          type: boolean
+        value:
+          description: Empty fits any value. A `*` stands for any text.
+          type: string
+      type: object
     ExplainRequest:
       description: ExplainRequest describes a call.
       properties:
@@ -1050,6 +1098,12 @@ components:
           description: A call spends the number in its `Tollgate-Cost`. If it has
             none, it spends `cost`.
           type: boolean
+        envoy:
+          allOf:
+          - $ref: '#/components/schemas/EnvoyDescriptor'
+          description: |-
+            If set, the limit charges no key's calls. It answers Envoy's `ShouldRateLimit`, for the domain that has its tenant's id.
+            `tollgate ratelimit import` makes such limits. Their windows may also be 7 or 30 days.
         key:
           description: If set, only calls with this key id are charged. For the subject
             of a JWT, write ISSUER-ID/SUB.
@@ -1079,7 +1133,7 @@ components:
         per:
           description: |-
             If set, each subject has the limit for itself: each "key" (for a JWT, its subject), each "ip" (a /64 in IPv6), or each
-            value of "attr:NAME". Calls that lack the attribute share one count. It needs the scope "region".
+            value of "attr:NAME". Calls that lack the attribute share one count. With `envoy` it can only be "descriptor". It needs the scope "region".
           type: string
         plan:
           description: Set by the keeper, in an answer, if the tenant has the limit

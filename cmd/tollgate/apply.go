@@ -78,40 +78,50 @@ It stops if somebody edits a tenant, a plan or an issuer that it is about to cha
 		if err != nil {
 			return err
 		}
-		steps, shown := slices.Concat(groups...), []json.RawMessage{}
-		out := bufio.NewWriter(os.Stdout)
-		for _, step := range steps {
-			if c.json {
-				shown = append(shown, asJSON(step.Change))
-			} else {
-				printStep(out, step)
-			}
-		}
-		if err := out.Flush(); err != nil {
+		answer, err := c.printSteps(groups)
+		if err != nil {
 			return err
 		}
-		answer := object{"changes": shown}
-		if len(steps) == 0 {
-			return c.print(answer, "nothing to change")
-		}
-		a := &applier{admin: c.admin, readAt: c.readAt, isDryRun: *dry || *check}
-		if err := a.save(cmd.Context(), groups); err != nil {
-			return err
-		} else if a.isDryRun {
-			c.warn(answer, a.warnings)
-			if err := c.print(answer, "dry run: %s not made", count(len(steps), "change")); err != nil || !*check {
-				return err
-			}
-			return errDrift
-		}
-		what := count(len(steps), "change")
-		c.warnings = a.warnings
-		if a.parts > 1 {
-			what, answer["parts"] = what+" in "+count(a.parts, "part"), a.parts
-		}
-		return c.printSaved(a.version, what, answer)
+		return c.saveSteps(cmd.Context(), &applier{isDryRun: *dry || *check}, groups, *check, answer)
 	}
 	return cmd
+}
+
+// printSteps prints a difference. For JSON it returns that, as the beginning of the answer.
+func (c *cli) printSteps(groups [][]manifest.Step) (object, error) {
+	shown, out := []json.RawMessage{}, bufio.NewWriter(os.Stdout)
+	for _, step := range slices.Concat(groups...) {
+		if c.json {
+			shown = append(shown, asJSON(step.Change))
+		} else {
+			printStep(out, step)
+		}
+	}
+	return object{"changes": shown}, out.Flush()
+}
+
+// saveSteps saves a difference, and prints the outcome.
+func (c *cli) saveSteps(ctx context.Context, a *applier, groups [][]manifest.Step, failsOnDrift bool, answer object) error {
+	steps := slices.Concat(groups...)
+	if len(steps) == 0 {
+		return c.print(answer, "nothing to change")
+	}
+	a.admin, a.readAt = c.admin, c.readAt
+	if err := a.save(ctx, groups); err != nil {
+		return err
+	} else if a.isDryRun {
+		c.warn(answer, a.warnings)
+		if err := c.print(answer, "dry run: %s not made", count(len(steps), "change")); err != nil || !failsOnDrift {
+			return err
+		}
+		return errDrift
+	}
+	what := count(len(steps), "change")
+	c.warnings = a.warnings
+	if a.parts > 1 {
+		what, answer["parts"] = what+" in "+count(a.parts, "part"), a.parts
+	}
+	return c.printSaved(a.version, what, answer)
 }
 
 func (c *cli) readAndCompare(ctx context.Context, dir string, prune bool) ([][]manifest.Step, error) {

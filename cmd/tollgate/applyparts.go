@@ -36,6 +36,7 @@ type applier struct {
 	readAt *uint64      // a version from before the steps were worked out
 	saved  atomic.Int64 // steps
 
+	isImport bool // what it saves is not for apply --prune to remove
 	isDryRun bool
 	unsaved  map[string]*tollgatev1.Change // in a dry run of parts: the puts of plans, by id, which tenants' parts would have found saved
 
@@ -176,7 +177,7 @@ func (a *applier) send(ctx context.Context, changes []*tollgatev1.Change) error 
 }
 
 func (a *applier) apply(ctx context.Context, changes []*tollgatev1.Change) (*tollgatev1.ApplyResponse, error) {
-	return a.admin.Apply(ctx, &tollgatev1.ApplyRequest{Id: strings.ToLower(rand.Text()), Changes: changes, IfUnchangedSince: a.readAt, FromFiles: true})
+	return a.admin.Apply(ctx, &tollgatev1.ApplyRequest{Id: strings.ToLower(rand.Text()), Changes: changes, IfUnchangedSince: a.readAt, FromFiles: !a.isImport})
 }
 
 func (a *applier) dryRun(ctx context.Context, changes []*tollgatev1.Change) (*tollgatev1.ApplyResponse, error) {

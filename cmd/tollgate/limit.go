@@ -40,6 +40,9 @@ func (c *cli) limitPut() *cobra.Command {
 			if cmd.Flags().Changed("methods") && len(limit.Methods) == 0 {
 				return fmt.Errorf("--methods: %w", errEmpty)
 			}
+			if err := c.keepDescriptor(cmd.Context(), limit); err != nil {
+				return rejected(err)
+			}
 			if err := manifest.SetRate(limit, args[2]); err != nil {
 				return err
 			}

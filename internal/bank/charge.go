@@ -39,7 +39,7 @@ type Charge struct {
 type Item struct {
 	Account uint32
 	Shadow  bool
-	Cost    int64 // at least 1
+	Cost    int64 // zero only asks what remains
 	Limit   int64 // of a window, as the call's policy has it
 	// PerSubject is set if each subject has the limit for itself. Only the bank counts those.
 	PerSubject bool

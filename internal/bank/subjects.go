@@ -288,7 +288,9 @@ func (b *bank) countWaits(c *count) bool {
 }
 
 func (b *bank) chargeSubject(c *count, waits bool) {
-	if u, part := b.used(c); !waits {
+	if c.cost == 0 {
+		return
+	} else if u, part := b.used(c); !waits {
 		u.newer += part
 	}
 	c.debt += c.cost

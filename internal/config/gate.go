@@ -47,6 +47,9 @@ type Gate struct {
 	// `tollgate init` writes. Set it for the Go client or for Envoy. See journal/decisions/batch-stream.md.
 	GRPC string `yaml:"grpc,omitempty"`
 
+	// RateLimit has the settings of Envoy's rate limit service, which GRPC serves once a domain has been imported.
+	RateLimit RateLimit `yaml:"ratelimit,omitempty"`
+
 	// SPOE serves HAProxy in its own protocol, with which HAProxy and the gate take a third to half of the CPU that they do
 	// over HTTP. It is off because no other proxy can use it; `tollgate dev` sets it. Set it if you run
 	// HAProxy. See journal/decisions/spoe.md.
@@ -249,6 +252,7 @@ func (g *Gate) complete(f *file) {
 	f.require(0 < g.SubjectMemoryMiB && g.SubjectMemoryMiB <= maxSubjectMemoryMiB, "subject_memory_mib", "write a number from 1 to 4096")
 	f.require(g.MaxSessions > 0, "max_sessions", "write a positive number")
 	f.clockTolerance(g.ClockTolerance)
+	g.RateLimit.check(f)
 	if o := g.OTLP; o != nil {
 		u, err := url.Parse(o.Endpoint)
 		f.require(err == nil && (u.Scheme == "http" || u.Scheme == "https") && u.Host != "", "otlp.endpoint", "write a URL, as in http://127.0.0.1:4318")

@@ -54,6 +54,13 @@ func (g *Gate) charge(a *Answer, mayWait bool) {
 		item.Account, item.Shadow, item.Cost, item.Limit = l.Account, l.Shadow, max(l.Cost, 1), int64(l.Units)
 		item.PerSubject, item.Subject = l.PerSubject, l.Subject
 	}
+	g.pay(a, mayWait)
+}
+
+// pay goes on with a call whose items have been filled in.
+func (g *Gate) pay(a *Answer, mayWait bool) {
+	p := &a.payment
+	a.state = ready
 	switch g.bank.Node.Charge(&p.Charge, banklink.Wall(a.At)); {
 	case p.Outcome != bank.Hops:
 		g.takeOutcome(a, mayWait)

@@ -30,6 +30,9 @@ func (f *Findings) WarnOfLimits(changes []*tollgatev1.Change) {
 var routeSyntax = regexp.MustCompile(`[*{<[(]|/:|\$$`)
 
 func doubtLimit(l *tollgatev1.Limit) (doubts []string) {
+	if l.GetEnvoy() != nil {
+		return nil // it can have none of these options
+	}
 	if slices.Equal(MethodsOf(l), []string{"CONNECT"}) {
 		doubts = append(doubts, "it charges no call, since CONNECT is always refused")
 	}

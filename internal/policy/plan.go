@@ -94,8 +94,10 @@ func validPlan(p *tollgatev1.Plan) error {
 		return fmt.Errorf("limits: there are %d, and a plan has at most %d", len(p.Limits), MaxPlanLimits)
 	}
 	for i, l := range p.GetLimits() {
-		err := first(validLimitName(l.GetName()), validSubject(l), validBound(l), validNarrowing(l))
+		err := first(validLimitName(l.GetName()), validTerms(l))
 		switch {
+		case l.GetEnvoy() != nil:
+			err = errors.New("envoy: a domain is one tenant, so give that tenant a limit of its own")
 		case l.GetTenant() != "":
 			err = errors.New("tenant: leave it out, since each tenant on the plan has the limit for itself")
 		case l.GetKey() != "":

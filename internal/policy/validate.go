@@ -154,7 +154,7 @@ func validate(c *tollgatev1.Change) (kind string, err error) {
 		return ".deleteRule", validRuleName(c.DeleteRule.GetTenant(), c.DeleteRule.GetId())
 	case *tollgatev1.Change_PutLimit:
 		l := c.PutLimit
-		return ".putLimit", first(validName("tenant", l.GetTenant()), validLimitName(l.GetName()), validSubject(l), validBound(l), validNarrowing(l))
+		return ".putLimit", first(validName("tenant", l.GetTenant()), validLimitName(l.GetName()), validTerms(l))
 	case *tollgatev1.Change_DeleteLimit:
 		return ".deleteLimit", first(validName("tenant", c.DeleteLimit.GetTenant()), validLimitName(c.DeleteLimit.GetName()))
 	}
@@ -249,6 +249,13 @@ func validExpiry(t *timestamppb.Timestamp) error {
 		return errors.New("expiresAt: must lie between 1970 and 2106; leave it out for a key that never expires")
 	}
 	return nil
+}
+
+func validTerms(l *tollgatev1.Limit) error {
+	if l.GetEnvoy() != nil {
+		return validEnvoyLimit(l)
+	}
+	return first(validSubject(l), validBound(l), validNarrowing(l))
 }
 
 func validBound(l *tollgatev1.Limit) error {

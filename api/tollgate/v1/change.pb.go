@@ -954,7 +954,7 @@ type Limit struct {
 	// How long a call that would get `share_empty` is held while units come from other regions: at most 1000. With zero, no call waits for another region.
 	WaitMs uint32 `protobuf:"varint,13,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// If set, each subject has the limit for itself: each "key" (for a JWT, its subject), each "ip" (a /64 in IPv6), or each
-	// value of "attr:NAME". Calls that lack the attribute share one count. It needs the scope "region".
+	// value of "attr:NAME". Calls that lack the attribute share one count. With `envoy` it can only be "descriptor". It needs the scope "region".
 	Per string `protobuf:"bytes,14,opt,name=per,proto3" json:"per,omitempty"`
 	// Where the limit is counted. Empty means over all regions together. With `per` it must be "region": each region counts by itself.
 	Scope string `protobuf:"bytes,15,opt,name=scope,proto3" json:"scope,omitempty"`
@@ -964,7 +964,10 @@ type Limit struct {
 	// In place of `method`: only calls with one of these methods are charged.
 	Methods []string `protobuf:"bytes,17,rep,name=methods,proto3" json:"methods,omitempty"`
 	// A call spends the number in its `Tollgate-Cost`. If it has none, it spends `cost`.
-	CostFromCall  bool `protobuf:"varint,18,opt,name=cost_from_call,json=costFromCall,proto3" json:"cost_from_call,omitempty"`
+	CostFromCall bool `protobuf:"varint,18,opt,name=cost_from_call,json=costFromCall,proto3" json:"cost_from_call,omitempty"`
+	// If set, the limit charges no key's calls. It answers Envoy's `ShouldRateLimit`, for the domain that has its tenant's id.
+	// `tollgate ratelimit import` makes such limits. Their windows may also be 7 or 30 days.
+	Envoy         *EnvoyDescriptor `protobuf:"bytes,1100,opt,name=envoy,proto3" json:"envoy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1125,6 +1128,168 @@ func (x *Limit) GetCostFromCall() bool {
 	return false
 }
 
+func (x *Limit) GetEnvoy() *EnvoyDescriptor {
+	if x != nil {
+		return x.Envoy
+	}
+	return nil
+}
+
+// EnvoyDescriptor says which descriptors of Envoy's rate limit protocol a limit is for.
+type EnvoyDescriptor struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A descriptor must have these entries, in order. If one can fit several values that are counted apart, the limit needs the `per` "descriptor".
+	Entries []*EnvoyEntry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	// Empty for a limit that counts. "unlimited" and "exempt" count nothing, and differ only in the status that they give.
+	// "override" has no entries: it counts the descriptors that bring a limit of their own, with its window for their unit.
+	Kind string `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
+	// Is given in the status, and is what `replaces` names.
+	Name string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	// A call that has this descriptor is not charged to the limits with these names.
+	Replaces []string `protobuf:"bytes,4,rep,name=replaces,proto3" json:"replaces,omitempty"`
+	// Among a call's descriptors that have this, the call is refused only if those of every backend and model are over their limits.
+	QuotaMode     bool `protobuf:"varint,5,opt,name=quota_mode,json=quotaMode,proto3" json:"quota_mode,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EnvoyDescriptor) Reset() {
+	*x = EnvoyDescriptor{}
+	mi := &file_tollgate_v1_change_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EnvoyDescriptor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EnvoyDescriptor) ProtoMessage() {}
+
+func (x *EnvoyDescriptor) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_change_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EnvoyDescriptor.ProtoReflect.Descriptor instead.
+func (*EnvoyDescriptor) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_change_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *EnvoyDescriptor) GetEntries() []*EnvoyEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *EnvoyDescriptor) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *EnvoyDescriptor) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *EnvoyDescriptor) GetReplaces() []string {
+	if x != nil {
+		return x.Replaces
+	}
+	return nil
+}
+
+func (x *EnvoyDescriptor) GetQuotaMode() bool {
+	if x != nil {
+		return x.QuotaMode
+	}
+	return false
+}
+
+// EnvoyEntry fits one entry of a descriptor. An exact value is tried first, then those with `*`, and last an empty one.
+type EnvoyEntry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// Empty fits any value. A `*` stands for any text.
+	Value string `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	// For a value with `*`: all the values that fit it share one count.
+	Shared bool `protobuf:"varint,3,opt,name=shared,proto3" json:"shared,omitempty"`
+	// For a value with `*`: of several that fit, the one with the lowest order is taken.
+	Order         uint32 `protobuf:"varint,4,opt,name=order,proto3" json:"order,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EnvoyEntry) Reset() {
+	*x = EnvoyEntry{}
+	mi := &file_tollgate_v1_change_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EnvoyEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EnvoyEntry) ProtoMessage() {}
+
+func (x *EnvoyEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_change_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EnvoyEntry.ProtoReflect.Descriptor instead.
+func (*EnvoyEntry) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_change_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *EnvoyEntry) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *EnvoyEntry) GetValue() string {
+	if x != nil {
+		return x.Value
+	}
+	return ""
+}
+
+func (x *EnvoyEntry) GetShared() bool {
+	if x != nil {
+		return x.Shared
+	}
+	return false
+}
+
+func (x *EnvoyEntry) GetOrder() uint32 {
+	if x != nil {
+		return x.Order
+	}
+	return 0
+}
+
 type LimitRef struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
@@ -1135,7 +1300,7 @@ type LimitRef struct {
 
 func (x *LimitRef) Reset() {
 	*x = LimitRef{}
-	mi := &file_tollgate_v1_change_proto_msgTypes[10]
+	mi := &file_tollgate_v1_change_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1312,7 @@ func (x *LimitRef) String() string {
 func (*LimitRef) ProtoMessage() {}
 
 func (x *LimitRef) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_change_proto_msgTypes[10]
+	mi := &file_tollgate_v1_change_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1325,7 @@ func (x *LimitRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitRef.ProtoReflect.Descriptor instead.
 func (*LimitRef) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_change_proto_rawDescGZIP(), []int{10}
+	return file_tollgate_v1_change_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LimitRef) GetTenant() string {
@@ -1191,7 +1356,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_tollgate_v1_change_proto_msgTypes[11]
+	mi := &file_tollgate_v1_change_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1203,7 +1368,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_change_proto_msgTypes[11]
+	mi := &file_tollgate_v1_change_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1216,7 +1381,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_change_proto_rawDescGZIP(), []int{11}
+	return file_tollgate_v1_change_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Plan) GetId() string {
@@ -1249,7 +1414,7 @@ type PlanRef struct {
 
 func (x *PlanRef) Reset() {
 	*x = PlanRef{}
-	mi := &file_tollgate_v1_change_proto_msgTypes[12]
+	mi := &file_tollgate_v1_change_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1261,7 +1426,7 @@ func (x *PlanRef) String() string {
 func (*PlanRef) ProtoMessage() {}
 
 func (x *PlanRef) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_change_proto_msgTypes[12]
+	mi := &file_tollgate_v1_change_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1274,7 +1439,7 @@ func (x *PlanRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanRef.ProtoReflect.Descriptor instead.
 func (*PlanRef) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_change_proto_rawDescGZIP(), []int{12}
+	return file_tollgate_v1_change_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PlanRef) GetId() string {
@@ -1307,7 +1472,7 @@ type Issuer struct {
 
 func (x *Issuer) Reset() {
 	*x = Issuer{}
-	mi := &file_tollgate_v1_change_proto_msgTypes[13]
+	mi := &file_tollgate_v1_change_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1319,7 +1484,7 @@ func (x *Issuer) String() string {
 func (*Issuer) ProtoMessage() {}
 
 func (x *Issuer) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_change_proto_msgTypes[13]
+	mi := &file_tollgate_v1_change_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1332,7 +1497,7 @@ func (x *Issuer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Issuer.ProtoReflect.Descriptor instead.
 func (*Issuer) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_change_proto_rawDescGZIP(), []int{13}
+	return file_tollgate_v1_change_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Issuer) GetId() string {
@@ -1393,7 +1558,7 @@ type IssuerRef struct {
 
 func (x *IssuerRef) Reset() {
 	*x = IssuerRef{}
-	mi := &file_tollgate_v1_change_proto_msgTypes[14]
+	mi := &file_tollgate_v1_change_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1405,7 +1570,7 @@ func (x *IssuerRef) String() string {
 func (*IssuerRef) ProtoMessage() {}
 
 func (x *IssuerRef) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_change_proto_msgTypes[14]
+	mi := &file_tollgate_v1_change_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1418,7 +1583,7 @@ func (x *IssuerRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssuerRef.ProtoReflect.Descriptor instead.
 func (*IssuerRef) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_change_proto_rawDescGZIP(), []int{14}
+	return file_tollgate_v1_change_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *IssuerRef) GetId() string {
@@ -1446,7 +1611,7 @@ type JwtRevocation struct {
 
 func (x *JwtRevocation) Reset() {
 	*x = JwtRevocation{}
-	mi := &file_tollgate_v1_change_proto_msgTypes[15]
+	mi := &file_tollgate_v1_change_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1458,7 +1623,7 @@ func (x *JwtRevocation) String() string {
 func (*JwtRevocation) ProtoMessage() {}
 
 func (x *JwtRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_change_proto_msgTypes[15]
+	mi := &file_tollgate_v1_change_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1636,7 @@ func (x *JwtRevocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JwtRevocation.ProtoReflect.Descriptor instead.
 func (*JwtRevocation) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_change_proto_rawDescGZIP(), []int{15}
+	return file_tollgate_v1_change_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *JwtRevocation) GetIssuer() string {
@@ -1588,7 +1753,7 @@ const file_tollgate_v1_change_proto_rawDesc = "" +
 	"reads_plan\x18\xa0\x06 \x01(\bR\treadsPlan\"1\n" +
 	"\aRuleRef\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\xcd\x03\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\x82\x04\n" +
 	"\x05Limit\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -1609,7 +1774,21 @@ const file_tollgate_v1_change_proto_rawDesc = "" +
 	"\x05scope\x18\x0f \x01(\tR\x05scope\x12\x12\n" +
 	"\x04path\x18\x10 \x01(\tR\x04path\x12\x18\n" +
 	"\amethods\x18\x11 \x03(\tR\amethods\x12$\n" +
-	"\x0ecost_from_call\x18\x12 \x01(\bR\fcostFromCall\"6\n" +
+	"\x0ecost_from_call\x18\x12 \x01(\bR\fcostFromCall\x123\n" +
+	"\x05envoy\x18\xcc\b \x01(\v2\x1c.tollgate.v1.EnvoyDescriptorR\x05envoy\"\xa7\x01\n" +
+	"\x0fEnvoyDescriptor\x121\n" +
+	"\aentries\x18\x01 \x03(\v2\x17.tollgate.v1.EnvoyEntryR\aentries\x12\x12\n" +
+	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12\x1a\n" +
+	"\breplaces\x18\x04 \x03(\tR\breplaces\x12\x1d\n" +
+	"\n" +
+	"quota_mode\x18\x05 \x01(\bR\tquotaMode\"b\n" +
+	"\n" +
+	"EnvoyEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\x12\x16\n" +
+	"\x06shared\x18\x03 \x01(\bR\x06shared\x12\x14\n" +
+	"\x05order\x18\x04 \x01(\rR\x05order\"6\n" +
 	"\bLimitRef\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"V\n" +
@@ -1648,7 +1827,7 @@ func file_tollgate_v1_change_proto_rawDescGZIP() []byte {
 	return file_tollgate_v1_change_proto_rawDescData
 }
 
-var file_tollgate_v1_change_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_tollgate_v1_change_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_tollgate_v1_change_proto_goTypes = []any{
 	(*Change)(nil),                // 0: tollgate.v1.Change
 	(*Tenant)(nil),                // 1: tollgate.v1.Tenant
@@ -1660,13 +1839,15 @@ var file_tollgate_v1_change_proto_goTypes = []any{
 	(*Rule)(nil),                  // 7: tollgate.v1.Rule
 	(*RuleRef)(nil),               // 8: tollgate.v1.RuleRef
 	(*Limit)(nil),                 // 9: tollgate.v1.Limit
-	(*LimitRef)(nil),              // 10: tollgate.v1.LimitRef
-	(*Plan)(nil),                  // 11: tollgate.v1.Plan
-	(*PlanRef)(nil),               // 12: tollgate.v1.PlanRef
-	(*Issuer)(nil),                // 13: tollgate.v1.Issuer
-	(*IssuerRef)(nil),             // 14: tollgate.v1.IssuerRef
-	(*JwtRevocation)(nil),         // 15: tollgate.v1.JwtRevocation
-	(*timestamppb.Timestamp)(nil), // 16: google.protobuf.Timestamp
+	(*EnvoyDescriptor)(nil),       // 10: tollgate.v1.EnvoyDescriptor
+	(*EnvoyEntry)(nil),            // 11: tollgate.v1.EnvoyEntry
+	(*LimitRef)(nil),              // 12: tollgate.v1.LimitRef
+	(*Plan)(nil),                  // 13: tollgate.v1.Plan
+	(*PlanRef)(nil),               // 14: tollgate.v1.PlanRef
+	(*Issuer)(nil),                // 15: tollgate.v1.Issuer
+	(*IssuerRef)(nil),             // 16: tollgate.v1.IssuerRef
+	(*JwtRevocation)(nil),         // 17: tollgate.v1.JwtRevocation
+	(*timestamppb.Timestamp)(nil), // 18: google.protobuf.Timestamp
 }
 var file_tollgate_v1_change_proto_depIdxs = []int32{
 	1,  // 0: tollgate.v1.Change.put_tenant:type_name -> tollgate.v1.Tenant
@@ -1675,26 +1856,28 @@ var file_tollgate_v1_change_proto_depIdxs = []int32{
 	9,  // 3: tollgate.v1.Change.put_limit:type_name -> tollgate.v1.Limit
 	5,  // 4: tollgate.v1.Change.revoke_key:type_name -> tollgate.v1.KeyRef
 	8,  // 5: tollgate.v1.Change.delete_rule:type_name -> tollgate.v1.RuleRef
-	10, // 6: tollgate.v1.Change.delete_limit:type_name -> tollgate.v1.LimitRef
+	12, // 6: tollgate.v1.Change.delete_limit:type_name -> tollgate.v1.LimitRef
 	6,  // 7: tollgate.v1.Change.expire_key:type_name -> tollgate.v1.KeyExpiry
 	2,  // 8: tollgate.v1.Change.suspend_tenant:type_name -> tollgate.v1.TenantRef
 	2,  // 9: tollgate.v1.Change.resume_tenant:type_name -> tollgate.v1.TenantRef
 	4,  // 10: tollgate.v1.Change.reserve_scope:type_name -> tollgate.v1.ScopeRef
 	4,  // 11: tollgate.v1.Change.release_scope:type_name -> tollgate.v1.ScopeRef
-	11, // 12: tollgate.v1.Change.put_plan:type_name -> tollgate.v1.Plan
-	12, // 13: tollgate.v1.Change.delete_plan:type_name -> tollgate.v1.PlanRef
-	13, // 14: tollgate.v1.Change.put_issuer:type_name -> tollgate.v1.Issuer
-	14, // 15: tollgate.v1.Change.delete_issuer:type_name -> tollgate.v1.IssuerRef
-	15, // 16: tollgate.v1.Change.revoke_jwt:type_name -> tollgate.v1.JwtRevocation
-	16, // 17: tollgate.v1.Key.expires_at:type_name -> google.protobuf.Timestamp
-	16, // 18: tollgate.v1.KeyExpiry.expires_at:type_name -> google.protobuf.Timestamp
-	9,  // 19: tollgate.v1.Plan.limits:type_name -> tollgate.v1.Limit
-	16, // 20: tollgate.v1.JwtRevocation.issued_through:type_name -> google.protobuf.Timestamp
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	13, // 12: tollgate.v1.Change.put_plan:type_name -> tollgate.v1.Plan
+	14, // 13: tollgate.v1.Change.delete_plan:type_name -> tollgate.v1.PlanRef
+	15, // 14: tollgate.v1.Change.put_issuer:type_name -> tollgate.v1.Issuer
+	16, // 15: tollgate.v1.Change.delete_issuer:type_name -> tollgate.v1.IssuerRef
+	17, // 16: tollgate.v1.Change.revoke_jwt:type_name -> tollgate.v1.JwtRevocation
+	18, // 17: tollgate.v1.Key.expires_at:type_name -> google.protobuf.Timestamp
+	18, // 18: tollgate.v1.KeyExpiry.expires_at:type_name -> google.protobuf.Timestamp
+	10, // 19: tollgate.v1.Limit.envoy:type_name -> tollgate.v1.EnvoyDescriptor
+	11, // 20: tollgate.v1.EnvoyDescriptor.entries:type_name -> tollgate.v1.EnvoyEntry
+	9,  // 21: tollgate.v1.Plan.limits:type_name -> tollgate.v1.Limit
+	18, // 22: tollgate.v1.JwtRevocation.issued_through:type_name -> google.protobuf.Timestamp
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_v1_change_proto_init() }
@@ -1728,7 +1911,7 @@ func file_tollgate_v1_change_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_v1_change_proto_rawDesc), len(file_tollgate_v1_change_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -180,6 +180,9 @@ func DescribeLimit(l *tollgatev1.Limit) string {
 	if l.CalendarMonth {
 		text = fmt.Sprintf("%d every calendar month", l.Limit)
 	}
+	if l.Envoy != nil {
+		text = describeEnvoy(l.Envoy, text)
+	}
 	if l.Burst > 0 {
 		text += fmt.Sprintf(", with a burst of %d", l.Burst)
 	}

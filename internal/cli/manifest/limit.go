@@ -11,6 +11,7 @@ import (
 
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/policy"
+	"github.com/tollgate/tollgate/internal/policy/descriptor"
 )
 
 // limit is a limit as a file has it.
@@ -30,6 +31,8 @@ type limit struct {
 	Path         string   `yaml:"path"`
 	Methods      []string `yaml:"methods"`
 	CostFromCall bool     `yaml:"cost_from_call"`
+
+	Envoy *envoy `yaml:"envoy"`
 }
 
 // ErrFree refuses a cost of 0, which the API cannot tell from none, and so would take for 1.
@@ -44,7 +47,7 @@ func limitsOf(tenant string, byName map[string]limit) (limits []*tollgatev1.Limi
 		}
 		limit := &tollgatev1.Limit{
 			Tenant: tenant, Name: name, Limit: *l.Limit, Burst: l.Burst, Key: l.Key, Method: l.Method, PathPrefix: l.PathPrefix, Shadow: l.Shadow, WaitMs: l.WaitMs,
-			Per: l.Per, Scope: l.Scope, Path: l.Path, Methods: l.Methods, CostFromCall: l.CostFromCall,
+			Per: l.Per, Scope: l.Scope, Path: l.Path, Methods: l.Methods, CostFromCall: l.CostFromCall, Envoy: l.Envoy.proto(),
 		}
 		if l.Cost != nil {
 			if limit.Cost = *l.Cost; limit.Cost == 0 {
@@ -83,7 +86,8 @@ func setWindow(l *tollgatev1.Limit, window string) error {
 	if !named {
 		length, _ = time.ParseDuration(window) // a failure leaves zero
 	}
-	if length%time.Second != 0 || length < time.Second || length > policy.MaxWindowSeconds*time.Second {
+	tooLong := length > policy.MaxWindowSeconds*time.Second && (l.Envoy == nil || length > descriptor.LongestWindow)
+	if length%time.Second != 0 || length < time.Second || tooLong {
 		return fmt.Errorf("a window is whole seconds from 1s to 24h (or 1d), or else month, and not %q", window)
 	}
 	l.WindowSeconds = uint32(length / time.Second)

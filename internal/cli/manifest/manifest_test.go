@@ -3,6 +3,7 @@ package manifest
 import (
 	"testing"
 
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
@@ -11,19 +12,34 @@ import (
 
 // Limits are compared by their descriptions, so a field that those left out would never be applied.
 func TestEveryFieldOfALimitMakesADifference(t *testing.T) {
-	fields := new(tollgatev1.Limit).ProtoReflect().Descriptor().Fields()
 	values := map[protoreflect.Kind]any{protoreflect.StringKind: "x", protoreflect.BoolKind: true, protoreflect.Uint32Kind: uint32(7), protoreflect.Uint64Kind: uint64(7)}
-	for i := range fields.Len() {
-		field, changed := fields.Get(i), new(tollgatev1.Limit)
-		if value := protoreflect.ValueOf(values[field.Kind()]); field.IsList() {
-			changed.ProtoReflect().Mutable(field).List().Append(value)
-		} else {
-			changed.ProtoReflect().Set(field, value)
-		}
-		if len(Diff(State{Limits: []*tollgatev1.Limit{{}}}, State{Limits: []*tollgatev1.Limit{changed}})) == 0 {
-			t.Errorf("a change of %s goes unnoticed", field.Name())
+	limit := new(tollgatev1.Limit)
+	var changeEach func(m protoreflect.Message)
+	changeEach = func(m protoreflect.Message) {
+		fields := m.Descriptor().Fields()
+		for i := range fields.Len() {
+			field, before := fields.Get(i), proto.CloneOf(limit)
+			value := protoreflect.ValueOf(values[field.Kind()])
+			switch {
+			case field.Message() != nil && field.IsList():
+				value = m.Mutable(field).List().AppendMutable()
+			case field.Message() != nil:
+				value = m.Mutable(field)
+			case field.IsList():
+				m.Mutable(field).List().Append(value)
+			default:
+				m.Set(field, value)
+			}
+			if len(Diff(State{Limits: []*tollgatev1.Limit{before}}, State{Limits: []*tollgatev1.Limit{limit}})) == 0 {
+				t.Errorf("a change of %s goes unnoticed", field.FullName())
+			}
+			if field.Message() != nil {
+				changeEach(value.Message())
+			}
+			m.Clear(field)
 		}
 	}
+	changeEach(limit.ProtoReflect())
 }
 
 func FuzzFile(f *testing.F) {

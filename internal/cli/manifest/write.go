@@ -161,8 +161,11 @@ func fields(m proto.Message, but ...protoreflect.Name) (lines []string) {
 			continue
 		}
 		text := func(v protoreflect.Value) string {
-			if field.Kind() == protoreflect.StringKind {
+			switch field.Kind() {
+			case protoreflect.StringKind:
 				return scalar(v.String())
+			case protoreflect.MessageKind:
+				return "{" + strings.Join(fields(v.Message().Interface()), ", ") + "}"
 			}
 			return v.String()
 		}

@@ -23,6 +23,7 @@ import (
 	"github.com/tollgate/tollgate/internal/gate/front/http1"
 	"github.com/tollgate/tollgate/internal/gate/front/pace"
 	"github.com/tollgate/tollgate/internal/gate/front/proxy"
+	"github.com/tollgate/tollgate/internal/gate/front/ratelimit"
 	"github.com/tollgate/tollgate/internal/gate/front/reflection"
 	"github.com/tollgate/tollgate/internal/gate/front/request"
 	"github.com/tollgate/tollgate/internal/gate/front/rpc"
@@ -67,6 +68,7 @@ func (f *front) open() (endpoints []endpoint, err error) {
 			batch.Method:       stream.Method(f.gate, trust.Facts),
 			batch.OwnersMethod: rpc.Unary(func(c *rpc.Call, _ []byte) { c.Answer(nil) }, nil), // no gate owns any tenant
 			envoy.Name:         envoy.Method(f.gate, trust),
+			ratelimit.Name:     ratelimit.Method(f.gate, f.cfg.RateLimit),
 			health.CheckName:   f.readiness.Check(),
 			health.WatchName:   f.readiness.Watch(),
 		}

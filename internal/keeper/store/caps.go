@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/policy/descriptor"
 )
 
 // A capKind is something of which one tenant may have only so much, because every gate holds it all, and
@@ -22,7 +23,8 @@ var (
 	weightKind = capKind{1, rules, "units of weight in rules", 128_000_000}
 	shadowKind = capKind{2, rules, "shadow rules", 100} // each runs for every call of its tenant
 	limitKind  = capKind{byte(limits), limits, "limits", 256}
-	kinds      = []capKind{ruleKind, textKind, weightKind, shadowKind, limitKind}
+	envoyKind  = capKind{3, limits, "limits for Envoy's descriptors", descriptor.MaxLimits} // a call is matched with only one
+	kinds      = []capKind{ruleKind, textKind, weightKind, shadowKind, limitKind, envoyKind}
 )
 
 // name returns the name of the rule or limit that c puts or deletes, or "" if c is about another table.
@@ -39,6 +41,8 @@ func (k capKind) size(c *tollgatev1.Change) uint64 {
 	case k == textKind:
 		return uint64(len(c.GetPutRule().GetCedar()))
 	case k == shadowKind && !c.GetPutRule().GetShadow():
+		return 0
+	case k.table == limits && (k == envoyKind) != (c.GetPutLimit().GetEnvoy() != nil):
 		return 0
 	case k == weightKind:
 		return uint64(c.GetPutRule().GetWeight())

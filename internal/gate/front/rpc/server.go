@@ -43,7 +43,7 @@ var (
 	errStopping   = status.Error(codes.Unavailable, "the gate is stopping: send what is unanswered to another")
 	errTooLarge   = status.Error(codes.ResourceExhausted, "a message is over 1 MiB")
 	errCompressed = status.Error(codes.Unimplemented, "the gate takes no compressed messages")
-	errMethod     = status.Error(codes.Unimplemented, "a gate serves tollgate.v1.CheckService, Envoy's ext_authz and grpc.health.v1, over gRPC")
+	errMethod     = status.Error(codes.Unimplemented, "a gate serves tollgate.v1.CheckService, Envoy's ext_authz and rate limits, and grpc.health.v1, over gRPC")
 	errNotGRPC    = status.Error(codes.InvalidArgument, "this is a gate's grpc port, and /v1/check is on its http port")
 	errCutShort   = status.Error(codes.Internal, "the request ends inside a message")
 	errDeadline   = status.Error(codes.DeadlineExceeded, "the call's deadline has passed")

@@ -21,7 +21,7 @@ type Gatherer interface {
 	End()
 }
 
-// Gathered is like Unary, for a method that is called often. A server may have one such.
+// Gathered is like Unary, for a method that is called often.
 func Gathered(gather func(Line) Gatherer, shed func() []byte) Method {
 	m := Unary(func(c *Call, request []byte) { // for a call that came in pieces
 		g := c.conn.beginRun(c.method)
@@ -53,6 +53,9 @@ func (l Line) Answer(t Ticket, response []byte) {
 	}
 }
 
+// Fail ends a call with an error of package status. If the call is held, any goroutine may do so, as with AnswerHeld.
+func (l Line) Fail(t Ticket, err error) { l.callOf(t).End(err) }
+
 // Hold accounts for a call that keeps some bytes while it waits, and returns its ticket for AnswerHeld. It fails if there is no room.
 func (l Line) Hold(t Ticket, bytes int) (held Ticket, ok bool) {
 	call := l.callOf(t)
@@ -81,11 +84,15 @@ func (l Line) callOf(t Ticket) *Call {
 }
 
 func (c *conn) beginRun(m *Method) Gatherer {
-	if c.gatherer == nil {
-		c.gatherer = m.gather(Line{c, m})
+	g := c.gatherers[m]
+	if g == nil {
+		if g = m.gather(Line{c, m}); c.gatherers == nil {
+			c.gatherers = map[*Method]Gatherer{}
+		}
+		c.gatherers[m] = g
 	}
-	c.gatherer.Begin(c.waited())
-	return c.gatherer
+	g.Begin(c.waited())
+	return g
 }
 
 // takeWhole waits for a frame's header, and then takes the whole calls that are next in the buffer.
@@ -95,6 +102,7 @@ func (c *conn) takeWhole(in *bufio.Reader) error {
 	}
 	b, _ := in.Peek(in.Buffered())
 	var run Gatherer
+	var method *Method // of the run
 	defer func() {
 		if run != nil {
 			run.End()
@@ -119,8 +127,11 @@ func (c *conn) takeWhole(in *bufio.Reader) error {
 			}
 			return c.begin(id, h)
 		}
-		if run == nil {
-			run = c.beginRun(h.method)
+		if h.method != method {
+			if run != nil {
+				run.End()
+			}
+			run, method = c.beginRun(h.method), h.method
 		}
 		b, c.lastID, c.used = b[size:], id, c.heard
 		c.countData(prefixSize + len(request))

@@ -10,11 +10,14 @@ function period(seconds) {
 const rate = ({ limit, windowSeconds = 1, calendarMonth, burst }) =>
   `${number(limit)} ${calendarMonth ? "a calendar month" : period(windowSeconds)}${burst ? `, in bursts of ${number(burst)}` : ""}`;
 
+const envoyKinds = { unlimited: "unlimited", exempt: "exempt", override: "a descriptor's own limit" };
+
 export function terms(l) {
-  const details = [l.per && `per ${l.per} in each ${l.scope}`, l.method, ...(l.methods ?? []), l.pathPrefix, l.path,
+  const details = [l.envoy && `for Envoy ${(l.envoy.entries ?? []).map(({ key, value }) => (value ? `${key}=${value}` : key)).join(" › ")}`,
+    l.per && `per ${l.per} in each ${l.scope}`, l.method, ...(l.methods ?? []), l.pathPrefix, l.path,
     l.key && (l.key.includes("/") ? l.key : `key ${l.key.slice(0, 8)}…`), l.cost > 1 && `${number(l.cost)} a call`, l.costFromCall && "by each call's cost",
     l.waitMs && `waits up to ${l.waitMs} ms`, l.shadow && "in shadow"].filter(Boolean);
-  return [rate(l), details.length > 0 && [" ", h("span.detail", details.join(" "))]];
+  return [envoyKinds[l.envoy?.kind] ?? rate(l), details.length > 0 && [" ", h("span.detail", details.join(" "))]];
 }
 
 export const ruleText = ({ tenant = "*", id, cedar, shadow }) =>

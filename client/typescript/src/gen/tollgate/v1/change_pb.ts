@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file tollgate/v1/change.proto.
  */
 export const file_tollgate_v1_change: GenFile = /*@__PURE__*/
-  fileDesc("Chh0b2xsZ2F0ZS92MS9jaGFuZ2UucHJvdG8SC3RvbGxnYXRlLnYxIo0GCgZDaGFuZ2USKQoKcHV0X3RlbmFudBgBIAEoCzITLnRvbGxnYXRlLnYxLlRlbmFudEgAEiMKB3B1dF9rZXkYAiABKAsyEC50b2xsZ2F0ZS52MS5LZXlIABIlCghwdXRfcnVsZRgDIAEoCzIRLnRvbGxnYXRlLnYxLlJ1bGVIABInCglwdXRfbGltaXQYBCABKAsyEi50b2xsZ2F0ZS52MS5MaW1pdEgAEikKCnJldm9rZV9rZXkYBSABKAsyEy50b2xsZ2F0ZS52MS5LZXlSZWZIABIrCgtkZWxldGVfcnVsZRgGIAEoCzIULnRvbGxnYXRlLnYxLlJ1bGVSZWZIABItCgxkZWxldGVfbGltaXQYByABKAsyFS50b2xsZ2F0ZS52MS5MaW1pdFJlZkgAEiwKCmV4cGlyZV9rZXkYCCABKAsyFi50b2xsZ2F0ZS52MS5LZXlFeHBpcnlIABIwCg5zdXNwZW5kX3RlbmFudBgJIAEoCzIWLnRvbGxnYXRlLnYxLlRlbmFudFJlZkgAEi8KDXJlc3VtZV90ZW5hbnQYCiABKAsyFi50b2xsZ2F0ZS52MS5UZW5hbnRSZWZIABIuCg1yZXNlcnZlX3Njb3BlGAsgASgLMhUudG9sbGdhdGUudjEuU2NvcGVSZWZIABIuCg1yZWxlYXNlX3Njb3BlGAwgASgLMhUudG9sbGdhdGUudjEuU2NvcGVSZWZIABIlCghwdXRfcGxhbhgNIAEoCzIRLnRvbGxnYXRlLnYxLlBsYW5IABIrCgtkZWxldGVfcGxhbhgOIAEoCzIULnRvbGxnYXRlLnYxLlBsYW5SZWZIABIqCgpwdXRfaXNzdWVyGKAGIAEoCzITLnRvbGxnYXRlLnYxLklzc3VlckgAEjAKDWRlbGV0ZV9pc3N1ZXIYoQYgASgLMhYudG9sbGdhdGUudjEuSXNzdWVyUmVmSAASMQoKcmV2b2tlX2p3dBiiBiABKAsyGi50b2xsZ2F0ZS52MS5Kd3RSZXZvY2F0aW9uSABCBgoEa2luZCK2AQoGVGVuYW50EgoKAmlkGAEgASgJEhgKEGFsbG93X2J5X2RlZmF1bHQYAiABKAgSEQoJc3VzcGVuZGVkGAMgASgIEhEKBHBsYW4YBCABKAlIAIgBARIUCgxrZWVwX2RlZmF1bHQYUCABKAgSFwoJYW5vbnltb3VzGKAGIAEoCEgBiAEBEhEKBGhvbWUYBSABKAlIAogBAUIHCgVfcGxhbkIMCgpfYW5vbnltb3VzQgcKBV9ob21lIhcKCVRlbmFudFJlZhIKCgJpZBgBIAEoCSLOAQoDS2V5EgoKAmlkGAEgASgJEg4KBnRlbmFudBgCIAEoCRIOCgZzY29wZXMYAyADKAkSLgoKZXhwaXJlc19hdBgEIAEoCzIaLmdvb2dsZS5wcm90b2J1Zi5UaW1lc3RhbXASEAoIcmVwbGFjZXMYBSABKAkSDAoEbmFtZRgGIAEoCRIMCgRoaW50GAcgASgJEhYKDmlmX3NhbWVfc2NvcGVzGFAgASgIEhQKC2lmX25vX3dpZGVyGJgCIAEoCBIPCgZzaGEyNTYY9AMgASgJIhkKCFNjb3BlUmVmEg0KBXNjb3BlGAEgASgJIhQKBktleVJlZhIKCgJpZBgBIAEoCSJcCglLZXlFeHBpcnkSCgoCaWQYASABKAkSLgoKZXhwaXJlc19hdBgCIAEoCzIaLmdvb2dsZS5wcm90b2J1Zi5UaW1lc3RhbXASEwoLa2VlcF9zb29uZXIYAyABKAgieQoEUnVsZRIOCgZ0ZW5hbnQYASABKAkSCgoCaWQYAiABKAkSDQoFY2VkYXIYAyABKAkSEQoJYnlfdGVuYW50GAQgASgIEg4KBndlaWdodBgFIAEoDRIOCgZzaGFkb3cYBiABKAgSEwoKcmVhZHNfcGxhbhigBiABKAgiJQoHUnVsZVJlZhIOCgZ0ZW5hbnQYASABKAkSCgoCaWQYAiABKAkitQIKBUxpbWl0Eg4KBnRlbmFudBgBIAEoCRIMCgRuYW1lGAIgASgJEg0KBWxpbWl0GAMgASgEEhYKDndpbmRvd19zZWNvbmRzGAQgASgNEgsKA2tleRgFIAEoCRIOCgZtZXRob2QYBiABKAkSEwoLcGF0aF9wcmVmaXgYByABKAkSDAoEY29zdBgIIAEoDRIOCgZzaGFkb3cYCSABKAgSDQoFYnVyc3QYCiABKAQSFgoOY2FsZW5kYXJfbW9udGgYCyABKAgSDAoEcGxhbhgMIAEoCRIPCgd3YWl0X21zGA0gASgNEgsKA3BlchgOIAEoCRINCgVzY29wZRgPIAEoCRIMCgRwYXRoGBAgASgJEg8KB21ldGhvZHMYESADKAkSFgoOY29zdF9mcm9tX2NhbGwYEiABKAgiKAoITGltaXRSZWYSDgoGdGVuYW50GAEgASgJEgwKBG5hbWUYAiABKAkiRAoEUGxhbhIKCgJpZBgBIAEoCRIiCgZsaW1pdHMYAiADKAsyEi50b2xsZ2F0ZS52MS5MaW1pdBIMCgRob21lGAMgASgJIhUKB1BsYW5SZWYSCgoCaWQYASABKAkifQoGSXNzdWVyEgoKAmlkGAEgASgJEg4KBmlzc3VlchgCIAEoCRIQCghhdWRpZW5jZRgDIAEoCRIUCgx0ZW5hbnRfY2xhaW0YBCABKAkSDwoHdGVuYW50cxgFIAMoCRIMCgRqd2tzGAYgASgJEhAKCGp3a3NfdXJsGAcgASgJIhcKCUlzc3VlclJlZhIKCgJpZBgBIAEoCSJ/Cg1Kd3RSZXZvY2F0aW9uEg4KBmlzc3VlchgBIAEoCRILCgNqdGkYAiABKAkSDwoHc3ViamVjdBgDIAEoCRIyCg5pc3N1ZWRfdGhyb3VnaBgEIAEoCzIaLmdvb2dsZS5wcm90b2J1Zi5UaW1lc3RhbXASDAoDaXNzGOgHIAEoCUI5WjdnaXRodWIuY29tL3RvbGxnYXRlL3RvbGxnYXRlL2FwaS90b2xsZ2F0ZS92MTt0b2xsZ2F0ZXYxYgZwcm90bzM", [file_google_protobuf_timestamp]);
+  fileDesc("Chh0b2xsZ2F0ZS92MS9jaGFuZ2UucHJvdG8SC3RvbGxnYXRlLnYxIo0GCgZDaGFuZ2USKQoKcHV0X3RlbmFudBgBIAEoCzITLnRvbGxnYXRlLnYxLlRlbmFudEgAEiMKB3B1dF9rZXkYAiABKAsyEC50b2xsZ2F0ZS52MS5LZXlIABIlCghwdXRfcnVsZRgDIAEoCzIRLnRvbGxnYXRlLnYxLlJ1bGVIABInCglwdXRfbGltaXQYBCABKAsyEi50b2xsZ2F0ZS52MS5MaW1pdEgAEikKCnJldm9rZV9rZXkYBSABKAsyEy50b2xsZ2F0ZS52MS5LZXlSZWZIABIrCgtkZWxldGVfcnVsZRgGIAEoCzIULnRvbGxnYXRlLnYxLlJ1bGVSZWZIABItCgxkZWxldGVfbGltaXQYByABKAsyFS50b2xsZ2F0ZS52MS5MaW1pdFJlZkgAEiwKCmV4cGlyZV9rZXkYCCABKAsyFi50b2xsZ2F0ZS52MS5LZXlFeHBpcnlIABIwCg5zdXNwZW5kX3RlbmFudBgJIAEoCzIWLnRvbGxnYXRlLnYxLlRlbmFudFJlZkgAEi8KDXJlc3VtZV90ZW5hbnQYCiABKAsyFi50b2xsZ2F0ZS52MS5UZW5hbnRSZWZIABIuCg1yZXNlcnZlX3Njb3BlGAsgASgLMhUudG9sbGdhdGUudjEuU2NvcGVSZWZIABIuCg1yZWxlYXNlX3Njb3BlGAwgASgLMhUudG9sbGdhdGUudjEuU2NvcGVSZWZIABIlCghwdXRfcGxhbhgNIAEoCzIRLnRvbGxnYXRlLnYxLlBsYW5IABIrCgtkZWxldGVfcGxhbhgOIAEoCzIULnRvbGxnYXRlLnYxLlBsYW5SZWZIABIqCgpwdXRfaXNzdWVyGKAGIAEoCzITLnRvbGxnYXRlLnYxLklzc3VlckgAEjAKDWRlbGV0ZV9pc3N1ZXIYoQYgASgLMhYudG9sbGdhdGUudjEuSXNzdWVyUmVmSAASMQoKcmV2b2tlX2p3dBiiBiABKAsyGi50b2xsZ2F0ZS52MS5Kd3RSZXZvY2F0aW9uSABCBgoEa2luZCK2AQoGVGVuYW50EgoKAmlkGAEgASgJEhgKEGFsbG93X2J5X2RlZmF1bHQYAiABKAgSEQoJc3VzcGVuZGVkGAMgASgIEhEKBHBsYW4YBCABKAlIAIgBARIUCgxrZWVwX2RlZmF1bHQYUCABKAgSFwoJYW5vbnltb3VzGKAGIAEoCEgBiAEBEhEKBGhvbWUYBSABKAlIAogBAUIHCgVfcGxhbkIMCgpfYW5vbnltb3VzQgcKBV9ob21lIhcKCVRlbmFudFJlZhIKCgJpZBgBIAEoCSLOAQoDS2V5EgoKAmlkGAEgASgJEg4KBnRlbmFudBgCIAEoCRIOCgZzY29wZXMYAyADKAkSLgoKZXhwaXJlc19hdBgEIAEoCzIaLmdvb2dsZS5wcm90b2J1Zi5UaW1lc3RhbXASEAoIcmVwbGFjZXMYBSABKAkSDAoEbmFtZRgGIAEoCRIMCgRoaW50GAcgASgJEhYKDmlmX3NhbWVfc2NvcGVzGFAgASgIEhQKC2lmX25vX3dpZGVyGJgCIAEoCBIPCgZzaGEyNTYY9AMgASgJIhkKCFNjb3BlUmVmEg0KBXNjb3BlGAEgASgJIhQKBktleVJlZhIKCgJpZBgBIAEoCSJcCglLZXlFeHBpcnkSCgoCaWQYASABKAkSLgoKZXhwaXJlc19hdBgCIAEoCzIaLmdvb2dsZS5wcm90b2J1Zi5UaW1lc3RhbXASEwoLa2VlcF9zb29uZXIYAyABKAgieQoEUnVsZRIOCgZ0ZW5hbnQYASABKAkSCgoCaWQYAiABKAkSDQoFY2VkYXIYAyABKAkSEQoJYnlfdGVuYW50GAQgASgIEg4KBndlaWdodBgFIAEoDRIOCgZzaGFkb3cYBiABKAgSEwoKcmVhZHNfcGxhbhigBiABKAgiJQoHUnVsZVJlZhIOCgZ0ZW5hbnQYASABKAkSCgoCaWQYAiABKAki4wIKBUxpbWl0Eg4KBnRlbmFudBgBIAEoCRIMCgRuYW1lGAIgASgJEg0KBWxpbWl0GAMgASgEEhYKDndpbmRvd19zZWNvbmRzGAQgASgNEgsKA2tleRgFIAEoCRIOCgZtZXRob2QYBiABKAkSEwoLcGF0aF9wcmVmaXgYByABKAkSDAoEY29zdBgIIAEoDRIOCgZzaGFkb3cYCSABKAgSDQoFYnVyc3QYCiABKAQSFgoOY2FsZW5kYXJfbW9udGgYCyABKAgSDAoEcGxhbhgMIAEoCRIPCgd3YWl0X21zGA0gASgNEgsKA3BlchgOIAEoCRINCgVzY29wZRgPIAEoCRIMCgRwYXRoGBAgASgJEg8KB21ldGhvZHMYESADKAkSFgoOY29zdF9mcm9tX2NhbGwYEiABKAgSLAoFZW52b3kYzAggASgLMhwudG9sbGdhdGUudjEuRW52b3lEZXNjcmlwdG9yIn0KD0Vudm95RGVzY3JpcHRvchIoCgdlbnRyaWVzGAEgAygLMhcudG9sbGdhdGUudjEuRW52b3lFbnRyeRIMCgRraW5kGAIgASgJEgwKBG5hbWUYAyABKAkSEAoIcmVwbGFjZXMYBCADKAkSEgoKcXVvdGFfbW9kZRgFIAEoCCJHCgpFbnZveUVudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoCRIOCgZzaGFyZWQYAyABKAgSDQoFb3JkZXIYBCABKA0iKAoITGltaXRSZWYSDgoGdGVuYW50GAEgASgJEgwKBG5hbWUYAiABKAkiRAoEUGxhbhIKCgJpZBgBIAEoCRIiCgZsaW1pdHMYAiADKAsyEi50b2xsZ2F0ZS52MS5MaW1pdBIMCgRob21lGAMgASgJIhUKB1BsYW5SZWYSCgoCaWQYASABKAkifQoGSXNzdWVyEgoKAmlkGAEgASgJEg4KBmlzc3VlchgCIAEoCRIQCghhdWRpZW5jZRgDIAEoCRIUCgx0ZW5hbnRfY2xhaW0YBCABKAkSDwoHdGVuYW50cxgFIAMoCRIMCgRqd2tzGAYgASgJEhAKCGp3a3NfdXJsGAcgASgJIhcKCUlzc3VlclJlZhIKCgJpZBgBIAEoCSJ/Cg1Kd3RSZXZvY2F0aW9uEg4KBmlzc3VlchgBIAEoCRILCgNqdGkYAiABKAkSDwoHc3ViamVjdBgDIAEoCRIyCg5pc3N1ZWRfdGhyb3VnaBgEIAEoCzIaLmdvb2dsZS5wcm90b2J1Zi5UaW1lc3RhbXASDAoDaXNzGOgHIAEoCUI5WjdnaXRodWIuY29tL3RvbGxnYXRlL3RvbGxnYXRlL2FwaS90b2xsZ2F0ZS92MTt0b2xsZ2F0ZXYxYgZwcm90bzM", [file_google_protobuf_timestamp]);
 
 /**
  * Change is one edit of the policy.
@@ -554,7 +554,7 @@ export type Limit = Message<"tollgate.v1.Limit"> & {
 
   /**
    * If set, each subject has the limit for itself: each "key" (for a JWT, its subject), each "ip" (a /64 in IPv6), or each
-   * value of "attr:NAME". Calls that lack the attribute share one count. It needs the scope "region".
+   * value of "attr:NAME". Calls that lack the attribute share one count. With `envoy` it can only be "descriptor". It needs the scope "region".
    *
    * @generated from field: string per = 14;
    */
@@ -588,6 +588,14 @@ export type Limit = Message<"tollgate.v1.Limit"> & {
    * @generated from field: bool cost_from_call = 18;
    */
   costFromCall: boolean;
+
+  /**
+   * If set, the limit charges no key's calls. It answers Envoy's `ShouldRateLimit`, for the domain that has its tenant's id.
+   * `tollgate ratelimit import` makes such limits. Their windows may also be 7 or 30 days.
+   *
+   * @generated from field: tollgate.v1.EnvoyDescriptor envoy = 1100;
+   */
+  envoy?: EnvoyDescriptor;
 };
 
 /**
@@ -596,6 +604,96 @@ export type Limit = Message<"tollgate.v1.Limit"> & {
  */
 export const LimitSchema: GenMessage<Limit> = /*@__PURE__*/
   messageDesc(file_tollgate_v1_change, 9);
+
+/**
+ * EnvoyDescriptor says which descriptors of Envoy's rate limit protocol a limit is for.
+ *
+ * @generated from message tollgate.v1.EnvoyDescriptor
+ */
+export type EnvoyDescriptor = Message<"tollgate.v1.EnvoyDescriptor"> & {
+  /**
+   * A descriptor must have these entries, in order. If one can fit several values that are counted apart, the limit needs the `per` "descriptor".
+   *
+   * @generated from field: repeated tollgate.v1.EnvoyEntry entries = 1;
+   */
+  entries: EnvoyEntry[];
+
+  /**
+   * Empty for a limit that counts. "unlimited" and "exempt" count nothing, and differ only in the status that they give.
+   * "override" has no entries: it counts the descriptors that bring a limit of their own, with its window for their unit.
+   *
+   * @generated from field: string kind = 2;
+   */
+  kind: string;
+
+  /**
+   * Is given in the status, and is what `replaces` names.
+   *
+   * @generated from field: string name = 3;
+   */
+  name: string;
+
+  /**
+   * A call that has this descriptor is not charged to the limits with these names.
+   *
+   * @generated from field: repeated string replaces = 4;
+   */
+  replaces: string[];
+
+  /**
+   * Among a call's descriptors that have this, the call is refused only if those of every backend and model are over their limits.
+   *
+   * @generated from field: bool quota_mode = 5;
+   */
+  quotaMode: boolean;
+};
+
+/**
+ * Describes the message tollgate.v1.EnvoyDescriptor.
+ * Use `create(EnvoyDescriptorSchema)` to create a new message.
+ */
+export const EnvoyDescriptorSchema: GenMessage<EnvoyDescriptor> = /*@__PURE__*/
+  messageDesc(file_tollgate_v1_change, 10);
+
+/**
+ * EnvoyEntry fits one entry of a descriptor. An exact value is tried first, then those with `*`, and last an empty one.
+ *
+ * @generated from message tollgate.v1.EnvoyEntry
+ */
+export type EnvoyEntry = Message<"tollgate.v1.EnvoyEntry"> & {
+  /**
+   * @generated from field: string key = 1;
+   */
+  key: string;
+
+  /**
+   * Empty fits any value. A `*` stands for any text.
+   *
+   * @generated from field: string value = 2;
+   */
+  value: string;
+
+  /**
+   * For a value with `*`: all the values that fit it share one count.
+   *
+   * @generated from field: bool shared = 3;
+   */
+  shared: boolean;
+
+  /**
+   * For a value with `*`: of several that fit, the one with the lowest order is taken.
+   *
+   * @generated from field: uint32 order = 4;
+   */
+  order: number;
+};
+
+/**
+ * Describes the message tollgate.v1.EnvoyEntry.
+ * Use `create(EnvoyEntrySchema)` to create a new message.
+ */
+export const EnvoyEntrySchema: GenMessage<EnvoyEntry> = /*@__PURE__*/
+  messageDesc(file_tollgate_v1_change, 11);
 
 /**
  * @generated from message tollgate.v1.LimitRef
@@ -617,7 +715,7 @@ export type LimitRef = Message<"tollgate.v1.LimitRef"> & {
  * Use `create(LimitRefSchema)` to create a new message.
  */
 export const LimitRefSchema: GenMessage<LimitRef> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_change, 10);
+  messageDesc(file_tollgate_v1_change, 12);
 
 /**
  * Plan is a set of limits that each tenant on the plan has for itself.
@@ -650,7 +748,7 @@ export type Plan = Message<"tollgate.v1.Plan"> & {
  * Use `create(PlanSchema)` to create a new message.
  */
 export const PlanSchema: GenMessage<Plan> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_change, 11);
+  messageDesc(file_tollgate_v1_change, 13);
 
 /**
  * @generated from message tollgate.v1.PlanRef
@@ -667,7 +765,7 @@ export type PlanRef = Message<"tollgate.v1.PlanRef"> & {
  * Use `create(PlanRefSchema)` to create a new message.
  */
 export const PlanRefSchema: GenMessage<PlanRef> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_change, 12);
+  messageDesc(file_tollgate_v1_change, 14);
 
 /**
  * Issuer is an identity provider whose JWTs stand in place of keys.
@@ -730,7 +828,7 @@ export type Issuer = Message<"tollgate.v1.Issuer"> & {
  * Use `create(IssuerSchema)` to create a new message.
  */
 export const IssuerSchema: GenMessage<Issuer> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_change, 13);
+  messageDesc(file_tollgate_v1_change, 15);
 
 /**
  * @generated from message tollgate.v1.IssuerRef
@@ -747,7 +845,7 @@ export type IssuerRef = Message<"tollgate.v1.IssuerRef"> & {
  * Use `create(IssuerRefSchema)` to create a new message.
  */
 export const IssuerRefSchema: GenMessage<IssuerRef> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_change, 14);
+  messageDesc(file_tollgate_v1_change, 16);
 
 /**
  * JwtRevocation refuses one token, or all that a subject has been issued so far. Set either `jti` or `subject`.
@@ -793,5 +891,5 @@ export type JwtRevocation = Message<"tollgate.v1.JwtRevocation"> & {
  * Use `create(JwtRevocationSchema)` to create a new message.
  */
 export const JwtRevocationSchema: GenMessage<JwtRevocation> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_change, 15);
+  messageDesc(file_tollgate_v1_change, 17);
 
