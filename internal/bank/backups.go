@@ -20,8 +20,8 @@ type replication struct {
 	// flushed is the number of the last flush, and every backup that is waited for has those up to backed.
 	flushed, backed uint64
 	flushedAt       time.Duration
-	promises        queue[promise]
-	maySellUntil    book.Time // the sellsUntil that they all have
+	backedByGates   uint64 // likewise, but for keepers (keepers.go)
+	toAll, toGates  promises
 	flushing        draft
 
 	retires     bool // its node is stopping, and has given back its purse
@@ -30,11 +30,6 @@ type replication struct {
 	closedBy    uint64 // the flush that says so
 
 	proposedAt, askedHeirAt time.Duration
-}
-
-type promise struct {
-	flush      uint64
-	sellsUntil book.Time
 }
 
 type backup struct {
@@ -93,7 +88,8 @@ func (b *bank) flush() {
 func (b *bank) flushNow() {
 	b.flushed, b.flushedAt = b.flushed+1, b.awake
 	b.wantsFlush, b.isHurried, b.sellsUntil = false, false, max(b.sellsUntil, b.reach()+sellsAhead)
-	b.promises.push(promise{b.flushed, b.sellsUntil})
+	b.toAll.push(promise{b.flushed, b.sellsUntil})
+	b.toGates.push(promise{b.flushed, b.sellsUntil})
 	m := &b.flushing
 	for ids := range slices.Chunk(b.dirty, mostNamed) {
 		b.codeNames(m.add(namesKind), ids)
@@ -107,6 +103,7 @@ func (b *bank) flushNow() {
 		b.codeSeatings(m.add(seatingsKind))
 	}
 	b.flushSubjects(m)
+	b.flushSales(m)
 	b.sealGifts(m)
 	number(m.add(flushKind), &b.flushed)
 	b.codeHead(&m.coder)
@@ -123,15 +120,17 @@ func (b *bank) flushNow() {
 }
 
 func (b *bank) countBacked() {
-	backed := b.flushed
+	backed, byGates := b.flushed, b.flushed
 	for _, to := range b.backups {
 		if to.state != copying {
-			backed = min(backed, to.acked)
+			if backed = min(backed, to.acked); !to.Keeper {
+				byGates = min(byGates, to.acked)
+			}
 		}
 	}
-	for b.backed = max(b.backed, backed); b.promises.len() > 0 && b.promises.front().flush <= b.backed; {
-		b.maySellUntil = b.promises.pop().sellsUntil
-	}
+	b.backed, b.backedByGates = max(b.backed, backed), max(b.backedByGates, byGates)
+	b.toAll.keep(b.backed)
+	b.toGates.keep(b.backedByGates)
 }
 
 func (b *bank) backup(id book.NodeID) *backup {

@@ -26,6 +26,7 @@ type bank struct {
 	notBefore  book.Time // the last bank's time, so that an heir whose clock is behind opens no window again
 	awake      time.Duration
 	began      time.Duration
+	awaitsSeal bool   // as a keeper that follows a crash; it does nothing meanwhile (keepers.go)
 	generation uint32 // rises when every row must look at its reserve again; never zero
 	guests     []*guest
 	beatAt     time.Duration
@@ -34,12 +35,13 @@ type bank struct {
 	notices     // notices.go
 	sales       // sales.go
 	stocking    // seats.go
-	trade       // mail.go
-	reserves    // reserve.go
-	counting    // subjects.go
-	reporting   // reports.go
-	working     // work.go
-	gathering   // carried.go
+	leasing
+	trade     // mail.go
+	reserves  // reserve.go
+	counting  // subjects.go
+	reporting // reports.go
+	working   // work.go
+	gathering // carried.go
 }
 
 // A guest is a node of the region that has a session with the bank.
@@ -50,10 +52,11 @@ type guest struct {
 	leaving bool
 	heardAt time.Duration
 
-	acked   ack
-	leased  book.Time // the end of the last span that it has been sent
-	stock   stockState
-	noticed bool // it is sent notices, since it may hold units
+	acked    ack
+	leased   book.Time // the end of the last span that it has been sent
+	seatedIn uint64    // the flush that has its session and its seat
+	stock    stockState
+	noticed  bool // it is sent notices, since it may hold units
 
 	sales queue[sale] // that it has yet to confirm
 
@@ -73,9 +76,10 @@ func newBank(n *Node, v *vault, post *book.Post) *bank {
 		vault: v, host: (*loopback)(n), stats: &n.stats, broken: n.broken, book: n.book, self: n.self, region: n.region, line: post.Line, tenure: post.Tenure,
 		tolerance: n.purse.tolerance, generation: 1, began: n.awake, awake: n.awake,
 	}
-	if !v.exact && v.sellsUntil > v.blank {
-		v.blank, v.crashes = v.sellsUntil, append(v.crashes[max(len(v.crashes)+1-mostCrashes, 0):], v.sellsUntil)
+	if !v.exact && v.sellsUntil > v.lastCrash() {
+		v.blank, v.crashes = max(v.blank, v.sellsUntil), append(v.crashes[max(len(v.crashes)+1-mostCrashes, 0):], v.sellsUntil)
 	}
+	b.awaitsSeal = !v.exact && n.self.Keeper && post.Continues
 	for i := range v.holders {
 		v.holders[i].heardAt = n.awake
 	}
@@ -83,13 +87,26 @@ func newBank(n *Node, v *vault, post *book.Post) *bank {
 	b.lastNotice = uint64(post.Tenure) << 40 // a recall's number may have reached gates and no backup
 	b.inheritNotices()
 	b.inheritMail()
+	b.inheritSales()
 	b.sweepReserves()
 	return b
 }
 
+func (v *vault) lastCrash() book.Time {
+	if len(v.crashes) == 0 {
+		return 0
+	}
+	return v.crashes[len(v.crashes)-1]
+}
+
 func (b *bank) setTime(now Instant) {
-	b.time, b.awake = max(b.time, min(max(now.Wall, b.notBefore), b.book.Horizon())), now.Awake
-	if b.leasesEnd < b.time {
+	if b.awake = now.Awake; b.awaitsSeal {
+		if b.allowForLastBank(); b.awaitsSeal {
+			return
+		}
+	}
+	b.time = max(b.time, min(max(now.Wall, b.notBefore), b.book.Horizon()))
+	if b.leasesEnd < b.time && b.book.Post(b.region).Line == b.line { // an estate may not know of the last leases
 		b.noteLapse()
 	}
 	if b.tookOver == 0 && b.countsFrom != 0 && b.flushed == 0 {
@@ -111,6 +128,9 @@ func (b *bank) guest(id book.NodeID) *guest {
 
 // receive takes a message from a node of the region.
 func (b *bank) receive(from book.Node, records []byte) error {
+	if b.awaitsSeal {
+		return nil // hellos are repeated
+	}
 	g, c := b.guest(from.ID), reader(records)
 	for k := c.next(); k != 0; k = c.next() {
 		if k == helloKind {
@@ -174,6 +194,7 @@ func (b *bank) receive(from book.Node, records []byte) error {
 func (b *bank) welcome(from book.Node, h *hello) *guest {
 	b.dismiss(from.ID)
 	g := &guest{Node: from, session: h.session, front: h.front, heardAt: b.awake, noticed: !from.Keeper && !h.front}
+	g.seatedIn, g.sales = b.flushed+1, b.unpark(from.ID)
 	stranger := h.line != b.line || g.noticed && !b.holds(from.ID)
 	if stranger {
 		h.lastNotice, h.leaseEnds, h.stocked = 0, 0, false
@@ -199,7 +220,7 @@ func (b *bank) dismiss(id book.NodeID) {
 	if g := b.guest(id); g != nil {
 		b.guests = slices.DeleteFunc(b.guests, func(other *guest) bool { return other == g })
 		b.dropWaiting(g, func(uint64) bool { return true })
-		b.endSales(g)
+		b.park(g)
 		b.doubtRecalls()
 	}
 }
@@ -227,6 +248,7 @@ func (b *bank) tick() (more bool) {
 		b.beatAt = max(b.awake, 1)
 		b.tendSeats()
 		b.tendHolders()
+		b.tendParked()
 		b.tendSubjects()
 		b.tendReports()
 		b.tendRetirement()

@@ -14,7 +14,7 @@ const (
 	Hops                       // the gate has too little: pass the charge to Hop
 	Empty                      // the region has too little, and more may come
 	Reached                    // a limit has too little in all regions together
-	Unavailable                // the gate cannot tell; if its link ended during a hop, the call may have been charged
+	Unavailable                // the gate cannot tell; if its bank crashed during a hop, the call may have been charged
 )
 
 // A Charge is what one call owes. It is paid whole or not at all. Reuse one.

@@ -28,6 +28,6 @@
 //     only on the word of its gate that no caller has had it (receipts.go).
 //  7. Reserve. Nobody spends from a window whose reserve is negative.
 //  8. Backups first. Nothing leaves the bank until every backup has the rows behind it. The exception is a sale
-//     from a fleeting account, up to a time that every backup knows: an heir takes those pools as empty until then.
+//     from a fleeting account, up to a time that an heir can know: it takes those pools as empty until then (keepers.go).
 //  9. Heirs. Only a backup that the log lists goes on with a line, and the log lists one only once it has every row.
 package bank

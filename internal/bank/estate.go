@@ -31,6 +31,7 @@ func (n *Node) findEstate(post *book.Post) {
 	if n.bank != nil {
 		if _, ok := post.EndedWith(n.bank.tenure); ok {
 			n.estate = &estate{bank: n.bank}
+			n.bank.awaitsSeal = false // it sells nothing
 		}
 	} else if w := n.will; w != nil && w.epoch == n.book.Epoch() && w.heir == 0 {
 		if line, ok := post.EndedWith(w.tenure); ok {

@@ -312,7 +312,7 @@ func (n *Node) enterEpoch() {
 	n.isBank.Store(false)
 	n.withPurse(func() {
 		t := &n.teller
-		t.endSession(false)
+		t.endForGood()
 		t.empty()
 		t.stocked, t.lastNotice, t.latest = false, 0, 0
 	})
@@ -335,7 +335,9 @@ func (n *Node) enterTenure(post *book.Post, now Instant) {
 
 func (n *Node) restartSession(now Instant) {
 	n.withPurse(func() {
-		n.teller.endSession(n.bank != nil || n.link(n.post.Bank.ID) != nil)
+		for _, ch := range n.teller.endSession(n.bank != nil || n.link(n.post.Bank.ID) != nil) {
+			n.teller.send(ch, now, false)
+		}
 		n.teller.greet(now)
 	})
 }

@@ -33,7 +33,7 @@ func (b *bank) setFloat(e entry, share book.Share) (changed bool) {
 	var d division
 	from := b.changesFrom(e)
 	isLasting := !e.Bucket && !e.Period.Fleeting()
-	if e.isFloating() || isLasting && e.latest.asOf-from < edgeMargin {
+	if e.isFloating() || b.isStalled() || isLasting && e.latest.asOf-from < edgeMargin {
 		return false
 	}
 	// No float at all means the same under any terms, so that alone need not wait for a seal. It forfeits the rest of an advance.

@@ -8,7 +8,10 @@ import (
 
 // A gate may give a hop up while its receipt is on the way, and the caller then gets nothing for the units. So a sale is final only
 // once the gate has confirmed it. Until then the bank does not say that those units are spent, and it takes them back if the
-// gate has given the hop up. A session that ends leaves its sales final, since nobody knows what the callers were told.
+// gate has given the hop up.
+//
+// When a session ends, the gate gives up the hops on their way and sends them again in the next. So their sales wait a moment for that,
+// and a bank that hands over passes them to its heir.
 
 // A confirmation says that a gate has answered the callers of all its hops up to some id.
 type confirmation struct {
@@ -30,7 +33,7 @@ const mostUnconfirmed = 1 << 16
 // confirm tells the bank which hops have ended since it was last told.
 func (t *teller) confirm() {
 	f, through := &t.confirmation, t.lastHop-uint64(t.sent.len())
-	if f.through == through && len(f.givenUp) == 0 {
+	if t.session != welcomed || f.through == through && len(f.givenUp) == 0 {
 		return
 	}
 	slices.Sort(f.givenUp)
@@ -73,6 +76,9 @@ func (b *bank) noteSale(g *guest, h *hop, item *hopItem, p *payment, isPaid bool
 			}
 		}
 	}
+	if b.closing != open {
+		b.unflushed = append(b.unflushed, gateSale{g.ID, s})
+	}
 	if g.sales.push(s); g.sales.len() > mostUnconfirmed {
 		b.endSale(g.sales.pop(), false)
 	}
@@ -94,13 +100,6 @@ func (b *bank) takeConfirmation(g *guest, f *confirmation) {
 	}
 }
 
-// endSales makes a guest's sales final.
-func (b *bank) endSales(g *guest) {
-	for g.sales.len() > 0 {
-		b.endSale(g.sales.pop(), false)
-	}
-}
-
 // endSale makes a sale final, or undoes it.
 func (b *bank) endSale(s sale, undo bool) {
 	switch {
@@ -114,13 +113,24 @@ func (b *bank) endSale(s sale, undo bool) {
 	}
 }
 
+// pilesOf returns those of a sale's piles that are still open.
+func (b *bank) pilesOf(s *sale) (piles [2]*pile) {
+	for i, end := range s.lots {
+		for _, p := range b.rows.at(s.account).piles() {
+			if p.asOf == end && end != 0 {
+				piles[i] = p
+			}
+		}
+	}
+	return piles
+}
+
 func (b *bank) endSaleOfWindow(s *sale, undo bool) {
 	e := entry{s.account, b.book.Account(s.account), b.rows.at(s.account)}
-	for _, end := range s.lots {
-		if e.Account == nil || e.pile(end) == nil {
+	for _, p := range b.pilesOf(s) {
+		if p == nil || e.Account == nil {
 			continue
 		}
-		p := e.pile(end)
 		if s.isPaid {
 			p.unconfirmed -= s.units
 			b.retries = b.retries || p.isAwaited

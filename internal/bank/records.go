@@ -36,6 +36,7 @@ const (
 	beginKind // a new copy
 	rowKind
 	subjectsKind
+	saleKind
 	seatingsKind
 	batchKind
 	flushKind    // the head of the vault, which ends a flush

@@ -233,7 +233,7 @@ func (b *bank) changed(e entry, p *pile) (waits bool) {
 	if e.Bucket {
 		usedAt = p.asOf
 	}
-	if waits = !e.Period.Fleeting() || b.closing != open || usedAt > b.maySellUntil; waits {
+	if waits = !e.Period.Fleeting() || b.closing != open || usedAt > b.toGates.until; waits {
 		b.touch(e)
 	}
 	return waits

@@ -18,6 +18,7 @@ type sales struct {
 	hop          hop // room to work in
 	receipt      receipt
 	confirmation confirmation
+	unflushed    []gateSale // while it hands over (receipts.go)
 	payments     []payment
 	spare        [][]hopItem
 }
@@ -281,8 +282,13 @@ func (b *bank) try(g *guest, h *hop, mayWait, isNew bool) (answered bool) {
 		if outcome == Paid && !isShort {
 			b.pay(g, p, item.cost)
 		}
-		waits = waits || refused && b.isUnbacked(p.entry)
-		b.receipt.items = append(b.receipt.items, b.answer(p, h, item, refused))
+		answer := b.answer(p, h, item, refused)
+		if isUnsure := refused && b.isUnbacked(p.entry); isUnsure && b.isStalled() {
+			answer.spent = 0
+		} else if isUnsure {
+			waits = true
+		}
+		b.receipt.items = append(b.receipt.items, answer)
 	}
 	b.receipt.code(g.to(waits).add(receiptKind))
 	b.isHurried = b.isHurried || waits
@@ -292,7 +298,7 @@ func (b *bank) try(g *guest, h *hop, mayWait, isNew bool) (answered bool) {
 // gather recalls units for a payment if gates may have some, and reports whether it has.
 func (b *bank) gather(p *payment) bool {
 	var v tuning.View
-	if !b.view(p.entry, &v) || p.Bucket && v.Floated.Room == 0 || !p.Bucket && p.short.gates == holdNone || !p.demand.Recalls(&v) {
+	if b.isStalled() || !b.view(p.entry, &v) || p.Bucket && v.Floated.Room == 0 || !p.Bucket && p.short.gates == holdNone || !p.demand.Recalls(&v) {
 		return false
 	}
 	if p.Bucket {

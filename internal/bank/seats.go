@@ -17,6 +17,9 @@ const (
 	unseatAfter = 600 * time.Millisecond
 )
 
+// leasing has the flushes with the last change of the number of seats, and the last renewal.
+type leasing struct{ reseatedIn, renewedIn uint64 }
+
 func (b *bank) seatOf(id book.NodeID) *seat {
 	if i := slices.IndexFunc(b.seats, func(s seat) bool { return s.gate == id && !s.ends }); i >= 0 {
 		return &b.seats[i]
@@ -50,6 +53,7 @@ func (b *bank) tendSeats() {
 	for _, g := range b.guests {
 		if b.wantsSeat(g) && b.seatOf(g.ID) == nil && len(b.seats) < mostSeats {
 			b.seats, b.leasesEnd, taken = append(b.seats, seat{gate: g.ID, from: from, until: from}), from, taken+1
+			g.seatedIn = b.flushed + 1
 		}
 	}
 	if seats, _ := b.seatsAt(book.Never); seats != taken {
@@ -60,6 +64,7 @@ func (b *bank) tendSeats() {
 			b.renew(s, b.guest(s.gate))
 		}
 	}
+	b.renewedIn = b.flushed + 1
 }
 
 // noteLapse is called if the bank's time has passed every lease, as after a cut or a stall. No gate has had a float since.
@@ -77,18 +82,26 @@ func (b *bank) reseat(from book.Time, seats int) {
 		b.seatings[0] = seating{0, 1}
 	}
 	b.seatings, b.leasesEnd, b.reseated = append(b.seatings, seating{from, seats}), from, true
+	b.reseatedIn = b.flushed + 1
 }
 
 func (b *bank) renew(s *seat, g *guest) {
 	if g == nil {
 		return
 	}
+	b.renewPastKeepers(s, g)
 	s.until = max(s.until, b.time+leaseTime)
 	b.leasesEnd = max(b.leasesEnd, s.until)
-	for from := max(s.from, g.leased+1); from <= s.until; from = g.leased + 1 {
-		seats, until := b.seatsAt(from)
-		g.leased = min(until-1, s.until)
-		(&span{from, g.leased, seats}).code(g.later.add(leaseKind))
+	b.writeSpans(&g.later, max(s.from, g.leased+1), s.until)
+	g.leased = max(g.leased, s.until)
+}
+
+// writeSpans writes a lease. Both ends are in it.
+func (b *bank) writeSpans(m *draft, from, until book.Time) {
+	for from <= until {
+		seats, changes := b.seatsAt(from)
+		(&span{from, min(changes-1, until), seats}).code(m.add(leaseKind))
+		from = changes
 	}
 }
 

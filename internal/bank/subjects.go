@@ -284,7 +284,7 @@ func (b *bank) used(c *count) (u *unbacked, part float32) {
 // countWaits reports whether a count must wait for the backups.
 func (b *bank) countWaits(c *count) bool {
 	u, part := b.used(c)
-	return b.closing != open || b.time > b.maySellUntil || u.older+u.newer+part > 1
+	return b.closing != open || b.time > b.toAll.until || u.older+u.newer+part > 1
 }
 
 func (b *bank) chargeSubject(c *count, waits bool) {
@@ -412,7 +412,9 @@ func (v *vault) readSubjects(c *coder) {
 
 // tendSubjects gives back the memory of some of the tables whose debts have been paid.
 func (b *bank) tendSubjects() {
-	if b.nextToTidy >= b.subjects.size() {
+	if b.closing != open {
+		return // an heir must find the tables that its sales are of
+	} else if b.nextToTidy >= b.subjects.size() {
 		b.nextToTidy = 0
 	}
 	for end := min(b.nextToTidy+sweepStep, b.subjects.size()); b.nextToTidy < end; b.nextToTidy++ {

@@ -68,15 +68,15 @@ const (
 	sweepStep = 1024
 )
 
-// endSession gives up the hops that were sent. The bank may have paid for them.
-func (t *teller) endSession(linked bool) {
+// endSession gives up the hops that were sent, and returns their charges. The bank may have paid for them.
+func (t *teller) endSession(linked bool) (unanswered []*Charge) {
 	for t.sent.len() > 0 {
 		if ch := t.sent.pop(); ch != nil {
-			t.giveUp(ch)
+			unanswered, t.confirmation.givenUp = append(unanswered, ch), append(t.confirmation.givenUp, ch.id)
 		}
 	}
 	t.out.reset()
-	t.confirmation = confirmation{through: t.lastHop}
+	t.confirmation.through = 0
 	t.number++
 	t.spokeAt, t.session = 0, unlinked
 	if linked {
@@ -84,6 +84,14 @@ func (t *teller) endSession(linked bool) {
 	}
 	if t.departure == saidGoodbye {
 		t.departure = givingBack
+	}
+	return unanswered
+}
+
+// endForGood is endSession if no later one can pay for its hops.
+func (t *teller) endForGood() {
+	for _, ch := range t.endSession(false) {
+		t.fail(ch)
 	}
 }
 
@@ -238,9 +246,10 @@ func (t *teller) expire(now Instant) {
 			return false
 		}
 		if t.charge(ch, now.Wall); ch.Outcome == Hops {
-			ch.Outcome = Unavailable
+			t.fail(ch)
+		} else {
+			t.done = append(t.done, ch)
 		}
-		t.done = append(t.done, ch)
 		return true
 	})
 }
@@ -251,9 +260,15 @@ func (t *teller) trimSent() {
 	}
 }
 
-// giveUp ends a hop that has no receipt. A shadow refuses nothing, so a call that has only those passes.
+// giveUp ends a hop that has no receipt.
 func (t *teller) giveUp(ch *Charge) {
-	t.lost, t.confirmation.givenUp = t.lost+1, append(t.confirmation.givenUp, ch.id)
+	t.confirmation.givenUp = append(t.confirmation.givenUp, ch.id)
+	t.fail(ch)
+}
+
+// fail ends a charge whose hop has been given up. A shadow refuses nothing, so a call that has only those passes.
+func (t *teller) fail(ch *Charge) {
+	t.lost++
 	if ch.Outcome = Paid; slices.ContainsFunc(ch.Items, func(item Item) bool { return !item.Shadow }) {
 		ch.Outcome = Unavailable
 	}

@@ -23,6 +23,7 @@ type vault struct {
 	lostGateAt book.Time // when one was last written off
 	seatings   []seating // in order
 	seats      []seat
+	parked     []parkedSales // receipts.go
 	peers      [book.MaxRegions]peer
 
 	lastFloat uint64 // the latest notice that changed a float
@@ -32,7 +33,7 @@ type vault struct {
 	exact      bool
 	// blank is the latest sellsUntil of any earlier bank. Fleeting pools have nothing from before it.
 	blank   book.Time
-	crashes []book.Time // every blank that there has been, up to mostCrashes, in order
+	crashes []book.Time // the sellsUntil of every bank that has crashed, up to mostCrashes, in order
 
 	// If the line follows another, nobody knows what subjects spent before countsFrom, when it was first dealt.
 	followsALine bool
@@ -212,6 +213,8 @@ func (v *vault) read(k kind, c *coder) {
 		v.codeRow(c, 0)
 	case subjectsKind:
 		v.readSubjects(c)
+	case saleKind:
+		v.readSale(c)
 	case seatingsKind:
 		v.codeSeatings(c)
 	case batchKind:

@@ -42,7 +42,7 @@ func (n *Node) Close(now Instant) (file []byte) {
 		if b := n.bank; b != nil {
 			b.backups = nil
 			b.flushNow()
-			b.exact = true
+			b.exact = !b.awaitsSeal
 			w = &will{vault: b.vault, epoch: n.book.Epoch(), tenure: b.tenure}
 		} else if n.copy != nil && n.proposedAt != 0 && n.isListed() {
 			w = &will{n.copy, n.book.Epoch(), n.post.Tenure + 1, n.self.ID}
@@ -52,7 +52,7 @@ func (n *Node) Close(now Instant) (file []byte) {
 		n.closed, n.bank, n.copy, n.estate = true, nil, nil, nil
 		n.isBank.Store(false)
 		n.withPurse(func() {
-			if n.teller.endSession(false); n.teller.line != 0 && n.teller.departure != departed {
+			if n.teller.endForGood(); n.teller.line != 0 && n.teller.departure != departed {
 				l = n.teller.bequeath(n.self.ID, now.Wall)
 			}
 		})

@@ -1,8 +1,13 @@
 package main
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/tollgate/tollgate/internal/bank"
+	"github.com/tollgate/tollgate/internal/bank/book"
 )
 
 // The bank waits for a dead backup until the log drops it. The other must go on hearing from the bank, or it races that with its own appointment.
@@ -18,5 +23,55 @@ func TestAKeepersDeathDeposesNoBank(t *testing.T) {
 		if after := r.log.post(0); len(before.Backups) != 2 || after.Tenure != before.Tenure || len(after.Backups) != 1 {
 			t.Errorf("with no leader for %v, the post %+v became %+v", election, before, after)
 		}
+	}
+}
+
+// Only the log can drop a dead keeper, and a leader's death leaves no log for a while.
+func TestFleetingLimitsOutlastADeadKeeperAndNoLeader(t *testing.T) {
+	for _, gates := range []int{1, 3} {
+		for _, l := range []limit{window(200, time.Second), bucket(200, time.Second, 600)} {
+			r := newRun(1, []int{gates}, []tenant{{limits: []limit{l}, rate: 300, atHome: 1, seed: 1, weight: 1}})
+			r.at(r.start+10*time.Second, func() {
+				r.running(0, keeper)[0].kill(true)
+				r.log.leaderlessUntil = r.now + time.Minute
+			})
+			unavailable := 0
+			r.onAnswer = func(a arrival, c *bank.Charge, _ bool) {
+				if c.Outcome == bank.Unavailable && a.at > 11*time.Second {
+					unavailable++
+				}
+			}
+			r.play(r.draw(40 * time.Second))
+			if got := r.admitted(10*time.Second, 40*time.Second, nil).ofCentral.percent(); !(got >= 90) || unavailable > 0 {
+				t.Errorf("%v on %d gates: the tenant got %.1f%% of its limit, and %d calls got no decision", l, gates, got, unavailable)
+			}
+		}
+	}
+}
+
+// The bank has gone on without the keeper, and does not know that it has been replaced.
+func TestAKeeperThatTakesOverAllowsForAllThatItMayHaveMissed(t *testing.T) {
+	r := story([]int{1}, window(100, time.Second))
+	b, k := r.bankOf(0), r.running(0, keeper)[0]
+	r.log.leaderlessUntil = r.now + 4*time.Second
+	b.separate(k, time.Minute, true)
+	r.runFor(3900 * time.Millisecond)
+	b.unfedUntil = r.now + time.Minute
+	heirs := r.world.start(0, gate)
+	heirs.apartUntil[b.self.ID] = r.now + time.Minute
+	paid := map[book.Window]int{}
+	for range 2000 {
+		for _, p := range []*process{b, heirs} {
+			c := &bank.Charge{Items: []bank.Item{{Account: 1, Cost: 1, Limit: 100}}}
+			p.charge(c, func(bool) {
+				if c.Outcome == bank.Paid {
+					paid[c.Items[0].Window]++
+				}
+			})
+		}
+		r.runFor(2 * time.Millisecond)
+	}
+	if most := slices.Max(slices.Collect(maps.Values(paid))); most > 100 || len(paid) < 4 {
+		t.Errorf("overspent: the windows paid %v", paid)
 	}
 }

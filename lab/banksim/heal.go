@@ -184,10 +184,10 @@ func (h *history) droppedAtHandOvers(a *account) (units int64) {
 			units += int64(c.Units)
 		}
 	}
-	for _, c := range h.givenUp {
-		isNear := func(t time.Duration) bool { return (t - c.at).Abs() < bank.HopTimeout }
-		if c.Account == a.id && slices.ContainsFunc(h.appointed[c.region], isNear) {
-			units += int64(c.Units)
+	for _, hop := range h.hops { // which may have brought as much as its cost
+		isDuring := func(t time.Duration) bool { return hop.sent <= t && t <= hop.answered }
+		if hop.account == a.id && slices.ContainsFunc(h.appointed[hop.region], isDuring) {
+			units += hop.cost
 		}
 	}
 	return units

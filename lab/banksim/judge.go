@@ -16,7 +16,7 @@ type judge struct {
 	// trueClocks is set if every clock stays within the tolerance. Windows then hold by true time too, and buckets hold at all.
 	trueClocks bool
 	open       map[*call]bool // hops under way
-	givenUp    []carried      // the costs of hops that got no decision
+	hops       []hopSpan
 	outcomes   [bank.Unavailable + 1]int
 }
 
@@ -46,6 +46,14 @@ type claim struct {
 	left    int64
 	applied uint64
 	by      *process
+}
+
+// A hopSpan is when one item's hop was on its way.
+type hopSpan struct {
+	account        uint32
+	cost           int64
+	region         int
+	sent, answered time.Duration
 }
 
 type allow struct {
@@ -100,6 +108,9 @@ func (j *judge) answer(c *call, hopped bool) {
 		if c.Outcome != bank.Unavailable && a.usedFrom == 0 {
 			a.usedFrom = j.wallAt(c.sent)
 		}
+		if hopped {
+			j.hops = append(j.hops, hopSpan{a.id, item.Cost, c.gate.region, c.sent, j.now})
+		}
 		switch {
 		case c.Outcome == bank.Hops:
 			j.failf("endless: a hop of %v ended with no outcome", c.gate)
@@ -111,8 +122,6 @@ func (j *judge) answer(c *call, hopped bool) {
 			a.allows = append(a.allows, allow{j.wallAt(c.sent), j.wall(), float64(item.Cost)})
 		case c.Outcome == bank.Paid && !item.Shadow:
 			j.pay(c, a, &item)
-		case c.Outcome == bank.Unavailable && hopped && !a.bucket:
-			j.givenUp = append(j.givenUp, carried{bank.Record{Account: a.id, Units: float64(item.Cost)}, c.gate.region, c.sent})
 		}
 	}
 	if c.Outcome == bank.Reached {

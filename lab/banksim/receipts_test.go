@@ -99,3 +99,37 @@ func TestBucketsAndSubjectsGetBackWhatWasGivenUp(t *testing.T) {
 		}
 	}
 }
+
+// Every call of a subject hops, so some are on their way as the bank hands over, or as a link is reset.
+func TestNoHopFailsOrIsChargedTwiceAsItsSessionEnds(t *testing.T) {
+	const calls = 20_000
+	for name, strike := range map[string]func(b, p *process){
+		"a clean stop": func(b, _ *process) { b.stop(10*time.Second, func(bool) {}) },
+		"a reset": func(b, p *process) {
+			e := p.linkTo(b)
+			e.close(false)
+			e.peer.close(false)
+			p.relink()
+		},
+	} {
+		r := story([]int{4})
+		r.log.submit(func() { r.log.ledger.Create(1, book.Spec{Period: 3600, Limit: calls, PerSubject: true}) })
+		r.runFor(time.Second)
+		b, p := r.bankOf(0), r.plainGate(0)
+		r.weather.linkDelay = 2 * time.Millisecond
+		r.after(time.Second, func() { strike(b, p) })
+		var all []*bank.Charge
+		for range calls + 1 {
+			all = append(all, r.begin(p, bank.Item{Cost: 1, Limit: calls, PerSubject: true}))
+			r.runFor(250 * time.Microsecond)
+		}
+		r.runFor(time.Second)
+		var outcomes [bank.Unavailable + 1]int
+		for _, c := range all {
+			outcomes[c.Outcome]++
+		}
+		if outcomes != [len(outcomes)]int{bank.Paid: calls, bank.Reached: 1} {
+			t.Errorf("%s: the outcomes are %v", name, outcomes)
+		}
+	}
+}

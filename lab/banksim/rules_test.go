@@ -67,7 +67,8 @@ var rules = []struct {
 	{"8 a sale waits for the backups", "overspent", []patch{{"bank.go", "g.held.front().flush <= b.backed", "g.held.front().flush <= b.flushed+1"}}},
 	{"8 so does a gift", "overspent|panic", []patch{{"mail.go", "if next.flush > b.backed {", "if false {"}}},
 	{"8 for every backup", "overspent", []patch{{"backups.go", "if to.state != copying {", "if to.state != copying && !to.isLost {"}}},
-	{"8 an heir's fleeting pools are empty", "overspent", []patch{{"bank.go", "if !v.exact && v.sellsUntil > v.blank {", "if false {"}}},
+	{"8 an heir's fleeting pools are empty", "overspent", []patch{{"bank.go", "if !v.exact && v.sellsUntil > v.lastCrash() {", "if false {"}}},
+	{"8 a keeper's are until its appointment is known", "overspent", []patch{{"bank.go", "!v.exact && n.self.Keeper && post.Continues", "false"}}},
 	{"8 a window is said to be spent only once the backups know", "reached early", []patch{{"rows.go", "!e.Bucket && e.flush > b.backed", "false"}}},
 	{"8 and only with the word of every gate that may have units", "reached early", []patch{{"notices.go", "r.doubted = true\n\t\t}\n\t}\n\treturn at", "_ = r\n\t\t}\n\t}\n\treturn at"}}},
 
@@ -102,7 +103,7 @@ func playWith(t *testing.T, edited *overlay.Overlay) func(from, seeds int) []byt
 		t.Fatalf("%v\n%s", err, out)
 	}
 	return func(from, seeds int) []byte {
-		out, _ := exec.CommandContext(t.Context(), binary, "-test.run=TestSeeds$|TestALateTopUp", "-test.timeout=5m", fmt.Sprint("-from=", from), fmt.Sprint("-seeds=", seeds)).CombinedOutput()
+		out, _ := exec.CommandContext(t.Context(), binary, "-test.run=TestSeeds$|TestALateTopUp|TestAKeeperThatTakesOver", "-test.timeout=5m", fmt.Sprint("-from=", from), fmt.Sprint("-seeds=", seeds)).CombinedOutput()
 		return out
 	}
 }
@@ -115,7 +116,7 @@ func TestEveryRuleIsNeeded(t *testing.T) {
 		t.Run(rule.name, func(t *testing.T) {
 			edited := plant(t, rule.patches)
 			const step, most = 96, 2000
-			playEdited, failure := playWith(t, edited), regexp.MustCompile(`(?:seed (\d+) .*\)|stories_test.go:\d+): (`+rule.failure+`).*`)
+			playEdited, failure := playWith(t, edited), regexp.MustCompile(`(?:seed (\d+) .*\)|_test.go:\d+): (`+rule.failure+`).*`)
 			for from := 1; from < most; from += step {
 				failures := slices.DeleteFunc(failure.FindAllSubmatch(playEdited(from, step), -1), func(found [][]byte) bool {
 					seed, err := strconv.ParseUint(string(found[1]), 10, 64)

@@ -121,7 +121,8 @@ func (l *Ledger) Apply(c *nodev1.BankCommand) {
 // applySeal publishes no rows, since every book applies the seal to its own.
 func (l *Ledger) applySeal(s *nodev1.BookSeal) {
 	accounts, slots, deals := l.book.seal(s.Through, Time(s.Horizon))
-	for kind, numbers := range map[rowKind][]uint32{accountRow: accounts, slotRow: slots, dealRow: deals} {
+	posts := l.book.sealPosts(s.Through, Time(s.Horizon))
+	for kind, numbers := range map[rowKind][]uint32{accountRow: accounts, slotRow: slots, dealRow: deals, postRow: posts} {
 		for _, n := range numbers {
 			l.unsaved[rowKey{kind, n}], l.seal = true, s
 		}
@@ -179,6 +180,9 @@ func (l *Ledger) Unsealed() (first, last uint64) {
 	}
 	for _, d := range b.unsealedDeals() {
 		include(d.unsealed)
+	}
+	for region := range b.regions {
+		include(b.Post(region).unsealed)
 	}
 	return first, last
 }

@@ -43,6 +43,10 @@ type Post struct {
 	Continues bool
 	// Ended has the region's earlier lines, in order. If Line is zero too, the region has been retired.
 	Ended []EndedLine
+	// KnownFrom is after the horizon of every node that lacks the appointment. It is set by a seal, and only if a keeper continues the line.
+	KnownFrom Time
+
+	unsealed uint64 // the index of the appointment, while that seal is awaited
 }
 
 // maxBackups bounds a post's size. A bank needs two, and more only while it replaces them.
@@ -79,6 +83,8 @@ func (l *Ledger) appoint(name string, a *nodev1.Appointment) {
 		l.lastLine++
 		p.Line, p.Ended = l.lastLine, l.endedAfter(old)
 		l.publish(headRow, 0)
+	} else if heir.Keeper {
+		p.unsealed = l.index
 	}
 	l.setPost(region, p)
 	l.redeal(l.isDealt) // a new line takes the place of the old
@@ -96,6 +102,18 @@ func (l *Ledger) list(region int, sender NodeID, listing *nodev1.Listing) {
 		p.Backups = append(p.Backups, backup)
 	}
 	l.setPost(region, &p)
+}
+
+// sealPosts is timeline.seal for appointments. It returns the regions whose posts it has replaced.
+func (b *Book) sealPosts(through uint64, horizon Time) (regions []uint32) {
+	for region, old := range b.posts {
+		if old != nil && old.unsealed != 0 && old.unsealed <= through {
+			p := *old
+			p.unsealed, p.KnownFrom = 0, horizon+1
+			b.posts[region], regions = &p, append(regions, uint32(region))
+		}
+	}
+	return regions
 }
 
 func (l *Ledger) setPost(region int, p *Post) {

@@ -80,6 +80,7 @@ func (l *Ledger) addRow(u *nodev1.BookUpdate, k rowKey) bool {
 			return false
 		}
 		row := &nodev1.BookPost{Region: k.number, Number: p.Number, Tenure: p.Tenure, Line: uint32(p.Line), Bank: p.Bank.Proto(), Continues: p.Continues}
+		row.Unsealed, row.KnownFrom = p.unsealed, int64(p.KnownFrom)
 		for _, n := range p.Backups {
 			row.Backups = append(row.Backups, n.Proto())
 		}
@@ -159,6 +160,7 @@ func (b *Book) Apply(u *nodev1.BookUpdate) (c Changes) {
 	c.All, c.Posts = c.Epoch || len(u.Deals) > 0, u.Head != nil || len(u.Posts) > 0
 	if u.Seal != nil {
 		accounts, slots, deals := b.seal(u.Seal.Through, Time(u.Seal.Horizon))
+		b.sealPosts(u.Seal.Through, Time(u.Seal.Horizon))
 		c.Accounts, c.All = accounts, c.All || len(slots)+len(deals) > 0
 	}
 	for _, row := range u.Deals {
@@ -171,6 +173,7 @@ func (b *Book) Apply(u *nodev1.BookUpdate) (c Changes) {
 	b.advance(Time(u.Time))
 	for _, row := range u.Posts {
 		p := &Post{Number: row.Number, Tenure: row.Tenure, Line: Line(row.Line), Bank: NodeOf(row.Bank), Continues: row.Continues}
+		p.unsealed, p.KnownFrom = row.Unsealed, Time(row.KnownFrom)
 		for _, n := range row.Backups {
 			p.Backups = append(p.Backups, NodeOf(n))
 		}

@@ -1534,6 +1534,8 @@ type BookPost struct {
 	Bank          *BankNode              `protobuf:"bytes,5,opt,name=bank,proto3" json:"bank,omitempty"`
 	Backups       []*BankNode            `protobuf:"bytes,6,rep,name=backups,proto3" json:"backups,omitempty"`
 	Continues     bool                   `protobuf:"varint,7,opt,name=continues,proto3" json:"continues,omitempty"`
+	Unsealed      uint64                 `protobuf:"varint,8,opt,name=unsealed,proto3" json:"unsealed,omitempty"`
+	KnownFrom     int64                  `protobuf:"varint,9,opt,name=known_from,json=knownFrom,proto3" json:"known_from,omitempty"`
 	Ended         []*EndedLine           `protobuf:"bytes,20,rep,name=ended,proto3" json:"ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1616,6 +1618,20 @@ func (x *BookPost) GetContinues() bool {
 		return x.Continues
 	}
 	return false
+}
+
+func (x *BookPost) GetUnsealed() uint64 {
+	if x != nil {
+		return x.Unsealed
+	}
+	return 0
+}
+
+func (x *BookPost) GetKnownFrom() int64 {
+	if x != nil {
+		return x.KnownFrom
+	}
+	return 0
 }
 
 func (x *BookPost) GetEnded() []*EndedLine {
@@ -2257,7 +2273,7 @@ const file_tollgate_node_v1_bank_proto_rawDesc = "" +
 	"\x05lines\x18\x04 \x03(\rR\x05lines\x12\x14\n" +
 	"\x05since\x18\x05 \x03(\rR\x05since\x12\x18\n" +
 	"\aweights\x18\x06 \x01(\fR\aweights\x12\x1b\n" +
-	"\tnew_lines\x18\a \x01(\rR\bnewLines\"\x9d\x02\n" +
+	"\tnew_lines\x18\a \x01(\rR\bnewLines\"\xd8\x02\n" +
 	"\bBookPost\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\rR\x06region\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\x12\x16\n" +
@@ -2265,7 +2281,10 @@ const file_tollgate_node_v1_bank_proto_rawDesc = "" +
 	"\x04line\x18\x04 \x01(\rR\x04line\x12.\n" +
 	"\x04bank\x18\x05 \x01(\v2\x1a.tollgate.node.v1.BankNodeR\x04bank\x124\n" +
 	"\abackups\x18\x06 \x03(\v2\x1a.tollgate.node.v1.BankNodeR\abackups\x12\x1c\n" +
-	"\tcontinues\x18\a \x01(\bR\tcontinues\x121\n" +
+	"\tcontinues\x18\a \x01(\bR\tcontinues\x12\x1a\n" +
+	"\bunsealed\x18\b \x01(\x04R\bunsealed\x12\x1d\n" +
+	"\n" +
+	"known_from\x18\t \x01(\x03R\tknownFrom\x121\n" +
 	"\x05ended\x18\x14 \x03(\v2\x1b.tollgate.node.v1.EndedLineR\x05ended\"a\n" +
 	"\tEndedLine\x12\x12\n" +
 	"\x04line\x18\x01 \x01(\rR\x04line\x12\x16\n" +
