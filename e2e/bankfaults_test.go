@@ -30,26 +30,26 @@ const (
 func TestTheBankIsKilledUnderLoad(t *testing.T) {
 	w := up(t, threeGates)
 	for name, verb := range map[string]cluster.Verb{"and keeps its disk": cluster.Kill, "and comes back with an empty disk": cluster.Wipe} {
-		w.step(name, func(w world) { w.spendThrough(oneGate, verb, cluster.Start, w.posts().bank) })
+		w.step(name, func(w world) { w.spendThrough(oneGate, verb, cluster.Start, w.gateThatIs(cluster.Bank)) })
 	}
 	w.step("and comes back with an old disk", func(w world) {
 		s := w.newSpending()
 		w.saveDisksAtAStop()
-		s.through(oneGate, cluster.Restore, cluster.Start, w.posts().bank)
+		s.through(oneGate, cluster.Restore, cluster.Start, w.gateThatIs(cluster.Bank))
 	})
 }
 
 func TestTheBankOrABackupPausesOrStopsUnderLoad(t *testing.T) {
 	w := up(t, threeGates)
-	w.step("the bank pauses", func(w world) { w.spendThrough(nothing, cluster.Pause, cluster.Resume, w.posts().bank) })
-	w.step("its backup pauses", func(w world) { w.spendThrough(nothing, cluster.Pause, cluster.Resume, w.posts().backup) })
-	w.step("the bank stops", func(w world) { w.spendThrough(nothing, cluster.Stop, cluster.Start, w.posts().bank) })
+	w.step("the bank pauses", func(w world) { w.spendThrough(nothing, cluster.Pause, cluster.Resume, w.gateThatIs(cluster.Bank)) })
+	w.step("its backup pauses", func(w world) { w.spendThrough(nothing, cluster.Pause, cluster.Resume, w.gateThatIs(cluster.Backup)) })
+	w.step("the bank stops", func(w world) { w.spendThrough(nothing, cluster.Stop, cluster.Start, w.gateThatIs(cluster.Bank)) })
 }
 
 func TestOthersThanTheBankAreKilledUnderLoad(t *testing.T) {
 	w := up(t, threeGates)
-	w.step("its backup", func(w world) { w.spendThrough(oneGate, cluster.Kill, cluster.Start, w.posts().backup) })
-	w.step("another gate", func(w world) { w.spendThrough(oneGate, cluster.Kill, cluster.Start, w.posts().other) })
+	w.step("its backup", func(w world) { w.spendThrough(oneGate, cluster.Kill, cluster.Start, w.gateThatIs(cluster.Backup)) })
+	w.step("another gate", func(w world) { w.spendThrough(oneGate, cluster.Kill, cluster.Start, w.gateThatIs(cluster.OtherGate)) })
 	w.step("the keeper", func(w world) { w.spendThrough(nothing, cluster.Kill, cluster.Start, w.keeper(struckRegion).Name) })
 }
 
@@ -73,30 +73,15 @@ func (w world) saveDisksAtAStop() []string {
 	return nodes
 }
 
-// posts names the region's three gates by their roles.
-type posts struct{ bank, backup, other string }
-
-// posts waits until one gate is the bank, and another gate and the keeper are its backups.
-func (w world) posts() (p posts) {
-	const isBank, isBackup = `tollgate_quota_role{role="bank"}`, `tollgate_quota_role{role="backup"}`
-	w.eventually(func() error {
-		p = posts{}
-		for _, g := range w.region(struckRegion).Gates {
-			switch {
-			case metric(g.HTTP, isBank) == "1":
-				p.bank = g.Name
-			case metric(g.HTTP, isBackup) == "1":
-				p.backup = g.Name
-			default:
-				p.other = g.Name
-			}
+// gateThatIs waits until a gate of the region has a role, and names it.
+func (w world) gateThatIs(role cluster.Role) (name string) {
+	w.eventually(func() (err error) {
+		if name, err = w.NodeWithRole(w.Context(), struckRegion, role); name == w.keeper(struckRegion).Name {
+			err = fmt.Errorf("the %s is the keeper", role)
 		}
-		if keeper := metric(w.keeper(struckRegion).Admin, isBackup); p.bank == "" || p.backup == "" || p.other == "" || keeper != "1" {
-			return fmt.Errorf("the gates are %+v, and the keeper has %s %q", p, isBackup, keeper)
-		}
-		return nil
+		return err
 	})
-	return p
+	return name
 }
 
 // A spender is a tenant with one limit, and every answer that it has had.
@@ -132,7 +117,7 @@ func (w world) newSpending() spending {
 		add("lowered", 100_000, 1000, object{"windowSeconds": aDay}),
 		add("subject", 1000, 1000, object{"windowSeconds": aDay, "per": "key", "scope": "region"}),
 		add("second", 40, 40, object{"windowSeconds": 1}),
-		add("bucket", 40, 40, object{"windowSeconds": 1, "burst": 40}),
+		add("bucket", 40, 40, object{"windowSeconds": 1, "burst": 80}),
 	}
 	w.publish(changes...)
 	return s
@@ -210,7 +195,8 @@ func (s spending) through(may loss, strike, mend cluster.Verb, nodes ...string) 
 func (s spending) shutsOutNobody(g cluster.Gate) {
 	for _, who := range []*spender{s.raised, s.lowered, s.subject, s.second, s.bucket} {
 		s.eventually(func() error {
-			if a := s.ask(who, g); a.verdict != allow && who.allowed() < who.limit/2 || a.verdict != allow && who.limit < 100 {
+			mayBeSpent := who != s.second && who != s.bucket && who.allowed() >= who.limit/2
+			if a := s.ask(who, g); a.verdict != allow && !mayBeSpent {
 				return fmt.Errorf("%s still answers %v to the %s limit", g.Name, a, who.name)
 			}
 			return nil
@@ -288,7 +274,7 @@ func (s spending) judgeSeconds(who *spender) {
 	}
 }
 
-// judgeBucket wants no span to have allowed more than the burst, which is one second's refill, and the refill of that span.
+// judgeBucket wants no span to have allowed more than the burst, which is two seconds' refill, and the refill of that span.
 func (s spending) judgeBucket(who *spender) {
 	allowed := slices.DeleteFunc(who.answers, func(a answer) bool { return a.verdict != allow })
 	slices.SortFunc(allowed, func(a, b answer) int { return a.came.Compare(b.came) })
@@ -296,7 +282,7 @@ func (s spending) judgeBucket(who *spender) {
 		n := 0
 		for _, a := range allowed {
 			if span := a.came.Sub(first.sent); !a.sent.Before(first.sent) {
-				if n++; float64(n) > float64(who.limit)*(1+span.Seconds()) {
+				if n++; float64(n) > float64(who.limit)*(2+span.Seconds()) {
 					s.Errorf("a bucket of %d a second allowed %d calls in %v", who.limit, n, span)
 					return
 				}

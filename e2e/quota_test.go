@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -138,54 +137,58 @@ func lastingShortWindow() int {
 	return length
 }
 
-// A gate holds its part of a short window. Of a long one it holds nothing while the tenant is idle, and so has nothing to forfeit.
+// A gate has no units of a small limit until its tenant calls, so an idle tenant loses nothing.
+// Of a limit that is in use, a gate that stops loses nothing, and one that is killed loses only what it had been sold.
 func (w world) unitsOfTheDead() {
-	tenant, key := w.customer()
+	const limit = 700
+	idle, idleKey := w.customer()
+	short, shortKey := w.customer()
 	daily, dailyKey := w.customer()
-	w.publish(putLimit(daily, "api", 700, aDay))
-	w.publish(putLimit(tenant, "api", 700, lastingShortWindow())) // 70 for each gate, once all ten are dealt in
-	others := w.besides("us-east")
-	stopped, killed := w.Regions[slices.IndexFunc(w.Regions, func(r cluster.Region) bool { return r.Name == others[0] })].Gates, w.gate(others[1])
+	struck, struckKey := w.customer()
+	w.publish(putLimit(idle, "api", limit, aDay), putLimit(daily, "api", limit, aDay),
+		putLimit(short, "api", limit, lastingShortWindow()), putLimit(struck, "api", limit, lastingShortWindow()))
+	stopped, killed := w.region("us-west").Gates, w.gate("eu-west")
+	for _, g := range stopped {
+		w.want(w.insist(g, as(shortKey)), allow)
+		w.want(w.insist(g, as(dailyKey)), allow)
+	}
+	w.want(w.insist(killed, as(struckKey)), allow)
 	w.fault(cluster.Stop, stopped[0].Name) // its neighbour takes its units
-	w.fault(cluster.Stop, stopped[1].Name) // and leaves them in the log, with its own
+	w.fault(cluster.Stop, stopped[1].Name) // and leaves them with the keeper, with its own
 	w.fault(cluster.Kill, killed.Name)
-	for _, g := range []cluster.Gate{stopped[0], stopped[1], killed} {
-		w.fault(cluster.Start, g.Name)
+	w.fault(cluster.Start, stopped[0].Name, stopped[1].Name, killed.Name)
+	w.whole()
+	for key, left := range map[string]int{idleKey: limit, shortKey: limit - len(stopped), dailyKey: limit - len(stopped)} {
+		if allowed := w.drain(as(key)); allowed != left {
+			w.Errorf("%d allowed, of the %d that were left", allowed, left)
+		}
+	}
+	allowed := 1 + w.drain(as(struckKey))
+	w.losesAtMostATenth(struck, limit, allowed)
+}
+
+// losesAtMostATenth wants the death of one of ten gates to have cost a spent window no more than that gate's part, and wants the loss to be shown.
+func (w world) losesAtMostATenth(tenant string, limit, allowed int) {
+	if allowed > limit || allowed < limit*9/10 {
+		w.Errorf("%d allowed, of a limit of %d", allowed, limit)
 	}
 	w.ledgerShows(tenant, func(q []*tollgatev1.QuotaWindow) bool {
-		return len(q[0].Shares) == 5 && q[0].Forfeited == 70 && !slices.ContainsFunc(q[0].Shares, func(s *tollgatev1.QuotaShare) bool { return s.Gates != 2 })
+		return int(q[0].Spent) <= allowed && int(q[0].Spent+q[0].Forfeited) == limit
 	})
-	if allowed := w.drain(as(key)); allowed != 630 {
-		q, _ := w.Admin(w.keeper("us-east")).Quota(w.Context(), connect.NewRequest(&tollgatev1.QuotaRequest{Tenant: tenant}))
-		w.Errorf("%d allowed, of the 630 that were left: %v", allowed, q.Msg)
-	}
-	if allowed := w.drain(as(dailyKey)); allowed != 700 {
-		w.Errorf("%d allowed of a daily limit of 700", allowed)
-	}
 }
 
 func (w world) unitsOfAGateThatStaysDead() {
+	const limit = 100
 	tenant, key := w.customer()
-	for _, r := range w.Regions { // the last step started some gates, and each must have its tenth
-		for _, g := range r.Gates {
-			w.eventually(func() error {
-				if dealt := metric(g.HTTP, "tollgate_quota_dealt"); dealt != "1" {
-					return fmt.Errorf("%s has tollgate_quota_dealt %q", g.Name, dealt)
-				}
-				return nil
-			})
-		}
-	}
-	w.publish(putLimit(tenant, "api", 100, lastingShortWindow()))
+	w.publish(putLimit(tenant, "api", limit, lastingShortWindow()))
 	killed, g := w.gate("eu-west"), w.gate("us-east")
+	w.want(w.insist(killed, as(key)), allow)
 	w.fault(cluster.Kill, killed.Name)
-	allowed := 0
-	for ; allowed < 100 && w.insist(g, as(key)).verdict == allow; allowed++ {
+	allowed := 1
+	for ; allowed <= limit && w.insist(g, as(key)).verdict == allow; allowed++ {
 	}
 	w.want(w.insist(g, as(key)), "limit_reached")
-	if allowed != 90 {
-		w.Errorf("%d allowed, of the 90 that were left", allowed)
-	}
+	w.losesAtMostATenth(tenant, limit, allowed)
 	w.fault(cluster.Start, killed.Name)
 	w.whole()
 }
