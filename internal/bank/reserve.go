@@ -56,12 +56,24 @@ func (b *bank) followReserves(changes book.Changes) {
 	for _, id := range changes.Accounts {
 		if r := b.rows.find(id); r != nil {
 			r.generation = 0
+			b.drawOnRaise(id, r)
 		}
 		if changes.Lowered {
 			b.entry(id)
 		}
 	}
 	b.retries = b.retries || len(changes.Accounts) > 0
+}
+
+// drawOnRaise reviews a window whose pool is empty and whose reserve is not, so that the first call after a raise finds units.
+func (b *bank) drawOnRaise(id uint32, r *row) {
+	a := b.book.Account(id)
+	if a == nil || a.Bucket || a.Period.Fleeting() || r.latest.asOf <= b.time || r.latest.left >= 1 || b.book.Reserve(id, a.Period.At(b.time), book.Never) <= 0 {
+		return
+	}
+	if e, ok := b.entry(id); ok {
+		b.review(e)
+	}
 }
 
 func (b *bank) sweepReserves() { b.isSweeping, b.nextToSweep = true, 0 }
