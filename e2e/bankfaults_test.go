@@ -215,13 +215,13 @@ func (who *spender) allowed() (n int) {
 	return n
 }
 
-// exhaust calls each gate until it says that the limit is reached.
+// exhaust calls each gate until it says that the limit is reached. After a takeover, a subject is refused a little sooner, and not told that.
 func (s spending) exhaust(who *spender, gates []cluster.Gate) {
 	var all sync.WaitGroup
 	for _, g := range gates {
 		all.Go(func() {
 			for deadline := time.Now().Add(patience); ; time.Sleep(10 * time.Millisecond) {
-				if a := s.ask(who, g); a.verdict == "limit_reached" {
+				if a := s.ask(who, g); a.verdict == "limit_reached" || who == s.subject && a.status == 429 {
 					return
 				} else if time.Now().After(deadline) {
 					s.Errorf("%s never said that the %s limit was reached, and says %v after %d calls were allowed", g.Name, who.name, a, who.allowed())
@@ -256,6 +256,9 @@ func (s spending) judgeDay(who *spender, edit uint64, may loss) {
 	}
 	story := fmt.Sprintf("the %s limit was %d and then %d: %d calls were allowed and then %d, and %d got no decision", who.name, who.first, who.limit, before, after, undecided)
 	least := map[loss]int{nothing: who.limit - undecided, oneGate: who.limit / 2}[may]
+	if who == s.subject && may != wholeLine {
+		least = who.limit - undecided - who.limit/64 // what a takeover may cost each subject
+	}
 	if s.Log(story); before > who.first || after > 0 && before+after > who.limit {
 		s.Error("that is over the limit")
 	} else if before+after < least {

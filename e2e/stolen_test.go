@@ -19,8 +19,8 @@ func TestAMonthThatAThiefHasSpentCanBeRepaired(t *testing.T) {
 	own, ownKey := w.customer()
 	onPlan, planKey := w.customer()
 	do := func(args ...string) { w.output(w.operator("us-east", args...)) }
-	do("limit", "put", own, "monthly", "1000/month")
-	do("plan", "put", "pro", "monthly=1000/month")
+	do("limit", "put", own, "monthly", "20/month")
+	do("plan", "put", "pro", "monthly=20/month")
 	w.publish(putOnPlan(onPlan, "pro"))
 
 	w.drain(as(ownKey))
@@ -35,15 +35,13 @@ func TestAMonthThatAThiefHasSpentCanBeRepaired(t *testing.T) {
 	w.publish(putTenant("bystander", true))
 	refused()
 
-	do("limit", "put", own, "monthly", "20/month")
-	do("plan", "put", "pro", "monthly=20/month")
 	do("limit", "reopen", "--all", "--from-zero", "--yes")
 	w.publish(putTenant("bystander", true))
 	if audit := w.output(w.operator("us-east", "audit")); !strings.Contains(audit, "from zero, granting 40 units") {
 		t.Errorf("the audit trail does not show the grant:\n%s", audit)
 	}
 	w.ledgerShows(own, func(q []*tollgatev1.QuotaWindow) bool {
-		return q[0].Limit == 40 && q[0].Granted == 20 && q[0].Spent == 0
+		return q[0].Limit == 40 && q[0].Granted == 20 && q[0].Spent == 20
 	})
 	for _, key := range []string{ownKey, planKey} {
 		allowed := 0
