@@ -36,7 +36,13 @@ func Decode(source []byte, v any) error {
 	}
 	if err = decodeText(string(text), v); err == nil {
 		return nil
-	} else if at := falseSpace.FindIndex(text); at != nil {
+	}
+	return BlameFalseSpace(text, err)
+}
+
+// BlameFalseSpace adds a likely cause to an error about some YAML, if that has a character which only looks like a space.
+func BlameFalseSpace(text []byte, err error) error {
+	if at := falseSpace.FindIndex(text); at != nil {
 		line := 1 + bytes.Count(text[:at[0]], []byte{'\n'})
 		return fmt.Errorf("line %d has a tab or a no-break space where YAML wants plain spaces, which may be the cause of this: %w", line, err)
 	}

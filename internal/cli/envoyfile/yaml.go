@@ -13,6 +13,7 @@ import (
 
 	"go.yaml.in/yaml/v4"
 
+	"github.com/tollgate/tollgate/internal/config"
 	"github.com/tollgate/tollgate/internal/sys/textfile"
 )
 
@@ -54,13 +55,15 @@ func (r *remarks) fault(n *yaml.Node, format string, args ...any) {
 	r.say(&r.faults, fmt.Sprintf("%s: %s", r.placeOf(n), fmt.Sprintf(format, args...)))
 }
 
-// yamlFault notes an error of the library's, at its own line if it has one.
-func (r *remarks) yamlFault(n *yaml.Node, err error) {
+// yamlFault notes an error of the library's, at its own line if it has one. Given the file's text, it quotes that line.
+func (r *remarks) yamlFault(n *yaml.Node, err error, text []byte) {
 	if cause, ok := errors.AsType[*yaml.LoadError](err); ok {
-		r.fault(&yaml.Node{Line: cmp.Or(cause.Mark.Line, n.Line)}, "%s", cause.Message)
-	} else {
-		r.fault(n, "%v", err)
+		n, err = &yaml.Node{Line: cmp.Or(cause.Mark.Line, n.Line)}, errors.New(cause.Message)
 	}
+	if lines := bytes.Split(text, []byte("\n")); text != nil && n.Line <= len(lines) {
+		err = fmt.Errorf("%w, in %.60q", err, lines[n.Line-1])
+	}
+	r.fault(n, "%v", config.BlameFalseSpace(text, err))
 }
 
 func (r *remarks) note(n *yaml.Node, format string, args ...any) {
@@ -94,7 +97,7 @@ func (r *remarks) parse() (body *yaml.Node) {
 		case err == io.EOF:
 			return body
 		case err != nil:
-			r.yamlFault(&yaml.Node{Line: 1}, err)
+			r.yamlFault(&yaml.Node{Line: 1}, err, text)
 			return nil
 		case len(document.Content) == 0 || resolved(document.Content[0]) == nil:
 		case body != nil:
@@ -123,7 +126,7 @@ func (r *remarks) mapping(n *yaml.Node) map[string]*yaml.Node {
 		r.fault(n, "write names with their values here, as in name: value")
 		return nil
 	} else if err := target.Decode(&values); err != nil {
-		r.yamlFault(n, err)
+		r.yamlFault(n, err, nil)
 		return nil
 	}
 	fields := map[string]*yaml.Node{}
