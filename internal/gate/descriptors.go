@@ -163,6 +163,8 @@ func (g *Gate) chargeDescriptor(c *RateCall, d *Descriptor) {
 	p.Items[0] = bank.Item{Account: l.Account, Shadow: l.Shadow, Cost: int64(min(d.Hits, uint64(d.Units)+1)), Limit: int64(d.Units), Remaining: int64(d.Units)}
 	if l.Per != "" {
 		p.Items[0].PerSubject, p.Items[0].Subject = true, l.Subject(d.Entries)
+		a.state = dueAtBank // even in the bank's own gate, where one hop for a run of calls costs less than a try for each
+		return
 	}
 	g.pay(a, true)
 	g.readCharge(d)
