@@ -12,7 +12,8 @@ import (
 // Both the node's lock and the purse's are held for every method.
 type teller struct {
 	*purse
-	front bool
+	front  bool
+	gained func(account uint32) // or nil (held.go)
 
 	session    sessionState
 	number     uint32 // of the session
@@ -298,6 +299,7 @@ func (t *teller) receive(records []byte, line book.Line, now Instant) error {
 		case noticeKind:
 			var n notice
 			n.code(&c)
+			t.noteGain(n.account)
 			t.takeNotice(&n, now.Wall)
 		case noticedKind:
 			number(&c, &t.lastNotice)
@@ -305,6 +307,7 @@ func (t *teller) receive(records []byte, line book.Line, now Instant) error {
 		case topUpKind:
 			var u topUp
 			u.code(&c)
+			t.noteGain(u.account)
 			t.takeTopUp(&u, now.Wall)
 		case receiptKind:
 			if t.receipt.code(&c); !c.failed {

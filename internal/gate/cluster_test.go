@@ -130,6 +130,7 @@ func (c *cluster) start(name string) *member {
 	m := &member{bench: newBench(c.TB, cfg), cluster: c, region: pki.Region(name)}
 	m.self = m.bank.Self()
 	m.bank.Node = bank.NewNode(bank.Config{Self: m.self, Region: m.region, Front: cfg.Front, Tolerance: cfg.ClockTolerance}, postOf{m})
+	m.bank.Node.WatchUnits(m.NoteUnits)
 	m.load(1, 10)
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -151,7 +152,7 @@ func (m *member) run() {
 	}
 	var ctx context.Context
 	ctx, m.hangUp = context.WithCancel(context.Background())
-	go m.bank.Run(ctx, func() {})
+	m.joinBank(ctx, new(sync.WaitGroup))
 }
 
 func (m *member) kill() {

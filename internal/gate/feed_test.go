@@ -27,11 +27,8 @@ func FuzzFeed(f *testing.F) {
 	f.Add(start, update, end)
 	f.Add(start, end, update)
 	f.Add(end, start, start)
-	b := newBench(f, config.Gate{})
 	f.Fuzz(func(t *testing.T, first, second, third []byte) {
-		b.mirror = newMirror(b.waiters.Reach, b.bank.SetHorizon, b.bank.Apply)
-		b := bench{t, &follower{Gate: b.Gate}}
-		defer b.mirror.drop()
+		b := newBench(t, config.Gate{})
 		defer b.abandon()
 		b.load(1, 10)
 		for _, data := range [][]byte{first, second, third} {
@@ -109,9 +106,7 @@ func TestTwoFeedsApplyEachUpdateOnce(t *testing.T) {
 
 // The gate here takes 10 ms over each step of an edit, and so would take 4 s over all of it.
 func TestASlowGateKeepsItsLeaseThroughALargeEditOfRules(t *testing.T) {
-	inCluster(t, []string{"home/gate"}, func(c *cluster, gates []*member) {
-		b := gates[0]
-		b.cutOff(true)
+	inVirtualTime(t, func(b bench) {
 		b.mirror.deadline = func() func() bool {
 			late := b.updateDeadline()
 			return func() bool {
@@ -121,7 +116,7 @@ func TestASlowGateKeepsItsLeaseThroughALargeEditOfRules(t *testing.T) {
 				return late()
 			}
 		}
-		edit := &nodev1.Update{Version: 1000}
+		edit := &nodev1.Update{Version: 11}
 		for i := range 200 {
 			r := &tollgatev1.Rule{Tenant: "acme", Id: fmt.Sprint(i), Cedar: "forbid (principal, action, resource);"}
 			edit.Changes = append(edit.Changes, &tollgatev1.Change{Kind: &tollgatev1.Change_PutRule{PutRule: r}})
@@ -130,7 +125,7 @@ func TestASlowGateKeepsItsLeaseThroughALargeEditOfRules(t *testing.T) {
 			b.Errorf("the edit left %v of the lease", b.LeaseLeft())
 		}
 		synctest.Wait()
-		b.want(callWith(0, 0), batch.Rule, 1000)
+		b.want(callWith(0, 0), batch.Rule, 11)
 	})
 }
 
@@ -138,7 +133,7 @@ func TestACallWhoseRulesArePostponedIsToldToRetry(t *testing.T) {
 	inVirtualTime(t, func(b bench) {
 		r := &tollgatev1.Rule{Tenant: "acme", Id: "r", Cedar: "forbid (principal, action, resource);"}
 		edit := &nodev1.Update{Version: 11, Changes: []*tollgatev1.Change{{Kind: &tollgatev1.Change_PutRule{PutRule: r}}}}
-		_, err := b.mirror.view.Load().policy.ApplyInTime(edit, func() bool { return true })
+		_, err := b.mirror.view.Load().Policy.ApplyInTime(edit, func() bool { return true })
 		b.must(err)
 		b.want(callWith(0, 0), batch.Overloaded, 0)
 	})

@@ -20,11 +20,11 @@ func (h host) Chosen() string {
 	return ""
 }
 
-func (h host) Policy() *policy.Policy { return h.g.mirror.view.Load().policy }
+func (h host) Policy() *policy.Policy { return h.g.mirror.view.Load().Policy }
 
 func (h host) Meters() *usage.Meters { return &h.g.mirror.meters }
 
-func (h host) Totals() reporter.Totals { return h.g.tallies.totals() }
+func (h host) Totals() reporter.Totals { return h.g.Totals() }
 
 func (h host) IsOtherCluster(history uint64, foundedEmpty bool) bool {
 	return h.g.isOtherCluster(history, foundedEmpty)

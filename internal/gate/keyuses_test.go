@@ -46,7 +46,7 @@ func TestAGateRepeatsAKeysUseWhenItsProofLaneEnds(t *testing.T) {
 	running.Go(func() { lanes.Serve(t.Context(), l) })
 	b.load(1, 10)
 	b.prove(1, 10, -time.Hour)
-	b.judge(new(SessionChange).test(), callWith(0, 0), b.Now(), new(Answer))
+	b.Identify(new(SessionChange).test(), callWith(0, 0), new(Answer))
 	running.Go(func() { b.reporter.Run(t.Context()) })
 	eventually(t, "the use to be reported", func() bool { return uses.Load() > 0 })
 	eventually(t, "the use to be reported again", func() bool {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/gate/check"
 	"github.com/tollgate/tollgate/internal/lease"
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/sys/clock"
@@ -21,9 +22,9 @@ import (
 // version only rises: it outlives a policy that is dropped, and no snapshot may be below it.
 // If the keepers have lost the entries that led to it, the mirror is of no more use (past.go).
 type mirror struct {
-	view    atomic.Pointer[view] // never nil; replaced under mu, and read without it
-	loading atomic.Bool          // a snapshot is on its way in
-	reached func(version uint64) // told of each version, once checks can see it
+	view    atomic.Pointer[check.View] // never nil; replaced under mu, and read without it
+	loading atomic.Bool                // a snapshot is on its way in
+	reached func(version uint64)       // told of each version, once checks can see it
 	// extended is told of each new horizon and end of the lease, before checks can see that lease.
 	extended func(epoch uint64, horizon clock.UnixMillis, until time.Duration)
 
@@ -55,38 +56,11 @@ type mirror struct {
 	lineage // past.go
 }
 
-// A view is what a check reads. It never changes, though its policy moves forward.
-type view struct {
-	policy *policy.Policy         // closed, if the mirror holds none
-	meter  *usage.Meter           // counts by that policy's numbers of tenants
-	until  time.Duration          // the end of the lease
-	lost   []*nodev1.VersionRange // in rising order
-	idKey  *refusal.Key           // seals the ids of refusals; nil until there has been a policy
-}
-
-// hasLost reports whether a restore or a recovery has lost the changes that a token may stand for.
-func (v *view) hasLost(token uint64) bool {
-	for i := len(v.lost) - 1; token != 0 && i >= 0 && token < v.lost[i].Before; i-- {
-		if v.lost[i].After < token {
-			return true
-		}
-	}
-	return false
-}
-
-func (v *view) hasLostSession(token []byte) bool {
-	if len(v.lost) == 0 {
-		return false
-	}
-	_, savedAt, ok := policy.ParseSessionToken(token)
-	return ok && v.hasLost(savedAt)
-}
-
 func newMirror(reached func(uint64), extended func(uint64, int64, time.Duration), applyBook func(*nodev1.BookUpdate)) *mirror {
 	none := policy.New(policy.Sizes{})
 	none.Close()
 	r := &mirror{reached: reached, extended: extended, applyBook: applyBook, lineage: lineage{disowned: make(chan struct{})}}
-	r.view.Store(&view{policy: none, meter: new(usage.Meter)})
+	r.view.Store(&check.View{Policy: none, Meter: new(usage.Meter)})
 	return r
 }
 
@@ -100,7 +74,7 @@ func (r *mirror) version() uint64 {
 func (r *mirror) holds(p *policy.Policy) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.history != 0 && r.view.Load().policy == p
+	return r.history != 0 && r.view.Load().Policy == p
 }
 
 // follow returns the request for what the mirror lacks.
@@ -148,12 +122,12 @@ func (r *mirror) apply(m *nodev1.Feed) error {
 	}
 	if u != nil {
 		v := r.view.Load()
-		if err := r.applyTo(v.policy, u); err != nil {
+		if err := r.applyTo(v.Policy, u); err != nil {
 			r.drop()
 			r.skipTo(index, m.Chapter)
 			return fmt.Errorf("version %d: %w", u.Version, err)
 		}
-		v.meter.Prepare(v.policy.TenantNumbers())
+		v.Meter.Prepare(v.Policy.TenantNumbers())
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -186,7 +160,7 @@ func (r *mirror) lose(c *nodev1.Chapter) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	v := *r.view.Load()
-	v.lost = lease.WithLost(v.lost, c)
+	v.Lost = lease.WithLost(v.Lost, c)
 	r.view.Store(&v)
 }
 
@@ -207,7 +181,7 @@ func (r *mirror) enterEpoch(epoch uint64) {
 
 // install replaces the policy with a snapshot, which is at the mirror's version or above.
 func (r *mirror) install(p *policy.Policy, s *nodev1.SnapshotStart, index, epoch uint64) {
-	defer r.close(r.view.Load().policy)
+	defer r.close(r.view.Load().Policy)
 	idKey := refusal.NewKey(s.History)
 	meter := r.meters.New()
 	meter.Prepare(p.TenantNumbers())
@@ -216,7 +190,7 @@ func (r *mirror) install(p *policy.Policy, s *nodev1.SnapshotStart, index, epoch
 	if s.History != r.history {
 		r.history, r.lease = s.History, lease.Lease{}
 	}
-	r.view.Store(&view{policy: p, meter: meter, until: r.until(), lost: s.Lost, idKey: idKey})
+	r.view.Store(&check.View{Policy: p, Meter: meter, Until: r.until(), Lost: s.Lost, IDKey: idKey})
 	r.enterEpoch(epoch)
 	r.enterPast(s.History, s.Chapters)
 	r.advance(s.Version, index)
@@ -224,7 +198,7 @@ func (r *mirror) install(p *policy.Policy, s *nodev1.SnapshotStart, index, epoch
 
 // drop gives up the policy and its lease. Only a snapshot brings them back.
 func (r *mirror) drop() {
-	defer r.close(r.view.Load().policy)
+	defer r.close(r.view.Load().Policy)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.history, r.lease = 0, lease.Lease{}
@@ -253,8 +227,10 @@ func (r *mirror) publish() {
 		r.lease, r.horizon = lease.Lease{}, lease.Horizon{}
 	}
 	r.extended(r.epoch, r.horizon.Time(), r.lease.Until())
-	if v := r.view.Load(); v.until != r.until() {
-		r.view.Store(&view{v.policy, v.meter, r.until(), v.lost, v.idKey})
+	if v := r.view.Load(); v.Until != r.until() {
+		extended := *v
+		extended.Until = r.until()
+		r.view.Store(&extended)
 	}
 }
 

@@ -173,10 +173,10 @@ func TestACallThatARecoveryOvertakesIsRefusedItsLostVersion(t *testing.T) {
 			b.must(b.entry(1000, &nodev1.Chapter{Id: 300, After: 20, Lost: &nodev1.VersionRange{After: 20, Before: 1000}}))
 		})
 		a := new(Answer)
-		b.judge(func(p *policy.Policy, c *policy.Call, wall int64, v *policy.Verdict) {
+		b.Identify(func(p *policy.Policy, c *policy.Call, wall int64, v *policy.Verdict) {
 			recovers()
 			p.Decide(c, wall, v)
-		}, callWith(21, 0), b.Now(), a)
+		}, callWith(21, 0), a)
 		b.wantAnswer(a, batch.VersionLost, 1000)
 	})
 }

@@ -2,8 +2,6 @@ package gate
 
 import (
 	"github.com/prometheus/client_golang/prometheus"
-
-	"github.com/tollgate/tollgate/internal/bank"
 )
 
 var (
@@ -42,17 +40,4 @@ func (g *Gate) collectBank(counter func(*prometheus.Desc, uint64, ...string), ga
 	gauge(subjectBytesMetric, float64(s.SubjectBytes))
 	counter(subjectRefusalsMetric, s.SubjectsInDoubt, "counts_lost")
 	counter(subjectRefusalsMetric, s.SubjectsCrowdedOut, "table_full")
-}
-
-// countHold counts a call that has been held, and has its outcome.
-func (g *Gate) countHold(p *payment) {
-	counts := &g.tallies.heldForUnits
-	if p.lastHeldAtEdge {
-		counts = &g.tallies.heldAtEdge
-	}
-	if p.Outcome == bank.Paid {
-		counts.allowed.Add(1)
-	} else {
-		counts.refused.Add(1)
-	}
 }

@@ -21,7 +21,7 @@ func TestACallThatIsRetriedAtAnotherGateCountsOnce(t *testing.T) {
 			if first.Decide(callWith(0, 0), new(Answer)); answerIsLost {
 				second.Decide(callWith(0, 0), new(Answer))
 			}
-			if counted := first.tallies.totals().ByReason[policy.Allowed] + second.tallies.totals().ByReason[policy.Allowed]; counted != 1 {
+			if counted := first.Totals().ByReason[policy.Allowed] + second.Totals().ByReason[policy.Allowed]; counted != 1 {
 				first.Errorf("one call is counted %d times", counted)
 			}
 		})

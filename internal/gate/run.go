@@ -99,7 +99,7 @@ func runOnce(ctx context.Context, cfg config.Gate, log *slog.Logger, listen func
 
 // retire has the gate stop as it would on SIGTERM. One that has just started first loads the policy, so that it can hand over what its disk holds.
 func (g *Gate) retire() {
-	if g.mirror.view.Load().until > g.clock.Now().Mono {
+	if g.mirror.view.Load().Until > g.clock.Now().Mono {
 		select {
 		case g.retired <- struct{}{}:
 		default:

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/gate/check"
 	"github.com/tollgate/tollgate/internal/policy"
 )
 
@@ -29,7 +30,7 @@ type SessionChange struct {
 	Answer Answer
 
 	secret policy.SessionSecret
-	place  place // held while it is being saved
+	place  check.Place // held while it is being saved
 }
 
 // AppendToken appends the token of the session that was started.
@@ -58,32 +59,22 @@ func (g *Gate) ChangeSession(c *Call, s *SessionChange, to SessionReceiver) (pen
 	case !s.End:
 		c.Session = nil // an old one, perhaps over, is no reason to refuse a new one
 	}
-	g.judge(s.test(), c, g.clock.Now(), a)
-	if mayWait := a.ahead() && c.maxWait() > 0 || a.unverified(); mayWait && g.takePlace(c, a) {
-		go g.changeSessionAfterWait(c.credentials(), s, to)
+	if !g.Identify(s.test(), c, a) {
+		go g.changeSessionAfterWait(c.Credentials(), s, to)
 		return true
 	}
 	return g.queueSession(s, to)
 }
 
-// changeSessionAfterWait is for the rare change that names a version which has not arrived, or has a JWT that is new.
 func (g *Gate) changeSessionAfterWait(c *Call, s *SessionChange, to SessionReceiver) {
-	a := &s.Answer
-	if a.ahead() {
-		g.waiters.Await(a.Needs, c.maxWait())
-		g.judge(s.test(), c, g.clock.Now(), a)
-	}
-	if a.unverified() {
-		g.verify(s.test(), c, a)
-	}
-	g.leavePlace(a)
+	g.AwaitIdentity(s.test(), c, &s.Answer)
 	if !g.queueSession(s, to) {
 		to.ReceiveSessions([]*SessionChange{s})
 	}
 }
 
 // test is a check without rules or quota.
-func (s *SessionChange) test() test {
+func (s *SessionChange) test() check.Test {
 	if s.OnlyVerify {
 		return (*policy.Policy).Reidentify
 	}
@@ -121,7 +112,7 @@ func (g *Gate) drawSecret(s *SessionChange, now time.Duration) error {
 }
 
 func (g *Gate) refuseSession(a *Answer, reason policy.Reason, fault error) (pending bool) {
-	a.refuse(reason, fault)
+	a.Overrule(reason, fault)
 	g.tallies.countSession(a)
 	return false
 }
@@ -130,7 +121,7 @@ func (g *Gate) refuseSession(a *Answer, reason policy.Reason, fault error) (pend
 func (g *Gate) answerSessions(b *sessionBatch, result *nodev1.SessionResult) {
 	for to, changes := range b.changes {
 		for _, s := range changes {
-			s.place.release()
+			s.place.Release()
 			version, hadEnded := result.GetVersion(), false
 			if s.End {
 				if endedAt := g.sessions.ends.release(s.Answer.SessionID); b.second && version != 0 {

@@ -11,7 +11,7 @@ func (g *Gate) answerShadows(s *nodev1.Survey) {
 	if s.Shadows == nil {
 		return
 	}
-	s.ShadowRules = g.mirror.view.Load().policy.ShadowReport(s.Shadows.Tenant, s.Shadows.Id)
+	s.ShadowRules = g.mirror.view.Load().Policy.ShadowReport(s.Shadows.Tenant, s.Shadows.Id)
 	for _, r := range s.ShadowRules {
 		if r.CompleteSince.AsTime().Before(g.tallies.started) { // the rule came from the copy on disk
 			r.CompleteSince = timestamppb.New(g.tallies.started)

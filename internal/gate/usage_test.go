@@ -15,23 +15,6 @@ import (
 	"github.com/tollgate/tollgate/internal/wire/pki"
 )
 
-func TestLatencyCountsEveryCheckWithItsWait(t *testing.T) {
-	inVirtualTime(t, func(b bench) {
-		before := b.tallies.totals().Latency
-		b.Decide(callWith(0, 0), new(Answer))
-		b.Decide(callWith(99, 40*time.Millisecond), new(Answer)) // for a version that never comes
-		queued := Batch{Checks: []*Check{{Call: *callWith(0, 0)}, {Call: *callWith(0, 0)}}, Queued: 3 * time.Millisecond}
-		b.CheckAll(&queued, b.Now())
-		h := b.tallies.totals().Latency
-		for i := range h {
-			h[i] -= before[i]
-		}
-		if h.Calls() != 4 || h.Quantile(.25) != 10*time.Microsecond || h.Quantile(.75) != 5*time.Millisecond || h.Quantile(1) != 50*time.Millisecond {
-			t.Error(h)
-		}
-	})
-}
-
 func TestAGateHoldsALifelineAndDoesNotSeemToDieWhenItStops(t *testing.T) {
 	b := newBench(t, config.Gate{})
 	ca, err := pki.NewAuthority()

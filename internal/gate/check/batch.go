@@ -1,0 +1,72 @@
+package check
+
+import (
+	"time"
+
+	"github.com/tollgate/tollgate/internal/policy"
+	"github.com/tollgate/tollgate/internal/sys/clock"
+)
+
+// MaxBatch is the most calls that a Batch holds.
+const MaxBatch = policy.MaxBatch
+
+// A Batch is calls that are checked together, so that their cache misses overlap and they share a
+// reading of the clock. Reuse one, and it locks and allocates only what Check would.
+type Batch struct {
+	Checks []*Check      // at most MaxBatch
+	Queued time.Duration // how long the calls had waited for their turn, which counts as latency
+
+	space    policy.Workspace
+	calls    [MaxBatch]*policy.Call
+	verdicts [MaxBatch]*policy.Verdict
+	accounts []uint32
+}
+
+// A Check is a call and its answer.
+type Check struct {
+	Call   Call
+	Answer Answer
+	Done   bool // as Checker.Check returns it: if not, the caller must go on to Wait
+}
+
+// CheckAll is Check for each call of a batch. It returns when they were decided.
+func (k *Checker) CheckAll(b *Batch, now clock.Instant) clock.Instant {
+	calls, verdicts := b.calls[:len(b.Checks)], b.verdicts[:len(b.Checks)]
+	for i, c := range b.Checks {
+		c.Answer.begin(&c.Call, now)
+		calls[i], verdicts[i] = &c.Call.Call, &c.Answer.Verdict
+	}
+	arrived, done := now.Mono-b.Queued, 0
+	view := k.view.Load() // in the order of decide
+	view.Policy.DecideAll(calls, now.Wall, verdicts, &b.space)
+	now = k.clock.Now()
+	k.fetch(b, view, now)
+	for _, c := range b.Checks {
+		if tally := k.tallies.of(&b.Checks[0].Answer); c.Answer.tally != tally {
+			c.Answer.tally = tally
+		}
+		k.checkLease(view, (*policy.Policy).Decide, &c.Call, now, &c.Answer)
+		c.Answer.arrived = arrived
+		c.Done = k.firstPass(&c.Call, &c.Answer)
+		if c.Done {
+			done++
+		}
+	}
+	if done > 0 {
+		b.Checks[0].Answer.tally.observe(k.clock.Now().Mono-arrived, done)
+	}
+	return now
+}
+
+// fetch starts to fetch what charging and counting a batch will touch.
+func (k *Checker) fetch(b *Batch, view *View, now clock.Instant) {
+	verdicts, accounts := b.verdicts[:len(b.Checks)], b.accounts[:0]
+	for _, v := range verdicts {
+		for i := range v.Limits {
+			accounts = append(accounts, v.Limits[i].Account)
+		}
+	}
+	b.accounts = accounts
+	k.bank.Node.Fetch(accounts)
+	view.Meter.Prefetch(verdicts, now.Wall)
+}
