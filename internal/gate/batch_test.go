@@ -113,7 +113,16 @@ func TestBatchesThatAreReusedChargeEachTenantItsOwnLimitsExactly(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		for i := range tenants {
 			tenant := &tenants[i]
-			for _, w := range b.call(func(c *Call) { c.Key = []byte(tenant.name) }).Windows {
+			own := func(c *Call) { c.Key = []byte(tenant.name) }
+			a := b.call(own)
+			if a.Reason == policy.ShareEmpty { // the raise is in the reserve
+				time.Sleep(time.Second / 2)
+				a = b.call(own)
+			}
+			if a.Reason != policy.Allowed {
+				t.Errorf("after a raise %s got %q", tenant.name, a.Reason)
+			}
+			for _, w := range a.Windows {
 				if charged := int64(w.Limit-w.Remaining) - 1; charged != tenant.least {
 					t.Errorf("%s was allowed %d calls, and %s was charged %d", tenant.name, tenant.least, w.Name, charged)
 				}
