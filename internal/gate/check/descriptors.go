@@ -163,7 +163,7 @@ func (k *Checker) chargeDescriptor(c *RateCall, d *Descriptor) {
 	p.Items[0] = bank.Item{Account: l.Account, Shadow: l.Shadow, Cost: int64(min(d.Hits, uint64(d.Units)+1)), Limit: int64(d.Units), Remaining: int64(d.Units)}
 	if l.Per != "" {
 		p.Items[0].PerSubject, p.Items[0].Subject = true, l.Subject(d.Entries)
-		a.state = dueAtBank // even in the bank's own gate, where one hop for a run of calls costs less than a try for each
+		a.state = lacksReceipt // even in the bank's own gate, where one hop for a run of calls costs less than a try for each
 		return
 	}
 	k.pay(a)
