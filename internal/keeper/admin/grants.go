@@ -45,9 +45,24 @@ func (r *reopening) surveyGrants(ctx context.Context, accounts []uint32) (*nodev
 
 // grant returns the totals that make up for all that is out of reach. The log itself works out what a restore has closed.
 func (st *standing) grant(account uint32) *nodev1.WindowGrant {
-	g := &nodev1.WindowGrant{Account: account, Created: st.book.Created, WindowEnd: int64(st.book.Window.End), Lost: st.lostAtGates}
-	if !st.book.PerSubject {
-		g.Forgiven = st.Spent
+	// Any bank may be a thief's, and say anything. But no more can be gone than has left the reserve, and is in no region's hands.
+	gone := max(st.Limit-st.book.Reserve-st.book.Again, 0)
+	if st.book.IsClosed {
+		gone = st.Spent // by the log alone
+	}
+	take := func(units int64) int64 {
+		units = min(max(units, 0), gone)
+		gone -= units
+		return units
+	}
+	for _, share := range st.Shares {
+		if !share.Unreachable {
+			take(share.Share)
+		}
+	}
+	g := &nodev1.WindowGrant{Account: account, Created: st.book.Created, WindowEnd: int64(st.book.Window.End), Lost: take(st.lostAtGates)}
+	if st.withAbsent = take(st.withAbsent); !st.book.PerSubject {
+		g.Forgiven = take(st.Spent)
 	}
 	for i, units := range st.split() {
 		g.Lines = append(g.Lines, &nodev1.Move{Line: uint32(st.absent[i].Line), Replaced: units, Deposited: st.absent[i].Deposited})

@@ -64,6 +64,7 @@ func TestConsole(t *testing.T) {
 	b.see("#revoke .result", "No tenant has this key")
 	revoke(b, lab, stolen, 5)
 
+	b.see("#regions .bank", `^(bank: gate\S* · backed up by \S*keeper\S*\n?){5}$`)
 	b.see("#quota .flow li", `^(\S+ .*left\n?){5}$`)
 	b.see("#quota .legend", `[1-9][\d,]* spent`)
 	b.see("#quota [data-region=us-east] .moved", `\+[1-9]`)
