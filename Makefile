@@ -8,7 +8,7 @@ packages = $(filter-out %/clustertest,$(shell go list -f '{{.ImportPath}} {{.Tes
 # The tests of these packages only compute, so a busy machine can slow them but not fail them.
 SIMULATIONS = $(shell go list ./lab/banksim ./lab/saved ./lab/sim ./internal/replog/replica)
 COMPUTING = $(filter-out $(SIMULATIONS),$(shell go list . ./internal/keeper/store/... ./internal/policy/... \
-	./internal/gate/diskcopy ./internal/keeper/fair ./internal/wire/outbox ./lab/model ./lab/spendable ./lab/verify))
+	./internal/gate/diskcopy ./internal/keeper/fair ./lab/model ./lab/spendable ./lab/verify))
 
 # Where `debs` is asked for too, what needs Debian's packages waits for them.
 DEBS := $(filter debs,$(MAKECMDGOALS))

@@ -1,7 +1,5 @@
-// Package route sends the calls of a tenant to one gate of a region, so that its quota can wait there.
-//
-// A generated key carries a tag of its tenant. Routing by it is optional, and a gate never reads it:
-// any gate gives the same answer to any key.
+// Package route has the tag of its tenant that a generated key carries, by which a proxy can tell tenants apart.
+// A gate never reads it: any gate gives the same answer to any key.
 package route
 
 import (
@@ -10,11 +8,11 @@ import (
 	"strconv"
 )
 
-// Shards is how many groups tenants are hashed into. All of a shard's tenants go to the same gate.
+// Shards is how many groups tenants are hashed into.
 const Shards = 1024
 
 // A Tag is a hash of a tenant's id. As text it is eight hex digits. The first three are the tenant's
-// shard, and the others tell it from the rest of that shard, in case it is too busy for one gate.
+// shard, and the others tell it from the rest of that shard.
 type Tag uint32
 
 const (

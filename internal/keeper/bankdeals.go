@@ -63,7 +63,7 @@ func (b *banks) lead(d *dealer, heard []uint32) {
 	}
 
 	if summary.LastUnsealed != 0 && !d.sealInLog.Load() {
-		if s := b.log.Seal(summary.LastUnsealed); s.GetThrough() >= summary.FirstUnsealed {
+		if s := b.log.Seal(summary.LastUnsealed); s.Through >= summary.FirstUnsealed {
 			d.sealInLog.Store(true)
 			seal := &nodev1.BookSeal{Through: s.Through, Horizon: s.Horizon}
 			b.submit(&nodev1.BankCommand{Epoch: s.Epoch, Seal: seal}, replog.Urgent, func() { d.sealInLog.Store(false) })

@@ -104,7 +104,7 @@ func (b *banks) serveGate(_ context.Context, conn *link.Conn) {
 			}
 		case kind == banklink.Survey:
 			s := new(nodev1.Survey)
-			if err = f.Decode(s); err == nil && s.Answered && s.Front == peer.Name && !oversized(s) {
+			if err = f.Decode(s); err == nil && s.Answered && s.Node == peer.Name && !oversized(s) {
 				b.passOnSurvey(s, true)
 			}
 		default:
@@ -240,7 +240,7 @@ func (b *banks) install() (history, index uint64, err error) {
 
 func (b *banks) apply(feed [][]byte) error {
 	for _, message := range feed {
-		var m nodev1.LedgerFeed
+		var m nodev1.BookFeed
 		if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(message, &m); err != nil {
 			return err
 		}

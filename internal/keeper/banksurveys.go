@@ -37,7 +37,7 @@ func (b *banks) Survey(ctx context.Context, gates []*tollgatev1.GateStatus, ques
 	b.mu.Lock()
 	b.surveys[id] = answered
 	for _, g := range gates {
-		s := &nodev1.Survey{Keeper: b.cfg.Name, Id: id, Front: g.Name, Shadows: question.Shadows, Bank: question.Bank}
+		s := &nodev1.Survey{Keeper: b.cfg.Name, Id: id, Node: g.Name, Shadows: question.Shadows, Bank: question.Bank}
 		if g.Name == b.cfg.Name {
 			go b.passOnSurvey(proto.CloneOf(s), false)
 		} else if !b.surveyGate(s) {
@@ -57,7 +57,7 @@ func (b *banks) Survey(ctx context.Context, gates []*tollgatev1.GateStatus, ques
 	for len(answers) < len(gates) && ctx.Err() == nil {
 		select {
 		case s := <-answered:
-			answers[s.Front] = s
+			answers[s.Node] = s
 		case <-ctx.Done():
 		}
 	}
@@ -66,7 +66,7 @@ func (b *banks) Survey(ctx context.Context, gates []*tollgatev1.GateStatus, ques
 
 // passOnSurvey takes a question on to its gate, or an answer back. What a keeper has sent goes to no other, so nothing goes round in circles.
 func (b *banks) passOnSurvey(s *nodev1.Survey, fromGate bool) {
-	if !s.Answered && s.Front == b.cfg.Name && s.Bank != nil {
+	if !s.Answered && s.Node == b.cfg.Name && s.Bank != nil {
 		b.driver.Node.Survey(s.Bank, b.driver.Now())
 		s.Answered, fromGate = true, true
 	}
@@ -88,7 +88,7 @@ func (b *banks) passOnSurvey(s *nodev1.Survey, fromGate bool) {
 // surveyGate reports whether there is a lane on which to send a question. The caller holds mu, as for surveyKeeper.
 func (b *banks) surveyGate(s *nodev1.Survey) bool {
 	for _, g := range slices.Backward(b.gates) {
-		if g.Name == s.Front {
+		if g.Name == s.Node {
 			banklink.Send(g.conn, banklink.Survey, s)
 			return true
 		}

@@ -32,13 +32,13 @@ func TestProofsAndSealsGoByVersionsAfterEachRecovery(t *testing.T) {
 			}
 		}
 		for _, v := range versions {
-			for c.keepers[0].Seal(v).GetThrough() != v {
+			for c.keepers[0].Seal(v).Through != v {
 				if !clock.Sleep(c.ctx, 10*time.Millisecond) {
 					t.Fatalf("the seal for version %d is %v", v, c.keepers[0].Seal(v))
 				}
 			}
 		}
-		if future := version + 1e6; c.keepers[0].Seal(future).GetThrough() == future {
+		if future := version + 1e6; c.keepers[0].Seal(future).Through == future {
 			t.Error("a version is sealed before it is made")
 		}
 		c.halt(c.keepers...)

@@ -16,6 +16,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/config"
+	"github.com/tollgate/tollgate/internal/wire/banklink"
 	"github.com/tollgate/tollgate/internal/wire/link"
 )
 
@@ -28,7 +29,7 @@ func (p *player) steal(ctx context.Context) {
 	stolen, err := cfg.Credentials()
 	must(err)
 	for lane, kind := range map[link.Lane]proto.Message{link.Proof: new(nodev1.Ask), link.Feed: new(nodev1.Follow), link.Session: new(nodev1.SessionBatch),
-		link.Quota: new(nodev1.QuotaBatch), link.Marks: new(nodev1.QuotaBatch), link.Usage: new(nodev1.UsageReport)} {
+		link.Bank: new(nodev1.BankCommand), link.Usage: new(nodev1.UsageReport)} {
 		all.Go(func() {
 			for sleep(ctx, 50*time.Millisecond) {
 				k := pick([]node{p.keepers[0], pick(p.keepers)})
@@ -36,9 +37,18 @@ func (p *player) steal(ctx context.Context) {
 				if err != nil {
 					continue
 				}
+				var frame []byte
+				if lane == link.Bank {
+					banklink.Greet(conn, &nodev1.BankHello{Id: 1})
+					frame = []byte{byte(banklink.Command)}
+				}
+				forge := func() error {
+					b, _ := proto.MarshalOptions{}.MarshalAppend(frame, madeUp(kind.ProtoReflect().New(), 4).Interface())
+					return conn.SendBytes(b)
+				}
 				go conn.Drain()
 				e := &Event{Kind: "forged", Node: k.Name, ID: string(lane), Sent: now()}
-				for ; e.Limit < 20 && conn.Send(madeUp(kind.ProtoReflect().New(), 4).Interface()) == nil; e.Limit++ {
+				for ; e.Limit < 20 && forge() == nil; e.Limit++ {
 					time.Sleep(10 * time.Millisecond)
 				}
 				e.Got = now()

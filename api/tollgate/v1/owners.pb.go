@@ -57,7 +57,7 @@ func (*OwnersRequest) Descriptor() ([]byte, []int) {
 	return file_tollgate_v1_owners_proto_rawDescGZIP(), []int{0}
 }
 
-// OwnersResponse is empty in a region that is too small to have owners.
+// OwnersResponse is always empty.
 type OwnersResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Gates that give the same edition have the same owners. It changes when an owner starts or stops.

@@ -10,7 +10,6 @@ import (
 	"connectrpc.com/connect"
 
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
-	"github.com/tollgate/tollgate/internal/wire/known"
 )
 
 func TestOnlyAWriteThatHasAnIDOrAddsNothingIsRepeated(t *testing.T) {
@@ -59,16 +58,14 @@ func TestARevocationIsNotCalledSavedWhileATryMayYetArrive(t *testing.T) {
 	}
 }
 
-func TestARevocationSaysAsOfWhenItIsMeantUnlessTheKeeperIsTooOld(t *testing.T) {
+func TestARevocationSaysAsOfWhenItIsMeant(t *testing.T) {
 	c := &Client{timeout: time.Minute, keepers: []API{currentKeeper{}}}
 	var conditional []bool
 	_, err := Write(t.Context(), c, func(_ API, _ context.Context, r *connect.Request[tollgatev1.RevokeTokenRequest]) (*connect.Response[tollgatev1.RevokeTokenResponse], error) {
-		if conditional = append(conditional, r.Msg.IfUnchangedSince != nil); r.Msg.IfUnchangedSince != nil {
-			return nil, connect.NewWireError(connect.CodeInvalidArgument, known.ErrUnknown)
-		}
+		conditional = append(conditional, r.Msg.IfUnchangedSince != nil)
 		return connect.NewResponse(new(tollgatev1.RevokeTokenResponse)), nil
 	}, &tollgatev1.RevokeTokenRequest{Name: "ci"})
-	if err != nil || !slices.Equal(conditional, []bool{true, false}) {
+	if err != nil || !slices.Equal(conditional, []bool{true}) {
 		t.Errorf("it got %v; its tries had a condition: %v", err, conditional)
 	}
 }

@@ -37,6 +37,10 @@ func (k oldKeeper) Status(context.Context, *connect.Request[v1.StatusRequest]) (
 	return connect.NewResponse(&v1.StatusResponse{Current: true, Format: 8}), nil
 }
 
+func (k oldKeeper) EndRestoredSessions(context.Context, *connect.Request[v1.EndRestoredSessionsRequest]) (*connect.Response[v1.EndRestoredSessionsResponse], error) {
+	return connect.NewResponse(new(v1.EndRestoredSessionsResponse)), nil
+}
+
 func (k oldKeeper) Apply(_ context.Context, r *connect.Request[v1.ApplyRequest]) (*connect.Response[v1.ApplyResponse], error) {
 	if slices.ContainsFunc(r.Msg.Changes, func(c *v1.Change) bool { return c.GetRevokeKey() == nil }) {
 		return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("an unknown change"))

@@ -269,7 +269,7 @@ func openOld(cfg config.Keeper) (*store.Stopped, *nodev1.Head, error) {
 func refuseUnappliedChanges(cfg config.Keeper, head *nodev1.Head) error {
 	log, err := replog.ReadStopped(filepath.Join(cfg.Data, keeper.LogDir))
 	for _, payload := range log.PayloadsAfter(head.Position.Index) {
-		if c := new(nodev1.Command); proto.Unmarshal(payload, c) != nil || c.Kind != nil && c.GetQuota() == nil {
+		if c := new(nodev1.Command); proto.Unmarshal(payload, c) != nil || c.Kind != nil {
 			return ErrNotStopped
 		}
 	}

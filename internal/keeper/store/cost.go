@@ -31,7 +31,7 @@ func Cost(c *nodev1.Command) time.Duration {
 	for _, p := range c.GetImport().GetFresh() {
 		cost += 2*rowCost + times(len(p.Scopes), scopeCost)
 	}
-	cost += times(len(c.GetQuota().GetReopen())+len(c.GetQuota().GetRestart())+len(c.GetBank().GetGrants().GetGrants()), 2*rowCost)
+	cost += times(len(c.GetBank().GetGrants().GetGrants()), 2*rowCost)
 	cost += times(len(c.GetUsage().GetLost())+len(c.GetUsage().GetLostReporters()), rowCost)
 	if c.GetStagePlan() != nil {
 		cost += stageAccounts * accountCost

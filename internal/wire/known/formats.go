@@ -77,7 +77,7 @@ func Fields() string {
 	}
 	for _, root := range []proto.Message{
 		new(nodev1.Proposal), new(nodev1.Command), new(nodev1.Feed),
-		new(nodev1.Head), new(nodev1.LedgerRow), new(nodev1.Receipt),
+		new(nodev1.Head), new(nodev1.PlanRow), new(nodev1.Receipt),
 	} {
 		add(root.ProtoReflect().Descriptor())
 	}

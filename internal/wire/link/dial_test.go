@@ -14,7 +14,7 @@ import (
 // serveAsGate runs handler on a gate's port for neighbours.
 func serveAsGate(t *testing.T, creds *pki.Credentials, handler func(context.Context, *Conn)) (address string) {
 	s, l := NewServer(creds), listen(t)
-	s.Handle(Neighbour, pki.Gate, handler)
+	s.Handle(NeighbourBank, pki.Gate, handler)
 	var serving sync.WaitGroup
 	serving.Go(func() { s.Serve(t.Context(), l) })
 	t.Cleanup(serving.Wait)
@@ -29,7 +29,7 @@ func TestAGateThatWasDialledWaitsForTurns(t *testing.T) {
 		c.SendBytes(make([][]byte, 8*bytesPerTurn)...)
 		c.Finish()
 	})
-	err := NewDialer(gate).Use(t.Context(), "a/thief", address, Neighbour, func(_ context.Context, c *Conn) {
+	err := NewDialer(gate).Use(t.Context(), "a/thief", address, NeighbourBank, func(_ context.Context, c *Conn) {
 		for range cap(c.shared.turns) {
 			c.shared.turns <- struct{}{}
 		}

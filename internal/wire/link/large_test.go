@@ -18,19 +18,19 @@ func TestAGatesMessageOfVeryManyItemsIsNotDecoded(t *testing.T) {
 	if runsVirtually(t, TestAGatesMessageOfVeryManyItemsIsNotDecoded) {
 		return
 	}
-	marks := func(n int, m *nodev1.Mark) proto.Message {
-		return &nodev1.QuotaBatch{Request: &nodev1.MarkRequest{Marks: slices.Repeat([]*nodev1.Mark{m}, n)}}
+	moves := func(n int, m *nodev1.Move) proto.Message {
+		return &nodev1.BankCommand{Moves: slices.Repeat([]*nodev1.Move{m}, n)}
 	}
 	const large = 1 << 50
 	for name, c := range map[string]struct {
 		message proto.Message
 		want    error
 	}{
-		"the most marks of an honest gate": {marks(11_000, &nodev1.Mark{Account: 1, End: large, Spent: large, Units: large, Need: large, Want: large, Refused: large}), nil},
-		"the most sessions":                {&nodev1.SessionBatch{Start: &nodev1.Sessions{Expiries: slices.Repeat([]int64{time.Now().UnixMilli()}, 16<<10), Ids: make([]byte, 16*16<<10)}}, nil},
-		"empty surveys":                    {&nodev1.QuotaBatch{Surveys: slices.Repeat([]*nodev1.Survey{{}}, 70_000)}, ErrTooLarge},
-		"empty marks":                      {marks(70_000, new(nodev1.Mark)), ErrTooLarge},
-		"packed numbers":                   {&nodev1.UsageReport{Activity: &nodev1.Activity{Latency: make([]uint64, 2<<20)}}, ErrTooLarge},
+		"many large moves":               {moves(11_000, &nodev1.Move{Account: 1, WindowEnd: large, Drawn: large, Deposited: large, Spent: large, Lost: large}), nil},
+		"the most sessions":              {&nodev1.SessionBatch{Start: &nodev1.Sessions{Expiries: slices.Repeat([]int64{time.Now().UnixMilli()}, 16<<10), Ids: make([]byte, 16*16<<10)}}, nil},
+		"empty balances, one level down": {&nodev1.Survey{Bank: &nodev1.BankSurvey{Balances: slices.Repeat([]*nodev1.Balance{{}}, 70_000)}}, ErrTooLarge},
+		"empty moves":                    {moves(70_000, new(nodev1.Move)), ErrTooLarge},
+		"packed numbers":                 {&nodev1.UsageReport{Activity: &nodev1.Activity{Latency: make([]uint64, 2<<20)}}, ErrTooLarge},
 	} {
 		// Send would marshal it while no ping can leave, and under the race detector that can outlast maxSilence.
 		encoded := must(proto.Marshal(c.message))

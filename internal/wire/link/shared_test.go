@@ -188,14 +188,14 @@ func TestASharedCertificateWaitsForTurnsEvenIfNothingIsDecoded(t *testing.T) {
 	}
 }
 
-func TestAFrontOpensNoLaneThatMovesUnits(t *testing.T) {
+func TestAFrontOpensOnlyTheLanesThatAreListedForIt(t *testing.T) {
 	front := pki.Identity{Name: "a/front", Role: pki.Gate, Front: true}
 	shared := must(authority.Issue(pki.Identity{Name: "a/*", Role: pki.Gate, Front: true}))
 	if _, ok := shared.As(pki.Identity{Name: front.Name, Role: pki.Gate}); ok {
 		t.Error("the fronts' certificate covers a gate")
 	}
 	for lane, opens := range map[Lane]bool{
-		Proof: true, Feed: true, NeighbourCharges: true, Quota: false, Marks: false, Neighbour: false, NeighbourMarks: false, NeighbourLoans: false,
+		Proof: true, Feed: true, Bank: true, NeighbourBank: true, "of-a-later-release": false,
 	} {
 		s := NewServer(gate)
 		s.Handle(lane, pki.Gate, sayWhoAsks)

@@ -41,7 +41,6 @@ type Command struct {
 	//	*Command_CreateToken
 	//	*Command_RevokeToken
 	//	*Command_Note
-	//	*Command_Quota
 	//	*Command_Bank
 	//	*Command_AdmitNanos
 	//	*Command_AdmitRevocationNanos
@@ -170,15 +169,6 @@ func (x *Command) GetNote() string {
 		}
 	}
 	return ""
-}
-
-func (x *Command) GetQuota() *QuotaCommand {
-	if x != nil {
-		if x, ok := x.Kind.(*Command_Quota); ok {
-			return x.Quota
-		}
-	}
-	return nil
 }
 
 func (x *Command) GetBank() *BankCommand {
@@ -327,10 +317,6 @@ type Command_Note struct {
 	Note string `protobuf:"bytes,7,opt,name=note,proto3,oneof"`
 }
 
-type Command_Quota struct {
-	Quota *QuotaCommand `protobuf:"bytes,20,opt,name=quota,proto3,oneof"`
-}
-
 type Command_Bank struct {
 	Bank *BankCommand `protobuf:"bytes,21,opt,name=bank,proto3,oneof"`
 }
@@ -401,8 +387,6 @@ func (*Command_CreateToken) isCommand_Kind() {}
 func (*Command_RevokeToken) isCommand_Kind() {}
 
 func (*Command_Note) isCommand_Kind() {}
-
-func (*Command_Quota) isCommand_Kind() {}
 
 func (*Command_Bank) isCommand_Kind() {}
 
@@ -1730,7 +1714,7 @@ var File_tollgate_node_v1_command_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1etollgate/node/v1/command.proto\x12\x10tollgate.node.v1\x1a\x1btollgate/node/v1/bank.proto\x1a\x1btollgate/node/v1/feed.proto\x1a\x1ctollgate/node/v1/quota.proto\x1a\x1dtollgate/node/v1/replog.proto\x1a\x1dtollgate/node/v1/update.proto\x1a\x1ctollgate/node/v1/usage.proto\x1a\x17tollgate/v1/admin.proto\x1a\x18tollgate/v1/change.proto\x1a\x18tollgate/v1/region.proto\"\xed\t\n" +
+	"\x1etollgate/node/v1/command.proto\x12\x10tollgate.node.v1\x1a\x1btollgate/node/v1/bank.proto\x1a\x1btollgate/node/v1/feed.proto\x1a\x1dtollgate/node/v1/replog.proto\x1a\x1dtollgate/node/v1/update.proto\x1a\x1ctollgate/node/v1/usage.proto\x1a\x17tollgate/v1/admin.proto\x1a\x18tollgate/v1/change.proto\x1a\x18tollgate/v1/region.proto\"\xbb\t\n" +
 	"\aCommand\x120\n" +
 	"\x06author\x18\x01 \x01(\v2\x18.tollgate.node.v1.AuthorR\x06author\x12:\n" +
 	"\treopening\x18\x90\x03 \x01(\v2\x1b.tollgate.node.v1.ReopeningR\treopening\x12(\n" +
@@ -1740,8 +1724,7 @@ const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	"\bsessions\x18\x04 \x01(\v2\x1e.tollgate.node.v1.SessionBatchH\x00R\bsessions\x12?\n" +
 	"\fcreate_token\x18\x05 \x01(\v2\x1a.tollgate.node.v1.NewTokenH\x00R\vcreateToken\x12#\n" +
 	"\frevoke_token\x18\x06 \x01(\tH\x00R\vrevokeToken\x12\x14\n" +
-	"\x04note\x18\a \x01(\tH\x00R\x04note\x126\n" +
-	"\x05quota\x18\x14 \x01(\v2\x1e.tollgate.node.v1.QuotaCommandH\x00R\x05quota\x123\n" +
+	"\x04note\x18\a \x01(\tH\x00R\x04note\x123\n" +
 	"\x04bank\x18\x15 \x01(\v2\x1d.tollgate.node.v1.BankCommandH\x00R\x04bank\x12!\n" +
 	"\vadmit_nanos\x18\t \x01(\x03H\x00R\n" +
 	"admitNanos\x127\n" +
@@ -1762,7 +1745,7 @@ const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	" \x01(\v2!.tollgate.v1.RestoreClaimsRequestH\x00R\rrestoreClaims\x12K\n" +
 	"\x0efinish_restore\x18\xa4\r \x01(\v2!.tollgate.v1.FinishRestoreRequestH\x00R\rfinishRestoreB\x06\n" +
 	"\x04kindB\x10\n" +
-	"\x0e_token_made_byJ\x04\b\b\x10\t\"3\n" +
+	"\x0e_token_made_byJ\x04\b\b\x10\tJ\x04\b\x14\x10\x15\"3\n" +
 	"\tReopening\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\"\xc4\x01\n" +
@@ -1909,21 +1892,20 @@ var file_tollgate_node_v1_command_proto_goTypes = []any{
 	(*AuditAccount)(nil),            // 14: tollgate.node.v1.AuditAccount
 	(*AuditDetail)(nil),             // 15: tollgate.node.v1.AuditDetail
 	(*SessionBatch)(nil),            // 16: tollgate.node.v1.SessionBatch
-	(*QuotaCommand)(nil),            // 17: tollgate.node.v1.QuotaCommand
-	(*BankCommand)(nil),             // 18: tollgate.node.v1.BankCommand
-	(*v1.Plan)(nil),                 // 19: tollgate.v1.Plan
-	(*UsageCommand)(nil),            // 20: tollgate.node.v1.UsageCommand
-	(*v1.PutRegionRequest)(nil),     // 21: tollgate.v1.PutRegionRequest
-	(*v1.Region)(nil),               // 22: tollgate.v1.Region
-	(*v1.RestoreClaimsRequest)(nil), // 23: tollgate.v1.RestoreClaimsRequest
-	(*v1.FinishRestoreRequest)(nil), // 24: tollgate.v1.FinishRestoreRequest
-	(*v1.Change)(nil),               // 25: tollgate.v1.Change
-	(*v1.KeyProfile)(nil),           // 26: tollgate.v1.KeyProfile
-	(*Keys)(nil),                    // 27: tollgate.node.v1.Keys
-	(*v1.Token)(nil),                // 28: tollgate.v1.Token
-	(*Position)(nil),                // 29: tollgate.node.v1.Position
-	(*VersionRange)(nil),            // 30: tollgate.node.v1.VersionRange
-	(*v1.Totals)(nil),               // 31: tollgate.v1.Totals
+	(*BankCommand)(nil),             // 17: tollgate.node.v1.BankCommand
+	(*v1.Plan)(nil),                 // 18: tollgate.v1.Plan
+	(*UsageCommand)(nil),            // 19: tollgate.node.v1.UsageCommand
+	(*v1.PutRegionRequest)(nil),     // 20: tollgate.v1.PutRegionRequest
+	(*v1.Region)(nil),               // 21: tollgate.v1.Region
+	(*v1.RestoreClaimsRequest)(nil), // 22: tollgate.v1.RestoreClaimsRequest
+	(*v1.FinishRestoreRequest)(nil), // 23: tollgate.v1.FinishRestoreRequest
+	(*v1.Change)(nil),               // 24: tollgate.v1.Change
+	(*v1.KeyProfile)(nil),           // 25: tollgate.v1.KeyProfile
+	(*Keys)(nil),                    // 26: tollgate.node.v1.Keys
+	(*v1.Token)(nil),                // 27: tollgate.v1.Token
+	(*Position)(nil),                // 28: tollgate.node.v1.Position
+	(*VersionRange)(nil),            // 29: tollgate.node.v1.VersionRange
+	(*v1.Totals)(nil),               // 30: tollgate.v1.Totals
 }
 var file_tollgate_node_v1_command_proto_depIdxs = []int32{
 	5,  // 0: tollgate.node.v1.Command.author:type_name -> tollgate.node.v1.Author
@@ -1932,31 +1914,30 @@ var file_tollgate_node_v1_command_proto_depIdxs = []int32{
 	8,  // 3: tollgate.node.v1.Command.import:type_name -> tollgate.node.v1.Import
 	16, // 4: tollgate.node.v1.Command.sessions:type_name -> tollgate.node.v1.SessionBatch
 	9,  // 5: tollgate.node.v1.Command.create_token:type_name -> tollgate.node.v1.NewToken
-	17, // 6: tollgate.node.v1.Command.quota:type_name -> tollgate.node.v1.QuotaCommand
-	18, // 7: tollgate.node.v1.Command.bank:type_name -> tollgate.node.v1.BankCommand
-	19, // 8: tollgate.node.v1.Command.stage_plan:type_name -> tollgate.v1.Plan
-	20, // 9: tollgate.node.v1.Command.usage:type_name -> tollgate.node.v1.UsageCommand
-	2,  // 10: tollgate.node.v1.Command.fetched_keys:type_name -> tollgate.node.v1.FetchedKeys
-	21, // 11: tollgate.node.v1.Command.put_region:type_name -> tollgate.v1.PutRegionRequest
-	22, // 12: tollgate.node.v1.Command.retire_region:type_name -> tollgate.v1.Region
-	23, // 13: tollgate.node.v1.Command.restore_claims:type_name -> tollgate.v1.RestoreClaimsRequest
-	24, // 14: tollgate.node.v1.Command.finish_restore:type_name -> tollgate.v1.FinishRestoreRequest
-	4,  // 15: tollgate.node.v1.KeySetHistory.sightings:type_name -> tollgate.node.v1.KeySetSighting
-	25, // 16: tollgate.node.v1.Edit.changes:type_name -> tollgate.v1.Change
-	7,  // 17: tollgate.node.v1.Edit.revocations:type_name -> tollgate.node.v1.Revocations
-	26, // 18: tollgate.node.v1.Import.fresh:type_name -> tollgate.v1.KeyProfile
-	27, // 19: tollgate.node.v1.Import.keys:type_name -> tollgate.node.v1.Keys
-	28, // 20: tollgate.node.v1.NewToken.token:type_name -> tollgate.v1.Token
-	29, // 21: tollgate.node.v1.Head.position:type_name -> tollgate.node.v1.Position
-	30, // 22: tollgate.node.v1.Head.lost:type_name -> tollgate.node.v1.VersionRange
-	31, // 23: tollgate.node.v1.Head.totals:type_name -> tollgate.v1.Totals
-	11, // 24: tollgate.node.v1.Head.held_turns:type_name -> tollgate.node.v1.HeldTurns
-	25, // 25: tollgate.node.v1.AuditDetail.changes:type_name -> tollgate.v1.Change
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	17, // 6: tollgate.node.v1.Command.bank:type_name -> tollgate.node.v1.BankCommand
+	18, // 7: tollgate.node.v1.Command.stage_plan:type_name -> tollgate.v1.Plan
+	19, // 8: tollgate.node.v1.Command.usage:type_name -> tollgate.node.v1.UsageCommand
+	2,  // 9: tollgate.node.v1.Command.fetched_keys:type_name -> tollgate.node.v1.FetchedKeys
+	20, // 10: tollgate.node.v1.Command.put_region:type_name -> tollgate.v1.PutRegionRequest
+	21, // 11: tollgate.node.v1.Command.retire_region:type_name -> tollgate.v1.Region
+	22, // 12: tollgate.node.v1.Command.restore_claims:type_name -> tollgate.v1.RestoreClaimsRequest
+	23, // 13: tollgate.node.v1.Command.finish_restore:type_name -> tollgate.v1.FinishRestoreRequest
+	4,  // 14: tollgate.node.v1.KeySetHistory.sightings:type_name -> tollgate.node.v1.KeySetSighting
+	24, // 15: tollgate.node.v1.Edit.changes:type_name -> tollgate.v1.Change
+	7,  // 16: tollgate.node.v1.Edit.revocations:type_name -> tollgate.node.v1.Revocations
+	25, // 17: tollgate.node.v1.Import.fresh:type_name -> tollgate.v1.KeyProfile
+	26, // 18: tollgate.node.v1.Import.keys:type_name -> tollgate.node.v1.Keys
+	27, // 19: tollgate.node.v1.NewToken.token:type_name -> tollgate.v1.Token
+	28, // 20: tollgate.node.v1.Head.position:type_name -> tollgate.node.v1.Position
+	29, // 21: tollgate.node.v1.Head.lost:type_name -> tollgate.node.v1.VersionRange
+	30, // 22: tollgate.node.v1.Head.totals:type_name -> tollgate.v1.Totals
+	11, // 23: tollgate.node.v1.Head.held_turns:type_name -> tollgate.node.v1.HeldTurns
+	24, // 24: tollgate.node.v1.AuditDetail.changes:type_name -> tollgate.v1.Change
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_command_proto_init() }
@@ -1966,7 +1947,6 @@ func file_tollgate_node_v1_command_proto_init() {
 	}
 	file_tollgate_node_v1_bank_proto_init()
 	file_tollgate_node_v1_feed_proto_init()
-	file_tollgate_node_v1_quota_proto_init()
 	file_tollgate_node_v1_replog_proto_init()
 	file_tollgate_node_v1_update_proto_init()
 	file_tollgate_node_v1_usage_proto_init()
@@ -1977,7 +1957,6 @@ func file_tollgate_node_v1_command_proto_init() {
 		(*Command_CreateToken)(nil),
 		(*Command_RevokeToken)(nil),
 		(*Command_Note)(nil),
-		(*Command_Quota)(nil),
 		(*Command_Bank)(nil),
 		(*Command_AdmitNanos)(nil),
 		(*Command_AdmitRevocationNanos)(nil),

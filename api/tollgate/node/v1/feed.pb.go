@@ -44,8 +44,6 @@ type Ask struct {
 	FeedIndex uint64 `protobuf:"varint,221,opt,name=feed_index,json=feedIndex,proto3" json:"feed_index,omitempty"`
 	// One of the gate's listeners does not believe facts: it lacks `trust_facts`, or has a proxy of its own.
 	IgnoresFacts bool `protobuf:"varint,310,opt,name=ignores_facts,json=ignoresFacts,proto3" json:"ignores_facts,omitempty"`
-	// What the gate wants the log to note of its arrears, until it has. From format 10.
-	Arrears *ArrearsRow `protobuf:"bytes,520,opt,name=arrears,proto3" json:"arrears,omitempty"`
 	// A few issuers that lacked the signing key of a JWT since the last ask. Their providers may have just published it.
 	IssuersLackingKeys []string `protobuf:"bytes,1700,rep,name=issuers_lacking_keys,json=issuersLackingKeys,proto3" json:"issuers_lacking_keys,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -164,13 +162,6 @@ func (x *Ask) GetIgnoresFacts() bool {
 		return x.IgnoresFacts
 	}
 	return false
-}
-
-func (x *Ask) GetArrears() *ArrearsRow {
-	if x != nil {
-		return x.Arrears
-	}
-	return nil
 }
 
 func (x *Ask) GetIssuersLackingKeys() []string {
@@ -496,8 +487,6 @@ type Feed struct {
 	//	*Feed_Part
 	//	*Feed_Resume
 	Kind isFeed_Kind `protobuf_oneof:"kind"`
-	// What the entry changed in the quota ledger, or a part of the ledger in a snapshot. It may come alone.
-	Ledger *LedgerUpdate `protobuf:"bytes,5,opt,name=ledger,proto3" json:"ledger,omitempty"`
 	// The index of the entry, or of a snapshot's last entry, if that is above its version.
 	Index uint64 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
 	// The log's time at that entry. It tells apart the entries of two clusters that began from copies of the same disks.
@@ -590,13 +579,6 @@ func (x *Feed) GetResume() *Resume {
 		if x, ok := x.Kind.(*Feed_Resume); ok {
 			return x.Resume
 		}
-	}
-	return nil
-}
-
-func (x *Feed) GetLedger() *LedgerUpdate {
-	if x != nil {
-		return x.Ledger
 	}
 	return nil
 }
@@ -807,29 +789,28 @@ func (x *Chapters) GetGaps() []*VersionRange {
 	return nil
 }
 
-// LedgerFeed reads only the ledger's part of a Feed.
-type LedgerFeed struct {
+// BookFeed reads only the book's part of a Feed.
+type BookFeed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ledger        *LedgerUpdate          `protobuf:"bytes,5,opt,name=ledger,proto3" json:"ledger,omitempty"`
 	Book          *BookUpdate            `protobuf:"bytes,9,opt,name=book,proto3" json:"book,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *LedgerFeed) Reset() {
-	*x = LedgerFeed{}
+func (x *BookFeed) Reset() {
+	*x = BookFeed{}
 	mi := &file_tollgate_node_v1_feed_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *LedgerFeed) String() string {
+func (x *BookFeed) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*LedgerFeed) ProtoMessage() {}
+func (*BookFeed) ProtoMessage() {}
 
-func (x *LedgerFeed) ProtoReflect() protoreflect.Message {
+func (x *BookFeed) ProtoReflect() protoreflect.Message {
 	mi := &file_tollgate_node_v1_feed_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -841,19 +822,12 @@ func (x *LedgerFeed) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use LedgerFeed.ProtoReflect.Descriptor instead.
-func (*LedgerFeed) Descriptor() ([]byte, []int) {
+// Deprecated: Use BookFeed.ProtoReflect.Descriptor instead.
+func (*BookFeed) Descriptor() ([]byte, []int) {
 	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *LedgerFeed) GetLedger() *LedgerUpdate {
-	if x != nil {
-		return x.Ledger
-	}
-	return nil
-}
-
-func (x *LedgerFeed) GetBook() *BookUpdate {
+func (x *BookFeed) GetBook() *BookUpdate {
 	if x != nil {
 		return x.Book
 	}
@@ -1529,7 +1503,7 @@ var File_tollgate_node_v1_feed_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x1btollgate/node/v1/feed.proto\x12\x10tollgate.node.v1\x1a\x1btollgate/node/v1/bank.proto\x1a\x1btollgate/node/v1/long.proto\x1a\x1ctollgate/node/v1/quota.proto\x1a\x1dtollgate/node/v1/update.proto\"\xdb\x03\n" +
+	"\x1btollgate/node/v1/feed.proto\x12\x10tollgate.node.v1\x1a\x1btollgate/node/v1/bank.proto\x1a\x1dtollgate/node/v1/update.proto\"\xaa\x03\n" +
 	"\x03Ask\x12\x14\n" +
 	"\x05asked\x18\x01 \x01(\x03R\x05asked\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1f\n" +
@@ -1547,11 +1521,10 @@ const file_tollgate_node_v1_feed_proto_rawDesc = "" +
 	"\ahistory\x18\xdc\x01 \x01(\x06R\ahistory\x12\x1e\n" +
 	"\n" +
 	"feed_index\x18\xdd\x01 \x01(\x04R\tfeedIndex\x12$\n" +
-	"\rignores_facts\x18\xb6\x02 \x01(\bR\fignoresFacts\x127\n" +
-	"\aarrears\x18\x88\x04 \x01(\v2\x1c.tollgate.node.v1.ArrearsRowR\aarrears\x121\n" +
+	"\rignores_facts\x18\xb6\x02 \x01(\bR\fignoresFacts\x121\n" +
 	"\x14issuers_lacking_keys\x18\xa4\r \x03(\tR\x12issuersLackingKeysB\n" +
 	"\n" +
-	"\b_chapter\"\x99\x03\n" +
+	"\b_chapterJ\x06\b\x88\x04\x10\x89\x04\"\x99\x03\n" +
 	"\x05Proof\x12\x14\n" +
 	"\x05asked\x18\x01 \x01(\x03R\x05asked\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x18\n" +
@@ -1583,20 +1556,19 @@ const file_tollgate_node_v1_feed_proto_rawDesc = "" +
 	"\b_chapter\"@\n" +
 	"\x06Resume\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x06R\bsnapshot\x12\x1a\n" +
-	"\bmessages\x18\x02 \x01(\x04R\bmessages\"\x93\x04\n" +
+	"\bmessages\x18\x02 \x01(\x04R\bmessages\"\xe1\x03\n" +
 	"\x04Feed\x12H\n" +
 	"\x0esnapshot_start\x18\x01 \x01(\v2\x1f.tollgate.node.v1.SnapshotStartH\x00R\rsnapshotStart\x12B\n" +
 	"\fsnapshot_end\x18\x02 \x01(\v2\x1d.tollgate.node.v1.SnapshotEndH\x00R\vsnapshotEnd\x122\n" +
 	"\x06update\x18\x03 \x01(\v2\x18.tollgate.node.v1.UpdateH\x00R\x06update\x12,\n" +
 	"\x04part\x18\x04 \x01(\v2\x16.tollgate.node.v1.PartH\x00R\x04part\x122\n" +
-	"\x06resume\x18\b \x01(\v2\x18.tollgate.node.v1.ResumeH\x00R\x06resume\x126\n" +
-	"\x06ledger\x18\x05 \x01(\v2\x1e.tollgate.node.v1.LedgerUpdateR\x06ledger\x12\x14\n" +
+	"\x06resume\x18\b \x01(\v2\x18.tollgate.node.v1.ResumeH\x00R\x06resume\x12\x14\n" +
 	"\x05index\x18\x06 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04time\x18\a \x01(\x03R\x04time\x12\x16\n" +
 	"\x06format\x18\x0f \x01(\rR\x06format\x123\n" +
 	"\achapter\x18< \x01(\v2\x19.tollgate.node.v1.ChapterR\achapter\x120\n" +
 	"\x04book\x18\t \x01(\v2\x1c.tollgate.node.v1.BookUpdateR\x04bookB\x06\n" +
-	"\x04kind\"\x98\x01\n" +
+	"\x04kindJ\x04\b\x05\x10\x06\"\x98\x01\n" +
 	"\aChapter\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x122\n" +
@@ -1605,10 +1577,8 @@ const file_tollgate_node_v1_feed_proto_rawDesc = "" +
 	"\bChapters\x125\n" +
 	"\bchapters\x18\x01 \x03(\v2\x19.tollgate.node.v1.ChapterR\bchapters\x123\n" +
 	"\x04lost\x18\xc3\x01 \x03(\v2\x1e.tollgate.node.v1.VersionRangeR\x04lost\x123\n" +
-	"\x04gaps\x18\xdc\x01 \x03(\v2\x1e.tollgate.node.v1.VersionRangeR\x04gaps\"v\n" +
-	"\n" +
-	"LedgerFeed\x126\n" +
-	"\x06ledger\x18\x05 \x01(\v2\x1e.tollgate.node.v1.LedgerUpdateR\x06ledger\x120\n" +
+	"\x04gaps\x18\xdc\x01 \x03(\v2\x1e.tollgate.node.v1.VersionRangeR\x04gaps\"<\n" +
+	"\bBookFeed\x120\n" +
 	"\x04book\x18\t \x01(\v2\x1c.tollgate.node.v1.BookUpdateR\x04book\"\xe7\x02\n" +
 	"\x04Part\x12\x12\n" +
 	"\x04rest\x18\x01 \x01(\fR\x04rest\x12\x1b\n" +
@@ -1679,7 +1649,7 @@ var file_tollgate_node_v1_feed_proto_goTypes = []any{
 	(*Feed)(nil),            // 4: tollgate.node.v1.Feed
 	(*Chapter)(nil),         // 5: tollgate.node.v1.Chapter
 	(*Chapters)(nil),        // 6: tollgate.node.v1.Chapters
-	(*LedgerFeed)(nil),      // 7: tollgate.node.v1.LedgerFeed
+	(*BookFeed)(nil),        // 7: tollgate.node.v1.BookFeed
 	(*Part)(nil),            // 8: tollgate.node.v1.Part
 	(*Column)(nil),          // 9: tollgate.node.v1.Column
 	(*SnapshotStart)(nil),   // 10: tollgate.node.v1.SnapshotStart
@@ -1690,44 +1660,39 @@ var file_tollgate_node_v1_feed_proto_goTypes = []any{
 	(*SessionBatch)(nil),    // 15: tollgate.node.v1.SessionBatch
 	(*SessionResult)(nil),   // 16: tollgate.node.v1.SessionResult
 	(*SavedTail_Entry)(nil), // 17: tollgate.node.v1.SavedTail.Entry
-	(*ArrearsRow)(nil),      // 18: tollgate.node.v1.ArrearsRow
-	(*Update)(nil),          // 19: tollgate.node.v1.Update
-	(*LedgerUpdate)(nil),    // 20: tollgate.node.v1.LedgerUpdate
-	(*BookUpdate)(nil),      // 21: tollgate.node.v1.BookUpdate
-	(*Sessions)(nil),        // 22: tollgate.node.v1.Sessions
+	(*Update)(nil),          // 18: tollgate.node.v1.Update
+	(*BookUpdate)(nil),      // 19: tollgate.node.v1.BookUpdate
+	(*Sessions)(nil),        // 20: tollgate.node.v1.Sessions
 }
 var file_tollgate_node_v1_feed_proto_depIdxs = []int32{
-	18, // 0: tollgate.node.v1.Ask.arrears:type_name -> tollgate.node.v1.ArrearsRow
-	3,  // 1: tollgate.node.v1.Follow.resume:type_name -> tollgate.node.v1.Resume
-	10, // 2: tollgate.node.v1.Feed.snapshot_start:type_name -> tollgate.node.v1.SnapshotStart
-	11, // 3: tollgate.node.v1.Feed.snapshot_end:type_name -> tollgate.node.v1.SnapshotEnd
-	19, // 4: tollgate.node.v1.Feed.update:type_name -> tollgate.node.v1.Update
-	8,  // 5: tollgate.node.v1.Feed.part:type_name -> tollgate.node.v1.Part
-	3,  // 6: tollgate.node.v1.Feed.resume:type_name -> tollgate.node.v1.Resume
-	20, // 7: tollgate.node.v1.Feed.ledger:type_name -> tollgate.node.v1.LedgerUpdate
-	5,  // 8: tollgate.node.v1.Feed.chapter:type_name -> tollgate.node.v1.Chapter
-	21, // 9: tollgate.node.v1.Feed.book:type_name -> tollgate.node.v1.BookUpdate
-	12, // 10: tollgate.node.v1.Chapter.lost:type_name -> tollgate.node.v1.VersionRange
-	12, // 11: tollgate.node.v1.Chapter.gaps:type_name -> tollgate.node.v1.VersionRange
-	5,  // 12: tollgate.node.v1.Chapters.chapters:type_name -> tollgate.node.v1.Chapter
-	12, // 13: tollgate.node.v1.Chapters.lost:type_name -> tollgate.node.v1.VersionRange
-	12, // 14: tollgate.node.v1.Chapters.gaps:type_name -> tollgate.node.v1.VersionRange
-	20, // 15: tollgate.node.v1.LedgerFeed.ledger:type_name -> tollgate.node.v1.LedgerUpdate
-	21, // 16: tollgate.node.v1.LedgerFeed.book:type_name -> tollgate.node.v1.BookUpdate
-	9,  // 17: tollgate.node.v1.Part.key_gaps:type_name -> tollgate.node.v1.Column
-	9,  // 18: tollgate.node.v1.Part.key_profiles:type_name -> tollgate.node.v1.Column
-	9,  // 19: tollgate.node.v1.Part.key_expiries:type_name -> tollgate.node.v1.Column
-	9,  // 20: tollgate.node.v1.Part.session_gaps:type_name -> tollgate.node.v1.Column
-	12, // 21: tollgate.node.v1.SnapshotStart.lost:type_name -> tollgate.node.v1.VersionRange
-	5,  // 22: tollgate.node.v1.SnapshotStart.chapters:type_name -> tollgate.node.v1.Chapter
-	17, // 23: tollgate.node.v1.SavedTail.entries:type_name -> tollgate.node.v1.SavedTail.Entry
-	22, // 24: tollgate.node.v1.SessionBatch.start:type_name -> tollgate.node.v1.Sessions
-	22, // 25: tollgate.node.v1.SessionBatch.end:type_name -> tollgate.node.v1.Sessions
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	3,  // 0: tollgate.node.v1.Follow.resume:type_name -> tollgate.node.v1.Resume
+	10, // 1: tollgate.node.v1.Feed.snapshot_start:type_name -> tollgate.node.v1.SnapshotStart
+	11, // 2: tollgate.node.v1.Feed.snapshot_end:type_name -> tollgate.node.v1.SnapshotEnd
+	18, // 3: tollgate.node.v1.Feed.update:type_name -> tollgate.node.v1.Update
+	8,  // 4: tollgate.node.v1.Feed.part:type_name -> tollgate.node.v1.Part
+	3,  // 5: tollgate.node.v1.Feed.resume:type_name -> tollgate.node.v1.Resume
+	5,  // 6: tollgate.node.v1.Feed.chapter:type_name -> tollgate.node.v1.Chapter
+	19, // 7: tollgate.node.v1.Feed.book:type_name -> tollgate.node.v1.BookUpdate
+	12, // 8: tollgate.node.v1.Chapter.lost:type_name -> tollgate.node.v1.VersionRange
+	12, // 9: tollgate.node.v1.Chapter.gaps:type_name -> tollgate.node.v1.VersionRange
+	5,  // 10: tollgate.node.v1.Chapters.chapters:type_name -> tollgate.node.v1.Chapter
+	12, // 11: tollgate.node.v1.Chapters.lost:type_name -> tollgate.node.v1.VersionRange
+	12, // 12: tollgate.node.v1.Chapters.gaps:type_name -> tollgate.node.v1.VersionRange
+	19, // 13: tollgate.node.v1.BookFeed.book:type_name -> tollgate.node.v1.BookUpdate
+	9,  // 14: tollgate.node.v1.Part.key_gaps:type_name -> tollgate.node.v1.Column
+	9,  // 15: tollgate.node.v1.Part.key_profiles:type_name -> tollgate.node.v1.Column
+	9,  // 16: tollgate.node.v1.Part.key_expiries:type_name -> tollgate.node.v1.Column
+	9,  // 17: tollgate.node.v1.Part.session_gaps:type_name -> tollgate.node.v1.Column
+	12, // 18: tollgate.node.v1.SnapshotStart.lost:type_name -> tollgate.node.v1.VersionRange
+	5,  // 19: tollgate.node.v1.SnapshotStart.chapters:type_name -> tollgate.node.v1.Chapter
+	17, // 20: tollgate.node.v1.SavedTail.entries:type_name -> tollgate.node.v1.SavedTail.Entry
+	20, // 21: tollgate.node.v1.SessionBatch.start:type_name -> tollgate.node.v1.Sessions
+	20, // 22: tollgate.node.v1.SessionBatch.end:type_name -> tollgate.node.v1.Sessions
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_feed_proto_init() }
@@ -1736,8 +1701,6 @@ func file_tollgate_node_v1_feed_proto_init() {
 		return
 	}
 	file_tollgate_node_v1_bank_proto_init()
-	file_tollgate_node_v1_long_proto_init()
-	file_tollgate_node_v1_quota_proto_init()
 	file_tollgate_node_v1_update_proto_init()
 	file_tollgate_node_v1_feed_proto_msgTypes[0].OneofWrappers = []any{}
 	file_tollgate_node_v1_feed_proto_msgTypes[2].OneofWrappers = []any{}

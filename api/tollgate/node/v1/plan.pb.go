@@ -30,13 +30,8 @@ type Slot struct {
 	Number uint32 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	// It names no tenant.
 	Limit *v1.Limit `protobuf:"bytes,2,opt,name=limit,proto3" json:"limit,omitempty"`
-	// Zero while the limit is in force. Otherwise no window opens that starts at this time or later:
-	// it is 1 while the slot is staged, and a time of `epoch` once the limit has been removed.
-	Closes int64       `protobuf:"varint,3,opt,name=closes,proto3" json:"closes,omitempty"`
-	Epoch  uint64      `protobuf:"fixed64,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Edits  *LimitEdits `protobuf:"bytes,85,opt,name=edits,proto3" json:"edits,omitempty"`
-	// It was staged in format 9, and has never been in force. See ledger.Terms.
-	Aside         bool `protobuf:"varint,300,opt,name=aside,proto3" json:"aside,omitempty"`
+	// Zero while the limit is in force. It is 1 while the slot is staged, and higher once the limit has been removed.
+	Closes        int64 `protobuf:"varint,3,opt,name=closes,proto3" json:"closes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -92,233 +87,6 @@ func (x *Slot) GetCloses() int64 {
 	return 0
 }
 
-func (x *Slot) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *Slot) GetEdits() *LimitEdits {
-	if x != nil {
-		return x.Edits
-	}
-	return nil
-}
-
-func (x *Slot) GetAside() bool {
-	if x != nil {
-		return x.Aside
-	}
-	return false
-}
-
-// LimitEdits is what the ledger remembers of the edits to a limit of under an hour. See ledger.Edits.
-type LimitEdits struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Epoch     uint64                 `protobuf:"fixed64,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Lowered   int64                  `protobuf:"varint,2,opt,name=lowered,proto3" json:"lowered,omitempty"`
-	Ceiling   int64                  `protobuf:"varint,3,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
-	PinnedEnd int64                  `protobuf:"varint,4,opt,name=pinned_end,json=pinnedEnd,proto3" json:"pinned_end,omitempty"`
-	Pin       int64                  `protobuf:"varint,5,opt,name=pin,proto3" json:"pin,omitempty"`
-	// For a bucket: see account.Toll.
-	Toll    int64 `protobuf:"zigzag64,150,opt,name=toll,proto3" json:"toll,omitempty"`
-	Slowing int64 `protobuf:"zigzag64,151,opt,name=slowing,proto3" json:"slowing,omitempty"`
-	Shrink  int64 `protobuf:"zigzag64,250,opt,name=shrink,proto3" json:"shrink,omitempty"`
-	// When the limit last ceased to be a shadow.
-	Enforced int64 `protobuf:"varint,251,opt,name=enforced,proto3" json:"enforced,omitempty"`
-	// For a bucket that each subject has: see account.Past.
-	Past []*EraRow `protobuf:"bytes,1103,rep,name=past,proto3" json:"past,omitempty"`
-	Paid int64     `protobuf:"varint,1104,opt,name=paid,proto3" json:"paid,omitempty"`
-	// The index of the last entry that may have lowered or enforced a short window.
-	TightenedIn   uint64 `protobuf:"varint,340,opt,name=tightened_in,json=tightenedIn,proto3" json:"tightened_in,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LimitEdits) Reset() {
-	*x = LimitEdits{}
-	mi := &file_tollgate_node_v1_plan_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LimitEdits) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LimitEdits) ProtoMessage() {}
-
-func (x *LimitEdits) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_plan_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LimitEdits.ProtoReflect.Descriptor instead.
-func (*LimitEdits) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_plan_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *LimitEdits) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *LimitEdits) GetLowered() int64 {
-	if x != nil {
-		return x.Lowered
-	}
-	return 0
-}
-
-func (x *LimitEdits) GetCeiling() int64 {
-	if x != nil {
-		return x.Ceiling
-	}
-	return 0
-}
-
-func (x *LimitEdits) GetPinnedEnd() int64 {
-	if x != nil {
-		return x.PinnedEnd
-	}
-	return 0
-}
-
-func (x *LimitEdits) GetPin() int64 {
-	if x != nil {
-		return x.Pin
-	}
-	return 0
-}
-
-func (x *LimitEdits) GetToll() int64 {
-	if x != nil {
-		return x.Toll
-	}
-	return 0
-}
-
-func (x *LimitEdits) GetSlowing() int64 {
-	if x != nil {
-		return x.Slowing
-	}
-	return 0
-}
-
-func (x *LimitEdits) GetShrink() int64 {
-	if x != nil {
-		return x.Shrink
-	}
-	return 0
-}
-
-func (x *LimitEdits) GetEnforced() int64 {
-	if x != nil {
-		return x.Enforced
-	}
-	return 0
-}
-
-func (x *LimitEdits) GetPast() []*EraRow {
-	if x != nil {
-		return x.Past
-	}
-	return nil
-}
-
-func (x *LimitEdits) GetPaid() int64 {
-	if x != nil {
-		return x.Paid
-	}
-	return 0
-}
-
-func (x *LimitEdits) GetTightenedIn() uint64 {
-	if x != nil {
-		return x.TightenedIn
-	}
-	return 0
-}
-
-// EraRow is an account.Era.
-type EraRow struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          int64                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
-	Gain          int64                  `protobuf:"varint,2,opt,name=gain,proto3" json:"gain,omitempty"`
-	Slowest       int64                  `protobuf:"varint,3,opt,name=slowest,proto3" json:"slowest,omitempty"`
-	Burst         int64                  `protobuf:"varint,4,opt,name=burst,proto3" json:"burst,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *EraRow) Reset() {
-	*x = EraRow{}
-	mi := &file_tollgate_node_v1_plan_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *EraRow) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*EraRow) ProtoMessage() {}
-
-func (x *EraRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_plan_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use EraRow.ProtoReflect.Descriptor instead.
-func (*EraRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_plan_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *EraRow) GetFrom() int64 {
-	if x != nil {
-		return x.From
-	}
-	return 0
-}
-
-func (x *EraRow) GetGain() int64 {
-	if x != nil {
-		return x.Gain
-	}
-	return 0
-}
-
-func (x *EraRow) GetSlowest() int64 {
-	if x != nil {
-		return x.Slowest
-	}
-	return 0
-}
-
-func (x *EraRow) GetBurst() int64 {
-	if x != nil {
-		return x.Burst
-	}
-	return 0
-}
-
 // PlanAccounts lists all of a tenant's accounts that follow slots. The two columns are of equal length.
 type PlanAccounts struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -333,7 +101,7 @@ type PlanAccounts struct {
 
 func (x *PlanAccounts) Reset() {
 	*x = PlanAccounts{}
-	mi := &file_tollgate_node_v1_plan_proto_msgTypes[3]
+	mi := &file_tollgate_node_v1_plan_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -345,7 +113,7 @@ func (x *PlanAccounts) String() string {
 func (*PlanAccounts) ProtoMessage() {}
 
 func (x *PlanAccounts) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_plan_proto_msgTypes[3]
+	mi := &file_tollgate_node_v1_plan_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -358,7 +126,7 @@ func (x *PlanAccounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanAccounts.ProtoReflect.Descriptor instead.
 func (*PlanAccounts) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_plan_proto_rawDescGZIP(), []int{3}
+	return file_tollgate_node_v1_plan_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *PlanAccounts) GetTenant() string {
@@ -409,7 +177,7 @@ type PlanRow struct {
 
 func (x *PlanRow) Reset() {
 	*x = PlanRow{}
-	mi := &file_tollgate_node_v1_plan_proto_msgTypes[4]
+	mi := &file_tollgate_node_v1_plan_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -421,7 +189,7 @@ func (x *PlanRow) String() string {
 func (*PlanRow) ProtoMessage() {}
 
 func (x *PlanRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_plan_proto_msgTypes[4]
+	mi := &file_tollgate_node_v1_plan_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -434,7 +202,7 @@ func (x *PlanRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanRow.ProtoReflect.Descriptor instead.
 func (*PlanRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_plan_proto_rawDescGZIP(), []int{4}
+	return file_tollgate_node_v1_plan_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *PlanRow) GetPlan() *v1.Plan {
@@ -491,7 +259,7 @@ type PlanSweep struct {
 
 func (x *PlanSweep) Reset() {
 	*x = PlanSweep{}
-	mi := &file_tollgate_node_v1_plan_proto_msgTypes[5]
+	mi := &file_tollgate_node_v1_plan_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -503,7 +271,7 @@ func (x *PlanSweep) String() string {
 func (*PlanSweep) ProtoMessage() {}
 
 func (x *PlanSweep) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_plan_proto_msgTypes[5]
+	mi := &file_tollgate_node_v1_plan_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -516,7 +284,7 @@ func (x *PlanSweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanSweep.ProtoReflect.Descriptor instead.
 func (*PlanSweep) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_plan_proto_rawDescGZIP(), []int{5}
+	return file_tollgate_node_v1_plan_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PlanSweep) GetAfter() string {
@@ -537,34 +305,11 @@ var File_tollgate_node_v1_plan_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_plan_proto_rawDesc = "" +
 	"\n" +
-	"\x1btollgate/node/v1/plan.proto\x12\x10tollgate.node.v1\x1a\x18tollgate/v1/change.proto\"\xc1\x01\n" +
+	"\x1btollgate/node/v1/plan.proto\x12\x10tollgate.node.v1\x1a\x18tollgate/v1/change.proto\"t\n" +
 	"\x04Slot\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12(\n" +
 	"\x05limit\x18\x02 \x01(\v2\x12.tollgate.v1.LimitR\x05limit\x12\x16\n" +
-	"\x06closes\x18\x03 \x01(\x03R\x06closes\x12\x14\n" +
-	"\x05epoch\x18\x04 \x01(\x06R\x05epoch\x122\n" +
-	"\x05edits\x18U \x01(\v2\x1c.tollgate.node.v1.LimitEditsR\x05edits\x12\x15\n" +
-	"\x05aside\x18\xac\x02 \x01(\bR\x05aside\"\xd5\x02\n" +
-	"\n" +
-	"LimitEdits\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x18\n" +
-	"\alowered\x18\x02 \x01(\x03R\alowered\x12\x18\n" +
-	"\aceiling\x18\x03 \x01(\x03R\aceiling\x12\x1d\n" +
-	"\n" +
-	"pinned_end\x18\x04 \x01(\x03R\tpinnedEnd\x12\x10\n" +
-	"\x03pin\x18\x05 \x01(\x03R\x03pin\x12\x13\n" +
-	"\x04toll\x18\x96\x01 \x01(\x12R\x04toll\x12\x19\n" +
-	"\aslowing\x18\x97\x01 \x01(\x12R\aslowing\x12\x17\n" +
-	"\x06shrink\x18\xfa\x01 \x01(\x12R\x06shrink\x12\x1b\n" +
-	"\benforced\x18\xfb\x01 \x01(\x03R\benforced\x12-\n" +
-	"\x04past\x18\xcf\b \x03(\v2\x18.tollgate.node.v1.EraRowR\x04past\x12\x13\n" +
-	"\x04paid\x18\xd0\b \x01(\x03R\x04paid\x12\"\n" +
-	"\ftightened_in\x18\xd4\x02 \x01(\x04R\vtightenedIn\"`\n" +
-	"\x06EraRow\x12\x12\n" +
-	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x12\n" +
-	"\x04gain\x18\x02 \x01(\x03R\x04gain\x12\x18\n" +
-	"\aslowest\x18\x03 \x01(\x03R\aslowest\x12\x14\n" +
-	"\x05burst\x18\x04 \x01(\x03R\x05burst\"n\n" +
+	"\x06closes\x18\x03 \x01(\x03R\x06closesJ\x04\b\x04\x10\x05J\x04\bU\x10VJ\x06\b\xac\x02\x10\xad\x02\"n\n" +
 	"\fPlanAccounts\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05slots\x18\x02 \x03(\rR\x05slots\x12\x1a\n" +
@@ -593,28 +338,24 @@ func file_tollgate_node_v1_plan_proto_rawDescGZIP() []byte {
 	return file_tollgate_node_v1_plan_proto_rawDescData
 }
 
-var file_tollgate_node_v1_plan_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_tollgate_node_v1_plan_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_tollgate_node_v1_plan_proto_goTypes = []any{
 	(*Slot)(nil),         // 0: tollgate.node.v1.Slot
-	(*LimitEdits)(nil),   // 1: tollgate.node.v1.LimitEdits
-	(*EraRow)(nil),       // 2: tollgate.node.v1.EraRow
-	(*PlanAccounts)(nil), // 3: tollgate.node.v1.PlanAccounts
-	(*PlanRow)(nil),      // 4: tollgate.node.v1.PlanRow
-	(*PlanSweep)(nil),    // 5: tollgate.node.v1.PlanSweep
-	(*v1.Limit)(nil),     // 6: tollgate.v1.Limit
-	(*v1.Plan)(nil),      // 7: tollgate.v1.Plan
+	(*PlanAccounts)(nil), // 1: tollgate.node.v1.PlanAccounts
+	(*PlanRow)(nil),      // 2: tollgate.node.v1.PlanRow
+	(*PlanSweep)(nil),    // 3: tollgate.node.v1.PlanSweep
+	(*v1.Limit)(nil),     // 4: tollgate.v1.Limit
+	(*v1.Plan)(nil),      // 5: tollgate.v1.Plan
 }
 var file_tollgate_node_v1_plan_proto_depIdxs = []int32{
-	6, // 0: tollgate.node.v1.Slot.limit:type_name -> tollgate.v1.Limit
-	1, // 1: tollgate.node.v1.Slot.edits:type_name -> tollgate.node.v1.LimitEdits
-	2, // 2: tollgate.node.v1.LimitEdits.past:type_name -> tollgate.node.v1.EraRow
-	7, // 3: tollgate.node.v1.PlanRow.plan:type_name -> tollgate.v1.Plan
-	0, // 4: tollgate.node.v1.PlanRow.slots:type_name -> tollgate.node.v1.Slot
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	4, // 0: tollgate.node.v1.Slot.limit:type_name -> tollgate.v1.Limit
+	5, // 1: tollgate.node.v1.PlanRow.plan:type_name -> tollgate.v1.Plan
+	0, // 2: tollgate.node.v1.PlanRow.slots:type_name -> tollgate.node.v1.Slot
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_plan_proto_init() }
@@ -628,7 +369,7 @@ func file_tollgate_node_v1_plan_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_node_v1_plan_proto_rawDesc), len(file_tollgate_node_v1_plan_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -5,12 +5,14 @@
 package tollgatev1connect
 
 import (
-	connect "connectrpc.com/connect"
 	context "context"
 	errors "errors"
-	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	http "net/http"
 	strings "strings"
+
+	connect "connectrpc.com/connect"
+
+	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
 )
 
 // This is a compile-time assertion to ensure that this generated file and the connect package are
@@ -39,8 +41,7 @@ const (
 
 // OwnersServiceClient is a client for the tollgate.v1.OwnersService service.
 type OwnersServiceClient interface {
-	// Owners says which gate of this region has the quota of each shard of tenants. Any gate can decide any call,
-	// but one that is sent to its tenant's owner needs no other gate.
+	// Owners always gives the empty answer, which tells a router that any gate is as good as another for every tenant.
 	Owners(context.Context, *connect.Request[v1.OwnersRequest]) (*connect.Response[v1.OwnersResponse], error)
 }
 
@@ -76,8 +77,7 @@ func (c *ownersServiceClient) Owners(ctx context.Context, req *connect.Request[v
 
 // OwnersServiceHandler is an implementation of the tollgate.v1.OwnersService service.
 type OwnersServiceHandler interface {
-	// Owners says which gate of this region has the quota of each shard of tenants. Any gate can decide any call,
-	// but one that is sent to its tenant's owner needs no other gate.
+	// Owners always gives the empty answer, which tells a router that any gate is as good as another for every tenant.
 	Owners(context.Context, *connect.Request[v1.OwnersRequest]) (*connect.Response[v1.OwnersResponse], error)
 }
 
