@@ -84,7 +84,7 @@ func (d *Demand) claim(v *View) Claim {
 	case v.HasHome:
 	case d.burst > 0 && v.Now-d.burstAt < homeLasts:
 		return Claim{homePart * size, float64(d.burst), d.burstAt}
-	case float64(d.calls) >= usualAfter*v.Cost && d.run < d.calls/2:
+	case float64(d.calls) >= usualAfter*v.Cost && float64(d.run) < max(float64(d.calls)/2, usualAfter*v.Cost): // and they are not one burst
 		return Claim{Size: v.usual()}
 	}
 	return Claim{}
