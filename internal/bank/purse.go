@@ -76,7 +76,7 @@ type aside struct {
 	dryUntil book.Time
 	dryCost  float64
 	advance  float64   // what the latest window opened with
-	spaceAt  book.Time // when it last asked for a bucket to be topped up
+	spaceAt  book.Time // when it last asked to be topped up
 }
 
 // fetch starts to bring the cells of some accounts into the cache.

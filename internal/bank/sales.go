@@ -89,10 +89,8 @@ func (b *bank) topUp(g *guest) {
 		var v tuning.View
 		p := b.present(e)
 		if g.noticed && !g.leaving && b.view(e, &v) && p.gates != recalled && (e.Bucket || p.asOf == r.lot) {
-			units := upTo(e.demand.TopUp(&v, r.Report), p.left)
-			if e.Bucket {
-				units = min(units, r.Space)
-			} else {
+			units := upTo(e.demand.TopUp(&v, r.Report), min(p.left, r.Space))
+			if !e.Bucket {
 				units = math.Floor(units)
 			}
 			if units > 0 {

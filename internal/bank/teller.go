@@ -63,7 +63,8 @@ const (
 	heartbeat = 100 * time.Millisecond
 	// helloEvery is short, since an heir may hear that it is the bank only after its gates do.
 	helloEvery = 15 * time.Millisecond
-	// topUpWithin is how long a gate waits for a top-up before it offers a bucket's empty room again. Of two for the same room, one is lost.
+	// topUpWithin is how long a gate waits for a top-up before it asks for another. Of two for the same room of a bucket, one is lost,
+	// and one for each hop of a burst would empty a window's pool.
 	topUpWithin book.Time = 10
 	// sweepStep is how many accounts are visited at once, in work that covers them all.
 	sweepStep = 1024
@@ -154,16 +155,15 @@ func (t *teller) report(id uint32, low bool, now book.Time) {
 	if c.used+c.refused > 0 {
 		r.Span = max(book.Time(int32(uint32(now)-c.since)), 0)
 	}
-	if c.bucket {
-		if r.Space = max(c.tap.Room-c.latest.left, 0); !low {
-			c.low = tuning.LowLevel(c.tap.Room)
-		} else if aside := t.asides.at(id); now-aside.spaceAt < topUpWithin {
-			r.Space = 0
-		} else {
-			aside.spaceAt = now
-		}
-	} else {
-		r.lot, r.inLot = c.latest.asOf, float64(c.inLot)
+	if !c.bucket {
+		r.lot, r.inLot, r.Space = c.latest.asOf, float64(c.inLot), mostUnits
+	} else if r.Space = max(c.tap.Room-c.latest.left, 0); !low {
+		c.low = tuning.LowLevel(c.tap.Room)
+	}
+	if aside := t.asides.at(id); low && now-aside.spaceAt < topUpWithin {
+		r.Space = 0
+	} else if low {
+		aside.spaceAt = now
 	}
 	r.code(t.out.about(a, reportKind))
 	c.used, c.refused, c.inLot, c.since = 0, 0, 0, uint32(now)

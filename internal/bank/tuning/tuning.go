@@ -75,7 +75,7 @@ func (v *View) size(s book.Share) float64 {
 type Report struct {
 	Used, Refused float64
 	Span          book.Time
-	// These are set only if the gate is low. Space is a bucket's empty room.
+	// These are set only if the gate is low. Space is the most that it takes: of a bucket, its empty room.
 	Left, Space float64
 }
 
