@@ -91,7 +91,8 @@ func (b *bank) followReserve(e entry) {
 		w := b.window(e, p)
 		drawn, deposited := b.book.Granted(e.id, w, b.line)
 		if more := float64(drawn - p.drawn); more > 0 && !p.isBlank {
-			p.left, p.had, p.drawn = p.left+more, p.had+more, drawn
+			b.credit(e, p, more)
+			p.drawn = drawn
 			b.changed(e, p)
 			e.demand.Drew()
 		}

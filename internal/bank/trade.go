@@ -341,7 +341,7 @@ func (b *bank) prepare(g *gift) (e entry, d division, ok bool) {
 	}
 	ok = e.Bucket && b.fill(e, g.at) || !e.Bucket && b.open(e, g.at-1)
 	isUnitsOnly := g.lent == parts{} && g.repaid == parts{} // which need not wait for a seal
-	return e, d, ok && (isUnitsOnly || b.divideAt(e, max(b.changesFrom(e), g.at), &d))
+	return e, d, ok && !b.awaitsRaise(e, g) && (isUnitsOnly || b.divideAt(e, max(b.changesFrom(e), g.at), &d))
 }
 
 func (b *bank) canTake(g *gift) bool {
@@ -358,7 +358,7 @@ func (b *bank) takeGift(from int, g *gift) {
 	b.retries = true
 	mayBeSold := b.isBlank(e, g.at) // by an earlier bank that took this gift
 	if p := e.pile(g.lot); p != nil && !mayBeSold {
-		p.left, p.had = p.left+g.units, p.had+g.units
+		b.credit(e, p, g.units)
 	}
 	if (g.lent != parts{} || g.repaid != parts{}) && d.Deal.Lines[b.region] == b.line && stands(d.Deal, g.deal, b.region, from) {
 		b.takeShare(from, e, &d, g, mayBeSold)

@@ -94,6 +94,7 @@ Each page says how a bug showed, what caused it, how it was fixed, which test sh
 - [S1, S2 and S5: tunnels, and other spellings of a host](s1-s2-s5-tunnels-and-hosts.md)
 - [S20, S21 and S28: other signs in a header's name, and two faults of the TypeScript client](s20-header-signs.md)
 - [S22 to S26: more commands that did not do what they said](s22-commands.md)
+- [A thief's bank can make units for other regions](thief-makes-units.md)
 - [S29: two fixes let the thief of a gate's key do more](s29-thief-holds-up-bills.md)
 - [S3 and S4: a stranger stopped a gate through its reverse proxy, and one key filled its memory](s3-s4-reverse-proxy.md)
 - [S6: a revoked admin token kept what it had open](s6-revoked-admin-token.md)

@@ -92,6 +92,8 @@ Each page opens with its decision and whether that still stands.
 | [book](book.md) | What the log decides for banks: terms, deals, posts and reserves |
 | [bank-simulation](bank-simulation.md) | The adversary that plays the real banks, and the bugs that it found |
 | [bank-tuning](bank-tuning.md) | Regions trade by what a unit is worth, and how near 99.99% any escrow can come |
+| [stolen-banks](stolen-banks.md) | What a stolen gate key can do through the banks' commands and mail, and the bounds on that |
+| [unknown-plans](unknown-plans.md) | Refusing a rule that restricts a plan which does not exist |
 | [operating-banks](operating-banks.md) | Seeing where units are, reports of spending, reopening, and retiring a region |
 | [quota-second-design](quota-second-design.md) | Gates derive their own openings, and units travel as messages |
 | [learnt-homes](learnt-homes.md) | A home is learnt from one burst, and gets what other regions do not need |

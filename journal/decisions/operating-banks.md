@@ -1,6 +1,6 @@
 # What operators see of banks, and what they can do
 
-**`tollgate quota` and `limit reopen` ask the banks. `status` and the alerts read only the log. A grant raises one window's reserve, and is paid off if the line that it replaces returns.** It stands, behind `TOLLGATE_QUOTA=bank`.
+**`tollgate quota` and `limit reopen` ask the banks. `status` and the alerts read only the log. A grant raises one window's reserve, and is paid off if the line that it replaces returns.** It stands.
 
 ## The problem
 

@@ -16,6 +16,7 @@ import (
 // What subjects had used is not in the log. Gates bring it to their banks (bank/carried.go).
 
 // carriedLine holds what crashes had taken from a window before the migration, so that an operator can grant it again.
+// It also holds what forgotten lines have moved (forgotten.go).
 const carriedLine Line = math.MaxUint32
 
 // A Stop is what a migration knows of the whole of a stopped cluster.

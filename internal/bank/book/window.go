@@ -119,6 +119,11 @@ func (b *Book) balance(id uint32, w Window, t Time, late func(Line, int64)) (lim
 	return limit + b.highestLimit(id, max(min(t, w.End.Add(-lastOrders)-1), dealtAt)), out + again
 }
 
+// Ceiling returns the most of a window that all lines can have had together: its highest limit since it opened, with its raise.
+func (b *Book) Ceiling(id uint32, w Window) int64 {
+	return b.highestLimit(id, max(w.Start, b.accounts[id].Born)) + b.Raise(id, w)
+}
+
 // highestLimit returns the highest limit that an account has at t or later.
 func (b *Book) highestLimit(id uint32, t Time) (limit int64) {
 	var scratch [1]step
@@ -198,6 +203,7 @@ func (l *Ledger) move(m *nodev1.Move, mayDraw bool) {
 			total.drawn, total.deposited, total.replaced = total.drawn+draw, total.deposited+deposit, total.replaced-repaid
 			total.Report = report
 		})
+		l.foldForgotten(id)
 	}
 }
 
