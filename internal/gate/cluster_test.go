@@ -2,6 +2,7 @@ package gate
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -74,6 +75,7 @@ type letter struct {
 // inCluster runs a test in virtual time, on gates that are ready, a second into a window of a minute.
 // The first gate of each region is its bank. One whose name ends in "front" is a front.
 func inCluster(t *testing.T, names []string, test func(c *cluster, gates []*member)) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // on more, the race detector can crash (go.dev/issue/78156)
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(49 * time.Second)
 		c := newCluster(t)

@@ -42,6 +42,9 @@ type Line[Ticket any] interface {
 	Flush()
 }
 
+// A quickLine is a Line whose AnswerHeld never waits for the peer, and nor does FlushNow.
+type quickLine interface{ FlushNow() }
+
 // A Port is what the connections of one listener share.
 type Port struct {
 	gate    *gate.Gate
@@ -81,6 +84,7 @@ type exchange struct {
 type Reader[Ticket any] struct {
 	port    *Port
 	line    Line[Ticket]
+	quick   quickLine // the same, or nil
 	shedder overload.Shedder
 
 	// From Begin to End.
@@ -88,12 +92,13 @@ type Reader[Ticket any] struct {
 	pressed bool
 	spare   bool           // the next call is the run's first
 	tickets []Ticket       // of the batch
-	party   *party[Ticket] // nil until a call waits for a neighbour
+	party   *party[Ticket] // nil until a call waits for the bank
 }
 
 // NewReader returns the reader of a line.
 func NewReader[Ticket any](p *Port, line Line[Ticket]) *Reader[Ticket] {
-	return &Reader[Ticket]{port: p, line: line, shedder: overload.Shedder{Tenants: p.tenants, RefusalsPerDecision: refusalsPerDecision}}
+	quick, _ := line.(quickLine)
+	return &Reader[Ticket]{port: p, line: line, quick: quick, shedder: overload.Shedder{Tenants: p.tenants, RefusalsPerDecision: refusalsPerDecision}}
 }
 
 // Begin starts a run of calls, which have waited so long.

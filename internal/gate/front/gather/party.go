@@ -20,12 +20,20 @@ func (r *Reader[Ticket]) borrow(t Ticket, x *exchange) {
 	}
 	if r.party == nil {
 		p := new(party[Ticket])
-		// The answers are written by another goroutine, so that a peer who does not read cannot hold up the bank's lane.
-		r.party, p.answered, p.task = p, func() { go p.task() }, p.resume
+		r.party, p.answered, p.task = p, p.answer, p.resume
 	}
 	p := r.party
 	p.reader, p.tickets, p.exchanges = r, append(p.tickets, t), append(p.exchanges, x)
 	p.needs.Add(&x.Answer)
+}
+
+// answer runs on whichever goroutine has brought the last receipt. A peer who does not read must not hold that up.
+func (p *party[Ticket]) answer() {
+	if p.reader.quick != nil {
+		p.resume()
+	} else {
+		go p.task()
+	}
 }
 
 // resume answers the calls. The few that must wait again do so one by one.
@@ -44,5 +52,9 @@ func (p *party[Ticket]) resume() {
 	clear(p.exchanges)
 	p.reader, p.tickets, p.exchanges = nil, p.tickets[:0], p.exchanges[:0]
 	port.parties.Put(p)
-	r.line.Flush()
+	if r.quick != nil {
+		r.quick.FlushNow()
+	} else {
+		r.line.Flush()
+	}
 }

@@ -291,6 +291,9 @@ func (c *Call) vacate() {
 // reader is at work and soon will.
 func (c *Call) Flush() { c.conn.flush() }
 
+// FlushNow is Flush, but never waits for the peer.
+func (c *Call) FlushNow() { c.conn.flushNow() }
+
 // FlushSoon first lets other goroutines add to what is queued.
 func (c *Call) FlushSoon() {
 	runtime.Gosched()

@@ -10,6 +10,8 @@ import (
 	"sync"
 
 	"golang.org/x/net/http2"
+
+	"github.com/tollgate/tollgate/internal/sys/socket"
 )
 
 const (
@@ -25,6 +27,7 @@ var errWindow = http2.ConnectionError(http2.ErrCodeFlowControl)
 // without the lock. Frames are written to memory, which cannot fail.
 type sender struct {
 	peer, socket net.Conn // the same, but for TLS
+	bare         net.Conn // that which socket.WriteNow can write to; nil with TLS
 
 	mu       sync.Mutex
 	moved    sync.Cond // bytes have left, or a call has
@@ -41,8 +44,22 @@ type sender struct {
 
 func newSender(peer, socket net.Conn) *sender {
 	s := &sender{peer: peer, socket: socket, calls: map[uint32]*Call{}, window: firstWindow, callWindow: firstWindow}
+	if peer == socket {
+		s.bare = bare(socket)
+	}
 	s.moved.L, s.frames = &s.mu, http2.NewFramer(&s.queued, nil)
 	return s
+}
+
+// bare returns the innermost wrapper of a connection, or the connection if it has none.
+func bare(c net.Conn) net.Conn {
+	type wrapper interface{ NetConn() net.Conn }
+	if w, ok := c.(wrapper); ok {
+		if _, ok := w.NetConn().(wrapper); ok {
+			return bare(w.NetConn())
+		}
+	}
+	return c
 }
 
 func (s *sender) write(frame func(*http2.Framer)) {
@@ -52,19 +69,53 @@ func (s *sender) write(frame func(*http2.Framer)) {
 }
 
 func (s *sender) flush() {
+	for s.beginWrite() {
+		s.writeRest()
+	}
+}
+
+// flushNow is flush for a goroutine that must not wait for the peer. It leaves to another what the socket does not take at once.
+func (s *sender) flushNow() {
+	if !s.beginWrite() {
+		return
+	}
+	if s.writing.Next(socket.WriteNow(s.bare, s.writing.Bytes())); s.writing.Len() == 0 {
+		if s.endWrite(); !s.beginWrite() {
+			return
+		}
+	}
+	go func() {
+		s.writeRest()
+		s.flush()
+	}()
+}
+
+// beginWrite makes its caller the flusher of what is queued, unless that is nothing or another will write it.
+func (s *sender) beginWrite() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for !s.flushing && !s.reading && s.queued.Len() > 0 {
-		s.flushing, s.queued, s.writing = true, s.writing, s.queued
-		s.moved.Broadcast()
-		s.mu.Unlock()
-		if _, err := s.peer.Write(s.writing.Bytes()); err != nil {
-			s.socket.Close() // which the reader will notice
-		}
-		s.writing.Reset()
-		s.mu.Lock()
-		s.flushing = false
+	if s.flushing || s.reading || s.queued.Len() == 0 {
+		return false
 	}
+	s.flushing, s.queued, s.writing = true, s.writing, s.queued
+	s.moved.Broadcast()
+	return true
+}
+
+func (s *sender) writeRest() {
+	if _, err := s.peer.Write(s.writing.Bytes()); err != nil {
+		s.socket.Close() // which the reader will notice
+	}
+	s.endWrite()
+}
+
+// endWrite must be followed by beginWrite, since others have left what they queued to the flusher.
+func (s *sender) endWrite() {
+	s.writing.Reset()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.flushing = false
+	s.moved.Broadcast()
 }
 
 func (s *sender) setReading(reading bool) {

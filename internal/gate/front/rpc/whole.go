@@ -75,6 +75,9 @@ func (l Line) AnswerHeld(held Ticket, response []byte) { held.call.Answer(respon
 // Flush is Call.Flush.
 func (l Line) Flush() { l.conn.flush() }
 
+// FlushNow is Call.FlushNow.
+func (l Line) FlushNow() { l.conn.flushNow() }
+
 func (l Line) callOf(t Ticket) *Call {
 	if t.call != nil {
 		return t.call
