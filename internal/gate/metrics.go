@@ -55,7 +55,10 @@ func (g *Gate) Collect(out chan<- prometheus.Metric) {
 	for r := range policy.Reason(policy.Reasons) {
 		counter(sessionsMetric, g.tallies.sessions[r].Load(), r.Decision(), cmp.Or(r.String(), "none"))
 	}
-	g.collectBank(counter, gauge)
+	if !g.bankHangs() { // these would wait for it, and a gate that is stuck needs its other metrics most
+		g.collectBank(counter, gauge)
+		gauge(versionMetric, float64(g.mirror.version()))
+	}
 	counter(snapshotsMetric, g.tallies.snapshots.Load())
 	g.certs.Collect(out)
 	gauge(copyUsedMetric, oneIf(g.tallies.copyUsed.Load()))
@@ -64,7 +67,6 @@ func (g *Gate) Collect(out chan<- prometheus.Metric) {
 	}
 	gauge(readyMetric, oneIf(g.Ready()))
 	gauge(leaseMetric, g.LeaseLeft().Seconds())
-	gauge(versionMetric, float64(g.mirror.version()))
 	gauge(savingMetric, float64(g.sessions.saving.Load()))
 	chosen, _ := g.keepers.choice()
 	for _, k := range g.keepers.all {

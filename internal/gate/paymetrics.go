@@ -13,6 +13,7 @@ var (
 	roleMetric     = quotaMetric("role", "1 while this gate is its region's bank, or a backup.", "role")
 
 	hopsLostMetric        = quotaMetric("charges_lost_total", "Checks that waited for the region's bank, and got no receipt in time.")
+	hopsSentMetric        = quotaMetric("charges_sent_total", "Checks that this gate has had its bank charge.")
 	hopsAnsweredMetric    = quotaMetric("charges_answered_total", "Checks of other gates that this one has answered, as their bank.")
 	noBankMetric          = quotaMetric("unlinked_owners", "1 while this gate cannot reach its region's bank.")
 	subjectBytesMetric    = quotaMetric("subject_bytes", "The memory that the counts of subjects take.")
@@ -34,6 +35,7 @@ func (g *Gate) collectBank(counter func(*prometheus.Desc, uint64, ...string), ga
 	gauge(dealtMetric, oneIf(s.IsSeated))
 	gauge(roleMetric, oneIf(s.IsBank), "bank")
 	gauge(roleMetric, oneIf(s.IsBackup), "backup")
+	counter(hopsSentMetric, s.Hops)
 	counter(hopsLostMetric, s.HopsLost)
 	counter(hopsAnsweredMetric, s.HopsAnswered)
 	gauge(noBankMetric, oneIf(!s.IsLinked))

@@ -31,3 +31,6 @@ func (g *Gate) watchBank(ctx context.Context) {
 		g.bankStep.Stop()
 	}
 }
+
+// bankHangs reports whether those locks have been held for far longer than any step of quota takes.
+func (g *Gate) bankHangs() bool { return g.bankStep.Elapsed(g.Now().Mono) > time.Second }

@@ -1,11 +1,14 @@
 package gate
 
 import (
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/bank/book"
+	"github.com/tollgate/tollgate/internal/config"
 )
 
 func eventually(t testing.TB, what string, holds func() bool) {
@@ -33,4 +36,22 @@ func TestAGateWhoseFeedIsStuckSaysSo(t *testing.T) {
 			b.Error("the gate says that it is stuck after its feed has gone on")
 		}
 	})
+}
+
+// This runs in real time, since virtual time stands still while a goroutine waits for a mutex.
+func TestAGateWhoseQuotaHangsSaysSoAndCanBeScraped(t *testing.T) {
+	b := newBench(t, config.Gate{})
+	b.load(1, 10)
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() { b.watchBank(t.Context()) })
+	wouldBeStuck := func() bool { return b.bankStep.Elapsed(b.Now().Mono+stuckAfter) > stuckAfter }
+	b.bank.Node.ReadBook(func(*book.Book) {
+		running.Go(func() { b.prove(1, 10, 0) }) // which waits with the mirror's lock
+		eventually(t, "the hang to be seen", b.bankHangs)
+		if !wouldBeStuck() || b.metric("gate_ready") != 0 {
+			t.Error("the gate takes itself to be well")
+		}
+	})
+	eventually(t, "the gate to go on", func() bool { return !wouldBeStuck() })
 }

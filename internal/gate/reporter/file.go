@@ -15,11 +15,9 @@ import (
 	"github.com/tollgate/tollgate/internal/sys/slowdisk"
 )
 
-// unreportedFile holds the queue of a gate that stopped with no keeper in reach, for its next start. That is last uses, or
-// counts if the gate ran in format 6 or 7. It is followed by a checksum, since a damaged count could bill calls that were never made.
+// unreportedFile holds the queue of a gate that stopped with no keeper in reach, for its next start.
+// That is keys' last uses, and then a checksum.
 const unreportedFile = "unreported-usage"
-
-func hasOldCounts(r *nodev1.UsageReport) bool { return len(r.Rows) > 0 }
 
 // save leaves the queue on the disk. Each report gets an id, which marks it as one that the file has.
 func (r *Reporter) save() {
@@ -72,7 +70,7 @@ func (r *Reporter) read(ctx context.Context, to chan<- *nodev1.UnreportedUsage) 
 	case atomicfile.Good:
 		to <- left
 	case atomicfile.Damaged:
-		r.log.Error("cannot read the counts of usage that the last stop left", "error", err)
+		r.log.Error("cannot read the last uses of keys that the last stop left", "error", err)
 		to <- nil
 	case atomicfile.Absent:
 		to <- nil

@@ -378,7 +378,7 @@ func (r *Reporter) offer(ctx context.Context, v *visit) (taken bool) {
 // hasSealedAll reports whether the parts that may be sent have every count, and tell of every drop.
 func (r *Reporter) hasSealedAll() bool {
 	owesDrops := len(r.droppedIn) > 0 || r.backlog.hasUnsealedDrops()
-	return len(r.unreported) == 0 && !owesDrops && !slices.ContainsFunc(r.queue, hasOldCounts)
+	return len(r.unreported) == 0 && !owesDrops
 }
 
 func (r *Reporter) claim(last bool) *nodev1.UsageClaim {

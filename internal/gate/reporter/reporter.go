@@ -249,7 +249,7 @@ func (r *Reporter) round(ctx context.Context, last bool) (tenants int) {
 	r.deliver(ctx, last)
 
 	r.queue = slices.DeleteFunc(r.queue, func(q *nodev1.UsageReport) bool { return q.Activity != nil }) // it would be old news
-	if !slices.ContainsFunc(r.queue, hasOldCounts) && (r.backlog.isEmpty() || !r.due) {
+	if r.backlog.isEmpty() || !r.due {
 		r.stuck.Store(0)
 	} else if r.stuck.CompareAndSwap(0, int64(now.Mono)) {
 		r.log.Warn("no keeper takes this gate's counts of usage; keeping them")
@@ -418,7 +418,7 @@ func (r *Reporter) deliver(ctx context.Context, last bool) {
 	keepers := slices.SortedStableFunc(slices.Values(r.gate.Keepers()), func(a, b Keeper) int { return rank(a) - rank(b) })
 	for i, k := range keepers {
 		// Only counts, and uses that have no later round, are worth trying everywhere. The rest would keep a gate that is cut off dialling.
-		r.deliverTo(ctx, k, func(q *nodev1.UsageReport) bool { return hasOldCounts(q) || i == 0 || last && len(q.KeyUses) > 0 }, last)
+		r.deliverTo(ctx, k, func(q *nodev1.UsageReport) bool { return i == 0 || last && len(q.KeyUses) > 0 }, last)
 	}
 }
 

@@ -1,70 +1,22 @@
 package reporter
 
 import (
-	"bytes"
 	"context"
 	"io"
 	"net"
-	"os"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
-	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/config"
-	"github.com/tollgate/tollgate/internal/keeper/archive"
-	"github.com/tollgate/tollgate/internal/sys/atomicfile"
 	"github.com/tollgate/tollgate/internal/sys/release"
 	"github.com/tollgate/tollgate/internal/usage"
 	"github.com/tollgate/tollgate/internal/wire/link"
 	"github.com/tollgate/tollgate/internal/wire/pki"
 )
-
-// Each group of calls has its own decimal digit, so a total says which was lost or counted twice.
-func TestCountsThatAnOlderReleaseLeftCountOnceAndHoldUpTheGatesClaim(t *testing.T) {
-	t.Parallel()
-	b, dir := newLoadedBench(t), t.TempDir()
-	k := newBiller(b)
-	old := func(ticket, id, calls uint64) *nodev1.UsageReport {
-		return &nodev1.UsageReport{Ticket: ticket, Id: id, Hour: int64(usage.HourOf(b.clock.Now().Wall)), Rows: usage.AppendRow(nil, "acme", usage.Counts{Allowed: calls})}
-	}
-	data, err := proto.Marshal(&nodev1.UnreportedUsage{Reports: []*nodev1.UsageReport{old(0, 7, 100), old(3, 9, 1)}})
-	b.must(err)
-	left, path := atomicfile.CRC32.Append(data), filepath.Join(dir, unreportedFile)
-	damaged := bytes.Replace(left, []byte("acme\x64"), []byte("acme\x65"), 1) // its 100 calls become 101
-
-	// A snapshot numbers the tenants anew between two calls.
-	for version := range uint64(2) {
-		b.load(11 + version)
-		for range 5 {
-			b.decide()
-		}
-	}
-	for _, file := range [][]byte{damaged, left, left} {
-		b.must(os.WriteFile(path, file, 0o600))
-		r := startFrom(b, dir)
-		if r.load(); r.hasSealedAll() != (len(r.queue) == 0) {
-			t.Error("the gate would claim to have nothing left")
-		}
-		for r.round(t.Context(), false); len(r.queue) > 0; time.Sleep(enteredPoll) {
-			r.round(t.Context(), false)
-		}
-		k.hearsOut(r)
-	}
-	rows, _, err := k.Usage(t.Context(), archive.Query{Tenant: "acme", Period: v1.UsagePeriod_USAGE_PERIOD_MONTH, To: time.Now().Add(time.Hour)}, archive.Cursor{})
-	if b.must(err); len(rows) != 1 || rows[0].Allowed != 110 {
-		t.Errorf("the keeper has %v", rows)
-	}
-	if _, err := os.Stat(path); err == nil {
-		t.Error("the file outlasts its delivery")
-	}
-}
 
 // The gate is otherwise idle, so no count of its changes.
 func TestAKeyThatOnlyStartsASessionIsReportedAsUsed(t *testing.T) {
