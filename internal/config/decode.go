@@ -265,18 +265,41 @@ func (a anchors) retypeMapping(n *ast.MappingNode, into reflect.Type) (ast.Node,
 	}
 	mapping := *n
 	mapping.Values = nil
+	var merged []ast.Node
 	for _, written := range n.Values {
 		entry := *written
 		if err := a.retypeEntry(&entry, into); err != nil {
 			return nil, err
 		}
-		if entry.Key.IsMergeKey() { // the library lets the later entry win, where YAML lets a map's own
-			mapping.Values = slices.Insert(mapping.Values, 0, &entry)
-		} else {
+		if several, isList := entry.Value.(*ast.SequenceNode); !entry.Key.IsMergeKey() {
 			mapping.Values = append(mapping.Values, &entry)
+		} else if isList {
+			merged = append(merged, several.Values...)
+		} else {
+			merged = append(merged, entry.Value)
 		}
 	}
-	return &mapping, nil
+	return &mapping, merge(&mapping, merged)
+}
+
+// merge gives a map the entries of others whose keys it lacks. The library would let the later entry win, or refuse both.
+func merge(into *ast.MappingNode, others []ast.Node) error {
+	has := map[string]bool{}
+	for _, entry := range into.Values {
+		has[entry.Key.GetToken().Value] = true
+	}
+	for _, other := range others {
+		from, ok := other.(*ast.MappingNode)
+		if !ok {
+			return faultIn(other, "merge names with their values, as in <<: {name: value}")
+		}
+		for _, entry := range from.Values {
+			if key := entry.Key.GetToken().Value; !has[key] {
+				has[key], into.Values = true, append(into.Values, entry)
+			}
+		}
+	}
+	return nil
 }
 
 func (a anchors) retypeEntry(entry *ast.MappingValueNode, into reflect.Type) (err error) {

@@ -52,7 +52,8 @@ func TestAScalarMeansWhatItsPlaceAsksFor(t *testing.T) {
 		"map:\n  ? 010\n  : a":                 {Map: map[string]string{"010": "a"}},
 		"\ufeff---\nname: 01\n...\n# end":      {Name: "01"},
 		"# nothing":                            {},
-		"inner:\n- &a {name: 01}\n- {<<: *a, count: 010}": {Inner: []sample{{Name: "01"}, {Name: "01", Count: 10}}},
+		"inner:\n- &a {name: a, count: 1}\n- {<<: [{count: 2}, *a], name: b}": {Inner: []sample{{Name: "a", Count: 1}, {Name: "b", Count: 2}}},
+		"inner:\n- &a {name: 01}\n- {<<: *a, count: 010}":                     {Inner: []sample{{Name: "01"}, {Name: "01", Count: 10}}},
 	} {
 		var got sample
 		if err := Decode([]byte(source), &got); err != nil || !reflect.DeepEqual(got, want) {
