@@ -136,6 +136,14 @@ func keys(w world, c *client.Client) {
 	w.must(err)
 	c.Observe(version)
 	w.want(c, withIt, batch.KeyRevoked)
+	test, err := portal.Create(w.Context(), client.KeySpec{Tenant: "acme", Prefix: "sk_test_"})
+	w.must(err)
+	if _, err := portal.Create(w.Context(), client.KeySpec{Tenant: "acme", Prefix: "sk test"}); err == nil || test.Hint != test.Secret[:8]+test.Secret[len(test.Secret)-4:] {
+		w.Errorf("a bad prefix got %v, and a good one the hint %q", err, test.Hint)
+	}
+	c.Observe(test.Version)
+	withIt.Key = test.Secret
+	w.want(c, withIt, batch.Allowed)
 	if _, err := portal.Create(w.Context(), client.KeySpec{Tenant: "nobody"}); connect.CodeOf(err) != connect.CodeInvalidArgument {
 		w.Errorf("a key of an unknown tenant got %v", err)
 	}

@@ -56,6 +56,7 @@ func NewKeys(cfg KeysConfig) (*Keys, error) {
 type KeySpec struct {
 	Tenant  string
 	Name    string // for people, such as "billing job"
+	Prefix  string // begins the key, such as "sk_live_"; see apikey.CheckPrefix
 	Scopes  []string
 	Expires time.Time // zero means never
 }
@@ -64,14 +65,17 @@ type KeySpec struct {
 type NewKey struct {
 	Secret  string // the key itself: show it once, since it is kept nowhere
 	ID      string
-	Hint    string // its last four characters
+	Hint    string // its prefix, and its last four characters
 	Version uint64 // give it to Client.Observe, and the key works at once at every gate
 }
 
 // Create generates a key and registers it. Only its id and its hint leave this process.
 // After an error the key may have been registered all the same, but nobody knows it, so it is safe to try again.
 func (k *Keys) Create(ctx context.Context, spec KeySpec) (NewKey, error) {
-	secret := apikey.New(spec.Tenant)
+	if err := apikey.CheckPrefix(spec.Prefix); err != nil {
+		return NewKey{}, fmt.Errorf("tollgate: %w", err)
+	}
+	secret := spec.Prefix + apikey.New(spec.Tenant)
 	key := &v1.Key{Id: apikey.ID(secret), Tenant: spec.Tenant, Scopes: spec.Scopes, Name: spec.Name, Hint: apikey.Hint(secret)}
 	if !spec.Expires.IsZero() {
 		key.ExpiresAt = timestamppb.New(spec.Expires)

@@ -69,19 +69,19 @@ func expireKey(e *tollgatev1.KeyExpiry) *tollgatev1.Change {
 
 func (c *cli) keyCreate() *cobra.Command {
 	var scopes []string
-	var name, expires string
+	var name, expires, prefix string
 	cmd := &cobra.Command{
 		Use:               "create TENANT",
 		Short:             "Generate a key, and show it once",
-		Example:           "  KEY=$(tollgate key create acme)\n  tollgate key create acme --name 'billing job' --scope charges:read --scope charges:write --expires 90d",
+		Example:           "  KEY=$(tollgate key create acme)\n  tollgate key create acme --name 'billing job' --scope charges:read --scope charges:write --expires 90d\n  tollgate key create acme-test --prefix sk_test_",
 		Args:              exactly(1),
 		ValidArgsFunction: c.completeTenant,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			at, err := parseExpiry(expires)
-			if err != nil {
+			if err := cmp.Or(err, apikey.CheckPrefix(prefix)); err != nil {
 				return err
 			}
-			key := policy.NewKey(args[0])
+			key := policy.NewKey(args[0]).WithPrefix(prefix)
 			id := key.ID().String()
 			version, err := c.save(cmd, putKey(&tollgatev1.Key{Id: id, Tenant: args[0], Scopes: scopes, ExpiresAt: at, Name: name, Hint: apikey.Hint(key.Reveal()), Sha256: c.proofOf(cmd, key)}))
 			if err != nil {
@@ -93,6 +93,7 @@ func (c *cli) keyCreate() *cobra.Command {
 	}
 	cmd.Flags().StringVar(&name, "name", "", "what people call it")
 	mayBeEmpty(cmd, "name")
+	cmd.Flags().StringVar(&prefix, "prefix", "", "begin the key with this, such as sk_live_ or sk_test_")
 	cmd.Flags().StringArrayVar(&scopes, "scope", nil, "a scope for rules to test; may be repeated")
 	cmd.Flags().StringVar(&expires, "expires", "never", expiryForms)
 	return cmd
@@ -102,7 +103,7 @@ func (c *cli) keyRotate() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "rotate KEY",
 		Short: "Replace a key, and let the old one work for a while",
-		Long: `Generate a key with the same tenant, name, scopes and expiry, and make the old one expire, in one change.
+		Long: `Generate a key with the same tenant, name, prefix, scopes and expiry, and make the old one expire, in one change.
 The rules and limits that name the old key bind the new one too, and a limit keeps what it has spent.`,
 		Example:           "  tollgate key rotate " + exampleID + " --grace 7d",
 		Args:              exactly(1),
@@ -111,6 +112,8 @@ The rules and limits that name the old key bind the new one too, and a limit kee
 	keys := c.newKeyReader(cmd)
 	grace := cmd.Flags().String("grace", "24h", "how long the old key still works, at most")
 	expires := cmd.Flags().String("expires", "", "for the new key, which otherwise expires when the old one would have: "+expiryForms)
+	prefix := cmd.Flags().String("prefix", "", "begin the new key with this, or with \"\" with nothing, and not with the prefix in the old one's hint")
+	mayBeEmpty(cmd, "prefix")
 	rotate := func(cmd *cobra.Command, args []string) error {
 		if *grace == "0" { // unlike an expiry of 0, that has one meaning
 			*grace = "now"
@@ -121,11 +124,11 @@ The rules and limits that name the old key bind the new one too, and a limit kee
 		if cmd.Flags().Changed("expires") {
 			newEnd, err3 = parseExpiry(*expires)
 		}
-		if err := cmp.Or(err1, err2, err3); err != nil {
+		if err := cmp.Or(err1, err2, err3, apikey.CheckPrefix(*prefix)); err != nil {
 			return err
 		}
 		old := read.GetKey().GetKey()
-		key := policy.NewKey(old.GetTenant())
+		key := policy.NewKey(old.GetTenant()).WithPrefix(pick(cmd.Flags().Changed("prefix"), *prefix, apikey.PrefixInHint(old.GetHint())))
 		if end := old.GetExpiresAt(); end != nil && (oldEnd == nil || end.Seconds < oldEnd.Seconds) {
 			oldEnd = end
 		}

@@ -57,6 +57,9 @@ type Key struct {
 // NewKey generates a key for a tenant.
 func NewKey(tenant string) Key { return Key{text: apikey.New(tenant)} }
 
+// WithPrefix returns the key with a prefix that has passed apikey.CheckPrefix. That is another key, with another id.
+func (k Key) WithPrefix(own string) Key { return Key{text: own + k.text} }
+
 // Reveal returns the key itself.
 func (k Key) Reveal() string { return k.text }
 

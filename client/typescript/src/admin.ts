@@ -28,6 +28,8 @@ export interface NewKey {
   scopes?: string[];
   /** For people, such as "billing job". */
   name?: string;
+  /** Begins the key, such as "sk_live_". */
+  prefix?: string;
   expiresAt?: Date;
 }
 
@@ -45,7 +47,7 @@ export interface CreatedKey {
  * outcome is unknown, and any other code that nothing changed, unless you cancelled the call yourself.
  */
 export type Admin = Client<typeof AdminService> & {
-  /** Generates a key and registers it. Only its id and its last four characters reach a keeper. */
+  /** Generates a key and registers it. Only its id, its prefix and its last four characters reach a keeper. */
   createKey(key: NewKey): Promise<CreatedKey>;
 };
 
@@ -55,11 +57,11 @@ export function createAdmin(options: AdminOptions): Admin {
     ...client,
     backup: endedByItsReader(client.backup, 1),
     import: endedByItsReader(client.import, Infinity), // it need not be read to be saved
-    async createKey({ tenant, scopes, name, expiresAt, ...others }) {
+    async createKey({ tenant, scopes, name, prefix = "", expiresAt, ...others }) {
       const [other] = Object.keys(others);
       if (other) throw unknownField("NewKey", other);
-      const key = generateKey(tenant);
-      const [id, hint] = [keyId(key), key.slice(-4)];
+      const key = generateKey(tenant, prefix);
+      const [id, hint] = [keyId(key), prefix + key.slice(-4)];
       const value = { id, tenant, scopes, name, hint, expiresAt: expiresAt && timestampFromDate(expiresAt) };
       const { version } = await client.apply({ changes: [{ kind: { case: "putKey", value } }] });
       return { key, id, hint, version };

@@ -1,12 +1,15 @@
 import { createHash, randomBytes } from "node:crypto";
 import { crc32 } from "node:zlib";
 
-/** Generates a key as `tollgate key create` does: `tg_`, the tenant's tag, 130 random bits and a checksum. */
-export function generateKey(tenant: string): string {
+/** Generates a key as `tollgate key create` does: any prefix of yours, `tg_`, the tenant's tag, 130 random bits and a checksum. */
+export function generateKey(tenant: string, prefix = ""): string {
+  if (!/^([A-Za-z]\w{0,10}_)?$/.test(prefix) || prefix.includes("tg_")) {
+    throw new RangeError("a key's prefix is up to 12 letters, digits and underscores, such as sk_live_: it begins with a letter, ends with an underscore, and has no tg_");
+  }
   const alphabet = "abcdefghijklmnopqrstuvwxyz234567";
   const secret = Array.from(randomBytes(26), (byte) => alphabet[byte % alphabet.length]).join("");
   const body = `tg_${tagOf(tenant)}_${secret}`;
-  return body + hex(crc32(body));
+  return prefix + body + hex(crc32(body));
 }
 
 /** Returns a key's id, which is all that a keeper ever learns of it: the first 32 hex digits of its SHA-256. */

@@ -87,6 +87,13 @@ test("a key works as soon as it is created, and not once it is revoked", async (
   const info = (await admin.getKey({ id })).key?.key;
   assert.deepEqual([info?.name, info?.hint], ["billing job", hint]);
 
+  const prefixed = await admin.createKey({ tenant, prefix: "sk_test_" });
+  assert.equal(prefixed.hint, prefixed.key.replace(/tg_.*(?=.{4})/, ""));
+  assert.match(prefixed.hint, /^sk_test_/);
+  gates.observe(prefixed.version);
+  assert.equal((await gates.check({ ...get, key: prefixed.key })).allowed, true);
+  await assert.rejects(admin.createKey({ tenant, prefix: "sk test" }), /prefix/);
+
   gates.observe((await admin.apply({ changes: [{ kind: { case: "revokeKey", value: { id } } }] })).version);
   const refusal = await gates.check({ ...get, key });
   assert.deepEqual([refusal.allowed, refusal.status, refusal.reason], [false, 401, "key_revoked"]);

@@ -67,3 +67,6 @@ export function answerForm(form, ask) {
     if (isLatest()) show(form, answer);
   };
 }
+
+// hintText puts dots where a key's hint leaves the key out, which is after any prefix.
+export const hintText = (hint) => hint.replace(/^(\w+_(?=.{4}$))?/, "$1…");

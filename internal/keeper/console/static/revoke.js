@@ -1,7 +1,7 @@
 // Revoking takes two steps, since it is for good, and since revoking a mistyped id would succeed.
 
 import { apply, call, findKey, hex, sleep } from "./api.js";
-import { $, failure, h, show, span } from "./dom.js";
+import { $, failure, h, hintText, show, span } from "./dom.js";
 import { regions } from "./regions.js";
 
 const BOUND = 2000; // no region allows a call sent this long after a revocation is saved
@@ -33,7 +33,7 @@ export function withdrawOnEdit(form) {
 function describe({ id, name, hint, tenant, scopes = [], revoked }) {
   if (!tenant) return h("p.error", "No tenant has this key. Is it the right one, with nothing around it?");
   return h("p", "A key of ", h("strong", tenant), scopes.length > 0 && ` with ${scopes.join(", ")}`, revoked ? ", already revoked: " : ": ",
-    [name, hint && `…${hint}`, `id ${id}`].filter(Boolean).join(", "), ".");
+    [name, hint && hintText(hint), `id ${id}`].filter(Boolean).join(", "), ".");
 }
 
 const targetOf = ({ id, tenant, readings }) => ({

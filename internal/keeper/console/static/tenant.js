@@ -1,7 +1,7 @@
 // One tenant's page: its plan, usage, limits, keys and rules. It is all that the tenant's own token sees.
 
 import { apply, call, hex, poll } from "./api.js";
-import { $, bar, failure, h, number, show, table } from "./dom.js";
+import { $, bar, failure, h, hintText, number, show, table } from "./dom.js";
 import { ruleText, terms } from "./policy.js";
 import { watchUsage } from "./usage.js";
 
@@ -115,7 +115,7 @@ function keyRow({ key: { id, name, hint, scopes = [], expiresAt }, revoked, mayb
   const day = (time) => time?.slice(0, 10);
   const [tone, state] = revoked ? ["bad", "revoked"] : Date.parse(expiresAt) < Date.now() ? ["warn", "expired"] : maybeRevoked ? ["warn", "maybe revoked"] : ["good", expiresAt ? `until ${day(expiresAt)}` : "active"];
   return h("tr",
-    h("td.wrap", h("p.detail", id), h("p", name, hint && h("span.detail", ` …${hint}`)), h("p.detail", scopes.join(" "))),
+    h("td.wrap", h("p.detail", id), h("p", name, hint && h("span.detail", ` ${hintText(hint)}`)), h("p.detail", scopes.join(" "))),
     h("td", h(`span.pill.${tone}`, state)),
     h("td.hint.day", day(createdAt) ?? "–"),
     h("td.hint.day", day(lastUsed) ?? (lastUseUnknown ? "unknown" : "not seen")));
