@@ -92,21 +92,22 @@ func (e *estate) depositOf(id uint32) *nodev1.Move {
 	}
 }
 
-// IsWindingUp reports whether the node is depositing the units of a region that is being retired. It should then
+// IsWindingUp reports whether the node is to deposit the units of a region that is being retired. It should then
 // stop only once it has finished, since it will never start again.
 func (n *Node) IsWindingUp(now Instant) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.estate != nil && n.book.IsRetiring(n.regionName) && n.book.Horizon() >= now.Wall
+	return (n.estate != nil || n.bank != nil && !n.bank.serves()) && n.book.IsRetiring(n.regionName) && n.book.Horizon() >= now.Wall
 }
 
 // isRetiring reports whether the bank's region is being retired. The bank then stays until its line has ended.
 func (b *bank) isRetiring() bool { return b.book.IsRetiring(b.book.Regions()[b.region]) }
 
-// tendRetirement ends the line of a region that is being retired, once its gates have given back their units.
+// tendRetirement ends the line of a region that is being retired, once its gates have given back their units, and no more can be dealt or given to it.
 // A gate hands over to a keeper if it can, since the keeper stays until the retirement has ended.
 func (b *bank) tendRetirement() {
-	if b.isRetiring() && len(b.holders) == 0 && !b.serves() && (b.self.Keeper || b.heir() == nil) {
+	isDealt := b.book.DealAt(b.time - stillFor).Lines[b.region] != 0 || b.book.DealAt(book.Never).Lines[b.region] != 0
+	if b.isRetiring() && !isDealt && len(b.holders) == 0 && !b.serves() && (b.self.Keeper || b.heir() == nil) {
 		b.propose(&nodev1.BankCommand{Ending: &nodev1.Ending{Post: b.book.Post(b.region).Number}})
 	}
 }

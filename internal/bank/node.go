@@ -500,5 +500,6 @@ func (n *Node) Stop(now Instant) {
 func (n *Node) Stopped() bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.estate == nil && (n.teller.departure == departed && n.bank == nil && !n.isListed() || n.stopping && n.teller.line == 0 && n.will == nil && n.bank == nil && !n.isListed())
+	hasNothing := n.stopping && n.will == nil && (n.teller.line == 0 || n.teller.line != n.post.Line)
+	return n.estate == nil && n.bank == nil && !n.isListed() && (n.teller.departure == departed || hasNothing)
 }

@@ -296,13 +296,16 @@ type spending struct {
 	// It is settled if no gate of the region has units of the window, and none are on their way from it. left is then all that it has, or has deposited.
 	settled bool
 	left    float64
+	gaveAt  book.Time // if it is settled, so that two words differ if units have passed through the region between them
 }
 
 func (s *spending) code(c *coder) {
 	number(c, &s.account)
 	number(c, &s.lot)
 	c.units(&s.spent)
-	c.flags(&s.settled)
+	if c.flags(&s.settled); s.settled {
+		number(c, &s.gaveAt)
+	}
 	c.units(&s.left)
 }
 

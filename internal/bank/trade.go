@@ -46,7 +46,7 @@ func (b *bank) spending(e entry, p *pile) spending {
 	}
 	isDelivered := b.time-e.gaveAt > stillFor && !slices.ContainsFunc(b.peers[:], func(p peer) bool { return len(p.unacked) > 0 && p.unacked[0].madeAt <= e.gaveAt })
 	isDrawing := b.time-e.drewAt < 2*depositEvery
-	return spending{e.id, p.asOf, b.spentHere(e, p), p.gates == holdNone && p.unconfirmed == 0 && isDelivered && !isDrawing, p.left + float64(p.deposited)}
+	return spending{e.id, p.asOf, b.spentHere(e, p), p.gates == holdNone && p.unconfirmed == 0 && isDelivered && !isDrawing, p.left + float64(p.deposited), e.gaveAt}
 }
 
 // leftEverywhere returns all that a window has left, if every line has said twice that nothing of it is moving. Adding up what has

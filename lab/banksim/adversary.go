@@ -27,6 +27,7 @@ type history struct {
 	forfeits bool
 	lastStop time.Duration // when a stop last began
 	carried  []carried
+	retiring [regions]bool
 }
 
 // harm is how far a history's faults go. The milder ones are needed because losses hide a unit too many, or too few.
@@ -54,6 +55,11 @@ var moves = []move{
 	{"shift", 8, harmless, (*history).shift},
 	{"edit", 10, harmless, (*history).edit},
 	{"edit a plan", 4, harmless, (*history).editPlan},
+	{"change plan", 3, harmless, (*history).changePlan},
+	{"delete", 2, harmless, (*history).deleteOne},
+	{"enforce", 2, harmless, (*history).toggleShadow},
+	{"reopen", 2, harmless, (*history).reopen},
+	{"retire", 1, harmless, (*history).retire},
 	{"declare", 4, harmless, (*history).declare},
 	{"weigh", 2, harmless, (*history).weigh},
 	{"create", 2, harmless, (*history).create},
@@ -144,107 +150,6 @@ func (h *history) amount(most int64) int64 {
 	return int64(math.Pow(float64(max(most, 1))+0.99, h.Float64()))
 }
 
-func (h *history) drawTerms(period book.Period, bucket bool) terms {
-	t := terms{cost: pick[int64](h.world, 1, 1, 1, 1, 3, 10)}
-	switch {
-	case bucket:
-		t.limit = h.amount(300) * t.cost
-		t.burst = max(2*t.limit/int64(period), t.cost) + (h.amount(200)-1)*t.cost
-	case period.Fleeting():
-		t.limit = h.amount(300)*t.cost + h.Int64N(t.cost)
-	default:
-		t.limit = h.amount(pick[int64](h.world, 300, 5000, 200_000))*t.cost + h.Int64N(t.cost)
-	}
-	return t
-}
-
-func (h *history) create(int) {
-	a := &account{period: pick[book.Period](h.world, 1, 1, 2, 10, 20, 60, 3600, book.Month, book.Month), windows: map[book.Time]*tally{}}
-	if a.bucket = h.chance(0.4); a.bucket {
-		a.period = pick[book.Period](h.world, 1, 1, 1, 10, 60, 3600)
-	}
-	if a.shadow = h.chance(0.07); h.chance(0.15) {
-		a.subjects = map[subject]*account{}
-	}
-	t, planned, home := h.drawTerms(a.period, a.bucket), h.chance(0.3), h.someHome(0.2)
-	h.log.submit(func() {
-		a.id, a.created, a.epoch = h.log.ledger.NextID(), h.log.index(), h.log.epoch
-		a.steps = []step{{terms: t, index: a.created, sealed: true}}
-		a.unswept = h.lastStop > h.log.time.Sub(h.origin)-book.Lead
-		spec := a.spec(t)
-		if spec.Home = home; planned {
-			a.slot = &plan{a.id, t}
-			h.log.ledger.PutSlot(a.id, spec)
-			spec.Slot, h.plans = a.id, append(h.plans, a.slot)
-		}
-		h.log.ledger.Create(a.id, spec)
-		h.accounts = append(h.accounts, a)
-		h.tracef("%v is made, with the home %q", a, home)
-	})
-}
-
-func (h *history) someHome(odds float64) string {
-	if !h.chance(odds) {
-		return ""
-	}
-	return regionName(h.IntN(len(h.gates)))
-}
-
-// change commits new terms, which are often near the old.
-func (h *history) change(commit func(a *account, t terms)) {
-	if len(h.accounts) == 0 {
-		return
-	}
-	a := pick(h.world, h.accounts...)
-	t := h.drawTerms(a.period, a.bucket)
-	if old := a.latest(); h.chance(0.6) {
-		t.cost, t.limit = old.cost, max(int64(float64(old.limit)*(0.3+1.4*h.Float64())), 1)
-		if a.bucket {
-			t.burst = max(int64(float64(old.burst)*(0.3+1.4*h.Float64())), 2*t.limit/int64(a.period), t.cost)
-		}
-	}
-	h.log.submit(func() {
-		if slices.Contains(h.accounts, a) {
-			commit(a, t)
-			h.tracef("%v is edited, with the cost %d", a, a.latest().cost)
-		}
-	})
-}
-
-// edit gives an account terms of its own, or puts it back on its plan.
-func (h *history) edit(int) {
-	home, rejoins := h.someHome(0.2), h.chance(0.3)
-	h.change(func(a *account, t terms) {
-		spec := a.spec(t)
-		a.slot, spec.Home = nil, home
-		if i := slices.IndexFunc(h.plans, func(p *plan) bool { return p.number == a.id }); i >= 0 && rejoins {
-			a.slot, t, spec.Slot = h.plans[i], h.plans[i].terms, a.id
-		}
-		h.log.ledger.Edit(a.id, spec)
-		a.announce(h.log, t)
-	})
-}
-
-func (h *history) editPlan(int) {
-	h.change(func(a *account, t terms) {
-		if a.slot != nil {
-			a.slot.terms = t
-			h.log.ledger.PutSlot(a.id, a.spec(t))
-			a.announce(h.log, t)
-		}
-	})
-}
-
-func (h *history) declare(int) {
-	home := h.someHome(0.8)
-	h.change(func(a *account, _ terms) { h.log.ledger.SetHome(a.id, home) })
-}
-
-func (h *history) weigh(region int) {
-	weight := pick[uint8](h.world, 0, 1, 1, 2, 10)
-	h.log.submit(func() { h.log.ledger.SetWeight(regionName(region), weight) })
-}
-
 func (h *history) shift(region int) {
 	h.hot, h.focus = nil, pick(h.world, -1, region, region)
 	if len(h.accounts) > 0 && h.chance(0.7) {
@@ -254,7 +159,7 @@ func (h *history) shift(region int) {
 
 // knows reports whether a gate's policy has an account.
 func (h *history) knows(p *process, a *account) bool {
-	return a.created <= p.applied && p.epoch >= a.epoch && (p.epoch == a.epoch || slices.Contains(h.accounts, a))
+	return a.created <= p.applied && (a.deleted == 0 || a.deleted > p.applied) && p.epoch >= a.epoch && (p.epoch == a.epoch || slices.Contains(h.accounts, a))
 }
 
 // drawCall picks a gate and some limits that it knows.
@@ -496,13 +401,17 @@ func (h *history) backUpOrRestore(int) {
 func (h *history) restore() {
 	h.tracef("the log is restored")
 	h.log.restore(h.backup.rows)
+	h.forfeits = true
 	h.accounts, h.plans = slices.Clone(h.accounts[:len(h.backup.accounts)]), h.plans[:len(h.backup.plans)]
 	for i, p := range h.plans {
 		*p = h.backup.plans[i]
 	}
 	for i, a := range h.accounts {
-		if a.slot = h.backup.accounts[i].slot; a.bucket {
+		if a.slot, a.deleted = h.backup.accounts[i].slot, h.backup.accounts[i].deleted; a.bucket {
 			clear(a.subjects) // a new epoch does not remember a higher burst that they may have spent
+		}
+		for _, t := range a.windows {
+			t.restored = t.named
 		}
 		a.announce(h.log, h.backup.accounts[i].latest())
 		a.seal(h.log.index(), h.log.horizon)

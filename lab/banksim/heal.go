@@ -41,6 +41,19 @@ func (h *history) heal() {
 	h.tracef("HEAL")
 	h.runFor(8 * time.Second) // the longest spell
 	h.weather = weather{}
+	for slices.Contains(h.retiring[:], true) {
+		h.runFor(time.Second)
+	}
+	h.log.submit(func() { // a restore may have brought back what has since been undone
+		for region := range h.gates {
+			h.log.ledger.SetRetiring(regionName(region), false)
+		}
+		for _, a := range h.accounts {
+			if a.deleted != 0 {
+				h.put(a, a.latest(), nil, "")
+			}
+		}
+	})
 	for _, p := range h.processes {
 		p.skew, p.lag = 0, 0
 	}
@@ -103,7 +116,7 @@ func (d *drain) next() {
 	}
 	left := max(t.burst/4, 1)
 	if !a.bucket {
-		left = t.limit - a.tally(a.period.At(d.wall())).named
+		left = d.raisedLimit(a.period.At(d.wall())) - a.tally(a.period.At(d.wall())).named
 	}
 	cost, w := max(left/5>>min(d.misses/2, 30), 1), a.period.At(d.wall())
 	if !a.bucket && (d.wall() < w.Start.Add(2*tolerance) || d.wall() > w.End.Add(-2*tolerance)) {
@@ -127,6 +140,11 @@ func (d *drain) next() {
 	})
 }
 
+// raisedLimit returns the limit that a window's headers give.
+func (d *drain) raisedLimit(w book.Window) int64 {
+	return d.latest().limit + d.log.ledger.Book().Raise(d.id, w)
+}
+
 func (d *drain) check() {
 	a, t := d.account, d.latest()
 	if a.bucket {
@@ -143,7 +161,7 @@ func (d *drain) check() {
 		return
 	}
 	got := a.tally(w)
-	switch lost := t.limit - got.named - got.edge; {
+	switch lost := d.raisedLimit(w) - got.named - got.edge; {
 	case a.period.Fleeting():
 		if lost > t.limit/5+t.cost {
 			d.failf("stranded: %v paid %d in a fresh window", a, got.named)

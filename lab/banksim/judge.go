@@ -31,10 +31,12 @@ type call struct {
 
 // A tally is what one window has paid.
 type tally struct {
-	named  int64 // to calls that were told that it was their window
-	inside int64 // to calls that were sent and answered within it, by true time
-	most   int64 // of a subject: the highest limit that any of those calls had
-	edge   int64 // the most that calls of its neighbours can have taken
+	named    int64 // to calls that were told that it was their window
+	inside   int64 // to calls that were sent and answered within it, by true time
+	granted  int64 // by operators, beyond its limit
+	restored int64 // the part of named that an earlier epoch paid, which a reopening may not know of
+	most     int64 // of a subject: the highest limit that any of those calls had
+	edge     int64 // the most that calls of its neighbours can have taken
 
 	// The window has been said to have less than this left, by a call that was answered at that time.
 	reached     []claim
@@ -122,6 +124,8 @@ func (j *judge) answer(c *call, hopped bool) {
 			a.allows = append(a.allows, allow{j.wallAt(c.sent), j.wall(), float64(item.Cost)})
 		case c.Outcome == bank.Paid && !item.Shadow:
 			j.pay(c, a, &item)
+		case c.Outcome == bank.Paid && !item.Refused && !a.bucket: // a shadow, which may yet be enforced
+			j.mayHavePaid(c, a, item.Cost, book.Window{})
 		}
 	}
 	if c.Outcome == bank.Reached {
@@ -150,9 +154,16 @@ func (j *judge) pay(c *call, a *account, item *bank.Item) {
 		j.failf("misnamed: a call at %d was told of the window %v of %v", c.At, item.Window, a)
 	}
 	holds := func(w book.Window, t book.Time) int64 {
-		return a.highest(max(min(t, w.End.Add(-lastOrders)-1), w.Start))
+		raise := a.tally(w).granted
+		if a.reopened > 0 {
+			raise += a.tally(w).restored
+		}
+		return a.highest(max(min(t, w.End.Add(-lastOrders)-1), w.Start)) + raise
 	}
 	t := a.tally(w)
+	if c.gate.epoch < j.log.epoch {
+		t.restored += item.Cost
+	}
 	if t.named += item.Cost; t.named > holds(w, c.At) {
 		j.failf("overspent: %v paid %d of %d in the window that ends at %v", a, t.named, holds(w, c.At), w.End.Sub(j.origin))
 	}
@@ -176,7 +187,9 @@ func (j *judge) pay(c *call, a *account, item *bank.Item) {
 	}
 }
 
-func (a *account) editedSince(applied uint64) bool { return a.steps[len(a.steps)-1].index > applied }
+func (a *account) editedSince(applied uint64) bool {
+	return max(a.steps[len(a.steps)-1].index, a.reopened) > applied
+}
 
 // noteReached holds a refusal to its word, if only one limit can have caused it.
 func (j *judge) noteReached(c *call) {

@@ -35,7 +35,7 @@ func (j *judge) paySubject(c *call, a *account, item *bank.Item) {
 		return
 	}
 	t := own.tally(item.Window)
-	if t.named, t.most = t.named+item.Cost, max(t.most, item.Limit); t.named > t.most {
+	if t.named, t.most = t.named+item.Cost, max(t.most, item.Limit); t.named > t.most*(1+a.zeroings) {
 		j.failf("overspent: %v paid %d of %d", own, t.named, t.most)
 	}
 }

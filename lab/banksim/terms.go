@@ -17,8 +17,12 @@ type account struct {
 	// unswept is set if a gate stopped before it had heard of the account, though it had a seat at its birth. Its part is lost.
 	unswept bool
 	shadow  bool
-	steps   []step
-	slot    *plan // nil if it has its own terms
+	deleted uint64 // the entry that deleted it, until it is put back
+	// reopened is the entry that last reopened it. zeroings counts those after which subjects have had their limits afresh.
+	reopened uint64
+	zeroings int64
+	steps    []step
+	slot     *plan // nil if it has its own terms
 
 	subjects map[subject]*account // nil unless each subject has the limit for itself
 	subject  *subject             // if it is one of those
@@ -30,7 +34,24 @@ type account struct {
 // A plan is one limit of a plan.
 type plan struct {
 	number uint32
+	kind   kind
 	terms
+}
+
+// A kind is what no edit can change.
+type kind struct {
+	period             book.Period
+	bucket, perSubject bool
+}
+
+func (a *account) kind() kind { return kind{a.period, a.bucket, a.subjects != nil} }
+
+// noteReopening notes what an operator has been told of a grant.
+func (a *account) noteReopening(index uint64, w book.Window, granted int64, isAfresh bool) {
+	a.tally(w).granted += granted
+	if a.reopened = index; isAfresh {
+		a.zeroings++
+	}
 }
 
 type terms struct{ limit, burst, cost int64 }
