@@ -75,8 +75,22 @@ type aside struct {
 	// A cell that is dry refuses calls of dryCost or more by itself, until dryUntil.
 	dryUntil book.Time
 	dryCost  float64
-	advance  float64   // what the latest window opened with
-	spaceAt  book.Time // when it last asked to be topped up
+	advance  float64 // what the latest window opened with
+	// So many calls have been refused since refusedFrom, which is within the last second.
+	refusedFrom book.Time
+	refusals    int
+	spaceAt     book.Time // when it last asked to be topped up
+}
+
+// countRefusal returns how many calls have just been refused. One that has been held counts once.
+func (a *aside) countRefusal(t book.Time, again bool) int {
+	if t-a.refusedFrom > 1000 {
+		a.refusedFrom, a.refusals = t, 0
+	}
+	if !again {
+		a.refusals++
+	}
+	return a.refusals
 }
 
 // fetch starts to bring the cells of some accounts into the cache.
@@ -262,10 +276,11 @@ func (p *purse) explain(ch *Charge, t book.Time) {
 		c, cost := item.cell, float64(item.Cost)
 		r, ok := p.book.RegimeAt(item.Account, t)
 		wait := max(p.asides.at(item.Account).dryUntil-t, tuning.UnitsComeIn)
-		atEdge := !c.bucket && item.lots[1] != nil && t >= item.Window.Start && c.refused <= tuning.FewRefusals*float32(cost)
+		isFlood := p.asides.at(item.Account).countRefusal(t, ch.Again) > tuning.FewRefusals
+		atEdge := item.lots[1] != nil && !isFlood && c.latest.spent+cost <= float64(item.Limit+item.Raise)
 		switch {
 		case atEdge:
-			wait = item.Window.Start + p.tolerance - t
+			wait = c.latest.asOf - c.length() + p.tolerance - t
 		case !ok:
 		case c.bucket && cost > r.Whole.Room+crumb:
 			reachedFor = max(reachedFor, book.Time(time.Hour.Milliseconds()))
