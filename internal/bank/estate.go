@@ -106,8 +106,7 @@ func (b *bank) isRetiring() bool { return b.book.IsRetiring(b.book.Regions()[b.r
 // tendRetirement ends the line of a region that is being retired, once its gates have given back their units, and no more can be dealt or given to it.
 // A gate hands over to a keeper if it can, since the keeper stays until the retirement has ended.
 func (b *bank) tendRetirement() {
-	isDealt := b.book.DealAt(b.time - stillFor).Lines[b.region] != 0 || b.book.DealAt(book.Never).Lines[b.region] != 0
-	if b.isRetiring() && !isDealt && len(b.holders) == 0 && !b.serves() && (b.self.Keeper || b.heir() == nil) {
+	if b.isRetiring() && !b.book.IsDealtFrom(b.region, b.time-stillFor) && len(b.holders) == 0 && !b.serves() && (b.self.Keeper || b.heir() == nil) {
 		b.propose(&nodev1.BankCommand{Ending: &nodev1.Ending{Post: b.book.Post(b.region).Number}})
 	}
 }

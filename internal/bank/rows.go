@@ -215,7 +215,8 @@ func (b *bank) touch(e entry) {
 
 // audit empties a pool that holds less than nothing, or more of a window than the line has had. No honest peer can cause either.
 func (b *bank) audit(e entry, p *pile) {
-	if !(p.left >= -2*crumb) || !e.Bucket && !e.Period.Fleeting() && p.left > p.had {
+	knowsHad := !e.Bucket && !e.Period.Fleeting() && p == &e.latest && e.advance.lot == 0 // or else gates may know of more than it does
+	if !(p.left >= -2*crumb) || knowsHad && p.left > p.had {
 		b.broken(fmt.Errorf("the pool of account %d has %v units, of the %v that the region has had", e.id, p.left, p.had))
 		p.left = 0
 	}

@@ -61,7 +61,7 @@ func (b *bank) leftEverywhere(e entry, p *pile, n *news) (left float64, ok bool)
 		_, deposited := b.book.Granted(e.id, b.window(e, p), l)
 		return float64(deposited)
 	}
-	left, ok = own.left-logged(b.line), own.settled
+	left, ok = own.left-logged(b.line), own.settled && !b.book.AwaitsDeposits(b.time)
 	for region, peer := range b.peers {
 		if peer.line != 0 && b.book.Replaced(e.id, b.window(e, p), peer.line) == 0 { // or else all that it has is owed to the log
 			left, ok = left+n.last[region].left-logged(peer.line), ok && n.last[region].settled && n.heardAt[region] > n.stillSince+stillFor

@@ -55,6 +55,11 @@ func (b *Book) dealIndex(t Time) int {
 	return sort.Search(last, func(i int) bool { return b.deals[i+1].From > t })
 }
 
+// IsDealtFrom reports whether any deal has a region, from some time on.
+func (b *Book) IsDealtFrom(region int, t Time) bool {
+	return slices.ContainsFunc(b.deals[b.dealIndex(t):], func(d *Deal) bool { return d.Lines[region] != 0 })
+}
+
 // dealUntil returns when the deal with some index ends.
 func (b *Book) dealUntil(i int) Time {
 	if i+1 == len(b.deals) {

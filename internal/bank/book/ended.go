@@ -2,6 +2,7 @@ package book
 
 import (
 	"slices"
+	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 )
@@ -15,6 +16,7 @@ type EndedLine struct {
 	Tenure  uint32 // its last
 	At      Time
 	Settled bool // its last bank has deposited all that it had
+	WindsUp bool // that bank has ended it, and so was there to deposit
 }
 
 // maxEnded bounds a post's size. The last bank of an older line can deposit nothing.
@@ -34,6 +36,21 @@ func (p *Post) HasUnits() bool {
 	return p.Line != 0 || len(p.Ended) > 0 && !p.Ended[len(p.Ended)-1].Settled
 }
 
+// windsUpWithin outlasts the deposits of 240,000 accounts. A bank that takes longer has most likely died.
+const windsUpWithin = 2 * time.Minute
+
+// AwaitsDeposits reports whether the units of a retired region are on their way to the reserves at some time.
+func (b *Book) AwaitsDeposits(t Time) bool {
+	for region := range b.regions {
+		for _, e := range b.Post(region).Ended {
+			if e.WindsUp && !e.Settled && t < e.At.Add(windsUpWithin) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // IsRetiring reports whether a region is retired, or being retired. No line can begin there.
 func (b *Book) IsRetiring(region string) bool { return slices.Contains(b.retiring, region) }
 
@@ -48,10 +65,14 @@ func (l *Ledger) SetRetiring(region string, retiring bool) {
 }
 
 // EndLine leaves a region with no bank.
-func (l *Ledger) EndLine(name string) {
+func (l *Ledger) EndLine(name string) { l.endLine(name, false) }
+
+func (l *Ledger) endLine(name string, windsUp bool) {
 	region, _ := l.book.Region(name)
 	if old := l.book.Post(region); old.Line != 0 {
-		l.setPost(region, &Post{Number: old.Number + 1, Tenure: old.Tenure + 1, Ended: l.endedAfter(old)})
+		ended := l.endedAfter(old)
+		ended[len(ended)-1].WindsUp = windsUp
+		l.setPost(region, &Post{Number: old.Number + 1, Tenure: old.Tenure + 1, Ended: ended})
 		l.redeal(l.isDealt)
 	}
 }
@@ -74,7 +95,7 @@ func (l *Ledger) windUp(name string, sender NodeID, e *nodev1.Ending) {
 		l.setPost(region, &p)
 	}
 	if e.Post == p.Number && sender == p.Bank.ID && l.book.IsRetiring(name) {
-		l.EndLine(name)
+		l.endLine(name, true)
 	}
 }
 

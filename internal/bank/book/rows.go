@@ -85,7 +85,7 @@ func (l *Ledger) addRow(u *nodev1.BookUpdate, k rowKey) bool {
 			row.Backups = append(row.Backups, n.Proto())
 		}
 		for _, e := range p.Ended {
-			row.Ended = append(row.Ended, &nodev1.EndedLine{Line: uint32(e.Line), Tenure: e.Tenure, At: int64(e.At), Settled: e.Settled})
+			row.Ended = append(row.Ended, &nodev1.EndedLine{Line: uint32(e.Line), Tenure: e.Tenure, At: int64(e.At), Settled: e.Settled, WindsUp: e.WindsUp})
 		}
 		u.Posts = append(u.Posts, row)
 	case slotRow:
@@ -178,7 +178,7 @@ func (b *Book) Apply(u *nodev1.BookUpdate) (c Changes) {
 			p.Backups = append(p.Backups, NodeOf(n))
 		}
 		for _, e := range row.Ended {
-			p.Ended = append(p.Ended, EndedLine{Line(e.Line), e.Tenure, Time(e.At), e.Settled})
+			p.Ended = append(p.Ended, EndedLine{Line(e.Line), e.Tenure, Time(e.At), e.Settled, e.WindsUp})
 		}
 		b.posts[row.Region] = p
 	}

@@ -1648,6 +1648,7 @@ type EndedLine struct {
 	Tenure        uint32                 `protobuf:"varint,2,opt,name=tenure,proto3" json:"tenure,omitempty"`
 	At            int64                  `protobuf:"varint,3,opt,name=at,proto3" json:"at,omitempty"`
 	Settled       bool                   `protobuf:"varint,4,opt,name=settled,proto3" json:"settled,omitempty"`
+	WindsUp       bool                   `protobuf:"varint,5,opt,name=winds_up,json=windsUp,proto3" json:"winds_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1706,6 +1707,13 @@ func (x *EndedLine) GetAt() int64 {
 func (x *EndedLine) GetSettled() bool {
 	if x != nil {
 		return x.Settled
+	}
+	return false
+}
+
+func (x *EndedLine) GetWindsUp() bool {
+	if x != nil {
+		return x.WindsUp
 	}
 	return false
 }
@@ -2285,12 +2293,13 @@ const file_tollgate_node_v1_bank_proto_rawDesc = "" +
 	"\bunsealed\x18\b \x01(\x04R\bunsealed\x12\x1d\n" +
 	"\n" +
 	"known_from\x18\t \x01(\x03R\tknownFrom\x121\n" +
-	"\x05ended\x18\x14 \x03(\v2\x1b.tollgate.node.v1.EndedLineR\x05ended\"a\n" +
+	"\x05ended\x18\x14 \x03(\v2\x1b.tollgate.node.v1.EndedLineR\x05ended\"|\n" +
 	"\tEndedLine\x12\x12\n" +
 	"\x04line\x18\x01 \x01(\rR\x04line\x12\x16\n" +
 	"\x06tenure\x18\x02 \x01(\rR\x06tenure\x12\x0e\n" +
 	"\x02at\x18\x03 \x01(\x03R\x02at\x12\x18\n" +
-	"\asettled\x18\x04 \x01(\bR\asettled\"\xf7\x01\n" +
+	"\asettled\x18\x04 \x01(\bR\asettled\x12\x19\n" +
+	"\bwinds_up\x18\x05 \x01(\bR\awindsUp\"\xf7\x01\n" +
 	"\bBookStep\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x1a\n" +
 	"\bunsealed\x18\x02 \x01(\x04R\bunsealed\x12\x14\n" +
