@@ -130,7 +130,7 @@ var Bugs = []Bug{
 	{
 		Name: "take-a-gift-twice", Promise: verify.Bounded, Scenario: "greedy",
 		About: "a bank takes each gift from another region twice",
-		Edits: []Edit{{"internal/bank/mail.go", "b.takeGift(from, &g)", "b.takeGift(from, &g)\n\t\tb.takeGift(from, &g)"}},
+		Edits: []Edit{{"internal/bank/mail.go", "b.takeGift(from, &b.batch[i])", "b.takeGift(from, &b.batch[i])\n\t\tb.takeGift(from, &b.batch[i])"}},
 	},
 	{
 		Name: "miss-a-plans-edit", Promise: verify.Bounded, Scenario: "sold",
