@@ -123,6 +123,7 @@ const (
 type stocking struct {
 	isStocking  bool
 	nextToStock uint32
+	giftsDue    book.Time // by when other regions should have answered what stocking has asked of them
 }
 
 // stock takes a step in stocking the gates that are new, and reports whether it can take another at once.
@@ -144,13 +145,14 @@ func (b *bank) stock() (more bool) {
 			b.stockWith(b.nextToStock, gates, seated)
 		}
 	}
-	if b.isStocking = b.nextToStock < b.book.Size() && len(gates) > 0; !b.isStocking {
+	more = b.nextToStock < b.book.Size() && len(gates) > 0
+	if b.isStocking = more || b.time < b.giftsDue; !b.isStocking {
 		for _, g := range gates {
 			g.stock = stocked
 			g.later.add(stockedKind)
 		}
 	}
-	return b.isStocking
+	return more
 }
 
 func (b *bank) beginStocking() bool {
@@ -172,6 +174,10 @@ func (b *bank) stockWith(id uint32, gates []*guest, seated []book.Time) {
 		return
 	}
 	p := &e.latest
+	if p.had == 0 && !e.IsLong() { // the window opened before the line began, and no reserve has made up for that
+		b.review(e)
+		b.giftsDue = b.time + stillFor
+	}
 	seats, _ := b.seatsAt(b.time)
 	units := seatPart(usualFloat(e.Account, &r, book.Share{Flow: p.left}), seats, e.Account, &r).Flow
 	for i, g := range gates {
