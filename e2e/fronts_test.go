@@ -49,7 +49,7 @@ func TestFronts(t *testing.T) {
 		w.fault(cluster.Resume, region[gates].Name)
 		w.want(w.decide(region[gates], as(key)), "key_revoked")
 	})
-	w.step("one is not ready before the gates that start again have units", func(w world) {
+	w.step("one is not ready with no bank, nor before a new one has units", func(w world) {
 		tenant, key := w.customer()
 		w.publish(putLimit(tenant, "second", 10_000, 1))
 		front := region[gates]
@@ -61,9 +61,15 @@ func TestFronts(t *testing.T) {
 				return nil
 			})
 		}
+		bank := w.gateThatIs(cluster.Bank)
 		for _, g := range region[:gates] {
-			w.fault(cluster.Kill, g.Name)
+			if g.Name != bank {
+				w.fault(cluster.Kill, g.Name)
+			}
 		}
+		w.fault(cluster.Kill, bank)
+		w.eventually(func() error { return w.allows(front, as(key)) }) // the keeper has become the bank
+		w.fault(cluster.Kill, w.Regions[0].Keepers[0].Name)
 		awaitReadyz(http.StatusServiceUnavailable)
 		w.fault(cluster.Start, region[0].Name)
 		awaitReadyz(http.StatusOK)

@@ -63,7 +63,7 @@ func TestAnOperatorWorksInAnyRegion(t *testing.T) {
 	status, leader := do("us-west", "status"), w.keeper(w.leaderRegion()).Name
 	lines := []string{"led by " + leader, leader + ` +leader`}
 	for _, r := range w.Regions {
-		lines = append(lines, r.Keepers[0].Name+` +\w+ +dev +\d+ +\d+ ms +\d+ ms +current`, r.Gates[0].Name+` +\S+ +dev +\d+ +\d+ ms +\d+ ms`)
+		lines = append(lines, r.Keepers[0].Name+` +\w+ +\S+ +\d+ +\d+ ms +\d+ ms +current`, r.Gates[0].Name+` +\S+ +\S+ +\d+ +\d+ ms +\d+ ms`)
 	}
 	for _, line := range lines {
 		if !regexp.MustCompile(line).MatchString(status) {
