@@ -40,6 +40,8 @@ type Entry struct {
 	Epoch uint64
 	// Closed has the first and last time of each span that an earlier epoch may have used. It is read only when an epoch begins.
 	Closed []int64
+	// OpensNew is read then too. It is set if no operator began the epoch, so those spans do not close long limits that are made in it.
+	OpensNew bool
 }
 
 // Begin starts an entry. Edits and a command may follow, and End must.
@@ -64,7 +66,9 @@ func (l *Ledger) enterEpoch(e Entry) {
 		l.unsaved[rowKey{postRow, uint32(region)}] = true
 	}
 	b.enterEpoch(e.Epoch)
-	b.closed = slices.Clone(e.Closed)
+	if b.closed = slices.Clone(e.Closed); e.OpensNew {
+		b.reopenedBy, b.reopenedAfter = e.Index, Never
+	}
 	l.publish(headRow, 0)
 	if b.FollowsAnEpoch() {
 		b.setDeal(&Deal{Number: 1})

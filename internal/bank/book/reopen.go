@@ -1,6 +1,7 @@
 package book
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -76,9 +77,12 @@ func (b *Book) wasClosed(id uint32, w Window) bool {
 	return b.reopenedBy == 0 || w.Start <= b.reopenedAfter && (!a.IsLong() || a.Born == 0 || a.Created <= b.reopenedBy)
 }
 
+// isReopened reports whether an operator has reopened all limits in this epoch.
+func (b *Book) isReopened() bool { return b.reopenedBy != 0 && b.reopenedAfter != Never }
+
 // NextClosed returns the first span that an earlier epoch may have used and that ends after t, unless an operator has reopened all.
 func (b *Book) NextClosed(t Time) (from, until Time, ok bool) {
-	for i := 0; i+1 < len(b.closed) && b.reopenedBy == 0; i += 2 {
+	for i := 0; i+1 < len(b.closed) && !b.isReopened(); i += 2 {
 		if b.closed[i] != 0 && Time(b.closed[i+1]) > t {
 			return Time(b.closed[i]), Time(b.closed[i+1]), true
 		}
@@ -125,8 +129,8 @@ func (p *past) reopening(end Time) *Reopening {
 // A window that an entry from the index since on has reopened from zero is left alone, so that a request can be sent again.
 func (l *Ledger) Grant(g *nodev1.Grants, since uint64) (granted int64) {
 	b := l.book
-	if g.Later && b.FollowsAnEpoch() && b.reopenedBy == 0 {
-		b.reopenedBy, b.reopenedAfter = l.index, b.time.Add(closedMargin)
+	if g.Later && b.FollowsAnEpoch() && !b.isReopened() {
+		b.reopenedBy, b.reopenedAfter = cmp.Or(b.reopenedBy, l.index), b.time.Add(closedMargin)
 		l.publish(headRow, 0)
 	}
 	for _, grant := range g.Grants {
