@@ -481,11 +481,16 @@ func (n *Node) Serves() bool {
 	return n.bank != nil && n.bank.serves()
 }
 
-// Ready reports whether a gate has ever had its part of the region's units.
+// Ready reports whether a gate has had its part of the region's units, or a front has a bank, and the region is dealt this second's.
 func (n *Node) Ready() bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.teller.stocked || n.front && n.teller.session == welcomed
+	if !n.teller.stocked && !(n.front && n.teller.session == welcomed) {
+		return false
+	}
+	var secondAgo book.Time
+	n.withPurse(func() { secondAgo = n.purse.latest - 1000 })
+	return n.book.DealAt(secondAgo).Lines[n.region] == n.post.Line
 }
 
 // Stop has the node give back its units, and hand over if it is the bank or a backup. Call it after the last charge.

@@ -22,6 +22,10 @@ import (
 const (
 	// joinWithin is how long after its first lease a new gate waits to be stocked, before it takes calls anyway.
 	joinWithin = 4 * time.Second
+	// dealtWithin is how long it waits after it has met a bank, whose line may be new and have yet to be dealt.
+	dealtWithin = 6 * time.Second
+	// strandedAfter is how long a front goes on taking calls with no bank to pay for them. It outlasts a takeover.
+	strandedAfter = 2 * time.Second
 	// stopWithin is how long a gate that stops waits to hand over. It outlasts an election.
 	stopWithin = 5 * time.Second
 	// movesInCommand keeps a command within what a keeper decodes.
@@ -85,7 +89,7 @@ func (g *Gate) SetHorizon(epoch uint64, horizon clock.UnixMillis, leaseUntil tim
 	}
 }
 
-// Joining reports whether the gate has just started, and cannot pay for calls yet.
+// Joining reports whether the gate has just started, or is a front that has lost its bank, and so cannot pay for calls.
 func (g *Gate) Joining() bool { return !g.joined.Load() }
 
 // AnnounceStop tells keepers that the gate is about to stop.
@@ -106,11 +110,14 @@ func (g *Gate) Run(ctx context.Context, joined func()) {
 	running.Go(func() { g.meetNeighbours(ctx) })
 	var told *nodev1.BankHello
 	var due time.Duration
+	var a arrival
 	g.Driver.Run(ctx, func() {
-		now, leased := g.clock.Now().Mono, time.Duration(g.firstLeased.Load())
-		if g.Joining() && leased != 0 && (g.Node.Ready() || now-leased > joinWithin) {
-			joined()
-			g.joined.Store(true)
+		now := g.clock.Now().Mono
+		if takes := g.takesCalls(&a, now); takes == g.Joining() {
+			if takes {
+				joined()
+			}
+			g.joined.Store(takes)
 		}
 		serves := g.Node.Serves()
 		if serves == told.GetServes() && g.stopping.Load() == told.GetStopping() && (!serves || now < due) {
@@ -121,6 +128,26 @@ func (g *Gate) Run(ctx context.Context, joined func()) {
 			Send(conn, Hello, told)
 		}
 	})
+}
+
+// An arrival has the monotonic times at which a gate first met a bank, and last could pay for calls. Each is zero until then.
+type arrival struct{ metAt, readyAt time.Duration }
+
+// takesCalls reports whether the gate should be sent calls.
+func (g *Gate) takesCalls(a *arrival, now time.Duration) bool {
+	leased := time.Duration(g.firstLeased.Load())
+	switch {
+	case leased == 0:
+		return false
+	case !g.cfg.Front && !g.Joining(), g.Node.Ready():
+		a.readyAt = now
+		return true
+	case g.cfg.Front:
+		return a.readyAt != 0 && now-a.readyAt < strandedAfter
+	case a.metAt == 0 && g.Node.Stats().IsLinked:
+		a.metAt = now
+	}
+	return now-leased > joinWithin && (a.metAt == 0 || now-a.metAt > dealtWithin)
 }
 
 func (g *Gate) hello() *nodev1.BankHello {
