@@ -427,6 +427,25 @@ components:
           format: uint64
           type: string
       type: object
+    CreateWebhookRequest:
+      properties:
+        after:
+          description: The cursor after which to begin. Without one, it is sent what
+            happens from now on.
+          type: string
+        webhook:
+          $ref: '#/components/schemas/Webhook'
+      type: object
+    CreateWebhookResponse:
+      properties:
+        secret:
+          description: With which the receiver checks signatures. It is never shown
+            again.
+          type: string
+        version:
+          format: uint64
+          type: string
+      type: object
     Decision:
       enum:
       - allow
@@ -434,6 +453,17 @@ components:
       - limit
       - retry
       type: string
+    DeleteWebhookRequest:
+      properties:
+        name:
+          type: string
+      type: object
+    DeleteWebhookResponse:
+      properties:
+        version:
+          format: uint64
+          type: string
+      type: object
     DryRunRequest:
       properties:
         changes:
@@ -530,6 +560,115 @@ components:
           type: boolean
         value:
           description: Empty fits any value. A `*` stands for any text.
+          type: string
+      type: object
+    Event:
+      description: Event is one thing that has happened. It has only the fields of
+        its kind.
+      properties:
+        actor:
+          description: |-
+            "root", "token:NAME", "oidc:SUBJECT" or "keeper". A tenant is told "operator" for all but its own tokens.
+            A refused caller that had no valid token is "unknown".
+          type: string
+        addresses:
+          items:
+            type: string
+          type: array
+        calls:
+          format: uint64
+          type: string
+        changes:
+          items:
+            $ref: '#/components/schemas/Change'
+          type: array
+        changesDropped:
+          description: The audit trail no longer has the edit's changes.
+          type: boolean
+        changesOmitted:
+          description: How many changes a webhook was not sent, since the edit is
+            large.
+          format: int64
+          type: integer
+        code:
+          description: 'Of admin_refused: "unauthenticated" or "permission_denied",
+            and how many calls it stands for.'
+          type: string
+        cursor:
+          description: Give it as `after` to read what follows. Cursors sort as text,
+            in the order of the stream.
+          type: string
+        keeper:
+          description: The keeper that was asked. A tenant is not told.
+          type: string
+        keysImported:
+          description: Each batch of an import is an edit with no changes. This counts
+            the keys so far.
+          format: uint64
+          type: string
+        kind:
+          description: '"edit", "limit_used", "forfeit" or "admin_refused". Only a
+            webhook is sent "gap". Pass over a kind that you do not know.'
+          type: string
+        limit:
+          description: 'Of limit_used and forfeit: the limit''s name, its units for
+            each window, and the window.'
+          type: string
+        lost:
+          description: 'Of forfeit: about how many units nobody can spend until an
+            operator reopens the limit.'
+          format: uint64
+          type: string
+        methods:
+          description: The first eight methods that those called, and addresses that
+            they came from.
+          items:
+            type: string
+          type: array
+        percent:
+          description: 'Of limit_used: the percentage from the limit''s `notify`,
+            and the units that are known to be gone.'
+          format: int64
+          type: integer
+        replaced:
+          description: For each thing that `changes` touched and that existed before,
+            the change that would put it as it was.
+          items:
+            $ref: '#/components/schemas/Change'
+          type: array
+        requestId:
+          type: string
+        summary:
+          description: In words, such as "revoke 3 keys".
+          type: string
+        tenant:
+          description: The tenant whose limit it is, or whose token acted.
+          type: string
+        tenants:
+          items:
+            type: string
+          type: array
+        time:
+          format: date-time
+          type: string
+        undoes:
+          format: uint64
+          type: string
+        units:
+          format: uint64
+          type: string
+        used:
+          format: uint64
+          type: string
+        version:
+          description: Of an edit, as in an AuditRecord.
+          format: uint64
+          type: string
+        windowEnd:
+          format: date-time
+          type: string
+        windowStart:
+          format: date-time
           type: string
       type: object
     ExplainRequest:
@@ -1122,6 +1261,14 @@ components:
           type: array
         name:
           type: string
+        notify:
+          description: |-
+            Percentages from 1 to 100, in rising order. An event of the kind `limit_used` says when a window has spent each.
+            It needs a window of 10 s or more, and no `burst` or `per`.
+          items:
+            format: int64
+            type: integer
+          type: array
         path:
           description: |-
             In place of `path_prefix`: only calls whose whole normalised path fits this pattern are charged.
@@ -1194,6 +1341,45 @@ components:
           items:
             $ref: '#/components/schemas/AuditRecord'
           type: array
+      type: object
+    ListEventsRequest:
+      properties:
+        after:
+          description: A cursor. Without one, the list begins at the oldest event
+            that is kept.
+          type: string
+        fromNow:
+          description: 'In place of `after`: begin with whatever happens next.'
+          type: boolean
+        kinds:
+          description: Only events of these kinds.
+          items:
+            type: string
+          type: array
+        pageSize:
+          description: The default is 100, and the most 1000.
+          format: int64
+          type: integer
+        tenant:
+          description: Only this tenant's events, as its own token would see them.
+          type: string
+        wait:
+          description: If there is no event yet, wait up to 2 s for one.
+          type: boolean
+      type: object
+    ListEventsResponse:
+      properties:
+        cursor:
+          description: The `after` of the next request. It also moves past events
+            that were not asked for, so keep it even if there are none.
+          type: string
+        events:
+          items:
+            $ref: '#/components/schemas/Event'
+          type: array
+        more:
+          description: The stream goes on beyond the cursor already.
+          type: boolean
       type: object
     ListFiledRequest:
       properties:
@@ -1461,6 +1647,15 @@ components:
             made no call.
           items:
             $ref: '#/components/schemas/Usage'
+          type: array
+      type: object
+    ListWebhooksRequest:
+      type: object
+    ListWebhooksResponse:
+      properties:
+        webhooks:
+          items:
+            $ref: '#/components/schemas/Webhook'
           type: array
       type: object
     LogTime:
@@ -2415,6 +2610,41 @@ components:
             this one, every open window of quota is closed, as after a restore.
           type: boolean
       type: object
+    Webhook:
+      description: Webhook is an address to which events are posted.
+      properties:
+        behind:
+          description: How many events, of any kind or tenant, follow that.
+          format: uint64
+          type: string
+        cursor:
+          description: Every event up to this one has been delivered.
+          type: string
+        failingSince:
+          format: date-time
+          type: string
+        failure:
+          description: Why deliveries are failing, and since when, if they are.
+          type: string
+        kinds:
+          items:
+            type: string
+          type: array
+        name:
+          description: Up to 64 letters, digits and . - _ @
+          type: string
+        tenant:
+          description: These two are as in a ListEventsRequest.
+          type: string
+        url:
+          description: Only an admin is shown more of it than the host.
+          type: string
+        version:
+          description: The keeper sets the rest. This is the version that created
+            it.
+          format: uint64
+          type: string
+      type: object
     WhoAmIRequest:
       type: object
     WhoAmIResponse:
@@ -2652,6 +2882,50 @@ paths:
       summary: CreateToken
       tags:
       - admin
+  /tollgate.v1.AdminService/CreateWebhook:
+    post:
+      description: CreateWebhook has events posted to an address, signed in the Standard
+        Webhooks form.
+      operationId: CreateWebhook
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/CreateWebhookRequest'
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/CreateWebhookResponse'
+          description: A successful response.
+        default:
+          $ref: '#/components/responses/AdminError'
+      summary: CreateWebhook
+      tags:
+      - admin
+  /tollgate.v1.AdminService/DeleteWebhook:
+    post:
+      operationId: DeleteWebhook
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/DeleteWebhookRequest'
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/DeleteWebhookResponse'
+          description: A successful response.
+        default:
+          $ref: '#/components/responses/AdminError'
+      summary: DeleteWebhook
+      tags:
+      - admin
   /tollgate.v1.AdminService/DryRun:
     post:
       description: DryRun changes nothing, and fails as Apply would now. A reader
@@ -2831,6 +3105,30 @@ paths:
         default:
           $ref: '#/components/responses/AdminError'
       summary: ListAudit
+      tags:
+      - admin
+  /tollgate.v1.AdminService/ListEvents:
+    post:
+      description: |-
+        ListEvents reads the stream of events, oldest first. Every keeper has the same stream. It fails with `out_of_range`
+        if events after the cursor have been trimmed away, or if the cursor is from before a restore.
+      operationId: ListEvents
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/ListEventsRequest'
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/ListEventsResponse'
+          description: A successful response.
+        default:
+          $ref: '#/components/responses/AdminError'
+      summary: ListEvents
       tags:
       - admin
   /tollgate.v1.AdminService/ListFiled:
@@ -3066,6 +3364,27 @@ paths:
         default:
           $ref: '#/components/responses/AdminError'
       summary: ListUsage
+      tags:
+      - admin
+  /tollgate.v1.AdminService/ListWebhooks:
+    post:
+      operationId: ListWebhooks
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/ListWebhooksRequest'
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/ListWebhooksResponse'
+          description: A successful response.
+        default:
+          $ref: '#/components/responses/AdminError'
+      summary: ListWebhooks
       tags:
       - admin
   /tollgate.v1.AdminService/PromoteMember:

@@ -113,6 +113,7 @@ func (c conformance) keepers(key, refusal string) {
 	c.admin("EndRestoredSessions", 200, object{})
 	c.admin("DryRun", 200, object{"changes": []object{putTenant("rehearsed", true)}})
 	c.admin("ListFiled", 200, object{})
+	c.admin("ListEvents", 200, object{})
 	c.admin("FinishRestore", 200, object{})
 	c.admin("RestoreClaims", 200, object{"claims": []object{{"id": "00000000000000000000000000000001", "mark": "00000000000000000000000000000002"}}})
 	c.admin("RevokeToken", 200, object{"name": "reader"})

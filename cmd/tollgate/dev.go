@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"time"
@@ -126,6 +127,7 @@ func newDev(dir, upstream string, anyPorts bool) (*dev, error) {
 	}
 	k.Keepers[0].Address, g.Keepers[0].Address = k.Listen, k.Listen
 	k.AdminTLS, g.TrustFacts = nil, true
+	k.Webhooks.AllowPrivate = append(k.Webhooks.AllowPrivate, netip.MustParsePrefix("127.0.0.0/8"), netip.MustParsePrefix("::1/128"))
 	d.keeper, d.gate = k, g
 	return d, nil
 }

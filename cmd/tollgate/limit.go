@@ -17,12 +17,13 @@ func (c *cli) limit() *cobra.Command {
 
 func (c *cli) limitPut() *cobra.Command {
 	limit := new(tollgatev1.Limit)
+	var notify []string
 	cmd := &cobra.Command{
 		Use:   "put TENANT LIMIT UNITS/WINDOW",
 		Short: "Create or replace a limit",
 		Long:  "Create or replace a limit. It holds over all regions together, unless it has --per.\nA window is from 1s to 1d, or month for the calendar's, in UTC. Editing a limit never resets what was spent.",
 		Example: `  tollgate limit put acme api 600/1m
-  tollgate limit put acme monthly 500000/month
+  tollgate limit put acme monthly 500000/month --notify 80,100
   tollgate limit put acme steady 100/1s --burst 300
   tollgate limit put acme payouts 100/1s --wait-ms 800
   tollgate limit put acme refunds 1000/1d --method POST --path-prefix /v1/refunds --cost 5
@@ -39,6 +40,9 @@ func (c *cli) limitPut() *cobra.Command {
 			}
 			if cmd.Flags().Changed("methods") && len(limit.Methods) == 0 {
 				return fmt.Errorf("--methods: %w", errEmpty)
+			}
+			if limit.Notify, err = manifest.ParsePercents(notify); err != nil {
+				return fmt.Errorf("--notify: %w", err)
 			}
 			if err := c.keepDescriptor(cmd.Context(), limit); err != nil {
 				return rejected(err)
@@ -69,6 +73,7 @@ func (c *cli) limitPut() *cobra.Command {
 	f.StringVar(&limit.Per, "per", "", "give each `subject` the limit for itself: key, ip or attr:NAME; it needs --scope region")
 	f.StringVar(&limit.Scope, "scope", "", "with --per: `region`, since each region counts such a limit by itself")
 	f.BoolVar(&limit.CostFromCall, "cost-from-call", false, "a call spends the number in its Tollgate-Cost, or else --cost")
+	f.StringSliceVar(&notify, "notify", nil, "add an event when a window has spent each of these `percentages`, with commas between")
 	f.BoolVar(&limit.Shadow, "shadow", false, "count and report, but never refuse")
 	c.stopEnforcingFlag(cmd, "with --shadow: take the place of an enforced limit of this name, the tenant's own or its plan's")
 	return c.repeatable(cmd)

@@ -82,8 +82,8 @@ A command that changes something ends in one of three ways:
 	cobra.EnableCommandSorting = false
 	group("Run:", c.dev(), c.initialize(), c.keeper(), c.gate())
 	group("Set policy:", c.remote(c.tenant(), c.key(), c.issuer(), c.jwt(), c.scope(), c.rule(), c.limit(), c.plan(), c.quota(), c.apply(), c.export(), c.ratelimit(), c.undo())...)
-	group("Look:", c.remote(c.status(), c.explain(), c.why(), c.usage(), c.session(), c.audit())...)
-	group("Operate:", append(c.remote(c.token(), c.member(), c.region(), c.vouch(), c.logTime(), c.upgrade(), c.backup(), c.replay()), c.restore(), c.certificate(), c.migrate())...)
+	group("Look:", c.remote(c.status(), c.explain(), c.why(), c.usage(), c.session(), c.audit(), c.events())...)
+	group("Operate:", append(c.remote(c.token(), c.webhook(), c.member(), c.region(), c.vouch(), c.logTime(), c.upgrade(), c.backup(), c.replay()), c.restore(), c.certificate(), c.migrate())...)
 	refuseSlips(root)
 	return root
 }

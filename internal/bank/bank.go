@@ -42,6 +42,7 @@ type bank struct {
 	reporting // reports.go
 	working   // work.go
 	gathering // carried.go
+	watching  // watch.go
 }
 
 // A guest is a node of the region that has a session with the bank.
@@ -89,6 +90,7 @@ func newBank(n *Node, v *vault, post *book.Post) *bank {
 	b.inheritMail()
 	b.inheritSales()
 	b.sweepReserves()
+	b.followWatches(book.Changes{All: true})
 	return b
 }
 
@@ -237,6 +239,7 @@ func (b *bank) follow(changes book.Changes) {
 		b.followPeers()
 	}
 	b.followReserves(changes)
+	b.followWatches(changes)
 }
 
 // tick reports whether there is more to do at once.
@@ -251,6 +254,7 @@ func (b *bank) tick() (more bool) {
 		b.tendParked()
 		b.tendSubjects()
 		b.tendReports()
+		b.sendWatched()
 		b.tendRetirement()
 		b.wantsFlush = true
 	}
@@ -259,6 +263,7 @@ func (b *bank) tick() (more bool) {
 	more = b.tendBackups() || more
 	more = b.stock() || more
 	more = b.tendReserves() || more
+	more = b.tendWatches() || more
 	b.tendMail()
 	return more
 }

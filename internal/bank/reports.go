@@ -58,20 +58,29 @@ func (b *bank) reportOf(id uint32) *nodev1.Move {
 	if p == nil {
 		return nil
 	}
-	w := b.window(e, p)
-	r, _, ok := b.book.Opening(id, w)
+	m := b.report(e, p)
 	now, hasTerms := b.book.RegimeAt(id, b.time)
-	if !ok || !hasTerms {
+	if m == nil || !hasTerms {
 		return nil
 	}
-	is, logged := book.Report{Spent: int64(p.used), Traded: b.traded(p, &r)}, b.book.Reported(id, w, b.line)
+	logged := b.book.Reported(id, b.window(e, p), b.line)
+	if max(m.Spent-logged.Spent, m.Lost-logged.Lost, *m.Traded-logged.Traded, logged.Traded-*m.Traded) < max(now.Limit*reportPercent/100, 1) {
+		return nil
+	}
+	return m
+}
+
+// report returns all that the line has to say of a window, or nil if that is not dealt.
+func (b *bank) report(e entry, p *pile) *nodev1.Move {
+	r, _, ok := b.book.Opening(e.id, b.window(e, p))
+	if !ok {
+		return nil
+	}
+	m := &nodev1.Move{Account: e.id, Created: e.Created, WindowEnd: int64(p.asOf), Line: uint32(b.line), Spent: int64(p.used), Traded: new(b.traded(p, &r))}
 	if p.gates == holdNone {
-		is.Lost = p.sold()
+		m.Lost = p.sold()
 	}
-	if max(is.Spent-logged.Spent, is.Lost-logged.Lost, is.Traded-logged.Traded, logged.Traded-is.Traded) < max(now.Limit*reportPercent/100, 1) {
-		return nil
-	}
-	return &nodev1.Move{Account: id, Created: e.Created, WindowEnd: int64(w.End), Line: uint32(b.line), Spent: is.Spent, Traded: new(is.Traded), Lost: is.Lost}
+	return m
 }
 
 // sold returns what has gone to gates, and is not known to be spent.

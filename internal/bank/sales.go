@@ -72,6 +72,7 @@ func (b *bank) takeReport(r *report) {
 	}
 	if p := e.pile(r.lot); p != nil {
 		p.used += r.inLot
+		b.lookLater(e.id)
 	}
 	if due && !r.low {
 		b.review(e)
@@ -307,6 +308,7 @@ func (b *bank) gather(p *payment) bool {
 }
 
 func (b *bank) answer(p *payment, h *hop, item *hopItem, refused bool) receiptItem {
+	b.lookLater(p.id)
 	answer := receiptItem{refused: refused, kept: item.brought == 0}
 	if pile := p.pile(p.Period.At(h.at).End); pile != nil {
 		answer.spent = b.spent(p.entry, pile)

@@ -40,6 +40,8 @@ type Keeper struct {
 
 	JWKS JWKS `yaml:"jwks,omitempty"`
 
+	Webhooks Webhooks `yaml:"webhooks,omitempty"`
+
 	LogRetainBytes int64         `yaml:"log_retain_bytes,omitempty"`
 	ClockTolerance time.Duration `yaml:"clock_tolerance,omitempty"`
 	MaxSessions    int           `yaml:"max_sessions,omitempty"` // as the gates have it
@@ -85,6 +87,7 @@ func (k *Keeper) complete(f *file) {
 	f.keyPair("admin_tls", k.AdminTLS)
 	f.oidc(k.AdminOIDC)
 	f.jwks(&k.JWKS)
+	f.webhooks(&k.Webhooks)
 	f.tls(&k.TLS)
 	f.keepers(k.Keepers)
 	f.require(k.LogRetainBytes > 0, "log_retain_bytes", "write a positive number of bytes")

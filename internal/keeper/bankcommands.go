@@ -127,6 +127,7 @@ func (r *regionCommands) addMoves(epoch uint64, moves []*nodev1.Move) {
 		if old := r.queued[keyOf(m)]; old != nil {
 			old.Drawn, old.Deposited = max(old.Drawn, m.Drawn), max(old.Deposited, m.Deposited)
 			old.Spent, old.Lost, old.Traded = max(old.Spent, m.Spent), max(old.Lost, m.Lost), cmp.Or(m.Traded, old.Traded)
+			old.Gone = max(old.Gone, m.Gone)
 		} else if len(r.moves) < maxQueuedMoves {
 			r.moves, r.queued[keyOf(m)] = append(r.moves, m), m
 		}

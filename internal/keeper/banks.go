@@ -138,6 +138,7 @@ func (b *banks) run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	running.Go(func() { b.driver.Run(ctx, func() {}) })
+	running.Go(func() { b.tellOfForfeits(ctx) })
 	var dealer dealer
 	var told []uint32
 	logged := b.store.Book()

@@ -271,6 +271,8 @@ func validBound(l *tollgatev1.Limit) error {
 		return fmt.Errorf("windowSeconds: is %d, and must be from 1 to %d (a day); for a month, set calendarMonth", w, MaxWindowSeconds)
 	case l.GetWaitMs() > MaxWaitMs:
 		return fmt.Errorf("waitMs: is %d, and must be at most %d (a second)", l.GetWaitMs(), MaxWaitMs)
+	case len(l.GetNotify()) > 0:
+		return field("notify", validNotify(l))
 	case l.GetBurst() > 0:
 		return field("burst", validBurst(l))
 	}

@@ -33,6 +33,7 @@ Each page opens with its decision and whether that still stands.
 | [churn](churn.md) | Keeping sessions and changes from rewriting 40M keys |
 | [operator](operator.md) | A command and a console that say no more than is known |
 | [audit-trail](audit-trail.md) | An audit trail that holds every change, and imports that finish |
+| [events](events.md) | One numbered stream in the log, notices from banks' reports, and webhooks with no queue of their own |
 | [why-and-undo](why-and-undo.md) | Ids that describe a refusal, and the past of the policy |
 | [key-index](key-index.md) | Listing one tenant's keys among 40M |
 | [usage](usage.md) | Counting every call once, beside the log |

@@ -6361,7 +6361,7 @@ var File_tollgate_v1_admin_proto protoreflect.FileDescriptor
 
 const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x17tollgate/v1/admin.proto\x12\vtollgate.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18tollgate/v1/change.proto\x1a\x18tollgate/v1/region.proto\x1a\x18tollgate/v1/shadow.proto\x1a\x17tollgate/v1/usage.proto\"\xdb\x01\n" +
+	"\x17tollgate/v1/admin.proto\x12\vtollgate.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18tollgate/v1/change.proto\x1a\x18tollgate/v1/events.proto\x1a\x18tollgate/v1/region.proto\x1a\x18tollgate/v1/shadow.proto\x1a\x17tollgate/v1/usage.proto\"\xdb\x01\n" +
 	"\fApplyRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12-\n" +
 	"\achanges\x18\x02 \x03(\v2\x13.tollgate.v1.ChangeR\achanges\x121\n" +
@@ -6858,7 +6858,7 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\vROLE_TENANT\x10\x03\x12\x0e\n" +
 	"\n" +
 	"ROLE_ADMIN\x10\x04\x12\x10\n" +
-	"\fROLE_ON_CALL\x10\x052\xcb\x19\n" +
+	"\fROLE_ON_CALL\x10\x052\x9f\x1c\n" +
 	"\fAdminService\x12>\n" +
 	"\x05Apply\x12\x19.tollgate.v1.ApplyRequest\x1a\x1a.tollgate.v1.ApplyResponse\x12A\n" +
 	"\x06DryRun\x12\x1a.tollgate.v1.DryRunRequest\x1a\x1b.tollgate.v1.DryRunResponse\x12J\n" +
@@ -6886,7 +6886,12 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\aTraffic\x12\x1b.tollgate.v1.TrafficRequest\x1a\x1c.tollgate.v1.TrafficResponse\x12P\n" +
 	"\vShadowRules\x12\x1f.tollgate.v1.ShadowRulesRequest\x1a .tollgate.v1.ShadowRulesResponse\x12S\n" +
 	"\fReopenLimits\x12 .tollgate.v1.ReopenLimitsRequest\x1a!.tollgate.v1.ReopenLimitsResponse\x12J\n" +
-	"\tListAudit\x12\x1d.tollgate.v1.ListAuditRequest\x1a\x1e.tollgate.v1.ListAuditResponse\x12P\n" +
+	"\tListAudit\x12\x1d.tollgate.v1.ListAuditRequest\x1a\x1e.tollgate.v1.ListAuditResponse\x12M\n" +
+	"\n" +
+	"ListEvents\x12\x1e.tollgate.v1.ListEventsRequest\x1a\x1f.tollgate.v1.ListEventsResponse\x12V\n" +
+	"\rCreateWebhook\x12!.tollgate.v1.CreateWebhookRequest\x1a\".tollgate.v1.CreateWebhookResponse\x12V\n" +
+	"\rDeleteWebhook\x12!.tollgate.v1.DeleteWebhookRequest\x1a\".tollgate.v1.DeleteWebhookResponse\x12S\n" +
+	"\fListWebhooks\x12 .tollgate.v1.ListWebhooksRequest\x1a!.tollgate.v1.ListWebhooksResponse\x12P\n" +
 	"\vCreateToken\x12\x1f.tollgate.v1.CreateTokenRequest\x1a .tollgate.v1.CreateTokenResponse\x12P\n" +
 	"\vRevokeToken\x12\x1f.tollgate.v1.RevokeTokenRequest\x1a .tollgate.v1.RevokeTokenResponse\x12M\n" +
 	"\n" +
@@ -7031,14 +7036,22 @@ var file_tollgate_v1_admin_proto_goTypes = []any{
 	(*WriteOffUsageRequest)(nil),        // 108: tollgate.v1.WriteOffUsageRequest
 	(*TrafficRequest)(nil),              // 109: tollgate.v1.TrafficRequest
 	(*ShadowRulesRequest)(nil),          // 110: tollgate.v1.ShadowRulesRequest
-	(*PutRegionRequest)(nil),            // 111: tollgate.v1.PutRegionRequest
-	(*RetireRegionRequest)(nil),         // 112: tollgate.v1.RetireRegionRequest
-	(*ListUsageResponse)(nil),           // 113: tollgate.v1.ListUsageResponse
-	(*WriteOffUsageResponse)(nil),       // 114: tollgate.v1.WriteOffUsageResponse
-	(*TrafficResponse)(nil),             // 115: tollgate.v1.TrafficResponse
-	(*ShadowRulesResponse)(nil),         // 116: tollgate.v1.ShadowRulesResponse
-	(*PutRegionResponse)(nil),           // 117: tollgate.v1.PutRegionResponse
-	(*RetireRegionResponse)(nil),        // 118: tollgate.v1.RetireRegionResponse
+	(*ListEventsRequest)(nil),           // 111: tollgate.v1.ListEventsRequest
+	(*CreateWebhookRequest)(nil),        // 112: tollgate.v1.CreateWebhookRequest
+	(*DeleteWebhookRequest)(nil),        // 113: tollgate.v1.DeleteWebhookRequest
+	(*ListWebhooksRequest)(nil),         // 114: tollgate.v1.ListWebhooksRequest
+	(*PutRegionRequest)(nil),            // 115: tollgate.v1.PutRegionRequest
+	(*RetireRegionRequest)(nil),         // 116: tollgate.v1.RetireRegionRequest
+	(*ListUsageResponse)(nil),           // 117: tollgate.v1.ListUsageResponse
+	(*WriteOffUsageResponse)(nil),       // 118: tollgate.v1.WriteOffUsageResponse
+	(*TrafficResponse)(nil),             // 119: tollgate.v1.TrafficResponse
+	(*ShadowRulesResponse)(nil),         // 120: tollgate.v1.ShadowRulesResponse
+	(*ListEventsResponse)(nil),          // 121: tollgate.v1.ListEventsResponse
+	(*CreateWebhookResponse)(nil),       // 122: tollgate.v1.CreateWebhookResponse
+	(*DeleteWebhookResponse)(nil),       // 123: tollgate.v1.DeleteWebhookResponse
+	(*ListWebhooksResponse)(nil),        // 124: tollgate.v1.ListWebhooksResponse
+	(*PutRegionResponse)(nil),           // 125: tollgate.v1.PutRegionResponse
+	(*RetireRegionResponse)(nil),        // 126: tollgate.v1.RetireRegionResponse
 }
 var file_tollgate_v1_admin_proto_depIdxs = []int32{
 	94,  // 0: tollgate.v1.ApplyRequest.changes:type_name -> tollgate.v1.Change
@@ -7138,66 +7151,74 @@ var file_tollgate_v1_admin_proto_depIdxs = []int32{
 	110, // 94: tollgate.v1.AdminService.ShadowRules:input_type -> tollgate.v1.ShadowRulesRequest
 	87,  // 95: tollgate.v1.AdminService.ReopenLimits:input_type -> tollgate.v1.ReopenLimitsRequest
 	54,  // 96: tollgate.v1.AdminService.ListAudit:input_type -> tollgate.v1.ListAuditRequest
-	58,  // 97: tollgate.v1.AdminService.CreateToken:input_type -> tollgate.v1.CreateTokenRequest
-	60,  // 98: tollgate.v1.AdminService.RevokeToken:input_type -> tollgate.v1.RevokeTokenRequest
-	62,  // 99: tollgate.v1.AdminService.ListTokens:input_type -> tollgate.v1.ListTokensRequest
-	64,  // 100: tollgate.v1.AdminService.WhoAmI:input_type -> tollgate.v1.WhoAmIRequest
-	66,  // 101: tollgate.v1.AdminService.AddMember:input_type -> tollgate.v1.AddMemberRequest
-	68,  // 102: tollgate.v1.AdminService.PromoteMember:input_type -> tollgate.v1.PromoteMemberRequest
-	70,  // 103: tollgate.v1.AdminService.RemoveMember:input_type -> tollgate.v1.RemoveMemberRequest
-	111, // 104: tollgate.v1.AdminService.PutRegion:input_type -> tollgate.v1.PutRegionRequest
-	112, // 105: tollgate.v1.AdminService.RetireRegion:input_type -> tollgate.v1.RetireRegionRequest
-	72,  // 106: tollgate.v1.AdminService.Vouch:input_type -> tollgate.v1.VouchRequest
-	76,  // 107: tollgate.v1.AdminService.EndRestoredSessions:input_type -> tollgate.v1.EndRestoredSessionsRequest
-	79,  // 108: tollgate.v1.AdminService.RestoreClaims:input_type -> tollgate.v1.RestoreClaimsRequest
-	74,  // 109: tollgate.v1.AdminService.FinishRestore:input_type -> tollgate.v1.FinishRestoreRequest
-	81,  // 110: tollgate.v1.AdminService.ConfirmTime:input_type -> tollgate.v1.ConfirmTimeRequest
-	83,  // 111: tollgate.v1.AdminService.RaiseFormat:input_type -> tollgate.v1.RaiseFormatRequest
-	85,  // 112: tollgate.v1.AdminService.Backup:input_type -> tollgate.v1.BackupRequest
-	2,   // 113: tollgate.v1.AdminService.Apply:output_type -> tollgate.v1.ApplyResponse
-	4,   // 114: tollgate.v1.AdminService.DryRun:output_type -> tollgate.v1.DryRunResponse
-	30,  // 115: tollgate.v1.AdminService.ListFiled:output_type -> tollgate.v1.ListFiledResponse
-	9,   // 116: tollgate.v1.AdminService.Import:output_type -> tollgate.v1.ImportResponse
-	11,  // 117: tollgate.v1.AdminService.Enforce:output_type -> tollgate.v1.EnforceResponse
-	6,   // 118: tollgate.v1.AdminService.Undo:output_type -> tollgate.v1.UndoResponse
-	14,  // 119: tollgate.v1.AdminService.Explain:output_type -> tollgate.v1.ExplainResponse
-	16,  // 120: tollgate.v1.AdminService.Why:output_type -> tollgate.v1.WhyResponse
-	20,  // 121: tollgate.v1.AdminService.Status:output_type -> tollgate.v1.StatusResponse
-	28,  // 122: tollgate.v1.AdminService.ListTenants:output_type -> tollgate.v1.ListTenantsResponse
-	33,  // 123: tollgate.v1.AdminService.ListKeys:output_type -> tollgate.v1.ListKeysResponse
-	36,  // 124: tollgate.v1.AdminService.GetKey:output_type -> tollgate.v1.GetKeyResponse
-	38,  // 125: tollgate.v1.AdminService.FindUnknownKeys:output_type -> tollgate.v1.FindUnknownKeysResponse
-	40,  // 126: tollgate.v1.AdminService.ListRules:output_type -> tollgate.v1.ListRulesResponse
-	42,  // 127: tollgate.v1.AdminService.ListLimits:output_type -> tollgate.v1.ListLimitsResponse
-	44,  // 128: tollgate.v1.AdminService.ListPlans:output_type -> tollgate.v1.ListPlansResponse
-	47,  // 129: tollgate.v1.AdminService.ListIssuers:output_type -> tollgate.v1.ListIssuersResponse
-	50,  // 130: tollgate.v1.AdminService.ListReservedScopes:output_type -> tollgate.v1.ListReservedScopesResponse
-	52,  // 131: tollgate.v1.AdminService.ListSessions:output_type -> tollgate.v1.ListSessionsResponse
-	90,  // 132: tollgate.v1.AdminService.Quota:output_type -> tollgate.v1.QuotaResponse
-	113, // 133: tollgate.v1.AdminService.ListUsage:output_type -> tollgate.v1.ListUsageResponse
-	114, // 134: tollgate.v1.AdminService.WriteOffUsage:output_type -> tollgate.v1.WriteOffUsageResponse
-	115, // 135: tollgate.v1.AdminService.Traffic:output_type -> tollgate.v1.TrafficResponse
-	116, // 136: tollgate.v1.AdminService.ShadowRules:output_type -> tollgate.v1.ShadowRulesResponse
-	88,  // 137: tollgate.v1.AdminService.ReopenLimits:output_type -> tollgate.v1.ReopenLimitsResponse
-	55,  // 138: tollgate.v1.AdminService.ListAudit:output_type -> tollgate.v1.ListAuditResponse
-	59,  // 139: tollgate.v1.AdminService.CreateToken:output_type -> tollgate.v1.CreateTokenResponse
-	61,  // 140: tollgate.v1.AdminService.RevokeToken:output_type -> tollgate.v1.RevokeTokenResponse
-	63,  // 141: tollgate.v1.AdminService.ListTokens:output_type -> tollgate.v1.ListTokensResponse
-	65,  // 142: tollgate.v1.AdminService.WhoAmI:output_type -> tollgate.v1.WhoAmIResponse
-	67,  // 143: tollgate.v1.AdminService.AddMember:output_type -> tollgate.v1.AddMemberResponse
-	69,  // 144: tollgate.v1.AdminService.PromoteMember:output_type -> tollgate.v1.PromoteMemberResponse
-	71,  // 145: tollgate.v1.AdminService.RemoveMember:output_type -> tollgate.v1.RemoveMemberResponse
-	117, // 146: tollgate.v1.AdminService.PutRegion:output_type -> tollgate.v1.PutRegionResponse
-	118, // 147: tollgate.v1.AdminService.RetireRegion:output_type -> tollgate.v1.RetireRegionResponse
-	73,  // 148: tollgate.v1.AdminService.Vouch:output_type -> tollgate.v1.VouchResponse
-	77,  // 149: tollgate.v1.AdminService.EndRestoredSessions:output_type -> tollgate.v1.EndRestoredSessionsResponse
-	80,  // 150: tollgate.v1.AdminService.RestoreClaims:output_type -> tollgate.v1.RestoreClaimsResponse
-	75,  // 151: tollgate.v1.AdminService.FinishRestore:output_type -> tollgate.v1.FinishRestoreResponse
-	82,  // 152: tollgate.v1.AdminService.ConfirmTime:output_type -> tollgate.v1.ConfirmTimeResponse
-	84,  // 153: tollgate.v1.AdminService.RaiseFormat:output_type -> tollgate.v1.RaiseFormatResponse
-	86,  // 154: tollgate.v1.AdminService.Backup:output_type -> tollgate.v1.BackupResponse
-	113, // [113:155] is the sub-list for method output_type
-	71,  // [71:113] is the sub-list for method input_type
+	111, // 97: tollgate.v1.AdminService.ListEvents:input_type -> tollgate.v1.ListEventsRequest
+	112, // 98: tollgate.v1.AdminService.CreateWebhook:input_type -> tollgate.v1.CreateWebhookRequest
+	113, // 99: tollgate.v1.AdminService.DeleteWebhook:input_type -> tollgate.v1.DeleteWebhookRequest
+	114, // 100: tollgate.v1.AdminService.ListWebhooks:input_type -> tollgate.v1.ListWebhooksRequest
+	58,  // 101: tollgate.v1.AdminService.CreateToken:input_type -> tollgate.v1.CreateTokenRequest
+	60,  // 102: tollgate.v1.AdminService.RevokeToken:input_type -> tollgate.v1.RevokeTokenRequest
+	62,  // 103: tollgate.v1.AdminService.ListTokens:input_type -> tollgate.v1.ListTokensRequest
+	64,  // 104: tollgate.v1.AdminService.WhoAmI:input_type -> tollgate.v1.WhoAmIRequest
+	66,  // 105: tollgate.v1.AdminService.AddMember:input_type -> tollgate.v1.AddMemberRequest
+	68,  // 106: tollgate.v1.AdminService.PromoteMember:input_type -> tollgate.v1.PromoteMemberRequest
+	70,  // 107: tollgate.v1.AdminService.RemoveMember:input_type -> tollgate.v1.RemoveMemberRequest
+	115, // 108: tollgate.v1.AdminService.PutRegion:input_type -> tollgate.v1.PutRegionRequest
+	116, // 109: tollgate.v1.AdminService.RetireRegion:input_type -> tollgate.v1.RetireRegionRequest
+	72,  // 110: tollgate.v1.AdminService.Vouch:input_type -> tollgate.v1.VouchRequest
+	76,  // 111: tollgate.v1.AdminService.EndRestoredSessions:input_type -> tollgate.v1.EndRestoredSessionsRequest
+	79,  // 112: tollgate.v1.AdminService.RestoreClaims:input_type -> tollgate.v1.RestoreClaimsRequest
+	74,  // 113: tollgate.v1.AdminService.FinishRestore:input_type -> tollgate.v1.FinishRestoreRequest
+	81,  // 114: tollgate.v1.AdminService.ConfirmTime:input_type -> tollgate.v1.ConfirmTimeRequest
+	83,  // 115: tollgate.v1.AdminService.RaiseFormat:input_type -> tollgate.v1.RaiseFormatRequest
+	85,  // 116: tollgate.v1.AdminService.Backup:input_type -> tollgate.v1.BackupRequest
+	2,   // 117: tollgate.v1.AdminService.Apply:output_type -> tollgate.v1.ApplyResponse
+	4,   // 118: tollgate.v1.AdminService.DryRun:output_type -> tollgate.v1.DryRunResponse
+	30,  // 119: tollgate.v1.AdminService.ListFiled:output_type -> tollgate.v1.ListFiledResponse
+	9,   // 120: tollgate.v1.AdminService.Import:output_type -> tollgate.v1.ImportResponse
+	11,  // 121: tollgate.v1.AdminService.Enforce:output_type -> tollgate.v1.EnforceResponse
+	6,   // 122: tollgate.v1.AdminService.Undo:output_type -> tollgate.v1.UndoResponse
+	14,  // 123: tollgate.v1.AdminService.Explain:output_type -> tollgate.v1.ExplainResponse
+	16,  // 124: tollgate.v1.AdminService.Why:output_type -> tollgate.v1.WhyResponse
+	20,  // 125: tollgate.v1.AdminService.Status:output_type -> tollgate.v1.StatusResponse
+	28,  // 126: tollgate.v1.AdminService.ListTenants:output_type -> tollgate.v1.ListTenantsResponse
+	33,  // 127: tollgate.v1.AdminService.ListKeys:output_type -> tollgate.v1.ListKeysResponse
+	36,  // 128: tollgate.v1.AdminService.GetKey:output_type -> tollgate.v1.GetKeyResponse
+	38,  // 129: tollgate.v1.AdminService.FindUnknownKeys:output_type -> tollgate.v1.FindUnknownKeysResponse
+	40,  // 130: tollgate.v1.AdminService.ListRules:output_type -> tollgate.v1.ListRulesResponse
+	42,  // 131: tollgate.v1.AdminService.ListLimits:output_type -> tollgate.v1.ListLimitsResponse
+	44,  // 132: tollgate.v1.AdminService.ListPlans:output_type -> tollgate.v1.ListPlansResponse
+	47,  // 133: tollgate.v1.AdminService.ListIssuers:output_type -> tollgate.v1.ListIssuersResponse
+	50,  // 134: tollgate.v1.AdminService.ListReservedScopes:output_type -> tollgate.v1.ListReservedScopesResponse
+	52,  // 135: tollgate.v1.AdminService.ListSessions:output_type -> tollgate.v1.ListSessionsResponse
+	90,  // 136: tollgate.v1.AdminService.Quota:output_type -> tollgate.v1.QuotaResponse
+	117, // 137: tollgate.v1.AdminService.ListUsage:output_type -> tollgate.v1.ListUsageResponse
+	118, // 138: tollgate.v1.AdminService.WriteOffUsage:output_type -> tollgate.v1.WriteOffUsageResponse
+	119, // 139: tollgate.v1.AdminService.Traffic:output_type -> tollgate.v1.TrafficResponse
+	120, // 140: tollgate.v1.AdminService.ShadowRules:output_type -> tollgate.v1.ShadowRulesResponse
+	88,  // 141: tollgate.v1.AdminService.ReopenLimits:output_type -> tollgate.v1.ReopenLimitsResponse
+	55,  // 142: tollgate.v1.AdminService.ListAudit:output_type -> tollgate.v1.ListAuditResponse
+	121, // 143: tollgate.v1.AdminService.ListEvents:output_type -> tollgate.v1.ListEventsResponse
+	122, // 144: tollgate.v1.AdminService.CreateWebhook:output_type -> tollgate.v1.CreateWebhookResponse
+	123, // 145: tollgate.v1.AdminService.DeleteWebhook:output_type -> tollgate.v1.DeleteWebhookResponse
+	124, // 146: tollgate.v1.AdminService.ListWebhooks:output_type -> tollgate.v1.ListWebhooksResponse
+	59,  // 147: tollgate.v1.AdminService.CreateToken:output_type -> tollgate.v1.CreateTokenResponse
+	61,  // 148: tollgate.v1.AdminService.RevokeToken:output_type -> tollgate.v1.RevokeTokenResponse
+	63,  // 149: tollgate.v1.AdminService.ListTokens:output_type -> tollgate.v1.ListTokensResponse
+	65,  // 150: tollgate.v1.AdminService.WhoAmI:output_type -> tollgate.v1.WhoAmIResponse
+	67,  // 151: tollgate.v1.AdminService.AddMember:output_type -> tollgate.v1.AddMemberResponse
+	69,  // 152: tollgate.v1.AdminService.PromoteMember:output_type -> tollgate.v1.PromoteMemberResponse
+	71,  // 153: tollgate.v1.AdminService.RemoveMember:output_type -> tollgate.v1.RemoveMemberResponse
+	125, // 154: tollgate.v1.AdminService.PutRegion:output_type -> tollgate.v1.PutRegionResponse
+	126, // 155: tollgate.v1.AdminService.RetireRegion:output_type -> tollgate.v1.RetireRegionResponse
+	73,  // 156: tollgate.v1.AdminService.Vouch:output_type -> tollgate.v1.VouchResponse
+	77,  // 157: tollgate.v1.AdminService.EndRestoredSessions:output_type -> tollgate.v1.EndRestoredSessionsResponse
+	80,  // 158: tollgate.v1.AdminService.RestoreClaims:output_type -> tollgate.v1.RestoreClaimsResponse
+	75,  // 159: tollgate.v1.AdminService.FinishRestore:output_type -> tollgate.v1.FinishRestoreResponse
+	82,  // 160: tollgate.v1.AdminService.ConfirmTime:output_type -> tollgate.v1.ConfirmTimeResponse
+	84,  // 161: tollgate.v1.AdminService.RaiseFormat:output_type -> tollgate.v1.RaiseFormatResponse
+	86,  // 162: tollgate.v1.AdminService.Backup:output_type -> tollgate.v1.BackupResponse
+	117, // [117:163] is the sub-list for method output_type
+	71,  // [71:117] is the sub-list for method input_type
 	71,  // [71:71] is the sub-list for extension type_name
 	71,  // [71:71] is the sub-list for extension extendee
 	0,   // [0:71] is the sub-list for field type_name
@@ -7209,6 +7230,7 @@ func file_tollgate_v1_admin_proto_init() {
 		return
 	}
 	file_tollgate_v1_change_proto_init()
+	file_tollgate_v1_events_proto_init()
 	file_tollgate_v1_region_proto_init()
 	file_tollgate_v1_shadow_proto_init()
 	file_tollgate_v1_usage_proto_init()

@@ -965,6 +965,9 @@ type Limit struct {
 	Methods []string `protobuf:"bytes,17,rep,name=methods,proto3" json:"methods,omitempty"`
 	// A call spends the number in its `Tollgate-Cost`. If it has none, it spends `cost`.
 	CostFromCall bool `protobuf:"varint,18,opt,name=cost_from_call,json=costFromCall,proto3" json:"cost_from_call,omitempty"`
+	// Percentages from 1 to 100, in rising order. An event of the kind `limit_used` says when a window has spent each.
+	// It needs a window of 10 s or more, and no `burst` or `per`.
+	Notify []uint32 `protobuf:"varint,30,rep,packed,name=notify,proto3" json:"notify,omitempty"`
 	// If set, the limit charges no key's calls. It answers Envoy's `ShouldRateLimit`, for the domain that has its tenant's id.
 	// `tollgate ratelimit import` makes such limits. Their windows may also be 7 or 30 days.
 	Envoy         *EnvoyDescriptor `protobuf:"bytes,1100,opt,name=envoy,proto3" json:"envoy,omitempty"`
@@ -1126,6 +1129,13 @@ func (x *Limit) GetCostFromCall() bool {
 		return x.CostFromCall
 	}
 	return false
+}
+
+func (x *Limit) GetNotify() []uint32 {
+	if x != nil {
+		return x.Notify
+	}
+	return nil
 }
 
 func (x *Limit) GetEnvoy() *EnvoyDescriptor {
@@ -1753,7 +1763,7 @@ const file_tollgate_v1_change_proto_rawDesc = "" +
 	"reads_plan\x18\xa0\x06 \x01(\bR\treadsPlan\"1\n" +
 	"\aRuleRef\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\x82\x04\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\x9a\x04\n" +
 	"\x05Limit\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -1774,7 +1784,8 @@ const file_tollgate_v1_change_proto_rawDesc = "" +
 	"\x05scope\x18\x0f \x01(\tR\x05scope\x12\x12\n" +
 	"\x04path\x18\x10 \x01(\tR\x04path\x12\x18\n" +
 	"\amethods\x18\x11 \x03(\tR\amethods\x12$\n" +
-	"\x0ecost_from_call\x18\x12 \x01(\bR\fcostFromCall\x123\n" +
+	"\x0ecost_from_call\x18\x12 \x01(\bR\fcostFromCall\x12\x16\n" +
+	"\x06notify\x18\x1e \x03(\rR\x06notify\x123\n" +
 	"\x05envoy\x18\xcc\b \x01(\v2\x1c.tollgate.v1.EnvoyDescriptorR\x05envoy\"\xa7\x01\n" +
 	"\x0fEnvoyDescriptor\x121\n" +
 	"\aentries\x18\x01 \x03(\v2\x17.tollgate.v1.EnvoyEntryR\aentries\x12\x12\n" +

@@ -79,13 +79,15 @@ type Book struct {
 	arrivals []uint32   // the numbers of those that have new lines, in order
 	posts    [MaxRegions]*Post
 
+	watches // alerts.go
+
 	// These hold the IDs and numbers of exactly the accounts and slots whose last step is unsealed.
 	unsealedAccounts, unsealedSlots map[uint32]bool
 }
 
 // New returns the book of an empty log.
 func New() *Book {
-	return &Book{pasts: map[uint32]*past{}, unsealedAccounts: map[uint32]bool{}, unsealedSlots: map[uint32]bool{}}
+	return &Book{pasts: map[uint32]*past{}, unsealedAccounts: map[uint32]bool{}, unsealedSlots: map[uint32]bool{}, watches: newWatches()}
 }
 
 // Epoch changes when the cluster is restored, or its time is put back. No unit outlives its epoch.

@@ -21,6 +21,8 @@ type Ledger struct {
 	index uint64           // of the entry being applied
 	seal  *nodev1.BookSeal // that entry's, if it has sealed anything
 
+	alerts []Alert // that have yet to be taken
+
 	unpublished map[rowKey]bool // the rows that this entry has changed, other than by its seal
 	unsaved     map[rowKey]bool
 }
@@ -114,6 +116,9 @@ func (l *Ledger) Apply(c *nodev1.BankCommand) {
 			l.move(m, line == p.Line)
 		}
 	}
+	for _, id := range c.Forfeits {
+		l.tellOfForfeit(id)
+	}
 	if c.Ending != nil {
 		l.windUp(c.Region, NodeID(c.Sender), c.Ending)
 	}
@@ -204,11 +209,14 @@ type Spec struct {
 	Slot uint32
 	// Home is the name of the account's declared home, or "".
 	Home string
+	// Notify is ignored if there is a slot, which has its own.
+	Notify Percents
 }
 
 // SpecOf reads a limit.
 func SpecOf(l *tollgatev1.Limit) Spec {
 	s := Spec{Period: Period(max(l.GetWindowSeconds(), 1)), PerSubject: l.GetPer() != "", Limit: int64(l.GetLimit()), Burst: int64(l.GetBurst())}
+	s.Notify = percentsOf(l.GetNotify())
 	if l.GetCalendarMonth() {
 		s.Period = Month
 	}
@@ -237,11 +245,16 @@ func (l *Ledger) Create(id uint32, s Spec) {
 	if s.Slot != 0 && l.book.slots[s.Slot].noteBirth(a.Born) {
 		l.unsaved[rowKey{slotRow, s.Slot}] = true // only a ledger needs to know
 	}
+	delete(l.book.told, id)
+	l.setNotify(id, s)
 	l.setAccount(id, a, past{steps: timeline{{stage: first}}})
 }
 
 // Edit announces an account's new terms, and brings it back if it was deleted.
-func (l *Ledger) Edit(id uint32, s Spec) { l.edit(id, l.stageOf(s)) }
+func (l *Ledger) Edit(id uint32, s Spec) {
+	l.setNotify(id, s)
+	l.edit(id, l.stageOf(s))
+}
 
 // SetHome is Edit for the home alone.
 func (l *Ledger) SetHome(id uint32, home string) {
@@ -266,7 +279,7 @@ func (l *Ledger) PutSlot(number uint32, s Spec) {
 	if int(number) < len(l.book.slots) && l.book.slots[number] != nil {
 		steps, changed = l.extend(l.book.slots[number], l.stageOf(s), s.Burst > 0, s.Period)
 	}
-	if changed {
+	if setPercents(l.book.slotNotify, number, s.Notify) || changed {
 		l.book.setSlot(number, steps)
 		l.publish(slotRow, number)
 	}

@@ -89,7 +89,7 @@ func (l *Ledger) addRow(u *nodev1.BookUpdate, k rowKey) bool {
 		}
 		u.Posts = append(u.Posts, row)
 	case slotRow:
-		u.Slots = append(u.Slots, &nodev1.BookSlot{Number: k.number, Epoch: b.epoch, Steps: b.slots[k.number].rows()})
+		u.Slots = append(u.Slots, &nodev1.BookSlot{Number: k.number, Epoch: b.epoch, Steps: b.slots[k.number].rows(), Notify: []byte(b.slotNotify[k.number])})
 	case accountRow:
 		a, p := &b.accounts[k.number], b.past(k.number)
 		row := &nodev1.BookAccount{
@@ -105,6 +105,7 @@ func (l *Ledger) addRow(u *nodev1.BookUpdate, k rowKey) bool {
 		for _, r := range p.reopenings {
 			row.Reopenings = append(row.Reopenings, r.row())
 		}
+		b.watches.addTo(row)
 		u.Accounts = append(u.Accounts, row)
 	}
 	return true
@@ -196,6 +197,7 @@ func (b *Book) applySlot(row *nodev1.BookSlot, c *Changes) {
 	if int(row.Number) < len(b.slots) && b.slots[row.Number] != nil { // or else no account follows it yet
 		c.All, c.Lowered = true, c.Lowered || steps.last().lowers(b.slots[row.Number].last().terms)
 	}
+	setPercents(b.slotNotify, row.Number, Percents(row.Notify))
 	b.setSlot(row.Number, steps)
 }
 
@@ -215,6 +217,7 @@ func (b *Book) applyAccount(row *nodev1.BookAccount, c *Changes) {
 	if a.Born = Time(row.Born); row.Epoch != b.epoch {
 		a.Born, p = 0, p.inLaterEpoch()
 	}
+	b.watches.take(row)
 	b.setAccount(row.Id, a, p)
 	c.Accounts, c.Lowered = append(c.Accounts, row.Id), c.Lowered || b.latestTerms(row.Id).lowers(before)
 }

@@ -93,6 +93,11 @@ const expectedLossPercent = 3
 
 // HasForfeited reports whether the window is closed, or has lost much with lines or gates and has not been granted as much.
 func (s *Statement) HasForfeited() bool {
+	return s.IsClosed || s.lost() > s.Limit*expectedLossPercent/100
+}
+
+// lost estimates what the window has lost with lines and gates, less what has been granted in its place.
+func (s *Statement) lost() int64 {
 	var lost, atGates int64
 	for _, h := range s.Holdings {
 		if h.Ended {
@@ -101,7 +106,7 @@ func (s *Statement) HasForfeited() bool {
 			atGates += h.Lost
 		}
 	}
-	return s.IsClosed || lost+max(atGates-s.Lost, 0) > s.Limit*expectedLossPercent/100
+	return lost + max(atGates-s.Lost, 0)
 }
 
 // InUse reports whether the account's limit has not been deleted.

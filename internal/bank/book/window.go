@@ -195,7 +195,7 @@ func (l *Ledger) move(m *nodev1.Move, mayDraw bool) {
 	if mayDraw {
 		draw = min(max(m.Drawn, drawn)-drawn, max(limit-repaid-out+deposit, 0))
 	}
-	if a.IsLong() && m.Traded != nil {
+	if m.Traded != nil && (a.IsLong() || b.Notify(id) != "") {
 		report = Report{max(old.Spent, bounded(m.Spent)), min(max(*m.Traded, -mostGranted), mostGranted), max(old.Lost, bounded(m.Lost))}
 	}
 	if deposit != 0 || draw != 0 || report != old.Report {
@@ -204,6 +204,10 @@ func (l *Ledger) move(m *nodev1.Move, mayDraw bool) {
 			total.Report = report
 		})
 		l.foldForgotten(id)
+	}
+	l.tellOfUse(id, w, bounded(m.Gone))
+	if report.Lost > old.Lost {
+		l.tellOfForfeit(id)
 	}
 }
 

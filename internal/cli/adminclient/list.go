@@ -160,3 +160,18 @@ func (c *Client) Filed(ctx context.Context) List[*tollgatev1.Filed] {
 		return Call(ctx, c, API.ListFiled, &tollgatev1.ListFiledRequest{PageSize: pageSize, PageToken: token})
 	})
 }
+
+// Webhooks lists the webhooks.
+func (c *Client) Webhooks(ctx context.Context) List[*tollgatev1.Webhook] {
+	return func(yield func(*tollgatev1.Webhook, error) bool) {
+		answer, err := Call(ctx, c, API.ListWebhooks, &tollgatev1.ListWebhooksRequest{})
+		if err != nil {
+			yield(nil, err)
+		}
+		for _, w := range answer.GetWebhooks() {
+			if !yield(w, nil) {
+				return
+			}
+		}
+	}
+}

@@ -215,6 +215,12 @@ func DescribeLimit(l *tollgatev1.Limit) string {
 	if l.WaitMs > 0 {
 		text += fmt.Sprintf(", waiting up to %d ms", l.WaitMs)
 	}
+	for i, percent := range l.Notify {
+		if i == 0 {
+			text += ", notifying at"
+		}
+		text += fmt.Sprintf(" %d%%", percent)
+	}
 	if l.Shadow {
 		text += ", in shadow"
 	}

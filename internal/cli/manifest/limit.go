@@ -31,6 +31,7 @@ type limit struct {
 	Path         string   `yaml:"path"`
 	Methods      []string `yaml:"methods"`
 	CostFromCall bool     `yaml:"cost_from_call"`
+	Notify       []uint32 `yaml:"notify"`
 
 	Envoy *envoy `yaml:"envoy"`
 }
@@ -47,7 +48,7 @@ func limitsOf(tenant string, byName map[string]limit) (limits []*tollgatev1.Limi
 		}
 		limit := &tollgatev1.Limit{
 			Tenant: tenant, Name: name, Limit: *l.Limit, Burst: l.Burst, Key: l.Key, Method: l.Method, PathPrefix: l.PathPrefix, Shadow: l.Shadow, WaitMs: l.WaitMs,
-			Per: l.Per, Scope: l.Scope, Path: l.Path, Methods: l.Methods, CostFromCall: l.CostFromCall, Envoy: l.Envoy.proto(),
+			Per: l.Per, Scope: l.Scope, Path: l.Path, Methods: l.Methods, CostFromCall: l.CostFromCall, Notify: l.Notify, Envoy: l.Envoy.proto(),
 		}
 		if l.Cost != nil {
 			if limit.Cost = *l.Cost; limit.Cost == 0 {
@@ -96,7 +97,7 @@ func setWindow(l *tollgatev1.Limit, window string) error {
 
 // PlanLimitOptions lists the options that ParsePlanLimit takes.
 const PlanLimitOptions = "burst=UNITS, cost=UNITS, cost-from-call, wait-ms=MILLISECONDS, method=METHOD, methods=METHOD+METHOD, " +
-	"path=PATTERN, path-prefix=PATH, per=SUBJECT, scope=region or shadow"
+	"path=PATTERN, path-prefix=PATH, per=SUBJECT, scope=region, notify=PERCENT+PERCENT or shadow"
 
 // ParsePlanLimit reads one limit of a plan from a command line: NAME=UNITS/WINDOW, and then any options, with commas between.
 func ParsePlanLimit(text string) (*tollgatev1.Limit, error) {
@@ -138,6 +139,11 @@ func ParsePlanLimit(text string) (*tollgatev1.Limit, error) {
 			l.Per = value
 		case key == "scope" && value != "":
 			l.Scope = value
+		case key == "notify":
+			var err error
+			if l.Notify, err = ParsePercents(strings.Split(value, "+")); err != nil {
+				return nil, fmt.Errorf("limit %s: notify: %w", name, err)
+			}
 		case option == "cost-from-call":
 			l.CostFromCall = true
 		case option == "shadow":
@@ -147,6 +153,18 @@ func ParsePlanLimit(text string) (*tollgatev1.Limit, error) {
 		}
 	}
 	return l, nil
+}
+
+// ParsePercents reads a limit's notify. The keeper judges the numbers.
+func ParsePercents(texts []string) (percents []uint32, _ error) {
+	for _, text := range texts {
+		n, err := strconv.ParseUint(strings.TrimSuffix(text, "%"), 10, 32)
+		if err != nil {
+			return nil, fmt.Errorf("%q is not a whole percentage, such as 80", text)
+		}
+		percents = append(percents, uint32(n))
+	}
+	return percents, nil
 }
 
 // DescribePlan puts a plan's limits into words, one on each line.

@@ -27,7 +27,7 @@ func isWithin(l, bound *v1.Limit) bool {
 	}
 	kindOf := func(l *v1.Limit) string {
 		l = proto.CloneOf(l)
-		l.Limit, l.Burst, l.WaitMs, l.Plan = 0, min(l.Burst, 1), 0, ""
+		l.Limit, l.Burst, l.WaitMs, l.Plan, l.Notify = 0, min(l.Burst, 1), 0, "", nil
 		return manifest.DescribeLimit(l)
 	}
 	return kindOf(l) == kindOf(bound) && l.Limit <= bound.Limit && l.Burst <= bound.Burst

@@ -54,6 +54,8 @@ var openTo = map[string][]v1.Role{
 	rpc.AdminServiceShadowRulesProcedure:        {roleRead, roleTenant},
 	rpc.AdminServiceListSessionsProcedure:       {roleRead},
 	rpc.AdminServiceListAuditProcedure:          {roleRead},
+	rpc.AdminServiceListEventsProcedure:         {roleRead, roleTenant},
+	rpc.AdminServiceListWebhooksProcedure:       {roleRead},
 	rpc.AdminServiceListFiledProcedure:          {roleRead},
 	rpc.AdminServiceListTokensProcedure:         {roleRead},
 }
@@ -92,7 +94,7 @@ func forbidden(format string, args ...any) error {
 	return failure(connect.CodePermissionDenied, format, args...)
 }
 
-// authorize finds who is calling, and whether that role may call the method.
+// authorize finds who is calling, and whether that role may call the method. If not, it still says who it was.
 func (s *Service) authorize(r *http.Request) (caller, error) {
 	scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") || secret == "" {
@@ -108,7 +110,7 @@ func (s *Service) authorize(r *http.Request) (caller, error) {
 	who.secret = secret
 	who.minVersion, _ = strconv.ParseUint(r.Header.Get("Tollgate-Min-Version"), 10, 64) // without one, a list waits for a proof
 	if !who.mayCall(r.URL.Path) {
-		return caller{}, forbidden("%s has %s, which may not do this", who.actor, who.role)
+		return who, forbidden("%s has %s, which may not do this", who.actor, who.role)
 	}
 	return who, nil
 }

@@ -62,6 +62,7 @@ type Service struct {
 	queue   *fair.Queue // every write passes through it
 	pools   pools
 	repeats repeatLimiter
+	refused refusalTally
 	backups *semaphore.Weighted // a place for each backup that is being sent
 
 	// editing counts the edits that have passed giveWayToLog, and are not yet answered.
@@ -109,6 +110,7 @@ func (s *Service) handler(authorize func(*http.Request) (caller, error)) http.Ha
 	// Callers are checked here, and not in an interceptor, so that a stranger's body is never read.
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		who, err := authorize(r)
+		s.noteRefusal(who, r.URL.Path, r.RemoteAddr, err)
 		most := who.largestRequest()
 		if err == nil && r.ContentLength > most {
 			err = invalid("too large: the request has %d bytes, and at most %d are read; send the changes in parts", r.ContentLength, most)
@@ -152,6 +154,7 @@ func (s *Service) apiUpTo(most int64) http.Handler {
 		connect.WithReadMaxBytes(int(most)), connect.WithCompressMinBytes(maxAdminRequest),
 		connect.WithInterceptors(
 			connect.UnaryInterceptorFunc(s.measure),
+			connect.UnaryInterceptorFunc(s.notingRefusals),
 			connect.UnaryInterceptorFunc(s.withholdingName),
 			connect.UnaryInterceptorFunc(s.retryAfterShutdown),
 			connect.UnaryInterceptorFunc(s.reauthorizing),

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/internal/config"
+	"github.com/tollgate/tollgate/internal/keeper/outbound"
 	"github.com/tollgate/tollgate/internal/policy/jwt"
 	"github.com/tollgate/tollgate/internal/policy/jwt/jwttest"
 )
@@ -34,7 +35,7 @@ func TestWhichAddressesMayBeDialled(t *testing.T) {
 			"fe80::1%eth0 fd00::1 fec0::1 ff02::1 ::ffff:127.0.0.1 ::127.0.0.1 64:ff9b::a02:1 64:ff9b:1::1 2002:7f00:1:: 2001::1",
 	} {
 		for address := range strings.FieldsSeq(addresses) {
-			if mayDial(netip.MustParseAddr(address), listed) != want {
+			if outbound.MayDial(netip.MustParseAddr(address), listed) != want {
 				t.Errorf("%s may be dialled: %v", address, !want)
 			}
 		}

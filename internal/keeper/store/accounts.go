@@ -72,6 +72,7 @@ func (t *txn) putAccount(tenant string, l *tollgatev1.Limit, slot uint32) uint32
 		t.forgetRetirement(retirement{retires, id})
 	}
 	t.set(name, number(id))
+	t.owners.note(id, name)
 	return id
 }
 

@@ -66,6 +66,7 @@ func refuse(kind RefusalKind, format string, args ...any) Result {
 func (s *Store) Apply(entries []replog.Entry, at *nodev1.Position) ([]any, error) {
 	t := s.begin()
 	defer t.batch.Close()
+	t.history = at.GetHistory()
 	results := make([]any, len(entries))
 	for i, e := range entries {
 		t.entry, t.lastFed, t.lastVersion = e, feedIndex(t.head), t.head.Version
@@ -107,6 +108,7 @@ type txn struct {
 	reader
 	batch   *pebble.Batch
 	head    *nodev1.Head // a copy of the store's, which replaces it if the batch commits
+	history uint64       // of the entries; the head's position is still that of the last call, and may be nil
 	entry   replog.Entry // the one being applied
 	meter   Meter        // may be nil
 	updates []update     // for the tail, from the entries so far
@@ -120,6 +122,7 @@ type txn struct {
 	retiring    *retirementQueue // likewise
 	absent      *absentRows      // likewise
 	seen        *seenSessions    // likewise
+	owners      *accountOwners   // likewise
 	recent      *recentKeys      // likewise
 	published   *nodev1.Update   // by the present entry, if it has made a version
 	homes       *homeSources     // nil until the present entry needs them
@@ -129,7 +132,7 @@ type txn struct {
 }
 
 func (s *Store) begin() *txn {
-	t := &txn{batch: s.db.NewIndexedBatch(), head: proto.CloneOf(s.head.Load()), book: s.book, retiring: s.retiring, absent: &s.absent, seen: s.seen, recent: &s.recent, meter: s.meter}
+	t := &txn{batch: s.db.NewIndexedBatch(), head: proto.CloneOf(s.head.Load()), book: s.book, retiring: s.retiring, absent: &s.absent, seen: s.seen, recent: &s.recent, owners: &s.owners, meter: s.meter}
 	t.allWeight, t.regions = s.allWeight.Load(), s.Regions()
 	t.lookup = t.lookUpInBatch
 	return t
@@ -240,6 +243,8 @@ func (t *txn) carryOut(c *nodev1.Command) Result {
 		return t.admitRevocation(c.Author, time.Duration(kind.AdmitRevocationNanos))
 	case *nodev1.Command_Bank:
 		return t.applyBank(kind.Bank)
+	case *nodev1.Command_Events:
+		return t.applyEvents(c.Author, kind.Events)
 	case *nodev1.Command_RaiseFormat:
 		return t.raiseFormat(c.Author, kind.RaiseFormat)
 	case *nodev1.Command_PutRegion:

@@ -58,6 +58,7 @@ func (t *txn) record(author *nodev1.Author, r *tollgatev1.AuditRecord, detail *n
 	t.date(r, author)
 	version, value := number(r.Version), t.encode(r)
 	t.set(audit.row(version), value)
+	t.addEditEvent(r)
 	size := uint64(len(value)) + pastBytes
 	if detail != nil {
 		// It counts as it is before compression, so that keepers agree whatever their compressors do.

@@ -20,6 +20,7 @@ func (t *txn) applyBank(c *nodev1.BankCommand) Result {
 		return Result{Version: t.head.Version, Granted: t.book.Grant(c.Grants, math.MaxUint64)}
 	}
 	t.book.Apply(c)
+	t.addAlerts()
 	return Result{Version: t.head.Version}
 }
 

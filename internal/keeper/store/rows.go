@@ -32,6 +32,9 @@ const (
 	accountNames    table = 'G' // tenant, 0, name, 0, kind of window, per → account, and when it retires if its limit is deleted
 	retirements     table = 'h' // time, account → its key in accountNames
 	homesDue        table = 'H' // 'a', tenant → nothing; or 'p', plan or 'z' → the last tenant that has followed its home
+	events          table = 'j' // number → EventRow
+	tenantEvents    table = 'o' // one of an event's readers, 0, its number → nothing
+	webhooks        table = 'X' // name → WebhookRow
 	formerIDs       table = 'f' // key id → the ids of keys that it replaced, as in its profile; only if there are any
 	keySetHistories table = 'E' // issuer → KeySetHistory; and as in fetchedKeys for a former address
 	fetchedKeys     table = 'F' // issuer → version, the key set that was fetched from its address; or issuer, 0, a former address's hash → the version that left it or that undid that, that row

@@ -37,7 +37,9 @@ type BankCommand struct {
 	Presence *BankPresence `protobuf:"bytes,8,opt,name=presence,proto3" json:"presence,omitempty"`
 	Ending   *Ending       `protobuf:"bytes,20,opt,name=ending,proto3" json:"ending,omitempty"`
 	// Only an operator says this.
-	Grants        *Grants `protobuf:"bytes,21,opt,name=grants,proto3" json:"grants,omitempty"`
+	Grants *Grants `protobuf:"bytes,21,opt,name=grants,proto3" json:"grants,omitempty"`
+	// Only a keeper says this: accounts whose present windows may have forfeits that no event has told of.
+	Forfeits      []uint32 `protobuf:"varint,30,rep,packed,name=forfeits,proto3" json:"forfeits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -138,6 +140,13 @@ func (x *BankCommand) GetEnding() *Ending {
 func (x *BankCommand) GetGrants() *Grants {
 	if x != nil {
 		return x.Grants
+	}
+	return nil
+}
+
+func (x *BankCommand) GetForfeits() []uint32 {
+	if x != nil {
+		return x.Forfeits
 	}
 	return nil
 }
@@ -946,7 +955,9 @@ type Move struct {
 	// Only in a row or a WindowGrant: what an operator has granted in place of the line's units. Its deposits pay that off.
 	Replaced int64 `protobuf:"varint,22,opt,name=replaced,proto3" json:"replaced,omitempty"`
 	// What has died with the line's gates. A bank knows that only once it has recalled the others' units.
-	Lost          int64 `protobuf:"varint,23,opt,name=lost,proto3" json:"lost,omitempty"`
+	Lost int64 `protobuf:"varint,23,opt,name=lost,proto3" json:"lost,omitempty"`
+	// Never in a row. Unless it is zero, the bank knows that the window has run out, with so many units gone in all regions.
+	Gone          int64 `protobuf:"varint,30,opt,name=gone,proto3" json:"gone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1054,6 +1065,13 @@ func (x *Move) GetReplaced() int64 {
 func (x *Move) GetLost() int64 {
 	if x != nil {
 		return x.Lost
+	}
+	return 0
+}
+
+func (x *Move) GetGone() int64 {
+	if x != nil {
+		return x.Gone
 	}
 	return 0
 }
@@ -1846,8 +1864,10 @@ type BookSlot struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Number uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	// The times in a row of an earlier epoch mean nothing, and only its last step counts.
-	Epoch         uint64      `protobuf:"fixed64,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Steps         []*BookStep `protobuf:"bytes,3,rep,name=steps,proto3" json:"steps,omitempty"`
+	Epoch uint64      `protobuf:"fixed64,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Steps []*BookStep `protobuf:"bytes,3,rep,name=steps,proto3" json:"steps,omitempty"`
+	// The limit's percentages, a byte for each.
+	Notify        []byte `protobuf:"bytes,30,opt,name=notify,proto3" json:"notify,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1903,6 +1923,13 @@ func (x *BookSlot) GetSteps() []*BookStep {
 	return nil
 }
 
+func (x *BookSlot) GetNotify() []byte {
+	if x != nil {
+		return x.Notify
+	}
+	return nil
+}
+
 // BookAccount is a book.Account, with its edits and the moves of its open windows.
 type BookAccount struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1917,8 +1944,11 @@ type BookAccount struct {
 	Deleted    bool        `protobuf:"varint,8,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	Steps      []*BookStep `protobuf:"bytes,9,rep,name=steps,proto3" json:"steps,omitempty"`
 	// They name no account.
-	Moves         []*Move          `protobuf:"bytes,10,rep,name=moves,proto3" json:"moves,omitempty"`
-	Reopenings    []*BookReopening `protobuf:"bytes,20,rep,name=reopenings,proto3" json:"reopenings,omitempty"`
+	Moves      []*Move          `protobuf:"bytes,10,rep,name=moves,proto3" json:"moves,omitempty"`
+	Reopenings []*BookReopening `protobuf:"bytes,20,rep,name=reopenings,proto3" json:"reopenings,omitempty"`
+	// As in BookSlot, unless it follows a slot.
+	Notify        []byte      `protobuf:"bytes,30,opt,name=notify,proto3" json:"notify,omitempty"`
+	Told          []*BookTold `protobuf:"bytes,31,rep,name=told,proto3" json:"told,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2030,6 +2060,81 @@ func (x *BookAccount) GetReopenings() []*BookReopening {
 	return nil
 }
 
+func (x *BookAccount) GetNotify() []byte {
+	if x != nil {
+		return x.Notify
+	}
+	return nil
+}
+
+func (x *BookAccount) GetTold() []*BookTold {
+	if x != nil {
+		return x.Told
+	}
+	return nil
+}
+
+// BookTold is what events have said of one window.
+type BookTold struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	WindowEnd     int64                  `protobuf:"varint,1,opt,name=window_end,json=windowEnd,proto3" json:"window_end,omitempty"`
+	Percent       uint32                 `protobuf:"varint,2,opt,name=percent,proto3" json:"percent,omitempty"`
+	Forfeit       bool                   `protobuf:"varint,3,opt,name=forfeit,proto3" json:"forfeit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BookTold) Reset() {
+	*x = BookTold{}
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BookTold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BookTold) ProtoMessage() {}
+
+func (x *BookTold) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BookTold.ProtoReflect.Descriptor instead.
+func (*BookTold) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *BookTold) GetWindowEnd() int64 {
+	if x != nil {
+		return x.WindowEnd
+	}
+	return 0
+}
+
+func (x *BookTold) GetPercent() uint32 {
+	if x != nil {
+		return x.Percent
+	}
+	return 0
+}
+
+func (x *BookTold) GetForfeit() bool {
+	if x != nil {
+		return x.Forfeit
+	}
+	return false
+}
+
 // BookReopening is a book.Reopening.
 type BookReopening struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2048,7 +2153,7 @@ type BookReopening struct {
 
 func (x *BookReopening) Reset() {
 	*x = BookReopening{}
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[23]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2060,7 +2165,7 @@ func (x *BookReopening) String() string {
 func (*BookReopening) ProtoMessage() {}
 
 func (x *BookReopening) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_bank_proto_msgTypes[23]
+	mi := &file_tollgate_node_v1_bank_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2073,7 +2178,7 @@ func (x *BookReopening) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BookReopening.ProtoReflect.Descriptor instead.
 func (*BookReopening) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{23}
+	return file_tollgate_node_v1_bank_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *BookReopening) GetWindowEnd() int64 {
@@ -2143,7 +2248,7 @@ var File_tollgate_node_v1_bank_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_bank_proto_rawDesc = "" +
 	"\n" +
-	"\x1btollgate/node/v1/bank.proto\x12\x10tollgate.node.v1\"\xc7\x03\n" +
+	"\x1btollgate/node/v1/bank.proto\x12\x10tollgate.node.v1\"\xe3\x03\n" +
 	"\vBankCommand\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12?\n" +
 	"\vappointment\x18\x02 \x01(\v2\x1d.tollgate.node.v1.AppointmentR\vappointment\x123\n" +
@@ -2154,7 +2259,8 @@ const file_tollgate_node_v1_bank_proto_rawDesc = "" +
 	"\x04seal\x18\a \x01(\v2\x1a.tollgate.node.v1.BookSealR\x04seal\x12:\n" +
 	"\bpresence\x18\b \x01(\v2\x1e.tollgate.node.v1.BankPresenceR\bpresence\x120\n" +
 	"\x06ending\x18\x14 \x01(\v2\x18.tollgate.node.v1.EndingR\x06ending\x120\n" +
-	"\x06grants\x18\x15 \x01(\v2\x18.tollgate.node.v1.GrantsR\x06grants\"`\n" +
+	"\x06grants\x18\x15 \x01(\v2\x18.tollgate.node.v1.GrantsR\x06grants\x12\x1a\n" +
+	"\bforfeits\x18\x1e \x03(\rR\bforfeits\"`\n" +
 	"\bBankNode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -2224,7 +2330,7 @@ const file_tollgate_node_v1_bank_proto_rawDesc = "" +
 	"\x04sold\x18\x04 \x01(\x03R\x04sold\x12\x1a\n" +
 	"\brecalled\x18\x05 \x01(\bR\brecalled\x12\x1d\n" +
 	"\n" +
-	"home_since\x18\x06 \x01(\x03R\thomeSince\"\xa3\x02\n" +
+	"home_since\x18\x06 \x01(\x03R\thomeSince\"\xb7\x02\n" +
 	"\x04Move\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x1d\n" +
 	"\n" +
@@ -2237,7 +2343,8 @@ const file_tollgate_node_v1_bank_proto_rawDesc = "" +
 	"\x05spent\x18\x14 \x01(\x03R\x05spent\x12\x1b\n" +
 	"\x06traded\x18\x15 \x01(\x12H\x00R\x06traded\x88\x01\x01\x12\x1a\n" +
 	"\breplaced\x18\x16 \x01(\x03R\breplaced\x12\x12\n" +
-	"\x04lost\x18\x17 \x01(\x03R\x04lostB\t\n" +
+	"\x04lost\x18\x17 \x01(\x03R\x04lost\x12\x12\n" +
+	"\x04gone\x18\x1e \x01(\x03R\x04goneB\t\n" +
 	"\a_traded\">\n" +
 	"\bBookSeal\x12\x18\n" +
 	"\athrough\x18\x01 \x01(\x04R\athrough\x12\x18\n" +
@@ -2311,11 +2418,12 @@ const file_tollgate_node_v1_bank_proto_rawDesc = "" +
 	"\x06births\x18\b \x01(\bR\x06births\x12\x14\n" +
 	"\x05relic\x18\t \x01(\bR\x05relic\x12%\n" +
 	"\x0elowered_before\x18\n" +
-	" \x01(\rR\rloweredBefore\"j\n" +
+	" \x01(\rR\rloweredBefore\"\x82\x01\n" +
 	"\bBookSlot\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x120\n" +
-	"\x05steps\x18\x03 \x03(\v2\x1a.tollgate.node.v1.BookStepR\x05steps\"\xed\x02\n" +
+	"\x05steps\x18\x03 \x03(\v2\x1a.tollgate.node.v1.BookStepR\x05steps\x12\x16\n" +
+	"\x06notify\x18\x1e \x01(\fR\x06notify\"\xb5\x03\n" +
 	"\vBookAccount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12\x18\n" +
@@ -2331,7 +2439,14 @@ const file_tollgate_node_v1_bank_proto_rawDesc = "" +
 	" \x03(\v2\x16.tollgate.node.v1.MoveR\x05moves\x12?\n" +
 	"\n" +
 	"reopenings\x18\x14 \x03(\v2\x1f.tollgate.node.v1.BookReopeningR\n" +
-	"reopenings\"\xf7\x01\n" +
+	"reopenings\x12\x16\n" +
+	"\x06notify\x18\x1e \x01(\fR\x06notify\x12.\n" +
+	"\x04told\x18\x1f \x03(\v2\x1a.tollgate.node.v1.BookToldR\x04told\"]\n" +
+	"\bBookTold\x12\x1d\n" +
+	"\n" +
+	"window_end\x18\x01 \x01(\x03R\twindowEnd\x12\x18\n" +
+	"\apercent\x18\x02 \x01(\rR\apercent\x12\x18\n" +
+	"\aforfeit\x18\x03 \x01(\bR\aforfeit\"\xf7\x01\n" +
 	"\rBookReopening\x12\x1d\n" +
 	"\n" +
 	"window_end\x18\x01 \x01(\x03R\twindowEnd\x12#\n" +
@@ -2356,7 +2471,7 @@ func file_tollgate_node_v1_bank_proto_rawDescGZIP() []byte {
 	return file_tollgate_node_v1_bank_proto_rawDescData
 }
 
-var file_tollgate_node_v1_bank_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_tollgate_node_v1_bank_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_tollgate_node_v1_bank_proto_goTypes = []any{
 	(*BankCommand)(nil),   // 0: tollgate.node.v1.BankCommand
 	(*BankNode)(nil),      // 1: tollgate.node.v1.BankNode
@@ -2381,9 +2496,10 @@ var file_tollgate_node_v1_bank_proto_goTypes = []any{
 	(*BookStep)(nil),      // 20: tollgate.node.v1.BookStep
 	(*BookSlot)(nil),      // 21: tollgate.node.v1.BookSlot
 	(*BookAccount)(nil),   // 22: tollgate.node.v1.BookAccount
-	(*BookReopening)(nil), // 23: tollgate.node.v1.BookReopening
-	nil,                   // 24: tollgate.node.v1.BookHead.WeightsEntry
-	nil,                   // 25: tollgate.node.v1.BookCarried.CountedUntilEntry
+	(*BookTold)(nil),      // 23: tollgate.node.v1.BookTold
+	(*BookReopening)(nil), // 24: tollgate.node.v1.BookReopening
+	nil,                   // 25: tollgate.node.v1.BookHead.WeightsEntry
+	nil,                   // 26: tollgate.node.v1.BookCarried.CountedUntilEntry
 }
 var file_tollgate_node_v1_bank_proto_depIdxs = []int32{
 	3,  // 0: tollgate.node.v1.BankCommand.appointment:type_name -> tollgate.node.v1.Appointment
@@ -2405,21 +2521,22 @@ var file_tollgate_node_v1_bank_proto_depIdxs = []int32{
 	18, // 16: tollgate.node.v1.BookUpdate.posts:type_name -> tollgate.node.v1.BookPost
 	21, // 17: tollgate.node.v1.BookUpdate.slots:type_name -> tollgate.node.v1.BookSlot
 	22, // 18: tollgate.node.v1.BookUpdate.accounts:type_name -> tollgate.node.v1.BookAccount
-	24, // 19: tollgate.node.v1.BookHead.weights:type_name -> tollgate.node.v1.BookHead.WeightsEntry
+	25, // 19: tollgate.node.v1.BookHead.weights:type_name -> tollgate.node.v1.BookHead.WeightsEntry
 	16, // 20: tollgate.node.v1.BookHead.carried:type_name -> tollgate.node.v1.BookCarried
-	25, // 21: tollgate.node.v1.BookCarried.counted_until:type_name -> tollgate.node.v1.BookCarried.CountedUntilEntry
+	26, // 21: tollgate.node.v1.BookCarried.counted_until:type_name -> tollgate.node.v1.BookCarried.CountedUntilEntry
 	1,  // 22: tollgate.node.v1.BookPost.bank:type_name -> tollgate.node.v1.BankNode
 	1,  // 23: tollgate.node.v1.BookPost.backups:type_name -> tollgate.node.v1.BankNode
 	19, // 24: tollgate.node.v1.BookPost.ended:type_name -> tollgate.node.v1.EndedLine
 	20, // 25: tollgate.node.v1.BookSlot.steps:type_name -> tollgate.node.v1.BookStep
 	20, // 26: tollgate.node.v1.BookAccount.steps:type_name -> tollgate.node.v1.BookStep
 	11, // 27: tollgate.node.v1.BookAccount.moves:type_name -> tollgate.node.v1.Move
-	23, // 28: tollgate.node.v1.BookAccount.reopenings:type_name -> tollgate.node.v1.BookReopening
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	24, // 28: tollgate.node.v1.BookAccount.reopenings:type_name -> tollgate.node.v1.BookReopening
+	23, // 29: tollgate.node.v1.BookAccount.told:type_name -> tollgate.node.v1.BookTold
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_bank_proto_init() }
@@ -2435,7 +2552,7 @@ func file_tollgate_node_v1_bank_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_node_v1_bank_proto_rawDesc), len(file_tollgate_node_v1_bank_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -54,6 +54,7 @@ type Command struct {
 	//	*Command_EndRestoredSessions
 	//	*Command_RestoreClaims
 	//	*Command_FinishRestore
+	//	*Command_Events
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -288,6 +289,15 @@ func (x *Command) GetFinishRestore() *v1.FinishRestoreRequest {
 	return nil
 }
 
+func (x *Command) GetEvents() *EventsCommand {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Events); ok {
+			return x.Events
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -376,6 +386,10 @@ type Command_FinishRestore struct {
 	FinishRestore *v1.FinishRestoreRequest `protobuf:"bytes,1700,opt,name=finish_restore,json=finishRestore,proto3,oneof"`
 }
 
+type Command_Events struct {
+	Events *EventsCommand `protobuf:"bytes,1800,opt,name=events,proto3,oneof"`
+}
+
 func (*Command_Edit) isCommand_Kind() {}
 
 func (*Command_Import) isCommand_Kind() {}
@@ -413,6 +427,8 @@ func (*Command_EndRestoredSessions) isCommand_Kind() {}
 func (*Command_RestoreClaims) isCommand_Kind() {}
 
 func (*Command_FinishRestore) isCommand_Kind() {}
+
+func (*Command_Events) isCommand_Kind() {}
 
 // Reopening names a ReopenLimitsRequest.
 type Reopening struct {
@@ -1147,7 +1163,9 @@ type Head struct {
 	// The version that last ended the sessions which a restore had brought back.
 	RestoredSessionsEnded uint64 `protobuf:"varint,1310,opt,name=restored_sessions_ended,json=restoredSessionsEnded,proto3" json:"restored_sessions_ended,omitempty"`
 	// Gates get no lease for an earlier version. A restore sets it above every version, and FinishRestore to its own.
-	ServesFrom    uint64 `protobuf:"varint,1700,opt,name=serves_from,json=servesFrom,proto3" json:"serves_from,omitempty"`
+	ServesFrom uint64 `protobuf:"varint,1700,opt,name=serves_from,json=servesFrom,proto3" json:"serves_from,omitempty"`
+	// The number of the latest event. They begin at 1, and none is skipped.
+	LastEvent     uint64 `protobuf:"varint,1800,opt,name=last_event,json=lastEvent,proto3" json:"last_event,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1353,6 +1371,13 @@ func (x *Head) GetRestoredSessionsEnded() uint64 {
 func (x *Head) GetServesFrom() uint64 {
 	if x != nil {
 		return x.ServesFrom
+	}
+	return 0
+}
+
+func (x *Head) GetLastEvent() uint64 {
+	if x != nil {
+		return x.LastEvent
 	}
 	return 0
 }
@@ -1714,7 +1739,7 @@ var File_tollgate_node_v1_command_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1etollgate/node/v1/command.proto\x12\x10tollgate.node.v1\x1a\x1btollgate/node/v1/bank.proto\x1a\x1btollgate/node/v1/feed.proto\x1a\x1dtollgate/node/v1/replog.proto\x1a\x1dtollgate/node/v1/update.proto\x1a\x1ctollgate/node/v1/usage.proto\x1a\x17tollgate/v1/admin.proto\x1a\x18tollgate/v1/change.proto\x1a\x18tollgate/v1/region.proto\"\xbb\t\n" +
+	"\x1etollgate/node/v1/command.proto\x12\x10tollgate.node.v1\x1a\x1btollgate/node/v1/bank.proto\x1a\x1dtollgate/node/v1/events.proto\x1a\x1btollgate/node/v1/feed.proto\x1a\x1dtollgate/node/v1/replog.proto\x1a\x1dtollgate/node/v1/update.proto\x1a\x1ctollgate/node/v1/usage.proto\x1a\x17tollgate/v1/admin.proto\x1a\x18tollgate/v1/change.proto\x1a\x18tollgate/v1/region.proto\"\xf7\t\n" +
 	"\aCommand\x120\n" +
 	"\x06author\x18\x01 \x01(\v2\x18.tollgate.node.v1.AuthorR\x06author\x12:\n" +
 	"\treopening\x18\x90\x03 \x01(\v2\x1b.tollgate.node.v1.ReopeningR\treopening\x12(\n" +
@@ -1743,7 +1768,8 @@ const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	" \x01(\bH\x00R\x13endRestoredSessions\x12K\n" +
 	"\x0erestore_claims\x18\x9f\n" +
 	" \x01(\v2!.tollgate.v1.RestoreClaimsRequestH\x00R\rrestoreClaims\x12K\n" +
-	"\x0efinish_restore\x18\xa4\r \x01(\v2!.tollgate.v1.FinishRestoreRequestH\x00R\rfinishRestoreB\x06\n" +
+	"\x0efinish_restore\x18\xa4\r \x01(\v2!.tollgate.v1.FinishRestoreRequestH\x00R\rfinishRestore\x12:\n" +
+	"\x06events\x18\x88\x0e \x01(\v2\x1f.tollgate.node.v1.EventsCommandH\x00R\x06eventsB\x06\n" +
 	"\x04kindB\x10\n" +
 	"\x0e_token_made_byJ\x04\b\b\x10\tJ\x04\b\x14\x10\x15\"3\n" +
 	"\tReopening\x12\x0e\n" +
@@ -1801,7 +1827,7 @@ const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	"\f_compared_at\"H\n" +
 	"\bNewToken\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12(\n" +
-	"\x05token\x18\x02 \x01(\v2\x12.tollgate.v1.TokenR\x05token\"\xbb\a\n" +
+	"\x05token\x18\x02 \x01(\v2\x12.tollgate.v1.TokenR\x05token\"\xdb\a\n" +
 	"\x04Head\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x126\n" +
 	"\bposition\x18\x02 \x01(\v2\x1a.tollgate.node.v1.PositionR\bposition\x12\x18\n" +
@@ -1833,7 +1859,9 @@ const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	"\x17restored_sessions_ended\x18\x9e\n" +
 	" \x01(\x04R\x15restoredSessionsEnded\x12 \n" +
 	"\vserves_from\x18\xa4\r \x01(\x04R\n" +
-	"servesFromJ\x04\b\n" +
+	"servesFrom\x12\x1e\n" +
+	"\n" +
+	"last_event\x18\x88\x0e \x01(\x04R\tlastEventJ\x04\b\n" +
 	"\x10\vJ\x04\b\v\x10\f\"s\n" +
 	"\tHeldTurns\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12 \n" +
@@ -1899,13 +1927,14 @@ var file_tollgate_node_v1_command_proto_goTypes = []any{
 	(*v1.Region)(nil),               // 21: tollgate.v1.Region
 	(*v1.RestoreClaimsRequest)(nil), // 22: tollgate.v1.RestoreClaimsRequest
 	(*v1.FinishRestoreRequest)(nil), // 23: tollgate.v1.FinishRestoreRequest
-	(*v1.Change)(nil),               // 24: tollgate.v1.Change
-	(*v1.KeyProfile)(nil),           // 25: tollgate.v1.KeyProfile
-	(*Keys)(nil),                    // 26: tollgate.node.v1.Keys
-	(*v1.Token)(nil),                // 27: tollgate.v1.Token
-	(*Position)(nil),                // 28: tollgate.node.v1.Position
-	(*VersionRange)(nil),            // 29: tollgate.node.v1.VersionRange
-	(*v1.Totals)(nil),               // 30: tollgate.v1.Totals
+	(*EventsCommand)(nil),           // 24: tollgate.node.v1.EventsCommand
+	(*v1.Change)(nil),               // 25: tollgate.v1.Change
+	(*v1.KeyProfile)(nil),           // 26: tollgate.v1.KeyProfile
+	(*Keys)(nil),                    // 27: tollgate.node.v1.Keys
+	(*v1.Token)(nil),                // 28: tollgate.v1.Token
+	(*Position)(nil),                // 29: tollgate.node.v1.Position
+	(*VersionRange)(nil),            // 30: tollgate.node.v1.VersionRange
+	(*v1.Totals)(nil),               // 31: tollgate.v1.Totals
 }
 var file_tollgate_node_v1_command_proto_depIdxs = []int32{
 	5,  // 0: tollgate.node.v1.Command.author:type_name -> tollgate.node.v1.Author
@@ -1922,22 +1951,23 @@ var file_tollgate_node_v1_command_proto_depIdxs = []int32{
 	21, // 11: tollgate.node.v1.Command.retire_region:type_name -> tollgate.v1.Region
 	22, // 12: tollgate.node.v1.Command.restore_claims:type_name -> tollgate.v1.RestoreClaimsRequest
 	23, // 13: tollgate.node.v1.Command.finish_restore:type_name -> tollgate.v1.FinishRestoreRequest
-	4,  // 14: tollgate.node.v1.KeySetHistory.sightings:type_name -> tollgate.node.v1.KeySetSighting
-	24, // 15: tollgate.node.v1.Edit.changes:type_name -> tollgate.v1.Change
-	7,  // 16: tollgate.node.v1.Edit.revocations:type_name -> tollgate.node.v1.Revocations
-	25, // 17: tollgate.node.v1.Import.fresh:type_name -> tollgate.v1.KeyProfile
-	26, // 18: tollgate.node.v1.Import.keys:type_name -> tollgate.node.v1.Keys
-	27, // 19: tollgate.node.v1.NewToken.token:type_name -> tollgate.v1.Token
-	28, // 20: tollgate.node.v1.Head.position:type_name -> tollgate.node.v1.Position
-	29, // 21: tollgate.node.v1.Head.lost:type_name -> tollgate.node.v1.VersionRange
-	30, // 22: tollgate.node.v1.Head.totals:type_name -> tollgate.v1.Totals
-	11, // 23: tollgate.node.v1.Head.held_turns:type_name -> tollgate.node.v1.HeldTurns
-	24, // 24: tollgate.node.v1.AuditDetail.changes:type_name -> tollgate.v1.Change
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	24, // 14: tollgate.node.v1.Command.events:type_name -> tollgate.node.v1.EventsCommand
+	4,  // 15: tollgate.node.v1.KeySetHistory.sightings:type_name -> tollgate.node.v1.KeySetSighting
+	25, // 16: tollgate.node.v1.Edit.changes:type_name -> tollgate.v1.Change
+	7,  // 17: tollgate.node.v1.Edit.revocations:type_name -> tollgate.node.v1.Revocations
+	26, // 18: tollgate.node.v1.Import.fresh:type_name -> tollgate.v1.KeyProfile
+	27, // 19: tollgate.node.v1.Import.keys:type_name -> tollgate.node.v1.Keys
+	28, // 20: tollgate.node.v1.NewToken.token:type_name -> tollgate.v1.Token
+	29, // 21: tollgate.node.v1.Head.position:type_name -> tollgate.node.v1.Position
+	30, // 22: tollgate.node.v1.Head.lost:type_name -> tollgate.node.v1.VersionRange
+	31, // 23: tollgate.node.v1.Head.totals:type_name -> tollgate.v1.Totals
+	11, // 24: tollgate.node.v1.Head.held_turns:type_name -> tollgate.node.v1.HeldTurns
+	25, // 25: tollgate.node.v1.AuditDetail.changes:type_name -> tollgate.v1.Change
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_command_proto_init() }
@@ -1946,6 +1976,7 @@ func file_tollgate_node_v1_command_proto_init() {
 		return
 	}
 	file_tollgate_node_v1_bank_proto_init()
+	file_tollgate_node_v1_events_proto_init()
 	file_tollgate_node_v1_feed_proto_init()
 	file_tollgate_node_v1_replog_proto_init()
 	file_tollgate_node_v1_update_proto_init()
@@ -1970,6 +2001,7 @@ func file_tollgate_node_v1_command_proto_init() {
 		(*Command_EndRestoredSessions)(nil),
 		(*Command_RestoreClaims)(nil),
 		(*Command_FinishRestore)(nil),
+		(*Command_Events)(nil),
 	}
 	file_tollgate_node_v1_command_proto_msgTypes[6].OneofWrappers = []any{}
 	file_tollgate_node_v1_command_proto_msgTypes[8].OneofWrappers = []any{}

@@ -16,7 +16,7 @@ export function terms(l) {
   const details = [l.envoy && `for Envoy ${(l.envoy.entries ?? []).map(({ key, value }) => (value ? `${key}=${value}` : key)).join(" › ")}`,
     l.per && `per ${l.per} in each ${l.scope}`, l.method, ...(l.methods ?? []), l.pathPrefix, l.path,
     l.key && (l.key.includes("/") ? l.key : `key ${l.key.slice(0, 8)}…`), l.cost > 1 && `${number(l.cost)} a call`, l.costFromCall && "by each call's cost",
-    l.waitMs && `waits up to ${l.waitMs} ms`, l.shadow && "in shadow"].filter(Boolean);
+    l.waitMs && `waits up to ${l.waitMs} ms`, l.notify?.length && `notifies at ${l.notify.join("%, ")}%`, l.shadow && "in shadow"].filter(Boolean);
   return [envoyKinds[l.envoy?.kind] ?? rate(l), details.length > 0 && [" ", h("span.detail", details.join(" "))]];
 }
 
