@@ -16,7 +16,7 @@ import (
 )
 
 // The disks are real ones. The lab runs `tollgate migrate` on them as the docs say to, and sets the nodes' clocks
-// to just after the stop, so that its windows are open. Package saved checks the rest of their content.
+// to a minute after the stop, so that its windows are open. Package saved checks the rest of their content.
 func TestDisksOfOldFormatsComeAcross(t *testing.T) {
 	for _, c := range saved.Cases {
 		t.Run("format "+c.Name, func(t *testing.T) {
@@ -30,7 +30,7 @@ func TestDisksOfOldFormatsComeAcross(t *testing.T) {
 					w.must(err)
 				}
 			}
-			opts := cluster.Options{Dir: dir, Clocks: true, ClocksAt: old.Stopped.Add(20 * time.Second)}
+			opts := cluster.Options{Dir: dir, Clocks: true, ClocksAt: old.Stopped.Add(time.Minute)}
 			if _, err := os.Stat(old.Data("us-east/gate-1")); err == nil {
 				opts.Gates = 2
 			}
@@ -38,7 +38,7 @@ func TestDisksOfOldFormatsComeAcross(t *testing.T) {
 			w.everywhere(as("revoked-key"), "key_revoked")
 			w.everywhere(as("large-key").to("DELETE", "/"), "rule")
 			w.spendsWhatWasLeft(c, old.Amounts)
-			if c.Name == "5" || c.GatesRan() { // their windows are closed
+			if c.IsClosed() {
 				w.output(w.operator("us-west", "limit", "reopen", "--all", "--yes"))
 			}
 			for _, g := range w.Gates() {

@@ -37,14 +37,14 @@ func (c *cli) migrate() *cobra.Command {
 		Long: `Convert a keeper's disk from formats 4 to 10, which include releases 0.1.0 to 0.3.0. This release does not run in
 those, so the cluster stops once. A later format needs neither this command nor a stop: see "tollgate upgrade finish".
 
-  1. Stop every gate, and then every keeper, cleanly.
+  1. Stop every gate. Ten seconds after the last has ended, stop every keeper.
   2. Run this command on every keeper. Gates need none.
   3. Start all the keepers, and then all the gates together, with their data folders.
 
 Each keeper's old data is kept in its data folder, under ` + migrate.OldDataDir + `. Leave the folder "usage" where it is.
 
-Builds before 0.1.0 (formats 4 to 7) differ. Wait ten seconds before you stop the keepers. Run this command on one voting
-keeper only. It prints a version: on every other keeper, give that to --follow.
+Builds before 0.1.0 (formats 4 to 7) differ. Run this command on one voting keeper only.
+It prints a version: on every other keeper, give that to --follow.
 
 With --backup, one keeper reads a backup into an empty data folder, and the others start empty. The backup must have been
 taken after every gate had stopped, or what they spent later can be spent again. For any other backup, use "tollgate restore".`,
@@ -54,7 +54,7 @@ taken after every gate had stopped, or what they spent later can be spent again.
 	path := configFlag(cmd)
 	cmd.Flags().StringVar(&follow, "follow", "", "for formats 4 to 7: set this keeper's data aside, so that it copies the keeper that was migrated at this `version`")
 	cmd.Flags().StringVar(&backup, "backup", "", "migrate this backup `file`, which was taken after every gate had stopped")
-	cmd.Flags().BoolVar(&forfeit, "forfeit", false, "go on though gates were running when this keeper stopped, and close the open windows that they could use")
+	cmd.Flags().BoolVar(&forfeit, "forfeit", false, "go on though gates were running or silent when this keeper stopped, and close the open windows that they could use")
 	cmd.MarkFlagsMutuallyExclusive("follow", "backup")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		cfg, err := config.LoadKeeper(*path)

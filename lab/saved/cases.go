@@ -45,8 +45,11 @@ var Cases = []Case{
 // IsEarly reports whether a cluster is from before the first release, so that its migration founds a new history.
 func (c Case) IsEarly() bool { return c.Format < 8 }
 
+// IsClosed reports whether the windows that were open at the stop stay closed.
+func (c Case) IsClosed() bool { return c.Opening == closed }
+
 // GatesRan reports whether a migration must be told to forfeit, since the keepers lack what some gates had spent.
-func (c Case) GatesRan() bool { return !c.IsEarly() && c.Opening == closed }
+func (c Case) GatesRan() bool { return !c.IsEarly() && c.IsClosed() }
 
 // Judge fails if a limit has allowed more calls than it had left, or fewer than the migration must keep.
 func (c Case) Judge(a Amount, allowed uint64) error {

@@ -2,6 +2,7 @@ package migrate
 
 import (
 	"math/bits"
+	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -99,8 +100,11 @@ func (l *ledger) loadHandovers(run []byte, isFrame bool) error {
 
 func (l *ledger) epoch() uint64 { return uint64(l.head.Get(1).Int(1)) } // epoch, epoch
 
-// gatesRan reports whether any gate may have gone on after the log's last entry.
-func (l *ledger) gatesRan() bool { return l.hasSpenders || len(l.running()) > 0 }
+// gatesRan reports whether any gate may have gone on after the log's last entry, or fell silent and may have left its units on its disk.
+func (l *ledger) gatesRan() bool {
+	isSilent := func(m fields.Message) bool { return m.Int(4) == 0 && m.Int(5) == 0 }               // replaced, handed_over
+	return l.hasSpenders || len(l.running()) > 0 || slices.ContainsFunc(l.roster.All(85), isSilent) // missing
+}
 
 // running returns the names of the gates that the roster lists, and that have not handed over.
 func (l *ledger) running() (names [][]byte) {

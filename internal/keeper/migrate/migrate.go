@@ -40,7 +40,7 @@ var ErrNothingToMigrate = errors.New("the data folder holds nothing that is too 
 var ErrNotStopped = errors.New("this keeper's log has changes that its state lacks: start it with the old program, and stop it cleanly")
 
 // ErrGatesRan says that what some gates had spent is not in a keeper's state.
-var ErrGatesRan = errors.New("gates were running when this keeper stopped, so it does not know what they spent: start the keepers and the gates with the old program, " +
+var ErrGatesRan = errors.New("some gates were running or silent when this keeper stopped, so it does not know what they spent: start the keepers and the gates with the old program, " +
 	"and stop the gates first. If that cannot be done, or this keeper stopped long before the others, add --forfeit")
 
 // Migrated says how a migration went.

@@ -2,6 +2,7 @@ package migrate
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -16,11 +17,16 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/bank/book"
 	"github.com/tollgate/tollgate/internal/config"
 	"github.com/tollgate/tollgate/internal/keeper"
 	"github.com/tollgate/tollgate/internal/keeper/migrate/fields"
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/replog"
+	"github.com/tollgate/tollgate/internal/wire/banklink"
+	"github.com/tollgate/tollgate/internal/wire/known"
 	"github.com/tollgate/tollgate/lab/saved"
 )
 
@@ -288,5 +294,72 @@ func TestAKeeperFollowsOnlyAMarkThatCoversWhatItKnows(t *testing.T) {
 		if !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("%s: got %v, and not %q", text, err, want)
 		}
+	}
+}
+
+func TestNoOldRowOrFieldIsLeft(t *testing.T) {
+	for _, c := range saved.Cases {
+		cfg, _ := unpack(t, c.Name)
+		_, err := Disk(cfg, c.GatesRan())
+		must(t, err)
+		booked := 0
+		for key, value := range rowsIn(t, filepath.Join(cfg.Data, keeper.StateDir)) {
+			switch key[0] {
+			case oldLedger, ledgerRows:
+				t.Errorf("format %s: the row %q is still there", c.Name, key)
+			case bookRows:
+				booked++
+			case plans:
+				row := new(nodev1.PlanRow)
+				must(t, errors.Join(proto.Unmarshal([]byte(value), row), known.Check(row)))
+			}
+		}
+		if booked < 8 {
+			t.Errorf("format %s: the book has %d rows", c.Name, booked)
+		}
+	}
+}
+
+func TestRegionsHomesAndPlansAreInTheBook(t *testing.T) {
+	cfg, _ := unpack(t, "10")
+	_, err := Disk(cfg, false)
+	must(t, err)
+	rows, l := rowsIn(t, filepath.Join(cfg.Data, keeper.StateDir)), book.NewLedger()
+	var weights map[string]uint32
+	for _, key := range slices.Sorted(maps.Keys(rows)) {
+		if u := new(nodev1.BookUpdate); key[0] == bookRows {
+			must(t, proto.Unmarshal([]byte(rows[key]), u))
+			if l.Load(u); u.Head != nil {
+				weights = u.Head.Weights
+			}
+		}
+	}
+	b := l.Book()
+	if weights["ap-east"] != 2 || !b.IsRetiring("former") || b.IsRetiring("ap-east") || rows[string(regionRows)+"former"] == "" {
+		t.Errorf("the weights are %v, or the wrong regions are retired", weights)
+	}
+	idOf := func(limit *tollgatev1.Limit) uint32 {
+		return uint32(binary.BigEndian.Uint64([]byte(rows[string(accountNames)+accountName(limit)])))
+	}
+	homed, planned := idOf(&tollgatev1.Limit{Tenant: "homed", Name: "daily", WindowSeconds: 86400}), idOf(&tollgatev1.Limit{Tenant: "moved", Name: "monthly", CalendarMonth: true})
+	if home := b.Statement(homed, book.Window{}).Home; home != "eu-west" || l.Follows(homed) != 0 || l.Follows(planned) == 0 {
+		t.Errorf("the home is %q, and the slots are %d and %d", home, l.Follows(homed), l.Follows(planned))
+	}
+}
+
+func TestAGatesConversionCanBeKilledBeforeItsLastStep(t *testing.T) {
+	c, err := saved.Unpack("10", t.TempDir())
+	must(t, err)
+	data := c.Data("us-east/gate-0")
+	convert := func() []byte {
+		must(t, Gate(data))
+		file, err := os.ReadFile(filepath.Join(data, banklink.CarriedFile))
+		must(t, err)
+		return file
+	}
+	first := convert()
+	must(t, os.Rename(filepath.Join(data, OldDataDir, subjectsFile), filepath.Join(data, subjectsFile)))
+	if !bytes.Equal(convert(), first) || !bytes.Equal(convert(), first) {
+		t.Error("a later start has changed the counts")
 	}
 }
