@@ -12,6 +12,7 @@ Each page opens with its decision and whether that still stands.
 | [stalls](stalls.md) | Counting silence only while the listener runs |
 | [upgrades](upgrades.md) | A format in the log, and bringing older builds across |
 | [interims](interims.md) | A crash loses under a second of the bill |
+| [carrying-quota](carrying-quota.md) | How a migration gives banks what windows, buckets and subjects had left |
 | [format-11](format-11.md) | One stop from formats 8 to 10, and where format 10 keeps what was spent |
 | [regions](regions.md) | Weighing a region, and retiring one that is up or dead |
 | [migration](migration.md) | Nodes run only in the last two formats, and older data comes across in one stop |

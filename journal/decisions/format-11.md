@@ -1,6 +1,6 @@
 # Format 11: one stop, and each keeper converts its own disk
 
-**Decision.** This release runs only in format 11. Clusters of formats 8 to 10 stop once, and every keeper runs `tollgate migrate`. Rolling upgrades go on from 11. It stands.
+**Decision.** This release runs only in format 11. Clusters of formats 8 to 10 stop once, and every keeper runs `tollgate migrate`. Rolling upgrades go on from 11. It stands. [How quota comes across](carrying-quota.md) has a page of its own.
 
 ## The problem
 
@@ -11,14 +11,14 @@ since keepers of two releases must apply entries alike. A stop is cheaper, but o
 
 | Option | What comes across | Why not |
 |---|---|---|
-| One keeper founds a new history, as from formats 4 to 7 | Windows of an hour or more. A new history is a new epoch, so short windows close, buckets empty and subjects are shut out. | Of the 46 amounts in `lab/saved/clusters/10.amounts.jsonl`, it keeps the 20 of long windows. It is what `migrate --backup` does. |
+| One keeper founds a new history, as from formats 4 to 7 | Windows of an hour or more. A new history is a new epoch, so short windows close, buckets empty and subjects are shut out. | Of the 46 amounts in `lab/saved/clusters/10.amounts.jsonl`, it keeps the 20 of long windows. |
 | The same, with a history chosen to keep the epoch | Everything | The operator must pick the keeper that stopped last, and start again after a wrong guess. A gate can no longer tell that its files rest on a lost entry. |
 | Raise the format in the log, with the new program | Everything | Keepers stop at different entries, and the new program would apply the rest differently. |
 | **Each keeper converts its state and empties its log** | All 46 | Chosen. |
 
 The last needs no agreement of its own. The conversion is a function of the rows, so keepers that stopped at one entry still have one state. One that stopped earlier
 finds no entries to fetch, and copies a snapshot. After a stop every voter must be heard, so the best state wins, as after a power cut. The new state shares Pebble's files with the old one, and no key is read.
-With 40M made-up keys, in 850 MB, one run of `migrate` took 0.1 s, and one of `restore` 17 s against 15 s in 0.3.0. The whole stop, with its snapshots, has not been timed at that size.
+With 40M made-up keys, in 850 MB, one run of `migrate` took 0.1 s, and one of `restore` 17 s against 15 s in 0.3.0.
 
 Three things had to be added:
 
@@ -34,13 +34,13 @@ So the reader of shards that were written twice stays, at seven lines. So do the
 
 ## Where format 10 keeps each amount
 
-This is for `convertQuota`, in `internal/keeper/migrate/quota.go`. It needs only the messages of `quota.proto`, `long.proto` and `subject.proto` as of 526698ad.
+This is for `ledger.go` and `gate.go` in `internal/keeper/migrate`. The messages are those of `quota.proto`, `long.proto` and `subject.proto` as of 526698ad.
 A reader of 40 lines, written from the table below with none of the quota packages, gave the recorded amounts of the clusters `10` and `10-keepers-first`. It read the subjects of two regions of `10`.
 
 **Names.** Table `G` has a row for each account: `tenant 0 name 0 kind per`, where `kind` is eight bytes, big-endian. It is a window's seconds, 2,678,400 for a calendar month, or 2³² plus the seconds of a bucket's rate.
 The value is the account's id in eight bytes, and for a deleted limit eight more. A tenant has its own account for each limit of its plan. The terms are in tables `l` and `L`.
 
-**The ledger** is table `g`. Each value is a `LedgerRow`, so keys can be ignored. Ignore a row whose `epoch` is not that of the `LedgerHead`. Times are Unix milliseconds, and a window is named by its end.
+**The ledger** is table `g`. Each value is a `LedgerRow`, so keys can be ignored. Of a share whose `epoch` is not that of the `LedgerHead`, only `spent` counts. Times are Unix milliseconds, and a window is named by its end.
 
 | Amount | Where | How to read it |
 |---|---|---|
@@ -53,7 +53,7 @@ The value is the account's id in eight bytes, and for a deleted limit eight more
 | Homes and weights | A declared home is in the tenant's or plan's row. `RegionSettings` has regions' weights and states. | `RegionSettings` and `LedgerHead.regions`, which numbers the regions, are nowhere else. A learnt home is `StandingRow.bursts`, or `LongTermsRow.usual`. |
 | Closed windows | `EpochRow.closed` and `reopened_after`; table `e`, after an earlier migration | A window that overlaps such a span allows nothing, unless it was reopened. |
 
-The saved clusters have no bucket that fills in seconds, and no window that ended during the stop. Whether such an account leaves a message was not checked.
+A bucket that fills within ten seconds leaves no message, and nor does a window of a second.
 
 **A run of messages** is varints. It begins with a time in seconds. Each message is a head, an account, its end less that time (signed), and a field for each bit of the head above the lowest three, which are its kind.
 Kind 5 is a hand-over. From zero, field 1 is `spent` and field 8 is `units`. Fields 22 and 26 count bytes that follow the fields. Skip account zero, and the accounts of limits with `per`, whose units mean nothing.

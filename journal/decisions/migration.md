@@ -1,7 +1,7 @@
 # Nodes run only in formats 8 and 9, and older data comes across in one stop
 
-**It stands.** `tollgate migrate` converts a disk or a backup of formats 4 to 7 and founds a new history, as a restore does. It carries what long windows had spent, and leaves closed what it cannot know.
-All of it is in `internal/keeper/migrate`, but for one file of the store that opens the carried windows.
+**[Format 11](format-11.md) has replaced part of this,** and [what was spent](carrying-quota.md) is now carried in the book. `tollgate migrate` converts a disk or a backup of formats 4 to 7 and founds a new history, as a restore does. It carries what long windows had spent, and leaves closed what it cannot know.
+It is in `internal/keeper/migrate`.
 
 ## The problem
 
