@@ -114,7 +114,7 @@ var Bugs = []Bug{
 	},
 	{
 		Name: "skip-the-seal", Promise: verify.Bounded, Scenario: "reweighed",
-		About: "new weights come into force at once, while a region that is cut off still uses the old",
+		About: "new weights come into force at once, while a region that has yet to hear of them uses the old",
 		Edits: []Edit{{"internal/bank/book/deal.go", "d.From, d.unsealed = l.announce(last.From), l.index", "d.From = max(last.From, b.time)"}},
 	},
 	{
@@ -125,7 +125,7 @@ var Bugs = []Bug{
 	{
 		Name: "stock-a-newcomer-for-free", Promise: verify.Bounded, Scenario: "restarts",
 		About: "the units that a new gate is sold stay in the pool too",
-		Edits: []Edit{{"internal/bank/seats.go", "b.sell(g, e, p, units, 0)", "b.sell(g, e, p, units, 0)\n\t\t\tp.left += units"}},
+		Edits: []Edit{{"internal/bank/seats.go", "b.sell(g, e, p, units, 0)", "b.sell(g, e, p, units, 0)\n\t\t\tp.left, p.had = p.left+units, p.had+units"}},
 	},
 	{
 		Name: "take-a-gift-twice", Promise: verify.Bounded, Scenario: "greedy",
@@ -155,7 +155,7 @@ var Bugs = []Bug{
 	{
 		Name: "inherit-a-dead-line", Promise: verify.Bounded, Scenario: "daily",
 		About: "after a power cut, a new line opens the windows that were dealt to the last",
-		Edits: []Edit{{"internal/bank/rows.go", "d.Bases(&d.bases); d.Deal.Lines[b.region] != b.line", "d.Bases(&d.bases); d.Deal.Lines[b.region] == 0"}},
+		Edits: []Edit{{"internal/bank/rows.go", "!= b.line {\n\t\td.bases[b.region]", "== 0 {\n\t\td.bases[b.region]"}},
 	},
 	{
 		Name: "accept-unknown-sessions", Promise: verify.Sessions, Scenario: "calm",
