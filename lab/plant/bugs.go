@@ -36,24 +36,25 @@ var Bugs = []Bug{
 	{
 		Name: "charge-an-old-verdict", Promise: verify.Forward, Scenario: "held",
 		About: "a held call is only charged again, so a key that is revoked meanwhile passes late",
-		Edits: []Edit{{"internal/gate/pay.go", "g.judgeAside(c, a)", "a.At = g.clock.Now()"}},
+		Edits: []Edit{{"internal/gate/check/way.go", "\t\tk.decideAside(c, a)\n", "\t\tif a.At = k.clock.Now(); !a.isHeld() {\n\t\t\tk.decideAside(c, a)\n\t\t}\n"}},
 	},
 	{
 		Name: "hold-and-let-through", Promise: verify.Bounded, Scenario: "held",
 		About: "a call that has been held spends nothing",
 		Edits: []Edit{{
-			"internal/gate/pay.go",
-			"\tif a.state = ready; p.Outcome != bank.Paid {",
-			`	if p.Again {
-		p.Outcome = bank.Paid
+			"internal/gate/check/pay.go",
+			"func (k *Checker) answerOrHold(a *Answer) {\n",
+			`func (k *Checker) answerOrHold(a *Answer) {
+	if a.charge.Again {
+		a.charge.Outcome = bank.Paid
 	}
-	if a.state = ready; p.Outcome != bank.Paid {`,
+`,
 		}},
 	},
 	{
 		Name: "skip-the-lease", Promise: verify.Revoked, Scenario: "cut",
 		About: "a gate that once had a lease never looks at it again",
-		Edits: []Edit{{"internal/gate/check.go", "a.At.Mono >= view.until", "view.until == 0"}},
+		Edits: []Edit{{"internal/gate/check/decide.go", "a.At.Mono >= view.Until", "view.Until == 0"}},
 	},
 	{
 		Name: "long-lease", Promise: verify.Revoked, Scenario: "cut",
@@ -63,7 +64,7 @@ var Bugs = []Bug{
 	{
 		Name: "back-up-no-rows", Promise: verify.Bounded, Scenario: "greedy",
 		About: "backups are not sent the rows that change, so an heir opens windows again",
-		Edits: []Edit{{"internal/bank/backups.go", "isDirty = false; len(b.backups) > 0", "isDirty = false; false"}},
+		Edits: []Edit{{"internal/bank/backups.go", "b.codeRow(m.add(rowKind), id)", ""}},
 	},
 	{
 		Name: "spend-what-was-given", Promise: verify.Bounded, Scenario: "greedy",
@@ -135,7 +136,7 @@ var Bugs = []Bug{
 	{
 		Name: "miss-a-plans-edit", Promise: verify.Bounded, Scenario: "sold",
 		About: "a plan's new terms never reach its tenants' accounts",
-		Edits: []Edit{{"internal/bank/book/ledger.go", "\tif changed {\n\t\tl.book.setSlot", "\tif changed && len(steps) == 1 {\n\t\tl.book.setSlot"}},
+		Edits: []Edit{{"internal/bank/book/ledger.go", "l.extend(l.book.slots[number], l.stageOf(s), s.Burst > 0, s.Period)", "l.book.slots[number], false"}},
 	},
 	{
 		Name: "refill-a-float-twice", Promise: verify.Bounded, Scenario: "sold",
@@ -191,16 +192,16 @@ var Bugs = []Bug{
 		Name: "prove-each-session", Promise: verify.Local, Scenario: "calm",
 		About: "a call with a session waits for a proof of its own",
 		Edits: []Edit{
-			{"internal/gate/waiting.go", "package gate\n", "package gate\n\nimport \"time\"\n"},
-			{"internal/gate/waiting.go", "\tswitch g.charge(a, true); {", `	if a.HasSession && a.place.of == nil {
+			{"internal/gate/check/way.go", "\tswitch k.charge(a); {", `	if a.HasSession && k.takePlace(c, a) {
 		a.state = lacksVersion
-		return
+		a.own(c)
+		return false
 	}
-	switch g.charge(a, true); {`},
-			{"internal/gate/waiting.go", "\tg.waiters.Await(a.Needs, c.maxWait())", `	for asked := g.clock.Now().Mono; g.Ready() && g.mirror.view.Load().until < asked+1900*time.Millisecond; {
+	switch k.charge(a); {`},
+			{"internal/gate/check/slowwaits.go", "\tk.versions.Await(", `	for asked := k.clock.Now().Mono; k.clock.Now().Mono < k.view.Load().Until && k.view.Load().Until < asked+1900*time.Millisecond; {
 		time.Sleep(time.Millisecond)
 	}
-	g.waiters.Await(a.Needs, c.maxWait())`},
+	k.versions.Await(`},
 		},
 	},
 	{
@@ -288,7 +289,7 @@ var Bugs = []Bug{
 	{
 		Name: "ignore-costs", Promise: verify.Bounded, Scenario: "costs",
 		About: "a call spends one unit, whatever it costs",
-		Edits: []Edit{{"internal/gate/pay.go", "l.Shadow, max(l.Cost, 1),", "l.Shadow, 1,"}},
+		Edits: []Edit{{"internal/gate/check/pay.go", "l.Shadow, max(l.Cost, 1),", "l.Shadow, 1,"}},
 	},
 	{
 		Name: "overdraw-a-subject", Promise: verify.Bounded, Scenario: "costs",
