@@ -74,6 +74,7 @@ func TestTheReporterTouchesNoQuotaOrLease(t *testing.T) {
 func TestOnlyTheCommandImportsMigration(t *testing.T) {
 	deps := imports(t, ".Deps")
 	delete(deps, "internal/keeper/migrate")
+	delete(deps, "internal/keeper/migrate/format4")
 	forbid(t, deps, []string{"internal"}, "internal/keeper/migrate")
 }
 

@@ -19,7 +19,7 @@ Only the chosen option of each was built. The others were rejected by reasoning.
 | A new history, for formats 4 to 7 and backups | The book is written for the epoch that the history will enter. So one conversion serves all, and a backup now keeps short windows and buckets too. | The store's table of carried windows, 123 lines that opened them in the first epoch |
 | Subjects | Each gate converts its file, and sends it when its bank asks. The bank takes the highest debt, and refuses subjects until the files' spans cover the window. | Giving gates' folders to `migrate`: every keeper would need every gate's. Or waiting for a count of files: a gate that handed over leaves none. |
 | Keepers that stopped before their gates | `migrate` refuses, and says to stop again in order. `--forfeit` closes the open windows. | Reading `hand-over` and `deposits` on gates. The book would change after banks had opened it. Or charging only each region's exposure, which needs the old formulas for shares, and is all of a small limit anyway. |
-| Old messages | Read by field number, in 90 lines | Keeping 1,000 lines of `.proto`, and what they generate |
+| Old messages | Read by field number, with a reader of 95 lines | Keeping 1,000 lines of `.proto`, and what they generate |
 
 ## Measured
 

@@ -359,7 +359,9 @@ func TestAGatesConversionCanBeKilledBeforeItsLastStep(t *testing.T) {
 	}
 	first := convert()
 	must(t, os.Rename(filepath.Join(data, OldDataDir, subjectsFile), filepath.Join(data, subjectsFile)))
-	if !bytes.Equal(convert(), first) || !bytes.Equal(convert(), first) {
-		t.Error("a later start has changed the counts")
+	for range 2 {
+		if !bytes.Equal(convert(), first) {
+			t.Error("a later start has changed the counts")
+		}
 	}
 }
