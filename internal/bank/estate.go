@@ -100,13 +100,13 @@ func (n *Node) IsWindingUp(now Instant) bool {
 	return (n.estate != nil || n.bank != nil && !n.bank.serves()) && n.book.IsRetiring(n.regionName) && n.book.Horizon() >= now.Wall
 }
 
-// isRetiring reports whether the bank's region is being retired. The bank then stays until its line has ended.
-func (b *bank) isRetiring() bool { return b.book.IsRetiring(b.book.Regions()[b.region]) }
+// isRetiring reports whether a region is being retired. Its bank then trades no more, and stays until its line has ended.
+func (b *bank) isRetiring(region int) bool { return b.book.IsRetiring(b.book.Regions()[region]) }
 
 // tendRetirement ends the line of a region that is being retired, once its gates have given back their units, and no more can be dealt or given to it.
 // A gate hands over to a keeper if it can, since the keeper stays until the retirement has ended.
 func (b *bank) tendRetirement() {
-	if b.isRetiring() && !b.book.IsDealtFrom(b.region, b.time-stillFor) && len(b.holders) == 0 && !b.serves() && (b.self.Keeper || b.heir() == nil) {
+	if b.isRetiring(b.region) && !b.book.IsDealtFrom(b.region, b.time-stillFor) && len(b.holders) == 0 && !b.serves() && (b.self.Keeper || b.heir() == nil) {
 		b.propose(&nodev1.BankCommand{Ending: &nodev1.Ending{Post: b.book.Post(b.region).Number}})
 	}
 }

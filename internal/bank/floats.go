@@ -70,6 +70,11 @@ func seatPart(f book.Share, seats int, a *book.Account, r *book.Regime) book.Sha
 	return book.Share{Flow: math.Floor(f.Flow/(n*cost)) * cost}
 }
 
+// isEarly reports whether a window waits for a deal that begins after some time. It must stay shut until the seats of that deal's time are known.
+func isEarly(a *book.Account, w book.Window, dealtAt, t book.Time) bool {
+	return dealtAt > max(w.Start, a.Born, t)
+}
+
 // baseOf returns what the log deals to a region's line.
 func baseOf(r *book.Regime, region int, line book.Line) book.Share {
 	if line == 0 || r.Deal.Lines[region] != line {

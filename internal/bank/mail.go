@@ -60,7 +60,7 @@ func (b *bank) followPeers() {
 
 func (b *bank) mayGive(region int) bool {
 	p, r := &b.peers[region], &b.routes[region]
-	return p.line != 0 && !b.isStalled() && !b.book.IsRetiring(b.book.Regions()[region]) && len(p.unacked) < mostUnacked && (len(p.unacked) == 0 || b.awake-r.progressAt < giveUpAfter)
+	return p.line != 0 && !b.isStalled() && !b.isRetiring(region) && !b.isRetiring(b.region) && len(p.unacked) < mostUnacked && (len(p.unacked) == 0 || b.awake-r.progressAt < giveUpAfter)
 }
 
 // sealGifts makes batches of the gifts so far, for the flush that has their rows.

@@ -428,7 +428,7 @@ const edgeReach = 6
 
 func (p *purse) opening(id uint32, a *book.Account, w book.Window) (l lot, inDoubt, ok bool) {
 	r, dealtAt, ok := p.book.OpeningOutlook(id, w)
-	if !ok {
+	if !ok || isEarly(a, w, dealtAt, p.latest+leaseTime/2) {
 		return l, false, false
 	}
 	part, _ := p.part(id, a, &r, dealtAt)

@@ -188,7 +188,7 @@ func (b *bank) open(e entry, t book.Time) bool {
 
 func (b *bank) opening(e entry, w book.Window) (p pile, inDoubt, ok bool) {
 	var d division
-	if d.Regime, p.dealtAt, ok = b.book.OpeningOutlook(e.id, w); !ok {
+	if d.Regime, p.dealtAt, ok = b.book.OpeningOutlook(e.id, w); !ok || isEarly(e.Account, w, p.dealtAt, b.reach()+mostAhead) {
 		return pile{}, false, false
 	}
 	b.divide(e, &d)

@@ -130,7 +130,7 @@ func (t *teller) greet(now Instant) {
 	if t.session == greeting && (t.spokeAt == 0 || now.Awake-t.spokeAt >= helloEvery) {
 		// One that has given back its units may exit before its next goodbye, so an heir must not take it for a holder.
 		h := hello{session: t.number, front: t.front || t.departure == departed, stocked: t.stocked, line: t.line, lastNotice: t.lastNotice, leaseEnds: t.leaseEnds}
-		if t.legacy != nil {
+		if t.legacy != nil && t.legacy.line == t.book.Post(t.region).Line {
 			h.heirOf = t.legacy.gate
 		}
 		h.code(t.out.add(helloKind))

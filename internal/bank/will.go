@@ -29,6 +29,7 @@ func (w *will) isFor(epoch uint64, post *book.Post) bool {
 type legacy struct {
 	epoch    uint64
 	gate     book.NodeID
+	line     book.Line
 	needs    uint64
 	messages [][]byte
 }
@@ -65,7 +66,7 @@ func (n *Node) Close(now Instant) (file []byte) {
 
 // bequeath empties the purse.
 func (t *teller) bequeath(gate book.NodeID, now book.Time) *legacy {
-	l := &legacy{epoch: t.book.Epoch(), gate: gate}
+	l := &legacy{epoch: t.book.Epoch(), gate: gate, line: t.line}
 	t.departure, t.swept = givingBack, 0
 	for more := true; more; {
 		if more = t.sweep(now); !t.out.empty() {
@@ -79,7 +80,7 @@ func (t *teller) bequeath(gate book.NodeID, now book.Time) *legacy {
 // sendLegacy writes the next message of the last start's purse, and reports whether there was one.
 func (t *teller) sendLegacy() bool {
 	l := t.legacy
-	if l == nil || l.epoch != t.book.Epoch() {
+	if l == nil || l.epoch != t.book.Epoch() || l.line != t.line {
 		t.legacy = nil
 		return false
 	}
@@ -158,6 +159,7 @@ func writeWill(w *will, l *legacy) []byte {
 func (l *legacy) code(c *coder) {
 	number(c, &l.epoch)
 	number(c, &l.gate)
+	number(c, &l.line)
 	number(c, &l.needs)
 	length(c, &l.messages, mostAccounts)
 	for i := range l.messages {
@@ -206,7 +208,7 @@ func (n *Node) Inherit(file []byte) error {
 func (n *Node) IsLast() bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.bank == nil || n.teller.departure != departed || n.bank.isRetiring() {
+	if n.bank == nil || n.teller.departure != departed || n.bank.isRetiring(n.region) {
 		return false
 	}
 	return !slices.ContainsFunc(n.bank.guests, func(g *guest) bool { return !g.front && (!g.leaving || n.bank.holds(g.ID)) })

@@ -109,7 +109,7 @@ func play(seed uint64, trace io.Writer) (h *history) {
 			a.seal(through, horizon)
 		}
 	}
-	h.watch = h.noteMessage
+	h.watch, h.log.onCommand = h.noteMessage, h.noteCommand
 	var names []string
 	for i, m := range moves {
 		if m.least <= h.harm && (i < 3 || h.chance(0.5)) {

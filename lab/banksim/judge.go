@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/bank"
 	"github.com/tollgate/tollgate/internal/bank/book"
 )
@@ -40,6 +41,7 @@ type tally struct {
 
 	// The window has been said to have less than this left, by a call that was answered at that time.
 	reached     []claim
+	isReplacing bool // an operator has granted units in place of a region's, which is taken at its word though it may be up
 	saidReached bool // to a call of one unit, once the faults had ended
 }
 
@@ -107,7 +109,7 @@ func (j *judge) answer(c *call, hopped bool) {
 		j.tracef("%v: %d of account %d, %s (subject %d, hopped %v, refused %v, dated %.3f, %d remain)", c.gate, item.Cost, item.Account,
 			[]string{"paid", "HOPS", "empty", "reached", "unavailable"}[c.Outcome], item.Subject, hopped, item.Refused, c.At.Sub(j.origin).Seconds(), item.Remaining)
 		a := c.accounts[i]
-		if c.Outcome != bank.Unavailable && a.usedFrom == 0 {
+		if c.Outcome == bank.Paid && a.usedFrom == 0 {
 			a.usedFrom = j.wallAt(c.sent)
 		}
 		if hopped {
@@ -188,7 +190,7 @@ func (j *judge) pay(c *call, a *account, item *bank.Item) {
 }
 
 func (a *account) editedSince(applied uint64) bool {
-	return max(a.steps[len(a.steps)-1].index, a.reopened) > applied
+	return max(a.steps[len(a.steps)-1].index, a.reopened, a.returned) > applied
 }
 
 // noteReached holds a refusal to its word, if only one limit can have caused it.
@@ -215,8 +217,20 @@ func (j *judge) noteReached(c *call) {
 	if i >= 0 || a.highest(item.Window.Start) != a.latest().limit && a.highest(min(c.At, item.Window.End.Add(-lastOrders)).Add(-book.Lead)) != a.latest().limit {
 		return
 	}
-	if t := a.tally(item.Window); len(t.reached) < 8 {
+	if t := a.tally(item.Window); len(t.reached) < 8 && !t.isReplacing {
 		t.reached = append(t.reached, claim{j.now, item.Cost - 1, c.applied, c.gate})
+	}
+}
+
+// noteCommand notes the deposits of a line that had been given up for lost. A window that was rightly said to be spent then has units again.
+func (j *judge) noteCommand(c *nodev1.BankCommand) {
+	for _, m := range c.Moves {
+		isLost := func(e book.EndedLine) bool { return e.Line == book.Line(m.Line) && !e.WindsUp }
+		for _, a := range j.accounts {
+			if a.id == m.Account && slices.ContainsFunc(j.log.post(regionNamed(c.Region)).Ended, isLost) {
+				a.returned = j.log.index()
+			}
+		}
 	}
 }
 
@@ -276,7 +290,7 @@ func (j *judge) checkSpans(a *account) {
 		first, _ := slices.BinarySearch(times, c.sent)
 		last, _ := slices.BinarySearch(times, c.answered+1)
 		for i := range first + 1 {
-			if excess[i] += c.cost; excess[i]-refill[last] > slack {
+			if excess[i] += c.cost; excess[i]-refill[last] > slack && excess[i]-refill[last] > slack+a.marginGained(times[i], c.answered) {
 				j.failf("overspent: %v paid %.3f more than its burst and refill from %v to %v", a, excess[i]-refill[last], times[i].Sub(j.origin), c.answered.Sub(j.origin))
 				return
 			}

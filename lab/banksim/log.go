@@ -32,7 +32,8 @@ type log struct {
 	served          [regions]time.Duration // when a keeper last heard that the region's bank serves
 	telling         bool                   // a presence is on its way
 
-	onSeal func(through uint64, horizon book.Time)
+	onCommand func(*nodev1.BankCommand) // of a node
+	onSeal    func(through uint64, horizon book.Time)
 }
 
 type entry struct {
@@ -118,7 +119,11 @@ func (l *log) propose(p *process, c *nodev1.BankCommand) {
 	l.tracef("%v proposes %v", p, c)
 	l.cross(p.region, 0, l.inTouch(p), func() {
 		if l.now >= l.leaderlessUntil {
-			l.submit(func() { l.ledger.Apply(c) })
+			l.submit(func() {
+				if l.ledger.Apply(c); l.onCommand != nil {
+					l.onCommand(c)
+				}
+			})
 		}
 	})
 }

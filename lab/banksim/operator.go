@@ -163,6 +163,7 @@ func (h *history) reopen(region int) {
 			}
 		}
 		granted := h.log.ledger.Grant(&nodev1.Grants{Grants: []*nodev1.WindowGrant{grant}, FromZero: fromZero}, math.MaxUint64)
+		a.tally(w).isReplacing = a.tally(w).isReplacing || len(grant.Lines) > 0
 		a.noteReopening(h.log.index(), w, granted, fromZero || b.FollowsAnEpoch())
 	})
 }

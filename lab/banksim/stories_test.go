@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/bank"
 	"github.com/tollgate/tollgate/internal/bank/book"
 )
@@ -206,5 +207,28 @@ func TestABucketPaysNothingPastTheHorizon(t *testing.T) {
 	r.runFor(2500 * time.Millisecond)
 	if got := r.call(p, 0, 1); got != bank.Unavailable {
 		t.Errorf("a gate that is cut off gave the outcome %d", got)
+	}
+}
+
+// The only region is undealt over the edge of a month, dealt and undealt again by entries of one time, and then dealt.
+func TestAWindowThatWaitsForADealLosesNothing(t *testing.T) {
+	r := story([]int{1})
+	deal := func(regions ...uint32) {
+		r.log.commit(r.wall(), func() {
+			r.log.ledger.Apply(&nodev1.BankCommand{Epoch: r.log.epoch, Presence: &nodev1.BankPresence{Regions: regions}})
+		})
+	}
+	r.log.telling = true // so that the log leaves the deals to the story
+	deal()
+	r.runFor(3 * time.Second)
+	r.log.submit(func() { r.log.ledger.Create(1, window(1200, time.Minute).spec()) })
+	r.runFor(time.Second)
+	deal(0)
+	deal()
+	r.runFor(3 * time.Second)
+	deal(0)
+	r.tenants, r.accounts = []tenant{{limits: []limit{window(1200, time.Minute)}}}, [][]uint32{{1}}
+	if paid, reached := r.spend(r.bankOf(0), 0); paid != 1200 || !reached {
+		t.Errorf("%d of 1,200 were paid, and reached is %v", paid, reached)
 	}
 }

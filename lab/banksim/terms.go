@@ -21,13 +21,14 @@ type account struct {
 	// reopened is the entry that last reopened it. zeroings counts those after which subjects have had their limits afresh.
 	reopened uint64
 	zeroings int64
+	returned uint64 // the entry with the last deposit of a lost line
 	steps    []step
 	slot     *plan // nil if it has its own terms
 
 	subjects map[subject]*account // nil unless each subject has the limit for itself
 	subject  *subject             // if it is one of those
 	windows  map[book.Time]*tally // by end
-	usedFrom book.Time            // when a call was first decided by it. A bucket is full until then, whatever its edits.
+	usedFrom book.Time            // when a call was first paid from it. A bucket is full until then, whatever its edits.
 	allows   []allow              // of a bucket, in order of their answers
 }
 
@@ -108,6 +109,16 @@ func (a *account) highest(t book.Time) (limit int64) {
 		}
 	}
 	return limit
+}
+
+// marginGained returns how much refill the clocks can add to a span with an edit. A burst keeps back only that of its own rate.
+func (a *account) marginGained(from, until book.Time) (units float64) {
+	for _, s := range a.steps {
+		if from < s.from && s.from <= until {
+			units = max(units, float64(s.limit)*float64(2*tolerance)/float64(a.period.Duration()))
+		}
+	}
+	return units
 }
 
 // most returns the highest burst, and refill a millisecond, of any step that may hold at a true time.

@@ -94,7 +94,7 @@ func (l *Ledger) windUp(name string, sender NodeID, e *nodev1.Ending) {
 		p.Ended[i].Settled = true
 		l.setPost(region, &p)
 	}
-	if e.Post == p.Number && sender == p.Bank.ID && l.book.IsRetiring(name) {
+	if e.Post == p.Number && sender == p.Bank.ID && l.book.IsRetiring(name) && !l.book.IsDealtFrom(region, l.book.time) {
 		l.endLine(name, true)
 	}
 }

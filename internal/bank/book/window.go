@@ -52,7 +52,7 @@ func (b *Book) opening(r *Regime, id uint32, w Window) (dealtAt Time, ok bool) {
 		return 0, false
 	}
 	dealtAt = max(w.Start, a.Born)
-	for i := b.dealIndex(dealtAt); b.deals[i].Empty(); i++ {
+	for i := b.dealIndex(dealtAt); b.deals[i].Empty(); i = b.dealIndex(dealtAt) { // a deal may be replaced as it begins
 		if i+1 == len(b.deals) || b.deals[i+1].From >= w.End {
 			return 0, false
 		}
