@@ -27,11 +27,15 @@ type crowdResult struct {
 	calls, hops  float64
 	turnsWithHop float64 // in the busiest region
 	unavailable  float64
+	slow         map[string]float64 // calls that wait for over slowAfter, by what for
 	failed       []float64 // calls not paid in each tenth of a second, of tenants that keep within their limits
 	records      map[string]float64
 	messages     map[string]float64 // not scaled, since one carries many records
 	rows         float64
 }
+
+// slowAfter is what is left of 5 ms, once a call has had its turn.
+const slowAfter = 3 * time.Millisecond
 
 func (c crowd) play() (*crowdResult, error) {
 	tenants, err := sample(c.scenario, c.every, c.seed)
@@ -40,7 +44,7 @@ func (c crowd) play() (*crowdResult, error) {
 	}
 	tenants = slices.DeleteFunc(tenants, func(t tenant) bool { return c.below > 0 && t.rate > c.below })
 	r := newRun(c.seed, slices.Repeat([]int{c.gates}, regions), tenants)
-	res := &crowdResult{run: r, failed: make([]float64, c.lasts/(100*time.Millisecond)+1), records: map[string]float64{}, messages: map[string]float64{}}
+	res := &crowdResult{run: r, failed: make([]float64, c.lasts/(100*time.Millisecond)+1), slow: map[string]float64{}, records: map[string]float64{}, messages: map[string]float64{}}
 	calls, seconds := r.draw(c.lasts), (c.lasts - c.warmUp).Seconds()
 	weights := make([]float64, r.log.ledger.NextID())
 	for i, ids := range r.accounts {
@@ -58,6 +62,9 @@ func (c crowd) play() (*crowdResult, error) {
 			return
 		}
 		res.calls += t.weight / seconds
+		if r.now-r.start-a.at > slowAfter {
+			res.slow[map[bool]string{false: "bank", true: "edge"}[ch.Again]] += t.weight / seconds
+		}
 		if ch.Outcome == bank.Unavailable {
 			res.unavailable += t.weight / seconds
 		}
@@ -95,9 +102,9 @@ func (t *tenant) exceeds() bool {
 }
 
 func (res *crowdResult) String() string {
-	s := fmt.Sprintf("first 10 s %.3f%%, warm %.4f%%, over %.1f%%, over months %.1f%%, hops %.3f%% of calls and %.0f%% of turns, 503s %.0f/s, log rows %.0f/s\n  records/s:",
+	s := fmt.Sprintf("first 10 s %.3f%%, warm %.4f%%, over %.1f%%, over months %.1f%%, hops %.3f%% of calls and %.0f%% of turns, slow %.3f%% at the bank and %.3f%% at edges, 503s %.0f/s, log rows %.0f/s\n  records/s:",
 		res.first.firstTry.percent(), res.warm.firstTry.percent(), res.warm.over.percent(), res.warm.overMonth.percent(),
-		100*res.hops/res.calls, 100*res.turnsWithHop, res.unavailable, res.rows)
+		100*res.hops/res.calls, 100*res.turnsWithHop, 100*res.slow["bank"]/res.calls, 100*res.slow["edge"]/res.calls, res.unavailable, res.rows)
 	for _, kind := range slices.Sorted(maps.Keys(res.records)) {
 		s += fmt.Sprintf(" %s %.0f", kind, res.records[kind])
 	}
