@@ -281,7 +281,7 @@ func (b *bank) handOver() (more bool) {
 	for end := min(b.nextToClose+4*sweepStep, b.rows.size()); b.flushed <= b.backed+1 && b.nextToClose < end; b.nextToClose++ {
 		if r := b.rows.find(b.nextToClose); r != nil && r.created != 0 {
 			r.earlier.till, r.latest.till = 0, 0
-			b.touch(entry{id: b.nextToClose, row: r})
+			b.touchRow(b.nextToClose, r)
 		}
 	}
 	if b.wantsFlush = true; b.nextToClose >= b.rows.size() {

@@ -10,7 +10,8 @@ import (
 
 // A call must not wait for the node's lock, since the other calls of its turn would wait with it. Nor should a lane's reader,
 // since to sleep and be woken costs more than most messages do. So both leave an errand if the lock is held, and go on.
-// Whoever holds the lock runs the errands before anything else, and looks again after letting go.
+// Whoever holds the lock runs the errands before anything else. Those that come meanwhile pass to a goroutine of their own,
+// since on a busy bank they never end, and the holder has calls to decide or a lane to read.
 
 // An errand is a hop or a message.
 type errand struct {
@@ -27,7 +28,7 @@ type errandList struct {
 }
 
 // mostLeft bounds the bytes of messages that are left. Beyond it a reader waits, and so its peer does.
-const mostLeft = 1 << 20
+const mostLeft = 256 << 10
 
 // A nodeLock is a mutex with errands.
 type nodeLock struct {
@@ -35,20 +36,38 @@ type nodeLock struct {
 	node    *Node
 	running errandList // belongs to the holder
 
-	isWanted atomic.Bool // left is not empty
-	leftMu   sync.Mutex
-	left     errandList
+	isWanted  atomic.Bool // left is not empty
+	hasRunner atomic.Bool
+	leftMu    sync.Mutex
+	left      errandList
 }
 
-// Unlock lets go, and then runs any errands that nobody else will.
+// Unlock lets go, and sees to any errands.
 func (l *nodeLock) Unlock() {
 	l.Mutex.Unlock()
-	l.runLeft()
+	l.sendRunner()
 }
 
-func (l *nodeLock) runLeft() {
+func (l *nodeLock) sendRunner() {
+	if l.isWanted.Load() && l.hasRunner.CompareAndSwap(false, true) {
+		go l.run()
+	}
+}
+
+func (l *nodeLock) run() {
 	for l.isWanted.Load() && l.TryLock() {
 		l.node.runAndUnlock(Instant{}, nil)
+	}
+	l.hasRunner.Store(false)
+	if l.isWanted.Load() && l.TryLock() { // or else its holder will
+		l.Unlock()
+	}
+}
+
+// runLeft is for whoever has just left an errand, in case the holder let go before that.
+func (l *nodeLock) runLeft() {
+	if l.TryLock() {
+		l.node.doAndUnlock(Instant{}, nil)
 	}
 }
 

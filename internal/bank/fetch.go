@@ -31,16 +31,18 @@ func (b *bank) fetch(accounts []uint32) {
 func (p *purse) fetchAll(accounts []uint32) {
 	p.book.Fetch(accounts)
 	p.fetch(accounts)
-	for _, id := range accounts {
-		prefetch.Value(p.asides.find(id))
+	for i, id := range accounts {
+		p.fetches = append(p.fetches[:i], prefetch.At(p.asides.find(id)))
 	}
+	prefetch.EachToWrite(p.fetches, lines[aside]())
 }
 
 // A skimmer finds the accounts that a message names.
 type skimmer struct {
-	accounts []uint32
-	hop      hop
-	receipt  receipt
+	accounts     []uint32
+	hop          hop
+	receipt      receipt
+	confirmation confirmation
 }
 
 // skim reads as far as the first record of a rare kind. Its result is good until it is next called.
@@ -71,6 +73,10 @@ func (s *skimmer) skim(records []byte) []uint32 {
 			}
 		case receiptKind:
 			s.receipt.code(&c)
+		case confirmationKind:
+			s.confirmation.code(&c)
+		case ackKind:
+			new(ack).code(&c)
 		case leaseKind:
 			new(span).code(&c)
 		default:

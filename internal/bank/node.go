@@ -119,7 +119,7 @@ func (n *Node) try(now Instant, f func(now Instant)) (done bool) {
 
 func (n *Node) doAndUnlock(now Instant, f func(now Instant)) {
 	n.runAndUnlock(now, f)
-	n.mu.runLeft()
+	n.mu.sendRunner()
 }
 
 func (n *Node) runAndUnlock(now Instant, f func(now Instant)) {
@@ -213,7 +213,7 @@ func (n *Node) Charge(ch *Charge, now Instant) {
 	n.purse.mu.Lock()
 	n.purse.charge(ch, now.Wall)
 	n.purse.mu.Unlock()
-	if ch.Outcome == Hops && n.isBank.Load() {
+	if ch.Outcome == Hops && n.isBank.Load() && !n.mu.isWanted.Load() {
 		ch.ends = 0
 		n.try(now, func(now Instant) {
 			if n.bank != nil && n.teller.session == welcomed {
@@ -426,6 +426,7 @@ func (n *Node) dispatch(from book.Node, msg []byte, now Instant) (err error) {
 		n.withPurse(func() {
 			n.purse.fetchAll(accounts)
 			err = n.teller.receive(records, n.post.Line, now)
+			n.teller.sendUnsent(now)
 		})
 	case h.to == forBackup && isBank && n.bank == nil:
 		err = n.receiveFlush(records, now)

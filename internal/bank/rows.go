@@ -49,7 +49,7 @@ func (b *bank) reuse(e entry) {
 
 // wipe takes away what an earlier bank may have sold unknown to its backups (rule 8).
 func (b *bank) wipe(e entry) {
-	if e.blank = b.blank; !e.Period.Fleeting() || e.Born > b.blank {
+	if e.blank, e.generation = b.blank, 0; !e.Period.Fleeting() || e.Born > b.blank {
 		return
 	}
 	if e.Bucket {
@@ -142,7 +142,12 @@ func (b *bank) pooled(e entry, t book.Time, d *division) tap {
 func (r *row) isFloating() bool { return r.float != r.was }
 
 func (b *bank) fill(e entry, t book.Time) bool {
-	_, _, ok := e.latest.fill(b.book, e.id, t, func(r book.Regime, t book.Time) tap {
+	if l := &e.latest.level; e.generation == b.generation && max(t, l.asOf) < min(e.tap.until, b.book.Horizon()) {
+		l.left = min(l.left, e.tap.most)
+		l.pour(e.tap.Share, max(t, l.asOf))
+		return true
+	}
+	now, r, ok := e.latest.fill(b.book, e.id, t, func(r book.Regime, t book.Time) tap {
 		d := division{Regime: r}
 		b.divide(e, &d)
 		pool := b.pooled(e, t, &d)
@@ -154,6 +159,9 @@ func (b *bank) fill(e entry, t book.Time) bool {
 		}
 		return pool
 	})
+	if e.tap, e.generation = now, 0; ok && !r.InDoubt && e.latest.asOf != 0 {
+		e.generation = b.generation
+	}
 	return ok
 }
 
@@ -206,10 +214,17 @@ func (b *bank) opening(e entry, w book.Window) (p pile, inDoubt, ok bool) {
 	return p, d.InDoubt, true
 }
 
-// touch has a row sent to the backups.
+// touch has a row sent to the backups. Whatever changes a bucket's loans or float must do that before it is next filled.
 func (b *bank) touch(e entry) {
-	if e.flush = b.flushed + 1; !e.isDirty {
-		e.isDirty, b.dirty = true, append(b.dirty, e.id)
+	if e.Bucket {
+		e.generation = 0
+	}
+	b.touchRow(e.id, e.row)
+}
+
+func (b *bank) touchRow(id uint32, r *row) {
+	if r.flush = b.flushed + 1; !r.isDirty {
+		r.isDirty, b.dirty = true, append(b.dirty, id)
 	}
 }
 
@@ -264,20 +279,29 @@ func (b *bank) view(e entry, v *tuning.View) bool {
 	}
 	if !e.Bucket {
 		v.Window = e.Period.At(b.time)
-		if v.Reserve = float64(b.book.Reserve(e.id, v.Window, book.Never)); p.gates != holdNone && !p.isBlank {
-			v.AtGates = max(p.had-p.left-p.used, 0)
-		}
+		v.Reserve, v.AtGates = float64(b.book.Reserve(e.id, v.Window, book.Never)), b.atGates(p)
 	}
 	return true
+}
+
+// atGates returns the most of a window that the gates can have left.
+func (b *bank) atGates(p *pile) float64 {
+	if p.gates == holdNone || p.isBlank {
+		return 0
+	}
+	return max(p.had-p.left-p.used, 0)
 }
 
 // review acts on what tuning makes of an account.
 func (b *bank) review(e entry) {
 	var v tuning.View
-	if !b.view(e, &v) {
-		return
+	if b.view(e, &v) {
+		b.reviewAs(e, &v)
 	}
-	plan := e.demand.Review(&v)
+}
+
+func (b *bank) reviewAs(e entry, v *tuning.View) {
+	plan := e.demand.Review(v)
 	if b.withdrawsFloat(e) {
 		b.setFloat(e, book.Share{})
 	} else if plan.ChangesFloat {

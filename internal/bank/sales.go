@@ -88,17 +88,23 @@ func (b *bank) topUp(g *guest) {
 			continue
 		}
 		var v tuning.View
-		p := b.present(e)
-		if g.noticed && !g.leaving && b.view(e, &v) && p.gates != recalled && (e.Bucket || p.asOf == r.lot) {
-			units := upTo(e.demand.TopUp(&v, r.Report), min(p.left, r.Space))
-			if !e.Bucket {
-				units = math.Floor(units)
-			}
-			if units > 0 {
+		switch p, maySell := b.present(e), g.noticed && !g.leaving; {
+		case e.Bucket: // these come by the hundred thousand, and most need no view
+			if units := upTo(tuning.TopUpBucket(p.left), min(p.left, r.Space)); units > 0 && maySell {
 				b.sell(g, e, p, units, r.mark)
 			}
+			if e.demand.IsWorthReview(b.time, p.left) {
+				b.review(e)
+			}
+		case b.view(e, &v):
+			if maySell && p.gates != recalled && p.asOf == r.lot {
+				if units := math.Floor(upTo(e.demand.TopUp(&v, r.Report), min(p.left, r.Space))); units > 0 {
+					b.sell(g, e, p, units, r.mark)
+					v.Pool, v.AtGates = p.left, b.atGates(p)
+				}
+			}
+			b.reviewAs(e, &v)
 		}
-		b.review(e)
 	}
 	b.lows = b.lows[:0]
 }

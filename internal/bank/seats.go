@@ -82,7 +82,7 @@ func (b *bank) reseat(from book.Time, seats int) {
 		b.seatings[0] = seating{0, 1}
 	}
 	b.seatings, b.leasesEnd, b.reseated = append(b.seatings, seating{from, seats}), from, true
-	b.reseatedIn = b.flushed + 1
+	b.reseatedIn, b.generation = b.flushed+1, max(b.generation+1, 1)
 }
 
 func (b *bank) renew(s *seat, g *guest) {

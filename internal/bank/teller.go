@@ -25,7 +25,8 @@ type teller struct {
 	lastHop uint64
 	lost    uint64         // hops that have been given up
 	sent    queue[*Charge] // by id; nil for those that have been answered
-	unsent  []*Charge      // that wait for a session
+	awaited int            // how many of those are not nil
+	unsent  []*Charge      // that wait for a session, or for room
 	done    []*Charge      // whose Done is yet to be called
 	// confirmation has the last through that was sent, and the hops that have been given up since.
 	confirmation confirmation
@@ -78,7 +79,7 @@ func (t *teller) endSession(linked bool) (unanswered []*Charge) {
 		}
 	}
 	t.out.reset()
-	t.confirmation.through = 0
+	t.awaited, t.confirmation.through = 0, 0
 	t.number++
 	t.spokeAt, t.session = 0, unlinked
 	if linked {
@@ -105,18 +106,23 @@ func (t *teller) tick(now Instant) (more bool) {
 	if t.session != welcomed {
 		return false
 	}
+	t.sendUnsent(now)
+	t.fetchAll(t.low)
 	for _, id := range t.low {
 		if c := t.cells.at(id); c.isLow { // unless a hop has said so since
 			t.report(id, true, now.Wall)
 		}
 	}
-	for t.low = t.low[:0]; t.used.len() > 0 && !t.out.full(); {
-		if book.Time(uint32(now.Wall)-t.used.front().since) < tuning.ReportAfter {
-			break
+	for t.low = t.low[:0]; t.isReportDue(now.Wall) && !t.out.full(); {
+		due := make([]uint32, 0, sliceSize)
+		for t.isReportDue(now.Wall) && len(due) < cap(due) {
+			due = append(due, t.used.pop().account)
 		}
-		id := t.used.pop().account
-		t.cells.at(id).isUsed = false
-		t.report(id, false, now.Wall)
+		t.fetchAll(due)
+		for _, id := range due {
+			t.cells.at(id).isUsed = false
+			t.report(id, false, now.Wall)
+		}
 	}
 	more = t.sendLegacy() || t.sendCarried() || t.depart(now.Wall) || t.out.full()
 	if !t.out.empty() || now.Awake-t.spokeAt >= heartbeat {
@@ -124,6 +130,10 @@ func (t *teller) tick(now Instant) (more bool) {
 		t.spokeAt = now.Awake
 	}
 	return more
+}
+
+func (t *teller) isReportDue(now book.Time) bool {
+	return t.used.len() > 0 && book.Time(uint32(now)-t.used.front().since) >= tuning.ReportAfter
 }
 
 func (t *teller) greet(now Instant) {
@@ -175,7 +185,7 @@ func (t *teller) send(ch *Charge, now Instant, atOnce bool) {
 		t.done = append(t.done, ch)
 		return
 	}
-	if t.session != welcomed {
+	if t.session != welcomed || !atOnce && !t.hasRoom() {
 		if !t.payWithoutShadows(ch) {
 			t.unsent = append(t.unsent, ch)
 		}
@@ -211,6 +221,26 @@ func (t *teller) send(ch *Charge, now Instant, atOnce bool) {
 	}
 	t.hop.code(t.out.add(hopKind))
 	t.sent.push(ch)
+	t.awaited++
+}
+
+// hasRoom reports whether another hop may be sent. All the gates together keep the bank only some milliseconds behind, however many
+// calls they have. If hops queued for longer it would answer only those that had been given up, and be late with leases too.
+func (t *teller) hasRoom() bool {
+	const inRegion, atGate = 16384, 1024
+	if t.awaited < atGate || len(t.spans) == 0 {
+		return t.awaited < inRegion
+	}
+	return t.awaited < inRegion/max(t.spans[len(t.spans)-1].seats, 1)
+}
+
+// sendUnsent sends the hops that have waited for room. The newest go first, since they have time to be answered.
+func (t *teller) sendUnsent(now Instant) {
+	for last := len(t.unsent) - 1; last >= 0 && t.session == welcomed && t.hasRoom(); last-- {
+		ch := t.unsent[last]
+		t.unsent[last], t.unsent = nil, t.unsent[:last]
+		t.send(ch, now, false)
+	}
 }
 
 // payWithoutShadows pays for a charge that lacks only units of shadows, which then go uncounted.
@@ -236,7 +266,7 @@ func (t *teller) expire(now Instant) {
 	isLate := func(ch *Charge) bool { return now.Awake+tuning.Beat >= ch.ends }
 	for i, ch := range t.sent.all() {
 		if ch != nil && isLate(ch) {
-			t.sent.all()[i] = nil
+			t.sent.all()[i], t.awaited = nil, t.awaited-1
 			t.giveUp(ch)
 		}
 	}
@@ -432,7 +462,7 @@ func (t *teller) takeReceipt(r *receipt, now book.Time) {
 	if ch == nil {
 		return
 	}
-	*place = nil
+	*place, t.awaited = nil, t.awaited-1
 	t.trimSent()
 	if r.outcome != Hops && !t.looksAgain(ch) {
 		t.giveUp(ch)

@@ -63,13 +63,14 @@ type row struct {
 	blank      book.Time // the vault's, when the row was last used
 
 	// Backups do not have the rest.
-	generation     uint32 // the bank's, when the row last had what the log has granted
+	generation     uint32 // the bank's, when the row last had what the log has granted, or a bucket's tap was worked out
 	news           uint32
 	isDirty        bool
 	isDue          bool // for a review
 	isOverdrawn    bool
 	gaveAt, drewAt book.Time
 	flush          uint64 // that which has its last change
+	tap            tap
 	demand         tuning.Demand
 }
 

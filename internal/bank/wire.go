@@ -79,6 +79,10 @@ func number[T ~int | ~int64 | ~uint8 | ~uint16 | ~uint32 | ~uint64](c *coder, n 
 		c.b = binary.AppendUvarint(c.b, uint64(*n))
 		return
 	}
+	if len(c.b) > 0 && c.b[0] < 0x80 {
+		*n, c.b = T(c.b[0]), c.b[1:]
+		return
+	}
 	value, size := binary.Uvarint(c.b)
 	if *n = T(value); size <= 0 || *n < 0 || uint64(*n) != value {
 		*n = 0

@@ -1,6 +1,10 @@
 package bank
 
-import "github.com/tollgate/tollgate/internal/bank/book"
+import (
+	"time"
+
+	"github.com/tollgate/tollgate/internal/bank/book"
+)
 
 // What no call is waiting for is done once a beat, so that it shares one round of notices, one flush and one letter.
 // It is done in slices, and the node answers hops between them.
@@ -10,8 +14,9 @@ type working struct {
 	newAsks queue[newAsk]
 	due     queue[dueReview]
 
-	slices   int      // that have been done in this beat; zero between beats
-	accounts []uint32 // room to work in
+	slices     int // that have been done in this beat; zero between beats
+	workedFrom time.Duration
+	accounts   []uint32 // room to work in
 }
 
 // A wish is for a new float.
@@ -29,8 +34,8 @@ type dueReview struct {
 const (
 	// sliceSize is how many accounts are fetched and worked on together, which takes about 50 µs.
 	sliceSize = 32
-	// After mostSlices the beat ends and its results leave, and the rest waits a millisecond.
-	mostSlices = 64
+	// After longestWork the beat ends, so that its results leave and leases are renewed. The rest waits a millisecond.
+	longestWork = 3 * time.Millisecond
 )
 
 // work does one slice, and reports whether the beat should have another.
@@ -38,7 +43,9 @@ func (b *bank) work() (again bool) {
 	if b.time == 0 || !b.hasWork() {
 		return false
 	}
-	b.slices++
+	if b.slices++; b.slices == 1 {
+		b.workedFrom = b.awake
+	}
 	b.accounts = b.accounts[:0]
 	switch {
 	case b.wishes.len() > 0:
@@ -74,7 +81,7 @@ func (b *bank) work() (again bool) {
 			}
 		}
 	}
-	return b.slices < mostSlices && b.hasWork()
+	return b.awake-b.workedFrom < longestWork && b.hasWork()
 }
 
 func (b *bank) hasWork() bool { return b.wishes.len() > 0 || b.newAsks.len() > 0 || b.isReviewDue() }

@@ -14,6 +14,10 @@ type Demand struct {
 
 	dearest                                  float32 // of the calls that have just been refused
 	refusedAt, heldAt, starvedAt, recalledAt book.Time
+
+	// As of the last review, a bucket is not short while it lacks no more than mayLack, and its pool has safePool.
+	reviewedAt        book.Time
+	mayLack, safePool float32
 }
 
 type forecast struct {

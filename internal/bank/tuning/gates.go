@@ -29,13 +29,14 @@ func LowWater(units float64) float32 { return float32(units * lowOfWindow) }
 // LowLevel is LowWater for a bucket.
 func LowLevel(units float64) float32 { return float32(units * lowPart) }
 
-// TopUp returns how many units to sell a gate that is low.
+// TopUpBucket returns how many units of a bucket's pool to sell a gate that is low.
+func TopUpBucket(pool float64) float64 { return pool * topPart }
+
+// TopUp is the same for a window.
 func (d *Demand) TopUp(v *View, r Report) float64 {
 	seats := float64(max(v.Seats, 1))
 	rate := max(d.rate()/seats, (r.Used+r.Refused)/float64(max(r.Span, 200)))
 	switch left := float64(v.Window.End - v.Now); {
-	case v.Bucket:
-		return min(r.Space, v.Pool*topPart)
 	case d.refusing(v.Now) > v.Pool: // a dear call is gathering units
 		return 0
 	case v.Fleeting:

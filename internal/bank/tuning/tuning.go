@@ -108,6 +108,24 @@ func (d *Demand) Review(v *View) (p Plan) {
 		p.Again = p.Again || v.Now < d.reclaimAt || d.peak > 0
 	}
 	p.Again = p.Again || v.Reserve > 0 && p.Ask.Units.Has+v.Cost <= d.owed(v.Now)
-	d.calm = float32(d.calmFor(v))
+	d.calm, d.reviewedAt = float32(d.calmFor(v)), v.Now
+	if v.Bucket {
+		safe := safeClumps * v.clump() * v.Cost
+		d.mayLack, d.safePool = float32(v.Held.Room-safe), float32(safe-v.Floated.Room)
+	}
 	return p
+}
+
+const (
+	// A bucket that holds so many clumps is not short, whatever has just come.
+	safeClumps = 8
+	// reviewEvery is how often such a one is reviewed all the same, since its rate may have changed.
+	reviewEvery book.Time = 400
+)
+
+// IsWorthReview reports whether a bucket should be reviewed, when a gate has said that it is low.
+func (d *Demand) IsWorthReview(now book.Time, pool float64) bool {
+	mayBeShort := d.lacks > d.mayLack || pool < float64(d.safePool)
+	hasAsked := d.wasShort && now-d.askedAt < AskEvery
+	return d.calm <= 0 || now-d.reviewedAt >= reviewEvery || mayBeShort && !hasAsked
 }
