@@ -32,6 +32,8 @@ The gates were stopped under about 11,000 calls a second.
 
 Then 100 months, 100 slow buckets and 500 subjects, which had spent 25,826 units, were spent to their ends. Each had allowed exactly its limit, over both releases.
 
+No saved cluster has been restored or reopened. So we did that once with 526698ad, killed a gate, and migrated. Three limits showed the same limit, spending and forfeit in both releases, and allowed exactly the rest.
+
 ## Wrong guesses
 
 - **We expected a bucket's last calls to pass wherever they were asked.** A level of 4.99 is 0.998 in each of five regions, and while all five ask, none gives. One call of five passed. When one region asks alone it gathers the rest, so the tests end that way.
