@@ -40,6 +40,7 @@ type backup struct {
 	next    cursor // while copying: the first that it lacks
 	flush   uint64 // the one that takes it to its next state
 	post    uint32 // the number of the post under which its listing has been asked for
+	isKept  bool   // from the last tenure, so it may have no session yet (resume.go)
 	isLost  bool   // it has missed a flush
 }
 
@@ -105,8 +106,8 @@ func (b *bank) flushNow() {
 	b.flushSubjects(m)
 	b.flushSales(m)
 	b.sealGifts(m)
-	number(m.add(flushKind), &b.flushed)
-	b.codeHead(&m.coder)
+	b.version = version{b.tenure, b.flushed}
+	b.codeHead(m.add(flushKind))
 	msg := m.take(b.head(forBackup))
 	for _, to := range b.backups {
 		if to.acked == b.flushed-1 {
@@ -181,7 +182,7 @@ func (b *bank) tendBackups() (more bool) {
 	b.enlist(false)
 	for _, to := range b.backups {
 		g := b.guest(to.ID)
-		to.isLost = to.isLost || g == nil || to.acked < b.flushed && b.awake-to.heardAt > dropAfter
+		to.isLost = to.isLost || g == nil && !to.isKept || to.acked < b.flushed && b.awake-to.heardAt > dropAfter
 		if to.state == copying && !to.isLost {
 			b.copyTo(to)
 			more = true
@@ -220,7 +221,9 @@ func (b *bank) copyTo(to *backup) {
 		return
 	}
 	m := &b.flushing
+	first := to.next.account
 	b.writeNext(m, &to.next, 8*fullMessage)
+	b.touchCopied(first, to.next.account)
 	if !m.empty() {
 		b.host.Send(to.ID, m.take(b.head(forBackup)))
 	}
@@ -237,7 +240,7 @@ func (b *bank) tendListings() {
 	post := b.book.Post(b.region)
 	i := slices.IndexFunc(b.backups, func(to *backup) bool {
 		g := b.guest(to.ID)
-		return to.state >= proposed && (to.isLost || g == nil || g.leaving)
+		return to.state >= proposed && (to.isLost || g == nil && !to.isKept || g != nil && g.leaving)
 	})
 	drop := i >= 0
 	if !drop {

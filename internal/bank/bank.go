@@ -146,6 +146,9 @@ func (b *bank) receive(from book.Node, records []byte) error {
 			number(&c, &flush)
 			b.takeBacked(from.ID, flush)
 			continue
+		} else if k == unmatchedKind {
+			b.loseBackup(from.ID)
+			continue
 		} else if g == nil {
 			break
 		}

@@ -101,7 +101,8 @@ func (b *bank) isGiving() bool {
 }
 
 func (b *bank) sendMail() {
-	if !b.mailDue || b.slices > 0 || !b.isOverdue && b.isGiving() {
+	// What an heir has inherited may be ahead of a keeper that is still listed.
+	if !b.mailDue || b.slices > 0 || b.backed == 0 || !b.isOverdue && b.isGiving() {
 		return
 	}
 	for region := range b.routes {

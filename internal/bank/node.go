@@ -80,7 +80,7 @@ type Node struct {
 // A link is to another node of the region.
 type link struct {
 	book.Node
-	early queue[[]byte] // messages that wait for the book to have their accounts
+	early queue[[]byte] // messages that wait for the book
 	err   error         // of a message; no later one is read
 }
 
@@ -324,9 +324,10 @@ func (n *Node) enterTenure(post *book.Post, now Instant) {
 	inherited, deposed := n.inheritance(post), n.post.Bank.ID
 	if n.post, n.bank = post, nil; inherited != nil && !n.closed {
 		n.bank = newBank(n, inherited, post)
+		n.bank.resumeBackups(n, post)
 		n.bank.unseat(deposed) // it is most likely dead, so its seat is not worth waiting for
 	}
-	n.standby = standby{}
+	n.standby = n.keptStandby(post, now)
 	if n.isBank.Store(n.bank != nil); n.bank != nil {
 		n.bank.setTime(now)
 	}
@@ -409,9 +410,10 @@ func (n *Node) receive(from book.NodeID, msg []byte, now Instant) error {
 	return l.err
 }
 
+// isEarly reports whether a message from a link is of accounts, or of a tenure, that the book has yet to hear of.
 func (n *Node) isEarly(msg []byte) bool {
 	h, _, _ := readHead(msg)
-	return h.epoch == n.book.Epoch() && h.needs > n.book.Latest()
+	return h.epoch == n.book.Epoch() && (h.needs > n.book.Latest() || h.tenure > n.post.Tenure)
 }
 
 func (n *Node) dispatch(from book.Node, msg []byte, now Instant) (err error) {
@@ -438,7 +440,7 @@ func (n *Node) dispatch(from book.Node, msg []byte, now Instant) (err error) {
 func (n *Node) ReceiveMail(fromRegion int, msg []byte, now Instant) (err error) {
 	h, records, err := readHead(msg)
 	n.do(now, func(Instant) {
-		if err == nil && n.bank != nil && h.epoch == n.book.Epoch() && !n.isEarly(msg) && uint(fromRegion) < book.MaxRegions {
+		if err == nil && n.bank != nil && h.epoch == n.book.Epoch() && h.needs <= n.book.Latest() && uint(fromRegion) < book.MaxRegions {
 			err = n.bank.receiveMail(fromRegion, h, records)
 		}
 	})

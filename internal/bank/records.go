@@ -17,10 +17,11 @@ const (
 	hopKind
 	confirmationKind
 	refundKind
-	leavingKind // it wants no more leases
-	goodbyeKind // it has given back all that it had
-	legacyKind  // units of its last start
-	backedKind  // a backup has the flush of this number
+	leavingKind   // it wants no more leases
+	goodbyeKind   // it has given back all that it had
+	legacyKind    // units of its last start
+	unmatchedKind // a keeper's copy is not the one that the bank goes on from
+	backedKind    // a backup has the flush of this number
 
 	// From a bank to a purse.
 	welcomeKind
@@ -33,7 +34,8 @@ const (
 	farewellKind
 
 	// From a bank to a backup.
-	beginKind // a new copy
+	beginKind  // a new copy
+	resumeKind // the version that a new bank goes on from
 	rowKind
 	subjectsKind
 	saleKind

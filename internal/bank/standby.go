@@ -11,10 +11,11 @@ import (
 // This file is a node's part while it is not the bank: it may keep a copy of the vault, and asks to be appointed if the bank is gone.
 // Every proposal names the post that it would change, so of a bank and a backup that suspect each other only one prevails.
 
-// standby is emptied when a tenure begins.
+// standby is emptied when a tenure begins, but for the copy of a keeper that stays listed.
 type standby struct {
 	copy       *vault // nil unless the bank has begun one
 	copyTenure uint32
+	isBehind   bool          // the copy is from the last tenure, and the bank's flushes do not follow on from it
 	heardAt    time.Duration // from the bank, as a backup
 	lostAt     time.Duration // when the link to the bank broke, if it has not been heard since
 	isAsked    bool          // to take over
@@ -44,18 +45,19 @@ func (n *Node) receiveFlush(records []byte, now Instant) error {
 	c := reader(records)
 	for k := c.next(); k != 0; k = c.next() {
 		if k == beginKind {
-			n.copy, n.copyTenure, n.isAsked = n.newVault(), n.post.Tenure, false
+			n.copy, n.copyTenure, n.isAsked, n.isBehind = n.newVault(), n.post.Tenure, false, false
 			continue
-		} else if n.copy == nil {
+		} else if k == resumeKind {
+			n.takeResumption(&c)
+			continue
+		} else if n.copy == nil || n.isBehind {
 			return nil
 		}
 		switch k {
 		case flushKind:
-			var flush uint64
-			number(&c, &flush)
 			if n.copy.codeHead(&c); !c.failed {
-				number(n.reply.add(backedKind), &flush)
-				(*loopback)(n).Send(n.post.Bank.ID, n.reply.take(head{to: forBank, epoch: n.book.Epoch(), tenure: n.post.Tenure}))
+				number(n.reply.add(backedKind), &n.copy.version.flush)
+				n.sendReply()
 			}
 		case takeOverKind:
 			n.isAsked = true
@@ -68,6 +70,10 @@ func (n *Node) receiveFlush(records []byte, now Instant) error {
 		n.copy = nil
 	}
 	return c.err()
+}
+
+func (n *Node) sendReply() {
+	(*loopback)(n).Send(n.post.Bank.ID, n.reply.take(head{to: forBank, epoch: n.book.Epoch(), tenure: n.post.Tenure}))
 }
 
 // tendPost asks for the node to be appointed, if it should be.

@@ -26,7 +26,8 @@ type vault struct {
 	parked     []parkedSales // receipts.go
 	peers      [book.MaxRegions]peer
 
-	lastFloat uint64 // the latest notice that changed a float
+	version   version // of the last flush
+	lastFloat uint64  // the latest notice that changed a float
 	leasesEnd book.Time
 	// The bank may sell from fleeting pools up to sellsUntil, and tell no backup. If exact is set it does not.
 	sellsUntil book.Time
@@ -265,6 +266,7 @@ func (v *vault) writeNext(m *draft, at *cursor, bytes int) {
 const mostSeats = 1 << 12
 
 func (v *vault) codeHead(c *coder) {
+	v.version.code(c)
 	number(c, &v.lastFloat)
 	number(c, &v.leasesEnd)
 	number(c, &v.sellsUntil)

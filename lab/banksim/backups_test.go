@@ -75,3 +75,21 @@ func TestAKeeperThatTakesOverAllowsForAllThatItMayHaveMissed(t *testing.T) {
 		t.Errorf("overspent: the windows paid %v", paid)
 	}
 }
+
+// A call that crashes each gate that it is tried at does this.
+func TestAKeeperSavesTheLineOfGatesThatDieOneAfterAnother(t *testing.T) {
+	for gap := time.Duration(0); gap < 400*time.Millisecond; gap += 10 * time.Millisecond {
+		r := story([]int{2}, window(1000, month))
+		b, heir, line := r.bankOf(0), r.otherGate(0), r.log.post(0).Line
+		r.call(b, 0, 100)
+		b.kill(false)
+		r.runFor(gap)
+		heir.kill(false)
+		r.runFor(time.Second)
+		p := b.restart()
+		r.runFor(10 * time.Second)
+		if paid, _ := r.spend(p, 0); r.log.post(0).Line != line || paid < 850 || paid > 900 {
+			t.Errorf("with %v between the deaths, %d of 900 were paid, and the post is %+v", gap, paid, r.log.post(0))
+		}
+	}
+}

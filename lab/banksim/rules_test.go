@@ -73,6 +73,7 @@ var rules = []struct {
 	{"8 and only with the word of every gate that may have units", "reached early", []patch{{"notices.go", "r.doubted = true\n\t\t}\n\t}\n\treturn at", "_ = r\n\t\t}\n\t}\n\treturn at"}}},
 
 	{"9 a backup has every row", "overspent|panic", []patch{{"backups.go", "b.writeNext(m, &to.next, 8*fullMessage)", "to.next.account = b.size()"}}},
+	{"9 a keeper's copy goes on only from the heir's flush", "overspent|panic", []patch{{"resume.go", " && n.copy.version == v", ""}}},
 	{"9 a stranger begins a new line", "overspent", []patch{{"book/post.go", "p.Line, p.Ended = l.lastLine, l.endedAfter(old)", "if p.Line == 0 {\np.Line = l.lastLine\n}"}}},
 	{"9 a file goes on only from the latest tenure", "overspent|panic", []patch{
 		{"will.go", "w.tenure == post.Tenure", "post.Tenure != 0"}, {"standby.go", "fileTenure = n.will.tenure", "fileTenure = n.post.Tenure"},
