@@ -262,6 +262,7 @@ func (b *bank) tick() (more bool) {
 		b.wantsFlush = true
 	}
 	b.retries, b.isHurried = true, true
+	b.tendHeldHops()
 	more = b.endWork()
 	more = b.tendBackups() || more
 	more = b.stock() || more

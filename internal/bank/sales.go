@@ -11,9 +11,10 @@ import (
 // This file pays for hops, and tops gates up.
 
 type sales struct {
-	waiting []waitingHop // for a recall, oldest first
-	retries bool         // something has happened that they, or asks that wait, may be waiting for
-	lows    []report     // of the message that is being read
+	waiting  []waitingHop // for a recall, oldest first
+	heldHops []heldHop    // held.go
+	retries  bool         // something has happened that they, or asks that wait, may be waiting for
+	lows     []report     // of the message that is being read
 
 	hop          hop // room to work in
 	receipt      receipt
@@ -288,6 +289,9 @@ func (b *bank) try(g *guest, h *hop, mayWait, isNew bool) (answered bool) {
 			b.pay(g, p, item.cost)
 		}
 		answer := b.answer(p, h, item, refused)
+		if refused && h.again && !item.shadow {
+			b.noteHeldHop(g, item, answer.dryFor)
+		}
 		if isUnsure := refused && b.isUnbacked(p.entry); isUnsure && b.isStalled() {
 			answer.spent = 0
 		} else if isUnsure {

@@ -7,6 +7,7 @@ import (
 	"github.com/tollgate/tollgate/api/batch"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/bank"
+	"github.com/tollgate/tollgate/internal/bank/tuning"
 	"github.com/tollgate/tollgate/internal/policy"
 )
 
@@ -200,4 +201,17 @@ func TestATenantThatUsesUpItsWindowsIsNotHeldAtTheirEdges(t *testing.T) {
 			t.Errorf("%v calls were held, of the 25 that came at the edge", held)
 		}
 	})
+}
+
+// The bank has by then been refusing for so long that the gate asks it only every quarter of a second.
+func TestAHeldCallIsWokenWhenItsUnitsReachTheBank(t *testing.T) {
+	for delay := 300 * ms; delay < 550*ms; delay += 50 * ms {
+		withEmptyShare(t, 1000, func(g *member, _ int, flow func()) {
+			for range 2 {
+				g.wantIn(policy.ShareEmpty, time.Second, time.Second+lateBy)
+			}
+			time.AfterFunc(delay, flow) // which brings the gifts that have been waiting
+			g.wantIn(policy.Allowed, delay, delay+tuning.Beat+aHop)
+		})
+	}
 }
