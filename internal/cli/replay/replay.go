@@ -62,6 +62,7 @@ func Run(ctx context.Context, admin *adminclient.Client, t *Trail) (Outcome, err
 		{"suspend tenants and restrict their rules and limits", r.restrictTenants},
 		{"revoke the ids that now name no key", r.revokeForgottenKeys},
 		{"end the restored sessions, of which some may have been ended since the backup", r.endSessions},
+		{"delete webhooks", r.deleteWebhooks},
 		{"revoke admin tokens", r.revokeTokens}, // last, in case the command is using one of them
 	} {
 		if err := step.run(ctx); err != nil {
@@ -117,6 +118,21 @@ func (r *replayer) endSessions(ctx context.Context) error {
 		r.Notes = append(r.Notes, fmt.Sprintf("a trail does not say which sessions were ended, so every session has been (%d in all): their owners must start new ones", answer.Ended))
 	}
 	return nil
+}
+
+func (r *replayer) deleteWebhooks(ctx context.Context) error {
+	if len(r.webhooks) == 0 {
+		return nil
+	}
+	webhooks, err := adminclient.Collect(r.admin.Webhooks(ctx))
+	for _, w := range slices.DeleteFunc(webhooks, func(w *v1.Webhook) bool { return w.Version > r.webhooks[w.Name] }) {
+		answer, err := adminclient.Write(ctx, r.admin, adminclient.API.DeleteWebhook, &v1.DeleteWebhookRequest{Name: w.Name})
+		if err != nil && connect.CodeOf(err) != connect.CodeNotFound {
+			return fmt.Errorf("%s: %w", w.Name, err)
+		}
+		r.Version, r.Changes = max(r.Version, answer.GetVersion()), r.Changes+1
+	}
+	return err
 }
 
 func (r *replayer) revokeTokens(ctx context.Context) error {

@@ -27,6 +27,7 @@ type Trail struct {
 	heirs       map[string]bool                   // the keys that were put in place of others
 	revokedJWTs []*v1.JwtRevocation               // each of a subject has the time that it reached, so it reaches no further now
 	tokens      map[string]uint64                 // the version that last revoked each name
+	webhooks    map[string]uint64                 // the version that last deleted each
 	tenants     map[string]*tenantTrail           // "" has the rules for all
 	plans       map[string]*v1.Plan
 	issuers     map[string]*v1.Issuer
@@ -89,7 +90,7 @@ func newTrail() *Trail {
 	return &Trail{
 		revokedKeys: map[string]bool{}, keys: map[string]*v1.Key{}, expiries: map[string]*timestamppb.Timestamp{}, keyVersions: map[string]uint64{},
 		beforeGrace: map[grace]*timestamppb.Timestamp{}, undone: map[grace]uint64{}, heirs: map[string]bool{}, tokens: map[string]uint64{}, fetchedKeys: map[string]string{},
-		tenants: map[string]*tenantTrail{}, plans: map[string]*v1.Plan{}, issuers: map[string]*v1.Issuer{}, reserved: map[string]bool{},
+		tenants: map[string]*tenantTrail{}, plans: map[string]*v1.Plan{}, issuers: map[string]*v1.Issuer{}, reserved: map[string]bool{}, webhooks: map[string]uint64{},
 	}
 }
 
@@ -98,9 +99,11 @@ func (t *Trail) addRecord(r *v1.AuditRecord) {
 	if r.RecordsDropped > 0 || r.ChangesOmitted > 0 {
 		t.gaps = append(t.gaps, fmt.Sprintf("the trail lacks changes by %s up to version %d, so keys that those ended may work again", r.Actor, r.Version))
 	}
-	var token string
-	if _, err := fmt.Sscanf(r.Summary, "revoke admin token %q", &token); err == nil {
-		t.tokens[token] = r.Version
+	var name string
+	if _, err := fmt.Sscanf(r.Summary, "revoke admin token %q", &name); err == nil {
+		t.tokens[name] = r.Version
+	} else if _, err := fmt.Sscanf(r.Summary, "delete webhook %q", &name); err == nil {
+		t.webhooks[name] = r.Version
 	}
 	if fetch, ok := strings.CutPrefix(r.Summary, "fetch the keys of issuer "); ok {
 		issuer, names, _ := strings.Cut(fetch, ": ")
