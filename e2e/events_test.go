@@ -104,6 +104,26 @@ func TestEventsTellOfLimits(t *testing.T) {
 				w.Errorf("%+v", got)
 			}
 		},
+		"a plan that is given a percentage tells of the tenants that have passed it": func(w world) {
+			plan := func(notify ...int) object {
+				return object{"putPlan": object{"id": "pro", "limits": []object{{"name": "api", "limit": 50, "windowSeconds": aDay, "notify": notify}}}}
+			}
+			w.publish(plan())
+			var tenants []string
+			for range 5 {
+				tenant, key := w.customer()
+				w.publish(object{"putTenant": object{"id": tenant, "allowByDefault": true, "plan": "pro"}})
+				w.spendEvenly(as(key), 2)
+				tenants = append(tenants, tenant)
+			}
+			time.Sleep(5 * time.Second) // so that the banks have nothing left to report
+			w.publish(plan(4, 6))
+			for _, tenant := range tenants {
+				if got := w.awaitEvents(tenant, "limit_used", 1); len(got) != 1 || got[0].Percent != 4 {
+					w.Errorf("%+v", got)
+				}
+			}
+		},
 		"each window has one notice": func(w world) {
 			tenant, key := w.customer()
 			w.publish(notifying(putLimit(tenant, "api", 10_000, 10), 1))
@@ -321,7 +341,9 @@ func TestEventsReachReadersAndWebhooksThroughFaults(t *testing.T) {
 	w.eventually(complete)
 	file := filepath.Join(t.TempDir(), "backup")
 	w.output(w.operator(other, "backup", file))
-	w.apply(other, putTenant("lost", true))
+	w.output(w.operator(other, "webhook", "delete", "dead"))
+	trail := filepath.Join(t.TempDir(), "trail")
+	w.must(os.WriteFile(trail, []byte(w.output(w.operator(other, "audit", "--json", "-n", "1"))), 0o600))
 	for _, k := range w.Keepers() {
 		w.fault(cluster.Wipe, k.Name)
 	}
@@ -329,6 +351,10 @@ func TestEventsReachReadersAndWebhooksThroughFaults(t *testing.T) {
 	w.fault(cluster.Start, cluster.All)
 	w.whole()
 	w.refused(w.operator(leader, "events", "--after", first), "before a restore")
+	w.output(w.operator(other, "replay", trail))
+	if list := w.output(w.operator(other, "webhook", "list")); strings.Contains(list, "dead") || !strings.Contains(list, "own") {
+		t.Errorf("after the replay:\n%s", list)
+	}
 	restored := time.Now()
 	next := w.apply(other, putTenant("afterwards", true))
 	w.eventually(func() error {

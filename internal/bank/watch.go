@@ -1,6 +1,8 @@
 package bank
 
 import (
+	"slices"
+
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/bank/book"
 )
@@ -14,8 +16,8 @@ const (
 	lookAfter book.Time = 1000
 	// looksAtOnce bounds how long hops wait for this work.
 	looksAtOnce = 128
-	// mostWatched reports go in a heartbeat, which leaves most of the region's part of the log to draws.
-	mostWatched = 500
+	// mostWatched reports go in a heartbeat. Keepers can apply so many from every region, so draws and revocations wait behind no backlog.
+	mostWatched = 250
 	// lateReports is how long after its end a window is still reported on. The book forgets it soon after.
 	lateReports book.Time = 4000
 )
@@ -126,7 +128,9 @@ func (b *bank) watchedReport(e entry, p *pile) *nodev1.Move {
 	gone := int64(b.spent(e, p))
 	hasRunOut := gone-b.book.Raise(e.id, w) >= g.Full
 	// Half of an equal part, so that the lines mostly report together, and not one after another.
-	if !hasRunOut && keptBack*2*int64(len(b.book.Regions())) < g.Shortfall() {
+	isDue := keptBack > 0 && keptBack*2*int64(len(b.book.Regions())) >= g.Shortfall()
+	// An edit can make an alert due with no news from any line. The log still needs a report to look at the account.
+	if !hasRunOut && !isDue && (g.Shortfall() > 0 || !b.speaksFor(e.id)) {
 		return nil
 	}
 	m := b.report(e, p)
@@ -134,6 +138,13 @@ func (b *bank) watchedReport(e entry, p *pile) *nodev1.Move {
 		m.Gone = gone
 	}
 	return m
+}
+
+// speaksFor reports whether an account falls to this line, when the lines that are dealt divide the accounts among themselves.
+func (b *bank) speaksFor(id uint32) bool {
+	lines := b.book.DealAt(book.Never).Lines
+	dealt := slices.DeleteFunc(lines[:], func(l book.Line) bool { return l == 0 })
+	return len(dealt) == 0 || dealt[int(id)%len(dealt)] == b.line
 }
 
 func (b *bank) sendWatched() {

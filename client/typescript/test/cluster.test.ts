@@ -213,6 +213,16 @@ test("Express serves only allowed calls", async (t) => {
   });
 });
 
+test("events go on from a cursor at another keeper", async (t) => {
+  const { tenant, id } = await customer(connect(t));
+  const { cursor } = await admin.listEvents({ tenant, fromNow: true });
+  const { version } = await admin.apply({ changes: [{ kind: { case: "revokeKey", value: { id } } }] });
+  const far = createAdmin({ urls: [keepers.at(-1)!.admin], token: cluster.admin_token });
+  const { events } = await far.listEvents({ tenant, after: cursor, wait: true });
+  assert.deepEqual(events.map((e) => [e.kind, e.version, e.changes[0]?.kind.case]), [["edit", version, "revokeKey"]]);
+  await assert.rejects(far.listEvents({ after: "0000000000000001-0000000000000001-00000000" }), { code: Code.OutOfRange });
+});
+
 test("the admin API refuses with a code, and streams", async (t) => {
   const gates = connect(t);
   const { tenant } = await customer(gates);
