@@ -14,10 +14,9 @@ import (
 
 // These tests' gate enters chapter 100 at version 11, and follows it to 20. Chapter 200 is the keepers' after a loss.
 var (
-	shared  = lease.Past(nil).With(&nodev1.Chapter{Id: 100, After: 10})
-	forked  = shared.With(&nodev1.Chapter{Id: 200, After: 15})
-	goesOn  = shared.With(&nodev1.Chapter{Id: 300, After: 20})
-	earlier = lease.Past(nil)
+	shared = lease.Past(nil).With(&nodev1.Chapter{Id: 100, After: 10})
+	forked = shared.With(&nodev1.Chapter{Id: 200, After: 15})
+	goesOn = shared.With(&nodev1.Chapter{Id: 300, After: 20})
 )
 
 func inAChapter(t *testing.T, name string, test func(bench)) {

@@ -53,6 +53,7 @@ Each page opens with its decision and whether that still stands.
 | [patterns](patterns.md) | Any number of patterns in one pass, long paths, and rules past their budget |
 | [call-path](call-path.md) | What a call costs outside quota, and why that is not less |
 | [flat-passes](flat-passes.md) | One path from a read's bytes to the answers' bytes, and why there is no second |
+| [a-calls-way](a-calls-way.md) | One loop of decide, charge and wait, and a line for held calls |
 | [gate-failover](gate-failover.md) | Changing keeper without going stale |
 | [opentelemetry](opentelemetry.md) | Spans that an unsampled call does not pay for |
 | [hostile-peers](hostile-peers.md) | A forged message may spoil quota, and may not stop a gate |

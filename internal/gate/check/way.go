@@ -27,7 +27,7 @@ const (
 //   - the clock's, once after the system's time has been stepped.
 //
 // Once an Answer has been used for a call like this one, it allocates only if the call is sampled,
-// must wait, or has an address or an amount that is malformed. hotpath_test.go holds it to all this.
+// must wait, or has an address or an amount that is malformed. The gate's hotpath_test.go holds it to all this.
 //
 // If it returns false the answer is not ready, and the call holds a place among the waiters:
 // the caller must go on to Wait, from any goroutine. The call then points at the answer's own copy of its bytes,
