@@ -122,10 +122,10 @@ func TestGatesTakeThePlaceOfEnvoysRateLimitService(t *testing.T) {
 			all, in[r.Name] = append(all, service), append(in[r.Name], service)
 		}
 	}
-	importing := func(w world, text string) {
+	importing := func(w world, waitMs, text string) {
 		file := filepath.Join(w.TempDir(), "shop.yaml")
 		w.must(os.WriteFile(file, []byte(text), 0o600))
-		w.output(w.command("tollgate", "ratelimit", "import", file, "--admin", w.keeper("us-east").Admin, "--token", w.AdminToken))
+		w.output(w.command("tollgate", "ratelimit", "import", file, "--wait-ms", waitMs, "--admin", w.keeper("us-east").Admin, "--token", w.AdminToken))
 		w.publish(putTenant("later", false))
 	}
 
@@ -136,7 +136,7 @@ func TestGatesTakeThePlaceOfEnvoysRateLimitService(t *testing.T) {
 			}
 			return nil
 		})
-		importing(w, fmt.Sprintf(shopDescriptors, 5))
+		importing(w, "500", fmt.Sprintf(shopDescriptors, 5))
 	})
 	w.step("an exact value has one count over all regions", func(w world) {
 		w.spendsExactly(200, all, "route", "search")
@@ -148,7 +148,7 @@ func TestGatesTakeThePlaceOfEnvoysRateLimitService(t *testing.T) {
 		w.spendsExactly(5, in["us-west"], "user", "ann")
 	})
 	w.step("another import keeps the counts, and drops what the file has lost", func(w world) {
-		importing(w, strings.Replace(fmt.Sprintf(shopDescriptors, 7), "value: export", "value: other", 1))
+		importing(w, "0", strings.Replace(fmt.Sprintf(shopDescriptors, 7), "value: export", "value: other", 1))
 		w.spendsExactly(2, in["us-east"], "user", "ann")
 		w.spendsExactly(0, all, "route", "search")
 		w.eventually(func() error {

@@ -12,6 +12,7 @@ import (
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/bank/book"
 	"github.com/tollgate/tollgate/internal/keeper/store"
+	"github.com/tollgate/tollgate/internal/policy/descriptor"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/wire/pki"
 )
@@ -117,6 +118,7 @@ func (s *Service) surveyAccounts(ctx context.Context, gates []*v1.GateStatus, ac
 func (s *Service) askBanks(ctx context.Context, tenant string, subject *string) (*v1.QuotaResponse, error) {
 	r := new(v1.QuotaResponse)
 	limits, err := s.limitsOf(tenant)
+	limits = slices.DeleteFunc(limits, func(l store.BookedLimit) bool { return l.GetEnvoy().GetKind() != descriptor.Counted }) // these have no units
 	if err != nil || len(limits) == 0 {
 		return r, err
 	}
