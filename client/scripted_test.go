@@ -183,3 +183,24 @@ func TestAFloodOfDeadKeysDoesNotRefuseACallWithAnOlderToken(t *testing.T) {
 		}
 	})
 }
+
+func TestAffinitySpreadsCallsOverTheGatesThatAreNotBackups(t *testing.T) {
+	for spreads, want := range map[bool][4]int{false: {6, 0, 0, 0}, true: {2, 2, 2, 0}} {
+		synctest.Test(t, func(t *testing.T) {
+			var calls [4]int
+			var gates []*gate
+			for i := range calls {
+				gates = append(gates, scripted(t, func(*batch.Call) batch.Answer { calls[i]++; return batch.Answer{Reason: batch.Allowed} }))
+			}
+			c := &Client{cfg: Config{Affinity: spreads, Timeout: time.Second}, gates: gates[:3], backups: gates[3:]}
+			for range 6 {
+				if _, err := c.Check(t.Context(), Call{Key: "key"}); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if calls != want {
+				t.Errorf("with Affinity %v, the gates got %v calls", spreads, calls)
+			}
+		})
+	}
+}

@@ -80,12 +80,13 @@ type Node struct {
 // A link is to another node of the region.
 type link struct {
 	book.Node
-	early queue[[]byte] // messages that wait for the book
-	err   error         // of a message; no later one is read
+	early      queue[[]byte] // messages that wait for the book
+	earlyBytes int           // of those
+	err        error         // of a message; no later one is read
 }
 
-// mostEarly is how many messages may wait on one link. A node whose feed is so far behind is better off without the link.
-const mostEarly = 4096
+// So many messages, of so many bytes together, may wait on one link. A node whose feed is so far behind is better off without the link.
+const mostEarly, mostEarlyBytes = 4096, 32 << 20
 
 var errBehind = errors.New("this node's feed is too far behind its peer's")
 
@@ -301,6 +302,7 @@ func (n *Node) follow(changes book.Changes, now Instant) {
 	}
 	for _, l := range n.links {
 		for l.early.len() > 0 && !n.isEarly(*l.early.front()) {
+			l.earlyBytes -= len(*l.early.front())
 			_ = n.dispatch(l.Node, l.early.pop(), now) // a peer that sends nonsense will again
 		}
 	}
@@ -402,7 +404,8 @@ func (n *Node) receive(from book.NodeID, msg []byte, now Instant) error {
 	case l.err != nil:
 	case l.early.len() == 0 && !n.isEarly(msg):
 		l.err = n.dispatch(l.Node, msg, now)
-	case l.early.len() < mostEarly:
+	case l.early.len() < mostEarly && l.earlyBytes+len(msg) <= mostEarlyBytes:
+		l.earlyBytes += len(msg)
 		l.early.push(slices.Clone(msg))
 	default:
 		l.err = errBehind

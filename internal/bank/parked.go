@@ -12,6 +12,9 @@ import (
 // parkedFor outlasts any hop of theirs that could be sent again.
 const parkedFor = time.Second
 
+// mostParked bounds the sales that a backup keeps for all gates together.
+const mostParked = 16 * mostUnconfirmed
+
 type parkedSales struct {
 	gate  book.NodeID
 	sales queue[sale]
@@ -48,7 +51,7 @@ func (b *bank) flushSales(m *draft) {
 
 func (v *vault) readSale(c *coder) {
 	var s gateSale
-	if s.code(c); s.account >= mostAccounts {
+	if s.code(c); v.refuses(c, s.account) {
 		c.fail()
 		return
 	}
@@ -56,6 +59,13 @@ func (v *vault) readSale(c *coder) {
 		if s.subjects = *v.subjects.at(s.account); s.subjects == nil {
 			return
 		}
+	}
+	all := len(v.parked)
+	for i := range v.parked {
+		all += v.parked[i].sales.len()
+	}
+	if all >= mostParked || len(v.parked) >= mostSeats {
+		return // it then stays sold
 	}
 	i := v.parkedIndex(s.gate)
 	if i < 0 {

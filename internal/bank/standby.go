@@ -63,7 +63,10 @@ func (n *Node) receiveFlush(records []byte, now Instant) error {
 			n.isAsked = true
 			n.tendPost(now)
 		default:
-			n.copy.read(k, &c)
+			n.copy.known = max(n.book.Size(), 1)
+			if n.copy.read(k, &c); n.copy.memory.Used() > mostSubjectBytes {
+				c.fail()
+			}
 		}
 	}
 	if c.failed {

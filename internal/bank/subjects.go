@@ -385,7 +385,7 @@ func (v *vault) readSubjects(c *coder) {
 	var id uint32
 	var created uint64
 	number(c, &id)
-	if number(c, &created); id >= mostAccounts {
+	if number(c, &created); v.refuses(c, id) {
 		c.fail()
 		return
 	}

@@ -12,6 +12,9 @@ import (
 
 // A vault is all that a line knows which is not in the log. A backup has a copy, and an heir goes on from that.
 type vault struct {
+	// known is the size of the book, as of the last flush that a backup has read. It is zero in any other vault.
+	known uint32
+
 	rows    paged[row]
 	named   [mostNamed]uint32 // room to work in
 	fetches []prefetch.Address
@@ -133,11 +136,23 @@ type batch struct {
 	flush  uint64    // it leaves once the backups have this one
 }
 
-// mostAccounts bounds what a damaged message can make a backup allocate.
-const mostAccounts = 1 << 28
+// These bound what a damaged file, or a bank whose key is stolen, can make a node allocate.
+const (
+	mostAccounts = 1 << 28
+	// accountsAhead is more than the log can make while a backup's feed lags by a lease.
+	accountsAhead  = 1 << 17
+	mostGiftsBytes = 64 << 20 // that one region has yet to acknowledge
+	// mostSubjectBytes is a quarter above the highest setting that a bank can have.
+	mostSubjectBytes = 5 << 30
+)
+
+// refuses reports whether an account that is being read cannot exist.
+func (v *vault) refuses(c *coder, id uint32) bool {
+	return id >= mostAccounts || c.reading && v.known != 0 && id >= v.known+accountsAhead
+}
 
 func (v *vault) codeRow(c *coder, id uint32) {
-	if number(c, &id); id >= mostAccounts {
+	if number(c, &id); v.refuses(c, id) {
 		c.fail()
 		return
 	}
@@ -203,6 +218,13 @@ func (v *vault) codeBatch(c *coder, region int, b batch) {
 	number(c, &b.needs)
 	if c.bytes(&b.gifts); c.reading {
 		v.peers[region].unacked = append(v.peers[region].unacked, batch{gifts: slices.Clone(b.gifts), needs: b.needs})
+		size := 0
+		for _, held := range v.peers[region].unacked {
+			size += len(held.gifts)
+		}
+		if size > mostGiftsBytes || len(v.peers[region].unacked) > 2*mostUnacked {
+			c.fail()
+		}
 	}
 }
 

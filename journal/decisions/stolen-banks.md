@@ -5,7 +5,7 @@
 ## The problem
 
 Any gate can appoint itself its region's bank, since a region must be able to go on when its bank and backups are lost. So a thief can send all that a bank does.
-We went through each kind of frame, and compared what it could do with [the threat model](../../docs/threats.md). The tests are in `internal/keeper/stolen_banks_test.go` and `internal/bank/ceiling_test.go`.
+We went through each kind of frame, and compared what it could do with [the threat model](../../docs/threats.md). The tests are in `internal/keeper/stolen_banks_test.go` and `internal/bank/{ceiling,forged}_test.go`, which also has a fuzz target for every message of a node.
 
 ## What we found
 
@@ -16,6 +16,7 @@ We went through each kind of frame, and compared what it could do with [the thre
 | Add a member to an account's row with each line | 50 lines made 50 members | The moves of lines that no post lists are added up as one. That leaves at most 33 for a region. |
 | Say that it had spent or lost any amount, which `limit reopen` then granted | Up to 2^53 units of a limit of 100,000 | The grants come to no more than has left the reserve, and is in no region's hands. |
 | Give or deposit units that it never had | An honest region paid 8,944 calls of 2,000 | It pays 2,000. The regions together can still pass the limit. |
+| As the bank, fill the memory of its region's gates and keeper | 15 KB of rows for accounts that did not exist took 656 MiB. By reading, a link could also hold 16 GB of messages that wait for the feed, and a copy any amount of gifts, sales and subjects. | A copy has no account far beyond the book, 64 MiB of gifts for a region, a million sales, and 5 GiB of subjects, since the bank may have the highest `subject_memory_mib`. A link holds 32 MiB. |
 | Name a keeper's ID as its own region's bank, and have that keeper read the region's mail | By reading | A keeper goes by the name too. |
 
 It cannot seal, deal, grant, draw or deposit for another region, change another's post, send mail in another's name, or take its mail. A front can send neither commands nor mail.

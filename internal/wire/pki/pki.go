@@ -26,7 +26,7 @@ const KeeperHost = "keeper.tollgate.invalid"
 type Identity struct {
 	Name string // "region/name"
 	Role Role
-	// Front is set for a gate that holds no quota. It is trusted with less than other gates: it cannot join the roster, or move units.
+	// Front is set for a gate that holds no quota. It is trusted with less than other gates: it cannot be a bank, or move units.
 	Front bool
 }
 
