@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/tollgate/tollgate/internal/bank/book"
 )
@@ -187,7 +188,8 @@ func length[T any](c *coder, list *[]T, most int) {
 		n = 0
 		c.fail()
 	}
-	*list = append((*list)[:0], make([]T, n)...)
+	*list = slices.Grow((*list)[:0], n)[:n]
+	clear(*list)
 }
 
 // A draft is a message that is being written. The zero value is empty.
