@@ -1,6 +1,8 @@
 package gate
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 	"github.com/tollgate/tollgate/internal/bank"
 	"github.com/tollgate/tollgate/internal/bank/tuning"
 	"github.com/tollgate/tollgate/internal/policy"
+	"github.com/tollgate/tollgate/internal/policy/descriptor"
 )
 
 var twoRegions = []string{"home/bank", "home/gate", "away/bank"}
@@ -212,6 +215,38 @@ func TestAHeldCallIsWokenWhenItsUnitsReachTheBank(t *testing.T) {
 			}
 			time.AfterFunc(delay, flow) // which brings the gifts that have been waiting
 			g.wantIn(policy.Allowed, delay, delay+tuning.Beat+aHop)
+		})
+	}
+}
+
+func TestEnvoysDescriptorsAreHeldLikeCalls(t *testing.T) {
+	for name, c := range map[string]struct {
+		isMute bool
+		most   time.Duration
+	}{"units come": {false, 799 * ms}, "none come": {true, 800*ms + lateBy}} {
+		inCluster(t, twoRegions, func(cluster *cluster, gates []*member) {
+			g, calls := gates[1], make([]*RateCall, 80)
+			cluster.put(&tollgatev1.Limit{
+				Limit: 100, WindowSeconds: 60, WaitMs: 800, Envoy: &tollgatev1.EnvoyDescriptor{Entries: []*tollgatev1.EnvoyEntry{{Key: "plan", Value: "pro"}}},
+			})
+			if c.isMute {
+				gates[2].mute(time.Hour)
+			}
+			for i := range calls {
+				calls[i] = &RateCall{Domain: []byte("acme"), Hits: 1, Descriptors: []*Descriptor{{Hits: 1, Entries: []descriptor.Entry{{Key: []byte("plan"), Value: []byte("pro")}}}}}
+			}
+			began, got := time.Now(), map[policy.Reason]int{}
+			g.WaitRates(slices.DeleteFunc(slices.Clone(calls), func(c *RateCall) bool { return g.BeginRate(c, 0) }), func([]int) {})
+			for _, c := range calls {
+				got[c.Answer.Reason]++
+			}
+			want := map[policy.Reason]int{policy.Allowed: 80}
+			if c.isMute {
+				want = map[policy.Reason]int{policy.Allowed: 50, policy.ShareEmpty: 30}
+			}
+			if took := time.Since(began); !maps.Equal(got, want) || took > c.most || c.isMute && took < 800*ms {
+				t.Errorf("if %s, the calls get %v after %v", name, got, took)
+			}
 		})
 	}
 }
