@@ -64,8 +64,10 @@ const (
 )
 
 const (
-	// sellsAhead outlasts the dropping of a backup that has died. It is also for how long after a crash an heir's pools stay empty.
+	// sellsAhead outlasts the dropping of a backup that has stalled. For so long after a flush, subjects may use their slack.
 	sellsAhead book.Time = 800
+	// Pools sell for poolsStop less, which still outlasts the dropping of one that has died. After a crash an heir's pools are empty for as long.
+	poolsStop book.Time = 500
 	// dropAfter is how long a backup may keep the bank waiting.
 	dropAfter = 300 * time.Millisecond
 	// proposeEvery is how often a proposal about the post is repeated.

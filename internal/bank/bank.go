@@ -78,7 +78,7 @@ func newBank(n *Node, v *vault, post *book.Post) *bank {
 		tolerance: n.purse.tolerance, generation: 1, began: n.awake, awake: n.awake,
 	}
 	if !v.exact && v.sellsUntil > v.lastCrash() {
-		v.blank, v.crashes = max(v.blank, v.sellsUntil), append(v.crashes[max(len(v.crashes)+1-mostCrashes, 0):], v.sellsUntil)
+		v.blank, v.crashes = max(v.blank, v.sellsUntil-poolsStop), append(v.crashes[max(len(v.crashes)+1-mostCrashes, 0):], v.sellsUntil)
 	}
 	b.awaitsSeal = !v.exact && n.self.Keeper && post.Continues
 	for i := range v.holders {

@@ -249,7 +249,7 @@ func (b *bank) changed(e entry, p *pile) (waits bool) {
 	if e.Bucket {
 		usedAt = p.asOf
 	}
-	if waits = !e.Period.Fleeting() || b.closing != open || usedAt > b.toGates.until; waits {
+	if waits = !e.Period.Fleeting() || b.closing != open || usedAt > b.toGates.until-poolsStop; waits {
 		b.touch(e)
 	}
 	return waits
