@@ -271,7 +271,8 @@ func (b *bank) heir() (heir *backup) {
 // handOver takes a step towards being replaced, if the bank's node is stopping or is a keeper. The bank serves until it is.
 func (b *bank) handOver() (more bool) {
 	heir := b.heir()
-	if heir == nil || !b.retires && (!b.self.Keeper || heir.Keeper) {
+	isDue := heir != nil && (b.retires || b.self.Keeper && !heir.Keeper)
+	if !b.setQuiet(isDue) || !isDue {
 		return false
 	}
 	if b.closing == closed {

@@ -36,6 +36,7 @@ type bank struct {
 	sales       // sales.go
 	stocking    // seats.go
 	leasing
+	quieting  // quiet.go
 	trade     // mail.go
 	reserves  // reserve.go
 	counting  // subjects.go
@@ -78,7 +79,7 @@ func newBank(n *Node, v *vault, post *book.Post) *bank {
 		tolerance: n.purse.tolerance, generation: 1, began: n.awake, awake: n.awake,
 	}
 	if !v.exact && v.sellsUntil > v.lastCrash() {
-		v.blank, v.crashes = max(v.blank, v.sellsUntil-poolsStop), append(v.crashes[max(len(v.crashes)+1-mostCrashes, 0):], v.sellsUntil)
+		v.blank, v.crashes = max(v.blank+1, v.sellsUntil-poolsStop), append(v.crashes[max(len(v.crashes)+1-mostCrashes, 0):], v.sellsUntil)
 	}
 	b.awaitsSeal = !v.exact && n.self.Keeper && post.Continues
 	for i := range v.holders {
@@ -212,6 +213,7 @@ func (b *bank) welcome(from book.Node, h *hello) *guest {
 		b.addHolder(from, h.heirOf)
 	}
 	(&welcome{h.session, stranger}).code(g.out.add(welcomeKind))
+	g.out.add(quietKind).flags(&b.isQuiet)
 	b.askForCarried(g)
 	if g.leased = h.leaseEnds; g.noticed {
 		b.repeatNotices(g, h.lastNotice)

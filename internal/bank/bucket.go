@@ -21,6 +21,21 @@ type tap struct {
 	until book.Time
 }
 
+// A spill is what a pool had no room for when a deal or a home changed. It goes back in when there is room. Meanwhile others may be
+// filling the room that it was in, so it drains as fast as the whole bucket fills.
+type spill struct {
+	units float64
+	room  float64 // of the whole bucket. If that falls, the units are gone.
+}
+
+// follow takes in what a level has beyond some room as a regime begins, and then lets some milliseconds pass.
+func (s *spill) follow(r *book.Regime, over float64, passed book.Time) {
+	if r.Whole.Room < s.room || r.InDoubt {
+		s.units, over = 0, 0
+	}
+	s.units, s.room = max(s.units+over-r.Whole.Flow*float64(passed), 0), r.Whole.Room
+}
+
 // pour fills the level up to a time.
 func (l *level) pour(s book.Share, t book.Time) {
 	if l.left < s.Room {
@@ -30,17 +45,20 @@ func (l *level) pour(s book.Share, t book.Time) {
 }
 
 // fill brings a level up to a time, through every change since it was last looked at, and returns the tap and the regime of that time.
-// If the book cannot say that much it fails, and the level is good as of an earlier time.
-func (l *level) fill(bk *book.Book, id uint32, t book.Time, tapAt func(book.Regime, book.Time) tap) (now tap, r book.Regime, ok bool) {
+// If the book cannot say that much it fails, and the level is good as of an earlier time. Only a pool has a spill.
+func (l *level) fill(bk *book.Book, id uint32, t book.Time, spilt *spill, tapAt func(book.Regime, book.Time) tap) (now tap, r book.Regime, ok bool) {
 	a := bk.Account(id)
 	isNew := l.asOf == 0 && bk.BeginsFull(a)
 	at := max(l.asOf, a.Born, 1)
+	began := at
 	for t = max(t, at); ; {
 		if r, ok = bk.Outlook(id, at); !ok || r.Since > t {
 			return now, r, false
 		}
 		if r.Since > at { // what came before is forgotten, so it gained nothing
-			at, isNew = r.Since, false
+			if at, began, isNew = r.Since, r.Since, false; spilt != nil {
+				spilt.units = 0
+			}
 		}
 		now = tapAt(r, at)
 		now.until = min(now.until, r.Until)
@@ -48,8 +66,16 @@ func (l *level) fill(bk *book.Book, id uint32, t book.Time, tapAt func(book.Regi
 			l.left, isNew = now.Room, false // a bucket is full when it is first dealt
 		}
 		if !isNew {
+			over := 0.0
+			if at == r.Since && at > began {
+				over = max(l.left-now.most-r.Whole.Flow*book.Skew, 0)
+			}
 			l.asOf, l.left = at, min(l.left, now.most)
-			l.pour(now.Share, min(t, now.until))
+			if l.pour(now.Share, min(t, now.until)); spilt != nil {
+				spilt.follow(&r, over, l.asOf-at)
+				back := max(min(spilt.units, now.Room-l.left), 0)
+				l.left, spilt.units = l.left+back, spilt.units-back
+			}
 		}
 		if at = now.until; at > t {
 			return now, r, true

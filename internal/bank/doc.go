@@ -30,5 +30,5 @@
 //  8. Backups first. Nothing leaves the bank until every backup has the rows behind it. The exception is a sale
 //     from a fleeting account, up to a time that an heir can know: it takes those pools as empty until then (keepers.go).
 //  9. Heirs. Only a backup that the log lists goes on with a line, and the log lists one only once it has every row.
-//     A keeper stays listed when a gate takes over (resume.go).
+//     A keeper stays listed when a gate takes over after a crash (resume.go).
 package bank

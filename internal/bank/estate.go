@@ -77,7 +77,7 @@ func (e *estate) depositOf(id uint32) *nodev1.Move {
 	}
 	row, ok := e.entry(id)
 	ok = ok && row.advance.lot == 0
-	if e.isOwed = e.isOwed || !ok; !ok || e.present(row) == nil {
+	if e.isOwed = e.isOwed || !ok && !e.book.DealAt(e.time).Empty(); !ok || e.present(row) == nil {
 		return nil
 	}
 	p := e.present(row)

@@ -70,7 +70,7 @@ func inspect(c coder, isMail bool, see func(Record)) {
 			read[ack](&c)
 		case welcomeKind:
 			see(Record{"welcome", 0, 0, read[welcome](&c)})
-		case backedKind, noticedKind:
+		case backedKind, noticedKind, quietKind:
 			number(&c, &n)
 		}
 	}

@@ -31,7 +31,7 @@ func (b *bank) allowForLastBank() {
 	if post.Tenure != b.tenure || post.KnownFrom == 0 {
 		return
 	}
-	b.blank = max(b.blank, post.KnownFrom+3*b.tolerance+mostAhead) // a gift may have taken a bucket that far past the horizon
+	b.blank = max(b.blank+1, post.KnownFrom+3*b.tolerance+mostAhead) // a gift may have taken a bucket that far past the horizon
 	b.leasesEnd = max(b.leasesEnd, post.KnownFrom)
 	for i := range b.seats {
 		b.seats[i].until = max(b.seats[i].until, post.KnownFrom)

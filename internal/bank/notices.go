@@ -73,6 +73,9 @@ func (b *bank) isBlank(e entry, t book.Time) bool {
 
 // recall asks each gate for all but some of its units of an account's windows.
 func (b *bank) recall(e entry, keep float64) {
+	if !b.mayPass(e) {
+		return
+	}
 	for _, p := range e.piles() {
 		if p.gates == mayHold && keep == 0 {
 			p.gates, p.recall = recalled, b.lastNotice+1

@@ -311,7 +311,7 @@ func (p *purse) review(id uint32, t book.Time) *cell {
 	c.generation = 0
 	if c.bucket {
 		was := c.latest.asOf
-		now, r, ok := c.latest.fill(p.book, id, t, func(r book.Regime, t book.Time) tap {
+		now, r, ok := c.latest.fill(p.book, id, t, nil, func(r book.Regime, t book.Time) tap {
 			part, until := p.part(id, a, &r, t)
 			return tap{part, part.Room, until}
 		})

@@ -31,6 +31,7 @@ const (
 	topUpKind
 	receiptKind
 	stockedKind
+	quietKind // whether the bank is about to hand over
 	farewellKind
 
 	// From a bank to a backup.

@@ -6,7 +6,7 @@ import (
 	"github.com/tollgate/tollgate/internal/bank/book"
 )
 
-// When a gate takes over, the keepers among the backups stay listed, so a line outlives gates that die one after another.
+// When a gate takes over from a bank that has fallen silent, the keepers among the backups stay listed, so a line outlives gates that die one after another.
 // Their copies are nearly always at the same flush as the heir's, and then go on with its flushes. A keeper whose copy is not
 // keeps it as it is until the log has dropped it, and the heir waits for that like for any backup.
 

@@ -142,12 +142,12 @@ func (b *bank) pooled(e entry, t book.Time, d *division) tap {
 func (r *row) isFloating() bool { return r.float != r.was }
 
 func (b *bank) fill(e entry, t book.Time) bool {
-	if l := &e.latest.level; e.generation == b.generation && max(t, l.asOf) < min(e.tap.until, b.book.Horizon()) {
+	if l := &e.latest.level; e.generation == b.generation && e.spilt.units == 0 && max(t, l.asOf) < min(e.tap.until, b.book.Horizon()) {
 		l.left = min(l.left, e.tap.most)
 		l.pour(e.tap.Share, max(t, l.asOf))
 		return true
 	}
-	now, r, ok := e.latest.fill(b.book, e.id, t, func(r book.Regime, t book.Time) tap {
+	now, r, ok := e.latest.fill(b.book, e.id, t, &e.spilt, func(r book.Regime, t book.Time) tap {
 		d := division{Regime: r}
 		b.divide(e, &d)
 		pool := b.pooled(e, t, &d)

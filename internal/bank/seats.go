@@ -128,7 +128,9 @@ type stocking struct {
 
 // stock takes a step in stocking the gates that are new, and reports whether it can take another at once.
 func (b *bank) stock() (more bool) {
-	if !b.isStocking && !b.beginStocking() || b.flushed > b.backed {
+	if b.isQuiet {
+		return false
+	} else if !b.isStocking && !b.beginStocking() || b.flushed > b.backed {
 		return b.isStocking
 	}
 	var gates []*guest

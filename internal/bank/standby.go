@@ -98,7 +98,7 @@ func (n *Node) tendPost(now Instant) {
 		return
 	}
 	n.proposedAt = max(now.Awake, 1)
-	appointment := &nodev1.Appointment{Post: n.post.Number, Heir: n.self.Proto(), FileTenure: fileTenure, NewLine: isNew}
+	appointment := &nodev1.Appointment{Post: n.post.Number, Heir: n.self.Proto(), FileTenure: fileTenure, NewLine: isNew, Asked: n.isAsked}
 	n.host.Propose(&nodev1.BankCommand{Epoch: n.book.Epoch(), Appointment: appointment})
 }
 

@@ -21,6 +21,7 @@ type teller struct {
 	spokeAt    time.Duration
 	lastNotice uint64
 	stocked    bool
+	isQuiet    bool // the bank is about to hand over (quiet.go)
 
 	lastHop uint64
 	lost    uint64         // hops that have been given up
@@ -124,7 +125,7 @@ func (t *teller) tick(now Instant) (more bool) {
 			t.report(id, false, now.Wall)
 		}
 	}
-	more = t.sendLegacy() || t.sendCarried() || t.depart(now.Wall) || t.out.full()
+	more = !t.isQuiet && (t.sendLegacy() || t.sendCarried() || t.depart(now.Wall)) || t.out.full()
 	if !t.out.empty() || now.Awake-t.spokeAt >= heartbeat {
 		t.ack()
 		t.spokeAt = now.Awake
@@ -213,6 +214,9 @@ func (t *teller) send(ch *Charge, now Instant, atOnce bool) {
 			} else {
 				item.brought = item.has
 			}
+		}
+		if t.isQuiet && !item.cell.period.Fleeting() {
+			item.brought = 0
 		}
 		t.take(item, item.brought)
 		item.mark = item.cell.taken
@@ -345,6 +349,8 @@ func (t *teller) receive(records []byte, line book.Line, now Instant) error {
 			}
 		case wantsCarriedKind:
 			t.beginCarried()
+		case quietKind:
+			c.flags(&t.isQuiet)
 		case stockedKind:
 			t.stocked = true
 		case farewellKind:

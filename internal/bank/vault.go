@@ -35,7 +35,7 @@ type vault struct {
 	// The bank may sell from fleeting pools up to sellsUntil, and tell no backup. If exact is set it does not.
 	sellsUntil book.Time
 	exact      bool
-	// blank is the latest sellsUntil of any earlier bank. Fleeting pools have nothing from before it.
+	// blank is the latest time that any earlier bank may have sold. Fleeting pools have nothing from before it. It rises with every crash.
 	blank   book.Time
 	crashes []book.Time // the sellsUntil of every bank that has crashed, up to mostCrashes, in order
 
@@ -73,6 +73,7 @@ type row struct {
 	isDue          bool // for a review
 	isOverdrawn    bool
 	gaveAt, drewAt book.Time
+	spilt          spill
 	flush          uint64 // that which has its last change
 	tap            tap
 	demand         tuning.Demand

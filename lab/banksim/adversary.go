@@ -26,7 +26,6 @@ type history struct {
 	// forfeits is set once something has happened that may lose units.
 	forfeits bool
 	lastStop time.Duration // when a stop last began
-	carried  []carried
 	retiring [regions]bool
 }
 
@@ -109,7 +108,9 @@ func play(seed uint64, trace io.Writer) (h *history) {
 			a.seal(through, horizon)
 		}
 	}
-	h.watch, h.log.onCommand = h.noteMessage, h.noteCommand
+	if h.log.onCommand = h.noteCommand; trace != nil {
+		h.watch = h.traceMessage
+	}
 	var names []string
 	for i, m := range moves {
 		if m.least <= h.harm && (i < 3 || h.chance(0.5)) {

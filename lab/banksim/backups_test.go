@@ -93,3 +93,32 @@ func TestAKeeperSavesTheLineOfGatesThatDieOneAfterAnother(t *testing.T) {
 		}
 	}
 }
+
+// One gate gives back its units at about the time that the bank hands over, and another pays for calls that hop.
+func TestAHandOverLosesNoUnit(t *testing.T) {
+	const units = 2000
+	for gap := time.Duration(0); gap < 500*time.Millisecond; gap += 5 * time.Millisecond {
+		r := story([]int{4}, window(units, 2*time.Minute))
+		r.log.submit(func() { r.log.ledger.Create(2, book.Spec{Period: 3600, Limit: units, PerSubject: true}) })
+		r.runFor(time.Second)
+		r.weather.linkDelay = 5 * time.Millisecond
+		r.bankOf(0).stop(10*time.Second, func(bool) {})
+		other := r.plainGate(0)
+		r.after(gap, func() { other.stop(10*time.Second, func(bool) {}) })
+		p, paid := r.some(func(p *process) bool { return p.takesCalls() && p != other }), int64(0)
+		for range 600 {
+			c := &bank.Charge{Items: []bank.Item{{Account: 1, Cost: 1, Limit: units}, {Account: 2, Cost: 1, Limit: units, PerSubject: true}}}
+			p.charge(c, func(bool) {
+				if c.Outcome == bank.Paid {
+					paid++
+				}
+			})
+			r.runFor(5 * time.Millisecond)
+		}
+		r.runFor(time.Second)
+		r.weather.linkDelay = 0
+		if rest, reached := r.spend(p, 0); paid != 600 || paid+rest != units || !reached {
+			t.Errorf("stranded: with stops %v apart, %d and then %d were paid, and reached is %v", gap, paid, rest, reached)
+		}
+	}
+}

@@ -28,7 +28,7 @@ type crowdResult struct {
 	turnsWithHop float64 // in the busiest region
 	unavailable  float64
 	slow         map[string]float64 // calls that wait for over slowAfter, by what for
-	failed       []float64 // calls not paid in each tenth of a second, of tenants that keep within their limits
+	failed       []float64          // calls not paid in each tenth of a second, of tenants that keep within their limits
 	records      map[string]float64
 	messages     map[string]float64 // not scaled, since one carries many records
 	rows         float64

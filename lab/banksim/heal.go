@@ -168,47 +168,15 @@ func (d *drain) check() {
 		}
 	case w.End < d.wall() && w.End.Sub(max(w.Start, d.began)) < 10*time.Second:
 	case (d.forfeits || a.unswept) && w.Start < d.began.Add(-5*time.Second):
-	case lost > d.droppedAtHandOvers(a)+roundedAway(a):
+	case lost > roundedAway(a):
 		d.failf("stranded: %v paid %d, and %d at edges", a, got.named, got.edge)
 	case !got.saidReached && got.edge == 0:
 		d.failf("never reached: %v is spent, and nobody says so", a)
 	}
 }
 
-// carried is units that a link has carried between a gate and its bank.
-type carried struct {
-	bank.Record
-	region int
-	at     time.Duration
-}
-
-func (h *history) noteMessage(from *process, to string, mail bool, msg []byte) {
-	bank.Inspect(msg, mail, func(r bank.Record) {
-		if h.trace != nil {
-			h.tracef("%v to %s: %s %+v", from, to, r.Kind, r.Fields)
-		}
-		if r.Units > 0 {
-			h.carried = append(h.carried, carried{r, from.region, h.now})
-		}
-	})
-}
-
-// droppedAtHandOvers returns the units of an account that were on a link, or on their way to a backup, as a bank changed.
-// Those pass at most once, so they are all that a clean stop may lose.
-func (h *history) droppedAtHandOvers(a *account) (units int64) {
-	for _, c := range h.carried {
-		isNear := func(t time.Duration) bool { return c.at <= t && t-c.at < 3*(linkTime+longestLinkDelay) }
-		if c.Account == a.id && slices.ContainsFunc(h.appointed[c.region], isNear) {
-			units += int64(c.Units)
-		}
-	}
-	for _, hop := range h.hops { // which may have brought as much as its cost
-		isDuring := func(t time.Duration) bool { return hop.sent <= t && t <= hop.answered }
-		if hop.account == a.id && slices.ContainsFunc(h.appointed[hop.region], isDuring) {
-			units += hop.cost
-		}
-	}
-	return units
+func (h *history) traceMessage(from *process, to string, mail bool, msg []byte) {
+	bank.Inspect(msg, mail, func(r bank.Record) { h.tracef("%v to %s: %s %+v", from, to, r.Kind, r.Fields) })
 }
 
 // roundedAway returns what a window may lose if loans are on their way as it opens, since each is then rounded down.

@@ -17,7 +17,6 @@ type judge struct {
 	// trueClocks is set if every clock stays within the tolerance. Windows then hold by true time too, and buckets hold at all.
 	trueClocks bool
 	open       map[*call]bool // hops under way
-	hops       []hopSpan
 	outcomes   [bank.Unavailable + 1]int
 }
 
@@ -50,14 +49,6 @@ type claim struct {
 	left    int64
 	applied uint64
 	by      *process
-}
-
-// A hopSpan is when one item's hop was on its way.
-type hopSpan struct {
-	account        uint32
-	cost           int64
-	region         int
-	sent, answered time.Duration
 }
 
 type allow struct {
@@ -111,9 +102,6 @@ func (j *judge) answer(c *call, hopped bool) {
 		a := c.accounts[i]
 		if c.Outcome == bank.Paid && a.usedFrom == 0 {
 			a.usedFrom = j.wallAt(c.sent)
-		}
-		if hopped {
-			j.hops = append(j.hops, hopSpan{a.id, item.Cost, c.gate.region, c.sent, j.now})
 		}
 		switch {
 		case c.Outcome == bank.Hops:

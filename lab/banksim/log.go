@@ -30,8 +30,7 @@ type log struct {
 	lastCommit      time.Duration
 	sealing         bool
 	served          [regions]time.Duration // when a keeper last heard that the region's bank serves
-	tenures         [regions]uint32
-	telling         bool // a presence is on its way
+	telling         bool                   // a presence is on its way
 
 	onCommand func(*nodev1.BankCommand) // of a node
 	onSeal    func(through uint64, horizon book.Time)
@@ -86,12 +85,6 @@ func (l *log) commit(stamp book.Time, apply func()) {
 		l.count.rows += len(update.Accounts)
 		l.tracef("entry %d: %v", l.index(), update)
 		l.feed(0)
-		for _, post := range update.Posts {
-			if region := regionNamed(l.ledger.Book().Regions()[post.Region]); post.Tenure != l.tenures[region] {
-				l.tenures[region] = post.Tenure
-				l.appointed[region] = append(l.appointed[region], l.now+l.crossing(0, region))
-			}
-		}
 	}
 	l.seal()
 }

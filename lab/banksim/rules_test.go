@@ -41,6 +41,7 @@ var rules = []struct {
 		"if item.lots[0] = &c.latest; t < start {\nitem.lots[0] = &c.earlier\n}\nitem.has = item.lots[0].left"}}},
 
 	{"3 units are credited only where there is room", "overspent", []patch{{"bucket.go", "max(l.left, min(l.left+units, room-takenSince))", "l.left + units"}}},
+	{"3 a spill drains", "overspent", []patch{{"bucket.go", "s.units+over-r.Whole.Flow*float64(passed)", "s.units+over"}}},
 	{"3 units leave with the room that is lent", "overspent", []patch{{"trade.go", "p.left = min(p.left-g.units, room)", "_ = room"}}},
 	{"3 a bucket's room allows for the clocks", "overspent", []patch{{"book/regime.go", "return Share{flow, burst - margin}", "return Share{flow, burst}"}}},
 
@@ -57,6 +58,7 @@ var rules = []struct {
 	{"6 a sale is undone only if its hop was given up", "overspent|panic", []patch{{"receipts.go", "if isGivenUp(s.hop) {", "if true {"}}},
 	{"6 a bucket gets back only what it cannot have refilled", "overspent", []patch{{"receipts.go", "s.units-refilled,", "s.units+0*refilled,"}}},
 	{"6 a sale is not spent until it is confirmed", "reached early", []patch{{"receipts.go", "pile.unconfirmed += s.units", "_ = pile"}, {"receipts.go", "p.unconfirmed -= s.units", ""}}},
+	{"6 no units are on a link as a bank hands over", "stranded", []patch{{"backups.go", "!b.setQuiet(isDue) || !isDue", "!isDue"}}},
 	{"6 a gift is repeated", "stranded", []patch{{"mail.go", "r.mailed, r.repeatedAt = first-1, b.awake", "r.repeatedAt = b.awake"}}},
 	{"6 a gate that stops gives back its units", "stranded", []patch{{"teller.go", "t.giveBack(t.swept, c, a, now, 0)", "_ = c"}}},
 
@@ -104,7 +106,7 @@ func playWith(t *testing.T, edited *overlay.Overlay) func(from, seeds int) []byt
 		t.Fatalf("%v\n%s", err, out)
 	}
 	return func(from, seeds int) []byte {
-		out, _ := exec.CommandContext(t.Context(), binary, "-test.run=TestSeeds$|TestALateTopUp|TestAKeeperThatTakesOver", "-test.timeout=5m", fmt.Sprint("-from=", from), fmt.Sprint("-seeds=", seeds)).CombinedOutput()
+		out, _ := exec.CommandContext(t.Context(), binary, "-test.run=TestSeeds$|TestALateTopUp|TestAKeeperThatTakesOver|TestAHandOverLoses", "-test.timeout=5m", fmt.Sprint("-from=", from), fmt.Sprint("-seeds=", seeds)).CombinedOutput()
 		return out
 	}
 }

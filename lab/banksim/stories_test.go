@@ -232,3 +232,20 @@ func TestAWindowThatWaitsForADealLosesNothing(t *testing.T) {
 		t.Errorf("%d of 1,200 were paid, and reached is %v", paid, reached)
 	}
 }
+
+// Each region is undealt in turn for some seconds, as when its only gate is restarted.
+func TestASlowBucketKeepsItsUnitsThroughDeals(t *testing.T) {
+	paidAfter := func(cut time.Duration) int64 {
+		r := story([]int{1, 1, 1}, bucket(10, time.Hour, 90))
+		for region := range r.gates {
+			r.call(r.bankOf(region), 0, 1)
+			r.cutUntil[region] = r.now + cut
+			r.runFor(12 * time.Second)
+		}
+		paid, _ := r.spend(r.bankOf(0), 0)
+		return paid
+	}
+	if paid, control := paidAfter(6*time.Second), paidAfter(0); paid < control-1 || paid > 87 || control < 75 {
+		t.Errorf("of 87 units, %d were paid, and %d with no deal", paid, control)
+	}
+}

@@ -26,8 +26,6 @@ type world struct {
 	cutUntil  [regions]time.Duration
 	weather   weather
 
-	appointed [regions][]time.Duration // when each region's nodes heard of each appointment, if their feeds did not lag
-
 	count    counts
 	watch    func(from *process, to string, mail bool, msg []byte) // sees every message
 	trace    io.Writer

@@ -207,7 +207,7 @@ func TestANewEpochClosesTheWindowsThatTheLastMayHaveUsed(t *testing.T) {
 	}
 }
 
-// Holders whose clocks differ count skew more refill than there was, and must still pass no more than the burst and the true refill.
+// Holders whose clocks differ count Skew more refill than there was, and must still pass no more than the burst and the true refill.
 func TestABucketLeavesRoomForSkew(t *testing.T) {
 	for _, p := range []Period{1, 60, 86400} {
 		for _, b := range []terms{{1, 1, 1}, {1, 5, 1}, {100, 300, 1}, {10, 50, 50}, {3, 100, 7}, {100_000, 200_000, 1}} {
@@ -215,7 +215,7 @@ func TestABucketLeavesRoomForSkew(t *testing.T) {
 			equal(t, fmt.Sprint(b, " has room for a call"), whole.Room >= float64(b.cost), true)
 			for calls := b.burst / b.cost; calls < b.burst/b.cost+5; calls++ {
 				units := float64(calls * b.cost)
-				if takes := max((units-whole.Room)/whole.Flow-skew, 0); units > (float64(b.burst)+rate*takes)*(1+1e-9) {
+				if takes := max((units-whole.Room)/whole.Flow-Skew, 0); units > (float64(b.burst)+rate*takes)*(1+1e-9) {
 					t.Errorf("%v in %d s passes %d calls in %v ms", b, p, calls, takes)
 				}
 			}

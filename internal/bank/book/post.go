@@ -85,7 +85,7 @@ func (l *Ledger) appoint(name string, a *nodev1.Appointment) {
 		l.publish(headRow, 0)
 	} else if heir.Keeper {
 		p.unsealed = l.index
-	} else if old.Lists(heir.ID) {
+	} else if old.Lists(heir.ID) && !a.Asked {
 		p.Backups = slices.DeleteFunc(slices.Clone(old.Backups), func(n Node) bool { return !n.Keeper })
 	}
 	l.setPost(region, p)

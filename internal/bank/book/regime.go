@@ -97,17 +97,17 @@ func (t *terms) dealt(p Period) int64 {
 	return min(max(part-part%t.cost, leastCalls*t.cost), t.limit)
 }
 
-// skew is by how many milliseconds the clocks of a bucket's holders may differ. Together they may count that much more refill than there was.
-const skew = 50
+// Skew is by how many milliseconds the clocks of a bucket's holders may differ. Together they may count that much more refill than there was.
+const Skew = 50
 
-// wholeBucket returns what is dealt of a bucket. Its room is smaller than the burst by the refill of skew. But that would take a whole
-// call from a slow bucket's burst, perhaps its only one, so such a bucket keeps its room, and takes skew longer to refill each call.
+// wholeBucket returns what is dealt of a bucket. Its room is smaller than the burst by the refill of Skew. But that would take a whole
+// call from a slow bucket's burst, perhaps its only one, so such a bucket keeps its room, and takes Skew longer to refill each call.
 func (t *terms) wholeBucket(p Period) Share {
 	flow, burst, cost := float64(t.limit)/(float64(p)*1000), float64(t.burst), float64(t.cost)
-	if margin := skew * flow; margin > cost/100 && burst-margin >= cost {
+	if margin := Skew * flow; margin > cost/100 && burst-margin >= cost {
 		return Share{flow, burst - margin}
 	}
-	return Share{flow * cost / (cost + skew*flow), float64(t.burst - t.burst%min(t.cost, max(t.burst, 1)))}
+	return Share{flow * cost / (cost + Skew*flow), float64(t.burst - t.burst%min(t.cost, max(t.burst, 1)))}
 }
 
 // homePercent is a declared home's part. It leaves a little to spare over the 80% that may come there at once.

@@ -301,7 +301,9 @@ type Appointment struct {
 	// The tenure that wrote the file from which the heir has the line's rows, if it has one.
 	FileTenure uint32 `protobuf:"varint,3,opt,name=file_tenure,json=fileTenure,proto3" json:"file_tenure,omitempty"`
 	// If the heir cannot continue the line, it begins a new one.
-	NewLine       bool `protobuf:"varint,4,opt,name=new_line,json=newLine,proto3" json:"new_line,omitempty"`
+	NewLine bool `protobuf:"varint,4,opt,name=new_line,json=newLine,proto3" json:"new_line,omitempty"`
+	// The bank has asked to be replaced, so it is up, and goes on flushing until it hears that it has been.
+	Asked         bool `protobuf:"varint,5,opt,name=asked,proto3" json:"asked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -360,6 +362,13 @@ func (x *Appointment) GetFileTenure() uint32 {
 func (x *Appointment) GetNewLine() bool {
 	if x != nil {
 		return x.NewLine
+	}
+	return false
+}
+
+func (x *Appointment) GetAsked() bool {
+	if x != nil {
+		return x.Asked
 	}
 	return false
 }
@@ -2270,13 +2279,14 @@ const file_tollgate_node_v1_bank_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06serves\x18\x03 \x01(\bR\x06serves\x12\x1a\n" +
-	"\bstopping\x18\x04 \x01(\bR\bstopping\"\x8d\x01\n" +
+	"\bstopping\x18\x04 \x01(\bR\bstopping\"\xa3\x01\n" +
 	"\vAppointment\x12\x12\n" +
 	"\x04post\x18\x01 \x01(\rR\x04post\x12.\n" +
 	"\x04heir\x18\x02 \x01(\v2\x1a.tollgate.node.v1.BankNodeR\x04heir\x12\x1f\n" +
 	"\vfile_tenure\x18\x03 \x01(\rR\n" +
 	"fileTenure\x12\x19\n" +
-	"\bnew_line\x18\x04 \x01(\bR\anewLine\"e\n" +
+	"\bnew_line\x18\x04 \x01(\bR\anewLine\x12\x14\n" +
+	"\x05asked\x18\x05 \x01(\bR\x05asked\"e\n" +
 	"\aListing\x12\x12\n" +
 	"\x04post\x18\x01 \x01(\rR\x04post\x122\n" +
 	"\x06backup\x18\x02 \x01(\v2\x1a.tollgate.node.v1.BankNodeR\x06backup\x12\x12\n" +
