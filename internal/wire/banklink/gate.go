@@ -46,7 +46,6 @@ type Gate struct {
 	postChanged   chan struct{} // has a value if the region's bank may have changed
 
 	firstLeased atomic.Int64 // in monotonic time; zero until then
-	joined      atomic.Bool
 	stopping    atomic.Bool
 
 	mu      sync.Mutex   // guards the rest, and is held for nothing else
@@ -89,9 +88,6 @@ func (g *Gate) SetHorizon(epoch uint64, horizon clock.UnixMillis, leaseUntil tim
 	}
 }
 
-// Joining reports whether the gate has just started, or is a front that has lost its bank, and so cannot pay for calls.
-func (g *Gate) Joining() bool { return !g.joined.Load() }
-
 // AnnounceStop tells keepers that the gate is about to stop.
 func (g *Gate) AnnounceStop() { g.stopping.Store(true) }
 
@@ -103,8 +99,9 @@ func (g *Gate) HandOver() {
 	}
 }
 
-// Run ticks the node, and keeps its links to other gates, until ctx ends. It calls joined when Joining ceases to hold.
-func (g *Gate) Run(ctx context.Context, joined func()) {
+// Run ticks the node, and keeps its links to other gates, until ctx ends. It calls changed once the gate can pay for calls,
+// and again whenever a front loses its bank or finds one.
+func (g *Gate) Run(ctx context.Context, changed func(takesCalls bool)) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	running.Go(func() { g.meetNeighbours(ctx) })
@@ -113,11 +110,9 @@ func (g *Gate) Run(ctx context.Context, joined func()) {
 	var a arrival
 	g.Driver.Run(ctx, func() {
 		now := g.clock.Now().Mono
-		if takes := g.takesCalls(&a, now); takes == g.Joining() {
-			if takes {
-				joined()
-			}
-			g.joined.Store(takes)
+		if takes := g.takesCalls(&a, now); takes != a.takesCalls {
+			a.takesCalls = takes
+			changed(takes)
 		}
 		serves := g.Node.Serves()
 		if serves == told.GetServes() && g.stopping.Load() == told.GetStopping() && (!serves || now < due) {
@@ -130,8 +125,12 @@ func (g *Gate) Run(ctx context.Context, joined func()) {
 	})
 }
 
-// An arrival has the monotonic times at which a gate first met a bank, and last could pay for calls. Each is zero until then.
-type arrival struct{ metAt, readyAt time.Duration }
+// An arrival is how far a gate has come in joining its region.
+type arrival struct {
+	takesCalls bool
+	// When it first met a bank, and when it last could pay for calls, in monotonic time. Each is zero until then.
+	metAt, readyAt time.Duration
+}
 
 // takesCalls reports whether the gate should be sent calls.
 func (g *Gate) takesCalls(a *arrival, now time.Duration) bool {
@@ -139,7 +138,7 @@ func (g *Gate) takesCalls(a *arrival, now time.Duration) bool {
 	switch {
 	case leased == 0:
 		return false
-	case !g.cfg.Front && !g.Joining(), g.Node.Ready():
+	case !g.cfg.Front && a.takesCalls, g.Node.Ready():
 		a.readyAt = now
 		return true
 	case g.cfg.Front:
