@@ -101,9 +101,7 @@ type spending struct {
 }
 
 func (w world) newSpending() spending {
-	if left := time.Until(time.Now().Truncate(24 * time.Hour).Add(24 * time.Hour)); left < 5*patience {
-		time.Sleep(left + time.Second)
-	}
+	w.stayWithinToday()
 	var changes []object
 	add := func(name string, first, limit int, terms object) *spender {
 		tenant, key := fmt.Sprint(name, "-", time.Now().UnixNano()), newKey()
@@ -291,5 +289,26 @@ func (s spending) judgeBucket(who *spender) {
 				}
 			}
 		}
+	}
+}
+
+// A call that crashes a gate is sent to the next, so gates can die in quick succession while their keeper lives.
+func TestARegionKeepsItsUnitsIfAnHeirDiesAtOnce(t *testing.T) {
+	const limit = 1000
+	w := up(t, threeGates)
+	w.stayWithinToday()
+	tenant, key := w.customer()
+	w.publish(putLimit(tenant, "api", limit, aDay))
+	bank, heir := w.gateThatIs(cluster.Bank), w.gateThatIs(cluster.Backup)
+	time.Sleep(bound) // for the keeper to be listed too
+	w.fault(cluster.Kill, bank)
+	url := w.URLs()[heir]
+	for deadline := time.Now().Add(bound); metric(url, `tollgate_quota_role{role="bank"}`) != "1" && time.Now().Before(deadline); {
+	}
+	w.fault(cluster.Kill, heir)
+	w.fault(cluster.Start, bank, heir)
+	w.whole()
+	if allowed := w.drain(as(key)); allowed != limit {
+		t.Errorf("an idle tenant could spend %d of %d", allowed, limit)
 	}
 }

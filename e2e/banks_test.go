@@ -14,9 +14,7 @@ const bankedLimit = 2000
 
 func TestBanksCarryOnThroughFaults(t *testing.T) {
 	w := up(t, cluster.Options{Gates: 2})
-	if left := time.Until(time.Now().Truncate(24 * time.Hour).Add(24 * time.Hour)); left < 5*patience {
-		time.Sleep(left + time.Second)
-	}
+	w.stayWithinToday()
 	limited := func(w world) call {
 		tenant, key := w.customer()
 		w.publish(putLimit(tenant, "api", bankedLimit, aDay))

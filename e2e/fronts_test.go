@@ -104,9 +104,7 @@ func (w world) frontsAreSeen(fronts []cluster.Gate) {
 // may go without an allow only if its own call was cut short, by a kill or by a timeout.
 func (w world) frontsCostNoUnits(gates, fronts []cluster.Gate) {
 	const limit, inEachRound = 900, 200
-	if left := time.Until(time.Now().Truncate(24 * time.Hour).Add(24 * time.Hour)); left < 2*patience {
-		time.Sleep(left + time.Second)
-	}
+	w.stayWithinToday()
 	tenant, key := w.customer()
 	w.publish(putLimit(tenant, "daily", 10*limit, aDay), putLimit(tenant, "short", limit, lastingShortWindow()))
 	var allowed, cutShort atomic.Int64

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"net/netip"
 	"testing"
-	"time"
 
 	"github.com/tollgate/tollgate/api/batch"
 	"github.com/tollgate/tollgate/client"
@@ -30,9 +29,7 @@ func callWith(key string) client.Call {
 func TestAlone_TheClientRetriesShareEmpty(t *testing.T) {
 	const limit, burst = 100, 60
 	w := upAlone(t, cluster.Options{})
-	if left := time.Until(time.Now().Truncate(24 * time.Hour).Add(24 * time.Hour)); left < 2*patience {
-		time.Sleep(left + time.Second) // each burst counts within one window of a day
-	}
+	w.stayWithinToday()
 	burstThrough := func(cfg client.Config, calls int) map[batch.Reason]int {
 		tenant, key := w.customer()
 		w.publish(putLimit(tenant, "api", limit, aDay))

@@ -228,3 +228,10 @@ func (w world) customer() (tenant, key string) {
 	w.publish(putTenant(tenant, true), putKey(tenant, key))
 	return tenant, key
 }
+
+// stayWithinToday waits for tomorrow if a day's window, or a month's, might end during the test.
+func (w world) stayWithinToday() {
+	if left := time.Until(time.Now().Truncate(24 * time.Hour).Add(24 * time.Hour)); left < 5*patience {
+		time.Sleep(left + time.Second)
+	}
+}

@@ -19,10 +19,7 @@ const aDay = 24 * 60 * 60
 
 func TestQuota(t *testing.T) {
 	w := up(t, cluster.Options{Gates: 2})
-	// These tests count within one window of a day.
-	if left := time.Until(time.Now().Truncate(24 * time.Hour).Add(24 * time.Hour)); left < 2*patience {
-		time.Sleep(left + time.Second)
-	}
+	w.stayWithinToday()
 	w.together(map[string]func(world){
 		"an edit never resets what was spent": world.editsMintNothing,
 		"narrowed, dear and shadow limits":    world.kindsOfLimit,

@@ -111,9 +111,7 @@ func (w world) spendsExactly(want int64, services []rls, key, value string) {
 
 func TestGatesTakeThePlaceOfEnvoysRateLimitService(t *testing.T) {
 	w := up(t, cluster.Options{Gates: 2})
-	if left := time.Until(time.Now().Truncate(24 * time.Hour).Add(24 * time.Hour)); left < 5*patience {
-		time.Sleep(left + time.Second) // every window here begins at a midnight
-	}
+	w.stayWithinToday()
 	var all []rls
 	in := map[string][]rls{}
 	for _, r := range w.Regions {

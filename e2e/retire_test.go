@@ -15,9 +15,7 @@ import (
 
 func TestRegionsComeAndGo(t *testing.T) {
 	w := up(t, cluster.Options{Retiring: []string{"ap-east", "ap-south"}})
-	if left := time.Until(time.Now().Truncate(24 * time.Hour).Add(24 * time.Hour)); left < 3*patience {
-		time.Sleep(left + time.Second) // the steps count within one window of a day
-	}
+	w.stayWithinToday()
 	_ = w.step("a region of weight 0 gets units only by asking", world.weightless) &&
 		w.step("a region that is up loses nothing", world.retireALiveRegion) &&
 		w.step("one that is paused is given up, and overspends nothing when it wakes", world.retireAPausedRegion) &&

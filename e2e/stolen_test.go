@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/lab/cluster"
@@ -13,9 +12,7 @@ import (
 // This follows "A window that a thief has spent" in docs/runbook.md.
 func TestAMonthThatAThiefHasSpentCanBeRepaired(t *testing.T) {
 	w := up(t, cluster.Options{})
-	if left := time.Until(time.Now().Truncate(24 * time.Hour).Add(24 * time.Hour)); left < 2*patience {
-		time.Sleep(left + time.Second) // the month may end with the day
-	}
+	w.stayWithinToday()
 	own, ownKey := w.customer()
 	onPlan, planKey := w.customer()
 	do := func(args ...string) { w.output(w.operator("us-east", args...)) }
