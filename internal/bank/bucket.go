@@ -36,6 +36,20 @@ func (s *spill) follow(r *book.Regime, over float64, passed book.Time) {
 	s.units, s.room = max(s.units+over-r.Whole.Flow*float64(passed), 0), r.Whole.Room
 }
 
+// allowFor keeps back the refill that clocks can add, as far as their tolerance is wider than the book allows for. It does so in the
+// book's two ways. Each holder goes by its own tolerance, and only ever takes less, so they need not agree.
+func (t tap) allowFor(tolerance book.Time, r *book.Regime) tap {
+	more := float64(2*tolerance - book.Skew)
+	switch cost, margin := float64(max(r.Cost, 1)), more*r.Whole.Flow; {
+	case more <= 0:
+	case margin > cost/100 && r.Whole.Room-margin >= cost:
+		t.Room, t.most = max(t.Room-more*t.Flow, 0), max(t.most-more*t.Flow, 0)
+	default:
+		t.Flow *= cost / (cost + margin)
+	}
+	return t
+}
+
 // pour fills the level up to a time.
 func (l *level) pour(s book.Share, t book.Time) {
 	if l.left < s.Room {

@@ -70,11 +70,12 @@ type Node struct {
 	teller teller
 	bank   *bank
 	standby
-	stopping bool
-	closed   bool
-	will     *will // what the node's last stop left, until it is of no use
-	estate   *estate
-	stats    Stats
+	stopping    bool
+	expectsFile bool
+	closed      bool
+	will        *will // what the node's last stop left, until it is of no use
+	estate      *estate
+	stats       Stats
 }
 
 // A link is to another node of the region.

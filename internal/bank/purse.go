@@ -313,7 +313,7 @@ func (p *purse) review(id uint32, t book.Time) *cell {
 		was := c.latest.asOf
 		now, r, ok := c.latest.fill(p.book, id, t, nil, func(r book.Regime, t book.Time) tap {
 			part, until := p.part(id, a, &r, t)
-			return tap{part, part.Room, until}
+			return tap{part, part.Room, until}.allowFor(p.tolerance, &r)
 		})
 		if !ok || c.latest.asOf == 0 || t > p.book.Horizon() { // fill asks the book only about the times at which something changes
 			return nil

@@ -157,7 +157,7 @@ func (b *bank) fill(e entry, t book.Time) bool {
 		if e.Period.Fleeting() && t < b.blank && e.Born <= b.blank {
 			pool.Flow, pool.until = 0, min(pool.until, b.blank)
 		}
-		return pool
+		return pool.allowFor(b.tolerance, &r)
 	})
 	if e.tap, e.generation = now, 0; ok && !r.InDoubt && e.latest.asOf != 0 {
 		e.generation = b.generation

@@ -1,6 +1,7 @@
 package bank
 
 import (
+	"slices"
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
@@ -20,6 +21,7 @@ type standby struct {
 	lostAt     time.Duration // when the link to the bank broke, if it has not been heard since
 	isAsked    bool          // to take over
 	undealtAt  time.Duration // since when the region has had neither a bank in reach nor a part in the deal
+	awaitedAt  time.Duration // when it last waited for the node that may have a file
 	proposedAt time.Duration
 	reply      draft
 }
@@ -33,6 +35,8 @@ const (
 	keeperYields = time.Second
 	// abandonAfter is how long a region that is no longer dealt waits for an heir, before it begins a new line and forfeits the old one's units.
 	abandonAfter = 1500 * time.Millisecond
+	// fileComesWithin is added after a clean stop, since the node that has the bank's file may start later.
+	fileComesWithin = 15 * time.Second
 )
 
 func (n *Node) isListed() bool { return n.post.Lists(n.self.ID) }
@@ -144,5 +148,20 @@ func (n *Node) abandons(now Instant) bool {
 	case n.undealtAt == 0:
 		n.undealtAt = max(now.Awake, 1)
 	}
-	return n.undealtAt != 0 && now.Awake-n.undealtAt > abandonAfter
+	if n.expectsFile && n.teller.line == 0 && n.post.Line != 0 && !n.hasMet(n.post.Bank.Name) && now.Awake-n.undealtAt < fileComesWithin {
+		n.awaitedAt = now.Awake
+	}
+	return n.undealtAt != 0 && now.Awake-max(n.undealtAt, n.awaitedAt) > abandonAfter
+}
+
+// hasMet reports whether a node of some name is up, as far as this one can tell.
+func (n *Node) hasMet(name string) bool {
+	return n.self.Name == name || slices.ContainsFunc(n.links, func(l *link) bool { return l.Name == name })
+}
+
+// ExpectFile says that the node's last stop was clean. Its whole region may then have stopped, and left its units in a file.
+func (n *Node) ExpectFile() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.expectsFile = true
 }

@@ -313,7 +313,9 @@ func (h *history) stopCleanly(p *process, restarts bool) {
 	h.lastStop = h.now
 	down := pick(h.world, 0, h.spell()/2)
 	p.stop(20*time.Second, func(cleanly bool) {
-		if !cleanly && !h.forfeits {
+		// A log that has only just come back may have been too slow. The node then leaves a file, and still may lose nothing.
+		hadLog := h.now > max(h.log.leaderlessUntil, h.cutUntil[p.region])+10*time.Second && h.weather.logDelay < time.Second
+		if !cleanly && !h.forfeits && hadLog {
 			h.failf("stuck: %v could not stop", p)
 		}
 		if restarts || len(p.disk.files) > 0 {

@@ -32,6 +32,7 @@ type process struct {
 	role   role
 
 	dead, stopping, paused, busy bool
+	stoppedCleanly               bool
 	inbox                        []func() // what is yet to be done, while it is paused or busy
 	skew, stalled, resumed       time.Duration
 
@@ -59,6 +60,9 @@ func (w *world) start(region int, r role) *process {
 // restart starts a process in place of one that has ended.
 func (p *process) restart() *process {
 	next := p.startOn(p.disk, p.region, p.role)
+	if p.stoppedCleanly {
+		next.node.ExpectFile()
+	}
 	if files := p.disk.files; len(files) > 0 {
 		file := files[len(files)-1]
 		if p.chance(p.weather.oldDisks) {
@@ -73,7 +77,7 @@ func (w *world) startOn(d *disk, region int, r role) *process {
 	w.lastID++
 	p := &process{world: w, disk: d, region: region, role: r, links: map[book.NodeID]*end{}, apartUntil: map[book.NodeID]time.Duration{}}
 	p.self = book.Node{ID: book.NodeID(w.Uint64()>>16<<16) | w.lastID, Name: d.name, Address: d.name, Keeper: r == keeper, Front: r == front}
-	p.node = bank.NewNode(bank.Config{Self: p.self, Region: regionName(region), Front: r == front, Tolerance: tolerance}, p)
+	p.node = bank.NewNode(bank.Config{Self: p.self, Region: regionName(region), Front: r == front, Tolerance: w.tolerance}, p)
 	w.processes = append(w.processes, p)
 	w.tracef("%v starts", p)
 	var tick, redial func()
@@ -165,6 +169,7 @@ func (p *process) stop(patience time.Duration, ended func(cleanly bool)) {
 			if file := p.node.Close(p.instant()); file != nil {
 				p.disk.files = append(p.disk.files, file)
 			}
+			p.stoppedCleanly = true
 			p.kill(false)
 			ended(stopped)
 		} else {

@@ -25,6 +25,7 @@ type world struct {
 	lastID    book.NodeID
 	cutUntil  [regions]time.Duration
 	weather   weather
+	tolerance time.Duration // that nodes start with
 
 	count    counts
 	watch    func(from *process, to string, mail bool, msg []byte) // sees every message
@@ -44,7 +45,7 @@ type counts struct{ entries, rows, proposals, moves int }
 
 // newWorld starts a keeper and so many gates in each region.
 func newWorld(seed uint64, origin book.Time, gates []int, trace io.Writer) *world {
-	w := &world{Rand: rand.New(rand.NewPCG(seed, 1)), origin: origin, gates: gates, trace: trace}
+	w := &world{Rand: rand.New(rand.NewPCG(seed, 1)), origin: origin, gates: gates, tolerance: tolerance, trace: trace}
 	w.log = newLog(w)
 	for region, n := range gates {
 		w.start(region, keeper)

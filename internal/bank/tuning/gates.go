@@ -17,6 +17,8 @@ const (
 	ample = 5
 	// leastSeat is the fewest calls that a bucket's float must give each gate.
 	leastSeat = 2
+	// lately is the part of a long window's slow count that is of the last eight seconds, if calls are steady.
+	lately = 0.4
 	// refloat is how many milliseconds after a recall the gates get a bucket's float back.
 	refloat = 600
 	// A float must be wrong by this part to be worth a notice. A bucket's room comes and goes with every clump.
@@ -42,7 +44,11 @@ func (d *Demand) TopUp(v *View, r Report) float64 {
 	case v.Fleeting:
 		return min(v.need(rate*left, 2)-r.Left, v.Pool/seats)
 	default:
-		return min(max(v.need(rate*min(left, 8000), 2), 8*v.Cost, v.Usual.Flow/seats)-r.Left, v.Pool/(seats+1))
+		wanted := max(v.need(rate*min(left, 8000), 2), 8*v.Cost)
+		if !v.lends() { // a gate that dies forfeits these, so it goes by what calls have lately taken, and no forecast
+			wanted = min(wanted, r.Used+float64(d.slow)*lately/seats)
+		}
+		return min(max(wanted, v.Usual.Flow/seats)-r.Left, v.Pool/(seats+1))
 	}
 }
 

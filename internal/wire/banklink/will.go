@@ -3,6 +3,7 @@ package banklink
 import (
 	"errors"
 	"io/fs"
+	"os"
 	"path/filepath"
 
 	"github.com/tollgate/tollgate/internal/sys/atomicfile"
@@ -11,11 +12,17 @@ import (
 // willFile is where, in its data folder, a node that stops with no heir leaves its units.
 const willFile = "bank"
 
+// stoppedFile is there from a clean stop until the next start.
+const stoppedFile = "stopped"
+
 // Inherit gives the node what its last stop left in a folder, if anything. Call it before the node has a book.
 // The file stays until the next stop: the log takes it only once.
 func (d *Driver) Inherit(folder string) {
 	if d.folder = folder; folder == "" {
 		return
+	}
+	if os.Remove(filepath.Join(folder, stoppedFile)) == nil {
+		d.Node.ExpectFile()
 	}
 	d.readCarried()
 	path := filepath.Join(folder, willFile)
@@ -34,6 +41,7 @@ func (d *Driver) close() (saved bool) {
 		}
 		return false
 	}
+	_ = os.WriteFile(filepath.Join(d.folder, stoppedFile), nil, 0o600) // without it, the next start only waits less
 	path := filepath.Join(d.folder, willFile)
 	var err error
 	if file == nil {
