@@ -135,12 +135,7 @@ func TestEveryRuleIsNeeded(t *testing.T) {
 	}
 }
 
-// Whatever package tuning returns, even amounts that are negative or not numbers, no limit is exceeded.
-func TestTuningCannotBreakTheBound(t *testing.T) {
-	if !*takeOut {
-		t.Skip("needs -rules")
-	}
-	const mad = `
+const mad = `
 var lastMad uint64
 func mad(x float64) float64 {
 	lastMad = lastMad*6364136223846793005 + 1442695040888963407
@@ -148,14 +143,31 @@ func mad(x float64) float64 {
 }
 func madShare(s book.Share) book.Share { return book.Share{Flow: mad(s.Flow), Room: mad(s.Room)} }
 `
-	edited := plant(t, []patch{
-		{"floats.go", "func times(", mad + "func times("},
-		{"rows.go", "if plan.ChangesFloat {", "plan.Float, plan.Draw = madShare(plan.Float), mad(plan.Draw)\nif mad(1) > 2 {"},
-		{"sales.go", "e.demand.TopUp(&v, r.Report)", "mad(e.demand.TopUp(&v, r.Report))"},
-		{"trade.go", "if offer.Share, offer.Units = within(", "offer.Share, offer.Units, offer.Float = madShare(offer.Share), mad(offer.Units), madShare(offer.Float)\nif offer.Share, offer.Units = within("},
-	})
-	out := playWith(t, edited)(1, 1000)
+
+// madTuning replaces each amount that package tuning returns at random.
+var madTuning = []patch{
+	{"floats.go", "func times(", mad + "func times("},
+	{"rows.go", "plan := e.demand.Review(v)", "plan := e.demand.Review(v)\nplan.Float, plan.Draw, plan.ChangesFloat = madShare(plan.Float), mad(plan.Draw), mad(1) > 2"},
+	{"sales.go", "e.demand.TopUp(&v, r.Report)", "mad(e.demand.TopUp(&v, r.Report))"},
+	{"trade.go", "w.offer.Share, w.offer.Units = within(", "w.offer.Share, w.offer.Units, w.offer.Float = madShare(w.offer.Share), mad(w.offer.Units), madShare(w.offer.Float)\nw.offer.Share, w.offer.Units = within("},
+	{"sales.go", "tuning.TopUpBucket(p.left)", "mad(tuning.TopUpBucket(p.left))"},
+}
+
+// Whatever package tuning returns, even amounts that are negative or not numbers, no limit is exceeded.
+func TestTuningCannotBreakTheBound(t *testing.T) {
+	if !*takeOut {
+		t.Skip("needs -rules")
+	}
+	out := playWith(t, plant(t, madTuning))(1, 1000)
 	if failure := regexp.MustCompile(`.*(overspent|panic|endless|reached early).*`).Find(out); failure != nil {
 		t.Errorf("%s", failure)
 	}
+}
+
+// The code moves on, and a patch that no longer applies would show only under -rules.
+func TestEveryRuleIsInTheCode(t *testing.T) {
+	for _, rule := range rules {
+		t.Run(rule.name, func(t *testing.T) { plant(t, rule.patches) })
+	}
+	t.Run("tuning", func(t *testing.T) { plant(t, madTuning) })
 }
