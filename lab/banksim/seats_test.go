@@ -18,3 +18,26 @@ func TestADeadBanksSeatIsBackWithinTwoSeconds(t *testing.T) {
 		t.Errorf("a call for the whole window got outcome %d", got)
 	}
 }
+
+// A dead gate's units look like a live one's. A bank that counted on them would draw from the reserve only once it had refused calls.
+func TestDeadGatesDoNotMakeABankDrawLate(t *testing.T) {
+	r := story([]int{2, 1, 1, 1, 1}, window(100_000, 24*time.Hour))
+	refusals := func(gate *process, lasting time.Duration) (refused int) {
+		for end := r.now + lasting; r.now < end; r.runFor(10 * time.Millisecond) {
+			if r.call(gate, 0, 1) != bank.Paid {
+				refused++
+			}
+		}
+		return refused
+	}
+	gate := r.otherGate(0)
+	for range 5 {
+		refusals(gate, 10*time.Second)
+		gate.kill(false)
+		gate = gate.restart()
+		r.runFor(5 * time.Second)
+	}
+	if refused := refusals(gate, 2*time.Minute); refused > 0 {
+		t.Errorf("%d calls were refused, with most of the limit left", refused)
+	}
+}

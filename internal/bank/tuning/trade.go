@@ -205,6 +205,7 @@ func (v *View) spareUnits(own, a *Ask, isIdle bool) float64 {
 func (d *Demand) draw(v *View, has float64) float64 {
 	const repeatAfter = 1500 // a proposal may be lost
 	floor := max(v.Base.Flow/2, min(0.85*v.Base.Flow, usualCalls*v.Cost), float64(d.slow)/2, float64(d.fast), d.owed(v.Now))
+	has = min(has, 4*v.Pool) // what gates seem to have includes all that dead ones had
 	if has >= floor || v.Now-d.drewAt < repeatAfter {
 		return 0
 	}
