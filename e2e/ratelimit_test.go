@@ -74,8 +74,9 @@ func (w world) rate(at rls, key, value string) (*rlsv3.RateLimitResponse_Descrip
 	return answer.Statuses[0], nil
 }
 
-// spendsExactly asks until so many calls have passed, and then requires that no more do. A call whose hop was given up may have been charged.
-func (w world) spendsExactly(want int64, services []rls, key, value string) {
+// spendsExactly asks until so many calls have passed, and then requires that no more do. A call whose hop was given up may have been charged,
+// or may be refunded later. So it returns how many fewer passed, and takes that as spare from an earlier turn on the same count.
+func (w world) spendsExactly(want, spare int64, services []rls, key, value string) (unspent int64) {
 	w.Helper()
 	var passed, givenUp atomic.Int64
 	burst := func(calls int) {
@@ -104,9 +105,10 @@ func (w world) spendsExactly(want int64, services []rls, key, value string) {
 		}
 		return nil
 	})
-	if burst(20); passed.Load() > want {
+	if burst(20); passed.Load() > want+spare {
 		w.Errorf("%s=%s passed %d times, and not %d", key, value, passed.Load(), want)
 	}
+	return want + spare - passed.Load()
 }
 
 func TestGatesTakeThePlaceOfEnvoysRateLimitService(t *testing.T) {
@@ -136,19 +138,20 @@ func TestGatesTakeThePlaceOfEnvoysRateLimitService(t *testing.T) {
 		})
 		importing(w, "500", fmt.Sprintf(shopDescriptors, 5))
 	})
+	var ofSearch, ofAnn, ofAnnInTheWest int64
 	w.step("an exact value has one count over all regions", func(w world) {
-		w.spendsExactly(200, all, "route", "search")
-		w.spendsExactly(3, in["eu-west"], "route", "export")
+		ofSearch = w.spendsExactly(200, 0, all, "route", "search")
+		w.spendsExactly(3, 0, in["eu-west"], "route", "export")
 	})
 	w.step("each value is counted in each region, by all of its gates", func(w world) {
-		w.spendsExactly(5, in["us-east"], "user", "ann")
-		w.spendsExactly(5, in["us-east"], "user", "bob")
-		w.spendsExactly(5, in["us-west"], "user", "ann")
+		ofAnn = w.spendsExactly(5, 0, in["us-east"], "user", "ann")
+		w.spendsExactly(5, 0, in["us-east"], "user", "bob")
+		ofAnnInTheWest = w.spendsExactly(5, 0, in["us-west"], "user", "ann")
 	})
 	w.step("another import keeps the counts, and drops what the file has lost", func(w world) {
 		importing(w, "0", strings.Replace(fmt.Sprintf(shopDescriptors, 7), "value: export", "value: other", 1))
-		w.spendsExactly(2, in["us-east"], "user", "ann")
-		w.spendsExactly(0, all, "route", "search")
+		w.spendsExactly(2, ofAnn, in["us-east"], "user", "ann")
+		w.spendsExactly(0, ofSearch, all, "route", "search")
 		w.eventually(func() error {
 			if s, err := w.rate(in["eu-west"][0], "route", "export"); s.GetCode() != rlsv3.RateLimitResponse_OK || s.CurrentLimit != nil {
 				return fmt.Errorf("got %v, %v", s, err)
@@ -161,7 +164,7 @@ func TestGatesTakeThePlaceOfEnvoysRateLimitService(t *testing.T) {
 		w.fault(cluster.Kill, g.Name)
 		w.fault(cluster.Start, g.Name)
 		w.whole()
-		w.spendsExactly(2, in["us-west"][1:], "user", "ann")
+		w.spendsExactly(2, ofAnnInTheWest, in["us-west"][1:], "user", "ann")
 	})
 	w.step("a region that is cut off gives errors", func(w world) {
 		w.fault(cluster.Cut, "eu-west")
@@ -173,6 +176,6 @@ func TestGatesTakeThePlaceOfEnvoysRateLimitService(t *testing.T) {
 		}
 		w.fault(cluster.Heal, "eu-west")
 		w.whole()
-		w.spendsExactly(7, in["eu-west"], "user", "cy")
+		w.spendsExactly(7, 0, in["eu-west"], "user", "cy")
 	})
 }
