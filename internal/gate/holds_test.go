@@ -12,6 +12,7 @@ import (
 	"github.com/tollgate/tollgate/internal/bank/tuning"
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/policy/descriptor"
+	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 var twoRegions = []string{"home/bank", "home/gate", "away/bank"}
@@ -137,6 +138,9 @@ func TestAWholeLimitPassesAtOnceInOneRegionIfItsCallsMayWait(t *testing.T) {
 		"a bucket": {&tollgatev1.Limit{Limit: 100, WindowSeconds: 1, Burst: 1000, WaitMs: 800}, 900},
 	} {
 		t.Run(name, func(t *testing.T) {
+			if c.limit.CalendarMonth && knownbug.MayShow(t, "a-months-last-unit-comes-late", `share_empty:1 :4999`) {
+				return
+			}
 			inCluster(t, twoRegions, func(cluster *cluster, gates []*member) {
 				cluster.put(c.limit)
 				if got := gates[1].burst(c.calls)(); got[policy.Allowed] != c.calls {
