@@ -1357,7 +1357,8 @@ components:
             type: string
           type: array
         pageSize:
-          description: The default is 100, and the most 1000.
+          description: The default is 100, and the most 10,000, or 1,000 for a tenant's
+            token.
           format: int64
           type: integer
         tenant:

@@ -22,7 +22,7 @@ import (
 const eventKinds = "edit, limit_used, forfeit or admin_refused"
 
 func (c *cli) events() *cobra.Command {
-	request := &tollgatev1.ListEventsRequest{PageSize: 1000}
+	request := &tollgatev1.ListEventsRequest{PageSize: 10_000}
 	cmd := &cobra.Command{
 		Use:   "events",
 		Short: "Show edits, limits' notices, forfeits and refused admin calls, oldest first",

@@ -302,7 +302,7 @@ type ListEventsRequest struct {
 	Tenant string `protobuf:"bytes,3,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	// Only events of these kinds.
 	Kinds []string `protobuf:"bytes,4,rep,name=kinds,proto3" json:"kinds,omitempty"`
-	// The default is 100, and the most 1000.
+	// The default is 100, and the most 10,000, or 1,000 for a tenant's token.
 	PageSize uint32 `protobuf:"varint,5,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	// If there is no event yet, wait up to 2 s for one.
 	Wait          bool `protobuf:"varint,6,opt,name=wait,proto3" json:"wait,omitempty"`

@@ -34,7 +34,7 @@ func (s *Service) ListEvents(ctx context.Context, req *connect.Request[v1.ListEv
 	if err := s.prove(ctx); err != nil { // so that this keeper has every event that another has shown
 		return nil, err
 	}
-	query := store.EventQuery{After: r.After, FromNow: r.FromNow, Tenant: tenant, Kinds: r.Kinds, Size: int(min(cmp.Or(r.PageSize, defaultPageSize), maxPageSize))}
+	query := store.EventQuery{After: r.After, FromNow: r.FromNow, Tenant: tenant, Kinds: r.Kinds, Size: callerOf(ctx).pageSize(r.PageSize)}
 	for {
 		var page *v1.ListEventsResponse
 		seen := s.Store.LastEvent()

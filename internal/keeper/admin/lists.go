@@ -41,14 +41,18 @@ func (s *Service) servePage(ctx context.Context, req pageRequest, nextToken *str
 			return err
 		}
 	}
-	p := store.Page{From: from, Size: int(min(cmp.Or(req.GetPageSize(), defaultPageSize), maxOperatorsPage))}
-	if who.role == roleTenant {
-		p.Size = min(p.Size, maxPageSize)
-	}
+	p := store.Page{From: from, Size: who.pageSize(req.GetPageSize())}
 	return s.scan(ctx, func(v *store.View) error {
 		*nextToken = base64.RawURLEncoding.EncodeToString(list(v, p))
 		return nil
 	})
+}
+
+func (who caller) pageSize(asked uint32) int {
+	if who.role == roleTenant {
+		asked = min(asked, maxPageSize)
+	}
+	return int(min(cmp.Or(asked, defaultPageSize), maxOperatorsPage))
 }
 
 // scan is for a read that may take long. It waits for its turn, and stops if the client hangs up.

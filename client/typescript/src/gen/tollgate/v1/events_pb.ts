@@ -231,7 +231,7 @@ export type ListEventsRequest = Message<"tollgate.v1.ListEventsRequest"> & {
   kinds: string[];
 
   /**
-   * The default is 100, and the most 1000.
+   * The default is 100, and the most 10,000, or 1,000 for a tenant's token.
    *
    * @generated from field: uint32 page_size = 5;
    */
