@@ -95,6 +95,7 @@ Each page opens with its decision and whether that still stands.
 |---|---|
 | [banks](banks.md) | One bank in each region, and gates that hold only floats, and how that compares with the design that it is meant to replace |
 | [book](book.md) | What the log decides for banks: terms, deals, posts and reserves |
+| [banks-in-trouble](banks-in-trouble.md) | Hops that are given up, late seals, dead keepers and hand-overs |
 | [bank-simulation](bank-simulation.md) | The adversary that plays the real banks, and the bugs that it found |
 | [bank-tuning](bank-tuning.md) | Regions trade by what a unit is worth, and how near 99.99% any escrow can come |
 | [stolen-banks](stolen-banks.md) | What a stolen gate key can do through the banks' commands and mail, and the bounds on that |

@@ -11,7 +11,7 @@ overspent unit shows on real processes only if a fault and a full limit meet. A 
 ## What is played
 
 A seed picks up to five regions, and limits from a second to a month: windows, buckets, plans, shadows and limits for each subject, with uneven costs and several limits a call.
-For 10 to 40 s an adversary calls, sweeps, edits, declares homes and weighs regions. It starts, stops, kills and pauses nodes, cuts regions and links, starves feeds, deposes live banks,
+For 10 to 40 s an adversary calls, sweeps, edits, moves accounts between plans, deletes limits, enforces shadows, reopens windows, declares homes, and weighs and retires regions. It starts, stops, kills and pauses nodes, cuts regions and links, starves feeds, deposes live banks,
 offers old files, restores the log and steps clocks. It loses, delays and repeats mail and proposals. Then the faults end, and one region spends all that it can.
 
 | Failure | It means |
@@ -22,10 +22,9 @@ offers old files, restores the log and steps clocks. It loses, delays and repeat
 | stuck | A node could not stop, or a region did not come back. |
 | stranded | One region could not spend what was left. |
 
-A third of the histories have no fault that may lose units, since losses hide a unit too many or too few. In those, a window may lose only: calls that got no answer or paid both sides of an edge; units
-on a link as a bank changed; two units of rounding, if it lends shares; and an unknown amount if it was made while a gate was stopping.
+A third of the histories have no fault that may lose units, since losses hide a unit too many or too few. In those, a window may lose only: calls that paid both sides of an edge; two units of rounding, if it lends shares; and an unknown amount if it was made while a gate was stopping.
 
-The log is taken as correct, and so is the way of mail through keepers. Reopening, retiring a region and deleting a limit are not played.
+The log is taken as correct, and so is the way of mail through keepers. `lab/sim` plays banks on the real log, one to a region.
 
 ```sh
 go test ./lab/banksim -run TestSeeds -seeds 5000   # about 12 CPU-minutes
@@ -46,10 +45,15 @@ go test ./lab/banksim -rules -timeout 120m         # plants each bug
 | | A bank paid for hops that were dated up to 75 ms past its horizon, and so past a lowering that it lacked. |
 | | A bucket's units were in the mail while its burst was lowered and raised again, so nothing cut them down. |
 | | After a line was lost, a subject owed only the present burst, and not the higher one that it had spent. |
+| | After two crashes within 2 s, a pool that the first heir had been refunded was sold twice. |
 | Reached early | A gate counted a hop twice. A deposed bank counted sales that its heir lacked. A bank went by what others had left before a raise. |
-| Lost | Two top-ups for the same room. The float of a window that was dealt while no gate had a lease. Refunds just before a hand-over. |
+| | Units passed to and fro between two regions' words, and both said twice that they had none. A retired region's deposits were still on their way. |
+| Lost | A limit that was made just after a retirement was dealt to the ended line. A window that opened just after a long cut, or ahead of the deal that it waited for, kept back a float that no gate had. |
+| | Two top-ups for the same room. The float of a window that was dealt while no gate had a lease. Refunds just before a hand-over. |
+| Miscounted | A gate that closed before it heard that its line had ended gave its units to the next. |
 | Charged twice | At the bank's own gate, a call with a spent shadow for each subject was sent again while its receipt waited. |
-| Stuck | With a round trip of over a millisecond, a bank never began to hand over. A gate's reports waited for ever behind one busy account. |
+| Stuck | A deal that was replaced as it began kept a window shut for good. A retired region's keeper would not stop. |
+| | With a round trip of over a millisecond, a bank never began to hand over. A gate's reports waited for ever behind one busy account. |
 
 Some of these showed in only one seed of several thousand, and each new range has found another, so play more after any change.
 

@@ -1,6 +1,6 @@
 # The book: what the log decides about quota
 
-**The log keeps terms, deals, posts and the moves of reserves, and every node works out each region's share from those by formula.** No row is written for an account but by an edit, a draw or a deposit. It stands, behind `TOLLGATE_QUOTA=bank`.
+**The log keeps terms, deals, posts and the moves of reserves, and every node works out each region's share from those by formula.** No row is written for an account but by an edit, a draw or a deposit. It stands.
 
 ## The problem
 
@@ -75,9 +75,6 @@ The other then asked to take over, and raced the bank's request to drop the keep
 
 ## What it leaves open
 
-- **A slow log makes edited limits unavailable.** From the announced time until the seal arrives, their calls get 503. On a machine so busy that changes took 4.8 s at p99, `faults/both-keepers.yaml` gave that answer to 13% of its calls, half of them of its busiest tenant.
-  We infer the cause from who was refused, and that they were refused at once. The old design used the lower of both terms meanwhile. A window could keep going on its old opening, since its reserve already takes any difference.
-- While a deal is announced and not sealed, every limit stops at the announced time. A leader that dies in those 200 ms stops quota until the next is elected.
-- An edit just after an election is announced by a log time that stood still. We saw what looked like that: limits got 503 for 250 ms, 1 s after an edit.
+- A late seal first gave 503 to every call of its limits: 13% of the calls of `faults/both-keepers.yaml`, when changes took 4.8 s. [Holders now take the least of both terms](banks-in-trouble.md#a-late-seal), but a lowering still waits for the log to take deposits.
 - Deals are kept for 32 days, at about 100 bytes each. A region that flaps every 4 s for all that time would make 700,000.
 - A retired region keeps its index, so a cluster can have had only twelve.
