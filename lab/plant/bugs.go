@@ -131,7 +131,11 @@ var Bugs = []Bug{
 	{
 		Name: "take-a-gift-twice", Promise: verify.Bounded, Scenario: "greedy",
 		About: "a bank takes each gift from another region twice",
-		Edits: []Edit{{"internal/bank/mail.go", "b.takeGift(from, &b.batch[i])", "b.takeGift(from, &b.batch[i])\n\t\tb.takeGift(from, &b.batch[i])"}},
+		Edits: []Edit{
+			{"internal/bank/mail.go", "b.takeGift(from, &b.batch[i])", "b.takeGift(from, &b.batch[i])\n\t\tb.takeGift(from, &b.batch[i])"},
+			// Otherwise a region that is given everything stops at the limit.
+			{"internal/bank/ceiling.go", "units -= b.excess(e, p, units)", ""},
+		},
 	},
 	{
 		Name: "miss-a-plans-edit", Promise: verify.Bounded, Scenario: "sold",
