@@ -324,8 +324,10 @@ func (b *bank) answer(p *payment, h *hop, item *hopItem, refused bool) receiptIt
 		answer.spent = b.spent(p.entry, pile)
 	}
 	if refused {
-		answer.dryFor = p.demand.Refuse(b.time, item.cost, h.again)
-		b.review(p.entry)
+		var isNews bool
+		if answer.dryFor, isNews = p.demand.Refuse(b.time, item.cost, h.again); isNews {
+			b.review(p.entry)
+		}
 	}
 	return answer
 }

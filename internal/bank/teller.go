@@ -182,7 +182,7 @@ func (t *teller) report(id uint32, low bool, now book.Time) {
 
 // send asks the bank to pay for a charge, unless the purse can now answer it. A hop that is atOnce is for the node's own bank.
 func (t *teller) send(ch *Charge, now Instant, atOnce bool) {
-	if t.charge(ch, now.Wall); ch.Outcome != Hops {
+	if t.chargeAgain(ch, now); ch.Outcome != Hops {
 		t.done = append(t.done, ch)
 		return
 	}
@@ -209,7 +209,10 @@ func (t *teller) send(ch *Charge, now Instant, atOnce bool) {
 			continue
 		}
 		if item.brought = cost; item.lacks() {
-			if t.report(item.Account, true, ch.At); item.cell.bucket {
+			if c := item.cell; c.used+c.refused > 0 || ch.At-t.asides.at(item.Account).spaceAt >= topUpWithin {
+				t.report(item.Account, true, ch.At)
+			}
+			if item.cell.bucket {
 				item.brought = 0 // it would lose them if the call were refused
 			} else {
 				item.brought = item.has
@@ -227,6 +230,9 @@ func (t *teller) send(ch *Charge, now Instant, atOnce bool) {
 	t.sent.push(ch)
 	t.awaited++
 }
+
+// chargeAgain tries the purse again for a charge that lacked units. now may have been read before the call came.
+func (t *teller) chargeAgain(ch *Charge, now Instant) { t.charge(ch, max(now.Wall, ch.At)) }
 
 // hasRoom reports whether another hop may be sent. All the gates together keep the bank only some milliseconds behind, however many
 // calls they have. If hops queued for longer it would answer only those that had been given up, and be late with leases too.
@@ -280,7 +286,7 @@ func (t *teller) expire(now Instant) {
 		if !isLate(ch) {
 			return false
 		}
-		if t.charge(ch, now.Wall); ch.Outcome == Hops {
+		if t.chargeAgain(ch, now); ch.Outcome == Hops {
 			t.fail(ch)
 		} else {
 			t.done = append(t.done, ch)

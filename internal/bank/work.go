@@ -34,6 +34,8 @@ type dueReview struct {
 const (
 	// sliceSize is how many accounts are fetched and worked on together, which takes about 50 µs.
 	sliceSize = 32
+	// Slices grow once the bank is so many behind. Trades are what ends a flood of hops, so those must not crowd them out.
+	slicesBehind, largestSlice = 16, 1024
 	// After longestWork the beat ends, so that its results leave and leases are renewed. The rest waits a millisecond.
 	longestWork = 3 * time.Millisecond
 )
@@ -47,9 +49,10 @@ func (b *bank) work() (again bool) {
 		b.workedFrom = b.awake
 	}
 	b.accounts = b.accounts[:0]
+	size := min(max((b.wishes.len()+b.newAsks.len())/slicesBehind, sliceSize), largestSlice)
 	switch {
 	case b.wishes.len() > 0:
-		for _, w := range b.wishes.first(sliceSize) {
+		for _, w := range b.wishes.first(size) {
 			b.accounts = append(b.accounts, w.account)
 		}
 		b.fetch(b.accounts)
@@ -60,7 +63,7 @@ func (b *bank) work() (again bool) {
 			}
 		}
 	case b.newAsks.len() > 0:
-		asks := b.newAsks.first(sliceSize)
+		asks := b.newAsks.first(size)
 		for i := range asks {
 			b.accounts = append(b.accounts, asks[i].account)
 		}
@@ -70,7 +73,7 @@ func (b *bank) work() (again bool) {
 			b.newAsks.pop()
 		}
 	default:
-		for b.isReviewDue() && len(b.accounts) < sliceSize {
+		for b.isReviewDue() && len(b.accounts) < size {
 			b.accounts = append(b.accounts, b.due.pop().account)
 		}
 		b.fetch(b.accounts)

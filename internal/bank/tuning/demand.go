@@ -178,9 +178,10 @@ func (d *Demand) describe(v *View) Ask {
 }
 
 // Refuse notes that a hop has been refused, and returns for how long its gate should refuse such calls by itself.
-// again is set if the call has been refused before.
-func (d *Demand) Refuse(now book.Time, cost float64, again bool) (dryFor book.Time) {
+// again is set if the call has been refused before. Of a flood of refusals, only one a millisecond is worth a review.
+func (d *Demand) Refuse(now book.Time, cost float64, again bool) (dryFor book.Time, isNews bool) {
 	d.decay(now)
+	isNews = now != d.refusedAt || float32(cost) > d.dearest
 	if now-d.refusedAt > refusedMemory {
 		d.starvedAt, d.dearest = now, 0
 	}
@@ -190,7 +191,7 @@ func (d *Demand) Refuse(now book.Time, cost float64, again bool) (dryFor book.Ti
 		d.refused += float32(cost)
 	}
 	d.refusedAt, d.dearest = now, max(d.dearest, float32(cost))
-	return min((now-d.starvedAt)/4+10, UnitsComeIn)
+	return min((now-d.starvedAt)/4+10, UnitsComeIn), isNews
 }
 
 // refusing returns the cost of the dearest call that has just been refused, or zero.
