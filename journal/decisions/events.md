@@ -33,6 +33,26 @@ Reports never add up to the limit after a crash, or when calls cost 7 of 100. So
 
 The store has no row from an account to its tenant. One for each account would cost limits that never notify, so a keeper builds that index in memory at its first alert.
 
+### 100,000 tenants
+
+Five regions with one gate each, on 12 cores that other work shared (the machine's load average was 170 to 450), so the figures are rough. Every tenant is on a plan with a month of 1,000 and `notify: [1, 80, 100]`.
+2,000 tenants a second each make two calls of 5 units, in two regions, which passes 1%. A reader follows at a keeper that does not lead, and one webhook takes every notice.
+
+| | No `notify` (3 runs) | No `notify`, calls of 10, so ordinary reports (1 run) | `notify` (4 runs) |
+|---|---|---|---|
+| Notices, and repeats | | | 100,000, and none |
+| From the call to the reader: typical; slowest | | | 1.5 s; 2.0 s |
+| Five keepers' processor time | 17 to 22 s | 46 s | 65 to 74 s |
+| Five gates' | 25 to 30 s | 36 s | 33 to 41 s |
+| Cores when idle: keepers; gates | 0.2; 0.1 | 0.2; 0.1 | 0.2; 0.1 |
+| Tries refused, of 200,000 calls | 0 | 26 | 75 to 162 |
+
+Two seconds of the wait are by design: a gate reports a call after 1 s, and the bank looks 1 s after that. A call that hops skips the first.
+The refusals that were looked at were `quota_unavailable`, in one region at a time. They came without the webhook too, and with ordinary reports, so a keeper that is busy with reports is probably slow as its bank's backup. That was not traced.
+
+When one edit of the plan made all 100,000 due at once, the last notice took 17 s, which misses 5 s. The slowest revocation meanwhile took 0.9 and 1.5 s in two runs, against 0.26 s just before.
+At first it took 28 s and 2.1 s: every bank sent the same empty report, and the reader's pages of 1,000 each waited for a proof. Now the lines divide such accounts among themselves, and a page may have 10,000.
+
 ## Refusals
 
 One event for each refusal would let any stranger write to the log. One budget for all would let strangers hide a stolen token. So each caller has a count, which is told at doubling intervals.
