@@ -429,6 +429,7 @@ func (n *Node) dispatch(from book.Node, msg []byte, now Instant) (err error) {
 		err = n.bank.receive(from, records)
 	case h.to == forPurse && isBank:
 		accounts := n.skim(records)
+		n.toldAt = now.Awake
 		n.withPurse(func() {
 			n.purse.fetchAll(accounts)
 			err = n.teller.receive(records, n.post.Line, now)

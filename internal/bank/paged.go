@@ -4,18 +4,25 @@ package bank
 const pageSize = 1024
 
 // A paged is an array that grows without moving. If its items hold no pointers, the collector never reads them.
-type paged[T any] struct{ pages []*[pageSize]T }
+type paged[T any] struct {
+	pages  []*[pageSize]T
+	warmed uint32 // every page below this item is there
+}
 
 // at returns an item, which is zero at first.
 func (p *paged[T]) at(i uint32) *T {
 	if item := p.find(i); item != nil {
 		return item
 	}
+	p.add(i, new([pageSize]T))
+	return p.find(i)
+}
+
+func (p *paged[T]) add(i uint32, page *[pageSize]T) {
 	if more := int(i/pageSize) + 1 - len(p.pages); more > 0 {
 		p.pages = append(p.pages, make([]*[pageSize]T, more)...)
 	}
-	p.pages[i/pageSize] = new([pageSize]T)
-	return p.find(i)
+	p.pages[i/pageSize] = page
 }
 
 // find returns nil in place of making a page.

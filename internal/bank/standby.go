@@ -18,6 +18,7 @@ type standby struct {
 	copyTenure uint32
 	isBehind   bool          // the copy is from the last tenure, and the bank's flushes do not follow on from it
 	heardAt    time.Duration // from the bank, as a backup
+	toldAt     time.Duration // as a gate
 	lostAt     time.Duration // when the link to the bank broke, if it has not been heard since
 	isAsked    bool          // to take over
 	undealtAt  time.Duration // since when the region has had neither a bank in reach nor a part in the deal
@@ -29,6 +30,8 @@ type standby struct {
 const (
 	// A backup asks to take over when the bank has been silent for so long. A gate that has stalled goes on as the bank if it wakes sooner.
 	suspectAfter = 400 * time.Millisecond
+	// A bank that is dropping a backup sends it no more flushes. If it still serves that gate, the log is given so long to do that.
+	dropTakes = 2 * time.Second
 	// A broken link is better evidence. If the bank is alive, it has this long to drop the backup first.
 	suspectLostAfter = 40 * time.Millisecond
 	// keeperYields is how much longer a keeper waits, if a gate can take over.
@@ -133,7 +136,8 @@ func (n *Node) suspects(now Instant) bool {
 	if n.self.Keeper && len(n.post.Backups) > 1 {
 		yields = keeperYields
 	}
-	return now.Awake-n.heardAt > suspectAfter+yields || n.lostAt != 0 && now.Awake-n.lostAt > suspectLostAfter+yields
+	heardAt := max(n.heardAt, min(n.toldAt, n.heardAt+dropTakes))
+	return now.Awake-heardAt > suspectAfter+yields || n.lostAt != 0 && now.Awake-n.lostAt > suspectLostAfter+yields
 }
 
 // abandons reports whether a gate should begin a new line. A bank that keepers can hear is never deposed by a gate that cannot.

@@ -118,8 +118,9 @@ func (d *Driver) Run(ctx context.Context, ticked func()) {
 		for next == 0 {
 			next = d.Node.Tick(d.Now())
 		}
-		ticked()
 		timer.Reset(min(next, longestTick))
+		ticked()
+		d.Node.Warm()
 	}
 }
 

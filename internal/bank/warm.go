@@ -1,0 +1,52 @@
+package bank
+
+import (
+	"sync"
+	"unsafe"
+)
+
+// Memory that has never been touched is slow, above all in a virtual machine. A region whose tenants all begin at once would
+// pay for that under its locks, just when its bank is busiest. So pages are made ahead of need, with no lock held.
+
+// mostWarm is for how many accounts. Beyond that most are idle, and their pages are not worth having.
+const mostWarm = 1 << 19
+
+// Warm makes the next page of each table that lacks one. Call it now and then.
+func (n *Node) Warm() {
+	n.mu.Lock()
+	size, v := min(n.book.Size(), mostWarm), n.copy
+	if n.bank != nil {
+		v = n.bank.vault
+	}
+	n.mu.Unlock()
+	if v != nil {
+		v.rows.warm(&n.mu, size)
+	}
+	if !n.self.Keeper && !n.front {
+		n.purse.cells.warm(&n.purse.mu, size)
+		n.purse.asides.warm(&n.purse.mu, size)
+	}
+}
+
+// warm makes the first page that is missing below some size. The lock guards the array.
+func (p *paged[T]) warm(lock sync.Locker, size uint32) {
+	lock.Lock()
+	for p.warmed < size && p.find(p.warmed) != nil {
+		p.warmed += pageSize
+	}
+	first := p.warmed
+	lock.Unlock()
+	if first >= size {
+		return
+	}
+	page := new([pageSize]T)
+	const smallestPage = 4096
+	for i, step := 0, max(smallestPage/int(unsafe.Sizeof(page[0])), 1); i < pageSize; i += step {
+		page[i] = *new(T)
+	}
+	lock.Lock()
+	defer lock.Unlock()
+	if p.find(first) == nil {
+		p.add(first, page)
+	}
+}
