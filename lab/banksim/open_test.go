@@ -24,15 +24,21 @@ func refusedDuring(l limit, fault func(*run)) (refused int) {
 }
 
 func TestALoweredMinuteGoesOnWhileTheLogIsSlow(t *testing.T) {
-	if knownbug.Shows(t, "lowering-awaits-the-log", "calls were refused") {
-		return
-	}
-	refused := refusedDuring(window(18_000, time.Minute), func(r *run) {
-		r.slowly(6*time.Second, func() { r.log.ledger.Edit(1, window(12_000, time.Minute).spec()) })
+	knownbug.WithControl(t, func(t *testing.T, isSlow bool) {
+		if isSlow && knownbug.Shows(t, "lowering-awaits-the-log", "calls were refused") {
+			return
+		}
+		refused := refusedDuring(window(18_000, time.Minute), func(r *run) {
+			if lower := func() { r.log.ledger.Edit(1, window(12_000, time.Minute).spec()) }; isSlow {
+				r.slowly(6*time.Second, lower)
+			} else {
+				r.log.submit(lower)
+			}
+		})
+		if refused > 0 {
+			t.Errorf("%d calls were refused", refused)
+		}
 	})
-	if refused > 0 {
-		t.Errorf("%d calls were refused", refused)
-	}
 }
 
 func TestAMinuteOutlastsADeadKeeperAndNoLeader(t *testing.T) {

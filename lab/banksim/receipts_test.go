@@ -133,3 +133,20 @@ func TestNoHopFailsOrIsChargedTwiceAsItsSessionEnds(t *testing.T) {
 		}
 	}
 }
+
+// The bank hears that a hop was given up only after the bucket has filled, and been spent again.
+func TestALateRefundFindsNoRoom(t *testing.T) {
+	r := story([]int{4}, bucket(90, time.Minute, 3))
+	b, p := r.bankOf(0), r.plainGate(0)
+	b.separate(p, 2*time.Second, false)
+	r.begin(p, bank.Item{Cost: 2})
+	r.runFor(time.Millisecond)
+	p.separate(b, 2*time.Second, false)
+	r.runFor(1900 * time.Millisecond)
+	if got := r.call(b, 0, 2); got != bank.Paid {
+		t.Fatalf("a full bucket gave the outcome %d", got)
+	}
+	if r.runFor(150 * time.Millisecond); r.call(b, 0, 2) == bank.Paid {
+		t.Error("overspent: 4 were paid at once of a burst of 3")
+	}
+}

@@ -106,7 +106,7 @@ func playWith(t *testing.T, edited *overlay.Overlay) func(from, seeds int) []byt
 		t.Fatalf("%v\n%s", err, out)
 	}
 	return func(from, seeds int) []byte {
-		out, _ := exec.CommandContext(t.Context(), binary, "-test.run=TestSeeds$|TestALateTopUp|TestAKeeperThatTakesOver|TestAHandOverLoses", "-test.timeout=5m", fmt.Sprint("-from=", from), fmt.Sprint("-seeds=", seeds)).CombinedOutput()
+		out, _ := exec.CommandContext(t.Context(), binary, "-test.run=TestSeeds$|TestALateTopUp|TestALateRefund|TestAKeeperThatTakesOver|TestAHandOverLoses", "-test.timeout=5m", fmt.Sprint("-from=", from), fmt.Sprint("-seeds=", seeds)).CombinedOutput()
 		return out
 	}
 }
