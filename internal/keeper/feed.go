@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/wire/link"
+	"github.com/tollgate/tollgate/internal/wire/pieces"
 )
 
 const (
@@ -38,7 +40,9 @@ func (k *keeper) serveFeed(ctx context.Context, conn *link.Conn) {
 	var drain sync.WaitGroup
 	defer drain.Wait()
 	defer conn.Close()
-	drain.Go(func() { conn.Drain() })
+	taker := &taker{Conn: conn, address: follow.Address}
+	defer taker.leave()
+	drain.Go(taker.listen)
 	// A keeper that is empty, or still in a history that a restore has ended, must not replace
 	// what a gate holds.
 	if k.awaitProof(ctx) != nil || k.hearWitness(ctx, conn, follow.History, follow.After) != nil {
@@ -61,7 +65,7 @@ func (k *keeper) serveFeed(ctx context.Context, conn *link.Conn) {
 				return
 			}
 			began = true
-			history, index, err = k.join(ctx, conn, index, follow.Resume)
+			history, index, err = k.join(ctx, taker, index, follow.Resume)
 			follow.Resume = nil
 		case len(feed) > 0:
 			began = true
@@ -76,6 +80,38 @@ func (k *keeper) serveFeed(ctx context.Context, conn *link.Conn) {
 			k.logger.Warn("stopped feeding a gate", "gate", conn.Peer().Name, "index", index, "error", err)
 			return
 		}
+	}
+}
+
+// A taker is a gate's feed lane, with the gate's part in the snapshot that it last took.
+type taker struct {
+	*link.Conn
+	address string // as in Follow
+	member  atomic.Pointer[pieces.Member]
+}
+
+// listen reads the lane until it fails.
+func (t *taker) listen() {
+	for p := new(nodev1.FeedProgress); t.Recv(p) == nil; {
+		if m := t.member.Load(); m != nil {
+			m.Hear(p)
+		}
+	}
+}
+
+// take gives the gate a snapshot, but for its first messages, and returns the bytes that the keeper had to send.
+// Other gates may be referred to this one meanwhile, and for a while after.
+func (t *taker) take(ctx context.Context, s *pieces.Swarm, skip uint64) (int64, error) {
+	t.leave()
+	m := s.Join(t.Peer().Name, t.address)
+	t.member.Store(m)
+	defer func() { time.AfterFunc(pieces.GivesFor, m.Leave) }()
+	return m.Feed(ctx, t.Conn, skip)
+}
+
+func (t *taker) leave() {
+	if m := t.member.Swap(nil); m != nil {
+		m.Leave()
 	}
 }
 
@@ -144,7 +180,7 @@ func (k *keeper) sendOutline(ctx context.Context, conn *link.Conn, history, inde
 }
 
 // join sends a snapshot, and then the updates that came meanwhile. It returns where they lead.
-func (k *keeper) join(ctx context.Context, conn *link.Conn, after uint64, resume *nodev1.Resume) (history, index uint64, err error) {
+func (k *keeper) join(ctx context.Context, conn *taker, after uint64, resume *nodev1.Resume) (history, index uint64, err error) {
 	release, err := k.snapshots.Acquire(ctx, conn.Peer().Name)
 	if err != nil {
 		return 0, 0, err
@@ -168,9 +204,8 @@ func (k *keeper) join(ctx context.Context, conn *link.Conn, after uint64, resume
 
 // sendSnapshot sends a snapshot that other gates may share or, if the disk has no room for that, one for this gate alone.
 // If the gate has a part of one that is still here, it sends only the rest.
-func (k *keeper) sendSnapshot(ctx context.Context, conn *link.Conn, hold *store.Hold, after uint64, resume *nodev1.Resume) (history, index uint64, err error) {
-	start, size := time.Now(), 0
-	send := func(part []byte) error { size += len(part); return conn.SendBytes(part) }
+func (k *keeper) sendSnapshot(ctx context.Context, conn *taker, hold *store.Hold, after uint64, resume *nodev1.Resume) (history, index uint64, err error) {
+	start, size := time.Now(), int64(0)
 	s, release := k.spools.reopen(resume.GetSnapshot())
 	if s == nil {
 		resume = nil
@@ -184,7 +219,7 @@ func (k *keeper) sendSnapshot(ctx context.Context, conn *link.Conn, hold *store.
 			err = conn.Send(&nodev1.Feed{Kind: &nodev1.Feed_Resume{Resume: resume}})
 		}
 		if err == nil {
-			err = s.feed(ctx, resume.GetMessages(), send)
+			size, err = conn.take(ctx, s.Swarm, resume.GetMessages())
 		}
 	} else {
 		err = k.store.View(func(v *store.View) error {
@@ -192,7 +227,7 @@ func (k *keeper) sendSnapshot(ctx context.Context, conn *link.Conn, hold *store.
 			if err := k.awaitConfirmed(ctx, v.Head.Version); err != nil {
 				return err
 			}
-			return v.Feed(send)
+			return v.Feed(func(part []byte) error { size += int64(len(part)); return conn.SendBytes(part) })
 		})
 	}
 	if err != nil {

@@ -47,39 +47,62 @@ func (n *node) brittleLink(each int64, carried *atomic.Int64) string {
 	return listener.Addr().String()
 }
 
+// startSessions adds about so many bytes to a snapshot.
+func (n *node) startSessions(bytes int) {
+	const batch = link.SessionsInBatch
+	sessions := n.dial("a/gate", link.Session)
+	defer sessions.Close()
+	for range bytes / 32 / batch {
+		s := &nodev1.Sessions{Ids: make([]byte, batch*16), Keys: make([]byte, batch*16), Expiries: slices.Repeat([]int64{time.Now().Add(time.Hour).UnixMilli()}, batch)}
+		rand.Read(s.Ids)
+		rand.Read(s.Keys)
+		must(n.TB, sessions.Send(&nodev1.SessionBatch{Start: s}))
+		must(n.TB, sessions.Recv(new(nodev1.SessionResult)))
+	}
+}
+
+// runGate runs a real gate, which reaches the node at an address, until the test ends or stop is called.
+func (n *node) runGate(cfg config.Gate, address string) (g *gate.Gate, stop func()) {
+	dir := n.TempDir()
+	cfg.TLS = config.TLS{CA: filepath.Join(dir, "ca"), Cert: filepath.Join(dir, "cert"), Key: filepath.Join(dir, "key")}
+	must(n.TB, get(n.ca.Issue(pki.Identity{Name: cfg.Name, Role: pki.Gate}))(n.TB).Save(cfg.TLS.CA, cfg.TLS.Cert, cfg.TLS.Key))
+	cfg.Keepers = []config.Peer{{Name: n.cfg.Name, Address: address}}
+	g = get(gate.New(cfg, slog.New(slog.DiscardHandler)))(n.TB)
+	ctx, cancel := context.WithCancel(n.Context())
+	var running sync.WaitGroup
+	running.Go(func() { g.Run(ctx) })
+	stop = func() { cancel(); running.Wait() }
+	n.Cleanup(stop)
+	return g, stop
+}
+
+// awaitAnswer waits for a gate to decide, and then fails unless it has that answer for a key.
+func (n *node) awaitAnswer(g *gate.Gate, key string, want policy.Reason) {
+	n.Helper()
+	a := new(gate.Answer)
+	n.eventually(func() error {
+		call := &gate.Call{Call: policy.Call{Key: []byte(key), Method: []byte("GET"), URI: []byte("/"), IP: []byte("192.0.2.1")}}
+		if !g.Check(call, g.Now(), a) || a.Reason == policy.Stale {
+			return errors.New("the gate does not decide")
+		}
+		return nil
+	})
+	if a.Reason != want {
+		n.Errorf("%s gets %q, want %q", key, a.Reason, want)
+	}
+}
+
 func TestASnapshotArrivesOverALinkThatKeepsBreaking(t *testing.T) {
 	if virtual.Runs(t, TestASnapshotArrivesOverALinkThatKeepsBreaking) {
 		return
 	}
-	const size, batch = 8 << 20, link.SessionsInBatch
+	const size = 8 << 20
 	n := alone(t)
 	n.apply(`{"putTenant":{"id":"a","allowByDefault":true}},{"putKey":{"id":"%s","tenant":"a"}}`, policy.HashKey([]byte("a-key")))
-	sessions := n.dial("a/gate", link.Session)
-	for range size / 32 / batch {
-		s := &nodev1.Sessions{Ids: make([]byte, batch*16), Keys: make([]byte, batch*16), Expiries: slices.Repeat([]int64{time.Now().Add(time.Hour).UnixMilli()}, batch)}
-		rand.Read(s.Ids)
-		rand.Read(s.Keys)
-		must(t, sessions.Send(&nodev1.SessionBatch{Start: s}))
-		must(t, sessions.Recv(new(nodev1.SessionResult)))
-	}
-
+	n.startSessions(size)
 	var carried atomic.Int64
-	dir := t.TempDir()
-	files := config.TLS{CA: filepath.Join(dir, "ca"), Cert: filepath.Join(dir, "cert"), Key: filepath.Join(dir, "key")}
-	must(t, get(n.ca.Issue(pki.Identity{Name: "a/gate", Role: pki.Gate}))(t).Save(files.CA, files.Cert, files.Key))
-	keepers := []config.Peer{{Name: n.cfg.Name, Address: n.brittleLink(3<<20, &carried)}}
-	g := get(gate.New(config.Gate{Name: "a/gate", Keepers: keepers, TLS: files}, slog.New(slog.DiscardHandler)))(t)
-	ctx, stop := context.WithCancel(t.Context())
-	var running sync.WaitGroup
-	defer func() { stop(); running.Wait() }()
-	running.Go(func() { g.Run(ctx) })
-	n.eventually(func() error {
-		call, a := &gate.Call{Call: policy.Call{Key: []byte("a-key"), Method: []byte("GET"), URI: []byte("/"), IP: []byte("192.0.2.1")}}, new(gate.Answer)
-		if !g.Check(call, g.Now(), a) || a.Reason != policy.Allowed {
-			return errors.New("the gate does not allow the key")
-		}
-		return nil
-	})
+	g, _ := n.runGate(config.Gate{Name: "a/gate"}, n.brittleLink(3<<20, &carried))
+	n.awaitAnswer(g, "a-key", policy.Allowed)
 	if carried.Load() < size/2 {
 		t.Errorf("the connections that broke had brought only %d bytes", carried.Load())
 	}

@@ -35,6 +35,9 @@ const (
 // A Gate runs a gate's node. It is safe for concurrent use.
 type Gate struct {
 	*Driver
+	// ServePieces, if it is set before Run, serves the lane link.Pieces, which shares the listener.
+	ServePieces func(context.Context, *link.Conn)
+
 	cfg    config.Gate
 	creds  *pki.Credentials
 	chosen func() string
@@ -161,9 +164,7 @@ func (g *Gate) hello() *nodev1.BankHello {
 // answer fills in an operator's survey.
 func (g *Gate) KeeperLane(ctx context.Context, conn *link.Conn, answer func(*nodev1.Survey)) {
 	g.learnHost(conn.LocalAddr())
-	select {
-	case <-g.listening:
-	case <-ctx.Done():
+	if !await(ctx, g.listening) || !await(ctx, g.installed) {
 		return
 	}
 	keeper, ok := Greet(conn, g.hello())

@@ -36,21 +36,38 @@ func (g *Gate) learnHost(local net.Addr) {
 	signal(g.keeperUp)
 }
 
+// Address returns where the region's other gates reach this one, or "". It takes a lane to a keeper, and waits until the gate has tried to listen.
+func (g *Gate) Address(ctx context.Context, keeper *link.Conn) string {
+	g.learnHost(keeper.LocalAddr())
+	await(ctx, g.listening)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.address
+}
+
+// await reports whether something came before ctx ended.
+func await(ctx context.Context, c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
 // meetNeighbours listens, and keeps a link to the bank, until ctx ends.
 func (g *Gate) meetNeighbours(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
-	for _, needed := range []<-chan struct{}{g.installed, g.keeperUp} {
-		select {
-		case <-needed:
-		case <-ctx.Done():
-			return
-		}
+	if !await(ctx, g.keeperUp) {
+		return
 	}
 	if !g.cfg.Front {
 		g.Node.SetAddress(g.listen(ctx, &running))
 	}
-	close(g.listening)
+	if close(g.listening); !await(ctx, g.installed) {
+		return
+	}
 
 	dialer, dialled, hangUp := link.NewDialer(g.creds), book.Node{}, func() {}
 	for ctx.Err() == nil {
@@ -86,7 +103,14 @@ func (g *Gate) listen(ctx context.Context, running *sync.WaitGroup) string {
 	g.address = cmp.Or(g.cfg.Advertise, bound.String())
 	g.log.Info("listening", "for", "neighbours", "address", g.address)
 	server := link.NewServer(g.creds)
-	server.Handle(link.NeighbourBank, pki.Gate, func(_ context.Context, conn *link.Conn) { g.serveNeighbour(conn, 0) })
+	server.Handle(link.NeighbourBank, pki.Gate, func(ctx context.Context, conn *link.Conn) {
+		if await(ctx, g.installed) {
+			g.serveNeighbour(conn, 0)
+		}
+	})
+	if g.ServePieces != nil {
+		server.Handle(link.Pieces, pki.Gate, g.ServePieces)
+	}
 	running.Go(func() { server.Serve(ctx, listener) })
 	return g.address
 }

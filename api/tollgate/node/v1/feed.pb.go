@@ -343,6 +343,8 @@ type Follow struct {
 	Outline bool `protobuf:"varint,4,opt,name=outline,proto3" json:"outline,omitempty"`
 	// Asks for the rest of a snapshot. If the keeper no longer has that, it answers as if this were not set.
 	Resume *Resume `protobuf:"bytes,5,opt,name=resume,proto3" json:"resume,omitempty"`
+	// Where the region's other gates can fetch pieces of a snapshot from this one. It is empty if they cannot.
+	Address string `protobuf:"bytes,6,opt,name=address,proto3" json:"address,omitempty"`
 	// The chapter of the entry at `after`. If the keeper's past does not have that entry, it sends a snapshot.
 	Chapter       *uint64 `protobuf:"fixed64,60,opt,name=chapter,proto3,oneof" json:"chapter,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -412,6 +414,13 @@ func (x *Follow) GetResume() *Resume {
 		return x.Resume
 	}
 	return nil
+}
+
+func (x *Follow) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
 }
 
 func (x *Follow) GetChapter() uint64 {
@@ -486,6 +495,7 @@ type Feed struct {
 	//	*Feed_Update
 	//	*Feed_Part
 	//	*Feed_Resume
+	//	*Feed_Referral
 	Kind isFeed_Kind `protobuf_oneof:"kind"`
 	// The index of the entry, or of a snapshot's last entry, if that is above its version.
 	Index uint64 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
@@ -583,6 +593,15 @@ func (x *Feed) GetResume() *Resume {
 	return nil
 }
 
+func (x *Feed) GetReferral() *Referral {
+	if x != nil {
+		if x, ok := x.Kind.(*Feed_Referral); ok {
+			return x.Referral
+		}
+	}
+	return nil
+}
+
 func (x *Feed) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
@@ -644,6 +663,11 @@ type Feed_Resume struct {
 	Resume *Resume `protobuf:"bytes,8,opt,name=resume,proto3,oneof"`
 }
 
+type Feed_Referral struct {
+	// Stands for the snapshot's next messages. The keeper sends nothing more until the gate says how far it has `reached`.
+	Referral *Referral `protobuf:"bytes,10,opt,name=referral,proto3,oneof"`
+}
+
 func (*Feed_SnapshotStart) isFeed_Kind() {}
 
 func (*Feed_SnapshotEnd) isFeed_Kind() {}
@@ -653,6 +677,229 @@ func (*Feed_Update) isFeed_Kind() {}
 func (*Feed_Part) isFeed_Kind() {}
 
 func (*Feed_Resume) isFeed_Kind() {}
+
+func (*Feed_Referral) isFeed_Kind() {}
+
+// Referral has a gate fetch some messages of a snapshot from another gate. See package pieces.
+type Referral struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Gate    string                 `protobuf:"bytes,1,opt,name=gate,proto3" json:"gate,omitempty"`
+	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	// As in SnapshotStart.
+	Snapshot uint64 `protobuf:"fixed64,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// How many messages come before these.
+	First uint64 `protobuf:"varint,4,opt,name=first,proto3" json:"first,omitempty"`
+	// The SHA-256 of each.
+	Digests [][]byte `protobuf:"bytes,5,rep,name=digests,proto3" json:"digests,omitempty"`
+	// Of them all.
+	Bytes         uint64 `protobuf:"varint,6,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Referral) Reset() {
+	*x = Referral{}
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Referral) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Referral) ProtoMessage() {}
+
+func (x *Referral) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Referral.ProtoReflect.Descriptor instead.
+func (*Referral) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Referral) GetGate() string {
+	if x != nil {
+		return x.Gate
+	}
+	return ""
+}
+
+func (x *Referral) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Referral) GetSnapshot() uint64 {
+	if x != nil {
+		return x.Snapshot
+	}
+	return 0
+}
+
+func (x *Referral) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Referral) GetDigests() [][]byte {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
+}
+
+func (x *Referral) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+// PiecesWanted asks another gate for what a Referral names. The answer is those messages.
+type PiecesWanted struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Snapshot      uint64                 `protobuf:"fixed64,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	First         uint64                 `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
+	Count         uint64                 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PiecesWanted) Reset() {
+	*x = PiecesWanted{}
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PiecesWanted) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PiecesWanted) ProtoMessage() {}
+
+func (x *PiecesWanted) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PiecesWanted.ProtoReflect.Descriptor instead.
+func (*PiecesWanted) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *PiecesWanted) GetSnapshot() uint64 {
+	if x != nil {
+		return x.Snapshot
+	}
+	return 0
+}
+
+func (x *PiecesWanted) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *PiecesWanted) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+// FeedProgress is all that a gate sends on the feed lane after Follow.
+type FeedProgress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Answers a Referral: how many messages of the snapshot the gate now has.
+	Reached *uint64 `protobuf:"varint,1,opt,name=reached,proto3,oneof" json:"reached,omitempty"`
+	// The gate can give the first `kept` messages of this snapshot to others, unless it `gave_up` keeping them.
+	Snapshot      uint64 `protobuf:"fixed64,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Kept          uint64 `protobuf:"varint,3,opt,name=kept,proto3" json:"kept,omitempty"`
+	GaveUp        bool   `protobuf:"varint,4,opt,name=gave_up,json=gaveUp,proto3" json:"gave_up,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedProgress) Reset() {
+	*x = FeedProgress{}
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedProgress) ProtoMessage() {}
+
+func (x *FeedProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedProgress.ProtoReflect.Descriptor instead.
+func (*FeedProgress) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *FeedProgress) GetReached() uint64 {
+	if x != nil && x.Reached != nil {
+		return *x.Reached
+	}
+	return 0
+}
+
+func (x *FeedProgress) GetSnapshot() uint64 {
+	if x != nil {
+		return x.Snapshot
+	}
+	return 0
+}
+
+func (x *FeedProgress) GetKept() uint64 {
+	if x != nil {
+		return x.Kept
+	}
+	return 0
+}
+
+func (x *FeedProgress) GetGaveUp() bool {
+	if x != nil {
+		return x.GaveUp
+	}
+	return false
+}
 
 // Chapter is a stretch of the log in which no keeper started and the leader did not change. See lease.Past.
 type Chapter struct {
@@ -670,7 +917,7 @@ type Chapter struct {
 
 func (x *Chapter) Reset() {
 	*x = Chapter{}
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[5]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +929,7 @@ func (x *Chapter) String() string {
 func (*Chapter) ProtoMessage() {}
 
 func (x *Chapter) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[5]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +942,7 @@ func (x *Chapter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chapter.ProtoReflect.Descriptor instead.
 func (*Chapter) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{5}
+	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Chapter) GetId() uint64 {
@@ -740,7 +987,7 @@ type Chapters struct {
 
 func (x *Chapters) Reset() {
 	*x = Chapters{}
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[6]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +999,7 @@ func (x *Chapters) String() string {
 func (*Chapters) ProtoMessage() {}
 
 func (x *Chapters) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[6]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +1012,7 @@ func (x *Chapters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chapters.ProtoReflect.Descriptor instead.
 func (*Chapters) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{6}
+	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Chapters) GetChapters() []*Chapter {
@@ -799,7 +1046,7 @@ type BookFeed struct {
 
 func (x *BookFeed) Reset() {
 	*x = BookFeed{}
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[7]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -811,7 +1058,7 @@ func (x *BookFeed) String() string {
 func (*BookFeed) ProtoMessage() {}
 
 func (x *BookFeed) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[7]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -824,7 +1071,7 @@ func (x *BookFeed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BookFeed.ProtoReflect.Descriptor instead.
 func (*BookFeed) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{7}
+	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BookFeed) GetBook() *BookUpdate {
@@ -856,7 +1103,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[8]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +1115,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[8]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +1128,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{8}
+	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Part) GetRest() []byte {
@@ -951,7 +1198,7 @@ type Column struct {
 
 func (x *Column) Reset() {
 	*x = Column{}
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[9]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -963,7 +1210,7 @@ func (x *Column) String() string {
 func (*Column) ProtoMessage() {}
 
 func (x *Column) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[9]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -976,7 +1223,7 @@ func (x *Column) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Column.ProtoReflect.Descriptor instead.
 func (*Column) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{9}
+	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Column) GetPlanes() [][]byte {
@@ -1007,7 +1254,7 @@ type SnapshotStart struct {
 
 func (x *SnapshotStart) Reset() {
 	*x = SnapshotStart{}
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[10]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1266,7 @@ func (x *SnapshotStart) String() string {
 func (*SnapshotStart) ProtoMessage() {}
 
 func (x *SnapshotStart) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[10]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1279,7 @@ func (x *SnapshotStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotStart.ProtoReflect.Descriptor instead.
 func (*SnapshotStart) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{10}
+	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SnapshotStart) GetHistory() uint64 {
@@ -1099,7 +1346,7 @@ type SnapshotEnd struct {
 
 func (x *SnapshotEnd) Reset() {
 	*x = SnapshotEnd{}
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[11]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1358,7 @@ func (x *SnapshotEnd) String() string {
 func (*SnapshotEnd) ProtoMessage() {}
 
 func (x *SnapshotEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[11]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1371,7 @@ func (x *SnapshotEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotEnd.ProtoReflect.Descriptor instead.
 func (*SnapshotEnd) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{11}
+	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{14}
 }
 
 // VersionRange holds the versions above `after` and below `before`.
@@ -1138,7 +1385,7 @@ type VersionRange struct {
 
 func (x *VersionRange) Reset() {
 	*x = VersionRange{}
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[12]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1150,7 +1397,7 @@ func (x *VersionRange) String() string {
 func (*VersionRange) ProtoMessage() {}
 
 func (x *VersionRange) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[12]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1163,7 +1410,7 @@ func (x *VersionRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionRange.ProtoReflect.Descriptor instead.
 func (*VersionRange) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{12}
+	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *VersionRange) GetAfter() uint64 {
@@ -1192,7 +1439,7 @@ type SavedTail struct {
 
 func (x *SavedTail) Reset() {
 	*x = SavedTail{}
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[13]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1204,7 +1451,7 @@ func (x *SavedTail) String() string {
 func (*SavedTail) ProtoMessage() {}
 
 func (x *SavedTail) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[13]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1217,7 +1464,7 @@ func (x *SavedTail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedTail.ProtoReflect.Descriptor instead.
 func (*SavedTail) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{13}
+	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SavedTail) GetHistory() uint64 {
@@ -1248,7 +1495,7 @@ type CopyHeader struct {
 
 func (x *CopyHeader) Reset() {
 	*x = CopyHeader{}
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[14]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1260,7 +1507,7 @@ func (x *CopyHeader) String() string {
 func (*CopyHeader) ProtoMessage() {}
 
 func (x *CopyHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[14]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1273,7 +1520,7 @@ func (x *CopyHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyHeader.ProtoReflect.Descriptor instead.
 func (*CopyHeader) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{14}
+	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CopyHeader) GetFormat() uint32 {
@@ -1309,7 +1556,7 @@ type SessionBatch struct {
 
 func (x *SessionBatch) Reset() {
 	*x = SessionBatch{}
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[15]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1321,7 +1568,7 @@ func (x *SessionBatch) String() string {
 func (*SessionBatch) ProtoMessage() {}
 
 func (x *SessionBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[15]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1334,7 +1581,7 @@ func (x *SessionBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionBatch.ProtoReflect.Descriptor instead.
 func (*SessionBatch) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{15}
+	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SessionBatch) GetId() uint64 {
@@ -1374,7 +1621,7 @@ type SessionResult struct {
 
 func (x *SessionResult) Reset() {
 	*x = SessionResult{}
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[16]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1386,7 +1633,7 @@ func (x *SessionResult) String() string {
 func (*SessionResult) ProtoMessage() {}
 
 func (x *SessionResult) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[16]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1399,7 +1646,7 @@ func (x *SessionResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionResult.ProtoReflect.Descriptor instead.
 func (*SessionResult) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{16}
+	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SessionResult) GetId() uint64 {
@@ -1443,7 +1690,7 @@ type SavedTail_Entry struct {
 
 func (x *SavedTail_Entry) Reset() {
 	*x = SavedTail_Entry{}
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[17]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1455,7 +1702,7 @@ func (x *SavedTail_Entry) String() string {
 func (*SavedTail_Entry) ProtoMessage() {}
 
 func (x *SavedTail_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[17]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1468,7 +1715,7 @@ func (x *SavedTail_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedTail_Entry.ProtoReflect.Descriptor instead.
 func (*SavedTail_Entry) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{13, 0}
+	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *SavedTail_Entry) GetIndex() uint64 {
@@ -1542,13 +1789,14 @@ const file_tollgate_node_v1_feed_proto_rawDesc = "" +
 	"\x0fconfirmed_index\x18\xfa\x01 \x01(\x04R\x0econfirmedIndex\x12,\n" +
 	"\x11confirmed_horizon\x18\xfb\x01 \x01(\x03R\x10confirmedHorizon\x12\x19\n" +
 	"\aretired\x18\x84\x02 \x01(\bR\aretired\x12\x1b\n" +
-	"\bwithheld\x18\xa4\r \x01(\bR\bwithheld\"\xdf\x01\n" +
+	"\bwithheld\x18\xa4\r \x01(\bR\bwithheld\"\xf9\x01\n" +
 	"\x06Follow\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12 \n" +
 	"\tcopy_time\x18\x03 \x01(\x03H\x00R\bcopyTime\x88\x01\x01\x12\x18\n" +
 	"\aoutline\x18\x04 \x01(\bR\aoutline\x120\n" +
-	"\x06resume\x18\x05 \x01(\v2\x18.tollgate.node.v1.ResumeR\x06resume\x12\x1d\n" +
+	"\x06resume\x18\x05 \x01(\v2\x18.tollgate.node.v1.ResumeR\x06resume\x12\x18\n" +
+	"\aaddress\x18\x06 \x01(\tR\aaddress\x12\x1d\n" +
 	"\achapter\x18< \x01(\x06H\x01R\achapter\x88\x01\x01B\f\n" +
 	"\n" +
 	"_copy_timeB\n" +
@@ -1556,19 +1804,39 @@ const file_tollgate_node_v1_feed_proto_rawDesc = "" +
 	"\b_chapter\"@\n" +
 	"\x06Resume\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x06R\bsnapshot\x12\x1a\n" +
-	"\bmessages\x18\x02 \x01(\x04R\bmessages\"\xe1\x03\n" +
+	"\bmessages\x18\x02 \x01(\x04R\bmessages\"\x9b\x04\n" +
 	"\x04Feed\x12H\n" +
 	"\x0esnapshot_start\x18\x01 \x01(\v2\x1f.tollgate.node.v1.SnapshotStartH\x00R\rsnapshotStart\x12B\n" +
 	"\fsnapshot_end\x18\x02 \x01(\v2\x1d.tollgate.node.v1.SnapshotEndH\x00R\vsnapshotEnd\x122\n" +
 	"\x06update\x18\x03 \x01(\v2\x18.tollgate.node.v1.UpdateH\x00R\x06update\x12,\n" +
 	"\x04part\x18\x04 \x01(\v2\x16.tollgate.node.v1.PartH\x00R\x04part\x122\n" +
-	"\x06resume\x18\b \x01(\v2\x18.tollgate.node.v1.ResumeH\x00R\x06resume\x12\x14\n" +
+	"\x06resume\x18\b \x01(\v2\x18.tollgate.node.v1.ResumeH\x00R\x06resume\x128\n" +
+	"\breferral\x18\n" +
+	" \x01(\v2\x1a.tollgate.node.v1.ReferralH\x00R\breferral\x12\x14\n" +
 	"\x05index\x18\x06 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04time\x18\a \x01(\x03R\x04time\x12\x16\n" +
 	"\x06format\x18\x0f \x01(\rR\x06format\x123\n" +
 	"\achapter\x18< \x01(\v2\x19.tollgate.node.v1.ChapterR\achapter\x120\n" +
 	"\x04book\x18\t \x01(\v2\x1c.tollgate.node.v1.BookUpdateR\x04bookB\x06\n" +
-	"\x04kindJ\x04\b\x05\x10\x06\"\x98\x01\n" +
+	"\x04kindJ\x04\b\x05\x10\x06\"\x9a\x01\n" +
+	"\bReferral\x12\x12\n" +
+	"\x04gate\x18\x01 \x01(\tR\x04gate\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1a\n" +
+	"\bsnapshot\x18\x03 \x01(\x06R\bsnapshot\x12\x14\n" +
+	"\x05first\x18\x04 \x01(\x04R\x05first\x12\x18\n" +
+	"\adigests\x18\x05 \x03(\fR\adigests\x12\x14\n" +
+	"\x05bytes\x18\x06 \x01(\x04R\x05bytes\"V\n" +
+	"\fPiecesWanted\x12\x1a\n" +
+	"\bsnapshot\x18\x01 \x01(\x06R\bsnapshot\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x14\n" +
+	"\x05count\x18\x03 \x01(\x04R\x05count\"\x82\x01\n" +
+	"\fFeedProgress\x12\x1d\n" +
+	"\areached\x18\x01 \x01(\x04H\x00R\areached\x88\x01\x01\x12\x1a\n" +
+	"\bsnapshot\x18\x02 \x01(\x06R\bsnapshot\x12\x12\n" +
+	"\x04kept\x18\x03 \x01(\x04R\x04kept\x12\x17\n" +
+	"\agave_up\x18\x04 \x01(\bR\x06gaveUpB\n" +
+	"\n" +
+	"\b_reached\"\x98\x01\n" +
 	"\aChapter\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x122\n" +
@@ -1640,59 +1908,63 @@ func file_tollgate_node_v1_feed_proto_rawDescGZIP() []byte {
 	return file_tollgate_node_v1_feed_proto_rawDescData
 }
 
-var file_tollgate_node_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_tollgate_node_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_tollgate_node_v1_feed_proto_goTypes = []any{
 	(*Ask)(nil),             // 0: tollgate.node.v1.Ask
 	(*Proof)(nil),           // 1: tollgate.node.v1.Proof
 	(*Follow)(nil),          // 2: tollgate.node.v1.Follow
 	(*Resume)(nil),          // 3: tollgate.node.v1.Resume
 	(*Feed)(nil),            // 4: tollgate.node.v1.Feed
-	(*Chapter)(nil),         // 5: tollgate.node.v1.Chapter
-	(*Chapters)(nil),        // 6: tollgate.node.v1.Chapters
-	(*BookFeed)(nil),        // 7: tollgate.node.v1.BookFeed
-	(*Part)(nil),            // 8: tollgate.node.v1.Part
-	(*Column)(nil),          // 9: tollgate.node.v1.Column
-	(*SnapshotStart)(nil),   // 10: tollgate.node.v1.SnapshotStart
-	(*SnapshotEnd)(nil),     // 11: tollgate.node.v1.SnapshotEnd
-	(*VersionRange)(nil),    // 12: tollgate.node.v1.VersionRange
-	(*SavedTail)(nil),       // 13: tollgate.node.v1.SavedTail
-	(*CopyHeader)(nil),      // 14: tollgate.node.v1.CopyHeader
-	(*SessionBatch)(nil),    // 15: tollgate.node.v1.SessionBatch
-	(*SessionResult)(nil),   // 16: tollgate.node.v1.SessionResult
-	(*SavedTail_Entry)(nil), // 17: tollgate.node.v1.SavedTail.Entry
-	(*Update)(nil),          // 18: tollgate.node.v1.Update
-	(*BookUpdate)(nil),      // 19: tollgate.node.v1.BookUpdate
-	(*Sessions)(nil),        // 20: tollgate.node.v1.Sessions
+	(*Referral)(nil),        // 5: tollgate.node.v1.Referral
+	(*PiecesWanted)(nil),    // 6: tollgate.node.v1.PiecesWanted
+	(*FeedProgress)(nil),    // 7: tollgate.node.v1.FeedProgress
+	(*Chapter)(nil),         // 8: tollgate.node.v1.Chapter
+	(*Chapters)(nil),        // 9: tollgate.node.v1.Chapters
+	(*BookFeed)(nil),        // 10: tollgate.node.v1.BookFeed
+	(*Part)(nil),            // 11: tollgate.node.v1.Part
+	(*Column)(nil),          // 12: tollgate.node.v1.Column
+	(*SnapshotStart)(nil),   // 13: tollgate.node.v1.SnapshotStart
+	(*SnapshotEnd)(nil),     // 14: tollgate.node.v1.SnapshotEnd
+	(*VersionRange)(nil),    // 15: tollgate.node.v1.VersionRange
+	(*SavedTail)(nil),       // 16: tollgate.node.v1.SavedTail
+	(*CopyHeader)(nil),      // 17: tollgate.node.v1.CopyHeader
+	(*SessionBatch)(nil),    // 18: tollgate.node.v1.SessionBatch
+	(*SessionResult)(nil),   // 19: tollgate.node.v1.SessionResult
+	(*SavedTail_Entry)(nil), // 20: tollgate.node.v1.SavedTail.Entry
+	(*Update)(nil),          // 21: tollgate.node.v1.Update
+	(*BookUpdate)(nil),      // 22: tollgate.node.v1.BookUpdate
+	(*Sessions)(nil),        // 23: tollgate.node.v1.Sessions
 }
 var file_tollgate_node_v1_feed_proto_depIdxs = []int32{
 	3,  // 0: tollgate.node.v1.Follow.resume:type_name -> tollgate.node.v1.Resume
-	10, // 1: tollgate.node.v1.Feed.snapshot_start:type_name -> tollgate.node.v1.SnapshotStart
-	11, // 2: tollgate.node.v1.Feed.snapshot_end:type_name -> tollgate.node.v1.SnapshotEnd
-	18, // 3: tollgate.node.v1.Feed.update:type_name -> tollgate.node.v1.Update
-	8,  // 4: tollgate.node.v1.Feed.part:type_name -> tollgate.node.v1.Part
+	13, // 1: tollgate.node.v1.Feed.snapshot_start:type_name -> tollgate.node.v1.SnapshotStart
+	14, // 2: tollgate.node.v1.Feed.snapshot_end:type_name -> tollgate.node.v1.SnapshotEnd
+	21, // 3: tollgate.node.v1.Feed.update:type_name -> tollgate.node.v1.Update
+	11, // 4: tollgate.node.v1.Feed.part:type_name -> tollgate.node.v1.Part
 	3,  // 5: tollgate.node.v1.Feed.resume:type_name -> tollgate.node.v1.Resume
-	5,  // 6: tollgate.node.v1.Feed.chapter:type_name -> tollgate.node.v1.Chapter
-	19, // 7: tollgate.node.v1.Feed.book:type_name -> tollgate.node.v1.BookUpdate
-	12, // 8: tollgate.node.v1.Chapter.lost:type_name -> tollgate.node.v1.VersionRange
-	12, // 9: tollgate.node.v1.Chapter.gaps:type_name -> tollgate.node.v1.VersionRange
-	5,  // 10: tollgate.node.v1.Chapters.chapters:type_name -> tollgate.node.v1.Chapter
-	12, // 11: tollgate.node.v1.Chapters.lost:type_name -> tollgate.node.v1.VersionRange
-	12, // 12: tollgate.node.v1.Chapters.gaps:type_name -> tollgate.node.v1.VersionRange
-	19, // 13: tollgate.node.v1.BookFeed.book:type_name -> tollgate.node.v1.BookUpdate
-	9,  // 14: tollgate.node.v1.Part.key_gaps:type_name -> tollgate.node.v1.Column
-	9,  // 15: tollgate.node.v1.Part.key_profiles:type_name -> tollgate.node.v1.Column
-	9,  // 16: tollgate.node.v1.Part.key_expiries:type_name -> tollgate.node.v1.Column
-	9,  // 17: tollgate.node.v1.Part.session_gaps:type_name -> tollgate.node.v1.Column
-	12, // 18: tollgate.node.v1.SnapshotStart.lost:type_name -> tollgate.node.v1.VersionRange
-	5,  // 19: tollgate.node.v1.SnapshotStart.chapters:type_name -> tollgate.node.v1.Chapter
-	17, // 20: tollgate.node.v1.SavedTail.entries:type_name -> tollgate.node.v1.SavedTail.Entry
-	20, // 21: tollgate.node.v1.SessionBatch.start:type_name -> tollgate.node.v1.Sessions
-	20, // 22: tollgate.node.v1.SessionBatch.end:type_name -> tollgate.node.v1.Sessions
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	5,  // 6: tollgate.node.v1.Feed.referral:type_name -> tollgate.node.v1.Referral
+	8,  // 7: tollgate.node.v1.Feed.chapter:type_name -> tollgate.node.v1.Chapter
+	22, // 8: tollgate.node.v1.Feed.book:type_name -> tollgate.node.v1.BookUpdate
+	15, // 9: tollgate.node.v1.Chapter.lost:type_name -> tollgate.node.v1.VersionRange
+	15, // 10: tollgate.node.v1.Chapter.gaps:type_name -> tollgate.node.v1.VersionRange
+	8,  // 11: tollgate.node.v1.Chapters.chapters:type_name -> tollgate.node.v1.Chapter
+	15, // 12: tollgate.node.v1.Chapters.lost:type_name -> tollgate.node.v1.VersionRange
+	15, // 13: tollgate.node.v1.Chapters.gaps:type_name -> tollgate.node.v1.VersionRange
+	22, // 14: tollgate.node.v1.BookFeed.book:type_name -> tollgate.node.v1.BookUpdate
+	12, // 15: tollgate.node.v1.Part.key_gaps:type_name -> tollgate.node.v1.Column
+	12, // 16: tollgate.node.v1.Part.key_profiles:type_name -> tollgate.node.v1.Column
+	12, // 17: tollgate.node.v1.Part.key_expiries:type_name -> tollgate.node.v1.Column
+	12, // 18: tollgate.node.v1.Part.session_gaps:type_name -> tollgate.node.v1.Column
+	15, // 19: tollgate.node.v1.SnapshotStart.lost:type_name -> tollgate.node.v1.VersionRange
+	8,  // 20: tollgate.node.v1.SnapshotStart.chapters:type_name -> tollgate.node.v1.Chapter
+	20, // 21: tollgate.node.v1.SavedTail.entries:type_name -> tollgate.node.v1.SavedTail.Entry
+	23, // 22: tollgate.node.v1.SessionBatch.start:type_name -> tollgate.node.v1.Sessions
+	23, // 23: tollgate.node.v1.SessionBatch.end:type_name -> tollgate.node.v1.Sessions
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_feed_proto_init() }
@@ -1710,14 +1982,16 @@ func file_tollgate_node_v1_feed_proto_init() {
 		(*Feed_Update)(nil),
 		(*Feed_Part)(nil),
 		(*Feed_Resume)(nil),
+		(*Feed_Referral)(nil),
 	}
+	file_tollgate_node_v1_feed_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_node_v1_feed_proto_rawDesc), len(file_tollgate_node_v1_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
