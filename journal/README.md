@@ -7,7 +7,7 @@ Below its opening, a page is left as it was written, so its figures and its name
 The exception is a section that says that it adds to the manual, which is [kept current](decisions/manual.md).
 Where a page mentions a first plan or a prototype, it means work that was done before the code was written, and it says what that held.
 
-Start with [the proof](decisions/proof.md), [the restart rule](decisions/restart.md) and [quota](decisions/quota-second-design.md).
+Start with [the proof](decisions/proof.md), [the restart rule](decisions/restart.md) and [banks](decisions/banks.md).
 
 | Folder | It holds |
 |---|---|

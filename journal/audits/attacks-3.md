@@ -80,7 +80,7 @@ The machine had up to eight times as many busy threads as cores, so times are ro
 |---|---|---|
 | Sessions | Starts at all five keepers for 30 s; then ends; then about two million that expire in the same millisecond | No gate was `stale`. The slowest revocations took 0.55 s, 0.35 s and 0.34 s. A keeper reached 789 MiB. |
 | The first reading's fixes | Empty items at a keeper and at a gate, marks whose answers nobody reads, and commands in a keeper's name | No call was refused, and no node passed 160 MiB. The allowance for usage was checked only by its test. |
-| [Loans](../decisions/loans.md), between honest gates | Twenty tenants, each with limits of 10 in a second and 25 in two, called four gates at five times the limit. | None of 400 windows was overspent. By reading, a loan holds one account's lock at a time and never with its lender's lock, so it cannot deadlock. |
+| [Loans](../superseded/loans.md), between honest gates | Twenty tenants, each with limits of 10 in a second and 25 in two, called four gates at five times the limit. | None of 400 windows was overspent. By reading, a loan holds one account's lock at a time and never with its lender's lock, so it cannot deadlock. |
 | | A thief asks for 1.6 million messages of loans with extreme numbers, and reads no answer on one connection. | The gate reached 132 MiB and kept its lease. One limited call was refused. |
 | | A thief is the lender, and is silent, answers just in time, or answers with extreme numbers. | The slowest call took 101 ms, and no tenant without a limit was refused. |
 | Rules | Sixty tenants send heavy rules to two keepers at once, and half of them add an invalid one. | No call was refused, and a revocation took 0.3 s. |

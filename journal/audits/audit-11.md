@@ -15,7 +15,7 @@
 |---|---|
 | [Before eleven gates, Caddy gives 502 while nine are healthy](../bugs/caddy-health-checks.md) | Open, with a way round it |
 | [For 3 s, a ready gate refuses calls that it should hold](../bugs/ready-before-dealt.md) | Open |
-| In a region of nine gates, 6 of 21,395 calls of subjects got `quota_unavailable` after 66 to 178 ms | They fit [the hop's timeout on busy cores](../decisions/hop.md), which 17040f30 has since lengthened. |
+| In a region of nine gates, 6 of 21,395 calls of subjects got `quota_unavailable` after 66 to 178 ms | They fit [the hop's timeout on busy cores](../superseded/hop.md), which 17040f30 has since lengthened. |
 | c367350c's own proxy passed 21 of 404 uploads on short, as if they were whole, and broke off 58 | [Fixed in this release](../bugs/t24-hole-in-an-upload.md). When upgraded, the same gate passed 1,032 with no such fault. So the judge sees a real bug. |
 
 ## A second reading of three changes to the checkers

@@ -85,7 +85,7 @@ That showed that a tenant was not told when a count lacked a gate, and it now is
 
 ## Lowerings that hold, and declared homes
 
-**Most changes were forced by [the new promise](../decisions/lowerings-hold.md), but only for format 9. One hid a bug in the product, and one check was looser than the docs.** All are mended.
+**Most changes were forced by [the new promise](../superseded/lowerings-hold.md), but only for format 9. One hid a bug in the product, and one check was looser than the docs.** All are mended.
 
 | Change | Verdict |
 |---|---|

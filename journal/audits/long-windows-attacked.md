@@ -1,6 +1,6 @@
 # One adversary tries both to overspend a long window and to strand it
 
-**Decision.** [Long windows](../decisions/long-windows.md) are tested by one adversary, whose judge holds every call to both promises: a window is never overspent, and
+**Decision.** [Long windows](../superseded/long-windows.md) are tested by one adversary, whose judge holds every call to both promises: a window is never overspent, and
 `limit_reached` is never said while a call's worth is left. Each rule of the design also has a model and a planted bug. This stands. The work was done by somebody who had not written the code.
 
 ## The problem

@@ -70,7 +70,7 @@ Verdicts are by reading, unless they say otherwise.
 |---|---|
 | `gate/depositfile_test.go` | Three tests moved. **Nothing tested the word to neighbours of format 8,** which the fourth had. Restored; with that word taken out, only the new test of the package fails. |
 | `archive/archive_test.go` | **That a removed keeper refuses reports had no test** since tickets went. Restored for a keeper with no proofs, and planted likewise. A month is now shown for 30 days longer. |
-| `broker/lowering_test.go` | Format 8 keeps every bound. **Format 9 wants less in five stories,** such as 69 of 500 for 215, since a loss now counts in full. That is [the price of lowerings that hold](../decisions/lowerings-hold.md), and a known issue. |
+| `broker/lowering_test.go` | Format 8 keeps every bound. **Format 9 wants less in five stories,** such as 69 of 500 for 215, since a loss now counts in full. That is [the price of lowerings that hold](../superseded/lowerings-hold.md), and a known issue. |
 | `broker/stories_test.go` | Format 8 keeps its exact figures, and format 9 has exact ones of its own. |
 | `broker/upgrade_test.go`, `ledger/format6_test.go`, `store/aged_test.go` | Only formats before 8 went. Format 8 has the adversary and a digest. |
 | `store/unreleased_test.go` | [Read before](changed-tests-quota.md#formats), and its lost case restored then. |

@@ -6,7 +6,7 @@
 
 **Cause.** Gates withheld their units for 1.2 s. The log had not yet noticed the cut, so they then took it that nothing was owed.
 
-**Fix.** The fence waits for the cut region's answer, however long that takes. See [the decision](../decisions/fences.md), which also has what failed on the way, and the cost.
+**Fix.** The fence waits for the cut region's answer, however long that takes. See [the decision](../superseded/fences.md), which also has what failed on the way, and the cost.
 
 **Test.** `checkEnforced` in `internal/quota/safety/enforced_test.go` judges the adversary's allows. Without the fence, 29 of the 200 histories of `TestCountOverspentHistoriesOfShadowsAndStops` overspend,
 and `TestNoHistoryOfLateMessagesPassesATightenedLimit` fails too. On real processes, three cuts allowed nothing more.

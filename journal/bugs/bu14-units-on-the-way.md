@@ -6,7 +6,7 @@
 
 **Cause.** A gate withheld what it had at the instant of the edit. Units that were then in a message arrived afterwards, and calls spent them.
 
-**Fix.** The fence keeps calls from a window's units, however they came. See [the decision](../decisions/fences.md), which also has what failed on the way, and the cost.
+**Fix.** The fence keeps calls from a window's units, however they came. See [the decision](../superseded/fences.md), which also has what failed on the way, and the cost.
 
 **Test.** `checkEnforced` in `internal/quota/safety/enforced_test.go` judges the adversary's allows. Without the fence, 29 of the 200 histories of `TestCountOverspentHistoriesOfShadowsAndStops` overspend,
 and `TestNoHistoryOfLateMessagesPassesATightenedLimit` fails too. On real processes, none of 60 windows passed its limit.

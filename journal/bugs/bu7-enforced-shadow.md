@@ -6,7 +6,7 @@
 
 **Cause.** Gates withheld their units at an enforcement only if the reserve was empty, and the raise had made one that was smaller than the debts. On windows of under 5 s they withheld nothing.
 
-**Fix.** Every short window is fenced at an enforcement, whatever its reserve and length, until every gate has stated that it owes nothing. See [the decision](../decisions/fences.md), which also has what failed on the way, and the cost.
+**Fix.** Every short window is fenced at an enforcement, whatever its reserve and length, until every gate has stated that it owes nothing. See [the decision](../superseded/fences.md), which also has what failed on the way, and the cost.
 
 **Test.** `checkEnforced` in `internal/quota/safety/enforced_test.go` judges the adversary's allows. Without the fence, 29 of the 200 histories of `TestCountOverspentHistoriesOfShadowsAndStops` overspend,
 and `TestNoHistoryOfLateMessagesPassesATightenedLimit` fails too. On real processes, both cases now allow nothing more.

@@ -2,7 +2,7 @@
 
 **Open.**
 
-**Found by** the design of [lending a raise](../decisions/lending-a-raise.md), whose cost it is.
+**Found by** the design of [lending a raise](../superseded/lending-a-raise.md), whose cost it is.
 
 **How it shows.** An unused monthly limit is raised from 100 to 1,000. Four seconds later, 20 of a burst of 100 pass in one region of five.
 

@@ -1,6 +1,6 @@
 # C28: a limit that was added just after a gate had stopped lacked that gate's part
 
-**Fixed in format 9,** by [the fix in the ledger](../decisions/births.md), which replaces the one in the gates. The rest of this page is from before that.
+**Fixed in format 9,** by [the fix in the ledger](../superseded/births.md), which replaces the one in the gates. The rest of this page is from before that.
 
 In [the eighth audit](../audits/audit-8.md), a limit's window was changed to 30 s just as the gates of three regions stopped cleanly. The tenant was told `limit_reached` at 80 of 200. No gate had been killed.
 

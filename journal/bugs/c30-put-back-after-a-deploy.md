@@ -1,6 +1,6 @@
 # C30: a limit that is put back in a later window lacked the parts of gates that stopped meanwhile
 
-**Fixed in format 9,** where [a closed account keeps its books](../decisions/closed-accounts.md). The rest of this page is from before that.
+**Fixed in format 9,** where [a closed account keeps its books](../superseded/closed-accounts.md). The rest of this page is from before that.
 
 In [the eighth audit](../audits/audit-8.md), a limit of 200 in ten minutes was replaced 7 s before a window began. The gates of three regions then restarted cleanly, and the limit was put back 22 s into that window. It said `limit_reached` at 80.
 

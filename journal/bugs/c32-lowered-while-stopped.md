@@ -1,6 +1,6 @@
 # C32: a lowering does not hold while a region's gates are stopped
 
-**Fixed in format 9,** where [a deposit that may hold a debt is delivered at once](../decisions/pledges.md). The rest of this page is from before that.
+**Fixed in format 9,** where [a deposit that may hold a debt is delivered at once](../superseded/pledges.md). The rest of this page is from before that.
 
 In [the eighth audit](../audits/audit-8.md), a window of 30 s that had spent about 900 was lowered to 825 just as one region's gates stopped cleanly. Two more calls were allowed 5.2 s later. No gate was killed or cut off then.
 

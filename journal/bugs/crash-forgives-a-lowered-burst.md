@@ -2,7 +2,7 @@
 
 **Fixed, for a burst that is lowered in format 10.** Earlier formats did not record the old one.
 
-**Found by** reading, during the work on [eras](../decisions/subjects-in-doubt.md#eras).
+**Found by** reading, during the work on [eras](../superseded/subjects-in-doubt.md#eras).
 
 **How it showed.** A subject spent a burst of 500 that refills at one a second, and the burst was lowered to 10. It should have waited 490 s. Its gate crashed, and it got 10 calls within a minute.
 

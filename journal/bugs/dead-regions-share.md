@@ -6,7 +6,7 @@
 
 **How it shows.** A tenant's declared home loses power, and is started again. The tenant had made no call, and gets 120 of 1,000. With no home it loses up to 57%.
 
-**The cause.** The marks of a region's gates are kept only in the memory of those gates and their broker. Once both are gone, [the whole share may have been spent](../decisions/long-windows.md).
+**The cause.** The marks of a region's gates are kept only in the memory of those gates and their broker. Once both are gone, [the whole share may have been spent](../superseded/long-windows.md).
 
 **The fix.** None is known that keeps the bound.
 

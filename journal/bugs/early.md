@@ -126,4 +126,4 @@
 | Long windows could be overspent in four ways, and stranded in eight. | Reading, `TestNoHistoryOverspendsOrStrands`, and a running cluster | See [long-windows-attacked](../audits/long-windows-attacked.md). |
 | At 100,000 calls a second, a restarted gate refused about 45,000 as `quota_unavailable`, since it found no lender until it was dealt units. | A rolling restart on separate machines, then `TestAGateThatIsNotYetDealtBorrowsFromALender` | See [ten-million-again](../measurements/ten-million-again.md#a-restarted-gate-refused-45000-calls). |
 | A clean rolling restart cost a tenant up to 36% of a limit of 1,000, on a window of 30 minutes. A gate's links stay up for a moment after its hand-over. It then had no units and its calls were recent, so the holder sent it part of what it had just handed over. | `tollgate-lab spendable --window 30m rolling`, then `TestNoUnitsAreSentToAGateThatHasHandedOver` | A gate that has had its last call is sent no units. It also says so on a link that is made later (`TestAGateThatIsLeavingSaysSoOnANewLink`). |
-| On a window of under an hour, an edit missed the parts of gates that had been restarted, so 100 raised to 1,000 allowed 100. | `tollgate-lab spendable --window 30m rolling`, then `TestAnEditReachesThePartsOfGatesThatHaveStopped` | A gate that stops passes on its place in the deal. See [quota-minutes](../decisions/quota-minutes.md#an-edit-after-a-restart). |
+| On a window of under an hour, an edit missed the parts of gates that had been restarted, so 100 raised to 1,000 allowed 100. | `tollgate-lab spendable --window 30m rolling`, then `TestAnEditReachesThePartsOfGatesThatHaveStopped` | A gate that stops passes on its place in the deal. See [quota-minutes](../superseded/quota-minutes.md#an-edit-after-a-restart). |

@@ -6,7 +6,7 @@
 
 **How it showed.** With its two lines pasted together, the tutorial's call after the raise got `share_empty` in 4 to 7 of 10 tries, on two busy cores.
 
-**The cause.** The gate has the new limit before its units: [a region lends a raise](../decisions/lending-a-raise.md) only once the log has its word.
+**The cause.** The gate has the new limit before its units: [a region lends a raise](../superseded/lending-a-raise.md) only once the log has its word.
 
 **The fix.** The broker has that call wait for the log, for up to 70 ms.
 

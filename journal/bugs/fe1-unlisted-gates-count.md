@@ -2,7 +2,7 @@
 
 **Fixed,** from format 10.
 
-**Found by** reading the [fences](../decisions/fences.md). Seen only in simulation.
+**Found by** reading the [fences](../superseded/fences.md). Seen only in simulation.
 
 **How it shows.** A gate that has just started allows 60 calls of a shadow, and dies before a roster lists it. The shadow is enforced at 100, and the window passes that.
 

@@ -1,6 +1,6 @@
 # FE3: one fast clock shut every window that was tightened later
 
-**Found by** reading the [fences](../decisions/fences.md), which had caused it. Seen only in simulation.
+**Found by** reading the [fences](../superseded/fences.md), which had caused it. Seen only in simulation.
 
 **How it showed.** A gate's clock was a day ahead as a minute's limit was lowered. The gate was replaced. Another limit was then lowered, and allowed nothing.
 

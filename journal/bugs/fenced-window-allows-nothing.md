@@ -2,7 +2,7 @@
 
 **Open.**
 
-**Found by** the design of [fences](../decisions/fences.md), whose cost it is.
+**Found by** the design of [fences](../superseded/fences.md), whose cost it is.
 
 **How it shows.** An unused shadow of 1,000 is enforced while one gate of three hears nothing from the log. Nine seconds later another gate allows none of ten calls.
 

@@ -6,7 +6,7 @@
 
 **How it shows.** The gate that charges it pays, and its receipt is over 100 ms late. The call gets `quota_unavailable`, and its unit stays spent.
 
-**The cause.** [The hop](../decisions/hop.md) has no way to give a charge back.
+**The cause.** [The hop](../superseded/hop.md) has no way to give a charge back.
 
 **The suggested fix, untried.** Have the front return a paid receipt that comes too late.
 

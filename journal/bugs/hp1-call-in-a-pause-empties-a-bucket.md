@@ -8,7 +8,7 @@
 
 **The cause, as the code then was.** `assess` raises the subject's debt to the feared one, and `pay` stores that. `takeRows` keeps the higher of two debts, so the true count never replaces it.
 
-**The fix.** Charges made in doubt go on [a tab](../decisions/subjects-in-doubt.md), and no row holds fear. The tab is added to the true debt when that arrives.
+**The fix.** Charges made in doubt go on [a tab](../superseded/subjects-in-doubt.md), and no row holds fear. The tab is added to the true debt when that arrives.
 
 **The test.** `TestACallDuringAPauseCostsABucketOneToken` failed first. `TestOnceEveryGateIsBackEachCountIsThatOfOneCounter` holds random stops and pauses to the rule.
 

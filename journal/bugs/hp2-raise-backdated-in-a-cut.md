@@ -10,6 +10,6 @@
 
 **The test.** `TestTimeRefillsAtTheRateThatThenHeld` and `TestALoweringThatIsUndoneWhileItsGateIsDownHolds` failed first. The adversary's judge used to allow a span its highest rate throughout, and now counts a raise only from its edit. It then failed 1 of 150 histories without the fix, and none of 1,800 with it. On real processes the subject got 687 of at most 726.
 
-**The cost.** That of [the eras](../decisions/subjects-in-doubt.md), which have replaced that bound.
+**The cost.** That of [the eras](../superseded/subjects-in-doubt.md), which have replaced that bound.
 
 **Not chosen.** The log could keep a bucket's total refill at each edit. That is exact for rows. But a doubt can begin at any time before the edit, and a new gate has no reading for that time.

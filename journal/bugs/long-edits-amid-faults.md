@@ -33,5 +33,5 @@ Three histories ended 1 to 25 short of 3,000 with nothing held back. The client 
 It now ends with 15 tries at one gate, as the other adversaries' clients do, and must still get every unit.
 
 The general adversaries still fail about 1 in 1,000 fresh histories, all for stranding. In those that we read, a region died before it had settled a lowering ([the judge is stricter than the docs](../decisions/regions.md#what-is-left)),
-or [an enforced shadow held back more than it needed to](../decisions/enforced-shadows.md#what-is-left).
+or [an enforced shadow held back more than it needed to](../superseded/enforced-shadows.md#what-is-left).
 Of the last 14 failures, 13 fail without these fixes too. The other is 1321335, and 1330233 fails in the same way: the log wrote off a seat of 10 that the judge does not excuse.

@@ -55,7 +55,7 @@ A second reader found that it could never have passed: it asked for 48 calls of 
 
 ## V2: one cell of the precision table missed its bar
 
-**Fixed.** Tenants with 10 calls a second, who send 15 evenly to all regions, got 89.93% of what a central counter allows, against 90. A call at a window's edge once slept until the edge had passed, and [is now refused](../decisions/loans.md).
+**Fixed.** Tenants with 10 calls a second, who send 15 evenly to all regions, got 89.93% of what a central counter allows, against 90. A call at a window's edge once slept until the edge had passed, and [is now refused](../superseded/loans.md).
 
 No constant of `tuning.Params` helped: 24 changes of about a third gave 89.75 to 89.99. The lever was noise. Each region's rate rests on some tens of calls, so units went to the region that had been lucky, and true rates would give 90.5.
 On a short window, a holder now pulls the regions' rates towards their mean, as far as chance explains how they differ (`Market.smooth`). The cell gets 90.30, and the mean of eight samples rose from 89.94 to 90.22.

@@ -6,7 +6,7 @@
 
 **How it shows.** A region loses power with 200 of an unused 1,000, and the limit is lowered to 200. The tenant gets nothing. With the lowering first, it gets 160. In history 1202196, with quick edits and deaths, a tenant got nothing of 1,000 where the judge excuses 507; we have not traced that one.
 
-**The cause.** Nobody can show that the lost units were unspent, so [a lowering holds](../decisions/lowerings-hold.md) only if they count in full.
+**The cause.** Nobody can show that the lost units were unspent, so [a lowering holds](../superseded/lowerings-hold.md) only if they count in full.
 
 **The fix.** None is known that keeps the bound.
 

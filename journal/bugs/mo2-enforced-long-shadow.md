@@ -20,4 +20,4 @@ delays messages by up to 20 s, and failed 19 of its 150 histories before the fix
 **On the way.** With no grace, a region held back its whole share just when it should give its excess to the reserve, so a crash would have forfeited more.
 It now works out its excess from what it holds, and not from what it may lend.
 
-**Cost.** Calls get `share_empty` for a moment after an enforcement or a deep lowering: see [the measurements](../decisions/fences.md#cost). `tollgate quota` can show a shadow as having spent more than its limit.
+**Cost.** Calls get `share_empty` for a moment after an enforcement or a deep lowering: see [the measurements](../superseded/fences.md#cost). `tollgate quota` can show a shadow as having spent more than its limit.

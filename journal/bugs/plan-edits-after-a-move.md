@@ -6,7 +6,7 @@
 
 **How it shows.** A tenant moved to a plan, and five minutes later a gate crashed. After eight quick edits of the plan, one to a rate of 1 a second, a new subject got 29 of 100.
 
-**The cause.** The plan's [eras](../decisions/subjects-in-doubt.md) do not say what it had gained when the tenant joined. Once they are joined, the tenant's old burst is refilled at their lowest rate, from four minutes after the move.
+**The cause.** The plan's [eras](../superseded/subjects-in-doubt.md) do not say what it had gained when the tenant joined. Once they are joined, the tenant's old burst is refilled at their lowest rate, from four minutes after the move.
 
 **What was tried.** The tenant now takes over the plan's time of paid debts, once its old burst is surely refilled. That mends all but recent moves. To take it sooner could forgive a real debt.
 

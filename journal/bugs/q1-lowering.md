@@ -1,6 +1,6 @@
 # Q1: a lowered window ended far above its new limit
 
-**Fixed, for dead gates too: see [lowerings hold](../decisions/lowerings-hold.md), which takes the other side of the trade-off below.** The rest of this page is from before that.
+**Fixed, for dead gates too: see [lowerings hold](../superseded/lowerings-hold.md), which takes the other side of the trade-off below.** The rest of this page is from before that.
 
 **Found by** our own runs of random histories. It was already known when the outside readers of bea300c reproduced it.
 

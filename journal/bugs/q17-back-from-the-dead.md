@@ -1,6 +1,6 @@
 # Q17: `limit_reached` is taken back if a gate that was found dead comes back with units
 
-**Fixed:** only [proof of death](../decisions/proof-of-death.md) counts now, which is the first choice below. The rest of this page is how it stood before. We found it by reading.
+**Fixed:** only [proof of death](../superseded/proof-of-death.md) counts now, which is the first choice below. The rest of this page is how it stood before. We found it by reading.
 
 **Found by** our own reading.
 

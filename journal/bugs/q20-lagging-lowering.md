@@ -1,6 +1,6 @@
 # Q20: a lowering is forgotten if the log's time lags by over four minutes
 
-**Fixed in format 9,** where [a seal checks the date of an edit](../decisions/late-edits.md). The rest of this page is from before that.
+**Fixed in format 9,** where [a seal checks the date of an edit](../superseded/late-edits.md). The rest of this page is from before that.
 
 A second reader of [C30](c30-put-back-after-a-deploy.md) found it in simulation, by making the log's time lag by ten minutes. A window of half an hour allowed 150 calls of 100. It has not been seen on real processes.
 

@@ -3,7 +3,7 @@
 **Fixed.** A deposit carries what its gate had spent. After a minute a gate of another region gets it and reports that as its own, while holders still counted the stopped region's last word.
 The sum passed the limit, and tenants were told `limit_reached` with units left.
 
-**Found by** the outside readers of bea300c (Q4), and before them by [our own reading](../decisions/quota-minutes.md) (K2).
+**Found by** the outside readers of bea300c (Q4), and before them by [our own reading](../superseded/quota-minutes.md) (K2).
 
 Every gate sees every delivery in the feed, and now forgets what absent regions had spent of the accounts in it. That can only make `RateLimit` too high.
 `TestWhatAStoppedRegionSpentCountsOnceWhenAnotherTakesItsDeposit` shows it.

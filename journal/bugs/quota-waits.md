@@ -6,7 +6,7 @@
 
 **How it shows.** A call can wait 100 ms for units, and 500 ms for a subject's counts that are passing between gates. The test shows the second.
 
-**The cause.** The gate prefers a wait to a refusal during [a hand-over](../decisions/subjects.md).
+**The cause.** The gate prefers a wait to a refusal during [a hand-over](../superseded/subjects.md).
 
 **The fix.** None is known that does not refuse more calls.
 

@@ -1,6 +1,6 @@
 # T10: a raise after a lowering overspent a window of under an hour
 
-**Fixed, and so is [a shadow that is enforced](../decisions/pledges.md). A partial raise after a kill still loses more than the dead gate's part.** The rest of this page is from before that.
+**Fixed, and so is [a shadow that is enforced](../superseded/pledges.md). A partial raise after a kill still loses more than the dead gate's part.** The rest of this page is from before that.
 
 **Found by** a tester of quota, on real processes with no fault.
 
@@ -70,7 +70,7 @@ And a gate that first loads the ledger in the half second after the raise does n
 
 ## A deploy whose stops overlapped held a raise
 
-**Fixed in format 10.** In simulation, nothing of a raise to 900 was spent in 15 s. A gate that is leaving counts as missing, so [the fence](../decisions/fences.md) was never done with, and withheld units waited for steps that began again at each stop.
+**Fixed in format 10.** In simulation, nothing of a raise to 900 was spent in 15 s. A gate that is leaving counts as missing, so [the fence](../superseded/fences.md) was never done with, and withheld units waited for steps that began again at each stop.
 
 They are now released whenever the fence is open on a whole census (`hasOpenFence`), but for the most that missing gates owe. Every gate that is there has then stated that it owes nothing.
 `TestARaiseAfterALoweringCanBeSpentThoughStopsOverlap`, in `internal/quota/safety`, failed first.

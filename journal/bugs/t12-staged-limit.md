@@ -1,6 +1,6 @@
 # T12: a gate that stopped while a plan's limit was staged lost its part, or took the window over its limit
 
-**Fixed in format 9,** where [a closed account keeps its books](../decisions/closed-accounts.md). The rest of this page is from before that.
+**Fixed in format 9,** where [a closed account keeps its books](../superseded/closed-accounts.md). The rest of this page is from before that.
 
 A plan of 20,000 tenants gained limits of 100 in 3,599 s while one region's two gates restarted cleanly. Tenants got 80 calls, and then `limit_reached`.
 If the same window had had that limit at 1,000 before it was removed, they got 242 to 278.

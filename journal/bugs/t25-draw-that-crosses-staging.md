@@ -1,6 +1,6 @@
 # T25: a few units are lost when a large plan's limit is removed and put back at once
 
-**Fixed in format 9,** where [the log refuses such a draw](../decisions/closed-accounts.md). The rest of this page is from before that.
+**Fixed in format 9,** where [the log refuses such a draw](../superseded/closed-accounts.md). The rest of this page is from before that.
 
 **Found by** a tester of [T12's fix](t12-staged-limit.md), on real processes.
 

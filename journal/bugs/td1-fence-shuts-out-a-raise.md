@@ -1,6 +1,6 @@
 # TD1: after an overspent shadow was enforced, any gate's death made a raise worthless
 
-**Found by** an outside test of the [fences](../decisions/fences.md), which had caused it.
+**Found by** an outside test of the [fences](../superseded/fences.md), which had caused it.
 
 **How it showed.** A shadow of 100 had counted 150, and was enforced. An idle gate was killed 25 s later, and the limit was raised to 1,000. The tenant got 0 of 850.
 

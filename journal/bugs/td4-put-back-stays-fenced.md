@@ -1,6 +1,6 @@
 # TD4: a limit that was put back allowed nothing, after a lowering and a gate's death
 
-**Found by** an outside test of the [fences](../decisions/fences.md), which had caused it.
+**Found by** an outside test of the [fences](../superseded/fences.md), which had caused it.
 
 **How it showed.** A limit of 1,000 was lowered to 800. An idle gate was killed 25 s later, and the limit was deleted and put back. The tenant got 0, where its controls got 720.
 

@@ -1,6 +1,6 @@
 # TD5: a gate was ready while its fences still refused calls
 
-**Found by** an outside test of the [fences](../decisions/fences.md), which had caused it.
+**Found by** an outside test of the [fences](../superseded/fences.md), which had caused it.
 
 **How it showed.** A restarted gate passed `/readyz`. For about 60 ms it then refused every limit that had been tightened earlier in the window.
 

@@ -1,6 +1,6 @@
 # TD6: a clean stop shut a lowered window of 10 s in every region
 
-**Found by** an outside test of the [fences](../decisions/fences.md), which had caused it.
+**Found by** an outside test of the [fences](../superseded/fences.md), which had caused it.
 
 **How it showed.** A gate stopped as 1,000 was lowered to 900. Another region refused 56 of 90 calls.
 

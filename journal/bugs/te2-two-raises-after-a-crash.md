@@ -6,7 +6,7 @@
 
 **The cause, as the code then was.** `EarlierRates.after` remembers only enough time to fill the first edit's burst. All earlier time counts at the lowest rate.
 
-**The fix.** The log keeps [a bucket's last eras](../decisions/subjects-in-doubt.md), each with its burst, and a time before which every debt has been refilled. No edit takes that time back. A crash is feared only for the burst that then held.
+**The fix.** The log keeps [a bucket's last eras](../superseded/subjects-in-doubt.md), each with its burst, and a time before which every debt has been refilled. No edit takes that time back. A crash is feared only for the burst that then held.
 
 **The test.** `TestABurstThatIsRaisedTwiceIsWholeLongAfterACrash` failed first. `TestNoEditMakesMoreOfAnOldCrash` makes 40 random edits.
 

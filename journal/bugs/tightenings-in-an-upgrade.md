@@ -1,6 +1,6 @@
 # Tightenings in an upgrade: a limit that was lowered or enforced before `upgrade finish` could be passed
 
-**Found by** the audits of [enforced shadows](../decisions/enforced-shadows.md), [lowerings](../decisions/lowerings-hold.md) and [bursts](../audits/bursts-attack.md).
+**Found by** the audits of [enforced shadows](../superseded/enforced-shadows.md), [lowerings](../superseded/lowerings-hold.md) and [bursts](../audits/bursts-attack.md).
 
 **How it showed.** In format 8 an enforced long shadow allowed its count again, and a window that was lowered in a fault allowed up to the new limit more. Gates of 0.1.0 also drew on a staged limit,
 and passed a burst after a raised rate. Nodes of 0.2.0 have [MO2](mo2-enforced-long-shadow.md), [BU7](bu7-enforced-shadow.md) and [the late debt](late-debt.md).

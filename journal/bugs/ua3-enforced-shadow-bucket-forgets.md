@@ -14,7 +14,7 @@ On real processes 7 of 64 buckets then allowed 101, and none more. Nothing stopp
 
 ## The second fix
 
-The rule is that of [windows](../decisions/fences.md): nobody spends what another gate may owe until that gate has answered, or its worst case has been counted.
+The rule is that of [windows](../superseded/fences.md): nobody spends what another gate may owe until that gate has answered, or its worst case has been counted.
 
 - A gate owes every call that it had no units for, even one that it counted as over (`grant/shadowbucket.go`). A cut makes calls look over that one central bucket would have paid for.
 - The debtor asks each gate directly, for a part in proportion to what that gate has (`custody/bucketdebts.go`). The holder's asking twice a second is gone.

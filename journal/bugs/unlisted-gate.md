@@ -1,6 +1,6 @@
 # Unlisted gate: a shadow's count died with a gate that the log had never heard of
 
-**Found by** [the work on enforced shadows](../decisions/enforced-shadows.md#what-is-left), in simulation.
+**Found by** [the work on enforced shadows](../superseded/enforced-shadows.md#what-is-left), in simulation.
 
 **How it showed.** A gate started while the log had no leader, counted 700 calls of a daily shadow of 1,000, and was killed. Once enforced, the limit allowed 1,000 more.
 

@@ -1,6 +1,6 @@
 # W14: a lowering after the usual region's power loss left nothing
 
-**Fixed in format 8, and undone on purpose in format 9,** because the fix let a window pass its new limit. See [lowerings hold](../decisions/lowerings-hold.md).
+**Fixed in format 8, and undone on purpose in format 9,** because the fix let a window pass its new limit. See [lowerings hold](../superseded/lowerings-hold.md).
 
 **Found by** someone who was not recorded.
 

@@ -1,6 +1,6 @@
 # W19: a raise lost the part of a region that was down
 
-**Fixed.** Format 8 left the cases at the end. In format 9 [a region lends a raise only on the log's word](../decisions/lending-a-raise.md), which replaces the fix on this page.
+**Fixed.** Format 8 left the cases at the end. In format 9 [a region lends a raise only on the log's word](../superseded/lending-a-raise.md), which replaces the fix on this page.
 
 **Found by** someone who was not recorded.
 

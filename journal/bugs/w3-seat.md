@@ -15,7 +15,7 @@ so it cannot have spent them under the new limit. The log takes no limit above t
 
 **A second reader** checked this against second losses, grants and a ceiling that is too high, by reading and with the adversaries, and found nothing.
 
-**It came back with format 9,** in which a loss counts in full so that [a lowering holds](../decisions/lowerings-hold.md). An outside test got 1 of 400 on real processes.
+**It came back with format 9,** in which a loss counts in full so that [a lowering holds](../superseded/lowerings-hold.md). An outside test got 1 of 400 on real processes.
 
 **The second fix** keeps that bound, and shrinks the seat. A gate's seat is at most what it has spent of the window, or ten calls (`tuning.EarnedSeat`). So an idle gate's death costs ten calls,
 and a quiet one's no more than it had allowed. `TestADeadGatesSeatDoesNotTakeALoweredLimit` failed first.

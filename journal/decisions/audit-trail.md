@@ -41,3 +41,13 @@ rounds, and a batch of an earlier round is refused.
 
 `--id` had a fault of the same kind: it skipped the first keys of any file. Each batch now carries a digest of the input so far, and the command
 refuses to resume with an input that begins differently.
+
+## What the trail holds
+
+This adds to [the manual](../../docs/api.md).
+
+A record holds every change of one request, and in `replaced` what those replaced. It is listed under every tenant that it touched, and a moved key counts as the new tenant's.
+An import is one record, at the version of its latest batch, which says how many keys it put but not which. Sessions and refused requests are not recorded. Backups include the trail.
+
+It keeps about the newest 1 GiB (three million small records) for each operator's token or OIDC subject, and 64 MiB for each tenant, so no token can push out another's records.
+A record with `recordsDropped` marks the gap. Export the trail if you need more.

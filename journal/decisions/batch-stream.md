@@ -39,3 +39,17 @@ counts of answers varied too much to compare:
 took the same gate to 330 MiB and left its lease alone. But 500 that pipeline flat out took the lease down to 0.78 s,
 although each yields every 32 requests, and some thousands would probably end it. That fails closed. The cure was a few
 event loops in place of a goroutine for each connection: see [http-server.md](http-server.md).
+
+## How a stream ends
+
+This adds to [the manual](../../docs/checks.md).
+
+The port honours deadlines, serves reflection for `grpcurl`, and takes no compressed messages. It answers 415 to anything but gRPC, and 404 to an unknown method.
+
+| The stream ends with | Because |
+|---|---|
+| `UNAVAILABLE` | The gate is stopping. Send what is unanswered to another. |
+| `INVALID_ARGUMENT` | A message is malformed, or a call has over 64 KiB or 256 attributes. |
+| `RESOURCE_EXHAUSTED` | A message is over 1 MiB, or the gate has 1,024 streams, or no room for what this one has queued. |
+| `DEADLINE_EXCEEDED` | Your deadline has passed. |
+| `CANCELLED` | A message took over 10 s to arrive, or no answer was read for as long. |

@@ -105,3 +105,20 @@ A proxy in front should speak HTTP/1.1, since HTTP/1.0 takes a slower path, as u
 A call with over 100 headers and announced trailers gets 431.
 The proxy keeps 1,024 connections of strangers, on which no call with a key has been allowed or held since they opened or got a 401. At `max_connections` it closes a stranger's, or else the least recently used of the tenant with the most.
 See [what a flood can still do](../../docs/threats.md#what-a-flood-can-still-do).
+
+## Connections to the upstream, and memory
+
+This adds to [the manual](../../docs/checks.md).
+
+The upstream gets each call at most once. If it closes a connection just as a call arrives, that call gets 502, so have it keep idle connections for a second or more.
+Some servers take an unread body for the next call, so a call with a body is the last on its connection. A `POST`, `PUT` or `PATCH` of up to 16 KiB is spared that if the upstream offers HTTP/2 over TLS,
+which shows that it is no such server, or if you set `proxy.drains_bodies`. A body that begins like a call always comes with `Connection: close`.
+A proxy in front should speak HTTP/1.1, since HTTP/1.0 takes a slower path.
+
+Calls in progress may take about 1.5 GiB. That is enough for an event stream or a WebSocket, with 4 KiB of headers, on each of 16,384 connections, or for 5,000 to 9,000 long uploads at once.
+Past that, the gate cuts the oldest call of the tenant that holds the most.
+To allow more, raise `max_connections`: each one over 16,384 adds 96 KiB.
+
+Before you let it face the internet, see [what a flood can still do](../../docs/threats.md#what-a-flood-can-still-do), and [how it manages connections](#the-bounds-on-connections).
+
+This proxy and both middlewares remove that header if it is an unreadable Bearer or Basic, or could be taken for a shorter key: a bearer with a space, or Basic with a colon. They also remove other spellings of `key_header`.

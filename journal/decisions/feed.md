@@ -48,3 +48,16 @@ all ten, and each lists it for ten minutes, which is longer than any of these ru
 
 Now a keeper that nobody is asking polls another at most every 2 s for each gate in its last account. Whatever the number of gates, all lists together
 then come to under 2 KB a second; the other 14.7 are pings. The price is that what `status` last heard of a region that is cut off may be older: 40 s with 20 gates there.
+
+## The answer to Enforce
+
+This adds to [the manual](../../docs/api.md).
+
+```json
+{"gates": [{"name": "eu-west/gate-0", "applied": true, "afterMs": 53},
+           {"name": "us-east/gate-0", "afterMs": 2004}],
+ "unaccounted": ["us-east/keeper-0"], "waitedMs": 2004}
+```
+
+A gate without `applied` lacks the version, but refuses calls until it has it. A keeper is `unaccounted` if it could not be asked, had just started, or gave a lease to a gate that never caught up.
+Its gates may be missing from the list, but `Enforce` has then waited the full 2 s, so the answer is still safe. A version that was lost, as in a restore, gets `failed_precondition`.

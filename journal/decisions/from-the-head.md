@@ -56,3 +56,52 @@ Now a socket opens only if a middleware has allowed it, or `isPublic` picks it.
 
 A `_method` in a body passes both middlewares. A body or a stream outlives a revocation unless its handler heeds the signal. Behind Caddy and HAProxy, as behind Traefik before, an API that takes an unread body for the next call runs it.
 Users meet each proxy's own faults again, such as [the hole in an upload](../bugs/t24-hole-in-an-upload.md) that Caddy and Traefik leave when the answer begins early. So the recorder sends them no such upload.
+
+## Guarding a connection in Go
+
+This adds to [the manual](../../docs/checks.md).
+
+```go
+conn, err := upgrader.Upgrade(w, r, nil)
+if err != nil {
+	return
+}
+release := client.Guard(r.Context(), func() { conn.Close() })
+defer release()
+```
+
+In Go, the context is left alone until the answer has begun, since the handler may itself have revoked the key. To hear sooner, as during an upload, use `Guard`. An answer with a `Content-Length` outlasts an expiry and its session.
+
+## Each proxy's own bounds
+
+This adds to [the manual](../../docs/proxies.md).
+
+Each proxy's own bounds and faults stay. These are the ones that you are most likely to meet:
+
+| Proxy | By itself, it | To change that |
+|---|---|---|
+| nginx | Gives 413 to a body of over 1 MB | `client_max_body_size` |
+| nginx, HAProxy | Ends an event stream, or the wait for an answer, after 60 s of silence | `proxy_read_timeout`; `timeout server` |
+| All but Envoy | May lose a part of an upload that the API answers before it has read it | Read it first. Caddy 2.11 also has `enable_full_duplex`. |
+| Caddy 2.6, and HAProxy 2.6 in HTTP/2 | Ends an answer with no length properly, though the API broke it off | Use Caddy 2.11, or give answers a length. |
+| Caddy | Gives an empty 200 to a client that closes its sending half | |
+
+## A method in a body
+
+This adds to [the manual](../../docs/rules.md).
+
+Some APIs also take `_method` from a form or from JSON:
+
+| In front of the API | A `POST` with `_method` in its body |
+|---|---|
+| The gate's proxy | Is decided for that method too. If the body is long or slow, a refusal is a reset, and only the limits on `POST` are charged. |
+| Any other proxy or a middleware, or the gate's proxy if the body is compressed | Is decided as a `POST`. Turn that off in the API, or forbid `POST` on those paths too. |
+
+Only a field of the form or of the outermost JSON object counts, and no mention in a value or a file. A body in a charset that Tollgate cannot read, such as UTF-7 or EBCDIC, is decided for every method.
+
+## Open calls at the gate's proxy
+
+This adds to [the manual](../../docs/checks.md).
+
+**A call that stays open is checked again,** at no charge. A body, a WebSocket, or an answer that has run for half a second ends in a reset once the same call would be refused for anything but quota.
+Only an answer with a `Content-Length` outlasts the expiry of its key, JWT or session. A call that has arrived whole still gets a short answer. A stale gate holds open calls for up to 30 s, and then ends them.

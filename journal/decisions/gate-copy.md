@@ -87,3 +87,15 @@ The download's time is the bytes over the rate of the throttle. The bar of 1.25 
 - Twenty gates at once need twenty times the bytes from their keeper. If its own link is no faster than a gate's, they take twenty times as long. Gates would have to pass parts to each other, checked against the keeper's hashes.
 - On a fast link the gate's own work is the limit. Choosing a key's shard by its id and not by its hash would keep the writes in cache, but would let one tenant's ids fill one shard.
 - At full load the tail's 128 MiB last a few minutes. A gate that is down for longer reads its copy in vain, and then takes a snapshot.
+
+## Looking after the copy
+
+This adds to [the manual](../../docs/config.md).
+
+With `data`, a gate that restarts or crashes reads the policy from its own disk, and fetches only the updates that it missed. Keepers keep 15 minutes of those, or 128 MiB, which in a busy cluster is a few minutes.
+If the copy is too old, damaged, from before a restore or of another cluster, the gate downloads a snapshot instead.
+
+- **Allow 3.5 GB for 40M keys and 5M sessions.** The copy takes 24 bytes a key, 40 a session and a tenth more for updates, and there are two while it is renewed. A gate always leaves 256 MiB free.
+- **Give each gate its own folder,** which only its user can write. The copy holds rules, limits and ids, but no secret. Its checksums find damage, and not tampering.
+- **You may delete the copy, but not the files beside it,** which can hold quota and usage that no keeper has yet.
+- If the disk is full, slow or missing, the gate goes on deciding, logs a warning and tries again later. `tollgate_gate_copy_current` is then 0.

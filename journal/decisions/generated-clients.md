@@ -24,3 +24,14 @@ simpler, but a gate that hangs would then cost some calls a whole timeout after 
 
 **Only some writes are sent twice.** `Apply` and `Undo` have an id. A second `CreateToken` would be told that the name is taken, by a token whose secret nobody has.
 And once one try's outcome is unknown, the whole write's is, whatever a later keeper says: the first may still be on its way.
+
+## When a keeper fails
+
+This adds to [the manual](../../docs/typescript.md).
+
+| Call | When a keeper fails |
+|---|---|
+| A read, `apply`, `undo` or `createKey` | It goes to the next keeper, for up to `timeoutMs` (30,000). A write takes effect once, since the client gives it an `id`. To retry beyond that, give it your own. |
+| Any other write | It goes to the next only if it never left. |
+| `import` and `backup`, which are streams | It begins at a keeper that is current. If that one dies it fails with `Code.Unavailable`, and the next call goes to the next keeper. Give it a `timeoutMs` of its own, or it waits for one that hangs in the middle. The batches of an import that were acknowledged stay saved, whatever the code. If its input throws, the earlier batches are acknowledged first. |
+| `vouch` | It is about one keeper, so it needs a client with one URL. |

@@ -1,5 +1,7 @@
 # Held calls
 
+**This stands only in part.** Holding a call stands, and [a call's way](a-calls-way.md) says how it is done now. What this page says of holders, brokers and their figures is of the second design of quota, whose code is last at e73d2632.
+
 **Stands.** A call that would be refused is held if its limit has `waitMs`, or if it lacks only the earlier window at an edge.
 It is charged nothing meanwhile, and each try decides it from the start. Holders and brokers are told how many calls are held, and fetch for those with no forecast.
 
@@ -87,7 +89,7 @@ An exact count would need every gate's spending of every second in one place.
 
 ## Calls at a window's edge
 
-This adds to [the manual](../../docs/limits.md), and is true of 0.2.0.
+This was true of 0.2.0.
 
 Within 25 ms of a window's edge (`clock_tolerance`), a gate cannot know which side it is on, so it charges
 both windows. That takes up to 5% of a limit by the second, and 0.1% of one by the minute. If only the old window
@@ -96,13 +98,13 @@ It does not hold the calls of a tenant that keeps using up its windows: one that
 
 ## What a wait lets through
 
-This adds to [the manual](../../docs/limits.md), and is true of 0.2.0.
+This was true of 0.2.0.
 
 With a wait of 800 ms, a tenant can send a whole window's limit at once in one region, or 90% of it spread over several, even as a new tenant's first burst. Of a bucket, 90% of its burst passes in one region. If that is under three seconds' refill, [a little less passes as a second ends](../bugs/wait-passes-half.md). Spread over several, such a burst can lose about 1% of its calls.
 
 ## How exact the count of refusals is
 
-This adds to [the manual](../../docs/limits.md), and is true of 0.2.0.
+This was true of 0.2.0.
 
 If a limit has refused calls with room since midnight UTC, `tollgate quota` says how many. `tollgate why` and the console show that too. Each gate's count starts afresh when it restarts.
 It is an estimate, since a gate learns late what others have spent of a window of seconds. For a tenant that is always over a limit of 100 a second, it wrongly includes about 5% of the calls that get `share_empty`, and for 25 a second, 40%.

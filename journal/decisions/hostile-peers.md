@@ -1,5 +1,7 @@
 # A forged message may spoil quota, and may not stop a gate
 
+**This stands only in part.** [Another page](stolen-banks.md) has the bounds on banks. What this page says of gates' messages is of the second design of quota, whose code is last at e73d2632.
+
 **The decision, which stands.** A gate treats another gate's message as hostile input. Its figures are cut down to the limit,
 every loop that reads them has a count, and a frame holds at most 256 messages. In case that is not enough, the feed
 no longer depends on quota: it waits for the holder only while its lease allows. A gate that is stuck all the same fails `/livez`.

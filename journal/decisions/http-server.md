@@ -181,3 +181,19 @@ This adds to [the manual](../../docs/checks.md), and is true of 0.2.0.
 
 A request gets 400 if it repeats one of a check's headers, other than `X-Forwarded-For`. It also gets 400, and its connection is closed, if it has over 16 KiB of headers or of body, or could be read in two ways:
 a bare LF, a folded header, no `Host` or two, two lengths, a coding other than plain `chunked`, or a target that does not begin with `/`. HTTP/1.0 gets one request a connection. A pipelined request that waits holds up those behind it.
+
+## The facts of a call that get 400
+
+This adds to [the manual](../../docs/rules.md).
+
+Besides such paths, a call gets 400 if:
+
+| | |
+|---|---|
+| its key | is longer than 256 bytes, or is not printable UTF-8 (spaces are printable; tabs are not) |
+| its method | is missing, or is not one of the nine above, in upper case |
+| its address | is missing, or is not an IPv4 or IPv6 address, with no zone or leading zeros (a port in `X-Forwarded-For` is dropped) |
+| its amount | is not decimal digits, with an optional `-`, that fit in 64 signed bits |
+| its attributes | are more than 32, or two have one name in any case |
+| an attribute's name | is not 1 to 64 letters, digits and `. - _` |
+| an attribute's value | is longer than 1,024 bytes, or is not printable UTF-8 |

@@ -49,3 +49,23 @@ This adds to [the manual](../../docs/api.md), and is true of 0.2.0.
 
 An import overwrites a key that exists, tenant and all. With `compare`, a batch that would take another tenant's key fails, and `changed` counts the keys whose scopes or expiry were replaced.
 To check that a resumed import skips the same keys, send a `digest` of the input so far with each batch, and compare the one that comes back.
+
+## Where an import stops
+
+This adds to [the manual](../../docs/cli.md).
+
+The import stops, and names the line, at any of these:
+
+| It finds | What to do |
+|---|---|
+| A key of under 16 characters, or text that looks like a heading, a row, a note or a masked key | Delete the line. If your keys really look so, or may have `...` in them, add `--allow-weak-keys`. `NULL`, `api_key` and the like are refused even then. |
+| A key that another tenant has | Delete the line, or add `--allow-moves` to move the key. |
+| A key that an earlier line gave differently | Delete one of the two. To find these, the command takes about 60 MB of memory for each million keys. |
+| A column that is not listed above, or no key at all | Rename the column or leave it out. Check the export. |
+| An expiry such as `0` or `01/02/2030`, which has two readings | Write `never`, `now`, or the year first. |
+
+Keys before that point may have been saved. The command says how many, and exits with 1 or 2. Run it again on the same input, and it resumes.
+To resume after you have mended the file, give both runs the same `--id`. Two imports of different keys cannot share an `--id` while either is unfinished: the second is rejected.
+
+Once an import has finished, running it again puts every key again. It warns of keys whose scopes or expiry it replaced, and of keys that were revoked before, which stay revoked.
+If an answer was lost, or the run resumes another, it says for how many keys it cannot tell.

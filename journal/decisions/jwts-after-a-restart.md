@@ -28,3 +28,11 @@ The empty gate's load is two thirds of 50,000 and 300,000, for two verifying cor
 - **The whole result,** with a digest of every issuer that has its `iss`. If any of those has changed, or the release has, the token is verified again. Expiry and revocations are tested at each call, as ever.
 
 A saved token still steps aside once, and takes no turn. So the path of a remembered token is unchanged.
+
+## What new tokens cost
+
+This adds to [the manual](../../docs/callers.md).
+
+New tokens, forged ones included, are verified apart from other calls, at 5,000 to 10,000 a second on each core. They get a quarter of the gate's cores, or three quarters while most prove good. Callers' addresses take turns, and all requests for sessions count as one address. Past that capacity a call with a new token gets 503 `overloaded`, and all other calls go on.
+
+A gate that stops cleanly leaves what it has verified in its `data` folder, in about 250 bytes for each token: a hash, the subject, the tenant and the scopes. It verifies them again only if their issuer or the release has changed. [The journal](jwts-after-a-restart.md) has the figures.

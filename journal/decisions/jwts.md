@@ -82,3 +82,14 @@ An anonymous call is one with no credential at all. On the stream, an absent key
 and took any answer but `key_unknown` for the caller's. With an anonymous tenant the Go client would have allowed a wrong key, and the TypeScript one refused a right one, so they now mark that call too. Older clients must be upgraded first.
 
 Before rules could see the plan, `principal has plan` was valid, and false. A keeper marks each rule that names the plan, which also keeps it out of a cluster in format 8, and a rule without the mark is compiled as it was.
+
+## Rare cases of keys and revocations
+
+This adds to [the manual](../../docs/callers.md).
+
+- **A cache that is out of date** cannot bring a withdrawn key back. A set that brings back a key, or that no keeper saw replace the present one, is saved only once most keepers see it, and until then `issuer list` says so. If most cannot reach the address, delete the issuer and put it again.
+- **A signing key that cannot be used,** such as one for another algorithm, is named in `issuer list`. With `--jwks` you get a warning, and only the usable public keys are saved. A set with any private key is refused.
+- **A new address** starts with no keys, so tokens get 401 until a keeper has fetched them, usually for under a second. If you `undo` a change of address while the former one fails, its keys come back after 2 s, and a warning names them. A deleted issuer's keys never do.
+- **A set with no usable key** withdraws them all, once most keepers see it.
+- It also holds at other issuers with the same `iss`, even later ones. It spares only the signing keys that another provider has at that moment, which is an issuer that shares no key, address or tenant with this one. An edit that changes an issuer spares none, and nor does the rest of one that has spared a few thousand.
+- Keepers see no tokens, so they cannot tell a mistyped `jti` or subject from a real one. The command rejects a whole token, a hidden character, and another issuer's subject such as `partner/carol`.

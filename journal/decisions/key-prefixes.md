@@ -16,3 +16,14 @@ None of these has a figure. They were weighed by argument.
 | Where it is kept | In the hint, as `sk_live_a1b2`. No stored field is added, lists show it, and a rotation reads it. That bounds it to 12 bytes. | A field of the tenant. No key could then get the wrong prefix, but the command and both clients would need a read, a round trip between regions, before each key. |
 
 So nothing stops an operator from giving a live tenant a key that says `sk_test_`. The recipe says that an API must go by the tenant.
+
+## The form of keys and tokens
+
+This adds to [the manual](../../docs/rules.md).
+
+Both end in a checksum: the CRC-32 (IEEE) of all the text before it, as 8 hex digits.
+
+- A generated key is `tg_`, a hash of its tenant as 8 hex digits, `_`, 26 random letters and digits, and the checksum.
+  A prefix of your own, such as `sk_live_`, may come before all that, and is not under the checksum. Gates do not require this form, so imported keys work too.
+- A session's token is `tgs_`, a 16-byte secret in hex, the version that saved the session as 16 hex digits, and the
+  checksum. The session's id is the first 16 bytes of the SHA-256 of the secret's 16 bytes. Clients should treat the token as opaque.

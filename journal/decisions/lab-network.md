@@ -46,3 +46,21 @@ trials no surviving gate gave any answer but an allow.
 | From the fault to an acknowledged change, the leader lost | 1.2 to 1.4 s | 1.7 to 2.2 s |
 | The same, the leader spared | 0.15 to 0.33 s | 0.3 to 0.6 s |
 | From the heal or restart until every gate decides | 0.3 to 0.85 s | 0.6 to 1.3 s |
+
+## Faults to rehearse
+
+This adds to [the manual](../../docs/runbook.md).
+
+| To rehearse | Cause | Mend |
+|---|---|---|
+| A stale region, or a revocation during a cut | `cut eu-west` | `heal eu-west` |
+| A dead region, or its quota (put a daily limit first) | `kill ap-south` | `start ap-south` |
+| Retiring a region | `retire ap-east`, perhaps after `kill ap-east` | [Add it again](../../docs/runbook.md#adding-a-region) |
+| A lost disk | `wipe us-west/keeper-0` | `start us-west/keeper-0` |
+| A power cut | `kill all` | `start` three regions, and vouch |
+| A restore | `stop all` after a backup, and move `.tollgate/lab/*/keeper-0/data` aside | Restore with one of their `config.yaml`, `start all`, and replay |
+| A wrong clock | `skew eu-west 30s` | `skew eu-west 0s` |
+| Log time is held, or if you confirm it, ahead | `skew all 720h` | `skew all 0s` |
+| Log time has leapt | `kill all`, `skew all 168h` | `start all` |
+
+For a standby, start with `tollgate-lab up --keepers 2`. For the clocks, start with `tollgate-lab up --clocks`.

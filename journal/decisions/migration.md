@@ -46,7 +46,28 @@ Each run rolled five keepers and ten gates forward, back and forward again, one 
 | `recorder -faults upgrade -seed 2`, which goes all the way back | fcae60df | 874,079 | 261 checks held, among them every one on overspending, bills and calls through proxies. 18 did not. |
 
 Eleven of those 18 are bounds on time, which saturated cores break. Six are about clients that send no version token, and so can meet a gate that is a few versions behind.
-The last was [a bug of c367350c that format 9 mends](closed-accounts.md). In format 8, 48 answers said `limit_reached` at 164 of 200, in a window of ten minutes. That limit had been replaced by one of an hour 54 s before the window,
+The last was [a bug of c367350c that format 9 mends](../superseded/closed-accounts.md). In format 8, 48 answers said `limit_reached` at 164 of 200, in a window of ten minutes. That limit had been replaced by one of an hour 54 s before the window,
 and came back just after both of one region's gates had been restarted. In the simulation those steps allow 160 of 200 at c367350c, and 200 in format 9.
 
 An earlier run of the recorder had no configs for its proxies, by our mistake, so every call through them failed. It did not show the early `limit_reached`.
+
+## The steps from formats 4 to 7
+
+This adds to [the manual](../../docs/upgrades.md).
+
+Have your last proxy set `X-Forwarded-Host` and not append to it, since gates refuse [most lists of hosts](../../docs/checks.md#a-check). Then take [the steps above](../../docs/upgrades.md#from-010-020-or-030), with these changes:
+
+- From format 4, restart each keeper in turn once the gates have stopped, and wait until it is `current`. Run `sync` after the stop.
+- Run `tollgate migrate` on **one** voter that was `current`. It needs room for a second copy of the state, and prints a version, such as `5120-9007-3fa85f64c1d2`.
+- On every other keeper, run it with `--follow VERSION`. That fails if the keeper knows of a change or of spending that the first one lacks. Then start nothing, and do as it says.
+
+If it cannot be known what a window has spent, it stays closed, and `migrate` says how many those are. For windows of an hour or more you can run `tollgate limit reopen --all`, which may overspend them.
+
+| A window that is open at the stop | Afterwards |
+|---|---|
+| An hour or more, from format 6 or 7 | It goes on with what it had left, unless a gate was still running when the keepers stopped. |
+| An hour or more, from format 5 | It stays closed, because that format never stored what was spent. |
+| An hour or more, from format 4 | It goes on with what it had left, less at most a fourteenth of the limit, or 5 calls of a small one. |
+| Shorter | It stays closed until it ends, and a token bucket counts as empty at the stop. |
+
+A window that begins over ten seconds after the stop is whole.

@@ -47,5 +47,5 @@ Leaving TLS unset exposes nothing by accident: a node does not listen beyond loo
 | `--promises-only` | A run can pass on a small or busy machine. | A missed bar should fail a run. | The run is short, or [compares commits](../measurements/benchmarks.md). |
 | `--clocks` | One machine can test wrong clocks. | The shipped program cannot fake its clock, and the copy that can needs Go and the source. | You will step a clock. |
 | A scenario's `stay` | A harmed gate goes on being asked and judged. | Real clients move to another gate. | You test what such a gate answers. |
-| A shape's `retry` | It shows what a client that obeys `Retry-After` gets. In [one fault](long-windows.md), a burst of 1,000 got 415 of its 800 retries. | The load would depend on the gates' answers. | You measure such a client. |
+| A shape's `retry` | It shows what a client that obeys `Retry-After` gets. In [one fault](../superseded/long-windows.md), a burst of 1,000 got 415 of its 800 retries. | The load would depend on the gates' answers. | You measure such a client. |
 | `TOLLGATE_KNOWN_BUGS=fail` | A known bug's test fails with its own output. | Open bugs would fail the suite. | You are fixing one. |

@@ -25,3 +25,13 @@ The allowance is not divided among tenants, since all that one can take from ano
 Protobuf refuses a string that is not UTF-8, so one caller's path could have cost a whole batch. Such bytes are replaced.
 
 The test's receiver is the Collector's own `otlpreceiver`, built from `tools/otlpsink`. That is a module apart, so the product does not depend on the Collector.
+
+## Where a check's traceparent comes from
+
+This adds to [the manual](../../docs/opentelemetry.md).
+
+| The check comes by | Its `traceparent` is |
+|---|---|
+| `/v1/check`, or Envoy's `ext_authz` | The header of the call being checked, if the proxy passes it on. |
+| The gate's own reverse proxy | The call's header. It goes on to the API unchanged, so the API's span is a sibling of the gate's. |
+| The batch stream | `CheckCall.traceparent`. In the Go client that is `Call.Traceparent`, which the middleware takes from the request. |

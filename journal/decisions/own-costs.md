@@ -1,5 +1,7 @@
 # Calls with their own costs, and limits by pattern
 
+**This stands only in part.** Costs and patterns stand. What this page says of gathering units for a large call is of the second design of quota, whose code is last at e73d2632.
+
 **The decision, which stands.** A limit with `costFromCall` has an account of single units, and a call of 500 counts as 500 calls in its demand. What differs is that such a call needs
 all of its units in one place, so waits, holds and retries say what they cost. None of that bears on the bound, which needs only the debit. The code is in `quota/grant/dear.go`, and the tests in `quota/costs_test.go`.
 
@@ -91,6 +93,6 @@ A whole decision took about 400 ns there with one plain limit, 1,350 with 32 pat
 
 ## Uneven costs
 
-This adds to [the manual](../../docs/limits.md), and is true of 0.2.0.
+This was true of 0.2.0.
 
 With no wait, very uneven costs and 60% use, a window of a second passed 93 to 98% of the units at the first try in our simulation. Buckets and longer windows passed about 98 to 100%.

@@ -4,7 +4,7 @@
 takes them once a millisecond, and answers all that it read with one write. It stops if the caller's rate then falls. The reader
 decides the calls itself, Envoy's too, and hands off only those that must wait. Our gRPC server and package `socket` stay.
 
-A pause now [ends with a message](turns.md), and not at a fixed time. For a while the batch stream was [not paced](loans.md#figures). It [is again](../measurements/where-the-cpu-went.md), and a gRPC reader now pauses on a timer of the kernel's, which is exact.
+A pause now [ends with a message](turns.md), and not at a fixed time. For a while the batch stream was [not paced](../superseded/loans.md#figures). It [is again](../measurements/where-the-cpu-went.md), and a gRPC reader now pauses on a timer of the kernel's, which is exact.
 
 **The problem.** At 1M calls a second on the stream, deciding was 54% of a gate. Half of the messages went to helper goroutines, and every message
 cost a wake-up, a read and a write. Envoy's calls had a goroutine and a generated response each, and deciding was 9% of their cost.

@@ -1,5 +1,7 @@
 # Plans
 
+**This stands only in part.** Slots stand, and [the book](book.md) says how an edit reaches accounts now. What this page says of the ledger and its times is of the second design of quota, whose code is last at e73d2632.
+
 **Decision.** Each limit of a plan is a *slot*, and each tenant on the plan has an account that follows the slot. An edit is saved and
 fed as the slot alone, and every node edits the accounts in its own memory. The accounts of a new limit are made in batches before
 the edit, and those of a removed one are retired afterwards. It stands.
@@ -72,7 +74,7 @@ and a file that silently took a tenant off its plan would leave it with no limit
 
 ## How long an edit takes
 
-This adds to [the manual](../../docs/limits.md), and is true of 0.2.0.
+This was true of 0.2.0.
 
 Editing or removing a plan's limit is as quick as any other change. If its tenants have over a million limits from it in all, the next large edit waits up to 3 s. Adding a limit, or changing its window, takes longer to be acknowledged, because
 each tenant is first given a counter for it: about 4 s for 40,000 tenants, and 8 s for 120,000. No answer changes meanwhile, and revocations

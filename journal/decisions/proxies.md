@@ -22,3 +22,20 @@ copy with `vars_regexp … .` and then `not vars … ""` both failed, as either 
 
 **`Connection`.** Caddy drops the headers that a client lists there, and does so after ours are set. So
 the config reduces it to `upgrade` or nothing first.
+
+## What stops each attempt
+
+This adds to [the manual](../../docs/proxies.md).
+
+| Attempt | What stops it |
+|---|---|
+| Claim an address, a scheme, a method or a path, in `X-Forwarded-*`, `Forwarded`, `X-Real-Ip`, `X-HTTP-Method-Override`, `X-Original-URL` or their like | The proxy overwrites or removes them. |
+| Supply `Tollgate-Amount`, `Tollgate-Cost` or `Tollgate-Attr-*` | The gate does not get them. |
+| Claim a tenant or a session, also as `Tollgate_Tenant` | The proxy removes the client's, and those of the first row, with any sign for a hyphen. |
+| Claim a tenant in a trailer | The proxy drops trailers, or refuses the call. |
+| Have our headers dropped by naming them in `Connection` | The proxy does not pass that list on. |
+| Reach `/admin` as `//admin`, `/x/../admin`, `/admin;x` or `/%2561dmin` | The gate gets the URI as it came, and [refuses an ambiguous path](../../docs/rules.md). |
+| Reach a host as `admin.example,shop.example` or `[admin.example]:80` | The gate refuses it. So do nginx, Caddy and HAProxy. |
+| Tunnel with `CONNECT` or `Upgrade: h2c` | `CONNECT` is refused whatever the rules say. The only upgrade is a `GET`'s, to WebSocket. |
+| Send the API a body with no key, as a preflight | It gets 413. nginx drops a body of one byte. |
+| Send two keys | nginx or the gate refuses it. |

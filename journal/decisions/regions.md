@@ -1,5 +1,7 @@
 # Regions come and go
 
+**This stands only in part.** Weights and retiring stand, and [another page](operating-banks.md) says how banks do them. What this page says of rosters and hand-overs is of the second design of quota, whose code is last at e73d2632.
+
 **The decision, which stands.** A region's weight is a part of the roster, and for long windows of a short history. Retiring takes the vote first, and then has the region's gates stop as on SIGTERM.
 It never takes a unit from anybody, so it needs no new argument for the bound.
 
@@ -78,6 +80,6 @@ It [also asks](../../lab/verify/README.md#which-429-is-right) whether the region
 
 - A gate's latest calls could count twice (history 6371). [That is fixed](../bugs/counted-twice-on-return.md).
 - **The judge is stricter than the docs about quick lowerings** (history 4464). A limit went from 2,500 to 100, 1,000 and 100 in one millisecond, and a region died 0.2 s later, having settled only some of those edits.
-  Its loss counted under 2,500, which is [the price of a lowering](lowerings-hold.md). The judge expects the last settled limit. We left it so, since the same rule judges every other history.
+  Its loss counted under 2,500, which is [the price of a lowering](../superseded/lowerings-hold.md). The judge expects the last settled limit. We left it so, since the same rule judges every other history.
 - A keeper that was cut off when it was removed [hears of it only when the cut heals](../bugs/removed-in-a-cut.md).
 - Kubernetes starts a retired region's gates again each time that they exit, until the chart is uninstalled.

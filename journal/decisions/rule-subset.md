@@ -62,3 +62,22 @@ refused comparison becomes an error, which for a `forbid` denies the calls that 
   altogether, and the fuzzer found in three seconds that `false && nonsense` was then accepted. Names and literals are checked everywhere.
 - Linear is not the same as cheap. 4,000 minus signs took 30 times their `Cost`, all of it in growing the stack. Runs of operators are now bounded like brackets.
 - `principal == Key::"nobody"` can never be true, and folding it to `false` would have hidden a missing guard in the rest of the rule.
+
+## What is left out of Cedar
+
+This adds to [the manual](../../docs/rules.md).
+
+Every gate reads every tenant's rules, so Tollgate takes only the part of Cedar whose cost it can bound. It leaves out:
+
+| Refused | Write instead |
+|---|---|
+| Records, `{a: 1}`, and `context` as a value | One comparison for each fact |
+| A set whose members are sets, sums or `if`s | A set of literals and facts, or comparisons joined by `\|\|` |
+| `decimal`, `datetime` and `duration` | No fact has these types. Give amounts as whole numbers, and let keys expire. |
+| A computed tag name, `hasTag(resource.path)` | A literal name |
+| An attribute of a named entity, `Key::"…".scopes` | `principal.scopes` |
+| `\x2a` or `\u{2a}` in a pattern, on which implementations of Cedar disagree | `*` for any text, `\*` for a star |
+| A comparison of many values with many others, such as two long sets or two long chains of `if` | A set and a fact, with the `if` outside |
+
+Builds from before the first release accepted these, and a rule that they saved stays. Where a call reaches the refused part, that rule fails with an error: a
+`forbid` denies the call, and a `permit` is skipped. **Before you upgrade, run the new release's `tollgate rule check`,** which lists such rules.

@@ -54,3 +54,14 @@ This adds to [the manual](../../docs/checks.md), and is true of 0.2.0.
 - **429 `limit_reached`.** At each gate a tenant may start `sessions_per_second`, a second's worth at once. Of sessions that last over an hour, it may hold an hour's worth, which is 3.6M by default.
   Once the cluster holds half of `max_sessions`, both allowances shrink with the room that is left. A session counts for up to two minutes after it expires, and a start counts twice if the gate had to resend it.
 - **503 `overloaded`.** Too many of the tenant's requests are waiting, the keepers have more sessions than they can apply, or no keeper confirmed the change within 5 s. Trying again is safe: a session whose token nobody got expires, and a second end gets `session_invalid`.
+
+## Refusals, and proxies that cannot repeat a body
+
+This adds to [the manual](../../docs/checks.md).
+
+Either request can be refused like a check, and in two more ways, which `detail` explains:
+
+- **429 `limit_reached`** means that the tenant has passed `sessions_per_second` at this gate, or holds [too many long sessions](#when-a-session-is-refused). Both allowances shrink once the cluster holds half of `max_sessions`.
+- **503 `overloaded`** means that too many requests are waiting, or that no keeper confirmed the change within 5 s. Trying again is safe: a session whose token nobody got expires, and a second end gets `session_invalid`.
+
+A proxy that cannot send a body twice may send `GET /v1/sessions`, with the method in `X-Forwarded-Method` and the body in `Tollgate-Forwarded-Body`.

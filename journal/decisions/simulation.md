@@ -1,7 +1,7 @@
 # Aiming the simulation
 
 **Decision, which stands.** Besides random faults, the simulation follows *plots*, which aim each fault at the moment when it can do most harm. We show that it can fail by taking one rule of safety at a time out of the code.
-The part on escrow is about [the first design of quota](../superseded/escrow.md), and [quota-safety](quota-safety.md) does the same for the second.
+The part on escrow is about [the first design of quota](../superseded/escrow.md), and [quota-safety](../superseded/quota-safety.md) does the same for the second.
 
 **Problem.** `lab/sim` passed 102,000 seeds of random faults. That says little until the simulation
 is shown to fail, so we took one rule at a time out of the replica. Six such mutants passed 4,000
@@ -49,7 +49,7 @@ since the proof should not rest on how writes happen to be grouped.
 
 ## Mutants of escrow
 
-This section is about quota's first design. [quota-safety](quota-safety.md) has the second's.
+This section is about quota's first design. [quota-safety](../superseded/quota-safety.md) has the second's.
 
 | Mutant | Caught |
 |---|---|

@@ -101,3 +101,56 @@ An ordinary client meets none of these.
 | Connections of all but admins | 2,048 a keeper. Then the caller with the most loses its idlest. |
 
 A flood slows whatever shares its connection. **Do not let a proxy carry operators' and tenants' requests on one HTTP/2 connection.**
+
+## Rotations, and the proof of a new key
+
+This adds to [the manual](../../docs/api.md).
+
+- `GetKey` lists the inherited ids in `inheritsFrom`. A key can inherit 16, and keeps them if it is put or imported again.
+- If nothing named the old key when it was rotated, a later rule or limit on it applies to the old key alone.
+- If an operator moves the old key to another tenant, the keys that replaced it no longer stand for it.
+
+A tenant that learns any other key's id before the key is put can spoil it, by putting and revoking that id. Whoever then puts the key is warned, and must make another.
+To prevent that, make the token with `provesKeys` (`--prove-keys`). It must then send each new key's whole SHA-256 as `sha256`, as `tollgate key create` does. If it lied, an operator's `putKey` for another tenant with the true `sha256` voids the revocation. If it did not lie, gates go on refusing the key, whatever the operator sends. An id does not tell which it was, so such a key shows as `maybeRevoked`. To settle that, send `sha256` with `GetKey` or `Explain`, or give `key show` or `explain` the key itself.
+The key's old sessions stay ended. No keeper can check that hash, so a key that goes back to the tenant which revoked it is revoked again.
+
+## The usual bounds on requests
+
+This adds to [the manual](../../docs/api.md).
+
+### The size of one request
+
+**Send a large load in parts of a few thousand changes,** as `tollgate apply` does. [Rules](../../docs/rules.md#valid-changes) has the bounds on what one tenant may hold.
+
+One `Apply` may hold 20,000 changes and 3 MiB. At most 1,000 of those may be expiries, rotations, or a tenant token's changes of keys, since each reads the disk.
+It may also take only half a second of a node's work, which is about 11,000 ordinary rules or 16,000 limits.
+
+### Revoking unknown ids
+
+Gates keep every revoked id for ever, so each token may revoke 250,000 ids that name no key. Past that it gets 400, though a request of which half are real keys is taken up to 500,000.
+`Status` has the total, as `unknownRevocations`. Revoking an id again changes nothing.
+
+### How much a tenant's tokens may write
+
+At each keeper, a tenant's tokens may together send 32 requests a second, and 250 small revocations besides. They may write 500 keys and about 60 KiB of rules a second, or about twice that at once.
+Faster writes wait, and then get `unavailable`.
+
+They may add 100,000 keys in all, and 1 MiB of distinct sets of scopes. Past that, a new key or set gets 400. Creating a token for the tenant resets the count, and what an admin adds is not counted.
+
+### Bounds on requests and connections
+
+A request may be 16 MiB for an admin, 2 MiB for `ROLE_REVOKE` and `ROLE_ON_CALL`, and otherwise 1 MiB, uncompressed. One caller may have 1,024 edits in progress, and as many other requests.
+A keeper holds 2,048 connections, apart from admins'.
+
+A flood slows whatever shares its connection. **Do not let a proxy carry operators' and tenants' requests on one HTTP/2 connection.**
+
+## Rules that a tenant can get round
+
+This adds to [the manual](../../docs/api.md).
+
+| You wrote | The tenant can | So instead |
+|---|---|---|
+| A limit or a forbid that names a key | Create another key | Apply it to the whole tenant |
+| A forbid on keys with some scope, or an expiry | Create a key without it, or move the expiry | Forbid `unless` the key has a reserved scope; revoke |
+| No permit, with `allowByDefault` off | Write a permit | Write a forbid, which beats every permit |
+| A rule that exempts one key | Rotate it into several, which outlive its revocation | Exempt a reserved scope |

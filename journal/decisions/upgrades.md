@@ -52,7 +52,7 @@ Then it raises the format and uses the new kind of change. On a machine that was
 
 - All eight promises held, over 248,133 decisions.
 - None of 124,000 calls through the Go client failed. Their tenant had limits for a second, a minute and a day.
-- **It misses the two bars that it shares with `rolling-restart.yaml`,** for the reason in [quota-joining](quota-joining.md): a gate that starts answers `stale` for
+- **It misses the two bars that it shares with `rolling-restart.yaml`,** for the reason in [quota-joining](../superseded/quota-joining.md): a gate that starts answers `stale` for
   2.9 s, and the bars excuse 2. `stale_up` was 806 against 0, and `first_time_up` 99.70% against 99.9.
 
 Its first bar for "no call fails" was `late = 0`, which measured 1.04%. Of those 2,613 calls, 2,606 were `stale` answers to the generator's probes of

@@ -79,3 +79,24 @@ The check forgives every gate's last minute when any keeper crashes, since the r
 At first a keeper synced only the files that it wrote itself, since a copy can be fetched again and a sync may make the log wait for the disk. [The fourth audit](../audits/audit-4.md) showed two faults in that.
 A merged file of last uses replaced the keeper's own synced version, so a power cut in all regions could destroy every version. And while a damaged file was set aside, a bill could leave it out.
 Every file is now synced. A keeper that has set a file aside also gives no bill until it has again copied what a majority of regions has. We have not measured what the extra syncs cost the log.
+
+## Rare cases of bills and last uses
+
+This adds to [the manual](../../docs/usage.md).
+
+A gate that stops or is killed needs no write-off, if either of these shows that its process has ended:
+
+- **A keeper of its region saw it die.** That needs a direct connection, with no proxy or address translation, that passes TCP's urgent data. If the gate was over 15 s behind, it must also start again under its name.
+- **It starts again with its name and its `data` folder.** After a clean stop, any copy of the folder will do. After a crash, it must be the same folder, with no reboot between.
+
+While no keeper takes its counts, a gate keeps 64 MiB of them and then a million more rows, each a tenant's hour. Beyond that it drops counts.
+`tollgate_gate_usage_unreported_seconds` and the alert `TollgateUsageNotReported` show the wait. A keeper takes 128 MiB a day of late counts from one certificate, and the gate keeps the rest.
+
+"Unknown" means that a use may be missing: the keeper may lack a file of last uses, or a gate has been silent for a minute. It lasts for good if, since the key was made, every copy of such a file was lost, or a gate has crashed or stopped with no keeper in reach.
+Keepers pass new uses to each other at once, while under a million wait to be saved, and a keeper that starts fetches those that wait at the others. The one that takes them from a gate also writes them to `uses-taken.*` files, so they outlast a crash of every keeper. If a keeper crashes, running gates report that day's again.
+A stopping keeper hands its unsaved uses to another, and leaves them in `pending-key-uses` and a copy. If it cannot write or read those, it says "unknown", though other keepers may not. To accept that loss, stop it and delete its `keys.*.damaged` files.
+
+At each start a keeper checks its files and copies what it lacks, at 8 MB a second. Meanwhile it votes, but shows as `copying`, fails `/readyz` and cannot be promoted.
+A dead region holds that up only if it alone has some file, until it returns or is written off. After a restore, an absent keeper keeps the others `copying` though they are ready. **Wait for `current` before you touch a disk.**
+
+- **A clean stop loses nothing.** With no keeper in reach, a gate leaves its counts in its `data` folder. If it has none, or cannot write there, it leaves them in `$TMPDIR/tollgate-usage-UID` for its next start under that name. The systemd unit keeps that folder until a reboot. Under the chart, mount a volume that outlasts the pod at `/tmp`, with `gate.extraVolumes` and `gate.extraVolumeMounts`. If that fails too, it logs that they are lost.

@@ -57,3 +57,28 @@ The reverse depends only on the edit and on what it replaced, never on the prese
 ## Not built
 
 `no_rule` has no rule to name. `why` names the last edit of the tenant's rules and says no more than that, because only the call itself could show which rule used to permit it.
+
+## What each reason shows
+
+This adds to [the manual](../../docs/why.md).
+
+| Reason | What it shows | The change that it names |
+|---|---|---|
+| `rule` | The rule's text | The one that put that text |
+| `no_rule` | | The one that turned `allowByDefault` off, and the last edit of rules before the call. That edit may be innocent, since the id does not hold the call. |
+| `tenant_suspended` | | The suspension |
+| `limit_reached`, `share_empty` | The limits that refused (up to four), and their plan | The one that set each limit, and the one that put the tenant on the plan |
+| `key_revoked`, `key_expired` | The expiry | The revocation, or the one that set the expiry |
+| `key_unknown` | The key's id, that the call had none, or why a JWT was not accepted | The one that put the key later, if any did |
+| `session_invalid`, `version_lost` | The key | |
+
+## Edits that cannot be undone
+
+This adds to [the manual](../../docs/why.md).
+
+An admin may undo any edit, and a tenant's token only those that its tenant's tokens made. These cannot be undone:
+
+- An import, a token, or a change of members.
+- An operator's edit that has a `putKey` after its first 100 changes.
+- An edit in which a key that already existed `replaces` another, and so inherits rules or limits. A key never sheds those.
+- An edit whose reverse is [too large](../../docs/api.md#limits-on-requests) for one request. `--dry-run --json` prints its changes, to send in parts.

@@ -255,7 +255,7 @@ bin/tollgate-lab run plans --duration 40s --warm-up 20s --promises-only --data /
 The host grew busier during the last three runs, and the floor rose with it. Even so, all six runs miss [the lab's bars on p99.9](../../lab/scenario/README.md#figures), which follow the floor, both warm and whole.
 The closest was the first run of e77b1c6, with 5.98 ms against a bar of 5.65 when warm, and 16.8 against 15.3 for the whole run.
 
-Between the two commits, gates began to [borrow units from each other](../decisions/loans.md), and usage and other features were added. The tail of the whole run was shorter in each pair of runs, but the warm tail
+Between the two commits, gates began to [borrow units from each other](../superseded/loans.md), and usage and other features were added. The tail of the whole run was shorter in each pair of runs, but the warm tail
 shows no clear change. The median of decisions a CPU-second fell by 4 to 5%. In the last run of 320b781, gates shed 30,722 calls as `overloaded`, which is why its p99.9 is late.
 At e77b1c6 a gate used 1.9 GiB of memory and a keeper 1.3.
 

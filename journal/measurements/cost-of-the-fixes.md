@@ -69,7 +69,7 @@ With 1M keys, 100,000 sessions and 1M calls a second, the fixes up to 82b4e31 co
 
 ## What tenants over their limit get
 
-**The rules that move units do not cause the fall, and [the fix of V2](../bugs/loosened-limits.md) does not win it back.** We played one in 16 of the tenants of `plans` in virtual time, with [the lab's spikes](../decisions/over-the-limit.md), on the same 15 seeds.
+**The rules that move units do not cause the fall, and [the fix of V2](../bugs/loosened-limits.md) does not win it back.** We played one in 16 of the tenants of `plans` in virtual time, with [the lab's spikes](../superseded/over-the-limit.md), on the same 15 seeds.
 
 | In virtual time | Share of an exceeded limit, % |
 |---|---|

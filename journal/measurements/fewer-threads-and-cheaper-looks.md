@@ -18,5 +18,5 @@ No run had a wrong or `stale` answer. The first pair was meant as a warm-up, and
 
 The three pairs give 1.95, 1.88 and 1.65. Against the one timed run of c367350c that counts, which was also its most disturbed, the median is 1.95.
 
-The gain since [the last sitting](homes-and-first-speed-work.md) is from [fewer threads and huge pages](../decisions/gates-waking.md) and [cheaper trading](../decisions/trading-again.md). Those pages measure each alone.
+The gain since [the last sitting](homes-and-first-speed-work.md) is from [fewer threads and huge pages](../decisions/gates-waking.md) and [cheaper trading](../superseded/trading-again.md). Those pages measure each alone.
 Owners, the hop, subjects, patterns and costs were merged, and unused. A gate's memory is 5% above c367350c's, and the tail is no better than at the last sitting, though its stall of 173 ms did not recur.

@@ -13,7 +13,7 @@ We ran `plans --scale 0.05 --duration 30s` three times on each commit, in turn, 
 
 We did not find out which fix costs that CPU, and did not run at full size. At this scale idle work counts for much, so these figures cannot be set beside the README's.
 
-[PX14](../bugs/px14-anothers-answer.md) and [TB6](../bugs/tb6-quiet-streams-were-cut.md) have the costs of the proxy's fixes, and [the fences](../decisions/fences.md) have theirs.
+[PX14](../bugs/px14-anothers-answer.md) and [TB6](../bugs/tb6-quiet-streams-were-cut.md) have the costs of the proxy's fixes, and [the fences](../superseded/fences.md) have theirs.
 
 ## After the fixes of shadows, subjects and large calls
 

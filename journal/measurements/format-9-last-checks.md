@@ -78,7 +78,7 @@ P2 is a known issue. The others ran again, on f2769bd2 or later, at most a few a
 
 N5 gave no verdict in five runs of five, because its own control was allowed 186 to 206 calls under a limit of 100. **Read the log of a run with no verdict.**
 A plain lowering from 1,000 to 100 did the same, and the last such call came within 0.7 s. That keeps the promise of 5 s, but c367350c held that control to 100.
-The cause was that format 9 [stopped withholding received units](../decisions/lowerings-hold.md#short-windows) at a lowering.
+The cause was that format 9 [stopped withholding received units](../superseded/lowerings-hold.md#short-windows) at a lowering.
 It does so again, and N5 passes. Of the 80 calls that were left, six tenants got 77 to 80 within 7 s, the last of them after 4.5 s or more.
 
 ## The main benchmark

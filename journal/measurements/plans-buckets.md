@@ -32,7 +32,7 @@ and the second so badly that it broke the promise `local`: one gate's 429s took 
 | 15 s | 34,000 | 0 | 5,300 |
 | 22 s | 0 | 0 | 3,100 |
 
-No tenant has ever called when the run begins, so no gate has a [seat](../decisions/long-windows.md). We read the rest from the code:
+No tenant has ever called when the run begins, so no gate has a [seat](../superseded/long-windows.md). We read the rest from the code:
 
 1. Each tenant's calls wait for the broker until their gate has its seat. A waiting call takes a goroutine, and is decided twice.
 2. Each first call puts a row in the log, and every other gate then asks for its seat. That is 120,000 rows or more, and 1.2M marks.
@@ -65,4 +65,4 @@ Such a spike takes the whole bucket with no retry and no `waitMs`, and [a region
 ## The warm cost
 
 From 9 to 15 s of the same profile, holders took 15% of the gates' CPU, charging 6%, and spenders 4%. Brokers took 7.5% of the keepers'.
-So [letting routine marks wait](../decisions/trading-again.md#monthly-limits) could gain 5% at the very most, where the runs differ by 14%. We did not try it again. The warm tail was not studied.
+So [letting routine marks wait](../superseded/trading-again.md#monthly-limits) could gain 5% at the very most, where the runs differ by 14%. We did not try it again. The warm tail was not studied.

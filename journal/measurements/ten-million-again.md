@@ -63,7 +63,7 @@ In the second run on 100 gates, all of the `stale` answers after the warm-up cam
 One other gate shed 13,000 calls as `overloaded`, and we do not know why. Its generator was late for 29% of its calls, so we suspect the machine.
 A rehearsal of 60 s on ten gates, at 08cbfc5, allowed 99.95% and 96.5% after its warm-up.
 
-**A decision costs more than it did.** The gates decide 146,000 calls a CPU-second, where they decided 254,500 at df0235c. Since then they have begun to count usage, and the stream [is no longer paced](../decisions/loans.md#figures). We did not measure the share of each.
+**A decision costs more than it did.** The gates decide 146,000 calls a CPU-second, where they decided 254,500 at df0235c. Since then they have begun to count usage, and the stream [is no longer paced](../superseded/loans.md#figures). We did not measure the share of each.
 
 **The share of an exceeded limit has not moved,** and neither has our reading of it: the budget for quota's messages between regions is spent, at 1.72 MB a second. We still have not tried a larger one.
 
@@ -94,7 +94,7 @@ That helped [on 48 gates](#the-cold-start), but those did not go `stale` even wi
 
 These runs had 20 gates at 2M calls a second, without affinity. One gate at a time in each region was restarted, and then each keeper. Each region also had nginx with the shipped config, taking 1,000 calls a second.
 
-A new gate [is ready once it can borrow](../decisions/quota-joining.md), about 2.5 s before it is dealt units. But it looked for its [lender](../decisions/loans.md) in the roster of the open window, where it was not yet listed, and found none.
+A new gate [is ready once it can borrow](../superseded/quota-joining.md), about 2.5 s before it is dealt units. But it looked for its [lender](../superseded/loans.md) in the roster of the open window, where it was not yet listed, and found none.
 So all of its limited calls queued for its holder, which takes 1,024, and the rest were refused. The two features were built apart, and no small test filled that queue. Now such a gate borrows like any other (c77d3ea).
 
 | | Before (802fbb1) | After (1433f93) |

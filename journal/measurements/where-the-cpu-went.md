@@ -15,7 +15,7 @@ That day `steady` took 5.9 cores, and 4.0 at 320b781.
 |---|---|---|
 | **Checkpoints, in runs with few keys.** The import of the limits filled each gate's journal, so all asked for an outline 30 s after they started, which is inside the warm part. An outline of 120,000 tenants takes about two CPU-seconds. | 0.75 over those 8 s on `steady`, and 2.1 on `plans` | Fixed in fd20de3 |
 | **The stream was not paced.** Beside the wake-ups, deciding itself cost more, probably because each small batch began with cold caches. | 0.6 to 0.7 | Fixed in d7e272c |
-| **Long windows.** A gate keeps nothing in hand of a small hourly limit, so 0.3% of the calls of `steady` wait for their broker. Each wait passes through four goroutines. The log takes 2,300 records a second, where it took 600. | About 0.9 | Stands. It is the price of [losing nothing in a restart](../decisions/long-windows.md). |
+| **Long windows.** A gate keeps nothing in hand of a small hourly limit, so 0.3% of the calls of `steady` wait for their broker. Each wait passes through four goroutines. The log takes 2,300 records a second, where it took 600. | About 0.9 | Stands. It is the price of [losing nothing in a restart](../superseded/long-windows.md). |
 
 So the keepers that "went from 1.3 to 3 cores" were largely an effect of the reduced data. 320b781 has the same fault on `plans`, where it would flatter a later build by about a quarter. The comparisons therefore give it the same one-line fix.
 The bytes between regions were up by a quarter here, not doubled.

@@ -1,6 +1,6 @@
 # Dividing a limit
 
-**This no longer stands.** It describes the first design of quota, whose code is at 85b82f1. [The second design](../decisions/quota-second-design.md) has replaced it.
+**This no longer stands.** It describes the first design of quota, whose code is at 85b82f1. [The second design](quota-second-design.md) has replaced it.
 
 The bound holds however a limit is divided. The division decides how many calls are refused that one central counter would have
 allowed, and how many moves the log carries.

@@ -1,6 +1,6 @@
 # Escrow: what we took, and what we added
 
-**This no longer stands.** It describes the first design of quota, whose code is at 85b82f1. [The second design](../decisions/quota-second-design.md) has replaced it.
+**This no longer stands.** It describes the first design of quota, whose code is at 85b82f1. [The second design](quota-second-design.md) has replaced it.
 
 A limit must hold over five regions through any fault, and no call may wait on another region. Of the limiters that we surveyed before
 the first commit, none does both. Of the papers below we had the abstracts, and AntidoteDB's code for the last.

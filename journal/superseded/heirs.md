@@ -1,6 +1,6 @@
 # Shares that outlive their keeper
 
-**This no longer stands.** It describes the first design of quota, whose code is at 85b82f1. [The second design](../decisions/quota-second-design.md) has replaced it.
+**This no longer stands.** It describes the first design of quota, whose code is at 85b82f1. [The second design](quota-second-design.md) has replaced it.
 
 With a standby, a killed keeper may cost 3 s of refusals. It cost 7 to a tenant at 80% of a limit by the second: the busiest region refused
 about 1,100 of its 1,600 calls in each of six windows. Shares are [frozen six seconds ahead](escrow.md#freezing-six-seconds-ahead), the dead run's are

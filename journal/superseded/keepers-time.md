@@ -1,7 +1,7 @@
 # Where the keepers' time went
 
 **This no longer stands as written.** It tunes the keepers of [the first design of quota](escrow.md), in which they held every account and reviewed it. The decision was to save the ledger as one row for each entry of the log,
-and to review fewer accounts. [The second design](../decisions/quota-second-design.md) moved that work to the gates, and [keepers-waking](../decisions/keepers-waking.md) is the later work on keepers.
+and to review fewer accounts. [The second design](quota-second-design.md) moved that work to the gates, and [keepers-waking](../decisions/keepers-waking.md) is the later work on keepers.
 
 Keepers were over a quarter of the whole system's CPU on the stream, and the whole gap to nginx over HTTP. Figures here are from a shared machine, with all 120,000 tenants,
 5,500 sessions and 50 changes a second, but 500,000 keys and 350,000 calls a second. They are means over the last minute of 80 s, of single runs, which differ by a tenth

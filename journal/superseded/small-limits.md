@@ -1,6 +1,6 @@
 # How small limits reach a gate
 
-**This no longer stands.** It describes the first design of quota, whose code is at 85b82f1. [The second design](../decisions/quota-second-design.md) has replaced it.
+**This no longer stands.** It describes the first design of quota, whose code is at 85b82f1. [The second design](quota-second-design.md) has replaced it.
 
 A share of 2 units cannot be spread over a region's gates without one of them refusing a call that another could have paid for.
 But every call that asks the keeper pays a round trip. Both ways were built, and run on the same traffic in virtual time with two gates
