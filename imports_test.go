@@ -1,4 +1,4 @@
-// The house rules: who may import what. docs/architecture.md gives the reasons.
+// The house rules: who may import what. internal/README.md gives the reasons.
 package tollgate_test
 
 import (

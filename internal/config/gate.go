@@ -26,7 +26,7 @@ type Gate struct {
 
 	// Front makes this a gate that holds no quota, and has its region's other gates charge its calls. It can then be added and killed at no cost
 	// in units. It is off because every limited call takes a hop, and the region needs other gates. Turn it on, with a certificate
-	// from `tollgate init --front`, for gates that an autoscaler runs. See journal/decisions/hop.md.
+	// from `tollgate init --front`, for gates that an autoscaler runs. See docs/gates.md.
 	Front bool `yaml:"front,omitempty"`
 
 	// Where the other gates of its region reach it, to pass quota. By default it picks an address itself.
@@ -82,7 +82,7 @@ type Gate struct {
 	// DrainDelay is the time from failing /readyz to closing the listeners, in which a load balancer can move its calls
 	// away. That gain was not measured by itself. It is zero because it delays every stop, and the right value depends on
 	// your load balancer; `tollgate init` writes 1 s, and the Helm chart 5 s. Set it to longer than your load balancer
-	// takes to notice that a gate is not ready. See journal/decisions/quota-joining.md for what it does to quota, and
+	// takes to notice that a gate is not ready. See docs/gates.md for how a gate stops, and
 	// docs/deploy.md.
 	DrainDelay time.Duration `yaml:"drain_delay,omitempty"`
 

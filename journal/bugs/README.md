@@ -2,6 +2,7 @@
 
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost.
 [The known issues](../../docs/known-issues.md) lists those that are open, and [one page](../measurements/cost-of-the-fixes.md) measures the fixes together.
+Most pages on quota are about its second design, whose code is last at e73d2632. Those that were still open then say what has become of them.
 
 - [C1, C2, C4, C6, C12, C15 and C19: findings of the audits that belong to other bugs](c1-c2-c4-c6-c12-c15-c19-from-the-audits.md)
 - [C10: a tenant's token was told a keeper's name](c10-keepers-name.md)
@@ -632,3 +633,4 @@ Each page says how a bug showed, what caused it, how it was fixed, which test sh
 - [UK5: with one gate silent, a restart of the others shuts buckets that were enforced in calm](uk5-restart-beside-a-silent-gate.md)
 - [Every token with no `aud` is refused](no-audience.md)
 - [After a migration from format 8, bills wait for gates that outlived their keepers](format-8-gates-awaited.md)
+- [Smaller things that are open](smaller-things.md)

@@ -1,5 +1,7 @@
 # A bucket that is in use can lack several seconds' refill
 
+**Closed by the change of design to [banks](../decisions/banks.md).** The last commit that has this code is e73d2632.
+
 **Open.** It only refuses. It is what is left of [BU4](bu4-deploy-drains-a-bucket.md) and [BU5](bu5-calls-drain-a-bucket.md).
 
 **Found by** an adversary that was written for their fix. Its rule is that, with no crash, all gates together stay within three seconds' refill of one central bucket, and never exceed it.

@@ -1,5 +1,7 @@
 # The first burst after a raise gets only its region's old share
 
+**Closed by the change of design to [banks](../decisions/banks.md).** The last commit that has this code is e73d2632.
+
 **Open.**
 
 **Found by** the design of [lending a raise](../superseded/lending-a-raise.md), whose cost it is.

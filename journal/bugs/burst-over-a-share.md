@@ -1,5 +1,7 @@
 # A first burst is refused beyond its region's share
 
+**The code below is gone, and is last at e73d2632.** Banks have a like limit by design, which [the manual](../../docs/limits.md#what-burst-passes) states.
+
 **Open.**
 
 **Found by** [the list of promises](../audits/promises.md).

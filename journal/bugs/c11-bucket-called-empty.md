@@ -1,5 +1,7 @@
 # C11: a bucket said `limit_reached` while it had units
 
+**Closed by the change of design to [banks](../decisions/banks.md).** The last commit that has this code is e73d2632.
+
 **Fixed,** but a `Retry-After` can still be too long, as the end of this page says.
 
 **Found by** [the sixth audit](../audits/audit-6.md).

@@ -1,5 +1,7 @@
 # C20: `limit_reached` went by a limit of a later version
 
+**Closed by the change of design to [banks](../decisions/banks.md).** The last commit that has this code is e73d2632.
+
 **Fixed.** A 429 said `limit_reached`, and named a version whose limit was 4,590, when 3,533 had been spent. The next version lowered the limit to 2,550.
 
 **Found by** [the seventh audit](../audits/audit-7.md).

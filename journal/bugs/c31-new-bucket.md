@@ -1,5 +1,7 @@
 # C31: a bucket that is added while gates are stopping is not full
 
+**Closed by the change of design to [banks](../decisions/banks.md).** The last commit that has this code is e73d2632.
+
 **Fixed in format 9, and in format 10 for a bucket that is raised while no gate runs.** [Another page](../superseded/births.md) has the first fix.
 By reading, a bucket still lacks the part of a gate that stops out of touch, if it is edited before an heir has taken that part (`AdoptFill`).
 A bucket in a plan still [begins empty](uf5-plans-bucket-begins-empty.md) if it is edited while no gate runs.

@@ -1,5 +1,7 @@
 # A call that costs nearly a whole burst is refused however often it is retried
 
+**Closed by the change of design to [banks](../decisions/banks.md).** The last commit that has this code is e73d2632.
+
 **Open.**
 
 **Found by** [the measurements of calls with their own costs](../decisions/own-costs.md#retries-starved-a-bucket).

@@ -1,5 +1,7 @@
 # A crash refuses subjects that had spent almost nothing
 
+**Closed by the change of design to [banks](../decisions/banks.md).** The last commit that has this code is e73d2632.
+
 **Open.**
 
 **Found by** our design of subjects.

@@ -1,5 +1,7 @@
 # A crash forgave what a subject owed above a lowered burst
 
+**Closed by the change of design to [banks](../decisions/banks.md).** The last commit that has this code is e73d2632.
+
 **Fixed, for a burst that is lowered in format 10.** Earlier formats did not record the old one.
 
 **Found by** reading, during the work on [eras](../superseded/subjects-in-doubt.md#eras).

@@ -1,5 +1,7 @@
 # A region that loses power takes its share of a long window
 
+**The code below is gone, and is last at e73d2632.** Banks have a like limit by design, which [the manual](../../docs/limits.md#when-something-fails) states.
+
 **Open.**
 
 **Found by** our design of long windows.

@@ -1,5 +1,7 @@
 # An enforced shadow allows nothing after any gate has died
 
+**Closed by the change of design to [banks](../decisions/banks.md).** The last commit that has this code is e73d2632.
+
 **Open.**
 
 **Found by** our design of enforced shadows.

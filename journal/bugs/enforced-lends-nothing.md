@@ -1,5 +1,7 @@
 # An enforced long shadow lends nothing, though no gate died with a count
 
+**Closed by the change of design to [banks](../decisions/banks.md).** The last commit that has this code is e73d2632.
+
 **Partly fixed, in format 10.**
 
 **Found by** the broker's simulation.

@@ -1,5 +1,7 @@
 # EV17: the first call after a raise of a long limit is refused
 
+**Closed by the change of design to [banks](../decisions/banks.md).** The last commit that has this code is e73d2632.
+
 **Fixed where the log is near, and from format 10 wherever the log knows that the region runs low.**
 
 **Found by** an outside test of everyday use, on real processes.

@@ -1,5 +1,7 @@
 # A window that was just tightened allows nothing while a gate is silent
 
+**Closed by the change of design to [banks](../decisions/banks.md).** The last commit that has this code is e73d2632.
+
 **Open.**
 
 **Found by** the design of [fences](../superseded/fences.md), whose cost it is.

@@ -1,5 +1,7 @@
 # A call that gets 503 at a front stays charged
 
+**Closed by the change of design to [banks](../decisions/banks.md).** The last commit that has this code is e73d2632.
+
 **Open.**
 
 **Found by** our design of the hop.

@@ -1,5 +1,7 @@
 # HP6: a gate that is back late shuts its tenants' subjects out
 
+**Closed by the change of design to [banks](../decisions/banks.md).** The last commit that has this code is e73d2632.
+
 **Fixed from format 10.**
 
 **Found by** an outside test of subjects and the hop, on real processes.

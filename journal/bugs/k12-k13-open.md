@@ -1,5 +1,7 @@
 # K12 and K13 are open
 
+**The code below is gone, and is last at e73d2632.** Banks have a like limit by design, which [the manual](../../docs/runbook.md#limits-after-a-restore) states. Limits still stop once most disks have stalled for 30 s.
+
 **Found by** the adversary of long windows (K12), while K13 followed from the design. Both were known before the outside readers of bea300c listed them.
 
 ## K12: a restore closes even a new tenant's month

@@ -41,7 +41,7 @@ so once the processors are full the flood backs up in the socket, and the operat
 | As it is now, two cores | 0.05 to 0.4 s on average | 0.07 to 0.2 s on average |
 | No bound at all, one core | Not done in 100 s | Not run |
 
-A keeper cannot reach a request without reading those before it, so [the API's page](../../docs/api.md#bounds-on-requests-and-connections) now says to keep operators' connections apart. The test's operator [now does so](tests-that-fail-by-chance.md#four-more-causes).
+A keeper cannot reach a request without reading those before it, so [the API's page](../../docs/api.md#limits-on-requests) now says to keep operators' connections apart. The test's operator [now does so](tests-that-fail-by-chance.md#four-more-causes).
 On a shared connection the wait remains. `TestAnOperatorWhoSharesATenantsConnectionDoesNotWaitInItsLine` holds the tenant's turns to show it, and is expected to fail.
 With a flood of large revocations added, an operator who had its own connection waited 10 to 46 ms on two cores, with the bound or without. Under the race detector that flood is more than three cores can apply,
 and an operator's edit often ended as unknown, again with the bound or without. That is the case of nodes far slower than [their estimates](k8-slow-nodes.md).

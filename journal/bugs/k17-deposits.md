@@ -1,5 +1,7 @@
 # K17: what a region's last gate lost as it stopped
 
+**Closed by the change of design to [banks](../decisions/banks.md).** The last commit that has this code is e73d2632.
+
 **Two causes are fixed, and the third is fixed unless the whole cluster stops, or a hand-over is of about a million accounts.** Readings found all three. None can overspend a limit.
 
 **Found by** the outside readers of bea300c, by reading.

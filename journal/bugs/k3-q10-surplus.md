@@ -1,5 +1,7 @@
 # K3 and Q10: a slow bucket lost units that nobody had spent
 
+**Closed by the change of design to [banks](../decisions/banks.md).** The last commit that has this code is e73d2632.
+
 **Fixed** for clean stops, cuts, new weights, refused calls and edits. **It is still open for a bucket whose burst is lowered while its units are on the move, or lie unevenly, and units still dwindle while their region has no gate.**
 
 **Found by** the outside readers of bea300c (Q10). K3 was already known, and who first found it was not recorded.

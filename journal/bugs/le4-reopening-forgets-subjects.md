@@ -1,5 +1,7 @@
 # LE4: after a restore, a reopening gives a subject its spent day again
 
+**The code below is gone, and is last at e73d2632.** Banks have a like limit by design, which [the manual](../../docs/subjects.md#when-something-fails) states.
+
 **Fixed, wherever a gate still has the count.**
 
 **Found by** an outside test that followed up earlier leads, on real processes.

@@ -1,5 +1,7 @@
 # Limits of tests that had been loosened after a failure
 
+**Closed by the change of design to [banks](../decisions/banks.md).** The last commit that has this code is e73d2632.
+
 **Three are restored, and one was wrong.** Loosened tests had hidden two small faults. V1 is open, and V2 is fixed.
 
 **Found by** the outside readers of bea300c, who listed the loosened limits. V1 and V2 showed when we restored them.

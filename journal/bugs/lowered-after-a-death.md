@@ -1,5 +1,7 @@
 # A dead region's loss counts in full against a lowered limit
 
+**The code below is gone, and is last at e73d2632.** Banks have a like limit by design, which [the manual](../../docs/limits.md#lowering-a-limit-during-a-fault) states.
+
 **Open.**
 
 **Found by** our design of lowerings, and the broker's simulation.

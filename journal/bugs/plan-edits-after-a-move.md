@@ -1,5 +1,7 @@
 # Edits of a plan can bring back the fear of a crash
 
+**Closed by the change of design to [banks](../decisions/banks.md).** The last commit that has this code is e73d2632.
+
 **Open.** It is what is left of [TE2](te2-two-raises-after-a-crash.md), and only refuses calls.
 
 **Found by** the random edits that test that fix.

@@ -1,5 +1,7 @@
 # Q16: rows of `spendable` that windows of 30 minutes miss
 
+**Closed by the change of design to [banks](../decisions/banks.md).** The last commit that has this code is e73d2632.
+
 `tollgate-lab spendable` has the same bars for every length of window. With `--window 30m`, 19 of its 28 rows were met. Three more now are, and six are **open.**
 
 **Found by** our own run of `tollgate-lab spendable --window 30m`.

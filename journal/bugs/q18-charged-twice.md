@@ -1,5 +1,7 @@
 # Q18: a call at the edge of a window is charged to both windows
 
+**The code below is gone, and is last at e73d2632.** Banks have a like limit by design, which [the manual](../../docs/limits.md#windows) states.
+
 **Its worst effect is fixed, and the double charge remains.** A call that lacks only the earlier window is now [held until the edge has passed](../decisions/held-calls.md#the-edge), so a job may start on the minute.
 A call that both windows can pay for is still charged to both, so `limit_reached` can come a few calls early.
 

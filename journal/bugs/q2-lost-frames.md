@@ -1,5 +1,7 @@
 # Q2: units that were on their way during a cut were lost
 
+**Closed by the change of design to [banks](../decisions/banks.md).** The last commit that has this code is e73d2632.
+
 **Fixed, in format 8.** A giver withdrew its units and sent them once. A keeper with no route, or a link that broke, dropped the frame, and the asker asked again. A cut of 3 s cost up to two thirds of a window.
 
 **Found by** the outside readers of bea300c. That a lost message loses its units was already known, from our own runs of `spendable`.

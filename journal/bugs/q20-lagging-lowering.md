@@ -1,5 +1,7 @@
 # Q20: a lowering is forgotten if the log's time lags by over four minutes
 
+**Closed by the change of design to [banks](../decisions/banks.md).** The last commit that has this code is e73d2632.
+
 **Fixed in format 9,** where [a seal checks the date of an edit](../superseded/late-edits.md). The rest of this page is from before that.
 
 A second reader of [C30](c30-put-back-after-a-deploy.md) found it in simulation, by making the log's time lag by ten minutes. A window of half an hour allowed 150 calls of 100. It has not been seen on real processes.
@@ -29,7 +31,7 @@ The leader cannot mend it by declining an edit, since it may append the edit bef
 That needs the time in a proof, or a ledger that dates a lowering by its seal. Either changes the protocol.
 
 **A second reader found no wrong answer, and one more cost.** A keeper that restarts or is cut off for 6 s while the log stands still takes that for a gap, and every keeper takes a step of all clocks by 6 s for one.
-If the log is still standing at four minutes, such a keeper's horizon stops there, even if its gates kept their leases through other keepers. It cannot know that they did, so this stays, and [the guide](../../docs/limits.md#windows-of-under-an-hour) says so.
+If the log is still standing at four minutes, such a keeper's horizon stops there, even if its gates kept their leases through other keepers. It cannot know that they did, so this stays, and [the guide](../../docs/limits.md#when-something-fails) says so.
 
 In the model of package `replica`, the cap held nothing back after stops of 3 hours, 3 days and 30 days, a restore of a backup 400 days old, or six minutes with no edit.
 Forty long splits that ended in random cuts and restarts gave no horizon too far beyond an entry, where 38 did without the fix. On real processes, twelve tests of clocks, restores and outages passed.

@@ -1,5 +1,7 @@
 # Q3 and P8: `limit_reached` was said while units still existed
 
+**Closed by the change of design to [banks](../decisions/banks.md).** The last commit that has this code is e73d2632.
+
 **Q3 is fixed, in format 8. The probe of ports below has made way for [proof of death](../superseded/proof-of-death.md). P8 was never reproduced, but we found and fixed two ways to it.**
 
 **Found by** the outside readers of bea300c.

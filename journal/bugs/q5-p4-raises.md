@@ -1,5 +1,7 @@
 # Q5 and P4: a raise missed the parts of gates that had gone
 
+**Closed by the change of design to [banks](../decisions/banks.md).** The last commit that has this code is e73d2632.
+
 **P4 is fixed, and Q5 is fixed for a raise above the window's highest limit.** Both need format 8.
 
 **Found by** the outside readers of bea300c. That a raise misses the part of a killed gate (Q5) was already known, from our own runs of `spendable`.

@@ -1,5 +1,7 @@
 # A call waits far longer than 5 ms for its quota
 
+**Closed by the change of design to [banks](../decisions/banks.md).** The last commit that has this code is e73d2632.
+
 **Open.**
 
 **Found by** [our last checks of 0.2.0](../measurements/format-9-last-checks.md).

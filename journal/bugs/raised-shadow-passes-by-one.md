@@ -1,5 +1,7 @@
 # A shadow that was enforced and then raised passed its limit by one call
 
+**Closed by the change of design to [banks](../decisions/banks.md).** The last commit that has this code is e73d2632.
+
 **Open, and not traced.** We tried no fix, and have not seen it on real processes.
 
 **Found by** fresh seeds of the simulation: plot `shadows`, seed 52000028. It fails in the same way on bb151d3f. Another 600 seeds of that plot passed.

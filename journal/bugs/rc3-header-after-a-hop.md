@@ -1,5 +1,7 @@
 # RC3: `RateLimit` goes up for a client that stays with one gate
 
+**Closed by the change of design to [banks](../decisions/banks.md).** The last commit that has this code is e73d2632.
+
 **Fixed for windows beside a limit with `per`.** The figure can still be too high just after a gate restarts, or at a front whose gate stops.
 
 **Found by** an outside check of a record of clients' calls, on real processes.

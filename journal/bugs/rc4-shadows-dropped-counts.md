@@ -1,5 +1,7 @@
 # RC4: a shadow limit did not count some calls that it allowed
 
+**Closed by the change of design to [banks](../decisions/banks.md).** The last commit that has this code is e73d2632.
+
 **Fixed.** An enforcement waits for debts only from format 10. HP13 is the same bug.
 
 **Found by** an outside check of clients' records against the promises, and by an outside test of the hop.

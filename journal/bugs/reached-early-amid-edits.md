@@ -1,5 +1,7 @@
 # `limit_reached` is said and taken back amid edits and clean stops
 
+**Closed by the change of design to [banks](../decisions/banks.md).** The last commit that has this code is e73d2632.
+
 **Open.**
 
 **Found by** the simulation of short windows.

@@ -1,5 +1,7 @@
 # `limit_reached` is said with nothing spent, after a smaller loss
 
+**Closed by the change of design to [banks](../decisions/banks.md).** The last commit that has this code is e73d2632.
+
 **Fixed in format 10, where the window never had the higher limit.** The rest is [a lowering after a death](lowered-after-a-death.md).
 
 **Found by** the broker's adversary, in history 7750161, and then in 4 of 12,000 fresh histories.

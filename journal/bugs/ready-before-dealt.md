@@ -1,5 +1,7 @@
 # A new gate was ready before it would hold a call
 
+**Closed by the change of design to [banks](../decisions/banks.md).** The last commit that has this code is e73d2632.
+
 **Fixed,** with two other causes of refusals in a deploy that it had hidden. [A small one is left.](#what-is-left) None gave a wrong allow.
 
 **How it showed.** `lab/recorder -light -faults rolls -seed 5102 -for 3m` restarts one gate at a time, each as soon as the last is ready. Three first bursts of 80, on limits of 100 with a wait of 800 ms, had 22, 40 and 41 calls refused with `quota_unavailable`.

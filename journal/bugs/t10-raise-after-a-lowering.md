@@ -1,5 +1,7 @@
 # T10: a raise after a lowering overspent a window of under an hour
 
+**Closed by the change of design to [banks](../decisions/banks.md).** The last commit that has this code is e73d2632.
+
 **Fixed, and so is [a shadow that is enforced](../superseded/pledges.md). A partial raise after a kill still loses more than the dead gate's part.** The rest of this page is from before that.
 
 **Found by** a tester of quota, on real processes with no fault.

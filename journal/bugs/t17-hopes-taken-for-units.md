@@ -1,5 +1,7 @@
 # T17: a spent window that was called from several regions kept saying `share_empty`
 
+**Closed by the change of design to [banks](../decisions/banks.md).** The last commit that has this code is e73d2632.
+
 **Fixed.** A tenant with nothing left should be told `limit_reached` within 20 s (D25).
 
 **Found by** a tester, on real processes.

@@ -1,5 +1,7 @@
 # Calls made while a gate is paused are refilled late
 
+**Closed by the change of design to [banks](../decisions/banks.md).** The last commit that has this code is e73d2632.
+
 **Open.** It is what is left of [HP1](hp1-call-in-a-pause-empties-a-bucket.md).
 
 **Found by** reading that fix.

@@ -1,5 +1,7 @@
 # TI4: lowering only a bucket's rate takes most of its units
 
+**Closed by the change of design to [banks](../decisions/banks.md).** The last commit that has this code is e73d2632.
+
 **Fixed in format 10,** for a calm cluster. It only refused, and 0.2.0 does the same.
 
 **Found by** an outside test of edits, on real processes.

@@ -1,5 +1,7 @@
 # TK3: large calls in several regions lock a bucket
 
+**Closed by the change of design to [banks](../decisions/banks.md).** The last commit that has this code is e73d2632.
+
 **Partly fixed.** It is what is left of BU1, and 0.2.0 has it too.
 
 **Found by** an outside test of the fixes.

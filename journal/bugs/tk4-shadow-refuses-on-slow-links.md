@@ -1,5 +1,7 @@
 # TK4: on slow links, a shadow with `per` gave 503 while a gate paused
 
+**Closed by the change of design to [banks](../decisions/banks.md).** The last commit that has this code is e73d2632.
+
 **Fixed, wherever a notice's one commit takes under about 700 ms.** It came with the last part of [RC4's fix](rc4-shadows-dropped-counts.md), which we kept since that bug exceeded a limit.
 
 **Found by** an outside test of the fixes.

@@ -1,5 +1,7 @@
 # TN5: a keeper's crash refuses most calls of a quiet tenant
 
+**Closed by the change of design to [banks](../decisions/banks.md).** The last commit that has this code is e73d2632.
+
 **Partly fixed.** It is the price of [W3's fix](w3-seat.md), which we kept: that bug cost a whole window, and this one costs 3 s.
 
 **Found by** an outside test of the fixes.

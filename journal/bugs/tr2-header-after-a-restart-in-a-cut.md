@@ -1,5 +1,7 @@
 # TR2: a restart during a cut makes `RateLimit` forget what was spent
 
+**Closed by the change of design to [banks](../decisions/banks.md).** The last commit that has this code is e73d2632.
+
 **Fixed in simulation, from when the hand-over arrives.**
 
 **Found by** an outside check of a record of clients' calls, on real processes.

@@ -1,5 +1,7 @@
 # UA1: one spike leaves a shadow bucket owing a burst at every gate
 
+**Closed by the change of design to [banks](../decisions/banks.md).** The last commit that has this code is e73d2632.
+
 **Fixed, unless a gate has lately stopped or gone silent.**
 
 **Found by** an outside test of [BU13's fix](bu13-shadow-bucket-is-never-over.md), which caused it, on real processes.

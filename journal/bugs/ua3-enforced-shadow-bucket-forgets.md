@@ -1,5 +1,7 @@
 # UA3: an enforced shadow bucket forgets what it had counted
 
+**Closed by the change of design to [banks](../decisions/banks.md).** The last commit that has this code is e73d2632.
+
 **Fixed from format 10, unless a gate died in debt long before the edit.**
 
 **Found by** an outside test of buckets, on real processes.

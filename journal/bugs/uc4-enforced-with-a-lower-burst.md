@@ -1,5 +1,7 @@
 # UC4: a shadow bucket that is enforced with a lower burst comes out nearly empty
 
+**Closed by the change of design to [banks](../decisions/banks.md).** The last commit that has this code is e73d2632.
+
 **Open.** 0.2.0 has it too.
 
 **Found by** an outside test of [UA3's fix](ua3-enforced-shadow-bucket-forgets.md).

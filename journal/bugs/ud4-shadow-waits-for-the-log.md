@@ -1,5 +1,7 @@
 # UD4: a call with only a shadow limit waits for other regions
 
+**Closed by the change of design to [banks](../decisions/banks.md).** The last commit that has this code is e73d2632.
+
 **Open.** It came with [RC4's fix](rc4-shadows-dropped-counts.md), which we keep since that bug exceeded a limit.
 
 **Found by** an outside check of clients' records against the promises.

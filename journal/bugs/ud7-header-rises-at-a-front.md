@@ -1,5 +1,7 @@
 # UD7: `RateLimit` goes back up at a front when a gate behind it pauses
 
+**Closed by the change of design to [banks](../decisions/banks.md).** The last commit that has this code is e73d2632.
+
 **Open.** Only the header is wrong. It is a wider case of [RC3](rc3-header-after-a-hop.md), which needed a gate that had stopped.
 
 **Found by** an outside check of a record of clients' calls, on real processes.

@@ -1,5 +1,7 @@
 # UF5: a plan's bucket that is added and edited while no gate runs begins empty
 
+**Closed by the change of design to [banks](../decisions/banks.md).** The last commit that has this code is e73d2632.
+
 **Open.** Good calls are refused until the bucket refills. No limit is passed. It is what is left of [C31](c31-new-bucket.md).
 
 **Found by** an outside test of the fixes to buckets, on real processes.

@@ -1,5 +1,7 @@
 # UG4: after a crash, a restart of all gates empties a bucket that was once a shadow
 
+**Closed by the change of design to [banks](../decisions/banks.md).** The last commit that has this code is e73d2632.
+
 **Open.** It only refuses calls. The fix that we tried let a bucket be overspent.
 
 **Found by** an outside test of [UA3's fix](ua3-enforced-shadow-bucket-forgets.md), on real processes.

@@ -1,5 +1,7 @@
 # UG5: while a gate was silent or older, each shadow bucket that had been over was counted every 3 s
 
+**Closed by the change of design to [banks](../decisions/banks.md).** The last commit that has this code is e73d2632.
+
 **Eased, and not cured:** the counts now come every 24 s, but each debt still costs some CPU.
 
 **Found by** an outside test of [UA3's fix](ua3-enforced-shadow-bucket-forgets.md), on real processes.

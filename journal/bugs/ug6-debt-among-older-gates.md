@@ -1,5 +1,7 @@
 # UG6: among gates of two releases a shadow bucket's debt never ends
 
+**Closed by the change of design to [banks](../decisions/banks.md).** The last commit that has this code is e73d2632.
+
 **Open.** It only refuses calls. It takes an upgrade of gates first, and an enforcement through a keeper of 0.2.0, since an upgraded one refuses that.
 
 **Found by** an outside test of [UA3's fix](ua3-enforced-shadow-bucket-forgets.md), on real processes.

@@ -1,5 +1,7 @@
 # UG7: a large plan's shadow bucket that is enforced after a crash stays shut for minutes
 
+**Closed by the change of design to [banks](../decisions/banks.md).** The last commit that has this code is e73d2632.
+
 **Open.** It refuses calls, and keeps gates busy. One attempt failed.
 
 **Found by** an outside test of [UA3's fix](ua3-enforced-shadow-bucket-forgets.md), on real processes. That fix brought it.

@@ -1,5 +1,7 @@
 # UK5: with one gate silent, a restart of the others shuts buckets that were enforced in calm
 
+**Closed by the change of design to [banks](../decisions/banks.md).** The last commit that has this code is e73d2632.
+
 **Open.** It only refuses, and came with [the fence for buckets](ua3-enforced-shadow-bucket-forgets.md), which we kept since the bug before it passed a limit.
 
 **Found by** an outside test of that fence.

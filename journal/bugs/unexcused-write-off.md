@@ -1,5 +1,7 @@
 # The log writes off a seat that no fault explains
 
+**Closed by the change of design to [banks](../decisions/banks.md).** The last commit that has this code is e73d2632.
+
 **Open.**
 
 **Found by** the broker's simulation.

@@ -1,5 +1,7 @@
 # W12: `RateLimit` leaves out what was forfeited
 
+**The code below is gone, and is last at e73d2632.** Banks have a like limit by design, which [the manual](../../docs/limits.md#answers) states.
+
 **Found by** the outside readers of bea300c.
 
 **How it showed.** After another region lost power, the header said that 99 calls remained, and `limit_reached` came after 79.
@@ -17,7 +19,7 @@ The gate now reviews the account whatever its clock says (`TestACallIsCountedTho
 
 ## How exact the header is
 
-This adds to [the manual](../../docs/limits.md), and is true of 0.2.0.
+This was true of 0.2.0.
 
 What remains is the limit less all that this gate knows to be spent. That is exact for a client that stays with one gate. For other clients it can be too high, by what
 other gates have spent and not yet reported, and it gets closer as the window fills. On a window of over two minutes, every gate counts every call that is over 3 minutes old. Under an hour, that waits while the links between regions are busy with units.

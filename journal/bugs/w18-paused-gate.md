@@ -1,5 +1,7 @@
 # W18 and C22: a pause or a cut of one gate cost units of a long window
 
+**Closed by the change of design to [banks](../decisions/banks.md).** The last commit that has this code is e73d2632.
+
 **Fixed.** Format 8 left the three cases below. In format 9 an absentee is kept until its windows end, unless there is [proof of its death](../superseded/proof-of-death.md), and a share has room for a holding of each absent name.
 
 **Found by** the verifier, as a second reader tried its new rules (W18), and by [the seventh audit](../audits/audit-7.md) (C22).

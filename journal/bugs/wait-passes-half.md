@@ -1,5 +1,7 @@
 # A wait does not pass the whole burst of a shallow bucket
 
+**Closed by the change of design to [banks](../decisions/banks.md).** The last commit that has this code is e73d2632.
+
 **Fixed, but for a burst that comes in the last 200 ms of a second.** It only refuses.
 
 **Found by** our measurements of held calls.

@@ -36,6 +36,7 @@ Each page opens with its decision and whether that still stands.
 | [audit-trail](audit-trail.md) | An audit trail that holds every change, and imports that finish |
 | [events](events.md) | One numbered stream in the log, notices from banks' reports, and webhooks with no queue of their own |
 | [why-and-undo](why-and-undo.md) | Ids that describe a refusal, and the past of the policy |
+| [long-lists](long-lists.md) | A long list waits for one proof |
 | [key-index](key-index.md) | Listing one tenant's keys among 40M |
 | [usage](usage.md) | Counting every call once, beside the log |
 | [tenant-tokens](tenant-tokens.md) | What a tenant's token can undo, and what it can learn |
@@ -48,6 +49,7 @@ Each page opens with its decision and whether that still stands.
 | [weight](weight.md) | A tenant pays for what its rules compile to |
 | [shadow-rules](shadow-rules.md) | Rules that are counted and not enforced |
 | [jwts](jwts.md) | JWTs are verified once, aside, and tested against the policy at every call |
+| [jwts-after-a-restart](jwts-after-a-restart.md) | Verified JWTs outlast a restart, and good ones earn more cores |
 | [flat-policy](flat-policy.md) | Tenants and rules outside the heap, and half the time for a decision |
 | [patterns](patterns.md) | Any number of patterns in one pass, long paths, and rules past their budget |
 | [call-path](call-path.md) | What a call costs outside quota, and why that is not less |

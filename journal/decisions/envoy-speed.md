@@ -23,3 +23,11 @@ The changes were made together, and were not timed apart. Before the decision it
 With a codec that cost nothing, the ratio would be 0.67. Only a longer pause would do better, and [we do not spend that time](pacing.md).
 
 **A mistake.** Asking the kernel [how long bytes had waited](shedding.md) took a fifth of the gate at first, since an ordinary system call wakes Go's monitor thread. It is now a raw call, and a reader that is keeping up does not make it.
+
+## What the gate takes from Envoy
+
+This adds to [the manual](../../docs/checks.md).
+
+The gate takes the method, host and path from Envoy's attributes, and the address from Envoy's peer, or from `X-Forwarded-For` if that peer is in `trusted_proxies`. A refusal keeps its status, headers and body.
+Set `encode_raw_headers`, so that the gate can refuse a repeated header. An allow removes the other spellings of `key_header` that the gate was shown. Envoy's calls have 1,000 places of their own to wait in.
+This is tested with go-control-plane's client, and not with Envoy itself.

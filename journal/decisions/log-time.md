@@ -56,3 +56,9 @@ A step of under a minute deletes nothing at once, since the settled time follows
 No rule can catch the rest. Stop every node for a day, or stop them for a second and put every clock a day ahead: no monotonic clock spans the stop, so all hold and hear the same.
 In the first case calls must be billed on the new day, sessions must last from then, and the expired ones must go before they fill the memory. In the second each of those is wrong. Only the length of the probation is a choice.
 `TestClocksThatAreWrongTogetherDeleteNothingEarly` plays the second case, and is expected to fail.
+
+## Which wrong clocks are caught
+
+This adds to [the manual](../../docs/guarantees.md).
+
+- **Most wrong clocks are caught,** since a node does not believe one that steps, or strays from the majority's. It misses a keeper that starts with an error of less than the tolerance plus half the round trip to its nearest neighbour, and that keeper's gates follow it.

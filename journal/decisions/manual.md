@@ -1,7 +1,7 @@
 # The manual keeps the usual case, and links to the rare one
 
 **Decision, which stands.** A page in `docs/` says how to do something, what usually happens, and what to do about a fault. Rare cases, exact internal bounds and full tables go to the journal's page on that design, with a link.
-**The aim of about 280 KB is missed:** the pages went from 338 KB to 310.
+The pages fit in 280 KB since [the second cut](#the-second-cut). The first took them from 338 KB to 310.
 
 ## The problem
 
@@ -37,3 +37,16 @@ Another is that a release's packages hold `docs/` and not the journal, so those 
 | The migration from before the first release | 3 KB | It is an upgrade step, and must ship with the packages. |
 | The known issues, and the tables of settings, headers, methods and metrics | | Each row is there to be looked up. |
 | Words within sentences | | The prose was already too terse, so several sentences became longer. |
+
+## The second cut
+
+By the change to [banks](banks.md) the pages had grown to 373 KB, and the README to 9. They are now under 280 and 5.
+
+| What | KB, about | Where it went |
+|---|---|---|
+| Known issues | 24 | Rows whose mechanism is gone were deleted, and limits of the design went to their pages. The rest have two columns, and share a row if they share a remedy. |
+| Limits, quota, subjects, owners and fronts | 24 | Rewritten. One table says what burst passes, and one what a fault costs. |
+| The walk through the code, and how to add a format | 10 | Moved [beside the code](../../internal/README.md) |
+| Rare cases and full tables of other pages | 35 | Moved to the journal, each with a link |
+
+So about half was moved and not deleted. We overruled two of the reasons above to get there: the pages for contributors, and the steps from formats 4 to 7, no longer ship in the packages.

@@ -74,7 +74,7 @@ This adds to [the manual](../../docs/api.md).
 | `RaiseFormat {format, ignoreSilent}` | [Ends an upgrade](../../docs/upgrades.md). `Status` has the cluster's `format`, and each node's `release`. |
 | `ReopenLimits {tenant or all, id, fromZero}` | Grants open windows of an hour or more [what crashes or a restore took](../../docs/runbook.md#forfeited-quota), or with `fromZero` their whole limit. With an `id` it grants once however often it is sent, and `granted` is the sum for that id. With `all`, repeat it with `from` set to each answer's `next`, until that is absent. |
 | `WriteOffUsage` | Gives up [counts that are lost for good](../../docs/usage.md#writing-off), so that bills stop waiting for them. |
-| `Backup` | Streams the whole state at one version. Join the chunks to make the file. It holds no secret, and no [usage](../../docs/usage.md#on-disk). |
+| `Backup` | Streams the whole state at one version. Join the chunks to make the file. It holds no secret but webhooks', and no [usage](../../docs/usage.md#on-disk). |
 
 ## What the command does in rare cases
 

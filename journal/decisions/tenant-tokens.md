@@ -154,3 +154,11 @@ This adds to [the manual](../../docs/api.md).
 | A forbid on keys with some scope, or an expiry | Create a key without it, or move the expiry | Forbid `unless` the key has a reserved scope; revoke |
 | No permit, with `allowByDefault` off | Write a permit | Write a forbid, which beats every permit |
 | A rule that exempts one key | Rotate it into several, which outlive its revocation | Exempt a reserved scope |
+
+## What a tenant's token can learn
+
+This adds to [the manual](../../docs/api.md).
+
+Lists, page tokens and errors name no other tenant or its keys, and another tenant's key gets the same error as one that does not exist.
+It can read the rules for all tenants, except the text of those that name a key or a tenant. Their ids are always shown, so keep names out of ids.
+Three things do show: `putKey` is refused for an id that is taken, versions tell how busy the cluster is, and its usage says when that may be short, as in the hour of a gate's crash.

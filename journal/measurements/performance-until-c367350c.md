@@ -204,7 +204,7 @@ A gate spent 16 µs on each of Envoy's calls, beside 0.2 of a core for its upkee
 
 ## On a hundred gates
 
-With [affinity](../../docs/proxies.md#affinity), 100 gates of four cores decided 10M calls a second for two minutes, and no answer was wrong. At ca4fd20 the p99.9 was 11 to 20 ms by region, over a floor of 6.
+With [affinity](../superseded/affinity.md), 100 gates of four cores decided 10M calls a second for two minutes, and no answer was wrong. At ca4fd20 the p99.9 was 11 to 20 ms by region, over a floor of 6.
 The run does not count, because tenants over their limit got 91% of it. A gate decided 146,000 calls a CPU-second, as it did among ten. Without affinity the same cluster was overloaded.
 [The journal](ten-million-again.md) has every run, the method and what broke.
 
@@ -255,7 +255,7 @@ Gates had four cores, or eight for plain HTTP, and keepers had four or eight.
 
 - **Plan for 100,000 calls a second at a gate.** That leaves most of it idle, and the room is needed. A cold start took about 1.6 cores, and gates that went suddenly to 300,000 a second without affinity shed calls for as long as that lasted.
 - **Give each region the gates for the calls that would fail over to it,** or have your load balancer spread a lost region's calls over all the others.
-- **Use [affinity](../../docs/proxies.md#affinity) beyond eight gates in a region.** Without it, small limits are spread too thin, and gates spend their time passing units.
+- **Use [affinity](../superseded/affinity.md) beyond eight gates in a region.** Without it, small limits are spread too thin, and gates spend their time passing units.
 - **Memory follows the number of keys and sessions, and not the rate.** Every gate holds all of them. With 10,000 keys, a node needs under 100 MiB.
 - **An empty gate downloads 760 MB from its region's keeper.** One was ready in 9 to 12 s, twenty at once in 20 s, and forty in 50 to 75 s.
 - **A gate that restarts from its disk is usually ready in 2 to 5 s.** It took up to 7.6 s on a machine that it shared with a load generator, when its journal was long.
@@ -294,7 +294,7 @@ In the order in which they would be met:
 `max_sessions` would also have to be raised from its default of 20M.
 
 **The next design would divide the tenants among cells.** A cell is a cluster like today's, with its own log, keepers and gates. Ten cells of 40M keys and 50 gates are each within what has been measured,
-and no limit spans two tenants, so cells need not talk to each other. [Affinity](../../docs/proxies.md#affinity) already sends a tenant's calls to one gate. What is missing is a way to tell a key's cell
+and no limit spans two tenants, so cells need not talk to each other. [Affinity](../superseded/affinity.md) already sends a tenant's calls to one gate. What is missing is a way to tell a key's cell
 from the key, a way to move a tenant, and one place to write the rules and plans that hold for all. Short of that, gates could pass a snapshot's parts to each other, and keepers could keep recent updates on disk.
 That would mend the first three, and not the last two.
 

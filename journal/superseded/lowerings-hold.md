@@ -72,7 +72,7 @@ This was true of 0.2.0.
 |---|---|
 | Add a limit, or raise one | The new units can be spent as soon as the change reaches a region. In a window of an hour or more, a region tells the log before it goes beyond its old share, so a call may need one retry. If a gate has stopped or died during a window of under an hour, that window's raise waits in the reserve, so a call may need one retry. |
 | Undo a part of a lowering, in a window of under an hour | What was spent above the lowered limit counts against the raise. If the window was used up, the gates settle that first, and calls may get `share_empty` for about 5 s. That can last longer during a deploy, and after a kill [a part of the raise is lost](../../docs/known-issues.md). |
-| Enforce a shadow limit, in a window of under an hour | What it has counted stays spent. A shadow needs no units, so the gates first settle what each has counted. If the window has no [reserve](../../docs/limits.md#how-a-limit-is-divided) left, as for any limit of up to about a thousand calls, its calls get `share_empty` meanwhile: for about 1.5 s, or 5 s just after a burst. |
+| Enforce a shadow limit, in a window of under an hour | What it has counted stays spent. A shadow needs no units, so the gates first settle what each has counted. If the window has no [reserve](../../docs/quota.md) left, as for any limit of up to about a thousand calls, its calls get `share_empty` meanwhile: for about 1.5 s, or 5 s just after a burst. |
 | Lower a limit | The new limit holds for every window that starts 2 s or more after the change is acknowledged. |
 | Lower it during a window of under an hour | Each gate's part shrinks at once. From 5 s after the change, no call is allowed that takes the window above the new limit, even if gates are stopped, paused, cut off or killed. [Faults have a price](../../docs/limits.md#lowering-a-limit-during-a-fault). |
 | Lower it during a window of an hour or more | From 5 s after the change, no call is allowed that takes the window above the new limit. A window that had no call and no fault until then ends at exactly the new limit. [Faults have a price](../../docs/limits.md#lowering-a-limit-during-a-fault). |

@@ -68,7 +68,7 @@ type Burst struct {
 	Everywhere bool `yaml:"everywhere"`
 
 	// Retry sends a call that is told share_empty once more, after its Retry-After.
-	// That shows what a client which obeys the header gets of a burst: journal/decisions/long-windows.md tells of a fault by which
+	// That shows what a client which obeys the header gets of a burst: journal/superseded/long-windows.md tells of a fault by which
 	// a burst of 1,000 got only 415 of its 800 retries. It is off because the load would then depend on the gates'
 	// answers. Turn it on to measure such a client, as quota/bursts.yaml does. See journal/decisions/off-by-default.md
 	// and lab/scenario/README.md.

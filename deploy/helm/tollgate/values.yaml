@@ -122,7 +122,7 @@ gate:
 
 # Fronts are gates that hold no quota, so they can be added and killed at no cost in units. They have all of gate's values but these, and
 # Services of their own, with "front" in their names. They are off because every limited call at a front takes a hop to the bank, which
-# costs CPU. Turn them on to autoscale quickly, or to use machines that may vanish. See journal/decisions/hop.md.
+# costs CPU. Turn them on to autoscale quickly, or to use machines that may vanish. See docs/gates.md.
 front:
   enabled: false
   replicas: 2 # unless autoscaling is on

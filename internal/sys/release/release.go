@@ -9,7 +9,7 @@ var Version = "dev"
 
 // A format is a number for all that nodes must understand alike: the commands in the log, the rows of a
 // keeper's state, the feed to gates, and what each of those means. The log holds the cluster's format, and
-// every node keeps to that one, whatever else it knows. docs/formats.md says how a release adds a format.
+// every node keeps to that one, whatever else it knows. internal/formats.md says how a release adds a format.
 const (
 	// Format is the newest that this release knows. A new cluster begins in it.
 	Format = 11
