@@ -20,11 +20,12 @@ const (
 // definition is a limit, as ListLimits gives it.
 type definition struct {
 	Name                                string
-	Limit, Burst                        int64    `json:",string,omitempty"`
-	WindowSeconds, Cost, WaitMs         int64    `json:",omitempty"`
-	Key, Method, PathPrefix, Path, Per  string   `json:",omitempty"`
-	Methods                             []string `json:",omitempty"`
-	Shadow, CalendarMonth, CostFromCall bool     `json:",omitempty"`
+	Limit, Burst                        int64     `json:",string,omitempty"`
+	WindowSeconds, Cost, WaitMs         int64     `json:",omitempty"`
+	Key, Method, PathPrefix, Path, Per  string    `json:",omitempty"`
+	Methods                             []string  `json:",omitempty"`
+	Shadow, CalendarMonth, CostFromCall bool      `json:",omitempty"`
+	Envoy                               *struct{} `json:",omitempty"` // such a limit meets no key's calls
 }
 
 // A count outlives every edit that keeps these.
@@ -59,7 +60,7 @@ func (t definition) namedIn(e *Event) bool { _, named := e.Named[t.Name]; return
 func (t definition) mayMatch(e *Event) bool {
 	method := e.Values["method"]
 	byMethod := cmp.Or(t.Method, method) == method && (t.Methods == nil || slices.Contains(t.Methods, method))
-	return byMethod && (t.Path+t.PathPrefix == "" || e.Path == "/a/b")
+	return t.Envoy == nil && byMethod && (t.Path+t.PathPrefix == "" || e.Path == "/a/b")
 }
 
 func (t definition) matches(e *Event) bool {

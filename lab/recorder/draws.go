@@ -91,6 +91,11 @@ func newAuthor(r *rand.Rand, tenant, api string) *author {
 		"Limit.per":            {0.12, of("key", "ip", "attr:t")},
 		"Limit.scope":          {0.01, of("region")},
 		"Limit.plan":           {0.01, plan},
+		"Limit.notify":         {0.05, of(uint32(80))},
+		"Limit.envoy": {0.02, of(
+			&v1.EnvoyDescriptor{Entries: []*v1.EnvoyEntry{{Key: "path", Value: "/a/*", Shared: true, Order: 1}}, Name: "paths", Replaces: []string{"all"}, QuotaMode: true},
+			&v1.EnvoyDescriptor{Entries: []*v1.EnvoyEntry{{Key: "path"}}, Kind: "unlimited"},
+		)},
 
 		"Plan.id": {1, plan}, "PlanRef.id": {1, plan},
 		"Plan.limits": {chance: 0.95},

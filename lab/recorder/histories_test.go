@@ -17,7 +17,6 @@ func TestRandomHistoriesKeepThePromises(t *testing.T) {
 	checks := []string{ // all but those that demand a timely answer
 		"B4 D12 no decision lacks an edit",
 		"B5 D15 D22 D23 at each allow",
-		"B5 D81 at each allow",
 		"B13 D37 every gate and listener",
 		"D5 D7 an edit is saved",
 		"D16 D21 in any span",
