@@ -121,4 +121,4 @@ To allow more, raise `max_connections`: each one over 16,384 adds 96 KiB.
 
 Before you let it face the internet, see [what a flood can still do](../../docs/threats.md#what-a-flood-can-still-do), and [how it manages connections](#the-bounds-on-connections).
 
-This proxy and both middlewares remove that header if it is an unreadable Bearer or Basic, or could be taken for a shorter key: a bearer with a space, or Basic with a colon. They also remove other spellings of `key_header`.
+The gate's proxy and both middlewares remove `Authorization` if it is an unreadable Bearer or Basic, or could be taken for a shorter key: a bearer with a space, or Basic with a colon. They also remove other spellings of `key_header`.

@@ -186,7 +186,7 @@ a bare LF, a folded header, no `Host` or two, two lengths, a coding other than p
 
 This adds to [the manual](../../docs/rules.md).
 
-Besides such paths, a call gets 400 if:
+Besides [an ambiguous path](../../docs/rules.md#paths), a call gets 400 if:
 
 | | |
 |---|---|

@@ -91,7 +91,7 @@ This adds to [the manual](../../docs/callers.md).
 - **A signing key that cannot be used,** such as one for another algorithm, is named in `issuer list`. With `--jwks` you get a warning, and only the usable public keys are saved. A set with any private key is refused.
 - **A new address** starts with no keys, so tokens get 401 until a keeper has fetched them, usually for under a second. If you `undo` a change of address while the former one fails, its keys come back after 2 s, and a warning names them. A deleted issuer's keys never do.
 - **A set with no usable key** withdraws them all, once most keepers see it.
-- It also holds at other issuers with the same `iss`, even later ones. It spares only the signing keys that another provider has at that moment, which is an issuer that shares no key, address or tenant with this one. An edit that changes an issuer spares none, and nor does the rest of one that has spared a few thousand.
+- A revocation also holds at other issuers with the same `iss`, even later ones. It spares only the signing keys that another provider has at that moment, which is an issuer that shares no key, address or tenant with this one. An edit that changes an issuer spares none, and nor does the rest of one that has spared a few thousand.
 - Keepers see no tokens, so they cannot tell a mistyped `jti` or subject from a real one. The command rejects a whole token, a hidden character, and another issuer's subject such as `partner/carol`.
 
 A token must not say that it is a logout or event token, in `typ`, `events` or `token_use`. Nor may it say that it is for a refresh, a password reset or verifying an e-mail address, in those or in `type`, `token_type`, `tokenType`, `tokenUse`, `purpose` or `refresh`. Nor may it be bound to a key by `cnf`, since gates check no proof. An ID token passes. One that is bound to a certificate (`x5t#S256`) passes only with [`allow_bound_jwts`](../../docs/config.md#a-gate), by which you say that your proxy or your API checks the binding.

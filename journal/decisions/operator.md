@@ -95,10 +95,10 @@ A flag takes one value, which may not be empty, unless its help says otherwise. 
 A shadow that would take the place of an enforced rule or limit is rejected, and so is a `plan put` that would leave a plan with no limits. Add `--stop-enforcing` if you mean it.
 The journal lists [the other slips](../bugs/text-and-flags.md#slips-that-the-command-catches) that get an error or a warning.
 
-- A name is the text that you wrote, so `000123` and `1.10` need no quotes. Only a tenant or a plan called `null` does. A number is decimal, and is never rounded.
+- In a file for `apply`, a name is the text that you wrote, so `000123` and `1.10` need no quotes. Only a tenant or a plan called `null` does. A number is decimal, and is never rounded.
 - Symbolic links are followed. Files and folders whose names begin with a dot are left out.
 
-The large figure for each region is the shortest lease among its gates. It starts from 1.9 s, less the time that a
+In the console, the large figure for each region is the shortest lease among its gates. It starts from 1.9 s, less the time that a
 proof takes, and at zero the gate refuses every call. The page shows what one keeper has heard, so a
 region that is out of touch with that keeper may still be deciding. If the keeper is itself cut off, the regions turn grey
 and the page says so.

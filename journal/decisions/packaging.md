@@ -67,7 +67,7 @@ release 1.2.3. To name a release without a tag, run `make release VERSION=1.2.3`
 
 This adds to [the manual](../../docs/deploy.md).
 
-In place of steps 1 and 2, leave out `--data`, and give each node a free port. A node takes that port and the next, and keeps its `data` folder beside its config.
+In place of the first two steps of deploying, leave out `--data`, and give each node a free port. A node takes that port and the next, and keeps its `data` folder beside its config.
 
 ```sh
 tollgate init ~/cluster \
@@ -84,7 +84,7 @@ Go on from step 3. The port that you gave a gate takes the place of 7480. If a n
 
 This adds to [the manual](../../docs/kubernetes.md).
 
-Kubernetes cannot add a volume to a StatefulSet that exists. So `helm upgrade` leaves gates that have none as they are, and says so. To give them one, and likewise fronts:
+Kubernetes cannot add the gates' spare volume to a StatefulSet that exists. So `helm upgrade` leaves gates that have none as they are, and says so. To give them one, and likewise fronts:
 
 ```sh
 kubectl delete statefulset tollgate-gate --cascade=orphan    # its pods go on running

@@ -59,7 +59,7 @@ This adds to [the manual](../../docs/checks.md), and is true of 0.2.0.
 
 This adds to [the manual](../../docs/checks.md).
 
-Either request can be refused like a check, and in two more ways, which `detail` explains:
+A request to start or end a session can be refused like a check, and in two more ways, which `detail` explains:
 
 - **429 `limit_reached`** means that the tenant has passed `sessions_per_second` at this gate, or holds [too many long sessions](#when-a-session-is-refused). Both allowances shrink once the cluster holds half of `max_sessions`.
 - **503 `overloaded`** means that too many requests are waiting, or that no keeper confirmed the change within 5 s. Trying again is safe: a session whose token nobody got expires, and a second end gets `session_invalid`.

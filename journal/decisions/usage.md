@@ -92,7 +92,7 @@ A gate that stops or is killed needs no write-off, if either of these shows that
 While no keeper takes its counts, a gate keeps 64 MiB of them and then a million more rows, each a tenant's hour. Beyond that it drops counts.
 `tollgate_gate_usage_unreported_seconds` and the alert `TollgateUsageNotReported` show the wait. A keeper takes 128 MiB a day of late counts from one certificate, and the gate keeps the rest.
 
-"Unknown" means that a use may be missing: the keeper may lack a file of last uses, or a gate has been silent for a minute. It lasts for good if, since the key was made, every copy of such a file was lost, or a gate has crashed or stopped with no keeper in reach.
+A key's last use is "unknown" if a use may be missing: the keeper may lack a file of last uses, or a gate has been silent for a minute. It lasts for good if, since the key was made, every copy of such a file was lost, or a gate has crashed or stopped with no keeper in reach.
 Keepers pass new uses to each other at once, while under a million wait to be saved, and a keeper that starts fetches those that wait at the others. The one that takes them from a gate also writes them to `uses-taken.*` files, so they outlast a crash of every keeper. If a keeper crashes, running gates report that day's again.
 A stopping keeper hands its unsaved uses to another, and leaves them in `pending-key-uses` and a copy. If it cannot write or read those, it says "unknown", though other keepers may not. To accept that loss, stop it and delete its `keys.*.damaged` files.
 
