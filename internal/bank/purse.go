@@ -45,7 +45,7 @@ type cell struct {
 
 	// Of a window: the latest that has been opened, and the one before. A bucket has only the latest, whose end is the time of its level.
 	earlier, latest lot
-	tap             book.Share // of a bucket
+	tap             book.Share // of a bucket; a window keeps its routine here (routine.go)
 	taken           float64    // from a bucket, ever
 
 	low           float32 // below this it asks for a top-up; zero if it has asked
@@ -165,8 +165,10 @@ func (p *purse) look(item *Item, t book.Time) bool {
 	item.cell, item.lots, item.has, item.Raise = nil, [2]*lot{}, 0, 0
 	last := t + p.tolerance
 	if c == nil || c.generation != p.generation || last >= c.until || last > p.horizon || c.bucket && t > p.leaseEnds {
-		if c = p.review(item.Account, t); c == nil {
-			return false
+		if c == nil || !p.roll(c, last) {
+			if c = p.review(item.Account, t); c == nil {
+				return false
+			}
 		}
 	}
 	if c.bucket {
@@ -342,6 +344,7 @@ func (p *purse) review(id uint32, t book.Time) *cell {
 		if first := t - p.tolerance; first < w.Start && p.book.IsFrozen(id, a.Period.At(first), last) {
 			c.frozen, c.until = true, min(c.until, w.Start+2*p.tolerance)
 		}
+		p.noteRoutine(id, c, a, &r, last)
 	}
 	c.generation = p.generation
 	return c

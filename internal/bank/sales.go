@@ -140,8 +140,8 @@ func (b *bank) takeHop(g *guest, h *hop) {
 	}
 	for i := range b.payments {
 		p, item := &b.payments[i], &h.items[i]
-		if p.owed > 0 && !h.again {
-			p.demand.Observe(b.time, tuning.Report{Used: item.cost}, false)
+		if p.owed > 0 && !h.again && p.demand.Observe(b.time, tuning.Report{Used: item.cost}, false) {
+			b.reviewLater(p.entry) // its gate may have said that it is low just before, and so not with this hop
 		}
 		// A recall would miss units that wait with a hop, or that are on their way back to its gate.
 		if isShort && item.brought > 0 && !p.Bucket && (!isAnswered || p.piles[0].gates != mayHold) {

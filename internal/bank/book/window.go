@@ -73,6 +73,9 @@ func (b *Book) isForgotten(a *Account, w Window) bool {
 	return w.End <= b.forgotten() || w.End <= a.Born.Add(-earliestUse)
 }
 
+// IsOrdinary reports whether a window is dealt by its regime alone, for every account that was born before it.
+func (b *Book) IsOrdinary(w Window) bool { return w.End > b.forgotten() && !b.usedEarlier(w) }
+
 // usedEarlier reports whether an earlier epoch may have used a window.
 func (b *Book) usedEarlier(w Window) bool {
 	for i := 0; i+1 < len(b.closed); i += 2 {
