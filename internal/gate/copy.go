@@ -3,7 +3,10 @@ package gate
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/wire/link"
@@ -47,7 +50,7 @@ func (f *follower) rejectStored(s *nodev1.SnapshotStart) {
 }
 
 // fetchOutline asks the chosen keeper for a snapshot without keys and sessions, on a lane of its own.
-func (g *Gate) fetchOutline(ctx context.Context, history, after uint64) (outline []*nodev1.Feed, err error) {
+func (g *Gate) fetchOutline(ctx context.Context, history, after uint64) (outline [][]byte, err error) {
 	k, _ := g.keepers.choice()
 	if k == nil {
 		return nil, errors.New("the gate follows no keeper")
@@ -60,9 +63,17 @@ func (g *Gate) fetchOutline(ctx context.Context, history, after uint64) (outline
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	err = conn.Send(&nodev1.Follow{History: history, After: after, Outline: true})
 	for ended := false; err == nil && !ended; {
-		m := new(nodev1.Feed)
-		err = conn.Recv(m)
-		outline, ended = append(outline, m), m.GetSnapshotEnd() != nil
+		err = conn.RecvBytes(func(message []byte) error {
+			outline, ended = append(outline, slices.Clone(message)), isSnapshotEnd(message)
+			return nil
+		})
 	}
 	return outline, err
+}
+
+// isSnapshotEnd decodes only a message that is small enough to be one.
+func isSnapshotEnd(message []byte) bool {
+	const largest = 1 << 10
+	m := new(nodev1.Feed)
+	return len(message) < largest && proto.Unmarshal(message, m) == nil && m.GetSnapshotEnd() != nil
 }

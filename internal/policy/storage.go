@@ -57,7 +57,7 @@ func (d *draft) write(number uint32, f tenantFields, moveUntil int) (leftBehind 
 	t := f.pack(d.current)
 	d.live += t.footprint() - d.tenant(number).footprint()
 	if d.patch.tenants == nil {
-		d.patch.tenants = map[uint32]*tenant{}
+		d.patch.tenants = make(map[uint32]*tenant, len(d.edits))
 	}
 	d.patch.tenants[number] = t
 	return leftBehind

@@ -115,6 +115,9 @@ func (t *tenant) footprint() int {
 	if t == nil {
 		return 0
 	}
+	if t.segments == 0 && !t.hasLimitsApart() {
+		return offheap.Rounded(t.size())
+	}
 	n, fields := offheap.Rounded(t.size()), t.unpack()
 	for _, part := range fields.apart() {
 		n += offheap.Rounded(len(*part))

@@ -140,15 +140,19 @@ func (c *Copy) checkRoom(j *journal) error {
 
 // outline fetches an outline, and waits until the gate has caught up with it. A load replays the journal only
 // from the outline's index, so no row may be saved as it was before that.
-func (c *Copy) outline(ctx context.Context, j *journal, after uint64) ([]*nodev1.Feed, error) {
+func (c *Copy) outline(ctx context.Context, j *journal, after uint64) ([][]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, outlineTimeout)
 	defer cancel()
 	outline, err := c.fetch(ctx, j.history, after)
 	if err != nil {
 		return nil, err
 	}
-	index := indexOf(outline[0])
-	if outline[0].GetSnapshotStart().GetHistory() != j.history || index < after {
+	first := new(nodev1.Feed)
+	if err := proto.Unmarshal(outline[0], first); err != nil {
+		return nil, err
+	}
+	index := indexOf(first)
+	if first.GetSnapshotStart().GetHistory() != j.history || index < after {
 		return nil, errors.New("the keeper is behind this gate, or in another history")
 	}
 	for j.reached() < index {
@@ -156,24 +160,21 @@ func (c *Copy) outline(ctx context.Context, j *journal, after uint64) ([]*nodev1
 			return nil, ctx.Err()
 		}
 	}
-	if !j.agreesWith(outline[0].GetSnapshotStart(), index) {
+	if !j.agreesWith(first.GetSnapshotStart(), index) {
 		return nil, errors.New("the keeper's past is not this gate's")
 	}
 	return outline, nil
 }
 
-func writeCheckpoint(ctx context.Context, w *recordWriter, j *journal, after uint64, outline []*nodev1.Feed) error {
+func writeCheckpoint(ctx context.Context, w *recordWriter, j *journal, after uint64, outline [][]byte) error {
 	header, err := proto.Marshal(&nodev1.CopyHeader{Format: format, History: j.history, Journal: after})
 	if err != nil {
 		return err
 	}
 	w.write(headerRecord, header)
-	for _, m := range outline {
-		data, err := proto.Marshal(m)
-		if err != nil {
-			return err
-		}
-		w.write(outlineRecord, data)
+	for i, message := range outline {
+		w.write(outlineRecord, message)
+		outline[i] = nil // the rows take long to write
 	}
 	synced, paused, through := 0, 0, uint64(0)
 	err = j.policy.SaveRows(func(piece []byte, version uint64) error {

@@ -59,7 +59,8 @@ type Contents struct {
 }
 
 // FetchOutline returns the messages of a snapshot without keys and sessions, at the given index or later.
-type FetchOutline func(ctx context.Context, history, after uint64) ([]*nodev1.Feed, error)
+// They are marshalled, since decoded they would take more memory than the policy does.
+type FetchOutline func(ctx context.Context, history, after uint64) ([][]byte, error)
 
 // A Copy is the folder of one gate. A nil Copy keeps nothing.
 type Copy struct {

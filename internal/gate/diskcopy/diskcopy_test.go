@@ -14,6 +14,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/policy"
@@ -120,7 +122,7 @@ func (r *rig) run(entries int, every time.Duration) {
 	synctest.Wait()
 }
 
-func (r *rig) outline(context.Context, uint64, uint64) ([]*nodev1.Feed, error) {
+func (r *rig) outline(context.Context, uint64, uint64) (marshalled [][]byte, err error) {
 	time.Sleep(3 * time.Millisecond)
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -132,7 +134,12 @@ func (r *rig) outline(context.Context, uint64, uint64) ([]*nodev1.Feed, error) {
 			outline = append(outline, &nodev1.Feed{Book: m.Book})
 		}
 	}
-	return append(outline, &nodev1.Feed{Kind: &nodev1.Feed_Update{Update: all}}, &nodev1.Feed{Kind: &nodev1.Feed_SnapshotEnd{SnapshotEnd: new(nodev1.SnapshotEnd)}}), nil
+	for _, m := range append(outline, &nodev1.Feed{Kind: &nodev1.Feed_Update{Update: all}}, &nodev1.Feed{Kind: &nodev1.Feed_SnapshotEnd{SnapshotEnd: new(nodev1.SnapshotEnd)}}) {
+		data, err := proto.Marshal(m)
+		r.must(err)
+		marshalled = append(marshalled, data)
+	}
+	return marshalled, nil
 }
 
 // crashed returns the folder as a crash would leave it now.

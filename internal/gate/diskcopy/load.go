@@ -178,8 +178,6 @@ func decodeOutline(ctx context.Context, outline <-chan []byte, messages chan<- [
 			u, err := snapcodec.Unpack(p)
 			if err != nil {
 				return err
-			} else if err := known.Check(u); err != nil {
-				return err
 			}
 			m.Kind = &nodev1.Feed_Update{Update: u}
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
@@ -28,8 +29,8 @@ var packers = semaphore.NewWeighted(int64(max(procs.Most()/2, 1)))
 // A source is a range of rows, and the way to put them in the parts of a snapshot.
 type source struct {
 	from, to []byte
-	most     int // bytes of rows in a part
-	add      func(v *View, part *nodev1.Update, key, value []byte)
+	most     int                                                   // bytes of rows in a part
+	add      func(v *View, part *nodev1.Update, key, value []byte) // nil for the book, whose rows go as they are
 }
 
 func wholeTable(t table, most int, add func(*View, *nodev1.Update, []byte, []byte)) source {
@@ -75,11 +76,8 @@ func (v *View) feed(id uint64, send func([]byte) error, rows ...source) (err err
 		History: v.Head.Position.GetHistory(), Version: v.Head.Version, Lost: v.lost(), Chapters: v.past(),
 		Keys: totals.Keys, Sessions: totals.Sessions, Id: id, FoundedEmpty: wasFoundedEmpty(v.Head),
 	}}})
-	for part := range v.BookParts {
-		write(&nodev1.Feed{Book: part})
-	}
 	for _, stage := range [][]source{
-		{wholeTable(tenants, rulePartBytes, (*View).addChange), wholeTable(plans, rulePartBytes, (*View).addSlots)},
+		{wholeTable(bookRows, partBytes, nil), wholeTable(tenants, rulePartBytes, (*View).addChange), wholeTable(plans, rulePartBytes, (*View).addSlots)},
 		{wholeTable(issuers, rulePartBytes, (*View).addIssuer), wholeTable(jwtRevocations, partBytes, addJWTRevocation)},
 		{wholeTable(limits, rulePartBytes, (*View).addLimit), wholeTable(profiles, rulePartBytes, (*View).addProfile), wholeTable(planAccounts, rulePartBytes, (*View).addPlanAccounts)},
 		append(rows, wholeTable(rules, rulePartBytes, (*View).addChange)),
@@ -151,6 +149,10 @@ func (v *View) packParts(ctx context.Context, s source, queue chan<- []byte) err
 
 // packPart returns the part that begins at a key, if any does, and the key at which the next one begins.
 func (v *View) packPart(s source, from []byte) (message, next []byte, err error) {
+	if s.add == nil {
+		message, next = v.packBook(s, from)
+		return message, next, v.err
+	}
 	u := &nodev1.Update{Version: v.Head.Version, LogTime: logtime.Settled(v.Head.Position), Format: v.Head.Format}
 	size := 0
 	for key, value := range v.between(from, s.to) {
@@ -173,6 +175,25 @@ func (v *View) packPart(s source, from []byte) (message, next []byte, err error)
 	}
 	message, err = proto.Marshal(&nodev1.Feed{Kind: &nodev1.Feed_Part{Part: p}})
 	return message, next, err
+}
+
+// bookField is the number of Feed.book.
+var bookField = new(nodev1.Feed).ProtoReflect().Descriptor().Fields().ByName("book").Number()
+
+// packBook is packPart for the book. Each row is a BookUpdate, and messages that are laid end to end decode as one.
+func (v *View) packBook(s source, from []byte) (message, next []byte) {
+	var rows []byte
+	for key, value := range v.between(from, s.to) {
+		if len(rows) >= s.most {
+			next = slices.Clone(key)
+			break
+		}
+		rows = append(rows, value...)
+	}
+	if len(rows) == 0 {
+		return nil, nil
+	}
+	return protowire.AppendBytes(protowire.AppendTag(nil, bookField, protowire.BytesType), rows), next
 }
 
 func (v *View) addChange(u *nodev1.Update, _, value []byte) {

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/wire/known"
 )
 
 const (
@@ -43,11 +44,15 @@ func Pack(u *nodev1.Update) (*nodev1.Part, error) {
 	return p, err
 }
 
-// Unpack returns the update that was packed.
+// Unpack returns the update that was packed. It fails if that does not pass known.Check.
 func Unpack(p *nodev1.Part) (*nodev1.Update, error) {
 	var d decoder
 	u := new(nodev1.Update)
-	d.require(proto.Unmarshal(d.expand(p.Rest), u) == nil)
+	if err := known.Unmarshal(d.expand(p.Rest), u); errors.Is(err, known.ErrUnknown) {
+		return nil, err
+	} else if err != nil {
+		return nil, errDamaged
+	}
 	if len(p.KeyTails) > 0 {
 		u.Keys = d.keys(p)
 	}
