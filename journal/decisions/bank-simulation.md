@@ -59,16 +59,18 @@ Some of these showed in only one seed of several thousand, and each new range ha
 
 ## Whether it can fail
 
-`rules_test.go` takes out 37 clauses, one at a time. Seeds catch 36, most within 96 seeds and the rarest in 1,536. The other, that a late top-up is credited only where there is room, needs every other part
-of a bucket to be full, and has a direct test. With every amount from package tuning replaced at random, even by ones that are negative or not numbers, none of 1,000 seeds overspent.
+`rules_test.go` takes out 47 clauses, one at a time. Most are caught within 96 seeds, and a few only by a story of their own, such as that a late top-up or refund is credited only where there is room.
+Its last run was cut short after 39, and caught 38 of those. The other is that a window is said to be spent only once the backups know. We guess that unconfirmed sales now cover most of its cases.
+The 40th, that a keeper's copy goes on only from the heir's flush, had not been caught when the run ended. Both need stories.
+With every amount from package tuning replaced at random, even by ones that are negative or not numbers, none of 1,000 seeds overspent. That was before sales were confirmed, and has not been played since.
 
 We expected a draw beyond the reserve to overspend. It does not, since the entry that grants it also freezes the window. It looked caught at first, by a seed that failed with the rule too, so the test now plays each such seed both ways.
 
 ## Still wrong
 
-- Of seeds 700,001 to 704,000, which were played after the last fix, none overspends. In 702227 a month loses 2%, as a minute's window lost 15% in 40688 and one lost three units in 32578. None of those has been traced. In 43525 a gate gives up its hand-over to a slow log, and goes on from its file.
-- About one seed in 1,500 says "reached" early after a fault. In 32205 an ended line's units came back afterwards, which the judge does not allow for. 30376, 31677 and 32458 have not been traced.
-- If a region's nodes all stop, and a gate starts over 1.5 s before the node that has the bank's file, it begins a new line. Subjects are then shut out as after a crash.
+- Seeds 50,001 to 53,000, which were played after the last fix, all pass. Of an earlier 12,000, ten failed, and each led to a fix of the banks or the judge.
+  The fixes change how seeds play, so we could not check that they are what cured those seeds. One loss of three units of a minute, where two are allowed for rounding, was never traced.
+- After a clean stop, a gate waits 15 s for the node that has the bank's file. Then it begins a new line, and subjects are shut out as after a crash.
 - An heir that missed the lowering of a float keeps back too much, until the float next changes.
 - A restore forgets a higher burst that a subject has spent.
 - A slow bucket allows for the clocks as if every call had the usual cost, so a cheaper call can come up to 50 ms early.
