@@ -69,4 +69,4 @@ So the time is not what matters most. An heir must take every bucket's pool as e
 - A bank's death fails over twice as many calls as it should.
 - A lowering that leaves a window's reserve negative refuses its calls until the log has taken the banks' deposits. That is any lowering of a window of 3 s to 2 minutes, so a slow log refuses calls that both terms allow.
 - With a dead keeper and no leader, windows of over 10 s have only their floats, subjects only their slack, and the region trades nothing.
-- After most keepers' machines have lost power, an edit is sealed up to 30 s ahead, and the old terms hold until then.
+- An edit holds from its sealed time, and the old terms until then. That is usually within 2 s of its being saved, but up to 4 s after keepers have restarted (seed 279 of `lab/sim`'s plot `quota`), and 30 s after most have lost power. Holders could go on with the least of both terms from the announced time, if the seal kept it.

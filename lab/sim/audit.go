@@ -2,6 +2,7 @@ package sim
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -19,6 +20,8 @@ import (
 type audit struct {
 	calling []int            // the tenants that are sending calls
 	busy    [regions]float64 // the part of the full rate of calls that each region gets
+
+	heedsNoSeal bool // it holds every edit to the time at which it was saved
 
 	edits [len(accounts)][]edit
 	ids   [len(accounts)]uint32
@@ -115,17 +118,23 @@ func (a *audit) highest(account int, version uint64) (units uint64) {
 	return units
 }
 
-// inForce returns the version whose edits must hold at a time: those that were saved by an earlier one. But voters whose machines
-// have lost power may have given horizons far ahead, and an edit is then sealed up to longestStall after the loss.
+// inForce returns the version whose edits must hold at a time: those that were saved by an earlier one. But an edit holds from its
+// sealed time. Voters that have restarted may put that another book.Lead later, or up to longestStall after a loss of power.
 func (w *world) inForce(savedBy, at time.Duration) (version uint64) {
 	version = w.savedBefore(savedBy).index
 	for _, c := range w.quota.sealed {
 		from := time.Duration(int64(c.from)*int64(time.Millisecond) - epoch)
-		if w.boots && from > at && from <= w.powerLost+longestStall+2*book.Lead {
+		isExcused := from <= at+book.Lead && w.restarted(at) || w.boots && from <= w.powerLost+longestStall+2*book.Lead
+		if from > at && isExcused && !w.quota.heedsNoSeal {
 			return min(version, c.announced-1)
 		}
 	}
 	return version
+}
+
+// restarted reports whether a keeper has started again in the seconds before a time.
+func (w *world) restarted(at time.Duration) bool {
+	return slices.ContainsFunc(w.keepers, func(k *keeper) bool { return k.life > 0 && k.born > at-10*time.Second })
 }
 
 // allowed holds each window to the highest limit that had not been replaced 2 s before it began.
