@@ -1,6 +1,6 @@
 # Faults with banks
 
-**No run overspent a limit. Five gave a wrong `limit_reached`, and we traced six defects, which are fixed.** Small windows still miss their bars, and one paused bank set off a train of takeovers.
+**No run overspent a limit. Five gave a wrong `limit_reached`, and we traced six defects, which are fixed.** Small windows and `spendable` still miss bars, and one paused bank set off a train of takeovers.
 Many bars could not be judged, because the machine was starved.
 
 Each scenario ran on 12 cores that it shared with compilers and other clusters, as `tollgate-lab run FILE --share-cores`, and with a new seed. They had almost no idle time.
@@ -63,7 +63,7 @@ The others held every promise unless the table says otherwise.
 |---|---|---|---|
 | `costs` | 93067f29 | 39 | **Broke *same answer*** 23 times |
 | `subjects-rolling` | 93067f29 | 17 | **Broke *same answer*** 928 times, for one unit. 41 good calls failed. |
-| | 0657ed7a | 100 | Starved |
+| | 0657ed7a | 100 or more | Starved, twice |
 | `quota/standby` | 93067f29 | 30 | **Broke *same answer*** 72 times, for one unit |
 | `precision-seconds` | 93067f29 | 59 | **Broke *same answer*** 161 times. Starved, and missed 41 of 44 bars. |
 | | 0657ed7a | 241 | Starved |
@@ -91,4 +91,28 @@ The others held every promise unless the table says otherwise.
 | `standby-near-limit`, `upgrade` | 93067f29, e7ffb50c | 61, 442 | Starved |
 | `upgrade-mix` | e7ffb50c | | No verdict: the lab found no leader |
 | `mixed-callers` | 86e53b15 | 4.6 | Missed all seven bars on 5 ms. The cores were full. |
-| `flood-admin`, `flood-connections` | 0657ed7a | 147, 426 | Starved: a revocation took 2.5 s and 5.8 s to be saved and enforced |
+| `flood-admin`, `-connections`, `-sessions`, `-tokens` | 0657ed7a | 147 and 426, for the first two | Starved: a revocation took 2.5, 5.8, 3.0 and 2.2 s to be saved and enforced, against 2 s |
+| `flood-edits` | 0657ed7a | | No verdict: the flood never got going |
+| `plans-long-keeper`, at 0.02 | e7ffb50c | 70 | Met every bar on the keepers' deaths, and missed `counts` |
+
+`mix`, `crowd`, `hot` and `plans-long` were not run.
+
+## What a tenant can still spend
+
+These are eight of the 28 rows of `spendable`, on 0657ed7a, with full cores. Each cell is the worst tenant's percentage of an unedited daily limit, and then its bar.
+An earlier attempt was stopped after four rows, in which gates said `stale` for 20 s at a time.
+
+| Row | 100 | 1,000 | 20,000 | Other misses |
+|---|---|---|---|---|
+| `healthy` | **94** (100) | **99.9** (100) | **99.5** (100) | 22 of 135 tenants lost units with no fault but starvation, and `quota` did not show that for five. This is not traced. |
+| `rolling`, `sigterm-all`, `reopen` | 100 | 100 | 100 | |
+| `keeper-dies` | 100 | 100 | 100 | One call of 147 got a 503, 10.9 s after the kill. |
+| `kill-all-gates` | 93 (93) | **83.4** (86.7) | **94** (96.8) | One tenant was never told `limit_reached`, and one lost a unit that `quota` did not show. |
+| `crash-loop` | 96 (84) | **89.5** (90) | 98.9 (95.9) | |
+| `power-cut` | 55 (43) | **18.8** (43) | **95.3** (97) | |
+
+## Planted bugs
+
+The verifier caught each of the 26 bugs that were planted anew in banks and in the gate's payments, and the twelve scenarios that they use passed with no bug.
+Three were missed at first. The bank's own audit emptied a pool that had too much, and a line's ceiling stopped gifts that were taken twice, so those two bugs now get past these guards.
+Weights that skipped their seal came too late to overlap a cut, so that scenario now delays a region instead.
