@@ -17,7 +17,7 @@ A starved run still tests the promises, but a bar that it misses says little.
 | `bursts` | Two fifths of tenants never got a usual region, because the claim was weighed only as the tenth call was reported. Those rows passed 71 to 86%. | They pass 97 to 100%. |
 | `takeovers` | After a few crashes a busy month was refused once for every draw, since the dead gates' units still seemed to be there. | The bank also draws when its pool is low. The next run had no `share_empty`. |
 | `gate-faults` | An heir waited for the dead bank's seat, so half of the floats lay idle for over 2 s. | It frees that seat at once. Only the simulation has shown this to work. |
-| `usage-stops`, `subjects-rolling` | After clean stops alone, `limit_reached` came with 274 of 277 units spent. A clean stop of a bank also failed the hops in flight: 41 calls in 15 stops. | A hand-over has since been changed to lose no unit. We did not trace the three units. |
+| `usage-stops`, `subjects-rolling` | After clean stops alone, `limit_reached` came with 274 of 277 units spent. A clean stop of a bank also failed the hops in flight: 41 calls in 15 stops. | A hand-over has since been changed to lose no unit. `usage-stops` then passed. We did not trace the three units. |
 
 ## Still open
 
@@ -68,6 +68,7 @@ The others held every promise unless the table says otherwise.
 | `precision-seconds` | 93067f29 | 59 | **Broke *same answer*** 161 times. Starved, and missed 41 of 44 bars. |
 | | 0657ed7a | 241 | Starved |
 | `usage-stops` | 86e53b15 | 53 | **Broke *same answer*** 6 times |
+| | 0657ed7a | 151 | Passed |
 | `no-leader` | 93067f29 | 16 | 83% and 86%, against 99.9% |
 | | 0657ed7a | 53 | Passed |
 | `bursts` | 93067f29 | 14 | Missed 22 of 40 bars |
@@ -113,6 +114,6 @@ An earlier attempt was stopped after four rows, in which gates said `stale` for 
 
 ## Planted bugs
 
-The verifier caught each of the 26 bugs that were planted anew in banks and in the gate's payments, and the twelve scenarios that they use passed with no bug.
+The verifier caught 32 of the 48 bugs, among them all that are planted in banks and in the gate's checks. The other 16 still apply, and were not run. The 14 scenarios that were played with no bug passed.
 Three were missed at first. The bank's own audit emptied a pool that had too much, and a line's ceiling stopped gifts that were taken twice, so those two bugs now get past these guards.
 Weights that skipped their seal came too late to overlap a cut, so that scenario now delays a region instead.
