@@ -1,6 +1,6 @@
 # Faults with banks
 
-**No run overspent a limit. Five gave a wrong `limit_reached`, and we traced six defects, which are fixed.** Small windows and `spendable` still miss bars, and one paused bank set off a train of takeovers.
+**No run overspent a limit. Five gave a wrong `limit_reached`, and we traced six defects and changed the code for each.** Small windows and `spendable` still miss bars, and one paused bank set off a train of takeovers.
 Many bars could not be judged, because the machine was starved.
 
 Each scenario ran on 12 cores that it shared with compilers and other clusters, as `tollgate-lab run FILE --share-cores`, and with a new seed. They had almost no idle time.
@@ -16,7 +16,7 @@ A starved run still tests the promises, but a bar that it misses says little.
 | `bursts` | Each hop of a burst brought a top-up. Fifteen calls put 219 of 240 units in one gate, and one burst had 2 of 200 calls allowed. | A gate asks once for a burst. |
 | `bursts` | Two fifths of tenants never got a usual region, because the claim was weighed only as the tenth call was reported. Those rows passed 71 to 86%. | They pass 97 to 100%. |
 | `takeovers` | After a few crashes a busy month was refused once for every draw, since the dead gates' units still seemed to be there. | The bank also draws when its pool is low. The next run had no `share_empty`. |
-| `gate-faults` | An heir waited for the dead bank's seat, so half of the floats lay idle for over 2 s. | It frees that seat at once. Only the simulation has shown this to work. |
+| `gate-faults` | An heir waited for the dead bank's seat, so half of the floats lay idle for over 2 s. | It frees that seat at once. That works in the simulation, but the scenario still misses this bar. |
 | `usage-stops`, `subjects-rolling` | After clean stops alone, `limit_reached` came with 274 of 277 units spent. A clean stop of a bank also failed the hops in flight: 41 calls in 15 stops. | A hand-over has since been changed to lose no unit. `usage-stops` then passed. We did not trace the three units. |
 
 ## Still open
@@ -42,7 +42,7 @@ A starved run still tests the promises, but a bar that it misses says little.
 | Its backup is paused | 0.6 s | 9,611 |
 | The keeper is paused | None came | 1,123 |
 
-Nobody was shut out. The bars of no refusal from a second after each fault were missed in five of eight spans, by 2 to 54 calls, all of them hops that timed out. The 54 were at the paused bank's own gate, as it woke.
+Nobody was shut out. **A later run with a floor of 4.3 ms met every bar.** In this one, the bars of no refusal from a second after each fault were missed in five of eight spans, by 2 to 54 calls, all of them hops that timed out. The 54 were at the paused bank's own gate, as it woke.
 The bar of 20,000 is for full size, and a fiftieth of it is 400. Over the background, the kills are about at that and the pauses of gates far above it. **It has not been run at full size.**
 
 ## Every scenario
@@ -76,8 +76,10 @@ The others held every promise unless the table says otherwise.
 | | 0657ed7a | 62 | Missed 13, eight of them with retries |
 | `gate-faults` | 93067f29 | 33 | 31 calls were refused over 2 s after the kill. The clean stop refused none, but passed 99.976%, against 99.99%. |
 | | 0657ed7a | 165 | Starved |
+| | 0657ed7a | 5.2 | 36 calls were refused over 2 s after the kill. Every other bar was met. |
 | `takeovers` | e7ffb50c | 129 | Starved. Months got `share_empty` 2,498 times. |
 | | 0657ed7a | 62 | As above |
+| | 0657ed7a | 4.3 | Passed |
 | `bank-faults`, at 0.02 | 0657ed7a | 73 | As above, and starved at times |
 | `dead-region`, `region` | 93067f29 | 31, 13 | Missed two bars and one, as above |
 | `precision-minutes` | 5ac003fd | 26 | Missed 10 of 22 bars, nine of them on 20 a minute |
@@ -105,7 +107,7 @@ An earlier attempt was stopped after four rows, in which gates said `stale` for 
 
 | Row | 100 | 1,000 | 20,000 | Other misses |
 |---|---|---|---|---|
-| `healthy` | **94** (100) | **99.9** (100) | **99.5** (100) | 22 of 135 tenants lost units with no fault but starvation, and `quota` did not show that for five. This is not traced. |
+| `healthy` | **94** (100) | **99.9** (100) | **99.5** (100) | 22 of 135 tenants lost units with no fault but starvation, and `quota` did not show that for five. This is not traced. On quiet cores every unit was spent. |
 | `rolling`, `sigterm-all`, `reopen` | 100 | 100 | 100 | |
 | `keeper-dies` | 100 | 100 | 100 | One call of 147 got a 503, 10.9 s after the kill. |
 | `kill-all-gates` | 93 (93) | **83.4** (86.7) | **94** (96.8) | One tenant was never told `limit_reached`, and one lost a unit that `quota` did not show. |
