@@ -122,6 +122,9 @@ func (d *Demand) follow(v *View) {
 
 func square(x float64) float64 { return x * x }
 
+// isSlow reports whether the limit's shares move, and it is so slow that units can come between one call and the next.
+func (d *Demand) isSlow() bool { return d.pace > 1 }
+
 // rate returns that of the account's calls, in units a millisecond.
 func (d *Demand) rate() float64 {
 	return float64(d.slow) / max(float64(d.age), leastSlowAge*float64(max(d.pace, 1)))
@@ -148,6 +151,7 @@ const (
 	surgeShows  = 2    // how quickly they show it
 	surgeGoesOn = 1.2  // a window's calls beyond the usual foretell so many more
 	longAhead   = 5000 // the milliseconds that a long window's units must last
+	fewCalls    = 3    // together are no burst, for a slow limit
 	retryAfter  = 1000 // and after which a client that has been refused tries again
 )
 
@@ -157,7 +161,7 @@ func (d *Demand) describe(v *View) Ask {
 	if a.Cost > 0 && v.Bucket && d.refusedAt-d.starvedAt > AskEvery { // it is no clump, so the tenant may have moved here
 		a.Rate = max(a.Rate, float64(d.fast)/(fastMemory*float64(d.pace)))
 	}
-	a.IsSteady = a.Cost > 0 || d.isSteady()
+	a.IsSteady = a.Cost > 0 || d.isSteady() || d.isSlow() && float64(d.run) <= fewCalls*v.Cost
 	surge := max(float64(d.recent)-v.need(d.rate()*recentMemory, 0.75)-v.Cost, 0)
 	if v.Bucket {
 		has := max(min(v.Held.Room-float64(d.lacks), v.Pool+v.Floated.Room), v.Pool)
