@@ -95,8 +95,10 @@ func (b *bank) flushNow() {
 	b.wantsFlush, b.isHurried, b.sellsUntil = false, false, max(b.sellsUntil, b.reach()+sellsAhead)
 	b.promises.push(promise{b.flushed, b.sellsUntil})
 	m := &b.flushing
-	for _, id := range b.dirty {
-		if b.rows.at(id).isDirty = false; len(b.backups) > 0 {
+	for ids := range slices.Chunk(b.dirty, mostNamed) {
+		b.codeNames(m.add(namesKind), ids)
+		for _, id := range ids {
+			b.rows.at(id).isDirty = false
 			b.codeRow(m.add(rowKind), id)
 		}
 	}

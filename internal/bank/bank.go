@@ -38,6 +38,7 @@ type bank struct {
 	reserves    // reserve.go
 	counting    // subjects.go
 	reporting   // reports.go
+	working     // work.go
 }
 
 // A guest is a node of the region that has a session with the bank.
@@ -216,12 +217,10 @@ func (b *bank) tick() (more bool) {
 		b.wantsFlush = true
 	}
 	b.retries, b.isHurried = true, true
-	b.changeFloats()
-	b.answerAsks()
-	more = b.tendBackups()
+	more = b.endWork()
+	more = b.tendBackups() || more
 	more = b.stock() || more
 	more = b.tendReserves() || more
-	b.tendReviews()
 	b.tendMail()
 	return more
 }
@@ -234,7 +233,9 @@ func (b *bank) settle() {
 		b.retryAsks()
 		b.retryHops()
 	}
-	b.sendNotices()
+	if b.slices == 0 || len(b.waiting) > 0 { // a beat's notices share a round, unless a call may be waiting for one
+		b.sendNotices()
+	}
 	for _, g := range b.guests {
 		b.hold(g)
 	}

@@ -2,6 +2,7 @@ package bank
 
 import (
 	"math"
+	"math/bits"
 
 	"github.com/tollgate/tollgate/internal/bank/book"
 )
@@ -45,26 +46,44 @@ func partsFor(s, base book.Share, most parts) parts {
 
 // loans are those of one account, by the other region.
 type loans struct {
-	deal           uint32 // they were all good under this one
-	borrowed, lent [book.MaxRegions]parts
+	deal uint32 // they were all good under this one
+	with uint16 // a bit for each region that has any
+	by   [book.MaxRegions]loan
+}
+
+type loan struct{ borrowed, lent parts }
+
+// all yields the loans that there are.
+func (l *loans) all(yield func(region int, l *loan) bool) {
+	for with := l.with; with != 0; with &= with - 1 {
+		if region := bits.TrailingZeros16(with); !yield(region, &l.by[region]) {
+			return
+		}
+	}
+}
+
+func (l *loans) set(region int, to loan) {
+	if l.by[region], l.with = to, l.with|1<<region; to == (loan{}) {
+		l.with &^= 1 << region
+	}
 }
 
 func (l *loans) code(c *coder) {
-	var some uint16
-	for region := range l.lent {
-		if l.borrowed[region] != (parts{}) || l.lent[region] != (parts{}) {
-			some |= 1 << region
-		}
+	if c.reading && l.with != 0 {
+		*l = loans{}
 	}
 	number(c, &l.deal)
-	number(c, &some)
-	for region := range l.lent {
-		if some>>region&1 != 0 {
-			l.borrowed[region].code(c)
-			l.lent[region].code(c)
-		} else {
-			l.borrowed[region], l.lent[region] = parts{}, parts{}
+	if number(c, &l.with); l.with>>book.MaxRegions != 0 {
+		l.with = 0
+		c.fail()
+	}
+	for _, loan := range l.all {
+		var word uint64
+		for i, part := range [...]uint16{loan.borrowed.flow, loan.borrowed.room, loan.lent.flow, loan.lent.room} {
+			word |= uint64(part) << (16 * i)
 		}
+		c.word(&word)
+		loan.borrowed, loan.lent = parts{uint16(word), uint16(word >> 16)}, parts{uint16(word >> 32), uint16(word >> 48)}
 	}
 }
 
@@ -75,9 +94,9 @@ func stands(d *book.Deal, madeUnder uint32, a, b int) bool {
 
 // follow drops the loans that a deal has ended.
 func (l *loans) follow(d *book.Deal, own int) {
-	for region := range l.lent {
+	for region := range l.all {
 		if !stands(d, l.deal, own, region) {
-			l.borrowed[region], l.lent[region] = parts{}, parts{}
+			l.set(region, loan{})
 		}
 	}
 	l.deal = d.Number
@@ -86,19 +105,19 @@ func (l *loans) follow(d *book.Deal, own int) {
 // unlent returns how much of the region's own base it still has.
 func (l *loans) unlent() parts {
 	left := parts{wholeBase, wholeBase}
-	for _, p := range l.lent {
-		left = left.minus(p)
+	for _, loan := range l.all {
+		left = left.minus(loan.lent)
 	}
 	return left
 }
 
-// held returns a region's share. l may be nil.
+// held returns a region's share.
 func (l *loans) held(d *book.Deal, bases *[book.MaxRegions]book.Share, own int, isBucket bool) book.Share {
 	kept, borrowed := bases[own], book.Share{}
-	for region := 0; l != nil && region < book.MaxRegions; region++ {
-		if (l.borrowed[region] != parts{} || l.lent[region] != parts{}) && stands(d, l.deal, own, region) {
-			kept = less(kept, l.lent[region].of(bases[own], isBucket))
-			borrowed = sum(borrowed, l.borrowed[region].of(bases[region], isBucket))
+	for region, loan := range l.all {
+		if stands(d, l.deal, own, region) {
+			kept = less(kept, loan.lent.of(bases[own], isBucket))
+			borrowed = sum(borrowed, loan.borrowed.of(bases[region], isBucket))
 		}
 	}
 	return sum(kept, borrowed)

@@ -12,14 +12,14 @@ import (
 // them in order, so each is taken exactly once, whoever the banks are by then. Asks go beside them, and may be lost.
 
 type trade struct {
-	routes               [book.MaxRegions]route
-	due                  queue[dueReview]
-	newAsks, waitingAsks []waitingAsk
-	news                 paged[news] // from 1
-	madeNews             uint32
-	mailedAt             book.Time
-	mailDue, isOverdue   bool
-	letter               draft
+	routes             [book.MaxRegions]route
+	waitingAsks        queue[waitingAsk]
+	batch              []gift      // room to work in
+	news               paged[news] // from 1
+	madeNews           uint32
+	mailedAt           book.Time
+	mailDue, isOverdue bool
+	letter             draft
 }
 
 // A route is what the bank has on its way to another region, beside the vault's peer.
@@ -97,11 +97,11 @@ func (b *bank) isGiving() bool {
 			return true
 		}
 	}
-	return len(b.waitingAsks) > 0
+	return b.waitingAsks.len() > 0
 }
 
 func (b *bank) sendMail() {
-	if !b.mailDue || !b.isOverdue && b.isGiving() {
+	if !b.mailDue || b.slices > 0 || !b.isOverdue && b.isGiving() {
 		return
 	}
 	for region := range b.routes {
@@ -185,17 +185,22 @@ func (b *bank) receiveMail(from int, h head, records []byte) error {
 
 // takeBatch takes all of some gifts, or none.
 func (b *bank) takeBatch(from int, gifts []byte) bool {
-	var g gift
+	b.batch, b.accounts = b.batch[:0], b.accounts[:0]
 	for c := reader(gifts); c.next() != 0; {
+		var g gift
 		if g.code(&c); c.failed {
 			return false
-		} else if _, _, ok := b.prepare(&g); !ok {
+		}
+		b.batch, b.accounts = append(b.batch, g), append(b.accounts, g.account)
+	}
+	b.fetch(b.accounts)
+	for i := range b.batch {
+		if !b.canTake(&b.batch[i]) {
 			return false
 		}
 	}
-	for c := reader(gifts); c.next() != 0; {
-		g.code(&c)
-		b.takeGift(from, &g)
+	for i := range b.batch {
+		b.takeGift(from, &b.batch[i])
 	}
 	return true
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -49,7 +48,7 @@ type Node struct {
 	purse  purse
 	isBank atomic.Bool
 
-	mu           sync.Mutex // guards the rest, and is taken before the purse's
+	mu           nodeLock // guards the rest, and is taken before the purse's
 	host         Host
 	self         book.Node
 	regionName   string
@@ -62,10 +61,12 @@ type Node struct {
 	region int        // −1 until the book has it
 	post   *book.Post // as last acted on
 	awake  time.Duration
+	now    Instant // of what it last did
 
-	links  []*link
-	inbox  queue[[]byte] // from the node to itself
-	spare  [][]byte
+	links []*link
+	inbox queue[[]byte] // from the node to itself
+	spare [][]byte
+	skimmer
 	teller teller
 	bank   *bank
 	standby
@@ -80,6 +81,7 @@ type Node struct {
 type link struct {
 	book.Node
 	early queue[[]byte] // messages that wait for the book to have their accounts
+	err   error         // of a message; no later one is read
 }
 
 // mostEarly is how many messages may wait on one link. A node whose feed is so far behind is better off without the link.
@@ -96,26 +98,52 @@ func NewNode(cfg Config, host Host) *Node {
 	if n.broken = cfg.Broken; n.broken == nil {
 		n.broken = func(err error) { panic(err) }
 	}
+	n.mu.node = n
 	n.teller = teller{purse: &n.purse, front: cfg.Front}
 	return n
 }
 
 // do runs f with the node's lock, sends all that may leave, and then tells the charges that have their outcomes.
 func (n *Node) do(now Instant, f func(now Instant)) {
+	n.mu.Lock()
+	n.doAndUnlock(now, f)
+}
+
+// try is do, unless somebody has the lock.
+func (n *Node) try(now Instant, f func(now Instant)) (done bool) {
+	if done = n.mu.TryLock(); done {
+		n.doAndUnlock(now, f)
+	}
+	return done
+}
+
+func (n *Node) doAndUnlock(now Instant, f func(now Instant)) {
+	n.runAndUnlock(now, f)
+	n.mu.runLeft()
+}
+
+func (n *Node) runAndUnlock(now Instant, f func(now Instant)) {
 	var room [64]*Charge
-	for _, ch := range n.doLocked(now, f, room[:0]) {
+	for _, ch := range n.run(now, f, room[:0]) {
 		ch.Done()
 	}
 }
 
-func (n *Node) doLocked(now Instant, f func(now Instant), done []*Charge) []*Charge {
-	n.mu.Lock()
-	defer n.mu.Unlock()
+func (n *Node) setTime(now Instant) Instant {
 	n.awake = max(n.awake, now.Awake)
 	if now.Awake = n.awake; n.bank != nil {
 		n.bank.setTime(now)
 	}
-	f(now)
+	n.now = now
+	return now
+}
+
+// run runs the errands and then f, if there is one. It returns the charges that have their outcomes, without the lock.
+func (n *Node) run(now Instant, f func(now Instant), done []*Charge) []*Charge {
+	defer n.mu.Mutex.Unlock()
+	if n.runErrands(); f != nil {
+		f(n.setTime(now))
+	}
 	for {
 		if n.bank != nil {
 			n.bank.settle()
@@ -128,7 +156,7 @@ func (n *Node) doLocked(now Instant, f func(now Instant), done []*Charge) []*Cha
 		}
 		for n.inbox.len() > 0 {
 			msg := n.inbox.pop()
-			if err := n.dispatch(n.self, msg, now); err != nil {
+			if err := n.dispatch(n.self, msg, n.now); err != nil {
 				panic("bank: a node cannot read its own message")
 			}
 			n.spare = append(n.spare, msg[:0])
@@ -187,7 +215,7 @@ func (n *Node) Charge(ch *Charge, now Instant) {
 	n.purse.mu.Unlock()
 	if ch.Outcome == Hops && n.isBank.Load() {
 		ch.ends = 0
-		n.do(now, func(now Instant) {
+		n.try(now, func(now Instant) {
 			if n.bank != nil && n.teller.session == welcomed {
 				n.withPurse(func() { n.teller.send(ch, now, true) })
 			}
@@ -196,16 +224,20 @@ func (n *Node) Charge(ch *Charge, now Instant) {
 }
 
 // Hop asks the bank to pay for some charges, in one message. Each one's Done is called once, within HopTimeout, and perhaps before Hop returns.
-// Until then it belongs to the node.
+// Until then it belongs to the node. Any call of the node may be the one that calls Done, with no lock of the node's held.
 func (n *Node) Hop(charges []*Charge, now Instant) {
-	n.do(now, func(now Instant) {
-		n.withPurse(func() {
-			n.stats.Hops += uint64(len(charges))
-			for _, ch := range charges {
-				ch.ends = now.Awake + HopTimeout
-				n.teller.send(ch, now, false)
-			}
-		})
+	if !n.try(now, func(now Instant) { n.hop(charges, now) }) {
+		n.mu.leaveHops(charges, now)
+	}
+}
+
+func (n *Node) hop(charges []*Charge, now Instant) {
+	n.withPurse(func() {
+		n.stats.Hops += uint64(len(charges))
+		for _, ch := range charges {
+			ch.ends = now.Awake + HopTimeout
+			n.teller.send(ch, now, false)
+		}
 	})
 }
 
@@ -349,20 +381,29 @@ func (n *Node) dropLink(peer book.NodeID, now Instant) {
 	}
 }
 
-// Receive takes a message from a link. If it fails, the host should close that link.
+// Receive takes a message from a link. If it fails, perhaps for an earlier message, the host should close that link.
 func (n *Node) Receive(from book.NodeID, msg []byte, now Instant) (err error) {
-	n.do(now, func(now Instant) {
-		switch l := n.link(from); {
-		case l == nil:
-		case l.early.len() == 0 && !n.isEarly(msg):
-			err = n.dispatch(l.Node, msg, now)
-		case l.early.len() < mostEarly:
-			l.early.push(slices.Clone(msg))
-		default:
-			err = errBehind
-		}
-	})
+	receive := func(now Instant) { err = n.receive(from, msg, now) }
+	if !n.try(now, receive) && !n.mu.leaveMessage(from, msg, now) {
+		n.do(now, receive)
+	}
 	return err
+}
+
+func (n *Node) receive(from book.NodeID, msg []byte, now Instant) error {
+	l := n.link(from)
+	switch {
+	case l == nil:
+		return nil
+	case l.err != nil:
+	case l.early.len() == 0 && !n.isEarly(msg):
+		l.err = n.dispatch(l.Node, msg, now)
+	case l.early.len() < mostEarly:
+		l.early.push(slices.Clone(msg))
+	default:
+		l.err = errBehind
+	}
+	return l.err
 }
 
 func (n *Node) isEarly(msg []byte) bool {
@@ -375,9 +416,14 @@ func (n *Node) dispatch(from book.Node, msg []byte, now Instant) (err error) {
 	switch isBank := from.ID == n.post.Bank.ID; {
 	case err != nil || n.closed || h.epoch != n.book.Epoch() || h.tenure != n.post.Tenure:
 	case h.to == forBank && n.bank != nil:
+		n.bank.fetch(n.skim(records))
 		err = n.bank.receive(from, records)
 	case h.to == forPurse && isBank:
-		n.withPurse(func() { err = n.teller.receive(records, n.post.Line, now) })
+		accounts := n.skim(records)
+		n.withPurse(func() {
+			n.purse.fetchAll(accounts)
+			err = n.teller.receive(records, n.post.Line, now)
+		})
 	case h.to == forBackup && isBank && n.bank == nil:
 		err = n.receiveFlush(records, now)
 	}
@@ -395,15 +441,18 @@ func (n *Node) ReceiveMail(fromRegion int, msg []byte, now Instant) (err error) 
 	return err
 }
 
-// Tick does what is due, and returns how long after it the next should come.
+// Tick does what is due, and returns how long after it the next should come. A bank works in slices, so that may be no time at all.
 func (n *Node) Tick(now Instant) (next time.Duration) {
-	more := false
+	more, isWorking := false, false
 	n.do(now, func(now Instant) {
 		n.withPurse(func() { more = n.teller.tick(now) })
 	})
 	var lead book.Time
 	n.do(now, func(now Instant) {
 		if lead = tuning.ReportLead; n.bank != nil {
+			if isWorking = n.bank.work(); isWorking {
+				return
+			}
 			lead = 0
 			n.bank.retires = n.teller.departure == departed
 			more = n.bank.tick() || more
@@ -414,7 +463,9 @@ func (n *Node) Tick(now Instant) (next time.Duration) {
 			next = heartbeat / 2
 		}
 	})
-	if more {
+	if isWorking {
+		return 0
+	} else if more {
 		return time.Millisecond
 	}
 	return next - time.Duration(now.Wall+lead)%(next/time.Millisecond)*time.Millisecond // all gates tick together, just before their bank

@@ -15,21 +15,6 @@ type notices struct {
 	next       round // is being made
 	written    draft // its notices
 	rounds     queue[round]
-	wishes     []wish // wait for the next tick, so that they share a round
-}
-
-type wish struct {
-	account uint32
-	float   book.Share
-}
-
-func (b *bank) changeFloats() {
-	for _, w := range b.wishes {
-		if e, ok := b.entry(w.account); ok {
-			b.setFloat(e, w.float)
-		}
-	}
-	b.wishes = b.wishes[:0]
 }
 
 type round struct {

@@ -105,7 +105,9 @@ func (d *desk) run(length time.Duration) {
 				g.Apply(d.feed[g.followed], d.now())
 			}
 			g.SetHorizon(d.entry.Epoch, d.entry.Time.Add(book.Lead)-1)
-			if g.Tick(d.now()); g.Serves() {
+			for g.Tick(d.now()) == 0 {
+			}
+			if g.Serves() {
 				serving.Regions = append(serving.Regions, uint32(g.region))
 			}
 		}

@@ -32,28 +32,31 @@ func (p *paged[T]) size() uint32 { return uint32(len(p.pages)) * pageSize }
 // A queue is first in, first out, and reuses its memory.
 type queue[T any] struct {
 	items []T
-	first int
+	head  int
 }
 
-func (q *queue[T]) len() int { return len(q.items) - q.first }
+func (q *queue[T]) len() int { return len(q.items) - q.head }
 
-func (q *queue[T]) all() []T { return q.items[q.first:] }
+func (q *queue[T]) all() []T { return q.items[q.head:] }
 
-func (q *queue[T]) front() *T { return &q.items[q.first] }
+func (q *queue[T]) front() *T { return &q.items[q.head] }
 
 func (q *queue[T]) push(item T) {
-	if len(q.items) == cap(q.items) && q.first > len(q.items)/2 {
+	if len(q.items) == cap(q.items) && q.head > len(q.items)/2 {
 		n := copy(q.items, q.all())
 		clear(q.items[n:])
-		q.items, q.first = q.items[:n], 0
+		q.items, q.head = q.items[:n], 0
 	}
 	q.items = append(q.items, item)
 }
 
 func (q *queue[T]) pop() (item T) {
 	item, *q.front() = *q.front(), item
-	if q.first++; q.len() == 0 {
-		q.items, q.first = q.items[:0], 0
+	if q.head++; q.len() == 0 {
+		q.items, q.head = q.items[:0], 0
 	}
 	return item
 }
+
+// first returns up to so many from the front.
+func (q *queue[T]) first(n int) []T { return q.all()[:min(n, q.len())] }

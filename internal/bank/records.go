@@ -44,6 +44,8 @@ const (
 	giftsKind
 	askKind
 	spentKind
+
+	namesKind // of the rows that a backup is about to be sent
 )
 
 // A hello opens a session. It is repeated until it is welcomed.
@@ -268,10 +270,9 @@ type ask struct {
 
 func (a *ask) code(c *coder) {
 	a.spending.code(c)
-	c.units(&a.Rate)
-	c.share(&a.Held)
-	c.units(&a.Units.Has)
-	c.units(&a.Units.Mean)
+	for _, figure := range [...]*float64{&a.Rate, &a.Held.Flow, &a.Held.Room, &a.Units.Has, &a.Units.Mean} {
+		c.estimate(figure)
+	}
 	c.units(&a.Cost)
 	c.flags(&a.dry, &a.IsSteady, &a.IsSole)
 	if c.units(&a.Size); a.Size > 0 {

@@ -41,10 +41,7 @@ func (b *bank) reach() book.Time { return b.time + 3*b.tolerance }
 
 // reuse empties the row of an earlier account.
 func (b *bank) reuse(e entry) {
-	if l := b.loansOf(e.row); l != nil {
-		*l = loans{}
-	}
-	*e.row = row{created: e.Created, loans: e.loans, news: e.news, isDirty: e.isDirty, isOverdrawn: e.isOverdrawn}
+	*e.row = row{created: e.Created, news: e.news, isDirty: e.isDirty, isOverdrawn: e.isOverdrawn}
 	if e.news != 0 {
 		*b.news.at(e.news) = news{}
 	}
@@ -102,10 +99,15 @@ type division struct {
 }
 
 func (b *bank) divide(e entry, d *division) {
-	if d.Bases(&d.bases); d.Deal.Lines[b.region] != b.line {
+	d.Bases(&d.bases)
+	b.countHeld(e, d)
+}
+
+func (b *bank) countHeld(e entry, d *division) {
+	if d.Deal.Lines[b.region] != b.line {
 		d.bases[b.region], d.held = book.Share{}, book.Share{}
 	} else {
-		d.held = b.loansOf(e.row).held(d.Deal, &d.bases, b.region, e.Bucket)
+		d.held = e.loans.held(d.Deal, &d.bases, b.region, e.Bucket)
 	}
 }
 
@@ -266,7 +268,7 @@ func (b *bank) review(e entry) {
 	}
 	plan := e.demand.Review(&v)
 	if plan.ChangesFloat {
-		b.wishes = append(b.wishes, wish{e.id, plan.Float})
+		b.wishes.push(wish{e.id, plan.Float})
 	}
 	if plan.Draw > 0 {
 		b.draw(e, plan.Draw)
@@ -283,21 +285,5 @@ func (b *bank) reviewLater(e entry) {
 	if !e.isDue {
 		e.isDue = true
 		b.due.push(dueReview{e.id, b.time + tuning.AskEvery})
-	}
-}
-
-// A dueReview is of an account that wanted to ask too soon after its last ask.
-type dueReview struct {
-	account uint32
-	at      book.Time
-}
-
-func (b *bank) tendReviews() {
-	for b.due.len() > 0 && b.due.front().at <= b.time {
-		id := b.due.pop().account
-		b.rows.at(id).isDue = false
-		if e, ok := b.entry(id); ok {
-			b.review(e)
-		}
 	}
 }

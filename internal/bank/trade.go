@@ -10,12 +10,20 @@ import (
 
 // A region that is short asks others, and each gives what tuning says. mail.go carries both.
 
+// A newAsk waits for the bank's next slice of work.
+type newAsk struct {
+	ask
+	from   int
+	cameAt book.Time
+}
+
 // A waitingAsk waits for the gates to give up what the bank means to pass on.
 type waitingAsk struct {
-	ask
-	from  int
-	round uint64
-	ends  book.Time
+	newAsk
+	offer      tuning.Offer
+	isRecalled bool // so the offer must be made again, from what the gates turn out to have had
+	round      uint64
+	ends       book.Time
 }
 
 // askWait is how long an ask waits for a slow gate, before it is given what the pool has.
@@ -134,55 +142,69 @@ func (b *bank) takeAsk(from int, a *ask) {
 	if a.dry && a.lot != 0 {
 		b.takeSpending(from, &a.spending)
 	}
-	if len(b.newAsks) < mostNewAsks {
-		b.newAsks = append(b.newAsks, waitingAsk{ask: *a, from: from})
+	if b.newAsks.len() < mostNewAsks {
+		b.newAsks.push(newAsk{*a, from, b.time})
 	}
 }
 
-const mostNewAsks = 1 << 16
+const (
+	mostNewAsks = 1 << 17
+	// An ask that a busy bank has kept for so long is dropped. If it still matters, it has been made again.
+	askLasts = 2 * tuning.AskEvery
+)
 
-// answerAsks answers those that have come since the last tick, so that they share one round of notices and one flush.
-func (b *bank) answerAsks() {
-	for _, w := range b.newAsks {
-		if w.round = b.answerAsk(w.from, &w.ask, len(b.waitingAsks) < mostWaiting); w.round != 0 {
-			w.ends = b.time + askWait
-			b.waitingAsks = append(b.waitingAsks, w)
-		}
-	}
-	b.newAsks = b.newAsks[:0]
-}
-
+// retryAsks answers the asks whose gates have given their units up, or have been waited for long enough.
 func (b *bank) retryAsks() {
-	b.waitingAsks = slices.DeleteFunc(b.waitingAsks, func(w waitingAsk) bool {
+	for b.waitingAsks.len() > 0 {
+		w := b.waitingAsks.front()
 		isAwaited := w.round > b.lastNotice || b.rounds.len() > 0 && b.rounds.front().number <= w.round
 		if isAwaited && b.time < w.ends {
-			return false
+			return
 		}
-		b.answerAsk(w.from, &w.ask, false)
-		return true
-	})
+		var v tuning.View
+		if e, ok := b.entry(w.account); ok && b.mayGive(w.from) && b.present(e) != nil && (!w.isRecalled || b.offer(e, &v, w)) {
+			b.answerAsk(e, w)
+		}
+		b.waitingAsks.pop()
+	}
 }
 
-// answerAsk gives what can be spared, or returns the round of notices to wait for first.
-func (b *bank) answerAsk(from int, a *ask, mayWait bool) (round uint64) {
-	var v tuning.View
-	e, ok := b.entry(a.account)
-	if !ok || !b.view(e, &v) || !b.mayGive(from) {
-		return 0
+// offer fills in what tuning would give for an ask.
+func (b *bank) offer(e entry, v *tuning.View, w *waitingAsk) bool {
+	if !b.view(e, v) {
+		return false
 	}
-	offer, p := e.demand.Give(&v, from, &a.Ask), b.present(e)
-	if offer.Share, offer.Units = within(offer.Share, v.Held), upTo(offer.Units, mostUnits); !e.Bucket && p.asOf != a.lot {
+	w.offer = e.demand.Give(v, w.from, &w.Ask)
+	w.offer.Share, w.offer.Units = within(w.offer.Share, v.Held), upTo(w.offer.Units, mostUnits)
+	return true
+}
+
+// weighAsk gives what can be spared, or has the ask wait for a round of notices.
+func (b *bank) weighAsk(a *newAsk) {
+	var v tuning.View
+	w := waitingAsk{newAsk: *a, ends: b.time + askWait}
+	if b.time-a.cameAt > askLasts || !b.mayGive(a.from) {
+		return
+	}
+	e, ok := b.entry(a.account)
+	if !ok || !b.offer(e, &v, &w) {
+		return
+	}
+	offer, p := &w.offer, b.present(e)
+	if !e.Bucket && p.asOf != a.lot {
 		offer.Units = 0
 	}
-	if mayWait {
-		kept := less(v.Held, offer.Share)
-		fits := e.float.from != 0 && less(v.Float, kept) == book.Share{}
-		if offer.Share != (book.Share{}) && !fits && b.setFloat(e, smaller(offer.Float, kept)) || e.isFloating() {
-			round = e.notice
+	if b.waitingAsks.len() < mostWaiting {
+		if offer.Share != (book.Share{}) {
+			kept := less(v.Held, offer.Share)
+			fits := e.float.from != 0 && less(v.Float, kept) == book.Share{}
+			if !fits && b.setFloat(e, smaller(offer.Float, kept)) || e.isFloating() {
+				w.round = e.notice
+			}
 		}
 		if !e.Bucket && p.gates != holdNone && (offer.Units > p.left || a.dry && p.left < a.Cost) {
-			if round = b.lastNotice + 1; p.gates == recalled {
-				round = max(p.recall, e.notice)
+			if w.round, w.isRecalled = b.lastNotice+1, true; p.gates == recalled {
+				w.round = max(p.recall, e.notice)
 			} else if a.dry && (p.left+v.AtGates-offer.Units < a.Cost*float64(v.Seats+1) || p.left < a.Cost && !v.Fleeting) {
 				// Reports cannot show that the gates have none, since a dead gate's units look like theirs.
 				b.recall(e, 0)
@@ -190,18 +212,26 @@ func (b *bank) answerAsk(from int, a *ask, mayWait bool) (round uint64) {
 				b.recall(e, max(p.left+v.AtGates-offer.Units, 0)/float64(v.Seats+1))
 			}
 		}
-		if round != 0 {
-			return round
-		}
 	}
-	if b.give(from, e, offer); offer.Again {
+	if w.round != 0 {
+		b.waitingAsks.push(w)
+	} else {
+		b.answerAsk(e, &w)
+	}
+}
+
+func (b *bank) answerAsk(e entry, w *waitingAsk) {
+	p := b.present(e)
+	if !e.Bucket && p.asOf != w.lot {
+		w.offer.Units = 0
+	}
+	if b.give(w.from, e, w.offer); w.offer.Again {
 		b.reviewLater(e)
 	}
-	if a.dry && !e.Bucket && p.asOf == a.lot {
+	if w.dry && !e.Bucket && p.asOf == w.lot {
 		s := b.spending(e, p)
-		s.code(b.routes[from].loose.about(e.Account, spentKind))
+		s.code(b.routes[w.from].loose.about(e.Account, spentKind))
 	}
-	return 0
 }
 
 // give passes as much of an offer as the pool has to another region.
@@ -218,7 +248,7 @@ func (b *bank) give(to int, e entry, offer tuning.Offer) {
 	if offer.Share == (book.Share{}) || !b.divideAt(e, at, &d) || !b.mayLend(e, at, &d, to) {
 		return
 	}
-	l := b.makeLoans(e.row)
+	l := &e.loans
 	l.follow(d.Deal, b.region)
 	wanted := smaller(offer.Share, less(d.held, e.float.at(at, e.Account, &d.Regime, d.bases[b.region])))
 	// The asker's own base goes home first, and then this region's. Any other's must go by way of its owner.
@@ -232,7 +262,7 @@ func (b *bank) give(to int, e entry, offer tuning.Offer) {
 		}
 		g, receiver, base := gift{at: at}, to, d.bases[owner]
 		if owner == b.region {
-			lent := l.lent[to]
+			lent := l.by[to].lent
 			g.lent = partsFor(sum(lent.of(base, e.Bucket), wanted), base, lent.plus(l.unlent()))
 			g.lent = parts{max(g.lent.flow, lent.flow), max(g.lent.room, lent.room)}.minus(lent)
 			if base.Flow == 0 || wanted.Flow == 0 {
@@ -242,7 +272,7 @@ func (b *bank) give(to int, e entry, offer tuning.Offer) {
 				g.lent.room = 0
 			}
 		} else {
-			had := l.borrowed[owner]
+			had := l.by[owner].borrowed
 			g.repaid, receiver = had.minus(partsFor(less(had.of(base, e.Bucket), wanted), base, had)), owner
 			if wanted.Flow == 0 {
 				g.repaid.flow = 0
@@ -267,14 +297,15 @@ func (b *bank) mayLend(e entry, at book.Time, d *division, to int) bool {
 
 // lend sends a gift's parts, with up to so many of a bucket's units, unless the float needs them. It returns the share that has gone.
 func (b *bank) lend(to int, e entry, d *division, g *gift, units float64) (moved book.Share) {
-	l := b.loansOf(e.row)
+	l := &e.loans
 	if g.lent == (parts{}) && g.repaid == (parts{}) || !b.mayLend(e, g.at, d, to) || !l.unlent().covers(g.lent) {
 		return moved
 	}
-	was, held := *l, d.held
-	l.lent[to], l.borrowed[to] = l.lent[to].plus(g.lent), l.borrowed[to].minus(g.repaid)
-	if b.divide(e, d); less(e.float.at(g.at, e.Account, &d.Regime, d.bases[b.region]), d.held) != (book.Share{}) {
-		*l, d.held = was, held
+	was, held := l.by[to], d.held
+	l.set(to, loan{was.borrowed.minus(g.repaid), was.lent.plus(g.lent)})
+	if b.countHeld(e, d); less(e.float.at(g.at, e.Account, &d.Regime, d.bases[b.region]), d.held) != (book.Share{}) {
+		l.set(to, was)
+		d.held = held
 		return moved
 	}
 	if moved = less(held, d.held); e.Bucket {
@@ -294,7 +325,7 @@ func (b *bank) send(to int, e entry, g *gift) {
 	}
 	g.code(b.routes[to].gifts.about(e.Account, giftsKind))
 	b.touch(e)
-	b.wantsFlush, b.isHurried = true, true
+	b.wantsFlush, b.isHurried = true, b.isHurried || b.slices == 0
 }
 
 // mostAhead is how far ahead of the bank's clock a gift may be dated. One that is further waits to be repeated.
@@ -310,6 +341,11 @@ func (b *bank) prepare(g *gift) (e entry, d division, ok bool) {
 	}
 	ok = e.Bucket && b.fill(e, g.at) || !e.Bucket && b.open(e, g.at-1)
 	return e, d, ok && b.divideAt(e, max(b.changesFrom(e), g.at), &d)
+}
+
+func (b *bank) canTake(g *gift) bool {
+	_, _, ok := b.prepare(g)
+	return ok
 }
 
 func (b *bank) takeGift(from int, g *gift) {
@@ -331,13 +367,13 @@ func (b *bank) takeGift(from int, g *gift) {
 }
 
 func (b *bank) takeShare(from int, e entry, d *division, g *gift, mayBeSold bool) {
-	l := b.makeLoans(e.row)
-	if l.follow(d.Deal, b.region); !l.lent[from].covers(g.repaid) || !(parts{wholeBase, wholeBase}).minus(l.borrowed[from]).covers(g.lent) {
+	l := &e.loans
+	if l.follow(d.Deal, b.region); !l.by[from].lent.covers(g.repaid) || !(parts{wholeBase, wholeBase}).minus(l.by[from].borrowed).covers(g.lent) {
 		return // no honest bank sends that
 	}
 	held := d.held
-	l.borrowed[from], l.lent[from] = l.borrowed[from].plus(g.lent), l.lent[from].minus(g.repaid)
-	b.divide(e, d)
+	l.set(from, loan{l.by[from].borrowed.plus(g.lent), l.by[from].lent.minus(g.repaid)})
+	b.countHeld(e, d)
 	gained, at := less(d.held, held), max(b.changesFrom(e), g.at)
 	units := 0.0
 	if e.Bucket && !mayBeSold && d.Since <= g.at { // under terms that have since come and gone, there may have been no room for them

@@ -7,13 +7,14 @@ import (
 	"github.com/tollgate/tollgate/internal/bank/book"
 	"github.com/tollgate/tollgate/internal/bank/debts"
 	"github.com/tollgate/tollgate/internal/bank/tuning"
+	"github.com/tollgate/tollgate/internal/sys/prefetch"
 )
 
 // A vault is all that a line knows which is not in the log. A backup has a copy, and an heir goes on from that.
 type vault struct {
-	rows  paged[row]
-	loans paged[loans] // from 1
-	made  uint32       // how many loans
+	rows    paged[row]
+	named   [mostNamed]uint32 // room to work in
+	fetches []prefetch.Address
 
 	subjects paged[*subjects]
 	memory   *debts.Memory
@@ -55,7 +56,7 @@ type row struct {
 	// The gates have either of these floats. They differ only while a notice is on its way.
 	float, was float
 	notice     uint64 // that which set the float
-	loans      uint32
+	loans      loans
 	blank      book.Time // the vault's, when the row was last used
 
 	// Backups do not have the rest.
@@ -127,21 +128,6 @@ type batch struct {
 // mostAccounts bounds what a damaged message can make a backup allocate.
 const mostAccounts = 1 << 28
 
-func (v *vault) loansOf(r *row) *loans {
-	if r.loans == 0 {
-		return nil
-	}
-	return v.loans.at(r.loans)
-}
-
-func (v *vault) makeLoans(r *row) *loans {
-	if r.loans == 0 {
-		v.made++
-		r.loans = v.made
-	}
-	return v.loans.at(r.loans)
-}
-
 func (v *vault) codeRow(c *coder, id uint32) {
 	if number(c, &id); id >= mostAccounts {
 		c.fail()
@@ -155,12 +141,19 @@ func (v *vault) codeRow(c *coder, id uint32) {
 	r.was.code(c)
 	number(c, &r.notice)
 	number(c, &r.blank)
-	hasLoans := r.loans != 0
-	if c.flags(&hasLoans); hasLoans {
-		v.makeLoans(r).code(c)
-	} else if r.loans != 0 {
-		*v.loansOf(r) = loans{}
+	r.loans.code(c)
+}
+
+// mostNamed rows are named before they are sent, so that both sides can fetch them together.
+const mostNamed = 32
+
+// codeNames names the rows that follow.
+func (v *vault) codeNames(c *coder, ids []uint32) {
+	length(c, &ids, mostNamed)
+	for i := range ids {
+		number(c, &ids[i])
 	}
+	v.fetch(ids)
 }
 
 func (p *pile) code(c *coder) {
@@ -207,6 +200,8 @@ func (v *vault) codeBatch(c *coder, region int, b batch) {
 // read applies a record to a copy.
 func (v *vault) read(k kind, c *coder) {
 	switch k {
+	case namesKind:
+		v.codeNames(c, v.named[:0])
 	case rowKind:
 		v.codeRow(c, 0)
 	case subjectsKind:

@@ -117,6 +117,18 @@ func (c *coder) units(u *float64) {
 	}
 }
 
+// estimate codes an amount that only tuning reads, to seven digits.
+func (c *coder) estimate(u *float64) {
+	switch {
+	case !c.reading:
+		c.b = binary.LittleEndian.AppendUint32(c.b, math.Float32bits(float32(upTo(*u, mostUnits))))
+	case len(c.b) < 4:
+		c.fail()
+	default:
+		*u, c.b = upTo(float64(math.Float32frombits(binary.LittleEndian.Uint32(c.b))), mostUnits), c.b[4:]
+	}
+}
+
 // word codes a number whose bits are random.
 func (c *coder) word(n *uint64) {
 	switch {

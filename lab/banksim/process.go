@@ -77,7 +77,7 @@ func (w *world) startOn(d *disk, region int, r role) *process {
 	w.processes = append(w.processes, p)
 	w.tracef("%v starts", p)
 	var tick, redial func()
-	tick = func() { p.at(w.now+max(p.node.Tick(p.instant()), time.Millisecond), tick) }
+	tick = func() { p.at(w.now+max(p.node.Tick(p.instant()), 50*time.Microsecond), tick) }
 	redial = func() {
 		p.relink()
 		p.at(w.now+redialEvery, redial)

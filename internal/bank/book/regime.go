@@ -110,8 +110,10 @@ func (r *Regime) Bases(out *[MaxRegions]Share) {
 	}
 	if r.Burst > 0 {
 		for region, w := range weights {
-			part := float64(w) / float64(total)
-			out[region] = Share{r.Whole.Flow * part, r.Whole.Room * part}
+			if w != 0 {
+				part := float64(w) / float64(total)
+				out[region] = Share{r.Whole.Flow * part, r.Whole.Room * part}
+			}
 		}
 		return
 	}

@@ -115,6 +115,9 @@ func (d *Driver) Run(ctx context.Context, ticked func()) {
 		awake.Read(now.Mono, longestTick)
 		d.awake.Store(new(awake))
 		next := d.Node.Tick(d.At(now))
+		for next == 0 {
+			next = d.Node.Tick(d.Now())
+		}
 		ticked()
 		timer.Reset(min(next, longestTick))
 	}

@@ -1,0 +1,80 @@
+package bank
+
+import (
+	"unsafe"
+
+	"github.com/tollgate/tollgate/internal/sys/prefetch"
+)
+
+// Most of what a record costs is waiting for its account's row. So the rows of a whole message are fetched before it is read.
+
+const cacheLine = 64
+
+// lines returns how many cache lines a T can lie in.
+func lines[T any]() uintptr { return (unsafe.Sizeof(*new(T)) + 2*cacheLine - 2) / cacheLine }
+
+// fetch starts to bring the rows of some accounts into the cache.
+func (v *vault) fetch(accounts []uint32) {
+	v.fetches = v.fetches[:0]
+	for _, id := range accounts {
+		v.fetches = append(v.fetches, prefetch.At(v.rows.find(id)))
+	}
+	prefetch.EachToWrite(v.fetches, lines[row]())
+}
+
+func (b *bank) fetch(accounts []uint32) {
+	b.book.Fetch(accounts)
+	b.vault.fetch(accounts)
+}
+
+// fetchAll is for what the bank says of accounts, which needs more than a charge does.
+func (p *purse) fetchAll(accounts []uint32) {
+	p.book.Fetch(accounts)
+	p.fetch(accounts)
+	for _, id := range accounts {
+		prefetch.Value(p.asides.find(id))
+	}
+}
+
+// A skimmer finds the accounts that a message names.
+type skimmer struct {
+	accounts []uint32
+	hop      hop
+	receipt  receipt
+}
+
+// skim reads as far as the first record of a rare kind. Its result is good until it is next called.
+func (s *skimmer) skim(records []byte) []uint32 {
+	s.accounts = s.accounts[:0]
+	for c := reader(records); ; {
+		switch c.next() {
+		case reportKind:
+			var r report
+			r.code(&c)
+			s.accounts = append(s.accounts, r.account)
+		case refundKind:
+			var r refund
+			r.code(&c)
+			s.accounts = append(s.accounts, r.account)
+		case noticeKind:
+			var n notice
+			n.code(&c)
+			s.accounts = append(s.accounts, n.account)
+		case topUpKind:
+			var u topUp
+			u.code(&c)
+			s.accounts = append(s.accounts, u.account)
+		case hopKind:
+			s.hop.code(&c)
+			for i := range s.hop.items {
+				s.accounts = append(s.accounts, s.hop.items[i].account)
+			}
+		case receiptKind:
+			s.receipt.code(&c)
+		case leaseKind:
+			new(span).code(&c)
+		default:
+			return s.accounts
+		}
+	}
+}
