@@ -12,8 +12,8 @@ type Demand struct {
 	bursts   // claim.go
 	dealings // trade.go
 
-	dearest                          float32 // of the calls that have just been refused
-	refusedAt, starvedAt, recalledAt book.Time
+	dearest                                  float32 // of the calls that have just been refused
+	refusedAt, heldAt, starvedAt, recalledAt book.Time
 }
 
 type forecast struct {
@@ -144,6 +144,7 @@ const (
 	surgeShows  = 2    // how quickly they show it
 	surgeGoesOn = 1.2  // a window's calls beyond the usual foretell so many more
 	longAhead   = 5000 // the milliseconds that a long window's units must last
+	retryAfter  = 1000 // and after which a client that has been refused tries again
 )
 
 // describe says how the region stands.
@@ -163,8 +164,12 @@ func (d *Demand) describe(v *View) Ask {
 	if !v.lends() {
 		ahead = min(ahead, longAhead)
 	}
+	owed := d.owed(v.Now)
+	if ahead < retryAfter && float64(d.dearest) <= v.Cost && v.Now-d.heldAt > refusedMemory {
+		owed = 0 // they will try again in a later window
+	}
 	unreported := a.Rate * float64(min(v.Now-v.Window.Start, ReportAfter)) * max(1-float64(d.lows)/float64(max(v.Seats, 1)), 0)
-	a.Units = Need{v.Pool + v.AtGates, a.Rate*ahead + min(unreported, v.AtGates) + surgeGoesOn*surge + d.owed(v.Now)}
+	a.Units = Need{v.Pool + v.AtGates, a.Rate*ahead + min(unreported, v.AtGates) + surgeGoesOn*surge + owed}
 	return a
 }
 
@@ -175,7 +180,9 @@ func (d *Demand) Refuse(now book.Time, cost float64, again bool) (dryFor book.Ti
 	if now-d.refusedAt > refusedMemory {
 		d.starvedAt, d.dearest = now, 0
 	}
-	if !again {
+	if again {
+		d.heldAt = now
+	} else {
 		d.refused += float32(cost)
 	}
 	d.refusedAt, d.dearest = now, max(d.dearest, float32(cost))

@@ -16,11 +16,11 @@ const (
 	// A bucket of a tenant that is over its limit stays with the gates if each has room for so many calls. A smaller one would spill.
 	ample = 5
 	// leastSeat is the fewest calls that a bucket's float must give each gate.
-	leastSeat = 1.5
+	leastSeat = 2
 	// refloat is how many milliseconds after a recall the gates get a bucket's float back.
 	refloat = 600
-	// farBy is by what part a float must be wrong to be worth a notice.
-	farBy = 0.15
+	// A float must be wrong by this part to be worth a notice. A bucket's room comes and goes with every clump.
+	farOfWindow, farOfBucket = 0.15, 0.4
 )
 
 // LowWater returns below how many units of a window a gate asks for more, if it has just been given so many.
@@ -71,6 +71,10 @@ func (d *Demand) float(v *View) (float book.Share, changes bool) {
 			return float, false
 		}
 	}
-	far := func(a, b float64) bool { return math.Abs(a-b) > max(a, b)*farBy }
+	by := farOfWindow
+	if v.Bucket {
+		by = farOfBucket
+	}
+	far := func(a, b float64) bool { return math.Abs(a-b) > max(a, b)*by }
 	return float, (!v.Bucket || float64(v.Now-d.recalledAt) > refloat) && (far(v.Float.Flow, float.Flow) || far(v.Float.Room, float.Room))
 }

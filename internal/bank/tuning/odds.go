@@ -107,7 +107,7 @@ func (b bargain) strike(own, asker func(more float64) float64) float64 {
 	if !(most >= 1) || !isWorth(1) {
 		return 0
 	}
-	for most-least >= max(1, least/64) {
+	for most-least >= max(1, least/16) {
 		if middle := min(math.Ceil(math.Sqrt(least*(most+0.5))), most); isWorth(middle) {
 			least = middle
 		} else {

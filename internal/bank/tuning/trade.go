@@ -41,11 +41,14 @@ const (
 	gainShare = 0.0025
 	askUnits  = 0.4 // of the open window
 	gainUnits = 0.015
-	askFlow   = 0.15
+	askFlow   = 0.3
 	gainFlow  = 0.0075
-	askRoom   = 0.05
+	askRoom   = 0.06
 	askLevel  = 0.12 // of a bucket
-	gainRoom  = 0.0065
+	gainRoom  = 0.012
+
+	// Windows of a second come so often, and are so soon over, that an ask must be worth more.
+	askShareOfSecond, askUnitsOfSecond = 0.05, 0.6
 )
 
 const (
@@ -70,7 +73,7 @@ func (v *View) price(a *Ask) float64 {
 	case v.Bucket:
 		return max(v.flowWorth(a, 0)/askFlow, v.roomWorth(a, 0)/askRoom)
 	case v.lends():
-		return v.flowWorth(a, 0) / askShare
+		return v.flowWorth(a, 0) / max(askShare, askShareOfSecond*1000/v.length())
 	}
 	return 0
 }
@@ -83,7 +86,7 @@ func (d *Demand) isShort(v *View, a *Ask) bool {
 	case v.Reserve > a.Cost && isLogAnswering:
 		return false
 	}
-	return a.Cost > 0 || v.odds(a.Units, 0) > askUnits
+	return a.Cost > 0 || v.odds(a.Units, 0) > max(askUnits, askUnitsOfSecond*1000/v.length())
 }
 
 // asks returns whom to ask now, or whether to look again soon.
