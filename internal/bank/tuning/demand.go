@@ -27,7 +27,7 @@ type forecast struct {
 	refused            float32
 	age                float32 // the milliseconds that slow covers
 	memory             float32 // of slow
-	pace               float32 // by which the other memories are stretched, for a slow limit
+	pace               float32 // by which the other memories are stretched, for a slow window
 	lacks, flow        float32 // about how far the region's part of a bucket is from full, and its refill
 	lows               float32 // gates that have just said that they are low
 	calm               float32 // so many more units may be reported before the account is reviewed
@@ -122,8 +122,8 @@ func (d *Demand) follow(v *View) {
 
 func square(x float64) float64 { return x * x }
 
-// isSlow reports whether the limit's shares move, and it is so slow that units can come between one call and the next.
-func (d *Demand) isSlow() bool { return d.pace > 1 }
+// isSlow reports whether a window's shares move, and it is so slow that units can come between one call and the next.
+func (d *Demand) isSlow(v *View) bool { return !v.Bucket && d.pace > 1 }
 
 // rate returns that of the account's calls, in units a millisecond.
 func (d *Demand) rate() float64 {
@@ -151,7 +151,7 @@ const (
 	surgeShows  = 2    // how quickly they show it
 	surgeGoesOn = 1.2  // a window's calls beyond the usual foretell so many more
 	longAhead   = 5000 // the milliseconds that a long window's units must last
-	fewCalls    = 3    // together are no burst, for a slow limit
+	fewCalls    = 3    // together are no burst, for a slow window
 	retryAfter  = 1000 // and after which a client that has been refused tries again
 )
 
@@ -161,7 +161,7 @@ func (d *Demand) describe(v *View) Ask {
 	if a.Cost > 0 && v.Bucket && d.refusedAt-d.starvedAt > AskEvery { // it is no clump, so the tenant may have moved here
 		a.Rate = max(a.Rate, float64(d.fast)/(fastMemory*float64(d.pace)))
 	}
-	a.IsSteady = a.Cost > 0 || d.isSteady() || d.isSlow() && float64(d.run) <= fewCalls*v.Cost
+	a.IsSteady = a.Cost > 0 || d.isSteady() || d.isSlow(v) && float64(d.run) <= fewCalls*v.Cost
 	surge := max(float64(d.recent)-v.need(d.rate()*recentMemory, 0.75)-v.Cost, 0)
 	if v.Bucket {
 		has := max(min(v.Held.Room-float64(d.lacks), v.Pool+v.Floated.Room), v.Pool)

@@ -149,7 +149,7 @@ func (d *Demand) Give(v *View, from int, a *Ask) (o Offer) {
 	if d.yield(v, &own, a, &o); v.Bucket {
 		o.Units = o.Room
 	}
-	o.Again = o.Again || o.Units > 0 && (v.Reserve > 0 || d.isSlow()) // to draw as much, or to ask for what others can spare
+	o.Again = o.Again || o.Units > 0 && (v.Reserve > 0 || d.isSlow(v)) // to draw as much, or to ask for what others can spare
 	if v.Held.Flow > 0 {
 		o.Float.Flow = v.Usual.Flow * (1 - o.Flow/v.Held.Flow)
 	}
