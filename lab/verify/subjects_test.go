@@ -95,6 +95,44 @@ var subjectTwins = map[Promise]map[string]func(h *hand, good bool){
 			h.call(1000, 1).costing(2).charged("api", 1)
 			h.call(pick[int64](good, 10_900, 11_100), 1).got(record.LimitReached)
 		},
+		"a charge that timed out may stay spent, and a refused one may not": func(h *hand, good bool) {
+			h.initially(putLimit("api", 1, 60, per("key")), putLimit("deletes", 0, 60, func(l *tollgatev1.Limit) { l.Methods = []string{"PUT", "DELETE"} }))
+			h.call(1000, 1).route(deleteOrders).got(pick(good, record.QuotaUnavailable, record.LimitReached))
+			h.call(2000, 1).got(record.LimitReached)
+		},
+		"nor does a call that its subject refuses spend the tenant's limit": func(h *hand, good bool) {
+			h.initially(putLimit("api", 1, 60, per("key")), putLimit("all", pick[uint64](good, 1, 2), 60))
+			h.call(1000, 1).charged("api", 0).charged("all", 0)
+			h.call(2000, 1).got(record.LimitReached)
+			h.call(2001, 1).key(otherAcmeKey).got(record.LimitReached)
+		},
+		"a crash may lose a subject's count, and a clean stop may not": func(h *hand, good bool) {
+			h.initially(putLimit("api", 1, 60, per("key")))
+			h.fault(1000, pick(good, "kill", "stop"), h.Gates[eastsOther])
+			h.call(2000, 1).got(record.ShareEmpty)
+		},
+		"which is no reason to say limit_reached": func(h *hand, good bool) {
+			h.initially(putLimit("api", 1, 60, per("key")))
+			h.fault(1000, "kill", h.Gates[eastsOther])
+			h.call(2000, 1).got(pick(good, record.ShareEmpty, record.LimitReached))
+		},
+		"but only in its region": func(h *hand, good bool) {
+			h.initially(putLimit("api", 1, 60, per("key")))
+			h.fault(1000, "kill", h.Gates[pick(good, eastsOther, west)])
+			h.call(2000, 1).got(record.ShareEmpty)
+		},
+		"and until the window ends": func(h *hand, good bool) {
+			h.initially(putLimit("api", 1, 60, per("key")))
+			h.fault(1000, "kill", h.Gates[eastsOther])
+			h.fault(2000, "start", h.Gates[eastsOther])
+			h.call(pick[int64](good, 59_000, 61_000), 1).got(record.ShareEmpty)
+		},
+		"or the bucket refills": func(h *hand, good bool) {
+			h.initially(putLimit("api", 1, 10, per("key"), burstOfTwo))
+			h.fault(1000, "kill", h.Gates[eastsOther])
+			h.fault(2000, "start", h.Gates[eastsOther])
+			h.call(pick[int64](good, 21_000, 23_000), 1).got(record.ShareEmpty)
+		},
 		"a front's charge that timed out may stay spent": func(h *hand, good bool) {
 			h.Gates[eastsOther] = pick(good, "east/front-0", "east/gate-1")
 			h.initially(putLimit("api", 1, 60))
