@@ -44,6 +44,7 @@ type Driver struct {
 	self   book.Node
 	region string
 	folder string // for the will; empty if the node has none
+	will   will
 	clock  *clock.Clock
 	log    *slog.Logger
 	awake  atomic.Pointer[clock.Awake] // as of the last tick; replaced and never edited
