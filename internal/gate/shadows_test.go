@@ -52,6 +52,28 @@ func TestAShadowCountsWhatItWouldRefuseAndStaysSpentWhenItIsEnforced(t *testing.
 	}
 }
 
+func TestACallThatHopsForAShadowIsPaidForOnce(t *testing.T) {
+	const calls, stall = 10, 2 * bank.HopTimeout
+	for name, fault := range map[string]func(region){
+		"with no fault":                  func(region) {},
+		"its hop comes late":             func(r region) { r.gate.mute(stall) },
+		"its receipt comes late":         func(r region) { r.gate.deafen(stall) },
+		"the bank is silent":             func(r region) { r.bank.mute(stall) },
+		"the gate is silent for seconds": func(r region) { r.gate.mute(3 * time.Second) },
+		"the gate is deaf for seconds":   func(r region) { r.gate.deafen(3 * time.Second) },
+	} {
+		inRegion(t, name, func(r region) {
+			for range calls { // after which the gate has units of its own
+				r.gate.wantIn(policy.Allowed, 0, bank.HopTimeout)
+			}
+			fault(r)
+			r.gate.wantIn(policy.Allowed, 0, bank.HopTimeout)
+			time.Sleep(5 * time.Second)
+			r.gate.wantLeft(1000 - calls - 1)
+		}, perMinute(1000), shadow(trials["a subject"]))
+	}
+}
+
 func TestAShadowChangesNoAnswer(t *testing.T) {
 	const stall = 2 * bank.HopTimeout
 	for name, trial := range trials {
