@@ -37,15 +37,18 @@ func (w *world) spend(amounts []Amount) []uint64 {
 		}
 	}
 	time.Sleep(5 * time.Second)
-	var gates []Gate
-	for _, g := range w.gates {
-		gates = append(gates, Gate{g.name, func(a Amount) bool { return isAllowed(g.Gate, a) }})
-	}
-	allowed := Spend(amounts, gates, 10*time.Second)
+	allowed := Spend(amounts, w.callers(), 10*time.Second)
 	if quarter := 15 * time.Minute; !time.Now().Truncate(quarter).Equal(w.Stopped.Truncate(quarter)) {
 		w.Fatal("the shortest windows have ended, so this shows nothing")
 	}
 	return allowed
+}
+
+func (w *world) callers() (gates []Gate) {
+	for _, g := range w.gates {
+		gates = append(gates, Gate{g.name, func(a Amount) bool { return isAllowed(g.Gate, a) }})
+	}
+	return gates
 }
 
 // migrated returns a world whose keepers are running on the disks of the cluster "10", which had two gates in each region.

@@ -93,13 +93,18 @@ type Gate struct {
 }
 
 // Spend spends limits to their ends, and returns how many calls each allowed. One has ended when it has allowed none for some time.
+//
+// While every region asks, each keeps its fraction of a bucket's next call, which is a known bug. So one gate goes on alone, and gathers those.
 func Spend(amounts []Amount, gates []Gate, quiet time.Duration) []uint64 {
+	return spendInTurns(amounts, quiet, gates, gates[:1])
+}
+
+func spendInTurns(amounts []Amount, quiet time.Duration, turns ...[]Gate) []uint64 {
 	allowed := make([]uint64, len(amounts))
 	var callers sync.WaitGroup
 	for i, a := range amounts {
 		callers.Go(func() {
-			// While every region asks, each keeps its fraction of a bucket's next call. So one gate goes on alone, and gathers those.
-			for _, gates := range [][]Gate{gates, gates[:1]} {
+			for _, gates := range turns {
 				for last := time.Now(); time.Since(last) < quiet; time.Sleep(250 * time.Millisecond) {
 					for _, g := range gates {
 						for strings.HasPrefix(g.Name, a.Region) && allowed[i] <= a.Size && g.Allows(a) {

@@ -109,9 +109,7 @@ func (w *world) start() {
 	for _, cfg := range w.gateConfigs {
 		w.startGate(cfg)
 	}
-	if time.Sleep(10 * time.Second); len(w.keepers) == 1 { // the first deal waits for the regions that the backup had
-		time.Sleep(30 * time.Second)
-	}
+	time.Sleep(10 * time.Second)
 }
 
 func (w *world) startKeepers() {

@@ -133,6 +133,7 @@ func TestABackupIsMigrated(t *testing.T) {
 		_, err := migrate.Backup(w.keepers[0], w.openBackup())
 		w.must(err)
 		w.start()
+		time.Sleep(firstDealWaits)
 		w.wantNewestFormat()
 		w.wantTheSameAnswers()
 		w.wantTheSameDecisions()
@@ -187,6 +188,7 @@ func TestAWindowThatBeganDuringTheStopIsWhole(t *testing.T) {
 		_, err := migrate.Backup(w.keepers[0], w.openBackup())
 		w.must(err)
 		w.start()
+		time.Sleep(firstDealWaits)
 		w.apply(`{"putLimit":{"tenant":"deleted","name":"daily","limit":100,"windowSeconds":86400}}`)
 		want := map[string]uint64{"medium": 1000, "full": 50, "deleted": 100}
 		if allowed := w.drain("medium", "full", "deleted"); !maps.Equal(allowed, want) {
