@@ -120,6 +120,7 @@ func (a *audit) highest(account int, version uint64) (units uint64) {
 
 // inForce returns the version whose edits must hold at a time: those that were saved by an earlier one. But an edit holds from its
 // sealed time. Voters that have restarted may put that another book.Lead later, or up to longestStall after a loss of power.
+// That is a known bug, which lowerings_test.go shows.
 func (w *world) inForce(savedBy, at time.Duration) (version uint64) {
 	version = w.savedBefore(savedBy).index
 	for _, c := range w.quota.sealed {
@@ -154,9 +155,7 @@ func (w *world) allowed(g *gate, limits []*limit, items []bank.Item, sent time.D
 			}
 		}
 		a.named[named] = spent
-		if onTime {
-			w.checkFit(g, l, named)
-		}
+		w.checkFit(g, l, named)
 
 		switch ever := a.highest(l.account, 0); {
 		case spent.onTime > bound(named) || spent.all > ever:

@@ -281,19 +281,3 @@ func TestALoweringThatOutlastsALongSplitIsRemembered(t *testing.T) {
 		}
 	}
 }
-
-// A seed plays differently once the code changes, and may then miss its bug.
-func TestALoweringHoldsTwoSecondsAfterItIsSavedThoughKeepersHaveRestarted(t *testing.T) {
-	t.Parallel()
-	if knownbug.MayShow(t, "late-seal", "bounded: account . has spent") {
-		return
-	}
-	plot := Plot{Name: t.Name(), play: func(w *world) {
-		w.startQuota()
-		w.quota.heedsNoSeal = true
-		w.quotaStorm()
-	}}
-	if _, err := Run(plot, 279, nil); err != nil {
-		t.Error(err)
-	}
-}

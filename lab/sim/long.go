@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"time"
 
 	"github.com/tollgate/tollgate/internal/bank/book"
@@ -37,16 +36,23 @@ func (w *world) playLongWindow() {
 	w.put(w.working(), account, limit, 1)
 	w.quota.busy = [regions]float64{1, 0, 1}
 	spent := func() uint64 { return w.quota.named[window{account, 0}].all }
-	w.until(5*calmTime, func() bool { return spent() == limit })
-	switch {
-	case spent() == limit:
+	w.until(5*calmTime, func() bool { return spent() == limit }) // its two gates make 80 calls a second
+	if lost := uint64(w.lost(account)); spent() == limit {
 		w.note("a long window is spent whole")
-	case !w.hasLostALine():
-		w.fail("a tenant got %d of its %d units, and no line has ended", spent(), limit)
+	} else if spent()+lost < limit {
+		w.fail("a tenant got %d of its %d units, and the log has lost only %d", spent(), limit, lost)
 	}
 }
 
-// hasLostALine reports whether a bank has been given up for dead. One whose gate stops and stays away for seconds can be, though none is killed.
-func (w *world) hasLostALine() bool {
-	return slices.ContainsFunc(w.working().quota.ledger.Summary().Posts, func(p *book.Post) bool { return len(p.Ended) > 0 })
+// lost returns what the log says that ended lines have taken from an account's open window. A bank whose gate
+// stops and stays away for seconds is given up for dead, so a storm can lose units though it kills nothing.
+func (w *world) lost(account int) (units int64) {
+	b, id := w.working().quota.ledger.Book(), w.quota.ids[account]
+	s := b.Statement(id, b.Account(id).Period.At(book.Time((epoch+int64(w.now))/int64(time.Millisecond))))
+	for _, h := range s.Holdings {
+		if h.Ended {
+			units += h.Left() + s.Limit*2/100 // a line's last report of its trades lags
+		}
+	}
+	return units
 }
