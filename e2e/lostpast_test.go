@@ -58,9 +58,7 @@ func TestGatesDropAPastThatTheKeepersHaveLost(t *testing.T) {
 	// The new past gives the lost limit's account to another, and that is spent from its own units.
 	fresh := newKey()
 	w.publish(putTenant("fresh", true), putKey("fresh", fresh), putLimit("fresh", "daily", 1000, 86400))
-	for _, g := range w.Gates() {
-		w.want(w.insist(g, as(fresh)), allow) // a region may have been dealt only since the limit was made
-	}
+	w.everywhere(as(fresh), allow)
 
 	// The gates have told the keepers of the loss, and nobody knows what the lost past dealt of an older limit.
 	for _, g := range w.Gates() {
