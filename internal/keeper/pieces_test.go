@@ -96,11 +96,13 @@ func TestManyEmptyGatesCostTheirKeeperAFewSnapshots(t *testing.T) {
 		return
 	}
 	n := withLargeSnapshot(t)
-	l, began := n.narrowLink(linkBytesPerSecond), time.Now()
-	gates, _ := n.runGates("a/gate-", 16, l.address)
+	l := n.narrowLink(linkBytesPerSecond)
+	gates, _ := n.runGates("a/shared-", 15, l.address)
+	diskless, _ := n.runGate(config.Gate{Name: "a/diskless"}, l.address)
+	gates = append(gates, diskless)
 	n.awaitRightAnswers(gates)
 	copies := float64(l.carried.Load()) / snapshotBytes
-	if t.Logf("%.1f snapshots in %v", copies, time.Since(began)); copies > 6 {
+	if copies > 6 {
 		t.Errorf("for %d gates the keeper's link carried %.1f snapshots", len(gates), copies)
 	}
 }

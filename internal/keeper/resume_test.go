@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -62,10 +63,15 @@ func (n *node) startSessions(bytes int) {
 }
 
 // runGate runs a real gate, which reaches the node at an address, until the test ends or stop is called.
+// If its name has "shared" in it, it has the certificate that its region's gates share.
 func (n *node) runGate(cfg config.Gate, address string) (g *gate.Gate, stop func()) {
 	dir := n.TempDir()
 	cfg.TLS = config.TLS{CA: filepath.Join(dir, "ca"), Cert: filepath.Join(dir, "cert"), Key: filepath.Join(dir, "key")}
-	must(n.TB, get(n.ca.Issue(pki.Identity{Name: cfg.Name, Role: pki.Gate}))(n.TB).Save(cfg.TLS.CA, cfg.TLS.Cert, cfg.TLS.Key))
+	id := pki.Identity{Name: cfg.Name, Role: pki.Gate}
+	if strings.Contains(cfg.Name, "shared") {
+		id.Name = id.Region() + "/" + pki.AnyGate
+	}
+	must(n.TB, get(n.ca.Issue(id))(n.TB).Save(cfg.TLS.CA, cfg.TLS.Cert, cfg.TLS.Key))
 	cfg.Keepers = []config.Peer{{Name: n.cfg.Name, Address: address}}
 	g = get(gate.New(cfg, slog.New(slog.DiscardHandler)))(n.TB)
 	ctx, cancel := context.WithCancel(n.Context())
