@@ -64,8 +64,10 @@ func (g *gate) suffer(f record.Fault, target string) {
 		return
 	case "rush", "finish", "weigh":
 		return // they harm nothing, so they excuse nothing
-	case "wipe", "save", "restore", "stall":
-		mine = false // only keepers have disks
+	case "wipe", "restore":
+		mine = target == g.name // aimed at a region, they strike only its keepers
+	case "save", "stall":
+		mine = false
 	case "delay":
 		mine = false // it slows one link, and both of its ends still reach a majority
 	}
