@@ -3,7 +3,7 @@
 **Decision.** Each bank forecasts an account's calls, and from that the odds that one more unit would be used. It asks when those are high, and a giver gives until its own are as high.
 A bucket's flow and room are priced by the formula for a dam. A region that has had a burst claims a share for the next. It stands. The code is `internal/bank/tuning`.
 
-Every figure here is from `go run ./lab/banksim`, which plays the real banks in virtual time on the lab's normal network. Nothing stalls in it and a trade costs no time, so [real processes can do far worse at the full rate](banks.md#the-comparison).
+Every figure here is from `go run ./lab/banksim`, which plays the real banks in virtual time on the lab's normal network. Nothing stalls in it and a trade costs no time, so [real processes can do far worse at the full rate](banks.md#the-comparison). The tables are of the first tuning, and [a later one](banks-under-load.md#tuning-for-cpu) sends fewer records.
 
 ## How near 99.99% any escrow can come
 

@@ -1,9 +1,12 @@
 # One bank in each region
 
-**Not decided yet.** A region's share of every limit is kept by one process, its bank, and gates hold only floats and top-ups. It is meant to replace the holders, the brokers and the counters of subjects.
-At 2M calls a second it takes less CPU on `real` than they do. On one machine it also admitted more, but on another it **fell behind, and admitted far fewer**. Until one is chosen, both designs are in the program, and `TOLLGATE_QUOTA=bank` chooses this one. The rules are in [the package's comment](../../internal/bank/doc.go).
+**Banks are the one design of quota.** A region's share of every limit is kept by one process, its bank, and gates hold only floats and top-ups. It stands. The rules are in [the package's comment](../../internal/bank/doc.go).
 
-[The book](book.md), [the tuning](bank-tuning.md), [the simulation](bank-simulation.md) and [what operators see](operating-banks.md) have pages of their own.
+We had set two conditions, and **banks met only the first.** On `real` with eight gates in a region they had to be better, and they take two thirds of the CPU and admit 99.9% against 98%.
+On `plans` they had to cost at most a tenth more with no worse tail, and when we chose they cost a fifth more, and had a longer tail. [Why we chose them all the same](#the-decision) is below.
+The last commit with the holders, the brokers and the counters of subjects is 20c57b06, which runs either design: `TOLLGATE_QUOTA=bank` chooses banks.
+
+[The book](book.md), [the tuning](bank-tuning.md), [keeping up](banks-under-load.md), [late seals and faults](banks-in-trouble.md), [the simulation](bank-simulation.md) and [what operators see](operating-banks.md) have pages of their own.
 
 ## The problem
 
@@ -12,6 +15,7 @@ Every gate holds units, so any gate may wait for any other, and each kind of cra
 
 ## The comparison
 
+Banks lost the first one.
 Both designs ran from e352ed93, in turn, three times each, on one machine of 32 cores that ran nothing else. Each run had 4M keys, 300,000 sessions, every tenant and 2M calls a second, with `--duration 36s --warm-up 20s --share-cores`.
 "8 gates" is `real` with `--gates 8 --large 1`. Each cell has the three runs in order. The host took cores away during the first pair, for 847 and 473 CPU-seconds against 17 to 141 later, so weigh the second and third.
 
@@ -47,6 +51,33 @@ One lock serves a bank's trades, its backups and its hops. In the profile of `re
 The five are alike, though one region has four times the calls of another, so this cost does not follow a region's calls. Of the time under the lock, 19% codes rows for backups, and 18% writes to sockets.
 We infer that a slower machine saturates the lock. That has not been profiled. In simulation the banks exchange 122,000 asks, 96,000 gifts and 80,000 notices a second.
 
+### After the work on load
+
+These are single runs on the first machine, with every tenant and 2M calls a second. The first five had 1M keys and were profiled, and the last two had 500,000 keys and 20,000 rules, and are warm from 12 s.
+
+| | Commit | Thousands a CPU-second, warm | First try, warm, % | Over the limit, % | p99.9, warm, ms | The floor's, ms | CPU-seconds that the host took |
+|---|---|---|---|---|---|---|---|
+| `plans`, holders | 20c57b06 | 242 | 99.92 | 96.8 | 10 | 4.9 | 31 |
+| `plans`, banks | 20c57b06 | 205 | 99.89 | 95.8 | 29 | 6.2 | 104 |
+| `real`, banks | 20c57b06 | 194 | 99.94 | 98.8 | 13 | 5.5 | 19 |
+| 8 gates, holders | 20c57b06 | 91 | 85.3 | 90.0 | late | 62 | 237 |
+| 8 gates, banks | 20c57b06 | 55 | 48.1 | 66.6 | late | 11 | 3 |
+| `plans`, banks | a5624512 | 206 | 99.90 | 96.1 | 24 | 4.7 | 7 |
+| 8 gates, banks | a5624512 | 143 | 99.92 | 98.9 | 28 | 6.6 | 3 |
+
+So banks still collapsed at 20c57b06, and [what ended that](banks-under-load.md) came after the holders had been deleted from the branch. The deciding rows are therefore **not of one commit, nor of the same data.**
+
+## The decision
+
+By the conditions as written, the holders should have stayed. We went against that, for these reasons:
+
+- Holders never made a run of `real` count, which takes 99.8% first time. Their best was 99.6% on two gates, and 98.1% on eight. We know of no change that mends that, since its cause is that any gate may wait for any other.
+- On `real`, banks decide 1.5 to 1.8 times as many calls a CPU-second. On `plans` holders decide 1.2 times as many. Price lists that people use have buckets and months.
+- Banks' extra cost on `plans` is messages, which we know how to make cheaper. The kernel and the scheduler take 33% of all CPU with banks, and 26% with holders.
+- They are 13,200 lines against 32,000.
+
+A user with only windows of a second, on two gates a region, pays for this with more CPU and a longer tail.
+
 ## What was chosen, and why
 
 The first plan kept each account's weights in the log, made a bucket of 32 lots, and had the bank deal every window ahead and settle it each second. It was checked in a model, and prototyped for windows alone.
@@ -60,7 +91,7 @@ Each row below is where the product differs from it. Only the chosen option was 
 | A gate that joins or dies | The number of seats changes at a time after every lease. No row is touched. | Weights for seats, which needs a list of exceptions for the accounts that are low |
 | The month | The same float, of 0.05% of the limit. A gate that joins in the middle is sold a little of each month before it is ready, by ordinary top-ups. | An allowance by formula, with counts of open and lost deals, and an entry that draws for all accounts when those fill |
 | A float after an edit | It is void from the edit's time, and the next hop brings another. No edit waits for a gate, or visits a row. | Fitting every float to the new terms before any lease is renewed |
-| Backups of a second's spending | None. The backups know until when the bank may sell, and an heir takes those pools as empty until then. | Rows for every sale, so that each hop waits for two more machines. See what this costs, below. |
+| Backups of a second's spending | None. The backups that are gates know until when the bank may sell, and an heir takes those pools as empty until then. | Rows for every sale, so that each hop waits for two more machines. See what this costs, below. |
 | The keeper | It backs everything, and is the bank if it is the last. So a region has one line. | A second line for long windows |
 | A call that lacks one limit's units | It brings the others' from the purse, so a hop for a bucket does not wait for the month's backups. | Paying wholly at the bank |
 | Subjects | A charge waits for the backups only beyond a slack of a 64th to a quarter of the limit. After a crash every subject owes one slack. | Waiting for each, which is six messages a turn. Or none, which shuts subjects out. A slack of an eighth for all would let eight crashes take a day. |
@@ -75,21 +106,11 @@ Each row below is where the product differs from it. Only the chosen option was 
 - **Reports cannot show that gates hold nothing.** A dead gate's units look like a live one's, so a region recalled a part again and again, and callers were never told `limit_reached`.
 - **A file for the bank alone was not enough.** With nodes stopped in a random order, a tenant could spend as little as 25% of a lowered limit. A gate that finds no bank, and a backup that has asked to take over, now leave files too, and the worst was 99.9%.
 
-## What is left before the earlier design can go
+## What is left
 
-Wrong or missing, worst first:
-
-1. A bank can fall behind at 2M calls a second, above all at the start. Profile one where it does. Then write to sockets outside the lock, give trades a budget in each beat, behind the hops, ask far less often, and make rows cheaper to code.
-2. *Same answer* breaks on `plans`, where a few calls are told `limit_reached` with a unit left. Our guess is that a hop which was given up stays charged, as in the fifth item.
-3. `migrate` does not put accounts, spending, subjects, weights or retirements in the book, so migrated limits answer 503.
-4. While an edit or a deal waits for its seal, its limits answer 503 from the announced time. With a log that took 4.8 s, 13% of the calls of `both-keepers` failed, and we infer that this was why.
-5. A hop that is given up after 100 ms may stay charged. On starved cores, `costs` then said `limit_reached` with 1,249 units unspent, and `spendable` lost units with no fault. A late receipt could refund them.
-6. A bank's death fails about 44,000 calls in simulation, where the aim is 20,000, because a small bucket is nearly all pool.
-7. `spendable` misses bars after `kill-all-gates`, since top-ups of small limits are large, and after `power-cut`, at 96% against 97%.
-8. [Some seeds of the simulation](bank-simulation.md#still-wrong) still fail, and it plays no reopening, retirement or deletion.
-9. A region that is back from a cut says `share_empty` until it is dealt again, so proxies do not turn to another.
-10. A gate that starts over 1.5 s before the node with the bank's file begins a new line.
-11. Small windows that are spread evenly pass up to 3.6 points fewer calls.
-12. A bucket keeps back 50 ms of refill whatever `clock_tolerance` is. A held call looks for units every 20 ms by itself. `/v1/owners` does not list banks.
-
-For speed, the next step is to read the bank's lane in the gate's own turns, and to answer a hop with the next turn's write. We estimate that to save two thirds of a hop's CPU, for up to 2 ms more on the calls that hop.
+- `plans` costs more than it did, and neither benchmark has a p99.9 under 5 ms.
+- One lock serves all of a region's hops. That is enough for eight gates, and has not been tried on 38.
+- A row takes 728 bytes at the bank and at each backup, and stocking a new gate makes one for every month, used or not.
+- [A bank's death](banks-in-trouble.md#a-banks-death) fails over twice as many calls as it should.
+- Twenty calls a minute, spread evenly, pass 95.5% of what a central counter would, where holders passed 96.9%.
+- [A stolen gate key](stolen-banks.md) can do more than it could.
