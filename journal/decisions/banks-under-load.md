@@ -27,7 +27,7 @@ The cached tap and the skipped reviews took what a bank spends on gates' message
 
 - **Hops first, and trades with the time that is left.** With a beat of 3 ms, and all errands run before each slice, a flooded bank weighed 32 asks in a beat. But only trades end the flood, so we infer that this is why the third row is the worst. Now a slice is a sixteenth of the backlog.
 - **Whoever unlocks runs the errands, until there are none.** On a busy bank there never are, so a turn or a lane's reader never came back. They now pass to a goroutine of their own.
-- **A hop that waited for room was charged by a time read before its call came.** The verifier found 19,239 allows in windows that had ended. The simulation could not, since it has no lock to wait for.
+- **A hop that waited for room was charged by a time read before its call came.** The verifier found 19,239 violations of the bound in one run. In a smaller run that we could read, they were allows charged to a window that had ended. The simulation could not, since it has no lock to wait for.
 - **Giving each gate one unit of a share of two** took hops on `plans` from 0.70% of calls to 0.43%, and recalls from 1,800 a second to 8,100. A recall is two more messages, so nothing was gained.
 - **Asking sooner for a slow window** gained 0.1 points. Givers took each single call for a burst, and kept their units. Mending that, and having a giver look again, took 20 a minute from 91.8% to 95.5%. The same for slow buckets lost two thirds of a burst.
 
@@ -51,7 +51,7 @@ The losses add up, and the bar is 99.9, so most of the saving on `real` was not 
 
 ## What stands in the way on `plans`
 
-Sending inside regions takes 7.3% of all CPU, or about 50 µs a message on this virtual machine, and waking to read about as much again. Of the messages at 0.3 of the size, 58% were hops and their receipts, 20% flushes and their answers, and most others recalls.
+Sending inside regions takes 7.3% of all CPU, or about 50 µs a message on this virtual machine. Of the busiest region's messages at 0.3 of the size, 63% were hops and their receipts, 21% flushes and their answers, and most others recalls.
 Six hops in ten are calls away from home, of tenants on 25 a second, whose region has a unit or two. No float can spare those.
 
 Both ends could read the lane in their own turns, and so wake nobody. We estimate that to save 3% of all CPU, and to add 1 to 2.5 ms to the calls that hop. They are over 0.1% of calls and so set the p99.9, and we have not built it.

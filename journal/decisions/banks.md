@@ -73,7 +73,7 @@ By the conditions as written, the holders should have stayed. We went against th
 
 - Holders never made a run of `real` count, which takes 99.8% first time. Their best was 99.6% on two gates, and 98.1% on eight. We know of no change that mends that, since its cause is that any gate may wait for any other.
 - On `real`, banks decide 1.5 to 1.8 times as many calls a CPU-second. On `plans` holders decide 1.2 times as many. Price lists that people use have buckets and months.
-- Banks' extra cost on `plans` is messages, which we know how to make cheaper. The kernel and the scheduler take 33% of all CPU with banks, and 26% with holders.
+- Banks' extra cost on `plans` seems to be mostly messages, and not its rules. System calls take 24% of all CPU with banks, and 19% with holders.
 - They are 13,200 lines against 32,000.
 
 A user with only windows of a second, on two gates a region, pays for this with more CPU and a longer tail.
