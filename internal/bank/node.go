@@ -497,7 +497,7 @@ func (n *Node) Ready() bool {
 		return false
 	}
 	var secondAgo book.Time
-	n.withPurse(func() { secondAgo = n.purse.latest - 1000 })
+	n.withPurse(func() { secondAgo = n.purse.latest - settlesIn })
 	return n.book.DealAt(secondAgo).Lines[n.region] == n.post.Line
 }
 

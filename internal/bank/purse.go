@@ -120,6 +120,9 @@ func (p *purse) charge(ch *Charge, t book.Time) {
 				return
 			}
 		case item.has+crumb >= float64(item.Cost):
+		case !item.Shadow && p.isClosed(item.Account, t): // the bank has nothing either, and may not be there yet
+			p.refuseUnopened(ch, item, t)
+			return
 		case !p.isDry(item, t):
 			lacks = true
 		default:
@@ -260,6 +263,9 @@ func (p *purse) isDry(item *Item, t book.Time) bool {
 // longestRetry is above the longest window, and keeps the wait for a slow bucket from overflowing.
 const longestRetry book.Time = 366 * 24 * 60 * 60 * 1000
 
+// settlesIn is how long a region that has just been dealt takes to get its part of the windows that were open.
+const settlesIn book.Time = 1000
+
 // explain says which kind of refusal a charge has had, and when to try again.
 func (p *purse) explain(ch *Charge, t book.Time) {
 	var emptyFor, reachedFor book.Time
@@ -295,7 +301,7 @@ func (p *purse) explain(ch *Charge, t book.Time) {
 	}
 	if reachedFor > 0 {
 		ch.Outcome, ch.AtEdge, emptyFor = Reached, false, reachedFor
-	} else if p.book.DealAt(t).Lines[p.region] == 0 {
+	} else if p.book.DealAt(t).Lines[p.region] == 0 || p.book.DealAt(t - settlesIn).Lines[p.region] == 0 {
 		ch.Outcome, ch.AtEdge = Unavailable, false // other regions have this one's share, so a proxy should try those
 	}
 	ch.RetryIn = time.Duration(min(emptyFor, longestRetry)) * time.Millisecond

@@ -20,15 +20,22 @@ func (p *purse) raise(id uint32, c *cell, t book.Time) int64 {
 // again, but a window that is closed will have nothing then either.
 func (p *purse) refuseUnopened(ch *Charge, item *Item, t book.Time) {
 	ch.Outcome = Unavailable
-	a := p.book.Account(item.Account)
-	if a == nil || a.Bucket || t > p.horizon || !p.book.IsClosed(item.Account, a.Period.At(t)) {
+	if !p.isClosed(item.Account, t) {
 		return
 	}
 	for i := range ch.Items {
 		ch.Items[i].Refused = false
 	}
-	item.Refused, item.Window, item.Remaining, item.Period, item.RefillIn = true, a.Period.At(t), 0, 0, 0
+	item.Refused, item.Window, item.Remaining, item.Period, item.RefillIn = true, p.book.Account(item.Account).Period.At(t), 0, 0, 0
 	ch.Outcome, ch.RetryIn = Reached, item.Window.End.Sub(t)
+}
+
+func (p *purse) isClosed(id uint32, t book.Time) bool {
+	if !p.book.FollowsAnEpoch() {
+		return false
+	}
+	a := p.book.Account(id)
+	return a != nil && !a.Bucket && t <= p.horizon && p.book.IsClosed(id, a.Period.At(t))
 }
 
 // doubtSpending lowers what a cell takes to be gone, if the reserve shows that units have come back from a line that had been given up.
