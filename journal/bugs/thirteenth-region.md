@@ -1,5 +1,7 @@
 # A thirteenth region takes the place of one that is gone
 
+**Open again with [banks](../decisions/banks.md),** whose book never frees a region's index. The fix below is last at e73d2632.
+
 **Found by** the outside readers of bea300c, by reading.
 
 **How it showed.** Once a cluster had had twelve names of regions, the gates of another were never listed, and so could allow no limited call.

@@ -95,3 +95,10 @@ kubectl delete pod tollgate-gate-1    # and then each of the others, once the la
 Turn autoscaling off for that upgrade, with `gate.replicas` at the number that run, or the new StatefulSet begins with one gate.
 
 A tool that applies the output of `helm template` cannot see the StatefulSet, and Kubernetes refuses its change. Take the same steps, or set `gate.storage.spareSize: ""` to do without.
+
+## Autoscaling under helm template
+
+This adds to [the manual](../../docs/kubernetes.md).
+
+Only `helm upgrade` can see how many gates run. A tool that applies the output of `helm template`, such as Argo CD, gets no `replicas` with autoscaling on.
+Have it leave that field alone before you turn autoscaling on, or Kubernetes goes back to one gate until the autoscaler acts.

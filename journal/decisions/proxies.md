@@ -39,3 +39,9 @@ This adds to [the manual](../../docs/proxies.md).
 | Tunnel with `CONNECT` or `Upgrade: h2c` | `CONNECT` is refused whatever the rules say. The only upgrade is a `GET`'s, to WebSocket. |
 | Send the API a body with no key, as a preflight | It gets 413. nginx drops a body of one byte. |
 | Send two keys | nginx or the gate refuses it. |
+
+## Refusals that a page can read
+
+This adds to [the manual](../../docs/checks.md).
+
+`allow_preflights` also gives every refusal `Access-Control-Allow-Origin: *` and `Access-Control-Expose-Headers: *`, so that a page can read a 429 and its `Retry-After`. A page that sends cookies cannot.

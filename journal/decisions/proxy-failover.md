@@ -48,3 +48,10 @@ This adds to [the manual](../../docs/proxies.md), and is true of 0.2.0.
 
 If a gate dies just after it has allowed a call, the next gate charges that call again. A client that waits for a version that never comes waits at each gate in turn, or in Traefik for about 15 s.
 Traefik spreads checks over the gates that are ready, and HAProxy its connections, of which each thread needs only one. nginx spreads them over all, and logs each try of one that is down. Caddy uses the first that can answer, so give each Caddy a different first gate.
+
+## Gates whose addresses change
+
+This adds to [the manual](../../docs/proxies.md).
+
+If addresses change, as pods' do, list the gates by name. HAProxy and nginx need the name in full. In nginx, turn on `#dns`, and give it one name that has every gate's address, such as a headless Service's.
+From nginx 1.27.3 you can instead give each `upstream` a `resolver`, and each `server` the word `resolve`.

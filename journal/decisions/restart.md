@@ -83,3 +83,9 @@ the floor on candidates' logs, and without the new term.
 - The best log was taken over all keepers. When a standby had it, nobody could be elected.
 - The founder drew the cluster's identity. If it lost its disk while its first snapshot was in
   flight, it founded a second cluster. Now the first entry of the log gives the identity.
+
+## When keepers wait for standbys
+
+This adds to [the manual](../../docs/runbook.md).
+
+If two regions' standbys are down, and the voter of either region has an empty disk, the other keepers wait for those standbys too, since they may have been promoted. Start one of them. If they never were promoted, you can vouch for a waiting keeper instead.
