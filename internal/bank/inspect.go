@@ -41,6 +41,9 @@ func inspect(c coder, isMail bool, see func(Record)) {
 		case askKind:
 			r := read[ask](&c)
 			see(Record{"ask", r.account, 0, r})
+		case gaugeKind:
+			r := read[gauge](&c)
+			see(Record{"gauge", r.account, 0, r})
 		case spentKind:
 			r := read[spending](&c)
 			see(Record{"spending", r.account, 0, r})

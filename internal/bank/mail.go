@@ -173,6 +173,10 @@ func (b *bank) receiveMail(from int, h head, records []byte) error {
 			if a.code(&c); !c.failed {
 				b.takeAsk(from, &a)
 			}
+		case gaugeKind:
+			var g gauge
+			g.code(&c)
+			b.takeGauge(from, &g)
 		case spentKind:
 			var s spending
 			s.code(&c)

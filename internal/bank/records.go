@@ -56,6 +56,8 @@ const (
 	wantsCarriedKind
 	carriedDebtsKind
 	carriedSpansKind
+
+	gaugeKind // between banks
 )
 
 // A hello opens a session. It is repeated until it is welcomed.

@@ -323,6 +323,9 @@ func (b *bank) answer(p *payment, h *hop, item *hopItem, refused bool) receiptIt
 	if pile := p.pile(p.Period.At(h.at).End); pile != nil {
 		answer.spent = b.spent(p.entry, pile)
 	}
+	if refused && p.Bucket {
+		answer.spent = b.spentOfBucket(p.entry)
+	}
 	if refused {
 		var isNews bool
 		if answer.dryFor, isNews = p.demand.Refuse(b.time, item.cost, h.again); isNews {

@@ -35,6 +35,7 @@ type news struct {
 	last       [book.MaxRegions]spending
 	heardAt    [book.MaxRegions]book.Time
 	stillSince book.Time // nothing has been heard to change since
+	gauges     gauges    // in place of all those, for a bucket (levels.go)
 }
 
 // stillFor outlasts a gift's journey.
@@ -231,6 +232,8 @@ func (b *bank) answerAsk(e entry, w *waitingAsk) {
 	if w.dry && !e.Bucket && p.asOf == w.lot {
 		s := b.spending(e, p)
 		s.code(b.routes[w.from].loose.about(e.Account, spentKind))
+	} else if w.dry {
+		b.sendGauge(w.from, e)
 	}
 }
 
@@ -314,6 +317,7 @@ func (b *bank) lend(to int, e entry, d *division, g *gift, units float64) (moved
 		p.left = min(p.left-g.units, room)
 	}
 	g.deal = d.Deal.Number
+	e.given.add(g.units, b.time)
 	b.send(to, e, g)
 	return moved
 }

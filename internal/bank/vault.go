@@ -73,6 +73,7 @@ type row struct {
 	isDue          bool // for a review
 	isOverdrawn    bool
 	gaveAt, drewAt book.Time
+	given          given // of a bucket (levels.go)
 	spilt          spill
 	flush          uint64 // that which has its last change
 	tap            tap
