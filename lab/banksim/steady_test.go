@@ -12,7 +12,7 @@ import (
 var underTheirBars = map[string]float64{
 	"1000 in 1s moving 80%": 90, "100 in 1s moving 80%": 91, "25 in 1s moving 80%": 89, "10 in 1s moving 80%": 84,
 	"25 in 1s even 80%": 93, "25 in 1s even 150%": 95,
-	"20 in 1m0s even 50%": 96, "20 in 1m0s even 80%": 90, "20 in 1m0s even 150%": 94, "20 in 1m0s home 50%": 98,
+	"20 in 1m0s even 80%": 94, "20 in 1m0s even 150%": 96,
 }
 
 // Each bar is a percentage of what one central counter would allow.

@@ -1,0 +1,51 @@
+package bank
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/bank/book"
+	"github.com/tollgate/tollgate/lab/knownbug"
+)
+
+// In the control the region is not lost, and nothing is granted.
+func TestRateLimitLeavesOutWhatAReopeningHasReplaced(t *testing.T) {
+	knownbug.WithControl(t, func(t *testing.T, isLost bool) {
+		if isLost && knownbug.Shows(t, "remaining-counts-forfeits", "were said to be left") {
+			return
+		}
+		d, a, b := newDesk(t, book.Spec{Limit: 1000})
+		if a.isPaused = isLost; isLost {
+			h := d.holding("a")
+			d.reopen(&nodev1.WindowGrant{Lines: []*nodev1.Move{{Line: uint32(h.Line), Replaced: h.Left()}}}, false)
+		}
+		_, first := b.spend(1)
+		if paid, _ := b.spend(math.MaxInt); first.Items[0].Remaining != int64(paid) {
+			t.Errorf("%d calls were said to be left, and %d were", first.Items[0].Remaining, paid)
+		}
+	})
+}
+
+// A bank is paused, and its region begins a new line without it. In the control it never wakes.
+func TestLimitReachedIsFinalThoughALostBankReturns(t *testing.T) {
+	knownbug.WithControl(t, func(t *testing.T, wakes bool) {
+		if wakes && knownbug.Shows(t, "reached-before-a-lost-line-returns", "were paid for after") {
+			return
+		}
+		d, a, b := newDesk(t, book.Spec{Limit: 1000})
+		a.spend(100)
+		a.isPaused = true
+		d.start("a", nil)
+		d.run(10 * time.Second)
+		if _, last := b.spend(math.MaxInt); last.Outcome != Reached {
+			t.Fatalf("the last call is %+v", last)
+		}
+		a.isPaused = !wakes
+		d.run(10 * time.Second)
+		if paid, _ := b.spend(math.MaxInt); paid > 0 {
+			t.Errorf("%d calls were paid for after the limit was said to be reached", paid)
+		}
+	})
+}
