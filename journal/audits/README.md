@@ -39,3 +39,4 @@ Each checks the promises against a record of real processes, or tries to break t
 | [promises-of-format-10](promises-of-format-10.md) | Held, broken or not checked, for each promise of 0.2.0 |
 | [excuses](excuses.md) | What each checker excuses, and which of those excuses were narrowed |
 | [judges-0.4](judges-0.4.md) | A second reading of the judges and tests that changed with format 11, held restores and the proxies' new design |
+| [judges-with-banks](judges-with-banks.md) | The same for those that changed when banks replaced holders, and the stories that lost their tests |
