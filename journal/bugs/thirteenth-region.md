@@ -1,10 +1,6 @@
 # A thirteenth region takes the place of one that is gone
 
-<<<<<<< Updated upstream
-**Open again with [banks](../decisions/banks.md),** whose book never frees a region's index. The fix below is last at e73d2632.
-=======
-**Open again with [banks](../decisions/banks.md),** which never use an index twice. The test of that name, in `internal/bank/book`, is expected to fail. The fix below is last at e73d2632.
->>>>>>> Stashed changes
+**Open again with [banks](../decisions/banks.md),** whose book never frees a region's index. Its test, in `internal/bank/book`, is expected to fail. The fix below is last at e73d2632.
 
 **Found by** the outside readers of bea300c, by reading.
 
