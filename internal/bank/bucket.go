@@ -30,7 +30,7 @@ type spill struct {
 
 // follow takes in what a level has beyond some room as a regime begins, and then lets some milliseconds pass.
 func (s *spill) follow(r *book.Regime, over float64, passed book.Time) {
-	if r.Whole.Room < s.room || r.InDoubt {
+	if r.Whole.Room < s.room || r.HasRivals() {
 		s.units, over = 0, 0
 	}
 	s.units, s.room = max(s.units+over-r.Whole.Flow*float64(passed), 0), r.Whole.Room

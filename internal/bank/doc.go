@@ -17,6 +17,7 @@
 //
 //  1. Time. Nobody acts at a time that is past its book's horizon, and no gate uses a float past its lease.
 //     While a change waits for its seal, each has the least that the old and the new would give it (doubt.go).
+//     So it has once a lowering is due, however late the seal has put that.
 //  2. Lots. A unit of a window never leaves that window, and a window that has been forgotten stays shut.
 //  3. Room. A bucket's units are only ever where there is room for them. Those that have been on their way are
 //     credited as if they had come at once.

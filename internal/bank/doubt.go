@@ -3,7 +3,8 @@ package bank
 import "github.com/tollgate/tollgate/internal/bank/book"
 
 // While a change waits for its seal, each gate and each pool has the least that any prospect gives it (book/doubt.go), and no share
-// moves. A window that opens meanwhile has an advance, and gets the rest when the seal comes.
+// moves. A window that opens meanwhile has an advance, and gets the rest when the seal comes. They take the least under a regime
+// that is outdated too, but shares may move then, and what its windows have not opened with is never dealt.
 //
 // A float that a notice has set is nothing under the new terms, and is kept back under the old. So nobody could use that share.
 // The bank takes such a float away, and its calls hop until the seal.
@@ -32,8 +33,8 @@ func (p *purse) leastPart(id uint32, a *book.Account, t book.Time, part book.Sha
 
 // completeAdvance gives a cell's latest window the rest of its part, if that is now known.
 func (p *purse) completeAdvance(id uint32, c *cell, a *book.Account) {
-	if r, dealtAt, ok := p.book.Opening(id, a.Period.At(c.latest.asOf-1)); ok {
-		part, _ := p.sealedPart(id, a, &r, dealtAt)
+	if r, dealtAt, ok := p.book.OpeningOutlook(id, a.Period.At(c.latest.asOf-1)); ok && !r.InDoubt {
+		part, _ := p.part(id, a, &r, dealtAt)
 		c.latest.left += max(part.Flow-p.asides.at(id).advance, 0)
 		c.hasAdvance = false
 	}
@@ -85,12 +86,12 @@ func (b *bank) withdrawsFloat(e entry) bool {
 		return false
 	}
 	r, ok := b.book.Outlook(e.id, b.changesFrom(e))
-	return ok && r.InDoubt
+	return ok && r.HasRivals()
 }
 
 // subjectTerms returns the lowest terms that subjects may have at a time. Its deal is the sealed one, unless another may have ended the line's turn.
 func (b *bank) subjectTerms(id uint32, t book.Time) (least book.Regime, ok bool) {
-	if least, ok = b.book.Outlook(id, t); ok && least.InDoubt {
+	if least, ok = b.book.Outlook(id, t); ok && least.HasRivals() {
 		return b.leastTerms(id, t, least), true
 	}
 	return least, ok

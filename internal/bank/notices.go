@@ -40,7 +40,9 @@ func (b *bank) setFloat(e entry, share book.Share) (changed bool) {
 	if !b.divideAt(e, from, &d) && (isLasting || share != book.Share{} || !b.foresee(e, from, &d)) {
 		return false
 	}
-	if share = within(share, d.held); !e.Bucket {
+	if share = within(share, d.held); d.IsOutdated {
+		share = book.Share{} // gates could not use it
+	} else if !e.Bucket {
 		share = book.Share{Flow: math.Floor(share.Flow)}
 	}
 	old := e.float.at(from, e.Account, &d.Regime, d.bases[b.region])

@@ -326,7 +326,7 @@ func (p *purse) review(id uint32, t book.Time) *cell {
 		if !ok || c.latest.asOf == 0 || t > p.book.Horizon() { // fill asks the book only about the times at which something changes
 			return nil
 		}
-		if r.InDoubt {
+		if r.HasRivals() {
 			p.reportDoubt(id, c)
 		}
 		if now.Share != c.tap {
@@ -339,7 +339,7 @@ func (p *purse) review(id uint32, t book.Time) *cell {
 		r, ok := p.book.Outlook(id, last)
 		if !ok || !p.open(id, c, a, last) {
 			return nil
-		} else if r.InDoubt && a.Period.Fleeting() {
+		} else if r.HasRivals() && a.Period.Fleeting() {
 			p.reportDoubt(id, c)
 		}
 		w := a.Period.At(last)
@@ -372,7 +372,7 @@ func (p *purse) cell(id uint32) (*cell, *book.Account) {
 
 // part returns the gate's part of an account's float at a time, and when its seat next changes.
 func (p *purse) part(id uint32, a *book.Account, r *book.Regime, t book.Time) (part book.Share, until book.Time) {
-	if part, until = p.sealedPart(id, a, r, t); r.InDoubt {
+	if part, until = p.sealedPart(id, a, r, t); r.HasRivals() {
 		part = p.leastPart(id, a, t, part)
 	}
 	return part, until

@@ -23,7 +23,7 @@ const routineLasts book.Time = 3600_000
 // noteRoutine is for a window's cell that has been brought up to a time, under that time's regime.
 func (p *purse) noteRoutine(id uint32, c *cell, a *book.Account, r *book.Regime, t book.Time) {
 	c.setRoutine(routine{})
-	if a.Period.Fleeting() && !r.InDoubt && !c.frozen && !c.hasAdvance && r.Since <= t && p.asides.at(id).float.from <= t {
+	if a.Period.Fleeting() && !r.HasRivals() && !c.frozen && !c.hasAdvance && r.Since <= t && p.asides.at(id).float.from <= t {
 		part, seatedUntil := p.sealedPart(id, a, r, t)
 		c.setRoutine(routine{part.Flow, min(r.Until, seatedUntil, t+routineLasts)})
 	}

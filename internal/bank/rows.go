@@ -151,7 +151,7 @@ func (b *bank) fill(e entry, t book.Time) bool {
 		d := division{Regime: r}
 		b.divide(e, &d)
 		pool := b.pooled(e, t, &d)
-		if r.InDoubt {
+		if r.HasRivals() {
 			pool, _ = b.leastPool(e, t, pool, d.held)
 		}
 		if e.Period.Fleeting() && t < b.blank && e.Born <= b.blank {
@@ -201,11 +201,11 @@ func (b *bank) opening(e entry, w book.Window) (p pile, inDoubt, ok bool) {
 	}
 	b.divide(e, &d)
 	pool := b.pooled(e, p.dealtAt, &d)
-	if d.InDoubt {
+	if d.HasRivals() {
 		pool, d.held = b.leastPool(e, p.dealtAt, pool, d.held)
 	}
 	p.asOf, p.had, p.left = w.End, d.held.Flow, pool.Flow
-	if p.left == p.had && !d.InDoubt {
+	if p.left == p.had && !d.HasRivals() {
 		p.gates = holdNone
 	}
 	if e.Period.Fleeting() && p.dealtAt <= b.blank {

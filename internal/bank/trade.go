@@ -387,7 +387,7 @@ func (b *bank) takeShare(from int, e entry, d *division, g *gift, mayBeSold bool
 		if e.Bucket || p.dealtAt < max(g.at, d.Since) || p.isBlank {
 			continue
 		}
-		if r, _, ok := b.book.Opening(e.id, b.window(e, p)); ok && r.Whole.Flow > 0 { // the giver opened it without this share
+		if r, _, ok := b.book.OpeningOutlook(e.id, b.window(e, p)); ok && !r.HasRivals() && r.Whole.Flow > 0 { // the giver opened it without this share
 			p.left, p.had = p.left+late, p.had+late
 		}
 	}

@@ -119,3 +119,40 @@ func (r *run) isDealt(region int) bool {
 	index, _ := b.Region(regionName(region))
 	return b.DealAt(r.wall()).Lines[index] != 0
 }
+
+// Keepers that have lost power may have given horizons 30 s ahead, and the next seal is after those. A tenant floods every region.
+func TestALoweringHoldsThoughItsSealIsFarAhead(t *testing.T) {
+	for _, l := range []limit{window(200, time.Second), window(400, 2*time.Second), window(1000, 5*time.Second), bucket(200, time.Second, 400)} {
+		for _, onPlan := range []bool{false, true} {
+			t.Run(fmt.Sprint(l, " on a plan: ", onPlan), func(t *testing.T) {
+				t.Parallel()
+				r, lower := newRun(1, []int{2, 2, 2, 2, 2}, []tenant{{limits: []limit{l}, rate: 400, atHome: 0.5, seed: 1}}), l
+				lower.units, lower.burst = l.units/4, l.burst/4
+				put := func(l limit) { r.log.ledger.Edit(1, l.spec()) }
+				if onPlan {
+					put = func(l limit) { r.log.ledger.PutSlot(1, l.spec()) }
+					r.log.submit(func() {
+						follows := l.spec()
+						follows.Slot = 1
+						put(l)
+						r.log.ledger.Edit(1, follows)
+					})
+				}
+				r.at(r.start+7500*time.Millisecond, func() {
+					r.log.horizon = r.wall().Add(30 * time.Second)
+					r.log.submit(func() { put(lower) })
+				})
+				var paid int64
+				r.onAnswer = func(_ arrival, c *bank.Charge, _ bool) {
+					if at := c.At.Sub(r.wallAt(r.start)); c.Outcome == bank.Paid && at >= 10*time.Second && at < 30*time.Second {
+						paid++
+					}
+				}
+				r.play(r.draw(31 * time.Second))
+				if allowed := lower.units * int64(20*time.Second/l.period); paid > allowed+lower.burst || paid < allowed*8/10 {
+					t.Errorf("overspent, or starved: %d were paid in 20 s of %v", paid, lower)
+				}
+			})
+		}
+	}
+}

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"maps"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -20,8 +19,6 @@ import (
 type audit struct {
 	calling []int            // the tenants that are sending calls
 	busy    [regions]float64 // the part of the full rate of calls that each region gets
-
-	heedsNoSeal bool // it holds every edit to the time at which it was saved
 
 	edits [len(accounts)][]edit
 	ids   [len(accounts)]uint32
@@ -118,33 +115,13 @@ func (a *audit) highest(account int, version uint64) (units uint64) {
 	return units
 }
 
-// inForce returns the version whose edits must hold at a time: those that were saved by an earlier one. But an edit holds from its
-// sealed time. Voters that have restarted may put that another book.Lead later, or up to longestStall after a loss of power.
-// That is a known bug, which lowerings_test.go shows.
-func (w *world) inForce(savedBy, at time.Duration) (version uint64) {
-	version = w.savedBefore(savedBy).index
-	for _, c := range w.quota.sealed {
-		from := time.Duration(int64(c.from)*int64(time.Millisecond) - epoch)
-		isExcused := from <= at+book.Lead && w.restarted(at) || w.boots && from <= w.powerLost+longestStall+2*book.Lead
-		if from > at && isExcused && !w.quota.heedsNoSeal {
-			return min(version, c.announced-1)
-		}
-	}
-	return version
-}
-
-// restarted reports whether a keeper has started again in the seconds before a time.
-func (w *world) restarted(at time.Duration) bool {
-	return slices.ContainsFunc(w.keepers, func(k *keeper) bool { return k.life > 0 && k.born > at-10*time.Second })
-}
-
 // allowed holds each window to the highest limit that had not been replaced 2 s before it began.
 // A gate whose clock is wrong cannot know when that is, and is held to the highest that there ever was.
 func (w *world) allowed(g *gate, limits []*limit, items []bank.Item, sent time.Duration, onTime bool) {
 	w.tally["allow"]++
 	a := w.quota
 	for i, l := range limits {
-		bound := func(of window) uint64 { return a.highest(l.account, w.inForce(of.start-2*time.Second, of.start)) }
+		bound := func(of window) uint64 { return a.highest(l.account, w.savedBefore(of.start-2*time.Second).index) }
 		length := time.Duration(accounts[l.account].seconds) * time.Second
 		named := window{l.account, time.Duration(int64(items[i].Window.Start)*int64(time.Millisecond) - epoch)}
 		timed := window{l.account, w.now.Truncate(length)}
@@ -171,7 +148,7 @@ func (w *world) allowed(g *gate, limits []*limit, items []bank.Item, sent time.D
 // checkFit holds a window's allows to the limit under which the last one was allowed. A lowering has loweringGrace to take hold.
 func (w *world) checkFit(g *gate, l *limit, in window) {
 	a := w.quota
-	spent, units := a.named[in].all, max(l.units, a.highest(l.account, w.inForce(w.now-loweringGrace, w.now-2*time.Second)))
+	spent, units := a.named[in].all, max(l.units, a.highest(l.account, w.savedBefore(w.now-loweringGrace).index))
 	if spent > units {
 		w.fail("bounded: %s took account %d to %d in the window at %v, whose limit was then %d: %+v", g.name, l.account, spent, in.start, units, a.named[in])
 	}

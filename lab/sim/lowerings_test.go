@@ -3,19 +3,15 @@ package sim
 import (
 	"testing"
 	"time"
-
-	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // In these the audit fails a lowering that does not hold in time.
-const overspent = "bounded: .*in the window"
 
 // lowerAFloodedLimit plays a story in which lower is to be called, and then lets the flood go on.
 func lowerAFloodedLimit(t *testing.T, boots bool, story func(w *world, lower func())) {
 	plot := Plot{Name: t.Name(), play: func(w *world) {
 		w.boots = boots
 		w.startQuota()
-		w.quota.heedsNoSeal = true
 		w.put(w.working(), 0, 60, 1)
 		w.wait(8 * time.Second)
 		story(w, func() { w.put(w.working(), 0, 7, 1) })
@@ -29,10 +25,7 @@ func lowerAFloodedLimit(t *testing.T, boots bool, story func(w *world, lower fun
 // The keepers die between a lowering and its seal.
 func TestALoweringStillHoldsWhenItsSealComesLate(t *testing.T) {
 	t.Parallel()
-	knownbug.WithControl(t, func(t *testing.T, isLate bool) {
-		if isLate && knownbug.Shows(t, "late-seal", overspent) {
-			return
-		}
+	for _, isLate := range []bool{false, true} {
 		for after := 100 * time.Millisecond; after < 600*time.Millisecond; after += 100 * time.Millisecond {
 			lowerAFloodedLimit(t, false, func(w *world, lower func()) {
 				lower()
@@ -46,20 +39,17 @@ func TestALoweringStillHoldsWhenItsSealComesLate(t *testing.T) {
 				w.recover()
 			})
 		}
-	})
+	}
 }
 
 func TestALoweringHoldsInTimeAfterAPowerCut(t *testing.T) {
 	t.Parallel()
-	knownbug.WithControl(t, func(t *testing.T, boots bool) {
-		if boots && knownbug.Shows(t, "late-seal", overspent) {
-			return
-		}
+	for _, boots := range []bool{false, true} {
 		lowerAFloodedLimit(t, boots, func(w *world, lower func()) {
 			w.powerCut()
 			w.recover()
 			lower()
 			w.wait(longestStall)
 		})
-	})
+	}
 }

@@ -5,6 +5,10 @@ import "iter"
 // From the announced time of a change until its seal arrives, a node cannot tell which regime holds. It knows the few that may:
 // the last that is sealed, and those that are announced. Whoever uses no more than the least that any of them gives it stays
 // within the one that turns out to hold, whatever other nodes know.
+//
+// A seal can put a change off by seconds, if keepers have restarted. A lowering must not wait for that: a gate that lacks it has soon lost
+// its lease, and all the others go on taking the least from the time at which it is due. A window that is long enough to wait for deposits
+// needs none of this, since its reserve counts the lowering from that time (window.go).
 
 // mostProspects bounds the work of a call whose account is edited again and again while the log is slow.
 const mostProspects = 256
@@ -13,6 +17,9 @@ const mostProspects = 256
 // not sealed, it returns the regime from before that, with InDoubt set and an Until by which the prospects next change.
 func (b *Book) Outlook(id uint32, t Time) (r Regime, ok bool) {
 	if r, ok = b.RegimeAt(id, t); ok || r.Deal == nil {
+		if ok && r.Until != Never {
+			b.heedLowerings(&r, id, max(t, r.Since))
+		}
 		return r, ok
 	}
 	var scratch [1]step
@@ -22,12 +29,25 @@ func (b *Book) Outlook(id uint32, t Time) (r Regime, ok bool) {
 // OpeningOutlook is to Opening as Outlook is to RegimeAt. It fails if the window may turn out to be dealt later, or to be closed.
 func (b *Book) OpeningOutlook(id uint32, w Window) (r Regime, dealtAt Time, ok bool) {
 	if r, dealtAt, ok = b.Opening(id, w); ok || b.Account(id) == nil || len(b.deals) == 0 {
+		if ok && r.Until != Never {
+			b.heedLowerings(&r, id, dealtAt)
+		}
 		return r, dealtAt, ok
 	}
 	a := b.Account(id)
 	dealtAt = max(w.Start, a.Born)
 	r, ok = b.doubted(id, dealtAt)
 	return r, dealtAt, ok && !b.isForgotten(a, w) && !b.wasClosed(id, w)
+}
+
+// heedLowerings notes whether the sealed regime of a time is outdated, and brings its Until forward to when that may change.
+func (b *Book) heedLowerings(sealed *Regime, id uint32, t Time) {
+	a := &b.accounts[id]
+	awaitsDeposits := !a.Bucket && !a.PerSubject && a.Period.Duration() > lastOrders
+	for r := range b.Prospects(id, t) {
+		sealed.Until = min(sealed.Until, r.Until)
+		sealed.IsOutdated = sealed.IsOutdated || !awaitsDeposits && (r.Limit < sealed.Limit || r.Burst < sealed.Burst)
+	}
 }
 
 // doubted fails if any prospect deals to nobody. Buckets are full, and windows open, by the first deal that follows such a one.
@@ -47,30 +67,29 @@ func (b *Book) doubted(id uint32, t Time) (sealed Regime, ok bool) {
 	return sealed, max(t, b.accounts[id].Born) <= b.horizon
 }
 
-// Prospects yields each regime that may turn out to hold for an account at t. The first is sealed.
-// The others have a Since of Never, as it is not known what else will have happened before them.
+// Prospects yields each regime that may turn out to hold for an account at t, or that is due by then. The first is sealed.
+// Those that are not have a Since of Never, as it is not known what else will have happened before them.
 func (b *Book) Prospects(id uint32, t Time) iter.Seq[Regime] {
 	return func(yield func(Regime) bool) {
 		var scratch [1]step
 		t, steps := max(t, b.accounts[id].Born), b.steps(id, &scratch)
 		lastDeal := b.dealIndex(t)
+		lastStep, nextDue := steps.dueAt(t)
+		until := min(steps.until(steps.at(t)), nextDue, b.dealUntil(lastDeal))
 		for d := min(lastDeal, len(b.deals)-len(b.unsealedDeals())-1); d <= lastDeal; d++ {
-			for i := steps.sealedAt(t); i <= steps.at(t); i++ {
-				var slot timeline
-				first, last := 0, 0
+			for i := steps.sealedAt(t); i <= lastStep; i++ {
+				first, last, slotUntil := 0, 0, Never
 				if number := steps[i].slot; number != 0 {
-					slot = b.slots[number]
-					first, last = slot.sealedAt(t), slot.at(t)
+					slot := b.slots[number]
+					last, slotUntil = slot.dueAt(t)
+					first, slotUntil = slot.sealedAt(t), min(slotUntil, slot.until(slot.at(t)))
 				}
 				for j := first; j <= last; j++ {
 					var r Regime
 					if !b.compose(&r, id, &steps[i], j, d) {
 						r.Since = Never
 					}
-					if r.Until = min(steps.until(steps.at(t)), b.dealUntil(lastDeal)); slot != nil {
-						r.Until = min(r.Until, slot.until(last))
-					}
-					if !yield(r) {
+					if r.Until = min(until, slotUntil); !yield(r) {
 						return
 					}
 				}
@@ -98,7 +117,7 @@ func (b *Book) IsFrozen(id uint32, w Window, t Time) bool {
 	if !ok || !r.InDoubt || lastHeeded <= dealtAt {
 		return false
 	}
-	limit := b.highestLimit(id, max(min(t, lastHeeded), dealtAt))
+	limit := b.highestLimit(id, max(min(t, lastHeeded), dealtAt), whenDue)
 	for r := range b.Prospects(id, dealtAt) {
 		if int64(r.Whole.Flow) > limit {
 			return true

@@ -295,7 +295,7 @@ func (l *Ledger) extend(tl timeline, next stage, bucket bool, p Period) (_ timel
 	if next.limit < last.limit || next.slot != last.slot {
 		tl.noteLowering(l.book.DealAt(Never).Number + 1)
 	}
-	return append(l.book.prune(tl, bucket, p), step{stage: next, unsealed: l.index}), true
+	return append(l.book.prune(tl, bucket, p), step{stage: next, due: l.announce(0), unsealed: l.index}), true
 }
 
 // Follows returns the slot that an account has last been told to follow. It is zero for none, and once the account is deleted.

@@ -20,10 +20,15 @@ type Regime struct {
 	Deal  *Deal
 	// InDoubt is set if a change that is not sealed may have replaced the regime (doubt.go).
 	InDoubt bool
+	// IsOutdated is set if a lowering is due, and its seal has put it later (doubt.go). Only an outlook says so.
+	IsOutdated bool
 
 	home     uint8  // as in stage
 	rotation uint32 // decides which regions get the calls that do not divide evenly
 }
+
+// HasRivals reports whether a holder must take the least that any prospect gives it.
+func (r *Regime) HasRivals() bool { return r.InDoubt || r.IsOutdated }
 
 // Home returns the index of the account's declared home, if it has one.
 func (r *Regime) Home() (region int, ok bool) { return int(r.home) - 1, r.home != 0 }

@@ -115,7 +115,7 @@ func (tl timeline) rows() []*nodev1.BookStep {
 	rows := make([]*nodev1.BookStep, len(tl))
 	for i, s := range tl {
 		rows[i] = &nodev1.BookStep{
-			From: int64(s.from), Unsealed: s.unsealed, Limit: s.limit, Burst: s.burst, Cost: s.cost,
+			From: int64(s.from), Due: int64(s.due), Unsealed: s.unsealed, Limit: s.limit, Burst: s.burst, Cost: s.cost,
 			Slot: s.slot, Home: uint32(s.home), Births: s.births, Relic: s.relic, LoweredBefore: s.loweredBefore,
 		}
 	}
@@ -126,7 +126,7 @@ func (tl timeline) rows() []*nodev1.BookStep {
 func (b *Book) timelineOf(rows []*nodev1.BookStep, epoch uint64) timeline {
 	tl := make(timeline, len(rows))
 	for i, s := range rows {
-		tl[i] = step{stage{Time(s.From), terms{s.Limit, s.Burst, s.Cost}, s.Slot, uint8(s.Home), s.Births, s.Relic}, s.Unsealed, s.LoweredBefore}
+		tl[i] = step{stage{Time(s.From), terms{s.Limit, s.Burst, s.Cost}, s.Slot, uint8(s.Home), s.Births, s.Relic}, Time(s.Due), s.Unsealed, s.LoweredBefore}
 	}
 	if epoch != b.epoch {
 		return tl.timeless()

@@ -24,6 +24,8 @@ type stage struct {
 // A step is a stage whose time may not be final yet.
 type step struct {
 	stage
+	// due is Lead after the step was announced, and never after from. A lowering counts from then, whatever its seal says (doubt.go).
+	due Time
 	// unsealed is the index of the entry that announced the step, and zero once it is sealed. The seal may make from later.
 	unsealed uint64
 	// loweredBefore is zero until a later step may have a lower limit. It is then the number of the first deal to follow that edit.
@@ -51,6 +53,14 @@ func (tl timeline) until(i int) Time {
 		return Never
 	}
 	return tl[i+1].from
+}
+
+// dueAt returns the index of the last step that is due by t, and when the next one is. It is never less than at.
+func (tl timeline) dueAt(t Time) (i int, until Time) {
+	for i, until = len(tl)-1, Never; i > 0 && tl[i].due > t; i-- {
+		until = tl[i].due
+	}
+	return i, until
 }
 
 // remembered returns the first time, from t on, since which no step is missing.

@@ -88,7 +88,7 @@ func (b *Book) usedEarlier(w Window) bool {
 
 // Reserve returns what a window's reserve holds at t. Nobody may spend while that is negative. At Never, it is what may be drawn.
 //
-// A raise counts at once. A lowering counts from its time, which until the seal is the announced one, unless the window
+// A raise counts at once. A lowering counts from when it is due, whatever its seal says, unless the window
 // ends within 2 s of that. A window that is closed, or whose opening is not yet known, has no reserve.
 func (b *Book) Reserve(id uint32, w Window, t Time) int64 {
 	limit, out := b.balance(id, w, t, func(Line, int64) {})
@@ -119,26 +119,56 @@ func (b *Book) balance(id uint32, w Window, t Time, late func(Line, int64)) (lim
 		out += units
 		late(l, units)
 	})
-	return limit + b.highestLimit(id, max(min(t, w.End.Add(-lastOrders)-1), dealtAt)), out + again
+	highest := b.highestLimit(id, max(min(t, w.End.Add(-lastOrders)-1), dealtAt), whenDue)
+	if a.Period.Duration() <= lastOrders {
+		highest = max(highest, r.Limit) // if that was outdated, its holders have left the difference alone
+	}
+	return limit + highest, out + again
 }
 
 // Ceiling returns the most of a window that all lines can have had together: its highest limit since it opened, with its raise.
 func (b *Book) Ceiling(id uint32, w Window) int64 {
-	return b.highestLimit(id, max(w.Start, b.accounts[id].Born)) + b.Raise(id, w)
+	return b.highestLimit(id, max(w.Start, b.accounts[id].Born), whenInForce) + b.Raise(id, w)
+}
+
+// A reckoning says from which of its times a step counts.
+type reckoning bool
+
+const whenInForce, whenDue reckoning = false, true
+
+func (r reckoning) of(s *step) Time {
+	if r == whenDue {
+		return s.due
+	}
+	return s.from
 }
 
 // highestLimit returns the highest limit that an account has at t or later.
-func (b *Book) highestLimit(id uint32, t Time) (limit int64) {
+func (b *Book) highestLimit(id uint32, t Time, begins reckoning) (limit int64) {
 	var scratch [1]step
 	steps := b.steps(id, &scratch)
-	for i := steps.at(t); i < len(steps); i++ {
+	for i, ends := len(steps)-1, Never; i >= 0; i-- {
+		from := begins.of(&steps[i])
 		limit = max(limit, steps[i].limit)
-		if steps[i].slot == 0 {
-			continue
+		if number := steps[i].slot; number != 0 {
+			limit = max(limit, b.slots[number].highestLimit(max(t, from), ends, begins))
 		}
-		slot := b.slots[steps[i].slot]
-		for j := slot.at(max(t, steps[i].from)); j < len(slot) && slot[j].from <= steps.until(i); j++ {
-			limit = max(limit, slot[j].limit)
+		if ends = from; from <= t {
+			break
+		}
+	}
+	return limit
+}
+
+// highestLimit returns the highest of a slot from one time to another, both included.
+func (tl timeline) highestLimit(first, last Time, begins reckoning) (limit int64) {
+	for i := len(tl) - 1; i >= 0; i-- {
+		from := begins.of(&tl[i])
+		if from <= last {
+			limit = max(limit, tl[i].limit)
+		}
+		if from <= first {
+			break
 		}
 	}
 	return limit

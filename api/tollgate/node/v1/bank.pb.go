@@ -1764,6 +1764,8 @@ type BookStep struct {
 	Relic bool `protobuf:"varint,9,opt,name=relic,proto3" json:"relic,omitempty"`
 	// Unless it is zero, a later step may have a lower limit, and this was the number of the next deal when it was announced.
 	LoweredBefore uint32 `protobuf:"varint,10,opt,name=lowered_before,json=loweredBefore,proto3" json:"lowered_before,omitempty"`
+	// From this time, whoever knows of the step takes no more than it allows. A seal may make `from` later, and never moves this.
+	Due           int64 `protobuf:"varint,11,opt,name=due,proto3" json:"due,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1864,6 +1866,13 @@ func (x *BookStep) GetRelic() bool {
 func (x *BookStep) GetLoweredBefore() uint32 {
 	if x != nil {
 		return x.LoweredBefore
+	}
+	return 0
+}
+
+func (x *BookStep) GetDue() int64 {
+	if x != nil {
+		return x.Due
 	}
 	return 0
 }
@@ -2416,7 +2425,7 @@ const file_tollgate_node_v1_bank_proto_rawDesc = "" +
 	"\x06tenure\x18\x02 \x01(\rR\x06tenure\x12\x0e\n" +
 	"\x02at\x18\x03 \x01(\x03R\x02at\x12\x18\n" +
 	"\asettled\x18\x04 \x01(\bR\asettled\x12\x19\n" +
-	"\bwinds_up\x18\x05 \x01(\bR\awindsUp\"\xf7\x01\n" +
+	"\bwinds_up\x18\x05 \x01(\bR\awindsUp\"\x89\x02\n" +
 	"\bBookStep\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x1a\n" +
 	"\bunsealed\x18\x02 \x01(\x04R\bunsealed\x12\x14\n" +
@@ -2428,7 +2437,8 @@ const file_tollgate_node_v1_bank_proto_rawDesc = "" +
 	"\x06births\x18\b \x01(\bR\x06births\x12\x14\n" +
 	"\x05relic\x18\t \x01(\bR\x05relic\x12%\n" +
 	"\x0elowered_before\x18\n" +
-	" \x01(\rR\rloweredBefore\"\x82\x01\n" +
+	" \x01(\rR\rloweredBefore\x12\x10\n" +
+	"\x03due\x18\v \x01(\x03R\x03due\"\x82\x01\n" +
 	"\bBookSlot\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x120\n" +
