@@ -401,3 +401,30 @@ func TestAWindowThatIsLoweredBelowWhatALineHasLostIsReached(t *testing.T) {
 		b.mustDrain(left)
 	}
 }
+
+// The retired region was lost with its units, and wakes once the new one has its index.
+func TestAThirteenthRegionTakesThePlaceOfOneThatIsRetired(t *testing.T) {
+	d, a, b := newDesk(t, book.Spec{Limit: 1000})
+	for i := range book.MaxRegions - 2 {
+		d.start(fmt.Sprint("other-", i), nil)
+	}
+	d.run(5 * time.Second)
+	last := d.start("last", nil)
+	if d.run(5 * time.Second); last.Ready() {
+		t.Fatal("thirteen regions have banks")
+	}
+	a.spend(7)
+	d.run(5 * time.Second)
+	lost := int(d.holding("a").Base)
+	a.isPaused = true
+	d.commit(func() { d.ledger.SetRetiring("a", true); d.ledger.EndLine("a") })
+	if d.run(10 * time.Second); !last.Ready() {
+		t.Fatal("the thirteenth region has no quota, though another is retired")
+	}
+	a.isPaused = false
+	if d.run(time.Second); a.call().Outcome != Unavailable {
+		t.Error("the retired region decides a call")
+	}
+	last.mustDrain(1000 - lost)
+	b.mustDrain(0)
+}

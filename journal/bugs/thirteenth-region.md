@@ -17,3 +17,6 @@ or is in doubt, just as that region's own new gates would. So no unit is dealt t
 
 **A second reader** ran 40 histories in which the old region stopped, was killed, was paused or was cut off with units in hand, and then returned, with and without another index to take. None passed the limit.
 A killed gate that was its region's broker left 427 of 1,200 units unspent, and as many when its own region started another gate.
+
+**With banks it came back,** as the book gave each name an index for good. A new region now takes that of a retired one (`Ledger.indexRegion`), with its ended lines, and is treated as if it had reused the name.
+So its subjects are shut out of open windows until `limit reopen --from-zero`. A retired region that returns after that deposits nothing. The test is `TestAThirteenthRegionTakesThePlaceOfOneThatIsRetired`.

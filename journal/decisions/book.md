@@ -77,4 +77,3 @@ The other then asked to take over, and raced the bank's request to drop the keep
 
 - A late seal first gave 503 to every call of its limits: 13% of the calls of `faults/both-keepers.yaml`, when changes took 4.8 s. [Holders now take the least of both terms](banks-in-trouble.md#a-late-seal), but a lowering still waits for the log to take deposits.
 - Deals are kept for 32 days, at about 100 bytes each. A region that flaps every 4 s for all that time would make 700,000.
-- A retired region keeps its index, so a cluster can have had only twelve.

@@ -26,7 +26,7 @@ import (
 )
 
 const (
-	// MaxRegions is how many regions can have banks.
+	// MaxRegions is how many regions can have banks at once.
 	MaxRegions = 12
 	// Lead is how long after its entry a change comes into force, at the earliest. Horizons are that far ahead.
 	Lead = lease.Lead
@@ -61,7 +61,7 @@ type past struct {
 type Book struct {
 	epoch   uint64
 	closed  []int64  // the first and last time of each span that an earlier epoch may have used
-	regions []string // by index; only ever appended to
+	regions []string // by index; appended to or replaced, and never edited
 	time    Time     // the log's, at the latest update
 	horizon Time
 	latest  uint64
@@ -120,7 +120,7 @@ func (b *Book) Account(id uint32) *Account {
 	return &b.accounts[id]
 }
 
-// Region returns a region's index, which never changes within an epoch. It has one once it has had a bank, or been a home.
+// Region returns a region's index, which it has once it has had a bank, or been a home. It keeps that until it is retired, and another needs it.
 func (b *Book) Region(name string) (index int, ok bool) {
 	index = slices.Index(b.regions, name)
 	return index, index >= 0

@@ -13,7 +13,7 @@ import (
 // An EndedLine is one that had a part in windows that may still be open.
 type EndedLine struct {
 	Line    Line
-	Tenure  uint32 // its last
+	Tenure  uint32 // its last, or zero once another region has the index
 	At      Time
 	Settled bool // its last bank has deposited all that it had
 	WindsUp bool // that bank has ended it, and so was there to deposit
@@ -42,13 +42,15 @@ const windsUpWithin = 2 * time.Minute
 // AwaitsDeposits reports whether the units of a retired region are on their way to the reserves at some time.
 func (b *Book) AwaitsDeposits(t Time) bool {
 	for region := range b.regions {
-		for _, e := range b.Post(region).Ended {
-			if e.WindsUp && !e.Settled && t < e.At.Add(windsUpWithin) {
-				return true
-			}
+		if b.Post(region).isWindingUp(t) {
+			return true
 		}
 	}
 	return false
+}
+
+func (p *Post) isWindingUp(t Time) bool {
+	return slices.ContainsFunc(p.Ended, func(e EndedLine) bool { return e.WindsUp && !e.Settled && t < e.At.Add(windsUpWithin) })
 }
 
 // IsRetiring reports whether a region is retired, or being retired. No line can begin there.

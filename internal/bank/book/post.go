@@ -78,6 +78,7 @@ func (l *Ledger) appoint(name string, a *nodev1.Appointment) {
 	if region = l.indexRegion(name); region < 0 {
 		return
 	}
+	old = l.book.Post(region) // which may have been a retired region's
 	p := &Post{Number: old.Number + 1, Tenure: old.Tenure + 1, Line: old.Line, Bank: heir, Continues: continues, Ended: old.Ended}
 	if !continues {
 		l.lastLine++
@@ -127,10 +128,48 @@ func (l *Ledger) setPost(region int, p *Post) {
 func (l *Ledger) indexRegion(name string) int {
 	b := l.book
 	region, known := b.Region(name)
-	if known || name == "" || len(b.regions) == MaxRegions {
+	if known || name == "" {
 		return region
 	}
-	b.regions = append(b.regions, name)
+	if len(b.regions) < MaxRegions {
+		region, b.regions = len(b.regions), append(b.regions, name)
+	} else if region = b.retiredRegion(); region >= 0 {
+		b.regions = slices.Clone(b.regions)
+		b.regions[region] = name
+		l.setPost(region, b.vacated(region))
+	} else {
+		return -1
+	}
 	l.publish(headRow, 0)
-	return len(b.regions) - 1
+	return region
+}
+
+// retiredRegion returns an index that a new region may take, or -1. A region that may yet return with units is the last to lose its own.
+func (b *Book) retiredRegion() int {
+	found := -1
+	for region, name := range b.regions {
+		p := b.Post(region)
+		if !b.IsRetiring(name) || p.Line != 0 || p.isWindingUp(b.time) {
+			continue
+		} else if !p.HasUnits() {
+			return region
+		} else if found < 0 {
+			found = region
+		}
+	}
+	return found
+}
+
+// vacated returns the post that a new region takes over. It keeps the ended lines, since what they have spent and lost still counts.
+// Files name their lines by tenure, and a region may come back at another index. So no tenure that has been used means anything there.
+func (b *Book) vacated(region int) *Post {
+	old := b.Post(region)
+	p := &Post{Number: old.Number + 1, Ended: slices.Clone(old.Ended)}
+	for i := range p.Ended {
+		p.Ended[i].Tenure = 0
+	}
+	for other := range b.regions {
+		p.Tenure = max(p.Tenure, b.Post(other).Tenure+1)
+	}
+	return p
 }

@@ -182,3 +182,27 @@ func TestARetiringRegionsLineEndsAndNoneBegins(t *testing.T) {
 	r.found("a")
 	equal(t, "line, once the name is used again", r.b.Post(0).Line, 3)
 }
+
+// A file names its line by a tenure, and so must fit no line of the index that its region has next.
+func TestARegionThatReturnsAtAnotherIndexFindsNoLineOfItsFile(t *testing.T) {
+	var names []string
+	for i := range MaxRegions {
+		names = append(names, string(rune('a'+i)))
+	}
+	r := newRig(names...)
+	for range 3 {
+		r.found("a") // its last file is of tenure 4
+	}
+	retire := func(name string) { r.entry(func() { r.SetRetiring(name, true); r.EndLine(name) }) }
+	retire("a")
+	r.found("new")
+	retire("b")
+	r.entry(func() { r.SetRetiring("a", false) })
+	r.found("a")
+	equal(t, "the first regions", [2]string(r.b.Regions()), [2]string{"new", "a"})
+	for tenure := uint32(1); tenure <= 4; tenure++ {
+		if _, ok := r.b.Post(1).EndedWith(tenure); ok || r.b.Post(1).Tenure == tenure {
+			t.Errorf("a file of tenure %d fits %+v", tenure, r.b.Post(1))
+		}
+	}
+}
