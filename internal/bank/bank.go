@@ -37,6 +37,7 @@ type bank struct {
 	stocking    // seats.go
 	leasing
 	quieting  // quiet.go
+	shipping  // transit.go
 	trade     // mail.go
 	reserves  // reserve.go
 	counting  // subjects.go
@@ -60,7 +61,8 @@ type guest struct {
 	stock    stockState
 	noticed  bool // it is sent notices, since it may hold units
 
-	sales queue[sale] // that it has yet to confirm
+	sales   queue[sale] // that it has yet to confirm
+	transit *bankTransit
 
 	out   draft            // leaves at once
 	later draft            // leaves once the backups have the next flush
@@ -87,6 +89,7 @@ func newBank(n *Node, v *vault, post *book.Post) *bank {
 	}
 	v.exact, b.notBefore = false, v.sellsUntil-sellsAhead-3*b.tolerance
 	b.lastNotice = uint64(post.Tenure) << 40 // a recall's number may have reached gates and no backup
+	b.shipping = shipping{map[book.NodeID]*bankTransit{}, b.lastNotice}
 	b.inheritNotices()
 	b.inheritMail()
 	b.inheritSales()
@@ -156,12 +159,13 @@ func (b *bank) receive(from book.Node, records []byte) error {
 		switch k {
 		case ackKind:
 			g.acked.code(&c)
+			g.transit.forgetTopUps(g.acked.topUp)
 		case reportKind:
 			var r report
 			r.code(&c)
 			b.takeReport(&r)
 		case hopKind:
-			if b.hop.code(&c); !c.failed {
+			if b.hop.code(&c); !c.failed && g.transit.admits(b.hop.id) {
 				if b.takeHop(g, &b.hop); g.ID != b.self.ID {
 					b.stats.HopsAnswered++
 				}
@@ -174,6 +178,11 @@ func (b *bank) receive(from book.Node, records []byte) error {
 			var r refund
 			if r.code(&c); g.noticed {
 				b.takeRefund(&r)
+			}
+		case parcelKind:
+			var p parcel
+			if p.code(&c); !c.failed && g.noticed {
+				b.takeParcel(g.transit, &p)
 			}
 		case legacyKind:
 			b.takeLegacy(g, &c)
@@ -215,6 +224,7 @@ func (b *bank) welcome(from book.Node, h *hello) *guest {
 	(&welcome{h.session, stranger}).code(g.out.add(welcomeKind))
 	g.out.add(quietKind).flags(&b.isQuiet)
 	b.askForCarried(g)
+	b.resumeTransit(g, h, stranger)
 	if g.leased = h.leaseEnds; g.noticed {
 		b.repeatNotices(g, h.lastNotice)
 	}
@@ -257,6 +267,7 @@ func (b *bank) tick() (more bool) {
 		b.tendSeats()
 		b.tendHolders()
 		b.tendParked()
+		b.tendTransits()
 		b.tendSubjects()
 		b.tendReports()
 		b.sendWatched()

@@ -30,9 +30,22 @@ type Charge struct {
 	RetryIn time.Duration // of a refusal: when units may have come, or when the limit has room again
 	// AtEdge is set if only a window that has just ended refused it. It may pass after RetryIn.
 	AtEdge bool
+	// IsLost is set if it is Unavailable because its hop had no answer. Only then may it have been charged.
+	IsLost bool
 
-	id   uint64        // of its hop
-	ends time.Duration // when that is given up
+	isPrepaid bool          // its hop has only shadows, and the purse has paid the rest
+	id        uint64        // of its hop
+	ends      time.Duration // when that is given up
+}
+
+// lacksOnlyShadows reports whether the purse has enough for every enforced limit.
+func (ch *Charge) lacksOnlyShadows() bool {
+	for i := range ch.Items {
+		if item := &ch.Items[i]; !item.Shadow && (item.PerSubject || item.lacks()) {
+			return false
+		}
+	}
+	return true
 }
 
 // An Item is what a call owes to one limit.

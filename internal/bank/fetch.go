@@ -58,6 +58,12 @@ func (s *skimmer) skim(records []byte) []uint32 {
 			var r refund
 			r.code(&c)
 			s.accounts = append(s.accounts, r.account)
+		case parcelKind:
+			var p parcel
+			p.code(&c)
+			s.accounts = append(s.accounts, p.account)
+		case takenKind:
+			number(&c, new(uint64))
 		case noticeKind:
 			var n notice
 			n.code(&c)

@@ -286,10 +286,11 @@ func (n *Node) SetAddress(address string) {
 }
 
 func (n *Node) follow(changes book.Changes, now Instant) {
-	if changes.Epoch {
-		n.enterEpoch()
+	region, ok := n.book.Region(n.regionName)
+	if changes.Epoch || n.region >= 0 && region != n.region {
+		n.startAfresh()
 	}
-	if region, ok := n.book.Region(n.regionName); ok {
+	if ok {
 		n.region = region
 		n.withPurse(func() { n.purse.region = region })
 		if post := n.book.Post(region); post.Tenure != n.post.Tenure {
@@ -309,15 +310,15 @@ func (n *Node) follow(changes book.Changes, now Instant) {
 	}
 }
 
-// enterEpoch drops every unit. The log has closed the windows that they were of.
-func (n *Node) enterEpoch() {
+// startAfresh drops every unit. A new epoch has closed their windows, or the node's region has been retired and another has its index.
+func (n *Node) startAfresh() {
 	n.bank, n.estate, n.standby, n.region, n.post = nil, nil, standby{}, -1, noPost
 	n.isBank.Store(false)
 	n.withPurse(func() {
 		t := &n.teller
 		t.endForGood()
 		t.empty()
-		t.stocked, t.lastNotice, t.latest = false, 0, 0
+		t.stocked, t.lastNotice, t.latest, t.lastTopUp = false, 0, 0, 0
 	})
 }
 

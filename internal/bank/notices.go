@@ -32,7 +32,7 @@ const edgeMargin book.Time = 250
 func (b *bank) setFloat(e entry, share book.Share) (changed bool) {
 	var d division
 	from := b.changesFrom(e)
-	isLasting := !e.Bucket && !e.Period.Fleeting()
+	isLasting := isLasting(e.Account)
 	if e.isFloating() || b.isStalled() || isLasting && e.latest.asOf-from < edgeMargin {
 		return false
 	}

@@ -106,7 +106,7 @@ func (p *purse) fetch(accounts []uint32) {
 
 // charge pays for a call if the purse has enough, and refuses it if the bank has lately said that it has too little.
 func (p *purse) charge(ch *Charge, t book.Time) {
-	ch.At, ch.Outcome, ch.AtEdge = t, Paid, false
+	ch.At, ch.Outcome, ch.AtEdge, ch.IsLost, ch.isPrepaid = t, Paid, false, false, false
 	p.reach(t)
 	lacks := false
 	for i := range ch.Items {

@@ -56,6 +56,10 @@ const (
 	wantsCarriedKind
 	carriedDebtsKind
 	carriedSpansKind
+
+	// Units in transit (transit.go): a numbered refund, and the bank's word that it has those up to a number.
+	parcelKind
+	takenKind
 )
 
 // A hello opens a session. It is repeated until it is welcomed.
@@ -68,6 +72,7 @@ type hello struct {
 	lastNotice uint64
 	leaseEnds  book.Time
 	heirOf     book.NodeID // an earlier start of the gate, whose purse it brings
+	lastParcel uint64
 }
 
 func (h *hello) code(c *coder) {
@@ -77,6 +82,7 @@ func (h *hello) code(c *coder) {
 	number(c, &h.lastNotice)
 	number(c, &h.leaseEnds)
 	number(c, &h.heirOf)
+	number(c, &h.lastParcel)
 }
 
 // A welcome answers a hello.
@@ -95,11 +101,13 @@ func (w *welcome) code(c *coder) {
 type ack struct {
 	notice uint64
 	at     book.Time
+	topUp  uint64 // the serial of the last that it has taken
 }
 
 func (a *ack) code(c *coder) {
 	number(c, &a.notice)
 	number(c, &a.at)
+	number(c, &a.topUp)
 }
 
 // A report says what a gate has seen of an account since its last.
@@ -261,6 +269,7 @@ type topUp struct {
 	units   float64
 	spent   float64 // as in a receiptItem
 	mark    float64 // of the report that asked, for a bucket
+	serial  uint64  // zero unless it is of a lasting window (transit.go)
 }
 
 func (t *topUp) code(c *coder) {
@@ -269,6 +278,7 @@ func (t *topUp) code(c *coder) {
 	c.units(&t.units)
 	c.units(&t.spent)
 	c.units(&t.mark)
+	number(c, &t.serial)
 }
 
 // An ask tells the other regions that one is short.

@@ -115,6 +115,9 @@ func (b *bank) sell(g *guest, e entry, p *pile, units, mark float64) {
 	if !e.Bucket {
 		u.lot, u.spent, p.gates = p.asOf, b.spent(e, p), mayHold
 	}
+	if isLasting(e.Account) {
+		b.keepTopUp(g, &u)
+	}
 	p.left -= units
 	u.code(g.to(b.changed(e, p)).about(e.Account, topUpKind))
 }

@@ -31,6 +31,7 @@ type teller struct {
 	done    []*Charge      // whose Done is yet to be called
 	// confirmation has the last through that was sent, and the hops that have been given up since.
 	confirmation confirmation
+	gateTransit
 
 	departure departure
 	swept     uint32  // in givingBack: the accounts below this have been
@@ -77,6 +78,7 @@ func (t *teller) endSession(linked bool) (unanswered []*Charge) {
 	for t.sent.len() > 0 {
 		if ch := t.sent.pop(); ch != nil {
 			unanswered, t.confirmation.givenUp = append(unanswered, ch), append(t.confirmation.givenUp, ch.id)
+			t.refundBrought(ch)
 		}
 	}
 	t.out.reset()
@@ -140,7 +142,7 @@ func (t *teller) isReportDue(now book.Time) bool {
 func (t *teller) greet(now Instant) {
 	if t.session == greeting && (t.spokeAt == 0 || now.Awake-t.spokeAt >= helloEvery) {
 		// One that has given back its units may exit before its next goodbye, so an heir must not take it for a holder.
-		h := hello{session: t.number, front: t.front || t.departure == departed, stocked: t.stocked, line: t.line, lastNotice: t.lastNotice, leaseEnds: t.leaseEnds}
+		h := hello{session: t.number, front: t.front || t.departure == departed, stocked: t.stocked, line: t.line, lastNotice: t.lastNotice, leaseEnds: t.leaseEnds, lastParcel: t.lastParcel}
 		if t.legacy != nil && t.legacy.line == t.book.Post(t.region).Line {
 			h.heirOf = t.legacy.gate
 		}
@@ -149,7 +151,7 @@ func (t *teller) greet(now Instant) {
 	}
 }
 
-func (t *teller) ack() { (&ack{t.lastNotice, t.latest}).code(t.out.add(ackKind)) }
+func (t *teller) ack() { (&ack{t.lastNotice, t.latest, t.lastTopUp}).code(t.out.add(ackKind)) }
 
 // report tells the bank what a cell has seen, if that is anything or if it is low.
 func (t *teller) report(id uint32, low bool, now book.Time) {
@@ -182,6 +184,10 @@ func (t *teller) report(id uint32, low bool, now book.Time) {
 
 // send asks the bank to pay for a charge, unless the purse can now answer it. A hop that is atOnce is for the node's own bank.
 func (t *teller) send(ch *Charge, now Instant, atOnce bool) {
+	if ch.isPrepaid { // its session has ended, and its shadows go uncounted
+		t.fail(ch)
+		return
+	}
 	if t.chargeAgain(ch, now); ch.Outcome != Hops {
 		t.done = append(t.done, ch)
 		return
@@ -191,6 +197,9 @@ func (t *teller) send(ch *Charge, now Instant, atOnce bool) {
 			t.unsent = append(t.unsent, ch)
 		}
 		return
+	}
+	if !atOnce && ch.lacksOnlyShadows() {
+		t.prepay(ch)
 	}
 	t.confirm()
 	t.lastHop++
@@ -255,10 +264,8 @@ func (t *teller) sendUnsent(now Instant) {
 
 // payWithoutShadows pays for a charge that lacks only units of shadows, which then go uncounted.
 func (t *teller) payWithoutShadows(ch *Charge) bool {
-	for i := range ch.Items {
-		if item := &ch.Items[i]; item.lacks() && !item.Shadow {
-			return false
-		}
+	if !ch.lacksOnlyShadows() {
+		return false
 	}
 	for i := range ch.Items {
 		if item := &ch.Items[i]; item.lacks() {
@@ -269,6 +276,19 @@ func (t *teller) payWithoutShadows(ch *Charge) bool {
 	t.finish(ch, ch.At)
 	t.done = append(t.done, ch)
 	return true
+}
+
+// prepay pays a charge's enforced limits from the purse, and leaves them out of its hop. So it passes, and pays once, whatever comes of that.
+func (t *teller) prepay(ch *Charge) {
+	ch.isPrepaid = true
+	for i := range ch.Items {
+		if item := &ch.Items[i]; !item.Shadow {
+			t.take(item, float64(item.Cost))
+			t.count(item, ch.At)
+			item.describe(ch.At)
+			item.cell = nil
+		}
+	}
 }
 
 // expire gives up the hops that would be too late by the next tick.
@@ -286,10 +306,10 @@ func (t *teller) expire(now Instant) {
 		if !isLate(ch) {
 			return false
 		}
-		if t.chargeAgain(ch, now); ch.Outcome == Hops {
-			t.fail(ch)
-		} else {
+		if t.chargeAgain(ch, now); ch.Outcome != Hops {
 			t.done = append(t.done, ch)
+		} else if !t.payWithoutShadows(ch) {
+			t.fail(ch)
 		}
 		return true
 	})
@@ -304,14 +324,15 @@ func (t *teller) trimSent() {
 // giveUp ends a hop that has no receipt.
 func (t *teller) giveUp(ch *Charge) {
 	t.confirmation.givenUp = append(t.confirmation.givenUp, ch.id)
+	t.refundBrought(ch)
 	t.fail(ch)
 }
 
-// fail ends a charge whose hop has been given up. A shadow refuses nothing, so a call that has only those passes.
+// fail ends a charge whose hop has been given up. A shadow refuses nothing, so a call that hopped only for those passes.
 func (t *teller) fail(ch *Charge) {
 	t.lost++
-	if ch.Outcome = Paid; slices.ContainsFunc(ch.Items, func(item Item) bool { return !item.Shadow }) {
-		ch.Outcome = Unavailable
+	if ch.Outcome = Paid; !ch.isPrepaid {
+		ch.Outcome, ch.IsLost = Unavailable, true
 	}
 	t.done = append(t.done, ch)
 }
@@ -346,9 +367,14 @@ func (t *teller) receive(records []byte, line book.Line, now Instant) error {
 			t.ack()
 		case topUpKind:
 			var u topUp
-			u.code(&c)
-			t.noteGain(u.account)
-			t.takeTopUp(&u, now.Wall)
+			if u.code(&c); !c.failed && t.isNew(&u) {
+				t.noteGain(u.account)
+				t.takeTopUp(&u, now.Wall)
+			}
+		case takenKind:
+			var through uint64
+			number(&c, &through)
+			t.forgetParcels(through)
 		case receiptKind:
 			if t.receipt.code(&c); !c.failed {
 				t.takeReceipt(&t.receipt, now.Wall)
@@ -374,6 +400,7 @@ func (t *teller) welcome(line book.Line, stranger bool, now Instant) {
 		t.stocked, t.lastNotice = false, 0
 	}
 	t.line = line
+	t.repeatParcels()
 	if t.departure != staying {
 		t.out.add(leavingKind)
 	}
@@ -430,7 +457,7 @@ func (t *teller) giveBack(id uint32, c *cell, a *book.Account, now book.Time, ke
 	t.open(id, c, a, now+t.tolerance)
 	for _, l := range [...]*lot{&c.earlier, &c.latest} {
 		if l.left > keep && l.asOf > now-t.tolerance {
-			(&refund{account: id, lot: l.asOf, units: l.left - keep}).code(t.out.about(a, refundKind))
+			t.sendRefund(a, refund{account: id, lot: l.asOf, units: l.left - keep})
 			l.left = keep
 		}
 	}
@@ -498,7 +525,9 @@ func (t *teller) takeReceipt(r *receipt, now book.Time) {
 			t.settle(item, ch, r, answer, now)
 		}
 	}
-	if ch.Outcome == Empty {
+	if ch.isPrepaid {
+		ch.Outcome = Paid
+	} else if ch.Outcome == Empty {
 		t.explain(ch, ch.At)
 	}
 }

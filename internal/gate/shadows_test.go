@@ -101,6 +101,15 @@ func TestAShadowChangesNoAnswer(t *testing.T) {
 			}
 		}, perMinute(1e6), shadow(trial))
 
+		inRegion(t, name+", nor a count, if the bank dies with its hop", func(r region) {
+			r.bank.deafen(time.Minute)
+			r.gate.wantIn(policy.Allowed, 0, bank.HopTimeout)
+			r.bank.kill()
+			time.Sleep(time.Minute) // for its purse to be written off
+			const itsFloat = 2
+			r.gate.wantLeft(2880 - 1 - itsFloat)
+		}, &tollgatev1.Limit{Limit: 2880, WindowSeconds: 3600}, shadow(trial))
+
 		inRegion(t, name+", with no room to wait", func(r region) {
 			for _, places := range []int{0, 8} {
 				for range 20 {

@@ -32,6 +32,32 @@ From the announced time until the seal, a node cannot know which terms hold. No 
 
 A float that a notice has set is void under new terms and kept back under old ones, so nobody could use it. The bank withdraws such floats, and their calls hop until the seal. We have not measured that at the full rate, where a late deal would make most calls hop.
 
+## A seal that is far ahead
+
+A seal must come after every horizon that keepers may have given. That is up to 4 s ahead once they have restarted, and 30 s after most have lost power. The old terms held until then, so seed 279 of `lab/sim`'s plot `quota` paid 8 calls of a lowered 7.
+
+| Option | Why, or why not |
+|---|---|
+| Acknowledge an edit only 2 s before its sealed time | Every edit waits for a second entry, and one after a power cut times out. |
+| Leave a lowering's time as it was announced | A node that lacks the entry may have opened a window by the old terms, and the reserve would not count those units. |
+| **The old terms deal until the sealed time, and whoever knows of a lowering heeds it from when it is due** | A gate that lacks the entry has no lease by then. A window of over 2 s needs only its reserve to count the lowering sooner. Buckets, subjects and shorter windows take the least of both terms. |
+
+We first meant to treat that time as doubt. But no share moves during doubt, and one gift that waits holds up all the others between two regions. So an outdated regime has a flag of its own, and lets shares move.
+Banks then set floats that gates could not use, and a bucket paid 174 of 1,000 calls. Under an outdated regime a float can now only be withdrawn.
+
+## Units on a link that ends
+
+On starved cores, a limit that was lowered to 1,000 while a gate was paused allowed 984. That gate's float was 16. The simulation loses the same 16 units if the bank gives the link up:
+the gate wakes, reads the recall that has waited in its socket, and refunds into a link that has ended. We infer that this is what happened, since logs do not show links.
+Top-ups were lost likewise, and so was what a hop had brought. Twenty resets of a busy link lost 397 of 1,000 units one way and 36 the other, and now lose none.
+
+Refunds and top-ups of lasting windows now have numbers, and are sent again until they are acknowledged. To take them back instead, the sender would have to be sure that a late copy can never arrive.
+Fleeting windows and buckets, which have most of the traffic, still pass at most once.
+
+## A shadow's hop
+
+A call that hopped only for a shadow brought its enforced units along. If the hop was lost it paid for them again, since a shadow may refuse nothing. Now the purse pays those first, and the hop names only the shadows.
+
 ## A dead keeper, and no leader
 
 Only the log can drop a backup, so a leader's death stopped every limit of its region: 8,570 of 9,000 calls got 503. Now leases and sales from fleeting pools wait only for backups that are gates.
@@ -69,4 +95,5 @@ So the time is not what matters most. An heir must take every bucket's pool as e
 - A bank's death fails over twice as many calls as it should.
 - A lowering that leaves a window's reserve negative refuses its calls until the log has taken the banks' deposits. That is any lowering of a window of 3 s to 2 minutes, so a slow log refuses calls that both terms allow.
 - With a dead keeper and no leader, windows of over 10 s have only their floats, subjects only their slack, and the region trades nothing.
-- An edit holds from its sealed time, and the old terms until then. That is usually within 2 s of its being saved, but up to 4 s after keepers have restarted (seed 279 of `lab/sim`'s plot `quota`), and 30 s after most have lost power. Holders could go on with the least of both terms from the announced time, if the seal kept it.
+- A bucket's higher rate or burst still waits for its sealed time, which is up to 30 s after most keepers have lost power.
+- If a gate's link stays down for over a second, a hop that the bank had paid stays charged, even if the gate sends it again.

@@ -105,12 +105,7 @@ func TestNoHopFailsOrIsChargedTwiceAsItsSessionEnds(t *testing.T) {
 	const calls = 20_000
 	for name, strike := range map[string]func(b, p *process){
 		"a clean stop": func(b, _ *process) { b.stop(10*time.Second, func(bool) {}) },
-		"a reset": func(b, p *process) {
-			e := p.linkTo(b)
-			e.close(false)
-			e.peer.close(false)
-			p.relink()
-		},
+		"a reset":      func(b, p *process) { p.reset(b) },
 	} {
 		r := story([]int{4})
 		r.log.submit(func() { r.log.ledger.Create(1, book.Spec{Period: 3600, Limit: calls, PerSubject: true}) })

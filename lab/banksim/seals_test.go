@@ -149,8 +149,10 @@ func TestALoweringHoldsThoughItsSealIsFarAhead(t *testing.T) {
 					}
 				}
 				r.play(r.draw(31 * time.Second))
-				if allowed := lower.units * int64(20*time.Second/l.period); paid > allowed+lower.burst || paid < allowed*8/10 {
-					t.Errorf("overspent, or starved: %d were paid in 20 s of %v", paid, lower)
+				if allowed := lower.units * int64(20*time.Second/l.period); paid > allowed+lower.burst {
+					t.Errorf("overspent: %d were paid in 20 s of %v", paid, lower)
+				} else if paid < allowed*8/10 {
+					t.Errorf("only %d were paid in 20 s of %v", paid, lower)
 				}
 			})
 		}

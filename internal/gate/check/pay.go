@@ -65,7 +65,7 @@ func (k *Checker) takeReceipt(c *Call, a *Answer) {
 		}
 		return
 	}
-	if a.charge.Outcome == bank.Unavailable {
+	if a.charge.Outcome == bank.Unavailable && !a.charge.IsLost {
 		k.payWithoutBank(a)
 	} else {
 		k.answerOrHold(a)
@@ -79,8 +79,7 @@ func (a *Answer) owesAsCharged() bool {
 	})
 }
 
-// payWithoutBank answers a call that the bank has not. It may have needed the bank only for its shadows, which then go uncounted.
-// What a lost hop took from the purse is not given back, so such a call may be paid for twice, as it would if it were refused and retried.
+// payWithoutBank answers a call that has not been charged. It may have needed the bank only for its shadows, which then go uncounted.
 func (k *Checker) payWithoutBank(a *Answer) {
 	all := len(a.Limits)
 	a.charge.Outcome = bank.Unavailable
