@@ -122,3 +122,48 @@ func TestAHandOverLosesNoUnit(t *testing.T) {
 		}
 	}
 }
+
+// The backups miss a sale whose gate then dies, so it is final though no caller has had it. Their heir has those units.
+func TestAWindowIsNotReachedWhileAnHeirWouldHaveMore(t *testing.T) {
+	r := story([]int{4}, window(3, month))
+	b, p := r.bankOf(0), r.plainGate(0)
+	r.log.leaderlessUntil = r.now + 2*time.Second
+	for _, n := range r.log.post(0).Backups {
+		b.separate(r.find(n.ID), time.Minute, false)
+	}
+	r.begin(p, bank.Item{Cost: 3, Limit: 3})
+	r.runFor(10 * time.Millisecond)
+	p.kill(false)
+	r.runFor(1500 * time.Millisecond)
+	said := r.call(b, 0, 1)
+	b.kill(true)
+	r.runFor(40 * time.Second)
+	if paid, _ := r.spend(r.bankOf(0), 0); paid != 3 {
+		t.Errorf("the heir paid %d of the 3 that it had", paid)
+	} else if said == bank.Reached {
+		t.Error("reached early: the heir paid 3 more")
+	}
+}
+
+// Only the gate among the backups has the bank's last sale. It takes over, says that the window is spent, and dies too.
+func TestAKeeperThatMissedAFlushIsNoHeirToTheNextBank(t *testing.T) {
+	r := story([]int{3}, window(3, month))
+	b, p := r.bankOf(0), r.plainGate(0)
+	b.separate(r.running(0, keeper)[0], time.Minute, false)
+	r.begin(p, bank.Item{Cost: 3, Limit: 3})
+	r.runFor(10 * time.Millisecond)
+	b.kill(true)
+	r.runFor(40 * time.Second)
+	heir := r.bankOf(0)
+	if paid, reached := r.spend(heir, 0); paid != 0 || !reached {
+		t.Fatalf("the heir paid %d, and reached is %v", paid, reached)
+	}
+	heir.kill(false)
+	p.kill(false)
+	r.runFor(time.Second)
+	p = p.restart()
+	r.runFor(10 * time.Second)
+	if paid, _ := r.spend(p, 0); paid > 0 {
+		t.Errorf("reached early: %d were paid after the keeper took over", paid)
+	}
+}

@@ -31,6 +31,10 @@ var rules = []struct {
 	{"1 a gate has the least of the prospects", "overspent", []patch{{"doubt.go", "part = smaller(part, other)", "_ = other"}}},
 	{"1 so has a pool", "overspent", []patch{{"doubt.go", "smaller(pool.Share, other.Share), min(pool.most, other.most),", "pool.Share, max(pool.most, 0*other.most),"}}},
 	{"1 an advance is part of what is dealt", "overspent|panic", []patch{{"doubt.go", "max(part.Flow-p.asides.at(id).advance, 0)", "part.Flow"}}},
+	{"1 the least of the prospects holds once a lowering is due", "overspent", []patch{{"book/doubt.go", "sealed.IsOutdated || !awaitsDeposits &&", "false && !awaitsDeposits &&"}}},
+	{"1 and a reserve counts it from then", "overspent", []patch{{"book/window.go", "-1), dealtAt), whenDue)", "-1), dealtAt), whenInForce)"}}},
+	{"1 a window opens by routine only until the regime or the seats change", "overspent", []patch{{"routine.go", "w.End > r.until ||", "r.until == 0 ||"}}},
+	{"1 a pool fills by its noted tap only until then", "overspent", []patch{{"rows.go", "min(e.tap.until, b.book.Horizon())", "b.book.Horizon()"}}},
 	{"1 a float ends with its lease", "overspent", []patch{{"purse.go", "if s.from = max(s.from, p.leaseEnds+1); s.until < s.from {",
 		"if s.from, s.until = max(s.from, p.leaseEnds+1), s.until+60_000; s.until < s.from {"}}},
 
@@ -46,6 +50,7 @@ var rules = []struct {
 	{"3 a bucket's room allows for the clocks", "overspent", []patch{{"book/regime.go", "return Share{flow, burst - margin}", "return Share{flow, burst}"}}},
 
 	{"4 an old float is kept back", "overspent", []patch{{"rows.go", "out = larger(now, b.floated(e, &e.was, t, d, seats))", "out = now"}}},
+	{"4 a pool's noted tap ends with a change of its float or its loans", "overspent", []patch{{"rows.go", "if e.Bucket {\n\t\te.generation = 0", "if false {\n\t\te.generation = 0"}}},
 	{"4 a round waits for every seat", "overspent", []patch{{"notices.go", "at, heard := b.heard(r)", "at, heard := b.time, true"}}},
 	{"4 seats change after every lease", "overspent", []patch{{"seats.go", "max(b.leasesEnd, b.sellsUntil, b.reach())+1, 0", "b.reach()+1, 0"}}},
 	{"4 a closed window has no float", "panic", []patch{{"floats.go", " && r.Whole.Flow > 0:", ":"}}},
@@ -59,6 +64,11 @@ var rules = []struct {
 	{"6 a bucket gets back only what it cannot have refilled", "overspent", []patch{{"receipts.go", "s.units-refilled,", "s.units+0*refilled,"}}},
 	{"6 a sale is not spent until it is confirmed", "reached early", []patch{{"receipts.go", "pile.unconfirmed += s.units", "_ = pile"}, {"receipts.go", "p.unconfirmed -= s.units", ""}}},
 	{"6 no units are on a link as a bank hands over", "stranded", []patch{{"backups.go", "!b.setQuiet(isDue) || !isDue", "!isDue"}}},
+	{"6 a refund is taken once", "overspent|panic", []patch{{"transit.go", "if p.serial <= t.lastParcel {", "if false {"}}},
+	{"6 so is a top-up", "overspent|panic", []patch{{"transit.go", "u.serial == 0 || u.serial > t.lastTopUp", "true"}}},
+	{"6 what a hop has brought is refunded only if it never arrived", "overspent|panic", []patch{{"transit.go", "p.hop == 0 || p.hop > t.lastHop", "true"}}},
+	{"6 a new bank takes no refund that the last may have", "overspent|panic", []patch{{"transit.go", "&bankTransit{lastParcel: h.lastParcel}", "new(bankTransit)"}}},
+	{"6 a refund is repeated", "stranded", []patch{{"teller.go", "t.repeatParcels()", ""}}},
 	{"6 a gift is repeated", "stranded", []patch{{"mail.go", "r.mailed, r.repeatedAt = first-1, b.awake", "r.repeatedAt = b.awake"}}},
 	{"6 a gate that stops gives back its units", "stranded", []patch{{"teller.go", "t.giveBack(t.swept, c, a, now, 0)", "_ = c"}}},
 
@@ -75,7 +85,7 @@ var rules = []struct {
 	{"8 and only with the word of every gate that may have units", "reached early", []patch{{"notices.go", "r.doubted = true\n\t\t}\n\t}\n\treturn at", "_ = r\n\t\t}\n\t}\n\treturn at"}}},
 
 	{"9 a backup has every row", "overspent|panic", []patch{{"backups.go", "b.writeNext(m, &to.next, 8*fullMessage)", "to.next.account = b.size()"}}},
-	{"9 a keeper's copy goes on only from the heir's flush", "overspent|panic", []patch{{"resume.go", " && n.copy.version == v", ""}}},
+	{"9 a keeper's copy goes on only from the heir's flush", "overspent|panic|reached early", []patch{{"resume.go", " && n.copy.version == v", ""}}},
 	{"9 a stranger begins a new line", "overspent", []patch{{"book/post.go", "p.Line, p.Ended = l.lastLine, l.endedAfter(old)", "if p.Line == 0 {\np.Line = l.lastLine\n}"}}},
 	{"9 a file goes on only from the latest tenure", "overspent|panic", []patch{
 		{"will.go", "w.tenure == post.Tenure", "post.Tenure != 0"}, {"standby.go", "fileTenure = n.will.tenure", "fileTenure = n.post.Tenure"},
@@ -99,6 +109,9 @@ func plant(t *testing.T, patches []patch) *overlay.Overlay {
 	return edited
 }
 
+// witnesses are the seeds, and the stories of rules that those seldom reach.
+const witnesses = "TestSeeds$|TestALateTopUp|TestALateRefund|TestAKeeperThat|TestAHandOverLoses|TestAWindowIsNotReachedWhileAnHeir|TestALoweringHolds|TestAPausedGate"
+
 // playWith builds the tests from edited source, and returns a function that plays some seeds and returns what that printed.
 func playWith(t *testing.T, edited *overlay.Overlay) func(from, seeds int) []byte {
 	binary := filepath.Join(t.TempDir(), "banksim.test")
@@ -106,7 +119,7 @@ func playWith(t *testing.T, edited *overlay.Overlay) func(from, seeds int) []byt
 		t.Fatalf("%v\n%s", err, out)
 	}
 	return func(from, seeds int) []byte {
-		out, _ := exec.CommandContext(t.Context(), binary, "-test.run=TestSeeds$|TestALateTopUp|TestALateRefund|TestAKeeperThatTakesOver|TestAHandOverLoses", "-test.timeout=5m", fmt.Sprint("-from=", from), fmt.Sprint("-seeds=", seeds)).CombinedOutput()
+		out, _ := exec.CommandContext(t.Context(), binary, "-test.run="+witnesses, "-test.timeout=5m", fmt.Sprint("-from=", from), fmt.Sprint("-seeds=", seeds)).CombinedOutput()
 		return out
 	}
 }
