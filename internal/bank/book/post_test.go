@@ -4,15 +4,10 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 func TestAThirteenthRegionTakesThePlaceOfOneThatIsGone(t *testing.T) {
-	knownbug.WithControl(t, func(t *testing.T, isThirteenth bool) {
-		if isThirteenth && knownbug.Shows(t, "thirteenth-region", "has no bank") {
-			return
-		}
+	for _, isThirteenth := range []bool{false, true} {
 		var names []string
 		for region := range MaxRegions {
 			names = append(names, fmt.Sprint("region-", region))
@@ -33,5 +28,5 @@ func TestAThirteenthRegionTakesThePlaceOfOneThatIsGone(t *testing.T) {
 		if region, known := r.b.Region("new"); !known || r.b.Post(region).Line == 0 {
 			t.Error("the new region has no bank")
 		}
-	})
+	}
 }
