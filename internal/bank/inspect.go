@@ -32,6 +32,9 @@ func inspect(c coder, isMail bool, see func(Record)) {
 		case refundKind:
 			r := read[refund](&c)
 			see(Record{"refund", r.account, r.units, r})
+		case parcelKind:
+			r := read[parcel](&c)
+			see(Record{either(r.hop == 0, "refund", "brought"), r.account, r.units, r})
 		case topUpKind:
 			r := read[topUp](&c)
 			see(Record{"top-up", r.account, r.units, r})
@@ -70,7 +73,7 @@ func inspect(c coder, isMail bool, see func(Record)) {
 			read[ack](&c)
 		case welcomeKind:
 			see(Record{"welcome", 0, 0, read[welcome](&c)})
-		case backedKind, noticedKind, quietKind:
+		case backedKind, noticedKind, quietKind, takenKind:
 			number(&c, &n)
 		}
 	}

@@ -32,12 +32,11 @@ const edgeMargin book.Time = 250
 func (b *bank) setFloat(e entry, share book.Share) (changed bool) {
 	var d division
 	from := b.changesFrom(e)
-	isLasting := isLasting(e.Account)
-	if e.isFloating() || b.isStalled() || isLasting && e.latest.asOf-from < edgeMargin {
+	if e.isFloating() || b.isStalled() || isLasting(e.Account) && e.latest.asOf-from < edgeMargin {
 		return false
 	}
 	// No float at all means the same under any terms, so that alone need not wait for a seal. It forfeits the rest of an advance.
-	if !b.divideAt(e, from, &d) && (isLasting || share != book.Share{} || !b.foresee(e, from, &d)) {
+	if !b.divideAt(e, from, &d) && (isLasting(e.Account) || share != book.Share{} || !b.foresee(e, from, &d)) {
 		return false
 	}
 	if share = within(share, d.held); d.IsOutdated {
