@@ -60,6 +60,7 @@ Each page opens with its decision and whether that still stands.
 | [hostile-peers](hostile-peers.md) | A forged message may spoil quota, and may not stop a gate |
 | [million-tenants](million-tenants.md) | What idle tenants cost, and snapshots that resume |
 | [gate-copy](gate-copy.md) | A copy of the policy on a gate's disk, and one snapshot for many gates |
+| [passing-snapshots](passing-snapshots.md) | Gates that pass a snapshot on, and what a gate's start costs |
 | [packet-loss](packet-loss.md) | Why lost packets made gates stale, and what stopped it |
 | [batch-stream](batch-stream.md) | The stream's format, and what it does past capacity |
 | [sessions](sessions.md) | Making sessions in batches, with no goroutine for each |

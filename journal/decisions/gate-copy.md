@@ -84,7 +84,7 @@ The download's time is the bytes over the rate of the throttle. The bar of 1.25 
 
 ## What is left
 
-- Twenty gates at once need twenty times the bytes from their keeper. If its own link is no faster than a gate's, they take twenty times as long. Gates would have to pass parts to each other, checked against the keeper's hashes.
+- Twenty gates at once needed twenty times the bytes from their keeper. They now [pass the parts to each other](passing-snapshots.md).
 - On a fast link the gate's own work is the limit. Choosing a key's shard by its id and not by its hash would keep the writes in cache, but would let one tenant's ids fill one shard.
 - At full load the tail's 128 MiB last a few minutes. A gate that is down for longer reads its copy in vain, and then takes a snapshot.
 
