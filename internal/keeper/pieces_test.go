@@ -143,6 +143,7 @@ func TestAGateThatPassesOnBadPiecesCostsOnlyTime(t *testing.T) {
 		"ended": func(conn *link.Conn, _ uint64, _ []byte) {
 			conn.Send(&nodev1.Feed{Kind: &nodev1.Feed_SnapshotEnd{SnapshotEnd: new(nodev1.SnapshotEnd)}})
 		},
+		"honest": func(conn *link.Conn, _ uint64, piece []byte) { conn.SendBytes(piece) },
 		"silent": func(*link.Conn, uint64, []byte) {},
 		"closed": func(conn *link.Conn, _ uint64, _ []byte) { conn.Close() },
 		"slow": func(conn *link.Conn, _ uint64, piece []byte) {
@@ -151,7 +152,7 @@ func TestAGateThatPassesOnBadPiecesCostsOnlyTime(t *testing.T) {
 		},
 	} {
 		ctx, hangUp := context.WithCancel(t.Context())
-		thief, asked := region+"/thief", new(atomic.Int32)
+		thief, asked, links := region+"/thief", new(atomic.Int32), new(atomic.Int32)
 		listener := get(socket.Listen(freeAddress(t)))(t)
 		feed := n.dial(thief, link.Feed)
 		must(t, feed.Send(&nodev1.Follow{Address: listener.Addr().String()}))
@@ -166,9 +167,11 @@ func TestAGateThatPassesOnBadPiecesCostsOnlyTime(t *testing.T) {
 				start = m.GetSnapshotStart()
 			}
 		}
-		must(t, feed.Send(&nodev1.FeedProgress{Snapshot: start.Id, Kept: uint64(len(pieces))}))
+		must(t, feed.Send(&nodev1.FeedProgress{Snapshot: start.Id, Kept: uint64(len(pieces) - 1)})) // so the end comes from elsewhere
 		server := link.NewServer(get(n.ca.Issue(pki.Identity{Name: thief, Role: pki.Gate}))(t))
 		server.Handle(link.Pieces, pki.Gate, func(_ context.Context, conn *link.Conn) {
+			links.Add(1)
+			defer links.Add(-1)
 			for want := new(nodev1.PiecesWanted); conn.Recv(want) == nil; {
 				asked.Add(1)
 				for _, piece := range pieces[want.First:][:want.Count] {
@@ -186,6 +189,12 @@ func TestAGateThatPassesOnBadPiecesCostsOnlyTime(t *testing.T) {
 		if took := time.Since(began); asked.Load() == 0 || took > 5*time.Second {
 			t.Errorf("%s: the thief was asked %d times, and the gates took %v", region, asked.Load(), took)
 		}
+		n.eventually(func() error {
+			if links.Load() > 0 {
+				return fmt.Errorf("%s: the gates have their snapshots, and still have links to the thief", region)
+			}
+			return nil
+		})
 		for _, stop := range stops {
 			stop()
 		}

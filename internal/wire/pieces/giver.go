@@ -97,6 +97,10 @@ func (g *Gate) shelfFor(id uint64) *shelf {
 func (s *shelf) put(number int, piece []byte) {
 	select {
 	case <-s.done:
+		return // nobody would empty the queue
+	default:
+	}
+	select {
 	case s.queue <- numbered{number, slices.Clone(piece)}:
 	default:
 		s.drop()

@@ -81,6 +81,7 @@ func (t *taker) decode(ctx context.Context, b []byte, m *message) error {
 	}
 	if m.GetSnapshotEnd() != nil {
 		t.shelf = nil
+		t.hangUp()
 	}
 	return nil
 }
@@ -94,9 +95,9 @@ func (t *taker) begin(ctx context.Context, id uint64, count int) {
 
 // follow fetches what it can of a referral, and tells the keeper. It reports whether the feed goes on.
 func (t *taker) follow(ctx context.Context, r *nodev1.Referral) bool {
-	reached, ended := r.First, false
+	reached := r.First
 	err := t.fetch(ctx, r, func(m message) bool {
-		reached, ended = reached+1, m.GetSnapshotEnd() != nil
+		reached++
 		return t.yield(m.Feed, m.isKnown)
 	})
 	if ctx.Err() != nil || errors.Is(err, errUnwanted) {
@@ -104,8 +105,6 @@ func (t *taker) follow(ctx context.Context, r *nodev1.Referral) bool {
 	}
 	if err != nil {
 		t.log.Warn("another gate did not pass on its pieces of a snapshot, so they will come from elsewhere", "gate", r.Gate, "error", err)
-	}
-	if err != nil || ended {
 		t.hangUp()
 	}
 	return t.keeper.Send(&nodev1.FeedProgress{Reached: &reached}) == nil
