@@ -44,8 +44,12 @@ The machine was shared and had a load of 50 to 400 on 32 cores, so bytes and CPU
 | 6, in the lab, with every answer verified | 15 MB | 6; 1.7 |
 | 10, at 12 MB a second | 54 MB | 10; 3.1 |
 | 16, in virtual time, at 12 MiB a second | 12 MiB | 16.1; 4.2, of which 1.3 is each gate's first MiB |
+| 40, at 10 MB a second; before, 38, since two found their ports taken | 13 MB | 38; 8.2, of which 3.3 is each gate's first MiB |
 
-At full size, three snapshots on the slower of the links measured before take 7 s, which is about what one gate needs to load it. The last gate is a few referrals behind the first, and then waits for its seat.
+In that last row the last gate had loaded after **13 s, against 50**. A small snapshot on a slow link costs more copies, probably because each turn with the second stream also fills a socket's buffers, which hold a third of this one.
+Afterwards each gate fetches an outline for its first checkpoint, and those are not shared. They come two at a time, when the gate is already serving, and with a million tenants each has about 90 MB.
+
+At full size those overheads are small, and we reckon on three snapshots. Those on the slower of the links measured before take 7 s, which is about what one gate needs to load it. The last gate is a few referrals behind the first, and then waits for its seat.
 So we expect 10 to 13 s. That assumes that each gate's link carries 1 Gbit/s each way. The digest and the file add about a CPU-second to each gate, by estimate.
 
 ## A million tenants
