@@ -55,3 +55,6 @@ Sending inside regions takes 7.3% of all CPU, or about 50 µs a message on this 
 Six hops in ten are calls away from home, of tenants on 25 a second, whose region has a unit or two. No float can spare those.
 
 Both ends could read the lane in their own turns, and so wake nobody. We estimate that to save 3% of all CPU, and to add 1 to 2.5 ms to the calls that hop. They are over 0.1% of calls and so set the p99.9, and we have not built it.
+
+The tail of `plans` is not traced. In a run at a quarter of the size, 1.2% of calls hopped and 0.045% were held at a window's edge, for up to 50 ms. Those alone use up half of the thousandth.
+Our guess for the rest is that a gate runs on one processor, where a beat's slices keep the lane's reader from seeing a hop. Slices let go of the lock, and not of the processor.

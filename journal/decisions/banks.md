@@ -76,7 +76,8 @@ By the conditions as written, the holders should have stayed. We went against th
 - Banks' extra cost on `plans` seems to be mostly messages, and not its rules. System calls take 24% of all CPU with banks, and 19% with holders.
 - They are 13,200 lines against 32,000.
 
-A user with only windows of a second, on two gates a region, pays for this with more CPU and a longer tail.
+[Three runs in turn with 0.3.0](../measurements/banks-at-the-full-rate.md) came later, with no profiler and with `routine.go`. In those `plans` cost the same CPU as it had, so that half of the second condition is met. Its p99.9 was twice as long, so the other half is not.
+A user with only windows of a second, on two gates a region, pays for the choice with that tail.
 
 ## What was chosen, and why
 
@@ -108,7 +109,7 @@ Each row below is where the product differs from it. Only the chosen option was 
 
 ## What is left
 
-- `plans` costs more than it did, and neither benchmark has a p99.9 under 5 ms.
+- `plans` has a longer tail than it had, and neither benchmark has a p99.9 under 5 ms.
 - One lock serves all of a region's hops. That is enough for eight gates, and has not been tried on 38.
 - A row takes 728 bytes at the bank and at each backup, and stocking a new gate makes one for every month, used or not.
 - [A bank's death](banks-in-trouble.md#a-banks-death) fails over twice as many calls as it should.
