@@ -1,6 +1,6 @@
 # A thirteenth region takes the place of one that is gone
 
-**Open again with [banks](../decisions/banks.md),** whose book never frees a region's index. Its test, in `internal/bank/book`, is expected to fail. The fix below is last at e73d2632.
+**Fixed, and fixed again for [banks](../decisions/banks.md),** as the end of this page says. The first fix is last at e73d2632.
 
 **Found by** the outside readers of bea300c, by reading.
 
