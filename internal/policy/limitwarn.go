@@ -50,7 +50,7 @@ func doubtLimit(l *tollgatev1.Limit) (doubts []string) {
 		doubts = append(doubts, fmt.Sprintf("it refuses every call, since one costs %d and a window has %d", l.GetCost(), l.GetLimit()))
 	}
 	if l.GetPer() != "" && l.GetBurst() == 0 && l.GetWindowSeconds() > 60 && !l.GetShadow() {
-		doubts = append(doubts, "a gate's crash can refuse all of its subjects until the window ends: a bucket would go on refilling, so consider a burst")
+		doubts = append(doubts, "a region's loss of power can refuse all of its subjects until the window ends: a bucket would go on refilling, so consider a burst")
 	}
 	return doubts
 }
