@@ -145,7 +145,7 @@ func (c *cli) readAndCompare(ctx context.Context, dir string, prune bool) ([][]m
 	var wanted manifest.Manifest
 	var have *clusterState
 	both, ctx := errgroup.WithContext(ctx)
-	both.Go(func() (err error) { wanted, err = manifest.Read(paths, &files); return err })
+	both.Go(func() (err error) { wanted, err = manifest.Skim(paths, &files); return err })
 	both.Go(func() (err error) {
 		if have, err = c.readAll(ctx); err == nil && prune {
 			have.filed, err = adminclient.Collect(c.admin.Filed(ctx))

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -139,9 +140,16 @@ func (c *cli) differences(have *clusterState, wanted manifest.Manifest) (groups 
 	for i, want := range wanted.Tenants {
 		states[i] = have.tenant(want.ID)
 	}
+	faults := make([]error, len(diffs))
 	manifest.InParallel(len(diffs), func(i int) {
-		diffs[i] = manifest.Diff(states[i].ForAuthor(have.isTenant, wanted.Tenants[i]), wanted.Tenants[i])
+		want := wanted.Tenants[i]
+		if diffs[i] = manifest.Diff(states[i].ForAuthor(have.isTenant, want), want); len(diffs[i]) > 0 {
+			faults[i] = want.Validate()
+		}
 	})
+	if err := cmp.Or(faults...); err != nil {
+		return nil, err
+	}
 	for i, steps := range diffs {
 		if len(steps) == 0 {
 			continue

@@ -3,8 +3,8 @@ package manifest
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -46,11 +46,39 @@ func DiffPlans(have, want []*tollgatev1.Plan) (steps []Step) {
 	return steps
 }
 
-// A thing is a tenant, a rule or a limit. Two with the same text and marks mean the same.
+// A thing is a tenant, a rule or a limit. The zero value stands for one that does not exist.
 type thing struct {
+	name    string // as a Step has it; no two of a state share one
+	message proto.Message
+	meaning
+}
+
+// A meaning is what two things are compared by.
+type meaning struct {
 	text             string
 	shadow, byTenant bool // of a rule, whose own comments can look like the lines that stand for these
-	put, delete      *tollgatev1.Change
+}
+
+func (t thing) put() *tollgatev1.Change {
+	switch m := t.message.(type) {
+	case *tollgatev1.Tenant:
+		return &tollgatev1.Change{Kind: &tollgatev1.Change_PutTenant{PutTenant: m}}
+	case *tollgatev1.Rule:
+		return &tollgatev1.Change{Kind: &tollgatev1.Change_PutRule{PutRule: m}}
+	case *tollgatev1.Limit:
+		return &tollgatev1.Change{Kind: &tollgatev1.Change_PutLimit{PutLimit: m}}
+	}
+	return nil
+}
+
+func (t thing) delete() *tollgatev1.Change {
+	switch m := t.message.(type) {
+	case *tollgatev1.Rule:
+		return &tollgatev1.Change{Kind: &tollgatev1.Change_DeleteRule{DeleteRule: &tollgatev1.RuleRef{Tenant: m.Tenant, Id: m.Id}}}
+	case *tollgatev1.Limit:
+		return &tollgatev1.Change{Kind: &tollgatev1.Change_DeleteLimit{DeleteLimit: &tollgatev1.LimitRef{Tenant: m.Tenant, Name: m.Name}}}
+	}
+	return nil
 }
 
 // Diff returns the steps that turn have into want, the tenant's own first.
@@ -69,17 +97,29 @@ func Diff(have, want State) []Step {
 	}
 	have.Rules = markPlanless(have.Rules)
 	var steps []Step
-	for _, things := range []func(State) map[string]thing{State.tenant, State.rules, State.limits} {
-		before, after := things(have), things(want)
-		names := maps.Clone(before)
-		maps.Copy(names, after)
-		for _, name := range slices.Sorted(maps.Keys(names)) {
-			if b, a := before[name], after[name]; b.text != a.text || b.shadow != a.shadow || b.byTenant != a.byTenant || b.put == nil {
-				steps = append(steps, Step{Name: name, Old: b.text, New: a.text, Change: cmp.Or(a.put, b.delete)})
+	for _, things := range []func(State) []thing{State.tenant, State.rules, State.limits} {
+		before, after := byName(things(have)), byName(things(want))
+		for len(before)+len(after) > 0 {
+			var b, a thing
+			switch {
+			case len(after) == 0 || len(before) > 0 && before[0].name < after[0].name:
+				b, before = before[0], before[1:]
+			case len(before) == 0 || after[0].name < before[0].name:
+				a, after = after[0], after[1:]
+			default:
+				b, a, before, after = before[0], after[0], before[1:], after[1:]
+			}
+			if b.meaning != a.meaning || b.message == nil {
+				steps = append(steps, Step{Name: cmp.Or(a.name, b.name), Old: b.text, New: a.text, Change: cmp.Or(a.put(), b.delete())})
 			}
 		}
 	}
 	return steps
+}
+
+func byName(things []thing) []thing {
+	slices.SortFunc(things, func(a, b thing) int { return strings.Compare(a.name, b.name) })
+	return things
 }
 
 // markPlanless makes each saved rule that cannot see the plan differ from its file, so that it is put again.
@@ -116,30 +156,27 @@ func (s State) ForAuthor(isTenant bool, want State) State {
 	return s
 }
 
-func (s State) tenant() map[string]thing {
-	things := map[string]thing{}
-	if t := s.Tenant; t != nil {
-		text := fmt.Sprint("allow_by_default: ", t.AllowByDefault)
-		if t.GetPlan() != "" {
-			text += ", plan: " + t.GetPlan()
-		}
-		if t.GetHome() != "" {
-			text += ", home: " + t.GetHome()
-		}
-		if t.GetAnonymous() {
-			text += ", anonymous: true"
-		}
-		things["tenant "+t.Id] = thing{
-			text: text,
-			put:  &tollgatev1.Change{Kind: &tollgatev1.Change_PutTenant{PutTenant: t}},
-		}
+func (s State) tenant() []thing {
+	t := s.Tenant
+	if t == nil {
+		return nil
 	}
-	return things
+	text := "allow_by_default: " + strconv.FormatBool(t.AllowByDefault)
+	if t.GetPlan() != "" {
+		text += ", plan: " + t.GetPlan()
+	}
+	if t.GetHome() != "" {
+		text += ", home: " + t.GetHome()
+	}
+	if t.GetAnonymous() {
+		text += ", anonymous: true"
+	}
+	return []thing{{"tenant " + t.Id, t, meaning{text: text}}}
 }
 
-func (s State) rules() map[string]thing {
-	things := map[string]thing{}
-	for _, r := range s.Rules {
+func (s State) rules() []thing {
+	things := make([]thing, len(s.Rules))
+	for i, r := range s.Rules {
 		text := strings.TrimSpace(r.Cedar)
 		if r.Shadow {
 			text = "// shadow\n" + text
@@ -147,25 +184,15 @@ func (s State) rules() map[string]thing {
 		if r.ByTenant { // so that an operator's file takes the rule over, even if their texts are the same
 			text = "// written by the tenant\n" + text
 		}
-		things["rule "+cmp.Or(r.Tenant, Everyone)+"/"+r.Id] = thing{
-			text:     text,
-			shadow:   r.Shadow,
-			byTenant: r.ByTenant,
-			put:      &tollgatev1.Change{Kind: &tollgatev1.Change_PutRule{PutRule: r}},
-			delete:   &tollgatev1.Change{Kind: &tollgatev1.Change_DeleteRule{DeleteRule: &tollgatev1.RuleRef{Tenant: r.Tenant, Id: r.Id}}},
-		}
+		things[i] = thing{"rule " + cmp.Or(r.Tenant, Everyone) + "/" + r.Id, r, meaning{text, r.Shadow, r.ByTenant}}
 	}
 	return things
 }
 
-func (s State) limits() map[string]thing {
-	things := map[string]thing{}
-	for _, l := range s.Limits {
-		things["limit "+l.Tenant+"/"+l.Name] = thing{
-			text:   DescribeLimit(l),
-			put:    &tollgatev1.Change{Kind: &tollgatev1.Change_PutLimit{PutLimit: l}},
-			delete: &tollgatev1.Change{Kind: &tollgatev1.Change_DeleteLimit{DeleteLimit: &tollgatev1.LimitRef{Tenant: l.Tenant, Name: l.Name}}},
-		}
+func (s State) limits() []thing {
+	things := make([]thing, len(s.Limits))
+	for i, l := range s.Limits {
+		things[i] = thing{"limit " + l.Tenant + "/" + l.Name, l, meaning{text: DescribeLimit(l)}}
 	}
 	return things
 }

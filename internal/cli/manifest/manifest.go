@@ -30,6 +30,7 @@ type State struct {
 	Rules  []*tollgatev1.Rule
 	Limits []*tollgatev1.Limit
 	Tests  []Test // only a file has any
+	path   string // of the file that it was read from, if any
 }
 
 // A Manifest is what some files describe. If it has Everyone, that is the first of its tenants.
@@ -58,11 +59,42 @@ type file struct {
 	Issuers map[string]issuer `yaml:"issuers"`
 }
 
-// Read reads the files that Find has returned. It adds to done for each that it has read.
+// Read reads and validates the files that Find has returned. It adds to done for each that it has read.
 func Read(paths []string, done *atomic.Int64) (Manifest, error) {
+	return readEach(paths, done, Manifest.validate)
+}
+
+// Skim is Read, but leaves the caller to call Validate for each tenant that it will change.
+// Among many files few differ from the cluster, which has validated the rest already.
+func Skim(paths []string, done *atomic.Int64) (Manifest, error) {
+	return readEach(paths, done, func(m Manifest) error { return Manifest{Plans: m.Plans, Issuers: m.Issuers}.validate() })
+}
+
+// Validate returns the first fault in a tenant's file. A state that is not from a file has none.
+func (s State) Validate() error {
+	if s.path == "" {
+		return nil
+	} else if err := (Manifest{Tenants: []State{s}}).validate(); err != nil {
+		return fmt.Errorf("%s: %w", s.path, err)
+	}
+	return nil
+}
+
+func (m Manifest) validate() error {
+	for _, step := range diffFile(Manifest{}, m) {
+		if err := policy.Validate([]*tollgatev1.Change{step.Change}); err != nil {
+			return fmt.Errorf("%s: %w", step.Name, err)
+		}
+	}
+	return nil
+}
+
+func readEach(paths []string, done *atomic.Int64, check func(Manifest) error) (Manifest, error) {
 	parts, faults := make([]Manifest, len(paths)), make([]error, len(paths))
 	InParallel(len(paths), func(i int) {
-		parts[i], faults[i] = readFile(paths[i])
+		if parts[i], faults[i] = readFile(paths[i]); faults[i] == nil {
+			faults[i] = check(parts[i])
+		}
 		done.Add(1)
 	})
 
@@ -160,15 +192,11 @@ func readFile(path string) (m Manifest, err error) {
 	if err != nil {
 		return m, err
 	}
-	if m, err = parse(source); err != nil {
-		return m, err
+	m, err = parse(source)
+	for i := range m.Tenants {
+		m.Tenants[i].path = path
 	}
-	for _, step := range diffFile(Manifest{}, m) {
-		if err := policy.Validate([]*tollgatev1.Change{step.Change}); err != nil {
-			return m, fmt.Errorf("%s: %w", step.Name, err)
-		}
-	}
-	return m, nil
+	return m, err
 }
 
 func parse(source []byte) (m Manifest, err error) {

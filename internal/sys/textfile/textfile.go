@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"unicode/utf8"
 
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/unicode"
@@ -24,8 +25,13 @@ func NewReader(r io.Reader) io.Reader {
 	return &reader{text: transform.NewReader(r, transform.Chain(unicode.BOMOverride(transform.Nop), encoding.UTF8Validator, new(lineEnds)))}
 }
 
-// Decode returns the text of a file's contents.
-func Decode(contents []byte) ([]byte, error) { return io.ReadAll(NewReader(bytes.NewReader(contents))) }
+// Decode returns the text of a file's contents, which may be the same slice.
+func Decode(contents []byte) ([]byte, error) {
+	if utf8.Valid(contents) && !bytes.HasPrefix(contents, []byte("\ufeff")) && !bytes.ContainsAny(contents, "\r\x00") {
+		return contents, nil // a reader's buffers take 16 KiB, however small the file
+	}
+	return io.ReadAll(NewReader(bytes.NewReader(contents)))
+}
 
 // ReadFile returns the text of a file. Its errors name the file.
 func ReadFile(path string) ([]byte, error) {
