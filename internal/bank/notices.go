@@ -63,7 +63,7 @@ func (b *bank) setFloat(e entry, share book.Share) (changed bool) {
 		}
 	}
 	b.lastFloat, b.next.raises = e.notice, b.next.raises || less(share, old) != book.Share{}
-	b.touch(e)
+	b.touchShares(e)
 	b.notify(e, &n)
 	return true
 }
@@ -190,7 +190,7 @@ func (b *bank) endNotice(id uint32, r *round, at book.Time) (done bool) {
 	}
 	if e.isFloating() && e.notice <= r.number {
 		e.was = e.float
-		b.touch(e)
+		b.touchShares(e)
 	}
 	for _, p := range e.piles() {
 		if p.gates == recalled && p.recall == r.number {

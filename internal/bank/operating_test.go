@@ -1,6 +1,7 @@
 package bank
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -11,9 +12,10 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/bank/book"
+	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
-// A desk runs one gate in each region, and a log that commits at once. Account 1 is a month.
+// A desk runs one gate in each region, and a log that commits at once. Account 1 is a month, unless a test says otherwise.
 type desk struct {
 	*testing.T
 	ledger  *book.Ledger
@@ -56,7 +58,7 @@ func newDesk(t *testing.T, spec book.Spec) (d *desk, a, b *deskGate) {
 	d.commit(func() {})
 	a, b = d.start("a", nil), d.start("b", nil)
 	d.run(5 * time.Second)
-	spec.Period = book.Month
+	spec.Period = cmp.Or(spec.Period, book.Month)
 	d.commit(func() { d.ledger.Create(1, spec) })
 	d.run(time.Second)
 	return d, a, b
@@ -121,7 +123,7 @@ func (d *desk) run(length time.Duration) {
 	}
 }
 
-func (d *desk) window() book.Window { return book.Month.At(d.entry.Time) }
+func (d *desk) window() book.Window { return d.ledger.Book().Account(1).Period.At(d.entry.Time) }
 
 func (d *desk) statement() book.Statement { return d.ledger.Book().Statement(1, d.window()) }
 
@@ -387,6 +389,59 @@ func TestACallerThatObeysRetryAfterIsToldThatAWindowIsSpentAfterALineIsLost(t *t
 				}
 			}
 		}
+	}
+}
+
+func TestAWindowIsReachedAfterALineIsLostThoughOtherPlansAreBeingEdited(t *testing.T) {
+	d, a, b := newDesk(t, book.Spec{Limit: 100})
+	a.isPaused = true
+	d.start("a", nil)
+	d.run(10 * time.Second)
+	for edits := int64(1); b.call().Outcome != Reached; edits++ {
+		d.commit(func() { d.ledger.PutSlot(1, book.Spec{Period: 60, Limit: edits}) })
+		if d.run(100 * time.Millisecond); edits > 200 {
+			t.Fatal("the caller is still told to try again")
+		}
+	}
+}
+
+func TestAWindowIsReachedAfterALineIsLostThoughSharesOfLaterOnesAreBeingLent(t *testing.T) {
+	for _, later := range []int{40, 50} {
+		d, a, b := newDesk(t, book.Spec{Period: 120, Limit: 100})
+		gates := []*deskGate{d.start("c", nil), d.start("d", nil), d.start("e", nil), a, b}
+		d.run(d.window().End.Sub(d.entry.Time) - 20*time.Second)
+		for calls := range 60 {
+			gates[calls%5].call()
+			d.run(500 * time.Millisecond)
+		}
+		a.isPaused, b.isPaused = true, true
+		gates[3], gates[4] = d.start("a", nil), d.start("b", nil)
+		d.run(6 * time.Second)
+		for calls := range later {
+			gates[calls*7/3%5].call()
+			d.run(400 * time.Millisecond)
+		}
+		d.run(3 * time.Second)
+		for refused, outcome := 0, Paid; outcome != Reached; {
+			if outcome = gates[3].call().Outcome; outcome == Paid {
+				refused = 0
+			} else if refused++; refused > 10 {
+				t.Fatal("the caller is still told to try again")
+			} else {
+				d.run(time.Second)
+			}
+		}
+	}
+}
+
+func TestASlowBucketThatTwoRegionsHaveEmptiedIsReached(t *testing.T) {
+	if knownbug.Shows(t, "empty-bucket-says-retry", "is still told to try again") {
+		return
+	}
+	_, a, b := newDesk(t, book.Spec{Period: 86400, Limit: 1000, Burst: 100})
+	a.spend(50)
+	if paid, last := b.spend(math.MaxInt); last.Outcome != Reached {
+		t.Errorf("after %d calls there, the caller is still told to try again in %v", paid, last.RetryIn)
 	}
 }
 

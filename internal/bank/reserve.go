@@ -81,9 +81,6 @@ func (b *bank) sweepReserves() { b.isSweeping, b.nextToSweep = true, 0 }
 // followReserve puts what the log has granted in an account's pools, and notes an overdraft.
 func (b *bank) followReserve(e entry) {
 	e.generation = b.generation
-	if n := b.news.find(e.news); n != nil {
-		n.stillSince = b.time // another region may have drawn since it said what it had left
-	}
 	for _, p := range e.piles() {
 		if p.asOf <= b.time-edgeReach*b.tolerance {
 			continue

@@ -181,6 +181,7 @@ func (b *bank) open(e entry, t book.Time) bool {
 				e.earlier, _, _ = b.opening(e, e.Period.At(w.Start-1))
 			}
 		}
+		e.flush = max(e.flush, e.sharesFlush)
 		if e.latest, e.generation, e.advance = opened, 0, (advance{}); inDoubt {
 			e.advance = advance{w.End, opened.had, opened.left}
 		}
@@ -220,6 +221,13 @@ func (b *bank) touch(e entry) {
 		e.generation = 0
 	}
 	b.touchRow(e.id, e.row)
+}
+
+// touchShares is touch for a change of loans or of the float. That takes nothing from the windows that are open.
+func (b *bank) touchShares(e entry) {
+	flush := e.flush
+	b.touch(e)
+	e.flush, e.sharesFlush = flush, e.flush
 }
 
 func (b *bank) touchRow(id uint32, r *row) {

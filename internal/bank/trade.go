@@ -34,8 +34,15 @@ type news struct {
 	lot        book.Time
 	last       [book.MaxRegions]spending
 	heardAt    [book.MaxRegions]book.Time
+	logged     logged
 	stillSince book.Time // nothing has been heard to change since
 	gauges     gauges    // in place of all those, for a bucket (levels.go)
+}
+
+// logged is what the log has said of a window that can make the other regions' word out of date.
+type logged struct {
+	lines [book.MaxRegions]book.Line
+	drawn int64
 }
 
 // stillFor outlasts a gift's journey.
@@ -45,7 +52,8 @@ func (b *bank) spending(e entry, p *pile) spending {
 	if b.isUnbacked(e) {
 		return spending{account: e.id, lot: p.asOf}
 	}
-	isDelivered := b.time-e.gaveAt > stillFor && !slices.ContainsFunc(b.peers[:], func(p peer) bool { return len(p.unacked) > 0 && p.unacked[0].madeAt <= e.gaveAt })
+	gaveAt := max(e.gaveAt, p.dealtAt) // a share counts in a window only if it was lent before that was dealt
+	isDelivered := b.time-gaveAt > stillFor && !slices.ContainsFunc(b.peers[:], func(p peer) bool { return len(p.unacked) > 0 && p.unacked[0].madeAt <= gaveAt })
 	isDrawing := b.time-e.drewAt < 2*depositEvery
 	return spending{e.id, p.asOf, b.spentHere(e, p), p.gates == holdNone && p.unconfirmed == 0 && isDelivered && !isDrawing, p.left + float64(p.deposited), e.gaveAt}
 }
@@ -53,23 +61,23 @@ func (b *bank) spending(e entry, p *pile) spending {
 // leftEverywhere returns all that a window has left, if every line has said twice that nothing of it is moving. Adding up what has
 // been spent would not do after a fault, since nobody speaks for what was lost with a line.
 func (b *bank) leftEverywhere(e entry, p *pile, n *news) (left float64, ok bool) {
-	own := b.spending(e, p)
-	if own != n.last[b.region] {
-		n.last[b.region], n.stillSince = own, b.time
-	}
+	own, w := b.spending(e, p), b.window(e, p)
 	// Each line's figure includes its deposits, so that one counts once whether or not this book has it yet.
-	logged := func(l book.Line) float64 {
-		_, deposited := b.book.Granted(e.id, b.window(e, p), l)
-		return float64(deposited)
-	}
-	left, ok = own.left-logged(b.line), own.settled && !b.book.AwaitsDeposits(b.time)
+	_, deposited := b.book.Granted(e.id, w, b.line)
+	left, ok = own.left-float64(deposited), own.settled && !b.book.AwaitsDeposits(b.time)
+	now, heardAt := logged{}, book.Never
 	for region, peer := range b.peers {
-		if peer.line != 0 && b.book.Replaced(e.id, b.window(e, p), peer.line) == 0 { // or else all that it has is owed to the log
-			left, ok = left+n.last[region].left-logged(peer.line), ok && n.last[region].settled && n.heardAt[region] > n.stillSince+stillFor
+		if peer.line != 0 && b.book.Replaced(e.id, w, peer.line) == 0 { // or else all that it has is owed to the log
+			drawn, deposited := b.book.Granted(e.id, w, peer.line)
+			now.lines[region], now.drawn = peer.line, now.drawn+drawn
+			left, ok, heardAt = left+n.last[region].left-float64(deposited), ok && n.last[region].settled, min(heardAt, n.heardAt[region])
 		}
 	}
+	if own != n.last[b.region] || now != n.logged {
+		n.last[b.region], n.logged, n.stillSince = own, now, b.time
+	}
 	// A lowering below what a lost line had leaves the reserve negative for good.
-	return max(left+float64(b.book.Reserve(e.id, b.window(e, p), book.Never)), 0), ok
+	return max(left+float64(b.book.Reserve(e.id, w, book.Never)), 0), ok && heardAt > n.stillSince+stillFor
 }
 
 // spentHere returns units of a window that this region will never spend again. Once the gates have none, that includes what dead ones had.
@@ -323,13 +331,23 @@ func (b *bank) lend(to int, e entry, d *division, g *gift, units float64) (moved
 }
 
 func (b *bank) send(to int, e entry, g *gift) {
-	g.account, e.gaveAt = e.id, b.time
+	if g.account = e.id; g.lot != 0 {
+		e.gaveAt = b.time
+	}
 	if b.routes[to].gifts.empty() {
 		b.routes[to].begunAt = b.time
 	}
 	g.code(b.routes[to].gifts.about(e.Account, giftsKind))
-	b.touch(e)
+	b.touchFor(e, g)
 	b.wantsFlush, b.isHurried = true, b.isHurried || b.slices == 0
+}
+
+func (b *bank) touchFor(e entry, g *gift) {
+	if g.lot != 0 {
+		b.touch(e)
+	} else {
+		b.touchShares(e)
+	}
 }
 
 // mostAhead is how far ahead of the bank's clock a gift may be dated. One that is further waits to be repeated.
@@ -358,7 +376,7 @@ func (b *bank) takeGift(from int, g *gift) {
 	if e.row == nil {
 		return
 	}
-	b.touch(e)
+	b.touchFor(e, g)
 	b.retries = true
 	mayBeSold := b.isBlank(e, g.at) // by an earlier bank that took this gift
 	if p := e.pile(g.lot); p != nil && !mayBeSold {

@@ -75,7 +75,8 @@ type row struct {
 	gaveAt, drewAt book.Time
 	given          given // of a bucket (levels.go)
 	spilt          spill
-	flush          uint64 // that which has its last change
+	flush          uint64 // that which has the last change of its pools
+	sharesFlush    uint64 // and of its loans or float
 	tap            tap
 	demand         tuning.Demand
 }
