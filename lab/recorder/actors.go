@@ -223,7 +223,7 @@ func play(c *cluster) {
 		ring := append(append([]node{}, c.gates[i*len(r.Gates):]...), c.gates[:i*len(r.Gates)]...)
 		all.Go(func() { p.probe(ctx, "local "+r.Name, r.Gates, true, false) })
 		all.Go(func() { p.probe(ctx, "failover "+r.Name, ring, false, false) })
-		all.Go(func() { p.goClient(ctx, "go "+r.Name, ring[:min(len(ring), 3*len(r.Gates))], len(r.Gates), i%2 == 0) })
+		all.Go(func() { p.goClient(ctx, "go "+r.Name, ring[:min(len(ring), 3*len(r.Gates))], len(r.Gates)) })
 	}
 	if *nodeFile != "" {
 		all.Go(func() { p.nodeClients(ctx) })
@@ -502,8 +502,8 @@ func (p *player) stay(ctx context.Context, g node) {
 	}
 }
 
-func (p *player) goClient(ctx context.Context, who string, gates []node, own int, affinity bool) {
-	cfg, names := client.Config{Affinity: affinity}, []string{}
+func (p *player) goClient(ctx context.Context, who string, gates []node, own int) {
+	cfg, names := client.Config{}, []string{}
 	for i, g := range gates {
 		cfg.Gates, names = append(cfg.Gates, client.Gate{GRPC: g.GRPC, Backup: i >= own}), append(names, g.Name)
 	}

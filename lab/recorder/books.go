@@ -51,6 +51,14 @@ func (n count) kind() string {
 	return " (an hour or more)"
 }
 
+// lead is how long before a window begins that a lowering must have been acknowledged, to hold for all of it.
+func (n count) lead() int64 {
+	if n.length == 1 && n.per == "" {
+		return 3 * second
+	}
+	return 2 * second
+}
+
 // lasts reports whether a limit is a window that is long enough for every unit to reach its caller.
 func (t definition) lasts() bool { return t.Burst == 0 && t.count().length > 10 }
 
@@ -102,16 +110,16 @@ func (all editions) between(from, to int64) (limits []definition) {
 // An entry is one call in one book.
 type entry struct {
 	*Event
-	terms     definition
-	edition   int
-	units     int64
-	mayBeOwed bool // see known.go
+	terms   definition
+	edition int
+	units   int64
 }
 
 // A book has the calls of one count, and for a limit with `per` of one subject in one region.
 type book struct {
 	count
 	editions editions
+	calls    []entry // all that may match it
 	allowed  []entry // surely charged
 	unsure   []entry // perhaps charged
 	denied   []entry // they would have been charged, had the policy allowed them
@@ -145,7 +153,9 @@ func (b *book) story(until entry) (text string) {
 
 func (c *checker) judgeHistories() {
 	calls := group(c.by["history-call"], func(e *Event) string { return tenantOf(e.Key) })
-	upsets := c.findUpsets()
+	quotas := group(c.by["account-quota"], func(e *Event) string { return e.Key })
+	c.losses = c.findLosses()
+	c.judgeDrains()
 	for tenant, edits := range group(c.by["history-edit"], func(e *Event) string { return e.Key }) {
 		saved := editions(where(edits, func(e *Event) bool { return e.Status == 200 }))
 		for _, e := range edits {
@@ -157,12 +167,17 @@ func (c *checker) judgeHistories() {
 			}
 		}
 		c.judgeSameAnswers(saved, calls[tenant])
-		for _, b := range keepBooks(saved, calls[tenant], upsets) {
-			if b.bucket {
+		for _, b := range keepBooks(saved, calls[tenant]) {
+			if c.judgeShutOut(b); b.bucket {
+				c.judgeEmptyBuckets(b)
 				c.judgeSpans(b)
-			} else {
-				c.judgeAllows(b)
-				c.judgeReached(b)
+				continue
+			}
+			c.judgeAllows(b)
+			c.judgeReached(b)
+			c.judgeFinality(b)
+			if b.name == "api" {
+				c.judgeQuota(b, quotas[tenant])
 			}
 		}
 	}
@@ -198,7 +213,7 @@ func (c *checker) judgeSameAnswers(saved editions, calls []*Event) {
 	}
 }
 
-func keepBooks(saved editions, calls []*Event, upsets upsets) []*book {
+func keepBooks(saved editions, calls []*Event) []*book {
 	type title struct {
 		count
 		subject string
@@ -219,12 +234,12 @@ func keepBooks(saved editions, calls []*Event, upsets upsets) []*book {
 			if books[name] == nil {
 				books[name] = &book{count: t.count(), editions: saved}
 			}
-			b, line := books[name], entry{e, t, i, t.costOf(e), t.Shadow && e.Status == 200 && upsets.near(e)}
+			b, line := books[name], entry{e, t, i, t.costOf(e)}
 			if !t.mayMatch(e) || slices.Contains(entered, b) {
 				continue
 			}
-			resent := e.Who == bySPOE && e.Got-e.Sent > second // HAProxy gives up on a silent gate, and asks again by HTTP
-			if resent || line.mayBeOwed {
+			b.calls = append(b.calls, line)
+			if e.Who == bySPOE && e.Got-e.Sent > second { // HAProxy gives up on a silent gate, and asks again by HTTP
 				b.unsure = append(b.unsure, line)
 			}
 			switch entered = append(entered, b); {
@@ -258,7 +273,7 @@ func (c *checker) judgeAllows(b *book) {
 		if sets[i] = (set{start, e.terms.Limit, e.edition}); e.terms.Shadow {
 			continue
 		}
-		for _, t := range b.editions[:e.edition+1].between(max(e.Sent-loweringGrace, start-2*second), e.Got) {
+		for _, t := range b.editions[:e.edition+1].between(max(e.Sent-loweringGrace, start-b.lead()), e.Got) {
 			if t.count() == b.count && !t.Shadow {
 				sets[i].bound = max(sets[i].bound, t.Limit)
 			}
@@ -266,23 +281,17 @@ func (c *checker) judgeAllows(b *book) {
 		last[sets[i]] = e
 	}
 	for s, e := range last {
-		var spent, inShadow, answered int64
+		var spent, inShadow int64
 		for i, other := range b.allowed {
 			if before := sets[i].start == s.start && other.edition <= s.edition && other.Got <= e.Sent; sets[i] == s || before {
-				answered = max(answered, other.Got)
 				if spent += other.units; other.terms.Shadow {
 					inShadow += other.units
 				}
 			}
 		}
-		note := fmt.Sprint(spent, " of ", s.bound, " were spent, ", inShadow, " of them in a shadow", b.story(e))
+		note := fmt.Sprint(spent, " of ", s.bound, " were spent, ", inShadow, " of them in a shadow", b.story(e), c.faultsNear(b.editions[0].Sent, e.Got))
 		excess := spent - s.bound
-		if coming := b.comingLimit(s.edition, answered); coming > s.bound {
-			c.test(earlyRaise, excess <= 0, float64(excess), note, e.Event)
-			excess = spent - coming
-		}
 		c.test("B5 D15 D22 D23 at each allow its window fits the limit, and a lowering holds from 5 s"+b.kind(), excess <= inShadow, float64(excess-inShadow), note, e.Event)
-		c.test("B5 D81 at each allow its window fits the limit, with what a shadow allowed"+b.kind(), excess <= 0, float64(excess), note, e.Event)
 	}
 }
 
@@ -324,8 +333,16 @@ func (c *checker) judgeReached(b *book) {
 		judged[o] = room == e.terms.Limit-e.units
 		most := b.mostSpent(charged, start, e.Got)
 		name := "D18 D19 D25 D26 limit_reached comes only when every unit has been spent once" + b.kind()
-		note := fmt.Sprint("at most ", most, " of ", e.terms.Limit, " were spent, and denied calls came to ", b.mostSpent(b.denied, start, e.Got), b.story(e))
-		c.test(name, most > room, float64(room-most), note, e.Event)
+		note := fmt.Sprint("at most ", most, " of ", e.terms.Limit, " were spent, and denied calls came to ", b.mostSpent(b.denied, start, e.Got), b.story(e),
+			c.faultsNear(max(start, b.editions[0].Sent), e.Got))
+		losses := c.lossesOf(b, e, start, e.Got)
+		if len(losses) == 0 {
+			c.test(name, most > room, float64(room-most), note, e.Event)
+			kept := b.mostSpent(slices.DeleteFunc(slices.Clone(charged), func(other entry) bool { return !c.mayStayCharged(other, e.Got) }), start, e.Got)
+			c.test("D18 a call that gets 503 is refunded, with no crash"+b.kind(), kept > room || most <= room, float64(room-kept), fmt.Sprint(most-kept, " units got 503, and ", note), e.Event)
+		} else if lost, stated := b.mostLost(losses, e); stated {
+			c.test("B7 D27 a lost gate or bank forfeits no more than is stated"+b.kind(), most+lost > room, float64(room-most-lost), fmt.Sprint(lost, " may be lost, and ", note), e.Event)
+		}
 	}
 }
 

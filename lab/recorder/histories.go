@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -22,7 +23,7 @@ import (
 // A seed repeats what is drawn, but not its timing. See journal/decisions/random-histories.md.
 
 var (
-	lanes    = flag.Int("lanes", 16, "how many histories are played at once, in the profile histories")
+	lanes    = flag.Int("lanes", 16, "how many histories are played at once, in the profiles histories and accounts")
 	replayed = flag.Uint64("history", 0, "play only the history with this `number`, over and over")
 	restarts = flag.Bool("restarts", true, "restart nodes cleanly amid the histories")
 )
@@ -61,6 +62,8 @@ func playHistories(c *cluster) {
 	ctx, end := context.WithCancel(context.Background())
 	beginning, stop := context.WithTimeout(ctx, *length)
 	defer stop()
+	go c.watchPosts(ctx)
+	go watchStalls(ctx)
 	var histories, nodes sync.WaitGroup
 	var begun atomic.Uint64
 	for range *lanes {
@@ -189,7 +192,7 @@ func (p *player) insist(e *Event, method string, request object, into any) {
 // drawCall returns a function that sends one call, the same each time, to a gate.
 func (h *history) drawCall(plain bool) func(*line) *Event {
 	call := Event{Kind: "history-call", Key: h.keyNumber(h.key), Path: "/a/b", Who: among(h.Rand, byHTTP, byHTTP, byStream, byStream, byStream, byEnvoy, byProxy, bySPOE)}
-	facts := map[string]string{"method": "POST", "host": "x.example", "ip": "203.0.113.7"}
+	facts := maps.Clone(plainFacts)
 	if !plain {
 		call.Key, call.Path = among(h.Rand, call.Key, call.Key, h.keyNumber(h.key+1), h.tenant+":jwt"), among(h.Rand, "/a/b", "/a/b", "/c")
 		facts["method"], facts["ip"] = among(h.Rand, "POST", "PUT"), among(h.Rand, "203.0.113.7", "2001:db8::1")
@@ -220,7 +223,7 @@ func (h *history) drawBurst() func() {
 	}
 	calls := 5 + units*among[int64](h.Rand, 5, 20, 20, 50, 50, 110)/100
 	one := among(h.Rand, h.lines...)
-	region := slices.DeleteFunc(slices.Clone(h.lines), func(l *line) bool { return regionOf(l.Name) != regionOf(one.Name) })
+	region := linesOf(regionOf(one.Name), h.lines)
 	lines := among(h.Rand, []*line{one}, []*line{one}, region, h.lines)
 	send, callers := h.drawCall(h.chance(0.75)), among(h.Rand, 2, 8, 8, 60, 150)
 	delay := among[time.Duration](h.Rand, 0, 0, 100, 200, 400, 800) * time.Millisecond

@@ -28,6 +28,12 @@ func TestRandomHistoriesKeepThePromises(t *testing.T) {
 	recordAndCheck(t, clustertest.ReserveForLoad, checks, "-faults", "histories", "-fronts", "1", "-seed", "1", "-lanes", "60", "-for", "0")
 }
 
+func TestAccountsStayWithinTheirLimitsAmidTakeovers(t *testing.T) {
+	t.Parallel()
+	checks := []string{"B5 D15 D22 D23 at each allow", "D16 D21 in any span", "D18 D31 an allow names", "D19 D83", "D71 every node", "D71 every region"}
+	recordAndCheck(t, clustertest.ReserveForLoad, checks, "-faults", "accounts", "-amid", "kill-bank,pause-bank", "-lanes", "30", "-for", "20s")
+}
+
 func TestEveryFieldOfAChangeIsDrawn(t *testing.T) {
 	drawn := map[protoreflect.FullName]bool{}
 	a := newAuthor(rand.New(rand.NewPCG(1, 1)), "acme", "127.0.0.1:1")
@@ -70,13 +76,23 @@ func TestADoctoredHistoryFailsItsCheck(t *testing.T) {
 		return e
 	}
 	daily := func(n int64) definition { return definition{Name: "api", Limit: n, WindowSeconds: 86400} }
-	shadow, bucket, perKey := daily(9), daily(1), daily(1)
+	shadow, bucket, perKey := daily(2), daily(1), daily(1)
 	shadow.Shadow, bucket.Burst, perKey.Per = true, 1, "key"
-	shadowPerKey, twoPerKey := shadow, daily(2)
-	shadowPerKey.Per, twoPerKey.Per = "key", "key"
 	undo := edit(3, 3, daily(1))
 	undo.Min = 2
-	restart := &Event{Kind: "fault", Reason: "start", Node: "eu-west/gate-1", Sent: midnight, Got: midnight}
+	round := func(kind string) *Event {
+		return &Event{Kind: "bank-round", Reason: kind, Names: []string{"eu-west"}, Sent: midnight + second, Got: midnight + 2*second}
+	}
+	quota := func(at, spent int64) *Event {
+		return &Event{Kind: "account-quota", Key: "h", Window: midnight / second, Cost: spent, Sent: midnight + at*second, Got: midnight + at*second}
+	}
+	unavailable := call(2, 1, "quota_unavailable", 0)
+	unavailable.Status = 503
+	fourPerKey := daily(4)
+	fourPerKey.Per = "key"
+	bucketPerKey := bucket
+	bucketPerKey.Per, bucketPerKey.Burst = "key", 2
+	becomes := func(kind string) func(*Event) { return func(e *Event) { e.Reason = kind } }
 	allowIt := func(e *Event) { e.Status, e.Reason = 200, "" }
 	for _, test := range []struct {
 		check  string
@@ -86,10 +102,16 @@ func TestADoctoredHistoryFailsItsCheck(t *testing.T) {
 		{"B5 D15", []*Event{edit(1, 1, daily(1)), call(2, 1, "", 1), call(2, 1, "share_empty", 1)}, allowIt},
 		{"B5 D15", []*Event{edit(1, 1, perKey), call(2, 1, "", 1), call(3, 1, "limit_reached", 1)}, allowIt},
 		{"B5 D15", []*Event{edit(1, 1, daily(9)), call(2, 1, "", 9), edit(3, 2, daily(1)), call(8, 2, "", 1)}, func(e *Event) { e.Sent++ }},
-		{"B5 D81", []*Event{edit(1, 1, shadow), call(2, 1, "", 0), edit(3, 2, daily(2)), call(3, 2, "", 2), call(4, 2, "share_empty", 2)}, allowIt},
-		{"B5 D81 at", []*Event{restart, edit(1, 1, shadow), call(2, 1, "", 0), edit(3, 2, daily(2)), call(3, 2, "", 2), call(4, 2, "share_empty", 2)}, allowIt},
-		{"B5 D81 at", []*Event{restart, edit(1, 1, shadowPerKey), call(2, 1, "", 0), edit(3, 2, twoPerKey), call(3, 2, "", 2), call(4, 2, "share_empty", 2)}, allowIt},
-		{"B5 D15", []*Event{edit(1, 1, daily(1)), call(2, 1, "", 1), call(3, 1, "", 1), edit(3, 2, shadow)}, func(e *Event) { e.Sent += 2 }},
+		{"B5 D15", []*Event{edit(1, 1, daily(1)), call(2, 1, "", 1), edit(3, 2, daily(9)), call(3, 2, "", 9)}, func(e *Event) { e.Version = 1 }},
+		{"D81", []*Event{edit(1, 1, shadow), call(2, 1, "", 0), quota(3, 1), edit(3, 2, daily(2)), call(9, 2, "", 2), call(9, 2, "share_empty", 2)}, allowIt},
+		{"D19 D83", []*Event{edit(1, 1, daily(2)), call(2, 1, "", 2), quota(3, 1), call(4, 1, "", 2), call(5, 1, "share_empty", 2)}, allowIt},
+		{"D18 D83", []*Event{edit(1, 1, daily(2)), call(2, 1, "", 2), quota(3, 1)}, func(e *Event) { e.Cost++ }},
+		{"D18 a call that gets 503", []*Event{edit(1, 1, daily(1)), call(3, 1, "limit_reached", 1), call(2, 1, "", 1)}, func(e *Event) { *e = *unavailable }},
+		{"D25 no allow follows", []*Event{edit(1, 1, daily(1)), call(2, 1, "limit_reached", 1), call(3, 1, "share_empty", 1)}, allowIt},
+		{"D25 D101", []*Event{edit(1, 1, bucketPerKey), call(2, 1, "", 1), call(3, 1, "limit_reached", 1), call(2, 1, "", 1)}, func(e *Event) { e.Status, e.Reason = 403, "rule" }},
+		{"D105", []*Event{edit(1, 1, fourPerKey), round("kill-bank"), call(3, 1, "limit_reached", 4)}, becomes("share_empty")},
+		{"B7 D27", []*Event{edit(1, 1, daily(3)), round("kill-other"), call(9, 1, "", 3), call(9, 1, "limit_reached", 3), call(9, 1, "", 3)}, func(e *Event) { e.Status, e.Reason = 403, "rule" }},
+		{"B7 D27", []*Event{edit(1, 1, fourPerKey), round("kill-bank"), call(3, 1, "", 4), call(3, 1, "", 4), call(4, 1, "limit_reached", 4), call(3, 1, "", 4)}, func(e *Event) { e.Node = "us-east/gate-0" }},
 		{"D16", []*Event{edit(1, 1, bucket), call(2, 1, "", 1), call(9, 1, "limit_reached", 1)}, allowIt},
 		{"D18 D19", []*Event{edit(1, 1, daily(1)), call(3, 1, "limit_reached", 1), call(2, 1, "", 1)}, func(e *Event) { e.Status, e.Reason = 401, "key_revoked" }},
 		{"D18 D31", []*Event{edit(1, 1, daily(1)), call(2, 1, "", 1)}, func(e *Event) { e.Named = nil }},

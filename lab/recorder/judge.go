@@ -38,6 +38,7 @@ type checker struct {
 	model   map[string][]write
 	acks    *frontier // of edits and sessions
 	edits   *frontier
+	losses  []loss
 }
 
 // test counts a case. Of the failures, those of the greatest size are shown.

@@ -7,62 +7,22 @@ import (
 )
 
 // knownIssues matches the checks that a row of docs/known-issues.md breaks in most runs: a client with no token can see the
-// version go back, and a killed gate takes its units with it. The two that random histories meet are below.
+// version go back, a killed gate takes its units with it, and an empty bucket says share_empty.
 // They are still counted and shown, and do not fail a run.
 var knownIssues = regexp.MustCompile(`^(B2 with no header \((local|failover|roaming)\): (a client's version never goes back|a key that it saw revoked is never allowed again)` +
-	`|` + earlyRaise +
+	`|` + silentBucket +
 	`|B7 an unused bucket is still full after gates were killed` +
 	`|B7 limit_reached is said only of a spent window, after a fault \()`)
 
-// upsets are the seconds in which a region's gates may have taken no counts: one was restarting, gave a 503, or was slow.
-// A shadow's call that met one may be counted twice, if its receipt was lost.
-type upsets map[upset]bool
-
-type upset struct {
-	region string
-	second int64
-}
-
-func (c *checker) findUpsets() upsets {
-	const hopTimeout, readyWithin = 100e3, 4 * second
-	all := upsets{}
-	for _, e := range slices.Concat(c.by["fault"], c.by["history-call"]) {
-		until := e.Got
-		timedOut := e.Status == 200 && len(e.Named) == 0 && e.Got-e.Sent >= hopTimeout
-		if e.Kind == "fault" && !strings.Contains(e.Node, "/keeper") {
-			until += readyWithin
-		} else if e.Status != 503 && !timedOut {
-			continue
-		}
-		for s := e.Sent / second; s <= until/second+1; s++ {
-			all[upset{regionOf(e.Node), s}] = true
-		}
-	}
-	return all
-}
-
-func (all upsets) near(e *Event) bool { return all[upset{regionOf(e.Node), e.Got / second}] }
-
-// What is left of C20: an edit reaches a gate's quota before its policy, so an allow can spend a raise and name the version before.
-const earlyRaise = "B5 B13 C20 no allow spends a raise that is later than its version"
-
-// comingLimit returns the highest limit among the editions after one that had been sent by some time.
-func (b *book) comingLimit(edition int, by int64) (limit int64) {
-	for _, t := range b.editions[edition+1:].between(0, by) {
-		if t.count() == b.count {
-			limit = max(limit, t.Limit)
-		}
-	}
-	return limit
-}
+const silentBucket = "D25 a slow bucket that has been emptied says limit_reached"
 
 // mostForfeited returns the most that kills can have taken from a window by some time, as mostForfeited of package verify does.
 // Calls can draw all of a short window to one gate. A gate has only a seat of a long one, and what its recent calls have
-// earned it, unless its broker has failed too.
+// earned it, unless its region's keeper, the last backup, has failed too.
 func (c *checker) mostForfeited(calls []*Event, limit, start, span, by int64) int64 {
-	const brokeredFrom, seatsPercent, earnedFor = 3600 * second, 3, 30 * second
+	const longFrom, seatsPercent, earnedFor = 3600 * second, 3, 30 * second
 	from := start - 10*second
-	mayHaveHarmedABroker := func(f *Event) bool {
+	mayHaveEndedALine := func(f *Event) bool {
 		lostAGate := func(kill *Event) bool {
 			tookGates := kill.Reason == "kill" && !strings.Contains(kill.Node, "/keeper")
 			return tookGates && kill.Got >= from && kill.Sent <= by && strings.Contains(f.Node, regionOf(kill.Node))
@@ -71,7 +31,7 @@ func (c *checker) mostForfeited(calls []*Event, limit, start, span, by int64) in
 		isHarm := f.Sent <= by && f.Reason != "save" && !strings.Contains(f.Node, "/gate")
 		return isHarm && (reachesAll || slices.ContainsFunc(c.by["fault"], lostAGate))
 	}
-	if span < brokeredFrom || slices.ContainsFunc(c.by["fault"], mayHaveHarmedABroker) || c.struck("any gate", from, by, "spoilt-units") {
+	if span < longFrom || slices.ContainsFunc(c.by["fault"], mayHaveEndedALine) || c.struck("any gate", from, by, "spoilt-units") {
 		return limit
 	}
 	earned := where(calls, func(e *Event) bool { return c.struck(e.Node, max(e.Sent, from), min(e.Got+earnedFor, by), "kill") })

@@ -26,12 +26,7 @@ var (
 // splice restarts each region behind its relays.
 func (c *cluster) splice() {
 	for _, n := range slices.Concat(c.keepers, c.gates) {
-		config, err := os.ReadFile(n.Config)
-		must(err)
-		must(os.WriteFile(n.Config, addressLine.ReplaceAllFunc(config, func(line []byte) []byte {
-			m := addressLine.FindSubmatch(line)
-			return slices.Concat(line[:len(line)-len(m[2])], []byte(relay(direction{n.Name, string(m[1])}, string(m[2]))))
-		}), 0o600))
+		spliceAddresses(n)
 	}
 	for _, region := range c.Regions {
 		c.fault("stop", region.Name)
@@ -40,13 +35,24 @@ func (c *cluster) splice() {
 	}
 }
 
-// relay returns an address that leads to another.
-func relay(l direction, address string) string {
+func spliceAddresses(n node) {
+	config, err := os.ReadFile(n.Config)
+	must(err)
+	must(os.WriteFile(n.Config, addressLine.ReplaceAllFunc(config, func(line []byte) []byte {
+		m := addressLine.FindSubmatch(line)
+		l := direction{n.Name, string(m[1])}
+		return slices.Concat(line[:len(line)-len(m[2])], []byte(relay(func() direction { return l }, string(m[2]))))
+	}), 0o600))
+}
+
+// relay returns an address that leads to another. It asks next for the direction of each connection.
+func relay(next func() direction, address string) string {
 	listener, err := net.Listen("tcp", "127.0.0.2:0") // no node's port can be taken here
 	must(err)
 	go func() {
 		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
 			if far, err := net.Dial("tcp", address); err == nil {
+				l := next()
 				go carry(l, near, far)
 				go carry(direction{l.to, l.from}, far, near)
 			} else {
@@ -77,6 +83,13 @@ func sever(n node, others ...node) {
 		severed.Store(direction{other.Name, n.Name}, true)
 	}
 	record(&Event{Kind: "fault", Reason: "sever", Node: n.Name, Sent: now(), Got: now()})
+}
+
+func rejoin(n node, others ...node) {
+	for _, other := range others {
+		severed.Delete(direction{n.Name, other.Name})
+		severed.Delete(direction{other.Name, n.Name})
+	}
 }
 
 // estrange has the two keepers of a region disagree about which gates are up. It needs two keepers and two gates.

@@ -119,14 +119,8 @@ func (c *cluster) tangleRegion(r *rand.Rand, n int, ofGates []string) {
 
 // noteSpoiltUnits records whether a gate whose files have been damaged had left units among them. Only then may it have lost any.
 func (c *cluster) noteSpoiltUnits(gate string) {
-	e := &Event{Kind: "fault", Reason: "spoilt-units", Node: gate, Sent: now(), Got: now()}
-	for _, name := range []string{"deposits", "hand-over"} {
-		if _, err := os.Stat(filepath.Join(c.dir, gate, "data", name)); err == nil {
-			e.Names = append(e.Names, name)
-		}
-	}
-	if e.Names != nil {
-		record(e)
+	if _, err := os.Stat(filepath.Join(c.dir, gate, "data", "bank")); err == nil {
+		record(&Event{Kind: "fault", Reason: "spoilt-units", Node: gate, Sent: now(), Got: now()})
 	}
 }
 

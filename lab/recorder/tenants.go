@@ -84,6 +84,10 @@ func (c *checker) judgeBuckets(byKey map[string][]*Event) {
 			later := where(allows, func(a *Event) bool { return a.Sent > e.Got && a.Got < e.Sent+(e.RetryAfter-1)*second })
 			c.test("B7 D25 a bucket that says limit_reached has no calls left", len(later) <= 1, float64(len(later)), fmt.Sprint(len(later), " more were allowed within its Retry-After"), e)
 		}
+		if calls := byKey[b.name()+":k"]; len(calls) > 0 && b.period >= 60*b.rate {
+			last := where(calls, func(e *Event) bool { return e.Sent > calls[len(calls)-1].Sent-10*second })
+			c.test(silentBucket, slices.ContainsFunc(last, func(e *Event) bool { return e.Reason == "limit_reached" }), 0, "", last[len(last)-1])
+		}
 		// The burst less a second's refill is the most that is promised at once.
 		if strings.HasPrefix(b.use, "idle") && len(byKey[b.name()+":k"]) > 0 && *profile != "upgrade" {
 			name := "B7 an unused bucket is still full after "
@@ -314,7 +318,7 @@ func (c *checker) judgeForfeits(byKey map[string][]*Event) {
 		}
 		lost := q.Limit - int64(len(where(calls, func(e *Event) bool { return e.Status == 200 || e.Status == 0 && e.Reason != "unsent" })))
 		c.test("D27 tollgate quota shows as forfeited at least what was lost", lost <= q.Left, float64(lost-q.Left), fmt.Sprint(lost, " were lost"), q)
-		if kills := where(c.by["fault"], func(f *Event) bool { return f.Reason == "kill" }); *profile == "gates" { // where no broker dies
+		if kills := where(c.by["fault"], func(f *Event) bool { return f.Reason == "kill" }); *profile == "gates" { // where no keeper dies
 			bound := q.Limit * 3 / 100
 			for _, f := range kills {
 				bound += int64(len(where(calls, func(e *Event) bool { return e.Node == f.Node && e.Sent < f.Got && e.Sent > f.Sent-10*second })))

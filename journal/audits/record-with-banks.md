@@ -1,0 +1,3 @@
+# A record of banks
+
+The runs are under way.
