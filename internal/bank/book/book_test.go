@@ -155,8 +155,8 @@ func TestANewLineOpensLateFromReservesThatHaveIt(t *testing.T) {
 		for id, limit := range []int64{idle: 100_000, small: 1000, drained: 100_000, lowered: 100_000}[1:] {
 			r.Create(uint32(id+1), Spec{Period: Month, Limit: limit})
 		}
-		r.Edit(lowered, Spec{Period: Month, Limit: 4000})
 	})
+	r.entry(func() { r.Edit(lowered, Spec{Period: Month, Limit: 4000}) })
 	r.totals("a", drained, w, 96_000, 0)
 	r.wait(time.Second)
 	r.found("b")
@@ -253,5 +253,30 @@ func BenchmarkReading(b *testing.B) {
 				read()
 			}
 		})
+	}
+}
+
+func TestOnlyTheLastTermsOfAnEntryCanBeSpent(t *testing.T) {
+	month := func(limit int64) Spec { return Spec{Period: Month, Limit: limit} }
+	follows := Spec{Period: Month, Slot: 1}
+	for name, entries := range map[string][]func(*Ledger){
+		"a new account": {func(l *Ledger) { l.Create(1, month(2500)); l.Edit(1, month(400)) }},
+		"a new slot":    {func(l *Ledger) { l.PutSlot(1, month(2500)); l.Create(1, follows); l.PutSlot(1, month(400)) }},
+		"a new account that moves to a slot": {
+			func(l *Ledger) { l.PutSlot(1, month(400)) },
+			func(l *Ledger) { l.Create(1, month(2500)); l.Edit(1, follows) }},
+		"an old account": {
+			func(l *Ledger) { l.Create(1, month(400)) },
+			func(l *Ledger) { l.Edit(1, month(2500)); l.Edit(1, month(400)) }},
+		"an old slot": {
+			func(l *Ledger) { l.PutSlot(1, month(400)); l.Create(1, follows) },
+			func(l *Ledger) { l.PutSlot(1, month(2500)); l.PutSlot(1, month(400)) }},
+	} {
+		r := newRig("a", "b")
+		for _, edit := range entries {
+			r.entry(func() { edit(r.Ledger) })
+		}
+		b := r.Ledger.Book()
+		equal(t, "the ceiling of "+name, b.Ceiling(1, Month.At(b.time)), 400)
 	}
 }

@@ -20,6 +20,8 @@ type Ledger struct {
 
 	index uint64           // of the entry being applied
 	seal  *nodev1.BookSeal // that entry's, if it has sealed anything
+	// newSlots are those that the entry has made.
+	newSlots map[uint32]bool
 
 	alerts []Alert // that have yet to be taken
 
@@ -29,7 +31,7 @@ type Ledger struct {
 
 // NewLedger returns the ledger of an empty log.
 func NewLedger() *Ledger {
-	return &Ledger{book: New(), weights: map[string]uint32{}, unpublished: map[rowKey]bool{}, unsaved: map[rowKey]bool{}}
+	return &Ledger{book: New(), weights: map[string]uint32{}, newSlots: map[uint32]bool{}, unpublished: map[rowKey]bool{}, unsaved: map[rowKey]bool{}}
 }
 
 // Book returns the ledger's own book, which has no horizon until it is given one. The caller must not Apply to it.
@@ -50,6 +52,7 @@ type Entry struct {
 func (l *Ledger) Begin(e Entry) {
 	b := l.book
 	l.index = e.Index
+	clear(l.newSlots)
 	if e.Epoch != b.epoch && !b.isCarriedPast(e.Epoch) {
 		l.enterEpoch(e)
 	}
@@ -240,14 +243,17 @@ func (l *Ledger) NextID() uint32 { return max(l.book.Size(), 1) }
 // Create makes an account, which can be used at once. Any earlier account with that ID must have retired.
 func (l *Ledger) Create(id uint32, s Spec) {
 	a := Account{Created: l.index, Born: l.book.time, Period: s.Period, Bucket: s.Burst > 0, PerSubject: s.PerSubject}
-	first := l.stageOf(s)
-	first.births = true
-	if s.Slot != 0 && l.book.slots[s.Slot].noteBirth(a.Born) {
-		l.unsaved[rowKey{slotRow, s.Slot}] = true // only a ledger needs to know
-	}
 	delete(l.book.told, id)
 	l.setNotify(id, s)
-	l.setAccount(id, a, past{steps: timeline{{stage: first}}})
+	l.setAccount(id, a, past{steps: l.beginWith(l.stageOf(s))})
+}
+
+// beginWith returns the timeline of an account that this entry makes.
+func (l *Ledger) beginWith(first stage) timeline {
+	if first.births = true; first.slot != 0 && l.book.slots[first.slot].noteBirth(l.book.time) {
+		l.unsaved[rowKey{slotRow, first.slot}] = true // only a ledger needs to know
+	}
+	return timeline{{stage: first}}
 }
 
 // Edit announces an account's new terms, and brings it back if it was deleted.
@@ -265,7 +271,13 @@ func (l *Ledger) SetHome(id uint32, home string) {
 
 func (l *Ledger) edit(id uint32, next stage) {
 	a, p := l.book.accounts[id], l.book.past(id)
-	steps, changed := l.extend(p.steps, next, a.Bucket, a.Period)
+	var steps timeline
+	changed := true
+	if a.Created == l.index && !l.book.IsCarried(&a) {
+		steps = l.beginWith(next)
+	} else {
+		steps, changed = l.extend(p.steps, next, a.Bucket, a.Period)
+	}
 	if changed || a.deleted {
 		a.deleted, p.steps = false, steps
 		l.setAccount(id, a, p)
@@ -276,7 +288,12 @@ func (l *Ledger) edit(id uint32, next stage) {
 func (l *Ledger) PutSlot(number uint32, s Spec) {
 	s.Slot, s.Home = 0, ""
 	steps, changed := timeline{{stage: l.stageOf(s)}}, true
-	if int(number) < len(l.book.slots) && l.book.slots[number] != nil {
+	switch {
+	case int(number) >= len(l.book.slots) || l.book.slots[number] == nil:
+		l.newSlots[number] = true
+	case l.newSlots[number]:
+		steps[0].births = l.book.slots[number][0].births
+	default:
 		steps, changed = l.extend(l.book.slots[number], l.stageOf(s), s.Burst > 0, s.Period)
 	}
 	if setPercents(l.book.slotNotify, number, s.Notify) || changed {
@@ -286,10 +303,15 @@ func (l *Ledger) PutSlot(number uint32, s Spec) {
 }
 
 // extend announces a step, unless it would change nothing. A timeline grows only here, so this is where it is pruned.
+// Terms that an entry sets and then replaces are never in force, so they get no step: a window's reserve would count them.
 func (l *Ledger) extend(tl timeline, next stage, bucket bool, p Period) (_ timeline, changed bool) {
 	last := tl.last()
 	if next.terms == last.terms && next.slot == last.slot && next.home == last.home {
 		return tl, false
+	}
+	if last.unsealed == l.index && len(tl) > 1 {
+		tl, _ = l.extend(tl[:len(tl)-1], next, bucket, p)
+		return tl, true
 	}
 	next.from, next.births = l.announce(last.from), false
 	if next.limit < last.limit || next.slot != last.slot {
