@@ -12,7 +12,6 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/bank/book"
-	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // A desk runs one gate in each region, and a log that commits at once. Account 1 is a month, unless a test says otherwise.
@@ -435,9 +434,6 @@ func TestAWindowIsReachedAfterALineIsLostThoughSharesOfLaterOnesAreBeingLent(t *
 }
 
 func TestASlowBucketThatTwoRegionsHaveEmptiedIsReached(t *testing.T) {
-	if knownbug.Shows(t, "empty-bucket-says-retry", "is still told to try again") {
-		return
-	}
 	_, a, b := newDesk(t, book.Spec{Period: 86400, Limit: 1000, Burst: 100})
 	a.spend(50)
 	if paid, last := b.spend(math.MaxInt); last.Outcome != Reached {

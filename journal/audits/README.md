@@ -38,5 +38,6 @@ Each checks the promises against a record of real processes, or tries to break t
 | [format-10-first-fixes](format-10-first-fixes.md) | Outside tests of the first fixes of format 10, the tests that those changed, and leads |
 | [promises-of-format-10](promises-of-format-10.md) | Held, broken or not checked, for each promise of 0.2.0 |
 | [excuses](excuses.md) | What each checker excuses, and which of those excuses were narrowed |
+| [record-with-banks](record-with-banks.md) | Held, broken or not checked, for each promise, with faults aimed at banks |
 | [judges-0.4](judges-0.4.md) | A second reading of the judges and tests that changed with format 11, held restores and the proxies' new design |
 | [judges-with-banks](judges-with-banks.md) | The same for those that changed when banks replaced holders, and the stories that lost their tests |

@@ -96,7 +96,7 @@ Most pages on quota are about its second design, whose code is last at e73d2632.
 - [S20, S21 and S28: other signs in a header's name, and two faults of the TypeScript client](s20-header-signs.md)
 - [S22 to S26: more commands that did not do what they said](s22-commands.md)
 - [A thief's bank can make units for other regions](thief-makes-units.md)
-- [An empty bucket says `share_empty`, however slowly it refills](empty-bucket-says-retry.md)
+- [An empty bucket said `share_empty`, however slowly it refilled](empty-bucket-says-retry.md)
 - [S29: two fixes let the thief of a gate's key do more](s29-thief-holds-up-bills.md)
 - [S3 and S4: a stranger stopped a gate through its reverse proxy, and one key filled its memory](s3-s4-reverse-proxy.md)
 - [S6: a revoked admin token kept what it had open](s6-revoked-admin-token.md)

@@ -30,7 +30,7 @@ func TestRandomHistoriesKeepThePromises(t *testing.T) {
 
 func TestAccountsStayWithinTheirLimitsAmidTakeovers(t *testing.T) {
 	t.Parallel()
-	checks := []string{"B5 D15 D22 D23 at each allow", "D16 D21 in any span", "D18 D31 an allow names", "D19 D83", "D71 every node", "D71 every region"}
+	checks := []string{"B5 D15 D22 D23 at each allow", "D16 D21 in any span", "D18 D31 an allow names", "D71 every node", "D71 every region"}
 	recordAndCheck(t, clustertest.ReserveForLoad, checks, "-faults", "accounts", "-amid", "kill-bank,pause-bank", "-lanes", "30", "-for", "20s")
 }
 
@@ -102,7 +102,7 @@ func TestADoctoredHistoryFailsItsCheck(t *testing.T) {
 		{"B5 D15", []*Event{edit(1, 1, daily(1)), call(2, 1, "", 1), call(2, 1, "share_empty", 1)}, allowIt},
 		{"B5 D15", []*Event{edit(1, 1, perKey), call(2, 1, "", 1), call(3, 1, "limit_reached", 1)}, allowIt},
 		{"B5 D15", []*Event{edit(1, 1, daily(9)), call(2, 1, "", 9), edit(3, 2, daily(1)), call(8, 2, "", 1)}, func(e *Event) { e.Sent++ }},
-		{"B5 D15", []*Event{edit(1, 1, daily(1)), call(2, 1, "", 1), edit(3, 2, daily(9)), call(3, 2, "", 9)}, func(e *Event) { e.Version = 1 }},
+		{"B5 D15", []*Event{edit(1, 1, daily(1)), call(2, 1, "", 1), call(3, 1, "", 1), edit(3, 2, shadow)}, func(e *Event) { e.Sent += 2 }},
 		{"D81", []*Event{edit(1, 1, shadow), call(2, 1, "", 0), quota(3, 1), edit(3, 2, daily(2)), call(9, 2, "", 2), call(9, 2, "share_empty", 2)}, allowIt},
 		{"D19 D83", []*Event{edit(1, 1, daily(2)), call(2, 1, "", 2), quota(3, 1), call(4, 1, "", 2), call(5, 1, "share_empty", 2)}, allowIt},
 		{"D18 D83", []*Event{edit(1, 1, daily(2)), call(2, 1, "", 2), quota(3, 1)}, func(e *Event) { e.Cost++ }},

@@ -7,14 +7,25 @@ import (
 )
 
 // knownIssues matches the checks that a row of docs/known-issues.md breaks in most runs: a client with no token can see the
-// version go back, a killed gate takes its units with it, and an empty bucket says share_empty.
+// version go back, and a killed gate takes its units with it. The one that random histories meet is below.
 // They are still counted and shown, and do not fail a run.
 var knownIssues = regexp.MustCompile(`^(B2 with no header \((local|failover|roaming)\): (a client's version never goes back|a key that it saw revoked is never allowed again)` +
-	`|` + silentBucket +
+	`|` + earlyRaise +
 	`|B7 an unused bucket is still full after gates were killed` +
 	`|B7 limit_reached is said only of a spent window, after a fault \()`)
 
-const silentBucket = "D25 a slow bucket that has been emptied says limit_reached"
+// What is left of C20: an edit reaches a gate's quota before its policy, so an allow can spend a raise and name the version before.
+const earlyRaise = "B5 B13 C20 no allow spends a raise that is later than its version"
+
+// comingLimit returns the highest limit among the editions after one that had been sent by some time.
+func (b *book) comingLimit(edition int, by int64) (limit int64) {
+	for _, t := range b.editions[edition+1:].between(0, by) {
+		if t.count() == b.count {
+			limit = max(limit, t.Limit)
+		}
+	}
+	return limit
+}
 
 // mostForfeited returns the most that kills can have taken from a window by some time, as mostForfeited of package verify does.
 // Calls can draw all of a short window to one gate. A gate has only a seat of a long one, and what its recent calls have

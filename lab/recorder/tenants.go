@@ -86,7 +86,7 @@ func (c *checker) judgeBuckets(byKey map[string][]*Event) {
 		}
 		if calls := byKey[b.name()+":k"]; len(calls) > 0 && b.period >= 60*b.rate {
 			last := where(calls, func(e *Event) bool { return e.Sent > calls[len(calls)-1].Sent-10*second })
-			c.test(silentBucket, slices.ContainsFunc(last, func(e *Event) bool { return e.Reason == "limit_reached" }), 0, "", last[len(last)-1])
+			c.test("D25 a slow bucket that has been emptied says limit_reached", slices.ContainsFunc(last, func(e *Event) bool { return e.Reason == "limit_reached" }), 0, "", last[len(last)-1])
 		}
 		// The burst less a second's refill is the most that is promised at once.
 		if strings.HasPrefix(b.use, "idle") && len(byKey[b.name()+":k"]) > 0 && *profile != "upgrade" {
