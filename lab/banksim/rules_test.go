@@ -44,7 +44,7 @@ var rules = []struct {
 	{"2 a call at an edge pays both windows", "overspent", []patch{{"purse.go", "item.lots, item.has = [2]*lot{&c.latest, &c.earlier}, min(c.latest.left, c.earlier.left)",
 		"if item.lots[0] = &c.latest; t < start {\nitem.lots[0] = &c.earlier\n}\nitem.has = item.lots[0].left"}}},
 
-	{"3 units are credited only where there is room", "overspent", []patch{{"bucket.go", "max(l.left, min(l.left+units, room-takenSince))", "l.left + units"}}},
+	{"3 units are credited only where there is room", "overspent", []patch{{"bucket.go", "max(l.left, min(l.left+units, room-takenSince))", "l.left + max(units, 0)"}}},
 	{"3 a spill drains", "overspent", []patch{{"bucket.go", "s.units+over-r.Whole.Flow*float64(passed)", "s.units+over"}}},
 	{"3 units leave with the room that is lent", "overspent", []patch{{"trade.go", "p.left = min(p.left-g.units, room)", "_ = room"}}},
 	{"3 a bucket's room allows for the clocks", "overspent", []patch{{"book/regime.go", "return Share{flow, burst - margin}", "return Share{flow, burst}"}}},
