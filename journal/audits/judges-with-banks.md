@@ -19,7 +19,7 @@ The `B` and `D` rows are those of [the promises](promises-of-format-10.md).
 
 | Where | The change | Now | The product |
 |---|---|---|---|
-| `lab/sim` | An edit could wait for its sealed time: 30 s after a loss of power, and 2 s more after a restart. | The plots still look past it. `lowerings_test.go` does not. | **Fails** D22 and D23 |
+| `lab/sim` | An edit could wait for its sealed time: 30 s after a loss of power, and 2 s more after a restart. | Put back | Failed D22 and D23, and [is fixed](../decisions/banks-in-trouble.md#a-seal-that-is-far-ahead) |
 | `lab/sim` | A gate with a wrong clock was not held to a lowering's 5 s. | Put back | Passes |
 | `lab/sim` | In `long-window`, any ended line excused any loss. | It excuses what the log says the line had, and 2% for its last report. That 2% is new: two seeds of 100 needed it. | Passes |
 | `lab/banksim` | The table of steady traffic went with holders, and nothing held its bars. | `TestSteadyTrafficMeetsItsBars` has them, but for skewed traffic. | **Fails** 8 cells of 48. Traffic that moves gets 86 to 94%, against 92 to 98%. |
@@ -33,7 +33,7 @@ The `B` and `D` rows are those of [the promises](promises-of-format-10.md).
 | `internal/keeper` | A stolen gate key can make other regions overspend, and its own has no bound (D67). | The first had an expected failure already. The second has no test. | **Fails** |
 | `internal/gate` | A hung holder cost only limited calls. A hung bank makes its gate stale. | Not put back: the feed takes the node's lock. | It fails closed, so B4 holds. |
 
-The late seal is wider than its first report said. Until the seal, a limit has the lower of both terms. Then the *old* terms come back until the sealed time, however long ago the lowering was saved.
+The late seal was wider than its first report said. Until the seal, a limit had the lower of both terms. Then the *old* terms came back until the sealed time, however long ago the lowering was saved.
 In seed 78 of `quota`, a limit went from 200 to 7 at 2.7 s and allowed 8 at 16.7 s. Before the audit excused that, it failed 2 seeds of 100, and none of the 20 that `make test` plays.
 
 ## The customer's promises
@@ -42,7 +42,7 @@ No `B` row's words changed, and no run here exceeded a limit that had not been l
 
 | Row | What is weaker |
 |---|---|
-| B5, the bound | A late seal, and a stolen gate key, let a window pass the limit that its allows name. |
+| B5, the bound | A stolen gate key lets a window pass the limit that its allows name. |
 | B5, under-admission, and B9 | With no cut, more good calls are refused on small windows, on traffic that moves, and on slow buckets. |
 | B14 | `spendable` keeps its bars, and [the product misses them](../measurements/faults-with-banks.md#what-a-tenant-can-still-spend) after a power cut and after every gate is killed. A small limit also loses the whole of a window that begins during a total power cut. |
 
@@ -75,7 +75,7 @@ Of 2,602 tests, 909 are gone, nearly all with holders, brokers and the counters 
 | Story | The product |
 |---|---|
 | A node starts and stops though its disk hangs, and keeps a file that it cannot read. | Failed, and is fixed |
-| A thirteenth region takes a retired one's place (D116). | **Fails.** A fixed bug has come back. |
+| A thirteenth region takes a retired one's place (D116). | A fixed bug had come back, and is fixed again |
 | `RateLimit` leaves out what was forfeited (D31). | **Fails** after a reopening |
 | A damaged file of keys' uses is not believed. | Passes |
 | A long window that begins while every node is dead can be spent. | **Fails.** It is dealt to the dead lines, so 0 calls of 100 passed. |

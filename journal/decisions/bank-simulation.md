@@ -59,15 +59,19 @@ Some of these showed in only one seed of several thousand, and each new range ha
 
 ## Whether it can fail
 
-`rules_test.go` takes out 47 clauses, one at a time. Most are caught within 96 seeds, and a few only by a story of their own, such as that a late top-up or refund is credited only where there is room.
-Its last run was cut short after 39, and caught 38 of those. The other is that a window is said to be spent only once the backups know. We guess that unconfirmed sales now cover most of its cases.
-The 40th, that a keeper's copy goes on only from the heir's flush, had not been caught when the run ended. Both need stories.
-With every amount from package tuning replaced at random, even by ones that are negative or not numbers, none of 1,000 seeds overspent. That was before sales were confirmed, and has not been played since.
+`rules_test.go` takes out 57 clauses, one at a time. Most are caught within 96 seeds, and a few only by a story of their own, such as that a late top-up or refund is credited only where there is room.
+Its last run caught all 57. The clause that a window is said to be spent only once the backups know has a story, and so has that a keeper's copy goes on only from the heir's flush. Two about repeated refunds rest on one seed of 768.
+One bug first looked uncaught, because it made an earlier story panic, which ended the run before its own.
+With every amount from package tuning replaced at random, even by ones that are negative or not numbers, none of 1,000 seeds overspent.
 
 We expected a draw beyond the reserve to overspend. It does not, since the entry that grants it also freezes the window. It looked caught at first, by a seed that failed with the rule too, so the test now plays each such seed both ways.
 
 ## Still wrong
 
+- Of seeds 1 to 6,500, played once lowerings held from when they are due, two fail. Neither overspends.
+  - In 6480, an operator replaces 4 units of a region that is up, which then draws 9,848. Until it has deposited those 4, other banks leave all that it has out of what is left, and a gate then goes on saying `limit_reached`.
+  - In 5611, with clocks ahead, a bank finds that its gates have 102 of a region's 99. We guess that a gift dated after a deal has ended a loan early, so that the bank counts too little.
+- In seed 591 of `lab/sim`'s plot `boots`, a limit that is raised after a power cut pays 319 of 400 calls, where 80% is the bar. It did so before that change too.
 - Seeds 50,001 to 53,000, which were played after the last fix, all pass. Of an earlier 12,000, ten failed, and each led to a fix of the banks or the judge.
   The fixes change how seeds play, so we could not check that they are what cured those seeds. One loss of three units of a minute, where two are allowed for rounding, was never traced.
 - After a clean stop, a gate waits 15 s for the node that has the bank's file. Then it begins a new line, and subjects are shut out as after a crash.
