@@ -1,6 +1,6 @@
 # A record of banks
 
-**No change was lost. One overspend was found and fixed, and so were two wrong reasons. Five smaller wrong answers are [open](#open).** Whoever made this record had written none of the product.
+**No change was lost. Two overspends were found, of which one is fixed, and so are two wrong reasons. The other, and five smaller wrong answers, are [open](#open).** Whoever made this record had written none of the product.
 
 These are 17 runs on real processes, with 4,863,502 calls and 494 faults. Each ran for two to three minutes at about 1,500 to 3,000 calls a second, so none says anything of the full rate. Three or four ran at once on twelve shared cores.
 
@@ -33,7 +33,7 @@ Counts are of all runs, so they include the builds before each fix.
 | B5, D22, D23: a lowering holds from 5 s | **Broken once,** before 6fe695eb. Held in one run since, which may not have met the case. | 438,040 |
 | D21: a lowering holds for windows that begin 2 s later | Held, but twice for limits by the second, whose windows began 2.04 and 2.11 s later. Those are now given 3 s. | In the row of D15 |
 | D16, D21: buckets | Held | 93,661 |
-| D81: what a shadow has charged stays spent | Held | 517 |
+| D81: what a shadow has charged stays spent; the window stays within the enforced limit | Held; **broken once,** [below](#open) | 517; in the row of D15 |
 | D100, D103: subjects' bounds | Held | 48,763, and in the row of D15 |
 | D101, D104, D105: subjects are exact, and a takeover costs each a quarter at most | Held, but for 2 and 3 [below](#open) | 48,195 |
 | D18, D25, D26, D28: `limit_reached` is not early, with no crash | **Broken twice:** 1 and 4 below | 4,550 windows, and 22,746 answers |
@@ -65,9 +65,11 @@ We first took the loan's time for the whole of the second cause. A sweep of 40 c
 
 ## Open
 
-None has a test but the recorder, and none lets a limit be passed.
+**An edit that enforces a shadow and lowers it goes by the shadow's limit for 2 s.** A shadow of 900, with 333 allowed, was put as an enforced 4, and 102 more calls passed. The book does not know what is a shadow, and takes that for any lowering. It showed in a run of `TestRandomHistoriesKeepThePromises`, beside the 17.
 
-1. **`limit_reached` came with 4 or 5 of 439 units unspent, after a rolling restart.** The tenant was made while a gate was stopping. Our guess is that the gate had given back its units before it heard of an account in which its seat had a part, as in [C28](../bugs/c28-added-after-a-stop.md).
+None of these has a test but the recorder. The rest let no limit be passed.
+
+1. **`limit_reached` came with 4 or 5 of 439 units unspent, after a rolling restart.** The tenant was made while a gate was stopping, and `quota` showed 5 as forfeited 8 s later. Our guess is that the gate had given back its units before it heard of an account in which its seat had a part, as in [C28](../bugs/c28-added-after-a-stop.md).
 2. **A subject is told `limit_reached`, and is then allowed one call.** In both cases that we read, another of its calls had just got 503 and been refunded. [The design accepts that](../decisions/banks-in-trouble.md#a-hop-that-is-given-up).
 3. **After a takeover, a subject that has spent all but its slack gets `share_empty` until its window ends.** That was at 112 of 113 a day. The bank does so on purpose, since the slack may not have been spent, but a retry cannot help.
 4. **`limit_reached` came at 2,499 of 2,500, with no fault.** The window had just opened while shares were being lent, and such loans are rounded down. The simulation excuses that, and the recorder does not, so its test of random histories can meet it.
@@ -83,4 +85,5 @@ A new cluster also logs the error "a majority of disks is lost" for a moment, as
 | D21, for limits by the second | They have 3 s, and had 2. The new design allows that. |
 | A shadow's call near a restart may count twice | That excuse is gone. |
 | D105: after a takeover a subject gets only `limit_reached` | This new check broke 82 times. It was stricter than the manual, and now allows `share_empty` within the slack. |
+| An enforcement that also lowers | Allows within the shadow's limit, in the next 5 s, are now a check of their own, which is counted as a known issue. They had failed the check of D15. |
 | Affinity | The clients no longer use it. |

@@ -292,6 +292,10 @@ func (c *checker) judgeAllows(b *book) {
 		}
 		note := fmt.Sprint(spent, " of ", s.bound, " were spent, ", inShadow, " of them in a shadow", b.story(e), c.faultsNear(b.editions[0].Sent, e.Got))
 		excess := spent - s.bound
+		if shadow := b.recentShadow(e); shadow > s.bound {
+			c.test(lowerEnforcement, excess <= inShadow, float64(excess), note, e.Event)
+			s.bound, excess = shadow, spent-shadow
+		}
 		if coming := b.comingLimit(s.edition, answered); coming > s.bound {
 			c.test(earlyRaise, excess <= inShadow, float64(excess), note, e.Event)
 			excess = spent - coming

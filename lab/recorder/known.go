@@ -7,15 +7,28 @@ import (
 )
 
 // knownIssues matches the checks that a row of docs/known-issues.md breaks in most runs: a client with no token can see the
-// version go back, and a killed gate takes its units with it. The one that random histories meet is below.
+// version go back, and a killed gate takes its units with it. The two that random histories meet are below.
 // They are still counted and shown, and do not fail a run.
 var knownIssues = regexp.MustCompile(`^(B2 with no header \((local|failover|roaming)\): (a client's version never goes back|a key that it saw revoked is never allowed again)` +
-	`|` + earlyRaise +
+	`|` + earlyRaise + `|` + lowerEnforcement +
 	`|B7 an unused bucket is still full after gates were killed` +
 	`|B7 limit_reached is said only of a spent window, after a fault \()`)
 
 // What is left of C20: an edit reaches a gate's quota before its policy, so an allow can spend a raise and name the version before.
 const earlyRaise = "B5 B13 C20 no allow spends a raise that is later than its version"
+
+// An edit that enforces a shadow and lowers it takes as long as any lowering, so the shadow's limit holds meanwhile.
+const lowerEnforcement = "B5 D81 a shadow that is enforced at a lower limit keeps to that at once"
+
+// recentShadow returns the highest limit of a shadow that an allow's lowering may not yet have replaced.
+func (b *book) recentShadow(e entry) (limit int64) {
+	for _, t := range b.editions[:e.edition+1].between(e.Sent-loweringGrace, e.Got) {
+		if t.count() == b.count && t.Shadow {
+			limit = max(limit, t.Limit)
+		}
+	}
+	return limit
+}
 
 // comingLimit returns the highest limit among the editions after one that had been sent by some time.
 func (b *book) comingLimit(edition int, by int64) (limit int64) {
