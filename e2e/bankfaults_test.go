@@ -242,7 +242,8 @@ func (s spending) judgeDay(who *spender, edit uint64, may loss) {
 	slices.SortFunc(who.answers, func(a, b answer) int { return a.came.Compare(b.came) })
 	for _, a := range who.answers {
 		edited := a.version >= edit && who.limit != who.first
-		switch since, isReached := reached[edited]; {
+		mayBeRaised := a.verdict == allow && who.limit > who.first && a.came.After(s.editSent)
+		switch since, isReached := reached[edited || mayBeRaised]; {
 		case a.verdict == allow && isReached && a.sent.After(since):
 			s.Errorf("the %s limit was said to be reached, and %v later it allowed a call at version %d; the edit is %d", who.name, a.sent.Sub(since), a.version, edit)
 			return
