@@ -3,7 +3,7 @@
 **The verifier, `spendable` and the scenarios' bars changed by no more than was allowed. The simulations and other tests changed by more, in 13 places.**
 Each of those is now as strict as it was, or has an expected failure that is, unless its row says otherwise. **Behaviour under three of the customer's promises has weakened:** B5, B9 and B14.
 
-This is a reading of e73d2632..89ee7260, by one who wrote none of it. *Allowed* means by the list of what may change with banks:
+This is a reading of e73d2632..e73775bd, by one who wrote none of it. *Allowed* means by the list of what may change with banks:
 
 1. An edit holds from its sealed time, about 3 s later, and a large plan's lowering from its stated time (D20 to D23).
 2. A fault costs less, but for the blink of a takeover (D26 to D28, D105).
@@ -28,7 +28,7 @@ The `B` and `D` rows are those of [the promises](promises-of-format-10.md).
 | `lab/saved` | If keepers stopped before gates, the windows had to come across, and now had to be closed. | An expected failure, for format 10 | **Fails**, but `migrate` refuses first |
 | `lab/saved` | After all regions had spent a bucket, one gate went on alone. | An expected failure without that turn | **Fails**: 1 call of 5 passed |
 | `lab/saved` | Every cluster that was made from a backup got 30 s more. | Restores do not. Migrated backups have an expected failure. | Restores pass, and migrations **fail** |
-| `internal/gate` | A call that hopped for a shadow could be paid for twice. | Put back, with five kinds of delay | Passes |
+| `internal/gate` | A call that hopped for a shadow could be paid for twice. | Put back, with five kinds of delay | Passed those. It paid twice if the bank died with the hop, and is fixed. |
 | `e2e` | After a rollback, a new limit's first call could get `share_empty`. | Put back | Passed twice. It had failed on starved cores. |
 | `internal/keeper` | A stolen gate key can make other regions overspend, and its own has no bound (D67). | The first had an expected failure already. The second has no test. | **Fails** |
 | `internal/gate` | A hung holder cost only limited calls. A hung bank makes its gate stale. | Not put back: the feed takes the node's lock. | It fails closed, so B4 holds. |
@@ -53,8 +53,10 @@ No `B` row's words changed, and no run here exceeded a limit that had not been l
 | `lab/verify` | `stale` from a gate that lately had a lease may stay charged at any gate, with no fault too. `quota_unavailable` may during a fault. | Allowed (6) |
 | `lab/verify` | A gate whose own disk is wiped counts as down. | As strict: that fault is new. |
 | `lab/spendable`, `lab/scenarios`, `lab/report` | Affinity, `plans-affinity` and the bar `busiest_holder` went. `owners` is `large-region`, with the same bars. `ten-million` is no longer routed. | Allowed (5, 7). No other bar, fault or traffic changed. |
-| `lab/plant` | The bugs of holders became bugs of banks. `sold` and `subjects` strike harder, and `skip-the-seal` has a new scenario. | As strict: 48 before and after. Its authors ran 32. |
-| `lab/recorder` | Histories need not count what a shadow allowed. | Allowed (3). Nobody has shown that this explains the three windows that failed. |
+| `lab/plant` | The bugs of holders became bugs of banks. `sold` and `subjects` strike harder, and `skip-the-seal` has a new scenario. | As strict: 48 before and after. We did not run them. |
+| `lab/recorder` | Histories need not count what a shadow allowed. | Allowed (3). What a shadow has charged must still stay spent. |
+| `lab/recorder` | Limits by the second have 3 s for a lowering, and not 2. A shadow that is enforced and lowered at once keeps its own limit for up to 5 s. | Allowed (1, 3). The second is listed as a known issue too. |
+| `lab/recorder` | After a takeover, even one that only a busy machine caused, `limit_reached` may be early by what a bank can forfeit. | Allowed (2). A tenant's windows of under a day then have no bound at all. |
 | `lab/banksim` | A span with an edit has 50 ms more refill. A bucket is full until its first paid call. | Within D16 |
 | `lab/banksim` | After a reopening, `limit_reached` and earlier epochs' spending are not judged. A stop may end with a file if the log was slow. | Within D25, D156 and D26. The reopenings are new, and units are still counted. |
 | `lab/banksim` | Hand-overs and unanswered hops may lose nothing. | Stricter |
@@ -64,7 +66,7 @@ No `B` row's words changed, and no run here exceeded a limit that had not been l
 | `lab/saved`, `migrate` | A shadow of format 9 can be enforced. Rows need not be as many. | Allowed (3, 7). Backups and `e2e` are stricter. |
 | `e2e` | A killed gate loses at most a tenth, and not exactly that. A front outlives every gate. Affinity's tests went. | Allowed (2, 5). Old configs with affinity are still run. |
 | `e2e` | A thief's month is spent by calls, and `--from-zero` shows 20 spent of 40. | As strict: exactly 20 more must pass. |
-| `e2e` | Once a raise is sent, allows that name the old version may pass the old limit, up to the new one. | As strict as the verifier, and the test is new. It looks past the last bug below. |
+| `e2e` | Once a raise is sent, allows that name the old version may pass the old limit, up to the new one, and may follow `limit_reached`. | As strict as the verifier, and D25 excepts a raise. The test is new, and looks past the last bug below. |
 | `internal/keeper`, `cmd/tollgate` | A home has 84 of 100, and not 85. Tests of clusters that are too old went. Oversized updates have 72 plans, and not 36. | Allowed (4, 7), and as strict |
 | `internal/gate` | Exact times became ranges of a few steps. The test of the hot path no longer holds the lock of places, or queues spans. | As strict for answers, and a little less for locks |
 
