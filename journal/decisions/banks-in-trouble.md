@@ -76,6 +76,13 @@ Units that were on a link as a tenure ended were lost, and `limit_reached` then 
 
 A pool was cut to its room at every deal, so three regions that were each undealt for a few seconds left nothing of 87 units. Now the excess is kept aside, and drains at the whole bucket's rate, which is the fastest that others can fill that room. Gates' parts are still cut, but hold at most 4 s of refill.
 
+## A slow bucket that is empty everywhere
+
+A gate knew only its own calls, so 1,000 a day with a burst of 100 said `share_empty` and "retry in a second", when the next call was 86 s away. Now a region that is asked by a refusing one says the most that it can have, with what it has lately given (`levels.go`). The sum and the refill since are never less than the bucket holds.
+
+Of refusals in five regions at once, 99 to 100% say `limit_reached` if a call takes a minute or more, 20% at six a minute, and none at 60. Regions pass fractions of a call around, and each gift counts twice for a while.
+Totals of all that each line has given and received would be exact, but backups would have to keep them. We did not try that.
+
 ## A bank's death
 
 These are the calls that failed beyond those of a run with no fault, on `real` with ten gates (`go run ./lab/banksim -gates 10 -every 97 failover`). The aim is 20,000.
