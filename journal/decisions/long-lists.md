@@ -21,6 +21,21 @@ The lab's five regions held 100,000 tenants, 300,000 rules and 2M keys that had 
 
 **What is left of `apply`** is the command's own 11 to 13 CPU-seconds, of which the keeper adds under one. A tenant's file takes about 110 µs to read, half of it in the YAML library. That work uses every core.
 
+## `apply` again
+
+The same 100,000 files were applied by each build in turn, three times, with one rule changed. The ten nodes had eight cores of a virtual EPYC, and the command ran on those. Each row has the changes above it.
+
+| | Seconds, on eight cores | Its CPU-seconds | Seconds, on three cores |
+|---|---|---|---|
+| Before | 2.8, 3.1, 2.7 | 13.1 to 15.1 | 5.7, 5.6, 6.3 |
+| Only the files that differ from the cluster are validated | 2.4, 2.5, 2.7 | 11.6 to 12.9 | |
+| A file that is plain UTF-8 is not copied through 16 KiB of buffers | 2.4, 2.4, 2.4 | 11.0 to 11.4 | |
+| `Diff` merges sorted lists, and makes a change only for what differs | 2.2, 2.2, 2.5 | 10.1 to 11.4 | 4.0, 4.3, 4.4 |
+
+So **the bar of 3 s is met on eight cores, and missed on three.** While the machine was far busier, the third row took 3.1 to 3.5 s on eight.
+Decoding YAML took 5.9 CPU-seconds in a profile of that row, in about equal parts for the library's lexer, its parser and its filling of structs. Reading the files took 0.9.
+A reader of our own for the usual forms would save most of that. It was not built, since two readers that disagreed could change what a rule says.
+
 ## Other options
 
 - **Put the version in the page token.** Every client would gain, but the API promises that a page covers all that was saved before its request. So a client must ask.

@@ -11,6 +11,7 @@ These pages only record runs. [Performance](../../docs/performance.md) has the l
 | [spendable](spendable.md) | Measuring what a merchant can still spend, and what that was before long windows were rebuilt |
 | [faults](faults.md) | Real processes, harmed under load |
 | [faults-with-banks](faults-with-banks.md) | Every scenario of faults and quota on banks, on a starved machine, and the defects that they found |
+| [subjects-on-banks](subjects-on-banks.md) | Limits for each key, user and address: pauses, cost, and the cliff past a bank's capacity |
 | [separate-machines](separate-machines.md) | Power, disks, packets and clocks on machines of their own |
 | [scale](scale.md) | Full size on separate machines: 2M a second over HTTP, 100 gates, half an hour |
 | [ten-million](ten-million.md) | 10M a second on 100 gates, and the collapse that the first attempt found |
