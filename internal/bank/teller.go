@@ -23,12 +23,13 @@ type teller struct {
 	stocked    bool
 	isQuiet    bool // the bank is about to hand over (quiet.go)
 
-	lastHop uint64
-	lost    uint64         // hops that have been given up
-	sent    queue[*Charge] // by id; nil for those that have been answered
-	awaited int            // how many of those are not nil
-	unsent  []*Charge      // that wait for a session, or for room
-	done    []*Charge      // whose Done is yet to be called
+	lastHop  uint64
+	lastRead uint64         // the bank has read the hops up to this one, since a receipt has come for it
+	lost     uint64         // hops that have been given up
+	sent     queue[*Charge] // by id; nil for those that have been answered
+	awaited  int            // how many of those are not nil
+	unsent   []*Charge      // that wait for a session, or for room
+	done     []*Charge      // whose Done is yet to be called
 	// confirmation has the last through that was sent, and the hops that have been given up since.
 	confirmation confirmation
 	gateTransit
@@ -82,7 +83,7 @@ func (t *teller) endSession(linked bool) (unanswered []*Charge) {
 		}
 	}
 	t.out.reset()
-	t.awaited, t.confirmation.through = 0, 0
+	t.lastRead, t.awaited, t.confirmation.through = t.lastHop, 0, 0
 	t.number++
 	t.spokeAt, t.session = 0, unlinked
 	if linked {
@@ -243,14 +244,12 @@ func (t *teller) send(ch *Charge, now Instant, atOnce bool) {
 // chargeAgain tries the purse again for a charge that lacked units. now may have been read before the call came.
 func (t *teller) chargeAgain(ch *Charge, now Instant) { t.charge(ch, max(now.Wall, ch.At)) }
 
-// hasRoom reports whether another hop may be sent. All the gates together keep the bank only some milliseconds behind, however many
-// calls they have. If hops queued for longer it would answer only those that had been given up, and be late with leases too.
+// hasRoom reports whether another hop may be sent. If hops queued at the bank without bound, it would answer only those that had been
+// given up, and be late with leases too. One that has been given up still counts, since it is still in the lane.
+// Some of those never get a receipt, so a gate that awaits none may send one.
 func (t *teller) hasRoom() bool {
-	const inRegion, atGate = 16384, 1024
-	if t.awaited < atGate || len(t.spans) == 0 {
-		return t.awaited < inRegion
-	}
-	return t.awaited < inRegion/max(t.spans[len(t.spans)-1].seats, 1)
+	const mostUnread = 1024
+	return t.lastHop-t.lastRead < mostUnread || t.awaited == 0
 }
 
 // sendUnsent sends the hops that have waited for room. The newest go first, since they have time to be answered.
@@ -492,6 +491,7 @@ func (t *teller) takeTopUp(u *topUp, now book.Time) {
 }
 
 func (t *teller) takeReceipt(r *receipt, now book.Time) {
+	t.lastRead = max(t.lastRead, min(r.id, t.lastHop))
 	back := t.lastHop - r.id
 	if back >= uint64(t.sent.len()) {
 		return

@@ -53,3 +53,27 @@ func TestTenCallsMakeARegionTheUsualOneWheneverTheyAreReported(t *testing.T) {
 		}
 	}
 }
+
+// A bank that is behind must not be sent more and more hops that will have been given up before it reads them.
+func TestABankThatIsBehindIsNotSentEveryHop(t *testing.T) {
+	r := story([]int{3}, window(1_000_000, time.Hour))
+	gate, hops := r.otherGate(0), 0
+	r.watch = func(_ *process, _ string, isMail bool, msg []byte) {
+		bank.Inspect(msg, isMail, func(record bank.Record) {
+			if record.Kind == "hop" {
+				hops++
+			}
+		})
+	}
+	r.bankOf(0).pause(350*time.Millisecond, true)
+	for range 3 {
+		r.burst(gate, 0, 5000)
+	}
+	if hops == 0 || hops > 1100 {
+		t.Errorf("the paused bank was sent %d hops", hops)
+	}
+	r.runFor(time.Second)
+	if paid := r.burst(gate, 0, 5000); paid != 5000 {
+		t.Errorf("%d of 5000 calls were paid once it was back", paid)
+	}
+}
