@@ -237,7 +237,7 @@ func (n *Node) hop(charges []*Charge, now Instant) {
 	n.withPurse(func() {
 		n.stats.Hops += uint64(len(charges))
 		for _, ch := range charges {
-			ch.ends = now.Awake + HopTimeout
+			ch.ends, ch.isPrepaid = now.Awake+HopTimeout, false // it may have been an earlier call's, and not have been given to Charge since
 			n.teller.send(ch, now, false)
 		}
 	})

@@ -77,3 +77,18 @@ func TestABankThatIsBehindIsNotSentEveryHop(t *testing.T) {
 		t.Errorf("%d of 5000 calls were paid once it was back", paid)
 	}
 }
+
+// Envoy's descriptors hop with no try of the purse, in a charge that an earlier call has used.
+func TestAChargeThatWasAShadowsIsCountedAfresh(t *testing.T) {
+	r := story([]int{2}, window(100, time.Hour))
+	gate, c := r.otherGate(0), &bank.Charge{Done: func() {}}
+	hop := func(shadow bool, cost int64) bank.Outcome {
+		c.Items = []bank.Item{{Account: r.accounts[0][0], Shadow: shadow, Cost: cost, Limit: 100}}
+		gate.node.Hop([]*bank.Charge{c}, gate.instant())
+		r.runFor(bank.HopTimeout)
+		return c.Outcome
+	}
+	if first, second := hop(true, 60), hop(false, 60); first != bank.Paid || second == bank.Paid {
+		t.Errorf("two calls of 60 under a limit of 100 had the outcomes %v and %v", first, second)
+	}
+}
