@@ -112,12 +112,12 @@ func (d *Driver) Run(ctx context.Context, ticked func()) {
 		case <-ctx.Done():
 			return
 		}
-		now := d.clock.Now()
-		awake.Read(now.Mono, longestTick)
-		d.awake.Store(new(awake))
-		next := d.Node.Tick(d.At(now))
-		for next == 0 {
-			next = d.Node.Tick(d.Now())
+		var next time.Duration
+		for next == 0 { // each slice reads the time awake, which would otherwise stand still and never end the beat
+			now := d.clock.Now()
+			awake.Read(now.Mono, longestTick)
+			d.awake.Store(new(awake))
+			next = d.Node.Tick(d.At(now))
 		}
 		timer.Reset(min(next, longestTick))
 		ticked()
