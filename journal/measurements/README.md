@@ -4,6 +4,7 @@ These pages only record runs. [Performance](../../docs/performance.md) has the l
 
 | Page | |
 |---|---|
+| [banks-at-the-full-rate](banks-at-the-full-rate.md) | Banks in turn with 526698ad on `plans`, `real` and eight gates, and where their time goes |
 | [where-the-time-goes](where-the-time-goes.md) | 526698ad beside the hardware's limit, by phase, call and core, and where it stops |
 | [one-size-further](one-size-further.md) | A gate's memory as it starts and through edits, and how nodes grow with the data |
 | [where-the-cpu-went](where-the-cpu-went.md) | Why `steady` lost its gain, an exact pause for the stream, fewer loans, and huge pages that stall |
