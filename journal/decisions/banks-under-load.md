@@ -31,6 +31,16 @@ The cached tap and the skipped reviews took what a bank spends on gates' message
 - **Giving each gate one unit of a share of two** took hops on `plans` from 0.70% of calls to 0.43%, and recalls from 1,800 a second to 8,100. A recall is two more messages, so nothing was gained.
 - **Asking sooner for a slow window** gained 0.1 points. Givers took each single call for a burst, and kept their units. Mending that, and having a giver look again, took 20 a minute from 91.8% to 95.5%. The same for slow buckets lost two thirds of a burst.
 
+## Swamped banks
+
+The last row was not the end of it. [In later runs](../measurements/banks-at-the-full-rate.md) `plans` collapsed from cold once in six. At 04c86fec, with 500,000 keys and a run of 20 s, it did so three times in three, and admitted 72, 85 and 93% of the whole run. The host took cores away in the first two.
+In each, some region gave 503 to nearly every call for 3 to 5 s, mostly with no takeover. We take it that the log had stopped dealing that region, since its bank had not said that it serves. [Limits for each subject](../measurements/subjects-on-banks.md) do the same, past 100,000 to 200,000 calls a second.
+
+Two causes have been mended. Neither has an expected-failure test for what may remain, since it takes the full rate.
+
+- **A hop that was given up made room at once,** though it was still in the lane. It now counts until the bank has read it. 04c86fec already had this, so it did not cure `plans`.
+- **The time awake stood still within a beat.** It was read once a tick, and stops a little after its last reading, as in a stall. So a beat that began late never reached its 3 ms, and went on for as long as there was work, with no lease or hello. We found this by reading.
+
 ## Tuning for CPU
 
 These are from `go run ./lab/banksim -for 40s`, each change by itself, in thousands of records a second.

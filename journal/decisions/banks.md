@@ -110,6 +110,7 @@ Each row below is where the product differs from it. Only the chosen option was 
 ## What is left
 
 - `plans` has a longer tail than it had, and neither benchmark has a p99.9 under 5 ms.
+- [A bank can still be swamped](banks-under-load.md#swamped-banks), by a cold start of `plans` or by limits for each subject.
 - One lock serves all of a region's hops. That is enough for eight gates, and has not been tried on 38.
 - A row takes 728 bytes at the bank and at each backup, and stocking a new gate makes one for every month, used or not.
 - [A bank's death](banks-in-trouble.md#a-banks-death) fails over twice as many calls as it should.
