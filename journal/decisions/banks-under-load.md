@@ -41,6 +41,15 @@ Two causes have been mended. Neither has an expected-failure test for what may r
 - **A hop that was given up made room at once,** though it was still in the lane. It now counts until the bank has read it. 04c86fec already had this, so it did not cure `plans`.
 - **The time awake stood still within a beat.** It was read once a tick, and stops a little after its last reading, as in a stall. So a beat that began late never reached its 3 ms, and went on for as long as there was work, with no lease or hello. We found this by reading.
 
+Then 0192f5ba, which has neither, and 303999d1, which has both, ran in turn on `plans` with that smaller data. No promise broke.
+
+| | First try, whole run, % | 503s, thousands | Thousands a CPU-second, from 12 s | p99.9 from 12 s, ms | CPU-seconds that the host took |
+|---|---|---|---|---|---|
+| 0192f5ba | 94.4, 99.0, 98.9 | 1,396, 9, 1 | 130, 222, 246 | late, 34, 17 | 28, 2, 58 |
+| 303999d1 | 99.1, 98.5, 93.7 | 2, 25, 1,302 | 232, 226, 197 | 23, 17, 31 | 3, 38, 247 |
+
+So **a cold start can still swamp a bank,** and three runs do not show that it does so less often. The bad run of 303999d1 was over in 7 s, and the host was taking much of the machine. Next, a bank's hello should leave from a goroutine that neither waits for the node's lock nor answers calls.
+
 ## Tuning for CPU
 
 These are from `go run ./lab/banksim -for 40s`, each change by itself, in thousands of records a second.
