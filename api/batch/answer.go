@@ -20,6 +20,7 @@ type Answer struct {
 	DecisionID []byte   // for a 401, a 403 or a 429
 
 	RetryAfterMs uint32 // for share_empty: when units should have come
+	Ticket       []byte // for an allow that is to be settled
 
 	// A gate tells these of an allow only if it is configured to.
 	KeyID  []byte
@@ -34,12 +35,13 @@ type Answer struct {
 // Window is one window of one limit.
 type Window struct {
 	Name      []byte
-	Start     int64 // Unix seconds
-	Seconds   uint32
+	Start     int64  // Unix seconds
+	Seconds   uint32 // zero for a limit that has no window
 	Limit     uint64
 	Remaining uint64 // an estimate
 	// NextRefill is the seconds until a token bucket gains another call, or zero.
 	NextRefill uint32
+	Open       bool // the limit is on the calls that are open at once
 }
 
 // AppendAnswer adds a to a message.
@@ -60,6 +62,9 @@ func AppendAnswer(msg []byte, a *Answer) []byte {
 		msg = appendUint(msg, 4, w.Limit)
 		msg = appendUint(msg, 5, w.Remaining)
 		msg = appendUint(msg, 6, uint64(w.NextRefill))
+		if w.Open {
+			msg = appendUint(msg, 7, 1)
+		}
 		msg = end(msg, window)
 	}
 	msg = appendBytes(msg, 8, a.SessionToken)
@@ -69,6 +74,7 @@ func AppendAnswer(msg []byte, a *Answer) []byte {
 	msg = appendBytes(msg, 12, a.KeyID)
 	msg = appendBytes(msg, 13, a.Scopes)
 	msg = appendUint(msg, 14, uint64(a.RetryAfterMs))
+	msg = appendBytes(msg, 15, a.Ticket)
 	return end(msg, answer)
 }
 
@@ -110,6 +116,8 @@ func NextAnswer(msg []byte, a *Answer) (rest []byte, err error) {
 			a.Scopes = bytesOf(b, value, at)
 		case 14<<3 | varint:
 			a.RetryAfterMs = uint32(value)
+		case 15<<3 | delimited:
+			a.Ticket = bytesOf(b, value, at)
 		}
 	}
 	if err != nil {
@@ -138,6 +146,8 @@ func (a *Answer) readWindow(b []byte) error {
 			w.Remaining = value
 		case 6<<3 | varint:
 			w.NextRefill = uint32(value)
+		case 7<<3 | varint:
+			w.Open = value != 0
 		}
 	}
 	a.Windows = append(a.Windows, w)
@@ -159,6 +169,8 @@ const (
 	Rule             = Reason(tollgatev1.CheckReason_CHECK_REASON_RULE)
 	NoRule           = Reason(tollgatev1.CheckReason_CHECK_REASON_NO_RULE)
 	TenantSuspended  = Reason(tollgatev1.CheckReason_CHECK_REASON_TENANT_SUSPENDED)
+	TicketExpired    = Reason(tollgatev1.CheckReason_CHECK_REASON_TICKET_EXPIRED)
+	TooManyOpen      = Reason(tollgatev1.CheckReason_CHECK_REASON_TOO_MANY_OPEN)
 	LimitReached     = Reason(tollgatev1.CheckReason_CHECK_REASON_LIMIT_REACHED)
 	ShareEmpty       = Reason(tollgatev1.CheckReason_CHECK_REASON_SHARE_EMPTY)
 	Stale            = Reason(tollgatev1.CheckReason_CHECK_REASON_STALE)
@@ -199,7 +211,9 @@ func (r Reason) Status() int {
 		return http.StatusUnauthorized
 	case Rule, NoRule, TenantSuspended:
 		return http.StatusForbidden
-	case LimitReached, ShareEmpty:
+	case TicketExpired:
+		return http.StatusGone
+	case LimitReached, ShareEmpty, TooManyOpen:
 		return http.StatusTooManyRequests
 	}
 	return http.StatusServiceUnavailable

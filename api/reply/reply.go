@@ -16,7 +16,14 @@ const (
 	Scopes    = "Tollgate-Scopes"
 )
 
-// Identity lists those headers.
+// The headers of a settlement, beside cost.Header. An allow's ticket is for whoever settles, and never for the caller,
+// so Headers leaves it out.
+const (
+	Ticket = "Tollgate-Ticket"
+	Status = "Tollgate-Status"
+)
+
+// Identity lists the headers that say who is calling.
 var Identity = [...]string{Tenant, SessionID, KeyID, Scopes}
 
 // IdentityOf returns their values in an answer, in the same order. A header whose value is empty is not sent.
@@ -45,7 +52,7 @@ func (w *Writer) Headers(a *batch.Answer, now int64, set func(name string, value
 	put("Tollgate-Decision", append(w.buf, a.Reason.Decision()...))
 	put("Tollgate-Reason", append(w.buf, a.Reason.String()...))
 	switch a.Reason.Status() {
-	case 400, 503:
+	case 400, 410, 503:
 	case 401:
 		put("WWW-Authenticate", append(w.buf, "Bearer"...))
 		fallthrough
@@ -91,11 +98,15 @@ func appendStarts(b []byte, windows []batch.Window) []byte {
 	return b
 }
 
-// appendPolicies writes "api";q=500000;w=60.
+// appendPolicies writes "api";q=500000;w=60. A limit with no window has no w.
 func appendPolicies(b []byte, windows []batch.Window) []byte {
 	for i, w := range windows {
 		b = strconv.AppendUint(append(appendItem(b, i, w.Name), ";q="...), w.Limit, 10)
-		b = strconv.AppendUint(append(b, ";w="...), uint64(w.Seconds), 10)
+		if w.Open {
+			b = append(b, `;qu="concurrent-requests"`...)
+		} else if w.Seconds > 0 {
+			b = strconv.AppendUint(append(b, ";w="...), uint64(w.Seconds), 10)
+		}
 	}
 	return b
 }
@@ -112,6 +123,10 @@ func appendRemaining(b []byte, a *batch.Answer, now int64) []byte {
 			left = min(left, int64(a.RetryAfter))
 		}
 		b = strconv.AppendUint(append(appendItem(b, i, w.Name), ";r="...), w.Remaining, 10)
+		if w.Open || w.Seconds == 0 { // no time brings more
+			b = strconv.AppendUint(append(b, ";a="...), w.Remaining, 10)
+			continue
+		}
 		b = strconv.AppendInt(append(b, ";t="...), left, 10)
 		b = strconv.AppendUint(append(b, ";a="...), w.Remaining, 10)
 		b = strconv.AppendInt(append(b, ";w="...), left, 10)

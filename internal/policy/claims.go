@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tollgate/tollgate/api/cost"
 	"github.com/tollgate/tollgate/internal/policy/rules"
 )
 
@@ -16,6 +17,7 @@ type Claims struct {
 	ParsedAmount    int64
 	HasParsedAmount bool
 	Cost            Cost
+	Meters          []cost.Meter
 	BadAmount       bool // it is empty, or was given twice
 }
 
@@ -26,19 +28,26 @@ var ErrUnbelieved = errors.New("a rule or a limit needs this call's amount, cost
 // Any reports whether there are any.
 func (c *Claims) Any() bool {
 	hasAmount := len(c.Amount) > 0 || c.HasParsedAmount || c.BadAmount
-	return hasAmount || len(c.Attrs) > 0 || c.Cost != 0
+	return hasAmount || len(c.Attrs) > 0 || c.Cost != 0 || len(c.Meters) > 0
 }
+
+// SetCost is as for a Call.
+func (c *Claims) SetCost(given *cost.Cost) { c.Cost, c.Meters = splitCost(given, c.Meters) }
 
 // Reset empties the claims, and keeps their room.
 func (c *Claims) Reset() {
 	if c.Any() { // during a collection each write of a pointer is dear
-		*c = Claims{Attrs: c.Attrs[:0]}
+		*c = Claims{Attrs: c.Attrs[:0], Meters: c.Meters[:0]}
 	}
 }
 
 // Disbelieve turns the call's facts into Claims.
 func (c *Call) Disbelieve() {
-	c.Claims = Claims{Amount: c.Amount, Attrs: append(c.Claims.Attrs[:0], c.Attrs...), ParsedAmount: c.ParsedAmount, HasParsedAmount: c.HasParsedAmount, Cost: c.Cost}
+	c.Claims = Claims{
+		Amount: c.Amount, ParsedAmount: c.ParsedAmount, HasParsedAmount: c.HasParsedAmount, Cost: c.Cost,
+		Attrs: append(c.Claims.Attrs[:0], c.Attrs...), Meters: append(c.Claims.Meters[:0], c.Meters...),
+	}
+	c.Meters = c.Meters[:0]
 	c.Amount, c.Attrs, c.ParsedAmount, c.HasParsedAmount, c.Cost = nil, c.Attrs[:0], 0, false, 0
 }
 

@@ -1,5 +1,7 @@
 package policy
 
+import "github.com/tollgate/tollgate/api/cost"
+
 // Own copies the bytes of a call that has just been decided, and points both the call and the verdict at the copy.
 // The memory that the call was read from may then be reused. The copy is good until the verdict owns another call.
 func (v *Verdict) Own(call *Call) {
@@ -11,6 +13,11 @@ func (v *Verdict) Own(call *Call) {
 		for i := range attrs {
 			v.ownBytes(&attrs[i].Name)
 			v.ownBytes(&attrs[i].Value)
+		}
+	}
+	for _, meters := range [...][]cost.Meter{call.Meters, call.Claims.Meters} {
+		for i := range meters {
+			v.ownBytes(&meters[i].Name)
 		}
 	}
 	v.ownText(&v.facts.Path)

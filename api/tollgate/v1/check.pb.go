@@ -35,6 +35,9 @@ const (
 	// Say whether the call's key, and its session if it has one, still work. It is for a call that was allowed
 	// and is still open. It runs no rule, and spends, counts and changes nothing.
 	CheckAction_CHECK_ACTION_VERIFY CheckAction = 3
+	// Say how a call that was allowed with a ticket ended. Give `ticket`, and any of `cost`, `meters` and `status`, but no key.
+	// It is answered as allowed once it has taken effect, also when it is repeated. Only a gate that trusts facts settles.
+	CheckAction_CHECK_ACTION_SETTLE CheckAction = 4
 )
 
 // Enum value maps for CheckAction.
@@ -44,12 +47,14 @@ var (
 		1: "CHECK_ACTION_START_SESSION",
 		2: "CHECK_ACTION_END_SESSION",
 		3: "CHECK_ACTION_VERIFY",
+		4: "CHECK_ACTION_SETTLE",
 	}
 	CheckAction_value = map[string]int32{
 		"CHECK_ACTION_UNSPECIFIED":   0,
 		"CHECK_ACTION_START_SESSION": 1,
 		"CHECK_ACTION_END_SESSION":   2,
 		"CHECK_ACTION_VERIFY":        3,
+		"CHECK_ACTION_SETTLE":        4,
 	}
 )
 
@@ -106,6 +111,10 @@ const (
 	CheckReason_CHECK_REASON_SESSION_AHEAD     CheckReason = 15
 	CheckReason_CHECK_REASON_QUOTA_UNAVAILABLE CheckReason = 16
 	CheckReason_CHECK_REASON_OVERLOADED        CheckReason = 17
+	// Limit.
+	CheckReason_CHECK_REASON_TOO_MANY_OPEN CheckReason = 18
+	// Deny, for a settlement that comes over an hour after its call.
+	CheckReason_CHECK_REASON_TICKET_EXPIRED CheckReason = 19
 )
 
 // Enum value maps for CheckReason.
@@ -129,6 +138,8 @@ var (
 		15: "CHECK_REASON_SESSION_AHEAD",
 		16: "CHECK_REASON_QUOTA_UNAVAILABLE",
 		17: "CHECK_REASON_OVERLOADED",
+		18: "CHECK_REASON_TOO_MANY_OPEN",
+		19: "CHECK_REASON_TICKET_EXPIRED",
 	}
 	CheckReason_value = map[string]int32{
 		"CHECK_REASON_UNSPECIFIED":       0,
@@ -149,6 +160,8 @@ var (
 		"CHECK_REASON_SESSION_AHEAD":     15,
 		"CHECK_REASON_QUOTA_UNAVAILABLE": 16,
 		"CHECK_REASON_OVERLOADED":        17,
+		"CHECK_REASON_TOO_MANY_OPEN":     18,
+		"CHECK_REASON_TICKET_EXPIRED":    19,
 	}
 )
 
@@ -302,7 +315,13 @@ type CheckCall struct {
 	Traceparent []byte `protobuf:"bytes,15,opt,name=traceparent,proto3" json:"traceparent,omitempty"`
 	// What the call spends of each limit with `cost_from_call`, and adds to usage's `units`: from 1 to 2,147,483,647.
 	// It is a fact, like `amount`.
-	Cost          *int64 `protobuf:"varint,16,opt,name=cost,proto3,oneof" json:"cost,omitempty"`
+	// In a settlement it is what the call really cost, which may be 0.
+	Cost *int64 `protobuf:"varint,16,opt,name=cost,proto3,oneof" json:"cost,omitempty"`
+	// The same for limits that name a meter: at most 8, and none twice.
+	Meters []*CheckMeter `protobuf:"bytes,17,rep,name=meters,proto3" json:"meters,omitempty"`
+	// For a settlement: the ticket of the call's answer, and the HTTP status with which the call ended, if it is known.
+	Ticket        []byte `protobuf:"bytes,18,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Status        uint32 `protobuf:"varint,19,opt,name=status,proto3" json:"status,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -449,6 +468,79 @@ func (x *CheckCall) GetCost() int64 {
 	return 0
 }
 
+func (x *CheckCall) GetMeters() []*CheckMeter {
+	if x != nil {
+		return x.Meters
+	}
+	return nil
+}
+
+func (x *CheckCall) GetTicket() []byte {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
+}
+
+func (x *CheckCall) GetStatus() uint32 {
+	if x != nil {
+		return x.Status
+	}
+	return 0
+}
+
+type CheckMeter struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Units         int64                  `protobuf:"varint,2,opt,name=units,proto3" json:"units,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckMeter) Reset() {
+	*x = CheckMeter{}
+	mi := &file_tollgate_v1_check_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckMeter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckMeter) ProtoMessage() {}
+
+func (x *CheckMeter) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_check_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckMeter.ProtoReflect.Descriptor instead.
+func (*CheckMeter) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_check_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *CheckMeter) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *CheckMeter) GetUnits() int64 {
+	if x != nil {
+		return x.Units
+	}
+	return 0
+}
+
 type CheckAttr struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -459,7 +551,7 @@ type CheckAttr struct {
 
 func (x *CheckAttr) Reset() {
 	*x = CheckAttr{}
-	mi := &file_tollgate_v1_check_proto_msgTypes[3]
+	mi := &file_tollgate_v1_check_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -471,7 +563,7 @@ func (x *CheckAttr) String() string {
 func (*CheckAttr) ProtoMessage() {}
 
 func (x *CheckAttr) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_check_proto_msgTypes[3]
+	mi := &file_tollgate_v1_check_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -484,7 +576,7 @@ func (x *CheckAttr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckAttr.ProtoReflect.Descriptor instead.
 func (*CheckAttr) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_check_proto_rawDescGZIP(), []int{3}
+	return file_tollgate_v1_check_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CheckAttr) GetName() []byte {
@@ -520,21 +612,23 @@ type CheckAnswer struct {
 	// Set for a session that was started: its secret token, and when it expires, in Unix milliseconds.
 	SessionToken     string `protobuf:"bytes,8,opt,name=session_token,json=sessionToken,proto3" json:"session_token,omitempty"`
 	SessionExpiresMs int64  `protobuf:"varint,9,opt,name=session_expires_ms,json=sessionExpiresMs,proto3" json:"session_expires_ms,omitempty"`
-	// Set when a session was not started or ended, or a call needs a fact that the gate does not believe: a sentence that says why, for a person.
+	// Set when a session was not started or ended, a settlement was refused, or a call needs a fact that the gate does not believe: a sentence that says why, for a person.
 	Detail string `protobuf:"bytes,10,opt,name=detail,proto3" json:"detail,omitempty"`
 	// Set for a refusal whose HTTP status is 401, 403 or 429. `tollgate why` explains it.
 	DecisionId string `protobuf:"bytes,11,opt,name=decision_id,json=decisionId,proto3" json:"decision_id,omitempty"`
 	// Set for an allow, by a gate that is configured to tell them: the key's id, and its scopes.
 	// These are joined by spaces, and each is percent-encoded where it is not plain ASCII.
-	KeyId         string `protobuf:"bytes,12,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
-	Scopes        string `protobuf:"bytes,13,opt,name=scopes,proto3" json:"scopes,omitempty"`
+	KeyId  string `protobuf:"bytes,12,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
+	Scopes string `protobuf:"bytes,13,opt,name=scopes,proto3" json:"scopes,omitempty"`
+	// Set for an allow that is to be settled. Keep it from the caller.
+	Ticket        string `protobuf:"bytes,15,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CheckAnswer) Reset() {
 	*x = CheckAnswer{}
-	mi := &file_tollgate_v1_check_proto_msgTypes[4]
+	mi := &file_tollgate_v1_check_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -546,7 +640,7 @@ func (x *CheckAnswer) String() string {
 func (*CheckAnswer) ProtoMessage() {}
 
 func (x *CheckAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_check_proto_msgTypes[4]
+	mi := &file_tollgate_v1_check_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -559,7 +653,7 @@ func (x *CheckAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckAnswer.ProtoReflect.Descriptor instead.
 func (*CheckAnswer) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_check_proto_rawDescGZIP(), []int{4}
+	return file_tollgate_v1_check_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CheckAnswer) GetId() uint64 {
@@ -660,25 +754,35 @@ func (x *CheckAnswer) GetScopes() string {
 	return ""
 }
 
+func (x *CheckAnswer) GetTicket() string {
+	if x != nil {
+		return x.Ticket
+	}
+	return ""
+}
+
 // CheckWindow is one window of one limit.
 type CheckWindow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Unix seconds.
-	Start   int64  `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
+	Start int64 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
+	// Zero for a limit that has no window.
 	Seconds uint32 `protobuf:"varint,3,opt,name=seconds,proto3" json:"seconds,omitempty"`
 	Limit   uint64 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
 	// An estimate of what is left, over all regions.
 	Remaining uint64 `protobuf:"varint,5,opt,name=remaining,proto3" json:"remaining,omitempty"`
 	// For a token bucket, the seconds until it gains another call. Otherwise zero.
 	NextRefillSeconds uint32 `protobuf:"varint,6,opt,name=next_refill_seconds,json=nextRefillSeconds,proto3" json:"next_refill_seconds,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set for a limit on the calls that are open at once.
+	Open          bool `protobuf:"varint,7,opt,name=open,proto3" json:"open,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CheckWindow) Reset() {
 	*x = CheckWindow{}
-	mi := &file_tollgate_v1_check_proto_msgTypes[5]
+	mi := &file_tollgate_v1_check_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -690,7 +794,7 @@ func (x *CheckWindow) String() string {
 func (*CheckWindow) ProtoMessage() {}
 
 func (x *CheckWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_check_proto_msgTypes[5]
+	mi := &file_tollgate_v1_check_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -703,7 +807,7 @@ func (x *CheckWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckWindow.ProtoReflect.Descriptor instead.
 func (*CheckWindow) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_check_proto_rawDescGZIP(), []int{5}
+	return file_tollgate_v1_check_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CheckWindow) GetName() string {
@@ -748,6 +852,13 @@ func (x *CheckWindow) GetNextRefillSeconds() uint32 {
 	return 0
 }
 
+func (x *CheckWindow) GetOpen() bool {
+	if x != nil {
+		return x.Open
+	}
+	return false
+}
+
 var File_tollgate_v1_check_proto protoreflect.FileDescriptor
 
 const file_tollgate_v1_check_proto_rawDesc = "" +
@@ -756,7 +867,7 @@ const file_tollgate_v1_check_proto_rawDesc = "" +
 	"\fCheckRequest\x12,\n" +
 	"\x05calls\x18\x01 \x03(\v2\x16.tollgate.v1.CheckCallR\x05calls\"C\n" +
 	"\rCheckResponse\x122\n" +
-	"\aanswers\x18\x01 \x03(\v2\x18.tollgate.v1.CheckAnswerR\aanswers\"\xff\x03\n" +
+	"\aanswers\x18\x01 \x03(\v2\x18.tollgate.v1.CheckAnswerR\aanswers\"\xe0\x04\n" +
 	"\tCheckCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x16\n" +
@@ -776,13 +887,20 @@ const file_tollgate_v1_check_proto_rawDesc = "" +
 	"\x04host\x18\r \x01(\fR\x04host\x12%\n" +
 	"\x0ebad_credential\x18\x0e \x01(\bR\rbadCredential\x12 \n" +
 	"\vtraceparent\x18\x0f \x01(\fR\vtraceparent\x12\x17\n" +
-	"\x04cost\x18\x10 \x01(\x03H\x02R\x04cost\x88\x01\x01B\x0e\n" +
+	"\x04cost\x18\x10 \x01(\x03H\x02R\x04cost\x88\x01\x01\x12/\n" +
+	"\x06meters\x18\x11 \x03(\v2\x17.tollgate.v1.CheckMeterR\x06meters\x12\x16\n" +
+	"\x06ticket\x18\x12 \x01(\fR\x06ticket\x12\x16\n" +
+	"\x06status\x18\x13 \x01(\rR\x06statusB\x0e\n" +
 	"\f_max_wait_msB\t\n" +
 	"\a_amountB\a\n" +
-	"\x05_cost\"5\n" +
+	"\x05_cost\"6\n" +
+	"\n" +
+	"CheckMeter\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
+	"\x05units\x18\x02 \x01(\x03R\x05units\"5\n" +
 	"\tCheckAttr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xe5\x03\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xfd\x03\n" +
 	"\vCheckAnswer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x120\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x18.tollgate.v1.CheckReasonR\x06reason\x12\x18\n" +
@@ -800,19 +918,22 @@ const file_tollgate_v1_check_proto_rawDesc = "" +
 	"\vdecision_id\x18\v \x01(\tR\n" +
 	"decisionId\x12\x15\n" +
 	"\x06key_id\x18\f \x01(\tR\x05keyId\x12\x16\n" +
-	"\x06scopes\x18\r \x01(\tR\x06scopes\"\xb5\x01\n" +
+	"\x06scopes\x18\r \x01(\tR\x06scopes\x12\x16\n" +
+	"\x06ticket\x18\x0f \x01(\tR\x06ticket\"\xc9\x01\n" +
 	"\vCheckWindow\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x18\n" +
 	"\aseconds\x18\x03 \x01(\rR\aseconds\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\x04R\x05limit\x12\x1c\n" +
 	"\tremaining\x18\x05 \x01(\x04R\tremaining\x12.\n" +
-	"\x13next_refill_seconds\x18\x06 \x01(\rR\x11nextRefillSeconds*\x82\x01\n" +
+	"\x13next_refill_seconds\x18\x06 \x01(\rR\x11nextRefillSeconds\x12\x12\n" +
+	"\x04open\x18\a \x01(\bR\x04open*\x9b\x01\n" +
 	"\vCheckAction\x12\x1c\n" +
 	"\x18CHECK_ACTION_UNSPECIFIED\x10\x00\x12\x1e\n" +
 	"\x1aCHECK_ACTION_START_SESSION\x10\x01\x12\x1c\n" +
 	"\x18CHECK_ACTION_END_SESSION\x10\x02\x12\x17\n" +
-	"\x13CHECK_ACTION_VERIFY\x10\x03*\xa9\x04\n" +
+	"\x13CHECK_ACTION_VERIFY\x10\x03\x12\x17\n" +
+	"\x13CHECK_ACTION_SETTLE\x10\x04*\xea\x04\n" +
 	"\vCheckReason\x12\x1c\n" +
 	"\x18CHECK_REASON_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14CHECK_REASON_ALLOWED\x10\x01\x12\x1c\n" +
@@ -832,7 +953,9 @@ const file_tollgate_v1_check_proto_rawDesc = "" +
 	"\x1aCHECK_REASON_VERSION_AHEAD\x10\x0e\x12\x1e\n" +
 	"\x1aCHECK_REASON_SESSION_AHEAD\x10\x0f\x12\"\n" +
 	"\x1eCHECK_REASON_QUOTA_UNAVAILABLE\x10\x10\x12\x1b\n" +
-	"\x17CHECK_REASON_OVERLOADED\x10\x112R\n" +
+	"\x17CHECK_REASON_OVERLOADED\x10\x11\x12\x1e\n" +
+	"\x1aCHECK_REASON_TOO_MANY_OPEN\x10\x12\x12\x1f\n" +
+	"\x1bCHECK_REASON_TICKET_EXPIRED\x10\x132R\n" +
 	"\fCheckService\x12B\n" +
 	"\x05Check\x12\x19.tollgate.v1.CheckRequest\x1a\x1a.tollgate.v1.CheckResponse(\x010\x01B9Z7github.com/tollgate/tollgate/api/tollgate/v1;tollgatev1b\x06proto3"
 
@@ -849,31 +972,33 @@ func file_tollgate_v1_check_proto_rawDescGZIP() []byte {
 }
 
 var file_tollgate_v1_check_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_tollgate_v1_check_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_tollgate_v1_check_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_tollgate_v1_check_proto_goTypes = []any{
 	(CheckAction)(0),      // 0: tollgate.v1.CheckAction
 	(CheckReason)(0),      // 1: tollgate.v1.CheckReason
 	(*CheckRequest)(nil),  // 2: tollgate.v1.CheckRequest
 	(*CheckResponse)(nil), // 3: tollgate.v1.CheckResponse
 	(*CheckCall)(nil),     // 4: tollgate.v1.CheckCall
-	(*CheckAttr)(nil),     // 5: tollgate.v1.CheckAttr
-	(*CheckAnswer)(nil),   // 6: tollgate.v1.CheckAnswer
-	(*CheckWindow)(nil),   // 7: tollgate.v1.CheckWindow
+	(*CheckMeter)(nil),    // 5: tollgate.v1.CheckMeter
+	(*CheckAttr)(nil),     // 6: tollgate.v1.CheckAttr
+	(*CheckAnswer)(nil),   // 7: tollgate.v1.CheckAnswer
+	(*CheckWindow)(nil),   // 8: tollgate.v1.CheckWindow
 }
 var file_tollgate_v1_check_proto_depIdxs = []int32{
 	4, // 0: tollgate.v1.CheckRequest.calls:type_name -> tollgate.v1.CheckCall
-	6, // 1: tollgate.v1.CheckResponse.answers:type_name -> tollgate.v1.CheckAnswer
-	5, // 2: tollgate.v1.CheckCall.attrs:type_name -> tollgate.v1.CheckAttr
+	7, // 1: tollgate.v1.CheckResponse.answers:type_name -> tollgate.v1.CheckAnswer
+	6, // 2: tollgate.v1.CheckCall.attrs:type_name -> tollgate.v1.CheckAttr
 	0, // 3: tollgate.v1.CheckCall.action:type_name -> tollgate.v1.CheckAction
-	1, // 4: tollgate.v1.CheckAnswer.reason:type_name -> tollgate.v1.CheckReason
-	7, // 5: tollgate.v1.CheckAnswer.windows:type_name -> tollgate.v1.CheckWindow
-	2, // 6: tollgate.v1.CheckService.Check:input_type -> tollgate.v1.CheckRequest
-	3, // 7: tollgate.v1.CheckService.Check:output_type -> tollgate.v1.CheckResponse
-	7, // [7:8] is the sub-list for method output_type
-	6, // [6:7] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	5, // 4: tollgate.v1.CheckCall.meters:type_name -> tollgate.v1.CheckMeter
+	1, // 5: tollgate.v1.CheckAnswer.reason:type_name -> tollgate.v1.CheckReason
+	8, // 6: tollgate.v1.CheckAnswer.windows:type_name -> tollgate.v1.CheckWindow
+	2, // 7: tollgate.v1.CheckService.Check:input_type -> tollgate.v1.CheckRequest
+	3, // 8: tollgate.v1.CheckService.Check:output_type -> tollgate.v1.CheckResponse
+	8, // [8:9] is the sub-list for method output_type
+	7, // [7:8] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_v1_check_proto_init() }
@@ -888,7 +1013,7 @@ func file_tollgate_v1_check_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_v1_check_proto_rawDesc), len(file_tollgate_v1_check_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -26,9 +26,9 @@ func (c *Call) Take(w *batch.Call, trustFacts bool) {
 	c.MaxWait = w.MaxWait
 	c.Traceparent = Sampled(w.Traceparent)
 	c.ParsedAmount, c.HasParsedAmount = w.Amount, w.HasAmount
-	c.Attrs, c.Cost = c.Attrs[:0], 0
-	if w.HasCost {
-		c.Cost = policy.CostOf(w.Cost)
+	c.Attrs, c.Cost, c.Meters = c.Attrs[:0], 0, c.Meters[:0]
+	if given := w.WholeCost(); !given.IsEmpty() {
+		c.SetCost(&given)
 	}
 	for _, a := range w.Attrs[:min(len(w.Attrs), policy.MaxAttrs+1)] {
 		c.Attrs = append(c.Attrs, policy.Attr(a))
@@ -64,7 +64,7 @@ func (c *Call) ReadUsual(msg []byte, trustFacts bool) (id uint64, size int) {
 	}
 	c.Session, at = shortField(b, at, 6<<3|isBytes)
 	c.MinVersion, c.MaxWait, c.ParsedAmount, c.HasParsedAmount, c.Cost = 0, 0, 0, false, 0
-	c.Attrs, c.Host, c.Traceparent = c.Attrs[:0], nil, nil
+	c.Attrs, c.Meters, c.Host, c.Traceparent = c.Attrs[:0], c.Meters[:0], nil, nil
 	if c.Claims.Reset(); at < len(b) {
 		if at = c.readOptional(b, at); !trustFacts {
 			c.Disbelieve()
@@ -182,7 +182,7 @@ func (p *piece) number(at uint8, tag byte, n uint64) (next uint8) {
 	return at + 2
 }
 
-// appendAllow is AppendTo for an allow that names no key. It fails if a name is long.
+// appendAllow is AppendTo for an allow that names no key. It fails if a name is long, or a limit is on open calls.
 func (a *Answer) appendAllow(msg []byte, id uint64) (_ []byte, ok bool) {
 	const mostWindows = 100 // so that the answer has under 16 KiB
 	if len(a.Tenant) == 0 || len(a.Tenant) > shortName || len(a.Windows) > mostWindows {
@@ -208,7 +208,7 @@ func (a *Answer) appendAllow(msg []byte, id uint64) (_ []byte, ok bool) {
 	msg = msg[:len(msg)+int(at)]
 	for i := range a.Windows {
 		w := &a.Windows[i]
-		if len(w.Name) == 0 || len(w.Name) > shortName {
+		if len(w.Name) == 0 || len(w.Name) > shortName || w.Open {
 			return nil, false
 		}
 		msg, p = pieceAfter(msg)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/api/apikey"
+	"github.com/tollgate/tollgate/api/cost"
 	"github.com/tollgate/tollgate/internal/gate"
 	"github.com/tollgate/tollgate/internal/policy"
 )
@@ -37,9 +38,10 @@ type Request struct {
 	trust     *Trust
 	seen      uint
 	forwarded []byte
-	joined    []byte // behind an X-Forwarded-For of several lines
-	described error  // what is wrong with a proxy's description of the call, which only Forwarded believes
-	decoded   []byte // behind a key that came as Basic
+	joined    []byte    // behind an X-Forwarded-For of several lines
+	described error     // what is wrong with a proxy's description of the call, which only Forwarded believes
+	decoded   []byte    // behind a key that came as Basic
+	cost      cost.Cost // room to read one in
 }
 
 type header int
@@ -53,7 +55,7 @@ const (
 	minVersion
 	maxWait
 	amount
-	cost
+	callCost
 	host
 	origin
 	requestMethod
@@ -68,7 +70,7 @@ var names = [...]string{
 	minVersion:    "tollgate-min-version",
 	maxWait:       "tollgate-max-wait",
 	amount:        "tollgate-amount",
-	cost:          "tollgate-cost",
+	callCost:      "tollgate-cost",
 	host:          "x-forwarded-host",
 	origin:        "origin",
 	requestMethod: "access-control-request-method",
@@ -103,9 +105,9 @@ var (
 
 // Reset begins a new call.
 func (r *Request) Reset(trust *Trust) {
-	attrs, claimed := r.Attrs[:0], r.Claims.Attrs[:0]
-	*r = Request{trust: trust, decoded: r.decoded, joined: r.joined[:0]}
-	r.Attrs, r.Claims.Attrs = attrs, claimed
+	attrs, claimed, meters, claimedMeters := r.Attrs[:0], r.Claims.Attrs[:0], r.Meters[:0], r.Claims.Meters[:0]
+	*r = Request{trust: trust, decoded: r.decoded, joined: r.joined[:0], cost: r.cost}
+	r.Attrs, r.Claims.Attrs, r.Meters, r.Claims.Meters = attrs, claimed, meters, claimedMeters
 }
 
 // Add takes in one header line.
@@ -143,19 +145,19 @@ func (r *Request) claim(h header, value []byte) {
 	case h == amount:
 		c.Amount, c.BadAmount = value, repeated || len(value) == 0
 	case repeated:
-		c.Cost = costIn(nil) // which is malformed
+		c.SetCost(r.costIn(nil)) // which is malformed
 	default:
-		c.Cost = costIn(value)
+		c.SetCost(r.costIn(value))
 	}
 }
 
-func costIn(value []byte) policy.Cost {
-	n, _, _ := decimal(value) // what is no number gives zero, which is no cost
-	return policy.CostOf(n)
+func (r *Request) costIn(value []byte) *cost.Cost {
+	_ = r.cost.Parse(value) // which leaves it empty, and SetCost takes that for malformed
+	return &r.cost
 }
 
 func (r *Request) add(h header, value []byte) {
-	if (h == amount || h == cost) && !r.trust.Facts {
+	if (h == amount || h == callCost) && !r.trust.Facts {
 		r.claim(h, value)
 		return
 	}
@@ -190,8 +192,8 @@ func (r *Request) add(h header, value []byte) {
 	case amount:
 		r.Amount = value
 		r.require(len(value) > 0, errAmount)
-	case cost:
-		r.Cost = costIn(value)
+	case callCost:
+		r.SetCost(r.costIn(value))
 	}
 }
 
