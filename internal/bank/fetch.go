@@ -22,6 +22,18 @@ func (v *vault) fetch(accounts []uint32) {
 	prefetch.EachToWrite(v.fetches, lines[row]())
 }
 
+// fetchBacked is fetch for only what backups have of them.
+func (v *vault) fetchBacked(accounts []uint32) {
+	const size = unsafe.Offsetof(row{}.sharesFlush) - unsafe.Offsetof(row{}.generation)
+	v.fetches = v.fetches[:0]
+	for _, id := range accounts {
+		if r := v.rows.find(id); r != nil {
+			v.fetches = append(v.fetches, prefetch.At(&r.generation))
+		}
+	}
+	prefetch.EachToWrite(v.fetches, size/cacheLine+2)
+}
+
 func (b *bank) fetch(accounts []uint32) {
 	b.book.Fetch(accounts)
 	b.vault.fetch(accounts)

@@ -36,6 +36,34 @@ func (p *paged[T]) find(i uint32) *T {
 // size is above the index of every item that there is.
 func (p *paged[T]) size() uint32 { return uint32(len(p.pages)) * pageSize }
 
+// A sparse is a paged whose items take memory only once they are used. Each of the others costs four bytes.
+type sparse[T any] struct {
+	places paged[uint32] // one more than where each is in items, or zero
+	items  paged[T]
+	used   uint32
+}
+
+// at returns an item, which is zero at first.
+func (s *sparse[T]) at(i uint32) *T {
+	place := s.places.at(i)
+	if *place == 0 {
+		s.used++
+		*place = s.used
+	}
+	return s.items.at(*place - 1)
+}
+
+// find returns nil if at has never been called for an item.
+func (s *sparse[T]) find(i uint32) *T {
+	if place := s.places.find(i); place != nil && *place != 0 {
+		return s.items.find(*place - 1)
+	}
+	return nil
+}
+
+// size is above the index of every item that there is.
+func (s *sparse[T]) size() uint32 { return s.places.size() }
+
 // A queue is first in, first out, and reuses its memory.
 type queue[T any] struct {
 	items []T

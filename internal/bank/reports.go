@@ -54,6 +54,9 @@ func (b *bank) longPool(id uint32) (entry, *pile) {
 
 // reportOf returns the report that an account is due, or nil.
 func (b *bank) reportOf(id uint32) *nodev1.Move {
+	if b.rows.find(id) == nil {
+		return nil
+	}
 	e, p := b.longPool(id)
 	if p == nil {
 		return nil

@@ -15,7 +15,7 @@ type vault struct {
 	// known is the size of the book, as of the last flush that a backup has read. It is zero in any other vault.
 	known uint32
 
-	rows    paged[row]
+	rows    sparse[row]
 	named   [mostNamed]uint32 // room to work in
 	fetches []prefetch.Address
 
@@ -54,31 +54,34 @@ type holder struct {
 	heardAt time.Duration // backups do not have this
 }
 
-// A row is a line's part of one account.
+// A row is a line's part of one account. Its fields are in three groups, so that most work fetches only some of its cache lines:
+// a hop on a bucket that is not short needs only the first group and the start of the second, and a backup only the second.
 type row struct {
-	created uint64 // as in the account; zero if it has never been used
+	// Backups do not have these.
+	demand      tuning.Demand
+	tap         tap
+	spilt       spill
+	flush       uint64 // that which has the last change of its pools
+	generation  uint32 // the bank's, when the row last had what the log has granted, or a bucket's tap was worked out
+	isDirty     bool
+	isDue       bool // for a review
+	isOverdrawn bool
+
+	created uint64    // as in the account; zero if it has never been used
+	blank   book.Time // the vault's, when the row was last used
 	// Of a window: the latest that has been opened, and the one before. A bucket has only the latest's level.
-	earlier, latest pile
+	latest, earlier pile
 	// The gates have either of these floats. They differ only while a notice is on its way.
 	float, was float
 	notice     uint64 // that which set the float
 	advance    advance
 	loans      loans
-	blank      book.Time // the vault's, when the row was last used
 
-	// Backups do not have the rest.
-	generation     uint32 // the bank's, when the row last had what the log has granted, or a bucket's tap was worked out
-	news           uint32
-	isDirty        bool
-	isDue          bool // for a review
-	isOverdrawn    bool
+	// Backups do not have these either.
+	sharesFlush    uint64 // that which has the last change of its loans or float
 	gaveAt, drewAt book.Time
 	given          given // of a bucket (levels.go)
-	spilt          spill
-	flush          uint64 // that which has the last change of its pools
-	sharesFlush    uint64 // and of its loans or float
-	tap            tap
-	demand         tuning.Demand
+	news           uint32
 }
 
 // A pile is the pool of one window.
@@ -92,11 +95,11 @@ type pile struct {
 	isBlank          bool    // an earlier bank may have sold all that the line had, or was yet to take in
 
 	// Backups do not have these.
-	gates  holding
-	recall uint64 // the notice, while they are being recalled
+	gates holding
 	// unconfirmed is the part of used whose receipts gates may yet give up (receipts.go). A hop has waited for that, if isAwaited is set.
-	unconfirmed float64
 	isAwaited   bool
+	unconfirmed float64
+	recall      uint64 // the notice, while the gates' units are being recalled
 	// Backups take till to be gone from left, once they have the flush tillFrom. So the bank can sell that much and not wait for them.
 	till     float64
 	tillFrom uint64
@@ -180,7 +183,7 @@ func (v *vault) codeNames(c *coder, ids []uint32) {
 	for i := range ids {
 		number(c, &ids[i])
 	}
-	v.fetch(ids)
+	v.fetchBacked(ids)
 }
 
 func (p *pile) code(c *coder) {

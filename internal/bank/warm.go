@@ -8,19 +8,26 @@ import (
 // Memory that has never been touched is slow, above all in a virtual machine. A region whose tenants all begin at once would
 // pay for that under its locks, just when its bank is busiest. So pages are made ahead of need, with no lock held.
 
-// mostWarm is for how many accounts. Beyond that most are idle, and their pages are not worth having.
-const mostWarm = 1 << 19
+const (
+	// mostWarm is for how many accounts. Beyond that most are idle, and their pages are not worth having.
+	mostWarm = 1 << 18
+	// spareRows are kept ready however many are in use.
+	spareRows = 16 * pageSize
+)
 
 // Warm makes the next page of each table that lacks one. Call it now and then.
 func (n *Node) Warm() {
 	n.mu.Lock()
-	size, v := min(n.book.Size(), mostWarm), n.copy
+	size, v, rows := min(n.book.Size(), mostWarm), n.copy, uint32(0)
 	if n.bank != nil {
 		v = n.bank.vault
 	}
+	if v != nil {
+		rows = min(n.book.Size(), max(mostWarm, v.rows.used+spareRows))
+	}
 	n.mu.Unlock()
 	if v != nil {
-		v.rows.warm(&n.mu, size)
+		v.rows.items.warm(&n.mu, rows)
 	}
 	if !n.self.Keeper && !n.front {
 		n.purse.cells.warm(&n.purse.mu, size)
