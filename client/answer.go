@@ -16,23 +16,36 @@ import (
 	"github.com/tollgate/tollgate/api/reply"
 )
 
-// keepLimits returns a writer that puts the answer's RateLimit headers back beside those with which a handler has replaced them.
-// Call restore when the handler returns, since it may have written nothing.
-func keepLimits(w http.ResponseWriter, a *batch.Answer, now time.Time) (_ http.ResponseWriter, restore func()) {
+// keepLimits returns a function that puts the answer's RateLimit headers back beside those with which a handler has replaced them.
+// Call it before the answer begins, and when the handler returns, since it may have written nothing.
+func keepLimits(h http.Header, a *batch.Answer, now time.Time) (restore func()) {
 	ours := http.Header{}
 	new(reply.Writer).Headers(a, now.Unix(), func(name string, value []byte) {
 		if reply.Accumulates(name) {
 			ours.Set(name, string(value))
 		}
 	})
-	restore = sync.OnceFunc(func() {
+	return sync.OnceFunc(func() {
 		for name, values := range ours {
-			if own := w.Header()[name]; len(own) > 0 && !strings.Contains(strings.Join(own, ", "), values[0]) {
-				w.Header()[name] = append(values, own...)
+			if own := h[name]; len(own) > 0 && !strings.Contains(strings.Join(own, ", "), values[0]) {
+				h[name] = append(values, own...)
 			}
 		}
 	})
-	return beforeAnswer(w, restore, restore), restore
+}
+
+// watch returns a writer that shows the ending how the answer begins, and calls prepare just before.
+func (e *ending) watch(w http.ResponseWriter, prepare func()) http.ResponseWriter {
+	writes := func(status int) {
+		if !e.begun {
+			e.bill.take(w.Header())
+		}
+		if status >= http.StatusOK {
+			prepare()
+			e.begin(status)
+		}
+	}
+	return beforeAnswer(w, writes, func(conn net.Conn) net.Conn { prepare(); return e.hijack(conn) })
 }
 
 // serve runs a handler, and cancels its context if the credential stops working once the answer has begun. It changes r in place.
@@ -55,34 +68,41 @@ func (c credential) serve(next http.Handler, w http.ResponseWriter, r *http.Requ
 	hijacks := func() { stop = c.watch(withdraw) }
 	defer func() { stop() }()
 
-	next.ServeHTTP(beforeAnswer(w, func() { begun.Do(answers) }, func() { begun.Do(hijacks) }), r)
+	writes := func(status int) {
+		if status >= http.StatusOK {
+			begun.Do(answers)
+		}
+	}
+	next.ServeHTTP(beforeAnswer(w, writes, func(conn net.Conn) net.Conn { begun.Do(hijacks); return conn }), r)
 	if isStream && context.Cause(ctx) == ErrWithdrawn {
 		panic(http.ErrAbortHandler) // so that it does not look whole
 	}
 }
 
-// beforeAnswer returns a writer that has just the methods of w. It calls writes before each step of a final answer, and hijacks before Hijack.
-func beforeAnswer(w http.ResponseWriter, writes, hijacks func()) http.ResponseWriter {
+// beforeAnswer returns a writer that has just the methods of w. It calls writes before each step of an answer, with the status that
+// the step would send if it were the first. It hands hijacks a connection that has been taken over.
+func beforeAnswer(w http.ResponseWriter, writes func(status int), hijacks func(net.Conn) net.Conn) http.ResponseWriter {
 	return httpsnoop.Wrap(w, httpsnoop.Hooks{
 		WriteHeader: func(next httpsnoop.WriteHeaderFunc) httpsnoop.WriteHeaderFunc {
-			return func(status int) {
-				if status >= http.StatusOK {
-					writes()
-				}
-				next(status)
-			}
+			return func(status int) { writes(status); next(status) }
 		},
 		Write: func(next httpsnoop.WriteFunc) httpsnoop.WriteFunc {
-			return func(b []byte) (int, error) { writes(); return next(b) }
+			return func(b []byte) (int, error) { writes(http.StatusOK); return next(b) }
 		},
 		ReadFrom: func(next httpsnoop.ReadFromFunc) httpsnoop.ReadFromFunc {
-			return func(src io.Reader) (int64, error) { writes(); return next(src) }
+			return func(src io.Reader) (int64, error) { writes(http.StatusOK); return next(src) }
 		},
 		Flush: func(next httpsnoop.FlushFunc) httpsnoop.FlushFunc {
-			return func() { writes(); next() }
+			return func() { writes(http.StatusOK); next() }
 		},
 		Hijack: func(next httpsnoop.HijackFunc) httpsnoop.HijackFunc {
-			return func() (net.Conn, *bufio.ReadWriter, error) { hijacks(); return next() }
+			return func() (net.Conn, *bufio.ReadWriter, error) {
+				conn, buffered, err := next()
+				if err == nil {
+					conn = hijacks(conn)
+				}
+				return conn, buffered, err
+			}
 		},
 	})
 }

@@ -16,11 +16,14 @@ import (
 	"crypto/tls"
 	"errors"
 	"iter"
+	"log/slog"
 	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/tollgate/tollgate/api/batch"
 )
@@ -69,6 +72,9 @@ type Config struct {
 	// unchecked. Set it if browsers call your API, and your handler answers a preflight with the CORS headers and does
 	// nothing else. See journal/decisions/off-by-default.md and "CORS preflights" in docs/checks.md.
 	AllowPreflights bool
+
+	// Log is told of settlements that fail in the background. The default is slog's.
+	Log *slog.Logger
 }
 
 // Gate holds the addresses of one gate.
@@ -89,8 +95,12 @@ type Client struct {
 	backups []*gate
 	turns   atomic.Uint32 // counts calls, if they are spread
 	version atomic.Uint64
+	alive   context.Context
 	stop    context.CancelFunc
 	running sync.WaitGroup
+
+	settling atomic.Int32   // settlements in the background
+	seldom   rate.Sometimes // for complaints about those
 }
 
 // ErrUnreachable means that no gate gave an answer. The call must not go through.
@@ -104,7 +114,7 @@ func New(cfg Config) (*Client, error) {
 	cfg.MaxWait = cmp.Or(cfg.MaxWait, 500*time.Millisecond)
 	cfg.Timeout = cmp.Or(cfg.Timeout, max(time.Second, longestHold-max(cfg.MaxWait, 0)))
 	ctx, stop := context.WithCancel(context.Background())
-	c := &Client{cfg: cfg, stop: stop}
+	c := &Client{cfg: cfg, alive: ctx, stop: stop, seldom: rate.Sometimes{Interval: 10 * time.Second}}
 	for _, addresses := range cfg.Gates {
 		g := &gate{Gate: addresses, tried: make(chan struct{})}
 		if g.Backup {
@@ -117,8 +127,10 @@ func New(cfg Config) (*Client, error) {
 	return c, nil
 }
 
-// Close ends the client's connections. Calls in flight fail.
+// Close ends the client's connections, once its settlements are in or 5 s have passed. Other calls in flight fail.
+// Shut your server down first.
 func (c *Client) Close() {
+	c.flush()
 	c.stop()
 	c.running.Wait()
 }
@@ -139,7 +151,8 @@ type Call struct {
 
 	// Facts for rules and limits, believed only by gates that are configured to.
 	Amount *int64
-	Cost   *int64 // what it spends of limits with costFromCall, and adds to usage's units: from 1 to 2³¹−1
+	Cost   *int64           // what it spends of limits with costFromCall, and adds to usage's units: from 1 to 2³¹−1
+	Meters map[string]int64 // the same for limits that name a meter
 	Attrs  map[string]string
 
 	Traceparent string // of the caller's span, as in W3C Trace Context
@@ -151,6 +164,7 @@ type Answer struct {
 	Version    uint64         // zero for a bad request or a retry
 	Tenant     string         // for an allow
 	SessionID  string         // for an allow that had a session
+	Ticket     string         // for an allow that is to be settled: see Settle. Keep it from the caller.
 	RetryAfter time.Duration  // in whole seconds
 	UnitsAfter time.Duration  // for share_empty: when units should have come, which may be sooner
 	Windows    []batch.Window // for an allow, those charged; for a limit, those that refused
@@ -287,6 +301,7 @@ func (call *Call) wire() *batch.Call {
 	w := &batch.Call{
 		Key: []byte(call.Key), Method: []byte(call.Method), URI: []byte(call.URI),
 		Host: []byte(call.Host), IP: call.IP.WithZone(""), Session: []byte(call.Session), BadCredential: call.BadCredential,
+		Meters: metersOf(call.Meters),
 	}
 	if len(call.Traceparent) <= maxTraceparent {
 		w.Traceparent = []byte(call.Traceparent)
@@ -317,5 +332,8 @@ func sizeOf(c *batch.Call) int64 {
 	for _, a := range c.Attrs {
 		n += 16 + len(a.Name) + len(a.Value)
 	}
-	return int64(n)
+	for _, m := range c.Meters {
+		n += 24 + len(m.Name)
+	}
+	return int64(n + len(c.Ticket))
 }

@@ -149,6 +149,10 @@ func (c *conn) check(ctx context.Context, call *batch.Call) (Answer, error) {
 	if err != nil {
 		return Answer{}, err
 	}
+	return c.await(ctx, answer)
+}
+
+func (c *conn) await(ctx context.Context, answer <-chan Answer) (Answer, error) {
 	select {
 	case a := <-answer:
 		return a, nil
@@ -297,13 +301,13 @@ func (c *conn) deliver(msg []byte) (err error) {
 			delete(c.pending, a.ID)
 			c.answered = max(c.answered, a.ID)
 			answer := Answer{
-				Reason: a.Reason, Version: a.Version, Tenant: string(a.Tenant), SessionID: string(a.SessionID),
+				Reason: a.Reason, Version: a.Version, Tenant: string(a.Tenant), SessionID: string(a.SessionID), Ticket: string(a.Ticket),
 				RetryAfter: time.Duration(a.RetryAfter) * time.Second, UnitsAfter: time.Duration(a.RetryAfterMs) * time.Millisecond, Windows: a.Windows,
 				DecisionID: string(a.DecisionID), Detail: string(a.Detail), KeyID: string(a.KeyID), Scopes: reply.ParseScopes(string(a.Scopes)),
 			}
 			if p.action == batch.Decide {
 				c.version.Store(max(c.version.Load(), a.Version))
-			} else { // its version is the keeper's, which the gate may not have reached
+			} else if p.action != batch.Settle { // its version is the keeper's, which the gate may not have reached
 				answer.change = newSessionAnswer(&a)
 			}
 			p.answer <- answer

@@ -25,6 +25,8 @@ import (
 //
 // It decides a call once, from its head, and never touches its body. If the call's key or session stops working after the
 // answer has begun, it cancels the request's context, with ErrWithdrawn. For a WebSocket, see Guard.
+//
+// It settles a call that has a ticket when the handler returns or panics, by the answer's status and its cost: see SetCost.
 func (c *Client) Middleware(next http.Handler, describe func(*http.Request, *Call)) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var call Call
@@ -42,15 +44,16 @@ func (c *Client) Middleware(next http.Handler, describe func(*http.Request, *Cal
 			reply.Writer{ForPages: c.cfg.AllowPreflights}.Refuse(w, public, time.Now().Unix(), detail)
 			return
 		}
-		ctx := r.Context()
+		end, ctx := c.newEnding(r.Context(), a.Ticket)
+		a.Ticket = "" // so that a handler cannot show it to the caller
+		now, panicked := time.Now(), true
 		if a.Tenant != "" { // a preflight is nobody's, and no gate has decided it
-			now := time.Now()
 			reply.Tell(w.Header(), public, now.Unix())
 			ctx = context.WithValue(ctx, answerKey{}, a)
-			var restore func()
-			w, restore = keepLimits(w, public, now)
-			defer restore()
 		}
+		restore := keepLimits(w.Header(), public, now)
+		defer func(h http.Header) { restore(); end.end(h, panicked) }(w.Header())
+		w = end.watch(w, restore)
 		*r = *r.WithContext(ctx)
 		r.Header = r.Header.Clone()
 		r.Trailer = nil // trailers come after the decision, and could name a false tenant
@@ -74,6 +77,7 @@ func (c *Client) Middleware(next http.Handler, describe func(*http.Request, *Cal
 		} else {
 			credential{client: c, key: call.Key, session: call.Session, version: a.Version}.serve(next, w, r)
 		}
+		panicked = false
 	})
 }
 

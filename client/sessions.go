@@ -17,7 +17,7 @@ type Session struct {
 	Expires time.Time `json:"expires_at"`
 }
 
-// A Refusal is a gate's reason for not starting or ending a session.
+// A Refusal is a gate's reason for not starting or ending a session, or not taking a settlement.
 type Refusal struct {
 	Reason     batch.Reason
 	Detail     string
