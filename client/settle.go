@@ -109,10 +109,8 @@ func (c *Client) settle(ctx context.Context, call *batch.Call) error {
 	}
 }
 
-// settleOnce tries each gate once at most. It goes on after a refusal, since the ticket may be of another gate's region.
-// A backup's refusal is not final, for the same reason.
+// settleOnce tries each gate once at most. One of another region than the ticket's says to retry.
 func (c *Client) settleOnce(ctx context.Context, call *batch.Call) (isFinal bool, _ error) {
-	var refusal error
 	faults := ErrUnreachable
 	for g := range c.inOrder() {
 		a, err := g.check(ctx, call, 0, 0)
@@ -123,13 +121,13 @@ func (c *Client) settleOnce(ctx context.Context, call *batch.Call) (isFinal bool
 			faults = errors.Join(faults, err)
 		case a.Allowed():
 			return true, nil
-		case a.Reason.Decision() == "retry" || g.Backup:
+		case a.Reason.Decision() == "retry":
 			faults = errors.Join(faults, errors.New(g.GRPC+": "+a.Detail))
-		case refusal == nil:
-			refusal = &Refusal{Reason: a.Reason, Detail: a.Detail}
+		default:
+			return true, &Refusal{Reason: a.Reason, Detail: a.Detail}
 		}
 	}
-	return refusal != nil, cmp.Or(refusal, faults)
+	return false, faults
 }
 
 // flush waits for the settlements in the background.

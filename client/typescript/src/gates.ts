@@ -3,7 +3,9 @@ import https from "node:https";
 import { text } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { SecureContextOptions } from "node:tls";
+import { areValid, costRule, type Costs, itemsOf, spellCost } from "./costs.js";
 import { Departures } from "./departures.js";
+import { type Result, Settlements } from "./settlements.js";
 
 export interface GatesOptions {
   /** The gates' `http` listeners, such as `http://10.0.0.5:7480`, in order of preference: the nearest first. */
@@ -27,8 +29,8 @@ export interface GatesOptions {
   affinity?: boolean;
 }
 
-/** One API call to decide. */
-export interface Call {
+/** One API call to decide. Its costs count for limits with `costFromCall`, and are facts, like its amount. */
+export interface Call extends Costs {
   /** A key or a JWT, without "Bearer ". An empty one gets `key_unknown`. With neither this nor `authorization`, the call is anonymous. */
   key?: string;
   /** In place of `key`: the caller's Authorization header as it came, with a Bearer or a Basic key. */
@@ -44,8 +46,6 @@ export interface Call {
   minVersion?: bigint;
   /** Facts for rules, believed only by gates with `trust_facts`. */
   amount?: number | bigint;
-  /** What the call spends of limits with `costFromCall`, and adds to usage's `units`. Anything but a whole number from 1 to 2³¹−1 gets `bad_request`. */
-  cost?: number | bigint;
   /** A value with a space at either end gets `bad_request`, and so do two names that differ only in case. */
   attrs?: Record<string, string>;
   /** The caller's headers of these names, for a CORS preflight or a trace. */
@@ -64,6 +64,8 @@ export interface Answer {
   /** For an allow, unless it is that of a CORS preflight. */
   tenant?: string;
   sessionId?: string;
+  /** For an allow that is to be settled. Keep it from the caller. */
+  ticket?: string;
   /** For an allow, from gates with `tell_key`. */
   keyId?: string;
   scopes: string[];
@@ -75,6 +77,12 @@ export interface Answer {
   /** The gate's own headers, and for a refusal its RFC 9457 body. */
   headers: http.IncomingHttpHeaders;
   body: string;
+}
+
+/** How an allowed call ended. Where it gives no cost, the estimate stands. */
+export interface Outcome extends Costs {
+  /** The HTTP status of its answer, if it had one. */
+  status?: number;
 }
 
 export interface Session {
@@ -89,7 +97,7 @@ export class UnreachableError extends AggregateError {
   override name = "UnreachableError";
 }
 
-/** A gate refused to start or to end a session. */
+/** A gate refused to start or to end a session, or to take a settlement. */
 export class RefusedError extends Error {
   override name = "RefusedError";
   constructor(readonly answer: Answer) {
@@ -126,6 +134,8 @@ const longestHoldMs = 1250;
 const sessionWaitMs = 5000;
 /** A gate hangs up on more than 16 KiB of headers, which would look like its own failure. */
 const maxHeaderBytes = 15 << 10;
+/** How long `close` waits for settlements. */
+const flushForMs = 5000;
 
 /**
  * Asks a region's gates for decisions. Share one between all calls.
@@ -139,6 +149,7 @@ export class Gates {
   readonly #timeoutMs: number;
   readonly #retryEmptyForMs: number;
   readonly #spreads: boolean;
+  readonly #settlements = new Settlements(() => this.#inOrder().map((gate) => (batch) => this.#settleAt(gate, batch)));
   #turn = 0;
   #version = 0n;
 
@@ -179,6 +190,8 @@ export class Gates {
     // Gates refuse these two as well, unless they are old.
     if (call.method === "CONNECT") return ownRefusal(400, "bad_request", "The method CONNECT is never allowed, since its tunnel could carry calls that no gate sees.");
     if (!isPlainHost(call.host)) return ownRefusal(400, "bad_request", "The host is not one name or one address, with or without a port.");
+    const costs = itemsOf(call);
+    if (!areValid(costs)) return ownRefusal(400, "bad_request", costRule);
     const attrs = Object.entries(call.attrs ?? {});
     if (new Set(attrs.map(([name]) => name.toLowerCase())).size < attrs.length) return ownRefusal(400, "bad_request", "An attribute is given twice. The case of its name does not matter.");
     if (![call.method, call.uri, ...attrs.map(([, value]) => value)].every(arrivesUnchanged)) {
@@ -193,7 +206,7 @@ export class Gates {
       "x-forwarded-for": call.ip,
       "tollgate-session": call.session,
       "tollgate-amount": call.amount?.toString(),
-      "tollgate-cost": call.cost?.toString(),
+      "tollgate-cost": spellCost(costs),
     };
     for (const [name, value] of attrs) {
       headers[`tollgate-attr-${name}`] = asHeader(value);
@@ -204,6 +217,39 @@ export class Gates {
       const hasTime = performance.now() + pauseMs <= deadline;
       if (answer.reason !== "share_empty" || !hasTime) return answer;
       await sleep(pauseMs);
+    }
+  }
+
+  /**
+   * Says how a call ended, given the `ticket` of its answer. With no ticket it does nothing. The middleware settles by itself.
+   * It tries for up to a minute, and is safe to repeat. It throws a RefusedError for a bad ticket or cost, or an UnreachableError.
+   */
+  async settle(ticket: string | undefined, outcome: Outcome = {}): Promise<void> {
+    if (!ticket) return;
+    const [costs, { status }] = [itemsOf(outcome), outcome];
+    if (!areValid(costs)) throw new RefusedError(ownRefusal(400, "bad_request", costRule));
+    // One that a gate could not read would spoil its whole batch.
+    if (typeof ticket !== "string" || ticket.length > 4096 || !/^([1-5]\d\d)?$/.test(`${status ?? ""}`)) {
+      throw new RefusedError(ownRefusal(400, "bad_request", "The ticket is not a gate's, or the status is not from 100 to 599."));
+    }
+    const result = await this.#settlements.add(JSON.stringify({ ticket, cost: spellCost(costs), status: Number(status ?? 0) }));
+    if (!result) throw new UnreachableError([], "tollgate: no gate took the settlement");
+    if (result.status !== 204) throw new RefusedError(ownRefusal(result.status, result.reason ?? "", result.detail ?? ""));
+  }
+
+  /** @internal Has `close` wait for work that leads to a settlement, and never rejects. */
+  awaitAtClose(work: Promise<void>): void {
+    void this.#settlements.track(work);
+  }
+
+  async #settleAt(gate: Gate, batch: string[]): Promise<Result[]> {
+    try {
+      const { status, body } = await exchange(gate, { method: "POST", path: "/v1/settle", headers: {}, body: `[${batch}]`, timeoutMs: this.#timeoutMs + this.#maxWaitMs });
+      const said = JSON.parse(body);
+      return batch.map((_, i) => (status === 200 ? said[i] : said.decision && said)); // a gate may refuse them all at once
+    } catch {
+      gate.unfit = true;
+      return [];
     }
   }
 
@@ -240,8 +286,9 @@ export class Gates {
     return this.#gates.length === 0;
   }
 
-  /** Ends the connections. Calls in flight fail. */
-  close(): void {
+  /** Ends the connections, once the settlements are in or 5 s have passed. Other calls in flight fail. Close your server first. */
+  async close(): Promise<void> {
+    if (!this.#settlements.isIdle) await this.#settlements.flush(flushForMs);
     for (const gate of this.#gates.splice(0)) {
       gate.closed = true;
       gate.agent.destroy();
@@ -324,8 +371,8 @@ export class Gates {
 }
 
 /** @internal Makes a refusal like a gate's, for a call that no gate decided. It tells nothing of any key, so a page of any origin may read it. */
-export function ownRefusal(status: 400 | 503, reason: string, detail: string): Answer {
-  const decision = status === 400 ? "deny" : "retry";
+export function ownRefusal(status: number, reason: string, detail: string): Answer {
+  const decision = status === 503 ? "retry" : "deny";
   const forPages = { "access-control-allow-origin": "*", "access-control-expose-headers": "*" };
   const headers = { "content-type": "application/problem+json", "tollgate-decision": decision, "tollgate-reason": reason, ...forPages, ...(status === 503 && { "retry-after": "1" }) };
   return readAnswer({ status, headers, body: JSON.stringify({ type: "about:blank", title: http.STATUS_CODES[status], status, detail, decision, reason }) });
@@ -337,11 +384,11 @@ export function isPlainHost(host = ""): boolean {
 }
 
 /** A part of a call may come from a stranger's JSON, whatever its declared type. Node would take `{ length: 2e8 }` for an array, and copy it. */
-function isWellTyped({ key, authorization, method, uri, ip, host, session, amount, cost, attrs }: Call): boolean {
+function isWellTyped({ key, authorization, method, uri, ip, host, session, amount, cost, meters, attrs }: Call): boolean {
   const textsFit = [key, authorization, method, uri, ip, host, session].every((text) => isOptional(text, "string"));
   const numbersFit = [amount, cost].every((number) => isOptional(number, "number", "bigint", "string")); // a gate judges the digits
   const attrsFit = isOptional(attrs, "object") && !Array.isArray(attrs) && Object.values(attrs ?? {}).every((value) => typeof value === "string");
-  return textsFit && numbersFit && attrsFit;
+  return textsFit && numbersFit && attrsFit && isOptional(meters, "object") && !Array.isArray(meters);
 }
 
 function isOptional(value: unknown, ...types: string[]): boolean {
@@ -427,7 +474,8 @@ async function exchange(gate: Gate, request: Request, mayRepeat = true): Promise
   });
 }
 
-function readAnswer({ status, headers, body }: Response): Answer {
+function readAnswer({ status, headers: all, body }: Response): Answer {
+  const { "tollgate-ticket": ticket, ...headers } = all; // so that these can be passed on
   const header = (name: string) => headers[name] as string | undefined;
   const decision = header("tollgate-decision");
   // Any server can answer 200, and only a gate's may let a call through.
@@ -444,6 +492,7 @@ function readAnswer({ status, headers, body }: Response): Answer {
     version: version === undefined ? undefined : BigInt(version),
     tenant: inUtf8("tollgate-tenant"),
     sessionId: header("tollgate-session-id"),
+    ticket: ticket as string | undefined,
     keyId: inUtf8("tollgate-key-id"),
     scopes: header("tollgate-scopes")?.split(" ").map(decodeURIComponent) ?? [],
     decisionId: header("tollgate-decision-id"),

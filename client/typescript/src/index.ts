@@ -1,5 +1,6 @@
 // The client of Tollgate for Node. docs/typescript.md is its guide.
 export * from "./admin.js";
+export type { Costs } from "./costs.js";
 export * from "./gates.js";
 export * from "./keys.js";
 export * from "./middleware.js";

@@ -1,6 +1,8 @@
 import { isUtf8 } from "node:buffer";
 import type { IncomingMessage, ServerResponse } from "node:http";
 import type { Http2ServerRequest } from "node:http2";
+import { Bill } from "./bills.js";
+import { type Costs, itemsOf } from "./costs.js";
 import { type Answer, type Call, type Gates, isPlainHost, ownRefusal, UnreachableError } from "./gates.js";
 import { OpenCalls } from "./opencalls.js";
 import { refuseAt, refuseUnguardedUpgrades } from "./upgrades.js";
@@ -18,6 +20,8 @@ declare global {
 export interface Allowed extends Answer {
   /** Aborts if the call's key or session stops working before its response has ended. Gates are asked only once this has been read. */
   readonly signal: AbortSignal;
+  /** Says what the call really cost, at any time until its response has ended. The response's header or trailer Tollgate-Cost does the same. The last word counts. */
+  setCost(costs: Costs): void;
 }
 
 /** A request of node:http, with what Express adds if it is there. */
@@ -64,6 +68,8 @@ const fold = (name: string) => name.toLowerCase().replace(/[^a-z0-9]/g, "-");
  *
  * It decides a call once, from its head. No middleware sees a WebSocket's handshake, so every server of the process
  * refuses those, unless it has been given to `guardUpgrades`.
+ *
+ * It settles a call that has a ticket when the response closes, by its status and its cost.
  */
 export function middleware<R extends ServerRequest = ServerRequest>(gates: Gates, options: MiddlewareOptions<R> = {}) {
   const openCalls = new OpenCalls(gates);
@@ -82,6 +88,10 @@ export function middleware<R extends ServerRequest = ServerRequest>(gates: Gates
     const answer = await decide(gates, call);
     if (!respond(answer, request, response, relayed, options)) return false;
     sentTokens.set(request, { "tollgate-session": headers["tollgate-session"], "tollgate-min-version": headers["tollgate-min-version"] });
+
+    const bill = Bill.of(response);
+    if (answer.ticket) bill.settleAtEnd(gates, answer.ticket, upgrade === true ? socket : response, socket.destroyed);
+    Object.assign(answer, { ticket: undefined, setCost: (costs: Costs) => bill.set(itemsOf(costs)) }); // a handler cannot show the caller the ticket
 
     const isOver = () => socket.destroyed || (upgrade !== true && response.writableEnded && response.statusCode !== 101);
     const watch = once(() => openCalls.watch(call, answer.version, isOver));

@@ -1,12 +1,11 @@
 // Asks gates again and again whether the credentials of open calls still work.
 import { setTimeout as sleep } from "node:timers/promises";
+import { inBatches } from "./batches.js";
 import { authorizationOf, type Call, type Gates } from "./gates.js";
 
 const verifyEveryMs = 500;
 /** How long a call goes on while no gate vouches for it, so that a gate's restart ends no stream. */
 const longestDoubtMs = 5000;
-/** A gate takes a body of 16 KiB. */
-const maxBodyBytes = (16 << 10) - "[]".length;
 /** So many calls are verified in one step, which then keeps the server's other work waiting for a few milliseconds. */
 const callsInRound = 250;
 const undecided = new Set([undefined, "version_ahead", "session_ahead", "overloaded"]);
@@ -77,7 +76,7 @@ class Round {
       const said = await this.gates.verify(batch);
       batch.forEach((credential, i) => reasons.set(credential, said[i]));
     };
-    await Promise.all(inBatches(new Set(calls.map((open) => open.credential))).map(ask));
+    await Promise.all(inBatches(new Set(calls.map((open) => open.credential)), String).map(ask));
     for (const open of calls) heed(open, reasons.get(open.credential));
   }
 }
@@ -94,19 +93,4 @@ function heed(open: OpenCall, reason: string | undefined): void {
 function nextTurn(last: number): number {
   const missed = Math.max(0, Math.round((performance.now() - last) / verifyEveryMs));
   return last + (missed + 1) * verifyEveryMs;
-}
-
-function inBatches(credentials: Iterable<string>): string[][] {
-  const batches: string[][] = [];
-  let room = 0;
-  for (const credential of credentials) {
-    const bytes = Buffer.byteLength(credential) + ",".length;
-    if (bytes > room) {
-      batches.push([]);
-      room = maxBodyBytes;
-    }
-    batches.at(-1)!.push(credential);
-    room -= bytes;
-  }
-  return batches;
 }
