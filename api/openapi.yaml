@@ -1233,6 +1233,10 @@ components:
           description: Units that one call spends. Zero means one.
           format: int64
           type: integer
+        costFromAnswer:
+          description: An allow holds its cost as an estimate, and carries a ticket.
+            Settling the ticket replaces the estimate with the real cost.
+          type: boolean
         costFromCall:
           description: A call spends the number in its `Tollgate-Cost`. If it has
             none, it spends `cost`.
@@ -1243,6 +1247,18 @@ components:
           description: |-
             If set, the limit charges no key's calls. It answers Envoy's `ShouldRateLimit`, for the domain that has its tenant's id.
             `tollgate ratelimit import` makes such limits. Their windows may also be 7 or 30 days.
+        freeOn:
+          description: |-
+            An allow carries a ticket. Settling it with one of these statuses gives its units back, and takes them off the bill.
+            Each is a class, such as "5xx", or one status, such as "429".
+          items:
+            type: string
+          type: array
+        holdSeconds:
+          description: 'How long after an allow its ticket can give anything back:
+            from 1 to 3600. Zero means 60.'
+          format: int64
+          type: integer
         key:
           description: If set, only calls with this key id are charged. For the subject
             of a JWT, write ISSUER-ID/SUB.
@@ -1269,6 +1285,11 @@ components:
             format: int64
             type: integer
           type: array
+        open:
+          description: |-
+            In place of a window: at most `limit` calls are open at once in each region. A call is open until its ticket is settled,
+            or its hold ends. It needs the scope "region".
+          type: boolean
         path:
           description: |-
             In place of `path_prefix`: only calls whose whole normalised path fits this pattern are charged.

@@ -21,6 +21,7 @@ const (
 	NoRule
 	LimitReached
 	ShareEmpty
+	TooManyOpen
 	QuotaUnavailable
 	Allowed
 
@@ -49,6 +50,7 @@ var reasons = [Reasons]struct {
 	NoRule:           {"no_rule", 403, "deny", "No rule permits the call."},
 	LimitReached:     {"limit_reached", 429, "limit", "The limit has too little left for this call."},
 	ShareEmpty:       {"share_empty", 429, "limit", "This region's share of the limit is spent; more may come."},
+	TooManyOpen:      {"too_many_open", 429, "limit", "Too many calls are open at once."},
 	QuotaUnavailable: {"quota_unavailable", 503, "retry", "The gate cannot reach the tenant's quota."},
 	Allowed:          {"", 200, "allow", "The call is allowed."},
 }

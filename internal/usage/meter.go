@@ -17,7 +17,7 @@ import (
 
 // counted lists the answers that are usage: those that are final, and that can name a tenant.
 var counted = [...]policy.Reason{
-	policy.Allowed, policy.LimitReached, policy.ShareEmpty, policy.Rule, policy.NoRule, policy.TenantSuspended,
+	policy.Allowed, policy.LimitReached, policy.ShareEmpty, policy.TooManyOpen, policy.Rule, policy.NoRule, policy.TenantSuspended,
 	policy.KeyRevoked, policy.KeyExpired, policy.SessionInvalid, policy.VersionLost,
 }
 
@@ -68,10 +68,10 @@ func newChunk() *chunk {
 
 // A line fills one cache line. Its counts cannot overflow between two drains.
 type line struct {
-	calls [len(counted)]atomic.Uint32
 	// extra is as in Counts. A call adds to it before it adds itself, and a drain takes it only after taking some allowed call.
 	// So none is left behind, and counts that have changed always have more calls, by which cumulative parts are numbered.
 	extra atomic.Uint64
+	calls [len(counted)]atomic.Uint32
 	hint  uint32 // as in Taken
 	_     [12 - len(counted)]uint32
 	seen  atomic.Bool // a call has been here before, so there is no need to look at naming
@@ -136,8 +136,8 @@ type Tally struct {
 
 // Counts adds the tally up by decision.
 func (t *Tally) Counts() Counts {
-	c := Counts{Allowed: uint64(t.calls[0]), Limited: uint64(t.calls[1]) + uint64(t.calls[2]), Extra: t.extra}
-	for _, n := range t.calls[3:] {
+	c := Counts{Allowed: uint64(t.calls[0]), Limited: uint64(t.calls[1]) + uint64(t.calls[2]) + uint64(t.calls[3]), Extra: t.extra}
+	for _, n := range t.calls[4:] {
 		c.Denied += uint64(n)
 	}
 	return c

@@ -965,6 +965,16 @@ type Limit struct {
 	Methods []string `protobuf:"bytes,17,rep,name=methods,proto3" json:"methods,omitempty"`
 	// A call spends the number in its `Tollgate-Cost`. If it has none, it spends `cost`.
 	CostFromCall bool `protobuf:"varint,18,opt,name=cost_from_call,json=costFromCall,proto3" json:"cost_from_call,omitempty"`
+	// An allow holds its cost as an estimate, and carries a ticket. Settling the ticket replaces the estimate with the real cost.
+	CostFromAnswer bool `protobuf:"varint,19,opt,name=cost_from_answer,json=costFromAnswer,proto3" json:"cost_from_answer,omitempty"`
+	// An allow carries a ticket. Settling it with one of these statuses gives its units back, and takes them off the bill.
+	// Each is a class, such as "5xx", or one status, such as "429".
+	FreeOn []string `protobuf:"bytes,20,rep,name=free_on,json=freeOn,proto3" json:"free_on,omitempty"`
+	// In place of a window: at most `limit` calls are open at once in each region. A call is open until its ticket is settled,
+	// or its hold ends. It needs the scope "region".
+	Open bool `protobuf:"varint,21,opt,name=open,proto3" json:"open,omitempty"`
+	// How long after an allow its ticket can give anything back: from 1 to 3600. Zero means 60.
+	HoldSeconds uint32 `protobuf:"varint,22,opt,name=hold_seconds,json=holdSeconds,proto3" json:"hold_seconds,omitempty"`
 	// Percentages from 1 to 100, in rising order. An event of the kind `limit_used` says when a window has spent each.
 	// It needs a window of 10 s or more, and no `burst` or `per`.
 	Notify []uint32 `protobuf:"varint,30,rep,packed,name=notify,proto3" json:"notify,omitempty"`
@@ -1129,6 +1139,34 @@ func (x *Limit) GetCostFromCall() bool {
 		return x.CostFromCall
 	}
 	return false
+}
+
+func (x *Limit) GetCostFromAnswer() bool {
+	if x != nil {
+		return x.CostFromAnswer
+	}
+	return false
+}
+
+func (x *Limit) GetFreeOn() []string {
+	if x != nil {
+		return x.FreeOn
+	}
+	return nil
+}
+
+func (x *Limit) GetOpen() bool {
+	if x != nil {
+		return x.Open
+	}
+	return false
+}
+
+func (x *Limit) GetHoldSeconds() uint32 {
+	if x != nil {
+		return x.HoldSeconds
+	}
+	return 0
 }
 
 func (x *Limit) GetNotify() []uint32 {
@@ -1763,7 +1801,7 @@ const file_tollgate_v1_change_proto_rawDesc = "" +
 	"reads_plan\x18\xa0\x06 \x01(\bR\treadsPlan\"1\n" +
 	"\aRuleRef\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\x9a\x04\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\x94\x05\n" +
 	"\x05Limit\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -1784,7 +1822,11 @@ const file_tollgate_v1_change_proto_rawDesc = "" +
 	"\x05scope\x18\x0f \x01(\tR\x05scope\x12\x12\n" +
 	"\x04path\x18\x10 \x01(\tR\x04path\x12\x18\n" +
 	"\amethods\x18\x11 \x03(\tR\amethods\x12$\n" +
-	"\x0ecost_from_call\x18\x12 \x01(\bR\fcostFromCall\x12\x16\n" +
+	"\x0ecost_from_call\x18\x12 \x01(\bR\fcostFromCall\x12(\n" +
+	"\x10cost_from_answer\x18\x13 \x01(\bR\x0ecostFromAnswer\x12\x17\n" +
+	"\afree_on\x18\x14 \x03(\tR\x06freeOn\x12\x12\n" +
+	"\x04open\x18\x15 \x01(\bR\x04open\x12!\n" +
+	"\fhold_seconds\x18\x16 \x01(\rR\vholdSeconds\x12\x16\n" +
 	"\x06notify\x18\x1e \x03(\rR\x06notify\x123\n" +
 	"\x05envoy\x18\xcc\b \x01(\v2\x1c.tollgate.v1.EnvoyDescriptorR\x05envoy\"\xa7\x01\n" +
 	"\x0fEnvoyDescriptor\x121\n" +

@@ -40,6 +40,7 @@ type Answer struct {
 	At         clock.Instant  // when it was decided
 	RetryAfter uint32         // seconds; at least 1 for a limit or a retry
 	Windows    []batch.Window // for an allow, those charged; for a limit, those that refused
+	Ticket     []byte         // for an allow that can be settled: base64url, of at most MaxTicket bytes. It must never reach the caller.
 
 	checker     *Checker
 	idKey       *refusal.Key  // that of the view which decided
@@ -85,7 +86,7 @@ func (a *Answer) Overrule(reason policy.Reason, fault error) {
 	a.Reason = reason
 	a.Fault = fault
 	a.Limits = a.Limits[:0]
-	a.Windows = a.Windows[:0]
+	a.Windows, a.Ticket = a.Windows[:0], a.Ticket[:0]
 	a.RetryAfter = 0
 	if d := reason.Decision(); d == "retry" || d == "limit" {
 		a.RetryAfter = 1
