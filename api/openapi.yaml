@@ -346,6 +346,11 @@ components:
     Change:
       description: Change is one edit of the policy.
       properties:
+        cancelGrant:
+          allOf:
+          - $ref: '#/components/schemas/GrantRef'
+          description: Takes a grant back, for good. What has been spent of it is
+            owed from other grants.
         deleteIssuer:
           $ref: '#/components/schemas/IssuerRef'
         deleteLimit:
@@ -358,6 +363,10 @@ components:
           $ref: '#/components/schemas/RuleRef'
         expireKey:
           $ref: '#/components/schemas/KeyExpiry'
+        grantUnits:
+          allOf:
+          - $ref: '#/components/schemas/Grant'
+          description: Adds to a prepaid balance, once for each id.
         putIssuer:
           allOf:
           - $ref: '#/components/schemas/Issuer'
@@ -695,6 +704,12 @@ components:
         keyId:
           description: The key's id, never the key.
           type: string
+        meters:
+          additionalProperties:
+            format: int64
+            type: string
+          description: The named items of `Tollgate-Cost`, by meter.
+          type: object
         method:
           type: string
         sessionId:
@@ -879,6 +894,37 @@ components:
             period. Unset if the audit trail no longer tells.
         version:
           format: uint64
+          type: string
+      type: object
+    Grant:
+      description: Grant adds units to a limit that has `forever`, be it the tenant's
+        own or its plan's.
+      properties:
+        id:
+          description: |-
+            Such as that of the payment. A grant to the same balance with the same id adds nothing, however much later it comes.
+            If its units differ, the edit fails with `already_exists`.
+          type: string
+        limit:
+          description: The limit's name.
+          type: string
+        tenant:
+          type: string
+        units:
+          format: uint64
+          type: string
+        withheld:
+          description: The units cannot be spent until an operator reopens the balance.
+            `tollgate replay` sets it for the grants that a restore has lost.
+          type: boolean
+      type: object
+    GrantRef:
+      properties:
+        id:
+          type: string
+        limit:
+          type: string
+        tenant:
           type: string
       type: object
     ImportRequest:
@@ -1247,6 +1293,10 @@ components:
           description: |-
             If set, the limit charges no key's calls. It answers Envoy's `ShouldRateLimit`, for the domain that has its tenant's id.
             `tollgate ratelimit import` makes such limits. Their windows may also be 7 or 30 days.
+        forever:
+          description: 'In place of a window: the limit is a prepaid balance, which
+            never expires. `limit` must be zero, since units come only from grantUnits.'
+          type: boolean
         freeOn:
           description: |-
             An allow carries a ticket. Settling it with one of these statuses gives its units back, and takes them off the bill.
@@ -1265,6 +1315,11 @@ components:
           type: string
         limit:
           format: uint64
+          type: string
+        meter:
+          description: |-
+            A call spends this item of its `Tollgate-Cost`, such as "tokens" in `tokens=1200`, and never the bare number. If it has none, it spends `cost`.
+            With `cost_from_answer` the item is read from the settlement, and from the call too only with `cost_from_call`.
           type: string
         method:
           description: If set, only calls with this method are charged.
@@ -1580,6 +1635,9 @@ components:
           type: integer
         pageToken:
           type: string
+        parent:
+          description: Only the children of this tenant.
+          type: string
         prefix:
           description: Only ids that begin so.
           type: string
@@ -1861,6 +1919,11 @@ components:
         QuotaWindow is the current window of one limit. The limit is the sum of the reserve, the regions'
         shares, what is spent and what is unaccounted for.
       properties:
+        balance:
+          description: 'Set for a prepaid balance: the credits that are left. `limit`
+            is then all that it has ever been granted, and there is no window.'
+          format: int64
+          type: string
         burst:
           description: |-
             Set for a token bucket: its burst, and the whole units that are in it now, over all regions. `limit` and
@@ -1890,6 +1953,10 @@ components:
           format: int64
           type: string
         name:
+          type: string
+        parent:
+          description: 'Set if the limit is the tenant''s parent''s: that parent.
+            `name` then begins with "parent:".'
           type: string
         per:
           description: |-
@@ -2087,6 +2154,11 @@ components:
     ReopenLimitsRequest:
       properties:
         all:
+          type: boolean
+        balances:
+          description: |-
+            With `all`: reopen prepaid balances too. Credits that were spent and never reported can then be spent again.
+            The balances of a tenant that is named are always reopened. `from_zero` does not apply to them.
           type: boolean
         from:
           description: With `all`, the `next` of the answer before, if there was one.
@@ -2448,6 +2520,11 @@ components:
           description: 'In a putTenant: if the tenant exists, `allow_by_default` is
             ignored, and its default stays as it is.'
           type: boolean
+        parent:
+          description: Its calls also pay this tenant's limits, all or none. A parent
+            has no parent. In a putTenant, unset leaves it as it is, and empty removes
+            it.
+          type: string
         plan:
           description: The plan that the tenant is on. In a putTenant, unset leaves
             it as it is, and empty takes the tenant off its plan.
@@ -2585,6 +2662,14 @@ components:
           description: Answered 429.
           format: uint64
           type: string
+        meters:
+          additionalProperties:
+            format: uint64
+            type: string
+          description: The sum of each named item in the allowed calls' `Tollgate-Cost`,
+            by meter. A gate keeps 64 meters of a tenant apart, and adds up any others
+            under "*".
+          type: object
         start:
           format: date-time
           type: string

@@ -938,6 +938,8 @@ type ExplainRequest struct {
 	Host      string            `protobuf:"bytes,8,opt,name=host,proto3" json:"host,omitempty"`
 	// As in `Tollgate-Cost`.
 	Cost *int64 `protobuf:"varint,9,opt,name=cost,proto3,oneof" json:"cost,omitempty"`
+	// The named items of `Tollgate-Cost`, by meter.
+	Meters map[string]int64 `protobuf:"bytes,10,rep,name=meters,proto3" json:"meters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// In place of `key_id`: the call has no credential.
 	Anonymous bool `protobuf:"varint,800,opt,name=anonymous,proto3" json:"anonymous,omitempty"`
 	// As in a GetKeyRequest.
@@ -1037,6 +1039,13 @@ func (x *ExplainRequest) GetCost() int64 {
 		return *x.Cost
 	}
 	return 0
+}
+
+func (x *ExplainRequest) GetMeters() map[string]int64 {
+	if x != nil {
+		return x.Meters
+	}
+	return nil
 }
 
 func (x *ExplainRequest) GetAnonymous() bool {
@@ -2300,7 +2309,9 @@ type ListTenantsRequest struct {
 	PageSize  uint32                 `protobuf:"varint,1,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	PageToken string                 `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	// Only ids that begin so.
-	Prefix        string `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Prefix string `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// Only the children of this tenant.
+	Parent        string `protobuf:"bytes,4,opt,name=parent,proto3" json:"parent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2352,6 +2363,13 @@ func (x *ListTenantsRequest) GetPageToken() string {
 func (x *ListTenantsRequest) GetPrefix() string {
 	if x != nil {
 		return x.Prefix
+	}
+	return ""
+}
+
+func (x *ListTenantsRequest) GetParent() string {
+	if x != nil {
+		return x.Parent
 	}
 	return ""
 }
@@ -5799,7 +5817,10 @@ type ReopenLimitsRequest struct {
 	FromZero bool `protobuf:"varint,95,opt,name=from_zero,json=fromZero,proto3" json:"from_zero,omitempty"`
 	// Names the reopening, so that it grants each window once however often it is sent, for at least a day.
 	// With `all`, give every request the same id.
-	Id            string `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`
+	Id string `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`
+	// With `all`: reopen prepaid balances too. Credits that were spent and never reported can then be spent again.
+	// The balances of a tenant that is named are always reopened. `from_zero` does not apply to them.
+	Balances      bool `protobuf:"varint,5,opt,name=balances,proto3" json:"balances,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5867,6 +5888,13 @@ func (x *ReopenLimitsRequest) GetId() string {
 		return x.Id
 	}
 	return ""
+}
+
+func (x *ReopenLimitsRequest) GetBalances() bool {
+	if x != nil {
+		return x.Balances
+	}
+	return false
 }
 
 type ReopenLimitsResponse struct {
@@ -6075,8 +6103,12 @@ type QuotaWindow struct {
 	HomeDeclared bool   `protobuf:"varint,31,opt,name=home_declared,json=homeDeclared,proto3" json:"home_declared,omitempty"`
 	// Set if each subject has the limit for itself. Beside its terms there are then only `shares`, with what the request's subject has spent
 	// and has left in each region, and `spent`, their sum. With no subject of this kind there are neither, and `subject` is not set.
-	Per           string  `protobuf:"bytes,33,opt,name=per,proto3" json:"per,omitempty"`
-	Subject       *string `protobuf:"bytes,34,opt,name=subject,proto3,oneof" json:"subject,omitempty"`
+	Per     string  `protobuf:"bytes,33,opt,name=per,proto3" json:"per,omitempty"`
+	Subject *string `protobuf:"bytes,34,opt,name=subject,proto3,oneof" json:"subject,omitempty"`
+	// Set for a prepaid balance: the credits that are left. `limit` is then all that it has ever been granted, and there is no window.
+	Balance *int64 `protobuf:"varint,40,opt,name=balance,proto3,oneof" json:"balance,omitempty"`
+	// Set if the limit is the tenant's parent's: that parent. `name` then begins with "parent:".
+	Parent        string `protobuf:"bytes,41,opt,name=parent,proto3" json:"parent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6240,6 +6272,20 @@ func (x *QuotaWindow) GetPer() string {
 func (x *QuotaWindow) GetSubject() string {
 	if x != nil && x.Subject != nil {
 		return *x.Subject
+	}
+	return ""
+}
+
+func (x *QuotaWindow) GetBalance() int64 {
+	if x != nil && x.Balance != nil {
+		return *x.Balance
+	}
+	return 0
+}
+
+func (x *QuotaWindow) GetParent() string {
+	if x != nil {
+		return x.Parent
 	}
 	return ""
 }
@@ -6423,7 +6469,7 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\x0fGateEnforcement\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\bR\aapplied\x12\x19\n" +
-	"\bafter_ms\x18\x03 \x01(\rR\aafterMs\"\x8e\x03\n" +
+	"\bafter_ms\x18\x03 \x01(\rR\aafterMs\"\x8a\x04\n" +
 	"\x0eExplainRequest\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\tR\x05keyId\x12\x16\n" +
 	"\x06method\x18\x02 \x01(\tR\x06method\x12\x10\n" +
@@ -6434,13 +6480,18 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\x06amount\x18\x06 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12<\n" +
 	"\x05attrs\x18\a \x03(\v2&.tollgate.v1.ExplainRequest.AttrsEntryR\x05attrs\x12\x12\n" +
 	"\x04host\x18\b \x01(\tR\x04host\x12\x17\n" +
-	"\x04cost\x18\t \x01(\x03H\x01R\x04cost\x88\x01\x01\x12\x1d\n" +
+	"\x04cost\x18\t \x01(\x03H\x01R\x04cost\x88\x01\x01\x12?\n" +
+	"\x06meters\x18\n" +
+	" \x03(\v2'.tollgate.v1.ExplainRequest.MetersEntryR\x06meters\x12\x1d\n" +
 	"\tanonymous\x18\xa0\x06 \x01(\bR\tanonymous\x12\x17\n" +
 	"\x06sha256\x18\xdc\v \x01(\tR\x06sha256\x1a8\n" +
 	"\n" +
 	"AttrsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\t\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a9\n" +
+	"\vMetersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\t\n" +
 	"\a_amountB\a\n" +
 	"\x05_cost\"\xa3\x03\n" +
 	"\x0fExplainResponse\x12\x18\n" +
@@ -6556,12 +6607,13 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\bsessions\x18\x05 \x01(\x04R\bsessions\x12/\n" +
 	"\x13unknown_revocations\x18\x06 \x01(\x04R\x12unknownRevocations\x12\x14\n" +
 	"\x05plans\x18\n" +
-	" \x01(\x04R\x05plans\"h\n" +
+	" \x01(\x04R\x05plans\"\x80\x01\n" +
 	"\x12ListTenantsRequest\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x02 \x01(\tR\tpageToken\x12\x16\n" +
-	"\x06prefix\x18\x03 \x01(\tR\x06prefix\"\x86\x01\n" +
+	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12\x16\n" +
+	"\x06parent\x18\x04 \x01(\tR\x06parent\"\x86\x01\n" +
 	"\x13ListTenantsResponse\x12-\n" +
 	"\atenants\x18\x01 \x03(\v2\x13.tollgate.v1.TenantR\atenants\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x18\n" +
@@ -6797,13 +6849,14 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\rBackupRequest\"@\n" +
 	"\x0eBackupResponse\x12\x14\n" +
 	"\x05chunk\x18\x01 \x01(\fR\x05chunk\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\x80\x01\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\x9c\x01\n" +
 	"\x13ReopenLimitsRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x10\n" +
 	"\x03all\x18\x02 \x01(\bR\x03all\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\rR\x04from\x12\x1b\n" +
 	"\tfrom_zero\x18_ \x01(\bR\bfromZero\x12\x0e\n" +
-	"\x02id\x18\x04 \x01(\tR\x02id\"v\n" +
+	"\x02id\x18\x04 \x01(\tR\x02id\x12\x1a\n" +
+	"\bbalances\x18\x05 \x01(\bR\bbalances\"v\n" +
 	"\x14ReopenLimitsResponse\x12\x18\n" +
 	"\agranted\x18_ \x01(\x03R\agranted\x12\x16\n" +
 	"\x06limits\x18\x01 \x01(\x04R\x06limits\x12\x18\n" +
@@ -6815,7 +6868,7 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\b_subject\"C\n" +
 	"\rQuotaResponse\x122\n" +
-	"\awindows\x18\x01 \x03(\v2\x18.tollgate.v1.QuotaWindowR\awindows\"\xd5\x04\n" +
+	"\awindows\x18\x01 \x03(\v2\x18.tollgate.v1.QuotaWindowR\awindows\"\x98\x05\n" +
 	"\vQuotaWindow\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x03R\x05limit\x12%\n" +
@@ -6836,9 +6889,13 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\x04home\x18  \x01(\tR\x04home\x12#\n" +
 	"\rhome_declared\x18\x1f \x01(\bR\fhomeDeclared\x12\x10\n" +
 	"\x03per\x18! \x01(\tR\x03per\x12\x1d\n" +
-	"\asubject\x18\" \x01(\tH\x00R\asubject\x88\x01\x01B\n" +
+	"\asubject\x18\" \x01(\tH\x00R\asubject\x88\x01\x01\x12\x1d\n" +
+	"\abalance\x18( \x01(\x03H\x01R\abalance\x88\x01\x01\x12\x16\n" +
+	"\x06parent\x18) \x01(\tR\x06parentB\n" +
 	"\n" +
-	"\b_subject\"\x97\x02\n" +
+	"\b_subjectB\n" +
+	"\n" +
+	"\b_balance\"\x97\x02\n" +
 	"\n" +
 	"QuotaShare\x12\x16\n" +
 	"\x06region\x18\x06 \x01(\tR\x06region\x12\x14\n" +
@@ -6923,7 +6980,7 @@ func file_tollgate_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_tollgate_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tollgate_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 93)
+var file_tollgate_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 94)
 var file_tollgate_v1_admin_proto_goTypes = []any{
 	(Role)(0),                           // 0: tollgate.v1.Role
 	(*ApplyRequest)(nil),                // 1: tollgate.v1.ApplyRequest
@@ -7019,209 +7076,211 @@ var file_tollgate_v1_admin_proto_goTypes = []any{
 	(*QuotaWindow)(nil),                 // 91: tollgate.v1.QuotaWindow
 	(*QuotaShare)(nil),                  // 92: tollgate.v1.QuotaShare
 	nil,                                 // 93: tollgate.v1.ExplainRequest.AttrsEntry
-	(*Change)(nil),                      // 94: tollgate.v1.Change
-	(*Tenant)(nil),                      // 95: tollgate.v1.Tenant
-	(*Rule)(nil),                        // 96: tollgate.v1.Rule
-	(*Limit)(nil),                       // 97: tollgate.v1.Limit
-	(*timestamppb.Timestamp)(nil),       // 98: google.protobuf.Timestamp
-	(*Key)(nil),                         // 99: tollgate.v1.Key
-	(*Region)(nil),                      // 100: tollgate.v1.Region
-	(*durationpb.Duration)(nil),         // 101: google.protobuf.Duration
-	(*RuleRef)(nil),                     // 102: tollgate.v1.RuleRef
-	(*LimitRef)(nil),                    // 103: tollgate.v1.LimitRef
-	(*KeyExpiry)(nil),                   // 104: tollgate.v1.KeyExpiry
-	(*Plan)(nil),                        // 105: tollgate.v1.Plan
-	(*Issuer)(nil),                      // 106: tollgate.v1.Issuer
-	(*ListUsageRequest)(nil),            // 107: tollgate.v1.ListUsageRequest
-	(*WriteOffUsageRequest)(nil),        // 108: tollgate.v1.WriteOffUsageRequest
-	(*TrafficRequest)(nil),              // 109: tollgate.v1.TrafficRequest
-	(*ShadowRulesRequest)(nil),          // 110: tollgate.v1.ShadowRulesRequest
-	(*ListEventsRequest)(nil),           // 111: tollgate.v1.ListEventsRequest
-	(*CreateWebhookRequest)(nil),        // 112: tollgate.v1.CreateWebhookRequest
-	(*DeleteWebhookRequest)(nil),        // 113: tollgate.v1.DeleteWebhookRequest
-	(*ListWebhooksRequest)(nil),         // 114: tollgate.v1.ListWebhooksRequest
-	(*PutRegionRequest)(nil),            // 115: tollgate.v1.PutRegionRequest
-	(*RetireRegionRequest)(nil),         // 116: tollgate.v1.RetireRegionRequest
-	(*ListUsageResponse)(nil),           // 117: tollgate.v1.ListUsageResponse
-	(*WriteOffUsageResponse)(nil),       // 118: tollgate.v1.WriteOffUsageResponse
-	(*TrafficResponse)(nil),             // 119: tollgate.v1.TrafficResponse
-	(*ShadowRulesResponse)(nil),         // 120: tollgate.v1.ShadowRulesResponse
-	(*ListEventsResponse)(nil),          // 121: tollgate.v1.ListEventsResponse
-	(*CreateWebhookResponse)(nil),       // 122: tollgate.v1.CreateWebhookResponse
-	(*DeleteWebhookResponse)(nil),       // 123: tollgate.v1.DeleteWebhookResponse
-	(*ListWebhooksResponse)(nil),        // 124: tollgate.v1.ListWebhooksResponse
-	(*PutRegionResponse)(nil),           // 125: tollgate.v1.PutRegionResponse
-	(*RetireRegionResponse)(nil),        // 126: tollgate.v1.RetireRegionResponse
+	nil,                                 // 94: tollgate.v1.ExplainRequest.MetersEntry
+	(*Change)(nil),                      // 95: tollgate.v1.Change
+	(*Tenant)(nil),                      // 96: tollgate.v1.Tenant
+	(*Rule)(nil),                        // 97: tollgate.v1.Rule
+	(*Limit)(nil),                       // 98: tollgate.v1.Limit
+	(*timestamppb.Timestamp)(nil),       // 99: google.protobuf.Timestamp
+	(*Key)(nil),                         // 100: tollgate.v1.Key
+	(*Region)(nil),                      // 101: tollgate.v1.Region
+	(*durationpb.Duration)(nil),         // 102: google.protobuf.Duration
+	(*RuleRef)(nil),                     // 103: tollgate.v1.RuleRef
+	(*LimitRef)(nil),                    // 104: tollgate.v1.LimitRef
+	(*KeyExpiry)(nil),                   // 105: tollgate.v1.KeyExpiry
+	(*Plan)(nil),                        // 106: tollgate.v1.Plan
+	(*Issuer)(nil),                      // 107: tollgate.v1.Issuer
+	(*ListUsageRequest)(nil),            // 108: tollgate.v1.ListUsageRequest
+	(*WriteOffUsageRequest)(nil),        // 109: tollgate.v1.WriteOffUsageRequest
+	(*TrafficRequest)(nil),              // 110: tollgate.v1.TrafficRequest
+	(*ShadowRulesRequest)(nil),          // 111: tollgate.v1.ShadowRulesRequest
+	(*ListEventsRequest)(nil),           // 112: tollgate.v1.ListEventsRequest
+	(*CreateWebhookRequest)(nil),        // 113: tollgate.v1.CreateWebhookRequest
+	(*DeleteWebhookRequest)(nil),        // 114: tollgate.v1.DeleteWebhookRequest
+	(*ListWebhooksRequest)(nil),         // 115: tollgate.v1.ListWebhooksRequest
+	(*PutRegionRequest)(nil),            // 116: tollgate.v1.PutRegionRequest
+	(*RetireRegionRequest)(nil),         // 117: tollgate.v1.RetireRegionRequest
+	(*ListUsageResponse)(nil),           // 118: tollgate.v1.ListUsageResponse
+	(*WriteOffUsageResponse)(nil),       // 119: tollgate.v1.WriteOffUsageResponse
+	(*TrafficResponse)(nil),             // 120: tollgate.v1.TrafficResponse
+	(*ShadowRulesResponse)(nil),         // 121: tollgate.v1.ShadowRulesResponse
+	(*ListEventsResponse)(nil),          // 122: tollgate.v1.ListEventsResponse
+	(*CreateWebhookResponse)(nil),       // 123: tollgate.v1.CreateWebhookResponse
+	(*DeleteWebhookResponse)(nil),       // 124: tollgate.v1.DeleteWebhookResponse
+	(*ListWebhooksResponse)(nil),        // 125: tollgate.v1.ListWebhooksResponse
+	(*PutRegionResponse)(nil),           // 126: tollgate.v1.PutRegionResponse
+	(*RetireRegionResponse)(nil),        // 127: tollgate.v1.RetireRegionResponse
 }
 var file_tollgate_v1_admin_proto_depIdxs = []int32{
-	94,  // 0: tollgate.v1.ApplyRequest.changes:type_name -> tollgate.v1.Change
-	94,  // 1: tollgate.v1.DryRunRequest.changes:type_name -> tollgate.v1.Change
-	94,  // 2: tollgate.v1.UndoResponse.changes:type_name -> tollgate.v1.Change
+	95,  // 0: tollgate.v1.ApplyRequest.changes:type_name -> tollgate.v1.Change
+	95,  // 1: tollgate.v1.DryRunRequest.changes:type_name -> tollgate.v1.Change
+	95,  // 2: tollgate.v1.UndoResponse.changes:type_name -> tollgate.v1.Change
 	56,  // 3: tollgate.v1.UndoResponse.undone:type_name -> tollgate.v1.AuditRecord
 	8,   // 4: tollgate.v1.ImportRequest.profiles:type_name -> tollgate.v1.KeyProfile
 	12,  // 5: tollgate.v1.EnforceResponse.gates:type_name -> tollgate.v1.GateEnforcement
 	93,  // 6: tollgate.v1.ExplainRequest.attrs:type_name -> tollgate.v1.ExplainRequest.AttrsEntry
-	34,  // 7: tollgate.v1.ExplainResponse.key:type_name -> tollgate.v1.KeyInfo
-	95,  // 8: tollgate.v1.ExplainResponse.tenant:type_name -> tollgate.v1.Tenant
-	96,  // 9: tollgate.v1.ExplainResponse.rule:type_name -> tollgate.v1.Rule
-	97,  // 10: tollgate.v1.ExplainResponse.limits:type_name -> tollgate.v1.Limit
-	91,  // 11: tollgate.v1.ExplainResponse.windows:type_name -> tollgate.v1.QuotaWindow
-	96,  // 12: tollgate.v1.ExplainResponse.shadow_rules:type_name -> tollgate.v1.Rule
-	98,  // 13: tollgate.v1.WhyResponse.time:type_name -> google.protobuf.Timestamp
-	99,  // 14: tollgate.v1.WhyResponse.key:type_name -> tollgate.v1.Key
-	96,  // 15: tollgate.v1.WhyResponse.rule:type_name -> tollgate.v1.Rule
-	17,  // 16: tollgate.v1.WhyResponse.limits:type_name -> tollgate.v1.RefusingLimit
-	18,  // 17: tollgate.v1.WhyResponse.causes:type_name -> tollgate.v1.Cause
-	18,  // 18: tollgate.v1.WhyResponse.since:type_name -> tollgate.v1.Cause
-	97,  // 19: tollgate.v1.RefusingLimit.limit:type_name -> tollgate.v1.Limit
-	98,  // 20: tollgate.v1.Cause.time:type_name -> google.protobuf.Timestamp
-	24,  // 21: tollgate.v1.StatusResponse.keepers:type_name -> tollgate.v1.KeeperStatus
-	25,  // 22: tollgate.v1.StatusResponse.gates:type_name -> tollgate.v1.GateStatus
-	26,  // 23: tollgate.v1.StatusResponse.totals:type_name -> tollgate.v1.Totals
-	23,  // 24: tollgate.v1.StatusResponse.time:type_name -> tollgate.v1.LogTime
-	98,  // 25: tollgate.v1.StatusResponse.closed_from:type_name -> google.protobuf.Timestamp
-	98,  // 26: tollgate.v1.StatusResponse.closed_until:type_name -> google.protobuf.Timestamp
-	100, // 27: tollgate.v1.StatusResponse.regions:type_name -> tollgate.v1.Region
-	21,  // 28: tollgate.v1.StatusResponse.banks:type_name -> tollgate.v1.BankStatus
-	98,  // 29: tollgate.v1.LogTime.log:type_name -> google.protobuf.Timestamp
-	98,  // 30: tollgate.v1.LogTime.clocks:type_name -> google.protobuf.Timestamp
-	101, // 31: tollgate.v1.LogTime.ahead:type_name -> google.protobuf.Duration
-	101, // 32: tollgate.v1.LogTime.unsettled:type_name -> google.protobuf.Duration
-	101, // 33: tollgate.v1.LogTime.settles_in:type_name -> google.protobuf.Duration
-	22,  // 34: tollgate.v1.KeeperStatus.release:type_name -> tollgate.v1.Release
-	22,  // 35: tollgate.v1.GateStatus.release:type_name -> tollgate.v1.Release
-	95,  // 36: tollgate.v1.ListTenantsResponse.tenants:type_name -> tollgate.v1.Tenant
-	31,  // 37: tollgate.v1.ListFiledResponse.filed:type_name -> tollgate.v1.Filed
-	102, // 38: tollgate.v1.Filed.rule:type_name -> tollgate.v1.RuleRef
-	103, // 39: tollgate.v1.Filed.limit:type_name -> tollgate.v1.LimitRef
-	34,  // 40: tollgate.v1.ListKeysResponse.keys:type_name -> tollgate.v1.KeyInfo
-	98,  // 41: tollgate.v1.KeyInfo.last_used:type_name -> google.protobuf.Timestamp
-	99,  // 42: tollgate.v1.KeyInfo.key:type_name -> tollgate.v1.Key
-	98,  // 43: tollgate.v1.KeyInfo.created_at:type_name -> google.protobuf.Timestamp
-	34,  // 44: tollgate.v1.GetKeyResponse.key:type_name -> tollgate.v1.KeyInfo
-	104, // 45: tollgate.v1.GetKeyResponse.own_expiry:type_name -> tollgate.v1.KeyExpiry
-	96,  // 46: tollgate.v1.ListRulesResponse.rules:type_name -> tollgate.v1.Rule
-	97,  // 47: tollgate.v1.ListLimitsResponse.limits:type_name -> tollgate.v1.Limit
-	45,  // 48: tollgate.v1.ListPlansResponse.plans:type_name -> tollgate.v1.PlanInfo
-	105, // 49: tollgate.v1.PlanInfo.plan:type_name -> tollgate.v1.Plan
-	48,  // 50: tollgate.v1.ListIssuersResponse.issuers:type_name -> tollgate.v1.IssuerInfo
-	106, // 51: tollgate.v1.IssuerInfo.issuer:type_name -> tollgate.v1.Issuer
-	53,  // 52: tollgate.v1.ListSessionsResponse.sessions:type_name -> tollgate.v1.SessionInfo
-	98,  // 53: tollgate.v1.SessionInfo.expires_at:type_name -> google.protobuf.Timestamp
-	56,  // 54: tollgate.v1.ListAuditResponse.records:type_name -> tollgate.v1.AuditRecord
-	98,  // 55: tollgate.v1.AuditRecord.time:type_name -> google.protobuf.Timestamp
-	94,  // 56: tollgate.v1.AuditRecord.changes:type_name -> tollgate.v1.Change
-	98,  // 57: tollgate.v1.AuditRecord.latest_time:type_name -> google.protobuf.Timestamp
-	99,  // 58: tollgate.v1.AuditRecord.imported_since:type_name -> tollgate.v1.Key
-	78,  // 59: tollgate.v1.AuditRecord.voided_since:type_name -> tollgate.v1.VoidedClaim
-	94,  // 60: tollgate.v1.AuditRecord.replaced:type_name -> tollgate.v1.Change
-	0,   // 61: tollgate.v1.Token.role:type_name -> tollgate.v1.Role
-	98,  // 62: tollgate.v1.Token.expires_at:type_name -> google.protobuf.Timestamp
-	57,  // 63: tollgate.v1.CreateTokenRequest.token:type_name -> tollgate.v1.Token
-	57,  // 64: tollgate.v1.ListTokensResponse.tokens:type_name -> tollgate.v1.Token
-	0,   // 65: tollgate.v1.WhoAmIResponse.role:type_name -> tollgate.v1.Role
-	78,  // 66: tollgate.v1.RestoreClaimsRequest.claims:type_name -> tollgate.v1.VoidedClaim
-	98,  // 67: tollgate.v1.ConfirmTimeRequest.now:type_name -> google.protobuf.Timestamp
-	23,  // 68: tollgate.v1.ConfirmTimeResponse.time:type_name -> tollgate.v1.LogTime
-	91,  // 69: tollgate.v1.QuotaResponse.windows:type_name -> tollgate.v1.QuotaWindow
-	92,  // 70: tollgate.v1.QuotaWindow.shares:type_name -> tollgate.v1.QuotaShare
-	1,   // 71: tollgate.v1.AdminService.Apply:input_type -> tollgate.v1.ApplyRequest
-	3,   // 72: tollgate.v1.AdminService.DryRun:input_type -> tollgate.v1.DryRunRequest
-	29,  // 73: tollgate.v1.AdminService.ListFiled:input_type -> tollgate.v1.ListFiledRequest
-	7,   // 74: tollgate.v1.AdminService.Import:input_type -> tollgate.v1.ImportRequest
-	10,  // 75: tollgate.v1.AdminService.Enforce:input_type -> tollgate.v1.EnforceRequest
-	5,   // 76: tollgate.v1.AdminService.Undo:input_type -> tollgate.v1.UndoRequest
-	13,  // 77: tollgate.v1.AdminService.Explain:input_type -> tollgate.v1.ExplainRequest
-	15,  // 78: tollgate.v1.AdminService.Why:input_type -> tollgate.v1.WhyRequest
-	19,  // 79: tollgate.v1.AdminService.Status:input_type -> tollgate.v1.StatusRequest
-	27,  // 80: tollgate.v1.AdminService.ListTenants:input_type -> tollgate.v1.ListTenantsRequest
-	32,  // 81: tollgate.v1.AdminService.ListKeys:input_type -> tollgate.v1.ListKeysRequest
-	35,  // 82: tollgate.v1.AdminService.GetKey:input_type -> tollgate.v1.GetKeyRequest
-	37,  // 83: tollgate.v1.AdminService.FindUnknownKeys:input_type -> tollgate.v1.FindUnknownKeysRequest
-	39,  // 84: tollgate.v1.AdminService.ListRules:input_type -> tollgate.v1.ListRulesRequest
-	41,  // 85: tollgate.v1.AdminService.ListLimits:input_type -> tollgate.v1.ListLimitsRequest
-	43,  // 86: tollgate.v1.AdminService.ListPlans:input_type -> tollgate.v1.ListPlansRequest
-	46,  // 87: tollgate.v1.AdminService.ListIssuers:input_type -> tollgate.v1.ListIssuersRequest
-	49,  // 88: tollgate.v1.AdminService.ListReservedScopes:input_type -> tollgate.v1.ListReservedScopesRequest
-	51,  // 89: tollgate.v1.AdminService.ListSessions:input_type -> tollgate.v1.ListSessionsRequest
-	89,  // 90: tollgate.v1.AdminService.Quota:input_type -> tollgate.v1.QuotaRequest
-	107, // 91: tollgate.v1.AdminService.ListUsage:input_type -> tollgate.v1.ListUsageRequest
-	108, // 92: tollgate.v1.AdminService.WriteOffUsage:input_type -> tollgate.v1.WriteOffUsageRequest
-	109, // 93: tollgate.v1.AdminService.Traffic:input_type -> tollgate.v1.TrafficRequest
-	110, // 94: tollgate.v1.AdminService.ShadowRules:input_type -> tollgate.v1.ShadowRulesRequest
-	87,  // 95: tollgate.v1.AdminService.ReopenLimits:input_type -> tollgate.v1.ReopenLimitsRequest
-	54,  // 96: tollgate.v1.AdminService.ListAudit:input_type -> tollgate.v1.ListAuditRequest
-	111, // 97: tollgate.v1.AdminService.ListEvents:input_type -> tollgate.v1.ListEventsRequest
-	112, // 98: tollgate.v1.AdminService.CreateWebhook:input_type -> tollgate.v1.CreateWebhookRequest
-	113, // 99: tollgate.v1.AdminService.DeleteWebhook:input_type -> tollgate.v1.DeleteWebhookRequest
-	114, // 100: tollgate.v1.AdminService.ListWebhooks:input_type -> tollgate.v1.ListWebhooksRequest
-	58,  // 101: tollgate.v1.AdminService.CreateToken:input_type -> tollgate.v1.CreateTokenRequest
-	60,  // 102: tollgate.v1.AdminService.RevokeToken:input_type -> tollgate.v1.RevokeTokenRequest
-	62,  // 103: tollgate.v1.AdminService.ListTokens:input_type -> tollgate.v1.ListTokensRequest
-	64,  // 104: tollgate.v1.AdminService.WhoAmI:input_type -> tollgate.v1.WhoAmIRequest
-	66,  // 105: tollgate.v1.AdminService.AddMember:input_type -> tollgate.v1.AddMemberRequest
-	68,  // 106: tollgate.v1.AdminService.PromoteMember:input_type -> tollgate.v1.PromoteMemberRequest
-	70,  // 107: tollgate.v1.AdminService.RemoveMember:input_type -> tollgate.v1.RemoveMemberRequest
-	115, // 108: tollgate.v1.AdminService.PutRegion:input_type -> tollgate.v1.PutRegionRequest
-	116, // 109: tollgate.v1.AdminService.RetireRegion:input_type -> tollgate.v1.RetireRegionRequest
-	72,  // 110: tollgate.v1.AdminService.Vouch:input_type -> tollgate.v1.VouchRequest
-	76,  // 111: tollgate.v1.AdminService.EndRestoredSessions:input_type -> tollgate.v1.EndRestoredSessionsRequest
-	79,  // 112: tollgate.v1.AdminService.RestoreClaims:input_type -> tollgate.v1.RestoreClaimsRequest
-	74,  // 113: tollgate.v1.AdminService.FinishRestore:input_type -> tollgate.v1.FinishRestoreRequest
-	81,  // 114: tollgate.v1.AdminService.ConfirmTime:input_type -> tollgate.v1.ConfirmTimeRequest
-	83,  // 115: tollgate.v1.AdminService.RaiseFormat:input_type -> tollgate.v1.RaiseFormatRequest
-	85,  // 116: tollgate.v1.AdminService.Backup:input_type -> tollgate.v1.BackupRequest
-	2,   // 117: tollgate.v1.AdminService.Apply:output_type -> tollgate.v1.ApplyResponse
-	4,   // 118: tollgate.v1.AdminService.DryRun:output_type -> tollgate.v1.DryRunResponse
-	30,  // 119: tollgate.v1.AdminService.ListFiled:output_type -> tollgate.v1.ListFiledResponse
-	9,   // 120: tollgate.v1.AdminService.Import:output_type -> tollgate.v1.ImportResponse
-	11,  // 121: tollgate.v1.AdminService.Enforce:output_type -> tollgate.v1.EnforceResponse
-	6,   // 122: tollgate.v1.AdminService.Undo:output_type -> tollgate.v1.UndoResponse
-	14,  // 123: tollgate.v1.AdminService.Explain:output_type -> tollgate.v1.ExplainResponse
-	16,  // 124: tollgate.v1.AdminService.Why:output_type -> tollgate.v1.WhyResponse
-	20,  // 125: tollgate.v1.AdminService.Status:output_type -> tollgate.v1.StatusResponse
-	28,  // 126: tollgate.v1.AdminService.ListTenants:output_type -> tollgate.v1.ListTenantsResponse
-	33,  // 127: tollgate.v1.AdminService.ListKeys:output_type -> tollgate.v1.ListKeysResponse
-	36,  // 128: tollgate.v1.AdminService.GetKey:output_type -> tollgate.v1.GetKeyResponse
-	38,  // 129: tollgate.v1.AdminService.FindUnknownKeys:output_type -> tollgate.v1.FindUnknownKeysResponse
-	40,  // 130: tollgate.v1.AdminService.ListRules:output_type -> tollgate.v1.ListRulesResponse
-	42,  // 131: tollgate.v1.AdminService.ListLimits:output_type -> tollgate.v1.ListLimitsResponse
-	44,  // 132: tollgate.v1.AdminService.ListPlans:output_type -> tollgate.v1.ListPlansResponse
-	47,  // 133: tollgate.v1.AdminService.ListIssuers:output_type -> tollgate.v1.ListIssuersResponse
-	50,  // 134: tollgate.v1.AdminService.ListReservedScopes:output_type -> tollgate.v1.ListReservedScopesResponse
-	52,  // 135: tollgate.v1.AdminService.ListSessions:output_type -> tollgate.v1.ListSessionsResponse
-	90,  // 136: tollgate.v1.AdminService.Quota:output_type -> tollgate.v1.QuotaResponse
-	117, // 137: tollgate.v1.AdminService.ListUsage:output_type -> tollgate.v1.ListUsageResponse
-	118, // 138: tollgate.v1.AdminService.WriteOffUsage:output_type -> tollgate.v1.WriteOffUsageResponse
-	119, // 139: tollgate.v1.AdminService.Traffic:output_type -> tollgate.v1.TrafficResponse
-	120, // 140: tollgate.v1.AdminService.ShadowRules:output_type -> tollgate.v1.ShadowRulesResponse
-	88,  // 141: tollgate.v1.AdminService.ReopenLimits:output_type -> tollgate.v1.ReopenLimitsResponse
-	55,  // 142: tollgate.v1.AdminService.ListAudit:output_type -> tollgate.v1.ListAuditResponse
-	121, // 143: tollgate.v1.AdminService.ListEvents:output_type -> tollgate.v1.ListEventsResponse
-	122, // 144: tollgate.v1.AdminService.CreateWebhook:output_type -> tollgate.v1.CreateWebhookResponse
-	123, // 145: tollgate.v1.AdminService.DeleteWebhook:output_type -> tollgate.v1.DeleteWebhookResponse
-	124, // 146: tollgate.v1.AdminService.ListWebhooks:output_type -> tollgate.v1.ListWebhooksResponse
-	59,  // 147: tollgate.v1.AdminService.CreateToken:output_type -> tollgate.v1.CreateTokenResponse
-	61,  // 148: tollgate.v1.AdminService.RevokeToken:output_type -> tollgate.v1.RevokeTokenResponse
-	63,  // 149: tollgate.v1.AdminService.ListTokens:output_type -> tollgate.v1.ListTokensResponse
-	65,  // 150: tollgate.v1.AdminService.WhoAmI:output_type -> tollgate.v1.WhoAmIResponse
-	67,  // 151: tollgate.v1.AdminService.AddMember:output_type -> tollgate.v1.AddMemberResponse
-	69,  // 152: tollgate.v1.AdminService.PromoteMember:output_type -> tollgate.v1.PromoteMemberResponse
-	71,  // 153: tollgate.v1.AdminService.RemoveMember:output_type -> tollgate.v1.RemoveMemberResponse
-	125, // 154: tollgate.v1.AdminService.PutRegion:output_type -> tollgate.v1.PutRegionResponse
-	126, // 155: tollgate.v1.AdminService.RetireRegion:output_type -> tollgate.v1.RetireRegionResponse
-	73,  // 156: tollgate.v1.AdminService.Vouch:output_type -> tollgate.v1.VouchResponse
-	77,  // 157: tollgate.v1.AdminService.EndRestoredSessions:output_type -> tollgate.v1.EndRestoredSessionsResponse
-	80,  // 158: tollgate.v1.AdminService.RestoreClaims:output_type -> tollgate.v1.RestoreClaimsResponse
-	75,  // 159: tollgate.v1.AdminService.FinishRestore:output_type -> tollgate.v1.FinishRestoreResponse
-	82,  // 160: tollgate.v1.AdminService.ConfirmTime:output_type -> tollgate.v1.ConfirmTimeResponse
-	84,  // 161: tollgate.v1.AdminService.RaiseFormat:output_type -> tollgate.v1.RaiseFormatResponse
-	86,  // 162: tollgate.v1.AdminService.Backup:output_type -> tollgate.v1.BackupResponse
-	117, // [117:163] is the sub-list for method output_type
-	71,  // [71:117] is the sub-list for method input_type
-	71,  // [71:71] is the sub-list for extension type_name
-	71,  // [71:71] is the sub-list for extension extendee
-	0,   // [0:71] is the sub-list for field type_name
+	94,  // 7: tollgate.v1.ExplainRequest.meters:type_name -> tollgate.v1.ExplainRequest.MetersEntry
+	34,  // 8: tollgate.v1.ExplainResponse.key:type_name -> tollgate.v1.KeyInfo
+	96,  // 9: tollgate.v1.ExplainResponse.tenant:type_name -> tollgate.v1.Tenant
+	97,  // 10: tollgate.v1.ExplainResponse.rule:type_name -> tollgate.v1.Rule
+	98,  // 11: tollgate.v1.ExplainResponse.limits:type_name -> tollgate.v1.Limit
+	91,  // 12: tollgate.v1.ExplainResponse.windows:type_name -> tollgate.v1.QuotaWindow
+	97,  // 13: tollgate.v1.ExplainResponse.shadow_rules:type_name -> tollgate.v1.Rule
+	99,  // 14: tollgate.v1.WhyResponse.time:type_name -> google.protobuf.Timestamp
+	100, // 15: tollgate.v1.WhyResponse.key:type_name -> tollgate.v1.Key
+	97,  // 16: tollgate.v1.WhyResponse.rule:type_name -> tollgate.v1.Rule
+	17,  // 17: tollgate.v1.WhyResponse.limits:type_name -> tollgate.v1.RefusingLimit
+	18,  // 18: tollgate.v1.WhyResponse.causes:type_name -> tollgate.v1.Cause
+	18,  // 19: tollgate.v1.WhyResponse.since:type_name -> tollgate.v1.Cause
+	98,  // 20: tollgate.v1.RefusingLimit.limit:type_name -> tollgate.v1.Limit
+	99,  // 21: tollgate.v1.Cause.time:type_name -> google.protobuf.Timestamp
+	24,  // 22: tollgate.v1.StatusResponse.keepers:type_name -> tollgate.v1.KeeperStatus
+	25,  // 23: tollgate.v1.StatusResponse.gates:type_name -> tollgate.v1.GateStatus
+	26,  // 24: tollgate.v1.StatusResponse.totals:type_name -> tollgate.v1.Totals
+	23,  // 25: tollgate.v1.StatusResponse.time:type_name -> tollgate.v1.LogTime
+	99,  // 26: tollgate.v1.StatusResponse.closed_from:type_name -> google.protobuf.Timestamp
+	99,  // 27: tollgate.v1.StatusResponse.closed_until:type_name -> google.protobuf.Timestamp
+	101, // 28: tollgate.v1.StatusResponse.regions:type_name -> tollgate.v1.Region
+	21,  // 29: tollgate.v1.StatusResponse.banks:type_name -> tollgate.v1.BankStatus
+	99,  // 30: tollgate.v1.LogTime.log:type_name -> google.protobuf.Timestamp
+	99,  // 31: tollgate.v1.LogTime.clocks:type_name -> google.protobuf.Timestamp
+	102, // 32: tollgate.v1.LogTime.ahead:type_name -> google.protobuf.Duration
+	102, // 33: tollgate.v1.LogTime.unsettled:type_name -> google.protobuf.Duration
+	102, // 34: tollgate.v1.LogTime.settles_in:type_name -> google.protobuf.Duration
+	22,  // 35: tollgate.v1.KeeperStatus.release:type_name -> tollgate.v1.Release
+	22,  // 36: tollgate.v1.GateStatus.release:type_name -> tollgate.v1.Release
+	96,  // 37: tollgate.v1.ListTenantsResponse.tenants:type_name -> tollgate.v1.Tenant
+	31,  // 38: tollgate.v1.ListFiledResponse.filed:type_name -> tollgate.v1.Filed
+	103, // 39: tollgate.v1.Filed.rule:type_name -> tollgate.v1.RuleRef
+	104, // 40: tollgate.v1.Filed.limit:type_name -> tollgate.v1.LimitRef
+	34,  // 41: tollgate.v1.ListKeysResponse.keys:type_name -> tollgate.v1.KeyInfo
+	99,  // 42: tollgate.v1.KeyInfo.last_used:type_name -> google.protobuf.Timestamp
+	100, // 43: tollgate.v1.KeyInfo.key:type_name -> tollgate.v1.Key
+	99,  // 44: tollgate.v1.KeyInfo.created_at:type_name -> google.protobuf.Timestamp
+	34,  // 45: tollgate.v1.GetKeyResponse.key:type_name -> tollgate.v1.KeyInfo
+	105, // 46: tollgate.v1.GetKeyResponse.own_expiry:type_name -> tollgate.v1.KeyExpiry
+	97,  // 47: tollgate.v1.ListRulesResponse.rules:type_name -> tollgate.v1.Rule
+	98,  // 48: tollgate.v1.ListLimitsResponse.limits:type_name -> tollgate.v1.Limit
+	45,  // 49: tollgate.v1.ListPlansResponse.plans:type_name -> tollgate.v1.PlanInfo
+	106, // 50: tollgate.v1.PlanInfo.plan:type_name -> tollgate.v1.Plan
+	48,  // 51: tollgate.v1.ListIssuersResponse.issuers:type_name -> tollgate.v1.IssuerInfo
+	107, // 52: tollgate.v1.IssuerInfo.issuer:type_name -> tollgate.v1.Issuer
+	53,  // 53: tollgate.v1.ListSessionsResponse.sessions:type_name -> tollgate.v1.SessionInfo
+	99,  // 54: tollgate.v1.SessionInfo.expires_at:type_name -> google.protobuf.Timestamp
+	56,  // 55: tollgate.v1.ListAuditResponse.records:type_name -> tollgate.v1.AuditRecord
+	99,  // 56: tollgate.v1.AuditRecord.time:type_name -> google.protobuf.Timestamp
+	95,  // 57: tollgate.v1.AuditRecord.changes:type_name -> tollgate.v1.Change
+	99,  // 58: tollgate.v1.AuditRecord.latest_time:type_name -> google.protobuf.Timestamp
+	100, // 59: tollgate.v1.AuditRecord.imported_since:type_name -> tollgate.v1.Key
+	78,  // 60: tollgate.v1.AuditRecord.voided_since:type_name -> tollgate.v1.VoidedClaim
+	95,  // 61: tollgate.v1.AuditRecord.replaced:type_name -> tollgate.v1.Change
+	0,   // 62: tollgate.v1.Token.role:type_name -> tollgate.v1.Role
+	99,  // 63: tollgate.v1.Token.expires_at:type_name -> google.protobuf.Timestamp
+	57,  // 64: tollgate.v1.CreateTokenRequest.token:type_name -> tollgate.v1.Token
+	57,  // 65: tollgate.v1.ListTokensResponse.tokens:type_name -> tollgate.v1.Token
+	0,   // 66: tollgate.v1.WhoAmIResponse.role:type_name -> tollgate.v1.Role
+	78,  // 67: tollgate.v1.RestoreClaimsRequest.claims:type_name -> tollgate.v1.VoidedClaim
+	99,  // 68: tollgate.v1.ConfirmTimeRequest.now:type_name -> google.protobuf.Timestamp
+	23,  // 69: tollgate.v1.ConfirmTimeResponse.time:type_name -> tollgate.v1.LogTime
+	91,  // 70: tollgate.v1.QuotaResponse.windows:type_name -> tollgate.v1.QuotaWindow
+	92,  // 71: tollgate.v1.QuotaWindow.shares:type_name -> tollgate.v1.QuotaShare
+	1,   // 72: tollgate.v1.AdminService.Apply:input_type -> tollgate.v1.ApplyRequest
+	3,   // 73: tollgate.v1.AdminService.DryRun:input_type -> tollgate.v1.DryRunRequest
+	29,  // 74: tollgate.v1.AdminService.ListFiled:input_type -> tollgate.v1.ListFiledRequest
+	7,   // 75: tollgate.v1.AdminService.Import:input_type -> tollgate.v1.ImportRequest
+	10,  // 76: tollgate.v1.AdminService.Enforce:input_type -> tollgate.v1.EnforceRequest
+	5,   // 77: tollgate.v1.AdminService.Undo:input_type -> tollgate.v1.UndoRequest
+	13,  // 78: tollgate.v1.AdminService.Explain:input_type -> tollgate.v1.ExplainRequest
+	15,  // 79: tollgate.v1.AdminService.Why:input_type -> tollgate.v1.WhyRequest
+	19,  // 80: tollgate.v1.AdminService.Status:input_type -> tollgate.v1.StatusRequest
+	27,  // 81: tollgate.v1.AdminService.ListTenants:input_type -> tollgate.v1.ListTenantsRequest
+	32,  // 82: tollgate.v1.AdminService.ListKeys:input_type -> tollgate.v1.ListKeysRequest
+	35,  // 83: tollgate.v1.AdminService.GetKey:input_type -> tollgate.v1.GetKeyRequest
+	37,  // 84: tollgate.v1.AdminService.FindUnknownKeys:input_type -> tollgate.v1.FindUnknownKeysRequest
+	39,  // 85: tollgate.v1.AdminService.ListRules:input_type -> tollgate.v1.ListRulesRequest
+	41,  // 86: tollgate.v1.AdminService.ListLimits:input_type -> tollgate.v1.ListLimitsRequest
+	43,  // 87: tollgate.v1.AdminService.ListPlans:input_type -> tollgate.v1.ListPlansRequest
+	46,  // 88: tollgate.v1.AdminService.ListIssuers:input_type -> tollgate.v1.ListIssuersRequest
+	49,  // 89: tollgate.v1.AdminService.ListReservedScopes:input_type -> tollgate.v1.ListReservedScopesRequest
+	51,  // 90: tollgate.v1.AdminService.ListSessions:input_type -> tollgate.v1.ListSessionsRequest
+	89,  // 91: tollgate.v1.AdminService.Quota:input_type -> tollgate.v1.QuotaRequest
+	108, // 92: tollgate.v1.AdminService.ListUsage:input_type -> tollgate.v1.ListUsageRequest
+	109, // 93: tollgate.v1.AdminService.WriteOffUsage:input_type -> tollgate.v1.WriteOffUsageRequest
+	110, // 94: tollgate.v1.AdminService.Traffic:input_type -> tollgate.v1.TrafficRequest
+	111, // 95: tollgate.v1.AdminService.ShadowRules:input_type -> tollgate.v1.ShadowRulesRequest
+	87,  // 96: tollgate.v1.AdminService.ReopenLimits:input_type -> tollgate.v1.ReopenLimitsRequest
+	54,  // 97: tollgate.v1.AdminService.ListAudit:input_type -> tollgate.v1.ListAuditRequest
+	112, // 98: tollgate.v1.AdminService.ListEvents:input_type -> tollgate.v1.ListEventsRequest
+	113, // 99: tollgate.v1.AdminService.CreateWebhook:input_type -> tollgate.v1.CreateWebhookRequest
+	114, // 100: tollgate.v1.AdminService.DeleteWebhook:input_type -> tollgate.v1.DeleteWebhookRequest
+	115, // 101: tollgate.v1.AdminService.ListWebhooks:input_type -> tollgate.v1.ListWebhooksRequest
+	58,  // 102: tollgate.v1.AdminService.CreateToken:input_type -> tollgate.v1.CreateTokenRequest
+	60,  // 103: tollgate.v1.AdminService.RevokeToken:input_type -> tollgate.v1.RevokeTokenRequest
+	62,  // 104: tollgate.v1.AdminService.ListTokens:input_type -> tollgate.v1.ListTokensRequest
+	64,  // 105: tollgate.v1.AdminService.WhoAmI:input_type -> tollgate.v1.WhoAmIRequest
+	66,  // 106: tollgate.v1.AdminService.AddMember:input_type -> tollgate.v1.AddMemberRequest
+	68,  // 107: tollgate.v1.AdminService.PromoteMember:input_type -> tollgate.v1.PromoteMemberRequest
+	70,  // 108: tollgate.v1.AdminService.RemoveMember:input_type -> tollgate.v1.RemoveMemberRequest
+	116, // 109: tollgate.v1.AdminService.PutRegion:input_type -> tollgate.v1.PutRegionRequest
+	117, // 110: tollgate.v1.AdminService.RetireRegion:input_type -> tollgate.v1.RetireRegionRequest
+	72,  // 111: tollgate.v1.AdminService.Vouch:input_type -> tollgate.v1.VouchRequest
+	76,  // 112: tollgate.v1.AdminService.EndRestoredSessions:input_type -> tollgate.v1.EndRestoredSessionsRequest
+	79,  // 113: tollgate.v1.AdminService.RestoreClaims:input_type -> tollgate.v1.RestoreClaimsRequest
+	74,  // 114: tollgate.v1.AdminService.FinishRestore:input_type -> tollgate.v1.FinishRestoreRequest
+	81,  // 115: tollgate.v1.AdminService.ConfirmTime:input_type -> tollgate.v1.ConfirmTimeRequest
+	83,  // 116: tollgate.v1.AdminService.RaiseFormat:input_type -> tollgate.v1.RaiseFormatRequest
+	85,  // 117: tollgate.v1.AdminService.Backup:input_type -> tollgate.v1.BackupRequest
+	2,   // 118: tollgate.v1.AdminService.Apply:output_type -> tollgate.v1.ApplyResponse
+	4,   // 119: tollgate.v1.AdminService.DryRun:output_type -> tollgate.v1.DryRunResponse
+	30,  // 120: tollgate.v1.AdminService.ListFiled:output_type -> tollgate.v1.ListFiledResponse
+	9,   // 121: tollgate.v1.AdminService.Import:output_type -> tollgate.v1.ImportResponse
+	11,  // 122: tollgate.v1.AdminService.Enforce:output_type -> tollgate.v1.EnforceResponse
+	6,   // 123: tollgate.v1.AdminService.Undo:output_type -> tollgate.v1.UndoResponse
+	14,  // 124: tollgate.v1.AdminService.Explain:output_type -> tollgate.v1.ExplainResponse
+	16,  // 125: tollgate.v1.AdminService.Why:output_type -> tollgate.v1.WhyResponse
+	20,  // 126: tollgate.v1.AdminService.Status:output_type -> tollgate.v1.StatusResponse
+	28,  // 127: tollgate.v1.AdminService.ListTenants:output_type -> tollgate.v1.ListTenantsResponse
+	33,  // 128: tollgate.v1.AdminService.ListKeys:output_type -> tollgate.v1.ListKeysResponse
+	36,  // 129: tollgate.v1.AdminService.GetKey:output_type -> tollgate.v1.GetKeyResponse
+	38,  // 130: tollgate.v1.AdminService.FindUnknownKeys:output_type -> tollgate.v1.FindUnknownKeysResponse
+	40,  // 131: tollgate.v1.AdminService.ListRules:output_type -> tollgate.v1.ListRulesResponse
+	42,  // 132: tollgate.v1.AdminService.ListLimits:output_type -> tollgate.v1.ListLimitsResponse
+	44,  // 133: tollgate.v1.AdminService.ListPlans:output_type -> tollgate.v1.ListPlansResponse
+	47,  // 134: tollgate.v1.AdminService.ListIssuers:output_type -> tollgate.v1.ListIssuersResponse
+	50,  // 135: tollgate.v1.AdminService.ListReservedScopes:output_type -> tollgate.v1.ListReservedScopesResponse
+	52,  // 136: tollgate.v1.AdminService.ListSessions:output_type -> tollgate.v1.ListSessionsResponse
+	90,  // 137: tollgate.v1.AdminService.Quota:output_type -> tollgate.v1.QuotaResponse
+	118, // 138: tollgate.v1.AdminService.ListUsage:output_type -> tollgate.v1.ListUsageResponse
+	119, // 139: tollgate.v1.AdminService.WriteOffUsage:output_type -> tollgate.v1.WriteOffUsageResponse
+	120, // 140: tollgate.v1.AdminService.Traffic:output_type -> tollgate.v1.TrafficResponse
+	121, // 141: tollgate.v1.AdminService.ShadowRules:output_type -> tollgate.v1.ShadowRulesResponse
+	88,  // 142: tollgate.v1.AdminService.ReopenLimits:output_type -> tollgate.v1.ReopenLimitsResponse
+	55,  // 143: tollgate.v1.AdminService.ListAudit:output_type -> tollgate.v1.ListAuditResponse
+	122, // 144: tollgate.v1.AdminService.ListEvents:output_type -> tollgate.v1.ListEventsResponse
+	123, // 145: tollgate.v1.AdminService.CreateWebhook:output_type -> tollgate.v1.CreateWebhookResponse
+	124, // 146: tollgate.v1.AdminService.DeleteWebhook:output_type -> tollgate.v1.DeleteWebhookResponse
+	125, // 147: tollgate.v1.AdminService.ListWebhooks:output_type -> tollgate.v1.ListWebhooksResponse
+	59,  // 148: tollgate.v1.AdminService.CreateToken:output_type -> tollgate.v1.CreateTokenResponse
+	61,  // 149: tollgate.v1.AdminService.RevokeToken:output_type -> tollgate.v1.RevokeTokenResponse
+	63,  // 150: tollgate.v1.AdminService.ListTokens:output_type -> tollgate.v1.ListTokensResponse
+	65,  // 151: tollgate.v1.AdminService.WhoAmI:output_type -> tollgate.v1.WhoAmIResponse
+	67,  // 152: tollgate.v1.AdminService.AddMember:output_type -> tollgate.v1.AddMemberResponse
+	69,  // 153: tollgate.v1.AdminService.PromoteMember:output_type -> tollgate.v1.PromoteMemberResponse
+	71,  // 154: tollgate.v1.AdminService.RemoveMember:output_type -> tollgate.v1.RemoveMemberResponse
+	126, // 155: tollgate.v1.AdminService.PutRegion:output_type -> tollgate.v1.PutRegionResponse
+	127, // 156: tollgate.v1.AdminService.RetireRegion:output_type -> tollgate.v1.RetireRegionResponse
+	73,  // 157: tollgate.v1.AdminService.Vouch:output_type -> tollgate.v1.VouchResponse
+	77,  // 158: tollgate.v1.AdminService.EndRestoredSessions:output_type -> tollgate.v1.EndRestoredSessionsResponse
+	80,  // 159: tollgate.v1.AdminService.RestoreClaims:output_type -> tollgate.v1.RestoreClaimsResponse
+	75,  // 160: tollgate.v1.AdminService.FinishRestore:output_type -> tollgate.v1.FinishRestoreResponse
+	82,  // 161: tollgate.v1.AdminService.ConfirmTime:output_type -> tollgate.v1.ConfirmTimeResponse
+	84,  // 162: tollgate.v1.AdminService.RaiseFormat:output_type -> tollgate.v1.RaiseFormatResponse
+	86,  // 163: tollgate.v1.AdminService.Backup:output_type -> tollgate.v1.BackupResponse
+	118, // [118:164] is the sub-list for method output_type
+	72,  // [72:118] is the sub-list for method input_type
+	72,  // [72:72] is the sub-list for extension type_name
+	72,  // [72:72] is the sub-list for extension extendee
+	0,   // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_v1_admin_proto_init() }
@@ -7257,7 +7316,7 @@ func file_tollgate_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_v1_admin_proto_rawDesc), len(file_tollgate_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   93,
+			NumMessages:   94,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -41,6 +41,8 @@ type Change struct {
 	//	*Change_ReleaseScope
 	//	*Change_PutPlan
 	//	*Change_DeletePlan
+	//	*Change_GrantUnits
+	//	*Change_CancelGrant
 	//	*Change_PutIssuer
 	//	*Change_DeleteIssuer
 	//	*Change_RevokeJwt
@@ -212,6 +214,24 @@ func (x *Change) GetDeletePlan() *PlanRef {
 	return nil
 }
 
+func (x *Change) GetGrantUnits() *Grant {
+	if x != nil {
+		if x, ok := x.Kind.(*Change_GrantUnits); ok {
+			return x.GrantUnits
+		}
+	}
+	return nil
+}
+
+func (x *Change) GetCancelGrant() *GrantRef {
+	if x != nil {
+		if x, ok := x.Kind.(*Change_CancelGrant); ok {
+			return x.CancelGrant
+		}
+	}
+	return nil
+}
+
 func (x *Change) GetPutIssuer() *Issuer {
 	if x != nil {
 		if x, ok := x.Kind.(*Change_PutIssuer); ok {
@@ -304,6 +324,16 @@ type Change_DeletePlan struct {
 	DeletePlan *PlanRef `protobuf:"bytes,14,opt,name=delete_plan,json=deletePlan,proto3,oneof"`
 }
 
+type Change_GrantUnits struct {
+	// Adds to a prepaid balance, once for each id.
+	GrantUnits *Grant `protobuf:"bytes,15,opt,name=grant_units,json=grantUnits,proto3,oneof"`
+}
+
+type Change_CancelGrant struct {
+	// Takes a grant back, for good. What has been spent of it is owed from other grants.
+	CancelGrant *GrantRef `protobuf:"bytes,16,opt,name=cancel_grant,json=cancelGrant,proto3,oneof"`
+}
+
 type Change_PutIssuer struct {
 	// Replaces the issuer whole.
 	PutIssuer *Issuer `protobuf:"bytes,800,opt,name=put_issuer,json=putIssuer,proto3,oneof"`
@@ -346,6 +376,10 @@ func (*Change_PutPlan) isChange_Kind() {}
 
 func (*Change_DeletePlan) isChange_Kind() {}
 
+func (*Change_GrantUnits) isChange_Kind() {}
+
+func (*Change_CancelGrant) isChange_Kind() {}
+
 func (*Change_PutIssuer) isChange_Kind() {}
 
 func (*Change_DeleteIssuer) isChange_Kind() {}
@@ -369,7 +403,9 @@ type Tenant struct {
 	Anonymous *bool `protobuf:"varint,800,opt,name=anonymous,proto3,oneof" json:"anonymous,omitempty"`
 	// The region where its calls are expected, which is dealt most of each of its limits. What a region can spend at once is also
 	// what its death forfeits, until the window ends. In a putTenant, unset leaves it as it is, and empty leaves it to the plan.
-	Home          *string `protobuf:"bytes,5,opt,name=home,proto3,oneof" json:"home,omitempty"`
+	Home *string `protobuf:"bytes,5,opt,name=home,proto3,oneof" json:"home,omitempty"`
+	// Its calls also pay this tenant's limits, all or none. A parent has no parent. In a putTenant, unset leaves it as it is, and empty removes it.
+	Parent        *string `protobuf:"bytes,6,opt,name=parent,proto3,oneof" json:"parent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -449,6 +485,13 @@ func (x *Tenant) GetAnonymous() bool {
 func (x *Tenant) GetHome() string {
 	if x != nil && x.Home != nil {
 		return *x.Home
+	}
+	return ""
+}
+
+func (x *Tenant) GetParent() string {
+	if x != nil && x.Parent != nil {
+		return *x.Parent
 	}
 	return ""
 }
@@ -978,6 +1021,11 @@ type Limit struct {
 	// Percentages from 1 to 100, in rising order. An event of the kind `limit_used` says when a window has spent each.
 	// It needs a window of 10 s or more, and no `burst` or `per`.
 	Notify []uint32 `protobuf:"varint,30,rep,packed,name=notify,proto3" json:"notify,omitempty"`
+	// A call spends this item of its `Tollgate-Cost`, such as "tokens" in `tokens=1200`, and never the bare number. If it has none, it spends `cost`.
+	// With `cost_from_answer` the item is read from the settlement, and from the call too only with `cost_from_call`.
+	Meter string `protobuf:"bytes,40,opt,name=meter,proto3" json:"meter,omitempty"`
+	// In place of a window: the limit is a prepaid balance, which never expires. `limit` must be zero, since units come only from grantUnits.
+	Forever bool `protobuf:"varint,41,opt,name=forever,proto3" json:"forever,omitempty"`
 	// If set, the limit charges no key's calls. It answers Envoy's `ShouldRateLimit`, for the domain that has its tenant's id.
 	// `tollgate ratelimit import` makes such limits. Their windows may also be 7 or 30 days.
 	Envoy         *EnvoyDescriptor `protobuf:"bytes,1100,opt,name=envoy,proto3" json:"envoy,omitempty"`
@@ -1174,6 +1222,20 @@ func (x *Limit) GetNotify() []uint32 {
 		return x.Notify
 	}
 	return nil
+}
+
+func (x *Limit) GetMeter() string {
+	if x != nil {
+		return x.Meter
+	}
+	return ""
+}
+
+func (x *Limit) GetForever() bool {
+	if x != nil {
+		return x.Forever
+	}
+	return false
 }
 
 func (x *Limit) GetEnvoy() *EnvoyDescriptor {
@@ -1390,6 +1452,147 @@ func (x *LimitRef) GetName() string {
 	return ""
 }
 
+// Grant adds units to a limit that has `forever`, be it the tenant's own or its plan's.
+type Grant struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// The limit's name.
+	Limit string `protobuf:"bytes,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	Units uint64 `protobuf:"varint,3,opt,name=units,proto3" json:"units,omitempty"`
+	// Such as that of the payment. A grant to the same balance with the same id adds nothing, however much later it comes.
+	// If its units differ, the edit fails with `already_exists`.
+	Id string `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`
+	// The units cannot be spent until an operator reopens the balance. `tollgate replay` sets it for the grants that a restore has lost.
+	Withheld      bool `protobuf:"varint,5,opt,name=withheld,proto3" json:"withheld,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Grant) Reset() {
+	*x = Grant{}
+	mi := &file_tollgate_v1_change_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Grant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Grant) ProtoMessage() {}
+
+func (x *Grant) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_change_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Grant.ProtoReflect.Descriptor instead.
+func (*Grant) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_change_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Grant) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *Grant) GetLimit() string {
+	if x != nil {
+		return x.Limit
+	}
+	return ""
+}
+
+func (x *Grant) GetUnits() uint64 {
+	if x != nil {
+		return x.Units
+	}
+	return 0
+}
+
+func (x *Grant) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Grant) GetWithheld() bool {
+	if x != nil {
+		return x.Withheld
+	}
+	return false
+}
+
+type GrantRef struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Limit         string                 `protobuf:"bytes,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	Id            string                 `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GrantRef) Reset() {
+	*x = GrantRef{}
+	mi := &file_tollgate_v1_change_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GrantRef) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GrantRef) ProtoMessage() {}
+
+func (x *GrantRef) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_change_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GrantRef.ProtoReflect.Descriptor instead.
+func (*GrantRef) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_change_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *GrantRef) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *GrantRef) GetLimit() string {
+	if x != nil {
+		return x.Limit
+	}
+	return ""
+}
+
+func (x *GrantRef) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
 // Plan is a set of limits that each tenant on the plan has for itself.
 type Plan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1404,7 +1607,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_tollgate_v1_change_proto_msgTypes[13]
+	mi := &file_tollgate_v1_change_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1416,7 +1619,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_change_proto_msgTypes[13]
+	mi := &file_tollgate_v1_change_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1429,7 +1632,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_change_proto_rawDescGZIP(), []int{13}
+	return file_tollgate_v1_change_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Plan) GetId() string {
@@ -1462,7 +1665,7 @@ type PlanRef struct {
 
 func (x *PlanRef) Reset() {
 	*x = PlanRef{}
-	mi := &file_tollgate_v1_change_proto_msgTypes[14]
+	mi := &file_tollgate_v1_change_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1474,7 +1677,7 @@ func (x *PlanRef) String() string {
 func (*PlanRef) ProtoMessage() {}
 
 func (x *PlanRef) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_change_proto_msgTypes[14]
+	mi := &file_tollgate_v1_change_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1487,7 +1690,7 @@ func (x *PlanRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanRef.ProtoReflect.Descriptor instead.
 func (*PlanRef) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_change_proto_rawDescGZIP(), []int{14}
+	return file_tollgate_v1_change_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PlanRef) GetId() string {
@@ -1520,7 +1723,7 @@ type Issuer struct {
 
 func (x *Issuer) Reset() {
 	*x = Issuer{}
-	mi := &file_tollgate_v1_change_proto_msgTypes[15]
+	mi := &file_tollgate_v1_change_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1532,7 +1735,7 @@ func (x *Issuer) String() string {
 func (*Issuer) ProtoMessage() {}
 
 func (x *Issuer) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_change_proto_msgTypes[15]
+	mi := &file_tollgate_v1_change_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1545,7 +1748,7 @@ func (x *Issuer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Issuer.ProtoReflect.Descriptor instead.
 func (*Issuer) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_change_proto_rawDescGZIP(), []int{15}
+	return file_tollgate_v1_change_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Issuer) GetId() string {
@@ -1606,7 +1809,7 @@ type IssuerRef struct {
 
 func (x *IssuerRef) Reset() {
 	*x = IssuerRef{}
-	mi := &file_tollgate_v1_change_proto_msgTypes[16]
+	mi := &file_tollgate_v1_change_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1618,7 +1821,7 @@ func (x *IssuerRef) String() string {
 func (*IssuerRef) ProtoMessage() {}
 
 func (x *IssuerRef) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_change_proto_msgTypes[16]
+	mi := &file_tollgate_v1_change_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1631,7 +1834,7 @@ func (x *IssuerRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssuerRef.ProtoReflect.Descriptor instead.
 func (*IssuerRef) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_change_proto_rawDescGZIP(), []int{16}
+	return file_tollgate_v1_change_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *IssuerRef) GetId() string {
@@ -1659,7 +1862,7 @@ type JwtRevocation struct {
 
 func (x *JwtRevocation) Reset() {
 	*x = JwtRevocation{}
-	mi := &file_tollgate_v1_change_proto_msgTypes[17]
+	mi := &file_tollgate_v1_change_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1671,7 +1874,7 @@ func (x *JwtRevocation) String() string {
 func (*JwtRevocation) ProtoMessage() {}
 
 func (x *JwtRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_change_proto_msgTypes[17]
+	mi := &file_tollgate_v1_change_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1684,7 +1887,7 @@ func (x *JwtRevocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JwtRevocation.ProtoReflect.Descriptor instead.
 func (*JwtRevocation) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_change_proto_rawDescGZIP(), []int{17}
+	return file_tollgate_v1_change_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *JwtRevocation) GetIssuer() string {
@@ -1726,7 +1929,7 @@ var File_tollgate_v1_change_proto protoreflect.FileDescriptor
 
 const file_tollgate_v1_change_proto_rawDesc = "" +
 	"\n" +
-	"\x18tollgate/v1/change.proto\x12\vtollgate.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xd4\a\n" +
+	"\x18tollgate/v1/change.proto\x12\vtollgate.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc7\b\n" +
 	"\x06Change\x124\n" +
 	"\n" +
 	"put_tenant\x18\x01 \x01(\v2\x13.tollgate.v1.TenantH\x00R\tputTenant\x12+\n" +
@@ -1748,12 +1951,15 @@ const file_tollgate_v1_change_proto_rawDesc = "" +
 	"\bput_plan\x18\r \x01(\v2\x11.tollgate.v1.PlanH\x00R\aputPlan\x127\n" +
 	"\vdelete_plan\x18\x0e \x01(\v2\x14.tollgate.v1.PlanRefH\x00R\n" +
 	"deletePlan\x125\n" +
+	"\vgrant_units\x18\x0f \x01(\v2\x12.tollgate.v1.GrantH\x00R\n" +
+	"grantUnits\x12:\n" +
+	"\fcancel_grant\x18\x10 \x01(\v2\x15.tollgate.v1.GrantRefH\x00R\vcancelGrant\x125\n" +
 	"\n" +
 	"put_issuer\x18\xa0\x06 \x01(\v2\x13.tollgate.v1.IssuerH\x00R\tputIssuer\x12>\n" +
 	"\rdelete_issuer\x18\xa1\x06 \x01(\v2\x16.tollgate.v1.IssuerRefH\x00R\fdeleteIssuer\x12<\n" +
 	"\n" +
 	"revoke_jwt\x18\xa2\x06 \x01(\v2\x1a.tollgate.v1.JwtRevocationH\x00R\trevokeJwtB\x06\n" +
-	"\x04kind\"\xf9\x01\n" +
+	"\x04kind\"\xa1\x02\n" +
 	"\x06Tenant\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12(\n" +
 	"\x10allow_by_default\x18\x02 \x01(\bR\x0eallowByDefault\x12\x1c\n" +
@@ -1761,11 +1967,13 @@ const file_tollgate_v1_change_proto_rawDesc = "" +
 	"\x04plan\x18\x04 \x01(\tH\x00R\x04plan\x88\x01\x01\x12!\n" +
 	"\fkeep_default\x18P \x01(\bR\vkeepDefault\x12\"\n" +
 	"\tanonymous\x18\xa0\x06 \x01(\bH\x01R\tanonymous\x88\x01\x01\x12\x17\n" +
-	"\x04home\x18\x05 \x01(\tH\x02R\x04home\x88\x01\x01B\a\n" +
+	"\x04home\x18\x05 \x01(\tH\x02R\x04home\x88\x01\x01\x12\x1b\n" +
+	"\x06parent\x18\x06 \x01(\tH\x03R\x06parent\x88\x01\x01B\a\n" +
 	"\x05_planB\f\n" +
 	"\n" +
 	"_anonymousB\a\n" +
-	"\x05_home\"\x1b\n" +
+	"\x05_homeB\t\n" +
+	"\a_parent\"\x1b\n" +
 	"\tTenantRef\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\xa4\x02\n" +
 	"\x03Key\x12\x0e\n" +
@@ -1801,7 +2009,7 @@ const file_tollgate_v1_change_proto_rawDesc = "" +
 	"reads_plan\x18\xa0\x06 \x01(\bR\treadsPlan\"1\n" +
 	"\aRuleRef\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\x94\x05\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\xc4\x05\n" +
 	"\x05Limit\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -1827,7 +2035,9 @@ const file_tollgate_v1_change_proto_rawDesc = "" +
 	"\afree_on\x18\x14 \x03(\tR\x06freeOn\x12\x12\n" +
 	"\x04open\x18\x15 \x01(\bR\x04open\x12!\n" +
 	"\fhold_seconds\x18\x16 \x01(\rR\vholdSeconds\x12\x16\n" +
-	"\x06notify\x18\x1e \x03(\rR\x06notify\x123\n" +
+	"\x06notify\x18\x1e \x03(\rR\x06notify\x12\x14\n" +
+	"\x05meter\x18( \x01(\tR\x05meter\x12\x18\n" +
+	"\aforever\x18) \x01(\bR\aforever\x123\n" +
 	"\x05envoy\x18\xcc\b \x01(\v2\x1c.tollgate.v1.EnvoyDescriptorR\x05envoy\"\xa7\x01\n" +
 	"\x0fEnvoyDescriptor\x121\n" +
 	"\aentries\x18\x01 \x03(\v2\x17.tollgate.v1.EnvoyEntryR\aentries\x12\x12\n" +
@@ -1844,7 +2054,17 @@ const file_tollgate_v1_change_proto_rawDesc = "" +
 	"\x05order\x18\x04 \x01(\rR\x05order\"6\n" +
 	"\bLimitRef\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"V\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"w\n" +
+	"\x05Grant\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\tR\x05limit\x12\x14\n" +
+	"\x05units\x18\x03 \x01(\x04R\x05units\x12\x0e\n" +
+	"\x02id\x18\x04 \x01(\tR\x02id\x12\x1a\n" +
+	"\bwithheld\x18\x05 \x01(\bR\bwithheld\"H\n" +
+	"\bGrantRef\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\tR\x05limit\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\tR\x02id\"V\n" +
 	"\x04Plan\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12*\n" +
 	"\x06limits\x18\x02 \x03(\v2\x12.tollgate.v1.LimitR\x06limits\x12\x12\n" +
@@ -1880,7 +2100,7 @@ func file_tollgate_v1_change_proto_rawDescGZIP() []byte {
 	return file_tollgate_v1_change_proto_rawDescData
 }
 
-var file_tollgate_v1_change_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_tollgate_v1_change_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_tollgate_v1_change_proto_goTypes = []any{
 	(*Change)(nil),                // 0: tollgate.v1.Change
 	(*Tenant)(nil),                // 1: tollgate.v1.Tenant
@@ -1895,12 +2115,14 @@ var file_tollgate_v1_change_proto_goTypes = []any{
 	(*EnvoyDescriptor)(nil),       // 10: tollgate.v1.EnvoyDescriptor
 	(*EnvoyEntry)(nil),            // 11: tollgate.v1.EnvoyEntry
 	(*LimitRef)(nil),              // 12: tollgate.v1.LimitRef
-	(*Plan)(nil),                  // 13: tollgate.v1.Plan
-	(*PlanRef)(nil),               // 14: tollgate.v1.PlanRef
-	(*Issuer)(nil),                // 15: tollgate.v1.Issuer
-	(*IssuerRef)(nil),             // 16: tollgate.v1.IssuerRef
-	(*JwtRevocation)(nil),         // 17: tollgate.v1.JwtRevocation
-	(*timestamppb.Timestamp)(nil), // 18: google.protobuf.Timestamp
+	(*Grant)(nil),                 // 13: tollgate.v1.Grant
+	(*GrantRef)(nil),              // 14: tollgate.v1.GrantRef
+	(*Plan)(nil),                  // 15: tollgate.v1.Plan
+	(*PlanRef)(nil),               // 16: tollgate.v1.PlanRef
+	(*Issuer)(nil),                // 17: tollgate.v1.Issuer
+	(*IssuerRef)(nil),             // 18: tollgate.v1.IssuerRef
+	(*JwtRevocation)(nil),         // 19: tollgate.v1.JwtRevocation
+	(*timestamppb.Timestamp)(nil), // 20: google.protobuf.Timestamp
 }
 var file_tollgate_v1_change_proto_depIdxs = []int32{
 	1,  // 0: tollgate.v1.Change.put_tenant:type_name -> tollgate.v1.Tenant
@@ -1915,22 +2137,24 @@ var file_tollgate_v1_change_proto_depIdxs = []int32{
 	2,  // 9: tollgate.v1.Change.resume_tenant:type_name -> tollgate.v1.TenantRef
 	4,  // 10: tollgate.v1.Change.reserve_scope:type_name -> tollgate.v1.ScopeRef
 	4,  // 11: tollgate.v1.Change.release_scope:type_name -> tollgate.v1.ScopeRef
-	13, // 12: tollgate.v1.Change.put_plan:type_name -> tollgate.v1.Plan
-	14, // 13: tollgate.v1.Change.delete_plan:type_name -> tollgate.v1.PlanRef
-	15, // 14: tollgate.v1.Change.put_issuer:type_name -> tollgate.v1.Issuer
-	16, // 15: tollgate.v1.Change.delete_issuer:type_name -> tollgate.v1.IssuerRef
-	17, // 16: tollgate.v1.Change.revoke_jwt:type_name -> tollgate.v1.JwtRevocation
-	18, // 17: tollgate.v1.Key.expires_at:type_name -> google.protobuf.Timestamp
-	18, // 18: tollgate.v1.KeyExpiry.expires_at:type_name -> google.protobuf.Timestamp
-	10, // 19: tollgate.v1.Limit.envoy:type_name -> tollgate.v1.EnvoyDescriptor
-	11, // 20: tollgate.v1.EnvoyDescriptor.entries:type_name -> tollgate.v1.EnvoyEntry
-	9,  // 21: tollgate.v1.Plan.limits:type_name -> tollgate.v1.Limit
-	18, // 22: tollgate.v1.JwtRevocation.issued_through:type_name -> google.protobuf.Timestamp
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	15, // 12: tollgate.v1.Change.put_plan:type_name -> tollgate.v1.Plan
+	16, // 13: tollgate.v1.Change.delete_plan:type_name -> tollgate.v1.PlanRef
+	13, // 14: tollgate.v1.Change.grant_units:type_name -> tollgate.v1.Grant
+	14, // 15: tollgate.v1.Change.cancel_grant:type_name -> tollgate.v1.GrantRef
+	17, // 16: tollgate.v1.Change.put_issuer:type_name -> tollgate.v1.Issuer
+	18, // 17: tollgate.v1.Change.delete_issuer:type_name -> tollgate.v1.IssuerRef
+	19, // 18: tollgate.v1.Change.revoke_jwt:type_name -> tollgate.v1.JwtRevocation
+	20, // 19: tollgate.v1.Key.expires_at:type_name -> google.protobuf.Timestamp
+	20, // 20: tollgate.v1.KeyExpiry.expires_at:type_name -> google.protobuf.Timestamp
+	10, // 21: tollgate.v1.Limit.envoy:type_name -> tollgate.v1.EnvoyDescriptor
+	11, // 22: tollgate.v1.EnvoyDescriptor.entries:type_name -> tollgate.v1.EnvoyEntry
+	9,  // 23: tollgate.v1.Plan.limits:type_name -> tollgate.v1.Limit
+	20, // 24: tollgate.v1.JwtRevocation.issued_through:type_name -> google.protobuf.Timestamp
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_v1_change_proto_init() }
@@ -1953,6 +2177,8 @@ func file_tollgate_v1_change_proto_init() {
 		(*Change_ReleaseScope)(nil),
 		(*Change_PutPlan)(nil),
 		(*Change_DeletePlan)(nil),
+		(*Change_GrantUnits)(nil),
+		(*Change_CancelGrant)(nil),
 		(*Change_PutIssuer)(nil),
 		(*Change_DeleteIssuer)(nil),
 		(*Change_RevokeJwt)(nil),
@@ -1964,7 +2190,7 @@ func file_tollgate_v1_change_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_v1_change_proto_rawDesc), len(file_tollgate_v1_change_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

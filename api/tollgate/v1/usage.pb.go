@@ -368,7 +368,9 @@ type Usage struct {
 	// Answered 429.
 	Limited uint64 `protobuf:"varint,6,opt,name=limited,proto3" json:"limited,omitempty"`
 	// The sum of the allowed calls' costs. A call counts as one unless it had a `Tollgate-Cost` that the gate believed.
-	Units         uint64 `protobuf:"varint,7,opt,name=units,proto3" json:"units,omitempty"`
+	Units uint64 `protobuf:"varint,7,opt,name=units,proto3" json:"units,omitempty"`
+	// The sum of each named item in the allowed calls' `Tollgate-Cost`, by meter. A gate keeps 64 meters of a tenant apart, and adds up any others under "*".
+	Meters        map[string]uint64 `protobuf:"bytes,8,rep,name=meters,proto3" json:"meters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -450,6 +452,13 @@ func (x *Usage) GetUnits() uint64 {
 		return x.Units
 	}
 	return 0
+}
+
+func (x *Usage) GetMeters() map[string]uint64 {
+	if x != nil {
+		return x.Meters
+	}
+	return nil
 }
 
 type TrafficRequest struct {
@@ -702,7 +711,7 @@ const file_tollgate_v1_usage_proto_rawDesc = "" +
 	"\x02to\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\"8\n" +
 	"\x15WriteOffUsageResponse\x12\x1f\n" +
 	"\vwritten_off\x18\x01 \x03(\tR\n" +
-	"writtenOff\"\xe1\x01\n" +
+	"writtenOff\"\xd4\x02\n" +
 	"\x05Usage\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x120\n" +
 	"\x05start\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12,\n" +
@@ -710,7 +719,11 @@ const file_tollgate_v1_usage_proto_rawDesc = "" +
 	"\aallowed\x18\x04 \x01(\x04R\aallowed\x12\x16\n" +
 	"\x06denied\x18\x05 \x01(\x04R\x06denied\x12\x18\n" +
 	"\alimited\x18\x06 \x01(\x04R\alimited\x12\x14\n" +
-	"\x05units\x18\a \x01(\x04R\x05units\"\x10\n" +
+	"\x05units\x18\a \x01(\x04R\x05units\x126\n" +
+	"\x06meters\x18\b \x03(\v2\x1e.tollgate.v1.Usage.MetersEntryR\x06meters\x1a9\n" +
+	"\vMetersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x10\n" +
 	"\x0eTrafficRequest\"\x86\x01\n" +
 	"\x0fTrafficResponse\x124\n" +
 	"\aregions\x18\x01 \x03(\v2\x1a.tollgate.v1.RegionTrafficR\aregions\x12=\n" +
@@ -752,7 +765,7 @@ func file_tollgate_v1_usage_proto_rawDescGZIP() []byte {
 }
 
 var file_tollgate_v1_usage_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tollgate_v1_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_tollgate_v1_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_tollgate_v1_usage_proto_goTypes = []any{
 	(UsagePeriod)(0),              // 0: tollgate.v1.UsagePeriod
 	(*ListUsageRequest)(nil),      // 1: tollgate.v1.ListUsageRequest
@@ -764,29 +777,31 @@ var file_tollgate_v1_usage_proto_goTypes = []any{
 	(*TrafficResponse)(nil),       // 7: tollgate.v1.TrafficResponse
 	(*RegionTraffic)(nil),         // 8: tollgate.v1.RegionTraffic
 	(*RefusedTenant)(nil),         // 9: tollgate.v1.RefusedTenant
-	nil,                           // 10: tollgate.v1.RegionTraffic.PerSecondEntry
-	nil,                           // 11: tollgate.v1.RefusedTenant.ReasonsEntry
-	(*timestamppb.Timestamp)(nil), // 12: google.protobuf.Timestamp
+	nil,                           // 10: tollgate.v1.Usage.MetersEntry
+	nil,                           // 11: tollgate.v1.RegionTraffic.PerSecondEntry
+	nil,                           // 12: tollgate.v1.RefusedTenant.ReasonsEntry
+	(*timestamppb.Timestamp)(nil), // 13: google.protobuf.Timestamp
 }
 var file_tollgate_v1_usage_proto_depIdxs = []int32{
 	0,  // 0: tollgate.v1.ListUsageRequest.period:type_name -> tollgate.v1.UsagePeriod
-	12, // 1: tollgate.v1.ListUsageRequest.from:type_name -> google.protobuf.Timestamp
-	12, // 2: tollgate.v1.ListUsageRequest.to:type_name -> google.protobuf.Timestamp
+	13, // 1: tollgate.v1.ListUsageRequest.from:type_name -> google.protobuf.Timestamp
+	13, // 2: tollgate.v1.ListUsageRequest.to:type_name -> google.protobuf.Timestamp
 	5,  // 3: tollgate.v1.ListUsageResponse.usage:type_name -> tollgate.v1.Usage
-	12, // 4: tollgate.v1.ListUsageResponse.crash_hours:type_name -> google.protobuf.Timestamp
-	12, // 5: tollgate.v1.WriteOffUsageRequest.from:type_name -> google.protobuf.Timestamp
-	12, // 6: tollgate.v1.WriteOffUsageRequest.to:type_name -> google.protobuf.Timestamp
-	12, // 7: tollgate.v1.Usage.start:type_name -> google.protobuf.Timestamp
-	12, // 8: tollgate.v1.Usage.end:type_name -> google.protobuf.Timestamp
-	8,  // 9: tollgate.v1.TrafficResponse.regions:type_name -> tollgate.v1.RegionTraffic
-	9,  // 10: tollgate.v1.TrafficResponse.most_refused:type_name -> tollgate.v1.RefusedTenant
-	10, // 11: tollgate.v1.RegionTraffic.per_second:type_name -> tollgate.v1.RegionTraffic.PerSecondEntry
-	11, // 12: tollgate.v1.RefusedTenant.reasons:type_name -> tollgate.v1.RefusedTenant.ReasonsEntry
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	13, // 4: tollgate.v1.ListUsageResponse.crash_hours:type_name -> google.protobuf.Timestamp
+	13, // 5: tollgate.v1.WriteOffUsageRequest.from:type_name -> google.protobuf.Timestamp
+	13, // 6: tollgate.v1.WriteOffUsageRequest.to:type_name -> google.protobuf.Timestamp
+	13, // 7: tollgate.v1.Usage.start:type_name -> google.protobuf.Timestamp
+	13, // 8: tollgate.v1.Usage.end:type_name -> google.protobuf.Timestamp
+	10, // 9: tollgate.v1.Usage.meters:type_name -> tollgate.v1.Usage.MetersEntry
+	8,  // 10: tollgate.v1.TrafficResponse.regions:type_name -> tollgate.v1.RegionTraffic
+	9,  // 11: tollgate.v1.TrafficResponse.most_refused:type_name -> tollgate.v1.RefusedTenant
+	11, // 12: tollgate.v1.RegionTraffic.per_second:type_name -> tollgate.v1.RegionTraffic.PerSecondEntry
+	12, // 13: tollgate.v1.RefusedTenant.reasons:type_name -> tollgate.v1.RefusedTenant.ReasonsEntry
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_v1_usage_proto_init() }
@@ -800,7 +815,7 @@ func file_tollgate_v1_usage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_v1_usage_proto_rawDesc), len(file_tollgate_v1_usage_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2155,16 +2155,21 @@ func (x *BookTold) GetForfeit() bool {
 
 // BookReopening is a book.Reopening.
 type BookReopening struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	WindowEnd     int64                  `protobuf:"varint,1,opt,name=window_end,json=windowEnd,proto3" json:"window_end,omitempty"`
-	SpentEarlier  int64                  `protobuf:"varint,2,opt,name=spent_earlier,json=spentEarlier,proto3" json:"spent_earlier,omitempty"`
-	At            int64                  `protobuf:"varint,3,opt,name=at,proto3" json:"at,omitempty"`
-	Deal          uint32                 `protobuf:"varint,4,opt,name=deal,proto3" json:"deal,omitempty"`
-	Again         int64                  `protobuf:"varint,5,opt,name=again,proto3" json:"again,omitempty"`
-	Lost          int64                  `protobuf:"varint,6,opt,name=lost,proto3" json:"lost,omitempty"`
-	Forgiven      int64                  `protobuf:"varint,7,opt,name=forgiven,proto3" json:"forgiven,omitempty"`
-	ZeroedAt      int64                  `protobuf:"varint,8,opt,name=zeroed_at,json=zeroedAt,proto3" json:"zeroed_at,omitempty"`
-	ZeroedBy      uint64                 `protobuf:"varint,9,opt,name=zeroed_by,json=zeroedBy,proto3" json:"zeroed_by,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	WindowEnd    int64                  `protobuf:"varint,1,opt,name=window_end,json=windowEnd,proto3" json:"window_end,omitempty"`
+	SpentEarlier int64                  `protobuf:"varint,2,opt,name=spent_earlier,json=spentEarlier,proto3" json:"spent_earlier,omitempty"`
+	At           int64                  `protobuf:"varint,3,opt,name=at,proto3" json:"at,omitempty"`
+	Deal         uint32                 `protobuf:"varint,4,opt,name=deal,proto3" json:"deal,omitempty"`
+	Again        int64                  `protobuf:"varint,5,opt,name=again,proto3" json:"again,omitempty"`
+	Lost         int64                  `protobuf:"varint,6,opt,name=lost,proto3" json:"lost,omitempty"`
+	Forgiven     int64                  `protobuf:"varint,7,opt,name=forgiven,proto3" json:"forgiven,omitempty"`
+	ZeroedAt     int64                  `protobuf:"varint,8,opt,name=zeroed_at,json=zeroedAt,proto3" json:"zeroed_at,omitempty"`
+	ZeroedBy     uint64                 `protobuf:"varint,9,opt,name=zeroed_by,json=zeroedBy,proto3" json:"zeroed_by,omitempty"`
+	// These are of a prepaid balance, as in book.Credits.
+	Credited      int64 `protobuf:"varint,10,opt,name=credited,proto3" json:"credited,omitempty"`
+	Cancelled     int64 `protobuf:"varint,11,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
+	Withheld      int64 `protobuf:"varint,12,opt,name=withheld,proto3" json:"withheld,omitempty"`
+	SpentAtGrant  int64 `protobuf:"varint,13,opt,name=spent_at_grant,json=spentAtGrant,proto3" json:"spent_at_grant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2258,6 +2263,34 @@ func (x *BookReopening) GetZeroedAt() int64 {
 func (x *BookReopening) GetZeroedBy() uint64 {
 	if x != nil {
 		return x.ZeroedBy
+	}
+	return 0
+}
+
+func (x *BookReopening) GetCredited() int64 {
+	if x != nil {
+		return x.Credited
+	}
+	return 0
+}
+
+func (x *BookReopening) GetCancelled() int64 {
+	if x != nil {
+		return x.Cancelled
+	}
+	return 0
+}
+
+func (x *BookReopening) GetWithheld() int64 {
+	if x != nil {
+		return x.Withheld
+	}
+	return 0
+}
+
+func (x *BookReopening) GetSpentAtGrant() int64 {
+	if x != nil {
+		return x.SpentAtGrant
 	}
 	return 0
 }
@@ -2466,7 +2499,7 @@ const file_tollgate_node_v1_bank_proto_rawDesc = "" +
 	"\n" +
 	"window_end\x18\x01 \x01(\x03R\twindowEnd\x12\x18\n" +
 	"\apercent\x18\x02 \x01(\rR\apercent\x12\x18\n" +
-	"\aforfeit\x18\x03 \x01(\bR\aforfeit\"\xf7\x01\n" +
+	"\aforfeit\x18\x03 \x01(\bR\aforfeit\"\xf3\x02\n" +
 	"\rBookReopening\x12\x1d\n" +
 	"\n" +
 	"window_end\x18\x01 \x01(\x03R\twindowEnd\x12#\n" +
@@ -2477,7 +2510,12 @@ const file_tollgate_node_v1_bank_proto_rawDesc = "" +
 	"\x04lost\x18\x06 \x01(\x03R\x04lost\x12\x1a\n" +
 	"\bforgiven\x18\a \x01(\x03R\bforgiven\x12\x1b\n" +
 	"\tzeroed_at\x18\b \x01(\x03R\bzeroedAt\x12\x1b\n" +
-	"\tzeroed_by\x18\t \x01(\x04R\bzeroedByB:Z8github.com/tollgate/tollgate/api/tollgate/node/v1;nodev1b\x06proto3"
+	"\tzeroed_by\x18\t \x01(\x04R\bzeroedBy\x12\x1a\n" +
+	"\bcredited\x18\n" +
+	" \x01(\x03R\bcredited\x12\x1c\n" +
+	"\tcancelled\x18\v \x01(\x03R\tcancelled\x12\x1a\n" +
+	"\bwithheld\x18\f \x01(\x03R\bwithheld\x12$\n" +
+	"\x0espent_at_grant\x18\r \x01(\x03R\fspentAtGrantB:Z8github.com/tollgate/tollgate/api/tollgate/node/v1;nodev1b\x06proto3"
 
 var (
 	file_tollgate_node_v1_bank_proto_rawDescOnce sync.Once

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file tollgate/v1/change.proto.
  */
 export const file_tollgate_v1_change: GenFile = /*@__PURE__*/
-  fileDesc("Chh0b2xsZ2F0ZS92MS9jaGFuZ2UucHJvdG8SC3RvbGxnYXRlLnYxIo0GCgZDaGFuZ2USKQoKcHV0X3RlbmFudBgBIAEoCzITLnRvbGxnYXRlLnYxLlRlbmFudEgAEiMKB3B1dF9rZXkYAiABKAsyEC50b2xsZ2F0ZS52MS5LZXlIABIlCghwdXRfcnVsZRgDIAEoCzIRLnRvbGxnYXRlLnYxLlJ1bGVIABInCglwdXRfbGltaXQYBCABKAsyEi50b2xsZ2F0ZS52MS5MaW1pdEgAEikKCnJldm9rZV9rZXkYBSABKAsyEy50b2xsZ2F0ZS52MS5LZXlSZWZIABIrCgtkZWxldGVfcnVsZRgGIAEoCzIULnRvbGxnYXRlLnYxLlJ1bGVSZWZIABItCgxkZWxldGVfbGltaXQYByABKAsyFS50b2xsZ2F0ZS52MS5MaW1pdFJlZkgAEiwKCmV4cGlyZV9rZXkYCCABKAsyFi50b2xsZ2F0ZS52MS5LZXlFeHBpcnlIABIwCg5zdXNwZW5kX3RlbmFudBgJIAEoCzIWLnRvbGxnYXRlLnYxLlRlbmFudFJlZkgAEi8KDXJlc3VtZV90ZW5hbnQYCiABKAsyFi50b2xsZ2F0ZS52MS5UZW5hbnRSZWZIABIuCg1yZXNlcnZlX3Njb3BlGAsgASgLMhUudG9sbGdhdGUudjEuU2NvcGVSZWZIABIuCg1yZWxlYXNlX3Njb3BlGAwgASgLMhUudG9sbGdhdGUudjEuU2NvcGVSZWZIABIlCghwdXRfcGxhbhgNIAEoCzIRLnRvbGxnYXRlLnYxLlBsYW5IABIrCgtkZWxldGVfcGxhbhgOIAEoCzIULnRvbGxnYXRlLnYxLlBsYW5SZWZIABIqCgpwdXRfaXNzdWVyGKAGIAEoCzITLnRvbGxnYXRlLnYxLklzc3VlckgAEjAKDWRlbGV0ZV9pc3N1ZXIYoQYgASgLMhYudG9sbGdhdGUudjEuSXNzdWVyUmVmSAASMQoKcmV2b2tlX2p3dBiiBiABKAsyGi50b2xsZ2F0ZS52MS5Kd3RSZXZvY2F0aW9uSABCBgoEa2luZCK2AQoGVGVuYW50EgoKAmlkGAEgASgJEhgKEGFsbG93X2J5X2RlZmF1bHQYAiABKAgSEQoJc3VzcGVuZGVkGAMgASgIEhEKBHBsYW4YBCABKAlIAIgBARIUCgxrZWVwX2RlZmF1bHQYUCABKAgSFwoJYW5vbnltb3VzGKAGIAEoCEgBiAEBEhEKBGhvbWUYBSABKAlIAogBAUIHCgVfcGxhbkIMCgpfYW5vbnltb3VzQgcKBV9ob21lIhcKCVRlbmFudFJlZhIKCgJpZBgBIAEoCSLOAQoDS2V5EgoKAmlkGAEgASgJEg4KBnRlbmFudBgCIAEoCRIOCgZzY29wZXMYAyADKAkSLgoKZXhwaXJlc19hdBgEIAEoCzIaLmdvb2dsZS5wcm90b2J1Zi5UaW1lc3RhbXASEAoIcmVwbGFjZXMYBSABKAkSDAoEbmFtZRgGIAEoCRIMCgRoaW50GAcgASgJEhYKDmlmX3NhbWVfc2NvcGVzGFAgASgIEhQKC2lmX25vX3dpZGVyGJgCIAEoCBIPCgZzaGEyNTYY9AMgASgJIhkKCFNjb3BlUmVmEg0KBXNjb3BlGAEgASgJIhQKBktleVJlZhIKCgJpZBgBIAEoCSJcCglLZXlFeHBpcnkSCgoCaWQYASABKAkSLgoKZXhwaXJlc19hdBgCIAEoCzIaLmdvb2dsZS5wcm90b2J1Zi5UaW1lc3RhbXASEwoLa2VlcF9zb29uZXIYAyABKAgieQoEUnVsZRIOCgZ0ZW5hbnQYASABKAkSCgoCaWQYAiABKAkSDQoFY2VkYXIYAyABKAkSEQoJYnlfdGVuYW50GAQgASgIEg4KBndlaWdodBgFIAEoDRIOCgZzaGFkb3cYBiABKAgSEwoKcmVhZHNfcGxhbhigBiABKAgiJQoHUnVsZVJlZhIOCgZ0ZW5hbnQYASABKAkSCgoCaWQYAiABKAkiwgMKBUxpbWl0Eg4KBnRlbmFudBgBIAEoCRIMCgRuYW1lGAIgASgJEg0KBWxpbWl0GAMgASgEEhYKDndpbmRvd19zZWNvbmRzGAQgASgNEgsKA2tleRgFIAEoCRIOCgZtZXRob2QYBiABKAkSEwoLcGF0aF9wcmVmaXgYByABKAkSDAoEY29zdBgIIAEoDRIOCgZzaGFkb3cYCSABKAgSDQoFYnVyc3QYCiABKAQSFgoOY2FsZW5kYXJfbW9udGgYCyABKAgSDAoEcGxhbhgMIAEoCRIPCgd3YWl0X21zGA0gASgNEgsKA3BlchgOIAEoCRINCgVzY29wZRgPIAEoCRIMCgRwYXRoGBAgASgJEg8KB21ldGhvZHMYESADKAkSFgoOY29zdF9mcm9tX2NhbGwYEiABKAgSGAoQY29zdF9mcm9tX2Fuc3dlchgTIAEoCBIPCgdmcmVlX29uGBQgAygJEgwKBG9wZW4YFSABKAgSFAoMaG9sZF9zZWNvbmRzGBYgASgNEg4KBm5vdGlmeRgeIAMoDRIsCgVlbnZveRjMCCABKAsyHC50b2xsZ2F0ZS52MS5FbnZveURlc2NyaXB0b3IifQoPRW52b3lEZXNjcmlwdG9yEigKB2VudHJpZXMYASADKAsyFy50b2xsZ2F0ZS52MS5FbnZveUVudHJ5EgwKBGtpbmQYAiABKAkSDAoEbmFtZRgDIAEoCRIQCghyZXBsYWNlcxgEIAMoCRISCgpxdW90YV9tb2RlGAUgASgIIkcKCkVudm95RW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgJEg4KBnNoYXJlZBgDIAEoCBINCgVvcmRlchgEIAEoDSIoCghMaW1pdFJlZhIOCgZ0ZW5hbnQYASABKAkSDAoEbmFtZRgCIAEoCSJECgRQbGFuEgoKAmlkGAEgASgJEiIKBmxpbWl0cxgCIAMoCzISLnRvbGxnYXRlLnYxLkxpbWl0EgwKBGhvbWUYAyABKAkiFQoHUGxhblJlZhIKCgJpZBgBIAEoCSJ9CgZJc3N1ZXISCgoCaWQYASABKAkSDgoGaXNzdWVyGAIgASgJEhAKCGF1ZGllbmNlGAMgASgJEhQKDHRlbmFudF9jbGFpbRgEIAEoCRIPCgd0ZW5hbnRzGAUgAygJEgwKBGp3a3MYBiABKAkSEAoIandrc191cmwYByABKAkiFwoJSXNzdWVyUmVmEgoKAmlkGAEgASgJIn8KDUp3dFJldm9jYXRpb24SDgoGaXNzdWVyGAEgASgJEgsKA2p0aRgCIAEoCRIPCgdzdWJqZWN0GAMgASgJEjIKDmlzc3VlZF90aHJvdWdoGAQgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcBIMCgNpc3MY6AcgASgJQjlaN2dpdGh1Yi5jb20vdG9sbGdhdGUvdG9sbGdhdGUvYXBpL3RvbGxnYXRlL3YxO3RvbGxnYXRldjFiBnByb3RvMw", [file_google_protobuf_timestamp]);
+  fileDesc("Chh0b2xsZ2F0ZS92MS9jaGFuZ2UucHJvdG8SC3RvbGxnYXRlLnYxIucGCgZDaGFuZ2USKQoKcHV0X3RlbmFudBgBIAEoCzITLnRvbGxnYXRlLnYxLlRlbmFudEgAEiMKB3B1dF9rZXkYAiABKAsyEC50b2xsZ2F0ZS52MS5LZXlIABIlCghwdXRfcnVsZRgDIAEoCzIRLnRvbGxnYXRlLnYxLlJ1bGVIABInCglwdXRfbGltaXQYBCABKAsyEi50b2xsZ2F0ZS52MS5MaW1pdEgAEikKCnJldm9rZV9rZXkYBSABKAsyEy50b2xsZ2F0ZS52MS5LZXlSZWZIABIrCgtkZWxldGVfcnVsZRgGIAEoCzIULnRvbGxnYXRlLnYxLlJ1bGVSZWZIABItCgxkZWxldGVfbGltaXQYByABKAsyFS50b2xsZ2F0ZS52MS5MaW1pdFJlZkgAEiwKCmV4cGlyZV9rZXkYCCABKAsyFi50b2xsZ2F0ZS52MS5LZXlFeHBpcnlIABIwCg5zdXNwZW5kX3RlbmFudBgJIAEoCzIWLnRvbGxnYXRlLnYxLlRlbmFudFJlZkgAEi8KDXJlc3VtZV90ZW5hbnQYCiABKAsyFi50b2xsZ2F0ZS52MS5UZW5hbnRSZWZIABIuCg1yZXNlcnZlX3Njb3BlGAsgASgLMhUudG9sbGdhdGUudjEuU2NvcGVSZWZIABIuCg1yZWxlYXNlX3Njb3BlGAwgASgLMhUudG9sbGdhdGUudjEuU2NvcGVSZWZIABIlCghwdXRfcGxhbhgNIAEoCzIRLnRvbGxnYXRlLnYxLlBsYW5IABIrCgtkZWxldGVfcGxhbhgOIAEoCzIULnRvbGxnYXRlLnYxLlBsYW5SZWZIABIpCgtncmFudF91bml0cxgPIAEoCzISLnRvbGxnYXRlLnYxLkdyYW50SAASLQoMY2FuY2VsX2dyYW50GBAgASgLMhUudG9sbGdhdGUudjEuR3JhbnRSZWZIABIqCgpwdXRfaXNzdWVyGKAGIAEoCzITLnRvbGxnYXRlLnYxLklzc3VlckgAEjAKDWRlbGV0ZV9pc3N1ZXIYoQYgASgLMhYudG9sbGdhdGUudjEuSXNzdWVyUmVmSAASMQoKcmV2b2tlX2p3dBiiBiABKAsyGi50b2xsZ2F0ZS52MS5Kd3RSZXZvY2F0aW9uSABCBgoEa2luZCLWAQoGVGVuYW50EgoKAmlkGAEgASgJEhgKEGFsbG93X2J5X2RlZmF1bHQYAiABKAgSEQoJc3VzcGVuZGVkGAMgASgIEhEKBHBsYW4YBCABKAlIAIgBARIUCgxrZWVwX2RlZmF1bHQYUCABKAgSFwoJYW5vbnltb3VzGKAGIAEoCEgBiAEBEhEKBGhvbWUYBSABKAlIAogBARITCgZwYXJlbnQYBiABKAlIA4gBAUIHCgVfcGxhbkIMCgpfYW5vbnltb3VzQgcKBV9ob21lQgkKB19wYXJlbnQiFwoJVGVuYW50UmVmEgoKAmlkGAEgASgJIs4BCgNLZXkSCgoCaWQYASABKAkSDgoGdGVuYW50GAIgASgJEg4KBnNjb3BlcxgDIAMoCRIuCgpleHBpcmVzX2F0GAQgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcBIQCghyZXBsYWNlcxgFIAEoCRIMCgRuYW1lGAYgASgJEgwKBGhpbnQYByABKAkSFgoOaWZfc2FtZV9zY29wZXMYUCABKAgSFAoLaWZfbm9fd2lkZXIYmAIgASgIEg8KBnNoYTI1Nhj0AyABKAkiGQoIU2NvcGVSZWYSDQoFc2NvcGUYASABKAkiFAoGS2V5UmVmEgoKAmlkGAEgASgJIlwKCUtleUV4cGlyeRIKCgJpZBgBIAEoCRIuCgpleHBpcmVzX2F0GAIgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcBITCgtrZWVwX3Nvb25lchgDIAEoCCJ5CgRSdWxlEg4KBnRlbmFudBgBIAEoCRIKCgJpZBgCIAEoCRINCgVjZWRhchgDIAEoCRIRCglieV90ZW5hbnQYBCABKAgSDgoGd2VpZ2h0GAUgASgNEg4KBnNoYWRvdxgGIAEoCBITCgpyZWFkc19wbGFuGKAGIAEoCCIlCgdSdWxlUmVmEg4KBnRlbmFudBgBIAEoCRIKCgJpZBgCIAEoCSLiAwoFTGltaXQSDgoGdGVuYW50GAEgASgJEgwKBG5hbWUYAiABKAkSDQoFbGltaXQYAyABKAQSFgoOd2luZG93X3NlY29uZHMYBCABKA0SCwoDa2V5GAUgASgJEg4KBm1ldGhvZBgGIAEoCRITCgtwYXRoX3ByZWZpeBgHIAEoCRIMCgRjb3N0GAggASgNEg4KBnNoYWRvdxgJIAEoCBINCgVidXJzdBgKIAEoBBIWCg5jYWxlbmRhcl9tb250aBgLIAEoCBIMCgRwbGFuGAwgASgJEg8KB3dhaXRfbXMYDSABKA0SCwoDcGVyGA4gASgJEg0KBXNjb3BlGA8gASgJEgwKBHBhdGgYECABKAkSDwoHbWV0aG9kcxgRIAMoCRIWCg5jb3N0X2Zyb21fY2FsbBgSIAEoCBIYChBjb3N0X2Zyb21fYW5zd2VyGBMgASgIEg8KB2ZyZWVfb24YFCADKAkSDAoEb3BlbhgVIAEoCBIUCgxob2xkX3NlY29uZHMYFiABKA0SDgoGbm90aWZ5GB4gAygNEg0KBW1ldGVyGCggASgJEg8KB2ZvcmV2ZXIYKSABKAgSLAoFZW52b3kYzAggASgLMhwudG9sbGdhdGUudjEuRW52b3lEZXNjcmlwdG9yIn0KD0Vudm95RGVzY3JpcHRvchIoCgdlbnRyaWVzGAEgAygLMhcudG9sbGdhdGUudjEuRW52b3lFbnRyeRIMCgRraW5kGAIgASgJEgwKBG5hbWUYAyABKAkSEAoIcmVwbGFjZXMYBCADKAkSEgoKcXVvdGFfbW9kZRgFIAEoCCJHCgpFbnZveUVudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoCRIOCgZzaGFyZWQYAyABKAgSDQoFb3JkZXIYBCABKA0iKAoITGltaXRSZWYSDgoGdGVuYW50GAEgASgJEgwKBG5hbWUYAiABKAkiUwoFR3JhbnQSDgoGdGVuYW50GAEgASgJEg0KBWxpbWl0GAIgASgJEg0KBXVuaXRzGAMgASgEEgoKAmlkGAQgASgJEhAKCHdpdGhoZWxkGAUgASgIIjUKCEdyYW50UmVmEg4KBnRlbmFudBgBIAEoCRINCgVsaW1pdBgCIAEoCRIKCgJpZBgDIAEoCSJECgRQbGFuEgoKAmlkGAEgASgJEiIKBmxpbWl0cxgCIAMoCzISLnRvbGxnYXRlLnYxLkxpbWl0EgwKBGhvbWUYAyABKAkiFQoHUGxhblJlZhIKCgJpZBgBIAEoCSJ9CgZJc3N1ZXISCgoCaWQYASABKAkSDgoGaXNzdWVyGAIgASgJEhAKCGF1ZGllbmNlGAMgASgJEhQKDHRlbmFudF9jbGFpbRgEIAEoCRIPCgd0ZW5hbnRzGAUgAygJEgwKBGp3a3MYBiABKAkSEAoIandrc191cmwYByABKAkiFwoJSXNzdWVyUmVmEgoKAmlkGAEgASgJIn8KDUp3dFJldm9jYXRpb24SDgoGaXNzdWVyGAEgASgJEgsKA2p0aRgCIAEoCRIPCgdzdWJqZWN0GAMgASgJEjIKDmlzc3VlZF90aHJvdWdoGAQgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcBIMCgNpc3MY6AcgASgJQjlaN2dpdGh1Yi5jb20vdG9sbGdhdGUvdG9sbGdhdGUvYXBpL3RvbGxnYXRlL3YxO3RvbGxnYXRldjFiBnByb3RvMw", [file_google_protobuf_timestamp]);
 
 /**
  * Change is one edit of the policy.
@@ -119,6 +119,22 @@ export type Change = Message<"tollgate.v1.Change"> & {
     case: "deletePlan";
   } | {
     /**
+     * Adds to a prepaid balance, once for each id.
+     *
+     * @generated from field: tollgate.v1.Grant grant_units = 15;
+     */
+    value: Grant;
+    case: "grantUnits";
+  } | {
+    /**
+     * Takes a grant back, for good. What has been spent of it is owed from other grants.
+     *
+     * @generated from field: tollgate.v1.GrantRef cancel_grant = 16;
+     */
+    value: GrantRef;
+    case: "cancelGrant";
+  } | {
+    /**
      * Replaces the issuer whole.
      *
      * @generated from field: tollgate.v1.Issuer put_issuer = 800;
@@ -203,6 +219,13 @@ export type Tenant = Message<"tollgate.v1.Tenant"> & {
    * @generated from field: optional string home = 5;
    */
   home?: string;
+
+  /**
+   * Its calls also pay this tenant's limits, all or none. A parent has no parent. In a putTenant, unset leaves it as it is, and empty removes it.
+   *
+   * @generated from field: optional string parent = 6;
+   */
+  parent?: string;
 };
 
 /**
@@ -628,6 +651,21 @@ export type Limit = Message<"tollgate.v1.Limit"> & {
   notify: number[];
 
   /**
+   * A call spends this item of its `Tollgate-Cost`, such as "tokens" in `tokens=1200`, and never the bare number. If it has none, it spends `cost`.
+   * With `cost_from_answer` the item is read from the settlement, and from the call too only with `cost_from_call`.
+   *
+   * @generated from field: string meter = 40;
+   */
+  meter: string;
+
+  /**
+   * In place of a window: the limit is a prepaid balance, which never expires. `limit` must be zero, since units come only from grantUnits.
+   *
+   * @generated from field: bool forever = 41;
+   */
+  forever: boolean;
+
+  /**
    * If set, the limit charges no key's calls. It answers Envoy's `ShouldRateLimit`, for the domain that has its tenant's id.
    * `tollgate ratelimit import` makes such limits. Their windows may also be 7 or 30 days.
    *
@@ -756,6 +794,79 @@ export const LimitRefSchema: GenMessage<LimitRef> = /*@__PURE__*/
   messageDesc(file_tollgate_v1_change, 12);
 
 /**
+ * Grant adds units to a limit that has `forever`, be it the tenant's own or its plan's.
+ *
+ * @generated from message tollgate.v1.Grant
+ */
+export type Grant = Message<"tollgate.v1.Grant"> & {
+  /**
+   * @generated from field: string tenant = 1;
+   */
+  tenant: string;
+
+  /**
+   * The limit's name.
+   *
+   * @generated from field: string limit = 2;
+   */
+  limit: string;
+
+  /**
+   * @generated from field: uint64 units = 3;
+   */
+  units: bigint;
+
+  /**
+   * Such as that of the payment. A grant to the same balance with the same id adds nothing, however much later it comes.
+   * If its units differ, the edit fails with `already_exists`.
+   *
+   * @generated from field: string id = 4;
+   */
+  id: string;
+
+  /**
+   * The units cannot be spent until an operator reopens the balance. `tollgate replay` sets it for the grants that a restore has lost.
+   *
+   * @generated from field: bool withheld = 5;
+   */
+  withheld: boolean;
+};
+
+/**
+ * Describes the message tollgate.v1.Grant.
+ * Use `create(GrantSchema)` to create a new message.
+ */
+export const GrantSchema: GenMessage<Grant> = /*@__PURE__*/
+  messageDesc(file_tollgate_v1_change, 13);
+
+/**
+ * @generated from message tollgate.v1.GrantRef
+ */
+export type GrantRef = Message<"tollgate.v1.GrantRef"> & {
+  /**
+   * @generated from field: string tenant = 1;
+   */
+  tenant: string;
+
+  /**
+   * @generated from field: string limit = 2;
+   */
+  limit: string;
+
+  /**
+   * @generated from field: string id = 3;
+   */
+  id: string;
+};
+
+/**
+ * Describes the message tollgate.v1.GrantRef.
+ * Use `create(GrantRefSchema)` to create a new message.
+ */
+export const GrantRefSchema: GenMessage<GrantRef> = /*@__PURE__*/
+  messageDesc(file_tollgate_v1_change, 14);
+
+/**
  * Plan is a set of limits that each tenant on the plan has for itself.
  *
  * @generated from message tollgate.v1.Plan
@@ -786,7 +897,7 @@ export type Plan = Message<"tollgate.v1.Plan"> & {
  * Use `create(PlanSchema)` to create a new message.
  */
 export const PlanSchema: GenMessage<Plan> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_change, 13);
+  messageDesc(file_tollgate_v1_change, 15);
 
 /**
  * @generated from message tollgate.v1.PlanRef
@@ -803,7 +914,7 @@ export type PlanRef = Message<"tollgate.v1.PlanRef"> & {
  * Use `create(PlanRefSchema)` to create a new message.
  */
 export const PlanRefSchema: GenMessage<PlanRef> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_change, 14);
+  messageDesc(file_tollgate_v1_change, 16);
 
 /**
  * Issuer is an identity provider whose JWTs stand in place of keys.
@@ -866,7 +977,7 @@ export type Issuer = Message<"tollgate.v1.Issuer"> & {
  * Use `create(IssuerSchema)` to create a new message.
  */
 export const IssuerSchema: GenMessage<Issuer> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_change, 15);
+  messageDesc(file_tollgate_v1_change, 17);
 
 /**
  * @generated from message tollgate.v1.IssuerRef
@@ -883,7 +994,7 @@ export type IssuerRef = Message<"tollgate.v1.IssuerRef"> & {
  * Use `create(IssuerRefSchema)` to create a new message.
  */
 export const IssuerRefSchema: GenMessage<IssuerRef> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_change, 16);
+  messageDesc(file_tollgate_v1_change, 18);
 
 /**
  * JwtRevocation refuses one token, or all that a subject has been issued so far. Set either `jti` or `subject`.
@@ -929,5 +1040,5 @@ export type JwtRevocation = Message<"tollgate.v1.JwtRevocation"> & {
  * Use `create(JwtRevocationSchema)` to create a new message.
  */
 export const JwtRevocationSchema: GenMessage<JwtRevocation> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_change, 17);
+  messageDesc(file_tollgate_v1_change, 19);
 
