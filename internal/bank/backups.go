@@ -83,7 +83,7 @@ func (b *bank) flush() {
 		b.wantsFlush, b.isHurried = true, true
 	}
 	mayGo := b.flushed == b.backed || b.awake-b.flushedAt >= heartbeat
-	if b.isHurried = b.isHurried && b.wantsFlush; b.isHurried && mayGo || len(b.dirty)+b.changedSubjects/4 >= manyDirty {
+	if b.isHurried = b.isHurried && b.wantsFlush; b.isHurried && mayGo || len(b.dirty)+len(b.changes)/4 >= manyDirty {
 		b.flushNow()
 	}
 }

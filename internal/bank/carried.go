@@ -194,11 +194,9 @@ func (b *bank) takeCarriedDebts(c *coder) {
 			debt = empty
 		}
 		debt = min(debt-paid, mostDebt)
-		if place, had := s.debts.Find(subject); debt > had {
-			place, _ = s.debts.MakeRoom(place, subject, true)
-			s.debts.Set(place, subject, debt)
-			s.changed = append(s.changed, subject)
-			b.changedSubjects++
+		if _, had := s.debts.Find(subject); debt > had {
+			s.debts.Put(subject, debt)
+			b.touchSubject(s, subject, debt)
 		}
 	}
 	b.touchSubjects(s)

@@ -39,6 +39,27 @@ func (b *bank) fetch(accounts []uint32) {
 	b.vault.fetch(accounts)
 }
 
+// A subjectKey names one subject of one account.
+type subjectKey struct {
+	account uint32
+	subject uint64
+}
+
+// fetchSubjects is in two steps, since a table must have come before its rows can be found.
+func (b *bank) fetchSubjects(keys []subjectKey) {
+	b.fetches = b.fetches[:0]
+	for _, k := range keys {
+		table := prefetch.At(b.tableOf(k.account))
+		b.fetches = append(b.fetches, table, table+cacheLine, table+2*cacheLine, prefetch.At(b.book.Account(k.account)), prefetch.At(b.unbackedOf(k.account, k.subject)))
+	}
+	prefetch.EachToWrite(b.fetches, 1)
+	b.fetches = b.fetches[:0]
+	for _, k := range keys {
+		b.noteDebt(k.account, k.subject)
+	}
+	prefetch.EachToWrite(b.fetches, 2)
+}
+
 // fetchAll is for what the bank says of accounts, which needs more than a charge does.
 func (p *purse) fetchAll(accounts []uint32) {
 	p.book.Fetch(accounts)
@@ -49,9 +70,10 @@ func (p *purse) fetchAll(accounts []uint32) {
 	prefetch.EachToWrite(p.fetches, lines[aside]())
 }
 
-// A skimmer finds the accounts that a message names.
+// A skimmer finds the accounts and the subjects that a message names.
 type skimmer struct {
 	accounts     []uint32
+	subjects     []subjectKey
 	hop          hop
 	receipt      receipt
 	confirmation confirmation
@@ -59,7 +81,7 @@ type skimmer struct {
 
 // skim reads as far as the first record of a rare kind. Its result is good until it is next called.
 func (s *skimmer) skim(records []byte) []uint32 {
-	s.accounts = s.accounts[:0]
+	s.accounts, s.subjects = s.accounts[:0], s.subjects[:0]
 	for c := reader(records); ; {
 		switch c.next() {
 		case reportKind:
@@ -87,7 +109,11 @@ func (s *skimmer) skim(records []byte) []uint32 {
 		case hopKind:
 			s.hop.code(&c)
 			for i := range s.hop.items {
-				s.accounts = append(s.accounts, s.hop.items[i].account)
+				if item := &s.hop.items[i]; item.perSubject {
+					s.subjects = append(s.subjects, subjectKey{item.account, item.subject})
+				} else {
+					s.accounts = append(s.accounts, item.account)
+				}
 			}
 		case receiptKind:
 			s.receipt.code(&c)

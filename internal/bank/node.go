@@ -427,6 +427,7 @@ func (n *Node) dispatch(from book.Node, msg []byte, now Instant) (err error) {
 	case err != nil || n.closed || h.epoch != n.book.Epoch() || h.tenure != n.post.Tenure:
 	case h.to == forBank && n.bank != nil:
 		n.bank.fetch(n.skim(records))
+		n.bank.fetchSubjects(n.skimmer.subjects)
 		err = n.bank.receive(from, records)
 	case h.to == forPurse && isBank:
 		accounts := n.skim(records)

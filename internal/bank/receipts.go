@@ -159,8 +159,7 @@ func (b *bank) refundBucket(s *sale) {
 // refundSubject takes off a subject's debt what has not been forgiven since.
 func (b *bank) refundSubject(s *sale) {
 	if table, forgiven := s.subjects, s.subjects.paid-s.forgiven; *b.subjects.at(s.account) == table && forgiven < uint64(s.debt) {
-		table.debts.Lower(s.subject, s.debt-int64(forgiven))
-		b.touchSubject(table, s.subject)
+		b.touchSubject(table, s.subject, table.debts.Lower(s.subject, s.debt-int64(forgiven)))
 	}
 }
 

@@ -38,7 +38,8 @@ const (
 	beginKind  // a new copy
 	resumeKind // the version that a new bank goes on from
 	rowKind
-	subjectsKind
+	subjectsKind // the head of a table
+	debtsKind
 	saleKind
 	seatingsKind
 	batchKind

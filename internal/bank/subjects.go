@@ -22,25 +22,29 @@ type subjects struct {
 	id      uint32
 	created uint64
 	debts   debts.Table
-	asOf    micros
-	paid    uint64 // how much every debt has been lowered by, ever; it wraps round
+	tableState
+	flushed tableState // as the backups have it
+	isDirty bool
+}
+
+// A tableState is what all the subjects of an account have in common.
+type tableState struct {
+	asOf micros
+	paid uint64 // how much every debt has been lowered by, ever; it wraps round
 	// Every subject owes this much beside its debt. None of it is refilled before owedUntil.
 	owed      int64
 	owedUntil book.Time
 	crash     book.Time // the latest that is in owed
 	reopened  book.Time // the latest reopening that has been acted on
-
-	changed []uint64 // since the last flush
-	isDirty bool
 }
 
 type counting struct {
-	micros          micros // the bank's time
-	dirtySubjects   []*subjects
-	changedSubjects int
-	nextToTidy      uint32
-	tookOver        book.Time  // zero if the line began with this bank
-	unbacked        []unbacked // by a hash of the account and the subject; nil until it is needed
+	micros        micros // the bank's time
+	dirtySubjects []*subjects
+	changes       []change // subjectcopies.go
+	nextToTidy    uint32
+	tookOver      book.Time  // zero if the line began with this bank
+	unbacked      []unbacked // by a hash of the account and the subject; nil until it is needed
 }
 
 // unbacked is how much of their slack some subjects have used that the backups may lack.
@@ -89,7 +93,7 @@ func (v *vault) subjectsOf(id uint32, created uint64) *subjects {
 		*s = nil
 	}
 	if *s == nil {
-		*s = &subjects{id: id, created: created, debts: debts.New(v.memory)}
+		*s = &subjects{id: id, created: created, debts: debts.New(v.memory), flushed: tableState{asOf: -1}}
 	}
 	return *s
 }
@@ -262,12 +266,16 @@ func (b *bank) priceSubject(item *hopItem) (c count, ok bool) {
 	return c, ok
 }
 
-// used returns what a count's subject has used of its slack, and what the count would add to that.
-func (b *bank) used(c *count) (u *unbacked, part float32) {
+func (b *bank) unbackedOf(id uint32, subject uint64) *unbacked {
 	if b.unbacked == nil {
 		b.unbacked = make([]unbacked, 1<<unbackedBits)
 	}
-	u = &b.unbacked[(c.subject^uint64(c.id)<<32^uint64(c.id))*0x9e3779b97f4a7c15>>(64-unbackedBits)]
+	return &b.unbacked[(subject^uint64(id)<<32^uint64(id))*0x9e3779b97f4a7c15>>(64-unbackedBits)]
+}
+
+// used returns what a count's subject has used of its slack, and what the count would add to that.
+func (b *bank) used(c *count) (u *unbacked, part float32) {
+	u = b.unbackedOf(c.id, c.subject)
 	isBacked := func(flush uint32) bool { return int32(flush-uint32(b.backed)) <= 0 }
 	if isBacked(u.olderFlush) {
 		u.older = 0
@@ -295,19 +303,7 @@ func (b *bank) chargeSubject(c *count, waits bool) {
 	}
 	c.debt += c.cost
 	c.debts.Set(c.place, c.subject, c.debt)
-	b.touchSubject(c.subjects, c.subject)
-}
-
-func (b *bank) touchSubject(s *subjects, subject uint64) {
-	s.changed = append(s.changed, subject)
-	b.changedSubjects++
-	b.touchSubjects(s)
-}
-
-func (b *bank) touchSubjects(s *subjects) {
-	if !s.isDirty {
-		s.isDirty, b.dirtySubjects = true, append(b.dirtySubjects, s)
-	}
+	b.touchSubject(c.subjects, c.subject, c.debt)
 }
 
 // answer says what a subject has left, and when it can make such a call or has gained another unit.
@@ -332,84 +328,6 @@ func (c *count) answer(now book.Time, refused bool) receiptItem {
 	return item
 }
 
-func (s *subjects) writeHead(m *draft) *coder {
-	c := m.add(subjectsKind)
-	number(c, &s.id)
-	number(c, &s.created)
-	s.codeState(c)
-	return c
-}
-
-func (s *subjects) codeState(c *coder) {
-	number(c, &s.asOf)
-	number(c, &s.paid)
-	number(c, &s.owed)
-	number(c, &s.owedUntil)
-	number(c, &s.crash)
-	number(c, &s.reopened)
-}
-
-// A subject's record is its debt and then itself. A debt of zero ends them.
-func writeDebt(c *coder, subject uint64, debt int64) {
-	if number(c, &debt); debt > 0 {
-		c.word(&subject)
-	}
-}
-
-func (s *subjects) writeSegment(m *draft, segment int) {
-	c := s.writeHead(m)
-	s.debts.Each(segment, func(subject uint64, debt int64) { writeDebt(c, subject, debt) })
-	writeDebt(c, 0, 0)
-}
-
-func (b *bank) flushSubjects(m *draft) {
-	for i, s := range b.dirtySubjects {
-		if isGone := *b.subjects.at(s.id) != s; len(b.backups) > 0 && (!isGone || *b.subjects.at(s.id) == nil) {
-			if isGone {
-				s.created = 0
-			}
-			c := s.writeHead(m)
-			for _, subject := range s.changed {
-				if _, debt := s.debts.Find(subject); debt > 0 {
-					writeDebt(c, subject, debt)
-				}
-			}
-			writeDebt(c, 0, 0)
-		}
-		s.changed, s.isDirty, b.dirtySubjects[i] = s.changed[:0], false, nil
-	}
-	b.dirtySubjects, b.changedSubjects = b.dirtySubjects[:0], 0
-}
-
-func (v *vault) readSubjects(c *coder) {
-	var id uint32
-	var created uint64
-	number(c, &id)
-	if number(c, &created); v.refuses(c, id) {
-		c.fail()
-		return
-	}
-	s := v.subjectsOf(id, created)
-	paid := s.paid
-	s.codeState(c)
-	s.debts.Forgive(int64(min(s.paid-paid, math.MaxInt64)))
-	for {
-		var subject uint64
-		var debt int64
-		if number(c, &debt); debt == 0 {
-			break
-		}
-		c.word(&subject)
-		place, _ := s.debts.Find(subject)
-		place, _ = s.debts.MakeRoom(place, subject, true)
-		s.debts.Set(place, subject, min(debt, mostDebt))
-	}
-	if s.debts.Tidy(); created == 0 {
-		s.debts.Free()
-		*v.subjects.at(id) = nil
-	}
-}
-
 // tendSubjects gives back the memory of some of the tables whose debts have been paid.
 func (b *bank) tendSubjects() {
 	if b.closing != open {
@@ -428,7 +346,7 @@ func (b *bank) tendSubjects() {
 			continue
 		}
 		if isUsed && (s.debts.Highest() > 0 || s.owed > 0) {
-			s.debts.Tidy()
+			s.debts.Tidy(int64(b.time))
 			continue
 		}
 		s.debts.Free()

@@ -21,6 +21,7 @@ type vault struct {
 
 	subjects paged[*subjects]
 	memory   *debts.Memory
+	copied   []copiedDebt // room to work in
 
 	holders    []holder
 	lostGateAt book.Time // when one was last written off
@@ -243,6 +244,8 @@ func (v *vault) read(k kind, c *coder) {
 		v.codeRow(c, 0)
 	case subjectsKind:
 		v.readSubjects(c)
+	case debtsKind:
+		v.readDebts(c)
 	case saleKind:
 		v.readSale(c)
 	case seatingsKind:
@@ -282,7 +285,7 @@ func (v *vault) writeNext(m *draft, at *cursor, bytes int) {
 			if segments := (*s).debts.Segments(); segments != at.segments {
 				at.segment, at.segments = 0, segments
 			}
-			(*s).writeSegment(m, at.segment)
+			v.writeSegment(m, *s, at.segment)
 			if at.segment++; at.segment < at.segments {
 				continue
 			}

@@ -260,12 +260,12 @@ var Bugs = []Bug{
 	{
 		Name: "forget-a-subjects-window", Promise: verify.Bounded, Scenario: "subjects",
 		About: "after a crash, every subject's window counts from zero",
-		Edits: []Edit{{"internal/bank/subjects.go", "s.debts.Find(subject); debt > 0", "s.debts.Find(subject); debt > 0 && b.book.Account(s.id).Bucket"}},
+		Edits: []Edit{{"internal/bank/subjectcopies.go", "ahead <= uint64(s.debts.Highest())", "ahead <= uint64(s.debts.Highest()) && b.book.Account(s.id).Bucket"}},
 	},
 	{
 		Name: "refill-a-subjects-bucket", Promise: verify.Bounded, Scenario: "subjects",
 		About: "after a crash, every subject's bucket is full",
-		Edits: []Edit{{"internal/bank/subjects.go", "s.debts.Find(subject); debt > 0", "s.debts.Find(subject); debt > 0 && !b.book.Account(s.id).Bucket"}},
+		Edits: []Edit{{"internal/bank/subjectcopies.go", "ahead <= uint64(s.debts.Highest())", "ahead <= uint64(s.debts.Highest()) && !b.book.Account(s.id).Bucket"}},
 	},
 	{
 		Name: "split-a-network", Promise: verify.Bounded, Scenario: "subjects",

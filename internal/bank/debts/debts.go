@@ -6,6 +6,8 @@ import (
 	"math"
 	"math/bits"
 	"unsafe"
+
+	"github.com/tollgate/tollgate/internal/sys/prefetch"
 )
 
 // A Table is not safe for concurrent use. A row whose debt is paid is free for another subject.
@@ -20,6 +22,9 @@ type Table struct {
 	size     int64     // of all segments together, in rows
 	round    uint32    // a segment that was found to be full is not looked through again until this has changed
 	memory   *Memory
+
+	nextToTidy uint32
+	tidyAt     int64
 }
 
 type row struct {
@@ -97,6 +102,9 @@ func scatter(subject, seed uint64, n int) int {
 }
 
 func (r *Table) segmentOf(subject uint64) *segment {
+	if len(r.segments) == 1 {
+		return &r.segments[0]
+	}
 	return &r.segments[scatter(subject, r.seed, len(r.segments))]
 }
 
@@ -172,13 +180,28 @@ func (r *Table) Set(p Place, subject uint64, debt int64) {
 	r.top = r.paid + uint64(max(debt, r.Highest()))
 }
 
-// Lower takes some units off one subject's debt.
-func (r *Table) Lower(subject uint64, units int64) {
-	if p, debt := r.Find(subject); debt > units {
-		r.Set(p, subject, debt-units)
-	} else if debt > 0 {
+// Put gives a subject a debt, or none, however full the table is.
+func (r *Table) Put(subject uint64, debt int64) {
+	if p, had := r.Find(subject); debt > 0 {
+		p, _ = r.MakeRoom(p, subject, true)
+		r.Set(p, subject, debt)
+	} else if had > 0 {
 		p.row.mark = cmp.Or(r.paid, math.MaxUint64) // either has been paid, and zero would mean that the row is unused
 	}
+}
+
+// Lower takes some units off one subject's debt, and returns what is left of that.
+func (r *Table) Lower(subject uint64, units int64) int64 {
+	_, debt := r.Find(subject)
+	debt = max(debt-units, 0)
+	r.Put(subject, debt)
+	return debt
+}
+
+// Address returns where Find will begin to look for a subject.
+func (r *Table) Address(subject uint64) prefetch.Address {
+	rows := r.segmentOf(subject).rows
+	return prefetch.Element(rows, uint32(scatter(subject, r.memory.seed, len(rows))))
 }
 
 // Segments returns how many segments the table has. That rises once at most, and subjects then move between them.
@@ -246,14 +269,17 @@ func (r *Table) split() {
 	}
 }
 
-// Tidy makes the next segment smaller if it is mostly free, and has those that were full looked through again.
-func (r *Table) Tidy() {
-	r.round++
-	s := &r.segments[int(r.round)%len(r.segments)]
-	if len(s.rows) <= ownRows {
+// Tidy has the segments that were full looked through again. Given the time in milliseconds, it now and then makes one smaller that is mostly free.
+func (r *Table) Tidy(now int64) {
+	// To read every row takes long, so a whole table is read in no less than 10 s.
+	const eachRowEvery = 10_000
+	if r.round++; now < r.tidyAt {
 		return
 	}
-	if size := sizeFor(r.debtsIn(s)); 4*size < len(s.rows) {
-		r.resize(s, 2*size)
+	r.tidyAt, r.nextToTidy = now+eachRowEvery/int64(len(r.segments)), (r.nextToTidy+1)%uint32(len(r.segments))
+	if s := &r.segments[r.nextToTidy]; len(s.rows) > ownRows {
+		if size := sizeFor(r.debtsIn(s)); 4*size < len(s.rows) {
+			r.resize(s, 2*size)
+		}
 	}
 }

@@ -18,7 +18,7 @@ func TestATableAgreesWithAMap(t *testing.T) {
 		table.Set(place, subject, want[subject])
 		if step%20_000 == 0 {
 			table.Forgive(7)
-			table.Tidy()
+			table.Tidy(int64(step))
 			for subject := range want {
 				want[subject] = max(want[subject]-7, 0)
 			}
