@@ -263,6 +263,9 @@ func (p *purse) isDry(item *Item, t book.Time) bool {
 // longestRetry is above the longest window, and keeps the wait for a slow bucket from overflowing.
 const longestRetry book.Time = 366 * 24 * 60 * 60 * 1000
 
+// grantMayCome is how long the caller of an empty balance is told to wait. Only a grant will help, and nobody knows when that comes.
+const grantMayCome book.Time = 60_000
+
 // settlesIn is how long a region that has just been dealt takes to get its part of the windows that were open.
 const settlesIn book.Time = 1000
 
@@ -294,6 +297,8 @@ func (p *purse) explain(ch *Charge, t book.Time) {
 			reachedFor = max(reachedFor, book.Time(time.Hour.Milliseconds()))
 		case c.bucket && item.Remaining < item.Cost && item.RefillIn > tuning.UnitsComeIn:
 			reachedFor = max(reachedFor, item.RefillIn)
+		case c.period == book.Forever && item.Remaining < item.Cost:
+			reachedFor = max(reachedFor, grantMayCome)
 		case !c.bucket && item.Remaining < item.Cost && item.Limit >= r.Limit:
 			reachedFor = max(reachedFor, item.Window.End-t)
 		}

@@ -59,7 +59,7 @@ func (b *bank) goneEarlier(e entry, p *pile) float64 {
 		return float64(r.Limit)
 	}
 	r := b.book.Reopening(e.id, w)
-	return float64(r.Again + r.SpentEarlier)
+	return float64(r.Again + r.SpentEarlier + r.Withheld)
 }
 
 // isShut reports whether nobody knows what a window's subjects have spent.

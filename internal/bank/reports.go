@@ -66,6 +66,9 @@ func (b *bank) reportOf(id uint32) *nodev1.Move {
 	if m == nil || !hasTerms {
 		return nil
 	}
+	if e.IsBalance() {
+		b.book.AsWindow(id, &now)
+	}
 	logged := b.book.Reported(id, b.window(e, p), b.line)
 	if max(m.Spent-logged.Spent, m.Lost-logged.Lost, *m.Traded-logged.Traded, logged.Traded-*m.Traded) < max(now.Limit*reportPercent/100, 1) {
 		return nil

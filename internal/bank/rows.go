@@ -285,6 +285,11 @@ func (b *bank) view(e entry, v *tuning.View) bool {
 			v.Regions++
 		}
 	}
+	if e.IsBalance() {
+		b.book.AsWindow(e.id, &d.Regime)
+		v.Whole, v.Base = d.Whole, baseOf(&d.Regime, b.region, b.line)
+		v.Held = v.Base
+	}
 	if !e.Bucket {
 		v.Window = e.Period.At(b.time)
 		v.Reserve, v.AtGates = float64(b.book.Reserve(e.id, v.Window, book.Never)), b.atGates(p)

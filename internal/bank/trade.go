@@ -90,11 +90,14 @@ func (b *bank) spentHere(e entry, p *pile) float64 {
 
 // spent returns how much of a window is gone in all regions, at least.
 func (b *bank) spent(e entry, p *pile) float64 {
-	spent := b.spentHere(e, p) + b.goneEarlier(e, p)
+	spent, logged := b.spentHere(e, p)+b.goneEarlier(e, p), 0.0
+	if e.IsBalance() { // other lines may have spent far more of it, over the years, than is left
+		logged = spent + float64(b.book.SpentByOthers(e.id, b.line))
+	}
 	n := b.news.find(e.news)
 	if n == nil || n.lot != p.asOf {
 		if p.gates != holdNone || e.Period.Fleeting() {
-			return spent
+			return max(spent, logged)
 		}
 		n = new(news) // there may be no other line to hear from
 	}
@@ -108,7 +111,7 @@ func (b *bank) spent(e entry, p *pile) float64 {
 			spent = max(spent, float64(r.Limit+b.book.Raise(e.id, b.window(e, p)))-left)
 		}
 	}
-	return spent
+	return max(spent, logged)
 }
 
 func (b *bank) takeSpending(from int, s *spending) {

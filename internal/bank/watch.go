@@ -126,7 +126,7 @@ func (b *bank) watchedReport(e entry, p *pile) *nodev1.Move {
 	}
 	// After a crash the reports never add up to the limit, but the bank still finds out that nothing is left.
 	gone := int64(b.spent(e, p))
-	hasRunOut := gone-b.book.Raise(e.id, w) >= g.Full
+	hasRunOut := gone-g.Beyond >= g.Full
 	// Half of an equal part, so that the lines mostly report together, and not one after another.
 	isDue := keptBack > 0 && keptBack*2*int64(len(b.book.Regions())) >= g.Shortfall()
 	// An edit can make an alert due with no news from any line. The log still needs a report to look at the account.

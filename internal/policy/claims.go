@@ -69,7 +69,7 @@ func (view *view) weighClaims(c *Claims, budget int, v *Verdict, w *Workspace) {
 	}
 	v.Rule, v.RuleForAll, v.Limits = v.Rule[:rule], forAll, v.Limits[:limits]
 	v.facts.HasAmount, v.facts.Amount, v.facts.Tags, v.Cost = false, 0, v.facts.Tags[:0], 0
-	v.facts.Unreadable = nil
+	v.facts.Unreadable, v.Meters = nil, v.Meters[:0]
 	if ifTrue == Overloaded {
 		v.Reason = Overloaded
 	} else if matters {
@@ -81,7 +81,7 @@ func (view *view) weighClaims(c *Claims, budget int, v *Verdict, w *Workspace) {
 func (v *Verdict) readClaims(c *Claims) {
 	err := v.readAmount(&Call{Amount: c.Amount, ParsedAmount: c.ParsedAmount, HasParsedAmount: c.HasParsedAmount})
 	u := rules.Unreadable{Amount: err != nil || c.BadAmount, Cost: c.Cost < 0, AllTags: len(c.Attrs) > MaxAttrs}
-	v.Cost = uint32(max(c.Cost, 0))
+	v.Cost, v.Meters = uint32(max(c.Cost, 0)), append(v.Meters[:0], c.Meters...)
 	for _, attr := range c.Attrs[:min(len(c.Attrs), MaxAttrs)] {
 		if v.readTag(attr) != nil {
 			// It is a tag all the same, since rules are found by the values that they test.

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tollgate/tollgate/api/cost"
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 )
@@ -51,7 +52,7 @@ func withLimits(t testing.TB, fromPlan bool, limits ...*tollgatev1.Limit) *Polic
 	return p
 }
 
-func cost(n int64) func(*Call) { return func(c *Call) { c.Cost = CostOf(n) } }
+func costing(n int64) func(*Call) { return func(c *Call) { c.Cost = CostOf(n) } }
 
 func TestALimitTakesAPatternSeveralMethodsAndTheCallsCost(t *testing.T) {
 	for _, fromPlan := range []bool{false, true} {
@@ -61,13 +62,13 @@ func TestALimitTakesAPatternSeveralMethodsAndTheCallsCost(t *testing.T) {
 			&tollgatev1.Limit{Name: "unused", Method: "PUT"},
 		), new(Verdict)
 		for c, want := range map[*Call]string{
-			call("a", "/v1/1/capture", method("POST"), cost(7)): "captures=0 tokens=7 ",
-			call("a", "/v1/1/%63apture/?x", method("DELETE")):   "captures=0 tokens=30 ",
-			call("a", "/v1/1/capture", cost(MaxCost)):           "tokens=2147483647 ",
-			call("a", "/v1/1/capture/2", method("POST")):        "tokens=30 ",
-			call("a", "/v10"):                 "",
-			call("a", "/v10", cost(0)):        "bad_request",
-			call("a", "/v1", cost(MaxCost+1)): "bad_request",
+			call("a", "/v1/1/capture", method("POST"), costing(7)): "captures=0 tokens=7 ",
+			call("a", "/v1/1/%63apture/?x", method("DELETE")):      "captures=0 tokens=30 ",
+			call("a", "/v1/1/capture", costing(MaxCost)):           "tokens=2147483647 ",
+			call("a", "/v1/1/capture/2", method("POST")):           "tokens=30 ",
+			call("a", "/v10"):                    "",
+			call("a", "/v10", costing(0)):        "bad_request",
+			call("a", "/v1", costing(MaxCost+1)): "bad_request",
 		} {
 			p.Decide(c, now, v)
 			got := v.Reason.String()
@@ -94,7 +95,7 @@ func TestALimitWithPerComesWithTheCallsSubject(t *testing.T) {
 			user, ip string
 			cost     int64
 		}{
-			{call("a", "/", attr("USER", "Ann"), cost(9)), "Ann", "10.1.2.3", 9},
+			{call("a", "/", attr("USER", "Ann"), costing(9)), "Ann", "10.1.2.3", 9},
 			{call("b", "/", attr("users", "Ann"), address("::ffff:10.1.2.3")), "", "10.1.2.3", 2},
 			{call("a", "/", address("2001:db8:1:2:3::4")), "", "2001:db8:1:2::", 2},
 		} {
@@ -146,6 +147,73 @@ func BenchmarkLimits(b *testing.B) {
 					}
 				}
 			})
+		}
+	}
+}
+
+func metering(text string) func(*Call) {
+	return func(c *Call) {
+		var given cost.Cost
+		_ = given.Parse([]byte(text)) // one that is malformed is left empty, which SetCost refuses
+		c.SetCost(&given)
+	}
+}
+
+// charges lists a verdict's reason, and its limits with their meters and costs.
+func charges(v *Verdict) string {
+	got := v.Reason.String()
+	for _, l := range v.Limits {
+		got += fmt.Sprintf("%s(%s)=%d ", l.Name, l.Meter(), l.Cost)
+	}
+	return got
+}
+
+func TestEachLimitTakesTheItemOfItsOwnMeter(t *testing.T) {
+	for _, fromPlan := range []bool{false, true} {
+		p, v := withLimits(t, fromPlan,
+			&tollgatev1.Limit{Name: "bare", CostFromCall: true},
+			&tollgatev1.Limit{Name: "later", Meter: "tokens", CostFromAnswer: true, Cost: 2000},
+			&tollgatev1.Limit{Name: "pay", Meter: "cents", Cost: 9, Per: "key", PathPrefix: "/v1"},
+			&tollgatev1.Limit{Name: "think", Meter: "tokens"},
+		), new(Verdict)
+		for text, want := range map[string]string{
+			"tokens=1200, cents=50000": "bare()=1 later(tokens)=2000 pay(cents)=50000 think(tokens)=1200 ",
+			"7":                        "bare()=7 later(tokens)=2000 pay(cents)=9 think(tokens)=1 ",
+			"cents=3, 7, Tokens=5":     "bare()=7 later(tokens)=2000 pay(cents)=3 think(tokens)=1 ",
+			"tokens=0":                 "bad_request",
+		} {
+			if p.Decide(call("a", "/v1", metering(text)), now, v); charges(v) != want {
+				t.Errorf("a cost of %q gives %q, want %q", text, charges(v), want)
+			}
+		}
+		for text, want := range map[string]Reason{"tokens=5": BadRequest, "unknown=5": Allowed} {
+			c := call("a", "/v1", metering(text))
+			c.Disbelieve()
+			if p.Decide(c, now, v); v.Reason != want || len(v.Meters) > 0 {
+				t.Errorf("the claim %q gives %q, and counts %d meters", text, v.Reason, len(v.Meters))
+			}
+		}
+	}
+}
+
+func TestAChildPaysItsParentsLimitsAsTheyAreNow(t *testing.T) {
+	p, v := withLimits(t, true, &tollgatev1.Limit{Name: "api"}), new(Verdict)
+	parent := func(id string) *tollgatev1.Change {
+		return putTenant(&tollgatev1.Tenant{Id: "acme", AllowByDefault: true, Parent: &id})
+	}
+	for _, step := range []struct {
+		changes changes
+		want    string
+	}{
+		{changes{parent("one")}, "api()=0 "},
+		{changes{putLimit(&tollgatev1.Limit{Tenant: "one", Name: "api", Meter: "tokens"}), putLimit(&tollgatev1.Limit{Tenant: "one", Name: "puts", Method: "PUT"})}, "api()=0 parent:api(tokens)=5 "},
+		{changes{putLimit(&tollgatev1.Limit{Tenant: "acme", Name: "z"})}, "api()=0 z()=0 parent:api(tokens)=5 "},
+		{changes{putLimit(&tollgatev1.Limit{Tenant: "two", Name: "all", Cost: 2}), parent("two")}, "api()=0 z()=0 parent:all()=2 "},
+		{changes{parent("")}, "api()=0 z()=0 "},
+	} {
+		advance(t, p, &nodev1.Update{Changes: step.changes})
+		if p.Decide(call("a", "/", metering("tokens=5")), now, v); charges(v) != step.want {
+			t.Errorf("after %v a call owes %q, want %q", step.changes, charges(v), step.want)
 		}
 	}
 }

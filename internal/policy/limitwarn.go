@@ -46,7 +46,7 @@ func doubtLimit(l *tollgatev1.Limit) (doubts []string) {
 	} else if strings.HasSuffix(path, " ") {
 		doubts = append(doubts, "its path ends in a space, so it charges only paths that have one there")
 	}
-	if isWindow := l.GetBurst() == 0; isWindow && !l.GetCostFromCall() && l.GetLimit() > 0 && uint64(l.GetCost()) > l.GetLimit() {
+	if isWindow := l.GetBurst() == 0; isWindow && !TakesCallsCost(l) && l.GetLimit() > 0 && uint64(l.GetCost()) > l.GetLimit() {
 		doubts = append(doubts, fmt.Sprintf("it refuses every call, since one costs %d and a window has %d", l.GetCost(), l.GetLimit()))
 	}
 	if l.GetPer() != "" && l.GetBurst() == 0 && l.GetWindowSeconds() > 60 && !l.GetShadow() {

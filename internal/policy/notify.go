@@ -19,7 +19,7 @@ func validNotify(l *tollgatev1.Limit) error {
 		return errors.New("a bucket has no window to spend a percentage of: leave out notify or burst")
 	case l.Per != "":
 		return errors.New("there are no events for single subjects: leave out notify or per")
-	case !l.CalendarMonth && l.WindowSeconds < leastNotifyWindow:
+	case !l.CalendarMonth && !l.Forever && l.WindowSeconds < leastNotifyWindow:
 		return fmt.Errorf("it needs a window of %d s or more", leastNotifyWindow)
 	case len(l.Notify) > maxNotify:
 		return fmt.Errorf("there are %d percentages, and may be %d", len(l.Notify), maxNotify)

@@ -15,7 +15,7 @@ func (v *Verdict) Own(call *Call) {
 			v.ownBytes(&attrs[i].Value)
 		}
 	}
-	for _, meters := range [...][]cost.Meter{call.Meters, call.Claims.Meters} {
+	for _, meters := range [...][]cost.Meter{call.Meters, call.Claims.Meters, v.Meters} {
 		for i := range meters {
 			v.ownBytes(&meters[i].Name)
 		}

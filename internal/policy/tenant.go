@@ -10,7 +10,7 @@ import (
 
 // A tenant is the head of one record in an arena, which goes on with
 //
-//	its segments of older rules, its limits, and the newest block of its rules.
+//	its segments of older rules, its limits, the newest block of its rules, and the number of its parent if it has one.
 //
 // So most calls read two or three adjacent cache lines, and the collector has nothing to mark. A
 // record never changes once it is published: an edit writes a new one.
@@ -24,7 +24,8 @@ type tenant struct {
 	limitBytes uint32
 	blockBytes uint32
 	plan       uint32 // its place in view.plans
-	segments   uint16 // a set has a few dozen at most
+	segments   uint8  // a set has a few dozen at most
+	hasParent  bool
 	tenantFlags
 }
 
@@ -32,8 +33,9 @@ type tenantFlags struct{ allowByDefault, suspended bool }
 
 // tenantFields are a tenant in a form that can be edited.
 type tenantFields struct {
-	id   string
-	plan uint32
+	id     string
+	plan   uint32
+	parent uint32 // its number, or zero
 	tenantFlags
 	limits limits
 	rules  rules.Set
@@ -62,7 +64,7 @@ func (f *tenantFields) apart() (parts []*string) {
 
 // pack writes a record. The parts that lie apart must be in an arena already.
 func (f *tenantFields) pack(to *offheap.Arena) *tenant {
-	head := tenant{f.id, uint32(len(f.limits)), uint32(len(f.rules.Newest)), f.plan, uint16(len(f.rules.Older)), f.tenantFlags}
+	head := tenant{f.id, uint32(len(f.limits)), uint32(len(f.rules.Newest)), f.plan, uint8(len(f.rules.Older)), f.parent != 0, f.tenantFlags}
 	b := to.Alloc(head.size())
 	t := (*tenant)(unsafe.Pointer(&b[0]))
 	*t = head
@@ -72,17 +74,33 @@ func (f *tenantFields) pack(to *offheap.Arena) *tenant {
 	} else {
 		copy(b[t.limitsAt():], f.limits)
 	}
-	copy(b[t.blockAt():], f.rules.Newest)
+	if copy(b[t.blockAt():], f.rules.Newest); t.hasParent {
+		*t.parent() = f.parent
+	}
 	return t
 }
 
 func (t *tenant) unpack() tenantFields {
-	return tenantFields{t.id, t.plan, t.tenantFlags, t.limits(), rules.Set{Newest: t.newestRules(), Older: slices.Clone(t.olderRules())}}
+	f := tenantFields{t.id, t.plan, 0, t.tenantFlags, t.limits(), rules.Set{Newest: t.newestRules(), Older: slices.Clone(t.olderRules())}}
+	if t.hasParent {
+		f.parent = *t.parent()
+	}
+	return f
 }
 
 func (t *tenant) limitsAt() int { return tenantSize + int(t.segments)*segmentSize }
-func (t *tenant) size() int     { return t.blockAt() + int(t.blockBytes) }
+func (t *tenant) blockEnd() int { return t.blockAt() + int(t.blockBytes) }
 func (t *tenant) bytes() string { return unsafe.String((*byte)(unsafe.Pointer(t)), t.size()) }
+
+func (t *tenant) size() int {
+	if t.hasParent {
+		return t.parentAt() + 4
+	}
+	return t.blockEnd()
+}
+
+func (t *tenant) parentAt() int   { return (t.blockEnd() + 3) &^ 3 }
+func (t *tenant) parent() *uint32 { return (*uint32)(unsafe.Add(unsafe.Pointer(t), t.parentAt())) }
 
 func (t *tenant) hasLimitsApart() bool { return t.limitBytes > mostLimitsWithin }
 func (t *tenant) limitsApart() *limits { return (*limits)(unsafe.Add(unsafe.Pointer(t), t.limitsAt())) }
@@ -101,7 +119,7 @@ func (t *tenant) limits() limits {
 	return limits(t.bytes()[t.limitsAt():t.blockAt()])
 }
 
-func (t *tenant) newestRules() rules.Block { return rules.Block(t.bytes()[t.blockAt():]) }
+func (t *tenant) newestRules() rules.Block { return rules.Block(t.bytes()[t.blockAt():t.blockEnd()]) }
 
 func (t *tenant) olderRules() []rules.Segment {
 	if t.segments == 0 {

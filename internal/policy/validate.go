@@ -120,7 +120,7 @@ func validate(c *tollgatev1.Change) (kind string, err error) {
 		if t := c.PutTenant; t.GetAnonymous() && t.AllowByDefault && !t.KeepDefault {
 			return ".putTenant", errors.New("allowByDefault: the anonymous tenant cannot have it, or every route would be public; give it a permit for each that is")
 		}
-		return ".putTenant", first(validName("id", c.PutTenant.GetId()), validTenantPlan(c.PutTenant))
+		return ".putTenant", first(validName("id", c.PutTenant.GetId()), validTenantPlan(c.PutTenant), validParent(c.PutTenant))
 	case *tollgatev1.Change_PutIssuer:
 		return ".putIssuer", validIssuer(c.PutIssuer)
 	case *tollgatev1.Change_DeleteIssuer:
@@ -155,10 +155,14 @@ func validate(c *tollgatev1.Change) (kind string, err error) {
 	case *tollgatev1.Change_PutLimit:
 		l := c.PutLimit
 		return ".putLimit", first(validName("tenant", l.GetTenant()), validLimitName(l.GetName()), validTerms(l))
+	case *tollgatev1.Change_GrantUnits:
+		return ".grantUnits", validGrant(c.GrantUnits)
+	case *tollgatev1.Change_CancelGrant:
+		return ".cancelGrant", validGrantRef(c.CancelGrant)
 	case *tollgatev1.Change_DeleteLimit:
 		return ".deleteLimit", first(validName("tenant", c.DeleteLimit.GetTenant()), validLimitName(c.DeleteLimit.GetName()))
 	}
-	return "", errors.New("is empty or of an unknown kind; use putTenant, suspendTenant, resumeTenant, putKey, revokeKey, expireKey, reserveScope, releaseScope, putRule, deleteRule, putLimit, deleteLimit, putPlan, deletePlan, putIssuer, deleteIssuer or revokeJwt")
+	return "", errors.New("is empty or of an unknown kind; use putTenant, suspendTenant, resumeTenant, putKey, revokeKey, expireKey, reserveScope, releaseScope, putRule, deleteRule, putLimit, deleteLimit, grantUnits, cancelGrant, putPlan, deletePlan, putIssuer, deleteIssuer or revokeJwt")
 }
 
 func first(errs ...error) error {
@@ -255,7 +259,7 @@ func validTerms(l *tollgatev1.Limit) error {
 	if l.GetEnvoy() != nil {
 		return validEnvoyLimit(l)
 	}
-	return first(validSubject(l), validBound(l), validNarrowing(l))
+	return first(validBalance(l), validMeter(l), validSubject(l), validBound(l), validNarrowing(l))
 }
 
 func validBound(l *tollgatev1.Limit) error {
@@ -267,7 +271,7 @@ func validBound(l *tollgatev1.Limit) error {
 		return errors.New("plan: only a keeper sets it; use putPlan, and put the tenant on that plan")
 	case l.GetCalendarMonth() && w != 0:
 		return errors.New("calendarMonth: it takes the place of windowSeconds, so leave that out")
-	case !l.GetCalendarMonth() && (w < 1 || w > MaxWindowSeconds):
+	case !l.GetCalendarMonth() && !l.GetForever() && (w < 1 || w > MaxWindowSeconds):
 		return fmt.Errorf("windowSeconds: is %d, and must be from 1 to %d (a day); for a month, set calendarMonth", w, MaxWindowSeconds)
 	case l.GetWaitMs() > MaxWaitMs:
 		return fmt.Errorf("waitMs: is %d, and must be at most %d (a second)", l.GetWaitMs(), MaxWaitMs)
@@ -298,7 +302,7 @@ func validBurst(l *tollgatev1.Limit) error {
 		return fmt.Errorf("must be at most %d, with this window", maxBurstSeconds/seconds)
 	case l.Burst < uint64(l.Cost):
 		return fmt.Errorf("is %d, which is less than the cost of one call: write %d or more", l.Burst, max(uint64(l.Cost), least))
-	case l.CostFromCall && l.Burst < leastBurstWithCosts:
+	case TakesCallsCost(l) && l.Burst < leastBurstWithCosts:
 		return fmt.Errorf("is %d, which leaves no room for calls of different costs: write %d or more", l.Burst, max(leastBurstWithCosts, least))
 	case l.Burst < least:
 		return fmt.Errorf("is %d, and a bucket must hold two seconds' refill: write %d or more, or leave the burst out for a fixed window", l.Burst, least)

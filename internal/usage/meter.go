@@ -48,6 +48,8 @@ type Meter struct {
 	// The time of the drain would not tell, since a gate can be paused for any time before it.
 	hours   [2]atomic.Int64
 	drained [2]Hour // what hours last had; only the drainer uses it
+
+	lastNamed atomic.Pointer[namedLines] // named.go
 }
 
 // A chunk's lines are outside the heap, on huge pages, since with small ones most counts would miss the TLB too.
@@ -55,7 +57,8 @@ type chunk struct {
 	lines  *[2][chunkTenants]line
 	memory *offheap.Mapping // which the lines lie in
 	names  [chunkTenants]string
-	naming [chunkTenants]atomic.Uint32 // how far each name has got
+	naming [chunkTenants]atomic.Uint32              // how far each name has got
+	meters [chunkTenants]atomic.Pointer[namedLines] // each tenant's newest
 }
 
 // A tenant's first call writes its name, and no other call waits for that.
@@ -120,7 +123,9 @@ func (m *Meter) Count(v *policy.Verdict, wall clock.UnixNanos) {
 	if v.Cost > 1 && v.Reason == policy.Allowed {
 		l.extra.Add(uint64(v.Cost - 1))
 	}
-	l.calls[column].Add(1)
+	if l.calls[column].Add(1); len(v.Meters) > 0 && v.Reason == policy.Allowed {
+		m.countMeters(v, c, hour)
+	}
 	if !l.seen.Load() && !l.seen.Swap(true) && c.naming[i].CompareAndSwap(unnamed, beingNamed) {
 		c.names[i] = v.Tenant
 		c.naming[i].Store(named)
@@ -165,7 +170,7 @@ func (t *Tally) Refusals() map[string]uint64 {
 // A Taken is what a drain has found for one tenant.
 type Taken struct {
 	Hour   Hour
-	Tenant string
+	Tenant string // or the row of one of its meters
 	Tally
 	// Hint is a word that the drainer may keep beside the tenant's counts, where it costs no cache miss.
 	Hint *uint32
@@ -218,6 +223,11 @@ func (m *Meter) drain(wall clock.UnixNanos, isThorough bool, visit func([]Taken)
 			visit(batch[:size])
 		}
 		runtime.KeepAlive(c)
+	}
+	for h, hour := range hours {
+		if isThorough || !isIdle[h] {
+			m.drainNamed(hour, isIdle[h], &batch, visit)
+		}
 	}
 }
 

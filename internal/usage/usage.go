@@ -98,7 +98,7 @@ func ReadRows(rows []byte, visit func(tenant []byte, c Counts)) error {
 		if size == 0 {
 			extra, size = next(), next()
 		}
-		if size == 0 || size > policy.MaxName || size > uint64(len(rows)) {
+		if size == 0 || size > uint64(maxRowName) || size > uint64(len(rows)) {
 			return errRows
 		}
 		tenant := rows[:size]

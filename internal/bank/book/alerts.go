@@ -93,6 +93,8 @@ type Gauge struct {
 	Limit, Full int64
 	// Spent is what lines have reported, less what an operator has forgiven.
 	Spent int64
+	// Beyond is the part of the window that the percentages are not of: its raise, or what a balance had spent by its last grant.
+	Beyond int64
 }
 
 // Gauge fails if a window has no percentage left to pass, or no units to spend.
@@ -105,7 +107,9 @@ func (b *Book) Gauge(id uint32, w Window) (g Gauge, ok bool) {
 		return g, false
 	}
 	terms, re := b.latestTerms(id), b.Reopening(id, w)
-	g.Limit, g.Full, g.Spent = terms.limit, terms.limit-terms.cost+1, re.SpentEarlier-re.Forgiven
+	sinceGrant := re.Net() - re.spentAtGrant
+	g.Limit, g.Spent = terms.limit+sinceGrant, re.SpentEarlier-re.Forgiven+re.Withheld-re.spentAtGrant
+	g.Full, g.Beyond = g.Limit-terms.cost+1, b.Raise(id, w)-sinceGrant
 	for _, m := range b.moves(id) {
 		if m.end == w.End {
 			g.Spent += m.Spent
@@ -162,7 +166,7 @@ func (l *Ledger) tellOfUse(id uint32, w Window, gone int64) {
 	if !ok {
 		return
 	}
-	if gone -= l.book.Raise(id, w); gone >= g.Full { // it no longer is, if the limit has been raised since the bank spoke
+	if gone -= g.Beyond; gone >= g.Full { // it no longer is, if the limit has been raised since the bank spoke
 		g.Spent = max(g.Spent, gone)
 	}
 	for ; g.Untold != "" && g.Shortfall() <= 0; g.Untold = g.Untold[1:] {
@@ -176,7 +180,7 @@ func (l *Ledger) tellOfForfeit(id uint32) {
 		return
 	}
 	s := b.Statement(id, b.accounts[id].Period.At(b.time))
-	a := Alert{Account: id, Window: s.Window, Limit: s.Limit, Units: s.lost(), IsClosed: s.IsClosed}
+	a := Alert{Account: id, Window: s.Window, Limit: s.Limit, Units: s.lost(), IsClosed: s.IsClosed || s.Withheld > 0}
 	if s.IsClosed {
 		a.Units = max(s.Limit-s.SpentEarlier, 0)
 	}

@@ -222,8 +222,10 @@ func SpecOf(l *tollgatev1.Limit) Spec {
 	s.Notify = percentsOf(l.GetNotify())
 	if l.GetCalendarMonth() {
 		s.Period = Month
+	} else if l.GetForever() {
+		s.Period = Forever
 	}
-	if !l.GetCostFromCall() {
+	if !l.GetCostFromCall() && l.GetMeter() == "" {
 		s.Cost = int64(l.GetCost())
 	}
 	return s

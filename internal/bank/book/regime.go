@@ -91,10 +91,13 @@ func (b *Book) compose(r *Regime, id uint32, s *step, slotStep, deal int) (seale
 	return sealed
 }
 
+// leastCalls of a window are dealt, however long it is.
+const leastCalls = 1200
+
 // dealt returns how much of a window is dealt. The rest is its reserve. What a region is dealt it can spend
 // with no message, and forfeits if it dies, so the longer the window, the smaller that part.
 func (t *terms) dealt(p Period) int64 {
-	const leastCalls, shortPeriod = 1200, 120
+	const shortPeriod = 120
 	if p <= shortPeriod {
 		return t.limit // a home must be able to spend most of it at once
 	}

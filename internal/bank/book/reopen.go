@@ -29,6 +29,7 @@ type Reopening struct {
 	At, ZeroedAt Time
 	// These were granted in place of what an earlier epoch closed, what died with gates, and what was spent.
 	Again, Lost, Forgiven int64
+	Credits               // of a balance
 
 	deal     uint32 // the last that was sealed at the first reopening. Nobody had yet used a later one.
 	zeroedBy uint64 // the index of the entry at ZeroedAt
@@ -46,10 +47,10 @@ func (b *Book) Reopening(id uint32, w Window) Reopening {
 	return Reopening{end: w.End}
 }
 
-// Raise returns by how much operators have raised a window's limit.
+// Raise returns by how much operators have raised a window's limit. That is all that a balance has.
 func (b *Book) Raise(id uint32, w Window) int64 {
 	r := b.Reopening(id, w)
-	raise := r.Again + r.Lost + r.Forgiven
+	raise := r.Again + r.Lost + r.Forgiven + r.Net()
 	for _, m := range b.moves(id) {
 		if m.end == w.End {
 			raise += m.replaced
@@ -71,7 +72,7 @@ func (b *Book) wasClosed(id uint32, w Window) bool {
 	a := &b.accounts[id]
 	if b.IsCarried(a) && !a.PerSubject && w.Start < a.Born {
 		return true
-	} else if !b.usedEarlier(w) {
+	} else if a.IsBalance() || !b.usedEarlier(w) {
 		return false
 	}
 	return b.reopenedBy == 0 || w.Start <= b.reopenedAfter && (!a.IsLong() || a.Born == 0 || a.Created <= b.reopenedBy)
@@ -99,7 +100,7 @@ func (b *Book) dealClosed(r *Regime, id uint32, w Window) {
 	}
 }
 
-// inLaterEpoch returns what is left of a past once its epoch has ended: the terms, and what each window was known to have spent.
+// inLaterEpoch returns what is left of a past once its epoch has ended: the terms, grants, and what each window was known to have spent.
 func (p past) inLaterEpoch() past {
 	later := past{steps: p.steps.timeless()}
 	add := func(end Time, spent int64) {
@@ -112,6 +113,12 @@ func (p past) inLaterEpoch() past {
 	}
 	for _, m := range p.moves {
 		add(m.end, m.Spent)
+	}
+	for _, r := range p.reopenings {
+		if r.Credited > 0 {
+			kept := later.reopening(r.end)
+			kept.Credits = r.Credits.inLaterEpoch(kept.SpentEarlier)
+		}
 	}
 	return later
 }
@@ -149,7 +156,10 @@ func (l *Ledger) Grant(g *nodev1.Grants, since uint64) (granted int64) {
 			l.openClosed(id, next)
 		}
 		if Time(grant.WindowEnd) == w.End {
-			l.replace(id, w, grant, g.FromZero)
+			l.replace(id, w, grant, g.FromZero && !a.IsBalance())
+		}
+		if a.IsBalance() {
+			granted += l.release(id)
 		}
 		granted = bounded(granted + b.Raise(id, w) - before)
 	}
@@ -176,14 +186,7 @@ func (l *Ledger) openClosed(id uint32, w Window) {
 		return
 	}
 	// It has been dealt with nothing in it. So draw for each line, or else every tenant's first call would be refused.
-	var bases [MaxRegions]Share
-	r.Whole.Flow = min(r.Whole.Flow, float64(max(b.Reserve(id, w, Never), 0)))
-	r.Bases(&bases)
-	for region, base := range bases {
-		if line := r.Deal.Lines[region]; base.Flow > 0 && line == b.Post(region).Line {
-			l.editMove(id, w, line, func(m *move) { m.drawn += int64(base.Flow) })
-		}
-	}
+	l.drawBases(id, w, &r, min(int64(r.Whole.Flow), max(b.Reserve(id, w, Never), 0)))
 }
 
 // replace grants what a keeper has found to be out of reach in a window.
@@ -227,9 +230,11 @@ func (r *Reopening) row() *nodev1.BookReopening {
 	return &nodev1.BookReopening{
 		WindowEnd: int64(r.end), SpentEarlier: r.SpentEarlier, At: int64(r.At), ZeroedAt: int64(r.ZeroedAt),
 		Again: r.Again, Lost: r.Lost, Forgiven: r.Forgiven, Deal: r.deal, ZeroedBy: r.zeroedBy,
+		Credited: r.Credited, Cancelled: r.Cancelled, Withheld: r.Withheld, SpentAtGrant: r.spentAtGrant,
 	}
 }
 
 func reopeningOf(r *nodev1.BookReopening) Reopening {
-	return Reopening{Time(r.WindowEnd), r.SpentEarlier, Time(r.At), Time(r.ZeroedAt), r.Again, r.Lost, r.Forgiven, r.Deal, r.ZeroedBy}
+	credits := Credits{r.Credited, r.Cancelled, r.Withheld, r.SpentAtGrant}
+	return Reopening{Time(r.WindowEnd), r.SpentEarlier, Time(r.At), Time(r.ZeroedAt), r.Again, r.Lost, r.Forgiven, credits, r.Deal, r.ZeroedBy}
 }

@@ -142,7 +142,7 @@ type Changes struct {
 	All bool
 	// Posts is set if a post or the list of regions has changed.
 	Posts, Epoch bool
-	// Lowered is set if some window's limit has been lowered.
+	// Lowered is set if some window's limit has been lowered, or a grant cancelled.
 	Lowered bool
 }
 
@@ -203,6 +203,7 @@ func (b *Book) applySlot(row *nodev1.BookSlot, c *Changes) {
 
 func (b *Book) applyAccount(row *nodev1.BookAccount, c *Changes) {
 	var before terms
+	cancelled := b.Credits(row.Id).Cancelled
 	if old := b.Account(row.Id); old != nil && old.Created == row.Created {
 		before = b.latestTerms(row.Id)
 	}
@@ -219,7 +220,7 @@ func (b *Book) applyAccount(row *nodev1.BookAccount, c *Changes) {
 	}
 	b.watches.take(row)
 	b.setAccount(row.Id, a, p)
-	c.Accounts, c.Lowered = append(c.Accounts, row.Id), c.Lowered || b.latestTerms(row.Id).lowers(before)
+	c.Accounts, c.Lowered = append(c.Accounts, row.Id), c.Lowered || b.latestTerms(row.Id).lowers(before) || b.Credits(row.Id).Cancelled > cancelled
 }
 
 // lowers reports whether these are the terms of a window, with a lower limit than before.

@@ -7,7 +7,7 @@ type Statement struct {
 	Account
 	Reopening
 	Window Window
-	// Limit and Burst are those that hold once every edit does. Home is the declared one, or "".
+	// Limit and Burst are those that hold once every edit does. A balance's Limit is its grants. Home is the declared one, or "".
 	Limit, Burst int64
 	Home         string
 	// Raise is by how much operators have raised the limit. The reserve includes it.
@@ -45,6 +45,7 @@ func (b *Book) Statement(id uint32, w Window) Statement {
 		Account: b.accounts[id], Reopening: b.Reopening(id, w), Window: w, Limit: terms.limit, Burst: terms.burst,
 		Raise: b.Raise(id, w), Reserve: b.Reserve(id, w, Never), IsClosed: !b.accounts[id].Bucket && b.IsClosed(id, w),
 	}
+	s.Limit, s.Raise = s.Limit+s.Net(), s.Raise-s.Net()
 	if home := b.steps(id, &scratch).last().home; home != 0 {
 		s.Home = b.regions[home-1]
 	}
@@ -54,7 +55,7 @@ func (b *Book) Statement(id uint32, w Window) Statement {
 	if s.IsDealt = ok && !s.IsClosed; s.IsDealt {
 		r.Bases(&bases)
 	} else if !s.IsClosed && !s.Bucket {
-		s.Reserve = s.Limit + s.Raise - s.Again - s.SpentEarlier
+		s.Reserve = s.Limit + s.Raise - s.Again - s.SpentEarlier - s.Withheld
 	}
 	add := func(line Line, region int, ended bool) {
 		m := b.moveOf(id, w, line)
@@ -92,7 +93,11 @@ func (b *Book) Reported(id uint32, w Window, l Line) Report { return b.moveOf(id
 const expectedLossPercent = 3
 
 // HasForfeited reports whether the window is closed, or has lost much with lines or gates and has not been granted as much.
+// Any loss is much to a balance, which no new window makes good.
 func (s *Statement) HasForfeited() bool {
+	if s.IsBalance() {
+		return s.lost() > 0
+	}
 	return s.IsClosed || s.lost() > s.Limit*expectedLossPercent/100
 }
 
@@ -106,7 +111,7 @@ func (s *Statement) lost() int64 {
 			atGates += h.Lost
 		}
 	}
-	return lost + max(atGates-s.Lost, 0)
+	return lost + max(atGates-s.Lost, 0) + s.Withheld
 }
 
 // InUse reports whether the account's limit has not been deleted.

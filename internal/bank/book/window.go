@@ -113,7 +113,7 @@ func (b *Book) balance(id uint32, w Window, t Time, late func(Line, int64)) (lim
 	var again int64
 	if a.hasPast {
 		re := b.Reopening(id, w)
-		limit, again, out = b.Raise(id, w), re.Again, out+re.SpentEarlier
+		limit, again, out = b.Raise(id, w), re.Again, out+re.SpentEarlier+re.Withheld
 	}
 	b.lateOpenings(id, &r, dealtAt, through, r.Limit-out, func(l Line, units int64) {
 		out += units
@@ -126,9 +126,9 @@ func (b *Book) balance(id uint32, w Window, t Time, late func(Line, int64)) (lim
 	return limit + highest, out + again
 }
 
-// Ceiling returns the most of a window that all lines can have had together: its highest limit since it opened, with its raise.
+// Ceiling returns the most of a window that all lines can have had together: its highest limit since it opened, with its highest raise.
 func (b *Book) Ceiling(id uint32, w Window) int64 {
-	return b.highestLimit(id, max(w.Start, b.accounts[id].Born), whenInForce) + b.Raise(id, w)
+	return b.highestLimit(id, max(w.Start, b.accounts[id].Born), whenInForce) + b.Raise(id, w) + b.Credits(id).Cancelled
 }
 
 // A reckoning says from which of its times a step counts.

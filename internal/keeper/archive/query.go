@@ -92,7 +92,7 @@ func (a *Archive) periods(q Query) []*span {
 func (a *Archive) sum(s *span, shard int, only string) (rows []*v1.Usage, err error) {
 	sums := map[string]*usage.Counts{}
 	add := func(tenant []byte, c usage.Counts) {
-		if only != "" && string(tenant) != only {
+		if only != "" && string(usage.TenantOfRow(tenant)) != only {
 			return
 		}
 		if sums[string(tenant)] == nil {
@@ -119,9 +119,19 @@ func (a *Archive) sum(s *span, shard int, only string) (rows []*v1.Usage, err er
 		}
 	}
 	start, end := timestamppb.New(s.start), timestamppb.New(s.end)
-	for _, tenant := range slices.Sorted(maps.Keys(sums)) {
-		c := sums[tenant]
-		rows = append(rows, &v1.Usage{Tenant: tenant, Start: start, End: end, Allowed: c.Allowed, Denied: c.Denied, Limited: c.Limited, Units: c.Units()})
+	for _, name := range slices.Sorted(maps.Keys(sums)) { // a tenant's meters come straight after it
+		tenant, meter := usage.SplitRowName(name)
+		if len(rows) == 0 || rows[len(rows)-1].Tenant != tenant {
+			rows = append(rows, &v1.Usage{Tenant: tenant, Start: start, End: end})
+		}
+		switch row, c := rows[len(rows)-1], sums[name]; {
+		case meter == "":
+			row.Allowed, row.Denied, row.Limited, row.Units = c.Allowed, c.Denied, c.Limited, c.Units()
+		case row.Meters == nil:
+			row.Meters = map[string]uint64{meter: c.Units()}
+		default:
+			row.Meters[meter] = c.Units()
+		}
 	}
 	return rows, nil
 }

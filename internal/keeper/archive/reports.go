@@ -48,6 +48,7 @@ type intake struct {
 	tenants   []string       // only ever appended to
 	places    map[string]int // in tenants
 	strangers int            // how many of tenants named no tenant when they came; at most maxStrangers
+	meters    map[string]int // by tenant, how many of tenants are rows of its meters
 }
 
 // A gatePace is shared by one gate's connections.
@@ -58,7 +59,7 @@ type gatePace struct {
 }
 
 func newIntake(isTenant func([]byte) bool) *intake {
-	return &intake{isTenant: isTenant, gates: map[string]*gatePace{}, untimely: map[string]*rate.Limiter{}, places: map[string]int{}}
+	return &intake{isTenant: isTenant, gates: map[string]*gatePace{}, untimely: map[string]*rate.Limiter{}, places: map[string]int{}, meters: map[string]int{}}
 }
 
 // serveGate takes one gate's reports.
@@ -203,12 +204,25 @@ func (in *intake) rowsOf(hour int64, packed []byte) (rows []row, tenants []strin
 	return rows, in.tenants, room
 }
 
+// isExpected reports whether a new name is that of a tenant, or of one of its first meters. Gates may each have seen different ones.
+func (in *intake) isExpected(name []byte) bool {
+	const mostMeters = 4 * usage.MaxMeters
+	tenant := usage.TenantOfRow(name)
+	if !in.isTenant(tenant) {
+		return false
+	} else if len(tenant) == len(name) {
+		return true
+	}
+	in.meters[string(tenant)]++
+	return in.meters[string(tenant)] <= mostMeters
+}
+
 // placeOf returns a name's place in tenants, and gives it one if need be. There is always room for a real tenant.
 func (in *intake) placeOf(name []byte) (place int, found bool) {
 	if place, found := in.places[string(name)]; found {
 		return place, true
 	}
-	if !in.isTenant(name) {
+	if !in.isExpected(name) {
 		if in.strangers == maxStrangers {
 			return 0, false
 		}

@@ -28,7 +28,11 @@ var (
 	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxFileBytes))
 )
 
-func shardOf(tenant string) int { return int(xxhash.Sum64String(tenant) % shards) }
+// shardOf puts the rows of a tenant's meters with its own.
+func shardOf(row string) int {
+	tenant, _ := usage.SplitRowName(row)
+	return int(xxhash.Sum64String(tenant) % shards)
+}
 
 // encodeSheet returns the file for some counts, which are by the tenants' places in a list, and its number of rows.
 func encodeSheet(tenants []string, counts []usage.Counts) (data []byte, rows int) {

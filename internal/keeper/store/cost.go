@@ -81,7 +81,9 @@ func changeCost(c *tollgatev1.Change) time.Duration {
 		return issuerCost + times(len(c.GetPutIssuer().GetTenants()), issuerTenantCost)
 	case c.GetPutRule() != nil:
 		return rowCost + compiler.Weight(c.GetPutRule().Weight).Time()
-	case c.GetPutLimit() != nil, c.GetDeleteLimit() != nil:
+	case grantIn(c) != nil: // it reads the limit, and draws for every region
+		return 6 * rowCost
+	case c.GetPutLimit() != nil, c.GetDeleteLimit() != nil, c.GetPutTenant().GetParent() != "":
 		return 2 * rowCost
 	}
 	return rowCost + times(len(c.GetPutKey().GetScopes()), scopeCost)

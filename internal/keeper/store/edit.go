@@ -64,6 +64,13 @@ func (t *txn) edit(author *nodev1.Author, e *nodev1.Edit) Result {
 	if r := t.vetPlans(planned, e.Changes); r.Refusal != nil {
 		return r
 	}
+	if r := t.vetParents(e.Changes); r.Refusal != nil {
+		return r
+	}
+	granted, r := t.vetGrants(e.Changes, planned)
+	if r.Refusal != nil {
+		return r
+	}
 	// recount is the last check, because it writes the new counts if they pass.
 	if r := t.recount(author.GetTenant(), e.Changes); r.Refusal != nil || t.isDryRun {
 		return r
@@ -82,6 +89,7 @@ func (t *txn) edit(author *nodev1.Author, e *nodev1.Edit) Result {
 	t.restoreVoided(u)
 	t.stampSections(author.GetTenant(), e.Changes)
 	t.editPlans(planned, u)
+	t.writeGrants(granted)
 	t.markFiled(e.Changes, e.FromFiles && author.GetTenant() == "")
 	t.saveAnonymous(anonymousTenant)
 	t.writeIssuers(author, e, u)
@@ -184,6 +192,10 @@ func Subject(c *tollgatev1.Change) (tenant, keyID string) {
 		return c.PutLimit.GetTenant(), ""
 	case *tollgatev1.Change_DeleteLimit:
 		return c.DeleteLimit.GetTenant(), ""
+	case *tollgatev1.Change_GrantUnits:
+		return c.GrantUnits.GetTenant(), ""
+	case *tollgatev1.Change_CancelGrant:
+		return c.CancelGrant.GetTenant(), ""
 	}
 	return "", ""
 }
@@ -218,13 +230,17 @@ func (t *txn) writeChange(onlyTenant string, c *tollgatev1.Change, u *nodev1.Upd
 		t.set(revocations.row(id), append(number(t.entry.Index), t.claimOfRevoker(onlyTenant, id)...))
 		u.Revoked = append(u.Revoked, id...)
 	case *tollgatev1.Change_PutTenant:
-		t.putTenant(afterPut(t.Tenant(tenant), kind.PutTenant), u)
+		old := t.Tenant(tenant)
+		whole := afterPut(old, kind.PutTenant)
+		t.moveChild(old, whole)
+		t.putTenant(whole, u)
 	case *tollgatev1.Change_SuspendTenant, *tollgatev1.Change_ResumeTenant:
 		whole := cmp.Or(t.Tenant(tenant), &tollgatev1.Tenant{Id: tenant})
 		whole.Suspended = c.GetSuspendTenant() != nil
 		t.putTenant(whole, u)
 	case *tollgatev1.Change_PutIssuer, *tollgatev1.Change_DeleteIssuer, *tollgatev1.Change_RevokeJwt: // writeIssuers writes them
 	case *tollgatev1.Change_PutPlan, *tollgatev1.Change_DeletePlan: // editPlans writes them, after the rest
+	case *tollgatev1.Change_GrantUnits, *tollgatev1.Change_CancelGrant: // writeGrants writes them, after that
 	case *tollgatev1.Change_PutRule:
 		t.putChange(rules.named(tenant, kind.PutRule.Id), c, &totals.Rules, u)
 	case *tollgatev1.Change_DeleteRule:
@@ -249,13 +265,13 @@ func (t *txn) writeChange(onlyTenant string, c *tollgatev1.Change, u *nodev1.Upd
 func afterPut(old, put *tollgatev1.Tenant) *tollgatev1.Tenant {
 	whole := &tollgatev1.Tenant{Id: put.Id, AllowByDefault: put.AllowByDefault}
 	if old != nil {
-		whole.Suspended, whole.Plan, whole.Anonymous, whole.Home = old.Suspended, old.Plan, old.Anonymous, old.Home
+		whole.Suspended, whole.Plan, whole.Anonymous, whole.Home, whole.Parent = old.Suspended, old.Plan, old.Anonymous, old.Home, old.Parent
 		if put.KeepDefault {
 			whole.AllowByDefault = old.AllowByDefault
 		}
 	}
 	whole.Plan, whole.Anonymous = replaced(whole.Plan, put.Plan), replaced(whole.Anonymous, put.Anonymous)
-	whole.Home = replaced(whole.Home, put.Home)
+	whole.Home, whole.Parent = replaced(whole.Home, put.Home), replaced(whole.Parent, put.Parent)
 	return whole
 }
 

@@ -105,8 +105,13 @@ func (t *txn) applyEvents(author *nodev1.Author, c *nodev1.EventsCommand) Result
 func (t *txn) addAlerts() {
 	for _, a := range t.book.TakeAlerts() {
 		tenant, limit := t.ownerOf(a.Account)
-		e := &tollgatev1.Event{Tenant: tenant, Limit: limit, Units: uint64(a.Limit), WindowStart: timestamp(a.Window.Start), WindowEnd: timestamp(a.Window.End)}
+		e := &tollgatev1.Event{Tenant: tenant, Limit: limit, Units: uint64(a.Limit)}
+		if !a.Window.IsForever() {
+			e.WindowStart, e.WindowEnd = timestamp(a.Window.Start), timestamp(a.Window.End)
+		}
 		switch {
+		case a.IsClosed && a.Window.IsForever():
+			e.Kind, e.Lost, e.Summary = ForfeitEvent, uint64(a.Units), "the credits are withheld, since the cluster was restored or its time put back"
 		case a.Percent > 0:
 			e.Kind, e.Percent, e.Used = LimitUsedEvent, uint32(a.Percent), uint64(a.Units)
 			e.Summary = fmt.Sprintf("%d%% of the limit is used", a.Percent)

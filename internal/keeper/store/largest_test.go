@@ -37,6 +37,8 @@ func withLargestRows(t *testing.T) *rig {
 	r.saves(edit("", `{"putKey":{"id":%q,"tenant":"large","scopes":[%s]}}`, hexID(0), joined(0, policy.MaxScopes, `"%d`+long+`"`)))
 	r.saves(edit("", "%s", followedIssuer("large", joined(0, policy.MaxIssuerTenants, `"%d`+long+`"`))))
 	r.fetchLargestKeySet("large")
+	r.saves(edit("", `{"putLimit":{"tenant":"large","name":"prepaid","forever":true,"pathPrefix":%q}}`, longPrefix))
+	r.saves(edit("", `{"grantUnits":{"tenant":"large","limit":"prepaid","units":1,"id":"first"}}`))
 	return r
 }
 
@@ -65,6 +67,7 @@ func TestASmallChangeOfALargeThingIsBookedForAllThatItReads(t *testing.T) {
 		{"putRule":{"tenant":"large","id":"large"}}, {"deleteRule":{"tenant":"large","id":"large"}},
 		{"putLimit":{"tenant":"large","name":"large","limit":1,"windowSeconds":1}}, {"deleteLimit":{"tenant":"large","name":"large"}},
 		{"putPlan":{"id":"large"}}, {"deletePlan":{"id":"large"}}, {"reserveScope":{"scope":"s"}}, {"releaseScope":{"scope":"s"}},
+		{"grantUnits":{"tenant":"large","limit":"prepaid","units":1,"id":"next"}}, {"cancelGrant":{"tenant":"large","limit":"prepaid","id":"first"}},
 		%s, {"deleteIssuer":{"id":"large"}}, {"revokeJwt":{"issuer":"large","jti":"j"}}`, key, followedIssuer("large", `"*"`)).GetEdit().Changes
 	kinds := new(tollgatev1.Change).ProtoReflect().Descriptor().Oneofs().ByName("kind")
 	if len(small) != kinds.Fields().Len() {

@@ -63,6 +63,8 @@ func ThingOf(c *tollgatev1.Change) Thing {
 		return IssuerThing(issuerIn(c))
 	case c.GetRevokeJwt() != nil: // which has no past, since it is never undone
 		return Thing(jwtRevocations.row())
+	case grantIn(c) != nil: // likewise, since its row says all
+		return GrantThing(tenant, grantIn(c).Limit, grantIn(c).Id)
 	case scope != nil:
 		return Thing(reservations.row([]byte(scope.Scope)))
 	}
@@ -82,6 +84,9 @@ func (t Thing) String() string {
 		return fmt.Sprintf("rule %s/%s", cmp.Or(string(tenant), "*"), name)
 	case limits:
 		return fmt.Sprintf("limit %s/%s", tenant, name)
+	case grants:
+		limit, id, _ := bytes.Cut(name, []byte{0})
+		return fmt.Sprintf("grant %q to %s/%s", id, tenant, limit)
 	case plans:
 		return fmt.Sprintf("plan %s", t.id())
 	case issuers:
@@ -135,7 +140,7 @@ type past map[Thing][]byte
 func (t *txn) savePast(onlyTenant string, changes []*tollgatev1.Change) past {
 	saved := past{}
 	for i, c := range changes {
-		if _, keyID := Subject(c); keyID != "" && !readsKey(onlyTenant, i, c) || c.GetRevokeJwt() != nil {
+		if _, keyID := Subject(c); keyID != "" && !readsKey(onlyTenant, i, c) || c.GetRevokeJwt() != nil || grantIn(c) != nil {
 			continue
 		}
 		thing := ThingOf(c)

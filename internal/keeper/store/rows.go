@@ -27,6 +27,8 @@ const (
 	overfull        table = 'B' // account → its Author; only while it has records left to drop
 	bookRows        table = 'b' // as book.Ledger.Save has it → BookUpdate
 	chapters        table = 'C' // → Chapters
+	children        table = 'c' // parent, 0, child → nothing
+	grants          table = 'g' // tenant, 0, limit → the units of all its grants; and then 0, id → version, units, the version that cancelled it or zero
 	filed           table = 'D' // a Thing → nothing; only while an operator's files were the last to put it
 	auditDetails    table = 'd' // version → AuditDetail, compressed
 	accountNames    table = 'G' // tenant, 0, name, 0, kind of window, per → account, and when it retires if its limit is deleted

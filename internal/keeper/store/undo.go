@@ -36,8 +36,16 @@ func (v *View) Reverse(version uint64) (changes []*tollgatev1.Change, warnings [
 		}
 		touches[thing] = append(touches[thing], c)
 	}
-	newKeys, newTenants := 0, 0
+	newKeys, newTenants, cancelled := 0, 0, 0
 	for _, thing := range slices.Backward(things) {
+		if thing.table() == grants {
+			if v.Grant(thing).Cancelled == version {
+				cancelled++
+			} else if v.Grant(thing).Version == version { // and not a repeat
+				changes = append(changes, &tollgatev1.Change{Kind: &tollgatev1.Change_CancelGrant{CancelGrant: grantIn(touches[thing][0])}})
+			}
+			continue
+		}
 		before, saved := v.get(thing.pastRow(version))
 		switch {
 		case !saved:
@@ -58,6 +66,8 @@ func (v *View) Reverse(version uint64) (changes []*tollgatev1.Change, warnings [
 	}
 	if len(changes) == 0 && revoked > 0 {
 		return nil, nil, refuse(Precondition, "version %d only revoked keys or JWTs, and a revocation is never undone: give their owners new ones", version).Refusal
+	} else if len(changes) == 0 && cancelled > 0 {
+		return nil, nil, refuse(Precondition, "version %d only cancelled grants, and an undo never gives credits: grant them again, with new ids", version).Refusal
 	} else if len(changes) == 0 {
 		return nil, nil, refuse(Precondition, "version %d changed nothing, so there is nothing to undo", version).Refusal
 	}
@@ -67,6 +77,7 @@ func (v *View) Reverse(version uint64) (changes []*tollgatev1.Change, warnings [
 		}
 	}
 	warn(revoked, "a revocation is never undone, so each key or JWT that the edit revoked stays revoked (%d in all)")
+	warn(cancelled, "an undo never gives credits, so each grant that the edit cancelled stays cancelled (%d in all)")
 	warn(newKeys, "a key cannot be deleted, so each that the edit created expires instead (%d in all)")
 	warn(newTenants, "a tenant cannot be deleted, so each that the edit created stays, and allows nothing by default (%d in all)")
 	return changes, warnings, nil
@@ -115,6 +126,9 @@ func changesToRestore(put *tollgatev1.Change, touches []*tollgatev1.Change) (cha
 			tenant.Home = new(tenant.GetHome())
 		} else {
 			tenant.Home = nil // which leaves it as it is, even if its region has been retired
+		}
+		if touched(func(c *tollgatev1.Change) bool { return c.GetPutTenant() != nil && c.GetPutTenant().Parent != nil }) {
+			tenant.Parent = new(tenant.GetParent())
 		}
 		changes = append(changes, put)
 	}
@@ -175,6 +189,9 @@ func (r *reader) untouchedSince(saved *pebble.Iterator, author *nodev1.Author, e
 	left := sync.OnceValue(func() map[Thing]bool { return r.thingsLeftBy(e.Undoes) })
 	for _, c := range e.Changes {
 		thing := ThingOf(c)
+		if thing.table() == grants { // nothing can change one, and to cancel it twice does no harm
+			continue
+		}
 		value := r.valueOf(thing)
 		later := numberIn(value) // the version that last wrote it, even if that edit saved no past
 		// Without the limit, the seek would go on through every deleted row that follows.

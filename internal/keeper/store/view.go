@@ -206,13 +206,14 @@ func (v *View) Excerpt(keyID, sessionID []byte) *nodev1.Update {
 		}
 	}
 	u.Changes = []*tollgatev1.Change{{Kind: &tollgatev1.Change_PutTenant{PutTenant: v.Tenant(profile.Tenant)}}}
-	for _, prefix := range [][]byte{rules.named("", ""), rules.named(profile.Tenant, ""), limits.named(profile.Tenant, "")} {
+	for _, prefix := range [][]byte{rules.named("", ""), rules.named(profile.Tenant, "")} {
 		for _, value := range v.under(prefix) {
 			u.Changes = append(u.Changes, v.changeIn(value))
 		}
 	}
-	for _, l := range v.PlanLimits(profile.Tenant) {
-		u.Changes = append(u.Changes, &tollgatev1.Change{Kind: &tollgatev1.Change_PutLimit{PutLimit: l}})
+	u.Changes = append(u.Changes, v.limitsInForce(profile.Tenant)...)
+	if parent := v.Tenant(profile.Tenant).GetParent(); parent != "" {
+		u.Changes = append(u.Changes, v.limitsInForce(parent)...)
 	}
 	if len(sessionID) == idSize {
 		for key, value := range v.under(sessions.row()) {

@@ -1,0 +1,40 @@
+package policy
+
+import (
+	"errors"
+
+	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+)
+
+// A child's record has only its parent's number, so an edit of the parent's limits rewrites no child.
+
+// ParentPrefix comes before the name of a parent's limit wherever a child is told of it, since the child may have one of the same name.
+const ParentPrefix = "parent:"
+
+// parentNumber returns the number of a tenant's parent, or zero.
+func (d *draft) parentNumber(spec *tollgatev1.Tenant) uint32 {
+	if spec.GetParent() == "" {
+		return 0
+	}
+	d.hasParents = true
+	return d.tenantNumber(spec.GetParent())
+}
+
+// readParents follows the link after readTenants. It must be within the same reading, so that child and parent are of one version.
+func (view *view) readParents(verdicts []*Verdict) {
+	for _, v := range verdicts {
+		if t := v.caller.tenant; t != nil && t.hasParent {
+			v.caller.parent = view.tenant(*t.parent())
+		}
+	}
+}
+
+func validParent(t *tollgatev1.Tenant) error {
+	switch t.GetParent() {
+	case "":
+		return nil
+	case t.Id:
+		return errors.New("parent: a tenant cannot be its own parent")
+	}
+	return validName("parent", t.GetParent())
+}
