@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"maps"
 	"net"
 	"net/http"
 	"sync"
@@ -13,21 +12,22 @@ import (
 
 // SetCost tells Middleware what a call really cost, for limits with no meter. Give it the request's context, at any time
 // until the handler returns. A handler may set the answer's header or trailer Tollgate-Cost instead. The last word counts.
-func SetCost(ctx context.Context, units int64) { SetMeter(ctx, "", units) }
+func SetCost(ctx context.Context, units int64) {
+	billOf(ctx).change(func(c *cost.Cost) error { return c.Update(&cost.Cost{Units: units, HasUnits: true}) })
+}
 
 // SetMeter is SetCost for the limits that name a meter.
 func SetMeter(ctx context.Context, meter string, units int64) {
-	if b := billOf(ctx); b != nil {
-		b.set(meter, units)
-	}
+	later := cost.Cost{Meters: []cost.Meter{{Name: []byte(meter), Units: units}}}
+	billOf(ctx).change(func(c *cost.Cost) error { return c.Update(&later) })
 }
 
 // A bill gathers what a handler says that a call cost. All middlewares on a call's way share one.
 // It is nil for a call that has no ticket.
 type bill struct {
-	mu    sync.Mutex       // guards the rest
-	units map[string]int64 // by meter; the bare number's name is empty
-	fault error            // something that the handler said was left out
+	client *Client
+	mu     sync.Mutex // guards the cost
+	cost   cost.Cost
 }
 
 type billKey struct{}
@@ -37,49 +37,20 @@ func billOf(ctx context.Context) *bill {
 	return b
 }
 
-func (b *bill) set(meter string, units int64) {
+func (b *bill) change(update func(*cost.Cost) error) {
+	if b == nil {
+		return
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	_, isKnown := b.units[meter]
-	_, hasBare := b.units[""]
-	isFull := len(b.units) > cost.MaxMeters || len(b.units) == cost.MaxMeters && !hasBare
-	if units < 0 || units > cost.MaxUnits || meter != "" && (!cost.IsName(meter) || isFull && !isKnown) {
-		b.fault = cost.ErrMalformed
-	} else {
-		b.units[meter] = units
+	if err := update(&b.cost); err != nil {
+		b.client.complain("a handler gave a cost that was left out", err)
 	}
 }
 
 // take removes Tollgate-Cost from an answer's headers and trailers, and notes what it says.
 func (b *bill) take(h http.Header) {
-	text, found := reply.TakeCost(h)
-	if b == nil || !found {
-		return
-	}
-	var c cost.Cost
-	if err := c.Parse([]byte(text)); err != nil {
-		b.mu.Lock()
-		defer b.mu.Unlock()
-		b.fault = err
-		return
-	}
-	if c.HasUnits {
-		b.set("", c.Units)
-	}
-	for _, m := range c.Meters {
-		b.set(string(m.Name), m.Units)
-	}
-}
-
-func (b *bill) outcome(status int) (_ Outcome, fault error) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	o := Outcome{Status: status, Meters: maps.Clone(b.units)}
-	if units, ok := o.Meters[""]; ok {
-		o.Cost = &units
-		delete(o.Meters, "")
-	}
-	return o, b.fault
+	reply.TakeCost(h, func(text []byte) { b.change(func(c *cost.Cost) error { return c.UpdateFrom(text) }) })
 }
 
 // An ending follows the answer to an allowed call, and settles the call's ticket, if it has one, when the call is over.
@@ -99,7 +70,7 @@ type ending struct {
 func (c *Client) newEnding(ctx context.Context, ticket string) (*ending, context.Context) {
 	e := &ending{client: c, ticket: ticket, bill: billOf(ctx), caller: ctx}
 	if e.bill == nil && ticket != "" {
-		e.bill = &bill{units: map[string]int64{}}
+		e.bill = &bill{client: c}
 		ctx = context.WithValue(ctx, billKey{}, e.bill)
 	}
 	return e, ctx
@@ -107,7 +78,7 @@ func (c *Client) newEnding(ctx context.Context, ticket string) (*ending, context
 
 // begin notes the answer's status. It leaves out that of a caller who has gone, who could otherwise make any call fail, and so be free.
 func (e *ending) begin(status int) {
-	if !e.begun && e.caller.Err() != context.Canceled {
+	if !e.begun && e.caller.Err() != context.Canceled && status < 600 {
 		e.status = status
 	}
 	e.begun = true
@@ -142,11 +113,10 @@ func (e *ending) end(h http.Header, panicked bool) {
 }
 
 func (e *ending) settle() {
-	o, fault := e.bill.outcome(e.status)
-	if fault != nil {
-		e.client.seldom.Do(func() { e.client.logger().Warn("tollgate: a handler gave a cost that was left out", "error", fault) })
-	}
-	e.client.SettleLater(e.ticket, o)
+	e.bill.mu.Lock()
+	spent := e.bill.cost
+	e.bill.mu.Unlock()
+	e.client.settleLater(settlement(e.ticket, e.status, spent))
 }
 
 type watchedConn struct {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -45,20 +46,23 @@ func (c *Client) Settle(ctx context.Context, ticket string, o Outcome) error {
 
 // SettleLater is Settle in the background. It never waits, and logs a failure. Close waits for it.
 func (c *Client) SettleLater(ticket string, o Outcome) {
-	if ticket == "" {
-		return
+	if ticket != "" {
+		c.settleLater(o.wire(ticket))
 	}
+}
+
+func (c *Client) settleLater(call *batch.Call) {
+	const failure = "a call was not settled, so its estimate stands"
 	if c.settling.Add(1) > maxSettling {
 		c.settling.Add(-1)
-		c.complain(errTooManySettling)
+		c.complain(failure, errTooManySettling)
 		return
 	}
-	call := o.wire(ticket)
 	isSettled := c.sendAhead(call)
 	go func() {
 		defer c.settling.Add(-1)
 		if !isSettled() {
-			c.complain(c.settle(c.alive, call))
+			c.complain(failure, c.settle(c.alive, call))
 		}
 	}()
 }
@@ -82,11 +86,18 @@ func (c *Client) sendAhead(call *batch.Call) (isSettled func() bool) {
 }
 
 func (o Outcome) wire(ticket string) *batch.Call {
-	w := &batch.Call{Action: batch.Settle, Ticket: []byte(ticket), Status: uint32(min(uint(o.Status), 1000)), Meters: metersOf(o.Meters)}
+	spent := cost.Cost{Meters: metersOf(o.Meters)}
 	if o.Cost != nil {
-		w.Cost, w.HasCost = *o.Cost, true
+		spent.Units, spent.HasUnits = *o.Cost, true
 	}
-	return w
+	return settlement(ticket, o.Status, spent)
+}
+
+func settlement(ticket string, status int, spent cost.Cost) *batch.Call {
+	return &batch.Call{
+		Action: batch.Settle, Ticket: []byte(ticket), Status: uint32(min(uint(status), math.MaxUint16)),
+		Cost: spent.Units, HasCost: spent.HasUnits, Meters: spent.Meters,
+	}
 }
 
 func metersOf(units map[string]int64) (meters []cost.Meter) {
@@ -137,11 +148,9 @@ func (c *Client) flush() {
 	}
 }
 
-// complain logs a failure to settle, if there is one, though not too often.
-func (c *Client) complain(err error) {
+// complain logs an error, if there is one, though not too often.
+func (c *Client) complain(what string, err error) {
 	if err != nil {
-		c.seldom.Do(func() { c.logger().Warn("tollgate: a call was not settled, so its estimate stands", "error", err) })
+		c.seldom.Do(func() { cmp.Or(c.cfg.Log, slog.Default()).Warn("tollgate: "+what, "error", err) })
 	}
 }
-
-func (c *Client) logger() *slog.Logger { return cmp.Or(c.cfg.Log, slog.Default()) }

@@ -5,6 +5,7 @@ package cost
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"strconv"
 )
 
@@ -69,6 +70,37 @@ func (c *Cost) add(item []byte) (ok bool) {
 		return false
 	}
 	return true
+}
+
+// Update takes a later word on a settlement's cost, whose items replace any of the same meters. It copies their names.
+// If that word or the result is not valid, c stays as it was.
+func (c *Cost) Update(later *Cost) error {
+	next := Cost{Units: c.Units, HasUnits: c.HasUnits || later.HasUnits}
+	if later.HasUnits {
+		next.Units = later.Units
+	}
+	for _, m := range later.Meters {
+		next.Meters = append(next.Meters, Meter{bytes.Clone(m.Name), m.Units})
+	}
+	for _, m := range c.Meters {
+		if !slices.ContainsFunc(later.Meters, func(l Meter) bool { return bytes.Equal(l.Name, m.Name) }) {
+			next.Meters = append(next.Meters, m)
+		}
+	}
+	if !next.IsValid(0) {
+		return ErrMalformed
+	}
+	*c = next
+	return nil
+}
+
+// UpdateFrom is Update with a header's value.
+func (c *Cost) UpdateFrom(text []byte) error {
+	var later Cost
+	if err := later.Parse(text); err != nil {
+		return err
+	}
+	return c.Update(&later)
 }
 
 // IsValid reports whether each number is from least to MaxUnits, and each meter has a name of its own.

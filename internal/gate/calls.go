@@ -13,6 +13,9 @@ type (
 	OpenCall = check.OpenCall
 	Lapse    = check.Lapse
 
+	Settlement   = check.Settlement
+	SettleResult = check.Result
+
 	RateCall   = check.RateCall
 	Descriptor = check.Descriptor
 )

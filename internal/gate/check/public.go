@@ -26,6 +26,7 @@ func (a *Answer) Public(p *batch.Answer) {
 	p.RetryAfter = a.RetryAfter
 	p.RetryAfterMs = 0
 	p.Windows = a.Windows
+	p.Ticket = p.Ticket[:0]
 	p.Tenant = p.Tenant[:0]
 	p.SessionID = p.SessionID[:0]
 	p.KeyID = p.KeyID[:0]
@@ -39,6 +40,7 @@ func (a *Answer) Public(p *batch.Answer) {
 		p.Version = 0
 	case 200:
 		p.Tenant = append(p.Tenant, a.Tenant...)
+		p.Ticket = append(p.Ticket, a.Ticket...)
 		if a.HasSession {
 			p.SessionID = hex.AppendEncode(p.SessionID, a.SessionID[:])
 		}

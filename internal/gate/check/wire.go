@@ -1,6 +1,7 @@
 package check
 
 import (
+	"encoding/binary"
 	"net/netip"
 	"slices"
 
@@ -184,8 +185,8 @@ func (p *piece) number(at uint8, tag byte, n uint64) (next uint8) {
 
 // appendAllow is AppendTo for an allow that names no key. It fails if a name is long, or a limit is on open calls.
 func (a *Answer) appendAllow(msg []byte, id uint64) (_ []byte, ok bool) {
-	const mostWindows = 100 // so that the answer has under 16 KiB
-	if len(a.Tenant) == 0 || len(a.Tenant) > shortName || len(a.Windows) > mostWindows {
+	const mostWindows, longTicket = 100, 1 << 10 // so that the answer has under 16 KiB
+	if len(a.Tenant) == 0 || len(a.Tenant) > shortName || len(a.Windows) > mostWindows || len(a.Ticket) > longTicket {
 		return nil, false
 	}
 	start := len(msg) + 2
@@ -220,6 +221,9 @@ func (a *Answer) appendAllow(msg []byte, id uint64) (_ []byte, ok bool) {
 		at = p.number(at, 5<<3|isNumber, w.Remaining)
 		at = p.number(at, 6<<3|isNumber, uint64(w.NextRefill))
 		p[1], msg = at-2, msg[:len(msg)+int(at)]
+	}
+	if len(a.Ticket) > 0 {
+		msg = append(binary.AppendUvarint(append(msg, 15<<3|isBytes), uint64(len(a.Ticket))), a.Ticket...)
 	}
 	size := len(msg) - start
 	if msg[start-1] = byte(size); size >= 0x80 { // its length takes a second byte

@@ -12,6 +12,7 @@ import (
 	"github.com/tollgate/tollgate/internal/config"
 	"github.com/tollgate/tollgate/internal/gate"
 	"github.com/tollgate/tollgate/internal/gate/front/health"
+	"github.com/tollgate/tollgate/internal/gate/front/settle"
 	"github.com/tollgate/tollgate/internal/sys/socket"
 )
 
@@ -20,13 +21,14 @@ type front struct {
 	cfg       config.Gate
 	log       *slog.Logger
 	readiness *health.Readiness
+	courier   *settle.Courier // for Envoy's access log
 	endpoints []endpoint
 }
 
 // Listen binds every address in cfg, or none if one fails. It is for gate.Run.
 func Listen(g *gate.Gate, cfg config.Gate, log *slog.Logger) (_ gate.Front, err error) {
 	socket.Reserve(cfg.MaxConnections)
-	f := &front{gate: g, cfg: cfg, log: log, readiness: health.New(g)}
+	f := &front{gate: g, cfg: cfg, log: log, readiness: health.New(g), courier: settle.NewCourier(g, log)}
 	if f.endpoints, err = f.open(); err != nil {
 		return nil, err
 	}
@@ -53,4 +55,5 @@ func (f *front) Shutdown(ctx context.Context) {
 		})
 	}
 	closing.Wait()
+	f.courier.Flush()
 }

@@ -68,6 +68,7 @@ func (f *front) open() (endpoints []endpoint, err error) {
 			batch.Method:       stream.Method(f.gate, trust.Facts),
 			batch.OwnersMethod: rpc.Unary(func(c *rpc.Call, _ []byte) { c.Answer(nil) }, nil), // no gate owns any tenant
 			envoy.Name:         envoy.Method(f.gate, trust),
+			envoy.LogName:      envoy.LogMethod(f.courier, trust.Facts),
 			ratelimit.Name:     ratelimit.Method(f.gate, f.cfg.RateLimit),
 			health.CheckName:   f.readiness.Check(),
 			health.WatchName:   f.readiness.Watch(),

@@ -16,6 +16,8 @@ import (
 // The fields that a response uses, by the message that they belong to.
 const (
 	checkStatus, checkDenied, checkOK        = 1, 2, 3 // CheckResponse
+	checkMetadata                            = 4       // CheckResponse
+	structFields, valueString                = 1, 3    // google.protobuf.Struct and Value; an entry of a map is like a HeaderValue
 	statusCode, statusMessage                = 1, 2    // google.rpc.Status; HttpStatus has the same code
 	deniedStatus, deniedHeaders, deniedBody  = 1, 2, 3 // DeniedHttpResponse
 	okToUpstream, okRemove, okToClient       = 2, 5, 6 // OkHttpResponse
@@ -83,6 +85,12 @@ func (r *response) allow(a *gate.Answer, removals []byte) {
 	r.http = append(r.http, removals...)
 	r.done = appendField(r.done[:0], checkStatus, "") // its code is OK, which is zero
 	r.done = appendField(r.done, checkOK, r.http)
+	if len(r.public.Ticket) > 0 { // which only Envoy's own filters and its access log then see
+		r.scratch = appendField(r.scratch[:0], valueString, r.public.Ticket)
+		r.http = appendField(appendField(r.http[:0], headerKey, ticketKey), headerValue, r.scratch)
+		r.scratch = appendField(r.scratch[:0], structFields, r.http)
+		r.done = appendField(r.done, checkMetadata, r.scratch)
+	}
 }
 
 func (r *response) refuse(a *gate.Answer) {

@@ -14,6 +14,7 @@
 // all the same, and the upstream is told that nothing follows.
 //
 // A call that stays open is checked again for as long as it lasts (permit.go).
+// One that has a ticket is settled when its answer ends, by the upstream's status and its Tollgate-Cost, which no caller sees.
 package proxy
 
 import (
@@ -34,6 +35,7 @@ import (
 	"github.com/tollgate/tollgate/internal/gate/front/backlog"
 	"github.com/tollgate/tollgate/internal/gate/front/http1"
 	"github.com/tollgate/tollgate/internal/gate/front/request"
+	"github.com/tollgate/tollgate/internal/gate/front/settle"
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 )
@@ -61,6 +63,7 @@ type Decider interface {
 	Preview(*gate.Call, *gate.Answer) policy.Reason
 	Recheck(*gate.OpenCall, *gate.Answer) policy.Reason
 	WatchLapse(*gate.Call, *gate.Answer) *gate.Lapse
+	settle.Settler
 }
 
 // A Proxy passes allowed calls to an upstream, and refuses the rest. A Server brings it the calls.
@@ -79,6 +82,7 @@ type Proxy struct {
 	links     *links            // of the fast path
 	transport http.RoundTripper // of the stock path
 	copier    copier
+	courier   *settle.Courier
 	log       *slog.Logger
 	seldom    rate.Sometimes
 }
@@ -90,8 +94,8 @@ func New(g Decider, trust request.Trust, upstream *url.URL, log *slog.Logger) *P
 	return &Proxy{
 		gate: g, backlog: backlog.New(2), // a call queues, and then its answer does
 		trust: trust, upstream: upstream, links: links, transport: newTransport(links),
-		copier: make(copier, maxLargePieces),
-		log:    log, seldom: rate.Sometimes{Interval: 10 * time.Second},
+		copier: make(copier, maxLargePieces), courier: settle.NewCourier(g, log),
+		log: log, seldom: rate.Sometimes{Interval: 10 * time.Second},
 	}
 }
 
@@ -123,6 +127,7 @@ type exchange struct {
 	answer  gate.Answer
 	public  batch.Answer
 	lapse   *gate.Lapse // nil unless the call is passed on with a session
+	bill    settle.Bill
 
 	// Only the fast path uses these.
 	parsed    http1.Request

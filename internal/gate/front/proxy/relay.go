@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/net/http/httpguts"
 
+	"github.com/tollgate/tollgate/api/cost"
 	"github.com/tollgate/tollgate/api/reply"
 	"github.com/tollgate/tollgate/internal/gate/front/http1"
 	"github.com/tollgate/tollgate/internal/sys/socket"
@@ -33,6 +34,7 @@ type relay struct {
 	*exchange
 	caller   *caller
 	read     time.Time // when the call was whole
+	unsent   int64     // of a body with a length
 	headOnly bool      // the method is HEAD
 	last     bool      // on its connection
 	begun    bool      // the upstream's final head has been read, so a failure can only be told by hanging up
@@ -42,6 +44,8 @@ type relay struct {
 // pass sends an allowed call to the upstream, and its answer to the caller. If it fails, the caller's connection is spoilt.
 func (r *relay) pass() error {
 	p := r.caller.server.Proxy
+	r.bill = p.courier.Open(r.public.Ticket)
+	defer r.bill.Send()
 	saysClose := p.spell(r.exchange)
 	r.muddled = saysClose || len(r.parsed.Body) > 0 && !p.sharesAfterBody(view(r.parsed.Method))
 	r.answer.Own(&r.request.Call.Call) // for a permit
@@ -62,6 +66,8 @@ func (r *relay) pass() error {
 	if p.complain(err); r.begun {
 		return err
 	}
+	r.bill.Status = http.StatusBadGateway
+	r.bill.Send()
 	r.out.status(http.StatusBadGateway)
 	r.tell()
 	r.out.text("X-Content-Type-Options: nosniff\r\n")
@@ -113,7 +119,7 @@ func (r *relay) answerFrom(l *link) error {
 			return err
 		}
 	}
-	r.begun = true
+	r.begun, r.bill.Status = true, head.Status
 	r.spellHead()
 	noContent := head.Status == http.StatusNoContent || head.Status == http.StatusNotModified
 	if head.Length >= 0 && !noContent {
@@ -124,6 +130,7 @@ func (r *relay) answerFrom(l *link) error {
 		// A careless upstream may yet send the body that it has spoken of.
 		head.Last = head.Last || r.headOnly || head.Length != 0
 		r.endHead()
+		r.bill.Send()
 		return r.flush()
 	case head.Length >= 0:
 		r.endHead()
@@ -153,7 +160,7 @@ func (r *relay) readStock(l *link) (*http.Response, error) {
 			return answer, nil
 		}
 		r.muddled = r.muddled || omitsBody(answer)
-		maps.DeleteFunc(answer.Header, func(name string, _ []string) bool { return isFraming(name) })
+		maps.DeleteFunc(answer.Header, func(name string, _ []string) bool { return isFraming(name) || reply.IsPrivate(name) })
 		r.out.status(answer.StatusCode)
 		if err := r.endWith(answer.Header); err != nil {
 			return nil, err
@@ -187,7 +194,10 @@ func (r *relay) spellHead() {
 	for _, h := range head.Headers {
 		name := canonical(h.Name)
 		dated = dated || name == "Date"
-		if replaced := slices.Contains(r.toldNames, name) && !reply.Accumulates(name); !replaced && !isFraming(name) {
+		if name == cost.Header {
+			r.bill.AddCost(h.Value)
+		}
+		if replaced := slices.Contains(r.toldNames, name) && !reply.Accumulates(name); !replaced && !isFraming(name) && !reply.IsPrivate(name) {
 			r.out.header(name, h.Value)
 		}
 	}
@@ -234,7 +244,9 @@ func (r *relay) conclude(contentType string, body []byte) error {
 // copySized sends the head with as much of the body as has come, and then the rest as it comes.
 func (r *relay) copySized(in *bufio.Reader, left int64) error {
 	arrived, _ := in.Peek(int(min(int64(in.Buffered()), left)))
-	r.out, left = append(r.out, arrived...), left-int64(len(arrived))
+	r.out, r.unsent = append(r.out, arrived...), left
+	r.countOff(arrived)
+	left = r.unsent
 	_, _ = in.Discard(len(arrived)) // it is there
 	if err := r.flush(); err != nil || left == 0 {
 		return err
@@ -248,13 +260,21 @@ func (r *relay) copySized(in *bufio.Reader, left int64) error {
 }
 
 func (r *relay) writePlain(data []byte) (int, error) {
+	r.countOff(data)
 	return len(data), r.caller.send(new(message(data)))
+}
+
+// countOff settles the call just before the last of its answer is sent, so that the caller's next call finds its place free.
+func (r *relay) countOff(data []byte) {
+	if r.unsent -= int64(len(data)); r.unsent == 0 {
+		r.bill.Send()
+	}
 }
 
 // copyChunked sends a body of no stated length, and its trailers. It holds nothing back while it waits for the upstream.
 func (r *relay) copyChunked(l *link, answer *http.Response) error {
 	r.out.text("Transfer-Encoding: chunked\r\n")
-	if len(answer.Trailer) > 0 {
+	if reply.TakeCost(answer.Trailer, r.bill.AddCost); len(answer.Trailer) > 0 { // only their names have come
 		r.out.header("Trailer", []byte(strings.Join(slices.Sorted(maps.Keys(answer.Trailer)), ", ")))
 	}
 	r.endHead()
@@ -264,6 +284,8 @@ func (r *relay) copyChunked(l *link, answer *http.Response) error {
 		_ = r.flush() // the connection ends either way, and with no last chunk
 		return err
 	}
+	reply.TakeCost(answer.Trailer, r.bill.AddCost)
+	r.bill.Send()
 	r.out.text("0\r\n")
 	return r.endWith(answer.Trailer)
 }

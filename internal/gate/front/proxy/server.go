@@ -104,6 +104,10 @@ func (s *Server) Shutdown(ctx context.Context) {
 	s.hangUp(idle)
 	s.hangUp(busy)
 	s.links.close()
+	if !s.courier.IsIdle() {
+		s.hangUp(lent) // a WebSocket is settled only when it ends
+		s.courier.Flush()
+	}
 }
 
 // hangUp closes the connections that are in a phase, and counts those that are busy.

@@ -64,6 +64,8 @@ func (g *lenientGate) Check(c *gate.Call, _ clock.Instant, a *gate.Answer) bool 
 	return string(c.URI) != "/held"
 }
 
+func (*lenientGate) Settle([]gate.Settlement, func()) { panic("it gives no tickets") }
+
 func (*lenientGate) WatchLapse(*gate.Call, *gate.Answer) *gate.Lapse { return nil }
 
 func (g *lenientGate) Recheck(o *gate.OpenCall, _ *gate.Answer) policy.Reason {

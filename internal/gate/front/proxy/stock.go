@@ -91,8 +91,24 @@ func hurry(w http.ResponseWriter) {
 	_ = control.SetWriteDeadline(end)
 }
 
+// followAnswer bills an answer's status and its cost, keeps the cost from the caller, and settles when the body ends.
+func (x *exchange) followAnswer(r *http.Response) {
+	x.bill.Status = r.StatusCode
+	reply.TakeCost(r.Header, x.bill.AddCost)
+	if r.StatusCode == http.StatusSwitchingProtocols {
+		return
+	}
+	reply.TakeCost(r.Trailer, x.bill.AddCost) // only their names have come
+	r.Body = closing{r.Body, func() {
+		reply.TakeCost(r.Trailer, x.bill.AddCost)
+		x.bill.Send()
+	}}
+}
+
 // pass sends an allowed call to the upstream.
 func (p *Proxy) pass(w http.ResponseWriter, r *http.Request, x *exchange, caller *conn) {
+	x.bill = p.courier.Open(x.public.Ticket)
+	defer x.bill.Send()
 	lightened := x.weight - uploadWeight(r)
 	uploaded := func() {
 		if len(r.Trailer) == 0 { // net/http keeps any until the call ends
@@ -149,6 +165,7 @@ func (p *Proxy) pass(w http.ResponseWriter, r *http.Request, x *exchange, caller
 			if body != nil && !body.over.Load() { // its delivery may outlast the answer, which must not wait for that
 				r.Body = closing{r.Body, func() { _ = http.NewResponseController(w).Flush() }}
 			}
+			x.followAnswer(r)
 			w.Header()["Content-Type"] = nil // if the upstream names none, net/http would guess one
 			tell(r.Header)
 			return nil
@@ -156,6 +173,7 @@ func (p *Proxy) pass(w http.ResponseWriter, r *http.Request, x *exchange, caller
 		ErrorHandler: func(w http.ResponseWriter, r *http.Request, err error) {
 			if r.Context().Err() == nil {
 				p.complain(err)
+				x.bill.Status = http.StatusBadGateway
 			}
 			closeIfEarly(http.StatusBadGateway)
 			tell(w.Header())

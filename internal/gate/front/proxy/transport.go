@@ -4,6 +4,10 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"net/http/httptrace"
+	"net/textproto"
+
+	"github.com/tollgate/tollgate/api/reply"
 )
 
 // A transport gives each call of the stock path a connection of its own, in HTTP/1.1.
@@ -36,7 +40,14 @@ func newTransport(ls *links) *transport {
 	return t
 }
 
+// hideInterimCost runs before httputil's own hook, which passes an interim answer on.
+func hideInterimCost(_ int, h textproto.MIMEHeader) error {
+	reply.TakeCost(http.Header(h), func([]byte) {})
+	return nil
+}
+
 func (t *transport) RoundTrip(r *http.Request) (*http.Response, error) {
+	r = r.WithContext(httptrace.WithClientTrace(r.Context(), &httptrace.ClientTrace{Got1xxResponse: hideInterimCost}))
 	switch {
 	case r.Header.Get("Upgrade") != "":
 		return t.upgrades.RoundTrip(r)

@@ -116,6 +116,9 @@ func (c *codec) Encode(a *gate.Answer, _ []byte) []byte {
 	c.actions = c.actions[:0]
 	if c.public.Reason == batch.Allowed {
 		c.writer.Headers(&c.public, a.At.Wall/1e9, c.set)
+		if len(c.public.Ticket) > 0 {
+			c.set(reply.Ticket, c.public.Ticket)
+		}
 		return c.actions
 	}
 	c.lines = append(c.lines[:0], "Content-Type: "+reply.ProblemType+"\r\n"...)
