@@ -116,7 +116,7 @@ func New(cfg Config) (*Client, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	c := &Client{cfg: cfg, alive: ctx, stop: stop, seldom: rate.Sometimes{Interval: 10 * time.Second}}
 	for _, addresses := range cfg.Gates {
-		g := &gate{Gate: addresses, tried: make(chan struct{})}
+		g := &gate{Gate: addresses, tried: make(chan struct{}), abandon: func(ticket string) { c.SettleLater(ticket, Outcome{}) }}
 		if g.Backup {
 			c.backups = append(c.backups, g)
 		} else {

@@ -42,6 +42,7 @@ type gate struct {
 	Gate
 	tried    chan struct{} // closed once the first attempt to connect is over
 	conn     atomic.Pointer[conn]
+	abandon  func(ticket string) // as in a conn
 	restedAt atomic.Pointer[time.Time]
 }
 
@@ -58,6 +59,7 @@ func (g *gate) connect(ctx context.Context, cfg *Config) {
 	tried := sync.OnceFunc(func() { close(g.tried) })
 	for {
 		c := dial(ctx, g.GRPC, cfg)
+		c.abandon = g.abandon
 		g.conn.Store(c)
 		tried()
 		c.run()
@@ -92,6 +94,7 @@ type conn struct {
 	queued  chan struct{}       // unsent holds calls
 	room    *semaphore.Weighted // in unsent, by sizeOf; callers get it in the order in which they came
 	version atomic.Uint64       // the highest that the gate has decided a call at
+	abandon func(ticket string) // settles an allow that came after its caller had given up
 
 	mu       sync.Mutex // guards the rest
 	lastID   uint64
@@ -149,7 +152,15 @@ func (c *conn) check(ctx context.Context, call *batch.Call) (Answer, error) {
 	if err != nil {
 		return Answer{}, err
 	}
-	return c.await(ctx, answer)
+	a, err := c.await(ctx, answer)
+	if err != nil && c.ctx.Err() == nil {
+		go func() {
+			if late, _ := c.await(c.ctx, answer); late.Ticket != "" {
+				c.abandon(late.Ticket)
+			}
+		}()
+	}
+	return a, err
 }
 
 func (c *conn) await(ctx context.Context, answer <-chan Answer) (Answer, error) {
