@@ -291,8 +291,10 @@ func (b *bank) view(e entry, v *tuning.View) bool {
 		v.Held = v.Base
 	}
 	if !e.Bucket {
-		v.Window = e.Period.At(b.time)
-		v.Reserve, v.AtGates = float64(b.book.Reserve(e.id, v.Window, book.Never)), b.atGates(p)
+		v.Window, v.AtGates = e.Period.At(b.time), b.atGates(p)
+	}
+	if !e.Bucket && !v.Fleeting { // or else it would end before a draw came
+		v.Reserve = float64(b.book.Reserve(e.id, v.Window, book.Never))
 	}
 	return true
 }

@@ -40,18 +40,44 @@ func (v *View) odds(n Need, more float64) float64 {
 	has, mean := max(n.Has+more, 0)/v.Cost, max(n.Mean/v.Cost, 1e-6)
 	if v.Bucket {
 		has, mean = has/v.clump(), mean/v.clump()
-		return min(mean, 1) * math.Erfc(math.Sqrt(has)-math.Sqrt(mean)) / 2
+		return min(mean, 1) * tail(math.Sqrt(has)-math.Sqrt(mean))
 	}
-	return (1-doubling)*poisson(has, mean) + doubling*poisson(has, 2*mean)
+	k := has + continuity
+	ratio := math.Log(k / mean)
+	return (1-doubling)*poisson(k, mean, ratio) + doubling*poisson(k, 2*mean, ratio-math.Ln2)
 }
 
 const continuity = 0.2
 
-// poisson returns about the chance of more than so many calls, by the signed root of the deviance.
-func poisson(calls, mean float64) float64 {
-	k := calls + continuity
-	return math.Erfc(math.Copysign(math.Sqrt(max(k*math.Log(k/mean)-k+mean, 0)), k-mean)) / 2
+// poisson returns about the chance of more than k calls, by the signed root of the deviance. ratio is the logarithm of k over the mean.
+func poisson(k, mean, ratio float64) float64 {
+	return tail(math.Copysign(math.Sqrt(max(k*ratio-k+mean, 0)), k-mean))
 }
+
+// A bargain weighs dozens of odds, and math.Erfc was half of what a trade cost. So it is read from a table, to within 0.0001.
+const tailSteps, tailEnds = 32, 4
+
+var tails = func() (t [tailSteps*tailEnds + 2]float32) {
+	for i := range t {
+		t[i] = float32(math.Erfc(float64(i)/tailSteps) / 2)
+	}
+	return t
+}()
+
+// tail returns half of math.Erfc.
+func tail(x float64) (p float64) {
+	if at := math.Abs(x) * tailSteps; at < tailSteps*tailEnds {
+		i := int(at)
+		p = float64(tails[i]) + (at-float64(i))*float64(tails[i+1]-tails[i])
+	}
+	if x < 0 {
+		return 1 - p
+	}
+	return p
+}
+
+// negligible is a power of e beside which 1 is.
+const negligible = 12
 
 // loss returns the units a millisecond that a share of a bucket refuses, by the formula for a dam with exponential inputs.
 func (v *View) loss(s book.Share, rate float64) float64 {
@@ -60,7 +86,13 @@ func (v *View) loss(s book.Share, rate float64) float64 {
 		if math.Abs(1-load) < 1e-6 {
 			return rate / (1 + clumps)
 		}
-		return rate * (1 - load) / (math.Exp(min((1-load)*clumps, 50)) - load)
+		if power := (1 - load) * clumps; power > negligible {
+			return 0
+		} else if power < -negligible {
+			return rate * (load - 1) / load
+		} else {
+			return rate * (1 - load) / (math.Exp(power) - load)
+		}
 	}
 	return (1-doubling)*dam(rate) + doubling*dam(2*rate)
 }
