@@ -274,7 +274,8 @@ func (b *bank) tick() (more bool) {
 		b.tendRetirement()
 		b.wantsFlush = true
 	}
-	b.retries, b.isHurried = true, true
+	b.isHurried = true
+	b.stirred.addAll()
 	b.tendHeldHops()
 	more = b.endWork()
 	more = b.tendBackups() || more
@@ -288,10 +289,11 @@ func (b *bank) tick() (more bool) {
 // settle finishes what can be finished, and sends what may leave.
 func (b *bank) settle() {
 	b.endRounds()
-	if b.retries {
-		b.retries = false
+	if b.stirred.any {
+		changed := b.stirred
+		b.stirred = stirred{}
 		b.retryAsks()
-		b.retryHops()
+		b.retryHops(&changed)
 	}
 	if b.slices == 0 || len(b.waiting) > 0 { // a beat's notices share a round, unless a call may be waiting for one
 		b.sendNotices()

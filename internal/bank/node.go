@@ -354,6 +354,9 @@ func (n *Node) link(id book.NodeID) *link {
 	return nil
 }
 
+// IsBank takes no lock.
+func (n *Node) IsBank() bool { return n.isBank.Load() }
+
 // Bank returns the node that the host should keep a link to. Its ID is zero if there is none.
 func (n *Node) Bank() book.Node {
 	n.mu.Lock()

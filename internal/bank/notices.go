@@ -153,7 +153,7 @@ func (b *bank) endRounds() {
 			return // the book cannot yet say what they opened with
 		}
 		b.rounds.pop()
-		b.retries = true
+		b.stirred.any = true // for asks
 	}
 }
 
@@ -182,6 +182,7 @@ func (b *bank) heard(r *round) (at book.Time, ok bool) {
 }
 
 func (b *bank) endNotice(id uint32, r *round, at book.Time) (done bool) {
+	b.stirred.add(id)
 	e, ok := b.entry(id)
 	if e.row == nil {
 		return true
@@ -219,5 +220,5 @@ func (b *bank) takeRefund(r *refund) {
 	}
 	p.left += r.units
 	b.changed(e, p)
-	b.retries = true
+	b.stirred.add(e.id)
 }

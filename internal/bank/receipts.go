@@ -133,7 +133,9 @@ func (b *bank) endSaleOfWindow(s *sale, undo bool) {
 		}
 		if s.isPaid {
 			p.unconfirmed -= s.units
-			b.retries = b.retries || p.isAwaited
+			if p.isAwaited {
+				b.stirred.add(e.id)
+			}
 		}
 		if undo {
 			if p.left += s.units; s.isPaid {

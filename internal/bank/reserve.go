@@ -62,7 +62,9 @@ func (b *bank) followReserves(changes book.Changes) {
 			b.entry(id)
 		}
 	}
-	b.retries = b.retries || len(changes.Accounts) > 0
+	for _, id := range changes.Accounts {
+		b.stirred.add(id)
+	}
 }
 
 // drawOnRaise reviews a window whose pool is empty and whose reserve is not, so that the first call after a raise finds units.

@@ -13,7 +13,7 @@ import (
 type sales struct {
 	waiting  []waitingHop // for a recall, oldest first
 	heldHops []heldHop    // held.go
-	retries  bool         // something has happened that they, or asks that wait, may be waiting for
+	stirred  stirred      // what has changed that they, or asks that wait, may be waiting for
 	lows     []report     // of the message that is being read
 
 	hop          hop // room to work in
@@ -363,9 +363,13 @@ func (b *bank) takeBack(g *guest, h *hop, item *hopItem) {
 	}
 }
 
-func (b *bank) retryHops() {
+// retryHops tries the hops of some accounts again, and those whose time is up.
+func (b *bank) retryHops(changed *stirred) {
 	const mostSpare = 256
 	b.waiting = slices.DeleteFunc(b.waiting, func(w waitingHop) bool {
+		if b.time < w.ends && !changed.hasOf(&w.hop) {
+			return false
+		}
 		b.hop = hop{w.id, w.at, w.again, false, append(b.hop.items[:0], w.items...)}
 		if !b.price(&b.hop) {
 			b.decline(w.from, &b.hop, Unavailable)

@@ -380,7 +380,7 @@ func (b *bank) takeGift(from int, g *gift) {
 		return
 	}
 	b.touchFor(e, g)
-	b.retries = true
+	b.stirred.add(e.id)
 	mayBeSold := b.isBlank(e, g.at) // by an earlier bank that took this gift
 	if p := e.pile(g.lot); p != nil && !mayBeSold {
 		b.credit(e, p, g.units)
