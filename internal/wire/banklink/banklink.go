@@ -21,6 +21,7 @@ import (
 	"github.com/tollgate/tollgate/internal/bank"
 	"github.com/tollgate/tollgate/internal/bank/book"
 	"github.com/tollgate/tollgate/internal/sys/clock"
+	"github.com/tollgate/tollgate/internal/sys/procs"
 	"github.com/tollgate/tollgate/internal/wire/link"
 )
 
@@ -105,6 +106,8 @@ func Wall(now clock.Instant) bank.Instant {
 func (d *Driver) Run(ctx context.Context, ticked func()) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
+	others := procs.NewYielder()
+	defer others.Close()
 	var awake clock.Awake
 	for {
 		select {
@@ -117,7 +120,9 @@ func (d *Driver) Run(ctx context.Context, ticked func()) {
 			now := d.clock.Now()
 			awake.Read(now.Mono, longestTick)
 			d.awake.Store(new(awake))
-			next = d.Node.Tick(d.At(now))
+			if next = d.Node.Tick(d.At(now)); next == 0 {
+				others.Yield()
+			}
 		}
 		timer.Reset(min(next, longestTick))
 		ticked()
@@ -159,6 +164,7 @@ func (d *Driver) Serve(conn *link.Conn, peer book.Node, other func(Frame) error)
 		}
 		defer d.removeLink(peer.ID, l)
 		d.Node.LinkUp(peer, d.Now())
+		conn.Ride(func() bool { return !d.Node.IsBank() }) // a bank answers at once, so that a receipt is there for the gate's next turn
 	}
 	take := func(b []byte) (err error) {
 		switch f := Frame(b); {

@@ -7,11 +7,11 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/tollgate/tollgate/internal/sys/procs"
+	"github.com/tollgate/tollgate/internal/sys/ride"
 	"github.com/tollgate/tollgate/internal/sys/socket"
 )
 
@@ -72,6 +72,9 @@ func (c *conn) Read(b []byte) (int, error) {
 		return 0, nil
 	}
 	if c.drained {
+		if c.pacer.pacing {
+			ride.Stop() // first, so that what riders answer shares the write
+		}
 		c.beforeWait()
 		if pause := c.pacer.Pause(c.read, time.Since(c.opened), c.amount); pause > 0 {
 			c.pause(pause)
@@ -127,13 +130,10 @@ func (c *conn) receive(fd uintptr) (done bool) {
 	return c.errno != unix.EAGAIN
 }
 
-// setMark keeps fewer bytes than the mark from waking the runtime's poller, which would cost what a pause
-// is there to save. A read that cannot block ignores the mark.
+// setMark keeps fewer bytes than the mark from waking the process, which would cost what a pause is there to save.
 func (c *conn) setMark(fd uintptr, bytes int) {
 	c.mark = bytes
-	mark := int32(min(bytes, mostMark)) // the kernel takes zero for one
-	// It fails only for a socket that is not one, and would wake the runtime's monitor if that were told.
-	unix.RawSyscall6(unix.SYS_SETSOCKOPT, fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, uintptr(unsafe.Pointer(&mark)), unsafe.Sizeof(mark), 0)
+	socket.SetLowMark(fd, min(bytes, mostMark))
 }
 
 // mostMark bounds the buffer that the kernel sets aside to reach a mark.

@@ -291,6 +291,9 @@ func (c *Call) vacate() {
 // reader is at work and soon will.
 func (c *Call) Flush() { c.conn.flush() }
 
+// AfterRead has the reader call f once it has dealt with the messages that it has read. Only the reader may call it.
+func (c *Call) AfterRead(f func()) { c.conn.deferred = append(c.conn.deferred, f) }
+
 // FlushNow is Flush, but never waits for the peer.
 func (c *Call) FlushNow() { c.conn.flushNow() }
 
