@@ -293,7 +293,8 @@ func (b *bank) view(e entry, v *tuning.View) bool {
 	if !e.Bucket {
 		v.Window, v.AtGates = e.Period.At(b.time), b.atGates(p)
 	}
-	if !e.Bucket && !v.Fleeting { // or else it would end before a draw came
+	isWhollyDealt := v.Fleeting && d.Since <= v.Window.Start && d.Until == book.Never && !d.HasRivals()
+	if !e.Bucket && !isWhollyDealt {
 		v.Reserve = float64(b.book.Reserve(e.id, v.Window, book.Never))
 	}
 	return true
