@@ -620,8 +620,9 @@ components:
             webhook is sent "gap". Pass over a kind that you do not know.'
           type: string
         limit:
-          description: 'Of limit_used and forfeit: the limit''s name, its units for
-            each window, and the window.'
+          description: |-
+            Of limit_used and forfeit: the limit's name, its units for each window, and the window.
+            A prepaid balance has no window. The units of its limit_used are those that it had after its last grant.
           type: string
         lost:
           description: 'Of forfeit: about how many units nobody can spend until an
@@ -2065,6 +2066,9 @@ components:
       properties:
         limit:
           $ref: '#/components/schemas/Limit'
+        ofParent:
+          description: It was a limit of the tenant's parent, which `limit` names.
+          type: boolean
         plan:
           description: The plan that it came from, or empty if it was the tenant's
             own.

@@ -30,6 +30,7 @@ func (c *cli) apply() *cobra.Command {
   tenant: acme                # or "*", for the rules that apply to every tenant
   plan: pro                   # if this is left out, the tenant's plan stays as it is
   home: eu-west               # likewise; tenant put --help says what a home costs
+  parent: platform            # likewise; its calls also pay that tenant's limits
   allow_by_default: true
   anonymous: false            # true for the one tenant that calls with no key are decided as
   rules:
@@ -42,6 +43,7 @@ func (c *cli) apply() *cobra.Command {
     captures: {limit: 10, window: 1s, methods: [POST, PUT], path: /v1/charges/*/capture}
     each-key: {limit: 25, window: 1s, per: key, scope: region}
     tokens: {limit: 1000000, window: month, cost_from_call: true}
+    credits: {window: forever, meter: tokens}   # files never grant or take credits
 
 or else some plans and issuers:
 

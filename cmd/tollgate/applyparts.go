@@ -39,6 +39,7 @@ type applier struct {
 	isImport bool // what it saves is not for apply --prune to remove
 	isDryRun bool
 	unsaved  map[string]*tollgatev1.Change // in a dry run of parts: the puts of plans, by id, which tenants' parts would have found saved
+	parents  map[string]*tollgatev1.Change // likewise, those of the tenants that may be parents
 
 	mu       sync.Mutex // guards the rest
 	version  uint64     // the highest
@@ -55,10 +56,12 @@ func (a *applier) save(ctx context.Context, groups [][]manifest.Step) error {
 		}
 	}
 	if a.isDryRun {
-		a.unsaved = map[string]*tollgatev1.Change{}
+		a.unsaved, a.parents = map[string]*tollgatev1.Change{}, map[string]*tollgatev1.Change{}
 		for _, c := range changes {
 			if plan := c.GetPutPlan(); plan != nil {
 				a.unsaved[plan.Id] = c
+			} else if t := c.GetPutTenant(); t != nil && t.GetParent() == "" {
+				a.parents[t.Id] = &tollgatev1.Change{Kind: &tollgatev1.Change_PutTenant{PutTenant: &tollgatev1.Tenant{Id: t.Id, KeepDefault: true, Parent: t.Parent}}}
 			}
 		}
 		return a.saveInParts(ctx, groups)
@@ -91,7 +94,25 @@ func (a *applier) saveInParts(ctx context.Context, groups [][]manifest.Step) err
 		}
 		groups = groups[1:]
 	}
-	groups = joinAnonymous(groups)
+	for _, wave := range inWaves(joinAnonymous(groups)) {
+		if err := a.sendTogether(ctx, wave); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// inWaves orders groups so that no parent has a parent at any time, and each exists before its children.
+func inWaves(groups [][]manifest.Step) (waves [manifest.Waves][][]manifest.Step) {
+	for _, group := range groups {
+		wave := slices.MaxFunc(group, func(a, b manifest.Step) int { return int(a.Wave - b.Wave) }).Wave
+		waves[wave] = append(waves[wave], group)
+	}
+	return waves
+}
+
+// sendTogether sends groups that do not depend on each other.
+func (a *applier) sendTogether(ctx context.Context, groups [][]manifest.Step) error {
 	// The parts that are on their way when one fails are left to finish, so that the count of what was saved is right.
 	senders, failed := errgroup.WithContext(ctx)
 	senders.SetLimit(partsAtOnce)
@@ -182,6 +203,7 @@ func (a *applier) apply(ctx context.Context, changes []*tollgatev1.Change) (*tol
 
 func (a *applier) dryRun(ctx context.Context, changes []*tollgatev1.Change) (*tollgatev1.ApplyResponse, error) {
 	needed := map[string]*tollgatev1.Change{}
+	var parents []*tollgatev1.Change
 	for _, c := range changes {
 		// Any string in a rule may be a plan's id.
 		for _, id := range append(strings.Split(c.GetPutRule().GetCedar(), `"`), c.GetPutTenant().GetPlan()) {
@@ -189,8 +211,11 @@ func (a *applier) dryRun(ctx context.Context, changes []*tollgatev1.Change) (*to
 				needed[id] = a.unsaved[id]
 			}
 		}
+		if parent := a.parents[c.GetPutTenant().GetParent()]; parent != nil && !slices.Contains(parents, parent) {
+			parents = append(parents, parent)
+		}
 	}
-	answer, err := adminclient.Call(ctx, a.admin, adminclient.API.DryRun, &tollgatev1.DryRunRequest{Changes: slices.AppendSeq(slices.Clip(changes), maps.Values(needed))})
+	answer, err := adminclient.Call(ctx, a.admin, adminclient.API.DryRun, &tollgatev1.DryRunRequest{Changes: slices.AppendSeq(slices.Concat(changes, parents), maps.Values(needed))})
 	if err != nil {
 		return nil, &adminclient.WriteError{Outcome: adminclient.Rejected, Err: err}
 	}

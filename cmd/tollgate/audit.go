@@ -123,6 +123,7 @@ func subjects(changes []*tollgatev1.Change) (names []string) {
 	for _, c := range changes {
 		if name := cmp.Or(c.GetPutKey().GetId(), c.GetRevokeKey().GetId(), c.GetExpireKey().GetId(),
 			c.GetPutRule().GetId(), c.GetDeleteRule().GetId(), c.GetPutLimit().GetName(), c.GetDeleteLimit().GetName(),
+			c.GetGrantUnits().GetId(), c.GetCancelGrant().GetId(),
 			c.GetPutIssuer().GetId(), c.GetDeleteIssuer().GetId(), c.GetRevokeJwt().GetJti(), c.GetRevokeJwt().GetSubject(),
 			c.GetPutPlan().GetId(), c.GetDeletePlan().GetId(), c.GetReserveScope().GetScope(), c.GetReleaseScope().GetScope()); name != "" {
 			names = append(names, name)

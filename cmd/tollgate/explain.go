@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tollgate/tollgate/api/cost"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/cli/adminclient"
 	"github.com/tollgate/tollgate/internal/cli/manifest"
@@ -31,8 +32,8 @@ For a call that was refused in the past, use "tollgate why".`,
 	f.StringVar(&call.SessionId, "session", "", "a session's id or token")
 	call.Attrs = map[string]string{}
 	f.Var(attributes(call.Attrs), "attr", "a fact for rules, as `NAME=VALUE`; may be repeated")
-	amount, cost := new(int64), new(int64)
-	f.Var((*signedDecimal)(cost), "cost", "the call's Tollgate-Cost")
+	amount := new(int64)
+	costText := f.String("cost", "", "the call's Tollgate-Cost, such as 5 or tokens=1200")
 	f.Var((*signedDecimal)(amount), "amount", "the call's amount")
 	f.BoolVar(&call.Anonymous, "anonymous", false, "the call has no key")
 	cmd.Args = func(cmd *cobra.Command, args []string) error {
@@ -54,7 +55,9 @@ For a call that was refused in the past, use "tollgate why".`,
 			call.Amount = amount
 		}
 		if f.Changed("cost") {
-			call.Cost = cost
+			if err := setCost(call, *costText); err != nil {
+				return fmt.Errorf("--cost: %w", err)
+			}
 		}
 		if id, _, ok := policy.ParseSessionToken([]byte(call.SessionId)); ok {
 			call.SessionId = id.String()
@@ -73,6 +76,18 @@ For a call that was refused in the past, use "tollgate why".`,
 	return cmd
 }
 
+func setCost(call *tollgatev1.ExplainRequest, text string) error {
+	var given cost.Cost
+	err := given.Parse([]byte(text))
+	if call.Meters = map[string]int64{}; given.HasUnits {
+		call.Cost = &given.Units
+	}
+	for _, item := range given.Meters {
+		call.Meters[string(item.Name)] = item.Units
+	}
+	return err
+}
+
 func explanation(e *tollgatev1.ExplainResponse) string {
 	text := fmt.Sprintf("%s (%s) at version %d\n%s", e.Decision, strings.TrimSpace(fmt.Sprint(e.Status, " ", e.Reason)), e.Version, e.Summary)
 	if k := e.Key.GetKey(); k.GetTenant() != "" {
@@ -85,11 +100,14 @@ func explanation(e *tollgatev1.ExplainResponse) string {
 		text += "\nthe answer would change with the " + describeRule(r)
 	}
 	for _, l := range e.Limits {
-		text += fmt.Sprintf("\nlimit %s: %s", l.Name, manifest.DescribeLimit(l))
+		name := policy.NameFor(e.Tenant.GetId(), l)
+		text += fmt.Sprintf("\nlimit %s: %s", name, manifest.DescribeLimit(l))
 		for _, w := range e.Windows {
-			if w.Name == l.Name && w.Burst != 0 {
+			if w.Name == name && w.Balance != nil {
+				text += "; " + describeLeft(*w.Balance)
+			} else if w.Name == name && w.Burst != 0 {
 				text += fmt.Sprintf("; %d left", w.InBucket)
-			} else if w.Name == l.Name {
+			} else if w.Name == name {
 				text += fmt.Sprintf("; %d spent", w.Spent)
 			}
 		}

@@ -12,7 +12,7 @@ import (
 )
 
 func (c *cli) limit() *cobra.Command {
-	return noun("limit", "Set, delete, list and reopen limits", c.limitPut(), c.limitDelete(), c.limitList(), c.limitReopen())
+	return noun("limit", "Set, delete, list and reopen limits, and grant credits", c.limitPut(), c.limitDelete(), c.limitList(), c.limitGrant(), c.limitCancelGrant(), c.limitReopen())
 }
 
 func (c *cli) limitPut() *cobra.Command {
@@ -21,7 +21,7 @@ func (c *cli) limitPut() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "put TENANT LIMIT UNITS/WINDOW",
 		Short: "Create or replace a limit",
-		Long:  "Create or replace a limit. It holds over all regions together, unless it has --per.\nA window is from 1s to 1d, or month for the calendar's, in UTC. Editing a limit never resets what was spent.",
+		Long:  "Create or replace a limit. It holds over all regions together, unless it has --per.\nA window is from 1s to 1d, or month for the calendar's, in UTC. Editing a limit never resets what was spent.\n0/forever is a prepaid balance, to which \"tollgate limit grant\" adds.",
 		Example: `  tollgate limit put acme api 600/1m
   tollgate limit put acme monthly 500000/month --notify 80,100
   tollgate limit put acme steady 100/1s --burst 300
@@ -30,6 +30,8 @@ func (c *cli) limitPut() *cobra.Command {
   tollgate limit put acme captures 10/1s --methods POST,PUT --path '/v1/charges/*/capture'
   tollgate limit put acme each-key 25/1s --per key --scope region
   tollgate limit put acme tokens 1000000/month --cost-from-call
+  tollgate limit put acme payouts 5000000/1d --meter cents
+  tollgate limit put acme credits 0/forever --meter tokens
   tollgate limit put acme trial 10/1s --shadow`,
 		Args:              exactly(3),
 		ValidArgsFunction: c.completeTenant,
@@ -73,6 +75,7 @@ func (c *cli) limitPut() *cobra.Command {
 	f.StringVar(&limit.Per, "per", "", "give each `subject` the limit for itself: key, ip or attr:NAME; it needs --scope region")
 	f.StringVar(&limit.Scope, "scope", "", "with --per: `region`, since each region counts such a limit by itself")
 	f.BoolVar(&limit.CostFromCall, "cost-from-call", false, "a call spends the number in its Tollgate-Cost, or else --cost")
+	f.StringVar(&limit.Meter, "meter", "", "a call spends the item of its Tollgate-Cost with this `name`, as in tokens=1200, or else --cost")
 	f.StringSliceVar(&notify, "notify", nil, "add an event when a window has spent each of these `percentages`, with commas between")
 	f.BoolVar(&limit.Shadow, "shadow", false, "count and report, but never refuse")
 	c.stopEnforcingFlag(cmd, "with --shadow: take the place of an enforced limit of this name, the tenant's own or its plan's")

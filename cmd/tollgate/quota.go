@@ -74,7 +74,9 @@ func printSubject(w *tollgatev1.QuotaWindow) {
 
 func printWindow(w *tollgatev1.QuotaWindow) {
 	start := time.Unix(w.Start, 0).UTC()
-	if w.Burst != 0 {
+	if w.Balance != nil {
+		printBalance(w)
+	} else if w.Burst != 0 {
 		fmt.Printf("%s: a bucket that holds %d of %d units, and gains %d every %d s\n", w.Name, w.InBucket, w.Burst, w.Limit, w.WindowSeconds)
 		fmt.Printf("%d spent in the second from %s\n", w.Spent, start.Format(time.RFC3339))
 	} else {
@@ -86,7 +88,9 @@ func printWindow(w *tollgatev1.QuotaWindow) {
 	if w.Home != "" {
 		fmt.Printf("home: %s, %s\n", w.Home, pick(w.HomeDeclared, "as declared", "learnt from its calls"))
 	}
-	if w.Granted > 0 {
+	if w.Granted > 0 && w.Balance != nil {
+		fmt.Printf("%d more were forfeited, and given back by an operator\n", w.Granted)
+	} else if w.Granted > 0 {
 		fmt.Printf("%d of the %d were granted by an operator, for this window only\n", w.Granted, w.Limit)
 	}
 	if w.Unreachable > 0 {

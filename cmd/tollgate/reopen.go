@@ -18,6 +18,8 @@ import (
 const reopenWarning = `This raises each open window by as many units as it has forfeited, or has in a silent region. Gates may have
 spent some of those, so a tenant may overspend its usual limit by that much. "tollgate quota" shows the grant.`
 
+const balancesWarning = `A prepaid balance gets back what it has forfeited too. After a restore that includes all that it has spent since the backup.`
+
 const fromZeroWarning = `This grants each open window its whole limit again, so a tenant may overspend its usual limit by all that
 it has really spent. "tollgate quota" shows the grant.`
 
@@ -38,6 +40,9 @@ func (c *cli) limitReopen() *cobra.Command {
 				return errors.New("name one tenant, or give --all")
 			}
 			fmt.Fprintln(os.Stderr, pick(request.FromZero, fromZeroWarning, reopenWarning))
+			if !request.All || request.Balances {
+				fmt.Fprintln(os.Stderr, balancesWarning)
+			}
 			if !yes && !agrees("Reopen them?") {
 				return errors.New("nothing was reopened: answer y, or give --yes")
 			}
@@ -61,6 +66,7 @@ func (c *cli) limitReopen() *cobra.Command {
 	}
 	cmd.Flags().BoolVar(&request.All, "all", false, "reopen the windows of every tenant")
 	cmd.Flags().BoolVar(&request.FromZero, "from-zero", false, "also forget what was reported as spent, as after the theft of a gate's key")
+	cmd.Flags().BoolVar(&request.Balances, "balances", false, "with --all: reopen prepaid balances too, which may give credits that were spent")
 	cmd.Flags().BoolVar(&yes, "yes", false, "do not ask first")
 	return c.repeatable(cmd)
 }

@@ -21,11 +21,12 @@ func (c *cli) tenant() *cobra.Command {
 func (c *cli) tenantPut() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "put TENANT",
-		Short: "Create a tenant, or change its default, its plan or its home",
-		Long:  "Create a tenant, or change its default, its plan or its home. What you leave out stays as it is.\n\n" + aboutHomes,
+		Short: "Create a tenant, or change its default, its plan, its home or its parent",
+		Long:  "Create a tenant, or change its default, its plan, its home or its parent. What you leave out stays as it is.\n\n" + aboutHomes,
 		Example: `  tollgate tenant put acme --allow-by-default
   tollgate tenant put acme --allow-by-default=false
   tollgate tenant put acme --plan pro --home eu-west
+  tollgate tenant put acme --parent platform
   tollgate tenant put public --anonymous`,
 		Args:              exactly(1),
 		ValidArgsFunction: c.completeTenant,
@@ -38,6 +39,8 @@ func (c *cli) tenantPut() *cobra.Command {
 	// you keep for those routes. See journal/decisions/jwts.md.
 	anonymous := cmd.Flags().Bool("anonymous", false, "decide calls with no key as this tenant; only its own permits allow them")
 	home := cmd.Flags().String("home", "", "the region where its calls are expected, or with \"\" its plan's, or else the one that is learnt")
+	parent := cmd.Flags().String("parent", "", "its calls also pay this `tenant`'s limits, or with \"\" no other's")
+	mayBeEmpty(cmd, "parent")
 	mayBeEmpty(cmd, "plan")
 	mayBeEmpty(cmd, "home")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -50,6 +53,9 @@ func (c *cli) tenantPut() *cobra.Command {
 		}
 		if cmd.Flags().Changed("home") {
 			tenant.Home = home
+		}
+		if cmd.Flags().Changed("parent") {
+			tenant.Parent = parent
 		}
 		var old *tollgatev1.Tenant
 		var err error
@@ -78,6 +84,9 @@ func (c *cli) tenantPut() *cobra.Command {
 		if tenant.Home != nil {
 			what += pick(*home == "", ", and has no home of its own", ", and has its home in "+*home)
 		}
+		if tenant.Parent != nil {
+			what += pick(*parent == "", ", and has no parent", ", and also pays the limits of "+*parent)
+		}
 		return c.printSaved(version, what, nil)
 	}
 	return c.repeatable(cmd)
@@ -89,7 +98,7 @@ takes about 84% of what is dealt with it, which is 1,200 calls or 3.5% of a larg
 
 // setsOnlyDefault reports whether a putTenant leaves every optional field as it is.
 func setsOnlyDefault(t *tollgatev1.Tenant) bool {
-	return t.Plan == nil && t.Anonymous == nil && t.Home == nil
+	return t.Plan == nil && t.Anonymous == nil && t.Home == nil && t.Parent == nil
 }
 
 func (c *cli) tenantSuspend(verb, short string, suspended bool) *cobra.Command {
@@ -110,18 +119,21 @@ func (c *cli) tenantSuspend(verb, short string, suspended bool) *cobra.Command {
 }
 
 func (c *cli) tenantList() *cobra.Command {
-	return &cobra.Command{
+	var parent string
+	cmd := &cobra.Command{
 		Use:               "list [PREFIX]",
 		Short:             "List tenants",
 		Example:           "  tollgate tenant list\n  tollgate tenant list ac --json",
 		Args:              cobra.MaximumNArgs(1),
 		ValidArgsFunction: c.completeTenant,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return printList(c, c.admin.Tenants(cmd.Context(), optional(args)), 0, []any{"TENANT", "DEFAULT", "STATE", "PLAN", "HOME"}, func(t *tollgatev1.Tenant) []any {
-				return []any{t.Id, pick(t.AllowByDefault, "allow", "deny"), pick(t.Suspended, "suspended", "active") + pick(t.GetAnonymous(), ", anonymous", ""), cmp.Or(t.GetPlan(), "-"), cmp.Or(t.GetHome(), "-")}
+			return printList(c, c.admin.Children(cmd.Context(), parent, optional(args)), 0, []any{"TENANT", "DEFAULT", "STATE", "PLAN", "HOME", "PARENT"}, func(t *tollgatev1.Tenant) []any {
+				return []any{t.Id, pick(t.AllowByDefault, "allow", "deny"), pick(t.Suspended, "suspended", "active") + pick(t.GetAnonymous(), ", anonymous", ""), cmp.Or(t.GetPlan(), "-"), cmp.Or(t.GetHome(), "-"), cmp.Or(t.GetParent(), "-")}
 			})
 		},
 	}
+	cmd.Flags().StringVar(&parent, "parent", "", "list only the children of this `tenant`")
+	return cmd
 }
 
 func (c *cli) tenantTag() *cobra.Command {

@@ -74,7 +74,10 @@ func describeChange(change *tollgatev1.Change) string {
 	case *tollgatev1.Change_PutTenant:
 		return fmt.Sprintf("put tenant %s: allow by default: %t, plan: %s", c.PutTenant.Id, c.PutTenant.AllowByDefault, cmp.Or(c.PutTenant.GetPlan(), "none")) +
 			pick(c.PutTenant.Anonymous == nil, "", fmt.Sprint(", anonymous: ", c.PutTenant.GetAnonymous())) +
-			pick(c.PutTenant.Home == nil, "", ", home: "+cmp.Or(c.PutTenant.GetHome(), "none"))
+			pick(c.PutTenant.Home == nil, "", ", home: "+cmp.Or(c.PutTenant.GetHome(), "none")) +
+			pick(c.PutTenant.Parent == nil, "", ", parent: "+cmp.Or(c.PutTenant.GetParent(), "none"))
+	case *tollgatev1.Change_CancelGrant:
+		return fmt.Sprintf("cancel the grant %s to %s/%s", c.CancelGrant.Id, c.CancelGrant.Tenant, c.CancelGrant.Limit)
 	case *tollgatev1.Change_PutIssuer:
 		return "put issuer " + c.PutIssuer.Id + "\n" + indent("    ", manifest.DescribeIssuer(c.PutIssuer))
 	case *tollgatev1.Change_DeleteIssuer:

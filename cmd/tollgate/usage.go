@@ -36,6 +36,7 @@ func (c *cli) usage() *cobra.Command {
 		Short: "Count a tenant's allowed, denied and limited calls, or export every tenant's",
 		Long: `Count a tenant's allowed, denied and limited calls in all regions, or with --all every tenant's.
 Its units are what the allowed calls cost: the Tollgate-Cost of each, or else one.
+Its meters are the sums of that header's named items, such as tokens=1200.
 
 Periods follow the calendar in UTC. Hours are kept for two days, and days for 400. A call shows within
 a minute or so. --from and --to take a month, a day or an hour, as in 2027-01, 2027-01-31 or
@@ -94,8 +95,8 @@ A bill also warns of each hour in which a gate crashed, and so lost up to 15 s o
 			if asCSV || c.json {
 				err = exportUsage(list, asCSV)
 			} else {
-				err = printList(c, list, 0, []any{strings.ToUpper(by), "TENANT", "ALLOWED", "DENIED", "LIMITED", "UNITS"}, func(u *tollgatev1.Usage) []any {
-					return []any{u.Start.AsTime().Format(periodLayouts[by]), graphic(u.Tenant), u.Allowed, u.Denied, u.Limited, u.Units}
+				err = printList(c, list, 0, []any{strings.ToUpper(by), "TENANT", "ALLOWED", "DENIED", "LIMITED", "UNITS", "METERS"}, func(u *tollgatev1.Usage) []any {
+					return []any{u.Start.AsTime().Format(periodLayouts[by]), graphic(u.Tenant), u.Allowed, u.Denied, u.Limited, u.Units, cmp.Or(metersOf(u), "-")}
 				})
 			}
 			if e, ok := errors.AsType[*connect.Error](err); ok && !allowPartial && strings.Contains(e.Message(), "partial answer") {
@@ -143,15 +144,17 @@ func parsePeriod(flag, text string) (start, end *timestamppb.Timestamp, err erro
 func exportUsage(list adminclient.List[*tollgatev1.Usage], asCSV bool) error {
 	table := csv.NewWriter(os.Stdout)
 	if asCSV {
-		table.Write([]string{"tenant", "start", "end", "allowed", "denied", "limited", "units"})
+		table.Write([]string{"tenant", "start", "end", "allowed", "denied", "limited", "units", "meters"})
 	}
 	for u, err := range list {
 		if err != nil {
 			return err
 		} else if asCSV {
-			err = table.Write([]string{textCell(u.Tenant), when(u.Start), when(u.End), fmt.Sprint(u.Allowed), fmt.Sprint(u.Denied), fmt.Sprint(u.Limited), fmt.Sprint(u.Units)})
+			err = table.Write([]string{textCell(u.Tenant), when(u.Start), when(u.End), fmt.Sprint(u.Allowed), fmt.Sprint(u.Denied), fmt.Sprint(u.Limited), fmt.Sprint(u.Units), textCell(metersOf(u))})
 		} else {
-			err = printJSON(object{"tenant": u.Tenant, "start": when(u.Start), "end": when(u.End), "allowed": u.Allowed, "denied": u.Denied, "limited": u.Limited, "units": u.Units})
+			meters := map[string]uint64{} // and never null
+			maps.Copy(meters, u.Meters)
+			err = printJSON(object{"tenant": u.Tenant, "start": when(u.Start), "end": when(u.End), "allowed": u.Allowed, "denied": u.Denied, "limited": u.Limited, "units": u.Units, "meters": meters})
 		}
 		if err != nil {
 			return err
@@ -159,6 +162,15 @@ func exportUsage(list adminclient.List[*tollgatev1.Usage], asCSV bool) error {
 	}
 	table.Flush()
 	return table.Error()
+}
+
+// metersOf writes a row's meters as Tollgate-Cost does, in order of name.
+func metersOf(u *tollgatev1.Usage) string {
+	var items []string
+	for _, name := range slices.Sorted(maps.Keys(u.Meters)) {
+		items = append(items, fmt.Sprint(name, "=", u.Meters[name]))
+	}
+	return strings.Join(items, ", ")
 }
 
 // textCell keeps a spreadsheet from running a customer's text as a formula, by putting an apostrophe before it.

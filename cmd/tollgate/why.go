@@ -9,6 +9,7 @@ import (
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/cli/adminclient"
 	"github.com/tollgate/tollgate/internal/cli/manifest"
+	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/policy/jwt"
 )
 
@@ -44,7 +45,7 @@ func describeRefusal(w *tollgatev1.WhyResponse) string {
 		text += "\n" + describeRule(w.Rule)
 	}
 	for _, l := range w.Limits {
-		text += "\nlimit " + l.Limit.GetName() + ": " + manifest.DescribeLimit(l.Limit)
+		text += "\nlimit " + pick(l.OfParent, policy.ParentPrefix, "") + l.Limit.GetName() + ": " + manifest.DescribeLimit(l.Limit)
 	}
 	return text + describeCauses("Before the call:", w.Causes) + describeCauses("Since the call:", w.Since)
 }

@@ -38,3 +38,11 @@ func validParent(t *tollgatev1.Tenant) error {
 	}
 	return validName("parent", t.GetParent())
 }
+
+// NameFor returns the name by which a tenant knows a limit that it pays.
+func NameFor(tenant string, l *tollgatev1.Limit) string {
+	if l.GetTenant() != tenant {
+		return ParentPrefix + l.GetName()
+	}
+	return l.GetName()
+}

@@ -27,7 +27,7 @@ func PerOf(l *tollgatev1.Limit) string {
 }
 
 // NeedsFacts reports whether a limit goes by a call's own cost, or by one of its attributes.
-func NeedsFacts(l *tollgatev1.Limit) bool { return l.GetCostFromCall() || isPerAttr(PerOf(l)) }
+func NeedsFacts(l *tollgatev1.Limit) bool { return TakesCallsCost(l) || isPerAttr(PerOf(l)) }
 
 func isPerAttr(per string) bool { return strings.HasPrefix(per, perAttr) }
 

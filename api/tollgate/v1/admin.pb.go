@@ -1383,7 +1383,9 @@ type RefusingLimit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Limit *Limit                 `protobuf:"bytes,1,opt,name=limit,proto3" json:"limit,omitempty"`
 	// The plan that it came from, or empty if it was the tenant's own.
-	Plan          string `protobuf:"bytes,2,opt,name=plan,proto3" json:"plan,omitempty"`
+	Plan string `protobuf:"bytes,2,opt,name=plan,proto3" json:"plan,omitempty"`
+	// It was a limit of the tenant's parent, which `limit` names.
+	OfParent      bool `protobuf:"varint,3,opt,name=of_parent,json=ofParent,proto3" json:"of_parent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1430,6 +1432,13 @@ func (x *RefusingLimit) GetPlan() string {
 		return x.Plan
 	}
 	return ""
+}
+
+func (x *RefusingLimit) GetOfParent() bool {
+	if x != nil {
+		return x.OfParent
+	}
+	return false
 }
 
 // Cause is one change that bears on a refusal.
@@ -6523,10 +6532,11 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\x06causes\x18\n" +
 	" \x03(\v2\x12.tollgate.v1.CauseR\x06causes\x12(\n" +
 	"\x05since\x18\v \x03(\v2\x12.tollgate.v1.CauseR\x05since\x12\x12\n" +
-	"\x04gate\x18\f \x01(\tR\x04gate\"M\n" +
+	"\x04gate\x18\f \x01(\tR\x04gate\"j\n" +
 	"\rRefusingLimit\x12(\n" +
 	"\x05limit\x18\x01 \x01(\v2\x12.tollgate.v1.LimitR\x05limit\x12\x12\n" +
-	"\x04plan\x18\x02 \x01(\tR\x04plan\"{\n" +
+	"\x04plan\x18\x02 \x01(\tR\x04plan\x12\x1b\n" +
+	"\tof_parent\x18\x03 \x01(\bR\bofParent\"{\n" +
 	"\x05Cause\x12\x12\n" +
 	"\x04what\x18\x01 \x01(\tR\x04what\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12.\n" +

@@ -54,6 +54,7 @@ type Event struct {
 	// Each batch of an import is an edit with no changes. This counts the keys so far.
 	KeysImported uint64 `protobuf:"varint,18,opt,name=keys_imported,json=keysImported,proto3" json:"keys_imported,omitempty"`
 	// Of limit_used and forfeit: the limit's name, its units for each window, and the window.
+	// A prepaid balance has no window. The units of its limit_used are those that it had after its last grant.
 	Limit       string                 `protobuf:"bytes,20,opt,name=limit,proto3" json:"limit,omitempty"`
 	Units       uint64                 `protobuf:"varint,21,opt,name=units,proto3" json:"units,omitempty"`
 	WindowStart *timestamppb.Timestamp `protobuf:"bytes,22,opt,name=window_start,json=windowStart,proto3" json:"window_start,omitempty"`

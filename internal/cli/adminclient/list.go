@@ -74,8 +74,13 @@ func versionOf(page any) uint64 {
 
 // Tenants lists the tenants whose ids begin with prefix, in order.
 func (c *Client) Tenants(ctx context.Context, prefix string) List[*tollgatev1.Tenant] {
+	return c.Children(ctx, "", prefix)
+}
+
+// Children is Tenants for those that have some parent. If that is empty, it lists them all.
+func (c *Client) Children(ctx context.Context, parent, prefix string) List[*tollgatev1.Tenant] {
 	return pages(ctx, (*tollgatev1.ListTenantsResponse).GetTenants, func(ctx context.Context, token string) (*tollgatev1.ListTenantsResponse, error) {
-		return Call(ctx, c, API.ListTenants, &tollgatev1.ListTenantsRequest{PageSize: pageSize, PageToken: token, Prefix: prefix})
+		return Call(ctx, c, API.ListTenants, &tollgatev1.ListTenantsRequest{PageSize: pageSize, PageToken: token, Prefix: prefix, Parent: parent})
 	})
 }
 

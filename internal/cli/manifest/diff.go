@@ -24,6 +24,27 @@ type Step struct {
 	Accounts int
 	// MovesAnonymous is set if the change makes a tenant the anonymous one, or ends that.
 	MovesAnonymous bool
+	Wave           Wave
+}
+
+// A Wave says when a step may be saved, if steps are saved apart. Each needs all of the earlier waves.
+type Wave int
+
+const (
+	staysOrLeaves Wave = iota // any step but those below
+	changesParent             // the new parent must exist, and have left its own
+	gainsParent               // the tenant's own children must have gone too
+	Waves                     // is how many there are
+)
+
+func waveOf(have, want *tollgatev1.Tenant) Wave {
+	switch {
+	case want.GetParent() == "" || want.GetParent() == have.GetParent():
+		return staysOrLeaves
+	case have.GetParent() != "":
+		return changesParent
+	}
+	return gainsParent
 }
 
 // IsShared reports whether a step bears on many tenants: it is of a plan, of an issuer, or of a rule for all.
@@ -91,6 +112,10 @@ func Diff(have, want State) []Step {
 		have.Tenant = proto.CloneOf(have.Tenant)
 		have.Tenant.Home = nil
 	}
+	if have.Tenant.GetParent() != "" && want.Tenant != nil && want.Tenant.Parent == nil { // and its parent
+		have.Tenant = proto.CloneOf(have.Tenant)
+		have.Tenant.Parent = nil
+	}
 	if have.Tenant.GetAnonymous() && want.Tenant != nil && want.Tenant.Anonymous == nil { // a putTenant would leave it as it is
 		want.Tenant = proto.CloneOf(want.Tenant)
 		want.Tenant.Anonymous = new(false)
@@ -110,7 +135,7 @@ func Diff(have, want State) []Step {
 				b, a, before, after = before[0], after[0], before[1:], after[1:]
 			}
 			if b.meaning != a.meaning || b.message == nil {
-				steps = append(steps, Step{Name: cmp.Or(a.name, b.name), Old: b.text, New: a.text, Change: cmp.Or(a.put(), b.delete())})
+				steps = append(steps, Step{Name: cmp.Or(a.name, b.name), Old: b.text, New: a.text, Change: cmp.Or(a.put(), b.delete()), Wave: waveOf(have.Tenant, want.Tenant)})
 			}
 		}
 	}
@@ -168,6 +193,9 @@ func (s State) tenant() []thing {
 	if t.GetHome() != "" {
 		text += ", home: " + t.GetHome()
 	}
+	if t.GetParent() != "" {
+		text += ", parent: " + t.GetParent()
+	}
 	if t.GetAnonymous() {
 		text += ", anonymous: true"
 	}
@@ -206,6 +234,8 @@ func DescribeLimit(l *tollgatev1.Limit) string {
 	text := fmt.Sprintf("%d every %s", l.Limit, windowText(time.Duration(l.WindowSeconds)*time.Second))
 	if l.CalendarMonth {
 		text = fmt.Sprintf("%d every calendar month", l.Limit)
+	} else if l.Forever {
+		text = "a prepaid balance"
 	}
 	if l.Envoy != nil {
 		text = describeEnvoy(l.Envoy, text)
@@ -233,8 +263,11 @@ func DescribeLimit(l *tollgatev1.Limit) string {
 	if l.PathPrefix != "" {
 		text += fmt.Sprintf(", under %q", l.PathPrefix)
 	}
+	if l.Meter != "" {
+		text += ", on the meter " + l.Meter
+	}
 	switch {
-	case l.CostFromCall:
+	case policy.TakesCallsCost(l):
 		text += fmt.Sprintf(", each call's own cost or else %d", max(l.Cost, 1))
 	case l.Cost > 1:
 		text += fmt.Sprintf(", %d a call", l.Cost)

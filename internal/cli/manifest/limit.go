@@ -32,6 +32,7 @@ type limit struct {
 	Methods      []string `yaml:"methods"`
 	CostFromCall bool     `yaml:"cost_from_call"`
 	Notify       []uint32 `yaml:"notify"`
+	Meter        string   `yaml:"meter"`
 
 	Envoy *envoy `yaml:"envoy"`
 }
@@ -43,12 +44,15 @@ var ErrFree = errors.New("a call that a limit charges costs 1 or more: for calls
 func limitsOf(tenant string, byName map[string]limit) (limits []*tollgatev1.Limit, err error) {
 	for _, name := range slices.Sorted(maps.Keys(byName)) {
 		l := byName[name]
+		if l.Limit == nil && l.Window == forever {
+			l.Limit = new(uint64)
+		}
 		if l.Limit == nil || l.Window == "" {
 			return nil, fmt.Errorf("limit %s: give it a limit and a window, as in {limit: 600, window: 1m}", name)
 		}
 		limit := &tollgatev1.Limit{
 			Tenant: tenant, Name: name, Limit: *l.Limit, Burst: l.Burst, Key: l.Key, Method: l.Method, PathPrefix: l.PathPrefix, Shadow: l.Shadow, WaitMs: l.WaitMs,
-			Per: l.Per, Scope: l.Scope, Path: l.Path, Methods: l.Methods, CostFromCall: l.CostFromCall, Notify: l.Notify, Envoy: l.Envoy.proto(),
+			Per: l.Per, Scope: l.Scope, Path: l.Path, Methods: l.Methods, CostFromCall: l.CostFromCall, Notify: l.Notify, Meter: l.Meter, Envoy: l.Envoy.proto(),
 		}
 		if l.Cost != nil {
 			if limit.Cost = *l.Cost; limit.Cost == 0 {
@@ -63,7 +67,7 @@ func limitsOf(tenant string, byName map[string]limit) (limits []*tollgatev1.Limi
 	return limits, nil
 }
 
-// SetRate sets a limit's units and window from text such as 600/1m, 100/1d or 5000/month.
+// SetRate sets a limit's units and window from text such as 600/1m, 100/1d, 5000/month or 0/forever.
 func SetRate(l *tollgatev1.Limit, rate string) (err error) {
 	units, window, found := strings.Cut(rate, "/")
 	if l.Limit, err = strconv.ParseUint(units, 10, 64); err != nil || !found {
@@ -77,7 +81,13 @@ var namedWindows = map[string]time.Duration{
 	"h": time.Hour, "hour": time.Hour, "d": 24 * time.Hour, "day": 24 * time.Hour,
 }
 
+// forever is the window of a prepaid balance.
+const forever = "forever"
+
 func setWindow(l *tollgatev1.Limit, window string) error {
+	if l.Forever = window == forever; l.Forever {
+		return nil
+	}
 	name := strings.TrimPrefix(window, "1")
 	if name == "month" || name == "mo" {
 		l.CalendarMonth = true
@@ -96,7 +106,7 @@ func setWindow(l *tollgatev1.Limit, window string) error {
 }
 
 // PlanLimitOptions lists the options that ParsePlanLimit takes.
-const PlanLimitOptions = "burst=UNITS, cost=UNITS, cost-from-call, wait-ms=MILLISECONDS, method=METHOD, methods=METHOD+METHOD, " +
+const PlanLimitOptions = "burst=UNITS, cost=UNITS, cost-from-call, meter=NAME, wait-ms=MILLISECONDS, method=METHOD, methods=METHOD+METHOD, " +
 	"path=PATTERN, path-prefix=PATH, per=SUBJECT, scope=region, notify=PERCENT+PERCENT or shadow"
 
 // ParsePlanLimit reads one limit of a plan from a command line: NAME=UNITS/WINDOW, and then any options, with commas between.
@@ -135,6 +145,8 @@ func ParsePlanLimit(text string) (*tollgatev1.Limit, error) {
 			l.Methods = strings.Split(value, "+")
 		case key == "path" && value != "":
 			l.Path = value
+		case key == "meter" && value != "":
+			l.Meter = value
 		case key == "per" && value != "":
 			l.Per = value
 		case key == "scope" && value != "":

@@ -45,6 +45,7 @@ type file struct {
 	Tenant         string            `yaml:"tenant" null:"refuse"`
 	Plan           *string           `yaml:"plan" null:"refuse"`
 	Home           *string           `yaml:"home" null:"refuse"`
+	Parent         *string           `yaml:"parent" null:"refuse"`
 	AllowByDefault bool              `yaml:"allow_by_default"`
 	Anonymous      bool              `yaml:"anonymous"`
 	Rules          map[string]string `yaml:"rules"`
@@ -229,7 +230,7 @@ func diffFile(have, want Manifest) []Step {
 
 // hasMoreThanRules reports whether a file sets anything that only one tenant can have.
 func (f file) hasMoreThanRules() bool {
-	isPlaced := f.Plan != nil || f.Home != nil
+	isPlaced := f.Plan != nil || f.Home != nil || f.Parent != nil
 	hasSwitches := f.AllowByDefault || f.Anonymous
 	return isPlaced || hasSwitches || len(f.Limits) > 0
 }
@@ -253,7 +254,7 @@ func (f file) state() (s State, err error) {
 	case f.Tenant == "":
 		return s, fmt.Errorf("tenant is missing: name one, or write %q for rules that apply to all", Everyone)
 	case f.Tenant != Everyone:
-		s.ID, s.Tenant = f.Tenant, &tollgatev1.Tenant{Id: f.Tenant, AllowByDefault: f.AllowByDefault, Plan: f.Plan, Home: f.Home}
+		s.ID, s.Tenant = f.Tenant, &tollgatev1.Tenant{Id: f.Tenant, AllowByDefault: f.AllowByDefault, Plan: f.Plan, Home: f.Home, Parent: f.Parent}
 		if f.Anonymous {
 			s.Tenant.Anonymous = new(true)
 		}

@@ -119,8 +119,8 @@ func (w *writer) plans(plans []*tollgatev1.Plan) {
 func (w *writer) tenant(s State) {
 	fmt.Fprintf(w, "tenant: %s\n", scalar(cmp.Or(s.ID, Everyone)))
 	if t := s.Tenant; t != nil { // a file that left these out would let them drift
-		fmt.Fprintf(w, "plan: %s\nhome: %s\n", scalar(t.GetPlan()), scalar(t.GetHome()))
-		for _, field := range fields(t, "id", "plan", "home", "suspended") {
+		fmt.Fprintf(w, "plan: %s\nhome: %s\nparent: %s\n", scalar(t.GetPlan()), scalar(t.GetHome()), scalar(t.GetParent()))
+		for _, field := range fields(t, "id", "plan", "home", "parent", "suspended") {
 			fmt.Fprintln(w, field)
 		}
 	}
@@ -143,10 +143,12 @@ func (w *writer) limits(indent string, limits []*tollgatev1.Limit) {
 		terms := []string{fmt.Sprint("limit: ", l.Limit)}
 		if l.CalendarMonth {
 			terms = append(terms, "window: month")
+		} else if l.Forever {
+			terms = append(terms, "window: "+forever)
 		} else if l.WindowSeconds > 0 {
 			terms = append(terms, "window: "+windowText(time.Duration(l.WindowSeconds)*time.Second))
 		}
-		terms = append(terms, fields(l, "tenant", "name", "plan", "limit", "window_seconds", "calendar_month")...)
+		terms = append(terms, fields(l, "tenant", "name", "plan", "limit", "window_seconds", "calendar_month", "forever")...)
 		fmt.Fprintf(w, "%s  %s: {%s}\n", indent, scalar(l.Name), strings.Join(terms, ", "))
 	}
 }

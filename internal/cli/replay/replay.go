@@ -60,6 +60,7 @@ func Run(ctx context.Context, admin *adminclient.Client, t *Trail) (Outcome, err
 		{"reserve scopes", r.reserveScopes},
 		{"lower plans", r.lowerPlans},
 		{"suspend tenants and restrict their rules and limits", r.restrictTenants},
+		{"use up the ids of grants", r.withholdGrants},
 		{"revoke the ids that now name no key", r.revokeForgottenKeys},
 		{"end the restored sessions, of which some may have been ended since the backup", r.endSessions},
 		{"delete webhooks", r.deleteWebhooks},

@@ -91,6 +91,13 @@ func (r *restriction) compareSettings(present *v1.Tenant, last *tenantTrail) {
 	} else if present.GetAnonymous() && last.mayHideAnonymous {
 		r.addGap("tenant %s may have stopped being anonymous, which the command that saved the trail was too old to say: put it again", id)
 	}
+	switch {
+	case last.parent == nil || *last.parent == "" || *last.parent == present.GetParent():
+	case present.GetParent() == "":
+		put(&v1.Tenant{Id: id, Parent: last.parent, KeepDefault: true})
+	default: // which would free it of the present parent's limits
+		r.addGap("tenant %s had moved from the parent %q to %q: move it again", id, present.GetParent(), *last.parent)
+	}
 	if last.plan != nil && *last.plan != present.GetPlan() { // which can give as well as take, by limits and by rules
 		r.addGap("tenant %s had moved from the plan %q to %q: move it again", id, present.GetPlan(), *last.plan)
 	}

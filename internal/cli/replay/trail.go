@@ -33,6 +33,7 @@ type Trail struct {
 	issuers     map[string]*v1.Issuer
 	fetchedKeys map[string]string // by issuer, the names of the signing keys that were last fetched, joined by ", "
 	reserved    map[string]bool
+	grants      []*v1.Change // those that made or cancelled one, in order
 
 	last       uint64   // the latest record's version
 	lastImport uint64   // its version, or zero
@@ -43,7 +44,7 @@ type Trail struct {
 type tenantTrail struct {
 	suspended                 bool
 	allowByDefault, anonymous *bool
-	plan                      *string
+	plan, parent              *string
 	// mayHideAnonymous is set if the tenant was put in a record that a release without that field may have printed.
 	mayHideAnonymous bool
 	rules            map[string]*v1.Rule
@@ -160,6 +161,8 @@ func (t *Trail) addChange(r *v1.AuditRecord, change *v1.Change) (isKnown bool) {
 		t.tenant(c.PutLimit.Tenant).limits[c.PutLimit.Name] = c.PutLimit
 	case *v1.Change_DeleteLimit:
 		t.tenant(c.DeleteLimit.Tenant).limits[c.DeleteLimit.Name] = nil
+	case *v1.Change_GrantUnits, *v1.Change_CancelGrant:
+		t.grants = append(t.grants, change)
 	case *v1.Change_PutPlan:
 		t.plans[c.PutPlan.Id] = c.PutPlan
 	case *v1.Change_DeletePlan:
@@ -192,7 +195,7 @@ func (t *tenantTrail) addPut(r *v1.AuditRecord, put *v1.Tenant) {
 	if !put.KeepDefault {
 		t.allowByDefault = &put.AllowByDefault
 	}
-	t.anonymous, t.plan = cmp.Or(put.Anonymous, t.anonymous), cmp.Or(put.Plan, t.plan)
+	t.anonymous, t.plan, t.parent = cmp.Or(put.Anonymous, t.anonymous), cmp.Or(put.Plan, t.plan), cmp.Or(put.Parent, t.parent)
 	t.mayHideAnonymous = put.Anonymous == nil && (t.mayHideAnonymous || r.LatestTime == nil) // both fields came with one release
 }
 

@@ -88,6 +88,7 @@ func (s *Service) save(ctx context.Context, edit *nodev1.Edit) (*connect.Respons
 	s.warnOfRevoked(changes, r.Version, found.Warn)
 	s.warnOfUnenforced(changes, r.Version, found.Warn)
 	s.warnOfStrayLimits(changes, found.Warn)
+	s.warnOfRepeatedGrants(changes, r.Version, found.Warn)
 	s.warnOfTwinIssuers(changes, found.Warn)
 	s.fetchFirstKeys(ctx, changes, found.Warn)
 	s.warnOfLimitNames(changes, found.Warn)

@@ -12,6 +12,7 @@ import (
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/bank/book"
 	"github.com/tollgate/tollgate/internal/keeper/store"
+	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/policy/descriptor"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/wire/pki"
@@ -117,7 +118,7 @@ func (s *Service) surveyAccounts(ctx context.Context, gates []*v1.GateStatus, ac
 // askBanks tells where the units of a tenant's present windows are.
 func (s *Service) askBanks(ctx context.Context, tenant string, subject *string) (*v1.QuotaResponse, error) {
 	r := new(v1.QuotaResponse)
-	limits, err := s.limitsOf(tenant)
+	limits, err := s.limitsPaidBy(tenant)
 	limits = slices.DeleteFunc(limits, func(l store.BookedLimit) bool { return l.GetEnvoy().GetKind() != descriptor.Counted }) // these have no units
 	if err != nil || len(limits) == 0 {
 		return r, err
@@ -139,7 +140,9 @@ func (s *Service) askBanks(ctx context.Context, tenant string, subject *string) 
 				continue
 			}
 			w := st.QuotaWindow
-			w.Name, w.Per = part[i].Name, part[i].Per
+			if w.Name, w.Per = policy.NameFor(tenant, part[i].Limit), part[i].Per; part[i].Tenant != tenant {
+				w.Parent = part[i].Tenant
+			}
 			if w.Shares = slices.DeleteFunc(w.Shares, s.isRetiredAndEmpty); subjects[i] != nil {
 				w.Subject = subject
 			} else if w.Per != "" {

@@ -7,6 +7,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/tollgate/tollgate/api/cost"
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/keeper/store"
@@ -63,7 +64,7 @@ func (s *Service) Explain(ctx context.Context, req *connect.Request[v1.ExplainRe
 		return nil
 	})
 	if err == nil {
-		s.explainQuota(ctx, req.Msg.GetCost(), r)
+		s.explainQuota(ctx, req.Msg, r)
 	}
 	return respond(r, err)
 }
@@ -73,8 +74,12 @@ func callOf(req *v1.ExplainRequest) *policy.Call {
 	if req.Amount != nil {
 		call.Amount = strconv.AppendInt(nil, *req.Amount, 10)
 	}
-	if req.Cost != nil {
-		call.Cost = policy.CostOf(*req.Cost)
+	given := cost.Cost{Units: req.GetCost(), HasUnits: req.Cost != nil}
+	for name, units := range req.Meters {
+		given.Meters = append(given.Meters, cost.Meter{Name: []byte(name), Units: units})
+	}
+	if !given.IsEmpty() {
+		call.SetCost(&given)
 	}
 	for name, value := range req.Attrs {
 		call.Attrs = append(call.Attrs, policy.Attr{Name: []byte(name), Value: []byte(value)})
@@ -127,7 +132,7 @@ func describeVerdict(r *v1.ExplainResponse, v *store.View, verdict *policy.Verdi
 	r.Tenant = v.Tenant(verdict.Tenant)
 	r.Summary = reason.Title()
 	for _, l := range verdict.Limits {
-		r.Limits = append(r.Limits, v.LimitInForce(verdict.Tenant, string(l.Name)))
+		r.Limits = append(r.Limits, limitCharged(v, verdict.Tenant, string(l.Name)))
 	}
 	owner := verdict.Tenant
 	whose := fmt.Sprintf("of tenant %q", verdict.Tenant)

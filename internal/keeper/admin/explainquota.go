@@ -13,7 +13,7 @@ import (
 
 // explainQuota completes the explanation of a call that the rules allow, from how its limits stand at the gates.
 // If the gates cannot be asked it says so, because the rest of the explanation is still worth having.
-func (s *Service) explainQuota(ctx context.Context, ownCost int64, r *v1.ExplainResponse) {
+func (s *Service) explainQuota(ctx context.Context, req *v1.ExplainRequest, r *v1.ExplainResponse) {
 	if r.Decision != policy.Allowed.Decision() || len(r.Limits) == 0 {
 		return
 	}
@@ -26,7 +26,7 @@ func (s *Service) explainQuota(ctx context.Context, ownCost int64, r *v1.Explain
 		return
 	}
 	for _, w := range quota.Windows {
-		i := slices.IndexFunc(r.Limits, func(l *v1.Limit) bool { return l.GetName() == w.Name })
+		i := slices.IndexFunc(r.Limits, func(l *v1.Limit) bool { return policy.NameFor(r.Tenant.GetId(), l) == w.Name })
 		if i < 0 || w.Per != "" {
 			continue
 		}
@@ -34,11 +34,7 @@ func (s *Service) explainQuota(ctx context.Context, ownCost int64, r *v1.Explain
 		if r.Limits[i].Shadow {
 			continue
 		}
-		cost := int64(max(r.Limits[i].Cost, 1))
-		if r.Limits[i].CostFromCall && ownCost != 0 {
-			cost = ownCost
-		}
-		reason, sentence := judgeWindow(w, cost)
+		reason, sentence := judgeWindow(w, costTo(r.Limits[i], req))
 		r.Summary += sentence + describeRefusalsWithRoom(w)
 		if reason != policy.Allowed && r.Reason != policy.LimitReached.String() {
 			r.Decision = reason.Decision()
@@ -47,6 +43,18 @@ func (s *Service) explainQuota(ctx context.Context, ownCost int64, r *v1.Explain
 		}
 	}
 	callerOf(ctx).hideRegions(r.Windows)
+}
+
+// costTo returns what a call would spend of a limit.
+func costTo(l *v1.Limit, req *v1.ExplainRequest) int64 {
+	own := req.GetCost()
+	if l.Meter != "" {
+		own = req.Meters[l.Meter]
+	}
+	if own != 0 && policy.TakesCallsCost(l) {
+		return own
+	}
+	return int64(max(l.Cost, 1))
 }
 
 func describeRefusalsWithRoom(w *v1.QuotaWindow) string {
@@ -60,6 +68,8 @@ func describeRefusalsWithRoom(w *v1.QuotaWindow) string {
 // the limit was raised, so only those of the present second show that calls are being refused now.
 func judgeWindow(w *v1.QuotaWindow, cost int64) (_ policy.Reason, sentence string) {
 	switch refused := w.Refused + w.RefusedWithRoom; {
+	case w.Balance != nil && *w.Balance < cost && w.Forfeited-w.Granted < cost:
+		return policy.LimitReached, fmt.Sprintf(" But the prepaid balance %q has %d units left, and the call costs %d.", w.Name, max(*w.Balance, 0), cost)
 	case isSpent(w, cost) && isLong(w) && w.Forfeited >= cost:
 		return policy.LimitReached, fmt.Sprintf(" But the limit %q has nothing left, because %d of its %d units were forfeited in a crash or a restore.",
 			w.Name, w.Forfeited, w.Limit)
@@ -71,7 +81,7 @@ func judgeWindow(w *v1.QuotaWindow, cost int64) (_ policy.Reason, sentence strin
 		return policy.ShareEmpty, fmt.Sprintf(" But what is left of the limit %q is in a region that is silent.", w.Name)
 	case refused > 0 && (w.Burst != 0 || w.WindowSeconds == 1):
 		return policy.ShareEmpty, fmt.Sprintf(" But the limit %q is refusing calls, though some region has units left.", w.Name)
-	case refused > 0:
+	case refused > 0 && w.Balance == nil:
 		return policy.Allowed, fmt.Sprintf(" The limit %q has units left, but has refused calls in this window (%d in all).", w.Name, refused)
 	}
 	return policy.Allowed, ""
@@ -93,5 +103,5 @@ func isSpent(w *v1.QuotaWindow, cost int64) bool {
 }
 
 func isLong(w *v1.QuotaWindow) bool {
-	return w.Burst == 0 && book.Period(w.WindowSeconds).Duration() >= time.Hour
+	return w.Balance != nil || w.Burst == 0 && book.Period(w.WindowSeconds).Duration() >= time.Hour
 }

@@ -46,7 +46,7 @@ func (r *reopening) surveyGrants(ctx context.Context, accounts []uint32) (*nodev
 // grant returns the totals that make up for all that is out of reach. The log itself works out what a restore has closed.
 func (st *standing) grant(account uint32) *nodev1.WindowGrant {
 	// Any bank may be a thief's, and say anything. But no more can be gone than has left the reserve, and is in no region's hands.
-	gone := max(st.Limit-st.book.Reserve-st.book.Again, 0)
+	gone := max(st.Limit-st.book.Reserve-st.book.Again-st.book.Withheld, 0)
 	if st.book.IsClosed {
 		gone = st.Spent // by the log alone
 	}
@@ -96,7 +96,7 @@ func (r *reopening) nextLongAccounts(ctx context.Context, from uint32) (accounts
 	}
 	err = r.Banks.ReadBook(ctx, func(b *book.Book) {
 		for next = from; next < b.Size() && len(accounts) < accountsInRequest; next++ {
-			if a := b.Account(next); a != nil && a.IsLong() {
+			if a := b.Account(next); a != nil && a.IsLong() && (r.balances || !a.IsBalance()) {
 				accounts = append(accounts, next)
 			}
 		}

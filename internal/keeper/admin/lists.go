@@ -73,9 +73,11 @@ func (s *Service) ListTenants(ctx context.Context, req *connect.Request[v1.ListT
 	r, who := new(v1.ListTenantsResponse), callerOf(ctx)
 	return respond(r, s.servePage(ctx, req.Msg, &r.NextPageToken, func(v *store.View, p store.Page) (next []byte) {
 		r.Version = v.Head.Version
-		if who.role != roleTenant {
+		if parent := req.Msg.Parent; who.role != roleTenant && parent != "" {
+			r.Tenants, next = v.Children(parent, req.Msg.Prefix, p)
+		} else if who.role != roleTenant {
 			r.Tenants, next = v.Tenants(req.Msg.Prefix, p)
-		} else if own := v.Tenant(who.tenant); own != nil && strings.HasPrefix(own.Id, req.Msg.Prefix) {
+		} else if own := v.Tenant(who.tenant); own != nil && strings.HasPrefix(own.Id, req.Msg.Prefix) && (parent == "" || parent == own.GetParent()) {
 			r.Tenants = []*v1.Tenant{own}
 		}
 		return next

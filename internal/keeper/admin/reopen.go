@@ -41,10 +41,13 @@ func (s *Service) ReopenLimits(ctx context.Context, req *connect.Request[v1.Reop
 			return nil, err
 		}
 	}
+	if req.Msg.All && req.Msg.Balances {
+		what += " and their balances"
+	}
 	if req.Msg.FromZero {
 		what += " from zero"
 	}
-	steps := &reopening{Service: s, fromZero: req.Msg.FromZero}
+	steps := &reopening{Service: s, fromZero: req.Msg.FromZero, balances: req.Msg.Balances}
 	if id := req.Msg.Id; id != "" {
 		digest := sha256.Sum256([]byte(what))
 		steps.name = &nodev1.Reopening{Id: id, Digest: digest[:]}
@@ -88,6 +91,7 @@ func (s *Service) ReopenLimits(ctx context.Context, req *connect.Request[v1.Reop
 type reopening struct {
 	*Service
 	fromZero bool
+	balances bool              // those of every tenant are reopened too
 	name     *nodev1.Reopening // nil if the request has no id
 }
 

@@ -70,6 +70,9 @@ func newStanding(s *book.Statement, answers map[string][]nodeAnswer, i int) *sta
 			st.Shares = append(st.Shares, share)
 		}
 	}
+	if s.IsBalance() {
+		st.addBalance()
+	}
 	return st
 }
 
@@ -145,7 +148,7 @@ func (st *standing) addLong(regions map[string]*regionSum) {
 		st.Forfeited = max(st.Limit-s.SpentEarlier, 0)
 		return
 	}
-	missing := st.Limit - s.Reserve - s.Again - s.SpentEarlier
+	missing := st.Limit - s.Reserve - s.Again - s.Withheld - s.SpentEarlier
 	for _, h := range s.Holdings {
 		r := regions[h.Region]
 		if !h.Ended && r.pool != nil {
@@ -165,7 +168,7 @@ func (st *standing) addLong(regions map[string]*regionSum) {
 		granted := min(max(s.Lost-st.lostAtGates, 0), max(missing, 0)) // for their gates, while they were present
 		st.lostAtGates, st.withAbsent = st.lostAtGates+granted, max(missing, 0)-granted
 	}
-	st.Forfeited = s.Again + st.lostAtGates
+	st.Forfeited = s.Again + s.Withheld + st.lostAtGates
 	for i, units := range st.split() {
 		if h := st.absent[i]; h.Ended {
 			st.Forfeited += units

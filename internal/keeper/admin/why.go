@@ -62,7 +62,7 @@ func (s *Service) addRefusalsWithRoom(ctx context.Context, tenant string, r *v1.
 	quota, _ := s.quota(ctx, tenant, nil)
 	callerOf(ctx).hideRegions(quota.GetWindows())
 	for _, w := range quota.GetWindows() {
-		if slices.ContainsFunc(r.Limits, func(l *v1.RefusingLimit) bool { return l.Limit.GetName() == w.Name }) {
+		if slices.ContainsFunc(r.Limits, func(l *v1.RefusingLimit) bool { return policy.NameFor(tenant, l.Limit) == w.Name }) {
 			r.Summary += describeRefusalsWithRoom(w)
 			if w.Home != "" {
 				r.Summary += fmt.Sprintf(" The home of the limit %q is now %s.", w.Name, w.Home)
@@ -105,6 +105,7 @@ type inquiry struct {
 	id     *refusal.Refusal // what the decision id says
 	who    caller
 	tenant string // that the key had then; empty if it was unknown
+	prefix string // that the names of that tenant's limits had in the answer
 }
 
 // owner returns whose refusal it is. A key that was used before it was put counts as its present tenant's.
@@ -250,8 +251,9 @@ func (q *inquiry) explainLimits() {
 	var names []string
 	for _, name := range q.id.Names {
 		if limit := q.findLimit(name); limit != nil {
-			q.Limits = append(q.Limits, limit)
-			names = append(names, fmt.Sprintf("%q", limit.Limit.Name))
+			q.Limits, names = append(q.Limits, limit), append(names, fmt.Sprintf("%q", limit.Limit.Name))
+		} else if limit := q.findParentsLimit(name); limit != nil {
+			q.Limits, names = append(q.Limits, limit), append(names, fmt.Sprintf("%q of its parent %q", limit.Limit.Name, limit.Limit.Tenant))
 		}
 	}
 	which := "the limit " + strings.Join(names, " and the limit ")
@@ -261,6 +263,9 @@ func (q *inquiry) explainLimits() {
 	// The id does not say where the units went, and after a restore the tenant may have spent none of them.
 	q.Summary = fmt.Sprintf("Tenant %q had nothing left of %s. Its units were spent, or else forfeited in a crash or a restore: "+
 		"`tollgate quota %s` shows which, until the window ends.", q.tenant, which, q.tenant)
+	if slices.ContainsFunc(q.Limits, func(l *v1.RefusingLimit) bool { return l.Limit.Forever }) {
+		q.Summary = fmt.Sprintf("Tenant %q had too little left of %s. `tollgate quota %s` shows what has been spent, and what a crash or a restore has taken.", q.tenant, which, q.tenant)
+	}
 	if q.id.Reason == batch.ShareEmpty {
 		q.Summary = fmt.Sprintf("Tenant %q had spent this region's share of %s. Other regions may still have had some.", q.tenant, which)
 	}
@@ -281,8 +286,11 @@ func describeCounting(l *v1.Limit) (sentences string) {
 	if l.Per != "" {
 		sentences += fmt.Sprintf(" The limit %q is counted per %s, in each region.", l.Name, l.Per)
 	}
-	if l.CostFromCall {
-		sentences += fmt.Sprintf(" The limit %q takes each call's own cost, so a cheaper call may have passed.", l.Name)
+	if policy.TakesCallsCost(l) {
+		sentences += fmt.Sprintf(" The limit %q takes each call's own %s, so a cheaper call may have passed.", l.Name, cmp.Or(l.Meter, "cost"))
+	}
+	if l.Forever {
+		sentences += fmt.Sprintf(" The limit %q is a prepaid balance, which only a grant adds to.", l.Name)
 	}
 	return sentences
 }
@@ -290,7 +298,7 @@ func describeCounting(l *v1.Limit) (sentences string) {
 // findLimit returns the limit that had a name at the time, and notes its causes.
 func (q *inquiry) findLimit(name refusal.Name) *v1.RefusingLimit {
 	for own := range q.view.LimitNames(q.tenant) {
-		if refusal.NameOf(own) != name {
+		if refusal.NameOf(q.prefix+own) != name {
 			continue
 		}
 		thing := store.LimitThing(q.tenant, own)
@@ -313,7 +321,7 @@ func (q *inquiry) findLimit(name refusal.Name) *v1.RefusingLimit {
 func (q *inquiry) findPlanLimit(name refusal.Name) *v1.RefusingLimit {
 	limitIn := func(put *v1.Change) *v1.Limit {
 		limits := put.GetPutPlan().GetLimits()
-		if i := slices.IndexFunc(limits, func(l *v1.Limit) bool { return refusal.NameOf(l.Name) == name }); i >= 0 {
+		if i := slices.IndexFunc(limits, func(l *v1.Limit) bool { return refusal.NameOf(q.prefix+l.Name) == name }); i >= 0 {
 			return limits[i]
 		}
 		return nil

@@ -127,6 +127,7 @@ export type Event = Message<"tollgate.v1.Event"> & {
 
   /**
    * Of limit_used and forfeit: the limit's name, its units for each window, and the window.
+   * A prepaid balance has no window. The units of its limit_used are those that it had after its last grant.
    *
    * @generated from field: string limit = 20;
    */
