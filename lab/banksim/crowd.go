@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -14,6 +15,7 @@ import (
 type crowd struct {
 	scenario      string
 	gates, every  int
+	others        int // unless it is zero, every region but the first has so many gates
 	seed          uint64
 	below         float64 // unless it is zero, busier tenants are left out
 	lasts, warmUp time.Duration
@@ -32,6 +34,24 @@ type crowdResult struct {
 	records      map[string]float64
 	messages     map[string]float64 // not scaled, since one carries many records
 	rows         float64
+	busiest      map[band]map[string]float64 // the calls, hops and records inside the first region
+}
+
+// A band is the tenants that send from so many calls a second to twice that.
+type band struct {
+	least   float64
+	exceeds bool
+}
+
+func (res *crowdResult) note(t *tenant, kind string, seconds float64) {
+	b := band{math.Exp2(math.Floor(math.Log2(t.rate))), t.exceeds()}
+	if b.exceeds {
+		b.least = 0
+	}
+	if res.busiest[b] == nil {
+		res.busiest[b] = map[string]float64{}
+	}
+	res.busiest[b][kind] += t.weight / seconds
 }
 
 // slowAfter is what is left of 5 ms, once a call has had its turn.
@@ -43,13 +63,15 @@ func (c crowd) play() (*crowdResult, error) {
 		return nil, err
 	}
 	tenants = slices.DeleteFunc(tenants, func(t tenant) bool { return c.below > 0 && t.rate > c.below })
-	r := newRun(c.seed, slices.Repeat([]int{c.gates}, regions), tenants)
-	res := &crowdResult{run: r, failed: make([]float64, c.lasts/(100*time.Millisecond)+1), slow: map[string]float64{}, records: map[string]float64{}, messages: map[string]float64{}}
+	gates := slices.Repeat([]int{cmp.Or(c.others, c.gates)}, regions)
+	gates[0] = c.gates
+	r := newRun(c.seed, gates, tenants)
+	res := &crowdResult{run: r, busiest: map[band]map[string]float64{}, failed: make([]float64, c.lasts/(100*time.Millisecond)+1), slow: map[string]float64{}, records: map[string]float64{}, messages: map[string]float64{}}
 	calls, seconds := r.draw(c.lasts), (c.lasts - c.warmUp).Seconds()
-	weights := make([]float64, r.log.ledger.NextID())
+	owners, isMonth := make([]*tenant, r.log.ledger.NextID()), map[uint32]bool{}
 	for i, ids := range r.accounts {
-		for _, id := range ids {
-			weights[id] = tenants[i].weight
+		for j, id := range ids {
+			owners[id], isMonth[id] = &tenants[i], tenants[i].limits[j].period == month
 		}
 	}
 	hopsAtHome := 0.0
@@ -61,7 +83,9 @@ func (c crowd) play() (*crowdResult, error) {
 		if a.at < c.warmUp {
 			return
 		}
-		res.calls += t.weight / seconds
+		if res.calls += t.weight / seconds; a.region == 0 {
+			res.note(t, "call", seconds)
+		}
 		if r.now-r.start-a.at > slowAfter {
 			res.slow[map[bool]string{false: "bank", true: "edge"}[ch.Again]] += t.weight / seconds
 		}
@@ -71,16 +95,21 @@ func (c crowd) play() (*crowdResult, error) {
 		if hopped {
 			if res.hops += t.weight / seconds; a.region == 0 {
 				hopsAtHome += t.weight / seconds
+				res.note(t, "hop", seconds)
 			}
 		}
 	}
 	r.at(r.start+c.warmUp, func() {
 		r.count = counts{}
-		r.watch = func(_ *process, _ string, mail bool, msg []byte) {
+		r.watch = func(from *process, _ string, mail bool, msg []byte) {
 			res.messages[map[bool]string{false: "in regions", true: "mail"}[mail]] += 1 / seconds
 			bank.Inspect(msg, mail, func(record bank.Record) {
-				if record.Account != 0 {
-					res.records[record.Kind] += weights[record.Account] / seconds
+				if record.Account == 0 {
+					return
+				}
+				t := owners[record.Account]
+				if res.records[record.Kind] += t.weight / seconds; from.region == 0 && !mail {
+					res.note(t, record.Kind+map[bool]string{true: "/month"}[isMonth[record.Account]], seconds)
 				}
 			})
 		}
@@ -124,7 +153,37 @@ func (res *crowdResult) byRate(c crowd) (s string) {
 		s += fmt.Sprintf("  from %6.0f calls/s: first %7.3f%%, warm %8.4f%% (%.4f points of all), over %5.1f%%\n", least,
 			first.firstTry.percent(), warm.firstTry.percent(), 100*(warm.firstTry.whole-warm.firstTry.part)/all, warm.over.percent())
 	}
-	return s
+	return s + res.inBusiest()
+}
+
+// inBusiest says which tenants load the first region's bank, in thousands a second.
+func (res *crowdResult) inBusiest() string {
+	all := map[string]float64{}
+	for _, kinds := range res.busiest {
+		for kind, n := range kinds {
+			all[kind] += n
+		}
+	}
+	columns := slices.Sorted(maps.Keys(all))
+	row := func(label string, kinds map[string]float64) string {
+		for _, kind := range columns {
+			label += fmt.Sprintf(" %*.0f", max(len(kind), 5), kinds[kind]/1000)
+		}
+		return label + "\n"
+	}
+	s := "  first region, 000/s"
+	for _, kind := range columns {
+		s += fmt.Sprintf(" %5s", kind)
+	}
+	s += "\n"
+	for _, b := range slices.SortedFunc(maps.Keys(res.busiest), func(a, b band) int { return cmp.Compare(a.least, b.least) }) {
+		if b.exceeds {
+			s += row("  over their limits  ", res.busiest[b])
+		} else {
+			s += row(fmt.Sprintf("  from %6.0f calls/s", b.least), res.busiest[b])
+		}
+	}
+	return s + row("  all                ", all)
 }
 
 // printFailover strikes one node of the busiest region, and counts the calls that fail for it.

@@ -20,12 +20,13 @@ import (
 func main() {
 	var c crowd
 	flag.IntVar(&c.gates, "gates", 2, "gates in each region")
+	flag.IntVar(&c.others, "others", 0, "gates in each region but the first, if not as many")
 	flag.IntVar(&c.every, "every", 29, "play one tenant in so many")
 	flag.Float64Var(&c.below, "below", 0, "leave out tenants that send more calls a second, to tune sooner")
 	flag.Uint64Var(&c.seed, "seed", 1, "of the calls")
 	flag.DurationVar(&c.lasts, "for", time.Minute, "how long a crowd calls")
 	flag.DurationVar(&c.warmUp, "warm-up", 20*time.Second, "how much of that is not warm")
-	byRate := flag.Bool("by-rate", false, "also say which tenants of a crowd are refused")
+	byRate := flag.Bool("by-rate", false, "also say which tenants of a crowd are refused, and which load the first region's bank")
 	flag.Parse()
 	for _, name := range flag.Args() {
 		if err := measure(name, c, *byRate); err != nil {
