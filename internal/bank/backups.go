@@ -107,6 +107,8 @@ func (b *bank) flushNow() {
 	}
 	b.flushSubjects(m)
 	b.flushSales(m)
+	b.stubs.flush(m)
+	b.openCalls.flush(m)
 	b.sealGifts(m)
 	b.version = version{b.tenure, b.flushed}
 	b.codeHead(m.add(flushKind))
@@ -218,7 +220,7 @@ func (b *bank) copyTo(to *backup) {
 	if to.acked < to.flush {
 		return
 	}
-	if to.next.account >= b.size() && to.flush != 0 {
+	if b.isCopied(&to.next) && to.flush != 0 {
 		to.state, to.flush, b.wantsFlush = catchingUp, b.flushed+1, true
 		return
 	}

@@ -36,15 +36,16 @@ type bank struct {
 	sales       // sales.go
 	stocking    // seats.go
 	leasing
-	quieting  // quiet.go
-	shipping  // transit.go
-	trade     // mail.go
-	reserves  // reserve.go
-	counting  // subjects.go
-	reporting // reports.go
-	working   // work.go
-	gathering // carried.go
-	watching  // watch.go
+	quieting    // quiet.go
+	shipping    // transit.go
+	trade       // mail.go
+	reserves    // reserve.go
+	counting    // subjects.go
+	reporting   // reports.go
+	working     // work.go
+	gathering   // carried.go
+	watching    // watch.go
+	settlements // settlements.go
 }
 
 // A guest is a node of the region that has a session with the bank.
@@ -93,6 +94,7 @@ func newBank(n *Node, v *vault, post *book.Post) *bank {
 	b.inheritNotices()
 	b.inheritMail()
 	b.inheritSales()
+	b.inheritDebts()
 	b.sweepReserves()
 	b.followWatches(book.Changes{All: true})
 	return b
@@ -163,7 +165,11 @@ func (b *bank) receive(from book.Node, records []byte) error {
 		case reportKind:
 			var r report
 			r.code(&c)
-			b.takeReport(&r)
+			if b.takeReport(&r); r.hold != 0 {
+				b.takeHeld(g, &r)
+			}
+		case settlingKind:
+			b.takeSettling(g, &c)
 		case hopKind:
 			if b.hop.code(&c); !c.failed && g.transit.admits(b.hop.id) {
 				if b.takeHop(g, &b.hop); g.ID != b.self.ID {
@@ -269,6 +275,7 @@ func (b *bank) tick() (more bool) {
 		b.tendParked()
 		b.tendTransits()
 		b.tendSubjects()
+		b.forgetTickets(b.time - 2*b.tolerance)
 		b.tendReports()
 		b.sendWatched()
 		b.tendRetirement()
@@ -282,6 +289,7 @@ func (b *bank) tick() (more bool) {
 	more = b.stock() || more
 	more = b.tendReserves() || more
 	more = b.tendWatches() || more
+	more = b.tendDebts() || more
 	b.tendMail()
 	return more
 }

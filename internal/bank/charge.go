@@ -32,6 +32,9 @@ type Charge struct {
 	AtEdge bool
 	// IsLost is set if it is Unavailable because its hop had no answer. Only then may it have been charged.
 	IsLost bool
+	// Holds are those of the items that have one and have been paid, in order. Line is whose units they are.
+	Holds []Hold
+	Line  book.Line
 
 	isPrepaid bool          // its hop has only shadows, and the purse has paid the rest
 	id        uint64        // of its hop
@@ -52,8 +55,9 @@ func (ch *Charge) lacksOnlyShadows() bool {
 type Item struct {
 	Account uint32
 	Shadow  bool
-	Cost    int64 // zero only asks what remains
-	Limit   int64 // of a window, as the call's policy has it
+	Hold    uint16 // for how many seconds a settlement may give its units back, or it has its place; zero if it cannot be settled
+	Cost    int64  // zero only asks what remains
+	Limit   int64  // of a window, as the call's policy has it
 	// PerSubject is set if each subject has the limit for itself. Only the bank counts those.
 	PerSubject bool
 	Subject    uint64

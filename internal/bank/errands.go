@@ -13,12 +13,13 @@ import (
 // Whoever holds the lock runs the errands before anything else. Those that come meanwhile pass to a goroutine of their own,
 // since on a busy bank they never end, and the holder has calls to decide or a lane to read.
 
-// An errand is a hop or a message.
+// An errand is a hop, some settlements or a message.
 type errand struct {
-	now    Instant
-	charge *Charge
-	from   book.NodeID
-	size   int // of the message
+	now      Instant
+	charge   *Charge
+	settling *Settling
+	from     book.NodeID
+	size     int // of the message
 }
 
 // An errandList has its messages end to end.
@@ -81,6 +82,14 @@ func (l *nodeLock) leaveHops(charges []*Charge, now Instant) {
 	l.runLeft()
 }
 
+func (l *nodeLock) leaveSettling(s *Settling, now Instant) {
+	l.leftMu.Lock()
+	l.left.errands = append(l.left.errands, errand{now: now, settling: s})
+	l.isWanted.Store(true)
+	l.leftMu.Unlock()
+	l.runLeft()
+}
+
 func (l *nodeLock) leaveMessage(from book.NodeID, msg []byte, now Instant) (hasRoom bool) {
 	l.leftMu.Lock()
 	if hasRoom = len(l.left.bytes)+len(msg) <= mostLeft; hasRoom {
@@ -106,6 +115,8 @@ func (n *Node) runErrands() {
 	for _, e := range l.running.errands {
 		if now := n.setTime(e.now); e.charge != nil {
 			n.hop([]*Charge{e.charge}, now)
+		} else if e.settling != nil {
+			n.settle(e.settling, now)
 		} else {
 			n.receive(e.from, slices.Clip(bytes[:e.size]), now)
 			bytes = bytes[e.size:]

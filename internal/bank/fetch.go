@@ -77,6 +77,7 @@ type skimmer struct {
 	hop          hop
 	receipt      receipt
 	confirmation confirmation
+	settlement   Settlement
 }
 
 // skim reads as far as the first record of a rare kind. Its result is good until it is next called.
@@ -115,6 +116,15 @@ func (s *skimmer) skim(records []byte) []uint32 {
 					s.accounts = append(s.accounts, item.account)
 				}
 			}
+		case settlingKind:
+			s.skimSettling(&c)
+		case settledKind:
+			number(&c, new(uint64))
+			new(Outcomes).code(&c)
+		case standingKind:
+			var st standing
+			st.code(&c)
+			s.accounts = append(s.accounts, st.account)
 		case receiptKind:
 			s.receipt.code(&c)
 		case confirmationKind:

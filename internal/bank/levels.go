@@ -64,7 +64,8 @@ func (b *bank) gauge(e entry) (g gauge, ok bool) {
 		}
 	}
 	atGates := d.held.Room - b.pooled(e, e.latest.asOf, &d).Room
-	g = gauge{e.id, b.time, e.latest.left + e.spilt.units + atGates + e.given.add(0, b.time)}
+	open, _ := b.pending(e, &e.latest)
+	g = gauge{e.id, b.time, e.latest.left + e.spilt.units + atGates + e.given.add(0, b.time) + open}
 	return g, (b.awake-b.began).Milliseconds() > int64(giftCounts) && d.Since < b.time-giftCounts
 }
 

@@ -173,6 +173,11 @@ func (b *bank) receiveMail(from int, h head, records []byte) error {
 			if a.code(&c); !c.failed {
 				b.takeAsk(from, &a)
 			}
+		case dunKind:
+			var d dun
+			if d.code(&c); !c.failed {
+				b.takeDun(from, d, true)
+			}
 		case gaugeKind:
 			var g gauge
 			g.code(&c)

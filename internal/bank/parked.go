@@ -35,7 +35,8 @@ func (s *gateSale) code(c *coder) {
 	number(c, &s.at)
 	number(c, &s.lots[0])
 	number(c, &s.lots[1])
-	if number(c, &s.debt); s.debt != 0 {
+	number(c, &s.placeEnds)
+	if number(c, &s.debt); s.debt != 0 || s.placeEnds != 0 {
 		c.word(&s.subject)
 		number(c, &s.forgiven)
 	}

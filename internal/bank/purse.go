@@ -27,8 +27,9 @@ type purse struct {
 	cells    paged[cell]
 	asides   paged[aside]
 	refusals paged[refusals]
-	used     queue[use] // the cells that have something to report, in order
-	low      []uint32   // those that want a top-up
+	shown    sparse[shown] // settling.go
+	used     queue[use]    // the cells that have something to report, in order
+	low      []uint32      // those that want a top-up
 	fetches  []prefetch.Address
 
 	region int
@@ -57,6 +58,7 @@ type cell struct {
 
 	bucket, frozen, dry, isUsed, isLow, isRaised bool
 	hasAdvance                                   bool // the latest window opened while its regime was in doubt
+	hasHolds                                     bool // some of used can be settled
 }
 
 // A use is a cell's place in the queue for reports. It keeps its own time, since a cell that runs low reports out of turn.
@@ -107,6 +109,7 @@ func (p *purse) fetch(accounts []uint32) {
 // charge pays for a call if the purse has enough, and refuses it if the bank has lately said that it has too little.
 func (p *purse) charge(ch *Charge, t book.Time) {
 	ch.At, ch.Outcome, ch.AtEdge, ch.IsLost, ch.isPrepaid = t, Paid, false, false, false
+	ch.Holds = ch.Holds[:0]
 	p.reach(t)
 	lacks := false
 	for i := range ch.Items {
@@ -155,7 +158,9 @@ func (p *purse) finish(ch *Charge, t book.Time) {
 			p.take(item, cost)
 			p.count(item, t)
 		}
-		item.describe(t)
+		if item.describe(t); item.Hold != 0 && !item.Refused && ch.Outcome == Paid {
+			p.noteHold(ch, item, item.lots[0].asOf)
+		}
 	}
 	if ch.Outcome == Empty {
 		p.explain(ch, t)
@@ -217,7 +222,10 @@ func (p *purse) take(item *Item, units float64) {
 func (p *purse) count(item *Item, t book.Time) {
 	c := item.cell
 	c.used += float32(item.Cost)
-	if item.lots[0].spent += float64(item.Cost); item.lots[0] == &c.latest {
+	if item.Hold == 0 {
+		item.lots[0].spent += float64(item.Cost)
+	}
+	if item.lots[0] == &c.latest {
 		c.inLot = uint32(min(int64(c.inLot)+item.Cost, math.MaxUint32))
 	}
 	p.noteUse(item.Account, c, t)
@@ -479,7 +487,7 @@ func (p *purse) forget(changes book.Changes) {
 // empty drops every unit and float. With no lease of the past, no window can be opened again with what it was dealt.
 func (p *purse) empty() {
 	p.cells, p.asides, p.used, p.low = paged[cell]{}, paged[aside]{}, queue[use]{}, nil
-	p.line, p.spans, p.leaseEnds = 0, nil, 0
+	p.shown, p.line, p.spans, p.leaseEnds = sparse[shown]{}, 0, nil, 0
 }
 
 func (p *purse) forgetAll() { p.generation = max(p.generation+1, 1) }

@@ -55,6 +55,8 @@ type sale struct {
 	subjects          *subjects
 	subject, forgiven uint64
 	debt              int64
+
+	placeEnds book.Time // of an open call, with its subject
 }
 
 // noteSale is called for each item of a receipt.
@@ -68,6 +70,8 @@ func (b *bank) noteSale(g *guest, h *hop, item *hopItem, p *payment, isPaid bool
 	}
 	if c := &p.count; c.subjects != nil {
 		s.subjects, s.subject, s.forgiven, s.debt = c.subjects, c.subject, c.paid, c.cost
+	} else if p.place.ends != 0 {
+		s.subject, s.placeEnds = p.place.subject, p.place.ends
 	}
 	for i, pile := range p.piles {
 		if pile != nil && !p.Bucket {
@@ -106,6 +110,8 @@ func (b *bank) endSale(s sale, undo bool) {
 	case s.lots[0] != 0:
 		b.endSaleOfWindow(&s, undo)
 	case !undo || s.units == 0:
+	case s.placeEnds != 0:
+		b.openCalls.add(place{subjectKey{s.account, s.subject}, s.placeEnds}, -1)
 	case s.subjects != nil:
 		b.refundSubject(&s)
 	default:

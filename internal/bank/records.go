@@ -62,6 +62,15 @@ const (
 	// Units in transit (transit.go): a numbered refund, and the bank's word that it has those up to a number.
 	parcelKind
 	takenKind
+
+	// Settlement: from a gate to its bank and back (settling.go), to backups (stubs.go, opencalls.go), and between banks (tabs.go).
+	settlingKind
+	settledKind
+	standingKind
+	stubsKind
+	firstsKind
+	placeKind
+	dunKind
 )
 
 // A hello opens a session. It is repeated until it is welcomed.
@@ -121,11 +130,13 @@ type report struct {
 	lot   book.Time // a window's end
 	inLot float64   // how much of Used was of that window
 	mark  float64   // all that it has ever taken from a bucket (rule 3)
+	hold  uint16    // for how many seconds some of Used may come back
 }
 
 func (r *report) code(c *coder) {
 	number(c, &r.account)
 	c.flags(&r.low)
+	number(c, &r.hold)
 	c.units(&r.Used)
 	c.units(&r.Refused)
 	number(c, &r.Span)
@@ -154,6 +165,7 @@ type hop struct {
 type hopItem struct {
 	account       uint32
 	shadow        bool
+	hold          uint16  // as in an Item
 	cost, brought float64 // the gate has taken so much of the cost from its own purse
 
 	perSubject bool
@@ -170,6 +182,7 @@ func (h *hop) code(c *coder) {
 		item := &h.items[i]
 		number(c, &item.account)
 		c.flags(&item.shadow, &item.perSubject)
+		number(c, &item.hold)
 		if c.units(&item.cost); item.perSubject {
 			c.word(&item.subject)
 			number(c, &item.limit)

@@ -30,10 +30,10 @@ func (b *bank) entry(id uint32) (e entry, ok bool) {
 	if e.blank != b.blank {
 		b.wipe(e)
 	}
-	if a.Bucket {
-		return e, b.fill(e, b.time)
+	if ok = a.Bucket && b.fill(e, b.time) || !a.Bucket && b.open(e, b.reach()); ok && e.hasTab {
+		b.collect(e)
 	}
-	return e, b.open(e, b.reach())
+	return e, ok
 }
 
 // reach is the latest time that a gate with a good clock can be using.
@@ -320,7 +320,7 @@ func (b *bank) reviewAs(e entry, v *tuning.View) {
 	plan := e.demand.Review(v)
 	if b.withdrawsFloat(e) {
 		b.setFloat(e, book.Share{})
-	} else if plan.ChangesFloat {
+	} else if plan.ChangesFloat && !b.owes(e) {
 		b.wishes.push(wish{e.id, plan.Float})
 	}
 	if plan.Draw > 0 {

@@ -35,12 +35,13 @@ type payment struct {
 	entry
 	piles [2]*pile // the second is nil except at an edge
 	owed  float64
-	short *pile // one that has too little
-	count count // in place of all those, for a subject
+	short *pile   // one that has too little
+	count count   // in place of all those, for a subject
+	place placing // or for an open call
 }
 
 func (p *payment) isShort() bool {
-	return p.short != nil || p.count.subjects != nil && p.count.isShort()
+	return p.short != nil || p.place.isFull || p.count.subjects != nil && p.count.isShort()
 }
 
 const (
@@ -177,7 +178,9 @@ func (b *bank) keep(p *payment, item *hopItem) {
 
 // waits reports whether a payment must wait for the backups.
 func (b *bank) waits(p *payment) (waits bool) {
-	if p.count.subjects != nil {
+	if p.place.ends != 0 {
+		return !p.place.isFull
+	} else if p.count.subjects != nil {
 		return !p.count.isShort() && b.countWaits(&p.count)
 	}
 	for _, pile := range p.piles {
@@ -214,6 +217,12 @@ func (b *bank) price(h *hop) bool {
 		item := &h.items[i]
 		if slices.ContainsFunc(h.items[:i], func(earlier hopItem) bool { return earlier.account == item.account }) {
 			return false
+		} else if a := b.book.Account(item.account); item.perSubject && a != nil && a.Period == book.Open {
+			place, ok := b.pricePlace(h, item, a)
+			if b.payments = append(b.payments, payment{place: place}); !ok {
+				return false
+			}
+			continue
 		} else if item.perSubject {
 			c, ok := b.priceSubject(item)
 			if b.payments = append(b.payments, payment{count: c}); !ok {
@@ -280,13 +289,20 @@ func (b *bank) try(g *guest, h *hop, mayWait, isNew bool) (answered bool) {
 		p, item := &b.payments[i], &h.items[i]
 		isShort := p.isShort()
 		refused := isShort && (outcome == Paid || !item.shadow)
-		if b.noteSale(g, h, item, p, outcome == Paid && !isShort); item.perSubject {
+		if b.noteSale(g, h, item, p, outcome == Paid && !isShort); p.place.ends != 0 {
+			b.receipt.items = append(b.receipt.items, b.answerPlace(&p.place, item, outcome == Paid && !isShort, refused))
+			continue
+		} else if item.perSubject {
 			if outcome == Paid && !isShort {
 				b.chargeSubject(&p.count, waits)
 			}
 			b.receipt.items = append(b.receipt.items, p.count.answer(b.time, refused))
-			b.stats.countSubject(&p.count, b.receipt.items[i])
+			if b.stats.countSubject(&p.count, b.receipt.items[i]); item.hold != 0 {
+				b.noteSubjectHold(h, item, outcome == Paid && !isShort, &b.receipt.items[i])
+			}
 			continue
+		} else if item.hold != 0 {
+			b.noteHeldItem(g, h, item, p, outcome == Paid && !isShort)
 		}
 		if outcome == Paid && !isShort {
 			b.pay(g, p, item.cost)

@@ -63,6 +63,7 @@ func (n *Node) receiveFlush(records []byte, now Instant) error {
 		switch k {
 		case flushKind:
 			if n.copy.codeHead(&c); !c.failed {
+				n.copy.forgetTickets(n.copy.sellsUntil - sellsAhead - 6*n.purse.tolerance)
 				number(n.reply.add(backedKind), &n.copy.version.flush)
 				n.sendReply()
 			}

@@ -33,6 +33,7 @@ type teller struct {
 	// confirmation has the last through that was sent, and the hops that have been given up since.
 	confirmation confirmation
 	gateTransit
+	settlings settlings // settling.go
 
 	departure departure
 	swept     uint32  // in givingBack: the accounts below this have been
@@ -100,12 +101,14 @@ func (t *teller) endForGood() {
 	for _, ch := range t.endSession(false) {
 		t.fail(ch)
 	}
+	t.dropSettlings()
 }
 
 // tick reports whether there is more to do at once.
 func (t *teller) tick(now Instant) (more bool) {
 	t.reach(now.Wall)
 	t.expire(now)
+	t.expireSettlings(now.Awake)
 	t.greet(now)
 	if t.session != welcomed {
 		return false
@@ -164,7 +167,7 @@ func (t *teller) report(id uint32, low bool, now book.Time) {
 	if !low && c.used+c.refused == 0 {
 		return
 	}
-	r := report{account: id, low: low && !t.front && t.departure == staying, mark: c.taken}
+	r := report{account: id, low: low && !t.front && t.departure == staying, mark: c.taken, hold: t.reportHolds(id, c)}
 	r.Used, r.Refused, r.Left = float64(c.used), float64(c.refused), c.latest.left
 	if c.used+c.refused > 0 {
 		r.Span = max(book.Time(int32(uint32(now)-c.since)), 0)
@@ -215,7 +218,7 @@ func (t *teller) send(ch *Charge, now Instant, atOnce bool) {
 			if a := t.book.Account(item.Account); a != nil {
 				t.out.needs = max(t.out.needs, a.Created)
 			}
-			t.hop.items = append(t.hop.items, hopItem{account: item.Account, shadow: item.Shadow, cost: cost, perSubject: true, subject: item.Subject, limit: item.Limit})
+			t.hop.items = append(t.hop.items, hopItem{account: item.Account, shadow: item.Shadow, hold: item.Hold, cost: cost, perSubject: true, subject: item.Subject, limit: item.Limit})
 			continue
 		}
 		if item.brought = cost; item.lacks() {
@@ -234,7 +237,7 @@ func (t *teller) send(ch *Charge, now Instant, atOnce bool) {
 		t.take(item, item.brought)
 		item.mark = item.cell.taken
 		t.out.needs = max(t.out.needs, t.asides.at(item.Account).created)
-		t.hop.items = append(t.hop.items, hopItem{account: item.Account, shadow: item.Shadow, cost: cost, brought: item.brought})
+		t.hop.items = append(t.hop.items, hopItem{account: item.Account, shadow: item.Shadow, hold: item.Hold, cost: cost, brought: item.brought})
 	}
 	t.hop.code(t.out.add(hopKind))
 	t.sent.push(ch)
@@ -284,7 +287,9 @@ func (t *teller) prepay(ch *Charge) {
 		if item := &ch.Items[i]; !item.Shadow {
 			t.take(item, float64(item.Cost))
 			t.count(item, ch.At)
-			item.describe(ch.At)
+			if item.describe(ch.At); item.Hold != 0 {
+				t.noteHold(ch, item, item.lots[0].asOf)
+			}
 			item.cell = nil
 		}
 	}
@@ -378,6 +383,12 @@ func (t *teller) receive(records []byte, line book.Line, now Instant) error {
 			if t.receipt.code(&c); !c.failed {
 				t.takeReceipt(&t.receipt, now.Wall)
 			}
+		case settledKind:
+			t.takeSettled(&c)
+		case standingKind:
+			var s standing
+			s.code(&c)
+			t.takeStanding(&s)
 		case wantsCarriedKind:
 			t.beginCarried()
 		case quietKind:
@@ -400,6 +411,7 @@ func (t *teller) welcome(line book.Line, stranger bool, now Instant) {
 	}
 	t.line = line
 	t.repeatParcels()
+	t.repeatSettlings()
 	if t.departure != staying {
 		t.out.add(leavingKind)
 	}
@@ -524,6 +536,9 @@ func (t *teller) takeReceipt(r *receipt, now book.Time) {
 		} else {
 			t.settle(item, ch, r, answer, now)
 		}
+		if item.Hold != 0 && r.outcome == Paid && item.isCounted() && !item.Refused {
+			t.noteHold(ch, item, item.Window.End) // the bank's tolerance says whether a second window has paid
+		}
 	}
 	if ch.isPrepaid {
 		ch.Outcome = Paid
@@ -553,7 +568,9 @@ func (t *teller) settle(item *Item, ch *Charge, r *receipt, answer receiptItem, 
 		named = item.lots[1]
 	}
 	if named.spent = max(named.spent, answer.spent); r.outcome == Paid && !item.Refused {
-		named.spent += float64(item.Cost) // no receipt counts a sale before it is confirmed
+		if item.Hold == 0 {
+			named.spent += float64(item.Cost) // no receipt counts a sale before it is confirmed
+		}
 	} else if c.bucket && t.review(item.Account, now) != nil {
 		l.credit(item.brought, c.tap.Room, c.taken-item.mark)
 	} else if !c.bucket && !answer.kept {
@@ -575,6 +592,8 @@ func (t *teller) describeSubject(item *Item, answer receiptItem) {
 	item.Refused, item.isSpent, item.Remaining, item.RefillIn, item.Period = answer.refused, answer.isSpent, answer.left, answer.refillIn, 0
 	if a := t.book.Account(item.Account); a != nil && a.Bucket {
 		item.Window, item.Period = book.Period(1).At(answer.at), a.Period
+	} else if a != nil && a.Period == book.Open {
+		item.Window = book.Period(1).At(answer.at)
 	} else if a != nil {
 		item.Window = a.Period.At(answer.at)
 	}

@@ -55,7 +55,8 @@ func (b *bank) spending(e entry, p *pile) spending {
 	gaveAt := max(e.gaveAt, p.dealtAt) // a share counts in a window only if it was lent before that was dealt
 	isDelivered := b.time-gaveAt > stillFor && !slices.ContainsFunc(b.peers[:], func(p peer) bool { return len(p.unacked) > 0 && p.unacked[0].madeAt <= gaveAt })
 	isDrawing := b.time-e.drewAt < 2*depositEvery
-	return spending{e.id, p.asOf, b.spentHere(e, p), p.gates == holdNone && p.unconfirmed == 0 && isDelivered && !isDrawing, p.left + float64(p.deposited), e.gaveAt}
+	open, _ := b.pending(e, p)
+	return spending{e.id, p.asOf, b.spentHere(e, p), p.gates == holdNone && p.unconfirmed+open == 0 && isDelivered && !isDrawing, p.left + float64(p.deposited), e.gaveAt}
 }
 
 // leftEverywhere returns all that a window has left, if every line has said twice that nothing of it is moving. Adding up what has
@@ -83,9 +84,9 @@ func (b *bank) leftEverywhere(e entry, p *pile, n *news) (left float64, ok bool)
 // spentHere returns units of a window that this region will never spend again. Once the gates have none, that includes what dead ones had.
 func (b *bank) spentHere(e entry, p *pile) float64 {
 	if p.gates == holdNone && !e.Period.Fleeting() {
-		return max(p.had-p.left, p.used) - p.unconfirmed
+		return b.final(e, p, max(p.had-p.left, p.used)-p.unconfirmed)
 	}
-	return p.used - p.unconfirmed
+	return b.final(e, p, p.used-p.unconfirmed)
 }
 
 // spent returns how much of a window is gone in all regions, at least.
@@ -384,6 +385,11 @@ func (b *bank) takeGift(from int, g *gift) {
 	mayBeSold := b.isBlank(e, g.at) // by an earlier bank that took this gift
 	if p := e.pile(g.lot); p != nil && !mayBeSold {
 		b.credit(e, p, g.units)
+	} else if e.Bucket && g.lot == towardsDebt {
+		b.repayBucket(e, g.units)
+	}
+	if e.hasTab {
+		b.collect(e)
 	}
 	if (g.lent != parts{} || g.repaid != parts{}) && d.Deal.Lines[b.region] == b.line && stands(d.Deal, g.deal, b.region, from) {
 		b.takeShare(from, e, &d, g, mayBeSold)

@@ -23,6 +23,10 @@ type vault struct {
 	memory   *debts.Memory
 	copied   []copiedDebt // room to work in
 
+	tabs      sparse[tab]
+	stubs     stubs
+	openCalls openCalls
+
 	holders    []holder
 	lostGateAt book.Time // when one was last written off
 	seatings   []seating // in order
@@ -67,6 +71,7 @@ type row struct {
 	isDirty     bool
 	isDue       bool // for a review
 	isOverdrawn bool
+	hasTab      bool // backups do have this one
 
 	created uint64    // as in the account; zero if it has never been used
 	blank   book.Time // the vault's, when the row was last used
@@ -173,6 +178,7 @@ func (v *vault) codeRow(c *coder, id uint32) {
 	number(c, &r.notice)
 	number(c, &r.blank)
 	r.loans.code(c)
+	v.codeTab(c, id, r)
 }
 
 // mostNamed rows are named before they are sent, so that both sides can fetch them together.
@@ -246,6 +252,12 @@ func (v *vault) read(k kind, c *coder) {
 		v.readSubjects(c)
 	case debtsKind:
 		v.readDebts(c)
+	case stubsKind:
+		v.stubs.readPage(c)
+	case firstsKind:
+		v.stubs.readFirsts(c)
+	case placeKind:
+		v.openCalls.read(c)
 	case saleKind:
 		v.readSale(c)
 	case seatingsKind:
@@ -271,12 +283,20 @@ func (v *vault) writeBeginning(m *draft) {
 type cursor struct {
 	account           uint32
 	segment, segments int // of that account's subjects
+	stubs             stubCursor
+	places            book.Time
 }
 
 func (v *vault) size() uint32 { return max(v.rows.size(), v.subjects.size()) }
 
+// isCopied reports whether a copy has come to the end.
+func (v *vault) isCopied(at *cursor) bool { return at.account >= v.size() && at.places == book.Never }
+
 // writeNext writes the next accounts of a copy, until the message has so many bytes.
 func (v *vault) writeNext(m *draft, at *cursor, bytes int) {
+	if v.stubs.writeNext(m, &at.stubs, bytes); at.stubs.minute == book.Never && at.places != book.Never {
+		v.openCalls.writeNext(m, &at.places, bytes)
+	}
 	for end := min(at.account+8*sweepStep, v.size()); at.account < end && len(m.b) < bytes; {
 		if r := v.rows.find(at.account); r != nil && r.created != 0 && at.segment == 0 {
 			v.codeRow(m.add(rowKind), at.account)
@@ -290,7 +310,7 @@ func (v *vault) writeNext(m *draft, at *cursor, bytes int) {
 				continue
 			}
 		}
-		*at = cursor{account: at.account + 1}
+		at.account, at.segment, at.segments = at.account+1, 0, 0
 	}
 }
 

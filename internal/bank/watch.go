@@ -120,7 +120,10 @@ func (b *bank) watchedReport(e entry, p *pile) *nodev1.Move {
 	if !ok {
 		return nil
 	}
-	keptBack := max(int64(p.used)-b.book.Reported(e.id, w, b.line).Spent, 0)
+	if open, _ := b.pending(e, p); open > 0 {
+		b.lookLater(e.id) // since holds end with no word
+	}
+	keptBack := max(int64(b.final(e, p, p.used))-b.book.Reported(e.id, w, b.line).Spent, 0)
 	if keptBack > 0 {
 		b.touch(e) // or an heir would count on from the last sale
 	}

@@ -116,7 +116,9 @@ func (b *bank) takeLegacy(g *guest, c *coder) {
 		case reportKind:
 			var r report
 			r.code(&inner)
-			b.takeReport(&r)
+			if b.takeReport(&r); r.hold != 0 {
+				b.takeHeld(g, &r)
+			}
 		case refundKind:
 			var r refund
 			r.code(&inner)
@@ -144,7 +146,7 @@ func writeWill(w *will, l *legacy) []byte {
 				r.earlier.till, r.latest.till = 0, 0
 			}
 		}
-		for at := (cursor{}); at.account < w.size(); {
+		for at := (cursor{}); !w.isCopied(&at); {
 			w.writeNext(&m, &at, len(m.b)+fullMessage)
 		}
 		w.codeHead(m.add(flushKind))

@@ -13,6 +13,7 @@ import (
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/usage"
 	"github.com/tollgate/tollgate/internal/wire/refusal"
+	"github.com/tollgate/tollgate/internal/wire/ticket"
 )
 
 // A mirror is the gate's copy of the policy, with the lease under which it may decide.
@@ -182,7 +183,7 @@ func (r *mirror) enterEpoch(epoch uint64) {
 // install replaces the policy with a snapshot, which is at the mirror's version or above.
 func (r *mirror) install(p *policy.Policy, s *nodev1.SnapshotStart, index, epoch uint64) {
 	defer r.close(r.view.Load().Policy)
-	idKey := refusal.NewKey(s.History)
+	idKey, ticketKey := refusal.NewKey(s.History), ticket.NewKey(s.History)
 	meter := r.meters.New()
 	meter.Prepare(p.TenantNumbers())
 	r.mu.Lock()
@@ -190,7 +191,7 @@ func (r *mirror) install(p *policy.Policy, s *nodev1.SnapshotStart, index, epoch
 	if s.History != r.history {
 		r.history, r.lease = s.History, lease.Lease{}
 	}
-	r.view.Store(&check.View{Policy: p, Meter: meter, Until: r.until(), Lost: s.Lost, IDKey: idKey})
+	r.view.Store(&check.View{Policy: p, Meter: meter, Until: r.until(), Lost: s.Lost, IDKey: idKey, TicketKey: ticketKey})
 	r.enterEpoch(epoch)
 	r.enterPast(s.History, s.Chapters)
 	r.advance(s.Version, index)

@@ -83,10 +83,10 @@ func validSubject(l *tollgatev1.Limit) error {
 	per := l.GetPer()
 	attr, isAttr := strings.CutPrefix(per, perAttr)
 	switch {
-	case per == "" && l.GetScope() == "":
+	case per == "" && (l.GetScope() == "" || l.GetOpen()):
 		return nil
 	case per == "":
-		return errors.New("scope: it goes with per; leave it out for a limit on the whole tenant, which holds over all regions together")
+		return errors.New("scope: it goes with per or open; leave it out for a limit on the whole tenant, which holds over all regions together")
 	case isAttr && !isWord(attr, MaxAttrName, ""):
 		return fmt.Errorf("per: %w", errAttrName)
 	case !isAttr && per != perKey && per != perIP:

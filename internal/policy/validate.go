@@ -259,7 +259,7 @@ func validTerms(l *tollgatev1.Limit) error {
 	if l.GetEnvoy() != nil {
 		return validEnvoyLimit(l)
 	}
-	return first(validBalance(l), validMeter(l), validSubject(l), validBound(l), validNarrowing(l))
+	return first(validHolds(l), validBalance(l), validMeter(l), validSubject(l), validBound(l), validNarrowing(l))
 }
 
 func validBound(l *tollgatev1.Limit) error {
@@ -271,7 +271,7 @@ func validBound(l *tollgatev1.Limit) error {
 		return errors.New("plan: only a keeper sets it; use putPlan, and put the tenant on that plan")
 	case l.GetCalendarMonth() && w != 0:
 		return errors.New("calendarMonth: it takes the place of windowSeconds, so leave that out")
-	case !l.GetCalendarMonth() && !l.GetForever() && (w < 1 || w > MaxWindowSeconds):
+	case !l.GetCalendarMonth() && !l.GetForever() && !l.GetOpen() && (w < 1 || w > MaxWindowSeconds):
 		return fmt.Errorf("windowSeconds: is %d, and must be from 1 to %d (a day); for a month, set calendarMonth", w, MaxWindowSeconds)
 	case l.GetWaitMs() > MaxWaitMs:
 		return fmt.Errorf("waitMs: is %d, and must be at most %d (a second)", l.GetWaitMs(), MaxWaitMs)

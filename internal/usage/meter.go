@@ -49,6 +49,8 @@ type Meter struct {
 	hours   [2]atomic.Int64
 	drained [2]Hour // what hours last had; only the drainer uses it
 
+	adjustments [16]adjustments // adjust.go
+
 	lastNamed atomic.Pointer[namedLines] // named.go
 }
 
@@ -135,13 +137,13 @@ func (m *Meter) Count(v *policy.Verdict, wall clock.UnixNanos) {
 
 // A Tally is one tenant's calls by their reasons.
 type Tally struct {
-	calls [len(counted)]uint32
-	extra uint64
+	calls           [len(counted)]uint32
+	extra, refunded uint64
 }
 
 // Counts adds the tally up by decision.
 func (t *Tally) Counts() Counts {
-	c := Counts{Allowed: uint64(t.calls[0]), Limited: uint64(t.calls[1]) + uint64(t.calls[2]) + uint64(t.calls[3]), Extra: t.extra}
+	c := Counts{Allowed: uint64(t.calls[0]), Limited: uint64(t.calls[1]) + uint64(t.calls[2]) + uint64(t.calls[3]), Extra: t.extra, Refunded: t.refunded}
 	for _, n := range t.calls[4:] {
 		c.Denied += uint64(n)
 	}
@@ -154,6 +156,7 @@ func (t *Tally) Add(more *Tally) {
 		t.calls[i] += n
 	}
 	t.extra += more.extra
+	t.refunded += more.refunded
 }
 
 // Refusals returns the calls that were not allowed, by the names of their reasons.
@@ -204,6 +207,7 @@ func (m *Meter) drain(wall clock.UnixNanos, isThorough bool, visit func([]Taken)
 		m.drained[hour&1] = cmp.Or(first, m.drained[hour&1])
 		hours[i], isIdle[i] = cmp.Or(m.drained[hour&1], hour), first == 0
 	}
+	m.drainAdjustments(visit)
 	for n := range m.chunks {
 		c := m.chunks[n].Load()
 		for h := 0; c != nil && h < len(hours); h++ {

@@ -79,7 +79,7 @@ func TestARankingKeepsTheMostRefused(t *testing.T) {
 }
 
 func FuzzReadRows(f *testing.F) {
-	f.Add(AppendRow(AppendRow(nil, "acme", Counts{1, 2, 1 << 40, 3}), "globex", Counts{}))
+	f.Add(AppendRow(AppendRow(nil, "acme", Counts{1, 2, 1 << 40, 3, 4}), "globex", Counts{}))
 	f.Add([]byte{0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 1})
 	f.Fuzz(func(t *testing.T, rows []byte) {
 		var again []byte

@@ -34,10 +34,18 @@ type Counts struct {
 	Allowed, Denied, Limited uint64
 	// Extra is what the allowed calls cost beyond one unit each. It is zero in all that was counted in format 8.
 	Extra uint64
+	// Refunded is what settlements have taken off. Some of it may be for calls of an earlier period.
+	Refunded uint64
 }
 
 // Units returns what the allowed calls cost.
-func (c Counts) Units() uint64 { return addCapped(c.Allowed, c.Extra) }
+func (c Counts) Units() uint64 { return addCapped(c.Allowed, c.Extra) + c.Credit() - c.Refunded }
+
+// Credit returns what has been refunded beyond all that the period's calls cost.
+func (c Counts) Credit() uint64 { return c.Refunded - min(c.Refunded, addCapped(c.Allowed, c.Extra)) }
+
+// Progress returns a number that rises whenever any count does.
+func (c Counts) Progress() uint64 { return c.Allowed + c.Denied + c.Limited + c.Extra + c.Refunded }
 
 // addCapped stops at the largest number, which ten billion of the dearest calls would pass.
 func addCapped(a, b uint64) uint64 { return a + min(b, math.MaxUint64-a) }
@@ -48,6 +56,7 @@ func (c *Counts) Add(more Counts) {
 	c.Denied += more.Denied
 	c.Limited += more.Limited
 	c.Extra = addCapped(c.Extra, more.Extra)
+	c.Refunded = addCapped(c.Refunded, more.Refunded)
 }
 
 // An Hour is counted from the Unix epoch.
@@ -70,8 +79,11 @@ func (d Day) Start() time.Time { return (Hour(d) * 24).Start() }
 
 // AppendRow appends a tenant's counts to rows. Reports and keepers' files both hold rows. Each number is a varint:
 //
-//	row = [0, extra], the tenant's length, tenant, allowed, denied, limited
+//	row = [0, 0, refunded], [0, extra], the tenant's length, tenant, allowed, denied, limited
 func AppendRow(rows []byte, tenant string, c Counts) []byte {
+	if c.Refunded != 0 {
+		rows = binary.AppendUvarint(append(rows, 0, 0), c.Refunded)
+	}
 	if c.Extra != 0 {
 		rows = binary.AppendUvarint(append(rows, 0), c.Extra)
 	}
@@ -94,6 +106,11 @@ func ReadRows(rows []byte, visit func(tenant []byte, c Counts)) error {
 		return v
 	}
 	for len(rows) > 0 {
+		var refunded uint64
+		if len(rows) > 2 && rows[0] == 0 && rows[1] == 0 {
+			rows = rows[2:]
+			refunded = next()
+		}
 		size, extra := next(), uint64(0)
 		if size == 0 {
 			extra, size = next(), next()
@@ -103,7 +120,7 @@ func ReadRows(rows []byte, visit func(tenant []byte, c Counts)) error {
 		}
 		tenant := rows[:size]
 		rows = rows[size:]
-		c := Counts{Allowed: next(), Denied: next(), Limited: next(), Extra: extra}
+		c := Counts{Allowed: next(), Denied: next(), Limited: next(), Extra: extra, Refunded: refunded}
 		if malformed || !utf8.Valid(tenant) {
 			return errRows
 		}

@@ -224,6 +224,8 @@ func SpecOf(l *tollgatev1.Limit) Spec {
 		s.Period = Month
 	} else if l.GetForever() {
 		s.Period = Forever
+	} else if l.GetOpen() {
+		s.Period, s.PerSubject = Open, true
 	}
 	if !l.GetCostFromCall() && l.GetMeter() == "" {
 		s.Cost = int64(l.GetCost())

@@ -27,6 +27,9 @@ type Period uint32
 // compares like any other period. No limit has a fixed window as long.
 const Month Period = 31 * 24 * 60 * 60
 
+// Open stands for a limit on the calls that are open at once, which has no windows.
+const Open = Month + 1
+
 // Duration returns the length of a window. For Month it is that of the longest.
 func (p Period) Duration() time.Duration { return time.Duration(p) * time.Second }
 

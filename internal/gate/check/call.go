@@ -9,6 +9,7 @@ import (
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/usage"
 	"github.com/tollgate/tollgate/internal/wire/refusal"
+	"github.com/tollgate/tollgate/internal/wire/ticket"
 )
 
 // How long a call may wait for its version or its session.
@@ -40,10 +41,11 @@ type Answer struct {
 	At         clock.Instant  // when it was decided
 	RetryAfter uint32         // seconds; at least 1 for a limit or a retry
 	Windows    []batch.Window // for an allow, those charged; for a limit, those that refused
-	Ticket     []byte         // for an allow that can be settled: base64url, of at most MaxTicket bytes. It must never reach the caller.
+	Ticket     []byte         // for an allow that can be settled: it is base64url, and must never reach the caller.
 
 	checker     *Checker
 	idKey       *refusal.Key  // that of the view which decided
+	ticketKey   *ticket.Key   // likewise
 	id          []byte        // the decision's id, once it has been asked for
 	tellsKey    bool          // an allow is to name the key and its scopes
 	began       clock.Instant // of the check, if it is to have a span
@@ -62,8 +64,9 @@ type Answer struct {
 	traceparent []byte // behind that of a call that waits
 	sourcePlace Place  // held beside its place by a call with an unverified JWT
 	hold        hold
-	hopped      chan struct{} // has room for one value; nil until one of its calls has hopped by itself
-	noteHopped  func()        // sends on that
+	ticket      *ticket.Ticket // room to work in; nil until one of its calls has had a ticket
+	hopped      chan struct{}  // has room for one value; nil until one of its calls has hopped by itself
+	noteHopped  func()         // sends on that
 }
 
 func (a *Answer) begin(c *Call, now clock.Instant) {

@@ -11,7 +11,9 @@ import (
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/sys/watermark"
 	"github.com/tollgate/tollgate/internal/wire/banklink"
+	"github.com/tollgate/tollgate/internal/wire/pki"
 	"github.com/tollgate/tollgate/internal/wire/refusal"
+	"github.com/tollgate/tollgate/internal/wire/ticket"
 )
 
 // A Host is the rest of the gate, as checks see it.
@@ -51,6 +53,8 @@ type Checker struct {
 	savedTokens  savedTokens
 	versionWaits slowWaits
 
+	tickets tickets
+
 	tallies          tallies
 	claimsWarningDue atomic.Int64 // in monotonic time
 }
@@ -64,6 +68,7 @@ func New(cfg config.Gate, h Host) (*Checker, error) {
 	}
 	k.savedTokens.folder, k.holds.lines = cfg.Data, map[uint32]*line{}
 	k.bank.Node.WatchUnits(k.NoteUnits)
+	k.tickets.region, k.tickets.ids = refusal.GateName(pki.Region(cfg.Name)), ticket.NewCounter()
 	var exporter *otlp.Exporter
 	if cfg.OTLP != nil {
 		exporter = otlp.New(cfg.OTLP.Endpoint, cfg.Name, h.Log)

@@ -20,9 +20,9 @@ func (k *Checker) decide(test Test, c *Call, now clock.Instant, a *Answer) {
 // checkLease lets a verdict stand if its view's lease still held at a time after it was given.
 func (k *Checker) checkLease(view *View, test Test, c *Call, after clock.Instant, a *Answer) {
 	a.At, a.RetryAfter, a.leasedUntil = after, 0, view.Until
-	a.Windows, a.id = a.Windows[:0], a.id[:0]
+	a.Windows, a.id, a.Ticket = a.Windows[:0], a.id[:0], a.Ticket[:0]
 	if a.idKey != view.IDKey || a.checker != k { // during a collection each write of a pointer is dear
-		a.idKey, a.checker = view.IDKey, k
+		a.idKey, a.ticketKey, a.checker = view.IDKey, view.TicketKey, k
 	}
 	view.Policy.RecordUse(&a.Verdict, after.Wall)
 	if a.meter != view.Meter {

@@ -60,6 +60,7 @@ func (k *Checker) Totals() (sum reporter.Totals) {
 		}
 		sum.Took += t.checks[i].took.Load()
 	}
+	sum.Adjusted = k.tickets.adjusted.Load()
 	return sum
 }
 
@@ -109,6 +110,7 @@ func (k *Checker) Collect(out chan<- prometheus.Metric) {
 		shadowLimited += t.checks[i].shadowLimited.Load()
 		withRoom += t.checks[i].withRoom.Load()
 	}
+	k.tickets.collect(counter)
 	counter(shadowRuleMetric, shadowed)
 	counter(shadowMetric, shadowLimited)
 	counter(withRoomMetric, withRoom)

@@ -30,7 +30,7 @@ func (a *Answer) itemize() {
 	for i := range a.Limits {
 		l, item := &a.Limits[i], &ch.Items[i]
 		item.Account, item.Shadow, item.Cost, item.Limit = l.Account, l.Shadow, max(l.Cost, 1), int64(l.Units)
-		item.PerSubject, item.Subject = l.PerSubject, l.Subject
+		item.PerSubject, item.Subject, item.Hold = l.PerSubject, l.Subject, l.Hold
 	}
 }
 
@@ -63,6 +63,7 @@ func (k *Checker) takeReceipt(c *Call, a *Answer) {
 		if a.Reason != policy.Stale {
 			a.Overrule(policy.QuotaUnavailable, nil)
 		}
+		k.abandonHolds(&a.charge)
 		return
 	}
 	if a.charge.Outcome == bank.Unavailable && !a.charge.IsLost {
@@ -75,7 +76,7 @@ func (k *Checker) takeReceipt(c *Call, a *Answer) {
 // owesAsCharged reports whether a call that has been decided again is allowed, with the limits that it was charged to.
 func (a *Answer) owesAsCharged() bool {
 	return a.Reason == policy.Allowed && slices.EqualFunc(a.Limits, a.charge.Items, func(l policy.Limit, item bank.Item) bool {
-		return l.Account == item.Account && l.Shadow == item.Shadow && max(l.Cost, 1) == item.Cost
+		return l.Account == item.Account && l.Shadow == item.Shadow && l.Hold == item.Hold && max(l.Cost, 1) == item.Cost
 	})
 }
 
@@ -128,7 +129,10 @@ func (k *Checker) answerByCharge(a *Answer) {
 			w.Seconds = uint32((item.Window.End - item.Window.Start) / 1000)
 		}
 	}
-	if refused && k.bank.Node.CountRefusals(ch) {
+	if len(a.Holds) > 0 {
+		a.describeOpen()
+	}
+	if refused && a.Reason != policy.TooManyOpen && k.bank.Node.CountRefusals(ch) {
 		k.tallies.of(a).withRoom.Add(1)
 	}
 	if shadowed && ch.Outcome == bank.Paid {

@@ -1,9 +1,16 @@
 package check
 
-import "github.com/tollgate/tollgate/api/cost"
+import (
+	"sync"
+	"sync/atomic"
 
-// MaxTicket is the most bytes that a ticket has. Most have under a hundred.
-const MaxTicket = 4096
+	"github.com/tollgate/tollgate/api/cost"
+	"github.com/tollgate/tollgate/internal/bank"
+	"github.com/tollgate/tollgate/internal/bank/book"
+	"github.com/tollgate/tollgate/internal/wire/ticket"
+)
+
+// This file takes settlements to the region's bank, and changes the bill for those that it says have come first.
 
 // A Settlement says how a call ended. Only a listener that trusts facts may make one.
 type Settlement struct {
@@ -51,8 +58,139 @@ func (r Result) Title() string { return results[r].title }
 // It never blocks, and then must not: that may be called before Settle returns, or from another goroutine.
 // Tickets and costs are read before Settle returns, so their memory may then be reused. The slice itself belongs to the checker until then is called.
 func (k *Checker) Settle(all []Settlement, then func()) {
-	for i := range all {
-		all[i].Result = NotGenuine
+	p, now, key := newParty(1, then), k.bank.Now(), k.view.Load().TicketKey
+	for len(all) > 0 {
+		s := k.newSettling(p)
+		for ; len(all) > 0 && len(s.sent) < bank.MaxSettling; all = all[1:] {
+			if one := &all[0]; s.add(one, key, now.Wall) {
+				s.sent = append(s.sent, one)
+			} else {
+				k.tickets.results[one.Result].Add(1)
+			}
+		}
+		if len(s.sent) == 0 {
+			settlings.Put(s)
+			continue
+		}
+		p.owed.Add(1)
+		k.bank.Node.Settle(&s.Settling, now)
 	}
-	then()
+	p.release()
+}
+
+// abandonHolds frees what a call has paid for, when it is not allowed after all.
+func (k *Checker) abandonHolds(ch *bank.Charge) {
+	if ch.Outcome == bank.Paid && len(ch.Holds) > 0 {
+		s := &bank.Settling{Late: func() {}, Answered: func() {}}
+		s.Add(&bank.Settlement{ID: k.tickets.ids.Next(), Line: ch.Line, At: ch.At, Holds: ch.Holds})
+		k.bank.Node.Settle(s, k.bank.Now())
+	}
+}
+
+// A settling is some settlements that go to the bank together.
+type settling struct {
+	bank.Settling
+	checker *Checker
+	party   *party
+	sent    []*Settlement // good only until the party is released
+	changes []billChange
+	names   []byte // behind those
+
+	ticket ticket.Ticket // room to work in
+}
+
+// A billChange takes effect if the bank says that its settlement has come first.
+type billChange struct {
+	settlement    int
+	tenant, meter []byte
+	units         int64
+}
+
+var settlings sync.Pool
+
+func (k *Checker) newSettling(p *party) *settling {
+	s, _ := settlings.Get().(*settling)
+	if s == nil {
+		s = new(settling)
+		s.Late, s.Answered = s.giveUp, s.takeAnswer
+	}
+	s.Reset()
+	s.checker, s.party, s.sent, s.changes, s.names = k, p, s.sent[:0], s.changes[:0], s.names[:0]
+	return s
+}
+
+// add reports whether a settlement is for the bank. Otherwise it has its result.
+func (s *settling) add(one *Settlement, key *ticket.Key, now book.Time) bool {
+	switch t := &s.ticket; {
+	case !one.Cost.IsValid(0) || one.Status != 0 && (one.Status < 100 || one.Status > 599):
+		one.Result = BadCost
+	case key == nil:
+		one.Result = TryAgain
+	case !key.Open(one.Ticket, t):
+		one.Result = NotGenuine
+	case now-t.At > bank.TicketLasts:
+		one.Result = TooOld
+	case t.Region != s.checker.tickets.region:
+		one.Result = OtherRegion
+	default:
+		t.Resolve(one.Status, &one.Cost, func(meter []byte, units int64) {
+			s.changes = append(s.changes, billChange{len(s.sent), s.keep(t.Tenant), s.keep(meter), units})
+		})
+		s.Add(&t.Settlement)
+		return true
+	}
+	return false
+}
+
+func (s *settling) keep(name []byte) []byte {
+	s.names = append(s.names, name...)
+	return s.names[len(s.names)-len(name):]
+}
+
+// giveUp lets the callers go. The bank's answer may yet come.
+func (s *settling) giveUp() { s.tell(bank.Outcomes{Failed: ^uint64(0)}) }
+
+func (s *settling) takeAnswer() {
+	k := s.checker
+	if len(s.changes) > 0 && s.First != 0 {
+		meter, now := k.view.Load().Meter, k.clock.Now().Wall
+		for _, c := range s.changes {
+			if s.First>>c.settlement&1 != 0 {
+				meter.Adjust(c.tenant, c.meter, c.units, now)
+			}
+		}
+		k.tickets.adjusted.Add(1) // which tells the reporter that there is something to drain
+	}
+	if !s.IsLate {
+		s.tell(s.Outcomes)
+		settlings.Put(s)
+	}
+}
+
+func (s *settling) tell(outcomes bank.Outcomes) {
+	var counts [len(results)]uint64
+	for i, one := range s.sent {
+		switch one.Result = Settled; {
+		case outcomes.Failed>>i&1 != 0:
+			one.Result = TryAgain
+		case outcomes.Old>>i&1 != 0:
+			one.Result = TooOld
+		}
+		counts[one.Result]++
+	}
+	for result, n := range counts {
+		if n > 0 {
+			s.checker.tickets.results[result].Add(n)
+		}
+	}
+	clear(s.sent)
+	s.party.release()
+}
+
+// tickets is what a checker has for giving tickets and settling them.
+type tickets struct {
+	region   uint32 // stands for its name
+	ids      *ticket.Counter
+	adjusted atomic.Uint64
+	results  [len(results)]atomic.Uint64
 }

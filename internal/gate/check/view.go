@@ -7,15 +7,17 @@ import (
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/usage"
 	"github.com/tollgate/tollgate/internal/wire/refusal"
+	"github.com/tollgate/tollgate/internal/wire/ticket"
 )
 
 // A View is what a check reads. It never changes, though its policy moves forward.
 type View struct {
-	Policy *policy.Policy         // closed, if the gate holds none
-	Meter  *usage.Meter           // counts by that policy's numbers of tenants
-	Until  time.Duration          // the end of the lease
-	Lost   []*nodev1.VersionRange // in rising order
-	IDKey  *refusal.Key           // seals the ids of refusals; nil until there has been a policy
+	Policy    *policy.Policy         // closed, if the gate holds none
+	Meter     *usage.Meter           // counts by that policy's numbers of tenants
+	Until     time.Duration          // the end of the lease
+	Lost      []*nodev1.VersionRange // in rising order
+	IDKey     *refusal.Key           // seals the ids of refusals; nil until there has been a policy
+	TicketKey *ticket.Key            // likewise, for tickets
 }
 
 // hasLost reports whether a restore or a recovery has lost the changes that a token may stand for.

@@ -146,6 +146,9 @@ func (k *Checker) finish(c *Call, a *Answer) {
 		a.Reason = policy.Allowed
 	}
 	a.tellsKey = k.tellsKey && !c.Preflight
+	if len(a.Holds) > 0 {
+		k.finishHolds(a)
+	}
 	a.meter.Count(&a.Verdict, a.At.Wall) // before the tally, which tells the reporter that there is something to drain
 	k.tallies.count(a)
 	if a.HasShadows() && a.CountShadows(a.At.Wall) {

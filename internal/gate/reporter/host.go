@@ -36,6 +36,7 @@ type Totals struct {
 	ByReason [policy.Reasons]uint64
 	Latency  usage.Histogram
 	Took     uint64 // in microseconds
+	Adjusted uint64 // settlements that have changed a bill
 }
 
 // A Keeper is one of the gate's, as it stands now.

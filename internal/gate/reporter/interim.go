@@ -34,8 +34,7 @@ type openPart struct {
 type openRow struct {
 	tenant string
 	counts usage.Counts
-	part   int     // never changes
-	_      [8]byte // so that it fills a cache line
+	part   int // never changes
 }
 
 // add returns the row as it now stands. hint is where the row may be, which saves two thirds of the look-ups, and is set to where it is.

@@ -30,7 +30,7 @@ const (
 	// maxBacklogBytes, with partOverhead for each part, is a day of parts if few tenants call.
 	maxBacklogBytes, partOverhead = 64 << 20, 1 << 10
 	// countsBytes is the most that a row takes besides its tenant's name, however far its counts rise.
-	countsBytes = 43
+	countsBytes = 55
 	// streamsInReport is less than a keeper takes. A gate has a stream for each start since it last reached one.
 	streamsInReport = 512
 
@@ -161,7 +161,7 @@ func (b *backlog) add(parts []*nodev1.UsagePart) {
 }
 
 // keepSums puts on the disk the rows that are adding up while the backlog is full. They are not sent until sealSums or the next start.
-// A row is always in the same cumulative stream, whose part is numbered by its calls. So if a copy of the disk sends an earlier
+// A row is always in the same cumulative stream, whose part is numbered by its counts. So if a copy of the disk sends an earlier
 // one, the later is still taken, and replaces it.
 func (b *backlog) keepSums(rows map[tenantHour]usage.Counts) {
 	if b.sumOf == nil {
@@ -183,7 +183,7 @@ func (b *backlog) keepSums(rows map[tenantHour]usage.Counts) {
 			sums[s.stream] = p
 		}
 		p.Rows = usage.AppendRow(p.Rows, row.tenant, c)
-		p.Number += c.Allowed + c.Denied + c.Limited
+		p.Number += c.Progress()
 	}
 	b.change(func() {
 		for stream, p := range b.sums {

@@ -92,7 +92,10 @@ func readItems(r checkedFile, shard int, rows map[itemRow]usage.Counts) error {
 		if end > len(items) || usage.ReadRows(items[itemHeaderBytes:end], func(tenant []byte, c usage.Counts) {
 			row := itemRow{stream, number, string(tenant)}
 			had := rows[row]
-			rows[row] = usage.Counts{Allowed: max(had.Allowed, c.Allowed), Denied: max(had.Denied, c.Denied), Limited: max(had.Limited, c.Limited), Extra: max(had.Extra, c.Extra)}
+			rows[row] = usage.Counts{
+				Allowed: max(had.Allowed, c.Allowed), Denied: max(had.Denied, c.Denied), Limited: max(had.Limited, c.Limited),
+				Extra: max(had.Extra, c.Extra), Refunded: max(had.Refunded, c.Refunded),
+			}
 		}) != nil {
 			return errDamaged
 		}

@@ -1,0 +1,174 @@
+package bank
+
+import (
+	"math"
+
+	"github.com/tollgate/tollgate/internal/bank/book"
+)
+
+// This file is the bank's part in settlement. A settlement changes its accounts and leaves a stub (stubs.go) in the same flush,
+// and is answered once the backups have that. So an heir has both or neither, and each ticket takes effect once.
+
+type settlements struct {
+	settlement   Settlement // room to work in
+	settled      []uint32   // the accounts that the settlements being read have touched
+	subjectHolds []subjectHolds
+	collecting   // tabs.go
+}
+
+// takeSettling reads and answers a Settling.
+func (b *bank) takeSettling(g *guest, c *coder) {
+	var head settlingHead
+	var records []byte
+	if head.code(c, &records); c.failed {
+		return
+	}
+	var outcomes Outcomes
+	s, all, now := &b.settlement, reader(records), max(b.time, min(head.at, b.time+TicketLasts))
+	for bit := uint64(1); len(all.b) > 0; bit <<= 1 {
+		switch s.code(&all); {
+		case all.failed || bit == 0:
+			c.fail()
+			all.b = nil
+		case b.time == 0 || s.Line > b.line || s.At > b.reach()+mostAhead:
+			outcomes.Failed |= bit
+		case s.Line != b.line || now-s.At > TicketLasts:
+			outcomes.Old |= bit
+		case b.stubs.has(s.ID, s.At):
+		case b.canSettle(s) && b.stubs.add(s.ID, s.At):
+			outcomes.First |= bit
+			b.settleHolds(s, now)
+		default:
+			outcomes.Failed |= bit
+		}
+	}
+	outcomes.First = b.stubs.noteFirsts(g.ID, &head, outcomes.First, b.time)
+	outcomes.Old, outcomes.Failed = outcomes.Old&^outcomes.First, outcomes.Failed&^outcomes.First
+	b.tellSettled(g)
+	number(g.later.add(settledKind), &head.serial)
+	outcomes.code(&g.later.coder)
+	b.isHurried = true
+}
+
+func (s *skimmer) skimSettling(c *coder) {
+	var records []byte
+	new(settlingHead).code(c, &records)
+	for all := reader(records); len(all.b) > 0; {
+		s.settlement.code(&all)
+		for i := range s.settlement.Holds {
+			if h := &s.settlement.Holds[i]; h.PerSubject {
+				s.subjects = append(s.subjects, subjectKey{h.Account, h.Subject})
+			} else {
+				s.accounts = append(s.accounts, h.Account)
+			}
+		}
+	}
+}
+
+// forgetTickets drops the stubs and the places that have ended by some time.
+func (v *vault) forgetTickets(t book.Time) {
+	v.stubs.forget(t)
+	v.openCalls.expire(t)
+}
+
+// accountOf returns nil if a hold's account has gone since.
+func (b *bank) accountOf(h *Hold) *book.Account {
+	if a := b.book.Account(h.Account); a != nil && a.Created == h.Created && a.PerSubject == h.PerSubject {
+		return a
+	}
+	return nil
+}
+
+// canSettle reports whether the bank can change all of a settlement's accounts now.
+func (b *bank) canSettle(s *Settlement) bool {
+	for i := range s.Holds {
+		h, ok := &s.Holds[i], true
+		switch a := b.accountOf(h); {
+		case a == nil || a.Period == book.Open:
+		case a.PerSubject:
+			_, ok = b.countOf(h)
+		default:
+			_, ok = b.entry(h.Account)
+		}
+		if !ok {
+			return false
+		}
+	}
+	return true
+}
+
+func (b *bank) settleHolds(s *Settlement, now book.Time) {
+	for i := range s.Holds {
+		h := &s.Holds[i]
+		h.Units, h.Cost = min(h.Units, mostUnits), min(h.Cost, mostUnits)
+		isTimely := now <= holdEnds(s.At, h.Seconds)
+		switch a := b.accountOf(h); {
+		case a == nil:
+		case a.Period == book.Open:
+			b.openCalls.add(openPlace(h.Account, h.Subject, s.At, h.Seconds), -1)
+		case a.PerSubject:
+			b.settleSubject(h, isTimely)
+		default:
+			e, _ := b.entry(h.Account)
+			b.settleTab(e, h, s.At, isTimely)
+		}
+	}
+}
+
+func holdEnds(at book.Time, seconds uint16) book.Time { return at + 1000*book.Time(seconds) }
+
+func (b *bank) countOf(h *Hold) (count, bool) {
+	return b.priceSubject(&hopItem{account: h.Account, perSubject: true, subject: h.Subject, limit: math.MaxInt64})
+}
+
+// settleSubject changes a subject's debt. An excess counts in the present window, whichever one has paid the estimate.
+func (b *bank) settleSubject(h *Hold, isTimely bool) {
+	c, _ := b.countOf(h)
+	isTimely = isTimely && (c.account.Bucket || c.account.Period.At(b.time).End == h.Lot)
+	if holds := b.holdsOf(h.Account, h.Subject); isTimely && holds.open > 0 {
+		holds.open--
+	}
+	switch {
+	case h.Cost > h.Units:
+		place, hasRoom := c.debts.MakeRoom(c.place, h.Subject, false)
+		if !hasRoom {
+			return // a subject that has no row is refused anyway
+		}
+		c.debt = min(c.debt+product(h.Cost-h.Units, fine(c.account)), mostDebt)
+		c.debts.Set(place, h.Subject, c.debt)
+	case h.Cost < h.Units && isTimely:
+		c.debt = c.debts.Lower(h.Subject, product(h.Units-h.Cost, fine(c.account)))
+	default:
+		return
+	}
+	b.touchSubject(c.subjects, h.Subject, c.debt)
+}
+
+// subjectHolds are those of the subjects that share a hash. They only keep a subject from being told that its limit is reached.
+type subjectHolds struct {
+	open  int
+	until book.Time
+}
+
+const subjectHoldsBits = 17
+
+func (b *bank) holdsOf(account uint32, subject uint64) *subjectHolds {
+	if b.subjectHolds == nil {
+		b.subjectHolds = make([]subjectHolds, 1<<subjectHoldsBits)
+	}
+	holds := &b.subjectHolds[(subject^uint64(account)<<32^uint64(account))*0x9e3779b97f4a7c15>>(64-subjectHoldsBits)]
+	if holds.until < b.time {
+		holds.open = 0
+	}
+	return holds
+}
+
+// noteSubjectHold is called for a subject's item that has a hold, with its answer.
+func (b *bank) noteSubjectHold(h *hop, item *hopItem, isPaid bool, answer *receiptItem) {
+	holds := b.holdsOf(item.account, item.subject)
+	if isPaid {
+		holds.open, holds.until = holds.open+1, max(holds.until, holdEnds(h.at, item.hold))
+	}
+	// Backups do not have the holds, so an heir cannot tell until the last bank's have ended.
+	answer.isSpent = answer.isSpent && holds.open == 0 && b.time > holdEnds(b.tookOver, item.hold)
+}

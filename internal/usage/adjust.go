@@ -1,0 +1,71 @@
+package usage
+
+import (
+	"sync"
+
+	"github.com/tollgate/tollgate/internal/sys/clock"
+)
+
+// A settlement may come to any gate of a region, so it names its tenant and not a number. It counts in the hour in which it is made,
+// since the bill for the hour of its call may already have been read.
+
+// adjustments are what some tenants' calls have cost beyond what they were counted as, or short of that.
+type adjustments struct {
+	mu   sync.Mutex
+	rows map[adjustedRow]*adjustment
+	_    [48]byte
+}
+
+type adjustedRow struct {
+	hour Hour
+	name string
+}
+
+type adjustment struct {
+	Tally
+	hint uint32
+}
+
+// Adjust adds to the units of a tenant, or of one of its meters, or takes from them.
+func (m *Meter) Adjust(tenant, meter []byte, units int64, wall clock.UnixNanos) {
+	var room [maxRowName]byte
+	name, hour := append(room[:0], tenant...), HourOf(wall)
+	if len(meter) > 0 {
+		name = append(append(name, meterMark...), meter...)
+	}
+	spread := 0
+	for _, b := range name {
+		spread += int(b)
+	}
+	all := &m.adjustments[spread%len(m.adjustments)]
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	a := all.rows[adjustedRow{hour, string(name)}]
+	if a == nil {
+		if a = new(adjustment); all.rows == nil {
+			all.rows = map[adjustedRow]*adjustment{}
+		}
+		all.rows[adjustedRow{hour, string(name)}] = a
+	}
+	a.extra, a.refunded = a.extra+uint64(max(units, 0)), a.refunded+uint64(max(-units, 0))
+}
+
+// drainAdjustments keeps the rows that are in use, since they are likely to be again.
+func (m *Meter) drainAdjustments(visit func([]Taken)) {
+	var taken []Taken
+	for i := range m.adjustments {
+		all := &m.adjustments[i]
+		all.mu.Lock()
+		for row, a := range all.rows {
+			if a.Tally == (Tally{}) {
+				delete(all.rows, row)
+			} else {
+				taken, a.Tally = append(taken, Taken{Hour: row.hour, Tenant: row.name, Tally: a.Tally, Hint: &a.hint}), Tally{}
+			}
+		}
+		all.mu.Unlock()
+	}
+	for ; len(taken) > 0; taken = taken[min(len(taken), TakenAtOnce):] {
+		visit(taken[:min(len(taken), TakenAtOnce)])
+	}
+}
