@@ -31,6 +31,9 @@ type Config struct {
 	Seed         uint64
 	// Broken is told when an account does not balance, which is a bug or a forgery. Its pool is then empty. If it is nil, the node panics.
 	Broken func(error)
+	// Unlocked, if it is set, is called whenever the node has let go of its lock, and may have given its host messages.
+	// A host can keep them until then, so that they share writes, and nobody waits for those.
+	Unlocked func()
 }
 
 // A Host carries a node's messages. Its methods must neither block nor call the node, and the bytes are only lent.
@@ -56,6 +59,7 @@ type Node struct {
 	subjectBytes int64
 	seed         uint64
 	broken       func(error)
+	unlocked     func() // needs no lock
 
 	book   *book.Book // changed only with both locks
 	region int        // −1 until the book has it
@@ -100,6 +104,9 @@ func NewNode(cfg Config, host Host) *Node {
 	if n.broken = cfg.Broken; n.broken == nil {
 		n.broken = func(err error) { panic(err) }
 	}
+	if n.unlocked = cfg.Unlocked; n.unlocked == nil {
+		n.unlocked = func() {}
+	}
 	n.mu.node = n
 	n.teller = teller{purse: &n.purse, front: cfg.Front}
 	return n
@@ -126,7 +133,9 @@ func (n *Node) doAndUnlock(now Instant, f func(now Instant)) {
 
 func (n *Node) runAndUnlock(now Instant, f func(now Instant)) {
 	var room [64]*Charge
-	for _, ch := range n.run(now, f, room[:0]) {
+	done := n.run(now, f, room[:0])
+	n.unlocked()
+	for _, ch := range done {
 		ch.Done()
 	}
 }

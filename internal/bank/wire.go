@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/tollgate/tollgate/internal/bank/book"
@@ -77,20 +78,54 @@ func (c *coder) next() (k kind) {
 
 func number[T ~int | ~int64 | ~uint8 | ~uint16 | ~uint32 | ~uint64](c *coder, n *T) {
 	if !c.reading {
-		c.b = binary.AppendUvarint(c.b, uint64(*n))
+		c.put(uint64(*n))
 		return
 	}
-	if len(c.b) > 0 && c.b[0] < 0x80 {
-		*n, c.b = T(c.b[0]), c.b[1:]
-		return
-	}
-	value, size := binary.Uvarint(c.b)
-	if *n = T(value); size <= 0 || *n < 0 || uint64(*n) != value {
+	value := c.get()
+	if *n = T(value); *n < 0 || uint64(*n) != value {
 		*n = 0
 		c.fail()
+	}
+}
+
+// Coding was a third of what a hop costs its bank, since a loop over a varint's bytes ends where no processor can guess.
+// So those of up to eight bytes are coded as one word.
+const moreBits = 0x8080808080808080
+
+// put is binary.AppendUvarint.
+func (c *coder) put(n uint64) {
+	at := len(c.b)
+	if n >= 1<<56 || cap(c.b)-at < 8 {
+		c.b = binary.AppendUvarint(c.b, n)
 		return
 	}
+	size := (bits.Len64(n|1) + 6) / 7
+	n = n&0x0fffffff | n&0x00fffffff0000000<<4
+	n = n&0x00003fff00003fff | n&0x0fffc0000fffc000<<2
+	n = n&0x007f007f007f007f | n&0x3f803f803f803f80<<1
+	binary.LittleEndian.PutUint64(c.b[at:at+8], n|moreBits&(1<<(8*size-8)-1))
+	c.b = c.b[:at+size]
+}
+
+// get is binary.Uvarint.
+func (c *coder) get() uint64 {
+	if len(c.b) >= 8 {
+		n := binary.LittleEndian.Uint64(c.b)
+		if ends := ^n & moreBits; ends != 0 {
+			c.b = c.b[bits.TrailingZeros64(ends)/8+1:]
+			n &= ends ^ (ends - 1)
+			n = n&0x007f007f007f007f | n&0x7f007f007f007f00>>1
+			n = n&0x00003fff00003fff | n&0x3fff00003fff0000>>2
+			return n&0x0fffffff | n&0x0fffffff00000000>>4
+		}
+	}
+	n, size := binary.Uvarint(c.b)
+	if size <= 0 {
+		c.fail()
+		return 0
+	}
 	c.b = c.b[size:]
+	return n
 }
 
 // mostUnits is above any limit, and low enough that whole numbers of units add up exactly.
@@ -99,18 +134,16 @@ const mostUnits = 1 << 52
 // units codes an amount, which is never negative. Whole ones are short.
 func (c *coder) units(u *float64) {
 	const fraction = 1
-	var n uint64
 	if !c.reading {
-		amount := min(max(*u, 0), mostUnits)
-		if n = uint64(amount); float64(n) == amount {
-			c.b = binary.AppendUvarint(c.b, n<<1)
+		if n := int64(*u); float64(n) == *u && uint64(n) <= mostUnits {
+			c.put(uint64(n) << 1)
 		} else {
-			c.b = binary.LittleEndian.AppendUint64(append(c.b, fraction), math.Float64bits(amount))
+			c.b = binary.LittleEndian.AppendUint64(append(c.b, fraction), math.Float64bits(min(max(*u, 0), mostUnits)))
 		}
 		return
 	}
-	if number(c, &n); n != fraction {
-		*u = float64(n >> 1)
+	if n := c.get(); n != fraction {
+		*u = float64(int64(n >> 1))
 	} else if len(c.b) >= 8 {
 		*u, c.b = math.Float64frombits(binary.LittleEndian.Uint64(c.b)), c.b[8:]
 	} else {
@@ -152,17 +185,20 @@ func (c *coder) share(s *book.Share) {
 }
 
 func (c *coder) flags(flags ...*bool) {
-	var bits uint8
+	var set uint8
+	if c.reading {
+		number(c, &set)
+		for i, f := range flags {
+			*f = set>>i&1 != 0
+		}
+		return
+	}
 	for i, f := range flags {
 		if *f {
-			bits |= 1 << i
+			set |= 1 << i
 		}
 	}
-	if number(c, &bits); c.reading {
-		for i, f := range flags {
-			*f = bits>>i&1 != 0
-		}
-	}
+	c.put(uint64(set))
 }
 
 // bytes reads a view of the message.

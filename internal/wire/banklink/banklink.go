@@ -4,7 +4,7 @@
 // nodes of one region is a link for their bank.Nodes. A lane to a keeper also carries mail for other regions, and commands
 // for the log. Package keeper has that end.
 //
-// A hop is on the path of a call. So whoever makes a message writes it to the socket, and whoever reads one gives it to the node.
+// A hop is on the path of a call. So whoever makes a message writes it to the socket (outbox.go), and whoever reads one gives it to the node.
 package banklink
 
 import (
@@ -52,6 +52,8 @@ type Driver struct {
 
 	warnings rate.Sometimes // since a peer can cause any number
 
+	outbox outbox
+
 	mu    sync.RWMutex // guards links, and is held for nothing else
 	links map[book.NodeID]*peerLink
 }
@@ -79,6 +81,7 @@ func NewDriver(cfg bank.Config, out Outlet, c *clock.Clock, log *slog.Logger) *D
 			log.Error("a limit's units do not add up, so this region has dropped them; please report this", "error", err)
 		})
 	}
+	cfg.Unlocked = d.outbox.send
 	d.Node = bank.NewNode(cfg, host{d, out})
 	return d
 }
@@ -143,7 +146,7 @@ func (d *Driver) Stop(patient func() bool) bool {
 
 func (h host) Send(to book.NodeID, msg []byte) {
 	if l := h.link(to); l != nil {
-		_ = l.conn.SendJoined([]byte{byte(forNode)}, msg) // a failure closes the lane
+		h.outbox.add(l.conn, []byte{byte(forNode)}, msg)
 	}
 }
 

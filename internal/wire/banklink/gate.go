@@ -227,7 +227,7 @@ type outlet struct{ *Gate }
 
 func (o outlet) Mail(region int, msg []byte) {
 	if conn := o.relay(); conn != nil {
-		SendMail(conn, 0, region, msg)
+		o.outbox.add(conn, []byte{byte(Mail), 0, byte(region)}, msg)
 	}
 }
 

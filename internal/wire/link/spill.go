@@ -29,15 +29,42 @@ func (c *Conn) NeverWait(mostBytes int) {
 	s.SetWriteDeadline(time.Time{})
 }
 
-// SendJoined sends one message that is a head followed by a body. It allocates nothing.
-func (c *Conn) SendJoined(head, body []byte) error {
+// Queue adds a message, which is a head followed by a body, to those that Flush will send. It reports whether that is the first.
+func (c *Conn) Queue(head, body []byte) (isFirst bool) {
 	size := len(head) + len(body)
 	if size > MaxMessage {
-		return c.fail(ErrTooLarge)
+		_ = c.fail(ErrTooLarge)
+		return false
 	}
+	c.queueing.Lock()
+	defer c.queueing.Unlock()
+	isFirst = len(c.queued) == 0
+	c.queued = append(append(binary.AppendUvarint(c.queued, uint64(size)+1), head...), body...)
+	return isFirst
+}
+
+// Flush sends the messages that have been queued, in one write. Neither it nor Queue allocates.
+func (c *Conn) Flush() error {
 	c.sending.Lock()
 	defer c.sending.Unlock()
-	return c.write(append(append(binary.AppendUvarint(c.out, uint64(size)+1), head...), body...))
+	c.queueing.Lock()
+	queued := c.queued
+	c.queued, c.out = c.out, nil
+	c.queueing.Unlock()
+	if len(queued) == 0 {
+		c.out = queued
+		return nil
+	}
+	return c.write(queued)
+}
+
+// SendJoined is Queue and Flush.
+func (c *Conn) SendJoined(head, body []byte) error {
+	if len(head)+len(body) > MaxMessage {
+		return c.fail(ErrTooLarge)
+	}
+	c.Queue(head, body)
+	return c.Flush()
 }
 
 // A spilling socket lies under TLS, which cannot resume a write that was cut short.
