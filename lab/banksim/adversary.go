@@ -58,6 +58,8 @@ var moves = []move{
 	{"delete", 2, harmless, (*history).deleteOne},
 	{"enforce", 2, harmless, (*history).toggleShadow},
 	{"reopen", 2, harmless, (*history).reopen},
+	{"grant", 8, harmless, (*history).grant},
+	{"cancel a grant", 2, harmless, (*history).cancelGrant},
 	{"retire", 1, harmless, (*history).retire},
 	{"declare", 4, harmless, (*history).declare},
 	{"weigh", 2, harmless, (*history).weigh},
@@ -412,6 +414,10 @@ func (h *history) restore() {
 	for i, a := range h.accounts {
 		if a.slot, a.deleted = h.backup.accounts[i].slot, h.backup.accounts[i].deleted; a.bucket {
 			clear(a.subjects) // a new epoch does not remember a higher burst that they may have spent
+		}
+		if a.isBalance() {
+			a.restoreBalance(h.log, &h.backup.accounts[i])
+			continue
 		}
 		for _, t := range a.windows {
 			t.restored = t.named

@@ -142,7 +142,7 @@ func (d *drain) next() {
 
 // raisedLimit returns the limit that a window's headers give.
 func (d *drain) raisedLimit(w book.Window) int64 {
-	return d.latest().limit + d.log.ledger.Book().Raise(d.id, w)
+	return d.spec(d.latest()).Limit + d.log.ledger.Book().Raise(d.id, w)
 }
 
 func (d *drain) check() {

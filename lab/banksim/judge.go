@@ -67,7 +67,7 @@ func (a *account) tally(w book.Window) *tally {
 func (j *judge) call(p *process, accounts []*account, costs []int64, then func(*call)) {
 	c := &call{gate: p, accounts: accounts, sent: j.now, applied: p.applied}
 	for i, a := range accounts {
-		c.Items = append(c.Items, bank.Item{Account: a.id, Cost: costs[i], Shadow: a.shadow, Limit: a.knownAt(p.applied).limit})
+		c.Items = append(c.Items, bank.Item{Account: a.id, Cost: costs[i], Shadow: a.shadow, Limit: a.spec(a.knownAt(p.applied)).Limit})
 		if a.subjects != nil {
 			c.Items[i].PerSubject, c.Items[i].Subject = true, j.Uint64N(fewSubjects)
 		}
@@ -99,7 +99,7 @@ func (j *judge) answer(c *call, hopped bool) {
 	for i, item := range c.Items {
 		j.tracef("%v: %d of account %d, %s (subject %d, hopped %v, refused %v, dated %.3f, %d remain)", c.gate, item.Cost, item.Account,
 			[]string{"paid", "HOPS", "empty", "reached", "unavailable"}[c.Outcome], item.Subject, hopped, item.Refused, c.At.Sub(j.origin).Seconds(), item.Remaining)
-		a := c.accounts[i]
+		a := c.accounts[i].payer(c.gate, j.log)
 		if c.Outcome == bank.Paid && a.usedFrom == 0 {
 			a.usedFrom = j.wallAt(c.sent)
 		}
@@ -151,7 +151,7 @@ func (j *judge) pay(c *call, a *account, item *bank.Item) {
 		return a.highest(max(min(t, w.End.Add(-lastOrders)-1), w.Start)) + raise
 	}
 	t := a.tally(w)
-	if c.gate.epoch < j.log.epoch {
+	if c.gate.epoch < j.log.epoch && !a.isBalance() {
 		t.restored += item.Cost
 	}
 	if t.named += item.Cost; t.named > holds(w, c.At) {
@@ -196,7 +196,7 @@ func (j *judge) noteReached(c *call) {
 		j.failf("reached early: %v named no limit", c.gate)
 		return
 	}
-	a, item := c.accounts[refusing], c.Items[refusing]
+	a, item := c.accounts[refusing].payer(c.gate, j.log), c.Items[refusing]
 	if a.bucket || item.PerSubject {
 		return
 	}

@@ -26,25 +26,28 @@ func (h *history) drawTerms(period book.Period, bucket bool) terms {
 }
 
 func (h *history) create(int) {
-	a := &account{period: pick[book.Period](h.world, 1, 1, 2, 10, 20, 60, 3600, book.Month, book.Month), windows: map[book.Time]*tally{}}
+	a := &account{period: pick[book.Period](h.world, 1, 1, 2, 10, 20, 60, 3600, book.Month, book.Month, book.Forever, book.Forever), windows: map[book.Time]*tally{}}
 	if a.bucket = h.chance(0.4); a.bucket {
 		a.period = pick[book.Period](h.world, 1, 1, 1, 10, 60, 3600)
 	}
-	if a.shadow = h.chance(0.07); h.chance(0.15) {
+	if a.shadow = h.chance(0.07); h.chance(0.15) && !a.isBalance() {
 		a.subjects = map[subject]*account{}
 	}
 	t, planned, home := h.drawTerms(a.period, a.bucket), h.chance(0.3), h.someHome(0.2)
 	h.log.submit(func() {
 		a.id, a.created, a.epoch = h.log.ledger.NextID(), h.log.index(), h.log.epoch
 		a.steps = []step{{terms: t, index: a.created, sealed: true}}
-		a.unswept = h.lastStop > h.log.time.Sub(h.origin)-book.Lead
+		a.unswept = !a.isBalance() && h.lastStop > h.log.time.Sub(h.origin)-book.Lead
 		spec := a.spec(t)
 		if spec.Home = home; planned {
 			a.slot = h.putPlan(a, t)
 			spec.Slot = a.slot.number
 		}
 		h.log.ledger.Create(a.id, spec)
-		h.accounts = append(h.accounts, a)
+		if h.accounts = append(h.accounts, a); a.isBalance() {
+			a.steps[0].limit = 0
+			h.credit(a, t.limit)
+		}
 		h.tracef("%v is made, with the home %q", a, home)
 	})
 }

@@ -30,6 +30,9 @@ type account struct {
 	windows  map[book.Time]*tally // by end
 	usedFrom book.Time            // when a call was first paid from it. A bucket is full until then, whatever its edits.
 	allows   []allow              // of a bucket, in order of their answers
+
+	grants      []int64  // of a balance: those that stand; replaced and never edited
+	lostHistory *account // a balance as it was before a restore
 }
 
 // A plan is one limit of a plan.
@@ -77,11 +80,17 @@ func (a *account) String() string {
 func (a *account) latest() terms { return a.steps[len(a.steps)-1].terms }
 
 func (a *account) spec(t terms) book.Spec {
+	if a.isBalance() {
+		t.limit = 0
+	}
 	return book.Spec{Period: a.period, PerSubject: a.subjects != nil, Limit: t.limit, Burst: t.burst, Cost: t.cost}
 }
 
 // announce notes an edit that the log is applying.
 func (a *account) announce(l *log, t terms) {
+	if a.isBalance() {
+		t.limit = a.latest().limit // no edit changes what it has been granted
+	}
 	a.steps = append(a.steps, step{terms: t, index: l.index(), known: l.wall(), from: l.time.Add(book.Lead)})
 }
 
