@@ -1,9 +1,12 @@
 package bank
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tollgate/tollgate/internal/bank/book"
 )
@@ -26,22 +29,36 @@ type errand struct {
 type errandList struct {
 	errands []errand
 	bytes   []byte
+	room    int64 // that they have taken
 }
 
-// mostLeft bounds the bytes of messages that are left. Beyond it a reader waits, and so its peer does.
-const mostLeft = 256 << 10
+// mostLeft bounds the bytes of messages that are left, to about a millisecond of work. Beyond it readers wait in turn, and so their peers do.
+const mostLeft = 32 << 10
 
-// A nodeLock is a mutex with errands.
+// A nodeLock is a mutex with errands. Only the feed, ticks and mail wait for it, and they go ahead of all that only tries it.
+// A flooded bank that was late with those would let its leases lapse, and every call would then hop.
 type nodeLock struct {
 	sync.Mutex
 	node    *Node
 	running errandList // belongs to the holder
 
-	isWanted  atomic.Bool // left is not empty
+	waiters   atomic.Int32
+	room      *semaphore.Weighted // for messages in left
+	isWanted  atomic.Bool         // left is not empty
 	hasRunner atomic.Bool
 	leftMu    sync.Mutex
 	left      errandList
 }
+
+// Lock waits for no more than one run of errands, besides the other waiters.
+func (l *nodeLock) Lock() {
+	l.waiters.Add(1)
+	l.Mutex.Lock()
+	l.waiters.Add(-1)
+}
+
+// TryLock fails if somebody holds the lock, or is about to.
+func (l *nodeLock) TryLock() bool { return l.waiters.Load() == 0 && l.Mutex.TryLock() }
 
 // Unlock lets go, and sees to any errands.
 func (l *nodeLock) Unlock() {
@@ -90,15 +107,15 @@ func (l *nodeLock) leaveSettling(s *Settling, now Instant) {
 	l.runLeft()
 }
 
-func (l *nodeLock) leaveMessage(from book.NodeID, msg []byte, now Instant) (hasRoom bool) {
+func (l *nodeLock) leaveMessage(from book.NodeID, msg []byte, now Instant) {
+	room := int64(min(len(msg), mostLeft))
+	_ = l.room.Acquire(context.Background(), room) // that never ends
 	l.leftMu.Lock()
-	if hasRoom = len(l.left.bytes)+len(msg) <= mostLeft; hasRoom {
-		l.left.errands, l.left.bytes = append(l.left.errands, errand{now: now, from: from, size: len(msg)}), append(l.left.bytes, msg...)
-		l.isWanted.Store(true)
-	}
+	l.left.errands, l.left.bytes = append(l.left.errands, errand{now: now, from: from, size: len(msg)}), append(l.left.bytes, msg...)
+	l.left.room += room
+	l.isWanted.Store(true)
 	l.leftMu.Unlock()
 	l.runLeft()
-	return hasRoom
 }
 
 // runErrands is for the holder of the lock.
@@ -108,9 +125,10 @@ func (n *Node) runErrands() {
 		return
 	}
 	l.leftMu.Lock()
-	l.left, l.running = errandList{l.running.errands[:0], l.running.bytes[:0]}, l.left
+	l.left, l.running = errandList{l.running.errands[:0], l.running.bytes[:0], 0}, l.left
 	l.isWanted.Store(false)
 	l.leftMu.Unlock()
+	l.room.Release(l.running.room)
 	bytes := l.running.bytes
 	for _, e := range l.running.errands {
 		if now := n.setTime(e.now); e.charge != nil {

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/bank/book"
 	"github.com/tollgate/tollgate/internal/bank/tuning"
@@ -107,7 +109,7 @@ func NewNode(cfg Config, host Host) *Node {
 	if n.unlocked = cfg.Unlocked; n.unlocked == nil {
 		n.unlocked = func() {}
 	}
-	n.mu.node = n
+	n.mu.node, n.mu.room = n, semaphore.NewWeighted(mostLeft)
 	n.teller = teller{purse: &n.purse, front: cfg.Front}
 	return n
 }
@@ -403,9 +405,8 @@ func (n *Node) dropLink(peer book.NodeID, now Instant) {
 
 // Receive takes a message from a link. If it fails, perhaps for an earlier message, the host should close that link.
 func (n *Node) Receive(from book.NodeID, msg []byte, now Instant) (err error) {
-	receive := func(now Instant) { err = n.receive(from, msg, now) }
-	if !n.try(now, receive) && !n.mu.leaveMessage(from, msg, now) {
-		n.do(now, receive)
+	if !n.try(now, func(now Instant) { err = n.receive(from, msg, now) }) {
+		n.mu.leaveMessage(from, msg, now)
 	}
 	return err
 }

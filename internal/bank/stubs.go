@@ -13,9 +13,9 @@ import (
 // stubs say which tickets have been settled, for as long as a ticket lasts. Each takes a bit, and a page on which all are
 // settled takes none. They are only ever added to, so a copy may be told of any in any order.
 type stubs struct {
-	minutes []*stubMinute // in order
-	pages   int
-	outboxes   map[book.NodeID]*outbox
+	minutes  []*stubMinute // in order
+	pages    int
+	outboxes map[book.NodeID]*outbox
 
 	// Backups do not have these. They are for the next flush.
 	changed []*stubPage

@@ -251,8 +251,12 @@ func (t *teller) chargeAgain(ch *Charge, now Instant) { t.charge(ch, max(now.Wal
 // given up, and be late with leases too. One that has been given up still counts, since it is still in the lane.
 // Some of those never get a receipt, so a gate that awaits none may send one.
 func (t *teller) hasRoom() bool {
-	const mostUnread = 1024
-	return t.lastHop-t.lastRead < mostUnread || t.awaited == 0
+	const mostOfRegion, least, most = 8192, 128, 1024
+	room := most
+	if last := len(t.spans) - 1; last >= 0 {
+		room = min(max(mostOfRegion/max(t.spans[last].seats, 1), least), most)
+	}
+	return t.lastHop-t.lastRead < uint64(room) || t.awaited == 0
 }
 
 // sendUnsent sends the hops that have waited for room. The newest go first, since they have time to be answered.
