@@ -28,7 +28,7 @@ func TestClients(t *testing.T) {
 
 // typeScript runs the tests in client/typescript/test.
 func (w world) typeScript(dir string) {
-	for _, args := range [][]string{{"make", "-C", "..", "client/typescript/dist"}, {"node", "--test-reporter=spec", "../client/typescript/dist/test/cluster.test.js"}, {"node", "--test-reporter=spec", "../client/typescript/dist/test/alone.test.js"}, {"node", "--test-reporter=spec", "../client/typescript/dist/test/sockets.test.js"}, {"node", "--test-reporter=spec", "../client/typescript/dist/test/revoked.test.js"}} {
+	for _, args := range [][]string{{"make", "-C", "..", "client/typescript/dist"}, {"node", "--test-reporter=spec", "../client/typescript/dist/test/cluster.test.js"}, {"node", "--test-reporter=spec", "../client/typescript/dist/test/alone.test.js"}, {"node", "--test-reporter=spec", "../client/typescript/dist/test/sockets.test.js"}, {"node", "--test-reporter=spec", "../client/typescript/dist/test/revoked.test.js"}, {"node", "--test-reporter=spec", "../client/typescript/dist/test/settle.test.js"}} {
 		cmd := exec.CommandContext(w.Context(), args[0], args[1:]...)
 		cmd.Env = append(os.Environ(), "LAB_DIR="+dir, "LAB="+clustertest.Binary(w, "tollgate-lab"))
 		out, err := cmd.CombinedOutput()

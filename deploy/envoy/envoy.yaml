@@ -23,6 +23,20 @@ static_resources:
                 # The gate and the API get the path as it came, and the gate refuses an ambiguous one.
                 normalize_path: false
                 path_with_escaped_slashes_action: KEEP_UNCHANGED
+                # A gate with trust_facts settles each call that has a ticket, from its entry in this log.
+                access_log:
+                  - name: envoy.access_loggers.http_grpc
+                    filter:
+                      metadata_filter:
+                        matcher: {filter: envoy.filters.http.ext_authz, path: [{key: ticket}], value: {present_match: true}}
+                        match_if_key_not_found: false
+                    typed_config:
+                      "@type": type.googleapis.com/envoy.extensions.access_loggers.grpc.v3.HttpGrpcAccessLogConfig
+                      common_config:
+                        log_name: tollgate
+                        transport_api_version: V3
+                        grpc_service: {envoy_grpc: {cluster_name: tollgate}}
+                        buffer_flush_interval: 0.005s # the default of 1 s would keep a call's place for that long
                 route_config:
                   virtual_hosts:
                     - name: api
@@ -155,6 +169,20 @@ static_resources:
                             remove(call:headers(), is_forged)
                             local trailers = call:trailers() -- the call goes on meanwhile
                             if trailers then remove(trailers, function() return true end) end
+                          end
+
+                          -- The API's word on the cost is for the access log, and not for the client.
+                          local function take_cost(answer, fields, key)
+                            local cost = fields:get("tollgate-cost")
+                            if cost then answer:streamInfo():dynamicMetadata():set("tollgate", key, cost) end
+                            fields:remove("tollgate-cost")
+                            fields:remove("tollgate-ticket")
+                          end
+
+                          function envoy_on_response(answer)
+                            take_cost(answer, answer:headers(), "cost")
+                            local trailers = answer:trailers() -- the answer goes on meanwhile
+                            if trailers then take_cost(answer, trailers, "trailing_cost") end
                           end
                   - name: envoy.filters.http.router
                     typed_config:

@@ -1,8 +1,9 @@
--- Does for haproxy.cfg what SPOE cannot: it passes on refusals, tries one gate after another, and carries requests for sessions.
+-- Does for haproxy.cfg what SPOE cannot: it passes on refusals, tries one gate after another, carries requests for sessions, and settles.
 
 -- The "listen" section of the gates, and the address that it binds.
 local GATES, ADDRESS = "tollgate", "abns@tollgate"
 local SPOE = "tollgate_spoe" -- the backend of their spoe listeners
+local SETTLE = "POST /v1/settle"
 
 -- How long a gate waits for a call that has no Tollgate-Max-Wait, and the most that one may ask for.
 local USUAL_WAIT_MS, LONGEST_WAIT_MS = 5, 2000
@@ -16,6 +17,7 @@ local VARIABLES = {
   ["tollgate-key-id"] = "txn.tollgate.key_id",
   ["tollgate-scopes"] = "txn.tollgate.scopes",
   ["tollgate-session-id"] = "txn.tollgate.session_id",
+  ["tollgate-ticket"] = "txn.tollgate.ticket",
   ["tollgate-version"] = "txn.tollgate.version",
   ["tollgate-window"] = "txn.tollgate.window",
   ["ratelimit"] = "txn.tollgate.ratelimit",
@@ -104,8 +106,8 @@ local function ask_gate(name, start_line, rest)
   socket:close()
   local status, head, body = (text or ""):match("^HTTP/1%.1 (%d+)[^\r]*\r\n(.-\r\n)\r\n(.*)$")
   local headers = parse_headers(head or "")
-  -- Without a decision, it is HAProxy's own error or some other server's page. A gate's 405 has none either.
-  if headers["tollgate-decision"] or status == "405" then
+  -- Without a decision, it is HAProxy's own error or some other server's page. A gate's 405 has none either, nor has a settlement's 204.
+  if headers["tollgate-decision"] or status == "405" or status == "204" and start_line == SETTLE then
     return { status = tonumber(status), headers = headers, body = body }
   end
 end
@@ -246,3 +248,44 @@ function Trailers:http_payload(_, message)
 end
 
 core.register_filter("tollgate_trailers", Trailers, function(class) return class end)
+
+-- Asks the gates in turn until one takes a settlement or refuses it for good, for about a minute.
+local function settle(gates, lines)
+  for round = 1, 65 do
+    for _, gate in ipairs(gates) do
+      local answer = ask_gate(gate.name, SETTLE, lines .. "content-length: 0\r\n\r\n")
+      if answer and answer.status ~= 503 then
+        if answer.status ~= 204 then core.Warning("a gate refused a settlement: " .. answer.body) end
+        return
+      end
+    end
+    core.msleep(math.min(10 << math.min(round, 7), 1000))
+  end
+  core.Warning("no gate took a settlement, so its estimate stands")
+end
+
+-- Only a filter hears of a call's end, however that comes. It leaves the settlement to a task, so the client never waits for it.
+local Settle = { id = "Tollgate's filter that settles", flags = filter.FLT_CFG_FL_HTX }
+Settle.__index = Settle
+
+function Settle:new() return setmetatable({ open = {} }, Settle) end
+
+-- The channel of the answer may start twice, or never.
+function Settle:start_analyze(_, channel) self.open[channel:is_resp()] = true end
+
+-- Unless a filter asks for a WebSocket's data, HAProxy is done with it at the handshake.
+function Settle:http_headers(txn, message)
+  if message:is_resp() and txn.f:status() == 101 then filter.register_data_filter(self, message.channel) end
+end
+
+function Settle:end_analyze(txn, channel)
+  self.open[channel:is_resp()] = nil
+  local ticket, status, cost = txn:get_var("txn.tollgate.ticket"), txn:get_var("txn.tollgate_ended"), txn:get_var("txn.tollgate_cost")
+  if not ticket or next(self.open) ~= nil then return end
+  local lines, gates = "tollgate-ticket: " .. ticket .. "\r\n", gates_for(txn)
+  if status then lines = lines .. "tollgate-status: " .. status .. "\r\n" end
+  if cost then lines = lines .. "tollgate-cost: " .. cost .. "\r\n" end
+  core.register_task(function() settle(gates, lines) end)
+end
+
+core.register_filter("tollgate_settle", Settle, function(class) return class end)

@@ -3,6 +3,8 @@
 # If the gates have key_header set, remove "#key_header " from the start of each line that has it.
 # That lets callers send the key in a header such as X-Api-Key, a gain that was not measured. It is off because the
 # gates' setting is, and the header's name is your API's own. See journal/decisions/off-by-default.md and docs/proxies.md.
+# Traefik cannot settle a call. To give the API the ticket, so that it can, remove "#settle " in the same way. It is off because
+# an API that shows its headers would then show the ticket. See journal/decisions/settling-from-outside.md.
 http:
   routers:
     # Every call is checked here. It then goes to the child router of the highest priority that matches.
@@ -21,7 +23,7 @@ http:
       parentRefs: [checked]
       priority: 2
       rule: Header(`Tollgate-Decision`, `allow`)
-      middlewares: [tell-the-client]
+      middlewares: [tell-the-client, hide-cost]
 
     # A CORS preflight may pass with no key, so it may have no body.
     preflight:
@@ -90,7 +92,15 @@ http:
     linger: {plugin: {tollgate: {step: linger, limit: 10s}}}
     find-empty-body: {plugin: {tollgate: {step: find-empty-body}}}
     no-body: {plugin: {tollgate: {step: no-body}}}
-    tell-the-client: {plugin: {tollgate: {step: tell, headers: [Tollgate-Decision, Tollgate-Version, Tollgate-Window, RateLimit, RateLimit-Policy]}}}
+    tell-the-client:
+      plugin:
+        tollgate:
+          step: tell
+          headers: [Tollgate-Decision, Tollgate-Version, Tollgate-Window, RateLimit, RateLimit-Policy]
+          #settle passTicket: true
+    hide-cost: # the API's word on it is not for the client
+      headers:
+        customResponseHeaders: {Tollgate-Cost: "", Tollgate-Ticket: ""}
     # The API gets no header whose whole name matches one of these. Some servers read _, . and every other sign as -.
     withhold:
       plugin:

@@ -16,6 +16,8 @@ type Config struct {
 	Step    string   `json:"step"`
 	Headers []string `json:"headers"` // names for tell, and patterns for withhold
 	Limit   string   `json:"limit"`   // for linger and present-version
+
+	PassTicket bool `json:"passTicket"` // for tell: the API gets the ticket
 }
 
 // CreateConfig returns the default settings.
@@ -27,7 +29,7 @@ func New(_ context.Context, next http.Handler, config *Config, _ string) (http.H
 	if err != nil {
 		return nil, err
 	}
-	s := &step{next: next, headers: config.Headers, limit: limit}
+	s := &step{next: next, headers: config.Headers, limit: limit, passTicket: config.PassTicket}
 	switch config.Step {
 	case "prepare":
 		return http.HandlerFunc(s.prepare), nil
@@ -49,10 +51,11 @@ func New(_ context.Context, next http.Handler, config *Config, _ string) (http.H
 }
 
 type step struct {
-	next     http.Handler
-	headers  []string
-	withheld *regexp.Regexp
-	limit    time.Duration
+	next       http.Handler
+	headers    []string
+	withheld   *regexp.Regexp
+	limit      time.Duration
+	passTicket bool
 }
 
 // prepare drops trailers, which could claim a tenant, and keeps Connection from hiding a header from the gate.
@@ -70,6 +73,9 @@ func (s *step) prepare(w http.ResponseWriter, r *http.Request) {
 // tell gives the client the headers of an allow that are meant for it. ForwardAuth has put them on the request.
 func (s *step) tell(w http.ResponseWriter, r *http.Request) {
 	noteAllow(r)
+	if !s.passTicket {
+		r.Header.Del("Tollgate-Ticket")
+	}
 	for _, name := range s.headers {
 		for _, value := range r.Header.Values(name) {
 			w.Header().Add(name, value)
