@@ -64,6 +64,7 @@ type guest struct {
 
 	sales   queue[sale] // that it has yet to confirm
 	transit *bankTransit
+	vacating
 
 	out   draft            // leaves at once
 	later draft            // leaves once the backups have the next flush
@@ -183,12 +184,12 @@ func (b *bank) receive(from book.Node, records []byte) error {
 		case refundKind:
 			var r refund
 			if r.code(&c); g.noticed {
-				b.takeRefund(&r)
+				b.takeRefund(g, g.ID, &r)
 			}
 		case parcelKind:
 			var p parcel
 			if p.code(&c); !c.failed && g.noticed {
-				b.takeParcel(g.transit, &p)
+				b.takeParcel(g, &p)
 			}
 		case legacyKind:
 			b.takeLegacy(g, &c)
@@ -198,6 +199,11 @@ func (b *bank) receive(from book.Node, records []byte) error {
 			b.takeCarriedSpans(from.ID, &c)
 		case leavingKind:
 			g.leaving = true
+		case vacateKind:
+			var seat []vacancy
+			if codeVacancies(&c, &seat); !c.failed {
+				b.takeSeat(g, seat)
+			}
 		case goodbyeKind:
 			b.release(g.ID)
 			g.later.add(farewellKind)
@@ -214,7 +220,7 @@ func (b *bank) receive(from book.Node, records []byte) error {
 
 func (b *bank) welcome(from book.Node, h *hello) *guest {
 	b.dismiss(from.ID)
-	g := &guest{Node: from, session: h.session, front: h.front, heardAt: b.awake, noticed: !from.Keeper && !h.front}
+	g := &guest{Node: from, session: h.session, front: h.front, leaving: h.leaving, heardAt: b.awake, noticed: !from.Keeper && !h.front}
 	g.seatedIn, g.sales = b.flushed+1, b.unpark(from.ID)
 	stranger := h.line != b.line || g.noticed && !b.holds(from.ID)
 	if stranger {
@@ -287,6 +293,7 @@ func (b *bank) tick() (more bool) {
 	more = b.endWork()
 	more = b.tendBackups() || more
 	more = b.stock() || more
+	more = b.tendVacating() || more
 	more = b.tendReserves() || more
 	more = b.tendWatches() || more
 	more = b.tendDebts() || more

@@ -26,7 +26,8 @@
 //  5. Loans. A region lends only its own base, and only what is not in a float. So when a region stops being dealt,
 //     both sides of each of its loans can end at the same sealed time, with no message.
 //  6. Once. Units pass between a gate and its bank at most once, and those of lasting windows exactly once within a tenure
-//     (transit.go). Between banks they pass exactly once. A sale is undone only on the word of its gate that no caller has had it (receipts.go).
+//     (transit.go). A seat that is given up counts once in each window (departure.go).
+//     Between banks they pass exactly once. A sale is undone only on the word of its gate that no caller has had it (receipts.go).
 //  7. Reserve. Nobody spends from a window whose reserve is negative.
 //  8. Backups first. Nothing leaves the bank until every backup has the rows behind it. The exception is a sale
 //     from a fleeting account, up to a time that an heir can know: it takes those pools as empty until then (keepers.go).

@@ -70,6 +70,10 @@ func inspect(c coder, isMail bool, see func(Record)) {
 			see(Record{"receipt", 0, 0, read[receipt](&c)})
 		case leaseKind:
 			see(Record{"lease", 0, 0, read[span](&c)})
+		case vacateKind:
+			var seat []vacancy
+			codeVacancies(&c, &seat)
+			see(Record{"vacate", 0, 0, seat})
 		case legacyKind:
 			return
 		case ackKind:

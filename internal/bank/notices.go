@@ -203,14 +203,19 @@ func (b *bank) endNotice(id uint32, r *round, at book.Time) (done bool) {
 	return true
 }
 
-func (b *bank) takeRefund(r *refund) {
+// takeRefund takes a holder's units from a guest, which is that gate or a later start of it.
+func (b *bank) takeRefund(g *guest, holder book.NodeID, r *refund) {
 	e, ok := b.entry(r.account)
 	p := &pile{}
 	switch {
 	case e.row == nil:
+		g.missed = max(g.missed, r.lot)
 		return
 	case !e.Bucket:
 		if p = e.pile(r.lot); p == nil {
+			g.missed = max(g.missed, r.lot)
+			return
+		} else if b.hasVacated(holder, p) {
 			return
 		}
 	case ok && e.isFloating() && e.notice == r.notice: // later, the pool may have filled that room itself

@@ -23,6 +23,7 @@ type purse struct {
 	latest    book.Time // the gate has used no time after this, but for the tolerance
 	// generation rises when something changes that any cell may have noted. It is never zero.
 	generation uint32
+	isShut     bool // the gate is stopping, and has begun to give its units back
 
 	cells    paged[cell]
 	asides   paged[aside]
@@ -323,7 +324,7 @@ func (p *purse) explain(ch *Charge, t book.Time) {
 // review brings a cell up to a time, and notes for how long that holds. It returns nil if the gate may not use that time.
 func (p *purse) review(id uint32, t book.Time) *cell {
 	c, a := p.cell(id)
-	if c == nil {
+	if c == nil || p.isShut {
 		return nil
 	}
 	if c.generation != p.generation {

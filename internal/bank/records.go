@@ -71,6 +71,10 @@ const (
 	firstsKind
 	placeKind
 	dunKind
+
+	// A gate that stops gives up its seat, and the bank says when it has asked for all that it needs (departure.go).
+	vacateKind
+	vacatedKind
 )
 
 // A hello opens a session. It is repeated until it is welcomed.
@@ -78,6 +82,7 @@ type hello struct {
 	session uint32
 	front   bool
 	stocked bool
+	leaving bool
 	// The node has these of the line that it last had a session with.
 	line       book.Line
 	lastNotice uint64
@@ -88,7 +93,7 @@ type hello struct {
 
 func (h *hello) code(c *coder) {
 	number(c, &h.session)
-	c.flags(&h.front, &h.stocked)
+	c.flags(&h.front, &h.stocked, &h.leaving)
 	number(c, &h.line)
 	number(c, &h.lastNotice)
 	number(c, &h.leaseEnds)

@@ -179,8 +179,10 @@ func (b *bank) open(e entry, t book.Time) bool {
 		if e.earlier = e.latest; e.earlier.asOf != w.Start {
 			if e.earlier = (pile{}); b.time-w.Start <= edgeReach*b.tolerance {
 				e.earlier, _, _ = b.opening(e, e.Period.At(w.Start-1))
+				b.addVacancies(&e.earlier)
 			}
 		}
+		b.addVacancies(&opened)
 		e.flush = max(e.flush, e.sharesFlush)
 		if e.latest, e.generation, e.advance = opened, 0, (advance{}); inDoubt {
 			e.advance = advance{w.End, opened.had, opened.left}
@@ -204,6 +206,8 @@ func (b *bank) opening(e entry, w book.Window) (p pile, inDoubt, ok bool) {
 	pool := b.pooled(e, p.dealtAt, &d)
 	if d.HasRivals() {
 		pool, d.held = b.leastPool(e, p.dealtAt, pool, d.held)
+	} else {
+		p.vacancies = b.lastVacancy().number
 	}
 	p.asOf, p.had, p.left = w.End, d.held.Flow, pool.Flow
 	if p.left == p.had && !d.HasRivals() {

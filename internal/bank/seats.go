@@ -112,6 +112,9 @@ func (b *bank) serves() bool {
 
 // A gate that is seated in the middle of a long window has none of it. So the bank sells it a little of each, before its first call.
 
+// mostStocked is in how large a book even the accounts with no row are stocked. Beyond that most are idle, and a first call hops.
+const mostStocked = 1 << 19
+
 type stockState uint8
 
 const (
@@ -142,9 +145,10 @@ func (b *bank) stock() (more bool) {
 			g.stock = unstocked
 		}
 	}
-	for end := min(b.nextToStock+sweepStep, b.book.Size()); b.nextToStock < end; b.nextToStock++ {
-		if a := b.book.Account(b.nextToStock); a != nil && !a.Bucket && !a.Period.Fleeting() {
+	for sold, end := 0, min(b.nextToStock+32*sweepStep, b.book.Size()); sold < sweepStep && b.nextToStock < end; b.nextToStock++ {
+		if a := b.book.Account(b.nextToStock); a != nil && isLasting(a) && (b.book.Size() <= mostStocked || b.rows.find(b.nextToStock) != nil) {
 			b.stockWith(b.nextToStock, gates, seated)
+			sold++
 		}
 	}
 	more = b.nextToStock < b.book.Size() && len(gates) > 0

@@ -52,17 +52,6 @@ const (
 	welcomed
 )
 
-// A departure is how far a gate has come in stopping.
-type departure uint8
-
-const (
-	staying     departure = iota
-	endingLease           // windows that are yet to be dealt may still have a part for it
-	givingBack
-	saidGoodbye
-	departed
-)
-
 const (
 	// heartbeat is how often a node that has nothing else to say speaks to its bank, and a bank to its backups and gates.
 	heartbeat = 100 * time.Millisecond
@@ -90,8 +79,8 @@ func (t *teller) endSession(linked bool) (unanswered []*Charge) {
 	if linked {
 		t.session = greeting
 	}
-	if t.departure == saidGoodbye {
-		t.departure = givingBack
+	if t.isShut && t.departure != departed {
+		t.departure, t.swept = givingBack, 0
 	}
 	return unanswered
 }
@@ -147,7 +136,7 @@ func (t *teller) greet(now Instant) {
 	if t.session == greeting && (t.spokeAt == 0 || now.Awake-t.spokeAt >= helloEvery) {
 		// One that has given back its units may exit before its next goodbye, so an heir must not take it for a holder.
 		h := hello{session: t.number, front: t.front || t.departure == departed, stocked: t.stocked, line: t.line, lastNotice: t.lastNotice, leaseEnds: t.leaseEnds, lastParcel: t.lastParcel}
-		if t.legacy != nil && t.legacy.line == t.book.Post(t.region).Line {
+		if h.leaving = t.departure != staying; t.legacy != nil && t.legacy.line == t.book.Post(t.region).Line {
 			h.heirOf = t.legacy.gate
 		}
 		h.code(t.out.add(helloKind))
@@ -399,6 +388,9 @@ func (t *teller) receive(records []byte, line book.Line, now Instant) error {
 			c.flags(&t.isQuiet)
 		case stockedKind:
 			t.stocked = true
+		case vacatedKind:
+			t.departure, t.spans = saidGoodbye, nil // so no later recall opens a window with the seat's part
+			t.out.add(goodbyeKind)
 		case farewellKind:
 			t.departure = departed
 		default:
@@ -416,7 +408,7 @@ func (t *teller) welcome(line book.Line, stranger bool, now Instant) {
 	t.line = line
 	t.repeatParcels()
 	t.repeatSettlings()
-	if t.departure != staying {
+	if t.departure != staying { // perhaps only since its hello
 		t.out.add(leavingKind)
 	}
 	if t.departure == departed {
@@ -601,43 +593,4 @@ func (t *teller) describeSubject(item *Item, answer receiptItem) {
 	} else if a != nil {
 		item.Window = a.Period.At(answer.at)
 	}
-}
-
-// leave begins a gate's stop.
-func (t *teller) leave() {
-	if t.departure == staying {
-		if t.departure = endingLease; t.session == welcomed {
-			t.out.add(leavingKind)
-		}
-	}
-}
-
-// depart gives back the units of every window, once no more can be dealt to the gate. It reports whether there are more.
-func (t *teller) depart(now book.Time) (more bool) {
-	if t.departure == endingLease && now > t.leaseEnds {
-		t.departure = givingBack
-	}
-	if t.departure != givingBack {
-		return false
-	} else if t.sweep(now) {
-		return true
-	}
-	t.departure = saidGoodbye
-	t.out.add(goodbyeKind)
-	return false
-}
-
-// sweep gives back the units of the next accounts, and reports whether there are more.
-func (t *teller) sweep(now book.Time) (more bool) {
-	if len(t.spans) == 0 && t.cells.size() == 0 {
-		return false
-	}
-	for end := min(t.swept+sweepStep, t.book.Size()); t.swept < end; t.swept++ {
-		if a := t.book.Account(t.swept); a != nil && !a.Bucket && !a.PerSubject {
-			c, _ := t.cell(t.swept)
-			t.report(t.swept, false, now)
-			t.giveBack(t.swept, c, a, now, 0)
-		}
-	}
-	return t.swept < t.book.Size()
 }

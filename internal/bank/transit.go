@@ -138,13 +138,14 @@ func (t *bankTransit) forgetTopUps(through uint64) {
 	}
 }
 
-func (b *bank) takeParcel(t *bankTransit, p *parcel) {
+func (b *bank) takeParcel(g *guest, p *parcel) {
+	t := g.transit
 	if p.serial <= t.lastParcel {
 		return
 	}
 	if t.lastParcel = p.serial; p.hop == 0 || p.hop > t.lastHop {
 		t.lostHop = max(t.lostHop, p.hop)
-		b.takeRefund(&p.refund)
+		b.takeRefund(g, g.ID, &p.refund)
 	}
 }
 

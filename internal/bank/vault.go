@@ -31,8 +31,11 @@ type vault struct {
 	lostGateAt book.Time // when one was last written off
 	seatings   []seating // in order
 	seats      []seat
-	parked     []parkedSales // receipts.go
-	peers      [book.MaxRegions]peer
+	// Gates that have stopped left these (departure.go), and none is later than vacantUntil.
+	vacancies   []vacancy
+	vacantUntil book.Time
+	parked      []parkedSales // receipts.go
+	peers       [book.MaxRegions]peer
 
 	version   version // of the last flush
 	lastFloat uint64  // the latest notice that changed a float
@@ -52,9 +55,10 @@ type vault struct {
 
 // A holder is a gate that may have units of the line's.
 type holder struct {
-	gate book.NodeID
-	name uint64      // a hash. A later gate of the same name shows that this one has died.
-	heir book.NodeID // such a gate, if it is giving this one's units back
+	gate    book.NodeID
+	name    uint64      // a hash. A later gate of the same name shows that this one has died.
+	heir    book.NodeID // such a gate, if it is giving this one's units back
+	vacated vacancy     // only its number and its after, once it has given up its seat
 
 	heardAt time.Duration // backups do not have this
 }
@@ -98,6 +102,7 @@ type pile struct {
 	had              float64
 	used             float64 // by the gates' reports, and by hops
 	drawn, deposited int64   // totals
+	vacancies        uint32  // the number of the last that it was opened with (departure.go)
 	isBlank          bool    // an earlier bank may have sold all that the line had, or was yet to take in
 
 	// Backups do not have these.
@@ -208,6 +213,7 @@ func (p *pile) code(c *coder) {
 	c.units(&p.used)
 	number(c, &p.drawn)
 	number(c, &p.deposited)
+	number(c, &p.vacancies)
 	c.flags(&p.isBlank)
 }
 
@@ -220,6 +226,8 @@ func (v *vault) codeSeatings(c *coder) {
 		number(c, &v.seatings[i].from)
 		number(c, &v.seatings[i].seats)
 	}
+	codeVacancies(c, &v.vacancies)
+	v.noteVacancies()
 }
 
 // codeBatch adds a batch to a backup's copy. The head that follows says how many are still unacknowledged.
@@ -335,6 +343,7 @@ func (v *vault) codeHead(c *coder) {
 		number(c, &v.holders[i].gate)
 		c.word(&v.holders[i].name)
 		number(c, &v.holders[i].heir)
+		v.holders[i].vacated.code(c)
 	}
 	length(c, &v.seats, mostSeats)
 	for i := range v.seats {

@@ -69,7 +69,7 @@ func (t *teller) bequeath(gate book.NodeID, now book.Time) *legacy {
 	l := &legacy{epoch: t.book.Epoch(), gate: gate, line: t.line}
 	t.departure, t.swept = givingBack, 0
 	for more := true; more; {
-		if more = t.sweep(now); !t.out.empty() {
+		if more = t.sweep(now, true); !t.out.empty() {
 			l.needs, l.messages = max(l.needs, t.out.needs), append(l.messages, slices.Clone(t.out.b[headSize:]))
 			t.out.reset()
 		}
@@ -122,7 +122,7 @@ func (b *bank) takeLegacy(g *guest, c *coder) {
 		case refundKind:
 			var r refund
 			r.code(&inner)
-			b.takeRefund(&r)
+			b.takeRefund(g, gate, &r)
 		default:
 			inner.fail()
 			c.fail()

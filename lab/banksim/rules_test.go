@@ -70,7 +70,9 @@ var rules = []struct {
 	{"6 a new bank takes no refund that the last may have", "overspent|panic", []patch{{"transit.go", "&bankTransit{lastParcel: h.lastParcel}", "new(bankTransit)"}}},
 	{"6 a refund is repeated", "stranded", []patch{{"teller.go", "t.repeatParcels()", ""}}},
 	{"6 a gift is repeated", "stranded", []patch{{"mail.go", "r.mailed, r.repeatedAt = first-1, b.awake", "r.repeatedAt = b.awake"}}},
-	{"6 a gate that stops gives back its units", "stranded", []patch{{"teller.go", "t.giveBack(t.swept, c, a, now, 0)", "_ = c"}}},
+	{"6 a gate that stops gives back its units", "stranded", []patch{{"departure.go", "units: max(l.left, 0)", "units: 0"}}},
+	{"6 and its seat", "stranded", []patch{{"departure.go", "vacant++", "_ = v"}}},
+	{"6 whose part of a window counts once", "overspent|panic", []patch{{"departure.go", "if p.vacancies == 0 {", "if true {"}, {"departure.go", " && !h.vacated.covers(p) }", " }"}}},
 
 	{"7 a gate spends nothing of an overdrawn window", "overspent", []patch{{"purse.go", "; c.frozen {", "; false {"}}},
 	{"7 nor does a bank", "overspent", []patch{{"sales.go", " || b.isFrozen(e, pile, last)", ""}}},
