@@ -261,7 +261,7 @@ func (b *bank) changed(e entry, p *pile) (waits bool) {
 	if e.Bucket {
 		usedAt = p.asOf
 	}
-	if waits = !e.Period.Fleeting() || b.closing != open || usedAt > b.toGates.until-poolsStop; waits {
+	if waits = !e.Period.Fleeting() || b.closing != open || usedAt > b.toGates.until-poolsStop || b.isSeatingUnbacked(usedAt); waits {
 		b.touch(e)
 	}
 	return waits

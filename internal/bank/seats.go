@@ -18,7 +18,15 @@ const (
 )
 
 // leasing has the flushes with the last change of the number of seats, and the last renewal.
-type leasing struct{ reseatedIn, renewedIn uint64 }
+type leasing struct {
+	reseatedIn, renewedIn uint64
+	reseatedFrom          book.Time // the first change that a backup may lack
+}
+
+// isSeatingUnbacked reports whether an heir might lease more seats for a time than the bank has kept floats back for.
+func (b *bank) isSeatingUnbacked(t book.Time) bool {
+	return b.reseatedIn > b.backed && t >= b.reseatedFrom
+}
 
 func (b *bank) seatOf(id book.NodeID) *seat {
 	if i := slices.IndexFunc(b.seats, func(s seat) bool { return s.gate == id && !s.ends }); i >= 0 {
@@ -82,6 +90,9 @@ func (b *bank) reseat(from book.Time, seats int) {
 		b.seatings[0] = seating{0, 1}
 	}
 	b.seatings, b.leasesEnd, b.reseated = append(b.seatings, seating{from, seats}), from, true
+	if b.reseatedIn <= b.backed {
+		b.reseatedFrom = from
+	}
 	b.reseatedIn, b.generation = b.flushed+1, max(b.generation+1, 1)
 }
 

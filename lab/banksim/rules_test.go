@@ -83,6 +83,7 @@ var rules = []struct {
 	{"8 for every backup", "overspent", []patch{{"backups.go", "if to.state != copying {", "if to.state != copying && !to.isLost {"}}},
 	{"8 an heir's fleeting pools are empty", "overspent", []patch{{"bank.go", "if !v.exact && v.sellsUntil > v.lastCrash() {", "if false {"}}},
 	{"8 a keeper's are until its appointment is known", "overspent", []patch{{"bank.go", "!v.exact && n.self.Keeper && post.Continues", "false"}}},
+	{"8 and until then it goes by the seats that it knows of", "overspent|at phase", []patch{{"rows.go", " || b.isSeatingUnbacked(usedAt)", ""}}},
 	{"8 a window is said to be spent only once the backups know", "reached early", []patch{{"rows.go", "!e.Bucket && e.flush > b.backed", "false"}}},
 	{"8 and only with the word of every gate that may have units", "reached early", []patch{{"notices.go", "r.doubted = true\n\t\t}\n\t}\n\treturn at", "_ = r\n\t\t}\n\t}\n\treturn at"}}},
 
@@ -116,7 +117,7 @@ func plant(t *testing.T, patches []patch) *overlay.Overlay {
 }
 
 // witnesses are the seeds, and the stories of rules that those seldom reach.
-const witnesses = "TestSeeds$|TestALateTopUp|TestALateRefund|TestAKeeperThat|TestAHandOverLoses|TestAWindowIsNotReachedWhileAnHeir|TestALoweringHolds|TestAPausedGate"
+const witnesses = "TestSeeds$|TestALateTopUp|TestALateRefund|TestAKeeperThat|TestAHandOverLoses|TestAWindowIsNotReachedWhileAnHeir|TestALoweringHolds|TestAPausedGate|TestABankThatWakes"
 
 // playWith builds the tests from edited source, and returns a function that plays some seeds and returns what that printed.
 func playWith(t *testing.T, edited *overlay.Overlay) func(from, seeds int) []byte {
