@@ -98,7 +98,6 @@ type spender struct {
 type spending struct {
 	world
 	raised, lowered, subject, second, bucket *spender
-	editSent                                 time.Time
 }
 
 func (w world) newSpending() spending {
@@ -117,7 +116,6 @@ func (w world) newSpending() spending {
 		add("subject", 1000, 1000, object{"windowSeconds": aDay, "per": "key", "scope": "region"}),
 		add("second", 40, 40, object{"windowSeconds": 1}),
 		add("bucket", 40, 40, object{"windowSeconds": 1, "burst": 80}),
-		time.Time{},
 	}
 	w.publish(changes...)
 	return s
@@ -164,7 +162,6 @@ func (s spending) through(may loss, strike, mend cluster.Verb, nodes ...string) 
 	stop := s.load(append(slices.Clone(own), s.gate("eu-west")))
 	time.Sleep(bound)
 	s.fault(strike, nodes...)
-	s.editSent = time.Now()
 	edit := s.apply("us-west", putLimit(s.raised.tenant, "api", s.raised.limit, aDay), putLimit(s.lowered.tenant, "api", s.lowered.limit, aDay))
 	for _, g := range own {
 		if !slices.Contains(nodes, g.Name) {
@@ -234,25 +231,21 @@ func (s spending) exhaust(who *spender, gates []cluster.Gate) {
 	all.Wait()
 }
 
-// judgeDay holds a daily limit to its first terms until the edit is sent, and to its new ones once an answer has their version.
-// A gate that has yet to hear of a raise may already be sold its units. Once it has been said to be reached, only an edit may bring more.
+// judgeDay holds a daily limit to the terms of each answer's version. Once it has been said to be reached, only an edit may bring more.
 func (s spending) judgeDay(who *spender, edit uint64, may loss) {
-	var early, before, after, undecided int
+	var before, after, undecided int
 	reached := map[bool]time.Time{} // when that was first heard, by whether it was after the edit
 	slices.SortFunc(who.answers, func(a, b answer) int { return a.came.Compare(b.came) })
 	for _, a := range who.answers {
 		edited := a.version >= edit && who.limit != who.first
-		mayBeRaised := a.verdict == allow && who.limit > who.first && a.came.After(s.editSent)
-		switch since, isReached := reached[edited || mayBeRaised]; {
+		switch since, isReached := reached[edited]; {
 		case a.verdict == allow && isReached && a.sent.After(since):
 			s.Errorf("the %s limit was said to be reached, and %v later it allowed a call at version %d; the edit is %d", who.name, a.sent.Sub(since), a.version, edit)
 			return
 		case a.verdict == allow && edited:
 			after++
 		case a.verdict == allow:
-			if before++; a.came.Before(s.editSent) {
-				early++
-			}
+			before++
 		case a.verdict == "limit_reached" && !isReached:
 			reached[edited] = a.came
 		case a.verdict == "quota_unavailable", a.status == 0:
@@ -264,7 +257,7 @@ func (s spending) judgeDay(who *spender, edit uint64, may loss) {
 	if who == s.subject && may != wholeLine {
 		least = who.limit - undecided - who.limit/64 // what a takeover may cost each subject
 	}
-	if s.Log(story); early > who.first || before+after > max(who.first, who.limit) || after > 0 && before+after > who.limit {
+	if s.Log(story); before > who.first || after > 0 && before+after > who.limit {
 		s.Error("that is over the limit")
 	} else if before+after < least {
 		s.Errorf("at least %d should have been allowed", least)

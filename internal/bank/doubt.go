@@ -1,6 +1,10 @@
 package bank
 
-import "github.com/tollgate/tollgate/internal/bank/book"
+import (
+	"time"
+
+	"github.com/tollgate/tollgate/internal/bank/book"
+)
 
 // While a change waits for its seal, each gate and each pool has the least that any prospect gives it (book/doubt.go), and no share
 // moves. A window that opens meanwhile has an advance, and gets the rest when the seal comes. They take the least under a regime
@@ -104,4 +108,27 @@ func (b *bank) leastTerms(id uint32, t book.Time, least book.Regime) book.Regime
 		}
 	}
 	return least
+}
+
+// refuseOverdealt refuses a charge if one of its limits has just begun to be enforced, and more may be dealt of it (book/sudden.go).
+func (p *purse) refuseOverdealt(ch *Charge, t book.Time) (refused bool) {
+	for i := range ch.Items {
+		if item := &ch.Items[i]; !item.Shadow && t <= p.horizon && p.book.IsOverdealt(item.Account, t) {
+			p.refuseAlone(ch, item, t)
+			ch.Outcome, ch.RetryIn = Empty, time.Second
+			return true
+		}
+	}
+	return false
+}
+
+// refuseAlone makes an item the only one that has refused a charge, with nothing left.
+func (p *purse) refuseAlone(ch *Charge, item *Item, t book.Time) {
+	for i := range ch.Items {
+		ch.Items[i].Refused = false
+	}
+	a := p.book.Account(item.Account)
+	if item.Refused, item.Window, item.Remaining, item.Period, item.RefillIn = true, a.Period.At(t), 0, 0, 0; a.Bucket {
+		item.Window, item.Period = book.Period(1).At(t), a.Period
+	}
 }

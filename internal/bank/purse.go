@@ -16,11 +16,12 @@ import (
 type purse struct {
 	mu sync.Mutex // guards the rest, and the book for those who do not hold the node's lock
 
-	book      *book.Book
-	tolerance book.Time
-	horizon   book.Time // the book's
-	leaseEnds book.Time // of the last span
-	latest    book.Time // the gate has used no time after this, but for the tolerance
+	book        *book.Book
+	tolerance   book.Time
+	horizon     book.Time // the book's
+	suddenUntil book.Time // likewise
+	leaseEnds   book.Time // of the last span
+	latest      book.Time // the gate has used no time after this, but for the tolerance
 	// generation rises when something changes that any cell may have noted. It is never zero.
 	generation uint32
 	isShut     bool // the gate is stopping, and has begun to give its units back
@@ -111,7 +112,9 @@ func (p *purse) fetch(accounts []uint32) {
 func (p *purse) charge(ch *Charge, t book.Time) {
 	ch.At, ch.Outcome, ch.AtEdge, ch.IsLost, ch.isPrepaid = t, Paid, false, false, false
 	ch.Holds = ch.Holds[:0]
-	p.reach(t)
+	if p.reach(t); t < p.suddenUntil && p.refuseOverdealt(ch, t) {
+		return
+	}
 	lacks := false
 	for i := range ch.Items {
 		item := &ch.Items[i]
@@ -473,7 +476,7 @@ func (c *cell) lot(end book.Time) *lot {
 
 // forget has cells look at the book again.
 func (p *purse) forget(changes book.Changes) {
-	p.horizon = p.book.Horizon()
+	p.horizon, p.suddenUntil = p.book.Horizon(), p.book.SuddenUntil()
 	if changes.All {
 		p.forgetAll()
 	}

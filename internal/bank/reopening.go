@@ -23,10 +23,7 @@ func (p *purse) refuseUnopened(ch *Charge, item *Item, t book.Time) {
 	if !p.isClosed(item.Account, t) {
 		return
 	}
-	for i := range ch.Items {
-		ch.Items[i].Refused = false
-	}
-	item.Refused, item.Window, item.Remaining, item.Period, item.RefillIn = true, p.book.Account(item.Account).Period.At(t), 0, 0, 0
+	p.refuseAlone(ch, item, t)
 	ch.Outcome, ch.RetryIn = Reached, item.Window.End.Sub(t)
 }
 

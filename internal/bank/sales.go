@@ -120,7 +120,7 @@ func (b *bank) sell(g *guest, e entry, p *pile, units, mark float64) {
 		b.keepTopUp(g, &u)
 	}
 	p.left -= units
-	u.code(g.to(b.changed(e, p)).about(e.Account, topUpKind))
+	u.code(g.to(b.changed(e, p)).carries(b.book, e.id).add(topUpKind))
 }
 
 func (b *bank) takeHop(g *guest, h *hop) {
@@ -306,6 +306,7 @@ func (b *bank) try(g *guest, h *hop, mayWait, isNew bool) (answered bool) {
 		}
 		if outcome == Paid && !isShort {
 			b.pay(g, p, item.cost)
+			g.to(waits).carries(b.book, p.id)
 		}
 		answer := b.answer(p, h, item, refused)
 		if refused && h.again && !item.shadow {

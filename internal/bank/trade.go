@@ -329,6 +329,7 @@ func (b *bank) lend(to int, e entry, d *division, g *gift, units float64) (moved
 		p.left = min(p.left-g.units, room)
 	}
 	g.deal = d.Deal.Number
+	e.earlier.shifted, e.latest.shifted = e.earlier.shifted|1<<to, e.latest.shifted|1<<to
 	e.given.add(g.units, b.time)
 	b.send(to, e, g)
 	return moved
@@ -341,7 +342,7 @@ func (b *bank) send(to int, e entry, g *gift) {
 	if b.routes[to].gifts.empty() {
 		b.routes[to].begunAt = b.time
 	}
-	g.code(b.routes[to].gifts.about(e.Account, giftsKind))
+	g.code(b.routes[to].gifts.carries(b.book, e.id).add(giftsKind))
 	b.touchFor(e, g)
 	b.wantsFlush, b.isHurried = true, b.isHurried || b.slices == 0
 }
@@ -412,11 +413,17 @@ func (b *bank) takeShare(from int, e entry, d *division, g *gift, mayBeSold bool
 		units = min(g.units, gained.Room)
 		e.latest.left += units
 	}
-	// Each gift is rounded down by itself, since the totals of the two sides differ while gifts cross.
-	late := g.lent.of(d.bases[from], false).Flow + g.repaid.of(d.bases[b.region], false).Flow
+	// What the two sides gain by gifts that come late adds up to what they left out of a window, even if those cross.
+	// Once a loan has changed in another way, that cannot be told, and each gift is rounded down by itself.
+	least := g.lent.of(d.bases[from], false).Flow + g.repaid.of(d.bases[b.region], false).Flow
 	for _, p := range e.piles() {
 		if e.Bucket || p.dealtAt < max(g.at, d.Since) || p.isBlank {
+			p.shifted |= 1 << from
 			continue
+		}
+		late := gained.Flow
+		if p.shifted>>from&1 != 0 {
+			late = least
 		}
 		if r, _, ok := b.book.OpeningOutlook(e.id, b.window(e, p)); ok && !r.HasRivals() && r.Whole.Flow > 0 { // the giver opened it without this share
 			p.left, p.had = p.left+late, p.had+late

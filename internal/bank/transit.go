@@ -116,7 +116,7 @@ func (b *bank) resumeTransit(g *guest, h *hello, stranger bool) {
 	b.transits[g.ID] = g.transit
 	for _, u := range g.transit.topUps.all() {
 		if a := b.book.Account(u.account); a != nil {
-			if u.code(g.later.about(a, topUpKind)); g.later.full() {
+			if u.code(g.later.carries(b.book, u.account).add(topUpKind)); g.later.full() {
 				b.hold(g)
 			}
 		}

@@ -103,6 +103,7 @@ type pile struct {
 	used             float64 // by the gates' reports, and by hops
 	drawn, deposited int64   // totals
 	vacancies        uint32  // the number of the last that it was opened with (departure.go)
+	shifted          uint16  // a bit for each region whose loans have since changed for later windows only
 	isBlank          bool    // an earlier bank may have sold all that the line had, or was yet to take in
 
 	// Backups do not have these.
@@ -214,6 +215,7 @@ func (p *pile) code(c *coder) {
 	number(c, &p.drawn)
 	number(c, &p.deposited)
 	number(c, &p.vacancies)
+	number(c, &p.shifted)
 	c.flags(&p.isBlank)
 }
 

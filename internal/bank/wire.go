@@ -249,6 +249,12 @@ func (d *draft) about(a *book.Account, k kind) *coder {
 	return d.add(k)
 }
 
+// carries notes that the message has units of an account, which may be of a raise that its reader has yet to hear of.
+func (d *draft) carries(b *book.Book, id uint32) *draft {
+	d.needs = max(d.needs, b.Needs(id))
+	return d
+}
+
 // join appends the records of another.
 func (d *draft) join(other *draft) {
 	if d.empty() {

@@ -12,7 +12,6 @@ import (
 	"github.com/tollgate/tollgate/internal/bank"
 	"github.com/tollgate/tollgate/internal/bank/book"
 	"github.com/tollgate/tollgate/internal/policy"
-	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 func TestASpentLimitSaysWhenToComeBack(t *testing.T) {
@@ -160,11 +159,8 @@ func TestAnAnswerGoesByTheLimitOfItsOwnVersion(t *testing.T) {
 
 // The front's feed is late, and brings a raise while a call hops. In the control it has come before the call.
 func TestAnAllowNamesNoVersionWhoseLimitWasSpentElsewhere(t *testing.T) {
-	knownbug.WithControl(t, func(t *testing.T, isLate bool) {
-		if isLate && knownbug.Shows(t, "C20", "call 101 of 100 was allowed") {
-			return
-		}
-		inRegion(t, "a window", func(r region) {
+	for _, isLate := range []bool{false, true} {
+		inRegion(t, fmt.Sprint("with a late feed: ", isLate), func(r region) {
 			r.bank.wantLeft(100)
 			r.front.cutOff(isLate)
 			raised := r.put(perMinute(5000))
@@ -172,12 +168,24 @@ func TestAnAllowNamesNoVersionWhoseLimitWasSpentElsewhere(t *testing.T) {
 			r.bank.call() // so that it draws the raise
 			time.Sleep(500 * ms)
 			time.AfterFunc(10*ms, func() { r.front.cutOff(false) })
-			if a := r.front.call(); a.Reason == policy.Allowed && a.Version < raised {
-				r.Errorf("call 101 of 100 was allowed at version %d", a.Version)
+			if a := r.front.call(); a.Reason != policy.Allowed || a.Version < raised {
+				r.Errorf("call 101 of 100 got %q at version %d", a.Reason, a.Version)
 			}
 			time.Sleep(10 * ms)
 		}, perMinute(100))
-	})
+	}
+
+	inRegion(t, "at a gate that never hears of the raise", func(r region) {
+		r.bank.wantLeft(100)
+		r.gate.cutOff(true)
+		r.put(perMinute(5000))
+		time.Sleep(500 * ms)
+		r.bank.call()
+		time.Sleep(500 * ms)
+		if got := r.gate.burst(20)(); got[policy.Allowed] > 0 {
+			r.Error(got)
+		}
+	}, perMinute(100))
 }
 
 func TestAnAnswerShowsWhatAnOperatorHasGranted(t *testing.T) {

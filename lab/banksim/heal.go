@@ -168,7 +168,7 @@ func (d *drain) check() {
 		}
 	case w.End < d.wall() && w.End.Sub(max(w.Start, d.began)) < 10*time.Second:
 	case (d.forfeits || a.unswept) && w.Start < d.began.Add(-5*time.Second):
-	case lost > roundedAway(a):
+	case lost > 0:
 		d.failf("stranded: %v paid %d, and %d at edges", a, got.named, got.edge)
 	case !got.saidReached && got.edge == 0:
 		d.failf("never reached: %v is spent, and nobody says so", a)
@@ -177,12 +177,4 @@ func (d *drain) check() {
 
 func (h *history) traceMessage(from *process, to string, mail bool, msg []byte) {
 	bank.Inspect(msg, mail, func(r bank.Record) { h.tracef("%v to %s: %s %+v", from, to, r.Kind, r.Fields) })
-}
-
-// roundedAway returns what a window may lose if loans are on their way as it opens, since each is then rounded down.
-func roundedAway(a *account) int64 {
-	if a.period <= 120 {
-		return 2
-	}
-	return 0
 }

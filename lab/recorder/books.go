@@ -281,10 +281,9 @@ func (c *checker) judgeAllows(b *book) {
 		last[sets[i]] = e
 	}
 	for s, e := range last {
-		var spent, inShadow, answered int64
+		var spent, inShadow int64
 		for i, other := range b.allowed {
 			if before := sets[i].start == s.start && other.edition <= s.edition && other.Got <= e.Sent; sets[i] == s || before {
-				answered = max(answered, other.Got)
 				if spent += other.units; other.terms.Shadow {
 					inShadow += other.units
 				}
@@ -292,14 +291,6 @@ func (c *checker) judgeAllows(b *book) {
 		}
 		note := fmt.Sprint(spent, " of ", s.bound, " were spent, ", inShadow, " of them in a shadow", b.story(e), c.faultsNear(b.editions[0].Sent, e.Got))
 		excess := spent - s.bound
-		if shadow := b.recentShadow(e); shadow > s.bound {
-			c.test(lowerEnforcement, excess <= inShadow, float64(excess), note, e.Event)
-			s.bound, excess = shadow, spent-shadow
-		}
-		if coming := b.comingLimit(s.edition, answered); coming > s.bound {
-			c.test(earlyRaise, excess <= inShadow, float64(excess), note, e.Event)
-			excess = spent - coming
-		}
 		c.test("B5 D15 D22 D23 at each allow its window fits the limit, and a lowering holds from 5 s"+b.kind(), excess <= inShadow, float64(excess-inShadow), note, e.Event)
 	}
 }

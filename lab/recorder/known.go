@@ -7,38 +7,11 @@ import (
 )
 
 // knownIssues matches the checks that a row of docs/known-issues.md breaks in most runs: a client with no token can see the
-// version go back, and a killed gate takes its units with it. The two that random histories meet are below.
+// version go back, and a killed gate takes its units with it.
 // They are still counted and shown, and do not fail a run.
 var knownIssues = regexp.MustCompile(`^(B2 with no header \((local|failover|roaming)\): (a client's version never goes back|a key that it saw revoked is never allowed again)` +
-	`|` + earlyRaise + `|` + lowerEnforcement +
 	`|B7 an unused bucket is still full after gates were killed` +
 	`|B7 limit_reached is said only of a spent window, after a fault \()`)
-
-// What is left of C20: an edit reaches a gate's quota before its policy, so an allow can spend a raise and name the version before.
-const earlyRaise = "B5 B13 C20 no allow spends a raise that is later than its version"
-
-// An edit that enforces a shadow and lowers it takes as long as any lowering, so the shadow's limit holds meanwhile.
-const lowerEnforcement = "B5 D81 a shadow that is enforced at a lower limit keeps to that at once"
-
-// recentShadow returns the highest limit of a shadow that an allow's lowering may not yet have replaced.
-func (b *book) recentShadow(e entry) (limit int64) {
-	for _, t := range b.editions[:e.edition+1].between(e.Sent-loweringGrace, e.Got) {
-		if t.count() == b.count && t.Shadow {
-			limit = max(limit, t.Limit)
-		}
-	}
-	return limit
-}
-
-// comingLimit returns the highest limit among the editions after one that had been sent by some time.
-func (b *book) comingLimit(edition int, by int64) (limit int64) {
-	for _, t := range b.editions[edition+1:].between(0, by) {
-		if t.count() == b.count {
-			limit = max(limit, t.Limit)
-		}
-	}
-	return limit
-}
 
 // mostForfeited returns the most that kills can have taken from a window by some time, as mostForfeited of package verify does.
 // Calls can draw all of a short window to one gate. A gate has only a seat of a long one, and what its recent calls have

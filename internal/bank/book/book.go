@@ -55,16 +55,19 @@ type past struct {
 	steps      timeline
 	moves      []move
 	reopenings []Reopening
+	// raiseDrawnBy is the index of an entry, or zero (raises.go).
+	raiseDrawnBy uint64
 }
 
 // A Book is not safe for concurrent use, but its reading methods write nothing, so readers may share it.
 type Book struct {
-	epoch   uint64
-	closed  []int64  // the first and last time of each span that an earlier epoch may have used
-	regions []string // by index; appended to or replaced, and never edited
-	time    Time     // the log's, at the latest update
-	horizon Time
-	latest  uint64
+	epoch       uint64
+	closed      []int64  // the first and last time of each span that an earlier epoch may have used
+	regions     []string // by index; appended to or replaced, and never edited
+	time        Time     // the log's, at the latest update
+	horizon     Time
+	latest      uint64
+	suddenUntil Time // sudden.go
 
 	retiring []string // regions; replaced and never edited
 	// The entry reopenedBy has opened later accounts, and windows that begin after reopenedAfter. It is zero if there is none.
@@ -106,7 +109,7 @@ func (b *Book) SetHorizon(epoch uint64, t Time) {
 // Horizon returns the latest time at which anything may be done. It falls only when an epoch begins.
 func (b *Book) Horizon() Time { return b.horizon }
 
-// Latest returns the highest Created of any account.
+// Latest returns the highest Needs of any account.
 func (b *Book) Latest() uint64 { return b.latest }
 
 // Size returns a number that is above every ID.
@@ -155,6 +158,7 @@ func (b *Book) enterEpoch(epoch uint64) {
 	}
 	clear(b.unsealedAccounts)
 	clear(b.unsealedSlots)
+	b.suddenUntil = 0
 	b.epoch, b.time, b.horizon, b.reopenedBy, b.reopenedAfter = epoch, 0, 0, 0, 0
 	b.deals, b.arrivals, b.posts, b.carried = nil, nil, [MaxRegions]*Post{}, nil
 }
@@ -191,11 +195,12 @@ func (b *Book) setAccount(id uint32, a Account, p past) {
 	b.accounts = grown(b.accounts, id)
 	a.only, a.hasPast = p.steps[0].stage, len(p.steps) > 1 || len(p.moves)+len(p.reopenings) > 0
 	if a.hasPast {
-		b.pasts[id] = &past{p.steps, p.moves, p.reopenings}
+		b.pasts[id] = new(p)
 	} else {
 		delete(b.pasts, id)
 	}
-	b.accounts[id], b.latest = a, max(b.latest, a.Created)
+	b.accounts[id], b.latest = a, max(b.latest, a.Created, p.raiseDrawnBy)
+	b.noteSudden(p.steps)
 	note(b.unsealedAccounts, id, p.steps)
 }
 
@@ -210,6 +215,7 @@ func (b *Book) past(id uint32) past {
 func (b *Book) setSlot(number uint32, steps timeline) {
 	b.slots = grown(b.slots, number)
 	b.slots[number] = steps
+	b.noteSudden(steps)
 	note(b.unsealedSlots, number, steps)
 }
 

@@ -20,8 +20,8 @@ type Ledger struct {
 
 	index uint64           // of the entry being applied
 	seal  *nodev1.BookSeal // that entry's, if it has sealed anything
-	// newSlots are those that the entry has made.
-	newSlots map[uint32]bool
+	// newSlots are those that the entry has made, and justDeleted the accounts that it has deleted.
+	newSlots, justDeleted map[uint32]bool
 
 	alerts []Alert // that have yet to be taken
 
@@ -31,7 +31,7 @@ type Ledger struct {
 
 // NewLedger returns the ledger of an empty log.
 func NewLedger() *Ledger {
-	return &Ledger{book: New(), weights: map[string]uint32{}, newSlots: map[uint32]bool{}, unpublished: map[rowKey]bool{}, unsaved: map[rowKey]bool{}}
+	return &Ledger{book: New(), weights: map[string]uint32{}, newSlots: map[uint32]bool{}, justDeleted: map[uint32]bool{}, unpublished: map[rowKey]bool{}, unsaved: map[rowKey]bool{}}
 }
 
 // Book returns the ledger's own book, which has no horizon until it is given one. The caller must not Apply to it.
@@ -53,6 +53,7 @@ func (l *Ledger) Begin(e Entry) {
 	b := l.book
 	l.index = e.Index
 	clear(l.newSlots)
+	clear(l.justDeleted)
 	if e.Epoch != b.epoch && !b.isCarriedPast(e.Epoch) {
 		l.enterEpoch(e)
 	}
@@ -208,7 +209,8 @@ type Spec struct {
 	Period             Period
 	PerSubject         bool
 	Limit, Burst, Cost int64
-	// Slot is zero unless the account takes Limit, Burst and Cost from that slot, which must have been put.
+	Shadow             bool
+	// Slot is zero unless the account takes Limit, Burst, Cost and Shadow from that slot, which must have been put.
 	Slot uint32
 	// Home is the name of the account's declared home, or "".
 	Home string
@@ -219,7 +221,7 @@ type Spec struct {
 // SpecOf reads a limit.
 func SpecOf(l *tollgatev1.Limit) Spec {
 	s := Spec{Period: Period(max(l.GetWindowSeconds(), 1)), PerSubject: l.GetPer() != "", Limit: int64(l.GetLimit()), Burst: int64(l.GetBurst())}
-	s.Notify = percentsOf(l.GetNotify())
+	s.Notify, s.Shadow = percentsOf(l.GetNotify()), l.GetShadow()
 	if l.GetCalendarMonth() {
 		s.Period = Month
 	} else if l.GetForever() {
@@ -236,7 +238,7 @@ func SpecOf(l *tollgatev1.Limit) Spec {
 func (l *Ledger) stageOf(s Spec) stage {
 	next := stage{slot: s.Slot, home: uint8(l.indexRegion(s.Home) + 1)}
 	if s.Slot == 0 {
-		next.terms = terms{s.Limit, s.Burst, max(s.Cost, 1)}
+		next.terms, next.unenforced = terms{s.Limit, s.Burst, max(s.Cost, 1)}, s.Shadow
 	}
 	return next
 }
@@ -280,6 +282,7 @@ func (l *Ledger) edit(id uint32, next stage) {
 	if a.Created == l.index && !l.book.IsCarried(&a) {
 		steps = l.beginWith(next)
 	} else {
+		l.noteEnforcement(id, p.steps.last())
 		steps, changed = l.extend(p.steps, next, a.Bucket, a.Period)
 	}
 	if changed || a.deleted {
@@ -311,7 +314,8 @@ func (l *Ledger) PutSlot(number uint32, s Spec) {
 func (l *Ledger) extend(tl timeline, next stage, bucket bool, p Period) (_ timeline, changed bool) {
 	last := tl.last()
 	if next.terms == last.terms && next.slot == last.slot && next.home == last.home {
-		return tl, false
+		changed, last.unenforced = last.unenforced != next.unenforced && next.slot == 0, next.unenforced
+		return tl, changed
 	}
 	if last.unsealed == l.index && len(tl) > 1 {
 		tl, _ = l.extend(tl[:len(tl)-1], next, bucket, p)
@@ -337,7 +341,7 @@ func (l *Ledger) Follows(id uint32) uint32 {
 // Delete returns when it retires: its ID and its limit may then go to new accounts, which begin with nothing spent.
 func (l *Ledger) Delete(id uint32) (retires Time) {
 	a, p := l.book.accounts[id], l.book.past(id)
-	a.deleted = true
+	a.deleted, l.justDeleted[id] = true, l.justDeleted[id] || !a.deleted
 	l.setAccount(id, a, p)
 
 	lastUse := l.book.time.Add(earliestUse) // by which every node has heard, or has lost its lease

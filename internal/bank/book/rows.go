@@ -94,7 +94,7 @@ func (l *Ledger) addRow(u *nodev1.BookUpdate, k rowKey) bool {
 		a, p := &b.accounts[k.number], b.past(k.number)
 		row := &nodev1.BookAccount{
 			Id: k.number, Epoch: b.epoch, Created: a.Created, Born: int64(a.Born),
-			Period: uint32(a.Period), Bucket: a.Bucket, PerSubject: a.PerSubject, Deleted: a.deleted, Steps: p.steps.rows(),
+			Period: uint32(a.Period), Bucket: a.Bucket, PerSubject: a.PerSubject, Deleted: a.deleted, Steps: p.steps.rows(), RaiseDrawnBy: p.raiseDrawnBy,
 		}
 		for _, m := range p.moves {
 			row.Moves = append(row.Moves, &nodev1.Move{
@@ -116,7 +116,7 @@ func (tl timeline) rows() []*nodev1.BookStep {
 	for i, s := range tl {
 		rows[i] = &nodev1.BookStep{
 			From: int64(s.from), Due: int64(s.due), Unsealed: s.unsealed, Limit: s.limit, Burst: s.burst, Cost: s.cost,
-			Slot: s.slot, Home: uint32(s.home), Births: s.births, Relic: s.relic, LoweredBefore: s.loweredBefore,
+			Slot: s.slot, Home: uint32(s.home), Births: s.births, Relic: s.relic, LoweredBefore: s.loweredBefore, Unenforced: s.unenforced,
 		}
 	}
 	return rows
@@ -126,7 +126,7 @@ func (tl timeline) rows() []*nodev1.BookStep {
 func (b *Book) timelineOf(rows []*nodev1.BookStep, epoch uint64) timeline {
 	tl := make(timeline, len(rows))
 	for i, s := range rows {
-		tl[i] = step{stage{Time(s.From), terms{s.Limit, s.Burst, s.Cost}, s.Slot, uint8(s.Home), s.Births, s.Relic}, Time(s.Due), s.Unsealed, s.LoweredBefore}
+		tl[i] = step{stage{Time(s.From), terms{s.Limit, s.Burst, s.Cost}, s.Slot, uint8(s.Home), s.Births, s.Relic, s.Unenforced}, Time(s.Due), s.Unsealed, s.LoweredBefore}
 	}
 	if epoch != b.epoch {
 		return tl.timeless()
@@ -208,7 +208,7 @@ func (b *Book) applyAccount(row *nodev1.BookAccount, c *Changes) {
 		before = b.latestTerms(row.Id)
 	}
 	a := Account{Created: row.Created, Period: Period(row.Period), Bucket: row.Bucket, PerSubject: row.PerSubject, deleted: row.Deleted}
-	p := past{steps: b.timelineOf(row.Steps, row.Epoch)}
+	p := past{steps: b.timelineOf(row.Steps, row.Epoch), raiseDrawnBy: row.RaiseDrawnBy}
 	for _, m := range row.Moves {
 		p.moves = append(p.moves, move{Time(m.WindowEnd), Line(m.Line), m.Deal, m.Drawn, m.Deposited, Report{m.Spent, m.GetTraded(), m.Lost}, m.Replaced})
 	}

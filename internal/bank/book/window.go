@@ -236,6 +236,9 @@ func (l *Ledger) move(m *nodev1.Move, mayDraw bool) {
 			total.drawn, total.deposited, total.replaced = total.drawn+draw, total.deposited+deposit, total.replaced-repaid
 			total.Report = report
 		})
+		if draw != 0 {
+			l.noteDraw(id)
+		}
 		l.foldForgotten(id)
 	}
 	l.tellOfUse(id, w, bounded(m.Gone))

@@ -54,10 +54,10 @@ func (k *Checker) awaitReceipt(a *Answer) {
 	<-a.hopped
 }
 
-// takeReceipt goes on with a call whose hop has its outcome. If its lease has ended meanwhile, it is decided again.
+// takeReceipt goes on with a call whose hop has its outcome. If its lease has ended meanwhile, or a limit was raised, it is decided again.
 func (k *Checker) takeReceipt(c *Call, a *Answer) {
 	a.state = ready
-	if now := k.clock.Now(); now.Mono < a.leasedUntil {
+	if now := k.clock.Now(); now.Mono < a.leasedUntil && !k.mayHaveSpentARaise(c, a) {
 		a.At = now
 	} else if k.decide((*policy.Policy).Decide, c, now, a); !a.owesAsCharged() {
 		if a.Reason != policy.Stale {
@@ -71,6 +71,19 @@ func (k *Checker) takeReceipt(c *Call, a *Answer) {
 	} else {
 		k.answerOrHold(a)
 	}
+}
+
+// mayHaveSpentARaise reports whether a call has been paid for from a limit that is higher now than at its version.
+func (k *Checker) mayHaveSpentARaise(c *Call, a *Answer) bool {
+	p := k.view.Load().Policy
+	if a.charge.Outcome != bank.Paid || p.Version() == a.Version {
+		return false
+	}
+	var now policy.Verdict
+	p.Decide(&c.Call, a.At.Wall, &now)
+	return slices.ContainsFunc(now.Limits, func(l policy.Limit) bool {
+		return slices.ContainsFunc(a.Limits, func(old policy.Limit) bool { return old.Account == l.Account && old.Units < l.Units })
+	})
 }
 
 // owesAsCharged reports whether a call that has been decided again is allowed, with the limits that it was charged to.

@@ -1765,7 +1765,9 @@ type BookStep struct {
 	// Unless it is zero, a later step may have a lower limit, and this was the number of the next deal when it was announced.
 	LoweredBefore uint32 `protobuf:"varint,10,opt,name=lowered_before,json=loweredBefore,proto3" json:"lowered_before,omitempty"`
 	// From this time, whoever knows of the step takes no more than it allows. A seal may make `from` later, and never moves this.
-	Due           int64 `protobuf:"varint,11,opt,name=due,proto3" json:"due,omitempty"`
+	Due int64 `protobuf:"varint,11,opt,name=due,proto3" json:"due,omitempty"`
+	// The limit was a shadow, or had been deleted, as the step ended. The last step says whether it is a shadow now.
+	Unenforced    bool `protobuf:"varint,12,opt,name=unenforced,proto3" json:"unenforced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1877,6 +1879,13 @@ func (x *BookStep) GetDue() int64 {
 	return 0
 }
 
+func (x *BookStep) GetUnenforced() bool {
+	if x != nil {
+		return x.Unenforced
+	}
+	return false
+}
+
 // BookSlot is one limit of a plan.
 type BookSlot struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1962,8 +1971,10 @@ type BookAccount struct {
 	Deleted    bool        `protobuf:"varint,8,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	Steps      []*BookStep `protobuf:"bytes,9,rep,name=steps,proto3" json:"steps,omitempty"`
 	// They name no account.
-	Moves      []*Move          `protobuf:"bytes,10,rep,name=moves,proto3" json:"moves,omitempty"`
-	Reopenings []*BookReopening `protobuf:"bytes,20,rep,name=reopenings,proto3" json:"reopenings,omitempty"`
+	Moves []*Move `protobuf:"bytes,10,rep,name=moves,proto3" json:"moves,omitempty"`
+	// The index of the last entry that drew from a reserve soon after an edit.
+	RaiseDrawnBy uint64           `protobuf:"varint,11,opt,name=raise_drawn_by,json=raiseDrawnBy,proto3" json:"raise_drawn_by,omitempty"`
+	Reopenings   []*BookReopening `protobuf:"bytes,20,rep,name=reopenings,proto3" json:"reopenings,omitempty"`
 	// As in BookSlot, unless it follows a slot.
 	Notify        []byte      `protobuf:"bytes,30,opt,name=notify,proto3" json:"notify,omitempty"`
 	Told          []*BookTold `protobuf:"bytes,31,rep,name=told,proto3" json:"told,omitempty"`
@@ -2069,6 +2080,13 @@ func (x *BookAccount) GetMoves() []*Move {
 		return x.Moves
 	}
 	return nil
+}
+
+func (x *BookAccount) GetRaiseDrawnBy() uint64 {
+	if x != nil {
+		return x.RaiseDrawnBy
+	}
+	return 0
 }
 
 func (x *BookAccount) GetReopenings() []*BookReopening {
@@ -2458,7 +2476,7 @@ const file_tollgate_node_v1_bank_proto_rawDesc = "" +
 	"\x06tenure\x18\x02 \x01(\rR\x06tenure\x12\x0e\n" +
 	"\x02at\x18\x03 \x01(\x03R\x02at\x12\x18\n" +
 	"\asettled\x18\x04 \x01(\bR\asettled\x12\x19\n" +
-	"\bwinds_up\x18\x05 \x01(\bR\awindsUp\"\x89\x02\n" +
+	"\bwinds_up\x18\x05 \x01(\bR\awindsUp\"\xa9\x02\n" +
 	"\bBookStep\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x1a\n" +
 	"\bunsealed\x18\x02 \x01(\x04R\bunsealed\x12\x14\n" +
@@ -2471,12 +2489,15 @@ const file_tollgate_node_v1_bank_proto_rawDesc = "" +
 	"\x05relic\x18\t \x01(\bR\x05relic\x12%\n" +
 	"\x0elowered_before\x18\n" +
 	" \x01(\rR\rloweredBefore\x12\x10\n" +
-	"\x03due\x18\v \x01(\x03R\x03due\"\x82\x01\n" +
+	"\x03due\x18\v \x01(\x03R\x03due\x12\x1e\n" +
+	"\n" +
+	"unenforced\x18\f \x01(\bR\n" +
+	"unenforced\"\x82\x01\n" +
 	"\bBookSlot\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x120\n" +
 	"\x05steps\x18\x03 \x03(\v2\x1a.tollgate.node.v1.BookStepR\x05steps\x12\x16\n" +
-	"\x06notify\x18\x1e \x01(\fR\x06notify\"\xb5\x03\n" +
+	"\x06notify\x18\x1e \x01(\fR\x06notify\"\xdb\x03\n" +
 	"\vBookAccount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12\x18\n" +
@@ -2489,7 +2510,8 @@ const file_tollgate_node_v1_bank_proto_rawDesc = "" +
 	"\adeleted\x18\b \x01(\bR\adeleted\x120\n" +
 	"\x05steps\x18\t \x03(\v2\x1a.tollgate.node.v1.BookStepR\x05steps\x12,\n" +
 	"\x05moves\x18\n" +
-	" \x03(\v2\x16.tollgate.node.v1.MoveR\x05moves\x12?\n" +
+	" \x03(\v2\x16.tollgate.node.v1.MoveR\x05moves\x12$\n" +
+	"\x0eraise_drawn_by\x18\v \x01(\x04R\fraiseDrawnBy\x12?\n" +
 	"\n" +
 	"reopenings\x18\x14 \x03(\v2\x1f.tollgate.node.v1.BookReopeningR\n" +
 	"reopenings\x12\x16\n" +
