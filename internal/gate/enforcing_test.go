@@ -21,7 +21,9 @@ func TestALimitThatBeginsToBeEnforcedHoldsAtOnce(t *testing.T) {
 		"a second": func(units uint64) *tollgatev1.Limit { return &tollgatev1.Limit{Limit: units, WindowSeconds: 1} },
 		"a minute": perMinute,
 		"a day":    func(units uint64) *tollgatev1.Limit { return &tollgatev1.Limit{Limit: units, WindowSeconds: 86400} },
-		"a bucket": func(units uint64) *tollgatev1.Limit { return &tollgatev1.Limit{Limit: 1, WindowSeconds: 60, Burst: units} },
+		"a bucket": func(units uint64) *tollgatev1.Limit {
+			return &tollgatev1.Limit{Limit: 1, WindowSeconds: 60, Burst: units}
+		},
 		"a subject's bucket": func(units uint64) *tollgatev1.Limit {
 			return &tollgatev1.Limit{Limit: 1, WindowSeconds: 60, Burst: units, Per: "key", Scope: "region"}
 		},
