@@ -1955,6 +1955,10 @@ components:
           type: string
         name:
           type: string
+        open:
+          description: Set for a limit on open calls, which has no window. What is
+            spent, here and in `shares`, is then how many are open.
+          type: boolean
         parent:
           description: 'Set if the limit is the tenant''s parent''s: that parent.
             `name` then begins with "parent:".'
@@ -2674,14 +2678,23 @@ components:
             by meter. A gate keeps 64 meters of a tenant apart, and adds up any others
             under "*".
           type: object
+        overcharged:
+          additionalProperties:
+            format: uint64
+            type: string
+          description: 'Seldom set: what settlements of an earlier period''s calls
+            have taken off beyond all of this one''s, by meter. The name "" stands
+            for `units`.'
+          type: object
         start:
           format: date-time
           type: string
         tenant:
           type: string
         units:
-          description: The sum of the allowed calls' costs. A call counts as one unless
-            it had a `Tollgate-Cost` that the gate believed.
+          description: |-
+            The sum of the allowed calls' costs. A call counts as one unless it had a `Tollgate-Cost` that the gate believed.
+            A call with a ticket counts as its estimate, and its settlement adds or takes the difference in the period in which it is made.
           format: uint64
           type: string
       type: object

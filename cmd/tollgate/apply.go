@@ -43,6 +43,8 @@ func (c *cli) apply() *cobra.Command {
     captures: {limit: 10, window: 1s, methods: [POST, PUT], path: /v1/charges/*/capture}
     each-key: {limit: 25, window: 1s, per: key, scope: region}
     tokens: {limit: 1000000, window: month, cost_from_call: true}
+    chat: {limit: 90000, window: 1m, cost: 2000, cost_from_answer: true, free_on: [5xx, 429]}
+    at-once: {limit: 20, window: open, hold_seconds: 300}
     credits: {window: forever, meter: tokens}   # files never grant or take credits
 
 or else some plans and issuers:

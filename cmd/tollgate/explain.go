@@ -108,7 +108,7 @@ func explanation(e *tollgatev1.ExplainResponse) string {
 			} else if w.Name == name && w.Burst != 0 {
 				text += fmt.Sprintf("; %d left", w.InBucket)
 			} else if w.Name == name {
-				text += fmt.Sprintf("; %d spent", w.Spent)
+				text += fmt.Sprintf("; %d %s", w.Spent, pick(w.Open, "open", "spent"))
 			}
 		}
 	}

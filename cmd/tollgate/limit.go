@@ -21,7 +21,7 @@ func (c *cli) limitPut() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "put TENANT LIMIT UNITS/WINDOW",
 		Short: "Create or replace a limit",
-		Long:  "Create or replace a limit. It holds over all regions together, unless it has --per.\nA window is from 1s to 1d, or month for the calendar's, in UTC. Editing a limit never resets what was spent.\n0/forever is a prepaid balance, to which \"tollgate limit grant\" adds.",
+		Long:  "Create or replace a limit. It holds over all regions together, unless it has --per.\nA window is from 1s to 1d, or month for the calendar's, in UTC. Editing a limit never resets what was spent.\n0/forever is a prepaid balance, to which \"tollgate limit grant\" adds. 20/open allows 20 calls at once in each region.",
 		Example: `  tollgate limit put acme api 600/1m
   tollgate limit put acme monthly 500000/month --notify 80,100
   tollgate limit put acme steady 100/1s --burst 300
@@ -30,6 +30,8 @@ func (c *cli) limitPut() *cobra.Command {
   tollgate limit put acme captures 10/1s --methods POST,PUT --path '/v1/charges/*/capture'
   tollgate limit put acme each-key 25/1s --per key --scope region
   tollgate limit put acme tokens 1000000/month --cost-from-call
+  tollgate limit put acme chat 90000/1m --cost 2000 --cost-from-answer --free-on 5xx
+  tollgate limit put acme at-once 20/open --hold-seconds 300
   tollgate limit put acme payouts 5000000/1d --meter cents
   tollgate limit put acme credits 0/forever --meter tokens
   tollgate limit put acme trial 10/1s --shadow`,
@@ -42,6 +44,12 @@ func (c *cli) limitPut() *cobra.Command {
 			}
 			if cmd.Flags().Changed("methods") && len(limit.Methods) == 0 {
 				return fmt.Errorf("--methods: %w", errEmpty)
+			}
+			if cmd.Flags().Changed("free-on") && len(limit.FreeOn) == 0 {
+				return fmt.Errorf("--free-on: %w", errEmpty)
+			}
+			if cmd.Flags().Changed("hold-seconds") && limit.HoldSeconds == 0 {
+				return fmt.Errorf("--hold-seconds: %w", manifest.ErrNoHold)
 			}
 			if limit.Notify, err = manifest.ParsePercents(notify); err != nil {
 				return fmt.Errorf("--notify: %w", err)
@@ -76,6 +84,9 @@ func (c *cli) limitPut() *cobra.Command {
 	f.StringVar(&limit.Scope, "scope", "", "with --per: `region`, since each region counts such a limit by itself")
 	f.BoolVar(&limit.CostFromCall, "cost-from-call", false, "a call spends the number in its Tollgate-Cost, or else --cost")
 	f.StringVar(&limit.Meter, "meter", "", "a call spends the item of its Tollgate-Cost with this `name`, as in tokens=1200, or else --cost")
+	f.BoolVar(&limit.CostFromAnswer, "cost-from-answer", false, "a call holds its cost as an estimate, until its ticket is settled with the real cost")
+	f.StringSliceVar(&limit.FreeOn, "free-on", nil, "a call is free if its ticket is settled with one of these `statuses`, such as 5xx,429")
+	f.Var(decimal[uint32]{&limit.HoldSeconds}, "hold-seconds", "for so many `seconds` a ticket can give units back, and a call that is not settled stays open (default 60)")
 	f.StringSliceVar(&notify, "notify", nil, "add an event when a window has spent each of these `percentages`, with commas between")
 	f.BoolVar(&limit.Shadow, "shadow", false, "count and report, but never refuse")
 	c.stopEnforcingFlag(cmd, "with --shadow: take the place of an enforced limit of this name, the tenant's own or its plan's")

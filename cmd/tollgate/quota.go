@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -39,7 +40,7 @@ func (c *cli) quota() *cobra.Command {
 			}
 			for i, w := range q.Windows {
 				fmt.Print(pick(i > 0, "\n", ""))
-				if w.Per == "" {
+				if w.Per == "" && !w.Open {
 					printWindow(w)
 				} else {
 					printSubject(w)
@@ -53,14 +54,19 @@ func (c *cli) quota() *cobra.Command {
 }
 
 func printSubject(w *tollgatev1.QuotaWindow) {
-	fmt.Printf("%s: %d units every %d s%s, per %s in each region\n", w.Name, w.Limit, w.WindowSeconds, pick(w.Burst > 0, fmt.Sprint(" with a burst of ", w.Burst), ""), w.Per)
+	spent := pick(w.Open, "open", "spent")
+	if w.Open {
+		fmt.Printf("%s: %d calls open at once%s in each region\n", w.Name, w.Limit, pick(w.Per != "", ", per "+w.Per, ""))
+	} else {
+		fmt.Printf("%s: %d units every %d s%s, per %s in each region\n", w.Name, w.Limit, w.WindowSeconds, pick(w.Burst > 0, fmt.Sprint(" with a burst of ", w.Burst), ""), w.Per)
+	}
 	switch {
-	case w.Subject == nil:
+	case w.Subject == nil && w.Per != "":
 		fmt.Println("name one with --subject to see its count")
 	case len(w.Shares) == 0: // a tenant's token is not told of regions
-		fmt.Printf("%d spent, in all regions together\n", w.Spent)
+		fmt.Printf("%d %s, in all regions together\n", w.Spent, spent)
 	default:
-		t := newTable("REGION", "SPENT", "LEFT")
+		t := newTable("REGION", strings.ToUpper(spent), "LEFT")
 		for _, s := range w.Shares {
 			if s.SilentGates > 0 {
 				t.row(s.Region, "unknown", "unknown")

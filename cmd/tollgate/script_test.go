@@ -57,7 +57,7 @@ func runScripts(t *testing.T, files []string, stalls func() host.Stalls) {
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"dev": startDev, "check": check, "keep": keep, "await": await, "exits": exits, "lossy": lossy, "port": port, "keys": keys,
-			"manifests": manifests, "meanwhile": meanwhile, "runbook": runbook, "refusing": refusing,
+			"manifests": manifests, "meanwhile": meanwhile, "runbook": runbook, "refusing": refusing, "settle": settle,
 		},
 	})
 }
@@ -109,7 +109,7 @@ func stopDev(ts *testscript.TestScript, pid int) {
 
 // check KEY METHOD URI WANT asks the gate, at the last version that a command reported. With -await-lease first,
 // it asks again for as long as the gate answers that it is stale. Without it, it does so only if the machine has just
-// stalled for long enough to cost the gate its lease. It sets DECISION to the answer's decision id.
+// stalled for long enough to cost the gate its lease. It sets DECISION and TICKET to the answer's decision id and ticket.
 func check(ts *testscript.TestScript, args []string, stalls func() host.Stalls) {
 	end := time.Now()
 	if args[0] == "-await-lease" {
@@ -139,6 +139,7 @@ func check(ts *testscript.TestScript, args []string, stalls func() host.Stalls) 
 		ts.Check(err)
 		response.Body.Close()
 		ts.Setenv("DECISION", response.Header.Get("Tollgate-Decision-Id"))
+		ts.Setenv("TICKET", response.Header.Get("Tollgate-Ticket"))
 		got := strings.TrimSpace(response.Header.Get("Tollgate-Decision") + " " + response.Header.Get("Tollgate-Reason"))
 		switch stale := got == "retry stale"; {
 		case got == strings.Join(args[3:], " "):
@@ -148,6 +149,26 @@ func check(ts *testscript.TestScript, args []string, stalls func() host.Stalls) 
 			excuse()
 		default:
 			ts.Fatalf("the gate says %q", got)
+		}
+	}
+}
+
+// settle TICKET WANT [HEADER=VALUE...] settles a ticket at the gate, and expects a status.
+func settle(ts *testscript.TestScript, _ bool, args []string) {
+	request, err := http.NewRequest(http.MethodPost, ts.Getenv("GATE")+"/v1/settle", nil)
+	ts.Check(err)
+	request.Header.Set("Tollgate-Ticket", args[0])
+	for _, header := range args[2:] {
+		name, value, _ := strings.Cut(header, "=")
+		request.Header.Set("Tollgate-"+name, value)
+	}
+	for end := time.Now().Add(host.LongestExcuse); ; time.Sleep(10 * time.Millisecond) {
+		response, err := http.DefaultClient.Do(request)
+		ts.Check(err)
+		if response.Body.Close(); fmt.Sprint(response.StatusCode) == args[1] {
+			return
+		} else if response.StatusCode != http.StatusServiceUnavailable || time.Now().After(end) {
+			ts.Fatalf("the gate says %s", response.Status)
 		}
 	}
 }

@@ -150,11 +150,18 @@ func exportUsage(list adminclient.List[*tollgatev1.Usage], asCSV bool) error {
 		if err != nil {
 			return err
 		} else if asCSV {
+			for _, meter := range slices.Sorted(maps.Keys(u.Overcharged)) {
+				fmt.Fprintf(os.Stderr, "%s: the period before %s was overcharged by %d %s\n", graphic(u.Tenant), when(u.Start), u.Overcharged[meter], graphic(cmp.Or(meter, "units")))
+			}
 			err = table.Write([]string{textCell(u.Tenant), when(u.Start), when(u.End), fmt.Sprint(u.Allowed), fmt.Sprint(u.Denied), fmt.Sprint(u.Limited), fmt.Sprint(u.Units), textCell(metersOf(u))})
 		} else {
 			meters := map[string]uint64{} // and never null
 			maps.Copy(meters, u.Meters)
-			err = printJSON(object{"tenant": u.Tenant, "start": when(u.Start), "end": when(u.End), "allowed": u.Allowed, "denied": u.Denied, "limited": u.Limited, "units": u.Units, "meters": meters})
+			row := object{"tenant": u.Tenant, "start": when(u.Start), "end": when(u.End), "allowed": u.Allowed, "denied": u.Denied, "limited": u.Limited, "units": u.Units, "meters": meters}
+			if len(u.Overcharged) > 0 {
+				row["overcharged"] = u.Overcharged
+			}
+			err = printJSON(row)
 		}
 		if err != nil {
 			return err

@@ -124,6 +124,9 @@ func (b *bank) surveySubject(q *nodev1.Balance) *nodev1.Pool {
 	r, ok := b.book.RegimeAt(q.Account, b.time)
 	if !ok || q.Subject == nil {
 		return nil
+	} else if b.book.Account(q.Account).Period == book.Open {
+		open := b.openCalls.totals[subjectKey{q.Account, *q.Subject}]
+		return &nodev1.Pool{Left: float64(max(r.Limit-open, 0)), Spent: open}
 	}
 	// No subject can pay this cost, so no room is made for it.
 	c, ok := b.priceSubject(&hopItem{account: q.Account, subject: *q.Subject, cost: mostDebt, limit: r.Limit})

@@ -77,7 +77,7 @@ func validEnvoyLimit(l *tollgatev1.Limit) error {
 	}
 	switch {
 	case !proto.Equal(l, plain):
-		return errors.New("envoy: such a limit is a plain window, and its descriptor chooses its calls: leave out burst, cost, forever, key, meter, methods, notify and paths")
+		return errors.New("envoy: such a limit is a plain window, and its descriptor chooses its calls: leave out burst, cost, forever, key, meter, methods, notify, paths and all that settles")
 	case l.WaitMs > MaxWaitMs || l.WaitMs > 0 && l.Per != "":
 		return fmt.Errorf("waitMs: must be at most %d, and a limit with per has nothing to wait for", MaxWaitMs)
 	}

@@ -49,6 +49,9 @@ func doubtLimit(l *tollgatev1.Limit) (doubts []string) {
 	if isWindow := l.GetBurst() == 0; isWindow && !TakesCallsCost(l) && l.GetLimit() > 0 && uint64(l.GetCost()) > l.GetLimit() {
 		doubts = append(doubts, fmt.Sprintf("it refuses every call, since one costs %d and a window has %d", l.GetCost(), l.GetLimit()))
 	}
+	if l.GetCostFromAnswer() && l.GetCost() == 0 && !TakesCallsCost(l) {
+		doubts = append(doubts, "a call holds only 1 unit until it is settled, so many at once can pass the limit by far: give it a cost near that of a usual call")
+	}
 	if l.GetPer() != "" && l.GetBurst() == 0 && l.GetWindowSeconds() > 60 && !l.GetShadow() {
 		doubts = append(doubts, "a region's loss of power can refuse all of its subjects until the window ends: a bucket would go on refilling, so consider a burst")
 	}

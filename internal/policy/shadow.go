@@ -153,7 +153,7 @@ func (v *Verdict) HasShadows() bool { return v.shadowing.wanted != rules.Silent 
 // would. Call it once, when the answer is final, and while the call's bytes are still as they were.
 func (v *Verdict) CountShadows(wall clock.UnixNanos) (matched bool) {
 	switch v.Reason {
-	case Allowed, LimitReached, ShareEmpty, NoRule:
+	case Allowed, LimitReached, ShareEmpty, TooManyOpen, NoRule:
 	default: // the gate has set the rules' answer aside, as when its lease ran out
 		return false
 	}

@@ -292,6 +292,8 @@ const leastBurstWithCosts = 3
 func validBurst(l *tollgatev1.Limit) error {
 	if l.CalendarMonth {
 		return errors.New("a bucket refills at a steady rate, and months differ in length: write windowSeconds in place of calendarMonth")
+	} else if l.WindowSeconds == 0 {
+		return errors.New("a bucket needs windowSeconds")
 	}
 	seconds := uint64(l.WindowSeconds)
 	least := (2*l.Limit + seconds - 1) / seconds

@@ -6117,7 +6117,9 @@ type QuotaWindow struct {
 	// Set for a prepaid balance: the credits that are left. `limit` is then all that it has ever been granted, and there is no window.
 	Balance *int64 `protobuf:"varint,40,opt,name=balance,proto3,oneof" json:"balance,omitempty"`
 	// Set if the limit is the tenant's parent's: that parent. `name` then begins with "parent:".
-	Parent        string `protobuf:"bytes,41,opt,name=parent,proto3" json:"parent,omitempty"`
+	Parent string `protobuf:"bytes,41,opt,name=parent,proto3" json:"parent,omitempty"`
+	// Set for a limit on open calls, which has no window. What is spent, here and in `shares`, is then how many are open.
+	Open          bool `protobuf:"varint,50,opt,name=open,proto3" json:"open,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6297,6 +6299,13 @@ func (x *QuotaWindow) GetParent() string {
 		return x.Parent
 	}
 	return ""
+}
+
+func (x *QuotaWindow) GetOpen() bool {
+	if x != nil {
+		return x.Open
+	}
+	return false
 }
 
 // QuotaShare is what one region's bank and gates have of a window.
@@ -6878,7 +6887,7 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\b_subject\"C\n" +
 	"\rQuotaResponse\x122\n" +
-	"\awindows\x18\x01 \x03(\v2\x18.tollgate.v1.QuotaWindowR\awindows\"\x98\x05\n" +
+	"\awindows\x18\x01 \x03(\v2\x18.tollgate.v1.QuotaWindowR\awindows\"\xac\x05\n" +
 	"\vQuotaWindow\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x03R\x05limit\x12%\n" +
@@ -6901,7 +6910,8 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\x03per\x18! \x01(\tR\x03per\x12\x1d\n" +
 	"\asubject\x18\" \x01(\tH\x00R\asubject\x88\x01\x01\x12\x1d\n" +
 	"\abalance\x18( \x01(\x03H\x01R\abalance\x88\x01\x01\x12\x16\n" +
-	"\x06parent\x18) \x01(\tR\x06parentB\n" +
+	"\x06parent\x18) \x01(\tR\x06parent\x12\x12\n" +
+	"\x04open\x182 \x01(\bR\x04openB\n" +
 	"\n" +
 	"\b_subjectB\n" +
 	"\n" +

@@ -368,9 +368,12 @@ type Usage struct {
 	// Answered 429.
 	Limited uint64 `protobuf:"varint,6,opt,name=limited,proto3" json:"limited,omitempty"`
 	// The sum of the allowed calls' costs. A call counts as one unless it had a `Tollgate-Cost` that the gate believed.
+	// A call with a ticket counts as its estimate, and its settlement adds or takes the difference in the period in which it is made.
 	Units uint64 `protobuf:"varint,7,opt,name=units,proto3" json:"units,omitempty"`
 	// The sum of each named item in the allowed calls' `Tollgate-Cost`, by meter. A gate keeps 64 meters of a tenant apart, and adds up any others under "*".
-	Meters        map[string]uint64 `protobuf:"bytes,8,rep,name=meters,proto3" json:"meters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Meters map[string]uint64 `protobuf:"bytes,8,rep,name=meters,proto3" json:"meters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Seldom set: what settlements of an earlier period's calls have taken off beyond all of this one's, by meter. The name "" stands for `units`.
+	Overcharged   map[string]uint64 `protobuf:"bytes,20,rep,name=overcharged,proto3" json:"overcharged,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -457,6 +460,13 @@ func (x *Usage) GetUnits() uint64 {
 func (x *Usage) GetMeters() map[string]uint64 {
 	if x != nil {
 		return x.Meters
+	}
+	return nil
+}
+
+func (x *Usage) GetOvercharged() map[string]uint64 {
+	if x != nil {
+		return x.Overcharged
 	}
 	return nil
 }
@@ -711,7 +721,7 @@ const file_tollgate_v1_usage_proto_rawDesc = "" +
 	"\x02to\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\"8\n" +
 	"\x15WriteOffUsageResponse\x12\x1f\n" +
 	"\vwritten_off\x18\x01 \x03(\tR\n" +
-	"writtenOff\"\xd4\x02\n" +
+	"writtenOff\"\xdb\x03\n" +
 	"\x05Usage\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x120\n" +
 	"\x05start\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12,\n" +
@@ -720,8 +730,12 @@ const file_tollgate_v1_usage_proto_rawDesc = "" +
 	"\x06denied\x18\x05 \x01(\x04R\x06denied\x12\x18\n" +
 	"\alimited\x18\x06 \x01(\x04R\alimited\x12\x14\n" +
 	"\x05units\x18\a \x01(\x04R\x05units\x126\n" +
-	"\x06meters\x18\b \x03(\v2\x1e.tollgate.v1.Usage.MetersEntryR\x06meters\x1a9\n" +
+	"\x06meters\x18\b \x03(\v2\x1e.tollgate.v1.Usage.MetersEntryR\x06meters\x12E\n" +
+	"\vovercharged\x18\x14 \x03(\v2#.tollgate.v1.Usage.OverchargedEntryR\vovercharged\x1a9\n" +
 	"\vMetersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a>\n" +
+	"\x10OverchargedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x10\n" +
 	"\x0eTrafficRequest\"\x86\x01\n" +
@@ -765,7 +779,7 @@ func file_tollgate_v1_usage_proto_rawDescGZIP() []byte {
 }
 
 var file_tollgate_v1_usage_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tollgate_v1_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_tollgate_v1_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_tollgate_v1_usage_proto_goTypes = []any{
 	(UsagePeriod)(0),              // 0: tollgate.v1.UsagePeriod
 	(*ListUsageRequest)(nil),      // 1: tollgate.v1.ListUsageRequest
@@ -778,30 +792,32 @@ var file_tollgate_v1_usage_proto_goTypes = []any{
 	(*RegionTraffic)(nil),         // 8: tollgate.v1.RegionTraffic
 	(*RefusedTenant)(nil),         // 9: tollgate.v1.RefusedTenant
 	nil,                           // 10: tollgate.v1.Usage.MetersEntry
-	nil,                           // 11: tollgate.v1.RegionTraffic.PerSecondEntry
-	nil,                           // 12: tollgate.v1.RefusedTenant.ReasonsEntry
-	(*timestamppb.Timestamp)(nil), // 13: google.protobuf.Timestamp
+	nil,                           // 11: tollgate.v1.Usage.OverchargedEntry
+	nil,                           // 12: tollgate.v1.RegionTraffic.PerSecondEntry
+	nil,                           // 13: tollgate.v1.RefusedTenant.ReasonsEntry
+	(*timestamppb.Timestamp)(nil), // 14: google.protobuf.Timestamp
 }
 var file_tollgate_v1_usage_proto_depIdxs = []int32{
 	0,  // 0: tollgate.v1.ListUsageRequest.period:type_name -> tollgate.v1.UsagePeriod
-	13, // 1: tollgate.v1.ListUsageRequest.from:type_name -> google.protobuf.Timestamp
-	13, // 2: tollgate.v1.ListUsageRequest.to:type_name -> google.protobuf.Timestamp
+	14, // 1: tollgate.v1.ListUsageRequest.from:type_name -> google.protobuf.Timestamp
+	14, // 2: tollgate.v1.ListUsageRequest.to:type_name -> google.protobuf.Timestamp
 	5,  // 3: tollgate.v1.ListUsageResponse.usage:type_name -> tollgate.v1.Usage
-	13, // 4: tollgate.v1.ListUsageResponse.crash_hours:type_name -> google.protobuf.Timestamp
-	13, // 5: tollgate.v1.WriteOffUsageRequest.from:type_name -> google.protobuf.Timestamp
-	13, // 6: tollgate.v1.WriteOffUsageRequest.to:type_name -> google.protobuf.Timestamp
-	13, // 7: tollgate.v1.Usage.start:type_name -> google.protobuf.Timestamp
-	13, // 8: tollgate.v1.Usage.end:type_name -> google.protobuf.Timestamp
+	14, // 4: tollgate.v1.ListUsageResponse.crash_hours:type_name -> google.protobuf.Timestamp
+	14, // 5: tollgate.v1.WriteOffUsageRequest.from:type_name -> google.protobuf.Timestamp
+	14, // 6: tollgate.v1.WriteOffUsageRequest.to:type_name -> google.protobuf.Timestamp
+	14, // 7: tollgate.v1.Usage.start:type_name -> google.protobuf.Timestamp
+	14, // 8: tollgate.v1.Usage.end:type_name -> google.protobuf.Timestamp
 	10, // 9: tollgate.v1.Usage.meters:type_name -> tollgate.v1.Usage.MetersEntry
-	8,  // 10: tollgate.v1.TrafficResponse.regions:type_name -> tollgate.v1.RegionTraffic
-	9,  // 11: tollgate.v1.TrafficResponse.most_refused:type_name -> tollgate.v1.RefusedTenant
-	11, // 12: tollgate.v1.RegionTraffic.per_second:type_name -> tollgate.v1.RegionTraffic.PerSecondEntry
-	12, // 13: tollgate.v1.RefusedTenant.reasons:type_name -> tollgate.v1.RefusedTenant.ReasonsEntry
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	11, // 10: tollgate.v1.Usage.overcharged:type_name -> tollgate.v1.Usage.OverchargedEntry
+	8,  // 11: tollgate.v1.TrafficResponse.regions:type_name -> tollgate.v1.RegionTraffic
+	9,  // 12: tollgate.v1.TrafficResponse.most_refused:type_name -> tollgate.v1.RefusedTenant
+	12, // 13: tollgate.v1.RegionTraffic.per_second:type_name -> tollgate.v1.RegionTraffic.PerSecondEntry
+	13, // 14: tollgate.v1.RefusedTenant.reasons:type_name -> tollgate.v1.RefusedTenant.ReasonsEntry
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_v1_usage_proto_init() }
@@ -815,7 +831,7 @@ func file_tollgate_v1_usage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_v1_usage_proto_rawDesc), len(file_tollgate_v1_usage_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -234,6 +234,8 @@ func DescribeLimit(l *tollgatev1.Limit) string {
 	text := fmt.Sprintf("%d every %s", l.Limit, windowText(time.Duration(l.WindowSeconds)*time.Second))
 	if l.CalendarMonth {
 		text = fmt.Sprintf("%d every calendar month", l.Limit)
+	} else if l.Open {
+		text = fmt.Sprintf("%d open at once", l.Limit)
 	} else if l.Forever {
 		text = "a prepaid balance"
 	}
@@ -271,6 +273,15 @@ func DescribeLimit(l *tollgatev1.Limit) string {
 		text += fmt.Sprintf(", each call's own cost or else %d", max(l.Cost, 1))
 	case l.Cost > 1:
 		text += fmt.Sprintf(", %d a call", l.Cost)
+	}
+	if l.CostFromAnswer {
+		text += ", settled by the answer's cost"
+	}
+	if len(l.FreeOn) > 0 {
+		text += ", free on " + strings.Join(slices.Sorted(slices.Values(l.FreeOn)), " or ")
+	}
+	if seconds := cmp.Or(l.HoldSeconds, uint32(policy.HoldSeconds(l))); seconds > 0 {
+		text += fmt.Sprintf(", held for up to %d s", seconds)
 	}
 	if l.WaitMs > 0 {
 		text += fmt.Sprintf(", waiting up to %d ms", l.WaitMs)

@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -34,16 +35,29 @@ type limit struct {
 	Notify       []uint32 `yaml:"notify"`
 	Meter        string   `yaml:"meter"`
 
+	CostFromAnswer bool     `yaml:"cost_from_answer"`
+	FreeOn         []string `yaml:"free_on"`
+	Open           bool     `yaml:"open"` // the same as the window "open"
+	HoldSeconds    *uint32  `yaml:"hold_seconds"`
+
 	Envoy *envoy `yaml:"envoy"`
 }
 
 // ErrFree refuses a cost of 0, which the API cannot tell from none, and so would take for 1.
 var ErrFree = errors.New("a call that a limit charges costs 1 or more: for calls to be free, narrow the limit so that it leaves them out")
 
+// ErrNoHold refuses a hold of 0, which the API cannot tell from none, and so would take for 60.
+var ErrNoHold = errors.New("a hold lasts a second or more")
+
 // limitsOf returns a tenant's limits in order of name, or with no tenant a plan's.
 func limitsOf(tenant string, byName map[string]limit) (limits []*tollgatev1.Limit, err error) {
 	for _, name := range slices.Sorted(maps.Keys(byName)) {
 		l := byName[name]
+		if l.Open && l.Window != "" && l.Window != open {
+			return nil, fmt.Errorf("limit %s: open takes the place of a window, so leave that out", name)
+		} else if l.Open {
+			l.Window = open
+		}
 		if l.Limit == nil && l.Window == forever {
 			l.Limit = new(uint64)
 		}
@@ -53,6 +67,11 @@ func limitsOf(tenant string, byName map[string]limit) (limits []*tollgatev1.Limi
 		limit := &tollgatev1.Limit{
 			Tenant: tenant, Name: name, Limit: *l.Limit, Burst: l.Burst, Key: l.Key, Method: l.Method, PathPrefix: l.PathPrefix, Shadow: l.Shadow, WaitMs: l.WaitMs,
 			Per: l.Per, Scope: l.Scope, Path: l.Path, Methods: l.Methods, CostFromCall: l.CostFromCall, Notify: l.Notify, Meter: l.Meter, Envoy: l.Envoy.proto(),
+		}
+		if limit.CostFromAnswer, limit.FreeOn = l.CostFromAnswer, l.FreeOn; l.HoldSeconds != nil {
+			if limit.HoldSeconds = *l.HoldSeconds; limit.HoldSeconds == 0 {
+				return nil, fmt.Errorf("limit %s: hold_seconds: %w", name, ErrNoHold)
+			}
 		}
 		if l.Cost != nil {
 			if limit.Cost = *l.Cost; limit.Cost == 0 {
@@ -67,7 +86,7 @@ func limitsOf(tenant string, byName map[string]limit) (limits []*tollgatev1.Limi
 	return limits, nil
 }
 
-// SetRate sets a limit's units and window from text such as 600/1m, 100/1d, 5000/month or 0/forever.
+// SetRate sets a limit's units and window from text such as 600/1m, 100/1d, 5000/month, 0/forever or 20/open.
 func SetRate(l *tollgatev1.Limit, rate string) (err error) {
 	units, window, found := strings.Cut(rate, "/")
 	if l.Limit, err = strconv.ParseUint(units, 10, 64); err != nil || !found {
@@ -84,7 +103,14 @@ var namedWindows = map[string]time.Duration{
 // forever is the window of a prepaid balance.
 const forever = "forever"
 
+// open is in place of the window of a limit on open calls. Only one scope goes with it.
+const open = "open"
+
 func setWindow(l *tollgatev1.Limit, window string) error {
+	if l.Open = window == open; l.Open {
+		l.Scope = cmp.Or(l.Scope, "region")
+		return nil
+	}
 	if l.Forever = window == forever; l.Forever {
 		return nil
 	}
@@ -99,14 +125,15 @@ func setWindow(l *tollgatev1.Limit, window string) error {
 	}
 	tooLong := length > policy.MaxWindowSeconds*time.Second && (l.Envoy == nil || length > descriptor.LongestWindow)
 	if length%time.Second != 0 || length < time.Second || tooLong {
-		return fmt.Errorf("a window is whole seconds from 1s to 24h (or 1d), or else month, and not %q", window)
+		return fmt.Errorf("a window is whole seconds from 1s to 24h (or 1d), or else month, forever or open, and not %q", window)
 	}
 	l.WindowSeconds = uint32(length / time.Second)
 	return nil
 }
 
 // PlanLimitOptions lists the options that ParsePlanLimit takes.
-const PlanLimitOptions = "burst=UNITS, cost=UNITS, cost-from-call, meter=NAME, wait-ms=MILLISECONDS, method=METHOD, methods=METHOD+METHOD, " +
+const PlanLimitOptions = "burst=UNITS, cost=UNITS, cost-from-call, cost-from-answer, free-on=STATUS+STATUS, hold-seconds=SECONDS, " +
+	"meter=NAME, wait-ms=MILLISECONDS, method=METHOD, methods=METHOD+METHOD, " +
 	"path=PATTERN, path-prefix=PATH, per=SUBJECT, scope=region, notify=PERCENT+PERCENT or shadow"
 
 // ParsePlanLimit reads one limit of a plan from a command line: NAME=UNITS/WINDOW, and then any options, with commas between.
@@ -158,6 +185,12 @@ func ParsePlanLimit(text string) (*tollgatev1.Limit, error) {
 			}
 		case option == "cost-from-call":
 			l.CostFromCall = true
+		case option == "cost-from-answer":
+			l.CostFromAnswer = true
+		case key == "free-on" && value != "":
+			l.FreeOn = strings.Split(value, "+")
+		case key == "hold-seconds" && notNumber == nil && number > 0 && number == uint64(uint32(number)):
+			l.HoldSeconds = uint32(number)
 		case option == "shadow":
 			l.Shadow = true
 		default:

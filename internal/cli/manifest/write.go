@@ -143,12 +143,14 @@ func (w *writer) limits(indent string, limits []*tollgatev1.Limit) {
 		terms := []string{fmt.Sprint("limit: ", l.Limit)}
 		if l.CalendarMonth {
 			terms = append(terms, "window: month")
+		} else if l.Open {
+			terms = append(terms, "window: "+open)
 		} else if l.Forever {
 			terms = append(terms, "window: "+forever)
 		} else if l.WindowSeconds > 0 {
 			terms = append(terms, "window: "+windowText(time.Duration(l.WindowSeconds)*time.Second))
 		}
-		terms = append(terms, fields(l, "tenant", "name", "plan", "limit", "window_seconds", "calendar_month", "forever")...)
+		terms = append(terms, fields(l, "tenant", "name", "plan", "limit", "window_seconds", "calendar_month", "forever", "open")...)
 		fmt.Fprintf(w, "%s  %s: {%s}\n", indent, scalar(l.Name), strings.Join(terms, ", "))
 	}
 }

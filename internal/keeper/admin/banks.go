@@ -143,10 +143,13 @@ func (s *Service) askBanks(ctx context.Context, tenant string, subject *string) 
 			if w.Name, w.Per = policy.NameFor(tenant, part[i].Limit), part[i].Per; part[i].Tenant != tenant {
 				w.Parent = part[i].Tenant
 			}
-			if w.Shares = slices.DeleteFunc(w.Shares, s.isRetiredAndEmpty); subjects[i] != nil {
+			if w.Shares = slices.DeleteFunc(w.Shares, s.isRetiredAndEmpty); subjects[i] != nil && w.Per != "" {
 				w.Subject = subject
 			} else if w.Per != "" {
 				w.Shares = nil
+			}
+			if w.Open = part[i].Open; w.Open {
+				w.Start, w.WindowSeconds = 0, 0
 			}
 			nameBanks(w.Shares, banks)
 			r.Windows = append(r.Windows, w)

@@ -33,6 +33,9 @@ func (s *Service) explainQuota(ctx context.Context, req *v1.ExplainRequest, r *v
 		r.Windows = append(r.Windows, w)
 		if r.Limits[i].Shadow {
 			continue
+		} else if w.Open {
+			r.Summary += fmt.Sprintf(" The limit %q allows %d calls at once in each region, and %d are open in all.", w.Name, w.Limit, w.Spent)
+			continue
 		}
 		reason, sentence := judgeWindow(w, costTo(r.Limits[i], req))
 		r.Summary += sentence + describeRefusalsWithRoom(w)

@@ -57,7 +57,7 @@ func mayJoinHomeAndLongLimit(c *v1.Change) bool {
 }
 
 func hasLongWindow(l *v1.Limit) bool {
-	return l != nil && l.Per == "" && l.Burst == 0 && book.SpecOf(l).Period.Duration() >= time.Hour
+	return l != nil && l.Per == "" && !l.Open && l.Burst == 0 && book.SpecOf(l).Period.Duration() >= time.Hour
 }
 
 // homeAndLimits returns the limits that a change puts or moves, and their home.

@@ -53,7 +53,9 @@ func (s *Service) quota(ctx context.Context, tenant string, subject *string) (*v
 
 // subjectFor returns the number that stands for a subject, or nil unless that is of the kind that a limit is counted by.
 func subjectFor(l *v1.Limit, text *string) *uint64 {
-	if text != nil {
+	if l.Open && l.Per == "" {
+		return new(uint64) // the whole tenant is one subject
+	} else if text != nil {
 		if subject, ok := policy.ParseSubject(l, *text); ok {
 			return &subject
 		}

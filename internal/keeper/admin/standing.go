@@ -193,7 +193,7 @@ func (st *standing) addLine(r *regionSum) (had int64) {
 	// An heir may know less of what was spent than the log does.
 	lost = max(lost-max(r.holding.Spent-r.pool.Spent, 0), 0)
 	had = r.pool.Held + r.holding.Drawn - r.holding.Deposited
-	r.Spent += max(r.pool.Spent, r.holding.Spent)
+	r.Spent = max(r.Spent+r.pool.Spent, r.holding.Spent) // the pool's can be negative, if a refund has come before its gate's report
 	r.Share, st.lostAtGates = max(had-r.Spent-lost, 0), st.lostAtGates+lost
 	return had
 }

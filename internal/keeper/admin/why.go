@@ -156,7 +156,7 @@ func (q *inquiry) answer() {
 		q.explainRule()
 	case batch.NoRule:
 		q.explainNoRule()
-	case batch.LimitReached, batch.ShareEmpty:
+	case batch.LimitReached, batch.ShareEmpty, batch.TooManyOpen:
 		q.explainLimits()
 	}
 }
@@ -276,6 +276,11 @@ func (q *inquiry) explainLimits() {
 				"or the limit had just been enforced and a gate still owed it some, or else it had no memory for another subject.", q.tenant, which)
 		}
 	}
+	if q.id.Reason == batch.TooManyOpen {
+		q.Summary = fmt.Sprintf("Tenant %q had too many calls open in this region, by %s. `tollgate quota %s` shows how many are open now.", q.tenant, which, q.tenant)
+	} else if q.id.Reason == batch.ShareEmpty && slices.ContainsFunc(q.Limits, func(l *v1.RefusingLimit) bool { return policy.Settles(l.Limit) }) {
+		q.Summary += " Or else calls that had yet to be settled were holding the units."
+	}
 	for _, l := range q.Limits {
 		q.Summary += describeCounting(l.Limit)
 	}
@@ -288,6 +293,11 @@ func describeCounting(l *v1.Limit) (sentences string) {
 	}
 	if policy.TakesCallsCost(l) {
 		sentences += fmt.Sprintf(" The limit %q takes each call's own %s, so a cheaper call may have passed.", l.Name, cmp.Or(l.Meter, "cost"))
+	}
+	if l.Open {
+		sentences += fmt.Sprintf(" The limit %q counts a call until its ticket is settled, or for %d s.", l.Name, policy.HoldSeconds(l))
+	} else if l.CostFromAnswer {
+		sentences += fmt.Sprintf(" The limit %q counts what earlier calls really cost, or their estimates if they were not settled.", l.Name)
 	}
 	if l.Forever {
 		sentences += fmt.Sprintf(" The limit %q is a prepaid balance, which only a grant adds to.", l.Name)

@@ -132,6 +132,12 @@ func (a *Archive) sum(s *span, shard int, only string) (rows []*v1.Usage, err er
 		default:
 			row.Meters[meter] = c.Units()
 		}
+		if row, credit := rows[len(rows)-1], sums[name].Credit(); credit > 0 {
+			if row.Overcharged == nil {
+				row.Overcharged = map[string]uint64{}
+			}
+			row.Overcharged[meter] = credit
+		}
 	}
 	return rows, nil
 }

@@ -30,6 +30,7 @@ async function refresh() {
 
   const chosen = windows[limitInput.selectedIndex];
   if (chosen.per) return say(h("p.hint", `${chosen.name} is counted per ${chosen.per}, in each region. `, h("code", "tollgate quota --subject"), " shows one's count."));
+  if (chosen.open) return say(h("p", `${number(chosen.spent)} calls are open now. Each region allows ${number(chosen.limit)} at once.`));
   if (chosen.burst) return say(h("p", `A bucket that holds ${number(chosen.inBucket)} of ${number(chosen.burst)} units. It gains `, terms(chosen), "."));
 
   const window = tally(chosen), id = `${[tenant, window.name, ...window.regions.keys()]}`;

@@ -85,7 +85,7 @@ function limitRow(l, window) {
     h("td.name", l.name),
     h("td.wrap", terms(l)),
     h("td.hint", l.plan ? `plan ${l.plan}` : "its own"),
-    h("td", known && bar({ share: spent / window.limit, forfeited: lostUnits / window.limit })),
+    h("td", known && !l.open && bar({ share: spent / window.limit, forfeited: lostUnits / window.limit })),
     h("td", known ? number(spent) : "–", lost.map((part) => h("p.error", `${number(window[part])} ${part}`)),
       known && window.granted && h("p.hint", `${number(window.granted)} granted back`)),
     h("td", window ? number(Number(window.refusedWithRoomToday ?? 0)) : "–"));

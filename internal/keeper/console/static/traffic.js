@@ -3,7 +3,7 @@
 import { call, poll } from "./api.js";
 import { $, bar, failure, h, number, show, table, tenantLink } from "./dom.js";
 
-const EVERY = 2000, TENANTS_SHOWN = 6, LIMITED = ["limit_reached", "share_empty"];
+const EVERY = 2000, TENANTS_SHOWN = 6, LIMITED = ["limit_reached", "share_empty", "too_many_open"];
 let regions; // by name; unset while the traffic is not known
 
 export function watchTraffic() {
