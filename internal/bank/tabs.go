@@ -264,7 +264,7 @@ const (
 	dunEvery book.Time = 700
 	// After so many rounds a window is most likely spent everywhere. Later ones are for a region that was out of reach.
 	eagerDuns           = 8
-	dunRarely book.Time = 30_000
+	dunRarely book.Time = 15_000
 	// towardsDebt is the lot of a gift that answers a bucket's dun. Its units need no room.
 	towardsDebt book.Time = 1
 )

@@ -27,6 +27,7 @@ type history struct {
 	forfeits bool
 	lastStop time.Duration // when a stop last began
 	retiring [regions]bool
+	settles  bool // most of its limits have holds
 }
 
 // harm is how far a history's faults go. The milder ones are needed because losses hide a unit too many, or too few.
@@ -97,7 +98,7 @@ func play(seed uint64, trace io.Writer) (h *history) {
 	for i := range gates {
 		gates[i] = []int{1, 2, 2, 3, 4}[r.IntN(5)]
 	}
-	h = &history{harm: []harm{harmless, harmless, lossy, lossy, lossy, wild}[r.IntN(6)], focus: -1}
+	h = &history{harm: []harm{harmless, harmless, lossy, lossy, lossy, wild}[r.IntN(6)], focus: -1, settles: seed%3 == 0}
 	h.judge = judge{world: newWorld(seed, origins[r.IntN(4)/3], gates, trace), trueClocks: h.harm < wild, open: map[*call]bool{}}
 	defer func() {
 		if err := recover(); err != nil {

@@ -40,7 +40,7 @@ const settleIn = 25 * time.Second
 func (h *history) heal() {
 	h.tracef("HEAL")
 	h.runFor(8 * time.Second) // the longest spell
-	h.weather = weather{}
+	h.weather, h.isHealed = weather{}, true
 	for slices.Contains(h.retiring[:], true) {
 		h.runFor(time.Second)
 	}
@@ -81,7 +81,9 @@ func (h *history) heal() {
 	region := h.IntN(len(h.gates))
 	var drains []*drain
 	for _, a := range h.accounts {
-		if a.subjects != nil {
+		if a.period == book.Open {
+			h.checkPlaces(a, region)
+		} else if a.subjects != nil {
 			h.checkNewSubject(a, region)
 		} else if !a.shadow {
 			d := &drain{history: h, account: a, region: region, began: h.wall(), ends: h.now + drainFor}
@@ -150,7 +152,7 @@ func (d *drain) check() {
 	if a.bucket {
 		// It may have been empty, and each other region may keep a little.
 		refill := float64(t.limit) * drainFor.Seconds() / float64(a.period)
-		if float64(d.got) < refill/2-float64(3*t.cost) && t.burst >= 5*t.cost {
+		if float64(d.got) < refill/2-float64(3*t.cost+a.excess) && t.burst >= 5*t.cost {
 			d.failf("stranded: %v paid %d of a refill of %.0f", a, d.got, refill)
 		}
 		return
@@ -168,6 +170,7 @@ func (d *drain) check() {
 		}
 	case w.End < d.wall() && w.End.Sub(max(w.Start, d.began)) < 10*time.Second:
 	case (d.forfeits || a.unswept) && w.Start < d.began.Add(-5*time.Second):
+	case lost > 0 && lost <= a.excess && w.Start < d.began:
 	case lost > 0:
 		d.failf("stranded: %v paid %d, and %d at edges", a, got.named, got.edge)
 	case !got.saidReached && got.edge == 0:

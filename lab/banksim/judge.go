@@ -18,6 +18,8 @@ type judge struct {
 	trueClocks bool
 	open       map[*call]bool // hops under way
 	outcomes   [bank.Unavailable + 1]int
+	tickets    []*ticket
+	isHealed   bool // calls have no more holds, and nothing more is settled
 }
 
 // A call is a charge, and what the caller knows of it.
@@ -27,6 +29,11 @@ type call struct {
 	accounts []*account
 	sent     time.Duration
 	applied  uint64 // the gate's, likewise
+
+	// These are set once it has been paid.
+	ticket *ticket
+	payers []*account
+	inside map[*account]*tally // the true windows that count it
 }
 
 // A tally is what one window has paid.
@@ -36,7 +43,8 @@ type tally struct {
 	granted  int64 // by operators, beyond its limit
 	restored int64 // the part of named that an earlier epoch paid, which a reopening may not know of
 	most     int64 // of a subject: the highest limit that any of those calls had
-	edge     int64 // the most that calls of its neighbours can have taken
+	edge     int64 // the most that calls of its neighbours can have taken, and refunds that may not have come
+	excesses []excess
 
 	// The window has been said to have less than this left, by a call that was answered at that time.
 	reached     []claim
@@ -71,6 +79,11 @@ func (j *judge) call(p *process, accounts []*account, costs []int64, then func(*
 		if a.subjects != nil {
 			c.Items[i].PerSubject, c.Items[i].Subject = true, j.Uint64N(fewSubjects)
 		}
+		if a.period == book.Open {
+			c.Items[i].Cost, c.Items[i].Hold = 1, a.hold
+		} else if !j.isHealed {
+			c.Items[i].Hold = a.hold
+		}
 	}
 	j.open[c] = true
 	p.charge(&c.Charge, func(hopped bool) {
@@ -96,10 +109,14 @@ func (a *account) knownAt(applied uint64) terms {
 
 func (j *judge) answer(c *call, hopped bool) {
 	j.outcomes[c.Outcome]++
+	if c.inside = map[*account]*tally{}; c.Outcome == bank.Paid {
+		j.giveTicket(c)
+	}
 	for i, item := range c.Items {
 		j.tracef("%v: %d of account %d, %s (subject %d, hopped %v, refused %v, dated %.3f, %d remain)", c.gate, item.Cost, item.Account,
 			[]string{"paid", "HOPS", "empty", "reached", "unavailable"}[c.Outcome], item.Subject, hopped, item.Refused, c.At.Sub(j.origin).Seconds(), item.Remaining)
 		a := c.accounts[i].payer(c.gate, j.log)
+		c.payers = append(c.payers, a)
 		if c.Outcome == bank.Paid && a.usedFrom == 0 {
 			a.usedFrom = j.wallAt(c.sent)
 		}
@@ -157,6 +174,9 @@ func (j *judge) pay(c *call, a *account, item *bank.Item) {
 	if t.named += item.Cost; t.named > holds(w, c.At) {
 		j.failf("overspent: %v paid %d of %d in the window that ends at %v", a, t.named, holds(w, c.At), w.End.Sub(j.origin))
 	}
+	if owed := j.owed(t); j.isHealed && owed > 0 && t.named+owed > holds(w, c.At) {
+		j.failf("overspent: %v paid %d of %d, beside %d that calls cost beyond their holds", a, t.named, holds(w, c.At), owed)
+	}
 	j.mayHavePaid(c, a, item.Cost, w)
 	for i := range t.reached {
 		r := &t.reached[i]
@@ -171,6 +191,7 @@ func (j *judge) pay(c *call, a *account, item *bank.Item) {
 	sent := j.wallAt(c.sent)
 	if w = a.period.At(sent); j.trueClocks && j.wall() < w.End {
 		t = a.tally(w)
+		c.inside[a] = t
 		if t.inside += item.Cost; t.inside > holds(w, sent.Add(-tolerance)) {
 			j.failf("overspent: %v paid %d within the true window that ends at %v", a, t.inside, w.End.Sub(j.origin))
 		}
@@ -225,6 +246,7 @@ func (j *judge) noteCommand(c *nodev1.BankCommand) {
 // finish checks what can be known only at the end.
 func (j *judge) finish() {
 	j.runFor(2 * bank.HopTimeout)
+	j.checkBills()
 	for c := range j.open {
 		if !c.gate.dead && !c.gate.paused && c.sent < j.now-bank.HopTimeout {
 			j.failf("endless: a hop was never answered")
@@ -278,7 +300,7 @@ func (j *judge) checkSpans(a *account) {
 		first, _ := slices.BinarySearch(times, c.sent)
 		last, _ := slices.BinarySearch(times, c.answered+1)
 		for i := range first + 1 {
-			if excess[i] += c.cost; excess[i]-refill[last] > slack && excess[i]-refill[last] > slack+a.marginGained(times[i], c.answered) {
+			if excess[i] += c.cost; excess[i]-refill[last] > slack && excess[i]-refill[last] > slack+a.marginGained(times[i], c.answered)+a.refundedIn(times[i], c.answered) {
 				j.failf("overspent: %v paid %.3f more than its burst and refill from %v to %v", a, excess[i]-refill[last], times[i].Sub(j.origin), c.answered.Sub(j.origin))
 				return
 			}

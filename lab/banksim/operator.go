@@ -14,6 +14,8 @@ import (
 func (h *history) drawTerms(period book.Period, bucket bool) terms {
 	t := terms{cost: pick[int64](h.world, 1, 1, 1, 1, 3, 10)}
 	switch {
+	case period == book.Open:
+		t.limit, t.cost = h.amount(20), 1
 	case bucket:
 		t.limit = h.amount(300) * t.cost
 		t.burst = max(2*t.limit/int64(period), t.cost) + (h.amount(200)-1)*t.cost
@@ -33,6 +35,7 @@ func (h *history) create(int) {
 	if a.shadow = h.chance(0.07); h.chance(0.15) && !a.isBalance() {
 		a.subjects = map[subject]*account{}
 	}
+	h.drawHold(a)
 	t, planned, home := h.drawTerms(a.period, a.bucket), h.chance(0.3), h.someHome(0.2)
 	h.log.submit(func() {
 		a.id, a.created, a.epoch = h.log.ledger.NextID(), h.log.index(), h.log.epoch

@@ -103,6 +103,20 @@ var rules = []struct {
 	{"a subject's charge beyond its slack waits for the backups", "overspent", []patch{{"subjects.go", " || u.older+u.newer+part > 1", " || u.older+u.newer+part < 0"}}},
 	{"a new line does not know what subjects have spent", "overspent", []patch{{"standby.go", "v.followsALine = post.Tenure > 1", "v.followsALine = false"}}},
 
+	{"10 a ticket is settled once", "twice", []patch{{"settlements.go", "case b.stubs.has(s.ID, s.At):", "case false:"}}},
+	{"10 its stub reaches the backups", "twice", []patch{{"stubs.go", "p.write(m, p.changed)", ""}}},
+	{"10 and a new backup", "twice", []patch{{"stubs.go", "s.minutes[i].pages[at.page].write(m, math.MaxUint64)", "_ = math.Pi"}}},
+	{"10 only its own line settles it", "twice|overspent", []patch{{"settlements.go", "case s.Line != b.line || now", "case now"}}},
+	{"10 a gate that asks again is told again what came first", "unbilled", []patch{{"settlements.go", "outcomes.First = b.stubs.noteFirsts(", "b.stubs.noteFirsts("}}},
+	{"10 nothing comes back after a hold", "overspent|reached early", []patch{{"settlements.go", "isTimely := now <= holdEnds(s.At, h.Seconds)", "isTimely := true"}}},
+	{"10 a refund goes to the window that has paid", "overspent", []patch{{"tabs.go", "p := e.poolOf(h.Lot); p != nil && isTimely", "p := present; isTimely"}}},
+	{"10 and reaches it", "stranded", []patch{{"tabs.go", "p.left, p.used = p.left+units, p.used-units", "_ = units"}}},
+	{"10 a hold is not spent", "reached early", []patch{{"tabs.go", "return max(t.held-t.closed, 0), t.debt", "return 0, t.debt"}}},
+	{"10 other regions pay a debt", "overspent", []patch{{"mail.go", "b.takeDun(from, d, true)", ""}}},
+	{"10 an open call waits for the backups", "overspent", []patch{{"sales.go", "return !p.place.isFull", "return false"}}},
+	{"10 a new line does not know what is open", "overspent", []patch{{"opencalls.go", "b.mayHaveBeenCounted(a) &&", "a == nil &&"}}},
+	{"10 a place is freed when its hold ends", "stranded", []patch{{"opencalls.go", "o.set(place{who, ends}, 0)", "_ = who"}}},
+
 	{"a hop ends", "endless", []patch{{"teller.go", "if ch != nil && isLate(ch) {", "if false {"}}},
 }
 

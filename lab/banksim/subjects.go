@@ -30,7 +30,10 @@ func (a *account) of(s subject) *account {
 // paySubject holds a window to the limit that the call's own policy has.
 func (j *judge) paySubject(c *call, a *account, item *bank.Item) {
 	own := a.of(subject{c.gate.region, item.Subject})
-	if a.bucket {
+	if a.period == book.Open {
+		j.payOpen(c, own, item)
+		return
+	} else if a.bucket {
 		own.allows = append(own.allows, allow{j.wallAt(c.sent), j.wall(), float64(item.Cost)})
 		return
 	}

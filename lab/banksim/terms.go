@@ -31,6 +31,12 @@ type account struct {
 	usedFrom book.Time            // when a call was first paid from it. A bucket is full until then, whatever its edits.
 	allows   []allow              // of a bucket, in order of their answers
 
+	hold      uint16    // zero unless its calls are settled
+	refunds   []*refund // of a bucket
+	excess    int64     // the most that its calls can have cost beyond their holds
+	openCalls []*call   // of a subject
+	mostOpen  int64
+
 	grants      []int64  // of a balance: those that stand; replaced and never edited
 	lostHistory *account // a balance as it was before a restore
 }
