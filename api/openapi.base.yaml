@@ -36,7 +36,7 @@ paths:
         - {name: X-Forwarded-For, in: header, required: true, schema: {type: string}, description: "Its address. Of a list, the last counts that is not a trusted proxy."}
         - {name: X-Forwarded-Host, in: header, schema: {type: string}, description: Its host.}
         - {name: Tollgate-Session, in: header, schema: {type: string}, description: A session's token.}
-        - {name: Tollgate-Cost, in: header, schema: {type: integer, minimum: 1, maximum: 2147483647}, description: "What the call spends of limits with costFromCall, and adds to usage's units, if the gate has trust_facts."}
+        - {name: Tollgate-Cost, in: header, schema: {type: string, example: "3, tokens=1200"}, description: "What the call spends of limits with costFromCall, if the gate has trust_facts: a number from 1 to 2147483647, items for up to 8 meters, or both."}
         - {name: Tollgate-Amount, in: header, schema: {type: integer, format: int64}, description: "A fact for rules, if the gate has trust_facts."}
         - $ref: "#/components/parameters/MinVersion"
         - $ref: "#/components/parameters/MaxWait"
@@ -51,6 +51,7 @@ paths:
             Tollgate-Key-Id: {schema: {type: string}, description: "If the gate has tell_key. For a JWT it is ISSUER-ID/SUB, and an anonymous call has none."}
             Tollgate-Scopes: {schema: {type: string}, description: "If the gate has tell_key. Each is percent-encoded, and they are joined by spaces."}
             Tollgate-Address: {schema: {type: string}, description: "If the gate has trusted_proxies, and X-Forwarded-For is a list: the address that was judged."}
+            Tollgate-Ticket: {schema: {type: string}, description: "If the call is to be settled. Keep it from the caller."}
             Tollgate-Window: {schema: {type: string}, description: "NAME=START for each limit that was charged, joined by commas."}
             RateLimit: {$ref: "#/components/headers/RateLimit"}
             RateLimit-Policy: {$ref: "#/components/headers/RateLimit"}
@@ -58,6 +59,57 @@ paths:
         "401": {$ref: "#/components/responses/Denied"}
         "403": {$ref: "#/components/responses/Denied"}
         "429": {$ref: "#/components/responses/Limited"}
+        "503": {$ref: "#/components/responses/Retry"}
+  /v1/settle:
+    servers: *gates
+    post:
+      operationId: Settle
+      tags: [gate]
+      summary: Settle
+      description: Says how an allowed call ended, at any gate of its region that has trust_facts. Only a ticket's first settlement counts. Give one in the headers, or a list in the body.
+      security: []
+      parameters:
+        - {name: Tollgate-Ticket, in: header, schema: {type: string}, description: That of the call's allow.}
+        - {name: Tollgate-Cost, in: header, schema: {type: string, example: "tokens=1200, cents=0"}, description: "What the call really cost, as in a check, except that a number may be 0. Without it the estimates stand."}
+        - {name: Tollgate-Status, in: header, schema: {type: integer, minimum: 100, maximum: 599}, description: The status of the call's answer.}
+      requestBody:
+        description: At most 16 KiB. It is read only if there are none of those headers.
+        content:
+          application/json:
+            schema:
+              type: array
+              minItems: 1
+              items:
+                type: object
+                required: [ticket]
+                properties:
+                  ticket: {type: string}
+                  cost: {type: string}
+                  status: {type: integer}
+      responses:
+        "200":
+          description: For each settlement of a list in order, the status that it would have had by itself.
+          content:
+            application/json:
+              schema:
+                type: array
+                items:
+                  type: object
+                  required: [status]
+                  properties:
+                    status: {type: integer, enum: [204, 400, 410, 503]}
+                    reason: {$ref: "#/components/schemas/Reason"}
+                    detail: {type: string}
+        "204": {description: "The ticket is settled, now or before."}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "410":
+          description: The ticket is over an hour old.
+          headers:
+            Tollgate-Decision: {$ref: "#/components/headers/Decision"}
+            Tollgate-Reason: {$ref: "#/components/headers/Reason"}
+          content:
+            application/problem+json:
+              schema: {$ref: "#/components/schemas/Problem"}
         "503": {$ref: "#/components/responses/Retry"}
   /v1/sessions:
     servers: *gates
@@ -238,7 +290,7 @@ components:
       type: string
       description: A later release may add reasons. Treat one that you do not know by its status.
       enum: [bad_request, key_unknown, key_revoked, key_expired, session_invalid, version_lost, rule, no_rule, tenant_suspended,
-        limit_reached, share_empty, stale, version_ahead, session_ahead, quota_unavailable, overloaded]
+        limit_reached, share_empty, stale, version_ahead, session_ahead, quota_unavailable, overloaded, too_many_open, ticket_expired]
     Problem:
       type: object
       description: A refusal, as in RFC 9457.

@@ -2053,6 +2053,8 @@ components:
       - session_ahead
       - quota_unavailable
       - overloaded
+      - too_many_open
+      - ticket_expired
       type: string
     RefusedTenant:
       description: RefusedTenant counts a tenant's calls that were denied or limited.
@@ -3938,14 +3940,14 @@ paths:
         name: Tollgate-Session
         schema:
           type: string
-      - description: What the call spends of limits with costFromCall, and adds to
-          usage's units, if the gate has trust_facts.
+      - description: 'What the call spends of limits with costFromCall, if the gate
+          has trust_facts: a number from 1 to 2147483647, items for up to 8 meters,
+          or both.'
         in: header
         name: Tollgate-Cost
         schema:
-          maximum: 2147483647
-          minimum: 1
-          type: integer
+          example: 3, tokens=1200
+          type: string
       - description: A fact for rules, if the gate has trust_facts.
         in: header
         name: Tollgate-Amount
@@ -3984,6 +3986,10 @@ paths:
                 type: string
             Tollgate-Tenant:
               description: Only a CORS preflight has none.
+              schema:
+                type: string
+            Tollgate-Ticket:
+              description: If the call is to be settled. Keep it from the caller.
               schema:
                 type: string
             Tollgate-Version:
@@ -4211,6 +4217,101 @@ paths:
       - jwt: []
       - apiKeyAsUser: []
       summary: StartSession
+      tags:
+      - gate
+    servers:
+    - url: '{gate}'
+      variables:
+        gate:
+          default: http://127.0.0.1:7480
+          description: A gate's http address.
+  /v1/settle:
+    post:
+      description: Says how an allowed call ended, at any gate of its region that
+        has trust_facts. Only a ticket's first settlement counts. Give one in the
+        headers, or a list in the body.
+      operationId: Settle
+      parameters:
+      - description: That of the call's allow.
+        in: header
+        name: Tollgate-Ticket
+        schema:
+          type: string
+      - description: What the call really cost, as in a check, except that a number
+          may be 0. Without it the estimates stand.
+        in: header
+        name: Tollgate-Cost
+        schema:
+          example: tokens=1200, cents=0
+          type: string
+      - description: The status of the call's answer.
+        in: header
+        name: Tollgate-Status
+        schema:
+          maximum: 599
+          minimum: 100
+          type: integer
+      requestBody:
+        content:
+          application/json:
+            schema:
+              items:
+                properties:
+                  cost:
+                    type: string
+                  status:
+                    type: integer
+                  ticket:
+                    type: string
+                required:
+                - ticket
+                type: object
+              minItems: 1
+              type: array
+        description: At most 16 KiB. It is read only if there are none of those headers.
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                items:
+                  properties:
+                    detail:
+                      type: string
+                    reason:
+                      $ref: '#/components/schemas/Reason'
+                    status:
+                      enum:
+                      - 204
+                      - 400
+                      - 410
+                      - 503
+                      type: integer
+                  required:
+                  - status
+                  type: object
+                type: array
+          description: For each settlement of a list in order, the status that it
+            would have had by itself.
+        "204":
+          description: The ticket is settled, now or before.
+        "400":
+          $ref: '#/components/responses/BadRequest'
+        "410":
+          content:
+            application/problem+json:
+              schema:
+                $ref: '#/components/schemas/Problem'
+          description: The ticket is over an hour old.
+          headers:
+            Tollgate-Decision:
+              $ref: '#/components/headers/Decision'
+            Tollgate-Reason:
+              $ref: '#/components/headers/Reason'
+        "503":
+          $ref: '#/components/responses/Retry'
+      security: []
+      summary: Settle
       tags:
       - gate
     servers:

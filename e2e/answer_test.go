@@ -48,7 +48,7 @@ var verdicts = map[int][]string{
 	400: {"bad_request"},
 	401: {"key_unknown", "key_revoked", "key_expired", "session_invalid", "version_lost"},
 	403: {"rule", "no_rule", "tenant_suspended"},
-	429: {"limit_reached", "share_empty"},
+	429: {"limit_reached", "share_empty", "too_many_open"},
 	503: {"stale", "version_ahead", "session_ahead", "quota_unavailable", "overloaded"},
 }
 
@@ -160,7 +160,7 @@ func (w world) decide(g cluster.Gate, c call) (a answer) {
 func (w world) want(a answer, verdict string) answer {
 	w.Helper()
 	first := a
-	wantsQuotasAnswer := verdict == allow || verdict == "limit_reached" || verdict == "share_empty"
+	wantsQuotasAnswer := verdict == allow || verdict == "limit_reached" || verdict == "share_empty" || verdict == "too_many_open"
 	forced := func() bool { return (wantsQuotasAnswer || !a.lackedOnlyUnits()) && clustertest.Forced(w)(a.refusal()) }
 	for a.verdict != verdict && a.again != nil && a.came.Sub(first.came) < host.LongestExcuse && forced() {
 		time.Sleep(25 * time.Millisecond)

@@ -82,6 +82,7 @@ func (c conformance) gates() (key, refusal string) {
 	get := as(key).to("GET", "/").from("192.0.2.1")
 	until(200, "GET", "/readyz", call{}, "")
 	until(200, "POST", "/v1/credentials", call{}, `[{"authorization": "Bearer unknown", "min_version": "1"}]`)
+	until(400, "POST", "/v1/settle", call{}.with("Tollgate-Ticket", "forged"), "")
 	until(200, "GET", "/v1/owners", call{}, "")
 	until(400, "GET", "/v1/check", get.from("nowhere"), "")
 	until(401, "GET", "/v1/check", as(newKey()).to("GET", "/").from("192.0.2.1"), "")

@@ -108,7 +108,7 @@ func (p proxy) settlesByItself(way string, header call, arrived <-chan string) {
 	until := func(status int, target string, c call) {
 		p.Helper()
 		a := p.until(status, target, func() answer { return p.raw("GET", target, c, "") })
-		if a.Get("Tollgate-Ticket")+a.Get("Tollgate-Cost") != "" || target == "/shown" && a.body != "" {
+		if a.Get("Tollgate-Ticket")+a.Get("Tollgate-Cost") != "" || status == http.StatusOK && target == "/shown" && a.body != "" {
 			p.Errorf("%s got %v with %v", target, a, a.Header)
 		}
 	}

@@ -75,6 +75,7 @@ Each page opens with its decision and whether that still stands.
 | [pacing](pacing.md) | Fewer wake-ups, a Unix socket, overload, and our own servers against the stock ones |
 | [sharing-after-a-body](sharing-after-a-body.md) | A call may follow a body only to an API that offers HTTP/2 |
 | [from-the-head](from-the-head.md) | Other proxies and the middlewares decide a call once, from its head, and guard nothing else |
+| [settling-from-outside](settling-from-outside.md) | Whatever sees a call end settles it, and the caller has no say |
 | [proxies](proxies.md) | Getting an answer through nginx and Caddy |
 | [proxy-configs](proxy-configs.md) | One config for each proxy, for its old and its current version |
 | [proxy-failover](proxy-failover.md) | Losing no call when one of a proxy's gates fails |

@@ -229,7 +229,7 @@ export class Gates {
     const [costs, { status }] = [itemsOf(outcome), outcome];
     if (!areValid(costs)) throw new RefusedError(ownRefusal(400, "bad_request", costRule));
     // One that a gate could not read would spoil its whole batch.
-    if (typeof ticket !== "string" || ticket.length > 4096 || !/^([1-5]\d\d)?$/.test(`${status ?? ""}`)) {
+    if (typeof ticket !== "string" || ticket.length > maxHeaderBytes || !/^([1-5]\d\d)?$/.test(`${status ?? ""}`)) {
       throw new RefusedError(ownRefusal(400, "bad_request", "The ticket is not a gate's, or the status is not from 100 to 599."));
     }
     const result = await this.#settlements.add(JSON.stringify({ ticket, cost: spellCost(costs), status: Number(status ?? 0) }));

@@ -138,6 +138,7 @@ func (k *Checker) answerByCharge(a *Answer) {
 		a.Windows = a.Windows[:len(a.Windows)+1]
 		w := &a.Windows[len(a.Windows)-1]
 		w.Name, w.Start, w.Limit, w.NextRefill = a.Limits[i].Name, int64(item.Window.Start/1000), uint64(item.Limit+item.Raise), uint32((item.RefillIn+999)/1000)
+		w.Open = false // until describeOpen
 		if w.Seconds, w.Remaining = uint32(item.Period), remainingOf(item); item.Period == 0 && !item.Window.IsForever() {
 			w.Seconds = uint32((item.Window.End - item.Window.Start) / 1000)
 		}
