@@ -52,6 +52,14 @@ We then replace `emit` on that one server, and touch no prototype. A server whos
 The first `guardUpgrades` opened a socket whenever its guard called `next`. With an Express app for a guard, that let a `CONNECT` through, since Express skips every handler when it cannot read a path.
 Now a socket opens only if a middleware has allowed it, or `isPublic` picks it.
 
+## Guarding sockets in Node
+
+This section adds to [the manual](../../docs/typescript.md#websockets).
+
+- Behind a load balancer, give it an app, so that the address follows `trust proxy`: `guardUpgrades(server, express().set("trust proxy", 1).use(guard))`.
+- If another process hands the server its connections, call `guardUpgrades` even if you have no sockets to allow. Otherwise it refuses them only after its first plain call.
+- If all sockets are public, or their listeners check them, as Socket.IO's `allowRequest` can with `gates.check`, give every middleware `webSockets: false`.
+
 ## The price
 
 A `_method` in a body passes both middlewares. A body or a stream outlives a revocation unless its handler heeds the signal. Behind Caddy and HAProxy, as behind Traefik before, an API that takes an unread body for the next call runs it.

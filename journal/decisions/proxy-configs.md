@@ -47,6 +47,11 @@ A gate reads 16 KiB of headers. With more, apart from cookies, the call is taken
 
 This adds to [the manual](../../docs/proxies.md).
 
+### Behind a load balancer
+
+Give nginx `set_real_ip_from`, HAProxy `accept-proxy` or `http-request set-src`, and Traefik `proxyProtocol`. Set `trusted_proxies` in Caddy's `asking` snippet,
+or add `x-forwarded-for` to Envoy's `allowed_headers`, and for either set the gate's `trusted_proxies`. If the balancer ends TLS, have the proxy send the API `X-Forwarded-Proto: https`.
+
 ### nginx
 
 nginx writes a shorter problem body of its own, since `auth_request` drops the gate's. Every `location` that serves the API needs the lines of `location /`, and one with an `add_header` of its own inherits none of the config's.
