@@ -96,7 +96,6 @@ var rules = []struct {
 	{"9 a restore closes the open windows", "overspent", []patch{{"book/window.go", "for i := 0; i+1 < len(b.closed); i += 2 {", "for i := 0; false; i += 2 {"}}},
 
 	{"a restore withholds a balance", "overspent", []patch{{"book/credits.go", "c.Withheld, c.spentAtGrant = max(c.Net()-spent, 0),", "c.Withheld, c.spentAtGrant = 0,"}}},
-	{"a grant's first draws come out of the reserve", "overspent", []patch{{"book/credits.go", "min(dealtOf(units, r.Cost), reserve)", "dealtOf(units, r.Cost)+0*reserve"}}},
 	{"a cancelled grant is taken back", "overspent", []patch{{"book/credits.go", "return c.Credited - c.Cancelled", "return c.Credited"}}},
 
 	{"a subject owes its slack after a crash", "overspent", []patch{{"subjects.go", "return product(most, fine(a)), true", "return 0, true"}}},

@@ -93,12 +93,9 @@ func (b *Book) Reported(id uint32, w Window, l Line) Report { return b.moveOf(id
 const expectedLossPercent = 3
 
 // HasForfeited reports whether the window is closed, or has lost much with lines or gates and has not been granted as much.
-// Any loss is much to a balance, which no new window makes good.
+// A balance goes by what it had after its last grant.
 func (s *Statement) HasForfeited() bool {
-	if s.IsBalance() {
-		return s.lost() > 0
-	}
-	return s.IsClosed || s.lost() > s.Limit*expectedLossPercent/100
+	return s.IsClosed || s.lost() > max(s.Limit-s.spentAtGrant, 0)*expectedLossPercent/100
 }
 
 // lost estimates what the window has lost with lines and gates, less what has been granted in its place.
