@@ -54,6 +54,7 @@ func TestANewEpochWithholdsABalanceUntilItIsReopened(t *testing.T) {
 	r.spend("a", 1, 300)
 	for range 2 {
 		r.Epoch, r.Closed = r.Epoch+1, []int64{int64(start), int64(r.Time)}
+		r.wait(0)
 		r.found("a")
 		r.found("b")
 		r.deal(2)
