@@ -83,7 +83,7 @@ func (b *bank) flush() {
 		b.wantsFlush, b.isHurried = true, true
 	}
 	mayGo := b.flushed == b.backed || b.awake-b.flushedAt >= heartbeat
-	if b.isHurried = b.isHurried && b.wantsFlush; b.isHurried && mayGo || len(b.dirty)+len(b.changes)/4 >= manyDirty {
+	if b.isHurried = b.isHurried && b.wantsFlush; b.isHurried && mayGo || len(b.dirty)+(len(b.changes)+len(b.stakes.dirty))/4 >= manyDirty {
 		b.flushNow()
 	}
 }
@@ -106,6 +106,7 @@ func (b *bank) flushNow() {
 		b.codeSeatings(m.add(seatingsKind))
 	}
 	b.flushSubjects(m)
+	b.flushStakes(m)
 	b.flushSales(m)
 	b.stubs.flush(m)
 	b.openCalls.flush(m)

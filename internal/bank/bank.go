@@ -290,6 +290,7 @@ func (b *bank) tick() (more bool) {
 	b.isHurried = true
 	b.stirred.addAll()
 	b.tendHeldHops()
+	b.tendStakes()
 	more = b.endWork()
 	more = b.tendBackups() || more
 	more = b.stock() || more

@@ -13,6 +13,8 @@
 // A part of that is the account's float, which the seated gates divide equally and use with no message (floats.go).
 // The rest is the bank's pool. Most calls are paid from a purse. One that finds too little there hops to the bank.
 //
+// A limit for each subject has no float. The bank counts each subject (subjects.go), or holds a stake in it if the limit is global (stakes.go).
+//
 // These rules keep the bound. Nothing in package tuning can break them.
 //
 //  1. Time. Nobody acts at a time that is past its book's horizon, and no gate uses a float past its lease.

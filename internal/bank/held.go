@@ -33,7 +33,9 @@ func (n *Node) LookAgainIn(item *Item, now Instant) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	wait := tuning.UnitsComeIn
-	if c := p.cells.find(item.Account); c != nil && !item.PerSubject {
+	if item.PerSubject {
+		wait = 2 * tuning.MailEvery // no gate is told when a subject gains units
+	} else if c := p.cells.find(item.Account); c != nil {
 		wait = min(wait, p.asides.at(item.Account).dryUntil-now.Wall)
 		if cost := float64(item.Cost); c.bucket && c.tap.Flow > 0 && c.tap.Room >= cost {
 			wait = book.Time(min(float64(wait), (cost-c.latest.left)/c.tap.Flow+1))

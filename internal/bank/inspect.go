@@ -44,6 +44,12 @@ func inspect(c coder, isMail bool, see func(Record)) {
 		case askKind:
 			r := read[ask](&c)
 			see(Record{"ask", r.account, 0, r})
+		case stakeAskKind:
+			r := read[stakeAsk](&c)
+			see(Record{"ask", r.account, 0, r})
+		case stakeGiftKind:
+			r := read[stakeGift](&c)
+			see(Record{"gift", r.account, 0, r})
 		case gaugeKind:
 			r := read[gauge](&c)
 			see(Record{"gauge", r.account, 0, r})
@@ -86,7 +92,7 @@ func inspect(c coder, isMail bool, see func(Record)) {
 	}
 }
 
-func either(is bool, yes, no string) string {
+func either[T any](is bool, yes, no T) T {
 	if is {
 		return yes
 	}

@@ -14,7 +14,8 @@ import (
 type trade struct {
 	routes             [book.MaxRegions]route
 	waitingAsks        queue[waitingAsk]
-	batch              []gift      // room to work in
+	batch              []gift // room to work in
+	stakeGifts         []stakeGift
 	news               paged[news] // from 1
 	madeNews           uint32
 	mailedAt           book.Time
@@ -178,6 +179,11 @@ func (b *bank) receiveMail(from int, h head, records []byte) error {
 			if d.code(&c); !c.failed {
 				b.takeDun(from, d, true)
 			}
+		case stakeAskKind:
+			var a stakeAsk
+			if a.code(&c); !c.failed {
+				b.takeStakeAsk(from, &a)
+			}
 		case gaugeKind:
 			var g gauge
 			g.code(&c)
@@ -195,13 +201,21 @@ func (b *bank) receiveMail(from int, h head, records []byte) error {
 
 // takeBatch takes all of some gifts, or none.
 func (b *bank) takeBatch(from int, gifts []byte) bool {
-	b.batch, b.accounts = b.batch[:0], b.accounts[:0]
-	for c := reader(gifts); c.next() != 0; {
-		var g gift
-		if g.code(&c); c.failed {
-			return false
+	b.batch, b.stakeGifts, b.accounts = b.batch[:0], b.stakeGifts[:0], b.accounts[:0]
+	c := reader(gifts)
+	for k := c.next(); k != 0; k = c.next() {
+		if k == stakeGiftKind {
+			var g stakeGift
+			g.code(&c)
+			b.stakeGifts = append(b.stakeGifts, g)
+		} else {
+			var g gift
+			g.code(&c)
+			b.batch, b.accounts = append(b.batch, g), append(b.accounts, g.account)
 		}
-		b.batch, b.accounts = append(b.batch, g), append(b.accounts, g.account)
+	}
+	if c.failed || slices.ContainsFunc(b.stakeGifts, func(g stakeGift) bool { _, ok := b.prepareStake(&g); return !ok }) {
+		return false
 	}
 	b.fetch(b.accounts)
 	for i := range b.batch {
@@ -211,6 +225,9 @@ func (b *bank) takeBatch(from int, gifts []byte) bool {
 	}
 	for i := range b.batch {
 		b.takeGift(from, &b.batch[i])
+	}
+	for i := range b.stakeGifts {
+		b.takeStakeGift(&b.stakeGifts[i])
 	}
 	return true
 }

@@ -30,13 +30,13 @@ func (s *gateSale) code(c *coder) {
 	number(c, &s.gate)
 	number(c, &s.hop)
 	number(c, &s.account)
-	c.flags(&s.isPaid)
+	c.flags(&s.isPaid, &s.isStake)
 	c.units(&s.units)
 	number(c, &s.at)
 	number(c, &s.lots[0])
 	number(c, &s.lots[1])
 	number(c, &s.placeEnds)
-	if number(c, &s.debt); s.debt != 0 || s.placeEnds != 0 {
+	if number(c, &s.debt); s.debt != 0 || s.placeEnds != 0 || s.isStake {
 		c.word(&s.subject)
 		number(c, &s.forgiven)
 	}

@@ -55,6 +55,7 @@ type sale struct {
 	subjects          *subjects
 	subject, forgiven uint64
 	debt              int64
+	isStake           bool // its limit is global, and at is then by the bank's clock
 
 	placeEnds book.Time // of an open call, with its subject
 }
@@ -70,6 +71,8 @@ func (b *bank) noteSale(g *guest, h *hop, item *hopItem, p *payment, isPaid bool
 	}
 	if c := &p.count; c.subjects != nil {
 		s.subjects, s.subject, s.forgiven, s.debt = c.subjects, c.subject, c.paid, c.cost
+	} else if c.account != nil {
+		s.subject, s.isStake, s.at = c.subject, true, c.answer(b.time, false).at
 	} else if p.place.ends != 0 {
 		s.subject, s.placeEnds = p.place.subject, p.place.ends
 	}
@@ -112,6 +115,8 @@ func (b *bank) endSale(s sale, undo bool) {
 	case !undo || s.units == 0:
 	case s.placeEnds != 0:
 		b.openCalls.add(place{subjectKey{s.account, s.subject}, s.placeEnds}, -1)
+	case s.isStake:
+		b.refundStake(subjectKey{s.account, s.subject}, s.at, s.units)
 	case s.subjects != nil:
 		b.refundSubject(&s)
 	default:

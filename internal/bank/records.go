@@ -40,6 +40,7 @@ const (
 	rowKind
 	subjectsKind // the head of a table
 	debtsKind
+	stakeKind
 	saleKind
 	seatingsKind
 	batchKind
@@ -49,6 +50,8 @@ const (
 	// Between banks.
 	giftsKind
 	askKind
+	stakeAskKind
+	stakeGiftKind // in a batch of gifts
 	spentKind
 
 	namesKind // of the rows that a backup is about to be sent

@@ -41,7 +41,7 @@ type payment struct {
 }
 
 func (p *payment) isShort() bool {
-	return p.short != nil || p.place.isFull || p.count.subjects != nil && p.count.isShort()
+	return p.short != nil || p.place.isFull || p.count.account != nil && p.count.isShort()
 }
 
 const (
@@ -180,7 +180,7 @@ func (b *bank) keep(p *payment, item *hopItem) {
 func (b *bank) waits(p *payment) (waits bool) {
 	if p.place.ends != 0 {
 		return !p.place.isFull
-	} else if p.count.subjects != nil {
+	} else if p.count.account != nil {
 		return !p.count.isShort() && b.countWaits(&p.count)
 	}
 	for _, pile := range p.piles {
@@ -297,8 +297,9 @@ func (b *bank) try(g *guest, h *hop, mayWait, isNew bool) (answered bool) {
 				b.chargeSubject(&p.count, waits)
 			}
 			b.receipt.items = append(b.receipt.items, p.count.answer(b.time, refused))
+			b.tendStake(&p.count, b.receipt.items[i], h.again)
 			if b.stats.countSubject(&p.count, b.receipt.items[i]); item.hold != 0 {
-				b.noteSubjectHold(h, item, outcome == Paid && !isShort, &b.receipt.items[i])
+				b.noteSubjectHold(h, item, &p.count, outcome == Paid && !isShort, &b.receipt.items[i])
 			}
 			continue
 		} else if item.hold != 0 {

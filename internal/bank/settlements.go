@@ -129,6 +129,11 @@ func (b *bank) settleSubject(h *Hold, isTimely bool) {
 		holds.open--
 	}
 	switch {
+	case c.account.Global:
+		if c.stake.stake != nil {
+			b.settleStake(&c.stake, h, isTimely)
+		}
+		return
 	case h.Cost > h.Units:
 		place, hasRoom := c.debts.MakeRoom(c.place, h.Subject, false)
 		if !hasRoom {
@@ -164,11 +169,14 @@ func (b *bank) holdsOf(account uint32, subject uint64) *subjectHolds {
 }
 
 // noteSubjectHold is called for a subject's item that has a hold, with its answer.
-func (b *bank) noteSubjectHold(h *hop, item *hopItem, isPaid bool, answer *receiptItem) {
+func (b *bank) noteSubjectHold(h *hop, item *hopItem, c *count, isPaid bool, answer *receiptItem) {
 	holds := b.holdsOf(item.account, item.subject)
 	if isPaid {
 		holds.open, holds.until = holds.open+1, max(holds.until, holdEnds(h.at, item.hold))
 	}
 	// Backups do not have the holds, so an heir cannot tell until the last bank's have ended.
 	answer.isSpent = answer.isSpent && holds.open == 0 && b.time > holdEnds(b.tookOver, item.hold)
+	if e := &c.stake; e.stake != nil { // nor can it see those of other regions
+		answer.isSpent = answer.isSpent && b.time > holdEnds(e.toldAt, item.hold)
+	}
 }

@@ -27,7 +27,7 @@ func (s *Stats) countSubject(c *count, answer receiptItem) {
 	case !answer.refused || answer.isSpent:
 	case c.isFull:
 		s.SubjectsCrowdedOut++
-	default:
+	case c.isUnknown || !c.account.Global:
 		s.SubjectsInDoubt++
 	}
 }

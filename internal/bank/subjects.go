@@ -232,6 +232,7 @@ func (b *bank) refillTo(s *subjects, to micros) bool {
 // A count is what one item of a hop asks of its subject.
 type count struct {
 	*subjects
+	stake            stakeEntry // in place of that, for a global limit (stakes.go)
 	account          *book.Account
 	subject          uint64
 	cost, debt, most int64 // in fine units; the debt does not include what every subject owes
@@ -246,6 +247,9 @@ func (c *count) isShort() bool { return c.isFull || c.isUnknown || c.debt+c.owed
 // priceSubject fails if the bank cannot count an item now.
 func (b *bank) priceSubject(item *hopItem) (c count, ok bool) {
 	a := b.book.Account(item.account)
+	if a != nil && a.Global {
+		return b.priceStake(item)
+	}
 	r, ok := b.subjectTerms(item.account, b.time)
 	if !ok || !a.PerSubject || !b.counts(&r) {
 		return c, false
@@ -291,12 +295,18 @@ func (b *bank) used(c *count) (u *unbacked, part float32) {
 
 // countWaits reports whether a count must wait for the backups.
 func (b *bank) countWaits(c *count) bool {
+	if c.account.Global {
+		return true
+	}
 	u, part := b.used(c)
 	return b.closing != open || b.time > b.toAll.until || u.older+u.newer+part > 1
 }
 
 func (b *bank) chargeSubject(c *count, waits bool) {
 	if c.cost == 0 {
+		return
+	} else if c.account.Global {
+		b.spend(&c.stake, float64(c.cost))
 		return
 	} else if u, part := b.used(c); !waits {
 		u.newer += part
@@ -308,6 +318,9 @@ func (b *bank) chargeSubject(c *count, waits bool) {
 
 // answer says what a subject has left, and when it can make such a call or has gained another unit.
 func (c *count) answer(now book.Time, refused bool) receiptItem {
+	if c.account.Global {
+		return c.answerStake(now, refused)
+	}
 	unit, left := fine(c.account), c.most-c.debt-c.owed
 	if c.isUnknown {
 		left = 0

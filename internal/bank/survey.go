@@ -1,6 +1,7 @@
 package bank
 
 import (
+	"math"
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
@@ -132,6 +133,9 @@ func (b *bank) surveySubject(q *nodev1.Balance) *nodev1.Pool {
 	c, ok := b.priceSubject(&hopItem{account: q.Account, subject: *q.Subject, cost: mostDebt, limit: r.Limit})
 	if !ok {
 		return nil
+	}
+	if e := &c.stake; e.stake != nil {
+		return &nodev1.Pool{Left: max(e.left, 0), Spent: int64(math.Round(either(e.Bucket, e.gone, e.spent)))}
 	}
 	unit := fine(c.account)
 	return &nodev1.Pool{Left: float64(c.answer(b.time, false).left), Spent: (c.debt + unit - 1) / unit}

@@ -21,6 +21,7 @@ type vault struct {
 
 	subjects paged[*subjects]
 	memory   *debts.Memory
+	stakes   stakeRows
 	copied   []copiedDebt // room to work in
 
 	tabs      sparse[tab]
@@ -260,6 +261,8 @@ func (v *vault) read(k kind, c *coder) {
 		v.codeRow(c, 0)
 	case subjectsKind:
 		v.readSubjects(c)
+	case stakeKind:
+		v.readStake(c)
 	case debtsKind:
 		v.readDebts(c)
 	case stubsKind:
@@ -295,18 +298,22 @@ type cursor struct {
 	segment, segments int // of that account's subjects
 	stubs             stubCursor
 	places            book.Time
+	stake             uint32
 }
 
 func (v *vault) size() uint32 { return max(v.rows.size(), v.subjects.size()) }
 
 // isCopied reports whether a copy has come to the end.
-func (v *vault) isCopied(at *cursor) bool { return at.account >= v.size() && at.places == book.Never }
+func (v *vault) isCopied(at *cursor) bool {
+	return at.account >= v.size() && at.places == book.Never && at.stake >= v.stakes.made
+}
 
 // writeNext writes the next accounts of a copy, until the message has so many bytes.
 func (v *vault) writeNext(m *draft, at *cursor, bytes int) {
 	if v.stubs.writeNext(m, &at.stubs, bytes); at.stubs.minute == book.Never && at.places != book.Never {
 		v.openCalls.writeNext(m, &at.places, bytes)
 	}
+	v.writeStakes(m, &at.stake, bytes)
 	for end := min(at.account+8*sweepStep, v.size()); at.account < end && len(m.b) < bytes; {
 		if r := v.rows.find(at.account); r != nil && r.created != 0 && at.segment == 0 {
 			v.codeRow(m.add(rowKind), at.account)

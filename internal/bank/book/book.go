@@ -44,6 +44,8 @@ type Account struct {
 	// Period is a window's length, or the time in which a bucket refills by its limit. It never changes, and nor do the next two.
 	Period             Period
 	Bucket, PerSubject bool
+	// Global is set if each subject has the limit over all regions together. It never changes either.
+	Global bool
 
 	deleted bool
 	hasPast bool  // it is in Book.pasts

@@ -205,9 +205,9 @@ func (l *Ledger) announce(after Time) Time { return max(after, l.book.time.Add(L
 
 // A Spec is what an operator has said of a limit.
 type Spec struct {
-	// An edit cannot change the period, PerSubject, or whether Burst is zero.
+	// An edit cannot change the period, PerSubject, Global, or whether Burst is zero.
 	Period             Period
-	PerSubject         bool
+	PerSubject, Global bool
 	Limit, Burst, Cost int64
 	Shadow             bool
 	// Slot is zero unless the account takes Limit, Burst, Cost and Shadow from that slot, which must have been put.
@@ -222,6 +222,7 @@ type Spec struct {
 func SpecOf(l *tollgatev1.Limit) Spec {
 	s := Spec{Period: Period(max(l.GetWindowSeconds(), 1)), PerSubject: l.GetPer() != "", Limit: int64(l.GetLimit()), Burst: int64(l.GetBurst())}
 	s.Notify, s.Shadow = percentsOf(l.GetNotify()), l.GetShadow()
+	s.Global = l.GetScope() == "global"
 	if l.GetCalendarMonth() {
 		s.Period = Month
 	} else if l.GetForever() {
@@ -248,7 +249,7 @@ func (l *Ledger) NextID() uint32 { return max(l.book.Size(), 1) }
 
 // Create makes an account, which can be used at once. Any earlier account with that ID must have retired.
 func (l *Ledger) Create(id uint32, s Spec) {
-	a := Account{Created: l.index, Born: l.book.time, Period: s.Period, Bucket: s.Burst > 0, PerSubject: s.PerSubject}
+	a := Account{Created: l.index, Born: l.book.time, Period: s.Period, Bucket: s.Burst > 0, PerSubject: s.PerSubject, Global: s.Global}
 	delete(l.book.told, id)
 	l.setNotify(id, s)
 	l.setAccount(id, a, past{steps: l.beginWith(l.stageOf(s))})
@@ -283,7 +284,7 @@ func (l *Ledger) edit(id uint32, next stage) {
 		steps = l.beginWith(next)
 	} else {
 		l.noteEnforcement(id, p.steps.last())
-		steps, changed = l.extend(p.steps, next, a.Bucket, a.Period)
+		steps, changed = l.extend(p.steps, next, kind{a.Period, a.Bucket, a.Global})
 	}
 	if changed || a.deleted {
 		a.deleted, p.steps = false, steps
@@ -301,7 +302,7 @@ func (l *Ledger) PutSlot(number uint32, s Spec) {
 	case l.newSlots[number]:
 		steps[0].births = l.book.slots[number][0].births
 	default:
-		steps, changed = l.extend(l.book.slots[number], l.stageOf(s), s.Burst > 0, s.Period)
+		steps, changed = l.extend(l.book.slots[number], l.stageOf(s), kind{s.Period, s.Burst > 0, s.Global})
 	}
 	if setPercents(l.book.slotNotify, number, s.Notify) || changed {
 		l.book.setSlot(number, steps)
@@ -311,21 +312,21 @@ func (l *Ledger) PutSlot(number uint32, s Spec) {
 
 // extend announces a step, unless it would change nothing. A timeline grows only here, so this is where it is pruned.
 // Terms that an entry sets and then replaces are never in force, so they get no step: a window's reserve would count them.
-func (l *Ledger) extend(tl timeline, next stage, bucket bool, p Period) (_ timeline, changed bool) {
+func (l *Ledger) extend(tl timeline, next stage, k kind) (_ timeline, changed bool) {
 	last := tl.last()
 	if next.terms == last.terms && next.slot == last.slot && next.home == last.home {
 		changed, last.unenforced = last.unenforced != next.unenforced && next.slot == 0, next.unenforced
 		return tl, changed
 	}
 	if last.unsealed == l.index && len(tl) > 1 {
-		tl, _ = l.extend(tl[:len(tl)-1], next, bucket, p)
+		tl, _ = l.extend(tl[:len(tl)-1], next, k)
 		return tl, true
 	}
 	next.from, next.births = l.announce(last.from), false
 	if next.limit < last.limit || next.slot != last.slot {
 		tl.noteLowering(l.book.DealAt(Never).Number + 1)
 	}
-	return append(l.book.prune(tl, bucket, p), step{stage: next, due: l.announce(0), unsealed: l.index}), true
+	return append(l.book.prune(tl, k), step{stage: next, due: l.announce(0), unsealed: l.index}), true
 }
 
 // Follows returns the slot that an account has last been told to follow. It is zero for none, and once the account is deleted.

@@ -13,7 +13,9 @@ import (
 // so the grant shrinks if the line returns.
 
 // IsLong reports whether the account has windows of an hour or more. Only those are reported to the log, and reopened.
-func (a *Account) IsLong() bool { return !a.Bucket && a.Period != Open && a.Period.Duration() >= time.Hour }
+func (a *Account) IsLong() bool {
+	return !a.Bucket && a.Period != Open && a.Period.Duration() >= time.Hour
+}
 
 // mostGranted keeps sums of what gates and keepers have said far from overflow.
 const mostGranted = 1 << 53

@@ -94,7 +94,7 @@ func (l *Ledger) addRow(u *nodev1.BookUpdate, k rowKey) bool {
 		a, p := &b.accounts[k.number], b.past(k.number)
 		row := &nodev1.BookAccount{
 			Id: k.number, Epoch: b.epoch, Created: a.Created, Born: int64(a.Born),
-			Period: uint32(a.Period), Bucket: a.Bucket, PerSubject: a.PerSubject, Deleted: a.deleted, Steps: p.steps.rows(), RaiseDrawnBy: p.raiseDrawnBy,
+			Period: uint32(a.Period), Bucket: a.Bucket, PerSubject: a.PerSubject, Global: a.Global, Deleted: a.deleted, Steps: p.steps.rows(), RaiseDrawnBy: p.raiseDrawnBy,
 		}
 		for _, m := range p.moves {
 			row.Moves = append(row.Moves, &nodev1.Move{
@@ -207,7 +207,7 @@ func (b *Book) applyAccount(row *nodev1.BookAccount, c *Changes) {
 	if old := b.Account(row.Id); old != nil && old.Created == row.Created {
 		before = b.latestTerms(row.Id)
 	}
-	a := Account{Created: row.Created, Period: Period(row.Period), Bucket: row.Bucket, PerSubject: row.PerSubject, deleted: row.Deleted}
+	a := Account{Created: row.Created, Period: Period(row.Period), Bucket: row.Bucket, PerSubject: row.PerSubject, Global: row.Global, deleted: row.Deleted}
 	p := past{steps: b.timelineOf(row.Steps, row.Epoch), raiseDrawnBy: row.RaiseDrawnBy}
 	for _, m := range row.Moves {
 		p.moves = append(p.moves, move{Time(m.WindowEnd), Line(m.Line), m.Deal, m.Drawn, m.Deposited, Report{m.Spent, m.GetTraded(), m.Lost}, m.Replaced})

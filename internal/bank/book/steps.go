@@ -17,7 +17,7 @@ type stage struct {
 	home  uint8  // one more than the index of an account's declared home; zero for none
 	// births is set if an account may have been born during the stage, which then deals its first window.
 	births bool
-	// relic is set if the stage is kept only because it dealt a window that is still open. What followed it may be missing.
+	// relic is set if the stage is kept only because it dealt a window that is still open, or was its highest. What followed it may be missing.
 	relic bool
 	// unenforced is set if the limit is a shadow, or was one or had been deleted as the stage ended (sudden.go).
 	unenforced bool
@@ -121,19 +121,25 @@ const (
 	maxOldSteps   = 16
 )
 
-// prune drops the steps that no node needs, from a timeline of buckets, or else of windows with some period.
-func (b *Book) prune(tl timeline, bucket bool, p Period) timeline {
+// A kind is what a timeline's accounts are.
+type kind struct {
+	period         Period
+	bucket, global bool
+}
+
+// prune drops the steps that no node needs.
+func (b *Book) prune(tl timeline, k kind) timeline {
 	recent := tl.at(b.forgotten().Add(-lastOrders))
 	for tl[recent].unsealed != 0 {
 		recent--
 	}
-	if bucket {
+	if k.bucket {
 		return tl[max(min(tl.at(b.forgotten().Add(-longestMemory)), recent), recent-maxOldSteps):]
 	}
-	open, kept := p.At(b.forgotten()), timeline{}
+	open, kept := k.period.At(b.forgotten()), timeline{}
 	for i, s := range tl[:recent] {
 		until := tl.until(i)
-		if until > open.Start && (s.from <= open.Start || s.births || b.dealingResumes(s.from, until)) {
+		if until > open.Start && (s.from <= open.Start || s.births || b.dealingResumes(s.from, until) || k.global && tl.isPeak(i, kept)) {
 			s.relic = true
 			kept = append(kept, s)
 		}

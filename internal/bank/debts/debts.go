@@ -61,6 +61,12 @@ func NewMemory(bytes int64, seed uint64) *Memory { return &Memory{most: bytes / 
 // Used returns the size of all tables, in bytes.
 func (m *Memory) Used() int64 { return m.used * rowBytes }
 
+// Allows reports whether something else that counts subjects may grow from so many bytes, as a table would. Add counts what it takes, or gives back.
+func (m *Memory) Allows(bytes, more int64) bool { return m.allows(bytes/rowBytes, more/rowBytes) }
+
+// Add takes a multiple of 16.
+func (m *Memory) Add(bytes int64) { m.used += bytes / rowBytes }
+
 // allows reports whether a table may grow. None gets more than half as much as stays free, so the first to be flooded stops
 // at a third of all, and each that follows leaves room for the next.
 func (m *Memory) allows(size, more int64) bool {

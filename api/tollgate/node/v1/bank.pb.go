@@ -1968,6 +1968,7 @@ type BookAccount struct {
 	Period     uint32      `protobuf:"varint,5,opt,name=period,proto3" json:"period,omitempty"`
 	Bucket     bool        `protobuf:"varint,6,opt,name=bucket,proto3" json:"bucket,omitempty"`
 	PerSubject bool        `protobuf:"varint,7,opt,name=per_subject,json=perSubject,proto3" json:"per_subject,omitempty"`
+	Global     bool        `protobuf:"varint,50,opt,name=global,proto3" json:"global,omitempty"`
 	Deleted    bool        `protobuf:"varint,8,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	Steps      []*BookStep `protobuf:"bytes,9,rep,name=steps,proto3" json:"steps,omitempty"`
 	// They name no account.
@@ -2057,6 +2058,13 @@ func (x *BookAccount) GetBucket() bool {
 func (x *BookAccount) GetPerSubject() bool {
 	if x != nil {
 		return x.PerSubject
+	}
+	return false
+}
+
+func (x *BookAccount) GetGlobal() bool {
+	if x != nil {
+		return x.Global
 	}
 	return false
 }
@@ -2497,7 +2505,7 @@ const file_tollgate_node_v1_bank_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x120\n" +
 	"\x05steps\x18\x03 \x03(\v2\x1a.tollgate.node.v1.BookStepR\x05steps\x12\x16\n" +
-	"\x06notify\x18\x1e \x01(\fR\x06notify\"\xdb\x03\n" +
+	"\x06notify\x18\x1e \x01(\fR\x06notify\"\xf3\x03\n" +
 	"\vBookAccount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12\x18\n" +
@@ -2506,7 +2514,8 @@ const file_tollgate_node_v1_bank_proto_rawDesc = "" +
 	"\x06period\x18\x05 \x01(\rR\x06period\x12\x16\n" +
 	"\x06bucket\x18\x06 \x01(\bR\x06bucket\x12\x1f\n" +
 	"\vper_subject\x18\a \x01(\bR\n" +
-	"perSubject\x12\x18\n" +
+	"perSubject\x12\x16\n" +
+	"\x06global\x182 \x01(\bR\x06global\x12\x18\n" +
 	"\adeleted\x18\b \x01(\bR\adeleted\x120\n" +
 	"\x05steps\x18\t \x03(\v2\x1a.tollgate.node.v1.BookStepR\x05steps\x12,\n" +
 	"\x05moves\x18\n" +
