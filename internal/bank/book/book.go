@@ -48,9 +48,11 @@ type Account struct {
 	Global bool
 
 	deleted bool
-	hasPast bool  // it is in Book.pasts
 	only    stage // its terms, unless it has a past
 }
+
+// hasPast reports whether the account is in Book.pasts. A stage that stands alone is never a relic, so that flag says so.
+func (a *Account) hasPast() bool { return a.only.relic }
 
 // A past is what only an account that has been edited, or whose reserve has moved, needs.
 type past struct {
@@ -137,7 +139,7 @@ func (b *Book) Regions() []string { return slices.Clip(b.regions) }
 // steps returns an account's timeline. If it has no past, that is put in scratch.
 func (b *Book) steps(id uint32, scratch *[1]step) timeline {
 	a := &b.accounts[id]
-	if a.hasPast {
+	if a.hasPast() {
 		return b.pasts[id].steps
 	}
 	scratch[0].stage = a.only
@@ -195,8 +197,9 @@ func note(unsealed map[uint32]bool, key uint32, steps timeline) {
 // setAccount stores an account with its past.
 func (b *Book) setAccount(id uint32, a Account, p past) {
 	b.accounts = grown(b.accounts, id)
-	a.only, a.hasPast = p.steps[0].stage, len(p.steps) > 1 || len(p.moves)+len(p.reopenings) > 0
-	if a.hasPast {
+	a.only = p.steps[0].stage
+	a.only.relic = len(p.steps) > 1 || len(p.moves)+len(p.reopenings) > 0
+	if a.hasPast() {
 		b.pasts[id] = new(p)
 	} else {
 		delete(b.pasts, id)
@@ -208,7 +211,7 @@ func (b *Book) setAccount(id uint32, a Account, p past) {
 
 // past returns an account's past, or makes up one.
 func (b *Book) past(id uint32) past {
-	if a := &b.accounts[id]; !a.hasPast {
+	if a := &b.accounts[id]; !a.hasPast() {
 		return past{steps: timeline{{stage: a.only}}}
 	}
 	return *b.pasts[id]

@@ -16,7 +16,7 @@ func (l *Ledger) noteDraw(id uint32) {
 // Needs returns what a book's Latest must have reached, for its node to be given units of an account.
 func (b *Book) Needs(id uint32) uint64 {
 	a := &b.accounts[id]
-	if !a.hasPast {
+	if !a.hasPast() {
 		return a.Created
 	}
 	return max(a.Created, b.pasts[id].raiseDrawnBy)

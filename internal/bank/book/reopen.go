@@ -39,7 +39,7 @@ type Reopening struct {
 
 // Reopening returns a window's, which is usually empty.
 func (b *Book) Reopening(id uint32, w Window) Reopening {
-	if a := b.Account(id); a != nil && a.hasPast {
+	if a := b.Account(id); a != nil && a.hasPast() {
 		for _, r := range b.pasts[id].reopenings {
 			if r.end == w.End {
 				return r

@@ -111,7 +111,7 @@ func (b *Book) balance(id uint32, w Window, t Time, late func(Line, int64)) (lim
 		}
 	}
 	var again int64
-	if a.hasPast {
+	if a.hasPast() {
 		re := b.Reopening(id, w)
 		limit, again, out = b.Raise(id, w), re.Again, out+re.SpentEarlier+re.Withheld
 	}
@@ -175,7 +175,7 @@ func (tl timeline) highestLimit(first, last Time, begins reckoning) (limit int64
 }
 
 func (b *Book) moves(id uint32) []move {
-	if a := b.Account(id); a == nil || !a.hasPast {
+	if a := b.Account(id); a == nil || !a.hasPast() {
 		return nil
 	}
 	return b.pasts[id].moves
