@@ -13,9 +13,12 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"github.com/tollgate/tollgate/internal/sys/procs"
 )
 
 func main() {
+	procs.ShortenSlices() // which the nodes of any release inherit, so that processes that share a machine do not wait out each other's bursts
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := rootCommand().ExecuteContext(ctx)
 	stop()

@@ -18,6 +18,9 @@ func cpuTime() time.Duration {
 // SlackenTimers does nothing here.
 func SlackenTimers() {}
 
+// ShortenSlices does nothing here.
+func ShortenSlices() {}
+
 // TimeOf runs f, and returns how long it took. Only on Linux is that the processor time alone.
 func TimeOf(f func()) time.Duration {
 	began := time.Now()
