@@ -236,6 +236,7 @@ type count struct {
 	account          *book.Account
 	subject          uint64
 	cost, debt, most int64 // in fine units; the debt does not include what every subject owes
+	owed             int64 // which is this
 	rate, slack      int64 // in the operator's
 	place            debts.Place
 	isFull           bool // the table has no room for a new subject
@@ -262,6 +263,7 @@ func (b *bank) priceSubject(item *hopItem) (c count, ok bool) {
 		c.most, ok = min(item.limit, mostDebt), b.openSubjects(s, a)
 	}
 	c.isUnknown = ok && b.lacksCarried(s, a, &r)
+	c.owed = s.owed
 	if c.place, c.debt = s.debts.Find(item.subject); ok && !c.isShort() {
 		var hasRoom bool
 		c.place, hasRoom = s.debts.MakeRoom(c.place, item.subject, false)

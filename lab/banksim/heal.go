@@ -83,6 +83,8 @@ func (h *history) heal() {
 	for _, a := range h.accounts {
 		if a.period == book.Open {
 			h.checkPlaces(a, region)
+		} else if a.global {
+			h.drainGlobal(a, region)
 		} else if a.subjects != nil {
 			h.checkNewSubject(a, region)
 		} else if !a.shadow {

@@ -283,7 +283,7 @@ func (j *judge) checkSpans(a *account) {
 		burst, _ := a.most(t)
 		excess[i] = refill[i] - burst
 		for _, s := range a.steps { // a subject keeps what it lacks, so it gains by a higher burst at once
-			if a.subject != nil && s.from > t {
+			if a.subject != nil && !a.global && s.from > t {
 				excess[i] = min(excess[i], refill[i]-float64(s.burst))
 			}
 		}
@@ -292,7 +292,7 @@ func (j *judge) checkSpans(a *account) {
 	slack := 1e-3
 	for _, s := range a.steps {
 		slack = max(slack, float64(s.cost-1)/100)
-		if a.subject != nil { // it goes by one clock, and keeps nothing back for that clock's steps
+		if a.subject != nil && !a.global { // it goes by one clock, and keeps nothing back for that clock's steps
 			slack = max(slack, 1e-3+float64(s.limit)*float64(2*tolerance)/float64(a.period.Duration()))
 		}
 	}

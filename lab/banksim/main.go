@@ -5,6 +5,7 @@
 //	go run ./lab/banksim [flags] real|real-one-gate|plans   a sample of a benchmark's tenants
 //	go run ./lab/banksim steady                             the tables of steady traffic in docs/limits.md
 //	go run ./lab/banksim bursts                             what passes of a burst
+//	go run ./lab/banksim subjects                           what passes of a subject's limit over all regions
 //	go run ./lab/banksim -gates 10 failover                 what a dead bank, backup or keeper costs on real
 //	go run ./lab/banksim ceiling                            what any limiter that never waits could allow on real
 package main
@@ -42,6 +43,8 @@ func measure(name string, c crowd, byRate bool) error {
 		return printCeiling()
 	case "steady":
 		printSteady(c.seed, c.gates)
+	case "subjects":
+		printGlobal(c.seed, c.gates)
 	case "bursts":
 		printBursts(c.seed, c.gates)
 	case "failover":

@@ -32,10 +32,11 @@ func (h *history) create(int) {
 	if a.bucket = h.chance(0.4); a.bucket {
 		a.period = pick[book.Period](h.world, 1, 1, 1, 10, 60, 3600)
 	}
-	if a.shadow = h.chance(0.07); h.chance(0.15) && !a.isBalance() {
+	if a.shadow = h.chance(0.07); h.chance(0.25) && !a.isBalance() {
 		a.subjects = map[subject]*account{}
 	}
 	h.drawHold(a)
+	a.global = a.subjects != nil && a.period != book.Open && h.chance(0.5)
 	t, planned, home := h.drawTerms(a.period, a.bucket), h.chance(0.3), h.someHome(0.2)
 	h.log.submit(func() {
 		a.id, a.created, a.epoch = h.log.ledger.NextID(), h.log.index(), h.log.epoch

@@ -116,6 +116,11 @@ var rules = []struct {
 	{"10 a new line does not know what is open", "overspent", []patch{{"opencalls.go", "b.mayHaveBeenCounted(a) &&", "a == nil &&"}}},
 	{"10 a place is freed when its hold ends", "stranded", []patch{{"opencalls.go", "o.set(place{who, ends}, 0)", "_ = who"}}},
 
+	{"a global subject's charge waits for the backups", "overspent", []patch{{"subjects.go", "if c.account.Global {\n\t\treturn true", "if c.account.Global {\n\t\treturn false"}}},
+	{"a stake is dealt to one line", "overspent", []patch{{"book/global.go", "r.Deal.Lines[region] != line || weights", "weights"}}},
+	{"a stake's gift is only of its term", "overspent", []patch{{"staketrade.go", "ok && g.term < e.term {\n\t\treturn stakeEntry{}", "ok && g.term < e.term {\n\t\treturn e"}}},
+	{"after a lowering a stake keeps the difference", "overspent", []patch{{"stakes.go", "return max(c.stake.whole-float64(c.most), 0)", "return 0"}}},
+
 	{"a hop ends", "endless", []patch{{"teller.go", "if ch != nil && isLate(ch) {", "if false {"}}},
 }
 

@@ -9,7 +9,7 @@ import (
 	"github.com/tollgate/tollgate/internal/bank/book"
 )
 
-// A subject has a limit for itself in each region, which the judge counts as an account of its own.
+// A subject has a limit for itself in each region, or over them all, which the judge counts as an account of its own.
 type subject struct {
 	region int
 	id     uint64
@@ -19,8 +19,11 @@ type subject struct {
 const fewSubjects = 3
 
 func (a *account) of(s subject) *account {
+	if a.global {
+		s.region = 0
+	}
 	if a.subjects[s] == nil {
-		a.subjects[s] = &account{id: a.id, period: a.period, bucket: a.bucket, subject: &s, windows: map[book.Time]*tally{}}
+		a.subjects[s] = &account{id: a.id, period: a.period, bucket: a.bucket, global: a.global, subject: &s, windows: map[book.Time]*tally{}}
 	}
 	own := a.subjects[s]
 	own.steps, own.usedFrom = a.steps, a.usedFrom
@@ -38,6 +41,9 @@ func (j *judge) paySubject(c *call, a *account, item *bank.Item) {
 		return
 	}
 	t := own.tally(item.Window)
+	if a.global {
+		j.payGlobal(c, a, own, item)
+	}
 	if t.named, t.most = t.named+item.Cost, max(t.most, item.Limit); t.named > t.most*(1+a.zeroings) {
 		j.failf("overspent: %v paid %d of %d", own, t.named, t.most)
 	}

@@ -26,6 +26,7 @@ type account struct {
 	slot     *plan // nil if it has its own terms
 
 	subjects map[subject]*account // nil unless each subject has the limit for itself
+	global   bool                 // over all regions together
 	subject  *subject             // if it is one of those
 	windows  map[book.Time]*tally // by end
 	usedFrom book.Time            // when a call was first paid from it. A bucket is full until then, whatever its edits.
@@ -50,11 +51,11 @@ type plan struct {
 
 // A kind is what no edit can change.
 type kind struct {
-	period             book.Period
-	bucket, perSubject bool
+	period                     book.Period
+	bucket, perSubject, global bool
 }
 
-func (a *account) kind() kind { return kind{a.period, a.bucket, a.subjects != nil} }
+func (a *account) kind() kind { return kind{a.period, a.bucket, a.subjects != nil, a.global} }
 
 // noteReopening notes what an operator has been told of a grant.
 func (a *account) noteReopening(index uint64, w book.Window, granted int64, isAfresh bool) {
@@ -77,7 +78,9 @@ type step struct {
 
 func (a *account) String() string {
 	t := a.steps[len(a.steps)-1]
-	if a.subject != nil {
+	if a.subject != nil && a.global {
+		return fmt.Sprintf("subject %d of global account %d (%d every %d s, burst %d)", a.subject.id, a.id, t.limit, a.period, t.burst)
+	} else if a.subject != nil {
 		return fmt.Sprintf("subject %d in %s of account %d", a.subject.id, regionName(a.subject.region), a.id)
 	}
 	return fmt.Sprintf("account %d (%d every %d s, burst %d)", a.id, t.limit, a.period, t.burst)
@@ -89,7 +92,7 @@ func (a *account) spec(t terms) book.Spec {
 	if a.isBalance() {
 		t.limit = 0
 	}
-	return book.Spec{Period: a.period, PerSubject: a.subjects != nil, Limit: t.limit, Burst: t.burst, Cost: t.cost}
+	return book.Spec{Period: a.period, PerSubject: a.subjects != nil, Global: a.global, Limit: t.limit, Burst: t.burst, Cost: t.cost}
 }
 
 // announce notes an edit that the log is applying.

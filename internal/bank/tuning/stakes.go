@@ -75,15 +75,15 @@ type Stake struct {
 
 // Ask returns whether to ask the other regions for more now.
 func (i *Interest) Ask(s *Stake) (need Urgency) {
-	rate, every := float64(i.use)/float64(useLasts), runsOutIn
-	switch isLow := s.Left < s.Cost+max(rate-s.Flow, 0)*float64(min(runsOutIn, s.EndsIn)); {
+	coming, every := max(float64(i.use)/float64(useLasts)-s.Flow, 0)*float64(min(runsOutIn, s.EndsIn)), runsOutIn
+	switch isLow := s.Left < s.Cost*(1+math.Floor(coming/s.Cost)); {
 	case s.IsReached:
 		need, every = Dry, askReachedEvery
 	case s.IsRefused:
 		need, every = Dry, AskEvery
 	case isLow && s.Spent > s.Base:
 		need = Sole
-	case isLow || s.Held <= s.Base && s.Left <= s.Held/2:
+	case isLow || i.asked == NoNeed && s.Held <= s.Base && s.Left <= s.Held/2:
 		need = Low
 	}
 	if need == NoNeed || need <= i.asked && since(i.askedAt, s.Now) < every {
@@ -117,7 +117,7 @@ func (i *Interest) Keeps(now book.Time, has float64, ask *StakeAsk) float64 {
 		round = math.Ceil
 	}
 	calls := max(round(fair/cost), math.Floor(least/cost))
-	if ask.Need == Low {
+	if ask.Need == Low || i.IsAsking(now) { // then a caller is about to try again
 		calls = max(calls, 1)
 	}
 	return min(calls*cost, has)
