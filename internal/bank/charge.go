@@ -32,9 +32,9 @@ type Charge struct {
 	AtEdge bool
 	// IsLost is set if it is Unavailable because its hop had no answer. Only then may it have been charged.
 	IsLost bool
-	// Holds are those of the items that have one and have been paid, in order. Line is whose units they are.
+	// Holds are those of the items that have one and have been paid, in order.
 	Holds []Hold
-	Line  book.Line
+	Payee Payee
 
 	isPrepaid bool          // its hop has only shadows, and the purse has paid the rest
 	id        uint64        // of its hop

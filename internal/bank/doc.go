@@ -35,4 +35,6 @@
 //     from a fleeting account, up to a time that an heir can know: it takes those pools as empty until then (keepers.go).
 //  9. Heirs. Only a backup that the log lists goes on with a line, and the log lists one only once it has every row.
 //     A keeper stays listed when a gate takes over after a crash (resume.go).
+//  10. Tickets. A call that can be settled pays its estimate. Its line takes the ticket once, in the flush that has the refund, the debt or the
+//     freed place (settlements.go). Units are said to be spent only once they cannot come back (tabs.go).
 package bank

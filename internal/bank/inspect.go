@@ -80,6 +80,19 @@ func inspect(c coder, isMail bool, see func(Record)) {
 			var seat []vacancy
 			codeVacancies(&c, &seat)
 			see(Record{"vacate", 0, 0, seat})
+		case settlingKind:
+			var head settlingHead
+			head.code(&c, new([]byte))
+			see(Record{"settling", 0, 0, head})
+		case settledKind:
+			number(&c, &n)
+			see(Record{"settled", 0, 0, read[Outcomes](&c)})
+		case standingKind:
+			r := read[standing](&c)
+			see(Record{"standing", r.account, 0, r})
+		case dunKind:
+			r := read[dun](&c)
+			see(Record{"dun", r.account, 0, r})
 		case legacyKind:
 			return
 		case ackKind:

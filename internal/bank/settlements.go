@@ -30,9 +30,11 @@ func (b *bank) takeSettling(g *guest, c *coder) {
 		case all.failed || bit == 0:
 			c.fail()
 			all.b = nil
-		case b.time == 0 || s.Line > b.line || s.At > b.reach()+mostAhead:
+		case s.Epoch != uint32(b.book.Epoch()) || s.Line < b.line:
+			outcomes.Old |= bit
+		case b.time == 0 || s.Line > b.line || s.Tenure > b.tenure || s.At > b.reach()+mostAhead: // this bank has been replaced, or a clock is wrong
 			outcomes.Failed |= bit
-		case s.Line != b.line || now-s.At > TicketLasts:
+		case now-s.At > TicketLasts:
 			outcomes.Old |= bit
 		case b.stubs.has(s.ID, s.At):
 		case b.canSettle(s) && b.stubs.add(s.ID, s.At):
@@ -84,7 +86,9 @@ func (b *bank) canSettle(s *Settlement) bool {
 	for i := range s.Holds {
 		h, ok := &s.Holds[i], true
 		switch a := b.accountOf(h); {
-		case a == nil || a.Period == book.Open:
+		case a == nil:
+			ok = h.Created <= b.book.Latest() // or else the book has yet to hear of it
+		case a.Period == book.Open:
 		case a.PerSubject:
 			_, ok = b.countOf(h)
 		default:

@@ -28,6 +28,13 @@ type TicketID struct {
 	Serial uint32
 }
 
+// A Payee says which bank has been paid. Lines are numbered again after an epoch that has lost entries.
+type Payee struct {
+	Epoch  uint32 // its low bits
+	Line   book.Line
+	Tenure uint32
+}
+
 // A Hold is what a call has paid to one limit, until it is settled.
 type Hold struct {
 	Account    uint32
@@ -43,7 +50,7 @@ type Hold struct {
 // A Settlement says what the holds of one call have come to.
 type Settlement struct {
 	ID    TicketID
-	Line  book.Line // as in the Charge, like At
+	Payee // as in the Charge, like At
 	At    book.Time
 	Holds []Hold
 }
@@ -51,7 +58,9 @@ type Settlement struct {
 func (s *Settlement) code(c *coder) {
 	c.word(&s.ID.Run)
 	number(c, &s.ID.Serial)
+	number(c, &s.Epoch)
 	number(c, &s.Line)
+	number(c, &s.Tenure)
 	number(c, &s.At)
 	length(c, &s.Holds, mostItems)
 	for i := range s.Holds {
@@ -79,7 +88,7 @@ type Settling struct {
 
 	settlements    coder
 	count          int
-	needs, serial  uint64
+	serial         uint64
 	at             book.Time
 	ends           time.Duration
 	late, answered Charge // carry those calls out of the node's lock, as a hop's Done is
@@ -105,14 +114,11 @@ func (s *Settling) Add(one *Settlement) {
 		panic("bank: too many settlements together")
 	}
 	one.code(&s.settlements)
-	for i := range one.Holds {
-		s.needs = max(s.needs, one.Holds[i].Created)
-	}
 }
 
 // Reset readies it for reuse, which must not follow Late.
 func (s *Settling) Reset() {
-	s.settlements.b, s.count, s.needs, s.Outcomes = s.settlements.b[:0], 0, 0, Outcomes{}
+	s.settlements.b, s.count, s.Outcomes = s.settlements.b[:0], 0, Outcomes{}
 }
 
 // Settle brings settlements to the bank. Any call of the node may be the one that calls Late or Answered, with no lock of the node's held.
@@ -170,7 +176,6 @@ func (t *teller) sendSettlings() {
 func (t *teller) writeSettling(s *Settling) {
 	head := settlingHead{s.serial, t.settlings.last - uint64(t.settlings.sent.len()), s.at}
 	head.code(t.out.add(settlingKind), &s.settlements.b)
-	t.out.needs = max(t.out.needs, s.needs)
 }
 
 // repeatSettlings is called as a session begins.
@@ -248,7 +253,7 @@ func (p *purse) noteHold(ch *Charge, item *Item, lot book.Time) {
 	} else if a.Bucket || a.Period == book.Open {
 		lot = 0
 	}
-	ch.Line = p.line
+	ch.Payee = Payee{uint32(p.book.Epoch()), p.line, p.book.Post(p.region).Tenure}
 	ch.Holds = append(ch.Holds, Hold{Account: item.Account, Seconds: item.Hold, PerSubject: item.PerSubject, Created: a.Created, Lot: lot, Subject: item.Subject, Units: item.Cost})
 	if item.PerSubject {
 		return

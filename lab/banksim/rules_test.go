@@ -105,7 +105,7 @@ var rules = []struct {
 	{"10 a ticket is settled once", "twice", []patch{{"settlements.go", "case b.stubs.has(s.ID, s.At):", "case false:"}}},
 	{"10 its stub reaches the backups", "twice", []patch{{"stubs.go", "p.write(m, p.changed)", ""}}},
 	{"10 and a new backup", "twice", []patch{{"stubs.go", "s.minutes[i].pages[at.page].write(m, math.MaxUint64)", "_ = math.Pi"}}},
-	{"10 only its own line settles it", "twice|overspent", []patch{{"settlements.go", "case s.Line != b.line || now", "case now"}}},
+	{"10 only its own line settles it", "twice|overspent", []patch{{"settlements.go", " || s.Line < b.line:", ":"}}},
 	{"10 a gate that asks again is told again what came first", "unbilled", []patch{{"settlements.go", "outcomes.First = b.stubs.noteFirsts(", "b.stubs.noteFirsts("}}},
 	{"10 nothing comes back after a hold", "overspent|reached early", []patch{{"settlements.go", "isTimely := now <= holdEnds(s.At, h.Seconds)", "isTimely := true"}}},
 	{"10 a refund goes to the window that has paid", "overspent", []patch{{"tabs.go", "p := e.poolOf(h.Lot); p != nil && isTimely", "p := present; isTimely"}}},

@@ -63,7 +63,7 @@ func (j *judge) giveTicket(c *call) {
 		return
 	}
 	t := &ticket{call: c, Settlement: bank.Settlement{
-		ID: bank.TicketID{Run: uint64(c.gate.self.ID), Serial: uint32(len(j.tickets))}, Line: c.Line, At: c.At, Holds: slices.Clone(c.Holds),
+		ID: bank.TicketID{Run: uint64(c.gate.self.ID), Serial: uint32(len(j.tickets))}, Payee: c.Payee, At: c.At, Holds: slices.Clone(c.Holds),
 	}}
 	c.ticket, j.tickets = t, append(j.tickets, t)
 	for i := range t.Holds {

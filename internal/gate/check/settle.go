@@ -82,7 +82,7 @@ func (k *Checker) Settle(all []Settlement, then func()) {
 func (k *Checker) abandonHolds(ch *bank.Charge) {
 	if ch.Outcome == bank.Paid && len(ch.Holds) > 0 {
 		s := &bank.Settling{Late: func() {}, Answered: func() {}}
-		s.Add(&bank.Settlement{ID: k.tickets.ids.Next(), Line: ch.Line, At: ch.At, Holds: ch.Holds})
+		s.Add(&bank.Settlement{ID: k.tickets.ids.Next(), Payee: ch.Payee, At: ch.At, Holds: ch.Holds})
 		k.bank.Node.Settle(s, k.bank.Now())
 	}
 }

@@ -19,7 +19,7 @@ func (k *Checker) finishHolds(a *Answer) {
 		a.ticket = new(ticket.Ticket)
 	}
 	t, ch := a.ticket, &a.charge
-	t.ID, t.Region, t.Line, t.At, t.Holds = k.tickets.ids.Next(), k.tickets.region, ch.Line, ch.At, ch.Holds
+	t.ID, t.Region, t.Payee, t.At, t.Holds = k.tickets.ids.Next(), k.tickets.region, ch.Payee, ch.At, ch.Holds
 	t.Tenant, t.Terms = append(t.Tenant[:0], a.Tenant...), t.Terms[:0]
 	for i := range ch.Holds {
 		l, terms := a.limitOf(ch.Holds[i].Account), a.termsOf(ch.Holds[i].Account)

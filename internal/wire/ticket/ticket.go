@@ -3,7 +3,7 @@
 // A ticket says all that its settlement needs, so nothing is stored when one is given, it outlives its gate, and an edit of
 // its limits does not change its terms. It is encrypted and authenticated under a key that only a cluster's nodes have.
 //
-//	ticket = base64url(nonce, AES-GCM(region (4), line, time, tenant, holds, bills))
+//	ticket = base64url(nonce, AES-GCM(region (4), payee, time, tenant, holds, bills))
 //	nonce  = run (8), serial (4)
 package ticket
 
@@ -156,7 +156,7 @@ func (k *Key) Seal(dst []byte, t *Ticket) []byte {
 	b := binary.BigEndian.AppendUint64(t.plain[:0], t.ID.Run)
 	b = binary.BigEndian.AppendUint32(b, t.ID.Serial)
 	b = binary.BigEndian.AppendUint32(b, t.Region)
-	b = appendNumbers(b, uint64(t.Line), uint64(t.At), uint64(len(t.Holds)), uint64(len(t.Bills)))
+	b = appendNumbers(b, uint64(t.Epoch), uint64(t.Line), uint64(t.Tenure), uint64(t.At), uint64(len(t.Holds)), uint64(len(t.Bills)))
 	b = appendName(b, t.Tenant)
 	for i := range t.Holds {
 		b = t.appendHold(b, &t.Holds[i], &t.Terms[i])
@@ -218,7 +218,8 @@ func (k *Key) Open(text []byte, t *Ticket) (ok bool) {
 	}
 	r := reader{b: b}
 	t.ID = bank.TicketID{Run: r.fixed(8), Serial: uint32(r.fixed(4))}
-	t.Region, t.Line, t.At = uint32(r.fixed(4)), book.Line(r.number()), book.Time(r.number())
+	t.Region = uint32(r.fixed(4))
+	t.Payee, t.At = bank.Payee{Epoch: uint32(r.number()), Line: book.Line(r.number()), Tenure: uint32(r.number())}, book.Time(r.number())
 	holds, bills := r.number(), r.number()
 	t.Tenant, t.Holds, t.Terms, t.Bills = r.name(), t.Holds[:0], t.Terms[:0], t.Bills[:0]
 	for ; holds > 0 && !r.failed; holds-- {
