@@ -58,6 +58,7 @@ type Meter struct {
 type chunk struct {
 	lines  *[2][chunkTenants]line
 	memory *offheap.Mapping // which the lines lie in
+	called [2]marks         // the lines that have had a call since they were last drained
 	names  [chunkTenants]string
 	naming [chunkTenants]atomic.Uint32              // how far each name has got
 	meters [chunkTenants]atomic.Pointer[namedLines] // each tenant's newest
@@ -125,7 +126,10 @@ func (m *Meter) Count(v *policy.Verdict, wall clock.UnixNanos) {
 	if v.Cost > 1 && v.Reason == policy.Allowed {
 		l.extra.Add(uint64(v.Cost - 1))
 	}
-	if l.calls[column].Add(1); len(v.Meters) > 0 && v.Reason == policy.Allowed {
+	if l.calls[column].Add(1) == 1 {
+		c.called[hour&1].set(i)
+	}
+	if len(v.Meters) > 0 && v.Reason == policy.Allowed {
 		m.countMeters(v, c, hour)
 	}
 	if !l.seen.Load() && !l.seen.Swap(true) && c.naming[i].CompareAndSwap(unnamed, beingNamed) {
@@ -212,8 +216,11 @@ func (m *Meter) drain(wall clock.UnixNanos, isThorough bool, visit func([]Taken)
 		c := m.chunks[n].Load()
 		for h := 0; c != nil && h < len(hours); h++ {
 			hour, size := hours[h], 0
-			for i := 0; i < chunkTenants && (isThorough || !isIdle[h]); i++ {
-				if l, t := &c.lines[hour&1][i], &batch[size]; c.naming[i].Load() == named && l.take(&t.Tally) {
+			if !isThorough && isIdle[h] {
+				continue
+			}
+			for i := range c.toDrain(hour, isThorough) {
+				if l, t := &c.lines[hour&1][i], &batch[size]; l.take(&t.Tally) {
 					if isIdle[h] { // the call may have come during this drain, and it then left its hour before its count
 						hour = cmp.Or(Hour(m.hours[hour&1].Load()), hour)
 					}
