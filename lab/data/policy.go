@@ -197,6 +197,7 @@ func NamedLimit(tenant string, l scenario.Limit) *tollgatev1.Limit {
 	def := &tollgatev1.Limit{
 		Tenant: tenant, Name: l.Name, Limit: uint64(l.Limit.Int()), WindowSeconds: uint32(l.Window.Seconds()), CalendarMonth: l.Month, Burst: uint64(l.Burst.Int()),
 		WaitMs: uint32(l.Wait.Milliseconds()), Path: l.Path, Methods: l.Methods, Cost: uint32(l.Cost.Int()), CostFromCall: l.CostFromCall, Shadow: l.Shadow,
+		CostFromAnswer: l.CostFromAnswer,
 	}
 	if l.Per != "" {
 		def.Per, def.Scope = l.Per, "region"

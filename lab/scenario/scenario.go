@@ -220,6 +220,9 @@ type Limit struct {
 	Methods      []string `yaml:"methods"`
 	Cost         Number   `yaml:"cost"`
 	CostFromCall bool     `yaml:"cost_from_call"`
+
+	// The stream's clients settle each ticket at once, as a success that has cost 1.
+	CostFromAnswer bool `yaml:"cost_from_answer"`
 }
 
 // The kinds of change that operators make to the crowd.
